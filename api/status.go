@@ -1,0 +1,81 @@
+package api
+
+// Values of Status.State.
+const (
+	StateLeader    = "leader"
+	StateFollower  = "follower"
+	StateLearner   = "learner"
+	StateJoining   = "joining"   // The view has no row for this incarnation.
+	StateNoQuorum  = "no-quorum" // A member that knows no leader.
+	StateRepairing = "repairing" // The database is damaged or outdated.
+	StateRemoved   = "removed"
+)
+
+// Status is one node's local account of itself and of the cluster.
+type Status struct {
+	Version     string `json:"version"`
+	ClusterName string `json:"cluster_name"`
+	ClusterID   string `json:"cluster_id"`
+	NodeID      string `json:"node_id"`
+	Incarnation string `json:"incarnation"`
+	// StartVerdict says why the process kept or changed its incarnation.
+	StartVerdict string `json:"start_verdict"`
+	State        string `json:"state"`
+	// Reason says why the node is in State and, if an operator must act, what to do.
+	Reason string `json:"reason"`
+	// Ready is true only on a committed, caught-up voter in contact with a leader.
+	Ready           bool    `json:"ready"`
+	Leader          string  `json:"leader"`
+	Term            uint64  `json:"term"`
+	CommitIndex     uint64  `json:"commit_index"`
+	AppliedIndex    uint64  `json:"applied_index"`
+	CheckpointIndex uint64  `json:"checkpoint_index"`
+	DatabaseBytes   int64   `json:"database_bytes"`
+	UptimeSeconds   float64 `json:"uptime_seconds"`
+	// SnapshotCount is the number of snapshots that this process has installed.
+	SnapshotCount int `json:"snapshot_count"`
+	// FailureTolerance is the number of further voters that can fail without a loss of service.
+	// It is -1 without a quorum.
+	FailureTolerance int            `json:"failure_tolerance"`
+	TargetVoterCount int            `json:"target_voters"`
+	Members          []MemberStatus `json:"members"`
+	// CatchUp is set while this node catches up.
+	CatchUp *CatchUp `json:"catch_up,omitempty"`
+	Reads   Traffic  `json:"reads"`
+	Writes  Traffic  `json:"writes"`
+}
+
+// MemberStatus is a row of the node's latest view, with what the leader knows of that member.
+type MemberStatus struct {
+	Member
+	Reachable    bool     `json:"reachable"`
+	MatchIndex   uint64   `json:"match_index"`
+	AppliedIndex uint64   `json:"applied_index"`
+	CatchUp      *CatchUp `json:"catch_up,omitempty"`
+}
+
+// Values of CatchUp.Phase.
+const (
+	PhaseSnapshot    = "snapshot"
+	PhaseReplay      = "replay"
+	PhaseStabilizing = "stabilizing"
+	PhaseStandby     = "standby"
+)
+
+// CatchUp is the progress of a learner or of a repair. The unit is bytes in PhaseSnapshot and log
+// entries otherwise.
+type CatchUp struct {
+	Phase         string  `json:"phase"`
+	Completed     uint64  `json:"completed"`
+	Total         uint64  `json:"total"`
+	RatePerSecond float64 `json:"rate_per_second"`
+	// SecondsLeft is -1 if the node is not gaining on the leader.
+	SecondsLeft float64 `json:"seconds_left"`
+}
+
+// Traffic summarizes the requests that a node answered in the last second.
+type Traffic struct {
+	PerSecond       float64 `json:"per_second"`
+	P50Milliseconds float64 `json:"p50_ms"`
+	P99Milliseconds float64 `json:"p99_ms"`
+}

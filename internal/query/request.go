@@ -1,0 +1,47 @@
+package query
+
+import "time"
+
+// Limits that every interface shares.
+const (
+	// MaxValueBytes limits one TEXT or BLOB value.
+	MaxValueBytes = 64 << 20
+	// MaxRequestBytes limits one encoded request, and therefore one log entry.
+	MaxRequestBytes = 96 << 20
+	// MaxWriteResultBytes limits the encoded results of one write. Reads stream without a limit.
+	MaxWriteResultBytes = 96 << 20
+	// MaxIdempotencyKeyBytes limits Request.IdempotencyKey.
+	MaxIdempotencyKeyBytes = 256
+)
+
+// Statement is SQL text with its parameter values. If SQL holds several statements they run in
+// order, consume Parameters in order and yield one result, that of the last.
+type Statement struct {
+	SQL string
+	// Parameters are positional unless Names is set. The placeholders $N and ?N take
+	// Parameters[N-1] wherever they occur.
+	Parameters []Value
+	// Names is empty, or holds the name of each parameter without its prefix character.
+	Names []string
+}
+
+// Request is a list of statements. No other request interleaves with it, and all statements of a
+// read see one version of the database.
+type Request struct {
+	Statements []Statement
+	// Atomic makes the first failed statement the last result and rolls back the earlier ones.
+	// Otherwise later statements still run.
+	Atomic bool
+	// IdempotencyKey, if set, makes a repeated write return its first results without running.
+	IdempotencyKey string
+	// StatementTimeout, if positive, limits the wall time of each statement of a read.
+	StatementTimeout time.Duration
+}
+
+// Description is what preparing one statement reveals. It is immutable.
+type Description struct {
+	// Columns is empty if the statement returns no rows.
+	Columns []Column
+	// SchemaVersion differs between two descriptions if the schema changed between them.
+	SchemaVersion uint64
+}
