@@ -1,0 +1,147 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptrace"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	leaderHeader = "X-Quorate-Leader"
+	// A statement may run for hours, so an attempt has no timeout. Instead, its node must answer a
+	// liveness probe within livenessTimeout, once per livenessInterval.
+	livenessInterval  = time.Second
+	livenessTimeout   = 2 * time.Second
+	maxErrorBodyBytes = 64 << 10
+)
+
+// call is one logical request, which may take several attempts.
+type call struct {
+	method, path   string
+	body           []byte    // A JSON document, or nil.
+	stream         io.Reader // Replaces body.
+	idempotencyKey string
+	changesState   bool
+	// isLocal marks a call that any live node answers, so that waiting for a leader is pointless.
+	isLocal bool
+	// isConsumed is set once data has moved from or to the caller, which rules out a retry.
+	isConsumed atomic.Bool
+	// readResponse consumes a response with status 200. An error that is not an *Error counts as a
+	// broken connection.
+	readResponse func(*http.Response) error
+}
+
+// sendAttempt sends call once to the node at nodeURL.
+func (c *Client) sendAttempt(ctx context.Context, nodeURL string, call *call) *Error {
+	attemptContext, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	if !c.options.DisableRetries {
+		watchdog := time.AfterFunc(livenessInterval, func() { c.watchLiveness(attemptContext, nodeURL, call, cancel) })
+		defer watchdog.Stop()
+	}
+	// The type of the error cannot prove that nothing was sent: net/http may send a request, lose
+	// the connection, and then report the failure of its own second dial.
+	var wasConnected atomic.Bool
+	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { wasConnected.Store(true) }}
+	err := c.exchangeMessages(httptrace.WithClientTrace(attemptContext, trace), nodeURL, call)
+	if err == nil {
+		return nil
+	}
+	if failure, found := errors.AsType[*Error](err); found {
+		if failure.Class == ClassOutcomeUnknown && !call.changesState {
+			failure.Class = ClassUnavailable
+		}
+		return failure
+	}
+	switch {
+	case call.changesState && wasConnected.Load():
+		return newError(ClassOutcomeUnknown, "outcome unknown: %s: %w", nodeURL, err)
+	case ctx.Err() != nil:
+		return newError(ClassCanceled, "%s: %w", nodeURL, ctx.Err())
+	case errors.As(err, new(*tls.CertificateVerificationError)), errors.As(err, new(tls.RecordHeaderError)):
+		return newError(ClassInvalid, "%s: %w", nodeURL, err)
+	default:
+		return newError(ClassUnavailable, "%s: %w", nodeURL, err)
+	}
+}
+
+func (c *Client) exchangeMessages(ctx context.Context, nodeURL string, call *call) error {
+	body, contentType := io.Reader(bytes.NewReader(call.body)), "application/json"
+	if call.stream != nil {
+		body, contentType = call.stream, "application/octet-stream"
+	}
+	request, err := http.NewRequestWithContext(ctx, call.method, nodeURL+call.path, body)
+	if err != nil {
+		return newError(ClassInvalid, "build request: %w", err)
+	}
+	request.Header.Set("Content-Type", contentType)
+	if call.idempotencyKey != "" {
+		request.Header.Set("Idempotency-Key", call.idempotencyKey)
+		request.GetBody = nil // Otherwise this header makes net/http resend on its own.
+	}
+	if c.options.Password != "" {
+		request.SetBasicAuth(c.options.User, c.options.Password)
+	}
+	response, err := c.transport.RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return readErrorResponse(response)
+	}
+	if hint := response.Header.Get(leaderHeader); hint != "" && !c.options.DisableLeaderTracking {
+		c.router.followLeader(nodeURL, hint)
+	}
+	return call.readResponse(response)
+}
+
+// readErrorResponse trusts only a node's own error document to say that a request was not
+// executed. A proxy's 5xx status proves nothing.
+func readErrorResponse(response *http.Response) error {
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxErrorBodyBytes))
+	if err != nil {
+		return fmt.Errorf("read response with status %s: %w", response.Status, err)
+	}
+	var document struct {
+		Error errorDocument `json:"error_v2"`
+	}
+	if json.Unmarshal(body, &document) == nil && document.Error.Class != "" {
+		return document.Error.convertToError()
+	}
+	err = fmt.Errorf("unexpected status %s: %.200q", response.Status, bytes.TrimSpace(body))
+	if response.StatusCode < http.StatusInternalServerError && response.StatusCode != http.StatusRequestTimeout {
+		return newError(ClassInvalid, "%w", err)
+	}
+	return err
+}
+
+// watchLiveness cancels an attempt whose node is paused or cut off. It leaves a consumed call
+// alone, because no other node could take it over.
+func (c *Client) watchLiveness(ctx context.Context, nodeURL string, watched *call, cancel context.CancelCauseFunc) {
+	for ctx.Err() == nil && !watched.isConsumed.Load() {
+		_, err, _ := c.livenessProbes.Do(nodeURL, func() (any, error) {
+			probeContext, cancelProbe := context.WithTimeout(context.Background(), livenessTimeout)
+			defer cancelProbe()
+			return nil, c.exchangeMessages(probeContext, nodeURL, &call{method: http.MethodGet, path: "/livez", readResponse: discardBody})
+		})
+		// A node that refuses the probe's connection may be finishing its requests before it exits.
+		if errors.Is(err, context.DeadlineExceeded) && !watched.isConsumed.Load() {
+			cancel(fmt.Errorf("no answer to a liveness probe within %v", livenessTimeout))
+		}
+		waitForDelay(ctx, livenessInterval)
+	}
+}
+
+func discardBody(response *http.Response) error {
+	_, err := io.Copy(io.Discard, response.Body)
+	return err
+}

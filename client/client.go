@@ -1,0 +1,88 @@
+// Package client is the Go client of Quorate's HTTP API.
+//
+// A Client sends requests to the leader, fails over between nodes, and retries writes under an
+// idempotency key so that they run at most once. Every error of a request is an *Error, and
+// IsOutcomeUnknown tells whether the request may have changed anything.
+package client
+
+import (
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"quorate/api"
+)
+
+// DefaultRetryTimeout is the default of Options.RetryTimeout.
+const DefaultRetryTimeout = 30 * time.Second
+
+const (
+	dialTimeout           = 3 * time.Second
+	tlsHandshakeTimeout   = 10 * time.Second
+	idleConnectionTimeout = time.Minute // Below the server's, so that the client closes first.
+	maxIdleConnections    = 4096
+)
+
+// Options configures a Client.
+type Options struct {
+	// URLs are the HTTP addresses of one or more nodes, such as https://db1.example.com:4001. An
+	// address without a scheme uses https if TLSConfig is set and http otherwise.
+	URLs []string
+	// User defaults to api.DefaultUser. Credentials are sent only if Password is set.
+	User     string
+	Password string
+	// TLSConfig is used for https URLs. If it is nil, the system's root certificates are trusted.
+	TLSConfig *tls.Config
+	// RetryTimeout is the time after a request's start at which no further attempt begins. It must
+	// be below the cluster's retention of idempotency keys. A context limits the whole request.
+	RetryTimeout time.Duration
+	// DisableRetries sends each request once and generates no idempotency keys.
+	DisableRetries bool
+	// DisableLeaderTracking restricts requests to URLs, whose nodes forward them to the leader.
+	DisableLeaderTracking bool
+}
+
+// Client is a pool of connections to one cluster. It is safe for concurrent use.
+type Client struct {
+	options        Options
+	transport      *http.Transport
+	router         *router
+	livenessProbes singleflight.Group // Keyed by node URL.
+}
+
+// New validates options and returns a Client. It opens no connection.
+func New(options Options) (*Client, error) {
+	if len(options.URLs) == 0 {
+		return nil, errors.New("create client: Options.URLs is empty")
+	}
+	nodeURLs := make([]string, len(options.URLs))
+	for index, address := range options.URLs {
+		nodeURL, err := normalizeURL(address, options.TLSConfig != nil)
+		if err != nil {
+			return nil, err
+		}
+		nodeURLs[index] = nodeURL
+	}
+	options.User = cmp.Or(options.User, api.DefaultUser)
+	options.RetryTimeout = cmp.Or(options.RetryTimeout, DefaultRetryTimeout)
+	return &Client{
+		options: options,
+		router:  &router{nodeURLs: nodeURLs, currentURL: nodeURLs[0]},
+		transport: &http.Transport{
+			DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+			TLSClientConfig:     options.TLSConfig,
+			TLSHandshakeTimeout: tlsHandshakeTimeout,
+			IdleConnTimeout:     idleConnectionTimeout,
+			MaxIdleConnsPerHost: maxIdleConnections,
+			DisableCompression:  true,
+		},
+	}, nil
+}
+
+// Close closes the idle connections.
+func (c *Client) Close() { c.transport.CloseIdleConnections() }

@@ -1,0 +1,148 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+)
+
+// Statement is SQL text with its parameter values.
+//
+// A value is nil, a bool, an integer, a float, a string, a []byte, a time.Time (stored as RFC 3339
+// text), a pointer to one of these, or a driver.Valuer.
+type Statement struct {
+	SQL        string
+	Parameters []any
+	// NamedParameters excludes Parameters. Its keys have no prefix character.
+	NamedParameters map[string]any
+}
+
+// NewStatement returns a statement with positional parameters.
+func NewStatement(sql string, parameters ...any) Statement {
+	return Statement{SQL: sql, Parameters: parameters}
+}
+
+// Mode says whether a request reads or writes.
+type Mode int
+
+// The modes.
+const (
+	ModeAuto  Mode = iota // The node decides from the SQL text.
+	ModeRead              // A statement that writes fails.
+	ModeWrite             // The request becomes one log entry. It may include reads.
+)
+
+var pathsByMode = map[Mode]string{ModeAuto: "/db/request", ModeRead: "/db/query", ModeWrite: "/db/execute"}
+
+// Request is a list of statements that run as one transaction.
+type Request struct {
+	Statements []Statement
+	Mode       Mode
+	// ContinueOnError makes each statement succeed or fail alone. Run then reports a failed
+	// statement only in its Result.Error.
+	ContinueOnError bool
+	// IdempotencyKey makes a repeated write return its first results without running again. It is
+	// printable ASCII without spaces. If it is empty and retries are enabled, a random key is used.
+	IdempotencyKey string
+	// StatementTimeout, if positive, limits the wall time of each statement of a read.
+	StatementTimeout time.Duration
+	// HandleRow, if set, receives each row as it arrives, and Result.Rows stays empty. The request
+	// is not retried after the first row. An error from HandleRow ends the request.
+	HandleRow func(statementIndex int, columns []string, row []any) error
+}
+
+// Response holds one result for each statement that ran.
+type Response struct {
+	Results []Result
+	// Index is the log index of a write, and 0 for a read.
+	Index uint64
+}
+
+// Result is the result of one statement.
+type Result struct {
+	// Columns is empty if the statement has no result columns.
+	Columns []string
+	// Types holds declared types in lower case. For an expression it holds the storage class of
+	// the first value that is not NULL.
+	Types []string
+	// Rows holds the values exactly as stored: nil, int64, float64, string or []byte.
+	Rows         [][]any
+	RowsAffected int64
+	LastInsertID int64
+	// Error is set if the statement failed.
+	Error *Error
+}
+
+// Query runs one read-only statement linearizably.
+func (c *Client) Query(ctx context.Context, sql string, parameters ...any) (Result, error) {
+	return c.runStatement(ctx, ModeRead, NewStatement(sql, parameters...))
+}
+
+// Execute commits one statement, or atomically a script of several.
+func (c *Client) Execute(ctx context.Context, sql string, parameters ...any) (Result, error) {
+	return c.runStatement(ctx, ModeWrite, NewStatement(sql, parameters...))
+}
+
+// ExecuteTransaction commits all statements or none.
+func (c *Client) ExecuteTransaction(ctx context.Context, statements ...Statement) ([]Result, error) {
+	response, err := c.Run(ctx, Request{Statements: statements, Mode: ModeWrite})
+	return response.Results, err
+}
+
+func (c *Client) runStatement(ctx context.Context, mode Mode, statement Statement) (Result, error) {
+	response, err := c.Run(ctx, Request{Statements: []Statement{statement}, Mode: mode})
+	if err != nil {
+		return Result{}, err
+	}
+	return response.Results[0], nil
+}
+
+// Run sends request. If a statement fails and rolls the request back, Run returns that statement's
+// error together with the results, of which the failed statement's is the last.
+func (c *Client) Run(ctx context.Context, request Request) (Response, error) {
+	call, err := c.buildDataCall(&request)
+	if err != nil {
+		return Response{}, err
+	}
+	var response Response
+	call.readResponse = func(httpResponse *http.Response) (err error) {
+		response, err = decodeResponse(httpResponse.Body, &request, call)
+		return err
+	}
+	if err := c.send(ctx, call); err != nil {
+		return Response{}, err
+	}
+	if failure := response.Results[len(response.Results)-1].Error; failure != nil && !request.ContinueOnError {
+		return response, failure
+	}
+	return response, nil
+}
+
+func (c *Client) buildDataCall(request *Request) (*call, error) {
+	path, found := pathsByMode[request.Mode]
+	if !found {
+		return nil, newError(ClassInvalid, "Request.Mode %d is invalid", request.Mode)
+	}
+	path += "?exact&raft_index&errors=v2"
+	if !request.ContinueOnError {
+		path += "&transaction"
+	}
+	if request.StatementTimeout > 0 {
+		path += "&db_timeout=" + url.QueryEscape(request.StatementTimeout.String())
+	}
+	key := request.IdempotencyKey
+	if strings.ContainsFunc(key, func(character rune) bool { return character <= ' ' || character > '~' }) {
+		return nil, newError(ClassInvalid, "Request.IdempotencyKey %q is not printable ASCII without spaces", key)
+	}
+	if key == "" && request.Mode != ModeRead && !c.options.DisableRetries {
+		key = rand.Text()
+	}
+	body, err := encodeStatements(request.Statements)
+	if err != nil {
+		return nil, newError(ClassInvalid, "%w", err)
+	}
+	return &call{method: http.MethodPost, path: path, body: body, idempotencyKey: key, changesState: request.Mode != ModeRead}, nil
+}

@@ -1,0 +1,63 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+)
+
+const (
+	initialBackoff = 5 * time.Millisecond
+	maxBackoff     = 250 * time.Millisecond
+)
+
+// send attempts call until it succeeds, fails permanently or runs out of time.
+func (c *Client) send(ctx context.Context, call *call) error {
+	retryDeadline := time.Now().Add(c.options.RetryTimeout)
+	backoff := initialBackoff
+	mayHaveExecuted := false
+	for attemptCount := 1; ; attemptCount++ {
+		nodeURL := c.router.getURL()
+		failure := c.sendAttempt(ctx, nodeURL, call)
+		if failure == nil {
+			return nil
+		}
+		if failure.Class == ClassUnavailable || failure.Class == ClassOutcomeUnknown {
+			c.router.reportFailure(nodeURL)
+		}
+		// The first attempt may have gone to a leader outside nodeURLs.
+		triedEveryNode := attemptCount > len(c.router.nodeURLs)
+		if c.options.DisableRetries || !failure.isTransient() || call.isConsumed.Load() ||
+			(call.isLocal && triedEveryNode) || time.Now().After(retryDeadline) {
+			return call.concludeFailure(failure, mayHaveExecuted)
+		}
+		mayHaveExecuted = mayHaveExecuted || failure.Class == ClassOutcomeUnknown
+		if triedEveryNode || failure.Class == ClassOverloaded {
+			waitForDelay(ctx, backoff/2+rand.N(backoff/2))
+			backoff = min(2*backoff, maxBackoff)
+		}
+		if ctx.Err() != nil {
+			return call.concludeFailure(newError(ClassCanceled, "%w; last attempt: %v", ctx.Err(), failure.Message), mayHaveExecuted)
+		}
+	}
+}
+
+// concludeFailure returns the error of the whole call. A refusal of the last attempt says nothing
+// about an earlier attempt whose outcome is unknown.
+func (c *call) concludeFailure(failure *Error, mayHaveExecuted bool) *Error {
+	if mayHaveExecuted && failure.Class != ClassOutcomeUnknown {
+		failure.Class = ClassOutcomeUnknown
+		failure.Message = "outcome unknown, because an earlier attempt was not confirmed: " + failure.Message
+	}
+	if failure.Class == ClassOutcomeUnknown {
+		failure.IdempotencyKey = c.idempotencyKey
+	}
+	return failure
+}
+
+func waitForDelay(ctx context.Context, delay time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(delay):
+	}
+}
