@@ -1,0 +1,146 @@
+package workload
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+)
+
+const auditAttemptCount = 5
+
+// Audit is the comparison of the final state of the database with the ledger.
+type Audit struct {
+	AcknowledgedWriteCount int64 `json:"acknowledged_writes"`
+	// UnknownWriteCount is the number of writes whose outcome the client never learned.
+	UnknownWriteCount int64 `json:"unknown_writes"`
+	// InvoicedCents is the total of the new invoices. BilledCents is the growth of all balances.
+	InvoicedCents int64 `json:"invoiced_cents"`
+	BilledCents   int64 `json:"billed_cents"`
+	// Violations are lost, duplicated, partial and altered writes, and writes that were never
+	// sent or were refused.
+	Violations Findings `json:"violations"`
+}
+
+// auditor holds the state of one attempt of AuditDatabase.
+type auditor struct {
+	Audit
+	ledger *Ledger
+	// statuses and balances start as the stored counters. Each inserted row's increment is
+	// subtracted, which must leave the initial counters.
+	statuses, balances []int64
+	isStored           [MaximumSourceCount][]bool
+}
+
+// AuditDatabase checks that the database holds every acknowledged write exactly once, and that each
+// status and balance equals the sum of its events or invoices. No source may be in use. A write
+// that timed out can commit during the audit, which then starts again.
+func (l *Ledger) AuditDatabase(ctx context.Context, database Database) (Audit, error) {
+	before, err := readExtent(ctx, database)
+	if err != nil {
+		return Audit{}, err
+	}
+	for range auditAttemptCount {
+		attempt := &auditor{ledger: l}
+		if err := attempt.compareTables(ctx, database, before); err != nil {
+			return Audit{}, err
+		}
+		after, err := readExtent(ctx, database)
+		if err != nil || after == before {
+			return attempt.Audit, err
+		}
+		before = after
+	}
+	return Audit{}, fmt.Errorf("the freight tables changed during each of %d audits", auditAttemptCount)
+}
+
+func (a *auditor) compareTables(ctx context.Context, database Database, actual extent) (err error) {
+	dataset, initial := a.ledger.dataset, a.ledger.initialExtent
+	if a.statuses, a.balances, err = dataset.readCounters(ctx, database); err != nil {
+		return err
+	}
+	for key, balance := range a.balances {
+		a.BilledCents += balance - a.ledger.accounts[key].initial
+	}
+	for index := range a.isStored {
+		a.isStored[index] = make([]bool, a.ledger.writes[index].length.Load())
+	}
+	newEventCount, err := a.scanInsertedRows(ctx, database, "shipment_events", TrackShipment, initial.lastEventID, actual.lastEventID)
+	if err != nil {
+		return err
+	}
+	newInvoiceCount, err := a.scanInsertedRows(ctx, database, "invoices", BillAccount, initial.lastInvoiceID, actual.lastInvoiceID)
+	if err != nil {
+		return err
+	}
+	a.compareOutcomes()
+	a.compareCounters("status of shipment", a.statuses, a.ledger.shipments)
+	a.compareCounters("balance of account", a.balances, a.ledger.accounts)
+	expected := actual
+	expected.shipmentCount, expected.accountCount = dataset.ShipmentCount, dataset.AccountCount()
+	expected.eventCount, expected.invoiceCount = initial.eventCount+newEventCount, initial.invoiceCount+newInvoiceCount
+	if actual != expected {
+		a.Violations.AddError(fmt.Errorf("table sizes are %+v, expected %+v", actual, expected))
+	}
+	return nil
+}
+
+// scanInsertedRows checks the rows with IDs above previousID and returns their number.
+func (a *auditor) scanInsertedRows(ctx context.Context, database Database, table string, kind Kind, previousID, lastID int64) (rowCount int64, err error) {
+	err = scanRows(ctx, database, "SELECT * FROM "+table+" WHERE", insertedColumnCount, previousID+1, lastID, func(row Row) {
+		rowCount++
+		if err := a.checkInsertedRow(kind, row); err != nil {
+			a.Violations.AddError(fmt.Errorf("row %s of %s: %w", row, table, err))
+		}
+	})
+	return rowCount, err
+}
+
+func (a *auditor) checkInsertedRow(kind Kind, row Row) error {
+	write := Operation{Kind: kind, key: parseInteger(row[1]), timestamp: parseInteger(row[4]), ledger: a.ledger}
+	if a.ledger.findWrite(kind, write.key, write.timestamp) == nil {
+		return errors.New("no such write was sent")
+	}
+	offset := write.timestamp - a.ledger.firstTimestamp
+	isStored := &a.isStored[offset%MaximumSourceCount][offset/MaximumSourceCount]
+	if *isStored {
+		return errors.New("duplicated write")
+	}
+	*isStored = true
+	if kind == TrackShipment {
+		a.statuses[write.key]--
+		return write.checkEvent(row)
+	}
+	shipmentID, amountCents := a.ledger.dataset.computeInvoice(write.key, write.timestamp)
+	a.balances[write.key] -= amountCents
+	a.InvoicedCents += parseInteger(row[3])
+	return cmp.Or(checkInteger("shipment_id", row[2], shipmentID), checkInteger("amount_cents", row[3], amountCents))
+}
+
+func (a *auditor) compareOutcomes() {
+	for sourceIndex := range a.isStored {
+		for writeIndex, isStored := range a.isStored[sourceIndex] {
+			record := a.ledger.writes[sourceIndex].getRecord(int64(writeIndex))
+			timestamp := a.ledger.computeTimestamp(sourceIndex, int64(writeIndex))
+			switch {
+			case record.ceiling.Load() != 0:
+				a.AcknowledgedWriteCount++
+				if !isStored {
+					a.Violations.AddError(fmt.Errorf("lost write: %s %d with timestamp %d was acknowledged", record.kind, record.key, timestamp))
+				}
+			case !record.isRefused:
+				a.UnknownWriteCount++
+			case isStored:
+				a.Violations.AddError(fmt.Errorf("refused write is stored: %s %d with timestamp %d", record.kind, record.key, timestamp))
+			}
+		}
+	}
+}
+
+func (a *auditor) compareCounters(name string, remainders []int64, counters []counter) {
+	for key, remainder := range remainders {
+		if difference := remainder - counters[key].initial; difference != 0 {
+			a.Violations.AddError(fmt.Errorf("partial write: %s %d differs by %d from the sum of its inserted rows", name, key, difference))
+		}
+	}
+}

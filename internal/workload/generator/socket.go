@@ -1,0 +1,119 @@
+package generator
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	dialTimeout = 30 * time.Second
+	// dialConcurrency keeps thousands of reconnections from competing with an election for CPU time.
+	dialConcurrency = 32
+)
+
+// socket is an ordinary connection during the handshake. After detach, it belongs to an event loop:
+// it never blocks, and Read returns EAGAIN, which crypto/tls treats as temporary.
+type socket struct {
+	net.Conn   // Nil after detach.
+	descriptor int
+}
+
+func dialSocket(ctx context.Context, network, address string) (net.Conn, error) {
+	connection, err := new(net.Dialer).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return &socket{Conn: connection}, nil
+}
+
+// detach moves the socket out of the Go runtime's poller.
+func (s *socket) detach() error {
+	defer func() { s.Conn.Close(); s.Conn = nil }()
+	raw, err := s.Conn.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return err
+	}
+	controlError := raw.Control(func(descriptor uintptr) { s.descriptor, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0) })
+	return errors.Join(controlError, err)
+}
+
+func (s *socket) Read(buffer []byte) (int, error) {
+	if s.Conn != nil {
+		return s.Conn.Read(buffer)
+	}
+	byteCount, err := s.transferBytes(unix.SYS_RECVFROM, buffer)
+	if err == nil && byteCount == 0 {
+		err = io.EOF
+	}
+	return byteCount, err
+}
+
+// Write does not queue, because one request always fits in an idle socket's send buffer.
+func (s *socket) Write(buffer []byte) (int, error) {
+	if s.Conn != nil {
+		return s.Conn.Write(buffer)
+	}
+	byteCount, err := s.transferBytes(unix.SYS_SENDTO, buffer)
+	if err == nil && byteCount < len(buffer) {
+		err = io.ErrShortWrite
+	}
+	return byteCount, err
+}
+
+// transferBytes makes a system call that cannot block, so the Go scheduler need not know of it.
+func (s *socket) transferBytes(systemCall uintptr, buffer []byte) (int, error) {
+	byteCount, _, errno := unix.RawSyscall6(systemCall, uintptr(s.descriptor),
+		uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(byteCount), nil
+}
+
+// connection is a detached socket that is ready for requests.
+type connection struct {
+	stream     io.ReadWriter
+	descriptor int
+	address    string
+}
+
+func (c *connection) close() { unix.Close(c.descriptor) }
+
+// openConnection connects to the first of addresses that completes the handshake.
+func (r *Run) openConnection(ctx context.Context, addresses []string) (*connection, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(r.ctx, cancel)()
+	if err := r.dialLimit.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer r.dialLimit.Release(1)
+	defer time.AfterFunc(dialTimeout, cancel).Stop()
+	failure := errors.New("no server address is known")
+	for _, address := range addresses {
+		stream, err := r.options.Protocol.connect(ctx, address)
+		if err != nil {
+			failure = fmt.Errorf("connect to %s: %w", address, err)
+			continue
+		}
+		transport := stream
+		if tlsConnection, isTLS := stream.(*tls.Conn); isTLS {
+			transport = tlsConnection.NetConn()
+		}
+		socket := transport.(*socket)
+		if err := socket.detach(); err != nil {
+			return nil, fmt.Errorf("detach connection to %s: %w", address, err)
+		}
+		return &connection{stream: stream, descriptor: socket.descriptor, address: address}, nil
+	}
+	return nil, failure
+}

@@ -1,0 +1,124 @@
+package workload
+
+import "strconv"
+
+// Kind is one of the five freight transactions.
+type Kind uint8
+
+// The kinds. KindCount is their number.
+const (
+	ReadShipment Kind = iota
+	ReadEvents
+	ReadBalance
+	TrackShipment
+	BillAccount
+	KindCount
+)
+
+// IsWrite reports whether the transaction writes.
+func (k Kind) IsWrite() bool { return k >= TrackShipment }
+
+// String describes the transaction; the key follows it in messages.
+func (k Kind) String() string {
+	return [KindCount]string{"read shipment", "read events of shipment", "read balance of account", "track shipment", "bill account"}[k]
+}
+
+func (k Kind) usesAccount() bool { return k == ReadBalance || k == BillAccount }
+
+// Parameter names a value of an Operation that a statement binds.
+type Parameter uint8
+
+const (
+	parameterKey Parameter = iota
+	parameterTimestamp
+	parameterEventStatus
+	parameterEventLocation
+	parameterInvoiceShipment
+	parameterInvoiceAmount
+)
+
+// IsText reports whether the value is text. All other values are 64-bit integers.
+func (p Parameter) IsText() bool { return p == parameterEventLocation }
+
+// Statement is SQL text whose placeholder $n binds Parameters[n-1].
+type Statement struct {
+	SQL        string
+	Parameters []Parameter
+}
+
+const (
+	updateShipment = "UPDATE shipments SET status = status + 1, updated_at = $1 WHERE id = $2"
+	insertEvent    = "INSERT INTO shipment_events (created_at, shipment_id, status, location) VALUES ($1, $2, $3, $4)"
+	updateAccount  = "UPDATE accounts SET balance_cents = balance_cents + $1 WHERE id = $2"
+	insertInvoice  = "INSERT INTO invoices (amount_cents, account_id, shipment_id, created_at) VALUES ($1, $2, $3, $4)"
+)
+
+// GetStatements returns the statements of the transaction. Each statement of a write changes one
+// row. In DialectSQLite, each placeholder occurs once and in ascending order.
+func (k Kind) GetStatements(dialect Dialect) []Statement {
+	key := []Parameter{parameterKey}
+	switch k {
+	case ReadShipment:
+		return []Statement{{"SELECT * FROM shipments WHERE id = $1", key}}
+	case ReadEvents:
+		return []Statement{{"SELECT * FROM shipment_events WHERE shipment_id = $1 ORDER BY id DESC LIMIT 10", key}}
+	case ReadBalance:
+		return []Statement{{"SELECT balance_cents FROM accounts WHERE id = $1", key}}
+	case TrackShipment:
+		return buildWrite(dialect, updateShipment, insertEvent, parameterTimestamp, parameterKey, parameterEventStatus, parameterEventLocation)
+	default:
+		return buildWrite(dialect, updateAccount, insertInvoice, parameterInvoiceAmount, parameterKey, parameterInvoiceShipment, parameterTimestamp)
+	}
+}
+
+// buildWrite gives PostgreSQL one statement, the form that holds the row lock for the shortest time.
+func buildWrite(dialect Dialect, update, insert string, parameters ...Parameter) []Statement {
+	if dialect == DialectPostgres {
+		return []Statement{{"WITH updated AS (" + update + ") " + insert, parameters}}
+	}
+	return []Statement{{update, parameters[:2]}, {insert, parameters}}
+}
+
+// Operation is one request. A retry sends the same Operation again.
+type Operation struct {
+	Kind Kind
+	// key is a shipment ID or an account ID.
+	key int64
+	// timestamp identifies a write. It is unique in the ledger and is stored in the inserted row.
+	timestamp int64
+	// floor is the least counter value that a read may return.
+	floor  int64
+	ledger *Ledger
+}
+
+// AppendParameter appends the text form of a parameter, which needs no escaping in JSON.
+func (o *Operation) AppendParameter(buffer []byte, parameter Parameter) []byte {
+	value := o.key
+	switch parameter {
+	case parameterTimestamp:
+		value = o.timestamp
+	case parameterEventStatus:
+		return eventStatusField.appendValue(buffer, new(o.ledger.dataset.hashInsertedRow(o.key, o.timestamp)))
+	case parameterEventLocation:
+		return eventLocationField.appendValue(buffer, new(o.ledger.dataset.hashInsertedRow(o.key, o.timestamp)))
+	case parameterInvoiceShipment:
+		value, _ = o.ledger.dataset.computeInvoice(o.key, o.timestamp)
+	case parameterInvoiceAmount:
+		value = o.getIncrement()
+	}
+	return strconv.AppendInt(buffer, value, 10)
+}
+
+// AppendIdempotencyKey appends a key that no other write has.
+func (o *Operation) AppendIdempotencyKey(buffer []byte) []byte {
+	return strconv.AppendInt(append(buffer, o.ledger.idempotencyPrefix...), o.timestamp, 16)
+}
+
+// getIncrement returns the amount that a write adds to its key's counter.
+func (o *Operation) getIncrement() int64 {
+	if o.Kind == TrackShipment {
+		return 1
+	}
+	_, amountCents := o.ledger.dataset.computeInvoice(o.key, o.timestamp)
+	return amountCents
+}
