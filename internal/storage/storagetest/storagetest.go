@@ -1,0 +1,162 @@
+// Package storagetest has a reference model of the page store and helpers for tests that use a store.
+package storagetest
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"quorate/internal/filesystem"
+	"quorate/internal/storage"
+)
+
+const (
+	// Directory is where OpenStore opens a store.
+	Directory = "/pages"
+	// Unpaced is a rate, in bytes per second, that never delays a write.
+	Unpaced = 1 << 40
+)
+
+// RequireNoError ends the test if err is not nil.
+func RequireNoError(t interface {
+	Helper()
+	Fatal(...any)
+}, err error) {
+	if err != nil {
+		t.Helper()
+		t.Fatal(err)
+	}
+}
+
+// MakeOptions returns options with the smallest cache and small segments, so that little data causes
+// eviction, spilling and cleaning.
+func MakeOptions(fileSystem filesystem.FileSystem) storage.Options {
+	return storage.Options{
+		FileSystem:               fileSystem,
+		CacheBytes:               storage.MinCacheBytes,
+		SegmentBytes:             64 << 10,
+		CheckpointBytesPerSecond: Unpaced,
+	}
+}
+
+// OpenStore opens a store that is closed when the test ends. It is in Directory of options.FileSystem
+// or, if that is nil, in a temporary directory.
+func OpenStore(t testing.TB, options storage.Options) *storage.Store {
+	t.Helper()
+	directory := Directory
+	if options.FileSystem == nil {
+		directory = t.TempDir()
+	}
+	store, err := storage.Open(directory, options)
+	RequireNoError(t, err)
+	t.Cleanup(func() { _ = store.Close() })
+	return store
+}
+
+// CheckpointLatest checkpoints the latest version of store.
+func CheckpointLatest(t testing.TB, store *storage.Store) error {
+	version := store.Acquire()
+	defer version.Release()
+	return store.Checkpoint(t.Context(), version)
+}
+
+// MakePage returns the page that seed stands for. Seed 0 gives zeros and a multiple of 16 gives an
+// incompressible page. Other pages compress to about 40%.
+func MakePage(seed uint64) []byte {
+	page := make([]byte, storage.PageSize)
+	randomLength := 1600
+	if seed%16 == 0 {
+		randomLength = storage.PageSize
+	}
+	random := rand.NewPCG(seed, 0)
+	for offset := 0; seed != 0 && offset < randomLength; offset += 8 {
+		binary.LittleEndian.PutUint64(page[offset:], random.Uint64())
+	}
+	return page
+}
+
+// PageReader is a storage.Version or a storage.Writer.
+type PageReader interface {
+	PageCount(space storage.Space) uint32
+	ReadPage(space storage.Space, number uint32, destination []byte) error
+}
+
+// Model holds the MakePage seed of every page of a version.
+type Model [storage.SpaceCount][]uint64
+
+// Clone returns a deep copy.
+func (m *Model) Clone() Model {
+	var clone Model
+	for space, seeds := range m {
+		clone[space] = slices.Clone(seeds)
+	}
+	return clone
+}
+
+// Truncate sets the page count of space in both m and writer.
+func (m *Model) Truncate(writer *storage.Writer, space storage.Space, pageCount uint32) error {
+	m.extendSpace(space, pageCount)
+	m[space] = m[space][:pageCount]
+	return writer.Truncate(space, pageCount)
+}
+
+func (m *Model) extendSpace(space storage.Space, pageCount uint32) {
+	for len(m[space]) < int(pageCount) {
+		m[space] = append(m[space], 0)
+	}
+}
+
+// WritePages writes pageCount pages with consecutive numbers and seeds to both m and writer.
+func (m *Model) WritePages(writer *storage.Writer, space storage.Space, firstNumber, pageCount uint32, firstSeed uint64) error {
+	m.extendSpace(space, firstNumber+pageCount)
+	for offset := range pageCount {
+		number, seed := firstNumber+offset, firstSeed+uint64(offset)
+		m[space][number] = seed
+		if err := writer.WritePage(space, number, MakePage(seed)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// VerifyPage returns an error unless reader has the page of m.
+func (m *Model) VerifyPage(reader PageReader, space storage.Space, number uint32) error {
+	var expectedSeed uint64
+	if int(number) < len(m[space]) {
+		expectedSeed = m[space][number]
+	}
+	actual := bytes.Repeat([]byte{0xff}, storage.PageSize)
+	if err := reader.ReadPage(space, number, actual); err != nil {
+		return err
+	}
+	if !bytes.Equal(actual, MakePage(expectedSeed)) {
+		return fmt.Errorf("page %d of space %d starts with %x, expected the page of seed %d", number, space, actual[:8], expectedSeed)
+	}
+	return nil
+}
+
+// VerifyPages returns an error unless reader has exactly the pages of m.
+func (m *Model) VerifyPages(reader PageReader) error {
+	for space := range storage.Space(storage.SpaceCount) {
+		expectedCount := uint32(len(m[space]))
+		if actualCount := reader.PageCount(space); actualCount != expectedCount {
+			return fmt.Errorf("space %d has %d pages, expected %d", space, actualCount, expectedCount)
+		}
+		for number := range expectedCount + 1 {
+			if err := m.VerifyPage(reader, space, number); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// VerifyLatest returns an error unless the latest version of store has exactly the pages of m.
+func (m *Model) VerifyLatest(store *storage.Store) error {
+	version := store.Acquire()
+	defer version.Release()
+	return m.VerifyPages(version)
+}
