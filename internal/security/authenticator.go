@@ -31,10 +31,10 @@ type Authenticator struct {
 }
 
 type cacheEntry struct {
-	// derivationMutex gives each user one position in the queue for derivations, so that wrong
+	// derivationSlot gives each user one position in the queue for derivations, so that wrong
 	// passwords for one user do not starve the first login of another.
-	derivationMutex sync.Mutex
-	accepted        atomic.Pointer[acceptedPassword]
+	derivationSlot chan struct{}
+	accepted       atomic.Pointer[acceptedPassword]
 }
 
 // acceptedPassword is the salted digest of the normalized password that matched verifier.
@@ -72,7 +72,7 @@ func (a *Authenticator) Authenticate(name, password string) (api.Role, bool) {
 func (a *Authenticator) getEntry(name string) *cacheEntry {
 	entry, found := a.entries.Load(name)
 	if !found {
-		entry, _ = a.entries.LoadOrStore(strings.Clone(name), &cacheEntry{})
+		entry, _ = a.entries.LoadOrStore(strings.Clone(name), &cacheEntry{derivationSlot: make(chan struct{}, 1)})
 	}
 	return entry.(*cacheEntry)
 }
@@ -86,8 +86,8 @@ func (e *cacheEntry) getAccepted(verifier string) *acceptedPassword {
 
 // verifyPassword returns the password that this or a concurrent call found to match verifier, or nil.
 func (a *Authenticator) verifyPassword(entry *cacheEntry, normalizedPassword, verifier string) *acceptedPassword {
-	entry.derivationMutex.Lock()
-	defer entry.derivationMutex.Unlock()
+	entry.derivationSlot <- struct{}{}
+	defer func() { <-entry.derivationSlot }()
 	if accepted := entry.getAccepted(verifier); accepted != nil {
 		return accepted
 	}
