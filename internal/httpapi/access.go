@@ -1,0 +1,81 @@
+package httpapi
+
+import (
+	"encoding/base64"
+	"net/netip"
+	"strings"
+
+	"github.com/valyala/fasthttp"
+
+	"quorate/api"
+)
+
+// checkBrowser refuses what a page of another origin makes a browser send. Such a page could
+// otherwise use a credential-free node, or Basic credentials that the browser has cached.
+func (s *Server) checkBrowser(request *fasthttp.RequestCtx) error {
+	header := &request.Request.Header
+	host := aliasString(header.Host())
+	if s.options.LoopbackOnly && !s.node.RequiresAuthentication() && !isLoopbackHost(host) {
+		return newFailure(kindForbidden, "the Host header %.100q is neither localhost nor a loopback address", host)
+	}
+	site, origin := aliasString(header.Peek("Sec-Fetch-Site")), aliasString(header.Peek("Origin"))
+	if site != "" && site != "same-origin" && site != "none" {
+		return newFailure(kindForbidden, "a browser request with Sec-Fetch-Site %.100q is refused", site)
+	}
+	// Sec-Fetch-Site takes precedence, because a proxy may have rewritten Host.
+	if _, originHost, _ := strings.Cut(origin, "://"); site != "same-origin" && origin != "" && !strings.EqualFold(originHost, host) {
+		return newFailure(kindForbidden, "a browser request from the origin %.100q is refused", origin)
+	}
+	return nil
+}
+
+func isLoopbackHost(host string) bool {
+	if colon := strings.LastIndexByte(host, ':'); colon > strings.LastIndexByte(host, ']') {
+		host = host[:colon]
+	}
+	if strings.EqualFold(host, "localhost") {
+		return true
+	}
+	address, err := netip.ParseAddr(strings.TrimSuffix(strings.TrimPrefix(host, "["), "]"))
+	return err == nil && address.IsLoopback()
+}
+
+// authenticate returns the role of the request's Basic credentials.
+func (s *Server) authenticate(request *fasthttp.RequestCtx) (api.Role, error) {
+	if !s.node.RequiresAuthentication() {
+		return api.RoleAdmin, nil
+	}
+	const scheme = "Basic "
+	authorization := request.Request.Header.Peek("Authorization")
+	if !hasPrefixFold(authorization, scheme) {
+		return "", newFailure(kindUnauthenticated, "a user name and password are required")
+	}
+	connection := getConnection(request.Conn())
+	decoded, err := base64.StdEncoding.AppendDecode(connection.credentialBuffer[:0], authorization[len(scheme):])
+	connection.credentialBuffer = decoded
+	if name, password, found := strings.Cut(aliasString(decoded), ":"); found && err == nil {
+		if role, isValid := s.authenticator.Authenticate(name, password); isValid {
+			return role, nil
+		}
+	}
+	// A wiped node has not yet received the users. A 401 from it would stop a valid client's retries.
+	if status := s.node.GetStatus(); mayLackUsers(&status) {
+		return "", newFailure(kindUnavailable, "the user name or password is wrong, or this node (%s) has not caught up", status.State)
+	}
+	return "", newFailure(kindUnauthenticated, "the user name or password is wrong")
+}
+
+func mayLackUsers(status *api.Status) bool {
+	return !status.Ready && (status.CatchUp == nil || status.CatchUp.Phase != api.PhaseStandby)
+}
+
+func checkRole(role, required api.Role) error {
+	if !role.Includes(required) {
+		return newFailure(kindForbidden, "the request needs the role %s, and the user has the role %s", required, role)
+	}
+	return nil
+}
+
+func hasPrefixFold(value []byte, prefix string) bool {
+	return len(value) >= len(prefix) && strings.EqualFold(aliasString(value[:len(prefix)]), prefix)
+}

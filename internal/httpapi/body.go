@@ -1,0 +1,108 @@
+package httpapi
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"slices"
+	"time"
+	"unicode/utf8"
+
+	"github.com/valyala/fasthttp"
+
+	"quorate/internal/query"
+)
+
+// bodyReader reads a request body. fasthttp's stream reports io.EOF for a body that ends before its
+// Content-Length, which would let "DELETE FROM t" run without its WHERE clause.
+type bodyReader struct {
+	stream         io.Reader
+	remainingBytes int // Negative for a chunked body.
+}
+
+func openBody(request *fasthttp.RequestCtx) bodyReader {
+	if request.RequestBodyStream() == nil {
+		return bodyReader{}
+	}
+	return bodyReader{stream: request.RequestBodyStream(), remainingBytes: request.Request.Header.ContentLength()}
+}
+
+func (r *bodyReader) Read(buffer []byte) (int, error) {
+	if r.remainingBytes == 0 {
+		return 0, io.EOF
+	}
+	count, err := r.stream.Read(buffer)
+	r.remainingBytes -= count
+	if err != nil && (r.remainingBytes > 0 || !errors.Is(err, io.EOF)) {
+		return count, query.NewError(query.ClassInvalid, "the request body is incomplete: %v", err)
+	}
+	return count, err
+}
+
+// readBody reads the whole body into e.body.
+func (e *exchange) readBody(request *fasthttp.RequestCtx) error {
+	reader := openBody(request)
+	var deadline time.Time
+	for {
+		if len(e.body)+max(reader.remainingBytes, 0) > maxBodyBytes {
+			return query.NewError(query.ClassLimit, "the request body exceeds %d bytes", maxBodyBytes)
+		}
+		targetLength := len(e.body) + reader.remainingBytes
+		if reader.remainingBytes < 0 {
+			targetLength = len(e.body) + max(len(e.body)/4, unbudgetedBytes/2)
+		}
+		if err := e.reserveBytes(targetLength); err != nil {
+			return err
+		}
+		e.body = slices.Grow(e.body, targetLength-len(e.body))
+		count, err := reader.Read(e.body[len(e.body):targetLength])
+		e.body = e.body[:len(e.body)+count]
+		switch {
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return err
+		case deadline.IsZero():
+			deadline = time.Now().Add(readTimeout)
+		case time.Now().After(deadline):
+			return query.NewError(query.ClassCanceled, "the request body did not arrive within %v", readTimeout)
+		}
+	}
+}
+
+// reserveBytes raises the memory that the request may use to totalBytes.
+func (e *exchange) reserveBytes(totalBytes int) error {
+	missingBytes := totalBytes - unbudgetedBytes - e.reservedBytes
+	if missingBytes <= 0 {
+		return nil
+	}
+	if !e.server.bufferBudget.TryAcquire(int64(missingBytes)) {
+		return query.NewError(query.ClassOverloaded, "the requests in flight would exceed %d bytes", maxBufferedBytes)
+	}
+	e.reservedBytes += missingBytes
+	return nil
+}
+
+// readDocument decodes the JSON body of an administration request. An empty body counts as {}.
+func readDocument(request *fasthttp.RequestCtx, document any) error {
+	reader := openBody(request)
+	body, err := io.ReadAll(io.LimitReader(&reader, maxDocumentBytes+1))
+	switch {
+	case err != nil || len(body) == 0:
+		return err
+	case len(body) > maxDocumentBytes:
+		return query.NewError(query.ClassLimit, "the request body exceeds %d bytes", maxDocumentBytes)
+	case !utf8.Valid(body):
+		return errInvalidUTF8
+	}
+	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(body, []byte(byteOrderMark))))
+	decoder.DisallowUnknownFields() // A misspelled "incarnation" would widen a removal.
+	if err := decoder.Decode(document); err != nil {
+		return query.NewError(query.ClassInvalid, "request body: %v", err)
+	}
+	if decoder.More() {
+		return query.NewError(query.ClassInvalid, "request body: unexpected text after the JSON document")
+	}
+	return nil
+}

@@ -1,0 +1,106 @@
+package httpapi
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// The low bits of connection.activity.
+const (
+	phaseRunning = iota
+	phaseReading
+	phaseWriting
+	phaseMask = 3
+)
+
+// lingerTimeout is how long a closing connection discards an unread request. Closing with unread
+// input sends a reset, which can make the client miss the response.
+const lingerTimeout = time.Second
+
+// connection is an accepted socket, below TLS. It publishes what it is doing, so that one sweeper
+// can enforce timeouts and no request touches a timer.
+type connection struct {
+	net.Conn // Hides the methods of socket that would bypass Read and Write.
+	socket   *net.TCPConn
+	set      *connectionSet
+	// isSurplus marks a connection beyond the limit, which gets one refusal.
+	isSurplus bool
+	// context ends when the connection closes or its client goes away.
+	context context.Context
+	cancel  context.CancelFunc
+
+	// activity is a phase plus a counter that grows at each change of phase.
+	activity      atomic.Uint64
+	hasUnreadBody atomic.Bool
+
+	// Guarded by set.mutex.
+	sweptActivity uint64
+	stalledTime   time.Duration
+
+	// Used only by the goroutine that serves the connection.
+	coroutine        coroutine
+	credentialBuffer []byte
+}
+
+func getConnection(accepted net.Conn) *connection {
+	if secured, isTLS := accepted.(*tls.Conn); isTLS {
+		accepted = secured.NetConn()
+	}
+	return accepted.(*connection)
+}
+
+func (c *connection) enterPhase(phase uint64) {
+	c.activity.Store((c.activity.Load() | phaseMask) + 1 + phase)
+}
+
+// isUnused reports whether the first Read has not returned.
+func (c *connection) isUnused() bool { return c.activity.Load() <= phaseMask+1+phaseReading }
+
+func (c *connection) Read(buffer []byte) (int, error) {
+	c.enterPhase(phaseReading)
+	defer c.enterPhase(phaseRunning)
+	return c.socket.Read(buffer)
+}
+
+func (c *connection) Write(content []byte) (writtenCount int, err error) {
+	defer c.enterPhase(phaseRunning)
+	for writtenCount < len(content) && err == nil {
+		c.enterPhase(phaseWriting)
+		var count int
+		count, err = c.socket.Write(content[writtenCount:min(len(content), writtenCount+chunkBytes)])
+		writtenCount += count
+	}
+	return writtenCount, err
+}
+
+func (c *connection) Close() error {
+	if c.hasUnreadBody.Swap(false) && c.socket.CloseWrite() == nil && c.socket.SetReadDeadline(time.Now().Add(lingerTimeout)) == nil {
+		_, _ = io.Copy(io.Discard, c.socket)
+	}
+	c.set.remove(c)
+	c.abort()
+	return nil
+}
+
+// abort ends the request in flight. The serving goroutine then calls Close.
+func (c *connection) abort() {
+	c.cancel()
+	c.socket.Close()
+}
+
+// hasClientClosed reads nothing from the socket.
+func (c *connection) hasClientClosed() bool {
+	readyCount := 0
+	if raw, err := c.socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) {
+			readyCount, _ = unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLRDHUP}}, 0)
+		})
+	}
+	return readyCount > 0
+}

@@ -1,0 +1,114 @@
+package httpapi
+
+import (
+	"net/http"
+	"slices"
+
+	"github.com/valyala/fasthttp"
+
+	"quorate/api"
+	"quorate/internal/query"
+	"quorate/internal/sqltext"
+)
+
+// maxCopiedResponseBytes limits the responses that are copied to the connection's own buffer, and
+// therefore the memory that an idle connection retains.
+const maxCopiedResponseBytes = 4 << 10
+
+type dataEndpoint int
+
+const (
+	endpointQuery dataEndpoint = iota
+	endpointExecute
+	endpointRequest
+)
+
+func (s *Server) newDataHandler(endpoint dataEndpoint) handler {
+	return func(request *fasthttp.RequestCtx, role api.Role) error {
+		exchange := acquireExchange(s, getConnection(request.Conn()))
+		err := exchange.readRequest(request)
+		exchange.isWrite = endpoint == endpointExecute || (endpoint == endpointRequest && containsWrite(exchange.request.Statements))
+		if err == nil && exchange.isWrite {
+			err = checkRole(role, api.RoleWrite)
+		}
+		if err != nil || s.pointToLeader(request, exchange.parameters.redirect) {
+			exchange.Close()
+			return err
+		}
+		exchange.respond(request)
+		return nil
+	}
+}
+
+func containsWrite(statements []query.Statement) bool {
+	return slices.ContainsFunc(statements, func(statement query.Statement) bool { return !sqltext.IsReadOnly(statement.SQL) })
+}
+
+// readOptions reads the query string and the headers.
+func (e *exchange) readOptions(request *fasthttp.RequestCtx) error {
+	if err := e.parameters.parse(request.QueryArgs()); err != nil {
+		return err
+	}
+	key := request.Request.Header.Peek("Idempotency-Key")
+	if len(key) > query.MaxIdempotencyKeyBytes {
+		return query.NewError(query.ClassInvalid, "the Idempotency-Key has %d bytes, more than %d", len(key), query.MaxIdempotencyKeyBytes)
+	}
+	e.request = query.Request{Atomic: e.parameters.transaction, IdempotencyKey: aliasString(key), StatementTimeout: e.parameters.statementTimeout}
+	return nil
+}
+
+func (e *exchange) readRequest(request *fasthttp.RequestCtx) (err error) {
+	if err := e.readOptions(request); err != nil {
+		return err
+	}
+	if !request.IsPost() {
+		e.body = append(e.body, request.QueryArgs().Peek("q")...)
+	} else if err := e.readBody(request); err != nil {
+		return err
+	}
+	if err := e.reserveBytes(len(e.body) + estimateDecodedBytes(e.body)); err != nil {
+		return err
+	}
+	e.request.Statements, err = e.decoder.decodeBody(e.body, !request.IsPost() || isPlainText(request))
+	return err
+}
+
+// isPlainText decides whether a body may be SQL text. curl's default content type does not
+// qualify: curl -d @FILE deletes line breaks, so a comment would hide the rest of the script.
+func isPlainText(request *fasthttp.RequestCtx) bool {
+	return hasPrefixFold(request.Request.Header.ContentType(), "text/plain")
+}
+
+// pointToLeader names the leader in the response of any other node. It reports whether it has
+// answered the request with a redirect.
+func (s *Server) pointToLeader(request *fasthttp.RequestCtx, redirects bool) bool {
+	leaderURL := s.findLeaderURL()
+	if leaderURL == "" {
+		return false
+	}
+	request.Response.Header.Set("X-Quorate-Leader", leaderURL)
+	if redirects {
+		request.SetStatusCode(http.StatusMovedPermanently)
+		request.Response.Header.Set("Location", leaderURL+string(request.Path())+"?"+string(request.URI().QueryString()))
+		request.Response.Header.Set("Cache-Control", "no-store")
+	}
+	return redirects
+}
+
+// respond runs the request and sets the response. It takes ownership of e.
+func (e *exchange) respond(request *fasthttp.RequestCtx) {
+	e.connection.coroutine.resume(e)
+	request.SetContentType(contentTypeJSON)
+	switch { // fasthttp closes a body stream.
+	case e.failure != nil:
+		writeFailure(request, e.failure)
+		e.Close()
+	case !e.isComplete:
+		request.SetBodyStream(e, -1)
+	case len(e.chunk) > maxCopiedResponseBytes:
+		request.SetBodyStream(e, len(e.chunk))
+	default:
+		request.SetBody(e.chunk)
+		e.Close()
+	}
+}

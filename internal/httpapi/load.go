@@ -1,0 +1,65 @@
+package httpapi
+
+import (
+	"bytes"
+	"io"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/valyala/fasthttp"
+
+	"quorate/api"
+	"quorate/internal/query"
+	"quorate/internal/sqltext"
+)
+
+// serveLoad runs a plain script as one atomic write, as rqlite clients expect. Anything else (a
+// SQLite file, a dump, any body with the overwrite flag) replaces the database.
+func (s *Server) serveLoad(request *fasthttp.RequestCtx, _ api.Role) error {
+	exchange := acquireExchange(s, getConnection(request.Conn()))
+	source, err := exchange.readLoadRequest(request)
+	if err == nil && source == nil {
+		exchange.respond(request)
+		return nil
+	}
+	defer exchange.Close()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := exchange.parameters.applyTimeout(exchange.connection.context)
+	defer cancel()
+	if err := s.node.Restore(ctx, source, exchange.parameters.overwrite); err != nil {
+		return err
+	}
+	return writeDocument(request, object{"results": []object{{}}}, exchange.parameters.pretty)
+}
+
+// readLoadRequest returns the source of a restore, or nil after it has prepared e.request.
+func (e *exchange) readLoadRequest(request *fasthttp.RequestCtx) (io.Reader, error) {
+	if err := e.readOptions(request); err != nil {
+		return nil, err
+	}
+	body := openBody(request)
+	if !isPlainText(request) || e.parameters.overwrite || body.remainingBytes > maxBodyBytes {
+		return &body, nil
+	}
+	if err := e.readBody(request); err != nil {
+		return nil, err
+	}
+	script := strings.TrimPrefix(aliasString(e.body), byteOrderMark)
+	if strings.HasPrefix(script, "SQLite format 3\x00") || isDump(script) {
+		return bytes.NewReader(e.body), nil
+	}
+	if !utf8.ValidString(script) {
+		return nil, errInvalidUTF8
+	}
+	e.isWrite, e.request.Atomic, e.request.Statements = true, true, []query.Statement{{SQL: script}}
+	return nil, nil
+}
+
+// isDump reports whether script starts with PRAGMA or BEGIN, as the output of SQLite's .dump does.
+// Such a script needs a connection of its own, so it cannot run as a write request.
+func isDump(script string) bool {
+	scanner := sqltext.NewScanner(script)
+	return scanner.Next().IsAny("PRAGMA", "BEGIN")
+}
