@@ -120,6 +120,31 @@ func (v *View) HasSettledVoter(incarnation Incarnation) bool {
 	return v.Members.HasVoter(incarnation) && (!v.IsJoint() || v.OldMembers.HasVoter(incarnation))
 }
 
+// HasSlot reports whether nodeID has a slot in either half of v.
+func (v *View) HasSlot(nodeID NodeID) bool {
+	for member := range v.AllRows {
+		if member.NodeID == nodeID && member.HasSlot {
+			return true
+		}
+	}
+	return false
+}
+
+// CountIntactSlots returns the number of halves of v in which process is intact for a slot.
+func (v *View) CountIntactSlots(process *Process) int {
+	slotCount := 0
+	for member := range v.AllRows {
+		if member.HasSlot && process.IsIntact(member) {
+			slotCount++
+		}
+	}
+	return slotCount
+}
+
+// AllowsColdStart is false for the one-slot view of a recovered cluster: no other node could object
+// to an old image of it, so only its exact incarnation may lead.
+func (v *View) AllowsColdStart() bool { return v.IsStandalone() || v.Members.CountSlots() > 1 }
+
 // AllRows iterates over the rows of the new half and then those of the old half.
 func (v *View) AllRows(yield func(*Member) bool) {
 	for _, half := range [...]Members{v.Members, v.OldMembers} {

@@ -1,0 +1,45 @@
+// Package mutation names the protocol rules that a test can switch off, to prove that the checks
+// notice. Without the build tag "mutation", IsEnabled is constant false and the compiler removes
+// every mutated branch.
+package mutation
+
+// Mutation names the removal of one rule.
+type Mutation string
+
+// Mutations of the safety rules.
+const (
+	SkipJointView             Mutation = "skip-joint-view"
+	ChangeBeforeTermCommit    Mutation = "change-before-term-commit"
+	SkipClusterCheck          Mutation = "skip-cluster-check"
+	SkipRecipientCheck        Mutation = "skip-recipient-check"
+	CountVotesByNodeID        Mutation = "count-votes-by-node-id"
+	CountMatchesByNodeID      Mutation = "count-matches-by-node-id"
+	CountLearners             Mutation = "count-learners"
+	IgnoreToken               Mutation = "ignore-token"
+	KeepLineageAfterRollback  Mutation = "keep-lineage-after-rollback"
+	ForgetVoteAtStart         Mutation = "forget-vote-at-start"
+	SendBeforeSync            Mutation = "send-before-sync"
+	AcknowledgeBeforeSync     Mutation = "acknowledge-before-sync"
+	VoteForOlderLog           Mutation = "vote-for-older-log"
+	CommitOlderTerm           Mutation = "commit-older-term"
+	ColdWithoutAllSlots       Mutation = "cold-without-all-slots"
+	ColdWithoutIntactMajority Mutation = "cold-without-intact-majority"
+	ColdCommitOnMajority      Mutation = "cold-commit-on-majority"
+	ColdWithOneSlot           Mutation = "cold-with-one-slot"
+	IgnoreObjections          Mutation = "ignore-objections"
+	UnpinnedRoster            Mutation = "unpinned-roster"
+	MismatchedCampaigns       Mutation = "mismatched-campaigns"
+	ServeBeforeTermCommit     Mutation = "serve-before-term-commit"
+	ServeWithoutRow           Mutation = "serve-without-row"
+	ReadWithOldRound          Mutation = "read-with-old-round"
+	SkipRollbackCheck         Mutation = "skip-rollback-check"
+	PromoteWithoutCatchUp     Mutation = "promote-without-catch-up"
+)
+
+// Mutations of the liveness rules.
+const (
+	LeadWithoutQuorum  Mutation = "lead-without-quorum"
+	LeadAsDuplicate    Mutation = "lead-as-duplicate"
+	EvictLiveIncumbent Mutation = "evict-live-incumbent"
+	SkipLogAdoption    Mutation = "skip-log-adoption"
+)

@@ -1,0 +1,46 @@
+package raft
+
+import "quorate/internal/membership"
+
+// startElection asks for votes in a new term. With a nil roster only an exact quorum can elect.
+func (c *Core) startElection(roster membership.Roster) {
+	c.startCampaign(roleCandidate)
+	c.roster = roster
+	c.hardState.Term++
+	c.hardState.VotedFor = c.incarnation
+	c.persistHardState()
+	c.countVotes()
+}
+
+func (c *Core) handleVote(message *Message) {
+	candidate, votedFor := message.From.Incarnation(), c.hardState.VotedFor
+	if candidate == c.incarnation {
+		return
+	}
+	isVoteFree := votedFor == membership.Incarnation{} && c.following.leader == nil
+	isGranted := message.Term == c.hardState.Term && (isVoteFree || votedFor == candidate) && c.isLogAcceptable(message.Last)
+	if isGranted && isVoteFree {
+		c.hardState.VotedFor = candidate
+		c.persistHardState()
+		c.becomeFollower()
+		c.resetElectionDeadline()
+	}
+	c.sendTo(message.From, Message{Kind: MessageVoteReply, IsGranted: isGranted})
+}
+
+func (c *Core) handleVoteReply(message *Message) {
+	if c.role == roleCandidate && message.Term == c.hardState.Term && message.IsGranted {
+		c.campaign.recordAnswer(Answer{Process: message.From, IsGranted: true})
+		c.countVotes()
+	}
+}
+
+func (c *Core) countVotes() {
+	view := c.log.latestView()
+	if view.Index == 0 {
+		view = buildBootstrapView(c.roster)
+	}
+	if view.HasQuorum(c.roster, c.campaign.hasGranted) {
+		c.becomeLeader()
+	}
+}

@@ -1,0 +1,48 @@
+package raft
+
+// commitThrough advances the commit index to index.
+func (c *Core) commitThrough(index Index) {
+	if index > c.log.commit {
+		c.log.commit = index
+		c.adoptClusterID(c.log.latestView().ClusterID)
+	}
+}
+
+// TakeCommitted returns the next committed entries, of about maxBytes at most. It returns nil if
+// there are none or the database is unusable. The entries are immutable.
+func (c *Core) TakeCommitted(maxBytes int) []Entry {
+	if c.log.delivered >= c.log.commit || !c.isDatabaseUsable || c.err != nil {
+		return nil
+	}
+	entries := c.readEntries(c.log.delivered+1, c.log.commit, maxBytes)
+	c.log.delivered += Index(len(entries))
+	return entries
+}
+
+// readEntries stops c and returns nil if the log is unreadable.
+func (c *Core) readEntries(first, last Index, maxBytes int) []Entry {
+	entries, err := c.log.readEntries(first, last, maxBytes)
+	if err != nil {
+		c.stopWithError(err)
+	}
+	return entries
+}
+
+// ReportApplied tells c that the database reflects the log up to index.
+func (c *Core) ReportApplied(index Index) {
+	c.log.applied = max(c.log.applied, min(index, c.log.delivered))
+	if c.role == roleLeader {
+		c.leadership.self.applied = c.log.applied
+	}
+}
+
+// SetDatabaseUsable records whether the database can apply entries and serve. While it cannot, the
+// process still stores entries and votes, but it neither leads nor campaigns, and it needs a snapshot.
+func (c *Core) SetDatabaseUsable(isUsable bool) {
+	c.isDatabaseUsable = isUsable
+	if !isUsable && c.role == roleLeader {
+		c.resignLeadership()
+	} else if !isUsable && c.role == roleCandidate {
+		c.becomeFollower()
+	}
+}
