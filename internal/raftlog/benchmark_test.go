@@ -1,0 +1,96 @@
+package raftlog
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/klauspost/compress/s2"
+
+	"quorate/internal/filesystem"
+	"quorate/internal/raft"
+)
+
+// generateFreightEntries imitates logged transactions: SQL text, a key, a seed, a time and parameters.
+func generateFreightEntries(count int) []raft.Entry {
+	random := rand.New(rand.NewPCG(1, 0))
+	entries := make([]raft.Entry, count)
+	for position := range entries {
+		text := "UPDATE shipments SET status = ?, version = version + 1, updated_at = unixepoch() WHERE id = ?;" +
+			"INSERT INTO shipment_events (shipment_id, status, location, created_at) VALUES (?, ?, ?, unixepoch())"
+		if random.IntN(10) < 3 {
+			text = "INSERT INTO invoices (account_id, shipment_id, amount_cents, created_at) VALUES (?, ?, ?, unixepoch());" +
+				"UPDATE accounts SET balance_cents = balance_cents + ? WHERE id = ?"
+		}
+		data := fmt.Appendf(byteOrder.AppendUint64(nil, random.Uint64()), "%016x%016x %d %s %d in_transit depot-%d",
+			random.Uint64(), random.Uint64(), 1800000000000+position, text, random.IntN(1e6), random.IntN(500))
+		entries[position] = raft.Entry{Term: 1, Kind: raft.EntryCommand, Data: data}
+	}
+	return entries
+}
+
+func appendEntries(b *testing.B, log *Log, entries []raft.Entry) {
+	for position := range entries {
+		entries[position].Index = log.state.LastIndex + 1 + raft.Index(position)
+	}
+	if err := log.Persist([]raft.Write{{Entries: entries}}); err != nil {
+		b.Fatal(err)
+	}
+}
+
+func BenchmarkCompression(b *testing.B) {
+	for _, count := range []int{1, 2, 4, 16, 64} {
+		b.Run(fmt.Sprintf("entries=%d", count), func(b *testing.B) {
+			payload := appendWrite(nil, raft.Write{Entries: generateFreightEntries(count)})
+			var compressed []byte
+			for b.Loop() {
+				compressed = s2.Encode(compressed[:cap(compressed)], payload)
+			}
+			b.ReportMetric(float64(len(payload)), "raw-bytes")
+			b.ReportMetric(float64(len(compressed)), "stored-bytes")
+		})
+	}
+}
+
+func BenchmarkPersist(b *testing.B) {
+	for _, isMaintained := range []bool{false, true} {
+		b.Run(fmt.Sprintf("maintained=%t", isMaintained), func(b *testing.B) {
+			log := openIntactLog(b, Config{FileSystem: filesystem.OS{}, Directory: b.TempDir()})
+			defer log.Close()
+			entries := generateFreightEntries(16)
+			b.ReportAllocs()
+			for iteration := 0; b.Loop(); iteration++ {
+				if isMaintained && iteration%1000 == 0 {
+					b.StopTimer()
+					finishMaintenance(b, log)
+					b.StartTimer()
+				}
+				appendEntries(b, log, entries)
+			}
+		})
+	}
+}
+
+func BenchmarkRetained512MiB(b *testing.B) {
+	config := Config{FileSystem: filesystem.OS{}, Directory: b.TempDir()}
+	log, entries := openIntactLog(b, config), generateFreightEntries(4000)
+	for log.RetainedBytes() < 519<<20 {
+		appendEntries(b, log, entries)
+	}
+	finishMaintenance(b, log)
+	b.Run("read", func(b *testing.B) {
+		b.SetBytes(1 << 20)
+		for b.Loop() {
+			_, err := log.ReadEntries(1+rand.N(log.state.LastIndex/2), log.state.LastIndex, 1<<20)
+			requireNoError(b, err)
+		}
+	})
+	requireNoError(b, log.Close())
+	for _, config.VerifyAll = range []bool{false, true} {
+		b.Run(fmt.Sprintf("open/verify-all=%t", config.VerifyAll), func(b *testing.B) {
+			for b.Loop() {
+				requireNoError(b, openIntactLog(b, config).Close())
+			}
+		})
+	}
+}
