@@ -1,0 +1,76 @@
+package pgwire
+
+import (
+	"context"
+	"crypto/subtle"
+	"math/rand/v2"
+	"net"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const disconnectCheckInterval = time.Second
+
+func (s *Server) allocateProcessIDLocked() int32 {
+	for {
+		if processID := rand.Int32(); processID != 0 && s.connections[processID] == nil {
+			return processID
+		}
+	}
+}
+
+// handleCancelRequest cancels the request in flight on the connection that the arguments identify.
+func (s *Server) handleCancelRequest(processID int32, secretKey []byte) {
+	s.mutex.Lock()
+	c := s.connections[processID]
+	s.mutex.Unlock()
+	if c != nil && subtle.ConstantTimeCompare(c.secretKey[:], secretKey) == 1 && c.isBusy() {
+		c.cancelRequest()
+	}
+}
+
+// cancelDisconnectedRequests ends long requests whose client has gone. A connection does not read
+// while it waits for the node, so it cannot notice that itself.
+func (s *Server) cancelDisconnectedRequests(ctx context.Context) {
+	for ticks := time.Tick(disconnectCheckInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		for _, c := range s.listConnections() {
+			count := c.transitionCount.Load()
+			if c.checkedTransitionCount.Swap(count) == count && c.isBusy() && isClosedByPeer(c.rawSocket) {
+				c.cancelRequest()
+			}
+		}
+	}
+}
+
+func isClosedByPeer(socket net.Conn) (isClosed bool) {
+	provider, hasDescriptor := socket.(syscall.Conn)
+	if !hasDescriptor {
+		return false
+	}
+	if rawConnection, err := provider.SyscallConn(); err == nil {
+		_ = rawConnection.Control(func(descriptor uintptr) {
+			eventCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLRDHUP}}, 0)
+			isClosed = eventCount > 0
+		})
+	}
+	return isClosed
+}
+
+func (c *connection) isBusy() bool { return c.transitionCount.Load()%2 == 1 }
+
+// cancelRequest may be called from any goroutine.
+func (c *connection) cancelRequest() { (*c.cancel.Load())() }
+
+// renewContext replaces the context that all requests share until one of them is canceled.
+func (c *connection) renewContext() {
+	ctx, cancel := context.WithCancel(context.Background())
+	c.ctx = ctx
+	c.cancel.Store(&cancel)
+}

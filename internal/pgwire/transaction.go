@@ -1,0 +1,142 @@
+package pgwire
+
+import (
+	"quorate/internal/pgwire/command"
+	"quorate/internal/pgwire/sqlstate"
+	"quorate/internal/pgwire/wire"
+	"quorate/internal/query"
+	"quorate/internal/service"
+)
+
+type transactionStatus uint8
+
+const (
+	// statusIdle means outside BEGIN. The statements before a Sync form an implicit transaction.
+	statusIdle transactionStatus = iota
+	statusInBlock
+	// statusFailed means that a block accepts only COMMIT, ROLLBACK and ROLLBACK TO.
+	statusFailed
+)
+
+// getIndicator returns the status byte of ReadyForQuery.
+func (s transactionStatus) getIndicator() byte { return "ITE"[s] }
+
+// transaction is the state of the client's current transaction, implicit or explicit.
+type transaction struct {
+	status transactionStatus
+	// hasStatements and changesSchema cover the SQL statements that ran or are queued.
+	hasStatements, changesSchema bool
+
+	// interactive is nil until results are needed before the end of the transaction.
+	interactive service.Transaction
+	savepoints  []savepoint
+	// activeCursor is the cursor whose call of interactive.Run is suspended, or nil.
+	activeCursor *cursor
+
+	// idempotencyKey outlives a committed transaction without statements, unless isKeyLocal.
+	idempotencyKey []byte
+	isKeyLocal     bool
+	// conflictCount counts the conflicts since the last interactive transaction that committed.
+	conflictCount int
+}
+
+func (t *transaction) checkCommand(kind command.Kind) error {
+	if t.status != statusFailed || kind == command.KindCommit || kind == command.KindRollback ||
+		kind == command.KindRollbackTo || kind == command.KindEmpty {
+		return nil
+	}
+	return sqlstate.NewError(sqlstate.InFailedTransaction, "current transaction is aborted, commands ignored until end of transaction block")
+}
+
+// executeCommand queues a SQL statement if possible, and runs anything else at once.
+func (c *connection) executeCommand(run *execution) error {
+	if err := c.transaction.checkCommand(run.Kind); err != nil {
+		return err
+	}
+	if run.Kind != command.KindSQL {
+		return c.executeSessionCommand(run)
+	}
+	if err := c.authorizeStatement(run.IsWrite); err != nil {
+		return err
+	}
+	c.transaction.hasStatements = true
+	c.transaction.changesSchema = c.transaction.changesSchema || run.ChangesSchema
+	if c.transaction.interactive != nil {
+		return c.runInteractively(run)
+	}
+	c.enqueueExecution(run)
+	return nil
+}
+
+// completeStatements handles Sync and the end of a simple query.
+func (c *connection) completeStatements() error {
+	if c.transaction.status == statusIdle {
+		return c.commitTransaction()
+	}
+	return c.runQueueInteractively()
+}
+
+func (c *connection) commitTransaction() error {
+	err := c.runQueue()
+	if err != nil {
+		return err
+	}
+	if interactive := c.transaction.interactive; interactive != nil {
+		c.closeAllPortals()
+		if err = interactive.Commit(c.ctx, wire.AliasString(c.transaction.idempotencyKey)); err == nil {
+			c.transaction.conflictCount = 0
+		}
+	}
+	c.endTransaction(err == nil)
+	return err
+}
+
+// runQueueBeforeRollback produces the results of the queued statements without committing them.
+func (c *connection) runQueueBeforeRollback() error {
+	if c.queue.hasWrite {
+		return c.runQueueInteractively()
+	}
+	return c.runQueue()
+}
+
+// endTransaction discards whatever has not been committed. The queue is empty.
+func (c *connection) endTransaction(isCommitted bool) {
+	t := &c.transaction
+	c.releaseTransaction()
+	c.settings.EndTransaction(isCommitted)
+	if t.hasStatements || t.isKeyLocal || !isCommitted {
+		t.idempotencyKey = t.idempotencyKey[:0]
+	}
+	t.status, t.hasStatements, t.changesSchema, t.savepoints = statusIdle, false, false, nil
+	c.encoder.run = execution{}
+}
+
+// releaseTransaction frees what the transaction holds in the node.
+func (c *connection) releaseTransaction() {
+	c.closeAllPortals()
+	if c.transaction.interactive != nil {
+		c.transaction.interactive.Rollback()
+		c.transaction.interactive = nil
+	}
+}
+
+// reportError aborts the transaction and sends err, after the results of the queued statements. If
+// one of those fails, its error is the earlier one and replaces err.
+func (c *connection) reportError(err error) {
+	if queueError := c.runQueueBeforeRollback(); queueError != nil {
+		err = queueError
+	}
+	t := &c.transaction
+	if query.GetClass(err) == query.ClassConflict {
+		t.conflictCount++
+	}
+	if t.status == statusIdle {
+		c.endTransaction(false)
+	} else if t.status = statusFailed; len(t.savepoints) == 0 {
+		c.releaseTransaction()
+	}
+	c.isSkipping, c.portals.undescribed = true, nil
+	c.output.buffer = wire.AppendError(c.output.buffer, sqlstate.ConvertError(err))
+	// A client may wait for this after a Flush, which is now skipped.
+	c.flushOutput()
+}
