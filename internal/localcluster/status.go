@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -44,7 +45,7 @@ func (n *Node) GetStatus(ctx context.Context) (api.Status, error) {
 // WaitForStatus waits until the node's status satisfies condition, and returns that status.
 func (n *Node) WaitForStatus(ctx context.Context, condition func(api.Status) bool) (api.Status, error) {
 	var status api.Status
-	err := waitUntil(ctx, []*Node{n}, func() (err error) {
+	err := WaitUntil(ctx, []*Node{n}, func() (err error) {
 		status, err = n.checkStatus(ctx, condition)
 		return err
 	})
@@ -69,7 +70,7 @@ func (n *Node) checkStatus(ctx context.Context, condition func(api.Status) bool)
 // returns the one with the highest term.
 func (c *Cluster) FindLeader(ctx context.Context) (*Node, error) {
 	var leader *Node
-	err := waitUntil(ctx, nil, func() (err error) {
+	err := WaitUntil(ctx, nil, func() (err error) {
 		leader, _, err = c.getLeader(ctx)
 		return err
 	})
@@ -102,36 +103,43 @@ func (c *Cluster) getLeader(ctx context.Context) (*Node, map[*Node]api.Status, e
 // WaitForFullStrength waits until the leader's view has its target number of voters, and each of
 // them is the incarnation of a running, ready process. It fails at once if a node exits unexpectedly.
 func (c *Cluster) WaitForFullStrength(ctx context.Context) error {
-	return waitUntil(ctx, c.Nodes(), func() error {
-		leader, statuses, err := c.getLeader(ctx)
-		if err != nil {
-			return err
-		}
-		return checkFullStrength(statuses[leader], statuses)
-	})
+	_, _, err := c.FindVoters(ctx)
+	return err
 }
 
-func checkFullStrength(leaderStatus api.Status, statuses map[*Node]api.Status) error {
-	var failures []error
-	voterCount := 0
-	for node, status := range statuses {
-		isVoter := slices.ContainsFunc(leaderStatus.Members, func(member api.MemberStatus) bool {
+// FindVoters is WaitForFullStrength, and returns the leader and the other voters.
+func (c *Cluster) FindVoters(ctx context.Context) (leader *Node, followers []*Node, err error) {
+	err = WaitUntil(ctx, c.Nodes(), func() (err error) {
+		var statuses map[*Node]api.Status
+		if leader, statuses, err = c.getLeader(ctx); err == nil {
+			followers, err = c.listReadyFollowers(leader, statuses)
+		}
+		return err
+	})
+	return leader, followers, err
+}
+
+// listReadyFollowers returns an error unless the cluster is at full strength.
+func (c *Cluster) listReadyFollowers(leader *Node, statuses map[*Node]api.Status) (followers []*Node, err error) {
+	for _, node := range c.Nodes() {
+		status := statuses[node]
+		isVoter := slices.ContainsFunc(statuses[leader].Members, func(member api.MemberStatus) bool {
 			return member.Role == api.MemberVoter && member.Incarnation == status.Incarnation
 		})
-		if isVoter && status.Ready {
-			voterCount++
-		} else {
-			failures = append(failures, fmt.Errorf("node %s is in state %q: %s", node.ID, status.State, status.Reason))
+		if !isVoter || !status.Ready {
+			err = errors.Join(err, fmt.Errorf("node %s is in state %s: %s", node.ID, cmp.Or(status.State, "unreachable"), status.Reason))
+		} else if node != leader {
+			followers = append(followers, node)
 		}
 	}
-	if voterCount >= max(1, leaderStatus.TargetVoterCount) {
-		return nil
+	if expected := statuses[leader].TargetVoterCount; len(followers)+1 < expected {
+		return nil, errors.Join(fmt.Errorf("%d of %d voters are ready", len(followers)+1, expected), err)
 	}
-	return errors.Join(fmt.Errorf("%d of %d voters are ready", voterCount, leaderStatus.TargetVoterCount), errors.Join(failures...))
+	return followers, nil
 }
 
-// waitUntil polls until check returns nil, one of requiredNodes exits unexpectedly or ctx ends.
-func waitUntil(ctx context.Context, requiredNodes []*Node, check func() error) error {
+// WaitUntil polls until check returns nil, one of requiredNodes exits unexpectedly or ctx ends.
+func WaitUntil(ctx context.Context, requiredNodes []*Node, check func() error) error {
 	var lastFailure error
 	for {
 		failure := check()

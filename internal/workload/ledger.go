@@ -115,7 +115,7 @@ func (l *Ledger) findWrite(kind Kind, key, timestamp int64) *writeRecord {
 }
 
 func (o *Operation) getCounter() *counter {
-	if o.Kind.usesAccount() {
+	if o.Kind.UsesAccount() {
 		return &o.ledger.accounts[o.key]
 	}
 	return &o.ledger.shipments[o.key]

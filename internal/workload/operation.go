@@ -23,22 +23,24 @@ func (k Kind) String() string {
 	return [KindCount]string{"read shipment", "read events of shipment", "read balance of account", "track shipment", "bill account"}[k]
 }
 
-func (k Kind) usesAccount() bool { return k == ReadBalance || k == BillAccount }
+// UsesAccount reports whether the key is an account ID rather than a shipment ID.
+func (k Kind) UsesAccount() bool { return k == ReadBalance || k == BillAccount }
 
 // Parameter names a value of an Operation that a statement binds.
 type Parameter uint8
 
+// The parameters.
 const (
-	parameterKey Parameter = iota
-	parameterTimestamp
-	parameterEventStatus
-	parameterEventLocation
-	parameterInvoiceShipment
-	parameterInvoiceAmount
+	ParameterKey Parameter = iota
+	ParameterTimestamp
+	ParameterEventStatus
+	ParameterEventLocation
+	ParameterInvoiceShipment
+	ParameterInvoiceAmount
 )
 
 // IsText reports whether the value is text. All other values are 64-bit integers.
-func (p Parameter) IsText() bool { return p == parameterEventLocation }
+func (p Parameter) IsText() bool { return p == ParameterEventLocation }
 
 // Statement is SQL text whose placeholder $n binds Parameters[n-1].
 type Statement struct {
@@ -56,7 +58,7 @@ const (
 // GetStatements returns the statements of the transaction. Each statement of a write changes one
 // row. In DialectSQLite, each placeholder occurs once and in ascending order.
 func (k Kind) GetStatements(dialect Dialect) []Statement {
-	key := []Parameter{parameterKey}
+	key := []Parameter{ParameterKey}
 	switch k {
 	case ReadShipment:
 		return []Statement{{"SELECT * FROM shipments WHERE id = $1", key}}
@@ -65,9 +67,9 @@ func (k Kind) GetStatements(dialect Dialect) []Statement {
 	case ReadBalance:
 		return []Statement{{"SELECT balance_cents FROM accounts WHERE id = $1", key}}
 	case TrackShipment:
-		return buildWrite(dialect, updateShipment, insertEvent, parameterTimestamp, parameterKey, parameterEventStatus, parameterEventLocation)
+		return buildWrite(dialect, updateShipment, insertEvent, ParameterTimestamp, ParameterKey, ParameterEventStatus, ParameterEventLocation)
 	default:
-		return buildWrite(dialect, updateAccount, insertInvoice, parameterInvoiceAmount, parameterKey, parameterInvoiceShipment, parameterTimestamp)
+		return buildWrite(dialect, updateAccount, insertInvoice, ParameterInvoiceAmount, ParameterKey, ParameterInvoiceShipment, ParameterTimestamp)
 	}
 }
 
@@ -95,15 +97,15 @@ type Operation struct {
 func (o *Operation) AppendParameter(buffer []byte, parameter Parameter) []byte {
 	value := o.key
 	switch parameter {
-	case parameterTimestamp:
+	case ParameterTimestamp:
 		value = o.timestamp
-	case parameterEventStatus:
+	case ParameterEventStatus:
 		return eventStatusField.appendValue(buffer, new(o.ledger.dataset.hashInsertedRow(o.key, o.timestamp)))
-	case parameterEventLocation:
+	case ParameterEventLocation:
 		return eventLocationField.appendValue(buffer, new(o.ledger.dataset.hashInsertedRow(o.key, o.timestamp)))
-	case parameterInvoiceShipment:
+	case ParameterInvoiceShipment:
 		value, _ = o.ledger.dataset.computeInvoice(o.key, o.timestamp)
-	case parameterInvoiceAmount:
+	case ParameterInvoiceAmount:
 		value = o.getIncrement()
 	}
 	return strconv.AppendInt(buffer, value, 10)

@@ -68,7 +68,7 @@ func (s *Source) DrawKind() Kind {
 // before it sends the request.
 func (s *Source) IssueOperation(kind Kind) Operation {
 	keys := &s.shipmentKeys
-	if kind.usesAccount() {
+	if kind.UsesAccount() {
 		keys = &s.accountKeys
 	}
 	return s.ledger.issueOperation(s.index, kind, keys.drawKey(s.random))

@@ -143,6 +143,14 @@ func (r *Run) WaitUntil(ctx context.Context, elapsed time.Duration) error {
 // second some milliseconds after it has ended.
 func (r *Run) GetSample(first, end int) Sample { return r.timeline.summarizeRange(first, end) }
 
+// WaitForWrite waits until another write is acknowledged, or ctx ends.
+func (r *Run) WaitForWrite(ctx context.Context) (err error) {
+	for previous := r.stalls.lastWrite.Load(); err == nil && r.stalls.lastWrite.Load() == previous; {
+		err = r.WaitUntil(ctx, r.GetElapsed()+sweepInterval)
+	}
+	return err
+}
+
 // TakeLongestStall returns the longest gap between acknowledged writes that is still open or has
 // ended since the previous call.
 func (r *Run) TakeLongestStall() time.Duration {

@@ -1,0 +1,109 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"quorate/api"
+	"quorate/internal/bench"
+	"quorate/internal/security"
+)
+
+func init() { registerCommand(newBenchCommand) }
+
+func newBenchCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "bench",
+		Short: "Measure the freight workload and check every answer",
+		Long: `Measure the freight workload and check every answer.
+
+Without --url or a PostgreSQL flag, it starts a temporary local cluster. Otherwise it creates the
+freight tables in the given database and leaves them there. Lists in --protocol, --mix, --rate and
+--connections run every combination on the same data. The exit status is 1 if a check fails.`,
+		Example: `  quorate bench --shipments 5000000 --churn --duration 30m --output-dir results
+  quorate bench --rate 0 --mix reads,writes --connections 64,256
+  quorate bench --url http://127.0.0.1:4001 --shipments 50000 --rate 2000 --connections 50`,
+	}
+	options, flags := newBenchOptions(), command.Flags()
+	listCases := addCaseFlags(flags)
+	addFreightFlags(flags, options)
+	addLocalPostgresFlags(flags, &options.Postgres)
+	flags.DurationVar(&options.Duration, "duration", time.Minute, "measured time of each case")
+	flags.IntVar(&options.ReportSeconds, "report-seconds", 10, "period of progress lines; 0 turns them off")
+	flags.BoolVar(&options.CaptureProfiles, "cpu-profile", false, "save CPU profiles of the leader and the generator in --output-dir")
+	hasChurn := flags.Bool("churn", false, "wipe, restore and move the local nodes during the run")
+	churnInterval := flags.Duration("churn-interval", 18*time.Second, "time between the replacements of --churn")
+	flags.StringVar(&options.PostgresURL, "postgres-url", "", "connection string of a running PostgreSQL server to measure")
+	flags.StringSliceVar(&options.Client.URLs, "url", nil, "HTTP URLs of a running cluster to measure")
+	flags.StringVar(&options.Client.User, "user", api.DefaultUser, "user name for --url")
+	passwordPath := flags.String("password-file", "", "file that holds the password for --url")
+	caPath := flags.String("ca-file", "", "CA certificate for --url")
+	command.AddCommand(newCompareCommand(), newFailoverCommand())
+	defineBenchCommand(command, options, func(ctx context.Context) (_ benchOutcome, err error) {
+		options.Cases = listCases()
+		if *hasChurn {
+			options.ChurnInterval = *churnInterval
+		}
+		if *passwordPath != "" {
+			options.Client.Password, err = security.ReadPasswordFile(*passwordPath)
+		}
+		if *caPath != "" && err == nil {
+			options.Client.TLSConfig = &tls.Config{}
+			options.Client.TLSConfig.RootCAs, err = security.ReadCAFile(*caPath)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return bench.Run(ctx, *options)
+	})
+	command.MarkFlagsMutuallyExclusive("url", "postgres-url", "postgres-prefix", "tls")
+	return command
+}
+
+func newCompareCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "compare",
+		Short:   "Compare throughput with replicated PostgreSQL in alternating runs",
+		Example: "  quorate bench compare --postgres-prefix /usr/lib/postgresql/18 --output-dir results",
+	}
+	var compare bench.CompareOptions
+	options, flags := newBenchOptions(), command.Flags()
+	addFreightFlags(flags, options)
+	addLocalPostgresFlags(flags, &options.Postgres)
+	cobra.CheckErr(command.MarkFlagRequired("postgres-prefix"))
+	flags.DurationVar(&options.Duration, "duration", 10*time.Second, "measured time at each connection count")
+	flags.StringSliceVar(&compare.CaseNames, "cases", bench.ListComparedCases(), "cases to compare")
+	flags.IntSliceVar(&compare.ConnectionCounts, "connections", []int{32, 64, 128, 256, 512, ratedConnectionCount}, "numbers of connections; each system's best counts")
+	flags.IntVar(&compare.RoundCount, "rounds", 3, "number of runs of each system")
+	flags.BoolVar(&compare.UsePgbench, "pgbench", true, "repeat the first round's best cases with pgbench")
+	return defineBenchCommand(command, options, func(ctx context.Context) (benchOutcome, error) {
+		return bench.Compare(ctx, *options, compare)
+	})
+}
+
+func newFailoverCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "failover",
+		Short: "Measure write stalls and recovery times under load",
+		Long: `Measure write stalls and recovery times under load, on a temporary local cluster.
+
+Scenarios:
+  kill, terminate, pause  the leader gets SIGKILL, SIGTERM or SIGSTOP
+  transfer                the leader is asked to transfer leadership
+  restart, reboot, wipe   a follower loses its process, its continuity token or its disk
+  promotion               the leader and a follower are killed as soon as a wiped node is a voter
+  standby                 a follower is killed and a standby learner takes its slot`,
+	}
+	options, flags := newBenchOptions(), command.Flags()
+	listCases := addCaseFlags(flags)
+	addFreightFlags(flags, options)
+	scenarioNames := flags.StringSlice("scenarios", bench.ListScenarios(), "scenarios to run")
+	trialCount := flags.Int("trials", 20, "number of trials of each scenario")
+	return defineBenchCommand(command, options, func(ctx context.Context) (benchOutcome, error) {
+		options.Cases = listCases()
+		return bench.MeasureFailover(ctx, *options, *scenarioNames, *trialCount)
+	})
+}

@@ -1,0 +1,125 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+	"golang.org/x/term"
+
+	"quorate/internal/bench"
+	"quorate/internal/workload"
+)
+
+const (
+	ratedConnectionCount = 2000
+	defaultVoterCount    = 5
+)
+
+var errBenchmarkInterrupted = errors.New("interrupted; the local nodes were stopped and their temporary files removed")
+
+// newBenchOptions returns the defaults that the bench commands and the demo share.
+func newBenchOptions() *bench.Options {
+	options := &bench.Options{ShipmentCount: 1_000_000, Warmup: 3 * time.Second, RequestTimeout: 5 * time.Second}
+	options.Cluster.NodeCount, options.RecoveryTimeout = defaultVoterCount, 3*time.Minute
+	return options
+}
+
+// completeBenchOptions sets the options that depend on the running process.
+func completeBenchOptions(options *bench.Options, progress io.Writer) (err error) {
+	file, isFile := progress.(*os.File)
+	options.Progress, options.ShowProgressBar = progress, isFile && term.IsTerminal(int(file.Fd()))
+	if options.Seed == 0 {
+		options.Seed = uint64(rand.Uint32()) + 1
+	}
+	if options.Cluster.BinaryPath == "" {
+		options.Cluster.BinaryPath, err = os.Executable()
+	}
+	if options.Postgres.Prefix != "" && err == nil {
+		options.Postgres.Prefix, err = filepath.Abs(options.Postgres.Prefix)
+	}
+	if options.OutputDirectory != "" && err == nil {
+		err = os.MkdirAll(options.OutputDirectory, 0o755)
+	}
+	return err
+}
+
+// benchOutcome is the result of any bench command.
+type benchOutcome interface {
+	WriteText(output io.Writer)
+	Check() error
+}
+
+// defineBenchCommand gives command the common flags, and makes it call run and print the outcome.
+func defineBenchCommand(command *cobra.Command, options *bench.Options, run func(context.Context) (benchOutcome, error)) *cobra.Command {
+	flags := command.Flags()
+	flags.StringVar(&options.Cluster.Directory, "data-dir", "", "parent of the local servers' temporary directory (default: the system's)")
+	flags.StringVar(&options.Cluster.BinaryPath, "server-binary", "", "quorate executable of the local nodes (default: this one)")
+	flags.StringArrayVar(&options.Cluster.ServeArguments, "serve-flag", nil, "extra `--name=value` argument of each local node; repeatable")
+	flags.StringArrayVar(&options.Cluster.Environment, "serve-env", nil, "extra `NAME=value` environment variable of each local node; repeatable")
+	flags.BoolVar(&options.Cluster.Secure, "tls", false, "secure the local Quorate cluster with TLS and a password")
+	flags.DurationVar(&options.RecoveryTimeout, "recovery-timeout", options.RecoveryTimeout, "limit on each wait for a leader or a voter")
+	flags.StringVar(&options.OutputDirectory, "output-dir", "", "directory for JSON results, SVG plots, profiles and server logs")
+	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the data, keys and victims (default: random)")
+	printJSON := flags.Bool("json", false, "print the result as JSON")
+	command.Args = cobra.NoArgs
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := completeBenchOptions(options, command.ErrOrStderr()); err != nil {
+			return err
+		}
+		outcome, err := run(command.Context())
+		switch {
+		case command.Context().Err() != nil:
+			return errBenchmarkInterrupted
+		case err != nil:
+			return err
+		case *printJSON:
+			err = json.NewEncoder(command.OutOrStdout()).Encode(outcome)
+		default:
+			outcome.WriteText(command.OutOrStdout())
+		}
+		return errors.Join(err, outcome.Check())
+	}
+	return command
+}
+
+func addFreightFlags(flags *pflag.FlagSet, options *bench.Options) {
+	flags.IntVar(&options.Cluster.NodeCount, "nodes", options.Cluster.NodeCount, "number of local servers")
+	flags.Int64Var(&options.ShipmentCount, "shipments", options.ShipmentCount, "number of shipments to load; a million are about 0.4 GB")
+	flags.DurationVar(&options.Warmup, "warmup", options.Warmup, "unmeasured time before each case")
+	flags.DurationVar(&options.RequestTimeout, "request-timeout", options.RequestTimeout, "time after which a request counts as failed")
+	flags.IntVar(&options.ThreadCount, "threads", 0, "number of generator threads (default: a third of the cores)")
+	flags.BoolVar(&options.ThroughFollowers, "through-followers", false, "connect to the followers instead of the leader")
+}
+
+func addLocalPostgresFlags(flags *pflag.FlagSet, options *bench.PostgresOptions) {
+	flags.StringVar(&options.Prefix, "postgres-prefix", "", "start replicated PostgreSQL from the `directory` that contains bin/postgres")
+	flags.StringArrayVar(&options.Settings, "postgres-setting", nil, "`name=value` setting of the local PostgreSQL; repeatable")
+}
+
+// addCaseFlags returns a function that lists every combination of the flags' values.
+func addCaseFlags(flags *pflag.FlagSet) func() []bench.Case {
+	protocols := flags.StringSlice("protocol", []string{bench.ProtocolPostgres}, "client protocols: postgres, http")
+	mixes := flags.StringSlice("mix", []string{"mixed"}, "request mixes: mixed, reads, writes, uniform-writes")
+	rates := flags.IntSlice("rate", []int{workload.RatedRate}, "requests per second; 0 is a closed loop at the highest throughput")
+	connectionCounts := flags.IntSlice("connections", []int{ratedConnectionCount}, "numbers of connections")
+	return func() (cases []bench.Case) {
+		for _, protocol := range *protocols {
+			for _, mix := range *mixes {
+				for _, rate := range *rates {
+					for _, connectionCount := range *connectionCounts {
+						cases = append(cases, bench.Case{Protocol: protocol, Mix: mix, Rate: rate, ConnectionCount: connectionCount})
+					}
+				}
+			}
+		}
+		return cases
+	}
+}

@@ -1,0 +1,97 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"quorate/api"
+	"quorate/client"
+	"quorate/internal/workload"
+	"quorate/internal/workload/generator"
+)
+
+func (s *system) startQuorate(ctx context.Context) (err error) {
+	if s.cluster, err = s.createHosts(s.options.Cluster); err != nil {
+		return err
+	}
+	s.options.printProgress("Starting %d Quorate nodes in %s", s.options.Cluster.NodeCount, s.cluster.Directory())
+	if err := s.restoreFullStrength(ctx); err != nil {
+		return fmt.Errorf("start the cluster: %w", err)
+	}
+	return s.connectQuorate(ctx, s.cluster.GetClientOptions())
+}
+
+// restoreFullStrength resumes or starts each local node and waits until all voters are ready.
+func (s *system) restoreFullStrength(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, s.options.RecoveryTimeout)
+	defer cancel()
+	for _, node := range s.cluster.Nodes() {
+		node.Resume()
+	}
+	if err := s.cluster.StartNodes(); err != nil {
+		return err
+	}
+	return s.cluster.WaitForFullStrength(ctx)
+}
+
+func (s *system) connectQuorate(ctx context.Context, options client.Options) (err error) {
+	options.RetryTimeout, options.User = s.options.RecoveryTimeout, cmp.Or(options.User, api.DefaultUser)
+	if strings.HasPrefix(options.URLs[0], "https://") {
+		options.TLSConfig = cmp.Or(options.TLSConfig, &tls.Config{})
+	} else if strings.HasPrefix(options.URLs[0], "http://") {
+		options.TLSConfig = nil
+	}
+	if s.client, err = client.New(options); err != nil {
+		return err
+	}
+	config, err := pgconn.ParseConfig("host=localhost dbname=quorate sslmode=disable")
+	if err != nil {
+		return err
+	}
+	config.User, config.Password, config.TLSConfig = options.User, options.Password, options.TLSConfig
+	s.name, s.database = systemQuorate, quorateDatabase{s.client}
+	s.protocols = map[string]generator.Protocol{
+		ProtocolHTTP:     generator.NewHTTP(options.TLSConfig, options.User, options.Password),
+		ProtocolPostgres: generator.NewPostgres(config, workload.DialectSQLite),
+	}
+	s.tracker = startLeaderTracker(ctx, options, s.routers, s.options.ThroughFollowers)
+	s.closers = append(s.closers, func() error { s.tracker.stop(); s.client.Close(); return nil })
+	return s.tracker.waitForFirstLeader(min(s.options.RecoveryTimeout, client.DefaultRetryTimeout))
+}
+
+func (s *system) waitForQuorateReplicas(ctx context.Context) error {
+	leaderStatus, err := s.client.GetStatus(ctx)
+	for _, node := range s.cluster.Nodes() {
+		if err == nil {
+			_, err = node.WaitForStatus(ctx, func(status api.Status) bool { return status.Ready && status.AppliedIndex >= leaderStatus.CommitIndex })
+		}
+	}
+	return err
+}
+
+// quorateDatabase implements workload.Database. Its client retries through outages.
+type quorateDatabase struct{ client *client.Client }
+
+func (quorateDatabase) Dialect() workload.Dialect { return workload.DialectSQLite }
+
+func (d quorateDatabase) Execute(ctx context.Context, sql string) error {
+	_, err := d.client.Execute(ctx, sql)
+	return err
+}
+
+func (d quorateDatabase) Query(ctx context.Context, sql string) ([]workload.Row, error) {
+	result, err := d.client.Query(ctx, sql)
+	rows := make([]workload.Row, len(result.Rows))
+	for index, values := range result.Rows {
+		rows[index] = make(workload.Row, len(values))
+		for column, value := range values {
+			rows[index][column] = fmt.Append(nil, value)
+		}
+	}
+	return rows, err
+}
