@@ -26,6 +26,8 @@ type ServerTLSOptions struct {
 	// Addresses are the HOST:PORT addresses that clients dial; empty ones are ignored. A derived
 	// certificate names their hosts, localhost, 127.0.0.1 and ::1.
 	Addresses []string
+	// Hosts are further names or IP addresses for a derived certificate, such as a load balancer's.
+	Hosts []string
 }
 
 // NewServerTLS returns the TLS configuration of the client-facing listeners, or nil if options
@@ -72,7 +74,7 @@ func newCertificateRenewer(options ServerTLSOptions) (*certificateRenewer, error
 		return nil, err
 	}
 	template := x509.Certificate{Subject: pkix.Name{CommonName: "Quorate node"}, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}}
-	for _, host := range hosts {
+	for _, host := range append(hosts, options.Hosts...) {
 		if ip := net.ParseIP(host); ip == nil {
 			template.DNSNames = append(template.DNSNames, host)
 		} else if !ip.IsUnspecified() {

@@ -121,9 +121,11 @@ func TestInvalidOptionsAreRefused(t *testing.T) {
 
 func TestExportedCAVerifiesOnlyTheListedHosts(t *testing.T) {
 	secretFile := writeSecretFile(t, sampleSecret)
-	server := requireValue(NewServerTLS(ServerTLSOptions{SecretFile: secretFile, Addresses: []string{"", ":4001", "n1.test:4001", "127.0.0.9:4003"}}))
+	server := requireValue(NewServerTLS(ServerTLSOptions{
+		SecretFile: secretFile, Addresses: []string{"", ":4001", "n1.test:4001", "127.0.0.9:4003"}, Hosts: []string{"service.test"},
+	}))
 	roots := requireValue(ReadCAFile(writeFile(secretFile+".pem", requireValue(ExportCA(secretFile)))))
-	for host, isListed := range map[string]bool{"localhost": true, "n1.test": true, "127.0.0.9": true, "n2.test": false} {
+	for host, isListed := range map[string]bool{"localhost": true, "n1.test": true, "service.test": true, "127.0.0.9": true, "n2.test": false} {
 		expectHandshake(t, host, &tls.Config{RootCAs: roots, ServerName: host}, server, isListed)
 	}
 }
