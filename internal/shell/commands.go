@@ -1,0 +1,77 @@
+package shell
+
+import (
+	"context"
+	"encoding/csv"
+	"fmt"
+	"io"
+	"strings"
+)
+
+// CommandHelp lists the commands.
+const CommandHelp = `.tables [PATTERN]    List the tables and views whose names are LIKE PATTERN
+.schema [PATTERN]    Show their CREATE statements, with indexes and triggers
+.mode FORMAT         Set the output format: ` + FormatNames + `
+.timer on|off        Show the time of each statement
+.import FILE TABLE   Insert the rows of a CSV file whose header names columns of TABLE;
+                     --decimal=point or --decimal=comma also accepts grouped digits
+.help                Show this list
+.quit                End the session`
+
+const (
+	tablesQuery = `SELECT name FROM sqlite_master
+		WHERE type IN ('table', 'view') AND name NOT GLOB 'sqlite_*' AND name LIKE ? ORDER BY name`
+	schemaQuery = `SELECT sql || ';' FROM sqlite_master
+		WHERE name NOT GLOB 'sqlite_*' AND (name LIKE ?1 OR tbl_name LIKE ?1) ORDER BY rowid`
+)
+
+func (s *Shell) runCommand(ctx context.Context, line string) error {
+	reader := csv.NewReader(strings.NewReader(line))
+	reader.Comma, reader.TrimLeadingSpace = ' ', true
+	words, err := reader.Read()
+	if err != nil {
+		return fmt.Errorf("command %q: %w", line, err)
+	}
+	name, argument := words[0], strings.Join(words[1:], " ")
+	switch name {
+	case ".tables":
+		return s.printSchemaRows(ctx, tablesQuery, argument)
+	case ".schema":
+		return s.printSchemaRows(ctx, schemaQuery, argument)
+	case ".mode":
+		if err = validateFormat(argument); err == nil {
+			s.options.Format = argument
+		}
+		return err
+	case ".timer":
+		return s.setTiming(argument)
+	case ".import":
+		return s.runImport(ctx, words[1:])
+	case ".help":
+		_, err = fmt.Fprintln(s.options.Output, CommandHelp)
+		return err
+	case ".quit", ".exit":
+		return errQuit
+	default:
+		return fmt.Errorf("unknown command %q; .help lists the commands", name)
+	}
+}
+
+func (s *Shell) setTiming(argument string) error {
+	if argument != "on" && argument != "off" {
+		return fmt.Errorf(".timer received %q, expected on or off", argument)
+	}
+	s.options.ShowsTiming = argument == "on"
+	return nil
+}
+
+func (s *Shell) printSchemaRows(ctx context.Context, sql, pattern string) error {
+	if pattern == "" {
+		pattern = "%"
+	}
+	rows, err := s.queryTexts(ctx, sql, pattern)
+	for index := 0; index < len(rows) && err == nil; index++ {
+		_, err = io.WriteString(s.options.Output, escapeControlCharacters(rows[index][0], "\r\n\t")+"\n")
+	}
+	return err
+}

@@ -1,0 +1,116 @@
+package shell
+
+import (
+	"bufio"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"unicode"
+)
+
+// FormatNames lists the output formats.
+const FormatNames = "table, csv, csv-raw or json"
+
+// rowFormatter prints the rows of one statement. Its bufio.Writer keeps the first write error.
+type rowFormatter interface {
+	writeRow(row []any)
+	finish()
+}
+
+type formatterConstructor func(output *bufio.Writer, columns []string) rowFormatter
+
+var formatterConstructors = map[string]formatterConstructor{
+	"table":   newTableFormatter,
+	"csv":     newCSVConstructor(escapeFormula),
+	"csv-raw": newCSVConstructor(nil),
+	"json":    newJSONFormatter,
+}
+
+func validateFormat(name string) error {
+	if formatterConstructors[name] == nil {
+		return fmt.Errorf("unknown format %q, expected %s", name, FormatNames)
+	}
+	return nil
+}
+
+// resultPrinter gives each statement of a request its own formatter.
+type resultPrinter struct {
+	output         *bufio.Writer
+	newFormatter   formatterConstructor
+	formatter      rowFormatter // Prints the result of statementIndex; nil before the first row.
+	statementIndex int
+	rowCount       int
+}
+
+func (p *resultPrinter) printRow(statementIndex int, columns []string, row []any) error {
+	if p.formatter == nil || statementIndex != p.statementIndex {
+		p.endResult()
+		p.beginResult(statementIndex, columns)
+	}
+	p.formatter.writeRow(row)
+	p.rowCount++
+	_, err := p.output.Write(nil)
+	return err
+}
+
+func (p *resultPrinter) beginResult(statementIndex int, columns []string) {
+	if len(columns) > 0 {
+		p.statementIndex, p.formatter = statementIndex, p.newFormatter(p.output, columns)
+	}
+}
+
+func (p *resultPrinter) endResult() {
+	if p.formatter != nil {
+		p.formatter.finish()
+	}
+}
+
+// formatValues applies escapeText, which may be nil, to the TEXT values.
+func formatValues[T any](row []T, nullText string, escapeText func(string) string) []string {
+	texts := make([]string, len(row))
+	for index := range row {
+		switch value := any(row[index]).(type) {
+		case nil:
+			texts[index] = nullText
+		case string:
+			if texts[index] = value; escapeText != nil {
+				texts[index] = escapeText(value)
+			}
+		case []byte:
+			texts[index] = fmt.Sprintf("x'%x'", value)
+		case float64:
+			texts[index] = formatReal(value)
+		default:
+			texts[index] = fmt.Sprint(value)
+		}
+	}
+	return texts
+}
+
+// formatReal returns the shortest text that SQL and JSON both read back as the same REAL.
+func formatReal(value float64) string {
+	if math.IsInf(value, 0) {
+		return fmt.Sprint(math.Copysign(9, value), "e999")
+	}
+	if magnitude := math.Abs(value); magnitude >= 1e15 || magnitude < 1e-4 && magnitude > 0 {
+		return strconv.FormatFloat(value, 'e', -1, 64)
+	}
+	if value == math.Trunc(value) {
+		return strconv.FormatFloat(value, 'f', 1, 64)
+	}
+	return strconv.FormatFloat(value, 'f', -1, 64)
+}
+
+// escapeControlCharacters keeps stored text from controlling the terminal.
+func escapeControlCharacters(text, allowedCharacters string) string {
+	var escaped strings.Builder
+	for _, character := range text {
+		if unicode.IsControl(character) && !strings.ContainsRune(allowedCharacters, character) {
+			escaped.WriteString(strings.Trim(strconv.QuoteRune(character), "'"))
+		} else {
+			escaped.WriteRune(character)
+		}
+	}
+	return escaped.String()
+}

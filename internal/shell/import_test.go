@@ -1,0 +1,90 @@
+package shell
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"golang.org/x/text/encoding/unicode"
+
+	"quorate/client"
+)
+
+const ratesSchema = `CREATE TABLE rates(id INTEGER UNIQUE, "city, ""zone""" TEXT, code TEXT NOT NULL DEFAULT 'none',
+	price REAL, since DATE, active BOOLEAN, scan BLOB)`
+
+func TestImportReadsTheFormsThatSpreadsheetsSave(t *testing.T) {
+	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("id\tcode\tprice\r\n1\t007\t1234.5\r\n")
+	for content, arguments := range map[string]string{
+		"id,code,price\n1,007,1234.5":                                 "rates",
+		"\uFEFF Price ,ID,code,\r\n 1234.50 ,1.0,\"007\",\r\n,,,\r\n": "rates",
+		"Rates \"2027\"\n\nsep=;\nid;code;price\n1;007;1.234,5\n":     "rates --decimal=comma",
+		"id,code,price\n1,007,\"1,234.5\"\n":                          "rates --decimal point",
+		utf16:                                                         "RATES",
+	} {
+		newMemoryDatabase(t, ratesSchema).expectOutput(t, buildImport(t, content, arguments)+"SELECT id, code, price FROM rates", "id,code,price\n1,007,1234.5\n")
+	}
+}
+
+func TestImportReadsRawCSVOutput(t *testing.T) {
+	const content = `id,"city, ""zone""",code,price,since,active,scan
+9223372036854775807,"=a
+'); DROP TABLE rates; --","",-0.1,2027-01-08 10:00:00,1,x'00ff'
+,,x,,,,
+`
+	// The unary plus hides the declared types, by which database/sql would convert the values.
+	const export = `SELECT id, "city, ""zone""", code, price, +since AS since, +active AS active, scan FROM rates`
+	newMemoryDatabase(t, ratesSchema).expectOutput(t, buildImport(t, content, "rates")+export, content)
+}
+
+func TestImportRefusesAmbiguousOrMalformedFileBeforeWriting(t *testing.T) {
+	database := newMemoryDatabase(t, ratesSchema)
+	for content, expected := range map[string]string{
+		"id;price\n1;2\n2;12,5":    `line 3, column price: "12,5" is not a number`,
+		"id;price\n1;1.234":        "ambiguous",
+		"id\n1.000":                "ambiguous",
+		"id\n1.23457E+11":          "not a 64-bit integer",
+		"id\n9223372036854775808":  "not a 64-bit integer",
+		"price\nNaN":               "not a number",
+		"since\n01/02/2027":        "YYYY-MM-DD",
+		"active\nmaybe":            "not true",
+		"scan\ncafe":               "not a BLOB",
+		"id,price\n1":              "none for column price",
+		"id,price\n1,12,5":         `field 3, "5", has no column`,
+		"id,cost\n1,2":             "found no header",
+		"id,id\n1,2":               "found no header",
+		"":                         "found no header",
+		"id,code\n1,\"open\n2,b\n": "line 2",
+		"code\nK\xf6ln":            "invalid UTF-8",
+		"price\n" + strings.Repeat("1\n", importBatchBytes/20) + "x": "not a number",
+	} {
+		database.expectError(t, buildImport(t, content, "rates"), expected)
+	}
+	database.expectError(t, buildImport(t, "price\n1.5", "rates --decimal=comma"), "not a number")
+	database.expectError(t, buildImport(t, "id\n1", "missing"), "no such table")
+	database.expectOutput(t, "SELECT id FROM rates", "id\n")
+}
+
+func TestFailedImportReportsItsCommittedRows(t *testing.T) {
+	database, content := newMemoryDatabase(t, ratesSchema), "id,code\n"
+	for _, id := range []int{1, 2, 3, 1} {
+		content += fmt.Sprintf("%d,%s\n", id, strings.Repeat("x", importBatchBytes/2))
+	}
+	database.expectError(t, buildImport(t, content, "rates"), "(rows committed: 2): line 5: ")
+	database.expectOutput(t, "SELECT id FROM rates", "id\n1\n2\n")
+}
+
+func FuzzRowsMatchTheHeader(f *testing.F) {
+	f.Add("title\na;;b;c\n1.234,5;;x'00';2027-01-08\n")
+	f.Fuzz(func(t *testing.T, content string) {
+		job := importer{decimalStyle: "comma", columns: []importColumn{{"a", columnNumber, false}, {"b", columnBlob, false}, {"c", columnDate, false}}}
+		_ = job.readBatches(strings.NewReader(content), func(statements []client.Statement, _ []int) error {
+			for _, statement := range statements {
+				if len(statement.Parameters) != strings.Count(statement.SQL, "?") {
+					t.Fatalf("parameters %v do not match %s", statement.Parameters, statement.SQL)
+				}
+			}
+			return nil
+		})
+	})
+}
