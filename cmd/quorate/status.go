@@ -1,0 +1,95 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"quorate/api"
+	"quorate/client"
+)
+
+func init() { registerCommand(newStatusCommand) }
+
+func newStatusCommand() *cobra.Command {
+	return newReportCommand("status", "Show one node's view of the cluster; works without a quorum", (*client.Client).GetStatus, printStatus)
+}
+
+func printStatus(output io.Writer, status api.Status) {
+	fmt.Fprintf(output, "Cluster:    %s (ID %s)\n", cmp.Or(status.ClusterName, "standalone"), abbreviateID(status.ClusterID))
+	fmt.Fprintf(output, "Leader:     %s (term %d)\n", cmp.Or(status.Leader, "none"), status.Term)
+	fmt.Fprintf(output, "Tolerance:  %s\n", describeTolerance(status))
+	fmt.Fprintf(output, "Node:       %s, version %s, up %s\n", status.NodeID, status.Version, roundSeconds(status.UptimeSeconds))
+	fmt.Fprintf(output, "Identity:   incarnation %s: %s\n", abbreviateID(status.Incarnation), status.StartVerdict)
+	fmt.Fprintf(output, "State:      %s, %s: %s\n", status.State, selectText(status.Ready, "ready", "not ready"), status.Reason)
+	fmt.Fprintf(output, "Database:   %s; committed index %d, applied %d, checkpointed %d\n",
+		formatBytes(status.DatabaseBytes), status.CommitIndex, status.AppliedIndex, status.CheckpointIndex)
+	if status.CatchUp != nil {
+		fmt.Fprintf(output, "Catch-up:   %s\n", describeCatchUp(status.CatchUp))
+	}
+	fmt.Fprintln(output)
+	printTable(output, "NODE\tINCARNATION\tROLE\tPEER ADDRESS\tCONTACT\tSTORED\tAPPLIED\tCATCH-UP", status.Members, func(member api.MemberStatus) []any {
+		return []any{
+			member.NodeID, abbreviateID(member.Incarnation), describeRole(member.Member, status.Leader), member.PeerAddress,
+			selectText(member.Reachable, "ok", "MISSING"), member.MatchIndex, member.AppliedIndex, describeCatchUp(member.CatchUp),
+		}
+	})
+}
+
+func describeTolerance(status api.Status) string {
+	voterCount := 0
+	for _, member := range status.Members {
+		if member.Role == api.MemberVoter && member.Reachable {
+			voterCount++
+		}
+	}
+	voters := fmt.Sprintf("%d of %d voters in contact", voterCount, status.TargetVoterCount)
+	if status.FailureTolerance < 0 {
+		return "NO QUORUM (" + voters + ")"
+	}
+	return fmt.Sprintf("can survive %d more %s (%s)", status.FailureTolerance, selectText(status.FailureTolerance == 1, "failure", "failures"), voters)
+}
+
+func describeCatchUp(progress *api.CatchUp) string {
+	if progress == nil {
+		return "-"
+	}
+	var amount string
+	switch progress.Phase {
+	case api.PhaseSnapshot:
+		amount = fmt.Sprintf("%s of %s at %s/s", formatBytes(progress.Completed), formatBytes(progress.Total), formatBytes(progress.RatePerSecond))
+	case api.PhaseReplay:
+		amount = fmt.Sprintf("%d of %d entries at %.0f/s", progress.Completed, progress.Total, progress.RatePerSecond)
+	default:
+		return progress.Phase
+	}
+	timeLeft := selectText(progress.SecondsLeft < 0, "NOT GAINING on the leader", roundSeconds(progress.SecondsLeft).String()+" left")
+	return fmt.Sprintf("%s %d%%: %s, %s", progress.Phase, 100*progress.Completed/max(progress.Total, 1), amount, timeLeft)
+}
+
+func describeRole(member api.Member, leader string) string {
+	switch {
+	case member.NodeID == leader:
+		return member.Role + " (leader)"
+	case !member.HasSlot:
+		return member.Role + " (standby)"
+	default:
+		return member.Role
+	}
+}
+
+func abbreviateID(identifier string) string { return fmt.Sprintf("%.8s", cmp.Or(identifier, "-")) }
+
+func roundSeconds(seconds float64) time.Duration {
+	return time.Duration(seconds * float64(time.Second)).Round(time.Second)
+}
+
+func selectText(condition bool, ifTrue, ifFalse string) string {
+	if condition {
+		return ifTrue
+	}
+	return ifFalse
+}
