@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"quorate/internal/membership"
+	"quorate/internal/mutation"
 	"quorate/internal/raft"
 )
 
@@ -97,7 +98,8 @@ func (c *Cluster) deriveView(rows membership.Members, format string, arguments .
 func (c *Cluster) isLeader(peer *raft.Peer) bool { return peer == &c.Peers[0] }
 
 func (c *Cluster) isPromotable(peer *raft.Peer) bool {
-	return c.isLeader(peer) || peer.IsCaughtUp && peer.CaughtUpFor >= c.Policy.StabilizationPeriod
+	return c.isLeader(peer) || peer.IsCaughtUp && peer.CaughtUpFor >= c.Policy.StabilizationPeriod ||
+		mutation.IsEnabled(mutation.PromoteWithoutCatchUp)
 }
 
 // planReplacement gives the row of a silent process to a responsive claimant of its node ID.
@@ -113,7 +115,7 @@ func (c *Cluster) planReplacement(member *membership.Member) *membership.View {
 			timeout /= 8
 		}
 		// Subtracting the claimant's silence cancels a delay that affects every peer.
-		if incumbent.Silence-claimant.Silence < timeout {
+		if incumbent.Silence-claimant.Silence < timeout && !mutation.IsEnabled(mutation.EvictLiveIncumbent) {
 			continue
 		}
 		cause := "an empty or rolled-back disk"

@@ -1,8 +1,9 @@
 package membership
 
 import (
-	"math"
 	"slices"
+
+	"quorate/internal/mutation"
 )
 
 const (
@@ -49,7 +50,7 @@ func (m Members) computeQuorumValue(roster Roster, getAnswer AnswerFunc) uint64 
 func (m Members) computeExactValue(getAnswer AnswerFunc) uint64 {
 	values := make([]uint64, 0, MaxSlotCount)
 	for index := range m {
-		if member := &m[index]; member.Role == RoleVoter {
+		if member := &m[index]; member.Role == RoleVoter || mutation.IsEnabled(mutation.CountLearners) {
 			value, _ := getAnswer(member.Incarnation)
 			values = append(values, value)
 		}
@@ -63,7 +64,7 @@ func (m Members) computeExactValue(getAnswer AnswerFunc) uint64 {
 }
 
 func (m Members) computeColdValue(roster Roster, getAnswer AnswerFunc) uint64 {
-	lowestValue, intactCount := uint64(math.MaxUint64), 0
+	intactValues := make([]uint64, 0, MaxSlotCount)
 	for index := range m {
 		member := &m[index]
 		if !member.HasSlot {
@@ -78,16 +79,20 @@ func (m Members) computeColdValue(roster Roster, getAnswer AnswerFunc) uint64 {
 				value, isIntact = max(value, standInValue), true
 			}
 		}
-		if !hasAnswered {
+		if !hasAnswered && !mutation.IsEnabled(mutation.ColdWithoutAllSlots) {
 			return 0
 		}
 		if isIntact {
-			lowestValue = min(lowestValue, value)
-			intactCount++
+			intactValues = append(intactValues, value)
 		}
 	}
-	if intactCount < m.QuorumSize() {
+	spareCount := len(intactValues) - m.QuorumSize()
+	if spareCount < 0 && (len(intactValues) == 0 || !mutation.IsEnabled(mutation.ColdWithoutIntactMajority)) {
 		return 0
 	}
-	return lowestValue
+	slices.Sort(intactValues)
+	if mutation.IsEnabled(mutation.ColdCommitOnMajority) {
+		return intactValues[spareCount]
+	}
+	return intactValues[0]
 }

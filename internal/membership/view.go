@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"quorate/internal/mutation"
 )
 
 // ErrInvalidView is wrapped by every error of View.Validate.
@@ -130,11 +132,11 @@ func (v *View) HasSlot(nodeID NodeID) bool {
 	return false
 }
 
-// CountIntactSlots returns the number of halves of v in which process is intact for a slot.
+// CountIntactSlots returns the number of halves of v in which a slot names an incarnation of process.
 func (v *View) CountIntactSlots(process *Process) int {
 	slotCount := 0
 	for member := range v.AllRows {
-		if member.HasSlot && process.IsIntact(member) {
+		if member.HasSlot && slices.Contains(process.Lineage, member.Incarnation) {
 			slotCount++
 		}
 	}
@@ -143,7 +145,9 @@ func (v *View) CountIntactSlots(process *Process) int {
 
 // AllowsColdStart is false for the one-slot view of a recovered cluster: no other node could object
 // to an old image of it, so only its exact incarnation may lead.
-func (v *View) AllowsColdStart() bool { return v.IsStandalone() || v.Members.CountSlots() > 1 }
+func (v *View) AllowsColdStart() bool {
+	return v.IsStandalone() || v.Members.CountSlots() > 1 || mutation.IsEnabled(mutation.ColdWithOneSlot)
+}
 
 // AllRows iterates over the rows of the new half and then those of the old half.
 func (v *View) AllRows(yield func(*Member) bool) {

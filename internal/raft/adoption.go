@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"quorate/internal/membership"
+	"quorate/internal/mutation"
 )
 
 // A process that cannot lead may hold the newest log and so block every election. A prober then
@@ -14,7 +15,7 @@ import (
 func (c *Core) findAdoptionSource() *membership.Process {
 	answers := c.campaign.answers
 	offset := slices.IndexFunc(answers, func(answer Answer) bool { return answer.IsAdoptable })
-	if offset < 0 || !c.canCampaign() {
+	if offset < 0 || !c.canCampaign() || mutation.IsEnabled(mutation.SkipLogAdoption) {
 		return nil
 	}
 	wouldGrant := func(incarnation membership.Incarnation) bool {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quorate/internal/membership"
+	"quorate/internal/mutation"
 )
 
 var (
@@ -74,6 +75,9 @@ func NewCore(config Config) (*Core, error) {
 	if err := config.validateAgainstView(log.latestView()); err != nil {
 		return nil, err
 	}
+	if mutation.IsEnabled(mutation.ForgetVoteAtStart) {
+		config.Restored.HardState.VotedFor = membership.Incarnation{}
+	}
 	return &Core{
 		config: config, self: config.Self, incarnation: config.Self.Incarnation(), now: time.Hour, wallTime: config.Now,
 		hardState: config.Restored.HardState, log: log, isDatabaseUsable: true, round: Round(config.Random.Uint32()),
@@ -116,6 +120,10 @@ func (c *Core) Step(message *Message) {
 	if message.Term > c.hardState.Term && message.Kind != MessageProbe {
 		c.enterTerm(message.Term)
 	}
+	if mutation.IsEnabled(mutation.CountVotesByNodeID) && (message.Kind == MessageProbeReply || message.Kind == MessageVoteReply) ||
+		mutation.IsEnabled(mutation.CountMatchesByNodeID) && message.Kind == MessageAcknowledge {
+		c.attributeToRow(message)
+	}
 	switch message.Kind {
 	case MessageProbe:
 		c.handleProbe(message)
@@ -136,6 +144,13 @@ func (c *Core) Step(message *Message) {
 	}
 }
 
+// attributeToRow credits message to whichever incarnation has the sender's row. Only mutations call it.
+func (c *Core) attributeToRow(message *Message) {
+	if member := c.log.latestView().Members.FindMember(message.From.NodeID); member != nil {
+		message.From = &membership.Process{NodeID: member.NodeID, Lineage: membership.Lineage{member.Incarnation}, Addresses: message.From.Addresses}
+	}
+}
+
 // ReportDisconnect tells c that a connection to process was reset.
 func (c *Core) ReportDisconnect(process *membership.Process) {
 	if leader := c.following.leader; leader != nil && leader.Incarnation() == process.Incarnation() {
@@ -148,7 +163,8 @@ func (c *Core) ReportDisconnect(process *membership.Process) {
 
 // admitMessage reports whether message is meant for this cluster and this incarnation.
 func (c *Core) admitMessage(message *Message) bool {
-	if c.isForeignCluster(message.ClusterID) && (message.IsClusterCommitted || message.Kind != MessageProbe) {
+	if c.isForeignCluster(message.ClusterID) && (message.IsClusterCommitted || message.Kind != MessageProbe) &&
+		!mutation.IsEnabled(mutation.SkipClusterCheck) {
 		c.foreignProcess = message.From
 		if message.Kind == MessageProbe {
 			// The sender drops this reply too, but can then report the conflict.
@@ -156,7 +172,8 @@ func (c *Core) admitMessage(message *Message) bool {
 		}
 		return false
 	}
-	if message.To != c.incarnation && message.Kind != MessageProbe && message.Kind != MessageVote {
+	if message.To != c.incarnation && message.Kind != MessageProbe && message.Kind != MessageVote &&
+		!mutation.IsEnabled(mutation.SkipRecipientCheck) {
 		// The sender knows an earlier process at this address, so it is worth probing.
 		c.addContact(message.From.Addresses.Peer, true)
 		return false

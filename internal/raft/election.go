@@ -1,6 +1,9 @@
 package raft
 
-import "quorate/internal/membership"
+import (
+	"quorate/internal/membership"
+	"quorate/internal/mutation"
+)
 
 // startElection asks for votes in a new term. With a nil roster only an exact quorum can elect.
 func (c *Core) startElection(roster membership.Roster) {
@@ -31,6 +34,9 @@ func (c *Core) handleVote(message *Message) {
 func (c *Core) handleVoteReply(message *Message) {
 	if c.role == roleCandidate && message.Term == c.hardState.Term && message.IsGranted {
 		c.campaign.recordAnswer(Answer{Process: message.From, IsGranted: true})
+		if mutation.IsEnabled(mutation.UnpinnedRoster) && c.log.last.Index > 0 {
+			c.roster = c.selectRoster()
+		}
 		c.countVotes()
 	}
 }

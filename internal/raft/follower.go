@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quorate/internal/membership"
+	"quorate/internal/mutation"
 )
 
 // following is the state of a follower under one leader. It is zero without a leader.
@@ -67,7 +68,7 @@ func (c *Core) handleAppend(message *Message) {
 
 func (c *Core) handleHeartbeat(message *Message) {
 	acknowledged := message.Previous
-	if acknowledged.Index > c.log.commit && !c.log.containsPosition(acknowledged) {
+	if acknowledged.Index > c.log.commit && !c.log.containsPosition(acknowledged) && !mutation.IsEnabled(mutation.SkipRollbackCheck) {
 		c.stopWithError(fmt.Errorf("%w: incarnation %s acknowledged index %d of term %d, but the log ends at index %d of term %d",
 			ErrRolledBack, c.incarnation, acknowledged.Index, acknowledged.Term, c.log.last.Index, c.log.last.Term))
 		return
@@ -87,9 +88,13 @@ func (c *Core) flushAcknowledgement() {
 		return
 	}
 	state.isAcknowledgementDue = false
+	match := min(state.verified, c.log.writes.durableIndex)
+	if mutation.IsEnabled(mutation.AcknowledgeBeforeSync) {
+		match = state.verified
+	}
 	c.sendTo(state.leader, Message{
 		Kind: MessageAcknowledge, Round: state.round, SentAt: state.sentAt, Commit: c.log.commit,
-		Received: state.verified, Match: min(state.verified, c.log.writes.durableIndex), Applied: c.log.applied,
+		Received: state.verified, Match: match, Applied: c.log.applied,
 		CannotLead: !c.isDatabaseUsable,
 	})
 }

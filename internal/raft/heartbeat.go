@@ -1,6 +1,9 @@
 package raft
 
-import "quorate/internal/membership"
+import (
+	"quorate/internal/membership"
+	"quorate/internal/mutation"
+)
 
 // RequestRead starts the confirmation of a linearizable read. The read may run once
 // State.ConfirmedRound reaches round in the current term and the database has applied index.
@@ -10,6 +13,9 @@ func (c *Core) RequestRead() (round Round, index Index, err error) {
 		return 0, 0, ErrNotServing
 	}
 	c.leadership.isReadRoundDue = true
+	if mutation.IsEnabled(mutation.ReadWithOldRound) {
+		return c.round, c.log.commit, nil
+	}
 	return c.round + 1, c.log.commit, nil
 }
 

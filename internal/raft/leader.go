@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quorate/internal/membership"
+	"quorate/internal/mutation"
 )
 
 // leadership is the state of a leader during its term. It is zero in every other role.
@@ -100,7 +101,7 @@ func (c *Core) tickLeader() {
 		peer := state.findPeer(incarnation)
 		return peer != nil && c.now-peer.answeredAt <= c.config.quorumTimeout()
 	}
-	if !c.log.latestView().HasQuorum(c.roster, isRecent) {
+	if !c.log.latestView().HasQuorum(c.roster, isRecent) && !mutation.IsEnabled(mutation.LeadWithoutQuorum) {
 		c.becomeFollower()
 		c.electionDeadline = c.now
 		return
@@ -140,7 +141,9 @@ func (c *Core) hasCommittedInTerm() bool {
 
 // isServing reports whether c accepts clients' writes and reads.
 func (c *Core) isServing() bool {
-	return c.isEstablished() && c.leadership.transfer.target == nil && c.log.latestView().HasSettledVoter(c.incarnation)
+	isEstablished := c.isEstablished() || mutation.IsEnabled(mutation.ServeBeforeTermCommit) && c.role == roleLeader && c.roster == nil
+	return isEstablished && c.leadership.transfer.target == nil &&
+		(c.log.latestView().HasSettledVoter(c.incarnation) || mutation.IsEnabled(mutation.ServeWithoutRow))
 }
 
 // Propose appends one entry per command and returns the position of the first. It keeps the
@@ -178,7 +181,7 @@ func (c *Core) computeQuorumMatch(roster membership.Roster) Index {
 func (c *Core) advanceCommit() {
 	viewIndex := Index(c.log.latestView().Index)
 	isViewPending := c.log.commit < max(viewIndex, c.leadership.termStart)
-	if index := c.computeQuorumMatch(c.roster); index >= c.leadership.termStart {
+	if index := c.computeQuorumMatch(c.roster); index >= c.leadership.termStart || mutation.IsEnabled(mutation.CommitOlderTerm) {
 		c.commitThrough(index)
 	}
 	if c.roster != nil && c.hasCommittedInTerm() && c.computeQuorumMatch(nil) >= c.log.commit {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"quorate/internal/membership"
+	"quorate/internal/mutation"
 )
 
 // maxHeldMessageCount bounds the messages that wait for a stalled disk. Further ones are lost.
@@ -24,7 +25,9 @@ type heldEnvelope struct {
 	envelope Envelope
 }
 
-func (o *outbox) isHardStateDurable() bool { return o.durableSequence >= o.requiredSequence }
+func (o *outbox) isHardStateDurable() bool {
+	return o.durableSequence >= o.requiredSequence || mutation.IsEnabled(mutation.SendBeforeSync)
+}
 
 func (o *outbox) releaseMessages(sequence uint64) {
 	o.durableSequence = max(o.durableSequence, sequence)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quorate/internal/membership"
+	"quorate/internal/mutation"
 )
 
 // Answer is the latest reply of one process to the current probe or vote request.
@@ -67,7 +68,7 @@ func (c *Core) canCampaign() bool {
 	if Index(view.Index) > c.log.commit && !view.HasSlot(c.self.NodeID) {
 		view = c.log.views[len(c.log.views)-2]
 	}
-	return view.CountIntactSlots(c.self) > 0
+	return view.CountIntactSlots(c.self) > 0 || mutation.IsEnabled(mutation.MismatchedCampaigns)
 }
 
 // startProbe asks every known address for a pre-vote. A process that cannot campaign probes too,
@@ -114,7 +115,7 @@ func (c *Core) sendCampaignRequest(address string) {
 
 // isLogAcceptable reports whether a candidate whose log ends at last may have this process's vote.
 func (c *Core) isLogAcceptable(last Position) bool {
-	return !c.log.last.IsNewerThan(last) && (last.Index > 0 || !c.isClusterCommitted())
+	return !c.log.last.IsNewerThan(last) && (last.Index > 0 || !c.isClusterCommitted()) || mutation.IsEnabled(mutation.VoteForOlderLog)
 }
 
 func (c *Core) handleProbe(message *Message) {
@@ -180,12 +181,12 @@ func (c *Core) evaluateProbe() {
 	case isWindowOpen && !view.Members.HasVoter(c.incarnation) || !c.canCampaign():
 	case view.HasQuorum(nil, c.campaign.hasGranted):
 		c.startElection(nil)
-	case isWindowOpen || c.campaign.hasObjection():
+	case isWindowOpen || c.campaign.hasObjection() && !mutation.IsEnabled(mutation.IgnoreObjections):
 	case view.Index == 0:
 		if roster := c.buildBootstrapRoster(); roster != nil {
 			c.startElection(roster)
 		}
-	case view.AllowsColdStart() && len(c.campaign.answers) >= view.Members.CountSlots():
+	case view.AllowsColdStart() && len(c.campaign.answers) >= view.Members.QuorumSize():
 		if roster := c.selectRoster(); view.HasQuorum(roster, c.campaign.hasGranted) {
 			c.startElection(roster)
 		}

@@ -5,11 +5,16 @@ import (
 	"slices"
 
 	"quorate/internal/membership"
+	"quorate/internal/mutation"
 )
+
+// ReasonColdStart is the View.Reason of the change that binds the rows to a roster.
+const ReasonColdStart = "cold start"
 
 // canAppendView reports whether the leader has committed an entry of its term and the latest view.
 func (c *Core) canAppendView() bool {
-	return c.hasCommittedInTerm() && c.log.commit >= Index(c.log.latestView().Index)
+	isSettled := c.hasCommittedInTerm() || mutation.IsEnabled(mutation.ChangeBeforeTermCommit) && c.role == roleLeader
+	return isSettled && c.log.commit >= Index(c.log.latestView().Index)
 }
 
 // CanProposeView reports whether c is an established leader with no change or transfer in progress.
@@ -27,7 +32,9 @@ func (c *Core) ProposeView(next *membership.View) {
 }
 
 func (c *Core) appendJointView(next *membership.View) {
-	next.OldMembers = c.log.latestView().Members
+	if !mutation.IsEnabled(mutation.SkipJointView) {
+		next.OldMembers = c.log.latestView().Members
+	}
 	c.appendView(next)
 }
 
@@ -56,14 +63,14 @@ func (c *Core) advanceView() {
 // isDuplicateLeader reports whether another process answers as the incumbent of this leader's row.
 func (c *Core) isDuplicateLeader() bool {
 	incumbent := c.log.latestView().Members.FindMember(c.self.NodeID).Incarnation
-	return incumbent != c.incarnation && c.isResponsive(c.leadership.findPeer(incumbent))
+	return incumbent != c.incarnation && c.isResponsive(c.leadership.findPeer(incumbent)) && !mutation.IsEnabled(mutation.LeadAsDuplicate)
 }
 
 // bindRoster returns view with each unanswered slot given to its stand-in. A process becomes a
 // voter if it is intact and has stored an entry of this term, and a learner otherwise.
 func (c *Core) bindRoster(view *membership.View) *membership.View {
 	next := view.CloneFinal()
-	next.Reason = "cold start"
+	next.Reason = ReasonColdStart
 	for offset := range next.Members {
 		member := &next.Members[offset]
 		peer := c.leadership.findPeer(member.Incarnation)

@@ -1,0 +1,37 @@
+package simulator
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestRandomSeedsPass(t *testing.T) {
+	var total Statistics
+	for seed := range uint64(200) {
+		result := RunSeed(seed, nil)
+		if result.Violation != nil {
+			t.Fatalf("seed %d: %s", seed, result.Violation)
+		}
+		total.Add(result.Statistics)
+	}
+	if min(total.DiskLossCount, total.ReadCount, total.ColdStartCount, total.SnapshotCount, total.BeyondBudgetRunCount) == 0 {
+		t.Fatalf("statistics = %+v, expected losses, reads, cold starts, snapshots and runs beyond the budget", total)
+	}
+}
+
+func TestSeedReproducesRun(t *testing.T) {
+	for seed := range uint64(10) {
+		var first, second strings.Builder
+		statistics := RunSeed(seed, &first).Statistics
+		RunSeed(seed, &second)
+		if first.Len() == 0 || first.String() != second.String() || RunSeed(seed, nil).Statistics != statistics {
+			t.Fatalf("seed %d: repeated runs differ", seed)
+		}
+	}
+}
+
+func BenchmarkRunSeed(b *testing.B) {
+	for seed := uint64(0); b.Loop(); seed++ {
+		RunSeed(seed, nil)
+	}
+}
