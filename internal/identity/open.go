@@ -12,6 +12,7 @@ import (
 
 	"quorate/internal/filesystem"
 	"quorate/internal/membership"
+	"quorate/internal/mutation"
 	"quorate/internal/raftlog"
 )
 
@@ -111,7 +112,14 @@ func (s *Store) decideVerdict(disk diskState) (result decision, err error) {
 		return result, err
 	}
 	isEvicted, err := tokens.isEvicted(name)
-	return cmp.Or(result, disk.evaluateToken(s.token, isEvicted, xxh3.HashString(s.config.BootID))), err
+	tokenResult := disk.evaluateToken(s.token, isEvicted, xxh3.HashString(s.config.BootID))
+	if mutation.IsEnabled(mutation.IgnoreToken) {
+		tokenResult.verdict = VerdictContinued
+	}
+	if mutation.IsEnabled(mutation.KeepLineageAfterRollback) && tokenResult.verdict == VerdictErased {
+		tokenResult.verdict = VerdictExtended
+	}
+	return cmp.Or(result, tokenResult), err
 }
 
 func (s *Store) establishLineage(disk diskState) error {

@@ -3,7 +3,9 @@ package raftlog
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/klauspost/compress/s2"
 
@@ -52,22 +54,29 @@ func BenchmarkCompression(b *testing.B) {
 	}
 }
 
+// BenchmarkPersist alternates between a log with prepared segments and one whose files grow, so that
+// both see the same background load.
 func BenchmarkPersist(b *testing.B) {
-	for _, isMaintained := range []bool{false, true} {
-		b.Run(fmt.Sprintf("maintained=%t", isMaintained), func(b *testing.B) {
-			log := openIntactLog(b, Config{FileSystem: filesystem.OS{}, Directory: b.TempDir()})
-			defer log.Close()
-			entries := generateFreightEntries(16)
-			b.ReportAllocs()
-			for iteration := 0; b.Loop(); iteration++ {
-				if isMaintained && iteration%1000 == 0 {
-					b.StopTimer()
-					finishMaintenance(b, log)
-					b.StartTimer()
-				}
-				appendEntries(b, log, entries)
-			}
-		})
+	names, entries := [...]string{"prepared", "growing"}, generateFreightEntries(16)
+	var logs [len(names)]*Log
+	var latencies [len(names)][]time.Duration
+	for variant := range logs {
+		logs[variant] = openIntactLog(b, Config{FileSystem: filesystem.OS{}, Directory: b.TempDir()})
+		defer logs[variant].Close()
+	}
+	for b.Loop() {
+		finishMaintenance(b, logs[0])
+		for variant, log := range logs {
+			start := time.Now()
+			appendEntries(b, log, entries)
+			latencies[variant] = append(latencies[variant], time.Since(start))
+		}
+	}
+	for variant, name := range names {
+		slices.Sort(latencies[variant])
+		for _, percentile := range []int{50, 99} {
+			b.ReportMetric(float64(latencies[variant][b.N*percentile/100].Microseconds()), fmt.Sprintf("%s-p%d-µs", name, percentile))
+		}
 	}
 }
 
