@@ -42,7 +42,7 @@ func Load(ctx context.Context, database Database, dataset Dataset, reportRows fu
 		return existing, err
 	}
 	before, after := dataset.buildSetupStatements(database.Dialect())
-	if err := executeAll(ctx, database, before); err != nil {
+	if err := ExecuteAll(ctx, database, before); err != nil {
 		return dataset, err
 	}
 	for _, table := range dataset.describeTables() {
@@ -54,7 +54,7 @@ func Load(ctx context.Context, database Database, dataset Dataset, reportRows fu
 			reportRows(last - first + 1)
 		}
 	}
-	return dataset, executeAll(ctx, database, after)
+	return dataset, ExecuteAll(ctx, database, after)
 }
 
 func findDataset(ctx context.Context, database Database) (dataset Dataset, found bool, err error) {
@@ -115,13 +115,18 @@ func (d Dataset) describeTables() []tableContent {
 }
 
 func (t tableContent) formatInsert(first, last int64) string {
-	return fmt.Sprintf(`INSERT INTO %s
-WITH RECURSIVE series(i) AS (SELECT CAST(%d AS BIGINT) UNION ALL SELECT i + 1 FROM series WHERE i < %d),
-hashed AS MATERIALIZED (SELECT %s FROM series)
-SELECT i, %s FROM hashed`, t.name, first, last, strings.Join(append([]string{"i"}, t.hashes...), ", "), strings.Join(t.columns, ", "))
+	return fmt.Sprintf("INSERT INTO %s WITH RECURSIVE %s, hashed AS MATERIALIZED (SELECT %s FROM series) SELECT i, %s FROM hashed",
+		t.name, FormatSeries(first, last), strings.Join(append([]string{"i"}, t.hashes...), ", "), strings.Join(t.columns, ", "))
 }
 
-func executeAll(ctx context.Context, database Database, statements []string) error {
+// FormatSeries returns the recursive table series(i), of the integers from first to last, in SQL
+// that is valid in both dialects.
+func FormatSeries(first, last int64) string {
+	return fmt.Sprintf("series(i) AS (SELECT CAST(%d AS BIGINT) UNION ALL SELECT i + 1 FROM series WHERE i < %d)", first, last)
+}
+
+// ExecuteAll runs statements in order until one fails.
+func ExecuteAll(ctx context.Context, database Database, statements []string) error {
 	for _, statement := range statements {
 		if err := database.Execute(ctx, statement); err != nil {
 			return fmt.Errorf("execute %.40q: %w", statement, err)
