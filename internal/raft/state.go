@@ -30,6 +30,8 @@ type State struct {
 	TermCommitIndex                    Index
 	Commit, Applied                    Index
 	BaseIndex, DurableIndex, LastIndex Index
+	// LastTerm is the term of the entry at LastIndex.
+	LastTerm Term
 	// ConfirmedRound is the newest round of this term that an exact quorum has answered.
 	ConfirmedRound Round
 	// The views are never nil.
@@ -42,7 +44,7 @@ func (c *Core) State() State {
 		ClusterID: c.hardState.ClusterID, Term: c.hardState.Term, Leader: c.findLeader(),
 		IsLeader: c.role == roleLeader, IsServing: c.isServing(), ShouldThrottle: c.shouldThrottle(), Standing: c.standing,
 		Commit: c.log.commit, Applied: c.log.applied,
-		BaseIndex: c.log.base.Index, DurableIndex: c.log.writes.durableIndex, LastIndex: c.log.last.Index,
+		BaseIndex: c.log.base.Index, DurableIndex: c.log.writes.durableIndex, LastIndex: c.log.last.Index, LastTerm: c.log.last.Term,
 		ConfirmedRound: c.leadership.confirmedRound, CommittedView: c.log.committedView(), LatestView: c.log.latestView(),
 	}
 	isRefused := c.standing == StandingDuplicate || c.standing == StandingRemoved || c.standing == StandingJoining && c.following.round > 0
