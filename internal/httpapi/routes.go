@@ -11,6 +11,7 @@ import (
 	"github.com/valyala/fasthttp/pprofhandler"
 
 	"quorate/api"
+	"quorate/internal/console"
 )
 
 const (
@@ -30,6 +31,7 @@ type route struct {
 }
 
 func (s *Server) buildRoutes() map[string][]route {
+	serveConsole := adaptHandler(fasthttpadaptor.NewFastHTTPHandlerFunc(console.ServeAsset))
 	routes := []route{
 		{http.MethodPost, "/db/query", api.RoleRead, s.newDataHandler(endpointQuery)},
 		{http.MethodGet, "/db/query", api.RoleRead, s.newDataHandler(endpointQuery)},
@@ -54,6 +56,9 @@ func (s *Server) buildRoutes() map[string][]route {
 		{http.MethodPut, "/cluster/users", api.RoleAdmin, newChangeHandler(s.putUser)},
 		{http.MethodDelete, "/cluster/users", api.RoleAdmin, newDocumentHandler(s.deleteUser)},
 
+		{http.MethodGet, "/", rolePublic, serveConsole},
+		{http.MethodGet, "/console", rolePublic, serveConsole},
+		{http.MethodGet, console.AssetPath, rolePublic, serveConsole},
 		{http.MethodGet, profilePath, api.RoleAdmin, adaptHandler(pprofhandler.PprofHandler)},
 		{http.MethodGet, "/debug/vars", api.RoleAdmin, adaptHandler(fasthttpadaptor.NewFastHTTPHandler(expvar.Handler()))},
 	}
@@ -122,8 +127,10 @@ func (s *Server) findRoute(request *fasthttp.RequestCtx) (*route, error) {
 	if method == http.MethodHead {
 		method = http.MethodGet
 	}
-	if strings.HasPrefix(path, profilePath) {
-		path = profilePath
+	for _, prefix := range [...]string{profilePath, console.AssetPath} {
+		if strings.HasPrefix(path, prefix) {
+			path = prefix
+		}
 	}
 	routes := s.routes[path]
 	if len(routes) == 0 {
