@@ -1,0 +1,194 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"quorate/internal/codec"
+	"quorate/internal/engine/idempotency"
+	"quorate/internal/query"
+	"quorate/internal/storage"
+)
+
+// Entry is one committed command.
+type Entry struct {
+	// Index appears in error messages.
+	Index   uint64
+	Command []byte
+	// DiscardResults leaves Result.Records empty.
+	DiscardResults bool
+}
+
+// Result is the result of one Entry.
+type Result struct {
+	// Records is the input of query.Replay. The caller may keep it.
+	Records []byte
+	// Error is set if the command as a whole was refused.
+	Error *query.Error
+}
+
+// Apply runs entries in order and publishes one version of the store with lastIndex and metadata.
+// The next call reuses the returned slice.
+//
+// An error is a failure of this node, never the result of a command. No version was published,
+// and Apply fails until Reload succeeds.
+func (e *Engine) Apply(entries []Entry, lastIndex uint64, metadata []byte) ([]Result, error) {
+	a := e.applier
+	if a == nil {
+		return nil, errors.New("apply: the engine is closed or has failed")
+	}
+	e.prefetcher.start(entries)
+	err := a.applyEntries(entries, e.prefetcher)
+	e.prefetcher.finish(a.writer.pages.takeReadDelay())
+	if err == nil {
+		err = a.pages.Commit(lastIndex, metadata)
+	}
+	if err != nil {
+		a.pages.Rollback()
+		e.closeApplier()
+		return nil, fmt.Errorf("apply up to index %d: %w", lastIndex, err)
+	}
+	if e.records.Load() != a.records {
+		e.records.Store(a.records)
+	}
+	return a.results, nil
+}
+
+// applier is the state of the apply goroutine.
+type applier struct {
+	pages *storage.Writer
+	// storedState is the value of state that pages holds.
+	state, storedState systemState
+	records            *recordSet
+	keys               *idempotency.Ring
+	writer             sqlWriter
+
+	command sqlCommand
+	results []Result
+	page    [storage.PageSize]byte
+}
+
+func openApplier(e *Engine) (*applier, error) {
+	a := &applier{pages: e.store.Writer()}
+	if err := a.state.read(a.pages, &a.page); err != nil {
+		return nil, err
+	}
+	records, err := readRecords(a.pages, &a.state)
+	if err != nil {
+		return nil, err
+	}
+	a.storedState, a.records = a.state, &records
+	a.writer.initialize(e, a.pages, &a.state)
+	a.keys, err = idempotency.Open(a.pages, idempotencySpace, e.limits.idempotency, a.state.idempotency)
+	return a, err
+}
+
+func (a *applier) close() { a.writer.closeResident() }
+
+func (a *applier) applyEntries(entries []Entry, prefetcher *prefetcher) (err error) {
+	clear(a.results)
+	a.results = a.results[:0]
+	for index, entry := range entries {
+		prefetcher.reportProgress(index)
+		result, err := a.applyCommand(entry.Command)
+		if err != nil {
+			return fmt.Errorf("entry %d: %w", entry.Index, err)
+		}
+		if entry.DiscardResults {
+			result.Records = nil
+		}
+		result.Records = slices.Clone(result.Records)
+		a.results = append(a.results, result)
+	}
+	if err := a.writer.commitGroup(); err != nil {
+		return err
+	}
+	if a.state.idempotency, err = a.keys.Flush(); err != nil || a.state == a.storedState {
+		return err
+	}
+	a.storedState = a.state
+	return a.state.write(a.pages, &a.page)
+}
+
+// applyCommand returns Records that are valid until its next call.
+func (a *applier) applyCommand(command []byte) (result Result, err error) {
+	kind, body, err := splitCommand(command)
+	if err != nil {
+		return Result{}, err
+	}
+	switch kind {
+	case commandSQL:
+		return a.applySQLCommand(body)
+	case commandPutRecord, commandDeleteRecord, commandTrimRecords:
+		result.Error, err = a.applyRecordCommand(kind, &body)
+	case commandBeginRestore, commandRestorePages, commandFinishRestore, commandAbortRestore:
+		result.Error, err = a.applyRestoreCommand(kind, &body)
+	default:
+		err = fmt.Errorf("%w: unknown command kind %d", codec.ErrMalformed, kind)
+	}
+	if err == nil {
+		// A later command of the batch may undo this one. The page must exist in either case.
+		a.storedState = a.state
+		err = a.state.write(a.pages, &a.page)
+	}
+	return result, err
+}
+
+// maxRetainedResultBytes limits the results that an idempotency key retains.
+const maxRetainedResultBytes = 256 << 10
+
+// omittedResults stands for results beyond that limit. No record of query.Recorder starts with 0.
+var omittedResults = []byte{0}
+
+func (a *applier) applySQLCommand(body codec.Reader) (Result, error) {
+	command, encoded := &a.command, body
+	if err := command.decode(&body); err != nil {
+		return Result{}, err
+	}
+	if err := a.discardExpiredRestore(command.environment.UnixMilliseconds); err != nil {
+		return Result{}, err
+	}
+	if command.request.IdempotencyKey == "" {
+		return a.writer.runCommand(command, encoded)
+	}
+	key := idempotency.NewKey(command.request.IdempotencyKey)
+	if previous, err := a.keys.Find(key); err != nil {
+		return Result{}, err
+	} else if previous != nil {
+		return getRepeatedResult(command, previous), nil
+	}
+	result, err := a.writer.runCommand(command, encoded)
+	if err != nil || result.Error != nil {
+		return result, err
+	}
+	record := idempotency.Record{RequestHash: command.computeHash(), Results: result.Records}
+	if len(record.Results) > maxRetainedResultBytes {
+		record.Results = omittedResults
+	}
+	return result, a.keys.Add(key, record)
+}
+
+func getRepeatedResult(command *sqlCommand, previous *idempotency.Record) Result {
+	key := command.request.IdempotencyKey
+	switch {
+	case previous.RequestHash != command.computeHash():
+		return Result{Error: query.NewError(query.ClassInvalid, "idempotency key %q was already used by a different request", key)}
+	case slices.Equal(previous.Results, omittedResults):
+		return Result{Error: query.NewError(query.ClassOutcomeUnknown,
+			"the request with idempotency key %q has already run, but its results exceeded %d bytes and were not retained", key, maxRetainedResultBytes)}
+	default:
+		return Result{Records: previous.Results}
+	}
+}
+
+// appendPages adds content to the end of space, padded with zeros to a whole page.
+func (a *applier) appendPages(space storage.Space, content []byte) error {
+	for chunk := range slices.Chunk(content, storage.PageSize) {
+		clear(a.page[copy(a.page[:], chunk):])
+		if err := a.pages.WritePage(space, a.pages.PageCount(space), a.page[:]); err != nil {
+			return err
+		}
+	}
+	return nil
+}

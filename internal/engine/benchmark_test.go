@@ -1,0 +1,117 @@
+package engine
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"quorate/internal/query"
+	"quorate/internal/storage"
+	"quorate/internal/storage/storagetest"
+)
+
+var shipmentCount = flag.Int64("shipments", 100_000, "number of shipments in the benchmarks' database")
+
+const benchmarkSchema = `
+CREATE TABLE shipments (id INTEGER PRIMARY KEY, customer_id BIGINT NOT NULL, status INTEGER NOT NULL, origin TEXT NOT NULL,
+	destination TEXT NOT NULL, weight_grams BIGINT NOT NULL, updated_at BIGINT NOT NULL, details TEXT NOT NULL);
+CREATE TABLE shipment_events (id INTEGER PRIMARY KEY, shipment_id BIGINT NOT NULL, status INTEGER NOT NULL, location TEXT NOT NULL, created_at BIGINT NOT NULL);
+INSERT INTO shipments SELECT value, value % 1000, 0, 'Rotterdam', 'Singapore', 5000, 1800000000000, hex(randomblob(100)) FROM generate_series(1, ?1);
+INSERT INTO shipment_events SELECT value, value % ?1 + 1, 0, 'Rotterdam', 1800000000000 FROM generate_series(1, 2 * ?1);
+CREATE INDEX shipments_by_customer ON shipments (customer_id, id);
+CREATE INDEX shipment_events_by_shipment ON shipment_events (shipment_id, id)`
+
+func newFreightNode(b *testing.B, options storage.Options) *testNode {
+	node := openTestNode(b, storagetest.OpenStore(b, options), Options{}, defaultLimits)
+	request := newRequest(true, benchmarkSchema)
+	request.Statements[0].Parameters = []query.Value{query.NewInteger(*shipmentCount)}
+	requireContains(b, node.executeRequest(request), "changed")
+	return node
+}
+
+func drawShipmentID() query.Value { return query.NewInteger(1 + rand.Int64N(*shipmentCount)) }
+
+func encodeFreightWrite(b *testing.B, hasKey bool) []byte {
+	id, now := drawShipmentID(), query.NewInteger(testTime.UnixMilli())
+	request := &query.Request{Atomic: true, Statements: []query.Statement{
+		{SQL: "UPDATE shipments SET status = status + 1, updated_at = $1 WHERE id = $2", Parameters: []query.Value{now, id}},
+		{
+			SQL:        "INSERT INTO shipment_events (created_at, shipment_id, status, location) VALUES ($1, $2, $3, $4)",
+			Parameters: []query.Value{now, id, query.NewInteger(3), query.NewText("Antwerp")},
+		},
+	}}
+	if hasKey {
+		request.IdempotencyKey = fmt.Sprintf("%x", rand.Uint64())
+	}
+	return encodeTestRequest(b, request)
+}
+
+// measureThreadTime runs operation b.N times and reports the CPU time of the calling thread for each
+// of its itemCount items. Other load on the machine distorts it less than wall time.
+func measureThreadTime(b *testing.B, itemCount int, prepare, operation func()) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var start, end unix.Timespec
+	var nanoseconds int64
+	for b.Loop() {
+		prepare()
+		requireNoError(b, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &start))
+		operation()
+		requireNoError(b, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &end))
+		nanoseconds += end.Nano() - start.Nano()
+	}
+	b.ReportMetric(float64(nanoseconds)/1000/float64(b.N*itemCount), "cpu-µs/item")
+}
+
+func BenchmarkApply(b *testing.B) {
+	for _, test := range []struct {
+		batchLength       int
+		isGrouped, hasKey bool
+	}{{64, true, true}, {64, true, false}, {64, false, true}, {8, true, true}} {
+		b.Run(fmt.Sprintf("batch=%d/grouped=%t/key=%t", test.batchLength, test.isGrouped, test.hasKey), func(b *testing.B) {
+			node := newFreightNode(b, storage.Options{})
+			batch := make([][]byte, test.batchLength)
+			measureThreadTime(b, len(batch), func() {
+				for index := range batch {
+					batch[index] = encodeFreightWrite(b, test.hasKey)
+				}
+				node.applier.writer.group.remainingIndividualRuns = 0
+				node.applier.writer.group.recordIndividualRun(!test.isGrouped)
+			}, func() { node.applyBatch(batch...) })
+		})
+	}
+}
+
+func BenchmarkQuery(b *testing.B) {
+	const queryCount = 100
+	node := newFreightNode(b, storage.Options{})
+	for _, test := range []struct{ name, sql string }{
+		{"shipment", "SELECT * FROM shipments WHERE id = $1"},
+		{"events", "SELECT * FROM shipment_events WHERE shipment_id = $1 ORDER BY id DESC LIMIT 10"},
+	} {
+		for _, queriesPerVersion := range []int{0, 10, 1} {
+			b.Run(fmt.Sprintf("%s/queriesPerVersion=%d", test.name, queriesPerVersion), func(b *testing.B) {
+				request := &query.Request{Statements: []query.Statement{{SQL: test.sql, Parameters: make([]query.Value, 1)}}}
+				var recorder query.Recorder
+				measureThreadTime(b, queryCount, func() {}, func() {
+					for index := range queryCount {
+						if queriesPerVersion > 0 && index%queriesPerVersion == 0 {
+							node.readers.readers[0].view.sequence = 0 // The reader sees a new version.
+						}
+						request.Statements[0].Parameters[0], recorder.Buffer = drawShipmentID(), recorder.Buffer[:0]
+						requireNoError(b, node.Query(b.Context(), request, &recorder))
+					}
+				})
+			})
+		}
+	}
+}
+
+func BenchmarkSchemaChange(b *testing.B) {
+	node := newTestNode(b, determinismSchema)
+	measureThreadTime(b, 1, func() {}, func() { node.mustExecute("CREATE TABLE t (a); DROP TABLE t") })
+}

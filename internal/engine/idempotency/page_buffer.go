@@ -1,0 +1,80 @@
+package idempotency
+
+import (
+	"math"
+
+	"quorate/internal/storage"
+)
+
+const noPage = math.MaxUint32
+
+type bufferedPage struct {
+	number  uint32
+	content [storage.PageSize]byte
+}
+
+// pageBuffer gives byte access to a circular array of pages. It buffers the last page written and
+// the last page read, which are normally the head and the tail of the ring.
+type pageBuffer struct {
+	writer    *storage.Writer
+	space     storage.Space
+	sizeBytes uint64
+	// Invariant: the two have different numbers, unless both are noPage.
+	lastWritten, lastRead bufferedPage
+	isDirty               bool
+}
+
+func (b *pageBuffer) initialize(writer *storage.Writer, space storage.Space, sizeBytes uint64) {
+	b.writer, b.space, b.sizeBytes = writer, space, sizeBytes
+	b.lastWritten.number, b.lastRead.number = noPage, noPage
+}
+
+func (b *pageBuffer) getPageNumber(offset uint64) uint32 {
+	return uint32(offset % b.sizeBytes / storage.PageSize)
+}
+
+func (b *pageBuffer) loadPage(page *bufferedPage, number uint32) error {
+	page.number = number
+	return b.writer.ReadPage(b.space, number, page.content[:])
+}
+
+func (b *pageBuffer) read(destination []byte, offset uint64) error {
+	for len(destination) > 0 {
+		page := &b.lastRead
+		if number := b.getPageNumber(offset); number == b.lastWritten.number {
+			page = &b.lastWritten
+		} else if number != page.number {
+			if err := b.loadPage(page, number); err != nil {
+				return err
+			}
+		}
+		length := copy(destination, page.content[offset%storage.PageSize:])
+		destination, offset = destination[length:], offset+uint64(length)
+	}
+	return nil
+}
+
+func (b *pageBuffer) write(source []byte, offset uint64) error {
+	for len(source) > 0 {
+		if number := b.getPageNumber(offset); number != b.lastWritten.number {
+			if err := b.flush(); err != nil {
+				return err
+			}
+			b.lastRead.number = noPage
+			if err := b.loadPage(&b.lastWritten, number); err != nil {
+				return err
+			}
+		}
+		length := copy(b.lastWritten.content[offset%storage.PageSize:], source)
+		source, offset, b.isDirty = source[length:], offset+uint64(length), true
+	}
+	return nil
+}
+
+func (b *pageBuffer) flush() error {
+	if !b.isDirty {
+		return nil
+	}
+	b.isDirty = false
+	return b.writer.WritePage(b.space, b.lastWritten.number, b.lastWritten.content[:])
+}

@@ -1,0 +1,69 @@
+package engine
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"quorate/internal/engine/idempotency"
+	"quorate/internal/storage"
+)
+
+// Spaces 0 and 1 hold the live database and the one that a restore is loading, in either order.
+const (
+	// systemSpace holds systemState in page 0, and the records in the pages after it.
+	systemSpace      storage.Space = 2
+	idempotencySpace storage.Space = 3
+)
+
+// stateFormatVersion covers the layout of systemSpace and idempotencySpace.
+const stateFormatVersion = 1
+
+// systemState is the root of the replicated state. Its page holds stateFormatVersion and then the
+// fields in the order of getFields, as little-endian 64-bit integers. An empty store reads as zeros.
+type systemState struct {
+	liveSpace uint64
+	// schemaEpoch increases when the schema or the planner's statistics change.
+	schemaEpoch uint64
+	recordBytes uint64
+	idempotency idempotency.Extent
+	// restoreID identifies the restore that owns the staging space, or is 0.
+	restoreID uint64
+	// restoreDeadline is the time, in Unix milliseconds, after which that restore is abandoned.
+	restoreDeadline uint64
+}
+
+func (s *systemState) getFields() [7]*uint64 {
+	return [...]*uint64{&s.liveSpace, &s.schemaEpoch, &s.recordBytes, &s.idempotency.Tail, &s.idempotency.Head, &s.restoreID, &s.restoreDeadline}
+}
+
+func (s *systemState) getLiveSpace() storage.Space    { return storage.Space(s.liveSpace) }
+func (s *systemState) getStagingSpace() storage.Space { return storage.Space(s.liveSpace ^ 1) }
+
+// pageReader is a *storage.Version or a *storage.Writer.
+type pageReader interface {
+	ReadPage(space storage.Space, number uint32, destination []byte) error
+}
+
+// read loads the state, using page as a buffer.
+func (s *systemState) read(source pageReader, page *[storage.PageSize]byte) error {
+	if err := source.ReadPage(systemSpace, 0, page[:]); err != nil {
+		return err
+	}
+	if version := binary.LittleEndian.Uint64(page[:]); version > stateFormatVersion {
+		return fmt.Errorf("engine state has format version %d, this program supports %d", version, stateFormatVersion)
+	}
+	for index, field := range s.getFields() {
+		*field = binary.LittleEndian.Uint64(page[8+8*index:])
+	}
+	return nil
+}
+
+// write stores the state, using page as a buffer.
+func (s *systemState) write(writer *storage.Writer, page *[storage.PageSize]byte) error {
+	encoded := binary.LittleEndian.AppendUint64(page[:0], stateFormatVersion)
+	for _, field := range s.getFields() {
+		encoded = binary.LittleEndian.AppendUint64(encoded, *field)
+	}
+	clear(page[len(encoded):])
+	return writer.WritePage(systemSpace, 0, page[:])
+}
