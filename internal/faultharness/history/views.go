@@ -1,0 +1,44 @@
+package history
+
+import (
+	"fmt"
+	"slices"
+
+	"quorate/api"
+)
+
+// CheckView checks a sampled view. previous is one that was returned before this one was requested, or
+// the zero value.
+func CheckView(previous, current api.Members) error {
+	isListed := map[[2]string]bool{}
+	for _, member := range current.Members {
+		nodeKey, incarnationKey := [2]string{member.NodeID, ""}, [2]string{"", member.Incarnation}
+		if isListed[nodeKey] || isListed[incarnationKey] || member.Incarnation == "" || member.PeerAddress == "" {
+			return fmt.Errorf("%w: view %+v does not list node %s once with one incarnation and address", ErrViolation, current, member.NodeID)
+		}
+		isListed[nodeKey], isListed[incarnationKey] = true, true
+	}
+	switch {
+	case previous.ClusterID != "" && current.ClusterID != previous.ClusterID:
+		return fmt.Errorf("%w: cluster ID changed from %s to %s", ErrViolation, previous.ClusterID, current.ClusterID)
+	case current.Index < previous.Index:
+		return fmt.Errorf("%w: stale view %+v was returned after view %+v", ErrViolation, current, previous)
+	case current.Index == previous.Index && !slices.Equal(current.Members, previous.Members):
+		return fmt.Errorf("%w: index %d has two views: %+v and %+v", ErrViolation, current.Index, previous, current)
+	}
+	return nil
+}
+
+// CheckServingProcess checks a process that answered a read between the samples before and after.
+// status is its own, taken after the read. A learner row there excuses it, because a view takes effect
+// before it commits.
+func CheckServingProcess(before, after api.Members, status api.Status) error {
+	isListed := slices.ContainsFunc(after.Members, func(member api.Member) bool { return member.Incarnation == status.Incarnation })
+	isJoining := slices.ContainsFunc(status.Members, func(member api.MemberStatus) bool {
+		return member.Incarnation == status.Incarnation && member.Role == api.MemberLearner
+	})
+	if before.Index == after.Index && !isListed && !isJoining {
+		return fmt.Errorf("%w: node %s served a read as incarnation %s, which view %+v does not list", ErrViolation, status.NodeID, status.Incarnation, after)
+	}
+	return nil
+}
