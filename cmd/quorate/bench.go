@@ -2,14 +2,11 @@ package main
 
 import (
 	"context"
-	"crypto/tls"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"quorate/api"
 	"quorate/internal/bench"
-	"quorate/internal/security"
 )
 
 func init() { registerCommand(newBenchCommand) }
@@ -37,25 +34,18 @@ freight tables in the given database and leaves them there. Lists in --protocol,
 	hasChurn := flags.Bool("churn", false, "wipe, restore and move the local nodes during the run")
 	churnInterval := flags.Duration("churn-interval", 18*time.Second, "time between the replacements of --churn")
 	flags.StringVar(&options.PostgresURL, "postgres-url", "", "connection string of a running PostgreSQL server to measure")
-	flags.StringSliceVar(&options.Client.URLs, "url", nil, "HTTP URLs of a running cluster to measure")
-	flags.StringVar(&options.Client.User, "user", api.DefaultUser, "user name for --url")
-	passwordPath := flags.String("password-file", "", "file that holds the password for --url")
-	caPath := flags.String("ca-file", "", "CA certificate for --url")
-	command.AddCommand(newCompareCommand(), newFailoverCommand())
+	connection, urlFlag := addConnectionFlags(flags), flags.Lookup("url")
+	urlFlag.Usage, urlFlag.DefValue = "HTTP `URL` of a running cluster to measure, or several separated by commas", "[]"
+	command.AddCommand(newCompareCommand(), newFailoverCommand(), newWideCommand())
 	defineBenchCommand(command, options, func(ctx context.Context) (_ benchOutcome, err error) {
 		options.Cases = listCases()
 		if *hasChurn {
 			options.ChurnInterval = *churnInterval
 		}
-		if *passwordPath != "" {
-			options.Client.Password, err = security.ReadPasswordFile(*passwordPath)
-		}
-		if *caPath != "" && err == nil {
-			options.Client.TLSConfig = &tls.Config{}
-			options.Client.TLSConfig.RootCAs, err = security.ReadCAFile(*caPath)
-		}
-		if err != nil {
-			return nil, err
+		if urlFlag.Changed {
+			if options.Client, err = connection.getClientOptions(); err != nil {
+				return nil, err
+			}
 		}
 		return bench.Run(ctx, *options)
 	})
@@ -105,5 +95,24 @@ Scenarios:
 	return defineBenchCommand(command, options, func(ctx context.Context) (benchOutcome, error) {
 		options.Cases = listCases()
 		return bench.MeasureFailover(ctx, *options, *scenarioNames, *trialCount)
+	})
+}
+
+func newWideCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "wide",
+		Short: "Time many kinds of SQL work through ordinary drivers",
+		Long: `Time many kinds of SQL work on a ticket tracker's schema, through pgx and the Go client, on the
+leader and through a follower. With --postgres-prefix, replicated PostgreSQL runs the same cases.`,
+	}
+	var wide bench.WideOptions
+	options, flags := newBenchOptions(), command.Flags()
+	addLocalPostgresFlags(flags, &options.Postgres)
+	flags.StringSliceVar(&wide.CaseNames, "cases", bench.ListWideCases(), "cases to run")
+	flags.IntSliceVar(&wide.NodeCounts, "nodes", []int{defaultVoterCount, 3, 7}, "cluster sizes; those after the first run only mixed-256")
+	flags.Int64Var(&wide.TicketCount, "rows", 1_000_000, "number of rows in the largest table")
+	flags.DurationVar(&options.Duration, "duration", 2*time.Second, "measured time of each case that has no fixed size")
+	return defineBenchCommand(command, options, func(ctx context.Context) (benchOutcome, error) {
+		return bench.MeasureWide(ctx, *options, wide)
 	})
 }

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"io"
 	"math/rand/v2"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
-	"golang.org/x/term"
 
 	"quorate/internal/bench"
 	"quorate/internal/workload"
@@ -34,8 +32,7 @@ func newBenchOptions() *bench.Options {
 
 // completeBenchOptions sets the options that depend on the running process.
 func completeBenchOptions(options *bench.Options, progress io.Writer) (err error) {
-	file, isFile := progress.(*os.File)
-	options.Progress, options.ShowProgressBar = progress, isFile && term.IsTerminal(int(file.Fd()))
+	options.Progress, options.ShowProgressBar = progress, isTerminal(progress)
 	if options.Seed == 0 {
 		options.Seed = uint64(rand.Uint32()) + 1
 	}
@@ -68,7 +65,7 @@ func defineBenchCommand(command *cobra.Command, options *bench.Options, run func
 	flags.DurationVar(&options.RecoveryTimeout, "recovery-timeout", options.RecoveryTimeout, "limit on each wait for a leader or a voter")
 	flags.StringVar(&options.OutputDirectory, "output-dir", "", "directory for JSON results, SVG plots, profiles and server logs")
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the data, keys and victims (default: random)")
-	printJSON := flags.Bool("json", false, "print the result as JSON")
+	printsJSON := flags.Bool("json", false, "print the result as JSON")
 	command.Args = cobra.NoArgs
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := completeBenchOptions(options, command.ErrOrStderr()); err != nil {
@@ -80,8 +77,8 @@ func defineBenchCommand(command *cobra.Command, options *bench.Options, run func
 			return errBenchmarkInterrupted
 		case err != nil:
 			return err
-		case *printJSON:
-			err = json.NewEncoder(command.OutOrStdout()).Encode(outcome)
+		case *printsJSON:
+			err = printJSON(command.OutOrStdout(), outcome)
 		default:
 			outcome.WriteText(command.OutOrStdout())
 		}

@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"strings"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -78,19 +77,17 @@ func runDevCluster(ctx context.Context, cluster *localcluster.Cluster, output io
 }
 
 func printDevInstructions(output io.Writer, cluster *localcluster.Cluster, leader *localcluster.Node) {
-	table, first := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0), cluster.Nodes()[0]
-	defer table.Flush()
-	fmt.Fprintf(table, "The cluster is ready and %s leads. Data and logs are in %s\n\n", leader.ID, cluster.Directory())
-	fmt.Fprintln(table, "  NODE\tPID\tHTTP API AND CONSOLE\tPOSTGRESQL PROTOCOL")
-	for _, node := range cluster.Nodes() {
-		fmt.Fprintf(table, "  %s\t%d\t%s\t%s\n", node.ID, node.ProcessID(), node.URL(), node.PostgresAddress())
-	}
-	fmt.Fprintf(table, "\nIn another terminal:\n  %[1]s sql --url %[2]s\n  %[1]s status --url %[2]s\n  psql %[3]s\n",
+	fmt.Fprintf(output, "The cluster is ready and %s leads. Data and logs are in %s\n\n", leader.ID, cluster.Directory())
+	printTable(output, "NODE\tPID\tHTTP API AND CONSOLE\tPOSTGRESQL PROTOCOL", cluster.Nodes(), func(node *localcluster.Node) []any {
+		return []any{node.ID, node.ProcessID(), node.URL(), node.PostgresAddress()}
+	})
+	first := cluster.Nodes()[0]
+	fmt.Fprintf(output, "\nIn another terminal:\n  %[1]s sql --url %[2]s\n  %[1]s status --url %[2]s\n  psql %[3]s\n",
 		os.Args[0], first.URL(), quoteShellWord(first.PostgresURL()))
 	if len(cluster.Nodes()) >= 3 {
-		fmt.Fprintf(table, "  kill -9 %d && rm -r %s  # wipe the leader\n", leader.ProcessID(), quoteShellWord(leader.DataDirectory))
+		fmt.Fprintf(output, "  kill -9 %d && rm -r %s  # wipe the leader\n", leader.ProcessID(), quoteShellWord(leader.DataDirectory))
 	}
-	fmt.Fprintln(table, "\nMembership changes appear below. Press Ctrl-C to stop.")
+	fmt.Fprintln(output, "\nMembership changes appear below. Press Ctrl-C to stop.")
 }
 
 func quoteShellWord(word string) string { return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'" }

@@ -62,18 +62,22 @@ type churn struct {
 	removals errgroup.Group
 }
 
+func newChurn(s *session) *churn {
+	c := &churn{session: s, random: rand.New(rand.NewPCG(s.options.Seed, 1))}
+	s.closers = append(s.closers, c.removals.Wait)
+	return c
+}
+
 // runChurn replaces one node per interval. Like a rollout that waits for readiness, it delays a
 // replacement until the previous victim is a voter again.
 func runChurn(ctx context.Context, s *session) (err error) {
-	c := &churn{session: s, random: rand.New(rand.NewPCG(s.options.Seed, 1))}
-	interval := s.options.ChurnInterval
+	c, interval := newChurn(s), s.options.ChurnInterval
 	for number, start := 0, interval/6; err == nil && max(start, s.load.GetElapsed()) < s.options.Duration; number, start = number+1, start+interval {
 		if err = s.load.WaitUntil(ctx, start); err == nil {
 			err = c.replaceVictim(ctx, churnFaults[number%len(churnFaults)], number%leaderVictimPeriod == firstLeaderVictim)
 		}
 	}
 	c.trimImages(0)
-	s.closers = append(s.closers, c.removals.Wait)
 	return err
 }
 

@@ -40,7 +40,8 @@ func (s *system) restoreFullStrength(ctx context.Context) error {
 }
 
 func (s *system) connectQuorate(ctx context.Context, options client.Options) (err error) {
-	options.RetryTimeout, options.User = s.options.RecoveryTimeout, cmp.Or(options.User, api.DefaultUser)
+	firstContactTimeout := cmp.Or(options.RetryTimeout, s.options.RecoveryTimeout)
+	options.RetryTimeout, options.User, options.DisableLeaderTracking = s.options.RecoveryTimeout, cmp.Or(options.User, api.DefaultUser), false
 	if strings.HasPrefix(options.URLs[0], "https://") {
 		options.TLSConfig = cmp.Or(options.TLSConfig, &tls.Config{})
 	} else if strings.HasPrefix(options.URLs[0], "http://") {
@@ -61,7 +62,7 @@ func (s *system) connectQuorate(ctx context.Context, options client.Options) (er
 	}
 	s.tracker = startLeaderTracker(ctx, options, s.routers, s.options.ThroughFollowers)
 	s.closers = append(s.closers, func() error { s.tracker.stop(); s.client.Close(); return nil })
-	return s.tracker.waitForFirstLeader(min(s.options.RecoveryTimeout, client.DefaultRetryTimeout))
+	return s.tracker.waitForFirstLeader(firstContactTimeout)
 }
 
 func (s *system) waitForQuorateReplicas(ctx context.Context) error {
