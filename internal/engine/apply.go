@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -36,7 +35,7 @@ type Result struct {
 func (e *Engine) Apply(entries []Entry, lastIndex uint64, metadata []byte) ([]Result, error) {
 	a := e.applier
 	if a == nil {
-		return nil, errors.New("apply: the engine is closed or has failed")
+		return nil, e.applyFailure
 	}
 	e.prefetcher.start(entries)
 	err := a.applyEntries(entries, e.prefetcher)
@@ -47,7 +46,8 @@ func (e *Engine) Apply(entries []Entry, lastIndex uint64, metadata []byte) ([]Re
 	if err != nil {
 		a.pages.Rollback()
 		e.closeApplier()
-		return nil, fmt.Errorf("apply up to index %d: %w", lastIndex, err)
+		e.applyFailure = fmt.Errorf("apply up to index %d: %w", lastIndex, err)
+		return nil, e.applyFailure
 	}
 	if e.records.Load() != a.records {
 		e.records.Store(a.records)

@@ -21,7 +21,7 @@ func TestDialectFeatures(t *testing.T) {
 		{`SELECT name FROM search('pipe')`, "steel pipe"},
 		{`INSERT INTO area VALUES (7, 1, 3); SELECT id FROM area WHERE high > 2`, "7"},
 		{`SELECT value ->> 'a' FROM json_each('[{"a": 1.5}]'); -- comment`, "1.5"},
-		{`SELECT datetime('now', 'subsec'), time('now', 'localtime'), CURRENT_DATE`, "2027-03-09 08:30:00.250,08:30:00,2027-03-09"},
+		{`SELECT datetime('now', 'subsec'), time('now', 'localtime'), CURRENT_DATE`, "2025-03-09 08:30:00.250,08:30:00,2025-03-09"},
 		{`PRAGMA user_version = 12; PRAGMA user_version`, "12"},
 		{`BEGIN; SAVEPOINT s; DELETE FROM item; ROLLBACK TO s; COMMIT; SELECT count(*) FROM item`, "2"},
 		{`ALTER TABLE item RENAME COLUMN name TO title; ANALYZE; SELECT name FROM pragma_table_info('item') WHERE cid = 1`, "title"},

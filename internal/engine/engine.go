@@ -8,6 +8,7 @@ package engine
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -79,13 +80,15 @@ type Engine struct {
 	sessionMemory *semaphore.Weighted
 
 	applier      *applier
+	applyFailure error // The reason why applier is nil.
 	prefetcher   *prefetcher
 	readers      *readerPool
 	transactions *transactionRegistry
 	gate         *writeGate
 }
 
-// Open returns an Engine on the latest version of store. It becomes the store's only writer.
+// Open returns an Engine on the latest version of store. It becomes the store's only writer. It
+// succeeds on a corrupt store, so that a snapshot can repair it; until then Apply fails.
 func Open(store *storage.Store, options Options) (*Engine, error) {
 	return openWithLimits(store, options, defaultLimits)
 }
@@ -97,9 +100,10 @@ func openWithLimits(store *storage.Store, options Options, limits replicatedLimi
 	e := &Engine{store: store, options: options, limits: limits, gate: newWriteGate()}
 	e.sessionMemory = semaphore.NewWeighted(cmp.Or(options.SessionMemoryBytes, 4<<30))
 	e.readers = newReaderPool(e)
+	e.records.Store(&unreadableRecords)
 	e.prefetcher = &prefetcher{engine: e}
 	e.transactions = &transactionRegistry{open: map[*Transaction]struct{}{}}
-	if err := e.Reload(); err != nil {
+	if err := e.Reload(); err != nil && !errors.Is(err, storage.ErrCorrupt) {
 		return nil, err
 	}
 	return e, nil
@@ -111,11 +115,19 @@ func (e *Engine) Reload() error {
 	e.reloadCount.Add(1)
 	applier, err := openApplier(e)
 	if err != nil {
-		return fmt.Errorf("load the engine state: %w", err)
+		e.applyFailure = fmt.Errorf("load the engine state: %w", err)
+		return e.applyFailure
 	}
 	e.applier = applier
 	e.records.Store(applier.records)
 	return nil
+}
+
+// GetDatabaseBytes returns the size of the database, plus that of any restore in progress.
+func (e *Engine) GetDatabaseBytes() int64 {
+	version := e.store.Acquire()
+	defer version.Release()
+	return (int64(version.PageCount(0)) + int64(version.PageCount(1))) * storage.PageSize
 }
 
 func (e *Engine) closeApplier() {
@@ -131,6 +143,7 @@ func (e *Engine) Close() {
 		return
 	}
 	e.closeApplier()
+	e.applyFailure = errClosed
 	e.prefetcher.close()
 	e.transactions.close()
 	e.readers.close()

@@ -15,7 +15,7 @@ import (
 )
 
 var (
-	testTime   = time.Date(2027, 3, 9, 8, 30, 0, 250e6, time.UTC)
+	testTime   = time.Date(2025, 3, 9, 8, 30, 0, 250e6, time.UTC)
 	testLimits = replicatedLimits{
 		base:        sqlite.Limits{Work: 4_000_000, GrowthBytes: 16 << 20},
 		workPerPage: 1024,

@@ -51,6 +51,17 @@ func (e *Engine) ListRecords(prefix string) []Record {
 	return slices.Clone(records[start:end])
 }
 
+// HasRecords reports whether a key may start with prefix. It is true while a corrupt store has
+// kept the records from loading, so that missing users are not mistaken for no users.
+func (e *Engine) HasRecords(prefix string) bool {
+	records := e.records.Load()
+	start, end := records.findPrefix(prefix)
+	return start < end || records == &unreadableRecords
+}
+
+// unreadableRecords stands for the records until they have been loaded once.
+var unreadableRecords recordSet
+
 // recordSet is sorted by key and immutable.
 type recordSet []Record
 

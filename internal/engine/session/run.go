@@ -109,6 +109,8 @@ func (r *scriptRun) checkPermitted(statement *preparedStatement) error {
 		return errUnbalancedControl
 	case s.ReadOnly && traits&(TraitWrites|TraitStateful) != 0:
 		return errReadOnly
+	case s.mode == ModeRead && traits&traitSavepoint != 0: // It would leave a transaction open.
+		return errReadOnly
 	case s.mode == ModeResident && traits&(TraitStateful|traitExplain) != 0, s.isJournalOff && traits&traitSavepoint != 0:
 		return ErrNeedsIsolation
 	}

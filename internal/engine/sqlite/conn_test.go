@@ -1,0 +1,81 @@
+package sqlite
+
+import (
+	"errors"
+	"testing"
+
+	"quorate/internal/query"
+	"quorate/internal/storage/storagetest"
+)
+
+type testHost struct{}
+
+func (testHost) Authorize(Action, string, string, string) Decision { return Allow }
+func (testHost) GetTime() int64                                    { return 0 }
+func (testHost) FillRandom([]byte)                                 {}
+func (testHost) FillSeed([]byte)                                   {}
+func (testHost) Poll() *query.Error                                { return nil }
+
+// failingFile fails every read once readError is set.
+type failingFile struct {
+	*TemporaryFile
+	readError error
+}
+
+func (f *failingFile) ReadAt(destination []byte, offset int64) (int, error) {
+	if f.readError != nil {
+		return 0, f.readError
+	}
+	return f.TemporaryFile.ReadAt(destination, offset)
+}
+
+func openTestConn(t *testing.T) (*Conn, *failingFile) {
+	directory := t.TempDir()
+	file := &failingFile{TemporaryFile: NewTemporaryFile(directory)}
+	conn, err := Open(Config{Host: testHost{}, Database: file, Journal: NewTemporaryFile(directory), TemporaryDirectory: directory, MaxMemoryBytes: 16 << 20})
+	storagetest.RequireNoError(t, err)
+	t.Cleanup(conn.Close)
+	return conn, file
+}
+
+func TestSetCountersIsVisibleToSQL(t *testing.T) {
+	conn, _ := openTestConn(t)
+	conn.SetCounters(Counters{LastInsertID: 100, Changes: 20, TotalChanges: 3})
+	if actual, err := conn.QueryInteger("SELECT last_insert_rowid() + changes() - total_changes()"); actual != 117 || err != nil {
+		t.Fatalf("result = %d with error %v, expected 117", actual, err)
+	}
+}
+
+func TestWorkIncludesBytesProcessed(t *testing.T) {
+	conn, _ := openTestConn(t)
+	storagetest.RequireNoError(t, conn.Execute("CREATE TABLE t AS SELECT zeroblob(3000) FROM generate_series(1, 400)"))
+	for sql, expectedMinimum := range map[string]int64{
+		"SELECT typeof(randomblob(1000000))":          1000000 / allocatedBytesPerWork,
+		"SELECT length(zeroblob(1000000))":            1000000 / argumentBytesPerWork,
+		"SELECT instr(zeroblob(9000), zeroblob(999))": 9000 * 999 / searchBytePairsPerWork,
+		"SELECT count(*) FROM t":                      400 * workPerPageAccess,
+	} {
+		conn.SetLimits(NoLimits)
+		if err := conn.Execute(sql); err != nil || conn.Work() < expectedMinimum {
+			t.Errorf("%s: work = %d with error %v, expected at least %d", sql, conn.Work(), err, expectedMinimum)
+		}
+	}
+}
+
+func TestMemoryLimitIsAStatementError(t *testing.T) {
+	conn, _ := openTestConn(t)
+	if err := conn.Execute("SELECT hex(zeroblob(10000000))"); query.GetClass(err) != query.ClassLimit || !conn.WasInterrupted() {
+		t.Fatalf("error = %v, expected an exceeded limit", err)
+	}
+	conn.SetLimits(NoLimits)
+	storagetest.RequireNoError(t, conn.Execute("SELECT hex(zeroblob(1000))"))
+}
+
+func TestReadErrorIsNeverAStatementError(t *testing.T) {
+	conn, file := openTestConn(t)
+	storagetest.RequireNoError(t, conn.Execute("CREATE TABLE t (a)"))
+	file.readError = errors.New("injected failure")
+	if err := conn.Execute("PRAGMA integrity_check"); !errors.Is(err, file.readError) || !conn.IsBroken() {
+		t.Fatalf("error = %v, expected the injected failure", err)
+	}
+}
