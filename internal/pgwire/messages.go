@@ -122,6 +122,9 @@ func (c *connection) handleDescribe(body []byte) error {
 		return c.describeStatement(name)
 	}
 	described, err := c.portals.getPortal(name)
+	if err == nil {
+		err = c.transaction.checkCommand(described.Kind)
+	}
 	if err != nil {
 		return err
 	}

@@ -102,8 +102,8 @@ func (c *connection) runQueueBeforeRollback() error {
 // endTransaction discards whatever has not been committed. The queue is empty.
 func (c *connection) endTransaction(isCommitted bool) {
 	t := &c.transaction
-	c.releaseTransaction()
-	c.settings.EndTransaction(isCommitted)
+	c.closeAllPortals()
+	c.releaseTransaction(isCommitted)
 	if t.hasStatements || t.isKeyLocal || !isCommitted {
 		t.idempotencyKey = t.idempotencyKey[:0]
 	}
@@ -111,13 +111,17 @@ func (c *connection) endTransaction(isCommitted bool) {
 	c.encoder.run = execution{}
 }
 
-// releaseTransaction frees what the transaction holds in the node.
-func (c *connection) releaseTransaction() {
-	c.closeAllPortals()
-	if c.transaction.interactive != nil {
-		c.transaction.interactive.Rollback()
-		c.transaction.interactive = nil
+// releaseTransaction ends the transaction in the node and in the settings, but not for the client.
+func (c *connection) releaseTransaction(isCommitted bool) {
+	t := &c.transaction
+	if t.activeCursor != nil {
+		t.activeCursor.stop()
 	}
+	if t.interactive != nil {
+		t.interactive.Rollback()
+	}
+	t.interactive, t.activeCursor = nil, nil
+	c.settings.EndTransaction(isCommitted)
 }
 
 // reportError aborts the transaction and sends err, after the results of the queued statements. If
@@ -130,10 +134,14 @@ func (c *connection) reportError(err error) {
 	if query.GetClass(err) == query.ClassConflict {
 		t.conflictCount++
 	}
-	if t.status == statusIdle {
+	switch {
+	case t.status == statusIdle:
 		c.endTransaction(false)
-	} else if t.status = statusFailed; len(t.savepoints) == 0 {
-		c.releaseTransaction()
+	case len(t.savepoints) == 0:
+		t.status = statusFailed
+		c.releaseTransaction(false)
+	default:
+		t.status, c.settings.Current = statusFailed, t.savepoints[len(t.savepoints)-1].settings
 	}
 	c.isSkipping, c.portals.undescribed = true, nil
 	c.output.buffer = wire.AppendError(c.output.buffer, sqlstate.ConvertError(err))

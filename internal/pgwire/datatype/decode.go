@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -36,6 +37,11 @@ func DecodeValue(data []byte, oid OID, isBinary bool) (query.Value, error) {
 		return query.NewBlob(blob), convertParseError(err, data, oid)
 	case Date, Timestamp, Timestamptz:
 		return decodeTextTime(data, oid)
+	case JSON, JSONB:
+		if !json.Valid(data) {
+			return query.Value{}, convertParseError(strconv.ErrSyntax, data, JSON)
+		}
+		return decodeText(data)
 	default:
 		return decodeText(data)
 	}
@@ -49,10 +55,12 @@ func decodeBinary(data []byte, oid OID) (query.Value, error) {
 		return query.NewInteger(int64(int32(binary.BigEndian.Uint32(data)))), nil
 	case oid == Int2 && length == 2:
 		return query.NewInteger(int64(int16(binary.BigEndian.Uint16(data)))), nil
-	case oid == Text, oid == Varchar, oid == Bpchar, oid == Name, oid == JSON:
+	case oid == Text, oid == Varchar, oid == Bpchar, oid == Name:
 		return decodeText(data)
+	case oid == JSON:
+		return DecodeValue(data, oid, false)
 	case oid == JSONB && length > 0 && data[0] == 1:
-		return decodeText(data[1:])
+		return DecodeValue(data[1:], oid, false)
 	case oid == Bytea:
 		return query.NewBlob(data), nil
 	case oid == Float8 && length == 8:

@@ -14,9 +14,9 @@ import (
 
 func appendNumeric(buffer []byte, value query.Value, isBinary bool) ([]byte, bool) {
 	var text string
-	switch {
-	case value.Kind() == query.KindInteger:
-		text = strconv.FormatInt(value.Integer(), 10)
+	switch integer, isInteger := convertToInteger(value); {
+	case isInteger:
+		text = strconv.FormatInt(integer, 10)
 	case value.Kind() == query.KindReal && !math.IsInf(value.Real(), 0):
 		text = strconv.FormatFloat(value.Real(), 'f', -1, 64)
 	default:
@@ -43,7 +43,11 @@ func parseNumeric(data []byte) (query.Value, error) {
 			return query.NewInteger(integer), nil
 		}
 	}
-	return parseReal(data, Numeric)
+	value, err := parseReal(data, Numeric)
+	if math.IsInf(value.Real(), 0) {
+		return query.Value{}, convertParseError(strconv.ErrRange, data, Numeric)
+	}
+	return value, err
 }
 
 // decodeBinaryNumeric reads four 16-bit fields (digit count, weight of the first digit, sign and

@@ -96,8 +96,8 @@ func (a *analyzer) expandStar(fields []term, s *scope, qualifier string) []term 
 	return fields
 }
 
-func (a *analyzer) resolveRelation(s *scope, name string) *relation {
-	for ; s != nil; s = s.parent {
+func (a *analyzer) resolveRelation(s *scope, database, name string) *relation {
+	for ; s != nil && database == ""; s = s.parent {
 		a.addSteps(1)
 		if commonTable, found := s.commonTables[name]; found {
 			return commonTable

@@ -155,7 +155,7 @@ func setJoinColumns(s *scope, names []string) {
 
 // parseSource appends at least one source to s.
 func (p *parser) parseSource(s *scope) {
-	name, columns := "", &relation{}
+	database, name, columns := "", "", &relation{}
 	if p.isAt("(") {
 		p.parseGroup(func() {
 			if p.isAtQuery() {
@@ -164,8 +164,8 @@ func (p *parser) parseSource(s *scope) {
 				p.parseSources(s)
 			}
 		})
-	} else if _, name = p.parseQualifiedName(); !p.isAt("(") {
-		columns = p.resolveRelation(s, name)
+	} else if database, name = p.parseQualifiedName(); !p.isAt("(") {
+		columns = p.resolveRelation(s, database, name)
 	} else if p.parseCall(s, name); name == "generate_series" {
 		columns = newRelation([]term{{oid: datatype.Int8, name: "value"}})
 	}
@@ -182,7 +182,7 @@ func (p *parser) parseClauses(s *scope) {
 			for _, count := range p.parseExpressionList(s) {
 				unifyTerms(count, integerTerm)
 			}
-		case token.Is("BY"):
+		case token.IsAny("BY", ","):
 			p.parseExpressionList(s)
 		case token.Is("AS"):
 			p.parseWindow(s)
@@ -194,7 +194,7 @@ func (p *parser) parseClauses(s *scope) {
 func (p *parser) parseWindow(s *scope) {
 	p.parseGroup(func() {
 		for !p.isAtGroupEnd() {
-			if token := p.takeToken(); token.Is("BY") {
+			if token := p.takeToken(); token.IsAny("BY", ",") {
 				p.parseExpressionList(s)
 			} else if token.Kind == sqltext.KindParameter {
 				unifyTerms(p.getParameter(token), integerTerm) // $1 PRECEDING

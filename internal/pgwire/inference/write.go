@@ -8,7 +8,7 @@ func (p *parser) parseWrite(parent *scope) []term {
 	}
 	p.acceptToken("INTO", "FROM")
 	_, table := p.parseQualifiedName()
-	target := source{relation: p.resolveRelation(nil, table), alias: table}
+	target := source{relation: p.resolveRelation(nil, "", table), alias: table}
 	if p.acceptToken("AS") {
 		target.alias = p.parseName()
 	}
