@@ -85,9 +85,9 @@ func cutItem(text string) (item, rest string, isTerminated bool) {
 // isIncomplete reports whether the pending text ends within a statement or a block comment.
 func (b *inputBuffer) isIncomplete() bool { return !sqltext.IsComplete(";" + b.pending.String()) }
 
-func (b *inputBuffer) checkSize() error {
-	if b.pending.Len() > query.MaxRequestBytes {
-		return fmt.Errorf("statement exceeds the limit of %d bytes", query.MaxRequestBytes)
+func (b *inputBuffer) checkSize(maxBytes int) error {
+	if b.pending.Len() > maxBytes {
+		return fmt.Errorf("statement exceeds the limit of %d bytes", maxBytes)
 	}
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"quorate/client"
+	"quorate/internal/query"
 )
 
 // Database runs requests. *client.Client implements it.
@@ -32,6 +33,8 @@ type Shell struct {
 	database      Database
 	options       Options
 	isInteractive bool
+	// maxRequestBytes limits one statement and one transaction.
+	maxRequestBytes int
 	// transaction is nil outside BEGIN ... COMMIT.
 	transaction *queuedTransaction
 }
@@ -41,7 +44,7 @@ var errQuit = errors.New("quit")
 
 // New returns a Shell on database.
 func New(database Database, options Options) (*Shell, error) {
-	return &Shell{database: database, options: options}, validateFormat(options.Format)
+	return &Shell{database: database, options: options, maxRequestBytes: query.MaxRequestBytes}, validateFormat(options.Format)
 }
 
 // RunScript runs the statements and commands of source, and stops at the first error.
@@ -68,7 +71,7 @@ func (s *Shell) runSource(ctx context.Context, source io.Reader) error {
 		if err := s.runItems(ctx, input.addText(string(chunk[:byteCount]), isLast)); err != nil || isLast {
 			return err
 		}
-		if err := cmp.Or(readErr, input.checkSize()); err != nil {
+		if err := cmp.Or(readErr, input.checkSize(s.maxRequestBytes)); err != nil {
 			return fmt.Errorf("read input after line %d: %w", input.consumedLineCount, err)
 		}
 	}

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"quorate/internal/query"
 )
 
 const sampleScript = `-- A comment; with a semicolon.
@@ -54,9 +52,12 @@ func TestTransactionsCommitAndRollBack(t *testing.T) {
 }
 
 func TestInputBeyondTheRequestLimitIsRefused(t *testing.T) {
-	database, text := newMemoryDatabase(t, ""), strings.Repeat("x", query.MaxRequestBytes/2)
-	database.expectError(t, "SELECT '"+text+text+text, "statement exceeds the limit")
-	session := &Shell{database: database, transaction: &queuedTransaction{}}
+	session, text := &Shell{maxRequestBytes: 1000}, strings.Repeat("x", 500)
+	err := session.RunScript(t.Context(), strings.NewReader("SELECT '"+text+text))
+	if err == nil || !strings.Contains(err.Error(), "statement exceeds the limit of 1000 bytes") {
+		t.Errorf("error %v, expected a refusal of the long statement", err)
+	}
+	session.transaction = &queuedTransaction{}
 	for index, statement := range []string{text, text, "SELECT 1", "COMMIT"} {
 		if err := session.runStatement(t.Context(), inputItem{text: statement}); (err != nil) != (index >= 2) {
 			t.Errorf("statement %d: error %v, expected errors from statement 2 on", index, err)

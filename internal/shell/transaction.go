@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"quorate/internal/query"
 	"quorate/internal/sqltext"
 )
 
@@ -17,9 +16,9 @@ type queuedTransaction struct {
 }
 
 // checkSize keeps failing once a statement has been refused, so COMMIT cannot send the others.
-func (t *queuedTransaction) checkSize() error {
-	if t.byteCount > query.MaxRequestBytes {
-		return fmt.Errorf("transaction exceeds the limit of %d bytes and was not run; load a large dump with `quorate restore`", query.MaxRequestBytes)
+func (t *queuedTransaction) checkSize(maxBytes int) error {
+	if t.byteCount > maxBytes {
+		return fmt.Errorf("transaction exceeds the limit of %d bytes and was not run; load a large dump with `quorate restore`", maxBytes)
 	}
 	return nil
 }
@@ -52,7 +51,7 @@ func (s *Shell) runStatement(ctx context.Context, statement inputItem) error {
 	default:
 		s.transaction.statements = append(s.transaction.statements, statement)
 		s.transaction.byteCount += len(statement.text)
-		return s.locateError(statement, s.transaction.checkSize())
+		return s.locateError(statement, s.transaction.checkSize(s.maxRequestBytes))
 	}
 }
 
@@ -74,7 +73,7 @@ func (s *Shell) endTransaction(ctx context.Context, isCommit bool) error {
 		s.printMessage("Rolled back. Queued statements that were not run: %d", len(ended.statements))
 		return nil
 	}
-	if err := ended.checkSize(); err != nil || len(ended.statements) == 0 {
+	if err := ended.checkSize(s.maxRequestBytes); err != nil || len(ended.statements) == 0 {
 		return err
 	}
 	return s.sendStatements(ctx, ended.statements...)
