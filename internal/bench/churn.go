@@ -129,7 +129,7 @@ func (s *session) replaceNode(ctx context.Context, victim *localcluster.Node, is
 		role = api.StateLeader
 	}
 	replacement := Replacement{StartSeconds: start.Seconds(), NodeID: victim.ID, Fault: fault{image != nil, changesAddress}.String(), WasLeader: isLeader}
-	s.printEvent(start, "KILL %s %s, restart it with an %s", role, victim.ID, replacement.Fault)
+	s.printEvent("KILL %s %s, restart it with an %s", role, victim.ID, replacement.Fault)
 	previousDisk, err := victim.SwapDisk(image)
 	if changesAddress {
 		err = errors.Join(err, victim.MoveToNewHost())
@@ -140,10 +140,9 @@ func (s *session) replaceNode(ctx context.Context, victim *localcluster.Node, is
 	if err != nil {
 		return previousDisk, fmt.Errorf("replace %s with an %s: %w", victim.ID, replacement.Fault, err)
 	}
-	end := s.load.GetElapsed()
-	replacement.SecondsToVoter = (end - start).Seconds()
+	replacement.SecondsToVoter = (s.load.GetElapsed() - start).Seconds()
 	s.measurement.Replacements = append(s.measurement.Replacements, replacement)
-	s.printEvent(end, "%s is a voter again after %.1f s", victim.ID, replacement.SecondsToVoter)
+	s.printEvent("%s is a voter again after %.1f s", victim.ID, replacement.SecondsToVoter)
 	return previousDisk, nil
 }
 

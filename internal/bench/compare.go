@@ -99,7 +99,6 @@ func (c CompareOptions) measureSystem(ctx context.Context, options Options, syst
 		result = s.measureCases(ctx, options, runSteadyLoad)
 		for index := range result.Measurements {
 			m := &result.Measurements[index]
-			options.printProgress("  %-30s %7.0f requests/s, read p99 %.2f ms, write p99 %.2f ms", m.Case, m.Throughput, m.Reads.P99, m.Writes.P99)
 			if c.UsePgbench && roundNumber == 1 && m == result.findBest(m.Case.Mix, ProtocolPostgres) {
 				m.PgbenchThroughput, err = s.runPgbench(ctx, postgresPrefix, options, m.Case)
 				result.addError("cross-check "+m.Case.String(), err)

@@ -44,7 +44,7 @@ func RunDemo(ctx context.Context, options Options) error {
 
 func (s *session) injectDemoFaults(ctx context.Context) error {
 	stopHistory, err := s.cluster.FollowHistory(ctx, func(event api.MembershipEvent) {
-		s.printEvent(s.load.GetElapsed(), "  membership: %s", DescribeEvent(event))
+		s.printEvent("  membership: %s", DescribeEvent(event))
 	})
 	if err != nil {
 		return err
@@ -59,7 +59,7 @@ func (s *session) injectDemoFaults(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s.printEvent(s.load.GetElapsed(), "took a disk image of %s", restored.ID)
+	s.printEvent("took a disk image of %s", restored.ID)
 	steps := []nodeImage{{node: wiped}, {node: restored, image: image}, {}}
 	for index, step := range steps {
 		start := s.options.Duration * time.Duration(index+1) / demoStepCount

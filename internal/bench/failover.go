@@ -80,7 +80,7 @@ func (s *session) runTrial(ctx context.Context, scenario scenario, random *rand.
 		return err
 	}
 	s.measurement.Trials = append(s.measurement.Trials, t.Trial)
-	s.printEvent(s.load.GetElapsed(), "%s: write stall %.0f ms", scenario.name, t.Stall)
+	s.printEvent("%s: write stall %.0f ms", scenario.name, t.Stall)
 	return s.restoreFullStrength(ctx)
 }
 

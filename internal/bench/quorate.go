@@ -55,7 +55,7 @@ func (s *system) connectQuorate(ctx context.Context, options client.Options) (er
 		return err
 	}
 	config.User, config.Password, config.TLSConfig = options.User, options.Password, options.TLSConfig
-	s.name, s.database = systemQuorate, quorateDatabase{s.client}
+	s.name, s.database = systemQuorate, workload.NewClientDatabase(s.client)
 	s.protocols = map[string]generator.Protocol{
 		ProtocolHTTP:     generator.NewHTTP(options.TLSConfig, options.User, options.Password),
 		ProtocolPostgres: generator.NewPostgres(config, workload.DialectSQLite),
@@ -73,26 +73,4 @@ func (s *system) waitForQuorateReplicas(ctx context.Context) error {
 		}
 	}
 	return err
-}
-
-// quorateDatabase implements workload.Database. Its client retries through outages.
-type quorateDatabase struct{ client *client.Client }
-
-func (quorateDatabase) Dialect() workload.Dialect { return workload.DialectSQLite }
-
-func (d quorateDatabase) Execute(ctx context.Context, sql string) error {
-	_, err := d.client.Execute(ctx, sql)
-	return err
-}
-
-func (d quorateDatabase) Query(ctx context.Context, sql string) ([]workload.Row, error) {
-	result, err := d.client.Query(ctx, sql)
-	rows := make([]workload.Row, len(result.Rows))
-	for index, values := range result.Rows {
-		rows[index] = make(workload.Row, len(values))
-		for column, value := range values {
-			rows[index][column] = fmt.Append(nil, value)
-		}
-	}
-	return rows, err
 }

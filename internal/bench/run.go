@@ -147,8 +147,11 @@ func (s *system) measureCases(ctx context.Context, options Options, runScript sc
 			result.Measurements = append(result.Measurements, session.measurement)
 		}
 		if err != nil {
-			result.Errors = append(result.Errors, fmt.Sprintf("%s: %v", loadCase, err))
+			result.addError(loadCase.String(), err)
 			break
+		}
+		if m := &session.measurement; len(options.Cases) > 1 {
+			options.printProgress("  %-30s %7.0f requests/s, read p99 %.2f ms, write p99 %.2f ms", m.Case, m.Throughput, m.Reads.P99, m.Writes.P99)
 		}
 	}
 	if ctx.Err() == nil {
@@ -184,13 +187,13 @@ func (s *session) printSamples(ctx context.Context) {
 	period := s.options.ReportSeconds
 	for end := period; period > 0 && s.load.WaitUntil(ctx, time.Duration(end)*time.Second+reportingDelay) == nil; end += period {
 		sample := s.load.GetSample(end-period, end)
-		s.printEvent(time.Duration(end)*time.Second, "%d requests/s, read p99 %.2f ms, write p99 %.2f ms, write stall %.0f ms, %d failed",
+		s.printEvent("%d requests/s, read p99 %.2f ms, write p99 %.2f ms, write stall %.0f ms, %d failed",
 			sample.SuccessCount()/int64(period), sample.Reads.P99, sample.Writes.P99, sample.WriteStall, sample.FailureCount)
 	}
 }
 
-func (s *session) printEvent(elapsed time.Duration, format string, arguments ...any) {
-	s.options.printProgress("%7.1f s  %s", elapsed.Seconds(), fmt.Sprintf(format, arguments...))
+func (s *session) printEvent(format string, arguments ...any) {
+	s.options.printProgress("%7.1f s  %s", s.load.GetElapsed().Seconds(), fmt.Sprintf(format, arguments...))
 }
 
 // waitFor lets the load run for duration.

@@ -14,26 +14,6 @@ var schema string
 // loadBatchSize is the number of rows that one statement inserts.
 const loadBatchSize = 10_000
 
-// Dialect is a variant of SQL.
-type Dialect int
-
-// The dialects.
-const (
-	DialectSQLite Dialect = iota
-	DialectPostgres
-)
-
-// Row is one result row. Each value is in its text form.
-type Row [][]byte
-
-// Database runs the untimed statements that load and check data.
-type Database interface {
-	Dialect() Dialect
-	// Execute runs one write statement exactly once.
-	Execute(ctx context.Context, sql string) error
-	Query(ctx context.Context, sql string) ([]Row, error)
-}
-
 // Load creates the freight tables, fills them on the server and returns dataset. If an earlier call
 // completed on this database, Load changes nothing and returns that call's dataset. It fails if
 // other tables have the same names. reportRows receives the size of each loaded batch.

@@ -74,7 +74,7 @@ func newWorker(run *Run, index int) (*worker, error) {
 func (w *worker) runLoop() error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	start, startCPUTime := time.Now(), getThreadCPUTime()
+	start, startCPUTime := time.Now(), getCPUTime(unix.CLOCK_THREAD_CPUTIME_ID)
 	for nextSweep := -never; w.outstandingCount > 0 || w.hasUnissuedRequests(); {
 		if now := w.readClock(); now >= nextSweep {
 			if err := w.run.ctx.Err(); err != nil {
@@ -92,7 +92,7 @@ func (w *worker) runLoop() error {
 		}
 	}
 	w.flushPeriod()
-	w.utilization = float64(getThreadCPUTime()-startCPUTime) / float64(time.Since(start))
+	w.utilization = float64(getCPUTime(unix.CLOCK_THREAD_CPUTIME_ID)-startCPUTime) / float64(time.Since(start))
 	return nil
 }
 
@@ -132,8 +132,8 @@ func (w *worker) flushPeriod() {
 	w.measured = period{}
 }
 
-func getThreadCPUTime() time.Duration {
+func getCPUTime(clock int32) time.Duration {
 	var cpuTime unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &cpuTime) // It fails only for an invalid clock.
+	_ = unix.ClockGettime(clock, &cpuTime) // It fails only for an invalid clock.
 	return time.Duration(cpuTime.Nano())
 }
