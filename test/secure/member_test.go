@@ -1,0 +1,33 @@
+package secure_test
+
+import (
+	"testing"
+
+	"quorate/api"
+	"quorate/internal/localcluster/clustertest"
+)
+
+func TestMembershipCommandsSucceedWhenRepeated(t *testing.T) {
+	runner, ctx := startSecureCluster(t, 3), clustertest.NewContext(t)
+	standby, err := runner.cluster.AddNode("n4")
+	clustertest.Require(t, err)
+	clustertest.Require(t, standby.Start())
+	_, err = standby.WaitForStatus(ctx, func(status api.Status) bool { return status.State == api.StateLearner })
+	clustertest.Require(t, err)
+	runner.expectSuccess("learner (standby)", "member", "list")
+	for _, step := range [][]string{
+		{"is the leader", "leader", "transfer", "n2"},
+		{"n4 has replaced n3", "member", "replace", "n3", "n4"},
+		{"n3 is not a member", "member", "remove", "n3"},
+		{"Removed: n3", "member", "list"},
+		{"n3 may join", "member", "readmit", "n3"},
+		{"3 voters", "member", "resize", "3"},
+	} {
+		runner.expectSuccess(step[0], step[1:]...)
+		runner.expectSuccess(step[0], step[1:]...)
+	}
+	clustertest.Require(t, standby.WaitUntilReady(ctx))
+	runner.expectFailure("expected an integer", "member", "resize", "three")
+	runner.expectFailure("unknown command", "member", "delete", "n1")
+	runner.expectFailure("n9", "leader", "transfer", "n9")
+}
