@@ -41,7 +41,10 @@ func newRowReader(source io.Reader, columns []importColumn, decimalStyle string)
 			if header := matchHeader(readHeader(csv.NewReader(bytes.NewReader(start)), delimiter, titleCount), columns); header != nil {
 				limited := &io.LimitedReader{R: text, N: query.MaxRequestBytes}
 				reader := &rowReader{records: csv.NewReader(limited), limited: limited, header: header, converter: fieldConverter{decimalStyle, delimiter}}
-				readHeader(reader.records, delimiter, titleCount)
+				names := readHeader(reader.records, delimiter, titleCount)
+				// A space after each delimiter of the header is part of the delimiter.
+				reader.records.TrimLeadingSpace = delimiter != '\t' && len(names) > 1 &&
+					!slices.ContainsFunc(names[1:], func(name string) bool { return !strings.HasPrefix(name, " ") })
 				return reader, nil
 			}
 		}

@@ -20,6 +20,7 @@ func TestImportReadsTheFormsThatSpreadsheetsSave(t *testing.T) {
 		"\uFEFF Price ,ID,code,\r\n 1234.50 ,1.0,\"007\",\r\n,,,\r\n": "rates",
 		"Rates \"2027\"\n\nsep=;\nid;code;price\n1;007;1.234,5\n":     "rates --decimal=comma",
 		"id,code,price\n1,007,\"1,234.5\"\n":                          "rates --decimal point",
+		"id, code, price\n1, \"007\", 1234.5":                         "rates",
 		utf16:                                                         "RATES",
 	} {
 		newMemoryDatabase(t, ratesSchema).expectOutput(t, buildImport(t, content, arguments)+"SELECT id, code, price FROM rates", "id,code,price\n1,007,1234.5\n")

@@ -85,6 +85,21 @@ func cutItem(text string) (item, rest string, isTerminated bool) {
 // isIncomplete reports whether the pending text ends within a statement or a block comment.
 func (b *inputBuffer) isIncomplete() bool { return !sqltext.IsComplete(";" + b.pending.String()) }
 
+// isCommentedOutByLineEnds reports whether the input has no line feed, and lastText ends it within a
+// line comment that contains further lines.
+func (b *inputBuffer) isCommentedOutByLineEnds(lastText []byte) bool {
+	text := b.pending.String() + string(lastText)
+	if b.consumedLineCount > 0 || strings.Contains(text, "\n") {
+		return false
+	}
+	scanner, commentOffset := sqltext.NewScanner(text), 0
+	for token := scanner.Next(); token.Kind != sqltext.KindEnd; token = scanner.Next() {
+		commentOffset = token.EndOffset()
+	}
+	_, comment, _ := strings.Cut(text[commentOffset:], "--")
+	return strings.Contains(strings.TrimRight(comment, "\r "), "\r")
+}
+
 func (b *inputBuffer) checkSize(maxBytes int) error {
 	if b.pending.Len() > maxBytes {
 		return fmt.Errorf("statement exceeds the limit of %d bytes", maxBytes)

@@ -12,6 +12,7 @@ import (
 
 	"quorate/client"
 	"quorate/internal/query"
+	"quorate/internal/sqltext"
 )
 
 // Database runs requests. *client.Client implements it.
@@ -68,6 +69,9 @@ func (s *Shell) runSource(ctx context.Context, source io.Reader) error {
 	for {
 		byteCount, readErr := text.Read(chunk)
 		isLast := errors.Is(readErr, io.EOF)
+		if isLast && input.isCommentedOutByLineEnds(chunk[:byteCount]) {
+			return errors.New("lines end with CR alone, which does not end a -- comment; save the script with LF or CRLF")
+		}
 		if err := s.runItems(ctx, input.addText(string(chunk[:byteCount]), isLast)); err != nil || isLast {
 			return err
 		}
@@ -103,9 +107,12 @@ func (s *Shell) locateError(item inputItem, err error) error {
 func (s *Shell) sendStatements(ctx context.Context, statements ...inputItem) error {
 	output := bufio.NewWriter(s.options.Output)
 	printer := resultPrinter{output: output, newFormatter: formatterConstructors[s.options.Format]}
-	request := client.Request{HandleRow: printer.printRow}
+	request := client.Request{Mode: client.ModeRead, HandleRow: printer.printRow}
 	for _, statement := range statements {
 		request.Statements = append(request.Statements, client.Statement{SQL: statement.text})
+		if !sqltext.IsReadOnly(statement.text) {
+			request.Mode = client.ModeAuto
+		}
 	}
 	start := time.Now()
 	response, err := s.database.Run(ctx, request)
@@ -148,6 +155,7 @@ func (s *Shell) printMessage(format string, arguments ...any) {
 func (s *Shell) queryTexts(ctx context.Context, sql string, parameters ...any) (rows [][]string, err error) {
 	_, err = s.database.Run(ctx, client.Request{
 		Statements: []client.Statement{client.NewStatement(sql, parameters...)},
+		Mode:       client.ModeRead,
 		HandleRow: func(_ int, _ []string, row []any) error {
 			rows = append(rows, formatValues(row, "", nil))
 			return nil

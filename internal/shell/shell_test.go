@@ -38,6 +38,7 @@ func TestScriptStopsAtFirstErrorAndNamesItsLine(t *testing.T) {
 	} {
 		database.expectError(t, script+"\nINSERT INTO t VALUES (9);", expected)
 	}
+	database.expectError(t, "INSERT INTO t SELECT 1 --\rWHERE false;\r", "CR alone")
 	database.expectOutput(t, "SELECT id FROM t", "id\n")
 }
 
