@@ -102,6 +102,9 @@ func (s *Store) loadCheckpoint() error {
 		if opened == nil || opened.size < listed.size {
 			return fmt.Errorf("%w: segment %d is missing or shorter than %d bytes", ErrCorrupt, listed.id, listed.size)
 		}
+		// The previous process may have left an unsynced tail, which no later manifest may require.
+		s.counters.diskBytes.Add(listed.size - opened.size)
+		opened.size = listed.size
 		loaded.usage[listed.id] = segmentUsage{opened, listed.liveBytes}
 	}
 	loaded.root, s.sweepCursor = decoded.root, decoded.sweepCursor

@@ -1,0 +1,92 @@
+package storage_test
+
+import (
+	"context"
+	"flag"
+	"math/rand/v2"
+	"runtime"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"quorate/internal/filesystem/memoryfs"
+	"quorate/internal/storage"
+	"quorate/internal/storage/storagetest"
+)
+
+var concurrentCommitCount = flag.Uint64("concurrent-commits", 3000, "number of commits in TestConcurrentReadersSeeTheirVersion")
+
+const concurrentPageCount = 100
+
+// commitRandomVersions stores the model of each index in models before it commits that index.
+func commitRandomVersions(writer *storage.Writer, models []storagetest.Model) error {
+	random := rand.New(rand.NewPCG(1, 2))
+	for index := 1; index < len(models); {
+		pages, pageCount := models[index-1].Clone(), uint32(3)
+		switch random.IntN(50) {
+		case 0:
+			pageCount = 70
+		case 1:
+			if err := pages.Truncate(writer, 0, random.Uint32N(concurrentPageCount)); err != nil {
+				return err
+			}
+		}
+		if err := pages.WritePages(writer, 0, chooseSkewedPage(random), pageCount, random.Uint64()); err != nil {
+			return err
+		}
+		runtime.Gosched()
+		if random.IntN(4) == 0 {
+			writer.Rollback()
+			continue
+		}
+		models[index] = pages
+		if err := writer.Commit(uint64(index), nil); err != nil {
+			return err
+		}
+		index++
+	}
+	return nil
+}
+
+func chooseSkewedPage(random *rand.Rand) uint32 {
+	return random.Uint32N(1 + random.Uint32N(concurrentPageCount))
+}
+
+func TestConcurrentReadersSeeTheirVersion(t *testing.T) {
+	disk := memoryfs.New()
+	store := storagetest.OpenStore(t, storagetest.MakeOptions(disk))
+	disk.SetHook(func(memoryfs.Operation, string) error {
+		runtime.Gosched() // Other goroutines run in the middle of page misses and flushes.
+		return nil
+	})
+	models := make([]storagetest.Model, *concurrentCommitCount+1)
+	ctx, cancel := context.WithCancel(t.Context())
+	var group errgroup.Group
+	repeatWithVersion := func(use func(*storage.Version) error) {
+		group.Go(func() (err error) {
+			for ctx.Err() == nil && err == nil {
+				version := store.Acquire()
+				runtime.Gosched()
+				err = use(version)
+				version.Release()
+			}
+			return err
+		})
+	}
+	repeatWithVersion(func(version *storage.Version) error { return store.Checkpoint(t.Context(), version) })
+	for seed := range uint64(6) {
+		random := rand.New(rand.NewPCG(seed, 3))
+		repeatWithVersion(func(version *storage.Version) (err error) {
+			for readCount := 2 << seed; readCount > 0 && err == nil; readCount-- {
+				err = models[version.Index()].VerifyPage(version, 0, chooseSkewedPage(random))
+			}
+			return err
+		})
+	}
+	group.Go(func() error {
+		defer cancel()
+		return commitRandomVersions(store.Writer(), models)
+	})
+	requireNoError(t, group.Wait())
+	requireNoError(t, models[len(models)-1].VerifyLatest(store))
+}

@@ -1,0 +1,125 @@
+package storage_test
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"path"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/zeebo/xxh3"
+
+	"quorate/internal/filesystem"
+	"quorate/internal/filesystem/memoryfs"
+	"quorate/internal/storage"
+	"quorate/internal/storage/storagetest"
+)
+
+const (
+	manifestPath     = storagetest.Directory + "/manifest"
+	firstSegmentPath = storagetest.Directory + "/00000001.segment"
+)
+
+func TestFlippedSegmentByteIsNeverServedAndImportRepairsIt(t *testing.T) {
+	source := newFixture(t)
+	source.checkpointPages(0, 2)
+	segmentSize, detectedCount := source.Statistics().DiskBytes, 0
+	const stride = 5
+	for offset := int64(0); offset < segmentSize; offset += stride {
+		f := &fixture{t: t, disk: source.disk.Clone()}
+		requireNoError(t, f.disk.FlipByte(firstSegmentPath, offset))
+		f.reopenStore()
+		// A changed record can still decompress to the right block, so an error is not required.
+		if err := source.pages.VerifyLatest(f.Store); err != nil {
+			detectedCount++
+			if f.Damage() == nil {
+				requireError(t, err, storage.ErrCorrupt)
+				requireError(t, errors.Join(f.corruptionErrors...), storage.ErrCorrupt)
+			}
+		}
+		_, err := copyCheckpoint(t, source.Store, f.Store, math.MaxInt)
+		requireNoError(t, errors.Join(err, source.pages.VerifyLatest(f.Store)))
+		f.reopenStore()
+		requireNoError(t, source.pages.VerifyLatest(f.Store))
+	}
+	if minimum := int(segmentSize / stride * 9 / 10); detectedCount < minimum {
+		t.Fatalf("%d flipped bytes caused an error, expected at least %d", detectedCount, minimum)
+	}
+}
+
+func TestOpenSetsDamagedFilesAside(t *testing.T) {
+	for name, damageDisk := range map[string]func(*memoryfs.FileSystem) error{
+		"flipped manifest version": func(disk *memoryfs.FileSystem) error { return disk.FlipByte(manifestPath, 8) },
+		"empty manifest":           func(disk *memoryfs.FileSystem) error { return filesystem.ReplaceFile(disk, manifestPath, nil) },
+		"missing manifest":         func(disk *memoryfs.FileSystem) error { return disk.Remove(manifestPath) },
+		"missing segment":          func(disk *memoryfs.FileSystem) error { return disk.Remove(firstSegmentPath) },
+		"short segment":            func(disk *memoryfs.FileSystem) error { return filesystem.ReplaceFile(disk, firstSegmentPath, nil) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			for _, damagedName := range []string{"damaged-1", "damaged-2"} {
+				f.checkpointPages(0, 50)
+				requireNoError(t, damageDisk(f.disk))
+				fileCount := len(f.disk.ListPaths())
+				f.reopenStore()
+				requireError(t, f.Damage(), storage.ErrCorrupt)
+				requireNoError(t, new(storagetest.Model).VerifyLatest(f.Store))
+				expectedPath := path.Join(storagetest.Directory, damagedName, "00000002.segment")
+				if paths := f.disk.ListPaths(); len(paths) != fileCount+1 || !slices.Contains(paths, expectedPath) {
+					t.Fatalf("files = %v, expected a new manifest and %d files that include %s", paths, fileCount, expectedPath)
+				}
+			}
+		})
+	}
+}
+
+func requireRefusalToOpen(t *testing.T, disk *memoryfs.FileSystem, expected error) {
+	t.Helper()
+	expectedPaths := disk.ListPaths()
+	_, err := storage.Open(storagetest.Directory, storagetest.MakeOptions(disk))
+	requireError(t, err, expected)
+	if actualPaths := disk.ListPaths(); !slices.Equal(actualPaths, expectedPaths) {
+		t.Fatalf("files = %v, expected %v", actualPaths, expectedPaths)
+	}
+}
+
+func TestOpenRefusesUnknownFormatVersion(t *testing.T) {
+	f := newFixture(t)
+	f.checkpointPages(0, 1)
+	content := []byte("QRTPAGES\x02another layout")
+	requireNoError(t, filesystem.ReplaceFile(f.disk, manifestPath, binary.LittleEndian.AppendUint64(content, xxh3.Hash(content))))
+	requireRefusalToOpen(t, f.disk, storage.ErrUnknownFormat)
+}
+
+func TestOpenDoesNotTreatReadErrorAsDamage(t *testing.T) {
+	f := newFixture(t)
+	f.checkpointPages(0, 1)
+	f.disk.SetHook(func(operation memoryfs.Operation, _ string) error {
+		if operation == memoryfs.OperationRead {
+			return syscall.EIO
+		}
+		return nil
+	})
+	requireRefusalToOpen(t, f.disk, syscall.EIO)
+}
+
+func TestImportRejectsInvalidPagesAndIncompleteTransfer(t *testing.T) {
+	f := newFixture(t)
+	importer, err := f.BeginImport(t.Context(), storage.Description{PageCounts: storage.PageCounts{1}})
+	requireNoError(t, err)
+	defer importer.Close()
+	group := importer.InspectGroup(storage.Group{PageCount: 1})
+	for _, pages := range [][]storage.StoredPage{
+		nil,
+		{{Hash: 5}},
+		{{Hash: 5, Record: []byte("short")}},
+		{{Hash: 5, Record: make([]byte, storage.PageSize)}},
+		{{Hash: 0, Record: make([]byte, storage.PageSize)}},
+		{{Hash: 5, Record: make([]byte, storage.PageSize+1)}},
+	} {
+		requireError(t, group.SetPages(pages), storage.ErrInvalidTransfer)
+	}
+	requireError(t, importer.Install(t.Context()), storage.ErrInvalidTransfer)
+}
