@@ -16,6 +16,9 @@ const (
 	unbounded = math.MaxUint64
 	// maxSecondChances bounds the referenced frames that one eviction skips while it holds the mutex.
 	maxSecondChances = 64
+	// The arena is populated in steps, populateLeadBytes ahead of its first use.
+	populateStepBytes = 2 << 20
+	populateLeadBytes = 4 * populateStepBytes
 )
 
 // frameIndex identifies a frame. Index 0 means "none".
@@ -82,6 +85,13 @@ func newCache(cacheBytes int64) (*cache, error) {
 	// any read, even one that races with Store.Close.
 	runtime.AddCleanup(&c.frames[0], func(mapping []byte) { _ = unix.Munmap(mapping) }, arena)
 	return c, nil
+}
+
+// populateArena takes the page faults of one step of the arena, which would otherwise delay the writer
+// (journal/page-cache.md). The call changes no content, so its error does not matter.
+func (c *cache) populateArena(offset int) {
+	_ = unix.Madvise(c.arena[offset:min(offset+populateStepBytes, len(c.arena))], unix.MADV_POPULATE_WRITE)
+	runtime.KeepAlive(c)
 }
 
 func (c *cache) getBuffer(index frameIndex) []byte {
@@ -155,7 +165,11 @@ func (c *cache) allocateFrameLocked() frameIndex {
 		return index
 	}
 	if int(c.touchedCount.Load()) < c.capacity {
-		return c.touchedCount.Add(1)
+		index := c.touchedCount.Add(1)
+		if offset := int(index)*PageSize + populateLeadBytes; offset%populateStepBytes == 0 && offset < len(c.arena) {
+			go c.populateArena(offset)
+		}
+		return index
 	}
 	for secondChanceCount := 0; ; {
 		c.clockHand = c.clockHand%frameIndex(c.capacity) + 1

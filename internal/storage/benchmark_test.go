@@ -1,0 +1,122 @@
+package storage_test
+
+import (
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"quorate/internal/storage"
+	"quorate/internal/storage/storagetest"
+)
+
+const benchmarkPageCount = 80_000
+
+// runWithCacheSizes runs a benchmark on files of the operating system, once with a cache that holds
+// all pages and once with a cache of a tenth of them. Misses are served by the kernel's page cache.
+func runWithCacheSizes(b *testing.B, run func(*testing.B, *fixture)) {
+	for position, cacheBytes := range []int64{storage.DefaultCacheBytes, benchmarkPageCount / 10 * storage.PageSize} {
+		b.Run([]string{"cached", "data_10x_cache"}[position], func(b *testing.B) {
+			options := storage.Options{CacheBytes: cacheBytes, CheckpointBytesPerSecond: storagetest.Unpaced}
+			f := &fixture{t: b, Store: storagetest.OpenStore(b, options)}
+			f.checkpointPages(0, benchmarkPageCount)
+			b.ReportAllocs()
+			b.ResetTimer()
+			run(b, f)
+		})
+	}
+}
+
+func readPagesInParallel(b *testing.B, store *storage.Store, pageCount uint32) {
+	b.RunParallel(func(iterations *testing.PB) {
+		version, page := store.Acquire(), make([]byte, storage.PageSize)
+		for iterations.Next() {
+			if version.Sequence() != store.Sequence() {
+				version.Release()
+				version = store.Acquire()
+			}
+			if err := version.ReadPage(0, rand.Uint32N(pageCount), page); err != nil {
+				b.Error(err)
+			}
+		}
+		version.Release()
+	})
+}
+
+// commitTransaction reads and rewrites three random pages.
+func commitTransaction(writer *storage.Writer, pageCount uint32, page []byte) error {
+	for range 3 {
+		number := rand.Uint32N(pageCount)
+		if err := writer.ReadPage(0, number, page); err != nil {
+			return err
+		}
+		page[0]++
+		if err := writer.WritePage(0, number, page); err != nil {
+			return err
+		}
+	}
+	return writer.Commit(1, nil)
+}
+
+func BenchmarkReadUniformPages(b *testing.B) {
+	runWithCacheSizes(b, func(b *testing.B, f *fixture) { readPagesInParallel(b, f.Store, benchmarkPageCount) })
+}
+
+// BenchmarkReadHotPagesBesideWriter reads 8 pages that a writer rewrites up to 5,000 times a second.
+func BenchmarkReadHotPagesBesideWriter(b *testing.B) {
+	const pageCount = 8
+	f := &fixture{t: b, Store: storagetest.OpenStore(b, storage.Options{})}
+	f.commitPages(0, pageCount)
+	var isDone atomic.Bool
+	var writer sync.WaitGroup
+	writer.Go(func() {
+		for page := make([]byte, storage.PageSize); !isDone.Load(); time.Sleep(time.Millisecond) {
+			for range 5 {
+				if err := commitTransaction(f.Writer(), pageCount, page); err != nil {
+					b.Error(err)
+				}
+			}
+		}
+	})
+	b.ResetTimer()
+	readPagesInParallel(b, f.Store, pageCount)
+	isDone.Store(true)
+	writer.Wait()
+}
+
+// BenchmarkCommitThreePages runs no checkpoints, so with the small cache the writer does every flush.
+func BenchmarkCommitThreePages(b *testing.B) {
+	runWithCacheSizes(b, func(b *testing.B, f *fixture) {
+		page := make([]byte, storage.PageSize)
+		for b.Loop() {
+			requireNoError(b, commitTransaction(f.Writer(), benchmarkPageCount, page))
+		}
+	})
+}
+
+func getThreadTime(b *testing.B) time.Duration {
+	var now unix.Timespec
+	requireNoError(b, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &now))
+	return time.Duration(now.Nano())
+}
+
+// BenchmarkWriteToUntouchedCache measures the writer's CPU time, including the page faults of the
+// cache's first use, at up to 20,000 pages a second.
+func BenchmarkWriteToUntouchedCache(b *testing.B) {
+	runtime.LockOSThread()
+	page, writerTime := storagetest.MakePage(1), time.Duration(0)
+	for b.Loop() {
+		for writer := storagetest.OpenStore(b, storage.Options{}).Writer(); writer.PageCount(0) < benchmarkPageCount; time.Sleep(time.Millisecond) {
+			startTime := getThreadTime(b)
+			for range 20 {
+				requireNoError(b, writer.WritePage(0, writer.PageCount(0), page))
+			}
+			writerTime += getThreadTime(b) - startTime
+		}
+	}
+	b.ReportMetric(float64(writerTime)/float64(b.N*benchmarkPageCount), "writer-ns/page")
+}
