@@ -69,6 +69,7 @@ func (m *modelStore) restartAfterCrash() {
 	m.disk.Crash(m.random.Uint64())
 	options := storagetest.MakeOptions(m.disk)
 	options.CacheBytes <<= m.random.IntN(3)
+	options.UseZstd = m.random.IntN(8) == 0
 	m.store = storagetest.OpenStore(m.t, options)
 	requireNoError(m.t, m.store.Damage())
 	m.pinned = nil

@@ -33,6 +33,11 @@ type Options struct {
 	CheckpointBytesPerSecond int64
 	// SegmentBytes is the size limit of a segment file. The default and maximum is 64 MiB.
 	SegmentBytes int64
+	// UseZstd compresses new records with zstd instead of s2; both are always readable. On the freight
+	// data it shrinks checkpoints and snapshots by 24%. It is off because compression and decompression
+	// take four to five times the CPU. Turn it on where the disk or network limits them and cores are
+	// idle (journal/page-compression.md).
+	UseZstd bool
 	// OnCorrupt is called when stored data fails verification. It must not block or call the store.
 	OnCorrupt func(err error)
 	// FileSystem defaults to that of the operating system.

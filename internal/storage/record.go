@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/zstd"
 	"github.com/zeebo/xxh3"
 )
 
@@ -14,16 +15,33 @@ import (
 // Hash is the content hash of a page. The zero value stands for a page that was never written.
 type Hash uint64
 
-var blockPool = sync.Pool{New: func() any { return new([PageSize]byte) }}
+// zstdFirstByte starts every zstd frame. An s2 block of PageSize bytes starts with 0x80.
+const zstdFirstByte = 0x28
+
+var (
+	blockPool = sync.Pool{New: func() any { return new([PageSize]byte) }}
+	// These constructors fail only for invalid options.
+	zstdEncoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(1))
+	zstdDecoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true))
+)
 
 func hashBlock(block []byte) Hash { return max(Hash(xxh3.Hash(block)), 1) }
 
 // recordEncoder compresses blocks. It is not safe for concurrent use.
-type recordEncoder struct{ buffer [2 * PageSize]byte }
+type recordEncoder struct {
+	useZstd bool
+	buffer  [2 * PageSize]byte
+}
 
 // encodeRecord returns the record of block, which is valid until the next call.
 func (e *recordEncoder) encodeRecord(block []byte) []byte {
-	if compressed := s2.Encode(e.buffer[:], block); len(compressed) < PageSize {
+	var compressed []byte
+	if e.useZstd {
+		compressed = zstdEncoder.EncodeAll(block, e.buffer[:0])
+	} else {
+		compressed = s2.Encode(e.buffer[:], block)
+	}
+	if len(compressed) < PageSize {
 		return compressed
 	}
 	return block
@@ -31,13 +49,15 @@ func (e *recordEncoder) encodeRecord(block []byte) []byte {
 
 // decodeRecord restores the block of record in destination and verifies its hash.
 func decodeRecord(record []byte, expectedHash Hash, destination []byte) error {
-	if len(record) > PageSize {
-		return fmt.Errorf("record has %d bytes, the limit is %d", len(record), PageSize)
+	if len(record) == 0 || len(record) > PageSize {
+		return fmt.Errorf("record has %d bytes, expected 1 to %d", len(record), PageSize)
 	}
-	if len(record) == PageSize {
-		copy(destination, record)
-	} else if err := decompressBlock(record, destination); err != nil {
+	length, err := decompressRecord(record, destination[:PageSize:PageSize])
+	if err != nil {
 		return fmt.Errorf("decompress record: %w", err)
+	}
+	if length != PageSize {
+		return fmt.Errorf("block has %d bytes, expected %d", length, PageSize)
 	}
 	if actualHash := hashBlock(destination); actualHash != expectedHash {
 		return fmt.Errorf("content hash is %016x, expected %016x", actualHash, expectedHash)
@@ -45,14 +65,19 @@ func decodeRecord(record []byte, expectedHash Hash, destination []byte) error {
 	return nil
 }
 
-func decompressBlock(record, destination []byte) error {
+// decompressRecord returns the length of the block of record. It fills destination if that is PageSize.
+func decompressRecord(record, destination []byte) (int, error) {
+	if len(record) == PageSize {
+		return copy(destination, record), nil
+	}
+	if record[0] == zstdFirstByte {
+		block, err := zstdDecoder.DecodeAll(record, destination[:0])
+		copy(destination, block) // DecodeAll may have reallocated.
+		return len(block), err
+	}
 	length, err := s2.DecodedLen(record)
-	if err != nil {
-		return err
+	if err == nil && length == PageSize {
+		_, err = s2.Decode(destination, record)
 	}
-	if length != PageSize {
-		return fmt.Errorf("block has %d bytes, expected %d", length, PageSize)
-	}
-	_, err = s2.Decode(destination, record)
-	return err
+	return length, err
 }

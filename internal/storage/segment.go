@@ -55,6 +55,7 @@ type segmentSet struct {
 func newSegmentSet(store *Store) *segmentSet {
 	return &segmentSet{
 		store:   store,
+		encoder: recordEncoder{useZstd: store.options.UseZstd},
 		byID:    map[segmentID]*segment{},
 		limiter: rate.NewLimiter(rate.Limit(store.options.CheckpointBytesPerSecond), writeStepBytes),
 	}
