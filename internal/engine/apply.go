@@ -112,14 +112,19 @@ func (a *applier) applyEntries(entries []Entry, prefetcher *prefetcher) (err err
 }
 
 // applyCommand returns Records that are valid until its next call.
-func (a *applier) applyCommand(command []byte) (result Result, err error) {
+func (a *applier) applyCommand(command []byte) (Result, error) {
 	kind, body, err := splitCommand(command)
 	if err != nil {
 		return Result{}, err
 	}
-	switch kind {
-	case commandSQL:
+	if kind == commandSQL {
 		return a.applySQLCommand(body)
+	}
+	return a.applySystemCommand(kind, body)
+}
+
+func (a *applier) applySystemCommand(kind commandKind, body codec.Reader) (result Result, err error) {
+	switch kind {
 	case commandPutRecord, commandDeleteRecord, commandTrimRecords:
 		result.Error, err = a.applyRecordCommand(kind, &body)
 	case commandBeginRestore, commandRestorePages, commandFinishRestore, commandAbortRestore:

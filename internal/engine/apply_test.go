@@ -69,6 +69,13 @@ func TestRunawayWritesFailAndChangeNothing(t *testing.T) {
 	requireEqual(t, node.querySQL("SELECT * FROM t", "PRAGMA integrity_check"), "1 | ok")
 }
 
+func TestOversizedResultOrSchemaIsRolledBack(t *testing.T) {
+	node := openTestNode(t, storagetest.OpenStore(t, storage.Options{}), Options{}, defaultLimits)
+	requireContains(t, node.executeAtomic("CREATE TABLE t (a)", "SELECT zeroblob(60000000), zeroblob(60000000)"), errResultLimit.Message)
+	requireContains(t, node.executeAtomic("CREATE VIEW v AS SELECT 1 IN (1"+strings.Repeat(",1", 1_200_000)+")"), "the schema needs")
+	requireEqual(t, node.querySQL("SELECT count(*) FROM sqlite_schema"), "0")
+}
+
 func TestDeepNestingFailsWithoutHarm(t *testing.T) {
 	node := newTestNode(t, "CREATE TABLE t (a)", "INSERT INTO t VALUES (1)")
 	requireEqual(t, node.executeAtomic("SELECT a"+strings.Repeat(" + a", 989)+" FROM t"), "990")

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -82,6 +83,29 @@ func BenchmarkApply(b *testing.B) {
 				node.applier.writer.group.remainingIndividualRuns = 0
 				node.applier.writer.group.recordIndividualRun(!test.isGrouped)
 			}, func() { node.applyBatch(batch...) })
+		})
+	}
+}
+
+// BenchmarkApplyBeyondCache reports the writer's share of the work when most pages are not cached.
+func BenchmarkApplyBeyondCache(b *testing.B) {
+	for _, prefetchIntervals := range []int{0, 1} {
+		b.Run(fmt.Sprint("prefetch=", prefetchIntervals > 0), func(b *testing.B) {
+			node := newFreightNode(b, storage.Options{CacheBytes: 32 << 20})
+			batch := make([][]byte, 256)
+			var wallTime time.Duration
+			measureThreadTime(b, len(batch), func() {
+				requireNoError(b, storagetest.CheckpointLatest(b, node.store))
+				for index := range batch {
+					batch[index] = encodeFreightWrite(b, true)
+				}
+				node.prefetcher.remainingIntervals = prefetchIntervals
+			}, func() {
+				start := time.Now()
+				node.applyBatch(batch...)
+				wallTime += time.Since(start)
+			})
+			b.ReportMetric(float64(wallTime.Microseconds())/float64(b.N*len(batch)), "wall-µs/item")
 		})
 	}
 }

@@ -99,10 +99,11 @@ func hashPages(t testing.TB, store *storage.Store) (hashes [storage.SpaceCount]u
 	return hashes
 }
 
-// requireSameOutcome applies batch to grouped at once, starting in the first tier, and to
-// individual one command at a time in the second tier. It compares the results and the pages.
+// requireSameOutcome applies batch to grouped at once, in the first tier and with prefetching, and
+// to individual one command at a time in the second tier. It compares the results and the pages.
 func requireSameOutcome(t *testing.T, grouped, individual *testNode, batch [][]byte) {
 	grouped.applier.writer.group.remainingIndividualRuns = 0
+	grouped.prefetcher.remainingIntervals = 1
 	individual.applier.writer.group.remainingIndividualRuns = len(batch)
 	for index, result := range grouped.applyBatch(batch...) {
 		requireEqual(t, formatResult(t, result), formatResult(t, individual.applyBatch(batch[index])[0]))

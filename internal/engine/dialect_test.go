@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -96,6 +97,21 @@ func TestParameterBinding(t *testing.T) {
 			requireEqual(t, node.queryRequest(request), test.expected)
 			requireEqual(t, node.executeRequest(request), test.expected)
 		}
+	}
+}
+
+func TestStatementWithManyParameters(t *testing.T) {
+	node := newTestNode(t)
+	for _, format := range []string{"($%d)", "(?%d)", "(:name%d)"} {
+		var statement query.Statement
+		var rows, expected []string
+		for number := 1; number <= 1000; number++ {
+			statement.Parameters = append(statement.Parameters, query.NewInteger(int64(-number)))
+			rows = append(rows, fmt.Sprintf(format, number), fmt.Sprintf(format, 1), "('$1')")
+			expected = append(expected, fmt.Sprint(-number), "-1", "$1")
+		}
+		statement.SQL = "SELECT 0; VALUES " + strings.Join(rows, ", ") + "; -- $2"
+		requireEqual(t, node.executeRequest(&query.Request{Statements: []query.Statement{statement}}), strings.Join(expected, "; "))
 	}
 }
 

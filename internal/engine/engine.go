@@ -44,8 +44,10 @@ type replicatedLimits struct {
 	idempotency idempotency.Capacity
 }
 
+const commitMemoryBytes = 128 << 20
+
 var defaultLimits = replicatedLimits{
-	base:        sqlite.Limits{Work: 400_000_000, GrowthBytes: 1 << 30},
+	base:        sqlite.Limits{Work: 200_000_000, GrowthBytes: 1 << 30},
 	workPerPage: 16_384,
 	idempotency: idempotency.Capacity{KeyCount: 1 << 21, Bytes: 128 << 20},
 }
@@ -55,13 +57,15 @@ func (l *replicatedLimits) getWriteLimits(pageCount uint32) sqlite.Limits {
 	return sqlite.Limits{
 		Work:        l.base.Work + int64(pageCount)*l.workPerPage,
 		GrowthBytes: l.base.GrowthBytes + 2*int64(pageCount)*storage.PageSize,
+
+		ReservedMemoryBytes: commitMemoryBytes,
 	}
 }
 
 // getResidentLimits returns limits so far below getWriteLimits that a transaction within them is
 // also within those, whatever the caches contained.
 func (l *replicatedLimits) getResidentLimits() sqlite.Limits {
-	return sqlite.Limits{Work: l.base.Work / 32, GrowthBytes: l.base.GrowthBytes / 8}
+	return sqlite.Limits{Work: l.base.Work / 32, GrowthBytes: l.base.GrowthBytes / 8, ReservedMemoryBytes: commitMemoryBytes}
 }
 
 var errClosed = query.NewError(query.ClassUnavailable, "the SQL engine is closed")

@@ -33,7 +33,7 @@ func (d *resultDigester) hashRecord() {
 
 // BeginRows implements query.ResultWriter.
 func (d *resultDigester) BeginRows(columns []query.Column) error {
-	err := d.recorder.Recorder.BeginRows(columns)
+	err := d.recorder.BeginRows(columns)
 	if d.hashRecord(); d.next != nil {
 		return d.next.BeginRows(columns)
 	}

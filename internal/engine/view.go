@@ -38,7 +38,7 @@ func newView(engine *Engine, mode session.Mode, poll func() *query.Error) *view 
 	}
 }
 
-// attach takes over the caller's pin of version, and for ModeSpeculative begins a transaction.
+// attach takes over the caller's pin of version, and begins a transaction.
 // The caller must call detach even after an error.
 func (v *view) attach(version *storage.Version) error {
 	v.pages.version = version
@@ -50,7 +50,7 @@ func (v *view) attach(version *storage.Version) error {
 		}
 	}
 	v.session.SetLimits(sqlite.NoLimits)
-	if v.mode == session.ModeRead {
+	if v.session.InTransaction() { // A reader keeps its transaction for as long as its version.
 		return nil
 	}
 	v.session.SetCounters(sqlite.Counters{})
@@ -69,8 +69,7 @@ func (v *view) refresh(version *storage.Version, reloadCount uint64) (err error)
 	v.pages.space = v.state.getLiveSpace()
 	v.pages.pageCount = version.PageCount(v.pages.space)
 	if v.session != nil {
-		v.session.InvalidatePages()
-		return nil
+		return v.session.InvalidatePages()
 	}
 	v.session, err = session.Open(session.Config{
 		Mode: v.mode, Pages: &v.pages, Poll: func() *query.Error { return v.poll() }, Journal: v.journal,

@@ -61,6 +61,10 @@ func (w *sqlWriter) runStatements(connection *session.Session, unit *writeUnit, 
 	for index := unit.start; ; index++ {
 		environment.Ordinal = index
 		resultBytes := len(w.recorder.Buffer)
+		if resultBytes > query.MaxWriteResultBytes {
+			unit.outcome = query.Outcome{Error: errResultLimit}
+			return nil
+		}
 		unit.outcome, err = connection.Run(&command.request.Statements[index], &environment, &w.recorder)
 		if err != nil && errors.Is(err, errResultLimit) {
 			w.recorder.truncate(resultBytes)
@@ -88,14 +92,6 @@ func (r *limitedRecorder) reset() {
 }
 
 func (r *limitedRecorder) truncate(length int) { r.Buffer = r.Buffer[:length] }
-
-// BeginRows implements query.ResultWriter.
-func (r *limitedRecorder) BeginRows(columns []query.Column) error {
-	if len(r.Buffer) > query.MaxWriteResultBytes {
-		return errResultLimit
-	}
-	return r.Recorder.BeginRows(columns)
-}
 
 // WriteRow implements query.ResultWriter.
 func (r *limitedRecorder) WriteRow(row []query.Value) error {

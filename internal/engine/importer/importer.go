@@ -153,6 +153,9 @@ func checkDatabase(conn *sqlite.Conn) error {
 	if err := conn.Execute("PRAGMA ignore_check_constraints=ON"); err != nil {
 		return err
 	}
+	if err := conn.CheckSchemaSize(); err != nil {
+		return err
+	}
 	return conn.ForEachRow("PRAGMA integrity_check(1)", func(row []query.Value) error {
 		if report := string(row[0].Bytes()); report != "ok" {
 			return fmt.Errorf("the database fails its integrity check: %s", report)

@@ -70,16 +70,15 @@ func (a *authorizer) Authorize(action sqlite.Action, first, second, database str
 		return sqlite.Allow
 	}
 	switch action {
-	case sqlite.ActionSelect, sqlite.ActionRecursive:
-	case sqlite.ActionRead:
-		if strings.EqualFold(first, "pragma_data_version") {
-			return a.denyPragma("data_version")
-		}
+	case sqlite.ActionSelect, sqlite.ActionRecursive, sqlite.ActionRead:
 	case sqlite.ActionFunction:
 		if slices.Contains(buildFunctions, second) {
 			a.findings.traits |= traitDependsOnBuild
 		}
 	case sqlite.ActionInsert, sqlite.ActionUpdate, sqlite.ActionDelete:
+		if first == "sqlite_stat4" && action != sqlite.ActionDelete {
+			return a.deny("table sqlite_stat4 may not be modified: every connection loads it into memory")
+		}
 		if strings.HasPrefix(first, "sqlite_stat") {
 			a.findings.traits |= TraitStateful | TraitChangesStatistics
 		}

@@ -3,8 +3,10 @@ package session
 import (
 	"slices"
 	"strconv"
+	"strings"
 
 	"quorate/internal/query"
+	"quorate/internal/sqltext"
 )
 
 // parameter is one placeholder of a statement.
@@ -13,19 +15,29 @@ type parameter struct {
 	name string
 	// number is N for ?N and $N, and otherwise 0.
 	number int
+	// position is the index among the distinct parameters of the statement.
+	position int
 }
 
 type parameterList struct {
-	placeholders []parameter
-	hasNumbers   bool
+	placeholders  []parameter
+	distinctCount int
+	hasNumbers    bool
 }
 
 func newParameterList(names []string) parameterList {
 	list := parameterList{placeholders: make([]parameter, len(names))}
+	indexByName := map[string]int{}
 	for index, name := range names {
-		if name == "" {
+		if firstIndex, found := indexByName[name]; found {
+			list.placeholders[index] = list.placeholders[firstIndex]
 			continue
 		}
+		list.placeholders[index].position = list.distinctCount
+		if list.distinctCount++; name == "" {
+			continue
+		}
+		indexByName[name] = index
 		list.placeholders[index].name = name[1:]
 		if name[0] != '?' && name[0] != '$' {
 			continue
@@ -35,6 +47,37 @@ func newParameterList(names []string) parameterList {
 		}
 	}
 	return list
+}
+
+const (
+	minAnonymizedParameters = 256
+	maxParameters           = 32766 // SQLITE_MAX_VARIABLE_NUMBER
+)
+
+// anonymizeParameters returns the first statement of text with each placeholder replaced by a
+// padded "?", and the names of the placeholders. SQLite needs quadratic time to compile named or
+// numbered placeholders. The results are empty for a statement that has few.
+func anonymizeParameters(text string) (replacement string, names []string) {
+	if len(text) < 3*minAnonymizedParameters {
+		return "", nil
+	}
+	_, rest := sqltext.CutStatement(text)
+	text = text[:len(text)-len(rest)]
+	var rewritten strings.Builder
+	scanner := sqltext.NewScanner(text)
+	plainCount := 0
+	for token := scanner.Next(); token.Kind != sqltext.KindEnd && len(names) <= maxParameters; token = scanner.Next() {
+		if token.Text == "?" {
+			plainCount++
+		} else if token.Kind == sqltext.KindParameter {
+			names = append(names, strings.Clone(token.Text))
+			rewritten.WriteString(text[rewritten.Len():token.Offset] + "?" + strings.Repeat(" ", len(token.Text)-1))
+		}
+	}
+	if plainCount > 0 || len(names) < minAnonymizedParameters || len(names) > maxParameters {
+		return "", nil
+	}
+	return rewritten.String(), names
 }
 
 // maxScannedNames is the number of named values above which a map replaces a linear search.
@@ -52,7 +95,7 @@ type binder struct {
 func (b *binder) bind(statement *preparedStatement) error {
 	values, placeholders := b.source.Parameters, statement.parameters.placeholders
 	for index, placeholder := range placeholders {
-		valueIndex := b.consumedCount + index
+		valueIndex := b.consumedCount + placeholder.position
 		if len(b.source.Names) > 0 {
 			if valueIndex = b.findName(placeholder.name); valueIndex < 0 {
 				return query.NewError(query.ClassInvalid, "no value for the parameter named %q", placeholder.name)
@@ -70,7 +113,7 @@ func (b *binder) bind(statement *preparedStatement) error {
 			return err
 		}
 	}
-	b.consumedCount += len(placeholders)
+	b.consumedCount += statement.parameters.distinctCount
 	b.hasNumbers = b.hasNumbers || statement.parameters.hasNumbers
 	if statement.isLast && b.consumedCount < len(values) && !b.hasNumbers && len(b.source.Names) == 0 {
 		return query.NewError(query.ClassInvalid, "received %d values for %d parameters", len(values), b.consumedCount)

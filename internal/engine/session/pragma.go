@@ -36,7 +36,7 @@ func (a *authorizer) authorizePragma(name, argument, database string) sqlite.Dec
 	case slices.Contains(valuePragmas, name):
 	case slices.Contains(buildPragmas, name):
 		a.findings.traits |= traitDependsOnBuild
-	case name == "data_version": // FTS5 needs it. Session.prepare refuses it to clients.
+	case name == "data_version" && database != "": // FTS5 needs this form. Session.prepare refuses it to clients.
 		a.findings.traits |= traitReadsDataVersion
 	default:
 		return a.denyPragma(name)

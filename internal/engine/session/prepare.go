@@ -29,14 +29,19 @@ func (s *Session) prepare(script *sqlite.Script, sql string, offset int) (*prepa
 		return statement, nil
 	}
 	s.host.findings = findings{}
-	compiled, length, err := script.Prepare(offset, shouldCache)
+	replacement, names := anonymizeParameters(text)
+	compiled, length, err := script.Prepare(offset, replacement, shouldCache)
 	if s.host.appliesSettings { // A PRAGMA takes effect even if a syntax error follows it.
 		s.transaction.traits |= s.host.findings.traits & TraitStateful
 	}
 	if compiled == nil {
 		return nil, err
 	}
+	if names == nil {
+		names = compiled.GetParameterNames()
+	}
 	statement = newPreparedStatement(compiled, s.host.findings, text, length)
+	statement.parameters = newParameterList(names)
 	if statement.traits&traitReadsDataVersion != 0 && getVerb(text).Is("PRAGMA") {
 		compiled.Close()
 		s.host.denyPragma("data_version")
@@ -51,7 +56,7 @@ func (s *Session) prepare(script *sqlite.Script, sql string, offset int) (*prepa
 func newPreparedStatement(compiled *sqlite.Statement, found findings, text string, length int) *preparedStatement {
 	statement := &preparedStatement{
 		Statement: compiled, findings: found, textLength: length, isLast: getVerb(text[length:]).Kind == sqltext.KindEnd,
-		columns: compiled.GetColumns(), parameters: newParameterList(compiled.GetParameterNames()),
+		columns: compiled.GetColumns(),
 	}
 	verb := getVerb(text[:length])
 	isInteger := func(column query.Column) bool { return column.DeclaredType == "integer" }

@@ -40,8 +40,8 @@ var modeSettings = [...]struct {
 	pragmas        string
 }{
 	ModeRead:        {1 << 30, "PRAGMA cache_size=-4096;"},
-	ModeResident:    {256 << 20, commitPragmas + "PRAGMA cache_spill=OFF; PRAGMA journal_mode=MEMORY;"},
-	ModeIsolated:    {2000 << 20, commitPragmas},
+	ModeResident:    {384 << 20, commitPragmas + "PRAGMA cache_spill=OFF; PRAGMA journal_mode=MEMORY;"},
+	ModeIsolated:    {1920 << 20, commitPragmas},
 	ModeSpeculative: {1 << 30, writePragmas + "PRAGMA cache_size=-2048;"},
 }
 
@@ -113,6 +113,9 @@ func Open(config Config) (*Session, error) {
 		s.Close()
 		return nil, fmt.Errorf("configure a SQLite connection: %w", err)
 	}
+	if s.mode == ModeResident {
+		s.UseHugePages()
+	}
 	s.host.poll = config.Poll
 	return s, nil
 }
@@ -166,8 +169,15 @@ func (s *Session) SetJournal(enabled bool) error {
 // HasJournal reports whether the transaction can continue after a failed statement.
 func (s *Session) HasJournal() bool { return !s.isJournalOff }
 
-// InvalidatePages makes the next transaction discard the page cache. The schema must be unchanged.
-func (s *Session) InvalidatePages() { s.file.changeCounter++ }
+// InvalidatePages ends any read transaction, and makes the next transaction discard the page cache.
+// The schema must be unchanged.
+func (s *Session) InvalidatePages() error {
+	s.file.changeCounter++
+	if s.InTransaction() {
+		return s.executeControl(s.commit)
+	}
+	return nil
+}
 
 // Begin starts a transaction.
 func (s *Session) Begin() error {
@@ -182,6 +192,11 @@ func (s *Session) Commit() error {
 	}
 	if err := s.checkSuspendedForeignKeys(); err != nil {
 		return err
+	}
+	if s.transaction.traits&TraitStateful != 0 {
+		if err := s.CheckSchemaSize(); err != nil {
+			return err
+		}
 	}
 	return s.executeControl(s.commit)
 }

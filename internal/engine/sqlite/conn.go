@@ -106,7 +106,8 @@ func (c *Conn) start() (err error) {
 	const limitLength = 0
 	defer c.recoverTrap(&err, debug.SetPanicOnFault(true))
 	c.module = wasm.New(&imports{Conn: c})
-	c.installByteMeters()
+	c.installByteMeters(c.getFunctionTable())
+	c.wrapPageCache(c.getFunctionTable())
 	c.module.X_initialize()
 	if err := c.replaceStack(); err != nil {
 		return err
@@ -191,6 +192,19 @@ func (c *Conn) IsBroken() bool { return c.failure != nil }
 
 // MemoryBytes returns the size of the linear memory, which never shrinks.
 func (c *Conn) MemoryBytes() int { return len(c.memory.bytes) }
+
+// CheckSchemaSize refuses a schema so large that another connection might fail to load it.
+func (c *Conn) CheckSchemaSize() error {
+	const statusSchemaUsed, maxSchemaBytes = 2, 64 << 20
+	if err := c.Execute("SELECT 1 FROM sqlite_schema LIMIT 0"); err != nil { // It loads the schema.
+		return err
+	}
+	c.module.Xsqlite3_db_status(c.handle, statusSchemaUsed, c.scratch, c.scratch+4, 0)
+	if size := c.memory.readInt32(c.scratch); size > maxSchemaBytes {
+		return query.NewError(query.ClassLimit, "the schema needs %d bytes of memory, the limit is %d", size, maxSchemaBytes)
+	}
+	return nil
+}
 
 // Counters is the connection state behind last_insert_rowid(), changes() and total_changes().
 type Counters struct {

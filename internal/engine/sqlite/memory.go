@@ -22,8 +22,9 @@ const (
 // memory is the linear memory of one instance. Its address never changes, so a slice of it stays
 // valid when it grows.
 type memory struct {
-	bytes  []byte // The capacity is the limit.
-	budget *semaphore.Weighted
+	bytes         []byte // The limit is its capacity minus reservedBytes.
+	reservedBytes int64
+	budget        *semaphore.Weighted
 	// refusal is set when growth is refused, until the next SetLimits.
 	refusal *query.Error
 }
@@ -51,14 +52,21 @@ func (m *memory) release() {
 	m.bytes = nil
 }
 
+// UseHugePages asks the kernel for transparent huge pages, which cut the TLB misses of a large cache.
+func (c *Conn) UseHugePages() {
+	// The start stays in small pages, so that a short-lived connection does not clear 2 MiB.
+	const hugePageBytes = 2 << 20
+	_ = unix.Madvise(c.memory.bytes[hugePageBytes:cap(c.memory.bytes)], unix.MADV_HUGEPAGE) // It is only advice.
+}
+
 // Slice implements the module's Memory.
 func (m *memory) Slice() *[]byte { return &m.bytes }
 
 // Grow implements the module's Memory. It returns the previous page count, or -1.
 func (m *memory) Grow(pageCount, _ int64) int64 {
 	size, growth := int64(len(m.bytes)), pageCount*memoryPageBytes
-	if size+growth > int64(cap(m.bytes)) {
-		m.refusal = query.NewError(query.ClassLimit, "statement exceeds the memory limit of %d MiB", cap(m.bytes)>>20)
+	if limit := int64(cap(m.bytes)) - m.reservedBytes; size+growth > limit {
+		m.refusal = query.NewError(query.ClassLimit, "statement exceeds the memory limit of %d MiB", limit>>20)
 		return -1
 	}
 	if m.budget != nil && !m.budget.TryAcquire(growth) {

@@ -2,11 +2,8 @@ package sqlite
 
 import (
 	"math"
-	"reflect"
-	"runtime"
 	"slices"
 	"strings"
-	"sync"
 
 	"quorate/internal/query"
 )
@@ -30,6 +27,8 @@ type Limits struct {
 	Work int64
 	// GrowthBytes limits the growth of the database plus the size of the open temporary files.
 	GrowthBytes int64
+	// ReservedMemoryBytes is withheld from Config.MaxMemoryBytes, so that COMMIT or ROLLBACK has room.
+	ReservedMemoryBytes int64
 }
 
 // NoLimits lets statements run until Host.Poll interrupts them.
@@ -46,7 +45,7 @@ type meter struct {
 // SetLimits restarts the meter and clears any interruption.
 func (c *Conn) SetLimits(limits Limits) {
 	c.meter = meter{limits: limits, nextPoll: PollInterval}
-	c.memory.refusal = nil
+	c.memory.refusal, c.memory.reservedBytes = nil, limits.ReservedMemoryBytes
 }
 
 // Work returns the work since SetLimits. It depends on the content of the caches, so it is
@@ -95,50 +94,21 @@ func (i *imports) Xgo_progress_handler(int32) int32 {
 // searchFunctions take time proportional to the product of the sizes of two arguments.
 var searchFunctions = []string{"instrFunc", "replaceFunc", "likeFunc", "trimFunc", "unhexFunc", "re_sql_func"}
 
-// tableNames holds the C name of each entry of the function table, which all instances share.
-var (
-	tableNames     []string
-	tableNamesOnce sync.Once
-)
-
-// installByteMeters wraps entries of the function table, because one instruction can process a
-// value of any size. TestWorkIncludesBytesProcessed checks that the entries are found.
-func (c *Conn) installByteMeters() {
-	table := *c.module.X__indirect_function_table()
-	tableNamesOnce.Do(func() { tableNames = getFunctionNames(table) })
-	for index, name := range tableNames {
-		switch function := table[index].(type) {
-		case func(int32) int32:
-			if name == "sqlite3MemMalloc" {
-				table[index] = func(size int32) int32 {
-					c.chargeWork(int64(size / allocatedBytesPerWork))
-					return function(size)
-				}
-			}
-		case func(_, _, _ int32) int32:
-			if name == "pcache1Fetch" {
-				table[index] = func(cache, key, create int32) int32 {
-					c.chargeWork(workPerPageAccess)
-					return function(cache, key, create)
-				}
-			}
-		case func(_, _, _ int32):
-			if isSearch := slices.Contains(searchFunctions, name); isSearch || strings.HasSuffix(name, "Func") {
-				table[index] = c.meterFunction(function, isSearch)
-			}
+// installByteMeters charges for allocations and function arguments, because one instruction can
+// process a value of any size.
+func (c *Conn) installByteMeters(table functionTable) {
+	wrapFunction(table, "sqlite3MemMalloc", func(allocate func(int32) int32) func(int32) int32 {
+		return func(size int32) int32 {
+			c.chargeWork(int64(size / allocatedBytesPerWork))
+			return allocate(size)
+		}
+	})
+	for index, name := range table.names {
+		function, hasSignature := table.functions[index].(func(_, _, _ int32))
+		if isSearch := slices.Contains(searchFunctions, name); hasSignature && (isSearch || strings.HasSuffix(name, "Func")) {
+			table.functions[index] = c.meterFunction(function, isSearch)
 		}
 	}
-}
-
-func getFunctionNames(table []any) []string {
-	names := make([]string, len(table))
-	for index, function := range table {
-		if function != nil {
-			symbol := runtime.FuncForPC(reflect.ValueOf(function).Pointer()).Name()
-			_, names[index], _ = strings.Cut(strings.TrimSuffix(symbol, "-fm"), "._")
-		}
-	}
-	return names
 }
 
 // meterFunction charges for the first two arguments of a SQL function before it runs, because a

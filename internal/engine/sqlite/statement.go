@@ -27,8 +27,9 @@ type Script struct {
 func (c *Conn) NewScript(sql string) Script { return Script{conn: c, sql: sql} }
 
 // Prepare compiles the statement that starts at offset and returns the length of its text. The
-// statement is nil if only comments and white space remain.
-func (s *Script) Prepare(offset int, persistent bool) (_ *Statement, length int, err error) {
+// statement is nil if only comments and white space remain. A non-empty replacement first
+// overwrites as many bytes at offset.
+func (s *Script) Prepare(offset int, replacement string, persistent bool) (_ *Statement, length int, err error) {
 	c := s.conn
 	defer c.recoverTrap(&err, debug.SetPanicOnFault(true))
 	if s.address == 0 {
@@ -38,6 +39,7 @@ func (s *Script) Prepare(offset int, persistent bool) (_ *Statement, length int,
 		s.address = c.copyString(s.sql)
 	}
 	start := s.address + int32(offset)
+	copy(c.memory.slice(start, int32(len(s.sql)-offset)), replacement)
 	code := c.module.Xsqlite3_prepare_v3(c.handle, start, int32(len(s.sql)-offset+1), toInt32(persistent), c.scratch, c.scratch+4)
 	statement := &Statement{conn: c, handle: c.memory.readInt32(c.scratch)}
 	length = int(c.memory.readInt32(c.scratch+4) - start)
@@ -60,7 +62,7 @@ func (s *Script) Close() {
 func (c *Conn) Prepare(sql string) (*Statement, error) {
 	script := c.NewScript(sql)
 	defer script.Close()
-	statement, _, err := script.Prepare(0, true)
+	statement, _, err := script.Prepare(0, "", true)
 	return statement, err
 }
 
