@@ -48,6 +48,7 @@ type Core struct {
 	round Round
 	// electionDeadline is when a process without a leader starts its next probe.
 	electionDeadline time.Duration
+	votedAt          time.Duration
 	// roster is fixed for the term by a cold candidate, and nil once exact quorums suffice.
 	roster membership.Roster
 
@@ -121,7 +122,7 @@ func (c *Core) Step(message *Message) {
 		c.enterTerm(message.Term)
 	}
 	if mutation.IsEnabled(mutation.CountVotesByNodeID) && (message.Kind == MessageProbeReply || message.Kind == MessageVoteReply) ||
-		mutation.IsEnabled(mutation.CountMatchesByNodeID) && message.Kind == MessageAcknowledge {
+		mutation.IsEnabled(mutation.CountMatchesByNodeID) && message.Match > 0 {
 		c.attributeToRow(message)
 	}
 	switch message.Kind {

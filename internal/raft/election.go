@@ -10,9 +10,13 @@ func (c *Core) startElection(roster membership.Roster) {
 	c.startCampaign(roleCandidate)
 	c.roster = roster
 	c.hardState.Term++
-	c.hardState.VotedFor = c.incarnation
-	c.persistHardState()
+	c.castVote(c.incarnation)
 	c.countVotes()
+}
+
+func (c *Core) castVote(candidate membership.Incarnation) {
+	c.hardState.VotedFor, c.votedAt = candidate, c.now
+	c.persistHardState()
 }
 
 func (c *Core) handleVote(message *Message) {
@@ -23,10 +27,13 @@ func (c *Core) handleVote(message *Message) {
 	isVoteFree := votedFor == membership.Incarnation{} && c.following.leader == nil
 	isGranted := message.Term == c.hardState.Term && (isVoteFree || votedFor == candidate) && c.isLogAcceptable(message.Last)
 	if isGranted && isVoteFree {
-		c.hardState.VotedFor = candidate
-		c.persistHardState()
+		c.castVote(candidate)
 		c.becomeFollower()
 		c.resetElectionDeadline()
+	}
+	if c.role == roleCandidate && message.Term == c.hardState.Term && !c.isOutrankedBy(message) {
+		// The vote may split. The better candidate retries early, and the other waits out its timeout.
+		c.electionDeadline = min(c.electionDeadline, c.now+c.config.probeWindow())
 	}
 	c.sendTo(message.From, Message{Kind: MessageVoteReply, IsGranted: isGranted})
 }

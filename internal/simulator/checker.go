@@ -14,12 +14,15 @@ type checker struct {
 	*simulation
 	// hashes[index] is the content of a database at that committed index.
 	hashes []uint64
-	// view is the last committed view, and admissions the first view index of each incarnation.
+	// view is the last committed view, and admissions the leader's applied index when it first gave
+	// each incarnation a row.
 	view         *membership.View
 	admissions   map[membership.Incarnation]raft.Index
 	leaders      map[raft.Term]*process
 	incarnations map[membership.Incarnation]*incarnationRecord
 	highestTerm  raft.Term
+	// commitByTerm is the highest commit index of each term's leader.
+	commitByTerm map[raft.Term]raft.Index
 }
 
 // incarnationRecord is what one incarnation has ever made durable.
@@ -32,7 +35,7 @@ type incarnationRecord struct {
 
 func newChecker(s *simulation) checker {
 	return checker{
-		simulation: s, hashes: []uint64{0}, admissions: map[membership.Incarnation]raft.Index{},
+		simulation: s, hashes: []uint64{0}, commitByTerm: map[raft.Term]raft.Index{}, admissions: map[membership.Incarnation]raft.Index{},
 		leaders: map[raft.Term]*process{}, incarnations: map[membership.Incarnation]*incarnationRecord{},
 	}
 }
@@ -100,7 +103,15 @@ func (c *checker) checkState(changed *process, previous *raft.State) {
 	if state.LatestView != previous.LatestView && state.TermCommitIndex == 0 {
 		c.reportViolation(ViolationViewChange, "%s appended %s before a commit in term %d", changed.host, formatView(state.LatestView), state.Term)
 	}
+	if state.LatestView != previous.LatestView {
+		for _, member := range state.LatestView.Members {
+			if _, isAdmitted := c.admissions[member.Incarnation]; !isAdmitted {
+				c.admissions[member.Incarnation] = state.Applied
+			}
+		}
+	}
 	if state.Commit > previous.Commit {
+		c.commitByTerm[state.Term] = state.Commit
 		c.checkCommitQuorum(changed, previous)
 	}
 }
@@ -112,6 +123,13 @@ func (c *checker) checkElection(leader *process) {
 		c.reportViolation(ViolationTwoLeaders, "%s and incarnation %.6s both won term %d", leader.host, earlier.self.Incarnation(), term)
 	}
 	c.leaders[term] = leader
+	requiredIndex := raft.Index(0)
+	for earlierTerm := range term {
+		requiredIndex = max(requiredIndex, c.commitByTerm[earlierTerm])
+	}
+	if leader.state.LastIndex <= requiredIndex {
+		c.reportViolation(ViolationLostCommit, "%s won term %d without committed index %d", leader.host, term, requiredIndex)
+	}
 	hasRow, isIntact := false, false
 	for member := range leader.state.LatestView.AllRows {
 		hasRow = hasRow || member.NodeID == leader.self.NodeID
@@ -198,14 +216,11 @@ func (c *checker) checkCommittedView(entry raft.Entry) {
 		c.reportViolation(ViolationViewChange, "%s follows %s", formatView(view), formatView(previous))
 	}
 	for _, member := range view.Members {
-		admission, isAdmitted := c.admissions[member.Incarnation]
-		if !isAdmitted {
-			c.admissions[member.Incarnation] = entry.Index
-		}
+		admission := c.admissions[member.Incarnation]
 		// A leader has its own log, though perhaps not yet on disk.
 		isPromoted := member.Role == membership.RoleVoter && !continued.HasVoter(member.Incarnation) && c.leaders[entry.Term].self.NodeID != member.NodeID
 		if isPromoted && c.incarnations[member.Incarnation].highestIndex < admission {
-			c.reportViolation(ViolationEarlyPromotion, "%s promotes %s, which lacks its own admission at index %d", formatView(view), member.NodeID, admission)
+			c.reportViolation(ViolationEarlyPromotion, "%s promotes %s, which lacks index %d from before its admission", formatView(view), member.NodeID, admission)
 		}
 	}
 }

@@ -1,10 +1,6 @@
 package simulator
 
-import (
-	"strings"
-
-	"quorate/internal/membership"
-)
+import "quorate/internal/membership"
 
 // image is a disk image and the first incarnation of its lineage, which names its continuity token.
 type image struct {
@@ -80,19 +76,20 @@ func (r *randomRun) failWrite(victim *host) {
 	}
 }
 
-// loseFile deletes a log segment or the identity file while the process is stopped.
-func (r *randomRun) loseFile(victim *host) {
-	if victim.process == nil {
+// damageFile deletes a file of the data directory, or flips a byte in it, while the process is stopped.
+func (r *randomRun) damageFile(victim *host) {
+	if victim.process == nil || !r.budget.admitLoss(victim, false) {
 		return
 	}
-	victim.killProcess()
-	path := drawElement(r.simulation, victim.volume.files.ListPaths()...)
-	if !strings.HasSuffix(path, "/lock") && r.budget.admitLoss(victim, false) {
-		r.traceEvent(victim, "lost %s", path)
-		victim.recordLoss()
-		if err := victim.volume.files.Remove(path); err != nil {
-			r.reportViolation(ViolationInternalError, "remove %s on %s: %v", path, victim, err)
-		}
+	drawElement(r.simulation, victim.killProcess, victim.cutPower)()
+	files := victim.volume.files
+	path, offset := drawElement(r.simulation, files.ListPaths()...), r.random.Int64N(drawElement[int64](r.simulation, 64, segmentSize))
+	victim.recordLoss()
+	if r.drawChance(0.3) && files.FlipByte(path, offset) == nil {
+		r.traceEvent(victim, "flipped byte %d of %s", offset, path)
+		victim.volume.hasFlippedByte = true
+	} else {
+		r.traceEvent(victim, "deleted %s: %v", path, files.Remove(path))
 	}
 	victim.startProcess()
 }

@@ -19,7 +19,7 @@ func drawFaults(s *simulation) []fault {
 		(*randomRun).interruptStart, (*randomRun).pauseVictim, (*randomRun).resetVictimConnections,
 		(*randomRun).isolateVictim, (*randomRun).partitionNetwork, (*randomRun).moveVictim,
 		(*randomRun).wipeVictim, (*randomRun).restoreInPlace, (*randomRun).restoreElsewhere, (*randomRun).cloneVictim,
-		(*randomRun).failWrite, (*randomRun).loseFile, (*randomRun).damageVictimDatabase,
+		(*randomRun).failWrite, (*randomRun).damageFile, (*randomRun).damageVictimDatabase,
 		(*randomRun).transferLeadership, (*randomRun).changeMembership,
 	} {
 		for range drawElement(s, 0, 0, 1, 3) {

@@ -16,6 +16,8 @@ type volume struct {
 	checkpoint database
 	// persistCount counts the write batches of this volume's history. Only the checker reads it.
 	persistCount int
+	// hasFlippedByte marks damage that a process may find at any later time.
+	hasFlippedByte bool
 }
 
 func newVolume() volume { return volume{files: memoryfs.New()} }

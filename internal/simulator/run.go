@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	faultPhaseDuration = 15 * time.Second
-	recoveryTimeout    = 60 * time.Second
+	faultPhaseDuration     = 13 * time.Second
+	recoveryTimeout        = 60 * time.Second
+	maxRecoveryChangeCount = 50
 	// stablePeriod exceeds the election and replacement timeouts, so it exposes a loop of either.
 	stablePeriod = 1200 * time.Millisecond
 	pollInterval = 100 * time.Millisecond
@@ -61,7 +62,7 @@ func newRandomRun(s *simulation) *randomRun {
 		run.neighbour = s.addCluster("neighbour", 3, true)
 	}
 	run.config.MaxAppendBytes, run.config.MaxInflightBytes = drawElement(s, 1, 200, 0), drawElement(s, 1000, 0)
-	run.config.MaxTailBytes = drawElement(s, 1, 2000, 0)
+	run.config.MaxTailBytes = drawElement(s, 100, 2000, 2000, 0, 0)
 	run.config.SnapshotLag, run.config.EmptySnapshotLag = drawElement[raft.Index](s, 20, 0), drawElement[raft.Index](s, 5, 0)
 	run.config.Policy.StandbyTimeout = drawElement(s, time.Second, 0)
 	run.config.Policy.StandbyExpiry = drawElement(s, 4*time.Second, 0)
@@ -143,12 +144,14 @@ func (r *randomRun) runRecoveryPhase() {
 		r.runFor(3 * time.Second)
 		return
 	}
-	for deadline := r.now + recoveryTimeout; r.now < deadline && r.violation == nil; r.runFor(pollInterval) {
+	deadline, changeLimit := r.now+recoveryTimeout, r.statistics.ViewChangeCount+maxRecoveryChangeCount
+	for ; r.now < deadline && r.statistics.ViewChangeCount < changeLimit && r.violation == nil; r.runFor(pollInterval) {
 		if r.isAtFullStrength() && r.staysStable() {
 			return
 		}
 	}
-	r.reportViolation(ViolationNoRecovery, "no stable full strength %s after the last fault:%s", recoveryTimeout, r.describeMembers())
+	r.reportViolation(ViolationNoRecovery, "no stable full strength within %s and %d view changes of the last fault:%s",
+		recoveryTimeout, maxRecoveryChangeCount, r.describeMembers())
 }
 
 // staysStable reports whether the leader and view last for stablePeriod, in which a read is
