@@ -27,6 +27,8 @@ type Status struct {
 	Ready           bool    `json:"ready"`
 	Leader          string  `json:"leader"`
 	Term            uint64  `json:"term"`
+	LastLogTerm     uint64  `json:"last_log_term"`
+	LastLogIndex    uint64  `json:"last_log_index"`
 	CommitIndex     uint64  `json:"commit_index"`
 	AppliedIndex    uint64  `json:"applied_index"`
 	CheckpointIndex uint64  `json:"checkpoint_index"`

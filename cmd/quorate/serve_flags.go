@@ -1,0 +1,243 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"quorate/internal/membership"
+	"quorate/internal/security"
+	"quorate/internal/server"
+	"quorate/internal/snapshot"
+	"quorate/internal/storage"
+)
+
+const defaultDataDirectory = "quorate-data"
+
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}$`)
+
+type serveFlags struct {
+	config                       server.Config
+	nodeID                       string
+	peerTLS                      security.PeerTLSOptions
+	clientTLS                    security.ServerTLSOptions
+	adminPasswordFile            string
+	isInsecure                   bool
+	logLevel, logFormat          string
+	cacheMiB, maxLogMiB          int64
+	checkpointRate, snapshotRate int64
+}
+
+func addRuntimeDirectoryFlag(flags *pflag.FlagSet, directory *string) {
+	flags.StringVar(directory, "runtime-dir", fmt.Sprintf("/dev/shm/quorate-%d", os.Getuid()), "tmpfs directory for the continuity token")
+}
+
+func (f *serveFlags) register(flags *pflag.FlagSet) {
+	config, listen := &f.config.Node, &f.config.Listen
+	flags.StringVar(&config.ClusterName, "cluster-name", "", "name shared by the nodes of one cluster; omit it for a standalone node")
+	flags.StringVar(&f.nodeID, "node-id", "", "durable identity of this node; required in a cluster")
+	flags.StringVar(&config.DataDirectory, "data-dir", defaultDataDirectory, "directory for the log and the database")
+	addRuntimeDirectoryFlag(flags, &config.RuntimeDirectory)
+	flags.StringVar(&listen.HTTP, "http-addr", "127.0.0.1:4001", "listen address for HTTP")
+	flags.StringVar(&listen.Peer, "peer-addr", "", "listen address for peers (default: the HTTP port plus 1)")
+	flags.StringVar(&listen.Postgres, "postgres-addr", "", "listen address for the PostgreSQL protocol (default: the HTTP port plus 2)")
+	flags.StringVar(&config.Addresses.HTTP, "advertise-http-addr", "", "address at which clients reach --http-addr")
+	flags.StringVar(&config.Addresses.Peer, "advertise-peer-addr", "", "address at which peers reach --peer-addr")
+	flags.StringVar(&config.Addresses.Postgres, "advertise-postgres-addr", "", "address at which clients reach --postgres-addr")
+	flags.StringSliceVar(&config.Join, "join", nil, "comma-separated peer addresses of the cluster")
+	flags.IntVar(&config.BootstrapExpect, "bootstrap-expect", 0, "create the cluster once this many empty nodes, all of --join, answer")
+
+	flags.StringVar(&f.peerTLS.SecretFile, "cluster-secret-file", "", "file with the cluster's secret, from which TLS certificates derive")
+	flags.StringVar(&f.peerTLS.CAFile, "peer-ca-file", "", "PEM file with your own CA for peers")
+	flags.StringVar(&f.peerTLS.CertificateFile, "peer-cert-file", "", "PEM file with this node's certificate from --peer-ca-file")
+	flags.StringVar(&f.peerTLS.KeyFile, "peer-key-file", "", "PEM file with the key of --peer-cert-file")
+	flags.StringVar(&f.clientTLS.CertificateFile, "tls-cert-file", "", "PEM file with the certificate that clients see")
+	flags.StringVar(&f.clientTLS.KeyFile, "tls-key-file", "", "PEM file with the key of --tls-cert-file")
+	flags.StringSliceVar(&f.clientTLS.Hosts, "tls-host", nil, "further host names for the certificate that derives from the secret")
+	flags.StringVar(&f.adminPasswordFile, "admin-password-file", "", "file with the initial password of the user quorate")
+	flags.BoolVar(&f.isInsecure, "insecure", false, "allow listeners outside loopback without TLS and passwords")
+
+	flags.Int64Var(&f.cacheMiB, "cache-mib", storage.DefaultCacheBytes>>20, "size of the page cache")
+	flags.Int64Var(&f.maxLogMiB, "max-log-mib", 1024, "log retained for absent or slow members")
+	flags.Int64Var(&f.checkpointRate, "checkpoint-mib-per-second", storage.DefaultCheckpointBytesPerSecond>>20, "disk write rate of checkpoints")
+	flags.Int64Var(&f.snapshotRate, "snapshot-mib-per-second", snapshot.DefaultBytesPerSecond>>20, "rate of one snapshot transfer, after compression")
+	flags.DurationVar(&config.Tuning.CheckpointInterval, "checkpoint-interval", 8*time.Second, "mean time between checkpoints")
+	flags.DurationVar(&config.ElectionTimeout, "election-timeout", 500*time.Millisecond, "silence after which a leader is replaced")
+	flags.IntVar(&f.config.MaxConnections, "max-connections", 16384, "client connections for each protocol")
+	flags.StringVar(&f.logLevel, "log-level", "info", "debug, info, warn or error")
+	flags.StringVar(&f.logFormat, "log-format", "text", "text or json")
+}
+
+// buildConfig validates the flags and fills in what derives from them.
+func (f *serveFlags) buildConfig() (server.Config, error) {
+	f.config.Node.Version = version
+	for _, step := range []func() error{f.resolveIdentity, f.resolveAddresses, f.resolveTuning, f.resolveSecurity, f.resolveLogger} {
+		if err := step(); err != nil {
+			return server.Config{}, err
+		}
+	}
+	return f.config, nil
+}
+
+func (f *serveFlags) resolveIdentity() error {
+	config := &f.config.Node
+	switch {
+	case len(config.Join) == 0 && (config.ClusterName != "" || config.BootstrapExpect != 0):
+		return errors.New("--cluster-name and --bootstrap-expect need --join; omit all three for a standalone node")
+	case len(config.Join) == 0:
+		f.nodeID = cmp.Or(f.nodeID, "n1")
+	case !namePattern.MatchString(config.ClusterName):
+		return fmt.Errorf("--join needs a --cluster-name that matches %s, got %q", namePattern, config.ClusterName)
+	}
+	if !namePattern.MatchString(f.nodeID) {
+		return fmt.Errorf("--node-id must match %s, got %q", namePattern, f.nodeID)
+	}
+	config.NodeID = membership.NodeID(f.nodeID)
+	for index, address := range config.Join {
+		config.Join[index] = strings.TrimSpace(address)
+		if _, _, err := parseAddress("--join", config.Join[index]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func parseAddress(flagName, address string) (host string, port int, err error) {
+	host, portText, err := net.SplitHostPort(address)
+	if err == nil {
+		port, err = strconv.Atoi(portText)
+	}
+	if err != nil || port < 1 || port > 65535 {
+		return "", 0, fmt.Errorf("%s %q is not HOST:PORT with a port from 1 to 65535", flagName, address)
+	}
+	return host, port, nil
+}
+
+func isWildcardHost(host string) bool {
+	address, err := netip.ParseAddr(host)
+	return host == "" || err == nil && address.IsUnspecified()
+}
+
+func isLoopbackAddress(address string) bool {
+	resolved, err := net.ResolveTCPAddr("tcp", address)
+	return err == nil && resolved.IP.IsLoopback()
+}
+
+func (f *serveFlags) resolveAddresses() error {
+	listen, advertised := &f.config.Listen, &f.config.Node.Addresses
+	httpHost, httpPort, err := parseAddress("--http-addr", listen.HTTP)
+	if err != nil {
+		return err
+	}
+	// A wildcard listener is advertised under the host of another advertised address.
+	fallbackHost, _, _ := net.SplitHostPort(cmp.Or(advertised.HTTP, advertised.Peer))
+	if len(f.config.Node.Join) == 0 {
+		fallbackHost = cmp.Or(fallbackHost, "localhost")
+	}
+	for portOffset, endpoint := range []struct {
+		name               string
+		listen, advertised *string
+	}{{"http", &listen.HTTP, &advertised.HTTP}, {"peer", &listen.Peer, &advertised.Peer}, {"postgres", &listen.Postgres, &advertised.Postgres}} {
+		*endpoint.listen = cmp.Or(*endpoint.listen, net.JoinHostPort(httpHost, strconv.Itoa(httpPort+portOffset)))
+		host, port, err := parseAddress("--"+endpoint.name+"-addr", *endpoint.listen)
+		if err != nil {
+			return err
+		}
+		if isWildcardHost(host) {
+			host = fallbackHost
+		}
+		*endpoint.advertised = cmp.Or(*endpoint.advertised, net.JoinHostPort(host, strconv.Itoa(port)))
+		flagName := "--advertise-" + endpoint.name + "-addr"
+		if host, _, err = parseAddress(flagName, *endpoint.advertised); err != nil {
+			return err
+		}
+		if isWildcardHost(host) {
+			return fmt.Errorf("listen address %q names no host; set %s to an address that others can reach", *endpoint.listen, flagName)
+		}
+	}
+	return nil
+}
+
+func (f *serveFlags) resolveTuning() error {
+	const minInterval, maxMiB = 100 * time.Millisecond, storage.MaxCacheBytes >> 20
+	config := &f.config.Node
+	for _, size := range []struct {
+		flagName  string
+		mebibytes int64
+		bytes     *int64
+	}{
+		{"--cache-mib", f.cacheMiB, &config.Tuning.CacheBytes},
+		{"--max-log-mib", f.maxLogMiB, &config.Tuning.MaxLogBytes},
+		{"--checkpoint-mib-per-second", f.checkpointRate, &config.Tuning.CheckpointBytesPerSecond},
+		{"--snapshot-mib-per-second", f.snapshotRate, &config.Tuning.SnapshotBytesPerSecond},
+	} {
+		if size.mebibytes < 1 || size.mebibytes > maxMiB {
+			return fmt.Errorf("%s is %d, expected 1 to %d", size.flagName, size.mebibytes, maxMiB)
+		}
+		*size.bytes = size.mebibytes << 20
+	}
+	if min(config.ElectionTimeout, config.Tuning.CheckpointInterval) < minInterval {
+		return fmt.Errorf("--election-timeout (%s) and --checkpoint-interval (%s) must be at least %s",
+			config.ElectionTimeout, config.Tuning.CheckpointInterval, minInterval)
+	}
+	return nil
+}
+
+func (f *serveFlags) resolveSecurity() (err error) {
+	config, listen := &f.config.Node, f.config.Listen
+	if config.PeerTLS, err = security.NewPeerTLS(f.peerTLS); err != nil {
+		return err
+	}
+	f.clientTLS.SecretFile = f.peerTLS.SecretFile
+	f.clientTLS.Addresses = []string{listen.HTTP, listen.Postgres, config.Addresses.HTTP, config.Addresses.Postgres}
+	f.config.ClientTLS, err = security.NewServerTLS(f.clientTLS)
+	if err == nil && f.adminPasswordFile != "" {
+		config.AdminPassword, err = security.ReadPasswordFile(f.adminPasswordFile)
+	}
+	if err != nil {
+		return err
+	}
+	listeners, isCluster := []string{listen.HTTP, listen.Postgres}, len(config.Join) > 0
+	if isCluster {
+		listeners = append(listeners, listen.Peer)
+	}
+	exposed := slices.DeleteFunc(listeners, isLoopbackAddress)
+	needsSecurity := len(exposed) > 0 && !f.isInsecure
+	if needsSecurity && (f.config.ClientTLS == nil || isCluster && config.PeerTLS == nil) {
+		return fmt.Errorf("listen address %s is outside loopback: pass --cluster-secret-file (see `quorate secret`) or your own "+
+			"peer and client certificates, or --insecure to allow anyone who can connect", exposed[0])
+	}
+	f.config.IsLoopbackOnly = isLoopbackAddress(listen.HTTP)
+	config.RequireAuthentication = needsSecurity || config.AdminPassword != ""
+	return nil
+}
+
+func (f *serveFlags) resolveLogger() error {
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(f.logLevel)); err != nil {
+		return fmt.Errorf("--log-level: %w", err)
+	}
+	var handler slog.Handler
+	switch options := (&slog.HandlerOptions{Level: level}); f.logFormat {
+	case "text":
+		handler = slog.NewTextHandler(os.Stderr, options)
+	case "json":
+		handler = slog.NewJSONHandler(os.Stderr, options)
+	default:
+		return fmt.Errorf("--log-format %q is not text or json", f.logFormat)
+	}
+	f.config.Node.Logger = slog.New(handler).With("node", f.nodeID)
+	slog.SetDefault(f.config.Node.Logger)
+	return nil
+}

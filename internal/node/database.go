@@ -1,0 +1,138 @@
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"sync"
+	"time"
+
+	"quorate/internal/engine"
+	"quorate/internal/forward"
+	"quorate/internal/query"
+	"quorate/internal/raft"
+	"quorate/internal/replicator"
+)
+
+// guardedResults passes results on only if the node still led term when the first one appeared.
+type guardedResults struct {
+	query.ResultWriter
+	node       *Node
+	term       raft.Term // 0 if a remote leader makes the check.
+	hasStarted bool
+}
+
+var guardedResultsPool = sync.Pool{New: func() any { return new(guardedResults) }}
+
+func (g *guardedResults) start() error {
+	if !g.hasStarted && g.term != 0 {
+		if err := g.node.checkTerm(g.term); err != nil {
+			return err
+		}
+	}
+	g.hasStarted = true
+	return nil
+}
+
+func (g *guardedResults) BeginRows(columns []query.Column) error {
+	if err := g.start(); err != nil {
+		return err
+	}
+	return g.ResultWriter.BeginRows(columns)
+}
+
+func (g *guardedResults) EndStatement(outcome query.Outcome) error {
+	if err := g.start(); err != nil {
+		return err
+	}
+	return g.ResultWriter.EndStatement(outcome)
+}
+
+// Query implements service.Database.
+func (r *router) Query(ctx context.Context, request *query.Request, results query.ResultWriter) error {
+	n, startTime := r.node, time.Now()
+	guarded := guardedResultsPool.Get().(*guardedResults)
+	*guarded = guardedResults{ResultWriter: results, node: n}
+	err := r.route(ctx, func(state *replicator.State, leader *forward.Client) (_ bool, err error) {
+		if guarded.term = 0; leader != nil {
+			err = leader.Query(ctx, request, guarded)
+		} else if err = n.confirmRead(state); err == nil {
+			guarded.term = state.Term
+			err = classifyReadError(n.machine.Engine.Query(ctx, request, guarded))
+		}
+		return !guarded.hasStarted, err
+	})
+	*guarded = guardedResults{}
+	guardedResultsPool.Put(guarded)
+	n.traffic.reads.record(time.Since(startTime), err)
+	return err
+}
+
+// Describe implements service.Database.
+func (r *router) Describe(ctx context.Context, sql string) (description *query.Description, err error) {
+	err = r.route(ctx, func(state *replicator.State, leader *forward.Client) (_ bool, err error) {
+		if leader != nil {
+			description, err = leader.Describe(ctx, sql)
+		} else if err = r.node.confirmRead(state); err == nil {
+			description, err = r.node.machine.Engine.Describe(ctx, sql)
+		}
+		return true, classifyReadError(err)
+	})
+	return description, err
+}
+
+// Execute implements service.Database.
+func (r *router) Execute(ctx context.Context, request *query.Request, results query.ResultWriter) (index uint64, err error) {
+	n, startTime := r.node, time.Now()
+	var unknownOutcome error // The error of an earlier attempt that may have committed.
+	err = r.route(ctx, func(_ *replicator.State, leader *forward.Client) (isRetryable bool, err error) {
+		if leader == nil {
+			var records []byte
+			if index, records, err = n.proposeRequest(ctx, request, startTime); err == nil {
+				return false, query.Replay(records, results)
+			}
+		} else {
+			request = ensureIdempotencyKey(request)
+			guarded := &guardedResults{ResultWriter: results}
+			if index, err = leader.Execute(ctx, request, guarded); err == nil || guarded.hasStarted {
+				return false, err
+			}
+		}
+		if query.GetClass(err) == query.ClassOutcomeUnknown && request.IdempotencyKey != "" {
+			unknownOutcome, err = err, errNoLeader
+		}
+		return true, err
+	})
+	if err != nil && unknownOutcome != nil {
+		err = unknownOutcome
+	}
+	n.traffic.writes.record(time.Since(startTime), err)
+	return index, err
+}
+
+// ensureIdempotencyKey lets a member resend a forwarded write when the leader dies before it answers.
+func ensureIdempotencyKey(request *query.Request) *query.Request {
+	if request.IdempotencyKey != "" {
+		return request
+	}
+	keyed := *request
+	keyed.IdempotencyKey = rand.Text()
+	return &keyed
+}
+
+func (n *Node) proposeRequest(ctx context.Context, request *query.Request, now time.Time) (uint64, []byte, error) {
+	command, err := engine.EncodeRequest(request, now)
+	if err != nil {
+		return 0, nil, err
+	}
+	if err := n.machine.Engine.AdmitWrite(ctx); err != nil {
+		return 0, nil, err
+	}
+	defer n.machine.Engine.FinishWrite()
+	index, records, err := n.replicator.Propose(ctx, command)
+	return uint64(index), records, err
+}
+
+func (n *Node) proposeCommand(ctx context.Context, command []byte) error {
+	_, _, err := n.replicator.Propose(ctx, command)
+	return err
+}

@@ -1,0 +1,170 @@
+package node
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"time"
+
+	"quorate/api"
+	"quorate/internal/autopilot"
+	"quorate/internal/membership"
+	"quorate/internal/query"
+	"quorate/internal/raft"
+	"quorate/internal/replica"
+	"quorate/internal/replicator"
+)
+
+const (
+	changePollInterval = 10 * time.Millisecond
+	// changeTimeout bounds a membership change that is pending while no learner makes progress.
+	changeTimeout = 20 * time.Second
+)
+
+var (
+	callGetMembers    = registerLeaderMethod("members", (*Node).listMembers)
+	callChangeMembers = registerLeaderMethod("change-members", (*Node).applyMemberChange)
+	callTransfer      = registerLeaderMethod("transfer", (*Node).handOverLeadership)
+	callGetHistory    = registerLeaderMethod("history", func(n *Node, _ context.Context, _ none) ([]api.MembershipEvent, error) {
+		return n.machine.ListHistory()
+	})
+)
+
+// IsLeader implements service.Cluster.
+func (n *Node) IsLeader() bool { return n.replicator.State().IsLeader }
+
+// GetMembers implements service.Cluster.
+func (n *Node) GetMembers(ctx context.Context) (api.Members, error) {
+	return callGetMembers(&n.router, ctx, none{})
+}
+
+// GetHistory implements service.Cluster.
+func (n *Node) GetHistory(ctx context.Context) ([]api.MembershipEvent, error) {
+	return callGetHistory(&n.router, ctx, none{})
+}
+
+// ChangeMembers implements service.Cluster.
+func (n *Node) ChangeMembers(ctx context.Context, change api.MemberChange) error {
+	_, err := callChangeMembers(&n.router, ctx, change)
+	return err
+}
+
+func (n *Node) listMembers(context.Context, none) (api.Members, error) {
+	state := n.replicator.State()
+	if !state.IsLeader {
+		return api.Members{}, replicator.ErrNotServing
+	}
+	view := state.CommittedView
+	members := api.Members{ClusterID: view.ClusterID.String(), Index: view.Index, Leader: string(n.self.NodeID), TargetVoterCount: view.TargetVoterCount}
+	for _, member := range view.Members {
+		members.Members = append(members.Members, describeMember(member))
+	}
+	for _, nodeID := range view.Removed {
+		members.RemovedNodeIDs = append(members.RemovedNodeIDs, string(nodeID))
+	}
+	return members, nil
+}
+
+func describeMember(member membership.Member) api.Member {
+	return api.Member{
+		NodeID: string(member.NodeID), Incarnation: member.Incarnation.String(), Role: member.Role.String(), HasSlot: member.HasSlot,
+		PeerAddress: member.Addresses.Peer, HTTPAddress: member.Addresses.HTTP, PostgresAddress: member.Addresses.Postgres,
+	}
+}
+
+// parseMemberChange returns the idempotent step that carries out change.
+func parseMemberChange(change api.MemberChange) (func(*replica.Replica) autopilot.Result, error) {
+	nodeID := membership.NodeID(change.NodeID)
+	switch change.Operation {
+	case api.OperationRemove:
+		var incarnation membership.Incarnation
+		if change.Incarnation != "" {
+			decoded, err := hex.DecodeString(change.Incarnation)
+			if copy(incarnation[:], decoded); err != nil || len(decoded) != len(incarnation) || incarnation == (membership.Incarnation{}) {
+				return nil, query.NewError(query.ClassInvalid, "incarnation %q is not a nonzero number of 32 hexadecimal digits", change.Incarnation)
+			}
+		}
+		return func(core *replica.Replica) autopilot.Result { return core.RemoveMember(nodeID, incarnation) }, nil
+	case api.OperationReadmit:
+		return func(core *replica.Replica) autopilot.Result { return core.ReadmitMember(nodeID) }, nil
+	case api.OperationReplace:
+		newNodeID := membership.NodeID(change.NewNodeID)
+		return func(core *replica.Replica) autopilot.Result { return core.ReplaceMember(nodeID, newNodeID) }, nil
+	case api.OperationResize:
+		return func(core *replica.Replica) autopilot.Result { return core.ResizeCluster(change.VoterCount) }, nil
+	}
+	return nil, query.NewError(query.ClassInvalid, "operation %q is not remove, readmit, replace or resize", change.Operation)
+}
+
+func (n *Node) applyMemberChange(ctx context.Context, change api.MemberChange) (none, error) {
+	step, err := parseMemberChange(change)
+	if err != nil {
+		return none{}, err
+	}
+	for deadline := time.Now().Add(changeTimeout); ; {
+		result := n.advanceMemberChange(step)
+		switch result.Outcome {
+		case autopilot.OutcomeDone:
+			return none{}, nil
+		case autopilot.OutcomeNotLeader:
+			return none{}, replicator.ErrNotServing
+		case autopilot.OutcomeRefused:
+			return none{}, query.NewError(query.ClassInvalid, "%s", result.Reason)
+		}
+		if n.catchUp.isAnyLearnerGaining() {
+			deadline = time.Now().Add(changeTimeout)
+		}
+		if time.Now().After(deadline) || !sleep(ctx, changePollInterval) {
+			return none{}, query.NewError(query.ClassOutcomeUnknown, "the change is delayed, and it is safe to request it again: %s", result.Reason)
+		}
+	}
+}
+
+// advanceMemberChange gives one change exclusive use of the view for long enough to commit and see
+// its result, so that opposite changes cannot undo each other for ever.
+func (n *Node) advanceMemberChange(step func(*replica.Replica) autopilot.Result) (result autopilot.Result) {
+	n.changeMutex.Lock()
+	defer n.changeMutex.Unlock()
+	for deadline := time.Now().Add(n.config.ElectionTimeout); ; time.Sleep(changePollInterval) {
+		n.replicator.Update(func(core *replica.Replica) { result = step(core) })
+		if result.Outcome != autopilot.OutcomePending || time.Now().After(deadline) {
+			return result
+		}
+	}
+}
+
+type transferRequest struct {
+	// Target is the requested leader. If it is empty, any node other than Former may lead.
+	Target, Former membership.NodeID
+}
+
+// TransferLeadership implements service.Cluster.
+func (n *Node) TransferLeadership(ctx context.Context, nodeID string) error {
+	members, err := n.GetMembers(ctx)
+	if err == nil {
+		_, err = callTransfer(&n.router, ctx, transferRequest{Target: membership.NodeID(nodeID), Former: membership.NodeID(members.Leader)})
+	}
+	return err
+}
+
+// Resign hands the leadership to another voter if this node leads, and waits for the new leader.
+func (n *Node) Resign(ctx context.Context) error {
+	if !n.IsLeader() || len(n.config.Join) == 0 {
+		return nil
+	}
+	_, err := callTransfer(&n.router, ctx, transferRequest{Former: n.self.NodeID})
+	return err
+}
+
+// handOverLeadership succeeds only on a leader that satisfies request. Any other leader starts the
+// transfer and refuses, so that the router takes the request to its successor.
+func (n *Node) handOverLeadership(_ context.Context, request transferRequest) (_ none, err error) {
+	if request.Target == n.self.NodeID || request.Target == "" && request.Former != n.self.NodeID {
+		return none{}, nil
+	}
+	n.replicator.Update(func(core *replica.Replica) { err = core.TransferLeadership(request.Target) })
+	if errors.Is(err, raft.ErrNoTransferTarget) {
+		return none{}, query.NewError(query.ClassInvalid, "%v", err)
+	}
+	return none{}, query.NewError(query.ClassUnavailable, "the leadership transfer has not completed")
+}

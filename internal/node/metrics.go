@@ -1,0 +1,82 @@
+package node
+
+import (
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"quorate/api"
+)
+
+// metricsCollector reads the node's state at each scrape. It is unchecked: Describe sends nothing.
+type metricsCollector struct{ node *Node }
+
+// NewMetricsHandler returns the handler of the Prometheus endpoint.
+func (n *Node) NewMetricsHandler() http.Handler {
+	registry := prometheus.NewRegistry()
+	prometheus.WrapRegistererWithPrefix("quorate_", registry).MustRegister(
+		metricsCollector{n}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+}
+
+func (metricsCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
+	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
+	status, store, network := c.node.GetStatus(), c.node.machine.Store.Statistics(), c.node.transport.GetStatistics()
+	toNumber, roleCounts := map[bool]float64{true: 1}, map[string]float64{}
+	for _, member := range status.Members {
+		roleCounts[member.Role]++
+	}
+	for _, metric := range []struct {
+		name  string
+		kind  prometheus.ValueType
+		value float64
+		help  string
+	}{
+		{"ready", gauge, toNumber[status.Ready], "1 on a committed, caught-up voter in contact with a leader."},
+		{"is_leader", gauge, toNumber[status.State == api.StateLeader], "1 on the serving leader."},
+		{"has_leader", gauge, toNumber[status.Leader != ""], "1 if the node is in contact with a leader."},
+		{"repairing", gauge, toNumber[status.State == api.StateRepairing], "1 while the database awaits a repair."},
+		{"failure_tolerance", gauge, float64(status.FailureTolerance), "Further voters that can fail; -1 without a quorum."},
+		{"voters", gauge, roleCounts[api.MemberVoter], "Voters in the view."},
+		{"learners", gauge, roleCounts[api.MemberLearner], "Learners in the view, standbys included."},
+		{"target_voters", gauge, float64(status.TargetVoterCount), "Voters at full strength."},
+		{"term", gauge, float64(status.Term), "Current Raft term."},
+		{"commit_index", gauge, float64(status.CommitIndex), "Last log index known to be committed."},
+		{"applied_index", gauge, float64(status.AppliedIndex), "Last log index applied to the database."},
+		{"checkpoint_index", gauge, float64(status.CheckpointIndex), "Log index of the last durable checkpoint."},
+		{"database_bytes", gauge, float64(status.DatabaseBytes), "Size of the database as a SQLite file."},
+		{"storage_disk_bytes", gauge, float64(store.DiskBytes), "Size of the page store on disk."},
+		{"log_bytes", gauge, float64(c.node.identity.RetainedBytes()), "Size of the retained log on disk."},
+		{"cache_bytes", gauge, float64(store.CacheBytes), "Memory of the page cache in use."},
+		{"cache_misses_total", counter, float64(store.PageMisses), "Page reads that went to disk."},
+		{"corrupt_reads_total", counter, float64(store.CorruptReads), "Reads of stored data that failed verification."},
+		{"checkpoints_total", counter, float64(store.Checkpoints), "Checkpoints written."},
+		{"storage_written_bytes_total", counter, float64(store.WrittenBytes), "Bytes written to the page store."},
+		{"writer_stalls_total", counter, float64(store.WriterStalls), "Times that writes waited because the cache was full of dirty pages."},
+		{"snapshots_installed_total", counter, float64(status.SnapshotCount), "Snapshots received from peers."},
+		{"peer_sent_bytes_total", counter, float64(network.SentBytes), "Bytes of consensus messages sent."},
+		{"peer_received_bytes_total", counter, float64(network.ReceivedBytes), "Bytes of consensus messages received."},
+		{"peer_refused_connections_total", counter, float64(network.RefusedConnections), "Peer connections that failed the handshake."},
+	} {
+		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc(metric.name, metric.help, nil, nil), metric.kind, metric.value)
+	}
+	collectTraffic(metrics, "read", &c.node.traffic.reads)
+	collectTraffic(metrics, "write", &c.node.traffic.writes)
+}
+
+func collectTraffic(metrics chan<- prometheus.Metric, kind string, meter *trafficMeter) {
+	labels := prometheus.Labels{"kind": kind}
+	cumulative, totalSeconds := meter.getTotals()
+	buckets := make(map[float64]uint64, latencyBucketCount)
+	for bucket, bound := range latencyBounds {
+		buckets[bound] = cumulative[bucket]
+	}
+	duration := prometheus.NewDesc("request_duration_seconds", "Latency of requests, forwarded ones included.", nil, labels)
+	metrics <- prometheus.MustNewConstHistogram(duration, cumulative[latencyBucketCount], totalSeconds, buckets)
+	failures := prometheus.NewDesc("request_failures_total", "Requests that were refused or whose outcome is unknown.", nil, labels)
+	metrics <- prometheus.MustNewConstMetric(failures, prometheus.CounterValue, float64(meter.failureCount.Load()))
+}

@@ -1,0 +1,186 @@
+// Package node connects identity, consensus, transport and the state machine, and offers the
+// result to the protocol adapters as a service.Node.
+package node
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"quorate/internal/filesystem"
+	"quorate/internal/identity"
+	"quorate/internal/membership"
+	"quorate/internal/raft"
+	"quorate/internal/raftlog"
+	"quorate/internal/replica"
+	"quorate/internal/replicator"
+	"quorate/internal/service"
+	"quorate/internal/statemachine"
+	"quorate/internal/transport"
+)
+
+// ErrReopenRequired is wrapped by the error of Run when the node has erased its lineage. The caller
+// closes the node and opens it again, and it rejoins as a learner.
+var ErrReopenRequired = errors.New("the node must reopen under a new incarnation")
+
+// Config configures Open.
+type Config struct {
+	Version          string
+	ClusterName      string
+	NodeID           membership.NodeID
+	DataDirectory    string
+	RuntimeDirectory string
+	Addresses        membership.Addresses
+	// Join is empty for a standalone node.
+	Join            []string
+	BootstrapExpect int
+	ElectionTimeout time.Duration
+	Tuning          statemachine.Tuning
+	PeerTLS         *tls.Config
+	// RequireAuthentication demands credentials even while no user exists.
+	RequireAuthentication bool
+	// AdminPassword, if set, is the password of api.DefaultUser while no user exists.
+	AdminPassword string
+	Logger        *slog.Logger
+}
+
+// Node is one member of a cluster.
+type Node struct {
+	router // Implements service.Database for local clients.
+
+	config     Config
+	self       *membership.Process
+	startTime  time.Time
+	identity   *identity.Store
+	transport  *transport.Transport
+	replicator *replicator.Replicator
+	machine    *statemachine.Machine
+
+	leaderLink   atomic.Pointer[leaderLink]
+	leaderReport atomic.Pointer[leaderReport]
+	catchUp      catchUpTracker
+	traffic      trafficMeters
+	users        userState
+	changeMutex  sync.Mutex // Orders operators' membership changes on the leader.
+}
+
+var _ service.Node = (*Node)(nil)
+
+func (c *Config) buildIdentityConfig() (identity.Config, error) {
+	bootID, err := identity.ReadBootID()
+	return identity.Config{
+		Disk: filesystem.OS{}, Runtime: filesystem.OS{}, DataDirectory: c.DataDirectory, RuntimeDirectory: c.RuntimeDirectory,
+		NodeID: c.NodeID, ClusterName: c.ClusterName, IsStandalone: len(c.Join) == 0, Random: cryptorand.Reader,
+		BootID: bootID,
+	}, err
+}
+
+// Open loads the node's state. peerListener is nil for a standalone node.
+func Open(config Config, peerListener net.Listener) (*Node, error) {
+	n := &Node{config: config, startTime: time.Now()}
+	n.router.node = n
+	if err := n.users.initialize(config.AdminPassword); err != nil {
+		return nil, err
+	}
+	identityConfig, err := config.buildIdentityConfig()
+	if err != nil {
+		return nil, err
+	}
+	if n.identity, err = identity.Open(identityConfig); err != nil {
+		return nil, err
+	}
+	n.self = &membership.Process{NodeID: config.NodeID, Lineage: n.identity.Lineage, Addresses: config.Addresses}
+	config.Logger.Info("opened the data directory", "incarnation", n.self.Incarnation().String(),
+		"verdict", n.identity.Verdict, "reason", n.identity.Reason)
+	if !n.identity.HasToken && len(config.Join) > 0 {
+		config.Logger.Warn("--runtime-dir is not on tmpfs, so every restart changes the incarnation", "runtime_dir", config.RuntimeDirectory)
+	}
+	if err := n.connectComponents(peerListener); err != nil {
+		return nil, errors.Join(err, n.identity.Close())
+	}
+	return n, nil
+}
+
+func (n *Node) connectComponents(peerListener net.Listener) error {
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // Documented never to fail.
+	core, err := replica.New(replica.Config{Config: raft.Config{
+		Self: n.self, Join: n.config.Join, BootstrapExpect: n.config.BootstrapExpect,
+		Restored: n.identity.Restored, Log: n.identity, Random: rand.New(rand.NewChaCha8(seed)), Now: time.Now(),
+		ElectionTimeout: n.config.ElectionTimeout, HeartbeatInterval: n.config.ElectionTimeout / 10,
+	}})
+	if err != nil {
+		return err
+	}
+	n.transport = transport.New(peerListener, n.buildTransportOptions())
+	n.replicator = replicator.New(core, n.transport, n.identity)
+	options := statemachine.Options{Tuning: n.config.Tuning, DataDirectory: n.config.DataDirectory, Log: n.identity, Logger: n.config.Logger}
+	if len(n.config.Join) > 0 {
+		options.DialSource = n.dialSnapshotSource
+	}
+	n.machine, err = statemachine.Open(n.replicator, options)
+	return err
+}
+
+// Run takes part in the cluster until ctx ends or the node fails.
+func (n *Node) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return n.replicator.Run(ctx) })
+	group.Go(func() error { return n.machine.Run(ctx) })
+	for _, task := range []func(context.Context){n.followState, n.maintainLog, n.sampleProgress, n.exchangeReports, n.createInitialUser} {
+		group.Go(func() error { task(ctx); return nil })
+	}
+	if len(n.config.Join) > 0 {
+		n.transport.Start()
+		defer n.transport.Close()
+	}
+	err := group.Wait()
+	if !errors.Is(err, raft.ErrRolledBack) && !errors.Is(err, raftlog.ErrCorrupt) {
+		return err
+	}
+	if eraseError := n.identity.EraseLineage(err.Error()); eraseError != nil {
+		return errors.Join(err, eraseError)
+	}
+	return fmt.Errorf("%w: %w", ErrReopenRequired, err)
+}
+
+// Close releases the node's files. Run must have returned.
+func (n *Node) Close() error {
+	return errors.Join(n.machine.Close(), n.identity.Close())
+}
+
+// maintainLog prepares and recycles log segments in small steps, off the commit path.
+func (n *Node) maintainLog(ctx context.Context) {
+	const busyDelay, idleDelay, failureDelay = 5 * time.Millisecond, 100 * time.Millisecond, 5 * time.Second
+	for delay := busyDelay; sleep(ctx, delay); {
+		switch hasMoreWork, err := n.identity.Maintain(); {
+		case err != nil:
+			n.config.Logger.Warn("log maintenance failed", "error", err)
+			delay = failureDelay
+		case hasMoreWork:
+			delay = busyDelay
+		default:
+			delay = idleDelay
+		}
+	}
+}
+
+// sleep waits for duration and reports whether ctx is still alive.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}

@@ -1,0 +1,110 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"net"
+
+	"quorate/internal/forward"
+	"quorate/internal/membership"
+	"quorate/internal/raft"
+	"quorate/internal/replica"
+	"quorate/internal/replicator"
+	"quorate/internal/transport"
+)
+
+const forwardConnectionCount = 2
+
+// leaderLink forwards requests to one process. It is closed when another process leads.
+type leaderLink struct {
+	leader *membership.Process
+	client *forward.Client
+}
+
+func (l *leaderLink) leadsTo(process *membership.Process) bool {
+	return l != nil && process != nil && l.leader.Incarnation() == process.Incarnation() && l.leader.Addresses == process.Addresses
+}
+
+func (n *Node) buildTransportOptions() transport.Options {
+	return transport.Options{
+		ClusterName: n.config.ClusterName, Process: n.self, TLS: n.config.PeerTLS, Logger: n.config.Logger,
+		OnMessage: func(message raft.Message) {
+			n.replicator.Update(func(core *replica.Replica) { core.Step(&message) })
+		},
+		OnDisconnect: func(process *membership.Process) {
+			n.replicator.Update(func(core *replica.Replica) { core.ReportDisconnect(process) })
+		},
+		Handlers: map[transport.StreamKind]transport.StreamHandler{
+			transport.StreamForward:  n.serveForwardStream,
+			transport.StreamSnapshot: n.serveSnapshotStream,
+		},
+	}
+}
+
+func (n *Node) serveForwardStream(ctx context.Context, connection net.Conn, remote *membership.Process) {
+	peerRouter := &router{node: n, origin: remote}
+	if err := forward.Serve(ctx, connection, peerRouter, peerRouter.handleCall); err != nil {
+		n.config.Logger.Debug("forward stream ended", "peer", remote.NodeID, "error", err)
+	}
+}
+
+func (n *Node) serveSnapshotStream(ctx context.Context, connection net.Conn, remote *membership.Process) {
+	if err := n.machine.ServeSnapshot(ctx, connection); err != nil {
+		n.config.Logger.Warn("sending a snapshot failed", "peer", remote.NodeID, "error", err)
+	}
+}
+
+func (n *Node) dialSnapshotSource(ctx context.Context, address string) (net.Conn, error) {
+	connection, _, err := n.transport.Dial(ctx, address, transport.StreamSnapshot)
+	return connection, err
+}
+
+// newPeerClient returns a client that reaches only the given incarnation, whoever has its address.
+func (n *Node) newPeerClient(address string, incarnation membership.Incarnation) *forward.Client {
+	return forward.NewClient(func(ctx context.Context) (net.Conn, error) {
+		connection, remote, err := n.transport.Dial(ctx, address, transport.StreamForward)
+		if err == nil && remote.Incarnation() != incarnation {
+			connection.Close()
+			return nil, fmt.Errorf("address %s answers as incarnation %s, expected %s", address, remote.Incarnation(), incarnation)
+		}
+		return connection, err
+	}, forwardConnectionCount)
+}
+
+// followState logs each change of leader or view and keeps the leader link current.
+func (n *Node) followState(ctx context.Context) {
+	defer n.replaceLeaderLink(nil)
+	for previous := (&replicator.State{}); ; {
+		state := n.replicator.State()
+		if state.Leader == nil || state.IsLeader {
+			n.replaceLeaderLink(nil)
+		} else if !n.leaderLink.Load().leadsTo(state.Leader) {
+			n.replaceLeaderLink(&leaderLink{state.Leader, n.newPeerClient(state.Leader.Addresses.Peer, state.Leader.Incarnation())})
+		}
+		if leaderID := getLeaderID(&state.State); leaderID != getLeaderID(&previous.State) {
+			n.config.Logger.Info("leader changed", "leader", leaderID, "term", state.Term)
+		}
+		if view := state.CommittedView; view != previous.CommittedView && view.Index > 0 && !view.IsJoint() {
+			n.config.Logger.Info("membership committed", "index", view.Index, "reason", view.Reason)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-state.Changed:
+			previous = state
+		}
+	}
+}
+
+func (n *Node) replaceLeaderLink(link *leaderLink) {
+	if previous := n.leaderLink.Swap(link); previous != nil {
+		previous.client.Close()
+	}
+}
+
+func getLeaderID(state *raft.State) string {
+	if state.Leader == nil {
+		return ""
+	}
+	return string(state.Leader.NodeID)
+}

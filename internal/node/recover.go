@@ -1,0 +1,92 @@
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"quorate/api"
+	"quorate/internal/filesystem"
+	"quorate/internal/identity"
+	"quorate/internal/membership"
+	"quorate/internal/raft"
+	"quorate/internal/replica"
+	"quorate/internal/statemachine"
+)
+
+// DescribeSurvivor reads the identity, log position and members from the data directory of a
+// stopped cluster member, without changing it.
+func DescribeSurvivor(dataDirectory string) (api.Status, error) {
+	inspection, err := identity.Inspect(filesystem.OS{}, dataDirectory)
+	if err != nil {
+		return api.Status{}, err
+	}
+	log := inspection.Restored
+	if inspection.NodeID == "" || inspection.IsStandalone || log.LastIndex == 0 {
+		return api.Status{}, fmt.Errorf("directory %q holds no data of a cluster member", dataDirectory)
+	}
+	lastTerm, encodedView := log.Base.Term, log.Base.View
+	if count := len(log.Terms); count > 0 {
+		lastTerm = log.Terms[count-1].Term
+	}
+	if count := len(log.Views); count > 0 {
+		encodedView = log.Views[count-1].Data
+	}
+	view, err := membership.DecodeView(encodedView)
+	if err != nil {
+		return api.Status{}, err
+	}
+	status := api.Status{
+		ClusterName: inspection.ClusterName, ClusterID: view.ClusterID.String(), NodeID: string(inspection.NodeID),
+		LastLogTerm: uint64(lastTerm), LastLogIndex: uint64(log.LastIndex), CommitIndex: uint64(log.Commit),
+	}
+	for _, member := range view.Members {
+		status.Members = append(status.Members, api.MemberStatus{Member: describeMember(member)})
+	}
+	return status, nil
+}
+
+// Recover makes the stopped node in dataDirectory the only voter of a new cluster that holds its
+// whole log. Members of the old cluster cannot affect the new one, because its ID differs.
+func Recover(ctx context.Context, dataDirectory, runtimeDirectory string, logger *slog.Logger) (clusterID membership.ClusterID, err error) {
+	survivor, err := DescribeSurvivor(dataDirectory)
+	if err != nil {
+		return clusterID, err
+	}
+	config := Config{DataDirectory: dataDirectory, RuntimeDirectory: runtimeDirectory, NodeID: membership.NodeID(survivor.NodeID), ClusterName: survivor.ClusterName}
+	identityConfig, err := config.buildIdentityConfig()
+	if err != nil {
+		return clusterID, err
+	}
+	identityConfig.IsStandalone = false
+	options := statemachine.Options{DataDirectory: dataDirectory, Logger: logger}
+
+	store, err := identity.Open(identityConfig)
+	if err != nil {
+		return clusterID, fmt.Errorf("stop the node before recovery: %w", err)
+	}
+	if err := errors.Join(statemachine.CheckRecoverable(ctx, options, store.Restored), store.Close()); err != nil {
+		return clusterID, fmt.Errorf("use another survivor or a backup: %w", err)
+	}
+	// The lineage is erased first, because applying uncommitted entries leaves the old history.
+	if store, err = identity.OpenWithNewLineage(identityConfig, "an operator ran `quorate recover`"); err != nil {
+		return clusterID, err
+	}
+	defer func() { err = errors.Join(err, store.Close()) }()
+	_, _ = rand.Read(clusterID[:]) // Documented never to fail.
+	var write raft.Write
+	err = statemachine.Recover(ctx, options, store, store.Restored.LastIndex, func(last raft.Base) ([]byte, error) {
+		self := &membership.Process{NodeID: config.NodeID, Lineage: store.Lineage}
+		if write, err = replica.BuildRecovery(self, last, store.Restored.HardState.Term, clusterID, time.Now()); err != nil {
+			return nil, err
+		}
+		return write.Reset.View, nil
+	})
+	if err != nil {
+		return clusterID, err
+	}
+	return clusterID, store.Persist([]raft.Write{write})
+}

@@ -1,0 +1,113 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"quorate/api"
+	"quorate/internal/membership"
+	"quorate/internal/replica"
+	"quorate/internal/transport"
+)
+
+const reportInterval = 250 * time.Millisecond
+
+var statesByPhase = map[string]string{
+	replica.PhaseLeader:        api.StateLeader,
+	replica.PhaseFollower:      api.StateFollower,
+	replica.PhaseLearner:       api.StateLearner,
+	replica.PhaseStandby:       api.StateLearner,
+	replica.PhaseJoining:       api.StateJoining,
+	replica.PhaseDuplicate:     api.StateJoining,
+	replica.PhaseBootstrapping: api.StateJoining,
+	replica.PhaseRemoved:       api.StateRemoved,
+	replica.PhaseRepairing:     api.StateRepairing,
+	replica.PhaseElecting:      api.StateNoQuorum,
+	replica.PhaseNoQuorum:      api.StateNoQuorum,
+}
+
+// leaderReport is the part of a status that only the leader knows.
+type leaderReport struct {
+	Term             uint64
+	FailureTolerance int
+	Members          []api.MemberStatus
+}
+
+var methodReport = registerPeerMethod("report", func(r *router, _ context.Context, catchUp *api.CatchUp) (leaderReport, error) {
+	r.node.catchUp.storeReport(r.origin.Incarnation(), catchUp)
+	status := r.node.GetStatus()
+	return leaderReport{Term: status.Term, FailureTolerance: status.FailureTolerance, Members: status.Members}, nil
+})
+
+// exchangeReports sends this node's catch-up progress to the leader and keeps the leader's answer,
+// so that the status of any member describes the whole cluster without waiting for the network.
+func (n *Node) exchangeReports(ctx context.Context) {
+	for sleep(ctx, reportInterval) {
+		var report *leaderReport
+		if link := n.leaderLink.Load(); link != nil {
+			callContext, cancel := context.WithTimeout(ctx, 2*n.config.ElectionTimeout)
+			if err := link.client.Call(callContext, methodReport, n.GetStatus().CatchUp, &report); err != nil {
+				report = nil
+			}
+			cancel()
+		}
+		n.leaderReport.Store(report)
+	}
+}
+
+// GetStatus implements service.Cluster.
+func (n *Node) GetStatus() api.Status {
+	var local replica.Status
+	n.replicator.Update(func(core *replica.Replica) { local = core.Status() })
+	status := api.Status{
+		Version: n.config.Version, ClusterName: n.config.ClusterName,
+		NodeID: string(n.self.NodeID), Incarnation: n.self.Incarnation().String(), StartVerdict: n.identity.Reason,
+		State: statesByPhase[local.Phase], Reason: n.explainStatus(&local),
+		Ready: n.replicator.State().IsReady && n.machine.GetDamage() == nil, Leader: getLeaderID(&local.State), Term: uint64(local.Term),
+		LastLogTerm: uint64(local.LastTerm), LastLogIndex: uint64(local.LastIndex),
+		CommitIndex: uint64(local.Commit), AppliedIndex: uint64(local.Applied), CheckpointIndex: n.machine.Store.LastCheckpoint().Index,
+		DatabaseBytes: n.machine.Engine.GetDatabaseBytes(), UptimeSeconds: time.Since(n.startTime).Seconds(),
+		SnapshotCount: n.machine.GetSnapshotCount(), FailureTolerance: local.FailureTolerance,
+		TargetVoterCount: local.LatestView.TargetVoterCount,
+		Reads:            n.traffic.reads.getSummary(), Writes: n.traffic.writes.getSummary(),
+	}
+	if local.ClusterID != (membership.ClusterID{}) {
+		status.ClusterID = local.ClusterID.String()
+	}
+	for _, member := range local.Members {
+		status.Members = append(status.Members, api.MemberStatus{
+			Member: describeMember(member.Member), Reachable: member.IsReachable,
+			MatchIndex: uint64(member.Match), AppliedIndex: uint64(member.Applied), CatchUp: n.catchUp.getReport(member.Incarnation),
+		})
+	}
+	if local.Leader != nil && !local.IsLeader {
+		n.mergeLeaderReport(&status)
+	}
+	status.CatchUp = n.describeCatchUp(&local, &status)
+	return status
+}
+
+func (n *Node) mergeLeaderReport(status *api.Status) {
+	status.FailureTolerance = 0
+	if report := n.leaderReport.Load(); report != nil && report.Term == status.Term {
+		status.FailureTolerance, status.Members = report.FailureTolerance, report.Members
+	}
+}
+
+func (n *Node) explainStatus(local *replica.Status) string {
+	explanation := local.Explanation
+	if damage := n.machine.GetDamage(); damage != nil {
+		explanation += fmt.Sprintf(" Cause: %v.", damage)
+	}
+	if local.Leader != nil {
+		return explanation
+	}
+	for _, address := range n.config.Join {
+		if err := n.transport.GetDialError(address); errors.Is(err, transport.ErrRefused) {
+			return fmt.Sprintf("%s Peer %s: %v.", explanation, address, err)
+		}
+	}
+	return explanation
+}

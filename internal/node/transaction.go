@@ -1,0 +1,59 @@
+package node
+
+import (
+	"context"
+
+	"quorate/internal/engine"
+	"quorate/internal/forward"
+	"quorate/internal/query"
+	"quorate/internal/raft"
+	"quorate/internal/replicator"
+	"quorate/internal/service"
+)
+
+// transaction is an interactive transaction on the leader of term.
+type transaction struct {
+	*engine.Transaction
+	node *Node
+	term raft.Term
+}
+
+// Begin implements service.Database.
+func (r *router) Begin(ctx context.Context, options service.TransactionOptions) (opened service.Transaction, err error) {
+	err = r.route(ctx, func(state *replicator.State, leader *forward.Client) (_ bool, err error) {
+		if leader != nil {
+			opened, err = leader.Begin(ctx, options)
+			return true, err
+		}
+		if err := r.node.confirmRead(state); err != nil {
+			return true, err
+		}
+		local, err := r.node.machine.Engine.Begin(ctx, options)
+		if err == nil {
+			opened = &transaction{Transaction: local, node: r.node, term: state.Term}
+		}
+		return true, classifyReadError(err)
+	})
+	return opened, err
+}
+
+func (t *transaction) Run(ctx context.Context, statement *query.Statement, results query.ResultWriter) error {
+	guarded := &guardedResults{ResultWriter: results, node: t.node, term: t.term}
+	return t.abortIfUnavailable(classifyReadError(t.Transaction.Run(ctx, statement, guarded)))
+}
+
+func (t *transaction) Commit(ctx context.Context, idempotencyKey string) error {
+	return t.abortIfUnavailable(t.Transaction.Commit(ctx, idempotencyKey, func(command []byte) error {
+		return t.node.proposeCommand(ctx, command)
+	}))
+}
+
+// abortIfUnavailable reports a lost leadership as a conflict: only the client can run the
+// transaction again.
+func (t *transaction) abortIfUnavailable(err error) error {
+	if err == nil || query.GetClass(err) != query.ClassUnavailable {
+		return err
+	}
+	t.Rollback()
+	return query.NewError(query.ClassConflict, "the transaction was rolled back; run it again (%v)", err)
+}

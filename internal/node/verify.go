@@ -1,0 +1,57 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"quorate/api"
+	"quorate/internal/membership"
+	"quorate/internal/statemachine"
+)
+
+var (
+	callVerify   = registerLeaderMethod("verify", (*Node).compareReplicas)
+	methodDigest = registerPeerMethod("digest", func(r *router, ctx context.Context, index uint64) (string, error) {
+		return r.node.machine.ComputeDigest(ctx, index)
+	})
+)
+
+// VerifyReplicas implements service.Cluster.
+func (n *Node) VerifyReplicas(ctx context.Context) (api.Verification, error) {
+	return callVerify(&n.router, ctx, none{})
+}
+
+func (n *Node) compareReplicas(ctx context.Context, _ none) (api.Verification, error) {
+	index, _, err := n.replicator.Propose(ctx, statemachine.VerificationCommand)
+	if err != nil {
+		return api.Verification{}, err
+	}
+	members := n.replicator.State().CommittedView.Members
+	replicas := make([]api.ReplicaDigest, len(members))
+	var group sync.WaitGroup
+	for offset, member := range members {
+		group.Go(func() {
+			digest, err := n.fetchDigest(ctx, member, uint64(index))
+			replicas[offset] = api.ReplicaDigest{NodeID: string(member.NodeID), Digest: digest}
+			if err != nil {
+				replicas[offset].Error = err.Error()
+			}
+		})
+	}
+	group.Wait()
+	hasMismatch := slices.ContainsFunc(replicas, func(replica api.ReplicaDigest) bool {
+		return replica.Error != "" || replica.Digest != replicas[0].Digest
+	})
+	return api.Verification{Index: uint64(index), Consistent: !hasMismatch, Replicas: replicas}, nil
+}
+
+func (n *Node) fetchDigest(ctx context.Context, member membership.Member, index uint64) (digest string, err error) {
+	if member.Incarnation == n.self.Incarnation() {
+		return n.machine.ComputeDigest(ctx, index)
+	}
+	client := n.newPeerClient(member.Addresses.Peer, member.Incarnation)
+	defer client.Close()
+	err = client.Call(ctx, methodDigest, index, &digest)
+	return digest, err
+}
