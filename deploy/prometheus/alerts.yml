@@ -1,0 +1,62 @@
+# Example alert rules. They assume one Prometheus job for each cluster, named quorate-CLUSTER.
+groups:
+  - name: quorate
+    rules:
+      - alert: QuorateNoLeader
+        expr: group by (job) (up{job=~"quorate.*"}) unless on (job) (quorate_is_leader == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.job }} has no serving leader. `quorate status` says what is missing."
+      - alert: QuorateNoFailureTolerance
+        expr: quorate_failure_tolerance < 1 and quorate_is_leader == 1 and quorate_target_voters > 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "One more failure stops {{ $labels.job }}. Pause maintenance."
+      - alert: QuorateBelowFullStrength
+        # Routine replacements dip below full strength, so the rule looks at the best of 15 minutes.
+        expr: |
+          max by (job) (max_over_time(quorate_failure_tolerance[15m]))
+            < floor((max by (job) (quorate_target_voters) - 1) / 2)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.job }} has not been at full strength for 15 minutes."
+      - alert: QuorateNodeDisconnected
+        expr: up{job=~"quorate.*"} == 0 or quorate_has_leader == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is down or has no contact with a leader."
+      - alert: QuorateRequestsFail
+        expr: |
+          sum by (job, kind) (rate(quorate_request_failures_total[5m]))
+            > 0.001 * sum by (job, kind) (rate(quorate_request_duration_seconds_count[5m]))
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "More than 0.1% of {{ $labels.kind }} requests to {{ $labels.job }} fail."
+      - alert: QuorateHighLatency
+        expr: histogram_quantile(0.99, sum by (job, kind, le) (rate(quorate_request_duration_seconds_bucket[5m]))) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 of {{ $labels.kind }} requests to {{ $labels.job }} is {{ $value | humanizeDuration }}."
+      - alert: QuorateWriterStalls
+        expr: rate(quorate_writer_stalls_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Checkpoints on {{ $labels.instance }} are slower than writes. Check the disk and --cache-mib."
+      - alert: QuorateCorruptData
+        expr: increase(quorate_corrupt_reads_total[1h]) > 0 or max_over_time(quorate_repairing[1h]) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "The database on {{ $labels.instance }} needed a repair. Check its disk."
+      - alert: QuoratePeersRefused
+        expr: rate(quorate_peer_refused_connections_total[5m]) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses a peer with another secret, cluster name or format version. Its log names the source."
