@@ -85,6 +85,14 @@ func TestOnlyAnUnexecutedWriteGetsAStatusThatClientsRetry(t *testing.T) {
 	}
 }
 
+func TestWriteThatHasProducedResultsIsNeverReportedAsUnexecuted(t *testing.T) {
+	node := newFakeNode()
+	node.run = func(_ context.Context, _ *query.Request, results query.ResultWriter) error {
+		return errors.Join(results.EndStatement(query.Outcome{}), query.NewError(query.ClassUnavailable, "leader lost"))
+	}
+	startServer(t, node, Options{}).sendRequest("POST /db/execute", `["A", "B"]`).expectResponse(200, `"class":"outcome_unknown"`)
+}
+
 func TestTruncatedBodyIsNotExecuted(t *testing.T) {
 	node := newFakeNode()
 	connection := startServer(t, node, Options{}).startRequest("POST /db/execute", strings.Repeat(" ", 20_000)+"DELETE FROM t", plainText, "Content-Length: 20030")

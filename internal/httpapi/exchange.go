@@ -54,6 +54,9 @@ func (e *exchange) run(yield func(struct{}) bool) {
 	var requestFailure *failure
 	if err != nil {
 		requestFailure = convertError(err, e.isWrite)
+		if e.isWrite && e.encoder.entryCount > 0 { // Whatever stopped the results did not undo the write.
+			requestFailure.failureKind = kindOutcomeUnknown
+		}
 		// rqlite clients resend after any status but 200, which could repeat an unconfirmed write.
 		if !e.encoder.isStreaming && requestFailure.failureKind != kindOutcomeUnknown {
 			e.failure = requestFailure

@@ -7,7 +7,7 @@ import (
 )
 
 // DefaultMaxConnections is the default of Options.MaxConnections.
-const DefaultMaxConnections = 20_000
+const DefaultMaxConnections = 16_384
 
 // The limits that docs/http-api.md states.
 const (

@@ -13,12 +13,12 @@ import (
 
 // appendValue appends value as JSON. No conversion loses information.
 func appendValue(buffer []byte, value query.Value, declaredType string, parameters *urlParameters) []byte {
+	if parameters.exact {
+		declaredType = ""
+	}
 	switch value.Kind() {
 	case query.KindInteger:
-		if declaredType == "boolean" && !parameters.exact && (value.Integer() == 0 || value.Integer() == 1) {
-			return strconv.AppendBool(buffer, value.Integer() == 1)
-		}
-		return strconv.AppendInt(buffer, value.Integer(), 10)
+		return appendInteger(buffer, value.Integer(), declaredType)
 	case query.KindReal:
 		return appendReal(buffer, value.Real())
 	case query.KindText:
@@ -26,9 +26,9 @@ func appendValue(buffer []byte, value query.Value, declaredType string, paramete
 		if !utf8.ValidString(text) {
 			return appendBytes(buffer, value, parameters)
 		}
-		if !parameters.exact && (declaredType == "date" || declaredType == "datetime" || declaredType == "timestamp") {
+		if isTimeType(declaredType) {
 			if instant, isValid := parseTimestamp(text); isValid {
-				return append(instant.AppendFormat(append(buffer, '"'), time.RFC3339Nano), '"')
+				return appendTime(buffer, instant)
 			}
 		}
 		return appendValidString(buffer, text)
@@ -36,6 +36,28 @@ func appendValue(buffer []byte, value query.Value, declaredType string, paramete
 		return appendBytes(buffer, value, parameters)
 	default:
 		return append(buffer, "null"...)
+	}
+}
+
+func isTimeType(declaredType string) bool {
+	return declaredType == "date" || declaredType == "datetime" || declaredType == "timestamp"
+}
+
+func appendTime(buffer []byte, instant time.Time) []byte {
+	return append(instant.AppendFormat(append(buffer, '"'), time.RFC3339Nano), '"')
+}
+
+func appendInteger(buffer []byte, integer int64, declaredType string) []byte {
+	// The years 1973 to 5138. A smaller integer may be a Julian day or YYYYMMDD, and a larger one
+	// milliseconds.
+	const minUnixSeconds, maxUnixSeconds = 1e8, 1e11
+	switch {
+	case declaredType == "boolean" && (integer == 0 || integer == 1):
+		return strconv.AppendBool(buffer, integer == 1)
+	case minUnixSeconds <= integer && integer < maxUnixSeconds && isTimeType(declaredType):
+		return appendTime(buffer, time.Unix(integer, 0).UTC())
+	default:
+		return strconv.AppendInt(buffer, integer, 10)
 	}
 }
 

@@ -1,0 +1,83 @@
+// Package httpclients tests the HTTP interface of real clusters through the clients that users run.
+package httpclients
+
+import (
+	"os"
+	"os/exec"
+	"testing"
+
+	"quorate/client"
+	"quorate/internal/localcluster"
+	"quorate/internal/localcluster/clustertest"
+)
+
+func TestMain(m *testing.M) { clustertest.Main(m) }
+
+// TestFiveNodeCluster shares one cluster among its subtests, which use distinct tables.
+func TestFiveNodeCluster(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Options{NodeCount: 5})
+	runSubtest := func(name string, test func(*testing.T, *localcluster.Cluster)) {
+		t.Run(name, func(t *testing.T) { test(t, cluster) })
+	}
+	runSubtest("DataAPI", testDataAPI)
+	runSubtest("ExactValues", testExactValues)
+	runSubtest("LargeResult", testLargeResult)
+	runSubtest("BackupAndLoad", testBackupAndLoad)
+	runSubtest("Administration", testAdministration)
+	runSubtest("GorqliteSuite", testGorqliteSuite)
+	runSubtest("RqliteJS", testRqliteJS)
+	runSubtest("Console", testConsole)
+	runSubtest("GorqliteFailover", testGorqliteFailover)
+	runSubtest("WritesAcrossLeaderKill", testWritesAcrossLeaderKill)
+}
+
+func TestSecuredCluster(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Options{NodeCount: 3, Secure: true})
+	t.Run("Users", func(t *testing.T) { testUsers(t, cluster) })
+	t.Run("Console", func(t *testing.T) { testConsole(t, cluster) })
+}
+
+func findLeaderAndFollower(t *testing.T, cluster *localcluster.Cluster) (leader, follower *localcluster.Node) {
+	leader, followers, err := cluster.FindVoters(clustertest.NewContext(t))
+	clustertest.Require(t, err)
+	return leader, followers[0]
+}
+
+func expectClass(t *testing.T, err error, expected client.ErrorClass) {
+	t.Helper()
+	if actual := client.GetErrorClass(err); actual != expected {
+		t.Fatalf("error %v has class %q, expected %q", err, actual, expected)
+	}
+}
+
+// skipOrFail handles a missing prerequisite. CI installs them all, so there it is a failure.
+func skipOrFail(t *testing.T, remedy string) {
+	if os.Getenv("CI") != "" {
+		t.Fatal(remedy)
+	}
+	t.Skip(remedy)
+}
+
+func runJavaScript(t *testing.T, cluster *localcluster.Cluster, path string, environment ...string) {
+	if _, err := os.Stat("testdata/node_modules"); err != nil {
+		skipOrFail(t, "run npm ci --prefix test/httpclients/testdata")
+	}
+	_, follower := findLeaderAndFollower(t, cluster)
+	command := exec.CommandContext(clustertest.NewContext(t), "node", path)
+	command.Env = append(append(os.Environ(), environment...), "NODE_URL="+follower.URL(), "ADMIN_PASSWORD="+cluster.Password())
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Fatalf("node %s: %v\n%s", path, err, output)
+	}
+}
+
+func testRqliteJS(t *testing.T, cluster *localcluster.Cluster) {
+	runJavaScript(t, cluster, "testdata/freight.js")
+}
+
+func testConsole(t *testing.T, cluster *localcluster.Cluster) {
+	browserPath, err := exec.LookPath("chromium")
+	if err != nil {
+		skipOrFail(t, "install chromium")
+	}
+	runJavaScript(t, cluster, "testdata/console.js", "CHROMIUM_PATH="+browserPath)
+}
