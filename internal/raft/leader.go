@@ -97,6 +97,7 @@ func (c *Core) registerProber(process *membership.Process) {
 func (c *Core) tickLeader() {
 	state := &c.leadership
 	state.self.answeredAt = c.now
+	c.lag.observeProgress(c.now, c.log.applied, c.log.commit)
 	isRecent := func(incarnation membership.Incarnation) bool {
 		peer := state.findPeer(incarnation)
 		return peer != nil && c.now-peer.answeredAt <= c.config.quorumTimeout()

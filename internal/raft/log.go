@@ -7,8 +7,14 @@ import (
 	"quorate/internal/membership"
 )
 
-// entryOverheadBytes is the memory that an Entry takes besides its data.
-const entryOverheadBytes = 48
+const (
+	// entryOverheadBytes is the memory that an Entry takes besides its data.
+	entryOverheadBytes = 48
+	// maxTailCount and maxDiskReadBytes bound the two longest steps of a Core, which delay every
+	// request: moving the tail to a new array, and reading older entries.
+	maxTailCount     = 1 << 15
+	maxDiskReadBytes = 256 << 10
+)
 
 // entryLog is the log as it will be once every queued write is durable.
 type entryLog struct {
@@ -146,6 +152,9 @@ func (l *entryLog) pushEntry(term Term, kind EntryKind, data []byte) {
 		l.views = append(l.views, view)
 	}
 	l.last = Position{Index: entry.Index, Term: term}
+	if len(l.tail) == cap(l.tail) {
+		l.reallocateTail()
+	}
 	l.tail = append(l.tail, entry)
 	l.tailBytes += len(data) + entryOverheadBytes
 }
@@ -187,22 +196,26 @@ func (l *entryLog) compactThrough(index Index) {
 	l.writes.pending = append(l.writes.pending, Write{Compact: base, Commit: index})
 }
 
-// evictEntries drops the oldest durable entries from memory until the tail fits maxTailBytes.
+// evictEntries drops the oldest durable entries from memory until the tail fits its limits.
 func (l *entryLog) evictEntries() {
-	for l.tailBytes > l.maxTailBytes && l.tail[0].Index <= l.writes.durableIndex {
+	for (l.tailBytes > l.maxTailBytes || len(l.tail) > maxTailCount) && l.tail[0].Index <= l.writes.durableIndex {
 		size := measureEntries(l.tail[:1])
 		l.tail, l.tailBytes, l.evictedBytes = l.tail[1:], l.tailBytes-size, l.evictedBytes+size
 	}
 	if l.evictedBytes > l.maxTailBytes/2 {
-		l.tail, l.evictedBytes = append([]Entry(nil), l.tail...), 0
+		l.reallocateTail()
 	}
+}
+
+func (l *entryLog) reallocateTail() {
+	l.tail, l.evictedBytes = append(make([]Entry, 0, 2*len(l.tail)+1), l.tail...), 0
 }
 
 // readEntries returns at least one entry from first up to last, and stops once they reach maxBytes.
 func (l *entryLog) readEntries(first, last Index, maxBytes int) ([]Entry, error) {
 	tailStart := l.last.Index + 1 - Index(len(l.tail))
 	if first < tailStart {
-		entries, err := l.reader.ReadEntries(first, min(last, tailStart-1), maxBytes)
+		entries, err := l.reader.ReadEntries(first, min(last, tailStart-1), min(maxBytes, maxDiskReadBytes))
 		if err != nil {
 			return nil, fmt.Errorf("read log from index %d: %w", first, err)
 		}
