@@ -246,18 +246,17 @@ func (c *cache) markCleanLocked(index frameIndex) {
 	}
 }
 
-// visitFrames calls visitLocked for every frame that stays linked throughout the call. It holds the
-// mutex for one small batch of frames at a time.
-func (s *Store) visitFrames(visitLocked func(reference frameReference, visited *frame)) {
-	const batchSize = 256
-	touchedCount := s.cache.touchedCount.Load()
-	for first := frameIndex(1); first <= touchedCount; first += batchSize {
+// visitFrames calls visitLocked for every frame that is linked and selected throughout the call. It
+// holds the mutex for one selected frame at a time, so that a scan does not delay the writer.
+func (s *Store) visitFrames(isSelected func(*frame) bool, visitLocked func(frameReference)) {
+	for index := s.cache.touchedCount.Load(); index > 0; index-- {
+		candidate := &s.cache.frames[index]
+		if !isSelected(candidate) {
+			continue
+		}
 		s.mutex.Lock()
-		for index := first; index < first+batchSize && index <= touchedCount; index++ {
-			visited := &s.cache.frames[index]
-			if generation := visited.generation.Load(); generation&1 == 1 {
-				visitLocked(frameReference{index, generation}, visited)
-			}
+		if generation := candidate.generation.Load(); generation&1 == 1 && isSelected(candidate) {
+			visitLocked(frameReference{index, generation})
 		}
 		s.mutex.Unlock()
 	}

@@ -1,8 +1,11 @@
 package storage_test
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"testing"
@@ -89,4 +92,30 @@ func TestConcurrentReadersSeeTheirVersion(t *testing.T) {
 	})
 	requireNoError(t, group.Wait())
 	requireNoError(t, models[len(models)-1].VerifyLatest(store))
+}
+
+// The readers do little but copy pages, and their misses evict the frames that others are copying.
+func TestReadDetectsFrameThatIsRecycledDuringCopy(t *testing.T) {
+	const pageCount = 66 // Slightly more than the cache holds.
+	f := newFixture(t)
+	f.checkpointPages(0, pageCount)
+	var expected [pageCount][]byte
+	for number := range expected {
+		expected[number] = storagetest.MakePage(f.pages[0][number])
+	}
+	version := f.Acquire()
+	var group errgroup.Group
+	for seed := range uint64(8) {
+		group.Go(func() error {
+			random, actual := rand.New(rand.NewPCG(seed, 4)), make([]byte, storage.PageSize)
+			for range 150_000 {
+				number := chooseSkewedPage(random) % pageCount
+				if err := version.ReadPage(0, number, actual); err != nil || !bytes.Equal(actual, expected[number]) {
+					return errors.Join(err, fmt.Errorf("page %d has the wrong content", number))
+				}
+			}
+			return nil
+		})
+	}
+	requireNoError(t, group.Wait())
 }

@@ -118,12 +118,10 @@ func (s *Store) rebaseVersions(version *Version, flushed *table) {
 
 // markFlushedFramesClean makes the frames evictable that every version can read from its base.
 func (s *Store) markFlushedFramesClean() {
-	s.visitFrames(func(reference frameReference, visited *frame) {
-		if !visited.dirty.Load() {
-			return
-		}
+	s.visitFrames(func(candidate *frame) bool { return candidate.dirty.Load() }, func(reference frameReference) {
 		// The oldest version that can read the frame has the oldest base.
-		if begin := visited.begin.Load(); s.versions[s.findVersionLocked(begin)].base.sequence >= begin {
+		begin := s.cache.frames[reference.index].begin.Load()
+		if s.versions[s.findVersionLocked(begin)].base.sequence >= begin {
 			s.cache.markCleanLocked(reference.index)
 		}
 	})

@@ -96,11 +96,10 @@ func (w *Writer) discardPages(space Space, firstNumber uint32) {
 
 	firstKey, endKey := makePageKey(space, firstNumber), makePageKey(space, w.PageCount(space))
 	if endKey-firstKey > pageKey(s.cache.touchedCount.Load()) {
-		s.visitFrames(func(reference frameReference, visited *frame) {
-			if key := pageKey(visited.key.Load()); firstKey <= key && key < endKey && visited.covers(key, pending.sequence) {
-				w.supersedeFrameLocked(reference)
-			}
-		})
+		s.visitFrames(func(candidate *frame) bool {
+			key := pageKey(candidate.key.Load())
+			return firstKey <= key && key < endKey && candidate.covers(key, pending.sequence)
+		}, w.supersedeFrameLocked)
 		return
 	}
 	for key := firstKey; key < endKey; key++ {
@@ -180,11 +179,7 @@ func (w *Writer) Rollback() {
 	s := w.store
 	latest := s.latest.Load()
 	if w.hasSpilled {
-		s.visitFrames(func(reference frameReference, visited *frame) {
-			if visited.begin.Load() > latest.sequence {
-				s.cache.freeFrameLocked(reference)
-			}
-		})
+		s.visitFrames(func(candidate *frame) bool { return candidate.begin.Load() > latest.sequence }, s.cache.freeFrameLocked)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
