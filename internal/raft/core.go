@@ -164,7 +164,9 @@ func (c *Core) ReportDisconnect(process *membership.Process) {
 
 // admitMessage reports whether message is meant for this cluster and this incarnation.
 func (c *Core) admitMessage(message *Message) bool {
-	if c.isForeignCluster(message.ClusterID) && (message.IsClusterCommitted || message.Kind != MessageProbe) &&
+	// A process that holds only an abandoned bootstrap may join and stand in, but not campaign or lead.
+	isJoinOrConsent := message.Kind == MessageProbe || message.Kind == MessageProbeReply || message.Kind == MessageVoteReply
+	if c.isForeignCluster(message.ClusterID) && (message.IsClusterCommitted || !isJoinOrConsent) &&
 		!mutation.IsEnabled(mutation.SkipClusterCheck) {
 		c.foreignProcess = message.From
 		if message.Kind == MessageProbe {

@@ -23,6 +23,7 @@ var counterexamples = []scenario{
 	{"restart before the cold start", 3, runRestartBeforeColdStart},
 	{"clone as leader", 3, runCloneAsLeader},
 	{"bootstrap on a majority", 3, runBootstrapOnMajority},
+	{"image of an abandoned bootstrap", 3, runAbandonedBootstrapImage},
 	{"replayed votes", 3, runReplayedVotes},
 	{"vote across a restart", 3, runVoteAcrossRestart},
 	{"followers reboot under a leader", 3, runFollowerReboots},
@@ -225,6 +226,22 @@ func runBootstrapOnMajority(s *script, _, _, _ *host) {
 		}
 	}
 	fresh.expectTrue(fresh.checker.lastCommit() == 0, "no commit while a bootstrap peer is empty")
+	fresh.restoreFullStrength()
+}
+
+func runAbandonedBootstrapImage(s *script, _, _, _ *host) {
+	s.connectOnly()
+	fresh := &script{s.addCluster("fresh", 3, true)}
+	held := fresh.holdPackets(func(sent *packet) bool { return len(sent.Message.Entries) > 0 })
+	fresh.startAll()
+	fresh.waitUntil("a first view", func() bool { return len(*held) > 0 })
+	fresh.runFor(10 * time.Millisecond)
+	creator := (*held)[0].source
+	image := creator.takeImage()
+	creator.wipeDisk()
+	fresh.restoreFullStrength()
+	creator.restoreImage(image)
+	fresh.rebootAll()
 	fresh.restoreFullStrength()
 }
 
