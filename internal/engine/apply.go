@@ -61,7 +61,7 @@ type applier struct {
 	// storedState is the value of state that pages holds.
 	state, storedState systemState
 	records            *recordSet
-	keys               *idempotency.Ring
+	keys               *idempotency.Table
 	writer             sqlWriter
 
 	command sqlCommand
@@ -80,7 +80,7 @@ func openApplier(e *Engine) (*applier, error) {
 	}
 	a.storedState, a.records = a.state, &records
 	a.writer.initialize(e, a.pages, &a.state)
-	a.keys, err = idempotency.Open(a.pages, idempotencySpace, e.limits.idempotency, a.state.idempotency)
+	a.keys, err = idempotency.Open(a.pages, e.limits.idempotency, a.state.idempotency)
 	return a, err
 }
 
@@ -140,12 +140,6 @@ func (a *applier) applySystemCommand(kind commandKind, body codec.Reader) (resul
 	return result, err
 }
 
-// maxRetainedResultBytes limits the results that an idempotency key retains.
-const maxRetainedResultBytes = 256 << 10
-
-// omittedResults stands for results beyond that limit. No record of query.Recorder starts with 0.
-var omittedResults = []byte{0}
-
 func (a *applier) applySQLCommand(body codec.Reader) (Result, error) {
 	command, encoded := &a.command, body
 	if err := command.decode(&body); err != nil {
@@ -158,42 +152,39 @@ func (a *applier) applySQLCommand(body codec.Reader) (Result, error) {
 		return a.writer.runCommand(command, encoded)
 	}
 	key := idempotency.NewKey(command.request.IdempotencyKey)
-	if previous, err := a.keys.Find(key); err != nil {
+	if previous, hasResults, err := a.keys.Find(key); err != nil {
 		return Result{}, err
 	} else if previous != nil {
-		return getRepeatedResult(command, previous), nil
+		return getRepeatedResult(command, previous, hasResults), nil
 	}
 	result, err := a.writer.runCommand(command, encoded)
 	if err != nil || result.Error != nil {
 		return result, err
 	}
-	record := idempotency.Record{RequestHash: command.computeHash(), Results: result.Records}
-	if len(record.Results) > maxRetainedResultBytes {
-		record.Results = omittedResults
-	}
-	return result, a.keys.Add(key, record)
+	return result, a.keys.Add(key, idempotency.Record{RequestHash: command.computeHash(), Results: result.Records})
 }
 
-func getRepeatedResult(command *sqlCommand, previous *idempotency.Record) Result {
+func getRepeatedResult(command *sqlCommand, previous *idempotency.Record, hasResults bool) Result {
 	key := command.request.IdempotencyKey
 	switch {
 	case previous.RequestHash != command.computeHash():
 		return Result{Error: query.NewError(query.ClassInvalid, "idempotency key %q was already used by a different request", key)}
-	case slices.Equal(previous.Results, omittedResults):
+	case !hasResults:
 		return Result{Error: query.NewError(query.ClassOutcomeUnknown,
-			"the request with idempotency key %q has already run, but its results exceeded %d bytes and were not retained", key, maxRetainedResultBytes)}
+			"the request with idempotency key %q has already run, but its results are no longer retained", key)}
 	default:
 		return Result{Records: previous.Results}
 	}
 }
 
-// appendPages adds content to the end of space, padded with zeros to a whole page.
-func (a *applier) appendPages(space storage.Space, content []byte) error {
+// writePages stores content from page number on, padded with zeros to a whole page.
+func (a *applier) writePages(space storage.Space, number uint32, content []byte) error {
 	for chunk := range slices.Chunk(content, storage.PageSize) {
 		clear(a.page[copy(a.page[:], chunk):])
-		if err := a.pages.WritePage(space, a.pages.PageCount(space), a.page[:]); err != nil {
+		if err := a.pages.WritePage(space, number, a.page[:]); err != nil {
 			return err
 		}
+		number++
 	}
 	return nil
 }

@@ -115,6 +115,16 @@ func TestIdempotencyKeyReturnsTheFirstResult(t *testing.T) {
 	requireEqual(t, executeWithKey("key", "DELETE FROM t"), `refused: idempotency key "key" was already used by a different request`)
 	executeWithKey("large", insertLarge)
 	requireContains(t, executeWithKey("large", insertLarge), "has already run")
+
+	const selectMedium = "SELECT randomblob(5000)"
+	for index := range 20 { // These results evict one another, but no key.
+		expected := executeWithKey(fmt.Sprint(index), selectMedium)
+		requireNoError(t, node.propose(EncodePutRecord("user/a", nil)))
+		requireNoError(t, node.Reload())
+		requireEqual(t, executeWithKey(fmt.Sprint(index), selectMedium), expected)
+	}
+	requireContains(t, executeWithKey("0", selectMedium), "has already run")
+	requireEqual(t, executeWithKey("key", insert), first)
 	requireEqual(t, node.querySQL("SELECT count(*) FROM t"), "2")
 }
 

@@ -31,6 +31,11 @@ func newFreightNode(b *testing.B, options storage.Options) *testNode {
 	request := newRequest(true, benchmarkSchema)
 	request.Statements[0].Parameters = []query.Value{query.NewInteger(*shipmentCount)}
 	requireContains(b, node.executeRequest(request), "changed")
+	keyedCommands := make([][]byte, 50_000) // They take the page faults of the idempotency index.
+	for index := range keyedCommands {
+		keyedCommands[index] = encodeTestRequest(b, &query.Request{IdempotencyKey: fmt.Sprint(index)})
+	}
+	node.applyBatch(keyedCommands...)
 	return node
 }
 

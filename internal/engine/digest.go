@@ -30,7 +30,7 @@ func (e *Engine) ComputeDigest(ctx context.Context, version *storage.Version) (s
 		return "", err
 	}
 	hasher := xxh3.New()
-	extent := digestView.state.idempotency
+	extent := digestView.state.idempotency.Keys
 	_, _ = hasher.Write(fmt.Appendln(records.encode(), extent.Tail, extent.Head)) // A hasher never fails.
 	if err := hashDatabase(digestView.session, hasher); err != nil {
 		return "", err

@@ -41,7 +41,7 @@ type replicatedLimits struct {
 	// base applies to a write transaction on an empty database.
 	base        sqlite.Limits
 	workPerPage int64
-	idempotency idempotency.Capacity
+	idempotency idempotency.Layout
 }
 
 const commitMemoryBytes = 128 << 20
@@ -49,7 +49,7 @@ const commitMemoryBytes = 128 << 20
 var defaultLimits = replicatedLimits{
 	base:        sqlite.Limits{Work: 200_000_000, GrowthBytes: 1 << 30},
 	workPerPage: 16_384,
-	idempotency: idempotency.Capacity{KeyCount: 1 << 21, Bytes: 128 << 20},
+	idempotency: newIdempotencyLayout(1<<21, 128<<20),
 }
 
 // getWriteLimits returns the limits of one write transaction on a database of pageCount pages.

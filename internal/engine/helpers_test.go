@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"quorate/internal/engine/idempotency"
 	"quorate/internal/engine/sqlite"
 	"quorate/internal/query"
 	"quorate/internal/storage"
@@ -19,7 +18,7 @@ var (
 	testLimits = replicatedLimits{
 		base:        sqlite.Limits{Work: 4_000_000, GrowthBytes: 16 << 20},
 		workPerPage: 1024,
-		idempotency: idempotency.Capacity{KeyCount: 64, Bytes: 1 << 20},
+		idempotency: newIdempotencyLayout(64, 1<<20),
 	}
 )
 

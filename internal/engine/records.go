@@ -127,9 +127,7 @@ func (a *applier) applyRecordCommand(kind commandKind, body *codec.Reader) (*que
 	if len(encoded) > maxRecordBytes {
 		return query.NewError(query.ClassLimit, "system records would have %d bytes, the limit is %d", len(encoded), maxRecordBytes), nil
 	}
+	erased := make([]byte, max(int(a.state.recordBytes)-len(encoded), 0))
 	a.records, a.state.recordBytes = &records, uint64(len(encoded))
-	if err := a.pages.Truncate(systemSpace, 1); err != nil {
-		return nil, err
-	}
-	return nil, a.appendPages(systemSpace, encoded)
+	return nil, a.writePages(systemSpace, 1, append(encoded, erased...))
 }

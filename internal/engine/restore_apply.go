@@ -59,7 +59,8 @@ func (a *applier) stagePages(compressed []byte) error {
 	if err != nil {
 		return fmt.Errorf("%w: restore chunk: %w", codec.ErrMalformed, err)
 	}
-	return a.appendPages(a.state.getStagingSpace(), pages)
+	space := a.state.getStagingSpace()
+	return a.writePages(space, a.pages.PageCount(space), pages)
 }
 
 // checkOverwrite commits the open group and refuses to replace a schema unless overwrite is set.

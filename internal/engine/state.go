@@ -10,10 +10,17 @@ import (
 
 // Spaces 0 and 1 hold the live database and the one that a restore is loading, in either order.
 const (
-	// systemSpace holds systemState in page 0, and the records in the pages after it.
+	// systemSpace holds systemState in page 0, then the records, then the ring of large results.
 	systemSpace      storage.Space = 2
 	idempotencySpace storage.Space = 3
 )
+
+func newIdempotencyLayout(keyCount, keyBytes uint64) idempotency.Layout {
+	return idempotency.Layout{
+		Keys:    idempotency.Region{Space: idempotencySpace, KeyCount: keyCount, Bytes: keyBytes},
+		Results: idempotency.Region{Space: systemSpace, FirstPage: 1 + countPages(maxRecordBytes), KeyCount: keyCount / 4, Bytes: keyBytes / 2},
+	}
+}
 
 // stateFormatVersion covers the layout of systemSpace and idempotencySpace.
 const stateFormatVersion = 1
@@ -25,15 +32,18 @@ type systemState struct {
 	// schemaEpoch increases when the schema or the planner's statistics change.
 	schemaEpoch uint64
 	recordBytes uint64
-	idempotency idempotency.Extent
+	idempotency idempotency.State
 	// restoreID identifies the restore that owns the staging space, or is 0.
 	restoreID uint64
 	// restoreDeadline is the time, in Unix milliseconds, after which that restore is abandoned.
 	restoreDeadline uint64
 }
 
-func (s *systemState) getFields() [7]*uint64 {
-	return [...]*uint64{&s.liveSpace, &s.schemaEpoch, &s.recordBytes, &s.idempotency.Tail, &s.idempotency.Head, &s.restoreID, &s.restoreDeadline}
+func (s *systemState) getFields() [9]*uint64 {
+	return [...]*uint64{
+		&s.liveSpace, &s.schemaEpoch, &s.recordBytes, &s.idempotency.Keys.Tail, &s.idempotency.Keys.Head,
+		&s.restoreID, &s.restoreDeadline, &s.idempotency.Results.Tail, &s.idempotency.Results.Head,
+	}
 }
 
 func (s *systemState) getLiveSpace() storage.Space    { return storage.Space(s.liveSpace) }

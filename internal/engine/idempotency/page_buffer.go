@@ -16,26 +16,25 @@ type bufferedPage struct {
 // pageBuffer gives byte access to a circular array of pages. It buffers the last page written and
 // the last page read, which are normally the head and the tail of the ring.
 type pageBuffer struct {
-	writer    *storage.Writer
-	space     storage.Space
-	sizeBytes uint64
+	writer *storage.Writer
+	region Region
 	// Invariant: the two have different numbers, unless both are noPage.
 	lastWritten, lastRead bufferedPage
 	isDirty               bool
 }
 
-func (b *pageBuffer) initialize(writer *storage.Writer, space storage.Space, sizeBytes uint64) {
-	b.writer, b.space, b.sizeBytes = writer, space, sizeBytes
+func (b *pageBuffer) initialize(writer *storage.Writer, region Region) {
+	b.writer, b.region = writer, region
 	b.lastWritten.number, b.lastRead.number = noPage, noPage
 }
 
 func (b *pageBuffer) getPageNumber(offset uint64) uint32 {
-	return uint32(offset % b.sizeBytes / storage.PageSize)
+	return b.region.FirstPage + uint32(offset%b.region.Bytes/storage.PageSize)
 }
 
 func (b *pageBuffer) loadPage(page *bufferedPage, number uint32) error {
 	page.number = number
-	return b.writer.ReadPage(b.space, number, page.content[:])
+	return b.writer.ReadPage(b.region.Space, number, page.content[:])
 }
 
 func (b *pageBuffer) read(destination []byte, offset uint64) error {
@@ -76,5 +75,5 @@ func (b *pageBuffer) flush() error {
 		return nil
 	}
 	b.isDirty = false
-	return b.writer.WritePage(b.space, b.lastWritten.number, b.lastWritten.content[:])
+	return b.writer.WritePage(b.region.Space, b.lastWritten.number, b.lastWritten.content[:])
 }

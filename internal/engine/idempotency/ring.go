@@ -1,11 +1,3 @@
-// Package idempotency keeps the results of recent writes by key, in a FIFO ring of pages.
-//
-// A record is laid out as follows, in little-endian order, and may span pages and wrap around:
-//
-//	0   16  XXH3-128 of the key
-//	16   8  hash of the request
-//	24   4  length of the results
-//	28   n  results
 package idempotency
 
 import (
@@ -31,16 +23,17 @@ type Record struct {
 	Results     []byte
 }
 
-// Capacity bounds a ring. The oldest records are evicted when either bound would be exceeded.
-type Capacity struct {
+// Region locates and bounds a ring.
+type Region struct {
+	Space     storage.Space
+	FirstPage uint32
 	// KeyCount must be a power of two.
 	KeyCount uint64
 	// Bytes must be a multiple of storage.PageSize and less than 4 GiB.
 	Bytes uint64
 }
 
-// Extent locates the live records, as offsets that never wrap. The owner persists it atomically
-// with the pages.
+// Extent locates the live records, as offsets that never wrap.
 type Extent struct {
 	Tail, Head uint64
 }
@@ -51,19 +44,26 @@ type recordHeader struct {
 	resultsBytes uint64
 }
 
-// Ring maps keys to records. It is not safe for concurrent use.
-type Ring struct {
-	capacity Capacity
+// ring maps keys to records and evicts the oldest first.
+//
+// A record is laid out as follows, in little-endian order, and may span pages and wrap around:
+//
+//	0   16  XXH3-128 of the key
+//	16   8  hash of the request
+//	24   4  length of the results
+//	28   n  results
+type ring struct {
+	region   Region
 	extent   Extent
 	keyCount uint64
 	index    hashIndex
 	pages    pageBuffer
 }
 
-// Open builds the index of the records that extent locates in space.
-func Open(writer *storage.Writer, space storage.Space, capacity Capacity, extent Extent) (*Ring, error) {
-	r := &Ring{capacity: capacity, extent: extent, index: newHashIndex(capacity.KeyCount)}
-	r.pages.initialize(writer, space, capacity.Bytes)
+// openRing builds the index of the records that extent locates in region.
+func openRing(writer *storage.Writer, region Region, extent Extent) (*ring, error) {
+	r := &ring{region: region, extent: extent, index: newHashIndex(region.KeyCount)}
+	r.pages.initialize(writer, region)
 	for offset := extent.Tail; offset < extent.Head; r.keyCount++ {
 		header, err := r.readHeader(offset)
 		if err != nil {
@@ -75,11 +75,11 @@ func Open(writer *storage.Writer, space storage.Space, capacity Capacity, extent
 	return r, nil
 }
 
-func (r *Ring) newSlot(key Key, offset uint64) slot {
-	return newSlot(uint32(key.Lo), uint32(offset%r.capacity.Bytes))
+func (r *ring) newSlot(key Key, offset uint64) slot {
+	return newSlot(uint32(key.Lo), uint32(offset%r.region.Bytes))
 }
 
-func (r *Ring) readHeader(offset uint64) (recordHeader, error) {
+func (r *ring) readHeader(offset uint64) (recordHeader, error) {
 	var encoded [headerBytes]byte
 	err := r.pages.read(encoded[:], offset)
 	return recordHeader{
@@ -89,8 +89,8 @@ func (r *Ring) readHeader(offset uint64) (recordHeader, error) {
 	}, err
 }
 
-// Find returns the record of key, or nil.
-func (r *Ring) Find(key Key) (*Record, error) {
+// findRecord returns the record of key, or nil.
+func (r *ring) findRecord(key Key) (*Record, error) {
 	for offset := range r.index.getCandidates(uint32(key.Lo)) {
 		header, err := r.readHeader(offset)
 		if err != nil {
@@ -104,11 +104,11 @@ func (r *Ring) Find(key Key) (*Record, error) {
 	return nil, nil
 }
 
-// Add appends the record of a key that the ring does not hold. The record must fit the capacity.
-func (r *Ring) Add(key Key, record Record) error {
+// addRecord appends the record of a key that the ring does not hold. The record must fit the capacity.
+func (r *ring) addRecord(key Key, record Record) error {
 	start := r.extent.Head
 	end := start + headerBytes + uint64(len(record.Results))
-	for r.keyCount == r.capacity.KeyCount || end-r.extent.Tail > r.capacity.Bytes {
+	for r.keyCount == r.region.KeyCount || end-r.extent.Tail > r.region.Bytes {
 		if err := r.evictOldest(); err != nil {
 			return err
 		}
@@ -127,7 +127,7 @@ func (r *Ring) Add(key Key, record Record) error {
 	return r.pages.write(record.Results, start+headerBytes)
 }
 
-func (r *Ring) evictOldest() error {
+func (r *ring) evictOldest() error {
 	header, err := r.readHeader(r.extent.Tail)
 	if err != nil {
 		return err
@@ -137,6 +137,3 @@ func (r *Ring) evictOldest() error {
 	r.keyCount--
 	return nil
 }
-
-// Flush writes the buffered page and returns the extent to persist.
-func (r *Ring) Flush() (Extent, error) { return r.extent, r.pages.flush() }

@@ -11,15 +11,15 @@ import (
 	"quorate/internal/storage/storagetest"
 )
 
-func reopenRing(t testing.TB, ring *Ring) *Ring {
-	extent, flushError := ring.Flush()
-	ring, err := Open(ring.pages.writer, 0, ring.capacity, extent)
+func reopenRing(t testing.TB, previous *ring) *ring {
+	flushError := previous.pages.flush()
+	ring, err := openRing(previous.pages.writer, previous.region, previous.extent)
 	storagetest.RequireNoError(t, errors.Join(flushError, err))
 	return ring
 }
 
-func newTestRing(t testing.TB, capacity Capacity) *Ring {
-	ring, err := Open(storagetest.OpenStore(t, storage.Options{}).Writer(), 0, capacity, Extent{})
+func newTestRing(t testing.TB, region Region) *ring {
+	ring, err := openRing(storagetest.OpenStore(t, storage.Options{}).Writer(), region, Extent{})
 	storagetest.RequireNoError(t, err)
 	return ring
 }
@@ -27,22 +27,22 @@ func newTestRing(t testing.TB, capacity Capacity) *Ring {
 func TestRingRetainsExactlyTheNewestRecordsThatFit(t *testing.T) {
 	const seed = 1
 	random := rand.New(rand.NewPCG(seed, 0))
-	capacity := Capacity{KeyCount: 16, Bytes: 3 * storage.PageSize}
-	ring := newTestRing(t, capacity)
+	region := Region{KeyCount: 16, Bytes: 3 * storage.PageSize}
+	ring := newTestRing(t, region)
 	// Few distinct low halves make the keys collide in the index, around the end of its table.
 	makeKey := func(index int) Key { return Key{Lo: uint64(28 + index*index%7), Hi: uint64(index)} }
 	var results [][]byte
 	for index := range 2000 {
 		results = append(results, bytes.Repeat([]byte{byte(index)}, random.IntN(1<<random.IntN(14))))
-		storagetest.RequireNoError(t, ring.Add(makeKey(index), Record{RequestHash: uint64(index), Results: results[index]}))
+		storagetest.RequireNoError(t, ring.addRecord(makeKey(index), Record{RequestHash: uint64(index), Results: results[index]}))
 		if random.IntN(20) == 0 {
 			ring = reopenRing(t, ring)
 		}
 		usedBytes := 0
 		for older := index; older >= max(index-20, 0); older-- {
 			usedBytes += headerBytes + len(results[older])
-			isExpected := index-older < int(capacity.KeyCount) && usedBytes <= int(capacity.Bytes)
-			record, err := ring.Find(makeKey(older))
+			isExpected := index-older < int(region.KeyCount) && usedBytes <= int(region.Bytes)
+			record, err := ring.findRecord(makeKey(older))
 			storagetest.RequireNoError(t, err)
 			if (record != nil) != isExpected || isExpected && (record.RequestHash != uint64(older) || !bytes.Equal(record.Results, results[older])) {
 				t.Fatalf("seed %d: after record %d, record %d is %.40v, expected presence %t", seed, index, older, record, isExpected)
@@ -52,12 +52,12 @@ func TestRingRetainsExactlyTheNewestRecordsThatFit(t *testing.T) {
 }
 
 func BenchmarkFullRing(b *testing.B) {
-	ring := newTestRing(b, Capacity{KeyCount: 1 << 21, Bytes: 128 << 20})
+	ring := newTestRing(b, Region{KeyCount: 1 << 21, Bytes: 128 << 20})
 	record, keyCount := Record{Results: make([]byte, 11)}, 0
 	addKey := func() {
 		keyCount++
 		key := NewKey(strconv.Itoa(keyCount))
-		if _, err := ring.Find(key); err != nil || ring.Add(key, record) != nil {
+		if _, err := ring.findRecord(key); err != nil || ring.addRecord(key, record) != nil {
 			b.Fatalf("key %d was not added", keyCount)
 		}
 	}
