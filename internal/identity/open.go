@@ -17,8 +17,8 @@ import (
 )
 
 // Open locks the data directory and its token, decides the process's incarnation, and makes the state
-// that it found durable. It returns filesystem.ErrLocked, ErrWrongDisk or raftlog.ErrUnsupportedVersion
-// without changing that state.
+// that it found durable. It returns filesystem.ErrLocked, ErrWrongDisk, ErrDataLoss or
+// raftlog.ErrUnsupportedVersion without changing that state.
 func Open(config Config) (*Store, error) { return openStore(config, decision{}) }
 
 // OpenWithNewLineage is Open with the verdict VerdictErased, for a caller that is about to rewrite the
@@ -64,6 +64,10 @@ func (s *Store) recoverState(forced decision) error {
 	result, err := s.decideVerdict(disk)
 	if err != nil {
 		return err
+	}
+	if result.verdict == VerdictErased && s.config.IsStandalone && !s.config.AcceptDataLoss {
+		return fmt.Errorf("%w: %s; restore a backup into an empty data directory, or start once with --accept-data-loss",
+			ErrDataLoss, result.reason)
 	}
 	result = cmp.Or(forced, result)
 	s.Verdict, s.Reason = result.verdict, result.reason

@@ -21,6 +21,8 @@ import (
 var (
 	// ErrWrongDisk means that the data directory belongs to another node, cluster or kind of deployment.
 	ErrWrongDisk = errors.New("data directory does not match the configuration")
+	// ErrDataLoss means that a standalone node's disk lost state, which no peer can repair.
+	ErrDataLoss = errors.New("standalone database may have lost acknowledged writes")
 	// ErrLineageErased is returned by Persist after EraseLineage.
 	ErrLineageErased = errors.New("lineage was erased")
 )
@@ -33,6 +35,8 @@ type Config struct {
 	NodeID                          membership.NodeID
 	ClusterName                     string
 	IsStandalone                    bool
+	// AcceptDataLoss lets a standalone node continue from its readable state instead of ErrDataLoss.
+	AcceptDataLoss bool
 	// BootID names the running kernel instance. A token with another one proves nothing.
 	BootID string
 	Random io.Reader

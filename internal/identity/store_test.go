@@ -48,6 +48,29 @@ func TestDirectoryInUseAndItsCloneOnTheSameHostAreRefused(t *testing.T) {
 	h.requireNoError(err)
 }
 
+func TestStandaloneNodeRefusesALossUntilTheOperatorAcceptsIt(t *testing.T) {
+	h := newHost(t)
+	h.disk = memoryfs.New()
+	config := h.getConfig()
+	config.IsStandalone = true
+	var err error
+	h.store, err = Open(config)
+	h.requireNoError(err)
+	h.appendEntries(3)
+	h.killProcess()
+	h.requireNoError(h.disk.FlipByte(firstSegmentPath, 300))
+	for range 2 {
+		if _, err := Open(config); !errors.Is(err, ErrDataLoss) {
+			t.Fatalf("error = %v, expected ErrDataLoss", err)
+		}
+	}
+	for _, config.AcceptDataLoss = range []bool{true, false} {
+		store, err := Open(config)
+		h.requireNoError(err)
+		h.requireNoError(store.Close())
+	}
+}
+
 func TestUnknownVersionIsRefused(t *testing.T) {
 	h := newHost(t)
 	h.killProcess()

@@ -41,7 +41,7 @@ func (d diskState) evaluateDisk() decision {
 	case d.record != nil && len(d.record.lineage) == 0:
 		return decision{VerdictErased, d.record.erasureReason}
 	case d.log.Damage != nil:
-		return newDecision(VerdictErased, "%v; the existing log files are set aside", d.log.Damage)
+		return decision{VerdictErased, d.log.Damage.Error()}
 	case d.isRecordCorrupt:
 		return decision{VerdictErased, "the identity file has an invalid checksum"}
 	case d.record == nil && sequence <= 1: // Group 1 is the empty state that creates a log.
