@@ -32,7 +32,7 @@ var typeKeywords = []struct {
 	kind    columnKind
 }{
 	{"INT", columnInteger}, {"CHAR", columnText}, {"CLOB", columnText}, {"TEXT", columnText}, {"BLOB", columnBlob},
-	{"REAL", columnNumber}, {"FLOA", columnNumber}, {"DOUB", columnNumber}, {"NUM", columnNumber}, {"DEC", columnNumber},
+	{"REAL", columnNumber}, {"FLOA", columnNumber}, {"DOUB", columnNumber}, {"NUM", columnNumber}, {"DEC", columnNumber}, //nolint:misspell // These are prefixes.
 	{"BOOL", columnBoolean}, {"DATE", columnDate}, {"TIMESTAMP", columnDate},
 }
 
