@@ -121,6 +121,9 @@ func TestResultsAndPagesDoNotDependOnBatchesOrRestarts(t *testing.T) {
 				requireSameOutcome(t, grouped, individual, commands[:batchLength])
 				if commands = commands[batchLength:]; random.IntN(3) == 0 {
 					requireNoError(t, individual.Reload())
+					if random.IntN(3) == 0 { // Every transaction escalates to the third tier.
+						individual.applier.writer.residentLimits.Work = 0
+					}
 				}
 			}
 			requireEqual(t, grouped.querySQL("PRAGMA integrity_check", "SELECT count(*) > 0 FROM child"), "ok | 1")
@@ -129,11 +132,18 @@ func TestResultsAndPagesDoNotDependOnBatchesOrRestarts(t *testing.T) {
 	}
 }
 
+func TestRandomRowIDIsTheSameInEveryTier(t *testing.T) {
+	grouped, isolated := newTestNode(t, determinismSchema), newTestNode(t, determinismSchema)
+	isolated.applier.writer.residentLimits.Work = 0
+	requireSameOutcome(t, grouped, isolated, [][]byte{encodeTestRequest(t, newRequest(true, "INSERT INTO saturated VALUES (1), (2) RETURNING rowid"))})
+}
+
 func TestWorkLimitHasTheSameBoundaryOnWarmAndColdReplicas(t *testing.T) {
 	const setup = "CREATE TABLE t (a); INSERT INTO t SELECT randomblob(300) FROM generate_series(1, 2000)"
 	warm, cold := newTestNode(t, setup), newTestNode(t, setup)
 	for _, node := range []*testNode{warm, cold} {
 		node.limits.base.Work, node.limits.workPerPage = 200_000, 0
+		requireNoError(t, node.Reload())
 	}
 	succeeding, failing := 1, 100_000
 	for failing-succeeding > 1 {

@@ -20,17 +20,19 @@ import (
 //     schema or comes near a limit is rolled back and runs again in the third tier.
 //  3. Isolated: its work and memory use are reproducible, so it alone may report an exceeded limit.
 type sqlWriter struct {
-	engine   *Engine
-	state    *systemState
-	pages    writerPages
-	resident *session.Session // It is opened on demand.
-	group    commandGroup
-	recorder limitedRecorder
-	digester resultDigester
+	engine         *Engine
+	state          *systemState
+	pages          writerPages
+	resident       *session.Session // It is opened on demand.
+	residentLimits sqlite.Limits
+	group          commandGroup
+	recorder       limitedRecorder
+	digester       resultDigester
 }
 
 func (w *sqlWriter) initialize(engine *Engine, pages *storage.Writer, state *systemState) {
 	w.engine, w.state, w.pages = engine, state, writerPages{writer: pages, state: state}
+	w.residentLimits = engine.limits.getResidentLimits()
 }
 
 func (w *sqlWriter) openSession(mode session.Mode, journal sqlite.File) (*session.Session, error) {
@@ -98,7 +100,7 @@ func (w *sqlWriter) runUnit(unit *writeUnit) error {
 		return err
 	}
 	resultBytes := len(w.recorder.Buffer)
-	if err := w.attemptUnit(w.resident, unit, w.engine.limits.getResidentLimits()); err != nil || unit.outcome.Error == nil {
+	if err := w.attemptUnit(w.resident, unit, w.residentLimits); err != nil || unit.outcome.Error == nil {
 		return err
 	}
 	if !w.resident.WasInterrupted() && unit.outcome.Error != session.ErrNeedsIsolation {

@@ -57,7 +57,7 @@ func (w *sqlWriter) runGrouped(command *sqlCommand, encoded codec.Reader) (succe
 	}
 	w.recorder.reset()
 	unit := writeUnit{command: command, end: len(command.request.Statements)}
-	if err := w.runStatements(w.resident, &unit, w.engine.limits.getResidentLimits()); err != nil {
+	if err := w.runStatements(w.resident, &unit, w.residentLimits); err != nil {
 		return false, err
 	}
 	if unit.outcome.Error != nil {

@@ -24,6 +24,10 @@ func (s *Session) Run(source *query.Statement, environment *Environment, results
 	run := scriptRun{session: s, script: s.NewScript(source.SQL), binder: binder{source: source}, results: results}
 	err := s.explainError(run.runStatements())
 	run.script.Close()
+	// A journal file draws from SQLite's generator too, so a random rowid differs in the other modes.
+	if s.mode == ModeResident && s.host.wasSeedRequested && !s.IsBroken() {
+		err = ErrNeedsIsolation
+	}
 	if err == nil {
 		return run.outcome, run.deliveryError
 	}
@@ -85,9 +89,6 @@ func (r *scriptRun) runStatement(statement *preparedStatement) error {
 	}
 	if s.host.findings.traits&traitDependsOnBuild != 0 {
 		return errDependsOnBuild
-	}
-	if s.isJournalOff && s.host.wasSeedRequested {
-		return ErrNeedsIsolation // With a journal, the random rowid would have been another.
 	}
 	counters := s.Counters()
 	if statement.isLast {

@@ -44,7 +44,7 @@ type meter struct {
 
 // SetLimits restarts the meter and clears any interruption.
 func (c *Conn) SetLimits(limits Limits) {
-	c.meter = meter{limits: limits, nextPoll: PollInterval}
+	c.meter = meter{limits: limits, nextPoll: min(PollInterval, limits.Work)}
 	c.memory.refusal, c.memory.reservedBytes = nil, limits.ReservedMemoryBytes
 }
 
