@@ -2,7 +2,6 @@ package pgwire
 
 import (
 	"encoding/binary"
-	"errors"
 	"iter"
 
 	"quorate/internal/pgwire/sqlstate"
@@ -10,7 +9,7 @@ import (
 )
 
 // errPortalClosed stops a statement whose remaining rows nobody can fetch.
-var errPortalClosed = errors.New("the portal is closed")
+var errPortalClosed error = query.NewError(query.ClassCanceled, "the portal is closed")
 
 // cursor is the state of a portal between Execute messages with row limits. Its statement runs as
 // a coroutine, so it holds one row at a time. A transaction runs one statement at a time, so the

@@ -70,6 +70,10 @@ func ConvertError(err error) *Error {
 	return &Error{Code: cmp.Or(codesByClass[query.GetClass(err)], OutcomeUnknown), Message: err.Error()}
 }
 
+// Unwrap classifies e for a node that receives it from a query.ResultWriter. The node would take
+// an unclassified error for a failure of its own, which tells the client to retry.
+func (e *Error) Unwrap() error { return &query.Error{Class: query.ClassInvalid, Message: e.Message} }
+
 func classifySQLiteError(err *query.Error) Code {
 	// SQLite reports a RESTRICT action as SQLITE_CONSTRAINT_TRIGGER.
 	if strings.HasSuffix(err.Message, "FOREIGN KEY constraint failed") {
