@@ -91,5 +91,6 @@ func measureRoundTrips(b *testing.B, address string) {
 	}
 	clients.Wait()
 	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &after))
+	b.ReportMetric(float64(after.Utime.Nano()-before.Utime.Nano())/float64(b.N), "user-ns/op")
 	b.ReportMetric(float64(after.Utime.Nano()+after.Stime.Nano()-before.Utime.Nano()-before.Stime.Nano())/float64(b.N), "cpu-ns/op")
 }

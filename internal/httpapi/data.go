@@ -57,7 +57,7 @@ func (e *exchange) readOptions(request *fasthttp.RequestCtx) error {
 	return nil
 }
 
-func (e *exchange) readRequest(request *fasthttp.RequestCtx) (err error) {
+func (e *exchange) readRequest(request *fasthttp.RequestCtx) error {
 	if err := e.readOptions(request); err != nil {
 		return err
 	}
@@ -66,11 +66,24 @@ func (e *exchange) readRequest(request *fasthttp.RequestCtx) (err error) {
 	} else if err := e.readBody(request); err != nil {
 		return err
 	}
+	return e.decodeStatements(!request.IsPost() || isPlainText(request))
+}
+
+func (e *exchange) decodeStatements(allowsSQLText bool) (err error) {
 	if err := e.reserveBytes(len(e.body) + estimateDecodedBytes(e.body)); err != nil {
 		return err
 	}
-	e.request.Statements, err = e.decoder.decodeBody(e.body, !request.IsPost() || isPlainText(request))
+	e.request.Statements, err = e.decoder.decodeBody(e.body, allowsSQLText)
+	// The node refuses an unpaired BEGIN. The statements after it must not then commit one by one.
+	if !e.request.Atomic && len(e.request.Statements) > 1 {
+		e.request.Atomic = slices.ContainsFunc(e.request.Statements, isLoneBegin)
+	}
 	return err
+}
+
+func isLoneBegin(statement query.Statement) bool {
+	scanner := sqltext.NewScanner(statement.SQL)
+	return scanner.Next().Is("BEGIN") && len(sqltext.Split(statement.SQL)) == 1
 }
 
 // isPlainText decides whether a body may be SQL text. curl's default content type does not

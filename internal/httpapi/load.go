@@ -4,12 +4,10 @@ import (
 	"bytes"
 	"io"
 	"strings"
-	"unicode/utf8"
 
 	"github.com/valyala/fasthttp"
 
 	"quorate/api"
-	"quorate/internal/query"
 	"quorate/internal/sqltext"
 )
 
@@ -50,11 +48,8 @@ func (e *exchange) readLoadRequest(request *fasthttp.RequestCtx) (io.Reader, err
 	if strings.HasPrefix(script, "SQLite format 3\x00") || isDump(script) {
 		return bytes.NewReader(e.body), nil
 	}
-	if !utf8.ValidString(script) {
-		return nil, errInvalidUTF8
-	}
-	e.isWrite, e.request.Atomic, e.request.Statements = true, true, []query.Statement{{SQL: script}}
-	return nil, nil
+	e.isWrite, e.request.Atomic = true, true
+	return nil, e.decodeStatements(true)
 }
 
 // isDump reports whether script starts with PRAGMA or BEGIN, as the output of SQLite's .dump does.

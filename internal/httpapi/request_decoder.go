@@ -43,6 +43,8 @@ func (d *requestDecoder) decodeBody(body []byte, allowsSQLText bool) ([]query.St
 			d.fail("unexpected text after the array of statements")
 		}
 	case d.offset == len(body):
+	case allowsSQLText && !bytes.ContainsRune(body, '\n') && bytes.ContainsRune(body, '\r') && bytes.Contains(body, []byte("--")):
+		d.fail("the lines end in CR alone, which does not end a -- comment; use LF or CRLF")
 	case allowsSQLText:
 		d.statements = append(d.statements, query.Statement{SQL: aliasString(body[d.offset:])})
 	default:
