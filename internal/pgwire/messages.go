@@ -6,6 +6,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"quorate/internal/pgwire/command"
+	"quorate/internal/pgwire/datatype"
 	"quorate/internal/pgwire/plan"
 	"quorate/internal/pgwire/sqlstate"
 	"quorate/internal/pgwire/wire"
@@ -148,6 +149,9 @@ func (c *connection) describeStatement(name string) error {
 	}
 	var message pgproto3.ParameterDescription
 	for _, oid := range described.plan.Parameters {
+		if oid == datatype.Unknown {
+			oid = datatype.Text
+		}
 		message.ParameterOIDs = append(message.ParameterOIDs, uint32(oid))
 	}
 	c.output.appendMessage(&message)

@@ -14,6 +14,11 @@ type OID uint32
 // Unspecified means that no type is known.
 const Unspecified OID = 0
 
+// Unknown is the type of a value extracted from JSON, which may be text or a number. SQLite converts
+// neither side of a comparison with such a value, so a parameter of this type is refused if its
+// text could stand for either. Clients are told that it is text.
+const Unknown OID = 705
+
 // The types of result columns and inferred parameters.
 const (
 	Bool        OID = 16
@@ -34,7 +39,6 @@ const (
 	Int2    OID = 21
 	Int4    OID = 23
 	Float4  OID = 700
-	Unknown OID = 705
 	Bpchar  OID = 1042
 	Varchar OID = 1043
 	Time    OID = 1083

@@ -37,6 +37,12 @@ func DecodeValue(data []byte, oid OID, isBinary bool) (query.Value, error) {
 		return query.NewBlob(blob), convertParseError(err, data, oid)
 	case Date, Timestamp, Timestamptz:
 		return decodeTextTime(data, oid)
+	case Unknown:
+		if isNumberOrBool(data) {
+			return query.Value{}, sqlstate.NewError(sqlstate.IndeterminateDatatype, "cannot tell whether %.64q is text, because it is compared with a value from JSON", data).
+				WithHint("Write CAST($1 AS INTEGER), CAST($1 AS REAL), CAST($1 AS BOOLEAN) or CAST($1 AS TEXT).")
+		}
+		return decodeText(data)
 	case JSON, JSONB:
 		if !json.Valid(data) {
 			return query.Value{}, convertParseError(strconv.ErrSyntax, data, JSON)
@@ -57,7 +63,7 @@ func decodeBinary(data []byte, oid OID) (query.Value, error) {
 		return query.NewInteger(int64(int16(binary.BigEndian.Uint16(data)))), nil
 	case oid == Text, oid == Varchar, oid == Bpchar, oid == Name:
 		return decodeText(data)
-	case oid == JSON:
+	case oid == JSON, oid == Unknown:
 		return DecodeValue(data, oid, false)
 	case oid == JSONB && length > 0 && data[0] == 1:
 		return DecodeValue(data[1:], oid, false)
@@ -100,6 +106,10 @@ func decodeText(data []byte) (query.Value, error) {
 		return query.Value{}, sqlstate.NewError(sqlstate.CharacterNotInRepertoire, "text %.64q contains NUL or invalid UTF-8", data)
 	}
 	return query.NewTextBytes(data), nil
+}
+
+func isNumberOrBool(data []byte) bool {
+	return len(data) > 0 && strings.IndexByte("-0123456789tf", data[0]) >= 0 && json.Valid(data)
 }
 
 func parseReal(data []byte, oid OID) (query.Value, error) {

@@ -106,7 +106,7 @@ func inferBinary(operator string, left, right term) term {
 	unifyTerms(left, operand)
 	unifyTerms(right, operand)
 	if operator == "->>" {
-		return term{}
+		return jsonValueTerm
 	}
 	return operand
 }

@@ -1,5 +1,7 @@
 package inference
 
+import "quorate/internal/pgwire/datatype"
+
 // signature constrains the arguments of a function call and returns the type of its result.
 type signature func(arguments []term) term
 
@@ -17,6 +19,7 @@ var signatures = indexByName(map[string]signature{
 		"string_agg sqlite_version date time datetime strftime timediff json json_array json_object json_insert " +
 		"json_replace json_set json_remove json_patch json_pretty json_quote json_type json_group_array " +
 		"json_group_object": newSignature(textTerm),
+	"json_extract":     newSignature(jsonValueTerm),
 	"substr substring": inferSubstring,
 	"char":             newSignature(textTerm, integerTerm),
 	"hex":              newSignature(textTerm, blobTerm),
@@ -28,6 +31,16 @@ var signatures = indexByName(map[string]signature{
 	"min max coalesce ifnull nullif first_value last_value likely unlikely": mergeArguments,
 	"lag lead nth_value likelihood":                                         inferOffsetFunction,
 	"iif if":                                                                inferConditional,
+})
+
+// tableFunctionFields has the typed columns of the table-valued functions.
+var tableFunctionFields = indexByName(map[string][]term{
+	"generate_series": {{oid: datatype.Int8, name: "value"}},
+	"json_each json_tree": {
+		{oid: datatype.Unknown, name: "key"}, {oid: datatype.Unknown, name: "value"}, {oid: datatype.Text, name: "type"},
+		{oid: datatype.Unknown, name: "atom"}, {oid: datatype.Int8, name: "id"}, {oid: datatype.Int8, name: "parent"},
+		{oid: datatype.Text, name: "fullkey"}, {oid: datatype.Text, name: "path"},
+	},
 })
 
 // newSignature returns a signature with fixed types. The last of parameters repeats.

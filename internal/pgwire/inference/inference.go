@@ -55,6 +55,9 @@ func InferTypes(sql string, declaredTypes []datatype.OID, schema Schema) (Types,
 		types.Parameters[index] = cmp.Or(oid, shared.variables[index].findRoot().oid, datatype.Text)
 	}
 	for _, field := range fields {
+		if field.getType() == datatype.Unknown {
+			field = term{}
+		}
 		types.expressions = append(types.expressions, field.getType())
 	}
 	return types, shared.err

@@ -1,7 +1,6 @@
 package inference
 
 import (
-	"quorate/internal/pgwire/datatype"
 	"quorate/internal/sqltext"
 )
 
@@ -166,8 +165,9 @@ func (p *parser) parseSource(s *scope) {
 		})
 	} else if database, name = p.parseQualifiedName(); !p.isAt("(") {
 		columns = p.resolveRelation(s, database, name)
-	} else if p.parseCall(s, name); name == "generate_series" {
-		columns = newRelation([]term{{oid: datatype.Int8, name: "value"}})
+	} else {
+		p.parseCall(s, name)
+		columns = newRelation(tableFunctionFields[name])
 	}
 	s.sources = append(s.sources, source{relation: columns, alias: p.parseAlias(name)})
 }

@@ -29,12 +29,13 @@ type term struct {
 }
 
 var (
-	boolTerm    = term{oid: datatype.Bool}
-	integerTerm = term{oid: datatype.Int8}
-	realTerm    = term{oid: datatype.Float8}
-	numericTerm = term{oid: datatype.Numeric}
-	textTerm    = term{oid: datatype.Text}
-	blobTerm    = term{oid: datatype.Bytea}
+	boolTerm      = term{oid: datatype.Bool}
+	integerTerm   = term{oid: datatype.Int8}
+	realTerm      = term{oid: datatype.Float8}
+	numericTerm   = term{oid: datatype.Numeric}
+	textTerm      = term{oid: datatype.Text}
+	jsonValueTerm = term{oid: datatype.Unknown}
+	blobTerm      = term{oid: datatype.Bytea}
 )
 
 // newRowTerm returns the term of a parenthesized list or of a subquery.
@@ -95,8 +96,12 @@ func mergeTerms(left, right term) term {
 }
 
 // isSubtype reports whether a literal of type general is how SQL text spells a value of type
-// specific, as in coalesce(is_paid, 0) and coalesce(paid_at, '1970-01-01').
+// specific, as in coalesce(is_paid, 0) and coalesce(paid_at, '1970-01-01'). A value from JSON can
+// stand for any type.
 func isSubtype(specific, general datatype.OID) bool {
+	if general == datatype.Unknown {
+		return true
+	}
 	switch specific {
 	case datatype.Bool:
 		return general == datatype.Int8

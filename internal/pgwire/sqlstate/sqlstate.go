@@ -64,6 +64,7 @@ const (
 	DuplicateCursor              Code = "42P03"
 	DuplicatePreparedStatement   Code = "42P05"
 	DuplicateTable               Code = "42P07"
+	IndeterminateDatatype        Code = "42P18"
 	TooManyConnections           Code = "53300"
 	ProgramLimitExceeded         Code = "54000"
 	StatementTooComplex          Code = "54001"
