@@ -47,6 +47,8 @@ type Config struct {
 	ElectionTimeout time.Duration
 	Tuning          statemachine.Tuning
 	PeerTLS         *tls.Config
+	// AcceptDataLoss lets a standalone node start although its log is known to have lost entries.
+	AcceptDataLoss bool
 	// RequireAuthentication demands credentials even while no user exists.
 	RequireAuthentication bool
 	// AdminPassword, if set, is the password of api.DefaultUser while no user exists.
@@ -81,7 +83,7 @@ func (c *Config) buildIdentityConfig() (identity.Config, error) {
 	return identity.Config{
 		Disk: filesystem.OS{}, Runtime: filesystem.OS{}, DataDirectory: c.DataDirectory, RuntimeDirectory: c.RuntimeDirectory,
 		NodeID: c.NodeID, ClusterName: c.ClusterName, IsStandalone: len(c.Join) == 0, Random: cryptorand.Reader,
-		BootID: bootID,
+		BootID: bootID, AcceptDataLoss: c.AcceptDataLoss,
 	}, err
 }
 
