@@ -31,8 +31,8 @@ func TestReadinessFollowsTheStatus(t *testing.T) {
 }
 
 func TestMisspelledFieldOfAChangeIsRefused(t *testing.T) {
-	body := `{"operation":"remove","node_id":"n2","incarnaton":"ab"}`
-	startServer(t, newFakeNode(), Options{}).sendRequest("POST /cluster/members", body).expectResponse(400, "incarnaton")
+	body := `{"operation":"remove","node_id":"n2","incarnation_id":"ab"}`
+	startServer(t, newFakeNode(), Options{}).sendRequest("POST /cluster/members", body).expectResponse(400, "incarnation_id")
 }
 
 func TestBackupIsWholeOrVisiblyBroken(t *testing.T) {
