@@ -97,8 +97,10 @@ func (c *Cluster) deriveView(rows membership.Members, format string, arguments .
 
 func (c *Cluster) isLeader(peer *raft.Peer) bool { return peer == &c.Peers[0] }
 
+// isPromotable also requires the current view, because lag says nothing while commits are stalled.
 func (c *Cluster) isPromotable(peer *raft.Peer) bool {
-	return c.isLeader(peer) || peer.IsCaughtUp && peer.CaughtUpFor >= c.Policy.StabilizationPeriod ||
+	isStable := peer.IsCaughtUp && peer.CaughtUpFor >= c.Policy.StabilizationPeriod
+	return c.isLeader(peer) || isStable && peer.Match >= raft.Index(c.View.Index) ||
 		mutation.IsEnabled(mutation.PromoteWithoutCatchUp)
 }
 

@@ -20,6 +20,7 @@ func isQuorumByDefinition(members Members, roster Roster, answers map[Incarnatio
 			continue
 		}
 		var intactValues []uint64
+		hasConsent := false
 		if answer, found := answers[member.Incarnation]; found {
 			intactValues = append(intactValues, answer)
 			if member.Role == RoleVoter && answer >= value {
@@ -29,12 +30,14 @@ func isQuorumByDefinition(members Members, roster Roster, answers map[Incarnatio
 		if standIn := roster.FindProcess(member.NodeID); standIn != nil {
 			if answer, found := answers[standIn.Incarnation()]; found && slices.Contains(standIn.Lineage, member.Incarnation) {
 				intactValues = append(intactValues, answer)
-			} else if found && intactValues == nil {
-				consentCount++
+			} else {
+				hasConsent = found
 			}
 		}
 		if slotCount++; intactValues != nil && slices.Max(intactValues) >= value {
 			intactCount++
+		} else if hasConsent {
+			consentCount++
 		}
 	}
 	return 2*exactCount > slotCount || roster != nil && 2*intactCount > slotCount && intactCount+consentCount == slotCount

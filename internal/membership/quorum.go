@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"math"
 	"slices"
 
 	"quorate/internal/mutation"
@@ -19,8 +20,9 @@ type AnswerFunc func(Incarnation) (value uint64, hasAnswered bool)
 
 // ComputeQuorumValue returns the largest value that a quorum in each half of v has acknowledged,
 // or 0. With a nil roster only exact quorums count: a majority of the slots, each answered by the
-// incarnation in its voter row. With a roster, a cold quorum also counts: every slot has answered,
-// a majority of them is intact, and every intact one has acknowledged the value.
+// incarnation in its voter row. With a roster, a cold quorum also counts: intact processes have
+// acknowledged the value for a majority of the slots, and a mismatched stand-in has answered for
+// each other slot. A further answer never lowers the result.
 func (v *View) ComputeQuorumValue(roster Roster, getAnswer AnswerFunc) uint64 {
 	value := v.Members.computeQuorumValue(roster, getAnswer)
 	if v.IsJoint() {
@@ -64,26 +66,26 @@ func (m Members) computeExactValue(getAnswer AnswerFunc) uint64 {
 }
 
 func (m Members) computeColdValue(roster Roster, getAnswer AnswerFunc) uint64 {
-	intactValues := make([]uint64, 0, MaxSlotCount)
+	limit, intactValues := uint64(math.MaxUint64), make([]uint64, 0, MaxSlotCount)
 	for index := range m {
 		member := &m[index]
 		if !member.HasSlot {
 			continue
 		}
-		value, hasAnswered := getAnswer(member.Incarnation)
-		isIntact := hasAnswered
+		value, isIntact := getAnswer(member.Incarnation)
+		hasConsent := false
 		if standIn := roster.FindProcess(member.NodeID); standIn != nil {
-			standInValue, hasStandInAnswered := getAnswer(standIn.Incarnation())
-			hasAnswered = hasAnswered || hasStandInAnswered
-			if hasStandInAnswered && standIn.IsIntact(member) {
+			standInValue, hasAnswered := getAnswer(standIn.Incarnation())
+			if hasConsent = hasAnswered && !standIn.IsIntact(member); hasAnswered && !hasConsent {
 				value, isIntact = max(value, standInValue), true
 			}
 		}
-		if !hasAnswered && !mutation.IsEnabled(mutation.ColdWithoutAllSlots) {
-			return 0
-		}
 		if isIntact {
 			intactValues = append(intactValues, value)
+		}
+		isWaived := !isIntact && mutation.IsEnabled(mutation.ColdWithoutAllSlots) || isIntact && mutation.IsEnabled(mutation.ColdCommitOnMajority)
+		if !hasConsent && !isWaived {
+			limit = min(limit, value)
 		}
 	}
 	spareCount := len(intactValues) - m.QuorumSize()
@@ -91,8 +93,5 @@ func (m Members) computeColdValue(roster Roster, getAnswer AnswerFunc) uint64 {
 		return 0
 	}
 	slices.Sort(intactValues)
-	if mutation.IsEnabled(mutation.ColdCommitOnMajority) {
-		return intactValues[spareCount]
-	}
-	return intactValues[0]
+	return min(limit, intactValues[max(spareCount, 0)])
 }

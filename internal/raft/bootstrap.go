@@ -87,7 +87,7 @@ func (c *Core) appendFirstView() {
 }
 
 // claimStandaloneRows makes this process intact for its rows. A standalone disk is the only copy,
-// so it is authoritative even after a restore.
+// so it is authoritative once the store has agreed to open it.
 func (c *Core) claimStandaloneRows() {
 	self := *c.config.Self
 	for member := range c.log.latestView().AllRows {

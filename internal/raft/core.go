@@ -62,6 +62,8 @@ type Core struct {
 	lag      lagTracker
 	// retainIndex is the last Message.Retain from a leader.
 	retainIndex Index
+	// settledAnswers are those of the last probe that outlasted its window since there was a leader.
+	settledAnswers []Answer
 	// foreignProcess is the last sender that belonged to another cluster.
 	foreignProcess *membership.Process
 }

@@ -31,7 +31,7 @@ func (c *Core) handleLeaderMessage(message *Message) {
 	}
 	if c.following.leader == nil {
 		c.becomeFollower()
-		c.following.leader = message.From
+		c.following.leader, c.settledAnswers = message.From, nil
 	}
 	if message.IsClusterCommitted {
 		c.adoptClusterID(message.ClusterID)

@@ -34,7 +34,7 @@ func (l *leadership) findPeer(incarnation membership.Incarnation) *progress {
 
 func (c *Core) becomeLeader() {
 	answers := c.campaign.answers
-	c.role, c.campaign, c.standing = roleLeader, campaign{}, StandingMember
+	c.role, c.campaign, c.standing, c.settledAnswers = roleLeader, campaign{}, StandingMember, nil
 	c.leadership = leadership{termStart: c.log.last.Index + 1}
 	for _, answer := range answers {
 		c.trackPeer(answer.Process)

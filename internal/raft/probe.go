@@ -97,6 +97,9 @@ func (c *Core) handleProbeReply(message *Message) {
 // voter with an exact quorum and no active rival skips the probe window.
 func (c *Core) evaluateProbe() {
 	view, isWindowOpen := c.log.latestView(), c.isProbeWindowOpen()
+	if !isWindowOpen {
+		c.settledAnswers = c.campaign.answers
+	}
 	switch {
 	case isWindowOpen && (!view.Members.HasVoter(c.incarnation) || c.campaign.hasActiveRival()) || !c.canCampaign():
 	case view.HasQuorum(nil, c.campaign.hasGranted):

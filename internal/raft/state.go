@@ -75,7 +75,8 @@ func (c *Core) shouldThrottle() bool {
 // Diagnosis holds what a process knows about why it has no leader or cannot serve.
 type Diagnosis struct {
 	IsDatabaseUsable, CanBootstrap bool
-	// Answers are the replies to the running probe or election, the process's own first.
+	// Answers are the replies to a recent probe, the process's own first. There are none until the
+	// peers have had time to reply.
 	Answers []Answer
 	// MissingJoinAddresses have not answered as empty processes with the same bootstrap list.
 	MissingJoinAddresses []string
@@ -86,7 +87,7 @@ type Diagnosis struct {
 // Diagnosis returns the current diagnosis of c.
 func (c *Core) Diagnosis() Diagnosis {
 	return Diagnosis{
-		IsDatabaseUsable: c.isDatabaseUsable, CanBootstrap: c.canBootstrap(), Answers: slices.Clone(c.campaign.answers),
+		IsDatabaseUsable: c.isDatabaseUsable, CanBootstrap: c.canBootstrap(), Answers: slices.Clone(c.settledAnswers),
 		MissingJoinAddresses: slices.DeleteFunc(slices.Clone(c.config.Join), func(address string) bool { return c.findJoinProcess(address) != nil }),
 		ForeignProcess:       c.foreignProcess,
 	}

@@ -66,20 +66,21 @@ func (c *Core) isDuplicateLeader() bool {
 	return incumbent != c.incarnation && c.isResponsive(c.leadership.findPeer(incumbent)) && !mutation.IsEnabled(mutation.LeadAsDuplicate)
 }
 
-// bindRoster returns view with each unanswered slot given to its stand-in. A process becomes a
-// voter if it is intact and has stored an entry of this term, and a learner otherwise.
+// bindRoster returns view with each silent process's slot given to its stand-in. A process becomes a
+// voter if it is intact and has stored view and an entry of this term, and a learner otherwise.
 func (c *Core) bindRoster(view *membership.View) *membership.View {
 	next := view.CloneFinal()
 	next.Reason = ReasonColdStart
 	for offset := range next.Members {
 		member := &next.Members[offset]
 		peer := c.leadership.findPeer(member.Incarnation)
-		if standIn := c.roster.FindProcess(member.NodeID); standIn != nil && !peer.hasAnswered {
+		isSilent := !peer.hasAnswered || c.now-peer.answeredAt > c.config.quorumTimeout()
+		if standIn := c.roster.FindProcess(member.NodeID); standIn != nil && isSilent {
 			peer = c.leadership.findPeer(standIn.Incarnation())
 		}
 		switch {
 		case !member.HasSlot || peer == nil:
-		case peer.process.IsIntact(member) && peer.match >= c.leadership.termStart:
+		case peer.process.IsIntact(member) && peer.match >= max(c.leadership.termStart, Index(view.Index)):
 			*member = membership.NewVoter(peer.process)
 		case peer.incarnation != member.Incarnation:
 			*member = membership.NewLearner(peer.process, true)

@@ -44,7 +44,8 @@ func explainState(self *membership.Process, state raft.State, diagnosis raft.Dia
 		explanation += " This disk was rolled back or superseded, so this process does not count toward a quorum."
 	}
 	if foreign := diagnosis.ForeignProcess; foreign != nil {
-		explanation += fmt.Sprintf(" Node %s at %s has the same cluster name but another cluster ID; to join it, wipe this data directory.",
+		explanation += fmt.Sprintf(" Node %s at %s has the same cluster name but another cluster ID. "+
+			"If `quorate recover` created that cluster, this node can join it with an empty data directory.",
 			foreign.NodeID, foreign.Addresses.Peer)
 	}
 	return phase, explanation
@@ -66,6 +67,9 @@ func explainFollower(self *membership.Process, state raft.State) (phase, explana
 }
 
 func explainLeaderless(view *membership.View, diagnosis raft.Diagnosis) (phase, explanation string) {
+	if view.Index > 0 && len(diagnosis.Answers) == 0 {
+		return PhaseElecting, "This node is looking for a leader."
+	}
 	if view.Index > 0 {
 		for _, members := range [...]membership.Members{view.Members, view.OldMembers} {
 			if explanation := explainMissingQuorum(view, members, diagnosis); explanation != "" {

@@ -70,6 +70,7 @@ func TestStandaloneNodeServesAfterRestartRebootAndRestore(t *testing.T) {
 	runNode := func(expected identity.Verdict) {
 		store, err := identity.Open(identity.Config{
 			Disk: disk, Runtime: tmpfs, DataDirectory: "/data", RuntimeDirectory: "/run", NodeID: "n1", IsStandalone: true, Random: entropy, SegmentSize: 4096,
+			AcceptDataLoss: expected == identity.VerdictErased,
 		})
 		if err != nil {
 			t.Fatal(err)

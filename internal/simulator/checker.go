@@ -14,8 +14,7 @@ type checker struct {
 	*simulation
 	// hashes[index] is the content of a database at that committed index.
 	hashes []uint64
-	// view is the last committed view, and admissions the leader's applied index when it first gave
-	// each incarnation a row.
+	// view is the last committed view, and admissions the first view index of each incarnation.
 	view         *membership.View
 	admissions   map[membership.Incarnation]raft.Index
 	leaders      map[raft.Term]*process
@@ -102,13 +101,6 @@ func (c *checker) checkState(changed *process, previous *raft.State) {
 	}
 	if state.LatestView != previous.LatestView && state.TermCommitIndex == 0 {
 		c.reportViolation(ViolationViewChange, "%s appended %s before a commit in term %d", changed.host, formatView(state.LatestView), state.Term)
-	}
-	if state.LatestView != previous.LatestView {
-		for _, member := range state.LatestView.Members {
-			if _, isAdmitted := c.admissions[member.Incarnation]; !isAdmitted {
-				c.admissions[member.Incarnation] = state.Applied
-			}
-		}
 	}
 	if state.Commit > previous.Commit {
 		c.commitByTerm[state.Term] = state.Commit
@@ -216,11 +208,14 @@ func (c *checker) checkCommittedView(entry raft.Entry) {
 		c.reportViolation(ViolationViewChange, "%s follows %s", formatView(view), formatView(previous))
 	}
 	for _, member := range view.Members {
-		admission := c.admissions[member.Incarnation]
+		admission, isAdmitted := c.admissions[member.Incarnation]
+		if !isAdmitted {
+			c.admissions[member.Incarnation] = entry.Index
+		}
 		// A leader has its own log, though perhaps not yet on disk.
 		isPromoted := member.Role == membership.RoleVoter && !continued.HasVoter(member.Incarnation) && c.leaders[entry.Term].self.NodeID != member.NodeID
 		if isPromoted && c.incarnations[member.Incarnation].highestIndex < admission {
-			c.reportViolation(ViolationEarlyPromotion, "%s promotes %s, which lacks index %d from before its admission", formatView(view), member.NodeID, admission)
+			c.reportViolation(ViolationEarlyPromotion, "%s promotes %s, which lacks its own admission at index %d", formatView(view), member.NodeID, admission)
 		}
 	}
 }

@@ -52,7 +52,8 @@ func runStandInForDeadHost(s *script, a, _, c *host) {
 	s.rebootAll()
 	c.cutPower()
 	s.expectNoService(s.members...)
-	s.waitUntil("a status that names n3", func() bool { return strings.Contains(a.process.replica.Status().Explanation, "reconnect: n3.") })
+	s.expectTrue(!s.runUntil(2*time.Second, func() bool { return !strings.Contains(a.process.replica.Status().Explanation, "reconnect: n3.") }),
+		"a status that always names n3 alone")
 	s.holdPackets(func(sent *packet) bool { return s.isAppendTo(sent, c) })
 	c.wipeDisk()
 	s.commitWrites(1)
