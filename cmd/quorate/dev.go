@@ -99,7 +99,7 @@ func superviseNodes(ctx context.Context, cluster *localcluster.Cluster, printEve
 		for _, node := range cluster.Nodes() {
 			if exitTime, hasExited := exitTimes[node]; !hasExited && !node.IsRunning() {
 				exitTimes[node] = time.Now()
-				printEvent(fmt.Sprintf("%s exited; its log is %s", node.ID, node.LogPath))
+				printEvent(fmt.Sprintf("%s exited and restarts in %s; its log is %s", node.ID, devRestartDelay, node.LogPath))
 			} else if hasExited && time.Since(exitTime) >= devRestartDelay {
 				if err := node.Start(); err != nil {
 					return err

@@ -2,8 +2,10 @@ package localcluster_test
 
 import (
 	"errors"
+	"net"
 	"os"
 	"strings"
+	"syscall"
 	"testing"
 
 	"quorate/api"
@@ -27,6 +29,16 @@ func TestSubnetIsExclusiveUntilClose(t *testing.T) {
 	second, err := localcluster.New(options)
 	clustertest.Require(t, err)
 	clustertest.Require(t, second.Close())
+}
+
+func TestHostWithAnotherServerIsRefused(t *testing.T) {
+	cluster := clustertest.New(t, localcluster.Options{NodeCount: 1})
+	listener, err := net.Listen("tcp", strings.Replace(cluster.Nodes()[0].HTTPAddress(), ".1:", ".2:", 1))
+	clustertest.Require(t, err)
+	defer listener.Close()
+	if _, err := cluster.AddNode("n2"); !errors.Is(err, syscall.EADDRINUSE) {
+		t.Errorf("error = %v, expected EADDRINUSE", err)
+	}
 }
 
 func TestWaitReportsTheLogOfANodeThatExits(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"syscall"
 )
 
 // All ports are below the ephemeral range, so an outgoing connection never occupies one.
@@ -55,10 +56,25 @@ func (s *subnet) allocateHost() (string, error) {
 		s.lastOctet = s.lastOctet%hostCount + 1
 		if host := fmt.Sprintf("%s.%d", s.prefix, s.lastOctet); !s.allocatedHosts[host] {
 			s.allocatedHosts[host] = true
-			return host, nil
+			return host, checkPortsAreFree(host)
 		}
 	}
 	return "", fmt.Errorf("all %d addresses of subnet %s.0/24 are in use", hostCount, s.prefix)
+}
+
+// checkPortsAreFree keeps an unrelated server on host from being taken for one of the nodes.
+func checkPortsAreFree(host string) error {
+	// A concurrent fork would keep the listener open in the child until its exec.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	for _, port := range []string{httpPort, peerPort, postgresPort} {
+		listener, err := net.Listen("tcp", net.JoinHostPort(host, port))
+		if err != nil {
+			return fmt.Errorf("host %s is not free; stop the server on it or choose another subnet: %w", host, err)
+		}
+		listener.Close()
+	}
+	return nil
 }
 
 func (s *subnet) releaseHost(host string) {
