@@ -34,7 +34,7 @@ latencies and a verdict, and remove everything. It takes about a minute on two c
 	}
 	flags := command.Flags()
 	flags.Int64Var(&options.ShipmentCount, "shipments", 50_000, "number of shipments to load")
-	flags.IntVar(&options.Cases[0].Rate, "rate", 2000, "requests per second")
+	flags.IntVar(&options.Cases[0].Rate, "rate", 1000, "requests per second")
 	flags.DurationVar(&options.Duration, "duration", 36*time.Second, "duration of the traffic")
 	flags.StringVar(&options.OutputDirectory, "output-dir", "", "directory for the JSON result, a latency plot and the nodes' logs")
 	return command

@@ -60,6 +60,8 @@ func (o Options) validate() error {
 		return fmt.Errorf("duration %s and churn interval %s must not be negative", o.Duration, o.ChurnInterval)
 	case o.ChurnInterval > 0 && (!o.isLocalQuorate() || o.Cluster.NodeCount < 3):
 		return errors.New("churn needs a local Quorate cluster of at least 3 nodes")
+	case o.ThroughFollowers && o.isLocalQuorate() && o.Cluster.NodeCount == 1:
+		return errors.New("a single node has no followers to connect through")
 	case o.CaptureProfiles && o.OutputDirectory == "":
 		return errors.New("CPU profiles need an output directory")
 	}

@@ -84,9 +84,10 @@ func (m Measurement) writeResources(output io.Writer) {
 }
 
 func (r Result) writeChecks(output io.Writer) {
-	var answerCount, wrongCount int64
+	var answerCount, wrongCount, failureCount int64
 	for _, measurement := range r.Measurements {
 		answerCount += measurement.SuccessCount()
+		failureCount += measurement.FailureCount
 		wrongCount += measurement.WrongAnswers.Count
 	}
 	fmt.Fprintf(output, "  answers:  %d checked, %d wrong or stale\n", answerCount, wrongCount)
@@ -95,6 +96,9 @@ func (r Result) writeChecks(output io.Writer) {
 	fmt.Fprintf(output, "  ledger:   %d cents invoiced, %d cents added to balances\n", r.Audit.InvoicedCents, r.Audit.BilledCents)
 	if r.Verification != nil && r.Verification.Consistent {
 		fmt.Fprintf(output, "  replicas: all %d identical at log index %d\n", len(r.Verification.Replicas), r.Verification.Index)
+	}
+	if failureCount > 0 {
+		fmt.Fprintf(output, "  %d requests timed out or failed; the verdict covers correctness only\n", failureCount)
 	}
 	writeVerdict(output, r.Check())
 }

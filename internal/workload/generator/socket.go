@@ -37,7 +37,7 @@ func dialSocket(ctx context.Context, network, address string) (net.Conn, error) 
 
 // detach moves the socket out of the Go runtime's poller.
 func (s *socket) detach() error {
-	defer func() { s.Conn.Close(); s.Conn = nil }()
+	defer func() { s.Close(); s.Conn = nil }()
 	raw, err := s.Conn.(syscall.Conn).SyscallConn()
 	if err != nil {
 		return err
