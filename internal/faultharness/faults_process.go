@@ -13,8 +13,13 @@ import (
 	"quorate/internal/localcluster"
 )
 
-// maxOutage is long enough for an election, so that a deposed leader coexists with its successor.
-const maxOutage = 2500 * time.Millisecond
+// holdOutage usually waits long enough for an election, so that a deposed leader coexists with its
+// successor, and sometimes long enough for the nodes to give up on the requests that they hold.
+func (i *injector) holdOutage() {
+	if i.sleepUpTo(2 * time.Second); i.random.IntN(4) == 0 {
+		time.Sleep(3500 * time.Millisecond)
+	}
+}
 
 func (i *injector) killNode(_ context.Context, victim *localcluster.Node) error {
 	victim.Kill()
@@ -35,7 +40,7 @@ func (i *injector) terminateNode(ctx context.Context, victim *localcluster.Node)
 }
 
 func (i *injector) pauseNode(_ context.Context, victim *localcluster.Node) error {
-	defer i.sleepUpTo(maxOutage)
+	defer i.holdOutage()
 	return victim.Pause()
 }
 
@@ -76,7 +81,7 @@ func (i *injector) partitionNetwork(_ context.Context, victim *localcluster.Node
 	}
 	i.events.Info("block links", "shape", shape, "links", isBlocked)
 	i.network.blockLinks(isBlocked)
-	i.sleepUpTo(maxOutage)
+	i.holdOutage()
 	return nil
 }
 
@@ -102,6 +107,6 @@ func (i *injector) failWrites(_ context.Context, victim *localcluster.Node) erro
 	}
 	limit := uint64(output.Size()) + 8192
 	defer victim.Kill()
-	defer i.sleepUpTo(maxOutage)
+	defer i.holdOutage()
 	return unix.Prlimit(processID, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: limit, Max: limit}, nil)
 }

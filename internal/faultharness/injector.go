@@ -103,7 +103,6 @@ func (i *injector) runRounds(ctx context.Context) error {
 		options.Logger.Info("round passed", "seed", i.seed, "round", round, "total_replacements", total)
 		if round == options.RoundCount || (options.ReplacementCount > 0 && total >= options.ReplacementCount) ||
 			(options.Duration > 0 && time.Since(i.startTime) >= options.Duration) {
-			i.isStopping.Store(true)
 			return nil
 		}
 	}

@@ -2,7 +2,9 @@ package faultharness
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
+	"time"
 
 	"quorate/client"
 	"quorate/internal/faultharness/history"
@@ -149,4 +151,16 @@ func (w *worker) auditLedger(ctx context.Context) error {
 		return err
 	}
 	return w.ledger.CheckAudit(w.index, w.isTransferPending, integers[0], integers[1:])
+}
+
+// rewritePadding adds 256 KiB/s of incompressible log, so that segments rotate and are compacted, and
+// lagging nodes need snapshots. Replica verification covers its effects.
+func (t *trial) rewritePadding(ctx context.Context) (err error) {
+	value := make([]byte, 128<<10)
+	for id := 0; err == nil && !t.isStopping.Load(); id = (id + 1) % 8 {
+		rand.Read(value)
+		_, err = t.runUntilAcknowledged(ctx, []client.Statement{client.NewStatement("UPDATE padding SET value = $1 WHERE id = $2", value, id)})
+		time.Sleep(500 * time.Millisecond)
+	}
+	return err
 }

@@ -88,9 +88,16 @@ func (t *trial) runPhases(ctx context.Context, fail func(error)) error {
 	for index := range t.options.ClientCount {
 		startTask(&workers, func(ctx context.Context) error { return t.generateLoad(ctx, index) })
 	}
-	startTask(&workers, newInjector(t).runRounds)
+	startTask(&workers, t.rewritePadding)
 	startTask(&checkers, t.sampleViews)
 	startTask(&checkers, t.checkEpochs)
+	if err := newInjector(t).runRounds(ctx); err != nil {
+		fail(err)
+	}
+	t.isStopping.Store(true)
+	defer time.AfterFunc(t.options.RecoveryTimeout, func() {
+		fail(fmt.Errorf("the final calls and checks exceeded the recovery timeout of %s", t.options.RecoveryTimeout))
+	}).Stop()
 	workers.Wait()
 	t.epochs.sealEpoch(ctx)
 	close(t.epochs.sealed)

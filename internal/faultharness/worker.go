@@ -91,6 +91,8 @@ func (w *worker) recordCall(ctx context.Context, selector int, route protocol, s
 	timeout := 200*time.Millisecond + chooseDuration(w.random, 3*time.Second)
 	if w.random.IntN(100) == 0 {
 		timeout = chooseDuration(w.random, 3*time.Millisecond)
+	} else if w.index%2 == 0 { // These clients outwait the server, and so receive its errors.
+		timeout = 10 * time.Second
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
