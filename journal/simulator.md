@@ -19,7 +19,8 @@ Seeds reproduce only on the code before the fix.
 | Seeds 274, 441 | A mismatched process won an election | The old half of the first view names no incarnation, so everybody was intact for it | Campaigning needs a row that names one's lineage (4371428) |
 | Seeds 11013, 11923 | A cold start never finished | A restored image held an abandoned bootstrap. The members dropped its consent because of its tentative cluster ID | Such a process may probe and consent (8c8666b); now also a script |
 | Seeds 2422, 3308, 3753, 9054, 9665 | A learner was promoted without the entry that admitted it | Lag is measured against the leader's applied index, so while that stands still a learner that receives nothing looks caught up | Promotion also needs the current view on the learner's disk. We first blamed the check and weakened it (8a5f952); the original check is back |
-| Seed 14971 | A cold leader neither committed nor stepped down | A row's incumbent answered once and died. Its old answer overrode the consent of the slot's stand-in, so an additional answer could destroy a quorum. The property test missed it because its reference had the same misreading | The cold quorum is monotonic, and binding skips an incumbent that has gone silent |
+| Seed 14971 | A cold leader neither committed nor stepped down | A row's incumbent answered once and died. Its old answer overrode the consent of the slot's stand-in, so an additional answer could destroy a quorum. The property test missed it because its reference had the same misreading | The cold quorum is monotonic, and binding skips an incumbent that has gone silent (33f7923) |
+| Seed 25427 | A wiped node never found the cluster | It sat at the only join address still in use, and its row named a dead clone's address | While a member is silent, the leader advertises itself to the join addresses |
 | Failover script, seeds 66, 288 | A second election after a kill | A pre-vote granted right after a vote | `failover.md` |
 | The report of seed 11923 | A node's status listed itself as missing | The diagnosis read the answers of a probe that had just been reset | It uses the last probe that had time to be answered |
 

@@ -80,3 +80,22 @@ func (c *Core) listCampaignAddresses() []string {
 	}
 	return addresses
 }
+
+// advertiseLeader makes the leader a contact of the processes at the join addresses while a member
+// is silent. Its empty successor may be listening at the only join address that is still in use.
+func (c *Core) advertiseLeader() {
+	state := &c.leadership
+	isSilentMember := func(peer *progress) bool {
+		return peer.isReplicated && c.now-peer.answeredAt > c.config.contactTimeout()
+	}
+	if c.now < state.advertiseAt || !slices.ContainsFunc(state.peers, isSilentMember) {
+		return
+	}
+	state.advertiseAt = c.now + c.config.ElectionTimeout
+	for _, address := range c.config.Join {
+		// A message for no incarnation has no other effect on its recipient.
+		if address != c.self.Addresses.Peer {
+			c.sendToAddress(address, &Message{Kind: MessageProbeReply})
+		}
+	}
+}

@@ -16,9 +16,9 @@ type leadership struct {
 	// termStart is the index of the first entry of this term.
 	termStart Index
 
-	heartbeatAt    time.Duration
-	isReadRoundDue bool
-	confirmedRound Round
+	heartbeatAt, advertiseAt time.Duration
+	isReadRoundDue           bool
+	confirmedRound           Round
 
 	transfer transfer
 }
@@ -116,6 +116,7 @@ func (c *Core) tickLeader() {
 	for _, peer := range state.peers {
 		c.observeCatchUp(peer)
 	}
+	c.advertiseLeader()
 	c.advanceView()
 }
 

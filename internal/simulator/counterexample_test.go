@@ -24,6 +24,7 @@ var counterexamples = []scenario{
 	{"clone as leader", 3, runCloneAsLeader},
 	{"bootstrap on a majority", 3, runBootstrapOnMajority},
 	{"image of an abandoned bootstrap", 3, runAbandonedBootstrapImage},
+	{"wipe at the last valid join address", 3, runWipeAtLastJoinAddress},
 	{"replayed votes", 3, runReplayedVotes},
 	{"vote across a restart", 3, runVoteAcrossRestart},
 	{"followers reboot under a leader", 3, runFollowerReboots},
@@ -243,6 +244,14 @@ func runAbandonedBootstrapImage(s *script, _, _, _ *host) {
 	creator.restoreImage(image)
 	fresh.rebootAll()
 	fresh.restoreFullStrength()
+}
+
+func runWipeAtLastJoinAddress(s *script, a, b, c *host) {
+	a.dnsName, b.dnsName = "", ""
+	c.cutPower()
+	c.address = s.findFreeAddress()
+	c.wipeDisk()
+	s.restoreFullStrength()
 }
 
 func runReplayedVotes(s *script, a, b, _ *host) {
