@@ -5,6 +5,7 @@ import (
 	"io"
 	"time"
 
+	"quorate/internal/membership"
 	"quorate/internal/query"
 )
 
@@ -12,45 +13,87 @@ import (
 const backupLagTimeout = 30 * time.Second
 
 var (
-	callGetPublishedIndex = registerLeaderMethod("published-index", func(n *Node, _ context.Context, _ none) (uint64, error) {
-		version := n.machine.Store.Acquire()
-		defer version.Release()
-		return version.Index(), nil
-	})
-	callPropose = registerLeaderMethod("propose", func(n *Node, ctx context.Context, command []byte) (none, error) {
-		return none{}, n.proposeCommand(ctx, command)
-	})
+	callWaitForPublication = registerLeaderMethod("published-index", idempotent, (*Node).waitForPublication)
+	callPropose            = registerLeaderMethod("propose", atMostOnce, (*Node).proposeRestoreCommand)
 )
+
+type restoreCommand struct {
+	Command []byte
+	// Proposer has already passed the command through the write gate of its own engine.
+	Proposer membership.Incarnation
+}
+
+func (n *Node) proposeRestoreCommand(ctx context.Context, request restoreCommand) (none, error) {
+	if request.Proposer != n.self.Incarnation() {
+		if err := n.machine.Engine.AdmitWrite(ctx); err != nil {
+			return none{}, err
+		}
+		defer n.machine.Engine.FinishWrite()
+	}
+	return none{}, n.proposeCommand(ctx, request.Command)
+}
+
+// waitForAppliedIndex returns the index of the local database once it is at least minimumIndex.
+func (n *Node) waitForAppliedIndex(ctx context.Context, minimumIndex uint64) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, backupLagTimeout)
+	defer cancel()
+	version, err := n.machine.AcquireVersion(ctx, minimumIndex)
+	if err != nil {
+		return 0, query.NewError(query.ClassUnavailable, "not executed: node %s is behind: %v", n.self.NodeID, err)
+	}
+	defer version.Release()
+	return version.Index(), nil
+}
+
+// waitForPublication returns the index that the leader's reads see once it is at least minimumIndex.
+func (n *Node) waitForPublication(ctx context.Context, minimumIndex uint64) (uint64, error) {
+	state := n.replicator.State()
+	index, err := n.waitForAppliedIndex(ctx, minimumIndex)
+	if err != nil {
+		return 0, err
+	}
+	return index, n.confirmRead(state)
+}
 
 // waitForLeaderState returns once the local database holds every write acknowledged before the call.
 func (n *Node) waitForLeaderState(ctx context.Context) error {
-	index, err := callGetPublishedIndex(&n.router, ctx, none{})
+	index, err := callWaitForPublication(&n.router, ctx, 0)
+	if err == nil {
+		_, err = n.waitForAppliedIndex(ctx, index)
+	}
+	return err
+}
+
+// confirmBackup follows the choice of a backup's version. A follower can apply an entry before the
+// leader does, and must not reveal a write that a later read would miss.
+func (n *Node) confirmBackup(ctx context.Context, snapshotCount int) error {
+	index, err := n.waitForAppliedIndex(ctx, 0)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, backupLagTimeout)
-	defer cancel()
-	version, err := n.machine.AcquireVersion(ctx, index)
-	if err != nil {
-		return query.NewError(query.ClassUnavailable, "not executed: the node is behind the leader: %v", err)
+	// A repair can replace the database by an older checkpoint.
+	if n.machine.GetDamage() != nil || n.machine.GetSnapshotCount() != snapshotCount {
+		return errNotMember
 	}
-	version.Release()
-	return nil
+	_, err = callWaitForPublication(&n.router, ctx, index)
+	return err
 }
 
 // OpenBackup implements service.Backups. It reads the local replica, which spares the leader.
 func (n *Node) OpenBackup(ctx context.Context) (io.ReadCloser, int64, error) {
-	// A repair can replace the database by an older checkpoint between the wait and the read.
 	snapshotCount := n.machine.GetSnapshotCount()
 	if err := n.waitForLeaderState(ctx); err != nil {
 		return nil, 0, err
 	}
 	backup, size, err := n.machine.Engine.OpenBackup()
-	if err == nil && (n.machine.GetDamage() != nil || n.machine.GetSnapshotCount() != snapshotCount) {
-		backup.Close()
-		return nil, 0, errNotMember
+	if err != nil {
+		return nil, 0, n.classifyReadError(err)
 	}
-	return backup, size, classifyReadError(err)
+	if err := n.confirmBackup(ctx, snapshotCount); err != nil {
+		backup.Close()
+		return nil, 0, err
+	}
+	return backup, size, nil
 }
 
 // Restore implements service.Backups.
@@ -59,7 +102,7 @@ func (n *Node) Restore(ctx context.Context, source io.Reader, overwrite bool) er
 		return err
 	}
 	return n.machine.Engine.Restore(ctx, source, overwrite, func(command []byte) error {
-		_, err := callPropose(&n.router, ctx, command)
+		_, err := callPropose(&n.router, ctx, restoreCommand{Command: command, Proposer: n.self.Incarnation()})
 		return err
 	})
 }

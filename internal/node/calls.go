@@ -35,13 +35,21 @@ func registerPeerMethod[Request, Response any](name string, handle func(*router,
 	return name
 }
 
+// routingPolicy says whether a leader method runs again after an unknown outcome.
+type routingPolicy func(r *router, ctx context.Context, run attempt) error
+
+var (
+	atMostOnce routingPolicy = (*router).route
+	idempotent routingPolicy = (*router).routeIdempotent
+)
+
 // registerLeaderMethod returns a function that runs handle on the leader, wherever it is, after a
 // quorum has confirmed its leadership.
 func registerLeaderMethod[Request, Response any](
-	name string, handle func(*Node, context.Context, Request) (Response, error),
+	name string, route routingPolicy, handle func(*Node, context.Context, Request) (Response, error),
 ) func(*router, context.Context, Request) (Response, error) {
 	call := func(r *router, ctx context.Context, request Request) (response Response, err error) {
-		err = r.route(ctx, func(state *replicator.State, leader *forward.Client) (_ bool, err error) {
+		err = route(r, ctx, func(state *replicator.State, leader *forward.Client) (_ bool, err error) {
 			if leader != nil {
 				err = leader.Call(ctx, name, request, &response)
 			} else if err = r.node.confirmRead(state); err == nil {

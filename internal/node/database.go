@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"sync"
@@ -13,12 +14,17 @@ import (
 	"quorate/internal/replicator"
 )
 
+// maxResendAge keeps a resent write within the retention of its idempotency key, which is about a
+// million keys, also if this process was paused in between.
+const maxResendAge = 15 * time.Second
+
 // guardedResults passes results on only if the node still led term when the first one appeared.
 type guardedResults struct {
 	query.ResultWriter
-	node       *Node
-	term       raft.Term // 0 if a remote leader makes the check.
-	hasStarted bool
+	node            *Node
+	term            raft.Term // 0 if a remote leader makes the check.
+	hasStarted      bool
+	hasWriterFailed bool
 }
 
 var guardedResultsPool = sync.Pool{New: func() any { return new(guardedResults) }}
@@ -37,14 +43,23 @@ func (g *guardedResults) BeginRows(columns []query.Column) error {
 	if err := g.start(); err != nil {
 		return err
 	}
-	return g.ResultWriter.BeginRows(columns)
+	return g.recordWriterError(g.ResultWriter.BeginRows(columns))
+}
+
+func (g *guardedResults) WriteRow(row []query.Value) error {
+	return g.recordWriterError(g.ResultWriter.WriteRow(row))
 }
 
 func (g *guardedResults) EndStatement(outcome query.Outcome) error {
 	if err := g.start(); err != nil {
 		return err
 	}
-	return g.ResultWriter.EndStatement(outcome)
+	return g.recordWriterError(g.ResultWriter.EndStatement(outcome))
+}
+
+func (g *guardedResults) recordWriterError(err error) error {
+	g.hasWriterFailed = g.hasWriterFailed || err != nil
+	return err
 }
 
 // Query implements service.Database.
@@ -57,7 +72,9 @@ func (r *router) Query(ctx context.Context, request *query.Request, results quer
 			err = leader.Query(ctx, request, guarded)
 		} else if err = n.confirmRead(state); err == nil {
 			guarded.term = state.Term
-			err = classifyReadError(n.machine.Engine.Query(ctx, request, guarded))
+			if err = n.machine.Engine.Query(ctx, request, guarded); err != nil && !guarded.hasWriterFailed {
+				err = n.classifyReadError(err)
+			}
 		}
 		return !guarded.hasStarted, err
 	})
@@ -74,8 +91,9 @@ func (r *router) Describe(ctx context.Context, sql string) (description *query.D
 			description, err = leader.Describe(ctx, sql)
 		} else if err = r.node.confirmRead(state); err == nil {
 			description, err = r.node.machine.Engine.Describe(ctx, sql)
+			err = cmp.Or(r.node.checkTerm(state.Term), r.node.classifyReadError(err))
 		}
-		return true, classifyReadError(err)
+		return true, err
 	})
 	return description, err
 }
@@ -83,8 +101,11 @@ func (r *router) Describe(ctx context.Context, sql string) (description *query.D
 // Execute implements service.Database.
 func (r *router) Execute(ctx context.Context, request *query.Request, results query.ResultWriter) (index uint64, err error) {
 	n, startTime := r.node, time.Now()
-	var unknownOutcome error // The error of an earlier attempt that may have committed.
-	err = r.route(ctx, func(_ *replicator.State, leader *forward.Client) (isRetryable bool, err error) {
+	isResend := false
+	err = r.routeIdempotent(ctx, func(_ *replicator.State, leader *forward.Client) (isRetryable bool, err error) {
+		if isResend && time.Since(startTime) > maxResendAge {
+			return false, errNoLeader
+		}
 		if leader == nil {
 			var records []byte
 			if index, records, err = n.proposeRequest(ctx, request, startTime); err == nil {
@@ -97,14 +118,9 @@ func (r *router) Execute(ctx context.Context, request *query.Request, results qu
 				return false, err
 			}
 		}
-		if query.GetClass(err) == query.ClassOutcomeUnknown && request.IdempotencyKey != "" {
-			unknownOutcome, err = err, errNoLeader
-		}
-		return true, err
+		isResend = isResend || query.GetClass(err) == query.ClassOutcomeUnknown
+		return !isResend || request.IdempotencyKey != "", err
 	})
-	if err != nil && unknownOutcome != nil {
-		err = unknownOutcome
-	}
 	n.traffic.writes.record(time.Since(startTime), err)
 	return index, err
 }

@@ -22,10 +22,10 @@ const (
 )
 
 var (
-	callGetMembers    = registerLeaderMethod("members", (*Node).listMembers)
-	callChangeMembers = registerLeaderMethod("change-members", (*Node).applyMemberChange)
-	callTransfer      = registerLeaderMethod("transfer", (*Node).handOverLeadership)
-	callGetHistory    = registerLeaderMethod("history", func(n *Node, _ context.Context, _ none) ([]api.MembershipEvent, error) {
+	callGetMembers    = registerLeaderMethod("members", idempotent, (*Node).listMembers)
+	callChangeMembers = registerLeaderMethod("change-members", idempotent, (*Node).applyMemberChange)
+	callTransfer      = registerLeaderMethod("transfer", idempotent, (*Node).handOverLeadership)
+	callGetHistory    = registerLeaderMethod("history", idempotent, func(n *Node, _ context.Context, _ none) ([]api.MembershipEvent, error) {
 		return n.machine.ListHistory()
 	})
 )
@@ -45,7 +45,10 @@ func (n *Node) GetHistory(ctx context.Context) ([]api.MembershipEvent, error) {
 
 // ChangeMembers implements service.Cluster.
 func (n *Node) ChangeMembers(ctx context.Context, change api.MemberChange) error {
-	_, err := callChangeMembers(&n.router, ctx, change)
+	delayReason, err := callChangeMembers(&n.router, ctx, change)
+	if err == nil && delayReason != nil {
+		return query.NewError(query.ClassOutcomeUnknown, "the change is delayed, and it is safe to request it again: %s", *delayReason)
+	}
 	return err
 }
 
@@ -96,28 +99,47 @@ func parseMemberChange(change api.MemberChange) (func(*replica.Replica) autopilo
 	return nil, query.NewError(query.ClassInvalid, "operation %q is not remove, readmit, replace or resize", change.Operation)
 }
 
-func (n *Node) applyMemberChange(ctx context.Context, change api.MemberChange) (none, error) {
+// applyMemberChange returns a delayReason if it stops waiting for a change that is still pending.
+func (n *Node) applyMemberChange(ctx context.Context, change api.MemberChange) (delayReason *string, err error) {
 	step, err := parseMemberChange(change)
 	if err != nil {
-		return none{}, err
+		return nil, err
+	}
+	mayHaveProposed := false
+	trackStep := func(core *replica.Replica) autopilot.Result {
+		result := step(core)
+		mayHaveProposed = mayHaveProposed || result.Outcome == autopilot.OutcomePending
+		return result
 	}
 	for deadline := time.Now().Add(changeTimeout); ; {
-		result := n.advanceMemberChange(step)
+		result := n.advanceMemberChange(trackStep)
 		switch result.Outcome {
 		case autopilot.OutcomeDone:
-			return none{}, nil
+			return nil, nil
 		case autopilot.OutcomeNotLeader:
-			return none{}, replicator.ErrNotServing
+			return nil, n.classifyInterruptedChange(change, mayHaveProposed)
 		case autopilot.OutcomeRefused:
-			return none{}, query.NewError(query.ClassInvalid, "%s", result.Reason)
+			return nil, query.NewError(query.ClassInvalid, "%s", result.Reason)
 		}
 		if n.catchUp.isAnyLearnerGaining() {
 			deadline = time.Now().Add(changeTimeout)
 		}
 		if time.Now().After(deadline) || !sleep(ctx, changePollInterval) {
-			return none{}, query.NewError(query.ClassOutcomeUnknown, "the change is delayed, and it is safe to request it again: %s", result.Reason)
+			return &result.Reason, nil
 		}
 	}
+}
+
+// classifyInterruptedChange returns the result of a change during which this node stopped leading.
+func (n *Node) classifyInterruptedChange(change api.MemberChange, mayHaveProposed bool) error {
+	view := n.replicator.State().CommittedView
+	switch {
+	case !mayHaveProposed:
+		return replicator.ErrNotServing
+	case change.Operation == api.OperationRemove && !view.IsJoint() && view.IsRemoved(membership.NodeID(change.NodeID)):
+		return nil // A leader steps down when its own removal commits.
+	}
+	return query.NewError(query.ClassOutcomeUnknown, "outcome unknown: the leader stepped down during the change; it is safe to request it again")
 }
 
 // advanceMemberChange gives one change exclusive use of the view for long enough to commit and see

@@ -68,6 +68,7 @@ type Node struct {
 	replicator *replicator.Replicator
 	machine    *statemachine.Machine
 
+	isStopped    atomic.Bool
 	leaderLink   atomic.Pointer[leaderLink]
 	leaderReport atomic.Pointer[leaderReport]
 	catchUp      catchUpTracker
@@ -137,7 +138,10 @@ func (n *Node) connectComponents(peerListener net.Listener) error {
 // Run takes part in the cluster until ctx ends or the node fails.
 func (n *Node) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return n.replicator.Run(ctx) })
+	group.Go(func() error {
+		defer n.isStopped.Store(true)
+		return n.replicator.Run(ctx)
+	})
 	group.Go(func() error { return n.machine.Run(ctx) })
 	for _, task := range []func(context.Context){n.followState, n.maintainLog, n.sampleProgress, n.exchangeReports, n.createInitialUser} {
 		group.Go(func() error { task(ctx); return nil })

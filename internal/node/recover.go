@@ -68,6 +68,10 @@ func Recover(ctx context.Context, dataDirectory, runtimeDirectory string, logger
 	if err != nil {
 		return clusterID, fmt.Errorf("stop the node before recovery: %w", err)
 	}
+	if !store.HasToken {
+		err = fmt.Errorf("--runtime-dir %q is not on tmpfs, so the recovered node would change its incarnation and never lead", runtimeDirectory)
+		return clusterID, errors.Join(err, store.Close())
+	}
 	if err := errors.Join(statemachine.CheckRecoverable(ctx, options, store.Restored), store.Close()); err != nil {
 		return clusterID, fmt.Errorf("use another survivor or a backup: %w", err)
 	}
@@ -78,7 +82,7 @@ func Recover(ctx context.Context, dataDirectory, runtimeDirectory string, logger
 	defer func() { err = errors.Join(err, store.Close()) }()
 	_, _ = rand.Read(clusterID[:]) // Documented never to fail.
 	var write raft.Write
-	err = statemachine.Recover(ctx, options, store, store.Restored.LastIndex, func(last raft.Base) ([]byte, error) {
+	err = statemachine.Recover(ctx, options, store, store.Restored, func(last raft.Base) ([]byte, error) {
 		self := &membership.Process{NodeID: config.NodeID, Lineage: store.Lineage}
 		if write, err = replica.BuildRecovery(self, last, store.Restored.HardState.Term, clusterID, time.Now()); err != nil {
 			return nil, err

@@ -19,12 +19,16 @@ const (
 	// these bounds for the changes that only the leader sees.
 	minRetryDelay = 2 * time.Millisecond
 	maxRetryDelay = 50 * time.Millisecond
+	// maxUnknownOutcomeCount allows for the failure of every connection to one leader. A request
+	// whose own result is an unknown outcome ends after as many attempts.
+	maxUnknownOutcomeCount = forwardConnectionCount + 2
 )
 
 var (
 	errNoLeader   = query.NewError(query.ClassUnavailable, "not executed: the node has no contact with a leader; `quorate status` says why")
 	errNotMember  = query.NewError(query.ClassUnavailable, "not executed: this process is not a caught-up member of the cluster; use another node")
-	errNeedsLogin = query.NewError(query.ClassUnavailable, "not executed: the cluster requires credentials; connect again")
+	errNeedsLogin = query.NewError(query.ClassUnavailable, "not executed: the users changed while the request waited; connect again")
+	errStopped    = query.NewError(query.ClassUnavailable, "not executed: the node has stopped; use another node")
 )
 
 // router takes each request to the leader.
@@ -42,13 +46,13 @@ type attempt func(state *replicator.State, leader *forward.Client) (isRetryable 
 // route repeats run until it has an answer, and thereby holds the request through an election.
 func (r *router) route(ctx context.Context, run attempt) error {
 	var deadline time.Time
-	knewUsers := true
+	var heldUsersDigest uint64 // The digest of the users when the first attempt failed.
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		state := r.node.replicator.State()
 		leader, isRetryable, err := r.findLeader(state)
 		if err == nil {
-			// An empty node admitted the client before it knew the cluster's users.
-			if !knewUsers && r.node.hasUsers() {
+			// The client may have authenticated against the users of an empty or outdated database.
+			if !deadline.IsZero() && heldUsersDigest != r.node.computeUsersDigest() {
 				return errNeedsLogin
 			}
 			isRetryable, err = run(state, leader)
@@ -57,7 +61,7 @@ func (r *router) route(ctx context.Context, run attempt) error {
 			return err
 		}
 		if now := time.Now(); deadline.IsZero() {
-			deadline, knewUsers = now.Add(holdElectionTimeouts*r.node.config.ElectionTimeout), r.node.hasUsers()
+			deadline, heldUsersDigest = now.Add(holdElectionTimeouts*r.node.config.ElectionTimeout), r.node.computeUsersDigest()
 		} else if now.After(deadline) {
 			return err
 		}
@@ -65,25 +69,50 @@ func (r *router) route(ctx context.Context, run attempt) error {
 		case <-ctx.Done():
 			return query.NewError(query.ClassUnavailable, "%v (%v)", err, ctx.Err())
 		case <-state.Changed:
+			delay = minRetryDelay / 2 // The link to a new leader follows the state change within moments.
 		case <-time.After(delay):
 		}
 	}
 }
 
+// routeIdempotent is route for a request that may also run again after an unknown outcome. Unless
+// a later attempt succeeds, the outcome stays unknown.
+func (r *router) routeIdempotent(ctx context.Context, run attempt) error {
+	var unknownOutcome error
+	unknownCount := 0
+	err := r.route(ctx, func(state *replicator.State, leader *forward.Client) (bool, error) {
+		isRetryable, err := run(state, leader)
+		if err == nil || !isRetryable || query.GetClass(err) != query.ClassOutcomeUnknown {
+			return isRetryable, err
+		}
+		unknownOutcome = err
+		unknownCount++
+		return r.origin == nil && unknownCount < maxUnknownOutcomeCount, errNoLeader
+	})
+	if err != nil && unknownOutcome != nil {
+		return unknownOutcome
+	}
+	return err
+}
+
 // findLeader returns the client of a remote leader, or nil if this node leads.
 func (r *router) findLeader(state *replicator.State) (leader *forward.Client, isRetryable bool, err error) {
 	switch {
+	case r.node.isStopped.Load():
+		return nil, false, errStopped
 	case r.origin != nil && !state.IsLeader:
 		return nil, false, replicator.ErrNotServing
 	case r.origin != nil && !state.LatestView.HasIncarnation(r.origin.Incarnation()):
 		return nil, false, errNotMember
+	case state.IsLeader && r.origin == nil && !r.node.hasCurrentUsers(state):
+		return nil, true, replicator.ErrNotServing
 	case state.IsLeader:
 		return nil, true, nil
 	case state.Standing == raft.StandingDuplicate || state.Standing == raft.StandingRemoved:
 		return nil, false, errNotMember
 	case state.Leader == nil:
 		return nil, true, errNoLeader
-	case !state.MatchesRow || !state.IsCaughtUp && !state.LatestView.Members.HasVoter(r.node.self.Incarnation()):
+	case !state.MatchesRow || !r.node.hasCurrentUsers(state):
 		return nil, r.node.machine.GetSnapshotProgress() == nil, errNotMember
 	}
 	if link := r.node.leaderLink.Load(); link.leadsTo(state.Leader) {
@@ -112,9 +141,10 @@ func (n *Node) checkTerm(term raft.Term) error {
 }
 
 // classifyReadError turns a local failure, such as a corrupt page, into a refusal.
-func classifyReadError(err error) error {
+func (n *Node) classifyReadError(err error) error {
 	if _, isClassified := errors.AsType[*query.Error](err); err == nil || isClassified {
 		return err
 	}
+	n.machine.ReportFailure(err)
 	return query.NewError(query.ClassUnavailable, "not executed: %v", err)
 }

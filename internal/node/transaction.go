@@ -29,17 +29,26 @@ func (r *router) Begin(ctx context.Context, options service.TransactionOptions) 
 			return true, err
 		}
 		local, err := r.node.machine.Engine.Begin(ctx, options)
-		if err == nil {
-			opened = &transaction{Transaction: local, node: r.node, term: state.Term}
+		if err != nil {
+			return true, r.node.classifyReadError(err)
 		}
-		return true, classifyReadError(err)
+		if err := r.node.checkTerm(state.Term); err != nil {
+			local.Rollback()
+			return true, err
+		}
+		opened = &transaction{Transaction: local, node: r.node, term: state.Term}
+		return true, nil
 	})
 	return opened, err
 }
 
 func (t *transaction) Run(ctx context.Context, statement *query.Statement, results query.ResultWriter) error {
 	guarded := &guardedResults{ResultWriter: results, node: t.node, term: t.term}
-	return t.abortIfUnavailable(classifyReadError(t.Transaction.Run(ctx, statement, guarded)))
+	err := t.Transaction.Run(ctx, statement, guarded)
+	if guarded.hasWriterFailed {
+		return err
+	}
+	return t.abortIfUnavailable(t.node.classifyReadError(err))
 }
 
 func (t *transaction) Commit(ctx context.Context, idempotencyKey string) error {

@@ -8,9 +8,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"quorate/api"
+	"quorate/internal/codec"
 	"quorate/internal/engine"
 	"quorate/internal/query"
+	"quorate/internal/replicator"
 	"quorate/internal/security"
 	"quorate/internal/service"
 )
@@ -24,8 +28,8 @@ const (
 var userNamePattern = regexp.MustCompile(`^[\pL\pN_.@-]{1,63}$`)
 
 var (
-	callChangeUser = registerLeaderMethod("change-user", (*Node).applyUserChange)
-	callListUsers  = registerLeaderMethod("users", func(n *Node, _ context.Context, _ none) ([]api.User, error) {
+	callChangeUser = registerLeaderMethod("change-user", atMostOnce, (*Node).applyUserChange)
+	callListUsers  = registerLeaderMethod("users", idempotent, func(n *Node, _ context.Context, _ none) ([]api.User, error) {
 		return n.listLocalUsers(), nil
 	})
 )
@@ -68,6 +72,27 @@ func (n *Node) listLocalUsers() (users []api.User) {
 }
 
 func (n *Node) hasUsers() bool { return n.machine.Engine.HasRecords(userPrefix) }
+
+func (n *Node) computeUsersDigest() uint64 {
+	var encoded []byte
+	for _, record := range n.machine.Engine.ListRecords(userPrefix) {
+		encoded = codec.AppendBytes(codec.AppendString(encoded, record.Key), record.Value)
+	}
+	return xxh3.Hash(encoded)
+}
+
+// hasCurrentUsers reports whether the node may act for the clients that it has authenticated. A
+// voter that is behind may, as long as its users recently equalled the leader's.
+func (n *Node) hasCurrentUsers(state *replicator.State) bool {
+	if n.machine.IsRewound() {
+		return false
+	}
+	if state.IsCaughtUp {
+		return true
+	}
+	report := n.leaderReport.Load()
+	return report.isRecent() && report.hasSameUsers && state.LatestView.Members.HasVoter(n.self.Incarnation())
+}
 
 // RequiresAuthentication implements service.Users.
 func (n *Node) RequiresAuthentication() bool { return n.config.RequireAuthentication || n.hasUsers() }
@@ -140,7 +165,8 @@ func (n *Node) applyUserChange(ctx context.Context, change userChange) (none, er
 	case !hasAdministrator && (len(remaining) > 0 || n.hasUsers()):
 		return none{}, query.NewError(query.ClassInvalid, "the change to user %q would leave no user with the admin role", change.Name)
 	}
-	index, _, err := n.replicator.Propose(ctx, change.encodeCommand())
+	// Cancellation must not release changeMutex while the change can still invalidate the next check.
+	index, _, err := n.replicator.Propose(context.WithoutCancel(ctx), change.encodeCommand())
 	if err == nil {
 		n.waitForMembers(ctx, uint64(index))
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 var (
-	callVerify   = registerLeaderMethod("verify", (*Node).compareReplicas)
+	callVerify   = registerLeaderMethod("verify", idempotent, (*Node).compareReplicas)
 	methodDigest = registerPeerMethod("digest", func(r *router, ctx context.Context, index uint64) (string, error) {
 		return r.node.machine.ComputeDigest(ctx, index)
 	})

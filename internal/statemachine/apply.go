@@ -3,7 +3,6 @@ package statemachine
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -14,7 +13,6 @@ import (
 	"quorate/internal/raft"
 	"quorate/internal/replica"
 	"quorate/internal/replicator"
-	"quorate/internal/storage"
 )
 
 const (
@@ -76,6 +74,9 @@ func (m *Machine) applyCommitted() (hasMore bool, err error) {
 	}
 	if err := m.applyEntries(entries, proposals); err != nil {
 		return false, m.handleLocalFailure(fmt.Errorf("apply entries %d to %d: %w", entries[0].Index, entries[len(entries)-1].Index, err))
+	}
+	if m.IsRewound() && m.applied.Index >= m.rewoundFrom {
+		m.isRewound.Store(false)
 	}
 	m.replicator.Update(func(core *replica.Replica) {
 		core.ReportApplied(m.applied.Index)
@@ -140,10 +141,10 @@ func (m *Machine) finishBatch(err error) error {
 	return err
 }
 
-// handleLocalFailure starts a repair if err is corruption and returns any other error.
+// handleLocalFailure starts a repair if err is damage and returns any other error.
 func (m *Machine) handleLocalFailure(err error) error {
 	switch {
-	case !errors.Is(err, storage.ErrCorrupt):
+	case !isDamage(err):
 		return err
 	case m.options.DialSource == nil:
 		return newUnrepairableError(err)

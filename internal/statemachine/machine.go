@@ -62,12 +62,15 @@ type Machine struct {
 	damage           atomic.Pointer[error] // Why the database needs a repair, or nil.
 	snapshotProgress atomic.Pointer[api.CatchUp]
 	snapshotCount    atomic.Int64
+	isRewound        atomic.Bool
 	verifications    verificationSet
 
 	// The fields below belong to the apply goroutine.
 	applied raft.Base
 	view    *membership.View // The decoded applied.View.
 	batch   batch
+	// rewoundFrom is the highest index that was applied before a snapshot was installed.
+	rewoundFrom raft.Index
 }
 
 // Open opens the database in options.DataDirectory and reconciles it with the log of source.
@@ -83,9 +86,13 @@ func Open(source *replicator.Replicator, options Options) (*Machine, error) {
 		err = errors.Join(fmt.Errorf("the database is missing and the log starts after index %d", baseIndex), m.Store.Damage())
 	}
 	if errors.Is(err, raft.ErrForeignSnapshot) {
+		if m.isRecoveryCheckpoint() {
+			return nil, errors.Join(ErrRecoveryInterrupted, m.Close())
+		}
 		if err := m.setAside(); err != nil {
 			return nil, err
 		}
+		source.Update(func(core *replica.Replica) { core.SetDatabaseUsable(true) })
 		return Open(source, options)
 	}
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"syscall"
 	"time"
 
 	"quorate/api"
@@ -23,6 +24,21 @@ const (
 func newUnrepairableError(cause error) error {
 	return fmt.Errorf("a standalone node has no peer to repair from; restore a backup into an empty data directory: %w", cause)
 }
+
+// isDamage reports whether err means that stored data is corrupt or unreadable.
+func isDamage(err error) bool {
+	return errors.Is(err, storage.ErrCorrupt) || errors.Is(err, syscall.EIO) && !errors.Is(err, storage.ErrWriteFailed)
+}
+
+// ReportFailure schedules a repair if err, the local failure of a read, is damage.
+func (m *Machine) ReportFailure(err error) {
+	if isDamage(err) {
+		m.reportDamage(err)
+	}
+}
+
+// IsRewound reports whether a repair has left the database older than it once was.
+func (m *Machine) IsRewound() bool { return m.isRewound.Load() }
 
 // reportDamage schedules a repair. It does not block.
 func (m *Machine) reportDamage(cause error) {
@@ -119,6 +135,8 @@ func (m *Machine) validateSnapshot(description storage.Description) error {
 // adoptSnapshot continues from the snapshot that the store has just installed.
 func (m *Machine) adoptSnapshot() error {
 	m.snapshotCount.Add(1)
+	m.rewoundFrom = max(m.rewoundFrom, m.applied.Index)
+	m.isRewound.Store(m.Store.LastCheckpoint().Index < uint64(m.rewoundFrom))
 	m.damage.Store(nil)
 	if err := errors.Join(m.loadCheckpointPosition(), m.Engine.Reload()); err != nil {
 		return err

@@ -1,0 +1,44 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"testing"
+	"time"
+
+	"quorate/internal/query"
+)
+
+func TestBackupAndRestoreThroughFollowers(t *testing.T) {
+	cluster := startCluster(t)
+	leader, followers := cluster.waitUntilReady()
+	leader.executeSQL("INSERT INTO items VALUES (1, zeroblob(1500000)), (2, 'second')")
+	backup, size, err := followers[0].OpenBackup(t.Context())
+	requireNoError(t, err)
+	leader.executeSQL("DELETE FROM items")
+	image, err := io.ReadAll(backup)
+	requireNoError(t, backup.Close())
+	if err != nil || int64(len(image)) != size {
+		t.Fatalf("read %d bytes with error %v, expected %d", len(image), err, size)
+	}
+
+	requireClass(t, followers[1].Restore(t.Context(), bytes.NewReader(image), false), query.ClassInvalid)
+	leader.expectItemCount(0)
+	requireNoError(t, followers[1].Restore(t.Context(), bytes.NewReader(image), true))
+	leader.expectItemCount(2)
+	cluster.expectConsistency()
+}
+
+func TestLaggingFollowerServesNoOutdatedBackup(t *testing.T) {
+	leader, followers := startCluster(t).waitUntilReady()
+	followers[0].restartWithStalledApplier()
+	leader.executeSQL("INSERT INTO items DEFAULT VALUES")
+	followers[0].expectItemCount(1)
+	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+	defer cancel()
+	if backup, _, err := followers[0].OpenBackup(ctx); err == nil {
+		backup.Close()
+		t.Fatal("a follower without the acknowledged write served a backup")
+	}
+}

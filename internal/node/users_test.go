@@ -1,0 +1,89 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"quorate/api"
+	"quorate/internal/forward"
+	"quorate/internal/query"
+	"quorate/internal/replicator"
+)
+
+const testPassword = "a long test password"
+
+var administrator = api.User{Name: "administrator", Role: api.RoleAdmin}
+
+func (n *testNode) putUser(user api.User, password string) error {
+	return retryUnavailable(n.t, func() error { return n.PutUser(n.t.Context(), user, password) })
+}
+
+func TestUsersReplicateAndKeepAnAdministrator(t *testing.T) {
+	cluster := startCluster(t)
+	_, followers := cluster.waitUntilReady()
+	n, reader := followers[0], api.User{Name: "reader", Role: api.RoleRead}
+	requireClass(t, n.putUser(reader, testPassword), query.ClassInvalid)
+	requireNoError(t, n.putUser(administrator, testPassword))
+	requireClass(t, n.putUser(reader, ""), query.ClassInvalid)
+	requireNoError(t, n.putUser(reader, testPassword))
+	requireClass(t, n.putUser(api.User{Name: "two words", Role: api.RoleRead}, testPassword), query.ClassInvalid)
+	requireClass(t, n.putUser(api.User{Name: administrator.Name, Role: api.RoleWrite}, ""), query.ClassInvalid)
+	requireClass(t, n.DeleteUser(t.Context(), administrator.Name), query.ClassInvalid)
+	for _, member := range cluster {
+		waitUntil(t, "the member has both users", func() bool {
+			return member.RequiresAuthentication() && slices.Equal(member.listLocalUsers(), []api.User{administrator, reader})
+		})
+	}
+}
+
+func TestLaggingVoterForwardsOnlyWhileItsUsersAreCurrent(t *testing.T) {
+	leader, followers := startCluster(t).waitUntilReady()
+	lagging := followers[0]
+	lagging.stop()
+	leader.executeSQL("INSERT INTO items DEFAULT VALUES")
+	resumeApplier := lagging.restartWithStalledApplier()
+	lagging.expectItemCount(1)
+
+	requireNoError(t, leader.putUser(administrator, testPassword))
+	waitUntil(t, "a report follows the change", func() bool { return !lagging.leaderReport.Load().hasSameUsers })
+	if lagging.RequiresAuthentication() {
+		t.Fatal("the stalled applier has applied the user")
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+	defer cancel()
+	_, err := lagging.Execute(ctx, newRequest("DELETE FROM items"), &query.Collector{})
+	requireClass(t, err, query.ClassUnavailable)
+
+	resumeApplier()
+	lagging.expectItemCount(1)
+}
+
+func TestHeldRequestIsRefusedIfTheUsersChange(t *testing.T) {
+	n := startStandalone(t)
+	requireNoError(t, n.putUser(administrator, testPassword))
+	attemptCount := 0
+	err := n.route(t.Context(), func(*replicator.State, *forward.Client) (bool, error) {
+		if attemptCount++; attemptCount == 2 {
+			requireNoError(t, n.putUser(administrator, "another test password"))
+		}
+		return true, errNoLeader
+	})
+	if !errors.Is(err, errNeedsLogin) || attemptCount != 2 {
+		t.Fatalf("error = %v after %d attempts, expected %v after 2", err, attemptCount, errNeedsLogin)
+	}
+}
+
+func TestInitialPasswordEndsWithItsUser(t *testing.T) {
+	n := newTestNode(t, "n1")
+	n.settings.AdminPassword = testPassword
+	n.start()
+	waitUntil(t, "the initial user exists", n.hasUsers)
+	requireNoError(t, n.putUser(administrator, testPassword))
+	requireNoError(t, n.DeleteUser(t.Context(), api.DefaultUser))
+	if _, found := n.GetCredential(api.DefaultUser); found {
+		t.Fatalf("deleted user %q still has a credential", api.DefaultUser)
+	}
+}

@@ -1,0 +1,34 @@
+package replicator
+
+import "testing"
+
+func TestThrottleDecaysToItsFloorAndEndsAtOnce(t *testing.T) {
+	const offeredCount = 100
+	var limiter throttle
+	for _, phase := range []struct {
+		tickCount          int
+		shouldThrottle     bool
+		minCount, maxCount int // The admissions in the last tick.
+	}{
+		{2000, false, 100, 100},
+		{1, true, 99, 100},
+		{700, true, 45, 55},
+		{10000, true, 25, 26},
+		{1, false, 100, 100},
+	} {
+		for range phase.tickCount {
+			limiter.tick(phase.shouldThrottle)
+			limiter.admittedCount = min(offeredCount, limiter.getAllowance())
+		}
+		if actual := limiter.admittedCount; actual < phase.minCount || actual > phase.maxCount {
+			t.Fatalf("phase %+v admitted %d proposals in its last tick", phase, actual)
+		}
+	}
+}
+
+func TestThrottleAdmitsWritesAfterAnIdlePeriod(t *testing.T) {
+	var limiter throttle
+	if limiter.tick(true); limiter.getAllowance() < 1 {
+		t.Fatalf("allowance = %d, expected at least 1", limiter.getAllowance())
+	}
+}
