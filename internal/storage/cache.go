@@ -73,6 +73,8 @@ func newCache(cacheBytes int64) (*cache, error) {
 	if err != nil {
 		return nil, fmt.Errorf("map page cache of %d bytes: %w", cacheBytes, err)
 	}
+	// Huge pages also shorten a failover: Linux unmaps a killed process before it resets its sockets.
+	_ = unix.Madvise(arena, unix.MADV_HUGEPAGE) // It is only advice.
 	bucketBits := bits.Len(uint(capacity))
 	c := &cache{
 		arena:       arena,
