@@ -10,6 +10,8 @@ The simulator drives the production `replica`, `identity` and `raftlog` packages
 
 A seed costs about 19 ms of CPU (measured with a 15 s fault phase on a busy 2-core machine). The first 12,000 seeds made 58,710 disk losses, 108,677 elections, 26,500 cold starts and 44,931 snapshots.
 
+On 32 cores, 100,000 seeds took 70 s at commit 188a7fc. Of these, 18 failed: 3 early promotions and 15 failures to recover, and no lost commit or stale read.
+
 ## Bugs in the product
 
 Seeds reproduce only on the code before the fix.
@@ -21,6 +23,7 @@ Seeds reproduce only on the code before the fix.
 | Seeds 2422, 3308, 3753, 9054, 9665 | A learner was promoted without the entry that admitted it | Lag is measured against the leader's applied index, so while that stands still a learner that receives nothing looks caught up | Promotion also needs the current view on the learner's disk. We first blamed the check and weakened it (8a5f952); the original check is back |
 | Seed 14971 | A cold leader neither committed nor stepped down | A row's incumbent answered once and died. Its old answer overrode the consent of the slot's stand-in, so an additional answer could destroy a quorum. The property test missed it because its reference had the same misreading | The cold quorum is monotonic, and binding skips an incumbent that has gone silent (33f7923) |
 | Seed 25427 | A wiped node never found the cluster | It sat at the only join address still in use, and its row named a dead clone's address | While a member is silent, the leader advertises itself to the join addresses |
+| Seeds 86024, 91403, 96719 | An interrupted bootstrap never finished | Only a mismatched process held entry 1. It could not campaign, and it objected to the empty ones, which had no view in which to justify an adoption | An empty process adopts an unfinished bootstrap |
 | Failover script, seeds 66, 288 | A second election after a kill | A pre-vote granted right after a vote | `failover.md` |
 | The report of seed 11923 | A node's status listed itself as missing | The diagnosis read the answers of a probe that had just been reset | It uses the last probe that had time to be answered |
 

@@ -22,7 +22,7 @@ func (c *Core) findAdoptionSource() *membership.Process {
 		answer := c.campaign.findAnswer(incarnation)
 		return answer != nil && (answer.IsGranted || answer.IsAdoptable)
 	}
-	if !c.log.latestView().HasQuorum(c.selectRoster(), wouldGrant) {
+	if view := c.log.latestView(); view.Index > 0 && !view.HasQuorum(c.selectRoster(), wouldGrant) {
 		return nil
 	}
 	return answers[offset].Process

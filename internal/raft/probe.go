@@ -83,9 +83,11 @@ func (c *Core) handleProbeReply(message *Message) {
 	for _, address := range message.Addresses {
 		c.addContact(address, false)
 	}
+	// An empty process adopts only an unfinished bootstrap. Otherwise it waits for a leader.
+	mayAdopt := c.log.last.Index > 0 || !message.IsClusterCommitted
 	c.campaign.recordAnswer(Answer{
 		Process: message.From, IsGranted: message.IsGranted,
-		IsAdoptable: message.CannotLead && message.Last.IsNewerThan(c.log.last),
+		IsAdoptable: mayAdopt && message.CannotLead && message.Last.IsNewerThan(c.log.last),
 	})
 	if message.BootstrapDigest != 0 && message.BootstrapDigest == c.computeBootstrapDigest() {
 		c.recordJoinProcess(message.Route, message.From)

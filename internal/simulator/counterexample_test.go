@@ -25,6 +25,7 @@ var counterexamples = []scenario{
 	{"bootstrap on a majority", 3, runBootstrapOnMajority},
 	{"image of an abandoned bootstrap", 3, runAbandonedBootstrapImage},
 	{"wipe at the last valid join address", 3, runWipeAtLastJoinAddress},
+	{"first view only on a rolled-back disk", 3, runFirstViewOnRolledBackDisk},
 	{"replayed votes", 3, runReplayedVotes},
 	{"vote across a restart", 3, runVoteAcrossRestart},
 	{"followers reboot under a leader", 3, runFollowerReboots},
@@ -230,14 +231,26 @@ func runBootstrapOnMajority(s *script, _, _, _ *host) {
 	fresh.restoreFullStrength()
 }
 
-func runAbandonedBootstrapImage(s *script, _, _, _ *host) {
+// interruptBootstrap starts another cluster and returns when only creator has stored its first view.
+func (s *script) interruptBootstrap() (fresh *script, creator *host) {
 	s.connectOnly()
-	fresh := &script{s.addCluster("fresh", 3, true)}
+	fresh = &script{s.addCluster("fresh", 3, true)}
 	held := fresh.holdPackets(func(sent *packet) bool { return len(sent.Message.Entries) > 0 })
 	fresh.startAll()
 	fresh.waitUntil("a first view", func() bool { return len(*held) > 0 })
 	fresh.runFor(10 * time.Millisecond)
-	creator := (*held)[0].source
+	return fresh, (*held)[0].source
+}
+
+func runFirstViewOnRolledBackDisk(s *script, _, _, _ *host) {
+	fresh, creator := s.interruptBootstrap()
+	fresh.expectTrue(creator.process.store.EraseLineage("rollback") == nil, "the lineage to be erased")
+	creator.killProcess()
+	fresh.restoreFullStrength()
+}
+
+func runAbandonedBootstrapImage(s *script, _, _, _ *host) {
+	fresh, creator := s.interruptBootstrap()
 	image := creator.takeImage()
 	creator.wipeDisk()
 	fresh.restoreFullStrength()
