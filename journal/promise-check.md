@@ -1,0 +1,48 @@
+# Independent promise check
+
+This check is model-written, by a model that wrote the log, the identity store and the harness, but not the consensus core, the node, the engine or the protocol adapters. It is therefore not independent for `raftlog` and `identity`.
+
+## Promises
+
+| Promise | Checked by |
+|---|---|
+| An acknowledged write survives any minority of crashes, wipes and replacements | Final reads of registers and lists; per-client counters; final balances |
+| Reads are linearizable | porcupine; real-time edges between transactions |
+| Transactions are atomic, strictly serializable and see their own writes | Dependency graph of list transactions, in all three ways of sending them |
+| "Not executed" never takes effect | Final reads, 10 s later |
+| A retry under an idempotency key runs once | The counter that each transfer returns |
+| The view lists each identity once; a mismatched process never serves | View samples around reads by identified processes |
+| A mismatched process never counts toward a quorum | Only its effect is visible from outside: a majority with a wiped or restored member must serve nothing |
+| Membership changes work when repeated or concurrent | The view after each acknowledged change |
+| Replicas are equal | Digests after each round |
+| The cluster repairs itself | Full strength after each round; no unexplained exit |
+| Any three nodes serve after all are killed; a rolling restart fails no retried request; old members cannot affect a recovered cluster | `test/cluster` |
+
+Not checked here: loss of unsynced writes in a real power failure, TLS and users, latency targets, and the lag of a learner at its promotion.
+
+## Why two history checkers
+
+porcupine's search doubles with each unanswered write, and faults produce many. Written values are unique, so an unanswered write that nobody observed can be left out. Multi-key transactions cannot be split by key at all. They append to lists instead, whose final values give the version order, and the check is a cycle search in a graph of linear size.
+
+## Can the checks fail?
+
+Each checker rejects small bad histories in unit tests. Five defects were also compiled into a throwaway server:
+
+| Defect | Detected after | By |
+|---|---|---|
+| Followers read locally | 6 s | Ledger counter |
+| Idempotency keys are ignored | 3 s | Ledger counter |
+| The leader reads without confirming its quorum | 44 s | porcupine |
+| The continuity token is ignored | 3 s | The restored-majority test |
+| Unknown outcomes are reported as not executed | Missed in 67 rounds; then 117 s | List checker |
+
+The miss was a gap in the harness. Outages mostly ended, and clients gave up, before a deposed leader abandoned its proposals, so clients hardly ever saw the server's own errors. Now a quarter of the outages last 3.5 s longer, and half of the clients wait 10 s.
+
+## Findings
+
+1. **A standalone node lost acknowledged writes silently.** Found by reading, and confirmed with one flipped log byte: the node erased its lineage, elected itself and served 0 of 5 rows. In a cluster the erasure makes the node a learner, but a single node is its own quorum. Fixed: it refuses to start without `--accept-data-loss`.
+2. **A repairing node rejected valid clients as unauthenticated.** Seeds 60 and 61 with `--faults corrupt-database,power-failure,kill`, three times in 189 flipped bytes. If the flip makes the user records unreadable, the node assumes that users exist and answers 401 or 28P01, which clients do not retry. No data is affected. Open: the answer should be "unavailable".
+
+## Runs
+
+On two shared cores, with 3, 4, 5 and 7 nodes and at most 300 transactions per second per cluster, 10 runs passed 315 rounds with 344 replacements. Four further runs ended at finding 2, and the last four of the 10 left `corrupt-database` out for that reason. No run showed a lost or duplicated write, a stale read or diverged replicas.
