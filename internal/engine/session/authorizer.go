@@ -46,6 +46,8 @@ type findings struct {
 	droppedTable string
 	// scopedPragma names a PRAGMA whose effect ends with the transaction.
 	scopedPragma string
+	// settingsTables lists the written tables that are named like those in which FTS5 stores settings.
+	settingsTables []string
 }
 
 // authorizer implements the policy of sqlite.Host. SQLite also calls it for the statements that
@@ -78,6 +80,9 @@ func (a *authorizer) Authorize(action sqlite.Action, first, second, database str
 	case sqlite.ActionInsert, sqlite.ActionUpdate, sqlite.ActionDelete:
 		if first == "sqlite_stat4" && action != sqlite.ActionDelete {
 			return a.deny("table sqlite_stat4 may not be modified: every connection loads it into memory")
+		}
+		if strings.HasSuffix(first, "_config") && !slices.Contains(a.findings.settingsTables, first) {
+			a.findings.settingsTables = append(a.findings.settingsTables, strings.Clone(first))
 		}
 		if strings.HasPrefix(first, "sqlite_stat") {
 			a.findings.traits |= TraitStateful | TraitChangesStatistics

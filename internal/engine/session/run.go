@@ -83,8 +83,7 @@ func (r *scriptRun) runStatement(statement *preparedStatement) error {
 	if err := r.binder.bind(statement); err != nil {
 		return err
 	}
-	s.host.findings.traits = statement.traits // Table-valued PRAGMAs add theirs when they run.
-	if err := r.deliverRows(statement); err != nil || statement.traits&(TraitWrites|traitCommit) == 0 {
+	if err := r.executeStatement(statement); err != nil || statement.traits&(TraitWrites|traitCommit) == 0 {
 		return err
 	}
 	if s.host.findings.traits&traitDependsOnBuild != 0 {
@@ -116,6 +115,21 @@ func (r *scriptRun) checkPermitted(statement *preparedStatement) error {
 		return ErrNeedsIsolation
 	}
 	return nil
+}
+
+// executeStatement also collects the findings of the statements that virtual tables compile meanwhile.
+func (r *scriptRun) executeStatement(statement *preparedStatement) error {
+	s := r.session
+	s.host.findings = statement.findings
+	err := r.deliverRows(statement)
+	// FTS5 keeps a changed setting in memory even after a rollback.
+	if len(s.host.findings.settingsTables) > len(statement.settingsTables) {
+		s.transaction.traits |= TraitStateful
+		if s.mode == ModeResident && !s.IsBroken() {
+			return ErrNeedsIsolation
+		}
+	}
+	return err
 }
 
 func (r *scriptRun) deliverRows(statement *preparedStatement) error {
