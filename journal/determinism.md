@@ -23,7 +23,7 @@ Since the deciding instance is reproducible, it can charge for anything: page ac
 | `hex(randomblob(1000000))` for each of its rows | 7.6 s |
 | A string that grows in each iteration | 2.7 s |
 
-14 s was too long, so the base limit is now 200 million. Operators on large values that stay in registers (`||`, comparisons) are still charged one step each, and SQLite has no hook for them.
+14 s was too long, so the base limit became 200 million. `engine-review.md` has the later changes to the limit and to the charges for large values.
 
 Schema changes take the same path, which also discards the in-memory order of new indexes and triggers, the loaded statistics and any PRAGMA. A schema change costs about 2 ms of CPU and the writer's page cache.
 

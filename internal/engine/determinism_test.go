@@ -142,7 +142,7 @@ func TestWorkLimitHasTheSameBoundaryOnWarmAndColdReplicas(t *testing.T) {
 	const setup = "CREATE TABLE t (a); INSERT INTO t SELECT randomblob(300) FROM generate_series(1, 2000)"
 	warm, cold := newTestNode(t, setup), newTestNode(t, setup)
 	for _, node := range []*testNode{warm, cold} {
-		node.limits.base.Work, node.limits.workPerPage = 200_000, 0
+		node.limits.base.Work, node.limits.base.BulkWork = 50_000, 0
 		requireNoError(t, node.Reload())
 	}
 	succeeding, failing := 1, 100_000

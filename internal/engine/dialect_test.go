@@ -56,6 +56,7 @@ func TestStatementsThatReachOutsideTheDatabaseAreRefused(t *testing.T) {
 		"PRAGMA foreign_keys = OFF":                                   "lasts for one transaction",
 		"UPDATE sqlite_schema SET sql = ''":                           "may not be modified",
 		"SELECT load_extension('x')":                                  "no such function",
+		"SELECT decimal_mul('1e9', '1e9')":                            "no such function",
 		"INSERT INTO t VALUES (SQLITE_VERSION())":                     "version",
 		"CREATE TABLE x (a DEFAULT (sqlite_version()))":               "version",
 		"INSERT INTO t SELECT * FROM pragma_compile_options":          "version",

@@ -38,34 +38,40 @@ type Options struct {
 // replicatedLimits decide the results of commands, so they must be equal on every replica. Only
 // tests use other values than defaultLimits.
 type replicatedLimits struct {
-	// base applies to a write transaction on an empty database.
+	// base applies to an empty write transaction on an empty database.
 	base        sqlite.Limits
-	workPerPage int64
 	idempotency idempotency.Layout
 }
 
-const commitMemoryBytes = 128 << 20
+const (
+	commitMemoryBytes = 128 << 20
+	// workPerInputByte covers a bulk load, which accesses few existing pages.
+	workPerInputByte = 16
+)
 
 var defaultLimits = replicatedLimits{
-	base:        sqlite.Limits{Work: 200_000_000, GrowthBytes: 1 << 30},
-	workPerPage: 16_384,
+	base:        sqlite.Limits{Work: 50_000_000, BulkWork: 150_000_000, WorkPerPage: 16_384, GrowthBytes: 1 << 30},
 	idempotency: newIdempotencyLayout(1<<21, 128<<20),
 }
 
-// getWriteLimits returns the limits of one write transaction on a database of pageCount pages.
-func (l *replicatedLimits) getWriteLimits(pageCount uint32) sqlite.Limits {
-	return sqlite.Limits{
-		Work:        l.base.Work + int64(pageCount)*l.workPerPage,
-		GrowthBytes: l.base.GrowthBytes + 2*int64(pageCount)*storage.PageSize,
-
-		ReservedMemoryBytes: commitMemoryBytes,
+// getWriteLimits returns the limits of a transaction of statements on a database of pageCount pages.
+func (l *replicatedLimits) getWriteLimits(statements []query.Statement, pageCount uint32) sqlite.Limits {
+	limits := l.base
+	for index := range statements {
+		limits.Work += workPerInputByte * int64(estimateEncodedBytes(&statements[index]))
 	}
+	limits.GrowthBytes, limits.ReservedMemoryBytes = l.getGrowthLimit(pageCount), commitMemoryBytes
+	return limits
+}
+
+func (l *replicatedLimits) getGrowthLimit(pageCount uint32) int64 {
+	return l.base.GrowthBytes + 2*int64(pageCount)*storage.PageSize
 }
 
 // getResidentLimits returns limits so far below getWriteLimits that a transaction within them is
 // also within those, whatever the caches contained.
 func (l *replicatedLimits) getResidentLimits() sqlite.Limits {
-	return sqlite.Limits{Work: l.base.Work / 32, GrowthBytes: l.base.GrowthBytes / 8, ReservedMemoryBytes: commitMemoryBytes}
+	return sqlite.Limits{Work: l.base.Work / 8, GrowthBytes: l.base.GrowthBytes / 8, ReservedMemoryBytes: commitMemoryBytes}
 }
 
 var errClosed = query.NewError(query.ClassUnavailable, "the SQL engine is closed")

@@ -16,8 +16,7 @@ import (
 var (
 	testTime   = time.Date(2025, 3, 9, 8, 30, 0, 250e6, time.UTC)
 	testLimits = replicatedLimits{
-		base:        sqlite.Limits{Work: 4_000_000, GrowthBytes: 16 << 20},
-		workPerPage: 1024,
+		base:        sqlite.Limits{Work: 1_000_000, BulkWork: 3_000_000, WorkPerPage: 1024, GrowthBytes: 16 << 20},
 		idempotency: newIdempotencyLayout(64, 1<<20),
 	}
 )

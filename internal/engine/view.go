@@ -105,7 +105,7 @@ func (v *view) close() {
 
 // getReadLimits bounds the temporary files of a read. Only cancellation bounds its work.
 func (v *view) getReadLimits() sqlite.Limits {
-	return sqlite.Limits{Work: sqlite.NoLimits.Work, GrowthBytes: v.engine.limits.getWriteLimits(v.pages.pageCount).GrowthBytes}
+	return sqlite.Limits{Work: sqlite.NoLimits.Work, GrowthBytes: v.engine.limits.getGrowthLimit(v.pages.pageCount)}
 }
 
 // checkCanceled returns the reason to stop work on behalf of ctx, if there is one.

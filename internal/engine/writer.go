@@ -140,7 +140,8 @@ func (w *sqlWriter) attemptIsolated(unit *writeUnit, journal *sqlite.TemporaryFi
 	if err != nil {
 		return err
 	}
-	if err := w.attemptUnit(isolated, unit, w.engine.limits.getWriteLimits(w.pages.PageCount())); err != nil || unit.outcome.Error != nil {
+	limits := w.engine.limits.getWriteLimits(unit.command.request.Statements[unit.start:unit.end], w.pages.PageCount())
+	if err := w.attemptUnit(isolated, unit, limits); err != nil || unit.outcome.Error != nil {
 		unit.hasExceededLimit = isolated.WasInterrupted()
 		return err
 	}

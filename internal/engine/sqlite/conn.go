@@ -28,6 +28,7 @@ const (
 	CodeConstraintForeignKey = 787
 
 	codeOK        = 0
+	codeInterrupt = 9
 	codeIOError   = 10
 	codeNotFound  = 12
 	codeFull      = 13
@@ -106,8 +107,11 @@ func (c *Conn) start() (err error) {
 	const limitLength = 0
 	defer c.recoverTrap(&err, debug.SetPanicOnFault(true))
 	c.module = wasm.New(&imports{Conn: c})
-	c.installByteMeters(c.getFunctionTable())
-	c.wrapPageCache(c.getFunctionTable())
+	table := c.getFunctionTable()
+	removeDecimalExtension(table)
+	c.replaceMathFunctions(table)
+	c.installByteMeters(table)
+	c.wrapPageCache(table)
 	c.module.X_initialize()
 	if err := c.replaceStack(); err != nil {
 		return err

@@ -2,6 +2,7 @@ package sqlite
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"quorate/internal/query"
@@ -49,16 +50,49 @@ func TestSetCountersIsVisibleToSQL(t *testing.T) {
 func TestWorkIncludesBytesProcessed(t *testing.T) {
 	conn, _ := openTestConn(t)
 	storagetest.RequireNoError(t, conn.Execute("CREATE TABLE t AS SELECT zeroblob(3000) FROM generate_series(1, 400)"))
+	// A literal stays in its register, so no copy is charged.
+	repeatExpression := func(expression string) string {
+		return "SELECT " + strings.ReplaceAll(expression, "LARGE", "'"+strings.Repeat("0", 100000)+"'") + " FROM generate_series(1, 1000)"
+	}
+	const repeatedBytes = 100000 * 1000
 	for sql, expectedMinimum := range map[string]int64{
 		"SELECT typeof(randomblob(1000000))":          1000000 / allocatedBytesPerWork,
-		"SELECT length(zeroblob(1000000))":            1000000 / argumentBytesPerWork,
+		"SELECT abs(zeroblob(1000000))":               1000000 / argumentBytesPerWork,
 		"SELECT instr(zeroblob(9000), zeroblob(999))": 9000 * 999 / searchBytePairsPerWork,
 		"SELECT count(*) FROM t":                      400 * workPerPageAccess,
+
+		repeatExpression("count(value || 'x' || LARGE)"):                        repeatedBytes / allocatedBytesPerWork,
+		repeatExpression("count(iif(value, LARGE, '') = LARGE COLLATE BINARY)"): repeatedBytes / comparedBytesPerWork,
+		repeatExpression("count(iif(value, LARGE, '') = LARGE COLLATE NOCASE)"): repeatedBytes / argumentBytesPerWork,
+		repeatExpression("sum(LARGE)"):                                          repeatedBytes / argumentBytesPerWork,
+		repeatExpression("count(max(value, 0, LARGE))"):                         repeatedBytes / argumentBytesPerWork,
+
+		"SELECT format('%.*c', 100, 'a') REGEXP '(a?){400}b'": 100 * 800 * 800 / statePairsPerWork,
+
+		"SELECT json_patch('{}', json_group_object(value, 1)) FROM generate_series(1, 1000)": 1000 * 500 / memberPairsPerWork,
 	} {
 		conn.SetLimits(NoLimits)
 		if err := conn.Execute(sql); err != nil || conn.Work() < expectedMinimum {
-			t.Errorf("%s: work = %d with error %v, expected at least %d", sql, conn.Work(), err, expectedMinimum)
+			t.Errorf("%.80s: work = %d with error %v, expected at least %d", sql, conn.Work(), err, expectedMinimum)
 		}
+	}
+}
+
+func TestWorkExcludesBytesThatAreNotProcessed(t *testing.T) {
+	const sql = `SELECT length(zeroblob(6e7)), typeof(zeroblob(6e7)), octet_length(zeroblob(6e7)),
+		'user@example.org' REGEXP '^\w+@\w+\.(com|org)$'`
+	conn, _ := openTestConn(t)
+	conn.SetLimits(Limits{Work: 10_000})
+	storagetest.RequireNoError(t, conn.Execute(sql))
+}
+
+func TestWorkLimitEndsAStatementWithoutLoops(t *testing.T) {
+	const limit = 200_000
+	conn, _ := openTestConn(t)
+	conn.SetLimits(Limits{Work: limit})
+	err := conn.Execute("SELECT CASE" + strings.Repeat(" WHEN a || a IS NULL THEN 1", 500) + " END FROM (SELECT randomblob(1000000) AS a)")
+	if query.GetClass(err) != query.ClassLimit || conn.Work() > 2*limit {
+		t.Fatalf("work = %d with error %v, expected an exceeded limit near %d", conn.Work(), err, limit)
 	}
 }
 

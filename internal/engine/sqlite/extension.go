@@ -46,5 +46,12 @@ func (c *Conn) loadExtensions() error {
 			return err
 		}
 	}
+	c.replaceRankLogarithm(c.getFunctionTable())
 	return nil
+}
+
+// removeDecimalExtension keeps the decimal functions, which are not part of the SQLite library, from
+// being registered. decimal_mul('1e999999', '1e999999') takes 10^12 uninterruptible operations.
+func removeDecimalExtension(table functionTable) {
+	replaceFunction(table, "sqlite3_decimal_init", func(_, _, _ int32) int32 { return codeOK })
 }

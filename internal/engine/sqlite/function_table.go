@@ -15,27 +15,35 @@ type functionTable struct {
 	names     []string // The C name of each function.
 }
 
-var (
-	functionNames     []string
-	functionNamesOnce sync.Once
-)
+// namesByTableLength caches the names. Every instance loads the same extensions in the same order.
+var namesByTableLength sync.Map
 
 func (c *Conn) getFunctionTable() functionTable {
 	functions := *c.module.X__indirect_function_table()
-	functionNamesOnce.Do(func() {
-		functionNames = make([]string, len(functions))
-		for index, function := range functions {
-			if function != nil {
-				symbol := runtime.FuncForPC(reflect.ValueOf(function).Pointer()).Name()
-				_, functionNames[index], _ = strings.Cut(strings.TrimSuffix(symbol, "-fm"), "._")
-			}
+	names, found := namesByTableLength.Load(len(functions))
+	if !found {
+		names, _ = namesByTableLength.LoadOrStore(len(functions), findFunctionNames(functions))
+	}
+	return functionTable{functions: functions, names: names.([]string)}
+}
+
+func findFunctionNames(functions []any) []string {
+	names := make([]string, len(functions))
+	for index, function := range functions {
+		if function != nil {
+			symbol := runtime.FuncForPC(reflect.ValueOf(function).Pointer()).Name()
+			_, names[index], _ = strings.Cut(strings.TrimSuffix(symbol, "-fm"), "._")
 		}
-	})
-	return functionTable{functions: functions, names: functionNames}
+	}
+	return names
 }
 
 // wrapFunction replaces the named function. It panics if the table has none of that name and type.
 func wrapFunction[Function any](table functionTable, name string, wrap func(Function) Function) {
 	index := slices.Index(table.names, name)
 	table.functions[index] = wrap(table.functions[index].(Function))
+}
+
+func replaceFunction[Function any](table functionTable, name string, replacement Function) {
+	wrapFunction(table, name, func(Function) Function { return replacement })
 }

@@ -85,6 +85,10 @@ func (m *memory) readInt32(address int32) int32 {
 	return int32(binary.LittleEndian.Uint32(m.bytes[address:]))
 }
 
+func (m *memory) readInt64(address int32) int64 {
+	return int64(binary.LittleEndian.Uint64(m.bytes[address:]))
+}
+
 func (m *memory) writeInt32(address, value int32) {
 	binary.LittleEndian.PutUint32(m.bytes[address:], uint32(value))
 }

@@ -2,10 +2,9 @@ package sqlite
 
 import (
 	"math"
-	"slices"
-	"strings"
 
 	"quorate/internal/query"
+	"quorate/internal/storage"
 )
 
 // One unit of work is one instruction of SQLite's virtual machine. The other costs approximate the
@@ -19,12 +18,25 @@ const (
 	fileBytesPerWork       = 64
 	allocatedBytesPerWork  = 32
 	argumentBytesPerWork   = 16
-	searchBytePairsPerWork = 256
+	comparedBytesPerWork   = 256
+	searchBytePairsPerWork = 64
+	memberPairsPerWork     = 2
+	statePairsPerWork      = 32
+	workPerMathFunction    = 16
+
+	// A transaction that reaches either of these amounts receives Limits.BulkWork.
+	bulkPageCount   = 16
+	bulkMemoryBytes = 1 << 20
 )
 
 // Limits bounds the statements that run between two calls of SetLimits.
 type Limits struct {
+	// Work is the work limit, to which the next two fields add as the statements access data.
 	Work int64
+	// BulkWork is added once, at bulkPageCount pages or bulkMemoryBytes of new memory.
+	BulkWork int64
+	// WorkPerPage is added for the first read of each existing page, and for its first change.
+	WorkPerPage int64
 	// GrowthBytes limits the growth of the database plus the size of the open temporary files.
 	GrowthBytes int64
 	// ReservedMemoryBytes is withheld from Config.MaxMemoryBytes, so that COMMIT or ROLLBACK has room.
@@ -40,11 +52,20 @@ type meter struct {
 	nextPoll     int64
 	growthBytes  int64
 	interruption *query.Error
+
+	initialMemoryBytes int
+	// wasPageRead is a bit set over the initial pages. It is empty if limits.WorkPerPage is 0.
+	wasPageRead []byte
+	// pageCount counts the first reads and the first changes of the initial pages.
+	pageCount int64
 }
 
 // SetLimits restarts the meter and clears any interruption.
 func (c *Conn) SetLimits(limits Limits) {
-	c.meter = meter{limits: limits, nextPoll: min(PollInterval, limits.Work)}
+	c.meter = meter{limits: limits, nextPoll: min(PollInterval, limits.Work), initialMemoryBytes: c.MemoryBytes()}
+	if limits.WorkPerPage > 0 {
+		c.meter.wasPageRead = make([]byte, c.config.Database.Size()/storage.PageSize/8+1)
+	}
 	c.memory.refusal, c.memory.reservedBytes = nil, limits.ReservedMemoryBytes
 }
 
@@ -61,13 +82,31 @@ func (c *Conn) chargeWork(work int64) {
 	}
 }
 
+// recordPageRead ignores repeated reads and new pages, of which an endless statement has any number.
+func (m *meter) recordPageRead(offset int64) {
+	number := offset / storage.PageSize
+	if index, mask := number/8, byte(1)<<(number%8); index < int64(len(m.wasPageRead)) && m.wasPageRead[index]&mask == 0 {
+		m.wasPageRead[index] |= mask
+		m.pageCount++
+	}
+}
+
+func (c *Conn) getWorkLimit() int64 {
+	m := &c.meter
+	limit := m.limits.Work + m.pageCount*m.limits.WorkPerPage
+	if m.pageCount >= bulkPageCount || c.MemoryBytes()-m.initialMemoryBytes >= bulkMemoryBytes {
+		limit += m.limits.BulkWork
+	}
+	return limit
+}
+
 func (c *Conn) checkLimits() {
 	m := &c.meter
 	m.nextPoll = m.work + PollInterval
 	switch {
 	case m.interruption != nil:
-	case m.work > m.limits.Work:
-		m.interruption = query.NewError(query.ClassLimit, "transaction exceeds the work limit of %d steps", m.limits.Work)
+	case m.work > c.getWorkLimit():
+		m.interruption = query.NewError(query.ClassLimit, "transaction exceeds the work limit of %d steps", c.getWorkLimit())
 	default:
 		m.interruption = c.config.Host.Poll()
 	}
@@ -89,45 +128,4 @@ func (c *Conn) chargeGrowth(growthBytes int64) bool {
 func (i *imports) Xgo_progress_handler(int32) int32 {
 	i.chargeWork(stepsPerProgressCall)
 	return toInt32(i.meter.interruption != nil)
-}
-
-// searchFunctions take time proportional to the product of the sizes of two arguments.
-var searchFunctions = []string{"instrFunc", "replaceFunc", "likeFunc", "trimFunc", "unhexFunc", "re_sql_func"}
-
-// installByteMeters charges for allocations and function arguments, because one instruction can
-// process a value of any size.
-func (c *Conn) installByteMeters(table functionTable) {
-	wrapFunction(table, "sqlite3MemMalloc", func(allocate func(int32) int32) func(int32) int32 {
-		return func(size int32) int32 {
-			c.chargeWork(int64(size / allocatedBytesPerWork))
-			return allocate(size)
-		}
-	})
-	for index, name := range table.names {
-		function, hasSignature := table.functions[index].(func(_, _, _ int32))
-		if isSearch := slices.Contains(searchFunctions, name); hasSignature && (isSearch || strings.HasSuffix(name, "Func")) {
-			table.functions[index] = c.meterFunction(function, isSearch)
-		}
-	}
-}
-
-// meterFunction charges for the first two arguments of a SQL function before it runs, because a
-// function cannot be interrupted.
-func (c *Conn) meterFunction(function func(_, _, _ int32), isSearch bool) func(_, _, _ int32) {
-	return func(context, argumentCount, arguments int32) {
-		var sizes [2]int64
-		for index := range min(argumentCount, 2) {
-			value := c.memory.readInt32(arguments + 4*index)
-			if kind := c.module.Xsqlite3_value_type(value); kind == typeText || kind == typeBlob {
-				sizes[index] = int64(c.module.Xsqlite3_value_bytes(value))
-			}
-		}
-		c.chargeWork((sizes[0] + sizes[1]) / argumentBytesPerWork)
-		if isSearch {
-			c.chargeWork(sizes[0] * sizes[1] / searchBytePairsPerWork)
-		}
-		if c.meter.interruption == nil {
-			function(context, argumentCount, arguments)
-		}
-	}
 }

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"io"
 	"slices"
+
+	"quorate/internal/storage"
 )
 
 const (
@@ -82,6 +84,9 @@ func (i *imports) Xgo_read(address, buffer, length int32, offset int64) int32 {
 	i.chargeWork(int64(length / fileBytesPerWork))
 	destination := i.memory.slice(buffer, length)
 	file := i.enterFile(address)
+	if len(i.meter.wasPageRead) > 0 && file == i.config.Database {
+		i.meter.recordPageRead(offset)
+	}
 	readCount, err := file.ReadAt(destination, offset)
 	if errors.Is(err, io.EOF) && offset+int64(length) > file.Size() {
 		clear(destination[readCount:])
@@ -97,6 +102,9 @@ func (i *imports) Xgo_write(address, buffer, length int32, offset int64) int32 {
 	if growth := offset + int64(length) - file.Size(); growth > 0 && file != i.config.Journal && !i.chargeGrowth(growth) {
 		i.leaveFile(nil)
 		return codeFull
+	}
+	if length == storage.PageSize && file == i.config.Journal { // SQLite journals each existing page once.
+		i.meter.pageCount++
 	}
 	_, err := file.WriteAt(i.memory.slice(buffer, length), offset)
 	return i.leaveFile(err)
