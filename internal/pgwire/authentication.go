@@ -71,8 +71,9 @@ func (c *connection) exchangeSASL(challenge pgproto3.BackendMessage) ([]byte, er
 	return body, err
 }
 
-// authorizeStatement reads the user's role anew, so that a change applies to open connections.
-func (c *connection) authorizeStatement(isWrite bool) error {
+// authorizeUser reads the user's role anew, so that a change applies to open connections. A client
+// controls the time between Execute and Sync, so it is called again when queued statements run.
+func (c *connection) authorizeUser(isWrite bool) error {
 	if c.server.node.RequiresAuthentication() {
 		requiredRole := api.RoleRead
 		if isWrite {
@@ -86,8 +87,12 @@ func (c *connection) authorizeStatement(isWrite bool) error {
 			return sqlstate.NewError(sqlstate.InsufficientPrivilege, "permission denied: user %q has role %q, the statement requires %q", c.user, credential.Role, requiredRole)
 		}
 	}
+	return nil
+}
+
+func (c *connection) authorizeStatement(isWrite bool) error {
 	if isWrite && c.settings.Current.IsReadOnly {
 		return sqlstate.NewError(sqlstate.ReadOnlyTransaction, "cannot write in a read-only transaction")
 	}
-	return nil
+	return c.authorizeUser(isWrite)
 }

@@ -44,6 +44,10 @@ func (c *connection) runQueue() error {
 	b := &c.batch
 	defer b.clearRequest()
 	c.queue.detachResponses(&c.output)
+	if err := c.authorizeUser(c.queue.hasWrite); err != nil {
+		c.discardQueue(0)
+		return err
+	}
 	if !c.queue.hasWrite && b.buildRequest(true) == nil {
 		if err := b.sendRequest(); !errors.Is(b.failure, errStaleSchema) {
 			return b.finishQueue(err)

@@ -73,7 +73,7 @@ var randomSteps = []string{
 	"Run INSERT INTO t VALUES ($1) <- 1", "Run INSERT INTO t VALUES (2) RETURNING id", "Run DELETE FROM t WHERE id < $1 <- 10",
 	"Run SELECT count(*) FROM t", "Run SELECT id FROM t WHERE id < $1 ORDER BY id <- 15",
 	"Run SET application_name = a", "Run SELECT set_config('application_name', 'b', true)", "Run SHOW application_name",
-	"Parse s SELECT id FROM t ORDER BY id", "Describe S s", "Close P p / Close S s",
+	"Parse s SELECT id FROM t ORDER BY id", "Describe S s", "Close S s",
 	"Bind - s / Describe P - / Execute -", "Bind - s / Execute - 2", "Bind p s / Execute p 1", "Bind p s / Execute p 1",
 	"Execute p 1", "Execute p", "Describe P p", "Close P p",
 	"Sync / Query BEGIN; INSERT INTO t VALUES (3); COMMIT", "Sync / Query ROLLBACK", "Sync / Query SELECT id FROM t ORDER BY id",

@@ -41,6 +41,9 @@ func (c *connection) runQueueInteractively() error {
 
 // acquireTransaction begins the interactive transaction, or makes the open one free for a call.
 func (c *connection) acquireTransaction() error {
+	if err := c.authorizeUser(c.transaction.hasWrite); err != nil {
+		return err
+	}
 	c.freshDescription = nil
 	if c.transaction.interactive != nil {
 		c.bufferActiveCursor()

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -92,6 +93,47 @@ func TestSecuredServerRequiresTLSPasswordAndRole(t *testing.T) {
 	requireCode(t, getStatementError(t, secondClient, "SELECT * FROM t"), "28000")
 }
 
+// demotingNode reports the role of its only user, and takes away the write role in Describe.
+type demotingNode struct {
+	*testNode
+	isDemoted atomic.Bool
+}
+
+func (n *demotingNode) Describe(ctx context.Context, sql string) (*query.Description, error) {
+	n.isDemoted.Store(true)
+	return n.testNode.Describe(ctx, sql)
+}
+
+func (n *demotingNode) RequiresAuthentication() bool { return n.isDemoted.Load() }
+
+func (n *demotingNode) GetCredential(string) (service.Credential, bool) {
+	return service.Credential{Role: api.RoleRead}, true
+}
+
+func TestRoleIsCheckedWhenQueuedWriteRuns(t *testing.T) {
+	for _, lines := range [][]string{{"Sync"}, {"Flush", "Flush", "Sync"}} {
+		_, url := startServer(t, &demotingNode{testNode: newTestNode(t)}, Options{})
+		frontend := connectFrontend(t, url)
+		for _, line := range append([]string{"Run PRAGMA user_version = 1", "Parse demote SELECT 1"}, lines...) {
+			sendLine(frontend, line)
+		}
+		const expected = "Parsed | Bound | ERROR 42501 | Ready I"
+		if actual := exchangeMessages(t, frontend, expected); actual != expected {
+			t.Errorf("%v: received %s, expected %s", lines, actual, expected)
+		}
+	}
+}
+
+func TestRoleIsCheckedAtCommit(t *testing.T) {
+	node := &demotingNode{testNode: newTestNode(t)}
+	_, url := startServer(t, node, Options{})
+	client := connectClient(t, url)
+	executeSQL(t, client, "BEGIN; CREATE TABLE t (id INTEGER)")
+	node.isDemoted.Store(true)
+	requireCode(t, getStatementError(t, client, "COMMIT"), "42501")
+	requireCode(t, getStatementError(t, client, "SELECT * FROM t"), "42P01")
+}
+
 func TestStartupParameters(t *testing.T) {
 	_, url := startServer(t, newTestNode(t), Options{})
 	requireCode(t, getConnectError(t, url+"_other"), "3D000")
@@ -108,6 +150,7 @@ func TestStartupParameters(t *testing.T) {
 func TestTargetSessionAttrsSelectsLeader(t *testing.T) {
 	node := newTestNode(t)
 	_, url := startServer(t, node, Options{})
+	client := connectClient(t, url)
 	for _, isFollower := range []bool{false, true} {
 		node.isFollower.Store(isFollower)
 		for attribute, acceptsFollower := range map[string]bool{"primary": false, "read-write": false, "standby": true} {
@@ -116,7 +159,10 @@ func TestTargetSessionAttrsSelectsLeader(t *testing.T) {
 			}
 		}
 	}
-	executeSQL(t, connectClient(t, url), "CREATE TABLE written_through_follower (id INTEGER)")
+	executeSQL(t, client, "CREATE TABLE written_through_follower (id INTEGER)")
+	if actual := client.PgConn().ParameterStatus("in_hot_standby"); actual != "on" {
+		t.Errorf("in_hot_standby = %q after the node became a follower, expected on", actual)
+	}
 }
 
 func TestRequestFailuresHaveDistinctCodes(t *testing.T) {

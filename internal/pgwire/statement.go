@@ -124,6 +124,9 @@ func (s *statement) getKnownPlan() *plan.Plan {
 }
 
 func (c *connection) buildPlan(template *plan.Template) (*plan.Plan, error) {
+	if err := c.authorizeUser(false); err != nil {
+		return nil, err
+	}
 	isInteractive := c.transaction.interactive != nil
 	if c.freshDescription != nil && !isInteractive {
 		if cached := template.GetPlan(c.freshDescription.SchemaVersion); cached != nil {

@@ -1,6 +1,8 @@
 package pgwire
 
 import (
+	"cmp"
+
 	"quorate/internal/pgwire/command"
 	"quorate/internal/pgwire/sqlstate"
 	"quorate/internal/pgwire/wire"
@@ -24,8 +26,8 @@ func (s transactionStatus) getIndicator() byte { return "ITE"[s] }
 // transaction is the state of the client's current transaction, implicit or explicit.
 type transaction struct {
 	status transactionStatus
-	// hasStatements and changesSchema cover the SQL statements that ran or are queued.
-	hasStatements, changesSchema bool
+	// hasStatements, hasWrite and changesSchema cover the SQL statements that ran or are queued.
+	hasStatements, hasWrite, changesSchema bool
 
 	// interactive is nil until results are needed before the end of the transaction.
 	interactive service.Transaction
@@ -60,6 +62,7 @@ func (c *connection) executeCommand(run *execution) error {
 		return err
 	}
 	c.transaction.hasStatements = true
+	c.transaction.hasWrite = c.transaction.hasWrite || run.IsWrite
 	c.transaction.changesSchema = c.transaction.changesSchema || run.ChangesSchema
 	if c.transaction.interactive != nil {
 		return c.runInteractively(run)
@@ -83,7 +86,10 @@ func (c *connection) commitTransaction() error {
 	}
 	if interactive := c.transaction.interactive; interactive != nil {
 		c.closeAllPortals()
-		if err = interactive.Commit(c.ctx, wire.AliasString(c.transaction.idempotencyKey)); err == nil {
+		if err = c.authorizeUser(c.transaction.hasWrite); err == nil {
+			err = interactive.Commit(c.ctx, wire.AliasString(c.transaction.idempotencyKey))
+		}
+		if err == nil {
 			c.transaction.conflictCount = 0
 		}
 	}
@@ -107,7 +113,8 @@ func (c *connection) endTransaction(isCommitted bool) {
 	if t.hasStatements || t.isKeyLocal || !isCommitted {
 		t.idempotencyKey = t.idempotencyKey[:0]
 	}
-	t.status, t.hasStatements, t.changesSchema, t.savepoints = statusIdle, false, false, nil
+	t.status, t.savepoints = statusIdle, nil
+	t.hasStatements, t.hasWrite, t.changesSchema = false, false, false
 	c.encoder.run = execution{}
 }
 
@@ -125,10 +132,14 @@ func (c *connection) releaseTransaction(isCommitted bool) {
 }
 
 // reportError aborts the transaction and sends err, after the results of the queued statements. If
-// one of those fails, its error is the earlier one and replaces err.
-func (c *connection) reportError(err error) {
-	if queueError := c.runQueueBeforeRollback(); queueError != nil {
-		err = queueError
+// one of those fails, its error is the earlier one and replaces err. A fatal error is returned instead.
+func (c *connection) reportError(err error) error {
+	if !sqlstate.ConvertError(err).IsFatal {
+		err = cmp.Or(c.runQueueBeforeRollback(), err)
+	}
+	failure := sqlstate.ConvertError(err)
+	if failure.IsFatal {
+		return failure
 	}
 	t := &c.transaction
 	if query.GetClass(err) == query.ClassConflict {
@@ -144,7 +155,8 @@ func (c *connection) reportError(err error) {
 		t.status, c.settings.Current = statusFailed, t.savepoints[len(t.savepoints)-1].settings
 	}
 	c.isSkipping, c.portals.undescribed = true, nil
-	c.output.buffer = wire.AppendError(c.output.buffer, sqlstate.ConvertError(err))
+	c.output.buffer = wire.AppendError(c.output.buffer, failure)
 	// A client may wait for this after a Flush, which is now skipped.
 	c.flushOutput()
+	return nil
 }

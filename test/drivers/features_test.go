@@ -31,6 +31,13 @@ func TestFeatures(t *testing.T) {
 		t.Run(role+"/million rows", func(t *testing.T) { checkMillionRows(t, cluster, node.PostgresURL(), 0) })
 		t.Run(role+"/million rows in a portal", func(t *testing.T) { checkMillionRows(t, cluster, node.PostgresURL(), 5000) })
 	}
+	t.Run("psql finds the leader", func(t *testing.T) {
+		requireInstallation(t, "psql", "--version")
+		connectionURL := getClusterURL(t, append(followers, leader), "read-write")
+		if actual, err := runCommand(t.Context(), "SELECT pg_is_in_recovery()", "psql", "-XAt", connectionURL); actual != "f\n" {
+			t.Errorf("pg_is_in_recovery() = %q with error %v, expected f", actual, err)
+		}
+	})
 	t.Run("psql catalog", func(t *testing.T) { checkPsqlCatalog(t, leader.PostgresURL()) })
 }
 

@@ -1,6 +1,6 @@
 // Package catalog translates the pg_catalog queries behind psql's \d, \dt, \dv, \di and \d NAME to
 // queries of SQLite's schema. It recognizes each by its first result columns, which psql reads by
-// index. The OID of a relation is its rowid in sqlite_schema.
+// index or, for foreign keys, by name. The OID of a relation is its rowid in sqlite_schema.
 package catalog
 
 import (
@@ -14,6 +14,11 @@ const (
 	relationKind = `CASE type WHEN 'table' THEN 'r' WHEN 'view' THEN 'v' WHEN 'index' THEN 'i' END`
 	nameFilter   = `name NOT GLOB 'sqlite_*' AND lower(name) GLOB lower({pattern}) ORDER BY name`
 	emptyResult  = `SELECT NULL WHERE 0`
+	foreignKeys  = `(
+		SELECT s.rowid AS source_oid, s.name AS ontable, k."table" AS target, s.name || '_fkey' || k.id AS conname,
+			'FOREIGN KEY (' || group_concat(k."from", ', ' ORDER BY k.seq) || ') REFERENCES ' || k."table" ||
+			coalesce('(' || group_concat(k."to", ', ' ORDER BY k.seq) || ')', '') AS condef
+		FROM sqlite_schema AS s, pragma_foreign_key_list(s.name) AS k WHERE s.type = 'table' GROUP BY s.name, k.id)`
 )
 
 var translations = []struct{ prefix, sql string }{
@@ -39,6 +44,11 @@ var translations = []struct{ prefix, sql string }{
 			FROM sqlite_schema AS s, pragma_index_list(s.name) AS i, pragma_index_info(i.name) AS c
 			WHERE s.rowid = {oid} AND i.origin <> 'pk' GROUP BY i.name
 		) ORDER BY is_primary DESC, index_name`},
+	{"SELECT true as sametable, conname,", `
+		SELECT 't' AS sametable, conname, condef, ontable FROM ` + foreignKeys + ` WHERE source_oid = {oid}`},
+	{"SELECT conname, conrelid::pg_catalog.regclass AS ontable,", `
+		SELECT conname, ontable, condef FROM ` + foreignKeys + `
+		WHERE target = (SELECT name FROM sqlite_schema WHERE rowid = {oid}) COLLATE NOCASE`},
 	{"SELECT pg_catalog.pg_get_viewdef(", `SELECT sql FROM sqlite_schema WHERE rowid = {oid}`},
 	// SQLite has no policies, statistics objects, publications or inheritance.
 	{"SELECT pol.polname,", emptyResult},

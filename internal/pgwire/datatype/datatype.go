@@ -100,7 +100,7 @@ var declaredTypeRules = []struct {
 	oid      OID
 }{
 	{"int", Int8}, {"text", Text}, {"char", Text}, {"clob", Text}, {"blob", Bytea},
-	{"real", Float8}, {"floa", Float8}, {"doub", Float8},
+	{"real", Float8}, {"floa", Float8}, {"doub", Float8}, //nolint:misspell // SQLite matches this prefix.
 	{"bool", Bool}, {"bytea", Bytea}, {"binary", Bytea}, {"serial", Int8}, {"json", JSON},
 	{"timestamptz", Timestamptz}, {"timestamp with time zone", Timestamptz}, {"datetime", Timestamptz},
 	{"timestamp", Timestamp}, {"date", Date}, {"numeric", Numeric}, {"decimal", Numeric},

@@ -23,7 +23,7 @@ const (
 const ServerVersion = "16.0 (Quorate)"
 
 type definition struct {
-	// reportedName is the spelling in ParameterStatus messages, or "" if the setting has none.
+	// reportedName is the spelling in ParameterStatus messages, or "" if SET causes none.
 	reportedName string
 	defaultValue string
 	// normalize validates a new value and returns its stored form. It is nil for a constant.
@@ -37,7 +37,7 @@ var definitions = map[string]definition{
 	idleTransactionTimeout:     {"", "0", normalizeDuration},
 	"application_name":         {"application_name", "", keepValue},
 
-	inHotStandby:            {inHotStandby, "", nil},
+	inHotStandby:            {"", "", nil},
 	"server_version":        {"server_version", ServerVersion, nil},
 	"server_version_num":    {"", "160000", nil},
 	"server_encoding":       {"server_encoding", "UTF8", nil},

@@ -58,6 +58,7 @@ type Settings struct {
 	// the client was last told, or nil.
 	initial, committed, reported *Snapshot
 	isLeader                     func() bool
+	isReportedLeader             bool
 }
 
 // New returns the settings for the parameters of a startup message, without user and database.
@@ -182,6 +183,10 @@ func (s *Settings) EndTransaction(isCommitted bool) {
 
 // ReportChanges calls report for each setting that is due in a ParameterStatus message.
 func (s *Settings) ReportChanges(report func(name, value string)) {
+	if isLeader := s.isLeader(); s.reported == nil || isLeader != s.isReportedLeader {
+		s.isReportedLeader = isLeader
+		report(inHotStandby, formatBool(!isLeader))
+	}
 	if s.reported == s.Current {
 		return
 	}
