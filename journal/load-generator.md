@@ -40,3 +40,4 @@ Copying a 2 GB image would take about 9 s of the 218 MB/s disk that all nodes sh
 
 - The launcher trusted whatever answered `/status` at a node's address. With an unrelated standalone node on the first address, `quorate dev` reported a ready cluster while its own node kept exiting, and my next commands, a full benchmark among them, went to that other node. It is the address-reuse error that the database exists to prevent. A host's ports must now be free when it is allocated (`TestHostWithAnotherServerIsRefused`).
 - The demo sent 2,000 requests/s. When other work left it 0.65 of a core, a third of its requests timed out, and it still ended in a bare "PASS". It now sends 1,000/s, and the verdict is preceded by the number of failed requests.
+- After a standby took over, the restarted victim was not a voter, so waiting for full strength did not wait for it, and the replica comparison could find its port still closed. A trial now ends when every node is a ready voter or a standby.

@@ -26,7 +26,8 @@ func (s *system) startQuorate(ctx context.Context) (err error) {
 	return s.connectQuorate(ctx, s.cluster.GetClientOptions())
 }
 
-// restoreFullStrength resumes or starts each local node and waits until all voters are ready.
+// restoreFullStrength resumes or starts each local node and waits until each is a ready voter or
+// a standby.
 func (s *system) restoreFullStrength(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, s.options.RecoveryTimeout)
 	defer cancel()
@@ -36,7 +37,24 @@ func (s *system) restoreFullStrength(ctx context.Context) error {
 	if err := s.cluster.StartNodes(); err != nil {
 		return err
 	}
-	return s.cluster.WaitForFullStrength(ctx)
+	err := s.cluster.WaitForFullStrength(ctx)
+	if err == nil {
+		err = s.waitForEachNode(ctx, func(status api.Status) bool { return status.Ready || isStandby(status) })
+	}
+	return err
+}
+
+func isStandby(status api.Status) bool {
+	return status.CatchUp != nil && status.CatchUp.Phase == api.PhaseStandby
+}
+
+func (s *system) waitForEachNode(ctx context.Context, condition func(api.Status) bool) error {
+	for _, node := range s.cluster.Nodes() {
+		if _, err := node.WaitForStatus(ctx, condition); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *system) connectQuorate(ctx context.Context, options client.Options) (err error) {
@@ -67,10 +85,8 @@ func (s *system) connectQuorate(ctx context.Context, options client.Options) (er
 
 func (s *system) waitForQuorateReplicas(ctx context.Context) error {
 	leaderStatus, err := s.client.GetStatus(ctx)
-	for _, node := range s.cluster.Nodes() {
-		if err == nil {
-			_, err = node.WaitForStatus(ctx, func(status api.Status) bool { return status.Ready && status.AppliedIndex >= leaderStatus.CommitIndex })
-		}
+	if err != nil {
+		return err
 	}
-	return err
+	return s.waitForEachNode(ctx, func(status api.Status) bool { return status.Ready && status.AppliedIndex >= leaderStatus.CommitIndex })
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 
-	"quorate/api"
 	"quorate/internal/localcluster"
 )
 
@@ -89,7 +88,7 @@ func (t *trialRun) waitForStandby(ctx context.Context) (err error) {
 		}
 	}
 	if err = t.standby.Start(); err == nil {
-		_, err = t.standby.WaitForStatus(ctx, func(status api.Status) bool { return status.CatchUp != nil && status.CatchUp.Phase == api.PhaseStandby })
+		_, err = t.standby.WaitForStatus(ctx, isStandby)
 	}
 	return err
 }
