@@ -50,6 +50,8 @@ var translations = []struct{ prefix, sql string }{
 		SELECT conname, ontable, condef FROM ` + foreignKeys + `
 		WHERE target = (SELECT name FROM sqlite_schema WHERE rowid = {oid}) COLLATE NOCASE`},
 	{"SELECT pg_catalog.pg_get_viewdef(", `SELECT sql FROM sqlite_schema WHERE rowid = {oid}`},
+	// The column list already shows the NOT NULL constraints.
+	{"SELECT c.conname, a.attname, c.connoinherit,", emptyResult},
 	// SQLite has no policies, statistics objects, publications or inheritance.
 	{"SELECT pol.polname,", emptyResult},
 	{"SELECT oid, stxrelid::pg_catalog.regclass,", emptyResult},
