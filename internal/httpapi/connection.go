@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"quorate/internal/eventloop"
 )
 
 // The low bits of connection.activity.
@@ -27,7 +27,7 @@ const lingerTimeout = time.Second
 // can enforce timeouts and no request touches a timer.
 type connection struct {
 	net.Conn // Hides the methods of socket that would bypass Read and Write.
-	socket   *net.TCPConn
+	socket   *eventloop.Conn
 	set      *connectionSet
 	// isSurplus marks a connection beyond the limit, which gets one refusal.
 	isSurplus bool
@@ -92,15 +92,4 @@ func (c *connection) Close() error {
 func (c *connection) abort() {
 	c.cancel()
 	c.socket.Close()
-}
-
-// hasClientClosed reads nothing from the socket.
-func (c *connection) hasClientClosed() bool {
-	readyCount := 0
-	if raw, err := c.socket.SyscallConn(); err == nil {
-		_ = raw.Control(func(descriptor uintptr) {
-			readyCount, _ = unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLRDHUP}}, 0)
-		})
-	}
-	return readyCount > 0
 }

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"quorate/internal/eventloop"
 )
 
 const (
@@ -33,7 +35,7 @@ func newConnectionSet(limit int) *connectionSet {
 }
 
 // add returns nil if there is no room for socket.
-func (s *connectionSet) add(socket *net.TCPConn) *connection {
+func (s *connectionSet) add(socket *eventloop.Conn) *connection {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	added := &connection{Conn: socket, socket: socket, set: s, isSurplus: len(s.connections)-s.surplusCount >= s.limit}
@@ -43,7 +45,7 @@ func (s *connectionSet) add(socket *net.TCPConn) *connection {
 		}
 		s.surplusCount++
 	}
-	added.context, added.cancel = context.WithCancel(context.Background())
+	added.context, added.cancel = context.WithCancel(socket.Context())
 	s.connections[added] = struct{}{}
 	return added
 }
@@ -95,7 +97,7 @@ func (s *connectionSet) sweep(elapsed time.Duration) {
 		case activity&phaseMask == phaseWriting:
 			return candidate.stalledTime >= writeTimeout
 		default:
-			return candidate.hasClientClosed()
+			return candidate.socket.HasPeerClosed()
 		}
 	})
 }
@@ -116,10 +118,11 @@ func (l *trackingListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		socket, isTCP := accepted.(*net.TCPConn)
+		tcpSocket, isTCP := accepted.(*net.TCPConn)
 		if !isTCP {
 			return nil, errors.Join(fmt.Errorf("accepted a %T, expected a TCP connection", accepted), accepted.Close())
 		}
+		socket := eventloop.NewConn(tcpSocket)
 		if added := l.connections.add(socket); added != nil {
 			return added, nil
 		}

@@ -45,6 +45,8 @@ func (c *coroutine) terminate() {
 
 func stopCoroutineOnClose(accepted net.Conn, state fasthttp.ConnState) {
 	if state == fasthttp.StateClosed {
-		getConnection(accepted).coroutine.terminate()
+		closed := getConnection(accepted)
+		closed.coroutine.terminate()
+		closed.socket.Detach()
 	}
 }

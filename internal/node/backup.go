@@ -52,7 +52,7 @@ func (n *Node) waitForPublication(ctx context.Context, minimumIndex uint64) (uin
 	if err != nil {
 		return 0, err
 	}
-	return index, n.confirmRead(state)
+	return index, n.confirmRead(ctx, state)
 }
 
 // waitForLeaderState returns once the local database holds every write acknowledged before the call.

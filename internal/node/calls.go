@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 
+	"quorate/internal/eventloop"
 	"quorate/internal/forward"
 	"quorate/internal/query"
 	"quorate/internal/replicator"
@@ -49,10 +50,11 @@ func registerLeaderMethod[Request, Response any](
 	name string, route routingPolicy, handle func(*Node, context.Context, Request) (Response, error),
 ) func(*router, context.Context, Request) (Response, error) {
 	call := func(r *router, ctx context.Context, request Request) (response Response, err error) {
+		ctx = eventloop.Detach(ctx)
 		err = route(r, ctx, func(state *replicator.State, leader *forward.Client) (_ bool, err error) {
 			if leader != nil {
 				err = leader.Call(ctx, name, request, &response)
-			} else if err = r.node.confirmRead(state); err == nil {
+			} else if err = r.node.confirmRead(ctx, state); err == nil {
 				response, err = handle(r.node, ctx, request)
 			}
 			return true, err

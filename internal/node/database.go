@@ -70,7 +70,7 @@ func (r *router) Query(ctx context.Context, request *query.Request, results quer
 	err := r.route(ctx, func(state *replicator.State, leader *forward.Client) (_ bool, err error) {
 		if guarded.term = 0; leader != nil {
 			err = leader.Query(ctx, request, guarded)
-		} else if err = n.confirmRead(state); err == nil {
+		} else if err = n.confirmRead(ctx, state); err == nil {
 			guarded.term = state.Term
 			if err = n.machine.Engine.Query(ctx, request, guarded); err != nil && !guarded.hasWriterFailed {
 				err = n.classifyReadError(err)
@@ -89,7 +89,7 @@ func (r *router) Describe(ctx context.Context, sql string) (description *query.D
 	err = r.route(ctx, func(state *replicator.State, leader *forward.Client) (_ bool, err error) {
 		if leader != nil {
 			description, err = leader.Describe(ctx, sql)
-		} else if err = r.node.confirmRead(state); err == nil {
+		} else if err = r.node.confirmRead(ctx, state); err == nil {
 			description, err = r.node.machine.Engine.Describe(ctx, sql)
 			err = cmp.Or(r.node.checkTerm(state.Term), r.node.classifyReadError(err))
 		}

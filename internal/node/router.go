@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"quorate/internal/eventloop"
 	"quorate/internal/forward"
 	"quorate/internal/membership"
 	"quorate/internal/query"
@@ -50,6 +51,9 @@ func (r *router) route(ctx context.Context, run attempt) error {
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		state := r.node.replicator.State()
 		leader, isRetryable, err := r.findLeader(state)
+		if leader != nil {
+			ctx = eventloop.Detach(ctx)
+		}
 		if err == nil {
 			// The client may have authenticated against the users of an empty or outdated database.
 			if !deadline.IsZero() && heldUsersDigest != r.node.computeUsersDigest() {
@@ -65,6 +69,7 @@ func (r *router) route(ctx context.Context, run attempt) error {
 		} else if now.After(deadline) {
 			return err
 		}
+		ctx = eventloop.Detach(ctx)
 		select {
 		case <-ctx.Done():
 			return query.NewError(query.ClassUnavailable, "%v (%v)", err, ctx.Err())
@@ -124,11 +129,11 @@ func (r *router) findLeader(state *replicator.State) (leader *forward.Client, is
 // confirmRead returns nil if the latest version of the database is linearizable for a read that
 // arrived before the call. The read need not wait for the commit index to be applied: a write is
 // acknowledged, or visible to any read, only after the leader has published it.
-func (n *Node) confirmRead(state *replicator.State) error {
+func (n *Node) confirmRead(ctx context.Context, state *replicator.State) error {
 	if !state.CanRead || n.machine.GetDamage() != nil {
 		return replicator.ErrNotServing
 	}
-	return n.replicator.ConfirmLeadership(state.Term)
+	return n.replicator.ConfirmLeadership(ctx, state.Term)
 }
 
 // checkTerm must follow the choice of a version to read. A deposed leader applies its successor's

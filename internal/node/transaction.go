@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"quorate/internal/engine"
+	"quorate/internal/eventloop"
 	"quorate/internal/forward"
 	"quorate/internal/query"
 	"quorate/internal/raft"
@@ -20,12 +21,13 @@ type transaction struct {
 
 // Begin implements service.Database.
 func (r *router) Begin(ctx context.Context, options service.TransactionOptions) (opened service.Transaction, err error) {
+	ctx = eventloop.Detach(ctx)
 	err = r.route(ctx, func(state *replicator.State, leader *forward.Client) (_ bool, err error) {
 		if leader != nil {
 			opened, err = leader.Begin(ctx, options)
 			return true, err
 		}
-		if err := r.node.confirmRead(state); err != nil {
+		if err := r.node.confirmRead(ctx, state); err != nil {
 			return true, err
 		}
 		local, err := r.node.machine.Engine.Begin(ctx, options)

@@ -184,3 +184,7 @@ func TestPreparedRequestTakesOneReadOneWriteAndNoAllocation(t *testing.T) {
 		}
 	}
 }
+
+func (*scriptedSocket) Context() context.Context { return context.Background() }
+func (*scriptedSocket) Detach()                  {}
+func (*scriptedSocket) HasPeerClosed() bool      { return false }

@@ -4,11 +4,7 @@ import (
 	"context"
 	"crypto/subtle"
 	"math/rand/v2"
-	"net"
-	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 const disconnectCheckInterval = time.Second
@@ -42,25 +38,11 @@ func (s *Server) cancelDisconnectedRequests(ctx context.Context) {
 		}
 		for _, c := range s.listConnections() {
 			count := c.transitionCount.Load()
-			if c.checkedTransitionCount.Swap(count) == count && c.isBusy() && isClosedByPeer(c.rawSocket) {
+			if c.checkedTransitionCount.Swap(count) == count && c.isBusy() && c.rawSocket.HasPeerClosed() {
 				c.cancelRequest()
 			}
 		}
 	}
-}
-
-func isClosedByPeer(socket net.Conn) (isClosed bool) {
-	provider, hasDescriptor := socket.(syscall.Conn)
-	if !hasDescriptor {
-		return false
-	}
-	if rawConnection, err := provider.SyscallConn(); err == nil {
-		_ = rawConnection.Control(func(descriptor uintptr) {
-			eventCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLRDHUP}}, 0)
-			isClosed = eventCount > 0
-		})
-	}
-	return isClosed
 }
 
 func (c *connection) isBusy() bool { return c.transitionCount.Load()%2 == 1 }
@@ -70,7 +52,7 @@ func (c *connection) cancelRequest() { (*c.cancel.Load())() }
 
 // renewContext replaces the context that all requests share until one of them is canceled.
 func (c *connection) renewContext() {
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancel(c.rawSocket.Context())
 	c.ctx = ctx
 	c.cancel.Store(&cancel)
 }

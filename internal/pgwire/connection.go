@@ -20,10 +20,18 @@ import (
 // message. The node has its own timeout, but to the node a suspended portal is a running statement.
 const maxIdleTransactionTime = 5 * time.Minute
 
+// clientSocket is the part of eventloop.Conn that a connection uses.
+type clientSocket interface {
+	net.Conn
+	Context() context.Context
+	Detach()
+	HasPeerClosed() bool
+}
+
 // connection is one client. Only the atomic and immutable fields may be used by other goroutines.
 type connection struct {
 	server    *Server
-	rawSocket net.Conn
+	rawSocket clientSocket
 	processID int32
 	secretKey [4]byte
 	// transitionCount is odd from the first message of a request until its ReadyForQuery.
@@ -58,7 +66,7 @@ type connection struct {
 	freshDescription *query.Description
 }
 
-func newConnection(server *Server, socket net.Conn, processID int32) *connection {
+func newConnection(server *Server, socket clientSocket, processID int32) *connection {
 	c := &connection{server: server, rawSocket: socket, processID: processID, output: output{socket: socket}}
 	c.reader, c.batch.connection = wire.NewReader(c), c
 	_, _ = rand.Read(c.secretKey[:])
@@ -76,6 +84,7 @@ func (c *connection) serveClient() {
 	err := c.startSession()
 	if err == nil {
 		err = c.serveMessages()
+		c.rawSocket.Detach()
 		c.endTransaction(false)
 		c.server.sessionCount.Add(-1)
 	}
@@ -102,10 +111,9 @@ func (c *connection) serveMessages() error {
 			continue
 		}
 		if err := c.handleMessage(messageType, body); err != nil {
-			if failure := sqlstate.ConvertError(err); failure.IsFatal {
-				return failure
+			if fatal := c.reportError(err); fatal != nil {
+				return fatal
 			}
-			c.reportError(err)
 		}
 		if messageType == 'S' || messageType == 'Q' || messageType == 'F' {
 			c.endRequest()

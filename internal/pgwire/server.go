@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quorate/internal/eventloop"
 	"quorate/internal/pgwire/plan"
 	"quorate/internal/service"
 )
@@ -67,7 +68,7 @@ func NewServer(node service.Node, options Options) *Server {
 	return &Server{node: node, options: options, connections: map[int32]*connection{}}
 }
 
-// Serve accepts connections until listener is closed. It returns nil if Shutdown closed it.
+// Serve accepts TCP connections until listener is closed. It returns nil if Shutdown closed it.
 func (s *Server) Serve(listener net.Listener) error {
 	defer listener.Close()
 	s.mutex.Lock()
@@ -80,7 +81,7 @@ func (s *Server) Serve(listener net.Listener) error {
 	for !s.isClosing.Load() {
 		switch socket, err := listener.Accept(); {
 		case err == nil:
-			s.startConnection(socket)
+			s.startConnection(eventloop.NewConn(socket.(*net.TCPConn)))
 		case s.isClosing.Load():
 		case errors.Is(err, net.ErrClosed):
 			return err
@@ -92,7 +93,7 @@ func (s *Server) Serve(listener net.Listener) error {
 	return nil
 }
 
-func (s *Server) startConnection(socket net.Conn) {
+func (s *Server) startConnection(socket clientSocket) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isClosing.Load() || len(s.connections) >= s.options.MaxConnections+maxExtraSockets {

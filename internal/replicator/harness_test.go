@@ -116,7 +116,7 @@ func startCall(call func() error) (getResult func() error) {
 }
 
 func (c *testCluster) startRead() func() error {
-	return startCall(func() error { return c.leader.ConfirmLeadership(c.leader.State().Term) })
+	return startCall(func() error { return c.leader.ConfirmLeadership(context.Background(), c.leader.State().Term) })
 }
 
 func (c *testCluster) startProposal(ctx context.Context, command ...byte) func() error {

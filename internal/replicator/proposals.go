@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"quorate/internal/eventloop"
 	"quorate/internal/query"
 	"quorate/internal/raft"
 	"quorate/internal/replica"
@@ -29,7 +30,7 @@ const (
 type Proposal struct {
 	command  []byte
 	position raft.Position
-	done     chan struct{}
+	done     eventloop.Event
 	records  []byte
 	err      error
 }
@@ -37,7 +38,7 @@ type Proposal struct {
 // Finish hands the result to the proposer. It must be called exactly once.
 func (p *Proposal) Finish(records []byte, err error) {
 	p.records, p.err = records, err
-	close(p.done)
+	p.done.Set()
 }
 
 // proposalQueue is guarded by the replicator's mutex, except for the fields below its own mutex.
@@ -57,7 +58,8 @@ type proposalQueue struct {
 // Propose replicates command and waits until the state machine has applied it. It returns the log
 // index and the encoded results.
 func (r *Replicator) Propose(ctx context.Context, command []byte) (raft.Index, []byte, error) {
-	proposal := &Proposal{command: command, done: make(chan struct{})}
+	proposal := &Proposal{command: command}
+	proposal.done.Initialize()
 	isFirst, err := r.proposals.enqueue(proposal)
 	if err != nil {
 		return 0, nil, err
@@ -65,12 +67,10 @@ func (r *Replicator) Propose(ctx context.Context, command []byte) (raft.Index, [
 	if isFirst {
 		r.Update(func(*replica.Replica) {})
 	}
-	select {
-	case <-proposal.done:
-		return proposal.position.Index, proposal.records, proposal.err
-	case <-ctx.Done():
-		return 0, nil, query.NewError(query.ClassOutcomeUnknown, "outcome unknown: the write was proposed, then %v", ctx.Err())
+	if err := proposal.done.Wait(ctx); err != nil {
+		return 0, nil, query.NewError(query.ClassOutcomeUnknown, "outcome unknown: the write was proposed, then %v", err)
 	}
+	return proposal.position.Index, proposal.records, proposal.err
 }
 
 // TakeCommitted returns the next committed entries, about maxBytes of them, and for each entry the

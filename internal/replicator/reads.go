@@ -1,8 +1,10 @@
 package replicator
 
 import (
+	"context"
 	"sync/atomic"
 
+	"quorate/internal/eventloop"
 	"quorate/internal/query"
 	"quorate/internal/raft"
 	"quorate/internal/replica"
@@ -14,9 +16,9 @@ var ErrNotServing = query.NewError(query.ClassUnavailable, "not executed: the no
 // readBatch is the set of reads that one confirmation round serves.
 type readBatch struct {
 	hasReaders atomic.Bool
-	done       chan struct{}
+	done       eventloop.Event
 	round      raft.Round
-	term       raft.Term // The confirmed term, or 0 after a failure. Valid once done is closed.
+	term       raft.Term // The confirmed term, or 0 after a failure. Valid once done is set.
 }
 
 // readQueue keeps at most one round in flight, so batches grow with the load.
@@ -27,22 +29,29 @@ type readQueue struct {
 	inFlight *readBatch
 }
 
-func newReadBatch() *readBatch { return &readBatch{done: make(chan struct{})} }
+func newReadBatch() *readBatch {
+	batch := &readBatch{}
+	batch.done.Initialize()
+	return batch
+}
 
 // ConfirmLeadership returns nil if a quorum acknowledged this node as the leader of term after the
 // call began, and ErrNotServing otherwise. A leader without a quorum steps down, which bounds the wait.
-func (r *Replicator) ConfirmLeadership(term raft.Term) error {
+func (r *Replicator) ConfirmLeadership(ctx context.Context, term raft.Term) error {
 	batch := r.reads.next.Load()
 	if !batch.hasReaders.Load() && batch.hasReaders.CompareAndSwap(false, true) {
 		r.Update(func(*replica.Replica) {})
 	}
-	if <-batch.done; batch.term != term {
+	if err := batch.done.Wait(ctx); err != nil {
+		return query.NewError(query.ClassCanceled, "not executed: %v", err)
+	}
+	if batch.term != term {
 		return ErrNotServing
 	}
 	return nil
 }
 
-// advance starts the next round if it can. The caller closes the finished batch, outside the lock.
+// advance starts the next round if it can. The caller wakes the finished batch, outside the lock.
 func (q *readQueue) advance(core *replica.Replica, state *raft.State) (finished *readBatch) {
 	if batch := q.inFlight; batch != nil {
 		if !state.IsLeader || state.Term != batch.term {
@@ -68,5 +77,5 @@ func (q *readQueue) startRound(core *replica.Replica, state *raft.State, batch *
 			return
 		}
 	}
-	close(batch.done)
+	batch.done.Set()
 }

@@ -1,6 +1,7 @@
 package replicator
 
 import (
+	"context"
 	"testing"
 	"time"
 )
@@ -38,7 +39,7 @@ func TestReadOfAnotherTermOrOnAFollowerFails(t *testing.T) {
 			if member == c.leader {
 				term++
 			}
-			read := startCall(func() error { return member.ConfirmLeadership(term) })
+			read := startCall(func() error { return member.ConfirmLeadership(context.Background(), term) })
 			c.runFor(tickInterval)
 			expectError(t, read(), ErrNotServing)
 		}

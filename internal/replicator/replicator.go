@@ -136,7 +136,7 @@ func (r *Replicator) Update(change func(core *replica.Replica)) {
 	finishedReads, hasSent := r.advanceLocked()
 	r.mutex.Unlock()
 	if finishedReads != nil {
-		close(finishedReads.done)
+		finishedReads.done.Set()
 	}
 	if hasSent {
 		r.network.Flush()
