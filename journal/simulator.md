@@ -24,6 +24,7 @@ Seeds reproduce only on the code before the fix.
 | Seed 14971 | A cold leader neither committed nor stepped down | A row's incumbent answered once and died. Its old answer overrode the consent of the slot's stand-in, so an additional answer could destroy a quorum. The property test missed it because its reference had the same misreading | The cold quorum is monotonic, and binding skips an incumbent that has gone silent (33f7923) |
 | Seed 25427 | A wiped node never found the cluster | It sat at the only join address still in use, and its row named a dead clone's address | While a member is silent, the leader advertises itself to the join addresses |
 | Seeds 86024, 91403, 96719 | An interrupted bootstrap never finished | Only a mismatched process held entry 1. It could not campaign, and it objected to the empty ones, which had no view in which to justify an adoption | An empty process adopts an unfinished bootstrap |
+| Seed 108240 | A cold leader neither committed nor stepped down | A stand-in whose vote the election had not needed probed later. It got heartbeats, which prevented a step-down, but no entries | A new peer is classified against the roster |
 | Failover script, seeds 66, 288 | A second election after a kill | A pre-vote granted right after a vote | `failover.md` |
 | The report of seed 11923 | A node's status listed itself as missing | The diagnosis read the answers of a probe that had just been reset | It uses the last probe that had time to be answered |
 

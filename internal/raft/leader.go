@@ -86,6 +86,8 @@ func (c *Core) registerProber(process *membership.Process) {
 			return
 		}
 		peer = c.trackPeer(process)
+		// The process may be a stand-in whose vote the election did not need.
+		c.trackRows()
 	}
 	// An incarnation can restart at another address, but a late probe must not redirect a live one.
 	if !c.isResponsive(peer) {
