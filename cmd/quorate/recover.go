@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -41,7 +42,7 @@ func newRecoverCommand() *cobra.Command {
 	flags.connection = addConnectionFlags(command.Flags())
 	command.Flags().StringVar(&flags.dataDirectory, "data-dir", "", "data directory of the stopped survivor")
 	addRuntimeDirectoryFlag(command.Flags(), &flags.runtimeDirectory)
-	command.Flags().BoolVar(&flags.isForced, "force", false, "recover although another survivor is newer")
+	command.Flags().BoolVar(&flags.isForced, "force", false, "recover although another survivor is newer or refuses to show its status")
 	return addConfirmationFlag(command)
 }
 
@@ -51,7 +52,11 @@ func (f *recoverFlags) runRecovery(command *cobra.Command) error {
 		return err
 	}
 	if f.dataDirectory == "" {
-		newest, err := reportSurvivors(command, fetchStatuses(command.Context(), options))
+		statuses, err := f.fetchStatuses(command.Context(), options)
+		if err != nil {
+			return err
+		}
+		newest, err := reportSurvivors(command, statuses)
 		return printSuccess(command, err, "To continue, stop %s and run `quorate recover` on its host with its --data-dir and --runtime-dir.", newest.NodeID)
 	}
 	local, err := node.DescribeSurvivor(f.dataDirectory)
@@ -61,10 +66,16 @@ func (f *recoverFlags) runRecovery(command *cobra.Command) error {
 	if !command.Flags().Changed("url") {
 		options.URLs = nil
 		for _, member := range local.Members {
-			options.URLs = append(options.URLs, member.HTTPAddress)
+			if member.HTTPAddress != "" { // The row of a recovered node has no address until it has led.
+				options.URLs = append(options.URLs, member.HTTPAddress)
+			}
 		}
 	}
-	others := slices.DeleteFunc(fetchStatuses(command.Context(), options), func(other api.Status) bool {
+	others, err := f.fetchStatuses(command.Context(), options)
+	if err != nil {
+		return err
+	}
+	others = slices.DeleteFunc(others, func(other api.Status) bool {
 		return other.NodeID != "" && other.ClusterName != local.ClusterName
 	})
 	newest, err := reportSurvivors(command, append([]api.Status{local}, others...))
@@ -83,10 +94,11 @@ func (f *recoverFlags) runRecovery(command *cobra.Command) error {
 }
 
 // fetchStatuses asks each URL once. A node that does not answer yields a status with only a Reason.
-func fetchStatuses(ctx context.Context, options client.Options) []api.Status {
+// A node that answers without a status is an error, because its cluster may be newer or even healthy.
+func (f *recoverFlags) fetchStatuses(ctx context.Context, options client.Options) ([]api.Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
-	statuses := make([]api.Status, len(options.URLs))
+	statuses, refusals := make([]api.Status, len(options.URLs)), make([]error, len(options.URLs))
 	var group sync.WaitGroup
 	for index, url := range options.URLs {
 		group.Go(func() {
@@ -100,10 +112,18 @@ func fetchStatuses(ctx context.Context, options client.Options) []api.Status {
 			if err != nil {
 				statuses[index] = api.Status{Reason: fmt.Sprintf("No status from %s: %v", url, addConnectionHint(err))}
 			}
+			if err != nil && !isUnreachable(err) && !f.isForced {
+				refusals[index] = fmt.Errorf("cannot read the status of %s: %w; correct that, stop the node, or pass --force", url, addConnectionHint(err))
+			}
 		})
 	}
 	group.Wait()
-	return statuses
+	return statuses, errors.Join(refusals...)
+}
+
+func isUnreachable(err error) bool {
+	networkError, found := errors.AsType[*net.OpError](err)
+	return found && networkError.Op == "dial" || errors.Is(err, context.DeadlineExceeded)
 }
 
 func compareLogs(a, b api.Status) int {
@@ -120,12 +140,14 @@ func reportSurvivors(command *cobra.Command, statuses []api.Status) (api.Status,
 			fmt.Fprintln(output, status.Reason)
 		case status.Leader != "":
 			return status, fmt.Errorf("%s reports that %s leads cluster %s, so no recovery is needed", status.NodeID, status.Leader, status.ClusterID)
+		case status.LastLogIndex == 0:
+			fmt.Fprintf(output, "%s holds no data.\n", status.NodeID)
 		default:
 			survivors = append(survivors, status)
 		}
 	}
 	if len(survivors) == 0 {
-		return api.Status{}, errors.New("no survivor answers; list them in --url")
+		return api.Status{}, errors.New("no survivor with data answers; list them in --url")
 	}
 	printTable(output, "NODE\tCLUSTER ID\tLAST TERM\tLAST INDEX\tCOMMIT INDEX", survivors, func(status api.Status) []any {
 		return []any{status.NodeID, status.ClusterID, status.LastLogTerm, status.LastLogIndex, status.CommitIndex}
