@@ -37,13 +37,16 @@ func newWriteGate() *writeGate {
 // when the write has been applied or has failed.
 func (e *Engine) AdmitWrite(ctx context.Context) error {
 	// TryAcquire avoids ctx.Done, which allocates.
-	if !e.gate.writes.TryAcquire(1) {
+	if !e.TryAdmitWrite() {
 		if err := e.gate.writes.Acquire(ctx, 1); err != nil {
 			return newCanceledError(err)
 		}
 	}
 	return nil
 }
+
+// TryAdmitWrite is AdmitWrite without the wait. It reports whether the write was admitted.
+func (e *Engine) TryAdmitWrite() bool { return e.gate.writes.TryAcquire(1) }
 
 // FinishWrite ends a write that AdmitWrite admitted.
 func (e *Engine) FinishWrite() { e.gate.writes.Release(1) }

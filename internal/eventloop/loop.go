@@ -20,8 +20,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// cancellationInterval is how often a loop looks at the contexts of tasks that wait for an event.
-const cancellationInterval = 50 * time.Millisecond
+const (
+	// cancellationInterval is how often a loop looks at the contexts of tasks that wait for an event.
+	cancellationInterval = 50 * time.Millisecond
+	// wakeupsPerPoll is the number of tasks whose event is set that run between two polls for input.
+	// New requests thereby begin their own waits while the loop still has work.
+	wakeupsPerPoll = 12
+)
 
 type eventWaiter struct {
 	event *Event
@@ -38,6 +43,7 @@ type loop struct {
 	ready             []*task
 	readyOffset       int // The number of elements of ready that have been resumed.
 	waiters           []eventWaiter
+	woken             []*task // Former waiters that are not yet in ready.
 	cancellationCheck time.Time
 	events            [128]unix.EpollEvent
 
@@ -117,7 +123,7 @@ func (l *loop) resumeTask(t *task) bool {
 
 func (l *loop) collectReadyTasks() {
 	timeout := -1
-	if l.isSleeping.Store(true); l.hasSignal.Load() {
+	if l.isSleeping.Store(len(l.woken) == 0); l.hasSignal.Load() || len(l.woken) > 0 {
 		timeout = 0
 	} else if len(l.waiters) > 0 {
 		timeout = int(cancellationInterval.Milliseconds())
@@ -142,6 +148,9 @@ func (l *loop) collectReadyTasks() {
 		}
 		l.wakeIdleTask(t)
 	}
+	count := min(len(l.woken), wakeupsPerPoll)
+	l.ready = append(l.ready, l.woken[:count]...)
+	l.woken = slices.Delete(l.woken, 0, count)
 }
 
 func (l *loop) acceptPostedTasks() {
@@ -168,7 +177,7 @@ func (l *loop) wakeWaiters(isDue func(eventWaiter) bool) {
 		if !isDue(waiter) {
 			return false
 		}
-		l.ready = append(l.ready, waiter.task)
+		l.woken = append(l.woken, waiter.task)
 		return true
 	})
 }

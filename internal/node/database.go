@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"quorate/internal/engine"
+	"quorate/internal/eventloop"
 	"quorate/internal/forward"
 	"quorate/internal/query"
 	"quorate/internal/raft"
@@ -140,8 +141,10 @@ func (n *Node) proposeRequest(ctx context.Context, request *query.Request, now t
 	if err != nil {
 		return 0, nil, err
 	}
-	if err := n.machine.Engine.AdmitWrite(ctx); err != nil {
-		return 0, nil, err
+	if !n.machine.Engine.TryAdmitWrite() {
+		if err := n.machine.Engine.AdmitWrite(eventloop.Detach(ctx)); err != nil {
+			return 0, nil, err
+		}
 	}
 	defer n.machine.Engine.FinishWrite()
 	index, records, err := n.replicator.Propose(ctx, command)

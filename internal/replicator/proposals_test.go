@@ -88,7 +88,8 @@ func TestCommittedEntryDecidesTheOutcomeOfAProposal(t *testing.T) {
 		"an earlier term at its index":     {raft.Entry{Index: 10, Term: 2}, false, ErrNotServing},
 	} {
 		t.Run(name, func(t *testing.T) {
-			proposal := &Proposal{position: raft.Position{Index: 10, Term: 3}, done: make(chan struct{})}
+			proposal := &Proposal{position: raft.Position{Index: 10, Term: 3}}
+			proposal.done.Initialize()
 			queue := proposalQueue{appended: []*Proposal{proposal}, backlogCount: 1}
 			if isMatched := queue.matchEntries([]raft.Entry{test.entry})[0] == proposal; isMatched != test.isMatched {
 				t.Errorf("isMatched = %t, expected %t", isMatched, test.isMatched)
