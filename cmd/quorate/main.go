@@ -55,6 +55,7 @@ func applyEnvironment(flags *pflag.FlagSet) error {
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
 	err := newRootCommand().ExecuteContext(ctx)
 	stop()
 	if err != nil {

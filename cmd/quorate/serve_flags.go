@@ -98,6 +98,8 @@ func (f *serveFlags) resolveIdentity() error {
 		return errors.New("--cluster-name and --bootstrap-expect need --join; omit all three for a standalone node")
 	case len(config.Join) == 0:
 		f.nodeID = cmp.Or(f.nodeID, "n1")
+	case config.AcceptDataLoss:
+		return errors.New("--accept-data-loss is for a standalone node; a member repairs itself from its peers")
 	case !namePattern.MatchString(config.ClusterName):
 		return fmt.Errorf("--join needs a --cluster-name that matches %s, got %q", namePattern, config.ClusterName)
 	}
@@ -187,6 +189,9 @@ func (f *serveFlags) resolveTuning() error {
 			return fmt.Errorf("%s is %d, expected 1 to %d", size.flagName, size.mebibytes, maxMiB)
 		}
 		*size.bytes = size.mebibytes << 20
+	}
+	if f.config.MaxConnections < 1 {
+		return fmt.Errorf("--max-connections is %d, expected at least 1", f.config.MaxConnections)
 	}
 	if min(config.ElectionTimeout, config.Tuning.CheckpointInterval) < minInterval {
 		return fmt.Errorf("--election-timeout (%s) and --checkpoint-interval (%s) must be at least %s",

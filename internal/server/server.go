@@ -17,8 +17,12 @@ import (
 	"quorate/internal/pgwire"
 )
 
-// drainTimeout bounds the leadership transfer, and then the wait for requests in flight.
-const drainTimeout = 3 * time.Second
+const (
+	// drainTimeout bounds the leadership transfer, and then the wait for requests in flight.
+	drainTimeout = 3 * time.Second
+	// reopenDelay keeps a disk that fails again and again from causing a busy loop.
+	reopenDelay = time.Second
+)
 
 // Config configures Run.
 type Config struct {
@@ -43,6 +47,11 @@ func Run(ctx context.Context, config Config) error {
 			return err
 		}
 		config.Node.Logger.Warn("reopening the data directory", "cause", err)
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(reopenDelay):
+		}
 	}
 }
 
@@ -65,6 +74,9 @@ func runIncarnation(ctx context.Context, config Config) error {
 		return err
 	}
 	logger := config.Node.Logger
+	if config.Node.RequireAuthentication && config.Node.AdminPassword == "" {
+		logger.Warn("without --admin-password-file, clients can log in only as users that the cluster already has")
+	}
 	adapters := []adapter{
 		httpapi.NewServer(member, httpapi.Options{
 			TLSConfig: config.ClientTLS, MetricsHandler: member.NewMetricsHandler(), Logger: logger,
