@@ -41,7 +41,7 @@ The miss was a gap in the harness. Outages mostly ended, and clients gave up, be
 ## Findings
 
 1. **A standalone node lost acknowledged writes silently.** Found by reading, and confirmed with one flipped log byte: the node erased its lineage, elected itself and served 0 of 5 rows. In a cluster the erasure makes the node a learner, but a single node is its own quorum. Fixed: it refuses to start without `--accept-data-loss`.
-2. **A repairing node rejected valid clients as unauthenticated.** Seeds 60 and 61 with `--faults corrupt-database,power-failure,kill`, three times in 189 flipped bytes. If the flip makes the user records unreadable, the node assumes that users exist and answers 401 or 28P01, which clients do not retry. No data is affected. Open: the answer should be "unavailable".
+2. **A repairing node rejected valid clients as unauthenticated.** Seeds 60 and 61 with `--faults corrupt-database,power-failure,kill`, three times in 189 flipped bytes. If the flip makes the user records unreadable, the node assumes that users exist and answers 401 or 28P01, which clients do not retry. No data is affected. Fixed: a node whose users are not current answers 503 or 57P03; see [the runtime review](runtime-review.md).
 
 ## Runs
 

@@ -26,6 +26,14 @@ authentication, it accepted everyone as an administrator. Reproduced: a voter th
 A node also refuses while a repair has rewound its database, and a held request is refused if the
 users change meanwhile.
 
+Both protocol adapters checked credentials before a delayed HTTP body or Sync arrived, so a client
+could pass the check on a wiped node and complete the request after it had caught up. They now check
+again. Over HTTP, only a request admitted against outdated users pays for that.
+
+The fault harness found the opposite error: such a node rejected valid clients with 401 or 28P01,
+which they do not retry. It now answers 503 or 57P03. `/status` without credentials still gets 401,
+so that a browser can ask for the password when the quorum is lost.
+
 ## Other fixes
 
 | Finding | Evidence | Fix |
@@ -49,8 +57,6 @@ users change meanwhile.
 
 ## Open at the end of this review
 
-- Both protocol adapters check credentials before a delayed HTTP body or Sync arrives. A client can
-  pass that check on a wiped node and complete the request after the node has caught up.
 - Only learners trigger the write throttle. A voter that applies more slowly than the leader retains
   its log without bound, and a failover to it waits for its whole lag.
 - A forwarded `COMMIT` or restore command that is in flight during a leader change has an unknown

@@ -8,7 +8,11 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"quorate/api"
+	"quorate/internal/query"
 )
+
+// errUsersOutdated replaces a 401, which would stop the retries of a valid client.
+var errUsersOutdated = query.NewError(query.ClassUnavailable, "not executed: the credentials are missing or wrong, or this node has not caught up")
 
 // checkBrowser refuses what a page of another origin makes a browser send. Such a page could
 // otherwise use a credential-free node, or Basic credentials that the browser has cached.
@@ -48,6 +52,10 @@ func (s *Server) authenticate(request *fasthttp.RequestCtx) (api.Role, error) {
 	const scheme = "Basic "
 	authorization := request.Request.Header.Peek("Authorization")
 	if !hasPrefixFold(authorization, scheme) {
+		// A browser needs the challenge of /status to ask for a password when the quorum is lost.
+		if aliasString(request.Path()) != "/status" && !s.node.HasCurrentUsers() {
+			return "", errUsersOutdated
+		}
 		return "", newFailure(kindUnauthenticated, "a user name and password are required")
 	}
 	connection := getConnection(request.Conn())
@@ -58,15 +66,20 @@ func (s *Server) authenticate(request *fasthttp.RequestCtx) (api.Role, error) {
 			return role, nil
 		}
 	}
-	// A wiped node has not yet received the users. A 401 from it would stop a valid client's retries.
-	if status := s.node.GetStatus(); mayLackUsers(&status) {
-		return "", newFailure(kindUnavailable, "the user name or password is wrong, or this node (%s) has not caught up", status.State)
+	if !s.node.HasCurrentUsers() {
+		return "", errUsersOutdated
 	}
 	return "", newFailure(kindUnauthenticated, "the user name or password is wrong")
 }
 
-func mayLackUsers(status *api.Status) bool {
-	return !status.Ready && (status.CatchUp == nil || status.CatchUp.Phase != api.PhaseStandby)
+// newRoleCheck returns a function that fails if request no longer authenticates as expectedRole.
+func (s *Server) newRoleCheck(request *fasthttp.RequestCtx, expectedRole api.Role) func() error {
+	return func() error {
+		if role, err := s.authenticate(request); err != nil || role != expectedRole {
+			return errUsersOutdated
+		}
+		return nil
+	}
 }
 
 func checkRole(role, required api.Role) error {

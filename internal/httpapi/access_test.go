@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"encoding/base64"
+	"io"
 	"testing"
 
 	"quorate/api"
@@ -70,5 +71,23 @@ func TestEveryEndpointEnforcesItsRole(t *testing.T) {
 func TestNodeThatHasNotCaughtUpDoesNotRejectUnknownUsersForGood(t *testing.T) {
 	node := newSecuredNode(t)
 	node.status.Ready, node.status.State = false, api.StateJoining
-	startServer(t, node, Options{}).sendRequest("GET /db/query?q=A", "", formatAuthorization("billing")).expectResponse(503, "has not caught up")
+	server := startServer(t, node, Options{})
+	server.sendRequest("GET /db/query?q=A", "", formatAuthorization("billing")).expectResponse(503, "has not caught up")
+	server.sendRequest("GET /db/query?q=A", "").expectResponse(503, "has not caught up")
+	server.sendRequest("GET /status", "").expectResponse(401, "required")
+	server.sendRequest("POST /db/execute", `["A"]`, formatAuthorization("write")).expectResponse(200, "results")
+}
+
+func TestRequestAdmittedByAnEmptyNodeIsRefusedIfUsersArriveBeforeItsBody(t *testing.T) {
+	node := newSecuredNode(t)
+	node.status.Ready = false
+	node.restore = func(source io.Reader, _ bool) error {
+		_, err := io.ReadAll(source)
+		return err
+	}
+	server := startServer(t, node, Options{})
+	for _, line := range []string{"POST /db/execute", "POST /db/query", "POST /db/load", "PUT /cluster/users"} {
+		node.hidesUsersOnce.Store(true)
+		server.sendRequest(line, `["A"]`).expectResponse(503, "has not caught up")
+	}
 }

@@ -18,14 +18,18 @@ import (
 // Content-Length, which would let "DELETE FROM t" run without its WHERE clause.
 type bodyReader struct {
 	stream         io.Reader
-	remainingBytes int // Negative for a chunked body.
+	remainingBytes int          // Negative for a chunked body.
+	recheckRole    func() error // May be nil.
 }
 
 func openBody(request *fasthttp.RequestCtx) bodyReader {
 	if request.RequestBodyStream() == nil {
 		return bodyReader{}
 	}
-	return bodyReader{stream: request.RequestBodyStream(), remainingBytes: request.Request.Header.ContentLength()}
+	return bodyReader{
+		stream: request.RequestBodyStream(), remainingBytes: request.Request.Header.ContentLength(),
+		recheckRole: getConnection(request.Conn()).recheckRole,
+	}
 }
 
 func (r *bodyReader) Read(buffer []byte) (int, error) {
@@ -36,6 +40,11 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 	r.remainingBytes -= count
 	if err != nil && (r.remainingBytes > 0 || !errors.Is(err, io.EOF)) {
 		return count, query.NewError(query.ClassInvalid, "the request body is incomplete: %v", err)
+	}
+	if r.recheckRole != nil {
+		if err := r.recheckRole(); err != nil {
+			return 0, err
+		}
 	}
 	return count, err
 }

@@ -46,6 +46,9 @@ type connection struct {
 	// Used only by the goroutine that serves the connection.
 	coroutine        coroutine
 	credentialBuffer []byte
+	// recheckRole is set if the request was admitted against outdated users. It follows each read
+	// of the body, which the client could otherwise delay until the node has caught up.
+	recheckRole func() error
 }
 
 func getConnection(accepted net.Conn) *connection {

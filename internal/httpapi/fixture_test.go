@@ -30,6 +30,8 @@ type fakeNode struct {
 	restore     func(source io.Reader, overwrite bool) error
 
 	readCount, writeCount atomic.Int64
+	// hidesUsersOnce imitates an empty node that receives the users after one authentication.
+	hidesUsersOnce atomic.Bool
 }
 
 func newFakeNode() *fakeNode {
@@ -69,9 +71,13 @@ func (n *fakeNode) Execute(ctx context.Context, request *query.Request, results 
 	return 42, n.run(ctx, request, results)
 }
 
-func (n *fakeNode) GetStatus() api.Status        { return n.status }
-func (n *fakeNode) IsLeader() bool               { return n.status.Leader == n.status.NodeID }
-func (n *fakeNode) RequiresAuthentication() bool { return n.credentials != nil }
+func (n *fakeNode) GetStatus() api.Status { return n.status }
+func (n *fakeNode) IsLeader() bool        { return n.status.Leader == n.status.NodeID }
+func (n *fakeNode) HasCurrentUsers() bool { return n.status.Ready }
+
+func (n *fakeNode) RequiresAuthentication() bool {
+	return n.credentials != nil && !n.hidesUsersOnce.Swap(false)
+}
 
 func (n *fakeNode) GetCredential(name string) (service.Credential, bool) {
 	credential, found := n.credentials[name]

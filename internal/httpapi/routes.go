@@ -112,12 +112,16 @@ func (s *Server) dispatchRequest(request *fasthttp.RequestCtx, connection *conne
 	if err := s.checkBrowser(request); err != nil {
 		return err
 	}
+	hasCurrentUsers := s.node.HasCurrentUsers()
 	role, err := s.authenticate(request)
 	if err != nil {
 		return err
 	}
 	if err := checkRole(role, route.requiredRole); err != nil {
 		return err
+	}
+	if connection.recheckRole = nil; !hasCurrentUsers {
+		connection.recheckRole = s.newRoleCheck(request, role)
 	}
 	return route.handle(request, role)
 }

@@ -94,6 +94,9 @@ func (n *Node) hasCurrentUsers(state *replicator.State) bool {
 	return report.isRecent() && report.hasSameUsers && state.LatestView.Members.HasVoter(n.self.Incarnation())
 }
 
+// HasCurrentUsers implements service.Users.
+func (n *Node) HasCurrentUsers() bool { return n.hasCurrentUsers(n.replicator.State()) }
+
 // RequiresAuthentication implements service.Users.
 func (n *Node) RequiresAuthentication() bool { return n.config.RequireAuthentication || n.hasUsers() }
 

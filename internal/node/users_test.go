@@ -49,8 +49,8 @@ func TestLaggingVoterForwardsOnlyWhileItsUsersAreCurrent(t *testing.T) {
 
 	requireNoError(t, leader.putUser(administrator, testPassword))
 	waitUntil(t, "a report follows the change", func() bool { return !lagging.leaderReport.Load().hasSameUsers })
-	if lagging.RequiresAuthentication() {
-		t.Fatal("the stalled applier has applied the user")
+	if lagging.RequiresAuthentication() || lagging.HasCurrentUsers() {
+		t.Fatal("expected the stalled node to lack the user and to report that")
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
 	defer cancel()

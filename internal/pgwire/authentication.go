@@ -18,8 +18,16 @@ const scramMechanism = "SCRAM-SHA-256"
 // mockSaltSecret makes the salts of unknown users stable and unpredictable.
 var mockSaltSecret = rand.Text()
 
+// newOutdatedUsersError replaces an authentication failure, which clients do not retry.
+func newOutdatedUsersError() error {
+	return sqlstate.NewFatal(sqlstate.NotExecuted, "this node cannot check credentials until it has caught up with a leader: retry or use another node")
+}
+
 // authenticateUser runs a SCRAM-SHA-256 exchange for c.user, up to but without AuthenticationOk.
 func (c *connection) authenticateUser() error {
+	if !c.server.node.HasCurrentUsers() {
+		return newOutdatedUsersError()
+	}
 	server, err := scram.SHA256.NewServer(func(string) (scram.StoredCredentials, error) { return c.getStoredCredentials() })
 	if err != nil {
 		return err
@@ -81,6 +89,9 @@ func (c *connection) authorizeUser(isWrite bool) error {
 		}
 		credential, found := c.server.node.GetCredential(c.user)
 		if !found || credential.Verifier != c.verifier {
+			if !c.server.node.HasCurrentUsers() {
+				return newOutdatedUsersError()
+			}
 			return sqlstate.NewFatal(sqlstate.InvalidAuthorization, "the credential of user %q was changed or deleted: connect again", c.user)
 		}
 		if !credential.Role.Includes(requiredRole) {

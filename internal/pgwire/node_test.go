@@ -38,6 +38,8 @@ type testNode struct {
 	lastIndex uint64
 	// conflictCount is the last TransactionOptions.ConflictCount.
 	conflictCount atomic.Int64
+
+	hasOutdatedUsers atomic.Bool
 }
 
 func newTestNode(t testing.TB) *testNode {
@@ -123,6 +125,8 @@ func (n *testNode) Begin(ctx context.Context, options service.TransactionOptions
 }
 
 func (n *testNode) IsLeader() bool { return !n.isFollower.Load() }
+
+func (n *testNode) HasCurrentUsers() bool { return !n.hasOutdatedUsers.Load() }
 
 func (n *testNode) RequiresAuthentication() bool { return n.credentials != nil }
 

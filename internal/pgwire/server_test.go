@@ -93,6 +93,22 @@ func TestSecuredServerRequiresTLSPasswordAndRole(t *testing.T) {
 	requireCode(t, getStatementError(t, secondClient, "SELECT * FROM t"), "28000")
 }
 
+func TestNodeWithOutdatedUsersRefusesWithARetryableCode(t *testing.T) {
+	verifier, err := security.NewVerifier("correct-password")
+	requireNoError(t, err)
+	node := newTestNode(t)
+	node.credentials = &sync.Map{}
+	node.credentials.Store("quorate", service.Credential{Role: api.RoleWrite, Verifier: verifier})
+	_, url := startServer(t, node, Options{})
+	url += "?password=correct-password"
+	client := connectClient(t, url)
+
+	node.hasOutdatedUsers.Store(true)
+	node.credentials.Delete("quorate")
+	requireCode(t, getConnectError(t, url), "57P03")
+	requireCode(t, getStatementError(t, client, "SELECT 1"), "57P03")
+}
+
 // demotingNode reports the role of its only user, and takes away the write role in Describe.
 type demotingNode struct {
 	*testNode

@@ -107,7 +107,9 @@ func TestFullBacklogRefusesProposalsUntilItDrains(t *testing.T) {
 		var queue proposalQueue
 		command := make([]byte, commandBytes)
 		enqueueCommand := func() error {
-			_, err := queue.enqueue(&Proposal{command: command, done: make(chan struct{})})
+			proposal := &Proposal{command: command}
+			proposal.done.Initialize()
+			_, err := queue.enqueue(proposal)
 			return err
 		}
 		for range capacity {

@@ -82,6 +82,9 @@ type Users interface {
 	// RequiresAuthentication reports whether clients must present credentials. If it does not,
 	// every client has api.RoleAdmin. It is cheap enough to call for each request.
 	RequiresAuthentication() bool
+	// HasCurrentUsers is false while the local users may be missing or outdated. A failed
+	// authentication is then not final. It is cheap enough to call for each request.
+	HasCurrentUsers() bool
 	// GetCredential reads local state. It is cheap enough to call for each request.
 	GetCredential(name string) (Credential, bool)
 	ListUsers(ctx context.Context) ([]api.User, error)
