@@ -91,7 +91,7 @@ func (c *Config) buildIdentityConfig() (identity.Config, error) {
 // Open loads the node's state. peerListener is nil for a standalone node.
 func Open(config Config, peerListener net.Listener) (*Node, error) {
 	n := &Node{config: config, startTime: time.Now()}
-	n.router.node = n
+	n.router = router{node: n}
 	if err := n.users.initialize(config.AdminPassword); err != nil {
 		return nil, err
 	}

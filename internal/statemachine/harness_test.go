@@ -101,7 +101,7 @@ func newSourceDialer(t *testing.T, source *Machine) func(context.Context, string
 		local, remote := net.Pipe()
 		served := make(chan error, 1)
 		go func() { served <- source.ServeSnapshot(ctx, remote) }()
-		t.Cleanup(func() { <-served })
+		t.Cleanup(func() { t.Log("snapshot source ended:", <-served) })
 		return local, nil
 	}
 }
