@@ -32,7 +32,9 @@ again. Over HTTP, only a request admitted against outdated users pays for that.
 
 The fault harness found the opposite error: such a node rejected valid clients with 401 or 28P01,
 which they do not retry. It now answers 503 or 57P03. `/status` without credentials still gets 401,
-so that a browser can ask for the password when the quorum is lost.
+so that a browser can ask for the password when the quorum is lost. Afterwards, seed 60 with
+`--faults corrupt-database,power-failure,kill --rate 200` passed 24 rounds with 41 flipped bytes. That
+is weak evidence, since only 3 of 189 flips had shown the error.
 
 ## Other fixes
 
@@ -53,6 +55,7 @@ so that a browser can ask for the password when the quorum is lost.
 | A follower's backup could contain a write that a later read on the leader missed | No test | The backup waits until the leader has published its index |
 | A canceled user change released its lock early, so two changes could delete the last administrator | No test | The proposal ignores cancellation |
 | A held request that woke before the new leader link existed slept up to 50 ms more | Not measured | A state change resets the delay |
+| Shutdown ignored a second signal, and a node reopened its data directory without a delay | No test | A second signal exits; reopening waits |
 | `recover` accepted a runtime directory outside tmpfs, from which the node could never lead | No test | It refuses first |
 
 ## Open at the end of this review
@@ -61,8 +64,6 @@ so that a browser can ask for the password when the quorum is lost.
   its log without bound, and a failover to it waits for its whole lag.
 - A forwarded `COMMIT` or restore command that is in flight during a leader change has an unknown
   outcome, even in a graceful transfer. It is never resent, so it cannot run twice.
-- Shutdown waits for the running statement and ignores a second signal. A node that must reopen its
-  data directory does so without a delay.
 
 ## Suspicions that were wrong
 
