@@ -12,6 +12,8 @@ import (
 	"net/http/httptrace"
 	"sync/atomic"
 	"time"
+
+	"quorate/internal/timeutil"
 )
 
 const (
@@ -137,7 +139,7 @@ func (c *Client) watchLiveness(ctx context.Context, nodeURL string, watched *cal
 		if errors.Is(err, context.DeadlineExceeded) && !watched.isConsumed.Load() {
 			cancel(fmt.Errorf("no answer to a liveness probe within %v", livenessTimeout))
 		}
-		waitForDelay(ctx, livenessInterval)
+		timeutil.Sleep(ctx, livenessInterval)
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"context"
 	"math/rand/v2"
 	"time"
+
+	"quorate/internal/timeutil"
 )
 
 const (
@@ -33,7 +35,7 @@ func (c *Client) send(ctx context.Context, call *call) error {
 		}
 		mayHaveExecuted = mayHaveExecuted || failure.Class == ClassOutcomeUnknown
 		if triedEveryNode || failure.Class == ClassOverloaded {
-			waitForDelay(ctx, backoff/2+rand.N(backoff/2))
+			timeutil.Sleep(ctx, backoff/2+rand.N(backoff/2))
 			backoff = min(2*backoff, maxBackoff)
 		}
 		if ctx.Err() != nil {
@@ -53,11 +55,4 @@ func (c *call) concludeFailure(failure *Error, mayHaveExecuted bool) *Error {
 		failure.IdempotencyKey = c.idempotencyKey
 	}
 	return failure
-}
-
-func waitForDelay(ctx context.Context, delay time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(delay):
-	}
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"quorate/api"
+	"quorate/internal/timeutil"
 )
 
 const (
@@ -154,10 +155,8 @@ func WaitUntil(ctx context.Context, requiredNodes []*Node, check func() error) e
 				return err
 			}
 		}
-		select {
-		case <-ctx.Done():
+		if !timeutil.Sleep(ctx, pollInterval) {
 			return fmt.Errorf("%w: %w", ctx.Err(), lastFailure)
-		case <-time.After(pollInterval):
 		}
 	}
 }

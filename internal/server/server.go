@@ -15,6 +15,7 @@ import (
 	"quorate/internal/membership"
 	"quorate/internal/node"
 	"quorate/internal/pgwire"
+	"quorate/internal/timeutil"
 )
 
 const (
@@ -47,10 +48,8 @@ func Run(ctx context.Context, config Config) error {
 			return err
 		}
 		config.Node.Logger.Warn("reopening the data directory", "cause", err)
-		select {
-		case <-ctx.Done():
+		if !timeutil.Sleep(ctx, reopenDelay) {
 			return nil
-		case <-time.After(reopenDelay):
 		}
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"quorate/internal/timeutil"
 )
 
 const (
@@ -33,7 +35,7 @@ func (t *Transport) acceptConnections() {
 			return
 		case err != nil:
 			a.warnings.Do(func() { t.options.Logger.Warn("cannot accept a peer connection", "error", err) })
-			t.sleep(redialDelay)
+			timeutil.Sleep(t.ctx, redialDelay)
 		case len(a.pendingHandshakes) == maxPendingHandshakes:
 			a.recordRefusal(accepted, newRefusal("%d handshakes are already pending", maxPendingHandshakes))
 			accepted.Close()

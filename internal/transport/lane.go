@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quorate/internal/raft"
+	"quorate/internal/timeutil"
 )
 
 const (
@@ -148,7 +149,7 @@ func (l *lane) connect() {
 			t.options.Logger.Warn("cannot connect to peer", "address", l.address, "error", err)
 		}
 	}
-	t.sleep(delay)
+	timeutil.Sleep(t.ctx, delay)
 }
 
 // writeBatch loses the rest of the batch if the connection fails.
@@ -171,12 +172,4 @@ func (l *lane) writeBatch() {
 func (l *lane) clearBatch() {
 	clear(l.batch)
 	l.batch = l.batch[:0]
-}
-
-// sleep returns early when the transport is closed.
-func (t *Transport) sleep(duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-t.ctx.Done():
-	}
 }

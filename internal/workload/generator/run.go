@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"quorate/internal/timeutil"
 	"quorate/internal/workload"
 )
 
@@ -132,10 +133,7 @@ func (r *Run) GetElapsed() time.Duration { return time.Since(r.origin) }
 
 // WaitUntil waits until the run has lasted for elapsed, or ctx ends.
 func (r *Run) WaitUntil(ctx context.Context, elapsed time.Duration) error {
-	select {
-	case <-ctx.Done():
-	case <-time.After(elapsed - r.GetElapsed()):
-	}
+	timeutil.Sleep(ctx, elapsed-r.GetElapsed())
 	return ctx.Err()
 }
 
