@@ -13,6 +13,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"quorate/internal/require"
 )
 
 // scriptedNode answers its nth request with its nth handler, and repeats the last one.
@@ -64,9 +66,7 @@ var (
 func openClient(t *testing.T, options Options, urls ...string) *Client {
 	options.URLs = urls
 	client, err := New(options)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	t.Cleanup(client.Close)
 	return client
 }

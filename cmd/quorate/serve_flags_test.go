@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"quorate/internal/membership"
+	"quorate/internal/require"
 	"quorate/internal/server"
 )
 
@@ -71,9 +72,7 @@ func TestServeRefusesInvalidFlagsByName(t *testing.T) {
 
 func TestServeRequiresAuthenticationOutsideLoopbackOrWithAPassword(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "secret")
-	if err := os.WriteFile(path, []byte(strings.Repeat("0123456789abcdef", 4)), 0o600); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.WriteFile(path, []byte(strings.Repeat("0123456789abcdef", 4)), 0o600))
 	for arguments, expected := range map[string]bool{
 		"":                             false,
 		"--http-addr :4001 --insecure": false,

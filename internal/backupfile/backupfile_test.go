@@ -9,15 +9,15 @@ import (
 	"testing"
 
 	"github.com/ncruces/go-sqlite3"
+
+	"quorate/internal/require"
 )
 
 const sampleContent = "SQLite format 3\x00 and the pages"
 
 func requireSuccess(t *testing.T, failures ...error) {
 	t.Helper()
-	if err := errors.Join(failures...); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, errors.Join(failures...))
 }
 
 func writeSample(destination io.Writer) error {

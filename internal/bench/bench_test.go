@@ -16,6 +16,7 @@ import (
 	"quorate/internal/bench/wide"
 	"quorate/internal/localcluster"
 	"quorate/internal/localcluster/clustertest"
+	"quorate/internal/require"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
@@ -41,7 +42,7 @@ func TestChurnInjectsEachFaultAndLosesNothing(t *testing.T) {
 		}
 		return err
 	})
-	clustertest.Require(t, errors.Join(err, result.Check()))
+	require.NoError(t, errors.Join(err, result.Check()))
 	measurement := result.Measurements[0]
 	restoresImage := func(replacement Replacement) bool { return strings.HasPrefix(replacement.Fault, "old image") }
 	if !slices.ContainsFunc(measurement.Replacements, restoresImage) || measurement.Resources.TermCount == 0 || measurement.FailureCount != 0 || result.Audit.AcknowledgedWriteCount == 0 {
@@ -66,7 +67,7 @@ func TestRunSurvivesAnOutageAndReportsDeletedWrites(t *testing.T) {
 		return errors.Join(err, s.waitFor(ctx, 2*options.RequestTimeout), cluster.StartNodes(), s.load.WaitForWrite(ctx),
 			s.database.Execute(ctx, "DELETE FROM invoices; DELETE FROM shipment_events WHERE id > 4000"), cluster.WaitForFullStrength(ctx))
 	})
-	clustertest.Require(t, err)
+	require.NoError(t, err)
 	if failure := result.Check(); len(result.Errors) > 0 || result.Measurements[0].FailureCount == 0 || !strings.Contains(fmt.Sprint(failure), "lost write") {
 		t.Errorf("check = %v; expected failed requests and lost writes only", failure)
 	}
@@ -76,14 +77,14 @@ func TestFailoverRunsEveryScenario(t *testing.T) {
 	options := newTestOptions(t, ProtocolHTTP)
 	options.Cluster.NodeCount = 5
 	result, err := MeasureFailover(t.Context(), options, ListScenarios(), 1)
-	clustertest.Require(t, errors.Join(err, result.Check()))
+	require.NoError(t, errors.Join(err, result.Check()))
 	if m := result.Measurements[0]; len(m.Trials) != len(scenarios) || m.FailureCount != 0 || m.Resources.TermCount < 5 {
 		t.Errorf("trials = %+v with %d failures and %d new terms", m.Trials, m.FailureCount, m.Resources.TermCount)
 	}
 }
 
 func TestDemoPasses(t *testing.T) {
-	clustertest.Require(t, RunDemo(t.Context(), newTestOptions(t, ProtocolHTTP)))
+	require.NoError(t, RunDemo(t.Context(), newTestOptions(t, ProtocolHTTP)))
 }
 
 func TestWideCasesPassOnEveryEndpoint(t *testing.T) {
@@ -95,7 +96,7 @@ func TestWideCasesPassOnEveryEndpoint(t *testing.T) {
 	err := useSystem(t.Context(), newTestOptions(t, ProtocolHTTP).SystemOptions, func(s *system) error {
 		return s.measureWideCases(t.Context(), &wide.Suite{TicketCount: wide.MinimumTicketCount, Duration: 20 * time.Millisecond}, cases, &result)
 	})
-	clustertest.Require(t, errors.Join(err, result.Check()))
+	require.NoError(t, errors.Join(err, result.Check()))
 	// Two cases need interactive transactions, which two of the four endpoints lack.
 	if expected := 4*len(cases) - 4; len(result.Outcomes) != expected {
 		t.Errorf("%d outcomes, expected %d", len(result.Outcomes), expected)
@@ -109,7 +110,7 @@ func TestCompareMeasuresBothSystems(t *testing.T) {
 		t.Skip("QUORATE_POSTGRES_PREFIX is not set")
 	}
 	comparison, err := Compare(t.Context(), options, CompareOptions{CaseNames: []string{"mixed"}, ConnectionCounts: []int{4}, RoundCount: 1, UsePgbench: true})
-	clustertest.Require(t, errors.Join(err, comparison.Check()))
+	require.NoError(t, errors.Join(err, comparison.Check()))
 	for _, result := range []Result{comparison.Rounds[0].Postgres, comparison.Rounds[0].Quorate} {
 		if result.Measurements[0].PgbenchThroughput == 0 {
 			t.Errorf("%s has no pgbench result", result.System)

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"quorate/internal/query"
+	"quorate/internal/require"
 	"quorate/internal/storage"
 	"quorate/internal/storage/storagetest"
 )
@@ -110,7 +111,7 @@ func TestIdempotencyKeyReturnsTheFirstResult(t *testing.T) {
 	const insert, insertLarge = "INSERT INTO t VALUES (random()) RETURNING a", "INSERT INTO t VALUES (1) RETURNING zeroblob(300000)"
 	first := executeWithKey("key", insert)
 	requireEqual(t, executeWithKey("key", insert), first)
-	requireNoError(t, node.Reload())
+	require.NoError(t, node.Reload())
 	requireEqual(t, executeWithKey("key", insert), first)
 	requireEqual(t, executeWithKey("key", "DELETE FROM t"), `refused: idempotency key "key" was already used by a different request`)
 	executeWithKey("large", insertLarge)
@@ -119,8 +120,8 @@ func TestIdempotencyKeyReturnsTheFirstResult(t *testing.T) {
 	const selectMedium = "SELECT randomblob(5000)"
 	for index := range 20 { // These results evict one another, but no key.
 		expected := executeWithKey(fmt.Sprint(index), selectMedium)
-		requireNoError(t, node.propose(EncodePutRecord("user/a", nil)))
-		requireNoError(t, node.Reload())
+		require.NoError(t, node.propose(EncodePutRecord("user/a", nil)))
+		require.NoError(t, node.Reload())
 		requireEqual(t, executeWithKey(fmt.Sprint(index), selectMedium), expected)
 	}
 	requireContains(t, executeWithKey("0", selectMedium), "has already run")
@@ -151,7 +152,7 @@ func TestRecordsSurviveReload(t *testing.T) {
 		requireEqual(t, len(node.ListRecords("")), 3)
 		value, _ := node.GetRecord("user/a")
 		requireEqual(t, string(value), "new")
-		requireNoError(t, node.Reload())
+		require.NoError(t, node.Reload())
 	}
 }
 
@@ -160,7 +161,7 @@ func TestUnknownCommandVersionPublishesNothing(t *testing.T) {
 	insert := encodeTestRequest(t, newRequest(true, "INSERT INTO t VALUES (1)"))
 	_, err := node.Apply([]Entry{{Command: insert}, {Command: []byte{commandFormatVersion + 1, 1}}}, 3, nil)
 	requireContains(t, err, "format version 2")
-	requireNoError(t, node.Reload())
+	require.NoError(t, node.Reload())
 	node.applyBatch(insert)
 	requireEqual(t, node.querySQL("SELECT count(*) FROM t"), "1")
 }

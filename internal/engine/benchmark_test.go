@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"quorate/internal/query"
+	"quorate/internal/require"
 	"quorate/internal/storage"
 	"quorate/internal/storage/storagetest"
 )
@@ -65,9 +66,9 @@ func measureThreadTime(b *testing.B, itemCount int, prepare, operation func()) {
 	var nanoseconds int64
 	for b.Loop() {
 		prepare()
-		requireNoError(b, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &start))
+		require.NoError(b, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &start))
 		operation()
-		requireNoError(b, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &end))
+		require.NoError(b, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &end))
 		nanoseconds += end.Nano() - start.Nano()
 	}
 	b.ReportMetric(float64(nanoseconds)/1000/float64(b.N*itemCount), "cpu-µs/item")
@@ -100,7 +101,7 @@ func BenchmarkApplyBeyondCache(b *testing.B) {
 			batch := make([][]byte, 256)
 			var wallTime time.Duration
 			measureThreadTime(b, len(batch), func() {
-				requireNoError(b, storagetest.CheckpointLatest(b, node.store))
+				require.NoError(b, storagetest.CheckpointLatest(b, node.store))
 				for index := range batch {
 					batch[index] = encodeFreightWrite(b, true)
 				}
@@ -132,7 +133,7 @@ func BenchmarkQuery(b *testing.B) {
 							node.readers.readers[0].view.sequence = 0 // The reader sees a new version.
 						}
 						request.Statements[0].Parameters[0], recorder.Buffer = drawShipmentID(), recorder.Buffer[:0]
-						requireNoError(b, node.Query(b.Context(), request, &recorder))
+						require.NoError(b, node.Query(b.Context(), request, &recorder))
 					}
 				})
 			})

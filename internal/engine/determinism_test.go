@@ -11,6 +11,7 @@ import (
 
 	"quorate/internal/engine/session"
 	"quorate/internal/query"
+	"quorate/internal/require"
 	"quorate/internal/storage"
 )
 
@@ -80,7 +81,7 @@ func generateCommands(t *testing.T, random *rand.Rand, commandCount int) [][]byt
 		environment := session.Environment{UnixMilliseconds: int64(index) * 1000, Seed: [16]byte{byte(index), byte(index >> 8)}}
 		var err error
 		commands[index], err = encodeSQLCommand(environment, nil, request)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	return commands
 }
@@ -92,7 +93,7 @@ func hashPages(t testing.TB, store *storage.Store) (hashes [storage.SpaceCount]u
 	page := make([]byte, storage.PageSize)
 	for space := range storage.Space(storage.SpaceCount) {
 		for number := range version.PageCount(space) {
-			requireNoError(t, version.ReadPage(space, number, page))
+			require.NoError(t, version.ReadPage(space, number, page))
 			hashes[space] = xxh3.HashSeed(page, hashes[space])
 		}
 	}
@@ -120,7 +121,7 @@ func TestResultsAndPagesDoNotDependOnBatchesOrRestarts(t *testing.T) {
 				batchLength := min(1+random.IntN(20), len(commands))
 				requireSameOutcome(t, grouped, individual, commands[:batchLength])
 				if commands = commands[batchLength:]; random.IntN(3) == 0 {
-					requireNoError(t, individual.Reload())
+					require.NoError(t, individual.Reload())
 					if random.IntN(3) == 0 { // Every transaction escalates to the third tier.
 						individual.applier.writer.residentLimits.Work = 0
 					}
@@ -143,14 +144,14 @@ func TestWorkLimitHasTheSameBoundaryOnWarmAndColdReplicas(t *testing.T) {
 	warm, cold := newTestNode(t, setup), newTestNode(t, setup)
 	for _, node := range []*testNode{warm, cold} {
 		node.limits.base.Work, node.limits.base.BulkWork = 50_000, 0
-		requireNoError(t, node.Reload())
+		require.NoError(t, node.Reload())
 	}
 	succeeding, failing := 1, 100_000
 	for failing-succeeding > 1 {
 		rowCount := (succeeding + failing) / 2
 		sql := fmt.Sprintf("SELECT sum(value), (SELECT sum(length(a)) FROM t) FROM generate_series(1, %d)", rowCount)
 		warm.mustExecute("SELECT count(*) FROM t")
-		requireNoError(t, cold.Reload())
+		require.NoError(t, cold.Reload())
 		result := warm.executeAtomic(sql)
 		requireEqual(t, cold.executeAtomic(sql), result)
 		if strings.Contains(result, "work limit") {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"quorate/internal/query"
+	"quorate/internal/require"
 	"quorate/internal/service"
 )
 
@@ -139,7 +140,7 @@ func TestTransactionDelaysWritesOnlyBriefly(t *testing.T) {
 				}
 			})
 			start := time.Now()
-			requireNoError(t, node.proposeAdmitted(t.Context(), encodeTestRequest(t, newRequest(true, "INSERT INTO account DEFAULT VALUES")), node.propose))
+			require.NoError(t, node.proposeAdmitted(t.Context(), encodeTestRequest(t, newRequest(true, "INSERT INTO account DEFAULT VALUES")), node.propose))
 			requireEqual(t, time.Since(start), expectedDelay)
 			client.Wait()
 			requireEqual(t, query.GetClass(transaction.commitToNode()), query.ClassConflict)

@@ -9,6 +9,7 @@ import (
 
 	"quorate/internal/engine/sqlite"
 	"quorate/internal/query"
+	"quorate/internal/require"
 	"quorate/internal/storage"
 	"quorate/internal/storage/storagetest"
 )
@@ -39,16 +40,9 @@ func newTestNode(t testing.TB, setup ...string) *testNode {
 func openTestNode(t testing.TB, store *storage.Store, options Options, limits replicatedLimits) *testNode {
 	options.TemporaryDirectory = t.TempDir()
 	engine, err := openWithLimits(store, options, limits)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(engine.Close)
 	return &testNode{Engine: engine, t: t}
-}
-
-func requireNoError(t testing.TB, err error) {
-	if err != nil {
-		t.Helper()
-		t.Fatal(err)
-	}
 }
 
 func requireEqual[T comparable](t testing.TB, actual, expected T) {
@@ -75,7 +69,7 @@ func newRequest(atomic bool, statements ...string) *query.Request {
 
 func encodeTestRequest(t testing.TB, request *query.Request) []byte {
 	command, err := EncodeRequest(request, testTime)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return command
 }
 
@@ -88,7 +82,7 @@ func (n *testNode) applyBatch(commands ...[]byte) []Result {
 		entries[index] = Entry{Index: n.lastIndex, Command: command}
 	}
 	results, err := n.Apply(entries, n.lastIndex, nil)
-	requireNoError(n.t, err)
+	require.NoError(n.t, err)
 	return append([]Result(nil), results...)
 }
 
@@ -130,7 +124,7 @@ func (n *testNode) computeDigest() string {
 	version := n.store.Acquire()
 	defer version.Release()
 	digest, err := n.ComputeDigest(n.t.Context(), version)
-	requireNoError(n.t, err)
+	require.NoError(n.t, err)
 	return digest
 }
 
@@ -139,7 +133,7 @@ func formatResult(t testing.TB, result Result) string {
 		return "refused: " + result.Error.Message
 	}
 	var collector query.Collector
-	requireNoError(t, query.Replay(result.Records, &collector))
+	require.NoError(t, query.Replay(result.Records, &collector))
 	return formatResults(collector.Results)
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"quorate/internal/query"
+	"quorate/internal/require"
 	"quorate/internal/storage"
 	"quorate/internal/storage/storagetest"
 )
@@ -54,11 +55,11 @@ func TestCachedStatementsFollowSchemaChanges(t *testing.T) {
 		requireEqual(t, node.querySQL("SELECT * FROM t"), "1")
 	}
 	before, err := node.Describe(t.Context(), "DELETE FROM t RETURNING *")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, node.executeAtomic("SELECT * FROM t", "SELECT * FROM t", "ALTER TABLE t ADD b TEXT DEFAULT 'x'; SELECT 0", "SELECT * FROM t"), "1 | 1 | 0 | 1,x")
 	requireEqual(t, node.querySQL("SELECT * FROM t"), "1,x")
 	after, err := node.Describe(t.Context(), "SELECT *, 1 AS one FROM t")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, fmt.Sprint(before.Columns, after.Columns), "[{a bigint t}] [{a bigint t} {b text t} {one  }]")
 	requireEqual(t, after.SchemaVersion, before.SchemaVersion+1)
 }
@@ -72,12 +73,12 @@ func TestEndlessQueryIsInterrupted(t *testing.T) {
 	request = newRequest(false, withEndlessSeries("SELECT n FROM series"))
 	ctx, cancel := context.WithCancel(t.Context())
 	results := rowCallback{onRow: func() error { cancel(); return nil }}
-	requireNoError(t, node.Query(ctx, request, &results))
+	require.NoError(t, node.Query(ctx, request, &results))
 	requireEqual(t, results.Results[0].Error.Class, query.ClassCanceled)
 
 	var closing sync.WaitGroup
 	results.onRow = sync.OnceValue(func() error { closing.Go(node.Close); return nil })
-	requireNoError(t, node.Query(t.Context(), request, &results))
+	require.NoError(t, node.Query(t.Context(), request, &results))
 	closing.Wait()
 	requireEqual(t, results.Results[1].Error, errClosed)
 	requireEqual(t, node.querySQL("SELECT 1"), "refused: "+errClosed.Message)

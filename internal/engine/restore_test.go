@@ -9,20 +9,21 @@ import (
 	"time"
 
 	"quorate/internal/query"
+	"quorate/internal/require"
 )
 
 func (n *testNode) readBackup() []byte {
 	reader, size, err := n.OpenBackup()
-	requireNoError(n.t, err)
+	require.NoError(n.t, err)
 	n.mustExecute("CREATE TABLE after_backup (a); DROP TABLE after_backup")
 	content, err := io.ReadAll(reader)
-	requireNoError(n.t, errors.Join(err, reader.Close()))
+	require.NoError(n.t, errors.Join(err, reader.Close()))
 	requireEqual(n.t, int64(len(content)), size)
 	return content
 }
 
 func (n *testNode) collectRestoreCommands(script string, overwrite bool) (commands [][]byte) {
-	requireNoError(n.t, n.Restore(n.t.Context(), strings.NewReader(script), overwrite, func(command []byte) error {
+	require.NoError(n.t, n.Restore(n.t.Context(), strings.NewReader(script), overwrite, func(command []byte) error {
 		commands = append(commands, command)
 		return nil
 	}))
@@ -37,13 +38,13 @@ func TestRestoreOfABackupHasTheSameContent(t *testing.T) {
 	source := newTestNode(t, determinismSchema, "PRAGMA user_version = 3", "INSERT INTO parent (payload) SELECT randomblob(5000) FROM generate_series(1, 500)")
 	destination := newTestNode(t)
 	emptyBackup, emptyDigest, backup := destination.readBackup(), destination.computeDigest(), source.readBackup()
-	requireNoError(t, destination.Restore(t.Context(), bytes.NewReader(backup), false, destination.propose))
+	require.NoError(t, destination.Restore(t.Context(), bytes.NewReader(backup), false, destination.propose))
 	requireEqual(t, destination.computeDigest(), source.computeDigest())
 	requireEqual(t, destination.executeAtomic("DELETE FROM parent"), "changed 500, id 0")
 	requireEqual(t, destination.querySQL("SELECT count(*) FROM parent"), "0")
 
 	requireEqual[error](t, destination.Restore(t.Context(), bytes.NewReader(emptyBackup), false, destination.propose), errDatabaseNotEmpty)
-	requireNoError(t, destination.Restore(t.Context(), bytes.NewReader(emptyBackup), true, destination.propose))
+	require.NoError(t, destination.Restore(t.Context(), bytes.NewReader(emptyBackup), true, destination.propose))
 	requireEqual(t, destination.computeDigest(), emptyDigest)
 	requireEqual(t, destination.querySQL("SELECT count(*) FROM parent"), "error: no such table: parent")
 	requireEqual(t, destination.countStagedPages(), 0)
@@ -72,10 +73,10 @@ func TestAbandonedRestoreExpires(t *testing.T) {
 	node := newTestNode(t)
 	commands := node.collectRestoreCommands("CREATE TABLE restored (a)", false)
 	node.applyBatch(commands[:2]...)
-	requireNoError(t, node.Reload())
+	require.NoError(t, node.Reload())
 	requireEqual(t, node.countStagedPages(), 2)
 	laterCommand, err := EncodeRequest(newRequest(true, "SELECT 1"), time.Now().Add(2*restoreIdleTimeout))
-	requireNoError(t, errors.Join(err, node.propose(laterCommand)))
+	require.NoError(t, errors.Join(err, node.propose(laterCommand)))
 	requireEqual(t, node.countStagedPages(), 0)
 	requireEqual[error](t, node.propose(commands[2]), errRestoreSuperseded)
 }
@@ -91,7 +92,7 @@ func TestDigestDetectsEveryKindOfDifference(t *testing.T) {
 	}
 	digests := map[string]bool{node.computeDigest(): true}
 	for _, command := range commands {
-		requireNoError(t, node.propose(command))
+		require.NoError(t, node.propose(command))
 		digests[node.computeDigest()] = true
 	}
 	requireEqual(t, len(digests), len(commands)+1)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"quorate/internal/engine/portablemath"
+	"quorate/internal/require"
 )
 
 // tierStep is one non-atomic request and its expected result.
@@ -22,7 +23,7 @@ func requireResultsInEveryTier(t *testing.T, schema string, steps ...tierStep) {
 	for _, step := range steps {
 		grouped.applier.writer.group.remainingIndividualRuns = 0
 		individual.applier.writer.group.remainingIndividualRuns = 1
-		requireNoError(t, isolated.Reload())
+		require.NoError(t, isolated.Reload())
 		isolated.applier.writer.residentLimits.Work = 0
 		command := encodeTestRequest(t, newRequest(false, step.statements...))
 		for name, node := range map[string]*testNode{"grouped": grouped, "individual": individual, "isolated": isolated} {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"quorate/internal/query"
+	"quorate/internal/require"
 	"quorate/internal/service"
 	"quorate/internal/storage"
 	"quorate/internal/storage/storagetest"
@@ -20,7 +21,7 @@ type testTransaction struct {
 
 func (n *testNode) beginWithOptions(options service.TransactionOptions) testTransaction {
 	transaction, err := n.Begin(context.Background(), options)
-	requireNoError(n.t, err)
+	require.NoError(n.t, err)
 	return testTransaction{transaction, n}
 }
 
@@ -55,12 +56,12 @@ func TestTransactionCommitsTheValuesThatItsClientSaw(t *testing.T) {
 		"INSERT INTO token (value) VALUES (random())")
 	requireContains(t, transaction.runSQL("INSERT INTO token (value) VALUES (1), (1)"), "UNIQUE")
 	description, err := transaction.Describe(t.Context(), readAll)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, len(description.Columns), 3)
 	expected := transaction.runSQL(readAll)
 	requireEqual(t, node.querySQL(readAll), "error: no such table: token")
 	node.mustExecute("UPDATE account SET balance = 0")
-	requireNoError(t, transaction.commitToNode())
+	require.NoError(t, transaction.commitToNode())
 	requireEqual(t, node.querySQL(readAll, "SELECT count(*) FROM token"), expected+" | 2")
 	requireEqual(t, transaction.runSQL("SELECT 1"), "refused: the transaction has ended")
 }
@@ -85,7 +86,7 @@ func TestAnomaliesAreConflicts(t *testing.T) {
 			first, second := node.beginTransaction(), node.beginTransaction()
 			first.runSQL(statements[0]...)
 			second.runSQL(statements[1]...)
-			requireNoError(t, first.commitToNode())
+			require.NoError(t, first.commitToNode())
 			expected := node.computeDigest()
 			node.applier.writer.group.remainingIndividualRuns = 0
 			requireEqual(t, query.GetClass(second.commitToNode()), query.ClassConflict)
@@ -100,7 +101,7 @@ func TestWritesThatRevealNothingDoNotConflict(t *testing.T) {
 	for _, transaction := range transactions {
 		transaction.runSQL("UPDATE account SET balance = balance + 1 WHERE id = 1", "INSERT INTO account (balance) VALUES (0)")
 	}
-	requireNoError(t, errors.Join(transactions[0].commitToNode(), transactions[1].commitToNode()))
+	require.NoError(t, errors.Join(transactions[0].commitToNode(), transactions[1].commitToNode()))
 	requireEqual(t, node.beginTransaction().runSQL("SELECT * FROM account"), "1,12; 2,10; 3,0; 4,0")
 }
 
@@ -111,7 +112,7 @@ func TestTransactionThatOnlyReadsKeepsItsVersionAndLogsNothing(t *testing.T) {
 	requireContains(t, declared.runSQL("DELETE FROM account"), "readonly")
 	for _, transaction := range []testTransaction{declared, undeclared} {
 		requireEqual(t, transaction.runSQL("SAVEPOINT s; SELECT count(*) FROM account"), "2")
-		requireNoError(t, transaction.Commit(t.Context(), "", func([]byte) error { return errors.New("unexpected proposal") }))
+		require.NoError(t, transaction.Commit(t.Context(), "", func([]byte) error { return errors.New("unexpected proposal") }))
 	}
 }
 
@@ -138,7 +139,7 @@ func TestTransactionLargerThanItsCache(t *testing.T) {
 	transaction.runSQL(insert, "SAVEPOINT s", "DELETE FROM account", "ROLLBACK TO s")
 	expected := transaction.runSQL(total)
 	requireContains(t, expected, "2002,")
-	requireNoError(t, transaction.commitToNode())
+	require.NoError(t, transaction.commitToNode())
 	requireEqual(t, node.querySQL(total), expected)
 }
 
@@ -157,7 +158,7 @@ func TestRepeatedCommitWithOneKeyAppliesOnce(t *testing.T) {
 	for range 2 {
 		transaction := node.beginTransaction()
 		transaction.runSQL("UPDATE account SET balance = balance + 1")
-		requireNoError(t, transaction.Commit(t.Context(), "key", node.propose))
+		require.NoError(t, transaction.Commit(t.Context(), "key", node.propose))
 	}
 	requireEqual(t, node.querySQL("SELECT balance FROM account"), "11; 11")
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"quorate/internal/require"
 )
 
 // findWorkLimit runs an endless statement and returns the limit that ended it.
@@ -35,7 +37,7 @@ func TestLoadAndMigrationNeedNoFixedWorkBudget(t *testing.T) {
 	node := newTestNode(t, "CREATE TABLE t (id INTEGER PRIMARY KEY, code, size)")
 	node.limits.base = defaultLimits.base
 	node.limits.base.Work, node.limits.base.BulkWork = 100_000, 0
-	requireNoError(t, node.Reload())
+	require.NoError(t, node.Reload())
 	var rows []string
 	for index := range 30_000 {
 		rows = append(rows, fmt.Sprintf("(%d, 'code-%d', %[1]d)", index, index*7919%30_000))

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"quorate/internal/query"
+	"quorate/internal/require"
 )
 
 type countingConn struct {
@@ -24,26 +25,18 @@ func (c countingConn) Write(data []byte) (int, error) {
 
 func getCPUNanoseconds(b *testing.B) int64 {
 	var usage syscall.Rusage
-	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
-		b.Fatal(err)
-	}
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return usage.Utime.Nano() + usage.Stime.Nano()
 }
 
 func newLoopbackClient(b *testing.B, writeCount *atomic.Int64) *Client {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		b.Fatal(err)
-	}
+	require.NoError(b, err)
 	defer listener.Close()
 	clientConn, err := net.Dial("tcp", listener.Addr().String())
-	if err != nil {
-		b.Fatal(err)
-	}
+	require.NoError(b, err)
 	serverConn, err := listener.Accept()
-	if err != nil {
-		b.Fatal(err)
-	}
+	require.NoError(b, err)
 	go func() { _ = Serve(b.Context(), countingConn{serverConn, writeCount}, &fakeDatabase{}, echoCall) }()
 	client := NewClient(func(context.Context) (net.Conn, error) { return countingConn{clientConn, writeCount}, nil }, 1)
 	b.Cleanup(client.Close)

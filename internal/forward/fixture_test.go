@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"quorate/internal/query"
+	"quorate/internal/require"
 	"quorate/internal/service"
 )
 
@@ -145,9 +146,7 @@ func (f *fixture) breakConnections() {
 func (f *fixture) beginTransaction(t *testing.T) service.Transaction {
 	t.Helper()
 	transaction, err := f.Begin(t.Context(), service.TransactionOptions{ReadOnly: true, ConflictCount: 2})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return transaction
 }
 

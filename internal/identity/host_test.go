@@ -10,6 +10,7 @@ import (
 	"quorate/internal/filesystem/memoryfs"
 	"quorate/internal/membership"
 	"quorate/internal/raft"
+	"quorate/internal/require"
 )
 
 const (
@@ -34,13 +35,6 @@ func newHost(t *testing.T) *host {
 	return created
 }
 
-func (h *host) requireNoError(err error) {
-	h.t.Helper()
-	if err != nil {
-		h.t.Fatal(err)
-	}
-}
-
 func (h *host) getConfig() Config {
 	return Config{
 		Disk: h.disk, Runtime: h.runtime, DataDirectory: "/data", RuntimeDirectory: "/run",
@@ -58,9 +52,9 @@ func (h *host) restartProcess(expected Verdict) {
 	h.t.Helper()
 	h.killProcess()
 	inspection, err := Inspect(h.disk, "/data")
-	h.requireNoError(err)
+	require.NoError(h.t, err)
 	h.store, err = Open(h.getConfig())
-	h.requireNoError(err)
+	require.NoError(h.t, err)
 	if h.store.Verdict != expected || h.store.Reason == "" {
 		h.t.Fatalf("verdict = %s (%s), expected %s", h.store.Verdict, h.store.Reason, expected)
 	}
@@ -88,7 +82,7 @@ func (h *host) appendEntry() error {
 func (h *host) appendEntries(count int) {
 	h.t.Helper()
 	for range count {
-		h.requireNoError(h.appendEntry())
+		require.NoError(h.t, h.appendEntry())
 	}
 }
 
@@ -99,12 +93,12 @@ func (h *host) cutPower() {
 
 func (h *host) readFile(fileSystem filesystem.FileSystem, path string) []byte {
 	content, err := filesystem.ReadFile(fileSystem, path)
-	h.requireNoError(err)
+	require.NoError(h.t, err)
 	return content
 }
 
 func (h *host) restoreFile(image *memoryfs.FileSystem, path string) {
-	h.requireNoError(filesystem.ReplaceFile(h.disk, path, h.readFile(image, path)))
+	require.NoError(h.t, filesystem.ReplaceFile(h.disk, path, h.readFile(image, path)))
 }
 
 func (h *host) getTokenPath() string {

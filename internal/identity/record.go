@@ -1,12 +1,9 @@
 package identity
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"path/filepath"
-
-	"github.com/zeebo/xxh3"
 
 	"quorate/internal/codec"
 	"quorate/internal/filesystem"
@@ -21,7 +18,6 @@ const (
 	logName       = "log"
 	recordMagic   = "QRTIDN\r\n"
 	formatVersion = 1
-	checksumSize  = 8
 )
 
 var errInvalidChecksum = errors.New("invalid checksum")
@@ -39,21 +35,17 @@ type record struct {
 	logSequence uint64
 }
 
-func appendChecksum(buffer []byte) []byte {
-	return binary.LittleEndian.AppendUint64(buffer, xxh3.Hash(buffer))
-}
-
 // openEnvelope checks the magic, version and trailing checksum of data and returns a reader of the rest.
 func openEnvelope(data []byte, magic string) (codec.Reader, error) {
-	end := len(data) - checksumSize
-	if end <= len(magic) || string(data[:len(magic)]) != magic || binary.LittleEndian.Uint64(data[end:]) != xxh3.Hash(data[:end]) {
+	content, isValid := codec.CutChecksum(data)
+	if !isValid || len(content) <= len(magic) || string(content[:len(magic)]) != magic {
 		return codec.Reader{}, errInvalidChecksum
 	}
-	if version := data[len(magic)]; version != formatVersion {
+	if version := content[len(magic)]; version != formatVersion {
 		return codec.Reader{}, fmt.Errorf("%w: file has version %d, this build reads version %d",
 			raftlog.ErrUnsupportedVersion, version, formatVersion)
 	}
-	return codec.NewReader(data[len(magic)+1 : end]), nil
+	return codec.NewReader(content[len(magic)+1:]), nil
 }
 
 func (r record) encode() []byte {
@@ -68,7 +60,7 @@ func (r record) encode() []byte {
 	for _, incarnation := range r.lineage {
 		buffer = append(buffer, incarnation[:]...)
 	}
-	return appendChecksum(buffer)
+	return codec.AppendChecksum(buffer)
 }
 
 func decodeRecord(data []byte) (record, error) {

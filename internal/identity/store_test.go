@@ -8,10 +8,12 @@ import (
 	"syscall"
 	"testing"
 
+	"quorate/internal/codec"
 	"quorate/internal/filesystem"
 	"quorate/internal/filesystem/memoryfs"
 	"quorate/internal/membership"
 	"quorate/internal/raftlog"
+	"quorate/internal/require"
 )
 
 func TestRefusedOpenChangesNothing(t *testing.T) {
@@ -43,9 +45,9 @@ func TestDirectoryInUseAndItsCloneOnTheSameHostAreRefused(t *testing.T) {
 			t.Errorf("error = %v, expected ErrLocked", err)
 		}
 	}
-	h.requireNoError(h.store.Close())
+	require.NoError(h.t, h.store.Close())
 	_, err := Open(h.getConfig())
-	h.requireNoError(err)
+	require.NoError(h.t, err)
 }
 
 func TestStandaloneNodeRefusesALossUntilTheOperatorAcceptsIt(t *testing.T) {
@@ -55,10 +57,10 @@ func TestStandaloneNodeRefusesALossUntilTheOperatorAcceptsIt(t *testing.T) {
 	config.IsStandalone = true
 	var err error
 	h.store, err = Open(config)
-	h.requireNoError(err)
+	require.NoError(h.t, err)
 	h.appendEntries(3)
 	h.killProcess()
-	h.requireNoError(h.disk.FlipByte(firstSegmentPath, 300))
+	require.NoError(h.t, h.disk.FlipByte(firstSegmentPath, 300))
 	for range 2 {
 		if _, err := Open(config); !errors.Is(err, ErrDataLoss) {
 			t.Fatalf("error = %v, expected ErrDataLoss", err)
@@ -66,15 +68,15 @@ func TestStandaloneNodeRefusesALossUntilTheOperatorAcceptsIt(t *testing.T) {
 	}
 	for _, config.AcceptDataLoss = range []bool{true, false} {
 		store, err := Open(config)
-		h.requireNoError(err)
-		h.requireNoError(store.Close())
+		require.NoError(h.t, err)
+		require.NoError(h.t, store.Close())
 	}
 }
 
 func TestUnknownVersionIsRefused(t *testing.T) {
 	h := newHost(t)
 	h.killProcess()
-	h.requireNoError(filesystem.ReplaceFile(h.disk, identityPath, appendChecksum(append([]byte(recordMagic), formatVersion+1))))
+	require.NoError(h.t, filesystem.ReplaceFile(h.disk, identityPath, codec.AppendChecksum(append([]byte(recordMagic), formatVersion+1))))
 	if _, err := Open(h.getConfig()); !errors.Is(err, raftlog.ErrUnsupportedVersion) {
 		t.Fatalf("error = %v, expected ErrUnsupportedVersion", err)
 	}
@@ -97,14 +99,14 @@ func TestTokenIsNeverAheadOfTheDisk(t *testing.T) {
 
 func TestCorruptionKeepsTheNewestTermAndTheReadablePrefix(t *testing.T) {
 	h := newHost(t)
-	h.requireNoError(h.disk.FlipByte(firstSegmentPath, int64(len(h.readFile(h.disk, firstSegmentPath))-1)))
+	require.NoError(h.t, h.disk.FlipByte(firstSegmentPath, int64(len(h.readFile(h.disk, firstSegmentPath))-1)))
 	h.appendEntries(30)
 	h.restartProcess(VerdictContinued) // Open does not read the middle of an older segment.
 	_, err := h.store.ReadEntries(1, 33, 1<<20)
 	if !errors.Is(err, raftlog.ErrCorrupt) {
 		t.Fatalf("read error = %v, expected ErrCorrupt", err)
 	}
-	h.requireNoError(h.store.EraseLineage(err.Error()))
+	require.NoError(h.t, h.store.EraseLineage(err.Error()))
 	h.restartProcess(VerdictErased)
 	if restored := h.store.Restored; restored.LastIndex != 2 || restored.HardState.Term != 33 || h.store.Reason != err.Error() {
 		t.Fatalf("restored = %+v with reason %q, expected last index 2 and term 33", restored, h.store.Reason)
@@ -154,7 +156,7 @@ func TestInspectChangesNothingAndNewLineageKeepsTheState(t *testing.T) {
 	}
 	h.killProcess()
 	store, err := OpenWithNewLineage(h.getConfig(), "recover")
-	h.requireNoError(err)
+	require.NoError(h.t, err)
 	if slices.Contains(store.Lineage, expected.Lineage[0]) || !reflect.DeepEqual(store.Restored, expected.Restored) {
 		t.Fatalf("lineage = %v and state = %+v, expected a new lineage and %+v", store.Lineage, store.Restored, expected.Restored)
 	}
@@ -164,7 +166,7 @@ func TestInspectChangesNothingAndNewLineageKeepsTheState(t *testing.T) {
 func TestProcessLeavesAWipedDirectoryUnchanged(t *testing.T) {
 	h := newHost(t)
 	for _, path := range h.disk.ListPaths() {
-		h.requireNoError(h.disk.Remove(path))
+		require.NoError(h.t, h.disk.Remove(path))
 	}
 	_, maintainError := h.store.Maintain()
 	for _, err := range []error{maintainError, h.appendEntry(), h.store.EraseLineage("late")} {
@@ -176,9 +178,9 @@ func TestProcessLeavesAWipedDirectoryUnchanged(t *testing.T) {
 
 func FuzzRecord(f *testing.F) {
 	encoded := record{nodeID: "n1", clusterName: "freight", lineage: membership.Lineage{{1}, {2}}, logID: 3}.encode()
-	f.Add(encoded[:len(encoded)-checksumSize])
+	f.Add(encoded[:len(encoded)-codec.ChecksumSize])
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if expected, err := decodeRecord(appendChecksum(slices.Clip(data))); err == nil {
+		if expected, err := decodeRecord(codec.AppendChecksum(slices.Clip(data))); err == nil {
 			if actual, err := decodeRecord(expected.encode()); err != nil || !reflect.DeepEqual(actual, expected) {
 				t.Fatalf("round trip = %+v, %v, expected %+v", actual, err, expected)
 			}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 
+	"quorate/internal/codec"
 	"quorate/internal/filesystem"
 	"quorate/internal/membership"
 	"quorate/internal/raftlog"
@@ -14,7 +15,7 @@ import (
 // These constants are persisted and cannot change.
 const (
 	tokenMagic = "QRTTKN\r\n"
-	slotSize   = len(tokenMagic) + 1 + 16 + 4*8 + checksumSize
+	slotSize   = len(tokenMagic) + 1 + 16 + 4*8 + codec.ChecksumSize
 )
 
 // tokenState is the content of one token slot.
@@ -32,7 +33,7 @@ func (t tokenState) appendTo(buffer []byte) []byte {
 	for _, value := range [...]uint64{t.position.Sequence, t.position.Hash, t.bootHash, t.startNumber} {
 		buffer = binary.LittleEndian.AppendUint64(buffer, value)
 	}
-	return appendChecksum(buffer)
+	return codec.AppendChecksum(buffer)
 }
 
 func decodeSlot(slot *[slotSize]byte) (tokenState, error) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"quorate/internal/filesystem/memoryfs"
+	"quorate/internal/require"
 )
 
 type scenario struct {
@@ -25,7 +26,7 @@ var scenarios = map[string]scenario{
 		}
 	}},
 	"one corrupt token slot": {VerdictContinued, func(h *host, _ *memoryfs.FileSystem) {
-		h.requireNoError(h.runtime.FlipByte(h.getTokenPath(), 20))
+		require.NoError(h.t, h.runtime.FlipByte(h.getTokenPath(), 20))
 	}},
 	"reboot":          {VerdictExtended, func(h *host, _ *memoryfs.FileSystem) { h.cutPower() }},
 	"another boot ID": {VerdictExtended, func(h *host, _ *memoryfs.FileSystem) { h.bootID = "next" }},
@@ -70,10 +71,10 @@ var scenarios = map[string]scenario{
 		h.disk = image
 	}},
 	"two corrupt token slots": {VerdictErased, func(h *host, _ *memoryfs.FileSystem) {
-		h.requireNoError(errors.Join(h.runtime.FlipByte(h.getTokenPath(), 20), h.runtime.FlipByte(h.getTokenPath(), int64(slotSize)+20)))
+		require.NoError(h.t, errors.Join(h.runtime.FlipByte(h.getTokenPath(), 20), h.runtime.FlipByte(h.getTokenPath(), int64(slotSize)+20)))
 	}},
 	"corrupt last group that the token covers": {VerdictErased, func(h *host, _ *memoryfs.FileSystem) {
-		h.requireNoError(h.disk.FlipByte(firstSegmentPath, int64(len(h.readFile(h.disk, firstSegmentPath))-1)))
+		require.NoError(h.t, h.disk.FlipByte(firstSegmentPath, int64(len(h.readFile(h.disk, firstSegmentPath))-1)))
 	}},
 	"outdated newest segment": {VerdictErased, func(h *host, image *memoryfs.FileSystem) {
 		h.appendEntries(1)
@@ -94,23 +95,23 @@ var scenarios = map[string]scenario{
 	}},
 	"corrupt log, no token": {VerdictErased, func(h *host, _ *memoryfs.FileSystem) {
 		h.cutPower()
-		h.requireNoError(h.disk.FlipByte(firstSegmentPath, 300))
+		require.NoError(h.t, h.disk.FlipByte(firstSegmentPath, 300))
 	}},
 	"missing log, no token": {VerdictErased, func(h *host, _ *memoryfs.FileSystem) {
 		h.cutPower()
-		h.requireNoError(h.disk.Remove(firstSegmentPath))
+		require.NoError(h.t, h.disk.Remove(firstSegmentPath))
 	}},
-	"corrupt identity file": {VerdictErased, func(h *host, _ *memoryfs.FileSystem) { h.requireNoError(h.disk.FlipByte(identityPath, 8)) }},
-	"missing identity file": {VerdictErased, func(h *host, _ *memoryfs.FileSystem) { h.requireNoError(h.disk.Remove(identityPath)) }},
+	"corrupt identity file": {VerdictErased, func(h *host, _ *memoryfs.FileSystem) { require.NoError(h.t, h.disk.FlipByte(identityPath, 8)) }},
+	"missing identity file": {VerdictErased, func(h *host, _ *memoryfs.FileSystem) { require.NoError(h.t, h.disk.Remove(identityPath)) }},
 	"erasure at run time, then a reboot": {VerdictErased, func(h *host, _ *memoryfs.FileSystem) {
-		h.requireNoError(h.store.EraseLineage("rolled back"))
+		require.NoError(h.t, h.store.EraseLineage("rolled back"))
 		if err := h.appendEntry(); !errors.Is(err, ErrLineageErased) {
 			h.t.Fatalf("Persist error = %v, expected ErrLineageErased", err)
 		}
 		h.cutPower()
 	}},
 	"erasure at run time, then a current image": {VerdictErased, func(h *host, image *memoryfs.FileSystem) {
-		h.requireNoError(h.store.EraseLineage("rolled back"))
+		require.NoError(h.t, h.store.EraseLineage("rolled back"))
 		h.disk = image
 	}},
 }
@@ -138,14 +139,14 @@ func TestInterruptedOpenNeverHidesOrInventsALoss(t *testing.T) {
 				original := h.store.Lineage[0]
 				tested.injectFault(h, h.disk.Clone())
 				h.killProcess()
-				h.requireNoError(errors.Join(h.disk.MakeDirectory("/data/log"), h.disk.SyncDirectory("/data"), h.disk.SyncDirectory("/data/log")))
+				require.NoError(h.t, errors.Join(h.disk.MakeDirectory("/data/log"), h.disk.SyncDirectory("/data"), h.disk.SyncDirectory("/data/log")))
 				h.disk.FailFrom(operationNumber, syscall.EIO)
 				_, err := Open(h.getConfig())
 				isComplete = err == nil
 				h.killProcess()
 				h.disk.Crash(seed)
 				store, err := Open(h.getConfig())
-				h.requireNoError(err)
+				require.NoError(h.t, err)
 				expectsOriginal := tested.expected == VerdictContinued || tested.expected == VerdictExtended
 				if slices.Contains(store.Lineage, original) != expectsOriginal || (expectsOriginal && store.Restored.LastIndex < 3) {
 					t.Fatalf("%s, operation %d, seed %d: verdict = %s (%s), last index = %d",

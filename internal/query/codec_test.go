@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"quorate/internal/codec"
+	"quorate/internal/require"
 )
 
 var sampleValues = []Value{{}, NewInteger(math.MinInt64), NewReal(-0.25), NewText("Köln\x00"), NewBlob([]byte{0, 255})}
@@ -49,9 +50,7 @@ func TestTruncatedRequestIsMalformed(t *testing.T) {
 func TestReplayRepeatsRecordedCalls(t *testing.T) {
 	var recorder Recorder
 	var expected, actual Collector
-	if err := errors.Join(writeSampleResults(&recorder), writeSampleResults(&expected)); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, errors.Join(writeSampleResults(&recorder), writeSampleResults(&expected)))
 	if err := Replay(recorder.Buffer, &actual); err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Fatalf("replayed %+v with error %v, expected %+v", actual, err, expected)
 	}
@@ -73,9 +72,7 @@ func FuzzDecodeRequest(f *testing.F) {
 
 func FuzzReplay(f *testing.F) {
 	var seed Recorder
-	if err := writeSampleResults(&seed); err != nil {
-		f.Fatal(err)
-	}
+	require.NoError(f, writeSampleResults(&seed))
 	f.Add(seed.Buffer)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var first, second Recorder

@@ -3,7 +3,6 @@ package query
 import (
 	"encoding/binary"
 	"time"
-	"unsafe"
 
 	"quorate/internal/codec"
 )
@@ -60,10 +59,7 @@ func readValues(reader *codec.Reader, values []Value) []Value {
 	return values
 }
 
-func readAliasedString(reader *codec.Reader) string {
-	content := reader.ReadBytes()
-	return unsafe.String(unsafe.SliceData(content), len(content))
-}
+func readAliasedString(reader *codec.Reader) string { return codec.AliasString(reader.ReadBytes()) }
 
 // AppendStatement appends the encoding of statement.
 func AppendStatement(buffer []byte, statement *Statement) []byte {

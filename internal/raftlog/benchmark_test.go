@@ -11,6 +11,7 @@ import (
 
 	"quorate/internal/filesystem"
 	"quorate/internal/raft"
+	"quorate/internal/require"
 )
 
 // generateFreightEntries imitates logged transactions: SQL text, a key, a seed, a time and parameters.
@@ -35,9 +36,7 @@ func appendEntries(b *testing.B, log *Log, entries []raft.Entry) {
 	for position := range entries {
 		entries[position].Index = log.state.LastIndex + 1 + raft.Index(position)
 	}
-	if err := log.Persist([]raft.Write{{Entries: entries}}); err != nil {
-		b.Fatal(err)
-	}
+	require.NoError(b, log.Persist([]raft.Write{{Entries: entries}}))
 }
 
 func BenchmarkCompression(b *testing.B) {
@@ -91,14 +90,14 @@ func BenchmarkRetained512MiB(b *testing.B) {
 		b.SetBytes(1 << 20)
 		for b.Loop() {
 			_, err := log.ReadEntries(1+rand.N(log.state.LastIndex/2), log.state.LastIndex, 1<<20)
-			requireNoError(b, err)
+			require.NoError(b, err)
 		}
 	})
-	requireNoError(b, log.Close())
+	require.NoError(b, log.Close())
 	for _, config.VerifyAll = range []bool{false, true} {
 		b.Run(fmt.Sprintf("open/verify-all=%t", config.VerifyAll), func(b *testing.B) {
 			for b.Loop() {
-				requireNoError(b, openIntactLog(b, config).Close())
+				require.NoError(b, openIntactLog(b, config).Close())
 			}
 		})
 	}

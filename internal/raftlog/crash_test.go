@@ -8,6 +8,7 @@ import (
 
 	"quorate/internal/filesystem/memoryfs"
 	"quorate/internal/raft"
+	"quorate/internal/require"
 )
 
 // TestPowerFailureAtEveryOperationKeepsAcknowledgedGroups takes a crash image before each write, sync,
@@ -34,11 +35,11 @@ func TestPowerFailureAtEveryOperationKeepsAcknowledgedGroups(t *testing.T) {
 		for range 100 {
 			var writes []raft.Write
 			writes, inFlight = acknowledged.generateGroup(random, 300)
-			requireNoError(t, log.Persist(writes))
+			require.NoError(t, log.Persist(writes))
 			acknowledged = inFlight
 			switch random.IntN(8) {
 			case 0:
-				requireNoError(t, log.Close())
+				require.NoError(t, log.Close())
 				log = openIntactLog(t, newTestConfig(disk))
 			case 1:
 				finishMaintenance(t, log)
@@ -103,7 +104,7 @@ func TestFailedSyncIsFinalAndRestartRewritesTheGroup(t *testing.T) {
 	disk.CloseFiles()
 	state = appendGroups(t, openIntactLog(t, newTestConfig(disk)), state.applyWrite(write), 1)
 	disk.Crash(1)
-	requireNoError(t, state.compareWithLog(openIntactLog(t, newTestConfig(disk))))
+	require.NoError(t, state.compareWithLog(openIntactLog(t, newTestConfig(disk))))
 }
 
 func TestFullDiskStopsMaintenanceButNotWritesToPreparedSegments(t *testing.T) {
@@ -122,5 +123,5 @@ func TestFullDiskStopsMaintenanceButNotWritesToPreparedSegments(t *testing.T) {
 		t.Fatalf("Persist error = %v, expected ENOSPC", err)
 	}
 	disk.CloseFiles()
-	requireNoError(t, state.compareWithLog(openIntactLog(t, newTestConfig(disk))))
+	require.NoError(t, state.compareWithLog(openIntactLog(t, newTestConfig(disk))))
 }

@@ -13,6 +13,7 @@ import (
 	"quorate/internal/filesystem"
 	"quorate/internal/filesystem/memoryfs"
 	"quorate/internal/raft"
+	"quorate/internal/require"
 )
 
 // fixture is a closed log with three segments of entries and two spares.
@@ -27,7 +28,7 @@ func newFixture(t testing.TB) fixture {
 	created.log = openIntactLog(t, newTestConfig(created.disk))
 	created.state = appendGroups(t, created.log, model{}, 25)
 	finishMaintenance(t, created.log)
-	requireNoError(t, created.log.Close())
+	require.NoError(t, created.log.Close())
 	return created
 }
 
@@ -38,11 +39,11 @@ func (f fixture) verifyRepair(t testing.TB, disk *memoryfs.FileSystem, verifyAll
 	config.ExpectedID, config.VerifyAll = f.log.ID(), verifyAll
 	log, damage := openLog(t, config)
 	kept = model{hardState: log.Restored().HardState, entries: f.state.entries[:log.Restored().LastIndex]}
-	requireNoError(t, kept.compareWithLog(log))
+	require.NoError(t, kept.compareWithLog(log))
 	extended := appendGroups(t, log, kept, 2)
 	disk.Crash(1)
 	config.ExpectedID, config.VerifyAll = log.ID(), true
-	requireNoError(t, extended.compareWithLog(openIntactLog(t, config)))
+	require.NoError(t, extended.compareWithLog(openIntactLog(t, config)))
 	return kept, damage
 }
 
@@ -51,7 +52,7 @@ func TestEveryFlippedByteBeforeTheLastGroupIsDamage(t *testing.T) {
 	for _, target := range original.log.state.segments {
 		for offset := range target.end {
 			disk := original.disk.Clone()
-			requireNoError(t, disk.FlipByte(original.log.getSegmentPath(target.number), offset))
+			require.NoError(t, disk.FlipByte(original.log.getSegmentPath(target.number), offset))
 			kept, damage := original.verifyRepair(t, disk, true)
 			if target == original.log.state.getActiveSegment() && offset >= target.lastOffset {
 				if damage != nil || len(kept.entries) != len(original.state.entries)-1 {
@@ -70,7 +71,7 @@ func TestMissingTruncatedAndOutdatedSegmentsAreDamageWithoutFullVerification(t *
 	for _, target := range original.log.state.segments {
 		path := original.log.getSegmentPath(target.number)
 		content, err := filesystem.ReadFile(original.disk, path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		faults := map[string]func(*memoryfs.FileSystem) error{
 			"missing": func(disk *memoryfs.FileSystem) error { return disk.Remove(path) },
 			"empty":   func(disk *memoryfs.FileSystem) error { return filesystem.ReplaceFile(disk, path, nil) },
@@ -82,7 +83,7 @@ func TestMissingTruncatedAndOutdatedSegmentsAreDamageWithoutFullVerification(t *
 		}
 		for name, injectFault := range faults {
 			disk := original.disk.Clone()
-			requireNoError(t, injectFault(disk))
+			require.NoError(t, injectFault(disk))
 			if _, damage := original.verifyRepair(t, disk, false); !errors.Is(damage, ErrCorrupt) {
 				t.Errorf("%s segment %d: damage = %v, expected ErrCorrupt", name, target.number, damage)
 			}
@@ -93,7 +94,7 @@ func TestMissingTruncatedAndOutdatedSegmentsAreDamageWithoutFullVerification(t *
 func TestReadReportsCorruptionAndRepairPreservesEveryFile(t *testing.T) {
 	original := newFixture(t)
 	disk, config := original.disk, newTestConfig(original.disk)
-	requireNoError(t, disk.FlipByte(original.log.getSegmentPath(1), 1000))
+	require.NoError(t, disk.FlipByte(original.log.getSegmentPath(1), 1000))
 	if _, err := openIntactLog(t, config).ReadEntries(1, 25, 1<<20); !errors.Is(err, ErrCorrupt) {
 		t.Fatalf("read error = %v, expected ErrCorrupt", err)
 	}
@@ -101,11 +102,11 @@ func TestReadReportsCorruptionAndRepairPreservesEveryFile(t *testing.T) {
 	before := disk.Clone()
 	config.VerifyAll = true
 	log, _ := openLog(t, config)
-	requireNoError(t, log.Persist([]raft.Write{{Reset: &raft.Base{Index: 100, Term: 30}}}))
+	require.NoError(t, log.Persist([]raft.Write{{Reset: &raft.Base{Index: 100, Term: 30}}}))
 	finishMaintenance(t, log)
 	for _, path := range before.ListPaths() {
 		expected, err := filesystem.ReadFile(before, path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if !slices.ContainsFunc(disk.ListPaths(), func(candidate string) bool {
 			actual, err := filesystem.ReadFile(disk, candidate)
 			return err == nil && strings.Contains(candidate, "set-aside") && bytes.Equal(actual, expected)
@@ -120,7 +121,7 @@ func TestUnknownVersionIsRefused(t *testing.T) {
 	header := segmentHeader{id: 1, number: 9}.encode()
 	byteOrder.PutUint64(header[8:], formatVersion+1)
 	byteOrder.PutUint64(header[32:], xxh3.Hash(header[:32]))
-	requireNoError(t, filesystem.ReplaceFile(disk, filepath.Join(testDirectory, "0000000000000009.log"), header))
+	require.NoError(t, filesystem.ReplaceFile(disk, filepath.Join(testDirectory, "0000000000000009.log"), header))
 	if _, err := Load(newTestConfig(disk)); !errors.Is(err, ErrUnsupportedVersion) {
 		t.Fatalf("error = %v, expected ErrUnsupportedVersion", err)
 	}
@@ -133,9 +134,9 @@ func FuzzOverwrittenSegment(f *testing.F) {
 	f.Fuzz(func(t *testing.T, number uint8, offset uint16, data []byte) {
 		disk := original.disk.Clone()
 		file, err := disk.Open(original.log.getSegmentPath(1+uint64(number)%5), filesystem.ReadWrite)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		_, err = file.WriteAt(data, int64(offset%testSegmentSize))
-		requireNoError(t, errors.Join(err, file.SyncData()))
+		require.NoError(t, errors.Join(err, file.SyncData()))
 		_, _ = original.verifyRepair(t, disk, true)
 	})
 }

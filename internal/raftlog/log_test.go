@@ -12,6 +12,7 @@ import (
 	"quorate/internal/filesystem"
 	"quorate/internal/filesystem/memoryfs"
 	"quorate/internal/raft"
+	"quorate/internal/require"
 )
 
 func TestPersistFailsOnceTheLogIsDeletedOrReplaced(t *testing.T) {
@@ -26,13 +27,13 @@ func TestPersistFailsOnceTheLogIsDeletedOrReplaced(t *testing.T) {
 		finishMaintenance(t, log)
 		state := appendGroups(t, log, model{}, 1)
 		oldContent, err := os.ReadFile(log.active.path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		appendGroups(t, log, state, 1)
-		requireNoError(t, injectFault(log, oldContent))
+		require.NoError(t, injectFault(log, oldContent))
 		if err := log.Persist(nil); !errors.Is(err, ErrReplaced) {
 			t.Errorf("%s: error = %v, expected ErrReplaced", name, err)
 		}
-		requireNoError(t, log.Close())
+		require.NoError(t, log.Close())
 	}
 }
 
@@ -51,7 +52,7 @@ func TestMaintainedLogUsesOneWriteAndOneSyncPerGroupAndBoundedSpace(t *testing.T
 		}
 		disk.SetCapacity(0)
 		write := raft.Write{Compact: &raft.Base{Index: log.FindCompactionIndex(retainBytes)}}
-		requireNoError(t, log.Persist([]raft.Write{write}))
+		require.NoError(t, log.Persist([]raft.Write{write}))
 		state = state.applyWrite(write)
 	}
 	if actual := log.RetainedBytes(); actual < retainBytes-testSegmentSize/2 || actual > retainBytes+testSegmentSize {
@@ -108,7 +109,7 @@ func TestReadsRacingWithRecyclingNeverReportCorruption(t *testing.T) {
 	for range 500 {
 		state = appendGroups(t, log, state, 15)
 		write := raft.Write{Compact: &raft.Base{Index: state.getLastIndex() - 3}}
-		requireNoError(t, log.Persist([]raft.Write{write}))
+		require.NoError(t, log.Persist([]raft.Write{write}))
 		state = state.applyWrite(write)
 		oldestIndex.Store(uint64(state.base.Index + 1))
 	}
@@ -117,9 +118,9 @@ func TestReadsRacingWithRecyclingNeverReportCorruption(t *testing.T) {
 func TestEntrySizeLimit(t *testing.T) {
 	config := newTestConfig(memoryfs.New())
 	write := raft.Write{Entries: []raft.Entry{{Index: 1, Term: 1, Data: bytes.Repeat([]byte("freight "), 12<<20)}}}
-	requireNoError(t, openIntactLog(t, config).Persist([]raft.Write{write}))
+	require.NoError(t, openIntactLog(t, config).Persist([]raft.Write{write}))
 	log := openIntactLog(t, config)
-	requireNoError(t, model{}.applyWrite(write).compareWithLog(log))
+	require.NoError(t, model{}.applyWrite(write).compareWithLog(log))
 
 	encoder := groupEncoder{payload: make([]byte, maxPayloadSize+1)}
 	if err := encoder.encodeRecord(2, 0); err == nil {

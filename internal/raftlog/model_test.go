@@ -10,6 +10,7 @@ import (
 
 	"quorate/internal/filesystem"
 	"quorate/internal/raft"
+	"quorate/internal/require"
 )
 
 const (
@@ -108,26 +109,19 @@ func (m model) compareWithLog(log *Log) error {
 	return nil
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func openLog(t testing.TB, config Config) (log *Log, damage error) {
 	t.Helper()
 	recovery, err := Load(config)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	log, err = recovery.Open(rand.NewChaCha8([32]byte{byte(len(recovery.numbers))}))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return log, recovery.Damage
 }
 
 func openIntactLog(t testing.TB, config Config) *Log {
 	t.Helper()
 	log, damage := openLog(t, config)
-	requireNoError(t, damage)
+	require.NoError(t, damage)
 	return log
 }
 
@@ -140,7 +134,7 @@ func finishMaintenance(t testing.TB, log *Log) {
 	for hasMoreWork := true; hasMoreWork; {
 		var err error
 		hasMoreWork, err = log.Maintain()
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 }
 
@@ -153,7 +147,7 @@ func appendGroups(t testing.TB, log *Log, state model, groupCount int) model {
 			HardState: &raft.HardState{Term: term},
 			Entries:   []raft.Entry{{Index: index, Term: term, Kind: raft.EntryCommand, Data: fmt.Appendf(nil, "%0100d", index)}},
 		}
-		requireNoError(t, log.Persist([]raft.Write{write}))
+		require.NoError(t, log.Persist([]raft.Write{write}))
 		state = state.applyWrite(write)
 	}
 	return state

@@ -13,6 +13,7 @@ import (
 	_ "github.com/ncruces/go-sqlite3/driver"
 
 	"quorate/client"
+	"quorate/internal/require"
 )
 
 // memoryDatabase runs each request as one transaction of an in-memory SQLite database.
@@ -23,9 +24,7 @@ type memoryDatabase struct {
 func newMemoryDatabase(t *testing.T, script string) memoryDatabase {
 	t.Helper()
 	pool, err := sql.Open("sqlite3", ":memory:")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	pool.SetMaxOpenConns(1)
 	t.Cleanup(func() { pool.Close() })
 	database := memoryDatabase{pool}
@@ -91,8 +90,6 @@ func (d memoryDatabase) expectError(t *testing.T, script, expected string) {
 func buildImport(t *testing.T, content, arguments string) string {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "rates 2027.csv")
-	if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 	return `.import "` + path + `"  ` + arguments + "\n"
 }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"quorate/internal/require"
 	"quorate/internal/storage"
 	"quorate/internal/storage/storagetest"
 )
@@ -22,24 +23,24 @@ func openDiskReplica(b *testing.B) *replica {
 
 func transferOverLoopback(b *testing.B, source, destination *replica) Progress {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(b, err)
+	require.NoError(b, err)
 	defer listener.Close()
 	connection, err := net.Dial("tcp", listener.Addr().String())
-	requireNoError(b, err)
+	require.NoError(b, err)
 	sourceConnection, err := listener.Accept()
-	requireNoError(b, err)
+	require.NoError(b, err)
 	var server errgroup.Group
 	server.Go(func() error {
 		return Serve(b.Context(), sourceConnection, source.Store, ServeOptions{BytesPerSecond: storagetest.Unpaced})
 	})
 	progress, err := Fetch(b.Context(), connection, destination.Store, FetchOptions{})
-	requireNoError(b, errors.Join(err, server.Wait()))
+	require.NoError(b, errors.Join(err, server.Wait()))
 	return progress
 }
 
 func getResourceUsage(b *testing.B) (processorTime time.Duration, peakMebibytes float64) {
 	var usage unix.Rusage
-	requireNoError(b, unix.Getrusage(unix.RUSAGE_SELF, &usage))
+	require.NoError(b, unix.Getrusage(unix.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), float64(usage.Maxrss) / 1024
 }
 

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"quorate/internal/codec"
+	"quorate/internal/require"
 	"quorate/internal/storage"
 )
 
@@ -27,7 +28,7 @@ func connectToScript(t *testing.T, messages ...scriptedMessage) net.Conn {
 	for _, scripted := range messages {
 		m := newMessage(scripted.kind)
 		m.content = append(m.content, scripted.payload...)
-		requireNoError(t, newStream(&recorder, DefaultIdleTimeout, rate.Inf).sendMessage(t.Context(), m))
+		require.NoError(t, newStream(&recorder, DefaultIdleTimeout, rate.Inf).sendMessage(t.Context(), m))
 	}
 	return wrappedConnection{&recordingConnection{Conn: connection}, &recorder.written}
 }
@@ -41,12 +42,12 @@ func (c *recordingConnection) Write(source []byte) (int, error) { return c.writt
 
 func TestServeRefusesUnknownProtocolVersion(t *testing.T) {
 	connection := connectToScript(t, scriptedMessage{kindRequest, []byte{protocolVersion + 1}})
-	requireError(t, Serve(t.Context(), connection, newSource(t, 1).Store, ServeOptions{}), ErrUnknownProtocol)
+	require.ErrorIs(t, Serve(t.Context(), connection, newSource(t, 1).Store, ServeOptions{}), ErrUnknownProtocol)
 }
 
 func TestOversizedMessageIsRefusedFromItsHeader(t *testing.T) {
 	_, err := readMessage(bytes.NewReader([]byte{byte(kindPages), 0xff, 0xff, 0xff, 0xff}))
-	requireError(t, err, codec.ErrMalformed)
+	require.ErrorIs(t, err, codec.ErrMalformed)
 }
 
 func FuzzReadMessage(f *testing.F) {
@@ -79,18 +80,18 @@ func FuzzServe(f *testing.F) {
 func FuzzFetch(f *testing.F) {
 	source, group := newSource(f, 2), storage.Group{Space: 1, PageCount: 2}
 	export, pages := source.OpenExport(), appendGroup(nil, group)
-	requireNoError(f, export.ReadGroup(group, make([]storage.Hash, 2), func(page storage.StoredPage) { pages = appendPage(pages, page) }))
+	require.NoError(f, export.ReadGroup(group, make([]storage.Hash, 2), func(page storage.StoredPage) { pages = appendPage(pages, page) }))
 	f.Add(storage.AppendDescription(nil, export.Description()), pages)
 	f.Fuzz(func(t *testing.T, description, pages []byte) {
 		destination := newSource(t, 1)
 		connection := connectToScript(t, scriptedMessage{kindDescription, description}, scriptedMessage{kindPages, pages})
 		if _, err := Fetch(t.Context(), connection, destination.Store, FetchOptions{}); err != nil {
-			requireNoError(t, destination.pages.VerifyLatest(destination.Store))
+			require.NoError(t, destination.pages.VerifyLatest(destination.Store))
 			return
 		}
 		for space, pageCount := range destination.LastCheckpoint().PageCounts {
 			for number := range pageCount {
-				requireNoError(t, destination.Writer().ReadPage(storage.Space(space), number, make([]byte, storage.PageSize)))
+				require.NoError(t, destination.Writer().ReadPage(storage.Space(space), number, make([]byte, storage.PageSize)))
 			}
 		}
 	})

@@ -15,6 +15,7 @@ import (
 
 	"quorate/internal/codec"
 	"quorate/internal/filesystem/memoryfs"
+	"quorate/internal/require"
 	"quorate/internal/storage"
 	"quorate/internal/storage/storagetest"
 )
@@ -23,8 +24,6 @@ const (
 	sourceIndex     = 10
 	sourcePageCount = 600
 )
-
-var requireNoError = storagetest.RequireNoError
 
 // replica is a store, its disk and the model of its pages.
 type replica struct {
@@ -45,9 +44,9 @@ func newSource(t testing.TB, pageCount uint32) *replica {
 }
 
 func (r *replica) checkpointPages(t testing.TB, index uint64, firstNumber, pageCount uint32, firstSeed uint64) {
-	requireNoError(t, r.pages.WritePages(r.Writer(), 1, firstNumber, pageCount, firstSeed))
-	requireNoError(t, r.Writer().Commit(index, []byte("metadata")))
-	requireNoError(t, storagetest.CheckpointLatest(t, r.Store))
+	require.NoError(t, r.pages.WritePages(r.Writer(), 1, firstNumber, pageCount, firstSeed))
+	require.NoError(t, r.Writer().Commit(index, []byte("metadata")))
+	require.NoError(t, storagetest.CheckpointLatest(t, r.Store))
 }
 
 // transfer holds the options and results of one Serve and one Fetch.
@@ -85,18 +84,11 @@ func requireCopy(t *testing.T, source, destination *replica, options transfer, e
 	t.Helper()
 	expected := source.pages.Clone()
 	result := runTransfer(t, source, destination, options)
-	requireNoError(t, errors.Join(result.serveErr, result.fetchErr, expected.VerifyLatest(destination.Store)))
+	require.NoError(t, errors.Join(result.serveErr, result.fetchErr, expected.VerifyLatest(destination.Store)))
 	if result.progress.ReceivedPages != expectedPageCount || result.progress.CompletedPages != result.progress.TotalPages {
 		t.Fatalf("progress = %+v, expected completion with %d received pages", result.progress, expectedPageCount)
 	}
 	return result.progress
-}
-
-func requireError(t *testing.T, actual, expected error) {
-	t.Helper()
-	if !errors.Is(actual, expected) {
-		t.Fatalf("error = %v, expected %v", actual, expected)
-	}
 }
 
 func TestEmptyStoreReceivesDurableCopy(t *testing.T) {
@@ -104,7 +96,7 @@ func TestEmptyStoreReceivesDurableCopy(t *testing.T) {
 	requireCopy(t, source, destination, transfer{}, sourcePageCount)
 	destination.disk.Crash(1)
 	restarted := openReplica(t, destination.disk)
-	requireNoError(t, source.pages.VerifyLatest(restarted.Store))
+	require.NoError(t, source.pages.VerifyLatest(restarted.Store))
 	if actual := restarted.LastCheckpoint(); actual.Index != sourceIndex || string(actual.Metadata) != "metadata" {
 		t.Fatalf("checkpoint = %+v, expected %+v", actual, source.LastCheckpoint())
 	}
@@ -118,7 +110,7 @@ func TestOutdatedStoreReceivesOnlyChangedPagesAndKeepsPinnedVersion(t *testing.T
 	defer pinned.Release()
 	requireCopy(t, source, destination, transfer{}, 10)
 	destination.checkpointPages(t, 13, 0, sourcePageCount, 7000)
-	requireNoError(t, pinnedPages.VerifyPages(pinned))
+	require.NoError(t, pinnedPages.VerifyPages(pinned))
 }
 
 func TestBrokenTransferResumesFromAnotherSource(t *testing.T) {
@@ -131,25 +123,25 @@ func TestBrokenTransferResumesFromAnotherSource(t *testing.T) {
 	if broken.fetchErr == nil || broken.progress.ReceivedPages == 0 {
 		t.Fatalf("first transfer = %+v, expected an error after some pages", broken)
 	}
-	requireNoError(t, destination.pages.VerifyLatest(destination.Store))
-	requireNoError(t, storagetest.CheckpointLatest(t, destination.Store))
+	require.NoError(t, destination.pages.VerifyLatest(destination.Store))
+	require.NoError(t, storagetest.CheckpointLatest(t, destination.Store))
 	requireCopy(t, second, destination, transfer{}, pageCount-broken.progress.ReceivedPages+3)
 }
 
 func TestFetchRepairsCorruptPage(t *testing.T) {
 	source, destination := newSource(t, sourcePageCount), newSource(t, sourcePageCount)
-	requireNoError(t, destination.disk.FlipByte(destination.disk.ListPaths()[0], 100))
-	requireError(t, source.pages.VerifyLatest(destination.Store), storage.ErrCorrupt)
+	require.NoError(t, destination.disk.FlipByte(destination.disk.ListPaths()[0], 100))
+	require.ErrorIs(t, source.pages.VerifyLatest(destination.Store), storage.ErrCorrupt)
 	requireCopy(t, source, destination, transfer{}, 1)
 }
 
 func TestSourceNeverSendsCorruptPage(t *testing.T) {
 	source, destination := newSource(t, storage.GroupSize), newSource(t, 3)
-	requireNoError(t, source.disk.FlipByte(source.disk.ListPaths()[0], 30_000))
+	require.NoError(t, source.disk.FlipByte(source.disk.ListPaths()[0], 30_000))
 	result := runTransfer(t, source, destination, transfer{})
-	requireError(t, result.serveErr, storage.ErrCorrupt)
-	requireError(t, result.fetchErr, ErrRefused)
-	requireNoError(t, destination.pages.VerifyLatest(destination.Store))
+	require.ErrorIs(t, result.serveErr, storage.ErrCorrupt)
+	require.ErrorIs(t, result.fetchErr, ErrRefused)
+	require.NoError(t, destination.pages.VerifyLatest(destination.Store))
 }
 
 func TestDamagedMessageInstallsNothing(t *testing.T) {
@@ -157,17 +149,17 @@ func TestDamagedMessageInstallsNothing(t *testing.T) {
 	result := runTransfer(t, source, destination, transfer{wrapReader: func(reader io.Reader) io.Reader {
 		return io.MultiReader(io.LimitReader(reader, 100_000), strings.NewReader("x"), reader)
 	}})
-	requireError(t, result.fetchErr, codec.ErrMalformed)
-	requireNoError(t, destination.pages.VerifyLatest(destination.Store))
+	require.ErrorIs(t, result.fetchErr, codec.ErrMalformed)
+	require.NoError(t, destination.pages.VerifyLatest(destination.Store))
 }
 
 func TestFullDiskIsReportedAsLocalFailure(t *testing.T) {
 	source, destination := newSource(t, sourcePageCount), newSource(t, 3)
 	destination.disk.SetCapacity(200_000)
 	result := runTransfer(t, source, destination, transfer{})
-	requireError(t, result.fetchErr, storage.ErrWriteFailed)
-	requireError(t, result.fetchErr, syscall.ENOSPC)
-	requireNoError(t, destination.pages.VerifyLatest(destination.Store))
+	require.ErrorIs(t, result.fetchErr, storage.ErrWriteFailed)
+	require.ErrorIs(t, result.fetchErr, syscall.ENOSPC)
+	require.NoError(t, destination.pages.VerifyLatest(destination.Store))
 }
 
 func TestValidationErrorEndsTransferBeforeAnyPage(t *testing.T) {
@@ -175,7 +167,7 @@ func TestValidationErrorEndsTransferBeforeAnyPage(t *testing.T) {
 	result := runTransfer(t, newSource(t, 5), openReplica(t, memoryfs.New()), transfer{
 		fetch: FetchOptions{Validate: func(storage.Description) error { return expected }},
 	})
-	requireError(t, result.fetchErr, expected)
+	require.ErrorIs(t, result.fetchErr, expected)
 	if result.progress.ReceivedBytes != 0 {
 		t.Fatalf("received %d bytes, expected 0", result.progress.ReceivedBytes)
 	}
@@ -184,9 +176,9 @@ func TestValidationErrorEndsTransferBeforeAnyPage(t *testing.T) {
 func TestSourceBelowMinimumIndexRefusesOrCheckpoints(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source, destination := newSource(t, 5), openReplica(t, memoryfs.New())
-		requireNoError(t, source.Writer().Commit(sourceIndex+1, nil))
+		require.NoError(t, source.Writer().Commit(sourceIndex+1, nil))
 		options := transfer{fetch: FetchOptions{MinimumIndex: sourceIndex + 1}}
-		requireError(t, runTransfer(t, source, destination, options).fetchErr, ErrRefused)
+		require.ErrorIs(t, runTransfer(t, source, destination, options).fetchErr, ErrRefused)
 
 		options.serve.ForceCheckpoint = func(context.Context, uint64) error {
 			time.Sleep(5 * DefaultIdleTimeout) // Simulated time.
@@ -213,12 +205,12 @@ func TestStalledPeerTimesOut(t *testing.T) {
 		source, destination := newSource(t, 12*storage.GroupSize), openReplica(t, memoryfs.New())
 		stall := sync.OnceFunc(func() { time.Sleep(2 * DefaultIdleTimeout) })
 		result := runTransfer(t, source, destination, transfer{fetch: FetchOptions{OnProgress: func(Progress) { stall() }}})
-		requireError(t, result.serveErr, os.ErrDeadlineExceeded)
+		require.ErrorIs(t, result.serveErr, os.ErrDeadlineExceeded)
 
 		result = runTransfer(t, source, destination, transfer{
 			serve: ServeOptions{OnStart: func(storage.Description) { time.Sleep(2 * DefaultIdleTimeout) }},
 		})
-		requireError(t, result.fetchErr, os.ErrDeadlineExceeded)
+		require.ErrorIs(t, result.fetchErr, os.ErrDeadlineExceeded)
 	})
 }
 
@@ -230,7 +222,7 @@ func TestCancellationInterruptsBlockedFetch(t *testing.T) {
 		connection, _ := net.Pipe()
 		startTime := time.Now()
 		_, err := Fetch(ctx, connection, destination.Store, FetchOptions{})
-		requireError(t, err, context.DeadlineExceeded)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
 		if elapsed := time.Since(startTime); elapsed != time.Second {
 			t.Fatalf("Fetch returned after %v of simulated time, expected 1s", elapsed)
 		}
@@ -244,5 +236,5 @@ func TestSourceCheckpointsAndServesSecondTransferDuringFirst(t *testing.T) {
 		source.checkpointPages(t, 11, 0, sourcePageCount, 5000) // It makes every exported segment garbage.
 		nested = runTransfer(t, source, second, transfer{})
 	}}, fetch: FetchOptions{IdleTimeout: time.Hour}}, sourcePageCount)
-	requireNoError(t, errors.Join(nested.serveErr, nested.fetchErr, source.pages.VerifyLatest(second.Store)))
+	require.NoError(t, errors.Join(nested.serveErr, nested.fetchErr, source.pages.VerifyLatest(second.Store)))
 }

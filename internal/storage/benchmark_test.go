@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"quorate/internal/require"
 	"quorate/internal/storage"
 	"quorate/internal/storage/storagetest"
 )
@@ -93,14 +94,14 @@ func BenchmarkCommitThreePages(b *testing.B) {
 	runWithCacheSizes(b, func(b *testing.B, f *fixture) {
 		page := make([]byte, storage.PageSize)
 		for b.Loop() {
-			requireNoError(b, commitTransaction(f.Writer(), benchmarkPageCount, page))
+			require.NoError(b, commitTransaction(f.Writer(), benchmarkPageCount, page))
 		}
 	})
 }
 
 func getThreadTime(b *testing.B) time.Duration {
 	var now unix.Timespec
-	requireNoError(b, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &now))
+	require.NoError(b, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &now))
 	return time.Duration(now.Nano())
 }
 
@@ -113,7 +114,7 @@ func BenchmarkWriteToUntouchedCache(b *testing.B) {
 		for writer := storagetest.OpenStore(b, storage.Options{}).Writer(); writer.PageCount(0) < benchmarkPageCount; time.Sleep(time.Millisecond) {
 			startTime := getThreadTime(b)
 			for range 20 {
-				requireNoError(b, writer.WritePage(0, writer.PageCount(0), page))
+				require.NoError(b, writer.WritePage(0, writer.PageCount(0), page))
 			}
 			writerTime += getThreadTime(b) - startTime
 		}

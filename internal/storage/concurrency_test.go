@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quorate/internal/filesystem/memoryfs"
+	"quorate/internal/require"
 	"quorate/internal/storage"
 	"quorate/internal/storage/storagetest"
 )
@@ -90,8 +91,8 @@ func TestConcurrentReadersSeeTheirVersion(t *testing.T) {
 		defer cancel()
 		return commitRandomVersions(store.Writer(), models)
 	})
-	requireNoError(t, group.Wait())
-	requireNoError(t, models[len(models)-1].VerifyLatest(store))
+	require.NoError(t, group.Wait())
+	require.NoError(t, models[len(models)-1].VerifyLatest(store))
 }
 
 // The readers do little but copy pages, and their misses evict the frames that others are copying.
@@ -117,5 +118,5 @@ func TestReadDetectsFrameThatIsRecycledDuringCopy(t *testing.T) {
 			return nil
 		})
 	}
-	requireNoError(t, group.Wait())
+	require.NoError(t, group.Wait())
 }

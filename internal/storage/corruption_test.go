@@ -13,6 +13,7 @@ import (
 
 	"quorate/internal/filesystem"
 	"quorate/internal/filesystem/memoryfs"
+	"quorate/internal/require"
 	"quorate/internal/storage"
 	"quorate/internal/storage/storagetest"
 )
@@ -29,20 +30,20 @@ func TestFlippedSegmentByteIsNeverServedAndImportRepairsIt(t *testing.T) {
 	const stride = 5
 	for offset := int64(0); offset < segmentSize; offset += stride {
 		f := &fixture{t: t, disk: source.disk.Clone()}
-		requireNoError(t, f.disk.FlipByte(firstSegmentPath, offset))
+		require.NoError(t, f.disk.FlipByte(firstSegmentPath, offset))
 		f.reopenStore()
 		// A changed record can still decompress to the right block, so an error is not required.
 		if err := source.pages.VerifyLatest(f.Store); err != nil {
 			detectedCount++
 			if f.Damage() == nil {
-				requireError(t, err, storage.ErrCorrupt)
-				requireError(t, errors.Join(f.corruptionErrors...), storage.ErrCorrupt)
+				require.ErrorIs(t, err, storage.ErrCorrupt)
+				require.ErrorIs(t, errors.Join(f.corruptionErrors...), storage.ErrCorrupt)
 			}
 		}
 		_, err := copyCheckpoint(t, source.Store, f.Store, math.MaxInt)
-		requireNoError(t, errors.Join(err, source.pages.VerifyLatest(f.Store)))
+		require.NoError(t, errors.Join(err, source.pages.VerifyLatest(f.Store)))
 		f.reopenStore()
-		requireNoError(t, source.pages.VerifyLatest(f.Store))
+		require.NoError(t, source.pages.VerifyLatest(f.Store))
 	}
 	if minimum := int(segmentSize / stride * 9 / 10); detectedCount < minimum {
 		t.Fatalf("%d flipped bytes caused an error, expected at least %d", detectedCount, minimum)
@@ -61,11 +62,11 @@ func TestOpenSetsDamagedFilesAside(t *testing.T) {
 			f := newFixture(t)
 			for _, damagedName := range []string{"damaged-1", "damaged-2"} {
 				f.checkpointPages(0, 50)
-				requireNoError(t, damageDisk(f.disk))
+				require.NoError(t, damageDisk(f.disk))
 				fileCount := len(f.disk.ListPaths())
 				f.reopenStore()
-				requireError(t, f.Damage(), storage.ErrCorrupt)
-				requireNoError(t, new(storagetest.Model).VerifyLatest(f.Store))
+				require.ErrorIs(t, f.Damage(), storage.ErrCorrupt)
+				require.NoError(t, new(storagetest.Model).VerifyLatest(f.Store))
 				expectedPath := path.Join(storagetest.Directory, damagedName, "00000002.segment")
 				if paths := f.disk.ListPaths(); len(paths) != fileCount+1 || !slices.Contains(paths, expectedPath) {
 					t.Fatalf("files = %v, expected a new manifest and %d files that include %s", paths, fileCount, expectedPath)
@@ -79,7 +80,7 @@ func requireRefusalToOpen(t *testing.T, disk *memoryfs.FileSystem, expected erro
 	t.Helper()
 	expectedPaths := disk.ListPaths()
 	_, err := storage.Open(storagetest.Directory, storagetest.MakeOptions(disk))
-	requireError(t, err, expected)
+	require.ErrorIs(t, err, expected)
 	if actualPaths := disk.ListPaths(); !slices.Equal(actualPaths, expectedPaths) {
 		t.Fatalf("files = %v, expected %v", actualPaths, expectedPaths)
 	}
@@ -89,7 +90,7 @@ func TestOpenRefusesUnknownFormatVersion(t *testing.T) {
 	f := newFixture(t)
 	f.checkpointPages(0, 1)
 	content := []byte("QRTPAGES\x02another layout")
-	requireNoError(t, filesystem.ReplaceFile(f.disk, manifestPath, binary.LittleEndian.AppendUint64(content, xxh3.Hash(content))))
+	require.NoError(t, filesystem.ReplaceFile(f.disk, manifestPath, binary.LittleEndian.AppendUint64(content, xxh3.Hash(content))))
 	requireRefusalToOpen(t, f.disk, storage.ErrUnknownFormat)
 }
 
@@ -108,7 +109,7 @@ func TestOpenDoesNotTreatReadErrorAsDamage(t *testing.T) {
 func TestImportRejectsInvalidPagesAndIncompleteTransfer(t *testing.T) {
 	f := newFixture(t)
 	importer, err := f.BeginImport(t.Context(), storage.Description{PageCounts: storage.PageCounts{1}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer importer.Close()
 	group := importer.InspectGroup(storage.Group{PageCount: 1})
 	for _, pages := range [][]storage.StoredPage{
@@ -119,7 +120,7 @@ func TestImportRejectsInvalidPagesAndIncompleteTransfer(t *testing.T) {
 		{{Hash: 0, Record: make([]byte, storage.PageSize)}},
 		{{Hash: 5, Record: make([]byte, storage.PageSize+1)}},
 	} {
-		requireError(t, group.SetPages(pages), storage.ErrInvalidTransfer)
+		require.ErrorIs(t, group.SetPages(pages), storage.ErrInvalidTransfer)
 	}
-	requireError(t, importer.Install(t.Context()), storage.ErrInvalidTransfer)
+	require.ErrorIs(t, importer.Install(t.Context()), storage.ErrInvalidTransfer)
 }

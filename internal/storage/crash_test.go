@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"quorate/internal/filesystem/memoryfs"
+	"quorate/internal/require"
 	"quorate/internal/storage"
 	"quorate/internal/storage/storagetest"
 )
@@ -38,20 +39,13 @@ func (f *fixture) reopenStore() {
 // commitPages gives new content to consecutive pages of space 0.
 func (f *fixture) commitPages(firstNumber, pageCount uint32) {
 	f.index++
-	requireNoError(f.t, f.pages.WritePages(f.Writer(), 0, firstNumber, pageCount, f.index<<32+1))
-	requireNoError(f.t, f.Writer().Commit(f.index, nil))
+	require.NoError(f.t, f.pages.WritePages(f.Writer(), 0, firstNumber, pageCount, f.index<<32+1))
+	require.NoError(f.t, f.Writer().Commit(f.index, nil))
 }
 
 func (f *fixture) checkpointPages(firstNumber, pageCount uint32) {
 	f.commitPages(firstNumber, pageCount)
-	requireNoError(f.t, storagetest.CheckpointLatest(f.t, f.Store))
-}
-
-func requireError(t *testing.T, actual, expected error) {
-	t.Helper()
-	if !errors.Is(actual, expected) {
-		t.Fatalf("error = %v, expected %v", actual, expected)
-	}
+	require.NoError(f.t, storagetest.CheckpointLatest(f.t, f.Store))
 }
 
 // crashScenario creates a store and runs spills, checkpoints, cleaning and an import on it.
@@ -98,7 +92,7 @@ func (c *crashScenario) checkpointIndex(store *storage.Store, pages *storagetest
 	if err := pages.WritePages(store.Writer(), 0, 0, uint32(66-2*index), index<<32); err != nil {
 		return err
 	}
-	requireNoError(c.t, store.Writer().Commit(index, nil))
+	require.NoError(c.t, store.Writer().Commit(index, nil))
 	c.models[index] = pages.Clone()
 	return storagetest.CheckpointLatest(c.t, store)
 }
@@ -117,7 +111,7 @@ func (c *crashScenario) verifyRecovery(disk *memoryfs.FileSystem, operationNumbe
 	recovered.checkpointPages(0, 1)
 	disk.Crash(index)
 	recovered.reopenStore()
-	requireNoError(c.t, recovered.pages.VerifyLatest(recovered.Store))
+	require.NoError(c.t, recovered.pages.VerifyLatest(recovered.Store))
 }
 
 func TestCrashAtEveryOperationRecoversWholeCheckpoint(t *testing.T) {
@@ -134,7 +128,7 @@ func TestCrashAtEveryOperationRecoversWholeCheckpoint(t *testing.T) {
 		}
 		return nil
 	})
-	requireNoError(t, scenario.runOperations(disk))
+	require.NoError(t, scenario.runOperations(disk))
 	if actual := scenario.statistics; actual.WriterStalls == 0 || actual.RelocatedBytes == 0 || actual.DiskBytes == actual.WrittenBytes {
 		t.Fatalf("statistics = %+v, expected the scenario to spill, clean and delete", actual)
 	}
@@ -143,11 +137,11 @@ func TestCrashAtEveryOperationRecoversWholeCheckpoint(t *testing.T) {
 
 func TestErrorAtEveryOperationIsReportedAndLosesNoCheckpoint(t *testing.T) {
 	scenario, referenceDisk := newCrashScenario(t), memoryfs.New()
-	requireNoError(t, scenario.runOperations(referenceDisk))
+	require.NoError(t, scenario.runOperations(referenceDisk))
 	for number := 1; number <= referenceDisk.OperationCount(); number++ {
 		disk := memoryfs.New()
 		disk.FailAt(number, syscall.EIO)
-		requireError(t, scenario.runOperations(disk), syscall.EIO)
+		require.ErrorIs(t, scenario.runOperations(disk), syscall.EIO)
 		disk.MarkPagesClean()
 		scenario.verifyRecovery(disk, number)
 	}
@@ -159,9 +153,9 @@ func TestCheckpointIsNotRetriedAfterFailedWrite(t *testing.T) {
 	f.commitPages(0, 5)
 	f.disk.FailAt(2, syscall.EIO) // The fdatasync of the segment.
 	for range 2 {
-		requireError(t, storagetest.CheckpointLatest(t, f.Store), storage.ErrWriteFailed)
+		require.ErrorIs(t, storagetest.CheckpointLatest(t, f.Store), storage.ErrWriteFailed)
 	}
-	requireNoError(t, f.pages.VerifyLatest(f.Store))
+	require.NoError(t, f.pages.VerifyLatest(f.Store))
 }
 
 func TestRollbackAfterFailedSpillKeepsLatestVersion(t *testing.T) {
@@ -169,9 +163,9 @@ func TestRollbackAfterFailedSpillKeepsLatestVersion(t *testing.T) {
 		f := newFixture(t)
 		f.commitPages(0, 20)
 		f.disk.FailFrom(number, syscall.ENOSPC)
-		requireError(t, new(storagetest.Model).WritePages(f.Writer(), 0, 0, 500, 1), syscall.ENOSPC)
+		require.ErrorIs(t, new(storagetest.Model).WritePages(f.Writer(), 0, 0, 500, 1), syscall.ENOSPC)
 		f.Writer().Rollback()
-		requireNoError(t, errors.Join(f.pages.VerifyPages(f.Writer()), f.pages.VerifyLatest(f.Store)))
+		require.NoError(t, errors.Join(f.pages.VerifyPages(f.Writer()), f.pages.VerifyLatest(f.Store)))
 	}
 }
 
@@ -180,9 +174,9 @@ func TestCanceledCheckpointCanBeRepeated(t *testing.T) {
 	f.commitPages(0, 40)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	requireError(t, f.Checkpoint(ctx, f.Acquire()), context.Canceled)
+	require.ErrorIs(t, f.Checkpoint(ctx, f.Acquire()), context.Canceled)
 	f.checkpointPages(3, 1)
 	f.disk.Crash(1)
 	f.reopenStore()
-	requireNoError(t, f.pages.VerifyLatest(f.Store))
+	require.NoError(t, f.pages.VerifyLatest(f.Store))
 }

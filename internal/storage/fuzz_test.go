@@ -6,6 +6,8 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+
+	"quorate/internal/codec"
 )
 
 func FuzzDecodeManifest(f *testing.F) {
@@ -14,9 +16,9 @@ func FuzzDecodeManifest(f *testing.F) {
 		root:        makeEntry(9, 1, 20, 30),
 		segments:    []manifestSegment{{1, 50, 30}},
 	})
-	f.Add(valid[:len(valid)-manifestChecksumSize])
+	f.Add(valid[:len(valid)-codec.ChecksumSize])
 	f.Fuzz(func(t *testing.T, body []byte) {
-		decoded, err := decodeManifest(appendChecksum(slices.Clone(body)))
+		decoded, err := decodeManifest(codec.AppendChecksum(slices.Clone(body)))
 		if errors.Is(err, ErrCorrupt) || errors.Is(err, ErrUnknownFormat) {
 			return
 		}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"quorate/internal/filesystem/memoryfs"
+	"quorate/internal/require"
 	"quorate/internal/storage"
 	"quorate/internal/storage/storagetest"
 )
@@ -21,7 +22,7 @@ func TestUnpinnedVersionsUseNoMemoryBehindPinnedVersion(t *testing.T) {
 	for range 1000 {
 		f.commitPages(0, 3)
 	}
-	requireNoError(t, pinnedPages.VerifyPages(pinned))
+	require.NoError(t, pinnedPages.VerifyPages(pinned))
 	if actual := f.Statistics(); actual.CacheBytes > 9*storage.PageSize || actual.WrittenBytes != 0 {
 		t.Fatalf("statistics = %+v, expected at most 9 cached pages and no disk write", actual)
 	}
@@ -37,7 +38,7 @@ func TestManyPinnedVersionsAndLargeTransactionFitSmallCache(t *testing.T) {
 	f.checkpointPages(0, 50*storage.MinCacheBytes/storage.PageSize)
 	pinned[f.Acquire()] = f.pages
 	for version, pages := range pinned {
-		requireNoError(t, pages.VerifyPages(version))
+		require.NoError(t, pages.VerifyPages(version))
 	}
 }
 
@@ -50,7 +51,7 @@ func TestCheckpointFlushesPagesThatOnlyOldVersionNeeds(t *testing.T) {
 		t.Fatalf("statistics = %+v, expected no dirty bytes and no writer stall", actual)
 	}
 	f.commitPages(0, 200)
-	requireNoError(t, pinnedPages.VerifyPages(pinned))
+	require.NoError(t, pinnedPages.VerifyPages(pinned))
 }
 
 func TestCleaningBoundsSpaceAmplification(t *testing.T) {
@@ -67,7 +68,7 @@ func TestCleaningBoundsSpaceAmplification(t *testing.T) {
 		}
 	}
 	f.reopenStore()
-	requireNoError(t, errors.Join(f.pages.VerifyLatest(f.Store), f.pages.Truncate(f.Writer(), 0, 0)))
+	require.NoError(t, errors.Join(f.pages.VerifyLatest(f.Store), f.pages.Truncate(f.Writer(), 0, 0)))
 	f.checkpointPages(0, 0)
 	if actual := f.Statistics(); actual.LiveBytes != 0 || actual.DiskBytes != 0 {
 		t.Fatalf("statistics after truncation = %+v, expected no segment", actual)
@@ -98,11 +99,11 @@ func TestPacedCheckpointKeepsRateAndBlocksNoCommit(t *testing.T) {
 		if elapsed := time.Since(startTime); elapsed != 0 {
 			t.Fatalf("commit waited %v of simulated time, expected 0", elapsed)
 		}
-		requireNoError(t, <-result)
+		require.NoError(t, <-result)
 		if actual := float64(f.Statistics().WrittenBytes) / time.Since(startTime).Seconds(); actual > 1.1*bytesPerSecond {
 			t.Fatalf("rate = %.0f bytes per simulated second, expected %d", actual, bytesPerSecond)
 		}
-		requireNoError(t, f.CheckpointUnpaced(t.Context(), f.Acquire()))
+		require.NoError(t, f.CheckpointUnpaced(t.Context(), f.Acquire()))
 		if actual := f.Statistics(); actual.Checkpoints != 2 || actual.LastCheckpointDuration != 0 {
 			t.Fatalf("statistics = %+v, expected a second checkpoint with no pause", actual)
 		}
@@ -113,14 +114,14 @@ func TestHighestPageSurvivesReopeningOnOperatingSystemFiles(t *testing.T) {
 	const space, number = storage.SpaceCount - 1, math.MaxUint32 - 1
 	directory, expected, actual := t.TempDir(), storagetest.MakePage(1), make([]byte, storage.PageSize)
 	store, err := storage.Open(directory, storage.Options{})
-	requireNoError(t, err)
-	requireNoError(t, errors.Join(store.Writer().WritePage(space, number, expected), store.Writer().Commit(1, nil),
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(store.Writer().WritePage(space, number, expected), store.Writer().Commit(1, nil),
 		storagetest.CheckpointLatest(t, store), store.Close(), store.Writer().Commit(2, nil)))
-	requireError(t, storagetest.CheckpointLatest(t, store), storage.ErrClosed)
+	require.ErrorIs(t, storagetest.CheckpointLatest(t, store), storage.ErrClosed)
 
 	store, err = storage.Open(directory, storage.Options{})
-	requireNoError(t, err)
-	requireNoError(t, errors.Join(store.Writer().ReadPage(space, number, actual), store.Close()))
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(store.Writer().ReadPage(space, number, actual), store.Close()))
 	if !bytes.Equal(actual, expected) {
 		t.Fatalf("page starts with %x, expected %x", actual[:8], expected[:8])
 	}

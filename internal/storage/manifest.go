@@ -2,13 +2,10 @@ package storage
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 	"maps"
 	"math"
 	"slices"
-
-	"github.com/zeebo/xxh3"
 
 	"quorate/internal/codec"
 )
@@ -17,9 +14,8 @@ const (
 	manifestName = "manifest"
 	// Every format version starts with manifestMagic and its number and ends with the checksum, so
 	// that a newer format can be told from damage.
-	manifestMagic        = "QRTPAGES"
-	formatVersion        = 1
-	manifestChecksumSize = 8
+	manifestMagic = "QRTPAGES"
+	formatVersion = 1
 )
 
 // manifest is the content of the file that names the last checkpoint.
@@ -86,17 +82,13 @@ func encodeManifest(source manifest) []byte {
 		buffer = codec.AppendUint(buffer, uint64(listed.size))
 		buffer = codec.AppendUint(buffer, uint64(listed.liveBytes))
 	}
-	return appendChecksum(buffer)
-}
-
-func appendChecksum(content []byte) []byte {
-	return binary.LittleEndian.AppendUint64(content, xxh3.Hash(content))
+	return codec.AppendChecksum(buffer)
 }
 
 func decodeManifest(content []byte) (manifest, error) {
-	checksumOffset := max(len(content)-manifestChecksumSize, 0)
-	body, hasMagic := bytes.CutPrefix(content[:checksumOffset], []byte(manifestMagic))
-	if !hasMagic || binary.LittleEndian.Uint64(content[checksumOffset:]) != xxh3.Hash(content[:checksumOffset]) {
+	checked, isValid := codec.CutChecksum(content)
+	body, hasMagic := bytes.CutPrefix(checked, []byte(manifestMagic))
+	if !isValid || !hasMagic {
 		return manifest{}, fmt.Errorf("%w: manifest of %d bytes has a wrong magic or checksum", ErrCorrupt, len(content))
 	}
 	reader := codec.NewReader(body)

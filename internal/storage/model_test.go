@@ -9,13 +9,12 @@ import (
 	"testing"
 
 	"quorate/internal/filesystem/memoryfs"
+	"quorate/internal/require"
 	"quorate/internal/storage"
 	"quorate/internal/storage/storagetest"
 )
 
 var modelSeedCount = flag.Uint64("model-seeds", 40, "number of seeds for TestRandomOperationsMatchModel")
-
-var requireNoError = storagetest.RequireNoError
 
 // copyCheckpoint imports the last checkpoint of source into destination. It stops without installing
 // if the checkpoint has more than groupLimit groups.
@@ -36,8 +35,8 @@ func copyCheckpoint(t testing.TB, source, destination *storage.Store, groupLimit
 		err := export.ReadGroup(group, incoming.LocalHashes(), func(page storage.StoredPage) {
 			pages = append(pages, storage.StoredPage{Hash: page.Hash, Record: slices.Clone(page.Record)})
 		})
-		requireNoError(t, err)
-		requireNoError(t, incoming.SetPages(pages))
+		require.NoError(t, err)
+		require.NoError(t, incoming.SetPages(pages))
 		if err := importer.StoreGroup(incoming); err != nil {
 			return false, err
 		}
@@ -71,7 +70,7 @@ func (m *modelStore) restartAfterCrash() {
 	options.CacheBytes <<= m.random.IntN(3)
 	options.UseZstd = m.random.IntN(8) == 0
 	m.store = storagetest.OpenStore(m.t, options)
-	requireNoError(m.t, m.store.Damage())
+	require.NoError(m.t, m.store.Damage())
 	m.pinned = nil
 	m.resetToCheckpoint(m.durable)
 }
@@ -92,18 +91,18 @@ func (m *modelStore) choosePage() (storage.Space, uint32) {
 
 func (m *modelStore) writePages(pageCount uint32) {
 	space, number := m.choosePage()
-	requireNoError(m.t, m.pending.WritePages(m.store.Writer(), space, number, pageCount, m.random.Uint64()))
+	require.NoError(m.t, m.pending.WritePages(m.store.Writer(), space, number, pageCount, m.random.Uint64()))
 }
 
 func (m *modelStore) truncateSpace() {
 	space, pageCount := m.choosePage()
-	requireNoError(m.t, m.pending.Truncate(m.store.Writer(), space, pageCount))
+	require.NoError(m.t, m.pending.Truncate(m.store.Writer(), space, pageCount))
 }
 
 func (m *modelStore) commitPending() {
 	m.latest = modelVersion{pages: m.pending.Clone(), index: m.random.Uint64()}
 	previousSequence := m.store.Sequence()
-	requireNoError(m.t, m.store.Writer().Commit(m.latest.index, fmt.Append(nil, m.latest.index)))
+	require.NoError(m.t, m.store.Writer().Commit(m.latest.index, fmt.Append(nil, m.latest.index)))
 	if sequence := m.store.Sequence(); sequence <= previousSequence {
 		m.t.Fatalf("sequence = %d, expected more than %d", sequence, previousSequence)
 	}
@@ -137,7 +136,7 @@ func (m *modelStore) releasePinned() {
 func (m *modelStore) checkpointPinned() {
 	position := m.choosePinned()
 	pinned := m.pinned[position]
-	requireNoError(m.t, m.store.Checkpoint(m.t.Context(), pinned.version))
+	require.NoError(m.t, m.store.Checkpoint(m.t.Context(), pinned.version))
 	if sequence := pinned.version.Sequence(); sequence > m.durableSequence {
 		m.durable, m.durableSequence = pinned, sequence
 	}
@@ -148,19 +147,19 @@ func (m *modelStore) checkpointPinned() {
 
 func (m *modelStore) verifyPendingPage() {
 	space, number := m.choosePage()
-	requireNoError(m.t, m.pending.VerifyPage(m.store.Writer(), space, number))
+	require.NoError(m.t, m.pending.VerifyPage(m.store.Writer(), space, number))
 }
 
 func (m *modelStore) verifyPinnedPage() {
 	position := m.choosePinned()
 	space, number := m.choosePage()
-	requireNoError(m.t, m.pinned[position].pages.VerifyPage(m.pinned[position].version, space, number))
+	require.NoError(m.t, m.pinned[position].pages.VerifyPage(m.pinned[position].version, space, number))
 }
 
 func (m *modelStore) verifyPinnedVersion() {
 	position := m.choosePinned()
 	pinned := m.pinned[position]
-	requireNoError(m.t, pinned.pages.VerifyPages(pinned.version))
+	require.NoError(m.t, pinned.pages.VerifyPages(pinned.version))
 	index, metadata := pinned.version.Index(), string(pinned.version.Metadata())
 	if index != pinned.index || index != 0 && metadata != fmt.Sprint(index) {
 		m.t.Fatalf("version has index %d and metadata %q, expected index %d", index, metadata, pinned.index)
@@ -169,7 +168,7 @@ func (m *modelStore) verifyPinnedVersion() {
 
 func (m *modelStore) importFromPeer() {
 	installed, err := copyCheckpoint(m.t, m.peer.store, m.store, m.random.IntN(6))
-	requireNoError(m.t, err)
+	require.NoError(m.t, err)
 	if installed {
 		m.resetToCheckpoint(m.peer.durable)
 	}
@@ -182,8 +181,8 @@ func (m *modelStore) verifyQuiescence() {
 		m.verifyPinnedVersion()
 		m.releasePinned()
 	}
-	requireNoError(m.t, storagetest.CheckpointLatest(m.t, m.store))
-	requireNoError(m.t, m.pending.VerifyLatest(m.store))
+	require.NoError(m.t, storagetest.CheckpointLatest(m.t, m.store))
+	require.NoError(m.t, m.pending.VerifyLatest(m.store))
 	if statistics := m.store.Statistics(); statistics.DirtyBytes != 0 || statistics.PinnedVersionCount != 1 {
 		m.t.Fatalf("idle store has statistics %+v, expected no dirty bytes and one pinned version", statistics)
 	}

@@ -13,6 +13,7 @@ import (
 
 	"quorate/internal/membership"
 	"quorate/internal/raft"
+	"quorate/internal/require"
 	"quorate/internal/security"
 )
 
@@ -32,9 +33,7 @@ type testPeer struct {
 func startPeer(t testing.TB, address string, incarnation byte, configure ...func(*Transport)) *testPeer {
 	t.Helper()
 	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	peer := &testPeer{address: listener.Addr().String(), messages: make(chan raft.Message), disconnects: make(chan *membership.Process, 64)}
 	peer.Transport = New(listener, Options{
 		ClusterName: "freight",
@@ -67,13 +66,9 @@ func useTLS(config *tls.Config) func(*Transport) {
 func useNewSecret(t testing.TB) func(*Transport) {
 	t.Helper()
 	secretFile := filepath.Join(t.TempDir(), "secret")
-	if err := os.WriteFile(secretFile, []byte(security.GenerateSecret()), 0o600); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.WriteFile(secretFile, []byte(security.GenerateSecret()), 0o600))
 	config, err := security.NewPeerTLS(security.PeerTLSOptions{SecretFile: secretFile})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return useTLS(config)
 }
 
@@ -104,13 +99,4 @@ func receiveFrom[T any](t testing.TB, channel <-chan T) (value T) {
 		t.Fatalf("received no %T within %v", value, testTimeout)
 	}
 	return value
-}
-
-func waitUntil(t *testing.T, description string, isTrue func() bool) {
-	t.Helper()
-	for start := time.Now(); !isTrue(); time.Sleep(time.Millisecond) {
-		if time.Since(start) > testTimeout {
-			t.Fatalf("timeout after %v: expected %s", testTimeout, description)
-		}
-	}
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"quorate/internal/membership"
+	"quorate/internal/require"
 )
 
 func TestStreamNamesBothProcessesAndEndsWithTheTransport(t *testing.T) {
@@ -56,7 +57,7 @@ func TestMismatchedPeerIsRefusedWithTheReason(t *testing.T) {
 			if !errors.Is(err, ErrRefused) || !strings.Contains(err.Error(), test.expected) {
 				t.Fatalf("error %v, expected a refusal with %q", err, test.expected)
 			}
-			waitUntil(t, "one refused connection", func() bool { return acceptor.GetStatistics().RefusedConnections == 1 })
+			require.WaitUntil(t, testTimeout, "one refused connection", func() bool { return acceptor.GetStatistics().RefusedConnections == 1 })
 		})
 	}
 }
@@ -64,18 +65,14 @@ func TestMismatchedPeerIsRefusedWithTheReason(t *testing.T) {
 func encodeSampleHello(t testing.TB) []byte {
 	var encoded bytes.Buffer
 	process := &membership.Process{NodeID: "n1", Lineage: membership.Lineage{{1}}, Addresses: membership.Addresses{Peer: "n1:4002"}}
-	if err := writeHello(&encoded, hello{clusterName: "freight", process: process}); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, writeHello(&encoded, hello{clusterName: "freight", process: process}))
 	return encoded.Bytes()
 }
 
 func dialAndWrite(t *testing.T, peer *testPeer, data []byte) net.Conn {
 	t.Helper()
 	conn, err := net.Dial("tcp", peer.address)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	t.Cleanup(func() { conn.Close() })
 	if _, err := conn.Write(data); err != nil {
 		t.Fatal(err)
@@ -106,7 +103,7 @@ func TestMalformedFrameClosesTheLaneWithoutDisconnectReport(t *testing.T) {
 
 func TestPendingHandshakesAreLimited(t *testing.T) {
 	peer := startPeer(t, anyAddress, 1)
-	waitUntil(t, "a refused connection", func() bool {
+	require.WaitUntil(t, testTimeout, "a refused connection", func() bool {
 		for range 32 {
 			dialAndWrite(t, peer, nil)
 		}

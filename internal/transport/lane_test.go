@@ -9,6 +9,7 @@ import (
 
 	"quorate/internal/query"
 	"quorate/internal/raft"
+	"quorate/internal/require"
 )
 
 func TestSuccessorAtReusedAddressIsReachedAndNamed(t *testing.T) {
@@ -30,7 +31,7 @@ func TestSuccessorAtReusedAddressIsReachedAndNamed(t *testing.T) {
 				}
 			}
 			survivor.sendTo(peer, newHeartbeat(3))
-			waitUntil(t, "a dial error", func() bool { return survivor.GetDialError(address) != nil })
+			require.WaitUntil(t, testTimeout, "a dial error", func() bool { return survivor.GetDialError(address) != nil })
 		}
 	})
 }
@@ -52,7 +53,7 @@ func TestStalledBulkLaneDropsExcessKeepsOrderAndDelaysNoHeartbeat(t *testing.T) 
 		})
 		data := bytes.Repeat([]byte("0123456"), 7001)
 		sender.sendTo(recipient, newAppend(0, data))
-		waitUntil(t, "an unclaimed lane", func() bool {
+		require.WaitUntil(t, testTimeout, "an unclaimed lane", func() bool {
 			sender.mutex.Lock()
 			defer sender.mutex.Unlock()
 			bulk := sender.lanes[laneKey{recipient.address, streamBulkLane}]
@@ -92,7 +93,7 @@ func TestIdleLaneIsForgottenWithoutDisconnectReport(t *testing.T) {
 		for round := range 3 {
 			sender.sendTo(recipient, newHeartbeat(round))
 			receiveFrom(t, recipient.messages)
-			waitUntil(t, "no lane", func() bool {
+			require.WaitUntil(t, testTimeout, "no lane", func() bool {
 				sender.mutex.Lock()
 				defer sender.mutex.Unlock()
 				return len(sender.lanes) == 0

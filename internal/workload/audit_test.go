@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"quorate/internal/require"
 	"quorate/internal/workload"
 )
 
@@ -23,9 +24,7 @@ func TestAuditDetectsDamage(t *testing.T) {
 	} {
 		f := newFixture(t, 100)
 		f.commitWrites(3)
-		if err := f.database.Execute(t.Context(), test.damage); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, f.database.Execute(t.Context(), test.damage))
 		if actual := strings.Join(f.auditDatabase().Violations.Examples, "\n"); !strings.Contains(actual, test.expected) {
 			t.Errorf("after %q: violations = %q, expected %q", test.damage, actual, test.expected)
 		}

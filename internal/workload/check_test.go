@@ -9,6 +9,7 @@ import (
 	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
 
+	"quorate/internal/require"
 	"quorate/internal/workload"
 )
 
@@ -104,9 +105,7 @@ func TestCheckRejectsAnswerOlderThanAnEarlierRead(t *testing.T) {
 	firstRead := f.ledger.IssueOperation(workload.ReadBalance, testKey)
 	oldRows := f.runStatements(firstRead)
 	f.runStatements(f.ledger.IssueOperation(workload.BillAccount, testKey))
-	if err := firstRead.CheckAnswer(f.runStatements(firstRead)); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, firstRead.CheckAnswer(f.runStatements(firstRead)))
 	secondRead := f.ledger.IssueOperation(workload.ReadBalance, testKey)
 	if err := secondRead.CheckAnswer(oldRows); !errors.Is(err, workload.ErrStaleRead) {
 		t.Errorf("error = %v, expected a stale read", err)
@@ -120,9 +119,7 @@ func TestDetailsAreNeitherRandomNorRepetitive(t *testing.T) {
 		text = append(text, row[0]...)
 	}
 	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	var zstdBytes, s2Bytes float64
 	for page := range slices.Chunk(text, pageBytes) {
 		zstdBytes += float64(len(encoder.EncodeAll(page, nil)))
@@ -143,9 +140,7 @@ func BenchmarkCheckAnswer(b *testing.B) {
 		rows := f.runStatements(read)
 		b.Run(kind.String(), func(b *testing.B) {
 			for b.Loop() {
-				if err := read.CheckAnswer(rows); err != nil {
-					b.Fatal(err)
-				}
+				require.NoError(b, read.CheckAnswer(rows))
 			}
 		})
 	}

@@ -3,6 +3,7 @@ package workload_test
 import (
 	"testing"
 
+	"quorate/internal/require"
 	"quorate/internal/workload"
 	"quorate/internal/workload/workloadtest"
 )
@@ -35,9 +36,7 @@ func (f *fixture) runStatements(operation workload.Operation) (rows []workload.R
 func (f *fixture) queryRows(sql string, arguments ...any) []workload.Row {
 	f.Helper()
 	rows, err := f.database.QueryRows(f.Context(), sql, arguments...)
-	if err != nil {
-		f.Fatal(err)
-	}
+	require.NoError(f, err)
 	return rows
 }
 
@@ -55,8 +54,6 @@ func (f *fixture) commitWrites(writeCount int) {
 func (f *fixture) auditDatabase() workload.Audit {
 	f.Helper()
 	audit, err := f.ledger.AuditDatabase(f.Context(), f.database)
-	if err != nil {
-		f.Fatal(err)
-	}
+	require.NoError(f, err)
 	return audit
 }

@@ -13,6 +13,7 @@ import (
 	"quorate/internal/faultharness"
 	"quorate/internal/localcluster"
 	"quorate/internal/localcluster/clustertest"
+	"quorate/internal/require"
 )
 
 func TestRollingRestartUnderLoadFailsNoRetriedRequest(t *testing.T) {
@@ -56,7 +57,7 @@ func TestRollingRestartUnderLoadFailsNoRetriedRequest(t *testing.T) {
 		}
 		return nil
 	})
-	clustertest.Require(t, group.Wait())
+	require.NoError(t, group.Wait())
 	f.expectRowCount(acknowledgedCount.Load())
 }
 
@@ -66,5 +67,5 @@ func TestSeededFaultsBreakNoPromise(t *testing.T) {
 		ReplacementCount: 10, RecoveryTimeout: clustertest.Timeout, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	})
 	t.Log(counts)
-	clustertest.Require(t, err)
+	require.NoError(t, err)
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"quorate/internal/localcluster/clustertest"
+	"quorate/internal/require"
 )
 
 func TestRecoverStartsAClusterThatOldMembersCannotAffect(t *testing.T) {
@@ -13,7 +14,7 @@ func TestRecoverStartsAClusterThatOldMembersCannotAffect(t *testing.T) {
 	f := startFixture(t)
 	f.insertRows(100)
 	survivor, others, err := f.FindVoters(f.ctx)
-	clustertest.Require(t, err)
+	require.NoError(t, err)
 	previousClusterID := f.getStatus(survivor).ClusterID
 	f.KillNodes()
 	command := exec.CommandContext(f.ctx, clustertest.BuildBinary(t),
@@ -23,13 +24,13 @@ func TestRecoverStartsAClusterThatOldMembersCannotAffect(t *testing.T) {
 	}
 
 	wiped, oldMembers := others[:2], others[2:]
-	clustertest.Require(t, errors.Join(wiped[0].Wipe(), wiped[1].Wipe()))
+	require.NoError(t, errors.Join(wiped[0].Wipe(), wiped[1].Wipe()))
 	f.startNodes(f.Nodes()...)
 	f.expectRowCount(100)
 	f.insertRows(10)
 	f.expectNoService(oldMembers)
 
-	clustertest.Require(t, errors.Join(oldMembers[0].Wipe(), oldMembers[1].Wipe(), f.StartNodes(), f.WaitForFullStrength(f.ctx)))
+	require.NoError(t, errors.Join(oldMembers[0].Wipe(), oldMembers[1].Wipe(), f.StartNodes(), f.WaitForFullStrength(f.ctx)))
 	f.expectRowCount(110)
 	if f.getStatus(survivor).ClusterID == previousClusterID {
 		t.Fatalf("the recovered cluster kept the ID %s", previousClusterID)

@@ -13,6 +13,7 @@ import (
 	"quorate/client"
 	"quorate/internal/localcluster"
 	"quorate/internal/localcluster/clustertest"
+	"quorate/internal/require"
 )
 
 const insertRow = "INSERT INTO writes DEFAULT VALUES"
@@ -31,7 +32,7 @@ func startFixture(t *testing.T) fixture {
 	cluster := clustertest.Start(t, localcluster.Options{NodeCount: 5})
 	started := fixture{cluster, t, clustertest.NewContext(t), clustertest.NewClient(t, cluster)}
 	_, err := started.client.Execute(started.ctx, "CREATE TABLE writes (id INTEGER PRIMARY KEY)")
-	clustertest.Require(t, err)
+	require.NoError(t, err)
 	return started
 }
 
@@ -39,14 +40,14 @@ func (f fixture) insertRows(rowCount int) {
 	f.t.Helper()
 	for range rowCount {
 		_, err := f.client.Execute(f.ctx, insertRow)
-		clustertest.Require(f.t, err)
+		require.NoError(f.t, err)
 	}
 }
 
 func (f fixture) expectRowCount(expected int64) {
 	f.t.Helper()
 	result, err := f.client.Query(f.ctx, "SELECT count(*) FROM writes")
-	clustertest.Require(f.t, err)
+	require.NoError(f.t, err)
 	if actual := result.Rows[0][0]; actual != expected {
 		f.t.Fatalf("row count = %v, expected %d", actual, expected)
 	}
@@ -55,14 +56,14 @@ func (f fixture) expectRowCount(expected int64) {
 func (f fixture) getStatus(node *localcluster.Node) api.Status {
 	f.t.Helper()
 	status, err := node.WaitForStatus(f.ctx, func(api.Status) bool { return true })
-	clustertest.Require(f.t, err)
+	require.NoError(f.t, err)
 	return status
 }
 
 func (f fixture) startNodes(nodes ...*localcluster.Node) {
 	f.t.Helper()
 	for _, node := range nodes {
-		clustertest.Require(f.t, node.Start())
+		require.NoError(f.t, node.Start())
 		f.getStatus(node)
 	}
 }
@@ -75,7 +76,7 @@ func (f fixture) expectNoService(nodes []*localcluster.Node) {
 	var group errgroup.Group
 	for _, node := range nodes {
 		nodeClient, err := client.New(client.Options{URLs: []string{node.URL()}, DisableLeaderTracking: true})
-		clustertest.Require(f.t, err)
+		require.NoError(f.t, err)
 		defer nodeClient.Close()
 		for _, sql := range []string{"SELECT count(*) FROM sqlite_schema", "CREATE TABLE IF NOT EXISTS probe (id)"} {
 			group.Go(func() error {
@@ -86,7 +87,7 @@ func (f fixture) expectNoService(nodes []*localcluster.Node) {
 			})
 		}
 	}
-	clustertest.Require(f.t, group.Wait())
+	require.NoError(f.t, group.Wait())
 }
 
 func TestMajorityWithADamagedMemberServesNothingAndLosesNothing(t *testing.T) {
@@ -104,18 +105,18 @@ func TestMajorityWithADamagedMemberServesNothingAndLosesNothing(t *testing.T) {
 			damaged := nodes[2]
 			previousIncarnation := f.getStatus(damaged).Incarnation
 			image, err := damaged.TakeImage()
-			clustertest.Require(t, err)
+			require.NoError(t, err)
 			nodes[3].Kill()
 			nodes[4].Kill()
 			f.insertRows(100)
 
 			f.KillNodes()
-			clustertest.Require(t, damageNode(damaged, image))
+			require.NoError(t, damageNode(damaged, image))
 			f.startNodes(nodes[2:]...)
 			f.expectNoService(nodes[2:])
 
 			f.startNodes(nodes[:2]...)
-			clustertest.Require(t, f.WaitForFullStrength(f.ctx))
+			require.NoError(t, f.WaitForFullStrength(f.ctx))
 			f.expectRowCount(100)
 			if f.getStatus(damaged).Incarnation == previousIncarnation {
 				t.Fatalf("node %s kept incarnation %s", damaged.ID, previousIncarnation)
@@ -148,9 +149,9 @@ func TestAllFiveNodesServeAfterAPowerFailureWithoutASnapshot(t *testing.T) {
 	f.insertRows(100)
 	f.KillNodes()
 	for _, node := range f.Nodes() {
-		clustertest.Require(t, node.Reboot())
+		require.NoError(t, node.Reboot())
 	}
-	clustertest.Require(t, f.WaitForFullStrength(f.ctx))
+	require.NoError(t, f.WaitForFullStrength(f.ctx))
 	f.expectRowCount(100)
 	for _, node := range f.Nodes() {
 		if actual := f.getStatus(node).SnapshotCount; actual != 0 {

@@ -11,7 +11,7 @@ import (
 	"strings"
 	"testing"
 
-	"quorate/internal/localcluster/clustertest"
+	"quorate/internal/require"
 )
 
 const (
@@ -61,7 +61,7 @@ func runScript(ctx context.Context, script string, arguments ...string) (string,
 // transaction with "\;" into one simple query, or with a pipeline into one extended request.
 func readScript(t *testing.T, isSimple bool) string {
 	script, err := os.ReadFile("testdata/freight.sql")
-	clustertest.Require(t, err)
+	require.NoError(t, err)
 	if isSimple {
 		return strings.NewReplacer(`\startpipeline`, "", `\endpipeline`, "").Replace(string(script))
 	}
@@ -104,10 +104,10 @@ func newProgramStarter(name string, arguments ...string) func(*testing.T, string
 		command := exec.CommandContext(t.Context(), name, append(arguments, connectionURL)...)
 		command.Stderr = t.Output()
 		input, err := command.StdinPipe()
-		clustertest.Require(t, err)
+		require.NoError(t, err)
 		output, err := command.StdoutPipe()
-		clustertest.Require(t, err)
-		clustertest.Require(t, command.Start())
+		require.NoError(t, err)
+		require.NoError(t, command.Start())
 		t.Cleanup(func() { _ = command.Wait() })
 		lines := bufio.NewScanner(output)
 		return func(ctx context.Context, current iteration) (string, error) {

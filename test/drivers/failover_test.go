@@ -16,6 +16,7 @@ import (
 
 	"quorate/internal/localcluster"
 	"quorate/internal/localcluster/clustertest"
+	"quorate/internal/require"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
@@ -77,7 +78,7 @@ func requireInstallation(t *testing.T, checkCommand ...string) {
 // getClusterURL returns a URL that names all of nodes, in order.
 func getClusterURL(t *testing.T, nodes []*localcluster.Node, sessionAttributes string) string {
 	result, err := url.Parse(nodes[0].PostgresURL() + "&target_session_attrs=" + sessionAttributes)
-	clustertest.Require(t, err)
+	require.NoError(t, err)
 	var addresses []string
 	for _, node := range nodes {
 		addresses = append(addresses, node.PostgresAddress())
@@ -88,13 +89,13 @@ func getClusterURL(t *testing.T, nodes []*localcluster.Node, sessionAttributes s
 
 func createFreightTables(t *testing.T, cluster *localcluster.Cluster) {
 	schema, err := os.ReadFile("../../internal/workload/schema.sql")
-	clustertest.Require(t, err)
+	require.NoError(t, err)
 	script := string(schema) + "CREATE TABLE samples (id BIGINT PRIMARY KEY, ratio REAL, name TEXT, data BLOB, flag BOOLEAN, created TIMESTAMPTZ, price DECIMAL(10, 2));"
 	for clientID := range drivers {
 		script += fmt.Sprintf("INSERT INTO shipments VALUES (%d, 1, 0, 'Rotterdam', 'Singapore', 1000, 0, ''); INSERT INTO accounts VALUES (%[1]d, 0);", clientID)
 	}
 	_, err = clustertest.NewClient(t, cluster).Execute(t.Context(), script)
-	clustertest.Require(t, err)
+	require.NoError(t, err)
 }
 
 // client is a running driver.
@@ -160,14 +161,14 @@ func checkFailover(t *testing.T, isSecure bool, sessionAttributes string) {
 			clients = append(clients, &client{current.start(t, connectionURL), iteration{clientID: clientID}})
 		}
 	}
-	clustertest.Require(t, runClients(clustertest.NewContext(t), clients, hasPreparedStatements))
+	require.NoError(t, runClients(clustertest.NewContext(t), clients, hasPreparedStatements))
 
 	ctx := clustertest.NewContext(t)
 	leader, err := cluster.FindLeader(ctx)
-	clustertest.Require(t, err)
+	require.NoError(t, err)
 	// The first client to finish two iterations kills the leader while the others are in theirs.
 	killLeader := sync.OnceFunc(leader.Kill)
-	clustertest.Require(t, runClients(ctx, clients, func(iterationCount int) bool {
+	require.NoError(t, runClients(ctx, clients, func(iterationCount int) bool {
 		if iterationCount == 2 {
 			killLeader()
 		}
@@ -177,7 +178,7 @@ func checkFailover(t *testing.T, isSecure bool, sessionAttributes string) {
 	auditor := connectPgx(t, connectionURL)
 	for _, current := range clients {
 		var eventCount, invoiceCount int
-		clustertest.Require(t, auditor.QueryRow(ctx, `SELECT (SELECT count(*) FROM shipment_events WHERE shipment_id = $1),
+		require.NoError(t, auditor.QueryRow(ctx, `SELECT (SELECT count(*) FROM shipment_events WHERE shipment_id = $1),
 			(SELECT count(*) FROM invoices WHERE account_id = $1)`, current.last.clientID).Scan(&eventCount, &invoiceCount))
 		if eventCount != current.last.number || invoiceCount != current.last.number {
 			t.Errorf("%s: %d events and %d invoices, expected %d of each", drivers[current.last.clientID].name, eventCount, invoiceCount, current.last.number)

@@ -14,6 +14,7 @@ import (
 
 	"quorate/internal/localcluster"
 	"quorate/internal/localcluster/clustertest"
+	"quorate/internal/require"
 )
 
 const endlessRows = "WITH RECURSIVE c(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM c) "
@@ -22,7 +23,7 @@ func TestFeatures(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Options{NodeCount: 3})
 	createFreightTables(t, cluster)
 	leader, followers, err := cluster.FindVoters(clustertest.NewContext(t))
-	clustertest.Require(t, err)
+	require.NoError(t, err)
 	for role, node := range map[string]*localcluster.Node{"leader": leader, "follower": followers[0]} {
 		t.Run(role+"/types", func(t *testing.T) { checkGoTypes(t, node.PostgresURL()) })
 		t.Run(role+"/cancellation", func(t *testing.T) { checkCancellation(t, node.PostgresURL()) })
@@ -119,7 +120,7 @@ func checkCancellation(t *testing.T, connectionURL string) {
 			t.Fatalf("prefix %q: error %v, expected SQLSTATE 57014", prefix, err)
 		}
 		_, err = connection.Exec(ctx, "ROLLBACK; SELECT * FROM accounts")
-		clustertest.Require(t, err)
+		require.NoError(t, err)
 	}
 }
 
@@ -129,10 +130,10 @@ func exchangeMessages(t *testing.T, frontend *pgproto3.Frontend, messages ...pgp
 	for _, message := range append(messages, &pgproto3.Sync{}) {
 		frontend.Send(message)
 	}
-	clustertest.Require(t, frontend.Flush())
+	require.NoError(t, frontend.Flush())
 	for {
 		response, err := frontend.Receive()
-		clustertest.Require(t, err)
+		require.NoError(t, err)
 		switch response := response.(type) {
 		case *pgproto3.DataRow:
 			rowCount++
@@ -165,11 +166,11 @@ func checkClosedPortal(t *testing.T, connectionURL string) {
 func getPeakMemoryKiB(t *testing.T, cluster *localcluster.Cluster) (totalKiB int) {
 	for _, node := range cluster.Nodes() {
 		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", node.ProcessID()))
-		clustertest.Require(t, err)
+		require.NoError(t, err)
 		_, field, _ := strings.Cut(string(status), "VmHWM:")
 		var peakKiB int
 		_, err = fmt.Sscan(field, &peakKiB)
-		clustertest.Require(t, err)
+		require.NoError(t, err)
 		totalKiB += peakKiB
 	}
 	return totalKiB

@@ -12,7 +12,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	_ "github.com/lib/pq"
 
-	"quorate/internal/localcluster/clustertest"
+	"quorate/internal/require"
 )
 
 const (
@@ -70,7 +70,7 @@ func convertGoError(err error) *driverError {
 
 func connectPgx(t *testing.T, connectionURL string) *pgx.Conn {
 	connection, err := pgx.Connect(t.Context(), connectionURL)
-	clustertest.Require(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = connection.Close(context.Background()) })
 	return connection
 }
@@ -115,7 +115,7 @@ func writeWithPgx(ctx context.Context, connection *pgx.Conn, current iteration) 
 func openLibPQ(t *testing.T, connectionURL string) *sql.DB {
 	// lib/pq reads several hosts only from the parameters host and port.
 	config, err := pgx.ParseConfig(connectionURL)
-	clustertest.Require(t, err)
+	require.NoError(t, err)
 	hosts := config.Host
 	for _, fallback := range config.Fallbacks {
 		hosts += "," + fallback.Host
@@ -123,7 +123,7 @@ func openLibPQ(t *testing.T, connectionURL string) *sql.DB {
 	_, parameters, _ := strings.Cut(connectionURL, "?")
 	database, err := sql.Open("postgres", fmt.Sprintf("postgres://%s@/quorate?host=%s&port=%d&%s",
 		url.UserPassword(config.User, config.Password), hosts, config.Port, parameters))
-	clustertest.Require(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { database.Close() })
 	return database
 }

@@ -12,19 +12,20 @@ import (
 	"quorate/client"
 	"quorate/internal/localcluster"
 	"quorate/internal/localcluster/clustertest"
+	"quorate/internal/require"
 )
 
 // fetchBody sends GET if body is empty, and POST otherwise. It requires status 200.
 func fetchBody(t *testing.T, address, body, idempotencyKey string) string {
 	t.Helper()
 	request, err := http.NewRequestWithContext(clustertest.NewContext(t), http.MethodPost, address, strings.NewReader(body))
-	clustertest.Require(t, err)
+	require.NoError(t, err)
 	if body == "" {
 		request.Method = http.MethodGet
 	}
 	request.Header = http.Header{"Content-Type": {"text/plain"}, "Idempotency-Key": {idempotencyKey}}
 	response, err := http.DefaultClient.Do(request)
-	clustertest.Require(t, err)
+	require.NoError(t, err)
 	defer response.Body.Close()
 	content, err := io.ReadAll(response.Body)
 	if err != nil || response.StatusCode != http.StatusOK {
@@ -84,7 +85,7 @@ func testBackupAndLoad(t *testing.T, cluster *localcluster.Cluster) {
 			{SQL: `SELECT * FROM "arch""ive"`}, {SQL: "SELECT * FROM tariffs"}, {SQL: "SELECT * FROM sqlite_sequence"},
 			{SQL: "SELECT type, name FROM sqlite_schema ORDER BY name"},
 		}})
-		clustertest.Require(t, err)
+		require.NoError(t, err)
 		return response.Results
 	}
 	if body := fetchBody(t, follower.URL()+"/db/load", archiveScript, ""); !strings.Contains(body, `"rows_affected":1}]`) {
@@ -97,14 +98,14 @@ func testBackupAndLoad(t *testing.T, cluster *localcluster.Cluster) {
 	}
 	var image bytes.Buffer
 	_, err := database.Backup(ctx, &image, nil)
-	clustertest.Require(t, err)
+	require.NoError(t, err)
 	expectClass(t, database.Restore(ctx, bytes.NewReader(image.Bytes()), false), client.ClassInvalid)
 	for format, restore := range map[string]func(){
-		"SQLite file": func() { clustertest.Require(t, database.Restore(ctx, &image, true)) },
+		"SQLite file": func() { require.NoError(t, database.Restore(ctx, &image, true)) },
 		"SQL script":  func() { fetchBody(t, follower.URL()+"/db/load?overwrite", dump, "") },
 	} {
 		_, err := database.Execute(ctx, `DROP TABLE "arch""ive"`)
-		clustertest.Require(t, err)
+		require.NoError(t, err)
 		restore()
 		if actual := readContent(); !reflect.DeepEqual(actual, expected) {
 			t.Errorf("restored %v from the %s, expected %v", actual, format, expected)

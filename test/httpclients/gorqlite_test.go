@@ -11,6 +11,7 @@ import (
 
 	"quorate/internal/localcluster"
 	"quorate/internal/localcluster/clustertest"
+	"quorate/internal/require"
 )
 
 // testGorqliteSuite runs the client's own tests. The expected failures are those that expect a failed
@@ -38,17 +39,17 @@ func testGorqliteSuite(t *testing.T, cluster *localcluster.Cluster) {
 func testGorqliteFailover(t *testing.T, cluster *localcluster.Cluster) {
 	leader, _ := findLeaderAndFollower(t, cluster)
 	connection, err := gorqlite.Open(leader.URL())
-	clustertest.Require(t, err)
+	require.NoError(t, err)
 	defer connection.Close()
 	_, err = connection.WriteParameterized([]gorqlite.ParameterizedStatement{
 		{Query: "CREATE TABLE ports (name TEXT)"},
 		{Query: "INSERT INTO ports VALUES (?)", Arguments: []any{"Göteborg"}},
 	})
-	clustertest.Require(t, err)
+	require.NoError(t, err)
 
 	leader.Kill() // The client can continue only on the nodes that it has discovered.
 	rows, err := connection.QueryOne("SELECT name FROM ports")
-	clustertest.Require(t, leader.Start())
+	require.NoError(t, leader.Start())
 	var name string
 	if err != nil || !rows.Next() || rows.Scan(&name) != nil || name != "Göteborg" {
 		t.Fatalf("read %q with error %v, expected Göteborg", name, err)

@@ -9,6 +9,7 @@ import (
 	"quorate/client"
 	"quorate/internal/localcluster"
 	"quorate/internal/localcluster/clustertest"
+	"quorate/internal/require"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
@@ -39,7 +40,7 @@ func TestSecuredCluster(t *testing.T) {
 
 func findLeaderAndFollower(t *testing.T, cluster *localcluster.Cluster) (leader, follower *localcluster.Node) {
 	leader, followers, err := cluster.FindVoters(clustertest.NewContext(t))
-	clustertest.Require(t, err)
+	require.NoError(t, err)
 	return leader, followers[0]
 }
 

@@ -11,6 +11,7 @@ import (
 	"quorate/client"
 	"quorate/internal/localcluster"
 	"quorate/internal/localcluster/clustertest"
+	"quorate/internal/require"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
@@ -36,7 +37,7 @@ func (o operator) recoverNode(node *localcluster.Node, expectSuccess bool, expec
 
 func (o operator) connectTo(node *localcluster.Node) *client.Client {
 	connection, err := client.New(client.Options{URLs: []string{node.URL()}, DisableLeaderTracking: true, RetryTimeout: clustertest.Timeout})
-	clustertest.Require(o.t, err)
+	require.NoError(o.t, err)
 	o.t.Cleanup(connection.Close)
 	return connection
 }
@@ -44,13 +45,13 @@ func (o operator) connectTo(node *localcluster.Node) *client.Client {
 func (o operator) createTable(node *localcluster.Node, name string) {
 	o.t.Helper()
 	_, err := o.connectTo(node).Execute(o.ctx, "CREATE TABLE "+name+" (id)")
-	clustertest.Require(o.t, err)
+	require.NoError(o.t, err)
 }
 
 func (o operator) expectTables(node *localcluster.Node, expected string) {
 	o.t.Helper()
 	result, err := o.connectTo(node).Query(o.ctx, "SELECT group_concat(name ORDER BY rowid) FROM sqlite_schema")
-	clustertest.Require(o.t, err)
+	require.NoError(o.t, err)
 	if actual := result.Rows[0][0]; actual != expected {
 		o.t.Fatalf("tables on node %s = %v, expected %s", node.ID, actual, expected)
 	}
@@ -59,7 +60,7 @@ func (o operator) expectTables(node *localcluster.Node, expected string) {
 func (o operator) waitForState(node *localcluster.Node, state string) api.Status {
 	o.t.Helper()
 	status, err := node.WaitForStatus(o.ctx, func(status api.Status) bool { return status.State == state })
-	clustertest.Require(o.t, err)
+	require.NoError(o.t, err)
 	return status
 }
 
@@ -73,11 +74,11 @@ func TestRecoveryAfterALostMajority(t *testing.T) {
 	older.Kill()
 	o.createTable(newest, "second")
 	cluster.KillNodes()
-	clustertest.Require(t, older.Start())
-	clustertest.Require(t, newest.Start())
+	require.NoError(t, older.Start())
+	require.NoError(t, newest.Start())
 	o.waitForState(older, api.StateNoQuorum)
 	before, err := newest.WaitForStatus(o.ctx, func(status api.Status) bool { return strings.Contains(status.Reason, "quorate recover") })
-	clustertest.Require(t, err)
+	require.NoError(t, err)
 
 	o.runRecover(true, "The newest survivor is n5", "--url", older.URL()+","+newest.URL())
 	o.recoverNode(newest, false, "stop the node")
@@ -86,11 +87,11 @@ func TestRecoveryAfterALostMajority(t *testing.T) {
 	newest.Kill()
 	o.recoverNode(newest, true, "n5 is now the only voter")
 	// A reboot before the cluster has grown requires a second recovery.
-	clustertest.Require(t, newest.Reboot())
+	require.NoError(t, newest.Reboot())
 	o.waitForState(newest, api.StateNoQuorum)
 	newest.Kill()
 	o.recoverNode(newest, true, "n5 is now the only voter")
-	clustertest.Require(t, newest.Start())
+	require.NoError(t, newest.Start())
 	recovered := o.waitForState(newest, api.StateLeader)
 	if recovered.ClusterID == before.ClusterID {
 		t.Fatalf("the recovered cluster kept ID %s", before.ClusterID)
@@ -98,7 +99,7 @@ func TestRecoveryAfterALostMajority(t *testing.T) {
 	o.createTable(newest, "recovered")
 
 	// The old members return, elect their own leader and replicate to the recovered node's address.
-	clustertest.Require(t, cluster.StartNodes())
+	require.NoError(t, cluster.StartNodes())
 	o.createTable(nodes[0], "old")
 	o.expectTables(nodes[0], "first,second,old")
 	o.expectTables(newest, "first,second,recovered")
@@ -107,10 +108,10 @@ func TestRecoveryAfterALostMajority(t *testing.T) {
 	}
 
 	for _, node := range nodes[:4] {
-		clustertest.Require(t, node.Wipe())
+		require.NoError(t, node.Wipe())
 	}
-	clustertest.Require(t, cluster.StartNodes())
-	clustertest.Require(t, cluster.WaitForFullStrength(o.ctx))
+	require.NoError(t, cluster.StartNodes())
+	require.NoError(t, cluster.WaitForFullStrength(o.ctx))
 	verification, err := o.connectTo(nodes[0]).VerifyReplicas(o.ctx)
 	if err != nil || !verification.Consistent || len(verification.Replicas) != 5 {
 		t.Fatalf("verification = %+v with error %v, expected 5 equal replicas", verification, err)
@@ -126,7 +127,7 @@ func TestRecoveryIsRefusedBesideAWorkingCluster(t *testing.T) {
 			cluster := clustertest.Start(t, localcluster.Options{NodeCount: 3, Secure: isSecure})
 			o := operator{t, clustertest.NewContext(t)}
 			_, followers, err := cluster.FindVoters(o.ctx)
-			clustertest.Require(t, err)
+			require.NoError(t, err)
 			followers[0].Kill()
 			o.recoverNode(followers[0], false, expectedText)
 		})

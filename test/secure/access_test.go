@@ -9,6 +9,7 @@ import (
 
 	"quorate/internal/localcluster"
 	"quorate/internal/localcluster/clustertest"
+	"quorate/internal/require"
 )
 
 // expectRefusedProcess runs a process with node's ID, addresses and disk until it logs a refusal.
@@ -20,7 +21,7 @@ func expectRefusedProcess(t *testing.T, node *localcluster.Node, joinAddress, ex
 		"--http-addr", node.HTTPAddress(), "--peer-addr", node.PeerAddress(), "--join", joinAddress,
 	}, arguments...)
 	process, err := localcluster.StartProcess(exec.Command(clustertest.BuildBinary(t), arguments...), node.LogPath)
-	clustertest.Require(t, err)
+	require.NoError(t, err)
 	defer func() { _ = process.Stop(ctx, syscall.SIGKILL) }()
 	for ; !strings.Contains(readTrimmedFile(t, node.LogPath), expected); time.Sleep(20 * time.Millisecond) {
 		if ctx.Err() != nil || process.HasExited() {
@@ -33,15 +34,15 @@ func TestWipedNodeRejoinsWithTheSecretAndNotWithout(t *testing.T) {
 	runner := startSecureCluster(t, 3)
 	wiped, joinAddress := runner.cluster.GetNode("n3"), runner.cluster.GetNode("n1").PeerAddress()
 	expected := runner.expectSuccess("n3", "member", "history")
-	clustertest.Require(t, wiped.Wipe())
+	require.NoError(t, wiped.Wipe())
 	expectRefusedProcess(t, wiped, joinAddress, "requires mutual TLS")
 	expectRefusedProcess(t, wiped, joinAddress, "not valid under this cluster's secret", "--cluster-secret-file", runner.generateSecret())
 	if actual := runner.expectSuccess("", "member", "history"); actual != expected {
 		t.Fatalf("a process without the secret changed the history to\n%s\nfrom\n%s", actual, expected)
 	}
 
-	clustertest.Require(t, wiped.Start())
-	clustertest.Require(t, runner.cluster.WaitForFullStrength(clustertest.NewContext(t)))
+	require.NoError(t, wiped.Start())
+	require.NoError(t, runner.cluster.WaitForFullStrength(clustertest.NewContext(t)))
 	published := runner.expectSuccess("replaced", "member", "history") + runner.expectSuccess(`"node_id"`, "status", "--json")
 	for _, node := range runner.cluster.Nodes() {
 		published += readTrimmedFile(t, node.LogPath)

@@ -14,6 +14,7 @@ import (
 
 	"quorate/client"
 	"quorate/internal/localcluster/clustertest"
+	"quorate/internal/require"
 )
 
 const (
@@ -51,23 +52,23 @@ func backUpUnderLoad(t *testing.T, runner commandRunner, path string) int64 {
 		})
 	}
 	for ; acknowledgedCount.Load() < 200; time.Sleep(10 * time.Millisecond) {
-		clustertest.Require(t, context.Cause(ctx))
+		require.NoError(t, context.Cause(ctx))
 	}
 	countBeforeBackup := acknowledgedCount.Load()
 	runner.expectSuccess("Saved", "backup", path)
 	isStopped.Store(true)
-	clustertest.Require(t, writers.Wait())
+	require.NoError(t, writers.Wait())
 	return countBeforeBackup
 }
 
 // checkBackup opens the file with unmodified SQLite and returns the result of selectAllRows.
 func checkBackup(t *testing.T, path string, minInvoiceCount int64) (content string) {
 	database, err := sql.Open("sqlite3", path)
-	clustertest.Require(t, err)
+	require.NoError(t, err)
 	defer database.Close()
 	var integrity string
 	var invoiceCount, imbalance int64
-	clustertest.Require(t, database.QueryRow(fmt.Sprintf(`SELECT (SELECT * FROM pragma_integrity_check), count(*),
+	require.NoError(t, database.QueryRow(fmt.Sprintf(`SELECT (SELECT * FROM pragma_integrity_check), count(*),
 		sum(amount) - (SELECT sum(balance) FROM accounts), (%s) FROM invoices`, selectAllRows)).Scan(&integrity, &invoiceCount, &imbalance, &content))
 	if integrity != "ok" || invoiceCount < minInvoiceCount || imbalance != 0 {
 		t.Fatalf("backup has integrity %q, %d invoices and imbalance %d, expected ok, at least %d and 0", integrity, invoiceCount, imbalance, minInvoiceCount)
@@ -80,7 +81,7 @@ func TestSecuredClusterIsBackedUpUnderLoadDestroyedAndRestored(t *testing.T) {
 	original := startSecureCluster(t, 5)
 	original.expectSuccess("", "sql", ledgerScript)
 	expected := checkBackup(t, path, backUpUnderLoad(t, original, path))
-	clustertest.Require(t, original.cluster.Close())
+	require.NoError(t, original.cluster.Close())
 
 	replacement := startSecureCluster(t, 5)
 	replacement.expectFailure("--overwrite", "backup", path)

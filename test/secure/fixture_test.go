@@ -10,6 +10,7 @@ import (
 
 	"quorate/internal/localcluster"
 	"quorate/internal/localcluster/clustertest"
+	"quorate/internal/require"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
@@ -63,6 +64,6 @@ func (r commandRunner) generateSecret() string {
 func readTrimmedFile(t *testing.T, path string) string {
 	t.Helper()
 	content, err := os.ReadFile(path)
-	clustertest.Require(t, err)
+	require.NoError(t, err)
 	return strings.TrimSpace(string(content))
 }

@@ -5,15 +5,16 @@ import (
 
 	"quorate/api"
 	"quorate/internal/localcluster/clustertest"
+	"quorate/internal/require"
 )
 
 func TestMembershipCommandsSucceedWhenRepeated(t *testing.T) {
 	runner, ctx := startSecureCluster(t, 3), clustertest.NewContext(t)
 	standby, err := runner.cluster.AddNode("n4")
-	clustertest.Require(t, err)
-	clustertest.Require(t, standby.Start())
+	require.NoError(t, err)
+	require.NoError(t, standby.Start())
 	_, err = standby.WaitForStatus(ctx, func(status api.Status) bool { return status.State == api.StateLearner })
-	clustertest.Require(t, err)
+	require.NoError(t, err)
 	runner.expectSuccess("learner (standby)", "member", "list")
 	for _, step := range [][]string{
 		{"is the leader", "leader", "transfer", "n2"},
@@ -26,7 +27,7 @@ func TestMembershipCommandsSucceedWhenRepeated(t *testing.T) {
 		runner.expectSuccess(step[0], step[1:]...)
 		runner.expectSuccess(step[0], step[1:]...)
 	}
-	clustertest.Require(t, standby.WaitUntilReady(ctx))
+	require.NoError(t, standby.WaitUntilReady(ctx))
 	runner.expectFailure("expected an integer", "member", "resize", "three")
 	runner.expectFailure("unknown command", "member", "delete", "n1")
 	runner.expectFailure("n9", "leader", "transfer", "n9")

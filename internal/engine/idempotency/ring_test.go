@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"testing"
 
+	"quorate/internal/require"
 	"quorate/internal/storage"
 	"quorate/internal/storage/storagetest"
 )
@@ -14,13 +15,13 @@ import (
 func reopenRing(t testing.TB, previous *ring) *ring {
 	flushError := previous.pages.flush()
 	ring, err := openRing(previous.pages.writer, previous.region, previous.extent)
-	storagetest.RequireNoError(t, errors.Join(flushError, err))
+	require.NoError(t, errors.Join(flushError, err))
 	return ring
 }
 
 func newTestRing(t testing.TB, region Region) *ring {
 	ring, err := openRing(storagetest.OpenStore(t, storage.Options{}).Writer(), region, Extent{})
-	storagetest.RequireNoError(t, err)
+	require.NoError(t, err)
 	return ring
 }
 
@@ -34,7 +35,7 @@ func TestRingRetainsExactlyTheNewestRecordsThatFit(t *testing.T) {
 	var results [][]byte
 	for index := range 2000 {
 		results = append(results, bytes.Repeat([]byte{byte(index)}, random.IntN(1<<random.IntN(14))))
-		storagetest.RequireNoError(t, ring.addRecord(makeKey(index), Record{RequestHash: uint64(index), Results: results[index]}))
+		require.NoError(t, ring.addRecord(makeKey(index), Record{RequestHash: uint64(index), Results: results[index]}))
 		if random.IntN(20) == 0 {
 			ring = reopenRing(t, ring)
 		}
@@ -43,7 +44,7 @@ func TestRingRetainsExactlyTheNewestRecordsThatFit(t *testing.T) {
 			usedBytes += headerBytes + len(results[older])
 			isExpected := index-older < int(region.KeyCount) && usedBytes <= int(region.Bytes)
 			record, err := ring.findRecord(makeKey(older))
-			storagetest.RequireNoError(t, err)
+			require.NoError(t, err)
 			if (record != nil) != isExpected || isExpected && (record.RequestHash != uint64(older) || !bytes.Equal(record.Results, results[older])) {
 				t.Fatalf("seed %d: after record %d, record %d is %.40v, expected presence %t", seed, index, older, record, isExpected)
 			}

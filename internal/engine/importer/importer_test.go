@@ -12,7 +12,7 @@ import (
 
 	"quorate/internal/engine/sqlite"
 	"quorate/internal/query"
-	"quorate/internal/storage/storagetest"
+	"quorate/internal/require"
 )
 
 const sampleScript = `PRAGMA foreign_keys=OFF;
@@ -42,23 +42,23 @@ func buildSampleFile(t testing.TB, pragmas string) []byte {
 	defer file.Reset()
 	defer journal.Reset()
 	conn, err := sqlite.Open(sqlite.Config{Host: &importJob{isTrusted: true, poll: continueImport}, Database: file, Journal: journal, MaxMemoryBytes: 1 << 26})
-	storagetest.RequireNoError(t, err)
+	require.NoError(t, err)
 	defer conn.Close()
-	storagetest.RequireNoError(t, conn.Execute(pragmas+";"+sampleScript))
+	require.NoError(t, conn.Execute(pragmas+";"+sampleScript))
 	content, err := io.ReadAll(io.NewSectionReader(file, 0, file.Size()))
-	storagetest.RequireNoError(t, err)
+	require.NoError(t, err)
 	return content
 }
 
 // queryImported imports source and returns the text that sql selects.
 func queryImported(t *testing.T, source io.Reader, sql string) (result string) {
 	file, err := Import(source, t.TempDir(), continueImport)
-	storagetest.RequireNoError(t, err)
+	require.NoError(t, err)
 	defer file.Reset()
 	conn, err := sqlite.Open(sqlite.Config{Host: &importJob{poll: continueImport}, Database: file, MaxMemoryBytes: 1 << 26})
-	storagetest.RequireNoError(t, err)
+	require.NoError(t, err)
 	defer conn.Close()
-	storagetest.RequireNoError(t, conn.ForEachRow(sql, func(row []query.Value) error {
+	require.NoError(t, conn.ForEachRow(sql, func(row []query.Value) error {
 		result = string(row[0].Bytes())
 		return nil
 	}))

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"quorate/internal/query"
-	"quorate/internal/storage/storagetest"
+	"quorate/internal/require"
 )
 
 type testHost struct{}
@@ -34,7 +34,7 @@ func openTestConn(t *testing.T) (*Conn, *failingFile) {
 	directory := t.TempDir()
 	file := &failingFile{TemporaryFile: NewTemporaryFile(directory)}
 	conn, err := Open(Config{Host: testHost{}, Database: file, Journal: NewTemporaryFile(directory), TemporaryDirectory: directory, MaxMemoryBytes: 16 << 20})
-	storagetest.RequireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(conn.Close)
 	return conn, file
 }
@@ -49,7 +49,7 @@ func TestSetCountersIsVisibleToSQL(t *testing.T) {
 
 func TestWorkIncludesBytesProcessed(t *testing.T) {
 	conn, _ := openTestConn(t)
-	storagetest.RequireNoError(t, conn.Execute("CREATE TABLE t AS SELECT zeroblob(3000) FROM generate_series(1, 400)"))
+	require.NoError(t, conn.Execute("CREATE TABLE t AS SELECT zeroblob(3000) FROM generate_series(1, 400)"))
 	// A literal stays in its register, so no copy is charged.
 	repeatExpression := func(expression string) string {
 		return "SELECT " + strings.ReplaceAll(expression, "LARGE", "'"+strings.Repeat("0", 100000)+"'") + " FROM generate_series(1, 1000)"
@@ -83,7 +83,7 @@ func TestWorkExcludesBytesThatAreNotProcessed(t *testing.T) {
 		'user@example.org' REGEXP '^\w+@\w+\.(com|org)$'`
 	conn, _ := openTestConn(t)
 	conn.SetLimits(Limits{Work: 10_000})
-	storagetest.RequireNoError(t, conn.Execute(sql))
+	require.NoError(t, conn.Execute(sql))
 }
 
 func TestWorkLimitEndsAStatementWithoutLoops(t *testing.T) {
@@ -102,12 +102,12 @@ func TestMemoryLimitIsAStatementError(t *testing.T) {
 		t.Fatalf("error = %v, expected an exceeded limit", err)
 	}
 	conn.SetLimits(NoLimits)
-	storagetest.RequireNoError(t, conn.Execute("SELECT hex(zeroblob(1000))"))
+	require.NoError(t, conn.Execute("SELECT hex(zeroblob(1000))"))
 }
 
 func TestReadErrorIsNeverAStatementError(t *testing.T) {
 	conn, file := openTestConn(t)
-	storagetest.RequireNoError(t, conn.Execute("CREATE TABLE t (a)"))
+	require.NoError(t, conn.Execute("CREATE TABLE t (a)"))
 	file.readError = errors.New("injected failure")
 	if err := conn.Execute("PRAGMA integrity_check"); !errors.Is(err, file.readError) || !conn.IsBroken() {
 		t.Fatalf("error = %v, expected the injected failure", err)

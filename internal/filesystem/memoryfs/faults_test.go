@@ -6,19 +6,16 @@ import (
 	"testing"
 
 	"quorate/internal/filesystem"
+	"quorate/internal/require"
 )
 
 func TestCrashKeepsSyncedDataAndVariesTheRestBySeed(t *testing.T) {
 	disk := New()
 	synced, unsynced := []byte("synced"), bytes.Repeat([]byte{1}, 4*sectorSize)
-	if err := filesystem.ReplaceFile(disk, "/old", synced); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, filesystem.ReplaceFile(disk, "/old", synced))
 	file, _ := disk.Open("/old", filesystem.ReadWrite)
 	_, err := file.WriteAt(unsynced, int64(len(synced)))
-	if err := errors.Join(err, disk.Rename("/old", "/new")); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, errors.Join(err, disk.Rename("/old", "/new")))
 	crashClone := func(seed uint64) (path string, content []byte) {
 		clone := disk.Clone()
 		clone.Crash(seed)

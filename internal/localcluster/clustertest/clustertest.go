@@ -13,6 +13,7 @@ import (
 
 	"quorate/client"
 	"quorate/internal/localcluster"
+	"quorate/internal/require"
 )
 
 // Timeout bounds a test's waits. It is long, so that tests pass on an overloaded machine.
@@ -53,7 +54,7 @@ func BuildBinary(t testing.TB) string {
 		t.Fatal("the package's TestMain must call clustertest.Main")
 	}
 	path, err := buildOnce()
-	Require(t, err)
+	require.NoError(t, err)
 	return path
 }
 
@@ -67,9 +68,7 @@ func NewContext(t testing.TB) context.Context {
 // Require ends the test if err is not nil.
 func Require(t testing.TB, err error) {
 	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 }
 
 // New returns a cluster of stopped nodes, which is closed when the test ends. If the test has
@@ -80,14 +79,14 @@ func New(t testing.TB, options localcluster.Options) *localcluster.Cluster {
 		options.BinaryPath = BuildBinary(t)
 	}
 	cluster, err := localcluster.New(options)
-	Require(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() {
 		if t.Failed() {
 			for _, node := range cluster.Nodes() {
 				t.Logf("log of node %s at %s:\n%s", node.ID, node.Host(), node.ReadLogTail(40))
 			}
 		}
-		Require(t, cluster.Close())
+		require.NoError(t, cluster.Close())
 	})
 	return cluster
 }
@@ -96,8 +95,8 @@ func New(t testing.TB, options localcluster.Options) *localcluster.Cluster {
 func Start(t testing.TB, options localcluster.Options) *localcluster.Cluster {
 	t.Helper()
 	cluster := New(t, options)
-	Require(t, cluster.StartNodes())
-	Require(t, cluster.WaitForFullStrength(NewContext(t)))
+	require.NoError(t, cluster.StartNodes())
+	require.NoError(t, cluster.WaitForFullStrength(NewContext(t)))
 	return cluster
 }
 
@@ -107,7 +106,7 @@ func NewClient(t testing.TB, cluster *localcluster.Cluster) *client.Client {
 	options := cluster.GetClientOptions()
 	options.RetryTimeout = Timeout
 	clusterClient, err := client.New(options)
-	Require(t, err)
+	require.NoError(t, err)
 	t.Cleanup(clusterClient.Close)
 	return clusterClient
 }

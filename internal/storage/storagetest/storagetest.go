@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"quorate/internal/filesystem"
+	"quorate/internal/require"
 	"quorate/internal/storage"
 )
 
@@ -51,7 +52,7 @@ func OpenStore(t testing.TB, options storage.Options) *storage.Store {
 		directory = t.TempDir()
 	}
 	store, err := storage.Open(directory, options)
-	RequireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = store.Close() })
 	return store
 }

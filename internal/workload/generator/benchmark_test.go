@@ -12,6 +12,7 @@ import (
 
 	"quorate/internal/localcluster"
 	"quorate/internal/localcluster/clustertest"
+	"quorate/internal/require"
 	"quorate/internal/workload"
 )
 
@@ -24,22 +25,22 @@ const clientBenchmarkDuration = 2 * time.Second
 func BenchmarkClientCPU(b *testing.B) {
 	node := clustertest.Start(b, localcluster.Options{NodeCount: 1}).Nodes()[0]
 	config, err := pgconn.ParseConfig(node.PostgresURL())
-	clustertest.Require(b, err)
+	require.NoError(b, err)
 	database, dataset := workload.NewWireDatabase(config, workload.DialectSQLite), workload.Dataset{ShipmentCount: 10_000}
 	_, err = workload.Load(b.Context(), database, dataset, func(int64) {})
-	clustertest.Require(b, err)
+	require.NoError(b, err)
 	protocol := NewPostgres(config, workload.DialectSQLite).(*postgresProtocol)
 	options := Options{Protocol: protocol, Router: new(Router), ConnectionCount: 64, Timeout: time.Minute}
 	options.Router.SetRoute([]string{node.PostgresAddress()}, nil)
 	options.Ledger, err = workload.OpenLedger(b.Context(), database, dataset)
-	clustertest.Require(b, err)
+	require.NoError(b, err)
 
 	reportClientCPU(b, "event-loop", func() int64 {
 		run, err := Start(b.Context(), options)
-		clustertest.Require(b, err)
+		require.NoError(b, err)
 		time.Sleep(clientBenchmarkDuration)
 		report, err := run.Stop()
-		clustertest.Require(b, err)
+		require.NoError(b, err)
 		return report.SuccessCount()
 	})
 	reportClientCPU(b, "goroutines", func() int64 {
@@ -85,9 +86,9 @@ func runGoroutines(b *testing.B, options Options, newRoundTrip func(*pgconn.PgCo
 	protocol, start := options.Protocol.(*postgresProtocol), make(chan time.Time)
 	for index := range options.ConnectionCount {
 		connection, err := pgconn.ConnectConfig(b.Context(), protocol.config)
-		clustertest.Require(b, err)
+		require.NoError(b, err)
 		defer connection.Close(b.Context())
-		clustertest.Require(b, protocol.prepareStatements(b.Context(), connection))
+		require.NoError(b, protocol.prepareStatements(b.Context(), connection))
 		group.Go(func() {
 			source, sendRequest, operation := options.Ledger.NewSource(index, options.Mix, 1), newRoundTrip(connection), new(workload.Operation)
 			for startTime := <-start; time.Since(startTime) < clientBenchmarkDuration; requestCount.Add(1) {

@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"testing"
 	"time"
+
+	"quorate/internal/require"
 )
 
 func TestWriteIsRetriedUnderItsKeyAfterEachKindOfFailure(t *testing.T) {
@@ -86,9 +88,7 @@ func TestOpenLoopLeavesSilentServerAndMeasuresFromTheSchedule(t *testing.T) {
 	run.endTime.Store(int64(silence))
 	server.newListener(answerCorrectly).Start()
 	server.waitForRequests(150)
-	if err := run.threads.Wait(); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, run.threads.Wait())
 	report := server.expectCleanRun(run, 0)
 	if expected := ToMilliseconds(silence); report.Reads.P50 < expected/3 || report.WriteStall < expected {
 		t.Errorf("read p50 = %v ms and stall = %v ms after a silence of %v ms", report.Reads.P50, report.WriteStall, expected)

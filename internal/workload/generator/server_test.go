@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/require"
 	"quorate/internal/workload"
 	"quorate/internal/workload/workloadtest"
 )
@@ -78,9 +79,7 @@ func (s *testServer) executeRequest(request *http.Request) string {
 
 func (s *testServer) startLoad() *Run {
 	run, err := Start(s.t.Context(), s.options)
-	if err != nil {
-		s.t.Fatal(err)
-	}
+	require.NoError(s.t, err)
 	return run
 }
 
@@ -96,13 +95,9 @@ func (s *testServer) waitForRequests(requestCount int64) {
 func (s *testServer) finishLoad(run *Run, requestCount int64) (Report, workload.Audit) {
 	s.waitForRequests(requestCount)
 	report, err := run.Stop()
-	if err != nil {
-		s.t.Fatal(err)
-	}
+	require.NoError(s.t, err)
 	audit, err := s.options.Ledger.AuditDatabase(s.t.Context(), s.database)
-	if err != nil {
-		s.t.Fatal(err)
-	}
+	require.NoError(s.t, err)
 	report.Timeline = nil
 	return report, audit
 }

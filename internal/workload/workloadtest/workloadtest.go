@@ -9,6 +9,7 @@ import (
 
 	"github.com/ncruces/go-sqlite3/driver"
 
+	"quorate/internal/require"
 	"quorate/internal/workload"
 )
 
@@ -19,9 +20,7 @@ type Database struct{ *sql.DB }
 func Load(t testing.TB, shipmentCount int64) (Database, *workload.Ledger) {
 	t.Helper()
 	pool, err := driver.Open(":memory:")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	pool.SetMaxOpenConns(1)
 	t.Cleanup(func() { pool.Close() })
 	database := Database{pool}
@@ -32,13 +31,9 @@ func Load(t testing.TB, shipmentCount int64) (Database, *workload.Ledger) {
 func (d Database) OpenLedger(t testing.TB, dataset workload.Dataset) *workload.Ledger {
 	t.Helper()
 	dataset, err := workload.Load(t.Context(), d, dataset, func(int64) {})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	ledger, err := workload.OpenLedger(t.Context(), d, dataset)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return ledger
 }
 
