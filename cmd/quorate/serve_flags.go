@@ -5,12 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
-	"net/netip"
 	"os"
 	"regexp"
-	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -116,62 +112,6 @@ func (f *serveFlags) resolveIdentity() error {
 	return nil
 }
 
-func parseAddress(flagName, address string) (host string, port int, err error) {
-	host, portText, err := net.SplitHostPort(address)
-	if err == nil {
-		port, err = strconv.Atoi(portText)
-	}
-	if err != nil || port < 1 || port > 65535 {
-		return "", 0, fmt.Errorf("%s %q is not HOST:PORT with a port from 1 to 65535", flagName, address)
-	}
-	return host, port, nil
-}
-
-func isWildcardHost(host string) bool {
-	address, err := netip.ParseAddr(host)
-	return host == "" || err == nil && address.IsUnspecified()
-}
-
-func isLoopbackAddress(address string) bool {
-	resolved, err := net.ResolveTCPAddr("tcp", address)
-	return err == nil && resolved.IP.IsLoopback()
-}
-
-func (f *serveFlags) resolveAddresses() error {
-	listen, advertised := &f.config.Listen, &f.config.Node.Addresses
-	httpHost, httpPort, err := parseAddress("--http-addr", listen.HTTP)
-	if err != nil {
-		return err
-	}
-	// A wildcard listener is advertised under the host of another advertised address.
-	fallbackHost, _, _ := net.SplitHostPort(cmp.Or(advertised.HTTP, advertised.Peer))
-	if len(f.config.Node.Join) == 0 {
-		fallbackHost = cmp.Or(fallbackHost, "localhost")
-	}
-	for portOffset, endpoint := range []struct {
-		name               string
-		listen, advertised *string
-	}{{"http", &listen.HTTP, &advertised.HTTP}, {"peer", &listen.Peer, &advertised.Peer}, {"postgres", &listen.Postgres, &advertised.Postgres}} {
-		*endpoint.listen = cmp.Or(*endpoint.listen, net.JoinHostPort(httpHost, strconv.Itoa(httpPort+portOffset)))
-		host, port, err := parseAddress("--"+endpoint.name+"-addr", *endpoint.listen)
-		if err != nil {
-			return err
-		}
-		if isWildcardHost(host) {
-			host = fallbackHost
-		}
-		*endpoint.advertised = cmp.Or(*endpoint.advertised, net.JoinHostPort(host, strconv.Itoa(port)))
-		flagName := "--advertise-" + endpoint.name + "-addr"
-		if host, _, err = parseAddress(flagName, *endpoint.advertised); err != nil {
-			return err
-		}
-		if isWildcardHost(host) {
-			return fmt.Errorf("listen address %q names no host; set %s to an address that others can reach", *endpoint.listen, flagName)
-		}
-	}
-	return nil
-}
-
 func (f *serveFlags) resolveTuning() error {
 	const minInterval, maxMiB = 100 * time.Millisecond, storage.MaxCacheBytes >> 20
 	config := &f.config.Node
@@ -197,35 +137,6 @@ func (f *serveFlags) resolveTuning() error {
 		return fmt.Errorf("--election-timeout (%s) and --checkpoint-interval (%s) must be at least %s",
 			config.ElectionTimeout, config.Tuning.CheckpointInterval, minInterval)
 	}
-	return nil
-}
-
-func (f *serveFlags) resolveSecurity() (err error) {
-	config, listen := &f.config.Node, f.config.Listen
-	if config.PeerTLS, err = security.NewPeerTLS(f.peerTLS); err != nil {
-		return err
-	}
-	f.clientTLS.SecretFile = f.peerTLS.SecretFile
-	f.clientTLS.Addresses = []string{listen.HTTP, listen.Postgres, config.Addresses.HTTP, config.Addresses.Postgres}
-	f.config.ClientTLS, err = security.NewServerTLS(f.clientTLS)
-	if err == nil && f.adminPasswordFile != "" {
-		config.AdminPassword, err = security.ReadPasswordFile(f.adminPasswordFile)
-	}
-	if err != nil {
-		return err
-	}
-	listeners, isCluster := []string{listen.HTTP, listen.Postgres}, len(config.Join) > 0
-	if isCluster {
-		listeners = append(listeners, listen.Peer)
-	}
-	exposed := slices.DeleteFunc(listeners, isLoopbackAddress)
-	needsSecurity := len(exposed) > 0 && !f.isInsecure
-	if needsSecurity && (f.config.ClientTLS == nil || isCluster && config.PeerTLS == nil) {
-		return fmt.Errorf("listen address %s is outside loopback: pass --cluster-secret-file (see `quorate secret`) or your own "+
-			"peer and client certificates, or --insecure to allow anyone who can connect", exposed[0])
-	}
-	f.config.IsLoopbackOnly = isLoopbackAddress(listen.HTTP)
-	config.RequireAuthentication = needsSecurity || config.AdminPassword != ""
 	return nil
 }
 
