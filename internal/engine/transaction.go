@@ -58,8 +58,8 @@ func (e *Engine) Begin(ctx context.Context, options service.TransactionOptions) 
 
 func (t *Transaction) checkCanceled() *query.Error { return t.engine.checkCanceled(t.ctx) }
 
-// enter starts a method. After success the caller must call leave.
-func (t *Transaction) enter(ctx context.Context) error {
+// lockForCall starts a method. After success the caller must call unlockAfterCall.
+func (t *Transaction) lockForCall(ctx context.Context) error {
 	t.mutex.Lock()
 	if reason := t.endReason; reason != nil {
 		t.mutex.Unlock()
@@ -71,7 +71,7 @@ func (t *Transaction) enter(ctx context.Context) error {
 	return nil
 }
 
-func (t *Transaction) leave() {
+func (t *Transaction) unlockAfterCall() {
 	if t.endReason == nil {
 		t.idleTimer.Reset(t.engine.options.TransactionIdleTimeout)
 		t.priority.markIdle()
@@ -104,10 +104,10 @@ func (t *Transaction) Rollback() { t.abort(errTransactionEnded) }
 
 // Describe compiles the first statement of sql against the schema that the transaction sees.
 func (t *Transaction) Describe(ctx context.Context, sql string) (*query.Description, error) {
-	if err := t.enter(ctx); err != nil {
+	if err := t.lockForCall(ctx); err != nil {
 		return nil, err
 	}
-	defer t.leave()
+	defer t.unlockAfterCall()
 	columns, _, err := t.describeLocked(sql)
 	if err != nil {
 		return nil, err
@@ -134,7 +134,7 @@ func (t *Transaction) describeLocked(sql string) ([]query.Column, session.Traits
 // Commit ends the transaction. If it may have written, Commit calls propose, which must replicate
 // command, wait until it is applied and return its Result.Error.
 func (t *Transaction) Commit(ctx context.Context, idempotencyKey string, propose func(command []byte) error) error {
-	if err := t.enter(ctx); err != nil {
+	if err := t.lockForCall(ctx); err != nil {
 		return err
 	}
 	log, priority := t.log, t.priority
@@ -142,7 +142,7 @@ func (t *Transaction) Commit(ctx context.Context, idempotencyKey string, propose
 	t.priority = nil
 	defer priority.release()
 	_ = t.endLocked(errTransactionEnded)
-	t.leave()
+	t.unlockAfterCall()
 	if !hasWritten {
 		return nil
 	}

@@ -15,10 +15,10 @@ const loggedStatementBytes = 128
 // Run runs one statement. The transaction survives an ordinary failure of the statement, and the
 // cancellation of a read. It ends if a write is interrupted or if SQLite rolls back.
 func (t *Transaction) Run(ctx context.Context, statement *query.Statement, results query.ResultWriter) error {
-	if err := t.enter(ctx); err != nil {
+	if err := t.lockForCall(ctx); err != nil {
 		return err
 	}
-	defer t.leave()
+	defer t.unlockAfterCall()
 	if err := t.acquirePriorityIfNeeded(statement.SQL); err != nil {
 		return err
 	}
