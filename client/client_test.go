@@ -76,6 +76,9 @@ func expectClass(t *testing.T, err error, expected ErrorClass) {
 	if actual := GetErrorClass(err); actual != expected {
 		t.Fatalf("error %v has class %q, expected %q", err, actual, expected)
 	}
+	if actual := IsOutcomeUnknown(err); actual != (expected == ClassOutcomeUnknown) {
+		t.Fatalf("IsOutcomeUnknown = %t for error %v of class %q", actual, err, expected)
+	}
 }
 
 func executeWrite(ctx context.Context, client *Client) error {

@@ -7,7 +7,6 @@ package localcluster
 
 import (
 	"cmp"
-	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -70,21 +69,6 @@ func New(options Options) (*Cluster, error) {
 	cluster := &Cluster{options: options}
 	if err := cluster.allocateResources(); err != nil {
 		return nil, errors.Join(fmt.Errorf("create local cluster: %w", err), cluster.Close())
-	}
-	return cluster, nil
-}
-
-// Start creates a cluster, starts its nodes and waits until all of them are ready voters.
-func Start(ctx context.Context, options Options) (*Cluster, error) {
-	cluster, err := New(options)
-	if err != nil {
-		return nil, err
-	}
-	if err = cluster.StartNodes(); err == nil {
-		err = cluster.WaitForFullStrength(ctx)
-	}
-	if err != nil {
-		return nil, errors.Join(err, cluster.Close())
 	}
 	return cluster, nil
 }

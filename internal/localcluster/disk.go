@@ -62,17 +62,3 @@ func (n *Node) SwapDisk(replacement *Image) (*Image, error) {
 		return os.Rename(replacement.Directory, n.DataDirectory)
 	})
 }
-
-// Clone returns a stopped node with the same node ID and a copy of the disk, on a new host. The
-// original keeps running.
-func (n *Node) Clone() (*Node, error) {
-	image, err := n.TakeImage()
-	if err != nil {
-		return nil, err
-	}
-	clone, err := n.cluster.AddNode(n.ID)
-	if err != nil {
-		return nil, err
-	}
-	return clone, os.Rename(image.Directory, clone.DataDirectory)
-}

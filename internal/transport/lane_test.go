@@ -57,7 +57,7 @@ func TestStalledBulkLaneDropsExcessKeepsOrderAndDelaysNoHeartbeat(t *testing.T) 
 			sender.mutex.Lock()
 			defer sender.mutex.Unlock()
 			bulk := sender.lanes[laneKey{recipient.address, streamBulkLane}]
-			return !bulk.isClaimed && bulk.conn.socket.setStallTimeout(StreamBackup) == nil
+			return !bulk.isClaimed && bulk.conn.socket.setStallTimeout(StreamSnapshot) == nil
 		})
 		round := 0
 		for sender.GetStatistics().DroppedMessages == 0 {

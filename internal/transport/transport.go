@@ -27,8 +27,6 @@ const (
 	streamBulkLane
 	StreamForward
 	StreamSnapshot
-	StreamBackup
-	StreamAdministration
 )
 
 func (k StreamKind) isLane() bool { return k <= streamBulkLane }

@@ -65,12 +65,6 @@ func NewContext(t testing.TB) context.Context {
 	return ctx
 }
 
-// Require ends the test if err is not nil.
-func Require(t testing.TB, err error) {
-	t.Helper()
-	require.NoError(t, err)
-}
-
 // New returns a cluster of stopped nodes, which is closed when the test ends. If the test has
 // failed by then, the end of each node's log is printed. options.BinaryPath may be empty.
 func New(t testing.TB, options localcluster.Options) *localcluster.Cluster {
