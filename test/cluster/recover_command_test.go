@@ -3,11 +3,127 @@ package cluster_test
 import (
 	"errors"
 	"os/exec"
+	"strings"
 	"testing"
 
+	"quorate/api"
+	"quorate/client"
+	"quorate/internal/localcluster"
 	"quorate/internal/localcluster/clustertest"
 	"quorate/internal/require"
 )
+
+func (f fixture) runRecover(expectSuccess bool, expectedText string, arguments ...string) {
+	f.t.Helper()
+	output, err := exec.CommandContext(f.ctx, clustertest.BuildBinary(f.t), append([]string{"recover"}, arguments...)...).CombinedOutput()
+	f.t.Logf("quorate recover %v:\n%s", arguments, output)
+	if (err == nil) != expectSuccess || !strings.Contains(string(output), expectedText) {
+		f.t.Fatalf("error = %v with expectSuccess = %t; expected the text %q", err, expectSuccess, expectedText)
+	}
+}
+
+func (f fixture) recoverNode(node *localcluster.Node, expectSuccess bool, expectedText string) {
+	f.t.Helper()
+	f.runRecover(expectSuccess, expectedText, "--data-dir", node.DataDirectory, "--runtime-dir", node.RuntimeDirectory())
+}
+
+func (f fixture) connectTo(node *localcluster.Node) *client.Client {
+	connection, err := client.New(client.Options{URLs: []string{node.URL()}, DisableLeaderTracking: true, RetryTimeout: clustertest.Timeout})
+	require.NoError(f.t, err)
+	f.t.Cleanup(connection.Close)
+	return connection
+}
+
+func (f fixture) createTable(node *localcluster.Node, name string) {
+	f.t.Helper()
+	_, err := f.connectTo(node).Execute(f.ctx, "CREATE TABLE "+name+" (id)")
+	require.NoError(f.t, err)
+}
+
+func (f fixture) expectTables(node *localcluster.Node, expected string) {
+	f.t.Helper()
+	result, err := f.connectTo(node).Query(f.ctx, "SELECT group_concat(name ORDER BY rowid) FROM sqlite_schema")
+	require.NoError(f.t, err)
+	if actual := result.Rows[0][0]; actual != expected {
+		f.t.Fatalf("tables on node %s = %v, expected %s", node.ID, actual, expected)
+	}
+}
+
+func (f fixture) waitForState(node *localcluster.Node, state string) api.Status {
+	f.t.Helper()
+	status, err := node.WaitForStatus(f.ctx, func(status api.Status) bool { return status.State == state })
+	require.NoError(f.t, err)
+	return status
+}
+
+func TestRecoveryAfterALostMajority(t *testing.T) {
+	t.Parallel()
+	f := startEmptyFixture(t, localcluster.Options{NodeCount: 5})
+	nodes := f.Nodes()
+	older, newest := nodes[3], nodes[4]
+	f.createTable(newest, "first")
+	nodes[2].Kill()
+	older.Kill()
+	f.createTable(newest, "second")
+	f.KillNodes()
+	require.NoError(t, older.Start())
+	require.NoError(t, newest.Start())
+	f.waitForState(older, api.StateNoQuorum)
+	before, err := newest.WaitForStatus(f.ctx, func(status api.Status) bool { return strings.Contains(status.Reason, "quorate recover") })
+	require.NoError(t, err)
+
+	f.runRecover(true, "The newest survivor is n5", "--url", older.URL()+","+newest.URL())
+	f.recoverNode(newest, false, "stop the node")
+	older.Kill()
+	f.recoverNode(older, false, "n5 is newer than n4")
+	newest.Kill()
+	f.recoverNode(newest, true, "n5 is now the only voter")
+	// A reboot before the cluster has grown requires a second recovery.
+	require.NoError(t, newest.Reboot())
+	f.waitForState(newest, api.StateNoQuorum)
+	newest.Kill()
+	f.recoverNode(newest, true, "n5 is now the only voter")
+	require.NoError(t, newest.Start())
+	recovered := f.waitForState(newest, api.StateLeader)
+	if recovered.ClusterID == before.ClusterID {
+		t.Fatalf("the recovered cluster kept ID %s", before.ClusterID)
+	}
+	f.createTable(newest, "recovered")
+
+	// The old members return, elect their own leader and replicate to the recovered node's address.
+	require.NoError(t, f.StartNodes())
+	f.createTable(nodes[0], "old")
+	f.expectTables(nodes[0], "first,second,old")
+	f.expectTables(newest, "first,second,recovered")
+	if actual := f.waitForState(newest, api.StateLeader); actual.Term != recovered.Term || len(actual.Members) != 1 {
+		t.Fatalf("term = %d with members %+v, expected term %d with one member", actual.Term, actual.Members, recovered.Term)
+	}
+
+	for _, node := range nodes[:4] {
+		require.NoError(t, node.Wipe())
+	}
+	require.NoError(t, f.StartNodes())
+	require.NoError(t, f.WaitForFullStrength(f.ctx))
+	verification, err := f.connectTo(nodes[0]).VerifyReplicas(f.ctx)
+	if err != nil || !verification.Consistent || len(verification.Replicas) != 5 {
+		t.Fatalf("verification = %+v with error %v, expected 5 equal replicas", verification, err)
+	}
+	newest.Kill()
+	f.expectTables(nodes[0], "first,second,recovered")
+}
+
+func TestRecoveryIsRefusedBesideAWorkingCluster(t *testing.T) {
+	for expectedText, isSecure := range map[string]bool{"no recovery is needed": false, "cannot read the status": true} {
+		t.Run(expectedText, func(t *testing.T) {
+			t.Parallel()
+			f := startEmptyFixture(t, localcluster.Options{NodeCount: 3, Secure: isSecure})
+			_, followers, err := f.FindVoters(f.ctx)
+			require.NoError(t, err)
+			followers[0].Kill()
+			f.recoverNode(followers[0], false, expectedText)
+		})
+	}
+}
 
 func TestRecoverStartsAClusterThatOldMembersCannotAffect(t *testing.T) {
 	t.Parallel()
@@ -17,11 +133,7 @@ func TestRecoverStartsAClusterThatOldMembersCannotAffect(t *testing.T) {
 	require.NoError(t, err)
 	previousClusterID := f.getStatus(survivor).ClusterID
 	f.KillNodes()
-	command := exec.CommandContext(f.ctx, clustertest.BuildBinary(t),
-		"recover", "--data-dir", survivor.DataDirectory, "--runtime-dir", survivor.RuntimeDirectory())
-	if output, err := command.CombinedOutput(); err != nil {
-		t.Fatalf("quorate recover: %v\n%s", err, output)
-	}
+	f.recoverNode(survivor, true, "is now the only voter")
 
 	wiped, oldMembers := others[:2], others[2:]
 	require.NoError(t, errors.Join(wiped[0].Wipe(), wiped[1].Wipe()))
