@@ -1,10 +1,17 @@
 package main
 
 import (
+	"os"
+	"runtime/debug"
+
 	"github.com/spf13/cobra"
 
 	"quorate/internal/server"
 )
+
+// serveGCPercent trades heap for fewer collections, each of which delays requests by milliseconds.
+// The page cache is outside the heap, so the cost does not grow with the data.
+const serveGCPercent = 400
 
 func init() { registerCommand(newServeCommand) }
 
@@ -23,6 +30,9 @@ func newServeCommand() *cobra.Command {
 			config, err := flags.buildConfig()
 			if err != nil {
 				return err
+			}
+			if os.Getenv("GOGC") == "" {
+				debug.SetGCPercent(serveGCPercent)
 			}
 			return server.Run(command.Context(), config)
 		},

@@ -8,6 +8,8 @@ import (
 )
 
 const (
+	// loopEighths is the share of the processors that loops may use. The rest replicate and apply.
+	loopEighths = 5
 	// maxLoopCount cannot exceed the bits of Event.waitingLoops.
 	maxLoopCount = 64
 	// A task that runs through a whole interval loses its loop. The longer interval applies while
@@ -21,7 +23,7 @@ var attachmentCount atomic.Uint32
 // getLoops starts the loops of the process, which like the runtime's own poller never stop. If the
 // process is out of descriptors there are fewer loops, or none.
 var getLoops = sync.OnceValue(func() (loops []*loop) {
-	for index := range min(max(runtime.GOMAXPROCS(0)/2, 1), maxLoopCount) {
+	for index := range min(max(runtime.GOMAXPROCS(0)*loopEighths/8, 1), maxLoopCount) {
 		started, err := newLoop(index)
 		if err != nil {
 			break
