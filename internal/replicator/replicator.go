@@ -135,11 +135,11 @@ func (r *Replicator) Update(change func(core *replica.Replica)) {
 	change(r.replica)
 	finishedReads, hasSent := r.advanceLocked()
 	r.mutex.Unlock()
+	if hasSent { // The next round travels while the readers of the last one are woken.
+		r.network.Flush()
+	}
 	if finishedReads != nil {
 		finishedReads.done.Set()
-	}
-	if hasSent {
-		r.network.Flush()
 	}
 }
 
