@@ -48,7 +48,8 @@ func newCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.BinaryPath, "binary", "quorate", "the quorate executable")
-	flags.StringVar(&options.OutputDirectory, "output-dir", os.TempDir(), "existing parent of the clusters' directories; that of a failed cluster is kept")
+	flags.StringVar(&options.OutputDirectory, "output-dir", os.TempDir(),
+		"existing parent of the clusters' directories; that of a failed cluster is kept")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the first cluster's fault schedule")
 	flags.IntVar(&options.ClusterCount, "clusters", 1, "clusters that run in parallel")
 	flags.IntVar(&options.NodeCount, "nodes", 5, "voters per cluster, 3 to 7")

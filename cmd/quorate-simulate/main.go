@@ -83,7 +83,8 @@ func (s *summary) addResult(result simulator.Result, output io.Writer) int {
 
 func runSeeds(ctx context.Context, settings options, output io.Writer) error {
 	if settings.workerCount < 1 || settings.seedCount < 1 || settings.maxFailureCount < 1 {
-		return fmt.Errorf("--workers %d, --seeds %d and --max-failures %d must be positive", settings.workerCount, settings.seedCount, settings.maxFailureCount)
+		return fmt.Errorf("--workers %d, --seeds %d and --max-failures %d must be positive",
+			settings.workerCount, settings.seedCount, settings.maxFailureCount)
 	}
 	var trace io.Writer
 	if settings.isTracing {

@@ -11,7 +11,9 @@ import (
 
 // addPeer adds a caught-up process without a row.
 func (c *Cluster) addPeer(nodeID membership.NodeID, address string) *raft.Peer {
-	process := &membership.Process{NodeID: nodeID, Lineage: membership.Lineage{{byte(len(c.Peers) + 1)}}, Addresses: membership.Addresses{Peer: address}}
+	process := &membership.Process{
+		NodeID: nodeID, Lineage: membership.Lineage{{byte(len(c.Peers) + 1)}}, Addresses: membership.Addresses{Peer: address},
+	}
 	c.Peers = append(c.Peers, raft.Peer{Process: process, IsResponsive: true, IsCaughtUp: true, CaughtUpFor: time.Second})
 	return &c.Peers[len(c.Peers)-1]
 }
@@ -46,8 +48,18 @@ func TestPlanChange(t *testing.T) {
 	}{
 		{"claimant of a live voter", 0, func(c *Cluster) { c.addPeer("c", "x") }, ""},
 		{"claimant elsewhere, short silence", shortSilence, func(c *Cluster) { c.addPeer("c", "x") }, ""},
-		{"claimant elsewhere, long silence", time.Second, func(c *Cluster) { c.addPeer("c", "x") }, "c returned with an empty or rolled-back disk"},
-		{"claimant at the same address", shortSilence, func(c *Cluster) { c.addPeer("c", "c") }, "c returned with an empty or rolled-back disk"},
+		{
+			"claimant elsewhere, long silence",
+			time.Second,
+			func(c *Cluster) { c.addPeer("c", "x") },
+			"c returned with an empty or rolled-back disk",
+		},
+		{
+			"claimant at the same address",
+			shortSilence,
+			func(c *Cluster) { c.addPeer("c", "c") },
+			"c returned with an empty or rolled-back disk",
+		},
 		{"silent claimant", time.Hour, func(c *Cluster) { silencePeer(c.addPeer("c", "c"), time.Second) }, ""},
 		{"new node ID at a voter's address", time.Hour, func(c *Cluster) { c.addPeer("d", "c") }, "d joined"},
 		{"removed node ID", 0, func(c *Cluster) { c.View.Removed = []membership.NodeID{c.addPeer("d", "d").Process.NodeID} }, ""},
@@ -90,7 +102,8 @@ func TestUnsafeRequestsChangeNothingAndSayWhy(t *testing.T) {
 		{cluster.DecideResize(1), Result{OutcomeRefused, "outside 3 to 15"}},
 		{cluster.DecideResize(4), Result{OutcomePending, "has not caught up"}},
 	} {
-		if test.actual.Next != nil || test.actual.Outcome != test.expected.Outcome || !strings.Contains(test.actual.Reason, test.expected.Reason) {
+		if test.actual.Next != nil || test.actual.Outcome != test.expected.Outcome ||
+			!strings.Contains(test.actual.Reason, test.expected.Reason) {
 			t.Errorf("decision = %+v, expected %+v", test.actual, test.expected)
 		}
 	}

@@ -50,7 +50,8 @@ func (c *Cluster) decideChange(next *membership.View) Decision {
 	}
 	if spareCount := c.CountSpareVoters(next.Members); spareCount < 0 {
 		quorumSize := next.Members.QuorumSize()
-		return newDecision(OutcomeRefused, "the change would lose the quorum: %d of %d slots would have a reachable voter, and %d are required",
+		return newDecision(OutcomeRefused,
+			"the change would lose the quorum: %d of %d slots would have a reachable voter, and %d are required",
 			quorumSize+spareCount, slotCount, quorumSize)
 	}
 	return Decision{Result: Result{Outcome: OutcomePending, Reason: "the change is committing"}, Next: next}

@@ -45,7 +45,8 @@ func TestChurnInjectsEachFaultAndLosesNothing(t *testing.T) {
 	require.NoError(t, errors.Join(err, result.Check()))
 	measurement := result.Measurements[0]
 	restoresImage := func(replacement Replacement) bool { return strings.HasPrefix(replacement.Fault, "old image") }
-	if !slices.ContainsFunc(measurement.Replacements, restoresImage) || measurement.Resources.TermCount == 0 || measurement.FailureCount != 0 || result.Audit.AcknowledgedWriteCount == 0 {
+	if !slices.ContainsFunc(measurement.Replacements, restoresImage) || measurement.Resources.TermCount == 0 ||
+		measurement.FailureCount != 0 || result.Audit.AcknowledgedWriteCount == 0 {
 		t.Errorf("replacements = %+v with %d failures and audit %+v", measurement.Replacements, measurement.FailureCount, result.Audit)
 	}
 	var image struct {
@@ -68,7 +69,8 @@ func TestRunSurvivesAnOutageAndReportsDeletedWrites(t *testing.T) {
 			s.database.Execute(ctx, "DELETE FROM invoices; DELETE FROM shipment_events WHERE id > 4000"), cluster.WaitForFullStrength(ctx))
 	})
 	require.NoError(t, err)
-	if failure := result.Check(); len(result.Errors) > 0 || result.Measurements[0].FailureCount == 0 || !strings.Contains(fmt.Sprint(failure), "lost write") {
+	if failure := result.Check(); len(result.Errors) > 0 || result.Measurements[0].FailureCount == 0 ||
+		!strings.Contains(fmt.Sprint(failure), "lost write") {
 		t.Errorf("check = %v; expected failed requests and lost writes only", failure)
 	}
 }
@@ -94,7 +96,9 @@ func TestWideCasesPassOnEveryEndpoint(t *testing.T) {
 		cases[index].ConnectionCount = min(cases[index].ConnectionCount, 6)
 	}
 	err := useSystem(t.Context(), newTestOptions(t, ProtocolHTTP).SystemOptions, func(s *system) error {
-		return s.measureWideCases(t.Context(), &wide.Suite{TicketCount: wide.MinimumTicketCount, Duration: 20 * time.Millisecond}, cases, &result)
+		return s.measureWideCases(t.Context(), &wide.Suite{
+			TicketCount: wide.MinimumTicketCount, Duration: 20 * time.Millisecond,
+		}, cases, &result)
 	})
 	require.NoError(t, errors.Join(err, result.Check()))
 	// Two cases need interactive transactions, which two of the four endpoints lack.
@@ -105,11 +109,15 @@ func TestWideCasesPassOnEveryEndpoint(t *testing.T) {
 
 func TestCompareMeasuresBothSystems(t *testing.T) {
 	options := newTestOptions(t, ProtocolPostgres)
-	options.Duration, options.Postgres = time.Second, PostgresOptions{Prefix: os.Getenv("QUORATE_POSTGRES_PREFIX"), Settings: []string{"shared_buffers=32MB"}}
+	options.Duration, options.Postgres = time.Second, PostgresOptions{
+		Prefix: os.Getenv("QUORATE_POSTGRES_PREFIX"), Settings: []string{"shared_buffers=32MB"},
+	}
 	if options.Postgres.Prefix == "" {
 		t.Skip("QUORATE_POSTGRES_PREFIX is not set")
 	}
-	comparison, err := Compare(t.Context(), options, CompareOptions{CaseNames: []string{"mixed"}, ConnectionCounts: []int{4}, RoundCount: 1, UsePgbench: true})
+	comparison, err := Compare(t.Context(), options, CompareOptions{
+		CaseNames: []string{"mixed"}, ConnectionCounts: []int{4}, RoundCount: 1, UsePgbench: true,
+	})
 	require.NoError(t, errors.Join(err, comparison.Check()))
 	for _, result := range []Result{comparison.Rounds[0].Postgres, comparison.Rounds[0].Quorate} {
 		if result.Measurements[0].PgbenchThroughput == 0 {

@@ -72,7 +72,8 @@ func newChurn(s *session) *churn {
 // replacement until the previous victim is a voter again.
 func runChurn(ctx context.Context, s *session) (err error) {
 	c, interval := newChurn(s), s.options.ChurnInterval
-	for number, start := 0, interval/6; err == nil && max(start, s.load.GetElapsed()) < s.options.Duration; number, start = number+1, start+interval {
+	for number, start := 0,
+		interval/6; err == nil && max(start, s.load.GetElapsed()) < s.options.Duration; number, start = number+1, start+interval {
 		if err = s.load.WaitUntil(ctx, start); err == nil {
 			err = c.replaceVictim(ctx, churnFaults[number%len(churnFaults)], number%leaderVictimPeriod == firstLeaderVictim)
 		}
@@ -121,14 +122,18 @@ func (s *system) findVoters(ctx context.Context) (leader *localcluster.Node, fol
 
 // replaceNode kills victim, restarts it with image or, if that is nil, an empty disk, and waits
 // until it is a voter. It returns the victim's previous disk, even with an error.
-func (s *session) replaceNode(ctx context.Context, victim *localcluster.Node, isLeader bool, image *localcluster.Image, changesAddress bool) (*localcluster.Image, error) {
+func (s *session) replaceNode(
+	ctx context.Context, victim *localcluster.Node, isLeader bool, image *localcluster.Image, changesAddress bool,
+) (*localcluster.Image, error) {
 	ctx, cancel := context.WithTimeout(ctx, s.options.RecoveryTimeout)
 	defer cancel()
 	start, role := s.load.GetElapsed(), api.StateFollower
 	if isLeader {
 		role = api.StateLeader
 	}
-	replacement := Replacement{StartSeconds: start.Seconds(), NodeID: victim.ID, Fault: fault{image != nil, changesAddress}.String(), WasLeader: isLeader}
+	replacement := Replacement{
+		StartSeconds: start.Seconds(), NodeID: victim.ID, Fault: fault{image != nil, changesAddress}.String(), WasLeader: isLeader,
+	}
 	s.printEvent("KILL %s %s, restart it with an %s", role, victim.ID, replacement.Fault)
 	previousDisk, err := victim.SwapDisk(image)
 	if changesAddress {

@@ -72,7 +72,8 @@ func Compare(ctx context.Context, options Options, compare CompareOptions) (comp
 		comparison.Rounds = append(comparison.Rounds, round)
 		options.Seed++
 	}
-	return comparison, errors.Join(options.saveJSON("compare.json", comparison), options.saveFile("compare.svg", comparison.plotMixedLoad().RenderSVG()))
+	return comparison, errors.Join(options.saveJSON("compare.json", comparison),
+		options.saveFile("compare.svg", comparison.plotMixedLoad().RenderSVG()))
 }
 
 func (c CompareOptions) listCases(systemName string) (cases []Case) {
@@ -138,18 +139,21 @@ func (c Comparison) WriteText(output io.Writer) {
 	for _, compared := range comparedCases {
 		var caseRatios []float64
 		for index, round := range c.Rounds {
-			postgres, quorate := round.Postgres.findBest(compared.mix, ProtocolPostgres), round.Quorate.findBest(compared.mix, compared.protocol)
+			postgres, quorate := round.Postgres.findBest(compared.mix, ProtocolPostgres),
+				round.Quorate.findBest(compared.mix, compared.protocol)
 			if postgres == nil || quorate == nil {
 				continue
 			}
 			writeRow := func(label any, postgresThroughput, quorateThroughput float64, utilization string) {
-				fmt.Fprintf(rounds, "%s\t%v\t%.0f\t%d\t%.0f\t%d\t%.2f\t%s\n", compared.name, label, postgresThroughput, postgres.Case.ConnectionCount,
+				fmt.Fprintf(rounds, "%s\t%v\t%.0f\t%d\t%.0f\t%d\t%.2f\t%s\n",
+					compared.name, label, postgresThroughput, postgres.Case.ConnectionCount,
 					quorateThroughput, quorate.Case.ConnectionCount, quorateThroughput/postgresThroughput, utilization)
 			}
 			if quorate.PgbenchThroughput > 0 {
 				writeRow("pgbench", postgres.PgbenchThroughput, quorate.PgbenchThroughput, "-")
 			}
-			writeRow(index+1, postgres.Throughput, quorate.Throughput, fmt.Sprintf("%.0f%%, %.0f%%", 100*postgres.BusiestThread, 100*quorate.BusiestThread))
+			writeRow(index+1, postgres.Throughput, quorate.Throughput, fmt.Sprintf("%.0f%%, %.0f%%",
+				100*postgres.BusiestThread, 100*quorate.BusiestThread))
 			caseRatios = append(caseRatios, quorate.Throughput/postgres.Throughput)
 		}
 		if len(caseRatios) > 0 {
@@ -182,7 +186,8 @@ func buildSweepSeries(name, protocol string, measurements []Measurement) []plot.
 	for _, m := range measurements {
 		if count := m.Case.ConnectionCount; m.Case.Mix == "mixed" && m.Case.Protocol == protocol {
 			throughputs[count] = append(throughputs[count], m.Throughput)
-			writeLatencies[count], readLatencies[count] = append(writeLatencies[count], m.Writes.P99), append(readLatencies[count], m.Reads.P99)
+			writeLatencies[count], readLatencies[count] = append(writeLatencies[count], m.Writes.P99),
+				append(readLatencies[count], m.Reads.P99)
 		}
 	}
 	writes, reads := plot.Series{Name: name + " writes"}, plot.Series{Name: name + " reads"}

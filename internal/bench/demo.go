@@ -103,7 +103,8 @@ func (s *session) printMembers(ctx context.Context) error {
 func DescribeEvent(event api.MembershipEvent) string {
 	switch {
 	case event.PreviousIncarnation != "":
-		return fmt.Sprintf("%s %s (incarnation %.8s -> %.8s): %s", event.NodeID, event.Action, event.PreviousIncarnation, event.Incarnation, event.Reason)
+		return fmt.Sprintf("%s %s (incarnation %.8s -> %.8s): %s",
+			event.NodeID, event.Action, event.PreviousIncarnation, event.Incarnation, event.Reason)
 	case event.NodeID != "":
 		return fmt.Sprintf("%s %s: %s", event.NodeID, event.Action, event.Reason)
 	default:

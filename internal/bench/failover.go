@@ -34,7 +34,8 @@ func MeasureFailover(ctx context.Context, options Options, scenarioNames []strin
 	if err := checkNames("scenario", scenarioNames, ListScenarios()); err != nil {
 		return Result{}, err
 	}
-	if trialCount < 1 || options.Cluster.NodeCount < 3 || options.Cluster.NodeCount < 5 && slices.Contains(scenarioNames, promotionScenario) {
+	if trialCount < 1 || options.Cluster.NodeCount < 3 ||
+		options.Cluster.NodeCount < 5 && slices.Contains(scenarioNames, promotionScenario) {
 		return Result{}, fmt.Errorf("%d trials on %d nodes: expected at least 1 trial and 3 nodes, and 5 nodes for scenario %q",
 			trialCount, options.Cluster.NodeCount, promotionScenario)
 	}

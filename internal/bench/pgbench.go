@@ -39,7 +39,8 @@ func (s *system) runPgbench(ctx context.Context, prefix string, options Options,
 	password, _ := location.User.Password()
 	location.User = url.User(location.User.Username())
 	command := exec.CommandContext(ctx, filepath.Join(prefix, "bin", "pgbench"), append(arguments,
-		"--no-vacuum", "--protocol=prepared", fmt.Sprint("--client=", loadCase.ConnectionCount), fmt.Sprint("--time=", max(int(options.Duration.Seconds()), 1)),
+		"--no-vacuum", "--protocol=prepared", fmt.Sprint("--client=", loadCase.ConnectionCount),
+		fmt.Sprint("--time=", max(int(options.Duration.Seconds()), 1)),
 		fmt.Sprint("--jobs=", cmp.Or(options.ThreadCount, generator.GetDefaultThreadCount())), location.String())...)
 	command.Env = append(os.Environ(), "PGPASSWORD="+password)
 	output, err := command.CombinedOutput()
@@ -86,7 +87,9 @@ func formatPgbenchScript(kind workload.Kind, mix workload.Mix, dataset workload.
 	if mix.IsUniform {
 		key = fmt.Sprintf("random(1, %d)", keyCount)
 	}
-	values := map[workload.Parameter]string{workload.ParameterKey: ":key", workload.ParameterEventLocation: "'Hamburg'", workload.ParameterTimestamp: "1800000000000000"}
+	values := map[workload.Parameter]string{
+		workload.ParameterKey: ":key", workload.ParameterEventLocation: "'Hamburg'", workload.ParameterTimestamp: "1800000000000000",
+	}
 	var body string
 	statements := kind.GetStatements(dialect)
 	for _, statement := range statements {

@@ -79,7 +79,8 @@ func (l postgresLauncher) startPrimary(ctx context.Context, primary *localcluste
 	if err := os.WriteFile(l.hosts.PasswordPath(), []byte(l.password), 0o644); err != nil {
 		return err
 	}
-	if err := l.startServer(ctx, primary, "initdb", "--auth=scram-sha-256", "--pwfile="+l.hosts.PasswordPath(), "--locale=C", "--encoding=UTF8"); err != nil {
+	if err := l.startServer(ctx, primary, "initdb", "--auth=scram-sha-256",
+		"--pwfile="+l.hosts.PasswordPath(), "--locale=C", "--encoding=UTF8"); err != nil {
 		return err
 	}
 	url := fmt.Sprintf("postgres://postgres:%s@%s:%s/postgres?sslmode=disable", l.password, primary.Host(), postgresPort)
@@ -96,7 +97,9 @@ func (l postgresLauncher) startServer(ctx context.Context, node *localcluster.No
 		return fmt.Errorf("run %s: %w\n%s", program, err, output)
 	}
 	options := l.system.options
-	settings := []string{"listen_addresses=" + node.Host(), fmt.Sprintf("max_connections=%d", options.Postgres.connectionCount+spareConnectionCount)}
+	settings := []string{
+		"listen_addresses=" + node.Host(), fmt.Sprintf("max_connections=%d", options.Postgres.connectionCount+spareConnectionCount),
+	}
 	if quorum := options.Cluster.NodeCount / 2; quorum > 0 {
 		settings = append(settings, fmt.Sprintf("synchronous_standby_names=ANY %d (*)", quorum))
 	}
@@ -123,7 +126,8 @@ func (l postgresLauncher) buildCommand(ctx context.Context, program string, argu
 // waitForPostgresStandbys waits until every standby counts toward commits and has replayed the log.
 func (s *system) waitForPostgresStandbys(ctx context.Context) error {
 	return localcluster.WaitUntil(ctx, nil, func() error {
-		rows, err := s.database.Query(ctx, "SELECT 1 FROM pg_stat_replication WHERE sync_state = 'quorum' AND replay_lsn >= pg_current_wal_flush_lsn()")
+		rows, err := s.database.Query(ctx,
+			"SELECT 1 FROM pg_stat_replication WHERE sync_state = 'quorum' AND replay_lsn >= pg_current_wal_flush_lsn()")
 		if expected := s.options.Cluster.NodeCount - 1; len(rows) != expected {
 			return errors.Join(fmt.Errorf("%d of %d standbys are synchronous and current", len(rows), expected), err)
 		}

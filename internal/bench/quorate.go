@@ -59,7 +59,8 @@ func (s *system) waitForEachNode(ctx context.Context, condition func(api.Status)
 
 func (s *system) connectQuorate(ctx context.Context, options client.Options) (err error) {
 	firstContactTimeout := cmp.Or(options.RetryTimeout, s.options.RecoveryTimeout)
-	options.RetryTimeout, options.User, options.DisableLeaderTracking = s.options.RecoveryTimeout, cmp.Or(options.User, api.DefaultUser), false
+	options.RetryTimeout, options.User, options.DisableLeaderTracking = s.options.RecoveryTimeout,
+		cmp.Or(options.User, api.DefaultUser), false
 	if strings.HasPrefix(options.URLs[0], "https://") {
 		options.TLSConfig = cmp.Or(options.TLSConfig, &tls.Config{})
 	} else if strings.HasPrefix(options.URLs[0], "http://") {

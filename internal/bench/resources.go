@@ -59,8 +59,10 @@ func (t usageTotals) getRatesSince(previous usageTotals) Usage {
 	seconds := t.time.Sub(previous.time).Seconds()
 	return Usage{
 		MachineCores: (t.MachineCores - previous.MachineCores) / seconds, LeaderCores: (t.LeaderCores - previous.LeaderCores) / seconds,
-		BenchCores: (t.BenchCores - previous.BenchCores) / seconds, DiskUtilization: (t.DiskUtilization - previous.DiskUtilization) / seconds,
-		DiskWriteRate: (t.DiskWriteRate - previous.DiskWriteRate) / seconds, DiskReadRate: (t.DiskReadRate - previous.DiskReadRate) / seconds,
+		BenchCores:      (t.BenchCores - previous.BenchCores) / seconds,
+		DiskUtilization: (t.DiskUtilization - previous.DiskUtilization) / seconds,
+		DiskWriteRate:   (t.DiskWriteRate - previous.DiskWriteRate) / seconds,
+		DiskReadRate:    (t.DiskReadRate - previous.DiskReadRate) / seconds,
 	}
 }
 
@@ -112,7 +114,9 @@ func (m *resourceMonitor) sampleNode(node *localcluster.Node, isLeader bool) {
 	}
 	increase, usage := cpuSeconds-m.processSeconds[processID], m.nodes[node.ID]
 	m.processSeconds[processID] = cpuSeconds
-	m.nodes[node.ID] = NodeUsage{usage.CPUSeconds + increase, max(usage.PeakRSSBytes, status.VmRSS), max(usage.LifetimePeakRSSBytes, status.VmHWM)}
+	m.nodes[node.ID] = NodeUsage{
+		usage.CPUSeconds + increase, max(usage.PeakRSSBytes, status.VmRSS), max(usage.LifetimePeakRSSBytes, status.VmHWM),
+	}
 	if isLeader {
 		m.leaderCPUSeconds += increase
 	}
@@ -147,7 +151,8 @@ func readDiskTotals(directory string) (totals Usage) {
 	disks, _ := filesystem.ProcDiskstats()
 	for _, disk := range disks {
 		if unix.Mkdev(disk.MajorNumber, disk.MinorNumber) == file.Dev {
-			totals.DiskWriteRate, totals.DiskReadRate = float64(disk.WriteSectors)*sectorBytes/megabyte, float64(disk.ReadSectors)*sectorBytes/megabyte
+			totals.DiskWriteRate, totals.DiskReadRate = float64(disk.WriteSectors)*sectorBytes/megabyte,
+				float64(disk.ReadSectors)*sectorBytes/megabyte
 			totals.DiskUtilization = float64(disk.IOsTotalTicks) / 1000
 		}
 	}

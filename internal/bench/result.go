@@ -47,7 +47,8 @@ func (r Result) Check() error {
 	var failures []error
 	addFindings := func(subject string, findings workload.Findings) {
 		if findings.Count > 0 {
-			failures = append(failures, fmt.Errorf("%d %s, such as:\n  %s", findings.Count, subject, strings.Join(findings.Examples, "\n  ")))
+			failures = append(failures, fmt.Errorf("%d %s, such as:\n  %s",
+				findings.Count, subject, strings.Join(findings.Examples, "\n  ")))
 		}
 	}
 	for _, message := range r.Errors {
@@ -61,7 +62,8 @@ func (r Result) Check() error {
 	}
 	addFindings("violations in the final state", r.Audit.Violations)
 	if r.Verification != nil && !r.Verification.Consistent {
-		failures = append(failures, fmt.Errorf("replicas are not proven identical at log index %d: %+v", r.Verification.Index, r.Verification.Replicas))
+		failures = append(failures, fmt.Errorf("replicas are not proven identical at log index %d: %+v",
+			r.Verification.Index, r.Verification.Replicas))
 	}
 	return errors.Join(failures...)
 }

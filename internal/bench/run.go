@@ -153,7 +153,8 @@ func (s *system) measureCases(ctx context.Context, options Options, runScript sc
 			break
 		}
 		if m := &session.measurement; len(options.Cases) > 1 {
-			options.printProgress("  %-30s %7.0f requests/s, read p99 %.2f ms, write p99 %.2f ms", m.Case, m.Throughput, m.Reads.P99, m.Writes.P99)
+			options.printProgress("  %-30s %7.0f requests/s, read p99 %.2f ms, write p99 %.2f ms",
+				m.Case, m.Throughput, m.Reads.P99, m.Writes.P99)
 		}
 	}
 	if ctx.Err() == nil {

@@ -47,7 +47,8 @@ func (m Measurement) writeLatencies(output io.Writer) {
 	fmt.Fprintln(table, "  latency (ms)\trequests\tp50\tp99\tp99.9\tmax\tworst 10 s p99")
 	writeRow := func(name string, latency generator.Distribution, worstP99 float64) {
 		if latency.Count > 0 {
-			fmt.Fprintf(table, "  %s\t%d\t%.2f\t%.2f\t%.2f\t%.1f\t%.2f\n", name, latency.Count, latency.P50, latency.P99, latency.P999, latency.Maximum, worstP99)
+			fmt.Fprintf(table, "  %s\t%d\t%.2f\t%.2f\t%.2f\t%.1f\t%.2f\n",
+				name, latency.Count, latency.P50, latency.P99, latency.P999, latency.Maximum, worstP99)
 		}
 	}
 	writeRow("reads", m.Reads, m.WorstReadP99)
@@ -60,7 +61,8 @@ func (m Measurement) writeLatencies(output io.Writer) {
 		durations = append(durations, replacement.SecondsToVoter)
 	}
 	if len(durations) > 0 {
-		fmt.Fprintf(output, "  %d replacements; time to voter: median %.1f s, worst %.1f s\n", len(durations), getMedian(durations), slices.Max(durations))
+		fmt.Fprintf(output, "  %d replacements; time to voter: median %.1f s, worst %.1f s\n",
+			len(durations), getMedian(durations), slices.Max(durations))
 	}
 }
 
@@ -68,7 +70,8 @@ func (m Measurement) writeResources(output io.Writer) {
 	resources := m.Resources
 	fmt.Fprintf(output, "  generator: %.2f cores on %d threads, busiest %.0f%%", m.CPUCores, m.ThreadCount, 100*m.BusiestThread)
 	if m.Case.Rate > 0 {
-		fmt.Fprintf(output, "; scheduling lag p50 %.3f, p99 %.3f, max %.1f ms", m.SchedulingLag.P50, m.SchedulingLag.P99, m.SchedulingLag.Maximum)
+		fmt.Fprintf(output, "; scheduling lag p50 %.3f, p99 %.3f, max %.1f ms",
+			m.SchedulingLag.P50, m.SchedulingLag.P99, m.SchedulingLag.Maximum)
 	}
 	fmt.Fprintf(output, "\n  machine: %.1f cores; disk writes %.0f MB/s, reads %.0f MB/s, %.0f%% utilized\n",
 		resources.MachineCores, resources.DiskWriteRate, resources.DiskReadRate, 100*resources.DiskUtilization)

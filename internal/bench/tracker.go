@@ -37,7 +37,9 @@ type leaderTracker struct {
 	lastFailure  error
 }
 
-func startLeaderTracker(ctx context.Context, options client.Options, routers map[string]*generator.Router, throughFollowers bool) *leaderTracker {
+func startLeaderTracker(
+	ctx context.Context, options client.Options, routers map[string]*generator.Router, throughFollowers bool,
+) *leaderTracker {
 	t := &leaderTracker{
 		clientOptions: options, routers: routers, throughFollowers: throughFollowers,
 		foundLeader: make(chan struct{}), statuses: map[string]api.Status{},
@@ -107,7 +109,9 @@ func (t *leaderTracker) pollStatus(address string, nodeClient *client.Client) bo
 	members := t.leaderStatus.Members
 	if err == nil {
 		t.lastFailure = fmt.Errorf("node %s is in state %s: %s", status.NodeID, status.State, status.Reason)
-	} else if len(members) > 0 && !slices.ContainsFunc(members, func(member api.MemberStatus) bool { return member.HTTPAddress == address }) {
+	} else if len(members) > 0 && !slices.ContainsFunc(members, func(member api.MemberStatus) bool {
+		return member.HTTPAddress == address
+	}) {
 		delete(t.statuses, address)
 		return false
 	}

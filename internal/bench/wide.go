@@ -42,7 +42,8 @@ func MeasureWide(ctx context.Context, options Options, w WideOptions) (result Wi
 		return result, err
 	}
 	if w.TicketCount < wide.MinimumTicketCount || w.TicketCount > wide.MaximumTicketCount {
-		return result, fmt.Errorf("row count %d is outside the range %d to %d", w.TicketCount, wide.MinimumTicketCount, wide.MaximumTicketCount)
+		return result, fmt.Errorf("row count %d is outside the range %d to %d",
+			w.TicketCount, wide.MinimumTicketCount, wide.MaximumTicketCount)
 	}
 	systemNames := []string{systemQuorate}
 	if options.Postgres.Prefix != "" {
@@ -51,7 +52,8 @@ func MeasureWide(ctx context.Context, options Options, w WideOptions) (result Wi
 	for sizeIndex, nodeCount := range w.NodeCounts {
 		cases := w.listCases(sizeIndex)
 		for index := 0; index < len(systemNames) && len(cases) > 0 && err == nil; index++ {
-			systemOptions := options.selectLocalSystem(systemNames[index], fmt.Sprintf("%s-%d", strings.ToLower(systemNames[index]), nodeCount))
+			systemOptions := options.selectLocalSystem(systemNames[index],
+				fmt.Sprintf("%s-%d", strings.ToLower(systemNames[index]), nodeCount))
 			systemOptions.Cluster.NodeCount, systemOptions.Postgres.connectionCount = nodeCount, maximumPostgresConnectionCount
 			suite := &wide.Suite{TicketCount: w.TicketCount, Duration: options.Duration, Seed: options.Seed}
 			err = useSystem(ctx, systemOptions, func(s *system) error { return s.measureWideCases(ctx, suite, cases, &result) })
@@ -86,7 +88,8 @@ func (s *system) measureWideCases(ctx context.Context, suite *wide.Suite, cases 
 			return err
 		}
 		for _, endpoint := range endpoints {
-			if ctx.Err() != nil || !wideCase.IsSupportedBy(endpoint) || s.cluster == nil && wideCase.ConnectionCount > maximumPostgresConnectionCount {
+			if ctx.Err() != nil || !wideCase.IsSupportedBy(endpoint) ||
+				s.cluster == nil && wideCase.ConnectionCount > maximumPostgresConnectionCount {
 				continue
 			}
 			caseContext, cancel := context.WithTimeout(ctx, suite.Duration+s.options.RecoveryTimeout)
@@ -111,7 +114,8 @@ func (s *system) listEndpoints(ctx context.Context) ([]wide.Endpoint, error) {
 	endpoints := []wide.Endpoint{wide.NewPgxEndpoint("pgx", leader.PostgresURL()), wide.NewHTTPEndpoint("HTTP", leader.URL(), options)}
 	if len(followers) > 0 {
 		endpoints = append(endpoints,
-			wide.NewPgxEndpoint("pgx forwarded", followers[0].PostgresURL()), wide.NewHTTPEndpoint("HTTP forwarded", followers[0].URL(), options))
+			wide.NewPgxEndpoint("pgx forwarded", followers[0].PostgresURL()),
+			wide.NewHTTPEndpoint("HTTP forwarded", followers[0].URL(), options))
 	}
 	return endpoints, nil
 }
@@ -152,7 +156,8 @@ func (r WideResult) WriteText(output io.Writer) {
 		cells[[2]string{label, outcome.Endpoint}] = formatOutcome(outcome)
 	}
 	table := newTable(output)
-	fmt.Fprintf(table, "\nUnits per second (p99 latency in ms), and the share of transactions that were retried\ncase\tunit\t%s\n", strings.Join(endpoints, "\t"))
+	fmt.Fprintf(table, "\nUnits per second (p99 latency in ms), and the share of transactions that were retried\ncase\tunit\t%s\n",
+		strings.Join(endpoints, "\t"))
 	for _, label := range labels {
 		fmt.Fprint(table, label)
 		for _, endpoint := range endpoints {

@@ -92,7 +92,8 @@ func (t *trial) checkEpoch(ctx context.Context, sealed *epoch) error {
 		sealed.Registers = append(sealed.Registers, history.RegisterOperation{Call: finalRead, Key: key, Observed: &values[offset]})
 		sealed.FinalLists[key] = values[keysPerEpoch+offset]
 	}
-	if violation := errors.Join(history.CheckRegisters(sealed.Registers), history.CheckTransactions(sealed.Transactions, sealed.FinalLists)); violation != nil {
+	if violation := errors.Join(history.CheckRegisters(sealed.Registers),
+		history.CheckTransactions(sealed.Transactions, sealed.FinalLists)); violation != nil {
 		evidence, err := json.MarshalIndent(sealed, "", " ")
 		return errors.Join(violation, err, os.WriteFile(filepath.Join(t.cluster.Directory(), "history.json"), evidence, 0o600))
 	}

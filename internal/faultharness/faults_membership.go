@@ -130,7 +130,9 @@ func (i *injector) resizeAndRevert(ctx context.Context, _ *localcluster.Node) er
 	if err != nil {
 		return err
 	}
-	for _, voterCounts := range [][]int{{minVoterCount}, {maxVoterCount}, {minVoterCount}, {minVoterCount + 1, maxVoterCount}, {len(i.voters)}} {
+	for _, voterCounts := range [][]int{
+		{minVoterCount}, {maxVoterCount}, {minVoterCount}, {minVoterCount + 1, maxVoterCount}, {len(i.voters)},
+	} {
 		if err := i.resizeCluster(ctx, voterCounts); err != nil {
 			return err
 		}

@@ -53,7 +53,8 @@ func readLogSegments(node *localcluster.Node) (segments []logSegment, err error)
 // listStateFiles returns the relative paths of the files that a node relies on. The directory may be missing.
 func listStateFiles(directory string) (names []string) {
 	_ = fs.WalkDir(os.DirFS(directory), ".", func(name string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() || strings.Contains(name, "set-aside") || strings.Contains(name, "damaged") || filepath.Ext(name) == ".tmp" {
+		if err != nil || entry.IsDir() || strings.Contains(name, "set-aside") ||
+			strings.Contains(name, "damaged") || filepath.Ext(name) == ".tmp" {
 			return err
 		}
 		if info, err := entry.Info(); err == nil && info.Size() > 0 {

@@ -11,7 +11,9 @@ import (
 )
 
 // sendStatements records one transaction whose statements are known in advance.
-func (w *worker) sendStatements(ctx context.Context, selector int, route protocol, idempotencyKey string, statements []client.Statement) (call history.Call, values []string, err error) {
+func (w *worker) sendStatements(
+	ctx context.Context, selector int, route protocol, idempotencyKey string, statements []client.Statement,
+) (call history.Call, values []string, err error) {
 	call, err = w.recordCall(ctx, selector, route, func(ctx context.Context, target *session) (err error) {
 		values, err = target.runTransaction(ctx, route, idempotencyKey, statements)
 		return err
@@ -159,7 +161,8 @@ func (t *trial) rewritePadding(ctx context.Context) (err error) {
 	value := make([]byte, 128<<10)
 	for id := 0; err == nil && !t.isStopping.Load(); id = (id + 1) % 8 {
 		rand.Read(value)
-		_, err = t.runUntilAcknowledged(ctx, []client.Statement{client.NewStatement("UPDATE padding SET value = $1 WHERE id = $2", value, id)})
+		_, err = t.runUntilAcknowledged(ctx,
+			[]client.Statement{client.NewStatement("UPDATE padding SET value = $1 WHERE id = $2", value, id)})
 		time.Sleep(500 * time.Millisecond)
 	}
 	return err

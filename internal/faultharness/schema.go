@@ -36,7 +36,8 @@ func buildRead(table string, id int64) client.Statement {
 }
 
 func buildWrite(table string, id int64, value string) client.Statement {
-	return client.NewStatement("INSERT INTO "+table+" (id, value) VALUES ($1, $2) ON CONFLICT (id) DO UPDATE SET value = excluded.value", id, value)
+	return client.NewStatement("INSERT INTO "+table+
+		" (id, value) VALUES ($1, $2) ON CONFLICT (id) DO UPDATE SET value = excluded.value", id, value)
 }
 
 func buildAppend(id int64, element string) client.Statement {

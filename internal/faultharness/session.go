@@ -57,7 +57,9 @@ func (s *session) connectPostgres(ctx context.Context) (err error) {
 }
 
 // runTransaction runs statements atomically. idempotencyKey may be empty.
-func (s *session) runTransaction(ctx context.Context, route protocol, idempotencyKey string, statements []client.Statement) (values []string, err error) {
+func (s *session) runTransaction(
+	ctx context.Context, route protocol, idempotencyKey string, statements []client.Statement,
+) (values []string, err error) {
 	switch route {
 	case protocolHTTP:
 		return runHTTPTransaction(ctx, s.http, idempotencyKey, statements)
@@ -76,7 +78,9 @@ func (s *session) runTransaction(ctx context.Context, route protocol, idempotenc
 	return values, err
 }
 
-func runHTTPTransaction(ctx context.Context, httpClient *client.Client, idempotencyKey string, statements []client.Statement) ([]string, error) {
+func runHTTPTransaction(
+	ctx context.Context, httpClient *client.Client, idempotencyKey string, statements []client.Statement,
+) ([]string, error) {
 	response, err := httpClient.Run(ctx, client.Request{Statements: statements, IdempotencyKey: idempotencyKey})
 	values := make([]string, len(statements))
 	for index, result := range response.Results {

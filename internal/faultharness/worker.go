@@ -27,7 +27,9 @@ type worker struct {
 
 // generateLoad returns once t.isStopping is set and the worker's last transfer is acknowledged.
 func (t *trial) generateLoad(ctx context.Context, index int) error {
-	w := &worker{trial: t, index: index, random: rand.New(rand.NewPCG(t.seed, uint64(1+index))), sessions: map[*localcluster.Node]*session{}}
+	w := &worker{
+		trial: t, index: index, random: rand.New(rand.NewPCG(t.seed, uint64(1+index))), sessions: map[*localcluster.Node]*session{},
+	}
 	defer func() {
 		for _, open := range w.sessions {
 			open.closeConnections()
@@ -83,7 +85,9 @@ func (t *trial) listRunningNodes() []*localcluster.Node {
 
 // recordCall times and classifies send. Workers mostly keep to one node each, so that some still write
 // to the majority while others wait on a deposed leader. A few calls are abandoned in mid-flight.
-func (w *worker) recordCall(ctx context.Context, selector int, route protocol, send func(context.Context, *session) error) (history.Call, error) {
+func (w *worker) recordCall(
+	ctx context.Context, selector int, route protocol, send func(context.Context, *session) error,
+) (history.Call, error) {
 	node, target, err := w.getSession(selector)
 	if err != nil {
 		return history.Call{}, err

@@ -48,7 +48,8 @@ func (r *resultStream) sendFullChunk(recordingErr error) error {
 	}
 	r.recorder.Buffer = chunk[:0]
 	if len(chunk) > maxPayloadBytes {
-		return query.NewError(query.ClassLimit, "row of about %d bytes exceeds the forwarding limit of %d; query the leader", len(chunk), maxPayloadBytes)
+		return query.NewError(query.ClassLimit, "row of about %d bytes exceeds the forwarding limit of %d; query the leader",
+			len(chunk), maxPayloadBytes)
 	}
 	for r.unconsumedBytes.Load() >= windowBytes {
 		select {

@@ -26,7 +26,8 @@ func TestTransactionEndsExactlyOnce(t *testing.T) {
 		if err = errors.Join(err, runWithTimeout(committed, sqlStream), committed.Commit(t.Context(), "key")); err != nil {
 			t.Fatal(err)
 		}
-		if description.Columns[0].Name != "SELECT 1" || f.database.options != (service.TransactionOptions{ReadOnly: true, ConflictCount: 2}) {
+		if description.Columns[0].Name != "SELECT 1" ||
+			f.database.options != (service.TransactionOptions{ReadOnly: true, ConflictCount: 2}) {
 			t.Errorf("description %+v or options %+v changed in transit", description, f.database.options)
 		}
 		committed.Rollback()

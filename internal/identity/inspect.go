@@ -65,7 +65,9 @@ func Inspect(disk filesystem.FileSystem, dataDirectory string) (Inspection, erro
 	}
 	var inspection Inspection
 	if found := state.record; found != nil {
-		inspection = Inspection{NodeID: found.nodeID, ClusterName: found.clusterName, IsStandalone: found.isStandalone, Lineage: found.lineage}
+		inspection = Inspection{
+			NodeID: found.nodeID, ClusterName: found.clusterName, IsStandalone: found.isStandalone, Lineage: found.lineage,
+		}
 	}
 	inspection.Restored = state.log.Restored()
 	if result := state.evaluateDisk(); result.verdict == VerdictErased {

@@ -78,7 +78,8 @@ func (d diskState) evaluateToken(token *tokenFile, isEvicted bool, bootHash uint
 	case token.state.incarnation != lineage[len(lineage)-1]:
 		return newDecision(VerdictExtended, "the disk ran elsewhere after incarnation %s ran on this host", token.state.incarnation)
 	case expected.Sequence > d.log.Position.Sequence:
-		return newDecision(VerdictErased, "the disk was rolled back or lost its tail: the log ends at group %d, the continuity token is at group %d",
+		return newDecision(VerdictErased,
+			"the disk was rolled back or lost its tail: the log ends at group %d, the continuity token is at group %d",
 			d.log.Position.Sequence, expected.Sequence)
 	case !isFound:
 		return newDecision(VerdictExtended, "the continuity token is at group %d, before the newest log segment", expected.Sequence)

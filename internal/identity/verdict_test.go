@@ -71,7 +71,8 @@ var scenarios = map[string]scenario{
 		h.disk = image
 	}},
 	"two corrupt token slots": {VerdictErased, func(h *host, _ *memoryfs.FileSystem) {
-		require.NoError(h.t, errors.Join(h.runtime.FlipByte(h.getTokenPath(), 20), h.runtime.FlipByte(h.getTokenPath(), int64(slotSize)+20)))
+		require.NoError(h.t, errors.Join(h.runtime.FlipByte(h.getTokenPath(), 20),
+			h.runtime.FlipByte(h.getTokenPath(), int64(slotSize)+20)))
 	}},
 	"corrupt last group that the token covers": {VerdictErased, func(h *host, _ *memoryfs.FileSystem) {
 		require.NoError(h.t, h.disk.FlipByte(firstSegmentPath, int64(len(h.readFile(h.disk, firstSegmentPath))-1)))
@@ -101,7 +102,10 @@ var scenarios = map[string]scenario{
 		h.cutPower()
 		require.NoError(h.t, h.disk.Remove(firstSegmentPath))
 	}},
-	"corrupt identity file": {VerdictErased, func(h *host, _ *memoryfs.FileSystem) { require.NoError(h.t, h.disk.FlipByte(identityPath, 8)) }},
+	"corrupt identity file": {
+		VerdictErased,
+		func(h *host, _ *memoryfs.FileSystem) { require.NoError(h.t, h.disk.FlipByte(identityPath, 8)) },
+	},
 	"missing identity file": {VerdictErased, func(h *host, _ *memoryfs.FileSystem) { require.NoError(h.t, h.disk.Remove(identityPath)) }},
 	"erasure at run time, then a reboot": {VerdictErased, func(h *host, _ *memoryfs.FileSystem) {
 		require.NoError(h.t, h.store.EraseLineage("rolled back"))
@@ -139,7 +143,8 @@ func TestInterruptedOpenNeverHidesOrInventsALoss(t *testing.T) {
 				original := h.store.Lineage[0]
 				tested.injectFault(h, h.disk.Clone())
 				h.killProcess()
-				require.NoError(h.t, errors.Join(h.disk.MakeDirectory("/data/log"), h.disk.SyncDirectory("/data"), h.disk.SyncDirectory("/data/log")))
+				require.NoError(h.t, errors.Join(h.disk.MakeDirectory("/data/log"),
+					h.disk.SyncDirectory("/data"), h.disk.SyncDirectory("/data/log")))
 				h.disk.FailFrom(operationNumber, syscall.EIO)
 				_, err := Open(h.getConfig())
 				isComplete = err == nil

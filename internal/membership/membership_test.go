@@ -50,8 +50,12 @@ func TestQuorumValueMatchesDefinition(t *testing.T) {
 		answers := map[Incarnation]uint64{}
 		for number := range rapid.ByteRange(1, 5).Draw(t, "nodeCount") {
 			incumbent := &Process{NodeID: NodeID(rune('a' + number)), Lineage: Lineage{{number, 1}}}
-			standIn := &Process{NodeID: incumbent.NodeID, Lineage: Lineage{{number, rapid.ByteRange(1, 2).Draw(t, "ancestor")}, {number, 3}}}
-			rows := rapid.SampledFrom([]Member{NewVoter(incumbent), NewVoter(standIn), NewLearner(incumbent, true), NewLearner(incumbent, number == 0)})
+			standIn := &Process{
+				NodeID: incumbent.NodeID, Lineage: Lineage{{number, rapid.ByteRange(1, 2).Draw(t, "ancestor")}, {number, 3}},
+			}
+			rows := rapid.SampledFrom([]Member{
+				NewVoter(incumbent), NewVoter(standIn), NewLearner(incumbent, true), NewLearner(incumbent, number == 0),
+			})
 			view.Members, view.OldMembers = append(view.Members, rows.Draw(t, "row")), append(view.OldMembers, rows.Draw(t, "oldRow"))
 			if rapid.Bool().Draw(t, "isOnRoster") {
 				roster = append(roster, standIn)
@@ -63,7 +67,8 @@ func TestQuorumValueMatchesDefinition(t *testing.T) {
 			}
 		}
 		expected := uint64(0)
-		for isQuorumByDefinition(view.Members, roster, answers, expected+1) && isQuorumByDefinition(view.OldMembers, roster, answers, expected+1) {
+		for isQuorumByDefinition(view.Members, roster, answers, expected+1) &&
+			isQuorumByDefinition(view.OldMembers, roster, answers, expected+1) {
 			expected++
 		}
 		actual := view.ComputeQuorumValue(roster, func(incarnation Incarnation) (uint64, bool) {
@@ -80,7 +85,8 @@ var exampleProcess = &Process{NodeID: "n1", Lineage: Lineage{{1}, {2}}, Addresse
 
 func newExampleView() *View {
 	return &View{
-		ClusterID: ClusterID{7}, Index: 9, TargetVoterCount: 5, Removed: []NodeID{"n3"}, ChangedAt: time.UnixMilli(12345).UTC(), Reason: "example",
+		ClusterID: ClusterID{7}, Index: 9, TargetVoterCount: 5, Removed: []NodeID{"n3"},
+		ChangedAt: time.UnixMilli(12345).UTC(), Reason: "example",
 		Members: Members{NewVoter(exampleProcess), {NodeID: "n2"}}, OldMembers: Members{NewLearner(exampleProcess, true)},
 	}
 }

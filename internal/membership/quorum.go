@@ -83,7 +83,8 @@ func (m Members) computeColdValue(roster Roster, getAnswer AnswerFunc) uint64 {
 		if isIntact {
 			intactValues = append(intactValues, value)
 		}
-		isWaived := !isIntact && mutation.IsEnabled(mutation.ColdWithoutAllSlots) || isIntact && mutation.IsEnabled(mutation.ColdCommitOnMajority)
+		isWaived := !isIntact && mutation.IsEnabled(mutation.ColdWithoutAllSlots) ||
+			isIntact && mutation.IsEnabled(mutation.ColdCommitOnMajority)
 		if !hasConsent && !isWaived {
 			limit = min(limit, value)
 		}

@@ -56,9 +56,11 @@ func TestEveryFlippedByteBeforeTheLastGroupIsDamage(t *testing.T) {
 			kept, damage := original.verifyRepair(t, disk, true)
 			if target == original.log.state.getActiveSegment() && offset >= target.lastOffset {
 				if damage != nil || len(kept.entries) != len(original.state.entries)-1 {
-					t.Fatalf("last group, offset %d: kept %d entries with damage %v, expected a torn tail", offset, len(kept.entries), damage)
+					t.Fatalf("last group, offset %d: kept %d entries with damage %v, expected a torn tail",
+						offset, len(kept.entries), damage)
 				}
-			} else if !errors.Is(damage, ErrCorrupt) || kept.hardState != original.state.hardState || kept.getLastIndex() < target.firstIndex-1 {
+			} else if !errors.Is(damage, ErrCorrupt) || kept.hardState != original.state.hardState ||
+				kept.getLastIndex() < target.firstIndex-1 {
 				t.Fatalf("segment %d, offset %d: kept term %d and %d entries with damage %v",
 					target.number, offset, kept.hardState.Term, len(kept.entries), damage)
 			}

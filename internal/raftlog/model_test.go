@@ -82,7 +82,9 @@ func (m model) generateGroup(random *rand.Rand, maxDataSize int) ([]raft.Write, 
 			if random.IntN(2) == 0 {
 				_, _ = rand.NewChaCha8([32]byte{byte(next)}).Read(data)
 			}
-			write.Entries = append(write.Entries, raft.Entry{Index: next, Term: term, Kind: raft.EntryCommand + raft.EntryKind(random.IntN(20)/19), Data: data})
+			write.Entries = append(write.Entries, raft.Entry{
+				Index: next, Term: term, Kind: raft.EntryCommand + raft.EntryKind(random.IntN(20)/19), Data: data,
+			})
 			next++
 		}
 		write.Commit = raft.Index(random.IntN(int(next)))

@@ -105,7 +105,8 @@ func appendSummary(buffer []byte, state *summary) []byte {
 	}
 	buffer = codec.AppendUint(buffer, uint64(len(state.segments)))
 	for _, sealed := range state.segments {
-		buffer = appendUints(buffer, sealed.number, uint64(sealed.firstIndex), uint64(sealed.lastOffset), uint64(sealed.end), sealed.lastHash)
+		buffer = appendUints(buffer, sealed.number, uint64(sealed.firstIndex),
+			uint64(sealed.lastOffset), uint64(sealed.end), sealed.lastHash)
 	}
 	return buffer
 }

@@ -50,7 +50,9 @@ func startGroupStage(p pipeline, pageCounts storage.PageCounts) <-chan storage.G
 }
 
 // startSerialStage transforms inputs one at a time and buffers up to queueLength results.
-func startSerialStage[Input, Output any](p pipeline, inputs <-chan Input, queueLength int, transform func(Input) (Output, error)) <-chan Output {
+func startSerialStage[Input, Output any](
+	p pipeline, inputs <-chan Input, queueLength int, transform func(Input) (Output, error),
+) <-chan Output {
 	outputs := make(chan Output, queueLength)
 	p.Go(func() error {
 		defer close(outputs)

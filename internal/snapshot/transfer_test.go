@@ -194,7 +194,8 @@ func TestTransferKeepsRateLimitWithoutTimingOut(t *testing.T) {
 		source, destination := newSource(t, sourcePageCount), openReplica(t, memoryfs.New())
 		startTime := time.Now()
 		progress := requireCopy(t, source, destination, transfer{serve: ServeOptions{BytesPerSecond: bytesPerSecond}}, sourcePageCount)
-		if actual := float64(progress.ReceivedBytes) / time.Since(startTime).Seconds(); actual < 0.95*bytesPerSecond || actual > 1.05*bytesPerSecond {
+		if actual := float64(progress.ReceivedBytes) / time.Since(startTime).Seconds(); actual < 0.95*bytesPerSecond ||
+			actual > 1.05*bytesPerSecond {
 			t.Fatalf("rate = %.0f bytes per simulated second, expected %d", actual, bytesPerSecond)
 		}
 	})

@@ -70,7 +70,8 @@ func selectObjects(schema []schemaObject, tableNames []string) ([]schemaObject, 
 			continue
 		}
 		if object.kind == "table" && object.columnList == "" {
-			return nil, query.NewError(query.ClassInvalid, "a SQL script cannot hold the virtual table %q; take a binary backup", object.tableName)
+			return nil, query.NewError(query.ClassInvalid, "a SQL script cannot hold the virtual table %q; take a binary backup",
+				object.tableName)
 		}
 		selected = append(selected, object)
 	}

@@ -52,7 +52,8 @@ func TestIsReadOnlyClassifiesWithoutAllocation(t *testing.T) {
 		"": true, "/* a */ select 1;": true, "VALUES (1); EXPLAIN DELETE FROM t": true, "SELECT 1; DELETE FROM t": false,
 		"WITH replace(x) AS (SELECT 1), b AS NOT MATERIALIZED (SELECT (2)) SELECT * FROM b": true,
 		"WITH a AS (SELECT 1) INSERT INTO t SELECT * FROM a":                                false,
-		"PRAGMA main.table_info(t)":                                                         true, "PRAGMA user_version;": true, "PRAGMA user_version = 1": false,
+		"PRAGMA main.table_info(t)":                                                         true,
+		"PRAGMA user_version;":                                                              true, "PRAGMA user_version = 1": false,
 		"PRAGMA user_version(1)": false, `PRAGMA "optimize"`: false, "BEGIN": false, "SELECT '; DROP TABLE t'": true,
 	} {
 		var actual bool

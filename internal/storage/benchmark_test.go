@@ -111,7 +111,8 @@ func BenchmarkWriteToUntouchedCache(b *testing.B) {
 	runtime.LockOSThread()
 	page, writerTime := storagetest.MakePage(1), time.Duration(0)
 	for b.Loop() {
-		for writer := storagetest.OpenStore(b, storage.Options{}).Writer(); writer.PageCount(0) < benchmarkPageCount; time.Sleep(time.Millisecond) {
+		for writer := storagetest.OpenStore(b,
+			storage.Options{}).Writer(); writer.PageCount(0) < benchmarkPageCount; time.Sleep(time.Millisecond) {
 			startTime := getThreadTime(b)
 			for range 20 {
 				require.NoError(b, writer.WritePage(0, writer.PageCount(0), page))

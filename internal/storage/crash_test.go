@@ -105,7 +105,8 @@ func (c *crashScenario) verifyRecovery(disk *memoryfs.FileSystem, operationNumbe
 	index := recovered.LastCheckpoint().Index
 	expected := c.models[index]
 	if err := errors.Join(recovered.Damage(), expected.VerifyLatest(recovered.Store)); err != nil || index-c.durableIndex > 1 {
-		c.t.Fatalf("operation %d: recovered index %d with error %v, expected index %d or the next", operationNumber, index, err, c.durableIndex)
+		c.t.Fatalf("operation %d: recovered index %d with error %v, expected index %d or the next",
+			operationNumber, index, err, c.durableIndex)
 	}
 	recovered.pages = expected.Clone()
 	recovered.checkpointPages(0, 1)

@@ -90,7 +90,9 @@ func TestPressureIsSignaledBeforeWriterStalls(t *testing.T) {
 func TestPacedCheckpointKeepsRateAndBlocksNoCommit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const bytesPerSecond = 1 << 20
-		f := &fixture{t: t, Store: storagetest.OpenStore(t, storage.Options{FileSystem: memoryfs.New(), CheckpointBytesPerSecond: bytesPerSecond})}
+		f := &fixture{
+			t: t, Store: storagetest.OpenStore(t, storage.Options{FileSystem: memoryfs.New(), CheckpointBytesPerSecond: bytesPerSecond}),
+		}
 		f.commitPages(0, 3000)
 		startTime, result := time.Now(), make(chan error)
 		go func() { result <- storagetest.CheckpointLatest(t, f.Store) }()

@@ -86,7 +86,9 @@ func (a *auditor) compareTables(ctx context.Context, database Database, actual e
 }
 
 // scanInsertedRows checks the rows with IDs above previousID and returns their number.
-func (a *auditor) scanInsertedRows(ctx context.Context, database Database, table string, kind Kind, previousID, lastID int64) (rowCount int64, err error) {
+func (a *auditor) scanInsertedRows(
+	ctx context.Context, database Database, table string, kind Kind, previousID, lastID int64,
+) (rowCount int64, err error) {
 	err = scanRows(ctx, database, "SELECT * FROM "+table+" WHERE", insertedColumnCount, previousID+1, lastID, func(row Row) {
 		rowCount++
 		if err := a.checkInsertedRow(kind, row); err != nil {
@@ -126,7 +128,8 @@ func (a *auditor) compareOutcomes() {
 			case record.ceiling.Load() != 0:
 				a.AcknowledgedWriteCount++
 				if !isStored {
-					a.Violations.AddError(fmt.Errorf("lost write: %s %d with timestamp %d was acknowledged", record.kind, record.key, timestamp))
+					a.Violations.AddError(fmt.Errorf("lost write: %s %d with timestamp %d was acknowledged",
+						record.kind, record.key, timestamp))
 				}
 			case !record.isRefused:
 				a.UnknownWriteCount++

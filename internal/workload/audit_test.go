@@ -12,12 +12,21 @@ func TestAuditDetectsDamage(t *testing.T) {
 	for _, test := range []struct{ damage, expected string }{
 		{"DELETE FROM shipment_events WHERE id = 202; UPDATE shipments SET status = status - 1 WHERE id = 7", "lost write"},
 		{"DELETE FROM invoices; UPDATE accounts SET balance_cents = 0", "lost write"},
-		{"INSERT INTO shipment_events SELECT NULL, shipment_id, status, location, created_at FROM shipment_events WHERE id = 202", "duplicated write"},
-		{"INSERT INTO invoices SELECT NULL, account_id, shipment_id, amount_cents, created_at FROM invoices WHERE id = 1", "duplicated write"},
+		{
+			"INSERT INTO shipment_events SELECT NULL, shipment_id, status, location, created_at FROM shipment_events WHERE id = 202",
+			"duplicated write",
+		},
+		{
+			"INSERT INTO invoices SELECT NULL, account_id, shipment_id, amount_cents, created_at FROM invoices WHERE id = 1",
+			"duplicated write",
+		},
 		{"INSERT INTO invoices VALUES (NULL, 7, 1, 100, 5)", "no such write was sent"},
 		{"UPDATE invoices SET amount_cents = amount_cents + 1 WHERE id = 2", "amount_cents is"},
 		{"UPDATE shipment_events SET location = 'Atlantis' WHERE id = 203", "location is"},
-		{"UPDATE accounts SET balance_cents = balance_cents + iif(id = 7, -1, 1) WHERE id IN (7, 8)", "partial write: balance of account 7"},
+		{
+			"UPDATE accounts SET balance_cents = balance_cents + iif(id = 7, -1, 1) WHERE id IN (7, 8)",
+			"partial write: balance of account 7",
+		},
 		{"UPDATE shipments SET status = 1 WHERE id = 100", "partial write: status of shipment 100"},
 		{"DELETE FROM shipments WHERE id = 50", "table sizes"},
 		{"DELETE FROM shipment_events WHERE id = 50", "table sizes"},

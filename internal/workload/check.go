@@ -92,7 +92,8 @@ func (o *Operation) checkNewestWrite(timestamp, writeCount int64) error {
 		ceiling = cmp.Or(record.ceiling.Load(), math.MaxInt64)
 	}
 	if ceiling < writeCount {
-		return fmt.Errorf("%w: timestamp %d is of write number %d at most, expected at least %d", ErrStaleRead, timestamp, ceiling, writeCount)
+		return fmt.Errorf("%w: timestamp %d is of write number %d at most, expected at least %d",
+			ErrStaleRead, timestamp, ceiling, writeCount)
 	}
 	return nil
 }

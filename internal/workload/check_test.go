@@ -30,7 +30,8 @@ func TestCorrectDatabasePassesAcrossRuns(t *testing.T) {
 			}
 		}
 		audit := f.auditDatabase()
-		if audit.Violations.Count != 0 || audit.AcknowledgedWriteCount != writeCount || audit.InvoicedCents == 0 || audit.InvoicedCents != audit.BilledCents {
+		if audit.Violations.Count != 0 || audit.AcknowledgedWriteCount != writeCount ||
+			audit.InvoicedCents == 0 || audit.InvoicedCents != audit.BilledCents {
 			t.Fatalf("run %d: audit = %+v, expected %d writes, equal totals and no violation", run, audit, writeCount)
 		}
 		f.ledger = f.database.OpenLedger(t, workload.Dataset{ShipmentCount: 999, Seed: 1})
@@ -70,7 +71,10 @@ func TestCheckRejectsMissingRepeatedAndReorderedRows(t *testing.T) {
 	for _, kind := range readKinds {
 		read := f.ledger.IssueOperation(kind, testKey)
 		rows := f.runStatements(read)
-		answers := [][]workload.Row{nil, rows[1:], rows[:len(rows)-1], slices.Concat(rows[:1], rows), {rows[0][1:]}, f.runStatements(f.ledger.IssueOperation(kind, testKey+1))}
+		answers := [][]workload.Row{
+			nil, rows[1:], rows[:len(rows)-1], slices.Concat(rows[:1], rows), {rows[0][1:]},
+			f.runStatements(f.ledger.IssueOperation(kind, testKey+1)),
+		}
 		if kind == workload.ReadEvents {
 			answers = append(answers, slices.Concat(rows[:1], rows[2:3], rows[1:2], rows[3:]))
 		}
@@ -126,7 +130,8 @@ func TestDetailsAreNeitherRandomNorRepetitive(t *testing.T) {
 		s2Bytes += float64(len(s2.Encode(nil, page)))
 	}
 	meanLength, ratio := len(text)/shipmentCount, float64(len(text))/zstdBytes
-	t.Logf("%d bytes on average; compression per page: zstd %.2f, s2 %.2f; %s", meanLength, ratio, float64(len(text))/s2Bytes, text[:1+bytes.Index(text[1:], []byte("Container"))])
+	t.Logf("%d bytes on average; compression per page: zstd %.2f, s2 %.2f; %s",
+		meanLength, ratio, float64(len(text))/s2Bytes, text[:1+bytes.Index(text[1:], []byte("Container"))])
 	if meanLength < 190 || meanLength > 210 || ratio < 2 || ratio > 5 {
 		t.Error("expected 190 to 210 bytes and a zstd ratio of 2 to 5")
 	}

@@ -24,7 +24,8 @@ type Dataset struct {
 // NewDataset returns the dataset of shipmentCount shipments that seed selects.
 func NewDataset(shipmentCount int64, seed uint64) (Dataset, error) {
 	if shipmentCount < shipmentsPerAccount || shipmentCount > maximumShipmentCount {
-		return Dataset{}, fmt.Errorf("shipment count %d is outside the range %d to %d", shipmentCount, shipmentsPerAccount, maximumShipmentCount)
+		return Dataset{}, fmt.Errorf("shipment count %d is outside the range %d to %d",
+			shipmentCount, shipmentsPerAccount, maximumShipmentCount)
 	}
 	return Dataset{ShipmentCount: shipmentCount, Seed: int64(seed % hashModulus)}, nil
 }

@@ -23,7 +23,8 @@ func TestSkewedKeysFollowZipfAndReachEveryKey(t *testing.T) {
 			actualShare += count / drawCount
 			expectedShare += math.Pow(float64(rank+1), -zipfTheta) / keys.zeta
 			if count == 0 || math.Abs(actualShare-expectedShare) > 0.02 {
-				t.Fatalf("seed %d: rank %d has %v draws and cumulative share %.3f, expected %.3f", seed, rank, count, actualShare, expectedShare)
+				t.Fatalf("seed %d: rank %d has %v draws and cumulative share %.3f, expected %.3f",
+					seed, rank, count, actualShare, expectedShare)
 			}
 		}
 	}

@@ -60,7 +60,10 @@ func (d Dataset) buildSetupStatements(dialect Dialect) (before, after []string) 
 	definitions := strings.TrimSpace(schema)
 	if dialect == DialectPostgres {
 		definitions = generatedKeyPattern.ReplaceAllString(definitions, "$1 BIGSERIAL")
-		after = []string{fmt.Sprintf("ALTER SEQUENCE shipment_events_id_seq RESTART %d", d.eventCount()+1), "VACUUM (FREEZE, ANALYZE) shipments, shipment_events, accounts"}
+		after = []string{
+			fmt.Sprintf("ALTER SEQUENCE shipment_events_id_seq RESTART %d", d.eventCount()+1),
+			"VACUUM (FREEZE, ANALYZE) shipments, shipment_events, accounts",
+		}
 	}
 	marker := fmt.Sprintf("CREATE TABLE freight_dataset AS SELECT %d AS shipment_count, %d AS seed", d.ShipmentCount, d.Seed)
 	return strings.Split(definitions, "\n"), append(after, marker)

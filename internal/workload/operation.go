@@ -67,9 +67,11 @@ func (k Kind) GetStatements(dialect Dialect) []Statement {
 	case ReadBalance:
 		return []Statement{{"SELECT balance_cents FROM accounts WHERE id = $1", key}}
 	case TrackShipment:
-		return buildWrite(dialect, updateShipment, insertEvent, ParameterTimestamp, ParameterKey, ParameterEventStatus, ParameterEventLocation)
+		return buildWrite(dialect, updateShipment, insertEvent, ParameterTimestamp,
+			ParameterKey, ParameterEventStatus, ParameterEventLocation)
 	default:
-		return buildWrite(dialect, updateAccount, insertInvoice, ParameterInvoiceAmount, ParameterKey, ParameterInvoiceShipment, ParameterTimestamp)
+		return buildWrite(dialect, updateAccount, insertInvoice, ParameterInvoiceAmount,
+			ParameterKey, ParameterInvoiceShipment, ParameterTimestamp)
 	}
 }
 

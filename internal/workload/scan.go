@@ -49,7 +49,9 @@ func (d Dataset) readCounters(ctx context.Context, database Database) (statuses,
 	readColumn := func(table, column string, rowCount int64) ([]int64, error) {
 		values := make([]int64, rowCount+1)
 		selection := fmt.Sprintf("SELECT id, %[2]s FROM %[1]s WHERE %[2]s <> 0 AND", table, column)
-		return values, scanRows(ctx, database, selection, 2, 1, rowCount, func(row Row) { values[parseInteger(row[0])] = parseInteger(row[1]) })
+		return values, scanRows(ctx, database, selection, 2, 1, rowCount, func(row Row) {
+			values[parseInteger(row[0])] = parseInteger(row[1])
+		})
 	}
 	if statuses, err = readColumn("shipments", "status", d.ShipmentCount); err == nil {
 		balances, err = readColumn("accounts", "balance_cents", d.AccountCount())

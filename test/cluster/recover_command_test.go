@@ -28,7 +28,9 @@ func (f fixture) recoverNode(node *localcluster.Node, expectSuccess bool, expect
 }
 
 func (f fixture) connectTo(node *localcluster.Node) *client.Client {
-	connection, err := client.New(client.Options{URLs: []string{node.URL()}, DisableLeaderTracking: true, RetryTimeout: clustertest.Timeout})
+	connection, err := client.New(client.Options{
+		URLs: []string{node.URL()}, DisableLeaderTracking: true, RetryTimeout: clustertest.Timeout,
+	})
 	require.NoError(f.t, err)
 	f.t.Cleanup(connection.Close)
 	return connection

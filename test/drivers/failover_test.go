@@ -61,7 +61,11 @@ var drivers = []driver{
 	newPgbenchDriver("prepared"),
 	{"node-postgres", []string{"node", "-e", "require('./testdata/node_modules/pg')"}, newProgramStarter("node", "testdata/freight.js")},
 	{"psycopg", []string{debianPython, "-c", "import psycopg"}, newProgramStarter(debianPython, "testdata/freight.py")},
-	{"jdbc", []string{"sh", "-c", "command -v javac && ls " + debianJDBC}, newProgramStarter("java", "-XX:TieredStopAtLevel=1", "-cp", debianJDBC, "testdata/Freight.java")},
+	{
+		"jdbc",
+		[]string{"sh", "-c", "command -v javac && ls " + debianJDBC},
+		newProgramStarter("java", "-XX:TieredStopAtLevel=1", "-cp", debianJDBC, "testdata/Freight.java"),
+	},
 }
 
 func requireInstallation(t *testing.T, checkCommand ...string) {
@@ -90,7 +94,8 @@ func getClusterURL(t *testing.T, nodes []*localcluster.Node, sessionAttributes s
 func createFreightTables(t *testing.T, cluster *localcluster.Cluster) {
 	schema, err := os.ReadFile("../../internal/workload/schema.sql")
 	require.NoError(t, err)
-	script := string(schema) + "CREATE TABLE samples (id BIGINT PRIMARY KEY, ratio REAL, name TEXT, data BLOB, flag BOOLEAN, created TIMESTAMPTZ, price DECIMAL(10, 2));"
+	script := string(schema) +
+		"CREATE TABLE samples (id BIGINT PRIMARY KEY, ratio REAL, name TEXT, data BLOB, flag BOOLEAN, created TIMESTAMPTZ, price DECIMAL(10, 2));"
 	for clientID := range drivers {
 		script += fmt.Sprintf("INSERT INTO shipments VALUES (%d, 1, 0, 'Rotterdam', 'Singapore', 1000, 0, ''); INSERT INTO accounts VALUES (%[1]d, 0);", clientID)
 	}
@@ -181,7 +186,8 @@ func checkFailover(t *testing.T, isSecure bool, sessionAttributes string) {
 		require.NoError(t, auditor.QueryRow(ctx, `SELECT (SELECT count(*) FROM shipment_events WHERE shipment_id = $1),
 			(SELECT count(*) FROM invoices WHERE account_id = $1)`, current.last.clientID).Scan(&eventCount, &invoiceCount))
 		if eventCount != current.last.number || invoiceCount != current.last.number {
-			t.Errorf("%s: %d events and %d invoices, expected %d of each", drivers[current.last.clientID].name, eventCount, invoiceCount, current.last.number)
+			t.Errorf("%s: %d events and %d invoices, expected %d of each",
+				drivers[current.last.clientID].name, eventCount, invoiceCount, current.last.number)
 		}
 	}
 }

@@ -95,7 +95,8 @@ func checkErrorCodes(t *testing.T, connectionURL string) {
 		{"COMMIT", "0A000"},
 		{"DROP TABLE mixed", ""},
 	} {
-		if _, err := connection.Exec(t.Context(), step.sql); convertGoError(err).sqlState != step.expectedCode || (err == nil) != (step.expectedCode == "") {
+		if _, err := connection.Exec(t.Context(), step.sql); convertGoError(err).sqlState != step.expectedCode ||
+			(err == nil) != (step.expectedCode == "") {
 			t.Errorf("%s: error %v, expected SQLSTATE %q", step.sql, err, step.expectedCode)
 		}
 	}

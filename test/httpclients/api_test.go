@@ -39,25 +39,61 @@ func testDataAPI(t *testing.T, cluster *localcluster.Cluster) {
 	const countPath = "/db/query?q=SELECT+count(*)+FROM+bills"
 	const duplicate = `{"error":"UNIQUE constraint failed: bills.id"}`
 	for _, step := range []struct{ path, body, idempotencyKey, expected string }{
-		{"/db/execute", "\uFEFF-- Schema\r\nCREATE TABLE bills (id INTEGER PRIMARY KEY, total BIGINT, scan BLOB, due DATETIME, paid BOOLEAN);\r\nCREATE TABLE lines (bill REFERENCES bills);\r\n", "", `{"results":[{}]}`},
+		{
+			"/db/execute",
+			"\uFEFF-- Schema\r\nCREATE TABLE bills (id INTEGER PRIMARY KEY, total BIGINT, scan BLOB, due DATETIME, paid BOOLEAN);\r\nCREATE TABLE lines (bill REFERENCES bills);\r\n",
+			"",
+			`{"results":[{}]}`,
+		},
 		{
 			"/db/request", `["DELETE FROM lines", ["INSERT INTO bills VALUES (41, ?, ?, ?, ?)", 9007199254740993, [202,254], "2027-03-09 08:30:00.250", true], ["SELECT * FROM bills WHERE id = :id", {"id": 41}]]`, "",
 			`{"results":[{},{"last_insert_id":41,"rows_affected":1},{"columns":["id","total","scan","due","paid"],"types":["integer","bigint","blob","datetime","boolean"],"values":[[41,9007199254740993,"yv4=","2027-03-09T08:30:00.25Z",true]]}]}`,
 		},
-		{"/db/execute?transaction&errors=v1", `["INSERT INTO bills (id) VALUES (42)", "INSERT INTO bills (id) VALUES (41)", "DELETE FROM bills"]`, "", `[{"last_insert_id":42,"rows_affected":1},` + duplicate + `]`},
+		{
+			"/db/execute?transaction&errors=v1",
+			`["INSERT INTO bills (id) VALUES (42)", "INSERT INTO bills (id) VALUES (41)", "DELETE FROM bills"]`,
+			"",
+			`[{"last_insert_id":42,"rows_affected":1},` + duplicate + `]`,
+		},
 		{countPath, "", "", `"values":[[1]]`},
-		{"/db/execute?errors=v1", `["INSERT INTO bills (id) VALUES (41)", "INSERT INTO bills (id) VALUES (42)"]`, "", `[` + duplicate + `,{"last_insert_id":42,"rows_affected":1}]`},
-		{"/db/execute", "INSERT INTO bills DEFAULT VALUES RETURNING id", "bill-7", `[{"columns":["id"],"types":["integer"],"values":[[43]]}]`},
-		{"/db/execute", "INSERT INTO bills DEFAULT VALUES RETURNING id", "bill-7", `[{"columns":["id"],"types":["integer"],"values":[[43]]}]`},
+		{
+			"/db/execute?errors=v1",
+			`["INSERT INTO bills (id) VALUES (41)", "INSERT INTO bills (id) VALUES (42)"]`,
+			"",
+			`[` + duplicate + `,{"last_insert_id":42,"rows_affected":1}]`,
+		},
+		{
+			"/db/execute",
+			"INSERT INTO bills DEFAULT VALUES RETURNING id",
+			"bill-7",
+			`[{"columns":["id"],"types":["integer"],"values":[[43]]}]`,
+		},
+		{
+			"/db/execute",
+			"INSERT INTO bills DEFAULT VALUES RETURNING id",
+			"bill-7",
+			`[{"columns":["id"],"types":["integer"],"values":[[43]]}]`,
+		},
 		{"/db/query?q=DELETE+FROM+bills", "", "", `[{"error":`},
 		{countPath, "", "", `"values":[[3]]`},
 		{"/db/execute", "INSERT INTO lines VALUES (7)", "", `"sqlite":{"code":19,"extended_code":787}`},
 		{"/db/execute?queue&errors=v1", "DELETE FROM rates", "", `],"error":"no such table: rates","sequence_number":`},
-		{"/db/query?associative", `[["SELECT typeof(?) AS a, typeof(?) AS b, typeof(?) AS c, \"text\" AS d", "x'cafe'", [], ""]]`, "", `"rows":[{"a":"text","b":"blob","c":"text","d":"text"}]`},
+		{
+			"/db/query?associative",
+			`[["SELECT typeof(?) AS a, typeof(?) AS b, typeof(?) AS c, \"text\" AS d", "x'cafe'", [], ""]]`,
+			"",
+			`"rows":[{"a":"text","b":"blob","c":"text","d":"text"}]`,
+		},
 		{"/db/query?q=PRAGMA+table_info(lines)", "", "", `"values":[[0,"bill","",0,null,0]]`},
 		{"/db/query?qualify_columns&q=SELECT+*+FROM+lines", "", "", `[{"columns":["lines.bill"],"types":[""]}]`},
 		{"/db/query", `[["SELECT ?, ?", 1]]`, "", `[{"error":`},
-		{"/db/query?db_timeout=50ms&q=" + url.QueryEscape("WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i FROM n) SELECT max(i) FROM n"), "", "", `"class":"canceled"`},
+		{
+			"/db/query?db_timeout=50ms&q=" +
+				url.QueryEscape("WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i FROM n) SELECT max(i) FROM n"),
+			"",
+			"",
+			`"class":"canceled"`,
+		},
 	} {
 		if actual := fetchBody(t, follower.URL()+step.path, step.body, step.idempotencyKey); !strings.Contains(actual, step.expected) {
 			t.Errorf("%s %s:\nactual   %s\nexpected %s", step.path, step.body, actual, step.expected)

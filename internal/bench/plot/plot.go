@@ -55,7 +55,8 @@ type canvas struct {
 // RenderSVG returns a self-contained SVG document.
 func (c Chart) RenderSVG() []byte {
 	canvas := newCanvas(c.Series)
-	fmt.Fprintf(canvas, `<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %d %d" font-family="sans-serif" font-size="13">`+"\n", width, height)
+	fmt.Fprintf(canvas, `<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %d %d" font-family="sans-serif" font-size="13">`+"\n",
+		width, height)
 	canvas.drawRectangle(0, 0, width, height, "white")
 	canvas.drawText(left, 26, `font-size="16"`, c.Title)
 	for index, bands := range c.Bands {
@@ -134,7 +135,8 @@ func (c *canvas) drawSeries(series Series, color string, showPoints bool) {
 		}
 	}
 	if len(coordinates) > 0 {
-		fmt.Fprintf(c, `<polyline fill="none" stroke="%s" stroke-width="1.5" stroke-linejoin="round" points="%s"/>`+"\n", color, coordinates)
+		fmt.Fprintf(c, `<polyline fill="none" stroke="%s" stroke-width="1.5" stroke-linejoin="round" points="%s"/>`+"\n",
+			color, coordinates)
 		c.drawLegendEntry(series.Name, color)
 	}
 }

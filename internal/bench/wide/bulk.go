@@ -37,7 +37,8 @@ func (w *worker) importByValues(ctx context.Context) (int64, error) {
 	for index := range tuples {
 		tuples[index] = fmt.Sprintf("($%d, $%d, $%d, $%d)", 4*index+1, 4*index+2, 4*index+3, 4*index+4)
 	}
-	return importBatchSize, w.execute(ctx, "INSERT INTO imports VALUES "+strings.Join(tuples, ", "), slices.Concat(w.buildImportRows()...)...)
+	return importBatchSize, w.execute(ctx, "INSERT INTO imports VALUES "+strings.Join(tuples, ", "),
+		slices.Concat(w.buildImportRows()...)...)
 }
 
 func (w *worker) checkImports(ctx context.Context) error {

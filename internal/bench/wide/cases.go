@@ -13,15 +13,39 @@ var Cases = []Case{
 	{Name: "mixed-2000", ConnectionCount: 2000, unit: "requests", operate: (*worker).runMixedRequest, check: (*worker).checkComments},
 	{Name: "mixed-10000", ConnectionCount: 10_000, unit: "requests", operate: (*worker).runMixedRequest, check: (*worker).checkComments},
 	{Name: "literal-reads", ConnectionCount: 256, unit: "requests", operate: (*worker).readTicketByLiteral},
-	{Name: "literal-writes", ConnectionCount: 256, unit: "requests", operate: (*worker).addCommentByLiteral, check: (*worker).checkComments},
-	{Name: "transactions", ConnectionCount: 64, unit: "commits", needsTransactions: true, operate: transferAmong(agentCount), check: (*worker).checkCredits},
-	{Name: "hot-transactions", ConnectionCount: 16, unit: "commits", needsTransactions: true, operate: transferAmong(hotAgentCount), check: (*worker).checkCredits},
+	{
+		Name: "literal-writes", ConnectionCount: 256, unit: "requests",
+		operate: (*worker).addCommentByLiteral, check: (*worker).checkComments,
+	},
+	{
+		Name: "transactions", ConnectionCount: 64, unit: "commits", needsTransactions: true,
+		operate: transferAmong(agentCount), check: (*worker).checkCredits,
+	},
+	{
+		Name: "hot-transactions", ConnectionCount: 16, unit: "commits", needsTransactions: true,
+		operate: transferAmong(hotAgentCount), check: (*worker).checkCredits,
+	},
 	{Name: "large-result", ConnectionCount: 1, unit: "rows", countOperations: runOnce, operate: (*worker).readAllTickets},
 	{Name: "report", ConnectionCount: 1, unit: "rows", countOperations: runOnce, operate: (*worker).runReport},
-	{Name: "mixed-beside-reports", ConnectionCount: 256 + reportWorkerCount, unit: "requests", operate: (*worker).runReportOrRequest, check: (*worker).checkComments},
-	{Name: "create-index", ConnectionCount: 1, unit: "rows", countOperations: runOnce, operate: (*worker).createIndex, check: (*worker).checkAndDropIndex},
-	{Name: "bulk-batches", ConnectionCount: 4, unit: "rows", countOperations: countImportBatches, operate: (*worker).importByBatch, check: (*worker).checkImports},
-	{Name: "bulk-values", ConnectionCount: 4, unit: "rows", countOperations: countImportBatches, operate: (*worker).importByValues, check: (*worker).checkImports},
-	{Name: "100kb-writes", ConnectionCount: 16, unit: "rows", countOperations: countAttachments, operate: (*worker).addAttachment, check: (*worker).checkAttachments},
+	{
+		Name: "mixed-beside-reports", ConnectionCount: 256 + reportWorkerCount, unit: "requests",
+		operate: (*worker).runReportOrRequest, check: (*worker).checkComments,
+	},
+	{
+		Name: "create-index", ConnectionCount: 1, unit: "rows", countOperations: runOnce,
+		operate: (*worker).createIndex, check: (*worker).checkAndDropIndex,
+	},
+	{
+		Name: "bulk-batches", ConnectionCount: 4, unit: "rows", countOperations: countImportBatches,
+		operate: (*worker).importByBatch, check: (*worker).checkImports,
+	},
+	{
+		Name: "bulk-values", ConnectionCount: 4, unit: "rows", countOperations: countImportBatches,
+		operate: (*worker).importByValues, check: (*worker).checkImports,
+	},
+	{
+		Name: "100kb-writes", ConnectionCount: 16, unit: "rows", countOperations: countAttachments,
+		operate: (*worker).addAttachment, check: (*worker).checkAttachments,
+	},
 	{Name: "100kb-reads", ConnectionCount: 16, unit: "rows", prepare: (*worker).ensureAttachments, operate: (*worker).readAttachment},
 }

@@ -41,11 +41,13 @@ func (w *worker) allocateCommentID() string {
 }
 
 func (w *worker) addComment(ctx context.Context) (int64, error) {
-	return 1, w.execute(ctx, "INSERT INTO comments (id, ticket_id, body) VALUES ($1, $2, $3)", w.allocateCommentID(), w.drawTicketID(), commentBody)
+	return 1, w.execute(ctx, "INSERT INTO comments (id, ticket_id, body) VALUES ($1, $2, $3)",
+		w.allocateCommentID(), w.drawTicketID(), commentBody)
 }
 
 func (w *worker) addCommentByLiteral(ctx context.Context) (int64, error) {
-	return 1, w.execute(ctx, fmt.Sprintf("INSERT INTO comments (id, ticket_id, body) VALUES ('%s', %d, '%s')", w.allocateCommentID(), w.drawTicketID(), commentBody))
+	return 1, w.execute(ctx, fmt.Sprintf("INSERT INTO comments (id, ticket_id, body) VALUES ('%s', %d, '%s')",
+		w.allocateCommentID(), w.drawTicketID(), commentBody))
 }
 
 func (w *worker) runMixedRequest(ctx context.Context) (int64, error) {

@@ -109,7 +109,9 @@ func (s *Suite) connectWorkers(ctx context.Context, endpoint Endpoint, workers [
 		group.Go(func() error {
 			connection, err := endpoint.connect(ctx)
 			if err == nil {
-				workers[number] = &worker{Suite: s, connection: connection, number: number, random: rand.New(rand.NewPCG(s.Seed, uint64(number)))}
+				workers[number] = &worker{
+					Suite: s, connection: connection, number: number, random: rand.New(rand.NewPCG(s.Seed, uint64(number))),
+				}
 			}
 			return err
 		})

@@ -45,7 +45,8 @@ func TestRingRetainsExactlyTheNewestRecordsThatFit(t *testing.T) {
 			isExpected := index-older < int(region.KeyCount) && usedBytes <= int(region.Bytes)
 			record, err := ring.findRecord(makeKey(older))
 			require.NoError(t, err)
-			if (record != nil) != isExpected || isExpected && (record.RequestHash != uint64(older) || !bytes.Equal(record.Results, results[older])) {
+			if (record != nil) != isExpected ||
+				isExpected && (record.RequestHash != uint64(older) || !bytes.Equal(record.Results, results[older])) {
 				t.Fatalf("seed %d: after record %d, record %d is %.40v, expected presence %t", seed, index, older, record, isExpected)
 			}
 		}

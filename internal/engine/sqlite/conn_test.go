@@ -33,7 +33,9 @@ func (f *failingFile) ReadAt(destination []byte, offset int64) (int, error) {
 func openTestConn(t *testing.T) (*Conn, *failingFile) {
 	directory := t.TempDir()
 	file := &failingFile{TemporaryFile: NewTemporaryFile(directory)}
-	conn, err := Open(Config{Host: testHost{}, Database: file, Journal: NewTemporaryFile(directory), TemporaryDirectory: directory, MaxMemoryBytes: 16 << 20})
+	conn, err := Open(Config{
+		Host: testHost{}, Database: file, Journal: NewTemporaryFile(directory), TemporaryDirectory: directory, MaxMemoryBytes: 16 << 20,
+	})
 	require.NoError(t, err)
 	t.Cleanup(conn.Close)
 	return conn, file

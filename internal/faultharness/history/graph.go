@@ -35,7 +35,9 @@ func newDependencyGraph(transactions []Transaction) *dependencyGraph {
 		graph.addEdge(count+rank, count+rank+1, "")
 	}
 	for index, transaction := range transactions {
-		endedCount := sort.Search(len(acknowledged), func(rank int) bool { return transactions[acknowledged[rank]].End >= transaction.Start })
+		endedCount := sort.Search(len(acknowledged), func(rank int) bool {
+			return transactions[acknowledged[rank]].End >= transaction.Start
+		})
 		if endedCount > 0 {
 			graph.addEdge(count+endedCount-1, index, "")
 		}

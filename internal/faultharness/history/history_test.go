@@ -11,7 +11,8 @@ import (
 // expectVerdict expects no error if expectedText is empty, and otherwise a violation that contains it.
 func expectVerdict(t *testing.T, name string, err error, expectedText string) {
 	t.Helper()
-	if (expectedText == "") != (err == nil) || (err != nil && (!errors.Is(err, ErrViolation) || !strings.Contains(err.Error(), expectedText))) {
+	if (expectedText == "") != (err == nil) ||
+		(err != nil && (!errors.Is(err, ErrViolation) || !strings.Contains(err.Error(), expectedText))) {
 		t.Errorf("%s: error = %v, expected %q", name, err, expectedText)
 	}
 }
@@ -30,11 +31,14 @@ func TestRegisterChecker(t *testing.T) {
 		operations   []RegisterOperation
 		expectedText string
 	}{
-		"concurrent read":        {[]RegisterOperation{{first, 1, nil, "a"}, {first, 1, new(""), ""}, {second, 1, new("a"), ""}}, ""},
-		"independent keys":       {[]RegisterOperation{{first, 1, nil, "a"}, {second, 2, new(""), ""}}, ""},
-		"late unanswered write":  {[]RegisterOperation{{unanswered, 1, nil, "a"}, {second, 1, new(""), ""}, {third, 1, new("a"), ""}}, ""},
-		"stale read":             {[]RegisterOperation{{first, 1, nil, "a"}, {second, 1, new(""), ""}}, violation},
-		"observed write undone":  {[]RegisterOperation{{unanswered, 1, nil, "a"}, {second, 1, new("a"), ""}, {third, 1, new(""), ""}}, violation},
+		"concurrent read":       {[]RegisterOperation{{first, 1, nil, "a"}, {first, 1, new(""), ""}, {second, 1, new("a"), ""}}, ""},
+		"independent keys":      {[]RegisterOperation{{first, 1, nil, "a"}, {second, 2, new(""), ""}}, ""},
+		"late unanswered write": {[]RegisterOperation{{unanswered, 1, nil, "a"}, {second, 1, new(""), ""}, {third, 1, new("a"), ""}}, ""},
+		"stale read":            {[]RegisterOperation{{first, 1, nil, "a"}, {second, 1, new(""), ""}}, violation},
+		"observed write undone": {
+			[]RegisterOperation{{unanswered, 1, nil, "a"}, {second, 1, new("a"), ""}, {third, 1, new(""), ""}},
+			violation,
+		},
 		"refused write observed": {[]RegisterOperation{{refused, 1, nil, "a"}, {second, 1, new("a"), ""}}, violation},
 		"two swaps of one value": {[]RegisterOperation{{first, 1, new(""), "a"}, {first, 1, new(""), "b"}}, violation},
 	} {
@@ -48,13 +52,48 @@ func TestTransactionChecker(t *testing.T) {
 		transactions               []Transaction
 		list1, list2, expectedText string
 	}{
-		"serial":               {[]Transaction{{first, []Step{readEmpty2, appendA}}, {first, []Step{{1, new("a "), ""}, appendB}}}, "a ", "b ", ""},
-		"late unanswered":      {[]Transaction{{unanswered, []Step{appendA}}, {second, []Step{readEmpty1}}, {unanswered, []Step{appendB}}}, "a ", "", ""},
-		"write skew":           {[]Transaction{{first, []Step{readEmpty2, appendA}}, {first, []Step{readEmpty1, appendB}}}, "a ", "b ", "read-write"},
-		"lost update":          {[]Transaction{{first, []Step{{1, new(""), "a"}}}, {first, []Step{{1, new(""), "b"}}}}, "b ", "", "lost write"},
-		"fractured read":       {[]Transaction{{first, []Step{appendA, appendB}}, {first, []Step{{1, new("a "), ""}, readEmpty2}}}, "a ", "b ", "cycle"},
-		"stale read":           {[]Transaction{{first, []Step{appendA}}, {second, nil}, {third, []Step{readEmpty1}}}, "a ", "", "real-time"},
-		"write cycle":          {[]Transaction{{first, []Step{appendA, appendB}}, {first, []Step{{1, nil, "c"}, {2, nil, "d"}}}}, "a c ", "d b ", "write-write"},
+		"serial": {
+			[]Transaction{{first, []Step{readEmpty2, appendA}}, {first, []Step{{1, new("a "), ""}, appendB}}},
+			"a ",
+			"b ",
+			"",
+		},
+		"late unanswered": {
+			[]Transaction{{unanswered, []Step{appendA}}, {second, []Step{readEmpty1}}, {unanswered, []Step{appendB}}},
+			"a ",
+			"",
+			"",
+		},
+		"write skew": {
+			[]Transaction{{first, []Step{readEmpty2, appendA}}, {first, []Step{readEmpty1, appendB}}},
+			"a ",
+			"b ",
+			"read-write",
+		},
+		"lost update": {
+			[]Transaction{{first, []Step{{1, new(""), "a"}}}, {first, []Step{{1, new(""), "b"}}}},
+			"b ",
+			"",
+			"lost write",
+		},
+		"fractured read": {
+			[]Transaction{{first, []Step{appendA, appendB}}, {first, []Step{{1, new("a "), ""}, readEmpty2}}},
+			"a ",
+			"b ",
+			"cycle",
+		},
+		"stale read": {
+			[]Transaction{{first, []Step{appendA}}, {second, nil}, {third, []Step{readEmpty1}}},
+			"a ",
+			"",
+			"real-time",
+		},
+		"write cycle": {
+			[]Transaction{{first, []Step{appendA, appendB}}, {first, []Step{{1, nil, "c"}, {2, nil, "d"}}}},
+			"a c ",
+			"d b ",
+			"write-write",
+		},
 		"partial commit":       {[]Transaction{{unanswered, []Step{appendA, appendB}}}, "a ", "", "lost write"},
 		"refused but executed": {[]Transaction{{refused, []Step{appendA}}}, "a ", "", "not executed"},
 		"duplicate":            {[]Transaction{{first, []Step{appendA}}}, "a a ", "", "twice"},
@@ -63,7 +102,8 @@ func TestTransactionChecker(t *testing.T) {
 		"own write invisible":  {[]Transaction{{first, []Step{appendA, readEmpty1}}}, "a ", "", "own element"},
 		"own writes reordered": {[]Transaction{{first, []Step{appendA, {1, nil, "c"}}}}, "c a ", "", "own element"},
 	} {
-		expectVerdict(t, name, CheckTransactions(tested.transactions, map[int64]string{1: tested.list1, 2: tested.list2}), tested.expectedText)
+		expectVerdict(t, name, CheckTransactions(tested.transactions, map[int64]string{1: tested.list1, 2: tested.list2}),
+			tested.expectedText)
 	}
 }
 

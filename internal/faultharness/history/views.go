@@ -14,7 +14,8 @@ func CheckView(previous, current api.Members) error {
 	for _, member := range current.Members {
 		nodeKey, incarnationKey := [2]string{member.NodeID, ""}, [2]string{"", member.Incarnation}
 		if isListed[nodeKey] || isListed[incarnationKey] || member.Incarnation == "" || member.PeerAddress == "" {
-			return fmt.Errorf("%w: view %+v does not list node %s once with one incarnation and address", ErrViolation, current, member.NodeID)
+			return fmt.Errorf("%w: view %+v does not list node %s once with one incarnation and address",
+				ErrViolation, current, member.NodeID)
 		}
 		isListed[nodeKey], isListed[incarnationKey] = true, true
 	}
@@ -38,7 +39,8 @@ func CheckServingProcess(before, after api.Members, status api.Status) error {
 		return member.Incarnation == status.Incarnation && member.Role == api.MemberLearner
 	})
 	if before.Index == after.Index && !isListed && !isJoining {
-		return fmt.Errorf("%w: node %s served a read as incarnation %s, which view %+v does not list", ErrViolation, status.NodeID, status.Incarnation, after)
+		return fmt.Errorf("%w: node %s served a read as incarnation %s, which view %+v does not list",
+			ErrViolation, status.NodeID, status.Incarnation, after)
 	}
 	return nil
 }

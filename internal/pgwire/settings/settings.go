@@ -153,7 +153,8 @@ func (s *Settings) storeValue(name, value string, isLocal bool) error {
 		delete(localValues, name)
 	}
 	if len(name)+len(value) > maxSettingBytes || len(sessionValues)+len(localValues) > maxSettingCount {
-		return sqlstate.NewError(sqlstate.ProgramLimitExceeded, "parameter %.64q exceeds the limit of %d settings of %d bytes each", name, maxSettingCount, maxSettingBytes)
+		return sqlstate.NewError(sqlstate.ProgramLimitExceeded,
+			"parameter %.64q exceeds the limit of %d settings of %d bytes each", name, maxSettingCount, maxSettingBytes)
 	}
 	s.Current = newSnapshot(sessionValues, localValues)
 	return nil

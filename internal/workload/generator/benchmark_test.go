@@ -59,7 +59,8 @@ func BenchmarkClientCPU(b *testing.B) {
 		return runGoroutines(b, options, func(connection *pgconn.PgConn) roundTrip {
 			return func(operation *workload.Operation) (rows []workload.Row) {
 				key := [][]byte{operation.AppendParameter(nil, workload.ParameterKey)}
-				for _, row := range connection.ExecPrepared(context.Background(), protocol.statements[operation.Kind][0].name, key, nil, nil).Read().Rows {
+				for _, row := range connection.ExecPrepared(context.Background(),
+					protocol.statements[operation.Kind][0].name, key, nil, nil).Read().Rows {
 					rows = append(rows, row)
 				}
 				return rows
@@ -90,7 +91,8 @@ func runGoroutines(b *testing.B, options Options, newRoundTrip func(*pgconn.PgCo
 		defer connection.Close(b.Context())
 		require.NoError(b, protocol.prepareStatements(b.Context(), connection))
 		group.Go(func() {
-			source, sendRequest, operation := options.Ledger.NewSource(index, options.Mix, 1), newRoundTrip(connection), new(workload.Operation)
+			source, sendRequest, operation := options.Ledger.NewSource(index, options.Mix, 1),
+				newRoundTrip(connection), new(workload.Operation)
 			for startTime := <-start; time.Since(startTime) < clientBenchmarkDuration; requestCount.Add(1) {
 				*operation = source.IssueOperation(source.DrawKind())
 				if err := operation.CheckAnswer(sendRequest(operation)); err != nil {

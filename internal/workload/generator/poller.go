@@ -33,7 +33,8 @@ func newPoller() (*poller, error) {
 
 // addDescriptor watches descriptor for input until it is closed.
 func (p *poller) addDescriptor(descriptor, token int, flags uint32) error {
-	return unix.EpollCtl(p.epollDescriptor, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: unix.EPOLLIN | flags, Fd: int32(token)})
+	return unix.EpollCtl(p.epollDescriptor, unix.EPOLL_CTL_ADD, descriptor,
+		&unix.EpollEvent{Events: unix.EPOLLIN | flags, Fd: int32(token)})
 }
 
 // setTimer makes waitForEvents return at deadline.

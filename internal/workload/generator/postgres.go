@@ -50,7 +50,9 @@ func NewPostgres(config *pgconn.Config, dialect workload.Dialect) Protocol {
 	for kind := range workload.KindCount {
 		if kind.IsWrite() && dialect == workload.DialectSQLite {
 			statement := workload.Statement{SQL: "SELECT set_config('quorate.idempotency_key', $1, true)"}
-			protocol.addStatement(kind, preparedStatement{Statement: statement, parameterOIDs: []uint32{pgtype.TextOID}, bindsIdempotencyKey: true})
+			protocol.addStatement(kind, preparedStatement{
+				Statement: statement, parameterOIDs: []uint32{pgtype.TextOID}, bindsIdempotencyKey: true,
+			})
 		}
 		for _, statement := range kind.GetStatements(dialect) {
 			protocol.addStatement(kind, preparedStatement{Statement: statement})
@@ -69,7 +71,8 @@ func (p *postgresProtocol) addStatement(kind workload.Kind, statement preparedSt
 	}
 	statement.name = fmt.Sprintf("s%d%d", kind, len(p.statements[kind]))
 	// The portal is unnamed and the list of parameter formats is empty.
-	statement.bindHeader = binary.BigEndian.AppendUint16([]byte("B"+emptyLength+"\x00"+statement.name+"\x00\x00\x00"), uint16(len(statement.parameterOIDs)))
+	statement.bindHeader = binary.BigEndian.AppendUint16([]byte("B"+emptyLength+"\x00"+statement.name+"\x00\x00\x00"),
+		uint16(len(statement.parameterOIDs)))
 	p.statements[kind] = append(p.statements[kind], statement)
 }
 
@@ -154,7 +157,8 @@ func (p *postgresProtocol) parseResponse(data []byte, response *response) (isCom
 		case 'E':
 			var message pgproto3.ErrorResponse
 			err = message.Decode(body)
-			response.outcome, response.failure = classifySQLState(message.Code), fmt.Errorf("SQLSTATE %s: %s", message.Code, message.Message)
+			response.outcome, response.failure = classifySQLState(message.Code),
+				fmt.Errorf("SQLSTATE %s: %s", message.Code, message.Message)
 		case 'Z':
 			isComplete = true
 		}

@@ -19,7 +19,8 @@ func buildResponses() [][]byte {
 	const body = `{"results":[{"columns":["a","b"],"values":[[1,"x,]"],[22,""]]}]}`
 	var messages []byte
 	for _, message := range []pgproto3.BackendMessage{
-		&pgproto3.BindComplete{}, &pgproto3.DataRow{Values: [][]byte{[]byte("1"), []byte("x,]")}}, &pgproto3.DataRow{Values: [][]byte{[]byte("22"), nil}},
+		&pgproto3.BindComplete{}, &pgproto3.DataRow{Values: [][]byte{[]byte("1"), []byte("x,]")}},
+		&pgproto3.DataRow{Values: [][]byte{[]byte("22"), nil}},
 		&pgproto3.CommandComplete{CommandTag: []byte("SELECT 2")}, &pgproto3.ReadyForQuery{TxStatus: 'I'},
 	} {
 		messages, _ = message.Encode(messages)
@@ -32,7 +33,8 @@ func TestResponseIsCompleteOnlyAfterItsLastByte(t *testing.T) {
 		var actual response
 		for length := range len(data) + 1 {
 			actual.reset()
-			if isComplete, err := testProtocols[index].parseResponse(data[:length], &actual); err != nil || isComplete != (length == len(data)) {
+			if isComplete, err := testProtocols[index].parseResponse(data[:length], &actual); err != nil ||
+				isComplete != (length == len(data)) {
 				t.Fatalf("%q: isComplete = %v, error = %v", data[:length], isComplete, err)
 			}
 		}
@@ -54,7 +56,8 @@ func TestPostgresWriteIsOneGroupWithItsIdempotencyKey(t *testing.T) {
 			actual += fmt.Sprintf("%T ", message)[len("*pgproto3."):]
 		}
 	}
-	expected := fmt.Sprintf("%s+0 Execute %s+1 Execute %[2]s+3 Execute Sync ", operation.AppendIdempotencyKey(nil), operation.AppendParameter(nil, workload.ParameterTimestamp))
+	expected := fmt.Sprintf("%s+0 Execute %s+1 Execute %[2]s+3 Execute Sync ",
+		operation.AppendIdempotencyKey(nil), operation.AppendParameter(nil, workload.ParameterTimestamp))
 	if actual != expected {
 		t.Errorf("messages = %s, expected %s", actual, expected)
 	}
@@ -84,7 +87,8 @@ func FuzzParseResponse(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		for _, protocol := range testProtocols {
 			var parsed response
-			if _, err := protocol.parseResponse(data, &parsed); err == nil && (parsed.outcome == outcomeSuccess) != (parsed.failure == nil) {
+			if _, err := protocol.parseResponse(data, &parsed); err == nil &&
+				(parsed.outcome == outcomeSuccess) != (parsed.failure == nil) {
 				t.Errorf("outcome %d has failure %v", parsed.outcome, parsed.failure)
 			}
 		}

@@ -37,7 +37,9 @@ func TestWorstWindowShowsAnEpisodeThatTheTotalHides(t *testing.T) {
 		}
 		measurements.addPeriod(second, &measured)
 	}
-	if report := measurements.buildReport(100 * time.Second); report.Writes.P99 != 0.1 || report.WorstWriteP99 != 1000 || report.Throughput != 100 {
-		t.Errorf("p99 = %v ms, worst p99 = %v ms, throughput = %v; expected 0.1, 1000 and 100", report.Writes.P99, report.WorstWriteP99, report.Throughput)
+	if report := measurements.buildReport(100 * time.Second); report.Writes.P99 != 0.1 ||
+		report.WorstWriteP99 != 1000 || report.Throughput != 100 {
+		t.Errorf("p99 = %v ms, worst p99 = %v ms, throughput = %v; expected 0.1, 1000 and 100",
+			report.Writes.P99, report.WorstWriteP99, report.Throughput)
 	}
 }

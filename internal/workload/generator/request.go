@@ -73,7 +73,9 @@ func (w *worker) sendDueRequests() (nextDue, now time.Duration) {
 func (w *worker) issueRequest(now time.Duration) {
 	w.measured.lag.AddDuration(now - max(w.nextArrival, w.unblockedAt))
 	w.outstandingCount++
-	w.sendRequest(request{operation: w.source.IssueOperation(w.source.DrawKind()), scheduledAt: w.nextArrival, deadline: now + w.run.options.Timeout})
+	w.sendRequest(request{
+		operation: w.source.IssueOperation(w.source.DrawKind()), scheduledAt: w.nextArrival, deadline: now + w.run.options.Timeout,
+	})
 	w.scheduleNextArrival()
 }
 
@@ -140,7 +142,8 @@ func (w *worker) handleResponse(request *request) {
 	operation.RecordAcknowledgement()
 	w.measured.writeStall = max(w.measured.writeStall, w.run.stalls.recordWrite(now))
 	if expected := w.changeCounts[operation.Kind]; response.changeCount != expected {
-		w.wrongAnswers.AddError(fmt.Errorf("%s: %d statements reported one changed row, expected %d", operation.Kind, response.changeCount, expected))
+		w.wrongAnswers.AddError(fmt.Errorf("%s: %d statements reported one changed row, expected %d",
+			operation.Kind, response.changeCount, expected))
 	}
 }
 
@@ -149,7 +152,8 @@ func (w *worker) retryRequest(request request, outcome outcome, cause error, del
 	w.attemptErrors.AddError(cause)
 	request.mayHaveExecuted = request.mayHaveExecuted || outcome == outcomeUnknown
 	request.retryAt = w.readClock() + delay
-	canDuplicate := request.mayHaveExecuted && request.operation.Kind.IsWrite() && w.run.options.Protocol.getDialect() == workload.DialectPostgres
+	canDuplicate := request.mayHaveExecuted && request.operation.Kind.IsWrite() &&
+		w.run.options.Protocol.getDialect() == workload.DialectPostgres
 	if canDuplicate || request.retryAt >= request.deadline {
 		w.failRequest(&request)
 		return

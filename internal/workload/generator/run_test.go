@@ -105,7 +105,8 @@ func TestFailedRequestsCountAsTimeouts(t *testing.T) {
 		http.Error(writer, "overloaded", http.StatusTooManyRequests)
 	}).Start()
 	report, audit := server.finishLoad(server.startLoad(), 40)
-	if report.SuccessCount() != 0 || report.Throughput != 0 || report.FailureCount < 40 || report.Writes.P50 < 50 || report.WriteStall < 50 || audit.AcknowledgedWriteCount != 0 {
+	if report.SuccessCount() != 0 || report.Throughput != 0 || report.FailureCount < 40 ||
+		report.Writes.P50 < 50 || report.WriteStall < 50 || audit.AcknowledgedWriteCount != 0 {
 		t.Errorf("report = %+v\naudit = %+v", report, audit)
 	}
 }

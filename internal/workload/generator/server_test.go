@@ -106,7 +106,8 @@ func (s *testServer) finishLoad(run *Run, requestCount int64) (Report, workload.
 func (s *testServer) expectCleanRun(run *Run, requestCount int64) Report {
 	s.t.Helper()
 	report, audit := s.finishLoad(run, requestCount)
-	if report.WrongAnswers.Count+report.FailureCount+audit.Violations.Count != 0 || audit.AcknowledgedWriteCount != report.Writes.Count || report.Reads.Count == 0 {
+	if report.WrongAnswers.Count+report.FailureCount+audit.Violations.Count != 0 ||
+		audit.AcknowledgedWriteCount != report.Writes.Count || report.Reads.Count == 0 {
 		s.t.Fatalf("report = %+v\naudit = %+v", report, audit)
 	}
 	return report
