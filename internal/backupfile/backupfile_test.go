@@ -91,3 +91,9 @@ func TestRestoreRefusesAFileThatChanges(t *testing.T) {
 		t.Errorf("error %v, expected a refusal of the changed file", err)
 	}
 }
+
+func TestReadRefusesADirectory(t *testing.T) {
+	if err := Read(t.Context(), t.TempDir(), nil); err == nil || !strings.Contains(err.Error(), "is a directory") {
+		t.Errorf("error %v, expected a refusal of the directory", err)
+	}
+}

@@ -29,6 +29,9 @@ func Read(ctx context.Context, path string, upload UploadFunc) error {
 	if err != nil {
 		return err
 	}
+	if opened.IsDir() {
+		return fmt.Errorf("%s is a directory, expected a SQLite file or a script", path)
+	}
 	if !opened.Mode().IsRegular() {
 		return upload(file, -1)
 	}

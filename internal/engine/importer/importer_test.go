@@ -108,6 +108,7 @@ func TestInvalidInputIsRefused(t *testing.T) {
 		expected string
 	}{
 		{strings.NewReader(" -- no statement"), "empty"},
+		{strings.NewReader("PRAGMA foreign_keys=OFF;\nBEGIN TRANSACTION;\nCOMMIT;\n"), "creates no table"},
 		{strings.NewReader("\x1f\x8b\x08\x00"), "neither a SQLite file"},
 		{strings.NewReader("CREATE TABLE t (a);\nINSERT INTO u VALUES (1);"), `statement 2 ("INSERT INTO u VALUES (1)"): no such table: u`},
 		{strings.NewReader(strings.TrimSuffix(sampleScript, "COMMIT;\n")), "truncated"},

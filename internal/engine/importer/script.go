@@ -35,7 +35,7 @@ func runScript(conn *sqlite.Conn, source io.Reader, poll func() *query.Error) er
 		case conn.InTransaction():
 			return errors.New("the script ends inside a transaction: it may be truncated")
 		default:
-			return nil
+			return checkHasSchema(conn)
 		}
 		if failure := poll(); failure != nil {
 			return failure
@@ -48,6 +48,14 @@ func runScript(conn *sqlite.Conn, source io.Reader, poll func() *query.Error) er
 			return fmt.Errorf("statement %d (%.60q): %w", number, statement, err)
 		}
 	}
+}
+
+// checkHasSchema refuses a script that would only erase the database. sqlite3 prints such a dump,
+// and succeeds, for a path that does not exist.
+func checkHasSchema(conn *sqlite.Conn) error {
+	return conn.ForEachRow("SELECT 1 WHERE NOT EXISTS (SELECT 1 FROM sqlite_schema)", func([]query.Value) error {
+		return errors.New("the script creates no table: check the path of the dumped database")
+	})
 }
 
 // scriptReader splits a stream into statements.
