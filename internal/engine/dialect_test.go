@@ -133,3 +133,17 @@ func TestTableRebuildDoesNotCascade(t *testing.T) {
 	node.mustExecute("DELETE FROM parent")
 	requireEqual(t, node.querySQL("SELECT count(*) FROM child"), "0")
 }
+
+func TestTypeNamesWithAnotherMeaningInSQLiteAreRefused(t *testing.T) {
+	node := newTestNode(t, "CREATE TABLE t (serial TEXT, date DATE, CHECK (NOT serial = ''))", "CREATE TABLE u AS SELECT 1, date serial FROM t",
+		"CREATE TABLE v (a); ALTER TABLE v ADD COLUMN serial")
+	requireEqual(t, node.querySQL("SELECT CAST((SELECT '7' AS date) AS INTEGER) AS time"), "7")
+	for sql, expected := range map[string]string{
+		"DELETE FROM t WHERE date > CAST('2030-01-01' AS date)":     "to a number",
+		"SELECT cast(max(date) AS timestamp with time zone) FROM t": "to a number",
+		"CREATE TABLE w (id SERIAL PRIMARY KEY)":                    "INTEGER PRIMARY KEY",
+		`ALTER TABLE t ADD COLUMN "id" bigserial`:                   "INTEGER PRIMARY KEY",
+	} {
+		requireContains(t, node.executeAtomic(sql), expected)
+	}
+}

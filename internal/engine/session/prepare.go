@@ -37,6 +37,10 @@ func (s *Session) prepare(script *sqlite.Script, sql string, offset int) (*prepa
 	if compiled == nil {
 		return nil, err
 	}
+	if err := checkTypeNames(text[:length]); err != nil {
+		compiled.Close()
+		return nil, err
+	}
 	if names == nil {
 		names = compiled.GetParameterNames()
 	}
