@@ -32,6 +32,9 @@ func (b *binding) appendParameters(values []query.Value, types *plan.Plan) ([]qu
 			if value, err = datatype.DecodeValue(data, oid, b.parameterFormats.IsBinary(index)); err != nil {
 				return values, sqlstate.AddContext(err, "parameter $%d", index+1)
 			}
+			if target, found := types.TimeConversions[index]; found {
+				value = datatype.ConvertTime(value, target)
+			}
 		}
 		values = append(values, value)
 	}

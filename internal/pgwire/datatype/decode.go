@@ -37,6 +37,12 @@ func DecodeValue(data []byte, oid OID, isBinary bool) (query.Value, error) {
 		return query.NewBlob(blob), convertParseError(err, data, oid)
 	case Date, Timestamp, Timestamptz:
 		return decodeTextTime(data, oid)
+	case UUID:
+		octets, err := hex.DecodeString(strings.ReplaceAll(strings.Trim(string(data), "{}"), "-", ""))
+		if err != nil || len(octets) != 16 {
+			return query.Value{}, convertParseError(strconv.ErrSyntax, data, oid)
+		}
+		return decodeBinary(octets, oid)
 	case Unknown:
 		if isNumberOrBool(data) {
 			return query.Value{}, sqlstate.NewError(sqlstate.IndeterminateDatatype, "cannot tell whether %.64q is text, because it is compared with a value from JSON", data).

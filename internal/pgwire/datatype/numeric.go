@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"quorate/internal/pgwire/sqlstate"
 	"quorate/internal/query"
 )
 
@@ -43,11 +44,7 @@ func parseNumeric(data []byte) (query.Value, error) {
 			return query.NewInteger(integer), nil
 		}
 	}
-	value, err := parseReal(data, Numeric)
-	if math.IsInf(value.Real(), 0) {
-		return query.Value{}, convertParseError(strconv.ErrRange, data, Numeric)
-	}
-	return value, err
+	return parseExactReal(data)
 }
 
 // decodeBinaryNumeric reads four 16-bit fields (digit count, weight of the first digit, sign and
@@ -78,11 +75,33 @@ func decodeBinaryNumeric(data []byte) (query.Value, error) {
 		text, exponent = text[:len(text)-4], exponent+4
 	}
 	if exponent < 0 || weight > maxIntegerWeight {
-		return parseReal(fmt.Appendf(text, "e%d", exponent), Numeric)
+		return parseExactReal(fmt.Appendf(text, "e%d", exponent))
 	}
 	text = append(text, bytes.Repeat([]byte("0"), exponent)...)
 	if scale := binary.BigEndian.Uint16(data[6:]); scale > 0 {
 		text = append(text, ".0"...)
 	}
 	return parseNumeric(text)
+}
+
+// parseExactReal refuses a decimal number that would not be read back with the same digits.
+func parseExactReal(data []byte) (query.Value, error) {
+	value, err := parseReal(data, Numeric)
+	switch {
+	case err != nil:
+		return query.Value{}, err
+	case math.IsInf(value.Real(), 0):
+		return query.Value{}, convertParseError(strconv.ErrRange, data, Numeric)
+	case !bytes.Equal(getSignificantDigits(data), getSignificantDigits(strconv.AppendFloat(nil, value.Real(), 'e', -1, 64))):
+		return query.Value{}, sqlstate.NewError(sqlstate.NumericValueOutOfRange, "numeric value %.64q would be rounded to %v", data, value.Real()).
+			WithHint("Round it to 15 significant digits, or store it as text.")
+	}
+	return value, nil
+}
+
+func getSignificantDigits(number []byte) []byte {
+	if index := bytes.IndexAny(number, "eE"); index >= 0 {
+		number = number[:index]
+	}
+	return bytes.Trim(bytes.ReplaceAll(bytes.TrimSpace(number), []byte("."), nil), "+-0")
 }

@@ -100,3 +100,20 @@ func appendTime(buffer []byte, value query.Value, oid OID, isBinary bool) ([]byt
 		return instant.AppendFormat(buffer, getLayout(oid)), fits
 	}
 }
+
+// IsDateOrTimestamp reports whether ConvertTime applies to values of type o.
+func (o OID) IsDateOrTimestamp() bool { return o == Date || o == Timestamp || o == Timestamptz }
+
+// ConvertTime gives a decoded date or timestamp the stored form of target, if that loses nothing.
+// SQLite compares both as text, so a date would otherwise differ from its own midnight.
+func ConvertTime(value query.Value, target OID) query.Value {
+	const midnight = " 00:00:00"
+	switch text := string(value.Bytes()); {
+	case target == Date:
+		return query.NewText(strings.TrimSuffix(text, midnight))
+	case len(text) == len(time.DateOnly):
+		return query.NewText(text + midnight)
+	default:
+		return value
+	}
+}

@@ -6,6 +6,8 @@ import "quorate/internal/pgwire/datatype"
 type variable struct {
 	oid    datatype.OID
 	parent *variable
+	// hasDateUse and hasTimestampUse record what the parameter is assigned to or compared with.
+	hasDateUse, hasTimestampUse bool
 }
 
 func (v *variable) findRoot() *variable {
@@ -64,7 +66,16 @@ func unifyTerms(left, right term) {
 	unifyScalars(left, right)
 }
 
+func (t term) recordUse(other term) {
+	if t.variable != nil && other.variable == nil {
+		t.variable.hasDateUse = t.variable.hasDateUse || other.oid == datatype.Date
+		t.variable.hasTimestampUse = t.variable.hasTimestampUse || other.oid == datatype.Timestamp || other.oid == datatype.Timestamptz
+	}
+}
+
 func unifyScalars(left, right term) {
+	left.recordUse(right)
+	right.recordUse(left)
 	switch {
 	case left.isUnresolved() && right.isUnresolved():
 		if leftRoot, rightRoot := left.variable.findRoot(), right.variable.findRoot(); leftRoot != rightRoot {

@@ -21,7 +21,8 @@ type Template struct {
 	textBytes int
 	// declared is the plan that consists of the declared parameter types.
 	declared Plan
-	// needsInference is set if declared lacks the type of a parameter or of a result expression.
+	// needsInference is set if declared lacks the type of a parameter or of a result expression,
+	// or has a date or timestamp, whose stored form depends on its column.
 	needsInference bool
 	lastPlan       atomic.Pointer[Plan]
 }
@@ -45,7 +46,8 @@ func NewTemplate(statement string, declaredTypes []datatype.OID) (*Template, err
 	}
 	template := &Template{Command: parsed, textBytes: len(statement)}
 	template.declared.Parameters = declaredTypes
-	template.needsInference = parsed.Kind == command.KindSQL && (parsed.HasExpressions || template.HasUntypedParameters())
+	template.needsInference = parsed.Kind == command.KindSQL &&
+		(parsed.HasExpressions || template.HasUntypedParameters() || slices.ContainsFunc(declaredTypes, datatype.OID.IsDateOrTimestamp))
 	return template, nil
 }
 
