@@ -114,6 +114,11 @@ func (c *connection) serveMessages() error {
 			if fatal := c.reportError(err); fatal != nil {
 				return fatal
 			}
+			if query.GetClass(err) == query.ClassUnavailable {
+				if fatal := c.checkMembership(); fatal != nil {
+					return fatal
+				}
+			}
 		}
 		if messageType == 'S' || messageType == 'Q' || messageType == 'F' {
 			c.endRequest()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"quorate/api"
 	"quorate/internal/engine"
 	"quorate/internal/query"
 	"quorate/internal/service"
@@ -40,6 +41,14 @@ type testNode struct {
 	conflictCount atomic.Int64
 
 	hasOutdatedUsers atomic.Bool
+	isRemoved        atomic.Bool
+}
+
+func (n *testNode) GetStatus() api.Status {
+	if n.isRemoved.Load() {
+		return api.Status{State: api.StateRemoved}
+	}
+	return api.Status{State: api.StateFollower}
 }
 
 func newTestNode(t testing.TB) *testNode {

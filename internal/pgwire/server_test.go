@@ -296,3 +296,16 @@ func TestShutdownCancelsRequestsWhenContextEnds(t *testing.T) {
 		t.Fatalf("Shutdown returned %v, expected context.Canceled", err)
 	}
 }
+
+func TestRemovedNodeEndsAndRefusesConnections(t *testing.T) {
+	node := newTestNode(t)
+	node.interceptCall = func(context.Context, string) error { return query.NewError(query.ClassUnavailable, "not a member") }
+	_, url := startServer(t, node, Options{})
+	client := connectClient(t, url)
+	node.isRemoved.Store(true)
+	requireCode(t, getConnectError(t, url), "57P03")
+	requireCode(t, getStatementError(t, client, "SELECT 1"), "57P03")
+	if !client.IsClosed() {
+		t.Error("the connection to a removed node is still open")
+	}
+}

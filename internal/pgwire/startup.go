@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"quorate/api"
 	"quorate/internal/pgwire/settings"
 	"quorate/internal/pgwire/sqlstate"
 	"quorate/internal/pgwire/wire"
@@ -38,6 +39,9 @@ func (c *connection) startSession() error {
 	if err := c.applyStartupParameters(parameters); err != nil {
 		return err
 	}
+	if err := c.checkMembership(); err != nil {
+		return err
+	}
 	if limit := c.server.options.MaxConnections; c.server.sessionCount.Add(1) > int64(limit) {
 		c.server.sessionCount.Add(-1)
 		return sqlstate.NewFatal(sqlstate.TooManyConnections, "the limit of %d connections is reached", limit)
@@ -49,6 +53,14 @@ func (c *connection) startSession() error {
 	c.output.appendParameterStatus("session_authorization", c.user)
 	c.output.appendMessage(&pgproto3.BackendKeyData{ProcessID: uint32(c.processID), SecretKey: c.secretKey[:]})
 	c.endRequest()
+	return nil
+}
+
+// checkMembership ends the connection to a node outside the cluster, so that a driver tries its next host.
+func (c *connection) checkMembership() error {
+	if state := c.server.node.GetStatus().State; state == api.StateRemoved || state == api.StateJoining {
+		return sqlstate.NewFatal(sqlstate.NotExecuted, "this node is in state %s and is not a member of the cluster: connect to another node", state)
+	}
 	return nil
 }
 
