@@ -74,16 +74,20 @@ func (e *exchange) decodeStatements(allowsSQLText bool) (err error) {
 		return err
 	}
 	e.request.Statements, err = e.decoder.decodeBody(e.body, allowsSQLText)
-	// The node refuses an unpaired BEGIN. The statements after it must not then commit one by one.
-	if !e.request.Atomic && len(e.request.Statements) > 1 {
-		e.request.Atomic = slices.ContainsFunc(e.request.Statements, isLoneBegin)
+	if err != nil || e.request.Atomic || len(e.request.Statements) < 2 {
+		return err
 	}
-	return err
+	// The statements after BEGIN or SAVEPOINT must not commit one by one.
+	e.request.Atomic = slices.ContainsFunc(e.request.Statements, opensTransaction)
+	if key := e.parameters.unknownKey; key != "" && !e.request.Atomic && containsWrite(e.request.Statements) {
+		return query.NewError(query.ClassInvalid, "unknown URL parameter %.100q; the flag that makes a request atomic is transaction", key)
+	}
+	return nil
 }
 
-func isLoneBegin(statement query.Statement) bool {
+func opensTransaction(statement query.Statement) bool {
 	scanner := sqltext.NewScanner(statement.SQL)
-	return scanner.Next().Is("BEGIN") && len(sqltext.Split(statement.SQL)) == 1
+	return scanner.Next().IsAny("BEGIN", "SAVEPOINT") && len(sqltext.Split(statement.SQL)) == 1
 }
 
 // isPlainText decides whether a body may be SQL text. curl's default content type does not

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"quorate/internal/query"
+	"quorate/internal/require"
 )
 
 const plainText = "Content-Type: text/plain"
@@ -50,6 +51,9 @@ func TestRequestReachesTheNodeInEveryForm(t *testing.T) {
 	server.sendRequest("POST /db/execute", "2\r\n[\"\r\n3\r\nG\"]\r\n0\r\n\r\n", "Transfer-Encoding: chunked").expectResponse(400, `"G|`)
 	server.sendRequest("POST /db/execute", "["+strings.Repeat(" ", 3<<20)+`"H"]`).expectResponse(400, `"H|`)
 	server.sendRequest("POST /db/execute", `["begin;", "A", "ROLLBACK"]`).expectResponse(400, "begin;|true|")
+	server.sendRequest("POST /db/execute", `["SAVEPOINT s", "A", "ROLLBACK TO s"]`).expectResponse(400, "SAVEPOINT s|true|")
+	server.sendRequest("POST /db/execute?transacton", `["A", "B"]`).expectResponse(400, "unknown URL parameter")
+	server.sendRequest("POST /db/execute?level=weak&wait", `["A", "B"]`).expectResponse(400, "A|false|")
 	server.sendRequest("POST /db/load", "-- Ports\rDELETE FROM ports\r", plainText).expectResponse(400, "CR alone")
 	server.sendRequest("POST /db/load", "", plainText).expectResponse(400, "no statements")
 	server.sendRequest("POST /db/execute?transaction=maybe", `["A"]`).expectResponse(400, "URL parameter transaction")
@@ -99,7 +103,7 @@ func TestWriteThatHasProducedResultsIsNeverReportedAsUnexecuted(t *testing.T) {
 func TestTruncatedBodyIsNotExecuted(t *testing.T) {
 	node := newFakeNode()
 	connection := startServer(t, node, Options{}).startRequest("POST /db/execute", strings.Repeat(" ", 20_000)+"DELETE FROM t", plainText, "Content-Length: 20030")
-	requireNoError(t, connection.CloseWrite())
+	require.NoError(t, connection.CloseWrite())
 	connection.readResponse().expectResponse(400, "incomplete")
 	if node.writeCount.Load() != 0 {
 		t.Fatal("the truncated statement reached the node")
@@ -119,7 +123,7 @@ func TestPipelinedResponsesOfEverySizeArriveInOrder(t *testing.T) {
 	connection := dialAddress(t, startServer(t, node, Options{}).address).writeText(requests)
 	for _, expected := range rowCounts {
 		var document struct{ Results []struct{ Values [][]string } }
-		requireNoError(t, json.Unmarshal([]byte(connection.readResponse().body), &document))
+		require.NoError(t, json.Unmarshal([]byte(connection.readResponse().body), &document))
 		if actual := len(document.Results[0].Values); actual != expected {
 			t.Fatalf("%d rows, expected %d", actual, expected)
 		}
@@ -146,7 +150,7 @@ func TestErrorAfterStreamedRowsIsInTheirEntry(t *testing.T) {
 			Error   string
 		}
 		response := server.sendRequest("GET /db/query?q="+sql, "")
-		requireNoError(t, json.Unmarshal([]byte(response.body), &document))
+		require.NoError(t, json.Unmarshal([]byte(response.body), &document))
 		if response.ContentLength != -1 || len(document.Results) != 1 || document.Results[0].Error != "UNIQUE" || document.Error != expectedTopLevel {
 			t.Errorf("%s error: content length %d, document %+v", sql, response.ContentLength, document)
 		}
@@ -157,7 +161,7 @@ func TestEndlessResultStreamsAndStopsWithItsClient(t *testing.T) {
 	node, ended := newEndlessNode()
 	connection := startServer(t, node, Options{}).startRequest("GET /db/query?q=A", "")
 	_, err := connection.reader.Discard(10 * chunkBytes)
-	requireNoError(t, errors.Join(err, connection.Close()))
+	require.NoError(t, errors.Join(err, connection.Close()))
 	if err := <-ended; !errors.Is(err, errResponseAborted) {
 		t.Fatalf("the read ended with %v, expected errResponseAborted", err)
 	}

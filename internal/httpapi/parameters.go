@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -10,8 +11,7 @@ import (
 	"quorate/internal/query"
 )
 
-// urlParameters are the flags and durations of a query string. Other parameters are ignored,
-// because rqlite clients send many that do not apply.
+// urlParameters are the flags and durations of a query string.
 type urlParameters struct {
 	transaction, queue, redirect                   bool
 	timings, pretty, associative, blobArray        bool
@@ -19,6 +19,8 @@ type urlParameters struct {
 	omitsErrorV1, omitsErrorV2                     bool
 	overwrite, compress, nonVoters, noLeader, sync bool
 	timeout, statementTimeout                      time.Duration
+	// unknownKey is a parameter that may be a misspelling of transaction, or "".
+	unknownKey string
 }
 
 func (p *urlParameters) parse(arguments *fasthttp.Args) error {
@@ -38,6 +40,8 @@ func (p *urlParameters) setParameter(key, value string) (expected string) {
 		return parseDuration(value, &p.timeout)
 	case "db_timeout":
 		return parseDuration(value, &p.statementTimeout)
+	case "q", "level", "freshness", "freshness_strict", "linearizable_timeout", "wait", "retries", "norwrandom", "norwtime", "noparse":
+		return "" // q is read with the body. rqlite clients send the others, which do not apply.
 	case "errors":
 		if p.omitsErrorV1, p.omitsErrorV2 = value == "v2", value == "v1"; p.omitsErrorV1 == p.omitsErrorV2 {
 			return "v1 or v2"
@@ -46,6 +50,7 @@ func (p *urlParameters) setParameter(key, value string) (expected string) {
 	}
 	flag := p.findFlag(key)
 	if flag == nil {
+		p.unknownKey = strings.Clone(key)
 		return ""
 	}
 	if value == "" {
