@@ -196,12 +196,12 @@ func TestStreamsAreNotRepeated(t *testing.T) {
 }
 
 func TestParameterEncoding(t *testing.T) {
-	instant := time.Date(2027, 3, 9, 8, 30, 0, 0, time.UTC)
+	instant := time.Date(2027, 3, 9, 9, 30, 0, 0, time.FixedZone("CET", 3600))
 	actual, err := encodeStatements([]Statement{
 		NewStatement("A", nil, true, int64(math.MaxInt64), 2.0, math.Inf(1), "\xff", []byte{}, []byte(nil), &instant),
 		{SQL: "B", NamedParameters: map[string]any{"id": uint8(7)}},
 	})
-	const expected = `[["A",null,true,9223372036854775807,2e+00,9e999,["text","/w=="],["blob",""],null,"2027-03-09T08:30:00Z"],["B",{"id":7}]]`
+	const expected = `[["A",null,true,9223372036854775807,2e+00,9e999,["text","/w=="],["blob",""],null,"2027-03-09 08:30:00"],["B",{"id":7}]]`
 	if err != nil || string(actual) != expected {
 		t.Fatalf("encoded %s with error %v, expected %s", actual, err, expected)
 	}

@@ -11,8 +11,8 @@ import (
 
 // Statement is SQL text with its parameter values.
 //
-// A value is nil, a bool, an integer, a float, a string, a []byte, a time.Time (stored as RFC 3339
-// text), a pointer to one of these, or a driver.Valuer.
+// A value is nil, a bool, an integer, a float, a string, a []byte, a time.Time (stored in UTC as
+// "2026-03-01 10:20:30.456"), a pointer to one of these, or a driver.Valuer.
 type Statement struct {
 	SQL        string
 	Parameters []any

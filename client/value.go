@@ -80,7 +80,7 @@ func encodeValue(parameter any) (any, error) {
 			return []any{textTag, []byte(value)}, nil
 		}
 	case time.Time:
-		return value.Format(time.RFC3339Nano), nil
+		return value.UTC().Format(time.DateTime + ".999999999"), nil // Sorts with CURRENT_TIMESTAMP.
 	}
 	return converted, nil
 }
