@@ -38,6 +38,9 @@ type Shell struct {
 	maxRequestBytes int
 	// transaction is nil outside BEGIN ... COMMIT.
 	transaction *queuedTransaction
+	// transactionPrefix holds a script's PRAGMA foreign_keys = OFF, which SQLite's dumps and migrations
+	// put before BEGIN. A node keeps the setting for one transaction, so each one repeats it.
+	transactionPrefix []inputItem
 }
 
 // errQuit ends the session successfully.

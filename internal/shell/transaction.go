@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"quorate/internal/sqltext"
 )
@@ -45,7 +46,7 @@ func (s *Shell) runStatement(ctx context.Context, statement inputItem) error {
 	case s.transaction == nil && (isBoundary || verb.IsAny("SAVEPOINT", "RELEASE", "ROLLBACK")):
 		return s.locateError(statement, fmt.Errorf("%s needs a transaction that BEGIN has opened", verb.Text))
 	case s.transaction == nil:
-		return s.sendStatements(ctx, statement)
+		return s.runOutsideTransaction(ctx, statement)
 	case isBoundary:
 		return s.endTransaction(ctx, !verb.Is("ROLLBACK"))
 	default:
@@ -55,11 +56,25 @@ func (s *Shell) runStatement(ctx context.Context, statement inputItem) error {
 	}
 }
 
+func (s *Shell) runOutsideTransaction(ctx context.Context, statement inputItem) error {
+	scanner := sqltext.NewScanner(statement.text)
+	if !s.isInteractive && scanner.Next().Is("PRAGMA") && scanner.Next().Is("foreign_keys") && scanner.Next().Is("=") {
+		if s.transactionPrefix = nil; !scanner.Next().IsAny("ON", "TRUE", "YES", "1") {
+			s.transactionPrefix = []inputItem{statement}
+		}
+		return nil
+	}
+	if sqltext.IsReadOnly(statement.text) {
+		return s.sendStatements(ctx, statement)
+	}
+	return s.sendStatements(ctx, append(slices.Clone(s.transactionPrefix), statement)...)
+}
+
 func (s *Shell) beginTransaction() error {
 	if s.transaction != nil {
 		return errors.New("cannot start a transaction within a transaction")
 	}
-	s.transaction = &queuedTransaction{}
+	s.transaction = &queuedTransaction{statements: slices.Clone(s.transactionPrefix)}
 	if s.isInteractive {
 		s.printMessage("Statements are queued. COMMIT runs them atomically and prints their results.")
 	}
