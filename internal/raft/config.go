@@ -35,7 +35,8 @@ type Config struct {
 	// and MaxTailBytes the durable entries kept in memory. Defaults: 1 MiB, 8 MiB and 32 MiB.
 	MaxAppendBytes, MaxInflightBytes, MaxTailBytes int
 	// A learner gets a snapshot instead of the log if it lacks more than SnapshotLag entries, or is
-	// empty and lacks more than EmptySnapshotLag. Defaults: 150,000 and 1,000.
+	// empty and lacks more than EmptySnapshotLag. A follower that applies too slowly skips entries
+	// only if more than SnapshotLag are unapplied. Defaults: 150,000 and 1,000.
 	SnapshotLag, EmptySnapshotLag Index
 }
 
@@ -78,6 +79,9 @@ func (c *Config) isStandalone() bool { return len(c.Join) == 0 }
 
 // lagLimit bounds both the lag of a caught-up peer and the silence of a responsive one.
 func (c *Config) lagLimit() time.Duration { return max(c.ElectionTimeout/2, 4*c.HeartbeatInterval) }
+
+// applyLagLimit is the lag at which a voter campaigns last and a majority of voters throttles writes.
+func (c *Config) applyLagLimit() time.Duration { return 4 * c.ElectionTimeout }
 
 // quorumTimeout is how long a leader continues without hearing from a quorum.
 func (c *Config) quorumTimeout() time.Duration { return c.ElectionTimeout * 3 / 2 }

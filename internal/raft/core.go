@@ -41,6 +41,8 @@ type Core struct {
 	log              entryLog
 	outbox           outbox
 	isDatabaseUsable bool
+	// checkpointIndex is the index of the snapshot that this process would send.
+	checkpointIndex Index
 
 	role role
 	// round only grows. It starts at a random value so that a late reply to an earlier run of the
@@ -64,6 +66,8 @@ type Core struct {
 	retainIndex Index
 	// settledAnswers are those of the last probe that outlasted its window since there was a leader.
 	settledAnswers []Answer
+	// disconnectedLeader is the last leader if its connection was reset and none has followed it.
+	disconnectedLeader membership.Incarnation
 	// foreignProcess is the last sender that belonged to another cluster.
 	foreignProcess *membership.Process
 }
@@ -158,6 +162,7 @@ func (c *Core) attributeToRow(message *Message) {
 func (c *Core) ReportDisconnect(process *membership.Process) {
 	if leader := c.following.leader; leader != nil && leader.Incarnation() == process.Incarnation() {
 		c.abandonLeader()
+		c.disconnectedLeader = process.Incarnation()
 	}
 	if peer := c.leadership.findPeer(process.Incarnation()); peer != nil && peer != c.leadership.self {
 		peer.disconnectedAt = c.now

@@ -15,6 +15,8 @@ type following struct {
 	// verified is the last index at which the log is known to equal the leader's.
 	verified             Index
 	isAcknowledgementDue bool
+	// applyTrend compares the applied index with the leader's commit index.
+	applyTrend trendTracker
 
 	// The remaining fields come from the newest heartbeat.
 	round               Round
@@ -31,7 +33,7 @@ func (c *Core) handleLeaderMessage(message *Message) {
 	}
 	if c.following.leader == nil {
 		c.becomeFollower()
-		c.following.leader, c.settledAnswers = message.From, nil
+		c.following.leader, c.settledAnswers, c.disconnectedLeader = message.From, nil, membership.Incarnation{}
 	}
 	if message.IsClusterCommitted {
 		c.adoptClusterID(message.ClusterID)
@@ -79,6 +81,7 @@ func (c *Core) handleHeartbeat(message *Message) {
 		state.round, state.sentAt, state.isLeaderEstablished = message.Round, message.SentAt, message.IsEstablished
 		state.snapshotNeed = SnapshotNeed{MinIndex: message.SnapshotIndex, Sources: message.Addresses}
 		c.standing, c.retainIndex = message.Standing, message.Retain
+		state.applyTrend.observeProgress(c.now, c.log.applied, message.Commit)
 	}
 }
 
@@ -95,12 +98,13 @@ func (c *Core) flushAcknowledgement() {
 	c.sendTo(state.leader, Message{
 		Kind: MessageAcknowledge, Round: state.round, SentAt: state.sentAt, Commit: c.log.commit,
 		Received: state.verified, Match: match, Applied: c.log.applied,
-		CannotLead: !c.isDatabaseUsable,
+		SnapshotIndex: c.checkpointIndex, CannotLead: !c.isDatabaseUsable,
 	})
 }
 
 // abandonLeader stops waiting for a silent or disconnected leader. The voters then probe one after
-// another in the order of their rows, so that they do not split the vote.
+// another in the order of their rows, so that they do not split the vote. One that would have
+// to apply a long backlog before it could serve probes after all the others.
 func (c *Core) abandonLeader() {
 	leader, rank := c.following.leader, 1
 	for _, member := range c.log.latestView().Members {
@@ -111,6 +115,9 @@ func (c *Core) abandonLeader() {
 			break
 		}
 		rank++
+	}
+	if c.lag.computeLag(c.now) > c.config.applyLagLimit() {
+		rank += c.log.latestView().Members.CountSlots()
 	}
 	c.becomeFollower()
 	c.addContact(leader.Addresses.Peer, false)

@@ -32,22 +32,32 @@ func (t *lagTracker) isWithin(now, limit time.Duration) bool {
 	return t.hasCompletedRound && t.computeLag(now) <= limit
 }
 
-// trendWindow is the period over which a learner must gain on the leader.
-const trendWindow = 5 * time.Second
-
-// trendTracker detects a learner that makes progress, but no faster than the log grows.
-type trendTracker struct {
-	sampledAt       time.Duration
-	reached, gap    Index
-	isFallingBehind bool
+// isOverdue reports whether the process still lacks an index that the leader had more than limit ago.
+func (t *lagTracker) isOverdue(now, limit time.Duration) bool {
+	return t.startedAt != 0 && now-t.startedAt > limit
 }
 
-// observeProgress samples once per trendWindow. isFallingBehind stays set while the learner advances.
+// trendWindow is the period over which a process must gain on the leader.
+const trendWindow = 5 * time.Second
+
+// trendTracker detects a process that makes progress, but no faster than the log grows.
+type trendTracker struct {
+	sampledAt    time.Duration
+	reached, gap Index
+	// isGapGrowing describes the last window. isFallingBehind stays set while the process advances.
+	isGapGrowing, isFallingBehind bool
+}
+
+// observeProgress samples once per trendWindow.
 func (t *trendTracker) observeProgress(now time.Duration, reached, leaderIndex Index) {
 	if now-t.sampledAt < trendWindow {
 		return
 	}
 	gap := leaderIndex - min(reached, leaderIndex)
 	isAdvancing := t.sampledAt != 0 && reached > t.reached
-	*t = trendTracker{sampledAt: now, reached: reached, gap: gap, isFallingBehind: isAdvancing && (t.isFallingBehind || gap >= t.gap)}
+	isGapGrowing := isAdvancing && gap >= t.gap
+	*t = trendTracker{
+		sampledAt: now, reached: reached, gap: gap,
+		isGapGrowing: isGapGrowing, isFallingBehind: isGapGrowing || isAdvancing && t.isFallingBehind,
+	}
 }

@@ -33,7 +33,7 @@ func (l *leadership) findPeer(incarnation membership.Incarnation) *progress {
 }
 
 func (c *Core) becomeLeader() {
-	answers := c.campaign.answers
+	answers, hasPredecessorAnswered := c.campaign.answers, c.campaign.findAnswer(c.disconnectedLeader) != nil
 	c.role, c.campaign, c.standing, c.settledAnswers = roleLeader, campaign{}, StandingMember, nil
 	c.leadership = leadership{termStart: c.log.last.Index + 1}
 	for _, answer := range answers {
@@ -52,6 +52,10 @@ func (c *Core) becomeLeader() {
 	for _, peer := range c.leadership.peers {
 		peer.enterMode(modeStream, c.leadership.termStart)
 	}
+	if predecessor := c.leadership.findPeer(c.disconnectedLeader); predecessor != nil && !hasPredecessorAnswered {
+		predecessor.disconnectedAt = c.now
+	}
+	c.disconnectedLeader = membership.Incarnation{}
 }
 
 func (c *Core) trackPeer(process *membership.Process) *progress {

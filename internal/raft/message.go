@@ -77,7 +77,8 @@ type Message struct {
 	Commit         Index
 	// Retain, in a heartbeat, is the index after which some member still needs the log.
 	Retain Index
-	// SnapshotIndex, in a heartbeat, asks the recipient to install a snapshot at or after it.
+	// SnapshotIndex, in a heartbeat, asks the recipient to install a snapshot at or after it. In an
+	// acknowledgement it is the index of the sender's checkpoint.
 	SnapshotIndex Index
 	// Received, Match and Applied say how much of the leader's log the sender has in memory, on
 	// disk and in its database.

@@ -36,6 +36,7 @@ type progress struct {
 	answeredAt, disconnectedAt time.Duration
 	round                      Round
 	isDatabaseUnusable         bool
+	checkpointIndex            Index
 
 	mode replicationMode
 	// Invariant: match < next.

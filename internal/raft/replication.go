@@ -14,7 +14,7 @@ func (c *Core) handleFollowerMessage(message *Message) {
 
 func (c *Core) handleAcknowledgement(peer *progress, message *Message) {
 	if message.Round >= peer.round {
-		peer.applied, peer.isDatabaseUnusable = message.Applied, message.CannotLead
+		peer.applied, peer.checkpointIndex, peer.isDatabaseUnusable = message.Applied, message.SnapshotIndex, message.CannotLead
 	}
 	if message.Round > peer.round {
 		peer.process, peer.round = message.From, message.Round

@@ -1,11 +1,18 @@
 package raft
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"quorate/internal/membership"
 )
+
+// maxApplyLag is the lag at which a follower that is not gaining skips entries. It exceeds the usual
+// age of a checkpoint plus the duration of a transfer, below which a snapshot would increase the lag.
+const maxApplyLag = 30 * time.Second
 
 var (
 	// ErrSnapshotTooOld is wrapped when the log no longer holds the entries that follow a snapshot.
@@ -22,15 +29,21 @@ type SnapshotNeed struct {
 	Sources []string
 }
 
-// SnapshotNeed returns the snapshot that the leader requests or an unusable database requires.
+// SnapshotNeed returns the snapshot that the leader requests, or that an unusable or slow database requires.
 func (c *Core) SnapshotNeed() (SnapshotNeed, bool) {
 	if need := c.following.snapshotNeed; need.MinIndex > c.log.commit {
 		return need, true
 	}
-	if c.isDatabaseUsable {
-		return SnapshotNeed{}, false
+	need, leader := SnapshotNeed{}, c.following.leader
+	switch {
+	case !c.isDatabaseUsable:
+		need.MinIndex = max(c.log.base.Index, 1)
+	case c.isApplyTooSlow():
+		// A periodic checkpoint usually covers half of the backlog, so the source need not force one.
+		need.MinIndex = c.log.commit - (c.log.commit-c.log.applied)/2
+	default:
+		return need, false
 	}
-	need, leader := SnapshotNeed{MinIndex: max(c.log.base.Index, 1)}, c.following.leader
 	for _, member := range c.log.latestView().Members {
 		if member.Role == membership.RoleVoter && member.NodeID != c.self.NodeID && (leader == nil || member.NodeID != leader.NodeID) {
 			need.Sources = append(need.Sources, member.Addresses.Peer)
@@ -42,9 +55,17 @@ func (c *Core) SnapshotNeed() (SnapshotNeed, bool) {
 	return need, true
 }
 
+// isApplyTooSlow reports whether a follower's backlog of committed entries is long, old and growing.
+func (c *Core) isApplyTooSlow() bool {
+	return c.following.applyTrend.isGapGrowing && c.log.applied+c.config.SnapshotLag < c.log.commit && c.lag.isOverdue(c.now, maxApplyLag)
+}
+
+// listSnapshotSources puts the newest checkpoint first, because it leaves the fewest entries to replay.
 func (c *Core) listSnapshotSources(minIndex Index) []string {
+	followers := slices.Clone(c.leadership.peers[1:])
+	slices.SortStableFunc(followers, func(a, b *progress) int { return cmp.Compare(b.checkpointIndex, a.checkpointIndex) })
 	var sources []string
-	for _, peer := range c.leadership.peers[1:] {
+	for _, peer := range followers {
 		if peer.isReplicated && peer.applied >= minIndex && c.isCaughtUp(peer) {
 			sources = append(sources, peer.process.Addresses.Peer)
 		}
@@ -97,7 +118,8 @@ func (c *Core) InstallSnapshot(base Base) error {
 	}
 	c.adoptClusterID(view.ClusterID)
 	c.commitThrough(base.Index)
-	c.log.delivered, c.log.applied = base.Index, base.Index
+	c.log.delivered, c.log.applied, c.checkpointIndex = base.Index, base.Index, base.Index
+	c.following.applyTrend = trendTracker{}
 	c.following.isAcknowledgementDue = c.following.leader != nil
 	return nil
 }

@@ -23,7 +23,8 @@ type State struct {
 	// IsReady says that the process is a committed, caught-up voter in contact with an established
 	// leader, so that another node can be wiped.
 	IsReady bool
-	// ShouldThrottle says that a learner with a slot cannot gain on the log at the current write rate.
+	// ShouldThrottle says that a learner with a slot cannot gain on the log at the current write rate,
+	// or that a majority of the voters applies it too late.
 	ShouldThrottle bool
 	Standing       Standing
 	// TermCommitIndex is the first index of the leader's term once it has committed, and else 0.
@@ -66,8 +67,18 @@ func (c *Core) findLeader() *membership.Process {
 	return c.following.leader
 }
 
+func (c *Core) isMajorityLagging() bool {
+	laggingCount := 0
+	for _, peer := range c.leadership.peers {
+		if peer.isVoter && peer.lag.isOverdue(c.now, c.config.applyLagLimit()) && c.isResponsive(peer) {
+			laggingCount++
+		}
+	}
+	return laggingCount > 0 && laggingCount >= c.log.latestView().Members.QuorumSize()
+}
+
 func (c *Core) shouldThrottle() bool {
-	return slices.ContainsFunc(c.leadership.peers, func(peer *progress) bool {
+	return c.isMajorityLagging() || slices.ContainsFunc(c.leadership.peers, func(peer *progress) bool {
 		return peer.trend.isFallingBehind && peer.isReplicated && c.log.latestView().HasSlot(peer.process.NodeID)
 	})
 }

@@ -36,6 +36,9 @@ func (c *Core) ReportApplied(index Index) {
 	}
 }
 
+// ReportCheckpoint tells c the index of the newest durable checkpoint of the database.
+func (c *Core) ReportCheckpoint(index Index) { c.checkpointIndex = index }
+
 // SetDatabaseUsable records whether the database can apply entries and serve. While it cannot, the
 // process still stores entries and votes, but it neither leads nor campaigns, and it needs a snapshot.
 func (c *Core) SetDatabaseUsable(isUsable bool) {

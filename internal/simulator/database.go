@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -46,7 +47,7 @@ func (p *process) takeCommitted() {
 			cluster.checker.checkCommittedEntry(p, entry)
 		}
 		if len(p.unapplied) == 0 {
-			cluster.scheduleEvent(cluster.drawDuration(cluster.applyDelay), p, p.applyEntries)
+			cluster.scheduleEvent(p.host.entryApplyDelay+cluster.drawDuration(cluster.applyDelay), p, p.applyEntries)
 		}
 		p.unapplied = append(p.unapplied, entries...)
 	}
@@ -56,17 +57,22 @@ func (p *process) applyEntries() {
 	if len(p.unapplied) == 0 {
 		return
 	}
-	for _, entry := range p.unapplied {
+	cluster, entryCount := p.host.cluster, len(p.unapplied)
+	if p.host.entryApplyDelay > 0 && entryCount > 1 {
+		entryCount = 1
+		cluster.scheduleEvent(p.host.entryApplyDelay, p, p.applyEntries)
+	}
+	for _, entry := range p.unapplied[:entryCount] {
 		p.database.applyEntry(entry)
 	}
-	p.unapplied = p.unapplied[:0]
-	cluster := p.host.cluster
+	p.unapplied = slices.Delete(p.unapplied, 0, entryCount)
 	cluster.checker.checkDatabase(p)
 	p.replica.ReportApplied(p.database.base.Index)
 	if !cluster.drawChance(cluster.checkpointRate) {
 		return
 	}
 	p.host.volume.checkpoint = p.database
+	p.replica.ReportCheckpoint(p.database.base.Index)
 	p.replica.Compact(p.database.base.Index, cluster.drawChance(cluster.forcedCompactionRate))
 	if _, err := p.store.Maintain(); err != nil && !errors.Is(err, errInjected) {
 		cluster.reportViolation(ViolationInternalError, "maintain the log of %s: %v", p.host, err)

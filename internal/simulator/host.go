@@ -3,6 +3,7 @@ package simulator
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"quorate/internal/filesystem/memoryfs"
 	"quorate/internal/membership"
@@ -38,6 +39,8 @@ type host struct {
 	volume           volume
 	tmpfs            *memoryfs.FileSystem
 	process          *process
+	// entryApplyDelay, if it is not 0, is the time that the database takes for each entry.
+	entryApplyDelay time.Duration
 
 	// isDamaged and ownIncarnations, those started since the last loss, track the fault budget.
 	isDamaged       bool

@@ -59,6 +59,7 @@ func (m *Machine) compactLog() {
 	forcedIndex := min(checkpointIndex, m.options.Log.FindCompactionIndex(m.options.MaxLogBytes))
 	desiredIndex := min(checkpointIndex, m.options.Log.FindCompactionIndex(retainedLogBytes))
 	m.replicator.Update(func(core *replica.Replica) {
+		core.ReportCheckpoint(checkpointIndex)
 		core.Compact(forcedIndex, true)
 		core.Compact(desiredIndex, false)
 	})
