@@ -5,9 +5,9 @@ import (
 	"errors"
 	"slices"
 
+	"quorate/internal/codec"
 	"quorate/internal/pgwire/plan"
 	"quorate/internal/pgwire/sqlstate"
-	"quorate/internal/pgwire/wire"
 	"quorate/internal/query"
 )
 
@@ -127,7 +127,7 @@ func (b *batch) sendRequest() (err error) {
 		}
 		return err
 	}
-	b.request.IdempotencyKey = wire.AliasString(c.transaction.idempotencyKey)
+	b.request.IdempotencyKey = codec.AliasString(c.transaction.idempotencyKey)
 	_, err = c.server.node.Execute(c.ctx, &b.request, b)
 	return err
 }

@@ -3,6 +3,7 @@ package pgwire
 import (
 	"strings"
 
+	"quorate/internal/codec"
 	"quorate/internal/pgwire/command"
 	"quorate/internal/pgwire/datatype"
 	"quorate/internal/pgwire/settings"
@@ -78,7 +79,7 @@ func (c *connection) executeCalls(run *execution) (err error) {
 }
 
 func (c *connection) callFunction(function command.Function, arguments *[3]query.Value) (query.Value, error) {
-	settingName := strings.ToLower(wire.AliasString(arguments[0].Bytes()))
+	settingName := strings.ToLower(codec.AliasString(arguments[0].Bytes()))
 	switch function {
 	case command.FunctionSetConfig:
 		return c.callSetConfig(settingName, arguments[1], arguments[2].Integer() != 0)
@@ -108,7 +109,7 @@ func (c *connection) callSetConfig(name string, value query.Value, isLocal bool)
 	if value.Kind() == query.KindNull && name != "" {
 		err = c.resetSetting(name, isLocal)
 	} else {
-		err = c.changeSetting(name, wire.AliasString(value.Bytes()), isLocal)
+		err = c.changeSetting(name, codec.AliasString(value.Bytes()), isLocal)
 	}
 	if err != nil || name == idempotencyKeySetting {
 		return value, err

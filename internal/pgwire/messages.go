@@ -5,6 +5,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"quorate/internal/codec"
 	"quorate/internal/pgwire/command"
 	"quorate/internal/pgwire/datatype"
 	"quorate/internal/pgwire/plan"
@@ -107,7 +108,7 @@ func (c *connection) handleBind(body []byte) error {
 // parseTarget parses the body of a Describe or Close message.
 func parseTarget(body []byte, messageName string) (isPortal bool, name string, err error) {
 	fields := wire.NewFields(body)
-	kind, name := wire.AliasString(fields.ReadBytes(1)), fields.ReadString()
+	kind, name := codec.AliasString(fields.ReadBytes(1)), fields.ReadString()
 	if kind != "P" && kind != "S" {
 		return false, "", sqlstate.NewError(sqlstate.ProtocolViolation, "invalid %s message subtype %q", messageName, kind)
 	}

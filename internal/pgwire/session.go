@@ -1,6 +1,7 @@
 package pgwire
 
 import (
+	"quorate/internal/codec"
 	"quorate/internal/pgwire/command"
 	"quorate/internal/pgwire/sqlstate"
 	"quorate/internal/pgwire/wire"
@@ -70,7 +71,7 @@ func (c *connection) endBlock(kind command.Kind) (tag string, err error) {
 // getSetting returns a string that is valid until the setting changes.
 func (c *connection) getSetting(name string) (string, error) {
 	if name == idempotencyKeySetting {
-		return wire.AliasString(c.transaction.idempotencyKey), nil
+		return codec.AliasString(c.transaction.idempotencyKey), nil
 	}
 	return c.settings.GetValue(name)
 }

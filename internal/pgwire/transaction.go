@@ -3,6 +3,7 @@ package pgwire
 import (
 	"cmp"
 
+	"quorate/internal/codec"
 	"quorate/internal/pgwire/command"
 	"quorate/internal/pgwire/sqlstate"
 	"quorate/internal/pgwire/wire"
@@ -87,7 +88,7 @@ func (c *connection) commitTransaction() error {
 	if interactive := c.transaction.interactive; interactive != nil {
 		c.closeAllPortals()
 		if err = c.authorizeUser(c.transaction.hasWrite); err == nil {
-			err = interactive.Commit(c.ctx, wire.AliasString(c.transaction.idempotencyKey))
+			err = interactive.Commit(c.ctx, codec.AliasString(c.transaction.idempotencyKey))
 		}
 		if err == nil {
 			c.transaction.conflictCount = 0

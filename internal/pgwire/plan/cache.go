@@ -4,6 +4,7 @@ import (
 	"strings"
 	"sync"
 
+	"quorate/internal/codec"
 	"quorate/internal/pgwire/datatype"
 	"quorate/internal/pgwire/wire"
 )
@@ -50,7 +51,7 @@ type Cache struct {
 // GetTemplate returns the template for the fields that follow the statement name in a Parse
 // message. It does not retain definition.
 func (c *Cache) GetTemplate(definition []byte) (*Template, error) {
-	key := wire.AliasString(definition)
+	key := codec.AliasString(definition)
 	if template := c.templates.getEntry(key); template != nil {
 		return template, nil
 	}

@@ -3,8 +3,8 @@ package wire
 import (
 	"bytes"
 	"encoding/binary"
-	"unsafe"
 
+	"quorate/internal/codec"
 	"quorate/internal/pgwire/sqlstate"
 )
 
@@ -17,9 +17,6 @@ type Fields struct {
 
 // NewFields returns a Fields at the start of body.
 func NewFields(body []byte) Fields { return Fields{rest: body} }
-
-// AliasString returns a string that shares the memory of data and is valid while data is unchanged.
-func AliasString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
 
 // Rest returns the unread bytes.
 func (f *Fields) Rest() []byte { return f.rest }
@@ -39,7 +36,7 @@ func (f *Fields) ReadBytes(length int) []byte {
 func (f *Fields) ReadString() string {
 	text := f.ReadBytes(bytes.IndexByte(f.rest, 0))
 	f.ReadBytes(1)
-	return AliasString(text)
+	return codec.AliasString(text)
 }
 
 // ReadCount reads an unsigned 16-bit integer.
