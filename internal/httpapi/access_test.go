@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"quorate/api"
+	"quorate/internal/require"
 	"quorate/internal/security"
 	"quorate/internal/service"
 )
@@ -13,7 +14,7 @@ import (
 // newSecuredNode has one user per role, named after it.
 func newSecuredNode(t *testing.T) *fakeNode {
 	verifier, err := security.NewVerifier("correct:password")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	node := newFakeNode()
 	node.credentials = map[string]service.Credential{}
 	for _, role := range []api.Role{api.RoleRead, api.RoleWrite, api.RoleAdmin} {

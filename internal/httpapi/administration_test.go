@@ -9,6 +9,7 @@ import (
 	"testing/iotest"
 
 	"quorate/internal/query"
+	"quorate/internal/require"
 )
 
 func TestDiscoveryDocuments(t *testing.T) {
@@ -44,8 +45,8 @@ func TestBackupIsWholeOrVisiblyBroken(t *testing.T) {
 	}
 	fetchBackup("", strings.NewReader(image)).expectResponse(200, image)
 	decompressor, err := gzip.NewReader(strings.NewReader(fetchBackup("compress", strings.NewReader(image)).body))
-	requireNoError(t, err)
-	requireNoError(t, iotest.TestReader(decompressor, []byte(image)))
+	require.NoError(t, err)
+	require.NoError(t, iotest.TestReader(decompressor, []byte(image)))
 
 	failure := iotest.ErrReader(errors.New("source lost"))
 	fetchBackup("", failure).expectResponse(503, "source lost")
@@ -69,6 +70,6 @@ func TestLoadRestoresFilesAndDumpsAndExecutesOtherScripts(t *testing.T) {
 	server.sendRequest("POST /db/load", "PRAGMA foreign_keys=OFF; BEGIN;", plainText).expectResponse(400, "restore PRAGMA false")
 	server.sendRequest("POST /db/load", "SQLite format 3\x00").expectResponse(400, "restore SQLite false")
 	truncated := server.startRequest("POST /db/load", strings.Repeat(" ", 20_000), "Content-Length: 30000")
-	requireNoError(t, truncated.CloseWrite())
+	require.NoError(t, truncated.CloseWrite())
 	truncated.readResponse().expectResponse(400, "incomplete")
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"quorate/internal/query"
+	"quorate/internal/require"
 )
 
 const shipmentBody = `[["SELECT id, customer_id, status, origin, destination, weight_grams, updated_at, details FROM shipments WHERE id = ?",483920]]`
@@ -76,7 +77,7 @@ func measureRoundTrips(b *testing.B, address string) {
 	var clients sync.WaitGroup
 	var before, after syscall.Rusage
 	b.ReportAllocs()
-	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &before))
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &before))
 	for range 64 {
 		connection, buffer := dialAddress(b, address), make([]byte, 4096)
 		clients.Go(func() {
@@ -90,7 +91,7 @@ func measureRoundTrips(b *testing.B, address string) {
 		})
 	}
 	clients.Wait()
-	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &after))
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &after))
 	b.ReportMetric(float64(after.Utime.Nano()-before.Utime.Nano())/float64(b.N), "user-ns/op")
 	b.ReportMetric(float64(after.Utime.Nano()+after.Stime.Nano()-before.Utime.Nano()-before.Stime.Nano())/float64(b.N), "cpu-ns/op")
 }

@@ -13,6 +13,7 @@ import (
 	"unicode/utf8"
 
 	"quorate/internal/query"
+	"quorate/internal/require"
 )
 
 func describeValue(value query.Value) string {
@@ -59,7 +60,7 @@ var invalidBodies = map[string]string{
 func TestParametersKeepTheirStorageClassAndContent(t *testing.T) {
 	for text, expected := range parameterCases {
 		statements, err := new(requestDecoder).decodeBody([]byte(byteOrderMark+`[["SELECT ?",`+text+"]]\r\n"), false)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if actual := statements[0].Parameters[0]; describeValue(actual) != describeValue(expected) {
 			t.Errorf("%s decoded as %s, expected %s", text, describeValue(actual), describeValue(expected))
 		}

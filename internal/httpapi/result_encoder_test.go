@@ -12,6 +12,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"quorate/internal/query"
+	"quorate/internal/require"
 )
 
 var sampleError = &query.Error{Class: query.ClassSQL, SQLiteCode: 2067, Message: "UNIQUE"}
@@ -22,7 +23,7 @@ func parseParameters(t *testing.T, queryString string) *urlParameters {
 	var arguments fasthttp.Args
 	var parameters urlParameters
 	arguments.Parse(queryString)
-	requireNoError(t, parameters.parse(&arguments))
+	require.NoError(t, parameters.parse(&arguments))
 	return &parameters
 }
 
@@ -86,7 +87,7 @@ func TestResponseShapes(t *testing.T) {
 	} {
 		var encoder resultEncoder
 		encoder.beginResponse(parseParameters(t, testCase.queryString))
-		requireNoError(t, replayResults(testCase.results...)(t.Context(), nil, &encoder))
+		require.NoError(t, replayResults(testCase.results...)(t.Context(), nil, &encoder))
 		encoder.endResponse(42, nil)
 		if expected := `{"results":` + testCase.expected + `}`; string(encoder.buffer) != expected {
 			t.Errorf("?%s: %s, expected %s", testCase.queryString, encoder.buffer, expected)
@@ -107,13 +108,13 @@ func FuzzEncoderAgreesWithEncodingJSON(f *testing.F) {
 		parseTimestamp(text)
 		document := append(appendString([]byte(`{"empty":[],"texts":[`), text), "]}"...)
 		var decoded map[string][]string
-		requireNoError(t, json.Unmarshal(document, &decoded))
+		require.NoError(t, json.Unmarshal(document, &decoded))
 		if utf8.ValidString(text) && decoded["texts"][0] != text {
 			t.Fatalf("%q was encoded as %s", text, document)
 		}
 		var expected bytes.Buffer
 		var formatter indenter
-		requireNoError(t, json.Indent(&expected, document, "", indentation))
+		require.NoError(t, json.Indent(&expected, document, "", indentation))
 		cutIndex %= uint(len(document))
 		actual := formatter.appendIndented(formatter.appendIndented(nil, document[:cutIndex]), document[cutIndex:])
 		if strings.TrimSuffix(string(actual), "\n") != expected.String() {

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"quorate/internal/query"
+	"quorate/internal/require"
 )
 
 func (c *testConnection) expectClosure() {
@@ -63,7 +64,7 @@ func TestConnectionBeyondTheLimitIsRefused(t *testing.T) {
 	first.readResponse().expectResponse(200, "live")
 	server.sendRequest("POST /db/execute", `["A"]`).expectResponse(503, "limit of 1 HTTP connections")
 	first.Close()
-	waitUntil(t, "a new connection is served", func() bool { return server.sendRequest("GET /livez", "").StatusCode == 200 })
+	require.WaitUntil(t, testTimeout, "a new connection is served", func() bool { return server.sendRequest("GET /livez", "").StatusCode == 200 })
 }
 
 func TestStalledConnectionsAreClosed(t *testing.T) {
@@ -72,8 +73,8 @@ func TestStalledConnectionsAreClosed(t *testing.T) {
 	idle := server.startRequest("GET /livez", "")
 	idle.readResponse()
 	_, err := server.startRequest("GET /db/query?q=A", "").reader.ReadByte()
-	requireNoError(t, err)
-	waitUntil(t, "the unread response is aborted", func() bool {
+	require.NoError(t, err)
+	require.WaitUntil(t, testTimeout, "the unread response is aborted", func() bool {
 		server.connections.sweep(readTimeout)
 		return len(ended) > 0
 	})
@@ -85,7 +86,7 @@ func TestRequestIsCanceledWhenItsClientDisconnects(t *testing.T) {
 	node, _, canceled := newBlockingNode()
 	server := startServer(t, node, Options{})
 	connection := server.startRequest("GET /db/query?q=A", "")
-	waitUntil(t, "the read runs", func() bool { return node.readCount.Load() == 1 })
+	require.WaitUntil(t, testTimeout, "the read runs", func() bool { return node.readCount.Load() == 1 })
 	for range 3 {
 		server.connections.sweep(readTimeout)
 	}
@@ -94,7 +95,7 @@ func TestRequestIsCanceledWhenItsClientDisconnects(t *testing.T) {
 		t.Fatal("a long request of a connected client was canceled")
 	}
 	connection.Close()
-	waitUntil(t, "the read is canceled", func() bool { return len(canceled) > 0 })
+	require.WaitUntil(t, testTimeout, "the read is canceled", func() bool { return len(canceled) > 0 })
 }
 
 func TestShutdownClosesIdleConnectionsAndFinishesRequests(t *testing.T) {
@@ -102,12 +103,12 @@ func TestShutdownClosesIdleConnectionsAndFinishesRequests(t *testing.T) {
 	server := startServer(t, node, Options{})
 	unused, idle, busy := dialAddress(t, server.address), server.startRequest("GET /livez", ""), server.startRequest("POST /db/execute", `["A"]`)
 	idle.readResponse()
-	waitUntil(t, "the write runs", func() bool { return node.writeCount.Load() == 1 })
+	require.WaitUntil(t, testTimeout, "the write runs", func() bool { return node.writeCount.Load() == 1 })
 	stopped := make(chan error)
 	go func() { stopped <- server.Shutdown(t.Context()) }()
 	unused.expectClosure()
 	idle.expectClosure()
 	close(release)
 	busy.readResponse().expectResponse(200, `"rows_affected":1`)
-	requireNoError(t, <-stopped)
+	require.NoError(t, <-stopped)
 }

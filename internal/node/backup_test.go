@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"quorate/internal/query"
+	"quorate/internal/require"
 )
 
 func TestBackupAndRestoreThroughFollowers(t *testing.T) {
@@ -15,17 +16,17 @@ func TestBackupAndRestoreThroughFollowers(t *testing.T) {
 	leader, followers := cluster.waitUntilReady()
 	leader.executeSQL("INSERT INTO items VALUES (1, zeroblob(1500000)), (2, 'second')")
 	backup, size, err := followers[0].OpenBackup(t.Context())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	leader.executeSQL("DELETE FROM items")
 	image, err := io.ReadAll(backup)
-	requireNoError(t, backup.Close())
+	require.NoError(t, backup.Close())
 	if err != nil || int64(len(image)) != size {
 		t.Fatalf("read %d bytes with error %v, expected %d", len(image), err, size)
 	}
 
 	requireClass(t, followers[1].Restore(t.Context(), bytes.NewReader(image), false), query.ClassInvalid)
 	leader.expectItemCount(0)
-	requireNoError(t, followers[1].Restore(t.Context(), bytes.NewReader(image), true))
+	require.NoError(t, followers[1].Restore(t.Context(), bytes.NewReader(image), true))
 	leader.expectItemCount(2)
 	cluster.expectConsistency()
 }

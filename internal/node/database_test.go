@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"quorate/internal/query"
+	"quorate/internal/require"
 	"quorate/internal/service"
 )
 
@@ -51,7 +52,7 @@ func TestForwardedWritesRunExactlyOnceAcrossLeaderChanges(t *testing.T) {
 	}
 	for _, changeLeader := range []func(){nextLeader.takeLeadership, nextLeader.stop, stopWriters} {
 		targetCount := acknowledgedCount.Load() + 50
-		waitUntil(t, "writes succeed", func() bool { return acknowledgedCount.Load() >= targetCount })
+		require.WaitUntil(t, testTimeout, "writes succeed", func() bool { return acknowledgedCount.Load() >= targetCount })
 		changeLeader()
 	}
 	writers.Wait()
@@ -80,7 +81,7 @@ func TestRepeatedKeyWithoutRetainedResultsIsProposedABoundedNumberOfTimes(t *tes
 	request := newRequest("INSERT INTO items DEFAULT VALUES RETURNING zeroblob(2000000)")
 	request.IdempotencyKey = "key"
 	firstIndex, err := n.Execute(t.Context(), request, &query.Collector{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = n.Execute(t.Context(), request, &query.Collector{})
 	requireClass(t, err, query.ClassOutcomeUnknown)
 	if entryCount := n.GetStatus().LastLogIndex - firstIndex; entryCount > maxUnknownOutcomeCount {
@@ -99,12 +100,12 @@ func TestResultWriterErrorIsReturnedAndKeepsTheTransactionOpen(t *testing.T) {
 		t.Errorf("Query error = %v, expected %v", err, io.ErrClosedPipe)
 	}
 	opened, err := n.Begin(ctx, service.TransactionOptions{})
-	requireNoError(t, err)
-	requireNoError(t, opened.Run(ctx, &query.Statement{SQL: "INSERT INTO items DEFAULT VALUES"}, &query.Collector{}))
+	require.NoError(t, err)
+	require.NoError(t, opened.Run(ctx, &query.Statement{SQL: "INSERT INTO items DEFAULT VALUES"}, &query.Collector{}))
 	if err := opened.Run(ctx, &query.Statement{SQL: "SELECT 1"}, &failingWriter{}); !errors.Is(err, io.ErrClosedPipe) {
 		t.Errorf("Run error = %v, expected %v", err, io.ErrClosedPipe)
 	}
-	requireNoError(t, opened.Commit(ctx, ""))
+	require.NoError(t, opened.Commit(ctx, ""))
 	n.expectItemCount(1)
 }
 

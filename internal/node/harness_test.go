@@ -15,6 +15,7 @@ import (
 
 	"quorate/internal/membership"
 	"quorate/internal/query"
+	"quorate/internal/require"
 	"quorate/internal/statemachine"
 )
 
@@ -31,13 +32,6 @@ type testNode struct {
 
 type testCluster []*testNode
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func requireClass(t *testing.T, err error, expected query.Class) {
 	t.Helper()
 	if err == nil || query.GetClass(err) != expected {
@@ -45,19 +39,10 @@ func requireClass(t *testing.T, err error, expected query.Class) {
 	}
 }
 
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout of %s while waiting until %s", testTimeout, description)
-		}
-	}
-}
-
 // retryUnavailable returns the first result of call that is not a refusal during an election.
 func retryUnavailable(t *testing.T, call func() error) (err error) {
 	t.Helper()
-	waitUntil(t, "the cluster is available", func() bool {
+	require.WaitUntil(t, testTimeout, "the cluster is available", func() bool {
 		err = call()
 		return query.GetClass(err) != query.ClassUnavailable
 	})
@@ -66,7 +51,7 @@ func retryUnavailable(t *testing.T, call func() error) (err error) {
 
 func newTestNode(t *testing.T, nodeID membership.NodeID) *testNode {
 	runtimeDirectory, err := os.MkdirTemp("/dev/shm", "quorate-node-test-")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	n := &testNode{t: t, stop: func() {}, settings: Config{
 		NodeID: nodeID, DataDirectory: t.TempDir(), RuntimeDirectory: runtimeDirectory, ElectionTimeout: time.Second,
 		Tuning: statemachine.Tuning{CacheBytes: 16 << 20, CheckpointInterval: 200 * time.Millisecond, MaxLogBytes: 64 << 20},
@@ -74,7 +59,7 @@ func newTestNode(t *testing.T, nodeID membership.NodeID) *testNode {
 	}}
 	t.Cleanup(func() {
 		n.stop()
-		requireNoError(t, os.RemoveAll(runtimeDirectory))
+		require.NoError(t, os.RemoveAll(runtimeDirectory))
 	})
 	return n
 }
@@ -86,8 +71,8 @@ func startCluster(t *testing.T) (cluster testCluster) {
 	for number := 1; number <= 3; number++ {
 		// Outgoing connections take their ports on 127.0.0.1, so these stay free across a restart.
 		listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.%d:0", 1+number))
-		requireNoError(t, err)
-		requireNoError(t, listener.Close())
+		require.NoError(t, err)
+		require.NoError(t, listener.Close())
 		join, cluster = append(join, listener.Addr().String()), append(cluster, newTestNode(t, membership.NodeID(fmt.Sprint("n", number))))
 	}
 	clusterName := rand.Text()
@@ -108,18 +93,18 @@ func (n *testNode) startWith(run func(*Node, context.Context) error) {
 	var err error
 	if len(n.settings.Join) > 0 {
 		listener, err = net.Listen("tcp", n.settings.Addresses.Peer)
-		requireNoError(n.t, err)
+		require.NoError(n.t, err)
 	}
 	n.Node, err = Open(n.settings, listener)
-	requireNoError(n.t, err)
+	require.NoError(n.t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	var group errgroup.Group
 	group.Go(func() error { return run(n.Node, ctx) })
 	n.stop = func() {
 		n.stop = func() {}
 		cancel()
-		requireNoError(n.t, group.Wait())
-		requireNoError(n.t, n.Close())
+		require.NoError(n.t, group.Wait())
+		require.NoError(n.t, n.Close())
 	}
 }
 
@@ -137,7 +122,7 @@ func (n *testNode) restartWithStalledApplier() (resume func()) {
 		n.followState(ctx)
 		return group.Wait()
 	})
-	waitUntil(n.t, "the node has a report", func() bool { return n.leaderReport.Load().isRecent() })
+	require.WaitUntil(n.t, testTimeout, "the node has a report", func() bool { return n.leaderReport.Load().isRecent() })
 	return resume
 }
 
@@ -151,20 +136,18 @@ func (n *testNode) executeSQL(sql string) (index uint64) {
 	var results query.Collector
 	request := newRequest(sql)
 	request.IdempotencyKey = rand.Text()
-	requireNoError(n.t, retryUnavailable(n.t, func() (err error) {
+	require.NoError(n.t, retryUnavailable(n.t, func() (err error) {
 		index, err = n.Execute(n.t.Context(), request, &results)
 		return err
 	}))
-	if err := results.Results[0].Error; err != nil {
-		n.t.Fatal(err)
-	}
+	require.NoError(n.t, results.Results[0].Error)
 	return index
 }
 
 func (n *testNode) expectInteger(sql string, expected int64) {
 	n.t.Helper()
 	var results query.Collector
-	requireNoError(n.t, retryUnavailable(n.t, func() error {
+	require.NoError(n.t, retryUnavailable(n.t, func() error {
 		results = query.Collector{}
 		return n.Query(n.t.Context(), newRequest(sql), &results)
 	}))
@@ -179,18 +162,18 @@ func (n *testNode) expectItemCount(expected int64) {
 }
 
 func (n *testNode) stopAfterCheckpoint(index uint64) {
-	waitUntil(n.t, "the node has a checkpoint", func() bool { return n.GetStatus().CheckpointIndex >= index })
+	require.WaitUntil(n.t, testTimeout, "the node has a checkpoint", func() bool { return n.GetStatus().CheckpointIndex >= index })
 	n.stop()
 }
 
 func (n *testNode) takeLeadership() {
 	n.t.Helper()
-	requireNoError(n.t, retryUnavailable(n.t, func() error { return n.TransferLeadership(n.t.Context(), string(n.settings.NodeID)) }))
+	require.NoError(n.t, retryUnavailable(n.t, func() error { return n.TransferLeadership(n.t.Context(), string(n.settings.NodeID)) }))
 }
 
 // waitUntilReady returns once every node is ready and one leads.
 func (c testCluster) waitUntilReady() (leader *testNode, followers testCluster) {
-	waitUntil(c[0].t, "every node is ready", func() bool {
+	require.WaitUntil(c[0].t, testTimeout, "every node is ready", func() bool {
 		index := slices.IndexFunc(c, (*testNode).IsLeader)
 		if index >= 0 {
 			leader, followers = c[index], slices.Concat(c[:index], c[index+1:])

@@ -6,6 +6,7 @@ import (
 
 	"quorate/api"
 	"quorate/internal/query"
+	"quorate/internal/require"
 )
 
 func TestTransferThroughAFollowerSucceeds(t *testing.T) {
@@ -23,14 +24,14 @@ func TestLeaderReportsItsOwnRemovalAsDoneAndCanBeReadmitted(t *testing.T) {
 	cluster := startCluster(t)
 	leader, followers := cluster.waitUntilReady()
 	change := api.MemberChange{Operation: api.OperationRemove, NodeID: string(leader.settings.NodeID)}
-	requireNoError(t, leader.ChangeMembers(t.Context(), change))
+	require.NoError(t, leader.ChangeMembers(t.Context(), change))
 	requireClass(t, leader.Query(t.Context(), newRequest("SELECT 1"), &query.Collector{}), query.ClassUnavailable)
 
 	change.Operation = api.OperationReadmit
-	requireNoError(t, retryUnavailable(t, func() error { return followers[0].ChangeMembers(t.Context(), change) }))
+	require.NoError(t, retryUnavailable(t, func() error { return followers[0].ChangeMembers(t.Context(), change) }))
 	cluster.waitUntilReady()
 	history, err := leader.GetHistory(t.Context())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, action := range []string{"removed", "readmitted", "promoted"} {
 		if !slices.ContainsFunc(history, func(event api.MembershipEvent) bool { return event.Action == action && event.NodeID == change.NodeID }) {
 			t.Errorf("history %+v lacks action %q of node %s", history, action, change.NodeID)
@@ -42,10 +43,10 @@ func TestStatusWithoutQuorumKeepsTheLastKnownIndexes(t *testing.T) {
 	leader, followers := startCluster(t).waitUntilReady()
 	index := leader.executeSQL("INSERT INTO items DEFAULT VALUES")
 	isBehind := func(member api.MemberStatus) bool { return member.MatchIndex < index }
-	waitUntil(t, "the report covers the write", func() bool { return !slices.ContainsFunc(followers[0].GetStatus().Members, isBehind) })
+	require.WaitUntil(t, testTimeout, "the report covers the write", func() bool { return !slices.ContainsFunc(followers[0].GetStatus().Members, isBehind) })
 	followers[1].stop()
 	leader.stop()
-	waitUntil(t, "the survivor has no leader", func() bool { return followers[0].GetStatus().State == api.StateNoQuorum })
+	require.WaitUntil(t, testTimeout, "the survivor has no leader", func() bool { return followers[0].GetStatus().State == api.StateNoQuorum })
 	if members := followers[0].GetStatus().Members; slices.ContainsFunc(members, isBehind) {
 		t.Fatalf("members = %+v, expected match indexes of at least %d", members, index)
 	}

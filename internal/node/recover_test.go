@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"quorate/internal/require"
 	"quorate/internal/statemachine"
 )
 
@@ -19,21 +20,21 @@ func TestInterruptedRecoveryKeepsTheDatabaseAndCanBeRepeated(t *testing.T) {
 	}
 	settings := survivor.settings
 	logDirectory, savedDirectory := filepath.Join(settings.DataDirectory, "log"), filepath.Join(t.TempDir(), "log")
-	requireNoError(t, os.CopyFS(savedDirectory, os.DirFS(logDirectory)))
+	require.NoError(t, os.CopyFS(savedDirectory, os.DirFS(logDirectory)))
 	_, err := Recover(t.Context(), settings.DataDirectory, settings.RuntimeDirectory, settings.Logger)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	// The old log beside the new checkpoint is the state of a crash before the last step.
-	requireNoError(t, errors.Join(os.RemoveAll(logDirectory), os.Rename(savedDirectory, logDirectory)))
+	require.NoError(t, errors.Join(os.RemoveAll(logDirectory), os.Rename(savedDirectory, logDirectory)))
 
 	listener, err := net.Listen("tcp", settings.Addresses.Peer)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = Open(settings, listener)
-	requireNoError(t, listener.Close())
+	require.NoError(t, listener.Close())
 	if !errors.Is(err, statemachine.ErrRecoveryInterrupted) {
 		t.Fatalf("Open error = %v, expected %v", err, statemachine.ErrRecoveryInterrupted)
 	}
 	_, err = Recover(t.Context(), settings.DataDirectory, settings.RuntimeDirectory, settings.Logger)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	survivor.start()
 	survivor.expectItemCount(1)
 }

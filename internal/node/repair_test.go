@@ -14,10 +14,11 @@ import (
 
 	"quorate/api"
 	"quorate/internal/engine"
+	"quorate/internal/require"
 )
 
 func (n *testNode) verifyReplicas() (verification api.Verification) {
-	requireNoError(n.t, retryUnavailable(n.t, func() (err error) {
+	require.NoError(n.t, retryUnavailable(n.t, func() (err error) {
 		verification, err = n.VerifyReplicas(n.t.Context())
 		return err
 	}))
@@ -41,7 +42,7 @@ func TestVerificationDetectsADivergedReplica(t *testing.T) {
 	diverged := followers[0]
 	diverged.stopAfterCheckpoint(index)
 	command, err := engine.EncodeRequest(newRequest("UPDATE items SET content = 'local'"), time.Now())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	diverged.startWith(func(n *Node, ctx context.Context) error {
 		checkpoint := n.machine.Store.LastCheckpoint()
 		_, err := n.machine.Engine.Apply([]engine.Entry{{Command: command}}, checkpoint.Index, checkpoint.Metadata)
@@ -62,14 +63,14 @@ func TestVerificationDetectsADivergedReplica(t *testing.T) {
 // corruptContent flips a bit of content, which must be incompressible, in the stopped node's page store.
 func (n *testNode) corruptContent(content []byte) {
 	paths, err := filepath.Glob(filepath.Join(n.settings.DataDirectory, "database", "*.segment"))
-	requireNoError(n.t, err)
+	require.NoError(n.t, err)
 	corrupted, matchCount := bytes.Clone(content), 0
 	corrupted[0] ^= 1
 	for _, path := range paths {
 		stored, err := os.ReadFile(path)
-		requireNoError(n.t, err)
+		require.NoError(n.t, err)
 		matchCount += bytes.Count(stored, content)
-		requireNoError(n.t, os.WriteFile(path, bytes.ReplaceAll(stored, content, corrupted), 0o600))
+		require.NoError(n.t, os.WriteFile(path, bytes.ReplaceAll(stored, content, corrupted), 0o600))
 	}
 	if matchCount == 0 {
 		n.t.Fatalf("no segment of %v contains %x", paths, content)
@@ -86,12 +87,12 @@ func TestLeaderWithACorruptPageResignsAndIsRepaired(t *testing.T) {
 	damaged.corruptContent(content[1000:1032])
 	damaged.start()
 	cluster.waitUntilReady()
-	waitUntil(t, "the damaged node leads", func() bool {
+	require.WaitUntil(t, testTimeout, "the damaged node leads", func() bool {
 		return damaged.TransferLeadership(t.Context(), string(damaged.settings.NodeID)) == nil
 	})
 
 	damaged.expectInteger(fmt.Sprintf("SELECT count(*) FROM items WHERE content = x'%x'", content), 1)
-	waitUntil(t, "the node is repaired", func() bool { return damaged.GetStatus().SnapshotCount > 0 })
+	require.WaitUntil(t, testTimeout, "the node is repaired", func() bool { return damaged.GetStatus().SnapshotCount > 0 })
 	cluster.expectConsistency()
 	if actual := damaged.self.Incarnation(); actual != incarnation {
 		t.Errorf("incarnation = %s, expected %s", actual, incarnation)
@@ -102,6 +103,6 @@ func TestReadErrorOfTheDiskStartsARepair(t *testing.T) {
 	cluster := startCluster(t)
 	leader, _ := cluster.waitUntilReady()
 	_ = leader.classifyReadError(&os.PathError{Op: "read", Path: "00000001.segment", Err: syscall.EIO})
-	waitUntil(t, "the node is repaired", func() bool { return leader.GetStatus().SnapshotCount > 0 })
+	require.WaitUntil(t, testTimeout, "the node is repaired", func() bool { return leader.GetStatus().SnapshotCount > 0 })
 	cluster.expectConsistency()
 }

@@ -11,6 +11,7 @@ import (
 	"quorate/internal/forward"
 	"quorate/internal/query"
 	"quorate/internal/replicator"
+	"quorate/internal/require"
 )
 
 const testPassword = "a long test password"
@@ -26,14 +27,14 @@ func TestUsersReplicateAndKeepAnAdministrator(t *testing.T) {
 	_, followers := cluster.waitUntilReady()
 	n, reader := followers[0], api.User{Name: "reader", Role: api.RoleRead}
 	requireClass(t, n.putUser(reader, testPassword), query.ClassInvalid)
-	requireNoError(t, n.putUser(administrator, testPassword))
+	require.NoError(t, n.putUser(administrator, testPassword))
 	requireClass(t, n.putUser(reader, ""), query.ClassInvalid)
-	requireNoError(t, n.putUser(reader, testPassword))
+	require.NoError(t, n.putUser(reader, testPassword))
 	requireClass(t, n.putUser(api.User{Name: "two words", Role: api.RoleRead}, testPassword), query.ClassInvalid)
 	requireClass(t, n.putUser(api.User{Name: administrator.Name, Role: api.RoleWrite}, ""), query.ClassInvalid)
 	requireClass(t, n.DeleteUser(t.Context(), administrator.Name), query.ClassInvalid)
 	for _, member := range cluster {
-		waitUntil(t, "the member has both users", func() bool {
+		require.WaitUntil(t, testTimeout, "the member has both users", func() bool {
 			return member.RequiresAuthentication() && slices.Equal(member.listLocalUsers(), []api.User{administrator, reader})
 		})
 	}
@@ -47,8 +48,8 @@ func TestLaggingVoterForwardsOnlyWhileItsUsersAreCurrent(t *testing.T) {
 	resumeApplier := lagging.restartWithStalledApplier()
 	lagging.expectItemCount(1)
 
-	requireNoError(t, leader.putUser(administrator, testPassword))
-	waitUntil(t, "a report follows the change", func() bool { return !lagging.leaderReport.Load().hasSameUsers })
+	require.NoError(t, leader.putUser(administrator, testPassword))
+	require.WaitUntil(t, testTimeout, "a report follows the change", func() bool { return !lagging.leaderReport.Load().hasSameUsers })
 	if lagging.RequiresAuthentication() || lagging.HasCurrentUsers() {
 		t.Fatal("expected the stalled node to lack the user and to report that")
 	}
@@ -63,11 +64,11 @@ func TestLaggingVoterForwardsOnlyWhileItsUsersAreCurrent(t *testing.T) {
 
 func TestHeldRequestIsRefusedIfTheUsersChange(t *testing.T) {
 	n := startStandalone(t)
-	requireNoError(t, n.putUser(administrator, testPassword))
+	require.NoError(t, n.putUser(administrator, testPassword))
 	attemptCount := 0
 	err := n.route(t.Context(), func(*replicator.State, *forward.Client) (bool, error) {
 		if attemptCount++; attemptCount == 2 {
-			requireNoError(t, n.putUser(administrator, "another test password"))
+			require.NoError(t, n.putUser(administrator, "another test password"))
 		}
 		return true, errNoLeader
 	})
@@ -80,9 +81,9 @@ func TestInitialPasswordEndsWithItsUser(t *testing.T) {
 	n := newTestNode(t, "n1")
 	n.settings.AdminPassword = testPassword
 	n.start()
-	waitUntil(t, "the initial user exists", n.hasUsers)
-	requireNoError(t, n.putUser(administrator, testPassword))
-	requireNoError(t, n.DeleteUser(t.Context(), api.DefaultUser))
+	require.WaitUntil(t, testTimeout, "the initial user exists", n.hasUsers)
+	require.NoError(t, n.putUser(administrator, testPassword))
+	require.NoError(t, n.DeleteUser(t.Context(), api.DefaultUser))
 	if _, found := n.GetCredential(api.DefaultUser); found {
 		t.Fatalf("deleted user %q still has a credential", api.DefaultUser)
 	}

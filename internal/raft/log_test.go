@@ -4,13 +4,13 @@ import (
 	"runtime"
 	"testing"
 	"weak"
+
+	"quorate/internal/require"
 )
 
 func newCoreWithEmptyLog(t *testing.T, maxTailBytes int) *Core {
 	log, err := restoreLog(Restored{}, nil, maxTailBytes)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return &Core{log: log}
 }
 

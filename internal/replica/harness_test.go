@@ -8,6 +8,7 @@ import (
 
 	"quorate/internal/membership"
 	"quorate/internal/raft"
+	"quorate/internal/require"
 )
 
 var startTime = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
@@ -34,9 +35,7 @@ func startCluster(t testing.TB, configs ...Config) *instantCluster {
 	cluster := &instantCluster{byAddress: map[string]*Replica{}, now: startTime}
 	for _, config := range configs {
 		started, err := New(config)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		cluster.replicas, cluster.byAddress[config.Self.Addresses.Peer] = append(cluster.replicas, started), started
 	}
 	return cluster

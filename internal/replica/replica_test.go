@@ -13,6 +13,7 @@ import (
 	"quorate/internal/identity"
 	"quorate/internal/membership"
 	"quorate/internal/raft"
+	"quorate/internal/require"
 )
 
 func TestBatchOfWritesCostsOneAppendAndOneReplyPerFollower(t *testing.T) {
@@ -72,18 +73,14 @@ func TestStandaloneNodeServesAfterRestartRebootAndRestore(t *testing.T) {
 			Disk: disk, Runtime: tmpfs, DataDirectory: "/data", RuntimeDirectory: "/run", NodeID: "n1", IsStandalone: true, Random: entropy, SegmentSize: 4096,
 			AcceptDataLoss: expected == identity.VerdictErased,
 		})
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		defer store.Close()
 		config := newConfig(1, nil)
 		config.Self.Lineage, config.Restored, config.Log = store.Lineage, store.Restored, store
 		node := startCluster(t, config).replicas[0]
 		node.Tick(startTime)
 		for writes, sequence := node.TakeWrites(nil); len(writes) > 0; writes, sequence = node.TakeWrites(nil) {
-			if err := store.Persist(writes); err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, store.Persist(writes))
 			node.ReportDurable(sequence)
 		}
 		if store.Verdict != expected || !node.State().IsServing || node.ResizeCluster(3).Outcome != autopilot.OutcomeRefused {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"quorate/api"
+	"quorate/internal/require"
 	"quorate/internal/service"
 )
 
@@ -28,9 +29,7 @@ func (u fakeUsers) GetCredential(name string) (service.Credential, bool) {
 func newCredential(t testing.TB, role api.Role, password string) service.Credential {
 	t.Helper()
 	verifier, err := NewVerifier(password)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return service.Credential{Role: role, Verifier: verifier}
 }
 

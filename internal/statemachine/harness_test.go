@@ -13,14 +13,8 @@ import (
 	"quorate/internal/raft"
 	"quorate/internal/replica"
 	"quorate/internal/replicator"
+	"quorate/internal/require"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func newProcess(nodeID string) *membership.Process {
 	return &membership.Process{NodeID: membership.NodeID(nodeID), Lineage: membership.Lineage{{nodeID[0]}}, Addresses: membership.Addresses{Peer: nodeID}}
@@ -76,12 +70,12 @@ func openMachine(t *testing.T, options Options, log memoryLog) *Machine {
 		config.Join = []string{"a", "b", "c"}
 	}
 	core, err := replica.New(replica.Config{Config: config})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	m, err := Open(replicator.New(core, discardingNetwork{}, nil), options)
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, m.Close()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, m.Close()) })
 	_, err = m.applyCommitted()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return m
 }
 
@@ -89,10 +83,10 @@ func openMachine(t *testing.T, options Options, log memoryLog) *Machine {
 func createCheckpoint(t *testing.T, log memoryLog) Options {
 	options := newOptions(t)
 	m, err := openDatabase(options)
-	requireNoError(t, err)
-	requireNoError(t, m.applyEntries(log, make([]*replicator.Proposal, len(log))))
-	requireNoError(t, m.forceCheckpoint(t.Context(), uint64(len(log))))
-	requireNoError(t, m.Close())
+	require.NoError(t, err)
+	require.NoError(t, m.applyEntries(log, make([]*replicator.Proposal, len(log))))
+	require.NoError(t, m.forceCheckpoint(t.Context(), uint64(len(log))))
+	require.NoError(t, m.Close())
 	return options
 }
 

@@ -7,6 +7,7 @@ import (
 	"quorate/api"
 	"quorate/internal/membership"
 	"quorate/internal/raft"
+	"quorate/internal/require"
 )
 
 func TestHistoryRecordsEachKindOfChangeInOrder(t *testing.T) {
@@ -35,14 +36,14 @@ func TestHistoryRecordsEachKindOfChangeInOrder(t *testing.T) {
 	} {
 		step.changeView()
 		view.Index, view.Reason = 3*view.Index, "reason" // The growing digit count tests the key order.
-		requireNoError(t, m.finishBatch(m.addView(raft.Entry{Data: membership.EncodeView(view)})))
+		require.NoError(t, m.finishBatch(m.addView(raft.Entry{Data: membership.EncodeView(view)})))
 		if step.event.Action != "" {
 			step.event.Index, step.event.Reason, step.event.Time = view.Index, view.Reason, m.view.ChangedAt.UTC()
 			expected = append(expected, step.event)
 		}
 	}
 	history, err := m.ListHistory()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if len(history) < 3 || history[2].Action != "added" || !slices.Equal(history[3:], expected) {
 		t.Fatalf("history = %+v, expected three additions and then %+v", history, expected)
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"quorate/internal/raft"
+	"quorate/internal/require"
 	"quorate/internal/storage"
 )
 
@@ -32,12 +33,12 @@ func TestRepairFromAnOlderCheckpointIsRewoundUntilTheLogIsReplayed(t *testing.T)
 	options.DialSource = newSourceDialer(t, openMachine(t, createCheckpoint(t, log[:2]), log))
 	m := openMachine(t, options, log)
 	m.ReportFailure(storage.ErrCorrupt)
-	requireNoError(t, m.fetchSnapshotIfNeeded(t.Context()))
+	require.NoError(t, m.fetchSnapshotIfNeeded(t.Context()))
 	if expectRecord(t, m, "old"); !m.IsRewound() || m.GetDamage() != nil {
 		t.Fatalf("IsRewound = %t and damage = %v, expected true and nil", m.IsRewound(), m.GetDamage())
 	}
 	_, err := m.applyCommitted()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if expectRecord(t, m, "new"); m.IsRewound() {
 		t.Fatal("IsRewound = true after the replay")
 	}
@@ -66,7 +67,7 @@ func TestDigestDescribesTheVerifiedIndexInsideABatch(t *testing.T) {
 	}
 	computeDigest := func(before, after string) string {
 		digest, err := openVerified(before, after).ComputeDigest(t.Context(), 3)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return digest
 	}
 	if digest := computeDigest("x", "y"); digest != computeDigest("x", "z") || digest == computeDigest("z", "y") {
@@ -85,7 +86,7 @@ func TestRecoverAppliesOnlyALogThatContinuesTheCheckpoint(t *testing.T) {
 		options, log := createCheckpoint(t, newLog(view, 3, "committed")), newLog(view, logTerm, "committed", "uncommitted")
 		restored, _ := log.describeLog()
 		var last raft.Base
-		requireNoError(t, Recover(t.Context(), options, log, restored, func(base raft.Base) ([]byte, error) {
+		require.NoError(t, Recover(t.Context(), options, log, restored, func(base raft.Base) ([]byte, error) {
 			last = base
 			return base.View, nil
 		}))
