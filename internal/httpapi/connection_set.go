@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"quorate/internal/eventloop"
+	"quorate/internal/timeutil"
 )
 
 const (
@@ -71,13 +72,8 @@ func (s *connectionSet) abortWhere(condition func(*connection) bool) {
 }
 
 func (s *connectionSet) sweepUntilDone(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(sweepInterval):
-			s.sweep(sweepInterval)
-		}
+	for timeutil.Sleep(ctx, sweepInterval) {
+		s.sweep(sweepInterval)
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"quorate/api"
 	"quorate/internal/query"
+	"quorate/internal/require"
 	"quorate/internal/service"
 )
 
@@ -98,16 +99,9 @@ type testServer struct {
 	address string
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func listenOnLoopback(t testing.TB) net.Listener {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { listener.Close() })
 	return listener
 }
@@ -120,8 +114,8 @@ func startServer(t testing.TB, node *fakeNode, options Options) *testServer {
 	t.Cleanup(func() {
 		ctx, cancel := context.WithTimeout(context.Background(), testTimeout)
 		defer cancel()
-		requireNoError(t, server.Shutdown(ctx))
-		requireNoError(t, <-served)
+		require.NoError(t, server.Shutdown(ctx))
+		require.NoError(t, <-served)
 	})
 	return &testServer{Server: server, t: t, address: listener.Addr().String()}
 }
@@ -146,9 +140,9 @@ type testConnection struct {
 
 func dialAddress(t testing.TB, address string) *testConnection {
 	socket, err := net.Dial("tcp", address)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { socket.Close() })
-	requireNoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
+	require.NoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
 	return &testConnection{TCPConn: socket.(*net.TCPConn), t: t, reader: bufio.NewReader(socket)}
 }
 
@@ -165,7 +159,7 @@ func (s *testServer) sendRequest(line, body string, headers ...string) testRespo
 
 func (c *testConnection) writeText(text string) *testConnection {
 	_, err := io.WriteString(c, text)
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	return c
 }
 
@@ -179,7 +173,7 @@ type testResponse struct {
 func (c *testConnection) readResponse() testResponse {
 	c.t.Helper()
 	response, err := http.ReadResponse(c.reader, nil)
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	body, err := io.ReadAll(response.Body)
 	return testResponse{Response: response, t: c.t, body: string(body), bodyError: err}
 }
@@ -188,14 +182,5 @@ func (r testResponse) expectResponse(status int, fragment string) {
 	r.t.Helper()
 	if r.StatusCode != status || !strings.Contains(r.body, fragment) || r.bodyError != nil {
 		r.t.Errorf("status %d, body %.400s, error %v; expected status %d and %s", r.StatusCode, r.body, r.bodyError, status, fragment)
-	}
-}
-
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout while waiting until %s", description)
-		}
 	}
 }

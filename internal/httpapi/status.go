@@ -8,6 +8,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"quorate/api"
+	"quorate/internal/timeutil"
 )
 
 const (
@@ -117,10 +118,8 @@ func (s *Server) checkReadiness(ctx context.Context, request *fasthttp.RequestCt
 // waitUntilApplied waits for the latest commit index that the leader has announced to this node.
 func (s *Server) waitUntilApplied(ctx context.Context) bool {
 	for commitIndex := s.node.GetStatus().CommitIndex; s.node.GetStatus().AppliedIndex < commitIndex; {
-		select {
-		case <-ctx.Done():
+		if !timeutil.Sleep(ctx, syncPollInterval) {
 			return false
-		case <-time.After(syncPollInterval):
 		}
 	}
 	return true

@@ -9,6 +9,7 @@ import (
 	"quorate/api"
 	"quorate/internal/membership"
 	"quorate/internal/replica"
+	"quorate/internal/timeutil"
 )
 
 const (
@@ -80,7 +81,7 @@ func findClusterIndex(status *api.Status) uint64 {
 
 // sampleProgress turns counters into the rates of the status.
 func (n *Node) sampleProgress(ctx context.Context) {
-	for previous := n.GetStatus(); sleep(ctx, sampleInterval); {
+	for previous := n.GetStatus(); timeutil.Sleep(ctx, sampleInterval); {
 		current := n.GetStatus()
 		n.catchUp.addSample(&previous, &current)
 		n.traffic.reads.summarize(current.UptimeSeconds - previous.UptimeSeconds)

@@ -3,16 +3,15 @@ package node
 import (
 	"context"
 	"encoding/hex"
-	"errors"
 	"time"
 
 	"quorate/api"
 	"quorate/internal/autopilot"
 	"quorate/internal/membership"
 	"quorate/internal/query"
-	"quorate/internal/raft"
 	"quorate/internal/replica"
 	"quorate/internal/replicator"
+	"quorate/internal/timeutil"
 )
 
 const (
@@ -24,7 +23,6 @@ const (
 var (
 	callGetMembers    = registerLeaderMethod("members", idempotent, (*Node).listMembers)
 	callChangeMembers = registerLeaderMethod("change-members", idempotent, (*Node).applyMemberChange)
-	callTransfer      = registerLeaderMethod("transfer", idempotent, (*Node).handOverLeadership)
 	callGetHistory    = registerLeaderMethod("history", idempotent, func(n *Node, _ context.Context, _ none) ([]api.MembershipEvent, error) {
 		return n.machine.ListHistory()
 	})
@@ -124,7 +122,7 @@ func (n *Node) applyMemberChange(ctx context.Context, change api.MemberChange) (
 		if n.catchUp.isAnyLearnerGaining() {
 			deadline = time.Now().Add(changeTimeout)
 		}
-		if time.Now().After(deadline) || !sleep(ctx, changePollInterval) {
+		if time.Now().After(deadline) || !timeutil.Sleep(ctx, changePollInterval) {
 			return &result.Reason, nil
 		}
 	}
@@ -153,40 +151,4 @@ func (n *Node) advanceMemberChange(step func(*replica.Replica) autopilot.Result)
 			return result
 		}
 	}
-}
-
-type transferRequest struct {
-	// Target is the requested leader. If it is empty, any node other than Former may lead.
-	Target, Former membership.NodeID
-}
-
-// TransferLeadership implements service.Cluster.
-func (n *Node) TransferLeadership(ctx context.Context, nodeID string) error {
-	members, err := n.GetMembers(ctx)
-	if err == nil {
-		_, err = callTransfer(&n.router, ctx, transferRequest{Target: membership.NodeID(nodeID), Former: membership.NodeID(members.Leader)})
-	}
-	return err
-}
-
-// Resign hands the leadership to another voter if this node leads, and waits for the new leader.
-func (n *Node) Resign(ctx context.Context) error {
-	if !n.IsLeader() || len(n.config.Join) == 0 {
-		return nil
-	}
-	_, err := callTransfer(&n.router, ctx, transferRequest{Former: n.self.NodeID})
-	return err
-}
-
-// handOverLeadership succeeds only on a leader that satisfies request. Any other leader starts the
-// transfer and refuses, so that the router takes the request to its successor.
-func (n *Node) handOverLeadership(_ context.Context, request transferRequest) (_ none, err error) {
-	if request.Target == n.self.NodeID || request.Target == "" && request.Former != n.self.NodeID {
-		return none{}, nil
-	}
-	n.replicator.Update(func(core *replica.Replica) { err = core.TransferLeadership(request.Target) })
-	if errors.Is(err, raft.ErrNoTransferTarget) {
-		return none{}, query.NewError(query.ClassInvalid, "%v", err)
-	}
-	return none{}, query.NewError(query.ClassUnavailable, "the leadership transfer has not completed")
 }

@@ -26,6 +26,7 @@ import (
 	"quorate/internal/replicator"
 	"quorate/internal/service"
 	"quorate/internal/statemachine"
+	"quorate/internal/timeutil"
 	"quorate/internal/transport"
 )
 
@@ -168,7 +169,7 @@ func (n *Node) Close() error {
 // maintainLog prepares and recycles log segments in small steps, off the commit path.
 func (n *Node) maintainLog(ctx context.Context) {
 	const busyDelay, idleDelay, failureDelay = 5 * time.Millisecond, 100 * time.Millisecond, 5 * time.Second
-	for delay := busyDelay; sleep(ctx, delay); {
+	for delay := busyDelay; timeutil.Sleep(ctx, delay); {
 		switch hasMoreWork, err := n.identity.Maintain(); {
 		case err != nil:
 			n.config.Logger.Warn("log maintenance failed", "error", err)
@@ -178,15 +179,5 @@ func (n *Node) maintainLog(ctx context.Context) {
 		default:
 			delay = idleDelay
 		}
-	}
-}
-
-// sleep waits for duration and reports whether ctx is still alive.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"quorate/api"
 	"quorate/internal/membership"
 	"quorate/internal/replica"
+	"quorate/internal/timeutil"
 	"quorate/internal/transport"
 )
 
@@ -60,7 +61,7 @@ func (n *Node) buildReport() leaderReport {
 // exchangeReports sends this node's catch-up progress to the leader and keeps the leader's answer,
 // so that the status of any member describes the whole cluster without waiting for the network.
 func (n *Node) exchangeReports(ctx context.Context) {
-	for sleep(ctx, reportInterval) {
+	for timeutil.Sleep(ctx, reportInterval) {
 		requestedAt := time.Now()
 		if report, err := n.fetchReport(ctx); err == nil {
 			report.requestedAt, report.hasSameUsers = requestedAt, report.UsersDigest == n.computeUsersDigest()

@@ -22,6 +22,7 @@ import (
 	"quorate/internal/replica"
 	"quorate/internal/replicator"
 	"quorate/internal/storage"
+	"quorate/internal/timeutil"
 )
 
 // LogRetention reports the size of the log on disk.
@@ -170,10 +171,8 @@ func (m *Machine) AcquireVersion(ctx context.Context, minimumIndex uint64) (*sto
 			return version, nil
 		}
 		version.Release()
-		select {
-		case <-ctx.Done():
+		if !timeutil.Sleep(ctx, pollInterval) {
 			return nil, fmt.Errorf("applied index %d is below %d: %w", appliedIndex, minimumIndex, ctx.Err())
-		case <-time.After(pollInterval):
 		}
 	}
 }
