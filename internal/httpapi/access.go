@@ -8,6 +8,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"quorate/api"
+	"quorate/internal/codec"
 	"quorate/internal/query"
 )
 
@@ -18,11 +19,11 @@ var errUsersOutdated = query.NewError(query.ClassUnavailable, "not executed: the
 // otherwise use a credential-free node, or Basic credentials that the browser has cached.
 func (s *Server) checkBrowser(request *fasthttp.RequestCtx) error {
 	header := &request.Request.Header
-	host := aliasString(header.Host())
+	host := codec.AliasString(header.Host())
 	if s.options.LoopbackOnly && !s.node.RequiresAuthentication() && !isLoopbackHost(host) {
 		return newFailure(kindForbidden, "the Host header %.100q is neither localhost nor a loopback address", host)
 	}
-	site, origin := aliasString(header.Peek("Sec-Fetch-Site")), aliasString(header.Peek("Origin"))
+	site, origin := codec.AliasString(header.Peek("Sec-Fetch-Site")), codec.AliasString(header.Peek("Origin"))
 	if site != "" && site != "same-origin" && site != "none" {
 		return newFailure(kindForbidden, "a browser request with Sec-Fetch-Site %.100q is refused", site)
 	}
@@ -53,7 +54,7 @@ func (s *Server) authenticate(request *fasthttp.RequestCtx) (api.Role, error) {
 	authorization := request.Request.Header.Peek("Authorization")
 	if !hasPrefixFold(authorization, scheme) {
 		// A browser needs the challenge of /status to ask for a password when the quorum is lost.
-		if aliasString(request.Path()) != "/status" && !s.node.HasCurrentUsers() {
+		if codec.AliasString(request.Path()) != "/status" && !s.node.HasCurrentUsers() {
 			return "", errUsersOutdated
 		}
 		return "", newFailure(kindUnauthenticated, "a user name and password are required")
@@ -61,7 +62,7 @@ func (s *Server) authenticate(request *fasthttp.RequestCtx) (api.Role, error) {
 	connection := getConnection(request.Conn())
 	decoded, err := base64.StdEncoding.AppendDecode(connection.credentialBuffer[:0], authorization[len(scheme):])
 	connection.credentialBuffer = decoded
-	if name, password, found := strings.Cut(aliasString(decoded), ":"); found && err == nil {
+	if name, password, found := strings.Cut(codec.AliasString(decoded), ":"); found && err == nil {
 		if role, isValid := s.authenticator.Authenticate(name, password); isValid {
 			return role, nil
 		}
@@ -90,5 +91,5 @@ func checkRole(role, required api.Role) error {
 }
 
 func hasPrefixFold(value []byte, prefix string) bool {
-	return len(value) >= len(prefix) && strings.EqualFold(aliasString(value[:len(prefix)]), prefix)
+	return len(value) >= len(prefix) && strings.EqualFold(codec.AliasString(value[:len(prefix)]), prefix)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"quorate/api"
+	"quorate/internal/codec"
 	"quorate/internal/query"
 	"quorate/internal/sqltext"
 )
@@ -31,7 +32,7 @@ func (s *Server) newDataHandler(endpoint dataEndpoint) handler {
 		if err == nil && exchange.isWrite {
 			err = checkRole(role, api.RoleWrite)
 		}
-		if err != nil || s.pointToLeader(request, exchange.parameters.redirect) {
+		if err != nil || s.addLeaderHint(request, exchange.parameters.redirect) {
 			exchange.Close()
 			return err
 		}
@@ -53,7 +54,7 @@ func (e *exchange) readOptions(request *fasthttp.RequestCtx) error {
 	if len(key) > query.MaxIdempotencyKeyBytes {
 		return query.NewError(query.ClassInvalid, "the Idempotency-Key has %d bytes, more than %d", len(key), query.MaxIdempotencyKeyBytes)
 	}
-	e.request = query.Request{Atomic: e.parameters.transaction, IdempotencyKey: aliasString(key), StatementTimeout: e.parameters.statementTimeout}
+	e.request = query.Request{Atomic: e.parameters.transaction, IdempotencyKey: codec.AliasString(key), StatementTimeout: e.parameters.statementTimeout}
 	return nil
 }
 
@@ -96,9 +97,9 @@ func isPlainText(request *fasthttp.RequestCtx) bool {
 	return hasPrefixFold(request.Request.Header.ContentType(), "text/plain")
 }
 
-// pointToLeader names the leader in the response of any other node. It reports whether it has
+// addLeaderHint names the leader in the response of any other node. It reports whether it has
 // answered the request with a redirect.
-func (s *Server) pointToLeader(request *fasthttp.RequestCtx, redirects bool) bool {
+func (s *Server) addLeaderHint(request *fasthttp.RequestCtx, redirects bool) bool {
 	leaderURL := s.findLeaderURL()
 	if leaderURL == "" {
 		return false

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"unicode/utf16"
 	"unicode/utf8"
-	"unsafe"
 
+	"quorate/internal/codec"
 	"quorate/internal/query"
 )
 
@@ -65,7 +65,7 @@ func (s *jsonScanner) continueSequence(closing byte) bool {
 
 // acceptText does not skip white space.
 func (s *jsonScanner) acceptText(text string) bool {
-	if !strings.HasPrefix(aliasString(s.input[s.offset:]), text) {
+	if !strings.HasPrefix(codec.AliasString(s.input[s.offset:]), text) {
 		return false
 	}
 	s.offset += len(text)
@@ -93,7 +93,7 @@ func (s *jsonScanner) readNumber() (text string, isInteger bool) {
 	if s.err != nil {
 		return "", false
 	}
-	return aliasString(s.input[start:s.offset]), s.offset == integerEnd
+	return codec.AliasString(s.input[start:s.offset]), s.offset == integerEnd
 }
 
 func (s *jsonScanner) requireDigits() {
@@ -126,7 +126,7 @@ func (s *jsonScanner) readString() []byte {
 
 func (s *jsonScanner) readLiteralRun() []byte {
 	start := s.offset
-	s.offset += countLiteralBytes(aliasString(s.input[start:]))
+	s.offset += countLiteralBytes(codec.AliasString(s.input[start:]))
 	return s.input[start:s.offset]
 }
 
@@ -155,7 +155,7 @@ func (s *jsonScanner) readEscape() rune {
 func (s *jsonScanner) readCodeUnit() rune {
 	const digitCount = 4
 	if s.acceptText("u") && len(s.input)-s.offset >= digitCount {
-		if unit, err := strconv.ParseUint(aliasString(s.input[s.offset:s.offset+digitCount]), 16, 16); err == nil {
+		if unit, err := strconv.ParseUint(codec.AliasString(s.input[s.offset:s.offset+digitCount]), 16, 16); err == nil {
 			s.offset += digitCount
 			return rune(unit)
 		}
@@ -165,8 +165,3 @@ func (s *jsonScanner) readCodeUnit() rune {
 }
 
 func isDigit(character byte) bool { return '0' <= character && character <= '9' }
-
-// aliasString returns a string that is valid until content changes.
-func aliasString(content []byte) string {
-	return unsafe.String(unsafe.SliceData(content), len(content))
-}

@@ -8,6 +8,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"quorate/api"
+	"quorate/internal/codec"
 	"quorate/internal/sqltext"
 )
 
@@ -44,7 +45,7 @@ func (e *exchange) readLoadRequest(request *fasthttp.RequestCtx) (io.Reader, err
 	if err := e.readBody(request); err != nil {
 		return nil, err
 	}
-	script := strings.TrimPrefix(aliasString(e.body), byteOrderMark)
+	script := strings.TrimPrefix(codec.AliasString(e.body), byteOrderMark)
 	if strings.HasPrefix(script, "SQLite format 3\x00") || isDump(script) {
 		return bytes.NewReader(e.body), nil
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"quorate/internal/codec"
 	"quorate/internal/query"
 )
 
@@ -26,7 +27,7 @@ type urlParameters struct {
 func (p *urlParameters) parse(arguments *fasthttp.Args) error {
 	*p = urlParameters{}
 	for key, value := range arguments.All() {
-		if expected := p.setParameter(aliasString(key), aliasString(value)); expected != "" {
+		if expected := p.setParameter(codec.AliasString(key), codec.AliasString(value)); expected != "" {
 			return query.NewError(query.ClassInvalid, "the URL parameter %s is %.100q, expected %s", string(key), string(value), expected)
 		}
 	}

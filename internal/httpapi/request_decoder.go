@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"unicode/utf8"
 
+	"quorate/internal/codec"
 	"quorate/internal/query"
 )
 
@@ -46,7 +47,7 @@ func (d *requestDecoder) decodeBody(body []byte, allowsSQLText bool) ([]query.St
 	case allowsSQLText && !bytes.ContainsRune(body, '\n') && bytes.ContainsRune(body, '\r') && bytes.Contains(body, []byte("--")):
 		d.fail("the lines end in CR alone, which does not end a -- comment; use LF or CRLF")
 	case allowsSQLText:
-		d.statements = append(d.statements, query.Statement{SQL: aliasString(body[d.offset:])})
+		d.statements = append(d.statements, query.Statement{SQL: codec.AliasString(body[d.offset:])})
 	default:
 		d.fail("expected a JSON array of statements; send SQL text with Content-Type: text/plain")
 	}
@@ -80,7 +81,7 @@ func (d *requestDecoder) checkCount(count, limit int, noun string) {
 func (d *requestDecoder) decodeStatement() {
 	valueStart, nameStart := len(d.values), len(d.names)
 	isArray := d.acceptByte('[')
-	sql := aliasString(d.readString())
+	sql := codec.AliasString(d.readString())
 	for isArray && d.continueSequence(']') {
 		if len(d.values) == valueStart && d.acceptByte('{') {
 			d.decodeNamedValues()
@@ -98,7 +99,7 @@ func (d *requestDecoder) decodeStatement() {
 func (d *requestDecoder) decodeNamedValues() {
 	nameStart := len(d.names)
 	for more := !d.acceptByte('}'); more; more = d.continueSequence('}') {
-		d.names = append(d.names, aliasString(d.readString()))
+		d.names = append(d.names, codec.AliasString(d.readString()))
 		d.requireByte(':')
 		d.appendValue()
 	}
@@ -172,7 +173,7 @@ func (d *requestDecoder) decodeByteArray() query.Value {
 // decodeTaggedBytes decodes the rest of ["blob", "yv4="] or ["text", "yv4="] in place.
 func (d *requestDecoder) decodeTaggedBytes() query.Value {
 	destination := d.input[d.offset:] // The tag keeps this at least 8 bytes behind the base64 text.
-	tag := aliasString(d.readString())
+	tag := codec.AliasString(d.readString())
 	isBlob, isText := tag == "blob", tag == "text"
 	if !isBlob && !isText {
 		d.fail(`an array parameter is a byte array, ["blob", BASE64] or ["text", BASE64]`)

@@ -11,6 +11,7 @@ import (
 	"github.com/valyala/fasthttp/pprofhandler"
 
 	"quorate/api"
+	"quorate/internal/codec"
 	"quorate/internal/console"
 )
 
@@ -127,7 +128,7 @@ func (s *Server) dispatchRequest(request *fasthttp.RequestCtx, connection *conne
 }
 
 func (s *Server) findRoute(request *fasthttp.RequestCtx) (*route, error) {
-	method, path := aliasString(request.Method()), aliasString(request.Path())
+	method, path := codec.AliasString(request.Method()), codec.AliasString(request.Path())
 	if method == http.MethodHead {
 		method = http.MethodGet
 	}

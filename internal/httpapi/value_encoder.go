@@ -8,6 +8,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"quorate/internal/codec"
 	"quorate/internal/query"
 )
 
@@ -22,7 +23,7 @@ func appendValue(buffer []byte, value query.Value, declaredType string, paramete
 	case query.KindReal:
 		return appendReal(buffer, value.Real())
 	case query.KindText:
-		text := aliasString(value.Bytes())
+		text := codec.AliasString(value.Bytes())
 		if !utf8.ValidString(text) {
 			return appendBytes(buffer, value, parameters)
 		}

@@ -13,6 +13,7 @@ import (
 
 	"quorate/internal/pgwire/wire"
 	"quorate/internal/query"
+	"quorate/internal/require"
 )
 
 var startupMessage = wire.AppendMessage(nil, &pgproto3.StartupMessage{ProtocolVersion: protocolVersion, Parameters: map[string]string{"user": "quorate"}})
@@ -156,7 +157,7 @@ func BenchmarkIdleConnectionMemory(b *testing.B) {
 		}
 		b.ReportMetric((measureMemory()-initialBytes)/connectionCount, "B/connection")
 		close(released)
-		requireNoError(b, server.Shutdown(b.Context()))
+		require.NoError(b, server.Shutdown(b.Context()))
 	}
 }
 

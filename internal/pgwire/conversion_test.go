@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgtype"
+
+	"quorate/internal/require"
 )
 
 func TestDoubleQuotedNameIsNeverAString(t *testing.T) {
@@ -12,7 +14,7 @@ func TestDoubleQuotedNameIsNeverAString(t *testing.T) {
 	executeSQL(t, client, "CREATE TABLE t (status TEXT, \"a`\"\"b\" TEXT); INSERT INTO \"t\" VALUES ('active', '\"x\"')")
 	requireCode(t, getStatementError(t, client, `DELETE FROM t WHERE "state" <> 'active'`), "42703")
 	var actual string
-	requireNoError(t, client.QueryRow(t.Context(), "SELECT \"a`\"\"b\" FROM t WHERE \"t\".\"status\" = $1", "active").Scan(&actual))
+	require.NoError(t, client.QueryRow(t.Context(), "SELECT \"a`\"\"b\" FROM t WHERE \"t\".\"status\" = $1", "active").Scan(&actual))
 	if actual != `"x"` {
 		t.Errorf("value %q, expected %q", actual, `"x"`)
 	}

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
+
+	"quorate/internal/require"
 )
 
 // serveInput runs one connection to the end of input. It checks that the output consists of valid
@@ -24,7 +26,7 @@ func serveInput(t *testing.T, server *Server, input []byte) (responses []string)
 	frontend := pgproto3.NewFrontend(bytes.NewReader(socket.response), nil)
 	for rest := socket.response; len(rest) > 0; rest = rest[1+binary.BigEndian.Uint32(rest[1:]):] {
 		message, err := frontend.Receive()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		responses = append(responses, formatResponse(message))
 	}
 	if count := server.node.(*testNode).openTransactionCount.Load(); count != 0 {
@@ -35,10 +37,10 @@ func serveInput(t *testing.T, server *Server, input []byte) (responses []string)
 
 func FuzzMessages(f *testing.F) {
 	paths, err := filepath.Glob("testdata/*/*.txt")
-	requireNoError(f, err)
+	require.NoError(f, err)
 	for _, path := range paths {
 		content, err := os.ReadFile(path)
-		requireNoError(f, err)
+		require.NoError(f, err)
 		for paragraph := range strings.SplitSeq(string(content), "\n\n") {
 			f.Add(encodeLines(strings.Split(paragraph, "\n")...))
 		}

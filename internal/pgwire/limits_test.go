@@ -6,13 +6,15 @@ import (
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgproto3"
+
+	"quorate/internal/require"
 )
 
 // receiveError returns the first error before ReadyForQuery, or "".
 func receiveError(t *testing.T, frontend *pgproto3.Frontend) string {
 	for {
 		message, err := frontend.Receive()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		switch message.(type) {
 		case *pgproto3.ErrorResponse:
 			return formatResponse(message)
@@ -62,8 +64,8 @@ func TestConnectionLimitIsEnforcedAndReleased(t *testing.T) {
 	_, url := startServer(t, newTestNode(t), Options{MaxConnections: 1})
 	client := connectClient(t, url)
 	requireCode(t, getConnectError(t, url), "53300")
-	requireNoError(t, client.Close(t.Context()))
-	waitUntil(t, "a connection is accepted", func() bool { return getConnectError(t, url) == nil })
+	require.NoError(t, client.Close(t.Context()))
+	require.WaitUntil(t, testTimeout, "a connection is accepted", func() bool { return getConnectError(t, url) == nil })
 }
 
 // A server that collected the result of an endless query would never send these rows.
@@ -80,10 +82,10 @@ func TestEndlessResultStreams(t *testing.T) {
 			for _, line := range lines {
 				sendLine(frontend, line)
 			}
-			requireNoError(t, frontend.Flush())
+			require.NoError(t, frontend.Flush())
 			for expected := 1; expected <= rowCount; {
 				message, err := frontend.Receive()
-				requireNoError(t, err)
+				require.NoError(t, err)
 				if actual := formatResponse(message); actual == fmt.Sprint("Row ", expected) {
 					expected++
 				} else if expected > 1 && actual != "PortalSuspended" {

@@ -15,14 +15,13 @@ import (
 	"quorate/api"
 	"quorate/internal/engine"
 	"quorate/internal/query"
+	"quorate/internal/require"
 	"quorate/internal/service"
 	"quorate/internal/storage"
 	"quorate/internal/storage/storagetest"
 )
 
 const testTimeout = 2 * time.Minute
-
-var requireNoError = storagetest.RequireNoError
 
 // testNode is a node without replication: the real engine, and a record of the calls.
 type testNode struct {
@@ -54,7 +53,7 @@ func (n *testNode) GetStatus() api.Status {
 func newTestNode(t testing.TB) *testNode {
 	store := storagetest.OpenStore(t, storage.Options{CacheBytes: 32 << 20})
 	database, err := engine.Open(store, engine.Options{TemporaryDirectory: t.TempDir()})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(database.Close)
 	return &testNode{engine: database}
 }
@@ -170,14 +169,14 @@ func (t *testTransaction) Rollback() {
 // startServer returns a server on a loopback port and its URL. The server stops with the test.
 func startServer(t testing.TB, node service.Node, options Options) (*Server, string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	options.Logger = slog.New(slog.DiscardHandler)
 	server := NewServer(node, options)
 	serveResult := make(chan error, 1)
 	go func() { serveResult <- server.Serve(listener) }()
 	t.Cleanup(func() {
 		_ = server.Shutdown(t.Context())
-		requireNoError(t, <-serveResult)
+		require.NoError(t, <-serveResult)
 		if node, isTestNode := node.(*testNode); isTestNode && node.openTransactionCount.Load() != 0 {
 			t.Errorf("%d transactions are open after Shutdown", node.openTransactionCount.Load())
 		}
@@ -188,7 +187,7 @@ func startServer(t testing.TB, node service.Node, options Options) (*Server, str
 func connectClient(t testing.TB, url string) *pgx.Conn {
 	t.Helper()
 	client, err := pgx.Connect(t.Context(), url)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = client.Close(context.Background()) })
 	return client
 }
@@ -196,5 +195,5 @@ func connectClient(t testing.TB, url string) *pgx.Conn {
 func executeSQL(t testing.TB, client *pgx.Conn, sql string, arguments ...any) {
 	t.Helper()
 	_, err := client.Exec(t.Context(), sql, arguments...)
-	requireNoError(t, err)
+	require.NoError(t, err)
 }

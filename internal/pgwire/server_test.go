@@ -10,13 +10,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"quorate/api"
 	"quorate/internal/query"
+	"quorate/internal/require"
 	"quorate/internal/security"
 	"quorate/internal/service"
 )
@@ -43,15 +43,6 @@ func getConnectError(t testing.TB, url string) error {
 	return client.Close(t.Context())
 }
 
-func waitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout after %v waiting until %s", testTimeout, description)
-		}
-	}
-}
-
 // signalCalls returns a channel that receives a value at the start of each call of node.
 func signalCalls(node *testNode) <-chan struct{} {
 	started := make(chan struct{}, 16)
@@ -64,11 +55,11 @@ func signalCalls(node *testNode) <-chan struct{} {
 
 func TestSecuredServerRequiresTLSPasswordAndRole(t *testing.T) {
 	secretPath := filepath.Join(t.TempDir(), "secret")
-	requireNoError(t, os.WriteFile(secretPath, []byte(security.GenerateSecret()), 0o600))
+	require.NoError(t, os.WriteFile(secretPath, []byte(security.GenerateSecret()), 0o600))
 	tlsConfig, err := security.NewServerTLS(security.ServerTLSOptions{SecretFile: secretPath})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	verifier, err := security.NewVerifier("correct-password")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	node := newTestNode(t)
 	node.credentials = &sync.Map{}
 	node.credentials.Store("quorate", service.Credential{Role: api.RoleWrite, Verifier: verifier})
@@ -95,7 +86,7 @@ func TestSecuredServerRequiresTLSPasswordAndRole(t *testing.T) {
 
 func TestNodeWithOutdatedUsersRefusesWithARetryableCode(t *testing.T) {
 	verifier, err := security.NewVerifier("correct-password")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	node := newTestNode(t)
 	node.credentials = &sync.Map{}
 	node.credentials.Store("quorate", service.Credential{Role: api.RoleWrite, Verifier: verifier})
@@ -233,7 +224,7 @@ func TestCancelRequestNeedsSecretKeyAndSparesLaterRequests(t *testing.T) {
 	if server.handleCancelRequest(int32(client.PgConn().PID()), []byte("wrong")); requestContext.Err() != nil {
 		t.Fatal("a wrong secret key canceled the request")
 	}
-	requireNoError(t, client.PgConn().CancelRequest(t.Context()))
+	require.NoError(t, client.PgConn().CancelRequest(t.Context()))
 	requireCode(t, <-result, "57014")
 	executeSQL(t, client, "SELECT 1")
 }
@@ -255,9 +246,9 @@ func TestDisconnectCancelsRunningStatement(t *testing.T) {
 	server, url := startServer(t, node, Options{})
 	client := connectClient(t, url).PgConn()
 	sendLine(client.Frontend(), "Query SELECT 1")
-	requireNoError(t, client.Frontend().Flush())
-	requireNoError(t, client.Conn().Close())
-	waitUntil(t, "the connection has ended", func() bool { return len(server.listConnections()) == 0 })
+	require.NoError(t, client.Frontend().Flush())
+	require.NoError(t, client.Conn().Close())
+	require.WaitUntil(t, testTimeout, "the connection has ended", func() bool { return len(server.listConnections()) == 0 })
 }
 
 func TestShutdownFinishesRequestsAndClosesIdleConnections(t *testing.T) {
@@ -276,7 +267,7 @@ func TestShutdownFinishesRequestsAndClosesIdleConnections(t *testing.T) {
 		t.Errorf("the idle connection received %s, expected FATAL 57P01", actual)
 	}
 	close(released)
-	requireNoError(t, errors.Join(<-results, <-results))
+	require.NoError(t, errors.Join(<-results, <-results))
 	if _, isNetworkError := errors.AsType[*net.OpError](getConnectError(t, url)); !isNetworkError {
 		t.Error("the listener is open after Shutdown")
 	}
@@ -288,7 +279,7 @@ func TestShutdownCancelsRequestsWhenContextEnds(t *testing.T) {
 	server, url := startServer(t, node, Options{})
 	frontend := connectFrontend(t, url)
 	sendLine(frontend, "Query BEGIN; "+endlessRows+"SELECT count(*) FROM c")
-	requireNoError(t, frontend.Flush())
+	require.NoError(t, frontend.Flush())
 	<-started
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()

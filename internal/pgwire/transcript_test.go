@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
+
+	"quorate/internal/require"
 )
 
 // A transcript has one item per line:
@@ -22,7 +24,7 @@ import (
 //	calls METHOD...                                        the node's calls for the last exchange
 func TestTranscripts(t *testing.T) {
 	paths, err := filepath.Glob("testdata/*/*.txt")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, path := range paths {
 		t.Run(path, func(t *testing.T) {
 			node := newTestNode(t)
@@ -35,7 +37,7 @@ func TestTranscripts(t *testing.T) {
 // TestPostgreSQLProducesCommonTranscripts shows that the expected responses are PostgreSQL's.
 func TestPostgreSQLProducesCommonTranscripts(t *testing.T) {
 	paths, err := filepath.Glob("testdata/common/*.txt")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, path := range paths {
 		t.Run(path, func(t *testing.T) { checkTranscript(t, path, createPostgreSQLSchema(t), nil) })
 	}
@@ -52,20 +54,20 @@ func createPostgreSQLSchema(t *testing.T) string {
 	executeSQL(t, client, "CREATE SCHEMA quorate_test")
 	t.Cleanup(func() {
 		_, err := client.Exec(context.Background(), "DROP SCHEMA quorate_test CASCADE")
-		requireNoError(t, err)
+		require.NoError(t, err)
 	})
 	return url
 }
 
 func connectFrontend(t testing.TB, url string) *pgproto3.Frontend {
 	client := connectClient(t, url).PgConn()
-	requireNoError(t, client.Conn().SetDeadline(time.Now().Add(testTimeout)))
+	require.NoError(t, client.Conn().SetDeadline(time.Now().Add(testTimeout)))
 	return pgproto3.NewFrontend(client.Conn(), client.Conn())
 }
 
 func checkTranscript(t *testing.T, path, url string, node *testNode) {
 	content, err := os.ReadFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	frontend := connectFrontend(t, url)
 	calls := ""
 	for index, line := range strings.Split(string(content), "\n") {
@@ -96,11 +98,11 @@ func sendLine(frontend *pgproto3.Frontend, line string) {
 // exchangeMessages reads as many responses, or as many ReadyForQuery messages, as expected has.
 func exchangeMessages(t testing.TB, frontend *pgproto3.Frontend, expected string) string {
 	t.Helper()
-	requireNoError(t, frontend.Flush())
+	require.NoError(t, frontend.Flush())
 	var responses []string
 	for readyCount := 0; len(responses) <= strings.Count(expected, " | ") || readyCount < strings.Count(expected, "Ready"); {
 		message, err := frontend.Receive()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		responses = append(responses, formatResponse(message))
 		if _, isReady := message.(*pgproto3.ReadyForQuery); isReady {
 			if readyCount++; readyCount >= strings.Count(expected, "Ready") {

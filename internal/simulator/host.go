@@ -99,11 +99,6 @@ func (h *host) cutPower() {
 	h.tmpfs.Crash(0)
 }
 
-func (h *host) rebootHost() {
-	h.cutPower()
-	h.startProcess()
-}
-
 // takeImage returns a block-level image of the disk.
 func (h *host) takeImage() volume {
 	image := h.volume.cloneVolume()

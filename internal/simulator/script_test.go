@@ -217,3 +217,8 @@ func (s *script) rebootAll() {
 func (s *script) isAppendTo(sent *packet, recipient *host) bool {
 	return sent.Message.Kind == raft.MessageAppend && s.findHost(sent.Address) == recipient
 }
+
+func (h *host) rebootHost() {
+	h.cutPower()
+	h.startProcess()
+}
