@@ -59,8 +59,9 @@ func dropConnection(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHan
 var (
 	answerSuccess     = answerWith(200, `{"results":[{"rows_affected":1}]}`)
 	answerUnavailable = answerWith(503, `{"error_v2":{"message":"no leader","class":"unavailable"}}`)
-	answerUnknown     = answerWith(200, `{"results":[{"error_v2":{"class":"outcome_unknown"}}],"error_v2":{"message":"lost","class":"outcome_unknown"}}`)
-	answerWrongUser   = answerWith(401, `{"error_v2":{"message":"wrong","class":"unauthenticated"}}`)
+	answerUnknown     = answerWith(200,
+		`{"results":[{"error_v2":{"class":"outcome_unknown"}}],"error_v2":{"message":"lost","class":"outcome_unknown"}}`)
+	answerWrongUser = answerWith(401, `{"error_v2":{"message":"wrong","class":"unauthenticated"}}`)
 )
 
 func openClient(t *testing.T, options Options, urls ...string) *Client {
@@ -154,7 +155,8 @@ func TestCancellationOfASentWriteLeavesTheOutcomeUnknown(t *testing.T) {
 func TestRequestLeavesAPausedNode(t *testing.T) {
 	paused := httptest.NewUnstartedServer(nil) // Its socket accepts connections, and nothing reads them.
 	defer paused.Close()
-	expectClass(t, executeWrite(t.Context(), openClient(t, Options{}, paused.Listener.Addr().String(), startNode(t, answerSuccess).URL)), "")
+	expectClass(t, executeWrite(t.Context(),
+		openClient(t, Options{}, paused.Listener.Addr().String(), startNode(t, answerSuccess).URL)), "")
 }
 
 func TestClientFollowsTheLeaderWhileItAnswers(t *testing.T) {
@@ -184,10 +186,11 @@ func TestStreamsAreNotRepeated(t *testing.T) {
 	node := startNode(t, answerWith(200, `{"results":[{"columns":["id"],"values":[[1],[2],`), answerWith(200, `{}`), dropConnection)
 	client := openClient(t, Options{}, node.URL)
 	var rows [][]any
-	_, err := client.Run(t.Context(), Request{Mode: ModeRead, Statements: []Statement{{SQL: "SELECT id FROM t"}}, HandleRow: func(_ int, _ []string, row []any) error {
-		rows = append(rows, row)
-		return nil
-	}})
+	_, err := client.Run(t.Context(),
+		Request{Mode: ModeRead, Statements: []Statement{{SQL: "SELECT id FROM t"}}, HandleRow: func(_ int, _ []string, row []any) error {
+			rows = append(rows, row)
+			return nil
+		}})
 	expectClass(t, err, ClassUnavailable)
 	expectClass(t, client.Restore(t.Context(), strings.NewReader("CREATE TABLE t (id)"), true), ClassOutcomeUnknown)
 	if len(node.getKeys()) != 3 || !reflect.DeepEqual(rows, [][]any{{int64(1)}, {int64(2)}}) {

@@ -24,14 +24,16 @@ type backupFlags struct {
 
 func newBackupCommand() *cobra.Command {
 	var flags backupFlags
-	command := newClientCommand("backup FILE", "Save a consistent copy of the database as a SQLite file (- for standard output)", cobra.ExactArgs(1), flags.runBackup)
+	command := newClientCommand("backup FILE", "Save a consistent copy of the database as a SQLite file (- for standard output)",
+		cobra.ExactArgs(1), flags.runBackup)
 	command.Flags().BoolVar(&flags.overwrite, "overwrite", false, "replace FILE once the new backup is complete")
 	return command
 }
 
 func newRestoreCommand() *cobra.Command {
 	var flags backupFlags
-	command := newClientCommand("restore FILE", "Load a backup, a SQLite database or a .dump script (- for standard input)", cobra.ExactArgs(1), flags.runRestore)
+	command := newClientCommand("restore FILE", "Load a backup, a SQLite database or a .dump script (- for standard input)",
+		cobra.ExactArgs(1), flags.runRestore)
 	command.Flags().BoolVar(&flags.overwrite, "overwrite", false, "replace the cluster's database even if it has tables")
 	return addConfirmationFlag(command)
 }

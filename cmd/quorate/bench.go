@@ -66,7 +66,8 @@ func newCompareCommand() *cobra.Command {
 	cobra.CheckErr(command.MarkFlagRequired("postgres-prefix"))
 	flags.DurationVar(&options.Duration, "duration", 10*time.Second, "measured time at each connection count")
 	flags.StringSliceVar(&compare.CaseNames, "cases", bench.ListComparedCases(), "cases to compare")
-	flags.IntSliceVar(&compare.ConnectionCounts, "connections", []int{32, 64, 128, 256, 512, ratedConnectionCount}, "numbers of connections; each system's best counts")
+	flags.IntSliceVar(&compare.ConnectionCounts, "connections", []int{32, 64, 128, 256, 512, ratedConnectionCount},
+		"numbers of connections; each system's best counts")
 	flags.IntVar(&compare.RoundCount, "rounds", 3, "number of runs of each system")
 	flags.BoolVar(&compare.UsePgbench, "pgbench", true, "repeat the first round's best cases with pgbench")
 	return defineBenchCommand(command, options, func(ctx context.Context) (benchOutcome, error) {

@@ -60,7 +60,8 @@ func defineBenchCommand(command *cobra.Command, options *bench.Options, run func
 	flags.StringVar(&options.Cluster.Directory, "data-dir", "", "parent of the local servers' temporary directory (default: the system's)")
 	flags.StringVar(&options.Cluster.BinaryPath, "server-binary", "", "quorate executable of the local nodes (default: this one)")
 	flags.StringArrayVar(&options.Cluster.ServeArguments, "serve-flag", nil, "extra `--name=value` argument of each local node; repeatable")
-	flags.StringArrayVar(&options.Cluster.Environment, "serve-env", nil, "extra `NAME=value` environment variable of each local node; repeatable")
+	flags.StringArrayVar(&options.Cluster.Environment, "serve-env", nil,
+		"extra `NAME=value` environment variable of each local node; repeatable")
 	flags.BoolVar(&options.Cluster.Secure, "tls", false, "secure the local Quorate cluster with TLS and a password")
 	flags.DurationVar(&options.RecoveryTimeout, "recovery-timeout", options.RecoveryTimeout, "limit on each wait for a leader or a voter")
 	flags.StringVar(&options.OutputDirectory, "output-dir", "", "directory for JSON results, SVG plots, profiles and server logs")

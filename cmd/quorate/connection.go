@@ -28,8 +28,10 @@ func addConnectionFlags(flags *pflag.FlagSet) *connectionFlags {
 	connection := &connectionFlags{}
 	flags.StringSliceVar(&connection.urls, "url", []string{"127.0.0.1:4001"}, "HTTP `URL` of a node, or several separated by commas")
 	flags.StringVar(&connection.user, "user", api.DefaultUser, "user `NAME`")
-	flags.StringVar(&connection.passwordFile, "password-file", "", "`FILE` with the user's password (default: the variable QUORATE_PASSWORD)")
-	flags.StringVar(&connection.caFile, "ca-file", "", "PEM `FILE` of the CA that signs the nodes' certificates (default: the system's CAs)")
+	flags.StringVar(&connection.passwordFile, "password-file", "",
+		"`FILE` with the user's password (default: the variable QUORATE_PASSWORD)")
+	flags.StringVar(&connection.caFile, "ca-file", "",
+		"PEM `FILE` of the CA that signs the nodes' certificates (default: the system's CAs)")
 	flags.DurationVar(&connection.retryTimeout, "retry-timeout", 10*time.Second, "how long to retry while the cluster is unavailable")
 	return connection
 }
@@ -40,7 +42,9 @@ func (f *connectionFlags) getClientOptions() (options client.Options, err error)
 	if strings.Contains(strings.Join(f.urls, ""), "@") {
 		return options, errors.New("--url must not contain credentials; use --user with --password-file or QUORATE_PASSWORD")
 	}
-	options = client.Options{URLs: f.urls, User: f.user, Password: os.Getenv("QUORATE_PASSWORD"), RetryTimeout: f.retryTimeout, DisableLeaderTracking: true}
+	options = client.Options{
+		URLs: f.urls, User: f.user, Password: os.Getenv("QUORATE_PASSWORD"), RetryTimeout: f.retryTimeout, DisableLeaderTracking: true,
+	}
 	if f.passwordFile != "" {
 		if options.Password, err = security.ReadPasswordFile(f.passwordFile); err != nil {
 			return options, fmt.Errorf("--password-file: %w", err)

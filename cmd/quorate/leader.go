@@ -13,7 +13,8 @@ func init() { registerCommand(newLeaderCommand) }
 
 func newLeaderCommand() *cobra.Command {
 	return newCommandGroup("leader", "Control the leadership",
-		newClientCommand("transfer [NODE_ID]", "Make NODE_ID, or the most advanced other voter, the leader", cobra.MaximumNArgs(1), transferLeadership))
+		newClientCommand("transfer [NODE_ID]", "Make NODE_ID, or the most advanced other voter, the leader",
+			cobra.MaximumNArgs(1), transferLeadership))
 }
 
 func transferLeadership(command *cobra.Command, cluster *client.Client, arguments []string) error {

@@ -48,7 +48,8 @@ func (f *recoverFlags) runRecovery(command *cobra.Command) error {
 			return err
 		}
 		newest, err := reportSurvivors(command, statuses)
-		return printSuccess(command, err, "To continue, stop %s and run `quorate recover` on its host with its --data-dir and --runtime-dir.", newest.NodeID)
+		return printSuccess(command, err,
+			"To continue, stop %s and run `quorate recover` on its host with its --data-dir and --runtime-dir.", newest.NodeID)
 	}
 	local, err := node.DescribeSurvivor(f.dataDirectory)
 	if err != nil {
@@ -80,6 +81,7 @@ func (f *recoverFlags) runRecovery(command *cobra.Command) error {
 		return err
 	}
 	clusterID, err := node.Recover(command.Context(), f.dataDirectory, f.runtimeDirectory, slog.Default())
-	return printSuccess(command, err, "%s is now the only voter of cluster %s.\nStart it with its usual command line. Then start each other "+
-		"node with an empty data directory; move old directories aside rather than delete them.", local.NodeID, clusterID)
+	return printSuccess(command, err,
+		"%s is now the only voter of cluster %s.\nStart it with its usual command line. Then start each other "+
+			"node with an empty data directory; move old directories aside rather than delete them.", local.NodeID, clusterID)
 }

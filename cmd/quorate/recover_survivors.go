@@ -38,7 +38,8 @@ func (f *recoverFlags) fetchStatuses(ctx context.Context, options client.Options
 				statuses[index] = api.Status{Reason: fmt.Sprintf("No status from %s: %v", url, addConnectionHint(err))}
 			}
 			if err != nil && !isUnreachable(err) && !f.isForced {
-				refusals[index] = fmt.Errorf("cannot read the status of %s: %w; correct that, stop the node, or pass --force", url, addConnectionHint(err))
+				refusals[index] = fmt.Errorf("cannot read the status of %s: %w; correct that, stop the node, or pass --force",
+					url, addConnectionHint(err))
 			}
 		})
 	}
@@ -64,7 +65,8 @@ func reportSurvivors(command *cobra.Command, statuses []api.Status) (api.Status,
 		case status.NodeID == "":
 			fmt.Fprintln(output, status.Reason)
 		case status.Leader != "":
-			return status, fmt.Errorf("%s reports that %s leads cluster %s, so no recovery is needed", status.NodeID, status.Leader, status.ClusterID)
+			return status, fmt.Errorf("%s reports that %s leads cluster %s, so no recovery is needed",
+				status.NodeID, status.Leader, status.ClusterID)
 		case status.LastLogIndex == 0:
 			fmt.Fprintf(output, "%s holds no data.\n", status.NodeID)
 		default:

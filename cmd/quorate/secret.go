@@ -14,8 +14,14 @@ func init() { registerCommand(newSecretCommand) }
 
 func newSecretCommand() *cobra.Command {
 	return newCommandGroup("secret", "Create a cluster secret and export its CA certificate",
-		&cobra.Command{Use: "generate FILE", Short: "Write a random cluster secret or password to a new file", Args: cobra.ExactArgs(1), RunE: generateSecret},
-		&cobra.Command{Use: "export-ca SECRET_FILE", Short: "Print the CA certificate with which clients verify the nodes", Args: cobra.ExactArgs(1), RunE: exportCA},
+		&cobra.Command{
+			Use: "generate FILE", Short: "Write a random cluster secret or password to a new file",
+			Args: cobra.ExactArgs(1), RunE: generateSecret,
+		},
+		&cobra.Command{
+			Use: "export-ca SECRET_FILE", Short: "Print the CA certificate with which clients verify the nodes",
+			Args: cobra.ExactArgs(1), RunE: exportCA,
+		},
 	)
 }
 

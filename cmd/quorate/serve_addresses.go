@@ -38,7 +38,10 @@ func (f *serveFlags) resolveAddresses() error {
 	for portOffset, endpoint := range []struct {
 		name               string
 		listen, advertised *string
-	}{{"http", &listen.HTTP, &advertised.HTTP}, {"peer", &listen.Peer, &advertised.Peer}, {"postgres", &listen.Postgres, &advertised.Postgres}} {
+	}{
+		{"http", &listen.HTTP, &advertised.HTTP}, {"peer", &listen.Peer, &advertised.Peer},
+		{"postgres", &listen.Postgres, &advertised.Postgres},
+	} {
 		*endpoint.listen = cmp.Or(*endpoint.listen, net.JoinHostPort(httpHost, strconv.Itoa(httpPort+portOffset)))
 		host, port, err := parseAddress("--"+endpoint.name+"-addr", *endpoint.listen)
 		if err != nil {

@@ -67,8 +67,10 @@ func (f *serveFlags) register(flags *pflag.FlagSet) {
 
 	flags.Int64Var(&f.cacheMiB, "cache-mib", storage.DefaultCacheBytes>>20, "size of the page cache")
 	flags.Int64Var(&f.maxLogMiB, "max-log-mib", 1024, "log retained for absent or slow members")
-	flags.Int64Var(&f.checkpointRate, "checkpoint-mib-per-second", storage.DefaultCheckpointBytesPerSecond>>20, "disk write rate of checkpoints")
-	flags.Int64Var(&f.snapshotRate, "snapshot-mib-per-second", snapshot.DefaultBytesPerSecond>>20, "rate of one snapshot transfer, after compression")
+	flags.Int64Var(&f.checkpointRate, "checkpoint-mib-per-second",
+		storage.DefaultCheckpointBytesPerSecond>>20, "disk write rate of checkpoints")
+	flags.Int64Var(&f.snapshotRate, "snapshot-mib-per-second", snapshot.DefaultBytesPerSecond>>20,
+		"rate of one snapshot transfer, after compression")
 	flags.DurationVar(&config.Tuning.CheckpointInterval, "checkpoint-interval", 8*time.Second, "mean time between checkpoints")
 	flags.DurationVar(&config.ElectionTimeout, "election-timeout", 500*time.Millisecond, "silence after which a leader is replaced")
 	flags.IntVar(&f.config.MaxConnections, "max-connections", 16384, "client connections for each protocol")

@@ -80,7 +80,8 @@ func TestServeRequiresAuthenticationOutsideLoopbackOrWithAPassword(t *testing.T)
 		"--insecure --admin-password-file " + path:        true,
 	} {
 		if config, err := parseServeArguments(arguments); err != nil || config.Node.RequireAuthentication != expected {
-			t.Errorf("serve %s: RequireAuthentication = %t with error %v, expected %t", arguments, config.Node.RequireAuthentication, err, expected)
+			t.Errorf("serve %s: RequireAuthentication = %t with error %v, expected %t",
+				arguments, config.Node.RequireAuthentication, err, expected)
 		}
 	}
 }
@@ -91,7 +92,8 @@ func TestEnvironmentSetsOnlyOmittedFlags(t *testing.T) {
 	t.Setenv("QUORATE_JOIN", "127.0.0.1:4002, 127.0.0.2:4002")
 	config, err := parseServeArguments("--node-id from-flag")
 	actual := config.Node
-	if err != nil || actual.ClusterName != "freight" || actual.NodeID != "from-flag" || !slices.Equal(actual.Join, []string{"127.0.0.1:4002", "127.0.0.2:4002"}) {
+	if err != nil || actual.ClusterName != "freight" || actual.NodeID != "from-flag" ||
+		!slices.Equal(actual.Join, []string{"127.0.0.1:4002", "127.0.0.2:4002"}) {
 		t.Errorf("configuration = %+v with error %v", actual, err)
 	}
 	t.Setenv("QUORATE_CACHE_MIB", "1GB")

@@ -21,7 +21,8 @@ type sqlFlags struct {
 
 func newSQLCommand() *cobra.Command {
 	var flags sqlFlags
-	command := newClientCommand("sql [SQL]", "Run SQL from an argument, a script or an interactive shell", cobra.MaximumNArgs(1), flags.runSQL)
+	command := newClientCommand("sql [SQL]", "Run SQL from an argument, a script or an interactive shell",
+		cobra.MaximumNArgs(1), flags.runSQL)
 	command.Long = command.Short + ".\n\nA script stops at its first error, with exit status 1. Each statement is one transaction,\n" +
 		"except that BEGIN ... COMMIT is sent as one atomic request at COMMIT.\n\n" + shell.CommandHelp
 	command.Example = "  quorate sql 'SELECT count(*) FROM shipments'\n  quorate sql < migration.sql\n  quorate sql '.import rates.csv rates'"

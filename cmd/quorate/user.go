@@ -25,7 +25,8 @@ func newUserCommand() *cobra.Command {
 	var flags userFlags
 	add := newClientCommand("add NAME", "Create a user, or change a user's role or password", cobra.ExactArgs(1), flags.addUser)
 	add.Flags().StringVar(&flags.role, "role", "", "`ROLE`: read, write or admin (default: the current role, or read)")
-	add.Flags().StringVar(&flags.passwordFile, "new-password-file", "", "`FILE` with the password of NAME (default: ask on a terminal, else keep it)")
+	add.Flags().StringVar(&flags.passwordFile, "new-password-file", "",
+		"`FILE` with the password of NAME (default: ask on a terminal, else keep it)")
 	return newCommandGroup("user", "Manage the users and their roles", add,
 		newReportCommand("list", "List the users", (*client.Client).ListUsers, printUsers),
 		addConfirmationFlag(newClientCommand("remove NAME", "Delete a user", cobra.ExactArgs(1), removeUser)))

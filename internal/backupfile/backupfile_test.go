@@ -56,7 +56,8 @@ func TestFailedBackupNeverLooksWholeAndKeepsThePreviousOne(t *testing.T) {
 
 func TestBackupRefusesUnsafeDestinations(t *testing.T) {
 	t.Chdir(t.TempDir())
-	requireSuccess(t, os.WriteFile("existing", []byte{1}, 0o600), os.WriteFile("stale-wal", []byte{1}, 0o600), os.Symlink("existing", "link"))
+	requireSuccess(t, os.WriteFile("existing", []byte{1}, 0o600),
+		os.WriteFile("stale-wal", []byte{1}, 0o600), os.Symlink("existing", "link"))
 	for path, overwrite := range map[string]bool{"existing": false, "stale": true, "link": true} {
 		if Write(path, overwrite, writeSample) == nil {
 			t.Errorf("destination %q was accepted with overwrite = %t", path, overwrite)

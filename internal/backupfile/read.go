@@ -66,7 +66,8 @@ func readConsistentCopy(ctx context.Context, path, journalPath string, upload Up
 	defer os.RemoveAll(directory)
 	copyPath := filepath.Join(directory, "copy.db")
 	if err := copyDatabase(ctx, path, copyPath); err != nil {
-		return fmt.Errorf("copy %s together with %s: %w; make a single file with sqlite3's .backup command and restore that", path, journalPath, err)
+		return fmt.Errorf("copy %s together with %s: %w; make a single file with sqlite3's .backup command and restore that",
+			path, journalPath, err)
 	}
 	return Read(ctx, copyPath, upload)
 }

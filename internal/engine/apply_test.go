@@ -84,7 +84,9 @@ func TestDeepNestingFailsWithoutHarm(t *testing.T) {
 	for index := range 2000 {
 		chain += fmt.Sprintf(", c%d AS (SELECT DISTINCT a FROM c%d)", index+1, index)
 	}
-	for _, sql := range []string{chain + " SELECT * FROM c2000", "SELECT " + strings.Repeat("abs(", 2000) + "1" + strings.Repeat(")", 2000)} {
+	for _, sql := range []string{
+		chain + " SELECT * FROM c2000", "SELECT " + strings.Repeat("abs(", 2000) + "1" + strings.Repeat(")", 2000),
+	} {
 		requireContains(t, node.executeAtomic("DELETE FROM t", sql), "error: ")
 		requireContains(t, node.querySQL(sql, "SELECT * FROM t"), " | 1")
 	}
@@ -96,7 +98,8 @@ func TestFailureAfterPagesWereSpilledIsRolledBack(t *testing.T) {
 	node := openTestNode(t, storagetest.OpenStore(t, storage.Options{}), Options{}, limits)
 	node.mustExecute("CREATE TABLE t (a)", "INSERT INTO t SELECT randomblob(500) FROM generate_series(1, 100)")
 	expected := hashPages(t, node.store)
-	result := node.executeAtomic("CREATE TABLE u (a)", "UPDATE t SET a = 0", withEndlessSeries("INSERT INTO u SELECT zeroblob(1000000) FROM series"))
+	result := node.executeAtomic("CREATE TABLE u (a)", "UPDATE t SET a = 0",
+		withEndlessSeries("INSERT INTO u SELECT zeroblob(1000000) FROM series"))
 	requireContains(t, result, "error: new and temporary data exceed the limit of 80 MiB")
 	requireEqual(t, hashPages(t, node.store), expected)
 }
@@ -143,7 +146,8 @@ func TestRecordsSurviveReload(t *testing.T) {
 	node := newTestNode(t)
 	results := node.applyBatch(
 		EncodePutRecord("large", make([]byte, maxRecordBytes)),
-		EncodePutRecord("history/2", []byte("b")), EncodePutRecord("history/1", make([]byte, 9000)), EncodePutRecord("history/3", []byte("c")),
+		EncodePutRecord("history/2", []byte("b")), EncodePutRecord("history/1", make([]byte, 9000)),
+		EncodePutRecord("history/3", []byte("c")),
 		EncodePutRecord("user/a", []byte("old")), EncodePutRecord("user/a", []byte("new")), EncodePutRecord("user/b", nil),
 		EncodeDeleteRecord("user/b"), EncodeDeleteRecord("absent"), EncodeTrimRecords("history/", 2))
 	requireEqual(t, results[0].Error.Class, query.ClassLimit)

@@ -129,7 +129,8 @@ func (c *sqlCommand) decode(body *codec.Reader) error {
 		return err
 	}
 	if c.isTransaction() && (len(c.observations) != len(c.request.Statements) || !c.request.Atomic) {
-		return fmt.Errorf("%w: %d observations for %d statements, atomic %t", codec.ErrMalformed, len(c.observations), len(c.request.Statements), c.request.Atomic)
+		return fmt.Errorf("%w: %d observations for %d statements, atomic %t",
+			codec.ErrMalformed, len(c.observations), len(c.request.Statements), c.request.Atomic)
 	}
 	return nil
 }

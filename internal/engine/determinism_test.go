@@ -136,7 +136,8 @@ func TestResultsAndPagesDoNotDependOnBatchesOrRestarts(t *testing.T) {
 func TestRandomRowIDIsTheSameInEveryTier(t *testing.T) {
 	grouped, isolated := newTestNode(t, determinismSchema), newTestNode(t, determinismSchema)
 	isolated.applier.writer.residentLimits.Work = 0
-	requireSameOutcome(t, grouped, isolated, [][]byte{encodeTestRequest(t, newRequest(true, "INSERT INTO saturated VALUES (1), (2) RETURNING rowid"))})
+	requireSameOutcome(t, grouped, isolated,
+		[][]byte{encodeTestRequest(t, newRequest(true, "INSERT INTO saturated VALUES (1), (2) RETURNING rowid"))})
 }
 
 func TestWorkLimitHasTheSameBoundaryOnWarmAndColdReplicas(t *testing.T) {

@@ -87,11 +87,19 @@ func TestParameterBinding(t *testing.T) {
 		{query.Statement{SQL: "SELECT ?2", Parameters: []query.Value{one, two}}, "two"},
 		{query.Statement{SQL: "SELECT ?; SELECT ?", Parameters: []query.Value{one, two}}, "two"},
 		{query.Statement{SQL: "SELECT :b, @a, $b", Parameters: []query.Value{one, two}, Names: []string{"a", "b"}}, "two,1,two"},
-		{query.Statement{SQL: "SELECT ?, ?, ?, typeof(?)", Parameters: []query.Value{{}, query.NewReal(0.5), query.NewBlob(nil), query.NewText("")}}, "NULL,0.5,x'',text"},
+		{
+			query.Statement{
+				SQL: "SELECT ?, ?, ?, typeof(?)", Parameters: []query.Value{{}, query.NewReal(0.5), query.NewBlob(nil), query.NewText("")},
+			},
+			"NULL,0.5,x'',text",
+		},
 		{query.Statement{SQL: "SELECT ?, ?", Parameters: []query.Value{query.NewText(long), query.NewText("a\x00b")}}, long + ",a\x00b"},
 		{query.Statement{SQL: "SELECT ?, ?", Parameters: []query.Value{one}}, "error: no value for parameter 2: received 1 values"},
 		{query.Statement{SQL: "SELECT ?", Parameters: []query.Value{one, two}}, "error: received 2 values for 1 parameters"},
-		{query.Statement{SQL: "SELECT :b", Parameters: []query.Value{one}, Names: []string{"a"}}, `error: no value for the parameter named "b"`},
+		{
+			query.Statement{SQL: "SELECT :b", Parameters: []query.Value{one}, Names: []string{"a"}},
+			`error: no value for the parameter named "b"`,
+		},
 	} {
 		for range 3 { // The third run uses the statement cache.
 			request := &query.Request{Statements: []query.Statement{test.statement}}
@@ -128,14 +136,16 @@ func TestTableRebuildDoesNotCascade(t *testing.T) {
 	node.mustExecute("PRAGMA foreign_keys = OFF", "DELETE FROM parent", "INSERT INTO parent (id) VALUES (1)")
 	requireEqual(t, node.executeAtomic("DROP TABLE parent"), violation)
 	requireEqual(t, node.executeAtomic("PRAGMA foreign_keys = OFF; INSERT INTO child VALUES (2)"), violation)
-	requireEqual(t, node.executeAtomic("PRAGMA defer_foreign_keys = ON; INSERT INTO child VALUES (2); PRAGMA defer_foreign_keys = OFF"), violation)
+	requireEqual(t, node.executeAtomic("PRAGMA defer_foreign_keys = ON; INSERT INTO child VALUES (2); PRAGMA defer_foreign_keys = OFF"),
+		violation)
 	requireEqual(t, node.querySQL("SELECT * FROM child"), "1")
 	node.mustExecute("DELETE FROM parent")
 	requireEqual(t, node.querySQL("SELECT count(*) FROM child"), "0")
 }
 
 func TestTypeNamesWithAnotherMeaningInSQLiteAreRefused(t *testing.T) {
-	node := newTestNode(t, "CREATE TABLE t (serial TEXT, date DATE, CHECK (NOT serial = ''))", "CREATE TABLE u AS SELECT 1, date serial FROM t",
+	node := newTestNode(t, "CREATE TABLE t (serial TEXT, date DATE, CHECK (NOT serial = ''))",
+		"CREATE TABLE u AS SELECT 1, date serial FROM t",
 		"CREATE TABLE v (a); ALTER TABLE v ADD COLUMN serial")
 	requireEqual(t, node.querySQL("SELECT CAST((SELECT '7' AS date) AS INTEGER) AS time"), "7")
 	for sql, expected := range map[string]string{

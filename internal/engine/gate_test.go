@@ -28,7 +28,10 @@ type contentionWorkload func(id uint64) []string
 
 var contentionWorkloads = map[string]contentionWorkload{
 	"read then update": func(id uint64) []string {
-		return []string{fmt.Sprint("SELECT balance FROM account WHERE id = ", id), fmt.Sprint("UPDATE account SET balance = balance + 1 WHERE id = ", id)}
+		return []string{
+			fmt.Sprint("SELECT balance FROM account WHERE id = ", id),
+			fmt.Sprint("UPDATE account SET balance = balance + 1 WHERE id = ", id),
+		}
 	},
 	"one hot row": func(uint64) []string {
 		return []string{"SELECT balance FROM account WHERE id = 0", "UPDATE account SET balance = balance + 1 WHERE id = 0"}
@@ -102,7 +105,8 @@ func (m *contentionModel) runClient(t *testing.T, client uint64) {
 }
 
 func runContentionModel(t *testing.T, name string, usesGate bool) *contentionModel {
-	node := newTestNode(t, "CREATE TABLE account (id INTEGER PRIMARY KEY, balance); INSERT INTO account SELECT value, 0 FROM generate_series(0, 999)")
+	node := newTestNode(t,
+		"CREATE TABLE account (id INTEGER PRIMARY KEY, balance); INSERT INTO account SELECT value, 0 FROM generate_series(0, 999)")
 	m := &contentionModel{node: node, workload: contentionWorkloads[name], usesGate: usesGate}
 	synctest.Test(t, func(t *testing.T) {
 		var clients sync.WaitGroup
@@ -128,7 +132,9 @@ func TestPriorityLockPreventsStarvation(t *testing.T) {
 
 func TestTransactionDelaysWritesOnlyBriefly(t *testing.T) {
 	node := newTestNode(t, accountSchema)
-	for statementInterval, expectedDelay := range map[time.Duration]time.Duration{time.Second: priorityIdleTimeout, 7 * time.Millisecond: priorityHoldTimeout} {
+	for statementInterval, expectedDelay := range map[time.Duration]time.Duration{
+		time.Second: priorityIdleTimeout, 7 * time.Millisecond: priorityHoldTimeout,
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			transaction := node.beginTransaction()
 			transaction.runSQL("INSERT INTO account (balance) VALUES (0) RETURNING id")
@@ -140,7 +146,8 @@ func TestTransactionDelaysWritesOnlyBriefly(t *testing.T) {
 				}
 			})
 			start := time.Now()
-			require.NoError(t, node.proposeAdmitted(t.Context(), encodeTestRequest(t, newRequest(true, "INSERT INTO account DEFAULT VALUES")), node.propose))
+			require.NoError(t, node.proposeAdmitted(t.Context(),
+				encodeTestRequest(t, newRequest(true, "INSERT INTO account DEFAULT VALUES")), node.propose))
 			requireEqual(t, time.Since(start), expectedDelay)
 			client.Wait()
 			requireEqual(t, query.GetClass(transaction.commitToNode()), query.ClassConflict)

@@ -23,7 +23,10 @@ func (r *rowCallback) WriteRow([]query.Value) error { return r.onRow() }
 
 func TestQueryRefusesWrites(t *testing.T) {
 	node := newTestNode(t, "CREATE TABLE t (a)")
-	for _, sql := range []string{"INSERT INTO t VALUES (1)", "SELECT 1; DROP TABLE t", "PRAGMA user_version = 1", "PRAGMA defer_foreign_keys = ON", "ANALYZE", "SAVEPOINT s"} {
+	for _, sql := range []string{
+		"INSERT INTO t VALUES (1)", "SELECT 1; DROP TABLE t", "PRAGMA user_version = 1",
+		"PRAGMA defer_foreign_keys = ON", "ANALYZE", "SAVEPOINT s",
+	} {
 		requireEqual(t, node.querySQL(sql, "SELECT 1"), "error: attempt to write a readonly database | 1")
 	}
 	requireEqual(t, node.queryRequest(newRequest(true, "SELECT b FROM t", "SELECT 1")), "error: no such column: b")
@@ -38,7 +41,8 @@ func TestConcurrentQueriesSeeWholeVersions(t *testing.T) {
 		group.Go(func() {
 			for range 50 {
 				var written, debit, credit int
-				_, _ = fmt.Sscan(node.executeAtomic("UPDATE debit SET amount = amount + 1 RETURNING amount", "UPDATE credit SET amount = amount + 1"), &written)
+				_, _ = fmt.Sscan(node.executeAtomic("UPDATE debit SET amount = amount + 1 RETURNING amount",
+					"UPDATE credit SET amount = amount + 1"), &written)
 				result := node.querySQL("SELECT * FROM debit", "SELECT * FROM credit")
 				if _, _ = fmt.Sscanf(result, "%d | %d", &debit, &credit); debit != credit || debit < written || written == 0 {
 					t.Errorf("read %q after writing %d", result, written)
@@ -56,7 +60,8 @@ func TestCachedStatementsFollowSchemaChanges(t *testing.T) {
 	}
 	before, err := node.Describe(t.Context(), "DELETE FROM t RETURNING *")
 	require.NoError(t, err)
-	requireEqual(t, node.executeAtomic("SELECT * FROM t", "SELECT * FROM t", "ALTER TABLE t ADD b TEXT DEFAULT 'x'; SELECT 0", "SELECT * FROM t"), "1 | 1 | 0 | 1,x")
+	requireEqual(t, node.executeAtomic("SELECT * FROM t", "SELECT * FROM t",
+		"ALTER TABLE t ADD b TEXT DEFAULT 'x'; SELECT 0", "SELECT * FROM t"), "1 | 1 | 0 | 1,x")
 	requireEqual(t, node.querySQL("SELECT * FROM t"), "1,x")
 	after, err := node.Describe(t.Context(), "SELECT *, 1 AS one FROM t")
 	require.NoError(t, err)
@@ -108,7 +113,9 @@ func TestSlowConsumersLeaveReadersForShortQueries(t *testing.T) {
 
 func TestQueriesShareABoundedMemory(t *testing.T) {
 	node := openTestNode(t, storagetest.OpenStore(t, storage.Options{}), Options{SessionMemoryBytes: 16 << 20}, defaultLimits)
-	requireEqual(t, node.querySQL("SELECT length(randomblob(20000000))", "SELECT 1"), "error: concurrent queries and transactions have exhausted their shared memory | 1")
+	requireEqual(t, node.querySQL("SELECT length(randomblob(20000000))", "SELECT 1"),
+		"error: concurrent queries and transactions have exhausted their shared memory | 1")
 	// A sort of twice that size uses a temporary file.
-	requireEqual(t, node.querySQL("SELECT count(*) FROM (SELECT randomblob(1000) AS key FROM generate_series(1, 32000) GROUP BY key)"), "32000")
+	requireEqual(t, node.querySQL("SELECT count(*) FROM (SELECT randomblob(1000) AS key FROM generate_series(1, 32000) GROUP BY key)"),
+		"32000")
 }

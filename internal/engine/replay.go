@@ -84,7 +84,8 @@ func (d *resultDigester) replayTransaction(connection *session.Session, command 
 			return outcome.Error, nil
 		}
 		if d.digest != observed.digest || !connection.InTransaction() {
-			return query.NewError(query.ClassConflict, "could not serialize access: a concurrent write changed the result of statement %d of the transaction", index+1), nil
+			return query.NewError(query.ClassConflict,
+				"could not serialize access: a concurrent write changed the result of statement %d of the transaction", index+1), nil
 		}
 	}
 	return nil, nil

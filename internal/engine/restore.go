@@ -56,7 +56,10 @@ func (e *Engine) Restore(ctx context.Context, source io.Reader, overwrite bool, 
 		if err := e.checkCanceled(ctx); err != nil && kind != commandAbortRestore {
 			return err
 		}
-		command := restoreCommand{id: id, unixMilliseconds: time.Now().UnixMilli(), overwrite: overwrite, offset: uint64(offset), compressedPages: compressedPages}
+		command := restoreCommand{
+			id: id, unixMilliseconds: time.Now().UnixMilli(), overwrite: overwrite,
+			offset: uint64(offset), compressedPages: compressedPages,
+		}
 		return e.proposeAdmitted(ctx, command.encode(kind), propose)
 	}
 	if err := send(commandBeginRestore, 0, nil); err != nil {

@@ -35,7 +35,8 @@ func (n *testNode) countStagedPages() uint32 {
 }
 
 func TestRestoreOfABackupHasTheSameContent(t *testing.T) {
-	source := newTestNode(t, determinismSchema, "PRAGMA user_version = 3", "INSERT INTO parent (payload) SELECT randomblob(5000) FROM generate_series(1, 500)")
+	source := newTestNode(t, determinismSchema, "PRAGMA user_version = 3",
+		"INSERT INTO parent (payload) SELECT randomblob(5000) FROM generate_series(1, 500)")
 	destination := newTestNode(t)
 	emptyBackup, emptyDigest, backup := destination.readBackup(), destination.computeDigest(), source.readBackup()
 	require.NoError(t, destination.Restore(t.Context(), bytes.NewReader(backup), false, destination.propose))
@@ -52,7 +53,8 @@ func TestRestoreOfABackupHasTheSameContent(t *testing.T) {
 
 func TestLaterRestoreSupersedesAnUnfinishedOne(t *testing.T) {
 	node := newTestNode(t, "CREATE TABLE t (a)")
-	first, second := node.collectRestoreCommands("CREATE TABLE t AS SELECT 'first'", true), node.collectRestoreCommands("CREATE TABLE t AS SELECT 'second'", true)
+	first, second := node.collectRestoreCommands("CREATE TABLE t AS SELECT 'first'", true),
+		node.collectRestoreCommands("CREATE TABLE t AS SELECT 'second'", true)
 	insert := encodeTestRequest(t, newRequest(true, "INSERT INTO t VALUES ('inserted')"))
 	node.applier.writer.group.remainingIndividualRuns = 0
 	results := node.applyBatch(first[0], first[1], second[0], insert, second[1], first[2], insert, second[2], insert)
@@ -82,7 +84,8 @@ func TestAbandonedRestoreExpires(t *testing.T) {
 }
 
 func TestDigestDetectsEveryKindOfDifference(t *testing.T) {
-	node := newTestNode(t, "CREATE TABLE t (a); CREATE TABLE keyed (a PRIMARY KEY) WITHOUT ROWID; CREATE VIRTUAL TABLE search USING fts5(a)")
+	node := newTestNode(t,
+		"CREATE TABLE t (a); CREATE TABLE keyed (a PRIMARY KEY) WITHOUT ROWID; CREATE VIRTUAL TABLE search USING fts5(a)")
 	commands := [][]byte{EncodePutRecord("user/a", nil), encodeTestRequest(t, &query.Request{IdempotencyKey: "key"})}
 	for _, sql := range []string{
 		"INSERT INTO t VALUES (1)", "UPDATE t SET a = '1'", "UPDATE t SET rowid = 2", "INSERT INTO keyed VALUES (1)",

@@ -17,8 +17,10 @@ const (
 
 func newIdempotencyLayout(keyCount, keyBytes uint64) idempotency.Layout {
 	return idempotency.Layout{
-		Keys:    idempotency.Region{Space: idempotencySpace, KeyCount: keyCount, Bytes: keyBytes},
-		Results: idempotency.Region{Space: systemSpace, FirstPage: 1 + countPages(maxRecordBytes), KeyCount: keyCount / 4, Bytes: keyBytes / 2},
+		Keys: idempotency.Region{Space: idempotencySpace, KeyCount: keyCount, Bytes: keyBytes},
+		Results: idempotency.Region{
+			Space: systemSpace, FirstPage: 1 + countPages(maxRecordBytes), KeyCount: keyCount / 4, Bytes: keyBytes / 2,
+		},
 	}
 }
 

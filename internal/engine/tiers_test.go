@@ -51,8 +51,10 @@ func TestTriggersDefaultsAndGeneratedKeys(t *testing.T) {
 		newStep("error: UNIQUE constraint failed: orders.code | 0 | error: CHECK constraint failed: cents > 0 | changed 1, id 2",
 			"INSERT INTO orders (code, cents) VALUES ('b', 1), ('A', 1)", "SELECT last_insert_rowid()",
 			"UPDATE orders SET cents = 0", "INSERT INTO orders (code, cents) VALUES ('b', 1)"),
-		newStep("changed 1, id 0 | changed 0, id 0 | 3", "DELETE FROM orders WHERE id = 2", "INSERT INTO codes VALUES ('c')", "SELECT max(id) FROM orders"),
-		newStep("changed 1, id 0 | 9,300000", "UPDATE orders SET id = 9 WHERE code = 'A'", "ANALYZE; REINDEX; SELECT order_id, length(body) FROM lines"),
+		newStep("changed 1, id 0 | changed 0, id 0 | 3", "DELETE FROM orders WHERE id = 2",
+			"INSERT INTO codes VALUES ('c')", "SELECT max(id) FROM orders"),
+		newStep("changed 1, id 0 | 9,300000", "UPDATE orders SET id = 9 WHERE code = 'A'",
+			"ANALYZE; REINDEX; SELECT order_id, length(body) FROM lines"),
 		newStep("0 | 3,1741509000", "DELETE FROM orders; SELECT count(*) FROM lines", "SELECT count(nonce), max(time) FROM audit"))
 }
 
@@ -60,7 +62,8 @@ func TestDeferredForeignKeysAndMigrations(t *testing.T) {
 	const violation = "error: FOREIGN KEY constraint failed"
 	requireResultsInEveryTier(t, `CREATE TABLE parent (name TEXT PRIMARY KEY) WITHOUT ROWID;
 		CREATE TABLE child (name REFERENCES parent DEFERRABLE INITIALLY DEFERRED, obsolete)`,
-		newStep(violation+" | changed 1, id 1", "INSERT INTO child VALUES ('a', 1)", "INSERT INTO child VALUES ('é', 1); INSERT INTO parent VALUES ('é')"),
+		newStep(violation+" | changed 1, id 1", "INSERT INTO child VALUES ('a', 1)",
+			"INSERT INTO child VALUES ('é', 1); INSERT INTO parent VALUES ('é')"),
 		newStep(violation+" | é,1", "ALTER TABLE child ADD COLUMN size DEFAULT 7; DELETE FROM parent", "SELECT * FROM child"),
 		newStep("é,7", "ALTER TABLE child ADD COLUMN size DEFAULT 7; ALTER TABLE child DROP COLUMN obsolete; ALTER TABLE parent RENAME TO owner; SELECT * FROM child"),
 		newStep(violation+" | ok", "DELETE FROM owner", "PRAGMA integrity_check"))
@@ -81,7 +84,8 @@ func TestMathFunctionsAreCorrectlyRounded(t *testing.T) {
 	requireResultsInEveryTier(t, "",
 		newStep("3,15,3,3,29,1", "SELECT log10(1000), log(1e15), log(10, 1000), log('5', '125'), log2(1 << 29), ln(exp(1))"),
 		newStep("NULL,NULL,NULL,NULL,NULL,NULL", "SELECT ln(0), log(-1), log(1, 5), log(2, 0), ln('text'), acos(2)"),
-		newStep("6.0225752122629865,-8,1.2246467991473532e-16,0.0014142136802445852", "SELECT pow(1.005, 360), power(-2, 3), sin(pi()), acos(0.999999)"))
+		newStep("6.0225752122629865,-8,1.2246467991473532e-16,0.0014142136802445852",
+			"SELECT pow(1.005, 360), power(-2, 3), sin(pi()), acos(0.999999)"))
 }
 
 func TestRankUsesThePortableLogarithm(t *testing.T) {

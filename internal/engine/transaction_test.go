@@ -76,9 +76,15 @@ func TestAnomaliesAreConflicts(t *testing.T) {
 			{"SELECT sum(balance) FROM account", "UPDATE account SET balance = -5 WHERE id = 1"},
 			{"SELECT sum(balance) FROM account", "UPDATE account SET balance = -5 WHERE id = 2"},
 		},
-		"phantom":        {{"INSERT INTO account VALUES (3, 0)"}, {"SELECT * FROM account WHERE id > 2", "DELETE FROM account WHERE id = 1"}},
-		"row count":      {{"DELETE FROM account WHERE id = 2"}, {"UPDATE account SET balance = 0"}},
-		"new failure":    {{"INSERT INTO account VALUES (3, 0)"}, {"DELETE FROM account WHERE id = 1", "INSERT OR ROLLBACK INTO account VALUES (3, 1)"}},
+		"phantom": {
+			{"INSERT INTO account VALUES (3, 0)"},
+			{"SELECT * FROM account WHERE id > 2", "DELETE FROM account WHERE id = 1"},
+		},
+		"row count": {{"DELETE FROM account WHERE id = 2"}, {"UPDATE account SET balance = 0"}},
+		"new failure": {
+			{"INSERT INTO account VALUES (3, 0)"},
+			{"DELETE FROM account WHERE id = 1", "INSERT OR ROLLBACK INTO account VALUES (3, 1)"},
+		},
 		"vanished error": {{"DELETE FROM account WHERE id = 2"}, {"INSERT INTO account VALUES (2, 0)", "DELETE FROM account WHERE id = 1"}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -121,7 +127,8 @@ func TestPartlyReadResultIsValidated(t *testing.T) {
 		node := newTestNode(t, accountSchema)
 		transaction := node.beginTransaction()
 		errStop := errors.New("stop")
-		err := transaction.Run(t.Context(), &query.Statement{SQL: "SELECT * FROM account"}, &rowCallback{onRow: func() error { return errStop }})
+		err := transaction.Run(t.Context(), &query.Statement{SQL: "SELECT * FROM account"},
+			&rowCallback{onRow: func() error { return errStop }})
 		requireEqual(t, err, errStop)
 		transaction.runSQL("INSERT INTO account VALUES (3, 0)")
 		node.mustExecute("UPDATE account SET balance = 0 WHERE id = " + changedID)
@@ -145,7 +152,10 @@ func TestTransactionLargerThanItsCache(t *testing.T) {
 
 func TestTransactionEndsWhenSQLiteRollsBack(t *testing.T) {
 	node := newTestNode(t, accountSchema)
-	for _, sql := range []string{"INSERT OR ROLLBACK INTO account VALUES (2, 0)", withEndlessSeries("INSERT INTO account (balance) SELECT zeroblob(100000) FROM series")} {
+	for _, sql := range []string{
+		"INSERT OR ROLLBACK INTO account VALUES (2, 0)",
+		withEndlessSeries("INSERT INTO account (balance) SELECT zeroblob(100000) FROM series"),
+	} {
 		transaction := node.beginTransaction()
 		requireContains(t, transaction.runSQL("DELETE FROM account WHERE id = 1", sql), "error: ")
 		requireContains(t, transaction.commitToNode(), "was rolled back")

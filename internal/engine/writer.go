@@ -36,7 +36,9 @@ func (w *sqlWriter) initialize(engine *Engine, pages *storage.Writer, state *sys
 }
 
 func (w *sqlWriter) openSession(mode session.Mode, journal sqlite.File) (*session.Session, error) {
-	return session.Open(session.Config{Mode: mode, Pages: &w.pages, Journal: journal, TemporaryDirectory: w.engine.options.TemporaryDirectory})
+	return session.Open(session.Config{
+		Mode: mode, Pages: &w.pages, Journal: journal, TemporaryDirectory: w.engine.options.TemporaryDirectory,
+	})
 }
 
 func (w *sqlWriter) openResident() (err error) {

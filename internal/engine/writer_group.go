@@ -44,7 +44,8 @@ func (g *commandGroup) reset() {
 // runGrouped tries to add command to the group. If it does not succeed, command has had no effect
 // and no transaction is open.
 func (w *sqlWriter) runGrouped(command *sqlCommand, encoded codec.Reader) (succeeded bool, err error) {
-	if err := w.openResident(); err != nil || !w.group.isPermitted || w.group.remainingIndividualRuns > 0 || len(command.request.Statements) == 0 {
+	if err := w.openResident(); err != nil || !w.group.isPermitted ||
+		w.group.remainingIndividualRuns > 0 || len(command.request.Statements) == 0 {
 		return false, err
 	}
 	if len(w.group.commands) == 0 {

@@ -13,7 +13,8 @@ import (
 )
 
 // errUsersOutdated replaces a 401, which would stop the retries of a valid client.
-var errUsersOutdated = query.NewError(query.ClassUnavailable, "not executed: the credentials are missing or wrong, or this node has not caught up")
+var errUsersOutdated = query.NewError(query.ClassUnavailable,
+	"not executed: the credentials are missing or wrong, or this node has not caught up")
 
 // checkBrowser refuses what a page of another origin makes a browser send. Such a page could
 // otherwise use a credential-free node, or Basic credentials that the browser has cached.

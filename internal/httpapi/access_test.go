@@ -42,18 +42,24 @@ func TestForeignPageCannotUseACredentialFreeNode(t *testing.T) {
 	if count := node.readCount.Load() + node.writeCount.Load(); count != 0 {
 		t.Fatalf("%d refused requests reached the node", count)
 	}
-	for _, header := range []string{"Origin: http://localhost:4001", "Sec-Fetch-Site: same-origin", "Sec-Fetch-Site: none", "Host: [::1]:4001", "Host: 127.0.0.11"} {
+	for _, header := range []string{
+		"Origin: http://localhost:4001", "Sec-Fetch-Site: same-origin", "Sec-Fetch-Site: none", "Host: [::1]:4001", "Host: 127.0.0.11",
+	} {
 		server.sendRequest("POST /db/execute", `["A"]`, header).expectResponse(200, "results")
 	}
 }
 
 func TestEveryEndpointEnforcesItsRole(t *testing.T) {
 	server := startServer(t, newSecuredNode(t), Options{})
-	for _, line := range []string{"GET /db/query?q=A", "POST /db/query", "POST /db/request", "GET /status", "GET /nodes", "GET /cluster/members", "GET /cluster/history"} {
+	for _, line := range []string{
+		"GET /db/query?q=A", "POST /db/query", "POST /db/request", "GET /status",
+		"GET /nodes", "GET /cluster/members", "GET /cluster/history",
+	} {
 		server.sendRequest(line, "").expectResponse(401, "required")
 	}
 	for _, line := range []string{
-		"GET /db/backup", "POST /db/load", "POST /boot", "POST /cluster/members", "DELETE /remove", "POST /cluster/leader", "POST /cluster/verify",
+		"GET /db/backup", "POST /db/load", "POST /boot", "POST /cluster/members",
+		"DELETE /remove", "POST /cluster/leader", "POST /cluster/verify",
 		"GET /cluster/users", "PUT /cluster/users", "DELETE /cluster/users", "GET /debug/pprof/heap", "GET /debug/vars",
 	} {
 		server.sendRequest(line, "", formatAuthorization("write")).expectResponse(403, "needs the role admin")
@@ -65,7 +71,8 @@ func TestEveryEndpointEnforcesItsRole(t *testing.T) {
 	server.sendRequest("POST /db/request", `["DELETE FROM t"]`, formatAuthorization("write")).expectResponse(200, "results")
 	server.sendRequest("GET /debug/pprof/goroutine?debug=1", "", formatAuthorization("admin")).expectResponse(200, "goroutine profile")
 	server.sendRequest("GET /status", "", formatAuthorization("admin:wrong")).expectResponse(401, "wrong")
-	server.sendRequest("POST /db/execute", `["A"]`, formatAuthorization("admin"), "Sec-Fetch-Site: cross-site").expectResponse(403, "browser")
+	server.sendRequest("POST /db/execute", `["A"]`, formatAuthorization("admin"),
+		"Sec-Fetch-Site: cross-site").expectResponse(403, "browser")
 	server.sendRequest("GET /readyz", "").expectResponse(200, "ready")
 }
 

@@ -16,7 +16,8 @@ func TestDiscoveryDocuments(t *testing.T) {
 	server := startServer(t, newFakeNode(), Options{})
 	status := server.sendRequest("GET /status", "")
 	status.expectResponse(200, `"state":"leader"`)
-	status.expectResponse(200, `"store":{"leader":{"addr":"127.0.0.11:4002","node_id":"n1"},"node_id":"n1","raft":{"state":"Leader"},"ready":true}`)
+	status.expectResponse(200,
+		`"store":{"leader":{"addr":"127.0.0.11:4002","node_id":"n1"},"node_id":"n1","raft":{"state":"Leader"},"ready":true}`)
 	const leader = `{"id":"n1","api_addr":"http://127.0.0.11:4001","addr":"127.0.0.11:4002","voter":true,"reachable":true,"leader":true}`
 	server.sendRequest("GET /nodes", "").expectResponse(200, `{"n1":`+leader+`}`)
 	server.sendRequest("GET /nodes?nonvoters&ver=2", "").expectResponse(200, `{"nodes":[`+leader+`,{"id":"n2"`)
@@ -50,7 +51,8 @@ func TestBackupIsWholeOrVisiblyBroken(t *testing.T) {
 
 	failure := iotest.ErrReader(errors.New("source lost"))
 	fetchBackup("", failure).expectResponse(503, "source lost")
-	if response := fetchBackup("", io.MultiReader(strings.NewReader(image[1:]), failure)); !errors.Is(response.bodyError, io.ErrUnexpectedEOF) {
+	if response := fetchBackup("", io.MultiReader(strings.NewReader(image[1:]), failure)); !errors.Is(response.bodyError,
+		io.ErrUnexpectedEOF) {
 		t.Errorf("reading a broken backup returned %v, expected io.ErrUnexpectedEOF", response.bodyError)
 	}
 	fetchBackup("compress", io.MultiReader(strings.NewReader(image[1:]), failure)).expectResponse(503, "source lost")

@@ -83,7 +83,8 @@ func measureRoundTrips(b *testing.B, address string) {
 		clients.Go(func() {
 			for sentCount.Add(1) <= int64(b.N) {
 				_, writeError := connection.Write(request)
-				if count, err := connection.Read(buffer); writeError != nil || err != nil || !bytes.Contains(buffer[:count], []byte("fragile")) {
+				if count, err := connection.Read(buffer); writeError != nil || err != nil ||
+					!bytes.Contains(buffer[:count], []byte("fragile")) {
 					b.Errorf("response %q, errors %v and %v", buffer[:count], writeError, err)
 					return
 				}

@@ -54,7 +54,9 @@ func (e *exchange) readOptions(request *fasthttp.RequestCtx) error {
 	if len(key) > query.MaxIdempotencyKeyBytes {
 		return query.NewError(query.ClassInvalid, "the Idempotency-Key has %d bytes, more than %d", len(key), query.MaxIdempotencyKeyBytes)
 	}
-	e.request = query.Request{Atomic: e.parameters.transaction, IdempotencyKey: codec.AliasString(key), StatementTimeout: e.parameters.statementTimeout}
+	e.request = query.Request{
+		Atomic: e.parameters.transaction, IdempotencyKey: codec.AliasString(key), StatementTimeout: e.parameters.statementTimeout,
+	}
 	return nil
 }
 

@@ -40,10 +40,12 @@ func TestRequestReachesTheNodeInEveryForm(t *testing.T) {
 	node := newFakeNode()
 	node.run = func(ctx context.Context, request *query.Request, _ query.ResultWriter) error {
 		_, hasDeadline := ctx.Deadline()
-		return query.NewError(query.ClassInvalid, "%s|%v|%s|%v|%v", request.Statements[0].SQL, request.Atomic, request.IdempotencyKey, request.StatementTimeout, hasDeadline)
+		return query.NewError(query.ClassInvalid, "%s|%v|%s|%v|%v",
+			request.Statements[0].SQL, request.Atomic, request.IdempotencyKey, request.StatementTimeout, hasDeadline)
 	}
 	server := startServer(t, node, Options{})
-	server.sendRequest("POST /db/execute?transaction&atomic=false&db_timeout=2s&timeout=1m0s", `["A"]`, "idempotency-key: k").expectResponse(400, "A|true|k|2s|true")
+	server.sendRequest("POST /db/execute?transaction&atomic=false&db_timeout=2s&timeout=1m0s",
+		`["A"]`, "idempotency-key: k").expectResponse(400, "A|true|k|2s|true")
 	server.sendRequest("GET /db/query?q=SELECT+1%2B1&level=weak&transaction=false", "").expectResponse(400, "SELECT 1+1|false||0s|false")
 	server.sendRequest("POST /db/execute", byteOrderMark+"B; C", "Content-Type: Text/Plain; charset=utf-8").expectResponse(400, `"B; C|`)
 	server.sendRequest("POST /db/execute", ` ["D"]`, plainText).expectResponse(400, `"D|`)
@@ -102,7 +104,8 @@ func TestWriteThatHasProducedResultsIsNeverReportedAsUnexecuted(t *testing.T) {
 
 func TestTruncatedBodyIsNotExecuted(t *testing.T) {
 	node := newFakeNode()
-	connection := startServer(t, node, Options{}).startRequest("POST /db/execute", strings.Repeat(" ", 20_000)+"DELETE FROM t", plainText, "Content-Length: 20030")
+	connection := startServer(t, node, Options{}).startRequest("POST /db/execute",
+		strings.Repeat(" ", 20_000)+"DELETE FROM t", plainText, "Content-Length: 20030")
 	require.NoError(t, connection.CloseWrite())
 	connection.readResponse().expectResponse(400, "incomplete")
 	if node.writeCount.Load() != 0 {
@@ -151,7 +154,8 @@ func TestErrorAfterStreamedRowsIsInTheirEntry(t *testing.T) {
 		}
 		response := server.sendRequest("GET /db/query?q="+sql, "")
 		require.NoError(t, json.Unmarshal([]byte(response.body), &document))
-		if response.ContentLength != -1 || len(document.Results) != 1 || document.Results[0].Error != "UNIQUE" || document.Error != expectedTopLevel {
+		if response.ContentLength != -1 || len(document.Results) != 1 ||
+			document.Results[0].Error != "UNIQUE" || document.Error != expectedTopLevel {
 			t.Errorf("%s error: content length %d, document %+v", sql, response.ContentLength, document)
 		}
 	}
@@ -175,7 +179,8 @@ func TestFollowerNamesTheLeaderAndRedirectsOnRequest(t *testing.T) {
 		t.Errorf("headers %v name no leader", response.Header)
 	}
 	response := server.sendRequest("POST /db/execute?redirect", `["A"]`)
-	if response.StatusCode != 301 || response.Header.Get("Location") != "http://127.0.0.11:4001/db/execute?redirect" || node.writeCount.Load() != 0 {
+	if response.StatusCode != 301 || response.Header.Get("Location") != "http://127.0.0.11:4001/db/execute?redirect" ||
+		node.writeCount.Load() != 0 {
 		t.Errorf("status %d, headers %v, %d writes; expected only a redirect", response.StatusCode, response.Header, node.writeCount.Load())
 	}
 }

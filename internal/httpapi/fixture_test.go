@@ -37,7 +37,9 @@ type fakeNode struct {
 
 func newFakeNode() *fakeNode {
 	member := func(nodeID, role, host string) api.MemberStatus {
-		return api.MemberStatus{Reachable: true, Member: api.Member{NodeID: nodeID, Role: role, HTTPAddress: host + ":4001", PeerAddress: host + ":4002"}}
+		return api.MemberStatus{
+			Reachable: true, Member: api.Member{NodeID: nodeID, Role: role, HTTPAddress: host + ":4001", PeerAddress: host + ":4002"},
+		}
 	}
 	return &fakeNode{run: replayResults(query.Result{}), status: api.Status{
 		NodeID: "n1", Leader: "n1", State: api.StateLeader, Ready: true,

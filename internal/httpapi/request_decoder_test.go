@@ -105,7 +105,9 @@ func decodeReferenceValue(document any) (query.Value, bool) {
 		if len(value) == 2 && (value[0] == "blob" || value[0] == "text") {
 			text, isString := value[1].(string)
 			content, err := base64.StdEncoding.DecodeString(text)
-			return map[any]query.Value{"blob": query.NewBlob(content), "text": query.NewTextBytes(content)}[value[0]], isString && err == nil
+			return map[any]query.Value{
+				"blob": query.NewBlob(content), "text": query.NewTextBytes(content),
+			}[value[0]], isString && err == nil
 		}
 		var blob []byte
 		for _, element := range value {

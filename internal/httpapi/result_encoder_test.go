@@ -59,7 +59,8 @@ func TestValuesAreEncodedWithoutLoss(t *testing.T) {
 	} {
 		actual := appendValue(nil, testCase.value, testCase.declaredType, parseParameters(t, testCase.queryString))
 		if string(actual) != testCase.expected {
-			t.Errorf("%s in a %q column with ?%s: %s, expected %s", describeValue(testCase.value), testCase.declaredType, testCase.queryString, actual, testCase.expected)
+			t.Errorf("%s in a %q column with ?%s: %s, expected %s",
+				describeValue(testCase.value), testCase.declaredType, testCase.queryString, actual, testCase.expected)
 		}
 	}
 }
@@ -79,7 +80,11 @@ func TestResponseShapes(t *testing.T) {
 		{"associative=false", []query.Result{read}, `[{"columns":["id","id"],"types":["integer","real"],"values":[[2,0.5]]}]`},
 		{"exact", []query.Result{read}, `[{"columns":["id","id"],"types":["integer","real"],"values":[[2,0.5]],"rows_affected":1}]`},
 		{"qualify_columns", []query.Result{{Columns: columns}}, `[{"columns":["t.id","id"],"types":["integer",""]}]`},
-		{"", []query.Result{{Columns: columns, Rows: [][]query.Value{nullRow, realRow}}}, `[{"columns":["id","id"],"values":[[1,null],[2,0.5]],"types":["integer","real"]}]`},
+		{
+			"",
+			[]query.Result{{Columns: columns, Rows: [][]query.Value{nullRow, realRow}}},
+			`[{"columns":["id","id"],"values":[[1,null],[2,0.5]],"types":["integer","real"]}]`,
+		},
 		{"associative", []query.Result{read, {}}, `[{"types":{"id":"integer","id:1":"real"},"rows":[{"id":2,"id:1":0.5}]},{"rows":null}]`},
 		{"associative", []query.Result{{Columns: columns[:1]}}, `[{"types":{"id":"integer"},"rows":[]}]`},
 		{"", []query.Result{failed, {}}, `[{` + sampleErrorFields + `},{}]`},

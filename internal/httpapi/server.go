@@ -108,7 +108,8 @@ func (s *Server) Shutdown(ctx context.Context) error {
 func handleProtocolError(request *fasthttp.RequestCtx, err error) {
 	getConnection(request.Conn()).hasUnreadBody.Store(true)
 	if errors.As(err, new(*fasthttp.ErrSmallBuffer)) {
-		writeFailure(request, newFailure(kindHeaderTooLarge, "the URL and headers exceed %d bytes; send long SQL in a POST body", maxHeaderBytes))
+		writeFailure(request, newFailure(kindHeaderTooLarge, "the URL and headers exceed %d bytes; send long SQL in a POST body",
+			maxHeaderBytes))
 		return
 	}
 	writeFailure(request, convertError(query.NewError(query.ClassInvalid, "malformed HTTP request: %v", err), false))

@@ -37,7 +37,8 @@ func newBlockingNode() (node *fakeNode, release chan struct{}, canceled chan err
 func TestOversizedRequestIsRefusedBeforeItsBodyArrives(t *testing.T) {
 	server := startServer(t, newFakeNode(), Options{})
 	prefix := strings.Repeat(" ", 10_000)
-	server.sendRequest("POST /db/execute", prefix, fmt.Sprint("Content-Length: ", maxBodyBytes+1)).expectResponse(413, "exceeds 100663296 bytes")
+	server.sendRequest("POST /db/execute", prefix, fmt.Sprint("Content-Length: ", maxBodyBytes+1)).expectResponse(413,
+		"exceeds 100663296 bytes")
 	server.sendRequest("GET /db/query?q="+strings.Repeat("x", maxHeaderBytes), "").expectResponse(431, "POST body")
 	server.sendRequest("POST /cluster/members", prefix).expectResponse(413, "exceeds 8192 bytes")
 }
@@ -64,7 +65,9 @@ func TestConnectionBeyondTheLimitIsRefused(t *testing.T) {
 	first.readResponse().expectResponse(200, "live")
 	server.sendRequest("POST /db/execute", `["A"]`).expectResponse(503, "limit of 1 HTTP connections")
 	first.Close()
-	require.WaitUntil(t, testTimeout, "a new connection is served", func() bool { return server.sendRequest("GET /livez", "").StatusCode == 200 })
+	require.WaitUntil(t, testTimeout, "a new connection is served", func() bool {
+		return server.sendRequest("GET /livez", "").StatusCode == 200
+	})
 }
 
 func TestStalledConnectionsAreClosed(t *testing.T) {
@@ -101,7 +104,8 @@ func TestRequestIsCanceledWhenItsClientDisconnects(t *testing.T) {
 func TestShutdownClosesIdleConnectionsAndFinishesRequests(t *testing.T) {
 	node, release, _ := newBlockingNode()
 	server := startServer(t, node, Options{})
-	unused, idle, busy := dialAddress(t, server.address), server.startRequest("GET /livez", ""), server.startRequest("POST /db/execute", `["A"]`)
+	unused, idle, busy := dialAddress(t, server.address), server.startRequest("GET /livez", ""),
+		server.startRequest("POST /db/execute", `["A"]`)
 	idle.readResponse()
 	require.WaitUntil(t, testTimeout, "the write runs", func() bool { return node.writeCount.Load() == 1 })
 	stopped := make(chan error)

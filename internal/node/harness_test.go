@@ -77,7 +77,8 @@ func startCluster(t *testing.T) (cluster testCluster) {
 	}
 	clusterName := rand.Text()
 	for index, n := range cluster {
-		n.settings.ClusterName, n.settings.Join, n.settings.BootstrapExpect, n.settings.Addresses.Peer = clusterName, join, len(join), join[index]
+		n.settings.ClusterName, n.settings.Join, n.settings.BootstrapExpect, n.settings.Addresses.Peer = clusterName,
+			join, len(join), join[index]
 		n.start()
 	}
 	cluster.waitUntilReady()

@@ -56,7 +56,9 @@ func (n *Node) listMembers(context.Context, none) (api.Members, error) {
 		return api.Members{}, replicator.ErrNotServing
 	}
 	view := state.CommittedView
-	members := api.Members{ClusterID: view.ClusterID.String(), Index: view.Index, Leader: string(n.self.NodeID), TargetVoterCount: view.TargetVoterCount}
+	members := api.Members{
+		ClusterID: view.ClusterID.String(), Index: view.Index, Leader: string(n.self.NodeID), TargetVoterCount: view.TargetVoterCount,
+	}
 	for _, member := range view.Members {
 		members.Members = append(members.Members, describeMember(member))
 	}
@@ -82,7 +84,8 @@ func parseMemberChange(change api.MemberChange) (func(*replica.Replica) autopilo
 		if change.Incarnation != "" {
 			decoded, err := hex.DecodeString(change.Incarnation)
 			if copy(incarnation[:], decoded); err != nil || len(decoded) != len(incarnation) || incarnation == (membership.Incarnation{}) {
-				return nil, query.NewError(query.ClassInvalid, "incarnation %q is not a nonzero number of 32 hexadecimal digits", change.Incarnation)
+				return nil, query.NewError(query.ClassInvalid, "incarnation %q is not a nonzero number of 32 hexadecimal digits",
+					change.Incarnation)
 			}
 		}
 		return func(core *replica.Replica) autopilot.Result { return core.RemoveMember(nodeID, incarnation) }, nil
@@ -137,7 +140,8 @@ func (n *Node) classifyInterruptedChange(change api.MemberChange, mayHavePropose
 	case change.Operation == api.OperationRemove && !view.IsJoint() && view.IsRemoved(membership.NodeID(change.NodeID)):
 		return nil // A leader steps down when its own removal commits.
 	}
-	return query.NewError(query.ClassOutcomeUnknown, "outcome unknown: the leader stepped down during the change; it is safe to request it again")
+	return query.NewError(query.ClassOutcomeUnknown,
+		"outcome unknown: the leader stepped down during the change; it is safe to request it again")
 }
 
 // advanceMemberChange gives one change exclusive use of the view for long enough to commit and see

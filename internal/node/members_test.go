@@ -33,7 +33,9 @@ func TestLeaderReportsItsOwnRemovalAsDoneAndCanBeReadmitted(t *testing.T) {
 	history, err := leader.GetHistory(t.Context())
 	require.NoError(t, err)
 	for _, action := range []string{"removed", "readmitted", "promoted"} {
-		if !slices.ContainsFunc(history, func(event api.MembershipEvent) bool { return event.Action == action && event.NodeID == change.NodeID }) {
+		if !slices.ContainsFunc(history, func(event api.MembershipEvent) bool {
+			return event.Action == action && event.NodeID == change.NodeID
+		}) {
 			t.Errorf("history %+v lacks action %q of node %s", history, action, change.NodeID)
 		}
 	}
@@ -43,10 +45,14 @@ func TestStatusWithoutQuorumKeepsTheLastKnownIndexes(t *testing.T) {
 	leader, followers := startCluster(t).waitUntilReady()
 	index := leader.executeSQL("INSERT INTO items DEFAULT VALUES")
 	isBehind := func(member api.MemberStatus) bool { return member.MatchIndex < index }
-	require.WaitUntil(t, testTimeout, "the report covers the write", func() bool { return !slices.ContainsFunc(followers[0].GetStatus().Members, isBehind) })
+	require.WaitUntil(t, testTimeout, "the report covers the write", func() bool {
+		return !slices.ContainsFunc(followers[0].GetStatus().Members, isBehind)
+	})
 	followers[1].stop()
 	leader.stop()
-	require.WaitUntil(t, testTimeout, "the survivor has no leader", func() bool { return followers[0].GetStatus().State == api.StateNoQuorum })
+	require.WaitUntil(t, testTimeout, "the survivor has no leader", func() bool {
+		return followers[0].GetStatus().State == api.StateNoQuorum
+	})
 	if members := followers[0].GetStatus().Members; slices.ContainsFunc(members, isBehind) {
 		t.Fatalf("members = %+v, expected match indexes of at least %d", members, index)
 	}

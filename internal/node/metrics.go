@@ -56,7 +56,12 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 		{"corrupt_reads_total", counter, float64(store.CorruptReads), "Reads of stored data that failed verification."},
 		{"checkpoints_total", counter, float64(store.Checkpoints), "Checkpoints written."},
 		{"storage_written_bytes_total", counter, float64(store.WrittenBytes), "Bytes written to the page store."},
-		{"writer_stalls_total", counter, float64(store.WriterStalls), "Times that writes waited because the cache was full of dirty pages."},
+		{
+			"writer_stalls_total",
+			counter,
+			float64(store.WriterStalls),
+			"Times that writes waited because the cache was full of dirty pages.",
+		},
 		{"snapshots_installed_total", counter, float64(status.SnapshotCount), "Snapshots received from peers."},
 		{"peer_sent_bytes_total", counter, float64(network.SentBytes), "Bytes of consensus messages sent."},
 		{"peer_received_bytes_total", counter, float64(network.ReceivedBytes), "Bytes of consensus messages received."},

@@ -107,7 +107,8 @@ func Open(config Config, peerListener net.Listener) (*Node, error) {
 	config.Logger.Info("opened the data directory", "incarnation", n.self.Incarnation().String(),
 		"verdict", n.identity.Verdict, "reason", n.identity.Reason)
 	if !n.identity.HasToken && len(config.Join) > 0 {
-		config.Logger.Warn("--runtime-dir is not on tmpfs, so every restart changes the incarnation", "runtime_dir", config.RuntimeDirectory)
+		config.Logger.Warn("--runtime-dir is not on tmpfs, so every restart changes the incarnation",
+			"runtime_dir", config.RuntimeDirectory)
 	}
 	if err := n.connectComponents(peerListener); err != nil {
 		return nil, errors.Join(err, n.identity.Close())
@@ -128,7 +129,9 @@ func (n *Node) connectComponents(peerListener net.Listener) error {
 	}
 	n.transport = transport.New(peerListener, n.buildTransportOptions())
 	n.replicator = replicator.New(core, n.transport, n.identity)
-	options := statemachine.Options{Tuning: n.config.Tuning, DataDirectory: n.config.DataDirectory, Log: n.identity, Logger: n.config.Logger}
+	options := statemachine.Options{
+		Tuning: n.config.Tuning, DataDirectory: n.config.DataDirectory, Log: n.identity, Logger: n.config.Logger,
+	}
 	if len(n.config.Join) > 0 {
 		options.DialSource = n.dialSnapshotSource
 	}

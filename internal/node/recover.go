@@ -56,7 +56,10 @@ func Recover(ctx context.Context, dataDirectory, runtimeDirectory string, logger
 	if err != nil {
 		return clusterID, err
 	}
-	config := Config{DataDirectory: dataDirectory, RuntimeDirectory: runtimeDirectory, NodeID: membership.NodeID(survivor.NodeID), ClusterName: survivor.ClusterName}
+	config := Config{
+		DataDirectory: dataDirectory, RuntimeDirectory: runtimeDirectory,
+		NodeID: membership.NodeID(survivor.NodeID), ClusterName: survivor.ClusterName,
+	}
 	identityConfig, err := config.buildIdentityConfig()
 	if err != nil {
 		return clusterID, err
@@ -69,7 +72,8 @@ func Recover(ctx context.Context, dataDirectory, runtimeDirectory string, logger
 		return clusterID, fmt.Errorf("stop the node before recovery: %w", err)
 	}
 	if !store.HasToken {
-		err = fmt.Errorf("--runtime-dir %q is not on tmpfs, so the recovered node would change its incarnation and never lead", runtimeDirectory)
+		err = fmt.Errorf("--runtime-dir %q is not on tmpfs, so the recovered node would change its incarnation and never lead",
+			runtimeDirectory)
 		return clusterID, errors.Join(err, store.Close())
 	}
 	if err := errors.Join(statemachine.CheckRecoverable(ctx, options, store.Restored), store.Close()); err != nil {

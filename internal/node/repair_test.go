@@ -55,7 +55,8 @@ func TestVerificationDetectsADivergedReplica(t *testing.T) {
 		digests[replica.NodeID] = replica.Digest
 	}
 	getDigest := func(n *testNode) string { return digests[string(n.settings.NodeID)] }
-	if verification.Consistent || getDigest(diverged) == "" || getDigest(diverged) == getDigest(leader) || getDigest(followers[1]) != getDigest(leader) {
+	if verification.Consistent || getDigest(diverged) == "" || getDigest(diverged) == getDigest(leader) ||
+		getDigest(followers[1]) != getDigest(leader) {
 		t.Fatalf("verification = %+v, expected only node %s to differ", verification, diverged.settings.NodeID)
 	}
 }

@@ -26,8 +26,9 @@ const (
 )
 
 var (
-	errNoLeader   = query.NewError(query.ClassUnavailable, "not executed: the node has no contact with a leader; `quorate status` says why")
-	errNotMember  = query.NewError(query.ClassUnavailable, "not executed: this process is not a caught-up member of the cluster; use another node")
+	errNoLeader  = query.NewError(query.ClassUnavailable, "not executed: the node has no contact with a leader; `quorate status` says why")
+	errNotMember = query.NewError(query.ClassUnavailable,
+		"not executed: this process is not a caught-up member of the cluster; use another node")
 	errNeedsLogin = query.NewError(query.ClassUnavailable, "not executed: the users changed while the request waited; connect again")
 	errStopped    = query.NewError(query.ClassUnavailable, "not executed: the node has stopped; use another node")
 )

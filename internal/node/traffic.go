@@ -76,7 +76,9 @@ func (m *trafficMeter) summarize(elapsedSeconds float64) {
 		}
 		return 1000 * latencyBounds[min(bucket, latencyBucketCount-1)]
 	}
-	m.summary.Store(&api.Traffic{PerSecond: count / elapsedSeconds, P50Milliseconds: findQuantile(0.5), P99Milliseconds: findQuantile(0.99)})
+	m.summary.Store(&api.Traffic{
+		PerSecond: count / elapsedSeconds, P50Milliseconds: findQuantile(0.5), P99Milliseconds: findQuantile(0.99),
+	})
 }
 
 func (m *trafficMeter) getSummary() api.Traffic {

@@ -20,7 +20,8 @@ var mockSaltSecret = rand.Text()
 
 // newOutdatedUsersError replaces an authentication failure, which clients do not retry.
 func newOutdatedUsersError() error {
-	return sqlstate.NewFatal(sqlstate.NotExecuted, "this node cannot check credentials until it has caught up with a leader: retry or use another node")
+	return sqlstate.NewFatal(sqlstate.NotExecuted,
+		"this node cannot check credentials until it has caught up with a leader: retry or use another node")
 }
 
 // authenticateUser runs a SCRAM-SHA-256 exchange for c.user, up to but without AuthenticationOk.
@@ -41,7 +42,8 @@ func (c *connection) authenticateUser() error {
 	mechanism, clientFirst := fields.ReadString(), fields.ReadBytes(fields.ReadInt32())
 	serverFirst, err := conversation.Step(string(clientFirst))
 	if err != nil || mechanism != scramMechanism {
-		return sqlstate.NewFatal(sqlstate.ProtocolViolation, "malformed SASL initial response: expected the mechanism %s without channel binding", scramMechanism)
+		return sqlstate.NewFatal(sqlstate.ProtocolViolation,
+			"malformed SASL initial response: expected the mechanism %s without channel binding", scramMechanism)
 	}
 	if body, err = c.exchangeSASL(&pgproto3.AuthenticationSASLContinue{Data: []byte(serverFirst)}); err != nil {
 		return err
@@ -92,10 +94,12 @@ func (c *connection) authorizeUser(isWrite bool) error {
 			if !c.server.node.HasCurrentUsers() {
 				return newOutdatedUsersError()
 			}
-			return sqlstate.NewFatal(sqlstate.InvalidAuthorization, "the credential of user %q was changed or deleted: connect again", c.user)
+			return sqlstate.NewFatal(sqlstate.InvalidAuthorization,
+				"the credential of user %q was changed or deleted: connect again", c.user)
 		}
 		if !credential.Role.Includes(requiredRole) {
-			return sqlstate.NewError(sqlstate.InsufficientPrivilege, "permission denied: user %q has role %q, the statement requires %q", c.user, credential.Role, requiredRole)
+			return sqlstate.NewError(sqlstate.InsufficientPrivilege,
+				"permission denied: user %q has role %q, the statement requires %q", c.user, credential.Role, requiredRole)
 		}
 	}
 	return nil

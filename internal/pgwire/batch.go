@@ -155,7 +155,8 @@ func (b *batch) finishQueue(err error) error {
 		return err
 	default:
 		c.endTransaction(true)
-		return sqlstate.NewError(sqlstate.CommittedWithoutResults, "the transaction committed, but its results cannot be sent: %v", b.failure).
+		return sqlstate.NewError(sqlstate.CommittedWithoutResults,
+			"the transaction committed, but its results cannot be sent: %v", b.failure).
 			WithHint("Do not run the transaction again.")
 	}
 }

@@ -16,7 +16,9 @@ import (
 	"quorate/internal/require"
 )
 
-var startupMessage = wire.AppendMessage(nil, &pgproto3.StartupMessage{ProtocolVersion: protocolVersion, Parameters: map[string]string{"user": "quorate"}})
+var startupMessage = wire.AppendMessage(nil, &pgproto3.StartupMessage{
+	ProtocolVersion: protocolVersion, Parameters: map[string]string{"user": "quorate"},
+})
 
 func encodeLines(lines ...string) (encoded []byte) {
 	for _, line := range lines {
@@ -41,7 +43,9 @@ func newConstantNode() *constantNode {
 		node.row = append(node.row, query.NewInteger(123456))
 	}
 	for index, text := range []string{"Rotterdam", "Singapore", strings.Repeat("x", 200)} {
-		node.description.Columns = append(node.description.Columns, query.Column{Name: []string{"origin", "destination", "details"}[index], DeclaredType: "text"})
+		node.description.Columns = append(node.description.Columns, query.Column{
+			Name: []string{"origin", "destination", "details"}[index], DeclaredType: "text",
+		})
 		node.row = append(node.row, query.NewText(text))
 	}
 	return node
@@ -110,12 +114,16 @@ var (
 		request []byte
 	}{
 		{"prepared_binary_read", append(wire.AppendMessage(nil, &pgproto3.Bind{
-			PreparedStatement: "read", ParameterFormatCodes: []int16{1}, Parameters: [][]byte{make([]byte, 8)}, ResultFormatCodes: []int16{1},
+			PreparedStatement: "read", ParameterFormatCodes: []int16{1},
+			Parameters: [][]byte{make([]byte, 8)}, ResultFormatCodes: []int16{1},
 		}), encodeLines("Execute -", "Sync")...)},
 		{"prepared_text_read", encodeLines("Bind - read 123456", "Describe P -", "Execute -", "Sync")},
 		{"prepared_write", encodeLines("Bind - key 0123456789abcdef", "Describe P -", "Execute -",
 			"Bind - update 1 Hamburg 123456", "Execute -", "Bind - update 2 Bremen 7", "Execute -", "Sync")},
-		{"unnamed_read", encodeLines("Parse - SELECT * FROM shipments WHERE id = $1", "Bind - - 123456", "Describe P -", "Execute -", "Sync")},
+		{
+			"unnamed_read",
+			encodeLines("Parse - SELECT * FROM shipments WHERE id = $1", "Bind - - 123456", "Describe P -", "Execute -", "Sync"),
+		},
 		{"simple_read", encodeLines("Query SELECT * FROM shipments WHERE id = 123456")},
 	}
 )
@@ -181,7 +189,8 @@ func TestPreparedRequestTakesOneReadOneWriteAndNoAllocation(t *testing.T) {
 		}()
 		serveRequests(t, socket)
 		if count := <-allocationCount; count != 0 || socket.readCount != requestCount || socket.writeCount != requestCount {
-			t.Errorf("%s: %v allocations per request, %d reads and %d writes for %d requests", test.name, count, socket.readCount, socket.writeCount, requestCount)
+			t.Errorf("%s: %v allocations per request, %d reads and %d writes for %d requests",
+				test.name, count, socket.readCount, socket.writeCount, requestCount)
 		}
 	}
 }

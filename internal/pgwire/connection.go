@@ -91,7 +91,8 @@ func (c *connection) serveClient() {
 	c.cancelRequest()
 	if fatal, found := errors.AsType[*sqlstate.Error](err); found {
 		fatal.IsFatal = true
-		c.server.options.Logger.Debug("close PostgreSQL connection", "client", c.rawSocket.RemoteAddr(), "sqlstate", fatal.Code, "error", err)
+		c.server.options.Logger.Debug("close PostgreSQL connection", "client",
+			c.rawSocket.RemoteAddr(), "sqlstate", fatal.Code, "error", err)
 		c.output.buffer = wire.AppendError(c.output.buffer[:c.queue.getReadyLength(&c.output)], fatal)
 		_ = c.output.flushWithTimeout(closeTimeout)
 	}
@@ -182,7 +183,8 @@ func (c *connection) convertReadError(err error) error {
 	case c.server.isClosing.Load():
 		return sqlstate.NewFatal(sqlstate.AdminShutdown, "terminating connection because the node is shutting down")
 	default:
-		return sqlstate.NewFatal(sqlstate.IdleInTransactionTimeout, "terminating connection after %v idle in a transaction", c.getIdleTimeout())
+		return sqlstate.NewFatal(sqlstate.IdleInTransactionTimeout, "terminating connection after %v idle in a transaction",
+			c.getIdleTimeout())
 	}
 }
 

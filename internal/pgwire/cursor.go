@@ -111,7 +111,8 @@ func (c *connection) bufferActiveCursor() {
 		var err error
 		active.bufferedRows, err = active.encoder.appendRow(active.bufferedRows, row)
 		if c.portals.byteCount+len(active.bufferedRows) > query.MaxRequestBytes {
-			err = sqlstate.NewError(sqlstate.ProgramLimitExceeded, "the unfetched rows of suspended portals exceed %d bytes", query.MaxRequestBytes).
+			err = sqlstate.NewError(sqlstate.ProgramLimitExceeded, "the unfetched rows of suspended portals exceed %d bytes",
+				query.MaxRequestBytes).
 				WithHint("Fetch a large result to its end before running another statement in its transaction.")
 		}
 		if err != nil {

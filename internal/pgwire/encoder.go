@@ -51,10 +51,13 @@ func (e *resultEncoder) BeginRows(columns []query.Column) error {
 	if !isFinal {
 		s.setColumns(columns, e.run.currentPlan)
 	} else if !slices.EqualFunc(columns, s.columns, hasSameDefinition) {
-		return &sqlstate.Error{Code: sqlstate.FeatureNotSupported, Message: "cached plan must not change result type", Routine: "RevalidateCachedQuery"}
+		return &sqlstate.Error{
+			Code: sqlstate.FeatureNotSupported, Message: "cached plan must not change result type", Routine: "RevalidateCachedQuery",
+		}
 	}
 	if !e.run.resultFormats.CanDescribe(len(columns)) {
-		return sqlstate.NewError(sqlstate.ProtocolViolation, "Bind message has %d result formats, but the query has %d columns", len(e.run.resultFormats)/2, len(columns))
+		return sqlstate.NewError(sqlstate.ProtocolViolation, "Bind message has %d result formats, but the query has %d columns",
+			len(e.run.resultFormats)/2, len(columns))
 	}
 	e.columns, e.fields = columns, e.fields[:0]
 	for index, oid := range s.columnTypes {
@@ -164,7 +167,8 @@ func (e *resultEncoder) newMismatchError(index int, value query.Value) error {
 		return sqlstate.NewError(sqlstate.CharacterNotInRepertoire, "column %.64q holds text with NUL or invalid UTF-8", name).
 			WithHint("Select it with CAST(value AS BLOB).")
 	}
-	return sqlstate.NewError(sqlstate.DatatypeMismatch, "column %.64q has type %s, but holds a value of storage class %s that does not fit it",
+	return sqlstate.NewError(sqlstate.DatatypeMismatch,
+		"column %.64q has type %s, but holds a value of storage class %s that does not fit it",
 		name, e.fields[index].oid, value.Kind()).WithHint("Select it with CAST(value AS type), or inspect it with quote(value).")
 }
 

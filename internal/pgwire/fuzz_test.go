@@ -100,7 +100,8 @@ func compareRandomSessions(t *testing.T, seedCount uint64, runReference func(ser
 		requests := splitRequests(lines, "Sync", "Query")
 		for index := range requests {
 			if actual[index] != expected[index] {
-				t.Errorf("seed %d: after %q\nrequest  %s\nactual   %s\nexpected %s", seed, requests[1:index], requests[index], actual[index], expected[index])
+				t.Errorf("seed %d: after %q\nrequest  %s\nactual   %s\nexpected %s",
+					seed, requests[1:index], requests[index], actual[index], expected[index])
 				break
 			}
 		}

@@ -49,7 +49,9 @@ func (c *connection) acquireTransaction() error {
 		c.bufferActiveCursor()
 		return nil
 	}
-	options := service.TransactionOptions{ReadOnly: !c.queue.hasWrite && c.authorizeStatement(true) != nil, ConflictCount: c.transaction.conflictCount}
+	options := service.TransactionOptions{
+		ReadOnly: !c.queue.hasWrite && c.authorizeStatement(true) != nil, ConflictCount: c.transaction.conflictCount,
+	}
 	interactive, err := c.server.node.Begin(c.ctx, options)
 	if err == nil {
 		c.transaction.interactive = interactive
@@ -96,7 +98,9 @@ func (c *connection) createSavepoint(run *execution) error {
 	if err := c.runInteractively(run); err != nil {
 		return err
 	}
-	t.savepoints = append(t.savepoints, savepoint{name: strings.Clone(run.Name), settings: c.settings.Current, portalSequence: c.portals.lastSequence})
+	t.savepoints = append(t.savepoints, savepoint{
+		name: strings.Clone(run.Name), settings: c.settings.Current, portalSequence: c.portals.lastSequence,
+	})
 	return nil
 }
 

@@ -92,7 +92,8 @@ func (c *connection) handleBind(body []byte) error {
 		return err
 	}
 	if valueCount != bound.GetValueCount() || !bound.parameterFormats.CanDescribe(valueCount) {
-		return sqlstate.NewError(sqlstate.ProtocolViolation, "Bind message supplies %d parameters in %d formats, but prepared statement %.64q requires %d",
+		return sqlstate.NewError(sqlstate.ProtocolViolation,
+			"Bind message supplies %d parameters in %d formats, but prepared statement %.64q requires %d",
 			valueCount, len(bound.parameterFormats)/2, statementName, bound.GetValueCount())
 	}
 	if err := c.transaction.checkCommand(bound.Kind); err != nil {

@@ -99,7 +99,8 @@ func (c *connection) checkQueueSize() error {
 	statementCount := len(c.queue.executions)
 	c.queue.detachResponses(&c.output)
 	c.discardQueue(0)
-	return sqlstate.NewError(sqlstate.ProgramLimitExceeded, "the %d statements before Sync exceed the memory limit of %d bytes", statementCount, maxQueueBytes)
+	return sqlstate.NewError(sqlstate.ProgramLimitExceeded, "the %d statements before Sync exceed the memory limit of %d bytes",
+		statementCount, maxQueueBytes)
 }
 
 // getReadyLength returns the length of the output that does not depend on a queued statement.

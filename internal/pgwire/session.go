@@ -82,7 +82,8 @@ func (c *connection) changeSetting(name, value string, isLocal bool) error {
 		return c.settings.SetValue(name, value, isLocal)
 	}
 	if len(value) > query.MaxIdempotencyKeyBytes {
-		return sqlstate.NewError(sqlstate.InvalidParameterValue, "idempotency key of %d bytes exceeds the limit of %d bytes", len(value), query.MaxIdempotencyKeyBytes)
+		return sqlstate.NewError(sqlstate.InvalidParameterValue, "idempotency key of %d bytes exceeds the limit of %d bytes",
+			len(value), query.MaxIdempotencyKeyBytes)
 	}
 	c.transaction.idempotencyKey, c.transaction.isKeyLocal = append(c.transaction.idempotencyKey[:0], value...), isLocal
 	return nil

@@ -59,7 +59,8 @@ func (c *connection) startSession() error {
 // checkMembership ends the connection to a node outside the cluster, so that a driver tries its next host.
 func (c *connection) checkMembership() error {
 	if state := c.server.node.GetStatus().State; state == api.StateRemoved || state == api.StateJoining {
-		return sqlstate.NewFatal(sqlstate.NotExecuted, "this node is in state %s and is not a member of the cluster: connect to another node", state)
+		return sqlstate.NewFatal(sqlstate.NotExecuted,
+			"this node is in state %s and is not a member of the cluster: connect to another node", state)
 	}
 	return nil
 }
@@ -83,9 +84,11 @@ func (c *connection) readStartupParameters() (map[string]string, error) {
 				return nil, err
 			}
 		case code>>16 != protocolVersion>>16:
-			return nil, sqlstate.NewFatal(sqlstate.FeatureNotSupported, "unsupported frontend protocol %d.%d: the server supports 3.0", code>>16, code&0xffff)
+			return nil, sqlstate.NewFatal(sqlstate.FeatureNotSupported,
+				"unsupported frontend protocol %d.%d: the server supports 3.0", code>>16, code&0xffff)
 		case c.server.options.TLSConfig != nil && !isAnswered[tlsRequestCode]:
-			return nil, sqlstate.NewFatal(sqlstate.InvalidAuthorization, "this server requires TLS").WithHint("Connect with sslmode=verify-full.")
+			return nil, sqlstate.NewFatal(sqlstate.InvalidAuthorization,
+				"this server requires TLS").WithHint("Connect with sslmode=verify-full.")
 		default:
 			return c.parseStartupMessage(code, &fields)
 		}

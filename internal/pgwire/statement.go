@@ -52,7 +52,8 @@ func (t *statementTable) checkInsertion(name string, template *plan.Template) er
 		return sqlstate.NewError(sqlstate.DuplicatePreparedStatement, "prepared statement %.64q already exists", name)
 	}
 	if len(t.byName) >= maxStatementCount || t.byteCount+len(name)+template.EstimateBytes() > query.MaxRequestBytes {
-		return sqlstate.NewError(sqlstate.ProgramLimitExceeded, "prepared statement %.64q exceeds the limit of %d statements or %d bytes per connection",
+		return sqlstate.NewError(sqlstate.ProgramLimitExceeded,
+			"prepared statement %.64q exceeds the limit of %d statements or %d bytes per connection",
 			name, maxStatementCount, query.MaxRequestBytes)
 	}
 	return nil

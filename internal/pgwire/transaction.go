@@ -48,7 +48,8 @@ func (t *transaction) checkCommand(kind command.Kind) error {
 		kind == command.KindRollbackTo || kind == command.KindEmpty {
 		return nil
 	}
-	return sqlstate.NewError(sqlstate.InFailedTransaction, "current transaction is aborted, commands ignored until end of transaction block")
+	return sqlstate.NewError(sqlstate.InFailedTransaction,
+		"current transaction is aborted, commands ignored until end of transaction block")
 }
 
 // executeCommand queues a SQL statement if possible, and runs anything else at once.

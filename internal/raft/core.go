@@ -154,7 +154,9 @@ func (c *Core) Step(message *Message) {
 // attributeToRow credits message to whichever incarnation has the sender's row. Only mutations call it.
 func (c *Core) attributeToRow(message *Message) {
 	if member := c.log.latestView().Members.FindMember(message.From.NodeID); member != nil {
-		message.From = &membership.Process{NodeID: member.NodeID, Lineage: membership.Lineage{member.Incarnation}, Addresses: message.From.Addresses}
+		message.From = &membership.Process{
+			NodeID: member.NodeID, Lineage: membership.Lineage{member.Incarnation}, Addresses: message.From.Addresses,
+		}
 	}
 }
 

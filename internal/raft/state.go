@@ -99,7 +99,9 @@ type Diagnosis struct {
 func (c *Core) Diagnosis() Diagnosis {
 	return Diagnosis{
 		IsDatabaseUsable: c.isDatabaseUsable, CanBootstrap: c.canBootstrap(), Answers: slices.Clone(c.settledAnswers),
-		MissingJoinAddresses: slices.DeleteFunc(slices.Clone(c.config.Join), func(address string) bool { return c.findJoinProcess(address) != nil }),
-		ForeignProcess:       c.foreignProcess,
+		MissingJoinAddresses: slices.DeleteFunc(slices.Clone(c.config.Join), func(address string) bool {
+			return c.findJoinProcess(address) != nil
+		}),
+		ForeignProcess: c.foreignProcess,
 	}
 }

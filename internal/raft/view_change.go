@@ -26,7 +26,8 @@ func (c *Core) CanProposeView() bool {
 // it. The core appends the final view by itself. CanProposeView must hold.
 func (c *Core) ProposeView(next *membership.View) {
 	if !c.CanProposeView() {
-		panic(fmt.Sprintf("propose view %q: view %d is not settled at commit index %d", next.Reason, c.log.latestView().Index, c.log.commit))
+		panic(fmt.Sprintf("propose view %q: view %d is not settled at commit index %d",
+			next.Reason, c.log.latestView().Index, c.log.commit))
 	}
 	c.appendJointView(next)
 }

@@ -31,11 +31,13 @@ func explainState(self *membership.Process, state raft.State, diagnosis raft.Dia
 		return PhaseDuplicate, fmt.Sprintf("Another running process holds node ID %s, so this one neither votes nor serves. "+
 			"Stop one of them, or wipe this one and give it another --node-id.", self.NodeID)
 	case !diagnosis.IsDatabaseUsable:
-		return PhaseRepairing, "The database is damaged or older than the log. This node does not serve or lead until it has a snapshot from a peer."
+		return PhaseRepairing,
+			"The database is damaged or older than the log. This node does not serve or lead until it has a snapshot from a peer."
 	case state.IsServing:
 		return PhaseLeader, fmt.Sprintf("This node leads term %d.", state.Term)
 	case state.IsLeader:
-		return PhaseElecting, fmt.Sprintf("This node leads term %d, but is committing its first entry or its own row, or is handing over.", state.Term)
+		return PhaseElecting,
+			fmt.Sprintf("This node leads term %d, but is committing its first entry or its own row, or is handing over.", state.Term)
 	case state.Leader != nil:
 		return explainFollower(self, state)
 	}
@@ -55,7 +57,8 @@ func explainFollower(self *membership.Process, state raft.State) (phase, explana
 	leaderID := state.Leader.NodeID
 	switch member := state.LatestView.Members.FindIncarnation(self.Incarnation()); {
 	case state.Standing == raft.StandingJoining:
-		return PhaseJoining, fmt.Sprintf("Leader %s will add this process as a learner once any earlier process of node %s is silent.", leaderID, self.NodeID)
+		return PhaseJoining, fmt.Sprintf("Leader %s will add this process as a learner once any earlier process of node %s is silent.",
+			leaderID, self.NodeID)
 	case state.IsReady:
 		return PhaseFollower, fmt.Sprintf("This node is a caught-up voter under leader %s.", leaderID)
 	case member != nil && member.Role == membership.RoleVoter:
@@ -88,8 +91,9 @@ func explainLeaderless(view *membership.View, diagnosis raft.Diagnosis) (phase, 
 	case !diagnosis.CanBootstrap:
 		return PhaseJoining, "This node is empty and no member answers at the --join addresses. Check them and the cluster name; a new cluster needs --bootstrap-expect."
 	case len(diagnosis.MissingJoinAddresses) > 0:
-		return PhaseBootstrapping, fmt.Sprintf("A new cluster needs an empty node with the same --cluster-name, --join and --bootstrap-expect at: %s.",
-			strings.Join(diagnosis.MissingJoinAddresses, ", "))
+		return PhaseBootstrapping,
+			fmt.Sprintf("A new cluster needs an empty node with the same --cluster-name, --join and --bootstrap-expect at: %s.",
+				strings.Join(diagnosis.MissingJoinAddresses, ", "))
 	}
 	return PhaseBootstrapping, "Every --join address answers. The cluster is created if their node IDs all differ."
 }
@@ -101,7 +105,9 @@ func explainMissingQuorum(view *membership.View, members membership.Members, dia
 	for _, member := range members {
 		switch {
 		case !member.HasSlot:
-		case member.Role == membership.RoleVoter && hasAnswer(diagnosis, func(process *membership.Process) bool { return process.Incarnation() == member.Incarnation }):
+		case member.Role == membership.RoleVoter && hasAnswer(diagnosis, func(process *membership.Process) bool {
+			return process.Incarnation() == member.Incarnation
+		}):
 			exactCount++
 			intactCount++
 		case hasAnswer(diagnosis, func(process *membership.Process) bool { return process.IsIntact(&member) }):
@@ -117,11 +123,13 @@ func explainMissingQuorum(view *membership.View, members membership.Members, dia
 			"If that host has rebooted and the cluster never grew, run `quorate recover` again.", findFirstVoter(view.Members))
 	case intactCount+len(missingIDs) < quorumSize:
 		return fmt.Sprintf("Only %d nodes answer with their data intact and %d more are silent, but %d intact ones are required. Bring back the original disks. "+
-			"If they are lost for good, run `quorate recover` on the newest survivor; that may lose acknowledged writes.", intactCount, len(missingIDs), quorumSize)
+			"If they are lost for good, run `quorate recover` on the newest survivor; that may lose acknowledged writes.",
+			intactCount, len(missingIDs), quorumSize)
 	case len(missingIDs) > 0:
 		return fmt.Sprintf("Only %d of the required %d voters answer under their recorded incarnation. Start or reconnect: %s. "+
 			"Once every node ID answers, %d intact disks suffice (%d answer now), so an empty process may stand in for a dead host. "+
-			"If a majority is lost for good, run `quorate recover`.", exactCount, quorumSize, strings.Join(missingIDs, ", "), quorumSize, intactCount)
+			"If a majority is lost for good, run `quorate recover`.", exactCount,
+			quorumSize, strings.Join(missingIDs, ", "), quorumSize, intactCount)
 	}
 	return ""
 }

@@ -28,7 +28,9 @@ func newConfig(number int, join []string) Config {
 		NodeID: membership.NodeID(fmt.Sprintf("n%d", number)), Lineage: membership.Lineage{{byte(number)}},
 		Addresses: membership.Addresses{Peer: fmt.Sprintf("a%d", number)},
 	}
-	return Config{Config: raft.Config{Self: self, Join: join, BootstrapExpect: len(join), Random: rand.New(rand.NewPCG(uint64(number), 0)), Now: startTime}}
+	return Config{Config: raft.Config{
+		Self: self, Join: join, BootstrapExpect: len(join), Random: rand.New(rand.NewPCG(uint64(number), 0)), Now: startTime,
+	}}
 }
 
 func startCluster(t testing.TB, configs ...Config) *instantCluster {

@@ -14,7 +14,9 @@ import (
 // the data at checkpoint. term is the survivor's current term. The database must record the
 // write's Reset as its checkpoint. The cluster grows back to its target size as empty nodes join.
 // Until then only the current incarnation of self can lead it, so no image of this state can fork it.
-func BuildRecovery(self *membership.Process, checkpoint raft.Base, term raft.Term, clusterID membership.ClusterID, now time.Time) (raft.Write, error) {
+func BuildRecovery(
+	self *membership.Process, checkpoint raft.Base, term raft.Term, clusterID membership.ClusterID, now time.Time,
+) (raft.Write, error) {
 	previous, err := membership.DecodeView(checkpoint.View)
 	if err != nil {
 		return raft.Write{}, fmt.Errorf("recover from checkpoint at index %d: %w", checkpoint.Index, err)

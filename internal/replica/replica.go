@@ -74,7 +74,9 @@ func (r *Replica) runRequest(decideRequest func(*autopilot.Cluster) autopilot.De
 	case !state.IsLeader:
 		return autopilot.Result{Outcome: autopilot.OutcomeNotLeader, Reason: "this node is not the leader"}
 	case state.LatestView.IsStandalone():
-		return autopilot.Result{Outcome: autopilot.OutcomeRefused, Reason: "a standalone node has no membership to change; use backup and restore"}
+		return autopilot.Result{
+			Outcome: autopilot.OutcomeRefused, Reason: "a standalone node has no membership to change; use backup and restore",
+		}
 	case !r.CanProposeView():
 		return autopilot.Result{Outcome: autopilot.OutcomePending, Reason: "a membership or leader change is waiting for a quorum"}
 	}

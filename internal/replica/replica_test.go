@@ -60,7 +60,8 @@ func TestBootstrapNeedsAgreementOfEveryJoinAddress(t *testing.T) {
 	} {
 		cluster := startCluster(t, newConfig(1, join), newConfig(2, join), test.third)
 		leader := cluster.runFor(5 * time.Second)
-		if status := cluster.replicas[0].Status(); leader != nil || status.Phase != PhaseBootstrapping || !strings.Contains(status.Explanation, test.expected) {
+		if status := cluster.replicas[0].Status(); leader != nil || status.Phase != PhaseBootstrapping ||
+			!strings.Contains(status.Explanation, test.expected) {
 			t.Errorf("%s: phase %q: %s; expected no cluster and %q", name, status.Phase, status.Explanation, test.expected)
 		}
 	}
@@ -70,7 +71,8 @@ func TestStandaloneNodeServesAfterRestartRebootAndRestore(t *testing.T) {
 	disk, tmpfs, entropy := memoryfs.New(), memoryfs.NewTmpfs(), rand.NewChaCha8([32]byte{})
 	runNode := func(expected identity.Verdict) {
 		store, err := identity.Open(identity.Config{
-			Disk: disk, Runtime: tmpfs, DataDirectory: "/data", RuntimeDirectory: "/run", NodeID: "n1", IsStandalone: true, Random: entropy, SegmentSize: 4096,
+			Disk: disk, Runtime: tmpfs, DataDirectory: "/data", RuntimeDirectory: "/run",
+			NodeID: "n1", IsStandalone: true, Random: entropy, SegmentSize: 4096,
 			AcceptDataLoss: expected == identity.VerdictErased,
 		})
 		require.NoError(t, err)

@@ -50,7 +50,9 @@ func (r *Replica) Status() Status {
 		case status.Leader != nil:
 			row.IsReachable = member.Incarnation == status.Leader.Incarnation()
 		default:
-			row.IsReachable = hasAnswer(diagnosis, func(process *membership.Process) bool { return process.Incarnation() == member.Incarnation })
+			row.IsReachable = hasAnswer(diagnosis, func(process *membership.Process) bool {
+				return process.Incarnation() == member.Incarnation
+			})
 		}
 		status.Members = append(status.Members, row)
 	}

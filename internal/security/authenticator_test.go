@@ -58,8 +58,11 @@ func TestChangesOfUserOverrideTheCache(t *testing.T) {
 }
 
 func TestPasswordsAreNormalizedIfPossible(t *testing.T) {
-	for stored, presented := range map[string]string{"K\u00f6ln": "Ko\u0308ln", "\u2168": "IX", "\xff\x07": "\xff\x07", "\u00ad": "\u00ad"} {
-		authenticator := NewAuthenticator(fakeUsers{credentials: map[string]service.Credential{"user": newCredential(t, api.RoleRead, stored)}})
+	for stored, presented := range map[string]string{
+		"K\u00f6ln": "Ko\u0308ln", "\u2168": "IX", "\xff\x07": "\xff\x07", "\u00ad": "\u00ad",
+	} {
+		authenticator := NewAuthenticator(fakeUsers{credentials: map[string]service.Credential{"user": newCredential(t,
+			api.RoleRead, stored)}})
 		expectRole(t, authenticator, "user", "", "")
 		expectRole(t, authenticator, "user", presented, api.RoleRead)
 		expectRole(t, authenticator, "user", stored, api.RoleRead)
@@ -80,7 +83,8 @@ func TestWrongPasswordsAreRateLimitedAndStarveNoOtherUser(t *testing.T) {
 		loginDuration := time.Since(start)
 		attempts.Wait()
 		if totalDuration := time.Since(start); loginDuration > 3*time.Second/derivationsPerSecond || totalDuration < time.Second {
-			t.Errorf("login took %v and the wrong passwords %v of simulated time, expected 3 derivations and 1s", loginDuration, totalDuration)
+			t.Errorf("login took %v and the wrong passwords %v of simulated time, expected 3 derivations and 1s",
+				loginDuration, totalDuration)
 		}
 	})
 }

@@ -88,7 +88,9 @@ func newMutualTLS(getCertificate func() *tls.Certificate, getRoots func() *x509.
 // verifyPeer checks a chain, which is never empty. The organizational unit separates the clusters
 // and other services that share one CA.
 func verifyPeer(chain []*x509.Certificate, local *x509.Certificate, roots *x509.CertPool) error {
-	options := x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
+	options := x509.VerifyOptions{
+		Roots: roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
 	for _, intermediate := range chain[1:] {
 		options.Intermediates.AddCert(intermediate)
 	}

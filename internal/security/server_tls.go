@@ -42,7 +42,8 @@ func NewServerTLS(options ServerTLSOptions) (*tls.Config, error) {
 		}
 		config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return keyPair.getValue(), nil }
 	case options.CertificateFile != "" || options.KeyFile != "":
-		return nil, fmt.Errorf("client TLS needs a certificate file and a key file, received %q and %q", options.CertificateFile, options.KeyFile)
+		return nil, fmt.Errorf("client TLS needs a certificate file and a key file, received %q and %q",
+			options.CertificateFile, options.KeyFile)
 	case options.SecretFile != "":
 		renewer, err := newCertificateRenewer(options)
 		if err != nil {
@@ -73,7 +74,9 @@ func newCertificateRenewer(options ServerTLSOptions) (*certificateRenewer, error
 	if err != nil {
 		return nil, err
 	}
-	template := x509.Certificate{Subject: pkix.Name{CommonName: "Quorate node"}, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}}
+	template := x509.Certificate{
+		Subject: pkix.Name{CommonName: "Quorate node"}, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
+	}
 	for _, host := range append(hosts, options.Hosts...) {
 		if ip := net.ParseIP(host); ip == nil {
 			template.DNSNames = append(template.DNSNames, host)

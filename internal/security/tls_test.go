@@ -84,7 +84,8 @@ func TestOnlyTheSameSecretMakesPeers(t *testing.T) {
 		expectHandshake(t, fmt.Sprintf("secret %q", variant), newPeer(variant), peer, true)
 	}
 	expectNoPeer(t, "other secret", peer, newPeer(GenerateSecret()))
-	expectNoPeer(t, "client-facing certificate", peer, requireValue(NewServerTLS(ServerTLSOptions{SecretFile: writeSecretFile(t, sampleSecret)})))
+	expectNoPeer(t, "client-facing certificate", peer,
+		requireValue(NewServerTLS(ServerTLSOptions{SecretFile: writeSecretFile(t, sampleSecret)})))
 	expectHandshake(t, "no certificate", &tls.Config{InsecureSkipVerify: true}, peer, false)
 }
 
@@ -93,7 +94,8 @@ func TestDerivedAuthorityIsStable(t *testing.T) {
 	secretFile := writeSecretFile(t, sampleSecret)
 	certificate := requireValue(deriveAuthority(secretFile, purposePeer)).certificate
 	const expected = "b86ac40346d25c6a12c1ece1786bf19c944c746b16f4014d4797df7d68d00d9d"
-	if actual := fmt.Sprintf("%x", sha256.Sum256(append(bytes.Clone(certificate.RawSubject), certificate.RawSubjectPublicKeyInfo...))); actual != expected {
+	if actual := fmt.Sprintf("%x",
+		sha256.Sum256(append(bytes.Clone(certificate.RawSubject), certificate.RawSubjectPublicKeyInfo...))); actual != expected {
 		t.Errorf("digest of subject and key = %s, expected %s", actual, expected)
 	}
 	if first, second := requireValue(ExportCA(secretFile)), requireValue(ExportCA(secretFile)); !bytes.Equal(first, second) {
@@ -112,7 +114,9 @@ func TestInvalidOptionsAreRefused(t *testing.T) {
 		"missing secret": {SecretFile: filepath.Join(t.TempDir(), "missing")},
 	} {
 		_, peerErr := NewPeerTLS(options)
-		_, serverErr := NewServerTLS(ServerTLSOptions{SecretFile: options.SecretFile, CertificateFile: options.CertificateFile, KeyFile: options.KeyFile})
+		_, serverErr := NewServerTLS(ServerTLSOptions{
+			SecretFile: options.SecretFile, CertificateFile: options.CertificateFile, KeyFile: options.KeyFile,
+		})
 		if peerErr == nil || serverErr == nil {
 			t.Errorf("%s: peer error %v and server error %v, expected two errors", name, peerErr, serverErr)
 		}
@@ -125,7 +129,9 @@ func TestExportedCAVerifiesOnlyTheListedHosts(t *testing.T) {
 		SecretFile: secretFile, Addresses: []string{"", ":4001", "n1.test:4001", "127.0.0.9:4003"}, Hosts: []string{"service.test"},
 	}))
 	roots := requireValue(ReadCAFile(writeFile(secretFile+".pem", requireValue(ExportCA(secretFile)))))
-	for host, isListed := range map[string]bool{"localhost": true, "n1.test": true, "service.test": true, "127.0.0.9": true, "n2.test": false} {
+	for host, isListed := range map[string]bool{
+		"localhost": true, "n1.test": true, "service.test": true, "127.0.0.9": true, "n2.test": false,
+	} {
 		expectHandshake(t, host, &tls.Config{RootCAs: roots, ServerName: host}, server, isListed)
 	}
 }
@@ -148,7 +154,8 @@ func TestSharedOperatorCAAdmitsOnlyPeerCertificatesOfTheSameUnit(t *testing.T) {
 		"client usage": writeOperatorFiles(t, t.TempDir(), sampleSecret, "freight", x509.ExtKeyUsageClientAuth),
 		"no usage":     writeOperatorFiles(t, t.TempDir(), sampleSecret, "freight"),
 	} {
-		expectNoPeer(t, name, peer, requireValue(NewServerTLS(ServerTLSOptions{CertificateFile: files.CertificateFile, KeyFile: files.KeyFile})))
+		expectNoPeer(t, name, peer,
+			requireValue(NewServerTLS(ServerTLSOptions{CertificateFile: files.CertificateFile, KeyFile: files.KeyFile})))
 	}
 }
 

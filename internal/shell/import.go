@@ -112,5 +112,6 @@ func (i *importer) buildInsert(header []*importColumn) string {
 			names = append(names, sqltext.QuoteIdentifier(column.name))
 		}
 	}
-	return fmt.Sprintf("INSERT INTO %s(%s) VALUES (?%s)", sqltext.QuoteIdentifier(i.table), strings.Join(names, ","), strings.Repeat(",?", len(names)-1))
+	return fmt.Sprintf("INSERT INTO %s(%s) VALUES (?%s)",
+		sqltext.QuoteIdentifier(i.table), strings.Join(names, ","), strings.Repeat(",?", len(names)-1))
 }

@@ -40,7 +40,9 @@ func newRowReader(source io.Reader, columns []importColumn, decimalStyle string)
 		for _, delimiter := range ",;\t|" {
 			if header := matchHeader(readHeader(csv.NewReader(bytes.NewReader(start)), delimiter, titleCount), columns); header != nil {
 				limited := &io.LimitedReader{R: text, N: query.MaxRequestBytes}
-				reader := &rowReader{records: csv.NewReader(limited), limited: limited, header: header, converter: fieldConverter{decimalStyle, delimiter}}
+				reader := &rowReader{
+					records: csv.NewReader(limited), limited: limited, header: header, converter: fieldConverter{decimalStyle, delimiter},
+				}
 				names := readHeader(reader.records, delimiter, titleCount)
 				// A space after each delimiter of the header is part of the delimiter.
 				reader.records.TrimLeadingSpace = delimiter != '\t' && len(names) > 1 &&
@@ -54,7 +56,8 @@ func newRowReader(source io.Reader, columns []importColumn, decimalStyle string)
 		names = append(names, column.name)
 	}
 	firstLine, _, _ := bytes.Cut(start, []byte("\n"))
-	return nil, fmt.Errorf("found no header whose fields are all distinct columns of the table (%s); line 1 is %.200q", strings.Join(names, ", "), firstLine)
+	return nil, fmt.Errorf("found no header whose fields are all distinct columns of the table (%s); line 1 is %.200q",
+		strings.Join(names, ", "), firstLine)
 }
 
 // readHeader returns the record after titleCount others, or nil if it is malformed or missing.

@@ -23,7 +23,8 @@ func TestImportReadsTheFormsThatSpreadsheetsSave(t *testing.T) {
 		"id, code, price\n1, \"007\", 1234.5":                         "rates",
 		utf16:                                                         "RATES",
 	} {
-		newMemoryDatabase(t, ratesSchema).expectOutput(t, buildImport(t, content, arguments)+"SELECT id, code, price FROM rates", "id,code,price\n1,007,1234.5\n")
+		newMemoryDatabase(t, ratesSchema).expectOutput(t,
+			buildImport(t, content, arguments)+"SELECT id, code, price FROM rates", "id,code,price\n1,007,1234.5\n")
 	}
 }
 
@@ -78,7 +79,9 @@ func TestFailedImportReportsItsCommittedRows(t *testing.T) {
 func FuzzRowsMatchTheHeader(f *testing.F) {
 	f.Add("title\na;;b;c\n1.234,5;;x'00';2027-01-08\n")
 	f.Fuzz(func(t *testing.T, content string) {
-		job := importer{decimalStyle: "comma", columns: []importColumn{{"a", columnNumber, false}, {"b", columnBlob, false}, {"c", columnDate, false}}}
+		job := importer{
+			decimalStyle: "comma", columns: []importColumn{{"a", columnNumber, false}, {"b", columnBlob, false}, {"c", columnDate, false}},
+		}
 		_ = job.readBatches(strings.NewReader(content), func(statements []client.Statement, _ []int) error {
 			for _, statement := range statements {
 				if len(statement.Parameters) != strings.Count(statement.SQL, "?") {

@@ -24,7 +24,8 @@ INSERT INTO t(id) VALUES (1); SELECT note, 1 +
 func TestScriptMixesStatementsTriggersAndCommands(t *testing.T) {
 	database := newMemoryDatabase(t, "")
 	database.expectOutput(t, "\uFEFF"+sampleScript, "t\nnote,sum\n\"a;\n.quit\",1.5\n")
-	database.expectOutput(t, "CREATE TABLE u(a); CREATE INDEX i ON u(a);\n.schema u\r\n.quit\nnot SQL", "CREATE TABLE u(a);\nCREATE INDEX i ON u(a);\n")
+	database.expectOutput(t, "CREATE TABLE u(a); CREATE INDEX i ON u(a);\n.schema u\r\n.quit\nnot SQL",
+		"CREATE TABLE u(a);\nCREATE INDEX i ON u(a);\n")
 }
 
 func TestScriptStopsAtFirstErrorAndNamesItsLine(t *testing.T) {
@@ -90,14 +91,17 @@ func TestFormatsKeepValuesExactAndTextInert(t *testing.T) {
 func TestLongTableIsPrintedInPages(t *testing.T) {
 	output, err := newMemoryDatabase(t, "").runScript(`.mode table
 		WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 2500) SELECT 'row' || hex(zeroblob(500)) AS title FROM n`)
-	if rowCount, pageCount := strings.Count(output, "row"), strings.Count(output, "title"); err != nil || rowCount != 2500 || pageCount != 3 {
+	if rowCount, pageCount := strings.Count(output, "row"),
+		strings.Count(output, "title"); err != nil || rowCount != 2500 || pageCount != 3 {
 		t.Errorf("%d rows on %d pages with error %v, expected 2500 on 3", rowCount, pageCount, err)
 	}
 }
 
 func TestCompletionOffersKeywordsNamesAndCommands(t *testing.T) {
 	session := &Shell{database: newMemoryDatabase(t, `CREATE TABLE freight("fragile goods", größe)`)}
-	for prefix, expected := range map[string][]string{"fr": {"FROM", `"fragile goods"`, "freight"}, "grö": {"größe"}, ".t": {".tables", ".timer"}} {
+	for prefix, expected := range map[string][]string{
+		"fr": {"FROM", `"fragile goods"`, "freight"}, "grö": {"größe"}, ".t": {".tables", ".timer"},
+	} {
 		head, actual, tail := session.completeWord(prefix+" tail", len([]rune(prefix)))
 		if head != "" || tail != " tail" || !slices.Equal(actual, expected) {
 			t.Errorf("prefix %q: completions %q between %q and %q, expected %q", prefix, actual, head, tail, expected)
@@ -106,7 +110,9 @@ func TestCompletionOffersKeywordsNamesAndCommands(t *testing.T) {
 }
 
 func TestHistoryJoinsLinesOnlyIfTheMeaningStays(t *testing.T) {
-	for entry, expected := range map[string]int{"DELETE FROM t\nWHERE a;\n": 1, "DELETE FROM t -- one\nWHERE a;\n": 2, "SELECT 'a\nb';\n": 2, "\n": 0} {
+	for entry, expected := range map[string]int{
+		"DELETE FROM t\nWHERE a;\n": 1, "DELETE FROM t -- one\nWHERE a;\n": 2, "SELECT 'a\nb';\n": 2, "\n": 0,
+	} {
 		if actual := formatHistoryLines(entry); len(actual) != expected {
 			t.Errorf("entry %q: history lines %q, expected %d", entry, actual, expected)
 		}

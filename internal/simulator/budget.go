@@ -41,7 +41,8 @@ func (b *faultBudget) admitLoss(victim *host, isDetected bool) bool {
 // view that names it, as a voter if it has a slot.
 func (b *faultBudget) isRepaired(damaged *host) bool {
 	leader, running := b.cluster.findLeader(), damaged.process
-	if leader == nil || running == nil || damaged.volume.hasFlippedByte || damaged.findClone() != nil || leader.state.Term < b.cluster.checker.highestTerm {
+	if leader == nil || running == nil || damaged.volume.hasFlippedByte ||
+		damaged.findClone() != nil || leader.state.Term < b.cluster.checker.highestTerm {
 		return false
 	}
 	view := leader.state.LatestView

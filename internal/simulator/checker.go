@@ -68,7 +68,8 @@ func (c *checker) checkStart(started *process) *incarnationRecord {
 		record = &incarnationRecord{lastIndexByTerm: map[raft.Term]raft.Index{}}
 		c.incarnations[started.self.Incarnation()] = record
 	} else if started.store.Verdict != identity.VerdictContinued || persistCount < record.persistCount {
-		c.reportViolation(ViolationIdentity, "%s kept its incarnation with %d of its %d writes", started.host, persistCount, record.persistCount)
+		c.reportViolation(ViolationIdentity, "%s kept its incarnation with %d of its %d writes",
+			started.host, persistCount, record.persistCount)
 	}
 	record.hardState = restored.HardState
 	record.recordEntry(restored.Base.Index, restored.Base.Term)
@@ -83,7 +84,8 @@ func (c *checker) checkMessage(sender *process, message *raft.Message) {
 	durable := &sender.record.hardState
 	isVote := message.Kind == raft.MessageVoteReply && message.IsGranted
 	if message.Term > durable.Term || isVote && message.Term == durable.Term && durable.VotedFor != message.To {
-		c.reportViolation(ViolationUnsyncedVote, "%s sent message kind %d in term %d with durable state %+v", sender.host, message.Kind, message.Term, *durable)
+		c.reportViolation(ViolationUnsyncedVote, "%s sent message kind %d in term %d with durable state %+v",
+			sender.host, message.Kind, message.Term, *durable)
 	}
 }
 
@@ -100,7 +102,8 @@ func (c *checker) checkState(changed *process, previous *raft.State) {
 		return
 	}
 	if state.LatestView != previous.LatestView && state.TermCommitIndex == 0 {
-		c.reportViolation(ViolationViewChange, "%s appended %s before a commit in term %d", changed.host, formatView(state.LatestView), state.Term)
+		c.reportViolation(ViolationViewChange, "%s appended %s before a commit in term %d",
+			changed.host, formatView(state.LatestView), state.Term)
 	}
 	if state.Commit > previous.Commit {
 		c.commitByTerm[state.Term] = state.Commit
@@ -145,12 +148,14 @@ func (c *checker) checkCommitQuorum(leader *process, previous *raft.State) {
 	for _, members := range [...]membership.Members{previous.LatestView.Members, previous.LatestView.OldMembers} {
 		holderCount := 0
 		for offset := range members {
-			if record := c.incarnations[members[offset].Incarnation]; record != nil && members[offset].Role == membership.RoleVoter && record.lastIndexByTerm[term] >= index {
+			if record := c.incarnations[members[offset].Incarnation]; record != nil &&
+				members[offset].Role == membership.RoleVoter && record.lastIndexByTerm[term] >= index {
 				holderCount++
 			}
 		}
 		if len(members) > 0 && 2*holderCount <= members.CountSlots() {
-			c.reportViolation(ViolationFalseQuorum, "%s committed index %d, which %d voters of %s stored", leader.host, index, holderCount, formatView(previous.LatestView))
+			c.reportViolation(ViolationFalseQuorum, "%s committed index %d, which %d voters of %s stored",
+				leader.host, index, holderCount, formatView(previous.LatestView))
 		}
 	}
 }
@@ -158,7 +163,8 @@ func (c *checker) checkCommitQuorum(leader *process, previous *raft.State) {
 func (c *checker) checkRead(leader *process, read pendingRead) {
 	c.statistics.ReadCount++
 	if read.index < read.requiredIndex {
-		c.reportViolation(ViolationStaleRead, "%s read at index %d after index %d had committed", leader.host, read.index, read.requiredIndex)
+		c.reportViolation(ViolationStaleRead, "%s read at index %d after index %d had committed",
+			leader.host, read.index, read.requiredIndex)
 	}
 }
 
@@ -172,7 +178,8 @@ func (c *checker) checkCommittedEntry(reporter *process, entry raft.Entry) {
 	expected.applyEntry(entry)
 	if entry.Index <= c.lastCommit() {
 		if expected.hash != c.hashes[entry.Index] {
-			c.reportViolation(ViolationLostCommit, "%s committed a second entry at index %d, of term %d", reporter.host, entry.Index, entry.Term)
+			c.reportViolation(ViolationLostCommit, "%s committed a second entry at index %d, of term %d",
+				reporter.host, entry.Index, entry.Term)
 		}
 		return
 	}
@@ -204,7 +211,8 @@ func (c *checker) checkCommittedView(entry raft.Entry) {
 	} else if view.Reason == raft.ReasonColdStart {
 		c.statistics.ColdStartCount++
 	}
-	if previous != nil && (view.IsJoint() == previous.IsJoint() || view.ClusterID != previous.ClusterID || !slices.Equal(continued, previous.Members)) {
+	if previous != nil &&
+		(view.IsJoint() == previous.IsJoint() || view.ClusterID != previous.ClusterID || !slices.Equal(continued, previous.Members)) {
 		c.reportViolation(ViolationViewChange, "%s follows %s", formatView(view), formatView(previous))
 	}
 	for _, member := range view.Members {
@@ -213,9 +221,11 @@ func (c *checker) checkCommittedView(entry raft.Entry) {
 			c.admissions[member.Incarnation] = entry.Index
 		}
 		// A leader has its own log, though perhaps not yet on disk.
-		isPromoted := member.Role == membership.RoleVoter && !continued.HasVoter(member.Incarnation) && c.leaders[entry.Term].self.NodeID != member.NodeID
+		isPromoted := member.Role == membership.RoleVoter && !continued.HasVoter(member.Incarnation) &&
+			c.leaders[entry.Term].self.NodeID != member.NodeID
 		if isPromoted && c.incarnations[member.Incarnation].highestIndex < admission {
-			c.reportViolation(ViolationEarlyPromotion, "%s promotes %s, which lacks its own admission at index %d", formatView(view), member.NodeID, admission)
+			c.reportViolation(ViolationEarlyPromotion, "%s promotes %s, which lacks its own admission at index %d",
+				formatView(view), member.NodeID, admission)
 		}
 	}
 }

@@ -72,7 +72,8 @@ func (c *cluster) startAll() {
 func (c *cluster) findLeader() *process {
 	var leader *process
 	for _, member := range c.members {
-		if candidate := member.process; candidate != nil && candidate.state.IsServing && (leader == nil || candidate.state.Term > leader.state.Term) {
+		if candidate := member.process; candidate != nil && candidate.state.IsServing &&
+			(leader == nil || candidate.state.Term > leader.state.Term) {
 			leader = candidate
 		}
 	}

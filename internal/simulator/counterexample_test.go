@@ -276,7 +276,9 @@ func runReplayedVotes(s *script, a, b, _ *host) {
 		}
 		return false
 	}
-	transfer := packet{Envelope: raft.Envelope{Address: b.address, Message: raft.Message{Kind: raft.MessageTransfer, From: a.process.self, Term: a.process.state.Term}}}
+	transfer := packet{Envelope: raft.Envelope{
+		Address: b.address, Message: raft.Message{Kind: raft.MessageTransfer, From: a.process.self, Term: a.process.state.Term},
+	}}
 	s.makeLeader(b)
 	s.connectOnly()
 	b.cutPower()
@@ -289,7 +291,8 @@ func runReplayedVotes(s *script, a, b, _ *host) {
 
 func runVoteAcrossRestart(s *script, a, b, c *host) {
 	held := s.holdPackets(func(sent *packet) bool {
-		return sent.Message.Kind != raft.MessageVoteReply && sent.Message.Kind != raft.MessageProbeReply && sent.Message.Kind != raft.MessageProbe ||
+		return sent.Message.Kind != raft.MessageVoteReply && sent.Message.Kind != raft.MessageProbeReply &&
+			sent.Message.Kind != raft.MessageProbe ||
 			sent.Message.Kind == raft.MessageProbe && sent.source == a
 	})
 	term := a.process.state.Term

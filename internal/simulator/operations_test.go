@@ -52,7 +52,9 @@ func runStandInForDeadHost(s *script, a, _, c *host) {
 	s.rebootAll()
 	c.cutPower()
 	s.expectNoService(s.members...)
-	s.expectTrue(!s.runUntil(2*time.Second, func() bool { return !strings.Contains(a.process.replica.Status().Explanation, "reconnect: n3.") }),
+	s.expectTrue(!s.runUntil(2*time.Second, func() bool {
+		return !strings.Contains(a.process.replica.Status().Explanation, "reconnect: n3.")
+	}),
 		"a status that always names n3 alone")
 	s.holdPackets(func(sent *packet) bool { return s.isAppendTo(sent, c) })
 	c.wipeDisk()
@@ -73,7 +75,8 @@ func runIntactReboot(s *script, _, _, c *host) {
 	s.runLoad(5 * time.Second)
 	c.startProcess()
 	elapsed := s.waitUntilReady(c)
-	s.expectTrue(elapsed < time.Second && s.statistics.SnapshotCount == 0, "a voter within 1s and no snapshot, not %s and %d", elapsed, s.statistics.SnapshotCount)
+	s.expectTrue(elapsed < time.Second && s.statistics.SnapshotCount == 0, "a voter within 1s and no snapshot, not %s and %d",
+		elapsed, s.statistics.SnapshotCount)
 }
 
 func runSlowSnapshot(s *script, a, b, c *host) {

@@ -12,8 +12,16 @@ import (
 // publicReports replay failures that were reported against other systems. journal/identity.md cites them.
 var publicReports = []scenario{
 	{"wiped voter beside two lagging ones", 5, func(s *script, _, _, _ *host) { runLossBesideLaggingVoters(s, newVolume(), false) }},
-	{"voter restored in place beside two lagging ones", 5, func(s *script, _, _, c *host) { runLossBesideLaggingVoters(s, c.takeImage(), false) }},
-	{"voter restored elsewhere beside two lagging ones", 5, func(s *script, _, _, c *host) { runLossBesideLaggingVoters(s, c.takeImage(), true) }},
+	{
+		"voter restored in place beside two lagging ones",
+		5,
+		func(s *script, _, _, c *host) { runLossBesideLaggingVoters(s, c.takeImage(), false) },
+	},
+	{
+		"voter restored elsewhere beside two lagging ones",
+		5,
+		func(s *script, _, _, c *host) { runLossBesideLaggingVoters(s, c.takeImage(), true) },
+	},
 	{"majority restored in place", 3, runMajorityRestoredInPlace},
 	{"neighbouring cluster at a listed address", 3, runNeighbourAtListedAddress},
 	{"wipe of the node that created the cluster", 5, runWipeOfCreator},
@@ -76,7 +84,8 @@ func runNeighbourAtListedAddress(s *script, a, b, c *host) {
 	s.expectTrue(a.process.state.Commit < index && a.process.state.Term == own.Term && a.process.state.LatestView == own.LatestView,
 		"no commit, term or view from the neighbour")
 	leader := neighbour.findLeader()
-	neighbour.expectTrue(leader != nil && leader.state.Term == other.Term && leader.state.LatestView == other.LatestView, "an undisturbed neighbour")
+	neighbour.expectTrue(leader != nil && leader.state.Term == other.Term && leader.state.LatestView == other.LatestView,
+		"an undisturbed neighbour")
 }
 
 func runWipeOfCreator(s *script, a, _, _ *host) {
@@ -157,7 +166,9 @@ func runWipeBeforePromotion(s *script, a, _, c *host) {
 	for _, member := range s.members {
 		s.deliverPackets(*late, member)
 	}
-	s.expectTrue(!s.runUntil(3*time.Second, func() bool { return a.process.state.LatestView.Members.HasVoter(c.process.self.Incarnation()) }),
+	s.expectTrue(!s.runUntil(3*time.Second, func() bool {
+		return a.process.state.LatestView.Members.HasVoter(c.process.self.Incarnation())
+	}),
 		"no promotion of the empty successor")
 	s.restoreFullStrength()
 }

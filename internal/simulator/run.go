@@ -74,9 +74,10 @@ func newRandomRun(s *simulation) *randomRun {
 func drawConditions(s *simulation) conditions {
 	const millisecond = time.Millisecond
 	return conditions{
-		tickInterval: drawElement(s, 13*millisecond, 25*millisecond, 50*millisecond, 50*millisecond),
-		networkDelay: drawElement(s, millisecond/10, 2*millisecond, 15*millisecond), networkJitter: drawElement(s, 0, millisecond, 40*millisecond),
-		diskDelay: drawElement(s, millisecond, 10*millisecond, 60*millisecond), applyDelay: drawElement(s, millisecond, 50*millisecond),
+		tickInterval:  drawElement(s, 13*millisecond, 25*millisecond, 50*millisecond, 50*millisecond),
+		networkDelay:  drawElement(s, millisecond/10, 2*millisecond, 15*millisecond),
+		networkJitter: drawElement(s, 0, millisecond, 40*millisecond),
+		diskDelay:     drawElement(s, millisecond, 10*millisecond, 60*millisecond), applyDelay: drawElement(s, millisecond, 50*millisecond),
 		snapshotDelay: drawElement(s, 10*millisecond, 1000*millisecond),
 		lossRate:      drawElement(s, 0, 0, 0.02, 0.2), duplicationRate: drawElement(s, 0, 0.01, 0.1),
 		lateRate: drawElement(s, 0, 0.01, 0.1), diskStallRate: drawElement(s, 0, 0, 0.02),
@@ -107,7 +108,8 @@ func (r *randomRun) runFaultPhase() {
 		started.scheduleStart(r.drawDuration(100 * time.Millisecond))
 	}
 	r.repeatAction(80*time.Millisecond, r.submitRequests)
-	r.repeatAction(drawElement(r.simulation, 150*time.Millisecond, 400*time.Millisecond, time.Second), func() { r.injectFault(r.drawHost()) })
+	r.repeatAction(drawElement(r.simulation, 150*time.Millisecond, 400*time.Millisecond, time.Second),
+		func() { r.injectFault(r.drawHost()) })
 	r.runFor(faultPhaseDuration)
 }
 
@@ -166,7 +168,8 @@ func (r *randomRun) staysStable() bool {
 	leader.submitRead()
 	r.runFor(stablePeriod)
 	for _, member := range r.members {
-		if running := member.process; running == nil || before.LatestView.HasIncarnation(running.self.Incarnation()) && running.state.Applied < index {
+		if running := member.process; running == nil ||
+			before.LatestView.HasIncarnation(running.self.Incarnation()) && running.state.Applied < index {
 			return false
 		}
 	}

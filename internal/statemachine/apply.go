@@ -130,7 +130,8 @@ func (m *Machine) finishBatch(err error) error {
 		switch {
 		case proposal == nil:
 		case err != nil:
-			proposal.Finish(nil, query.NewError(query.ClassOutcomeUnknown, "outcome unknown: the write committed, but this node failed to apply it: %v", err))
+			proposal.Finish(nil, query.NewError(query.ClassOutcomeUnknown,
+				"outcome unknown: the write committed, but this node failed to apply it: %v", err))
 		case results[offset].Error != nil:
 			proposal.Finish(nil, results[offset].Error)
 		default:

@@ -17,7 +17,9 @@ import (
 )
 
 func newProcess(nodeID string) *membership.Process {
-	return &membership.Process{NodeID: membership.NodeID(nodeID), Lineage: membership.Lineage{{nodeID[0]}}, Addresses: membership.Addresses{Peer: nodeID}}
+	return &membership.Process{
+		NodeID: membership.NodeID(nodeID), Lineage: membership.Lineage{{nodeID[0]}}, Addresses: membership.Addresses{Peer: nodeID},
+	}
 }
 
 func newView(clusterNumber byte, nodeIDs ...string) *membership.View {
@@ -35,7 +37,9 @@ type memoryLog []raft.Entry
 func newLog(view *membership.View, term raft.Term, values ...string) memoryLog {
 	log := memoryLog{{Index: 1, Term: 1, Kind: raft.EntryView, Data: membership.EncodeView(view)}}
 	for offset, value := range values {
-		log = append(log, raft.Entry{Index: raft.Index(2 + offset), Term: term, Kind: raft.EntryCommand, Data: engine.EncodePutRecord("key", []byte(value))})
+		log = append(log, raft.Entry{
+			Index: raft.Index(2 + offset), Term: term, Kind: raft.EntryCommand, Data: engine.EncodePutRecord("key", []byte(value)),
+		})
 	}
 	return log
 }

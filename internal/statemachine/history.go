@@ -44,7 +44,9 @@ func (m *Machine) ListHistory() ([]api.MembershipEvent, error) {
 
 func listEvents(previous, next *membership.View) (events []api.MembershipEvent) {
 	addEvent := func(action string, nodeID membership.NodeID, before, after *membership.Member) {
-		event := api.MembershipEvent{Index: next.Index, Time: next.ChangedAt.UTC(), NodeID: string(nodeID), Action: action, Reason: next.Reason}
+		event := api.MembershipEvent{
+			Index: next.Index, Time: next.ChangedAt.UTC(), NodeID: string(nodeID), Action: action, Reason: next.Reason,
+		}
 		if after != nil {
 			event.Incarnation = after.Incarnation.String()
 		}

@@ -19,14 +19,23 @@ func TestHistoryRecordsEachKindOfChangeInOrder(t *testing.T) {
 		event      api.MembershipEvent
 		changeView func()
 	}{
-		{api.MembershipEvent{Action: "demoted", NodeID: "c", Incarnation: original}, func() { view.Members[2].Role = membership.RoleLearner }},
+		{
+			api.MembershipEvent{Action: "demoted", NodeID: "c", Incarnation: original},
+			func() { view.Members[2].Role = membership.RoleLearner },
+		},
 		{
 			api.MembershipEvent{Action: "replaced", NodeID: "c", Incarnation: successor.String(), PreviousIncarnation: original},
 			func() { view.Members[2].Incarnation = successor },
 		},
-		{api.MembershipEvent{Action: "promoted", NodeID: "c", Incarnation: successor.String()}, func() { view.Members[2].Role = membership.RoleVoter }},
+		{
+			api.MembershipEvent{Action: "promoted", NodeID: "c", Incarnation: successor.String()},
+			func() { view.Members[2].Role = membership.RoleVoter },
+		},
 		{api.MembershipEvent{}, func() {}},
-		{api.MembershipEvent{Action: "moved", NodeID: "c", Incarnation: successor.String()}, func() { view.Members[2].Addresses.Peer = "d" }},
+		{
+			api.MembershipEvent{Action: "moved", NodeID: "c", Incarnation: successor.String()},
+			func() { view.Members[2].Addresses.Peer = "d" },
+		},
 		{api.MembershipEvent{Action: "removed", NodeID: "c", PreviousIncarnation: successor.String()}, func() {
 			view.DeleteMember("c")
 			view.Removed = []membership.NodeID{"c"}

@@ -22,7 +22,8 @@ func appendMetadata(buffer []byte, base raft.Base) []byte {
 func decodePosition(description storage.Description) (raft.Base, error) {
 	reader := codec.NewReader(description.Metadata)
 	if version := reader.ReadUint(); version != metadataFormatVersion {
-		return raft.Base{}, fmt.Errorf("checkpoint metadata has format version %d; this release reads version %d", version, metadataFormatVersion)
+		return raft.Base{}, fmt.Errorf("checkpoint metadata has format version %d; this release reads version %d",
+			version, metadataFormatVersion)
 	}
 	base := raft.Base{Index: raft.Index(description.Index), Term: raft.Term(reader.ReadUint()), View: reader.ReadBytes()}
 	return base, reader.Finish()

@@ -50,7 +50,9 @@ func CheckRecoverable(ctx context.Context, options Options, restored raft.Restor
 
 // Recover applies the log of a stopped node to its end, committed or not. It passes the
 // resulting position to rebase and checkpoints the database under the view that rebase returns.
-func Recover(ctx context.Context, options Options, log raft.LogReader, restored raft.Restored, rebase func(raft.Base) ([]byte, error)) (err error) {
+func Recover(
+	ctx context.Context, options Options, log raft.LogReader, restored raft.Restored, rebase func(raft.Base) ([]byte, error),
+) (err error) {
 	m, err := openDatabase(options)
 	if err != nil {
 		return err

@@ -37,8 +37,10 @@ func startPeer(t testing.TB, address string, incarnation byte, configure ...func
 	peer := &testPeer{address: listener.Addr().String(), messages: make(chan raft.Message), disconnects: make(chan *membership.Process, 64)}
 	peer.Transport = New(listener, Options{
 		ClusterName: "freight",
-		Process:     &membership.Process{NodeID: "n1", Lineage: membership.Lineage{{incarnation}}, Addresses: membership.Addresses{Peer: peer.address}},
-		Logger:      slog.New(slog.DiscardHandler),
+		Process: &membership.Process{
+			NodeID: "n1", Lineage: membership.Lineage{{incarnation}}, Addresses: membership.Addresses{Peer: peer.address},
+		},
+		Logger: slog.New(slog.DiscardHandler),
 		OnMessage: func(message raft.Message) {
 			select {
 			case peer.messages <- message:

@@ -44,7 +44,12 @@ func TestMismatchedPeerIsRefusedWithTheReason(t *testing.T) {
 		kind             StreamKind
 		expected         string
 	}{
-		"cluster name":                         {func(transport *Transport) { transport.options.ClusterName = "billing" }, plain, StreamForward, `cluster name "billing", expected "freight"`},
+		"cluster name": {
+			func(transport *Transport) { transport.options.ClusterName = "billing" },
+			plain,
+			StreamForward,
+			`cluster name "billing", expected "freight"`,
+		},
 		"stream kind":                          {plain, plain, 99, "stream kind 99"},
 		"dialer without TLS":                   {plain, secret, StreamForward, "requires mutual TLS"},
 		"acceptor without TLS":                 {secret, plain, StreamForward, "requires mutual TLS"},
@@ -57,7 +62,9 @@ func TestMismatchedPeerIsRefusedWithTheReason(t *testing.T) {
 			if !errors.Is(err, ErrRefused) || !strings.Contains(err.Error(), test.expected) {
 				t.Fatalf("error %v, expected a refusal with %q", err, test.expected)
 			}
-			require.WaitUntil(t, testTimeout, "one refused connection", func() bool { return acceptor.GetStatistics().RefusedConnections == 1 })
+			require.WaitUntil(t, testTimeout, "one refused connection", func() bool {
+				return acceptor.GetStatistics().RefusedConnections == 1
+			})
 		})
 	}
 }

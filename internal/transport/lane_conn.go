@@ -76,7 +76,8 @@ func (c *laneConn) reportEnd(readErr error) {
 	c.closeOnError(readErr)
 	switch cause := *c.cause.Load(); {
 	case c.transport.ctx.Err() != nil:
-	case errors.Is(cause, io.EOF), errors.Is(cause, io.ErrUnexpectedEOF), errors.Is(cause, syscall.ECONNRESET), errors.Is(cause, syscall.EPIPE):
+	case errors.Is(cause, io.EOF), errors.Is(cause, io.ErrUnexpectedEOF), errors.Is(cause,
+		syscall.ECONNRESET), errors.Is(cause, syscall.EPIPE):
 		c.transport.options.OnDisconnect(c.remote)
 	case errors.Is(cause, codec.ErrMalformed):
 		c.transport.options.Logger.Warn("peer sent a malformed message", "peer", c.remote.NodeID, "error", cause)

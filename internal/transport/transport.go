@@ -77,7 +77,9 @@ type Transport struct {
 // New returns a Transport that owns listener. It accepts no connection before Start.
 func New(listener net.Listener, options Options) *Transport {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Transport{options: options, listener: listener, idleTimeout: time.Minute, ctx: ctx, cancel: cancel, lanes: make(map[laneKey]*lane)}
+	return &Transport{
+		options: options, listener: listener, idleTimeout: time.Minute, ctx: ctx, cancel: cancel, lanes: make(map[laneKey]*lane),
+	}
 }
 
 // Start begins to accept connections.

@@ -47,7 +47,8 @@ func TestWipedNodeRejoinsWithTheSecretAndNotWithout(t *testing.T) {
 	for _, node := range runner.cluster.Nodes() {
 		published += readTrimmedFile(t, node.LogPath)
 	}
-	if strings.Contains(published, runner.cluster.Password()) || strings.Contains(published, readTrimmedFile(t, runner.cluster.SecretPath())) {
+	if strings.Contains(published, runner.cluster.Password()) ||
+		strings.Contains(published, readTrimmedFile(t, runner.cluster.SecretPath())) {
 		t.Errorf("the history, the status or a log contains a secret:\n%s", published)
 	}
 }
@@ -75,5 +76,6 @@ func TestRolesLimitTheCommands(t *testing.T) {
 	}
 	runner.expectFailure("check --user", runAsClerk("sql", "SELECT 1")...)
 	runner.expectFailure("check --ca-file", "status", "--ca-file=")
-	runner.expectFailure("must not contain credentials", "status", "--url=https://clerk:password@"+runner.cluster.GetNode("n1").HTTPAddress())
+	runner.expectFailure("must not contain credentials", "status",
+		"--url=https://clerk:password@"+runner.cluster.GetNode("n1").HTTPAddress())
 }

@@ -69,9 +69,11 @@ func checkBackup(t *testing.T, path string, minInvoiceCount int64) (content stri
 	var integrity string
 	var invoiceCount, imbalance int64
 	require.NoError(t, database.QueryRow(fmt.Sprintf(`SELECT (SELECT * FROM pragma_integrity_check), count(*),
-		sum(amount) - (SELECT sum(balance) FROM accounts), (%s) FROM invoices`, selectAllRows)).Scan(&integrity, &invoiceCount, &imbalance, &content))
+		sum(amount) - (SELECT sum(balance) FROM accounts), (%s) FROM invoices`, selectAllRows)).Scan(&integrity,
+		&invoiceCount, &imbalance, &content))
 	if integrity != "ok" || invoiceCount < minInvoiceCount || imbalance != 0 {
-		t.Fatalf("backup has integrity %q, %d invoices and imbalance %d, expected ok, at least %d and 0", integrity, invoiceCount, imbalance, minInvoiceCount)
+		t.Fatalf("backup has integrity %q, %d invoices and imbalance %d, expected ok, at least %d and 0",
+			integrity, invoiceCount, imbalance, minInvoiceCount)
 	}
 	return content
 }

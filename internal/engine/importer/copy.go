@@ -55,7 +55,8 @@ func copyTable(source, destination *sqlite.Conn, table string, hasRowID bool) er
 	if err := destination.Execute("DELETE FROM " + quotedTable); err != nil {
 		return err
 	}
-	insert, err := destination.Prepare(fmt.Sprintf("INSERT INTO %s (%s) VALUES (?%s)", quotedTable, columnList, strings.Repeat(", ?", len(columns)-1)))
+	insert, err := destination.Prepare(fmt.Sprintf("INSERT INTO %s (%s) VALUES (?%s)",
+		quotedTable, columnList, strings.Repeat(", ?", len(columns)-1)))
 	if err != nil {
 		return err
 	}

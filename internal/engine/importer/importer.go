@@ -98,7 +98,9 @@ func (j *importJob) Poll() *query.Error { return j.poll() }
 func (j *importJob) useDatabase(file sqlite.File, use func(*sqlite.Conn) error) error {
 	journal := sqlite.NewTemporaryFile(j.directory)
 	defer journal.Reset()
-	conn, err := sqlite.Open(sqlite.Config{Host: j, Database: file, Journal: journal, TemporaryDirectory: j.directory, MaxMemoryBytes: 1 << 30})
+	conn, err := sqlite.Open(sqlite.Config{
+		Host: j, Database: file, Journal: journal, TemporaryDirectory: j.directory, MaxMemoryBytes: 1 << 30,
+	})
 	if err != nil {
 		return err
 	}

@@ -41,7 +41,9 @@ func buildSampleFile(t testing.TB, pragmas string) []byte {
 	file, journal := sqlite.NewTemporaryFile(directory), sqlite.NewTemporaryFile(directory)
 	defer file.Reset()
 	defer journal.Reset()
-	conn, err := sqlite.Open(sqlite.Config{Host: &importJob{isTrusted: true, poll: continueImport}, Database: file, Journal: journal, MaxMemoryBytes: 1 << 26})
+	conn, err := sqlite.Open(sqlite.Config{
+		Host: &importJob{isTrusted: true, poll: continueImport}, Database: file, Journal: journal, MaxMemoryBytes: 1 << 26,
+	})
 	require.NoError(t, err)
 	defer conn.Close()
 	require.NoError(t, conn.Execute(pragmas+";"+sampleScript))
@@ -80,7 +82,8 @@ func TestEveryFormatIsConvertedWithItsContent(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			const expected = "7,Köln; west,10,1,9,00FF,dry cargo,5 4096 UTF-8 0 delete"
-			actual := queryImported(t, bytes.NewReader(source), `SELECT concat_ws(' ', (SELECT * FROM summary), page_size, encoding, auto_vacuum, journal_mode)
+			actual := queryImported(t, bytes.NewReader(source),
+				`SELECT concat_ws(' ', (SELECT * FROM summary), page_size, encoding, auto_vacuum, journal_mode)
 				FROM pragma_page_size, pragma_encoding, pragma_auto_vacuum, pragma_journal_mode`)
 			if actual != expected {
 				t.Fatalf("content = %q, expected %q", actual, expected)

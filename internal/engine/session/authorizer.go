@@ -38,7 +38,9 @@ const (
 // TraitsWithEffects marks the statements that can affect later ones.
 const TraitsWithEffects = TraitWrites | TraitStateful | traitSavepoint | traitEnablesForeignKeys
 
-var buildFunctions = []string{"sqlite_version", "sqlite_source_id", "sqlite_compileoption_get", "sqlite_compileoption_used", "fts5_source_id"}
+var buildFunctions = []string{
+	"sqlite_version", "sqlite_source_id", "sqlite_compileoption_get", "sqlite_compileoption_used", "fts5_source_id",
+}
 
 // findings is what the authorizer has seen of one statement.
 type findings struct {

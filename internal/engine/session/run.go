@@ -8,9 +8,13 @@ import (
 )
 
 var (
-	errReadOnly          = &query.Error{Class: query.ClassSQL, SQLiteCode: sqlite.CodeReadOnly, Message: "attempt to write a readonly database"}
-	errUnbalancedControl = query.NewError(query.ClassInvalid, "BEGIN and COMMIT must be paired inside one SQL string: use an atomic request or an interactive transaction")
-	errDependsOnBuild    = query.NewError(query.ClassInvalid, "a statement that writes cannot use the version or build options of SQLite, which can differ between nodes")
+	errReadOnly = &query.Error{
+		Class: query.ClassSQL, SQLiteCode: sqlite.CodeReadOnly, Message: "attempt to write a readonly database",
+	}
+	errUnbalancedControl = query.NewError(query.ClassInvalid,
+		"BEGIN and COMMIT must be paired inside one SQL string: use an atomic request or an interactive transaction")
+	errDependsOnBuild = query.NewError(query.ClassInvalid,
+		"a statement that writes cannot use the version or build options of SQLite, which can differ between nodes")
 )
 
 // Run runs the statements in source.SQL and passes the rows of the last one to results. It does not

@@ -188,7 +188,8 @@ func (s *Session) Begin() error {
 // Commit checks the deferred conditions and commits. After an error the caller must call Rollback.
 func (s *Session) Commit() error {
 	if name := s.transaction.unusedPragma; name != "" {
-		return query.NewError(query.ClassInvalid, "PRAGMA %s lasts for one transaction: send it in the same transaction as the statements that need it", name)
+		return query.NewError(query.ClassInvalid,
+			"PRAGMA %s lasts for one transaction: send it in the same transaction as the statements that need it", name)
 	}
 	if err := s.checkSuspendedForeignKeys(); err != nil {
 		return err

@@ -26,8 +26,10 @@ func checkCasts(statement string) error {
 		case token.Text == ")":
 			isCastGroup = isCastGroup[:last]
 		case isCastGroup[last] && previous.Is("AS") &&
-			token.IsAny("DATE", "DATETIME", "TIME", "TIMETZ", "TIMESTAMP", "TIMESTAMPTZ", "INTERVAL", "JSON", "JSONB", "UUID", "BYTEA", "BINARY", "STRING"):
-			return query.NewError(query.ClassInvalid, "CAST to %s would convert the value to a number: use date(), datetime(), json(), or CAST to TEXT or BLOB", token.Text)
+			token.IsAny("DATE", "DATETIME", "TIME", "TIMETZ", "TIMESTAMP", "TIMESTAMPTZ",
+				"INTERVAL", "JSON", "JSONB", "UUID", "BYTEA", "BINARY", "STRING"):
+			return query.NewError(query.ClassInvalid,
+				"CAST to %s would convert the value to a number: use date(), datetime(), json(), or CAST to TEXT or BLOB", token.Text)
 		}
 	}
 	return nil
@@ -40,10 +42,12 @@ func checkSerialColumns(statement string) error {
 		return nil
 	}
 	var separator, name sqltext.Token
-	for token := scanner.Next(); token.Kind != sqltext.KindEnd && !token.Is("SELECT"); separator, name, token = name, token, scanner.Next() {
+	for token := scanner.Next(); token.Kind != sqltext.KindEnd && !token.Is("SELECT"); separator, name, token = name,
+		token, scanner.Next() {
 		if token.IsAny("SERIAL", "BIGSERIAL", "SMALLSERIAL", "SERIAL2", "SERIAL4", "SERIAL8") &&
 			separator.IsAny("(", ",", "ADD", "COLUMN") && name.IsName() && !name.IsAny("COLUMN", "CONSTRAINT", "NOT", "CASE") {
-			return query.NewError(query.ClassInvalid, "column %.64s has type %s, which generates no values in SQLite: use INTEGER PRIMARY KEY", name.Text, token.Text)
+			return query.NewError(query.ClassInvalid,
+				"column %.64s has type %s, which generates no values in SQLite: use INTEGER PRIMARY KEY", name.Text, token.Text)
 		}
 	}
 	return nil

@@ -61,8 +61,17 @@ type signature struct {
 }
 
 var signatures = map[string]signature{
-	"set_config":        {function: FunctionSetConfig, resultType: "text", argumentTypes: []datatype.OID{datatype.Text, datatype.Text, datatype.Bool}},
-	"current_setting":   {function: FunctionCurrentSetting, resultType: "text", argumentTypes: []datatype.OID{datatype.Text, datatype.Bool}, optionalCount: 1},
+	"set_config": {
+		function:      FunctionSetConfig,
+		resultType:    "text",
+		argumentTypes: []datatype.OID{datatype.Text, datatype.Text, datatype.Bool},
+	},
+	"current_setting": {
+		function:      FunctionCurrentSetting,
+		resultType:    "text",
+		argumentTypes: []datatype.OID{datatype.Text, datatype.Bool},
+		optionalCount: 1,
+	},
 	"pg_is_in_recovery": {function: FunctionIsInRecovery, resultType: "boolean"},
 	"pg_backend_pid":    {function: FunctionBackendPID, resultType: "integer"},
 	"version":           {function: FunctionVersion, resultType: "text"},

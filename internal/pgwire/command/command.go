@@ -79,14 +79,16 @@ func Parse(statement string) (Command, error) {
 		return classifySQL(statement)
 	}
 	if verb.IsAny("COPY", "LISTEN", "NOTIFY", "DECLARE", "FETCH", "MOVE", "PREPARE", "EXECUTE", "LOCK", "DO", "CALL") {
-		return Command{}, sqlstate.NewError(sqlstate.FeatureNotSupported, "%s is not supported: the SQL dialect is SQLite's", strings.ToUpper(verb.Text))
+		return Command{}, sqlstate.NewError(sqlstate.FeatureNotSupported, "%s is not supported: the SQL dialect is SQLite's",
+			strings.ToUpper(verb.Text))
 	}
 	command := p.parseSessionCommand(verb)
 	if command.Kind == KindSQL {
 		return classifySQL(statement)
 	}
 	if !p.isComplete() {
-		return Command{}, sqlstate.NewError(sqlstate.SyntaxError, "syntax error or unsupported option in %s at or near %.64q", strings.ToUpper(verb.Text), p.token.Text)
+		return Command{}, sqlstate.NewError(sqlstate.SyntaxError, "syntax error or unsupported option in %s at or near %.64q",
+			strings.ToUpper(verb.Text), p.token.Text)
 	}
 	return command, nil
 }
@@ -110,7 +112,8 @@ func classifySQL(statement string) (Command, error) {
 			}
 			command.ParameterCount = max(command.ParameterCount, number)
 		case token.Is(".") && previous.IsAny("pg_catalog", "information_schema"):
-			return Command{}, sqlstate.NewError(sqlstate.FeatureNotSupported, "%s is not supported: the catalog is SQLite's", previous.Text).
+			return Command{}, sqlstate.NewError(sqlstate.FeatureNotSupported, "%s is not supported: the catalog is SQLite's",
+				previous.Text).
 				WithHint("Use SELECT * FROM sqlite_schema and SELECT * FROM pragma_table_info('name').")
 		case token.Is("FROM"):
 			isInResultColumns = false

@@ -45,7 +45,8 @@ func DecodeValue(data []byte, oid OID, isBinary bool) (query.Value, error) {
 		return decodeBinary(octets, oid)
 	case Unknown:
 		if isNumberOrBool(data) {
-			return query.Value{}, sqlstate.NewError(sqlstate.IndeterminateDatatype, "cannot tell whether %.64q is text, because it is compared with a value from JSON", data).
+			return query.Value{}, sqlstate.NewError(sqlstate.IndeterminateDatatype,
+				"cannot tell whether %.64q is text, because it is compared with a value from JSON", data).
 				WithHint("Write CAST($1 AS INTEGER), CAST($1 AS REAL), CAST($1 AS BOOLEAN) or CAST($1 AS TEXT).")
 		}
 		return decodeText(data)
@@ -93,7 +94,8 @@ func decodeBinary(data []byte, oid OID) (query.Value, error) {
 }
 
 func newBinaryFormatError(data []byte, oid OID) error {
-	return sqlstate.NewError(sqlstate.InvalidBinaryRepresentation, "invalid or unsupported binary value of %d bytes for type %s", len(data), oid)
+	return sqlstate.NewError(sqlstate.InvalidBinaryRepresentation, "invalid or unsupported binary value of %d bytes for type %s",
+		len(data), oid)
 }
 
 func convertParseError(err error, data []byte, oid OID) error {

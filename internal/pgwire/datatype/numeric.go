@@ -93,7 +93,8 @@ func parseExactReal(data []byte) (query.Value, error) {
 	case math.IsInf(value.Real(), 0):
 		return query.Value{}, convertParseError(strconv.ErrRange, data, Numeric)
 	case !bytes.Equal(getSignificantDigits(data), getSignificantDigits(strconv.AppendFloat(nil, value.Real(), 'e', -1, 64))):
-		return query.Value{}, sqlstate.NewError(sqlstate.NumericValueOutOfRange, "numeric value %.64q would be rounded to %v", data, value.Real()).
+		return query.Value{}, sqlstate.NewError(sqlstate.NumericValueOutOfRange, "numeric value %.64q would be rounded to %v",
+			data, value.Real()).
 			WithHint("Round it to 15 significant digits, or store it as text.")
 	}
 	return value, nil

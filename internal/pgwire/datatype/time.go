@@ -40,7 +40,8 @@ func parseTime(text string) (time.Time, bool) {
 func decodeTextTime(data []byte, oid OID) (query.Value, error) {
 	instant, isValid := parseTime(strings.TrimSpace(string(data)))
 	if !isValid {
-		return query.Value{}, sqlstate.NewError(sqlstate.InvalidDatetimeFormat, "invalid input syntax for type %s: %.64q is not in ISO 8601 format", oid, data)
+		return query.Value{}, sqlstate.NewError(sqlstate.InvalidDatetimeFormat,
+			"invalid input syntax for type %s: %.64q is not in ISO 8601 format", oid, data)
 	}
 	// As in PostgreSQL, the types without a time zone ignore the offset.
 	if oid == Timestamptz {

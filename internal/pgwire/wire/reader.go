@@ -57,7 +57,8 @@ func (r Reader) ReadBody(maxBodyBytes int) ([]byte, error) {
 	case length < lengthBytes:
 		return nil, sqlstate.NewFatal(sqlstate.ProtocolViolation, "invalid message length %d", length)
 	case length-lengthBytes > maxBodyBytes:
-		return nil, sqlstate.NewFatal(sqlstate.ProgramLimitExceeded, "message of %d bytes exceeds the limit of %d bytes", length-lengthBytes, maxBodyBytes)
+		return nil, sqlstate.NewFatal(sqlstate.ProgramLimitExceeded, "message of %d bytes exceeds the limit of %d bytes",
+			length-lengthBytes, maxBodyBytes)
 	default:
 		return r.readBytes(length - lengthBytes)
 	}

@@ -72,5 +72,7 @@ func AppendError(buffer []byte, err *sqlstate.Error) []byte {
 
 // AppendWarning appends a NoticeResponse.
 func AppendWarning(buffer []byte, code sqlstate.Code, message string) []byte {
-	return AppendMessage(buffer, &pgproto3.NoticeResponse{Severity: "WARNING", SeverityUnlocalized: "WARNING", Code: string(code), Message: message})
+	return AppendMessage(buffer, &pgproto3.NoticeResponse{
+		Severity: "WARNING", SeverityUnlocalized: "WARNING", Code: string(code), Message: message,
+	})
 }
