@@ -41,4 +41,8 @@ func TestDateAndTimestampParametersTakeTheFormOfTheirColumn(t *testing.T) {
 			t.Errorf("%s with %q: %d rows and error %v, expected 1 row", test.sql, test.parameter, len(result.Rows), result.Err)
 		}
 	}
+	for _, sql := range []string{"UPDATE t SET due = $1", "INSERT INTO t VALUES ($1, $1)"} {
+		result := client.PgConn().ExecParams(t.Context(), sql, [][]byte{[]byte("2026-01-02 10:00:00")}, []uint32{pgtype.TimestampOID}, nil, nil).Read()
+		requireCode(t, result.Err, "42804")
+	}
 }

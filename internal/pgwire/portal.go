@@ -29,11 +29,11 @@ func (b *binding) appendParameters(values []query.Value, types *plan.Plan) ([]qu
 		var value query.Value
 		if data, isNull := fields.ReadParameter(); !isNull {
 			var err error
-			if value, err = datatype.DecodeValue(data, oid, b.parameterFormats.IsBinary(index)); err != nil {
-				return values, sqlstate.AddContext(err, "parameter $%d", index+1)
+			if value, err = datatype.DecodeValue(data, oid, b.parameterFormats.IsBinary(index)); err == nil {
+				value, err = types.ConvertParameter(index, value)
 			}
-			if target, found := types.TimeConversions[index]; found {
-				value = datatype.ConvertTime(value, target)
+			if err != nil {
+				return values, sqlstate.AddContext(err, "parameter $%d", index+1)
 			}
 		}
 		values = append(values, value)

@@ -34,8 +34,8 @@ type Schema interface {
 type Types struct {
 	// Parameters has no unspecified element: a parameter without any context is text.
 	Parameters []datatype.OID
-	// TimeConversions has the target of datatype.ConvertTime for the index of each parameter that needs it.
-	TimeConversions map[int]datatype.OID
+	// timeUses has an entry for the index of each parameter that is a date or a timestamp.
+	timeUses map[int]timeUses
 	// expressions has the type of each result column, or Unspecified.
 	expressions []datatype.OID
 	// isCompound is set if the statement combines SELECTs. SQLite then reports the declared types
@@ -52,11 +52,13 @@ func InferTypes(sql string, declaredTypes []datatype.OID, schema Schema) (Types,
 		shared.variables[index].oid = oid.GetResultType()
 	}
 	fields := newParser(shared, sql).parseStatement(nil, nil)
-	types := Types{Parameters: slices.Clone(declaredTypes), isCompound: shared.isCompound}
+	types := Types{Parameters: slices.Clone(declaredTypes), isCompound: shared.isCompound, timeUses: map[int]timeUses{}}
 	for index, oid := range declaredTypes {
 		types.Parameters[index] = cmp.Or(oid, shared.variables[index].findRoot().oid, datatype.Text)
+		if types.Parameters[index].IsDateOrTimestamp() {
+			types.timeUses[index] = shared.variables[index].timeUses
+		}
 	}
-	types.TimeConversions = findTimeConversions(types.Parameters, shared.variables)
 	for _, field := range fields {
 		if field.getType() == datatype.Unknown {
 			field = term{}
@@ -64,21 +66,6 @@ func InferTypes(sql string, declaredTypes []datatype.OID, schema Schema) (Types,
 		types.expressions = append(types.expressions, field.getType())
 	}
 	return types, shared.err
-}
-
-// findTimeConversions omits a parameter that is used both as a date and as a timestamp.
-func findTimeConversions(parameters []datatype.OID, variables []variable) map[int]datatype.OID {
-	conversions := map[int]datatype.OID{}
-	for index, oid := range parameters {
-		switch uses := variables[index]; {
-		case !oid.IsDateOrTimestamp() || uses.hasDateUse == uses.hasTimestampUse:
-		case uses.hasDateUse && oid != datatype.Date:
-			conversions[index] = datatype.Date
-		case uses.hasTimestampUse && oid == datatype.Date:
-			conversions[index] = datatype.Timestamp
-		}
-	}
-	return conversions
 }
 
 // GetColumnType returns the type of columns[index], where columns is what SQLite reports for the

@@ -6,8 +6,7 @@ import "quorate/internal/pgwire/datatype"
 type variable struct {
 	oid    datatype.OID
 	parent *variable
-	// hasDateUse and hasTimestampUse record what the parameter is assigned to or compared with.
-	hasDateUse, hasTimestampUse bool
+	timeUses
 }
 
 func (v *variable) findRoot() *variable {
@@ -64,13 +63,6 @@ func unifyTerms(left, right term) {
 		unifyScalars(left.elements[index], right.elements[index])
 	}
 	unifyScalars(left, right)
-}
-
-func (t term) recordUse(other term) {
-	if t.variable != nil && other.variable == nil {
-		t.variable.hasDateUse = t.variable.hasDateUse || other.oid == datatype.Date
-		t.variable.hasTimestampUse = t.variable.hasTimestampUse || other.oid == datatype.Timestamp || other.oid == datatype.Timestamptz
-	}
 }
 
 func unifyScalars(left, right term) {

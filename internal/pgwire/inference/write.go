@@ -34,7 +34,7 @@ func (p *parser) parseInsertedRows(s *scope, table string, target *relation) {
 		if columns == nil {
 			columns = p.getDefaultColumns(table, target, len(row))
 		}
-		unifyTerms(term{elements: columns}, term{elements: row})
+		unifyAssignment(term{elements: columns}, term{elements: row})
 	}
 	if p.acceptToken("VALUES") {
 		for hasNext := true; hasNext; hasNext = p.acceptToken(",") {
@@ -86,6 +86,6 @@ func (p *parser) parseAssignments(s *scope, target *relation) {
 			names = []string{p.parseName()}
 		}
 		p.acceptToken("=")
-		unifyTerms(newRowTerm(selectFields(target, names)), p.parseExpression(s))
+		unifyAssignment(newRowTerm(selectFields(target, names)), p.parseExpression(s))
 	}
 }
