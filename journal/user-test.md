@@ -1,0 +1,64 @@
+# User test
+
+A model-written test report. The test used only the README and `docs/`, on a clone of 81b1445. The
+fixes followed, and the billing run was repeated with them.
+
+## What worked
+
+| Task | Result |
+|---|---|
+| `quorate demo` | PASS: 36,017 answers checked |
+| Migration from a file and from a `.dump`: triggers, a view, foreign keys, `AUTOINCREMENT`, text keys, generated columns, FTS5, R-Tree, a 5 MB row | The same counts, sums and sample rows from both. A dump has no `user_version` |
+| Billing with psycopg: four connections, interactive transactions with idempotency keys, during a table rebuild, a wipe of each of five nodes and a removal | After the fixes: 485 acknowledged, each stored once; balances equal invoices; the slowest took 109 ms with its retries. The first run's final check hit fault 7; its ledger balanced |
+| Wipe, then wait for `/readyz` | 1 to 2 s for each node, with a 5 MB database |
+| Remove, readmit, replace, resize, transfer and backup under load | `verify` passed, and so did the backup's `integrity_check` |
+| Recovery up to one serving survivor; TLS, users and roles on one node | As documented |
+| Bad flags, files, SQL and JSON, and a 65 MiB parameter | Clear errors, except as listed below |
+
+Not tried: the Debian package, Docker, Kubernetes, the console, the simulator, and the commands in
+the benchmarking and fault testing pages. HTTP got single requests, not a concurrent load.
+
+## Fixed
+
+Each fix to the code has a test.
+
+| | Fault | Now |
+|---|---|---|
+| 1 | `sqlite3 typo.db .dump`, piped to `restore --overwrite`, erased the database and succeeded | A script that creates no table is refused. So is a directory, which gave "outcome unknown" |
+| 2 | `WHERE "stauts" <> 'active'` matched every row | Over the PostgreSQL protocol, double quotes always make a name |
+| 3 | `CAST('2030-01-01' AS date)` was 2030, so `due > CAST(...)` matched every row | Refused, with the other type names that silently mean a number |
+| 4 | `id SERIAL PRIMARY KEY` stored NULL in every row | Refused |
+| 5 | Over HTTP, `SAVEPOINT`, `DELETE`, `ROLLBACK TO` kept the deletion, and `?transacton` committed half a request | The first is atomic, and the second is refused |
+| 6 | The decimal 12345678901234567.89 was rounded. A date differed from its midnight. A timestamp made a `DATE` value unreadable. A UUID in text format became a real | Converted if nothing is lost, otherwise refused |
+| 7 | A driver with five hosts connected to a removed node, where every statement failed | That node refuses and closes connections |
+| 8 | The Go client stored times with `T` and an offset, which compare wrongly with `CURRENT_TIMESTAMP` | It stores the same form, in UTC |
+| 9 | `quorate sql` stopped at line 1 of SQLite's documented table rebuild | It repeats `PRAGMA foreign_keys = OFF` in each transaction |
+| 10 | The README named 127.0.0.11, but `quorate dev` listens on 127.0.0.1. Two pages disagreed about `-wal` files | Corrected |
+
+For fault 2, SQLite's own setting was rejected without a trial, because it also applies to the views
+and triggers of a restored database. The server rewrites the quotes to backticks instead. They show
+in the default name of a result expression.
+
+## Left
+
+Found by the test:
+
+- `member replace OLD NEW` only removes OLD if NEW is already a voter. `member remove` and `readmit`
+  succeed for a misspelled node ID. Both were reported for a separate change.
+- One parameter that is compared with both a date and a timestamp column keeps one form, so one of
+  the comparisons can be wrong at midnight.
+- SQLite's semantics remain: `BIGINT PRIMARY KEY` accepts NULL, `1/0` is NULL, a `JSON` column rounds
+  a bare long number, and over HTTP a misspelled double-quoted name is a string.
+
+Caveats in the docs that permit a wrong result, a loss or a leak under default settings:
+
+| Caveat | Why it remains |
+|---|---|
+| An evicted idempotency key runs again, after as little as 2 minutes | The table of keys is bounded, and a key carries no age |
+| gorqlite and rqlite-js can run a write twice, and round large integers | The behavior is in those clients |
+| Fractions in `NUMERIC` columns use floating-point arithmetic | SQLite has no decimal type |
+| Client-side parameters (psycopg2) write PostgreSQL's literals | The server cannot tell them from text |
+| A streamed result can end in an error after its rows | The status line has been sent |
+| A CSV import keeps earlier batches after a constraint fails | The error gives their row count |
+| Undetected rollback of a majority, all nodes empty at once, snapshots with memory | No node has evidence of them |
+| The shell saves statements in `~/.quorate_history`; backups are not encrypted | As with `psql` and `sqlite3` |
