@@ -69,7 +69,7 @@ A wrong guess: `||` was believed to cost one step. It allocates its result, so i
 
 ## Still open
 
-- An operator without a collation on a large value that stays in a register costs one step. `count(n + (SELECT hex(zeroblob(500000))))` over an endless series, and the same with `=` between two such subqueries, still exceed 2 s under the test limit. The translated code calls `memcmp` and its number parser directly, so a fix needs a patched SQLite. Two workarounds were rejected. Weighting steps by the largest live value would refuse `json_each` over a large parameter. Sampling registers from the progress handler depends on the handler's phase, so replicas could disagree.
+- An operator without a collation on a large value that stays in a register cost one step. `step-weight.md` describes the later fix and what it leaves open.
 - Compilation is charged only for its allocations.
 - A runaway join that scans a large table earns that table's budget.
 

@@ -49,3 +49,20 @@ func TestLoadAndMigrationNeedNoFixedWorkBudget(t *testing.T) {
 	node.mustExecute(`CREATE TABLE u (id INTEGER PRIMARY KEY, code NOT NULL, size CHECK (size > 0)); INSERT INTO u SELECT id, code, size FROM t;
 		DROP TABLE t; ALTER TABLE u RENAME TO t; CREATE INDEX by_code ON t (code); CREATE INDEX by_size ON t (size)`)
 }
+
+func TestEndlessOperatorOnALargeValueReachesTheWorkLimit(t *testing.T) {
+	node := newTestNode(t, "CREATE TABLE t AS SELECT hex(zeroblob(500000)) AS a")
+	for _, expression := range []string{"n + (SELECT a FROM t)", "CAST(iif(n, (SELECT a FROM t), '') AS INTEGER)"} {
+		node.findWorkLimit("SELECT count(" + expression + ") FROM series")
+	}
+}
+
+func TestBulkStatementsOnLargeRowsStayWithinTheWorkLimit(t *testing.T) {
+	node := newTestNode(t, "CREATE TABLE t (id INTEGER PRIMARY KEY, body, version)")
+	node.limits.base = defaultLimits.base
+	node.limits.base.Work, node.limits.base.BulkWork = defaultLimits.base.Work/10, 0
+	require.NoError(t, node.Reload())
+	node.mustExecute("INSERT INTO t SELECT value, hex(zeroblob(500000)), 0 FROM generate_series(1, 30)")
+	node.mustExecute("UPDATE t SET body = body || id, version = version + 1")
+	node.mustExecute("DELETE FROM t WHERE body <> (SELECT body FROM t WHERE id = 1)")
+}

@@ -2,6 +2,7 @@ package sqlite
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 )
 
@@ -14,6 +15,8 @@ func (c *Conn) installByteMeters(table functionTable) {
 	c.meterAllocations(table)
 	c.meterCollations(table)
 	c.meterRegularExpressions(table)
+	c.exemptIteratedDocuments(table)
+	c.rowSetDestructor = int32(slices.Index(table.names, "sqlite3RowSetDelete"))
 	for index, name := range table.names {
 		if function, hasSignature := table.functions[index].(sqlFunction); hasSignature {
 			if estimateWork := selectEstimator(name); estimateWork != nil {

@@ -77,6 +77,11 @@ type Conn struct {
 	arenaUsed int32
 	files     []File // Indexed by the handle in sqlite3_file. Closed files are nil.
 	meter     meter
+	// running is the statement inside Step, or nil, and runningFrame the stack pointer of its program.
+	running      *Statement
+	runningFrame int32
+	// rowSetDestructor is the function pointer that identifies a register with a row set.
+	rowSetDestructor int32
 	// isInsideFile is set between enterFile and leaveFile.
 	isInsideFile bool
 	// failure is the local failure or trap that made the Conn unusable.

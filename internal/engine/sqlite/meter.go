@@ -58,6 +58,8 @@ type meter struct {
 	wasPageRead []byte
 	// pageCount counts the first reads and the first changes of the initial pages.
 	pageCount int64
+	// exemptBytes is the size up to which a value adds no weight to a step.
+	exemptBytes int64
 }
 
 // SetLimits restarts the meter and clears any interruption.
@@ -126,6 +128,6 @@ func (c *Conn) chargeGrowth(growthBytes int64) bool {
 }
 
 func (i *imports) Xgo_progress_handler(int32) int32 {
-	i.chargeWork(stepsPerProgressCall)
+	i.chargeWork(stepsPerProgressCall + i.estimateHeldValueWork())
 	return toInt32(i.meter.interruption != nil)
 }

@@ -72,6 +72,8 @@ type Statement struct {
 	handle          int32
 	row             []query.Value
 	hasHeapBindings bool
+	// parameterWeight is the largest result of weighValue for the bound parameters.
+	parameterWeight, largestParameterBytes int64
 }
 
 // IsReadOnly reports whether the statement leaves the database unchanged.
@@ -134,6 +136,8 @@ func (s *Statement) bindBytes(position int32, value *query.Value) int32 {
 	destination := c.memory.slice(address, int32(length)+1)
 	destination[copy(destination, value.Bytes())] = 0
 	s.hasHeapBindings = s.hasHeapBindings || !fitsArena
+	s.parameterWeight = max(s.parameterWeight, c.weighValue(value.Bytes()))
+	s.largestParameterBytes = max(s.largestParameterBytes, length)
 	switch isText := value.Kind() == query.KindText; {
 	case fitsArena && isText:
 		return c.module.Xsqlite3_bind_text64(s.handle, position, address, length, destructorStatic, encodingTerminatedUTF8)
@@ -151,7 +155,9 @@ func (s *Statement) bindBytes(position int32, value *query.Value) int32 {
 func (s *Statement) Step() (_ []query.Value, err error) {
 	c := s.conn
 	defer c.recoverTrap(&err, debug.SetPanicOnFault(true))
+	c.running, c.runningFrame = s, *c.module.X__stack_pointer()-stepFrameBytes
 	code := c.module.Xsqlite3_step(s.handle)
+	c.running = nil
 	if code == codeRow {
 		for index := range s.row {
 			s.row[index] = c.readValue(c.module.Xsqlite3_column_value(s.handle, int32(index)))
@@ -184,6 +190,7 @@ func (s *Statement) Reset() {
 		return
 	}
 	s.conn.module.Xsqlite3_reset(s.handle)
+	s.resetSampling()
 	s.conn.arenaUsed = 0
 	if s.hasHeapBindings {
 		s.conn.module.Xsqlite3_clear_bindings(s.handle)
