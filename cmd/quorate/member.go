@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -58,8 +59,32 @@ func confirmAndChangeMembers(command *cobra.Command, cluster *client.Client, cha
 func removeMember(command *cobra.Command, cluster *client.Client, arguments []string) error {
 	change := api.MemberChange{Operation: api.OperationRemove, NodeID: arguments[0], Incarnation: command.Flag("incarnation").Value.String()}
 	subject := "Node " + change.NodeID + selectText(change.Incarnation == "", "", " with incarnation "+change.Incarnation)
-	err := confirmAndChangeMembers(command, cluster, change, subject+" will be removed, and cannot rejoin before `quorate member readmit`.")
-	return printSuccess(command, err, "%s is not a member.", subject)
+	// The members are read first, because the node that answers may be the one to be removed.
+	view, err := cluster.GetMembers(command.Context())
+	if err != nil {
+		return err
+	}
+	if reason := explainAbsence(view, change.NodeID); reason != "" {
+		return printSuccess(command, nil, "Nothing changed: %s.", reason)
+	}
+	err = confirmAndChangeMembers(command, cluster, change, subject+" will be removed, and cannot rejoin before `quorate member readmit`.")
+	return printSuccess(command, err, "%s has been removed.", subject)
+}
+
+// explainAbsence returns why view has no row for nodeID, or "" if it has one.
+func explainAbsence(view api.Members, nodeID string) string {
+	var nodeIDs []string
+	for _, member := range view.Members {
+		nodeIDs = append(nodeIDs, member.NodeID)
+	}
+	switch {
+	case slices.Contains(nodeIDs, nodeID):
+		return ""
+	case slices.Contains(view.RemovedNodeIDs, nodeID):
+		return fmt.Sprintf("node %s was already removed", nodeID)
+	default:
+		return fmt.Sprintf("node %q is not a member; the members are %s", nodeID, strings.Join(nodeIDs, ", "))
+	}
 }
 
 func readmitMember(command *cobra.Command, cluster *client.Client, arguments []string) error {
@@ -80,5 +105,23 @@ func resizeCluster(command *cobra.Command, cluster *client.Client, arguments []s
 	}
 	change := api.MemberChange{Operation: api.OperationResize, VoterCount: voterCount}
 	err = confirmAndChangeMembers(command, cluster, change, fmt.Sprintf("The cluster will promote or demote members until it has %d voters.", voterCount))
-	return printSuccess(command, err, "The target is %d voters.", voterCount)
+	if err != nil {
+		return err
+	}
+	view, err := cluster.GetMembers(command.Context())
+	if err != nil {
+		return fmt.Errorf("the target is now %d voters, but listing the members failed: %w", voterCount, err)
+	}
+	return printSuccess(command, nil, "%s", describeTarget(view))
+}
+
+func describeTarget(view api.Members) string {
+	vacantCount := view.TargetVoterCount
+	for _, member := range view.Members {
+		if member.HasSlot {
+			vacantCount--
+		}
+	}
+	shortage := fmt.Sprintf(" It is not reached yet: start %d more %s with --join.", vacantCount, selectText(vacantCount == 1, "node", "nodes"))
+	return fmt.Sprintf("The target is %d voters.%s", view.TargetVoterCount, selectText(vacantCount > 0, shortage, ""))
 }

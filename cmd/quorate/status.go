@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -34,7 +35,7 @@ func printStatus(output io.Writer, status api.Status) {
 	printTable(output, "NODE\tINCARNATION\tROLE\tPEER ADDRESS\tCONTACT\tSTORED\tAPPLIED\tCATCH-UP", status.Members, func(member api.MemberStatus) []any {
 		return []any{
 			member.NodeID, abbreviateID(member.Incarnation), describeRole(member.Member, status.Leader), member.PeerAddress,
-			selectText(member.Reachable, "ok", "MISSING"), member.MatchIndex, member.AppliedIndex, describeCatchUp(member.CatchUp),
+			selectText(member.Reachable, "ok", "MISSING"), formatIndex(member.MatchIndex), formatIndex(member.AppliedIndex), describeCatchUp(member.CatchUp),
 		}
 	})
 }
@@ -79,6 +80,11 @@ func describeRole(member api.Member, leader string) string {
 	default:
 		return member.Role
 	}
+}
+
+// formatIndex prints "-" for index 0, which means that the index is unknown.
+func formatIndex(index uint64) string {
+	return selectText(index == 0, "-", strconv.FormatUint(index, 10))
 }
 
 func abbreviateID(identifier string) string { return fmt.Sprintf("%.8s", cmp.Or(identifier, "-")) }

@@ -29,6 +29,15 @@ func TestStatusShowsToleranceMissingMembersAndProgress(t *testing.T) {
 	}
 }
 
+func TestStatusShowsAnUnknownIndexAsADash(t *testing.T) {
+	var output strings.Builder
+	printStatus(&output, api.Status{Members: []api.MemberStatus{{Reachable: true, MatchIndex: 9, AppliedIndex: 8}, {}}})
+	actual := strings.Join(strings.Fields(output.String()), " ")
+	if !strings.Contains(actual, "ok 9 8 -") || !strings.HasSuffix(actual, "MISSING - - -") {
+		t.Errorf("expected indexes 9 and 8, then dashes:\n%s", &output)
+	}
+}
+
 func TestVerifyDistinguishesDivergenceFromAMissingAnswer(t *testing.T) {
 	for digest, expected := range map[string]string{"b": "replicas differ", "": "incomplete"} {
 		err := checkVerification(api.Verification{Replicas: []api.ReplicaDigest{{Digest: "a"}, {Digest: digest}}})

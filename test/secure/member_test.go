@@ -19,7 +19,8 @@ func TestMembershipCommandsSucceedWhenRepeated(t *testing.T) {
 	for _, step := range [][]string{
 		{"is the leader", "leader", "transfer", "n2"},
 		{"n4 has replaced n3", "member", "replace", "n3", "n4"},
-		{"n3 is not a member", "member", "remove", "n3"},
+		{"n3 was already removed", "member", "remove", "n3"},
+		{`Nothing changed: node "n9" is not a member`, "member", "remove", "n9"},
 		{"Removed: n3", "member", "list"},
 		{"n3 may join", "member", "readmit", "n3"},
 		{"3 voters", "member", "resize", "3"},
@@ -31,4 +32,6 @@ func TestMembershipCommandsSucceedWhenRepeated(t *testing.T) {
 	runner.expectFailure("expected an integer", "member", "resize", "three")
 	runner.expectFailure("unknown command", "member", "delete", "n1")
 	runner.expectFailure("n9", "leader", "transfer", "n9")
+	runner.expectSuccess("n4 has been removed", "member", "remove", "n4")
+	runner.expectSuccess("more nodes with --join", "member", "resize", "7")
 }
