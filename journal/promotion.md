@@ -41,7 +41,7 @@ Its row was replaced after 1 s, because only a leader recorded connection resets
 
 ## An old checkpoint as the snapshot
 
-In a run at 2 GB and the rated load, a learner received a checkpoint that was 23 s old. We first blamed the bulk load, but that transfer began about 90 s after it. The run's logs show:
+In a run at 2 GB and the rated load, a learner received a checkpoint that was 23 s old. We first blamed the bulk load, but that transfer began at least 90 s after it. The run's logs show:
 
 - Five of six transfers came from the same follower, because the list of sources ignored checkpoints.
 - Two transfers that began 18 s apart received checkpoints only 50,000 entries (6 s) apart.
