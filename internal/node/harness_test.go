@@ -141,7 +141,9 @@ func (n *testNode) executeSQL(sql string) (index uint64) {
 		index, err = n.Execute(n.t.Context(), request, &results)
 		return err
 	}))
-	require.NoError(n.t, results.Results[0].Error)
+	if failure := results.Results[0].Error; failure != nil {
+		n.t.Fatalf("execute %q: %v", sql, failure)
+	}
 	return index
 }
 
