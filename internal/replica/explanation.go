@@ -64,9 +64,11 @@ func explainFollower(self *membership.Process, state raft.State) (phase, explana
 	case member != nil && member.Role == membership.RoleVoter:
 		return PhaseFollower, fmt.Sprintf("This node is a voter under leader %s, but is catching up or waiting for a commit.", leaderID)
 	case member != nil && !member.HasSlot && state.IsCaughtUp:
-		return PhaseStandby, fmt.Sprintf("This node is a caught-up standby under leader %s. It becomes a voter when a slot is vacant or its holder is silent.", leaderID)
+		return PhaseStandby, fmt.Sprintf("This node is a caught-up standby under leader %s. "+
+			"It becomes a voter when a slot is vacant or its holder is silent.", leaderID)
 	}
-	return PhaseLearner, fmt.Sprintf("This node is catching up under leader %s and has applied index %d. It cannot vote until it has caught up.", leaderID, state.Applied)
+	return PhaseLearner, fmt.Sprintf("This node is catching up under leader %s and has applied index %d. "+
+		"It cannot vote until it has caught up.", leaderID, state.Applied)
 }
 
 func explainLeaderless(view *membership.View, diagnosis raft.Diagnosis) (phase, explanation string) {
@@ -89,7 +91,8 @@ func explainLeaderless(view *membership.View, diagnosis raft.Diagnosis) (phase, 
 	}
 	switch {
 	case !diagnosis.CanBootstrap:
-		return PhaseJoining, "This node is empty and no member answers at the --join addresses. Check them and the cluster name; a new cluster needs --bootstrap-expect."
+		return PhaseJoining, "This node is empty and no member answers at the --join addresses. " +
+			"Check them and the cluster name; a new cluster needs --bootstrap-expect."
 	case len(diagnosis.MissingJoinAddresses) > 0:
 		return PhaseBootstrapping,
 			fmt.Sprintf("A new cluster needs an empty node with the same --cluster-name, --join and --bootstrap-expect at: %s.",
@@ -122,7 +125,8 @@ func explainMissingQuorum(view *membership.View, members membership.Members, dia
 		return fmt.Sprintf("The recovered cluster has one voter, %s, and only the incarnation that `quorate recover` created can lead it. "+
 			"If that host has rebooted and the cluster never grew, run `quorate recover` again.", findFirstVoter(view.Members))
 	case intactCount+len(missingIDs) < quorumSize:
-		return fmt.Sprintf("Only %d nodes answer with their data intact and %d more are silent, but %d intact ones are required. Bring back the original disks. "+
+		return fmt.Sprintf("Only %d nodes answer with their data intact and %d more are silent, but %d intact ones are required. "+
+			"Bring back the original disks. "+
 			"If they are lost for good, run `quorate recover` on the newest survivor; that may lose acknowledged writes.",
 			intactCount, len(missingIDs), quorumSize)
 	case len(missingIDs) > 0:

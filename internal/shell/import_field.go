@@ -32,7 +32,8 @@ var typeKeywords = []struct {
 	kind    columnKind
 }{
 	{"INT", columnInteger}, {"CHAR", columnText}, {"CLOB", columnText}, {"TEXT", columnText}, {"BLOB", columnBlob},
-	{"REAL", columnNumber}, {"FLOA", columnNumber}, {"DOUB", columnNumber}, {"NUM", columnNumber}, {"DEC", columnNumber}, //nolint:misspell // These are prefixes.
+	{"REAL", columnNumber}, {"FLOA", columnNumber},
+	{"DOUB", columnNumber}, {"NUM", columnNumber}, {"DEC", columnNumber}, //nolint:misspell // These are prefixes.
 	{"BOOL", columnBoolean}, {"DATE", columnDate}, {"TIMESTAMP", columnDate},
 }
 
@@ -72,7 +73,8 @@ var (
 	// ambiguousNumberPattern matches 1.234, which is an integer where the decimal mark is a comma.
 	ambiguousNumberPattern = regexp.MustCompile(`^\D?[1-9]\d{0,2}\.\d{3}$`)
 	blobPattern            = regexp.MustCompile(`^[xX]'((?:[[:xdigit:]]{2})*)'$`)
-	errNotNumber           = errors.New("is not a number in the expected style; a decimal comma or grouped digits need --decimal=comma or --decimal=point, and a missing value is an empty field")
+	errNotNumber           = errors.New("is not a number in the expected style; " +
+		"a decimal comma or grouped digits need --decimal=comma or --decimal=point, and a missing value is an empty field")
 )
 
 // fieldConverter refuses what SQLite would silently store as text in a column of another type.

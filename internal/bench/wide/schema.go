@@ -58,13 +58,15 @@ func buildSetupStatements(dialect workload.Dialect, ticketCount int64) []string 
 		"CREATE TABLE agents (handle TEXT PRIMARY KEY, email TEXT NOT NULL UNIQUE, team BIGINT NOT NULL, credits BIGINT NOT NULL CHECK (credits >= 0))",
 		"CREATE TABLE tickets (id INTEGER PRIMARY KEY, assignee TEXT NOT NULL REFERENCES agents, minutes_spent BIGINT NOT NULL, " +
 			"score DOUBLE PRECISION NOT NULL, title TEXT NOT NULL, comment_count BIGINT NOT NULL)",
-		"CREATE TABLE comments (id TEXT PRIMARY KEY, ticket_id INTEGER NOT NULL REFERENCES tickets, body TEXT NOT NULL, created_at TIMESTAMP DEFAULT CURRENT_TIMESTAMP)",
+		"CREATE TABLE comments (id TEXT PRIMARY KEY, ticket_id INTEGER NOT NULL REFERENCES tickets, " +
+			"body TEXT NOT NULL, created_at TIMESTAMP DEFAULT CURRENT_TIMESTAMP)",
 		"CREATE TABLE attachments (name TEXT PRIMARY KEY, content " + blobType + " NOT NULL)",
 		"CREATE TABLE imports (id INTEGER PRIMARY KEY, assignee TEXT NOT NULL, minutes_spent BIGINT NOT NULL, title TEXT NOT NULL)",
 		formatSeriesInsert("agents", 1, agentCount,
 			fmt.Sprintf("'agent-' || i, 'agent-' || i || '@example.com', i %% %d, %d", teamCount, initialCredits)),
 	}, trigger...)
-	columns := fmt.Sprintf("i, 'agent-' || (i * 7 %% %d + 1), i * 13 %% 480, i %% 1000 / 8.0, 'Cannot open report ' || (i * 7919 %% 100000007) || ' after the upgrade', 0", agentCount)
+	columns := fmt.Sprintf("i, 'agent-' || (i * 7 %% %d + 1), i * 13 %% 480, i %% 1000 / 8.0, "+
+		"'Cannot open report ' || (i * 7919 %% 100000007) || ' after the upgrade', 0", agentCount)
 	for first := int64(1); first <= ticketCount; first += loadBatchSize {
 		statements = append(statements, formatSeriesInsert("tickets", first, min(first+loadBatchSize-1, ticketCount), columns))
 	}

@@ -108,7 +108,8 @@ func (j *importJob) useDatabase(file sqlite.File, use func(*sqlite.Conn) error) 
 	conn.Configure(sqlite.SettingForeignKeys, false)
 	conn.Configure(sqlite.SettingQuotedStringsDDL, true)
 	j.isTrusted = true
-	err = conn.Execute(fmt.Sprintf("PRAGMA page_size=%d; PRAGMA auto_vacuum=NONE; PRAGMA locking_mode=EXCLUSIVE; PRAGMA synchronous=OFF; PRAGMA cache_size=-65536", storage.PageSize))
+	err = conn.Execute(fmt.Sprintf("PRAGMA page_size=%d; PRAGMA auto_vacuum=NONE; PRAGMA locking_mode=EXCLUSIVE; "+
+		"PRAGMA synchronous=OFF; PRAGMA cache_size=-65536", storage.PageSize))
 	j.isTrusted = false
 	if err != nil {
 		return err
