@@ -61,7 +61,7 @@ func runIncarnation(ctx context.Context, config Config) error {
 	}
 	var listeners [3]net.Listener // A standalone node has no peer listener.
 	for index, address := range addresses {
-		listener, err := net.Listen("tcp", address)
+		listener, err := openListener(address)
 		if err != nil {
 			return err
 		}

@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"quorate/internal/codec"
+	"quorate/internal/descriptor"
 	"quorate/internal/raft"
 )
 
@@ -32,6 +33,8 @@ func (t *Transport) dialLane(key laneKey) (*laneConn, error) {
 	}
 	conn := &laneConn{peerConn: dialed, transport: t}
 	t.goroutines.Go(func() {
+		// The peer learns of this process's death from the reset of this connection.
+		defer descriptor.CloseFirstOnExit(conn.socket.Conn.(syscall.Conn))()
 		defer context.AfterFunc(t.ctx, func() { conn.Close() })()
 		_, err := conn.Read(make([]byte, 1))
 		conn.reportEnd(cmp.Or(err, codec.ErrMalformed))
