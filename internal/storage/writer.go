@@ -16,15 +16,6 @@ type Writer struct {
 	supersededFrames []frameReference // Frames that end at the pending sequence.
 	spareReferences  []frameReference // An empty slice for reuse. Guarded by Store.mutex.
 	hasSpilled       bool             // Whether the transaction has sealed unpublished versions.
-
-	// Observer, if not nil, sees each change before the writer makes it.
-	Observer Observer
-}
-
-// Observer receives the changes of a Writer in order.
-type Observer interface {
-	ObserveWrite(space Space, number uint32, source []byte) error
-	ObserveTruncate(space Space, pageCount uint32)
 }
 
 // ReadPage is like Version.ReadPage.
@@ -43,11 +34,6 @@ func (w *Writer) WritePage(space Space, number uint32, source []byte) error {
 	}
 	if number > maxPageNumber {
 		return fmt.Errorf("write page %d: the highest page number is %d", number, maxPageNumber)
-	}
-	if w.Observer != nil {
-		if err := w.Observer.ObserveWrite(space, number, source); err != nil {
-			return err
-		}
 	}
 	key, pageCount := makePageKey(space, number), max(w.PageCount(space), number+1)
 	if w.store.cache.isDirtyBeyond(spillSixteenths) {
@@ -92,9 +78,6 @@ func (w *Writer) supersedeFrameLocked(reference frameReference) {
 func (w *Writer) Truncate(space Space, pageCount uint32) error {
 	if space >= SpaceCount {
 		return fmt.Errorf("truncate space %d: the highest space is %d", space, SpaceCount-1)
-	}
-	if w.Observer != nil {
-		w.Observer.ObserveTruncate(space, pageCount)
 	}
 	if pageCount < w.PageCount(space) {
 		w.discardPages(space, pageCount)
