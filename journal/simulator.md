@@ -25,6 +25,7 @@ Seeds reproduce only on the code before the fix.
 | Seed 25427 | A wiped node never found the cluster | It sat at the only join address still in use, and its row named a dead clone's address | While a member is silent, the leader advertises itself to the join addresses |
 | Seeds 86024, 91403, 96719 | An interrupted bootstrap never finished | Only a mismatched process held entry 1. It could not campaign, and it objected to the empty ones, which had no view in which to justify an adoption | An empty process adopts an unfinished bootstrap |
 | Seed 108240 | A cold leader neither committed nor stepped down | A stand-in whose vote the election had not needed probed later. It got heartbeats, which prevented a step-down, but no entries | A new peer is classified against the roster |
+| Seed 267161, the only failure of a million at ac9f25f | After one wipe, within the fault budget, the cluster refused to serve permanently | A late probe of a stopped incarnation made the leader track it again, and a late acknowledgement made the start of tracking count as the time of an answer. It replaced a paused, intact voter, so the wipe left one intact slot of three | A peer that a probe introduces is responsive only after it answers a heartbeat sent since then; now also a script |
 | Failover script, seeds 66, 288 | A second election after a kill | A pre-vote granted right after a vote | `failover.md` |
 | The report of seed 11923 | A node's status listed itself as missing | The diagnosis read the answers of a probe that had just been reset | It uses the last probe that had time to be answered |
 

@@ -92,6 +92,7 @@ func (c *Core) registerProber(process *membership.Process) {
 			return
 		}
 		peer = c.trackPeer(process)
+		peer.isUnconfirmed = true
 		// The process may be a stand-in whose vote the election did not need.
 		c.trackRows()
 	}

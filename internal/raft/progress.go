@@ -30,7 +30,10 @@ type progress struct {
 	// isVoter is set if either half of the view has the incarnation as a voter.
 	isVoter bool
 
-	hasAnswered bool
+	// isUnconfirmed is set from the probe that introduced the peer until it answers a heartbeat sent
+	// since then. The probe and any other reply may be late messages of a stopped process.
+	isUnconfirmed bool
+	hasAnswered   bool
 	// answeredAt is when the newest answered heartbeat was sent, so a late reply proves nothing
 	// about the present. Until hasAnswered it is when the leader began to track the peer.
 	answeredAt, disconnectedAt time.Duration
@@ -102,7 +105,8 @@ func (c *Core) AppendPeers(buffer []Peer) []Peer {
 }
 
 func (c *Core) isResponsive(peer *progress) bool {
-	return peer.hasAnswered && peer.answeredAt > peer.disconnectedAt && c.now-peer.answeredAt <= c.config.lagLimit()
+	return peer.hasAnswered && !peer.isUnconfirmed &&
+		peer.answeredAt > peer.disconnectedAt && c.now-peer.answeredAt <= c.config.lagLimit()
 }
 
 func (c *Core) isCaughtUp(peer *progress) bool {

@@ -16,6 +16,9 @@ func (c *Core) handleAcknowledgement(peer *progress, message *Message) {
 	if message.Round >= peer.round {
 		peer.applied, peer.checkpointIndex, peer.isDatabaseUnusable = message.Applied, message.SnapshotIndex, message.CannotLead
 	}
+	if message.SentAt >= peer.answeredAt {
+		peer.isUnconfirmed = false
+	}
 	if message.Round > peer.round {
 		peer.process, peer.round = message.From, message.Round
 		peer.answeredAt = max(peer.answeredAt, message.SentAt)

@@ -31,6 +31,7 @@ var counterexamples = []scenario{
 	{"followers reboot under a leader", 3, runFollowerReboots},
 	{"newest log on a rolled-back disk", 3, runNewestLogOnRolledBackDisk},
 	{"rollback that includes the token", 3, runRollbackWithToken},
+	{"replayed messages of a stopped incarnation", 3, runReplayedClaimant},
 }
 
 func TestCounterexamplesAreHarmless(t *testing.T) { runScenarios(t, counterexamples) }
@@ -73,6 +74,31 @@ func runSupersededProcess(s *script, a, b, c *host) {
 	a.wipeDisk()
 	c.rebootHost()
 	s.expectNoService(a, b, c)
+	s.restoreFullStrength()
+}
+
+// runReplayedClaimant replays the probes and acknowledgements of a stopped incarnation of c after
+// the leader has stopped tracking it, while the current incarnation is silent.
+func runReplayedClaimant(s *script, a, b, c *host) {
+	var recorded []packet
+	s.interceptPacket = func(sent *packet) bool {
+		if sent.source == c {
+			recorded = append(recorded, *sent)
+		}
+		return false
+	}
+	c.wipeDisk()
+	s.waitUntilAdmitted(c)
+	s.interceptPacket = nil
+	c.wipeDisk()
+	s.waitUntilReady(c)
+	s.waitUntil("the expiry of the stopped incarnations", func() bool { return len(a.process.replica.AppendPeers(nil)) == len(s.members) })
+	s.connectOnly(a, b)
+	s.runFor(time.Second)
+	s.deliverPackets(recorded, a)
+	s.runFor(time.Second)
+	s.expectTrue(a.process.state.LatestView.Members.HasVoter(c.process.self.Incarnation()), "%s to remain a voter", c)
+	b.wipeDisk()
 	s.restoreFullStrength()
 }
 
