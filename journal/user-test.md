@@ -43,8 +43,8 @@ in the default name of a result expression.
 
 Found by the test:
 
-- `member replace OLD NEW` only removes OLD if NEW is already a voter. `member remove` and `readmit`
-  succeed for a misspelled node ID. Both were reported for a separate change.
+- `member remove` and `readmit` succeed for a misspelled node ID. This was
+  reported for a separate change.
 - One parameter that is compared with both a date and a timestamp column keeps one form, so one of
   the comparisons can be wrong at midnight.
 - SQLite's semantics remain: `BIGINT PRIMARY KEY` accepts NULL, `1/0` is NULL, a `JSON` column rounds

@@ -97,6 +97,7 @@ func TestUnsafeRequestsChangeNothingAndSayWhy(t *testing.T) {
 		{cluster.DecideRemove("x", membership.Incarnation{}), Result{OutcomeDone, "not a member"}},
 		{twoVoters.DecideRemove("b", membership.Incarnation{}), Result{OutcomeRefused, "cannot shrink"}},
 		{cluster.DecideReplace("c", "c"), Result{OutcomeRefused, "cannot replace itself"}},
+		{newThreeVoters().DecideReplace("c", "b"), Result{OutcomeRefused, "quorate member remove c"}},
 		{cluster.DecideReplace("c", "x"), Result{OutcomePending, "has not joined"}},
 		{cluster.DecideReplace("c", "d"), Result{OutcomePending, "has not caught up"}},
 		{cluster.DecideResize(1), Result{OutcomeRefused, "outside 3 to 15"}},
@@ -105,6 +106,25 @@ func TestUnsafeRequestsChangeNothingAndSayWhy(t *testing.T) {
 		if test.actual.Next != nil || test.actual.Outcome != test.expected.Outcome ||
 			!strings.Contains(test.actual.Reason, test.expected.Reason) {
 			t.Errorf("decision = %+v, expected %+v", test.actual, test.expected)
+		}
+	}
+}
+
+func TestReplacementIsIdempotent(t *testing.T) {
+	for _, isAfterTakeover := range []bool{false, true} {
+		cluster := newThreeVoters()
+		cluster.addStandby()
+		if isAfterTakeover {
+			silencePeer(&cluster.Peers[2], time.Minute)
+			cluster.View = cluster.PlanChange()
+		}
+		next := cluster.DecideReplace("c", "d").Next
+		if next == nil || !next.IsRemoved("c") || !next.HasSlot("d") {
+			t.Fatalf("isAfterTakeover %t: next view = %+v, expected c removed and a slot for d", isAfterTakeover, next)
+		}
+		cluster.View = next
+		if repeated := cluster.DecideReplace("c", "d"); repeated.Outcome != OutcomeDone || repeated.Next != nil {
+			t.Errorf("isAfterTakeover %t: repeated decision = %+v, expected OutcomeDone and no change", isAfterTakeover, repeated)
 		}
 	}
 }

@@ -100,6 +100,9 @@ func (c *Cluster) DecideReplace(oldID, newID membership.NodeID) Decision {
 		return newDecision(OutcomePending, "node %q has not joined; start it with --join", newID)
 	case oldMember == nil && newMember.Role == membership.RoleVoter:
 		return newDecision(OutcomeDone, "")
+	case newMember.HasSlot && c.View.HasSlot(oldID):
+		return newDecision(OutcomeRefused,
+			"node %q already has a voter slot; to remove %q without a replacement, run `quorate member remove %s`", newID, oldID, oldID)
 	case !newMember.HasSlot && !c.View.HasSlot(oldID) && c.View.Members.CountSlots() >= c.View.TargetVoterCount:
 		return newDecision(OutcomeRefused, "node %q has no slot that %q could take", oldID, newID)
 	}
