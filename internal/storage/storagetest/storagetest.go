@@ -21,17 +21,6 @@ const (
 	Unpaced = 1 << 40
 )
 
-// RequireNoError ends the test if err is not nil.
-func RequireNoError(t interface {
-	Helper()
-	Fatal(...any)
-}, err error) {
-	if err != nil {
-		t.Helper()
-		t.Fatal(err)
-	}
-}
-
 // MakeOptions returns options with the smallest cache and small segments, so that little data causes
 // eviction, spilling and cleaning.
 func MakeOptions(fileSystem filesystem.FileSystem) storage.Options {
