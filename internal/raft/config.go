@@ -32,7 +32,7 @@ type Config struct {
 	// ElectionTimeout is the silence after which a follower gives up its leader. Default: 500 ms.
 	ElectionTimeout time.Duration
 	// MaxAppendBytes limits one append, MaxInflightBytes the unacknowledged appends to one peer,
-	// and MaxTailBytes the durable entries kept in memory. Defaults: 1 MiB, 8 MiB and 32 MiB.
+	// and MaxTailBytes the durable entries kept in memory. Defaults: 256 KiB, 2 MiB and 32 MiB.
 	MaxAppendBytes, MaxInflightBytes, MaxTailBytes int
 	// A learner gets a snapshot instead of the log if it lacks more than SnapshotLag entries, or is
 	// empty and lacks more than EmptySnapshotLag. A follower that applies too slowly skips entries
@@ -44,8 +44,8 @@ func (c *Config) applyDefaults() {
 	c.Join = slices.Compact(slices.Sorted(slices.Values(c.Join)))
 	c.HeartbeatInterval = cmp.Or(c.HeartbeatInterval, 50*time.Millisecond)
 	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, 500*time.Millisecond)
-	c.MaxAppendBytes = cmp.Or(c.MaxAppendBytes, 1<<20)
-	c.MaxInflightBytes = cmp.Or(c.MaxInflightBytes, 8<<20)
+	c.MaxAppendBytes = cmp.Or(c.MaxAppendBytes, 256<<10)
+	c.MaxInflightBytes = cmp.Or(c.MaxInflightBytes, 2<<20)
 	c.MaxTailBytes = cmp.Or(c.MaxTailBytes, 32<<20)
 	c.SnapshotLag = cmp.Or(c.SnapshotLag, 150_000)
 	c.EmptySnapshotLag = cmp.Or(c.EmptySnapshotLag, 1000)
