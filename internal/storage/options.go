@@ -12,7 +12,7 @@ const (
 	DefaultCacheBytes               = 1 << 30
 	MinCacheBytes                   = 64 * PageSize
 	MaxCacheBytes                   = 1 << 40
-	DefaultCheckpointBytesPerSecond = 24 << 20
+	DefaultCheckpointBytesPerSecond = 40 << 20
 )
 
 // Thresholds, in sixteenths of the cache capacity.
