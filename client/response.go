@@ -4,11 +4,18 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"sync"
+
+	"github.com/go-faster/jx"
 )
+
+const readBufferBytes = 32 << 10
+
+var decoderPool = sync.Pool{New: func() any { return jx.Decode(nil, readBufferBytes) }}
 
 // responseDecoder reads a data response row by row, so that Request.HandleRow needs constant memory.
 type responseDecoder struct {
-	*json.Decoder
+	*jx.Decoder
 	request  *Request
 	call     *call
 	response Response
@@ -16,20 +23,22 @@ type responseDecoder struct {
 
 // decodeResponse returns at least one result, or an error.
 func decodeResponse(body io.Reader, request *Request, call *call) (Response, error) {
-	decoder := responseDecoder{Decoder: json.NewDecoder(body), request: request, call: call}
-	decoder.UseNumber()
+	decoder := responseDecoder{Decoder: decoderPool.Get().(*jx.Decoder), request: request, call: call}
+	defer decoderPool.Put(decoder.Decoder)
+	decoder.Reset(body)
 	var failure *Error
-	err := decoder.decodeObject(func(key string) error {
-		switch key {
+	err := decoder.ObjBytes(func(_ *jx.Decoder, key []byte) (err error) {
+		switch string(key) {
 		case "results":
-			return decoder.decodeSequence('[', decoder.decodeResult)
+			err = decoder.Arr(func(*jx.Decoder) error { return decoder.decodeResult() })
 		case "raft_index":
-			return decoder.Decode(&decoder.response.Index)
+			decoder.response.Index, err = decoder.UInt64()
 		case "error_v2":
-			return decoder.decodeError(&failure)
+			failure, err = decoder.decodeError()
 		default:
-			return decoder.Decode(new(json.RawMessage))
+			err = decoder.Skip()
 		}
+		return err
 	})
 	if err != nil {
 		return Response{}, fmt.Errorf("read response: %w", err)
@@ -48,35 +57,32 @@ func decodeResponse(body io.Reader, request *Request, call *call) (Response, err
 
 func (d *responseDecoder) decodeResult() error {
 	var result Result
-	err := d.decodeObject(func(key string) error {
-		switch key {
+	err := d.ObjBytes(func(_ *jx.Decoder, key []byte) (err error) {
+		switch string(key) {
 		case "columns":
-			return d.Decode(&result.Columns)
+			result.Columns, err = decodeArray(d.Decoder, nil, (*jx.Decoder).Str)
 		case "types":
-			return d.Decode(&result.Types)
+			result.Types, err = decodeArray(d.Decoder, nil, (*jx.Decoder).Str)
 		case "values":
-			return d.decodeSequence('[', func() error { return d.decodeRow(&result) })
+			err = d.Arr(func(*jx.Decoder) error { return d.decodeRow(&result) })
 		case "rows_affected":
-			return d.Decode(&result.RowsAffected)
+			result.RowsAffected, err = d.Int64()
 		case "last_insert_id":
-			return d.Decode(&result.LastInsertID)
+			result.LastInsertID, err = d.Int64()
 		case "error_v2":
 			result.Rows = nil
-			return d.decodeError(&result.Error)
+			result.Error, err = d.decodeError()
 		default:
-			return d.Decode(new(json.RawMessage))
+			err = d.Skip()
 		}
+		return err
 	})
 	d.response.Results = append(d.response.Results, result)
 	return err
 }
 
 func (d *responseDecoder) decodeRow(result *Result) error {
-	row := make([]any, 0, len(result.Columns))
-	err := d.Decode(&row)
-	for index := 0; index < len(row) && err == nil; index++ {
-		row[index], err = decodeValue(row[index])
-	}
+	row, err := decodeArray(d.Decoder, make([]any, 0, len(result.Columns)), decodeValue)
 	if err != nil {
 		return err
 	}
@@ -94,37 +100,22 @@ func (d *responseDecoder) decodeRow(result *Result) error {
 	return nil
 }
 
-func (d *responseDecoder) decodeError(destination **Error) error {
-	var document errorDocument
-	err := d.Decode(&document)
-	*destination = document.convertToError()
-	return err
-}
-
-func (d *responseDecoder) decodeObject(decodeField func(key string) error) error {
-	return d.decodeSequence('{', func() error {
-		key, err := d.Token()
-		if err != nil {
-			return err
-		}
-		return decodeField(key.(string)) // Token returns only strings in key position.
-	})
-}
-
-// decodeSequence calls decodeElement for each element of the array or object that opening starts.
-func (d *responseDecoder) decodeSequence(opening json.Delim, decodeElement func() error) error {
-	token, err := d.Token()
+func (d *responseDecoder) decodeError() (*Error, error) {
+	encoded, err := d.Raw()
 	if err != nil {
+		return nil, err
+	}
+	var document errorDocument
+	err = json.Unmarshal(encoded, &document)
+	return document.convertToError(), err
+}
+
+// decodeArray appends the elements of a JSON array to elements.
+func decodeArray[T any](decoder *jx.Decoder, elements []T, decodeElement func(*jx.Decoder) (T, error)) ([]T, error) {
+	err := decoder.Arr(func(*jx.Decoder) error {
+		element, err := decodeElement(decoder)
+		elements = append(elements, element)
 		return err
-	}
-	if token != opening {
-		return fmt.Errorf("found JSON token %v, expected %v", token, opening)
-	}
-	for d.More() {
-		if err := decodeElement(); err != nil {
-			return err
-		}
-	}
-	_, err = d.Token()
-	return err
+	})
+	return elements, err
 }

@@ -1,16 +1,17 @@
 package client
 
 import (
+	"bytes"
 	"database/sql/driver"
-	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
 	"strconv"
-	"strings"
 	"time"
 	"unicode/utf8"
+
+	"github.com/go-faster/jx"
 )
 
 // Tags of the [tag, base64] form, which carries bytes that a JSON string cannot.
@@ -99,28 +100,56 @@ func encodeReal(value float64) (json.Number, error) {
 	}
 }
 
-// decodeValue converts one value that encoding/json decoded with UseNumber.
-func decodeValue(encoded any) (any, error) {
-	switch value := encoded.(type) {
-	case nil, string:
-		return value, nil
-	case json.Number:
-		if !strings.ContainsAny(string(value), ".eE") {
-			return value.Int64()
-		}
-		number, _ := value.Float64() // The only possible error is overflow, which yields the infinity meant.
-		return number, nil
-	case []any:
-		if len(value) != 2 || (value[0] != blobTag && value[0] != textTag) {
-			break
-		}
-		if text, isString := value[1].(string); isString {
-			content, err := base64.StdEncoding.DecodeString(text)
-			if value[0] == textTag {
-				return string(content), err
-			}
-			return content, err
-		}
+// decodeValue reads one result value in the format of the exact flag.
+func decodeValue(decoder *jx.Decoder) (any, error) {
+	switch decoder.Next() {
+	case jx.String:
+		return decoder.Str()
+	case jx.Number:
+		return decodeNumber(decoder)
+	case jx.Array:
+		return decodeTaggedBytes(decoder)
+	default:
+		return nil, decoder.Null()
 	}
-	return nil, fmt.Errorf("unexpected result value %.100v", encoded)
+}
+
+func decodeNumber(decoder *jx.Decoder) (any, error) {
+	text, err := decoder.Raw()
+	if err != nil {
+		return nil, err
+	}
+	if !bytes.ContainsAny(text, ".eE") {
+		return strconv.ParseInt(string(text), 10, 64)
+	}
+	number, err := strconv.ParseFloat(string(text), 64)
+	if errors.Is(err, strconv.ErrRange) {
+		return number, nil // 9e999 encodes infinity.
+	}
+	return number, err
+}
+
+// decodeTaggedBytes reads the [tag, base64] form.
+func decodeTaggedBytes(decoder *jx.Decoder) (any, error) {
+	var tag string
+	var content []byte
+	elementCount := 0
+	err := decoder.Arr(func(*jx.Decoder) (err error) {
+		if elementCount++; elementCount == 1 {
+			tag, err = decoder.Str()
+		} else {
+			content, err = decoder.Base64()
+		}
+		return err
+	})
+	switch {
+	case err != nil:
+		return nil, err
+	case elementCount != 2 || content == nil || (tag != blobTag && tag != textTag):
+		return nil, fmt.Errorf("result value with tag %.100q and %d elements is not a [tag, base64] pair", tag, elementCount)
+	case tag == textTag:
+		return string(content), nil
+	default:
+		return content, nil
+	}
 }
