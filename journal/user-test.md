@@ -34,6 +34,7 @@ Each fix to the code has a test.
 | 8 | The Go client stored times with `T` and an offset, which compare wrongly with `CURRENT_TIMESTAMP` | It stores the same form, in UTC |
 | 9 | `quorate sql` stopped at line 1 of SQLite's documented table rebuild | It repeats `PRAGMA foreign_keys = OFF` in each transaction |
 | 10 | The README named 127.0.0.11, but `quorate dev` listens on 127.0.0.1. Two pages disagreed about `-wal` files | Corrected |
+| 11 | One parameter for both a `DATE` and a `TIMESTAMP` column kept one form, so one comparison could be wrong at midnight | A date or midnight value gives 42804. Other times of day compare correctly with both |
 
 For fault 2, SQLite's own setting was rejected without a trial, because it also applies to the views
 and triggers of a restored database. The server rewrites the quotes to backticks instead. They show
@@ -45,10 +46,9 @@ Found by the test:
 
 - `member remove` and `readmit` succeed for a misspelled node ID. This was
   reported for a separate change.
-- One parameter that is compared with both a date and a timestamp column keeps one form, so one of
-  the comparisons can be wrong at midnight.
 - SQLite's semantics remain: `BIGINT PRIMARY KEY` accepts NULL, `1/0` is NULL, a `JSON` column rounds
-  a bare long number, and over HTTP a misspelled double-quoted name is a string.
+  a bare long number, and over HTTP a misspelled double-quoted name is a string. Refusing these
+  would break schemas and statements that are valid in SQLite and rqlite.
 
 Caveats in the docs that permit a wrong result, a loss or a leak under default settings:
 

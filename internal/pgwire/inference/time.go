@@ -32,13 +32,18 @@ func unifyAssignment(column, value term) {
 }
 
 // ConvertParameter gives the decoded parameter at index, which is not NULL, the stored form of its
-// column. A parameter that is used both as a date and as a timestamp keeps its own form.
+// column. A parameter that is used both as a date and as a timestamp is refused at midnight,
+// where the two forms differ. Any other timestamp compares correctly with both.
 func (t *Types) ConvertParameter(index int, value query.Value) (query.Value, error) {
 	uses := t.timeUses[index]
 	switch {
-	case uses.hasDateUse == uses.hasTimestampUse:
+	case !uses.hasDateUse && !uses.hasTimestampUse:
 	case uses.hasDateUse:
 		value = datatype.ConvertTime(value, datatype.Date)
+		if uses.hasTimestampUse && len(value.Bytes()) == len(time.DateOnly) {
+			return value, sqlstate.NewError(sqlstate.DatatypeMismatch, "value %q is used both as a date and as a timestamp", value.Bytes()).
+				WithHint("Use a separate parameter for each type.")
+		}
 	case t.Parameters[index] == datatype.Date:
 		value = datatype.ConvertTime(value, datatype.Timestamp)
 	}
