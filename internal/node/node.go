@@ -119,16 +119,17 @@ func Open(config Config, peerListener net.Listener) (*Node, error) {
 func (n *Node) connectComponents(peerListener net.Listener) error {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // Documented never to fail.
+	log := replicator.NewReadAheadLog(n.identity)
 	core, err := replica.New(replica.Config{Config: raft.Config{
 		Self: n.self, Join: n.config.Join, BootstrapExpect: n.config.BootstrapExpect,
-		Restored: n.identity.Restored, Log: n.identity, Random: rand.New(rand.NewChaCha8(seed)), Now: time.Now(),
+		Restored: n.identity.Restored, Log: log, Random: rand.New(rand.NewChaCha8(seed)), Now: time.Now(),
 		ElectionTimeout: n.config.ElectionTimeout, HeartbeatInterval: n.config.ElectionTimeout / 10,
 	}})
 	if err != nil {
 		return err
 	}
 	n.transport = transport.New(peerListener, n.buildTransportOptions())
-	n.replicator = replicator.New(core, n.transport, n.identity)
+	n.replicator = replicator.New(core, n.transport, log)
 	options := statemachine.Options{
 		Tuning: n.config.Tuning, DataDirectory: n.config.DataDirectory, Log: n.identity, Logger: n.config.Logger,
 	}
