@@ -19,7 +19,9 @@ const (
 	// A leader's clients wait for the whole batch, so its batches are shorter than a follower's.
 	leaderBatchBytes   = 64 << 10
 	followerBatchBytes = 512 << 10
-	pollInterval       = 10 * time.Millisecond
+	// minBackgroundAnswerCount is the batch size from which another goroutine wakes the proposers.
+	minBackgroundAnswerCount = 8
+	pollInterval             = 10 * time.Millisecond
 )
 
 // batch is the input of one engine transaction. Invariant: its two lists have equal lengths.
@@ -126,7 +128,18 @@ func (m *Machine) finishBatch(err error) error {
 		b.metadata = appendMetadata(b.metadata[:0], m.applied)
 		results, err = m.Engine.Apply(b.entries, uint64(m.applied.Index), b.metadata)
 	}
-	for offset, proposal := range b.proposals {
+	// Waking the event loops takes a system call each, which the serial writer cannot afford.
+	if len(b.proposals) >= minBackgroundAnswerCount && b.proposals[0] != nil {
+		go answerProposals(slices.Clone(b.proposals), slices.Clone(results), err)
+	} else {
+		answerProposals(b.proposals, results, err)
+	}
+	b.entries, b.proposals = slices.Delete(b.entries, 0, len(b.entries)), slices.Delete(b.proposals, 0, len(b.proposals))
+	return err
+}
+
+func answerProposals(proposals []*replicator.Proposal, results []engine.Result, err error) {
+	for offset, proposal := range proposals {
 		switch {
 		case proposal == nil:
 		case err != nil:
@@ -138,8 +151,6 @@ func (m *Machine) finishBatch(err error) error {
 			proposal.Finish(results[offset].Records, nil)
 		}
 	}
-	b.entries, b.proposals = slices.Delete(b.entries, 0, len(b.entries)), slices.Delete(b.proposals, 0, len(b.proposals))
-	return err
 }
 
 // handleLocalFailure starts a repair if err is damage and returns any other error.
