@@ -4,18 +4,13 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"sync"
 
 	"github.com/go-faster/jx"
 )
 
-const readBufferBytes = 32 << 10
-
-var decoderPool = sync.Pool{New: func() any { return jx.Decode(nil, readBufferBytes) }}
-
 // responseDecoder reads a data response row by row, so that Request.HandleRow needs constant memory.
 type responseDecoder struct {
-	*jx.Decoder
+	*valueDecoder
 	request  *Request
 	call     *call
 	response Response
@@ -23,8 +18,8 @@ type responseDecoder struct {
 
 // decodeResponse returns at least one result, or an error.
 func decodeResponse(body io.Reader, request *Request, call *call) (Response, error) {
-	decoder := responseDecoder{Decoder: decoderPool.Get().(*jx.Decoder), request: request, call: call}
-	defer decoderPool.Put(decoder.Decoder)
+	decoder := responseDecoder{valueDecoder: decoderPool.Get().(*valueDecoder), request: request, call: call}
+	defer decoderPool.Put(decoder.valueDecoder)
 	decoder.Reset(body)
 	var failure *Error
 	err := decoder.ObjBytes(func(_ *jx.Decoder, key []byte) (err error) {
@@ -60,9 +55,9 @@ func (d *responseDecoder) decodeResult() error {
 	err := d.ObjBytes(func(_ *jx.Decoder, key []byte) (err error) {
 		switch string(key) {
 		case "columns":
-			result.Columns, err = decodeArray(d.Decoder, nil, (*jx.Decoder).Str)
+			result.Columns, err = decodeArray(d.Decoder, nil, d.Str)
 		case "types":
-			result.Types, err = decodeArray(d.Decoder, nil, (*jx.Decoder).Str)
+			result.Types, err = decodeArray(d.Decoder, nil, d.Str)
 		case "values":
 			err = d.Arr(func(*jx.Decoder) error { return d.decodeRow(&result) })
 		case "rows_affected":
@@ -82,7 +77,7 @@ func (d *responseDecoder) decodeResult() error {
 }
 
 func (d *responseDecoder) decodeRow(result *Result) error {
-	row, err := decodeArray(d.Decoder, make([]any, 0, len(result.Columns)), decodeValue)
+	row, err := decodeArray(d.Decoder, make([]any, 0, len(result.Columns)), d.decodeValue)
 	if err != nil {
 		return err
 	}
@@ -111,9 +106,9 @@ func (d *responseDecoder) decodeError() (*Error, error) {
 }
 
 // decodeArray appends the elements of a JSON array to elements.
-func decodeArray[T any](decoder *jx.Decoder, elements []T, decodeElement func(*jx.Decoder) (T, error)) ([]T, error) {
+func decodeArray[T any](decoder *jx.Decoder, elements []T, decodeElement func() (T, error)) ([]T, error) {
 	err := decoder.Arr(func(*jx.Decoder) error {
-		element, err := decodeElement(decoder)
+		element, err := decodeElement()
 		elements = append(elements, element)
 		return err
 	})

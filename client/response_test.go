@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"io"
 	"math"
+	"math/rand/v2"
 	"reflect"
 	"strings"
 	"testing"
@@ -56,6 +57,22 @@ func TestInvalidResultValueIsRefused(t *testing.T) {
 		if _, err := decodeTwoResults(strings.NewReader(`{"results":[{},{"values":[[` + value + `]]}]}`)); err == nil {
 			t.Errorf("value %s was accepted", value)
 		}
+	}
+}
+
+func TestBlobsDoNotAliasDecoderBuffers(t *testing.T) {
+	random := rand.NewChaCha8([32]byte{})
+	var expected []any
+	var values []string
+	for _, length := range []int{100_000, 31, 32, 33, 34, 35, maxPooledBase64Bytes, 100_001, 0} {
+		content := make([]byte, length)
+		_, _ = random.Read(content)
+		expected, values = append(expected, content), append(values, `["blob","`+base64.StdEncoding.EncodeToString(content)+`"]`)
+	}
+	actual, err := decodeTwoResults(strings.NewReader(`{"results":[{},{"values":[[` + strings.Join(values, ",") + `]]}]}`))
+	require.NoError(t, err)
+	if !reflect.DeepEqual(actual.Results[1].Rows, [][]any{expected}) {
+		t.Fatal("the decoded blobs differ from the encoded ones")
 	}
 }
 

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"database/sql/driver"
 	"encoding/json"
 	"errors"
@@ -10,8 +9,6 @@ import (
 	"strconv"
 	"time"
 	"unicode/utf8"
-
-	"github.com/go-faster/jx"
 )
 
 // Tags of the [tag, base64] form, which carries bytes that a JSON string cannot.
@@ -97,59 +94,5 @@ func encodeReal(value float64) (json.Number, error) {
 	default:
 		// The exponent keeps a whole number from being read as an INTEGER.
 		return json.Number(strconv.FormatFloat(value, 'e', -1, 64)), nil
-	}
-}
-
-// decodeValue reads one result value in the format of the exact flag.
-func decodeValue(decoder *jx.Decoder) (any, error) {
-	switch decoder.Next() {
-	case jx.String:
-		return decoder.Str()
-	case jx.Number:
-		return decodeNumber(decoder)
-	case jx.Array:
-		return decodeTaggedBytes(decoder)
-	default:
-		return nil, decoder.Null()
-	}
-}
-
-func decodeNumber(decoder *jx.Decoder) (any, error) {
-	text, err := decoder.Raw()
-	if err != nil {
-		return nil, err
-	}
-	if !bytes.ContainsAny(text, ".eE") {
-		return strconv.ParseInt(string(text), 10, 64)
-	}
-	number, err := strconv.ParseFloat(string(text), 64)
-	if errors.Is(err, strconv.ErrRange) {
-		return number, nil // 9e999 encodes infinity.
-	}
-	return number, err
-}
-
-// decodeTaggedBytes reads the [tag, base64] form.
-func decodeTaggedBytes(decoder *jx.Decoder) (any, error) {
-	var tag string
-	var content []byte
-	elementCount := 0
-	err := decoder.Arr(func(*jx.Decoder) (err error) {
-		if elementCount++; elementCount == 1 {
-			tag, err = decoder.Str()
-		} else {
-			content, err = decoder.Base64()
-		}
-		return err
-	})
-	switch {
-	case err != nil:
-		return nil, err
-	case elementCount != 2 || content == nil || (tag != blobTag && tag != textTag):
-		return nil, fmt.Errorf("result value with tag %.100q and %d elements is not a [tag, base64] pair", tag, elementCount)
-	case tag == textTag:
-		return string(content), nil
-	default:
-		return content, nil
 	}
 }

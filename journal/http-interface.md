@@ -40,6 +40,31 @@ The handler resumes the coroutine. A result below 256 KiB completes in that one 
 
 fasthttp's timeouts reset up to three deadlines per request. Instead each connection publishes a phase and a counter, and one sweep per second closes the stalled ones. The sweep also polls POLLRDHUP for requests that have run for a second. Reads have no default time limit, so an endless query whose client had left would otherwise hold a reader for ever. The gain from this was not measured separately.
 
+## Decoding in the Go client
+
+`quorate bench wide` read a million-row result at 361,000 rows/s through the Go client and 1,660,000 through pgx, and 100 KB rows at 1,956/s against 4,512. A profile of the client's decoder put 78% of its time in encoding/json, which scans each row twice.
+
+The client now uses go-faster/jx, which decodes from a stream. The server's scanner was not tried: it needs its whole input in memory, and `HandleRow` must not buffer a result.
+
+The figures below are medians of three alternating runs, in wall time on 2 shared cores with a load average near 4. First the decoder alone (`go test -run '^$' -bench . -cpu 1 ./client`), in µs:
+
+| Variant | One-row response | Each of 10,000 rows | 100 KB blob |
+|---|---|---|---|
+| encoding/json | 5.8 | 1.60 | 1,040 |
+| jx | 2.1 | 0.80 | 129 |
+| jx, a reused base64 buffer and an inlined test for reals | 1.6 | 0.63 | 79 |
+
+The last step is within the noise, except for the blob, whose allocations fell from 468 KB to 107 KB.
+
+Then `quorate bench wide --nodes 3 --cases large-result,100kb-reads --seed 1`, in rows/s. These are not comparable with the first paragraph's figures, whose run was not repeated here.
+
+| Case | Go client before | Go client after | pgx, range of the six runs |
+|---|---|---|---|
+| `large-result` | 287,000 | 483,000 | 1,146,000 to 1,401,000 |
+| `100kb-reads` | 546 | 1,808 | 2,275 to 3,506 |
+
+A large result is still 2.5 times slower than through pgx, and the client is still the bottleneck. A five-column row takes 11 allocations: its values are boxed in `[]any`, and jx allocates for each number that it reads from a stream. In a profile after the first step, numbers took over half of the decoding time.
+
 ## Wrong answers found on the way
 
 - **Truncated bodies.** Reading fasthttp's source showed that its request stream returns io.EOF when a connection ends before Content-Length. A plain-text `DELETE FROM t WHERE ...` could have run without its condition, and half a dump could have been restored. The adapter counts the bytes itself.
