@@ -24,7 +24,7 @@ type polledSocket interface {
 }
 
 // Conn is a net.Conn with one serving goroutine. Other goroutines may close it, set its deadlines
-// and call HasPeerClosed.
+// and call HasPeerClosed and TryWrite.
 type Conn struct {
 	localAddress, remoteAddress net.Addr
 	// These belong to the serving goroutine. waitCount counts its waits since it last detached.
@@ -119,6 +119,16 @@ func (c *Conn) useDescriptor(use func(descriptor int)) {
 	} else if raw, err := c.socket.SyscallConn(); err == nil {
 		_ = raw.Control(func(descriptor uintptr) { use(int(descriptor)) }) // It fails only after Close.
 	}
+}
+
+// TryWrite sends what the kernel takes at once. It neither blocks nor detaches.
+func (c *Conn) TryWrite(content []byte) (int, error) {
+	sentCount, err := 0, net.ErrClosed
+	c.useDescriptor(func(descriptor int) { sentCount, err = unix.SendmsgN(descriptor, content, nil, nil, unix.MSG_NOSIGNAL) })
+	if err == nil && sentCount < len(content) {
+		err = io.ErrShortWrite
+	}
+	return sentCount, err
 }
 
 // CloseWrite shuts down the sending side.

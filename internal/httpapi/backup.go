@@ -10,6 +10,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"quorate/api"
+	"quorate/internal/eventloop"
 	"quorate/internal/query"
 	"quorate/internal/sqldump"
 )
@@ -21,7 +22,8 @@ func (s *Server) serveBackup(request *fasthttp.RequestCtx, _ api.Role) error {
 	if err := parameters.parse(request.QueryArgs()); err != nil {
 		return err
 	}
-	source, sizeBytes, err := s.openBackup(getConnection(request.Conn()).context, request)
+	// A SQL dump runs its queries on another goroutine.
+	source, sizeBytes, err := s.openBackup(eventloop.Detach(getConnection(request.Conn()).context), request)
 	if err != nil {
 		return err
 	}

@@ -38,6 +38,8 @@ type connection struct {
 	// activity is a phase plus a counter that grows at each change of phase.
 	activity      atomic.Uint64
 	hasUnreadBody atomic.Bool
+	// isClosingTLS is set before the close_notify alert, which Shutdown writes from its own goroutine.
+	isClosingTLS atomic.Bool
 
 	// Guarded by set.mutex.
 	sweptActivity uint64
@@ -71,7 +73,16 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	return c.socket.Read(buffer)
 }
 
+// SetWriteDeadline sets no deadline. Only tls.Conn.Close asks for one, just before its alert.
+func (c *connection) SetWriteDeadline(deadline time.Time) error {
+	c.isClosingTLS.Store(!deadline.IsZero())
+	return nil
+}
+
 func (c *connection) Write(content []byte) (writtenCount int, err error) {
+	if c.isClosingTLS.Load() {
+		return c.socket.TryWrite(content)
+	}
 	defer c.enterPhase(phaseRunning)
 	for writtenCount < len(content) && err == nil {
 		c.enterPhase(phaseWriting)
