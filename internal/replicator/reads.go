@@ -70,12 +70,17 @@ func (q *readQueue) advance(core *replica.Replica, state *raft.State) (finished 
 
 func (q *readQueue) startRound(core *replica.Replica, state *raft.State, batch *readBatch) {
 	if round, _, err := core.RequestRead(); err == nil && state.IsLeader {
-		batch.round, batch.term = round, state.Term
-		// A standalone node is its own quorum and confirms a round at once.
-		if core.State().ConfirmedRound < round {
-			q.inFlight = batch
-			return
-		}
+		batch.round, batch.term, q.inFlight = round, state.Term, batch
+		return
 	}
 	batch.done.Set()
+}
+
+// finishIfConfirmed follows the TakeMessages call that starts the round of q.inFlight. A sole voter is
+// its own quorum, so no reply would wake its readers.
+func (q *readQueue) finishIfConfirmed(core *replica.Replica) {
+	if batch := q.inFlight; batch != nil && core.State().ConfirmedRound >= batch.round {
+		q.inFlight = nil
+		batch.done.Set()
+	}
 }

@@ -150,6 +150,7 @@ func (r *Replicator) advanceLocked() (finishedReads *readBatch, hasSent bool) {
 		r.proposals.abandon("the node stopped")
 	}
 	r.publishStateLocked(state)
+	previousReads := r.reads.inFlight
 	finishedReads = r.reads.advance(r.replica, &state)
 	r.proposals.advance(r.replica, &state)
 	if r.isStopped {
@@ -168,6 +169,9 @@ func (r *Replicator) advanceLocked() (finishedReads *readBatch, hasSent bool) {
 	envelopes := r.replica.TakeMessages()
 	for index := range envelopes {
 		r.network.Send(envelopes[index].Address, envelopes[index].Message)
+	}
+	if r.reads.inFlight != previousReads {
+		r.reads.finishIfConfirmed(r.replica)
 	}
 	return finishedReads, len(envelopes) > 0
 }
