@@ -46,3 +46,13 @@ The miss was a gap in the harness. Outages mostly ended, and clients gave up, be
 ## Runs
 
 On two shared cores, with 3, 4, 5 and 7 nodes and at most 300 transactions per second per cluster, 10 runs passed 315 rounds with 344 replacements. Four further runs ended at finding 2, and the last four of the 10 left `corrupt-database` out for that reason. No run showed a lost or duplicated write, a stale read or diverged replicas.
+
+## Event loops
+
+This model-written review read `eventloop` and its callers, `descriptor`, the log's read-ahead and `answerProposals`. The loops engage from 32 open connections, so `TestConnectionsOnEventLoops` keeps 48 open, with and without TLS. Three defects were fixed:
+
+1. **SIGTERM panicked a busy HTTPS node** (f2542ea). fasthttp closes idle connections from the goroutine that shuts down, and the TLS alert then detached a suspended task. Found by reading and reproduced by the test. The alert is now one non-blocking send.
+2. **A SQL dump used its connection's context on a second goroutine** (f2542ea), which `Event.Wait` forbids. No failure was observed. A backup now detaches first.
+3. **Each read on a standalone node waited for a clock tick** (90d367f). The test was slow, and the loops were the wrong guess: it was as slow with 16 connections. The check for a confirmed round ran before the round had started. The mean of 50 sequential HTTP reads fell from 4.9 ms to 0.16 ms.
+
+The fault harness did not reach the loops: with seed 4 and 15 clients, no node had a second epoll descriptor in four samples. Odd seeds now hold 36 idle connections to each initial node, and with seed 3 every sample showed a loop. That run passed 16 rounds and seed 1 passed 9, which is little exposure. The test does not assert that an abandoned query stops.
