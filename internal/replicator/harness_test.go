@@ -15,7 +15,7 @@ import (
 	"quorate/internal/replica"
 )
 
-// testCluster is the Network and the Disk of three replicators in a synctest bubble. Messages move
+// testCluster is the Network and the Disk of the replicators in a synctest bubble. Messages move
 // only when the test delivers them.
 type testCluster struct {
 	members map[string]*Replicator
@@ -37,13 +37,18 @@ func (*testCluster) Flush() {}
 
 func (c *testCluster) Persist([]raft.Write) error { return c.diskError }
 
-// runWithCluster calls test with a cluster whose leader can serve reads.
+// runWithCluster calls test with a three-node cluster whose leader can serve reads.
 func runWithCluster(t *testing.T, test func(*testing.T, *testCluster)) {
+	names := []string{"n1", "n2", "n3"}
+	runWithNodes(t, names, names, test)
+}
+
+func runWithNodes(t *testing.T, names, join []string, test func(*testing.T, *testCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
-		c, join := &testCluster{members: map[string]*Replicator{}, stop: stop}, []string{"n1", "n2", "n3"}
-		for index, name := range join {
+		c := &testCluster{members: map[string]*Replicator{}, stop: stop}
+		for index, name := range names {
 			self := &membership.Process{NodeID: membership.NodeID(name), Lineage: membership.Lineage{{byte(1 + index)}}, Addresses: membership.Addresses{Peer: name}}
 			core, err := replica.New(replica.Config{Config: raft.Config{
 				Self: self, Join: join, BootstrapExpect: len(join), Random: rand.New(rand.NewPCG(uint64(index), 0)), Now: time.Now(),

@@ -45,3 +45,9 @@ func TestReadOfAnotherTermOrOnAFollowerFails(t *testing.T) {
 		}
 	})
 }
+
+func TestStandaloneNodeConfirmsAReadWithoutATick(t *testing.T) {
+	runWithNodes(t, []string{"n1"}, nil, func(t *testing.T, c *testCluster) {
+		expectError(t, c.startRead()(), nil)
+	})
+}
