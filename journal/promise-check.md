@@ -56,3 +56,7 @@ This model-written review read `eventloop` and its callers, `descriptor`, the lo
 3. **Each read on a standalone node waited for a clock tick** (90d367f). The test was slow, and the loops were the wrong guess: it was as slow with 16 connections. The check for a confirmed round ran before the round had started. The mean of 50 sequential HTTP reads fell from 4.9 ms to 0.16 ms.
 
 The fault harness did not reach the loops: with seed 4 and 15 clients, no node had a second epoll descriptor in four samples. Odd seeds now hold 36 idle connections to each initial node, and with seed 3 every sample showed a loop. That run passed 16 rounds and seed 1 passed 9, which is little exposure. The test does not assert that an abandoned query stops.
+
+## Final runs on 32 cores
+
+Commit 690e71e has the last change to the product's code. There, simulator seeds 1 to 1,000,000 passed, and so did the harness with 14 clusters, through both interfaces, over 1,019 replacements. The harness used `--checkpoint-interval 1s --max-log-mib 1`, so that compaction and snapshots are frequent. Real power loss is in [separate machines](separate-machines.md).
