@@ -84,6 +84,14 @@ func (s *system) connectQuorate(ctx context.Context, options client.Options) (er
 	return s.tracker.waitForFirstLeader(firstContactTimeout)
 }
 
+// reconnectQuorate replaces the client, because churn can move every node away from the addresses
+// that an idle client knows.
+func (s *system) reconnectQuorate(ctx context.Context) error {
+	s.tracker.stop()
+	s.client.Close()
+	return s.connectQuorate(ctx, s.cluster.GetClientOptions())
+}
+
 func (s *system) waitForQuorateReplicas(ctx context.Context) error {
 	leaderStatus, err := s.client.GetStatus(ctx)
 	if err != nil {

@@ -206,6 +206,9 @@ func (s *session) waitFor(ctx context.Context, duration time.Duration) error {
 
 func (s *system) auditSystem(ctx context.Context, result *Result) {
 	s.options.printProgress("Checking every acknowledged write")
+	if s.client != nil && s.cluster != nil {
+		result.addError("reconnect to the cluster", s.reconnectQuorate(ctx))
+	}
 	var err error
 	result.Audit, err = s.ledger.AuditDatabase(ctx, s.database)
 	result.addError("audit the database", err)
