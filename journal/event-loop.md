@@ -40,4 +40,6 @@ nothing attaches; that threshold is a guess.
 - We expected a lower cost for each read. It stayed near 37 µs, of which the socket write is 11 µs and
   SQLite 10 µs. The loops only keep more cores busy.
 - The loops cost 10% of the write throughput, because the serial writer made a system call for each
-  loop that it woke. Since b8ce8e8 another goroutine does that for batches of eight or more.
+  loop that it woke. Since b8ce8e8 another goroutine does that for batches of eight or more. The next
+  runs showed no clear gain from it: 44,000 to 51,000 uniform writes/s against 42,000 to 51,000. That
+  cause is therefore unproven; the engine also gained more metering in the same period.

@@ -29,3 +29,16 @@ Single runs on shared hosts unless stated.
 - `SCHED_BATCH`, and a 100 µs scheduler slice: read p99 of 7.6 and 10.5 ms against 6.9.
 - Pinning the generator and the nodes to different cores gave 3.3 ms against 6.2, but a product cannot do that.
 - [Busy polling](event-loop.md).
+
+## The 30-minute run
+
+Its first two minutes had a read p99 near 3 ms and one leader kill with a stall of 130 ms, and we
+expected the targets to hold. They did not; `docs/performance.md` has the figures.
+
+- The other 19 kills stalled for 201 to 358 ms. With their backlogs they use about half of the 1% budget.
+  We suspect that restarted nodes got few huge pages once the kernel's file cache had filled memory,
+  so that unmapping was slow again. We did not check it, and it is the first thing to test.
+- The host took 5% of the machine on average, and up to 12%. Read p99 was 5 to 7 ms in such periods.
+- The run ended with the verdict FAIL, because its audit could not connect. The audit's client had been
+  idle and knew only the first five addresses, all of which churn had retired. The nodes' logs show no
+  crash. The benchmark now reconnects first, but the 30 minutes were not repeated.
