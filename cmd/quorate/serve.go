@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"quorate/internal/server"
+	"quorate/internal/teardown"
 )
 
 // serveGCPercent trades heap for fewer collections, each of which delays requests by milliseconds.
@@ -33,6 +34,11 @@ func newServeCommand() *cobra.Command {
 			}
 			if os.Getenv("GOGC") == "" {
 				debug.SetGCPercent(serveGCPercent)
+			}
+			if stopHolder, err := teardown.StartHolder(); err != nil {
+				config.Node.Logger.Info("peers will notice a kill of this process only after its memory is freed", "cause", err)
+			} else {
+				defer stopHolder()
 			}
 			return server.Run(command.Context(), config)
 		},
