@@ -8,8 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"quorate/internal/require"
 	"quorate/internal/storage"
 	"quorate/internal/storage/storagetest"
@@ -99,12 +97,6 @@ func BenchmarkCommitThreePages(b *testing.B) {
 	})
 }
 
-func getThreadTime(b *testing.B) time.Duration {
-	var now unix.Timespec
-	require.NoError(b, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &now))
-	return time.Duration(now.Nano())
-}
-
 // BenchmarkWriteToUntouchedCache measures the writer's CPU time, including the page faults of the
 // cache's first use, at up to 20,000 pages a second.
 func BenchmarkWriteToUntouchedCache(b *testing.B) {
@@ -113,11 +105,11 @@ func BenchmarkWriteToUntouchedCache(b *testing.B) {
 	for b.Loop() {
 		for writer := storagetest.OpenStore(b,
 			storage.Options{}).Writer(); writer.PageCount(0) < benchmarkPageCount; time.Sleep(time.Millisecond) {
-			startTime := getThreadTime(b)
-			for range 20 {
-				require.NoError(b, writer.WritePage(0, writer.PageCount(0), page))
-			}
-			writerTime += getThreadTime(b) - startTime
+			writerTime += storagetest.MeasureThreadTime(b, func() {
+				for range 20 {
+					require.NoError(b, writer.WritePage(0, writer.PageCount(0), page))
+				}
+			})
 		}
 	}
 	b.ReportMetric(float64(writerTime)/float64(b.N*benchmarkPageCount), "writer-ns/page")

@@ -11,9 +11,9 @@ const (
 	// targetAmplification is the ratio of segment bytes to live bytes above which cleaning runs. A
 	// segment with a higher ratio is a victim.
 	targetAmplification = 2
-	// sweptPagesPerFlushedPage makes a sweep of the whole table end before a quarter of the pages
-	// have been written again, and bounds the cleaning that one flush does.
-	sweptPagesPerFlushedPage = 4
+	// sweptBytesPerFlushedByte makes a sweep of the whole table end before flushes have written a
+	// quarter of the live bytes, and bounds the cleaning that one flush does.
+	sweptBytesPerFlushedByte = 4
 	// minSweptPages keeps the sweep moving when flushes are small.
 	minSweptPages = 1024
 )
@@ -44,13 +44,12 @@ func (s *Store) selectVictims(source *table) map[segmentID]bool {
 // cleanSegments continues a cyclic sweep over the pages in key order, and copies those that are in
 // victim segments. Sweeping by key, not by segment, writes each table node once per cycle and needs
 // no reverse index.
-func (s *Store) cleanSegments(tableEditor *editor, flushedPageCount int) error {
+func (s *Store) cleanSegments(tableEditor *editor, flushedBytes int64) error {
 	tableEditor.victims = s.selectVictims(tableEditor.result)
 	if len(tableEditor.victims) == 0 {
 		return nil
 	}
-	recordBuffer, block := make([]byte, PageSize), make([]byte, PageSize)
-	for range max(minSweptPages, sweptPagesPerFlushedPage*flushedPageCount) {
+	for sweptCount, sweptBytes := 0, int64(0); sweptCount < minSweptPages || sweptBytes < sweptBytesPerFlushedByte*flushedBytes; sweptCount++ {
 		key, stored, err := tableEditor.findNextPage(s.sweepCursor, endPageKey)
 		if err != nil {
 			return err
@@ -60,19 +59,36 @@ func (s *Store) cleanSegments(tableEditor *editor, flushedPageCount int) error {
 			return nil
 		}
 		s.sweepCursor = key + 1
-		if !tableEditor.victims[stored.segmentID()] {
-			continue
+		records, err := tableEditor.findRecords(stored)
+		if err == nil && tableEditor.isInVictim(records) {
+			err = tableEditor.relocatePage(key, stored)
 		}
-		record, err := tableEditor.result.readRecord(stored, recordBuffer, block)
 		if err != nil {
 			return fmt.Errorf("relocate %v: %w", key, err)
 		}
-		if err := tableEditor.storeRecord(key, stored.hash, record); err != nil {
-			return err
-		}
-		s.counters.relocatedBytes.Add(stored.length())
+		sweptBytes += records.length() + records.base.length()
 	}
 	return nil
+}
+
+// relocatePage writes the page key again, so that it needs no record in a victim segment.
+func (e *editor) relocatePage(key pageKey, stored entry) error {
+	if err := e.store.segments.makeReadable(e.ctx, stored); err != nil {
+		return err
+	}
+	block := blockPool.Get().(*[PageSize]byte)
+	defer blockPool.Put(block)
+	err := e.reader.readBlock(e.result, stored, block[:])
+	switch {
+	case err != nil:
+		return err
+	case stored.isDelta():
+		_, stored, err = e.storeBlock(0, key, block[:])
+	default:
+		err = e.storeRecord(key, stored.hash, e.reader.record)
+	}
+	e.store.counters.relocatedBytes.Add(stored.length())
+	return err
 }
 
 // removeUnusedSegments deletes the segments that no table in use refers to. The caller holds diskLock.

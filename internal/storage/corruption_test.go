@@ -26,6 +26,7 @@ const (
 func TestFlippedSegmentByteIsNeverServedAndImportRepairsIt(t *testing.T) {
 	source := newFixture(t)
 	source.checkpointPages(0, 2)
+	source.checkpointPages(0, 1) // A delta.
 	segmentSize, detectedCount := source.Statistics().DiskBytes, 0
 	const stride = 5
 	for offset := int64(0); offset < segmentSize; offset += stride {
@@ -89,7 +90,7 @@ func requireRefusalToOpen(t *testing.T, disk *memoryfs.FileSystem, expected erro
 func TestOpenRefusesUnknownFormatVersion(t *testing.T) {
 	f := newFixture(t)
 	f.checkpointPages(0, 1)
-	content := []byte("QRTPAGES\x02another layout")
+	content := []byte("QRTPAGES\x03another layout")
 	require.NoError(t, filesystem.ReplaceFile(f.disk, manifestPath, binary.LittleEndian.AppendUint64(content, xxh3.Hash(content))))
 	requireRefusalToOpen(t, f.disk, storage.ErrUnknownFormat)
 }

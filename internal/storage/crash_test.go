@@ -112,7 +112,7 @@ func (c *crashScenario) verifyRecovery(disk *memoryfs.FileSystem, operationNumbe
 	recovered.checkpointPages(0, 1)
 	disk.Crash(index)
 	recovered.reopenStore()
-	require.NoError(c.t, recovered.pages.VerifyLatest(recovered.Store))
+	require.NoError(c.t, errors.Join(recovered.pages.VerifyLatest(recovered.Store), recovered.VerifyUsage()))
 }
 
 func TestCrashAtEveryOperationRecoversWholeCheckpoint(t *testing.T) {

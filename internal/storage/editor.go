@@ -23,6 +23,11 @@ type editor struct {
 	path   [rootLevel + 1]editorNode // Invariant: the parent of a loaded node is loaded.
 	// victims are the segments that are being cleaned. A node loaded from one is written again.
 	victims map[segmentID]bool
+
+	reader       blockReader
+	loadedBlock  [PageSize]byte
+	patchEncoder patchEncoder
+	deltaBuffer  [2 * PageSize]byte
 }
 
 func (s *Store) newEditor(ctx context.Context, origin *table, sequence uint64) *editor {
@@ -44,16 +49,22 @@ func (e *editor) loadNode(level int, key pageKey) error {
 	if err != nil {
 		return err
 	}
-	if e.store.segments.isBuffered(stored) {
-		if err := e.store.segments.writeBuffer(e.ctx); err != nil {
-			return err
-		}
+	if err := e.store.segments.makeReadable(e.ctx, stored); err != nil {
+		return err
 	}
 	if err := e.store.readNode(e.result, stored, 0, node.block[:]); err != nil {
 		return err
 	}
-	node.key, node.loaded, node.modified = key, true, e.victims[stored.segmentID()]
-	return nil
+	var records storedBlock
+	if len(e.victims) > 0 {
+		records, err = e.findRecords(stored)
+	}
+	node.key, node.loaded, node.modified = key, true, e.isInVictim(records)
+	return err
+}
+
+func (e *editor) isInVictim(records storedBlock) bool {
+	return e.victims[records.segmentID()] || e.victims[records.base.segmentID()]
 }
 
 // unloadNodes writes the modified nodes from level 0 to topLevel and updates their parents.
@@ -61,19 +72,26 @@ func (e *editor) unloadNodes(topLevel int) error {
 	for level := 0; level <= topLevel; level++ {
 		node := &e.path[level]
 		if node.loaded && node.modified {
-			var stored entry
-			if node.block != [PageSize]byte{} {
-				var err error
-				if stored, err = e.store.segments.appendBlock(e.ctx, node.block[:]); err != nil {
-					return err
-				}
-				e.store.cacheNode(stored, node.block[:])
+			if err := e.writeNode(level); err != nil {
+				return err
 			}
-			e.store.evictNode(e.replaceEntry(level+1, node.key, stored))
 		}
 		node.loaded = false
 	}
 	return nil
+}
+
+func (e *editor) writeNode(level int) error {
+	node := &e.path[level]
+	if node.block == [PageSize]byte{} {
+		return e.setEntry(level+1, node.key, storedBlock{})
+	}
+	previous, stored, err := e.storeBlock(level+1, node.key, node.block[:])
+	if err == nil {
+		e.store.evictNode(previous)
+		e.store.cacheNode(stored, node.block[:])
+	}
+	return err
 }
 
 // getEntry returns the entry that leads to key in the node of level. Above rootLevel is the root entry.
@@ -87,21 +105,19 @@ func (e *editor) getEntry(level int, key pageKey) (entry, error) {
 	return decodeEntry(e.path[level].block[key.getEntryOffset(level):]), nil
 }
 
-// replaceEntry changes an entry in the loaded node of level and returns the previous one.
-func (e *editor) replaceEntry(level int, key pageKey, replacement entry) entry {
-	previous := e.result.root
+// replaceEntry changes an entry in the loaded node of level from previous to replacement.
+func (e *editor) replaceEntry(level int, key pageKey, previous, replacement storedBlock) {
 	if level > rootLevel {
-		e.result.root = replacement
+		e.result.root = replacement.entry
 	} else {
 		node := &e.path[level]
-		encoded := node.block[key.getEntryOffset(level):]
-		previous = decodeEntry(encoded)
-		replacement.encodeTo(encoded)
-		node.modified = node.modified || replacement != previous
+		replacement.encodeTo(node.block[key.getEntryOffset(level):])
+		node.modified = true
 	}
-	e.adjustUsage(replacement, +1)
-	e.adjustUsage(previous, -1)
-	return previous
+	e.adjustUsage(replacement.entry, +1)
+	e.adjustUsage(replacement.base, +1)
+	e.adjustUsage(previous.entry, -1)
+	e.adjustUsage(previous.base, -1)
 }
 
 func (e *editor) adjustUsage(stored entry, sign int64) {
@@ -116,22 +132,26 @@ func (e *editor) adjustUsage(stored entry, sign int64) {
 	}
 }
 
-// setPage makes stored the entry of the page key.
-func (e *editor) setPage(key pageKey, stored entry) error {
-	if err := e.loadNode(0, key); err != nil {
+// setEntry makes replacement the target of the entry for key in the node of level.
+func (e *editor) setEntry(level int, key pageKey, replacement storedBlock) error {
+	stored, err := e.getEntry(level, key)
+	if err != nil || stored == replacement.entry {
 		return err
 	}
-	e.replaceEntry(0, key, stored)
-	return nil
+	previous, err := e.findRecords(stored)
+	if err == nil {
+		e.replaceEntry(level, key, previous, replacement)
+	}
+	return err
 }
 
-// storeRecord appends record and makes it the content of the page key.
+// storeRecord appends a full record and makes it the content of the page key.
 func (e *editor) storeRecord(key pageKey, hash Hash, record []byte) error {
 	stored, err := e.store.segments.appendRecord(e.ctx, hash, record)
 	if err != nil {
 		return err
 	}
-	return e.setPage(key, stored)
+	return e.setEntry(0, key, storedBlock{entry: stored})
 }
 
 // findNextPage returns the first stored page in [key, endKey), or an empty entry.
@@ -164,7 +184,9 @@ func (e *editor) truncateSpaces(limits PageCounts) error {
 			if stored.isEmpty() {
 				break
 			}
-			e.replaceEntry(0, foundKey, entry{})
+			if err := e.setEntry(0, foundKey, storedBlock{}); err != nil {
+				return err
+			}
 			key = foundKey + 1
 		}
 	}

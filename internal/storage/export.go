@@ -35,7 +35,7 @@ func (p PageCounts) Groups() iter.Seq[Group] {
 // StoredPage is a page in transfer.
 type StoredPage struct {
 	Hash Hash
-	// Record is the page in its stored form. It is empty if the page is unwritten or the receiver has it.
+	// Record is a full record of the page. It is empty if the page is unwritten or the receiver has it.
 	Record []byte
 }
 
@@ -80,12 +80,17 @@ func (e *Export) ReadGroup(group Group, receiverHashes []Hash, visit func(Stored
 	if err != nil {
 		return e.store.reportCorruption(fmt.Errorf("export %v: %w", group.getKey(0), err))
 	}
-	recordBuffer, block := make([]byte, PageSize), make([]byte, PageSize)
+	reader := blockReaderPool.Get().(*blockReader)
+	defer blockReaderPool.Put(reader)
+	encoder, block := &recordEncoder{useZstd: e.store.options.UseZstd}, make([]byte, PageSize)
 	for position, stored := range entries {
 		page := StoredPage{Hash: stored.hash}
 		if !stored.isEmpty() && stored.hash != receiverHashes[position] {
-			if page.Record, err = e.source.table.readRecord(stored, recordBuffer, block); err != nil {
+			if err := reader.readBlock(e.source.table, stored, block); err != nil {
 				return e.store.reportCorruption(fmt.Errorf("export %v: %w", group.getKey(position), err))
+			}
+			if page.Record = reader.record; stored.isDelta() {
+				page.Record = encoder.encodeRecord(block)
 			}
 		}
 		visit(page)

@@ -80,17 +80,15 @@ func (s *Store) flushVersion(ctx context.Context, version *Version, candidates [
 	if err := tableEditor.truncateSpaces(version.baseLimits); err != nil {
 		return err
 	}
+	startBytes := s.counters.writtenBytes.Load()
 	for _, page := range pages {
-		stored, err := s.segments.appendBlock(ctx, s.cache.getBuffer(page.index))
-		if err != nil {
-			return err
-		}
-		if err := tableEditor.setPage(page.key, stored); err != nil {
+		if _, _, err := tableEditor.storeBlock(0, page.key, s.cache.getBuffer(page.index)); err != nil {
 			return err
 		}
 	}
+	flushedBytes := s.counters.writtenBytes.Load() + int64(len(s.segments.buffer)) - startBytes
 	s.counters.flushedPages.Add(int64(len(pages)))
-	if err := s.cleanSegments(tableEditor, len(pages)); err != nil {
+	if err := s.cleanSegments(tableEditor, flushedBytes); err != nil {
 		return err
 	}
 	flushed, err := tableEditor.finishTable()

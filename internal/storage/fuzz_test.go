@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"errors"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
@@ -49,6 +50,27 @@ func FuzzDecodeRecord(f *testing.F) {
 		copy(block[:], input)
 		if err := decodeRecord(encoder.encodeRecord(block[:]), hashBlock(block[:]), actual); err != nil || !bytes.Equal(actual, block[:]) {
 			t.Fatalf("round trip of block %x failed with error %v", input, err)
+		}
+	})
+}
+
+func FuzzPatch(f *testing.F) {
+	base := make([]byte, PageSize)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(base[:PageSize/2])
+	f.Add([]byte("inserted"), uint16(100), uint16(0))
+	f.Add(appendPatchStep(nil, []byte("a"), PageSize-1, -1), uint16(PageSize-3), uint16(3))
+	f.Add(appendPatchStep(nil, nil, PageSize, 1), uint16(0), uint16(900))
+	f.Fuzz(func(t *testing.T, input []byte, offset, removedCount uint16) {
+		actual := make([]byte, PageSize)
+		_, _, headerErr := decodeDelta(input)
+		if err := errors.Join(headerErr, applyPatch(base, input, actual)); err != nil && !errors.Is(err, codec.ErrMalformed) {
+			t.Fatalf("error = %v for patch %x, expected none or ErrMalformed", err, input)
+		}
+		start := int(offset) % PageSize
+		expected := slices.Concat(base[:start], input, base[min(start+int(removedCount), PageSize):], base)[:PageSize]
+		patch := new(patchEncoder).appendPatch(nil, base, expected, 2*PageSize)
+		if err := applyPatch(base, patch, actual); err != nil || !bytes.Equal(actual, expected) {
+			t.Fatalf("round trip through patch %x failed with error %v", patch, err)
 		}
 	})
 }

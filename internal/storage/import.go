@@ -27,7 +27,7 @@ type Import struct {
 // IncomingGroup is a group whose local pages have been verified.
 type IncomingGroup struct {
 	Group
-	localEntries []entry // Empty for a page that is unwritten or unreadable.
+	localEntries []storedBlock // Empty for a page that is unwritten or unreadable.
 	pages        []StoredPage
 }
 
@@ -60,16 +60,17 @@ func (s *Store) BeginImport(ctx context.Context, description Description) (*Impo
 // InspectGroup reads and verifies the local copies of the pages of group. A page that cannot be read,
 // for whatever reason, counts as absent and is therefore transferred.
 func (i *Import) InspectGroup(group Group) *IncomingGroup {
-	incoming := &IncomingGroup{Group: group, localEntries: make([]entry, group.PageCount)}
-	block := make([]byte, PageSize)
+	incoming := &IncomingGroup{Group: group, localEntries: make([]storedBlock, group.PageCount)}
+	reader, block := blockReaderPool.Get().(*blockReader), make([]byte, PageSize)
+	defer blockReaderPool.Put(reader)
 	for _, source := range i.sources {
 		entries, err := i.store.readLeaf(source, group)
 		if err != nil {
 			continue
 		}
 		for position, stored := range entries {
-			if !stored.isEmpty() && incoming.localEntries[position].isEmpty() && source.readBlock(stored, block) == nil {
-				incoming.localEntries[position] = stored
+			if !stored.isEmpty() && incoming.localEntries[position].isEmpty() && reader.readBlock(source, stored, block) == nil {
+				incoming.localEntries[position] = storedBlock{stored, reader.header.base}
 			}
 		}
 	}
@@ -114,9 +115,9 @@ func (i *Import) StoreGroup(group *IncomingGroup) error {
 		case len(page.Record) > 0:
 			err = i.editor.storeRecord(key, page.Hash, page.Record)
 		case page.Hash == 0:
-			err = i.editor.setPage(key, entry{})
+			err = i.editor.setEntry(0, key, storedBlock{})
 		default:
-			err = i.editor.setPage(key, group.localEntries[position])
+			err = i.editor.setEntry(0, key, group.localEntries[position])
 		}
 		if err != nil {
 			i.editor = nil

@@ -68,7 +68,7 @@ func TestCleaningBoundsSpaceAmplification(t *testing.T) {
 		}
 	}
 	f.reopenStore()
-	require.NoError(t, errors.Join(f.pages.VerifyLatest(f.Store), f.pages.Truncate(f.Writer(), 0, 0)))
+	require.NoError(t, errors.Join(f.pages.VerifyLatest(f.Store), f.VerifyUsage(), f.pages.Truncate(f.Writer(), 0, 0)))
 	f.checkpointPages(0, 0)
 	if actual := f.Statistics(); actual.LiveBytes != 0 || actual.DiskBytes != 0 {
 		t.Fatalf("statistics after truncation = %+v, expected no segment", actual)

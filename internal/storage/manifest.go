@@ -15,7 +15,9 @@ const (
 	// Every format version starts with manifestMagic and its number and ends with the checksum, so
 	// that a newer format can be told from damage.
 	manifestMagic = "QRTPAGES"
-	formatVersion = 1
+	formatVersion = 2
+	// oldestFormatVersion has the same layout, but no delta records.
+	oldestFormatVersion = 1
 )
 
 // manifest is the content of the file that names the last checkpoint.
@@ -92,8 +94,9 @@ func decodeManifest(content []byte) (manifest, error) {
 		return manifest{}, fmt.Errorf("%w: manifest of %d bytes has a wrong magic or checksum", ErrCorrupt, len(content))
 	}
 	reader := codec.NewReader(body)
-	if version := reader.ReadUint(); version != formatVersion {
-		return manifest{}, fmt.Errorf("%w: found %d, this binary supports %d", ErrUnknownFormat, version, formatVersion)
+	if version := reader.ReadUint(); version < oldestFormatVersion || version > formatVersion {
+		return manifest{}, fmt.Errorf("%w: found %d, this binary supports %d to %d",
+			ErrUnknownFormat, version, oldestFormatVersion, formatVersion)
 	}
 	result := manifest{
 		description: ReadDescription(&reader),

@@ -71,6 +71,7 @@ func (m *modelStore) restartAfterCrash() {
 	options.UseZstd = m.random.IntN(8) == 0
 	m.store = storagetest.OpenStore(m.t, options)
 	require.NoError(m.t, m.store.Damage())
+	require.NoError(m.t, m.store.VerifyUsage())
 	m.pinned = nil
 	m.resetToCheckpoint(m.durable)
 }
@@ -91,7 +92,11 @@ func (m *modelStore) choosePage() (storage.Space, uint32) {
 
 func (m *modelStore) writePages(pageCount uint32) {
 	space, number := m.choosePage()
-	require.NoError(m.t, m.pending.WritePages(m.store.Writer(), space, number, pageCount, m.random.Uint64()))
+	seed := m.random.Uint64()
+	if m.random.IntN(8) > 0 {
+		seed = seed<<32 | uint64(number) // Odd pages then resemble their previous content.
+	}
+	require.NoError(m.t, m.pending.WritePages(m.store.Writer(), space, number, pageCount, seed))
 }
 
 func (m *modelStore) truncateSpace() {
@@ -183,6 +188,7 @@ func (m *modelStore) verifyQuiescence() {
 	}
 	require.NoError(m.t, storagetest.CheckpointLatest(m.t, m.store))
 	require.NoError(m.t, m.pending.VerifyLatest(m.store))
+	require.NoError(m.t, m.store.VerifyUsage())
 	if statistics := m.store.Statistics(); statistics.DirtyBytes != 0 || statistics.PinnedVersionCount != 1 {
 		m.t.Fatalf("idle store has statistics %+v, expected no dirty bytes and one pinned version", statistics)
 	}

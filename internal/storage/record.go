@@ -9,20 +9,24 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// A block is a page or a page table node, always PageSize bytes. A record is its stored form:
-// compressed if that is shorter than PageSize, otherwise the block itself.
+// A block is a page or a page table node, always PageSize bytes. A record is its stored form. A full
+// record is compressed if that is shorter than PageSize, and otherwise the block itself.
 
 // Hash is the content hash of a page. The zero value stands for a page that was never written.
 type Hash uint64
 
-// zstdFirstByte starts every zstd frame. An s2 block of PageSize bytes starts with 0x80.
-const zstdFirstByte = 0x28
+const (
+	// zstdFirstByte starts every zstd frame. An s2 block of PageSize bytes starts with 0x80.
+	zstdFirstByte = 0x28
+	// zstdEncoderCount lets the workers of an export compress in parallel.
+	zstdEncoderCount = 4
+)
 
 var (
 	blockPool = sync.Pool{New: func() any { return new([PageSize]byte) }}
 	// These constructors fail only for invalid options.
 	zstdEncoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest),
-		zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(1))
+		zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(zstdEncoderCount))
 	zstdDecoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true))
 )
 
@@ -60,7 +64,11 @@ func decodeRecord(record []byte, expectedHash Hash, destination []byte) error {
 	if length != PageSize {
 		return fmt.Errorf("block has %d bytes, expected %d", length, PageSize)
 	}
-	if actualHash := hashBlock(destination); actualHash != expectedHash {
+	return verifyHash(destination, expectedHash)
+}
+
+func verifyHash(block []byte, expectedHash Hash) error {
+	if actualHash := hashBlock(block); actualHash != expectedHash {
 		return fmt.Errorf("content hash is %016x, expected %016x", actualHash, expectedHash)
 	}
 	return nil

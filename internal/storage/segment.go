@@ -118,8 +118,12 @@ func (s *segmentSet) appendRecord(ctx context.Context, hash Hash, record []byte)
 	return stored, nil
 }
 
-func (s *segmentSet) isBuffered(stored entry) bool {
-	return s.active != nil && stored.segmentID() == s.active.id && stored.offset() >= s.active.size
+// makeReadable writes the buffer if it holds the record of stored.
+func (s *segmentSet) makeReadable(ctx context.Context, stored entry) error {
+	if s.active == nil || stored.segmentID() != s.active.id || stored.offset() < s.active.size {
+		return nil
+	}
+	return s.writeBuffer(ctx)
 }
 
 func (s *segmentSet) startSegment(ctx context.Context) error {

@@ -2,9 +2,7 @@ package storage
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
-	"io"
 	"math"
 )
 
@@ -19,7 +17,8 @@ const (
 	lengthBits      = 12
 	offsetBits      = 26
 	maxSegmentBytes = 1 << offsetBits
-	maxSegmentID    = 1<<(64-offsetBits-lengthBits) - 1
+	maxSegmentID    = 1<<(63-offsetBits-lengthBits) - 1
+	deltaFlag       = 1 << 63
 
 	maxPageNumber = math.MaxUint32 - 1
 )
@@ -46,7 +45,7 @@ func (k pageKey) String() string { return fmt.Sprintf("page %d of space %d", uin
 // empty subtree.
 type entry struct {
 	hash     Hash
-	location uint64 // From the highest bits: segment ID, offset, record length minus 1.
+	location uint64 // From the highest bit: deltaFlag, segment ID, offset, record length minus 1.
 }
 
 func makeEntry(hash Hash, id segmentID, offset int64, length int) entry {
@@ -62,11 +61,20 @@ func (e entry) encodeTo(destination []byte) {
 	binary.LittleEndian.PutUint64(destination[8:], e.location)
 }
 
-func (e entry) isEmpty() bool        { return e.hash == 0 }
-func (e entry) segmentID() segmentID { return segmentID(e.location >> (offsetBits + lengthBits)) }
-func (e entry) offset() int64        { return int64(e.location >> lengthBits % maxSegmentBytes) }
-func (e entry) length() int64        { return int64(e.location%(1<<lengthBits)) + 1 }
-func (e entry) nodeKey() pageKey     { return nodeKeyFlag | pageKey(e.location>>lengthBits) }
+func (e entry) isEmpty() bool { return e.hash == 0 }
+func (e entry) isDelta() bool { return e.location&deltaFlag != 0 }
+func (e entry) segmentID() segmentID {
+	return segmentID(e.location>>(offsetBits+lengthBits)) & maxSegmentID
+}
+func (e entry) offset() int64    { return int64(e.location >> lengthBits % maxSegmentBytes) }
+func (e entry) length() int64    { return int64(e.location%(1<<lengthBits)) + 1 }
+func (e entry) nodeKey() pageKey { return nodeKeyFlag | pageKey(e.location>>lengthBits) }
+
+// storedBlock names the records that a block needs.
+type storedBlock struct {
+	entry
+	base entry // Empty unless entry is a delta.
+}
 
 // segmentUsage is the part of a segment that one table refers to.
 type segmentUsage struct {
@@ -81,37 +89,6 @@ type table struct {
 	root     entry
 	usage    map[segmentID]segmentUsage
 	pinCount int // Reads and exports in progress. Guarded by Store.mutex.
-}
-
-// readRecord reads the record of stored into recordBuffer and its verified content into destination.
-func (t *table) readRecord(stored entry, recordBuffer, destination []byte) ([]byte, error) {
-	usage, found := t.usage[stored.segmentID()]
-	if !found {
-		return nil, fmt.Errorf("%w: page table refers to unlisted segment %d", ErrCorrupt, stored.segmentID())
-	}
-	record := recordBuffer[:stored.length()]
-	_, err := usage.segment.file.ReadAt(record, stored.offset())
-	if err == nil {
-		err = decodeRecord(record, stored.hash, destination)
-	} else if !errors.Is(err, io.EOF) {
-		return nil, err
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%w: segment %d, offset %d: %s", ErrCorrupt, stored.segmentID(), stored.offset(), err.Error())
-	}
-	return record, nil
-}
-
-// readBlock reads and verifies the block of stored, without the cache.
-func (t *table) readBlock(stored entry, destination []byte) error {
-	if stored.isEmpty() {
-		clear(destination)
-		return nil
-	}
-	recordBuffer := blockPool.Get().(*[PageSize]byte)
-	defer blockPool.Put(recordBuffer)
-	_, err := t.readRecord(stored, recordBuffer[:], destination)
-	return err
 }
 
 // readNode fills destination from offset in a table node, through the cache.

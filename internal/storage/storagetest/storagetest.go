@@ -8,6 +8,9 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"quorate/internal/filesystem"
 	"quorate/internal/require"
@@ -53,9 +56,24 @@ func CheckpointLatest(t testing.TB, store *storage.Store) error {
 	return store.Checkpoint(t.Context(), version)
 }
 
+// MeasureThreadTime returns the CPU time that operation uses on the calling thread, to which the
+// goroutine must be locked.
+func MeasureThreadTime(t testing.TB, operation func()) time.Duration {
+	var start, end unix.Timespec
+	require.NoError(t, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &start))
+	operation()
+	require.NoError(t, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &end))
+	return time.Duration(end.Nano() - start.Nano())
+}
+
 // MakePage returns the page that seed stands for. Seed 0 gives zeros and a multiple of 16 gives an
-// incompressible page. Other pages compress to about 40%.
+// incompressible page. Other pages compress to about 40%. Odd seeds with the same lower 32 bits give pages
+// that differ in a few bytes, which a checkpoint stores as deltas.
 func MakePage(seed uint64) []byte {
+	if variant := seed >> 32; seed%2 == 1 && variant != 0 {
+		inserted := binary.LittleEndian.AppendUint64(nil, seed)
+		return slices.Insert(MakePage(uint64(uint32(seed))), int(variant%2000), inserted...)[:storage.PageSize]
+	}
 	page := make([]byte, storage.PageSize)
 	randomLength := 1600
 	if seed%16 == 0 {

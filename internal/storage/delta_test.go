@@ -1,0 +1,82 @@
+package storage_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"testing"
+
+	"quorate/internal/require"
+	"quorate/internal/storage"
+	"quorate/internal/storage/storagetest"
+)
+
+// measureCheckpoint rewrites one page with a small change and returns the bytes that its checkpoint writes.
+func (f *fixture) measureCheckpoint(number uint32) int64 {
+	startBytes := f.Statistics().WrittenBytes
+	f.checkpointPages(number, 1)
+	return f.Statistics().WrittenBytes - startBytes
+}
+
+func TestSmallChangeWritesFractionOfPage(t *testing.T) {
+	f := newFixture(t)
+	f.checkpointPages(0, storage.GroupSize)
+	const checkpointCount, expectedMeanBytes = 200, storage.PageSize / 6
+	var totalBytes int64
+	for range checkpointCount {
+		totalBytes += f.measureCheckpoint(0)
+	}
+	if actual := totalBytes / checkpointCount; actual > expectedMeanBytes {
+		t.Fatalf("a page and its five table nodes took %d bytes on average, expected at most %d", actual, expectedMeanBytes)
+	}
+	f.reopenStore()
+	require.NoError(t, errors.Join(f.pages.VerifyLatest(f.Store), f.VerifyUsage()))
+}
+
+func TestPageWithCorruptRecordCanBeOverwritten(t *testing.T) {
+	for _, corruptRecord := range []string{"base", "delta"} {
+		t.Run(corruptRecord, func(t *testing.T) {
+			f := newFixture(t)
+			offsets := map[string]int64{"base": 100, "delta": f.measureCheckpoint(0) + 9}
+			f.checkpointPages(0, 1)
+			require.NoError(t, f.disk.FlipByte(firstSegmentPath, offsets[corruptRecord]))
+			f.reopenStore()
+			require.ErrorIs(t, f.pages.VerifyLatest(f.Store), storage.ErrCorrupt)
+			f.checkpointPages(0, 1)
+			f.reopenStore()
+			require.NoError(t, f.pages.VerifyLatest(f.Store))
+		})
+	}
+}
+
+// Commit 9ede48b wrote testdata/format1: 300 pages at index 1, then the first 10 again at index 2.
+func makeFormat1Page(number uint32) []byte {
+	index := 1
+	if number < 10 {
+		index = 2
+	}
+	return bytes.Repeat(fmt.Appendf(nil, "%03d:%04d", index, number), storage.PageSize/8)
+}
+
+func TestFormatVersion1OpensAndAcceptsChanges(t *testing.T) {
+	const pageCount = 300
+	directory, actual := t.TempDir(), make([]byte, storage.PageSize)
+	require.NoError(t, os.CopyFS(directory, os.DirFS("testdata/format1")))
+	for changedCount := range uint32(3) {
+		store, err := storage.Open(directory, storage.Options{CacheBytes: storage.MinCacheBytes})
+		require.NoError(t, err)
+		for number := range uint32(pageCount) {
+			expected := makeFormat1Page(number)
+			if number < changedCount {
+				expected = storagetest.MakePage(1)
+			}
+			require.NoError(t, store.Writer().ReadPage(0, number, actual))
+			if !bytes.Equal(actual, expected) {
+				t.Fatalf("page %d starts with %q, expected %q", number, actual[:8], expected[:8])
+			}
+		}
+		require.NoError(t, errors.Join(store.Writer().WritePage(0, changedCount, storagetest.MakePage(1)),
+			store.Writer().Commit(3, nil), storagetest.CheckpointLatest(t, store), store.VerifyUsage(), store.Close()))
+	}
+}
