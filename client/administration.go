@@ -73,13 +73,18 @@ func (c *Client) sendChange(ctx context.Context, method, path string, document a
 
 func fetchDocument[Document any](ctx context.Context, c *Client, call *call) (Document, error) {
 	var document Document
-	call.readResponse = func(response *http.Response) error {
+	call.readResponse = newDocumentReader(&document)
+	err := c.send(ctx, call)
+	return document, err
+}
+
+// newDocumentReader returns a call.readResponse that decodes JSON into document.
+func newDocumentReader(document any) func(*http.Response) error {
+	return func(response *http.Response) error {
 		body, err := io.ReadAll(response.Body)
 		if err != nil {
 			return err
 		}
-		return json.Unmarshal(body, &document)
+		return json.Unmarshal(body, document)
 	}
-	err := c.send(ctx, call)
-	return document, err
 }

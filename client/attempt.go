@@ -10,9 +10,11 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptrace"
+	"strconv"
 	"sync/atomic"
 	"time"
 
+	"quorate/api"
 	"quorate/internal/timeutil"
 )
 
@@ -31,7 +33,9 @@ type call struct {
 	body           []byte    // A JSON document, or nil.
 	stream         io.Reader // Replaces body.
 	idempotencyKey string
-	changesState   bool
+	// retrySinceIndex is 0 until an attempt may have run. It is then a log index that precedes that attempt.
+	retrySinceIndex uint64
+	changesState    bool
 	// isLocal marks a call that any live node answers, so that waiting for a leader is pointless.
 	isLocal bool
 	// isConsumed is set once data has moved from or to the caller, which rules out a retry.
@@ -88,6 +92,9 @@ func (c *Client) exchangeMessages(ctx context.Context, nodeURL string, call *cal
 	if call.idempotencyKey != "" {
 		request.Header.Set("Idempotency-Key", call.idempotencyKey)
 		request.GetBody = nil // Otherwise this header makes net/http resend on its own.
+	}
+	if call.retrySinceIndex > 0 {
+		request.Header.Set(api.RetrySinceHeader, strconv.FormatUint(call.retrySinceIndex, 10))
 	}
 	if c.options.Password != "" {
 		request.SetBasicAuth(c.options.User, c.options.Password)

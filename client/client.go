@@ -11,6 +11,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -38,8 +39,8 @@ type Options struct {
 	Password string
 	// TLSConfig is used for https URLs. If it is nil, the system's root certificates are trusted.
 	TLSConfig *tls.Config
-	// RetryTimeout is the time after a request's start at which no further attempt begins. It must
-	// be below the cluster's retention of idempotency keys. A context limits the whole request.
+	// RetryTimeout is the time after a request's start at which no further attempt begins. A
+	// context limits the whole request.
 	RetryTimeout time.Duration
 	// DisableRetries sends each request once and generates no idempotency keys.
 	DisableRetries bool
@@ -53,6 +54,7 @@ type Client struct {
 	transport      *http.Transport
 	router         *router
 	livenessProbes singleflight.Group // Keyed by node URL.
+	lastCommit     atomic.Pointer[observedCommit]
 }
 
 // New validates options and returns a Client. It opens no connection.
@@ -70,7 +72,7 @@ func New(options Options) (*Client, error) {
 	}
 	options.User = cmp.Or(options.User, api.DefaultUser)
 	options.RetryTimeout = cmp.Or(options.RetryTimeout, DefaultRetryTimeout)
-	return &Client{
+	client := &Client{
 		options: options,
 		router:  &router{nodeURLs: nodeURLs, currentURL: nodeURLs[0]},
 		transport: &http.Transport{
@@ -81,7 +83,9 @@ func New(options Options) (*Client, error) {
 			MaxIdleConnsPerHost: maxIdleConnections,
 			DisableCompression:  true,
 		},
-	}, nil
+	}
+	client.lastCommit.Store(&observedCommit{})
+	return client, nil
 }
 
 // Close closes the idle connections.

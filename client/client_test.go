@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"net/http"
@@ -11,9 +12,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"quorate/api"
 	"quorate/internal/require"
 )
 
@@ -22,6 +25,10 @@ type scriptedNode struct {
 	*httptest.Server
 	mutex sync.Mutex
 	keys  []string // The Idempotency-Key of each request.
+	// retryIndexes holds the api.RetrySinceHeader of each request.
+	retryIndexes []string
+	// statusCount counts the requests for /status, each of which advances the commit index by 100.
+	statusCount atomic.Int64
 }
 
 func startNode(t *testing.T, handlers ...http.HandlerFunc) *scriptedNode {
@@ -30,10 +37,15 @@ func startNode(t *testing.T, handlers ...http.HandlerFunc) *scriptedNode {
 		if request.URL.Path == "/livez" {
 			return
 		}
+		if request.URL.Path == "/status" {
+			_, _ = fmt.Fprintf(response, `{"ready":true,"commit_index":%d}`, 100*node.statusCount.Add(1))
+			return
+		}
 		_, _ = io.Copy(io.Discard, request.Body)
 		node.mutex.Lock()
 		handle := handlers[min(len(node.keys), len(handlers)-1)]
 		node.keys = append(node.keys, request.Header.Get("Idempotency-Key"))
+		node.retryIndexes = append(node.retryIndexes, request.Header.Get(api.RetrySinceHeader))
 		node.mutex.Unlock()
 		handle(response, request)
 	}))

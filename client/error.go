@@ -29,9 +29,10 @@ type Error struct {
 	Message string
 	// SQLiteCode is SQLite's extended result code, or 0 for an error from outside SQLite.
 	SQLiteCode int
-	// IdempotencyKey is the key of a write whose outcome is unknown. Sending the same request
-	// under this key resolves the outcome without running it twice.
-	IdempotencyKey string
+	// IdempotencyKey and RetrySinceIndex identify a write whose outcome is unknown. Sending the
+	// same request with both values resolves the outcome without running it twice.
+	IdempotencyKey  string
+	RetrySinceIndex uint64
 
 	cause error
 }

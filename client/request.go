@@ -47,6 +47,9 @@ type Request struct {
 	// IdempotencyKey makes a repeated write return its first results without running again. It is
 	// printable ASCII without spaces. If it is empty and retries are enabled, a random key is used.
 	IdempotencyKey string
+	// RetrySinceIndex is Error.RetrySinceIndex of an earlier call with the same IdempotencyKey. If
+	// the cluster may have evicted that key, the write does not run and its outcome stays unknown.
+	RetrySinceIndex uint64
 	// StatementTimeout, if positive, limits the wall time of each statement of a read.
 	StatementTimeout time.Duration
 	// HandleRow, if set, receives each row as it arrives, and Result.Rows stays empty. The request
@@ -115,6 +118,9 @@ func (c *Client) Run(ctx context.Context, request Request) (Response, error) {
 	if err := c.send(ctx, call); err != nil {
 		return Response{}, err
 	}
+	if response.Index > 0 {
+		c.recordCommit(response.Index)
+	}
 	if failure := response.Results[len(response.Results)-1].Error; failure != nil && !request.ContinueOnError {
 		return response, failure
 	}
@@ -137,6 +143,9 @@ func (c *Client) buildDataCall(request *Request) (*call, error) {
 	if strings.ContainsFunc(key, func(character rune) bool { return character <= ' ' || character > '~' }) {
 		return nil, newError(ClassInvalid, "Request.IdempotencyKey %q is not printable ASCII without spaces", key)
 	}
+	if key == "" && request.RetrySinceIndex > 0 {
+		return nil, newError(ClassInvalid, "Request.RetrySinceIndex is %d, but Request.IdempotencyKey is empty", request.RetrySinceIndex)
+	}
 	if key == "" && request.Mode != ModeRead && !c.options.DisableRetries {
 		key = rand.Text()
 	}
@@ -144,5 +153,8 @@ func (c *Client) buildDataCall(request *Request) (*call, error) {
 	if err != nil {
 		return nil, newError(ClassInvalid, "%w", err)
 	}
-	return &call{method: http.MethodPost, path: path, body: body, idempotencyKey: key, changesState: request.Mode != ModeRead}, nil
+	return &call{
+		method: http.MethodPost, path: path, body: body, changesState: request.Mode != ModeRead,
+		idempotencyKey: key, retrySinceIndex: request.RetrySinceIndex,
+	}, nil
 }

@@ -17,10 +17,10 @@ const (
 func (c *Client) send(ctx context.Context, call *call) error {
 	retryDeadline := time.Now().Add(c.options.RetryTimeout)
 	backoff := initialBackoff
-	mayHaveExecuted := false
+	mayHaveExecuted := call.retrySinceIndex > 0
 	for attemptCount := 1; ; attemptCount++ {
 		nodeURL := c.router.getURL()
-		failure := c.sendAttempt(ctx, nodeURL, call)
+		failure := c.sendTrackedAttempt(ctx, nodeURL, call)
 		if failure == nil {
 			return nil
 		}
@@ -52,7 +52,7 @@ func (c *call) concludeFailure(failure *Error, mayHaveExecuted bool) *Error {
 		failure.Message = "outcome unknown, because an earlier attempt was not confirmed: " + failure.Message
 	}
 	if failure.Class == ClassOutcomeUnknown {
-		failure.IdempotencyKey = c.idempotencyKey
+		failure.IdempotencyKey, failure.RetrySinceIndex = c.idempotencyKey, c.retrySinceIndex
 	}
 	return failure
 }

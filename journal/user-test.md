@@ -54,7 +54,7 @@ Caveats in the docs that permit a wrong result, a loss or a leak under default s
 
 | Caveat | Why it remains |
 |---|---|
-| An evicted idempotency key runs again, after as little as 2 minutes | The table of keys is bounded, and a key carries no age |
+| An evicted idempotency key runs again, after as little as 2 minutes | The table of keys is bounded, and a key carries no age. Later fixed for marked retries (`idempotency.md`) |
 | gorqlite and rqlite-js can run a write twice, and round large integers | The behavior is in those clients |
 | Fractions in `NUMERIC` columns use floating-point arithmetic | SQLite has no decimal type |
 | Client-side parameters (psycopg2) write PostgreSQL's literals | The server cannot tell them from text |

@@ -168,7 +168,7 @@ func getRepeatedResult(command *sqlCommand, previous *idempotency.Record, hasRes
 	key := command.request.IdempotencyKey
 	switch {
 	case previous.RequestHash != command.computeHash():
-		return Result{Error: query.NewError(query.ClassInvalid, "idempotency key %q was already used by a different request", key)}
+		return Result{Error: newKeyReuseError(key)}
 	case !hasResults:
 		return Result{Error: query.NewError(query.ClassOutcomeUnknown,
 			"the request with idempotency key %q has already run, but its results are no longer retained", key)}

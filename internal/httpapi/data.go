@@ -3,6 +3,7 @@ package httpapi
 import (
 	"net/http"
 	"slices"
+	"strconv"
 
 	"github.com/valyala/fasthttp"
 
@@ -56,6 +57,13 @@ func (e *exchange) readOptions(request *fasthttp.RequestCtx) error {
 	}
 	e.request = query.Request{
 		Atomic: e.parameters.transaction, IdempotencyKey: codec.AliasString(key), StatementTimeout: e.parameters.statementTimeout,
+	}
+	if text := request.Request.Header.Peek(api.RetrySinceHeader); len(text) > 0 {
+		index, err := strconv.ParseUint(string(text), 10, 64)
+		if err != nil || len(key) == 0 {
+			return query.NewError(query.ClassInvalid, "%s is %.100q, expected a log index and an Idempotency-Key", api.RetrySinceHeader, text)
+		}
+		e.request.RetrySinceIndex = max(index, 1)
 	}
 	return nil
 }

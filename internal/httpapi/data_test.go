@@ -184,3 +184,17 @@ func TestFollowerNamesTheLeaderAndRedirectsOnRequest(t *testing.T) {
 		t.Errorf("status %d, headers %v, %d writes; expected only a redirect", response.StatusCode, response.Header, node.writeCount.Load())
 	}
 }
+
+func TestRetryHeaderNeedsALogIndexAndAnIdempotencyKey(t *testing.T) {
+	node := newFakeNode()
+	node.run = func(_ context.Context, request *query.Request, _ query.ResultWriter) error {
+		return query.NewError(query.ClassInvalid, "since %d.", request.RetrySinceIndex)
+	}
+	server := startServer(t, node, Options{})
+	const keyHeader, refusal = "Idempotency-Key: k", "expected a log index and an Idempotency-Key"
+	for value, expected := range map[string]string{"1234": "since 1234.", "0": "since 1.", "-1": refusal, "now": refusal} {
+		server.sendRequest("POST /db/execute", `["A"]`, keyHeader, "X-Quorate-Retry-Since: "+value).expectResponse(400, expected)
+	}
+	server.sendRequest("POST /db/execute", `["A"]`, keyHeader).expectResponse(400, "since 0.")
+	server.sendRequest("POST /db/execute", `["A"]`, "X-Quorate-Retry-Since: 7").expectResponse(400, refusal)
+}

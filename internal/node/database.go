@@ -13,10 +13,6 @@ import (
 	"quorate/internal/replicator"
 )
 
-// maxResendAge keeps a resent write within the retention of its idempotency key, which is about a
-// million keys, also if this process was paused in between.
-const maxResendAge = 15 * time.Second
-
 // Query implements service.Database.
 func (r *router) Query(ctx context.Context, request *query.Request, results query.ResultWriter) error {
 	n, startTime := r.node, time.Now()
@@ -56,11 +52,8 @@ func (r *router) Describe(ctx context.Context, sql string) (description *query.D
 // Execute implements service.Database.
 func (r *router) Execute(ctx context.Context, request *query.Request, results query.ResultWriter) (index uint64, err error) {
 	n, startTime := r.node, time.Now()
-	isResend := false
 	err = r.routeIdempotent(ctx, func(_ *replicator.State, leader *forward.Client) (isRetryable bool, err error) {
-		if isResend && time.Since(startTime) > maxResendAge {
-			return false, errNoLeader
-		}
+		sinceIndex := n.getMinNextIndex()
 		if leader == nil {
 			var records []byte
 			if index, records, err = n.proposeRequest(ctx, request, startTime); err == nil {
@@ -73,8 +66,11 @@ func (r *router) Execute(ctx context.Context, request *query.Request, results qu
 				return false, err
 			}
 		}
-		isResend = isResend || query.GetClass(err) == query.ClassOutcomeUnknown
-		return !isResend || request.IdempotencyKey != "", err
+		if query.GetClass(err) != query.ClassOutcomeUnknown {
+			return true, err
+		}
+		request = markAsRetry(request, sinceIndex)
+		return request.IdempotencyKey != "", err
 	})
 	n.traffic.writes.record(time.Since(startTime), err)
 	return index, err
@@ -101,6 +97,9 @@ func (n *Node) proposeRequest(ctx context.Context, request *query.Request, now t
 		}
 	}
 	defer n.machine.Engine.FinishWrite()
+	if err := n.checkRetry(request); err != nil {
+		return 0, nil, err
+	}
 	index, records, err := n.replicator.Propose(ctx, command)
 	return uint64(index), records, err
 }

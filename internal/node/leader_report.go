@@ -18,6 +18,7 @@ var methodReport = registerPeerMethod("report", func(r *router, _ context.Contex
 // leaderReport is the part of a status that only the leader knows.
 type leaderReport struct {
 	Term             uint64
+	CommitIndex      uint64
 	FailureTolerance int
 	Members          []api.MemberStatus
 	// UsersDigest is 0 until the leader has applied the entries of earlier terms.
@@ -31,7 +32,7 @@ func (r *leaderReport) isRecent() bool { return r != nil && time.Since(r.request
 
 func (n *Node) buildReport() leaderReport {
 	status := n.GetStatus()
-	report := leaderReport{Term: status.Term, FailureTolerance: status.FailureTolerance, Members: status.Members}
+	report := leaderReport{Term: status.Term, CommitIndex: status.CommitIndex, FailureTolerance: status.FailureTolerance, Members: status.Members}
 	if n.replicator.State().CanRead {
 		report.UsersDigest = n.computeUsersDigest()
 	}
@@ -46,6 +47,8 @@ func (n *Node) exchangeReports(ctx context.Context) {
 		if report, err := n.fetchReport(ctx); err == nil {
 			report.requestedAt, report.hasSameUsers = requestedAt, report.UsersDigest == n.computeUsersDigest()
 			n.leaderReport.Store(&report)
+			// A leader of release 0.1.0 reports no CommitIndex.
+			n.sampledCommit.Store(max(report.CommitIndex, n.GetStatus().CommitIndex))
 		}
 	}
 }

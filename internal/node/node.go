@@ -76,6 +76,8 @@ type Node struct {
 	traffic      trafficMeters
 	users        userState
 	changeMutex  sync.Mutex // Orders operators' membership changes on the leader.
+	// sampledCommit is a committed log index. It follows the leader's by about reportInterval.
+	sampledCommit atomic.Uint64
 }
 
 var _ service.Node = (*Node)(nil)
@@ -113,6 +115,7 @@ func Open(config Config, peerListener net.Listener) (*Node, error) {
 	if err := n.connectComponents(peerListener); err != nil {
 		return nil, errors.Join(err, n.identity.Close())
 	}
+	n.sampledCommit.Store(n.machine.Store.LastCheckpoint().Index)
 	return n, nil
 }
 

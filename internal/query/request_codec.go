@@ -88,7 +88,8 @@ func ReadStatement(reader *codec.Reader, statement *Statement) {
 	}
 }
 
-// AppendRequest appends the encoding of request.
+// AppendRequest appends the encoding of request. RetrySinceIndex is an optional last field, so
+// release 0.1.0 reads every request except a retry, which it refuses as malformed.
 func AppendRequest(buffer []byte, request *Request) []byte {
 	buffer = codec.AppendString(buffer, request.IdempotencyKey)
 	buffer = codec.AppendInt(buffer, int64(request.StatementTimeout))
@@ -96,6 +97,9 @@ func AppendRequest(buffer []byte, request *Request) []byte {
 	buffer = codec.AppendUint(buffer, uint64(len(request.Statements)))
 	for index := range request.Statements {
 		buffer = AppendStatement(buffer, &request.Statements[index])
+	}
+	if request.RetrySinceIndex > 0 {
+		buffer = codec.AppendUint(buffer, request.RetrySinceIndex)
 	}
 	return buffer
 }
@@ -115,6 +119,9 @@ func DecodeRequest(data []byte, request *Request) error {
 		}
 		ReadStatement(&reader, &statements[len(statements)-1])
 	}
-	request.Statements = statements
+	request.Statements, request.RetrySinceIndex = statements, 0
+	if reader.Len() > 0 {
+		request.RetrySinceIndex = reader.ReadUint()
+	}
 	return reader.Finish()
 }

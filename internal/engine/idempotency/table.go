@@ -20,6 +20,11 @@ const (
 // Layout locates the two rings of a Table.
 type Layout struct{ Keys, Results Region }
 
+// CountRetainedKeys returns how many of the latest keys a Table holds, whatever their results.
+func (l Layout) CountRetainedKeys() uint64 {
+	return min(l.Keys.KeyCount, l.Keys.Bytes/(headerBytes+maxInlineResultBytes))
+}
+
 // State is what the owner of a Table persists atomically with its pages.
 type State struct{ Keys, Results Extent }
 
