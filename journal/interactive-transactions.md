@@ -38,3 +38,15 @@ Transactions queue in front of the lock, and only the first competes with writes
 Closed-loop one-shot clients lose half of their rate while the lock is in constant use, and holders commit one at a time. A first attempt that reads a contended value still fails: 18% of all attempts in the Zipfian case.
 
 Not built: a lock per table, which needs the tables of every one-shot write before it is proposed, triggers and cascades included, and then deadlock handling. Also not built: releasing the lock when the commit is proposed instead of applied, which needs the proposal's position in the log.
+
+## A commit across a leader change
+
+A follower closes its link when the leader changes, so every forwarded `COMMIT` in flight ended with 40003, even in a planned transfer. Few applications handle that code. The tests in `forwarded_transaction_test.go` reproduce it.
+
+| Option | Verdict |
+|---|---|
+| Resend the commit | The statements and their observations are on the old leader. Copying them to the follower would double the traffic of every transaction |
+| Give the commit a key, and look the key up on the new leader | Absence proves nothing: the commit may still be on its way to a node that leads again |
+| **Give the commit a key, and propose an empty request under the same key** | Chosen. The log orders the two, and the second is refused. A conflict does not store its key, so a stored key means that the transaction committed |
+
+It needs no new kind of command. A forwarded commit now takes one slot in the ring of keys. The empty request is a marked retry (`idempotency.md`), so an evicted key gives 40003 and never a false 40001. A client's own key is left alone, because the empty request would use it up and its retry would then be refused.

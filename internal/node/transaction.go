@@ -24,7 +24,9 @@ func (r *router) Begin(ctx context.Context, options service.TransactionOptions) 
 	ctx = eventloop.Detach(ctx)
 	err = r.route(ctx, func(state *replicator.State, leader *forward.Client) (_ bool, err error) {
 		if leader != nil {
-			opened, err = leader.Begin(ctx, options)
+			if opened, err = leader.Begin(ctx, options); err == nil {
+				opened = &forwardedTransaction{Transaction: opened, router: r}
+			}
 			return true, err
 		}
 		if err := r.node.confirmRead(ctx, state); err != nil {

@@ -1,0 +1,70 @@
+package node
+
+import (
+	"context"
+	"testing"
+
+	"quorate/internal/query"
+	"quorate/internal/require"
+	"quorate/internal/service"
+)
+
+// commitInterceptor passes each commit to intercept, and reports an unknown outcome.
+type commitInterceptor struct {
+	service.Database
+	intercept func(commit func() error)
+}
+
+type interceptedTransaction struct {
+	service.Transaction
+	intercept func(commit func() error)
+}
+
+func (c commitInterceptor) Begin(ctx context.Context, options service.TransactionOptions) (service.Transaction, error) {
+	opened, err := c.Database.Begin(ctx, options)
+	return interceptedTransaction{Transaction: opened, intercept: c.intercept}, err
+}
+
+func (t interceptedTransaction) Commit(ctx context.Context, idempotencyKey string) error {
+	t.intercept(func() error { return t.Transaction.Commit(context.WithoutCancel(ctx), idempotencyKey) })
+	return errLostResponse
+}
+
+// commitInsertion inserts an item in a transaction whose commit on leader goes through intercept.
+func (n *testNode) commitInsertion(leader *testNode, idempotencyKey string, intercept func(commit func() error)) error {
+	n.interceptForwarding(leader, commitInterceptor{Database: leader, intercept: intercept})
+	opened, err := n.Begin(n.t.Context(), service.TransactionOptions{})
+	require.NoError(n.t, err)
+	require.NoError(n.t, opened.Run(n.t.Context(), &query.Statement{SQL: "INSERT INTO items DEFAULT VALUES"}, &query.Collector{}))
+	return opened.Commit(n.t.Context(), idempotencyKey)
+}
+
+func TestUnconfirmedCommitThatTookEffectSucceedsUnderTheNextLeader(t *testing.T) {
+	leader, followers := startCluster(t).waitUntilReady()
+	transferError := make(chan error, 1)
+	require.NoError(t, followers[0].commitInsertion(leader, "", func(commit func() error) {
+		if err := commit(); err != nil {
+			t.Errorf("commit on the leader: %v", err)
+		}
+		transferError <- leader.TransferLeadership(t.Context(), string(followers[1].settings.NodeID))
+	}))
+	require.NoError(t, <-transferError)
+	followers[0].expectItemCount(1)
+}
+
+func TestUnconfirmedCommitThatIsDelayedIsAConflictAndNeverTakesEffect(t *testing.T) {
+	leader, followers := startCluster(t).waitUntilReady()
+	delayedCommit := make(chan func() error, 1)
+	requireClass(t, followers[0].commitInsertion(leader, "", func(commit func() error) { delayedCommit <- commit }), query.ClassConflict)
+	requireClass(t, (<-delayedCommit)(), query.ClassInvalid)
+	leader.expectItemCount(0)
+}
+
+func TestUnconfirmedCommitUnderAClientKeyDoesNotUseUpTheKey(t *testing.T) {
+	leader, followers := startCluster(t).waitUntilReady()
+	delayedCommit := make(chan func() error, 1)
+	err := followers[0].commitInsertion(leader, "invoice-7", func(commit func() error) { delayedCommit <- commit })
+	requireClass(t, err, query.ClassOutcomeUnknown)
+	require.NoError(t, (<-delayedCommit)())
+	leader.expectItemCount(1)
+}
