@@ -17,11 +17,12 @@ const (
 
 // Thresholds, in sixteenths of the cache capacity.
 const (
-	reservedSixteenths = 1  // At most this much is reserved by page misses in progress.
-	retainedSixteenths = 2  // Old versions, or one transaction, with this many dirty pages are flushed.
-	pressureSixteenths = 8  // With this much dirty, Store.Pressure requests a checkpoint.
-	unpacedSixteenths  = 11 // With this much dirty, checkpoints run at the speed of the disk.
-	spillSixteenths    = 14 // With this much dirty, the writer stalls and flushes.
+	reservedSixteenths  = 1  // At most this much is reserved by page misses in progress.
+	retainedSixteenths  = 2  // Old versions, or one transaction, with this many dirty pages are flushed.
+	pressureSixteenths  = 8  // With this much dirty, Store.Pressure requests a checkpoint.
+	unpacedSixteenths   = 11 // With this much dirty, checkpoints run at the speed of the disk.
+	throttledSixteenths = 13 // Commits are slowed so that at most this much is dirty when a flush ends.
+	spillSixteenths     = 14 // With this much dirty, the writer stalls and flushes.
 )
 
 // Options configures Open. The zero value of a field selects its default.

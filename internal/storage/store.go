@@ -69,6 +69,7 @@ type Store struct {
 	sweepCursor pageKey  // The key at which cleaning continues.
 
 	urgentWaiterCount atomic.Int32 // Callers that wait for or hold diskLock and suspend pacing.
+	throttle          flushThrottle
 	counters          counters
 }
 

@@ -112,7 +112,7 @@ func (w *Writer) discardPages(space Space, firstNumber uint32) {
 }
 
 // Commit atomically publishes the changes as a version with index and a copy of metadata. It does
-// no I/O: a version is durable only after Store.Checkpoint.
+// no I/O: a version is durable only after Store.Checkpoint. It waits if the writer is ahead of a flush.
 func (w *Writer) Commit(index uint64, metadata []byte) error {
 	if len(metadata) > MaxMetadataBytes {
 		return fmt.Errorf("commit index %d: metadata has %d bytes, the limit is %d", index, len(metadata), MaxMetadataBytes)
@@ -128,6 +128,7 @@ func (w *Writer) Commit(index uint64, metadata []byte) error {
 		case w.store.pressure <- struct{}{}:
 		default:
 		}
+		w.store.throttle.waitForProgress(w.store.cache)
 	}
 	return nil
 }
