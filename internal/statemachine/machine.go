@@ -142,11 +142,12 @@ func (m *Machine) setAside() error {
 	return errors.Join(m.Close(), os.Rename(directory, destination))
 }
 
-// Run applies the log and writes checkpoints until ctx ends or a local failure occurs.
+// Run applies the log, writes checkpoints and scrubs them until ctx ends or a local failure occurs.
 func (m *Machine) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return m.runApply(ctx) })
 	group.Go(func() error { return m.runCheckpoints(ctx) })
+	group.Go(func() error { m.runScrubbing(ctx); return nil })
 	return group.Wait()
 }
 
