@@ -71,7 +71,7 @@ func (f *serveFlags) register(flags *pflag.FlagSet) {
 		storage.DefaultCheckpointBytesPerSecond>>20, "disk write rate of checkpoints")
 	flags.Int64Var(&f.snapshotRate, "snapshot-mib-per-second", snapshot.DefaultBytesPerSecond>>20,
 		"rate of one snapshot transfer, after compression")
-	flags.DurationVar(&config.Tuning.CheckpointInterval, "checkpoint-interval", 8*time.Second, "mean time between checkpoints")
+	flags.DurationVar(&config.Tuning.CheckpointInterval, "checkpoint-interval", 2*time.Second, "mean time between checkpoints")
 	flags.DurationVar(&config.ElectionTimeout, "election-timeout", 500*time.Millisecond, "silence after which a leader is replaced")
 	flags.IntVar(&f.config.MaxConnections, "max-connections", 16384, "client connections for each protocol")
 	flags.StringVar(&f.logLevel, "log-level", "info", "debug, info, warn or error")

@@ -17,8 +17,9 @@ import (
 const (
 	// DefaultIdleTimeout is the default time without progress after which a transfer fails.
 	DefaultIdleTimeout = 10 * time.Second
-	// DefaultBytesPerSecond is the default rate limit of one transfer.
-	DefaultBytesPerSecond = 128 << 20
+	// DefaultBytesPerSecond is the default rate limit of one transfer. It leaves room for the logs and
+	// checkpoints of five nodes on one disk of 218 MB/s.
+	DefaultBytesPerSecond = 160 << 20
 
 	protocolVersion = 1
 	hashSize        = 8
