@@ -44,11 +44,12 @@ in the default name of a result expression.
 
 Found by the test:
 
-- `member remove` and `readmit` succeed for a misspelled node ID. This was
-  reported for a separate change.
+- `member remove` and `readmit` succeed for a misspelled node ID. `promotion.md`
+  describes the later change.
 - SQLite's semantics remain: `BIGINT PRIMARY KEY` accepts NULL, `1/0` is NULL, a `JSON` column rounds
   a bare long number, and over HTTP a misspelled double-quoted name is a string. Refusing these
-  would break schemas and statements that are valid in SQLite and rqlite.
+  would break schemas and statements that are valid in SQLite and rqlite. `double-quotes.md`
+  describes the later fix of the last.
 
 Caveats in the docs that permit a wrong result, a loss or a leak under default settings:
 

@@ -16,6 +16,7 @@ import (
 // Query implements service.Database.
 func (r *router) Query(ctx context.Context, request *query.Request, results query.ResultWriter) error {
 	n, startTime := r.node, time.Now()
+	request, results = requoteNames(request, results)
 	guarded := guardedResultsPool.Get().(*guardedResults)
 	*guarded = guardedResults{ResultWriter: results, node: n}
 	err := r.route(ctx, func(state *replicator.State, leader *forward.Client) (_ bool, err error) {
@@ -52,6 +53,7 @@ func (r *router) Describe(ctx context.Context, sql string) (description *query.D
 // Execute implements service.Database.
 func (r *router) Execute(ctx context.Context, request *query.Request, results query.ResultWriter) (index uint64, err error) {
 	n, startTime := r.node, time.Now()
+	request, results = requoteNames(request, results)
 	err = r.routeIdempotent(ctx, func(_ *replicator.State, leader *forward.Client) (isRetryable bool, err error) {
 		sinceIndex := n.getMinNextIndex()
 		if leader == nil {

@@ -80,10 +80,11 @@ func testDataAPI(t *testing.T, cluster *localcluster.Cluster) {
 		{"/db/execute?queue&errors=v1", "DELETE FROM rates", "", `],"error":"no such table: rates","sequence_number":`},
 		{
 			"/db/query?associative",
-			`[["SELECT typeof(?) AS a, typeof(?) AS b, typeof(?) AS c, \"text\" AS d", "x'cafe'", [], ""]]`,
+			`[["SELECT typeof(?) AS a, typeof(?) AS b, typeof(?) AS c, (VALUES (\"text\")) AS d", "x'cafe'", [], ""]]`,
 			"",
 			`"rows":[{"a":"text","b":"blob","c":"text","d":"text"}]`,
 		},
+		{"/db/query", `SELECT "totl" FROM bills`, "", `"error":"no such column: totl (double quotes`},
 		{"/db/query?q=PRAGMA+table_info(lines)", "", "", `"values":[[0,"bill","",0,null,0]]`},
 		{"/db/query?qualify_columns&q=SELECT+*+FROM+lines", "", "", `[{"columns":["lines.bill"],"types":[""]}]`},
 		{"/db/query", `[["SELECT ?, ?", 1]]`, "", `[{"error":`},

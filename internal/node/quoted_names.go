@@ -1,0 +1,61 @@
+package node
+
+import (
+	"slices"
+	"strings"
+
+	"quorate/internal/query"
+	"quorate/internal/sqltext"
+)
+
+// requoteNames makes a misspelled double-quoted name in request an error instead of a string. It
+// changes the text before it is logged, so that existing entries keep their meaning.
+func requoteNames(request *query.Request, results query.ResultWriter) (*query.Request, query.ResultWriter) {
+	var statements []query.Statement
+	for index := range request.Statements {
+		if sql := sqltext.RequoteNames(request.Statements[index].SQL); sql != request.Statements[index].SQL {
+			if statements == nil {
+				statements = slices.Clone(request.Statements)
+			}
+			statements[index].SQL = sql
+		}
+	}
+	if statements == nil {
+		return request, results
+	}
+	requoted := *request
+	requoted.Statements = statements
+	return &requoted, &requotedResults{ResultWriter: results, remaining: request.Statements}
+}
+
+// requotedResults describes results in terms of the SQL that the client sent.
+type requotedResults struct {
+	query.ResultWriter
+	// remaining holds the client's statements, from the one whose result is being written.
+	remaining []query.Statement
+}
+
+// BeginRows restores the names of expression columns, which SQLite copies from the SQL text.
+func (r *requotedResults) BeginRows(columns []query.Column) error {
+	columns = slices.Clone(columns)
+	for index, column := range columns {
+		if name := sqltext.RestoreDoubleQuotes(column.Name); name != column.Name && strings.Contains(r.remaining[0].SQL, name) {
+			columns[index].Name = name
+		}
+	}
+	return r.ResultWriter.BeginRows(columns)
+}
+
+// EndStatement explains the failure of a double-quoted name.
+func (r *requotedResults) EndStatement(outcome query.Outcome) error {
+	if outcome.Error != nil {
+		name, found := strings.CutPrefix(outcome.Error.Message, "no such column: ")
+		if found && strings.Contains(r.remaining[0].SQL, sqltext.QuoteIdentifier(name)) {
+			explained := *outcome.Error
+			explained.Message += " (double quotes enclose a name here; write a string in single quotes)"
+			outcome.Error = &explained
+		}
+	}
+	r.remaining = r.remaining[1:]
+	return r.ResultWriter.EndStatement(outcome)
+}
