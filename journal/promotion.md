@@ -54,3 +54,5 @@ A higher minimum index would force an unpaced checkpoint on a disk at its limit,
 ## Requests that change nothing
 
 `member remove` printed the same line for a typo as for a removal. It still succeeds, because the requested state holds, but says that nothing changed and lists the members. `member resize` says how many nodes are missing. Both read the member list, so the HTTP API is unchanged. `status` prints an unknown index as `-`, because 0 looked like an empty node.
+
+A message was not enough: a script sees only the exit status, and goes on to wipe a host that is still a voter. `member remove` now fails for an ID that is neither a member nor removed, unless `--if-exists` is given. A repeated removal still succeeds without the flag, because the view lists removed IDs. `member readmit` cannot tell a typo from a repetition, because readmission erases that record, so it succeeds and lists the removed IDs. The HTTP operations still succeed for an unknown ID.

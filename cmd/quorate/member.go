@@ -20,6 +20,7 @@ func init() { registerCommand(newMemberCommand) }
 func newMemberCommand() *cobra.Command {
 	remove := newClientCommand("remove NODE_ID", "Remove a node ID until it is readmitted", cobra.ExactArgs(1), removeMember)
 	remove.Flags().String("incarnation", "", "remove the node only if its row still names this incarnation `ID`")
+	remove.Flags().Bool("if-exists", false, "succeed even if NODE_ID is neither a member nor a removed node")
 	return newCommandGroup("member", "List and change the members",
 		newReportCommand("list", "List the committed members", (*client.Client).GetMembers, printMembers),
 		newReportCommand("history", "List which incarnation replaced which, when and why", (*client.Client).GetHistory, printHistory),
@@ -64,31 +65,41 @@ func removeMember(command *cobra.Command, cluster *client.Client, arguments []st
 	if err != nil {
 		return err
 	}
-	if reason := explainAbsence(view, change.NodeID); reason != "" {
-		return printSuccess(command, nil, "Nothing changed: %s.", reason)
+	if slices.Contains(view.RemovedNodeIDs, change.NodeID) {
+		return printSuccess(command, nil, "Nothing changed: node %s was already removed.", change.NodeID)
+	}
+	if err := checkMembership(view, change.NodeID); err != nil {
+		if ifExists, _ := command.Flags().GetBool("if-exists"); ifExists {
+			return printSuccess(command, nil, "Nothing changed: %v.", err)
+		}
+		return fmt.Errorf("%w; pass --if-exists to ignore an unknown node", err)
 	}
 	err = confirmAndChangeMembers(command, cluster, change, subject+" will be removed, and cannot rejoin before `quorate member readmit`.")
 	return printSuccess(command, err, "%s has been removed.", subject)
 }
 
-// explainAbsence returns why view has no row for nodeID, or "" if it has one.
-func explainAbsence(view api.Members, nodeID string) string {
+// checkMembership returns an error that lists the members if view has no row for nodeID.
+func checkMembership(view api.Members, nodeID string) error {
 	var nodeIDs []string
 	for _, member := range view.Members {
 		nodeIDs = append(nodeIDs, member.NodeID)
 	}
-	switch {
-	case slices.Contains(nodeIDs, nodeID):
-		return ""
-	case slices.Contains(view.RemovedNodeIDs, nodeID):
-		return fmt.Sprintf("node %s was already removed", nodeID)
-	default:
-		return fmt.Sprintf("node %q is not a member; the members are %s", nodeID, strings.Join(nodeIDs, ", "))
+	if slices.Contains(nodeIDs, nodeID) {
+		return nil
 	}
+	return fmt.Errorf("node %q is not a member; the members are %s", nodeID, strings.Join(nodeIDs, ", "))
 }
 
 func readmitMember(command *cobra.Command, cluster *client.Client, arguments []string) error {
-	err := cluster.ChangeMembers(command.Context(), api.MemberChange{Operation: api.OperationReadmit, NodeID: arguments[0]})
+	view, err := cluster.GetMembers(command.Context())
+	if err != nil {
+		return err
+	}
+	if !slices.Contains(view.RemovedNodeIDs, arguments[0]) {
+		return printSuccess(command, nil, "Nothing changed: node %q is not removed, so it may join. Removed nodes: %s.",
+			arguments[0], cmp.Or(strings.Join(view.RemovedNodeIDs, ", "), "none"))
+	}
+	err = cluster.ChangeMembers(command.Context(), api.MemberChange{Operation: api.OperationReadmit, NodeID: arguments[0]})
 	return printSuccess(command, err, "Node %s may join.", arguments[0])
 }
 

@@ -20,15 +20,17 @@ func TestMembershipCommandsSucceedWhenRepeated(t *testing.T) {
 		{"is the leader", "leader", "transfer", "n2"},
 		{"n4 has replaced n3", "member", "replace", "n3", "n4"},
 		{"n3 was already removed", "member", "remove", "n3"},
-		{`Nothing changed: node "n9" is not a member`, "member", "remove", "n9"},
+		{`Nothing changed: node "n9" is not a member`, "member", "remove", "n9", "--if-exists"},
 		{"Removed: n3", "member", "list"},
-		{"n3 may join", "member", "readmit", "n3"},
+		{"may join", "member", "readmit", "n3"},
 		{"3 voters", "member", "resize", "3"},
 	} {
 		runner.expectSuccess(step[0], step[1:]...)
 		runner.expectSuccess(step[0], step[1:]...)
 	}
 	require.NoError(t, standby.WaitUntilReady(ctx))
+	runner.expectFailure(`node "n9" is not a member; the members are`, "member", "remove", "n9")
+	runner.expectSuccess(`Nothing changed: node "n9" is not removed`, "member", "readmit", "n9")
 	runner.expectFailure("expected an integer", "member", "resize", "three")
 	runner.expectFailure("unknown command", "member", "delete", "n1")
 	runner.expectFailure("n9", "leader", "transfer", "n9")
