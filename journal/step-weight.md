@@ -42,3 +42,24 @@ The first version passed every existing test and was still wrong in three ways, 
 - A statement with a 64 MiB parameter has about a million steps, plus 16 for each page that it reads. It needs an index to find its row in a large table.
 - Values up to twice the size of a `json_each` document are exempt, or a bulk load from one JSON parameter would fail. A loop can use that exemption.
 - A literal or column that exists only in a temporary register between two samples is not seen, nor is a value inside a statement that a virtual table runs. The weight stops accidents, not a user who sets out to evade it.
+
+## Why the budget of a cross join was not tightened
+
+An accidental cross join earns 16,384 steps for each page that it scans. To see how much of that is spare, a bisection found the smallest `WorkPerPage` with which each statement succeeds on 40,000 rows, with almost no fixed budget. Step counts are deterministic.
+
+| Statement | Three integers per row | With 200 bytes of text |
+|---|---|---|
+| Update one column of every row | 1,856 | 240 |
+| Create an index | 3,712 | 432 |
+| Rebuild the table with two indexes | 7,024 | 800 |
+| For each of 50 regions, count its rows without an index | 58,608 | 4,048 |
+
+| Option | Verdict |
+|---|---|
+| A lower credit per page | A plain rebuild of narrow rows already needs 43% of it |
+| A credit per row instead of per page | Would shorten a runaway on these wide rows by at most 4 times before it refused the last statement, and would gain nothing on narrow rows |
+| A limit on repeated full scans | The last statement is such a join, is intended, and succeeds today on wide rows |
+| Credit that expires unless new pages are read | An index build sorts after its last read, and later statements of a migration read no new page |
+| Removing the exemption of `json_each` documents | Refuses a bulk load from one JSON parameter |
+
+None was built. Each refuses statements that the documented limits allow, and each needs a new command version, which a leader could only use once no member runs release 0.1.0. The more promising design needs no deterministic rule: the leader first runs a write with a nested full scan on a private copy, under a wall-clock timeout, and logs it only if it ends. That needs the plan of every write before it is proposed, and was not built either. The defect stays open, and `docs/sql.md` states it.
