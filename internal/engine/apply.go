@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"quorate/internal/codec"
+	"quorate/internal/cpucache"
 	"quorate/internal/engine/idempotency"
 	"quorate/internal/query"
 	"quorate/internal/storage"
@@ -91,6 +92,7 @@ func (a *applier) applyEntries(entries []Entry, prefetcher *prefetcher) (err err
 	a.results = a.results[:0]
 	for index, entry := range entries {
 		prefetcher.reportProgress(index)
+		a.prefetchEntries(entries[index+1:])
 		result, err := a.applyCommand(entry.Command)
 		if err != nil {
 			return fmt.Errorf("entry %d: %w", entry.Index, err)
@@ -109,6 +111,20 @@ func (a *applier) applyEntries(entries []Entry, prefetcher *prefetcher) (err err
 	}
 	a.storedState = a.state
 	return a.state.write(a.pages, &a.page)
+}
+
+// prefetchEntries overlaps the processor cache misses of the following entries with the present one.
+func (a *applier) prefetchEntries(following []Entry) {
+	const maxPrefetchedBytes = 512
+	if len(following) > 0 {
+		if key := peekIdempotencyKey(following[0].Command); key != "" {
+			a.keys.Prefetch(idempotency.NewKey(key))
+		}
+	}
+	if len(following) > 1 {
+		command := following[1].Command
+		cpucache.PrefetchBytes(command[:min(len(command), maxPrefetchedBytes)])
+	}
 }
 
 // applyCommand returns Records that are valid until its next call.

@@ -78,7 +78,7 @@ func BenchmarkApply(b *testing.B) {
 	for _, test := range []struct {
 		batchLength       int
 		isGrouped, hasKey bool
-	}{{64, true, true}, {64, true, false}, {64, false, true}, {8, true, true}} {
+	}{{256, true, true}, {64, true, true}, {64, true, false}, {64, false, true}, {8, true, true}} {
 		b.Run(fmt.Sprintf("batch=%d/grouped=%t/key=%t", test.batchLength, test.isGrouped, test.hasKey), func(b *testing.B) {
 			node := newFreightNode(b, storage.Options{})
 			batch := make([][]byte, test.batchLength)

@@ -112,6 +112,20 @@ func estimateValueBytes(values []query.Value) int {
 	return size
 }
 
+// peekIdempotencyKey returns the key of a command that holds a request, and otherwise "".
+func peekIdempotencyKey(command []byte) string {
+	kind, body, _ := splitCommand(command) // Apply reports the error.
+	if kind != commandSQL {
+		return ""
+	}
+	body.ReadInt()
+	body.ReadFixed(len(session.Environment{}.Seed))
+	if observationCount := body.ReadUint(); observationCount > 0 {
+		return ""
+	}
+	return codec.AliasString(body.ReadBytes())
+}
+
 // decode reuses the slices of c.
 func (c *sqlCommand) decode(body *codec.Reader) error {
 	c.environment.UnixMilliseconds = body.ReadInt()

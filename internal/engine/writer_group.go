@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// maxGroupWork bounds the dirty pages of a group and the work that one failure can waste.
+	// maxGroupWork bounds the work that one failure can waste.
 	maxGroupWork = 1 << 20
 	// individualRunsAfterFailure is the number of consecutive commands that must succeed before
 	// grouping resumes. It amortizes the repeated work and the loss of the page cache.
@@ -66,7 +66,7 @@ func (w *sqlWriter) runGrouped(command *sqlCommand, encoded codec.Reader) (succe
 	}
 	w.recorder.recordOutcome(unit.outcome)
 	w.group.commands = append(w.group.commands, encoded)
-	if w.group.work += w.resident.Work(); w.group.work > maxGroupWork {
+	if w.group.work += w.resident.Work(); w.group.work > maxGroupWork || w.resident.HasManyDirtyPages() {
 		return true, w.commitGroup()
 	}
 	return true, nil

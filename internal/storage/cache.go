@@ -9,6 +9,8 @@ import (
 
 	"golang.org/x/sys/cpu"
 	"golang.org/x/sys/unix"
+
+	"quorate/internal/cpucache"
 )
 
 const (
@@ -83,6 +85,8 @@ func newCache(cacheBytes int64) (*cache, error) {
 		bucketShift: 64 - bucketBits,
 		capacity:    capacity,
 	}
+	cpucache.UseHugePages(c.frames)
+	cpucache.UseHugePages(c.buckets)
 	// A frame header is accessed after every access to the arena. The mapping therefore outlives
 	// any read, even one that races with Store.Close.
 	runtime.AddCleanup(&c.frames[0], func(mapping []byte) { _ = unix.Munmap(mapping) }, arena)
@@ -100,9 +104,11 @@ func (c *cache) getBuffer(index frameIndex) []byte {
 	return c.arena[int(index-1)*PageSize:][:PageSize]
 }
 
+// getBucket maps a run of consecutive keys to consecutive buckets, which share processor cache lines.
 func (c *cache) getBucket(key pageKey) *atomic.Uint32 {
-	const fibonacciMultiplier = 0x9e3779b97f4a7c15
-	return &c.buckets[uint64(key)*fibonacciMultiplier>>c.bucketShift]
+	const fibonacciMultiplier, keysPerRun = 0x9e3779b97f4a7c15, 1024
+	runStart := uint64(key) / keysPerRun * fibonacciMultiplier >> c.bucketShift
+	return &c.buckets[(runStart+uint64(key)%keysPerRun)&uint64(len(c.buckets)-1)]
 }
 
 // getFrameLimit converts sixteenths of the capacity to a frame count.

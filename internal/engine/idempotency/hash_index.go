@@ -3,6 +3,8 @@ package idempotency
 import (
 	"fmt"
 	"iter"
+
+	"quorate/internal/cpucache"
 )
 
 // slot holds 32 bits of a key's hash above its record's offset plus 1. An empty slot is 0.
@@ -23,6 +25,8 @@ type hashIndex struct {
 func newHashIndex(maxKeyCount uint64) hashIndex {
 	return hashIndex{slots: make([]slot, 2*maxKeyCount), mask: uint32(2*maxKeyCount - 1)}
 }
+
+func (h *hashIndex) prefetchSlot(hash uint32) { cpucache.PrefetchValue(&h.slots[hash&h.mask]) }
 
 // getCandidates yields the offsets of the records whose keys have the given hash.
 func (h *hashIndex) getCandidates(hash uint32) iter.Seq[uint64] {

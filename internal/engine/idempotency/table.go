@@ -40,6 +40,9 @@ func Open(writer *storage.Writer, layout Layout, state State) (*Table, error) {
 	return &Table{keys: keys, results: results}, errors.Join(keysError, resultsError)
 }
 
+// Prefetch starts loading the memory that a later Find or Add of key reads.
+func (t *Table) Prefetch(key Key) { t.keys.index.prefetchSlot(uint32(key.Lo)) }
+
 // Find returns the record of key, or nil. hasResults is false if only its RequestHash is retained.
 func (t *Table) Find(key Key) (record *Record, hasResults bool, err error) {
 	record, err = t.keys.findRecord(key)

@@ -104,7 +104,7 @@ func Open(config Config) (*Session, error) {
 	s.host.setEnvironment(&Environment{}) // FTS5 draws random bytes when it is loaded.
 	s.Conn, err = sqlite.Open(sqlite.Config{
 		Host: &s.host, Database: &s.file, Journal: config.Journal, TemporaryDirectory: config.TemporaryDirectory,
-		MaxMemoryBytes: modeSettings[s.mode].maxMemoryBytes, MemoryBudget: config.MemoryBudget,
+		MaxMemoryBytes: modeSettings[s.mode].maxMemoryBytes, MemoryBudget: config.MemoryBudget, UsesBufferPool: s.mode != ModeIsolated,
 	})
 	if err != nil {
 		return nil, err

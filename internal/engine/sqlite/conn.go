@@ -64,6 +64,9 @@ type Config struct {
 	MaxMemoryBytes int
 	// MemoryBudget, if set, limits the linear memory of all connections that share it.
 	MemoryBudget *semaphore.Weighted
+	// UsesBufferPool replaces SQLite's page cache by a faster one. It changes Work and MemoryBytes,
+	// so it must be false where their limits decide the meaning of the log (journal/writer-speed.md).
+	UsesBufferPool bool
 }
 
 // Conn is a database connection. It is not safe for concurrent use.
@@ -76,6 +79,7 @@ type Conn struct {
 	scratch   int32
 	arenaUsed int32
 	files     []File // Indexed by the handle in sqlite3_file. Closed files are nil.
+	pools     []*bufferPool
 	meter     meter
 	// running is the statement inside Step, or nil, and runningFrame the stack pointer of its program.
 	running      *Statement
@@ -116,6 +120,9 @@ func (c *Conn) start() (err error) {
 	removeDecimalExtension(table)
 	c.replaceMathFunctions(table)
 	c.installByteMeters(table)
+	if c.config.UsesBufferPool {
+		c.replacePageCache(table)
+	}
 	c.wrapPageCache(table)
 	c.module.X_initialize()
 	if err := c.replaceStack(); err != nil {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
+	"quorate/internal/cpucache"
 	"quorate/internal/query"
 )
 
@@ -56,7 +57,7 @@ func (m *memory) release() {
 func (c *Conn) UseHugePages() {
 	// The start stays in small pages, so that a short-lived connection does not clear 2 MiB.
 	const hugePageBytes = 2 << 20
-	_ = unix.Madvise(c.memory.bytes[hugePageBytes:cap(c.memory.bytes)], unix.MADV_HUGEPAGE) // It is only advice.
+	cpucache.UseHugePages(c.memory.bytes[hugePageBytes:cap(c.memory.bytes)])
 }
 
 // Slice implements the module's Memory.

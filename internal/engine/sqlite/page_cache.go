@@ -1,5 +1,7 @@
 package sqlite
 
+import "slices"
+
 // wrapPageCache meters page accesses, and skips the truncations that cannot remove a page.
 //
 // SQLite truncates its cache to the database size at each commit, and scans the whole cache if it
@@ -23,4 +25,40 @@ func (c *Conn) wrapPageCache(table functionTable) {
 			}
 		}
 	})
+}
+
+// replacePageCache makes every page cache a bufferPool. A cache's handle is its index in c.pools plus 1.
+func (c *Conn) replacePageCache(table functionTable) {
+	var freeHandles []int32
+	replaceFunction(table, "pcache1Create", func(pageBytes, extraBytes, _ int32) int32 {
+		if len(freeHandles) == 0 {
+			c.pools = append(c.pools, &bufferPool{conn: c})
+			freeHandles = append(freeHandles, int32(len(c.pools)))
+		}
+		cache := freeHandles[len(freeHandles)-1]
+		freeHandles = freeHandles[:len(freeHandles)-1]
+		pool := c.pools[cache-1]
+		pool.pageBytes, pool.extraBytes = pageBytes, extraBytes
+		pool.resizeBuckets(minBucketCount)
+		return cache
+	})
+	replaceFunction(table, "pcache1Destroy", func(cache int32) {
+		c.pools[cache-1].freeBuffers()
+		freeHandles = append(freeHandles, cache)
+	})
+	replaceFunction(table, "pcache1Fetch", func(cache, number, createMode int32) int32 {
+		return c.pools[cache-1].fetchPage(uint32(number), createMode)
+	})
+	replaceFunction(table, "pcache1Unpin", func(cache, page, shouldDiscard int32) { c.pools[cache-1].unpinPage(page, shouldDiscard != 0) })
+	replaceFunction(table, "pcache1Rekey", func(cache, page, _, number int32) { c.pools[cache-1].renumberPage(page, uint32(number)) })
+	replaceFunction(table, "pcache1Truncate", func(cache, number int32) { c.pools[cache-1].truncatePages(uint32(number)) })
+	replaceFunction(table, "pcache1Cachesize", func(cache, capacity int32) { c.pools[cache-1].capacity = capacity })
+	replaceFunction(table, "pcache1Pagecount", func(cache int32) int32 { return c.pools[cache-1].pageCount })
+	replaceFunction(table, "pcache1Shrink", func(int32) {}) // The linear memory cannot shrink.
+}
+
+// HasManyDirtyPages reports, between statements, whether the dirty pages are about to outgrow the
+// processor's cache. It requires Config.UsesBufferPool.
+func (c *Conn) HasManyDirtyPages() bool {
+	return slices.ContainsFunc(c.pools, func(pool *bufferPool) bool { return pool.pinnedCount > probationBufferCount*3/4 })
 }

@@ -1,0 +1,14 @@
+// Package cpucache hides the latency of main memory from the serial writer (journal/writer-speed.md).
+package cpucache
+
+import "unsafe"
+
+// PrefetchBytes starts loading content into the processor's cache and does not wait for it.
+func PrefetchBytes(content []byte) {
+	prefetchRange(unsafe.Pointer(unsafe.SliceData(content)), uintptr(len(content)))
+}
+
+// PrefetchValue is like PrefetchBytes for the memory of *value. It does not read it, so it cannot race.
+func PrefetchValue[Value any](value *Value) {
+	prefetchRange(unsafe.Pointer(value), unsafe.Sizeof(*value))
+}
