@@ -25,6 +25,7 @@ var (
 	cacheMebibytes      = flag.Int64("cache-mib", 1024, "size of the benchmark's page cache")
 	writesPerCheckpoint = flag.Int("checkpoint-writes", 16_000, "write transactions between two checkpoints")
 	mixName             = flag.String("mix", "writes", "writes or uniform-writes")
+	readLatency         = flag.Duration("read-latency", 0, "delay of each segment read after loading, which stands for a disk without a cache")
 	loadedDirectory     = flag.String("loaded-dir", "", "directory that keeps the loaded database between runs")
 )
 
@@ -34,8 +35,10 @@ type freightDatabase struct {
 	engine *engine.Engine
 }
 
-func openFreightDatabase(b *testing.B, directory string) freightDatabase {
-	store, err := storage.Open(directory, storage.Options{CacheBytes: *cacheMebibytes << 20, CheckpointBytesPerSecond: storagetest.Unpaced})
+func openFreightDatabase(b *testing.B, directory string, latency time.Duration) freightDatabase {
+	store, err := storage.Open(directory, storage.Options{
+		CacheBytes: *cacheMebibytes << 20, CheckpointBytesPerSecond: storagetest.Unpaced, FileSystem: storagetest.SlowDisk{ReadLatency: latency},
+	})
 	require.NoError(b, err)
 	opened, err := engine.Open(store, engine.Options{TemporaryDirectory: b.TempDir()})
 	require.NoError(b, err)
@@ -59,7 +62,7 @@ func (d freightDatabase) Execute(_ context.Context, sql string) error {
 func loadFreightDatabase(b *testing.B) (freightDatabase, *workload.Source) {
 	dataset := workload.Dataset{ShipmentCount: *shipmentCount, Seed: 1}
 	sourceDirectory, directory := cmp.Or(*loadedDirectory, b.TempDir()), b.TempDir()
-	if loaded := openFreightDatabase(b, sourceDirectory); loaded.store.LastCheckpoint().Index == 0 {
+	if loaded := openFreightDatabase(b, sourceDirectory, 0); loaded.store.LastCheckpoint().Index == 0 {
 		_, err := workload.Load(b.Context(), loaded, dataset, func(int64) {})
 		require.NoError(b, errors.Join(err, storagetest.CheckpointLatest(b, loaded.store)))
 	}
@@ -67,7 +70,7 @@ func loadFreightDatabase(b *testing.B) (freightDatabase, *workload.Source) {
 	smallDatabase, _ := workloadtest.Load(b, 10) // A ledger needs only the counters, which are all 0.
 	ledger, err := workload.OpenLedger(b.Context(), smallDatabase, dataset)
 	require.NoError(b, err)
-	return openFreightDatabase(b, directory), ledger.NewSource(0, workload.Mixes[*mixName], 1)
+	return openFreightDatabase(b, directory, *readLatency), ledger.NewSource(0, workload.Mixes[*mixName], 1)
 }
 
 func drawWrite(b *testing.B, source *workload.Source) engine.Entry {
@@ -89,30 +92,44 @@ func drawWrite(b *testing.B, source *workload.Source) engine.Entry {
 	return engine.Entry{Command: command, DiscardResults: true}
 }
 
+// stopwatch sums the elapsed time and the thread's CPU time of one kind of operation.
+type stopwatch struct{ elapsedTime, threadTime time.Duration }
+
+func (s *stopwatch) measureOperation(b *testing.B, operation func() error) {
+	startTime := time.Now()
+	s.threadTime += storagetest.MeasureThreadTime(b, func() { require.NoError(b, operation()) })
+	s.elapsedTime += time.Since(startTime)
+}
+
+func (s *stopwatch) reportMetrics(b *testing.B, name string, writeCount float64) {
+	b.ReportMetric(float64(s.threadTime.Microseconds())/writeCount, name+"-cpu-µs/write")
+	b.ReportMetric(float64(s.elapsedTime.Microseconds())/writeCount, name+"-µs/write")
+}
+
 // BenchmarkFreightCheckpoint applies freight writes in a learner's batches. One iteration ends with one checkpoint.
 func BenchmarkFreightCheckpoint(b *testing.B) {
 	database, source := loadFreightDatabase(b)
 	runtime.LockOSThread()
-	var applyTime, checkpointTime time.Duration
+	var applyTime, checkpointTime stopwatch
 	entries := make([]engine.Entry, 2000)
 	for b.Loop() {
 		for range *writesPerCheckpoint / len(entries) {
 			for position := range entries {
 				entries[position] = drawWrite(b, source)
 			}
-			applyTime += storagetest.MeasureThreadTime(b, func() {
+			applyTime.measureOperation(b, func() error {
 				_, err := database.engine.Apply(entries, 1, nil)
-				require.NoError(b, err)
+				return err
 			})
 		}
-		checkpointTime += storagetest.MeasureThreadTime(b, func() { require.NoError(b, storagetest.CheckpointLatest(b, database.store)) })
+		checkpointTime.measureOperation(b, func() error { return storagetest.CheckpointLatest(b, database.store) })
 	}
 	statistics, writeCount := database.store.Statistics(), float64(b.N**writesPerCheckpoint)
 	b.ReportMetric(float64(statistics.WrittenBytes)/writeCount, "disk-B/write")
 	b.ReportMetric(float64(statistics.RelocatedBytes)/writeCount, "cleaning-B/write")
 	b.ReportMetric(float64(statistics.FlushedPages)/writeCount, "pages/write")
 	b.ReportMetric(float64(statistics.PageMisses)/writeCount, "misses/write")
-	b.ReportMetric(float64(applyTime.Microseconds())/writeCount, "apply-µs/write")
-	b.ReportMetric(float64(checkpointTime.Microseconds())/writeCount, "checkpoint-µs/write")
+	applyTime.reportMetrics(b, "apply", writeCount)
+	checkpointTime.reportMetrics(b, "checkpoint", writeCount)
 	b.ReportMetric(float64(statistics.DiskBytes>>20), "disk-MiB")
 }

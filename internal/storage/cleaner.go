@@ -83,7 +83,7 @@ func (e *editor) relocatePage(key pageKey, stored entry) error {
 	case err != nil:
 		return err
 	case stored.isDelta():
-		_, stored, err = e.storeBlock(0, key, block[:])
+		stored, err = e.storeBlock(0, key, stored, block[:])
 	default:
 		err = e.storeRecord(key, stored.hash, e.reader.record)
 	}

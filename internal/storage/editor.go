@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"fmt"
 	"maps"
 )
 
@@ -24,10 +25,9 @@ type editor struct {
 	// victims are the segments that are being cleaned. A node loaded from one is written again.
 	victims map[segmentID]bool
 
-	reader       blockReader
-	loadedBlock  [PageSize]byte
-	patchEncoder patchEncoder
-	deltaBuffer  [2 * PageSize]byte
+	// Reused memory.
+	reader  blockReader
+	encoded encodedBlock
 }
 
 func (s *Store) newEditor(ctx context.Context, origin *table, sequence uint64) *editor {
@@ -86,7 +86,11 @@ func (e *editor) writeNode(level int) error {
 	if node.block == [PageSize]byte{} {
 		return e.setEntry(level+1, node.key, storedBlock{})
 	}
-	previous, stored, err := e.storeBlock(level+1, node.key, node.block[:])
+	previous, err := e.getEntry(level+1, node.key)
+	if err != nil {
+		return err
+	}
+	stored, err := e.storeBlock(level+1, node.key, previous, node.block[:])
 	if err == nil {
 		e.store.evictNode(previous)
 		e.store.cacheNode(stored, node.block[:])
@@ -105,8 +109,15 @@ func (e *editor) getEntry(level int, key pageKey) (entry, error) {
 	return decodeEntry(e.path[level].block[key.getEntryOffset(level):]), nil
 }
 
-// replaceEntry changes an entry in the loaded node of level from previous to replacement.
-func (e *editor) replaceEntry(level int, key pageKey, previous, replacement storedBlock) {
+// replaceEntry changes the entry for key in the node of level from previous to replacement.
+func (e *editor) replaceEntry(level int, key pageKey, previous, replacement storedBlock) error {
+	current, err := e.getEntry(level, key)
+	if err != nil {
+		return err
+	}
+	if current != previous.entry {
+		panic(fmt.Sprintf("replace entry of %v at level %d: it is %x, expected %x", key, level, current, previous.entry))
+	}
 	if level > rootLevel {
 		e.result.root = replacement.entry
 	} else {
@@ -118,6 +129,7 @@ func (e *editor) replaceEntry(level int, key pageKey, previous, replacement stor
 	e.adjustUsage(replacement.base, +1)
 	e.adjustUsage(previous.entry, -1)
 	e.adjustUsage(previous.base, -1)
+	return nil
 }
 
 func (e *editor) adjustUsage(stored entry, sign int64) {
@@ -139,10 +151,10 @@ func (e *editor) setEntry(level int, key pageKey, replacement storedBlock) error
 		return err
 	}
 	previous, err := e.findRecords(stored)
-	if err == nil {
-		e.replaceEntry(level, key, previous, replacement)
+	if err != nil {
+		return err
 	}
-	return err
+	return e.replaceEntry(level, key, previous, replacement)
 }
 
 // storeRecord appends a full record and makes it the content of the page key.

@@ -80,7 +80,7 @@ func (s *Store) flushVersion(ctx context.Context, version *Version, candidates [
 	if err := tableEditor.truncateSpaces(version.baseLimits); err != nil {
 		return err
 	}
-	flushedBytes, err := s.flushPages(tableEditor, pages)
+	flushedBytes, err := s.flushPages(tableEditor, version, pages)
 	if err != nil {
 		return err
 	}
@@ -93,21 +93,6 @@ func (s *Store) flushVersion(ctx context.Context, version *Version, candidates [
 	}
 	s.rebaseVersions(version, flushed)
 	return nil
-}
-
-// flushPages writes pages through tableEditor and returns the number of bytes that it appended.
-func (s *Store) flushPages(tableEditor *editor, pages []dirtyPage) (int64, error) {
-	startBytes := s.counters.writtenBytes.Load()
-	s.throttle.beginFlush(s.cache)
-	defer s.throttle.endFlush()
-	for position, page := range pages {
-		s.throttle.reportProgress(position, len(pages))
-		if _, _, err := tableEditor.storeBlock(0, page.key, s.cache.getBuffer(page.index)); err != nil {
-			return 0, err
-		}
-	}
-	s.counters.flushedPages.Add(int64(len(pages)))
-	return s.counters.writtenBytes.Load() + int64(len(s.segments.buffer)) - startBytes, nil
 }
 
 // rebaseVersions makes flushed the base of version and of the later versions that have an older base.

@@ -45,7 +45,6 @@ type segmentSet struct {
 	lastID  segmentID
 	active  *segment // The segment being appended to, or nil. Every other segment is synced.
 	buffer  []byte   // Records that follow the end of the active segment's file.
-	encoder recordEncoder
 	limiter *rate.Limiter
 	// failure is the first write error. It is permanent, because the kernel may have dropped data
 	// that an earlier write had accepted.
@@ -55,7 +54,6 @@ type segmentSet struct {
 func newSegmentSet(store *Store) *segmentSet {
 	return &segmentSet{
 		store:   store,
-		encoder: recordEncoder{useZstd: store.options.UseZstd},
 		byID:    map[segmentID]*segment{},
 		limiter: rate.NewLimiter(rate.Limit(store.options.CheckpointBytesPerSecond), writeStepBytes),
 	}
@@ -95,10 +93,6 @@ func (s *segmentSet) waitForBudget(ctx context.Context, byteCount int) error {
 		return ctx.Err()
 	}
 	return s.limiter.WaitN(ctx, byteCount)
-}
-
-func (s *segmentSet) appendBlock(ctx context.Context, block []byte) (entry, error) {
-	return s.appendRecord(ctx, hashBlock(block), s.encoder.encodeRecord(block))
 }
 
 // appendRecord buffers record. It can be read after the next writeBuffer.
