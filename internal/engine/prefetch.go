@@ -18,6 +18,8 @@ const (
 	// prefetchIntervalCount is the number of intervals for which prefetching stays on. It hides the
 	// delay that turned it on, so it must stop now and then to find out whether it is still needed.
 	prefetchIntervalCount = 16
+	// minReadDelayInBatch is the read delay from which a batch without workers can start them.
+	minReadDelayInBatch = prefetchDecisionInterval / 2
 )
 
 var prefetchLimits = sqlite.Limits{Work: 200_000, GrowthBytes: 0}
@@ -26,8 +28,9 @@ var prefetchLimits = sqlite.Limits{Work: 200_000, GrowthBytes: 0}
 // goroutines run the later entries of each batch on the previous version and discard the changes,
 // which loads nearly the same pages into the store's cache. It cannot affect any result.
 type prefetcher struct {
-	engine *Engine
-	views  []*view
+	engine  *Engine
+	views   []*view
+	entries []Entry // The running batch.
 
 	batchStart, applyTime, readDelay time.Duration
 	remainingIntervals               int
@@ -39,14 +42,18 @@ type prefetcher struct {
 }
 
 func (p *prefetcher) start(entries []Entry) {
-	p.batchStart = readMonotonicClock()
-	if p.remainingIntervals == 0 {
-		return
+	p.batchStart, p.entries = readMonotonicClock(), entries
+	if p.remainingIntervals > 0 {
+		p.startWorkers(0)
 	}
-	p.nextEntry.Store(0)
-	p.writerEntry.Store(0)
+}
+
+func (p *prefetcher) startWorkers(writerEntry int) {
+	entries := p.entries
+	p.nextEntry.Store(int64(writerEntry))
+	p.writerEntry.Store(int64(writerEntry))
 	p.isRunning.Store(true)
-	for worker := range min(len(entries)/entriesPerPrefetchWorker, maxPrefetchWorkers) {
+	for worker := range min((len(entries)-writerEntry)/entriesPerPrefetchWorker, maxPrefetchWorkers) {
 		if worker == len(p.views) {
 			p.views = append(p.views, newView(p.engine, session.ModeSpeculative, p.checkRunning))
 		}
@@ -65,6 +72,12 @@ func (p *prefetcher) checkRunning() *query.Error {
 func (p *prefetcher) reportProgress(entryIndex int) {
 	if p.remainingIntervals > 0 {
 		p.writerEntry.Store(int64(entryIndex))
+		return
+	}
+	readDelay := p.engine.applier.writer.pages.readDelay
+	if readDelay > minReadDelayInBatch && readDelay > (readMonotonicClock()-p.batchStart)/2 {
+		p.remainingIntervals = prefetchIntervalCount
+		p.startWorkers(entryIndex)
 	}
 }
 
@@ -92,6 +105,7 @@ func (p *prefetcher) runWorker(workerView *view, entries []Entry) {
 func (p *prefetcher) finish(readDelay time.Duration) {
 	p.isRunning.Store(false)
 	p.workers.Wait()
+	p.entries = nil
 	p.readDelay += readDelay
 	if p.applyTime += readMonotonicClock() - p.batchStart; p.applyTime < prefetchDecisionInterval {
 		return
