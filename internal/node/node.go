@@ -125,7 +125,8 @@ func (n *Node) connectComponents(peerListener net.Listener) error {
 	log := replicator.NewReadAheadLog(n.identity)
 	core, err := replica.New(replica.Config{Config: raft.Config{
 		Self: n.self, Join: n.config.Join, BootstrapExpect: n.config.BootstrapExpect,
-		Restored: n.identity.Restored, Log: log, Random: rand.New(rand.NewChaCha8(seed)), Now: time.Now(),
+		Restored: n.identity.Restored, Log: log, PrefetchEntries: log.PrefetchEntries,
+		Random: rand.New(rand.NewChaCha8(seed)), Now: time.Now(),
 		ElectionTimeout: n.config.ElectionTimeout, HeartbeatInterval: n.config.ElectionTimeout / 10,
 	}})
 	if err != nil {

@@ -23,6 +23,9 @@ type Config struct {
 	BootstrapExpect int
 	Restored        Restored
 	Log             LogReader
+	// PrefetchEntries, if set, starts a read of Log in the background and reports whether the same
+	// call of ReadEntries would now return without waiting. The leader skips a peer until it does.
+	PrefetchEntries func(first, last Index, maxBytes int) (isReady bool)
 	// Random draws timeouts and the cluster ID.
 	Random *rand.Rand
 	Now    time.Time
@@ -42,6 +45,9 @@ type Config struct {
 
 func (c *Config) applyDefaults() {
 	c.Join = slices.Compact(slices.Sorted(slices.Values(c.Join)))
+	if c.PrefetchEntries == nil {
+		c.PrefetchEntries = func(Index, Index, int) bool { return true }
+	}
 	c.HeartbeatInterval = cmp.Or(c.HeartbeatInterval, 50*time.Millisecond)
 	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, 500*time.Millisecond)
 	c.MaxAppendBytes = cmp.Or(c.MaxAppendBytes, 256<<10)

@@ -211,11 +211,17 @@ func (l *entryLog) reallocateTail() {
 	l.tail, l.evictedBytes = append(make([]Entry, 0, 2*len(l.tail)+1), l.tail...), 0
 }
 
+func (l *entryLog) getTailStart() Index { return l.last.Index + 1 - Index(len(l.tail)) }
+
+// getLastStoredIndex returns the limit of a disk read. It lies within the tail, because a background
+// read that ended before the tail would never reach it while new entries evict old ones.
+func (l *entryLog) getLastStoredIndex() Index { return max(l.getTailStart()-1, l.writes.durableIndex) }
+
 // readEntries returns at least one entry from first up to last, and stops once they reach maxBytes.
 func (l *entryLog) readEntries(first, last Index, maxBytes int) ([]Entry, error) {
-	tailStart := l.last.Index + 1 - Index(len(l.tail))
+	tailStart := l.getTailStart()
 	if first < tailStart {
-		entries, err := l.reader.ReadEntries(first, min(last, tailStart-1), min(maxBytes, maxDiskReadBytes))
+		entries, err := l.reader.ReadEntries(first, min(last, l.getLastStoredIndex()), min(maxBytes, maxDiskReadBytes))
 		if err != nil {
 			return nil, fmt.Errorf("read log from index %d: %w", first, err)
 		}

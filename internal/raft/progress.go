@@ -55,10 +55,6 @@ type progress struct {
 	trend trendTracker
 	// behindAt is the last time at which the peer was not caught up.
 	behindAt time.Duration
-
-	// diskReadBytes counts the entries read from disk for the peer in the tick at diskReadAt.
-	diskReadBytes int
-	diskReadAt    time.Duration
 }
 
 type inflightAppend struct {

@@ -95,8 +95,8 @@ func (c *Core) streamEntries(peer *progress) {
 	c.requireRetainedLog(peer)
 	for peer.mode == modeStream && peer.next <= c.log.last.Index &&
 		peer.inflightBytes < c.config.MaxInflightBytes && len(peer.inflight) < maxInflightCount {
-		isFromDisk := peer.next+Index(len(c.log.tail)) <= c.log.last.Index
-		if isFromDisk && c.isDiskBudgetSpent(peer) {
+		isFromDisk := peer.next < c.log.getTailStart()
+		if isFromDisk && !c.config.PrefetchEntries(peer.next, c.log.getLastStoredIndex(), min(c.config.MaxAppendBytes, maxDiskReadBytes)) {
 			return
 		}
 		entries := c.readEntries(peer.next, c.log.last.Index, c.config.MaxAppendBytes)
@@ -111,17 +111,7 @@ func (c *Core) streamEntries(peer *progress) {
 		peer.next, peer.inflight, peer.inflightBytes = sent.lastIndex+1, append(peer.inflight, sent), peer.inflightBytes+sent.byteCount
 		if isFromDisk {
 			// One disk read per call keeps the delay of clients' requests short.
-			peer.diskReadBytes += sent.byteCount
 			return
 		}
 	}
-}
-
-// isDiskBudgetSpent limits a learner that is gaining to about one disk read per tick, so that its
-// backlog does not occupy the leader without a pause.
-func (c *Core) isDiskBudgetSpent(peer *progress) bool {
-	if peer.diskReadAt != c.now {
-		peer.diskReadAt, peer.diskReadBytes = c.now, 0
-	}
-	return peer.diskReadBytes >= maxDiskReadBytes && !peer.isVoter && !peer.trend.isFallingBehind
 }

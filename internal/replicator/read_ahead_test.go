@@ -51,3 +51,34 @@ func TestPrefetchIsUsedUnlessAWriteReplacedItsEntries(t *testing.T) {
 		})
 	}
 }
+
+// blockedLog answers no read until isReleased is closed.
+type blockedLog struct {
+	Disk
+	isReleased chan struct{}
+}
+
+func (l blockedLog) ReadEntries(first, _ raft.Index, _ int) ([]raft.Entry, error) {
+	<-l.isReleased
+	return []raft.Entry{{Index: first}}, nil
+}
+
+func TestManyReadersBecomeReadyWithoutWaitingForTheDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := blockedLog{isReleased: make(chan struct{})}
+		log := NewReadAheadLog(disk)
+		checkReadiness := func(expected bool) {
+			for first := raft.Index(1); first <= 20; first++ {
+				if actual := log.PrefetchEntries(first, 20, 1); actual != expected {
+					t.Errorf("readiness of index %d = %v, expected %v", first, actual, expected)
+				}
+			}
+			synctest.Wait()
+		}
+		checkReadiness(false)
+		checkReadiness(false)
+		close(disk.isReleased)
+		synctest.Wait()
+		checkReadiness(true)
+	})
+}

@@ -91,6 +91,7 @@ func (h *host) openProcess() (*process, error) {
 	config := h.cluster.config
 	config.Self = &membership.Process{NodeID: h.nodeID, Lineage: store.Lineage, Addresses: membership.Addresses{Peer: h.address}}
 	config.Restored, config.Log, config.Random, config.Now = store.Restored, store, h.cluster.random, epoch.Add(h.cluster.now)
+	config.PrefetchEntries = func(raft.Index, raft.Index, int) bool { return h.cluster.random.IntN(2) == 0 }
 	opened := &process{host: h, self: config.Self, store: store}
 	opened.replica, err = replica.New(config)
 	return opened, err
