@@ -69,7 +69,7 @@ func newCompareCommand() *cobra.Command {
 	flags.IntSliceVar(&compare.ConnectionCounts, "connections", []int{32, 64, 128, 256, 512, ratedConnectionCount},
 		"numbers of connections; each system's best counts")
 	flags.IntVar(&compare.RoundCount, "rounds", 3, "number of runs of each system")
-	flags.BoolVar(&compare.UsePgbench, "pgbench", true, "repeat the first round's best cases with pgbench")
+	flags.BoolVar(&compare.UsePgbench, "pgbench", true, "repeat the first round's cases with pgbench")
 	return defineBenchCommand(command, options, func(ctx context.Context) (benchOutcome, error) {
 		return bench.Compare(ctx, *options, compare)
 	})

@@ -37,7 +37,7 @@ type CompareOptions struct {
 	CaseNames        []string
 	ConnectionCounts []int
 	RoundCount       int
-	// UsePgbench repeats each system's best case of the first round with pgbench.
+	// UsePgbench repeats the PostgreSQL-protocol cases of the first round with pgbench.
 	UsePgbench bool
 }
 
@@ -100,9 +100,10 @@ func (c CompareOptions) measureSystem(ctx context.Context, options Options, syst
 		result = s.measureCases(ctx, options, runSteadyLoad)
 		for index := range result.Measurements {
 			m := &result.Measurements[index]
-			if c.UsePgbench && roundNumber == 1 && m == result.findBest(m.Case.Mix, ProtocolPostgres) {
+			if c.UsePgbench && roundNumber == 1 && m.Case.Protocol == ProtocolPostgres {
 				m.PgbenchThroughput, err = s.runPgbench(ctx, postgresPrefix, options, m.Case)
 				result.addError("cross-check "+m.Case.String(), err)
+				options.printProgress("  %-30s %7.0f requests/s with pgbench", m.Case, m.PgbenchThroughput)
 			}
 		}
 		return ctx.Err()
@@ -110,14 +111,23 @@ func (c CompareOptions) measureSystem(ctx context.Context, options Options, syst
 	return result, err
 }
 
+func getGeneratorThroughput(m *Measurement) float64 { return m.Throughput }
+
+func getPgbenchThroughput(m *Measurement) float64 { return m.PgbenchThroughput }
+
 // findBest returns the measurement with the highest throughput among the connection counts, or nil.
-func (r Result) findBest(mix, protocol string) (best *Measurement) {
-	for index, m := range r.Measurements {
-		if m.Case.Mix == mix && m.Case.Protocol == protocol && (best == nil || m.Throughput > best.Throughput) {
-			best = &r.Measurements[index]
+func (r Result) findBest(mix, protocol string, getThroughput func(*Measurement) float64) (best *Measurement) {
+	for index := range r.Measurements {
+		m := &r.Measurements[index]
+		if m.Case.Mix == mix && m.Case.Protocol == protocol && (best == nil || getThroughput(m) > getThroughput(best)) {
+			best = m
 		}
 	}
 	return best
+}
+
+func (r Round) findBestPair(compared comparedCase, getThroughput func(*Measurement) float64) (postgres, quorate *Measurement) {
+	return r.Postgres.findBest(compared.mix, ProtocolPostgres, getThroughput), r.Quorate.findBest(compared.mix, compared.protocol, getThroughput)
 }
 
 // Check returns an error unless each run passed its checks.
@@ -138,22 +148,22 @@ func (c Comparison) WriteText(output io.Writer) {
 	fmt.Fprintln(rounds, "\ncase\tround\tPostgreSQL/s\tconnections\tQuorate/s\tconnections\tratio\tbusiest generator thread")
 	for _, compared := range comparedCases {
 		var caseRatios []float64
+		writeRow := func(label any, postgres, quorate *Measurement, getThroughput func(*Measurement) float64, utilization string) {
+			fmt.Fprintf(rounds, "%s\t%v\t%.0f\t%d\t%.0f\t%d\t%.2f\t%s\n",
+				compared.name, label, getThroughput(postgres), postgres.Case.ConnectionCount,
+				getThroughput(quorate), quorate.Case.ConnectionCount, getThroughput(quorate)/getThroughput(postgres), utilization)
+		}
 		for index, round := range c.Rounds {
-			postgres, quorate := round.Postgres.findBest(compared.mix, ProtocolPostgres),
-				round.Quorate.findBest(compared.mix, compared.protocol)
+			postgres, quorate := round.findBestPair(compared, getPgbenchThroughput)
 			if postgres == nil || quorate == nil {
 				continue
 			}
-			writeRow := func(label any, postgresThroughput, quorateThroughput float64, utilization string) {
-				fmt.Fprintf(rounds, "%s\t%v\t%.0f\t%d\t%.0f\t%d\t%.2f\t%s\n",
-					compared.name, label, postgresThroughput, postgres.Case.ConnectionCount,
-					quorateThroughput, quorate.Case.ConnectionCount, quorateThroughput/postgresThroughput, utilization)
-			}
 			if quorate.PgbenchThroughput > 0 {
-				writeRow("pgbench", postgres.PgbenchThroughput, quorate.PgbenchThroughput, "-")
+				writeRow("pgbench", postgres, quorate, getPgbenchThroughput, "-")
 			}
-			writeRow(index+1, postgres.Throughput, quorate.Throughput, fmt.Sprintf("%.0f%%, %.0f%%",
-				100*postgres.BusiestThread, 100*quorate.BusiestThread))
+			postgres, quorate = round.findBestPair(compared, getGeneratorThroughput)
+			writeRow(index+1, postgres, quorate, getGeneratorThroughput,
+				fmt.Sprintf("%.0f%%, %.0f%%", 100*postgres.BusiestThread, 100*quorate.BusiestThread))
 			caseRatios = append(caseRatios, quorate.Throughput/postgres.Throughput)
 		}
 		if len(caseRatios) > 0 {

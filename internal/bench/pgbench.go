@@ -18,7 +18,11 @@ import (
 	"quorate/internal/workload/generator"
 )
 
-var pgbenchThroughputPattern = regexp.MustCompile(`(?m)^tps = ([0-9.]+)`)
+var pgbenchProgressPattern = regexp.MustCompile(`(?m)^progress: ([0-9.]+) s, ([0-9.]+) tps`)
+
+// pgbenchWarmupSeconds is unmeasured. A pgbench thread prepares each statement of each of its
+// connections with a blocking call, which takes seconds with 2,000 connections.
+const pgbenchWarmupSeconds = 4
 
 // runPgbench returns the throughput of a closed-loop case with pgbench as the client. Its writes
 // bypass the ledger, so it runs after the audit.
@@ -40,15 +44,32 @@ func (s *system) runPgbench(ctx context.Context, prefix string, options Options,
 	location.User = url.User(location.User.Username())
 	command := exec.CommandContext(ctx, filepath.Join(prefix, "bin", "pgbench"), append(arguments,
 		"--no-vacuum", "--protocol=prepared", fmt.Sprint("--client=", loadCase.ConnectionCount),
-		fmt.Sprint("--time=", max(int(options.Duration.Seconds()), 1)),
+		"--progress=1", fmt.Sprint("--time=", pgbenchWarmupSeconds+max(int(options.Duration.Seconds()), 2)),
 		fmt.Sprint("--jobs=", cmp.Or(options.ThreadCount, generator.GetDefaultThreadCount())), location.String())...)
 	command.Env = append(os.Environ(), "PGPASSWORD="+password)
 	output, err := command.CombinedOutput()
-	match := pgbenchThroughputPattern.FindSubmatch(output)
-	if err != nil || match == nil {
+	throughput := computePgbenchThroughput(string(output))
+	if err != nil || throughput == 0 {
 		return 0, errors.Join(err, fmt.Errorf("pgbench did not complete:\n%.1000s", output))
 	}
-	return strconv.ParseFloat(string(match[1]), 64)
+	return throughput, nil
+}
+
+// computePgbenchThroughput averages the progress reports that end after the warm-up, or returns 0.
+func computePgbenchThroughput(output string) float64 {
+	var transactionCount, measuredSeconds, start float64
+	for _, match := range pgbenchProgressPattern.FindAllStringSubmatch(output, -1) {
+		end, _ := strconv.ParseFloat(match[1], 64)
+		rate, _ := strconv.ParseFloat(match[2], 64)
+		if math.Round(end) > pgbenchWarmupSeconds {
+			transactionCount, measuredSeconds = transactionCount+rate*(end-start), measuredSeconds+end-start
+		}
+		start = end
+	}
+	if measuredSeconds == 0 {
+		return 0
+	}
+	return transactionCount / measuredSeconds
 }
 
 // getPrimaryURL returns the connection string of the local server that executes requests.
