@@ -99,10 +99,7 @@ func (n *Node) proposeRequest(ctx context.Context, request *query.Request, now t
 		}
 	}
 	defer n.machine.Engine.FinishWrite()
-	if err := n.checkRetry(request); err != nil {
-		return 0, nil, err
-	}
-	index, records, err := n.replicator.Propose(ctx, command)
+	index, records, err := n.proposeAttempt(ctx, command, request.RetrySinceIndex)
 	return uint64(index), records, err
 }
 

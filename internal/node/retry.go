@@ -1,34 +1,37 @@
 package node
 
-import "quorate/internal/query"
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"quorate/internal/query"
+	"quorate/internal/raft"
+	"quorate/internal/replicator"
+)
 
 // getMinNextIndex returns a lower bound of the log index of any write that is sent after the call.
 func (n *Node) getMinNextIndex() uint64 { return n.sampledCommit.Load() + 1 }
 
 // markAsRetry returns the request to send after an attempt that may be in the log from sinceIndex on.
+// An existing mark stays, because it also bounds the index of that attempt.
 func markAsRetry(request *query.Request, sinceIndex uint64) *query.Request {
 	retry := *request
-	if retry.RetrySinceIndex == 0 || retry.RetrySinceIndex > sinceIndex {
-		retry.RetrySinceIndex = sinceIndex
-	}
+	retry.RetrySinceIndex = cmp.Or(request.RetrySinceIndex, sinceIndex)
 	return &retry
 }
 
-// checkRetry refuses a retry whose idempotency key may have been evicted.
-func (n *Node) checkRetry(request *query.Request) error {
-	// queuedEntryMargin covers the writes that are appended between this check and the retry.
-	const queuedEntryMargin = 1 << 17
-	if request.RetrySinceIndex == 0 {
-		return nil
+// proposeAttempt proposes command. If retrySinceIndex is positive, it does so only at a log index at
+// which the idempotency key of an earlier attempt is certain to be retained.
+func (n *Node) proposeAttempt(ctx context.Context, command []byte, retrySinceIndex uint64) (raft.Index, []byte, error) {
+	if retrySinceIndex == 0 {
+		return n.replicator.Propose(ctx, command)
 	}
-	switch nextIndex := n.GetStatus().LastLogIndex + 1; {
-	case request.RetrySinceIndex > nextIndex:
-		return query.NewError(query.ClassInvalid,
-			"the retry names log index %d for its first attempt, but the next index is %d", request.RetrySinceIndex, nextIndex)
-	case nextIndex+queuedEntryMargin > n.machine.Engine.GetMaxRetryIndex(request.RetrySinceIndex):
-		return query.NewError(query.ClassOutcomeUnknown,
-			"outcome unknown: the retry was not run, because the idempotency keys since log index %d may have been evicted",
-			request.RetrySinceIndex)
+	maxIndex := n.machine.Engine.GetMaxRetryIndex(retrySinceIndex)
+	index, records, err := n.replicator.ProposeWithin(ctx, command, raft.Index(retrySinceIndex), raft.Index(maxIndex))
+	if errors.Is(err, replicator.ErrIndexOutOfRange) {
+		err = query.NewError(query.ClassOutcomeUnknown, "outcome unknown: the retry was not run, because log index %d "+
+			"is not among the latest %d, so its idempotency key may have been evicted", retrySinceIndex, maxIndex-retrySinceIndex)
 	}
-	return nil
+	return index, records, err
 }

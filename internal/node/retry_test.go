@@ -50,7 +50,7 @@ func TestRetryFromAFutureIndexIsRefused(t *testing.T) {
 	request := newRequest("INSERT INTO items DEFAULT VALUES")
 	request.IdempotencyKey, request.RetrySinceIndex = "key", 1<<40
 	_, err := n.Execute(t.Context(), request, &query.Collector{})
-	requireClass(t, err, query.ClassInvalid)
+	requireClass(t, err, query.ClassOutcomeUnknown)
 	n.expectItemCount(0)
 }
 

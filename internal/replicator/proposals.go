@@ -2,6 +2,7 @@ package replicator
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"sync"
@@ -26,6 +27,9 @@ const (
 	abandonTimeout = 2 * time.Second
 )
 
+// ErrIndexOutOfRange is the error of ProposeWithin for a command that was not appended.
+var ErrIndexOutOfRange = errors.New("the next log index is outside the permitted range")
+
 // Proposal is a command whose proposer waits for the result.
 type Proposal struct {
 	command  []byte
@@ -33,6 +37,8 @@ type Proposal struct {
 	done     eventloop.Event
 	records  []byte
 	err      error
+	// minIndex and maxIndex bound position.Index.
+	minIndex, maxIndex raft.Index
 }
 
 // Finish hands the result to the proposer. It must be called exactly once.
@@ -58,7 +64,12 @@ type proposalQueue struct {
 // Propose replicates command and waits until the state machine has applied it. It returns the log
 // index and the encoded results.
 func (r *Replicator) Propose(ctx context.Context, command []byte) (raft.Index, []byte, error) {
-	proposal := &Proposal{command: command}
+	return r.ProposeWithin(ctx, command, 0, math.MaxUint64)
+}
+
+// ProposeWithin is Propose for a command that may only be appended from minIndex to maxIndex.
+func (r *Replicator) ProposeWithin(ctx context.Context, command []byte, minIndex, maxIndex raft.Index) (raft.Index, []byte, error) {
+	proposal := &Proposal{command: command, minIndex: minIndex, maxIndex: maxIndex}
 	proposal.done.Initialize()
 	isFirst, err := r.proposals.enqueue(proposal)
 	if err != nil {
@@ -144,7 +155,7 @@ func (q *proposalQueue) advance(core *replica.Replica, state *raft.State) {
 	if len(q.batchEnds) >= maxUncommittedBatches || state.LastIndex > state.DurableIndex+maxUnsyncedCount {
 		return
 	}
-	batch := q.takeWaiting(q.throttle.getAllowance())
+	batch := q.refuseOutOfRange(q.takeWaiting(q.throttle.getAllowance()), state.LastIndex+1)
 	if len(batch) == 0 {
 		return
 	}
@@ -165,6 +176,19 @@ func (q *proposalQueue) advance(core *replica.Replica, state *raft.State) {
 	q.appended = append(q.appended, batch...)
 	q.batchEnds = append(q.batchEnds, position.Index-1)
 	clear(batch)
+}
+
+// refuseOutOfRange returns the proposals of batch that may be appended in order from nextIndex on,
+// and fails the others.
+func (q *proposalQueue) refuseOutOfRange(batch []*Proposal, nextIndex raft.Index) []*Proposal {
+	return slices.DeleteFunc(batch, func(proposal *Proposal) bool {
+		if nextIndex < proposal.minIndex || nextIndex > proposal.maxIndex {
+			q.fail([]*Proposal{proposal}, ErrIndexOutOfRange)
+			return true
+		}
+		nextIndex++
+		return false
+	})
 }
 
 // matchEntries pairs committed entries with their proposals. A proposal can never commit once

@@ -120,3 +120,24 @@ func TestFullBacklogRefusesProposalsUntilItDrains(t *testing.T) {
 		expectError(t, enqueueCommand(), nil)
 	}
 }
+
+func TestProposalIsAppendedOnlyWithinItsIndexRange(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		propose := func(minIndex, maxIndex raft.Index, expected error) (index raft.Index) {
+			getResult := startCall(func() (err error) {
+				index, _, err = c.leader.ProposeWithin(t.Context(), []byte{1}, minIndex, maxIndex)
+				return err
+			})
+			c.runFor(100 * time.Millisecond)
+			c.applyCommitted()
+			expectError(t, getResult(), expected)
+			return index
+		}
+		nextIndex := propose(0, 1000, nil) + 1
+		propose(0, nextIndex-1, ErrIndexOutOfRange)
+		propose(nextIndex+1, 1000, ErrIndexOutOfRange)
+		if actual := propose(nextIndex, nextIndex, nil); actual != nextIndex {
+			t.Fatalf("index = %d, expected %d", actual, nextIndex)
+		}
+	})
+}
