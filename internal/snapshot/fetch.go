@@ -91,10 +91,10 @@ func (r *receiver) receiveCheckpoint() error {
 	if r.importer, err = r.store.BeginImport(r.ctx, description); err != nil {
 		return err
 	}
-	inspected := startParallelStage(r.pipeline, startGroupStage(r.pipeline, description.PageCounts), r.inspectGroup)
+	inspected := startParallelStage(r.pipeline, startGroupStage(r.pipeline, description.PageCounts), receiverWorkerCount, r.inspectGroup)
 	requested := startSerialStage(r.pipeline, inspected, windowGroupCount, r.sendHashes)
 	received := startSerialStage(r.pipeline, requested, 0, r.receivePages)
-	for group := range startParallelStage(r.pipeline, received, verifyPages) {
+	for group := range startParallelStage(r.pipeline, received, receiverWorkerCount, verifyPages) {
 		if err := r.storeGroup(group); err != nil {
 			return err
 		}

@@ -9,8 +9,12 @@ import (
 	"quorate/internal/storage"
 )
 
-// workerCount is the number of groups that one stage reads, decompresses and verifies at once.
-const workerCount = 4
+// The number of groups that one stage processes at once.
+const (
+	receiverWorkerCount = 4
+	// The source also compresses the pages that it stores as deltas. Its rate limit bounds its use of cores.
+	sourceWorkerCount = 8
+)
 
 // pipeline runs stages that are connected by bounded channels. The first error stops all of them.
 type pipeline struct {
@@ -71,7 +75,9 @@ func startSerialStage[Input, Output any](
 }
 
 // startParallelStage transforms up to workerCount inputs at once and keeps their order.
-func startParallelStage[Input, Output any](p pipeline, inputs <-chan Input, transform func(Input) (Output, error)) <-chan Output {
+func startParallelStage[Input, Output any](
+	p pipeline, inputs <-chan Input, workerCount int, transform func(Input) (Output, error),
+) <-chan Output {
 	type result struct {
 		output Output
 		err    error

@@ -138,7 +138,7 @@ func (s *sender) sendRefusal(reason error) error {
 
 func (s *sender) sendGroups(pageCounts storage.PageCounts) error {
 	requests := startSerialStage(s.pipeline, startGroupStage(s.pipeline, pageCounts), windowGroupCount, s.receiveHashes)
-	for reply := range startParallelStage(s.pipeline, requests, s.readGroup) {
+	for reply := range startParallelStage(s.pipeline, requests, sourceWorkerCount, s.readGroup) {
 		if reply.err != nil {
 			return s.sendRefusal(reply.err)
 		}

@@ -132,4 +132,20 @@ func BenchmarkFreightCheckpoint(b *testing.B) {
 	applyTime.reportMetrics(b, "apply", writeCount)
 	checkpointTime.reportMetrics(b, "checkpoint", writeCount)
 	b.ReportMetric(float64(statistics.DiskBytes>>20), "disk-MiB")
+	reportExportCost(b, database.store)
+}
+
+// reportExportCost reports what a snapshot of store costs its source.
+func reportExportCost(b *testing.B, store *storage.Store) {
+	export, pageCount, byteCount := store.OpenExport(), 0, 0
+	defer export.Close()
+	threadTime := storagetest.MeasureThreadTime(b, func() {
+		for group := range export.Description().PageCounts.Groups() {
+			require.NoError(b, export.ReadGroup(group, make([]storage.Hash, group.PageCount), func(page storage.StoredPage) {
+				pageCount, byteCount = pageCount+1, byteCount+len(page.Record)
+			}))
+		}
+	})
+	b.ReportMetric(float64(threadTime.Microseconds())/float64(pageCount), "export-cpu-µs/page")
+	b.ReportMetric(float64(byteCount>>20), "export-MiB")
 }

@@ -1,6 +1,9 @@
 package storage_test
 
 import (
+	"encoding/binary"
+	"errors"
+	"flag"
 	"math/rand/v2"
 	"runtime"
 	"sync"
@@ -113,4 +116,39 @@ func BenchmarkWriteToUntouchedCache(b *testing.B) {
 		}
 	}
 	b.ReportMetric(float64(writerTime)/float64(b.N*benchmarkPageCount), "writer-ns/page")
+}
+
+var tablePageCount = flag.Uint("table-pages", 500_000, "number of pages in BenchmarkLargeTable; 12,200,000 are 50 GB")
+
+// BenchmarkLargeTable measures the costs that depend on the number of pages. Its pages are almost
+// empty, so that nearly all bytes of a checkpoint are table nodes.
+func BenchmarkLargeTable(b *testing.B) {
+	const changedPageCount = 16_000
+	directory, page := b.TempDir(), make([]byte, storage.PageSize)
+	options := storage.Options{CacheBytes: 256 << 20, CheckpointBytesPerSecond: storagetest.Unpaced}
+	store, err := storage.Open(directory, options)
+	require.NoError(b, err)
+	checkpointPages := func(pageCount uint, getNumber func(position uint) uint) {
+		for position := range pageCount {
+			binary.LittleEndian.PutUint64(page, rand.Uint64())
+			require.NoError(b, store.Writer().WritePage(0, uint32(getNumber(position)), page))
+		}
+		require.NoError(b, errors.Join(store.Writer().Commit(1, nil), storagetest.CheckpointLatest(b, store)))
+	}
+	checkpointPages(*tablePageCount, func(position uint) uint { return position })
+	require.NoError(b, store.Close())
+	startTime := time.Now()
+	store, err = storage.Open(directory, options)
+	require.NoError(b, err)
+	openDuration := time.Since(startTime)
+	for b.Loop() {
+		checkpointPages(changedPageCount, func(uint) uint { return rand.UintN(*tablePageCount) })
+	}
+	var memory runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&memory)
+	b.ReportMetric(float64(store.Statistics().WrittenBytes)/float64(b.N*changedPageCount), "disk-B/page")
+	b.ReportMetric(openDuration.Seconds()*1000, "open-ms")
+	b.ReportMetric(float64(memory.HeapAlloc)/(1<<20), "heap-MiB")
+	require.NoError(b, store.Close())
 }
