@@ -67,7 +67,9 @@ type applier struct {
 
 	command sqlCommand
 	results []Result
-	page    [storage.PageSize]byte
+	// recordChunk is the unused rest of the allocation that the latest results share.
+	recordChunk []byte
+	page        [storage.PageSize]byte
 }
 
 func openApplier(e *Engine) (*applier, error) {
@@ -100,7 +102,7 @@ func (a *applier) applyEntries(entries []Entry, prefetcher *prefetcher) (err err
 		if entry.DiscardResults {
 			result.Records = nil
 		}
-		result.Records = slices.Clone(result.Records)
+		result.Records = a.cloneRecords(result.Records)
 		a.results = append(a.results, result)
 	}
 	if err := a.writer.commitGroup(); err != nil {
@@ -111,6 +113,23 @@ func (a *applier) applyEntries(entries []Entry, prefetcher *prefetcher) (err err
 	}
 	a.storedState = a.state
 	return a.state.write(a.pages, &a.page)
+}
+
+// cloneRecords is like slices.Clone, but one allocation serves many small results.
+func (a *applier) cloneRecords(records []byte) []byte {
+	const chunkBytes = 4 << 10
+	length := len(records)
+	if length == 0 {
+		return nil
+	}
+	if length > len(a.recordChunk) {
+		a.recordChunk = make([]byte, max(length, chunkBytes))
+	}
+	clone := append(a.recordChunk[:0:length], records...)
+	if a.recordChunk = a.recordChunk[length:]; len(a.recordChunk) == 0 {
+		a.recordChunk = nil // An empty slice would retain a large result.
+	}
+	return clone
 }
 
 // prefetchEntries overlaps the processor cache misses of the following entries with the present one.

@@ -23,7 +23,9 @@ type hashIndex struct {
 }
 
 func newHashIndex(maxKeyCount uint64) hashIndex {
-	return hashIndex{slots: make([]slot, 2*maxKeyCount), mask: uint32(2*maxKeyCount - 1)}
+	slots := make([]slot, 2*maxKeyCount)
+	cpucache.UseHugePages(slots)
+	return hashIndex{slots: slots, mask: uint32(2*maxKeyCount - 1)}
 }
 
 func (h *hashIndex) prefetchSlot(hash uint32) { cpucache.PrefetchValue(&h.slots[hash&h.mask]) }

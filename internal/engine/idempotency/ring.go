@@ -134,6 +134,9 @@ func (r *ring) evictOldest() error {
 	}
 	r.index.remove(r.newSlot(header.key, r.extent.Tail))
 	r.extent.Tail += headerBytes + header.resultsBytes
-	r.keyCount--
-	return nil
+	if r.keyCount--; r.keyCount > 0 {
+		header, err = r.readHeader(r.extent.Tail)
+		r.index.prefetchSlot(uint32(header.key.Lo)) // For the next eviction.
+	}
+	return err
 }

@@ -52,7 +52,7 @@ func (c *Conn) replacePageCache(table functionTable) {
 	replaceFunction(table, "pcache1Unpin", func(cache, page, shouldDiscard int32) { c.pools[cache-1].unpinPage(page, shouldDiscard != 0) })
 	replaceFunction(table, "pcache1Rekey", func(cache, page, _, number int32) { c.pools[cache-1].renumberPage(page, uint32(number)) })
 	replaceFunction(table, "pcache1Truncate", func(cache, number int32) { c.pools[cache-1].truncatePages(uint32(number)) })
-	replaceFunction(table, "pcache1Cachesize", func(cache, capacity int32) { c.pools[cache-1].capacity = capacity })
+	replaceFunction(table, "pcache1Cachesize", func(cache, capacity int32) { c.pools[cache-1].capacity = min(capacity, maxCapacity) })
 	replaceFunction(table, "pcache1Pagecount", func(cache int32) int32 { return c.pools[cache-1].pageCount })
 	replaceFunction(table, "pcache1Shrink", func(int32) {}) // The linear memory cannot shrink.
 }
