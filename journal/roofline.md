@@ -26,6 +26,7 @@ The comparison runs reach about 75% of the read and mixed limits and 65 to 80% o
 |---|---|---|
 | Page store instead of WAL | A third less writer CPU, 2.3 times the reads for each CPU second | [page store](page-store.md) |
 | Engine steps | Listed there | [writer speed](writer-speed.md) |
+| Own page cache, small groups and software prefetching | A third less writer CPU on uniform keys | [processor cache](processor-cache.md) |
 | fasthttp | 59 to 41 µs for each request | [HTTP](http-interface.md) |
 | Event loops | 20 to 40% more reads; none on the mixed load | [event loop](event-loop.md) |
 | Replicating effects | A third to a half fewer writes; removed | [statements or effects](statements-or-effects.md) |

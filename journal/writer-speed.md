@@ -22,7 +22,7 @@ A shorter series of five runs showed no gain for either of the last two changes,
 
 **Truncation.** We expected page copies to dominate. The profile instead showed 14% of Apply in `pcache1TruncateUnsafe`, called at each commit. B-tree balancing briefly gives a page the number of the lock-byte page, 262,145. The cache remembers that as its greatest number, and scans every entry when the commit truncates it to the database size. Our wrapper tracks the greatest page really created and skips the call.
 
-Most of the remaining time is loads in b-tree searches.
+Most of the remaining time is loads in b-tree searches, which [processor-cache.md](processor-cache.md) addresses.
 
 ## Readers
 

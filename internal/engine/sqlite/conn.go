@@ -65,7 +65,7 @@ type Config struct {
 	// MemoryBudget, if set, limits the linear memory of all connections that share it.
 	MemoryBudget *semaphore.Weighted
 	// UsesBufferPool replaces SQLite's page cache by a faster one. It changes Work and MemoryBytes,
-	// so it must be false where their limits decide the meaning of the log (journal/writer-speed.md).
+	// so it must be false where their limits decide the meaning of the log (journal/processor-cache.md).
 	UsesBufferPool bool
 }
 
