@@ -50,6 +50,28 @@ func TestPageWithCorruptRecordCanBeOverwritten(t *testing.T) {
 	}
 }
 
+func TestCleaningFreesSegmentsThatHoldOnlyBases(t *testing.T) {
+	const pageCount, roundCount, paddingPageCount = 640, 16, 40
+	f := newFixture(t)
+	for round := range uint32(roundCount) {
+		// Each round replaces fewer pages, and gives a delta to those that no later round replaces.
+		for variant := range uint64(2) {
+			for number := range uint32(pageCount) {
+				if residue := number % roundCount; residue == round || residue > round && variant == 0 {
+					require.NoError(t, f.pages.WritePages(f.Writer(), 1, number, 1, variant<<32|uint64(round*pageCount+number)<<1|1))
+				}
+			}
+			// Pages that stay live keep the segments of the deltas from being cleaned.
+			f.checkpointPages(f.Writer().PageCount(0), paddingPageCount)
+		}
+	}
+	if actual := f.Statistics(); actual.DiskBytes > 5*actual.LiveBytes/2 {
+		t.Fatalf("statistics = %+v, expected DiskBytes of at most 2.5 times LiveBytes", actual)
+	}
+	f.reopenStore()
+	require.NoError(t, errors.Join(f.pages.VerifyLatest(f.Store), f.VerifyUsage()))
+}
+
 // Commit 9ede48b wrote testdata/format1: 300 pages at index 1, then the first 10 again at index 2.
 func makeFormat1Page(number uint32) []byte {
 	index := 1
