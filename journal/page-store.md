@@ -38,7 +38,7 @@ These were rejected by calculation and not built.
 | Append-only pages with a flat table in memory | 16 bytes per page is 200 MB at 50 GB, for each pinned checkpoint, and must be loaded at start. |
 | Clean one victim segment at a time | It needs a key in each record, and one segment's pages touch nearly every table leaf. A sweep in key order rewrites each leaf once per cycle. |
 
-The chosen layout is in `docs/storage-format.md`. Its known cost: at 50 GB, most changed pages have a table leaf to themselves, so a checkpoint should write two to three times the bytes of its pages (not measured). In the cleaning test, segments stay below 2.5 times the live bytes.
+The chosen layout is in `docs/storage-format.md`. Its known cost: at 50 GB, most changed pages have a table leaf to themselves, so a checkpoint should write two to three times the bytes of its pages ([measured and reduced later](large-data.md)). In the cleaning test, segments stay below 2.5 times the live bytes.
 
 ## A bug that the crash tests found
 
