@@ -20,9 +20,9 @@ import (
 
 var pgbenchProgressPattern = regexp.MustCompile(`(?m)^progress: ([0-9.]+) s, ([0-9.]+) tps`)
 
-// pgbenchWarmupSeconds is unmeasured. A pgbench thread prepares each statement of each of its
-// connections with a blocking call, which takes seconds with 2,000 connections.
-const pgbenchWarmupSeconds = 4
+// getPgbenchWarmupSeconds returns the unmeasured time. The clock of pgbench runs while it connects, and
+// each thread then prepares every statement of its connections with blocking calls.
+func getPgbenchWarmupSeconds(connectionCount int) int { return 1 + connectionCount/150 }
 
 // runPgbench returns the throughput of a closed-loop case with pgbench as the client. Its writes
 // bypass the ledger, so it runs after the audit.
@@ -40,15 +40,16 @@ func (s *system) runPgbench(ctx context.Context, prefix string, options Options,
 	if err != nil {
 		return 0, err
 	}
+	warmupSeconds := getPgbenchWarmupSeconds(loadCase.ConnectionCount)
 	password, _ := location.User.Password()
 	location.User = url.User(location.User.Username())
 	command := exec.CommandContext(ctx, filepath.Join(prefix, "bin", "pgbench"), append(arguments,
 		"--no-vacuum", "--protocol=prepared", fmt.Sprint("--client=", loadCase.ConnectionCount),
-		"--progress=1", fmt.Sprint("--time=", pgbenchWarmupSeconds+max(int(options.Duration.Seconds()), 2)),
+		"--progress=1", fmt.Sprint("--time=", warmupSeconds+max(int(options.Duration.Seconds()), 2)),
 		fmt.Sprint("--jobs=", cmp.Or(options.ThreadCount, generator.GetDefaultThreadCount())), location.String())...)
 	command.Env = append(os.Environ(), "PGPASSWORD="+password)
 	output, err := command.CombinedOutput()
-	throughput := computePgbenchThroughput(string(output))
+	throughput := computePgbenchThroughput(string(output), warmupSeconds)
 	if err != nil || throughput == 0 {
 		return 0, errors.Join(err, fmt.Errorf("pgbench did not complete:\n%.1000s", output))
 	}
@@ -56,12 +57,12 @@ func (s *system) runPgbench(ctx context.Context, prefix string, options Options,
 }
 
 // computePgbenchThroughput averages the progress reports that end after the warm-up, or returns 0.
-func computePgbenchThroughput(output string) float64 {
+func computePgbenchThroughput(output string, warmupSeconds int) float64 {
 	var transactionCount, measuredSeconds, start float64
 	for _, match := range pgbenchProgressPattern.FindAllStringSubmatch(output, -1) {
 		end, _ := strconv.ParseFloat(match[1], 64)
 		rate, _ := strconv.ParseFloat(match[2], 64)
-		if math.Round(end) > pgbenchWarmupSeconds {
+		if math.Round(end) > float64(warmupSeconds) {
 			transactionCount, measuredSeconds = transactionCount+rate*(end-start), measuredSeconds+end-start
 		}
 		start = end
