@@ -17,7 +17,7 @@ func newDocumentHandler(run operation) handler {
 		if err := parameters.parse(request.QueryArgs()); err != nil {
 			return err
 		}
-		ctx, cancel := parameters.applyTimeout(getConnection(request.Conn()).context)
+		ctx, cancel := parameters.applyTimeout(getRoundTrip(request).context)
 		defer cancel()
 		document, err := run(ctx, request, &parameters)
 		if err != nil {

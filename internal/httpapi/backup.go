@@ -23,7 +23,7 @@ func (s *Server) serveBackup(request *fasthttp.RequestCtx, _ api.Role) error {
 		return err
 	}
 	// A SQL dump runs its queries on another goroutine.
-	source, sizeBytes, err := s.openBackup(eventloop.Detach(getConnection(request.Conn()).context), request)
+	source, sizeBytes, err := s.openBackup(eventloop.Detach(getRoundTrip(request).context), request)
 	if err != nil {
 		return err
 	}

@@ -2,7 +2,9 @@ package httpapi
 
 import (
 	"bytes"
+	"fmt"
 	"net"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -46,9 +48,7 @@ func BenchmarkCodec(b *testing.B) {
 
 // BenchmarkServer reads one shipment from a node that does no work.
 func BenchmarkServer(b *testing.B) {
-	node := newFakeNode()
-	node.run = replayResults(shipmentResult)
-	measureRoundTrips(b, startServer(b, node, Options{LoopbackOnly: true}).address)
+	measureRoundTrips(b, startShipmentServer(b))
 }
 
 // BenchmarkSocketsAlone is the floor of BenchmarkServer: its server parses and formats nothing.
@@ -72,7 +72,6 @@ func BenchmarkSocketsAlone(b *testing.B) {
 
 // measureRoundTrips reports the CPU time of client and server together, over 64 connections.
 func measureRoundTrips(b *testing.B, address string) {
-	request := []byte(formatRequest("POST /db/query", shipmentBody, "Content-Type: application/json", "Host: 127.0.0.1:4001"))
 	var sentCount atomic.Int64
 	var clients sync.WaitGroup
 	var before, after syscall.Rusage
@@ -82,10 +81,8 @@ func measureRoundTrips(b *testing.B, address string) {
 		connection, buffer := dialAddress(b, address), make([]byte, 4096)
 		clients.Go(func() {
 			for sentCount.Add(1) <= int64(b.N) {
-				_, writeError := connection.Write(request)
-				if count, err := connection.Read(buffer); writeError != nil || err != nil ||
-					!bytes.Contains(buffer[:count], []byte("fragile")) {
-					b.Errorf("response %q, errors %v and %v", buffer[:count], writeError, err)
+				if err := readShipment(connection, buffer); err != nil {
+					b.Error(err)
 					return
 				}
 			}
@@ -95,4 +92,52 @@ func measureRoundTrips(b *testing.B, address string) {
 	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &after))
 	b.ReportMetric(float64(after.Utime.Nano()-before.Utime.Nano())/float64(b.N), "user-ns/op")
 	b.ReportMetric(float64(after.Utime.Nano()+after.Stime.Nano()-before.Utime.Nano()-before.Stime.Nano())/float64(b.N), "cpu-ns/op")
+}
+
+// BenchmarkNewConnections opens 2,000 connections and sends one request on each. Its figures include
+// the client. Use -benchtime 1x, because later iterations reuse pooled memory.
+func BenchmarkNewConnections(b *testing.B) {
+	const connectionCount = 2000
+	measureMemory := func() (liveBytes, allocatedBytes float64) {
+		var statistics runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&statistics)
+		return float64(statistics.HeapAlloc + statistics.StackInuse), float64(statistics.TotalAlloc)
+	}
+	address, buffer := startShipmentServer(b), make([]byte, 4096)
+	for b.Loop() {
+		initialLiveBytes, initialAllocatedBytes := measureMemory()
+		var sockets [connectionCount]net.Conn
+		for index := range sockets {
+			var err error
+			sockets[index], err = net.Dial("tcp", address)
+			require.NoError(b, err)
+			require.NoError(b, readShipment(sockets[index], buffer))
+		}
+		liveBytes, allocatedBytes := measureMemory()
+		b.ReportMetric((liveBytes-initialLiveBytes)/connectionCount, "live-B/connection")
+		b.ReportMetric((allocatedBytes-initialAllocatedBytes)/connectionCount, "allocated-B/connection")
+		for _, socket := range sockets {
+			socket.Close()
+		}
+	}
+}
+
+var shipmentRequest = []byte(formatRequest("POST /db/query", shipmentBody, "Content-Type: application/json", "Host: 127.0.0.1:4001"))
+
+func startShipmentServer(t testing.TB) (address string) {
+	node := newFakeNode()
+	node.run = replayResults(shipmentResult)
+	return startServer(t, node, Options{LoopbackOnly: true}).address
+}
+
+func readShipment(socket net.Conn, buffer []byte) error {
+	if _, err := socket.Write(shipmentRequest); err != nil {
+		return err
+	}
+	count, err := socket.Read(buffer)
+	if err == nil && !bytes.Contains(buffer[:count], []byte("fragile")) {
+		return fmt.Errorf("the response is %q, expected a shipment", buffer[:count])
+	}
+	return err
 }

@@ -14,35 +14,51 @@ import (
 	"quorate/internal/query"
 )
 
+// chunkedLength is fasthttp's content length of a chunked body.
+const chunkedLength = -1
+
 // bodyReader reads a request body. fasthttp's stream reports io.EOF for a body that ends before its
 // Content-Length, which would let "DELETE FROM t" run without its WHERE clause.
 type bodyReader struct {
+	connection     *connection
+	buffered       []byte // The rest of the body if stream is nil.
 	stream         io.Reader
-	remainingBytes int          // Negative for a chunked body.
-	recheckRole    func() error // May be nil.
+	remainingBytes int // Negative for a chunked body.
 }
 
 func openBody(request *fasthttp.RequestCtx) bodyReader {
-	if request.RequestBodyStream() == nil {
-		return bodyReader{}
+	connection := getRoundTrip(request).connection
+	if stream := request.RequestBodyStream(); stream != nil {
+		return bodyReader{connection: connection, stream: stream, remainingBytes: request.Request.Header.ContentLength()}
 	}
-	return bodyReader{
-		stream: request.RequestBodyStream(), remainingBytes: request.Request.Header.ContentLength(),
-		recheckRole: getConnection(request.Conn()).recheckRole,
-	}
+	return bodyReader{connection: connection, buffered: request.PostBody(), remainingBytes: len(request.PostBody())}
 }
 
-func (r *bodyReader) Read(buffer []byte) (int, error) {
-	if r.remainingBytes == 0 {
+func newIncompleteBodyError(cause error) error {
+	return query.NewError(query.ClassInvalid, "the request body is incomplete: %v", cause)
+}
+
+func (r *bodyReader) Read(buffer []byte) (count int, err error) {
+	switch {
+	case r.remainingBytes == 0:
 		return 0, io.EOF
+	case r.stream != nil:
+		count, err = r.stream.Read(buffer)
+	default:
+		count = copy(buffer, r.buffered)
+		r.buffered = r.buffered[count:]
 	}
-	count, err := r.stream.Read(buffer)
-	r.remainingBytes -= count
-	if err != nil && (r.remainingBytes > 0 || !errors.Is(err, io.EOF)) {
-		return count, query.NewError(query.ClassInvalid, "the request body is incomplete: %v", err)
+	if r.remainingBytes -= count; r.remainingBytes == 0 {
+		err = io.EOF
 	}
-	if r.recheckRole != nil {
-		if err := r.recheckRole(); err != nil {
+	if err != nil {
+		if r.remainingBytes > 0 || !errors.Is(err, io.EOF) {
+			return count, newIncompleteBodyError(err)
+		}
+		r.connection.hasUnreadInput.Store(false)
+	}
+	if recheckRole := r.connection.recheckRole; recheckRole != nil {
+		if err := recheckRole(); err != nil {
 			return 0, err
 		}
 	}

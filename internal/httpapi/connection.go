@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"context"
-	"crypto/tls"
 	"io"
 	"net"
 	"sync/atomic"
@@ -36,9 +35,12 @@ type connection struct {
 	cancel  context.CancelFunc
 
 	// activity is a phase plus a counter that grows at each change of phase.
-	activity      atomic.Uint64
-	hasUnreadBody atomic.Bool
-	// isClosingTLS is set before the close_notify alert, which Shutdown writes from its own goroutine.
+	activity atomic.Uint64
+	// isIdle is set between requests. Whoever clears it decides between the next request and shutdown.
+	isIdle atomic.Bool
+	// hasUnreadInput is set until the current request has been read to its end.
+	hasUnreadInput atomic.Bool
+	// isClosingTLS is set before the close_notify alert, which must not wait for the client.
 	isClosingTLS atomic.Bool
 
 	// Guarded by set.mutex.
@@ -46,26 +48,25 @@ type connection struct {
 	stalledTime   time.Duration
 
 	// Used only by the goroutine that serves the connection.
-	coroutine        coroutine
+	stream           net.Conn // The TLS connection if there is one, and otherwise this connection.
 	credentialBuffer []byte
 	// recheckRole is set if the request was admitted against outdated users. It follows each read
 	// of the body, which the client could otherwise delay until the node has caught up.
 	recheckRole func() error
+	input       input
 }
 
-func getConnection(accepted net.Conn) *connection {
-	if secured, isTLS := accepted.(*tls.Conn); isTLS {
-		accepted = secured.NetConn()
-	}
-	return accepted.(*connection)
+// waitForRequest reports whether a request has begun to arrive before the connection or the server closed.
+func (c *connection) waitForRequest() bool {
+	c.isIdle.Store(true)
+	return !c.set.isClosing.Load() && c.input.waitForRequest() && c.claimIdle()
 }
+
+func (c *connection) claimIdle() bool { return c.isIdle.Swap(false) }
 
 func (c *connection) enterPhase(phase uint64) {
 	c.activity.Store((c.activity.Load() | phaseMask) + 1 + phase)
 }
-
-// isUnused reports whether the first Read has not returned.
-func (c *connection) isUnused() bool { return c.activity.Load() <= phaseMask+1+phaseReading }
 
 func (c *connection) Read(buffer []byte) (int, error) {
 	c.enterPhase(phaseReading)
@@ -94,7 +95,7 @@ func (c *connection) Write(content []byte) (writtenCount int, err error) {
 }
 
 func (c *connection) Close() error {
-	if c.hasUnreadBody.Swap(false) && c.socket.CloseWrite() == nil && c.socket.SetReadDeadline(time.Now().Add(lingerTimeout)) == nil {
+	if c.hasUnreadInput.Swap(false) && c.socket.CloseWrite() == nil && c.socket.SetReadDeadline(time.Now().Add(lingerTimeout)) == nil {
 		_, _ = io.Copy(io.Discard, c.socket)
 	}
 	c.set.remove(c)

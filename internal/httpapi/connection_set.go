@@ -2,11 +2,8 @@ package httpapi
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"net"
 	"sync"
-	"syscall"
+	"sync/atomic"
 	"time"
 
 	"quorate/internal/eventloop"
@@ -19,12 +16,13 @@ const (
 	// a refusal. Further ones are closed at once.
 	maxSurplusConnections = 256
 	surplusTimeout        = 2 * time.Second
-	acceptRetryDelay      = 10 * time.Millisecond
+	drainPollInterval     = 10 * time.Millisecond
 )
 
 // connectionSet holds the open connections and enforces their limit and timeouts.
 type connectionSet struct {
-	limit int
+	limit     int
+	isClosing atomic.Bool
 
 	mutex        sync.Mutex
 	connections  map[*connection]struct{}
@@ -37,16 +35,16 @@ func newConnectionSet(limit int) *connectionSet {
 
 // add returns nil if there is no room for socket.
 func (s *connectionSet) add(socket *eventloop.Conn) *connection {
+	added := &connection{Conn: socket, socket: socket, set: s}
+	added.context, added.cancel = context.WithCancel(socket.Context())
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	added := &connection{Conn: socket, socket: socket, set: s, isSurplus: len(s.connections)-s.surplusCount >= s.limit}
-	if added.isSurplus {
+	if added.isSurplus = len(s.connections)-s.surplusCount >= s.limit; added.isSurplus {
 		if s.surplusCount >= maxSurplusConnections {
 			return nil
 		}
 		s.surplusCount++
 	}
-	added.context, added.cancel = context.WithCancel(socket.Context())
 	s.connections[added] = struct{}{}
 	return added
 }
@@ -98,30 +96,20 @@ func (s *connectionSet) sweep(elapsed time.Duration) {
 	})
 }
 
-// trackingListener adds each accepted socket to connections.
-type trackingListener struct {
-	net.Listener
-	connections *connectionSet
+// drain closes the idle connections and waits for the others to finish their requests.
+func (s *connectionSet) drain(ctx context.Context) error {
+	s.isClosing.Store(true)
+	s.abortWhere((*connection).claimIdle)
+	for !s.isEmpty() {
+		if !timeutil.Sleep(ctx, drainPollInterval) {
+			return ctx.Err()
+		}
+	}
+	return nil
 }
 
-func (l *trackingListener) Accept() (net.Conn, error) {
-	for {
-		accepted, err := l.Listener.Accept()
-		if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) { // fasthttp would stop serving.
-			time.Sleep(acceptRetryDelay)
-			continue
-		}
-		if err != nil {
-			return nil, err
-		}
-		tcpSocket, isTCP := accepted.(*net.TCPConn)
-		if !isTCP {
-			return nil, errors.Join(fmt.Errorf("accepted a %T, expected a TCP connection", accepted), accepted.Close())
-		}
-		socket := eventloop.NewConn(tcpSocket)
-		if added := l.connections.add(socket); added != nil {
-			return added, nil
-		}
-		socket.Close()
-	}
+func (s *connectionSet) isEmpty() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.connections) == 0
 }

@@ -13,10 +13,6 @@ import (
 	"quorate/internal/sqltext"
 )
 
-// maxCopiedResponseBytes limits the responses that are copied to the connection's own buffer, and
-// therefore the memory that an idle connection retains.
-const maxCopiedResponseBytes = 4 << 10
-
 type dataEndpoint int
 
 const (
@@ -27,14 +23,14 @@ const (
 
 func (s *Server) newDataHandler(endpoint dataEndpoint) handler {
 	return func(request *fasthttp.RequestCtx, role api.Role) error {
-		exchange := acquireExchange(s, getConnection(request.Conn()))
+		exchange := s.beginExchange(request)
+		defer exchange.finish()
 		err := exchange.readRequest(request)
 		exchange.isWrite = endpoint == endpointExecute || (endpoint == endpointRequest && containsWrite(exchange.request.Statements))
 		if err == nil && exchange.isWrite {
 			err = checkRole(role, api.RoleWrite)
 		}
 		if err != nil || s.addLeaderHint(request, exchange.parameters.redirect) {
-			exchange.Close()
 			return err
 		}
 		exchange.respond(request)
@@ -121,22 +117,4 @@ func (s *Server) addLeaderHint(request *fasthttp.RequestCtx, redirects bool) boo
 		request.Response.Header.Set("Cache-Control", "no-store")
 	}
 	return redirects
-}
-
-// respond runs the request and sets the response. It takes ownership of e.
-func (e *exchange) respond(request *fasthttp.RequestCtx) {
-	e.connection.coroutine.resume(e)
-	request.SetContentType(contentTypeJSON)
-	switch { // fasthttp closes a body stream.
-	case e.failure != nil:
-		writeFailure(request, e.failure)
-		e.Close()
-	case !e.isComplete:
-		request.SetBodyStream(e, -1)
-	case len(e.chunk) > maxCopiedResponseBytes:
-		request.SetBodyStream(e, len(e.chunk))
-	default:
-		request.SetBody(e.chunk)
-		e.Close()
-	}
 }

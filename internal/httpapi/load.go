@@ -15,17 +15,17 @@ import (
 // serveLoad runs a plain script as one atomic write, as rqlite clients expect. Anything else (a
 // SQLite file, a dump, any body with the overwrite flag) replaces the database.
 func (s *Server) serveLoad(request *fasthttp.RequestCtx, _ api.Role) error {
-	exchange := acquireExchange(s, getConnection(request.Conn()))
+	exchange := s.beginExchange(request)
+	defer exchange.finish()
 	source, err := exchange.readLoadRequest(request)
 	if err == nil && source == nil {
 		exchange.respond(request)
 		return nil
 	}
-	defer exchange.Close()
 	if err != nil {
 		return err
 	}
-	ctx, cancel := exchange.parameters.applyTimeout(exchange.connection.context)
+	ctx, cancel := exchange.parameters.applyTimeout(exchange.roundTrip.context)
 	defer cancel()
 	if err := s.node.Restore(ctx, source, exchange.parameters.overwrite); err != nil {
 		return err

@@ -81,19 +81,12 @@ func adaptHandler(handle fasthttp.RequestHandler) handler {
 }
 
 func (s *Server) handleRequest(request *fasthttp.RequestCtx) {
-	connection := getConnection(request.Conn())
-	connection.hasUnreadBody.Store(false)
 	isRetrieval := request.IsGet() || request.IsHead()
 	if isRetrieval { // No cache stores the response to another method, and no page can embed it.
 		request.Response.Header.Set("Cache-Control", "no-store")
 		request.Response.Header.Set("X-Content-Type-Options", "nosniff")
 	}
-	if err := s.dispatchRequest(request, connection); err != nil {
-		length := request.Request.Header.ContentLength()
-		if length > unbudgetedBytes || length == -1 {
-			connection.hasUnreadBody.Store(true)
-			request.SetConnectionClose()
-		}
+	if err := s.dispatchRequest(request, getRoundTrip(request).connection); err != nil {
 		writeFailure(request, convertError(err, !isRetrieval))
 	}
 }

@@ -7,19 +7,21 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"log/slog"
-	"math"
 	"net"
 	"net/http"
 	"sync/atomic"
+	"time"
 
-	"github.com/valyala/fasthttp"
 	"golang.org/x/sync/semaphore"
 
-	"quorate/internal/query"
+	"quorate/internal/eventloop"
 	"quorate/internal/security"
 	"quorate/internal/service"
 )
+
+const acceptRetryDelay = 50 * time.Millisecond
 
 // Options configures a Server. The zero value is valid.
 type Options struct {
@@ -45,7 +47,6 @@ type Server struct {
 	bufferBudget  *semaphore.Weighted // Bytes of maxBufferedBytes.
 	// leaderHint is never nil. It spares requests the cost of GetStatus.
 	leaderHint atomic.Pointer[cachedURL]
-	httpServer fasthttp.Server
 
 	acceptContext context.Context // Canceled by Shutdown.
 	stopAccepting context.CancelFunc
@@ -63,54 +64,52 @@ func NewServer(node service.Node, options Options) *Server {
 	server.acceptContext, server.stopAccepting = context.WithCancel(context.Background())
 	server.routes = server.buildRoutes()
 	server.leaderHint.Store(&cachedURL{})
-	// connectionSet enforces the connection limit and all timeouts.
-	server.httpServer = fasthttp.Server{
-		Handler:                      server.handleRequest,
-		ErrorHandler:                 handleProtocolError,
-		ConnState:                    stopCoroutineOnClose,
-		Logger:                       slog.NewLogLogger(cmp.Or(options.Logger, slog.Default()).Handler(), slog.LevelDebug),
-		Concurrency:                  math.MaxInt32,
-		ReadBufferSize:               maxHeaderBytes,
-		StreamRequestBody:            true,
-		DisablePreParseMultipartForm: true,
-		SecureErrorLogMessage:        true,
-		NoDefaultServerHeader:        true,
-		LazyRequestTime:              true,
-		CloseOnShutdown:              true,
-	}
 	return server
 }
 
 // Serve accepts TCP connections from listener. It returns nil once Shutdown has closed listener.
 func (s *Server) Serve(listener net.Listener) error {
-	// fasthttp closes only the listeners that it knows when Shutdown starts.
 	defer context.AfterFunc(s.acceptContext, func() { listener.Close() })()
 	go s.connections.sweepUntilDone(s.acceptContext)
-	var accepted net.Listener = &trackingListener{Listener: listener, connections: s.connections}
-	if s.options.TLSConfig != nil {
-		accepted = tls.NewListener(accepted, s.options.TLSConfig)
+	for {
+		accepted, err := listener.Accept()
+		switch socket, isTCP := accepted.(*net.TCPConn); {
+		case errors.Is(err, net.ErrClosed):
+			return nil
+		case err != nil:
+			cmp.Or(s.options.Logger, slog.Default()).Warn("accept HTTP connection", "error", err)
+			time.Sleep(acceptRetryDelay)
+		case !isTCP:
+			return errors.Join(fmt.Errorf("accepted a %T, expected a TCP connection", accepted), accepted.Close())
+		default:
+			go s.serveConnection(eventloop.NewConn(socket))
+		}
 	}
-	return s.httpServer.Serve(accepted)
+}
+
+func (s *Server) serveConnection(socket *eventloop.Conn) {
+	c := s.connections.add(socket)
+	if c == nil {
+		socket.Close()
+		return
+	}
+	if c.stream = c; s.options.TLSConfig != nil {
+		c.stream = tls.Server(c, s.options.TLSConfig)
+	}
+	c.input.source = c.stream
+	defer socket.Detach()
+	defer c.stream.Close()
+	for c.waitForRequest() {
+		if !s.serveRequest(c) {
+			return
+		}
+	}
 }
 
 // Shutdown closes the listener and the idle connections at once, and waits for the requests in
 // flight. If ctx ends first, it cancels them and returns the error of ctx.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.stopAccepting()
-	s.connections.abortWhere((*connection).isUnused)
 	defer s.connections.abortWhere(func(*connection) bool { return true })
-	if err := s.httpServer.ShutdownWithContext(ctx); !errors.Is(err, net.ErrClosed) {
-		return err
-	}
-	return nil
-}
-
-func handleProtocolError(request *fasthttp.RequestCtx, err error) {
-	getConnection(request.Conn()).hasUnreadBody.Store(true)
-	if errors.As(err, new(*fasthttp.ErrSmallBuffer)) {
-		writeFailure(request, newFailure(kindHeaderTooLarge, "the URL and headers exceed %d bytes; send long SQL in a POST body",
-			maxHeaderBytes))
-		return
-	}
-	writeFailure(request, convertError(query.NewError(query.ClassInvalid, "malformed HTTP request: %v", err), false))
+	return s.connections.drain(ctx)
 }

@@ -1,0 +1,53 @@
+package httpapi
+
+import (
+	"bufio"
+	"io"
+	"sync"
+)
+
+// idleBufferBytes is the size up to which a request takes one system call to read.
+const idleBufferBytes = 1536
+
+var readerPool = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, maxHeaderBytes) }}
+
+// input buffers the bytes from a client. The parser needs a buffer of maxHeaderBytes, which a
+// connection borrows only while it has unparsed input.
+type input struct {
+	source     io.Reader
+	reader     *bufio.Reader // nil unless borrowed.
+	pending    []byte        // The part of idleBuffer that reader has not consumed.
+	idleBuffer [idleBufferBytes]byte
+}
+
+// waitForRequest reports whether a request has begun to arrive. If so, i.reader is set.
+func (i *input) waitForRequest() bool {
+	if i.releaseEmptyReader(); i.reader != nil {
+		return true
+	}
+	count, _ := i.source.Read(i.idleBuffer[:]) // An error that accompanies data recurs in the next call.
+	if count == 0 {
+		return false
+	}
+	i.pending, i.reader = i.idleBuffer[:count], readerPool.Get().(*bufio.Reader)
+	i.reader.Reset(i)
+	return true
+}
+
+// Read implements io.Reader for i.reader.
+func (i *input) Read(buffer []byte) (int, error) {
+	if len(i.pending) == 0 {
+		return i.source.Read(buffer)
+	}
+	count := copy(buffer, i.pending)
+	i.pending = i.pending[count:]
+	return count, nil
+}
+
+func (i *input) releaseEmptyReader() {
+	if i.reader != nil && i.reader.Buffered() == 0 && len(i.pending) == 0 {
+		i.reader.Reset(nil)
+		readerPool.Put(i.reader)
+		i.reader = nil
+	}
+}
