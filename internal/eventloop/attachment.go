@@ -67,6 +67,10 @@ func (c *Conn) Detach() {
 
 // attachIfBusy counts one wait and reports whether the goroutine now runs on a loop.
 func (c *Conn) attachIfBusy() bool {
+	if isLimited.Load() {
+		c.Detach()
+		return false
+	}
 	if c.task != nil {
 		c.attachDelay = max(c.attachDelay-1, minAttachDelay)
 	} else if c.waitCount++; c.waitCount >= c.attachDelay && openConnectionCount.Load() >= minConnectionCount {

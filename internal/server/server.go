@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"quorate/internal/eventloop"
 	"quorate/internal/httpapi"
 	"quorate/internal/membership"
 	"quorate/internal/node"
@@ -88,6 +89,10 @@ func runIncarnation(ctx context.Context, config Config) error {
 	nodeContext, stopNode := context.WithCancel(context.WithoutCancel(ctx))
 	group, nodeContext := errgroup.WithContext(nodeContext)
 	group.Go(func() error { return member.Run(nodeContext) })
+	group.Go(func() error { // The node and the adapters have already sized their pools for all processors.
+		eventloop.RunGovernor(nodeContext)
+		return nil
+	})
 	for index, adapter := range adapters {
 		group.Go(func() error { return adapter.Serve(listeners[index]) })
 	}
