@@ -33,7 +33,8 @@ Figures are thread CPU time on a shared 2-core machine, where one binary varied 
 | A pool of 4, 8, 16 or 64 MiB | None | 8 MiB, which saves 56 MiB |
 | Groups of 48 or 24 dirty pages | 0%, -5% | |
 | Non-temporal copies to the store | 0 to 4% | No |
-| Prefetching the store's frame before a read, or its next free frame | 0 to 1% | No |
+| Prefetching the store's frame before a read | 1% | For the readers, below |
+| Prefetching the store's next free frame | None | No |
 | Profile-guided optimization | 2% on writes, 3 to 6% on scans, for 91 s of compile time for the engine alone | No |
 
 `bufferPool` keeps its index in Go arrays of 16 bytes per page. A page enters its main segment only if it misses twice within about 1,024 misses. Other pages pass through 128 buffers, which stay in the second-level cache. Small groups then copy each dirty page to the store while the page and its store frame are still there. We had assumed that larger groups are always cheaper.
@@ -44,6 +45,8 @@ Four alternating runs of commit 9ede48b and of all kept changes, in µs per tran
 |---|---|
 | 14.9, 14.6, 14.5, 15.3 | 10.0, 10.0, 9.3, 10.0 |
 
+On 32 cores, five nodes then served 60,000 to 66,000 uniform writes per second (dd62815, a busy host). The apply goroutine was still always busy, and 98% of it was `Engine.Apply`.
+
 Readers use the pool too. With a new version every 10 reads, in three alternating runs:
 
 | Read | Before | After |
@@ -52,6 +55,25 @@ Readers use the pool too. With a new version every 10 reads, in three alternatin
 | Its last events | 8.7, 9.0, 8.6 | 8.7, 6.9, 7.7 |
 
 Decoding on another goroutine was not built: it is 2.5% of the time, and the writer would then miss on the decoded values.
+
+## Readers across versions
+
+A reader discarded its whole cache at each of over 1,000 versions per second. In a profile of the leader, copies were 20% of a read, the store's hash table 12% and starting the transaction 10%.
+
+The store now remembers the written pages of its last 256 versions, and a reader discards only those. SQLite still sees a changed file, so FTS5 reloads its own caches. A truncation, a snapshot, a spilled transaction or more than 4,096 changes discard everything.
+
+Cumulative gains for skewed point and event reads, 100 alternating rounds:
+
+| Change | 20 reads per version | 3 reads per version | Pages copied per read |
+|---|---|---|---|
+| None | 7.7 µs | 7.9 µs | 3.0 and 4.3 |
+| No copy of a whole page for the change counter or the engine's state | 2% | 3% | 2.9 and 4.0 |
+| Keeping unchanged pages | 4% | 7% | 1.0 |
+| Prefetching a store frame's block with its header | 6% | 16% | 1.0 |
+
+We expected far more. Two series with a shorter warm-up gave 2 to 10% in total, and with the processor's caches flushed between versions the gain was at most 3%: a kept page is as cold as the store's. One core cannot show the cost of cache lines that the writer's core holds, and the gain on many cores is not measured here.
+
+Reading the store's frames in place was not built. SQLite can only address its own linear memory, and the store recycles a frame without waiting for readers.
 
 ## Determinism
 

@@ -117,21 +117,25 @@ func BenchmarkApplyBeyondCache(b *testing.B) {
 }
 
 func BenchmarkQuery(b *testing.B) {
-	const queryCount = 100
 	node := newFreightNode(b, storage.Options{})
 	for _, test := range []struct{ name, sql string }{
 		{"shipment", "SELECT * FROM shipments WHERE id = $1"},
 		{"events", "SELECT * FROM shipment_events WHERE shipment_id = $1 ORDER BY id DESC LIMIT 10"},
 	} {
-		for _, queriesPerVersion := range []int{0, 10, 1} {
-			b.Run(fmt.Sprintf("%s/queriesPerVersion=%d", test.name, queriesPerVersion), func(b *testing.B) {
+		for _, round := range []struct{ queryCount, writeCount int }{{100, 0}, {20, 40}, {3, 8}} {
+			b.Run(fmt.Sprintf("%s/queries=%d/writes=%d", test.name, round.queryCount, round.writeCount), func(b *testing.B) {
 				request := &query.Request{Statements: []query.Statement{{SQL: test.sql, Parameters: make([]query.Value, 1)}}}
 				var recorder query.Recorder
-				measureThreadTime(b, queryCount, func() {}, func() {
-					for index := range queryCount {
-						if queriesPerVersion > 0 && index%queriesPerVersion == 0 {
-							node.readers.readers[0].view.sequence = 0 // The reader sees a new version.
-						}
+				batch := make([][]byte, round.writeCount)
+				measureThreadTime(b, round.queryCount, func() {
+					for index := range batch {
+						batch[index] = encodeFreightWrite(b, true)
+					}
+					if len(batch) > 0 {
+						node.applyBatch(batch...)
+					}
+				}, func() {
+					for range round.queryCount {
 						request.Statements[0].Parameters[0], recorder.Buffer = drawShipmentID(), recorder.Buffer[:0]
 						require.NoError(b, node.Query(b.Context(), request, &recorder))
 					}

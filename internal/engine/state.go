@@ -61,7 +61,19 @@ func (s *systemState) read(source pageReader, page *[storage.PageSize]byte) erro
 	if err := source.ReadPage(systemSpace, 0, page[:]); err != nil {
 		return err
 	}
-	if version := binary.LittleEndian.Uint64(page[:]); version > stateFormatVersion {
+	return s.decode(page[:])
+}
+
+// readVersion is like read, but copies only the bytes in use.
+func (s *systemState) readVersion(version *storage.Version, page *[storage.PageSize]byte) error {
+	if err := version.ReadPagePrefix(systemSpace, 0, page[:], 8+8*len(s.getFields())); err != nil {
+		return err
+	}
+	return s.decode(page[:])
+}
+
+func (s *systemState) decode(page []byte) error {
+	if version := binary.LittleEndian.Uint64(page); version > stateFormatVersion {
 		return fmt.Errorf("engine state has format version %d, this program supports %d", version, stateFormatVersion)
 	}
 	for index, field := range s.getFields() {

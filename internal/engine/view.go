@@ -14,7 +14,7 @@ import (
 const maxIdleSessionBytes = 12 << 20
 
 // view is a connection that moves from version to version of the store. It pins a version only
-// between attach and detach, and keeps its page cache for as long as the version is the latest.
+// between attach and detach. In ModeRead it keeps each cached page until a version changes it.
 type view struct {
 	engine  *Engine
 	mode    session.Mode
@@ -58,24 +58,35 @@ func (v *view) attach(version *storage.Version) error {
 }
 
 func (v *view) refresh(version *storage.Version, reloadCount uint64) (err error) {
-	schemaEpoch := v.state.schemaEpoch
-	if err := v.state.read(version, &v.page); err != nil {
+	oldState, oldSequence := v.state, v.sequence
+	if err := v.state.readVersion(version, &v.page); err != nil {
 		return err
 	}
-	if v.state.schemaEpoch != schemaEpoch || reloadCount != v.reloadCount {
+	if v.state.schemaEpoch != oldState.schemaEpoch || v.state.liveSpace != oldState.liveSpace || reloadCount != v.reloadCount {
 		v.close()
 	}
 	v.sequence, v.reloadCount = version.Sequence(), reloadCount
 	v.pages.space = v.state.getLiveSpace()
 	v.pages.pageCount = version.PageCount(v.pages.space)
 	if v.session != nil {
-		return v.session.InvalidatePages()
+		return v.invalidatePages(version, oldSequence)
 	}
 	v.session, err = session.Open(session.Config{
 		Mode: v.mode, Pages: &v.pages, Poll: func() *query.Error { return v.poll() }, Journal: v.journal,
 		TemporaryDirectory: v.engine.options.TemporaryDirectory, MemoryBudget: v.engine.sessionMemory,
 	})
 	return err
+}
+
+// invalidatePages removes from the session's cache at least the pages that changed after oldSequence.
+func (v *view) invalidatePages(version *storage.Version, oldSequence uint64) error {
+	if err := v.session.ReportFileChange(); err != nil || v.mode != session.ModeRead {
+		return err
+	}
+	if !version.VisitChangedPages(v.pages.space, oldSequence, v.session.DiscardPage) {
+		v.session.DiscardAllPages()
+	}
+	return nil
 }
 
 // detach discards any changes and releases the version.

@@ -138,6 +138,11 @@ func (c *cache) isCurrent(reference frameReference) bool {
 // copyBlock fills destination from offset in the cached block and reports whether it succeeded. It
 // takes no lock. After a failure the content of destination is undefined.
 func (c *cache) copyBlock(key pageKey, sequence uint64, offset int, destination []byte) bool {
+	// The first frame of the bucket usually matches, so its block loads while findFrame waits for its header.
+	if index := c.getBucket(key).Load(); index != 0 {
+		cpucache.PrefetchValue(&c.frames[index])
+		cpucache.PrefetchBytes(c.getBuffer(index)[offset:][:len(destination)])
+	}
 	reference := c.findFrame(key, sequence)
 	if reference.index == 0 {
 		return false

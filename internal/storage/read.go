@@ -6,6 +6,11 @@ import "fmt"
 // written, or is beyond PageCount, reads as zeros. A cached page is read without a lock. The error
 // for a page that fails verification wraps ErrCorrupt.
 func (v *Version) ReadPage(space Space, number uint32, destination []byte) error {
+	return v.ReadPagePrefix(space, number, destination, PageSize)
+}
+
+// ReadPagePrefix is like ReadPage, but the bytes of destination from prefixBytes on are undefined.
+func (v *Version) ReadPagePrefix(space Space, number uint32, destination []byte, prefixBytes int) error {
 	if len(destination) != PageSize {
 		return fmt.Errorf("read page %d: destination has %d bytes, expected %d", number, len(destination), PageSize)
 	}
@@ -14,7 +19,7 @@ func (v *Version) ReadPage(space Space, number uint32, destination []byte) error
 		return nil
 	}
 	key := makePageKey(space, number)
-	if v.store.cache.copyBlock(key, v.sequence, 0, destination) {
+	if v.store.cache.copyBlock(key, v.sequence, 0, destination[:prefixBytes]) {
 		return nil
 	}
 	if err := v.readUncachedPage(key, destination); err != nil {

@@ -16,6 +16,7 @@ type Writer struct {
 	supersededFrames []frameReference // Frames that end at the pending sequence.
 	spareReferences  []frameReference // An empty slice for reuse. Guarded by Store.mutex.
 	hasSpilled       bool             // Whether the transaction has sealed unpublished versions.
+	changes          changeLog
 }
 
 // ReadPage is like Version.ReadPage.
@@ -41,6 +42,7 @@ func (w *Writer) WritePage(space Space, number uint32, source []byte) error {
 			return w.store.reportCorruption(fmt.Errorf("write %v: spill dirty pages: %w", key, err))
 		}
 	}
+	w.changes.recordWrite(key)
 	copy(w.store.cache.getBuffer(w.getPendingFrame(key)), source)
 	w.pending.description.PageCounts[space] = pageCount
 	return nil
@@ -89,6 +91,7 @@ func (w *Writer) Truncate(space Space, pageCount uint32) error {
 // discardPages makes the pages of space from firstNumber on read as zeros.
 func (w *Writer) discardPages(space Space, firstNumber uint32) {
 	s, pending := w.store, w.pending
+	w.changes.hasUntrackedChanges = true
 	s.mutex.Lock()
 	pending.baseLimits[space] = min(pending.baseLimits[space], firstNumber)
 	pending.lowestCounts[space] = min(pending.lowestCounts[space], firstNumber)
@@ -136,6 +139,7 @@ func (w *Writer) Commit(index uint64, metadata []byte) error {
 func (w *Writer) publishVersion() {
 	version := w.sealVersion()
 	w.hasSpilled = false
+	w.changes.publishSet(version.sequence)
 	previous := w.store.latest.Swap(version)
 	w.store.sequence.Store(version.sequence)
 	previous.Release()

@@ -41,7 +41,9 @@ type Pages interface {
 type DatabaseFile struct {
 	Pages         Pages
 	changeCounter uint32
-	page          [storage.PageSize]byte
+	// isCounterUnread is set while SQLite has not seen the present changeCounter.
+	isCounterUnread bool
+	page            [storage.PageSize]byte
 }
 
 // Size implements sqlite.File.
@@ -49,6 +51,13 @@ func (f *DatabaseFile) Size() int64 { return int64(max(f.Pages.PageCount(), 1)) 
 
 // ReadAt implements sqlite.File.
 func (f *DatabaseFile) ReadAt(destination []byte, offset int64) (int, error) {
+	if f.isCounterUnread && offset == changeCounterOffset {
+		// SQLite only compares these bytes with their former value, and the counter already differs.
+		f.isCounterUnread = false
+		clear(destination)
+		binary.BigEndian.PutUint32(destination, f.changeCounter)
+		return len(destination), nil
+	}
 	size := f.Size()
 	if len(destination) == storage.PageSize && offset%storage.PageSize == 0 && offset < size {
 		if err := f.readPage(uint32(offset/storage.PageSize), destination); err != nil {

@@ -116,6 +116,9 @@ func Open(config Config) (*Session, error) {
 	if s.mode == ModeResident {
 		s.UseHugePages()
 	}
+	if s.mode == ModeRead {
+		s.RetainPages()
+	}
 	s.host.poll = config.Poll
 	return s, nil
 }
@@ -169,10 +172,11 @@ func (s *Session) SetJournal(enabled bool) error {
 // HasJournal reports whether the transaction can continue after a failed statement.
 func (s *Session) HasJournal() bool { return !s.isJournalOff }
 
-// InvalidatePages ends any read transaction, and makes the next transaction discard the page cache.
-// The schema must be unchanged.
-func (s *Session) InvalidatePages() error {
+// ReportFileChange ends any read transaction, and makes the next transaction discard what it has cached.
+// In ModeRead the caller must then discard the changed pages. The schema must be unchanged.
+func (s *Session) ReportFileChange() error {
 	s.file.changeCounter++
+	s.file.isCounterUnread = true
 	if s.InTransaction() {
 		return s.executeControl(s.commit)
 	}

@@ -41,6 +41,8 @@ type bufferPool struct {
 	pageBytes, extraBytes int32
 	// capacity is exceeded only while nearly all buffers are pinned.
 	capacity int32
+	// retainsPages is set by Conn.RetainPages.
+	retainsPages bool
 
 	buffers []pageBuffer
 	buckets []int32 // Invariant: its length is a power of two.
@@ -201,6 +203,12 @@ func (p *bufferPool) discardPage(index int32) {
 	}
 }
 
+func (p *bufferPool) discardPageByNumber(number uint32) {
+	if index := p.findBuffer(number); index != noBuffer {
+		p.discardPage(index)
+	}
+}
+
 // unpinPage implements xUnpin.
 func (p *bufferPool) unpinPage(handle int32, shouldDiscard bool) {
 	if index := p.conn.memory.readInt32(handle + bufferIndexOffset); shouldDiscard {
@@ -214,9 +222,7 @@ func (p *bufferPool) unpinPage(handle int32, shouldDiscard bool) {
 func (p *bufferPool) renumberPage(handle int32, number uint32) {
 	index := p.conn.memory.readInt32(handle + bufferIndexOffset)
 	p.unlinkBuffer(index)
-	if replaced := p.findBuffer(number); replaced != noBuffer {
-		p.discardPage(replaced)
-	}
+	p.discardPageByNumber(number)
 	p.linkBuffer(index, number)
 }
 

@@ -51,11 +51,28 @@ func (c *Conn) replacePageCache(table functionTable) {
 	})
 	replaceFunction(table, "pcache1Unpin", func(cache, page, shouldDiscard int32) { c.pools[cache-1].unpinPage(page, shouldDiscard != 0) })
 	replaceFunction(table, "pcache1Rekey", func(cache, page, _, number int32) { c.pools[cache-1].renumberPage(page, uint32(number)) })
-	replaceFunction(table, "pcache1Truncate", func(cache, number int32) { c.pools[cache-1].truncatePages(uint32(number)) })
+	replaceFunction(table, "pcache1Truncate", func(cache, number int32) {
+		if pool := c.pools[cache-1]; !pool.retainsPages {
+			pool.truncatePages(uint32(number))
+		}
+	})
 	replaceFunction(table, "pcache1Cachesize", func(cache, capacity int32) { c.pools[cache-1].capacity = min(capacity, maxCapacity) })
 	replaceFunction(table, "pcache1Pagecount", func(cache int32) int32 { return c.pools[cache-1].pageCount })
 	replaceFunction(table, "pcache1Shrink", func(int32) {}) // The linear memory cannot shrink.
 }
+
+// getDatabasePool returns the cache of Config.Database, which SQLite creates first.
+func (c *Conn) getDatabasePool() *bufferPool { return c.pools[0] }
+
+// RetainPages keeps the cached pages of the database when SQLite notices that the file has changed.
+// The caller discards those that changed. It requires Config.UsesBufferPool and a Conn that never writes.
+func (c *Conn) RetainPages() { c.getDatabasePool().retainsPages = true }
+
+// DiscardPage removes the page with a zero-based number from the cache. No transaction may be open.
+func (c *Conn) DiscardPage(number uint32) { c.getDatabasePool().discardPageByNumber(number + 1) }
+
+// DiscardAllPages is like DiscardPage for every page.
+func (c *Conn) DiscardAllPages() { c.getDatabasePool().truncatePages(0) }
 
 // HasManyDirtyPages reports, between statements, whether the dirty pages are about to outgrow the
 // processor's cache. It requires Config.UsesBufferPool.
