@@ -132,7 +132,7 @@ func (n *testNode) Begin(ctx context.Context, options service.TransactionOptions
 	return &testTransaction{opened, n, sync.OnceFunc(func() { n.openTransactionCount.Add(-1) })}, nil
 }
 
-func (n *testNode) IsLeader() bool { return !n.isFollower.Load() }
+func (n *testNode) IsLeader() bool { return !n.isFollower.Load() && !n.isRemoved.Load() }
 
 func (n *testNode) HasCurrentUsers() bool { return !n.hasOutdatedUsers.Load() }
 

@@ -11,6 +11,7 @@ import (
 )
 
 const (
+	initialBufferBytes  = 1 << 10
 	flushThresholdBytes = 64 << 10
 	maxPooledBytes      = 256 << 10
 	// writeTimeout limits how long a client that does not read can hold a running statement.
@@ -19,7 +20,7 @@ const (
 	closeTimeout = time.Second
 )
 
-var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
+var bufferPool = sync.Pool{New: func() any { return new(make([]byte, 0, initialBufferBytes)) }}
 
 // output buffers the messages to a client. An idle connection holds no buffer.
 type output struct {
@@ -54,7 +55,7 @@ func (o *output) appendMessage(message pgproto3.BackendMessage) {
 }
 
 func (o *output) appendParameterStatus(name, value string) {
-	o.appendMessage(&pgproto3.ParameterStatus{Name: name, Value: value})
+	o.buffer = wire.AppendParameterStatus(o.buffer, name, value)
 }
 
 func (o *output) flushBuffer() error {

@@ -58,6 +58,9 @@ func (c *connection) startSession() error {
 
 // checkMembership ends the connection to a node outside the cluster, so that a driver tries its next host.
 func (c *connection) checkMembership() error {
+	if c.server.node.IsLeader() { // GetStatus takes the lock that every confirmation round needs.
+		return nil
+	}
 	if state := c.server.node.GetStatus().State; state == api.StateRemoved || state == api.StateJoining {
 		return sqlstate.NewFatal(sqlstate.NotExecuted,
 			"this node is in state %s and is not a member of the cluster: connect to another node", state)

@@ -1,6 +1,7 @@
 package pgwire
 
 import (
+	"slices"
 	"strings"
 
 	"quorate/internal/pgwire/command"
@@ -26,7 +27,7 @@ type statement struct {
 }
 
 func (s *statement) setColumns(columns []query.Column, types *plan.Plan) {
-	s.columns, s.columnTypes, s.hasColumns = columns, s.columnTypes[:0], true
+	s.columns, s.columnTypes, s.hasColumns = columns, slices.Grow(s.columnTypes[:0], len(columns)), true
 	for index := range columns {
 		oid, _ := types.GetColumnType(columns, index)
 		s.columnTypes = append(s.columnTypes, oid)

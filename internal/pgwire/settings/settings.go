@@ -84,11 +84,14 @@ func New(parameters map[string]string, isLeader func() bool) (*Settings, error) 
 	return s, nil
 }
 
+const escapedSpace = "\x00" // A startup parameter cannot contain NUL.
+
+var optionUnescaper = strings.NewReplacer(`\\`, `\`, `\ `, escapedSpace)
+
 // parseOptions parses "-c name=value --name=value", in which a backslash escapes a space.
 func parseOptions(options string) (map[string]string, error) {
-	const escapedSpace = "\x00" // A startup parameter cannot contain NUL.
 	values := map[string]string{}
-	for option := range strings.FieldsSeq(strings.NewReplacer(`\\`, `\`, `\ `, escapedSpace).Replace(options)) {
+	for option := range strings.FieldsSeq(optionUnescaper.Replace(options)) {
 		if option == "-c" {
 			continue
 		}

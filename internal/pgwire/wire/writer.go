@@ -50,6 +50,12 @@ func AppendCommandComplete(buffer []byte, tag string, hasRowCount bool, rowCount
 	return EndMessage(append(extended, 0), len(buffer))
 }
 
+// AppendParameterStatus appends the message that reports the value of a setting.
+func AppendParameterStatus(buffer []byte, name, value string) []byte {
+	extended := append(append(BeginMessage(buffer, 'S'), name...), 0)
+	return EndMessage(append(append(extended, value...), 0), len(buffer))
+}
+
 // AppendReadyForQuery appends the message that ends a request.
 func AppendReadyForQuery(buffer []byte, transactionStatus byte) []byte {
 	return append(buffer, 'Z', 0, 0, 0, 5, transactionStatus)
