@@ -71,7 +71,7 @@ func (s *Store) writeCheckpoint(ctx context.Context, version *Version) error {
 	if s.staging != nil && version.sequence >= s.staging.sequence {
 		s.staging = nil // The writer has advanced without the unfinished import.
 	}
-	if len(s.cache.collectDirtyPages(version.sequence)) >= s.cache.getFrameLimit(retainedSixteenths) {
+	if len(s.collectDirtyPages(version.sequence)) >= s.cache.getFrameLimit(retainedSixteenths) {
 		return s.flushVersionsBefore(ctx, version.sequence)
 	}
 	return nil

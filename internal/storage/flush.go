@@ -13,10 +13,12 @@ type dirtyPage struct {
 	index      frameIndex
 }
 
-// collectDirtyPages returns the dirty frames that begin at or before sequence. It takes no lock: the
-// frames that a pinned version needs cannot be recycled.
-func (c *cache) collectDirtyPages(sequence uint64) []dirtyPage {
-	pages := make([]dirtyPage, 0, c.dirtyCount.Load())
+// collectDirtyPages returns the dirty frames that begin at or before sequence. The caller holds diskLock,
+// and the result is valid until the next call. It does not take mutex: the frames that a pinned version
+// needs cannot be recycled.
+func (s *Store) collectDirtyPages(sequence uint64) []dirtyPage {
+	c := s.cache
+	pages := slices.Grow(s.dirtyPages[:0], int(c.dirtyCount.Load()))
 	for index := c.touchedCount.Load(); index > 0; index-- {
 		candidate := &c.frames[index]
 		reference := frameReference{index, candidate.generation.Load()}
@@ -28,6 +30,7 @@ func (c *cache) collectDirtyPages(sequence uint64) []dirtyPage {
 			pages = append(pages, page)
 		}
 	}
+	s.dirtyPages = pages
 	return pages
 }
 
@@ -47,7 +50,7 @@ func (s *Store) flushVersions(ctx context.Context, versions ...*Version) error {
 	if len(versions) == 0 || s.segments.failure != nil {
 		return s.segments.failure
 	}
-	remaining := s.cache.collectDirtyPages(versions[len(versions)-1].sequence)
+	remaining := s.collectDirtyPages(versions[len(versions)-1].sequence)
 	if len(versions) > 1 {
 		slices.SortFunc(remaining, func(a, b dirtyPage) int { return cmp.Compare(a.begin, b.begin) })
 	}

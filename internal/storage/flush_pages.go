@@ -21,7 +21,7 @@ func (s *Store) flushPages(tableEditor *editor, version *Version, pages []dirtyP
 	s.throttle.beginFlush(s.cache)
 	defer s.throttle.endFlush()
 	startTime, workerCount, flushedCount := time.Now(), 1, 0
-	encoded := make([]encodedBlock, min(len(pages), flushBatchPages))
+	encoded := s.encodedPages[:]
 	for batch := range slices.Chunk(pages, flushBatchPages) {
 		s.throttle.reportProgress(flushedCount, len(pages))
 		if s.isUrgent() || time.Since(startTime) > serialFlushDuration {

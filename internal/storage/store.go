@@ -67,6 +67,9 @@ type Store struct {
 	tables      []*table // Every table that may still be in use.
 	staging     *table   // The pages that unfinished imports received, or nil.
 	sweepCursor pageKey  // The key at which cleaning continues.
+	// Flushes reuse the memory of these.
+	dirtyPages   []dirtyPage
+	encodedPages [flushBatchPages]encodedBlock
 
 	urgentWaiterCount atomic.Int32 // Callers that wait for or hold diskLock and suspend pacing.
 	throttle          flushThrottle
