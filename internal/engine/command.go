@@ -2,7 +2,6 @@ package engine
 
 import (
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -29,33 +28,8 @@ const (
 	commandAbortRestore
 )
 
-// Commands of up to maxSlabCommandBytes share slabs of commandSlabBytes, so that a small write rarely
-// allocates. The log drops them in about the order of their creation. No byte of a slab is used twice.
-const (
-	maxSlabCommandBytes = 2 << 10
-	commandSlabBytes    = 32 << 10
-)
-
-// slabPool holds the unused ends of slabs.
-var slabPool = sync.Pool{New: func() any { return new([]byte) }}
-
-// allocateCommand returns an empty slice with exactly the given capacity.
-func allocateCommand(capacity int) []byte {
-	if capacity > maxSlabCommandBytes {
-		return make([]byte, 0, capacity)
-	}
-	unused := slabPool.Get().(*[]byte)
-	defer slabPool.Put(unused)
-	if len(*unused) < capacity {
-		*unused = make([]byte, commandSlabBytes)
-	}
-	command := (*unused)[:0:capacity]
-	*unused = (*unused)[capacity:]
-	return command
-}
-
 func newCommand(kind commandKind, bodyCapacity int) []byte {
-	return append(allocateCommand(2+bodyCapacity), commandFormatVersion, byte(kind))
+	return append(make([]byte, 0, 2+bodyCapacity), commandFormatVersion, byte(kind))
 }
 
 func splitCommand(command []byte) (commandKind, codec.Reader, error) {
