@@ -34,6 +34,8 @@ The node pushes rows, and fasthttp pulls a streamed body only after the handler 
 | A goroutine and pipe per request | Two scheduler wakeups per request |
 | One coroutine (iter.Pull) per connection | A second stack per connection |
 
+[Allocation](allocation.md) later replaced fasthttp's server loop, and the coroutine with it.
+
 The handler resumes the coroutine. A result below 256 KiB completes in that one step. A larger one pauses, and the body stream resumes it for each chunk. In the profile, the handler's side of the switch and the copy of the body took 1.4% together.
 
 ## Timeouts without timers
