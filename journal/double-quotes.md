@@ -27,5 +27,5 @@ SQLite names an expression column after its text, so `max("a")` would have chang
 ## What stays
 
 - `a = "misspelled"` is still a string. It cannot be told from `name = "fiona"`.
-- Existing and restored views and triggers keep their meaning. A new view names an expression column without an alias with backticks.
+- Existing and restored views and triggers keep their meaning. An expression whose text names a column of a new view or table is not checked ([review](storage-review.md)).
 - A write with a rewritten name has another hash than under release 0.1.0. If its first attempt and its retry straddle the upgrade, the retry is refused as a reuse of its key.

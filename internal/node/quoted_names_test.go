@@ -42,3 +42,12 @@ func TestResultColumnsAndTableDefinitionsKeepTheirDoubleQuotes(t *testing.T) {
 		}
 	}
 }
+
+func TestExpressionColumnsKeepTheNamesThatOtherSQLRefersTo(t *testing.T) {
+	n := startStandalone(t)
+	n.executeSQL(`INSERT INTO items (id) VALUES (7)`)
+	n.executeSQL(`CREATE TABLE copy AS SELECT max("id") FROM items; CREATE VIEW maximum AS SELECT max("id") FROM items`)
+	for _, source := range []string{"copy", "maximum", `(SELECT max("id") FROM items)`} {
+		n.expectInteger(`SELECT count(*) FROM `+source+` WHERE 7 = "max(""id"")"`, 1)
+	}
+}

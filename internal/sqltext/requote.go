@@ -10,10 +10,26 @@ func RequoteNames(sql string) string {
 	if !strings.Contains(sql, `"`) {
 		return sql
 	}
+	requoted := requoteNamesOutside(sql, nil)
+	if requoted == sql {
+		return sql
+	}
+	if expressions := findNamingExpressions(sql); len(expressions) > 0 {
+		return requoteNamesOutside(sql, expressions)
+	}
+	return requoted
+}
+
+// requoteNamesOutside is RequoteNames for the text outside excludedRanges, which ascend.
+func requoteNamesOutside(sql string, excludedRanges []textRange) string {
 	var context nameContext
 	outerGroups := make([]tokenGroup, 0, 15)
 	return replaceTokens(sql, func(token, next Token) string {
-		needsName := token.Text[0] == '"' && context.needsName(token, next)
+		for len(excludedRanges) > 0 && excludedRanges[0].end <= token.Offset {
+			excludedRanges = excludedRanges[1:]
+		}
+		isExcluded := len(excludedRanges) > 0 && excludedRanges[0].start <= token.Offset
+		needsName := token.Text[0] == '"' && !isExcluded && context.needsName(token, next)
 		if outerGroups = context.advance(token, outerGroups); !needsName {
 			return token.Text
 		}

@@ -16,6 +16,8 @@ var requotedSamples = []string{
 	`WITH v AS (VALUES ("x")) SELECT CASE WHEN ~a~ THEN ~b~ ELSE ~c~ END FROM v UNION VALUES ("y"); PRAGMA table_info("t")`,
 	`CREATE TABLE "t" ("a" REFERENCES "u" ON DELETE SET NULL, "b" DEFAULT "x"); CREATE INDEX "i" ON "t" ("a") WHERE "b"; SELECT ~a~`,
 	`CREATE TABLE "t" AS SELECT ~a~ FROM u WHERE ~b~`,
+	`CREATE VIEW v AS SELECT DISTINCT ~a~, max("b", (SELECT -"c")), "d" IS DISTINCT FROM -"e", -~f~ AS g FROM t WHERE ~h~; SELECT -~i~`,
+	`SELECT ~a~ FROM (SELECT ~a~, max("b") FROM t) WHERE a = "max(""b"")"`,
 	`CREATE TRIGGER "g" AFTER UPDATE OF "a" ON "t" WHEN ~a~ BEGIN SELECT RAISE(ABORT, "refused") WHERE ~b~ = new."a"; END`,
 	`SELECT '"a"' /* "b" */ ), "unterminated`,
 }
@@ -43,6 +45,8 @@ func FuzzRequoteNames(f *testing.F) {
 		isEquivalent := func(left, right Token) bool { return left.Kind == right.Kind && left.Unquote() == right.Unquote() }
 		if actual := RequoteNames(sql); !slices.EqualFunc(Tokenize(actual), Tokenize(sql), isEquivalent) {
 			t.Fatalf("RequoteNames(%q) = %q, which has other tokens", sql, actual)
+		} else if repeated := RequoteNames(actual); repeated != actual { // A leader rewrites a forwarded request again.
+			t.Fatalf("RequoteNames(%q) = %q, expected no further change", actual, repeated)
 		}
 	})
 }
