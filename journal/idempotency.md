@@ -36,4 +36,4 @@ A forwarding node takes the index from the leader's report, four times a second.
 
 A wrong guess: the first version read the commit index from `replicator.State`, which zeroes its indexes so that it rarely changes. The reproducing test caught it. The next version (c7cdbe2) checked the index before it queued the retry, with a margin of 131,072 entries, which assumed that the goroutine is not delayed in between. `Replicator.ProposeWithin` now checks under the lock that assigns the index.
 
-What it costs: during a rolling upgrade, a leader of release 0.1.0 refuses a marked retry from an upgraded node as malformed, and the client gets "outcome unknown". What stays: an unmarked write under an evicted key is indistinguishable from a new write with bounded memory.
+What it costs: during a rolling upgrade, a leader of release 0.1.0 refuses a marked write from an upgraded node as malformed. That node then checks the index itself, with a margin, and sends the write unmarked ([review](storage-review.md)). What stays: an unmarked write under an evicted key is indistinguishable from a new write with bounded memory.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"strings"
 
 	"quorate/internal/codec"
 	"quorate/internal/query"
@@ -161,6 +162,13 @@ func (w *worker) runHandler() error {
 	return err
 }
 
+const decodingErrorPrefix = "decode forwarded request: "
+
 func newDecodingError(err error) error {
-	return query.NewError(query.ClassInvalid, "decode forwarded request: %v", err)
+	return query.NewError(query.ClassInvalid, decodingErrorPrefix+"%v", err)
+}
+
+// IsDecodingError reports whether err is the leader's refusal of a request that it cannot decode.
+func IsDecodingError(err error) bool {
+	return err != nil && strings.HasPrefix(err.Error(), decodingErrorPrefix)
 }
