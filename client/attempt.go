@@ -33,9 +33,11 @@ type call struct {
 	body           []byte    // A JSON document, or nil.
 	stream         io.Reader // Replaces body.
 	idempotencyKey string
-	// retrySinceIndex is 0 until an attempt may have run. It is then a log index that precedes that attempt.
+	// retrySinceIndex, if positive, is a log index that precedes every attempt that may run.
 	retrySinceIndex uint64
-	changesState    bool
+	// isResumed marks a call that continues the retries of an earlier call, with its retrySinceIndex.
+	isResumed    bool
+	changesState bool
 	// isLocal marks a call that any live node answers, so that waiting for a leader is pointless.
 	isLocal bool
 	// isConsumed is set once data has moved from or to the caller, which rules out a retry.

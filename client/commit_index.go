@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"time"
@@ -22,20 +23,26 @@ func (c *Client) recordCommit(index uint64) {
 	c.lastCommit.Store(&observedCommit{index: index, observedAt: time.Now()})
 }
 
-// sendTrackedAttempt is sendAttempt, and sets call.retrySinceIndex at the first unknown outcome of
-// a write with an idempotency key.
+// sendTrackedAttempt is sendAttempt, and bounds the log index of a write with an idempotency key. The
+// first attempt needs the bound too, because a paused node can run it long after its retry.
 func (c *Client) sendTrackedAttempt(ctx context.Context, nodeURL string, call *call) *Error {
-	if call.idempotencyKey == "" || !call.changesState || call.retrySinceIndex > 0 {
+	if call.idempotencyKey == "" || !call.changesState || call.isResumed {
 		return c.sendAttempt(ctx, nodeURL, call)
 	}
 	if failure := c.refreshCommit(ctx, nodeURL); failure != nil {
 		return failure
 	}
-	sinceIndex := max(c.lastCommit.Load().index, 1)
+	commit, retrySinceIndex := c.lastCommit.Load(), call.retrySinceIndex
+	sinceIndex := max(commit.index, 1)
+	if !c.options.DisableRetries && time.Since(commit.observedAt) < 2*commitLifetime {
+		// The commit index decreases if the cluster has been created again.
+		call.retrySinceIndex = min(cmp.Or(retrySinceIndex, sinceIndex), sinceIndex)
+	}
 	failure := c.sendAttempt(ctx, nodeURL, call)
 	if failure != nil && failure.Class == ClassOutcomeUnknown {
-		call.retrySinceIndex = sinceIndex
+		retrySinceIndex = cmp.Or(call.retrySinceIndex, sinceIndex)
 	}
+	call.retrySinceIndex = retrySinceIndex
 	return failure
 }
 

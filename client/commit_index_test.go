@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"quorate/internal/require"
@@ -25,7 +26,7 @@ func TestRetriesNameAnIndexThatPrecedesTheFirstUnconfirmedAttempt(t *testing.T) 
 	client := openClient(t, Options{}, node.URL)
 	require.NoError(t, executeWrite(t.Context(), client))
 	require.NoError(t, executeWrite(t.Context(), client))
-	node.expectRetryIndexes(t, "", "", "100", "100", "", "150")
+	node.expectRetryIndexes(t, "100", "100", "100", "100", "150", "150")
 }
 
 func TestCallerCanContinueTheRetriesOfAnUnknownOutcome(t *testing.T) {
@@ -39,7 +40,7 @@ func TestCallerCanContinueTheRetriesOfAnUnknownOutcome(t *testing.T) {
 	request.IdempotencyKey = failure.IdempotencyKey
 	_, err = client.Run(t.Context(), request)
 	expectClass(t, err, ClassOutcomeUnknown)
-	node.expectRetryIndexes(t, "", "100", "100")
+	node.expectRetryIndexes(t, "100", "100", "100")
 }
 
 func TestWriteSucceedsThroughAProxyThatHidesTheStatus(t *testing.T) {
@@ -48,4 +49,23 @@ func TestWriteSucceedsThroughAProxyThatHidesTheStatus(t *testing.T) {
 	proxy := httptest.NewServer(routes)
 	defer proxy.Close()
 	require.NoError(t, executeWrite(t.Context(), openClient(t, Options{}, proxy.URL)))
+}
+
+// A paused node can hold the first attempt until the key of the successful retry has been evicted.
+func TestFirstAttemptHasTheSameBoundAsItsRetry(t *testing.T) {
+	node := startNode(t, dropConnection, answerSuccess)
+	require.NoError(t, executeWrite(t.Context(), openClient(t, Options{}, node.URL)))
+	node.expectRetryIndexes(t, "100", "100")
+}
+
+func TestRetryAdoptsTheIndexOfAClusterThatWasCreatedAgain(t *testing.T) {
+	var client atomic.Pointer[Client]
+	node := startNode(t, func(response http.ResponseWriter, request *http.Request) {
+		client.Load().lastCommit.Store(&observedCommit{index: 900}) // commitLifetime passes.
+		answerUnknown(response, request)
+	}, answerSuccess)
+	client.Store(openClient(t, Options{}, node.URL))
+	client.Load().recordCommit(900)
+	require.NoError(t, executeWrite(t.Context(), client.Load()))
+	node.expectRetryIndexes(t, "900", "100")
 }

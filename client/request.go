@@ -155,6 +155,6 @@ func (c *Client) buildDataCall(request *Request) (*call, error) {
 	}
 	return &call{
 		method: http.MethodPost, path: path, body: body, changesState: request.Mode != ModeRead,
-		idempotencyKey: key, retrySinceIndex: request.RetrySinceIndex,
+		idempotencyKey: key, retrySinceIndex: request.RetrySinceIndex, isResumed: request.RetrySinceIndex > 0,
 	}, nil
 }

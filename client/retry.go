@@ -17,7 +17,7 @@ const (
 func (c *Client) send(ctx context.Context, call *call) error {
 	retryDeadline := time.Now().Add(c.options.RetryTimeout)
 	backoff := initialBackoff
-	mayHaveExecuted := call.retrySinceIndex > 0
+	mayHaveExecuted := call.isResumed
 	for attemptCount := 1; ; attemptCount++ {
 		nodeURL := c.router.getURL()
 		failure := c.sendTrackedAttempt(ctx, nodeURL, call)
