@@ -42,11 +42,19 @@ type socket struct {
 	// mutex orders the writes of a lane with the alerts that TLS sends from the reading goroutine.
 	mutex   sync.Mutex
 	backlog []byte
+	// attempt is the state of writeOnce, which allocates nothing because it runs for every read round.
+	attempt struct {
+		data         []byte
+		writtenBytes int
+		err          error
+		run          func(descriptor uintptr) bool
+	}
 }
 
 func newPeerConn(conn *net.TCPConn) (*peerConn, error) {
 	raw, err := conn.SyscallConn()
 	connected := &socket{Conn: conn, raw: raw}
+	connected.attempt.run = connected.runAttempt
 	err = cmp.Or(err, conn.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second}))
 	return &peerConn{Conn: connected, socket: connected}, err
 }
@@ -82,18 +90,18 @@ func (s *socket) Write(data []byte) (int, error) {
 
 // writeOnce makes one system call and returns how many bytes the kernel took.
 func (s *socket) writeOnce(data []byte) (int, error) {
-	var result struct {
-		writtenBytes int
-		err          error
+	s.attempt.data = data
+	err := s.raw.Write(s.attempt.run)
+	s.attempt.data = nil
+	if err != nil || errors.Is(s.attempt.err, unix.EAGAIN) || errors.Is(s.attempt.err, unix.EINTR) {
+		return 0, err
 	}
-	err := s.raw.Write(func(descriptor uintptr) bool {
-		result.writtenBytes, result.err = unix.Write(int(descriptor), data)
-		return true
-	})
-	if errors.Is(result.err, unix.EAGAIN) || errors.Is(result.err, unix.EINTR) {
-		return 0, nil
-	}
-	return result.writtenBytes, cmp.Or(err, result.err)
+	return s.attempt.writtenBytes, s.attempt.err
+}
+
+func (s *socket) runAttempt(descriptor uintptr) (isDone bool) {
+	s.attempt.writtenBytes, s.attempt.err = unix.Write(int(descriptor), s.attempt.data)
+	return true
 }
 
 func (s *socket) hasBacklog() bool {
