@@ -117,6 +117,25 @@ func TestStreamIsIntactAcrossAttachmentsAndDetachments(t *testing.T) {
 	}
 }
 
+func TestConnectionLeavesItsLoopWhileProcessorsAreLimited(t *testing.T) {
+	server, client := connectPair(t)
+	defer isLimited.Store(false)
+	result := serveAttached(server, func() error {
+		isLimited.Store(true)
+		for range 2 * maxAttachDelay {
+			if err := waitForNewEvent(server.Context()); err != nil || server.task != nil {
+				return errors.Join(err, errors.New("the connection is attached"))
+			}
+		}
+		_, err := server.Read(make([]byte, 1))
+		return err
+	})
+	if _, err := client.Write([]byte{1}); err != nil {
+		t.Fatal(err)
+	}
+	expectResult(t, result, nil)
+}
+
 func TestAttachedReadEndsOnDeadlineCloseAndEndOfStream(t *testing.T) {
 	for expected, interrupt := range map[error]func(*Conn, net.Conn) error{
 		os.ErrDeadlineExceeded: func(server *Conn, _ net.Conn) error { return server.SetReadDeadline(time.Now()) },
