@@ -97,7 +97,7 @@ func classifySQL(statement string) (Command, error) {
 	command := Command{SQL: statement, IsWrite: !sqltext.IsReadOnly(statement)}
 	command.setTag()
 	if !command.ChangesSchema { // The schema keeps the text as written.
-		command.SQL = requoteIdentifiers(statement)
+		command.SQL = sqltext.RequoteAllNames(statement)
 	}
 	command.ReturnsRows = !command.IsWrite || command.Tag == "PRAGMA"
 	scanner := sqltext.NewScanner(statement)
