@@ -94,7 +94,7 @@ func (a *applier) applyEntries(entries []Entry, prefetcher *prefetcher) (err err
 	a.results = a.results[:0]
 	for index, entry := range entries {
 		prefetcher.reportProgress(index)
-		a.prefetchEntries(entries[index+1:])
+		a.prefetchCacheLines(entries[index+1:])
 		result, err := a.applyCommand(entry.Command)
 		if err != nil {
 			return fmt.Errorf("entry %d: %w", entry.Index, err)
@@ -132,8 +132,8 @@ func (a *applier) cloneRecords(records []byte) []byte {
 	return clone
 }
 
-// prefetchEntries overlaps the processor cache misses of the following entries with the present one.
-func (a *applier) prefetchEntries(following []Entry) {
+// prefetchCacheLines overlaps the processor cache misses of the following entries with the present one.
+func (a *applier) prefetchCacheLines(following []Entry) {
 	const maxPrefetchedBytes = 512
 	if len(following) > 0 {
 		if key := peekIdempotencyKey(following[0].Command); key != "" {

@@ -8,8 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"quorate/internal/query"
 	"quorate/internal/require"
 	"quorate/internal/storage"
@@ -57,21 +55,17 @@ func encodeFreightWrite(b *testing.B, hasKey bool) []byte {
 	return encodeTestRequest(b, request)
 }
 
-// measureThreadTime runs operation b.N times and reports the CPU time of the calling thread for each
+// benchmarkThreadTime runs operation b.N times and reports the CPU time of the calling thread for each
 // of its itemCount items. Other load on the machine distorts it less than wall time.
-func measureThreadTime(b *testing.B, itemCount int, prepare, operation func()) {
+func benchmarkThreadTime(b *testing.B, itemCount int, prepare, operation func()) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	var start, end unix.Timespec
-	var nanoseconds int64
+	var cpuTime time.Duration
 	for b.Loop() {
 		prepare()
-		require.NoError(b, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &start))
-		operation()
-		require.NoError(b, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &end))
-		nanoseconds += end.Nano() - start.Nano()
+		cpuTime += storagetest.MeasureThreadTime(b, operation)
 	}
-	b.ReportMetric(float64(nanoseconds)/1000/float64(b.N*itemCount), "cpu-µs/item")
+	b.ReportMetric(float64(cpuTime.Nanoseconds())/1000/float64(b.N*itemCount), "cpu-µs/item")
 }
 
 func BenchmarkApply(b *testing.B) {
@@ -82,7 +76,7 @@ func BenchmarkApply(b *testing.B) {
 		b.Run(fmt.Sprintf("batch=%d/grouped=%t/key=%t", test.batchLength, test.isGrouped, test.hasKey), func(b *testing.B) {
 			node := newFreightNode(b, storage.Options{})
 			batch := make([][]byte, test.batchLength)
-			measureThreadTime(b, len(batch), func() {
+			benchmarkThreadTime(b, len(batch), func() {
 				for index := range batch {
 					batch[index] = encodeFreightWrite(b, test.hasKey)
 				}
@@ -100,7 +94,7 @@ func BenchmarkApplyBeyondCache(b *testing.B) {
 			node := newFreightNode(b, storage.Options{CacheBytes: 32 << 20})
 			batch := make([][]byte, 256)
 			var wallTime time.Duration
-			measureThreadTime(b, len(batch), func() {
+			benchmarkThreadTime(b, len(batch), func() {
 				require.NoError(b, storagetest.CheckpointLatest(b, node.store))
 				for index := range batch {
 					batch[index] = encodeFreightWrite(b, true)
@@ -127,7 +121,7 @@ func BenchmarkQuery(b *testing.B) {
 				request := &query.Request{Statements: []query.Statement{{SQL: test.sql, Parameters: make([]query.Value, 1)}}}
 				var recorder query.Recorder
 				batch := make([][]byte, round.writeCount)
-				measureThreadTime(b, round.queryCount, func() {
+				benchmarkThreadTime(b, round.queryCount, func() {
 					for index := range batch {
 						batch[index] = encodeFreightWrite(b, true)
 					}
@@ -147,5 +141,5 @@ func BenchmarkQuery(b *testing.B) {
 
 func BenchmarkSchemaChange(b *testing.B) {
 	node := newTestNode(b, determinismSchema)
-	measureThreadTime(b, 1, func() {}, func() { node.mustExecute("CREATE TABLE t (a); DROP TABLE t") })
+	benchmarkThreadTime(b, 1, func() {}, func() { node.mustExecute("CREATE TABLE t (a); DROP TABLE t") })
 }

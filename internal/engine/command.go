@@ -112,7 +112,8 @@ func estimateValueBytes(values []query.Value) int {
 	return size
 }
 
-// peekIdempotencyKey returns the key of a command that holds a request, and otherwise "".
+// peekIdempotencyKey returns the key of a SQL command without decoding its statements. It returns ""
+// for an interactive transaction and for any other kind of command.
 func peekIdempotencyKey(command []byte) string {
 	kind, body, _ := splitCommand(command) // Apply reports the error.
 	if kind != commandSQL {

@@ -36,13 +36,13 @@ func BenchmarkScan(b *testing.B) {
 	} {
 		b.Run(test.name, func(b *testing.B) {
 			var recorder query.Recorder
-			measureThreadTime(b, test.rowCount, func() { recorder.Buffer = recorder.Buffer[:0] }, func() {
+			benchmarkThreadTime(b, test.rowCount, func() { recorder.Buffer = recorder.Buffer[:0] }, func() {
 				require.NoError(b, node.Query(b.Context(), newRequest(false, test.sql), &recorder))
 			})
 		})
 	}
 	b.Run("index", func(b *testing.B) {
-		measureThreadTime(b, ticketCount, func() { node.mustExecute("DROP INDEX IF EXISTS tickets_by_title") },
+		benchmarkThreadTime(b, ticketCount, func() { node.mustExecute("DROP INDEX IF EXISTS tickets_by_title") },
 			func() { node.mustExecute("CREATE UNIQUE INDEX tickets_by_title ON tickets (title)") })
 	})
 }

@@ -7,8 +7,8 @@ const (
 	probationBufferCount = 128
 	// maxHotFetchAge is the number of fetches after which a page is assumed to have left that cache.
 	maxHotFetchAge = 100
-	// maxCapacity is small because the page store is a cache too, and a miss only copies from it.
-	maxCapacity = 2048
+	// maxPoolCapacity is small because the page store is a cache too, and a miss only copies from it.
+	maxPoolCapacity = 2048
 	// recentMissCount is the number of misses during which a second miss admits a page to the main segment.
 	recentMissCount = 1024
 	minBucketCount  = 64

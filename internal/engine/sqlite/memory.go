@@ -56,8 +56,7 @@ func (m *memory) release() {
 // UseHugePages asks the kernel for transparent huge pages, which cut the TLB misses of a large cache.
 func (c *Conn) UseHugePages() {
 	// The start stays in small pages, so that a short-lived connection does not clear 2 MiB.
-	const hugePageBytes = 2 << 20
-	cpucache.UseHugePages(c.memory.bytes[hugePageBytes:cap(c.memory.bytes)])
+	cpucache.UseHugePages(c.memory.bytes[cpucache.HugePageBytes:cap(c.memory.bytes)])
 }
 
 // Slice implements the module's Memory.

@@ -56,7 +56,7 @@ func (c *Conn) replacePageCache(table functionTable) {
 			pool.truncatePages(uint32(number))
 		}
 	})
-	replaceFunction(table, "pcache1Cachesize", func(cache, capacity int32) { c.pools[cache-1].capacity = min(capacity, maxCapacity) })
+	replaceFunction(table, "pcache1Cachesize", func(cache, capacity int32) { c.pools[cache-1].capacity = min(capacity, maxPoolCapacity) })
 	replaceFunction(table, "pcache1Pagecount", func(cache int32) int32 { return c.pools[cache-1].pageCount })
 	replaceFunction(table, "pcache1Shrink", func(int32) {}) // The linear memory cannot shrink.
 }
