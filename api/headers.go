@@ -1,6 +1,6 @@
 package api
 
-// RetrySinceHeader marks a write with an Idempotency-Key as a retry. Its value is a log index that
+// RetrySinceHeader marks any attempt of a write with an Idempotency-Key. Its value is a log index that
 // had committed before the first attempt was sent. If the key may have been evicted since then, the
-// retry does not run and its outcome is unknown.
+// attempt does not run and its outcome is unknown.
 const RetrySinceHeader = "X-Quorate-Retry-Since"

@@ -127,7 +127,8 @@ func (r Result) findBest(mix, protocol string, getThroughput func(*Measurement) 
 }
 
 func (r Round) findBestPair(compared comparedCase, getThroughput func(*Measurement) float64) (postgres, quorate *Measurement) {
-	return r.Postgres.findBest(compared.mix, ProtocolPostgres, getThroughput), r.Quorate.findBest(compared.mix, compared.protocol, getThroughput)
+	return r.Postgres.findBest(compared.mix, ProtocolPostgres, getThroughput),
+		r.Quorate.findBest(compared.mix, compared.protocol, getThroughput)
 }
 
 // Check returns an error unless each run passed its checks.

@@ -62,7 +62,7 @@ func runTrial(parent context.Context, options Options, seed uint64, totals *coun
 		return err
 	}
 	t.voters = t.cluster.Nodes()
-	if seed%2 == 1 {
+	if seed%2 == 1 { // Odd seeds serve the workers on event loops.
 		for _, node := range t.voters {
 			go maintainIdleConnections(ctx, node)
 		}

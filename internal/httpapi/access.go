@@ -60,7 +60,7 @@ func (s *Server) authenticate(request *fasthttp.RequestCtx) (api.Role, error) {
 		}
 		return "", newFailure(kindUnauthenticated, "a user name and password are required")
 	}
-	connection := getRoundTrip(request)
+	connection := getRoundTrip(request).connection
 	decoded, err := base64.StdEncoding.AppendDecode(connection.credentialBuffer[:0], authorization[len(scheme):])
 	connection.credentialBuffer = decoded
 	if name, password, found := strings.Cut(codec.AliasString(decoded), ":"); found && err == nil {

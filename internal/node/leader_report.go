@@ -32,7 +32,9 @@ func (r *leaderReport) isRecent() bool { return r != nil && time.Since(r.request
 
 func (n *Node) buildReport() leaderReport {
 	status := n.GetStatus()
-	report := leaderReport{Term: status.Term, CommitIndex: status.CommitIndex, FailureTolerance: status.FailureTolerance, Members: status.Members}
+	report := leaderReport{
+		Term: status.Term, CommitIndex: status.CommitIndex, FailureTolerance: status.FailureTolerance, Members: status.Members,
+	}
 	if n.replicator.State().CanRead {
 		report.UsersDigest = n.computeUsersDigest()
 	}

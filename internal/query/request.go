@@ -34,9 +34,9 @@ type Request struct {
 	Atomic bool
 	// IdempotencyKey, if set, makes a repeated write return its first results without running.
 	IdempotencyKey string
-	// RetrySinceIndex, if positive, marks a write as a retry: earlier attempts under IdempotencyKey
+	// RetrySinceIndex, if positive, states that other attempts under IdempotencyKey
 	// may be in the log, at this index or later. If the key of such an attempt may have been
-	// evicted, the retry does not run and fails with ClassOutcomeUnknown.
+	// evicted, the write does not run and fails with ClassOutcomeUnknown.
 	RetrySinceIndex uint64
 	// StatementTimeout, if positive, limits the wall time of each statement of a read.
 	StatementTimeout time.Duration

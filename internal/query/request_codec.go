@@ -89,7 +89,7 @@ func ReadStatement(reader *codec.Reader, statement *Statement) {
 }
 
 // AppendRequest appends the encoding of request. RetrySinceIndex is an optional last field, so
-// release 0.1.0 reads every request except a retry, which it refuses as malformed.
+// release 0.1.0 reads every request without it, and refuses the others as malformed.
 func AppendRequest(buffer []byte, request *Request) []byte {
 	buffer = codec.AppendString(buffer, request.IdempotencyKey)
 	buffer = codec.AppendInt(buffer, int64(request.StatementTimeout))
