@@ -47,3 +47,22 @@ One run each, from a fresh clone, on two cores that had other load. Downloads we
 | The same | Full, without test results | 4 min 40 s | 5 min 1 s | Passed |
 
 In the first run, compiling the linter took 369 s. The load differed between runs, so CPU time is the better comparison.
+
+## Second review: 0c6c0f2 to d6ec1b0
+
+Also model-written, by a model that wrote none of the code. It read the added production code and every page of the manual; of the tests it read only the names. It changed no behaviour.
+
+The search for repeated lines gave nine new pairs, all in tests and none worth a function. Again the real copies were shorter, and reading found them.
+
+| Finding | Change |
+|---|---|
+| `pgwire` and `sqltext` each rewrote double quotes to backticks, with their own token loop | `sqltext.RequoteAllNames` |
+| `requote.go` both rewrote text and decided which positions need a name | Split |
+| Two readings of the thread clock in benchmarks; two constants for the huge page size | One of each |
+| `prefetchEntries` loads processor cache lines, next to a `prefetcher` that loads pages | `prefetchCacheLines` |
+| Three comments and the SQL reference said that only retries carry `RetrySinceIndex` | Corrected |
+| The architecture page lacked `teardown`, `cpucache`, the processor limit, late retries and resolved commits | Added |
+| The manual did not mention the second process, or that a data directory cannot return to 0.1.0 | Added to the deployment page |
+| The manual said that double quotes always enclose a name over the PostgreSQL protocol. With psql, `CREATE TABLE c AS SELECT "misspelled" FROM t` in an interactive transaction stored a string | Corrected. The adapter skips schema changes, and `node` rewrites only whole requests, so neither checks this case |
+
+The three accept loops stay separate: they differ in shutdown, admission and logging.
