@@ -15,17 +15,18 @@ import (
 const (
 	// limitedProcessorCount processors serve about twice the rated load.
 	limitedProcessorCount = 12
-	// minGovernedProcessorCount is the processor count below which the limit gains nothing.
-	minGovernedProcessorCount = 17
+	// minGovernedProcessorCount is the lowest processor count at which a gain was measured.
+	minGovernedProcessorCount = 8
 	sampleInterval            = 10 * time.Millisecond
 	// The limit ends after this many consecutive samples with goroutines waiting for a processor.
 	saturatedSampleCount = 40
-	// The limit returns after a usageWindow in which the process used less than maxLimitedUsage processors.
-	usageWindow     = 3 * time.Second
-	maxLimitedUsage = 0.9 * limitedProcessorCount
+	// The limit returns after a usageWindow in which the process used less than both of these shares.
+	usageWindow       = 3 * time.Second
+	limitedUsageShare = 0.9 // Of limitedProcessorCount.
+	totalUsageShare   = 0.7 // Of all processors.
 )
 
-// isLimited is true while the process runs on limitedProcessorCount processors and without loops.
+// isLimited is true while the process runs on at most limitedProcessorCount processors, without loops.
 var isLimited atomic.Bool
 
 // loadSample is the state of the process at one moment.
@@ -37,12 +38,13 @@ type loadSample struct {
 
 // governor decides from load samples whether the limit applies.
 type governor struct {
+	processorCount int
 	isLimited      bool
 	saturatedCount int
 	windowStart    loadSample // Valid while the limit does not apply.
 }
 
-// RunGovernor limits a process with many processors to a few, without loops, whenever those keep up.
+// RunGovernor limits the process to a few processors, without loops, whenever those keep up.
 // Their threads seldom sleep, so requests wait for fewer wakeups. It lifts the limit when ctx ends.
 // journal/processor-limit.md has the measurements.
 func RunGovernor(ctx context.Context) {
@@ -52,7 +54,7 @@ func RunGovernor(ctx context.Context) {
 	}
 	getLoops() // Their number must follow from all processors.
 	defer setLimit(false, processorCount)
-	for g := (governor{isLimited: true}); timeutil.Sleep(ctx, sampleInterval); {
+	for g := (governor{processorCount: processorCount, isLimited: true}); timeutil.Sleep(ctx, sampleInterval); {
 		g.observeLoad(takeLoadSample())
 		setLimit(g.isLimited, processorCount)
 	}
@@ -63,7 +65,7 @@ func setLimit(shouldLimit bool, processorCount int) {
 		return
 	}
 	if shouldLimit {
-		processorCount = limitedProcessorCount
+		processorCount = min(processorCount, limitedProcessorCount)
 	}
 	runtime.GOMAXPROCS(processorCount)
 	isLimited.Store(shouldLimit)
@@ -83,10 +85,11 @@ func (g *governor) observeLoad(sample loadSample) {
 		if g.saturatedCount++; sample.runnableCount == 0 {
 			g.saturatedCount = 0
 		} else if g.saturatedCount == saturatedSampleCount {
-			*g = governor{windowStart: sample}
+			g.isLimited, g.saturatedCount, g.windowStart = false, 0, sample
 		}
 	} else if elapsed := sample.takenAt.Sub(g.windowStart.takenAt); elapsed >= usageWindow {
 		usage := (sample.cpuTime - g.windowStart.cpuTime).Seconds() / elapsed.Seconds()
-		*g = governor{isLimited: usage < maxLimitedUsage, windowStart: sample}
+		g.isLimited = usage < min(limitedUsageShare*limitedProcessorCount, totalUsageShare*float64(g.processorCount))
+		g.windowStart = sample
 	}
 }

@@ -7,7 +7,7 @@ import (
 
 func TestLimitEndsAtSaturationAndReturnsWithLowUsage(t *testing.T) {
 	const windowSampleCount = int(usageWindow / sampleInterval)
-	g, sample := governor{isLimited: true}, loadSample{}
+	g, sample := governor{processorCount: 32, isLimited: true}, loadSample{}
 	for _, phase := range []struct {
 		name          string
 		sampleCount   int

@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// loopEighths is the share of the processors that loops may use. The rest replicate and apply.
-	loopEighths = 5
+	// Loops use 7/8 of the processors up to saturatingLoopCount, and never less than 5/8. The rest
+	// replicate and apply.
+	saturatingLoopCount = 20
 	// maxLoopCount cannot exceed the bits of Event.waitingLoops.
 	maxLoopCount = 64
 	// A task that runs through a whole interval loses its loop. The longer interval applies while
@@ -23,7 +24,7 @@ var attachmentCount atomic.Uint32
 // getLoops starts the loops of the process, which like the runtime's own poller never stop. If the
 // process is out of descriptors there are fewer loops, or none.
 var getLoops = sync.OnceValue(func() (loops []*loop) {
-	for index := range min(max(runtime.GOMAXPROCS(0)*loopEighths/8, 1), maxLoopCount) {
+	for index := range computeLoopCount(runtime.GOMAXPROCS(0)) {
 		started, err := newLoop(index)
 		if err != nil {
 			break
@@ -33,6 +34,10 @@ var getLoops = sync.OnceValue(func() (loops []*loop) {
 	go runWatchdog(loops)
 	return loops
 })
+
+func computeLoopCount(processorCount int) int {
+	return min(max(1, min(processorCount*7/8, saturatingLoopCount), processorCount*5/8), maxLoopCount)
+}
 
 // chooseLoop returns the loops in rotation, or nil if there is none.
 func chooseLoop() *loop {
