@@ -18,6 +18,8 @@ func TestDoubleQuotedNameIsNeverAString(t *testing.T) {
 	if actual != `"x"` {
 		t.Errorf("value %q, expected %q", actual, `"x"`)
 	}
+	executeSQL(t, client, "BEGIN")
+	requireCode(t, getStatementError(t, client, `CREATE TABLE copied AS SELECT "state" FROM t`), "42703")
 }
 
 func TestDateAndTimestampParametersTakeTheFormOfTheirColumn(t *testing.T) {

@@ -96,7 +96,9 @@ func Parse(statement string) (Command, error) {
 func classifySQL(statement string) (Command, error) {
 	command := Command{SQL: statement, IsWrite: !sqltext.IsReadOnly(statement)}
 	command.setTag()
-	if !command.ChangesSchema { // The schema keeps the text as written.
+	if command.ChangesSchema { // The schema keeps the quotes of the names that it defines.
+		command.SQL = sqltext.RequoteNames(statement)
+	} else {
 		command.SQL = sqltext.RequoteAllNames(statement)
 	}
 	command.ReturnsRows = !command.IsWrite || command.Tag == "PRAGMA"
