@@ -57,12 +57,13 @@ func runTrial(parent context.Context, options Options, seed uint64, totals *coun
 	t.cluster, err = localcluster.New(localcluster.Options{
 		BinaryPath: options.BinaryPath, NodeCount: options.NodeCount, Directory: directory, Persistent: true,
 		ServeArguments: options.ServeArguments, AdvertisePeerAddress: t.network.getProxyAddress,
+		ChooseEnvironment: newEnvironmentChooser(seed, t.events),
 	})
 	if err != nil {
 		return err
 	}
 	t.voters = t.cluster.Nodes()
-	if seed%2 == 1 { // Odd seeds serve the workers on event loops.
+	if seed%2 == 1 { // With odd seeds, processes without the processor limit serve the workers on event loops.
 		for _, node := range t.voters {
 			go maintainIdleConnections(ctx, node)
 		}
@@ -93,6 +94,9 @@ func (t *trial) runPhases(ctx context.Context, fail func(error)) error {
 	for index := range t.options.ClientCount {
 		startTask(&workers, func(ctx context.Context) error { return t.generateLoad(ctx, index) })
 	}
+	for owner := range history.WideRowOwnerCount {
+		startTask(&workers, func(ctx context.Context) error { return t.accessWideRows(ctx, owner) })
+	}
 	startTask(&workers, t.rewritePadding)
 	startTask(&checkers, t.sampleViews)
 	startTask(&checkers, t.checkEpochs)
@@ -115,7 +119,7 @@ func (t *trial) startCluster(ctx context.Context) error {
 		return err
 	}
 	return t.retryAdministration(ctx, func(ctx context.Context, nodeClient *client.Client) error {
-		_, err := runHTTPTransaction(ctx, nodeClient, "schema", buildSchema(t.options.ClientCount))
+		_, err := runHTTPTransaction(ctx, nodeClient, "schema", append(buildSchema(t.options.ClientCount), buildWideRows()...))
 		return err
 	})
 }

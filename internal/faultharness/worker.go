@@ -25,20 +25,31 @@ type worker struct {
 	isTransferPending bool
 }
 
-// generateLoad returns once t.isStopping is set and the worker's last transfer is acknowledged.
-func (t *trial) generateLoad(ctx context.Context, index int) error {
-	w := &worker{
+func (t *trial) newWorker(index int) *worker {
+	return &worker{
 		trial: t, index: index, random: rand.New(rand.NewPCG(t.seed, uint64(1+index))), sessions: map[*localcluster.Node]*session{},
 	}
-	defer func() {
-		for _, open := range w.sessions {
-			open.closeConnections()
-		}
-	}()
+}
+
+func (w *worker) closeSessions() {
+	for _, open := range w.sessions {
+		open.closeConnections()
+	}
+}
+
+// computeCallInterval returns the minimum time between the calls of one client.
+func (o Options) computeCallInterval() time.Duration {
+	return time.Second * time.Duration(o.ClientCount) / time.Duration(o.CallsPerSecond)
+}
+
+// generateLoad returns once t.isStopping is set and the worker's last transfer is acknowledged.
+func (t *trial) generateLoad(ctx context.Context, index int) error {
+	w := t.newWorker(index)
+	defer w.closeSessions()
 	operations := []func(context.Context) error{
 		w.accessRegister, w.accessRegister, w.accessRegister, w.accessLists, w.accessLists, w.accessLists, w.sendTransfer, w.auditLedger,
 	}
-	ticker := time.NewTicker(time.Second * time.Duration(t.options.ClientCount) / time.Duration(t.options.CallsPerSecond))
+	ticker := time.NewTicker(t.options.computeCallInterval())
 	defer ticker.Stop()
 	for ; ctx.Err() == nil && (!t.isStopping.Load() || w.isTransferPending); <-ticker.C {
 		if err := chooseElement(w.random, operations)(ctx); err != nil {

@@ -38,6 +38,8 @@ type Options struct {
 	ServeArguments []string
 	// Environment holds NAME=value pairs that are added to each node's environment.
 	Environment []string
+	// ChooseEnvironment, if set, returns further pairs at each start of a node.
+	ChooseEnvironment func(nodeID string) []string
 	// Secure turns on mutual TLS between peers, and TLS and a password for clients.
 	Secure bool
 	// AdvertisePeerAddress, if set, maps the address on which a node listens for peers to the

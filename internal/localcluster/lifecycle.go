@@ -20,6 +20,9 @@ func (n *Node) Start() error {
 	}
 	command := exec.Command(n.cluster.options.BinaryPath, n.buildArguments()...)
 	command.Env = append(os.Environ(), n.cluster.options.Environment...)
+	if chooseEnvironment := n.cluster.options.ChooseEnvironment; chooseEnvironment != nil {
+		command.Env = append(command.Env, chooseEnvironment(n.ID)...)
+	}
 	process, err := StartProcess(command, n.LogPath)
 	if err != nil {
 		return fmt.Errorf("start node %s: %w", n.ID, err)
