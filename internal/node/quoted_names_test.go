@@ -51,3 +51,11 @@ func TestExpressionColumnsKeepTheNamesThatOtherSQLRefersTo(t *testing.T) {
 		n.expectInteger(`SELECT count(*) FROM `+source+` WHERE 7 = "max(""id"")"`, 1)
 	}
 }
+
+func TestViewMayUseDoubleQuotedWindowNames(t *testing.T) {
+	n := startStandalone(t)
+	n.executeSQL(`INSERT INTO items (id) VALUES (3), (4)`)
+	n.executeSQL(`CREATE VIEW sums (total, running_total) AS SELECT sum("id") OVER "v", sum("id") OVER ("w" ORDER BY "id")
+		FROM items WINDOW "v" AS (), "w" AS ("v")`)
+	n.expectInteger(`SELECT sum(total + running_total) FROM sums`, 7+3+7+7)
+}

@@ -10,6 +10,8 @@ type tokenGroup struct {
 	isValueList bool
 	// isInBetween is set from BETWEEN to its AND.
 	isInBetween bool
+	// hasWindowClause is set from the first definition of a WINDOW clause.
+	hasWindowClause bool
 }
 
 // nameContext decides from the preceding tokens whether the next one must be a column name.
@@ -29,7 +31,7 @@ func (c *nameContext) needsName(token, next Token) bool {
 	switch {
 	case token.Kind != KindQuotedIdentifier, !c.hasColumns, c.group.isInValues:
 		return false
-	case next.Text == ".", c.previous.IsAny(".", "AS", "FROM", "JOIN"):
+	case next.Text == ".", c.previous.IsAny(".", "AS", "FROM", "JOIN"), c.isWindowName(next):
 		return false
 	case strings.HasSuffix(c.previous.Text, "`"): // An alias, which would merge with the name before it.
 		return false
@@ -40,6 +42,13 @@ func (c *nameContext) needsName(token, next Token) bool {
 	first := token.Text[1]
 	return isIdentifierByte(first) && first != '$' && !strings.HasPrefix(token.Text, `"start of `) &&
 		!token.IsAny(`"now"`, `"utc"`, `"localtime"`, `"unixepoch"`)
+}
+
+// isWindowName reports whether the token before next names a window. SQLite compares such names with
+// their quotes, so a definition and its references must keep the same ones.
+func (c *nameContext) isWindowName(next Token) bool {
+	return c.previous.Is("OVER") || c.previous.Is("(") && c.secondPrevious.IsAny("OVER", "AS") ||
+		next.Is("AS") && (c.previous.Is("WINDOW") || c.group.hasWindowClause)
 }
 
 // consumeToken moves c past token. outerGroups is the stack of the groups that enclose c.group.
@@ -72,6 +81,8 @@ func (c *nameContext) enterClause(keyword Token) {
 		c.isDefinition = true
 	case keyword.IsAny("SET", "WHERE", "RETURNING"):
 		c.group, c.hasColumns = tokenGroup{}, !c.isDefinition
+	case keyword.Is("AS") && c.secondPrevious.Is("WINDOW"):
+		c.group.hasWindowClause = true
 	case keyword.Is("WHEN"):
 		c.hasColumns = !c.isDefinition
 	}

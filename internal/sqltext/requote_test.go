@@ -19,6 +19,7 @@ var requotedSamples = []string{
 	`CREATE VIEW v AS SELECT DISTINCT ~a~, max("b", (SELECT -"c")), "d" IS DISTINCT FROM -"e", -~f~ AS g FROM t WHERE ~h~; SELECT -~i~`,
 	`SELECT ~a~ FROM (SELECT ~a~, max("b") FROM t) WHERE a = "max(""b"")"`,
 	`CREATE TRIGGER "g" AFTER UPDATE OF "a" ON "t" WHEN ~a~ BEGIN SELECT RAISE(ABORT, "refused") WHERE ~b~ = new."a"; END`,
+	`SELECT sum(~a~) OVER "v", rank() OVER ("w" ORDER BY ~b~) FROM t WINDOW "v" AS (), "w" AS ("v") UNION SELECT ~a~ AS b, 1`,
 	`SELECT '"a"' /* "b" */ ), "unterminated`,
 }
 
