@@ -26,12 +26,21 @@ type bodyReader struct {
 	remainingBytes int // Negative for a chunked body.
 }
 
-func openBody(request *fasthttp.RequestCtx) bodyReader {
-	connection := getRoundTrip(request).connection
-	if stream := request.RequestBodyStream(); stream != nil {
-		return bodyReader{connection: connection, stream: stream, remainingBytes: request.Request.Header.ContentLength()}
+// openBody refuses a Content-Length above maxBytes. A handler may call it only once.
+func openBody(request *fasthttp.RequestCtx, maxBytes int) (bodyReader, error) {
+	r, length := getRoundTrip(request), request.Request.Header.ContentLength()
+	if length > maxBytes {
+		return bodyReader{}, newBodyLimitError(maxBytes)
 	}
-	return bodyReader{connection: connection, buffered: request.PostBody(), remainingBytes: len(request.PostBody())}
+	if !r.hasStreamedBody() {
+		return bodyReader{connection: r.connection, buffered: request.PostBody(), remainingBytes: len(request.PostBody())}, nil
+	}
+	err := r.acceptBody()
+	return bodyReader{connection: r.connection, stream: request.RequestBodyStream(), remainingBytes: length}, err
+}
+
+func newBodyLimitError(maxBytes int) error {
+	return query.NewError(query.ClassLimit, "the request body exceeds %d bytes", maxBytes)
 }
 
 func newIncompleteBodyError(cause error) error {
@@ -67,11 +76,14 @@ func (r *bodyReader) Read(buffer []byte) (count int, err error) {
 
 // readBody reads the whole body into e.body.
 func (e *exchange) readBody(request *fasthttp.RequestCtx) error {
-	reader := openBody(request)
+	reader, err := openBody(request, maxBodyBytes)
+	if err != nil {
+		return err
+	}
 	var deadline time.Time
 	for {
-		if len(e.body)+max(reader.remainingBytes, 0) > maxBodyBytes {
-			return query.NewError(query.ClassLimit, "the request body exceeds %d bytes", maxBodyBytes)
+		if len(e.body) > maxBodyBytes {
+			return newBodyLimitError(maxBodyBytes)
 		}
 		targetLength := len(e.body) + reader.remainingBytes
 		if reader.remainingBytes < 0 {
@@ -111,13 +123,16 @@ func (e *exchange) reserveBytes(totalBytes int) error {
 
 // readDocument decodes the JSON body of an administration request. An empty body counts as {}.
 func readDocument(request *fasthttp.RequestCtx, document any) error {
-	reader := openBody(request)
+	reader, err := openBody(request, maxDocumentBytes)
+	if err != nil {
+		return err
+	}
 	body, err := io.ReadAll(io.LimitReader(&reader, maxDocumentBytes+1))
 	switch {
 	case err != nil || len(body) == 0:
 		return err
 	case len(body) > maxDocumentBytes:
-		return query.NewError(query.ClassLimit, "the request body exceeds %d bytes", maxDocumentBytes)
+		return newBodyLimitError(maxDocumentBytes)
 	case !utf8.Valid(body):
 		return errInvalidUTF8
 	}

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bufio"
+	"bytes"
 	"io"
 	"sync"
 )
@@ -17,6 +18,7 @@ type input struct {
 	source     io.Reader
 	reader     *bufio.Reader // nil unless borrowed.
 	pending    []byte        // The part of idleBuffer that reader has not consumed.
+	isInHeader bool          // Set while reader holds nothing but the header that is being parsed.
 	idleBuffer [idleBufferBytes]byte
 }
 
@@ -37,11 +39,21 @@ func (i *input) waitForRequest() bool {
 // Read implements io.Reader for i.reader.
 func (i *input) Read(buffer []byte) (int, error) {
 	if len(i.pending) == 0 {
+		if i.isInHeader && i.hasEmptyLine() { // The parser waits for CRLF CRLF, which will not arrive.
+			return 0, errMalformedHeader
+		}
 		return i.source.Read(buffer)
 	}
 	count := copy(buffer, i.pending)
 	i.pending = i.pending[count:]
 	return count, nil
+}
+
+// hasEmptyLine reports whether an empty line follows the request line in i.reader.
+func (i *input) hasEmptyLine() bool {
+	header, _ := i.reader.Peek(i.reader.Buffered()) // Buffered bytes need no read.
+	header = bytes.TrimLeft(header, "\r\n")
+	return bytes.Contains(header, []byte("\n\n")) || bytes.Contains(header, []byte("\n\r\n"))
 }
 
 func (i *input) releaseEmptyReader() {

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bytes"
 	"io"
+	"math"
 	"strings"
 
 	"github.com/valyala/fasthttp"
@@ -38,9 +39,9 @@ func (e *exchange) readLoadRequest(request *fasthttp.RequestCtx) (io.Reader, err
 	if err := e.readOptions(request); err != nil {
 		return nil, err
 	}
-	body := openBody(request)
-	if !isPlainText(request) || e.parameters.overwrite || body.remainingBytes > maxBodyBytes {
-		return &body, nil
+	if !isPlainText(request) || e.parameters.overwrite || request.Request.Header.ContentLength() > maxBodyBytes {
+		body, err := openBody(request, math.MaxInt)
+		return &body, err
 	}
 	if err := e.readBody(request); err != nil {
 		return nil, err

@@ -18,7 +18,8 @@ const writeBufferBytes = 16 << 10
 
 var (
 	// errMalformedHeader omits fasthttp's message, which quotes the headers and so any credentials.
-	errMalformedHeader = query.NewError(query.ClassInvalid, "malformed HTTP request: the request line or a header is invalid or missing")
+	errMalformedHeader = query.NewError(query.ClassInvalid,
+		"malformed HTTP request: the request line or a header is invalid, missing or not terminated by CRLF")
 
 	writerPool    = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBufferBytes) }}
 	roundTripPool = sync.Pool{New: func() any { return newRoundTrip() }}
@@ -73,19 +74,30 @@ func (s *Server) serveRequest(c *connection) (isReusable bool) {
 	return isReusable
 }
 
-// readRequest reads the header and a body of up to unbudgetedBytes. Any other body becomes a stream.
-func (r *roundTrip) readRequest() (err error) {
+// readRequest reads the header and a body of up to unbudgetedBytes. It leaves any other body to
+// openBody, so that a client that waits for 100 Continue gets a refusal before it uploads.
+func (r *roundTrip) readRequest() error {
 	r.hasUnreadInput.Store(true)
-	if err := r.readHeader(); err != nil {
+	if err := r.readHeader(); err != nil || r.hasStreamedBody() {
 		return err
 	}
+	return r.acceptBody()
+}
+
+func (r *roundTrip) hasStreamedBody() bool {
+	length := r.request.Request.Header.ContentLength()
+	return length == chunkedLength || length > unbudgetedBytes
+}
+
+// acceptBody sends any 100 Continue, and then reads the body or opens its stream.
+func (r *roundTrip) acceptBody() (err error) {
 	request := &r.request.Request
 	if request.MayContinue() {
 		if _, r.writeError = io.WriteString(r.stream, "HTTP/1.1 100 Continue\r\n\r\n"); r.writeError != nil {
 			return r.writeError
 		}
 	}
-	if length := request.Header.ContentLength(); length == chunkedLength || length > unbudgetedBytes {
+	if r.hasStreamedBody() {
 		err = request.ContinueReadBodyStream(r.input.reader, unbudgetedBytes, false)
 	} else if err = request.ContinueReadBody(r.input.reader, unbudgetedBytes, false); err == nil {
 		r.hasUnreadInput.Store(false)
@@ -99,7 +111,10 @@ func (r *roundTrip) readRequest() (err error) {
 
 func (r *roundTrip) readHeader() error {
 	header := &r.request.Request.Header
-	if err := header.Read(r.input.reader); err != nil {
+	r.input.isInHeader = true
+	err := header.Read(r.input.reader)
+	r.input.isInHeader = false
+	if err != nil {
 		if _, isTooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](err); isTooLarge {
 			return newFailure(kindHeaderTooLarge, "the URL and headers exceed %d bytes; send long SQL in a POST body", maxHeaderBytes)
 		}
@@ -145,19 +160,28 @@ func (r *roundTrip) sendOutput(format func(*bufio.Writer) error) {
 }
 
 // writeChunk sends part of a body of unknown length while the handler runs. An empty chunk ends the
-// body. It reports whether the client takes more.
+// body. It reports whether the client takes more. HTTP/1.0 has no chunked encoding, so its body ends
+// with the connection.
 func (r *roundTrip) writeChunk(chunk []byte) bool {
-	response := &r.request.Response
+	response, isHTTP11 := &r.request.Response, r.request.Request.Header.IsHTTP11()
 	if !r.isChunked {
 		r.isChunked = true
-		r.setConnectionHeader()
 		response.Header.SetContentLength(chunkedLength)
+		if !isHTTP11 {
+			response.Header.Del(fasthttp.HeaderTransferEncoding)
+			response.SetConnectionClose()
+		}
+		r.setConnectionHeader()
 		r.sendOutput(response.Header.Write)
 	}
 	if response.SkipBody {
 		return false
 	}
 	r.sendOutput(func(writer *bufio.Writer) error {
+		if !isHTTP11 {
+			_, err := writer.Write(chunk)
+			return err
+		}
 		_, _ = fmt.Fprintf(writer, "%x\r\n", len(chunk)) // A bufio.Writer repeats its first error.
 		_, _ = writer.Write(chunk)
 		_, err := writer.WriteString("\r\n")

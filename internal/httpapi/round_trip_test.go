@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"runtime/debug"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -39,6 +40,10 @@ func TestConnectionIsReusedOnlyAfterAFullyReadRequest(t *testing.T) {
 		"invalid length":       {formatRequest("POST /db/query", "", "Content-Length: x"), 400, false},
 		"invalid host":         {formatRequest("GET /livez", "", "Host: [a"), 400, false},
 		"missing host":         {"GET /livez HTTP/1.1\r\n\r\n", 400, false},
+		"LF line ends":         {"GET /livez HTTP/1.1\nHost: localhost\n\n", 400, false},
+		"LF after last header": {"GET /livez HTTP/1.1\r\nHost: localhost\r\n\n", 400, false},
+		"leading empty lines":  {"\r\n\r\n" + formatRequest("GET /livez", "", "Cookie: "+padBody(idleBufferBytes)), 200, true},
+		"empty lines in body":  {formatRequest("POST /db/query", `["A"]`+strings.Repeat("\n", 2*idleBufferBytes)), 200, true},
 		"absolute target":      {formatRequest("GET http://localhost/livez", ""), 200, true},
 		"close header":         {formatRequest("GET /livez", "", "Connection: close"), 200, false},
 		"HTTP 1.0":             {"GET /livez HTTP/1.0\r\n\r\n", 200, false},
@@ -63,6 +68,33 @@ func TestExpectHeaderGetsContinueBeforeTheBody(t *testing.T) {
 	connection := startServer(t, newFakeNode(), Options{}).startRequest("POST /db/execute", "", "Content-Length: 5", "Expect: 100-continue")
 	connection.readResponse().expectResponse(100, "")
 	connection.writeText(`["A"]`).readResponse().expectResponse(200, "results")
+}
+
+func TestLargeBodyGetsContinueOnlyIfTheRequestIsAccepted(t *testing.T) {
+	server := startServer(t, newFakeNode(), Options{})
+	sendHeader := func(line string, length int) *testConnection {
+		return server.startRequest(line, "", "Content-Length: "+strconv.Itoa(length), "Expect: 100-continue")
+	}
+	body := `["A"]` + strings.Repeat(" ", unbudgetedBytes)
+	sendHeader("POST /db/execute", maxBodyBytes+1).readResponse().expectResponse(413, "exceeds")
+	sendHeader("POST /cluster/members", len(body)).readResponse().expectResponse(413, "exceeds")
+	sendHeader("POST /absent", len(body)).readResponse().expectResponse(404, "no endpoint")
+	connection := sendHeader("POST /db/execute", len(body))
+	connection.readResponse().expectResponse(100, "")
+	connection.writeText(body).readResponse().expectResponse(200, "results")
+}
+
+func TestLargeResultIsNotChunkedForHTTP10(t *testing.T) {
+	node := newFakeNode()
+	node.run = replayResults(newLargeResult(10_000))
+	server := startServer(t, node, Options{})
+	expected := server.sendRequest("GET /db/query?q=A", "")
+	const request = "GET /db/query?q=A HTTP/1.0\r\nHost: localhost\r\nConnection: keep-alive\r\n\r\n"
+	actual := dialAddress(t, server.address).writeText(request).readResponse()
+	if len(expected.TransferEncoding) == 0 || len(actual.TransferEncoding) != 0 || actual.body != expected.body {
+		t.Fatalf("HTTP/1.0 has encoding %v and %d bytes, HTTP/1.1 has %v and %d; expected equal bodies and chunks only in HTTP/1.1",
+			actual.TransferEncoding, len(actual.body), expected.TransferEncoding, len(expected.body))
+	}
 }
 
 func TestHeadResponseHasNoBody(t *testing.T) {
