@@ -63,3 +63,30 @@ Caveats in the docs that permit a wrong result, a loss or a leak under default s
 | A CSV import keeps earlier batches after a constraint fails | The error gives their row count |
 | Undetected rollback of a majority, all nodes empty at once, snapshots with memory | No node has evidence of them |
 | The shell saves statements in `~/.quorate_history`; backups are not encrypted | As with `psql` and `sqlite3` |
+
+## Second test
+
+A model-written test of 08c2463, after the HTTP connection loop was rewritten. The machine had two
+overloaded cores, so the test says nothing about speed.
+
+| Task | Result |
+|---|---|
+| `dev`, `demo`, client commands, and each kind of benchmark, the fault harness and the simulator at small sizes | As documented |
+| HTTP from curl, Python and Go, on a leader and through a follower with TLS: pipelining, HEAD, chunked and 5 MB bodies, a slow reader, a million rows, backup and restore, malformed input | Correct, except as listed below. An abandoned query stopped within 2.2 s |
+| 120 writes that alternate two roles, no password and a wrong password on three connections | Only the writer's 30 were stored |
+| A schema in the style of an ORM: quoted names, triggers, views, `ALTER TABLE` | After fix 12, the same rows as `sqlite3` |
+| Billing with psycopg and HTTP writers, while each of three nodes was wiped after SIGTERM and again after SIGKILL | All 4,520 acknowledged rows were stored, and no refused one. Balances equal invoices. Each node was ready within 2 s |
+
+| | Fault | Now |
+|---|---|---|
+| 12 | A view with `OVER "w"` failed with `no such window`. SQLite compares window names with their quotes, and only the definition was rewritten to backticks | Window names keep their quotes |
+| 13 | An HTTP/1.0 client got a large result in chunks | The body ends with the connection |
+| 14 | A 200 MB request got `100 Continue` instead of 413 | For a large body, it follows the checks of route, role and size |
+| 15 | A header with LF line ends got no answer | 400 at once |
+| 16 | `psql -f` splits a trigger at its semicolons and runs the rest of the body. The Go client's instructions lacked `go mod tidy` | The docs give `\;` and the missing step |
+
+Left: a backup of unknown length is still chunked for HTTP/1.0, because a body that ends with the
+connection would hide a failure. Over the PostgreSQL protocol, the default name of a result expression
+still shows backticks.
+
+Not tried: packaging, the `go test` commands, the interactive shell, `member replace` and `recover --data-dir`.
