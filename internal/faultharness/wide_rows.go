@@ -39,6 +39,8 @@ type wideRowWorker struct {
 	// unresolved is an increment of the row at rowIndex whose outcome is unknown, or nil.
 	unresolved *client.Error
 	rowIndex   int
+	// incrementsAllRows adds an increment of all of the owner's rows, whose pages exceed the smaller cache.
+	incrementsAllRows bool
 }
 
 // accessWideRows returns once t.isStopping is set and a final scan of all rows of owner is acknowledged.
@@ -67,7 +69,7 @@ func (w *wideRowWorker) runIncrements(ctx context.Context) error {
 			return err
 		}
 		previousIndex := w.rowIndex
-		w.rowIndex = w.random.IntN(history.WideRowsPerOwner)
+		w.rowIndex, w.incrementsAllRows = w.random.IntN(history.WideRowsPerOwner), w.random.IntN(100) == 0
 		if err := errors.Join(w.checkRowsFrom(ctx, previousIndex), w.checkRowsFrom(ctx, w.rowIndex)); err != nil {
 			return err
 		}
@@ -80,6 +82,10 @@ func (w *wideRowWorker) incrementRow(ctx context.Context, clusterClient *client.
 	request := client.Request{Statements: []client.Statement{
 		client.NewStatement("UPDATE wide_rows SET counter = counter + 1 WHERE id = $1 RETURNING counter", w.model.ComputeRowID(w.rowIndex)),
 	}}
+	if w.incrementsAllRows {
+		request.Statements = append(request.Statements,
+			client.NewStatement("UPDATE wide_rows SET counter = counter + 1 WHERE id % $1 = $2", history.WideRowOwnerCount, w.model.Owner))
+	}
 	if w.unresolved != nil {
 		request.IdempotencyKey, request.RetrySinceIndex = w.unresolved.IdempotencyKey, w.unresolved.RetrySinceIndex
 		w.counters.addCount("checks/resumed-increments", 1)
@@ -95,11 +101,11 @@ func (w *wideRowWorker) incrementRow(ctx context.Context, clusterClient *client.
 	}
 	w.unresolved = nil
 	w.counters.addCount("checks/wide-row-increments", 1)
-	if len(response.Results) != 1 || len(response.Results[0].Rows) != 1 {
+	if len(response.Results) != len(request.Statements) || len(response.Results[0].Rows) != 1 {
 		return true, fmt.Errorf("%w: an increment returned %+v, expected one row", history.ErrViolation, response.Results)
 	}
 	counter, _ := response.Results[0].Rows[0][0].(int64) // Another type gives 0, which the model rejects.
-	return true, w.model.RecordIncrement(w.rowIndex, counter)
+	return true, w.model.RecordIncrement(w.rowIndex, counter, w.incrementsAllRows)
 }
 
 // checkRowsFrom reads one row, or in one of 20 calls up to streamedRowCount rows.

@@ -42,9 +42,15 @@ type WideRowModel struct {
 func (m *WideRowModel) ComputeRowID(index int) int64 { return int64(index*WideRowOwnerCount + m.Owner) }
 
 // RecordIncrement checks the counter that an acknowledged increment of the row at index returned.
-func (m *WideRowModel) RecordIncrement(index int, counter int64) error {
+// If incrementsAllRows is set, the same transaction then incremented every row of the owner.
+func (m *WideRowModel) RecordIncrement(index int, counter int64, incrementsAllRows bool) error {
 	if m.counters[index]++; counter != m.counters[index] {
 		return fmt.Errorf("%w: increment of wide row %d returned %d, expected %d", ErrViolation, m.ComputeRowID(index), counter, m.counters[index])
+	}
+	if incrementsAllRows {
+		for rowIndex := range m.counters {
+			m.counters[rowIndex]++
+		}
 	}
 	return nil
 }
