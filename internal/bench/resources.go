@@ -21,6 +21,8 @@ const (
 // Usage is the use of this machine during one period. CPU time is in seconds per second.
 type Usage struct {
 	MachineCores float64 `json:"machine_cores"`
+	// StolenCores is the time in which a hypervisor did not run a processor that had work.
+	StolenCores float64 `json:"stolen_cores"`
 	// LeaderCores is 0 unless the cluster is local.
 	LeaderCores float64 `json:"leader_cores"`
 	// BenchCores covers this whole process.
@@ -59,6 +61,7 @@ func (t usageTotals) getRatesSince(previous usageTotals) Usage {
 	seconds := t.time.Sub(previous.time).Seconds()
 	return Usage{
 		MachineCores: (t.MachineCores - previous.MachineCores) / seconds, LeaderCores: (t.LeaderCores - previous.LeaderCores) / seconds,
+		StolenCores:     (t.StolenCores - previous.StolenCores) / seconds,
 		BenchCores:      (t.BenchCores - previous.BenchCores) / seconds,
 		DiskUtilization: (t.DiskUtilization - previous.DiskUtilization) / seconds,
 		DiskWriteRate:   (t.DiskWriteRate - previous.DiskWriteRate) / seconds,
@@ -101,7 +104,8 @@ func (m *resourceMonitor) readTotals() usageTotals {
 		}
 	}
 	totals := usageTotals{Usage: readDiskTotals(cmp.Or(m.options.Cluster.Directory, os.TempDir())), time: time.Now()}
-	totals.LeaderCores, totals.MachineCores = m.leaderCPUSeconds, readMachineCPUSeconds()
+	totals.LeaderCores = m.leaderCPUSeconds
+	totals.MachineCores, totals.StolenCores = readMachineCPUSeconds()
 	totals.BenchCores, _, _ = readProcess(os.Getpid())
 	return totals
 }
@@ -132,14 +136,14 @@ func readProcess(processID int) (cpuSeconds float64, status procfs.ProcStatus, e
 	return statistics.CPUTime(), status, cmp.Or(statisticsError, err)
 }
 
-func readMachineCPUSeconds() float64 {
+func readMachineCPUSeconds() (used, stolen float64) {
 	filesystem, err := procfs.NewDefaultFS()
 	if err != nil {
-		return 0
+		return 0, 0
 	}
 	statistics, _ := filesystem.Stat()
 	cpu := statistics.CPUTotal
-	return cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ
+	return cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ, cpu.Steal
 }
 
 func readDiskTotals(directory string) (totals Usage) {

@@ -73,8 +73,8 @@ func (m Measurement) writeResources(output io.Writer) {
 		fmt.Fprintf(output, "; scheduling lag p50 %.3f, p99 %.3f, max %.1f ms",
 			m.SchedulingLag.P50, m.SchedulingLag.P99, m.SchedulingLag.Maximum)
 	}
-	fmt.Fprintf(output, "\n  machine: %.1f cores; disk writes %.0f MB/s, reads %.0f MB/s, %.0f%% utilized\n",
-		resources.MachineCores, resources.DiskWriteRate, resources.DiskReadRate, 100*resources.DiskUtilization)
+	fmt.Fprintf(output, "\n  machine: %.1f cores, %.1f stolen; disk writes %.0f MB/s, reads %.0f MB/s, %.0f%% utilized\n",
+		resources.MachineCores, resources.StolenCores, resources.DiskWriteRate, resources.DiskReadRate, 100*resources.DiskUtilization)
 	var nodes []string
 	for _, nodeID := range slices.Sorted(maps.Keys(resources.Nodes)) {
 		usage := resources.Nodes[nodeID]
