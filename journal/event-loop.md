@@ -43,3 +43,20 @@ nothing attaches; that threshold is a guess.
   loop that it woke. Since b8ce8e8 another goroutine does that for batches of eight or more. The next
   runs showed no clear gain from it: 44,000 to 51,000 uniform writes/s against 42,000 to 51,000. That
   cause is therefore unproven; the engine also gained more metering in the same period.
+
+## The number of loops
+
+Loops now run only [at saturation](processor-limit.md), so their number is chosen for throughput alone.
+Runs of 3 s with 200,000 shipments and 2,000 connections, in thousands of requests per second:
+
+| `GOMAXPROCS` | Loops | Reads | Mixed |
+|---|---|---|---|
+| 32 | **20** | 498, 520, 502 | 344, 348, 278 |
+| 32 | 24 | 531, 520, 396 | 340, 344, 275 |
+| 32 | 28 | 466, 508, 489 | 312, 301, 280 |
+| 8 | 5 | 135, 153 | 107, 124 |
+| 8 | **7** | 197, 214 | 157, 166 |
+| 8 | 1 | 20, 21 | 15, 16 |
+
+A node takes seven eighths of its processors, up to 20 loops, and never less than five eighths. The last
+row was meant to have no loop, and for a moment we took it for the speed of goroutines.

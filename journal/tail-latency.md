@@ -30,10 +30,10 @@ Single runs on shared hosts unless stated.
 - Pinning the generator and the nodes to different cores gave 3.3 ms against 6.2, but a product cannot do that.
 - [Busy polling](event-loop.md).
 
-## The 30-minute run
+## The first 30-minute run
 
 Its first two minutes had a read p99 near 3 ms and one leader kill with a stall of 130 ms, and we
-expected the targets to hold. They did not; `docs/performance.md` has the figures.
+expected the targets to hold. They did not: at b8ce8e8, p99 was 9.2 ms for reads and 16.9 ms for writes.
 
 - The other 19 kills stalled for 201 to 358 ms. With their backlogs they use about half of the 1% budget.
   We suspect that restarted nodes got few huge pages once the kernel's file cache had filled memory,
@@ -42,3 +42,38 @@ expected the targets to hold. They did not; `docs/performance.md` has the figure
 - The run ended with the verdict FAIL, because its audit could not connect. The audit's client had been
   idle and knew only the first five addresses, all of which churn had retired. The nodes' logs show no
   crash. The benchmark now reconnects first, but the 30 minutes were not repeated.
+
+## Attributing each slow request
+
+Per-second percentiles could not say what used the 1% budget. A throwaway patch logged each read over
+5 ms and each write over 10 ms, beside every slow fsync, confirmation round, lock hold, collection and
+generator delay. A script gave each slow request the first cause that overlapped it. The table has the
+percentage of all reads that were slow, in single runs over HTTP at 1.9 GB.
+
+| Cause | 248c055, 252 s | 39ac077 without the processor limit, 90 s | 39ac077, 216 s |
+|---|---|---|---|
+| Failover | 0.21 | 0.09 | 0.17 |
+| Garbage collection on the leader | 0.13 | 0.12 | 0.05 |
+| The replica's lock held for over 1 ms | 0.51 | 0.11 | 0.04 |
+| A confirmation round over 2 ms | 0.56 | 0.46 | 0.26 |
+| An event loop that did not run | 0.34 | 0.41 | 0.01 |
+| The generator sent late, or no cause found | 0.47 | 0.53 | 0.18 |
+| **Total** | 2.22 | 1.73 | 0.71 |
+| Read and write p99, ms | 10.1, 17.4 | 6.4, 10.6 | 4.4, 8.5 |
+| Stolen cores, loading included | 0.5 | 1.2 | 1.3 |
+
+| Finding | Change | Its own gain |
+|---|---|---|
+| A killed leader's sockets stayed open while Linux freed its memory | [A memory holder](teardown.md), already in the first column | Longest stall 44 ms, from a median of 280 |
+| The read-ahead had not fixed the spikes after snapshots. The leader still waited for it under the lock, 5 to 15 ms at each tick, for half a second | The leader skips a peer until its entries are ready. That also replaced the budget of one disk read per tick | The lock row, first to second column |
+| Slow writes overlapped slow fsyncs on two or more nodes: 1.38% of all writes | [Delta records](delta-records.md) | 0.64% in the second column; disk writes 179 to 103 MB/s |
+| Threads waited for a processor while others were idle | [The processor limit](processor-limit.md) | Second to third column |
+| Collections charged 220 to 1,300 ms of assists to requests | [Reads that allocate nothing](allocation.md) | None visible: 0.13 to 0.12 |
+
+Skipping a peer had a trap, which we saw before running it. A background read that stops where the
+in-memory tail begins never reaches the tail, because new writes move it meanwhile. Disk reads therefore
+extend into the tail.
+
+Transparent huge pages for every process, `sched_yield` after each task, and fewer processors for followers
+gave no gain above the noise. Nothing helps against a busy host: a 144 s run at 08c2463, with about 400
+stolen core-seconds, had a p99 of 12.3 ms for reads and 23.0 ms for writes.
