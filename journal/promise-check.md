@@ -59,4 +59,46 @@ The fault harness did not reach the loops: with seed 4 and 15 clients, no node h
 
 ## Final runs on 32 cores
 
-Commit 690e71e has the last change to the product's code. There, simulator seeds 1 to 1,000,000 passed, and so did the harness with 14 clusters, through both interfaces, over 1,019 replacements. The harness used `--checkpoint-interval 1s --max-log-mib 1`, so that compaction and snapshots are frequent. Real power loss is in [separate machines](separate-machines.md).
+Commit 690e71e has the last change to the product's code in release 0.1.0. There, simulator seeds 1 to 1,000,000 passed, and so did the harness with 14 clusters, through both interfaces, over 1,019 replacements. The harness used `--checkpoint-interval 1s --max-log-mib 1`, so that compaction and snapshots are frequent. Real power loss is in [separate machines](separate-machines.md).
+
+## Check of release 0.2.0
+
+This check is model-written, by a model that wrote none of the product's code. It compared the guarantees and the SQL, HTTP, PostgreSQL and Go client manuals with the harness. It found no product fault, but the harness did not reach several new code paths.
+
+| Promise | Gap | Now |
+|---|---|---|
+| All promises hold on any machine | From `GOMAXPROCS=8` a lightly loaded node uses no event loop, and below 8 no processor limit. A run covered one or the other | Each process gets 2, 4, 8 or 20 (c8ca618) |
+| The database may exceed the cache | 2 MiB of data in a 1 GiB cache: queries read a delta record only after a restart | Half of the processes get a 1 MiB cache. A 3 MiB table takes updates of a few bytes |
+| The Go client never runs a write twice, and an unknown outcome can be resumed | The harness disabled its retries, so no client sent `X-Quorate-Retry-Since` | Three clients increment counters with retries, and know each expected value |
+| A streamed result is complete or reports an error | No result exceeded one row | Scans of 300 KB through both interfaces, compared byte for byte |
+| Reads are current after a transaction that exceeds the cache | No transaction did | One increment in 100 changes every page of the table (80ccc63) |
+| A forwarded `COMMIT` that gets 40001 changed nothing | None | The list checker |
+
+The nodes' epoll descriptors and metrics confirmed the coverage. Leaders with 2 or 4 processors had up to 22 connections on loops, and nodes with the small cache had thousands of misses. The sampled followers had no connection on a loop.
+
+### Can the checks fail?
+
+| Defect compiled into a throwaway build | Detected after | By |
+|---|---|---|
+| A forwarded commit that took effect is resolved as rolled back | 62 s | List checker |
+| The client changes its idempotency key for each attempt | 39 s | Wide-row counter |
+| A delta record reads as its base | Round 1 | Replica verification |
+| A reader keeps its pages when the change set is unknown | Missed in 18 and 19 rounds; 7 s with `--faults transfer -- --cache-mib 1` | Wide-row scan |
+
+The first miss led to the large transactions. The second run had them, but at a rate that gives about seven, and only those on a leader with the small cache count. A short run can therefore still miss this defect. `TestReaderWithCachedPagesSeesWhatTheWriterSees` detects it in 0.1 s.
+
+### Runs
+
+All ran on two shared cores, through HTTP, PostgreSQL batches and interactive transactions, and passed. The harness's load is too light to lift the processor limit reliably. A throwaway build therefore applied the limit for 100 ms of every 400 ms, and attached connections again without backoff.
+
+| Server | Seeds | Settings | Rounds | Replacements | Acknowledged calls |
+|---|---|---|---|---|---|
+| 08c2463 | 1 | `--checkpoint-interval 1s --max-log-mib 1` | 36 | 38 | 27,154 |
+| 08c2463, alternating limit | 3 | Defaults | 24 | 28 | 12,610 |
+| 08c2463, alternating limit | 7 | Three nodes, checkpoints every 200 ms, four process faults and `corrupt-database` | 34 | 0 | 27,211 |
+| 6537ce7 | 9 | As for seed 1 | 56 | 73 | 38,261 |
+| 6537ce7 | 10, 11 | Defaults | 62 | 87 | 45,820 |
+
+Seed 9 first failed on a mistake in the uncommitted harness, which expected one result from two statements. No memory holder remained after the runs.
+
+Only package tests cover the refusal of a retry after 1,048,576 entries, and scrubbing: here, replica verification reads every row after each round. Schema changes, backup and restore, TLS and users are still not part of the fault schedules.
