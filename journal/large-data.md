@@ -66,3 +66,5 @@ A wipe costs 4.5 to 4.8 s per GB, which extrapolates to 3.8 minutes at 50 GB. Th
 **The leader's memory.** We suspected a structure that grows with the data or with a learner's lag. Heap profiles at 1.9 and 7.7 GB show none. Both have 40 MiB of idempotency index, 25 to 30 MiB of commands and 14 MiB of frame headers, in sampled totals of 120 and 148 MiB. RSS rose for a minute because the collector lets the heap reach five times its live size; at 7.7 GB its goal was 617 and then 627 MiB. The further 0.27 GB at 11.6 GB was not profiled. Additional readers during the host's stalls could explain it: there are at most 256, each with a 4 MiB cache.
 
 We changed no code as a result.
+
+A repeat with 11.6 GB at 35f01d8 has no verdict. Loading took 610 s on a busier host, and the run's limit of 870 s ended it during the audit. Its eight trials had finished, with stalls of at most 60 ms.

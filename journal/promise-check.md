@@ -102,3 +102,7 @@ All ran on two shared cores, through HTTP, PostgreSQL batches and interactive tr
 Seed 9 first failed on a mistake in the uncommitted harness, which expected one result from two statements. No memory holder remained after the runs.
 
 Only package tests cover the refusal of a retry after 1,048,576 entries, and scrubbing: here, replica verification reads every row after each round. Schema changes, backup and restore, TLS and users are still not part of the fault schedules.
+
+## Final runs of release 0.2.0
+
+At 35f01d8, on 32 cores, simulator seeds 1 to 1,000,000 passed. So did the harness with 14 clusters and `--checkpoint-interval 1s --max-log-mib 1`: 770 rounds, 1,018 replacements and 1,042,261 acknowledged calls through both interfaces. The real power loss was not repeated with page store format 2.

@@ -32,3 +32,24 @@ The comparison runs reach about 75% of the read and mixed limits and 65 to 80% o
 | Replicating effects | A third to a half fewer writes; removed | [statements or effects](statements-or-effects.md) |
 | Statement IDs in the log | Not built: compression already reduces 238 bytes to 53 | |
 | Prefetching for the writer | 4% with misses served by the kernel's cache, which is within noise. Kept for real disk misses, which we did not measure | [writer speed](writer-speed.md) |
+
+## After release 0.1.0
+
+| Attempt | Its own gain | Entry |
+|---|---|---|
+| The writer's pages in the processor's cache | A third less writer CPU | [processor cache](processor-cache.md) |
+| Delta records | A fifth of the checkpoint bytes, at a quarter of the interval | [delta records](delta-records.md) |
+| An HTTP connection loop with pooled state | 28.9 to 23.5 µs for each read on 2 cores | [allocation](allocation.md) |
+| 24 or 28 loops instead of 20 | None | [event loop](event-loop.md) |
+
+The writer alone now costs 9.3 to 10 µs, a limit of about 100,000 uniform writes/s. The comparison at 35f01d8
+reaches 60% of that, 80 to 89% of the read limit and 75% of the mixed limit.
+
+## Why pgbench disagreed
+
+At b03a258 pgbench gave ratios of 1.6 to 2.6, all below target, and we suspected its key distribution. The
+main fault was in our use of it. Its threads prepare each statement of each connection with a blocking call, inside
+the timed period. With 2,000 connections that took much of a 4 s run, while PostgreSQL's best case had at most
+256 connections. We now discard a warm-up, and pgbench's figures for Quorate are within 14% of the generator's.
+
+A fixed warm-up of 4 s failed too: PostgreSQL needs nearly 9 s to accept 2,000 connections.

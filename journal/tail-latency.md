@@ -77,3 +77,13 @@ extend into the tail.
 Transparent huge pages for every process, `sched_yield` after each task, and fewer processors for followers
 gave no gain above the noise. Nothing helps against a busy host: a 144 s run at 08c2463, with about 400
 stolen core-seconds, had a p99 of 12.3 ms for reads and 23.0 ms for writes.
+
+## The second 30-minute run
+
+At 35f01d8 it met every target and passed its audit; `docs/performance.md` has the figures. It was the only
+such run of that commit.
+
+With the disk capped at 218 MB/s, a 90 s run had a write p99 of 10.6 ms. We guessed that the snapshot rate of
+160 MiB/s left the log too little, but 128 MiB/s gave 22.5 ms and wipes of 10.6 s instead of 9.0. That run had fewer
+slow periods, and its p99 came from two of them: the failover and one unexplained write spike. Runs this short cannot
+rank the two rates, so the default stays.
