@@ -67,4 +67,4 @@ A wipe costs 4.5 to 4.8 s per GB, which extrapolates to 3.8 minutes at 50 GB. Th
 
 We changed no code as a result.
 
-A repeat with 11.6 GB at 35f01d8 has no verdict. Loading took 610 s on a busier host, and the run's limit of 870 s ended it during the audit. Its eight trials had finished, with stalls of at most 60 ms.
+A repeat with 11.6 GB at 35f01d8 has no verdict. Loading took 610 s on a busier host, and the run's limit of 870 s ended it during the audit. Its eight trials had finished, with stalls of at most 60 ms. A run with 9.7 GB then fitted the limit and passed; it is in `docs/performance.md`.

@@ -49,7 +49,7 @@ reaches 60% of that, 80 to 89% of the read limit and 75% of the mixed limit.
 
 At b03a258 pgbench gave ratios of 1.6 to 2.6, all below target, and we suspected its key distribution. The
 main fault was in our use of it. Its threads prepare each statement of each connection with a blocking call, inside
-the timed period. With 2,000 connections that took much of a 4 s run, while PostgreSQL's best case had at most
-256 connections. We now discard a warm-up, and pgbench's figures for Quorate are within 14% of the generator's.
+the timed period. With 2,000 connections that took much of a 4 s run, and PostgreSQL is best with far
+fewer. We now discard a warm-up, and at 35f01d8 pgbench's figures for Quorate are within 14% of the generator's.
 
 A fixed warm-up of 4 s failed too: PostgreSQL needs nearly 9 s to accept 2,000 connections.
