@@ -4,11 +4,8 @@ package storagetest
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -67,17 +64,6 @@ func MeasureThreadTime(t testing.TB, operation func()) time.Duration {
 	operation()
 	require.NoError(t, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &end))
 	return time.Duration(end.Nano() - start.Nano())
-}
-
-// EvictKernelCache makes the next reads of the synced segments in directory go to the device.
-func EvictKernelCache(t testing.TB, directory string) {
-	paths, err := filepath.Glob(filepath.Join(directory, "*.segment"))
-	require.NoError(t, err)
-	for _, path := range paths {
-		file, err := os.Open(path)
-		require.NoError(t, err)
-		require.NoError(t, errors.Join(unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close()))
-	}
 }
 
 // MakePage returns the page that seed stands for. Seed 0 gives zeros and a multiple of 16 gives an
