@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"quorate/internal/timeutil"
 )
 
@@ -74,9 +72,7 @@ func setLimit(shouldLimit bool, processorCount int) {
 func takeLoadSample() loadSample {
 	runnable := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	metrics.Read(runnable)
-	var cpuTime unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &cpuTime) // It fails only for an invalid clock.
-	return loadSample{time.Now(), time.Duration(cpuTime.Nano()), runnable[0].Value.Uint64()}
+	return loadSample{time.Now(), timeutil.GetProcessCPUTime(), runnable[0].Value.Uint64()}
 }
 
 // observeLoad detects saturation by the run queue, because CPU time excludes what a hypervisor takes.

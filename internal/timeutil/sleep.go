@@ -1,4 +1,4 @@
-// Package timeutil adds cancellation to the time package.
+// Package timeutil has a cancellable sleep and CPU time clocks.
 package timeutil
 
 import (

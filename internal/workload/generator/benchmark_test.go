@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
-	"golang.org/x/sys/unix"
 
 	"quorate/internal/localcluster"
 	"quorate/internal/localcluster/clustertest"
 	"quorate/internal/require"
+	"quorate/internal/timeutil"
 	"quorate/internal/workload"
 )
 
@@ -71,9 +71,9 @@ func BenchmarkClientCPU(b *testing.B) {
 
 func reportClientCPU(b *testing.B, name string, sendRequests func() int64) {
 	b.Run(name, func(b *testing.B) {
-		start := getCPUTime(unix.CLOCK_PROCESS_CPUTIME_ID)
+		start := timeutil.GetProcessCPUTime()
 		requestCount := sendRequests()
-		b.ReportMetric(float64((getCPUTime(unix.CLOCK_PROCESS_CPUTIME_ID)-start).Microseconds())/float64(requestCount), "cpu-µs/request")
+		b.ReportMetric(float64((timeutil.GetProcessCPUTime()-start).Microseconds())/float64(requestCount), "cpu-µs/request")
 		b.ReportMetric(float64(requestCount)/clientBenchmarkDuration.Seconds(), "requests/s")
 	})
 }

@@ -5,8 +5,7 @@ import (
 	"runtime"
 	"time"
 
-	"golang.org/x/sys/unix"
-
+	"quorate/internal/timeutil"
 	"quorate/internal/workload"
 )
 
@@ -74,7 +73,7 @@ func newWorker(run *Run, index int) (*worker, error) {
 func (w *worker) runLoop() error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	start, startCPUTime := time.Now(), getCPUTime(unix.CLOCK_THREAD_CPUTIME_ID)
+	start, startCPUTime := time.Now(), timeutil.GetThreadCPUTime()
 	for nextSweep := -never; w.outstandingCount > 0 || w.hasUnissuedRequests(); {
 		if now := w.readClock(); now >= nextSweep {
 			if err := w.run.ctx.Err(); err != nil {
@@ -92,7 +91,7 @@ func (w *worker) runLoop() error {
 		}
 	}
 	w.flushPeriod()
-	w.utilization = float64(getCPUTime(unix.CLOCK_THREAD_CPUTIME_ID)-startCPUTime) / float64(time.Since(start))
+	w.utilization = float64(timeutil.GetThreadCPUTime()-startCPUTime) / float64(time.Since(start))
 	return nil
 }
 
@@ -130,10 +129,4 @@ func (w *worker) flushPeriod() {
 		w.run.timeline.addPeriod(int(w.periodEnd/time.Second)-1, &w.measured)
 	}
 	w.measured = period{}
-}
-
-func getCPUTime(clock int32) time.Duration {
-	var cpuTime unix.Timespec
-	_ = unix.ClockGettime(clock, &cpuTime) // It fails only for an invalid clock.
-	return time.Duration(cpuTime.Nano())
 }
