@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"quorate/api"
-	"quorate/internal/timeutil"
+	"quorate/internal/platform/timeutil"
 )
 
 const (

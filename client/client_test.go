@@ -17,7 +17,7 @@ import (
 	"time"
 
 	"quorate/api"
-	"quorate/internal/require"
+	"quorate/internal/harness/require"
 )
 
 // scriptedNode answers its nth request with its nth handler, and repeats the last one.

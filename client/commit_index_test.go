@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"quorate/internal/require"
+	"quorate/internal/harness/require"
 )
 
 func (n *scriptedNode) expectRetryIndexes(t *testing.T, expected ...string) {

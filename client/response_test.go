@@ -10,7 +10,7 @@ import (
 	"testing"
 	"testing/iotest"
 
-	"quorate/internal/require"
+	"quorate/internal/harness/require"
 )
 
 const sampleResponse = `{"results":[{"columns":["a\"b"],"types":["text"],"time":1.5e-3,"values":[` +

@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"quorate/internal/timeutil"
+	"quorate/internal/platform/timeutil"
 )
 
 const (

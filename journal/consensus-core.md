@@ -22,7 +22,7 @@ We did not build the first two; the obstacles are from the design study.
 
 ## Cost
 
-`go test -bench . ./internal/replica` runs all five replicas on one goroutine. The 2-core machine was overloaded, so the times are single noisy runs (the unchanged read path measured 3.0 and 5.7 µs); the byte counts are exact.
+`go test -bench . ./internal/consensus/replica` runs all five replicas on one goroutine. The 2-core machine was overloaded, so the times are single noisy runs (the unchanged read path measured 3.0 and 5.7 µs); the byte counts are exact.
 
 | Operation | Time | Allocated |
 |---|---|---|

@@ -19,7 +19,7 @@ A patch copies from any offset of the base, because an insert into a B-tree page
 
 ## Measurements
 
-`go test -run '^$' -bench FreightCheckpoint ./internal/statemachine -shipments 5000000`, with `-checkpoint-writes` set to the interval at 8,000 writes/s. 1.9 GB, one run each on a shared 2-core virtual machine. CPU is thread time.
+`go test -run '^$' -bench FreightCheckpoint ./internal/node/statemachine -shipments 5000000`, with `-checkpoint-writes` set to the interval at 8,000 writes/s. 1.9 GB, one run each on a shared 2-core virtual machine. CPU is thread time.
 
 | Records | Interval | Writes | Pages per write | Bytes per write | Of those, cleaning | Checkpoint CPU per write |
 |---|---|---|---|---|---|---|

@@ -1,6 +1,6 @@
 # Review of the SQL engine
 
-This is a model-written review of `internal/engine`, made without having written the code. It looked for wrong results, divergence between replicas, and statements that stop every replica. Times are CPU times of single runs on a busy 2-core machine.
+This is a model-written review of `internal/sql/engine`, made without having written the code. It looked for wrong results, divergence between replicas, and statements that stop every replica. Times are CPU times of single runs on a busy 2-core machine.
 
 ## 1. A rolled-back FTS5 setting made replicas diverge
 

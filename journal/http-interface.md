@@ -19,7 +19,7 @@ By the medians, fasthttp alone gains 18 µs, and the codec a further 3.5 µs. Th
 
 A profile puts 65% of the remaining time in system calls, and 1.4% in header parsing. An HTTP parser of our own would therefore gain little; fewer system calls would gain more. The one allocation is an io.LimitReader inside fasthttp. Throughput on 32 cores is not part of this entry.
 
-The losing variants are in commit e14e2ee and were removed in be27da8. The rest runs with `go test -run '^$' -bench . -cpu 1 ./internal/httpapi`.
+The losing variants are in commit e14e2ee and were removed in be27da8. The rest runs with `go test -run '^$' -bench . -cpu 1 ./internal/protocol/httpapi`.
 
 ## Streaming
 

@@ -29,7 +29,7 @@ The token is in no disk image, and it is updated between each fsync and the mess
 
 ## Public reports replayed
 
-`internal/simulator/prior_art_test.go` has a schedule for each consensus report that the design study collected.
+`internal/harness/simulator/prior_art_test.go` has a schedule for each consensus report that the design study collected.
 
 | Report | Schedule |
 |---|---|

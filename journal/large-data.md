@@ -6,7 +6,7 @@ The targets name 50 GB against a 1 GiB cache, and the largest run had 3.8 GB. We
 
 ## The page table
 
-`go test -run '^$' -bench LargeTable -benchtime 60x ./internal/storage -table-pages N` builds a table over almost empty pages and changes 16,000 uniformly chosen pages in each of 60 checkpoints.
+`go test -run '^$' -bench LargeTable -benchtime 60x ./internal/storage/pagestore -table-pages N` builds a table over almost empty pages and changes 16,000 uniformly chosen pages in each of 60 checkpoints.
 
 | Pages | Stands for | Bytes per changed page, 9ede48b | With [delta records](delta-records.md) | `Open` | Go heap |
 |---|---|---|---|---|---|

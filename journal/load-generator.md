@@ -6,7 +6,7 @@ The generator shares 32 cores with five nodes. It has to send about 600,000 requ
 
 ## Client structure
 
-`BenchmarkClientCPU` in `internal/workload/generator` keeps all three options runnable. The figures are the client process's CPU time per checked read, with 64 connections to a standalone node, in three runs on 2 cores at a load average near 8. They include connection set-up. Wall times on that machine mean little.
+`BenchmarkClientCPU` in `internal/harness/workload/generator` keeps all three options runnable. The figures are the client process's CPU time per checked read, with 64 connections to a standalone node, in three runs on 2 cores at a load average near 8. They include connection set-up. Wall times on that machine mean little.
 
 | Client | CPU µs per request | Gain of this step alone (medians) |
 |---|---|---|

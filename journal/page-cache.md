@@ -18,7 +18,7 @@ Three requirements turned out to be one operation. A flush gives a version its o
 
 ## Measurements
 
-`go test -bench . -cpu 1 ./internal/storage`, one run on a shared 2-core virtual machine, 80,000 pages. Misses were served by the kernel's cache.
+`go test -bench . -cpu 1 ./internal/storage/pagestore`, one run on a shared 2-core virtual machine, 80,000 pages. Misses were served by the kernel's cache.
 
 | Operation | All cached | Data ten times the cache |
 |---|---|---|

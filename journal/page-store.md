@@ -6,7 +6,7 @@ The design study measured 12.1 KB of disk writes per freight transaction in WAL 
 
 ## Comparison
 
-Commit 1020880 has the benchmark, `internal/storage/comparison`; commit 30e45d9 removed it. It ran 192,000 freight write transactions, 16 per commit, on one million shipments (358 MiB), beside two readers whose 768,000 answers were all checked. A background thread checkpointed every 8 s. Both sides used the same SQLite build; the page store had a minimal VFS, not the engine's. WAL used `synchronous=NORMAL`.
+Commit 1020880 has the benchmark, `internal/storage/pagestore/comparison`; commit 30e45d9 removed it. It ran 192,000 freight write transactions, 16 per commit, on one million shipments (358 MiB), beside two readers whose 768,000 answers were all checked. A background thread checkpointed every 8 s. Both sides used the same SQLite build; the page store had a minimal VFS, not the engine's. WAL used `synchronous=NORMAL`.
 
 One run each, on an overloaded 2-core virtual machine (load average 5 to 11). CPU figures are thread time.
 

@@ -18,7 +18,7 @@ A suspended portal is a coroutine around `Transaction.Run`, so it holds one row.
 
 ## Cost
 
-`go test -bench . ./internal/pgwire` measures the adapter alone, without sockets or SQLite, on a row of eight columns. Process CPU time over 500,000 requests with the profiler on, one run on an overloaded 2-core machine:
+`go test -bench . ./internal/protocol/pgwire` measures the adapter alone, without sockets or SQLite, on a row of eight columns. Process CPU time over 500,000 requests with the profiler on, one run on an overloaded 2-core machine:
 
 | Request | CPU | Allocations |
 |---|---|---|
@@ -32,7 +32,7 @@ A prepared request takes one read and one write; a test counts them. The design 
 
 ## Checks and what they found
 
-The transcripts in `internal/pgwire/testdata/common` and 3,000 random sessions of 30 steps run against both Quorate and PostgreSQL 18.6 (`QUORATE_TEST_POSTGRES_URL`). They compare message types, tags, rows, column types, SQLSTATEs and transaction status, and now agree.
+The transcripts in `internal/protocol/pgwire/testdata/common` and 3,000 random sessions of 30 steps run against both Quorate and PostgreSQL 18.6 (`QUORATE_TEST_POSTGRES_URL`). They compare message types, tags, rows, column types, SQLSTATEs and transaction status, and now agree.
 
 | Check | Finding |
 |---|---|

@@ -25,7 +25,7 @@ Inference needs table definitions, and each Describe costs a quorum round. Plans
 
 A cache with a timeout, or one that follows the local replica, is wrong for a moment after a migration: a column that changed from `INTEGER` to `TEXT` would still turn `007` into 7. Instead a read carries its own check. The request starts with `SELECT * FROM t LIMIT 0` for each table that the inference used. All statements of a request see one version, so equal columns prove the plan. If they differ, nothing has been sent yet and the request is planned again. Parameters stay undecoded until then, which is why an invalid value is reported at Execute.
 
-Calls to the node, as `internal/pgwire/testdata` asserts them. The gain in time was not measured separately.
+Calls to the node, as `internal/protocol/pgwire/testdata` asserts them. The gain in time was not measured separately.
 
 | Request | Calls |
 |---|---|

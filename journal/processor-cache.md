@@ -4,7 +4,7 @@
 
 Uniform writes reached 42,000 to 51,000 per second, and twice PostgreSQL's rate needs about 60,000. A profile of the leader showed the apply goroutine busy all the time.
 
-`go test -bench 'Apply$/batch=256' ./internal/engine -shipments 1000000` took 16.6 µs per transaction, and 7.9 µs with 300 shipments. Half of the time was therefore memory latency, in chains of dependent loads:
+`go test -bench 'Apply$/batch=256' ./internal/sql/engine -shipments 1000000` took 16.6 µs per transaction, and 7.9 µs with 300 shipments. Half of the time was therefore memory latency, in chains of dependent loads:
 
 | Share of Apply | Chain |
 |---|---|
@@ -85,7 +85,7 @@ The cluster's writes were 10% slower at 0c6c0f2 than at the tag `baseline`, and 
 
 ## Scans
 
-`go test -bench Scan ./internal/engine`, for each of a million rows:
+`go test -bench Scan ./internal/sql/engine`, for each of a million rows:
 
 | Case | CPU time | Where |
 |---|---|---|

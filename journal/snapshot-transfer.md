@@ -19,7 +19,7 @@ The receiver builds a new page table, so the exchange also repairs table nodes. 
 
 ## Measurements
 
-`go test -run '^$' -bench . -benchtime 1x ./internal/snapshot -transfer-mib 2048`: both ends in one process over loopback, unpaced, with 16 MiB caches and synthetic pages that compress to 43%. One run each on 2 cores at a load average above 20, so elapsed time is mostly waiting for a core.
+`go test -run '^$' -bench . -benchtime 1x ./internal/storage/snapshot -transfer-mib 2048`: both ends in one process over loopback, unpaced, with 16 MiB caches and synthetic pages that compress to 43%. One run each on 2 cores at a load average above 20, so elapsed time is mostly waiting for a core.
 
 | Pages | Receiver | Received | CPU, both ends | Elapsed | Peak resident memory |
 |---|---|---|---|---|---|

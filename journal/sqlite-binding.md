@@ -15,7 +15,7 @@ Reading v0.38.0 showed that the driver fixes several things that we must control
 1. The driver, with replaced SQL functions. Rejected from the source, without building it.
 2. The module under the driver, `go-sqlite3-wasm`: SQLite compiled to WebAssembly and translated to Go. Everything that SQLite takes from outside is a method of one import interface.
 
-We took the second. `internal/engine/sqlite` implements the imports. Each connection is a separate instance with its own linear memory, no file system and no shared lock. A new instance is therefore exactly reproducible, which [determinism.md](determinism.md) relies on.
+We took the second. `internal/sql/sqlite` implements the imports. Each connection is a separate instance with its own linear memory, no file system and no shared lock. A new instance is therefore exactly reproducible, which [determinism.md](determinism.md) relies on.
 
 ## Costs
 

@@ -4,7 +4,7 @@
 
 Writes are serial, so 45,000 transactions per second leave 22 µs for each. The design study measured 38 µs with the stock VFS and 18 µs with pages in memory.
 
-All figures are CPU time of the calling thread, from `go test -bench . ./internal/engine`: 100,000 shipments, uniform keys, an `UPDATE` and an indexed `INSERT` per transaction. The 2-core machine had a load average of 10 to 50. Repeats of one binary differ by up to 2x, so only alternating runs are compared.
+All figures are CPU time of the calling thread, from `go test -bench . ./internal/sql/engine`: 100,000 shipments, uniform keys, an `UPDATE` and an indexed `INSERT` per transaction. The 2-core machine had a load average of 10 to 50. Repeats of one binary differ by up to 2x, so only alternating runs are compared.
 
 ## Writer
 
@@ -37,4 +37,4 @@ Readers are claimed by compare-and-swap through a per-processor hint. Long queri
 
 ## Prefetching
 
-When slow page reads take over half of the writer's time, up to 16 goroutines run the later entries of the batch on the previous version and discard the changes. With 500,000 shipments and a 32 MiB store cache, one run gave 62 µs of writer CPU per transaction without it and 58 µs with it, and wall time was worse: 180 against 262 µs. The machine had no idle core, which prefetching needs, so its gain is not yet shown. `go test -bench BeyondCache ./internal/engine -shipments 500000` measures it.
+When slow page reads take over half of the writer's time, up to 16 goroutines run the later entries of the batch on the previous version and discard the changes. With 500,000 shipments and a 32 MiB store cache, one run gave 62 µs of writer CPU per transaction without it and 58 µs with it, and wall time was worse: 180 against 262 µs. The machine had no idle core, which prefetching needs, so its gain is not yet shown. `go test -bench BeyondCache ./internal/sql/engine -shipments 500000` measures it.

@@ -15,7 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"quorate/internal/faultharness"
+	"quorate/internal/harness/faults"
 )
 
 func main() {
@@ -27,7 +27,7 @@ func main() {
 }
 
 func newCommand() *cobra.Command {
-	options := faultharness.Options{Logger: slog.Default()}
+	options := faults.Options{Logger: slog.Default()}
 	command := &cobra.Command{
 		Use:          "quorate-faults [flags] [-- SERVE_FLAGS]",
 		Short:        "Inject faults into local clusters under load and check every client call",
@@ -36,7 +36,7 @@ func newCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, serveArguments []string) error {
 			options.ServeArguments = serveArguments
 			startTime := time.Now()
-			counts, err := faultharness.Run(command.Context(), options)
+			counts, err := faults.Run(command.Context(), options)
 			for _, name := range slices.Sorted(maps.Keys(counts)) {
 				fmt.Printf("%-42s %12d\n", name, counts[name])
 			}
@@ -58,7 +58,7 @@ func newCommand() *cobra.Command {
 	flags.DurationVar(&options.Duration, "duration", 0, "stop after this time")
 	flags.IntVar(&options.ReplacementCount, "replacements", 0, "stop after this many replacements in all clusters together")
 	flags.IntVar(&options.RoundCount, "rounds", 0, "stop after this many rounds of faults per cluster")
-	flags.StringSliceVar(&options.Faults, "faults", nil, "inject only these of: "+strings.Join(faultharness.ListFaults(), ", "))
+	flags.StringSliceVar(&options.Faults, "faults", nil, "inject only these of: "+strings.Join(faults.ListFaults(), ", "))
 	flags.DurationVar(&options.RecoveryTimeout, "recovery-timeout", time.Minute, "time allowed from the end of a fault to full strength")
 	return command
 }

@@ -16,7 +16,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"quorate/internal/simulator"
+	"quorate/internal/harness/simulator"
 )
 
 type options struct {

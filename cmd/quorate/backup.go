@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"quorate/client"
-	"quorate/internal/backupfile"
+	"quorate/internal/cli/backupfile"
 )
 
 func init() {

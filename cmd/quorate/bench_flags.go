@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"quorate/internal/bench"
-	"quorate/internal/workload"
+	"quorate/internal/harness/bench"
+	"quorate/internal/harness/workload"
 )
 
 const (

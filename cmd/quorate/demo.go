@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"quorate/internal/bench"
+	"quorate/internal/harness/bench"
 )
 
 func init() { registerCommand(newDemoCommand) }

@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"quorate/api"
-	"quorate/internal/bench"
-	"quorate/internal/localcluster"
+	"quorate/internal/harness/bench"
+	"quorate/internal/harness/localcluster"
 )
 
 const (

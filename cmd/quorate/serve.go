@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"quorate/internal/server"
-	"quorate/internal/teardown"
+	"quorate/internal/node/server"
+	"quorate/internal/platform/teardown"
 )
 
 // serveGCPercent trades heap for fewer collections, each of which delays requests by milliseconds.

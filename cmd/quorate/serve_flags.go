@@ -12,11 +12,11 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"quorate/internal/membership"
+	"quorate/internal/consensus/membership"
+	"quorate/internal/node/server"
 	"quorate/internal/security"
-	"quorate/internal/server"
-	"quorate/internal/snapshot"
-	"quorate/internal/storage"
+	"quorate/internal/storage/pagestore"
+	"quorate/internal/storage/snapshot"
 )
 
 const defaultDataDirectory = "quorate-data"
@@ -65,10 +65,10 @@ func (f *serveFlags) register(flags *pflag.FlagSet) {
 	flags.StringVar(&f.adminPasswordFile, "admin-password-file", "", "file with the initial password of the user quorate")
 	flags.BoolVar(&f.isInsecure, "insecure", false, "allow listeners outside loopback without TLS and passwords")
 
-	flags.Int64Var(&f.cacheMiB, "cache-mib", storage.DefaultCacheBytes>>20, "size of the page cache")
+	flags.Int64Var(&f.cacheMiB, "cache-mib", pagestore.DefaultCacheBytes>>20, "size of the page cache")
 	flags.Int64Var(&f.maxLogMiB, "max-log-mib", 1024, "log retained for absent or slow members")
 	flags.Int64Var(&f.checkpointRate, "checkpoint-mib-per-second",
-		storage.DefaultCheckpointBytesPerSecond>>20, "disk write rate of checkpoints")
+		pagestore.DefaultCheckpointBytesPerSecond>>20, "disk write rate of checkpoints")
 	flags.Int64Var(&f.snapshotRate, "snapshot-mib-per-second", snapshot.DefaultBytesPerSecond>>20,
 		"rate of one snapshot transfer, after compression")
 	flags.DurationVar(&config.Tuning.CheckpointInterval, "checkpoint-interval", 2*time.Second, "mean time between checkpoints")
@@ -115,7 +115,7 @@ func (f *serveFlags) resolveIdentity() error {
 }
 
 func (f *serveFlags) resolveTuning() error {
-	const minInterval, maxMiB = 100 * time.Millisecond, storage.MaxCacheBytes >> 20
+	const minInterval, maxMiB = 100 * time.Millisecond, pagestore.MaxCacheBytes >> 20
 	config := &f.config.Node
 	for _, size := range []struct {
 		flagName  string

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"quorate/internal/membership"
-	"quorate/internal/require"
-	"quorate/internal/server"
+	"quorate/internal/consensus/membership"
+	"quorate/internal/harness/require"
+	"quorate/internal/node/server"
 )
 
 const memberArguments = "--cluster-name freight --node-id n2 --join 127.0.0.1:4002,127.0.0.2:4002 "

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"quorate/client"
-	"quorate/internal/shell"
+	"quorate/internal/cli/shell"
 )
 
 func init() { registerCommand(newSQLCommand) }

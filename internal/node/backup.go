@@ -5,8 +5,8 @@ import (
 	"io"
 	"time"
 
-	"quorate/internal/membership"
-	"quorate/internal/query"
+	"quorate/internal/consensus/membership"
+	"quorate/internal/sql/query"
 )
 
 // backupLagTimeout is how long a node may take to apply what the leader had published.

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"quorate/internal/query"
-	"quorate/internal/require"
+	"quorate/internal/harness/require"
+	"quorate/internal/sql/query"
 )
 
 func TestBackupAndRestoreThroughFollowers(t *testing.T) {

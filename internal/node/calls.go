@@ -4,10 +4,10 @@ import (
 	"context"
 	"encoding/json"
 
-	"quorate/internal/eventloop"
-	"quorate/internal/forward"
-	"quorate/internal/query"
-	"quorate/internal/replicator"
+	"quorate/internal/consensus/replicator"
+	"quorate/internal/peer/forward"
+	"quorate/internal/platform/eventloop"
+	"quorate/internal/sql/query"
 )
 
 // callHandlers holds the methods that a peer can call, by name.

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"quorate/api"
-	"quorate/internal/membership"
-	"quorate/internal/replica"
-	"quorate/internal/timeutil"
+	"quorate/internal/consensus/membership"
+	"quorate/internal/consensus/replica"
+	"quorate/internal/platform/timeutil"
 )
 
 const (

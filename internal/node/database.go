@@ -6,11 +6,11 @@ import (
 	"crypto/rand"
 	"time"
 
-	"quorate/internal/engine"
-	"quorate/internal/eventloop"
-	"quorate/internal/forward"
-	"quorate/internal/query"
-	"quorate/internal/replicator"
+	"quorate/internal/consensus/replicator"
+	"quorate/internal/peer/forward"
+	"quorate/internal/platform/eventloop"
+	"quorate/internal/sql/engine"
+	"quorate/internal/sql/query"
 )
 
 // Query implements service.Database.

@@ -8,9 +8,9 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"quorate/internal/query"
-	"quorate/internal/require"
-	"quorate/internal/service"
+	"quorate/internal/harness/require"
+	"quorate/internal/node/service"
+	"quorate/internal/sql/query"
 )
 
 func startStandalone(t *testing.T) *testNode {

@@ -4,9 +4,9 @@ import (
 	"context"
 	"net"
 
-	"quorate/internal/forward"
-	"quorate/internal/query"
-	"quorate/internal/service"
+	"quorate/internal/node/service"
+	"quorate/internal/peer/forward"
+	"quorate/internal/sql/query"
 )
 
 var errLostResponse = query.NewError(query.ClassOutcomeUnknown, "the response was lost")

@@ -5,9 +5,9 @@ import (
 	"crypto/rand"
 	"time"
 
-	"quorate/internal/engine"
-	"quorate/internal/query"
-	"quorate/internal/service"
+	"quorate/internal/node/service"
+	"quorate/internal/sql/engine"
+	"quorate/internal/sql/query"
 )
 
 var callResolveCommit = registerLeaderMethod("resolve-commit", idempotent, (*Node).resolveCommit)

@@ -4,9 +4,9 @@ import (
 	"context"
 	"testing"
 
-	"quorate/internal/query"
-	"quorate/internal/require"
-	"quorate/internal/service"
+	"quorate/internal/harness/require"
+	"quorate/internal/node/service"
+	"quorate/internal/sql/query"
 )
 
 // commitInterceptor passes each commit to intercept, and reports an unknown outcome.

@@ -3,8 +3,8 @@ package node
 import (
 	"sync"
 
-	"quorate/internal/query"
-	"quorate/internal/raft"
+	"quorate/internal/consensus/raft"
+	"quorate/internal/sql/query"
 )
 
 // guardedResults passes results on only if the node still led term when the first one appeared.

@@ -13,10 +13,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"quorate/internal/membership"
-	"quorate/internal/query"
-	"quorate/internal/require"
-	"quorate/internal/statemachine"
+	"quorate/internal/consensus/membership"
+	"quorate/internal/harness/require"
+	"quorate/internal/node/statemachine"
+	"quorate/internal/sql/query"
 )
 
 // testTimeout is long, so that the tests pass on an overloaded machine.

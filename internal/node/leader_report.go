@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"quorate/api"
-	"quorate/internal/timeutil"
+	"quorate/internal/platform/timeutil"
 )
 
 const reportInterval = 250 * time.Millisecond

@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 
-	"quorate/internal/membership"
-	"quorate/internal/query"
-	"quorate/internal/raft"
-	"quorate/internal/replica"
+	"quorate/internal/consensus/membership"
+	"quorate/internal/consensus/raft"
+	"quorate/internal/consensus/replica"
+	"quorate/internal/sql/query"
 )
 
 var callTransfer = registerLeaderMethod("transfer", idempotent, (*Node).advanceTransfer)

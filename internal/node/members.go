@@ -6,12 +6,12 @@ import (
 	"time"
 
 	"quorate/api"
-	"quorate/internal/autopilot"
-	"quorate/internal/membership"
-	"quorate/internal/query"
-	"quorate/internal/replica"
-	"quorate/internal/replicator"
-	"quorate/internal/timeutil"
+	"quorate/internal/consensus/autopilot"
+	"quorate/internal/consensus/membership"
+	"quorate/internal/consensus/replica"
+	"quorate/internal/consensus/replicator"
+	"quorate/internal/platform/timeutil"
+	"quorate/internal/sql/query"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"quorate/api"
-	"quorate/internal/query"
-	"quorate/internal/require"
+	"quorate/internal/harness/require"
+	"quorate/internal/sql/query"
 )
 
 func TestTransferThroughAFollowerSucceeds(t *testing.T) {

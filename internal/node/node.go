@@ -17,17 +17,17 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"quorate/internal/filesystem"
-	"quorate/internal/identity"
-	"quorate/internal/membership"
-	"quorate/internal/raft"
-	"quorate/internal/raftlog"
-	"quorate/internal/replica"
-	"quorate/internal/replicator"
-	"quorate/internal/service"
-	"quorate/internal/statemachine"
-	"quorate/internal/timeutil"
-	"quorate/internal/transport"
+	"quorate/internal/consensus/identity"
+	"quorate/internal/consensus/membership"
+	"quorate/internal/consensus/raft"
+	"quorate/internal/consensus/raftlog"
+	"quorate/internal/consensus/replica"
+	"quorate/internal/consensus/replicator"
+	"quorate/internal/node/service"
+	"quorate/internal/node/statemachine"
+	"quorate/internal/peer/transport"
+	"quorate/internal/platform/timeutil"
+	"quorate/internal/storage/filesystem"
 )
 
 // ErrReopenRequired is wrapped by the error of Run when the node has erased its lineage. The caller

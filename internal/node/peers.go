@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"net"
 
-	"quorate/internal/forward"
-	"quorate/internal/membership"
-	"quorate/internal/raft"
-	"quorate/internal/replica"
-	"quorate/internal/replicator"
-	"quorate/internal/transport"
+	"quorate/internal/consensus/membership"
+	"quorate/internal/consensus/raft"
+	"quorate/internal/consensus/replica"
+	"quorate/internal/consensus/replicator"
+	"quorate/internal/peer/forward"
+	"quorate/internal/peer/transport"
 )
 
 const forwardConnectionCount = 2

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"strings"
 
-	"quorate/internal/query"
-	"quorate/internal/sqltext"
+	"quorate/internal/sql/query"
+	"quorate/internal/sql/syntax"
 )
 
 // requoteNames makes a misspelled double-quoted name in request an error instead of a string. It
@@ -13,7 +13,7 @@ import (
 func requoteNames(request *query.Request, results query.ResultWriter) (*query.Request, query.ResultWriter) {
 	var statements []query.Statement
 	for index := range request.Statements {
-		if sql := sqltext.RequoteNames(request.Statements[index].SQL); sql != request.Statements[index].SQL {
+		if sql := syntax.RequoteNames(request.Statements[index].SQL); sql != request.Statements[index].SQL {
 			if statements == nil {
 				statements = slices.Clone(request.Statements)
 			}
@@ -39,7 +39,7 @@ type requotedResults struct {
 func (r *requotedResults) BeginRows(columns []query.Column) error {
 	columns = slices.Clone(columns)
 	for index, column := range columns {
-		if name := sqltext.RestoreDoubleQuotes(column.Name); name != column.Name && strings.Contains(r.remaining[0].SQL, name) {
+		if name := syntax.RestoreDoubleQuotes(column.Name); name != column.Name && strings.Contains(r.remaining[0].SQL, name) {
 			columns[index].Name = name
 		}
 	}
@@ -50,7 +50,7 @@ func (r *requotedResults) BeginRows(columns []query.Column) error {
 func (r *requotedResults) EndStatement(outcome query.Outcome) error {
 	if outcome.Error != nil {
 		name, found := strings.CutPrefix(outcome.Error.Message, "no such column: ")
-		if found && strings.Contains(r.remaining[0].SQL, sqltext.QuoteIdentifier(name)) {
+		if found && strings.Contains(r.remaining[0].SQL, syntax.QuoteIdentifier(name)) {
 			explained := *outcome.Error
 			explained.Message += " (double quotes enclose a name here; write a string in single quotes)"
 			outcome.Error = &explained

@@ -4,8 +4,8 @@ import (
 	"strings"
 	"testing"
 
-	"quorate/internal/query"
-	"quorate/internal/require"
+	"quorate/internal/harness/require"
+	"quorate/internal/sql/query"
 )
 
 func TestMisspelledDoubleQuotedNameIsAnError(t *testing.T) {

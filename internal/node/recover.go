@@ -9,12 +9,12 @@ import (
 	"time"
 
 	"quorate/api"
-	"quorate/internal/filesystem"
-	"quorate/internal/identity"
-	"quorate/internal/membership"
-	"quorate/internal/raft"
-	"quorate/internal/replica"
-	"quorate/internal/statemachine"
+	"quorate/internal/consensus/identity"
+	"quorate/internal/consensus/membership"
+	"quorate/internal/consensus/raft"
+	"quorate/internal/consensus/replica"
+	"quorate/internal/node/statemachine"
+	"quorate/internal/storage/filesystem"
 )
 
 // DescribeSurvivor reads the identity, log position and members from the data directory of a

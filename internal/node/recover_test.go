@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"quorate/internal/require"
-	"quorate/internal/statemachine"
+	"quorate/internal/harness/require"
+	"quorate/internal/node/statemachine"
 )
 
 func TestInterruptedRecoveryKeepsTheDatabaseAndCanBeRepeated(t *testing.T) {

@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"quorate/api"
-	"quorate/internal/engine"
-	"quorate/internal/require"
+	"quorate/internal/harness/require"
+	"quorate/internal/sql/engine"
 )
 
 func (n *testNode) verifyReplicas() (verification api.Verification) {

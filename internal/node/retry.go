@@ -5,10 +5,10 @@ import (
 	"context"
 	"errors"
 
-	"quorate/internal/forward"
-	"quorate/internal/query"
-	"quorate/internal/raft"
-	"quorate/internal/replicator"
+	"quorate/internal/consensus/raft"
+	"quorate/internal/consensus/replicator"
+	"quorate/internal/peer/forward"
+	"quorate/internal/sql/query"
 )
 
 // getMinNextIndex returns a lower bound of the log index of any write that is sent after the call.

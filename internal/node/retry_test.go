@@ -8,9 +8,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"quorate/internal/query"
-	"quorate/internal/require"
-	"quorate/internal/service"
+	"quorate/internal/harness/require"
+	"quorate/internal/node/service"
+	"quorate/internal/sql/query"
 )
 
 // evictIdempotencyKeys commits as many empty requests as the table of keys holds.

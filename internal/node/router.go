@@ -5,12 +5,12 @@ import (
 	"errors"
 	"time"
 
-	"quorate/internal/eventloop"
-	"quorate/internal/forward"
-	"quorate/internal/membership"
-	"quorate/internal/query"
-	"quorate/internal/raft"
-	"quorate/internal/replicator"
+	"quorate/internal/consensus/membership"
+	"quorate/internal/consensus/raft"
+	"quorate/internal/consensus/replicator"
+	"quorate/internal/peer/forward"
+	"quorate/internal/platform/eventloop"
+	"quorate/internal/sql/query"
 )
 
 const (

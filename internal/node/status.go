@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"quorate/api"
-	"quorate/internal/membership"
-	"quorate/internal/replica"
-	"quorate/internal/transport"
+	"quorate/internal/consensus/membership"
+	"quorate/internal/consensus/replica"
+	"quorate/internal/peer/transport"
 )
 
 var statesByPhase = map[string]string{

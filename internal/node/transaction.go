@@ -3,13 +3,13 @@ package node
 import (
 	"context"
 
-	"quorate/internal/engine"
-	"quorate/internal/eventloop"
-	"quorate/internal/forward"
-	"quorate/internal/query"
-	"quorate/internal/raft"
-	"quorate/internal/replicator"
-	"quorate/internal/service"
+	"quorate/internal/consensus/raft"
+	"quorate/internal/consensus/replicator"
+	"quorate/internal/node/service"
+	"quorate/internal/peer/forward"
+	"quorate/internal/platform/eventloop"
+	"quorate/internal/sql/engine"
+	"quorate/internal/sql/query"
 )
 
 // transaction is an interactive transaction on the leader of term.

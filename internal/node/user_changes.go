@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"quorate/api"
-	"quorate/internal/engine"
-	"quorate/internal/query"
+	"quorate/internal/node/service"
+	"quorate/internal/platform/timeutil"
 	"quorate/internal/security"
-	"quorate/internal/service"
-	"quorate/internal/timeutil"
+	"quorate/internal/sql/engine"
+	"quorate/internal/sql/query"
 )
 
 var userNamePattern = regexp.MustCompile(`^[\pL\pN_.@-]{1,63}$`)

@@ -8,10 +8,10 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"quorate/api"
-	"quorate/internal/codec"
-	"quorate/internal/replicator"
+	"quorate/internal/consensus/replicator"
+	"quorate/internal/node/service"
+	"quorate/internal/platform/codec"
 	"quorate/internal/security"
-	"quorate/internal/service"
 )
 
 // A user's record has the key userPrefix + name, and holds the role, a space and the verifier.

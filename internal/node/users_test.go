@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"quorate/api"
-	"quorate/internal/forward"
-	"quorate/internal/query"
-	"quorate/internal/replicator"
-	"quorate/internal/require"
+	"quorate/internal/consensus/replicator"
+	"quorate/internal/harness/require"
+	"quorate/internal/peer/forward"
+	"quorate/internal/sql/query"
 )
 
 const testPassword = "a long test password"

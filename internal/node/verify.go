@@ -6,8 +6,8 @@ import (
 	"sync"
 
 	"quorate/api"
-	"quorate/internal/membership"
-	"quorate/internal/statemachine"
+	"quorate/internal/consensus/membership"
+	"quorate/internal/node/statemachine"
 )
 
 var (

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"quorate/api"
-	"quorate/internal/require"
-	"quorate/internal/service"
+	"quorate/internal/harness/require"
+	"quorate/internal/node/service"
 )
 
 // pencilVerifier was computed for the password "pencil" by an independent implementation.

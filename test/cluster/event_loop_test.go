@@ -15,8 +15,8 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"quorate/api"
-	"quorate/internal/localcluster"
-	"quorate/internal/require"
+	"quorate/internal/harness/localcluster"
+	"quorate/internal/harness/require"
 )
 
 const (

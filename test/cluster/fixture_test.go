@@ -11,9 +11,9 @@ import (
 
 	"quorate/api"
 	"quorate/client"
-	"quorate/internal/localcluster"
-	"quorate/internal/localcluster/clustertest"
-	"quorate/internal/require"
+	"quorate/internal/harness/localcluster"
+	"quorate/internal/harness/localcluster/clustertest"
+	"quorate/internal/harness/require"
 )
 
 const insertRow = "INSERT INTO writes DEFAULT VALUES"

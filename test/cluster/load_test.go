@@ -10,10 +10,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quorate/api"
-	"quorate/internal/faultharness"
-	"quorate/internal/localcluster"
-	"quorate/internal/localcluster/clustertest"
-	"quorate/internal/require"
+	"quorate/internal/harness/faults"
+	"quorate/internal/harness/localcluster"
+	"quorate/internal/harness/localcluster/clustertest"
+	"quorate/internal/harness/require"
 )
 
 func TestRollingRestartUnderLoadFailsNoRetriedRequest(t *testing.T) {
@@ -62,7 +62,7 @@ func TestRollingRestartUnderLoadFailsNoRetriedRequest(t *testing.T) {
 }
 
 func TestSeededFaultsBreakNoPromise(t *testing.T) {
-	counts, err := faultharness.Run(t.Context(), faultharness.Options{
+	counts, err := faults.Run(t.Context(), faults.Options{
 		BinaryPath: clustertest.BuildBinary(t), Seed: 1, ClusterCount: 1, NodeCount: 5, ClientCount: 10, CallsPerSecond: 300,
 		ReplacementCount: 10, RecoveryTimeout: clustertest.Timeout, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	})

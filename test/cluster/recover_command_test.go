@@ -8,9 +8,9 @@ import (
 
 	"quorate/api"
 	"quorate/client"
-	"quorate/internal/localcluster"
-	"quorate/internal/localcluster/clustertest"
-	"quorate/internal/require"
+	"quorate/internal/harness/localcluster"
+	"quorate/internal/harness/localcluster/clustertest"
+	"quorate/internal/harness/require"
 )
 
 func (f fixture) runRecover(expectSuccess bool, expectedText string, arguments ...string) {

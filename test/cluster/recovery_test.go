@@ -4,8 +4,8 @@ import (
 	"errors"
 	"testing"
 
-	"quorate/internal/localcluster"
-	"quorate/internal/require"
+	"quorate/internal/harness/localcluster"
+	"quorate/internal/harness/require"
 )
 
 func TestMajorityWithADamagedMemberServesNothingAndLosesNothing(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"strings"
 	"testing"
 
-	"quorate/internal/require"
+	"quorate/internal/harness/require"
 )
 
 const (

@@ -14,9 +14,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"quorate/internal/localcluster"
-	"quorate/internal/localcluster/clustertest"
-	"quorate/internal/require"
+	"quorate/internal/harness/localcluster"
+	"quorate/internal/harness/localcluster/clustertest"
+	"quorate/internal/harness/require"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
@@ -92,7 +92,7 @@ func getClusterURL(t *testing.T, nodes []*localcluster.Node, sessionAttributes s
 }
 
 func createFreightTables(t *testing.T, cluster *localcluster.Cluster) {
-	schema, err := os.ReadFile("../../internal/workload/schema.sql")
+	schema, err := os.ReadFile("../../internal/harness/workload/schema.sql")
 	require.NoError(t, err)
 	script := string(schema) +
 		"CREATE TABLE samples (id BIGINT PRIMARY KEY, ratio REAL, name TEXT, data BLOB, flag BOOLEAN, created TIMESTAMPTZ, price DECIMAL(10, 2));"

@@ -12,7 +12,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	_ "github.com/lib/pq"
 
-	"quorate/internal/require"
+	"quorate/internal/harness/require"
 )
 
 const (

@@ -10,9 +10,9 @@ import (
 	"testing"
 
 	"quorate/client"
-	"quorate/internal/localcluster"
-	"quorate/internal/localcluster/clustertest"
-	"quorate/internal/require"
+	"quorate/internal/harness/localcluster"
+	"quorate/internal/harness/localcluster/clustertest"
+	"quorate/internal/harness/require"
 )
 
 // fetchBody sends GET if body is empty, and POST otherwise. It requires status 200.

@@ -13,9 +13,9 @@ import (
 
 	"quorate/api"
 	"quorate/client"
-	"quorate/internal/localcluster"
-	"quorate/internal/localcluster/clustertest"
-	"quorate/internal/require"
+	"quorate/internal/harness/localcluster"
+	"quorate/internal/harness/localcluster/clustertest"
+	"quorate/internal/harness/require"
 )
 
 func testExactValues(t *testing.T, cluster *localcluster.Cluster) {

@@ -9,9 +9,9 @@ import (
 
 	"github.com/rqlite/gorqlite"
 
-	"quorate/internal/localcluster"
-	"quorate/internal/localcluster/clustertest"
-	"quorate/internal/require"
+	"quorate/internal/harness/localcluster"
+	"quorate/internal/harness/localcluster/clustertest"
+	"quorate/internal/harness/require"
 )
 
 // testGorqliteSuite runs the client's own tests. The expected failures are those that expect a failed

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"quorate/internal/localcluster"
-	"quorate/internal/localcluster/clustertest"
-	"quorate/internal/require"
+	"quorate/internal/harness/localcluster"
+	"quorate/internal/harness/localcluster/clustertest"
+	"quorate/internal/harness/require"
 )
 
 // expectRefusedProcess runs a process with node's ID, addresses and disk until it logs a refusal.

@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quorate/client"
-	"quorate/internal/localcluster/clustertest"
-	"quorate/internal/require"
+	"quorate/internal/harness/localcluster/clustertest"
+	"quorate/internal/harness/require"
 )
 
 const (

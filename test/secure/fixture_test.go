@@ -8,9 +8,9 @@ import (
 	"strings"
 	"testing"
 
-	"quorate/internal/localcluster"
-	"quorate/internal/localcluster/clustertest"
-	"quorate/internal/require"
+	"quorate/internal/harness/localcluster"
+	"quorate/internal/harness/localcluster/clustertest"
+	"quorate/internal/harness/require"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }

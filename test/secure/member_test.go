@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"quorate/api"
-	"quorate/internal/localcluster/clustertest"
-	"quorate/internal/require"
+	"quorate/internal/harness/localcluster/clustertest"
+	"quorate/internal/harness/require"
 )
 
 func TestMembershipCommandsSucceedWhenRepeated(t *testing.T) {

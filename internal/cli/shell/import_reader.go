@@ -1,0 +1,135 @@
+package shell
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"quorate/internal/sql/query"
+)
+
+const (
+	headerSearchBytes = 256 << 10
+	// maxTitleRecords is the number of records that may precede the header.
+	maxTitleRecords = 10
+)
+
+// rowReader converts the records of a CSV file to the values of a table's columns.
+type rowReader struct {
+	records *csv.Reader
+	// limited bounds one record, which after an unclosed quote would be the rest of the file.
+	limited *io.LimitedReader
+	// header holds the column of each field, or nil for a field without a name.
+	header     []*importColumn
+	converter  fieldConverter
+	lineNumber int // Of the last row.
+}
+
+func newRowReader(source io.Reader, columns []importColumn, decimalStyle string) (*rowReader, error) {
+	text := bufio.NewReaderSize(decodeText(source), headerSearchBytes)
+	start, err := text.Peek(headerSearchBytes)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	for titleCount := range maxTitleRecords + 1 {
+		for _, delimiter := range ",;\t|" {
+			if header := matchHeader(readHeader(csv.NewReader(bytes.NewReader(start)), delimiter, titleCount), columns); header != nil {
+				limited := &io.LimitedReader{R: text, N: query.MaxRequestBytes}
+				reader := &rowReader{
+					records: csv.NewReader(limited), limited: limited, header: header, converter: fieldConverter{decimalStyle, delimiter},
+				}
+				names := readHeader(reader.records, delimiter, titleCount)
+				// A space after each delimiter of the header is part of the delimiter.
+				reader.records.TrimLeadingSpace = delimiter != '\t' && len(names) > 1 &&
+					!slices.ContainsFunc(names[1:], func(name string) bool { return !strings.HasPrefix(name, " ") })
+				return reader, nil
+			}
+		}
+	}
+	var names []string
+	for _, column := range columns {
+		names = append(names, column.name)
+	}
+	firstLine, _, _ := bytes.Cut(start, []byte("\n"))
+	return nil, fmt.Errorf("found no header whose fields are all distinct columns of the table (%s); line 1 is %.200q",
+		strings.Join(names, ", "), firstLine)
+}
+
+// readHeader returns the record after titleCount others, or nil if it is malformed or missing.
+func readHeader(records *csv.Reader, delimiter rune, titleCount int) []string {
+	records.Comma, records.FieldsPerRecord = delimiter, -1
+	for range titleCount {
+		_, _ = records.Read() // A title need not be valid CSV.
+	}
+	if record, err := records.Read(); err == nil {
+		return record
+	}
+	return nil
+}
+
+// matchHeader returns nil unless record names at least one column, and nothing else.
+func matchHeader(record []string, columns []importColumn) []*importColumn {
+	if isBlank(record...) {
+		return nil
+	}
+	header := make([]*importColumn, len(record))
+	for field, name := range record {
+		if name = strings.TrimSpace(name); name == "" {
+			continue
+		}
+		index := slices.IndexFunc(columns, func(column importColumn) bool { return strings.EqualFold(column.name, name) })
+		if index < 0 || slices.Contains(header, &columns[index]) {
+			return nil
+		}
+		header[field] = &columns[index]
+	}
+	return header
+}
+
+func isBlank(fields ...string) bool {
+	return !slices.ContainsFunc(fields, func(field string) bool { return strings.TrimSpace(field) != "" })
+}
+
+// readRow skips blank records. It returns nil at the end of the file.
+func (r *rowReader) readRow() ([]any, error) {
+	for {
+		r.limited.N = query.MaxRequestBytes
+		record, err := r.records.Read()
+		switch {
+		case r.limited.N == 0:
+			return nil, fmt.Errorf("record after line %d exceeds the limit of %d bytes", r.lineNumber, query.MaxRequestBytes)
+		case errors.Is(err, io.EOF):
+			return nil, nil
+		case err != nil:
+			return nil, err
+		case !isBlank(record...) || len(r.header) == 1:
+			r.lineNumber, _ = r.records.FieldPos(0)
+			return r.convertRecord(record)
+		}
+	}
+}
+
+func (r *rowReader) convertRecord(record []string) ([]any, error) {
+	row := make([]any, 0, len(r.header))
+	for index := range max(len(record), len(r.header)) {
+		hasColumn, hasField := index < len(r.header) && r.header[index] != nil, index < len(record)
+		switch {
+		case hasColumn && hasField:
+			value, err := r.converter.convertField(record[index], r.header[index])
+			if err != nil {
+				return nil, fmt.Errorf("line %d, column %s: %.100q %w", r.lineNumber, r.header[index].name, record[index], err)
+			}
+			row = append(row, value)
+		case hasColumn:
+			return nil, fmt.Errorf("line %d has %d fields and none for column %s", r.lineNumber, len(record), r.header[index].name)
+		case hasField && !isBlank(record[index]):
+			return nil, fmt.Errorf("line %d: field %d, %.100q, has no column in the header", r.lineNumber, index+1, record[index])
+		}
+	}
+	return row, nil
+}

@@ -1,0 +1,168 @@
+// Package shell runs SQL scripts and interactive sessions against a cluster.
+package shell
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"quorate/client"
+	"quorate/internal/sql/query"
+	"quorate/internal/sql/syntax"
+)
+
+// Database runs requests. *client.Client implements it.
+type Database interface {
+	Run(ctx context.Context, request client.Request) (client.Response, error)
+}
+
+// Options configure a Shell.
+type Options struct {
+	// Format is one of FormatNames.
+	Format      string
+	ShowsTiming bool
+	// Output receives results. Messages receives everything else, so Output stays machine-readable.
+	Output, Messages io.Writer
+}
+
+// Shell is one session. It is not safe for concurrent use.
+type Shell struct {
+	database      Database
+	options       Options
+	isInteractive bool
+	// maxRequestBytes limits one statement and one transaction.
+	maxRequestBytes int
+	// transaction is nil outside BEGIN ... COMMIT.
+	transaction *queuedTransaction
+	// transactionPrefix holds a script's PRAGMA foreign_keys = OFF, which SQLite's dumps and migrations
+	// put before BEGIN. A node keeps the setting for one transaction, so each one repeats it.
+	transactionPrefix []inputItem
+}
+
+// errQuit ends the session successfully.
+var errQuit = errors.New("quit")
+
+// New returns a Shell on database.
+func New(database Database, options Options) (*Shell, error) {
+	return &Shell{database: database, options: options, maxRequestBytes: query.MaxRequestBytes}, validateFormat(options.Format)
+}
+
+// RunScript runs the statements and commands of source, and stops at the first error.
+func (s *Shell) RunScript(ctx context.Context, source io.Reader) error {
+	return s.endSession(s.runSource(ctx, source))
+}
+
+func (s *Shell) endSession(err error) error {
+	if err != nil && !errors.Is(err, errQuit) {
+		return err
+	}
+	if s.transaction != nil {
+		return fmt.Errorf("input ended before COMMIT; the %d statements after BEGIN were not run", len(s.transaction.statements))
+	}
+	return nil
+}
+
+func (s *Shell) runSource(ctx context.Context, source io.Reader) error {
+	var input inputBuffer
+	text, chunk := decodeText(source), make([]byte, 64<<10)
+	for {
+		byteCount, readErr := text.Read(chunk)
+		isLast := errors.Is(readErr, io.EOF)
+		if isLast && input.isCommentedOutByLineEnds(chunk[:byteCount]) {
+			return errors.New("lines end with CR alone, which does not end a -- comment; save the script with LF or CRLF")
+		}
+		if err := s.runItems(ctx, input.addText(string(chunk[:byteCount]), isLast)); err != nil || isLast {
+			return err
+		}
+		if err := cmp.Or(readErr, input.checkSize(s.maxRequestBytes)); err != nil {
+			return fmt.Errorf("read input after line %d: %w", input.consumedLineCount, err)
+		}
+	}
+}
+
+func (s *Shell) runItems(ctx context.Context, items []inputItem) error {
+	for _, item := range items {
+		var err error
+		if item.isCommand() {
+			err = s.locateError(item, s.runCommand(ctx, item.text))
+		} else {
+			err = s.runStatement(ctx, item)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Shell) locateError(item inputItem, err error) error {
+	if err == nil || s.isInteractive {
+		return err
+	}
+	return fmt.Errorf("line %d: %w", item.lineNumber, err)
+}
+
+// sendStatements runs statements as one transaction and prints their rows as they arrive.
+func (s *Shell) sendStatements(ctx context.Context, statements ...inputItem) error {
+	output := bufio.NewWriter(s.options.Output)
+	printer := resultPrinter{output: output, newFormatter: formatterConstructors[s.options.Format]}
+	request := client.Request{Mode: client.ModeRead, HandleRow: printer.printRow}
+	for _, statement := range statements {
+		request.Statements = append(request.Statements, client.Statement{SQL: statement.text})
+		if !syntax.IsReadOnly(statement.text) {
+			request.Mode = client.ModeAuto
+		}
+	}
+	start := time.Now()
+	response, err := s.database.Run(ctx, request)
+	if err == nil && printer.rowCount == 0 && len(response.Results) == 1 {
+		printer.beginResult(0, response.Results[0].Columns)
+	}
+	printer.endResult()
+	if err = cmp.Or(explainOutcome(err), output.Flush()); err != nil {
+		return s.locateError(statements[max(len(response.Results)-1, 0)], err)
+	}
+	s.printSummary(response.Results, printer.rowCount, time.Since(start))
+	return nil
+}
+
+func explainOutcome(err error) error {
+	if failure, found := errors.AsType[*client.Error](err); found && failure.Class == client.ClassOutcomeUnknown {
+		return fmt.Errorf("the write may or may not have committed: %w", err)
+	}
+	return err
+}
+
+func (s *Shell) printSummary(results []client.Result, rowCount int, duration time.Duration) {
+	var changedRowCount int64
+	for _, result := range results {
+		changedRowCount += result.RowsAffected
+	}
+	if s.isInteractive {
+		s.printMessage("Rows returned: %d, changed: %d", rowCount, changedRowCount)
+	}
+	if s.options.ShowsTiming {
+		s.printMessage("Time: %.3f ms", duration.Seconds()*1000)
+	}
+}
+
+func (s *Shell) printMessage(format string, arguments ...any) {
+	fmt.Fprintln(s.options.Messages, escapeControlCharacters(fmt.Sprintf(format, arguments...), "\n"))
+}
+
+// queryTexts returns the rows of a read, each value formatted as text.
+func (s *Shell) queryTexts(ctx context.Context, sql string, parameters ...any) (rows [][]string, err error) {
+	_, err = s.database.Run(ctx, client.Request{
+		Statements: []client.Statement{client.NewStatement(sql, parameters...)},
+		Mode:       client.ModeRead,
+		HandleRow: func(_ int, _ []string, row []any) error {
+			rows = append(rows, formatValues(row, "", nil))
+			return nil
+		},
+	})
+	return rows, err
+}

@@ -1,0 +1,95 @@
+package shell
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"quorate/internal/sql/syntax"
+)
+
+// queuedTransaction holds the statements after BEGIN. COMMIT sends them as one atomic request,
+// which cannot conflict and is retried across a leader change.
+type queuedTransaction struct {
+	statements []inputItem
+	byteCount  int
+}
+
+// checkSize keeps failing once a statement has been refused, so COMMIT cannot send the others.
+func (t *queuedTransaction) checkSize(maxBytes int) error {
+	if t.byteCount > maxBytes {
+		return fmt.Errorf("transaction exceeds the limit of %d bytes and was not run; load a large dump with `quorate restore`", maxBytes)
+	}
+	return nil
+}
+
+// isTransactionBoundary reports whether the statement is a well-formed BEGIN, COMMIT, END or
+// ROLLBACK without a savepoint. scanner stands after verb.
+func isTransactionBoundary(verb syntax.Token, scanner *syntax.Scanner) bool {
+	next := scanner.Next()
+	if verb.Is("BEGIN") && next.IsAny("DEFERRED", "IMMEDIATE", "EXCLUSIVE") {
+		next = scanner.Next()
+	}
+	if next.Is("TRANSACTION") {
+		next = scanner.Next()
+	}
+	return verb.IsAny("BEGIN", "COMMIT", "END", "ROLLBACK") && next.Kind == syntax.KindEnd
+}
+
+func (s *Shell) runStatement(ctx context.Context, statement inputItem) error {
+	scanner := syntax.NewScanner(statement.text)
+	verb := scanner.Next()
+	switch isBoundary := isTransactionBoundary(verb, &scanner); {
+	case isBoundary && verb.Is("BEGIN"):
+		return s.locateError(statement, s.beginTransaction())
+	case s.transaction == nil && (isBoundary || verb.IsAny("SAVEPOINT", "RELEASE", "ROLLBACK")):
+		return s.locateError(statement, fmt.Errorf("%s needs a transaction that BEGIN has opened", verb.Text))
+	case s.transaction == nil:
+		return s.runOutsideTransaction(ctx, statement)
+	case isBoundary:
+		return s.endTransaction(ctx, !verb.Is("ROLLBACK"))
+	default:
+		s.transaction.statements = append(s.transaction.statements, statement)
+		s.transaction.byteCount += len(statement.text)
+		return s.locateError(statement, s.transaction.checkSize(s.maxRequestBytes))
+	}
+}
+
+func (s *Shell) runOutsideTransaction(ctx context.Context, statement inputItem) error {
+	scanner := syntax.NewScanner(statement.text)
+	if !s.isInteractive && scanner.Next().Is("PRAGMA") && scanner.Next().Is("foreign_keys") && scanner.Next().Is("=") {
+		if s.transactionPrefix = nil; !scanner.Next().IsAny("ON", "TRUE", "YES", "1") {
+			s.transactionPrefix = []inputItem{statement}
+		}
+		return nil
+	}
+	if syntax.IsReadOnly(statement.text) {
+		return s.sendStatements(ctx, statement)
+	}
+	return s.sendStatements(ctx, append(slices.Clone(s.transactionPrefix), statement)...)
+}
+
+func (s *Shell) beginTransaction() error {
+	if s.transaction != nil {
+		return errors.New("cannot start a transaction within a transaction")
+	}
+	s.transaction = &queuedTransaction{statements: slices.Clone(s.transactionPrefix)}
+	if s.isInteractive {
+		s.printMessage("Statements are queued. COMMIT runs them atomically and prints their results.")
+	}
+	return nil
+}
+
+func (s *Shell) endTransaction(ctx context.Context, isCommit bool) error {
+	ended := s.transaction
+	s.transaction = nil
+	if !isCommit {
+		s.printMessage("Rolled back. Queued statements that were not run: %d", len(ended.statements))
+		return nil
+	}
+	if err := ended.checkSize(s.maxRequestBytes); err != nil || len(ended.statements) == 0 {
+		return err
+	}
+	return s.sendStatements(ctx, ended.statements...)
+}

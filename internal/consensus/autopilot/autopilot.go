@@ -1,0 +1,209 @@
+// Package autopilot is the membership policy: given a leader's observations, it says which view
+// comes next. It is pure, and safety never depends on it.
+package autopilot
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"quorate/internal/consensus/membership"
+	"quorate/internal/consensus/raft"
+	"quorate/internal/platform/mutation"
+)
+
+// Policy holds the timeouts of automatic changes.
+type Policy struct {
+	// StabilizationPeriod is how long a learner must stay caught up before its promotion.
+	StabilizationPeriod time.Duration
+	// ReplaceTimeout is the silence after which a claimant of the same node ID replaces a process.
+	// An eighth of it suffices if the connection was reset or the claimant has the same address.
+	ReplaceTimeout time.Duration
+	// StandbyTimeout is the silence after which a caught-up standby takes a slot.
+	StandbyTimeout time.Duration
+	// StandbyExpiry is the silence after which a standby's row is deleted. It may join again.
+	StandbyExpiry time.Duration
+}
+
+// WithDefaults returns p with each zero field set to its default: 500 ms, 1 s, 3 s and 10 min.
+func (p Policy) WithDefaults() Policy {
+	return Policy{
+		StabilizationPeriod: cmp.Or(p.StabilizationPeriod, 500*time.Millisecond),
+		ReplaceTimeout:      cmp.Or(p.ReplaceTimeout, time.Second),
+		StandbyTimeout:      cmp.Or(p.StandbyTimeout, 3*time.Second),
+		StandbyExpiry:       cmp.Or(p.StandbyExpiry, 10*time.Minute),
+	}
+}
+
+// Cluster is the input of every decision.
+type Cluster struct {
+	Policy Policy
+	// View is committed and not joint.
+	View *membership.View
+	// Peers covers every incarnation in View and every claimant. The leader is first.
+	Peers []raft.Peer
+}
+
+// PlanChange returns the view that the next automatic change leads to, or nil.
+func (c *Cluster) PlanChange() *membership.View {
+	planners := [...]func(*Cluster, *membership.Member) *membership.View{
+		(*Cluster).planReplacement, (*Cluster).planPromotion, (*Cluster).planTakeover,
+		(*Cluster).planAddressChange, (*Cluster).planExpiry,
+	}
+	if c.CountSpareVoters(c.View.Members) < 0 {
+		return nil
+	}
+	for _, planRow := range planners {
+		for offset := range c.View.Members {
+			if next := planRow(c, &c.View.Members[offset]); next != nil && c.CountSpareVoters(next.Members) >= 0 {
+				return next
+			}
+		}
+	}
+	return c.planAdmission()
+}
+
+// FindPeer returns the observation of the incarnation in the row member.
+func (c *Cluster) FindPeer(member *membership.Member) *raft.Peer {
+	for offset := range c.Peers {
+		if c.Peers[offset].Process.Incarnation() == member.Incarnation {
+			return &c.Peers[offset]
+		}
+	}
+	panic(fmt.Sprintf("find peer: node %q with incarnation %s is not observed", member.NodeID, member.Incarnation))
+}
+
+// CountSpareVoters returns the number of responsive voters in members beyond a quorum.
+func (c *Cluster) CountSpareVoters(members membership.Members) int {
+	spareCount := -members.QuorumSize()
+	for offset := range members {
+		if member := &members[offset]; member.Role == membership.RoleVoter && c.FindPeer(member).IsResponsive {
+			spareCount++
+		}
+	}
+	return spareCount
+}
+
+// deriveView returns the view with rows set and with the formatted reason.
+func (c *Cluster) deriveView(rows membership.Members, format string, arguments ...any) *membership.View {
+	next := c.View.CloneFinal()
+	next.Reason = fmt.Sprintf(format, arguments...)
+	for _, row := range rows {
+		next.SetMember(row)
+	}
+	return next
+}
+
+func (c *Cluster) isLeader(peer *raft.Peer) bool { return peer == &c.Peers[0] }
+
+// isPromotable also requires the current view, because lag says nothing while commits are stalled.
+func (c *Cluster) isPromotable(peer *raft.Peer) bool {
+	isStable := peer.IsCaughtUp && peer.CaughtUpFor >= c.Policy.StabilizationPeriod
+	return c.isLeader(peer) || isStable && peer.Match >= raft.Index(c.View.Index) ||
+		mutation.IsEnabled(mutation.PromoteWithoutCatchUp)
+}
+
+// planReplacement gives the row of a silent process to a responsive claimant of its node ID.
+func (c *Cluster) planReplacement(member *membership.Member) *membership.View {
+	incumbent := c.FindPeer(member)
+	for offset := range c.Peers {
+		claimant := &c.Peers[offset]
+		if claimant == incumbent || !claimant.IsResponsive || claimant.Process.NodeID != member.NodeID {
+			continue
+		}
+		timeout := c.Policy.ReplaceTimeout
+		if incumbent.IsDisconnected || claimant.Process.Addresses.Peer == incumbent.Process.Addresses.Peer {
+			timeout /= 8
+		}
+		// Subtracting the claimant's silence cancels a delay that affects every peer.
+		if incumbent.Silence-claimant.Silence < timeout && !mutation.IsEnabled(mutation.EvictLiveIncumbent) {
+			continue
+		}
+		cause := "an empty or rolled-back disk"
+		if claimant.Process.IsIntact(member) {
+			cause = "a rebooted or copied disk"
+		}
+		return c.deriveView(membership.Members{membership.NewLearner(claimant.Process, member.HasSlot)},
+			"%s returned with %s", member.NodeID, cause)
+	}
+	return nil
+}
+
+func (c *Cluster) planPromotion(member *membership.Member) *membership.View {
+	if member.Role == membership.RoleVoter || !member.HasSlot && c.View.Members.CountSlots() >= c.View.TargetVoterCount {
+		return nil
+	}
+	peer := c.FindPeer(member)
+	if !c.isPromotable(peer) {
+		return nil
+	}
+	return c.deriveView(membership.Members{membership.NewVoter(peer.Process)}, "%s caught up", member.NodeID)
+}
+
+// planTakeover swaps a silent slot holder with a caught-up standby.
+func (c *Cluster) planTakeover(member *membership.Member) *membership.View {
+	holder := c.FindPeer(member)
+	if !member.HasSlot || holder.Silence < c.Policy.StandbyTimeout {
+		return nil
+	}
+	for _, standby := range c.listStandbys() {
+		if c.isPromotable(standby) {
+			return c.deriveView(membership.Members{membership.NewVoter(standby.Process), membership.NewLearner(holder.Process, false)},
+				"standby %s took the slot of silent %s", standby.Process.NodeID, member.NodeID)
+		}
+	}
+	return nil
+}
+
+// listStandbys returns the responsive members without a slot.
+func (c *Cluster) listStandbys() []*raft.Peer {
+	var standbys []*raft.Peer
+	for member := range c.View.AllRows {
+		if peer := c.FindPeer(member); !member.HasSlot && peer.IsResponsive {
+			standbys = append(standbys, peer)
+		}
+	}
+	return standbys
+}
+
+func (c *Cluster) planAddressChange(member *membership.Member) *membership.View {
+	peer := c.FindPeer(member)
+	if !peer.IsResponsive || peer.Process.Addresses == member.Addresses {
+		return nil
+	}
+	moved := *member
+	moved.Addresses = peer.Process.Addresses
+	return c.deriveView(membership.Members{moved}, "%s changed its addresses", member.NodeID)
+}
+
+// planExpiry deletes a silent standby, sooner if another member now answers at its address.
+func (c *Cluster) planExpiry(member *membership.Member) *membership.View {
+	if member.HasSlot {
+		return nil
+	}
+	timeout := c.Policy.StandbyExpiry
+	if slices.ContainsFunc(c.Peers, func(peer raft.Peer) bool {
+		return peer.IsResponsive && peer.Process.Addresses.Peer == member.Addresses.Peer
+	}) {
+		timeout = c.Policy.StandbyTimeout
+	}
+	if c.FindPeer(member).Silence < timeout {
+		return nil
+	}
+	next := c.deriveView(nil, "standby %s was silent for %s", member.NodeID, timeout)
+	next.DeleteMember(member.NodeID)
+	return next
+}
+
+// planAdmission adds a responsive process with a new node ID as a learner without a slot.
+func (c *Cluster) planAdmission() *membership.View {
+	for _, peer := range c.Peers {
+		nodeID := peer.Process.NodeID
+		if peer.IsResponsive && c.View.Members.FindMember(nodeID) == nil && !c.View.IsRemoved(nodeID) &&
+			len(c.View.Members) < membership.MaxMemberCount {
+			return c.deriveView(membership.Members{membership.NewLearner(peer.Process, false)}, "%s joined", nodeID)
+		}
+	}
+	return nil
+}

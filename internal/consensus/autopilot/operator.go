@@ -1,0 +1,174 @@
+package autopilot
+
+import (
+	"fmt"
+	"slices"
+
+	"quorate/internal/consensus/membership"
+	"quorate/internal/consensus/raft"
+)
+
+// MinTargetVoterCount is the smallest size that tolerates a failure.
+const MinTargetVoterCount = 3
+
+// Outcome is the state of an operator's request.
+type Outcome uint8
+
+// The outcomes.
+const (
+	OutcomePending   Outcome = iota // Repeat the request.
+	OutcomeDone                     // The requested state is committed.
+	OutcomeRefused                  // The request changed nothing and should not be repeated.
+	OutcomeNotLeader                // Repeat the request on the leader.
+)
+
+// Result answers an operator's request.
+type Result struct {
+	Outcome Outcome
+	// Reason says why a request is pending or refused, or what a finished one still waits for.
+	Reason string
+}
+
+// Decision is a Result and, if Next is not nil, the change to propose.
+type Decision struct {
+	Result
+	Next *membership.View
+}
+
+func newDecision(outcome Outcome, format string, arguments ...any) Decision {
+	return Decision{Result: Result{Outcome: outcome, Reason: fmt.Sprintf(format, arguments...)}}
+}
+
+// decideChange proposes next unless it would leave the cluster without a reachable quorum.
+func (c *Cluster) decideChange(next *membership.View) Decision {
+	slotCount := next.Members.CountSlots()
+	if slotCount < min(2, c.View.Members.CountSlots()) {
+		return newDecision(OutcomeRefused, "a cluster cannot shrink to %d voters; use backup and restore for a standalone node", slotCount)
+	}
+	if c.CountSpareVoters(c.View.Members) < 0 {
+		return newDecision(OutcomePending, "the leader cannot reach a quorum of the current voters")
+	}
+	if spareCount := c.CountSpareVoters(next.Members); spareCount < 0 {
+		quorumSize := next.Members.QuorumSize()
+		return newDecision(OutcomeRefused,
+			"the change would lose the quorum: %d of %d slots would have a reachable voter, and %d are required",
+			quorumSize+spareCount, slotCount, quorumSize)
+	}
+	return Decision{Result: Result{Outcome: OutcomePending, Reason: "the change is committing"}, Next: next}
+}
+
+func (c *Cluster) decideRemoval(next *membership.View, nodeID membership.NodeID) Decision {
+	next.DeleteMember(nodeID)
+	next.Removed = append(next.Removed, nodeID)
+	return c.decideChange(next)
+}
+
+// DecideRemove removes nodeID until it is readmitted. A nonzero incarnation must be the one in its row.
+func (c *Cluster) DecideRemove(nodeID membership.NodeID, incarnation membership.Incarnation) Decision {
+	switch member := c.View.Members.FindMember(nodeID); {
+	case c.View.IsRemoved(nodeID):
+		return newDecision(OutcomeDone, "")
+	case member == nil:
+		return newDecision(OutcomeDone, "node %q is not a member", nodeID)
+	case incarnation != membership.Incarnation{} && incarnation != member.Incarnation:
+		return newDecision(OutcomeRefused, "node %q has incarnation %s, not %s", nodeID, member.Incarnation, incarnation)
+	}
+	return c.decideRemoval(c.deriveView(nil, "operator removed %s", nodeID), nodeID)
+}
+
+// DecideReadmit lets a removed nodeID join again.
+func (c *Cluster) DecideReadmit(nodeID membership.NodeID) Decision {
+	if !c.View.IsRemoved(nodeID) {
+		return newDecision(OutcomeDone, "")
+	}
+	next := c.deriveView(nil, "operator readmitted %s", nodeID)
+	next.Removed = slices.DeleteFunc(next.Removed, func(removed membership.NodeID) bool { return removed == nodeID })
+	return c.decideChange(next)
+}
+
+// DecideReplace waits until newID has caught up, then makes it a voter and removes oldID in one change.
+func (c *Cluster) DecideReplace(oldID, newID membership.NodeID) Decision {
+	oldMember, newMember := c.View.Members.FindMember(oldID), c.View.Members.FindMember(newID)
+	switch {
+	case oldID == newID:
+		return newDecision(OutcomeRefused, "node %q cannot replace itself; a wiped node rejoins without a command", oldID)
+	case c.View.IsRemoved(newID):
+		return newDecision(OutcomeRefused, "node %q was removed; run `quorate member readmit %s` first", newID, newID)
+	case oldMember == nil && !c.View.IsRemoved(oldID):
+		return newDecision(OutcomeRefused, "node %q is not a member", oldID)
+	case newMember == nil:
+		return newDecision(OutcomePending, "node %q has not joined; start it with --join", newID)
+	case oldMember == nil && newMember.Role == membership.RoleVoter:
+		return newDecision(OutcomeDone, "")
+	case newMember.HasSlot && c.View.HasSlot(oldID):
+		return newDecision(OutcomeRefused,
+			"node %q already has a voter slot; to remove %q without a replacement, run `quorate member remove %s`", newID, oldID, oldID)
+	case !newMember.HasSlot && !c.View.HasSlot(oldID) && c.View.Members.CountSlots() >= c.View.TargetVoterCount:
+		return newDecision(OutcomeRefused, "node %q has no slot that %q could take", oldID, newID)
+	}
+	peer := c.FindPeer(newMember)
+	if newMember.Role != membership.RoleVoter && !c.isPromotable(peer) {
+		return c.reportCatchUp(peer)
+	}
+	next := c.deriveView(membership.Members{membership.NewVoter(peer.Process)}, "operator replaced %s with %s", oldID, newID)
+	if oldMember == nil {
+		return c.decideChange(next)
+	}
+	return c.decideRemoval(next, oldID)
+}
+
+func (c *Cluster) reportCatchUp(peer *raft.Peer) Decision {
+	if !peer.IsResponsive {
+		return newDecision(OutcomePending, "node %q is unreachable", peer.Process.NodeID)
+	}
+	return newDecision(OutcomePending, "node %q has not caught up for %s yet: it has applied index %d of %d",
+		peer.Process.NodeID, c.Policy.StabilizationPeriod, peer.Applied, c.Peers[0].Applied)
+}
+
+// DecideResize sets the target voter count. Surplus voters become standbys, and reachable standbys
+// fill new slots once they have caught up. Nodes that join later fill the remaining slots.
+func (c *Cluster) DecideResize(voterCount int) Decision {
+	if voterCount < MinTargetVoterCount || voterCount > membership.MaxSlotCount {
+		return newDecision(OutcomeRefused, "voter count %d is outside %d to %d", voterCount, MinTargetVoterCount, membership.MaxSlotCount)
+	}
+	next := c.deriveView(nil, "operator resized the cluster to %d voters", voterCount)
+	next.TargetVoterCount = voterCount
+	for next.Members.CountSlots() > voterCount {
+		next.SetMember(membership.NewLearner(c.selectSurplusPeer(next).Process, false))
+	}
+	var laggingStandby *raft.Peer
+	for _, standby := range c.listStandbys() {
+		if !c.isPromotable(standby) {
+			laggingStandby = standby
+		} else if next.Members.CountSlots() < voterCount {
+			next.SetMember(membership.NewVoter(standby.Process))
+		}
+	}
+	switch vacantCount := voterCount - next.Members.CountSlots(); {
+	case vacantCount > 0 && laggingStandby != nil:
+		return c.reportCatchUp(laggingStandby)
+	case voterCount != c.View.TargetVoterCount || !slices.Equal(next.Members, c.View.Members):
+		return c.decideChange(next)
+	case vacantCount > 0:
+		return newDecision(OutcomeDone, "the target is %d voters; start %d more nodes with --join to reach it", voterCount, vacantCount)
+	}
+	return newDecision(OutcomeDone, "")
+}
+
+// selectSurplusPeer returns the slot holder of view that is least useful, and never the leader.
+func (c *Cluster) selectSurplusPeer(view *membership.View) *raft.Peer {
+	var surplus *raft.Peer
+	lowestScore := 0
+	for member := range view.AllRows {
+		peer, score := c.FindPeer(member), 0
+		for _, isUseful := range [...]bool{peer.IsResponsive, peer.IsCaughtUp, peer.IsResponsive && member.Role == membership.RoleVoter} {
+			if isUseful {
+				score++
+			}
+		}
+		if member.HasSlot && member.NodeID != c.Peers[0].Process.NodeID && (surplus == nil || score <= lowestScore) {
+			surplus, lowestScore = peer, score
+		}
+	}
+	return surplus
+}

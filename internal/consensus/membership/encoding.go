@@ -1,0 +1,127 @@
+package membership
+
+import (
+	"fmt"
+	"time"
+
+	"quorate/internal/platform/codec"
+)
+
+// viewFormatVersion is the first varint of an encoded view.
+const viewFormatVersion = 1
+
+// ReadIdentifier reads the 16 bytes of a ClusterID or an Incarnation.
+func ReadIdentifier(reader *codec.Reader) (identifier [16]byte) {
+	copy(identifier[:], reader.ReadFixed(len(identifier)))
+	return identifier
+}
+
+// AppendProcess appends the encoding of process.
+func AppendProcess(buffer []byte, process *Process) []byte {
+	buffer = codec.AppendString(buffer, string(process.NodeID))
+	buffer = codec.AppendUint(buffer, uint64(len(process.Lineage)))
+	for _, incarnation := range process.Lineage {
+		buffer = append(buffer, incarnation[:]...)
+	}
+	return appendAddresses(buffer, process.Addresses)
+}
+
+// ReadProcess reads what AppendProcess wrote. An empty node ID or incarnation fails reader.
+func ReadProcess(reader *codec.Reader) *Process {
+	process := &Process{NodeID: NodeID(reader.ReadString())}
+	for count := reader.ReadCount(); count > 0 && reader.Err() == nil; count-- {
+		process.Lineage = append(process.Lineage, ReadIdentifier(reader))
+	}
+	process.Addresses = readAddresses(reader)
+	if process.NodeID == "" || len(process.Lineage) == 0 || process.Incarnation() == (Incarnation{}) {
+		reader.Fail("process %q has no node ID or no incarnation", process.NodeID)
+	}
+	return process
+}
+
+// EncodeView returns the encoding of view, as stored in a log entry.
+func EncodeView(view *View) []byte {
+	buffer := codec.AppendUint(make([]byte, 0, 512), viewFormatVersion)
+	buffer = append(buffer, view.ClusterID[:]...)
+	buffer = codec.AppendUint(buffer, view.Index)
+	buffer = appendMembers(buffer, view.Members)
+	buffer = appendMembers(buffer, view.OldMembers)
+	buffer = codec.AppendUint(buffer, uint64(view.TargetVoterCount))
+	buffer = codec.AppendInt(buffer, view.ChangedAt.UnixMilli())
+	buffer = codec.AppendString(buffer, view.Reason)
+	buffer = codec.AppendUint(buffer, uint64(len(view.Removed)))
+	for _, nodeID := range view.Removed {
+		buffer = codec.AppendString(buffer, string(nodeID))
+	}
+	return buffer
+}
+
+// DecodeView decodes and validates the result of EncodeView.
+func DecodeView(data []byte) (*View, error) {
+	reader := codec.NewReader(data)
+	if version := reader.ReadUint(); version != viewFormatVersion {
+		reader.Fail("view format version is %d, expected %d", version, viewFormatVersion)
+	}
+	view := &View{
+		ClusterID:        ReadIdentifier(&reader),
+		Index:            reader.ReadUint(),
+		Members:          readMembers(&reader),
+		OldMembers:       readMembers(&reader),
+		TargetVoterCount: int(reader.ReadUint()),
+		ChangedAt:        time.UnixMilli(reader.ReadInt()).UTC(),
+		Reason:           reader.ReadString(),
+	}
+	for range reader.ReadCount() {
+		view.Removed = append(view.Removed, NodeID(reader.ReadString()))
+	}
+	if err := reader.Finish(); err != nil {
+		return nil, fmt.Errorf("decode view: %w", err)
+	}
+	if err := view.Validate(); err != nil {
+		return nil, err
+	}
+	return view, nil
+}
+
+func appendMembers(buffer []byte, members Members) []byte {
+	buffer = codec.AppendUint(buffer, uint64(len(members)))
+	for _, member := range members {
+		buffer = codec.AppendString(buffer, string(member.NodeID))
+		buffer = append(buffer, member.Incarnation[:]...)
+		buffer = appendAddresses(buffer, member.Addresses)
+		buffer = codec.AppendUint(buffer, uint64(member.Role))
+		buffer = codec.AppendBool(buffer, member.HasSlot)
+	}
+	return buffer
+}
+
+func readMembers(reader *codec.Reader) Members {
+	rowCount := reader.ReadCount()
+	if rowCount > MaxMemberCount {
+		reader.Fail("row count %d exceeds %d", rowCount, MaxMemberCount)
+	}
+	if rowCount == 0 || reader.Err() != nil {
+		return nil
+	}
+	members := make(Members, rowCount)
+	for index := range members {
+		members[index] = Member{
+			NodeID:      NodeID(reader.ReadString()),
+			Incarnation: ReadIdentifier(reader),
+			Addresses:   readAddresses(reader),
+			Role:        Role(reader.ReadUint()),
+			HasSlot:     reader.ReadBool(),
+		}
+	}
+	return members
+}
+
+func appendAddresses(buffer []byte, addresses Addresses) []byte {
+	buffer = codec.AppendString(buffer, addresses.Peer)
+	buffer = codec.AppendString(buffer, addresses.HTTP)
+	return codec.AppendString(buffer, addresses.Postgres)
+}
+
+func readAddresses(reader *codec.Reader) Addresses {
+	return Addresses{Peer: reader.ReadString(), HTTP: reader.ReadString(), Postgres: reader.ReadString()}
+}

@@ -1,0 +1,97 @@
+package raft
+
+import (
+	"encoding/binary"
+	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"quorate/internal/consensus/membership"
+)
+
+// canBootstrap reports whether this process may take part in creating a cluster.
+func (c *Core) canBootstrap() bool {
+	return c.log.last.Index == 0 && !c.isClusterCommitted() && (c.config.BootstrapExpect > 0 || c.config.isStandalone())
+}
+
+// computeBootstrapDigest returns a nonzero digest of the join list, or 0 if c cannot bootstrap.
+func (c *Core) computeBootstrapDigest() uint64 {
+	if !c.canBootstrap() {
+		return 0
+	}
+	return xxh3.HashString(strings.Join(c.config.Join, ",")) | 1
+}
+
+// recordJoinProcess notes that process, which can bootstrap with the same list, listens at address.
+func (c *Core) recordJoinProcess(address string, process *membership.Process) {
+	if c.role != roleProber || !slices.Contains(c.config.Join, address) {
+		return
+	}
+	if c.campaign.joinProcesses == nil {
+		c.campaign.joinProcesses = map[string]*membership.Process{}
+	}
+	c.campaign.joinProcesses[address] = process
+}
+
+func (c *Core) findJoinProcess(address string) *membership.Process {
+	if address == c.self.Addresses.Peer {
+		return c.self
+	}
+	return c.campaign.joinProcesses[address]
+}
+
+// buildBootstrapRoster returns the processes at the join addresses, or nil unless all have
+// answered, their node IDs differ and this process is one of them.
+func (c *Core) buildBootstrapRoster() membership.Roster {
+	if c.config.isStandalone() {
+		return membership.Roster{c.self}
+	}
+	var roster membership.Roster
+	for _, address := range c.config.Join {
+		process := c.findJoinProcess(address)
+		if process == nil || roster.FindProcess(process.NodeID) != nil {
+			return nil
+		}
+		roster = append(roster, process)
+	}
+	if !slices.Contains(roster, c.self) {
+		return nil
+	}
+	return roster
+}
+
+// buildBootstrapView returns the view that stands for an empty log. Its rows name no incarnation,
+// so nobody is exact, everybody is intact, and a quorum needs the whole roster.
+func buildBootstrapView(roster membership.Roster) *membership.View {
+	view := &membership.View{TargetVoterCount: len(roster)}
+	for _, process := range roster {
+		member := membership.NewVoter(process)
+		member.Incarnation = membership.Incarnation{}
+		view.SetMember(member)
+	}
+	return view
+}
+
+// appendFirstView appends entry 1, which draws the cluster ID and binds the rows to the roster.
+func (c *Core) appendFirstView() {
+	unbound := buildBootstrapView(c.roster)
+	first := unbound.CloneFinal()
+	first.OldMembers, first.Reason = unbound.Members, "bootstrap"
+	for _, process := range c.roster {
+		first.SetMember(membership.NewVoter(process))
+	}
+	binary.BigEndian.PutUint64(first.ClusterID[:8], c.config.Random.Uint64())
+	binary.BigEndian.PutUint64(first.ClusterID[8:], c.config.Random.Uint64())
+	c.appendView(first)
+}
+
+// claimStandaloneRows makes this process intact for its rows. A standalone disk is the only copy,
+// so it is authoritative once the store has agreed to open it.
+func (c *Core) claimStandaloneRows() {
+	self := *c.config.Self
+	for member := range c.log.latestView().AllRows {
+		self.Lineage = slices.Concat(membership.Lineage{member.Incarnation}, self.Lineage)
+	}
+	c.self = &self
+}

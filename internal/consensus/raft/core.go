@@ -1,0 +1,240 @@
+package raft
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"quorate/internal/consensus/membership"
+	"quorate/internal/platform/mutation"
+)
+
+var (
+	// ErrNotServing says that a request was not executed because this process is not a serving leader.
+	ErrNotServing = errors.New("this node is not the serving leader")
+	// ErrRolledBack says that the log lacks an entry that this incarnation acknowledged.
+	ErrRolledBack = errors.New("the log was rolled back")
+)
+
+type role uint8
+
+const (
+	roleFollower role = iota
+	roleProber
+	roleCandidate
+	roleLeader
+)
+
+// Core is the consensus state of one process. One goroutine feeds it ticks, messages and reports,
+// and then collects its writes, messages and committed entries.
+type Core struct {
+	config      Config
+	self        *membership.Process
+	incarnation membership.Incarnation
+	// now is a monotonic clock that stands still while the process is paused. It starts well above
+	// zero, so a zero timestamp has always expired.
+	now      time.Duration
+	wallTime time.Time
+	err      error
+
+	hardState        HardState
+	log              entryLog
+	outbox           outbox
+	isDatabaseUsable bool
+	// checkpointIndex is the index of the snapshot that this process would send.
+	checkpointIndex Index
+
+	role role
+	// round only grows. It starts at a random value so that a late reply to an earlier run of the
+	// same incarnation matches no probe.
+	round Round
+	// electionDeadline is when a process without a leader starts its next probe.
+	electionDeadline time.Duration
+	votedAt          time.Duration
+	// roster is fixed for the term by a cold candidate, and nil once exact quorums suffice.
+	roster membership.Roster
+
+	following  following
+	campaign   campaign
+	leadership leadership
+	contacts   contactList
+
+	// The following fields outlive a leader change.
+	standing Standing
+	lag      lagTracker
+	// retainIndex is the last Message.Retain from a leader.
+	retainIndex Index
+	// settledAnswers are those of the last probe that outlasted its window since there was a leader.
+	settledAnswers []Answer
+	// disconnectedLeader is the last leader if its connection was reset and none has followed it.
+	disconnectedLeader membership.Incarnation
+	// foreignProcess is the last sender that belonged to another cluster.
+	foreignProcess *membership.Process
+}
+
+// NewCore returns the Core of a process that has just started.
+func NewCore(config Config) (*Core, error) {
+	config.applyDefaults()
+	log, err := restoreLog(config.Restored, config.Log, config.MaxTailBytes)
+	if err != nil {
+		return nil, fmt.Errorf("restore log: %w", err)
+	}
+	if err := config.validateAgainstView(log.latestView()); err != nil {
+		return nil, err
+	}
+	if mutation.IsEnabled(mutation.ForgetVoteAtStart) {
+		config.Restored.HardState.VotedFor = membership.Incarnation{}
+	}
+	return &Core{
+		config: config, self: config.Self, incarnation: config.Self.Incarnation(), now: time.Hour, wallTime: config.Now,
+		hardState: config.Restored.HardState, log: log, isDatabaseUsable: true, round: Round(config.Random.Uint32()),
+	}, nil
+}
+
+// Err returns the error that stopped c, or nil. A stopped Core sends and writes nothing.
+func (c *Core) Err() error { return c.err }
+
+func (c *Core) stopWithError(err error) {
+	c.err = err
+	c.becomeFollower()
+}
+
+// Tick advances the clock to now. A gap longer than the heartbeat interval is a local pause, and
+// does not count as silence of the peers.
+func (c *Core) Tick(now time.Time) {
+	c.now += min(max(now.Sub(c.wallTime), 0), c.config.HeartbeatInterval)
+	c.wallTime = now
+	switch {
+	case c.err != nil:
+	case c.role == roleLeader:
+		c.tickLeader()
+	case c.following.leader != nil:
+		if c.now-c.following.contactAt >= c.config.ElectionTimeout {
+			c.abandonLeader()
+		}
+	case c.now >= c.electionDeadline:
+		c.startProbe()
+	case c.role == roleProber:
+		c.evaluateProbe()
+	}
+}
+
+// Step processes message. It keeps the entries' data, but not message itself.
+func (c *Core) Step(message *Message) {
+	if c.err != nil || !c.admitMessage(message) {
+		return
+	}
+	if message.Term > c.hardState.Term && message.Kind != MessageProbe {
+		c.enterTerm(message.Term)
+	}
+	if mutation.IsEnabled(mutation.CountVotesByNodeID) && (message.Kind == MessageProbeReply || message.Kind == MessageVoteReply) ||
+		mutation.IsEnabled(mutation.CountMatchesByNodeID) && message.Match > 0 {
+		c.attributeToRow(message)
+	}
+	switch message.Kind {
+	case MessageProbe:
+		c.handleProbe(message)
+	case MessageProbeReply:
+		c.handleProbeReply(message)
+	case MessageVote:
+		c.handleVote(message)
+	case MessageVoteReply:
+		c.handleVoteReply(message)
+	case MessageAppend, MessageHeartbeat, MessageTransfer:
+		c.handleLeaderMessage(message)
+	case MessageAcknowledge, MessageReject:
+		c.handleFollowerMessage(message)
+	case MessageFetch:
+		c.handleFetch(message)
+	case MessageFetchReply:
+		c.handleFetchReply(message)
+	}
+}
+
+// attributeToRow credits message to whichever incarnation has the sender's row. Only mutations call it.
+func (c *Core) attributeToRow(message *Message) {
+	if member := c.log.latestView().Members.FindMember(message.From.NodeID); member != nil {
+		message.From = &membership.Process{
+			NodeID: member.NodeID, Lineage: membership.Lineage{member.Incarnation}, Addresses: message.From.Addresses,
+		}
+	}
+}
+
+// ReportDisconnect tells c that a connection to process was reset.
+func (c *Core) ReportDisconnect(process *membership.Process) {
+	if leader := c.following.leader; leader != nil && leader.Incarnation() == process.Incarnation() {
+		c.abandonLeader()
+		c.disconnectedLeader = process.Incarnation()
+	}
+	if peer := c.leadership.findPeer(process.Incarnation()); peer != nil && peer != c.leadership.self {
+		peer.disconnectedAt = c.now
+	}
+}
+
+// admitMessage reports whether message is meant for this cluster and this incarnation.
+func (c *Core) admitMessage(message *Message) bool {
+	// A process that holds only an abandoned bootstrap may join and stand in, but not campaign or lead.
+	isJoinOrConsent := message.Kind == MessageProbe || message.Kind == MessageProbeReply || message.Kind == MessageVoteReply
+	if c.isForeignCluster(message.ClusterID) && (message.IsClusterCommitted || !isJoinOrConsent) &&
+		!mutation.IsEnabled(mutation.SkipClusterCheck) {
+		c.foreignProcess = message.From
+		if message.Kind == MessageProbe {
+			// The sender drops this reply too, but can then report the conflict.
+			c.sendTo(message.From, Message{Kind: MessageProbeReply})
+		}
+		return false
+	}
+	if message.To != c.incarnation && message.Kind != MessageProbe && message.Kind != MessageVote &&
+		!mutation.IsEnabled(mutation.SkipRecipientCheck) {
+		// The sender knows an earlier process at this address, so it is worth probing.
+		c.addContact(message.From.Addresses.Peer, true)
+		return false
+	}
+	return true
+}
+
+func (c *Core) isClusterCommitted() bool { return c.hardState.ClusterID != membership.ClusterID{} }
+
+func (c *Core) isForeignCluster(clusterID membership.ClusterID) bool {
+	return c.isClusterCommitted() && clusterID != c.hardState.ClusterID && clusterID != membership.ClusterID{}
+}
+
+// adoptClusterID records that the first view of clusterID has committed.
+func (c *Core) adoptClusterID(clusterID membership.ClusterID) {
+	if c.isClusterCommitted() {
+		return
+	}
+	if view := c.log.latestView(); view.Index > 0 && view.ClusterID != clusterID {
+		// The log holds only an abandoned bootstrap.
+		c.log.resetToBase(Base{}, &membership.View{})
+	}
+	c.hardState.ClusterID = clusterID
+	c.persistHardState()
+}
+
+func (c *Core) persistHardState() {
+	c.outbox.requiredSequence = c.log.writes.addHardState(c.hardState)
+}
+
+// enterTerm moves to a higher term. A probe is independent of the term, so it continues.
+func (c *Core) enterTerm(term Term) {
+	c.hardState.Term, c.hardState.VotedFor = term, membership.Incarnation{}
+	c.persistHardState()
+	if c.role != roleProber {
+		c.becomeFollower()
+	}
+}
+
+// becomeFollower makes c a follower without a leader.
+func (c *Core) becomeFollower() {
+	if c.role == roleLeader || c.following.leader != nil {
+		c.resetElectionDeadline()
+	}
+	c.role, c.roster = roleFollower, nil
+	c.following, c.campaign, c.leadership = following{}, campaign{}, leadership{}
+}
+
+func (c *Core) resetElectionDeadline() {
+	timeout := c.config.ElectionTimeout
+	c.electionDeadline = c.now + timeout + time.Duration(c.config.Random.Int64N(int64(timeout/2)))
+}

@@ -1,0 +1,59 @@
+package raft
+
+import (
+	"quorate/internal/consensus/membership"
+	"quorate/internal/platform/mutation"
+)
+
+// startElection asks for votes in a new term. With a nil roster only an exact quorum can elect.
+func (c *Core) startElection(roster membership.Roster) {
+	c.startCampaign(roleCandidate)
+	c.roster = roster
+	c.hardState.Term++
+	c.castVote(c.incarnation)
+	c.countVotes()
+}
+
+func (c *Core) castVote(candidate membership.Incarnation) {
+	c.hardState.VotedFor, c.votedAt = candidate, c.now
+	c.persistHardState()
+}
+
+func (c *Core) handleVote(message *Message) {
+	candidate, votedFor := message.From.Incarnation(), c.hardState.VotedFor
+	if candidate == c.incarnation {
+		return
+	}
+	isVoteFree := votedFor == membership.Incarnation{} && c.following.leader == nil
+	isGranted := message.Term == c.hardState.Term && (isVoteFree || votedFor == candidate) && c.isLogAcceptable(message.Last)
+	if isGranted && isVoteFree {
+		c.castVote(candidate)
+		c.becomeFollower()
+		c.resetElectionDeadline()
+	}
+	if c.role == roleCandidate && message.Term == c.hardState.Term && !c.isOutrankedBy(message) {
+		// The vote may split. The better candidate retries early, and the other waits out its timeout.
+		c.electionDeadline = min(c.electionDeadline, c.now+c.config.probeWindow())
+	}
+	c.sendTo(message.From, Message{Kind: MessageVoteReply, IsGranted: isGranted})
+}
+
+func (c *Core) handleVoteReply(message *Message) {
+	if c.role == roleCandidate && message.Term == c.hardState.Term && message.IsGranted {
+		c.campaign.recordAnswer(Answer{Process: message.From, IsGranted: true})
+		if mutation.IsEnabled(mutation.UnpinnedRoster) && c.log.last.Index > 0 {
+			c.roster = c.selectRoster()
+		}
+		c.countVotes()
+	}
+}
+
+func (c *Core) countVotes() {
+	view := c.log.latestView()
+	if view.Index == 0 {
+		view = buildBootstrapView(c.roster)
+	}
+	if view.HasQuorum(c.roster, c.campaign.hasGranted) {
+		c.becomeLeader()
+	}
+}

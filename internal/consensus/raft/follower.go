@@ -1,0 +1,125 @@
+package raft
+
+import (
+	"fmt"
+	"time"
+
+	"quorate/internal/consensus/membership"
+	"quorate/internal/platform/mutation"
+)
+
+// following is the state of a follower under one leader. It is zero without a leader.
+type following struct {
+	leader    *membership.Process
+	contactAt time.Duration
+	// verified is the last index at which the log is known to equal the leader's.
+	verified             Index
+	isAcknowledgementDue bool
+	// applyTrend compares the applied index with the leader's commit index.
+	applyTrend trendTracker
+
+	// The remaining fields come from the newest heartbeat.
+	round               Round
+	sentAt              time.Duration
+	isLeaderEstablished bool
+	snapshotNeed        SnapshotNeed
+}
+
+func (c *Core) handleLeaderMessage(message *Message) {
+	if message.Term < c.hardState.Term {
+		// The term of the reply deposes the sender.
+		c.sendTo(message.From, Message{Kind: MessageReject})
+		return
+	}
+	if c.following.leader == nil {
+		c.becomeFollower()
+		c.following.leader, c.settledAnswers, c.disconnectedLeader = message.From, nil, membership.Incarnation{}
+	}
+	if message.IsClusterCommitted {
+		c.adoptClusterID(message.ClusterID)
+	}
+	c.following.contactAt = c.now
+	switch message.Kind {
+	case MessageAppend:
+		c.handleAppend(message)
+	case MessageHeartbeat:
+		c.handleHeartbeat(message)
+	}
+	c.commitThrough(min(message.Commit, c.following.verified))
+	c.lag.observeProgress(c.now, min(c.log.applied, c.log.writes.durableIndex), message.Commit)
+	if message.Kind == MessageTransfer && c.canCampaign() {
+		c.startElection(nil)
+	}
+}
+
+func (c *Core) handleAppend(message *Message) {
+	if !c.log.containsPosition(message.Previous) {
+		c.sendTo(message.From, Message{Kind: MessageReject, Previous: message.Previous, Last: c.log.findRetryPosition(message.Previous)})
+		return
+	}
+	if !c.log.mergeEntries(message.Entries) {
+		return
+	}
+	lastIndex := message.Previous.Index + Index(len(message.Entries))
+	c.following.verified = max(c.following.verified, lastIndex)
+	// ReportDurable acknowledges new entries.
+	if len(message.Entries) == 0 || lastIndex <= c.log.writes.durableIndex {
+		c.following.isAcknowledgementDue = true
+	}
+}
+
+func (c *Core) handleHeartbeat(message *Message) {
+	acknowledged := message.Previous
+	if acknowledged.Index > c.log.commit && !c.log.containsPosition(acknowledged) && !mutation.IsEnabled(mutation.SkipRollbackCheck) {
+		c.stopWithError(fmt.Errorf("%w: incarnation %s acknowledged index %d of term %d, but the log ends at index %d of term %d",
+			ErrRolledBack, c.incarnation, acknowledged.Index, acknowledged.Term, c.log.last.Index, c.log.last.Term))
+		return
+	}
+	state := &c.following
+	state.verified, state.isAcknowledgementDue = max(state.verified, acknowledged.Index), true
+	if message.Round >= state.round {
+		state.round, state.sentAt, state.isLeaderEstablished = message.Round, message.SentAt, message.IsEstablished
+		state.snapshotNeed = SnapshotNeed{MinIndex: message.SnapshotIndex, Sources: message.Addresses}
+		c.standing, c.retainIndex = message.Standing, message.Retain
+		state.applyTrend.observeProgress(c.now, c.log.applied, message.Commit)
+	}
+}
+
+func (c *Core) flushAcknowledgement() {
+	state := &c.following
+	if !state.isAcknowledgementDue || !c.outbox.isHardStateDurable() {
+		return
+	}
+	state.isAcknowledgementDue = false
+	match := min(state.verified, c.log.writes.durableIndex)
+	if mutation.IsEnabled(mutation.AcknowledgeBeforeSync) {
+		match = state.verified
+	}
+	c.sendTo(state.leader, Message{
+		Kind: MessageAcknowledge, Round: state.round, SentAt: state.sentAt, Commit: c.log.commit,
+		Received: state.verified, Match: match, Applied: c.log.applied,
+		SnapshotIndex: c.checkpointIndex, CannotLead: !c.isDatabaseUsable,
+	})
+}
+
+// abandonLeader stops waiting for a silent or disconnected leader. The voters then probe one after
+// another in the order of their rows, so that they do not split the vote. One that would have
+// to apply a long backlog before it could serve probes after all the others.
+func (c *Core) abandonLeader() {
+	leader, rank := c.following.leader, 1
+	for _, member := range c.log.latestView().Members {
+		if member.Role != membership.RoleVoter || member.NodeID == leader.NodeID {
+			continue
+		}
+		if member.Incarnation == c.incarnation {
+			break
+		}
+		rank++
+	}
+	if c.lag.computeLag(c.now) > c.config.applyLagLimit() {
+		rank += c.log.latestView().Members.CountSlots()
+	}
+	c.becomeFollower()
+	c.addContact(leader.Addresses.Peer, false)
+	c.electionDeadline = c.now + time.Duration(rank)*c.config.rankDelay()
+}

@@ -1,0 +1,87 @@
+package raft
+
+import (
+	"quorate/internal/consensus/membership"
+	"quorate/internal/platform/mutation"
+)
+
+// RequestRead starts the confirmation of a linearizable read. The read may run once
+// State.ConfirmedRound reaches round in the current term and the database has applied index.
+// All calls before the next TakeMessages share one round.
+func (c *Core) RequestRead() (round Round, index Index, err error) {
+	if !c.isServing() {
+		return 0, 0, ErrNotServing
+	}
+	c.leadership.isReadRoundDue = true
+	if mutation.IsEnabled(mutation.ReadWithOldRound) {
+		return c.round, c.log.commit, nil
+	}
+	return c.round + 1, c.log.commit, nil
+}
+
+// flushRound starts a round if one is due. A round for reads goes to the voters only.
+func (c *Core) flushRound() {
+	state := &c.leadership
+	isPeriodic := c.now >= state.heartbeatAt
+	if !isPeriodic && !state.isReadRoundDue {
+		return
+	}
+	c.round++
+	state.isReadRoundDue, state.self.round = false, c.round
+	if isPeriodic {
+		state.heartbeatAt = c.now + c.config.HeartbeatInterval
+		c.retainIndex = c.computeRetainIndex()
+	}
+	for _, peer := range state.peers[1:] {
+		if isPeriodic || peer.isVoter && peer.answeredAt > peer.disconnectedAt {
+			c.sendHeartbeat(peer)
+		}
+		isOverdue := peer.match+1 < peer.next && c.now-peer.advancedAt >= c.config.HeartbeatInterval
+		if isPeriodic && peer.isReplicated && (peer.mode == modeSearch || isOverdue) {
+			c.sendEmptyAppend(peer)
+		}
+	}
+	c.confirmRounds()
+}
+
+func (c *Core) sendHeartbeat(peer *progress) {
+	message := Message{
+		Kind: MessageHeartbeat, Round: c.round, SentAt: c.now, Previous: c.log.getPosition(peer.match), Commit: c.log.commit,
+		Retain: c.retainIndex, Standing: c.classifyPeer(peer), IsEstablished: c.isEstablished(),
+	}
+	if peer.match < c.log.base.Index {
+		message.Previous = Position{}
+	}
+	if peer.mode == modeSnapshot && peer.isReplicated {
+		message.SnapshotIndex = max(peer.next, c.log.base.Index)
+		message.Addresses = c.listSnapshotSources(message.SnapshotIndex)
+	}
+	c.sendTo(peer.process, message)
+}
+
+func (c *Core) classifyPeer(peer *progress) Standing {
+	if peer.isReplicated {
+		return StandingMember
+	}
+	view := c.log.latestView()
+	if view.IsRemoved(peer.process.NodeID) {
+		return StandingRemoved
+	}
+	if member := view.Members.FindMember(peer.process.NodeID); member != nil && member.Addresses.Peer != peer.process.Addresses.Peer &&
+		c.isResponsive(c.leadership.findPeer(member.Incarnation)) {
+		return StandingDuplicate
+	}
+	return StandingJoining
+}
+
+// confirmRounds advances the newest round that an exact quorum has answered.
+func (c *Core) confirmRounds() {
+	state := &c.leadership
+	round := c.log.latestView().ComputeQuorumValue(nil, func(incarnation membership.Incarnation) (uint64, bool) {
+		if peer := state.findPeer(incarnation); peer != nil {
+			return uint64(peer.round), true
+		}
+		return 0, false
+	})
+	state.confirmedRound = max(state.confirmedRound, Round(round))
+}

@@ -1,0 +1,113 @@
+package raft
+
+import (
+	"time"
+
+	"quorate/internal/consensus/membership"
+)
+
+// MessageKind says which fields of a Message are set. The constants are part of the wire format.
+type MessageKind uint8
+
+// The message kinds.
+const (
+	// MessageProbe announces a process that has no leader and asks for a pre-vote.
+	MessageProbe MessageKind = iota
+	MessageProbeReply
+	MessageVote
+	MessageVoteReply
+	// MessageAppend carries entries. Without entries it tests whether the log contains Previous.
+	MessageAppend
+	// MessageHeartbeat starts a round. Previous is the last entry that the recipient acknowledged.
+	MessageHeartbeat
+	// MessageAcknowledge answers an append or a heartbeat with the follower's progress.
+	MessageAcknowledge
+	// MessageReject refuses the append at Previous. Last is the newest entry that may match.
+	MessageReject
+	// MessageTransfer tells the recipient to start an election at once.
+	MessageTransfer
+	// MessageFetch asks a process that cannot lead for its entries after Previous.Index.
+	MessageFetch
+	MessageFetchReply
+	messageKindCount
+)
+
+// Standing is the leader's classification of the recipient of a heartbeat.
+type Standing uint8
+
+// The standings. The constants are part of the wire format.
+const (
+	StandingJoining   Standing = iota // No row names the process yet.
+	StandingMember                    // A row names the process.
+	StandingDuplicate                 // Another live process holds the row of its node ID.
+	StandingRemoved                   // Its node ID was removed.
+)
+
+// Round numbers the heartbeats and probes of one process.
+type Round uint64
+
+// Position identifies a log entry.
+type Position struct {
+	Index Index
+	Term  Term
+}
+
+// IsNewerThan reports whether a log that ends at p is more up to date than one that ends at other.
+func (p Position) IsNewerThan(other Position) bool {
+	return p.Term > other.Term || p.Term == other.Term && p.Index > other.Index
+}
+
+// Message is one peer message. Its slices are immutable.
+type Message struct {
+	// From is not encoded. The transport sets it from the connection's handshake.
+	From *membership.Process
+	// To is the only incarnation that may act on the message. It is zero in probes and vote requests.
+	To membership.Incarnation
+	// ClusterID is that of the sender's log, or zero. It is tentative unless IsClusterCommitted.
+	ClusterID membership.ClusterID
+	Term      Term
+
+	// Round and SentAt, a reading of the requester's clock, are echoed by replies.
+	Round  Round
+	SentAt time.Duration
+
+	// Previous is the entry before Entries, and Last the end of the sender's log.
+	Previous, Last Position
+	Entries        []Entry
+	Commit         Index
+	// Retain, in a heartbeat, is the index after which some member still needs the log.
+	Retain Index
+	// SnapshotIndex, in a heartbeat, asks the recipient to install a snapshot at or after it. In an
+	// acknowledgement it is the index of the sender's checkpoint.
+	SnapshotIndex Index
+	// Received, Match and Applied say how much of the leader's log the sender has in memory, on
+	// disk and in its database.
+	Received, Match, Applied Index
+
+	// Addresses are snapshot sources in a heartbeat, and further processes to ask in a probe reply.
+	Addresses []string
+	// Route is the address to which a probe was sent. The reply echoes it.
+	Route string
+	// BootstrapDigest, in a probe reply, identifies the bootstrap list of an empty process.
+	BootstrapDigest uint64
+
+	Kind               MessageKind
+	Standing           Standing
+	IsClusterCommitted bool
+	IsGranted          bool
+	// CannotLead says that the sender does not campaign. In an acknowledgement it says that the
+	// sender's database is unusable.
+	CannotLead bool
+	// IsEstablished, in a heartbeat, says that an exact quorum holds a commit of the leader's term.
+	IsEstablished bool
+}
+
+// IsBulk reports whether m travels on the bulk lane. An append without entries does too, because
+// it must not overtake the appends whose arrival it tests.
+func (m *Message) IsBulk() bool { return m.Kind == MessageAppend || m.Kind == MessageFetchReply }
+
+// Envelope is an outgoing message and the peer address of its recipient.
+type Envelope struct {
+	Address string
+	Message Message
+}

@@ -1,0 +1,124 @@
+package raft
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"quorate/internal/consensus/membership"
+	"quorate/internal/platform/codec"
+)
+
+// listIntegers returns the unsigned fields of m in wire order.
+func (m *Message) listIntegers() [13]*uint64 {
+	return [...]*uint64{
+		(*uint64)(&m.Term), (*uint64)(&m.Round), (*uint64)(&m.Previous.Index), (*uint64)(&m.Previous.Term),
+		(*uint64)(&m.Last.Index), (*uint64)(&m.Last.Term), (*uint64)(&m.Commit), (*uint64)(&m.Retain),
+		(*uint64)(&m.SnapshotIndex), (*uint64)(&m.Received), (*uint64)(&m.Match), (*uint64)(&m.Applied),
+		&m.BootstrapDigest,
+	}
+}
+
+// listFlags returns the boolean fields of m in wire order.
+func (m *Message) listFlags() [4]*bool {
+	return [...]*bool{&m.IsClusterCommitted, &m.IsGranted, &m.CannotLead, &m.IsEstablished}
+}
+
+// AppendMessage appends the encoding of message, without From. The transport's handshake carries
+// the format version.
+func AppendMessage(buffer []byte, message *Message) []byte {
+	buffer = codec.AppendUint(buffer, uint64(message.Kind))
+	buffer = codec.AppendUint(buffer, uint64(message.Standing))
+	buffer = append(buffer, message.To[:]...)
+	buffer = append(buffer, message.ClusterID[:]...)
+	buffer = codec.AppendInt(buffer, int64(message.SentAt))
+	buffer = codec.AppendString(buffer, message.Route)
+	for _, field := range message.listIntegers() {
+		buffer = codec.AppendUint(buffer, *field)
+	}
+	for _, field := range message.listFlags() {
+		buffer = codec.AppendBool(buffer, *field)
+	}
+	buffer = codec.AppendUint(buffer, uint64(len(message.Addresses)))
+	for _, address := range message.Addresses {
+		buffer = codec.AppendString(buffer, address)
+	}
+	buffer = codec.AppendUint(buffer, uint64(len(message.Entries)))
+	for index := range message.Entries {
+		entry := &message.Entries[index]
+		buffer = codec.AppendUint(buffer, uint64(entry.Term))
+		buffer = codec.AppendUint(buffer, uint64(entry.Kind))
+		buffer = codec.AppendBytes(buffer, entry.Data)
+	}
+	return buffer
+}
+
+// DecodeMessage decodes what AppendMessage wrote. The data of the entries aliases data, so the
+// caller must not reuse data if the message has entries.
+func DecodeMessage(data []byte) (Message, error) {
+	reader := codec.NewReader(data)
+	kind, standing := reader.ReadUint(), reader.ReadUint()
+	if kind >= uint64(messageKindCount) || standing > uint64(StandingRemoved) {
+		reader.Fail("unknown message kind %d or standing %d", kind, standing)
+	}
+	message := Message{
+		Kind:      MessageKind(kind),
+		Standing:  Standing(standing),
+		To:        membership.ReadIdentifier(&reader),
+		ClusterID: membership.ReadIdentifier(&reader),
+		SentAt:    time.Duration(reader.ReadInt()),
+		Route:     reader.ReadString(),
+	}
+	for _, field := range message.listIntegers() {
+		*field = reader.ReadUint()
+	}
+	for _, field := range message.listFlags() {
+		*field = reader.ReadBool()
+	}
+	for range reader.ReadCount() {
+		message.Addresses = append(message.Addresses, reader.ReadString())
+	}
+	message.Entries = readEntries(&reader, message.Previous, message.Term)
+	if err := reader.Finish(); err != nil {
+		return Message{}, fmt.Errorf("decode peer message: %w", err)
+	}
+	return message, nil
+}
+
+// readEntries reads the entries after previous. Their terms must ascend up to at most maxTerm.
+func readEntries(reader *codec.Reader, previous Position, maxTerm Term) []Entry {
+	entryCount := reader.ReadCount()
+	if previous.Index > math.MaxInt64 {
+		reader.Fail("previous index %d exceeds %d", previous.Index, math.MaxInt64)
+	}
+	if entryCount == 0 {
+		return nil
+	}
+	entries := make([]Entry, 0, min(entryCount, 4096))
+	for len(entries) < entryCount && reader.Err() == nil {
+		term, kind := Term(reader.ReadUint()), reader.ReadUint()
+		if term < max(previous.Term, 1) || term > maxTerm || kind > uint64(EntryView) {
+			reader.Fail("entry after %+v has term %d and kind %d in a message of term %d", previous, term, kind, maxTerm)
+		}
+		previous = Position{Index: previous.Index + 1, Term: term}
+		entry := Entry{Index: previous.Index, Term: term, Kind: EntryKind(kind), Data: reader.ReadBytes()}
+		if entry.Kind == EntryView {
+			if _, err := decodeViewEntry(entry); err != nil {
+				reader.Fail("%v", err)
+			}
+		}
+		entries = append(entries, entry)
+	}
+	return entries
+}
+
+func decodeViewEntry(entry Entry) (*membership.View, error) {
+	view, err := membership.DecodeView(entry.Data)
+	if err != nil {
+		return nil, fmt.Errorf("entry %d: %w", entry.Index, err)
+	}
+	if Index(view.Index) != entry.Index {
+		return nil, fmt.Errorf("entry %d: %w: it names index %d", entry.Index, membership.ErrInvalidView, view.Index)
+	}
+	return view, nil
+}

@@ -1,0 +1,138 @@
+package raft
+
+import (
+	"slices"
+
+	"quorate/internal/consensus/membership"
+	"quorate/internal/platform/mutation"
+)
+
+// startProbe asks every known address for a pre-vote. A process that cannot campaign probes too,
+// because that is how the leader and cold candidates find it.
+func (c *Core) startProbe() {
+	if c.config.isStandalone() {
+		c.claimStandaloneRows()
+	}
+	previous, wasFollower := c.campaign, c.role == roleFollower
+	c.startCampaign(roleProber)
+	if wasFollower {
+		c.campaign.hasYielded, c.campaign.rivals = previous.hasYielded, previous.rivals
+	}
+	c.evaluateProbe()
+}
+
+// isLogAcceptable reports whether a candidate whose log ends at last may have this process's vote.
+func (c *Core) isLogAcceptable(last Position) bool {
+	return !c.log.last.IsNewerThan(last) && (last.Index > 0 || !c.isClusterCommitted()) || mutation.IsEnabled(mutation.VoteForOlderLog)
+}
+
+func (c *Core) handleProbe(message *Message) {
+	if message.From.Incarnation() == c.incarnation {
+		c.recordJoinProcess(message.Route, c.self)
+		return
+	}
+	c.addContact(message.From.Addresses.Peer, true)
+	hasLeader := c.findLeader() != nil
+	// A second election would depose the winner of the first, whose first entry then outdates its log.
+	hasJustVoted := c.now-c.votedAt < c.config.probeWindow()
+	isGranted := !hasLeader && !hasJustVoted && c.isLogAcceptable(message.Last)
+	c.sendTo(message.From, Message{
+		Kind: MessageProbeReply, Round: message.Round, Route: message.Route, Last: c.log.last, IsGranted: isGranted,
+		CannotLead: !hasLeader && !c.canCampaign(), Addresses: c.listReferrals(), BootstrapDigest: c.computeBootstrapDigest(),
+	})
+	if c.role == roleLeader {
+		c.registerProber(message.From)
+	} else if isGranted && c.shouldYield(message) {
+		c.becomeFollower()
+		c.campaign.hasYielded = true
+		c.electionDeadline = c.now + 2*c.config.probeWindow()
+	} else if !hasLeader && !message.CannotLead {
+		c.campaign.recordRival(message.From.Incarnation())
+	}
+}
+
+func (c *Core) isProbeWindowOpen() bool {
+	return c.now-c.campaign.startedAt < c.config.probeWindow() && !c.config.isStandalone()
+}
+
+// shouldYield reports whether to postpone this process's campaign in favour of the sender of probe.
+func (c *Core) shouldYield(probe *Message) bool {
+	if probe.CannotLead || c.campaign.hasYielded || c.role == roleCandidate || !c.canCampaign() {
+		return false
+	}
+	members := c.log.latestView().Members
+	if isProberExact := members.HasVoter(probe.From.Incarnation()); !isProberExact && members.HasVoter(c.incarnation) {
+		return false
+	}
+	if c.role == roleFollower {
+		return c.electionDeadline < c.now+2*c.config.probeWindow()
+	}
+	return c.isOutrankedBy(probe)
+}
+
+// isOutrankedBy orders this process and the sender of request: by log first, then by node ID.
+func (c *Core) isOutrankedBy(request *Message) bool {
+	return request.Last.IsNewerThan(c.log.last) || request.Last == c.log.last && request.From.NodeID < c.self.NodeID
+}
+
+func (c *Core) handleProbeReply(message *Message) {
+	if c.role != roleProber || message.Round != c.round {
+		return
+	}
+	c.addContact(message.From.Addresses.Peer, true)
+	for _, address := range message.Addresses {
+		c.addContact(address, false)
+	}
+	// An empty process adopts only an unfinished bootstrap. Otherwise it waits for a leader.
+	mayAdopt := c.log.last.Index > 0 || !message.IsClusterCommitted
+	c.campaign.recordAnswer(Answer{
+		Process: message.From, IsGranted: message.IsGranted,
+		IsAdoptable: mayAdopt && message.CannotLead && message.Last.IsNewerThan(c.log.last),
+	})
+	if message.BootstrapDigest != 0 && message.BootstrapDigest == c.computeBootstrapDigest() {
+		c.recordJoinProcess(message.Route, message.From)
+	}
+	c.evaluateProbe()
+}
+
+// evaluateProbe starts an election if the answers so far predict that it succeeds. Only an exact
+// voter with an exact quorum and no active rival skips the probe window.
+func (c *Core) evaluateProbe() {
+	view, isWindowOpen := c.log.latestView(), c.isProbeWindowOpen()
+	if !isWindowOpen {
+		c.settledAnswers = c.campaign.answers
+	}
+	switch {
+	case isWindowOpen && (!view.Members.HasVoter(c.incarnation) || c.campaign.hasActiveRival()) || !c.canCampaign():
+	case view.HasQuorum(nil, c.campaign.hasGranted):
+		c.startElection(nil)
+	case isWindowOpen || c.campaign.hasObjection() && !mutation.IsEnabled(mutation.IgnoreObjections):
+	case view.Index == 0:
+		if roster := c.buildBootstrapRoster(); roster != nil {
+			c.startElection(roster)
+		}
+	case view.AllowsColdStart() && len(c.campaign.answers) >= view.Members.QuorumSize():
+		if roster := c.selectRoster(); view.HasQuorum(roster, c.campaign.hasGranted) {
+			c.startElection(roster)
+		}
+	}
+}
+
+// selectRoster picks, for each node ID with a slot, the answering process that is intact for the
+// most rows. This process stands for its own node ID.
+func (c *Core) selectRoster() membership.Roster {
+	view, roster := c.log.latestView(), membership.Roster{c.self}
+	for _, answer := range c.campaign.answers {
+		process := answer.Process
+		switch selected := roster.FindProcess(process.NodeID); {
+		case selected == c.self || !view.HasSlot(process.NodeID):
+		case selected == nil:
+			roster = append(roster, process)
+		case view.CountIntactSlots(process) > view.CountIntactSlots(selected),
+			// The incarnation in a row counts without being on the roster.
+			view.CountIntactSlots(process) == view.CountIntactSlots(selected) && view.HasIncarnation(selected.Incarnation()):
+			roster[slices.Index(roster, selected)] = process
+		}
+	}
+	return roster
+}

@@ -1,0 +1,107 @@
+package raft
+
+import (
+	"slices"
+
+	"quorate/internal/consensus/membership"
+)
+
+// State summarizes a Core. It is comparable, and computing it does not allocate.
+type State struct {
+	// ClusterID is zero until the process knows that the first view has committed.
+	ClusterID membership.ClusterID
+	Term      Term
+	// Leader is nil without leader contact, and the process itself if IsLeader.
+	Leader   *membership.Process
+	IsLeader bool
+	// IsServing says that Propose and RequestRead succeed.
+	IsServing bool
+	// MatchesRow says that the latest view names this incarnation and no leader has said otherwise.
+	MatchesRow bool
+	// IsCaughtUp says that the database was up to date within the last two election timeouts.
+	IsCaughtUp bool
+	// IsReady says that the process is a committed, caught-up voter in contact with an established
+	// leader, so that another node can be wiped.
+	IsReady bool
+	// ShouldThrottle says that a learner with a slot cannot gain on the log at the current write rate,
+	// or that a majority of the voters applies it too late.
+	ShouldThrottle bool
+	Standing       Standing
+	// TermCommitIndex is the first index of the leader's term once it has committed, and else 0.
+	TermCommitIndex                    Index
+	Commit, Applied                    Index
+	BaseIndex, DurableIndex, LastIndex Index
+	// LastTerm is the term of the entry at LastIndex.
+	LastTerm Term
+	// ConfirmedRound is the newest round of this term that an exact quorum has answered.
+	ConfirmedRound Round
+	// The views are never nil.
+	CommittedView, LatestView *membership.View
+}
+
+// State returns the current summary of c.
+func (c *Core) State() State {
+	state := State{
+		ClusterID: c.hardState.ClusterID, Term: c.hardState.Term, Leader: c.findLeader(),
+		IsLeader: c.role == roleLeader, IsServing: c.isServing(), ShouldThrottle: c.shouldThrottle(), Standing: c.standing,
+		Commit: c.log.commit, Applied: c.log.applied,
+		BaseIndex: c.log.base.Index, DurableIndex: c.log.writes.durableIndex, LastIndex: c.log.last.Index, LastTerm: c.log.last.Term,
+		ConfirmedRound: c.leadership.confirmedRound, CommittedView: c.log.committedView(), LatestView: c.log.latestView(),
+	}
+	isRefused := c.standing == StandingDuplicate || c.standing == StandingRemoved || c.standing == StandingJoining && c.following.round > 0
+	state.MatchesRow = c.err == nil && !isRefused && state.LatestView.Members.FindIncarnation(c.incarnation) != nil
+	if c.hasCommittedInTerm() {
+		state.TermCommitIndex = c.leadership.termStart
+		state.IsCaughtUp = c.log.applied >= state.TermCommitIndex
+	}
+	state.IsCaughtUp = c.isDatabaseUsable && (state.IsCaughtUp || c.lag.isWithin(c.now, 2*c.config.ElectionTimeout))
+	state.IsReady = state.MatchesRow && state.IsCaughtUp && (c.isEstablished() || c.following.isLeaderEstablished) &&
+		state.CommittedView.HasSettledVoter(c.incarnation) && state.LatestView.HasSettledVoter(c.incarnation)
+	return state
+}
+
+func (c *Core) findLeader() *membership.Process {
+	if c.role == roleLeader {
+		return c.self
+	}
+	return c.following.leader
+}
+
+func (c *Core) isMajorityLagging() bool {
+	laggingCount := 0
+	for _, peer := range c.leadership.peers {
+		if peer.isVoter && peer.lag.isOverdue(c.now, c.config.applyLagLimit()) && c.isResponsive(peer) {
+			laggingCount++
+		}
+	}
+	return laggingCount > 0 && laggingCount >= c.log.latestView().Members.QuorumSize()
+}
+
+func (c *Core) shouldThrottle() bool {
+	return c.isMajorityLagging() || slices.ContainsFunc(c.leadership.peers, func(peer *progress) bool {
+		return peer.trend.isFallingBehind && peer.isReplicated && c.log.latestView().HasSlot(peer.process.NodeID)
+	})
+}
+
+// Diagnosis holds what a process knows about why it has no leader or cannot serve.
+type Diagnosis struct {
+	IsDatabaseUsable, CanBootstrap bool
+	// Answers are the replies to a recent probe, the process's own first. There are none until the
+	// peers have had time to reply.
+	Answers []Answer
+	// MissingJoinAddresses have not answered as empty processes with the same bootstrap list.
+	MissingJoinAddresses []string
+	// ForeignProcess is the last peer that had the same cluster name but another cluster ID, or nil.
+	ForeignProcess *membership.Process
+}
+
+// Diagnosis returns the current diagnosis of c.
+func (c *Core) Diagnosis() Diagnosis {
+	return Diagnosis{
+		IsDatabaseUsable: c.isDatabaseUsable, CanBootstrap: c.canBootstrap(), Answers: slices.Clone(c.settledAnswers),
+		MissingJoinAddresses: slices.DeleteFunc(slices.Clone(c.config.Join), func(address string) bool {
+			return c.findJoinProcess(address) != nil
+		}),
+		ForeignProcess: c.foreignProcess,
+	}
+}

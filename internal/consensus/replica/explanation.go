@@ -1,0 +1,148 @@
+package replica
+
+import (
+	"fmt"
+	"strings"
+
+	"quorate/internal/consensus/membership"
+	"quorate/internal/consensus/raft"
+)
+
+// The values of Status.Phase.
+const (
+	PhaseLeader        = "leader"
+	PhaseFollower      = "follower"
+	PhaseLearner       = "learner"
+	PhaseStandby       = "standby"
+	PhaseJoining       = "joining"
+	PhaseDuplicate     = "duplicate"
+	PhaseRemoved       = "removed"
+	PhaseRepairing     = "repairing"
+	PhaseBootstrapping = "bootstrapping"
+	PhaseElecting      = "electing"
+	PhaseNoQuorum      = "no quorum"
+)
+
+func explainState(self *membership.Process, state raft.State, diagnosis raft.Diagnosis) (phase, explanation string) {
+	switch {
+	case state.Standing == raft.StandingRemoved || state.Leader == nil && state.CommittedView.IsRemoved(self.NodeID):
+		return PhaseRemoved, fmt.Sprintf("Node %[1]s was removed from the cluster. Stop this process, or run `quorate member readmit %[1]s`.", self.NodeID)
+	case state.Standing == raft.StandingDuplicate && state.Leader != nil:
+		return PhaseDuplicate, fmt.Sprintf("Another running process holds node ID %s, so this one neither votes nor serves. "+
+			"Stop one of them, or wipe this one and give it another --node-id.", self.NodeID)
+	case !diagnosis.IsDatabaseUsable:
+		return PhaseRepairing,
+			"The database is damaged or older than the log. This node does not serve or lead until it has a snapshot from a peer."
+	case state.IsServing:
+		return PhaseLeader, fmt.Sprintf("This node leads term %d.", state.Term)
+	case state.IsLeader:
+		return PhaseElecting,
+			fmt.Sprintf("This node leads term %d, but is committing its first entry or its own row, or is handing over.", state.Term)
+	case state.Leader != nil:
+		return explainFollower(self, state)
+	}
+	phase, explanation = explainLeaderless(state.LatestView, diagnosis)
+	if member := state.LatestView.Members.FindMember(self.NodeID); member != nil && !self.IsIntact(member) {
+		explanation += " This disk was rolled back or superseded, so this process does not count toward a quorum."
+	}
+	if foreign := diagnosis.ForeignProcess; foreign != nil {
+		explanation += fmt.Sprintf(" Node %s at %s has the same cluster name but another cluster ID. "+
+			"If `quorate recover` created that cluster, this node can join it with an empty data directory.",
+			foreign.NodeID, foreign.Addresses.Peer)
+	}
+	return phase, explanation
+}
+
+func explainFollower(self *membership.Process, state raft.State) (phase, explanation string) {
+	leaderID := state.Leader.NodeID
+	switch member := state.LatestView.Members.FindIncarnation(self.Incarnation()); {
+	case state.Standing == raft.StandingJoining:
+		return PhaseJoining, fmt.Sprintf("Leader %s will add this process as a learner once any earlier process of node %s is silent.",
+			leaderID, self.NodeID)
+	case state.IsReady:
+		return PhaseFollower, fmt.Sprintf("This node is a caught-up voter under leader %s.", leaderID)
+	case member != nil && member.Role == membership.RoleVoter:
+		return PhaseFollower, fmt.Sprintf("This node is a voter under leader %s, but is catching up or waiting for a commit.", leaderID)
+	case member != nil && !member.HasSlot && state.IsCaughtUp:
+		return PhaseStandby, fmt.Sprintf("This node is a caught-up standby under leader %s. "+
+			"It becomes a voter when a slot is vacant or its holder is silent.", leaderID)
+	}
+	return PhaseLearner, fmt.Sprintf("This node is catching up under leader %s and has applied index %d. "+
+		"It cannot vote until it has caught up.", leaderID, state.Applied)
+}
+
+func explainLeaderless(view *membership.View, diagnosis raft.Diagnosis) (phase, explanation string) {
+	if view.Index > 0 && len(diagnosis.Answers) == 0 {
+		return PhaseElecting, "This node is looking for a leader."
+	}
+	if view.Index > 0 {
+		for _, members := range [...]membership.Members{view.Members, view.OldMembers} {
+			if explanation := explainMissingQuorum(view, members, diagnosis); explanation != "" {
+				return PhaseNoQuorum, explanation
+			}
+		}
+		return PhaseElecting, "Enough voters answer. An election is in progress, or this node cannot reach the leader."
+	}
+	for _, answer := range diagnosis.Answers {
+		if !answer.IsGranted {
+			return PhaseJoining, fmt.Sprintf("This node is empty and waits for a leader to add it. The status of node %s at %s says what the cluster lacks.",
+				answer.Process.NodeID, answer.Process.Addresses.HTTP)
+		}
+	}
+	switch {
+	case !diagnosis.CanBootstrap:
+		return PhaseJoining, "This node is empty and no member answers at the --join addresses. " +
+			"Check them and the cluster name; a new cluster needs --bootstrap-expect."
+	case len(diagnosis.MissingJoinAddresses) > 0:
+		return PhaseBootstrapping,
+			fmt.Sprintf("A new cluster needs an empty node with the same --cluster-name, --join and --bootstrap-expect at: %s.",
+				strings.Join(diagnosis.MissingJoinAddresses, ", "))
+	}
+	return PhaseBootstrapping, "Every --join address answers. The cluster is created if their node IDs all differ."
+}
+
+// explainMissingQuorum says why members, one half of view, has no quorum, or returns "".
+func explainMissingQuorum(view *membership.View, members membership.Members, diagnosis raft.Diagnosis) string {
+	var missingIDs []string
+	exactCount, intactCount := 0, 0
+	for _, member := range members {
+		switch {
+		case !member.HasSlot:
+		case member.Role == membership.RoleVoter && hasAnswer(diagnosis, func(process *membership.Process) bool {
+			return process.Incarnation() == member.Incarnation
+		}):
+			exactCount++
+			intactCount++
+		case hasAnswer(diagnosis, func(process *membership.Process) bool { return process.IsIntact(&member) }):
+			intactCount++
+		case !hasAnswer(diagnosis, func(process *membership.Process) bool { return process.NodeID == member.NodeID }):
+			missingIDs = append(missingIDs, string(member.NodeID))
+		}
+	}
+	switch quorumSize := members.QuorumSize(); {
+	case len(members) == 0 || exactCount >= quorumSize:
+	case !view.AllowsColdStart():
+		return fmt.Sprintf("The recovered cluster has one voter, %s, and only the incarnation that `quorate recover` created can lead it. "+
+			"If that host has rebooted and the cluster never grew, run `quorate recover` again.", findFirstVoter(view.Members))
+	case intactCount+len(missingIDs) < quorumSize:
+		return fmt.Sprintf("Only %d nodes answer with their data intact and %d more are silent, but %d intact ones are required. "+
+			"Bring back the original disks. "+
+			"If they are lost for good, run `quorate recover` on the newest survivor; that may lose acknowledged writes.",
+			intactCount, len(missingIDs), quorumSize)
+	case len(missingIDs) > 0:
+		return fmt.Sprintf("Only %d of the required %d voters answer under their recorded incarnation. Start or reconnect: %s. "+
+			"Once every node ID answers, %d intact disks suffice (%d answer now), so an empty process may stand in for a dead host. "+
+			"If a majority is lost for good, run `quorate recover`.", exactCount,
+			quorumSize, strings.Join(missingIDs, ", "), quorumSize, intactCount)
+	}
+	return ""
+}
+
+func findFirstVoter(members membership.Members) membership.NodeID {
+	for _, member := range members {
+		if member.HasSlot {
+			return member.NodeID
+		}
+	}
+	return ""
+}

@@ -1,0 +1,35 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"quorate/internal/consensus/membership"
+	"quorate/internal/consensus/raft"
+)
+
+// BuildRecovery returns the write that makes self the only voter of the new cluster clusterID, with
+// the data at checkpoint. term is the survivor's current term. The database must record the
+// write's Reset as its checkpoint. The cluster grows back to its target size as empty nodes join.
+// Until then only the current incarnation of self can lead it, so no image of this state can fork it.
+func BuildRecovery(
+	self *membership.Process, checkpoint raft.Base, term raft.Term, clusterID membership.ClusterID, now time.Time,
+) (raft.Write, error) {
+	previous, err := membership.DecodeView(checkpoint.View)
+	if err != nil {
+		return raft.Write{}, fmt.Errorf("recover from checkpoint at index %d: %w", checkpoint.Index, err)
+	}
+	if previous.IsStandalone() {
+		return raft.Write{}, errors.New("recover: a standalone node has no quorum to lose")
+	}
+	checkpoint.View = membership.EncodeView(&membership.View{
+		ClusterID: clusterID, Index: uint64(checkpoint.Index), Members: membership.Members{membership.NewVoter(self)},
+		TargetVoterCount: previous.TargetVoterCount,
+		Removed:          slices.DeleteFunc(previous.Removed, func(nodeID membership.NodeID) bool { return nodeID == self.NodeID }),
+		ChangedAt:        now, Reason: fmt.Sprintf("operator recovered cluster %s from %s", previous.ClusterID, self.NodeID),
+	})
+	hardState := &raft.HardState{Term: max(term, checkpoint.Term), ClusterID: clusterID}
+	return raft.Write{HardState: hardState, Reset: &checkpoint, Commit: checkpoint.Index}, nil
+}

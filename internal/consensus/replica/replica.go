@@ -1,0 +1,88 @@
+// Package replica joins the consensus core and the membership policy into the deterministic state
+// machine that both a real node and the simulator drive. It has no I/O, clock or goroutine.
+package replica
+
+import (
+	"time"
+
+	"quorate/internal/consensus/autopilot"
+	"quorate/internal/consensus/membership"
+	"quorate/internal/consensus/raft"
+)
+
+// Config holds the inputs of a Replica. Zero tuning fields take their defaults.
+type Config struct {
+	raft.Config
+	Policy autopilot.Policy
+}
+
+// Replica is the consensus state of one process. It is not safe for concurrent use.
+type Replica struct {
+	*raft.Core
+	self *membership.Process
+	// cluster is reused by every observation.
+	cluster autopilot.Cluster
+}
+
+// New returns the Replica of a process that has just started.
+func New(config Config) (*Replica, error) {
+	core, err := raft.NewCore(config.Config)
+	if err != nil {
+		return nil, err
+	}
+	return &Replica{Core: core, self: config.Self, cluster: autopilot.Cluster{Policy: config.Policy.WithDefaults()}}, nil
+}
+
+// Tick advances the clock to now. On the leader it also starts the next automatic membership change.
+func (r *Replica) Tick(now time.Time) {
+	r.Core.Tick(now)
+	if r.CanProposeView() {
+		if next := r.observeCluster().PlanChange(); next != nil {
+			r.ProposeView(next)
+		}
+	}
+}
+
+func (r *Replica) observeCluster() *autopilot.Cluster {
+	r.cluster.View, r.cluster.Peers = r.State().LatestView, r.AppendPeers(r.cluster.Peers[:0])
+	return &r.cluster
+}
+
+// RemoveMember removes nodeID until it is readmitted. A nonzero incarnation must be the one in its
+// row. Like the other operator requests it is idempotent, and the caller repeats it while it is pending.
+func (r *Replica) RemoveMember(nodeID membership.NodeID, incarnation membership.Incarnation) autopilot.Result {
+	return r.runRequest(func(cluster *autopilot.Cluster) autopilot.Decision { return cluster.DecideRemove(nodeID, incarnation) })
+}
+
+// ReadmitMember lets a removed nodeID join again.
+func (r *Replica) ReadmitMember(nodeID membership.NodeID) autopilot.Result {
+	return r.runRequest(func(cluster *autopilot.Cluster) autopilot.Decision { return cluster.DecideReadmit(nodeID) })
+}
+
+// ReplaceMember swaps oldID for newID once that has caught up.
+func (r *Replica) ReplaceMember(oldID, newID membership.NodeID) autopilot.Result {
+	return r.runRequest(func(cluster *autopilot.Cluster) autopilot.Decision { return cluster.DecideReplace(oldID, newID) })
+}
+
+// ResizeCluster sets the target voter count.
+func (r *Replica) ResizeCluster(voterCount int) autopilot.Result {
+	return r.runRequest(func(cluster *autopilot.Cluster) autopilot.Decision { return cluster.DecideResize(voterCount) })
+}
+
+func (r *Replica) runRequest(decideRequest func(*autopilot.Cluster) autopilot.Decision) autopilot.Result {
+	switch state := r.State(); {
+	case !state.IsLeader:
+		return autopilot.Result{Outcome: autopilot.OutcomeNotLeader, Reason: "this node is not the leader"}
+	case state.LatestView.IsStandalone():
+		return autopilot.Result{
+			Outcome: autopilot.OutcomeRefused, Reason: "a standalone node has no membership to change; use backup and restore",
+		}
+	case !r.CanProposeView():
+		return autopilot.Result{Outcome: autopilot.OutcomePending, Reason: "a membership or leader change is waiting for a quorum"}
+	}
+	decision := decideRequest(r.observeCluster())
+	if decision.Next != nil {
+		r.ProposeView(decision.Next)
+	}
+	return decision.Result
+}

@@ -1,0 +1,198 @@
+// Package replicator runs a deterministic replica against a real clock, disk and network.
+//
+// There is no event loop. The goroutine that has an input (a message, a proposal, a finished fsync)
+// locks the replica, steps it and sends its output, so a request crosses no goroutine boundary
+// that it does not need. Nothing waits for the disk or the network while it holds the lock.
+package replicator
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"quorate/internal/consensus/raft"
+	"quorate/internal/consensus/replica"
+)
+
+const tickInterval = 5 * time.Millisecond
+
+// Network sends messages without blocking. Send queues a message and Flush writes the queues.
+type Network interface {
+	Send(address string, message raft.Message)
+	Flush()
+}
+
+// Disk makes writes durable, including the continuity token, before Persist returns.
+type Disk interface {
+	Persist(writes []raft.Write) error
+}
+
+// State is the part of the replica's state that decides where a request goes. It is immutable.
+type State struct {
+	// State has zeros in the indexes and the round, which change with every request.
+	raft.State
+	// CanRead is true on a serving leader that has applied every entry of earlier terms.
+	CanRead bool
+	// Changed is closed when another State replaces this one.
+	Changed chan struct{}
+}
+
+type writeBatch struct {
+	writes   []raft.Write
+	sequence uint64
+}
+
+// Replicator is safe for concurrent use.
+type Replicator struct {
+	network Network
+	disk    Disk
+
+	state        atomic.Pointer[State]
+	writeBatches chan writeBatch // Holds at most the one batch that isPersisting accounts for.
+	committed    chan struct{}
+
+	mutex        sync.Mutex
+	replica      *replica.Replica
+	isPersisting bool
+	isStopped    bool
+	signalIndex  raft.Index // The commit index at the last signal on committed.
+	reads        readQueue
+	proposals    proposalQueue
+}
+
+// New returns a Replicator that owns core. It makes no progress until Run is called.
+func New(core *replica.Replica, network Network, disk Disk) *Replicator {
+	r := &Replicator{
+		network: network, disk: disk, replica: core,
+		writeBatches: make(chan writeBatch, 1), committed: make(chan struct{}, 1),
+	}
+	r.reads.next.Store(newReadBatch())
+	r.state.Store(&State{Changed: make(chan struct{})})
+	r.publishStateLocked(core.State())
+	return r
+}
+
+// State returns the current routing state with one atomic load.
+func (r *Replicator) State() *State { return r.state.Load() }
+
+// Committed returns a channel that receives a value when TakeCommitted may have entries.
+func (r *Replicator) Committed() <-chan struct{} { return r.committed }
+
+// Run drives the clock and the disk until ctx ends or the replica or the disk fails. It then
+// fails every waiting request.
+func (r *Replicator) Run(ctx context.Context) error {
+	defer r.Update(func(*replica.Replica) { r.isStopped = true })
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return r.runClock(ctx) })
+	group.Go(func() error { return r.runDisk(ctx) })
+	return group.Wait()
+}
+
+func (r *Replicator) runClock(ctx context.Context) (err error) {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for err == nil {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+		}
+		r.Update(func(core *replica.Replica) {
+			now := time.Now()
+			core.Tick(now)
+			state := core.State()
+			r.proposals.tick(now, &state)
+			r.signalCommitLocked(state.Commit)
+			err = core.Err()
+		})
+	}
+	return err
+}
+
+func (r *Replicator) runDisk(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case batch := <-r.writeBatches:
+			if err := r.disk.Persist(batch.writes); err != nil {
+				return err
+			}
+			r.Update(func(core *replica.Replica) {
+				r.isPersisting = false
+				core.ReportDurable(batch.sequence)
+			})
+		}
+	}
+}
+
+// Update calls change with exclusive access to the replica and then carries out its output.
+func (r *Replicator) Update(change func(core *replica.Replica)) {
+	r.mutex.Lock()
+	change(r.replica)
+	finishedReads, hasSent := r.advanceLocked()
+	r.mutex.Unlock()
+	if hasSent { // The next round travels while the readers of the last one are woken.
+		r.network.Flush()
+	}
+	if finishedReads != nil {
+		finishedReads.done.Set()
+	}
+}
+
+func (r *Replicator) advanceLocked() (finishedReads *readBatch, hasSent bool) {
+	state := r.replica.State()
+	if r.isStopped {
+		state.Leader, state.IsLeader, state.IsServing, state.IsReady = nil, false, false, false
+		r.proposals.abandon("the node stopped")
+	}
+	r.publishStateLocked(state)
+	previousReads := r.reads.inFlight
+	finishedReads = r.reads.advance(r.replica, &state)
+	r.proposals.advance(r.replica, &state)
+	if r.isStopped {
+		return finishedReads, false
+	}
+	// Nobody waits for a follower to apply, so it applies on ticks, in larger and cheaper batches.
+	if state.IsLeader {
+		r.signalCommitLocked(state.Commit)
+	}
+	if !r.isPersisting {
+		if writes, sequence := r.replica.TakeWrites(nil); len(writes) > 0 {
+			r.isPersisting = true
+			r.writeBatches <- writeBatch{writes, sequence}
+		}
+	}
+	envelopes := r.replica.TakeMessages()
+	for index := range envelopes {
+		r.network.Send(envelopes[index].Address, envelopes[index].Message)
+	}
+	if r.reads.inFlight != previousReads {
+		r.reads.finishIfConfirmed(r.replica)
+	}
+	return finishedReads, len(envelopes) > 0
+}
+
+func (r *Replicator) signalCommitLocked(commit raft.Index) {
+	if commit == r.signalIndex {
+		return
+	}
+	r.signalIndex = commit
+	select {
+	case r.committed <- struct{}{}:
+	default:
+	}
+}
+
+func (r *Replicator) publishStateLocked(state raft.State) {
+	canRead := state.IsServing && state.Applied >= state.TermCommitIndex
+	state.BaseIndex, state.Applied, state.Commit, state.DurableIndex, state.LastIndex = 0, 0, 0, 0, 0
+	state.ConfirmedRound = 0
+	if previous := r.state.Load(); previous.State != state || previous.CanRead != canRead {
+		r.state.Store(&State{State: state, CanRead: canRead, Changed: make(chan struct{})})
+		close(previous.Changed)
+	}
+}

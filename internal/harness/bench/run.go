@@ -1,0 +1,225 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"quorate/internal/harness/workload"
+	"quorate/internal/harness/workload/generator"
+)
+
+// Case is one load to measure.
+type Case struct {
+	Protocol string `json:"protocol"`
+	// Mix is a key of workload.Mixes.
+	Mix string `json:"mix"`
+	// Rate is in requests per second, or 0 for a closed loop.
+	Rate            int `json:"rate"`
+	ConnectionCount int `json:"connections"`
+}
+
+// String returns a name that is also valid in file names.
+func (c Case) String() string {
+	name := fmt.Sprintf("%s-%s-c%d", c.Protocol, c.Mix, c.ConnectionCount)
+	if c.Rate > 0 {
+		name += fmt.Sprintf("-r%d", c.Rate)
+	}
+	return name
+}
+
+// Options are the parameters of a freight benchmark.
+type Options struct {
+	SystemOptions
+	ShipmentCount int64
+	// Seed selects the data, the hot keys, the requests and the victims.
+	Seed uint64
+	// Cases run in order on the same data.
+	Cases            []Case
+	Duration, Warmup time.Duration
+	// RequestTimeout is generator.Options.Timeout.
+	RequestTimeout time.Duration
+	ThreadCount    int
+	// ChurnInterval, if positive, is the time between replacements.
+	ChurnInterval time.Duration
+	// ReportSeconds, if positive, is the period of progress lines.
+	ReportSeconds int
+	// CaptureProfiles writes CPU profiles of the leader and of this process to OutputDirectory.
+	CaptureProfiles bool
+}
+
+func (o Options) validate() error {
+	switch {
+	case len(o.Cases) == 0:
+		return errors.New("no case is selected")
+	case o.Duration < 0 || o.ChurnInterval < 0:
+		return fmt.Errorf("duration %s and churn interval %s must not be negative", o.Duration, o.ChurnInterval)
+	case o.ChurnInterval > 0 && (!o.isLocalQuorate() || o.Cluster.NodeCount < 3):
+		return errors.New("churn needs a local Quorate cluster of at least 3 nodes")
+	case o.ThroughFollowers && o.isLocalQuorate() && o.Cluster.NodeCount == 1:
+		return errors.New("a single node has no followers to connect through")
+	case o.CaptureProfiles && o.OutputDirectory == "":
+		return errors.New("CPU profiles need an output directory")
+	}
+	for _, loadCase := range o.Cases {
+		if _, found := workload.Mixes[loadCase.Mix]; !found {
+			return fmt.Errorf("mix %q is not one of %q", loadCase.Mix, slices.Sorted(maps.Keys(workload.Mixes)))
+		}
+		if loadCase.Protocol != ProtocolPostgres && (loadCase.Protocol != ProtocolHTTP || o.isPostgres()) {
+			return fmt.Errorf("protocol %q is neither %q nor, for Quorate, %q", loadCase.Protocol, ProtocolPostgres, ProtocolHTTP)
+		}
+		if err := o.buildGeneratorOptions(loadCase).Validate(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (o Options) buildGeneratorOptions(loadCase Case) generator.Options {
+	return generator.Options{
+		Mix: workload.Mixes[loadCase.Mix], Seed: o.Seed, Rate: float64(loadCase.Rate), ConnectionCount: loadCase.ConnectionCount,
+		ThreadCount: o.ThreadCount, Timeout: o.RequestTimeout, Warmup: o.Warmup,
+	}
+}
+
+// session is one case in progress.
+type session struct {
+	*system
+	options     Options
+	load        *generator.Run
+	measurement Measurement
+}
+
+// script runs beside the load, which ends when script returns.
+type script func(context.Context, *session) error
+
+// Run measures each case, with churn if requested, and then audits the database.
+func Run(ctx context.Context, options Options) (Result, error) {
+	return runBenchmark(ctx, options, runSteadyLoad)
+}
+
+func runSteadyLoad(ctx context.Context, s *session) error {
+	if s.options.ChurnInterval > 0 {
+		if err := runChurn(ctx, s); err != nil {
+			return err
+		}
+	}
+	return s.load.WaitUntil(ctx, s.options.Duration)
+}
+
+func runBenchmark(ctx context.Context, options Options, runScript script) (result Result, err error) {
+	err = useLoadedSystem(ctx, options, func(s *system) error {
+		result = s.measureCases(ctx, options, runScript)
+		return ctx.Err()
+	})
+	if err == nil {
+		err = options.saveResult(result)
+	}
+	return result, err
+}
+
+func useLoadedSystem(ctx context.Context, options Options, use func(*system) error) error {
+	dataset, err := workload.NewDataset(options.ShipmentCount, options.Seed)
+	if err = errors.Join(err, options.validate()); err != nil {
+		return err
+	}
+	for _, loadCase := range options.Cases {
+		options.Postgres.connectionCount = max(options.Postgres.connectionCount, loadCase.ConnectionCount)
+	}
+	return useSystem(ctx, options.SystemOptions, func(s *system) error {
+		if err := s.loadFreight(ctx, dataset); err != nil {
+			return err
+		}
+		return use(s)
+	})
+}
+
+// measureCases records a failure in the result instead of returning it, so that the measurements
+// before it and the audit are still reported.
+func (s *system) measureCases(ctx context.Context, options Options, runScript script) Result {
+	result := Result{System: s.name, Seed: options.Seed, ShipmentCount: s.ledger.Dataset().ShipmentCount}
+	for _, loadCase := range options.Cases {
+		session := &session{system: s, options: options, measurement: Measurement{Case: loadCase}}
+		err := session.measureLoad(ctx, runScript)
+		if session.load != nil {
+			result.Measurements = append(result.Measurements, session.measurement)
+		}
+		if err != nil {
+			result.addError(loadCase.String(), err)
+			break
+		}
+		if m := &session.measurement; len(options.Cases) > 1 {
+			options.printProgress("  %-30s %7.0f requests/s, read p99 %.2f ms, write p99 %.2f ms",
+				m.Case, m.Throughput, m.Reads.P99, m.Writes.P99)
+		}
+	}
+	if ctx.Err() == nil {
+		s.auditSystem(ctx, &result)
+	}
+	return result
+}
+
+func (s *session) measureLoad(ctx context.Context, runScript script) (err error) {
+	loadCase := s.measurement.Case
+	options := s.options.buildGeneratorOptions(loadCase)
+	options.Protocol, options.Router, options.Ledger = s.protocols[loadCase.Protocol], s.routers[loadCase.Protocol], s.ledger
+	if s.load, err = generator.Start(ctx, options); err != nil {
+		return err
+	}
+	var observers sync.WaitGroup
+	var profileError error
+	observerContext, stopObservers := context.WithCancel(ctx)
+	observers.Go(func() { s.measurement.Resources = s.monitorResources(observerContext) })
+	observers.Go(func() { s.printSamples(observerContext) })
+	if s.options.CaptureProfiles {
+		observers.Go(func() { profileError = s.captureProfiles(ctx) })
+	}
+	scriptError := runScript(ctx, s)
+	stopObservers()
+	s.measurement.Report, err = s.load.Stop()
+	observers.Wait()
+	return errors.Join(scriptError, err, profileError)
+}
+
+func (s *session) printSamples(ctx context.Context) {
+	const reportingDelay = 100 * time.Millisecond
+	period := s.options.ReportSeconds
+	for end := period; period > 0 && s.load.WaitUntil(ctx, time.Duration(end)*time.Second+reportingDelay) == nil; end += period {
+		sample := s.load.GetSample(end-period, end)
+		s.printEvent("%d requests/s, read p99 %.2f ms, write p99 %.2f ms, write stall %.0f ms, %d failed",
+			sample.SuccessCount()/int64(period), sample.Reads.P99, sample.Writes.P99, sample.WriteStall, sample.FailureCount)
+	}
+}
+
+func (s *session) printEvent(format string, arguments ...any) {
+	s.options.printProgress("%7.1f s  %s", s.load.GetElapsed().Seconds(), fmt.Sprintf(format, arguments...))
+}
+
+// waitFor lets the load run for duration.
+func (s *session) waitFor(ctx context.Context, duration time.Duration) error {
+	return s.load.WaitUntil(ctx, s.load.GetElapsed()+duration)
+}
+
+func (s *system) auditSystem(ctx context.Context, result *Result) {
+	s.options.printProgress("Checking every acknowledged write")
+	if s.client != nil && s.cluster != nil {
+		result.addError("reconnect to the cluster", s.reconnectQuorate(ctx))
+	}
+	var err error
+	result.Audit, err = s.ledger.AuditDatabase(ctx, s.database)
+	result.addError("audit the database", err)
+	if s.client != nil {
+		verification, err := s.client.VerifyReplicas(ctx)
+		result.Verification, result.DatabaseBytes = &verification, s.tracker.getLeaderStatus().DatabaseBytes
+		result.addError("compare the replicas", err)
+	}
+	if s.cluster != nil {
+		for _, node := range s.cluster.Nodes() {
+			result.addError("check the processes", node.CheckUnexpectedExit())
+		}
+	}
+}

@@ -1,0 +1,31 @@
+package faults
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
+)
+
+var (
+	// processorCounts give one event loop, several loops, and the processor limit without and with a
+	// change of GOMAXPROCS.
+	processorCounts = []int{2, 4, 8, 20}
+	// cacheSizesMiB are below and above the database size. With the first, a node reads its checkpoints back.
+	cacheSizesMiB = []int{1, 1024}
+)
+
+// newEnvironmentChooser returns a function that chooses the resources of each new process and logs them
+// to events, so that the code paths of a run do not depend on the machine's size.
+func newEnvironmentChooser(seed uint64, events *slog.Logger) func(nodeID string) []string {
+	var startCount atomic.Uint64
+	return func(nodeID string) []string {
+		random := rand.New(rand.NewPCG(^seed, startCount.Add(1)))
+		environment := []string{
+			fmt.Sprintf("GOMAXPROCS=%d", chooseElement(random, processorCounts)),
+			fmt.Sprintf("QUORATE_CACHE_MIB=%d", chooseElement(random, cacheSizesMiB)),
+		}
+		events.Info("start process", "node", nodeID, "environment", environment)
+		return environment
+	}
+}

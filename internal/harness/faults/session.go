@@ -1,0 +1,173 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"quorate/client"
+	"quorate/internal/harness/faults/history"
+	"quorate/internal/harness/localcluster"
+)
+
+// protocol is a way to send a transaction.
+type protocol string
+
+const (
+	protocolHTTP        protocol = "http"
+	protocolPostgres    protocol = "postgres"
+	protocolInteractive protocol = "postgres-interactive"
+)
+
+var protocols = [...]protocol{protocolHTTP, protocolPostgres, protocolInteractive}
+
+// errNotCommitted marks a failure before the client asked for a commit.
+var errNotCommitted = errors.New("commit was not requested")
+
+// session holds one client's connections to one host. It never retries. Its methods return the first
+// value of each statement's result as text, which is empty if there is no row.
+type session struct {
+	postgresURL string
+	http        *client.Client
+	postgres    *pgx.Conn
+}
+
+func newSession(node *localcluster.Node) (*session, error) {
+	httpClient, err := client.New(client.Options{URLs: []string{node.URL()}, DisableRetries: true, DisableLeaderTracking: true})
+	return &session{postgresURL: node.PostgresURL(), http: httpClient}, err
+}
+
+func (s *session) closeConnections() {
+	s.http.Close()
+	if s.postgres != nil {
+		s.postgres.Close(context.Background())
+	}
+}
+
+func (s *session) connectPostgres(ctx context.Context) (err error) {
+	if s.postgres == nil || s.postgres.IsClosed() {
+		if s.postgres, err = pgx.Connect(ctx, s.postgresURL); err != nil {
+			return errors.Join(errNotCommitted, err)
+		}
+	}
+	return nil
+}
+
+// runTransaction runs statements atomically. idempotencyKey may be empty.
+func (s *session) runTransaction(
+	ctx context.Context, route protocol, idempotencyKey string, statements []client.Statement,
+) (values []string, err error) {
+	switch route {
+	case protocolHTTP:
+		return runHTTPTransaction(ctx, s.http, idempotencyKey, statements)
+	case protocolPostgres:
+		return s.runBatch(ctx, idempotencyKey, statements)
+	}
+	err = s.runInteractive(ctx, func() error {
+		for _, statement := range statements {
+			value, err := s.runStatement(ctx, statement)
+			if values = append(values, value); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return values, err
+}
+
+func runHTTPTransaction(
+	ctx context.Context, httpClient *client.Client, idempotencyKey string, statements []client.Statement,
+) ([]string, error) {
+	response, err := httpClient.Run(ctx, client.Request{Statements: statements, IdempotencyKey: idempotencyKey})
+	values := make([]string, len(statements))
+	for index, result := range response.Results {
+		if len(result.Rows) > 0 {
+			values[index] = fmt.Sprint(result.Rows[0][0])
+		}
+	}
+	return values, err
+}
+
+// runBatch sends the statements before one Sync.
+func (s *session) runBatch(ctx context.Context, idempotencyKey string, statements []client.Statement) ([]string, error) {
+	if err := s.connectPostgres(ctx); err != nil {
+		return nil, err
+	}
+	var batch pgx.Batch
+	if idempotencyKey != "" {
+		batch.Queue("SELECT set_config('quorate.idempotency_key', $1, true)", idempotencyKey)
+	}
+	values := make([]string, len(statements))
+	for index, statement := range statements {
+		batch.Queue(statement.SQL, statement.Parameters...).Query(func(rows pgx.Rows) (err error) {
+			values[index], err = readFirstValue(rows)
+			return err
+		})
+	}
+	return values, s.postgres.SendBatch(ctx, &batch).Close()
+}
+
+// runInteractive calls body, which uses runStatement, between BEGIN and COMMIT or ROLLBACK.
+func (s *session) runInteractive(ctx context.Context, body func() error) error {
+	if err := s.connectPostgres(ctx); err != nil {
+		return err
+	}
+	transaction, err := s.postgres.Begin(ctx)
+	if err != nil {
+		return errors.Join(errNotCommitted, err, s.postgres.Close(ctx))
+	}
+	if err := body(); err != nil {
+		return errors.Join(errNotCommitted, err, transaction.Rollback(ctx))
+	}
+	return transaction.Commit(ctx)
+}
+
+func (s *session) runStatement(ctx context.Context, statement client.Statement) (string, error) {
+	rows, err := s.postgres.Query(ctx, statement.SQL, statement.Parameters...)
+	if err != nil {
+		return "", err
+	}
+	return readFirstValue(rows)
+}
+
+func readFirstValue(rows pgx.Rows) (string, error) {
+	values, err := pgx.CollectRows(rows, pgx.RowTo[any])
+	if len(values) == 0 {
+		return "", err
+	}
+	return fmt.Sprint(values[0]), err
+}
+
+// classifyError returns what err promises. No fault excuses an error that is not expected, such as a
+// missing table. The only expected SQL error is that of statementViolatingCheck.
+func classifyError(err error) (outcome history.Outcome, isExpected bool) {
+	const sqliteConstraintCheck = 275
+	if httpError, isFound := errors.AsType[*client.Error](err); isFound {
+		switch httpError.Class {
+		case client.ClassOutcomeUnknown:
+			return history.Unknown, true
+		case client.ClassUnavailable, client.ClassOverloaded, client.ClassCanceled:
+			return history.NotExecuted, true
+		}
+		return history.NotExecuted, httpError.SQLiteCode == sqliteConstraintCheck
+	}
+	if postgresError, isFound := errors.AsType[*pgconn.PgError](err); isFound {
+		switch postgresError.Code {
+		case "40003":
+			return history.Unknown, true
+		case "23514", "40001", "53000", "57014", "57P01", "57P03":
+			return history.NotExecuted, true
+		}
+		return history.Unknown, false
+	}
+	switch {
+	case err == nil:
+		return history.Acknowledged, true
+	case errors.Is(err, errNotCommitted):
+		return history.NotExecuted, true
+	}
+	return history.Unknown, true
+}

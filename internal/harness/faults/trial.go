@@ -1,0 +1,137 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"quorate/client"
+	"quorate/internal/harness/faults/history"
+	"quorate/internal/harness/localcluster"
+)
+
+// trial is the run of one cluster.
+type trial struct {
+	options   Options
+	seed      uint64
+	startTime time.Time
+	counters  *counters
+	// events is the fault schedule as it happened, kept beside the nodes' logs.
+	events  *slog.Logger
+	cluster *localcluster.Cluster
+	network *network
+	// voters are the initial nodes. They are exactly the members between two rounds.
+	voters []*localcluster.Node
+
+	epochs     epochQueue
+	ledger     history.Ledger
+	isStopping atomic.Bool
+}
+
+func (t *trial) readClock() int64 { return int64(time.Since(t.startTime)) }
+
+func runTrial(parent context.Context, options Options, seed uint64, totals *counters) error {
+	directory, err := os.MkdirTemp(options.OutputDirectory, fmt.Sprintf("quorate-faults-%d-", seed))
+	if err != nil {
+		return err
+	}
+	eventFile, err := os.Create(filepath.Join(directory, "faults.log"))
+	if err != nil {
+		return err
+	}
+	defer eventFile.Close()
+	ctx, fail := context.WithCancelCause(parent)
+	defer fail(nil)
+	t := &trial{
+		options: options, seed: seed, startTime: time.Now(), counters: totals,
+		events: slog.New(slog.NewTextHandler(eventFile, nil)), network: newNetwork(ctx, fail),
+		epochs: epochQueue{current: &epoch{}, sealed: make(chan *epoch, maxWaitingEpochCount)},
+	}
+	t.events.Info("history clock starts", "seed", seed)
+	t.cluster, err = localcluster.New(localcluster.Options{
+		BinaryPath: options.BinaryPath, NodeCount: options.NodeCount, Directory: directory, Persistent: true,
+		ServeArguments: options.ServeArguments, AdvertisePeerAddress: t.network.getProxyAddress,
+		ChooseEnvironment: newEnvironmentChooser(seed, t.events),
+	})
+	if err != nil {
+		return err
+	}
+	t.voters = t.cluster.Nodes()
+	if seed%2 == 1 { // With odd seeds, processes without the processor limit serve the workers on event loops.
+		for _, node := range t.voters {
+			go maintainIdleConnections(ctx, node)
+		}
+	}
+	if err := t.runPhases(ctx, fail); err != nil {
+		fail(err)
+	}
+	if err := errors.Join(context.Cause(ctx), t.cluster.Close()); err != nil && parent.Err() == nil {
+		t.events.Error("trial failed", "error", err)
+		return fmt.Errorf("seed %d, evidence in %s: %w", seed, directory, err)
+	}
+	return errors.Join(parent.Err(), os.RemoveAll(directory))
+}
+
+// runPhases reports the errors of its goroutines to fail, which ends ctx.
+func (t *trial) runPhases(ctx context.Context, fail func(error)) error {
+	if err := t.startCluster(ctx); err != nil {
+		return err
+	}
+	var workers, checkers sync.WaitGroup
+	startTask := func(group *sync.WaitGroup, task func(context.Context) error) {
+		group.Go(func() {
+			if err := task(ctx); err != nil {
+				fail(err)
+			}
+		})
+	}
+	for index := range t.options.ClientCount {
+		startTask(&workers, func(ctx context.Context) error { return t.generateLoad(ctx, index) })
+	}
+	for owner := range history.WideRowOwnerCount {
+		startTask(&workers, func(ctx context.Context) error { return t.accessWideRows(ctx, owner) })
+	}
+	startTask(&workers, t.rewritePadding)
+	startTask(&checkers, t.sampleViews)
+	startTask(&checkers, t.checkEpochs)
+	if err := newInjector(t).runRounds(ctx); err != nil {
+		fail(err)
+	}
+	t.isStopping.Store(true)
+	defer time.AfterFunc(t.options.RecoveryTimeout, func() {
+		fail(fmt.Errorf("the final calls and checks exceeded the recovery timeout of %s", t.options.RecoveryTimeout))
+	}).Stop()
+	workers.Wait()
+	t.epochs.sealEpoch(ctx)
+	close(t.epochs.sealed)
+	checkers.Wait()
+	return t.checkFinalBalances(ctx)
+}
+
+func (t *trial) startCluster(ctx context.Context) error {
+	if err := t.cluster.StartNodes(); err != nil {
+		return err
+	}
+	return t.retryAdministration(ctx, func(ctx context.Context, nodeClient *client.Client) error {
+		_, err := runHTTPTransaction(ctx, nodeClient, "schema", append(buildSchema(t.options.ClientCount), buildWideRows()...))
+		return err
+	})
+}
+
+func (t *trial) checkFinalBalances(ctx context.Context) error {
+	values, err := t.runUntilAcknowledged(ctx, buildReads("accounts", 0, history.AccountCount))
+	if err != nil {
+		return err
+	}
+	balances, err := parseIntegers(values)
+	if err != nil {
+		return err
+	}
+	return t.ledger.CheckFinalBalances(balances)
+}

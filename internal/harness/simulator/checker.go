@@ -1,0 +1,231 @@
+package simulator
+
+import (
+	"slices"
+
+	"quorate/internal/consensus/identity"
+	"quorate/internal/consensus/membership"
+	"quorate/internal/consensus/raft"
+)
+
+// checker holds the ground truth of one cluster. It counts quorums with its own code, from what the
+// disks really stored.
+type checker struct {
+	*simulation
+	// hashes[index] is the content of a database at that committed index.
+	hashes []uint64
+	// view is the last committed view, and admissions the first view index of each incarnation.
+	view         *membership.View
+	admissions   map[membership.Incarnation]raft.Index
+	leaders      map[raft.Term]*process
+	incarnations map[membership.Incarnation]*incarnationRecord
+	highestTerm  raft.Term
+	// commitByTerm is the highest commit index of each term's leader.
+	commitByTerm map[raft.Term]raft.Index
+}
+
+// incarnationRecord is what one incarnation has ever made durable.
+type incarnationRecord struct {
+	hardState       raft.HardState
+	lastIndexByTerm map[raft.Term]raft.Index
+	highestIndex    raft.Index
+	persistCount    int
+}
+
+func newChecker(s *simulation) checker {
+	return checker{
+		simulation: s, hashes: []uint64{0}, commitByTerm: map[raft.Term]raft.Index{}, admissions: map[membership.Incarnation]raft.Index{},
+		leaders: map[raft.Term]*process{}, incarnations: map[membership.Incarnation]*incarnationRecord{},
+	}
+}
+
+func (r *incarnationRecord) recordEntry(index raft.Index, term raft.Term) {
+	r.lastIndexByTerm[term], r.highestIndex = max(r.lastIndexByTerm[term], index), max(r.highestIndex, index)
+}
+
+func (r *incarnationRecord) recordWrites(writes []raft.Write, persistCount int) {
+	r.persistCount = persistCount
+	for _, write := range writes {
+		if write.HardState != nil {
+			r.hardState = *write.HardState
+		}
+		if write.Reset != nil {
+			r.recordEntry(write.Reset.Index, write.Reset.Term)
+		}
+		for _, entry := range write.Entries {
+			r.recordEntry(entry.Index, entry.Term)
+		}
+	}
+}
+
+func (c *checker) lastCommit() raft.Index { return raft.Index(len(c.hashes) - 1) }
+
+// checkStart verifies that started keeps an incarnation only if its disk lost nothing.
+func (c *checker) checkStart(started *process) *incarnationRecord {
+	restored, persistCount := started.store.Restored, started.host.volume.persistCount
+	record := c.incarnations[started.self.Incarnation()]
+	if record == nil {
+		record = &incarnationRecord{lastIndexByTerm: map[raft.Term]raft.Index{}}
+		c.incarnations[started.self.Incarnation()] = record
+	} else if started.store.Verdict != identity.VerdictContinued || persistCount < record.persistCount {
+		c.reportViolation(ViolationIdentity, "%s kept its incarnation with %d of its %d writes",
+			started.host, persistCount, record.persistCount)
+	}
+	record.hardState = restored.HardState
+	record.recordEntry(restored.Base.Index, restored.Base.Term)
+	if len(restored.Terms) > 0 {
+		record.recordEntry(restored.LastIndex, restored.Terms[len(restored.Terms)-1].Term)
+	}
+	return record
+}
+
+// checkMessage verifies that the term and vote in message are on the disk of sender.
+func (c *checker) checkMessage(sender *process, message *raft.Message) {
+	durable := &sender.record.hardState
+	isVote := message.Kind == raft.MessageVoteReply && message.IsGranted
+	if message.Term > durable.Term || isVote && message.Term == durable.Term && durable.VotedFor != message.To {
+		c.reportViolation(ViolationUnsyncedVote, "%s sent message kind %d in term %d with durable state %+v",
+			sender.host, message.Kind, message.Term, *durable)
+	}
+}
+
+func (c *checker) checkState(changed *process, previous *raft.State) {
+	state := &changed.state
+	if state.IsServing && !state.LatestView.Members.HasVoter(changed.self.Incarnation()) {
+		c.reportViolation(ViolationIdentity, "%s serves without being a voter in %s", changed.host, formatView(state.LatestView))
+	}
+	if !state.IsLeader {
+		return
+	}
+	if !previous.IsLeader || previous.Term != state.Term {
+		c.checkElection(changed)
+		return
+	}
+	if state.LatestView != previous.LatestView && state.TermCommitIndex == 0 {
+		c.reportViolation(ViolationViewChange, "%s appended %s before a commit in term %d",
+			changed.host, formatView(state.LatestView), state.Term)
+	}
+	if state.Commit > previous.Commit {
+		c.commitByTerm[state.Term] = state.Commit
+		c.checkCommitQuorum(changed, previous)
+	}
+}
+
+func (c *checker) checkElection(leader *process) {
+	c.statistics.ElectionCount++
+	term := leader.state.Term
+	if earlier := c.leaders[term]; earlier != nil {
+		c.reportViolation(ViolationTwoLeaders, "%s and incarnation %.6s both won term %d", leader.host, earlier.self.Incarnation(), term)
+	}
+	c.leaders[term] = leader
+	requiredIndex := raft.Index(0)
+	for earlierTerm := range term {
+		requiredIndex = max(requiredIndex, c.commitByTerm[earlierTerm])
+	}
+	if leader.state.LastIndex <= requiredIndex {
+		c.reportViolation(ViolationLostCommit, "%s won term %d without committed index %d", leader.host, term, requiredIndex)
+	}
+	hasRow, isIntact := false, false
+	for member := range leader.state.LatestView.AllRows {
+		hasRow = hasRow || member.NodeID == leader.self.NodeID
+		isIntact = isIntact || slices.Contains(leader.self.Lineage, member.Incarnation)
+	}
+	if hasRow && !isIntact && !leader.state.LatestView.IsStandalone() {
+		c.reportViolation(ViolationIdentity, "mismatched %s won term %d in %s", leader.host, term, formatView(leader.state.LatestView))
+	}
+}
+
+// checkCommitQuorum verifies the leader's new commit index: the entry is of its own term and, if the
+// leader was serving, on the disks of a majority of exact voters in each half of the view.
+func (c *checker) checkCommitQuorum(leader *process, previous *raft.State) {
+	index, term := leader.state.Commit, leader.state.Term
+	if leader.state.TermCommitIndex == 0 && index > c.lastCommit() {
+		c.reportViolation(ViolationFalseQuorum, "%s committed index %d, which is older than its term %d", leader.host, index, term)
+	}
+	if !previous.IsServing || index <= c.lastCommit() {
+		return
+	}
+	for _, members := range [...]membership.Members{previous.LatestView.Members, previous.LatestView.OldMembers} {
+		holderCount := 0
+		for offset := range members {
+			if record := c.incarnations[members[offset].Incarnation]; record != nil &&
+				members[offset].Role == membership.RoleVoter && record.lastIndexByTerm[term] >= index {
+				holderCount++
+			}
+		}
+		if len(members) > 0 && 2*holderCount <= members.CountSlots() {
+			c.reportViolation(ViolationFalseQuorum, "%s committed index %d, which %d voters of %s stored",
+				leader.host, index, holderCount, formatView(previous.LatestView))
+		}
+	}
+}
+
+func (c *checker) checkRead(leader *process, read pendingRead) {
+	c.statistics.ReadCount++
+	if read.index < read.requiredIndex {
+		c.reportViolation(ViolationStaleRead, "%s read at index %d after index %d had committed",
+			leader.host, read.index, read.requiredIndex)
+	}
+}
+
+// checkCommittedEntry verifies that entry extends or repeats the one committed history.
+func (c *checker) checkCommittedEntry(reporter *process, entry raft.Entry) {
+	if entry.Index > c.lastCommit()+1 {
+		c.reportViolation(ViolationLostCommit, "%s committed index %d after index %d", reporter.host, entry.Index, c.lastCommit())
+		return
+	}
+	expected := database{hash: c.hashes[entry.Index-1]}
+	expected.applyEntry(entry)
+	if entry.Index <= c.lastCommit() {
+		if expected.hash != c.hashes[entry.Index] {
+			c.reportViolation(ViolationLostCommit, "%s committed a second entry at index %d, of term %d",
+				reporter.host, entry.Index, entry.Term)
+		}
+		return
+	}
+	c.hashes = append(c.hashes, expected.hash)
+	c.statistics.CommitCount++
+	if entry.Kind == raft.EntryView {
+		c.checkCommittedView(entry)
+	}
+}
+
+func (c *checker) checkDatabase(owner *process) {
+	if index := owner.database.base.Index; index > c.lastCommit() || owner.database.hash != c.hashes[index] {
+		c.reportViolation(ViolationLostCommit, "the database of %s differs from the history at index %d", owner.host, index)
+	}
+}
+
+// checkCommittedView verifies that joint and final views alternate and that promotions are earned.
+func (c *checker) checkCommittedView(entry raft.Entry) {
+	view, err := membership.DecodeView(entry.Data)
+	if err != nil {
+		c.reportViolation(ViolationViewChange, "%v", err)
+		return
+	}
+	previous, continued := c.view, view.Members
+	c.view = view
+	if view.IsJoint() {
+		continued = view.OldMembers
+		c.statistics.ViewChangeCount++
+	} else if view.Reason == raft.ReasonColdStart {
+		c.statistics.ColdStartCount++
+	}
+	if previous != nil &&
+		(view.IsJoint() == previous.IsJoint() || view.ClusterID != previous.ClusterID || !slices.Equal(continued, previous.Members)) {
+		c.reportViolation(ViolationViewChange, "%s follows %s", formatView(view), formatView(previous))
+	}
+	for _, member := range view.Members {
+		admission, isAdmitted := c.admissions[member.Incarnation]
+		if !isAdmitted {
+			c.admissions[member.Incarnation] = entry.Index
+		}
+		// A leader has its own log, though perhaps not yet on disk.
+		isPromoted := member.Role == membership.RoleVoter && !continued.HasVoter(member.Incarnation) &&
+			c.leaders[entry.Term].self.NodeID != member.NodeID
+		if isPromoted && c.incarnations[member.Incarnation].highestIndex < admission {
+			c.reportViolation(ViolationEarlyPromotion, "%s promotes %s, which lacks its own admission at index %d",
+				formatView(view), member.NodeID, admission)
+		}
+	}
+}

@@ -1,0 +1,80 @@
+//go:build mutation
+
+package simulator
+
+import (
+	"slices"
+	"testing"
+
+	"quorate/internal/platform/mutation"
+)
+
+// randomSeeds in place of a scenario's name selects the first failing random seed.
+const randomSeeds = "random seeds"
+
+func findViolation(t *testing.T, detector string) *Violation {
+	if detector == randomSeeds {
+		for seed := range uint64(200) {
+			if violation := RunSeed(seed, nil).Violation; violation != nil {
+				t.Logf("seed %d", seed)
+				return violation
+			}
+		}
+	}
+	for _, scripted := range slices.Concat(counterexamples, publicReports) {
+		if scripted.name == detector {
+			return runScenario(scripted, 0)
+		}
+	}
+	return nil
+}
+
+// The other tests show that each detector passes without the mutation.
+func TestEveryMutationIsCaught(t *testing.T) {
+	defer mutation.SetEnabled("")
+	for _, test := range []struct {
+		mutation mutation.Mutation
+		detector string
+		expected ViolationKind
+	}{
+		{mutation.SkipJointView, randomSeeds, ViolationViewChange},
+		{mutation.ChangeBeforeTermCommit, "interrupted cold start", ViolationViewChange},
+		{mutation.SkipClusterCheck, "neighbouring cluster at a listed address", violationExpectation},
+		{mutation.SkipRecipientCheck, "replayed votes", ViolationTwoLeaders},
+		{mutation.CountVotesByNodeID, "wiped voter beside two lagging ones", ViolationLostCommit},
+		{mutation.CountMatchesByNodeID, "acknowledgements delayed across a wipe", violationExpectation},
+		{mutation.CountLearners, "promotion then wipe", ViolationFalseQuorum},
+		{mutation.IgnoreToken, "voter restored in place beside two lagging ones", ViolationIdentity},
+		{mutation.KeepLineageAfterRollback, "majority restored in place", ViolationLostCommit},
+		{mutation.ForgetVoteAtStart, "vote across a restart", ViolationTwoLeaders},
+		{mutation.SendBeforeSync, randomSeeds, ViolationUnsyncedVote},
+		{mutation.AcknowledgeBeforeSync, randomSeeds, ViolationFalseQuorum},
+		{mutation.VoteForOlderLog, "retired view with one image", ViolationLostCommit},
+		{mutation.CommitOlderTerm, randomSeeds, ViolationFalseQuorum},
+		{mutation.ColdWithoutAllSlots, "voter restored elsewhere beside two lagging ones", ViolationLostCommit},
+		{mutation.ColdWithoutIntactMajority, "superseded process", ViolationLostCommit},
+		{mutation.ColdCommitOnMajority, "bootstrap on a majority", violationExpectation},
+		{mutation.ColdWithOneSlot, "image of a recovered node", ViolationTwoLeaders},
+		{mutation.IgnoreObjections, "retired view with an objecting join address", ViolationLostCommit},
+		{mutation.UnpinnedRoster, "votes collected over time", ViolationLostCommit},
+		{mutation.MismatchedCampaigns, "newest log on a rolled-back disk", ViolationIdentity},
+		{mutation.ServeBeforeTermCommit, randomSeeds, ViolationStaleRead},
+		{mutation.ServeWithoutRow, "reads on a leader that removed itself", ViolationIdentity},
+		{mutation.ReadWithOldRound, randomSeeds, ViolationStaleRead},
+		{mutation.SkipRollbackCheck, "rollback that includes the token", ViolationInternalError},
+		{mutation.PromoteWithoutCatchUp, "acknowledgements delayed across a wipe", ViolationEarlyPromotion},
+		{mutation.LeadWithoutQuorum, "followers reboot under a leader", violationExpectation},
+		{mutation.LeadAsDuplicate, "clone as leader", violationExpectation},
+		{mutation.EvictLiveIncumbent, randomSeeds, ViolationNoRecovery},
+		{mutation.SkipLogAdoption, "newest log on a rolled-back disk", violationExpectation},
+	} {
+		t.Run(string(test.mutation), func(t *testing.T) {
+			mutation.SetEnabled(test.mutation)
+			violation := findViolation(t, test.detector)
+			if violation == nil || violation.Kind != test.expected {
+				t.Fatalf("%s: violation = %v, expected %s", test.detector, violation, test.expected)
+			}
+			t.Logf("%.120s", violation)
+		})
+	}
+}

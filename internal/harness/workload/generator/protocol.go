@@ -1,0 +1,49 @@
+package generator
+
+import (
+	"context"
+	"net"
+
+	"quorate/internal/harness/workload"
+)
+
+// Protocol encodes freight requests and decodes their responses. It is safe for concurrent use.
+type Protocol interface {
+	// connect returns a connection from dialSocket, possibly inside TLS, after the handshake.
+	connect(ctx context.Context, address string) (net.Conn, error)
+	appendRequest(buffer []byte, operation *workload.Operation) []byte
+	// parseResponse fills an empty response, which then refers to data. An error means that data
+	// is malformed.
+	parseResponse(data []byte, response *response) (isComplete bool, err error)
+	// getDialect tells which server is addressed. Only Quorate has idempotency keys.
+	getDialect() workload.Dialect
+}
+
+// outcome is what one attempt reveals about its request.
+type outcome uint8
+
+const (
+	outcomeSuccess outcome = iota
+	outcomeNotExecuted
+	outcomeUnknown
+	// outcomeWrong is an error that a valid request must never get.
+	outcomeWrong
+)
+
+// response is the decoded answer to one attempt. Its slices are reused.
+type response struct {
+	outcome outcome
+	// failure is set unless outcome is outcomeSuccess.
+	failure error
+	rows    []workload.Row
+	values  [][]byte
+	// changeCount is the number of statements that reported exactly one changed row.
+	changeCount int
+}
+
+func (r *response) reset() { *r = response{rows: r.rows[:0], values: r.values[:0]} }
+
+// endRow makes a row of the last columnCount values.
+func (r *response) endRow(columnCount int) {
+	r.rows = append(r.rows, r.values[len(r.values)-columnCount:])
+}

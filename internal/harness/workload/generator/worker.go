@@ -1,0 +1,132 @@
+package generator
+
+import (
+	"math/rand/v2"
+	"runtime"
+	"time"
+
+	"quorate/internal/harness/workload"
+	"quorate/internal/platform/timeutil"
+)
+
+// sweepInterval is the period of the checks for timeouts and misplaced connections.
+const sweepInterval = 10 * time.Millisecond
+
+// worker is the event loop of one thread. Nothing in it is shared, except dialResults.
+type worker struct {
+	run    *Run
+	index  int
+	poller *poller
+	source *workload.Source
+	random *rand.Rand
+
+	slots []slot
+	// idleSlots is used in rotation, so that every connection carries traffic. It may also hold
+	// slots that have lost their connection.
+	idleSlots   queue[*slot]
+	dialResults chan dialResult
+	dialCount   int
+
+	// nextArrival is the scheduled time of the first request that has not been issued.
+	nextArrival time.Duration
+	// unblockedAt is the last time at which a connection became free while none was.
+	unblockedAt time.Duration
+	isBlocked   bool
+	// outstandingCount counts the requests in flight and in retries. Invariant: at most len(slots).
+	outstandingCount int
+	retries          queue[request]
+
+	buffer       []byte
+	response     response
+	changeCounts [workload.KindCount]int
+
+	// measured holds the requests that ended in the second before periodEnd.
+	measured                    period
+	periodEnd                   time.Duration
+	wrongAnswers, attemptErrors workload.Findings
+	utilization                 float64
+}
+
+func newWorker(run *Run, index int) (*worker, error) {
+	poller, err := newPoller()
+	if err != nil {
+		return nil, err
+	}
+	options := run.options
+	slotCount := (options.ConnectionCount - index + options.ThreadCount - 1) / options.ThreadCount
+	w := &worker{
+		run: run, index: index, poller: poller, source: options.Ledger.NewSource(index, options.Mix, options.Seed),
+		random: rand.New(rand.NewPCG(uint64(index), options.Seed)), buffer: make([]byte, maximumResponseBytes),
+		slots: make([]slot, slotCount), idleSlots: newQueue[*slot](slotCount), retries: newQueue[request](slotCount),
+		dialResults: make(chan dialResult, slotCount), nextArrival: -options.Warmup,
+	}
+	for slotIndex := range w.slots {
+		w.slots[slotIndex] = slot{index: slotIndex, number: slotIndex*options.ThreadCount + index, nextDial: -options.Warmup}
+	}
+	for kind := range workload.KindCount {
+		w.changeCounts[kind] = len(kind.GetStatements(options.Protocol.getDialect()))
+	}
+	w.scheduleNextArrival()
+	return w, nil
+}
+
+func (w *worker) runLoop() error {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	start, startCPUTime := time.Now(), timeutil.GetThreadCPUTime()
+	for nextSweep := -never; w.outstandingCount > 0 || w.hasUnissuedRequests(); {
+		if now := w.readClock(); now >= nextSweep {
+			if err := w.run.ctx.Err(); err != nil {
+				return err
+			}
+			w.expireRequests(now)
+			w.repairSlots(now)
+			nextSweep = now + sweepInterval
+		}
+		for len(w.dialResults) > 0 {
+			_ = w.finishDial(<-w.dialResults) // A later sweep repeats a failed dial.
+		}
+		if err := w.handleEvents(); err != nil {
+			return err
+		}
+	}
+	w.flushPeriod()
+	w.utilization = float64(timeutil.GetThreadCPUTime()-startCPUTime) / float64(time.Since(start))
+	return nil
+}
+
+func (w *worker) handleEvents() error {
+	if err := w.poller.setTimer(w.sendDueRequests()); err != nil {
+		return err
+	}
+	timeout := sweepInterval
+	if w.dialCount > 0 {
+		timeout = time.Millisecond
+	}
+	events, err := w.poller.waitForEvents(timeout)
+	for _, event := range events {
+		if event.Fd != timerToken {
+			w.receiveResponse(&w.slots[event.Fd])
+			w.sendDueRequests()
+		}
+	}
+	return err
+}
+
+// readClock returns the time in the run, and starts a new period if a second has ended.
+func (w *worker) readClock() time.Duration {
+	now := w.run.GetElapsed()
+	if now >= w.periodEnd {
+		w.flushPeriod()
+		w.periodEnd = now.Truncate(time.Second) + time.Second
+	}
+	return now
+}
+
+// flushPeriod discards the warm-up, which is the period that ends at time 0.
+func (w *worker) flushPeriod() {
+	if w.periodEnd > 0 {
+		w.run.timeline.addPeriod(int(w.periodEnd/time.Second)-1, &w.measured)
+	}
+	w.measured = period{}
+}

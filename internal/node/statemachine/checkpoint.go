@@ -1,0 +1,66 @@
+package statemachine
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"quorate/internal/consensus/raft"
+	"quorate/internal/consensus/replica"
+)
+
+// retainedLogBytes is the log that a node keeps behind its checkpoint even if no member needs it
+// yet, so that it can lead a follower that is slightly behind.
+const retainedLogBytes = 32 << 20
+
+func (m *Machine) runCheckpoints(ctx context.Context) error {
+	timer := time.NewTimer(m.drawCheckpointDelay())
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-timer.C:
+		case <-m.Store.Pressure():
+		}
+		timer.Reset(m.drawCheckpointDelay())
+		if m.GetDamage() != nil {
+			continue
+		}
+		version := m.Store.Acquire()
+		err := m.Store.Checkpoint(ctx, version)
+		version.Release()
+		if err = m.handleLocalFailure(err); err != nil && ctx.Err() == nil {
+			return err
+		}
+		m.compactLog()
+	}
+}
+
+// drawCheckpointDelay varies the interval so that nodes on one disk do not write in phase.
+func (m *Machine) drawCheckpointDelay() time.Duration {
+	interval := m.options.CheckpointInterval
+	return interval*3/4 + rand.N(interval/2)
+}
+
+func (m *Machine) forceCheckpoint(ctx context.Context, minimumIndex uint64) error {
+	lagContext, cancel := context.WithTimeout(ctx, sourceLagTimeout)
+	defer cancel()
+	version, err := m.AcquireVersion(lagContext, minimumIndex)
+	if err != nil {
+		return err
+	}
+	defer version.Release()
+	return m.Store.CheckpointUnpaced(ctx, version)
+}
+
+func (m *Machine) compactLog() {
+	checkpointIndex := raft.Index(m.Store.LastCheckpoint().Index)
+	forcedIndex := min(checkpointIndex, m.options.Log.FindCompactionIndex(m.options.MaxLogBytes))
+	desiredIndex := min(checkpointIndex, m.options.Log.FindCompactionIndex(retainedLogBytes))
+	m.replicator.Update(func(core *replica.Replica) {
+		core.ReportCheckpoint(checkpointIndex)
+		core.Compact(forcedIndex, true)
+		core.Compact(desiredIndex, false)
+	})
+}

@@ -1,0 +1,155 @@
+package statemachine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"syscall"
+	"time"
+
+	"quorate/api"
+	"quorate/internal/consensus/raft"
+	"quorate/internal/consensus/replica"
+	"quorate/internal/storage/pagestore"
+	"quorate/internal/storage/snapshot"
+)
+
+const (
+	snapshotRetryDelay = 200 * time.Millisecond
+	// sourceLagTimeout is how long a source may take to apply the index that a receiver needs.
+	sourceLagTimeout = time.Second
+)
+
+func newUnrepairableError(cause error) error {
+	return fmt.Errorf("a standalone node has no peer to repair from; restore a backup into an empty data directory: %w", cause)
+}
+
+// isDamage reports whether err means that stored data is corrupt or unreadable.
+func isDamage(err error) bool {
+	return errors.Is(err, pagestore.ErrCorrupt) || errors.Is(err, syscall.EIO) && !errors.Is(err, pagestore.ErrWriteFailed)
+}
+
+// ReportFailure schedules a repair if err, the local failure of a read, is damage.
+func (m *Machine) ReportFailure(err error) {
+	if isDamage(err) {
+		m.reportDamage(err)
+	}
+}
+
+// IsRewound reports whether a repair has left the database older than it once was.
+func (m *Machine) IsRewound() bool { return m.isRewound.Load() }
+
+// reportDamage schedules a repair. It does not block.
+func (m *Machine) reportDamage(cause error) {
+	if m.options.DialSource != nil && m.damage.CompareAndSwap(nil, &cause) {
+		m.options.Logger.Warn("the database needs a repair from a peer", "cause", cause)
+	}
+}
+
+// GetDamage returns the reason why the database awaits a repair, or nil.
+func (m *Machine) GetDamage() error {
+	if cause := m.damage.Load(); cause != nil {
+		return *cause
+	}
+	return nil
+}
+
+// GetSnapshotProgress returns the progress of the running transfer, or nil.
+func (m *Machine) GetSnapshotProgress() *api.CatchUp { return m.snapshotProgress.Load() }
+
+// GetSnapshotCount returns the number of snapshots installed since Open.
+func (m *Machine) GetSnapshotCount() int { return int(m.snapshotCount.Load()) }
+
+func (m *Machine) suspendReplica() {
+	m.replicator.Update(func(core *replica.Replica) { core.SetDatabaseUsable(false) })
+}
+
+// fetchSnapshotIfNeeded tries each source once. It returns only errors that must stop the node.
+func (m *Machine) fetchSnapshotIfNeeded(ctx context.Context) error {
+	if m.GetDamage() != nil {
+		m.suspendReplica()
+	}
+	var need raft.SnapshotNeed
+	var isNeeded bool
+	m.replicator.Update(func(core *replica.Replica) { need, isNeeded = core.SnapshotNeed() })
+	if !isNeeded || len(need.Sources) == 0 {
+		return nil
+	}
+	defer m.snapshotProgress.Store(nil)
+	for _, source := range need.Sources {
+		err := m.fetchSnapshot(ctx, source, need.MinIndex)
+		switch {
+		case err == nil:
+			return m.handleLocalFailure(m.adoptSnapshot())
+		case errors.Is(err, pagestore.ErrWriteFailed):
+			return err
+		case ctx.Err() != nil:
+			return nil
+		}
+		m.options.Logger.Warn("snapshot transfer failed", "source", source, "error", err)
+	}
+	time.Sleep(snapshotRetryDelay)
+	return nil
+}
+
+func (m *Machine) fetchSnapshot(ctx context.Context, source string, minimumIndex raft.Index) error {
+	connection, err := m.options.DialSource(ctx, source)
+	if err != nil {
+		return err
+	}
+	startTime := time.Now()
+	progress, err := snapshot.Fetch(ctx, connection, m.Store, snapshot.FetchOptions{
+		MinimumIndex: uint64(minimumIndex),
+		Validate:     m.validateSnapshot,
+		OnProgress: func(progress snapshot.Progress) {
+			m.snapshotProgress.Store(describeTransfer(progress, time.Since(startTime)))
+		},
+	})
+	if err == nil {
+		m.options.Logger.Info("received a snapshot", "source", source, "index", progress.Index, "pages", progress.TotalPages,
+			"received_pages", progress.ReceivedPages, "received_bytes", progress.ReceivedBytes, "duration", time.Since(startTime))
+	}
+	return err
+}
+
+func describeTransfer(progress snapshot.Progress, elapsed time.Duration) *api.CatchUp {
+	catchUp := &api.CatchUp{
+		Phase:     api.PhaseSnapshot,
+		Completed: uint64(progress.CompletedPages) * pagestore.PageSize,
+		Total:     uint64(progress.TotalPages) * pagestore.PageSize,
+	}
+	catchUp.RatePerSecond = float64(catchUp.Completed) / elapsed.Seconds()
+	catchUp.SecondsLeft = float64(catchUp.Total-catchUp.Completed) / max(catchUp.RatePerSecond, 1)
+	return catchUp
+}
+
+func (m *Machine) validateSnapshot(description pagestore.Description) error {
+	base, err := decodePosition(description)
+	if err == nil {
+		m.replicator.Update(func(core *replica.Replica) { err = core.CheckSnapshot(base) })
+	}
+	return err
+}
+
+// adoptSnapshot continues from the snapshot that the store has just installed.
+func (m *Machine) adoptSnapshot() error {
+	m.snapshotCount.Add(1)
+	m.rewoundFrom = max(m.rewoundFrom, m.applied.Index)
+	m.isRewound.Store(m.Store.LastCheckpoint().Index < uint64(m.rewoundFrom))
+	m.damage.Store(nil)
+	if err := errors.Join(m.loadCheckpointPosition(), m.Engine.Reload()); err != nil {
+		return err
+	}
+	if err := m.replicator.InstallSnapshot(m.applied); err != nil {
+		m.reportDamage(err)
+	}
+	return nil
+}
+
+// ServeSnapshot sends a checkpoint to the peer at the other end of connection.
+func (m *Machine) ServeSnapshot(ctx context.Context, connection net.Conn) error {
+	return snapshot.Serve(ctx, connection, m.Store, snapshot.ServeOptions{
+		BytesPerSecond: m.options.SnapshotBytesPerSecond, ForceCheckpoint: m.forceCheckpoint,
+	})
+}

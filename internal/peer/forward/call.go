@@ -1,0 +1,127 @@
+package forward
+
+import (
+	"cmp"
+	"context"
+	"sync"
+
+	"quorate/internal/platform/codec"
+	"quorate/internal/sql/query"
+)
+
+// call is the client's state of one request. It belongs to the calling goroutine.
+type call struct {
+	frameHeader
+	pool *sync.Pool
+	// buffer holds the request payload, and after the response the return value.
+	buffer []byte
+	// replies has room for a full window of records and the response.
+	replies    chan *reply
+	connection *connection
+	batch      uint64 // The batch of connection.writer that holds the request; 0 until it is queued.
+	isAnswered bool
+	// hasDeliveryFailed is set once the caller's ResultWriter has returned an error.
+	hasDeliveryFailed bool
+}
+
+func newCall(pool *sync.Pool, kind frameKind) *call {
+	c, found := pool.Get().(*call)
+	if !found {
+		c = &call{replies: make(chan *reply, windowBytes/chunkBytes+1)}
+	}
+	c.kind, c.pool = kind, pool
+	return c
+}
+
+// release cancels an unanswered call. Only an answered call is reused, because the connection may
+// still send on or close the reply channel of any other.
+func (c *call) release() {
+	switch {
+	case c.isAnswered:
+		pool := c.pool
+		*c = call{buffer: recycleBuffer(c.buffer, ioBufferBytes), replies: c.replies}
+		pool.Put(c)
+	case c.callID != 0:
+		c.connection.unregisterCall(c.callID)
+		c.sendCancel()
+	}
+}
+
+// isPending reports whether the request has been queued and its response has not been read.
+func (c *call) isPending() bool { return c.batch != 0 && !c.isAnswered }
+
+func (c *call) sendCancel() {
+	if c.isPending() {
+		c.connection.writer.sendControlFrame(frameHeader{frameCancel, c.callID}, nil)
+	}
+}
+
+// roundTrip sends the request and delivers its records to results.
+func (c *call) roundTrip(ctx context.Context, connection *connection, results query.ResultWriter) (err error) {
+	if len(c.buffer) > query.MaxRequestBytes {
+		return query.NewError(query.ClassLimit, "request of %d bytes exceeds the limit of %d", len(c.buffer), query.MaxRequestBytes)
+	}
+	c.connection = connection
+	if c.callID, err = connection.registerCall(ctx, c.replies); err == nil {
+		c.batch, err = connection.writer.sendFrame(ctx, c.frameHeader, c.buffer)
+	}
+	if err != nil {
+		return query.NewError(c.kind.classifyFailure(false, ctx.Err() != nil), "request was not sent to the leader: %v", err)
+	}
+	return c.receiveReplies(ctx, results)
+}
+
+// receiveReplies runs until the response or the first error. It discards records if results is nil.
+func (c *call) receiveReplies(ctx context.Context, results query.ResultWriter) (err error) {
+	for !c.isAnswered && err == nil {
+		select {
+		case next, isOpen := <-c.replies:
+			if !isOpen {
+				class := c.kind.classifyFailure(c.connection.writer.hasStarted(c.batch), false)
+				return query.NewError(class, "connection to the leader ended before its response: %v", *c.connection.failure.Load())
+			}
+			if next.kind == frameRecords {
+				err = c.consumeRecords(next.payload, results)
+			} else {
+				err = c.consumeResponse(next.payload, results)
+			}
+			next.release()
+		case <-ctx.Done():
+			return query.NewError(c.kind.classifyFailure(true, true), "no response from the leader: %v", ctx.Err())
+		}
+	}
+	return err
+}
+
+func (c *call) consumeRecords(records []byte, results query.ResultWriter) error {
+	c.buffer = codec.AppendUint(c.buffer[:0], uint64(len(records)))
+	c.connection.writer.sendControlFrame(frameHeader{frameCredit, c.callID}, c.buffer)
+	return c.replayRecords(records, results)
+}
+
+func (c *call) consumeResponse(payload []byte, results query.ResultWriter) error {
+	c.isAnswered = true
+	reader := codec.NewReader(payload)
+	failure := query.ReadError(&reader)
+	c.buffer = append(c.buffer[:0], reader.ReadBytes()...)
+	err := cmp.Or(reader.Err(), c.replayRecords(reader.ReadFixed(reader.Len()), results))
+	if err == nil && failure != nil {
+		return failure
+	}
+	return err
+}
+
+func (c *call) replayRecords(records []byte, results query.ResultWriter) error {
+	if results == nil {
+		return nil
+	}
+	err := query.Replay(records, results)
+	c.hasDeliveryFailed = err != nil
+	return err
+}
+
+func (c *call) decodeDescription() (*query.Description, error) {
+	reader := codec.NewReader(c.buffer)
+	description := query.ReadDescription(&reader)
+	return description, reader.Finish()
+}

@@ -1,0 +1,127 @@
+package forward
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"quorate/internal/platform/codec"
+)
+
+// reply is a received frameRecords or frameResponse.
+type reply struct {
+	kind    frameKind
+	payload []byte
+}
+
+var replyPool = sync.Pool{New: func() any { return new(reply) }}
+
+func (r *reply) release() {
+	r.payload = recycleBuffer(r.payload, ioBufferBytes)
+	replyPool.Put(r)
+}
+
+// connection is the client's end of one stream. It is never reused after a failure.
+type connection struct {
+	// dialed is closed once either writer or failure is set.
+	dialed chan struct{}
+	writer *frameWriter
+	// failure is set once, under mutex, after writer has been closed.
+	failure atomic.Pointer[error]
+
+	mutex      sync.Mutex
+	lastCallID uint64
+	// calls holds the reply channel of each unanswered call. Only run sends on or closes them.
+	calls map[uint64]chan *reply
+}
+
+func newConnection() *connection {
+	return &connection{dialed: make(chan struct{}), calls: make(map[uint64]chan *reply)}
+}
+
+// run dials and then delivers replies, until the stream breaks or ctx ends.
+func (c *connection) run(ctx context.Context, dial DialFunc) {
+	conn, err := dial(ctx)
+	if err != nil {
+		c.failCalls(err)
+		close(c.dialed)
+		return
+	}
+	c.writer = newFrameWriter(conn)
+	close(c.dialed)
+	go c.writer.writeBatches()
+	defer context.AfterFunc(ctx, c.writer.close)()
+	err = c.deliverReplies(bufio.NewReaderSize(conn, ioBufferBytes))
+	c.writer.close()
+	c.failCalls(err)
+}
+
+// deliverReplies never waits for a caller: flow control keeps room in every reply channel.
+func (c *connection) deliverReplies(reader *bufio.Reader) error {
+	for {
+		next := replyPool.Get().(*reply)
+		header, payload, err := readFrame(reader, next.payload)
+		if err != nil {
+			return err
+		}
+		if header.kind != frameRecords && header.kind != frameResponse {
+			return fmt.Errorf("%w: frame kind %d is not a reply", codec.ErrMalformed, header.kind)
+		}
+		next.kind, next.payload = header.kind, payload
+		c.mutex.Lock()
+		replies := c.calls[header.callID]
+		if header.kind == frameResponse {
+			delete(c.calls, header.callID)
+		}
+		c.mutex.Unlock()
+		switch {
+		case replies == nil:
+			next.release()
+		case len(replies) == cap(replies):
+			return fmt.Errorf("call %d received more than its window of %d bytes", header.callID, windowBytes)
+		default:
+			replies <- next
+		}
+	}
+}
+
+func (c *connection) failCalls(err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.failure.Store(&err)
+	for _, replies := range c.calls {
+		close(replies)
+	}
+	c.calls = nil
+}
+
+// registerCall waits for the dial and returns the ID of a new call.
+func (c *connection) registerCall(ctx context.Context, replies chan *reply) (uint64, error) {
+	select {
+	case <-c.dialed:
+	default:
+		select {
+		case <-c.dialed:
+		case <-ctx.Done():
+		}
+	}
+	if err := ctx.Err(); err != nil {
+		return 0, err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if failure := c.failure.Load(); failure != nil {
+		return 0, *failure
+	}
+	c.lastCallID++
+	c.calls[c.lastCallID] = replies
+	return c.lastCallID, nil
+}
+
+func (c *connection) unregisterCall(callID uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	delete(c.calls, callID)
+}

@@ -1,0 +1,59 @@
+package forward
+
+import (
+	"quorate/internal/node/service"
+	"quorate/internal/platform/codec"
+	"quorate/internal/sql/query"
+)
+
+// servedTransaction gives one worker at a time the use of a transaction.
+type servedTransaction struct {
+	transactionID uint64
+	// open is nil before Begin succeeds and after Commit. While isBusy, it belongs to the worker.
+	open service.Transaction
+	// server.mutex guards the flags. isAbandoned defers a rollback until the worker has finished.
+	isBusy, isAbandoned bool
+}
+
+// acquireTransactionLocked returns the transaction that a call begins or names, or nil if it has none.
+func (s *server) acquireTransactionLocked(header frameHeader, payload *codec.Reader) (*servedTransaction, *query.Error) {
+	if header.kind == frameBegin {
+		if s.transactions[header.callID] != nil {
+			return nil, query.NewError(query.ClassInvalid, "transaction %d is already open", header.callID)
+		}
+		s.transactions[header.callID] = &servedTransaction{transactionID: header.callID, isBusy: true}
+		return s.transactions[header.callID], nil
+	}
+	if !header.kind.needsTransaction() {
+		return nil, nil
+	}
+	transactionID := payload.ReadUint()
+	transaction := s.transactions[transactionID]
+	if transaction == nil || transaction.isBusy {
+		return nil, query.NewError(query.ClassInvalid, "transaction %d is not open or is running another statement", transactionID)
+	}
+	transaction.isBusy = true
+	return transaction, nil
+}
+
+func (s *server) releaseTransactionLocked(transaction *servedTransaction) {
+	transaction.isBusy = false
+	if transaction.open == nil {
+		delete(s.transactions, transaction.transactionID)
+	} else if transaction.isAbandoned {
+		s.abandonTransactionLocked(transaction.transactionID)
+	}
+}
+
+// abandonTransactionLocked rolls back a transaction as soon as no worker uses it.
+func (s *server) abandonTransactionLocked(transactionID uint64) {
+	transaction := s.transactions[transactionID]
+	if transaction == nil {
+		return
+	}
+	transaction.isAbandoned = true
+	if !transaction.isBusy {
+		delete(s.transactions, transactionID)
+		s.goroutines.Go(transaction.open.Rollback)
+	}
+}

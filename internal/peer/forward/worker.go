@@ -1,0 +1,174 @@
+package forward
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"strings"
+
+	"quorate/internal/node/service"
+	"quorate/internal/platform/codec"
+	"quorate/internal/sql/query"
+)
+
+// worker runs one call at a time. It keeps its goroutine, whose stack SQLite has grown, its
+// buffers and its context for the next call, so that a call allocates nothing.
+type worker struct {
+	server *server
+	wake   chan struct{}
+
+	// The dispatcher sets these fields while the worker is idle.
+	frameHeader
+	ctx         context.Context
+	cancel      context.CancelFunc
+	buffer      []byte // The request payload, and then the response payload.
+	arguments   []byte // The part of buffer after the transaction ID.
+	transaction *servedTransaction
+	results     resultStream
+
+	request     query.Request // Aliases buffer.
+	returnValue []byte
+}
+
+func newWorker(s *server) *worker {
+	return &worker{server: s, wake: make(chan struct{}, 1), results: resultStream{writer: s.writer, credited: make(chan struct{}, 1)}}
+}
+
+func (w *worker) prepareCall(header frameHeader, arguments []byte, transaction *servedTransaction) {
+	if w.ctx == nil || w.ctx.Err() != nil {
+		w.ctx, w.cancel = context.WithCancel(w.server.ctx)
+	}
+	w.frameHeader, w.arguments, w.transaction = header, arguments, transaction
+	w.results.reset(w.ctx, header.callID)
+}
+
+func (w *worker) serveCalls() {
+	for range w.wake {
+		failure := w.convertError(w.runCall())
+		w.server.finishCall(w)
+		w.buffer = appendResponse(w.buffer[:0], failure, w.returnValue, w.results.recorder.Buffer)
+		// An error means that the connection has ended, which the dispatcher reports.
+		_, _ = w.server.writer.sendFrame(w.server.ctx, frameHeader{frameResponse, w.callID}, w.buffer)
+		w.recycleBuffers()
+		if !w.server.parkWorker(w) {
+			break
+		}
+	}
+	w.cancel()
+}
+
+func (w *worker) recycleBuffers() {
+	if w.buffer = recycleBuffer(w.buffer, ioBufferBytes); w.buffer == nil {
+		w.request, w.arguments = query.Request{}, nil
+	}
+	w.returnValue = recycleBuffer(w.returnValue, ioBufferBytes)
+	w.results.recorder.Buffer = recycleBuffer(w.results.recorder.Buffer, ioBufferBytes)
+}
+
+func appendResponse(buffer []byte, failure *query.Error, returnValue, records []byte) []byte {
+	return append(codec.AppendBytes(query.AppendError(buffer, failure), returnValue), records...)
+}
+
+// convertError keeps the whole message of err, and the class and code of a *query.Error that it
+// wraps. The message is copied because it may alias the request.
+func (w *worker) convertError(err error) *query.Error {
+	if err == nil {
+		return nil
+	}
+	converted := query.NewError(w.kind.classifyFailure(true, w.ctx.Err() != nil), "%v", err)
+	if cause, found := errors.AsType[*query.Error](err); found {
+		converted.Class, converted.SQLiteCode = cause.Class, cause.SQLiteCode
+	}
+	if converted.Class == query.ClassCanceled && w.server.ctx.Err() != nil {
+		// The server is stopping. The client canceled nothing, and may retry.
+		converted.Class = w.kind.classifyFailure(false, false)
+	}
+	return converted
+}
+
+func (w *worker) runCall() error {
+	switch w.kind {
+	case frameQuery, frameExecute:
+		return w.runRequest()
+	case frameDescribe:
+		return w.returnDescription(w.server.database.Describe(w.ctx, string(w.arguments)))
+	case frameBegin:
+		return w.beginTransaction()
+	case frameTransactionRun:
+		return w.runStatement()
+	case frameTransactionDescribe:
+		return w.returnDescription(w.transaction.open.Describe(w.ctx, string(w.arguments)))
+	case frameCommit:
+		err := w.transaction.open.Commit(w.ctx, string(w.arguments))
+		w.transaction.open = nil
+		return err
+	default:
+		return w.runHandler()
+	}
+}
+
+func (w *worker) runRequest() error {
+	if err := query.DecodeRequest(w.arguments, &w.request); err != nil {
+		return newDecodingError(err)
+	}
+	if w.kind == frameQuery {
+		return w.server.database.Query(w.ctx, &w.request, &w.results)
+	}
+	logIndex, err := w.server.database.Execute(w.ctx, &w.request, &w.results)
+	w.returnValue = codec.AppendUint(w.returnValue, logIndex)
+	return err
+}
+
+func (w *worker) returnDescription(description *query.Description, err error) error {
+	if err == nil {
+		w.returnValue = query.AppendDescription(w.returnValue, description)
+	}
+	return err
+}
+
+func (w *worker) beginTransaction() error {
+	reader := codec.NewReader(w.arguments)
+	options := service.TransactionOptions{ReadOnly: reader.ReadBool(), ConflictCount: int(reader.ReadInt())}
+	if err := reader.Finish(); err != nil {
+		return newDecodingError(err)
+	}
+	transaction, err := w.server.database.Begin(w.ctx, options)
+	if err == nil {
+		w.transaction.open = transaction
+	}
+	return err
+}
+
+func (w *worker) runStatement() error {
+	reader := codec.NewReader(w.arguments)
+	var statement query.Statement
+	query.ReadStatement(&reader, &statement)
+	if err := reader.Finish(); err != nil {
+		return newDecodingError(err)
+	}
+	return w.transaction.open.Run(w.ctx, &statement, &w.results)
+}
+
+func (w *worker) runHandler() error {
+	reader := codec.NewReader(w.arguments)
+	method, request := reader.ReadString(), reader.ReadBytes()
+	if err := reader.Finish(); err != nil {
+		return newDecodingError(err)
+	}
+	response, err := w.server.handler(w.ctx, method, request)
+	if err == nil {
+		w.returnValue, err = json.Marshal(response)
+	}
+	return err
+}
+
+const decodingErrorPrefix = "decode forwarded request: "
+
+func newDecodingError(err error) error {
+	return query.NewError(query.ClassInvalid, decodingErrorPrefix+"%v", err)
+}
+
+// IsDecodingError reports whether err is the leader's refusal of a request that it cannot decode.
+func IsDecodingError(err error) bool {
+	return err != nil && strings.HasPrefix(err.Error(), decodingErrorPrefix)
+}

@@ -1,0 +1,73 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"quorate/internal/consensus/membership"
+)
+
+// handshakeTimeout covers name resolution and the TCP, TLS and peer handshakes.
+const handshakeTimeout = 3 * time.Second
+
+// Dial opens a stream to the handler for kind at address, and returns the process that answered.
+// The caller closes the stream. ctx limits only the dial.
+func (t *Transport) Dial(ctx context.Context, address string, kind StreamKind) (net.Conn, *membership.Process, error) {
+	conn, err := t.dialPeer(ctx, address, kind)
+	if err != nil {
+		return nil, nil, err
+	}
+	return conn, conn.remote, nil
+}
+
+func (t *Transport) dialPeer(ctx context.Context, address string, kind StreamKind) (*peerConn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	dialed, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	keepOpen := context.AfterFunc(ctx, func() { dialed.Close() })
+	conn, err := newPeerConn(dialed.(*net.TCPConn))
+	if err == nil {
+		err = t.initiateHandshake(conn, kind)
+	}
+	if !keepOpen() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		dialed.Close()
+		return nil, fmt.Errorf("connect to peer %s: %w", address, classifyTLSError(err))
+	}
+	return conn, nil
+}
+
+func (t *Transport) initiateHandshake(conn *peerConn, kind StreamKind) error {
+	if t.options.TLS != nil {
+		conn.Conn = tls.Client(conn.socket, t.options.TLS)
+	}
+	if err := t.sendHello(conn, kind); err != nil {
+		return err
+	}
+	remote, err := readHello(conn, t.options.ClusterName)
+	conn.remote = remote.process
+	return err
+}
+
+// classifyTLSError turns the errors that show a mismatch of TLS settings into refusals.
+func classifyTLSError(err error) error {
+	if _, found := errors.AsType[tls.RecordHeaderError](err); found {
+		return newRefusal("one side requires mutual TLS and the other does not use it")
+	}
+	if verificationErr, found := errors.AsType[*tls.CertificateVerificationError](err); found {
+		return newRefusal("%v", verificationErr.Err)
+	}
+	if alert, found := errors.AsType[*net.OpError](err); found && alert.Op == "remote error" {
+		return newRefusal("the peer does not accept this node's cluster secret or certificate: %v", alert.Err)
+	}
+	return err
+}

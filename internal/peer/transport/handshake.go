@@ -1,0 +1,83 @@
+package transport
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"quorate/internal/consensus/membership"
+	"quorate/internal/platform/codec"
+)
+
+// A hello is helloMagic and a frame that starts with the format version. That much is the same in
+// every version. The dialer sends one, and the acceptor answers with its own.
+const (
+	helloMagic = "QUORATE\n"
+	// formatVersion covers everything on a peer connection: hello, messages and streams.
+	formatVersion = 1
+	maxHelloBytes = 64 << 10
+)
+
+// ErrRefused marks a mismatch of protocol, format version, cluster name or credentials, which a
+// retry does not resolve.
+var ErrRefused = errors.New("handshake refused")
+
+type hello struct {
+	// refusal, if set, is why the acceptor refuses the connection. No other field is then sent.
+	refusal     string
+	clusterName string
+	kind        StreamKind
+	process     *membership.Process
+}
+
+func newRefusal(format string, arguments ...any) error {
+	return fmt.Errorf("%w: %s", ErrRefused, fmt.Sprintf(format, arguments...))
+}
+
+func writeHello(writer io.Writer, local hello) error {
+	payload := codec.AppendString(codec.AppendUint(nil, formatVersion), local.refusal)
+	if local.refusal == "" {
+		payload = codec.AppendUint(codec.AppendString(payload, local.clusterName), uint64(local.kind))
+		payload = membership.AppendProcess(payload, local.process)
+	}
+	_, err := writer.Write(append(binary.LittleEndian.AppendUint32([]byte(helloMagic), uint32(len(payload))), payload...))
+	return err
+}
+
+// readHello returns the hello of a process of the cluster clusterName.
+func readHello(source io.Reader, clusterName string) (hello, error) {
+	magic := make([]byte, len(helloMagic))
+	if _, err := io.ReadFull(source, magic); err != nil {
+		return hello{}, err
+	}
+	if string(magic) != helloMagic {
+		return hello{}, newRefusal("received %q instead of a peer handshake; check the port, and that both nodes or neither use TLS", magic)
+	}
+	payload, err := readFrame(source, nil, maxHelloBytes)
+	if err != nil {
+		return hello{}, err
+	}
+	reader := codec.NewReader(payload)
+	if version := reader.ReadUint(); version != formatVersion {
+		return hello{}, newRefusal("peer uses format version %d, and this release supports only version %d", version, formatVersion)
+	}
+	if refusal := reader.ReadString(); refusal != "" {
+		return hello{}, newRefusal("the peer reports %#q", refusal)
+	}
+	remote := hello{clusterName: reader.ReadString(), kind: StreamKind(reader.ReadUint()), process: membership.ReadProcess(&reader)}
+	if err := reader.Finish(); err != nil {
+		return hello{}, newRefusal("%v", err)
+	}
+	if remote.clusterName != clusterName {
+		return hello{}, newRefusal("node %q has cluster name %q, expected %q", remote.process.NodeID, remote.clusterName, clusterName)
+	}
+	return remote, nil
+}
+
+func (t *Transport) sendHello(conn *peerConn, kind StreamKind) error {
+	if err := conn.socket.setStallTimeout(kind); err != nil {
+		return err
+	}
+	return writeHello(conn, hello{clusterName: t.options.ClusterName, kind: kind, process: t.options.Process})
+}

@@ -1,0 +1,175 @@
+package transport
+
+import (
+	"errors"
+	"time"
+
+	"quorate/internal/consensus/raft"
+	"quorate/internal/platform/timeutil"
+)
+
+const (
+	// maxInlineBytes limits what Flush encodes, encrypts and writes for one lane.
+	maxInlineBytes = 64 << 10
+	// maxWriteBytes is the amount of encoded messages that ends one write.
+	maxWriteBytes = 1 << 20
+	// redialDelay follows a failed dial, and refusalDelay a refused one, which costs both sides more.
+	redialDelay  = 10 * time.Millisecond
+	refusalDelay = 100 * time.Millisecond
+)
+
+// maxQueuedBytes is the size at which a queue accepts no further message.
+var maxQueuedBytes = [...]int{streamControlLane: 1 << 20, streamBulkLane: 32 << 20}
+
+type laneKey struct {
+	address string
+	kind    StreamKind
+}
+
+// lane is an ordered queue of messages for one address.
+type lane struct {
+	laneKey
+	transport *Transport
+	// wake passes the claim from Flush to the lane's goroutine.
+	wake chan struct{}
+
+	// transport.mutex guards these fields.
+	queue       []raft.Message
+	queuedBytes int
+	isUnflushed bool // The lane is in transport.unflushed.
+	isClaimed   bool // One goroutine owns the fields below, and sends until queue is empty.
+	wasUsed     bool // There was a Send since the last idle check.
+	dialErr     error
+
+	batch      []raft.Message
+	batchBytes int
+	encoded    []byte
+	conn       *laneConn
+}
+
+func estimateMessageBytes(message *raft.Message) int {
+	const messageOverheadBytes, entryOverheadBytes = 128, 8
+	byteCount := messageOverheadBytes
+	for index := range message.Entries {
+		byteCount += entryOverheadBytes + len(message.Entries[index].Data)
+	}
+	return byteCount
+}
+
+func (l *lane) takeBatchLocked() {
+	l.batch, l.queue = l.queue, l.batch
+	l.batchBytes, l.queuedBytes = l.queuedBytes, 0
+}
+
+// renewClaim takes the next batch. If there is none, it releases the claim and returns false.
+func (l *lane) renewClaim() bool {
+	l.transport.mutex.Lock()
+	defer l.transport.mutex.Unlock()
+	l.takeBatchLocked()
+	l.isClaimed = len(l.batch) > 0
+	return l.isClaimed
+}
+
+func (l *lane) isConnected() bool { return l.conn != nil && l.conn.cause.Load() == nil }
+
+func (l *lane) flushInline() {
+	if l.isConnected() && l.batchBytes <= maxInlineBytes {
+		l.conn.socket.isNonblocking.Store(true)
+		l.writeBatch()
+		l.conn.socket.isNonblocking.Store(false)
+		if !l.conn.socket.hasBacklog() && !l.renewClaim() {
+			return
+		}
+	}
+	l.wake <- struct{}{}
+}
+
+// run does the work that can block, until the lane is idle or the transport is closed.
+func (l *lane) run() {
+	idleChecks := time.NewTicker(l.transport.idleTimeout)
+	defer idleChecks.Stop()
+	for {
+		select {
+		case <-l.wake:
+			l.sendBatches()
+		case <-idleChecks.C:
+			if l.removeIfIdle() {
+				if l.isConnected() {
+					l.conn.closeWithNotice()
+				}
+				return
+			}
+		case <-l.transport.ctx.Done():
+			return
+		}
+	}
+}
+
+func (l *lane) removeIfIdle() bool {
+	l.transport.mutex.Lock()
+	defer l.transport.mutex.Unlock()
+	isIdle := !l.wasUsed && !l.isClaimed && !l.isUnflushed
+	l.wasUsed = false
+	if isIdle {
+		delete(l.transport.lanes, l.laneKey)
+	}
+	return isIdle
+}
+
+func (l *lane) sendBatches() {
+	if l.isConnected() {
+		l.conn.closeOnError(l.conn.socket.writeBacklog())
+	}
+	for isClaimed := true; isClaimed && l.transport.ctx.Err() == nil; isClaimed = l.renewClaim() {
+		if !l.isConnected() && len(l.batch) > 0 {
+			l.connect()
+		}
+		l.writeBatch()
+	}
+}
+
+// connect dials. After a failure it drops the batch and waits; later messages queue meanwhile.
+func (l *lane) connect() {
+	t := l.transport
+	var err error
+	l.conn, err = t.dialLane(l.laneKey)
+	t.mutex.Lock()
+	wasRefused := errors.Is(l.dialErr, ErrRefused)
+	l.dialErr = err
+	t.mutex.Unlock()
+	if err == nil {
+		return
+	}
+	t.droppedMessages.Add(uint64(len(l.batch)))
+	l.clearBatch()
+	delay := redialDelay
+	if errors.Is(err, ErrRefused) {
+		delay = refusalDelay
+		if !wasRefused {
+			t.options.Logger.Warn("cannot connect to peer", "address", l.address, "error", err)
+		}
+	}
+	timeutil.Sleep(t.ctx, delay)
+}
+
+// writeBatch loses the rest of the batch if the connection fails.
+func (l *lane) writeBatch() {
+	for index := 0; index < len(l.batch) && l.isConnected(); index++ {
+		l.encoded = appendMessageFrame(l.encoded, &l.batch[index])
+		if len(l.encoded) >= maxWriteBytes || index == len(l.batch)-1 {
+			byteCount, err := l.conn.Write(l.encoded)
+			l.transport.sentBytes.Add(uint64(byteCount))
+			l.conn.closeOnError(err)
+			l.encoded = l.encoded[:0]
+		}
+	}
+	if l.encoded = l.encoded[:0]; cap(l.encoded) > 4*maxWriteBytes {
+		l.encoded = nil
+	}
+	l.clearBatch()
+}
+
+func (l *lane) clearBatch() {
+	clear(l.batch)
+	l.batch = l.batch[:0]
+}

@@ -1,0 +1,95 @@
+package transport
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"sync/atomic"
+	"syscall"
+
+	"quorate/internal/consensus/raft"
+	"quorate/internal/platform/codec"
+	"quorate/internal/platform/descriptor"
+)
+
+// errClosedWithNotice ends a connection whose dialer sent the empty frame that announces an idle close.
+var errClosedWithNotice = errors.New("idle connection closed")
+
+// laneConn is either end of a lane's connection.
+type laneConn struct {
+	*peerConn
+	transport *Transport
+	// cause is the first error, which closed the connection.
+	cause atomic.Pointer[error]
+}
+
+// dialLane also watches the connection. The acceptor writes nothing, so a read returns when it ends.
+func (t *Transport) dialLane(key laneKey) (*laneConn, error) {
+	dialed, err := t.dialPeer(t.ctx, key.address, key.kind)
+	if err != nil {
+		return nil, err
+	}
+	conn := &laneConn{peerConn: dialed, transport: t}
+	t.goroutines.Go(func() {
+		// The peer learns of this process's death from the reset of this connection.
+		defer descriptor.CloseFirstOnExit(conn.socket.Conn.(syscall.Conn))()
+		defer context.AfterFunc(t.ctx, func() { conn.Close() })()
+		_, err := conn.Read(make([]byte, 1))
+		conn.reportEnd(cmp.Or(err, codec.ErrMalformed))
+	})
+	return conn, nil
+}
+
+// receiveMessages runs until the connection ends, and returns the cause.
+func (c *laneConn) receiveMessages() error {
+	reader := bufio.NewReaderSize(c, maxInlineBytes)
+	var buffer []byte
+	for {
+		frame, err := readFrame(reader, buffer, maxMessageBytes)
+		if err != nil {
+			return err
+		}
+		if len(frame) == 0 {
+			return errClosedWithNotice
+		}
+		message, err := raft.DecodeMessage(frame)
+		if err != nil {
+			return err
+		}
+		if buffer = frame; len(message.Entries) > 0 {
+			buffer = nil // The entries alias the frame.
+		}
+		message.From = c.remote
+		c.transport.receivedBytes.Add(uint64(lengthBytes + len(frame)))
+		c.transport.options.OnMessage(message)
+	}
+}
+
+func (c *laneConn) closeOnError(err error) {
+	if err != nil && c.cause.CompareAndSwap(nil, new(err)) {
+		c.Close()
+	}
+}
+
+// reportEnd runs on the reading goroutine, so that no callback runs within Flush. It reports only
+// what the remote host did: a timeout says nothing about its process.
+func (c *laneConn) reportEnd(readErr error) {
+	c.closeOnError(readErr)
+	switch cause := *c.cause.Load(); {
+	case c.transport.ctx.Err() != nil:
+	case errors.Is(cause, io.EOF), errors.Is(cause, io.ErrUnexpectedEOF), errors.Is(cause,
+		syscall.ECONNRESET), errors.Is(cause, syscall.EPIPE):
+		c.transport.options.OnDisconnect(c.remote)
+	case errors.Is(cause, codec.ErrMalformed):
+		c.transport.options.Logger.Warn("peer sent a malformed message", "peer", c.remote.NodeID, "error", cause)
+	}
+}
+
+func (c *laneConn) closeWithNotice() {
+	c.cause.Store(&errClosedWithNotice)
+	defer c.Close()
+	c.socket.isNonblocking.Store(true)
+	_, _ = c.Write(make([]byte, lengthBytes)) // After a failure there is nobody to notify.
+}

@@ -1,0 +1,163 @@
+// Package transport connects peers. Every connection starts with a handshake that names the
+// process at each end, so a message is credited to the process that sent it, never to an address.
+//
+// Consensus messages travel one way, on connections that their sender dials: a control lane and a
+// bulk lane for each address. A lane keeps the order of its messages and may lose any of them.
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"quorate/internal/consensus/membership"
+	"quorate/internal/consensus/raft"
+)
+
+// StreamKind is the purpose of a connection. The constants are part of the wire format.
+type StreamKind uint64
+
+// The stream kinds.
+const (
+	streamControlLane StreamKind = iota
+	streamBulkLane
+	StreamForward
+	StreamSnapshot
+)
+
+func (k StreamKind) isLane() bool { return k <= streamBulkLane }
+
+// StreamHandler serves one accepted stream, which is closed when it returns. Transport.Close ends
+// ctx and closes conn.
+type StreamHandler func(ctx context.Context, conn net.Conn, remote *membership.Process)
+
+// Options configure a Transport. Only TLS and Handlers may be nil.
+type Options struct {
+	ClusterName string
+	Process     *membership.Process
+	// TLS is used both to dial and to accept.
+	TLS    *tls.Config
+	Logger *slog.Logger
+	// OnMessage runs on the goroutine of the message's connection. It may retain the message.
+	OnMessage func(raft.Message)
+	// OnDisconnect reports a lane that the remote process reset or closed without notice, which
+	// usually means that the process has ended. It runs once for each connection, after that
+	// connection's last message.
+	OnDisconnect func(*membership.Process)
+	Handlers     map[StreamKind]StreamHandler
+}
+
+// Statistics are totals since New. The byte counts cover consensus messages.
+type Statistics struct {
+	SentBytes, ReceivedBytes, DroppedMessages, RefusedConnections uint64
+}
+
+// Transport is the peer endpoint of one process. It is safe for concurrent use.
+type Transport struct {
+	options     Options
+	listener    net.Listener
+	idleTimeout time.Duration // A lane that is unused for this long is closed and forgotten.
+	ctx         context.Context
+	cancel      context.CancelFunc
+	goroutines  sync.WaitGroup
+
+	sentBytes, receivedBytes, droppedMessages, refusedConnections atomic.Uint64
+
+	// mutex guards the fields below and the queue of every lane. It is never held during I/O.
+	mutex sync.Mutex
+	lanes map[laneKey]*lane
+	// unflushed lists, for each kind of lane, those with a Send since their last Flush.
+	unflushed [streamBulkLane + 1][]*lane
+}
+
+// New returns a Transport that owns listener. It accepts no connection before Start.
+func New(listener net.Listener, options Options) *Transport {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Transport{
+		options: options, listener: listener, idleTimeout: time.Minute, ctx: ctx, cancel: cancel, lanes: make(map[laneKey]*lane),
+	}
+}
+
+// Start begins to accept connections.
+func (t *Transport) Start() { t.goroutines.Go(t.acceptConnections) }
+
+// Close closes the listener, the lanes and the accepted streams, and waits for the callbacks and
+// handlers. Peers see it as the end of the process.
+func (t *Transport) Close() {
+	t.mutex.Lock()
+	t.cancel()
+	t.mutex.Unlock()
+	t.listener.Close()
+	t.goroutines.Wait()
+}
+
+// Send queues message for address until the next Flush. It drops the message if the queue is full.
+func (t *Transport) Send(address string, message raft.Message) {
+	key := laneKey{address, streamControlLane}
+	if message.IsBulk() {
+		key.kind = streamBulkLane
+	}
+	messageBytes := estimateMessageBytes(&message)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	target := t.lanes[key]
+	if target == nil && t.ctx.Err() == nil {
+		target = &lane{laneKey: key, transport: t, wake: make(chan struct{}, 1)}
+		t.lanes[key] = target
+		t.goroutines.Go(target.run)
+	}
+	if target == nil || target.queuedBytes >= maxQueuedBytes[key.kind] {
+		t.droppedMessages.Add(1)
+		return
+	}
+	target.queue = append(target.queue, message)
+	target.queuedBytes += messageBytes
+	target.wasUsed = true
+	if !target.isUnflushed {
+		target.isUnflushed = true
+		t.unflushed[key.kind] = append(t.unflushed[key.kind], target)
+	}
+}
+
+// Flush sends the queued messages, control lanes first, and never waits for a peer. The calling
+// goroutine writes small messages itself, which saves a thread wake-up on each round trip. Dialing,
+// large messages and full sockets are left to the lane's goroutine.
+func (t *Transport) Flush() {
+	var storage [16]*lane
+	claimed := storage[:0]
+	t.mutex.Lock()
+	for kind, lanes := range t.unflushed {
+		for _, unflushed := range lanes {
+			unflushed.isUnflushed = false
+			if !unflushed.isClaimed && len(unflushed.queue) > 0 {
+				unflushed.isClaimed = true
+				unflushed.takeBatchLocked()
+				claimed = append(claimed, unflushed)
+			}
+		}
+		t.unflushed[kind] = lanes[:0]
+	}
+	t.mutex.Unlock()
+	for _, next := range claimed {
+		next.flushInline()
+	}
+}
+
+// GetDialError returns why the latest attempt to open the control lane to address failed, or nil.
+func (t *Transport) GetDialError(address string) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if control := t.lanes[laneKey{address, streamControlLane}]; control != nil {
+		return control.dialErr
+	}
+	return nil
+}
+
+// GetStatistics returns the current totals.
+func (t *Transport) GetStatistics() Statistics {
+	return Statistics{t.sentBytes.Load(), t.receivedBytes.Load(), t.droppedMessages.Load(), t.refusedConnections.Load()}
+}

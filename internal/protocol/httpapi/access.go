@@ -1,0 +1,96 @@
+package httpapi
+
+import (
+	"encoding/base64"
+	"net/netip"
+	"strings"
+
+	"github.com/valyala/fasthttp"
+
+	"quorate/api"
+	"quorate/internal/platform/codec"
+	"quorate/internal/sql/query"
+)
+
+// errUsersOutdated replaces a 401, which would stop the retries of a valid client.
+var errUsersOutdated = query.NewError(query.ClassUnavailable,
+	"not executed: the credentials are missing or wrong, or this node has not caught up")
+
+// checkBrowser refuses what a page of another origin makes a browser send. Such a page could
+// otherwise use a credential-free node, or Basic credentials that the browser has cached.
+func (s *Server) checkBrowser(request *fasthttp.RequestCtx) error {
+	header := &request.Request.Header
+	host := codec.AliasString(header.Host())
+	if s.options.LoopbackOnly && !s.node.RequiresAuthentication() && !isLoopbackHost(host) {
+		return newFailure(kindForbidden, "the Host header %.100q is neither localhost nor a loopback address", host)
+	}
+	site, origin := codec.AliasString(header.Peek("Sec-Fetch-Site")), codec.AliasString(header.Peek("Origin"))
+	if site != "" && site != "same-origin" && site != "none" {
+		return newFailure(kindForbidden, "a browser request with Sec-Fetch-Site %.100q is refused", site)
+	}
+	// Sec-Fetch-Site takes precedence, because a proxy may have rewritten Host.
+	if _, originHost, _ := strings.Cut(origin, "://"); site != "same-origin" && origin != "" && !strings.EqualFold(originHost, host) {
+		return newFailure(kindForbidden, "a browser request from the origin %.100q is refused", origin)
+	}
+	return nil
+}
+
+func isLoopbackHost(host string) bool {
+	if colon := strings.LastIndexByte(host, ':'); colon > strings.LastIndexByte(host, ']') {
+		host = host[:colon]
+	}
+	if strings.EqualFold(host, "localhost") {
+		return true
+	}
+	address, err := netip.ParseAddr(strings.TrimSuffix(strings.TrimPrefix(host, "["), "]"))
+	return err == nil && address.IsLoopback()
+}
+
+// authenticate returns the role of the request's Basic credentials.
+func (s *Server) authenticate(request *fasthttp.RequestCtx) (api.Role, error) {
+	if !s.node.RequiresAuthentication() {
+		return api.RoleAdmin, nil
+	}
+	const scheme = "Basic "
+	authorization := request.Request.Header.Peek("Authorization")
+	if !hasPrefixFold(authorization, scheme) {
+		// A browser needs the challenge of /status to ask for a password when the quorum is lost.
+		if codec.AliasString(request.Path()) != "/status" && !s.node.HasCurrentUsers() {
+			return "", errUsersOutdated
+		}
+		return "", newFailure(kindUnauthenticated, "a user name and password are required")
+	}
+	connection := getRoundTrip(request).connection
+	decoded, err := base64.StdEncoding.AppendDecode(connection.credentialBuffer[:0], authorization[len(scheme):])
+	connection.credentialBuffer = decoded
+	if name, password, found := strings.Cut(codec.AliasString(decoded), ":"); found && err == nil {
+		if role, isValid := s.authenticator.Authenticate(name, password); isValid {
+			return role, nil
+		}
+	}
+	if !s.node.HasCurrentUsers() {
+		return "", errUsersOutdated
+	}
+	return "", newFailure(kindUnauthenticated, "the user name or password is wrong")
+}
+
+// newRoleCheck returns a function that fails if request no longer authenticates as expectedRole.
+func (s *Server) newRoleCheck(request *fasthttp.RequestCtx, expectedRole api.Role) func() error {
+	return func() error {
+		if role, err := s.authenticate(request); err != nil || role != expectedRole {
+			return errUsersOutdated
+		}
+		return nil
+	}
+}
+
+func checkRole(role, required api.Role) error {
+	if !role.Includes(required) {
+		return newFailure(kindForbidden, "the request needs the role %s, and the user has the role %s", required, role)
+	}
+	return nil
+}
+
+func hasPrefixFold(value []byte, prefix string) bool {
+	return len(value) >= len(prefix) && strings.EqualFold(codec.AliasString(value[:len(prefix)]), prefix)
+}

@@ -1,0 +1,30 @@
+package httpapi
+
+import (
+	"time"
+
+	"quorate/internal/sql/query"
+)
+
+// DefaultMaxConnections is the default of Options.MaxConnections.
+const DefaultMaxConnections = 16_384
+
+// The limits that docs/http-api.md states.
+const (
+	maxHeaderBytes    = 16 << 10 // The request line and all headers.
+	maxBodyBytes      = query.MaxRequestBytes
+	maxDocumentBytes  = 8 << 10 // The body of an administration request.
+	maxStatementCount = 250_000
+	maxValueCount     = 2_000_000
+	// maxBufferedBytes limits the memory of all requests in flight, except for the first
+	// unbudgetedBytes of each, which the connection limit bounds.
+	maxBufferedBytes = 512 << 20
+	unbudgetedBytes  = 16 << 10
+
+	// readTimeout is how long a client may send nothing, and how long a buffered body may take.
+	readTimeout = 2 * time.Minute
+	// writeTimeout is how long a client may take to accept chunkBytes of a response.
+	writeTimeout = time.Minute
+	// chunkBytes is the size from which a response is streamed.
+	chunkBytes = 256 << 10
+)

@@ -1,0 +1,115 @@
+// Package httpapi serves a node's data and administration endpoints over HTTP. It is a protocol
+// adapter with no database logic. docs/http-api.md describes the protocol.
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"quorate/internal/node/service"
+	"quorate/internal/platform/eventloop"
+	"quorate/internal/security"
+)
+
+const acceptRetryDelay = 50 * time.Millisecond
+
+// Options configures a Server. The zero value is valid.
+type Options struct {
+	// TLSConfig, if set, makes the server speak HTTPS.
+	TLSConfig *tls.Config
+	// MetricsHandler, if set, serves /metrics.
+	MetricsHandler http.Handler
+	Logger         *slog.Logger
+	// MaxConnections defaults to DefaultMaxConnections.
+	MaxConnections int
+	// LoopbackOnly states that the listener is on a loopback address. While the node needs no
+	// credentials, the server then refuses any other Host header, which defeats DNS rebinding.
+	LoopbackOnly bool
+}
+
+// Server is the HTTP interface of one node.
+type Server struct {
+	node          service.Node
+	options       Options
+	routes        map[string][]route // Keyed by path. Immutable.
+	authenticator *security.Authenticator
+	connections   *connectionSet
+	bufferBudget  *semaphore.Weighted // Bytes of maxBufferedBytes.
+	// leaderHint is never nil. It spares requests the cost of GetStatus.
+	leaderHint atomic.Pointer[cachedURL]
+
+	acceptContext context.Context // Canceled by Shutdown.
+	stopAccepting context.CancelFunc
+}
+
+// NewServer returns a Server of node.
+func NewServer(node service.Node, options Options) *Server {
+	server := &Server{
+		node:          node,
+		options:       options,
+		authenticator: security.NewAuthenticator(node),
+		connections:   newConnectionSet(cmp.Or(options.MaxConnections, DefaultMaxConnections)),
+		bufferBudget:  semaphore.NewWeighted(maxBufferedBytes),
+	}
+	server.acceptContext, server.stopAccepting = context.WithCancel(context.Background())
+	server.routes = server.buildRoutes()
+	server.leaderHint.Store(&cachedURL{})
+	return server
+}
+
+// Serve accepts TCP connections from listener. It returns nil once Shutdown has closed listener.
+func (s *Server) Serve(listener net.Listener) error {
+	defer context.AfterFunc(s.acceptContext, func() { listener.Close() })()
+	go s.connections.sweepUntilDone(s.acceptContext)
+	for {
+		accepted, err := listener.Accept()
+		switch socket, isTCP := accepted.(*net.TCPConn); {
+		case errors.Is(err, net.ErrClosed):
+			return nil
+		case err != nil:
+			cmp.Or(s.options.Logger, slog.Default()).Warn("accept HTTP connection", "error", err)
+			time.Sleep(acceptRetryDelay)
+		case !isTCP:
+			return errors.Join(fmt.Errorf("accepted a %T, expected a TCP connection", accepted), accepted.Close())
+		default:
+			go s.serveConnection(eventloop.NewConn(socket))
+		}
+	}
+}
+
+func (s *Server) serveConnection(socket *eventloop.Conn) {
+	c := s.connections.add(socket)
+	if c == nil {
+		socket.Close()
+		return
+	}
+	if c.stream = c; s.options.TLSConfig != nil {
+		c.stream = tls.Server(c, s.options.TLSConfig)
+	}
+	c.input.source = c.stream
+	defer socket.Detach()
+	defer c.stream.Close()
+	for c.waitForRequest() {
+		if !s.serveRequest(c) {
+			return
+		}
+	}
+}
+
+// Shutdown closes the listener and the idle connections at once, and waits for the requests in
+// flight. If ctx ends first, it cancels them and returns the error of ctx.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.stopAccepting()
+	defer s.connections.abortWhere(func(*connection) bool { return true })
+	return s.connections.drain(ctx)
+}

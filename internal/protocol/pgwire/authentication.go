@@ -1,0 +1,113 @@
+package pgwire
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/xdg-go/scram"
+
+	"quorate/api"
+	"quorate/internal/protocol/pgwire/sqlstate"
+	"quorate/internal/protocol/pgwire/wire"
+	"quorate/internal/security"
+)
+
+const scramMechanism = "SCRAM-SHA-256"
+
+// mockSaltSecret makes the salts of unknown users stable and unpredictable.
+var mockSaltSecret = rand.Text()
+
+// newOutdatedUsersError replaces an authentication failure, which clients do not retry.
+func newOutdatedUsersError() error {
+	return sqlstate.NewFatal(sqlstate.NotExecuted,
+		"this node cannot check credentials until it has caught up with a leader: retry or use another node")
+}
+
+// authenticateUser runs a SCRAM-SHA-256 exchange for c.user, up to but without AuthenticationOk.
+func (c *connection) authenticateUser() error {
+	if !c.server.node.HasCurrentUsers() {
+		return newOutdatedUsersError()
+	}
+	server, err := scram.SHA256.NewServer(func(string) (scram.StoredCredentials, error) { return c.getStoredCredentials() })
+	if err != nil {
+		return err
+	}
+	conversation := server.NewConversation()
+	body, err := c.exchangeSASL(&pgproto3.AuthenticationSASL{AuthMechanisms: []string{scramMechanism}})
+	if err != nil {
+		return err
+	}
+	fields := wire.NewFields(body)
+	mechanism, clientFirst := fields.ReadString(), fields.ReadBytes(fields.ReadInt32())
+	serverFirst, err := conversation.Step(string(clientFirst))
+	if err != nil || mechanism != scramMechanism {
+		return sqlstate.NewFatal(sqlstate.ProtocolViolation,
+			"malformed SASL initial response: expected the mechanism %s without channel binding", scramMechanism)
+	}
+	if body, err = c.exchangeSASL(&pgproto3.AuthenticationSASLContinue{Data: []byte(serverFirst)}); err != nil {
+		return err
+	}
+	serverFinal, err := conversation.Step(string(body))
+	if err != nil || !conversation.Valid() {
+		c.server.options.Logger.Warn("PostgreSQL authentication failed", "client", c.rawSocket.RemoteAddr(), "user", c.user)
+		return sqlstate.NewFatal(sqlstate.InvalidPassword, "password authentication failed for user %q", c.user)
+	}
+	c.output.appendMessage(&pgproto3.AuthenticationSASLFinal{Data: []byte(serverFinal)})
+	return c.output.flushBuffer()
+}
+
+// getStoredCredentials gives an unknown user a key that no proof matches, so that the exchange does
+// not reveal which users exist.
+func (c *connection) getStoredCredentials() (scram.StoredCredentials, error) {
+	const saltBytes, iterationCount = 16, 4096
+	if credential, found := c.server.node.GetCredential(c.user); found {
+		c.verifier = credential.Verifier
+		return security.ParseVerifier(credential.Verifier)
+	}
+	salt := sha256.Sum256([]byte(mockSaltSecret + c.user))
+	return scram.StoredCredentials{KeyFactors: scram.KeyFactors{Salt: string(salt[:saltBytes]), Iters: iterationCount}}, nil
+}
+
+func (c *connection) exchangeSASL(challenge pgproto3.BackendMessage) ([]byte, error) {
+	c.output.appendMessage(challenge)
+	if err := c.output.flushBuffer(); err != nil {
+		return nil, err
+	}
+	messageType, body, err := c.reader.ReadMessage(maxStartupBytes)
+	if err == nil && messageType != 'p' {
+		return nil, sqlstate.NewFatal(sqlstate.ProtocolViolation, "received message type %q, expected a SASL response", messageType)
+	}
+	return body, err
+}
+
+// authorizeUser reads the user's role anew, so that a change applies to open connections. A client
+// controls the time between Execute and Sync, so it is called again when queued statements run.
+func (c *connection) authorizeUser(isWrite bool) error {
+	if c.server.node.RequiresAuthentication() {
+		requiredRole := api.RoleRead
+		if isWrite {
+			requiredRole = api.RoleWrite
+		}
+		credential, found := c.server.node.GetCredential(c.user)
+		if !found || credential.Verifier != c.verifier {
+			if !c.server.node.HasCurrentUsers() {
+				return newOutdatedUsersError()
+			}
+			return sqlstate.NewFatal(sqlstate.InvalidAuthorization,
+				"the credential of user %q was changed or deleted: connect again", c.user)
+		}
+		if !credential.Role.Includes(requiredRole) {
+			return sqlstate.NewError(sqlstate.InsufficientPrivilege,
+				"permission denied: user %q has role %q, the statement requires %q", c.user, credential.Role, requiredRole)
+		}
+	}
+	return nil
+}
+
+func (c *connection) authorizeStatement(isWrite bool) error {
+	if isWrite && c.settings.Current.IsReadOnly {
+		return sqlstate.NewError(sqlstate.ReadOnlyTransaction, "cannot write in a read-only transaction")
+	}
+	return c.authorizeUser(isWrite)
+}

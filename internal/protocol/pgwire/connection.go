@@ -1,0 +1,260 @@
+package pgwire
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"quorate/internal/protocol/pgwire/settings"
+	"quorate/internal/protocol/pgwire/sqlstate"
+	"quorate/internal/protocol/pgwire/wire"
+	"quorate/internal/sql/query"
+)
+
+// maxIdleTransactionTime limits how long a client holds a service.Transaction without sending a
+// message. The node has its own timeout, but to the node a suspended portal is a running statement.
+const maxIdleTransactionTime = 5 * time.Minute
+
+// clientSocket is the part of eventloop.Conn that a connection uses.
+type clientSocket interface {
+	net.Conn
+	Context() context.Context
+	Detach()
+	HasPeerClosed() bool
+}
+
+// connection is one client. Only the atomic and immutable fields may be used by other goroutines.
+type connection struct {
+	server    *Server
+	rawSocket clientSocket
+	processID int32
+	secretKey [4]byte
+	// transitionCount is odd from the first message of a request until its ReadyForQuery.
+	transitionCount atomic.Uint64
+	// checkedTransitionCount is transitionCount at the last check for a disconnected client.
+	checkedTransitionCount atomic.Uint64
+	ctx                    context.Context
+	cancel                 atomic.Pointer[context.CancelFunc]
+
+	reader          wire.Reader
+	hasReadDeadline bool
+	output          output
+	// isSkipping is set from an error in an extended query until the next Sync.
+	isSkipping bool
+
+	user string
+	// verifier is the credential with which the user authenticated, or "".
+	verifier string
+	settings *settings.Settings
+
+	statements  statementTable
+	portals     portalTable
+	transaction transaction
+	queue       queue
+	batch       batch
+	// encoder serves every statement except those of cursors, which outlive a message.
+	encoder resultEncoder
+	// callValues is scratch space for the parameters and the result row of server functions.
+	callValues []query.Value
+	// freshDescription is nil, or was requested after all buffered input had arrived and after the
+	// last statement had run. Its schema version is therefore valid for that input.
+	freshDescription *query.Description
+}
+
+func newConnection(server *Server, socket clientSocket, processID int32) *connection {
+	c := &connection{server: server, rawSocket: socket, processID: processID, output: output{socket: socket}}
+	c.reader, c.batch.connection = wire.NewReader(c), c
+	_, _ = rand.Read(c.secretKey[:])
+	c.renewContext()
+	return c
+}
+
+// Read implements io.Reader for c.reader.
+func (c *connection) Read(buffer []byte) (int, error) {
+	c.freshDescription = nil
+	return c.output.socket.Read(buffer)
+}
+
+func (c *connection) serveClient() {
+	err := c.startSession()
+	if err == nil {
+		err = c.serveMessages()
+		c.rawSocket.Detach()
+		c.endTransaction(false)
+		c.server.sessionCount.Add(-1)
+	}
+	c.cancelRequest()
+	if fatal, found := errors.AsType[*sqlstate.Error](err); found {
+		fatal.IsFatal = true
+		c.server.options.Logger.Debug("close PostgreSQL connection", "client",
+			c.rawSocket.RemoteAddr(), "sqlstate", fatal.Code, "error", err)
+		c.output.buffer = wire.AppendError(c.output.buffer[:c.queue.getReadyLength(&c.output)], fatal)
+		_ = c.output.flushWithTimeout(closeTimeout)
+	}
+	c.output.socket.Close()
+}
+
+// serveMessages returns the reason why the session ended.
+func (c *connection) serveMessages() error {
+	for c.output.err == nil {
+		messageType, body, err := c.readMessage()
+		switch {
+		case err != nil:
+			return err
+		case messageType == 'X':
+			return io.EOF
+		case c.isSkipping && messageType != 'S':
+			continue
+		}
+		if err := c.handleMessage(messageType, body); err != nil {
+			if fatal := c.reportError(err); fatal != nil {
+				return fatal
+			}
+			if query.GetClass(err) == query.ClassUnavailable {
+				if fatal := c.checkMembership(); fatal != nil {
+					return fatal
+				}
+			}
+		}
+		if messageType == 'S' || messageType == 'Q' || messageType == 'F' {
+			c.endRequest()
+		}
+	}
+	return c.output.err
+}
+
+func (c *connection) handleMessage(messageType byte, body []byte) error {
+	if err := c.checkQueueSize(); err != nil {
+		return err
+	}
+	switch messageType {
+	case 'B':
+		return c.handleBind(body)
+	case 'E':
+		return c.handleExecute(body)
+	case 'S':
+		return c.completeStatements()
+	case 'D':
+		return c.handleDescribe(body)
+	case 'P':
+		return c.handleParse(body)
+	case 'Q':
+		return c.handleSimpleQuery(body)
+	case 'C':
+		return c.handleClose(body)
+	case 'H':
+		return c.handleFlush()
+	case 'F':
+		return sqlstate.NewError(sqlstate.FeatureNotSupported, "the FunctionCall message is not supported")
+	case 'd', 'c', 'f':
+		// The protocol requires that COPY data after a failed COPY statement is ignored.
+		return nil
+	default:
+		return sqlstate.NewFatal(sqlstate.ProtocolViolation, "invalid frontend message type %q", messageType)
+	}
+}
+
+func (c *connection) readMessage() (messageType byte, body []byte, err error) {
+	// Shutdown sets isClosing before it interrupts the read with a deadline, so this order cannot
+	// overwrite that deadline unnoticed.
+	c.updateReadDeadline()
+	isIdle := !c.isBusy()
+	if err = os.ErrDeadlineExceeded; !isIdle || !c.server.isClosing.Load() {
+		messageType, body, err = c.reader.ReadMessage(query.MaxRequestBytes)
+	}
+	if err != nil {
+		return 0, nil, c.convertReadError(err)
+	}
+	if isIdle {
+		c.beginRequest()
+	}
+	return messageType, body, nil
+}
+
+func (c *connection) convertReadError(err error) error {
+	switch {
+	case !errors.Is(err, os.ErrDeadlineExceeded):
+		return err
+	case c.server.isClosing.Load():
+		return sqlstate.NewFatal(sqlstate.AdminShutdown, "terminating connection because the node is shutting down")
+	default:
+		return sqlstate.NewFatal(sqlstate.IdleInTransactionTimeout, "terminating connection after %v idle in a transaction",
+			c.getIdleTimeout())
+	}
+}
+
+// getIdleTimeout returns 0 if the client may stay idle without limit.
+func (c *connection) getIdleTimeout() time.Duration {
+	timeout := c.settings.Current.IdleTransactionTimeout
+	switch {
+	case c.transaction.interactive == nil && c.transaction.status == statusIdle:
+		return 0
+	case c.transaction.interactive != nil && (timeout == 0 || timeout > maxIdleTransactionTime):
+		return maxIdleTransactionTime
+	default:
+		return timeout
+	}
+}
+
+func (c *connection) updateReadDeadline() {
+	if timeout := c.getIdleTimeout(); timeout > 0 || c.hasReadDeadline {
+		c.setReadTimeout(timeout)
+	}
+}
+
+func (c *connection) setReadTimeout(timeout time.Duration) {
+	var deadline time.Time
+	if c.hasReadDeadline = timeout > 0; c.hasReadDeadline {
+		deadline = time.Now().Add(timeout)
+	}
+	_ = c.rawSocket.SetReadDeadline(deadline)
+}
+
+// isNextMessage waits for the next message, which a client must send before it can expect output
+// for the current one. It invalidates the body of the current message. A read error recurs in
+// readMessage.
+func (c *connection) isNextMessage(expectedType byte) bool {
+	messageType, err := c.reader.PeekType()
+	return err == nil && messageType == expectedType
+}
+
+func (c *connection) beginRequest() {
+	if c.ctx.Err() != nil {
+		c.renewContext()
+	}
+	c.output.acquireBuffer()
+	c.transitionCount.Add(1)
+}
+
+// endRequest sends ReadyForQuery. The queue is empty.
+func (c *connection) endRequest() {
+	c.isSkipping = false
+	c.settings.ReportChanges(c.output.appendParameterStatus)
+	c.output.buffer = wire.AppendReadyForQuery(c.output.buffer, c.transaction.status.getIndicator())
+	c.flushOutput()
+	c.output.releaseBuffer()
+	c.transitionCount.Add(1)
+}
+
+// flushOutput applies a timeout only while the connection holds resources of the node.
+func (c *connection) flushOutput() {
+	if c.transaction.interactive != nil {
+		_ = c.output.flushWithTimeout(writeTimeout)
+	} else {
+		_ = c.output.flushBuffer()
+	}
+}
+
+// resetSlice empties a scratch slice, and frees it if an unusually large request has grown it.
+func resetSlice[T any](slice []T, maxCapacity int) []T {
+	if cap(slice) > maxCapacity {
+		return nil
+	}
+	clear(slice)
+	return slice[:0]
+}

@@ -1,0 +1,139 @@
+package pgwire
+
+import (
+	"encoding/binary"
+	"iter"
+
+	"quorate/internal/protocol/pgwire/sqlstate"
+	"quorate/internal/sql/query"
+)
+
+// errPortalClosed stops a statement whose remaining rows nobody can fetch.
+var errPortalClosed error = query.NewError(query.ClassCanceled, "the portal is closed")
+
+// cursor is the state of a portal between Execute messages with row limits. Its statement runs as
+// a coroutine, so it holds one row at a time. A transaction runs one statement at a time, so the
+// remaining rows move to memory if the client runs another statement first.
+type cursor struct {
+	encoder resultEncoder
+	nextRow func() ([]query.Value, bool)
+	stop    func()
+	yield   func([]query.Value) bool
+	// bufferedRows holds DataRow messages. bufferedBytes is their share of portalTable.byteCount.
+	bufferedRows  []byte
+	bufferedBytes int
+	// err is reported after the rows that precede it.
+	err error
+}
+
+// BeginRows implements query.ResultWriter.
+func (r *cursor) BeginRows(columns []query.Column) error { return r.encoder.BeginRows(columns) }
+
+// WriteRow implements query.ResultWriter.
+func (r *cursor) WriteRow(row []query.Value) error {
+	if !r.yield(row) {
+		return errPortalClosed
+	}
+	return nil
+}
+
+// EndStatement implements query.ResultWriter.
+func (r *cursor) EndStatement(outcome query.Outcome) error {
+	if outcome.Error != nil {
+		return outcome.Error
+	}
+	return nil
+}
+
+// openCursor starts the statement of an execution with a row limit and fetches the first rows.
+func (c *connection) openCursor(run *execution, sql *query.Statement) error {
+	opened := &cursor{}
+	opened.encoder.startStatement(&c.output, run)
+	opened.nextRow, opened.stop = iter.Pull(func(yield func([]query.Value) bool) {
+		opened.yield = yield
+		opened.err = c.transaction.interactive.Run(c.ctx, sql, opened)
+	})
+	// A later message may have closed the portal while the execution was queued.
+	isClosed := run.portal.state == portalClosed
+	run.portal.cursor, run.portal.state, c.transaction.activeCursor = opened, portalSuspended, opened
+	err := c.fetchRows(run.portal, run.rowLimit)
+	if err == nil && run.IsWrite {
+		// A write runs to completion whether or not the client fetches all of its rows.
+		c.bufferActiveCursor()
+		err = opened.err
+	}
+	if isClosed {
+		c.closeCursor(run.portal)
+	}
+	return err
+}
+
+// fetchRows sends up to rowLimit rows of a suspended portal, or all if rowLimit is 0.
+func (c *connection) fetchRows(source *portal, rowLimit int64) error {
+	encoder := &source.cursor.encoder
+	encoder.run.rowLimit, encoder.rowCount = rowLimit, 0
+	defer encoder.finalizeTypes()
+	for source.state == portalSuspended && !encoder.isAtRowLimit() {
+		hasRow, err := source.cursor.sendRow()
+		if err != nil {
+			c.closeCursor(source)
+			source.state = portalFailed
+			return err
+		}
+		if !hasRow {
+			c.closeCursor(source)
+		}
+	}
+	encoder.appendCompletion(query.Outcome{})
+	return nil
+}
+
+func (r *cursor) sendRow() (hasRow bool, err error) {
+	if len(r.bufferedRows) > 0 {
+		out, length := r.encoder.output, 1+binary.BigEndian.Uint32(r.bufferedRows[1:])
+		out.buffer, r.bufferedRows = append(out.buffer, r.bufferedRows[:length]...), r.bufferedRows[length:]
+		r.encoder.rowCount++
+		return true, out.flushIfFull()
+	}
+	if row, hasRow := r.nextRow(); hasRow {
+		return true, r.encoder.WriteRow(row)
+	}
+	return false, r.err
+}
+
+// bufferActiveCursor runs the statement of the active cursor, if any, to its end.
+func (c *connection) bufferActiveCursor() {
+	active := c.transaction.activeCursor
+	if active == nil {
+		return
+	}
+	for row, hasRow := active.nextRow(); hasRow; row, hasRow = active.nextRow() {
+		var err error
+		active.bufferedRows, err = active.encoder.appendRow(active.bufferedRows, row)
+		if c.portals.byteCount+len(active.bufferedRows) > query.MaxRequestBytes {
+			err = sqlstate.NewError(sqlstate.ProgramLimitExceeded, "the unfetched rows of suspended portals exceed %d bytes",
+				query.MaxRequestBytes).
+				WithHint("Fetch a large result to its end before running another statement in its transaction.")
+		}
+		if err != nil {
+			active.stop()
+			active.err = err
+		}
+	}
+	active.bufferedBytes, c.transaction.activeCursor = len(active.bufferedRows), nil
+	c.portals.byteCount += active.bufferedBytes
+}
+
+// closeCursor does nothing if the portal has no cursor.
+func (c *connection) closeCursor(owner *portal) {
+	closed := owner.cursor
+	if closed == nil {
+		return
+	}
+	closed.stop()
+	if c.transaction.activeCursor == closed {
+		c.transaction.activeCursor = nil
+	}
+	c.portals.byteCount -= closed.bufferedBytes
+	owner.cursor, owner.state = nil, portalDone
+}

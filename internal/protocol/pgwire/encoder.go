@@ -1,0 +1,200 @@
+package pgwire
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"quorate/internal/protocol/pgwire/datatype"
+	"quorate/internal/protocol/pgwire/sqlstate"
+	"quorate/internal/protocol/pgwire/wire"
+	"quorate/internal/sql/query"
+)
+
+// field is the encoding of one result column.
+type field struct {
+	oid      datatype.OID
+	isBinary bool
+	hasValue bool
+	// oidOffset is the position of oid in the output, or 0 if oid is final. It is valid only until
+	// the output is flushed.
+	oidOffset int
+}
+
+// resultEncoder is a query.ResultWriter that turns the result of one statement into messages.
+//
+// Where the RowDescription travels with the rows, the type of a column that no table declares stays
+// open to correction by its values for as long as the RowDescription is in the output buffer.
+type resultEncoder struct {
+	output *output
+	run    execution
+	// flushCount is output.flushCount at the time of the RowDescription.
+	flushCount uint64
+	columns    []query.Column
+	fields     []field
+	rowCount   int64
+}
+
+func (e *resultEncoder) startStatement(out *output, run *execution) {
+	e.output, e.run, e.columns, e.rowCount = out, *run, nil, 0
+}
+
+// BeginRows implements query.ResultWriter.
+func (e *resultEncoder) BeginRows(columns []query.Column) error {
+	s := e.run.statement
+	if s.ChangesSchema {
+		// The internal checks of ALTER TABLE have result columns but no rows.
+		return nil
+	}
+	isFinal := s.isDescribed || s.hasColumns && e.run.description == describeNothing
+	if !isFinal {
+		s.setColumns(columns, e.run.currentPlan)
+	} else if !slices.EqualFunc(columns, s.columns, hasSameDefinition) {
+		return &sqlstate.Error{
+			Code: sqlstate.FeatureNotSupported, Message: "cached plan must not change result type", Routine: "RevalidateCachedQuery",
+		}
+	}
+	if !e.run.resultFormats.CanDescribe(len(columns)) {
+		return sqlstate.NewError(sqlstate.ProtocolViolation, "Bind message has %d result formats, but the query has %d columns",
+			len(e.run.resultFormats)/2, len(columns))
+	}
+	e.columns, e.fields = columns, e.fields[:0]
+	for index, oid := range s.columnTypes {
+		e.fields = append(e.fields, field{oid: oid, isBinary: e.run.resultFormats.IsBinary(index)})
+	}
+	if e.run.description != describeNothing {
+		e.appendRowDescription(isFinal)
+	}
+	return nil
+}
+
+func hasSameDefinition(left, right query.Column) bool {
+	return left.DeclaredType == right.DeclaredType && left.Name == right.Name
+}
+
+func appendType(buffer []byte, oid datatype.OID) []byte {
+	buffer = binary.BigEndian.AppendUint32(buffer, uint32(cmp.Or(oid, datatype.Text)))
+	return binary.BigEndian.AppendUint16(buffer, uint16(oid.Size()))
+}
+
+func (e *resultEncoder) appendRowDescription(isFinal bool) {
+	buffer := binary.BigEndian.AppendUint16(wire.BeginMessage(e.output.buffer, 'T'), uint16(len(e.fields)))
+	for index := range e.fields {
+		target := &e.fields[index]
+		// The NUL of the name is followed by a table OID and a column number, both 0.
+		buffer = append(append(buffer, e.columns[index].Name...), 0, 0, 0, 0, 0, 0, 0)
+		if !isFinal {
+			target.oidOffset = len(buffer)
+		}
+		// The type is followed by the type modifier -1 and the format.
+		buffer = append(appendType(buffer, target.oid), 0xff, 0xff, 0xff, 0xff, 0, 0)
+		if target.isBinary {
+			buffer[len(buffer)-1] = 1
+		}
+	}
+	e.output.buffer, e.flushCount = wire.EndMessage(buffer, len(e.output.buffer)), e.output.flushCount
+}
+
+// WriteRow implements query.ResultWriter.
+func (e *resultEncoder) WriteRow(row []query.Value) (err error) {
+	if e.output.buffer, err = e.appendRow(e.output.buffer, row); err != nil {
+		return err
+	}
+	e.rowCount++
+	return e.output.flushIfFull()
+}
+
+// appendRow appends a DataRow, or nothing if it fails. Unless all types are final, buffer must be
+// the output buffer.
+func (e *resultEncoder) appendRow(buffer []byte, row []query.Value) ([]byte, error) {
+	start := len(buffer)
+	buffer = binary.BigEndian.AppendUint16(wire.BeginMessage(buffer, 'D'), uint16(len(row)))
+	for index := range row {
+		buffer = binary.BigEndian.AppendUint32(buffer, math.MaxUint32)
+		if row[index].Kind() == query.KindNull {
+			continue
+		}
+		target, valueStart := &e.fields[index], len(buffer)
+		if target.oid == datatype.Unspecified && !target.hasValue {
+			e.correctType(buffer, index, row[index].Kind())
+		}
+		extended, fits := datatype.AppendValue(buffer, row[index], target.oid, target.isBinary)
+		if !fits {
+			e.correctType(buffer, index, row[index].Kind())
+			if extended, fits = datatype.AppendValue(buffer, row[index], target.oid, target.isBinary); !fits {
+				return buffer[:start], e.newMismatchError(index, row[index])
+			}
+		}
+		buffer, target.hasValue = extended, true
+		binary.BigEndian.PutUint32(buffer[valueStart-4:], uint32(len(buffer)-valueStart))
+	}
+	return wire.EndMessage(buffer, start), nil
+}
+
+// correctType changes the type of a column, if still possible, to one that holds a value of the
+// given kind and under which the values that are already encoded keep their meaning.
+func (e *resultEncoder) correctType(buffer []byte, index int, kind query.Kind) {
+	target := &e.fields[index]
+	if target.oidOffset == 0 || e.flushCount != e.output.flushCount {
+		return
+	}
+	_, isDeclared := e.run.currentPlan.GetColumnType(e.columns, index)
+	switch storageType := datatype.GetStorageType(kind); {
+	case isDeclared, target.hasValue && (target.isBinary || !target.oid.IsNumber() && target.oid != datatype.Text):
+		return
+	case !target.hasValue && storageType != datatype.Text:
+		target.oid = storageType
+	case target.oid.IsNumber() && storageType.IsNumber():
+		target.oid = datatype.Numeric
+	default:
+		target.oid = datatype.Unspecified
+	}
+	e.run.columnTypes[index] = target.oid
+	appendType(buffer[:target.oidOffset], target.oid)
+}
+
+// finalizeTypes ends the correction of types.
+func (e *resultEncoder) finalizeTypes() {
+	for index := range e.fields {
+		e.fields[index].oidOffset = 0
+	}
+}
+
+func (e *resultEncoder) newMismatchError(index int, value query.Value) error {
+	name := e.columns[index].Name
+	if value.Kind() == query.KindText && !datatype.IsValidText(value.Bytes()) {
+		return sqlstate.NewError(sqlstate.CharacterNotInRepertoire, "column %.64q holds text with NUL or invalid UTF-8", name).
+			WithHint("Select it with CAST(value AS BLOB).")
+	}
+	return sqlstate.NewError(sqlstate.DatatypeMismatch,
+		"column %.64q has type %s, but holds a value of storage class %s that does not fit it",
+		name, e.fields[index].oid, value.Kind()).WithHint("Select it with CAST(value AS type), or inspect it with quote(value).")
+}
+
+func (e *resultEncoder) isAtRowLimit() bool {
+	return e.run.rowLimit > 0 && e.rowCount >= e.run.rowLimit
+}
+
+// EndStatement implements query.ResultWriter. It returns the error of a failed statement.
+func (e *resultEncoder) EndStatement(outcome query.Outcome) error {
+	if outcome.Error != nil {
+		return outcome.Error
+	}
+	e.appendCompletion(outcome)
+	return nil
+}
+
+func (e *resultEncoder) appendCompletion(outcome query.Outcome) {
+	if e.isAtRowLimit() {
+		e.output.appendEncoded(wire.PortalSuspended)
+		return
+	}
+	rowCount := e.rowCount
+	if e.columns == nil {
+		if rowCount = outcome.RowsAffected; e.run.description == describeAlways {
+			e.output.appendEncoded(wire.NoData)
+		}
+	}
+	e.output.buffer = wire.AppendCommandComplete(e.output.buffer, e.run.Tag, e.run.HasRowCount, rowCount)
+}

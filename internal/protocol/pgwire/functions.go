@@ -1,0 +1,119 @@
+package pgwire
+
+import (
+	"strings"
+
+	"quorate/internal/platform/codec"
+	"quorate/internal/protocol/pgwire/command"
+	"quorate/internal/protocol/pgwire/datatype"
+	"quorate/internal/protocol/pgwire/settings"
+	"quorate/internal/protocol/pgwire/wire"
+	"quorate/internal/sql/query"
+)
+
+// getSessionColumns returns the result columns of a command that is not a SQL query.
+func getSessionColumns(parsed *command.Command) (columns []query.Column) {
+	if parsed.Kind == command.KindShowAll {
+		return []query.Column{{Name: "name", DeclaredType: "text"}, {Name: "setting", DeclaredType: "text"}}
+	}
+	for _, call := range parsed.Calls {
+		columns = append(columns, call.Column)
+	}
+	return columns
+}
+
+// appendSessionRows appends the result of a session command. Unlike the result of a SQL statement
+// it never flushes the output, because statements before it may still be queued.
+func (c *connection) appendSessionRows(run *execution, rows ...[]query.Value) error {
+	c.encoder.startStatement(&c.output, run)
+	err := c.encoder.BeginRows(run.columns)
+	for index := 0; index < len(rows) && err == nil; index++ {
+		c.output.buffer, err = c.encoder.appendRow(c.output.buffer, rows[index])
+	}
+	if err == nil {
+		c.output.buffer = wire.AppendCommandComplete(c.output.buffer, run.Tag, run.HasRowCount, int64(len(rows)))
+	}
+	return err
+}
+
+func (c *connection) executeShowAll(run *execution) error {
+	if err := c.describeColumns(run.statement); err != nil {
+		return err
+	}
+	var rows [][]query.Value
+	for _, name := range settings.ListNames() {
+		value, err := c.getSetting(name)
+		if err != nil {
+			return err
+		}
+		rows = append(rows, []query.Value{query.NewText(name), query.NewText(value)})
+	}
+	return c.appendSessionRows(run, rows...)
+}
+
+func (c *connection) executeCalls(run *execution) (err error) {
+	if err := c.describeColumns(run.statement); err != nil {
+		return err
+	}
+	defer func() { c.callValues = resetSlice(c.callValues, maxRetainedCount) }()
+	if c.callValues, err = run.appendParameters(c.callValues, run.plan); err != nil {
+		return err
+	}
+	for callIndex := range run.Calls {
+		var arguments [3]query.Value
+		for index, argument := range run.Calls[callIndex].Arguments {
+			if arguments[index] = argument.Constant; argument.ParameterNumber > 0 {
+				arguments[index] = c.callValues[argument.ParameterNumber-1]
+			}
+			if err := argument.CheckValue(arguments[index]); err != nil {
+				return err
+			}
+		}
+		result, err := c.callFunction(run.Calls[callIndex].Function, &arguments)
+		if err != nil {
+			return err
+		}
+		c.callValues = append(c.callValues, result)
+	}
+	return c.appendSessionRows(run, c.callValues[run.ParameterCount:])
+}
+
+func (c *connection) callFunction(function command.Function, arguments *[3]query.Value) (query.Value, error) {
+	settingName := strings.ToLower(codec.AliasString(arguments[0].Bytes()))
+	switch function {
+	case command.FunctionSetConfig:
+		return c.callSetConfig(settingName, arguments[1], arguments[2].Integer() != 0)
+	case command.FunctionCurrentSetting:
+		value, err := c.getSetting(settingName)
+		if isMissingAllowed := arguments[1].Integer() != 0; err != nil && isMissingAllowed {
+			return query.Value{}, nil
+		}
+		return query.NewText(value), err
+	case command.FunctionIsInRecovery:
+		return datatype.NewBool(!c.server.node.IsLeader()), nil
+	case command.FunctionBackendPID:
+		return query.NewInteger(int64(c.processID)), nil
+	case command.FunctionVersion:
+		return query.NewText("PostgreSQL " + settings.ServerVersion + ", SQLite dialect"), nil
+	case command.FunctionCurrentDatabase:
+		return query.NewText(databaseName), nil
+	case command.FunctionCurrentSchema:
+		return query.NewText("public"), nil
+	default:
+		return query.NewText(c.user), nil
+	}
+}
+
+func (c *connection) callSetConfig(name string, value query.Value, isLocal bool) (query.Value, error) {
+	var err error
+	if value.Kind() == query.KindNull && name != "" {
+		err = c.resetSetting(name, isLocal)
+	} else {
+		err = c.changeSetting(name, codec.AliasString(value.Bytes()), isLocal)
+	}
+	if err != nil || name == idempotencyKeySetting {
+		return value, err
+	}
+	stored, err := c.getSetting(name)
+	return query.NewText(stored), err
+}

@@ -1,0 +1,132 @@
+package pgwire
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"quorate/internal/node/service"
+	"quorate/internal/protocol/pgwire/command"
+	"quorate/internal/protocol/pgwire/settings"
+	"quorate/internal/protocol/pgwire/sqlstate"
+	"quorate/internal/sql/query"
+)
+
+const (
+	maxSavepointCount     = 10000
+	maxSavepointNameBytes = 256
+)
+
+type savepoint struct {
+	name     string
+	settings *settings.Snapshot
+	// portalSequence is the sequence number of the last portal that was bound before the savepoint.
+	portalSequence uint64
+}
+
+// runQueueInteractively runs the queue, if it is not empty, in a transaction that stays open.
+func (c *connection) runQueueInteractively() error {
+	c.queue.detachResponses(&c.output)
+	for index := range c.queue.executions {
+		if err := c.runInteractively(&c.queue.executions[index]); err != nil {
+			c.discardQueue(index)
+			return err
+		}
+		c.queue.restoreResponses(&c.output, index)
+		_ = c.output.flushIfFull()
+	}
+	c.queue.clearExecutions()
+	return nil
+}
+
+// acquireTransaction begins the interactive transaction, or makes the open one free for a call.
+func (c *connection) acquireTransaction() error {
+	if err := c.authorizeUser(c.transaction.hasWrite); err != nil {
+		return err
+	}
+	c.freshDescription = nil
+	if c.transaction.interactive != nil {
+		c.bufferActiveCursor()
+		return nil
+	}
+	options := service.TransactionOptions{
+		ReadOnly: !c.queue.hasWrite && c.authorizeStatement(true) != nil, ConflictCount: c.transaction.conflictCount,
+	}
+	interactive, err := c.server.node.Begin(c.ctx, options)
+	if err == nil {
+		c.transaction.interactive = interactive
+	}
+	return err
+}
+
+// startStatementTimer enforces statement_timeout until the returned function is called.
+func (c *connection) startStatementTimer() (stopTimer func() bool) {
+	if timeout := c.settings.Current.StatementTimeout; timeout > 0 {
+		return time.AfterFunc(timeout, *c.cancel.Load()).Stop
+	}
+	return func() bool { return true }
+}
+
+func (c *connection) runInteractively(run *execution) (err error) {
+	defer c.startStatementTimer()()
+	if err := c.acquireTransaction(); err != nil {
+		return err
+	}
+	if run.currentPlan, err = c.getCurrentPlan(run.statement); err != nil {
+		return err
+	}
+	sql := &query.Statement{SQL: run.SQL}
+	if sql.Parameters, err = run.appendParameters(nil, run.currentPlan); err != nil {
+		return err
+	}
+	if run.portal != nil {
+		return c.openCursor(run, sql)
+	}
+	c.encoder.startStatement(&c.output, run)
+	return c.transaction.interactive.Run(c.ctx, sql, &c.encoder)
+}
+
+func (c *connection) createSavepoint(run *execution) error {
+	t := &c.transaction
+	if len(t.savepoints) >= maxSavepointCount || len(run.Name) > maxSavepointNameBytes {
+		return sqlstate.NewError(sqlstate.ProgramLimitExceeded, "savepoint %.64q exceeds the limit of %d savepoints with names of %d bytes",
+			run.Name, maxSavepointCount, maxSavepointNameBytes)
+	}
+	if err := c.runQueueInteractively(); err != nil {
+		return err
+	}
+	if err := c.runInteractively(run); err != nil {
+		return err
+	}
+	t.savepoints = append(t.savepoints, savepoint{
+		name: strings.Clone(run.Name), settings: c.settings.Current, portalSequence: c.portals.lastSequence,
+	})
+	return nil
+}
+
+// executeSavepointCommand runs SAVEPOINT, RELEASE or ROLLBACK TO.
+func (c *connection) executeSavepointCommand(run *execution) error {
+	t := &c.transaction
+	if t.status == statusIdle {
+		return sqlstate.NewError(sqlstate.NoActiveTransaction, "savepoints can only be used in transaction blocks")
+	}
+	if run.Kind == command.KindSavepoint {
+		return c.createSavepoint(run)
+	}
+	for index, candidate := range slices.Backward(t.savepoints) {
+		if candidate.name != run.Name {
+			continue
+		}
+		if err := c.runInteractively(run); err != nil {
+			return err
+		}
+		if run.Kind == command.KindRelease {
+			t.savepoints = t.savepoints[:index]
+		} else {
+			t.savepoints, t.status, c.settings.Current = t.savepoints[:index+1], statusInBlock, candidate.settings
+			c.closePortalsAfter(candidate.portalSequence)
+		}
+		return nil
+	}
+	return sqlstate.NewError(sqlstate.InvalidSavepoint, "savepoint %.64q does not exist", run.Name)
+}

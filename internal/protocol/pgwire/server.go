@@ -1,0 +1,145 @@
+// Package pgwire serves the PostgreSQL wire protocol on top of service.Node.
+//
+// Each connection is one goroutine. It queues the statements of a transaction until COMMIT or Sync
+// ends the transaction, and sends them as one request (queue.go, batch.go). If results are needed
+// before the transaction ends, the queue runs in a service.Transaction instead (interactive.go).
+package pgwire
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"quorate/internal/node/service"
+	"quorate/internal/platform/eventloop"
+	"quorate/internal/protocol/pgwire/plan"
+)
+
+const (
+	// DefaultMaxConnections applies if Options.MaxConnections is 0.
+	DefaultMaxConnections = 16384
+	// maxExtraSockets is the number of sockets beyond MaxConnections that may be in startup, so
+	// that a full server still takes cancel requests and explains its refusals.
+	maxExtraSockets  = 256
+	acceptRetryDelay = 50 * time.Millisecond
+)
+
+// Options configure a Server. The zero value is valid.
+type Options struct {
+	// TLSConfig, if set, makes TLS mandatory.
+	TLSConfig *tls.Config
+	Logger    *slog.Logger
+	// MaxConnections limits the number of authenticated connections.
+	MaxConnections int
+}
+
+// Server accepts PostgreSQL clients for one node.
+type Server struct {
+	node    service.Node
+	options Options
+	plans   plan.Cache
+
+	sessionCount atomic.Int64
+	goroutines   sync.WaitGroup
+
+	// mutex guards the fields below it and the change of isClosing.
+	mutex       sync.Mutex
+	isClosing   atomic.Bool
+	listeners   []net.Listener
+	connections map[int32]*connection // By process ID.
+}
+
+// NewServer returns a server that has no listener yet.
+func NewServer(node service.Node, options Options) *Server {
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.MaxConnections = cmp.Or(options.MaxConnections, DefaultMaxConnections)
+	if options.TLSConfig != nil {
+		options.TLSConfig = options.TLSConfig.Clone()
+		options.TLSConfig.NextProtos = []string{"postgresql"}
+	}
+	return &Server{node: node, options: options, connections: map[int32]*connection{}}
+}
+
+// Serve accepts TCP connections until listener is closed. It returns nil if Shutdown closed it.
+func (s *Server) Serve(listener net.Listener) error {
+	defer listener.Close()
+	s.mutex.Lock()
+	s.listeners = append(s.listeners, listener)
+	s.mutex.Unlock()
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	go s.cancelDisconnectedRequests(ctx)
+
+	for !s.isClosing.Load() {
+		switch socket, err := listener.Accept(); {
+		case err == nil:
+			s.startConnection(eventloop.NewConn(socket.(*net.TCPConn)))
+		case s.isClosing.Load():
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			s.options.Logger.Warn("accept PostgreSQL connection", "error", err)
+			time.Sleep(acceptRetryDelay)
+		}
+	}
+	return nil
+}
+
+func (s *Server) startConnection(socket clientSocket) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isClosing.Load() || len(s.connections) >= s.options.MaxConnections+maxExtraSockets {
+		socket.Close()
+		return
+	}
+	c := newConnection(s, socket, s.allocateProcessIDLocked())
+	s.connections[c.processID] = c
+	s.goroutines.Go(func() {
+		c.serveClient()
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(s.connections, c.processID)
+	})
+}
+
+func (s *Server) listConnections() []*connection {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Collect(maps.Values(s.connections))
+}
+
+// Shutdown closes the listeners and the idle connections, whose open transactions roll back, and
+// waits for the requests in flight. When ctx ends it cancels those and returns the error of ctx.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.mutex.Lock()
+	s.isClosing.Store(true)
+	for _, listener := range s.listeners {
+		listener.Close()
+	}
+	s.mutex.Unlock()
+
+	for _, c := range s.listConnections() {
+		if !c.isBusy() {
+			_ = c.rawSocket.SetReadDeadline(time.Now())
+		}
+	}
+	stopCancellation := context.AfterFunc(ctx, func() {
+		for _, c := range s.listConnections() {
+			c.rawSocket.Close()
+			c.cancelRequest()
+		}
+	})
+	s.goroutines.Wait()
+	if stopCancellation() {
+		return nil
+	}
+	return ctx.Err()
+}

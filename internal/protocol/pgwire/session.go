@@ -1,0 +1,126 @@
+package pgwire
+
+import (
+	"quorate/internal/platform/codec"
+	"quorate/internal/protocol/pgwire/command"
+	"quorate/internal/protocol/pgwire/sqlstate"
+	"quorate/internal/protocol/pgwire/wire"
+	"quorate/internal/sql/query"
+)
+
+// idempotencyKeySetting is kept outside settings.Settings so that setting it does not allocate.
+const idempotencyKeySetting = "quorate.idempotency_key"
+
+func (c *connection) executeSessionCommand(run *execution) (err error) {
+	tag := run.Tag
+	switch run.Kind {
+	case command.KindCall:
+		return c.executeCalls(run)
+	case command.KindShowAll:
+		return c.executeShowAll(run)
+	case command.KindSavepoint, command.KindRelease, command.KindRollbackTo:
+		return c.executeSavepointCommand(run)
+	case command.KindEmpty:
+		c.output.appendEncoded(wire.EmptyQueryResponse)
+		return nil
+	case command.KindBegin:
+		err = c.beginBlock(&run.Command)
+	case command.KindCommit, command.KindRollback:
+		tag, err = c.endBlock(run.Kind)
+	case command.KindSet:
+		if run.Name != "" {
+			err = c.changeSetting(run.Name, run.Value, run.IsLocal)
+		}
+	case command.KindReset:
+		err = c.resetSetting(run.Name, run.IsLocal)
+	case command.KindDeallocate:
+		err = c.deallocateStatements(run.Name)
+	case command.KindDiscardAll:
+		err = c.discardSession()
+	}
+	if err == nil {
+		c.output.buffer = wire.AppendCommandComplete(c.output.buffer, tag, false, 0)
+	}
+	return err
+}
+
+func (c *connection) beginBlock(begin *command.Command) error {
+	if c.transaction.status == statusInBlock {
+		c.output.buffer = wire.AppendWarning(c.output.buffer, sqlstate.ActiveTransaction, "there is already a transaction in progress")
+	}
+	if c.transaction.status = statusInBlock; begin.Name == "" {
+		return nil
+	}
+	return c.changeSetting(begin.Name, begin.Value, true)
+}
+
+// endBlock runs COMMIT or ROLLBACK. COMMIT of a failed block rolls back, which its tag shows.
+func (c *connection) endBlock(kind command.Kind) (tag string, err error) {
+	if c.transaction.status == statusIdle {
+		c.output.buffer = wire.AppendWarning(c.output.buffer, sqlstate.NoActiveTransaction, "there is no transaction in progress")
+	}
+	if kind == command.KindCommit && c.transaction.status != statusFailed {
+		return "COMMIT", c.commitTransaction()
+	}
+	if err = c.runQueueBeforeRollback(); err == nil {
+		c.endTransaction(false)
+	}
+	return "ROLLBACK", err
+}
+
+// getSetting returns a string that is valid until the setting changes.
+func (c *connection) getSetting(name string) (string, error) {
+	if name == idempotencyKeySetting {
+		return codec.AliasString(c.transaction.idempotencyKey), nil
+	}
+	return c.settings.GetValue(name)
+}
+
+// changeSetting retains neither string.
+func (c *connection) changeSetting(name, value string, isLocal bool) error {
+	if name != idempotencyKeySetting {
+		return c.settings.SetValue(name, value, isLocal)
+	}
+	if len(value) > query.MaxIdempotencyKeyBytes {
+		return sqlstate.NewError(sqlstate.InvalidParameterValue, "idempotency key of %d bytes exceeds the limit of %d bytes",
+			len(value), query.MaxIdempotencyKeyBytes)
+	}
+	c.transaction.idempotencyKey, c.transaction.isKeyLocal = append(c.transaction.idempotencyKey[:0], value...), isLocal
+	return nil
+}
+
+// resetSetting resets all settings if name is empty.
+func (c *connection) resetSetting(name string, isLocal bool) error {
+	if name == "" || name == idempotencyKeySetting {
+		c.transaction.idempotencyKey = c.transaction.idempotencyKey[:0]
+	}
+	if name == idempotencyKeySetting {
+		return nil
+	}
+	return c.settings.ResetValue(name, isLocal)
+}
+
+// deallocateStatements closes all named statements if name is empty.
+func (c *connection) deallocateStatements(name string) error {
+	if name != "" {
+		_, err := c.statements.getStatement(name)
+		c.replaceStatement(name, nil)
+		return err
+	}
+	for candidate := range c.statements.byName {
+		if candidate != "" {
+			c.replaceStatement(candidate, nil)
+		}
+	}
+	return nil
+}
+
+func (c *connection) discardSession() error {
+	if c.transaction.status != statusIdle || c.transaction.hasStatements {
+		return sqlstate.NewError(sqlstate.ActiveTransaction, "DISCARD ALL cannot run inside a transaction block")
+	}
+	if err := c.deallocateStatements(""); err != nil {
+		return err
+	}
+	return c.resetSetting("", false)
+}

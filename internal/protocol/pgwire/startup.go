@@ -1,0 +1,153 @@
+package pgwire
+
+import (
+	"crypto/tls"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"quorate/api"
+	"quorate/internal/protocol/pgwire/settings"
+	"quorate/internal/protocol/pgwire/sqlstate"
+	"quorate/internal/protocol/pgwire/wire"
+)
+
+const (
+	databaseName    = "quorate"
+	startupTimeout  = 30 * time.Second
+	maxStartupBytes = 10000
+
+	protocolVersion   = 3 << 16
+	cancelRequestCode = 1234<<16 | 5678
+	tlsRequestCode    = 1234<<16 | 5679
+	gssRequestCode    = 1234<<16 | 5680
+)
+
+// startSession runs the protocol up to the first ReadyForQuery. If it succeeds, the session counts
+// in Server.sessionCount.
+func (c *connection) startSession() error {
+	_ = c.rawSocket.SetDeadline(time.Now().Add(startupTimeout))
+	if c.server.isClosing.Load() {
+		return io.EOF
+	}
+	parameters, err := c.readStartupParameters()
+	if err != nil {
+		return err
+	}
+	if err := c.applyStartupParameters(parameters); err != nil {
+		return err
+	}
+	if err := c.checkMembership(); err != nil {
+		return err
+	}
+	if limit := c.server.options.MaxConnections; c.server.sessionCount.Add(1) > int64(limit) {
+		c.server.sessionCount.Add(-1)
+		return sqlstate.NewFatal(sqlstate.TooManyConnections, "the limit of %d connections is reached", limit)
+	}
+	_ = c.rawSocket.SetDeadline(time.Time{})
+	c.beginRequest()
+	c.output.appendMessage(&pgproto3.AuthenticationOk{})
+	c.settings.ReportChanges(c.output.appendParameterStatus)
+	c.output.appendParameterStatus("session_authorization", c.user)
+	c.output.appendMessage(&pgproto3.BackendKeyData{ProcessID: uint32(c.processID), SecretKey: c.secretKey[:]})
+	c.endRequest()
+	return nil
+}
+
+// checkMembership ends the connection to a node outside the cluster, so that a driver tries its next host.
+func (c *connection) checkMembership() error {
+	if c.server.node.IsLeader() { // GetStatus takes the lock that every confirmation round needs.
+		return nil
+	}
+	if state := c.server.node.GetStatus().State; state == api.StateRemoved || state == api.StateJoining {
+		return sqlstate.NewFatal(sqlstate.NotExecuted,
+			"this node is in state %s and is not a member of the cluster: connect to another node", state)
+	}
+	return nil
+}
+
+// readStartupParameters answers encryption requests until a startup message or cancel request arrives.
+func (c *connection) readStartupParameters() (map[string]string, error) {
+	for isAnswered := map[int]bool{}; ; {
+		body, err := c.reader.ReadBody(maxStartupBytes)
+		if err != nil {
+			return nil, err
+		}
+		fields := wire.NewFields(body)
+		switch code := fields.ReadInt32(); {
+		case code == cancelRequestCode:
+			// libpq before version 17 sends this without TLS, whatever its sslmode.
+			c.server.handleCancelRequest(int32(fields.ReadInt32()), fields.Rest())
+			return nil, io.EOF
+		case (code == tlsRequestCode || code == gssRequestCode) && !isAnswered[code]:
+			isAnswered[code] = true
+			if err := c.answerEncryptionRequest(code); err != nil {
+				return nil, err
+			}
+		case code>>16 != protocolVersion>>16:
+			return nil, sqlstate.NewFatal(sqlstate.FeatureNotSupported,
+				"unsupported frontend protocol %d.%d: the server supports 3.0", code>>16, code&0xffff)
+		case c.server.options.TLSConfig != nil && !isAnswered[tlsRequestCode]:
+			return nil, sqlstate.NewFatal(sqlstate.InvalidAuthorization,
+				"this server requires TLS").WithHint("Connect with sslmode=verify-full.")
+		default:
+			return c.parseStartupMessage(code, &fields)
+		}
+	}
+}
+
+func (c *connection) answerEncryptionRequest(code int) error {
+	// Bytes that precede the handshake must not pass for encrypted input.
+	if c.reader.HasBufferedInput() {
+		return sqlstate.NewFatal(sqlstate.ProtocolViolation, "received unencrypted data after an encryption request")
+	}
+	if code != tlsRequestCode || c.server.options.TLSConfig == nil {
+		c.output.appendEncoded("N")
+		return c.output.flushBuffer()
+	}
+	c.output.appendEncoded("S")
+	err := c.output.flushBuffer()
+	c.output.socket = tls.Server(c.rawSocket, c.server.options.TLSConfig)
+	return err
+}
+
+func (c *connection) parseStartupMessage(version int, fields *wire.Fields) (map[string]string, error) {
+	parameters := map[string]string{}
+	var extensions []string
+	for name := fields.ReadString(); name != ""; name = fields.ReadString() {
+		if value := fields.ReadString(); strings.HasPrefix(name, "_pq_.") {
+			extensions = append(extensions, name)
+		} else {
+			parameters[strings.Clone(name)] = strings.Clone(value)
+		}
+	}
+	if version != protocolVersion || len(extensions) > 0 {
+		// PostgreSQL sends the whole version number in this field, and libpq expects that.
+		c.output.appendMessage(&pgproto3.NegotiateProtocolVersion{NewestMinorProtocol: protocolVersion, UnrecognizedOptions: extensions})
+		if err := c.output.flushBuffer(); err != nil {
+			return nil, err
+		}
+	}
+	return parameters, fields.Finish("startup")
+}
+
+func (c *connection) applyStartupParameters(parameters map[string]string) (err error) {
+	if c.user = parameters["user"]; c.user == "" {
+		return sqlstate.NewFatal(sqlstate.InvalidAuthorization, "the startup message names no user")
+	}
+	if c.server.node.RequiresAuthentication() {
+		if err := c.authenticateUser(); err != nil {
+			return err
+		}
+	}
+	// Clients that are given no database send the user name.
+	if database := parameters["database"]; database != databaseName && database != "" && database != c.user {
+		return sqlstate.NewFatal(sqlstate.InvalidCatalogName, "database %q does not exist: the only database is %q", database, databaseName)
+	}
+	delete(parameters, "user")
+	delete(parameters, "database")
+	c.settings, err = settings.New(parameters, c.server.node.IsLeader)
+	return err
+}

@@ -1,0 +1,164 @@
+package pgwire
+
+import (
+	"cmp"
+
+	"quorate/internal/node/service"
+	"quorate/internal/platform/codec"
+	"quorate/internal/protocol/pgwire/command"
+	"quorate/internal/protocol/pgwire/sqlstate"
+	"quorate/internal/protocol/pgwire/wire"
+	"quorate/internal/sql/query"
+)
+
+type transactionStatus uint8
+
+const (
+	// statusIdle means outside BEGIN. The statements before a Sync form an implicit transaction.
+	statusIdle transactionStatus = iota
+	statusInBlock
+	// statusFailed means that a block accepts only COMMIT, ROLLBACK and ROLLBACK TO.
+	statusFailed
+)
+
+// getIndicator returns the status byte of ReadyForQuery.
+func (s transactionStatus) getIndicator() byte { return "ITE"[s] }
+
+// transaction is the state of the client's current transaction, implicit or explicit.
+type transaction struct {
+	status transactionStatus
+	// hasStatements, hasWrite and changesSchema cover the SQL statements that ran or are queued.
+	hasStatements, hasWrite, changesSchema bool
+
+	// interactive is nil until results are needed before the end of the transaction.
+	interactive service.Transaction
+	savepoints  []savepoint
+	// activeCursor is the cursor whose call of interactive.Run is suspended, or nil.
+	activeCursor *cursor
+
+	// idempotencyKey outlives a committed transaction without statements, unless isKeyLocal.
+	idempotencyKey []byte
+	isKeyLocal     bool
+	// conflictCount counts the conflicts since the last interactive transaction that committed.
+	conflictCount int
+}
+
+func (t *transaction) checkCommand(kind command.Kind) error {
+	if t.status != statusFailed || kind == command.KindCommit || kind == command.KindRollback ||
+		kind == command.KindRollbackTo || kind == command.KindEmpty {
+		return nil
+	}
+	return sqlstate.NewError(sqlstate.InFailedTransaction,
+		"current transaction is aborted, commands ignored until end of transaction block")
+}
+
+// executeCommand queues a SQL statement if possible, and runs anything else at once.
+func (c *connection) executeCommand(run *execution) error {
+	if err := c.transaction.checkCommand(run.Kind); err != nil {
+		return err
+	}
+	if run.Kind != command.KindSQL {
+		return c.executeSessionCommand(run)
+	}
+	if err := c.authorizeStatement(run.IsWrite); err != nil {
+		return err
+	}
+	c.transaction.hasStatements = true
+	c.transaction.hasWrite = c.transaction.hasWrite || run.IsWrite
+	c.transaction.changesSchema = c.transaction.changesSchema || run.ChangesSchema
+	if c.transaction.interactive != nil {
+		return c.runInteractively(run)
+	}
+	c.enqueueExecution(run)
+	return nil
+}
+
+// completeStatements handles Sync and the end of a simple query.
+func (c *connection) completeStatements() error {
+	if c.transaction.status == statusIdle {
+		return c.commitTransaction()
+	}
+	return c.runQueueInteractively()
+}
+
+func (c *connection) commitTransaction() error {
+	err := c.runQueue()
+	if err != nil {
+		return err
+	}
+	if interactive := c.transaction.interactive; interactive != nil {
+		c.closeAllPortals()
+		if err = c.authorizeUser(c.transaction.hasWrite); err == nil {
+			err = interactive.Commit(c.ctx, codec.AliasString(c.transaction.idempotencyKey))
+		}
+		if err == nil {
+			c.transaction.conflictCount = 0
+		}
+	}
+	c.endTransaction(err == nil)
+	return err
+}
+
+// runQueueBeforeRollback produces the results of the queued statements without committing them.
+func (c *connection) runQueueBeforeRollback() error {
+	if c.queue.hasWrite {
+		return c.runQueueInteractively()
+	}
+	return c.runQueue()
+}
+
+// endTransaction discards whatever has not been committed. The queue is empty.
+func (c *connection) endTransaction(isCommitted bool) {
+	t := &c.transaction
+	c.closeAllPortals()
+	c.releaseTransaction(isCommitted)
+	if t.hasStatements || t.isKeyLocal || !isCommitted {
+		t.idempotencyKey = t.idempotencyKey[:0]
+	}
+	t.status, t.savepoints = statusIdle, nil
+	t.hasStatements, t.hasWrite, t.changesSchema = false, false, false
+	c.encoder.run = execution{}
+}
+
+// releaseTransaction ends the transaction in the node and in the settings, but not for the client.
+func (c *connection) releaseTransaction(isCommitted bool) {
+	t := &c.transaction
+	if t.activeCursor != nil {
+		t.activeCursor.stop()
+	}
+	if t.interactive != nil {
+		t.interactive.Rollback()
+	}
+	t.interactive, t.activeCursor = nil, nil
+	c.settings.EndTransaction(isCommitted)
+}
+
+// reportError aborts the transaction and sends err, after the results of the queued statements. If
+// one of those fails, its error is the earlier one and replaces err. A fatal error is returned instead.
+func (c *connection) reportError(err error) error {
+	if !sqlstate.ConvertError(err).IsFatal {
+		err = cmp.Or(c.runQueueBeforeRollback(), err)
+	}
+	failure := sqlstate.ConvertError(err)
+	if failure.IsFatal {
+		return failure
+	}
+	t := &c.transaction
+	if query.GetClass(err) == query.ClassConflict {
+		t.conflictCount++
+	}
+	switch {
+	case t.status == statusIdle:
+		c.endTransaction(false)
+	case len(t.savepoints) == 0:
+		t.status = statusFailed
+		c.releaseTransaction(false)
+	default:
+		t.status, c.settings.Current = statusFailed, t.savepoints[len(t.savepoints)-1].settings
+	}
+	c.isSkipping, c.portals.undescribed = true, nil
+	c.output.buffer = wire.AppendError(c.output.buffer, failure)
+	// A client may wait for this after a Flush, which is now skipped.
+	c.flushOutput()
+	return nil
+}

@@ -1,0 +1,84 @@
+package wire
+
+import (
+	"encoding/binary"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"quorate/internal/protocol/pgwire/sqlstate"
+)
+
+// The encodings of the messages that have no body.
+const (
+	ParseComplete      = "1\x00\x00\x00\x04"
+	BindComplete       = "2\x00\x00\x00\x04"
+	CloseComplete      = "3\x00\x00\x00\x04"
+	NoData             = "n\x00\x00\x00\x04"
+	PortalSuspended    = "s\x00\x00\x00\x04"
+	EmptyQueryResponse = "I\x00\x00\x00\x04"
+)
+
+// AppendMessage appends message, which must be within the size limits of the protocol.
+func AppendMessage(buffer []byte, message pgproto3.Message) []byte {
+	extended, err := message.Encode(buffer)
+	if err != nil {
+		panic(fmt.Sprintf("encode %T: %v", message, err))
+	}
+	return extended
+}
+
+// BeginMessage appends the header of a message. EndMessage fills in its length.
+func BeginMessage(buffer []byte, messageType byte) []byte {
+	return append(buffer, messageType, 0, 0, 0, 0)
+}
+
+// EndMessage completes the message in buffer[start:] and returns buffer.
+func EndMessage(buffer []byte, start int) []byte {
+	binary.BigEndian.PutUint32(buffer[start+1:], uint32(len(buffer)-start-1))
+	return buffer
+}
+
+// AppendCommandComplete appends tag, followed by rowCount if hasRowCount is set.
+func AppendCommandComplete(buffer []byte, tag string, hasRowCount bool, rowCount int64) []byte {
+	extended := append(BeginMessage(buffer, 'C'), tag...)
+	if hasRowCount {
+		extended = strconv.AppendInt(append(extended, ' '), rowCount, 10)
+	}
+	return EndMessage(append(extended, 0), len(buffer))
+}
+
+// AppendParameterStatus appends the message that reports the value of a setting.
+func AppendParameterStatus(buffer []byte, name, value string) []byte {
+	extended := append(append(BeginMessage(buffer, 'S'), name...), 0)
+	return EndMessage(append(append(extended, value...), 0), len(buffer))
+}
+
+// AppendReadyForQuery appends the message that ends a request.
+func AppendReadyForQuery(buffer []byte, transactionStatus byte) []byte {
+	return append(buffer, 'Z', 0, 0, 0, 5, transactionStatus)
+}
+
+// AppendError appends an ErrorResponse.
+func AppendError(buffer []byte, err *sqlstate.Error) []byte {
+	const maxMessageBytes = 4 << 10
+	severity := "ERROR"
+	if err.IsFatal {
+		severity = "FATAL"
+	}
+	// RAISE can put stored text in a message, where a NUL would start another field.
+	message := strings.ReplaceAll(err.Message[:min(len(err.Message), maxMessageBytes)], "\x00", "\uFFFD")
+	return AppendMessage(buffer, &pgproto3.ErrorResponse{
+		Severity: severity, SeverityUnlocalized: severity, Code: string(err.Code),
+		Message: strings.ToValidUTF8(message, "\uFFFD"), Hint: err.Hint, Routine: err.Routine,
+	})
+}
+
+// AppendWarning appends a NoticeResponse.
+func AppendWarning(buffer []byte, code sqlstate.Code, message string) []byte {
+	return AppendMessage(buffer, &pgproto3.NoticeResponse{
+		Severity: "WARNING", SeverityUnlocalized: "WARNING", Code: string(code), Message: message,
+	})
+}

@@ -1,0 +1,168 @@
+// Package importer converts an untrusted SQLite file or SQL script to a checked database file in
+// the engine's format: UTF-8, pages of pagestore.PageSize, a rollback journal and no auto_vacuum.
+package importer
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"quorate/internal/sql/query"
+	"quorate/internal/sql/sqlite"
+	"quorate/internal/storage/pagestore"
+)
+
+// The fields of a SQLite file header that decide how the file is converted.
+const (
+	fileMagic           = "SQLite format 3\x00"
+	headerBytes         = 100
+	pageSizeOffset      = 16
+	formatVersionOffset = 18
+	autoVacuumOffset    = 52
+	encodingOffset      = 56
+	formatVersionWAL    = 2
+	encodingUTF8        = 1
+)
+
+// Import reads source and returns the converted database, which the caller must Reset. It calls
+// poll regularly and stops if poll returns an error. Every error is a *query.Error.
+func Import(source io.Reader, temporaryDirectory string, poll func() *query.Error) (*sqlite.TemporaryFile, error) {
+	job := &importJob{directory: temporaryDirectory, poll: poll, file: sqlite.NewTemporaryFile(temporaryDirectory)}
+	reader := bufio.NewReader(source)
+	prefix, err := reader.Peek(len(fileMagic))
+	switch {
+	case err != nil && !errors.Is(err, io.EOF):
+	case string(prefix) == fileMagic:
+		err = job.importFile(reader)
+	default:
+		err = job.useDatabase(job.file, func(conn *sqlite.Conn) error { return runScript(conn, reader, poll) })
+	}
+	if err == nil {
+		err = job.useDatabase(job.file, checkDatabase)
+	}
+	if err == nil {
+		return job.file, nil
+	}
+	job.file.Reset()
+	if failure, found := errors.AsType[*query.Error](err); found {
+		return nil, &query.Error{Class: failure.Class, SQLiteCode: failure.SQLiteCode, Message: "restore: " + err.Error()}
+	}
+	return nil, query.NewError(query.ClassInvalid, "restore: %v", err)
+}
+
+// importJob is the state of one Import. It is also the sqlite.Host of its connections.
+type importJob struct {
+	directory string
+	poll      func() *query.Error
+	file      *sqlite.TemporaryFile
+	isTrusted bool
+}
+
+var permittedPragmas = []string{
+	"user_version", "application_id", "writable_schema", "legacy_alter_table", "foreign_keys", "defer_foreign_keys",
+	"recursive_triggers", "ignore_check_constraints", "integrity_check", "table_xinfo",
+}
+
+// Authorize implements sqlite.Host. It ignores the PRAGMAs that would change the file format.
+func (j *importJob) Authorize(action sqlite.Action, first, second, _ string) sqlite.Decision {
+	switch {
+	case j.isTrusted:
+	case action == sqlite.ActionAttach && first != "": // VACUUM attaches an unnamed database.
+		return sqlite.Deny
+	case action == sqlite.ActionPragma && second != "" && !slices.Contains(permittedPragmas, strings.ToLower(first)):
+		return sqlite.Ignore
+	}
+	return sqlite.Allow
+}
+
+// GetTime implements sqlite.Host.
+func (j *importJob) GetTime() int64 { return time.Now().UnixMilli() }
+
+// FillRandom implements sqlite.Host.
+func (j *importJob) FillRandom(destination []byte) { rand.Read(destination) }
+
+// FillSeed implements sqlite.Host.
+func (j *importJob) FillSeed(destination []byte) { rand.Read(destination) }
+
+// Poll implements sqlite.Host.
+func (j *importJob) Poll() *query.Error { return j.poll() }
+
+// useDatabase calls use with a connection to file.
+func (j *importJob) useDatabase(file sqlite.File, use func(*sqlite.Conn) error) error {
+	journal := sqlite.NewTemporaryFile(j.directory)
+	defer journal.Reset()
+	conn, err := sqlite.Open(sqlite.Config{
+		Host: j, Database: file, Journal: journal, TemporaryDirectory: j.directory, MaxMemoryBytes: 1 << 30,
+	})
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	conn.Configure(sqlite.SettingForeignKeys, false)
+	conn.Configure(sqlite.SettingQuotedStringsDDL, true)
+	j.isTrusted = true
+	err = conn.Execute(fmt.Sprintf("PRAGMA page_size=%d; PRAGMA auto_vacuum=NONE; PRAGMA locking_mode=EXCLUSIVE; "+
+		"PRAGMA synchronous=OFF; PRAGMA cache_size=-65536", pagestore.PageSize))
+	j.isTrusted = false
+	if err != nil {
+		return err
+	}
+	return use(conn)
+}
+
+func (j *importJob) importFile(source io.Reader) error {
+	header := make([]byte, headerBytes)
+	if _, err := io.ReadFull(source, header); err != nil {
+		return fmt.Errorf("read the file header: %w", err)
+	}
+	if header[formatVersionOffset] == formatVersionWAL {
+		header[formatVersionOffset], header[formatVersionOffset+1] = 1, 1
+	}
+	if _, err := io.Copy(io.NewOffsetWriter(j.file, 0), io.MultiReader(bytes.NewReader(header), source)); err != nil {
+		return err
+	}
+	// The two bytes are big-endian, except that 1 stands for 65,536.
+	pageSize := int64(header[pageSizeOffset])<<8 | int64(header[pageSizeOffset+1])<<16
+	switch {
+	case pageSize == 0 || j.file.Size()%pageSize != 0:
+		return fmt.Errorf("the file is truncated: its %d bytes are not a multiple of the page size %d", j.file.Size(), pageSize)
+	case binary.BigEndian.Uint32(header[encodingOffset:]) > encodingUTF8:
+		return j.convertEncoding()
+	case pageSize != pagestore.PageSize || binary.BigEndian.Uint32(header[autoVacuumOffset:]) != 0:
+		return j.useDatabase(j.file, func(conn *sqlite.Conn) error { return conn.Execute("VACUUM") })
+	}
+	return nil
+}
+
+func (j *importJob) convertEncoding() error {
+	original := j.file
+	defer original.Reset()
+	j.file = sqlite.NewTemporaryFile(j.directory)
+	return j.useDatabase(original, func(source *sqlite.Conn) error {
+		return j.useDatabase(j.file, func(destination *sqlite.Conn) error { return copyDatabase(source, destination) })
+	})
+}
+
+// checkDatabase verifies the structure of the database. Like SQLite, it accepts existing rows that
+// violate a CHECK constraint or a foreign key.
+func checkDatabase(conn *sqlite.Conn) error {
+	if err := conn.Execute("PRAGMA ignore_check_constraints=ON"); err != nil {
+		return err
+	}
+	if err := conn.CheckSchemaSize(); err != nil {
+		return err
+	}
+	return conn.ForEachRow("PRAGMA integrity_check(1)", func(row []query.Value) error {
+		if report := string(row[0].Bytes()); report != "ok" {
+			return fmt.Errorf("the database fails its integrity check: %s", report)
+		}
+		return nil
+	})
+}

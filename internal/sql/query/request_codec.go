@@ -1,0 +1,127 @@
+package query
+
+import (
+	"encoding/binary"
+	"time"
+
+	"quorate/internal/platform/codec"
+)
+
+// The encodings in this package carry no version of their own: the log command and the peer
+// handshake that enclose them are versioned.
+
+// AppendValue appends the kind of value and its content.
+func AppendValue(buffer []byte, value Value) []byte {
+	buffer = append(buffer, byte(value.kind))
+	switch value.kind {
+	case KindInteger:
+		return codec.AppendInt(buffer, value.Integer())
+	case KindReal:
+		return binary.LittleEndian.AppendUint64(buffer, value.number)
+	case KindText, KindBlob:
+		return codec.AppendBytes(buffer, value.bytes)
+	default:
+		return buffer
+	}
+}
+
+func readValue(reader *codec.Reader) Value {
+	switch kind := reader.ReadUint(); kind {
+	case uint64(KindNull):
+	case uint64(KindInteger):
+		return NewInteger(reader.ReadInt())
+	case uint64(KindReal):
+		if bits := reader.ReadFixed(8); bits != nil {
+			return Value{kind: KindReal, number: binary.LittleEndian.Uint64(bits)}
+		}
+	case uint64(KindText), uint64(KindBlob):
+		return Value{kind: Kind(kind), bytes: reader.ReadBytes()}
+	default:
+		reader.Fail("unknown value kind %d", kind)
+	}
+	return Value{}
+}
+
+func appendValues(buffer []byte, values []Value) []byte {
+	buffer = codec.AppendUint(buffer, uint64(len(values)))
+	for _, value := range values {
+		buffer = AppendValue(buffer, value)
+	}
+	return buffer
+}
+
+// readValues reuses the capacity of values.
+func readValues(reader *codec.Reader, values []Value) []Value {
+	values = values[:0]
+	for count := reader.ReadCount(); count > 0 && reader.Err() == nil; count-- {
+		values = append(values, readValue(reader))
+	}
+	return values
+}
+
+func readAliasedString(reader *codec.Reader) string { return codec.AliasString(reader.ReadBytes()) }
+
+// AppendStatement appends the encoding of statement.
+func AppendStatement(buffer []byte, statement *Statement) []byte {
+	buffer = codec.AppendString(buffer, statement.SQL)
+	buffer = appendValues(buffer, statement.Parameters)
+	buffer = codec.AppendUint(buffer, uint64(len(statement.Names)))
+	for _, name := range statement.Names {
+		buffer = codec.AppendString(buffer, name)
+	}
+	return buffer
+}
+
+// ReadStatement decodes into statement and reuses its slices. The strings and values alias the
+// input of reader, so clone any that outlives the input, such as a cache key.
+func ReadStatement(reader *codec.Reader, statement *Statement) {
+	statement.SQL = readAliasedString(reader)
+	statement.Parameters = readValues(reader, statement.Parameters)
+	statement.Names = statement.Names[:0]
+	nameCount := reader.ReadCount()
+	if nameCount != 0 && nameCount != len(statement.Parameters) {
+		reader.Fail("%d names for %d parameters", nameCount, len(statement.Parameters))
+		return
+	}
+	for range nameCount {
+		statement.Names = append(statement.Names, readAliasedString(reader))
+	}
+}
+
+// AppendRequest appends the encoding of request. RetrySinceIndex is an optional last field, so
+// release 0.1.0 reads every request without it, and refuses the others as malformed.
+func AppendRequest(buffer []byte, request *Request) []byte {
+	buffer = codec.AppendString(buffer, request.IdempotencyKey)
+	buffer = codec.AppendInt(buffer, int64(request.StatementTimeout))
+	buffer = codec.AppendBool(buffer, request.Atomic)
+	buffer = codec.AppendUint(buffer, uint64(len(request.Statements)))
+	for index := range request.Statements {
+		buffer = AppendStatement(buffer, &request.Statements[index])
+	}
+	if request.RetrySinceIndex > 0 {
+		buffer = codec.AppendUint(buffer, request.RetrySinceIndex)
+	}
+	return buffer
+}
+
+// DecodeRequest decodes data into request and reuses its slices. The strings and values alias data.
+func DecodeRequest(data []byte, request *Request) error {
+	reader := codec.NewReader(data)
+	request.IdempotencyKey = readAliasedString(&reader)
+	request.StatementTimeout = time.Duration(reader.ReadInt())
+	request.Atomic = reader.ReadBool()
+	statements := request.Statements[:0]
+	for count := reader.ReadCount(); count > 0 && reader.Err() == nil; count-- {
+		if len(statements) < cap(statements) {
+			statements = statements[:len(statements)+1]
+		} else {
+			statements = append(statements, Statement{})
+		}
+		ReadStatement(&reader, &statements[len(statements)-1])
+	}
+	request.Statements, request.RetrySinceIndex = statements, 0
+	if reader.Len() > 0 {
+		request.RetrySinceIndex = reader.ReadUint()
+	}
+	return reader.Finish()
+}

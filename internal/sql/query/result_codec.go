@@ -1,0 +1,116 @@
+package query
+
+import "quorate/internal/platform/codec"
+
+// Record tags, one for each ResultWriter method. They are persisted and cannot change.
+const (
+	recordColumns = iota + 1
+	recordRow
+	recordOutcome
+)
+
+// Recorder is a ResultWriter that appends one record to Buffer for each call. Buffer may be cut
+// between any two calls, and the parts replayed one after the other.
+type Recorder struct {
+	Buffer []byte
+}
+
+// BeginRows implements ResultWriter.
+func (r *Recorder) BeginRows(columns []Column) error {
+	r.Buffer = appendColumns(append(r.Buffer, recordColumns), columns)
+	return nil
+}
+
+// WriteRow implements ResultWriter.
+func (r *Recorder) WriteRow(row []Value) error {
+	r.Buffer = appendValues(append(r.Buffer, recordRow), row)
+	return nil
+}
+
+// EndStatement implements ResultWriter.
+func (r *Recorder) EndStatement(outcome Outcome) error {
+	r.Buffer = codec.AppendInt(append(r.Buffer, recordOutcome), outcome.RowsAffected)
+	r.Buffer = codec.AppendInt(r.Buffer, outcome.LastInsertID)
+	r.Buffer = AppendError(r.Buffer, outcome.Error)
+	return nil
+}
+
+// Replay repeats on results the calls that a Recorder encoded in records.
+func Replay(records []byte, results ResultWriter) error {
+	reader := codec.NewReader(records)
+	var row []Value
+	var err error
+	for reader.Len() > 0 && err == nil {
+		switch tag := reader.ReadUint(); tag {
+		case recordColumns:
+			if columns := readColumns(&reader); reader.Err() == nil {
+				row = make([]Value, 0, len(columns))
+				err = results.BeginRows(columns)
+			}
+		case recordRow:
+			if row = readValues(&reader, row); reader.Err() == nil {
+				err = results.WriteRow(row)
+			}
+		case recordOutcome:
+			outcome := Outcome{RowsAffected: reader.ReadInt(), LastInsertID: reader.ReadInt(), Error: ReadError(&reader)}
+			if reader.Err() == nil {
+				err = results.EndStatement(outcome)
+			}
+		default:
+			reader.Fail("unknown result record tag %d", tag)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return reader.Err()
+}
+
+// AppendError appends the encoding of queryError, which may be nil.
+func AppendError(buffer []byte, queryError *Error) []byte {
+	buffer = codec.AppendBool(buffer, queryError != nil)
+	if queryError == nil {
+		return buffer
+	}
+	buffer = codec.AppendUint(buffer, uint64(queryError.Class))
+	buffer = codec.AppendInt(buffer, int64(queryError.SQLiteCode))
+	return codec.AppendString(buffer, queryError.Message)
+}
+
+// ReadError decodes what AppendError appended.
+func ReadError(reader *codec.Reader) *Error {
+	if !reader.ReadBool() {
+		return nil
+	}
+	return &Error{Class: Class(reader.ReadUint()), SQLiteCode: int(reader.ReadInt()), Message: reader.ReadString()}
+}
+
+// AppendDescription appends the encoding of description.
+func AppendDescription(buffer []byte, description *Description) []byte {
+	return appendColumns(codec.AppendUint(buffer, description.SchemaVersion), description.Columns)
+}
+
+// ReadDescription decodes what AppendDescription appended.
+func ReadDescription(reader *codec.Reader) *Description {
+	return &Description{SchemaVersion: reader.ReadUint(), Columns: readColumns(reader)}
+}
+
+func appendColumns(buffer []byte, columns []Column) []byte {
+	buffer = codec.AppendUint(buffer, uint64(len(columns)))
+	for _, column := range columns {
+		buffer = codec.AppendString(buffer, column.Name)
+		buffer = codec.AppendString(buffer, column.DeclaredType)
+		buffer = codec.AppendString(buffer, column.Table)
+	}
+	return buffer
+}
+
+func readColumns(reader *codec.Reader) []Column {
+	const initialCapacityLimit = 64
+	count := reader.ReadCount()
+	columns := make([]Column, 0, min(count, initialCapacityLimit))
+	for len(columns) < count && reader.Err() == nil {
+		columns = append(columns, Column{Name: reader.ReadString(), DeclaredType: reader.ReadString(), Table: reader.ReadString()})
+	}
+	return columns
+}

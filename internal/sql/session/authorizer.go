@@ -1,0 +1,130 @@
+package session
+
+import (
+	"slices"
+	"strings"
+
+	"quorate/internal/sql/query"
+	"quorate/internal/sql/sqlite"
+)
+
+// Traits is a set of facts about a statement, collected when it is compiled.
+type Traits uint16
+
+// The traits.
+const (
+	// TraitWrites marks a statement that can change the database.
+	TraitWrites Traits = 1 << iota
+	// TraitStateful marks a statement that leaves state in its connection.
+	// Schema changes are included: the order of indexes and triggers in memory can differ from the
+	// order that a new connection loads.
+	TraitStateful
+	// TraitChangesStatistics marks a statement that can change the input of the query planner.
+	TraitChangesStatistics
+	// TraitReturnsInsertedKey marks an INSERT that returns an INTEGER column.
+	TraitReturnsInsertedKey
+
+	traitBegin
+	traitCommit
+	traitSavepoint
+	// traitExplain marks EXPLAIN, whose rows can contain memory addresses.
+	traitExplain
+	traitDependsOnBuild
+	traitReadsDataVersion
+	traitDisablesForeignKeys
+	traitEnablesForeignKeys
+)
+
+// TraitsWithEffects marks the statements that can affect later ones.
+const TraitsWithEffects = TraitWrites | TraitStateful | traitSavepoint | traitEnablesForeignKeys
+
+var buildFunctions = []string{
+	"sqlite_version", "sqlite_source_id", "sqlite_compileoption_get", "sqlite_compileoption_used", "fts5_source_id",
+}
+
+// findings is what the authorizer has seen of one statement.
+type findings struct {
+	traits       Traits
+	droppedTable string
+	// scopedPragma names a PRAGMA whose effect ends with the transaction.
+	scopedPragma string
+	// settingsTables lists the written tables that are named like those in which FTS5 stores settings.
+	settingsTables []string
+}
+
+// authorizer implements the policy of sqlite.Host. SQLite also calls it for the statements that
+// virtual tables compile, and when it recompiles a statement.
+type authorizer struct {
+	isTrusted bool
+	// appliesSettings lets a PRAGMA change the connection, which happens when it is compiled.
+	appliesSettings bool
+	findings        findings
+	// refusal explains the last Deny. SQLite itself reports only "not authorized".
+	refusal *query.Error
+}
+
+func (a *authorizer) deny(format string, arguments ...any) sqlite.Decision {
+	a.refusal = query.NewError(query.ClassInvalid, format, arguments...)
+	return sqlite.Deny
+}
+
+// Authorize implements sqlite.Host.
+func (a *authorizer) Authorize(action sqlite.Action, first, second, database string) sqlite.Decision {
+	if a.isTrusted {
+		return sqlite.Allow
+	}
+	switch action {
+	case sqlite.ActionSelect, sqlite.ActionRecursive, sqlite.ActionRead:
+	case sqlite.ActionFunction:
+		if slices.Contains(buildFunctions, second) {
+			a.findings.traits |= traitDependsOnBuild
+		}
+	case sqlite.ActionInsert, sqlite.ActionUpdate, sqlite.ActionDelete:
+		if first == "sqlite_stat4" && action != sqlite.ActionDelete {
+			return a.deny("table sqlite_stat4 may not be modified: every connection loads it into memory")
+		}
+		if strings.HasSuffix(first, "_config") && !slices.Contains(a.findings.settingsTables, first) {
+			a.findings.settingsTables = append(a.findings.settingsTables, strings.Clone(first))
+		}
+		if strings.HasPrefix(first, "sqlite_stat") {
+			a.findings.traits |= TraitStateful | TraitChangesStatistics
+		}
+	case sqlite.ActionAnalyze:
+		a.findings.traits |= TraitStateful | TraitChangesStatistics
+	case sqlite.ActionSavepoint:
+		a.findings.traits |= traitSavepoint
+	case sqlite.ActionTransaction:
+		return a.authorizeTransaction(first)
+	case sqlite.ActionPragma:
+		return a.authorizePragma(strings.ToLower(first), second, database)
+	case sqlite.ActionAttach, sqlite.ActionDetach:
+		return a.deny("ATTACH and DETACH are not supported")
+	default:
+		return a.authorizeSchemaChange(action, first, database)
+	}
+	return sqlite.Allow
+}
+
+// authorizeTransaction compiles BEGIN and COMMIT to no-ops, because a script is already atomic.
+func (a *authorizer) authorizeTransaction(operation string) sqlite.Decision {
+	switch operation {
+	case "BEGIN":
+		a.findings.traits |= traitBegin
+	case "COMMIT":
+		a.findings.traits |= traitCommit
+	default:
+		return a.deny("ROLLBACK is not supported inside a request")
+	}
+	return sqlite.Ignore
+}
+
+func (a *authorizer) authorizeSchemaChange(action sqlite.Action, name, database string) sqlite.Decision {
+	if database == "temp" || action == sqlite.ActionCreateTempTrigger {
+		return a.deny("temporary objects are not supported, because a request has no connection of its own")
+	}
+	a.findings.traits |= TraitStateful
+	if action == sqlite.ActionDropTable {
+		a.findings.droppedTable = strings.Clone(name)
+	}
+	return sqlite.Allow
+}

@@ -1,0 +1,140 @@
+package session
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"quorate/internal/sql/query"
+	"quorate/internal/sql/syntax"
+)
+
+// parameter is one placeholder of a statement.
+type parameter struct {
+	// name has no prefix. It is empty for "?".
+	name string
+	// number is N for ?N and $N, and otherwise 0.
+	number int
+	// position is the index among the distinct parameters of the statement.
+	position int
+}
+
+type parameterList struct {
+	placeholders  []parameter
+	distinctCount int
+	hasNumbers    bool
+}
+
+func newParameterList(names []string) parameterList {
+	list := parameterList{placeholders: make([]parameter, len(names))}
+	indexByName := map[string]int{}
+	for index, name := range names {
+		if firstIndex, found := indexByName[name]; found {
+			list.placeholders[index] = list.placeholders[firstIndex]
+			continue
+		}
+		list.placeholders[index].position = list.distinctCount
+		if list.distinctCount++; name == "" {
+			continue
+		}
+		indexByName[name] = index
+		list.placeholders[index].name = name[1:]
+		if name[0] != '?' && name[0] != '$' {
+			continue
+		}
+		if number, err := strconv.Atoi(name[1:]); err == nil && number > 0 {
+			list.placeholders[index].number, list.hasNumbers = number, true
+		}
+	}
+	return list
+}
+
+const (
+	minAnonymizedParameters = 256
+	maxParameters           = 32766 // SQLITE_MAX_VARIABLE_NUMBER
+)
+
+// anonymizeParameters returns the first statement of text with each placeholder replaced by a
+// padded "?", and the names of the placeholders. SQLite needs quadratic time to compile named or
+// numbered placeholders. The results are empty for a statement that has few.
+func anonymizeParameters(text string) (replacement string, names []string) {
+	if len(text) < 3*minAnonymizedParameters {
+		return "", nil
+	}
+	_, rest := syntax.CutStatement(text)
+	text = text[:len(text)-len(rest)]
+	var rewritten strings.Builder
+	scanner := syntax.NewScanner(text)
+	plainCount := 0
+	for token := scanner.Next(); token.Kind != syntax.KindEnd && len(names) <= maxParameters; token = scanner.Next() {
+		if token.Text == "?" {
+			plainCount++
+		} else if token.Kind == syntax.KindParameter {
+			names = append(names, strings.Clone(token.Text))
+			rewritten.WriteString(text[rewritten.Len():token.Offset] + "?" + strings.Repeat(" ", len(token.Text)-1))
+		}
+	}
+	if plainCount > 0 || len(names) < minAnonymizedParameters || len(names) > maxParameters {
+		return "", nil
+	}
+	return rewritten.String(), names
+}
+
+// maxScannedNames is the number of named values above which a map replaces a linear search.
+const maxScannedNames = 32
+
+// binder distributes the values of a query.Statement to the statements of its text.
+type binder struct {
+	source *query.Statement
+	// consumedCount is the number of positional values that earlier statements have taken.
+	consumedCount int
+	hasNumbers    bool
+	indexByName   map[string]int
+}
+
+func (b *binder) bind(statement *preparedStatement) error {
+	values, placeholders := b.source.Parameters, statement.parameters.placeholders
+	for index, placeholder := range placeholders {
+		valueIndex := b.consumedCount + placeholder.position
+		if len(b.source.Names) > 0 {
+			if valueIndex = b.findName(placeholder.name); valueIndex < 0 {
+				return query.NewError(query.ClassInvalid, "no value for the parameter named %q", placeholder.name)
+			}
+		} else if placeholder.number > 0 {
+			valueIndex = placeholder.number - 1
+		}
+		if valueIndex >= len(values) {
+			return query.NewError(query.ClassInvalid, "no value for parameter %d: received %d values", valueIndex+1, len(values))
+		}
+		if size := len(values[valueIndex].Bytes()); size > query.MaxValueBytes {
+			return query.NewError(query.ClassLimit, "parameter %d has %d bytes, the limit is %d", valueIndex+1, size, query.MaxValueBytes)
+		}
+		if err := statement.Bind(index, &values[valueIndex]); err != nil {
+			return err
+		}
+	}
+	b.consumedCount += statement.parameters.distinctCount
+	b.hasNumbers = b.hasNumbers || statement.parameters.hasNumbers
+	if statement.isLast && b.consumedCount < len(values) && !b.hasNumbers && len(b.source.Names) == 0 {
+		return query.NewError(query.ClassInvalid, "received %d values for %d parameters", len(values), b.consumedCount)
+	}
+	return nil
+}
+
+// findName returns the index of the first value with the given name, or -1.
+func (b *binder) findName(name string) int {
+	names := b.source.Names
+	if len(names) <= maxScannedNames {
+		return slices.Index(names, name)
+	}
+	if b.indexByName == nil {
+		b.indexByName = make(map[string]int, len(names))
+		for index, name := range slices.Backward(names) {
+			b.indexByName[name] = index
+		}
+	}
+	if index, found := b.indexByName[name]; found {
+		return index
+	}
+	return -1
+}

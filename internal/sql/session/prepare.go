@@ -1,0 +1,120 @@
+package session
+
+import (
+	"slices"
+
+	"quorate/internal/sql/query"
+	"quorate/internal/sql/sqlite"
+	"quorate/internal/sql/syntax"
+)
+
+// preparedStatement is the first statement of a SQL text.
+type preparedStatement struct {
+	*sqlite.Statement
+	findings
+	textLength int
+	// isLast reports whether no statement follows in the text.
+	isLast     bool
+	isCached   bool
+	columns    []query.Column
+	parameters parameterList
+}
+
+// prepare returns the statement at offset in sql, the text of script, or nil if none remains. The
+// caller must release it.
+func (s *Session) prepare(script *sqlite.Script, sql string, offset int) (*preparedStatement, error) {
+	text := sql[offset:]
+	statement, shouldCache := s.cache.find(text)
+	if statement != nil {
+		return statement, nil
+	}
+	s.host.findings = findings{}
+	replacement, names := anonymizeParameters(text)
+	compiled, length, err := script.Prepare(offset, replacement, shouldCache)
+	if s.host.appliesSettings { // A PRAGMA takes effect even if a syntax error follows it.
+		s.transaction.traits |= s.host.findings.traits & TraitStateful
+	}
+	if compiled == nil {
+		return nil, err
+	}
+	if err := checkTypeNames(text[:length]); err != nil {
+		compiled.Close()
+		return nil, err
+	}
+	if names == nil {
+		names = compiled.GetParameterNames()
+	}
+	statement = newPreparedStatement(compiled, s.host.findings, text, length)
+	statement.parameters = newParameterList(names)
+	if statement.traits&traitReadsDataVersion != 0 && getVerb(text).Is("PRAGMA") {
+		compiled.Close()
+		s.host.denyPragma("data_version")
+		return nil, s.host.refusal
+	}
+	if shouldCache && statement.traits&TraitStateful == 0 {
+		s.cache.add(text, statement)
+	}
+	return statement, nil
+}
+
+func newPreparedStatement(compiled *sqlite.Statement, found findings, text string, length int) *preparedStatement {
+	statement := &preparedStatement{
+		Statement: compiled, findings: found, textLength: length, isLast: getVerb(text[length:]).Kind == syntax.KindEnd,
+		columns: compiled.GetColumns(),
+	}
+	verb := getVerb(text[:length])
+	isInteger := func(column query.Column) bool { return column.DeclaredType == "integer" }
+	switch {
+	case verb.Is("EXPLAIN"):
+		statement.findings = findings{traits: traitExplain | found.traits&TraitStateful}
+	case verb.IsAny("INSERT", "REPLACE") && slices.ContainsFunc(statement.columns, isInteger):
+		statement.traits |= TraitWrites | TraitReturnsInsertedKey
+	case !compiled.IsReadOnly():
+		statement.traits |= TraitWrites
+	}
+	return statement
+}
+
+// getVerb returns the keyword that determines the kind of the first non-empty statement of text.
+func getVerb(text string) syntax.Token {
+	scanner := syntax.NewScanner(text)
+	for {
+		start := scanner
+		if token := scanner.Next(); token.Is("WITH") {
+			if verb := start.NextVerb(); verb.Kind != syntax.KindEnd {
+				return verb
+			}
+			return token
+		} else if !token.Is(";") {
+			return token
+		}
+	}
+}
+
+func (p *preparedStatement) release() {
+	p.Reset()
+	if !p.isCached {
+		p.Close()
+	}
+}
+
+// Describe compiles the first statement of sql without running it.
+func (s *Session) Describe(sql string) ([]query.Column, Traits, error) {
+	s.host.appliesSettings, s.host.refusal = false, nil
+	script := s.NewScript(sql)
+	defer script.Close()
+	statement, err := s.prepare(&script, sql, 0)
+	if statement == nil {
+		return nil, 0, s.explainError(err)
+	}
+	defer statement.release()
+	return statement.columns, statement.traits, nil
+}
+
+// explainError replaces the error that SQLite reports for a denied action with the reason.
+func (s *Session) explainError(err error) error {
+	if err != nil && s.host.refusal != nil && !s.WasInterrupted() {
+		return s.host.refusal
+	}
+	return err
+}

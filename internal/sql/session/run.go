@@ -1,0 +1,153 @@
+package session
+
+import (
+	"errors"
+
+	"quorate/internal/sql/query"
+	"quorate/internal/sql/sqlite"
+)
+
+var (
+	errReadOnly = &query.Error{
+		Class: query.ClassSQL, SQLiteCode: sqlite.CodeReadOnly, Message: "attempt to write a readonly database",
+	}
+	errUnbalancedControl = query.NewError(query.ClassInvalid,
+		"BEGIN and COMMIT must be paired inside one SQL string: use an atomic request or an interactive transaction")
+	errDependsOnBuild = query.NewError(query.ClassInvalid,
+		"a statement that writes cannot use the version or build options of SQLite, which can differ between nodes")
+)
+
+// Run runs the statements in source.SQL and passes the rows of the last one to results. It does not
+// call results.EndStatement. A nil environment stands for the present time and a random seed.
+// The error is a local failure or comes from results.
+func (s *Session) Run(source *query.Statement, environment *Environment, results query.ResultWriter) (query.Outcome, error) {
+	s.host.setEnvironment(environment)
+	s.host.appliesSettings, s.host.refusal = s.mode != ModeResident && !s.ReadOnly, nil
+	s.ResetRandomness()
+	s.lastRunTraits = 0
+	run := scriptRun{session: s, script: s.NewScript(source.SQL), binder: binder{source: source}, results: results}
+	err := s.explainError(run.runStatements())
+	run.script.Close()
+	// A journal file draws from SQLite's generator too, so a random rowid differs in the other modes.
+	if s.mode == ModeResident && s.host.wasSeedRequested && !s.IsBroken() {
+		err = ErrNeedsIsolation
+	}
+	if err == nil {
+		return run.outcome, run.deliveryError
+	}
+	if statementError, found := errors.AsType[*query.Error](err); found {
+		return query.Outcome{Error: statementError}, nil
+	}
+	return query.Outcome{}, err
+}
+
+// scriptRun is the state of one call of Run.
+type scriptRun struct {
+	session       *Session
+	script        sqlite.Script
+	binder        binder
+	results       query.ResultWriter
+	isInsideBegin bool
+	outcome       query.Outcome
+	deliveryError error
+}
+
+func (r *scriptRun) runStatements() error {
+	s := r.session
+	for offset := 0; ; {
+		statement, err := s.prepare(&r.script, r.binder.source.SQL, offset)
+		if statement == nil {
+			return err
+		}
+		err = r.runStatement(statement)
+		statement.release()
+		if s.transaction.traits&TraitStateful != 0 && statement.traits&(TraitStateful|traitSavepoint) != 0 {
+			s.cache.removeAll() // The columns and traits of cached statements may have changed.
+		}
+		if err != nil || statement.isLast {
+			return err
+		}
+		offset += statement.textLength
+	}
+}
+
+func (r *scriptRun) runStatement(statement *preparedStatement) error {
+	s := r.session
+	if err := r.checkPermitted(statement); err != nil {
+		return err
+	}
+	s.lastRunTraits |= statement.traits
+	s.transaction.traits |= statement.traits
+	s.transaction.unusedPragma = statement.scopedPragma
+	if s.transaction.traits&TraitStateful != 0 {
+		if err := s.adjustForeignKeys(statement); err != nil {
+			return err
+		}
+	}
+	if err := r.binder.bind(statement); err != nil {
+		return err
+	}
+	if err := r.executeStatement(statement); err != nil || statement.traits&(TraitWrites|traitCommit) == 0 {
+		return err
+	}
+	if s.host.findings.traits&traitDependsOnBuild != 0 {
+		return errDependsOnBuild
+	}
+	counters := s.Counters()
+	if statement.isLast {
+		r.outcome = query.Outcome{RowsAffected: counters.Changes, LastInsertID: counters.LastInsertID}
+	}
+	return nil
+}
+
+func (r *scriptRun) checkPermitted(statement *preparedStatement) error {
+	s, traits := r.session, statement.traits
+	if traits&(traitBegin|traitCommit) != 0 {
+		if r.isInsideBegin == (traits&traitBegin != 0) {
+			return errUnbalancedControl
+		}
+		r.isInsideBegin = !r.isInsideBegin
+	}
+	switch {
+	case r.isInsideBegin && statement.isLast:
+		return errUnbalancedControl
+	case s.ReadOnly && traits&(TraitWrites|TraitStateful) != 0:
+		return errReadOnly
+	case s.mode == ModeRead && traits&traitSavepoint != 0: // It would leave a transaction open.
+		return errReadOnly
+	case s.mode == ModeResident && traits&(TraitStateful|traitExplain) != 0, s.isJournalOff && traits&traitSavepoint != 0:
+		return ErrNeedsIsolation
+	}
+	return nil
+}
+
+// executeStatement also collects the findings of the statements that virtual tables compile meanwhile.
+func (r *scriptRun) executeStatement(statement *preparedStatement) error {
+	s := r.session
+	s.host.findings = statement.findings
+	err := r.deliverRows(statement)
+	// FTS5 keeps a changed setting in memory even after a rollback.
+	if len(s.host.findings.settingsTables) > len(statement.settingsTables) {
+		s.transaction.traits |= TraitStateful
+		if s.mode == ModeResident && !s.IsBroken() {
+			return ErrNeedsIsolation
+		}
+	}
+	return err
+}
+
+func (r *scriptRun) deliverRows(statement *preparedStatement) error {
+	row, err := statement.Step()
+	if statement.isLast && len(statement.columns) > 0 && err == nil {
+		r.deliveryError = r.results.BeginRows(statement.columns)
+	}
+	for row != nil && r.deliveryError == nil {
+		if statement.isLast {
+			if r.deliveryError = r.results.WriteRow(row); r.deliveryError != nil {
+				break
+			}
+		}
+		row, err = statement.Step()
+	}
+	return err
+}

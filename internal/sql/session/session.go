@@ -1,0 +1,225 @@
+// Package session runs clients' SQL on one SQLite connection. It decides which statements are
+// permitted, binds parameters, caches statements and supplies the logged time and randomness.
+package session
+
+import (
+	"fmt"
+
+	"golang.org/x/sync/semaphore"
+
+	"quorate/internal/sql/query"
+	"quorate/internal/sql/sqlite"
+)
+
+// Mode is the purpose of a Session.
+type Mode uint8
+
+// The modes.
+const (
+	// ModeRead refuses writes.
+	ModeRead Mode = iota
+	// ModeResident is the long-lived writer. It writes pages only when it commits, and fails any
+	// statement that would leave state in the connection with ErrNeedsIsolation.
+	ModeResident
+	// ModeIsolated is a writer that runs a single transaction.
+	ModeIsolated
+	// ModeSpeculative runs transactions that are always rolled back.
+	ModeSpeculative
+)
+
+// Both writers use one cache size, because it also determines when a sort moves to a file.
+// With secure_delete, the bytes of a page do not depend on when earlier changes were committed.
+// Any analysis_limit disables the STAT4 samples, which would make readers recompile on each call.
+const (
+	writePragmas  = "PRAGMA synchronous=OFF; PRAGMA secure_delete=ON; PRAGMA analysis_limit=2000000000;"
+	commitPragmas = writePragmas + "PRAGMA locking_mode=EXCLUSIVE; PRAGMA cache_size=-65536;"
+)
+
+var modeSettings = [...]struct {
+	maxMemoryBytes int
+	pragmas        string
+}{
+	ModeRead:        {1 << 30, "PRAGMA cache_size=-4096;"},
+	ModeResident:    {384 << 20, commitPragmas + "PRAGMA cache_spill=OFF; PRAGMA journal_mode=MEMORY;"},
+	ModeIsolated:    {1920 << 20, commitPragmas},
+	ModeSpeculative: {1 << 30, writePragmas + "PRAGMA cache_size=-2048;"},
+}
+
+// ErrNeedsIsolation is the result of a statement that ModeResident cannot run in its present state.
+var ErrNeedsIsolation = query.NewError(query.ClassInvalid, "statement needs an isolated connection")
+
+// Config holds the parameters of Open. See sqlite.Config for the last three fields.
+type Config struct {
+	Mode  Mode
+	Pages Pages
+	// Poll, if set, is called regularly while a statement runs. An error interrupts it.
+	Poll               func() *query.Error
+	Journal            sqlite.File
+	TemporaryDirectory string
+	MemoryBudget       *semaphore.Weighted
+}
+
+// Session is a connection for clients' SQL. It is not safe for concurrent use.
+type Session struct {
+	*sqlite.Conn
+	// ReadOnly makes every statement that writes fail.
+	ReadOnly bool
+
+	mode          Mode
+	file          DatabaseFile
+	host          host
+	cache         statementCache
+	begin, commit *sqlite.Statement
+	isJournalOff  bool
+	transaction   transactionState
+	lastRunTraits Traits
+}
+
+// transactionState is what the statements since Begin have done.
+type transactionState struct {
+	traits Traits
+	// unusedPragma names a transaction-scoped PRAGMA that no statement has followed yet.
+	unusedPragma string
+	foreignKeys  foreignKeyState
+}
+
+type host struct {
+	authorizer
+	environmentSource
+	poll func() *query.Error
+}
+
+// Poll implements sqlite.Host.
+func (h *host) Poll() *query.Error {
+	if h.poll == nil {
+		return nil
+	}
+	return h.poll()
+}
+
+// Open opens a connection to config.Pages. It first rolls back any transaction in config.Journal.
+func Open(config Config) (*Session, error) {
+	s := &Session{mode: config.Mode, ReadOnly: config.Mode == ModeRead, file: DatabaseFile{Pages: config.Pages}}
+	var err error
+	s.host.setEnvironment(&Environment{}) // FTS5 draws random bytes when it is loaded.
+	s.Conn, err = sqlite.Open(sqlite.Config{
+		Host: &s.host, Database: &s.file, Journal: config.Journal, TemporaryDirectory: config.TemporaryDirectory,
+		MaxMemoryBytes: modeSettings[s.mode].maxMemoryBytes, MemoryBudget: config.MemoryBudget, UsesBufferPool: s.mode != ModeIsolated,
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := s.configure(); err != nil {
+		s.Close()
+		return nil, fmt.Errorf("configure a SQLite connection: %w", err)
+	}
+	if s.mode == ModeResident {
+		s.UseHugePages()
+	}
+	if s.mode == ModeRead {
+		s.RetainPages()
+	}
+	s.host.poll = config.Poll
+	return s, nil
+}
+
+func (s *Session) configure() (err error) {
+	// A plan that depends on bound values would also depend on the history of a cached statement.
+	s.Configure(sqlite.SettingStablePlans, s.mode != ModeRead)
+	if err := s.executeTrusted(modeSettings[s.mode].pragmas); err != nil {
+		return err
+	}
+	s.host.isTrusted = true
+	defer func() { s.host.isTrusted = false }()
+	if s.begin, err = s.Prepare("BEGIN"); err != nil {
+		return err
+	}
+	s.commit, err = s.Prepare("COMMIT")
+	return err
+}
+
+// executeTrusted runs PRAGMAs that clients may not.
+func (s *Session) executeTrusted(sql string) error {
+	s.host.isTrusted = true
+	s.Configure(sqlite.SettingDefensive, false)
+	err := s.Execute(sql)
+	s.Configure(sqlite.SettingDefensive, true)
+	s.host.isTrusted = false
+	return err
+}
+
+// executeControl runs BEGIN or COMMIT, which SQLite may recompile.
+func (s *Session) executeControl(statement *sqlite.Statement) error {
+	s.SetLimits(sqlite.NoLimits)
+	s.host.isTrusted = true
+	err := statement.Execute()
+	s.host.isTrusted = false
+	return err
+}
+
+// SetJournal turns the rollback journal of ModeResident on or off, outside a transaction. Without
+// it, any failed statement requires Rollback, which then discards the whole page cache.
+func (s *Session) SetJournal(enabled bool) error {
+	if s.isJournalOff != enabled {
+		return nil
+	}
+	if s.isJournalOff = !enabled; enabled {
+		return s.executeTrusted("PRAGMA journal_mode=MEMORY")
+	}
+	return s.executeTrusted("PRAGMA journal_mode=OFF")
+}
+
+// HasJournal reports whether the transaction can continue after a failed statement.
+func (s *Session) HasJournal() bool { return !s.isJournalOff }
+
+// ReportFileChange ends any read transaction, and makes the next transaction discard what it has cached.
+// In ModeRead the caller must then discard the changed pages. The schema must be unchanged.
+func (s *Session) ReportFileChange() error {
+	s.file.changeCounter++
+	s.file.isCounterUnread = true
+	if s.InTransaction() {
+		return s.executeControl(s.commit)
+	}
+	return nil
+}
+
+// Begin starts a transaction.
+func (s *Session) Begin() error {
+	s.transaction = transactionState{}
+	return s.executeControl(s.begin)
+}
+
+// Commit checks the deferred conditions and commits. After an error the caller must call Rollback.
+func (s *Session) Commit() error {
+	if name := s.transaction.unusedPragma; name != "" {
+		return query.NewError(query.ClassInvalid,
+			"PRAGMA %s lasts for one transaction: send it in the same transaction as the statements that need it", name)
+	}
+	if err := s.checkSuspendedForeignKeys(); err != nil {
+		return err
+	}
+	if s.transaction.traits&TraitStateful != 0 {
+		if err := s.CheckSchemaSize(); err != nil {
+			return err
+		}
+	}
+	return s.executeControl(s.commit)
+}
+
+// Rollback discards the transaction, if SQLite has not already done so.
+func (s *Session) Rollback() error {
+	s.SetLimits(sqlite.NoLimits)
+	if !s.InTransaction() {
+		return nil
+	}
+	s.host.isTrusted = true
+	err := s.Execute("ROLLBACK")
+	s.host.isTrusted = false
+	return err
+}
+
+// StatementTraits returns the union of the traits of the statements that the last Run started.
+func (s *Session) StatementTraits() Traits { return s.lastRunTraits }
+
+// TransactionTraits returns the union of the traits of the statements since Begin.
+func (s *Session) TransactionTraits() Traits { return s.transaction.traits }

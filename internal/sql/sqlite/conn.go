@@ -1,0 +1,282 @@
+// Package sqlite hosts SQLite, translated to Go by ncruces/go-sqlite3-wasm, in a sandbox.
+//
+// Each Conn is a separate instance of the library with its own linear memory. Its only inputs are
+// the files, the clock and the randomness that its Config supplies, so two instances that receive
+// the same calls execute the same instructions. It has no access to the file system.
+//
+// A method returns a *query.Error if a statement fails. Any other error is a local failure, after
+// which the Conn can only be closed.
+package sqlite
+
+import (
+	"runtime/debug"
+	"time"
+
+	wasm "github.com/ncruces/go-sqlite3-wasm/v6"
+	"golang.org/x/sync/semaphore"
+
+	"quorate/internal/sql/query"
+)
+
+// The translated localtime_r reads time.Local and cannot be replaced. Replicas must agree on the
+// results of the 'localtime' and 'utc' modifiers.
+func init() { time.Local = time.UTC }
+
+// Result codes of SQLite.
+const (
+	CodeReadOnly             = 8
+	CodeConstraintForeignKey = 787
+
+	codeOK        = 0
+	codeInterrupt = 9
+	codeIOError   = 10
+	codeNotFound  = 12
+	codeFull      = 13
+	codeCantOpen  = 14
+	codeRow       = 100
+	codeDone      = 101
+	codeShortRead = 522
+)
+
+// Setting is a Boolean option of sqlite3_db_config.
+type Setting int32
+
+// The settings in use.
+const (
+	SettingForeignKeys      Setting = 1002
+	SettingStablePlans      Setting = 1007
+	SettingDefensive        Setting = 1010
+	SettingQuotedStringsDML Setting = 1013
+	SettingQuotedStringsDDL Setting = 1014
+	SettingTrustedSchema    Setting = 1017
+)
+
+// Config is the environment of a Conn.
+type Config struct {
+	Host     Host
+	Database File
+	// Journal holds the rollback journal. It outlives the Conn, so that the next Conn can roll
+	// back the transaction of one that trapped.
+	Journal File
+	// TemporaryDirectory receives the unlinked files of sorts and transient tables.
+	TemporaryDirectory string
+	// MaxMemoryBytes limits the linear memory. It must be less than 2 GiB.
+	MaxMemoryBytes int
+	// MemoryBudget, if set, limits the linear memory of all connections that share it.
+	MemoryBudget *semaphore.Weighted
+	// UsesBufferPool replaces SQLite's page cache by a faster one. It changes Work and MemoryBytes,
+	// so it must be false where their limits decide the meaning of the log (journal/processor-cache.md).
+	UsesBufferPool bool
+}
+
+// Conn is a database connection. It is not safe for concurrent use.
+type Conn struct {
+	config Config
+	module *wasm.Module
+	memory memory
+	handle int32
+	// scratch addresses scratchBytes for output parameters, followed by the binding arena.
+	scratch   int32
+	arenaUsed int32
+	files     []File // Indexed by the handle in sqlite3_file. Closed files are nil.
+	pools     []*bufferPool
+	meter     meter
+	// running is the statement inside Step, or nil, and runningFrame the stack pointer of its program.
+	running      *Statement
+	runningFrame int32
+	// rowSetDestructor is the function pointer that identifies a register with a row set.
+	rowSetDestructor int32
+	// isInsideFile is set between enterFile and leaveFile.
+	isInsideFile bool
+	// failure is the local failure or trap that made the Conn unusable.
+	failure error
+}
+
+const (
+	scratchBytes = 16
+	arenaBytes   = 32 << 10
+)
+
+// Open starts an instance of SQLite and opens config.Database.
+func Open(config Config) (*Conn, error) {
+	c := &Conn{config: config}
+	c.SetLimits(NoLimits)
+	if err := c.memory.reserve(config.MaxMemoryBytes, config.MemoryBudget); err != nil {
+		return nil, err
+	}
+	if err := c.start(); err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *Conn) start() (err error) {
+	const openReadWriteWithExtendedCodes = 0x02000006
+	const limitLength = 0
+	defer c.recoverTrap(&err, debug.SetPanicOnFault(true))
+	c.module = wasm.New(&imports{Conn: c})
+	table := c.getFunctionTable()
+	removeDecimalExtension(table)
+	c.replaceMathFunctions(table)
+	c.installByteMeters(table)
+	if c.config.UsesBufferPool {
+		c.replacePageCache(table)
+	}
+	c.wrapPageCache(table)
+	c.module.X_initialize()
+	if err := c.replaceStack(); err != nil {
+		return err
+	}
+	c.scratch = c.allocate(scratchBytes + arenaBytes)
+	code := c.module.Xsqlite3_open_v2(c.copyString(databaseName), c.scratch, openReadWriteWithExtendedCodes, 0)
+	c.handle = c.memory.readInt32(c.scratch)
+	if err := c.checkCode(code); err != nil {
+		return err
+	}
+	c.module.Xsqlite3_limit(c.handle, limitLength, query.MaxValueBytes+recordOverheadBytes)
+	c.module.Xsqlite3_progress_handler_go(c.handle, stepsPerProgressCall)
+	c.module.Xsqlite3_set_authorizer_go(c.handle, 1)
+	c.Configure(SettingQuotedStringsDML, true)
+	c.Configure(SettingTrustedSchema, true)
+	if err := c.replaceRandomFunctions(); err != nil {
+		return err
+	}
+	return c.loadExtensions()
+}
+
+// recordOverheadBytes lets a row hold one value of the maximum size beside small ones: SQLite has
+// a single limit for values and rows.
+const recordOverheadBytes = 64 << 10
+
+// Close discards the instance. It neither commits nor rolls back.
+func (c *Conn) Close() {
+	for handle := range c.files {
+		c.closeFile(int32(handle))
+	}
+	c.memory.release()
+}
+
+// Configure changes a setting. Unlike a PRAGMA, it also works inside a transaction.
+func (c *Conn) Configure(setting Setting, enabled bool) {
+	c.memory.writeInt64(c.scratch, int64(toInt32(enabled)))
+	c.module.Xsqlite3_db_config(c.handle, int32(setting), c.scratch)
+}
+
+// Execute runs the statements in sql and discards their rows.
+func (c *Conn) Execute(sql string) (err error) {
+	defer c.recoverTrap(&err, debug.SetPanicOnFault(true))
+	text := c.copyString(sql)
+	err = c.checkCode(c.module.Xsqlite3_exec(c.handle, text, 0, 0, 0))
+	c.module.Xsqlite3_free(text)
+	return err
+}
+
+// ForEachRow runs one statement and passes each row to visit, which must not retain it.
+func (c *Conn) ForEachRow(sql string, visit func(row []query.Value) error) error {
+	statement, err := c.Prepare(sql)
+	if err != nil {
+		return err
+	}
+	defer statement.Close()
+	for {
+		row, err := statement.Step()
+		if row == nil {
+			return err
+		}
+		if err := visit(row); err != nil {
+			return err
+		}
+	}
+}
+
+// QueryInteger returns the first value of the last row of sql.
+func (c *Conn) QueryInteger(sql string) (int64, error) {
+	var value int64
+	err := c.ForEachRow(sql, func(row []query.Value) error {
+		value = row[0].Integer()
+		return nil
+	})
+	return value, err
+}
+
+// InTransaction reports whether an explicit transaction is open.
+func (c *Conn) InTransaction() bool { return c.module.Xsqlite3_get_autocommit(c.handle) == 0 }
+
+// IsBroken reports whether a local failure or a trap has made the Conn unusable.
+func (c *Conn) IsBroken() bool { return c.failure != nil }
+
+// MemoryBytes returns the size of the linear memory, which never shrinks.
+func (c *Conn) MemoryBytes() int { return len(c.memory.bytes) }
+
+// CheckSchemaSize refuses a schema so large that another connection might fail to load it.
+func (c *Conn) CheckSchemaSize() error {
+	const statusSchemaUsed, maxSchemaBytes = 2, 64 << 20
+	if err := c.Execute("SELECT 1 FROM sqlite_schema LIMIT 0"); err != nil { // It loads the schema.
+		return err
+	}
+	c.module.Xsqlite3_db_status(c.handle, statusSchemaUsed, c.scratch, c.scratch+4, 0)
+	if size := c.memory.readInt32(c.scratch); size > maxSchemaBytes {
+		return query.NewError(query.ClassLimit, "the schema needs %d bytes of memory, the limit is %d", size, maxSchemaBytes)
+	}
+	return nil
+}
+
+// Counters is the connection state behind last_insert_rowid(), changes() and total_changes().
+type Counters struct {
+	LastInsertID, Changes, TotalChanges int64
+}
+
+// Counters returns the current counters.
+func (c *Conn) Counters() Counters {
+	return Counters{
+		LastInsertID: c.module.Xsqlite3_last_insert_rowid(c.handle),
+		Changes:      c.module.Xsqlite3_changes64(c.handle),
+		TotalChanges: c.module.Xsqlite3_total_changes64(c.handle),
+	}
+}
+
+// SetCounters overwrites the counters. SQLite has no setter for two of them, so it writes the
+// fields of struct sqlite3. TestSetCountersIsVisibleToSQL checks the offsets.
+func (c *Conn) SetCounters(counters Counters) {
+	const changesOffset, totalChangesOffset = 104, 112
+	c.module.Xsqlite3_set_last_insert_rowid(c.handle, counters.LastInsertID)
+	c.memory.writeInt64(c.handle+changesOffset, counters.Changes)
+	c.memory.writeInt64(c.handle+totalChangesOffset, counters.TotalChanges)
+}
+
+// checkCode converts a result code. A failure or an exceeded limit takes precedence even over
+// success, because SQLite ignores some errors and rewrites others.
+func (c *Conn) checkCode(code int32) error {
+	switch {
+	case c.failure != nil:
+		return c.failure
+	case c.memory.refusal != nil:
+		return c.memory.refusal
+	case c.meter.interruption != nil:
+		return c.meter.interruption
+	case code == codeOK || code == codeRow || code == codeDone:
+		return nil
+	}
+	message := c.memory.readString(c.module.Xsqlite3_errmsg(c.handle))
+	return &query.Error{Class: query.ClassSQL, SQLiteCode: int(code), Message: message}
+}
+
+func (c *Conn) allocate(size int) int32 {
+	return requireAddress(c.module.Xsqlite3_malloc64(int64(size)))
+}
+
+// copyString allocates a NUL-terminated copy of text.
+func (c *Conn) copyString(text string) int32 {
+	address := c.allocate(len(text) + 1)
+	destination := c.memory.slice(address, int32(len(text)+1))
+	destination[copy(destination, text)] = 0
+	return address
+}
+
+func toInt32(value bool) int32 {
+	if value {
+		return 1
+	}
+	return 0
+}

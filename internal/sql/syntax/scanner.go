@@ -1,0 +1,157 @@
+// Package syntax tokenizes SQL text by SQLite's lexical rules, splits it into statements and
+// classifies them. It does not validate syntax. Every function runs in linear time.
+package syntax
+
+import "strings"
+
+// Scanner returns the tokens of SQL text. It skips white space and comments and does not allocate.
+type Scanner struct {
+	text   string
+	offset int
+	// isInComment is set if text ends inside a block comment, which SQLite accepts.
+	isInComment bool
+}
+
+// NewScanner returns a Scanner at the start of text.
+func NewScanner(text string) Scanner { return Scanner{text: text} }
+
+// Next returns the next token, or a token of KindEnd at the end of the text.
+func (s *Scanner) Next() Token {
+	s.skipSpace()
+	rest := s.text[s.offset:]
+	kind, length := measureToken(rest)
+	token := Token{Kind: kind, Text: rest[:length], Offset: s.offset}
+	s.offset += length
+	return token
+}
+
+func (s *Scanner) skipSpace() {
+	const byteOrderMark = "\xef\xbb\xbf"
+	for s.offset < len(s.text) {
+		switch rest := s.text[s.offset:]; {
+		case isSpace(rest[0]):
+			s.offset++
+		case strings.HasPrefix(rest, byteOrderMark):
+			s.offset += len(byteOrderMark)
+		case strings.HasPrefix(rest, "--"):
+			_, after, _ := strings.Cut(rest, "\n")
+			s.offset = len(s.text) - len(after)
+		case strings.HasPrefix(rest, "/*"):
+			_, after, isClosed := strings.Cut(rest[2:], "*/")
+			s.offset, s.isInComment = len(s.text)-len(after), !isClosed
+		default:
+			return
+		}
+	}
+}
+
+// measureToken returns the kind and byte length of the token at the start of text.
+func measureToken(text string) (Kind, int) {
+	if text == "" {
+		return KindEnd, 0
+	}
+	switch first, second := text[0], getByte(text, 1); {
+	case first|0x20 == 'x' && second == '\'':
+		return measureDelimited(text, 2, '\'', KindBlob)
+	case isDigit(first), first == '.' && isDigit(second):
+		return KindNumber, measureNumber(text)
+	case first == '$', first == ':', first == '@', first == '#':
+		return measureNamedParameter(text)
+	case isIdentifierByte(first):
+		return KindWord, skipBytes(text, 1, isIdentifierByte)
+	case first == '\'':
+		return measureQuoted(text, KindString)
+	case first == '"', first == '`':
+		return measureQuoted(text, KindQuotedIdentifier)
+	case first == '[':
+		return measureDelimited(text, 1, ']', KindQuotedIdentifier)
+	case first == '?':
+		return KindParameter, skipBytes(text, 1, isDigit)
+	default:
+		return KindSymbol, measureSymbol(text)
+	}
+}
+
+func measureDelimited(text string, start int, delimiter byte, kind Kind) (Kind, int) {
+	index := strings.IndexByte(text[start:], delimiter)
+	if index < 0 {
+		return KindUnterminated, len(text)
+	}
+	return kind, start + index + 1
+}
+
+// measureQuoted measures a token that text[0] delimits, in which a doubled delimiter is an escape.
+func measureQuoted(text string, kind Kind) (Kind, int) {
+	for length := 0; ; {
+		kind, length = measureDelimited(text, length+1, text[0], kind)
+		if getByte(text, length) != text[0] {
+			return kind, length
+		}
+	}
+}
+
+func measureNumber(text string) int {
+	isDigitOrSeparator := func(character byte) bool { return isDigit(character) || character == '_' }
+	length := skipBytes(text, 0, isDigitOrSeparator)
+	if getByte(text, length) == '.' {
+		length = skipBytes(text, length+1, isDigitOrSeparator)
+	}
+	sign := getByte(text, length+1)
+	if getByte(text, length)|0x20 == 'e' && (sign == '+' || sign == '-') && isDigit(getByte(text, length+2)) {
+		length += 2
+	}
+	return skipBytes(text, length, isIdentifierByte)
+}
+
+// measureNamedParameter includes the Tcl suffixes that SQLite accepts: "::name" and "(text)".
+func measureNamedParameter(text string) (Kind, int) {
+	length := skipBytes(text, 1, isIdentifierByte)
+	if length == 1 {
+		return KindSymbol, 1
+	}
+	for strings.HasPrefix(text[length:], "::") {
+		length = skipBytes(text, length+2, isIdentifierByte)
+	}
+	if getByte(text, length) == '(' {
+		length = skipBytes(text, length, func(character byte) bool { return character != ')' && !isSpace(character) })
+		if getByte(text, length) == ')' {
+			length++
+		}
+	}
+	return KindParameter, length
+}
+
+func measureSymbol(text string) int {
+	if strings.HasPrefix(text, "->>") {
+		return 3
+	}
+	switch text[:min(2, len(text))] {
+	case "->", "||", "<=", ">=", "<>", "!=", "==", "<<", ">>":
+		return 2
+	}
+	return 1
+}
+
+// getByte returns text[index], or 0 past the end of text.
+func getByte(text string, index int) byte {
+	if index < len(text) {
+		return text[index]
+	}
+	return 0
+}
+
+func skipBytes(text string, index int, isSkipped func(byte) bool) int {
+	for index < len(text) && isSkipped(text[index]) {
+		index++
+	}
+	return index
+}
+
+func isSpace(character byte) bool { return character == ' ' || '\t' <= character && character <= '\r' }
+
+func isDigit(character byte) bool { return '0' <= character && character <= '9' }
+
+func isIdentifierByte(character byte) bool {
+	lower := character | 0x20
+	return 'a' <= lower && lower <= 'z' || isDigit(character) || character == '_' || character == '$' || character >= 0x80
+}

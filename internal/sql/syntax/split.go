@@ -1,0 +1,66 @@
+package syntax
+
+// Split returns the statements of script without their final semicolons and without the white
+// space and comments around them. It omits empty statements and keeps trigger bodies whole.
+func Split(script string) []string {
+	var statements []string
+	for statement, rest := CutStatement(script); statement != ""; statement, rest = CutStatement(rest) {
+		statements = append(statements, statement)
+	}
+	return statements
+}
+
+// CutStatement returns the first statement that Split would return, or "" if there is none, and
+// the text that follows it. It does not allocate.
+func CutStatement(script string) (statement, rest string) {
+	scanner := NewScanner(script)
+	statement, _ = scanner.scanStatement()
+	return statement, script[scanner.offset:]
+}
+
+// IsComplete reports whether text holds a semicolon and ends outside any statement, quoted token
+// and block comment, as sqlite3_complete does.
+func IsComplete(text string) bool {
+	scanner := NewScanner(text)
+	if lookahead := scanner; lookahead.Next().Kind == KindEnd {
+		return false
+	}
+	for {
+		statement, isTerminated := scanner.scanStatement()
+		if !isTerminated {
+			return statement == "" && !scanner.isInComment
+		}
+	}
+}
+
+// scanStatement consumes the next statement that is not empty, with its semicolon if it has one.
+func (s *Scanner) scanStatement() (statement string, isTerminated bool) {
+	first := s.Next()
+	for first.Text == ";" {
+		first = s.Next()
+	}
+	isTrigger := startsTrigger(first, *s)
+	var secondLast Token
+	for last := first; ; {
+		token := s.Next()
+		isTerminated = token.Text == ";" && (!isTrigger || secondLast.Text == ";" && last.Is("END"))
+		if isTerminated || token.Kind == KindEnd {
+			return s.text[first.Offset:last.EndOffset()], isTerminated
+		}
+		secondLast, last = last, token
+	}
+}
+
+// startsTrigger reports whether token, followed by the tokens of rest, starts CREATE TRIGGER.
+func startsTrigger(token Token, rest Scanner) bool {
+	for token.IsAny("EXPLAIN", "QUERY", "PLAN") {
+		token = rest.Next()
+	}
+	if !token.Is("CREATE") {
+		return false
+	}
+	if token = rest.Next(); token.IsAny("TEMP", "TEMPORARY") {
+		token = rest.Next()
+	}
+	return token.Is("TRIGGER")
+}

@@ -1,0 +1,89 @@
+package pagestore
+
+import "sync"
+
+// encodedBlock is a record that is ready to replace previous.
+type encodedBlock struct {
+	previous storedBlock
+	hash     Hash
+	record   []byte
+	base     entry // Empty unless record is a delta.
+}
+
+// blockEncoder chooses between a delta and a full record. It is not safe for concurrent use.
+type blockEncoder struct {
+	reader        blockReader
+	previousBlock [PageSize]byte
+	patches       patchEncoder
+	records       recordEncoder
+}
+
+var blockEncoderPool = sync.Pool{New: func() any { return new(blockEncoder) }}
+
+// encodeBlock sets result to the record of block, whose entry in e.result is previous, and reuses the
+// memory of result.record. Calls may run concurrently while e does not change.
+func (e *editor) encodeBlock(previous entry, block []byte, result *encodedBlock) {
+	encoder := blockEncoderPool.Get().(*blockEncoder)
+	defer blockEncoderPool.Put(encoder)
+	*result = encodedBlock{previous: storedBlock{entry: previous}, hash: hashBlock(block), record: result.record[:0]}
+	// An unreadable block is no error, so that it can be overwritten: see findRecords.
+	if !previous.isEmpty() && encoder.reader.readBlock(e.result, previous, encoder.previousBlock[:]) == nil {
+		result.previous.base = encoder.reader.header.base
+		header, baseBlock := encoder.getNextHeader(previous)
+		delta := encoder.patches.appendPatch(header.appendTo(result.record), baseBlock, block, header.getMaxLength())
+		if delta != nil && !e.victims[header.base.segmentID()] {
+			result.record, result.base = delta, header.base
+			return
+		}
+	}
+	encoder.records.useZstd = e.store.options.UseZstd
+	result.record = append(result.record, encoder.records.encodeRecord(block)...)
+}
+
+// getNextHeader returns the header and the base block for a delta that replaces previous, which
+// e.reader has just read.
+func (e *blockEncoder) getNextHeader(previous entry) (deltaHeader, []byte) {
+	if !previous.isDelta() {
+		return deltaHeader{base: previous}, e.previousBlock[:]
+	}
+	header := e.reader.header
+	header.precedingBytes += int(previous.length())
+	return header, e.reader.baseBlock[:]
+}
+
+// storeEncodedBlock appends encoded and makes it the target of the entry for key in the node of level.
+func (e *editor) storeEncodedBlock(level int, key pageKey, encoded *encodedBlock) (entry, error) {
+	stored, err := e.store.segments.appendRecord(e.ctx, encoded.hash, encoded.record)
+	if err != nil {
+		return entry{}, err
+	}
+	if !encoded.base.isEmpty() {
+		stored.location |= deltaFlag
+	}
+	return stored, e.replaceEntry(level, key, encoded.previous, storedBlock{stored, encoded.base})
+}
+
+// storeBlock encodes and stores block, which replaces previous.
+func (e *editor) storeBlock(level int, key pageKey, previous entry, block []byte) (entry, error) {
+	if err := e.store.segments.makeReadable(e.ctx, previous); err != nil {
+		return entry{}, err
+	}
+	e.encodeBlock(previous, block, &e.encoded)
+	return e.storeEncodedBlock(level, key, &e.encoded)
+}
+
+// findRecords returns stored with its base. The base of an unreadable delta is unknown. If that delta
+// is replaced, its base counts as live until the next import, which only retains one segment.
+func (e *editor) findRecords(stored entry) (storedBlock, error) {
+	records := storedBlock{entry: stored}
+	if !stored.isDelta() {
+		return records, nil
+	}
+	encoder := blockEncoderPool.Get().(*blockEncoder)
+	defer blockEncoderPool.Put(encoder)
+	err := e.store.segments.makeReadable(e.ctx, stored)
+	if err == nil && encoder.reader.readBlock(e.result, stored, encoder.previousBlock[:]) == nil {
+		records.base = encoder.reader.header.base
+	}
+	return records, err
+}

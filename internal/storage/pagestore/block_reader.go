@@ -1,0 +1,84 @@
+package pagestore
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+)
+
+// blockReader reads and verifies stored blocks, without the cache. It is not safe for concurrent use.
+type blockReader struct {
+	// The fields of this group describe the last block, if it was read without an error.
+	record    []byte
+	header    deltaHeader
+	baseBlock [PageSize]byte // Set only for a delta.
+
+	recordBuffer, baseRecordBuffer [PageSize]byte
+}
+
+var blockReaderPool = sync.Pool{New: func() any { return new(blockReader) }}
+
+// readBlock is blockReader.readBlock with a pooled reader. An empty entry reads as zeros.
+func (t *table) readBlock(stored entry, destination []byte) error {
+	if stored.isEmpty() {
+		clear(destination)
+		return nil
+	}
+	reader := blockReaderPool.Get().(*blockReader)
+	defer blockReaderPool.Put(reader)
+	return reader.readBlock(t, stored, destination)
+}
+
+// readBlock fills destination with the verified block of stored, which must not be empty.
+func (r *blockReader) readBlock(source *table, stored entry, destination []byte) (err error) {
+	r.header = deltaHeader{}
+	if r.record, err = source.readRecord(stored, r.recordBuffer[:]); err != nil {
+		return err
+	}
+	if stored.isDelta() {
+		return r.applyDelta(source, stored, destination)
+	}
+	return wrapCorruption(stored, decodeRecord(r.record, stored.hash, destination))
+}
+
+func (r *blockReader) applyDelta(source *table, stored entry, destination []byte) error {
+	header, patch, err := decodeDelta(r.record)
+	if err != nil {
+		return wrapCorruption(stored, err)
+	}
+	baseRecord, err := source.readRecord(header.base, r.baseRecordBuffer[:])
+	if err != nil {
+		return err
+	}
+	if err := decodeRecord(baseRecord, header.base.hash, r.baseBlock[:]); err != nil {
+		return wrapCorruption(header.base, err)
+	}
+	if err = applyPatch(r.baseBlock[:], patch, destination); err == nil {
+		err = verifyHash(destination, stored.hash)
+	}
+	r.header = header
+	return wrapCorruption(stored, err)
+}
+
+// readRecord returns the unverified record of stored, in buffer.
+func (t *table) readRecord(stored entry, buffer []byte) ([]byte, error) {
+	usage, found := t.usage[stored.segmentID()]
+	if !found {
+		return nil, fmt.Errorf("%w: entry refers to unlisted segment %d", ErrCorrupt, stored.segmentID())
+	}
+	record := buffer[:stored.length()]
+	_, err := usage.segment.file.ReadAt(record, stored.offset())
+	if errors.Is(err, io.EOF) {
+		err = wrapCorruption(stored, err)
+	}
+	return record, err
+}
+
+// wrapCorruption returns an error that wraps ErrCorrupt and locates stored, or nil if cause is nil.
+func wrapCorruption(stored entry, cause error) error {
+	if cause == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: segment %d, offset %d: %s", ErrCorrupt, stored.segmentID(), stored.offset(), cause.Error())
+}

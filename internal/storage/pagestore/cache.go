@@ -1,0 +1,276 @@
+package pagestore
+
+import (
+	"fmt"
+	"math"
+	"math/bits"
+	"runtime"
+	"sync/atomic"
+
+	"golang.org/x/sys/cpu"
+	"golang.org/x/sys/unix"
+
+	"quorate/internal/platform/cpucache"
+)
+
+const (
+	// unbounded is the end of a frame that no write has superseded.
+	unbounded = math.MaxUint64
+	// maxSecondChances bounds the referenced frames that one eviction skips while it holds the mutex.
+	maxSecondChances = 64
+	// The arena is populated in steps, populateLeadBytes ahead of its first use.
+	populateStepBytes = 2 << 20
+	populateLeadBytes = 4 * populateStepBytes
+)
+
+// frameIndex identifies a frame. Index 0 means "none".
+type frameIndex = uint32
+
+// frame is the header of one cached block, which is the content of key for the versions whose
+// sequence is in [begin, end). Atomic fields are read without a lock and written under Store.mutex.
+// Invariant: at most one frame of a key covers the writer's pending sequence.
+type frame struct {
+	// generation is a sequence lock: odd while the frame is linked, incremented by link and unlink.
+	generation atomic.Uint64
+	key        atomic.Uint64
+	begin, end atomic.Uint64
+	next       atomic.Uint32 // The next frame in the hash bucket.
+	referenced atomic.Bool   // The CLOCK bit, which readers set only if it is clear.
+	// dirty is true at least while a version in [begin, end) has a base that is older than begin.
+	// A dirty frame is never evicted.
+	dirty atomic.Bool
+}
+
+func (f *frame) covers(key pageKey, sequence uint64) bool {
+	return f.key.Load() == uint64(key) && f.begin.Load() <= sequence && sequence < f.end.Load()
+}
+
+// frameReference names a frame until that frame is unlinked.
+type frameReference struct {
+	index      frameIndex
+	generation uint64
+}
+
+// cache is a hash table of frames over an arena outside the Go heap. Methods with the suffix Locked
+// require Store.mutex.
+type cache struct {
+	arena       []byte
+	frames      []frame
+	buckets     []atomic.Uint32
+	bucketShift int
+	capacity    int
+
+	_             cpu.CacheLinePad
+	touchedCount  atomic.Uint32 // Frames 1 to touchedCount have been allocated at least once.
+	dirtyCount    atomic.Int64
+	reservedCount int
+	freeFrames    []frameIndex // A stack, so that a recycled buffer is still in the processor's cache.
+	clockHand     frameIndex
+}
+
+func newCache(cacheBytes int64) (*cache, error) {
+	capacity := int(cacheBytes / PageSize)
+	arena, err := unix.Mmap(-1, 0, capacity*PageSize, unix.PROT_READ|unix.PROT_WRITE,
+		unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
+	if err != nil {
+		return nil, fmt.Errorf("map page cache of %d bytes: %w", cacheBytes, err)
+	}
+	// Huge pages also shorten a failover: Linux unmaps a killed process before it resets its sockets.
+	_ = unix.Madvise(arena, unix.MADV_HUGEPAGE) // It is only advice.
+	bucketBits := bits.Len(uint(capacity))
+	c := &cache{
+		arena:       arena,
+		frames:      make([]frame, capacity+1),
+		buckets:     make([]atomic.Uint32, 1<<bucketBits),
+		bucketShift: 64 - bucketBits,
+		capacity:    capacity,
+	}
+	cpucache.UseHugePages(c.frames)
+	cpucache.UseHugePages(c.buckets)
+	// A frame header is accessed after every access to the arena. The mapping therefore outlives
+	// any read, even one that races with Store.Close.
+	runtime.AddCleanup(&c.frames[0], func(mapping []byte) { _ = unix.Munmap(mapping) }, arena)
+	return c, nil
+}
+
+// populateArena takes the page faults of one step of the arena, which would otherwise delay the writer
+// (journal/page-cache.md). The call changes no content, so its error does not matter.
+func (c *cache) populateArena(offset int) {
+	_ = unix.Madvise(c.arena[offset:min(offset+populateStepBytes, len(c.arena))], unix.MADV_POPULATE_WRITE)
+	runtime.KeepAlive(c)
+}
+
+func (c *cache) getBuffer(index frameIndex) []byte {
+	return c.arena[int(index-1)*PageSize:][:PageSize]
+}
+
+// getBucket maps a run of consecutive keys to consecutive buckets, which share processor cache lines.
+func (c *cache) getBucket(key pageKey) *atomic.Uint32 {
+	const fibonacciMultiplier, keysPerRun = 0x9e3779b97f4a7c15, 1024
+	runStart := uint64(key) / keysPerRun * fibonacciMultiplier >> c.bucketShift
+	return &c.buckets[(runStart+uint64(key)%keysPerRun)&uint64(len(c.buckets)-1)]
+}
+
+// getFrameLimit converts sixteenths of the capacity to a frame count.
+func (c *cache) getFrameLimit(sixteenths int) int { return c.capacity * sixteenths / 16 }
+
+func (c *cache) isDirtyBeyond(sixteenths int) bool {
+	return int(c.dirtyCount.Load()) >= c.getFrameLimit(sixteenths)
+}
+
+// findFrame returns a frame of key that covers sequence, or index 0. Without Store.mutex it can miss
+// a frame, and its result counts only if isCurrent holds afterwards.
+func (c *cache) findFrame(key pageKey, sequence uint64) frameReference {
+	for index := c.getBucket(key).Load(); index != 0; {
+		candidate := &c.frames[index]
+		if generation := candidate.generation.Load(); generation&1 == 1 && candidate.covers(key, sequence) {
+			return frameReference{index, generation}
+		}
+		index = candidate.next.Load()
+	}
+	return frameReference{}
+}
+
+func (c *cache) isCurrent(reference frameReference) bool {
+	return c.frames[reference.index].generation.Load() == reference.generation
+}
+
+// copyBlock fills destination from offset in the cached block and reports whether it succeeded. It
+// takes no lock. After a failure the content of destination is undefined.
+func (c *cache) copyBlock(key pageKey, sequence uint64, offset int, destination []byte) bool {
+	// The first frame of the bucket usually matches, so its block loads while findFrame waits for its header.
+	if index := c.getBucket(key).Load(); index != 0 {
+		cpucache.PrefetchValue(&c.frames[index])
+		cpucache.PrefetchBytes(c.getBuffer(index)[offset:][:len(destination)])
+	}
+	reference := c.findFrame(key, sequence)
+	if reference.index == 0 {
+		return false
+	}
+	copy(destination, c.getBuffer(reference.index)[offset:])
+	if runtime.GOARCH != "amd64" {
+		// On weakly ordered processors, an atomic store keeps the copy before the generation check.
+		var fence atomic.Bool
+		fence.Store(true)
+	}
+	if referenced := &c.frames[reference.index].referenced; !referenced.Load() {
+		referenced.Store(true)
+	}
+	return c.isCurrent(reference)
+}
+
+// hasFrameAfterLocked reports whether a frame of key covers sequence or any later one.
+func (c *cache) hasFrameAfterLocked(key pageKey, sequence uint64) bool {
+	for index := c.getBucket(key).Load(); index != 0; index = c.frames[index].next.Load() {
+		if candidate := &c.frames[index]; candidate.key.Load() == uint64(key) && candidate.end.Load() > sequence {
+			return true
+		}
+	}
+	return false
+}
+
+// allocateFrameLocked returns an unlinked frame. One always exists, because spillSixteenths and
+// reservedSixteenths together leave part of the cache evictable.
+func (c *cache) allocateFrameLocked() frameIndex {
+	if last := len(c.freeFrames) - 1; last >= 0 {
+		index := c.freeFrames[last]
+		c.freeFrames = c.freeFrames[:last]
+		return index
+	}
+	if int(c.touchedCount.Load()) < c.capacity {
+		index := c.touchedCount.Add(1)
+		if offset := int(index)*PageSize + populateLeadBytes; offset%populateStepBytes == 0 && offset < len(c.arena) {
+			go c.populateArena(offset)
+		}
+		return index
+	}
+	for secondChanceCount := 0; ; {
+		c.clockHand = c.clockHand%frameIndex(c.capacity) + 1
+		candidate := &c.frames[c.clockHand]
+		if candidate.generation.Load()&1 == 0 || candidate.dirty.Load() {
+			continue
+		}
+		if secondChanceCount == maxSecondChances || !candidate.referenced.Swap(false) {
+			c.unlinkFrameLocked(c.clockHand)
+			return c.clockHand
+		}
+		secondChanceCount++
+	}
+}
+
+// reserveFrameLocked allocates a frame that the caller fills without the mutex and then passes to
+// endReservationLocked. It returns 0 if too many frames are reserved.
+func (c *cache) reserveFrameLocked() frameIndex {
+	if c.reservedCount >= c.getFrameLimit(reservedSixteenths) {
+		return 0
+	}
+	c.reservedCount++
+	return c.allocateFrameLocked()
+}
+
+// endReservationLocked links a reserved frame as clean, or frees it if [begin, end) is empty.
+func (c *cache) endReservationLocked(index frameIndex, key pageKey, begin, end uint64) {
+	c.reservedCount--
+	if begin < end {
+		c.linkFrameLocked(index, key, begin, end)
+	} else {
+		c.freeFrames = append(c.freeFrames, index)
+	}
+}
+
+func (c *cache) linkFrameLocked(index frameIndex, key pageKey, begin, end uint64) frameReference {
+	linked, bucket := &c.frames[index], c.getBucket(key)
+	linked.key.Store(uint64(key))
+	linked.begin.Store(begin)
+	linked.end.Store(end)
+	linked.next.Store(bucket.Load())
+	generation := linked.generation.Add(1)
+	bucket.Store(index)
+	return frameReference{index, generation}
+}
+
+func (c *cache) unlinkFrameLocked(index frameIndex) {
+	unlinked := &c.frames[index]
+	link := c.getBucket(pageKey(unlinked.key.Load()))
+	for link.Load() != index {
+		link = &c.frames[link.Load()].next
+	}
+	link.Store(unlinked.next.Load())
+	unlinked.generation.Add(1)
+	c.markCleanLocked(index)
+}
+
+// freeFrameLocked recycles the frame, unless reference is empty or outdated.
+func (c *cache) freeFrameLocked(reference frameReference) {
+	if reference.index != 0 && c.isCurrent(reference) {
+		c.unlinkFrameLocked(reference.index)
+		c.freeFrames = append(c.freeFrames, reference.index)
+	}
+}
+
+func (c *cache) markDirtyLocked(index frameIndex) {
+	c.frames[index].dirty.Store(true)
+	c.dirtyCount.Add(1)
+}
+
+func (c *cache) markCleanLocked(index frameIndex) {
+	if c.frames[index].dirty.Swap(false) {
+		c.dirtyCount.Add(-1)
+	}
+}
+
+// visitFrames calls visitLocked for every frame that is linked and selected throughout the call. It
+// holds the mutex for one selected frame at a time, so that a scan does not delay the writer.
+func (s *Store) visitFrames(isSelected func(*frame) bool, visitLocked func(frameReference)) {
+	for index := s.cache.touchedCount.Load(); index > 0; index-- {
+		candidate := &s.cache.frames[index]
+		if !isSelected(candidate) {
+			continue
+		}
+		s.mutex.Lock()
+		if generation := candidate.generation.Load(); generation&1 == 1 && isSelected(candidate) {
+			visitLocked(frameReference{index, generation})
+		}
+		s.mutex.Unlock()
+	}
+}

@@ -1,0 +1,40 @@
+package pagestore
+
+import (
+	"fmt"
+	"maps"
+)
+
+// VerifyUsage returns an error unless the live bytes of each segment in the last checkpoint equal the
+// records that its page table needs.
+func (s *Store) VerifyUsage() error {
+	source, actual, expected := s.durable.table, map[segmentID]int64{}, map[segmentID]int64{}
+	for id, usage := range source.usage {
+		actual[id] = usage.liveBytes
+	}
+	if err := addLiveBytes(source, source.root, rootLevel, expected); err != nil {
+		return err
+	}
+	if !maps.Equal(actual, expected) {
+		return fmt.Errorf("live bytes by segment = %v, expected %v", actual, expected)
+	}
+	return nil
+}
+
+// addLiveBytes counts the subtree of stored, which is a node of level or, at level -1, a page.
+func addLiveBytes(source *table, stored entry, level int, liveBytes map[segmentID]int64) error {
+	if stored.isEmpty() {
+		return nil
+	}
+	reader, block := blockReaderPool.Get().(*blockReader), make([]byte, PageSize)
+	defer blockReaderPool.Put(reader)
+	err := reader.readBlock(source, stored, block)
+	liveBytes[stored.segmentID()] += stored.length()
+	if base := reader.header.base; stored.isDelta() {
+		liveBytes[base.segmentID()] += base.length()
+	}
+	for offset := 0; err == nil && level >= 0 && offset < PageSize; offset += entrySize {
+		err = addLiveBytes(source, decodeEntry(block[offset:]), level-1, liveBytes)
+	}
+	return err
+}

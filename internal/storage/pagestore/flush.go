@@ -1,0 +1,125 @@
+package pagestore
+
+import (
+	"cmp"
+	"context"
+	"slices"
+)
+
+// dirtyPage is a copy of the header of a dirty frame.
+type dirtyPage struct {
+	key        pageKey
+	begin, end uint64
+	index      frameIndex
+}
+
+// collectDirtyPages returns the dirty frames that begin at or before sequence. The caller holds diskLock,
+// and the result is valid until the next call. It does not take mutex: the frames that a pinned version
+// needs cannot be recycled.
+func (s *Store) collectDirtyPages(sequence uint64) []dirtyPage {
+	c := s.cache
+	pages := slices.Grow(s.dirtyPages[:0], int(c.dirtyCount.Load()))
+	for index := c.touchedCount.Load(); index > 0; index-- {
+		candidate := &c.frames[index]
+		reference := frameReference{index, candidate.generation.Load()}
+		if reference.generation&1 == 0 || !candidate.dirty.Load() {
+			continue
+		}
+		page := dirtyPage{pageKey(candidate.key.Load()), candidate.begin.Load(), candidate.end.Load(), index}
+		if page.begin <= sequence && c.isCurrent(reference) {
+			pages = append(pages, page)
+		}
+	}
+	s.dirtyPages = pages
+	return pages
+}
+
+// flushVersionsBefore flushes every pinned version before sequence. The caller holds diskLock.
+func (s *Store) flushVersionsBefore(ctx context.Context, sequence uint64) error {
+	versions := s.acquireVersionsBefore(sequence)
+	err := s.flushVersions(ctx, versions...)
+	for _, version := range versions {
+		version.Release()
+	}
+	return err
+}
+
+// flushVersions gives each of the pinned versions, which ascend, a base of its own and marks the
+// frames that are no longer needed as clean. The caller holds diskLock.
+func (s *Store) flushVersions(ctx context.Context, versions ...*Version) error {
+	if len(versions) == 0 || s.segments.failure != nil {
+		return s.segments.failure
+	}
+	remaining := s.collectDirtyPages(versions[len(versions)-1].sequence)
+	if len(versions) > 1 {
+		slices.SortFunc(remaining, func(a, b dirtyPage) int { return cmp.Compare(a.begin, b.begin) })
+	}
+	defer s.markFlushedFramesClean()
+	for _, version := range versions {
+		count := 0
+		for count < len(remaining) && remaining[count].begin <= version.sequence {
+			count++
+		}
+		if err := s.flushVersion(ctx, version, remaining[:count]); err != nil {
+			return err
+		}
+		remaining = remaining[count:]
+	}
+	return nil
+}
+
+// flushVersion writes the table of version. candidates includes every frame that its base lacks.
+func (s *Store) flushVersion(ctx context.Context, version *Version, candidates []dirtyPage) error {
+	base := version.base // Only the holder of diskLock changes the base of a sealed version.
+	if base.sequence == version.sequence {
+		return nil
+	}
+	pages := slices.DeleteFunc(candidates, func(page dirtyPage) bool {
+		return page.begin <= base.sequence || page.end <= version.sequence
+	})
+	slices.SortFunc(pages, func(a, b dirtyPage) int { return cmp.Compare(a.key, b.key) })
+
+	tableEditor := s.newEditor(ctx, base, version.sequence)
+	if err := tableEditor.truncateSpaces(version.baseLimits); err != nil {
+		return err
+	}
+	flushedBytes, err := s.flushPages(tableEditor, version, pages)
+	if err != nil {
+		return err
+	}
+	if err := s.cleanSegments(tableEditor, flushedBytes); err != nil {
+		return err
+	}
+	flushed, err := tableEditor.finishTable()
+	if err != nil {
+		return err
+	}
+	s.rebaseVersions(version, flushed)
+	return nil
+}
+
+// rebaseVersions makes flushed the base of version and of the later versions that have an older base.
+func (s *Store) rebaseVersions(version *Version, flushed *table) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	limits := version.description.PageCounts
+	version.base, version.baseLimits = flushed, limits
+	for _, later := range s.versions[s.findVersionLocked(version.sequence)+1:] {
+		if later.base.sequence > flushed.sequence {
+			break
+		}
+		limits.limitTo(later.lowestCounts)
+		later.base, later.baseLimits = flushed, limits
+	}
+}
+
+// markFlushedFramesClean makes the frames evictable that every version can read from its base.
+func (s *Store) markFlushedFramesClean() {
+	s.visitFrames(func(candidate *frame) bool { return candidate.dirty.Load() }, func(reference frameReference) {
+		// The oldest version that can read the frame has the oldest base.
+		begin := s.cache.frames[reference.index].begin.Load()
+		if s.versions[s.findVersionLocked(begin)].base.sequence >= begin {
+			s.cache.markCleanLocked(reference.index)
+		}
+	})
+}

@@ -1,0 +1,69 @@
+package pagestore
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	flushBatchPages = 256
+	// A flush encodes on one goroutine, which leaves the other cores to requests. Once it is urgent or
+	// has run for serialFlushDuration it uses flushWorkerCount, because it may be waiting for disk reads.
+	serialFlushDuration = time.Second
+	flushWorkerCount    = 8
+)
+
+// flushPages writes pages, which ascend by key, and returns the length of their records.
+func (s *Store) flushPages(tableEditor *editor, version *Version, pages []dirtyPage) (flushedBytes int64, err error) {
+	s.throttle.beginFlush(s.cache)
+	defer s.throttle.endFlush()
+	startTime, workerCount, flushedCount := time.Now(), 1, 0
+	encoded := s.encodedPages[:]
+	for batch := range slices.Chunk(pages, flushBatchPages) {
+		s.throttle.reportProgress(flushedCount, len(pages))
+		if s.isUrgent() || time.Since(startTime) > serialFlushDuration {
+			workerCount = flushWorkerCount
+		}
+		if err := tableEditor.encodePagesInParallel(version, batch, encoded, workerCount); err != nil {
+			return 0, err
+		}
+		for position, page := range batch {
+			if _, err := tableEditor.storeEncodedBlock(0, page.key, &encoded[position]); err != nil {
+				return 0, err
+			}
+			flushedBytes += int64(len(encoded[position].record))
+		}
+		flushedCount += len(batch)
+	}
+	s.counters.flushedPages.Add(int64(flushedCount))
+	return flushedBytes, nil
+}
+
+// encodePagesInParallel divides pages among workerCount goroutines, of which the caller's is one.
+func (e *editor) encodePagesInParallel(version *Version, pages []dirtyPage, results []encodedBlock, workerCount int) error {
+	var workers errgroup.Group
+	share := (len(pages) + workerCount - 1) / workerCount
+	for first := share; first < len(pages); first += share {
+		workers.Go(func() error {
+			return e.encodePages(version, pages[first:min(first+share, len(pages))], results[first:])
+		})
+	}
+	return cmp.Or(e.encodePages(version, pages[:share], results), workers.Wait())
+}
+
+// encodePages encodes each of pages against its record in the base of version, from which e derives.
+func (e *editor) encodePages(version *Version, pages []dirtyPage, results []encodedBlock) (err error) {
+	for position, page := range pages {
+		var previous entry
+		if page.key.isWithin(version.baseLimits) {
+			if previous, err = e.store.findEntry(version.base, page.key, 0); err != nil {
+				return err
+			}
+		}
+		e.encodeBlock(previous, e.store.cache.getBuffer(page.index), &results[position])
+	}
+	return nil
+}

@@ -1,0 +1,70 @@
+package pagestore
+
+import (
+	"cmp"
+	"fmt"
+
+	"quorate/internal/storage/filesystem"
+)
+
+// Defaults and limits of Options.
+const (
+	DefaultCacheBytes               = 1 << 30
+	MinCacheBytes                   = 64 * PageSize
+	MaxCacheBytes                   = 1 << 40
+	DefaultCheckpointBytesPerSecond = 40 << 20
+)
+
+// Thresholds, in sixteenths of the cache capacity.
+const (
+	reservedSixteenths  = 1  // At most this much is reserved by page misses in progress.
+	retainedSixteenths  = 2  // Old versions, or one transaction, with this many dirty pages are flushed.
+	pressureSixteenths  = 8  // With this much dirty, Store.Pressure requests a checkpoint.
+	unpacedSixteenths   = 11 // With this much dirty, checkpoints run at the speed of the disk.
+	throttledSixteenths = 13 // Commits are slowed so that at most this much is dirty when a flush ends.
+	spillSixteenths     = 14 // With this much dirty, the writer stalls and flushes.
+)
+
+// Options configures Open. The zero value of a field selects its default.
+type Options struct {
+	// CacheBytes bounds the memory for clean, dirty and uncommitted pages and for page table nodes.
+	// Frame headers add about 1%. Memory is touched only when it is needed.
+	CacheBytes int64
+	// CheckpointBytesPerSecond paces the writes of a checkpoint while the cache has room.
+	CheckpointBytesPerSecond int64
+	// SegmentBytes is the size limit of a segment file. The default and maximum is 64 MiB.
+	SegmentBytes int64
+	// UseZstd compresses new records with zstd instead of s2; both are always readable. On the freight
+	// data it shrinks checkpoints and snapshots by 24%. It is off because compression and decompression
+	// take four to five times the CPU. Turn it on where the disk or network limits them and cores are
+	// idle (journal/page-compression.md).
+	UseZstd bool
+	// OnCorrupt is called when stored data fails verification. It must not block or call the store.
+	OnCorrupt func(err error)
+	// FileSystem defaults to that of the operating system.
+	FileSystem filesystem.FileSystem
+}
+
+func (o *Options) applyDefaults() {
+	o.CacheBytes = cmp.Or(o.CacheBytes, DefaultCacheBytes)
+	o.CheckpointBytesPerSecond = cmp.Or(o.CheckpointBytesPerSecond, DefaultCheckpointBytesPerSecond)
+	o.SegmentBytes = cmp.Or(o.SegmentBytes, maxSegmentBytes)
+	if o.OnCorrupt == nil {
+		o.OnCorrupt = func(error) {}
+	}
+	if o.FileSystem == nil {
+		o.FileSystem = filesystem.OS{}
+	}
+}
+
+func (o *Options) validate() error {
+	switch {
+	case o.CacheBytes < MinCacheBytes || o.CacheBytes > MaxCacheBytes:
+		return fmt.Errorf("CacheBytes %d is outside [%d, %d]", o.CacheBytes, MinCacheBytes, MaxCacheBytes)
+	case o.SegmentBytes < PageSize || o.SegmentBytes > maxSegmentBytes:
+		return fmt.Errorf("SegmentBytes %d is outside [%d, %d]", o.SegmentBytes, PageSize, maxSegmentBytes)
+	case o.CheckpointBytesPerSecond < 0:
+		return fmt.Errorf("CheckpointBytesPerSecond %d is negative", o.CheckpointBytesPerSecond)
+	}
+	return nil
+}

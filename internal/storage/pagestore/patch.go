@@ -1,0 +1,97 @@
+package pagestore
+
+import (
+	"encoding/binary"
+	"math/bits"
+
+	"quorate/internal/platform/codec"
+)
+
+// A patch builds a block from a base block. It is a list of steps, each of which appends literal bytes
+// and then a range of the base.
+
+const (
+	wordSize       = 8 // The shortest range that a patch copies.
+	patchIndexBits = 11
+)
+
+// patchEncoder finds the ranges that a block shares with a base. It is not safe for concurrent use.
+type patchEncoder struct {
+	// baseOffsets maps the hash of a word to an aligned offset at which the base may have it.
+	baseOffsets [1 << patchIndexBits]uint16
+}
+
+func loadWord(block []byte, offset int) uint64 { return binary.LittleEndian.Uint64(block[offset:]) }
+
+func hashWord(word uint64) uint64 {
+	const oddMultiplier = 0xff51afd7ed558ccd
+	return word * oddMultiplier >> (64 - patchIndexBits)
+}
+
+// appendPatch appends the patch from base to block. It gives up and returns nil once the result would
+// be longer than maxLength.
+func (e *patchEncoder) appendPatch(buffer, base, block []byte, maxLength int) []byte {
+	for offset := PageSize - wordSize; offset >= 0; offset -= wordSize {
+		e.baseOffsets[hashWord(loadWord(base, offset))] = uint16(offset)
+	}
+	literalStart := 0
+	for offset := 0; offset <= PageSize-wordSize && len(buffer)+offset-literalStart <= maxLength; {
+		word, baseOffset := loadWord(block, offset), offset
+		if loadWord(base, baseOffset) != word {
+			baseOffset = int(e.baseOffsets[hashWord(word)])
+		}
+		if loadWord(base, baseOffset) != word {
+			offset++
+			continue
+		}
+		for offset > literalStart && baseOffset > 0 && block[offset-1] == base[baseOffset-1] {
+			offset, baseOffset = offset-1, baseOffset-1
+		}
+		length := countEqualBytes(block[offset:], base[baseOffset:])
+		buffer = appendPatchStep(buffer, block[literalStart:offset], length, baseOffset-offset)
+		offset, literalStart = offset+length, offset+length
+	}
+	if literalStart < PageSize {
+		buffer = appendPatchStep(buffer, block[literalStart:], 0, 0)
+	}
+	if len(buffer) > maxLength {
+		return nil
+	}
+	return buffer
+}
+
+func appendPatchStep(buffer, literal []byte, copyLength, baseDistance int) []byte {
+	return codec.AppendInt(codec.AppendUint(codec.AppendBytes(buffer, literal), uint64(copyLength)), int64(baseDistance))
+}
+
+// countEqualBytes returns the length of the common prefix of left and right.
+func countEqualBytes(left, right []byte) int {
+	count, limit := 0, min(len(left), len(right))
+	for ; count+wordSize <= limit; count += wordSize {
+		if difference := loadWord(left, count) ^ loadWord(right, count); difference != 0 {
+			return count + bits.TrailingZeros64(difference)/8
+		}
+	}
+	for count < limit && left[count] == right[count] {
+		count++
+	}
+	return count
+}
+
+// applyPatch fills destination from base and patch. Both blocks have PageSize bytes.
+func applyPatch(base, patch, destination []byte) error {
+	reader := codec.NewReader(patch)
+	for offset := uint64(0); offset < PageSize && reader.Err() == nil; {
+		literal, copyLength, baseDistance := reader.ReadBytes(), reader.ReadUint(), reader.ReadInt()
+		copyOffset := offset + uint64(len(literal))
+		baseOffset := copyOffset + uint64(baseDistance)
+		if copyLength > PageSize || max(copyOffset, baseOffset) > PageSize-copyLength {
+			reader.Fail("patch copies %d bytes from offset %d to offset %d", copyLength, baseOffset, copyOffset)
+			break
+		}
+		copy(destination[offset:], literal)
+		copy(destination[copyOffset:], base[baseOffset:][:copyLength])
+		offset = copyOffset + copyLength
+	}
+	return reader.Finish()
+}

@@ -1,0 +1,92 @@
+package pagestore
+
+import "fmt"
+
+// ReadPage copies a page to destination, whose length must be PageSize. A page that was never
+// written, or is beyond PageCount, reads as zeros. A cached page is read without a lock. The error
+// for a page that fails verification wraps ErrCorrupt.
+func (v *Version) ReadPage(space Space, number uint32, destination []byte) error {
+	return v.ReadPagePrefix(space, number, destination, PageSize)
+}
+
+// ReadPagePrefix is like ReadPage, but the bytes of destination from prefixBytes on are undefined.
+func (v *Version) ReadPagePrefix(space Space, number uint32, destination []byte, prefixBytes int) error {
+	if len(destination) != PageSize {
+		return fmt.Errorf("read page %d: destination has %d bytes, expected %d", number, len(destination), PageSize)
+	}
+	if number >= v.PageCount(space) {
+		clear(destination)
+		return nil
+	}
+	key := makePageKey(space, number)
+	if v.store.cache.copyBlock(key, v.sequence, 0, destination[:prefixBytes]) {
+		return nil
+	}
+	if err := v.readUncachedPage(key, destination); err != nil {
+		clear(destination)
+		return v.store.reportCorruption(fmt.Errorf("read %v: %w", key, err))
+	}
+	return nil
+}
+
+// readUncachedPage repeats the cache lookup under the mutex, where a miss is definite, and then
+// reads the page from the base.
+func (v *Version) readUncachedPage(key pageKey, destination []byte) error {
+	s := v.store
+	s.mutex.Lock()
+	if s.cache.copyBlock(key, v.sequence, 0, destination) {
+		s.mutex.Unlock()
+		return nil
+	}
+	if !key.isWithin(v.baseLimits) {
+		s.mutex.Unlock()
+		clear(destination)
+		return nil
+	}
+	base := v.base
+	base.pinCount++
+	reserved := s.cache.reserveFrameLocked()
+	s.mutex.Unlock()
+
+	err := s.readStoredPage(base, key, destination)
+	if reserved != 0 {
+		copy(s.cache.getBuffer(reserved), destination)
+	}
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	base.pinCount--
+	s.counters.pageMisses.Add(1)
+	if reserved != 0 {
+		var end uint64
+		if err == nil {
+			end = v.getValidityEndLocked(key, base)
+		}
+		s.cache.endReservationLocked(reserved, key, base.sequence, end)
+	}
+	return err
+}
+
+// getValidityEndLocked returns the end of the sequences for which the page that v read from base is
+// known to be valid, or 0 if another reader has cached it meanwhile.
+func (v *Version) getValidityEndLocked(key pageKey, base *table) uint64 {
+	s := v.store
+	if s.cache.findFrame(key, v.sequence).index != 0 {
+		return 0
+	}
+	// Any change since the writer's base has left either a dirty frame or a lower base limit.
+	pending := s.versions[len(s.versions)-1]
+	if base.sequence == pending.base.sequence && key.isWithin(pending.baseLimits) &&
+		!s.cache.hasFrameAfterLocked(key, v.sequence) {
+		return unbounded
+	}
+	return v.sequence + 1
+}
+
+func (s *Store) readStoredPage(source *table, key pageKey, destination []byte) error {
+	page, err := s.findEntry(source, key, 0)
+	if err != nil {
+		return err
+	}
+	return source.readBlock(page, destination)
+}

@@ -1,0 +1,44 @@
+package pagestore
+
+import (
+	"context"
+	"fmt"
+
+	"golang.org/x/time/rate"
+)
+
+// Scrub reads and verifies every stored page and table node once, at bytesPerSecond of uncompressed
+// pages. It stops at the first failure, and reports corruption like any read. It does not use the
+// cache, and takes each group from the checkpoint that is then the last, so it retains no segment.
+func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64) error {
+	limiter := rate.NewLimiter(rate.Limit(bytesPerSecond), GroupSize*PageSize)
+	for group := range s.LastCheckpoint().PageCounts.Groups() {
+		if err := limiter.WaitN(ctx, group.PageCount*PageSize); err != nil {
+			return err
+		}
+		export := s.OpenExport()
+		err := export.source.table.verifyGroup(group)
+		export.Close()
+		if err != nil {
+			return s.reportCorruption(fmt.Errorf("scrub %w", err))
+		}
+	}
+	return nil
+}
+
+// verifyGroup reads the pages of group and the table nodes above them.
+func (t *table) verifyGroup(group Group) error {
+	node, page := make([]byte, PageSize), make([]byte, PageSize)
+	for level, stored := rootLevel, t.root; level >= 0; level-- {
+		if err := t.readBlock(stored, node); err != nil {
+			return fmt.Errorf("page table node of level %d above %v: %w", level, group.getKey(0), err)
+		}
+		stored = decodeEntry(node[group.getKey(0).getEntryOffset(level):])
+	}
+	for position := range group.PageCount {
+		if err := t.readBlock(decodeEntry(node[position*entrySize:]), page); err != nil {
+			return fmt.Errorf("%v: %w", group.getKey(position), err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,185 @@
+package pagestore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"golang.org/x/time/rate"
+
+	"quorate/internal/storage/filesystem"
+)
+
+const (
+	segmentSuffix = ".segment"
+	// writeStepBytes is the most data that the store has in the device's queue, and therefore the most
+	// that an fdatasync of another file waits for.
+	writeStepBytes = 256 << 10
+)
+
+// segmentID names a segment file. IDs start at 1 and are not reused while the store is open.
+type segmentID uint32
+
+func (id segmentID) fileName() string { return fmt.Sprintf("%08d%s", id, segmentSuffix) }
+
+func parseSegmentName(name string) (id segmentID, isSegment bool) {
+	number, err := strconv.ParseUint(strings.TrimSuffix(name, segmentSuffix), 10, 32)
+	return segmentID(number), err == nil && segmentID(number).fileName() == name
+}
+
+// segment is an append-only file of records.
+type segment struct {
+	id   segmentID
+	file filesystem.File
+	size int64 // Guarded by Store.diskLock.
+}
+
+// segmentSet owns the segment files and appends records in small, paced steps. Its user holds
+// Store.diskLock.
+type segmentSet struct {
+	store   *Store
+	byID    map[segmentID]*segment
+	lastID  segmentID
+	active  *segment // The segment being appended to, or nil. Every other segment is synced.
+	buffer  []byte   // Records that follow the end of the active segment's file.
+	limiter *rate.Limiter
+	// failure is the first write error. It is permanent, because the kernel may have dropped data
+	// that an earlier write had accepted.
+	failure error
+}
+
+func newSegmentSet(store *Store) *segmentSet {
+	return &segmentSet{
+		store:   store,
+		byID:    map[segmentID]*segment{},
+		limiter: rate.NewLimiter(rate.Limit(store.options.CheckpointBytesPerSecond), writeStepBytes),
+	}
+}
+
+func (s *segmentSet) getPath(id segmentID) string {
+	return filepath.Join(s.store.directory, id.fileName())
+}
+
+func (s *segmentSet) openSegment(id segmentID, mode filesystem.OpenMode) (*segment, error) {
+	file, err := s.store.options.FileSystem.Open(s.getPath(id), mode)
+	if err != nil {
+		return nil, err
+	}
+	size, err := file.Size()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	s.byID[id], s.lastID = &segment{id: id, file: file, size: size}, max(s.lastID, id)
+	s.store.counters.diskBytes.Add(size)
+	return s.byID[id], nil
+}
+
+// runWrite runs write unless an earlier write has failed.
+func (s *segmentSet) runWrite(write func() error) error {
+	if s.failure == nil {
+		if err := write(); err != nil {
+			s.failure = fmt.Errorf("%w: %w", ErrWriteFailed, err)
+		}
+	}
+	return s.failure
+}
+
+// waitForBudget waits until the rate limit allows byteCount more bytes.
+func (s *segmentSet) waitForBudget(ctx context.Context, byteCount int) error {
+	if s.store.isUrgent() {
+		return ctx.Err()
+	}
+	return s.limiter.WaitN(ctx, byteCount)
+}
+
+// appendRecord buffers record. It can be read after the next writeBuffer.
+func (s *segmentSet) appendRecord(ctx context.Context, hash Hash, record []byte) (entry, error) {
+	bufferedBytes := int64(len(s.buffer) + len(record))
+	var err error
+	if s.active == nil || s.active.size+bufferedBytes > s.store.options.SegmentBytes {
+		err = s.startSegment(ctx)
+	} else if bufferedBytes > writeStepBytes {
+		err = s.writeBuffer(ctx)
+	}
+	if err != nil {
+		return entry{}, err
+	}
+	stored := makeEntry(hash, s.active.id, s.active.size+int64(len(s.buffer)), len(record))
+	s.buffer = append(s.buffer, record...)
+	return stored, nil
+}
+
+// makeReadable writes the buffer if it holds the record of stored.
+func (s *segmentSet) makeReadable(ctx context.Context, stored entry) error {
+	if s.active == nil || stored.segmentID() != s.active.id || stored.offset() < s.active.size {
+		return nil
+	}
+	return s.writeBuffer(ctx)
+}
+
+func (s *segmentSet) startSegment(ctx context.Context) error {
+	if err := s.syncRecords(ctx); err != nil {
+		return err
+	}
+	return s.runWrite(func() (err error) {
+		if s.lastID >= maxSegmentID {
+			return fmt.Errorf("start segment: all %d segment IDs have been used", maxSegmentID)
+		}
+		s.active, err = s.openSegment(s.lastID+1, filesystem.CreateEmpty)
+		return err
+	})
+}
+
+// writeBuffer writes the buffered records and waits until the device has received them.
+func (s *segmentSet) writeBuffer(ctx context.Context) error {
+	if len(s.buffer) == 0 {
+		return s.failure
+	}
+	if err := s.waitForBudget(ctx, len(s.buffer)); err != nil {
+		return err
+	}
+	return s.runWrite(func() error {
+		offset, length := s.active.size, int64(len(s.buffer))
+		if _, err := s.active.file.WriteAt(s.buffer, offset); err != nil {
+			return err
+		}
+		s.active.size, s.buffer = offset+length, s.buffer[:0]
+		s.store.counters.diskBytes.Add(length)
+		s.store.counters.writtenBytes.Add(length)
+		return s.active.file.WriteBack(offset, length)
+	})
+}
+
+// syncRecords makes the content of every segment durable, but not its directory entry.
+func (s *segmentSet) syncRecords(ctx context.Context) error {
+	if err := s.writeBuffer(ctx); err != nil || s.active == nil {
+		return err
+	}
+	return s.runWrite(s.active.file.SyncData)
+}
+
+// removeSegment deletes a segment. A deletion is paced like one write step.
+func (s *segmentSet) removeSegment(ctx context.Context, unused *segment) error {
+	if err := s.waitForBudget(ctx, int(min(unused.size, writeStepBytes))); err != nil {
+		return err
+	}
+	return s.runWrite(func() error {
+		delete(s.byID, unused.id)
+		s.store.counters.diskBytes.Add(-unused.size)
+		return errors.Join(unused.file.Close(), s.store.options.FileSystem.Remove(s.getPath(unused.id)))
+	})
+}
+
+func (s *segmentSet) close() error {
+	var err error
+	for _, opened := range s.byID {
+		err = errors.Join(err, opened.file.Close())
+		s.store.counters.diskBytes.Add(-opened.size)
+	}
+	clear(s.byID)
+	s.failure = ErrClosed
+	return err
+}

@@ -1,0 +1,54 @@
+package pagestore
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// Statistics holds current sizes and totals since Open. Cache hits are not counted, because a
+// counter would be a shared write on the read path.
+type Statistics struct {
+	CacheBytes         int64 // Memory of the cache that has been touched.
+	DirtyBytes         int64 // Cached pages that are not on disk.
+	DiskBytes          int64 // Size of all segments.
+	LiveBytes          int64 // Part of DiskBytes that the last checkpoint refers to.
+	PinnedVersionCount int
+
+	PageMisses     int64 // Page reads that the cache could not answer.
+	CorruptReads   int64
+	FlushedPages   int64
+	WrittenBytes   int64 // Bytes appended to segments.
+	RelocatedBytes int64 // Part of WrittenBytes that segment cleaning copied.
+	WriterStalls   int64 // Times that the writer waited for the disk because the cache was dirty.
+	Checkpoints    int64
+
+	LastCheckpointDuration time.Duration
+}
+
+type counters struct {
+	diskBytes, liveBytes                       atomic.Int64
+	pageMisses, corruptReads, writerStalls     atomic.Int64
+	flushedPages, writtenBytes, relocatedBytes atomic.Int64
+	checkpoints, lastCheckpointDuration        atomic.Int64
+}
+
+// Statistics returns the current statistics.
+func (s *Store) Statistics() Statistics {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return Statistics{
+		CacheBytes:             int64(s.cache.touchedCount.Load()) * PageSize,
+		DirtyBytes:             s.cache.dirtyCount.Load() * PageSize,
+		DiskBytes:              s.counters.diskBytes.Load(),
+		LiveBytes:              s.counters.liveBytes.Load(),
+		PinnedVersionCount:     len(s.versions) - 1,
+		PageMisses:             s.counters.pageMisses.Load(),
+		CorruptReads:           s.counters.corruptReads.Load(),
+		FlushedPages:           s.counters.flushedPages.Load(),
+		WrittenBytes:           s.counters.writtenBytes.Load(),
+		RelocatedBytes:         s.counters.relocatedBytes.Load(),
+		WriterStalls:           s.counters.writerStalls.Load(),
+		Checkpoints:            s.counters.checkpoints.Load(),
+		LastCheckpointDuration: time.Duration(s.counters.lastCheckpointDuration.Load()),
+	}
+}

@@ -1,0 +1,36 @@
+package pagestore
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const throttlePollInterval = 200 * time.Microsecond
+
+// flushThrottle slows the writer to the speed of a flush. No frame becomes clean before the flush
+// ends, so it releases the frames from unpacedSixteenths to throttledSixteenths in proportion to the
+// pages written. The writer then waits briefly at each commit instead of once for the whole flush.
+type flushThrottle struct {
+	// dirtyLimit is the number of dirty frames above which a commit waits, or 0 between flushes.
+	dirtyLimit atomic.Int64
+	// The limits at the start and the end of the flush. They are guarded by Store.diskLock.
+	firstLimit, lastLimit int64
+}
+
+func (t *flushThrottle) beginFlush(pages *cache) {
+	t.firstLimit = max(int64(pages.getFrameLimit(unpacedSixteenths)), pages.dirtyCount.Load())
+	t.lastLimit = max(int64(pages.getFrameLimit(throttledSixteenths)), t.firstLimit)
+}
+
+func (t *flushThrottle) reportProgress(writtenCount, totalCount int) {
+	t.dirtyLimit.Store(t.firstLimit + (t.lastLimit-t.firstLimit)*int64(writtenCount)/int64(totalCount))
+}
+
+func (t *flushThrottle) endFlush() { t.dirtyLimit.Store(0) }
+
+// waitForProgress blocks the writer while it is ahead of the running flush.
+func (t *flushThrottle) waitForProgress(pages *cache) {
+	for limit := t.dirtyLimit.Load(); limit != 0 && pages.dirtyCount.Load() > limit; limit = t.dirtyLimit.Load() {
+		time.Sleep(throttlePollInterval)
+	}
+}

@@ -1,0 +1,228 @@
+package pagestore
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+)
+
+// Writer builds the next version and sees its own uncommitted changes. It is not safe for concurrent
+// use. After an error the caller must call Rollback.
+type Writer struct {
+	store   *Store
+	pending *Version // The last element of Store.versions. No reader has its sequence.
+
+	writtenFrames    []frameReference // Frames that begin at the pending sequence.
+	supersededFrames []frameReference // Frames that end at the pending sequence.
+	spareReferences  []frameReference // An empty slice for reuse. Guarded by Store.mutex.
+	hasSpilled       bool             // Whether the transaction has sealed unpublished versions.
+	changes          changeLog
+}
+
+// ReadPage is like Version.ReadPage.
+func (w *Writer) ReadPage(space Space, number uint32, destination []byte) error {
+	return w.pending.ReadPage(space, number, destination)
+}
+
+// PageCount returns the number of pages in space.
+func (w *Writer) PageCount(space Space) uint32 { return w.pending.PageCount(space) }
+
+// WritePage copies source, whose length must be PageSize, and extends space to include the page. It
+// waits for the disk only if the cache is full of dirty pages.
+func (w *Writer) WritePage(space Space, number uint32, source []byte) error {
+	if len(source) != PageSize {
+		return fmt.Errorf("write page %d: source has %d bytes, expected %d", number, len(source), PageSize)
+	}
+	if number > maxPageNumber {
+		return fmt.Errorf("write page %d: the highest page number is %d", number, maxPageNumber)
+	}
+	key, pageCount := makePageKey(space, number), max(w.PageCount(space), number+1)
+	if w.store.cache.isDirtyBeyond(spillSixteenths) {
+		if err := w.spillPages(); err != nil {
+			return w.store.reportCorruption(fmt.Errorf("write %v: spill dirty pages: %w", key, err))
+		}
+	}
+	w.changes.recordWrite(key)
+	copy(w.store.cache.getBuffer(w.getPendingFrame(key)), source)
+	w.pending.description.PageCounts[space] = pageCount
+	return nil
+}
+
+// getPendingFrame returns the frame of key that only the writer can read, creating it if necessary.
+func (w *Writer) getPendingFrame(key pageKey) frameIndex {
+	pages, sequence := w.store.cache, w.pending.sequence
+	w.store.mutex.Lock()
+	defer w.store.mutex.Unlock()
+	if current := pages.findFrame(key, sequence); current.index != 0 {
+		if pages.frames[current.index].begin.Load() == sequence {
+			return current.index
+		}
+		w.supersedeFrameLocked(current)
+	}
+	index := pages.allocateFrameLocked()
+	w.writtenFrames = append(w.writtenFrames, pages.linkFrameLocked(index, key, sequence, unbounded))
+	pages.markDirtyLocked(index)
+	return index
+}
+
+// supersedeFrameLocked hides a frame that covers the pending version from that version.
+func (w *Writer) supersedeFrameLocked(reference frameReference) {
+	superseded := &w.store.cache.frames[reference.index]
+	if superseded.begin.Load() == w.pending.sequence {
+		w.store.cache.freeFrameLocked(reference)
+		return
+	}
+	superseded.end.Store(w.pending.sequence)
+	w.supersededFrames = append(w.supersededFrames, reference)
+}
+
+// Truncate sets the number of pages in space. Pages that it adds read as zeros.
+func (w *Writer) Truncate(space Space, pageCount uint32) error {
+	if space >= SpaceCount {
+		return fmt.Errorf("truncate space %d: the highest space is %d", space, SpaceCount-1)
+	}
+	if pageCount < w.PageCount(space) {
+		w.discardPages(space, pageCount)
+	}
+	w.pending.description.PageCounts[space] = pageCount
+	return nil
+}
+
+// discardPages makes the pages of space from firstNumber on read as zeros.
+func (w *Writer) discardPages(space Space, firstNumber uint32) {
+	s, pending := w.store, w.pending
+	w.changes.hasUntrackedChanges = true
+	s.mutex.Lock()
+	pending.baseLimits[space] = min(pending.baseLimits[space], firstNumber)
+	pending.lowestCounts[space] = min(pending.lowestCounts[space], firstNumber)
+	s.mutex.Unlock()
+
+	firstKey, endKey := makePageKey(space, firstNumber), makePageKey(space, w.PageCount(space))
+	if endKey-firstKey > pageKey(s.cache.touchedCount.Load()) {
+		s.visitFrames(func(candidate *frame) bool {
+			key := pageKey(candidate.key.Load())
+			return firstKey <= key && key < endKey && candidate.covers(key, pending.sequence)
+		}, w.supersedeFrameLocked)
+		return
+	}
+	for key := firstKey; key < endKey; key++ {
+		s.mutex.Lock()
+		if reference := s.cache.findFrame(key, pending.sequence); reference.index != 0 {
+			w.supersedeFrameLocked(reference)
+		}
+		s.mutex.Unlock()
+	}
+}
+
+// Commit atomically publishes the changes as a version with index and a copy of metadata. It does
+// no I/O: a version is durable only after Store.Checkpoint. It waits if the writer is ahead of a flush.
+func (w *Writer) Commit(index uint64, metadata []byte) error {
+	if len(metadata) > MaxMetadataBytes {
+		return fmt.Errorf("commit index %d: metadata has %d bytes, the limit is %d", index, len(metadata), MaxMetadataBytes)
+	}
+	description := &w.pending.description
+	description.Index = index
+	if !bytes.Equal(description.Metadata, metadata) {
+		description.Metadata = bytes.Clone(metadata)
+	}
+	w.publishVersion()
+	if w.store.cache.isDirtyBeyond(pressureSixteenths) {
+		select {
+		case w.store.pressure <- struct{}{}:
+		default:
+		}
+		w.store.throttle.waitForProgress(w.store.cache)
+	}
+	return nil
+}
+
+func (w *Writer) publishVersion() {
+	version := w.sealVersion()
+	w.hasSpilled = false
+	w.changes.publishSet(version.sequence)
+	previous := w.store.latest.Swap(version)
+	w.store.sequence.Store(version.sequence)
+	previous.Release()
+}
+
+// sealVersion makes the pending version immutable, returns it with one pin and starts the next one.
+func (w *Writer) sealVersion() *Version {
+	s, sealed := w.store, w.pending
+	w.pending = &Version{store: s, sequence: sealed.sequence + 1}
+	w.writtenFrames = w.writtenFrames[:0]
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	sealed.pinCount.Store(1)
+	previous := s.versions[len(s.versions)-2]
+	if previous.retiredFrames == nil {
+		previous.retiredFrames, w.spareReferences = w.spareReferences, nil
+	}
+	for _, reference := range w.supersededFrames {
+		if s.cache.frames[reference.index].begin.Load() > previous.sequence {
+			s.cache.freeFrameLocked(reference) // Only an unpublished version could read it.
+		} else if s.cache.isCurrent(reference) {
+			previous.retiredFrames = append(previous.retiredFrames, reference)
+		}
+	}
+	w.supersededFrames = w.supersededFrames[:0]
+	w.resetPendingLocked(sealed)
+	s.versions = append(s.versions, w.pending)
+	return sealed
+}
+
+// resetPendingLocked makes the pending version equal to its predecessor.
+func (w *Writer) resetPendingLocked(predecessor *Version) {
+	w.pending.description = predecessor.description
+	w.pending.base = predecessor.base
+	w.pending.baseLimits = predecessor.baseLimits
+	w.pending.lowestCounts = predecessor.description.PageCounts
+}
+
+// Rollback discards the changes since the last Commit.
+func (w *Writer) Rollback() {
+	s := w.store
+	latest := s.latest.Load()
+	if w.hasSpilled {
+		s.visitFrames(func(candidate *frame) bool { return candidate.begin.Load() > latest.sequence }, s.cache.freeFrameLocked)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, reference := range w.writtenFrames {
+		s.cache.freeFrameLocked(reference)
+	}
+	for _, reference := range w.supersededFrames {
+		if s.cache.isCurrent(reference) {
+			s.cache.frames[reference.index].end.Store(unbounded)
+		}
+	}
+	w.writtenFrames, w.supersededFrames, w.hasSpilled = w.writtenFrames[:0], w.supersededFrames[:0], false
+	w.resetPendingLocked(latest)
+}
+
+// spillPages makes dirty frames evictable. It flushes every pinned version and then, if the
+// transaction is large, its changes so far as a version that is never published.
+func (w *Writer) spillPages() error {
+	s, ctx := w.store, context.Background()
+	s.counters.writerStalls.Add(1)
+	unlock, err := s.lockDiskUrgently(ctx)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	if !s.cache.isDirtyBeyond(unpacedSixteenths) {
+		return nil // A checkpoint finished meanwhile.
+	}
+	if err := s.flushVersionsBefore(ctx, w.pending.sequence); err != nil {
+		return err
+	}
+	if s.cache.isDirtyBeyond(retainedSixteenths) {
+		w.hasSpilled = true
+		unpublished := w.sealVersion()
+		defer unpublished.Release()
+		if err := s.flushVersions(ctx, unpublished); err != nil {
+			return err
+		}
+	}
+	return s.removeUnusedSegments(ctx)
+}

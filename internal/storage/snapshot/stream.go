@@ -1,0 +1,138 @@
+package snapshot
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/time/rate"
+
+	"quorate/internal/platform/codec"
+)
+
+const (
+	headerSize   = 5 // The kind and the payload length.
+	checksumSize = 8
+	// maxPayloadBytes exceeds both a group of uncompressed pages and the largest description.
+	maxPayloadBytes = 2 << 20
+	// maxWriteBytes is the largest burst of a paced stream.
+	maxWriteBytes = 256 << 10
+)
+
+// message is a pooled buffer that holds a header and a payload.
+type message struct{ content []byte }
+
+var messagePool = sync.Pool{New: func() any { return new(message) }}
+
+// newMessage returns a message to whose content the caller appends the payload.
+func newMessage(kind messageKind) *message {
+	m := messagePool.Get().(*message)
+	m.content = append(m.content[:0], byte(kind), 0, 0, 0, 0)
+	return m
+}
+
+func (m *message) kind() messageKind { return messageKind(m.content[0]) }
+func (m *message) payload() []byte   { return m.content[headerSize:] }
+func (m *message) release()          { messagePool.Put(m) }
+
+// stream exchanges checksummed messages. One goroutine may send while another receives.
+type stream struct {
+	connection  net.Conn
+	idleTimeout time.Duration
+	limiter     *rate.Limiter
+}
+
+func newStream(connection net.Conn, idleTimeout time.Duration, bytesPerSecond rate.Limit) *stream {
+	// A pause between bursts must stay well below the timeout.
+	burstBytes := min(maxWriteBytes, 1+float64(bytesPerSecond)*idleTimeout.Seconds()/10)
+	return &stream{connection, idleTimeout, rate.NewLimiter(bytesPerSecond, int(burstBytes))}
+}
+
+// extendDeadline restarts the idle timeout of both directions, since each may wait for the other.
+func (s *stream) extendDeadline() error {
+	return s.connection.SetDeadline(time.Now().Add(s.idleTimeout))
+}
+
+// Read implements io.Reader with the idle timeout.
+func (s *stream) Read(destination []byte) (int, error) {
+	if err := s.extendDeadline(); err != nil {
+		return 0, err
+	}
+	return s.connection.Read(destination)
+}
+
+// sendMessage sends and releases m.
+func (s *stream) sendMessage(ctx context.Context, m *message) error {
+	defer m.release()
+	binary.LittleEndian.PutUint32(m.content[1:], uint32(len(m.payload())))
+	m.content = binary.LittleEndian.AppendUint64(m.content, xxh3.Hash(m.content))
+	for burst := range slices.Chunk(m.content, s.limiter.Burst()) {
+		if err := s.limiter.WaitN(ctx, len(burst)); err != nil {
+			return err
+		}
+		if err := s.extendDeadline(); err != nil {
+			return err
+		}
+		if _, err := s.connection.Write(burst); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// receiveMessage returns the next message other than a keepalive, which must be of expectedKind.
+func (s *stream) receiveMessage(expectedKind messageKind) (*message, error) {
+	for {
+		m, err := readMessage(s)
+		if err != nil {
+			return nil, err
+		}
+		switch {
+		case m.kind() == expectedKind:
+			return m, nil
+		case m.kind() == kindKeepalive && expectedKind == kindDescription:
+			m.release()
+		case m.kind() == kindRefusal:
+			return nil, fmt.Errorf("%w: %.1000q", ErrRefused, m.payload())
+		default:
+			return nil, fmt.Errorf("%w: message kind %d, expected %d", codec.ErrMalformed, m.kind(), expectedKind)
+		}
+	}
+}
+
+// receiveValue receives a message of expectedKind. The result of decode must not alias its argument.
+func receiveValue[Value any](s *stream, expectedKind messageKind, decode func([]byte) (Value, error)) (value Value, err error) {
+	m, err := s.receiveMessage(expectedKind)
+	if err != nil {
+		return value, err
+	}
+	defer m.release()
+	return decode(m.payload())
+}
+
+func readMessage(source io.Reader) (*message, error) {
+	m := newMessage(0)
+	if _, err := io.ReadFull(source, m.content); err != nil {
+		return nil, err
+	}
+	payloadLength := binary.LittleEndian.Uint32(m.content[1:])
+	if payloadLength > maxPayloadBytes {
+		return nil, fmt.Errorf("%w: payload length %d exceeds %d", codec.ErrMalformed, payloadLength, maxPayloadBytes)
+	}
+	checksumOffset := headerSize + int(payloadLength)
+	content := slices.Grow(m.content, int(payloadLength)+checksumSize)[:checksumOffset+checksumSize]
+	if _, err := io.ReadFull(source, content[headerSize:]); err != nil {
+		return nil, err
+	}
+	m.content = content[:checksumOffset]
+	if actual, expected := xxh3.Hash(m.content), binary.LittleEndian.Uint64(content[checksumOffset:]); actual != expected {
+		return nil, fmt.Errorf("%w: message checksum is %016x, expected %016x", codec.ErrMalformed, actual, expected)
+	}
+	return m, nil
+}
