@@ -64,7 +64,7 @@ func (r *router) Execute(ctx context.Context, request *query.Request, results qu
 		} else {
 			request = ensureIdempotencyKey(request)
 			guarded := &guardedResults{ResultWriter: results}
-			if index, err = n.forwardWrite(ctx, leader, request, guarded); err == nil || guarded.hasStarted {
+			if index, err = leader.Execute(ctx, request, guarded); err == nil || guarded.hasStarted {
 				return false, err
 			}
 		}

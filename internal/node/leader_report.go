@@ -49,8 +49,7 @@ func (n *Node) exchangeReports(ctx context.Context) {
 		if report, err := n.fetchReport(ctx); err == nil {
 			report.requestedAt, report.hasSameUsers = requestedAt, report.UsersDigest == n.computeUsersDigest()
 			n.leaderReport.Store(&report)
-			// A leader of release 0.1.0 reports no CommitIndex.
-			n.sampledCommit.Store(max(report.CommitIndex, n.GetStatus().CommitIndex))
+			n.sampledCommit.Store(report.CommitIndex)
 		}
 	}
 }

@@ -7,7 +7,6 @@ import (
 
 	"quorate/internal/consensus/raft"
 	"quorate/internal/consensus/replicator"
-	"quorate/internal/peer/forward"
 	"quorate/internal/sql/query"
 )
 
@@ -35,22 +34,4 @@ func (n *Node) proposeAttempt(ctx context.Context, command []byte, retrySinceInd
 			"is not among the latest %d, so its idempotency key may have been evicted", retrySinceIndex, maxIndex-retrySinceIndex)
 	}
 	return index, records, err
-}
-
-// forwardWrite sends request to leader. A leader of release 0.1.0 cannot decode RetrySinceIndex, so this
-// node then checks it against a recent commit index, with half of the retained keys as a margin.
-func (n *Node) forwardWrite(ctx context.Context, leader *forward.Client, request *query.Request, results query.ResultWriter) (uint64, error) {
-	index, err := leader.Execute(ctx, request, results)
-	sinceIndex := request.RetrySinceIndex
-	if sinceIndex == 0 || !forward.IsDecodingError(err) {
-		return index, err
-	}
-	maxIndex := (sinceIndex + n.machine.Engine.GetMaxRetryIndex(sinceIndex)) / 2
-	if !n.leaderReport.Load().isRecent() || !n.replicator.State().IsCaughtUp || n.GetStatus().CommitIndex > maxIndex {
-		return 0, query.NewError(query.ClassUnavailable,
-			"not executed: the leader's release cannot check that the idempotency keys since log index %d are retained", sinceIndex)
-	}
-	unmarked := *request
-	unmarked.RetrySinceIndex = 0
-	return leader.Execute(ctx, &unmarked, results)
 }

@@ -80,23 +80,3 @@ func TestResentWriteNamesAnIndexUpToThatOfItsFirstAttempt(t *testing.T) {
 	}
 	leader.expectItemCount(1)
 }
-
-// previousReleaseDatabase refuses RetrySinceIndex as a leader of release 0.1.0 does.
-type previousReleaseDatabase struct{ service.Database }
-
-func (d previousReleaseDatabase) Execute(ctx context.Context, request *query.Request, results query.ResultWriter) (uint64, error) {
-	if request.RetrySinceIndex > 0 {
-		return 0, query.NewError(query.ClassInvalid, "decode forwarded request: 1 trailing bytes")
-	}
-	return d.Database.Execute(ctx, request, results)
-}
-
-func TestMarkedWriteRunsOnALeaderOfThePreviousRelease(t *testing.T) {
-	leader, followers := startCluster(t).waitUntilReady()
-	followers[0].interceptForwarding(leader, previousReleaseDatabase{leader})
-	request := newRequest("INSERT INTO items DEFAULT VALUES")
-	request.IdempotencyKey, request.RetrySinceIndex = "key", 1
-	_, err := followers[0].Execute(t.Context(), request, &query.Collector{})
-	require.NoError(t, err)
-	leader.expectItemCount(1)
-}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"strings"
 
 	"quorate/internal/node/service"
 	"quorate/internal/platform/codec"
@@ -162,13 +161,6 @@ func (w *worker) runHandler() error {
 	return err
 }
 
-const decodingErrorPrefix = "decode forwarded request: "
-
 func newDecodingError(err error) error {
-	return query.NewError(query.ClassInvalid, decodingErrorPrefix+"%v", err)
-}
-
-// IsDecodingError reports whether err is the leader's refusal of a request that it cannot decode.
-func IsDecodingError(err error) bool {
-	return err != nil && strings.HasPrefix(err.Error(), decodingErrorPrefix)
+	return query.NewError(query.ClassInvalid, "decode forwarded request: %v", err)
 }
