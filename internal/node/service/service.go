@@ -8,6 +8,7 @@ package service
 import (
 	"context"
 	"io"
+	"time"
 
 	"quorate/api"
 	"quorate/internal/sql/query"
@@ -31,6 +32,8 @@ type TransactionOptions struct {
 	// ConflictCount is the number of consecutive transactions of this client that ended in
 	// query.ClassConflict. The leader uses it to prevent starvation.
 	ConflictCount int
+	// BlockingTimeout applies to the commit. See query.Request.
+	BlockingTimeout time.Duration
 }
 
 // Transaction is an open interactive transaction. It is not safe for concurrent use.

@@ -38,9 +38,17 @@ type Request struct {
 	// may be in the log, at this index or later. If the key of such an attempt may have been
 	// evicted, the write does not run and fails with ClassOutcomeUnknown.
 	RetrySinceIndex uint64
-	// StatementTimeout, if positive, limits the wall time of each statement of a read.
+	// StatementTimeout, if positive, limits the wall time of each statement.
 	StatementTimeout time.Duration
+	// BlockingTimeout is how long the write may keep other writes waiting before it is rolled back.
+	// 0 selects the leader's default, and NoTimeout removes the limit.
+	BlockingTimeout time.Duration
+	// Batched runs the only statement, an UPDATE or DELETE, in many small transactions.
+	Batched bool
 }
+
+// NoTimeout is the value of a timeout field whose zero value selects a default.
+const NoTimeout time.Duration = -1
 
 // Description is what preparing one statement reveals. It is immutable.
 type Description struct {
