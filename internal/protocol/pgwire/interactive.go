@@ -9,6 +9,7 @@ import (
 	"quorate/internal/protocol/pgwire/command"
 	"quorate/internal/protocol/pgwire/settings"
 	"quorate/internal/protocol/pgwire/sqlstate"
+	"quorate/internal/protocol/pgwire/wire"
 	"quorate/internal/sql/query"
 )
 
@@ -72,6 +73,9 @@ func (c *connection) runInteractively(run *execution) (err error) {
 	if err := c.acquireTransaction(); err != nil {
 		return err
 	}
+	if err := c.sendSavepoints(); err != nil {
+		return err
+	}
 	if run.currentPlan, err = c.getCurrentPlan(run.statement); err != nil {
 		return err
 	}
@@ -95,12 +99,26 @@ func (c *connection) createSavepoint(run *execution) error {
 	if err := c.runQueueInteractively(); err != nil {
 		return err
 	}
-	if err := c.runInteractively(run); err != nil {
-		return err
-	}
 	t.savepoints = append(t.savepoints, savepoint{
 		name: strings.Clone(run.Name), settings: c.settings.Current, portalSequence: c.portals.lastSequence,
 	})
+	t.unsentSavepoints = append(t.unsentSavepoints, query.Statement{SQL: run.SQL})
+	c.output.buffer = wire.AppendCommandComplete(c.output.buffer, run.Tag, false, 0)
+	return nil
+}
+
+// sendSavepoints creates the savepoints that the node does not have yet. SAVEPOINT itself does not
+// call the node, because it has no retryable failure in PostgreSQL and drivers rely on that.
+func (c *connection) sendSavepoints() error {
+	for t := &c.transaction; len(t.unsentSavepoints) > 0; t.unsentSavepoints = t.unsentSavepoints[1:] {
+		var collector query.Collector
+		if err := t.interactive.Run(c.ctx, &t.unsentSavepoints[0], &collector); err != nil {
+			return err
+		}
+		if err := collector.Results[0].Error; err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

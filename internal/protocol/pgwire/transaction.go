@@ -33,6 +33,8 @@ type transaction struct {
 	// interactive is nil until results are needed before the end of the transaction.
 	interactive service.Transaction
 	savepoints  []savepoint
+	// unsentSavepoints run before the next statement. They create the last elements of savepoints.
+	unsentSavepoints []query.Statement
 	// activeCursor is the cursor whose call of interactive.Run is suspended, or nil.
 	activeCursor *cursor
 
@@ -66,7 +68,7 @@ func (c *connection) executeCommand(run *execution) error {
 	c.transaction.hasStatements = true
 	c.transaction.hasWrite = c.transaction.hasWrite || run.IsWrite
 	c.transaction.changesSchema = c.transaction.changesSchema || run.ChangesSchema
-	if c.transaction.interactive != nil {
+	if c.transaction.interactive != nil || len(c.transaction.savepoints) > 0 {
 		return c.runInteractively(run)
 	}
 	c.enqueueExecution(run)
@@ -115,7 +117,7 @@ func (c *connection) endTransaction(isCommitted bool) {
 	if t.hasStatements || t.isKeyLocal || !isCommitted {
 		t.idempotencyKey = t.idempotencyKey[:0]
 	}
-	t.status, t.savepoints = statusIdle, nil
+	t.status, t.savepoints, t.unsentSavepoints = statusIdle, nil, nil
 	t.hasStatements, t.hasWrite, t.changesSchema = false, false, false
 	c.encoder.run = execution{}
 }
