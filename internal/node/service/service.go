@@ -34,6 +34,8 @@ type TransactionOptions struct {
 	ConflictCount int
 	// BlockingTimeout applies to the commit. See query.Request.
 	BlockingTimeout time.Duration
+	// SchemaVersion applies to Begin and to the commit. See query.Request.
+	SchemaVersion uint64
 }
 
 // Transaction is an open interactive transaction. It is not safe for concurrent use.

@@ -45,6 +45,9 @@ type Request struct {
 	BlockingTimeout time.Duration
 	// Batched runs the only statement, an UPDATE or DELETE, in many small transactions.
 	Batched bool
+	// SchemaVersion, if not 0, is the Description.SchemaVersion that the statements were written for.
+	// Under any other schema the request runs nothing and fails with ErrSchemaChanged.
+	SchemaVersion uint64
 }
 
 // NoTimeout is the value of a timeout field whose zero value selects a default.
