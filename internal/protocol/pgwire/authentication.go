@@ -8,9 +8,9 @@ import (
 	"github.com/xdg-go/scram"
 
 	"quorate/api"
-	"quorate/internal/protocol/pgwire/sqlstate"
 	"quorate/internal/protocol/pgwire/wire"
 	"quorate/internal/security"
+	"quorate/internal/sql/sqlstate"
 )
 
 const scramMechanism = "SCRAM-SHA-256"

@@ -7,8 +7,8 @@ import (
 
 	"quorate/internal/platform/codec"
 	"quorate/internal/protocol/pgwire/plan"
-	"quorate/internal/protocol/pgwire/sqlstate"
 	"quorate/internal/sql/query"
+	"quorate/internal/sql/sqlstate"
 )
 
 // maxProbeCount is the number of tables beyond which a read is planned with Describe instead.

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"quorate/internal/protocol/pgwire/settings"
-	"quorate/internal/protocol/pgwire/sqlstate"
 	"quorate/internal/protocol/pgwire/wire"
 	"quorate/internal/sql/query"
+	"quorate/internal/sql/sqlstate"
 )
 
 // maxIdleTransactionTime limits how long a client holds a service.Transaction without sending a

@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"iter"
 
-	"quorate/internal/protocol/pgwire/sqlstate"
 	"quorate/internal/sql/query"
+	"quorate/internal/sql/sqlstate"
 )
 
 // errPortalClosed stops a statement whose remaining rows nobody can fetch.

@@ -7,9 +7,9 @@ import (
 	"slices"
 
 	"quorate/internal/protocol/pgwire/datatype"
-	"quorate/internal/protocol/pgwire/sqlstate"
 	"quorate/internal/protocol/pgwire/wire"
 	"quorate/internal/sql/query"
+	"quorate/internal/sql/sqlstate"
 )
 
 // field is the encoding of one result column.

@@ -8,9 +8,9 @@ import (
 	"quorate/internal/node/service"
 	"quorate/internal/protocol/pgwire/command"
 	"quorate/internal/protocol/pgwire/settings"
-	"quorate/internal/protocol/pgwire/sqlstate"
 	"quorate/internal/protocol/pgwire/wire"
 	"quorate/internal/sql/query"
+	"quorate/internal/sql/sqlstate"
 )
 
 const (

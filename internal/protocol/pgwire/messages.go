@@ -9,8 +9,8 @@ import (
 	"quorate/internal/protocol/pgwire/command"
 	"quorate/internal/protocol/pgwire/datatype"
 	"quorate/internal/protocol/pgwire/plan"
-	"quorate/internal/protocol/pgwire/sqlstate"
 	"quorate/internal/protocol/pgwire/wire"
+	"quorate/internal/sql/sqlstate"
 	"quorate/internal/sql/syntax"
 )
 

@@ -5,9 +5,9 @@ import (
 
 	"quorate/internal/protocol/pgwire/datatype"
 	"quorate/internal/protocol/pgwire/plan"
-	"quorate/internal/protocol/pgwire/sqlstate"
 	"quorate/internal/protocol/pgwire/wire"
 	"quorate/internal/sql/query"
+	"quorate/internal/sql/sqlstate"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"strings"
 
 	"quorate/internal/protocol/pgwire/plan"
-	"quorate/internal/protocol/pgwire/sqlstate"
 	"quorate/internal/sql/query"
+	"quorate/internal/sql/sqlstate"
 )
 
 const (

@@ -3,9 +3,9 @@ package pgwire
 import (
 	"quorate/internal/platform/codec"
 	"quorate/internal/protocol/pgwire/command"
-	"quorate/internal/protocol/pgwire/sqlstate"
 	"quorate/internal/protocol/pgwire/wire"
 	"quorate/internal/sql/query"
+	"quorate/internal/sql/sqlstate"
 )
 
 // idempotencyKeySetting is kept outside settings.Settings so that setting it does not allocate.

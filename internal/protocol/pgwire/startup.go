@@ -10,8 +10,8 @@ import (
 
 	"quorate/api"
 	"quorate/internal/protocol/pgwire/settings"
-	"quorate/internal/protocol/pgwire/sqlstate"
 	"quorate/internal/protocol/pgwire/wire"
+	"quorate/internal/sql/sqlstate"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"quorate/internal/protocol/pgwire/command"
 	"quorate/internal/protocol/pgwire/datatype"
 	"quorate/internal/protocol/pgwire/plan"
-	"quorate/internal/protocol/pgwire/sqlstate"
 	"quorate/internal/sql/query"
+	"quorate/internal/sql/sqlstate"
 )
 
 const maxStatementCount = 10000

@@ -6,9 +6,9 @@ import (
 	"quorate/internal/node/service"
 	"quorate/internal/platform/codec"
 	"quorate/internal/protocol/pgwire/command"
-	"quorate/internal/protocol/pgwire/sqlstate"
 	"quorate/internal/protocol/pgwire/wire"
 	"quorate/internal/sql/query"
+	"quorate/internal/sql/sqlstate"
 )
 
 type transactionStatus uint8

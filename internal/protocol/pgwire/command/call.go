@@ -4,8 +4,8 @@ import (
 	"strings"
 
 	"quorate/internal/protocol/pgwire/datatype"
-	"quorate/internal/protocol/pgwire/sqlstate"
 	"quorate/internal/sql/query"
+	"quorate/internal/sql/sqlstate"
 	"quorate/internal/sql/syntax"
 )
 

@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"strings"
 
-	"quorate/internal/protocol/pgwire/sqlstate"
+	"quorate/internal/sql/sqlstate"
 	"quorate/internal/sql/syntax"
 )
 

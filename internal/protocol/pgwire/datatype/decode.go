@@ -11,8 +11,8 @@ import (
 	"strconv"
 	"strings"
 
-	"quorate/internal/protocol/pgwire/sqlstate"
 	"quorate/internal/sql/query"
+	"quorate/internal/sql/sqlstate"
 )
 
 // DecodeValue converts a parameter that is not NULL to a value, which may alias data. A type

@@ -9,8 +9,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgtype"
 
-	"quorate/internal/protocol/pgwire/sqlstate"
 	"quorate/internal/sql/query"
+	"quorate/internal/sql/sqlstate"
 )
 
 func appendNumeric(buffer []byte, value query.Value, isBinary bool) ([]byte, bool) {

@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"quorate/internal/protocol/pgwire/datatype"
-	"quorate/internal/protocol/pgwire/sqlstate"
 	"quorate/internal/sql/query"
+	"quorate/internal/sql/sqlstate"
 )
 
 // testSchema has the tables t and u. The letters in expected types are the names of t's columns.

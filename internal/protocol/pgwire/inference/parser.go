@@ -3,7 +3,7 @@ package inference
 import (
 	"strings"
 
-	"quorate/internal/protocol/pgwire/sqlstate"
+	"quorate/internal/sql/sqlstate"
 	"quorate/internal/sql/syntax"
 )
 

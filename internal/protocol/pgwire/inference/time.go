@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"quorate/internal/protocol/pgwire/datatype"
-	"quorate/internal/protocol/pgwire/sqlstate"
 	"quorate/internal/sql/query"
+	"quorate/internal/sql/sqlstate"
 )
 
 // timeUses records what a parameter is assigned to or compared with.

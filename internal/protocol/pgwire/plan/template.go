@@ -10,7 +10,7 @@ import (
 	"quorate/internal/protocol/pgwire/catalog"
 	"quorate/internal/protocol/pgwire/command"
 	"quorate/internal/protocol/pgwire/datatype"
-	"quorate/internal/protocol/pgwire/sqlstate"
+	"quorate/internal/sql/sqlstate"
 	"quorate/internal/sql/syntax"
 )
 

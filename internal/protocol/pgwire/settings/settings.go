@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"quorate/internal/protocol/pgwire/sqlstate"
+	"quorate/internal/sql/sqlstate"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 
 	"quorate/internal/platform/codec"
-	"quorate/internal/protocol/pgwire/sqlstate"
+	"quorate/internal/sql/sqlstate"
 )
 
 // Fields reads the fields of a message body. Strings and slices alias the body. After a read past

@@ -8,7 +8,7 @@ import (
 	"io"
 	"slices"
 
-	"quorate/internal/protocol/pgwire/sqlstate"
+	"quorate/internal/sql/sqlstate"
 )
 
 const (
