@@ -41,6 +41,7 @@ type Status struct {
 	FailureTolerance int            `json:"failure_tolerance"`
 	TargetVoterCount int            `json:"target_voters"`
 	Members          []MemberStatus `json:"members"`
+	Disk             *Disk          `json:"disk,omitempty"`
 	// CatchUp is set while this node catches up.
 	CatchUp *CatchUp `json:"catch_up,omitempty"`
 	Reads   Traffic  `json:"reads"`
@@ -50,10 +51,29 @@ type Status struct {
 // MemberStatus is a row of the node's latest view, with what the leader knows of that member.
 type MemberStatus struct {
 	Member
-	Reachable    bool     `json:"reachable"`
-	MatchIndex   uint64   `json:"match_index"`
-	AppliedIndex uint64   `json:"applied_index"`
-	CatchUp      *CatchUp `json:"catch_up,omitempty"`
+	Reachable    bool   `json:"reachable"`
+	MatchIndex   uint64 `json:"match_index"`
+	AppliedIndex uint64 `json:"applied_index"`
+	MemberReport
+}
+
+// MemberReport is what a member tells the leader about itself. It is empty for a silent member.
+type MemberReport struct {
+	Version string   `json:"version,omitempty"`
+	Disk    *Disk    `json:"disk,omitempty"`
+	CatchUp *CatchUp `json:"catch_up,omitempty"`
+}
+
+// Disk describes the volume of a node's data directory.
+type Disk struct {
+	TotalBytes int64 `json:"total_bytes"`
+	FreeBytes  int64 `json:"free_bytes"`
+	// ReserveBytes is kept free for the log and checkpoints.
+	ReserveBytes int64 `json:"reserve_bytes"`
+	// HeadroomBytes is FreeBytes without the reserve and the pages that await a checkpoint. Writes that
+	// enlarge the database are refused unless every voter has headroom for them.
+	HeadroomBytes  int64 `json:"headroom_bytes"`
+	TemporaryBytes int64 `json:"temporary_bytes"`
 }
 
 // Values of CatchUp.Phase.

@@ -8,6 +8,7 @@ import (
 
 	"quorate/internal/node/server"
 	"quorate/internal/platform/teardown"
+	"quorate/internal/storage/diskspace"
 )
 
 // serveGCPercent trades heap for fewer collections, each of which delays requests by milliseconds.
@@ -40,6 +41,7 @@ func newServeCommand() *cobra.Command {
 			} else {
 				defer stopHolder()
 			}
+			diskspace.SetReserveBytes(int64(flags.diskReserveMiB) << 20)
 			return server.Run(command.Context(), config)
 		},
 	}

@@ -33,6 +33,7 @@ type serveFlags struct {
 	logLevel, logFormat          string
 	cacheMiB, maxLogMiB          int64
 	checkpointRate, snapshotRate int64
+	diskReserveMiB               uint32
 }
 
 func addRuntimeDirectoryFlag(flags *pflag.FlagSet, directory *string) {
@@ -73,6 +74,8 @@ func (f *serveFlags) register(flags *pflag.FlagSet) {
 		"rate of one snapshot transfer, after compression")
 	flags.DurationVar(&config.Tuning.CheckpointInterval, "checkpoint-interval", 2*time.Second, "mean time between checkpoints")
 	flags.DurationVar(&config.ElectionTimeout, "election-timeout", 500*time.Millisecond, "silence after which a leader is replaced")
+	flags.Uint32Var(&f.diskReserveMiB, "disk-reserve-mib", 0,
+		"free space below which the database may not grow (default: a tenth of the volume, from 256 to 2048)")
 	flags.IntVar(&f.config.MaxConnections, "max-connections", 16384, "client connections for each protocol")
 	flags.StringVar(&f.logLevel, "log-level", "info", "debug, info, warn or error")
 	flags.StringVar(&f.logFormat, "log-format", "text", "text or json")

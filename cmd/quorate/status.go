@@ -28,6 +28,10 @@ func printStatus(output io.Writer, status api.Status) {
 	fmt.Fprintf(output, "State:      %s, %s: %s\n", status.State, selectText(status.Ready, "ready", "not ready"), status.Reason)
 	fmt.Fprintf(output, "Database:   %s; committed index %d, applied %d, checkpointed %d\n",
 		formatBytes(status.DatabaseBytes), status.CommitIndex, status.AppliedIndex, status.CheckpointIndex)
+	if disk := status.Disk; disk != nil {
+		fmt.Fprintf(output, "Disk:       %s free of %s, reserve %s%s\n", formatBytes(disk.FreeBytes), formatBytes(disk.TotalBytes),
+			formatBytes(disk.ReserveBytes), selectText(disk.HeadroomBytes > 0, "", "; FULL: writes that enlarge the database are refused"))
+	}
 	if status.CatchUp != nil {
 		fmt.Fprintf(output, "Catch-up:   %s\n", describeCatchUp(status.CatchUp))
 	}

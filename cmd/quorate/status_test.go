@@ -12,8 +12,8 @@ func TestStatusShowsToleranceMissingMembersAndProgress(t *testing.T) {
 	status := api.Status{TargetVoterCount: 3, FailureTolerance: -1, Members: []api.MemberStatus{
 		{Member: voter, Reachable: true},
 		{Member: voter},
-		{Member: learner, Reachable: true, CatchUp: &api.CatchUp{Phase: api.PhaseSnapshot, Completed: 1 << 29, Total: 2 << 30, RatePerSecond: 16 << 20, SecondsLeft: 96}},
-		{Member: learner, Reachable: true, CatchUp: &api.CatchUp{Phase: api.PhaseReplay, SecondsLeft: -1}},
+		{Member: learner, Reachable: true, MemberReport: api.MemberReport{CatchUp: &api.CatchUp{Phase: api.PhaseSnapshot, Completed: 1 << 29, Total: 2 << 30, RatePerSecond: 16 << 20, SecondsLeft: 96}}},
+		{Member: learner, Reachable: true, MemberReport: api.MemberReport{CatchUp: &api.CatchUp{Phase: api.PhaseReplay, SecondsLeft: -1}}},
 	}}
 	var output strings.Builder
 	printStatus(&output, status)

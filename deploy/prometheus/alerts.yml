@@ -60,3 +60,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} refuses a peer with another secret, cluster name or format version. Its log names the source."
+      - alert: QuorateDiskFull
+        expr: quorate_disk_headroom_bytes <= 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The volume of {{ $labels.instance }} is full, so {{ $labels.job }} refuses writes that enlarge the database."
+      - alert: QuorateDiskFillingUp
+        expr: |
+          quorate_disk_headroom_bytes < 0.15 * quorate_disk_size_bytes
+            or predict_linear(quorate_disk_headroom_bytes[6h], 24 * 3600) < 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The volume of {{ $labels.instance }} is nearly full, or will be full within a day."

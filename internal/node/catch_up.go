@@ -2,66 +2,26 @@ package node
 
 import (
 	"context"
-	"maps"
 	"sync"
 	"time"
 
 	"quorate/api"
-	"quorate/internal/consensus/membership"
 	"quorate/internal/consensus/replica"
 	"quorate/internal/platform/timeutil"
 )
 
-const (
-	sampleInterval = time.Second
-	reportLifetime = 8 * reportInterval
-)
+const sampleInterval = time.Second
 
-type catchUpReport struct {
-	progress   *api.CatchUp
-	receivedAt time.Time
-}
-
-// catchUpTracker holds this node's replay rates and, on the leader, the progress that learners report.
+// catchUpTracker holds this node's replay rates.
 type catchUpTracker struct {
 	mutex sync.Mutex
 	// Entries per second in the last sample: applied, and by which the lag shrank.
 	applyRate, gainRate float64
-	reports             map[membership.Incarnation]catchUpReport
-}
-
-func (t *catchUpTracker) storeReport(incarnation membership.Incarnation, progress *api.CatchUp) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.reports == nil {
-		t.reports = map[membership.Incarnation]catchUpReport{}
-	}
-	t.reports[incarnation] = catchUpReport{progress, time.Now()}
-}
-
-func (t *catchUpTracker) getReport(incarnation membership.Incarnation) *api.CatchUp {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.reports[incarnation].progress
-}
-
-func (t *catchUpTracker) isAnyLearnerGaining() bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for _, report := range t.reports {
-		if report.progress != nil && report.progress.SecondsLeft > 0 {
-			return true
-		}
-	}
-	return false
 }
 
 func (t *catchUpTracker) addSample(previous, current *api.Status) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	maps.DeleteFunc(t.reports, func(_ membership.Incarnation, report catchUpReport) bool {
-		return time.Since(report.receivedAt) > reportLifetime
-	})
 	if current.SnapshotCount != previous.SnapshotCount {
 		return
 	}
@@ -82,6 +42,7 @@ func findClusterIndex(status *api.Status) uint64 {
 // sampleProgress turns counters into the rates of the status.
 func (n *Node) sampleProgress(ctx context.Context) {
 	for previous := n.GetStatus(); timeutil.Sleep(ctx, sampleInterval); {
+		n.memberReports.deleteExpiredReports()
 		current := n.GetStatus()
 		n.catchUp.addSample(&previous, &current)
 		n.traffic.reads.summarize(current.UptimeSeconds - previous.UptimeSeconds)

@@ -10,8 +10,8 @@ import (
 
 const reportInterval = 250 * time.Millisecond
 
-var methodReport = registerPeerMethod("report", func(r *router, _ context.Context, catchUp *api.CatchUp) (leaderReport, error) {
-	r.node.catchUp.storeReport(r.origin.Incarnation(), catchUp)
+var methodReport = registerPeerMethod("report", func(r *router, _ context.Context, report api.MemberReport) (leaderReport, error) {
+	r.node.memberReports.storeReport(r.origin.Incarnation(), report)
 	return r.node.buildReport(), nil
 })
 
@@ -64,6 +64,7 @@ func (n *Node) fetchReport(ctx context.Context) (report leaderReport, err error)
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*n.config.ElectionTimeout)
 	defer cancel()
-	err = link.client.Call(ctx, methodReport, n.GetStatus().CatchUp, &report)
+	status := n.GetStatus()
+	err = link.client.Call(ctx, methodReport, buildMemberReport(&status), &report)
 	return report, err
 }

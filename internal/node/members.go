@@ -122,7 +122,7 @@ func (n *Node) applyMemberChange(ctx context.Context, change api.MemberChange) (
 		case autopilot.OutcomeRefused:
 			return nil, query.NewError(query.ClassInvalid, "%s", result.Reason)
 		}
-		if n.catchUp.isAnyLearnerGaining() {
+		if n.memberReports.isAnyLearnerGaining() {
 			deadline = time.Now().Add(changeTimeout)
 		}
 		if time.Now().After(deadline) || !timeutil.Sleep(ctx, changePollInterval) {

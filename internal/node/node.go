@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"quorate/api"
 	"quorate/internal/consensus/identity"
 	"quorate/internal/consensus/membership"
 	"quorate/internal/consensus/raft"
@@ -27,6 +28,7 @@ import (
 	"quorate/internal/node/statemachine"
 	"quorate/internal/peer/transport"
 	"quorate/internal/platform/timeutil"
+	"quorate/internal/storage/diskspace"
 	"quorate/internal/storage/filesystem"
 )
 
@@ -68,6 +70,10 @@ type Node struct {
 	transport  *transport.Transport
 	replicator *replicator.Replicator
 	machine    *statemachine.Machine
+
+	memberReports memberReports
+	disk          atomic.Pointer[api.Disk]
+	growthBudget  diskspace.GrowthBudget
 
 	isStopped    atomic.Bool
 	leaderLink   atomic.Pointer[leaderLink]
@@ -116,6 +122,9 @@ func Open(config Config, peerListener net.Listener) (*Node, error) {
 		return nil, errors.Join(err, n.identity.Close())
 	}
 	n.sampledCommit.Store(n.machine.Store.LastCheckpoint().Index)
+	if err := n.measureDiskSpace(); err != nil {
+		return nil, errors.Join(err, n.Close())
+	}
 	return n, nil
 }
 
@@ -152,7 +161,9 @@ func (n *Node) Run(ctx context.Context) error {
 		return n.replicator.Run(ctx)
 	})
 	group.Go(func() error { return n.machine.Run(ctx) })
-	for _, task := range []func(context.Context){n.followState, n.maintainLog, n.sampleProgress, n.exchangeReports, n.createInitialUser} {
+	for _, task := range []func(context.Context){
+		n.followState, n.maintainLog, n.sampleProgress, n.exchangeReports, n.createInitialUser, n.monitorDiskSpace,
+	} {
 		group.Go(func() error { task(ctx); return nil })
 	}
 	if len(n.config.Join) > 0 {

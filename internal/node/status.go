@@ -40,16 +40,20 @@ func (n *Node) GetStatus() api.Status {
 		CommitIndex: uint64(local.Commit), AppliedIndex: uint64(local.Applied), CheckpointIndex: n.machine.Store.LastCheckpoint().Index,
 		DatabaseBytes: n.machine.Engine.GetDatabaseBytes(), UptimeSeconds: time.Since(n.startTime).Seconds(),
 		SnapshotCount: n.machine.GetSnapshotCount(), FailureTolerance: local.FailureTolerance,
-		TargetVoterCount: local.LatestView.TargetVoterCount,
-		Reads:            n.traffic.reads.getSummary(), Writes: n.traffic.writes.getSummary(),
+		TargetVoterCount: local.LatestView.TargetVoterCount, Disk: n.disk.Load(),
+		Reads: n.traffic.reads.getSummary(), Writes: n.traffic.writes.getSummary(),
 	}
 	if local.ClusterID != (membership.ClusterID{}) {
 		status.ClusterID = local.ClusterID.String()
 	}
 	for _, member := range local.Members {
+		report := n.memberReports.getReport(member.Incarnation)
+		if member.Incarnation == n.self.Incarnation() {
+			report = buildMemberReport(&status)
+		}
 		status.Members = append(status.Members, api.MemberStatus{
 			Member: describeMember(member.Member), Reachable: member.IsReachable,
-			MatchIndex: uint64(member.Match), AppliedIndex: uint64(member.Applied), CatchUp: n.catchUp.getReport(member.Incarnation),
+			MatchIndex: uint64(member.Match), AppliedIndex: uint64(member.Applied), MemberReport: report,
 		})
 	}
 	if local.Leader == nil {

@@ -5,17 +5,21 @@ import (
 	"errors"
 	"fmt"
 	"os"
+
+	"quorate/internal/storage/diskspace"
 )
 
 // maxBufferedFileBytes is the size above which a TemporaryFile moves to disk.
 const maxBufferedFileBytes = 256 << 10
 
-// TemporaryFile is a File in memory that moves to an unlinked disk file when it grows.
+// TemporaryFile is a File in memory that moves to an unlinked disk file when it grows. Growth
+// beyond the budget of the node for temporary files fails with a *query.Error and changes nothing.
 type TemporaryFile struct {
-	directory string
-	size      int64
-	buffer    []byte   // The content while disk is nil.
-	disk      *os.File // Invariant: its size equals size.
+	directory  string
+	size       int64
+	buffer     []byte   // The content while disk is nil.
+	disk       *os.File // Invariant: its size equals size.
+	allocation diskspace.TemporaryAllocation
 }
 
 // NewTemporaryFile returns an empty file that overflows to directory. Reset releases it.
@@ -40,12 +44,20 @@ func (f *TemporaryFile) WriteAt(source []byte, offset int64) (int, error) {
 	if f.disk == nil {
 		return copy(f.buffer[offset:], source), nil
 	}
+	if err := f.allocation.Grow(f.directory, size); err != nil {
+		return 0, err
+	}
 	f.size = size
 	return f.disk.WriteAt(source, offset)
 }
 
 // Truncate implements File. It can also extend the file with zeros.
 func (f *TemporaryFile) Truncate(size int64) error {
+	if size > maxBufferedFileBytes {
+		if err := f.allocation.Grow(f.directory, size); err != nil {
+			return err
+		}
+	}
 	if f.disk == nil && size > maxBufferedFileBytes {
 		if err := f.moveToDisk(); err != nil {
 			return fmt.Errorf("create a temporary file in %s: %w", f.directory, err)
@@ -79,5 +91,6 @@ func (f *TemporaryFile) Reset() {
 	if f.disk != nil {
 		_ = f.disk.Close() // The content is being discarded.
 	}
+	f.allocation.Release()
 	*f = TemporaryFile{directory: f.directory}
 }

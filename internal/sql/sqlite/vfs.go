@@ -5,6 +5,7 @@ import (
 	"io"
 	"slices"
 
+	"quorate/internal/sql/query"
 	"quorate/internal/storage/pagestore"
 )
 
@@ -38,10 +39,15 @@ func (c *Conn) closeFile(handle int32) {
 }
 
 // leaveFile records a local failure, so that it cannot be mistaken for the result of a statement.
+// A *query.Error is a refusal to grow the file, which fails only the statement.
 func (c *Conn) leaveFile(err error) int32 {
 	c.isInsideFile = false
 	if err == nil {
 		return codeOK
+	}
+	if refusal, isRefusal := errors.AsType[*query.Error](err); isRefusal {
+		c.meter.interruption = refusal
+		return codeFull
 	}
 	if c.failure == nil {
 		c.failure = err

@@ -1,0 +1,36 @@
+package diskspace
+
+import (
+	"testing"
+
+	"quorate/internal/harness/require"
+	"quorate/internal/sql/query"
+)
+
+func TestGrowthBudgetChargesTheLogAndTheCheckpoint(t *testing.T) {
+	var budget GrowthBudget
+	budget.Reset("n2", 100)
+	for _, step := range []struct {
+		growthBytes int64
+		isAdmitted  bool
+	}{{51, false}, {30, true}, {30, false}, {20, true}, {1, false}, {0, true}, {-8, true}} {
+		if refusal := budget.AdmitGrowth(step.growthBytes); (refusal == nil) != step.isAdmitted {
+			t.Fatalf("AdmitGrowth(%d) = %v, expected isAdmitted = %t", step.growthBytes, refusal, step.isAdmitted)
+		}
+	}
+}
+
+func TestTemporaryFilesShareOneBudget(t *testing.T) {
+	directory := t.TempDir()
+	usage, err := MeasureUsage(directory)
+	require.NoError(t, err)
+	var first, second TemporaryAllocation
+	defer second.Release()
+	fileBytes := usage.HeadroomBytes() * 2 / 5
+	require.NoError(t, first.Grow(directory, fileBytes))
+	if err := second.Grow(directory, fileBytes); query.GetClass(err) != query.ClassLimit {
+		t.Fatalf("second allocation of %d bytes: error = %v, expected ClassLimit", fileBytes, err)
+	}
+	first.Release()
+	require.NoError(t, second.Grow(directory, fileBytes))
+}
