@@ -1,6 +1,10 @@
 package pagestore
 
-import "sync"
+import (
+	"sync"
+
+	"quorate/internal/storage/patch"
+)
 
 // encodedBlock is a record that is ready to replace previous.
 type encodedBlock struct {
@@ -14,7 +18,7 @@ type encodedBlock struct {
 type blockEncoder struct {
 	reader        blockReader
 	previousBlock [PageSize]byte
-	patches       patchEncoder
+	patches       patch.Encoder
 	records       recordEncoder
 }
 
@@ -30,7 +34,7 @@ func (e *editor) encodeBlock(previous entry, block []byte, result *encodedBlock)
 	if !previous.isEmpty() && encoder.reader.readBlock(e.result, previous, encoder.previousBlock[:]) == nil {
 		result.previous.base = encoder.reader.header.base
 		header, baseBlock := encoder.getNextHeader(previous)
-		delta := encoder.patches.appendPatch(header.appendTo(result.record), baseBlock, block, header.getMaxLength())
+		delta := encoder.patches.Append(header.appendTo(result.record), baseBlock, block, header.getMaxLength())
 		if delta != nil && !e.victims[header.base.segmentID()] {
 			result.record, result.base = delta, header.base
 			return

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"sync"
+
+	"quorate/internal/storage/patch"
 )
 
 // blockReader reads and verifies stored blocks, without the cache. It is not safe for concurrent use.
@@ -43,7 +45,7 @@ func (r *blockReader) readBlock(source *table, stored entry, destination []byte)
 }
 
 func (r *blockReader) applyDelta(source *table, stored entry, destination []byte) error {
-	header, patch, err := decodeDelta(r.record)
+	header, steps, err := decodeDelta(r.record)
 	if err != nil {
 		return wrapCorruption(stored, err)
 	}
@@ -54,7 +56,7 @@ func (r *blockReader) applyDelta(source *table, stored entry, destination []byte
 	if err := decodeRecord(baseRecord, header.base.hash, r.baseBlock[:]); err != nil {
 		return wrapCorruption(header.base, err)
 	}
-	if err = applyPatch(r.baseBlock[:], patch, destination); err == nil {
+	if err = patch.Apply(r.baseBlock[:], steps, destination); err == nil {
 		err = verifyHash(destination, stored.hash)
 	}
 	r.header = header

@@ -7,7 +7,7 @@ import (
 
 const (
 	// retainedChangeSetCount is the number of recent versions whose written pages are known.
-	retainedChangeSetCount = 256
+	retainedChangeSetCount = 1024
 	// maxChangedPages limits one change set, and the pages that one call of VisitChangedPages examines.
 	maxChangedPages = 4096
 )
@@ -23,24 +23,15 @@ type changeLog struct {
 	// sets is indexed by sequence. A version that was spilled or had untracked changes has no set.
 	sets [retainedChangeSetCount]atomic.Pointer[changeSet]
 
-	// Only the writer uses the remaining fields. They may include changes that were rolled back.
-	pendingKeys         []pageKey
+	// hasUntrackedChanges reports a truncation in the pending version. Only the writer uses it.
 	hasUntrackedChanges bool
 }
 
-func (l *changeLog) recordWrite(key pageKey) {
-	if len(l.pendingKeys) < maxChangedPages {
-		l.pendingKeys = append(l.pendingKeys, key)
-	} else {
-		l.hasUntrackedChanges = true
+func (l *changeLog) addSet(sequence uint64, keys []pageKey) {
+	if !l.hasUntrackedChanges && len(keys) <= maxChangedPages {
+		l.sets[sequence%retainedChangeSetCount].Store(&changeSet{sequence: sequence, keys: slices.Clone(keys)})
 	}
-}
-
-func (l *changeLog) publishSet(sequence uint64) {
-	if !l.hasUntrackedChanges {
-		l.sets[sequence%retainedChangeSetCount].Store(&changeSet{sequence: sequence, keys: slices.Clone(l.pendingKeys)})
-	}
-	l.pendingKeys, l.hasUntrackedChanges = l.pendingKeys[:0], false
+	l.hasUntrackedChanges = false
 }
 
 // VisitChangedPages calls visit at least once for each page of space that differs between v and the

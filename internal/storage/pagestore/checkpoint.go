@@ -52,7 +52,8 @@ func (s *Store) CheckpointUnpaced(ctx context.Context, version *Version) error {
 }
 
 func (s *Store) writeCheckpoint(ctx context.Context, version *Version) error {
-	if version.sequence <= s.durable.table.sequence {
+	description, durableSequence := version.Description(), s.durable.table.sequence
+	if version.sequence < durableSequence || version.sequence == durableSequence && s.durable.description.hasLabelOf(description) {
 		return nil
 	}
 	startTime := time.Now()
@@ -63,7 +64,7 @@ func (s *Store) writeCheckpoint(ctx context.Context, version *Version) error {
 	if err := s.flushVersions(ctx, version); err != nil {
 		return err
 	}
-	if err := s.commitCheckpoint(ctx, checkpoint{version.description, version.base}); err != nil {
+	if err := s.commitCheckpoint(ctx, checkpoint{description, version.base}); err != nil {
 		return err
 	}
 	s.counters.checkpoints.Add(1)

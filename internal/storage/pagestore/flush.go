@@ -102,7 +102,7 @@ func (s *Store) flushVersion(ctx context.Context, version *Version, candidates [
 func (s *Store) rebaseVersions(version *Version, flushed *table) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	limits := version.description.PageCounts
+	limits := version.pageCounts
 	version.base, version.baseLimits = flushed, limits
 	for _, later := range s.versions[s.findVersionLocked(version.sequence)+1:] {
 		if later.base.sequence > flushed.sequence {

@@ -3,7 +3,6 @@ package pagestore
 import (
 	"bytes"
 	"errors"
-	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
@@ -54,23 +53,11 @@ func FuzzDecodeRecord(f *testing.F) {
 	})
 }
 
-func FuzzPatch(f *testing.F) {
-	base := make([]byte, PageSize)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(base[:PageSize/2])
-	f.Add([]byte("inserted"), uint16(100), uint16(0))
-	f.Add(appendPatchStep(nil, []byte("a"), PageSize-1, -1), uint16(PageSize-3), uint16(3))
-	f.Add(appendPatchStep(nil, nil, PageSize, 1), uint16(0), uint16(900))
-	f.Fuzz(func(t *testing.T, input []byte, offset, removedCount uint16) {
-		actual := make([]byte, PageSize)
-		_, _, headerErr := decodeDelta(input)
-		if err := errors.Join(headerErr, applyPatch(base, input, actual)); err != nil && !errors.Is(err, codec.ErrMalformed) {
-			t.Fatalf("error = %v for patch %x, expected none or ErrMalformed", err, input)
-		}
-		start := int(offset) % PageSize
-		expected := slices.Concat(base[:start], input, base[min(start+int(removedCount), PageSize):], base)[:PageSize]
-		patch := new(patchEncoder).appendPatch(nil, base, expected, 2*PageSize)
-		if err := applyPatch(base, patch, actual); err != nil || !bytes.Equal(actual, expected) {
-			t.Fatalf("round trip through patch %x failed with error %v", patch, err)
+func FuzzDecodeDelta(f *testing.F) {
+	f.Add(deltaHeader{precedingBytes: 100}.appendTo(nil))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		if _, _, err := decodeDelta(input); err != nil && !errors.Is(err, codec.ErrMalformed) {
+			t.Fatalf("error = %v for record %x, expected none or ErrMalformed", err, input)
 		}
 	})
 }

@@ -129,7 +129,7 @@ func (i *Import) StoreGroup(group *IncomingGroup) error {
 }
 
 // Install atomically makes the imported version the last checkpoint and the latest version. It
-// discards the uncommitted changes of the writer, which must be idle. Pinned versions stay valid.
+// discards the unpublished changes of the writer, which must be idle. Pinned versions stay valid.
 func (i *Import) Install(ctx context.Context) error {
 	if i.storedCounts != i.description.PageCounts {
 		return fmt.Errorf("%w: stored %v pages, expected %v", ErrInvalidTransfer, i.storedCounts, i.description.PageCounts)
@@ -176,8 +176,8 @@ func (w *Writer) publishCheckpoint(installed checkpoint) {
 		w.discardPages(space, 0)
 	}
 	w.store.mutex.Lock()
-	w.pending.description = installed.description
+	w.pending.pageCounts = installed.description.PageCounts
 	w.pending.base, w.pending.baseLimits = installed.table, installed.description.PageCounts
 	w.store.mutex.Unlock()
-	w.publishVersion()
+	w.store.publishChange(w.sealChange(), &label{installed.description.Index, installed.description.Metadata})
 }

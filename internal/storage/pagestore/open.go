@@ -116,12 +116,14 @@ func (s *Store) loadCheckpoint() error {
 func (s *Store) publishFirstVersion() {
 	description := s.durable.description
 	first := &Version{
-		store: s, sequence: firstSequence, description: description,
+		store: s, sequence: firstSequence, pageCounts: description.PageCounts,
 		base: s.durable.table, baseLimits: description.PageCounts,
 	}
 	first.pinCount.Store(1)
+	first.label.Store(&label{description.Index, description.Metadata})
 	s.writer = &Writer{store: s, pending: &Version{store: s, sequence: firstSequence + 1}}
 	s.writer.resetPendingLocked(first)
+	s.writer.startChange(first)
 	s.versions = []*Version{first, s.writer.pending}
 	s.tables = []*table{first.base}
 	s.latest.Store(first)

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"golang.org/x/time/rate"
 
@@ -87,6 +88,19 @@ func (s *segmentSet) runWrite(write func() error) error {
 	return s.failure
 }
 
+// runAllocation is runWrite for a call that loses no earlier data when it fails. A full disk is then
+// no permanent failure: the error wraps ErrNoSpace, and the caller can try again.
+func (s *segmentSet) runAllocation(allocate func() error) error {
+	if s.failure != nil {
+		return s.failure
+	}
+	err := allocate()
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		return fmt.Errorf("%w: %w", ErrNoSpace, err)
+	}
+	return s.runWrite(func() error { return err })
+}
+
 // waitForBudget waits until the rate limit allows byteCount more bytes.
 func (s *segmentSet) waitForBudget(ctx context.Context, byteCount int) error {
 	if s.store.isUrgent() {
@@ -124,7 +138,7 @@ func (s *segmentSet) startSegment(ctx context.Context) error {
 	if err := s.syncRecords(ctx); err != nil {
 		return err
 	}
-	return s.runWrite(func() (err error) {
+	return s.runAllocation(func() (err error) {
 		if s.lastID >= maxSegmentID {
 			return fmt.Errorf("start segment: all %d segment IDs have been used", maxSegmentID)
 		}
@@ -141,16 +155,18 @@ func (s *segmentSet) writeBuffer(ctx context.Context) error {
 	if err := s.waitForBudget(ctx, len(s.buffer)); err != nil {
 		return err
 	}
-	return s.runWrite(func() error {
-		offset, length := s.active.size, int64(len(s.buffer))
-		if _, err := s.active.file.WriteAt(s.buffer, offset); err != nil {
-			return err
-		}
-		s.active.size, s.buffer = offset+length, s.buffer[:0]
-		s.store.counters.diskBytes.Add(length)
-		s.store.counters.writtenBytes.Add(length)
-		return s.active.file.WriteBack(offset, length)
+	offset, length := s.active.size, int64(len(s.buffer))
+	err := s.runAllocation(func() error {
+		_, err := s.active.file.WriteAt(s.buffer, offset)
+		return err
 	})
+	if err != nil {
+		return err
+	}
+	s.active.size, s.buffer = offset+length, s.buffer[:0]
+	s.store.counters.diskBytes.Add(length)
+	s.store.counters.writtenBytes.Add(length)
+	return s.runWrite(func() error { return s.active.file.WriteBack(offset, length) })
 }
 
 // syncRecords makes the content of every segment durable, but not its directory entry.

@@ -52,3 +52,6 @@ func (s *Store) Statistics() Statistics {
 		LastCheckpointDuration: time.Duration(s.counters.lastCheckpointDuration.Load()),
 	}
 }
+
+// CountPageMisses returns Statistics.PageMisses without taking a lock.
+func (s *Store) CountPageMisses() int64 { return s.counters.pageMisses.Load() }

@@ -10,6 +10,7 @@ package pagestore
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 
@@ -35,6 +36,8 @@ var (
 	ErrUnknownFormat = errors.New("unknown page store format version")
 	// ErrWriteFailed is wrapped by the error of a failed disk write and of every write after it.
 	ErrWriteFailed = errors.New("page store write failed")
+	// ErrNoSpace is the one kind of ErrWriteFailed after which a later write can succeed.
+	ErrNoSpace = fmt.Errorf("%w for lack of disk space", ErrWriteFailed)
 	// ErrClosed is returned by operations that write to disk after Close.
 	ErrClosed = errors.New("page store is closed")
 )
@@ -59,7 +62,9 @@ type Store struct {
 	// versions holds the pinned versions by ascending sequence and, last, the writer's pending one.
 	// Invariant: the sequences of their bases do not decrease.
 	versions []*Version
-	durable  checkpoint // Changes only while diskLock is held too.
+	// unpublished holds the sealed changes after latest, oldest first, and one pin of the result of each.
+	unpublished []*Change
+	durable     checkpoint // Changes only while diskLock is held too.
 
 	// diskLock is a semaphore that serializes all disk writes and guards the fields of this group.
 	diskLock    chan struct{}

@@ -1,6 +1,7 @@
 package pagestore
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -26,11 +27,22 @@ type Description struct {
 	PageCounts PageCounts
 }
 
+func (d Description) hasLabelOf(other Description) bool {
+	return d.Index == other.Index && bytes.Equal(d.Metadata, other.Metadata)
+}
+
+// label is the position in the owner's log at which a version is current.
+type label struct {
+	index    uint64
+	metadata []byte
+}
+
 // Version is an immutable state of all spaces. It is safe for concurrent use while it is pinned.
 type Version struct {
-	store       *Store
-	sequence    uint64
-	description Description
+	store      *Store
+	sequence   uint64
+	pageCounts PageCounts
+	label      atomic.Pointer[label] // It is nil until the version is published.
 
 	// The fields of this group are guarded by Store.mutex.
 	base *table
@@ -47,17 +59,24 @@ type Version struct {
 	_        cpu.CacheLinePad
 }
 
-// Index returns the index that was passed to Commit, or 0 for an empty store.
-func (v *Version) Index() uint64 { return v.description.Index }
+// Index returns the last log index at which the published version is known to be current, or 0 for an
+// empty store. Store.Relabel can raise it.
+func (v *Version) Index() uint64 { return v.label.Load().index }
 
-// Metadata returns the metadata that was passed to Commit. The caller must not modify it.
-func (v *Version) Metadata() []byte { return v.description.Metadata }
+// Metadata returns the metadata of a published version. The caller must not modify it.
+func (v *Version) Metadata() []byte { return v.label.Load().metadata }
+
+// Description describes a published version.
+func (v *Version) Description() Description {
+	current := v.label.Load()
+	return Description{Index: current.index, Metadata: current.metadata, PageCounts: v.pageCounts}
+}
 
 // Sequence returns a positive number that increases with every version published since Open.
 func (v *Version) Sequence() uint64 { return v.sequence }
 
 // PageCount returns the number of pages in space.
-func (v *Version) PageCount(space Space) uint32 { return v.description.PageCounts[space] }
+func (v *Version) PageCount(space Space) uint32 { return v.pageCounts[space] }
 
 // Retain adds a pin to a version that the caller has already pinned.
 func (v *Version) Retain() {

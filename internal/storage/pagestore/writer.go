@@ -1,7 +1,6 @@
 package pagestore
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 )
@@ -15,8 +14,13 @@ type Writer struct {
 	writtenFrames    []frameReference // Frames that begin at the pending sequence.
 	supersededFrames []frameReference // Frames that end at the pending sequence.
 	spareReferences  []frameReference // An empty slice for reuse. Guarded by Store.mutex.
-	hasSpilled       bool             // Whether the transaction has sealed unpublished versions.
+	hasSpilled       bool             // Whether pages written since the savepoint have been flushed.
 	changes          changeLog
+
+	// change describes the writes since the last Seal. Its Result is nil.
+	change Change
+	// savepoint is the value of change that Rollback restores. Its Result is pinned unless it is Base.
+	savepoint Change
 }
 
 // ReadPage is like Version.ReadPage.
@@ -42,9 +46,8 @@ func (w *Writer) WritePage(space Space, number uint32, source []byte) error {
 			return w.store.reportCorruption(fmt.Errorf("write %v: spill dirty pages: %w", key, err))
 		}
 	}
-	w.changes.recordWrite(key)
 	copy(w.store.cache.getBuffer(w.getPendingFrame(key)), source)
-	w.pending.description.PageCounts[space] = pageCount
+	w.pending.pageCounts[space] = pageCount
 	return nil
 }
 
@@ -62,6 +65,7 @@ func (w *Writer) getPendingFrame(key pageKey) frameIndex {
 	index := pages.allocateFrameLocked()
 	w.writtenFrames = append(w.writtenFrames, pages.linkFrameLocked(index, key, sequence, unbounded))
 	pages.markDirtyLocked(index)
+	w.change.keys = append(w.change.keys, key)
 	return index
 }
 
@@ -84,7 +88,7 @@ func (w *Writer) Truncate(space Space, pageCount uint32) error {
 	if pageCount < w.PageCount(space) {
 		w.discardPages(space, pageCount)
 	}
-	w.pending.description.PageCounts[space] = pageCount
+	w.pending.pageCounts[space] = pageCount
 	return nil
 }
 
@@ -92,6 +96,7 @@ func (w *Writer) Truncate(space Space, pageCount uint32) error {
 func (w *Writer) discardPages(space Space, firstNumber uint32) {
 	s, pending := w.store, w.pending
 	w.changes.hasUntrackedChanges = true
+	w.change.LowestCounts[space] = min(w.change.LowestCounts[space], firstNumber)
 	s.mutex.Lock()
 	pending.baseLimits[space] = min(pending.baseLimits[space], firstNumber)
 	pending.lowestCounts[space] = min(pending.lowestCounts[space], firstNumber)
@@ -112,37 +117,6 @@ func (w *Writer) discardPages(space Space, firstNumber uint32) {
 		}
 		s.mutex.Unlock()
 	}
-}
-
-// Commit atomically publishes the changes as a version with index and a copy of metadata. It does
-// no I/O: a version is durable only after Store.Checkpoint. It waits if the writer is ahead of a flush.
-func (w *Writer) Commit(index uint64, metadata []byte) error {
-	if len(metadata) > MaxMetadataBytes {
-		return fmt.Errorf("commit index %d: metadata has %d bytes, the limit is %d", index, len(metadata), MaxMetadataBytes)
-	}
-	description := &w.pending.description
-	description.Index = index
-	if !bytes.Equal(description.Metadata, metadata) {
-		description.Metadata = bytes.Clone(metadata)
-	}
-	w.publishVersion()
-	if w.store.cache.isDirtyBeyond(pressureSixteenths) {
-		select {
-		case w.store.pressure <- struct{}{}:
-		default:
-		}
-		w.store.throttle.waitForProgress(w.store.cache)
-	}
-	return nil
-}
-
-func (w *Writer) publishVersion() {
-	version := w.sealVersion()
-	w.hasSpilled = false
-	w.changes.publishSet(version.sequence)
-	previous := w.store.latest.Swap(version)
-	w.store.sequence.Store(version.sequence)
-	previous.Release()
 }
 
 // sealVersion makes the pending version immutable, returns it with one pin and starts the next one.
@@ -173,18 +147,18 @@ func (w *Writer) sealVersion() *Version {
 
 // resetPendingLocked makes the pending version equal to its predecessor.
 func (w *Writer) resetPendingLocked(predecessor *Version) {
-	w.pending.description = predecessor.description
+	w.pending.pageCounts = predecessor.pageCounts
 	w.pending.base = predecessor.base
 	w.pending.baseLimits = predecessor.baseLimits
-	w.pending.lowestCounts = predecessor.description.PageCounts
+	w.pending.lowestCounts = predecessor.pageCounts
 }
 
-// Rollback discards the changes since the last Commit.
+// Rollback discards the changes since the last Seal, Commit or SetSavepoint.
 func (w *Writer) Rollback() {
-	s := w.store
-	latest := s.latest.Load()
+	s, target := w.store, w.savepoint.Result
+	w.change.keys, w.change.LowestCounts = w.change.keys[:len(w.savepoint.keys)], w.savepoint.LowestCounts
 	if w.hasSpilled {
-		s.visitFrames(func(candidate *frame) bool { return candidate.begin.Load() > latest.sequence }, s.cache.freeFrameLocked)
+		s.visitFrames(func(candidate *frame) bool { return candidate.begin.Load() > target.sequence }, s.cache.freeFrameLocked)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -197,7 +171,8 @@ func (w *Writer) Rollback() {
 		}
 	}
 	w.writtenFrames, w.supersededFrames, w.hasSpilled = w.writtenFrames[:0], w.supersededFrames[:0], false
-	w.resetPendingLocked(latest)
+	w.changes.hasUntrackedChanges = false
+	w.resetPendingLocked(target)
 }
 
 // spillPages makes dirty frames evictable. It flushes every pinned version and then, if the

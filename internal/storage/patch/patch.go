@@ -1,4 +1,6 @@
-package pagestore
+// Package patch encodes a block as its difference from a base block. A patch is a list of steps, each
+// of which appends literal bytes and then a range of the base. The format is persisted and cannot change.
+package patch
 
 import (
 	"encoding/binary"
@@ -7,16 +9,16 @@ import (
 	"quorate/internal/platform/codec"
 )
 
-// A patch builds a block from a base block. It is a list of steps, each of which appends literal bytes
-// and then a range of the base.
-
 const (
+	// BlockSize is the length of every block and base.
+	BlockSize = 4096
+
 	wordSize       = 8 // The shortest range that a patch copies.
 	patchIndexBits = 11
 )
 
-// patchEncoder finds the ranges that a block shares with a base. It is not safe for concurrent use.
-type patchEncoder struct {
+// Encoder finds the ranges that a block shares with a base. It is not safe for concurrent use.
+type Encoder struct {
 	// baseOffsets maps the hash of a word to an aligned offset at which the base may have it.
 	baseOffsets [1 << patchIndexBits]uint16
 }
@@ -28,14 +30,14 @@ func hashWord(word uint64) uint64 {
 	return word * oddMultiplier >> (64 - patchIndexBits)
 }
 
-// appendPatch appends the patch from base to block. It gives up and returns nil once the result would
+// Append appends the patch from base to block. It gives up and returns nil once the result would
 // be longer than maxLength.
-func (e *patchEncoder) appendPatch(buffer, base, block []byte, maxLength int) []byte {
-	for offset := PageSize - wordSize; offset >= 0; offset -= wordSize {
+func (e *Encoder) Append(buffer, base, block []byte, maxLength int) []byte {
+	for offset := BlockSize - wordSize; offset >= 0; offset -= wordSize {
 		e.baseOffsets[hashWord(loadWord(base, offset))] = uint16(offset)
 	}
 	literalStart := 0
-	for offset := 0; offset <= PageSize-wordSize && len(buffer)+offset-literalStart <= maxLength; {
+	for offset := 0; offset <= BlockSize-wordSize && len(buffer)+offset-literalStart <= maxLength; {
 		word, baseOffset := loadWord(block, offset), offset
 		if loadWord(base, baseOffset) != word {
 			baseOffset = int(e.baseOffsets[hashWord(word)])
@@ -48,11 +50,11 @@ func (e *patchEncoder) appendPatch(buffer, base, block []byte, maxLength int) []
 			offset, baseOffset = offset-1, baseOffset-1
 		}
 		length := countEqualBytes(block[offset:], base[baseOffset:])
-		buffer = appendPatchStep(buffer, block[literalStart:offset], length, baseOffset-offset)
+		buffer = appendStep(buffer, block[literalStart:offset], length, baseOffset-offset)
 		offset, literalStart = offset+length, offset+length
 	}
-	if literalStart < PageSize {
-		buffer = appendPatchStep(buffer, block[literalStart:], 0, 0)
+	if literalStart < BlockSize {
+		buffer = appendStep(buffer, block[literalStart:], 0, 0)
 	}
 	if len(buffer) > maxLength {
 		return nil
@@ -60,7 +62,7 @@ func (e *patchEncoder) appendPatch(buffer, base, block []byte, maxLength int) []
 	return buffer
 }
 
-func appendPatchStep(buffer, literal []byte, copyLength, baseDistance int) []byte {
+func appendStep(buffer, literal []byte, copyLength, baseDistance int) []byte {
 	return codec.AppendInt(codec.AppendUint(codec.AppendBytes(buffer, literal), uint64(copyLength)), int64(baseDistance))
 }
 
@@ -78,14 +80,14 @@ func countEqualBytes(left, right []byte) int {
 	return count
 }
 
-// applyPatch fills destination from base and patch. Both blocks have PageSize bytes.
-func applyPatch(base, patch, destination []byte) error {
+// Apply fills destination from base and patch. Both blocks have BlockSize bytes.
+func Apply(base, patch, destination []byte) error {
 	reader := codec.NewReader(patch)
-	for offset := uint64(0); offset < PageSize && reader.Err() == nil; {
+	for offset := uint64(0); offset < BlockSize && reader.Err() == nil; {
 		literal, copyLength, baseDistance := reader.ReadBytes(), reader.ReadUint(), reader.ReadInt()
 		copyOffset := offset + uint64(len(literal))
 		baseOffset := copyOffset + uint64(baseDistance)
-		if copyLength > PageSize || max(copyOffset, baseOffset) > PageSize-copyLength {
+		if copyLength > BlockSize || max(copyOffset, baseOffset) > BlockSize-copyLength {
 			reader.Fail("patch copies %d bytes from offset %d to offset %d", copyLength, baseOffset, copyOffset)
 			break
 		}

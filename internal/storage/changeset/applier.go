@@ -1,0 +1,185 @@
+package changeset
+
+import (
+	"cmp"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/klauspost/compress/s2"
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
+
+	"quorate/internal/platform/codec"
+	"quorate/internal/storage/pagestore"
+	"quorate/internal/storage/patch"
+)
+
+const (
+	// chunkPages is the number of pages that are computed in parallel before they are written.
+	chunkPages = 512
+	// A worker needs cachedPagesPerWorker pages to repay its start, but only a few that wait for the disk.
+	cachedPagesPerWorker   = 128
+	uncachedPagesPerWorker = 4
+	maxDiskWorkerCount     = 32
+)
+
+var scratchPagePool = sync.Pool{New: func() any { return new([pagestore.PageSize]byte) }}
+
+// Applier applies entries to the writer of a store, whose user commits them. It reads and writes each
+// page once for each Flush, however many entries change it. It is not safe for concurrent use.
+type Applier struct {
+	store      *pagestore.Store
+	operations []operation
+	// order sorts the operations by page. An element holds the space, the page number and the index
+	// in operations, from the highest bit.
+	order []uint64
+	// chains holds one run of order for each page.
+	chains        [][]uint64
+	pages         [][pagestore.PageSize]byte
+	lastMissCount int64
+}
+
+// operationIndexBits is the width of the index in an element of Applier.order.
+const operationIndexBits = 30
+
+// NewApplier returns an Applier for store.
+func NewApplier(store *pagestore.Store) *Applier {
+	return &Applier{store: store, pages: make([][pagestore.PageSize]byte, chunkPages)}
+}
+
+// Add queues the operations in body, a result of SplitEntry, which must not change until Flush.
+func (a *Applier) Add(body []byte) error {
+	for reader := codec.NewReader(body); reader.Len() > 0; {
+		decoded := readOperation(&reader)
+		if err := reader.Err(); err != nil {
+			return err
+		}
+		if decoded.kind != operationResize {
+			pageKey := uint64(decoded.space)<<32 | uint64(decoded.number)
+			a.order = append(a.order, pageKey<<operationIndexBits|uint64(len(a.operations)))
+			a.operations = append(a.operations, decoded)
+		} else if err := a.resizeSpace(decoded.space, decoded.number); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *Applier) resizeSpace(space pagestore.Space, pageCount uint32) error {
+	if pageCount < a.store.Writer().PageCount(space) { // Growth cannot affect a queued operation.
+		if err := a.Flush(); err != nil {
+			return err
+		}
+	}
+	return a.store.Writer().Truncate(space, pageCount)
+}
+
+// Rollback discards the queued operations and the writer's uncommitted changes.
+func (a *Applier) Rollback() {
+	a.clearQueue()
+	a.store.Writer().Rollback()
+}
+
+func (a *Applier) clearQueue() {
+	clear(a.operations)
+	a.operations, a.order, a.chains = a.operations[:0], a.order[:0], a.chains[:0]
+}
+
+// Flush writes the results of the queued operations. The error wraps pagestore.ErrCorrupt if a
+// resulting page differs from the leader's. After any error the caller must call Rollback.
+func (a *Applier) Flush() error {
+	defer a.clearQueue()
+	slices.Sort(a.order)
+	for start, end := 0, 1; start < len(a.order); end++ {
+		if end == len(a.order) || a.order[end]>>operationIndexBits != a.order[start]>>operationIndexBits {
+			a.chains = append(a.chains, a.order[start:end])
+			start = end
+		}
+	}
+	for chains := range slices.Chunk(a.chains, chunkPages) {
+		if err := a.computePages(chains); err != nil {
+			return err
+		}
+		for position, chain := range chains {
+			first := a.getOperation(chain[0])
+			if err := a.store.Writer().WritePage(first.space, first.number, a.pages[position][:]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (a *Applier) getOperation(element uint64) *operation {
+	return &a.operations[element%(1<<operationIndexBits)]
+}
+
+func (a *Applier) chooseWorkerCount(pageCount int) int {
+	missCount := a.store.CountPageMisses()
+	recentMissCount := int(missCount - a.lastMissCount)
+	a.lastMissCount = missCount
+	return max(min(pageCount/cachedPagesPerWorker, runtime.GOMAXPROCS(0)),
+		min(min(pageCount, recentMissCount)/uncachedPagesPerWorker, maxDiskWorkerCount))
+}
+
+// computePages stores the result of each chain in a.pages.
+func (a *Applier) computePages(chains [][]uint64) error {
+	var claimedCount atomic.Int64
+	runWorker := func() error {
+		scratch := scratchPagePool.Get().(*[pagestore.PageSize]byte)
+		defer scratchPagePool.Put(scratch)
+		for position := claimedCount.Add(1) - 1; position < int64(len(chains)); position = claimedCount.Add(1) - 1 {
+			if err := a.computePage(chains[position], a.pages[position][:], scratch[:]); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	var workers errgroup.Group
+	for range a.chooseWorkerCount(len(chains)) - 1 {
+		workers.Go(runWorker)
+	}
+	return cmp.Or(runWorker(), workers.Wait())
+}
+
+// computePage runs the operations of one page and verifies the result, which it leaves in result.
+func (a *Applier) computePage(chain []uint64, result, scratch []byte) error {
+	current, next := result, scratch
+	if len(chain)%2 == 1 { // The two buffers alternate.
+		current, next = scratch, result
+	}
+	step := a.getOperation(chain[0])
+	if step.kind == operationPatch {
+		if err := a.store.Writer().ReadPage(step.space, step.number, current); err != nil {
+			return err
+		}
+	}
+	for _, element := range chain {
+		step = a.getOperation(element)
+		if err := step.buildPage(current, next); err != nil {
+			return fmt.Errorf("page %d of space %d: %w", step.number, step.space, err)
+		}
+		current, next = next, current
+	}
+	if hash := xxh3.Hash(result); hash != step.hash {
+		return fmt.Errorf("%w: page %d of space %d has hash %016x after its patch, and %016x on the leader",
+			pagestore.ErrCorrupt, step.number, step.space, hash, step.hash)
+	}
+	return nil
+}
+
+func (o *operation) buildPage(base, destination []byte) error {
+	if o.kind == operationPatch {
+		return patch.Apply(base, o.content, destination)
+	}
+	if length, _ := s2.DecodedLen(o.content); length != pagestore.PageSize {
+		return fmt.Errorf("%w: image of %d bytes", codec.ErrMalformed, length)
+	}
+	if _, err := s2.Decode(destination, o.content); err != nil {
+		return fmt.Errorf("%w: %w", codec.ErrMalformed, err)
+	}
+	return nil
+}
