@@ -65,6 +65,9 @@ func ConvertError(err error) *Error {
 		return converted
 	}
 	if queryError, found := errors.AsType[*query.Error](err); found && queryError.Class == query.ClassSQL {
+		if decoded := decodeFunctionError(queryError); decoded != nil {
+			return decoded
+		}
 		return &Error{Code: classifySQLiteError(queryError), Message: err.Error()}
 	}
 	return &Error{Code: cmp.Or(codesByClass[query.GetClass(err)], OutcomeUnknown), Message: err.Error()}

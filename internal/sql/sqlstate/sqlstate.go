@@ -26,9 +26,12 @@ const (
 const (
 	ProtocolViolation            Code = "08P01"
 	FeatureNotSupported          Code = "0A000"
+	CardinalityViolation         Code = "21000"
+	StringTooLong                Code = "22001"
 	NumericValueOutOfRange       Code = "22003"
 	InvalidDatetimeFormat        Code = "22007"
 	DatetimeFieldOverflow        Code = "22008"
+	DivisionByZero               Code = "22012"
 	CharacterNotInRepertoire     Code = "22021"
 	InvalidParameterValue        Code = "22023"
 	InvalidTextRepresentation    Code = "22P02"
@@ -58,6 +61,7 @@ const (
 	UndefinedObject              Code = "42704"
 	GroupingError                Code = "42803"
 	DatatypeMismatch             Code = "42804"
+	CannotCoerce                 Code = "42846"
 	UndefinedFunction            Code = "42883"
 	UndefinedTable               Code = "42P01"
 	UndefinedParameter           Code = "42P02"
@@ -111,3 +115,14 @@ func (e *Error) WithHint(hint string) *Error {
 
 // Error returns the message.
 func (e *Error) Error() string { return e.Message }
+
+// RecoverError, if deferred, stores the *Error of a panic in err. Other panics continue.
+func RecoverError(err *error) {
+	switch recovered := recover().(type) {
+	case nil:
+	case *Error:
+		*err = recovered
+	default:
+		panic(recovered)
+	}
+}

@@ -1,25 +1,35 @@
-// Package syntax tokenizes SQL text by SQLite's lexical rules, splits it into statements and
-// classifies them. It does not validate syntax. Every function runs in linear time.
+// Package syntax tokenizes SQL text by SQLite's lexical rules, splits it into statements, and
+// classifies and parses them. Every function runs in linear time.
 package syntax
 
 import "strings"
 
 // Scanner returns the tokens of SQL text. It skips white space and comments and does not allocate.
 type Scanner struct {
-	text   string
-	offset int
+	text    string
+	offset  int
+	dialect Dialect
 	// isInComment is set if text ends inside a block comment, which SQLite accepts.
 	isInComment bool
 }
 
 // NewScanner returns a Scanner at the start of text.
-func NewScanner(text string) Scanner { return Scanner{text: text} }
+func NewScanner(text string) Scanner { return SQLite.NewScanner(text) }
+
+// NewScanner returns a Scanner with the lexical rules of d at the start of text.
+func (d Dialect) NewScanner(text string) Scanner { return Scanner{text: text, dialect: d} }
 
 // Next returns the next token, or a token of KindEnd at the end of the text.
 func (s *Scanner) Next() Token {
 	s.skipSpace()
 	rest := s.text[s.offset:]
-	kind, length := measureToken(rest)
+	var kind Kind
+	var length int
+	if s.dialect == PostgreSQL {
+		kind, length = measurePostgreSQLToken(rest)
+	} else {
+		kind, length = measureToken(rest)
+	}
 	token := Token{Kind: kind, Text: rest[:length], Offset: s.offset}
 	s.offset += length
 	return token

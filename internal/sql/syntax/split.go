@@ -12,8 +12,11 @@ func Split(script string) []string {
 
 // CutStatement returns the first statement that Split would return, or "" if there is none, and
 // the text that follows it. It does not allocate.
-func CutStatement(script string) (statement, rest string) {
-	scanner := NewScanner(script)
+func CutStatement(script string) (statement, rest string) { return SQLite.CutStatement(script) }
+
+// CutStatement is the function CutStatement with the lexical rules of d.
+func (d Dialect) CutStatement(script string) (statement, rest string) {
+	scanner := d.NewScanner(script)
 	statement, _ = scanner.scanStatement()
 	return statement, script[scanner.offset:]
 }

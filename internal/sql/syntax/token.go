@@ -25,6 +25,8 @@ const (
 	KindSymbol
 	// KindUnterminated is a quoted token that the text ends in.
 	KindUnterminated
+	// KindEscapeString is E'text', in the dialect PostgreSQL.
+	KindEscapeString
 )
 
 // Token is one token of SQL text.
@@ -60,6 +62,9 @@ func (t Token) EndOffset() int { return t.Offset + len(t.Text) }
 
 // Unquote returns the content of a string or quoted identifier, and Text for any other token.
 func (t Token) Unquote() string {
+	if t.Kind == KindEscapeString {
+		return decodeEscapes(t.Text[2 : len(t.Text)-1])
+	}
 	if t.Kind != KindString && t.Kind != KindQuotedIdentifier {
 		return t.Text
 	}

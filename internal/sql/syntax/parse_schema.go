@@ -1,0 +1,252 @@
+package syntax
+
+import "strings"
+
+// maxColumnCount is SQLite's limit on the columns of a table or index.
+const maxColumnCount = 2000
+
+func (p *parser) parseCreate(start int) Statement {
+	p.acceptToken("TEMP", "TEMPORARY")
+	switch {
+	case p.acceptToken("TABLE"):
+		return p.parseCreateTable(start)
+	case p.token.IsAny("UNIQUE", "INDEX"):
+		return p.parseCreateIndex(start)
+	case p.acceptToken("VIEW"):
+		view := &CreateView{}
+		view.IfNotExists, view.Name = p.parseCreatedName()
+		view.Columns = p.parseOptionalNames()
+		p.expectToken("AS")
+		view.Select = p.parseSelect()
+		view.Span = p.getSpanFrom(start)
+		return view
+	case p.acceptToken("TRIGGER"):
+		return p.parseCreateTrigger(start)
+	default:
+		p.expectToken("VIRTUAL")
+		return p.skipStatement(start)
+	}
+}
+
+func (p *parser) parseCreatedName() (ifNotExists bool, name Token) {
+	ifNotExists = p.acceptPair("IF", "NOT")
+	if ifNotExists {
+		p.expectToken("EXISTS")
+	}
+	_, name = p.parseQualifiedName()
+	return ifNotExists, name
+}
+
+func (p *parser) parseDrop(start int) *Drop {
+	drop := &Drop{Object: p.expectToken("TABLE", "VIEW", "INDEX", "TRIGGER")}
+	if drop.Object.Is("INDEX") && p.peekToken().Kind != KindEnd {
+		drop.Concurrently = p.acceptSpan("CONCURRENTLY")
+	}
+	drop.IfExists = p.acceptPair("IF", "EXISTS")
+	_, drop.Name = p.parseQualifiedName()
+	drop.Span = p.getSpanFrom(start)
+	return drop
+}
+
+func (p *parser) parseCreateIndex(start int) *CreateIndex {
+	index := &CreateIndex{IsUnique: p.acceptToken("UNIQUE")}
+	p.expectToken("INDEX")
+	if p.isPostgreSQL() || !p.peekToken().Is("ON") {
+		index.Concurrently = p.acceptSpan("CONCURRENTLY")
+	}
+	index.IfNotExists, index.Name = p.parseCreatedName()
+	p.expectToken("ON")
+	index.Table = p.parseName()
+	index.Columns = parseGroup(p, (*parser).parseOrderTerm)
+	index.Where = p.parseClause("WHERE")
+	index.Span = p.getSpanFrom(start)
+	return index
+}
+
+func (p *parser) parseCreateTrigger(start int) *CreateTrigger {
+	trigger := &CreateTrigger{}
+	_, trigger.Name = p.parseCreatedName()
+	if !p.acceptPair("INSTEAD", "OF") {
+		p.acceptToken("BEFORE", "AFTER")
+	}
+	trigger.Event = p.expectToken("INSERT", "UPDATE", "DELETE")
+	if p.acceptToken("OF") {
+		trigger.Columns = parseList(p, (*parser).parseName)
+	}
+	p.expectToken("ON")
+	_, trigger.Table = p.parseQualifiedName()
+	if p.acceptPair("FOR", "EACH") {
+		p.expectToken("ROW")
+	}
+	trigger.When = p.parseClause("WHEN")
+	p.expectToken("BEGIN")
+	for len(trigger.Body) == 0 || !p.acceptToken("END") {
+		trigger.Body = append(trigger.Body, p.parseDataStatement())
+		p.expectToken(";")
+	}
+	trigger.Span = p.getSpanFrom(start)
+	return trigger
+}
+
+func (p *parser) parseAlterTable(start int) Statement {
+	_, table := p.parseQualifiedName()
+	if !p.acceptToken("ADD") {
+		return p.skipStatement(start)
+	}
+	statement := &AddColumn{Table: table, Column: &ColumnDefinition{}}
+	if p.token.IsAny("CONSTRAINT", "CHECK") {
+		p.parseColumnConstraints(statement.Column)
+	} else {
+		p.acceptToken("COLUMN")
+		statement.Column = p.parseColumnDefinition()
+	}
+	statement.Span = p.getSpanFrom(start)
+	return statement
+}
+
+func (p *parser) parseCreateTable(start int) *CreateTable {
+	table := &CreateTable{}
+	table.IfNotExists, table.Name = p.parseCreatedName()
+	if p.acceptToken("AS") {
+		table.Select = p.parseSelect()
+	} else {
+		p.parseTableElements(table)
+	}
+	table.Span = p.getSpanFrom(start)
+	return table
+}
+
+func (p *parser) parseTableElements(table *CreateTable) {
+	isAtConstraint := func() bool { return p.token.IsAny("CONSTRAINT", "PRIMARY", "UNIQUE", "CHECK", "FOREIGN") }
+	p.expectToken("(")
+	for hasNext := true; hasNext; hasNext = p.acceptToken(",") {
+		if !isAtConstraint() {
+			table.Columns = append(table.Columns, p.parseColumnDefinition())
+		}
+		for isAtConstraint() {
+			p.parseTableConstraint(table)
+		}
+	}
+	p.expectToken(")")
+	for hasNext := p.token.Kind == KindWord; hasNext; hasNext = p.acceptToken(",") {
+		if p.acceptPair("WITHOUT", "ROWID") {
+			table.WithoutRowid = true
+		} else {
+			p.expectToken("STRICT")
+			table.IsStrict = true
+		}
+	}
+}
+
+func (p *parser) parseTableConstraint(table *CreateTable) {
+	switch keyword := p.takeToken(); {
+	case keyword.Is("CONSTRAINT"):
+		p.parseName()
+	case keyword.Is("CHECK"):
+		table.Checks = append(table.Checks, p.parseEnclosedExpression())
+	case keyword.Is("UNIQUE"):
+		parseGroup(p, (*parser).parseOrderTerm)
+	case keyword.Is("PRIMARY"):
+		p.expectToken("KEY")
+		for _, name := range parseGroup(p, (*parser).parseKeyColumn) {
+			for _, column := range table.Columns[:min(len(table.Columns), maxColumnCount)] {
+				column.IsPrimaryKey = column.IsPrimaryKey || strings.EqualFold(column.Name.Unquote(), name)
+			}
+		}
+	default:
+		p.expectToken("KEY")
+		parseGroup(p, (*parser).parseOrderTerm)
+		p.expectToken("REFERENCES")
+		p.skipReference()
+		p.acceptDeferrable()
+	}
+	p.skipConflictClause()
+}
+
+func (p *parser) parseKeyColumn() string {
+	key := p.parseOrderTerm().Expression
+	p.acceptToken("AUTOINCREMENT")
+	for key.Kind == ExpressionCollate || key.Kind == ExpressionRow {
+		key = key.Operands[0]
+	}
+	return key.Token.Unquote()
+}
+
+func (p *parser) parseEnclosedExpression() *Expression {
+	p.expectToken("(")
+	expression := p.parseExpression()
+	p.expectToken(")")
+	return expression
+}
+
+func (p *parser) parseColumnDefinition() *ColumnDefinition {
+	column := &ColumnDefinition{Name: p.parseName(), Type: p.parseTypeName()}
+	p.parseColumnConstraints(column)
+	column.Span = p.getSpanFrom(column.Name.Offset)
+	return column
+}
+
+func (p *parser) parseColumnConstraints(column *ColumnDefinition) {
+	for {
+		switch {
+		case p.acceptToken("CONSTRAINT", "COLLATE"):
+			p.parseName()
+		case p.acceptPair("PRIMARY", "KEY"):
+			column.IsPrimaryKey, column.IsDescending = true, !p.acceptToken("ASC") && p.acceptToken("DESC")
+		case p.acceptPair("NOT", "NULL"):
+			column.IsNotNull = true
+		case p.acceptToken("NULL", "UNIQUE", "AUTOINCREMENT"), p.acceptPair("GENERATED", "ALWAYS"), p.acceptDeferrable():
+		case p.acceptToken("CHECK"):
+			column.Checks = append(column.Checks, p.parseEnclosedExpression())
+		case p.acceptToken("DEFAULT"):
+			column.Default = p.parseDefault()
+		case p.acceptToken("REFERENCES"):
+			p.skipReference()
+		case p.acceptToken("AS"):
+			column.Generated = p.parseEnclosedExpression()
+			column.Storage = p.acceptSpan("STORED", "VIRTUAL")
+		default:
+			return
+		}
+		p.skipConflictClause()
+	}
+}
+
+// parseDefault accepts arithmetic without parentheses, but leaves a COLLATE clause to the column.
+func (p *parser) parseDefault() *Expression {
+	value := p.parseOperators(precedenceInequality)
+	for value.Kind == ExpressionCollate {
+		value = value.Operands[0]
+	}
+	return value
+}
+
+func (p *parser) skipConflictClause() {
+	if p.acceptPair("ON", "CONFLICT") {
+		p.takeToken()
+	}
+}
+
+func (p *parser) skipReference() {
+	p.parseName()
+	if p.token.Is("(") {
+		parseGroup(p, (*parser).parseOrderTerm)
+	}
+	for p.token.IsAny("ON", "MATCH") {
+		if p.takeToken().Is("ON") {
+			p.expectToken("DELETE", "UPDATE", "INSERT")
+			p.acceptToken("SET", "NO")
+		}
+		p.takeToken()
+	}
+}
+
+func (p *parser) acceptDeferrable() bool {
+	if !p.acceptToken("DEFERRABLE") && !p.acceptPair("NOT", "DEFERRABLE") {
+		return false
+	}
+	if p.acceptToken("INITIALLY") {
+		p.expectToken("DEFERRED", "IMMEDIATE")
+	}
+	return true
+}
