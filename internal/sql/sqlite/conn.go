@@ -90,6 +90,8 @@ type Conn struct {
 	isInsideFile bool
 	// failure is the local failure or trap that made the Conn unusable.
 	failure error
+
+	functions functionState
 }
 
 const (
@@ -140,6 +142,9 @@ func (c *Conn) start() (err error) {
 	c.Configure(SettingQuotedStringsDML, true)
 	c.Configure(SettingTrustedSchema, true)
 	if err := c.replaceRandomFunctions(); err != nil {
+		return err
+	}
+	if err := c.registerFunctions(); err != nil {
 		return err
 	}
 	return c.loadExtensions()

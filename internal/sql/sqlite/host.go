@@ -101,8 +101,12 @@ func (c *Conn) replaceRandomFunctions() error {
 	return nil
 }
 
-// Xgo_func implements random() and randomblob(N).
-func (i *imports) Xgo_func(context, _, argumentCount, arguments int32) {
+// Xgo_func implements random() and randomblob(N), and calls the scalar functions.
+func (i *imports) Xgo_func(context, userData, argumentCount, arguments int32) {
+	if userData >= firstUserData {
+		i.callScalar(context, userData, argumentCount, arguments)
+		return
+	}
 	if argumentCount == 0 {
 		bits := i.memory.slice(i.scratch+8, 8)
 		i.config.Host.FillRandom(bits)

@@ -21,7 +21,7 @@ const (
 // measurePostgreSQLToken is measureToken for the dialect PostgreSQL.
 func measurePostgreSQLToken(text string) (Kind, int) {
 	switch prefix := text[:min(2, len(text))]; {
-	case prefix == "::", prefix == "@>", prefix == "<@":
+	case prefix == "::":
 		return KindSymbol, 2
 	case prefix == "E'", prefix == "e'":
 		return measureEscapeString(text)

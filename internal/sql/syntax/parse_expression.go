@@ -34,7 +34,7 @@ func (p *parser) getPrecedence() int {
 		return precedenceEquality
 	case "<", "<=", ">", ">=":
 		return chooseLevel(precedenceInequality, precedenceEquality)
-	case "&", "|", "<<", ">>", "@>", "<@":
+	case "&", "|", "<<", ">>":
 		return precedenceBitwise
 	case "+", "-":
 		return precedenceSum

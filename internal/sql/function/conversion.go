@@ -1,0 +1,76 @@
+package function
+
+import (
+	"bytes"
+
+	"quorate/internal/platform/codec"
+	"quorate/internal/sql/query"
+	"quorate/internal/sql/sqlstate"
+	"quorate/internal/sql/types"
+)
+
+func newConversionFunctions() map[string]Scalar {
+	functions := map[string]Scalar{
+		"fit":      newBinary(readValue, readType, func(value query.Value, target types.Type) (query.Value, error) { return target.FitValue(value) }),
+		"store":    newBinary(readValue, readType, func(value query.Value, target types.Type) (query.Value, error) { return target.StoreValue(value) }),
+		"not_null": {ArgumentCount: 2, AcceptsNull: true, Call: requireNotNull},
+		"lower":    newUnary(readText, func(text []byte) (query.Value, error) { return query.NewTextBytes(bytes.ToLower(text)), nil }),
+		"upper":    newUnary(readText, func(text []byte) (query.Value, error) { return query.NewTextBytes(bytes.ToUpper(text)), nil }),
+		"uuid_v4":  newUnary(readValue, newRandomUUID),
+	}
+	for kind := types.Boolean; kind < types.KindCount; kind++ {
+		functions["to_"+kind.String()] = newUnary(readValue, kind.ConvertValue)
+		functions["format_"+kind.String()] = newUnary(readValue, func(value query.Value) (query.Value, error) {
+			return formatValue(value, types.Type{Kind: kind})
+		})
+		functions["check_"+kind.String()] = Scalar{ArgumentCount: 2, AcceptsNull: true, Call: func(arguments []query.Value) (query.Value, error) {
+			return types.NewBoolean(true), checkComparable(kind, arguments[0], arguments[1].Bytes())
+		}}
+	}
+	return functions
+}
+
+func readType(name query.Value) (types.Type, error) {
+	return types.ParseName(codec.AliasString(name.Bytes()))
+}
+
+func readText(value query.Value) ([]byte, error) {
+	text, err := types.Text.ConvertValue(value)
+	if err == nil && !types.IsValidText(text.Bytes()) {
+		return nil, types.Text.NewMismatchError(value)
+	}
+	return text.Bytes(), err
+}
+
+func formatValue(value query.Value, valueType types.Type) (query.Value, error) {
+	if text, fits := valueType.AppendText(nil, value); fits {
+		return query.NewTextBytes(text), nil
+	}
+	return query.Value{}, valueType.Kind.NewMismatchError(value)
+}
+
+func checkComparable(kind types.Kind, value query.Value, columnName []byte) error {
+	if value.Kind() == query.KindNull || kind.IsComparable(value) {
+		return nil
+	}
+	column := string(columnName)
+	return sqlstate.NewError(sqlstate.DatatypeMismatch, "column %.64q holds %.64q, which is not in the stored form of type %s and would compare wrongly",
+		column, types.FormatValue(value), kind).
+		WithHint("Convert the stored values with UPDATE table SET " + column + " = " + column + ", or use CAST(" + column + " AS " + kind.String() + ").")
+}
+
+func requireNotNull(arguments []query.Value) (query.Value, error) {
+	if arguments[0].Kind() == query.KindNull {
+		return query.Value{}, sqlstate.NewError(sqlstate.NotNullViolation, "null value in primary key column %.64q", arguments[1].Bytes()).
+			WithHint("Only a column that is declared INTEGER PRIMARY KEY generates its values.")
+	}
+	return arguments[0], nil
+}
+
+// newRandomUUID sets the version and variant in random octets, which come from randomblob().
+func newRandomUUID(random query.Value) (query.Value, error) {
+	var octets [types.UUIDBytes]byte
+	copy(octets[:], random.Bytes())
+	octets[6], octets[8] = octets[6]&0x0f|0x40, octets[8]&0x3f|0x80
+	return types.NewUUID(octets[:]), nil
+}
