@@ -50,12 +50,21 @@ type Request struct {
 	// RetrySinceIndex is Error.RetrySinceIndex of an earlier call with the same IdempotencyKey. If
 	// the cluster may have evicted that key, the write does not run and its outcome stays unknown.
 	RetrySinceIndex uint64
-	// StatementTimeout, if positive, limits the wall time of each statement of a read.
+	// StatementTimeout, if positive, limits the wall time of each statement.
 	StatementTimeout time.Duration
+	// BlockingTimeout is how long a write may keep other writes waiting before it is rolled back.
+	// 0 selects the cluster's default, and NoTimeout removes the limit.
+	BlockingTimeout time.Duration
+	// Batched runs the only statement, an UPDATE or DELETE, in many small transactions. The request is
+	// then not atomic: after an error, the earlier transactions stay committed.
+	Batched bool
 	// HandleRow, if set, receives each row as it arrives, and Result.Rows stays empty. The request
 	// is not retried after the first row. An error from HandleRow ends the request.
 	HandleRow func(statementIndex int, columns []string, row []any) error
 }
+
+// NoTimeout is the value of Request.BlockingTimeout that removes the limit.
+const NoTimeout time.Duration = -1
 
 // Response holds one result for each statement that ran.
 type Response struct {
@@ -133,11 +142,16 @@ func (c *Client) buildDataCall(request *Request) (*call, error) {
 		return nil, newError(ClassInvalid, "Request.Mode %d is invalid", request.Mode)
 	}
 	path += "?exact&raft_index&errors=v2"
-	if !request.ContinueOnError {
+	if request.Batched {
+		path += "&batched"
+	} else if !request.ContinueOnError {
 		path += "&transaction"
 	}
 	if request.StatementTimeout > 0 {
 		path += "&db_timeout=" + url.QueryEscape(request.StatementTimeout.String())
+	}
+	if request.BlockingTimeout != 0 {
+		path += "&blocking_timeout=" + url.QueryEscape(max(request.BlockingTimeout, 0).String())
 	}
 	key := request.IdempotencyKey
 	if strings.ContainsFunc(key, func(character rune) bool { return character <= ' ' || character > '~' }) {

@@ -58,8 +58,8 @@ func (c *call) sendCancel() {
 
 // roundTrip sends the request and delivers its records to results.
 func (c *call) roundTrip(ctx context.Context, connection *connection, results query.ResultWriter) (err error) {
-	if len(c.buffer) > query.MaxRequestBytes {
-		return query.NewError(query.ClassLimit, "request of %d bytes exceeds the limit of %d", len(c.buffer), query.MaxRequestBytes)
+	if len(c.buffer) > query.MaxEncodedRequestBytes {
+		return query.NewError(query.ClassLimit, "request of %d bytes exceeds the limit of %d", len(c.buffer), query.MaxEncodedRequestBytes)
 	}
 	c.connection = connection
 	if c.callID, err = connection.registerCall(ctx, c.replies); err == nil {

@@ -53,6 +53,7 @@ func (e *exchange) readOptions(request *fasthttp.RequestCtx) error {
 	}
 	e.request = query.Request{
 		Atomic: e.parameters.transaction, IdempotencyKey: codec.AliasString(key), StatementTimeout: e.parameters.statementTimeout,
+		BlockingTimeout: e.parameters.blockingTimeout, Batched: e.parameters.batched,
 	}
 	if text := request.Request.Header.Peek(api.RetrySinceHeader); len(text) > 0 {
 		index, err := strconv.ParseUint(string(text), 10, 64)

@@ -8,7 +8,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"quorate/client"
 	"quorate/internal/harness/require"
 	"quorate/internal/sql/query"
 )
@@ -197,4 +199,28 @@ func TestRetryHeaderNeedsALogIndexAndAnIdempotencyKey(t *testing.T) {
 	}
 	server.sendRequest("POST /db/execute", `["A"]`, keyHeader).expectResponse(400, "since 0.")
 	server.sendRequest("POST /db/execute", `["A"]`, "X-Quorate-Retry-Since: 7").expectResponse(400, refusal)
+}
+
+func TestWriteOptionsReachTheNode(t *testing.T) {
+	node := newFakeNode()
+	node.run = func(_ context.Context, request *query.Request, _ query.ResultWriter) error {
+		return query.NewError(query.ClassCanceled, "%v|%v|%v.", request.StatementTimeout, request.BlockingTimeout, request.Batched)
+	}
+	server := startServer(t, node, Options{})
+	server.sendRequest("POST /db/execute?blocking_timeout=0", `["A"]`).expectResponse(503, "0s|-1ns|false.")
+	server.sendRequest("POST /db/execute?blocking_timeout=-1s", `["A"]`).expectResponse(400, "a duration such as")
+
+	database, err := client.New(client.Options{URLs: []string{server.address}})
+	require.NoError(t, err)
+	defer database.Close()
+	for expected, request := range map[string]client.Request{
+		"0s|0s|false.":   {},
+		"0s|-1ns|false.": {BlockingTimeout: client.NoTimeout},
+		"1s|1m0s|true.":  {StatementTimeout: time.Second, BlockingTimeout: time.Minute, Batched: true},
+	} {
+		request.Mode, request.Statements = client.ModeWrite, []client.Statement{{SQL: "A"}}
+		if _, err := database.Run(t.Context(), request); client.GetErrorClass(err) != client.ClassCanceled || err.Error() != expected {
+			t.Errorf("error = %v, expected %q of class canceled", err, expected)
+		}
+	}
 }

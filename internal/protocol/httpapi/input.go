@@ -10,9 +10,9 @@ import (
 // idleBufferBytes is the size up to which a request takes one system call to read.
 const idleBufferBytes = 1536
 
-var readerPool = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, maxHeaderBytes) }}
+var readerPool = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, unbudgetedBytes) }}
 
-// input buffers the bytes from a client. The parser needs a buffer of maxHeaderBytes, which a
+// input buffers the bytes from a client. The parser needs a buffer of unbudgetedBytes, which a
 // connection borrows only while it has unparsed input.
 type input struct {
 	source     io.Reader

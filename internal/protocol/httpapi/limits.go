@@ -11,7 +11,7 @@ const DefaultMaxConnections = 16_384
 
 // The limits that docs/http-api.md states.
 const (
-	maxHeaderBytes    = 16 << 10 // The request line and all headers.
+	maxHeaderBytes    = 1 << 20 // The request line and all headers.
 	maxBodyBytes      = query.MaxRequestBytes
 	maxDocumentBytes  = 8 << 10 // The body of an administration request.
 	maxStatementCount = 250_000
@@ -20,6 +20,9 @@ const (
 	// unbudgetedBytes of each, which the connection limit bounds.
 	maxBufferedBytes = 512 << 20
 	unbudgetedBytes  = 16 << 10
+	// maxLargeHeadersBytes limits the headers in flight that exceed unbudgetedBytes. It is a separate
+	// budget because a header precedes authentication.
+	maxLargeHeadersBytes = 16 << 20
 
 	// readTimeout is how long a client may send nothing, and how long a buffered body may take.
 	readTimeout = 2 * time.Minute

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"strconv"
 	"strings"
@@ -14,12 +15,14 @@ import (
 
 // urlParameters are the flags and durations of a query string.
 type urlParameters struct {
-	transaction, queue, redirect                   bool
+	transaction, queue, redirect, batched          bool
 	timings, pretty, associative, blobArray        bool
 	qualifyColumns, raftIndex, exact               bool
 	omitsErrorV1, omitsErrorV2                     bool
 	overwrite, compress, nonVoters, noLeader, sync bool
 	timeout, statementTimeout                      time.Duration
+	// blockingTimeout is query.Request.BlockingTimeout.
+	blockingTimeout time.Duration
 	// unknownKey is a parameter that may be a misspelling of transaction, or "".
 	unknownKey string
 }
@@ -41,6 +44,10 @@ func (p *urlParameters) setParameter(key, value string) (expected string) {
 		return parseDuration(value, &p.timeout)
 	case "db_timeout":
 		return parseDuration(value, &p.statementTimeout)
+	case "blocking_timeout":
+		expected = parseDuration(value, &p.blockingTimeout)
+		p.blockingTimeout = cmp.Or(p.blockingTimeout, query.NoTimeout)
+		return expected
 	case "q", "level", "freshness", "freshness_strict", "linearizable_timeout", "wait", "retries", "norwrandom", "norwtime", "noparse":
 		return "" // q is read with the body. rqlite clients send the others, which do not apply.
 	case "errors":
@@ -69,6 +76,8 @@ func (p *urlParameters) findFlag(key string) *bool {
 	switch key {
 	case "transaction", "atomic":
 		return &p.transaction
+	case "batched":
+		return &p.batched
 	case "queue":
 		return &p.queue
 	case "redirect":
@@ -103,10 +112,11 @@ func (p *urlParameters) findFlag(key string) *bool {
 }
 
 func parseDuration(text string, duration *time.Duration) (expected string) {
-	var err error
-	if *duration, err = time.ParseDuration(text); err != nil || *duration < 0 {
+	parsed, err := time.ParseDuration(text)
+	if err != nil || parsed < 0 {
 		return "a duration such as 750ms or 2m"
 	}
+	*duration = parsed
 	return ""
 }
 

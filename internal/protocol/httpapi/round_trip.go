@@ -34,7 +34,9 @@ type roundTrip struct {
 	isChunked bool
 	// writeError is the first error of sending the response.
 	writeError error
-	exchange   exchange
+	// largeHeaderBytes is this request's share of Server.headerBudget.
+	largeHeaderBytes int
+	exchange         exchange
 }
 
 func newRoundTrip() *roundTrip {
@@ -57,16 +59,22 @@ func getRoundTrip(request *fasthttp.RequestCtx) *roundTrip { return request.Conn
 func (s *Server) serveRequest(c *connection) (isReusable bool) {
 	r := roundTripPool.Get().(*roundTrip)
 	r.connection = c
-	if err := r.readRequest(); err != nil {
+	if err := s.readRequest(r); err != nil {
 		writeFailure(&r.request, convertError(err, false))
 	} else {
 		s.handleRequest(&r.request)
 	}
 	r.finishResponse()
+	if r.largeHeaderBytes > 0 {
+		s.headerBudget.Release(int64(r.largeHeaderBytes))
+	}
 	if c.hasUnreadInput.Load() {
 		return false // r is not reused, because a canceled restore may still read the body.
 	}
 	isReusable = r.writeError == nil && !r.request.Response.ConnectionClose()
+	if r.largeHeaderBytes > 0 {
+		return isReusable // r is not reused, because it retains the buffers of the header.
+	}
 	r.request.Request.Reset()
 	r.request.Response.Reset()
 	r.connection, r.isChunked, r.writeError = nil, false, nil
@@ -76,9 +84,9 @@ func (s *Server) serveRequest(c *connection) (isReusable bool) {
 
 // readRequest reads the header and a body of up to unbudgetedBytes. It leaves any other body to
 // openBody, so that a client that waits for 100 Continue gets a refusal before it uploads.
-func (r *roundTrip) readRequest() error {
+func (s *Server) readRequest(r *roundTrip) error {
 	r.hasUnreadInput.Store(true)
-	if err := r.readHeader(); err != nil || r.hasStreamedBody() {
+	if err := s.readHeader(r); err != nil || r.hasStreamedBody() {
 		return err
 	}
 	return r.acceptBody()
@@ -109,15 +117,16 @@ func (r *roundTrip) acceptBody() (err error) {
 	return nil
 }
 
-func (r *roundTrip) readHeader() error {
+func (s *Server) readHeader(r *roundTrip) error {
 	header := &r.request.Request.Header
 	r.input.isInHeader = true
 	err := header.Read(r.input.reader)
 	r.input.isInHeader = false
-	if err != nil {
-		if _, isTooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](err); isTooLarge {
-			return newFailure(kindHeaderTooLarge, "the URL and headers exceed %d bytes; send long SQL in a POST body", maxHeaderBytes)
+	if _, isLarge := errors.AsType[*fasthttp.ErrSmallBuffer](err); isLarge {
+		if err := s.readLargeHeader(r); err != nil {
+			return err
 		}
+	} else if err != nil {
 		if errors.Is(err, io.EOF) { // Input that ends without a request gets no response.
 			r.writeError = err
 		}

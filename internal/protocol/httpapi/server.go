@@ -45,6 +45,7 @@ type Server struct {
 	authenticator *security.Authenticator
 	connections   *connectionSet
 	bufferBudget  *semaphore.Weighted // Bytes of maxBufferedBytes.
+	headerBudget  *semaphore.Weighted // Bytes of maxLargeHeadersBytes.
 	// leaderHint is never nil. It spares requests the cost of GetStatus.
 	leaderHint atomic.Pointer[cachedURL]
 
@@ -60,6 +61,7 @@ func NewServer(node service.Node, options Options) *Server {
 		authenticator: security.NewAuthenticator(node),
 		connections:   newConnectionSet(cmp.Or(options.MaxConnections, DefaultMaxConnections)),
 		bufferBudget:  semaphore.NewWeighted(maxBufferedBytes),
+		headerBudget:  semaphore.NewWeighted(maxLargeHeadersBytes),
 	}
 	server.acceptContext, server.stopAccepting = context.WithCancel(context.Background())
 	server.routes = server.buildRoutes()

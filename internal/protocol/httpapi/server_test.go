@@ -86,10 +86,15 @@ func TestStalledConnectionsAreClosed(t *testing.T) {
 }
 
 func TestRequestIsCanceledWhenItsClientDisconnects(t *testing.T) {
+	t.Run("read", func(t *testing.T) { testDisconnect(t, "POST /db/query") })
+	t.Run("write", func(t *testing.T) { testDisconnect(t, "POST /db/execute") })
+}
+
+func testDisconnect(t *testing.T, requestLine string) {
 	node, _, canceled := newBlockingNode()
 	server := startServer(t, node, Options{})
-	connection := server.startRequest("GET /db/query?q=A", "")
-	require.WaitUntil(t, testTimeout, "the read runs", func() bool { return node.readCount.Load() == 1 })
+	connection := server.startRequest(requestLine, `["A"]`)
+	require.WaitUntil(t, testTimeout, "the request runs", func() bool { return node.readCount.Load()+node.writeCount.Load() == 1 })
 	for range 3 {
 		server.connections.sweep(readTimeout)
 	}
@@ -115,4 +120,22 @@ func TestShutdownClosesIdleConnectionsAndFinishesRequests(t *testing.T) {
 	close(release)
 	busy.readResponse().expectResponse(200, `"rows_affected":1`)
 	require.NoError(t, <-stopped)
+}
+
+func TestLongURLIsServedWithinItsBudget(t *testing.T) {
+	node := newFakeNode()
+	node.run = func(_ context.Context, request *query.Request, _ query.ResultWriter) error {
+		return query.NewError(query.ClassInvalid, "%d bytes of SQL", len(request.Statements[0].SQL))
+	}
+	server := startServer(t, node, Options{})
+	connection := dialAddress(t, server.address)
+	for _, length := range []int{unbudgetedBytes - 20, unbudgetedBytes, maxHeaderBytes - 100} {
+		text := strings.Repeat("x", length)
+		connection.writeText(formatRequest("GET /db/query?q="+text, "") + formatRequest("POST /db/query?level="+text, `["AB"]`))
+		connection.readResponse().expectResponse(400, fmt.Sprintf(`"%d bytes of SQL`, length))
+		connection.readResponse().expectResponse(400, `"2 bytes of SQL`)
+	}
+	require.WaitUntil(t, testTimeout, "the budget is free", func() bool { return server.headerBudget.TryAcquire(maxLargeHeadersBytes) })
+	server.sendRequest("GET /db/query?q="+strings.Repeat("x", unbudgetedBytes), "").expectResponse(429, "in flight")
+	server.sendRequest("GET /db/query?q=A", "").expectResponse(400, "1 bytes of SQL")
 }

@@ -49,6 +49,7 @@ func findMember(status *api.Status, nodeID string) api.Member {
 
 func (s *Server) getStatus(_ context.Context, request *fasthttp.RequestCtx, _ *urlParameters) (any, error) {
 	status := s.node.GetStatus()
+	request.Response.Header.Set("X-RQLITE-VERSION", status.Version) // rqlite-go-http reads the version here.
 	raftState := "Follower"
 	if status.State == api.StateLeader {
 		raftState = "Leader"

@@ -93,8 +93,8 @@ func encodeSQLCommand(environment session.Environment, observations []observatio
 	request.StatementTimeout = 0 // Wall time cannot limit a write.
 	request.RetrySinceIndex = 0  // A retry must have the hash of the first attempt.
 	command = query.AppendRequest(command, &request)
-	if len(command) > query.MaxRequestBytes {
-		return nil, query.NewError(query.ClassLimit, "request has %d bytes, the limit is %d", len(command), query.MaxRequestBytes)
+	if len(command) > query.MaxEncodedRequestBytes {
+		return nil, query.NewError(query.ClassLimit, "request has %d bytes, the limit is %d", len(command), query.MaxEncodedRequestBytes)
 	}
 	return command, nil
 }

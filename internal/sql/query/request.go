@@ -6,8 +6,11 @@ import "time"
 const (
 	// MaxValueBytes limits one TEXT or BLOB value.
 	MaxValueBytes = 64 << 20
-	// MaxRequestBytes limits one encoded request, and therefore one log entry.
+	// MaxRequestBytes limits one request as its client sends it.
 	MaxRequestBytes = 96 << 20
+	// MaxEncodedRequestBytes limits one request in the encoding of AppendRequest, with its envelope. It
+	// admits every request of MaxRequestBytes, in which a REAL parameter can be 5 bytes shorter.
+	MaxEncodedRequestBytes = MaxRequestBytes + 16<<20
 	// MaxWriteResultBytes limits the encoded results of one write. Reads stream without a limit.
 	MaxWriteResultBytes = 96 << 20
 	// MaxIdempotencyKeyBytes limits Request.IdempotencyKey.
