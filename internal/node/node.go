@@ -81,6 +81,7 @@ type Node struct {
 	catchUp      catchUpTracker
 	traffic      trafficMeters
 	users        userState
+	relay        relayState
 	changeMutex  sync.Mutex // Orders operators' membership changes on the leader.
 	// sampledCommit is a committed log index. It follows the leader's by about reportInterval.
 	sampledCommit atomic.Uint64
@@ -166,6 +167,7 @@ func (n *Node) Run(ctx context.Context) error {
 	} {
 		group.Go(func() error { task(ctx); return nil })
 	}
+	group.Go(func() error { n.pruneRelayClients(ctx); return nil })
 	if len(n.config.Join) > 0 {
 		n.transport.Start()
 		defer n.transport.Close()

@@ -80,7 +80,7 @@ func runIncarnation(ctx context.Context, config Config) error {
 	adapters := []adapter{
 		httpapi.NewServer(member, httpapi.Options{
 			TLSConfig: config.ClientTLS, MetricsHandler: member.NewMetricsHandler(), Logger: logger,
-			MaxConnections: config.MaxConnections, LoopbackOnly: config.IsLoopbackOnly,
+			MaxConnections: config.MaxConnections, LoopbackOnly: config.IsLoopbackOnly, Streams: member,
 		}),
 		pgwire.NewServer(member, pgwire.Options{TLSConfig: config.ClientTLS, Logger: logger, MaxConnections: config.MaxConnections}),
 	}

@@ -46,25 +46,27 @@ func isLoopbackHost(host string) bool {
 	return err == nil && address.IsLoopback()
 }
 
-// authenticate returns the role of the request's Basic credentials.
+// authenticate returns the role of the request's credentials, and sets connection.userName.
 func (s *Server) authenticate(request *fasthttp.RequestCtx) (api.Role, error) {
+	connection := getRoundTrip(request).connection
+	connection.userName = ""
 	if !s.node.RequiresAuthentication() {
 		return api.RoleAdmin, nil
 	}
-	const scheme = "Basic "
-	authorization := request.Request.Header.Peek("Authorization")
-	if !hasPrefixFold(authorization, scheme) {
+	scheme, token, _ := strings.Cut(codec.AliasString(request.Request.Header.Peek("Authorization")), " ")
+	isBearer := strings.EqualFold(scheme, "Bearer")
+	if !isBearer && !strings.EqualFold(scheme, "Basic") {
 		// A browser needs the challenge of /status to ask for a password when the quorum is lost.
 		if codec.AliasString(request.Path()) != "/status" && !s.node.HasCurrentUsers() {
 			return "", errUsersOutdated
 		}
 		return "", newFailure(kindUnauthenticated, "a user name and password are required")
 	}
-	connection := getRoundTrip(request).connection
-	decoded, err := base64.StdEncoding.AppendDecode(connection.credentialBuffer[:0], authorization[len(scheme):])
+	decoded, err := appendCredentials(connection.credentialBuffer[:0], token, isBearer)
 	connection.credentialBuffer = decoded
 	if name, password, found := strings.Cut(codec.AliasString(decoded), ":"); found && err == nil {
 		if role, isValid := s.authenticator.Authenticate(name, password); isValid {
+			connection.userName = name
 			return role, nil
 		}
 	}
@@ -72,6 +74,15 @@ func (s *Server) authenticate(request *fasthttp.RequestCtx) (api.Role, error) {
 		return "", errUsersOutdated
 	}
 	return "", newFailure(kindUnauthenticated, "the user name or password is wrong")
+}
+
+// appendCredentials appends the NAME:PASSWORD of token. libSQL clients can send only a bearer token, which
+// is that text as it is or in base64.
+func appendCredentials(buffer []byte, token string, isBearer bool) ([]byte, error) {
+	if isBearer && strings.Contains(token, ":") {
+		return append(buffer, token...), nil
+	}
+	return base64.StdEncoding.AppendDecode(buffer, []byte(token))
 }
 
 // newRoleCheck returns a function that fails if request no longer authenticates as expectedRole.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"quorate/internal/protocol/hrana"
 	"quorate/internal/sql/query"
 )
 
@@ -21,6 +22,7 @@ type exchange struct {
 	decoder       requestDecoder
 	request       query.Request
 	isWrite       bool
+	hranaCall     hrana.Call
 
 	encoder  resultEncoder
 	indenter indenter
@@ -73,12 +75,7 @@ func (e *exchange) formatOutput() []byte {
 	return e.indented
 }
 
-func (e *exchange) sendChunk() error {
-	if !e.roundTrip.writeChunk(e.formatOutput()) {
-		return errResponseAborted
-	}
-	return nil
-}
+func (e *exchange) sendChunk() error { return e.roundTrip.sendChunk(e.formatOutput()) }
 
 // finish releases the memory budget and prepares e for another request. The response body stays valid.
 func (e *exchange) finish() {

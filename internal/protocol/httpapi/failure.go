@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strconv"
 
+	"quorate/internal/protocol/jsontext"
 	"quorate/internal/sql/query"
 )
 
@@ -14,6 +15,7 @@ type failure struct {
 	failureKind
 	message    string
 	sqliteCode int
+	cause      error // The error that convertError has classified, or nil.
 }
 
 // failureKind pairs an HTTP status with the value of error_v2.class.
@@ -54,7 +56,7 @@ func convertError(err error, changesState bool) *failure {
 	if converted, found := errors.AsType[*failure](err); found {
 		return converted
 	}
-	converted := &failure{failureKind: kindUnavailable, message: err.Error()}
+	converted := &failure{failureKind: kindUnavailable, message: err.Error(), cause: err}
 	if changesState {
 		converted.failureKind = kindOutcomeUnknown
 	}
@@ -70,14 +72,14 @@ func convertError(err error, changesState bool) *failure {
 // appendFields appends the error and error_v2 members of a JSON object.
 func (f *failure) appendFields(buffer []byte, parameters *urlParameters) []byte {
 	if !parameters.omitsErrorV1 {
-		buffer = appendString(appendKey(buffer, "error"), f.message)
+		buffer = jsontext.AppendString(appendKey(buffer, "error"), f.message)
 	}
 	if parameters.omitsErrorV2 {
 		return buffer
 	}
 	buffer = append(appendKey(buffer, "error_v2"), '{')
-	buffer = appendString(appendKey(buffer, "message"), f.message)
-	buffer = appendString(appendKey(buffer, "class"), f.class)
+	buffer = jsontext.AppendString(appendKey(buffer, "message"), f.message)
+	buffer = jsontext.AppendString(appendKey(buffer, "class"), f.class)
 	if f.sqliteCode != 0 {
 		buffer = append(appendKey(buffer, "sqlite"), '{')
 		buffer = appendCount(buffer, "code", int64(f.sqliteCode&0xff))

@@ -8,6 +8,7 @@ import (
 	"unicode/utf8"
 
 	"quorate/internal/platform/codec"
+	"quorate/internal/protocol/jsontext"
 	"quorate/internal/sql/query"
 )
 
@@ -126,16 +127,16 @@ func (s *jsonScanner) readString() []byte {
 
 func (s *jsonScanner) readLiteralRun() []byte {
 	start := s.offset
-	s.offset += countLiteralBytes(codec.AliasString(s.input[start:]))
+	s.offset += jsontext.CountLiteralBytes(codec.AliasString(s.input[start:]))
 	return s.input[start:s.offset]
 }
 
 // readEscape reads what follows a backslash.
 func (s *jsonScanner) readEscape() rune {
 	if s.offset < len(s.input) {
-		if index := strings.IndexByte(escapeLetters, s.input[s.offset]); index >= 0 {
+		if index := strings.IndexByte(jsontext.EscapeLetters, s.input[s.offset]); index >= 0 {
 			s.offset++
-			return rune(escapedBytes[index])
+			return rune(jsontext.EscapedBytes[index])
 		}
 	}
 	character := s.readCodeUnit()

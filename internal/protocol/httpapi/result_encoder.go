@@ -4,6 +4,7 @@ import (
 	"strconv"
 	"time"
 
+	"quorate/internal/protocol/jsontext"
 	"quorate/internal/sql/query"
 )
 
@@ -73,7 +74,7 @@ func (e *resultEncoder) WriteRow(row []query.Value) error {
 		return err
 	}
 	opening, closing := e.getBrackets()
-	buffer := append(appendSeparator(e.buffer, e.rowCount), opening)
+	buffer := append(jsontext.AppendSeparator(e.buffer, e.rowCount), opening)
 	for index, value := range row {
 		buffer = appendValue(e.appendElementPrefix(buffer, index), value, e.columns[index].DeclaredType, e.parameters)
 	}
@@ -152,7 +153,7 @@ func (e *resultEncoder) openEntry() error {
 }
 
 func (e *resultEncoder) appendEntryStart() {
-	e.buffer = append(appendSeparator(e.buffer, e.entryCount), '{')
+	e.buffer = append(jsontext.AppendSeparator(e.buffer, e.entryCount), '{')
 	e.entryOffset = len(e.buffer)
 	e.entryCount++
 }
@@ -176,7 +177,7 @@ func (e *resultEncoder) closeEntry() {
 func (e *resultEncoder) appendElapsedTime(start time.Time) {
 	if e.parameters.timings {
 		e.entryStart = time.Now()
-		e.buffer = appendReal(appendKey(e.buffer, "time"), e.entryStart.Sub(start).Seconds())
+		e.buffer = jsontext.AppendReal(appendKey(e.buffer, "time"), e.entryStart.Sub(start).Seconds())
 	}
 }
 
@@ -195,7 +196,7 @@ func (e *resultEncoder) appendHeader(hasRows bool) {
 	if !e.parameters.associative {
 		e.buffer = append(e.buffer, `"columns":[`...)
 		for index, name := range e.names {
-			e.buffer = appendString(appendSeparator(e.buffer, index), name)
+			e.buffer = jsontext.AppendString(jsontext.AppendSeparator(e.buffer, index), name)
 		}
 		e.buffer = append(e.buffer, ']')
 	}
@@ -225,7 +226,7 @@ func (e *resultEncoder) appendTypes() {
 	opening, closing := e.getBrackets()
 	buffer := append(appendKey(e.buffer, "types"), opening)
 	for index, typeName := range e.types {
-		buffer = appendString(e.appendElementPrefix(buffer, index), typeName)
+		buffer = jsontext.AppendString(e.appendElementPrefix(buffer, index), typeName)
 	}
 	e.buffer, e.hasWrittenTypes = append(buffer, closing), true
 }
@@ -239,9 +240,9 @@ func (e *resultEncoder) getBrackets() (opening, closing byte) {
 }
 
 func (e *resultEncoder) appendElementPrefix(buffer []byte, columnIndex int) []byte {
-	buffer = appendSeparator(buffer, columnIndex)
+	buffer = jsontext.AppendSeparator(buffer, columnIndex)
 	if e.parameters.associative {
-		buffer = append(appendString(buffer, e.names[columnIndex]), ':')
+		buffer = append(jsontext.AppendString(buffer, e.names[columnIndex]), ':')
 	}
 	return buffer
 }

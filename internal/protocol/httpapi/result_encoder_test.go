@@ -12,6 +12,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"quorate/internal/harness/require"
+	"quorate/internal/protocol/jsontext"
 	"quorate/internal/sql/query"
 )
 
@@ -111,7 +112,7 @@ func FuzzEncoderAgreesWithEncodingJSON(f *testing.F) {
 	f.Add("a long text with \"quotes\", [brackets], {}: \\ and \x1f\x7f é\\", uint(9))
 	f.Fuzz(func(t *testing.T, text string, cutIndex uint) {
 		parseTimestamp(text)
-		document := append(appendString([]byte(`{"empty":[],"texts":[`), text), "]}"...)
+		document := append(jsontext.AppendString([]byte(`{"empty":[],"texts":[`), text), "]}"...)
 		var decoded map[string][]string
 		require.NoError(t, json.Unmarshal(document, &decoded))
 		if utf8.ValidString(text) && decoded["texts"][0] != text {

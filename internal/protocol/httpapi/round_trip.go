@@ -199,6 +199,14 @@ func (r *roundTrip) writeChunk(chunk []byte) bool {
 	return r.writeError == nil
 }
 
+// sendChunk is writeChunk for a caller that stops at an error.
+func (r *roundTrip) sendChunk(chunk []byte) error {
+	if !r.writeChunk(chunk) {
+		return errResponseAborted
+	}
+	return nil
+}
+
 // finishResponse sends the body that the handler has set, which follows any chunks.
 func (r *roundTrip) finishResponse() {
 	if !r.isChunked {

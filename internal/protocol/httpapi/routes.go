@@ -66,6 +66,9 @@ func (s *Server) buildRoutes() map[string][]route {
 	if metrics := s.options.MetricsHandler; metrics != nil {
 		routes = append(routes, route{http.MethodGet, "/metrics", api.RoleRead, adaptHandler(fasthttpadaptor.NewFastHTTPHandler(metrics))})
 	}
+	if s.hrana != nil {
+		routes = append(routes, s.buildHranaRoutes()...)
+	}
 	routesByPath := make(map[string][]route)
 	for _, route := range routes {
 		routesByPath[route.path] = append(routesByPath[route.path], route)
@@ -154,7 +157,11 @@ func writeFailure(request *fasthttp.RequestCtx, requestFailure *failure) {
 	}
 	request.SetStatusCode(requestFailure.status)
 	request.SetContentType(contentTypeJSON)
-	request.SetBody(append(requestFailure.appendFields([]byte("{"), &urlParameters{}), '}', '\n'))
+	body := requestFailure.appendFields([]byte("{"), &urlParameters{})
+	if isHranaRequest(request) {
+		body = requestFailure.appendHranaFields(body)
+	}
+	request.SetBody(append(body, '}', '\n'))
 }
 
 func writeDocument(request *fasthttp.RequestCtx, document any, isPretty bool) error {

@@ -18,6 +18,7 @@ import (
 
 	"quorate/internal/node/service"
 	"quorate/internal/platform/eventloop"
+	"quorate/internal/protocol/hrana"
 	"quorate/internal/security"
 )
 
@@ -35,6 +36,8 @@ type Options struct {
 	// LoopbackOnly states that the listener is on a loopback address. While the node needs no
 	// credentials, the server then refuses any other Host header, which defeats DNS rebinding.
 	LoopbackOnly bool
+	// Streams, if set, enables the endpoints of libSQL's protocol.
+	Streams StreamService
 }
 
 // Server is the HTTP interface of one node.
@@ -44,6 +47,7 @@ type Server struct {
 	routes        map[string][]route // Keyed by path. Immutable.
 	authenticator *security.Authenticator
 	connections   *connectionSet
+	hrana         *hrana.Server       // nil without Options.Streams.
 	bufferBudget  *semaphore.Weighted // Bytes of maxBufferedBytes.
 	headerBudget  *semaphore.Weighted // Bytes of maxLargeHeadersBytes.
 	// leaderHint is never nil. It spares requests the cost of GetStatus.
@@ -64,6 +68,9 @@ func NewServer(node service.Node, options Options) *Server {
 		headerBudget:  semaphore.NewWeighted(maxLargeHeadersBytes),
 	}
 	server.acceptContext, server.stopAccepting = context.WithCancel(context.Background())
+	if options.Streams != nil {
+		server.hrana = hrana.NewServer(node, options.Streams)
+	}
 	server.routes = server.buildRoutes()
 	server.leaderHint.Store(&cachedURL{})
 	return server
@@ -112,6 +119,9 @@ func (s *Server) serveConnection(socket *eventloop.Conn) {
 // flight. If ctx ends first, it cancels them and returns the error of ctx.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.stopAccepting()
+	if s.hrana != nil {
+		defer s.hrana.Close()
+	}
 	defer s.connections.abortWhere(func(*connection) bool { return true })
 	return s.connections.drain(ctx)
 }

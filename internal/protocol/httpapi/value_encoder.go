@@ -2,13 +2,13 @@ package httpapi
 
 import (
 	"encoding/base64"
-	"math"
 	"strconv"
 	"strings"
 	"time"
 	"unicode/utf8"
 
 	"quorate/internal/platform/codec"
+	"quorate/internal/protocol/jsontext"
 	"quorate/internal/sql/query"
 )
 
@@ -21,7 +21,7 @@ func appendValue(buffer []byte, value query.Value, declaredType string, paramete
 	case query.KindInteger:
 		return appendInteger(buffer, value.Integer(), declaredType)
 	case query.KindReal:
-		return appendReal(buffer, value.Real())
+		return jsontext.AppendReal(buffer, value.Real())
 	case query.KindText:
 		text := codec.AliasString(value.Bytes())
 		if !utf8.ValidString(text) {
@@ -32,7 +32,7 @@ func appendValue(buffer []byte, value query.Value, declaredType string, paramete
 				return appendTime(buffer, instant)
 			}
 		}
-		return appendValidString(buffer, text)
+		return jsontext.AppendValidString(buffer, text)
 	case query.KindBlob:
 		return appendBytes(buffer, value, parameters)
 	default:
@@ -62,30 +62,10 @@ func appendInteger(buffer []byte, integer int64, declaredType string) []byte {
 	}
 }
 
-// appendReal appends the shortest text that reads back as number and cannot be taken for an
-// integer. An infinity is written as in SQLite's JSON functions.
-func appendReal(buffer []byte, number float64) []byte {
-	switch magnitude := math.Abs(number); {
-	case math.IsNaN(number): // SQLite stores NaN as NULL.
-		return append(buffer, "null"...)
-	case math.IsInf(number, 1):
-		return append(buffer, "9e999"...)
-	case math.IsInf(number, -1):
-		return append(buffer, "-9e999"...)
-	case magnitude >= 1e21 || (magnitude < 1e-6 && magnitude != 0):
-		return strconv.AppendFloat(buffer, number, 'e', -1, 64)
-	}
-	buffer = strconv.AppendFloat(buffer, number, 'f', -1, 64)
-	if number == math.Trunc(number) {
-		buffer = append(buffer, ".0"...)
-	}
-	return buffer
-}
-
 // appendBytes appends a BLOB, or TEXT that a JSON string cannot hold.
 func appendBytes(buffer []byte, value query.Value, parameters *urlParameters) []byte {
 	if parameters.exact {
-		buffer = appendValidString(append(buffer, '['), value.Kind().String())
+		buffer = jsontext.AppendValidString(append(buffer, '['), value.Kind().String())
 		return append(appendBase64(append(buffer, ','), value.Bytes()), ']')
 	}
 	if value.Kind() == query.KindBlob && !parameters.blobArray {
@@ -93,21 +73,13 @@ func appendBytes(buffer []byte, value query.Value, parameters *urlParameters) []
 	}
 	buffer = append(buffer, '[')
 	for index, element := range value.Bytes() {
-		buffer = strconv.AppendUint(appendSeparator(buffer, index), uint64(element), 10)
+		buffer = strconv.AppendUint(jsontext.AppendSeparator(buffer, index), uint64(element), 10)
 	}
 	return append(buffer, ']')
 }
 
 func appendBase64(buffer, content []byte) []byte {
 	return append(base64.StdEncoding.AppendEncode(append(buffer, '"'), content), '"')
-}
-
-// appendSeparator appends the comma that precedes the element at index.
-func appendSeparator(buffer []byte, index int) []byte {
-	if index > 0 {
-		return append(buffer, ',')
-	}
-	return buffer
 }
 
 // parseTimestamp parses SQLite's date formats: YYYY-MM-DD[( |T)HH:MM[:SS[.F]][Z|±HH:MM]].

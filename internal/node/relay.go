@@ -1,0 +1,88 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"sync"
+	"sync/atomic"
+
+	"quorate/internal/consensus/membership"
+	"quorate/internal/node/service"
+	"quorate/internal/peer/forward"
+	"quorate/internal/platform/eventloop"
+	"quorate/internal/sql/query"
+)
+
+var methodRelay = registerPeerMethod("relay-v1", func(r *router, ctx context.Context, request json.RawMessage) (any, error) {
+	handler := r.node.relay.handler.Load()
+	// The sender has authenticated the client, so it must be a member.
+	if handler == nil || !r.node.replicator.State().LatestView.HasIncarnation(r.origin.Incarnation()) {
+		return nil, errNotMember
+	}
+	return (*handler)(ctx, request)
+})
+
+// relayState implements service.Relay for a Node.
+type relayState struct {
+	handler atomic.Pointer[service.RelayHandler]
+	clients sync.Map // relayTarget to *forward.Client.
+}
+
+// relayTarget includes the address, because a process can restart at another one and keep its incarnation.
+type relayTarget struct {
+	incarnation membership.Incarnation
+	address     string
+}
+
+// Incarnation implements service.Relay.
+func (n *Node) Incarnation() string { return n.self.Incarnation().String() }
+
+// SetRelayHandler implements service.Relay.
+func (n *Node) SetRelayHandler(handler service.RelayHandler) { n.relay.handler.Store(&handler) }
+
+// RelayCall implements service.Relay.
+func (n *Node) RelayCall(ctx context.Context, incarnation string, request, response any) error {
+	if n.isStopped.Load() || !n.HasCurrentUsers() {
+		return errNotMember
+	}
+	for _, member := range n.replicator.State().LatestView.Members {
+		if member.Incarnation.String() == incarnation {
+			return n.getRelayClient(member).Call(eventloop.Detach(ctx), methodRelay, request, response)
+		}
+	}
+	return service.ErrUnknownIncarnation
+}
+
+func (n *Node) getRelayClient(member membership.Member) *forward.Client {
+	target := relayTarget{member.Incarnation, member.Addresses.Peer}
+	client, found := n.relay.clients.Load(target)
+	if !found { // A client dials on demand, so one that loses this race holds nothing.
+		client, _ = n.relay.clients.LoadOrStore(target, n.newPeerClient(target.address, target.incarnation))
+	}
+	return client.(*forward.Client)
+}
+
+// pruneRelayClients closes the client of each process that leaves the view, which ends its calls.
+func (n *Node) pruneRelayClients(ctx context.Context) {
+	for isRunning := true; isRunning; {
+		select {
+		case <-ctx.Done():
+			isRunning = false
+		case <-n.replicator.State().Changed:
+		}
+		for target, client := range n.relay.clients.Range {
+			if !isRunning || !n.replicator.State().LatestView.HasIncarnation(target.(relayTarget).incarnation) {
+				n.relay.clients.Delete(target)
+				client.(*forward.Client).Close()
+			}
+		}
+	}
+}
+
+// ResolveCommit implements service.CommitResolver.
+func (n *Node) ResolveCommit(ctx context.Context, idempotencyKey string, sinceIndex uint64) (bool, error) {
+	if idempotencyKey == "" || sinceIndex == 0 {
+		return false, query.NewError(query.ClassInvalid, "resolving a commit needs its idempotency key and a log index that precedes it")
+	}
+	return callResolveCommit(&n.router, ctx, unconfirmedCommit{IdempotencyKey: idempotencyKey, SinceIndex: sinceIndex})
+}

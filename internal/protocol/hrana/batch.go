@@ -1,0 +1,96 @@
+package hrana
+
+import (
+	"quorate/internal/sql/query"
+	"quorate/internal/sql/syntax"
+)
+
+func (e *exchange) runBatch(steps []step) {
+	for index := 0; index < len(steps); index++ {
+		if c := steps[index].condition; c != nil && !c.evaluate(steps, e.stream.transaction == nil) {
+			e.output.skipStep(&steps[index])
+		} else if group := e.findTransactionGroup(steps[index:]); group != nil {
+			e.runTransactionGroup(group)
+			index += len(group) - 1
+		} else {
+			e.runStep(steps[index : index+1])
+		}
+	}
+}
+
+// findTransactionGroup returns the prefix of steps that is a whole transaction in the form that the
+// clients' batch methods send, or nil: BEGIN, then statements and COMMIT that each run if the previous
+// step succeeded, then ROLLBACK unless COMMIT succeeded.
+func (e *exchange) findTransactionGroup(steps []step) []step {
+	const minGroupLength = 4
+	if len(steps) < minGroupLength || e.stream.transaction != nil || e.classifyStep(&steps[0]).kind != kindBegin {
+		return nil
+	}
+	for index := 1; index+1 < len(steps) && steps[index].followsPreviousStep(); index++ {
+		kind := e.classifyStep(&steps[index]).kind
+		if kind == kindRead || kind == kindWrite && e.canWrite() || kind == kindPragma {
+			continue
+		}
+		rollback := &steps[index+1]
+		if kind == kindCommit && index > 1 && rollback.condition.getNegated().isSuccessOf(steps[index].index) &&
+			e.classifyStep(rollback).kind == kindRollback {
+			return steps[:index+2]
+		}
+		break
+	}
+	return nil
+}
+
+// runTransactionGroup runs the statements of group as one atomic request. Unlike an interactive
+// transaction, that cannot conflict, and it survives a change of leader.
+func (e *exchange) runTransactionGroup(group []step) {
+	begin, body, commit, rollback := &group[0], group[1:len(group)-2], &group[len(group)-2], &group[len(group)-1]
+	e.writeEmptyResult(begin, nil)
+	isWrite := false
+	for index := range body {
+		isWrite = e.rewritePragma(&body[index], e.classifyStep(&body[index]), true) == kindWrite || isWrite
+	}
+	e.runAutocommit(body, isWrite && !e.classifyStep(begin).isReadOnly)
+	if body[len(body)-1].hasSucceeded {
+		e.writeEmptyResult(commit, nil)
+		e.output.skipStep(rollback)
+	} else {
+		e.output.skipStep(commit)
+		e.writeEmptyResult(rollback, nil)
+	}
+}
+
+// runSequence runs the statements of source until one fails.
+func (e *exchange) runSequence(source *sqlSource) *query.Error {
+	failure := e.resolveSQL(source)
+	e.output.format = formatNone
+	steps := make([]step, 1)
+	for script := source.text; failure == nil; failure = steps[0].failure {
+		text, rest := syntax.CutStatement(script)
+		if text == "" {
+			break
+		}
+		// A table rebuild violates foreign keys until its last statement, so it must be one transaction.
+		if e.stream.transaction == nil && e.stream.hasForeignKeysOff() && classifyStatement(text).kind == kindWrite {
+			rest = skipOrdinaryStatements(rest)
+			steps[0] = step{source: sqlSource{text: script[:len(script)-len(rest)], hasText: true}}
+			e.runAutocommit(steps, true)
+		} else {
+			steps[0] = step{source: sqlSource{text: text, hasText: true}}
+			e.runStep(steps)
+		}
+		script = rest
+	}
+	return failure
+}
+
+// skipOrdinaryStatements returns script from its first statement that depends on the stream.
+func skipOrdinaryStatements(script string) string {
+	for {
+		text, rest := syntax.CutStatement(script)
+		if kind := classifyStatement(text).kind; text == "" || kind != kindRead && kind != kindWrite {
+			return script
+		}
+		script = rest
+	}
+}

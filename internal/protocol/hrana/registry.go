@@ -1,0 +1,97 @@
+package hrana
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"quorate/internal/sql/query"
+)
+
+// registry holds the resident streams between HTTP requests.
+type registry struct {
+	incarnation string
+	idleTimeout time.Duration
+
+	mutex   sync.Mutex
+	entries map[string]*registryEntry // Keyed by baton. Whoever deletes an entry owns its stream.
+}
+
+type registryEntry struct {
+	baton, userName string
+	// stored is closed once stream and idleTimer are set. A cursor sends its baton before that.
+	stored    chan struct{}
+	stream    stream
+	idleTimer *time.Timer
+}
+
+func newRegistry(incarnation string) *registry {
+	return &registry{incarnation: incarnation, idleTimeout: streamIdleTimeout, entries: make(map[string]*registryEntry)}
+}
+
+// reserveBaton returns an entry with a new baton. The caller must call storeStream.
+func (r *registry) reserveBaton(userName string) *registryEntry {
+	entry := &registryEntry{baton: newResidentBaton(r.incarnation), userName: strings.Clone(userName), stored: make(chan struct{})}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.entries[entry.baton] = entry
+	return entry
+}
+
+// storeStream takes ownership of idle.
+func (r *registry) storeStream(entry *registryEntry, idle *stream) {
+	entry.stream = *idle
+	entry.idleTimer = time.AfterFunc(r.idleTimeout, func() { r.closeEntry(entry) })
+	close(entry.stored)
+}
+
+// takeStream invalidates baton and returns its stream. Another user's attempt leaves the baton valid.
+func (r *registry) takeStream(ctx context.Context, baton, userName string) (stream, error) {
+	r.mutex.Lock()
+	entry := r.entries[baton]
+	r.mutex.Unlock()
+	if entry == nil || entry.userName != userName {
+		return stream{}, errStreamExpired
+	}
+	select {
+	case <-entry.stored:
+	case <-ctx.Done():
+		return stream{}, query.NewError(query.ClassCanceled, "wait for the cursor of the stream: %v", ctx.Err())
+	}
+	if !r.deleteEntry(entry) {
+		return stream{}, errStreamExpired
+	}
+	entry.idleTimer.Stop()
+	return entry.stream, nil
+}
+
+func (r *registry) deleteEntry(entry *registryEntry) (wasPresent bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	_, wasPresent = r.entries[entry.baton]
+	delete(r.entries, entry.baton)
+	return wasPresent
+}
+
+func (r *registry) closeEntry(entry *registryEntry) {
+	if r.deleteEntry(entry) {
+		entry.stream.close()
+	}
+}
+
+func (r *registry) closeAll() {
+	r.mutex.Lock()
+	entries := slices.Collect(maps.Values(r.entries))
+	r.mutex.Unlock()
+	for _, entry := range entries {
+		select {
+		case <-entry.stored:
+			entry.idleTimer.Stop()
+			r.closeEntry(entry)
+		default: // A cursor closes its own stream when its request is canceled.
+		}
+	}
+}

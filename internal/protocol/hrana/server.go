@@ -1,0 +1,102 @@
+// Package hrana implements Hrana over HTTP, libSQL's protocol, in versions 2 and 3 with the JSON
+// encoding. It is an adapter over service.Database. Package httpapi supplies the HTTP server,
+// authentication and the limits on bodies. docs/libsql.md describes the behavior.
+package hrana
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"quorate/api"
+	"quorate/internal/node/service"
+	"quorate/internal/sql/query"
+)
+
+// Call is one authenticated HTTP request.
+type Call struct {
+	// IsCursor selects the cursor endpoint instead of the pipeline endpoint.
+	IsCursor bool
+	Body     []byte
+	User     api.User
+	// Options supplies the timeouts of every statement, and the idempotency key of the only commit.
+	Options query.Request
+}
+
+// Server holds the streams of one node. A stream is Hrana's equivalent of a SQLite connection.
+type Server struct {
+	database        service.Database
+	relay           service.Relay
+	streams         *registry
+	storedSQLBudget *semaphore.Weighted // Bytes of maxNodeStoredSQLBytes.
+}
+
+// NewServer returns a Server, which also answers the calls that other members send through relay.
+func NewServer(database service.Database, relay service.Relay) *Server {
+	server := &Server{
+		database: database, relay: relay, streams: newRegistry(relay.Incarnation()),
+		storedSQLBudget: semaphore.NewWeighted(maxNodeStoredSQLBytes),
+	}
+	relay.SetRelayHandler(server.serveRelayedCall)
+	return server
+}
+
+// Close rolls back the transactions of all idle streams.
+func (s *Server) Close() { s.streams.closeAll() }
+
+var exchangePool = sync.Pool{New: func() any { return new(exchange) }}
+
+// Serve runs call. It appends the response to buffer and returns the result. If the response is large,
+// Serve passes its leading parts to sendChunk and returns only the rest. An error means that no part
+// was sent.
+func (s *Server) Serve(ctx context.Context, call *Call, buffer []byte, sendChunk func([]byte) error) ([]byte, error) {
+	e := exchangePool.Get().(*exchange)
+	defer e.release()
+	if err := e.decoder.decodeBody(call.Body, call.IsCursor); err != nil {
+		return nil, err
+	}
+	if owner := findBatonOwner(e.decoder.baton); owner != "" && owner != s.streams.incarnation {
+		return s.relayCall(ctx, owner, call)
+	}
+	e.server, e.ctx, e.call = s, ctx, call
+	if err := e.openStream(e.decoder.baton); err != nil {
+		return nil, err
+	}
+	e.output = output{buffer: buffer, sendChunk: sendChunk}
+	if call.IsCursor {
+		e.runCursor()
+	} else {
+		e.runPipeline()
+	}
+	return e.output.buffer, nil
+}
+
+// relayedResponse answers a Call that another member has received. Body is empty if the baton is invalid.
+type relayedResponse struct {
+	Body []byte
+}
+
+// relayCall runs call on the member that holds its stream, so that a load balancer needs no affinity.
+func (s *Server) relayCall(ctx context.Context, owner string, call *Call) ([]byte, error) {
+	var response relayedResponse
+	err := s.relay.RelayCall(ctx, owner, call, &response)
+	if errors.Is(err, service.ErrUnknownIncarnation) || err == nil && len(response.Body) == 0 {
+		return nil, errStreamExpired
+	}
+	return response.Body, err
+}
+
+func (s *Server) serveRelayedCall(ctx context.Context, request json.RawMessage) (any, error) {
+	var call Call
+	if err := json.Unmarshal(request, &call); err != nil {
+		return nil, query.NewError(query.ClassInvalid, "decode a relayed Hrana call: %v", err)
+	}
+	body, err := s.Serve(ctx, &call, nil, nil)
+	if errors.Is(err, errStreamExpired) {
+		return relayedResponse{}, nil
+	}
+	return relayedResponse{Body: body}, err
+}
