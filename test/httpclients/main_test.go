@@ -51,17 +51,9 @@ func expectClass(t *testing.T, err error, expected client.ErrorClass) {
 	}
 }
 
-// skipOrFail handles a missing prerequisite. CI installs them all, so there it is a failure.
-func skipOrFail(t *testing.T, remedy string) {
-	if os.Getenv("CI") != "" {
-		t.Fatal(remedy)
-	}
-	t.Skip(remedy)
-}
-
 func runJavaScript(t *testing.T, cluster *localcluster.Cluster, path string, environment ...string) {
 	if _, err := os.Stat("testdata/node_modules"); err != nil {
-		skipOrFail(t, "run npm ci --prefix test/httpclients/testdata")
+		clustertest.SkipOrFail(t, "run npm ci --prefix test/httpclients/testdata")
 	}
 	_, follower := findLeaderAndFollower(t, cluster)
 	command := exec.CommandContext(clustertest.NewContext(t), "node", path)
@@ -78,7 +70,7 @@ func testRqliteJS(t *testing.T, cluster *localcluster.Cluster) {
 func testConsole(t *testing.T, cluster *localcluster.Cluster) {
 	browserPath, err := exec.LookPath("chromium")
 	if err != nil {
-		skipOrFail(t, "install chromium")
+		clustertest.SkipOrFail(t, "install chromium")
 	}
 	runJavaScript(t, cluster, "testdata/console.js", "CHROMIUM_PATH="+browserPath)
 }

@@ -1,0 +1,30 @@
+import assert from "node:assert/strict";
+import LibsqlClient from "@libsql/knex-libsql";
+import knex from "knex";
+import { checkTransactions, url } from "./scenario.js";
+
+const database = knex({ client: LibsqlClient, connection: { filename: url }, useNullAsDefault: true });
+const migrations = {
+  async "1_create"(transaction) {
+    await transaction.schema.createTable("knex_accounts", (table) => [table.increments(), table.string("name").unique()]);
+    await transaction.schema.createTable("knex_invoices", (table) => table.integer("account_id").references("knex_accounts.id").onDelete("CASCADE"));
+    const [accountID] = await transaction("knex_accounts").insert({ name: "Maersk" });
+    await transaction("knex_invoices").insert({ account_id: accountID });
+  },
+  // Knex rebuilds the table for this change.
+  "2_require_name": ({ schema }) => schema.alterTable("knex_accounts", (table) => table.string("name").notNullable().alter()),
+};
+await database.migrate.latest({
+  migrationSource: {
+    getMigrations: async () => Object.keys(migrations),
+    getMigrationName: (name) => name,
+    getMigration: async (name) => ({ up: migrations[name], down: assert.fail }),
+  },
+});
+assert.equal((await database("knex_accounts").columnInfo("name")).nullable, false);
+assert.deepEqual(await database("knex_invoices").pluck("account_id"), [1]);
+
+await checkTransactions(
+  (body) => database.transaction((transaction) => body(async (name) => (await transaction("knex_accounts").insert({ name }))[0])),
+  () => database("knex_accounts").select());
+await database.destroy();
