@@ -44,6 +44,10 @@ func checkSerialColumns(statement string) error {
 	var separator, name syntax.Token
 	for token := scanner.Next(); token.Kind != syntax.KindEnd && !token.Is("SELECT"); separator, name, token = name,
 		token, scanner.Next() {
+		// Drizzle's migrator declares the id of its own table as SERIAL, and never reads it.
+		if token.Is("(") && separator.IsAny("", "EXISTS") && name.Unquote() == "__drizzle_migrations" {
+			return nil
+		}
 		if token.IsAny("SERIAL", "BIGSERIAL", "SMALLSERIAL", "SERIAL2", "SERIAL4", "SERIAL8") &&
 			separator.IsAny("(", ",", "ADD", "COLUMN") && name.IsName() && !name.IsAny("COLUMN", "CONSTRAINT", "NOT", "CASE") {
 			return query.NewError(query.ClassInvalid,
