@@ -58,7 +58,7 @@ func (initialAccount) TableName() string { return "gorm_accounts" }
 
 type GormAccount struct {
 	ID        int64
-	Name      string `gorm:"not null;unique"`
+	Name      string `gorm:"unique"`
 	CreatedAt time.Time
 	IsActive  bool
 }
@@ -79,7 +79,7 @@ func TestGORM(t *testing.T) {
 	requireNoError(t, database.Preload("Account").First(&invoice).Error)
 	columns, err := database.Migrator().ColumnTypes(&GormAccount{})
 	requireNoError(t, err)
-	if isNullable, _ := columns[1].Nullable(); len(columns) != 4 || isNullable || invoice.Account.Name != "Maersk" {
+	if isUnique, _ := columns[1].Unique(); len(columns) != 4 || !isUnique || invoice.Account.Name != "Maersk" {
 		t.Fatalf("columns = %+v and invoice = %+v after the migration", columns, invoice)
 	}
 
@@ -95,7 +95,7 @@ func TestGORM(t *testing.T) {
 	requireError(t, runTransaction(func(transaction *gorm.DB) error {
 		wipeLeader(t)
 		return transaction.Create(&GormAccount{Name: "lost"}).Error
-	}), "")
+	}), "") // The message depends on which node held the stream.
 	requireError(t, runTransaction(func(*gorm.DB) error { return errors.New("application error") }), "application error")
 	requireError(t, runTransaction(createDuplicate), uniqueViolation)
 	requireNoError(t, runTransaction(func(transaction *gorm.DB) error {
