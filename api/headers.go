@@ -4,3 +4,6 @@ package api
 // had committed before the first attempt was sent. If the key may have been evicted since then, the
 // attempt does not run and its outcome is unknown.
 const RetrySinceHeader = "X-Quorate-Retry-Since"
+
+// ClusterIDHeader names the cluster that a request is meant for. A node of any other cluster refuses it.
+const ClusterIDHeader = "X-Quorate-Cluster-Id"

@@ -15,15 +15,10 @@ import (
 	"time"
 
 	"quorate/api"
-	"quorate/internal/platform/timeutil"
 )
 
 const (
-	leaderHeader = "X-Quorate-Leader"
-	// A statement may run for hours, so an attempt has no timeout. Instead, its node must answer a
-	// liveness probe within livenessTimeout, once per livenessInterval.
-	livenessInterval  = time.Second
-	livenessTimeout   = 2 * time.Second
+	leaderHeader      = "X-Quorate-Leader"
 	maxErrorBodyBytes = 64 << 10
 )
 
@@ -40,6 +35,15 @@ type call struct {
 	changesState bool
 	// isLocal marks a call that any live node answers, so that waiting for a leader is pointless.
 	isLocal bool
+	// isSpread marks a read that goes to the nodes in turn.
+	isSpread bool
+	// isProbe marks a call whose response time is never that of a statement.
+	isProbe bool
+	// isCheapToResend lets an attempt leave a silent node after the adaptive timeout.
+	isCheapToResend    bool
+	silentAttemptCount atomic.Int32
+	// node received the last attempt of Client.send.
+	node *endpoint
 	// isConsumed is set once data has moved from or to the caller, which rules out a retry.
 	isConsumed atomic.Bool
 	// readResponse consumes a response with status 200. An error that is not an *Error counts as a
@@ -47,19 +51,19 @@ type call struct {
 	readResponse func(*http.Response) error
 }
 
-// sendAttempt sends call once to the node at nodeURL.
-func (c *Client) sendAttempt(ctx context.Context, nodeURL string, call *call) *Error {
+// sendAttempt sends call once to node.
+func (c *Client) sendAttempt(ctx context.Context, node *endpoint, call *call) *Error {
 	attemptContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	if !c.options.DisableRetries {
-		watchdog := time.AfterFunc(livenessInterval, func() { c.watchLiveness(attemptContext, nodeURL, call, cancel) })
+		watchdog := time.AfterFunc(node.getProbeDelay(0), func() { c.watchLiveness(attemptContext, node, call, cancel) })
 		defer watchdog.Stop()
 	}
 	// The type of the error cannot prove that nothing was sent: net/http may send a request, lose
 	// the connection, and then report the failure of its own second dial.
 	var wasConnected atomic.Bool
 	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { wasConnected.Store(true) }}
-	err := c.exchangeMessages(httptrace.WithClientTrace(attemptContext, trace), nodeURL, call)
+	err := c.exchangeMessages(httptrace.WithClientTrace(attemptContext, trace), node, call)
 	if err == nil {
 		return nil
 	}
@@ -71,22 +75,22 @@ func (c *Client) sendAttempt(ctx context.Context, nodeURL string, call *call) *E
 	}
 	switch {
 	case call.changesState && wasConnected.Load():
-		return newError(ClassOutcomeUnknown, "outcome unknown: %s: %w", nodeURL, err)
+		return newError(ClassOutcomeUnknown, "outcome unknown: %s: %w", node.url, err)
 	case ctx.Err() != nil:
-		return newError(ClassCanceled, "%s: %w", nodeURL, ctx.Err())
+		return newError(ClassCanceled, "%s: %w", node.url, ctx.Err())
 	case errors.As(err, new(*tls.CertificateVerificationError)), errors.As(err, new(tls.RecordHeaderError)):
-		return newError(ClassInvalid, "%s: %w", nodeURL, err)
+		return newError(ClassInvalid, "%s: %w", node.url, err)
 	default:
-		return newError(ClassUnavailable, "%s: %w", nodeURL, err)
+		return newError(ClassUnavailable, "%s: %w", node.url, err)
 	}
 }
 
-func (c *Client) exchangeMessages(ctx context.Context, nodeURL string, call *call) error {
+func (c *Client) exchangeMessages(ctx context.Context, node *endpoint, call *call) error {
 	body, contentType := io.Reader(bytes.NewReader(call.body)), "application/json"
 	if call.stream != nil {
 		body, contentType = call.stream, "application/octet-stream"
 	}
-	request, err := http.NewRequestWithContext(ctx, call.method, nodeURL+call.path, body)
+	request, err := http.NewRequestWithContext(ctx, call.method, node.url+call.path, body)
 	if err != nil {
 		return newError(ClassInvalid, "build request: %w", err)
 	}
@@ -101,16 +105,25 @@ func (c *Client) exchangeMessages(ctx context.Context, nodeURL string, call *cal
 	if c.options.Password != "" {
 		request.SetBasicAuth(c.options.User, c.options.Password)
 	}
+	if clusterID := c.clusterID.Load(); clusterID != nil && !node.isListed {
+		request.Header.Set(api.ClusterIDHeader, *clusterID)
+	}
+	startTime := time.Now()
 	response, err := c.transport.RoundTrip(request)
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
+	node.responseCount.Add(1)
+	// A slower response may be that of a long statement. Its probe has measured the node instead.
+	if elapsed := time.Since(startTime); call.isProbe || elapsed < node.getProbeDelay(0) {
+		node.recordResponseTime(elapsed)
+	}
 	if response.StatusCode != http.StatusOK {
 		return readErrorResponse(response)
 	}
 	if hint := response.Header.Get(leaderHeader); hint != "" && !c.options.DisableLeaderTracking {
-		c.router.followLeader(nodeURL, hint)
+		c.router.followLeader(node, hint)
 	}
 	return call.readResponse(response)
 }
@@ -124,32 +137,18 @@ func readErrorResponse(response *http.Response) error {
 	}
 	var document struct {
 		Error errorDocument `json:"error_v2"`
+		Code  string        `json:"code"` // Only in libSQL's protocol.
 	}
 	if json.Unmarshal(body, &document) == nil && document.Error.Class != "" {
-		return document.Error.convertToError()
+		failure := document.Error.convertToError()
+		failure.isStreamExpired = document.Code == "STREAM_EXPIRED"
+		return failure
 	}
 	err = fmt.Errorf("unexpected status %s: %.200q", response.Status, bytes.TrimSpace(body))
 	if response.StatusCode < http.StatusInternalServerError && response.StatusCode != http.StatusRequestTimeout {
 		return newError(ClassInvalid, "%w", err)
 	}
 	return err
-}
-
-// watchLiveness cancels an attempt whose node is paused or cut off. It leaves a consumed call
-// alone, because no other node could take it over.
-func (c *Client) watchLiveness(ctx context.Context, nodeURL string, watched *call, cancel context.CancelCauseFunc) {
-	for ctx.Err() == nil && !watched.isConsumed.Load() {
-		_, err, _ := c.livenessProbes.Do(nodeURL, func() (any, error) {
-			probeContext, cancelProbe := context.WithTimeout(context.Background(), livenessTimeout)
-			defer cancelProbe()
-			return nil, c.exchangeMessages(probeContext, nodeURL, &call{method: http.MethodGet, path: "/livez", readResponse: discardBody})
-		})
-		// A node that refuses the probe's connection may be finishing its requests before it exits.
-		if errors.Is(err, context.DeadlineExceeded) && !watched.isConsumed.Load() {
-			cancel(fmt.Errorf("no answer to a liveness probe within %v", livenessTimeout))
-		}
-		timeutil.Sleep(ctx, livenessInterval)
-	}
 }
 
 func discardBody(response *http.Response) error {

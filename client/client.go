@@ -1,7 +1,7 @@
 // Package client is the Go client of Quorate's HTTP API.
 //
-// A Client sends requests to the leader, fails over between nodes, and retries writes under an
-// idempotency key so that they run at most once. Every error of a request is an *Error, and
+// A Client sends writes to the leader, spreads reads over the nodes, fails over between them, and retries
+// writes under an idempotency key so that they run at most once. Every error of a request is an *Error, and
 // IsOutcomeUnknown tells whether the request may have changed anything.
 package client
 
@@ -44,8 +44,11 @@ type Options struct {
 	RetryTimeout time.Duration
 	// DisableRetries sends each request once and generates no idempotency keys.
 	DisableRetries bool
-	// DisableLeaderTracking restricts requests to URLs, whose nodes forward them to the leader.
+	// DisableLeaderTracking restricts requests to URLs, whose nodes forward what they cannot answer.
+	// Otherwise the client also uses the addresses of the leader and the voters that the nodes name.
 	DisableLeaderTracking bool
+	// DisableReadSpreading sends reads where writes go, instead of to the nodes in turn.
+	DisableReadSpreading bool
 }
 
 // Client is a pool of connections to one cluster. It is safe for concurrent use.
@@ -55,6 +58,8 @@ type Client struct {
 	router         *router
 	livenessProbes singleflight.Group // Keyed by node URL.
 	lastCommit     atomic.Pointer[observedCommit]
+	discovery      backgroundTask
+	clusterID      atomic.Pointer[string] // nil until discovery has succeeded.
 }
 
 // New validates options and returns a Client. It opens no connection.
@@ -74,7 +79,6 @@ func New(options Options) (*Client, error) {
 	options.RetryTimeout = cmp.Or(options.RetryTimeout, DefaultRetryTimeout)
 	client := &Client{
 		options: options,
-		router:  &router{nodeURLs: nodeURLs, currentURL: nodeURLs[0]},
 		transport: &http.Transport{
 			DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
 			TLSClientConfig:     options.TLSConfig,
@@ -84,6 +88,7 @@ func New(options Options) (*Client, error) {
 			DisableCompression:  true,
 		},
 	}
+	client.router = newRouter(nodeURLs, client.startReadinessCheckIfDue)
 	client.lastCommit.Store(&observedCommit{})
 	return client, nil
 }

@@ -2,8 +2,8 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"math"
 	"net/http"
@@ -20,6 +20,8 @@ import (
 	"quorate/internal/harness/require"
 )
 
+const testClusterID = "cluster-1"
+
 // scriptedNode answers its nth request with its nth handler, and repeats the last one.
 type scriptedNode struct {
 	*httptest.Server
@@ -29,6 +31,8 @@ type scriptedNode struct {
 	retryIndexes []string
 	// statusCount counts the requests for /status, each of which advances the commit index by 100.
 	statusCount atomic.Int64
+	isReady     atomic.Bool
+	members     []api.MemberStatus // Set before the first request.
 }
 
 func startNode(t *testing.T, handlers ...http.HandlerFunc) *scriptedNode {
@@ -37,8 +41,16 @@ func startNode(t *testing.T, handlers ...http.HandlerFunc) *scriptedNode {
 		if request.URL.Path == "/livez" {
 			return
 		}
+		if request.URL.Path == "/readyz" {
+			if !node.isReady.Load() {
+				answerUnavailable(response, request)
+			}
+			return
+		}
 		if request.URL.Path == "/status" {
-			_, _ = fmt.Fprintf(response, `{"ready":true,"commit_index":%d}`, 100*node.statusCount.Add(1))
+			_ = json.NewEncoder(response).Encode(api.Status{
+				Ready: true, ClusterID: testClusterID, CommitIndex: uint64(100 * node.statusCount.Add(1)), Members: node.members,
+			})
 			return
 		}
 		_, _ = io.Copy(io.Discard, request.Body)
@@ -189,8 +201,9 @@ func TestClientFollowsTheLeaderWhileItAnswers(t *testing.T) {
 
 func TestLeaderHintCannotTurnOffTLS(t *testing.T) {
 	router := openClient(t, Options{}, "https://a.example:4001").router
-	if router.followLeader(router.getURL(), "http://b.example:4001"); router.getURL() != "https://a.example:4001" {
-		t.Fatalf("the client moved to %s", router.getURL())
+	router.followLeader(router.listed[0], "http://b.example:4001")
+	if actual := router.chooseEndpoint(false).url; actual != "https://a.example:4001" {
+		t.Fatalf("the client moved to %s", actual)
 	}
 }
 

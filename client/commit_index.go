@@ -25,11 +25,11 @@ func (c *Client) recordCommit(index uint64) {
 
 // sendTrackedAttempt is sendAttempt, and bounds the log index of a write with an idempotency key. The
 // first attempt needs the bound too, because a paused node can run it long after its retry.
-func (c *Client) sendTrackedAttempt(ctx context.Context, nodeURL string, call *call) *Error {
+func (c *Client) sendTrackedAttempt(ctx context.Context, node *endpoint, call *call) *Error {
 	if call.idempotencyKey == "" || !call.changesState || call.isResumed {
-		return c.sendAttempt(ctx, nodeURL, call)
+		return c.sendAttempt(ctx, node, call)
 	}
-	if failure := c.refreshCommit(ctx, nodeURL); failure != nil {
+	if failure := c.refreshCommit(ctx, node); failure != nil {
 		return failure
 	}
 	commit, retrySinceIndex := c.lastCommit.Load(), call.retrySinceIndex
@@ -38,7 +38,7 @@ func (c *Client) sendTrackedAttempt(ctx context.Context, nodeURL string, call *c
 		// The commit index decreases if the cluster has been created again.
 		call.retrySinceIndex = min(cmp.Or(retrySinceIndex, sinceIndex), sinceIndex)
 	}
-	failure := c.sendAttempt(ctx, nodeURL, call)
+	failure := c.sendAttempt(ctx, node, call)
 	if failure != nil && failure.Class == ClassOutcomeUnknown {
 		retrySinceIndex = cmp.Or(call.retrySinceIndex, sinceIndex)
 	}
@@ -46,14 +46,14 @@ func (c *Client) sendTrackedAttempt(ctx context.Context, nodeURL string, call *c
 	return failure
 }
 
-// refreshCommit reads the commit index from the node at nodeURL unless a recent one is known. It
+// refreshCommit reads the commit index from node unless a recent one is known. It
 // ignores a permanent failure, such as that of a proxy that does not expose /status.
-func (c *Client) refreshCommit(ctx context.Context, nodeURL string) *Error {
+func (c *Client) refreshCommit(ctx context.Context, node *endpoint) *Error {
 	if c.options.DisableRetries || time.Since(c.lastCommit.Load().observedAt) < commitLifetime {
 		return nil
 	}
 	var status api.Status
-	failure := c.sendAttempt(ctx, nodeURL, &call{method: http.MethodGet, path: "/status", readResponse: newDocumentReader(&status)})
+	failure := c.sendAttempt(ctx, node, &call{method: http.MethodGet, path: "/status", readResponse: newDocumentReader(&status)})
 	switch {
 	case failure == nil && status.Ready:
 		c.recordCommit(status.CommitIndex)

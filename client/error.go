@@ -35,6 +35,8 @@ type Error struct {
 	RetrySinceIndex uint64
 
 	cause error
+	// isStreamExpired marks the refusal of a transaction's baton.
+	isStreamExpired bool
 }
 
 // Error returns the message.
@@ -65,9 +67,12 @@ func newError(class ErrorClass, format string, arguments ...any) *Error {
 	return &Error{Class: class, Message: formatted.Error(), cause: errors.Unwrap(formatted)}
 }
 
-func (e *Error) isTransient() bool {
-	return e.Class == ClassOutcomeUnknown || e.Class == ClassUnavailable || e.Class == ClassOverloaded
+// isNodeFailure reports whether the next request should go to another node.
+func (e *Error) isNodeFailure() bool {
+	return e.Class == ClassOutcomeUnknown || e.Class == ClassUnavailable
 }
+
+func (e *Error) isTransient() bool { return e.isNodeFailure() || e.Class == ClassOverloaded }
 
 // errorDocument is the error_v2 object of a response.
 type errorDocument struct {

@@ -5,8 +5,11 @@ import (
 	"crypto/rand"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
+
+	"quorate/internal/sql/syntax"
 )
 
 // Statement is SQL text with its parameter values.
@@ -30,7 +33,7 @@ type Mode int
 
 // The modes.
 const (
-	ModeAuto  Mode = iota // The node decides from the SQL text.
+	ModeAuto  Mode = iota // The SQL text decides.
 	ModeRead              // A statement that writes fails.
 	ModeWrite             // The request becomes one log entry. It may include reads.
 )
@@ -141,6 +144,10 @@ func (c *Client) buildDataCall(request *Request) (*call, error) {
 	if !found {
 		return nil, newError(ClassInvalid, "Request.Mode %d is invalid", request.Mode)
 	}
+	isRead := request.Mode == ModeRead || request.Mode == ModeAuto && !slices.ContainsFunc(request.Statements, Statement.mayWrite)
+	if isRead {
+		path = pathsByMode[ModeRead]
+	}
 	path += "?exact&raft_index&errors=v2"
 	if request.Batched {
 		path += "&batched"
@@ -150,9 +157,7 @@ func (c *Client) buildDataCall(request *Request) (*call, error) {
 	if request.StatementTimeout > 0 {
 		path += "&db_timeout=" + url.QueryEscape(request.StatementTimeout.String())
 	}
-	if request.BlockingTimeout != 0 {
-		path += "&blocking_timeout=" + url.QueryEscape(max(request.BlockingTimeout, 0).String())
-	}
+	path += formatBlockingTimeout(request.BlockingTimeout)
 	key := request.IdempotencyKey
 	if strings.ContainsFunc(key, func(character rune) bool { return character <= ' ' || character > '~' }) {
 		return nil, newError(ClassInvalid, "Request.IdempotencyKey %q is not printable ASCII without spaces", key)
@@ -160,7 +165,7 @@ func (c *Client) buildDataCall(request *Request) (*call, error) {
 	if key == "" && request.RetrySinceIndex > 0 {
 		return nil, newError(ClassInvalid, "Request.RetrySinceIndex is %d, but Request.IdempotencyKey is empty", request.RetrySinceIndex)
 	}
-	if key == "" && request.Mode != ModeRead && !c.options.DisableRetries {
+	if key == "" && !isRead && !c.options.DisableRetries {
 		key = rand.Text()
 	}
 	body, err := encodeStatements(request.Statements)
@@ -168,7 +173,18 @@ func (c *Client) buildDataCall(request *Request) (*call, error) {
 		return nil, newError(ClassInvalid, "%w", err)
 	}
 	return &call{
-		method: http.MethodPost, path: path, body: body, changesState: request.Mode != ModeRead,
+		method: http.MethodPost, path: path, body: body, changesState: !isRead,
+		isSpread: isRead && !c.options.DisableReadSpreading, isCheapToResend: !request.Batched && len(body) <= maxCheapBodyBytes,
 		idempotencyKey: key, retrySinceIndex: request.RetrySinceIndex, isResumed: request.RetrySinceIndex > 0,
 	}, nil
+}
+
+func (s Statement) mayWrite() bool { return !syntax.IsReadOnly(s.SQL) }
+
+// formatBlockingTimeout returns the URL parameter for timeout with a leading &, or "" for the default.
+func formatBlockingTimeout(timeout time.Duration) string {
+	if timeout == 0 {
+		return ""
+	}
+	return "&blocking_timeout=" + url.QueryEscape(max(timeout, 0).String())
 }

@@ -19,16 +19,19 @@ func (c *Client) send(ctx context.Context, call *call) error {
 	backoff := initialBackoff
 	mayHaveExecuted := call.isResumed
 	for attemptCount := 1; ; attemptCount++ {
-		nodeURL := c.router.getURL()
-		failure := c.sendTrackedAttempt(ctx, nodeURL, call)
+		call.node = c.router.chooseEndpoint(call.isSpread)
+		failure := c.sendTrackedAttempt(ctx, call.node, call)
 		if failure == nil {
+			if call.isCheapToResend {
+				c.startDiscoveryIfDue(call.node)
+			}
 			return nil
 		}
-		if failure.Class == ClassUnavailable || failure.Class == ClassOutcomeUnknown {
-			c.router.reportFailure(nodeURL)
+		if failure.isNodeFailure() {
+			c.router.reportFailure(call.node)
 		}
-		// The first attempt may have gone to a leader outside nodeURLs.
-		triedEveryNode := attemptCount > len(c.router.nodeURLs)
+		// The first attempt may have gone to a leader outside Options.URLs.
+		triedEveryNode := attemptCount > len(c.router.listed)
 		if c.options.DisableRetries || !failure.isTransient() || call.isConsumed.Load() ||
 			(call.isLocal && triedEveryNode) || time.Now().After(retryDeadline) {
 			return call.concludeFailure(failure, mayHaveExecuted)

@@ -3,61 +3,134 @@ package client
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"math/rand/v2"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
-	"time"
 )
-
-// leaderHintCooldown is how long a leader URL that failed is ignored. Without it, a client that
-// reaches the cluster through a proxy would dial the unreachable leader before every request.
-const leaderHintCooldown = 30 * time.Second
 
 // router chooses the node that receives the next attempt.
 type router struct {
-	nodeURLs []string // Immutable.
+	// checkReadiness is called for a suspect endpoint that a request could have used. It must not block.
+	checkReadiness func(*endpoint)
+	listed         []*endpoint // Options.URLs. Immutable.
 
-	mutex      sync.Mutex
-	currentURL string // nodeURLs[nodeIndex], or a leader that a node named.
-	nodeIndex  int
-	failedHint string
-	failedTime time.Time
+	mutex          sync.Mutex
+	endpointsByURL map[string]*endpoint
+	// candidates holds listed, followed by the other voters that discovery has found.
+	candidates []*endpoint
+	// preferred receives every call but spread reads: the leader, or a candidate until a node names one.
+	preferred *endpoint
+	// The indexes in candidates of the last failover and of the last spread read.
+	failoverIndex, readIndex int
 }
 
-func (r *router) getURL() string {
+func newRouter(nodeURLs []string, checkReadiness func(*endpoint)) *router {
+	r := &router{checkReadiness: checkReadiness, endpointsByURL: make(map[string]*endpoint), readIndex: rand.IntN(len(nodeURLs))}
+	for _, nodeURL := range nodeURLs {
+		if r.endpointsByURL[nodeURL] == nil {
+			r.endpointsByURL[nodeURL] = &endpoint{url: nodeURL, isListed: true}
+			r.listed = append(r.listed, r.endpointsByURL[nodeURL])
+		}
+	}
+	r.candidates, r.preferred = r.listed, r.listed[0]
+	return r
+}
+
+func (r *router) chooseEndpoint(isSpread bool) *endpoint {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.currentURL
+	if !isSpread {
+		return r.preferred
+	}
+	r.readIndex = r.findNextCandidateLocked(r.readIndex)
+	return r.candidates[r.readIndex]
+}
+
+// findNextCandidateLocked returns the index of the first candidate after lastIndex that is not suspect. If
+// all are, it returns the index of the next listed one.
+func (r *router) findNextCandidateLocked(lastIndex int) int {
+	for offset := range r.candidates {
+		index := (lastIndex + 1 + offset) % len(r.candidates)
+		if !r.candidates[index].isSuspect.Load() {
+			return index
+		}
+		r.checkReadiness(r.candidates[index])
+	}
+	return (lastIndex + 1) % len(r.listed)
+}
+
+// hasAlternative reports whether an attempt that leaves current can go to another endpoint.
+func (r *router) hasAlternative(current *endpoint) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.ContainsFunc(r.candidates, func(candidate *endpoint) bool {
+		return candidate != current && (candidate.isListed || !candidate.isSuspect.Load())
+	})
 }
 
 // reportFailure moves on to the next node, unless a concurrent request has already done so.
-func (r *router) reportFailure(nodeURL string) {
+func (r *router) reportFailure(failed *endpoint) {
+	failed.isSuspect.Store(true)
+	failed.readinessCheck.claimIfDue(0) // The first check follows after a whole interval.
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if nodeURL != r.currentURL {
-		return
+	if failed == r.preferred {
+		r.failoverIndex = r.findNextCandidateLocked(r.failoverIndex)
+		r.preferred = r.candidates[r.failoverIndex]
 	}
-	if nodeURL == r.nodeURLs[r.nodeIndex] {
-		r.nodeIndex = (r.nodeIndex + 1) % len(r.nodeURLs)
-	} else {
-		r.failedHint, r.failedTime = nodeURL, time.Now()
-	}
-	r.currentURL = r.nodeURLs[r.nodeIndex]
 }
 
-// followLeader routes to the leader that the node at sourceURL named. It never changes the scheme,
-// so a hint cannot move credentials off TLS.
-func (r *router) followLeader(sourceURL, hint string) {
-	usesTLS := strings.HasPrefix(sourceURL, "https:")
-	leaderURL, err := normalizeURL(hint, usesTLS)
-	if err != nil || strings.HasPrefix(leaderURL, "https:") != usesTLS {
-		return
-	}
+// followLeader prefers the leader that source has named, unless that address is suspect. A client that
+// reaches the cluster through a proxy therefore dials an unreachable leader only in the background.
+func (r *router) followLeader(source *endpoint, hint string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if leaderURL != r.failedHint || time.Since(r.failedTime) > leaderHintCooldown {
-		r.currentURL = leaderURL
+	switch leader, _ := r.getNamedEndpointLocked(source, hint); {
+	case leader == nil:
+	case leader.isSuspect.Load():
+		r.checkReadiness(leader)
+	default:
+		r.preferred = leader
 	}
+}
+
+// setVoters replaces the discovered candidates with the addresses that source has named. A new one
+// receives no request before it has passed a readiness check.
+func (r *router) setVoters(source *endpoint, addresses []string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.candidates = slices.Clone(r.listed)
+	for _, address := range addresses {
+		voter, isNew := r.getNamedEndpointLocked(source, address)
+		if isNew {
+			voter.isSuspect.Store(true)
+			r.checkReadiness(voter)
+		}
+		if voter != nil && !slices.Contains(r.candidates, voter) {
+			r.candidates = append(r.candidates, voter)
+		}
+	}
+	maps.DeleteFunc(r.endpointsByURL, func(_ string, known *endpoint) bool {
+		return known != r.preferred && !slices.Contains(r.candidates, known)
+	})
+}
+
+// getNamedEndpointLocked returns nil if address is invalid or has another scheme than source, so that a
+// node cannot move credentials off TLS.
+func (r *router) getNamedEndpointLocked(source *endpoint, address string) (named *endpoint, isNew bool) {
+	usesTLS := strings.HasPrefix(source.url, "https:")
+	nodeURL, err := normalizeURL(address, usesTLS)
+	if err != nil || strings.HasPrefix(nodeURL, "https:") != usesTLS {
+		return nil, false
+	}
+	isNew = r.endpointsByURL[nodeURL] == nil
+	if isNew {
+		r.endpointsByURL[nodeURL] = &endpoint{url: nodeURL}
+	}
+	return r.endpointsByURL[nodeURL], isNew
 }
 
 func normalizeURL(address string, defaultsToTLS bool) (string, error) {

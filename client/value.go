@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"strconv"
 	"time"
@@ -32,55 +33,71 @@ func encodeStatements(statements []Statement) ([]byte, error) {
 }
 
 func encodeStatement(statement Statement) ([]any, error) {
-	if !utf8.ValidString(statement.SQL) {
-		return nil, errors.New("the SQL text is not valid UTF-8")
+	values, namedValues, err := encodeParameters(statement, encodeValue)
+	if len(namedValues) > 0 {
+		return []any{statement.SQL, namedValues}, err
 	}
-	document := append(make([]any, 0, 1+len(statement.Parameters)), statement.SQL)
-	for index, parameter := range statement.Parameters {
-		value, err := encodeValue(parameter)
-		if err != nil {
-			return nil, fmt.Errorf("parameter %d: %w", index+1, err)
-		}
-		document = append(document, value)
-	}
-	if len(statement.NamedParameters) == 0 {
-		return document, nil
-	}
-	if len(statement.Parameters) > 0 {
-		return nil, errors.New("both Parameters and NamedParameters are set")
-	}
-	namedValues := make(map[string]any, len(statement.NamedParameters))
-	for name, parameter := range statement.NamedParameters {
-		var err error
-		if namedValues[name], err = encodeValue(parameter); err != nil {
-			return nil, fmt.Errorf("parameter %q: %w", name, err)
-		}
-	}
-	return append(document, namedValues), nil
+	return append([]any{statement.SQL}, values...), err
 }
 
-// encodeValue returns a value whose JSON encoding keeps the storage class and every bit of parameter.
-func encodeValue(parameter any) (any, error) {
-	converted, err := driver.DefaultParameterConverter.ConvertValue(parameter)
-	if err != nil {
-		return nil, err
+// encodeParameters validates statement and applies encode to the normalized value of each parameter.
+func encodeParameters(statement Statement, encode func(any) (any, error)) (values []any, namedValues map[string]any, err error) {
+	if !utf8.ValidString(statement.SQL) {
+		return nil, nil, errors.New("the SQL text is not valid UTF-8")
 	}
+	if len(statement.Parameters) > 0 && len(statement.NamedParameters) > 0 {
+		return nil, nil, errors.New("both Parameters and NamedParameters are set")
+	}
+	encodeParameter := func(parameter any) (any, error) {
+		normalized, err := normalizeValue(parameter)
+		if err != nil {
+			return nil, err
+		}
+		return encode(normalized)
+	}
+	values, namedValues = make([]any, len(statement.Parameters)), maps.Clone(statement.NamedParameters)
+	for index, parameter := range statement.Parameters {
+		values[index], err = encodeParameter(parameter)
+		if err != nil {
+			return nil, nil, fmt.Errorf("parameter %d: %w", index+1, err)
+		}
+	}
+	for name, parameter := range statement.NamedParameters {
+		namedValues[name], err = encodeParameter(parameter)
+		if err != nil {
+			return nil, nil, fmt.Errorf("parameter %q: %w", name, err)
+		}
+	}
+	return values, namedValues, nil
+}
+
+// normalizeValue returns nil, a bool, an int64, a float64, a string or a []byte that is not nil.
+func normalizeValue(parameter any) (any, error) {
+	converted, err := driver.DefaultParameterConverter.ConvertValue(parameter)
 	switch value := converted.(type) {
-	case float64:
-		return encodeReal(value)
 	case []byte:
 		if value == nil {
 			return nil, nil
 		}
+	case time.Time:
+		return value.UTC().Format(time.DateTime + ".999999999"), nil // Sorts with CURRENT_TIMESTAMP.
+	}
+	return converted, err
+}
+
+// encodeValue returns a value whose JSON encoding keeps the storage class and every bit of normalized.
+func encodeValue(normalized any) (any, error) {
+	switch value := normalized.(type) {
+	case float64:
+		return encodeReal(value)
+	case []byte:
 		return []any{blobTag, value}, nil
 	case string:
 		if !utf8.ValidString(value) {
 			return []any{textTag, []byte(value)}, nil
 		}
-	case time.Time:
-		return value.UTC().Format(time.DateTime + ".999999999"), nil // Sorts with CURRENT_TIMESTAMP.
 	}
-	return converted, nil
+	return normalized, nil
 }
 
 func encodeReal(value float64) (json.Number, error) {

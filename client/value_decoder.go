@@ -46,7 +46,11 @@ func (d *valueDecoder) decodeNumber() (any, error) {
 	if !slices.ContainsFunc(text, func(character byte) bool { return character == '.' || character == 'e' || character == 'E' }) {
 		return strconv.ParseInt(string(text), 10, 64)
 	}
-	number, err := strconv.ParseFloat(string(text), 64)
+	return parseReal(string(text))
+}
+
+func parseReal(text string) (float64, error) {
+	number, err := strconv.ParseFloat(text, 64)
 	if errors.Is(err, strconv.ErrRange) {
 		return number, nil // 9e999 encodes infinity.
 	}

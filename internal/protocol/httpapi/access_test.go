@@ -99,3 +99,13 @@ func TestRequestAdmittedByAnEmptyNodeIsRefusedIfUsersArriveBeforeItsBody(t *test
 		server.sendRequest(line, `["A"]`).expectResponse(503, "has not caught up")
 	}
 }
+
+func TestRequestForAnotherClusterIsRefused(t *testing.T) {
+	node := newFakeNode()
+	node.status.ClusterID = "c1"
+	server := startServer(t, node, Options{})
+	for range 2 {
+		server.sendRequest("POST /db/query", `["A"]`, "X-Quorate-Cluster-ID: c2").expectResponse(503, "not a member of the cluster")
+		server.sendRequest("POST /db/query", `["A"]`, "X-Quorate-Cluster-ID: c1").expectResponse(200, "results")
+	}
+}

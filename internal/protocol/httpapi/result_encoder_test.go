@@ -14,6 +14,7 @@ import (
 	"quorate/internal/harness/require"
 	"quorate/internal/protocol/jsontext"
 	"quorate/internal/sql/query"
+	"quorate/internal/sql/timestamp"
 )
 
 var sampleError = &query.Error{Class: query.ClassSQL, SQLiteCode: 2067, Message: "UNIQUE"}
@@ -111,7 +112,7 @@ func TestRenamedColumnsAreDistinct(t *testing.T) {
 func FuzzEncoderAgreesWithEncodingJSON(f *testing.F) {
 	f.Add("a long text with \"quotes\", [brackets], {}: \\ and \x1f\x7f é\\", uint(9))
 	f.Fuzz(func(t *testing.T, text string, cutIndex uint) {
-		parseTimestamp(text)
+		timestamp.Parse(text)
 		document := append(jsontext.AppendString([]byte(`{"empty":[],"texts":[`), text), "]}"...)
 		var decoded map[string][]string
 		require.NoError(t, json.Unmarshal(document, &decoded))

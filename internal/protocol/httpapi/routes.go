@@ -99,6 +99,9 @@ func (s *Server) dispatchRequest(request *fasthttp.RequestCtx, connection *conne
 		request.SetConnectionClose()
 		return newFailure(kindUnavailable, "the node has reached its limit of %d HTTP connections", s.connections.limit)
 	}
+	if err := s.checkClusterID(request); err != nil {
+		return err
+	}
 	route, err := s.findRoute(request)
 	if err != nil {
 		return err

@@ -52,6 +52,7 @@ type Server struct {
 	headerBudget  *semaphore.Weighted // Bytes of maxLargeHeadersBytes.
 	// leaderHint is never nil. It spares requests the cost of GetStatus.
 	leaderHint atomic.Pointer[cachedURL]
+	clusterID  atomic.Pointer[string] // nil until a request has named the ID.
 
 	acceptContext context.Context // Canceled by Shutdown.
 	stopAccepting context.CancelFunc

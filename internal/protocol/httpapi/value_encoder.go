@@ -3,13 +3,13 @@ package httpapi
 import (
 	"encoding/base64"
 	"strconv"
-	"strings"
 	"time"
 	"unicode/utf8"
 
 	"quorate/internal/platform/codec"
 	"quorate/internal/protocol/jsontext"
 	"quorate/internal/sql/query"
+	"quorate/internal/sql/timestamp"
 )
 
 // appendValue appends value as JSON. No conversion loses information.
@@ -27,8 +27,8 @@ func appendValue(buffer []byte, value query.Value, declaredType string, paramete
 		if !utf8.ValidString(text) {
 			return appendBytes(buffer, value, parameters)
 		}
-		if isTimeType(declaredType) {
-			if instant, isValid := parseTimestamp(text); isValid {
+		if timestamp.IsTimeType(declaredType) {
+			if instant, isValid := timestamp.Parse(text); isValid {
 				return appendTime(buffer, instant)
 			}
 		}
@@ -38,10 +38,6 @@ func appendValue(buffer []byte, value query.Value, declaredType string, paramete
 	default:
 		return append(buffer, "null"...)
 	}
-}
-
-func isTimeType(declaredType string) bool {
-	return declaredType == "date" || declaredType == "datetime" || declaredType == "timestamp"
 }
 
 func appendTime(buffer []byte, instant time.Time) []byte {
@@ -55,7 +51,7 @@ func appendInteger(buffer []byte, integer int64, declaredType string) []byte {
 	switch {
 	case declaredType == "boolean" && (integer == 0 || integer == 1):
 		return strconv.AppendBool(buffer, integer == 1)
-	case minUnixSeconds <= integer && integer < maxUnixSeconds && isTimeType(declaredType):
+	case minUnixSeconds <= integer && integer < maxUnixSeconds && timestamp.IsTimeType(declaredType):
 		return appendTime(buffer, time.Unix(integer, 0).UTC())
 	default:
 		return strconv.AppendInt(buffer, integer, 10)
@@ -80,27 +76,4 @@ func appendBytes(buffer []byte, value query.Value, parameters *urlParameters) []
 
 func appendBase64(buffer, content []byte) []byte {
 	return append(base64.StdEncoding.AppendEncode(append(buffer, '"'), content), '"')
-}
-
-// parseTimestamp parses SQLite's date formats: YYYY-MM-DD[( |T)HH:MM[:SS[.F]][Z|±HH:MM]].
-func parseTimestamp(text string) (time.Time, bool) {
-	const dateEnd, minuteEnd, secondEnd, maxFractionDigits = 10, 16, 19, 9
-	layout := time.DateOnly
-	if len(text) >= minuteEnd {
-		layout = "2006-01-02 15:04:05Z07:00"
-		if text[dateEnd] == 'T' {
-			layout = time.RFC3339
-		}
-		zone := strings.TrimLeft(text[minuteEnd:], ":.0123456789")
-		switch clockEnd := len(text) - len(zone); {
-		case clockEnd > secondEnd+1+maxFractionDigits, strings.HasPrefix(zone, ","):
-			return time.Time{}, false // time.Parse could drop digits.
-		case zone == "":
-			layout = layout[:min(clockEnd, secondEnd)]
-		case clockEnd == minuteEnd:
-			layout = layout[:minuteEnd] + layout[secondEnd:]
-		}
-	}
-	instant, err := time.Parse(layout, text)
-	return instant, err == nil
 }

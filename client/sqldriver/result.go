@@ -1,0 +1,42 @@
+package sqldriver
+
+import (
+	"database/sql/driver"
+	"io"
+	"strings"
+
+	"quorate/client"
+	"quorate/internal/sql/timestamp"
+)
+
+// resultSet implements driver.Result and driver.Rows.
+type resultSet struct {
+	result client.Result // Next consumes its Rows.
+}
+
+func (r *resultSet) LastInsertId() (int64, error) { return r.result.LastInsertID, nil }
+func (r *resultSet) RowsAffected() (int64, error) { return r.result.RowsAffected, nil }
+func (r *resultSet) Columns() []string            { return r.result.Columns }
+func (*resultSet) Close() error                   { return nil }
+
+// ColumnTypeDatabaseTypeName implements driver.RowsColumnTypeDatabaseTypeName.
+func (r *resultSet) ColumnTypeDatabaseTypeName(index int) string {
+	return strings.ToUpper(r.result.Types[index])
+}
+
+// Next returns the text of a date or time column as a time.Time, as the drivers of SQLite do.
+func (r *resultSet) Next(destination []driver.Value) error {
+	if len(r.result.Rows) == 0 {
+		return io.EOF
+	}
+	for index, value := range r.result.Rows[0] {
+		destination[index] = value
+		if text, isText := value.(string); isText && timestamp.IsTimeType(r.result.Types[index]) {
+			if instant, isValid := timestamp.Parse(text); isValid {
+				destination[index] = instant
+			}
+		}
+	}
+	r.result.Rows = r.result.Rows[1:]
+	return nil
+}
