@@ -8,6 +8,7 @@ import (
 	"net/http/httputil"
 	"os"
 	"os/exec"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -24,10 +25,21 @@ func TestFiveNodeCluster(t *testing.T) {
 		t.Run(name, func(t *testing.T) { test(t, balancer) })
 	}
 	runSubtest("Protocol", testProtocol)
+	runSubtest("SQLDriver", testSQLDriver)
+	runSubtest("BillingExample", testBillingExample)
 	for _, name := range []string{"client", "drizzle", "kysely", "knex"} {
 		t.Run(name, func(t *testing.T) { runJavaScript(t, balancer, "testdata/javascript", "node", name+".js") })
 	}
 	t.Run("GormAndGoose", func(t *testing.T) { runProgram(t, balancer, "testdata/go", "go", "test", "-count=1", "-vet=off", ".") })
+}
+
+// testBillingExample runs the example twice, because its second run finds the migrations applied.
+func testBillingExample(t *testing.T, balancer *loadBalancer) {
+	for _, expected := range []string{"Balance: 850.00", "Balance: 1700.00"} {
+		if output := runJavaScript(t, balancer, "../../examples/billing", "node", "billing.js"); !strings.Contains(output, expected) {
+			t.Fatalf("output = %q, expected it to contain %q", output, expected)
+		}
+	}
 }
 
 // loadBalancer sends each HTTP request to the next node, so every transaction crosses nodes. A request for

@@ -223,5 +223,7 @@ func TestSecuredCluster(t *testing.T) {
 		reader.expectResults("400 STREAM_EXPIRED", "COMMIT")
 	}
 	admin.url = cluster.URLs()[1]
-	admin.expectResults("ok 1", "COMMIT", "SELECT count(*) FROM notes")
+	admin.expectResults("ok", "COMMIT")
+	dataSourceName := fmt.Sprintf("https://reader:%s@%s?ca_file=%s", readerPassword, cluster.Nodes()[0].HTTPAddress(), cluster.CAPath())
+	expectInteger(t, openDatabase(t, dataSourceName), "SELECT count(*) FROM notes", 1)
 }

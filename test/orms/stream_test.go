@@ -126,9 +126,11 @@ func (s *testStream) expectFragment(fragment string, request object) {
 
 func newExecute(statement object) object { return object{"type": "execute", "stmt": statement} }
 func newSequence(sql string) object      { return object{"type": "sequence", "sql": sql} }
-func newBatch(steps ...object) object    { return object{"type": "batch", "batch": object{"steps": steps}} }
-func newSuccess(stepIndex int) object    { return object{"type": "ok", "step": stepIndex} }
-func newNegation(operand object) object  { return object{"type": "not", "cond": operand} }
+func newBatch(steps ...object) object {
+	return object{"type": "batch", "batch": object{"steps": steps}}
+}
+func newSuccess(stepIndex int) object   { return object{"type": "ok", "step": stepIndex} }
+func newNegation(operand object) object { return object{"type": "not", "cond": operand} }
 
 func newStep(sql string, condition object) object {
 	return object{"stmt": object{"sql": sql}, "condition": condition}

@@ -28,6 +28,7 @@ async function expectVersion(version) {
   assert.equal(await database.$count(invoices), 1);
 }
 
+await database.run("DROP TABLE IF EXISTS __drizzle_migrations"); // It holds the history of the billing example.
 await runKit("generate", 1);
 await migrate(database, { migrationsFolder: migrationsDirectory });
 const [account] = await database.insert(accounts).values({ name: "Maersk" }).returning();
