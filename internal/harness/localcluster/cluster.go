@@ -40,6 +40,8 @@ type Options struct {
 	Environment []string
 	// ChooseEnvironment, if set, returns further pairs at each start of a node.
 	ChooseEnvironment func(nodeID string) []string
+	// ProcessorLists, if set, restricts node n to the processors of element n modulo its length, such as "0,1,2".
+	ProcessorLists []string
 	// Secure turns on mutual TLS between peers, and TLS and a password for clients.
 	Secure bool
 	// AdvertisePeerAddress, if set, maps the address on which a node listens for peers to the
@@ -126,6 +128,9 @@ func (c *Cluster) AddNode(nodeID string) (*Node, error) {
 	dataDirectory := filepath.Join(c.directory, name)
 	node := &Node{ID: nodeID, DataDirectory: dataDirectory, LogPath: dataDirectory + ".log", cluster: c}
 	node.host.Store(&host)
+	if lists := c.options.ProcessorLists; len(lists) > 0 {
+		node.processorList = lists[len(c.nodes)%len(lists)]
+	}
 	c.nodes = append(c.nodes, node)
 	return node, nil
 }

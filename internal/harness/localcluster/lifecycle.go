@@ -18,7 +18,7 @@ func (n *Node) Start() error {
 	if err := os.MkdirAll(n.RuntimeDirectory(), 0o700); err != nil {
 		return fmt.Errorf("start node %s: %w", n.ID, err)
 	}
-	command := exec.Command(n.cluster.options.BinaryPath, n.buildArguments()...)
+	command := n.BuildCommand(context.Background(), n.cluster.options.BinaryPath, n.buildArguments()...)
 	command.Env = append(os.Environ(), n.cluster.options.Environment...)
 	if chooseEnvironment := n.cluster.options.ChooseEnvironment; chooseEnvironment != nil {
 		command.Env = append(command.Env, chooseEnvironment(n.ID)...)
@@ -29,6 +29,14 @@ func (n *Node) Start() error {
 	}
 	n.process.Store(process)
 	return nil
+}
+
+// BuildCommand returns a command that runs on the node's processors.
+func (n *Node) BuildCommand(ctx context.Context, path string, arguments ...string) *exec.Cmd {
+	if n.processorList == "" {
+		return exec.CommandContext(ctx, path, arguments...)
+	}
+	return exec.CommandContext(ctx, "taskset", append([]string{"--cpu-list", n.processorList, path}, arguments...)...)
 }
 
 func (n *Node) getRunningProcess() *Process {

@@ -23,7 +23,8 @@ type Node struct {
 	// LogPath is the file to which each of the node's processes appends its output.
 	LogPath string
 
-	cluster *Cluster
+	cluster       *Cluster
+	processorList string // Empty if the node may use all processors.
 	// mutex serializes the operations that change the process, the host or the disk.
 	mutex   sync.Mutex
 	host    atomic.Pointer[string]

@@ -68,8 +68,15 @@ func (p *Process) Stop(ctx context.Context, signal syscall.Signal) error {
 	return p.exitError
 }
 
-// sendSignal ignores the error, which can only mean that the process has exited.
-func (p *Process) sendSignal(signal syscall.Signal) { _ = p.command.Process.Signal(signal) }
+// sendSignal sends SIGKILL to the whole process group, as the loss of a container does, and other
+// signals to the process alone. An error can only mean that the process has exited.
+func (p *Process) sendSignal(signal syscall.Signal) {
+	if signal == syscall.SIGKILL && !p.HasExited() {
+		_ = syscall.Kill(-p.command.Process.Pid, signal)
+	} else {
+		_ = p.command.Process.Signal(signal)
+	}
+}
 
 // pause returns once every thread of the process has stopped.
 func (p *Process) pause() error {
