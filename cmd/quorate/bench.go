@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -33,10 +34,13 @@ freight tables in the given database and leaves them there. Lists in --protocol,
 	flags.BoolVar(&options.CaptureProfiles, "cpu-profile", false, "save CPU profiles of the leader and the generator in --output-dir")
 	hasChurn := flags.Bool("churn", false, "wipe, restore and move the local nodes during the run")
 	churnInterval := flags.Duration("churn-interval", 18*time.Second, "time between the replacements of --churn")
+	flags.StringSliceVar(&options.StopMethods, "stops", bench.ListStopMethods(), "methods by which --churn stops nodes, in rotation")
+	flags.IntVar(&options.ExtraReadRate, "extra-reads", 0, "reads per second in addition to --rate")
+	loadsOnly := flags.Bool("load-only", false, "load the data for later runs, and measure nothing")
 	flags.StringVar(&options.PostgresURL, "postgres-url", "", "connection string of a running PostgreSQL server to measure")
 	connection, urlFlag := addConnectionFlags(flags), flags.Lookup("url")
 	urlFlag.Usage, urlFlag.DefValue = "HTTP `URL` of a running cluster to measure, or several separated by commas", "[]"
-	command.AddCommand(newCompareCommand(), newFailoverCommand(), newWideCommand())
+	command.AddCommand(newCompareCommand(), newFailoverCommand(), newMaintenanceCommand(), newTPCBCommand(), newWideCommand())
 	defineBenchCommand(command, options, func(ctx context.Context) (_ benchOutcome, err error) {
 		options.Cases = listCases()
 		if *hasChurn {
@@ -46,6 +50,9 @@ freight tables in the given database and leaves them there. Lists in --protocol,
 			if options.Client, err = connection.getClientOptions(); err != nil {
 				return nil, err
 			}
+		}
+		if *loadsOnly {
+			return nil, bench.Load(ctx, *options)
 		}
 		return bench.Run(ctx, *options)
 	})
@@ -65,7 +72,8 @@ func newCompareCommand() *cobra.Command {
 	addLocalPostgresFlags(flags, &options.Postgres)
 	cobra.CheckErr(command.MarkFlagRequired("postgres-prefix"))
 	flags.DurationVar(&options.Duration, "duration", 10*time.Second, "measured time at each connection count")
-	flags.StringSliceVar(&compare.CaseNames, "cases", bench.ListComparedCases(), "cases to compare")
+	atomicNames, interactiveNames := bench.ListComparedCases()
+	flags.StringSliceVar(&compare.CaseNames, "cases", atomicNames, "cases to compare; also "+strings.Join(interactiveNames, ", "))
 	flags.IntSliceVar(&compare.ConnectionCounts, "connections", []int{32, 64, 128, 256, 512, ratedConnectionCount},
 		"numbers of connections; each system's best counts")
 	flags.IntVar(&compare.RoundCount, "rounds", 3, "number of runs of each system")
@@ -96,6 +104,41 @@ Scenarios:
 	return defineBenchCommand(command, options, func(ctx context.Context) (benchOutcome, error) {
 		options.Cases = listCases()
 		return bench.MeasureFailover(ctx, *options, *scenarioNames, *trialCount)
+	})
+}
+
+func newMaintenanceCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "maintenance",
+		Short:   "Measure latency beside a backup, ANALYZE, a batched change, DROP TABLE and an index build",
+		Example: "  quorate bench maintenance --shipments 5000000 --operations index,backup",
+	}
+	options, flags := newBenchOptions(), command.Flags()
+	listCases := addCaseFlags(flags)
+	addFreightFlags(flags, options)
+	flags.DurationVar(&options.Duration, "duration", 10*time.Second, "measured time before the first operation")
+	operationNames := flags.StringSlice("operations", bench.ListMaintenanceOperations(), "operations to run")
+	return defineBenchCommand(command, options, func(ctx context.Context) (benchOutcome, error) {
+		options.Cases = listCases()
+		return bench.MeasureMaintenance(ctx, *options, *operationNames)
+	})
+}
+
+func newTPCBCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "tpcb",
+		Short:   "Compare with replicated PostgreSQL on pgbench's tpcb-like transaction",
+		Example: "  quorate bench tpcb --postgres-prefix /usr/lib/postgresql/18",
+	}
+	var tpcb bench.TPCBOptions
+	options, flags := newBenchOptions(), command.Flags()
+	addLocalPostgresFlags(flags, &options.Postgres)
+	cobra.CheckErr(command.MarkFlagRequired("postgres-prefix"))
+	flags.Int64Var(&tpcb.Scale, "scale", 100, "number of branches, each with 100,000 accounts")
+	flags.IntSliceVar(&tpcb.ConnectionCounts, "connections", []int{64, 256}, "numbers of connections; each system's best counts")
+	flags.DurationVar(&options.Duration, "duration", 10*time.Second, "measured time at each connection count and isolation level")
+	return defineBenchCommand(command, options, func(ctx context.Context) (benchOutcome, error) {
+		return bench.MeasureTPCB(ctx, *options, tpcb)
 	})
 }
 

@@ -4,9 +4,13 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -54,7 +58,7 @@ type benchOutcome interface {
 	Check() error
 }
 
-// defineBenchCommand gives command the common flags, and makes it call run and print the outcome.
+// defineBenchCommand gives command the common flags, and makes it call run and print the outcome, if any.
 func defineBenchCommand(command *cobra.Command, options *bench.Options, run func(context.Context) (benchOutcome, error)) *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&options.Cluster.Directory, "data-dir", "", "parent of the local servers' temporary directory (default: the system's)")
@@ -63,9 +67,10 @@ func defineBenchCommand(command *cobra.Command, options *bench.Options, run func
 	flags.StringArrayVar(&options.Cluster.Environment, "serve-env", nil,
 		"extra `NAME=value` environment variable of each local node; repeatable")
 	flags.BoolVar(&options.Cluster.Secure, "tls", false, "secure the local Quorate cluster with TLS and a password")
+	flags.IntVar(&options.CoresPerNode, "node-cores", 0, "number of processors of its own for each local server (default: all are shared)")
 	flags.DurationVar(&options.RecoveryTimeout, "recovery-timeout", options.RecoveryTimeout, "limit on each wait for a leader or a voter")
 	flags.StringVar(&options.OutputDirectory, "output-dir", "", "directory for JSON results, SVG plots, profiles and server logs")
-	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the data, keys and victims (default: random)")
+	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the data, keys and targets (default: random)")
 	printsJSON := flags.Bool("json", false, "print the result as JSON")
 	command.Args = cobra.NoArgs
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -76,7 +81,7 @@ func defineBenchCommand(command *cobra.Command, options *bench.Options, run func
 		switch {
 		case command.Context().Err() != nil:
 			return errBenchmarkInterrupted
-		case err != nil:
+		case err != nil || outcome == nil:
 			return err
 		case *printsJSON:
 			err = printJSON(command.OutOrStdout(), outcome)
@@ -94,7 +99,19 @@ func addFreightFlags(flags *pflag.FlagSet, options *bench.Options) {
 	flags.DurationVar(&options.Warmup, "warmup", options.Warmup, "unmeasured time before each case")
 	flags.DurationVar(&options.RequestTimeout, "request-timeout", options.RequestTimeout, "time after which a request counts as failed")
 	flags.IntVar(&options.ThreadCount, "threads", 0, "number of generator threads (default: a third of the cores)")
-	flags.BoolVar(&options.ThroughFollowers, "through-followers", false, "connect to the followers instead of the leader")
+	flags.TextVar(&options.Schema, "schema", options.Schema, "`name` of the schema: freight or application")
+	flags.StringVar(&options.Routing, "routing", bench.RoutingLeader,
+		"nodes to which clients connect: "+strings.Join(bench.ListRoutings(), ", "))
+	flags.BoolFunc("through-followers", "short for --routing followers", func(text string) error {
+		isSet, err := strconv.ParseBool(text)
+		if isSet {
+			options.Routing = bench.RoutingFollowers
+		}
+		return err
+	})
+	flags.BoolVar(&options.KeepsData, "keep-data", false, "keep the local servers' data in --data-dir, and reuse data that is kept there")
+	flags.BoolVar(&options.EvictsKernelCache, "evict-kernel-cache", false,
+		"drop the local nodes' databases from the kernel's cache continually, which forces device reads")
 }
 
 func addLocalPostgresFlags(flags *pflag.FlagSet, options *bench.PostgresOptions) {
@@ -105,7 +122,8 @@ func addLocalPostgresFlags(flags *pflag.FlagSet, options *bench.PostgresOptions)
 // addCaseFlags returns a function that lists every combination of the flags' values.
 func addCaseFlags(flags *pflag.FlagSet) func() []bench.Case {
 	protocols := flags.StringSlice("protocol", []string{bench.ProtocolPostgres}, "client protocols: postgres, http")
-	mixes := flags.StringSlice("mix", []string{"mixed"}, "request mixes: mixed, reads, writes, uniform-writes")
+	mixes := flags.StringSlice("mix", []string{"mixed"},
+		"request mixes: "+strings.Join(slices.Sorted(maps.Keys(workload.Mixes)), ", "))
 	rates := flags.IntSlice("rate", []int{workload.RatedRate}, "requests per second; 0 is a closed loop at the highest throughput")
 	connectionCounts := flags.IntSlice("connections", []int{ratedConnectionCount}, "numbers of connections")
 	return func() (cases []bench.Case) {

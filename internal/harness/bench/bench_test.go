@@ -17,6 +17,7 @@ import (
 	"quorate/internal/harness/localcluster"
 	"quorate/internal/harness/localcluster/clustertest"
 	"quorate/internal/harness/require"
+	"quorate/internal/harness/workload"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
@@ -34,11 +35,12 @@ func newTestOptions(t *testing.T, protocol string) Options {
 
 func TestChurnInjectsEachFaultAndLosesNothing(t *testing.T) {
 	options := newTestOptions(t, ProtocolPostgres)
-	options.Cluster.Secure = true
+	options.Cluster.Secure, options.Schema = true, workload.SchemaApplication
+	options.Routing, options.StopMethods = RoutingSpread, ListStopMethods()
 	result, err := runBenchmark(t.Context(), options, func(ctx context.Context, s *session) (err error) {
 		c := newChurn(s)
 		for index := 0; index < len(churnFaults) && err == nil; index++ {
-			err = c.replaceVictim(ctx, churnFaults[index], index == firstLeaderVictim)
+			err = c.replaceTarget(ctx, churnFaults[index], index == firstLeaderTarget)
 		}
 		return err
 	})
@@ -48,6 +50,14 @@ func TestChurnInjectsEachFaultAndLosesNothing(t *testing.T) {
 	if !slices.ContainsFunc(measurement.Replacements, restoresImage) || measurement.Resources.TermCount == 0 ||
 		measurement.FailureCount != 0 || result.Audit.AcknowledgedWriteCount == 0 {
 		t.Errorf("replacements = %+v with %d failures and audit %+v", measurement.Replacements, measurement.FailureCount, result.Audit)
+	}
+	var text strings.Builder
+	result.WriteText(&text)
+	_, summary, _ := strings.Cut(text.String(), "Summary")
+	for _, label := range []string{"terminate follower", "kill leader", "silence follower"} {
+		if !strings.Contains(summary, label) || len(summary) > 1500 {
+			t.Errorf("the summary lacks %q or exceeds 1,500 bytes:%s", label, summary)
+		}
 	}
 	var image struct {
 		Lines []string `xml:"polyline"`
@@ -72,6 +82,9 @@ func TestRunSurvivesAnOutageAndReportsDeletedWrites(t *testing.T) {
 	if failure := result.Check(); len(result.Errors) > 0 || result.Measurements[0].FailureCount == 0 ||
 		!strings.Contains(fmt.Sprint(failure), "lost write") {
 		t.Errorf("check = %v; expected failed requests and lost writes only", failure)
+	}
+	if m := result.Measurements[0]; len(m.Phases) != 2 || len(m.Resources.Nodes) == 0 {
+		t.Errorf("phases = %+v and nodes = %+v; expected the outage and the nodes' metrics", m.Phases, m.Resources.Nodes)
 	}
 }
 
@@ -107,7 +120,7 @@ func TestWideCasesPassOnEveryEndpoint(t *testing.T) {
 	}
 }
 
-func TestCompareMeasuresBothSystems(t *testing.T) {
+func newPostgresTestOptions(t *testing.T) Options {
 	options := newTestOptions(t, ProtocolPostgres)
 	options.Duration, options.Postgres = time.Second, PostgresOptions{
 		Prefix: os.Getenv("QUORATE_POSTGRES_PREFIX"), Settings: []string{"shared_buffers=32MB"},
@@ -115,8 +128,13 @@ func TestCompareMeasuresBothSystems(t *testing.T) {
 	if options.Postgres.Prefix == "" {
 		t.Skip("QUORATE_POSTGRES_PREFIX is not set")
 	}
-	comparison, err := Compare(t.Context(), options, CompareOptions{
-		CaseNames: []string{"mixed"}, ConnectionCounts: []int{4}, RoundCount: 1, UsePgbench: true,
+	return options
+}
+
+func TestCompareMeasuresBothSystems(t *testing.T) {
+	comparison, err := Compare(t.Context(), newPostgresTestOptions(t), CompareOptions{
+		CaseNames:        []string{"mixed", "read-modify-write", "read-modify-write-serializable"},
+		ConnectionCounts: []int{4}, RoundCount: 1, UsePgbench: true,
 	})
 	require.NoError(t, errors.Join(err, comparison.Check()))
 	for _, result := range []Result{comparison.Rounds[0].Postgres, comparison.Rounds[0].Quorate} {

@@ -6,21 +6,23 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
 	"quorate/api"
 	"quorate/internal/harness/localcluster"
+	"quorate/internal/harness/workload/generator"
 )
 
 const (
-	// The second victim is the leader, so that a short run includes one, and then every fifth.
-	leaderVictimPeriod, firstLeaderVictim = 5, 1
+	// The second target is the leader, so that a short run includes one, and then every fifth.
+	leaderTargetPeriod, firstLeaderTarget = 5, 1
 	// maximumImageCount bounds the disk space that churn needs.
 	maximumImageCount = 2
 )
 
-// fault is what happens to a victim's disk and host.
+// fault is what happens to a target's disk and host.
 type fault struct{ restoresImage, changesAddress bool }
 
 // churnFaults repeat in this order, so an image is normally two intervals old when it is restored.
@@ -39,14 +41,24 @@ func (f fault) String() string {
 
 // Replacement is one node's replacement under load.
 type Replacement struct {
-	// StartSeconds is the time in the run at which the victim was killed.
+	// StartSeconds is the time in the run at which the target received its first signal.
 	StartSeconds float64 `json:"start_seconds"`
 	NodeID       string  `json:"node_id"`
 	Fault        string  `json:"fault"`
 	WasLeader    bool    `json:"was_leader"`
-	// SecondsToVoter runs from the kill until the new process is a ready voter.
+	StopMethod   string  `json:"stop_method"`
+	// Stall is the longest time between two acknowledged writes during the replacement.
+	Stall float64 `json:"write_stall_ms"`
+	// SecondsToVoter runs from the exit of the old process until the new process is a ready voter.
 	SecondsToVoter float64 `json:"seconds_to_voter"`
 	SnapshotCount  int     `json:"snapshots"`
+}
+
+func (r Replacement) getRole() string {
+	if r.WasLeader {
+		return api.StateLeader
+	}
+	return api.StateFollower
 }
 
 // nodeImage is the disk that a node had when it was wiped. Keeping it costs a rename, not a copy.
@@ -69,37 +81,37 @@ func newChurn(s *session) *churn {
 }
 
 // runChurn replaces one node per interval. Like a rollout that waits for readiness, it delays a
-// replacement until the previous victim is a voter again.
+// replacement until the previous target is a voter again.
 func runChurn(ctx context.Context, s *session) (err error) {
 	c, interval := newChurn(s), s.options.ChurnInterval
 	for number, start := 0,
 		interval/6; err == nil && max(start, s.load.GetElapsed()) < s.options.Duration; number, start = number+1, start+interval {
 		if err = s.load.WaitUntil(ctx, start); err == nil {
-			err = c.replaceVictim(ctx, churnFaults[number%len(churnFaults)], number%leaderVictimPeriod == firstLeaderVictim)
+			err = c.replaceTarget(ctx, churnFaults[number%len(churnFaults)], number%leaderTargetPeriod == firstLeaderTarget)
 		}
 	}
 	c.trimImages(0)
 	return err
 }
 
-func (c *churn) replaceVictim(ctx context.Context, fault fault, targetsLeader bool) error {
+func (c *churn) replaceTarget(ctx context.Context, fault fault, targetsLeader bool) error {
 	leader, followers, err := c.findVoters(ctx)
 	if err != nil {
 		return err
 	}
-	victim := followers[c.random.IntN(len(followers))]
+	target := followers[c.random.IntN(len(followers))]
 	if targetsLeader {
-		victim = leader
+		target = leader
 	}
 	var image *localcluster.Image
 	index := slices.IndexFunc(c.images, func(kept nodeImage) bool { return (kept.node == leader) == targetsLeader })
 	if fault.restoresImage && index >= 0 {
-		victim, image = c.images[index].node, c.images[index].image
+		target, image = c.images[index].node, c.images[index].image
 		c.images = slices.Delete(c.images, index, index+1)
 	}
-	previousDisk, err := c.replaceNode(ctx, victim, targetsLeader, image, fault.changesAddress)
+	previousDisk, err := c.replaceNode(ctx, target, targetsLeader, image, fault.changesAddress)
 	if image == nil {
-		c.images = append(c.images, nodeImage{victim, previousDisk})
+		c.images = append(c.images, nodeImage{target, previousDisk})
 		c.trimImages(maximumImageCount)
 	} else {
 		c.removals.Go(previousDisk.Remove)
@@ -120,34 +132,36 @@ func (s *system) findVoters(ctx context.Context) (leader *localcluster.Node, fol
 	return s.cluster.FindVoters(ctx)
 }
 
-// replaceNode kills victim, restarts it with image or, if that is nil, an empty disk, and waits
-// until it is a voter. It returns the victim's previous disk, even with an error.
+// replaceNode stops target, restarts it with image or, if that is nil, an empty disk, and waits
+// until it is a voter. It returns the target's previous disk, even with an error.
 func (s *session) replaceNode(
-	ctx context.Context, victim *localcluster.Node, isLeader bool, image *localcluster.Image, changesAddress bool,
+	ctx context.Context, target *localcluster.Node, isLeader bool, image *localcluster.Image, changesAddress bool,
 ) (*localcluster.Image, error) {
 	ctx, cancel := context.WithTimeout(ctx, s.options.RecoveryTimeout)
 	defer cancel()
-	start, role := s.load.GetElapsed(), api.StateFollower
-	if isLeader {
-		role = api.StateLeader
-	}
+	s.load.TakeLongestStall()
 	replacement := Replacement{
-		StartSeconds: start.Seconds(), NodeID: victim.ID, Fault: fault{image != nil, changesAddress}.String(), WasLeader: isLeader,
+		StartSeconds: s.load.GetElapsed().Seconds(), NodeID: target.ID, Fault: fault{image != nil, changesAddress}.String(),
+		WasLeader: isLeader, StopMethod: s.chooseStopMethod(),
 	}
-	s.printEvent("KILL %s %s, restart it with an %s", role, victim.ID, replacement.Fault)
-	previousDisk, err := victim.SwapDisk(image)
+	s.printEvent("%s %s %s, restart it with an %s",
+		strings.ToUpper(replacement.StopMethod), replacement.getRole(), target.ID, replacement.Fault)
+	stopError := stopNode(ctx, target, replacement.StopMethod)
+	exitTime := s.load.GetElapsed()
+	previousDisk, err := target.SwapDisk(image)
 	if changesAddress {
-		err = errors.Join(err, victim.MoveToNewHost())
+		err = errors.Join(err, target.MoveToNewHost())
 	}
 	if err == nil {
-		replacement.SnapshotCount, err = startVoter(ctx, victim)
+		replacement.SnapshotCount, err = startVoter(ctx, target)
 	}
-	if err != nil {
-		return previousDisk, fmt.Errorf("replace %s with an %s: %w", victim.ID, replacement.Fault, err)
+	if err := errors.Join(stopError, err); err != nil {
+		return previousDisk, fmt.Errorf("replace %s with an %s: %w", target.ID, replacement.Fault, err)
 	}
-	replacement.SecondsToVoter = (s.load.GetElapsed() - start).Seconds()
+	replacement.SecondsToVoter = (s.load.GetElapsed() - exitTime).Seconds()
+	replacement.Stall = generator.ToMilliseconds(s.load.TakeLongestStall())
 	s.measurement.Replacements = append(s.measurement.Replacements, replacement)
-	s.printEvent("%s is a voter again after %.1f s", victim.ID, replacement.SecondsToVoter)
+	s.printEvent("%s is a voter again after %.1f s; write stall %.0f ms", target.ID, replacement.SecondsToVoter, replacement.Stall)
 	return previousDisk, nil
 }
 

@@ -10,26 +10,48 @@ import (
 	"strings"
 
 	"quorate/internal/harness/bench/plot"
+	"quorate/internal/harness/workload"
 )
 
 // comparedCase is a mix and the protocol by which Quorate receives it.
-type comparedCase struct{ name, mix, protocol string }
+type comparedCase struct {
+	name, mix, protocol string
+	// isSerializable applies to PostgreSQL. Quorate has one isolation level, so one run serves both cases.
+	isSerializable bool
+}
 
 // comparedCases run in this order, so that the reads see the same rows on both systems.
 var comparedCases = []comparedCase{
-	{"reads", "reads", ProtocolPostgres},
-	{"mixed", "mixed", ProtocolPostgres},
-	{"mixed-http", "mixed", ProtocolHTTP},
-	{"writes", "writes", ProtocolPostgres},
-	{"uniform-writes", "uniform-writes", ProtocolPostgres},
+	{"reads", "reads", ProtocolPostgres, false},
+	{"mixed", "mixed", ProtocolPostgres, false},
+	{"mixed-http", "mixed", ProtocolHTTP, false},
+	{"writes", "writes", ProtocolPostgres, false},
+	{"uniform-writes", "uniform-writes", ProtocolPostgres, false},
+	{"interactive", "interactive-writes", ProtocolPostgres, false},
+	{"interactive-serializable", "interactive-writes", ProtocolPostgres, true},
+	{"interactive-uniform", "interactive-uniform-writes", ProtocolPostgres, false},
+	{"read-modify-write", "read-modify-write", ProtocolPostgres, false},
+	{"read-modify-write-serializable", "read-modify-write", ProtocolPostgres, true},
+}
+
+// buildCase returns the load that the named system receives.
+func (c comparedCase) buildCase(systemName string, connectionCount int) Case {
+	if systemName == systemPostgres {
+		return Case{Protocol: ProtocolPostgres, Mix: c.mix, ConnectionCount: connectionCount, IsSerializable: c.isSerializable}
+	}
+	return Case{Protocol: c.protocol, Mix: c.mix, ConnectionCount: connectionCount}
 }
 
 // ListComparedCases returns the names that CompareOptions.CaseNames accepts.
-func ListComparedCases() (names []string) {
+func ListComparedCases() (atomicNames, interactiveNames []string) {
 	for _, compared := range comparedCases {
-		names = append(names, compared.name)
+		if (Case{Mix: compared.mix}).isInteractive() {
+			interactiveNames = append(interactiveNames, compared.name)
+		} else {
+			atomicNames = append(atomicNames, compared.name)
+		}
 	}
-	return names
+	return atomicNames, interactiveNames
 }
 
 // CompareOptions are the parameters of Compare.
@@ -37,7 +59,7 @@ type CompareOptions struct {
 	CaseNames        []string
 	ConnectionCounts []int
 	RoundCount       int
-	// UsePgbench repeats the PostgreSQL-protocol cases of the first round with pgbench.
+	// UsePgbench repeats the first round's atomic PostgreSQL-protocol cases on the freight schema with pgbench.
 	UsePgbench bool
 }
 
@@ -55,11 +77,16 @@ type Comparison struct {
 // Compare starts PostgreSQL and Quorate alternately, each on new data, and measures their
 // closed-loop throughput at each connection count. It ignores options.Cases.
 func Compare(ctx context.Context, options Options, compare CompareOptions) (comparison Comparison, err error) {
-	if err := checkNames("case", compare.CaseNames, ListComparedCases()); err != nil {
+	if err := checkNames("case", compare.CaseNames, slices.Concat(ListComparedCases())); err != nil {
 		return comparison, err
 	}
 	if compare.RoundCount < 1 {
 		return comparison, fmt.Errorf("round count %d is not positive", compare.RoundCount)
+	}
+	compare.UsePgbench = compare.UsePgbench && options.Schema == workload.SchemaFreight &&
+		slices.ContainsFunc(compare.listCases(systemPostgres), Case.hasPgbenchScript)
+	if compare.UsePgbench && options.KeepsData {
+		return comparison, errors.New("pgbench writes rows that fail the checks of later runs on kept data; add --pgbench=false")
 	}
 	for number := 1; number <= compare.RoundCount; number++ {
 		var round Round
@@ -78,11 +105,8 @@ func Compare(ctx context.Context, options Options, compare CompareOptions) (comp
 
 func (c CompareOptions) listCases(systemName string) (cases []Case) {
 	for _, compared := range comparedCases {
-		if systemName == systemPostgres {
-			compared.protocol = ProtocolPostgres
-		}
 		for _, connectionCount := range c.ConnectionCounts {
-			loadCase := Case{Protocol: compared.protocol, Mix: compared.mix, ConnectionCount: connectionCount}
+			loadCase := compared.buildCase(systemName, connectionCount)
 			if slices.Contains(c.CaseNames, compared.name) && !slices.Contains(cases, loadCase) {
 				cases = append(cases, loadCase)
 			}
@@ -100,7 +124,7 @@ func (c CompareOptions) measureSystem(ctx context.Context, options Options, syst
 		result = s.measureCases(ctx, options, runSteadyLoad)
 		for index := range result.Measurements {
 			m := &result.Measurements[index]
-			if c.UsePgbench && roundNumber == 1 && m.Case.Protocol == ProtocolPostgres {
+			if c.UsePgbench && roundNumber == 1 && m.Case.hasPgbenchScript() {
 				m.PgbenchThroughput, err = s.runPgbench(ctx, postgresPrefix, options, m.Case)
 				result.addError("cross-check "+m.Case.String(), err)
 				options.printProgress("  %-30s %7.0f requests/s with pgbench", m.Case, m.PgbenchThroughput)
@@ -116,10 +140,10 @@ func getGeneratorThroughput(m *Measurement) float64 { return m.Throughput }
 func getPgbenchThroughput(m *Measurement) float64 { return m.PgbenchThroughput }
 
 // findBest returns the measurement with the highest throughput among the connection counts, or nil.
-func (r Result) findBest(mix, protocol string, getThroughput func(*Measurement) float64) (best *Measurement) {
+func (r Result) findBest(compared comparedCase, systemName string, getThroughput func(*Measurement) float64) (best *Measurement) {
 	for index := range r.Measurements {
 		m := &r.Measurements[index]
-		if m.Case.Mix == mix && m.Case.Protocol == protocol && (best == nil || getThroughput(m) > getThroughput(best)) {
+		if m.Case == compared.buildCase(systemName, m.Case.ConnectionCount) && (best == nil || getThroughput(m) > getThroughput(best)) {
 			best = m
 		}
 	}
@@ -127,8 +151,8 @@ func (r Result) findBest(mix, protocol string, getThroughput func(*Measurement) 
 }
 
 func (r Round) findBestPair(compared comparedCase, getThroughput func(*Measurement) float64) (postgres, quorate *Measurement) {
-	return r.Postgres.findBest(compared.mix, ProtocolPostgres, getThroughput),
-		r.Quorate.findBest(compared.mix, compared.protocol, getThroughput)
+	return r.Postgres.findBest(compared, systemPostgres, getThroughput),
+		r.Quorate.findBest(compared, systemQuorate, getThroughput)
 }
 
 // Check returns an error unless each run passed its checks.
@@ -149,6 +173,7 @@ func (c Comparison) WriteText(output io.Writer) {
 	fmt.Fprintln(rounds, "\ncase\tround\tPostgreSQL/s\tconnections\tQuorate/s\tconnections\tratio\tbusiest generator thread")
 	for _, compared := range comparedCases {
 		var caseRatios []float64
+		var postgresBest, quorateBest []*Measurement
 		writeRow := func(label any, postgres, quorate *Measurement, getThroughput func(*Measurement) float64, utilization string) {
 			fmt.Fprintf(rounds, "%s\t%v\t%.0f\t%d\t%.0f\t%d\t%.2f\t%s\n",
 				compared.name, label, getThroughput(postgres), postgres.Case.ConnectionCount,
@@ -161,19 +186,45 @@ func (c Comparison) WriteText(output io.Writer) {
 			}
 			if quorate.PgbenchThroughput > 0 {
 				writeRow("pgbench", postgres, quorate, getPgbenchThroughput, "-")
+				fmt.Fprintf(ratios, "%s by pgbench: PostgreSQL %.0f/s; Quorate %.0f/s; ratio %.2f\n", compared.name,
+					postgres.PgbenchThroughput, quorate.PgbenchThroughput, quorate.PgbenchThroughput/postgres.PgbenchThroughput)
 			}
 			postgres, quorate = round.findBestPair(compared, getGeneratorThroughput)
 			writeRow(index+1, postgres, quorate, getGeneratorThroughput,
 				fmt.Sprintf("%.0f%%, %.0f%%", 100*postgres.BusiestThread, 100*quorate.BusiestThread))
+			postgresBest, quorateBest = append(postgresBest, postgres), append(quorateBest, quorate)
 			caseRatios = append(caseRatios, quorate.Throughput/postgres.Throughput)
 		}
 		if len(caseRatios) > 0 {
-			fmt.Fprintf(ratios, "%-15s median ratio %.2f, worst round %.2f\n", compared.name, getMedian(caseRatios), slices.Min(caseRatios))
+			fmt.Fprintf(ratios, "%s: PostgreSQL %s; Quorate %s; median ratio %.2f, worst round %.2f\n",
+				compared.name, summarizeRounds(postgresBest), summarizeRounds(quorateBest), getMedian(caseRatios), slices.Min(caseRatios))
 		}
 	}
 	rounds.Flush()
 	fmt.Fprint(output, "\n", ratios)
 	writeVerdict(output, c.Check())
+}
+
+// summarizeRounds describes one system's best measurement of each round.
+func summarizeRounds(measurements []*Measurement) string {
+	var throughputs []float64
+	var conflictCount, writeCount, failureCount int64
+	var slowestWrite float64
+	for _, m := range measurements {
+		throughputs = append(throughputs, m.Throughput)
+		conflictCount += m.ConflictCount
+		writeCount += m.AcknowledgedWriteCount
+		failureCount += m.FailureCount
+		slowestWrite = max(slowestWrite, m.Writes.Maximum)
+	}
+	text := fmt.Sprintf("%.0f/s", getMedian(throughputs))
+	if measurements[0].Case.isInteractive() {
+		text += fmt.Sprintf(", %.2f%% conflicts, max %.0f ms", computeConflictPercent(conflictCount, writeCount), slowestWrite)
+	}
+	if failureCount > 0 {
+		text += fmt.Sprintf(", %d failed", failureCount)
+	}
+	return text
 }
 
 // plotMixedLoad has one point for each connection count: the medians over the rounds.

@@ -77,8 +77,8 @@ func (s *session) runDemoStep(ctx context.Context, start time.Duration, step nod
 	}
 	leader, _, err := s.findVoters(ctx)
 	if err == nil {
-		victim := cmp.Or(step.node, leader)
-		_, err = s.replaceNode(ctx, victim, victim == leader, step.image, false)
+		target := cmp.Or(step.node, leader)
+		_, err = s.replaceNode(ctx, target, target == leader, step.image, false)
 	}
 	return err
 }

@@ -39,6 +39,9 @@ func MeasureFailover(ctx context.Context, options Options, scenarioNames []strin
 		return Result{}, fmt.Errorf("%d trials on %d nodes: expected at least 1 trial and 3 nodes, and 5 nodes for scenario %q",
 			trialCount, options.Cluster.NodeCount, promotionScenario)
 	}
+	if options.KeepsData && slices.Contains(scenarioNames, standbyScenario) {
+		return Result{}, fmt.Errorf("scenario %q adds a member, so it cannot run on kept data", standbyScenario)
+	}
 	random := rand.New(rand.NewPCG(options.Seed, 2))
 	return runBenchmark(ctx, options, func(ctx context.Context, s *session) error {
 		for _, scenario := range scenarios {
@@ -108,7 +111,7 @@ func writeTrials(output io.Writer, trials []Trial) {
 	}
 	table := newTable(output)
 	defer table.Flush()
-	fmt.Fprintln(table, "\n  scenario\ttrials\tmedian stall\tworst stall\tmedian to voter\tworst to voter\tsnapshots")
+	fmt.Fprintln(table, "  scenario\ttrials\tmedian stall\tworst stall\tmedian to voter\tworst to voter\tsnapshots")
 	for _, name := range ListScenarios() {
 		var stalls, durations []float64
 		snapshotCount := 0

@@ -3,7 +3,6 @@ package bench
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"net/url"
@@ -24,6 +23,8 @@ var pgbenchProgressPattern = regexp.MustCompile(`(?m)^progress: ([0-9.]+) s, ([0
 // each thread then prepares every statement of its connections with blocking calls.
 func getPgbenchWarmupSeconds(connectionCount int) int { return 1 + connectionCount/150 }
 
+func (c Case) hasPgbenchScript() bool { return c.Protocol == ProtocolPostgres && !c.isInteractive() }
+
 // runPgbench returns the throughput of a closed-loop case with pgbench as the client. Its writes
 // bypass the ledger, so it runs after the audit.
 func (s *system) runPgbench(ctx context.Context, prefix string, options Options, loadCase Case) (float64, error) {
@@ -36,24 +37,36 @@ func (s *system) runPgbench(ctx context.Context, prefix string, options Options,
 	if err != nil {
 		return 0, err
 	}
-	location, err := s.getPrimaryURL(ctx)
+	warmupSeconds := getPgbenchWarmupSeconds(loadCase.ConnectionCount)
+	arguments = append(arguments, "--progress=1", fmt.Sprint("--time=", warmupSeconds+max(int(options.Duration.Seconds()), 2)))
+	output, err := s.executePgbench(ctx, prefix, options.ThreadCount, loadCase.ConnectionCount, arguments...)
 	if err != nil {
 		return 0, err
 	}
-	warmupSeconds := getPgbenchWarmupSeconds(loadCase.ConnectionCount)
+	throughput := computePgbenchThroughput(output, warmupSeconds)
+	if throughput == 0 {
+		return 0, fmt.Errorf("pgbench reported no transaction after its warm-up:\n%.1000s", output)
+	}
+	return throughput, nil
+}
+
+// executePgbench runs pgbench with prepared statements on the primary or leader, and returns its output.
+func (s *system) executePgbench(ctx context.Context, prefix string, threadCount, connectionCount int, arguments ...string) (string, error) {
+	location, err := s.getPrimaryURL(ctx)
+	if err != nil {
+		return "", err
+	}
 	password, _ := location.User.Password()
 	location.User = url.User(location.User.Username())
 	command := exec.CommandContext(ctx, filepath.Join(prefix, "bin", "pgbench"), append(arguments,
-		"--no-vacuum", "--protocol=prepared", fmt.Sprint("--client=", loadCase.ConnectionCount),
-		"--progress=1", fmt.Sprint("--time=", warmupSeconds+max(int(options.Duration.Seconds()), 2)),
-		fmt.Sprint("--jobs=", cmp.Or(options.ThreadCount, generator.GetDefaultThreadCount())), location.String())...)
+		"--no-vacuum", "--protocol=prepared", fmt.Sprint("--client=", connectionCount),
+		fmt.Sprint("--jobs=", cmp.Or(threadCount, generator.GetDefaultThreadCount())), location.String())...)
 	command.Env = append(os.Environ(), "PGPASSWORD="+password)
 	output, err := command.CombinedOutput()
-	throughput := computePgbenchThroughput(string(output), warmupSeconds)
-	if err != nil || throughput == 0 {
-		return 0, errors.Join(err, fmt.Errorf("pgbench did not complete:\n%.1000s", output))
+	if err != nil {
+		return "", fmt.Errorf("run pgbench: %w:\n%.1000s", err, output)
 	}
-	return throughput, nil
+	return string(output), nil
 }
 
 // computePgbenchThroughput averages the progress reports that end after the warm-up, or returns 0.

@@ -17,7 +17,8 @@ func (s *system) connectPostgres(ctx context.Context, url string) error {
 		return err
 	}
 	s.name, s.database, s.postgresURL = systemPostgres, workload.NewWireDatabase(config, workload.DialectPostgres), url
-	s.protocols = map[string]generator.Protocol{ProtocolPostgres: generator.NewPostgres(config, workload.DialectPostgres)}
-	s.routers[ProtocolPostgres].SetRoute([]string{net.JoinHostPort(config.Host, strconv.Itoa(int(config.Port)))}, nil)
+	s.wireConfig = config
+	address := net.JoinHostPort(config.Host, strconv.Itoa(int(config.Port)))
+	s.routers[ProtocolPostgres].selected.SetRoute(generator.Route{Preferred: []string{address}})
 	return s.database.Execute(ctx, "SELECT 1")
 }

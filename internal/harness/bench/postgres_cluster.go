@@ -51,11 +51,16 @@ type postgresLauncher struct {
 func (s *system) startPostgres(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, s.options.RecoveryTimeout)
 	defer cancel()
-	hosts, err := s.createHosts(localcluster.Options{NodeCount: s.options.Cluster.NodeCount, Directory: s.options.Cluster.Directory})
+	hostOptions := s.options.Cluster
+	hostOptions.Secure = false
+	hosts, err := s.createHosts(hostOptions)
 	if err != nil {
 		return err
 	}
 	launcher, primary, standbys := postgresLauncher{s, hosts, rand.Text()}, hosts.Nodes()[0], hosts.Nodes()[1:]
+	if keptPassword, err := os.ReadFile(hosts.PasswordPath()); err == nil {
+		launcher.password = string(keptPassword)
+	}
 	s.options.printProgress("Starting PostgreSQL with %d standbys in %s", len(standbys), hosts.Directory())
 	if err := launcher.startPrimary(ctx, primary); err != nil {
 		return fmt.Errorf("start the PostgreSQL primary: %w", err)
@@ -75,6 +80,9 @@ func (l postgresLauncher) startPrimary(ctx context.Context, primary *localcluste
 			return err
 		}
 	}
+	if err := os.Chmod(l.hosts.Directory(), 0o700); err != nil {
+		return err
+	}
 	// Only the directory's owner can reach the file.
 	if err := os.WriteFile(l.hosts.PasswordPath(), []byte(l.password), 0o644); err != nil {
 		return err
@@ -90,15 +98,20 @@ func (l postgresLauncher) startPrimary(ctx context.Context, primary *localcluste
 	return nil
 }
 
-// startServer creates the data directory with the given program, and then starts the server.
+// startServer creates the data directory with the given program, unless an earlier run has kept it,
+// and then starts the server.
 func (l postgresLauncher) startServer(ctx context.Context, node *localcluster.Node, program string, arguments ...string) error {
-	arguments = append(arguments, "--pgdata="+node.DataDirectory, "--username=postgres", "--no-sync")
-	if output, err := l.buildCommand(ctx, program, arguments).CombinedOutput(); err != nil {
-		return fmt.Errorf("run %s: %w\n%s", program, err, output)
+	if _, err := os.Stat(node.DataDirectory); err != nil {
+		arguments = append(arguments, "--pgdata="+node.DataDirectory, "--username=postgres", "--no-sync")
+		if output, err := l.buildCommand(ctx, node, program, arguments).CombinedOutput(); err != nil {
+			return fmt.Errorf("run %s: %w\n%s", program, err, output)
+		}
 	}
 	options := l.system.options
 	settings := []string{
 		"listen_addresses=" + node.Host(), fmt.Sprintf("max_connections=%d", options.Postgres.connectionCount+spareConnectionCount),
+		// The primary's address changes between runs. The password comes from the environment.
+		fmt.Sprintf("primary_conninfo=host=%s port=%s user=postgres application_name=%s", l.hosts.Nodes()[0].Host(), postgresPort, node.ID),
 	}
 	if quorum := options.Cluster.NodeCount / 2; quorum > 0 {
 		settings = append(settings, fmt.Sprintf("synchronous_standby_names=ANY %d (*)", quorum))
@@ -107,15 +120,19 @@ func (l postgresLauncher) startServer(ctx context.Context, node *localcluster.No
 	for _, setting := range slices.Concat(postgresSettings, settings, options.Postgres.Settings) {
 		arguments = append(arguments, "-c", setting)
 	}
-	process, err := localcluster.StartProcess(l.buildCommand(context.Background(), "postgres", arguments), node.LogPath)
+	process, err := localcluster.StartProcess(l.buildCommand(context.Background(), node, "postgres", arguments), node.LogPath)
+	stopSignal := syscall.SIGQUIT
+	if options.Cluster.Persistent {
+		stopSignal = syscall.SIGINT // A shutdown checkpoint spares the next run a recovery.
+	}
 	if err == nil {
-		l.system.closers = append(l.system.closers, func() error { return process.Stop(context.Background(), syscall.SIGQUIT) })
+		l.system.closers = append(l.system.closers, func() error { return process.Stop(context.Background(), stopSignal) })
 	}
 	return err
 }
 
-func (l postgresLauncher) buildCommand(ctx context.Context, program string, arguments []string) *exec.Cmd {
-	command := exec.CommandContext(ctx, filepath.Join(l.system.options.Postgres.Prefix, "bin", program), arguments...)
+func (l postgresLauncher) buildCommand(ctx context.Context, node *localcluster.Node, program string, arguments []string) *exec.Cmd {
+	command := node.BuildCommand(ctx, filepath.Join(l.system.options.Postgres.Prefix, "bin", program), arguments...)
 	command.Dir, command.Env = l.hosts.Directory(), append(os.Environ(), "PGPASSWORD="+l.password)
 	if os.Geteuid() == 0 {
 		command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: unprivilegedID, Gid: unprivilegedID}}

@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"net/http"
 	"net/url"
 	"runtime/pprof"
 	"time"
@@ -19,7 +17,7 @@ const maximumProfileDuration = 30 * time.Second
 func (s *session) captureProfiles(ctx context.Context) error {
 	duration := min(s.options.Duration, maximumProfileDuration)
 	if s.options.ChurnInterval > 0 {
-		duration = min(duration, firstLeaderVictim*s.options.ChurnInterval)
+		duration = min(duration, firstLeaderTarget*s.options.ChurnInterval)
 	}
 	var ownProfile bytes.Buffer
 	if err := pprof.StartCPUProfile(&ownProfile); err != nil {
@@ -35,28 +33,16 @@ func (s *session) captureProfiles(ctx context.Context) error {
 }
 
 func (s *session) captureLeaderProfile(ctx context.Context, seconds int) error {
-	options, status := s.tracker.clientOptions, s.tracker.getLeaderStatus()
-	location := url.URL{Scheme: "http", Path: "/debug/pprof/profile", RawQuery: fmt.Sprintf("seconds=%d", seconds)}
-	if options.TLSConfig != nil {
-		location.Scheme = "https"
-	}
-	if options.Password != "" {
-		location.User = url.UserPassword(options.User, options.Password)
-	}
+	status := s.tracker.getLeaderStatus()
+	location := url.URL{Path: "/debug/pprof/profile", RawQuery: fmt.Sprintf("seconds=%d", seconds)}
 	for _, member := range status.Members {
 		if member.NodeID == status.NodeID {
 			location.Host = member.HTTPAddress
 		}
 	}
-	httpClient := http.Client{Transport: &http.Transport{TLSClientConfig: options.TLSConfig, DisableKeepAlives: true}}
-	response, err := httpClient.Do((&http.Request{URL: &location}).WithContext(ctx))
+	profile, err := s.tracker.fetchDocument(ctx, location)
 	if err != nil {
 		return err
-	}
-	defer response.Body.Close()
-	profile, err := io.ReadAll(response.Body)
-	if err != nil || response.StatusCode != http.StatusOK {
-		return errors.Join(fmt.Errorf("get %s: HTTP status %s", location.Redacted(), response.Status), err)
 	}
 	return s.options.saveFile(s.measurement.Case.String()+"-leader.pprof", profile)
 }

@@ -12,7 +12,6 @@ import (
 	"quorate/api"
 	"quorate/client"
 	"quorate/internal/harness/workload"
-	"quorate/internal/harness/workload/generator"
 )
 
 func (s *system) startQuorate(ctx context.Context) (err error) {
@@ -75,11 +74,8 @@ func (s *system) connectQuorate(ctx context.Context, options client.Options) (er
 	}
 	config.User, config.Password, config.TLSConfig = options.User, options.Password, options.TLSConfig
 	s.name, s.database = systemQuorate, workload.NewClientDatabase(s.client)
-	s.protocols = map[string]generator.Protocol{
-		ProtocolHTTP:     generator.NewHTTP(options.TLSConfig, options.User, options.Password),
-		ProtocolPostgres: generator.NewPostgres(config, workload.DialectSQLite),
-	}
-	s.tracker = startLeaderTracker(ctx, options, s.routers, s.options.ThroughFollowers)
+	s.wireConfig = config
+	s.tracker = startLeaderTracker(ctx, options, s.routers, cmp.Or(s.options.Routing, RoutingLeader))
 	s.closers = append(s.closers, func() error { s.tracker.stop(); s.client.Close(); return nil })
 	return s.tracker.waitForFirstLeader(firstContactTimeout)
 }

@@ -4,13 +4,14 @@ import (
 	"cmp"
 	"context"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/prometheus/procfs"
 	"github.com/prometheus/procfs/blockdevice"
 	"golang.org/x/sys/unix"
 
-	"quorate/internal/harness/localcluster"
+	"quorate/api"
 )
 
 const (
@@ -23,8 +24,9 @@ type Usage struct {
 	MachineCores float64 `json:"machine_cores"`
 	// StolenCores is the time in which a hypervisor did not run a processor that had work.
 	StolenCores float64 `json:"stolen_cores"`
-	// LeaderCores is 0 unless the cluster is local.
-	LeaderCores float64 `json:"leader_cores"`
+	// LeaderCores and FollowerCores, the mean of the other ready voters, are 0 for PostgreSQL.
+	LeaderCores   float64 `json:"leader_cores"`
+	FollowerCores float64 `json:"follower_cores"`
 	// BenchCores covers this whole process.
 	BenchCores float64 `json:"bench_cores"`
 	// The disk figures are those of the block device that holds the data directory, or 0 if there is none.
@@ -37,7 +39,7 @@ type Usage struct {
 type NodeUsage struct {
 	CPUSeconds float64 `json:"cpu_seconds"`
 	// PeakRSSBytes is the largest of the samples during the measurement. LifetimePeakRSSBytes is
-	// the kernel's high-water mark, which includes loading.
+	// the kernel's high-water mark, which includes loading. It is 0 for a node on another machine.
 	PeakRSSBytes         uint64 `json:"peak_rss_bytes"`
 	LifetimePeakRSSBytes uint64 `json:"lifetime_peak_rss_bytes"`
 }
@@ -45,7 +47,7 @@ type NodeUsage struct {
 // Resources is the use of this machine during a measurement, sampled once per second.
 type Resources struct {
 	Usage
-	// TermCount is the number of Raft terms that began during the measurement.
+	// TermCount is the number of elections, won or not: the Raft terms that began during the measurement.
 	TermCount uint64               `json:"new_terms"`
 	Nodes     map[string]NodeUsage `json:"nodes,omitempty"`
 	Timeline  []Usage              `json:"timeline,omitempty"`
@@ -62,6 +64,7 @@ func (t usageTotals) getRatesSince(previous usageTotals) Usage {
 	return Usage{
 		MachineCores: (t.MachineCores - previous.MachineCores) / seconds, LeaderCores: (t.LeaderCores - previous.LeaderCores) / seconds,
 		StolenCores:     (t.StolenCores - previous.StolenCores) / seconds,
+		FollowerCores:   (t.FollowerCores - previous.FollowerCores) / seconds,
 		BenchCores:      (t.BenchCores - previous.BenchCores) / seconds,
 		DiskUtilization: (t.DiskUtilization - previous.DiskUtilization) / seconds,
 		DiskWriteRate:   (t.DiskWriteRate - previous.DiskWriteRate) / seconds,
@@ -72,15 +75,15 @@ func (t usageTotals) getRatesSince(previous usageTotals) Usage {
 // resourceMonitor reads /proc. It skips what it cannot read, because processes exit at any time.
 type resourceMonitor struct {
 	*system
-	nodes            map[string]NodeUsage
-	processSeconds   map[int]float64
-	leaderCPUSeconds float64
-	term             uint64
+	nodes                                map[string]NodeUsage
+	processSeconds                       map[string]float64 // By processSample.identity.
+	leaderCPUSeconds, followerCPUSeconds float64
+	term                                 uint64
 }
 
 // monitorResources samples until ctx ends.
 func (s *session) monitorResources(ctx context.Context) Resources {
-	monitor := resourceMonitor{system: s.system, nodes: map[string]NodeUsage{}, processSeconds: map[int]float64{}}
+	monitor := resourceMonitor{system: s.system, nodes: map[string]NodeUsage{}, processSeconds: map[string]float64{}}
 	first := monitor.readTotals()
 	clear(monitor.nodes)
 	resources, previous, firstTerm := Resources{Nodes: monitor.nodes}, first, monitor.term
@@ -95,34 +98,32 @@ func (s *session) monitorResources(ctx context.Context) Resources {
 
 func (m *resourceMonitor) readTotals() usageTotals {
 	if m.tracker != nil {
-		leaderStatus := m.tracker.getLeaderStatus()
-		m.term = leaderStatus.Term
-		if m.cluster != nil {
-			for _, node := range m.cluster.Nodes() {
-				m.sampleNode(node, node.ID == leaderStatus.NodeID)
-			}
-		}
+		m.sampleNodes()
 	}
 	totals := usageTotals{Usage: readDiskTotals(cmp.Or(m.options.Cluster.Directory, os.TempDir())), time: time.Now()}
-	totals.LeaderCores = m.leaderCPUSeconds
+	totals.LeaderCores, totals.FollowerCores = m.leaderCPUSeconds, m.followerCPUSeconds
 	totals.MachineCores, totals.StolenCores = readMachineCPUSeconds()
 	totals.BenchCores, _, _ = readProcess(os.Getpid())
 	return totals
 }
 
-func (m *resourceMonitor) sampleNode(node *localcluster.Node, isLeader bool) {
-	processID := node.ProcessID()
-	cpuSeconds, status, err := readProcess(processID)
-	if err != nil {
-		return
+func (m *resourceMonitor) sampleNodes() {
+	leaderStatus := m.tracker.getLeaderStatus()
+	m.term = leaderStatus.Term
+	increases := map[string]float64{}
+	for nodeID, sample := range m.sampleProcesses() {
+		increases[nodeID] = sample.CPUSeconds - m.processSeconds[sample.identity]
+		m.processSeconds[sample.identity] = sample.CPUSeconds
+		usage := m.nodes[nodeID]
+		m.nodes[nodeID] = NodeUsage{
+			CPUSeconds: usage.CPUSeconds + increases[nodeID], PeakRSSBytes: max(usage.PeakRSSBytes, sample.PeakRSSBytes),
+			LifetimePeakRSSBytes: max(usage.LifetimePeakRSSBytes, sample.LifetimePeakRSSBytes),
+		}
 	}
-	increase, usage := cpuSeconds-m.processSeconds[processID], m.nodes[node.ID]
-	m.processSeconds[processID] = cpuSeconds
-	m.nodes[node.ID] = NodeUsage{
-		usage.CPUSeconds + increase, max(usage.PeakRSSBytes, status.VmRSS), max(usage.LifetimePeakRSSBytes, status.VmHWM),
-	}
-	if isLeader {
-		m.leaderCPUSeconds += increase
+	m.leaderCPUSeconds += increases[leaderStatus.NodeID]
+	followers := slices.DeleteFunc(m.tracker.listReadyVoters(), func(voter api.MemberStatus) bool { return voter.NodeID == leaderStatus.NodeID })
+	for _, follower := range followers {
+		m.followerCPUSeconds += increases[follower.NodeID] / float64(len(followers))
 	}
 }
 

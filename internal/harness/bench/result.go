@@ -17,18 +17,21 @@ type Measurement struct {
 	Resources    Resources     `json:"resources"`
 	Replacements []Replacement `json:"replacements,omitempty"`
 	Trials       []Trial       `json:"trials,omitempty"`
+	// Phases is set if a voter was missing or a maintenance operation ran. The first is the baseline.
+	Phases []Phase `json:"phases,omitempty"`
 	// PgbenchThroughput is set if pgbench repeated the case.
 	PgbenchThroughput float64 `json:"pgbench_throughput,omitempty"`
 }
 
 // Result is the outcome of all cases on one system, and of the final checks.
 type Result struct {
-	System        string         `json:"system"`
-	Seed          uint64         `json:"seed"`
-	ShipmentCount int64          `json:"shipments"`
-	DatabaseBytes int64          `json:"database_bytes,omitempty"`
-	Measurements  []Measurement  `json:"measurements"`
-	Audit         workload.Audit `json:"audit"`
+	System        string          `json:"system"`
+	Schema        workload.Schema `json:"schema"`
+	Seed          uint64          `json:"seed"`
+	ShipmentCount int64           `json:"shipments"`
+	DatabaseBytes int64           `json:"database_bytes,omitempty"`
+	Measurements  []Measurement   `json:"measurements"`
+	Audit         workload.Audit  `json:"audit"`
 	// Verification is nil for PostgreSQL.
 	Verification *api.Verification `json:"verification,omitempty"`
 	// Errors are steps that did not complete, such as a replacement or the audit.

@@ -1,10 +1,13 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
+	"math"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -21,7 +24,11 @@ type Case struct {
 	// Rate is in requests per second, or 0 for a closed loop.
 	Rate            int `json:"rate"`
 	ConnectionCount int `json:"connections"`
+	// IsSerializable is workload.Variant.IsSerializable.
+	IsSerializable bool `json:"serializable,omitempty"`
 }
+
+func (c Case) isInteractive() bool { return workload.Mixes[c.Mix].Style != workload.StyleAtomic }
 
 // String returns a name that is also valid in file names.
 func (c Case) String() string {
@@ -29,14 +36,24 @@ func (c Case) String() string {
 	if c.Rate > 0 {
 		name += fmt.Sprintf("-r%d", c.Rate)
 	}
+	if c.IsSerializable {
+		name += "-serializable"
+	}
 	return name
 }
 
 // Options are the parameters of a freight benchmark.
 type Options struct {
 	SystemOptions
+	Schema        workload.Schema
 	ShipmentCount int64
-	// Seed selects the data, the hot keys, the requests and the victims.
+	// KeepsData leaves the local servers' data in a subdirectory of Cluster.Directory, and reuses it.
+	KeepsData bool
+	// EvictsKernelCache makes each miss in a local node's own cache a read from the device.
+	EvictsKernelCache bool
+	// ExtraReadRate adds reads per second, with the keys of the mix, to each case.
+	ExtraReadRate int
+	// Seed selects the data, the hot keys, the requests and the targets.
 	Seed uint64
 	// Cases run in order on the same data.
 	Cases            []Case
@@ -46,6 +63,8 @@ type Options struct {
 	ThreadCount    int
 	// ChurnInterval, if positive, is the time between replacements.
 	ChurnInterval time.Duration
+	// StopMethods stop the replaced nodes, in rotation. If it is empty, all get SIGKILL.
+	StopMethods []string
 	// ReportSeconds, if positive, is the period of progress lines.
 	ReportSeconds int
 	// CaptureProfiles writes CPU profiles of the leader and of this process to OutputDirectory.
@@ -60,8 +79,14 @@ func (o Options) validate() error {
 		return fmt.Errorf("duration %s and churn interval %s must not be negative", o.Duration, o.ChurnInterval)
 	case o.ChurnInterval > 0 && (!o.isLocalQuorate() || o.Cluster.NodeCount < 3):
 		return errors.New("churn needs a local Quorate cluster of at least 3 nodes")
-	case o.ThroughFollowers && o.isLocalQuorate() && o.Cluster.NodeCount == 1:
+	case o.Routing == RoutingFollowers && o.isLocalQuorate() && o.Cluster.NodeCount == 1:
 		return errors.New("a single node has no followers to connect through")
+	case o.EvictsKernelCache && !o.isLocalQuorate():
+		return errors.New("eviction of the kernel's cache needs a local Quorate cluster")
+	case (o.CoresPerNode != 0 || o.KeepsData) && (o.PostgresURL != "" || len(o.Client.URLs) > 0):
+		return errors.New("a processor limit and kept data need local servers")
+	case o.KeepsData && (o.Cluster.Directory == "" || o.Cluster.Secure):
+		return errors.New("kept data needs a data directory, and a cluster without TLS")
 	case o.CaptureProfiles && o.OutputDirectory == "":
 		return errors.New("CPU profiles need an output directory")
 	}
@@ -72,16 +97,27 @@ func (o Options) validate() error {
 		if loadCase.Protocol != ProtocolPostgres && (loadCase.Protocol != ProtocolHTTP || o.isPostgres()) {
 			return fmt.Errorf("protocol %q is neither %q nor, for Quorate, %q", loadCase.Protocol, ProtocolPostgres, ProtocolHTTP)
 		}
+		if loadCase.isInteractive() && (loadCase.Protocol != ProtocolPostgres || o.Schema != workload.SchemaFreight) {
+			return fmt.Errorf("mix %q needs protocol %q and schema %q", loadCase.Mix, ProtocolPostgres, workload.SchemaFreight)
+		}
+		if o.ExtraReadRate < 0 || o.ExtraReadRate > 0 && loadCase.Rate <= 0 {
+			return fmt.Errorf("extra read rate %d and rate %d must both be positive", o.ExtraReadRate, loadCase.Rate)
+		}
 		if err := o.buildGeneratorOptions(loadCase).Validate(); err != nil {
 			return err
 		}
 	}
-	return nil
+	return errors.Join(checkNames("stop method", o.StopMethods, ListStopMethods()),
+		checkNames("routing", []string{cmp.Or(o.Routing, RoutingLeader)}, ListRoutings()))
 }
 
 func (o Options) buildGeneratorOptions(loadCase Case) generator.Options {
+	mix, rate := workload.Mixes[loadCase.Mix], float64(loadCase.Rate+o.ExtraReadRate)
+	if o.ExtraReadRate > 0 {
+		mix.WriteFraction *= float64(loadCase.Rate) / rate
+	}
 	return generator.Options{
-		Mix: workload.Mixes[loadCase.Mix], Seed: o.Seed, Rate: float64(loadCase.Rate), ConnectionCount: loadCase.ConnectionCount,
+		Mix: mix, Seed: o.Seed, Rate: rate, ConnectionCount: loadCase.ConnectionCount,
 		ThreadCount: o.ThreadCount, Timeout: o.RequestTimeout, Warmup: o.Warmup,
 	}
 }
@@ -92,6 +128,8 @@ type session struct {
 	options     Options
 	load        *generator.Run
 	measurement Measurement
+	// baselineEnd is the time from which no second belongs to the baseline phase.
+	baselineEnd time.Duration
 }
 
 // script runs beside the load, which ends when script returns.
@@ -100,6 +138,14 @@ type script func(context.Context, *session) error
 // Run measures each case, with churn if requested, and then audits the database.
 func Run(ctx context.Context, options Options) (Result, error) {
 	return runBenchmark(ctx, options, runSteadyLoad)
+}
+
+// Load loads the data unless it is present, and measures nothing.
+func Load(ctx context.Context, options Options) error {
+	if !options.KeepsData && options.PostgresURL == "" && len(options.Client.URLs) == 0 {
+		return errors.New("loading alone needs a running database or kept data")
+	}
+	return useLoadedSystem(ctx, options, func(*system) error { return nil })
 }
 
 func runSteadyLoad(ctx context.Context, s *session) error {
@@ -123,12 +169,21 @@ func runBenchmark(ctx context.Context, options Options, runScript script) (resul
 }
 
 func useLoadedSystem(ctx context.Context, options Options, use func(*system) error) error {
-	dataset, err := workload.NewDataset(options.ShipmentCount, options.Seed)
+	dataset, err := workload.NewDataset(options.Schema, options.ShipmentCount, options.Seed)
 	if err = errors.Join(err, options.validate()); err != nil {
 		return err
 	}
 	for _, loadCase := range options.Cases {
 		options.Postgres.connectionCount = max(options.Postgres.connectionCount, loadCase.ConnectionCount)
+	}
+	if options.KeepsData {
+		program := filepath.Base(options.Cluster.BinaryPath)
+		if options.isPostgres() {
+			program = "postgres"
+		}
+		options.Cluster.Directory = filepath.Join(options.Cluster.Directory,
+			fmt.Sprintf("%s-%s-%d-n%d", program, options.Schema, options.ShipmentCount, options.Cluster.NodeCount))
+		options.Cluster.Persistent = true
 	}
 	return useSystem(ctx, options.SystemOptions, func(s *system) error {
 		if err := s.loadFreight(ctx, dataset); err != nil {
@@ -141,9 +196,9 @@ func useLoadedSystem(ctx context.Context, options Options, use func(*system) err
 // measureCases records a failure in the result instead of returning it, so that the measurements
 // before it and the audit are still reported.
 func (s *system) measureCases(ctx context.Context, options Options, runScript script) Result {
-	result := Result{System: s.name, Seed: options.Seed, ShipmentCount: s.ledger.Dataset().ShipmentCount}
+	result := Result{System: s.name, Schema: options.Schema, Seed: options.Seed, ShipmentCount: s.ledger.Dataset().ShipmentCount}
 	for _, loadCase := range options.Cases {
-		session := &session{system: s, options: options, measurement: Measurement{Case: loadCase}}
+		session := &session{system: s, options: options, measurement: Measurement{Case: loadCase}, baselineEnd: math.MaxInt64}
 		err := session.measureLoad(ctx, runScript)
 		if session.load != nil {
 			result.Measurements = append(result.Measurements, session.measurement)
@@ -163,16 +218,38 @@ func (s *system) measureCases(ctx context.Context, options Options, runScript sc
 	return result
 }
 
-func (s *session) measureLoad(ctx context.Context, runScript script) (err error) {
+func (s *session) startLoad(ctx context.Context) (err error) {
 	loadCase := s.measurement.Case
-	options := s.options.buildGeneratorOptions(loadCase)
-	options.Protocol, options.Router, options.Ledger = s.protocols[loadCase.Protocol], s.routers[loadCase.Protocol], s.ledger
-	if s.load, err = generator.Start(ctx, options); err != nil {
+	options, routers := s.options.buildGeneratorOptions(loadCase), s.routers[loadCase.Protocol]
+	options.Router, options.Ledger = &routers.selected, s.ledger
+	if s.options.Routing == RoutingSpreadReads && s.tracker != nil {
+		options.WriteRouter = &routers.leader
+	}
+	if loadCase.Protocol == ProtocolHTTP {
+		options.Protocol = generator.NewHTTP(s.wireConfig.TLSConfig, s.wireConfig.User, s.wireConfig.Password, s.options.Schema)
+	} else {
+		options.Protocol = generator.NewPostgres(s.wireConfig, workload.Variant{
+			Schema: s.options.Schema, Dialect: s.database.Dialect(), Style: options.Mix.Style, IsSerializable: loadCase.IsSerializable,
+		})
+	}
+	s.load, err = generator.Start(ctx, options)
+	return err
+}
+
+func (s *session) measureLoad(ctx context.Context, runScript script) (err error) {
+	var observers sync.WaitGroup
+	defer observers.Wait()
+	observerContext, stopObservers := context.WithCancel(ctx)
+	defer stopObservers()
+	if s.options.EvictsKernelCache {
+		observers.Go(func() { s.evictKernelCache(observerContext) })
+	}
+	if err := s.startLoad(ctx); err != nil {
 		return err
 	}
-	var observers sync.WaitGroup
 	var profileError error
-	observerContext, stopObservers := context.WithCancel(ctx)
+	var voterPhase Phase
+	observers.Go(func() { voterPhase = s.watchVoters(observerContext) })
 	observers.Go(func() { s.measurement.Resources = s.monitorResources(observerContext) })
 	observers.Go(func() { s.printSamples(observerContext) })
 	if s.options.CaptureProfiles {
@@ -182,6 +259,7 @@ func (s *session) measureLoad(ctx context.Context, runScript script) (err error)
 	stopObservers()
 	s.measurement.Report, err = s.load.Stop()
 	observers.Wait()
+	s.measurement.Phases = s.summarizePhases(append(s.measurement.Phases, voterPhase))
 	return errors.Join(scriptError, err, profileError)
 }
 
@@ -190,8 +268,9 @@ func (s *session) printSamples(ctx context.Context) {
 	period := s.options.ReportSeconds
 	for end := period; period > 0 && s.load.WaitUntil(ctx, time.Duration(end)*time.Second+reportingDelay) == nil; end += period {
 		sample := s.load.GetSample(end-period, end)
-		s.printEvent("%d requests/s, read p99 %.2f ms, write p99 %.2f ms, write stall %.0f ms, %d failed",
-			sample.SuccessCount()/int64(period), sample.Reads.P99, sample.Writes.P99, sample.WriteStall, sample.FailureCount)
+		s.printEvent("%d requests/s, %d writes/s, read p99 %.2f ms, write p99 %.2f ms, write stall %.0f ms, %d failed",
+			sample.SuccessCount()/int64(period), sample.AcknowledgedWriteCount/int64(period),
+			sample.Reads.P99, sample.Writes.P99, sample.WriteStall, sample.FailureCount)
 	}
 }
 
@@ -212,6 +291,11 @@ func (s *system) auditSystem(ctx context.Context, result *Result) {
 	var err error
 	result.Audit, err = s.ledger.AuditDatabase(ctx, s.database)
 	result.addError("audit the database", err)
+	s.verifyReplicas(ctx, result)
+}
+
+// verifyReplicas compares Quorate's replicas, and checks that no local node has exited.
+func (s *system) verifyReplicas(ctx context.Context, result *Result) {
 	if s.client != nil {
 		verification, err := s.client.VerifyReplicas(ctx)
 		result.Verification, result.DatabaseBytes = &verification, s.tracker.getLeaderStatus().DatabaseBytes

@@ -10,6 +10,7 @@ import (
 
 const (
 	promotionScenario = "promotion"
+	standbyScenario   = "standby"
 	standbyNodeID     = "standby"
 )
 
@@ -30,7 +31,7 @@ var scenarios = []scenario{
 	{name: "reboot", inject: restartFollowerAfter((*localcluster.Node).PowerOff)},
 	{name: "wipe", inject: restartFollowerAfter((*localcluster.Node).Wipe)},
 	{name: promotionScenario, prepare: restartFollowerAfter((*localcluster.Node).Wipe), inject: (*trialRun).killTwoOtherVoters},
-	{name: "standby", prepare: (*trialRun).waitForStandby, inject: (*trialRun).killFollowerForStandby},
+	{name: standbyScenario, prepare: (*trialRun).waitForStandby, inject: (*trialRun).killFollowerForStandby},
 }
 
 // ListScenarios returns the names that MeasureFailover accepts.
@@ -50,9 +51,9 @@ type trialRun struct {
 	standby   *localcluster.Node
 }
 
-func restartFollowerAfter(stopNode func(*localcluster.Node) error) func(*trialRun, context.Context) error {
+func restartFollowerAfter(injectFault func(*localcluster.Node) error) func(*trialRun, context.Context) error {
 	return func(t *trialRun, ctx context.Context) error {
-		if err := stopNode(t.followers[0]); err != nil {
+		if err := injectFault(t.followers[0]); err != nil {
 			return err
 		}
 		return t.measureTimeToVoter(ctx, t.followers[0])
@@ -75,7 +76,7 @@ func (t *trialRun) killTwoOtherVoters(context.Context) error {
 	return nil
 }
 
-// waitForStandby adds a node in the first trial. Later, the previous victim is the standby.
+// waitForStandby adds a node in the first trial. Later, the previous target is the standby.
 func (t *trialRun) waitForStandby(ctx context.Context) (err error) {
 	if t.cluster.GetNode(standbyNodeID) == nil {
 		if _, err := t.cluster.AddNode(standbyNodeID); err != nil {

@@ -10,12 +10,12 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/schollz/progressbar/v3"
 
 	"quorate/client"
 	"quorate/internal/harness/localcluster"
 	"quorate/internal/harness/workload"
-	"quorate/internal/harness/workload/generator"
 )
 
 // The client protocols.
@@ -37,8 +37,10 @@ type SystemOptions struct {
 	Client      client.Options
 	// Cluster describes the local cluster. A local PostgreSQL uses its NodeCount and Directory.
 	Cluster localcluster.Options
-	// ThroughFollowers connects to the voters that do not lead, which forward each request.
-	ThroughFollowers bool
+	// Routing selects the Quorate nodes to which clients connect. It defaults to RoutingLeader.
+	Routing string
+	// CoresPerNode, if positive, restricts each local server to that many processors of its own.
+	CoresPerNode int
 	// RecoveryTimeout limits each wait for a leader or for a node to become a voter.
 	RecoveryTimeout time.Duration
 	// OutputDirectory, if set, receives results, plots, profiles and the servers' logs.
@@ -51,11 +53,12 @@ type SystemOptions struct {
 
 // system is a running database and the means to reach it.
 type system struct {
-	options   SystemOptions
-	name      string
-	database  workload.Database
-	protocols map[string]generator.Protocol
-	routers   map[string]*generator.Router
+	options  SystemOptions
+	name     string
+	database workload.Database
+	routers  map[string]*routers // By protocol.
+	// wireConfig holds the credentials of the PostgreSQL protocol.
+	wireConfig *pgconn.Config
 	// postgresURL is set for PostgreSQL.
 	postgresURL string
 	// client and tracker are set for Quorate.
@@ -70,12 +73,15 @@ type system struct {
 
 // useSystem starts or connects to the system, calls use and releases the system.
 func useSystem(ctx context.Context, options SystemOptions, use func(*system) error) (err error) {
-	s := &system{options: options, routers: map[string]*generator.Router{ProtocolHTTP: {}, ProtocolPostgres: {}}}
+	s := &system{options: options, routers: map[string]*routers{ProtocolHTTP: {}, ProtocolPostgres: {}}}
 	defer func() {
 		for _, closeResource := range slices.Backward(s.closers) {
 			err = errors.Join(err, closeResource())
 		}
 	}()
+	if err := s.reserveProcessors(); err != nil {
+		return err
+	}
 	switch {
 	case options.PostgresURL != "":
 		err = s.connectPostgres(ctx, options.PostgresURL)
@@ -118,7 +124,7 @@ func (s *system) loadFreight(ctx context.Context, dataset workload.Dataset) erro
 		progressbar.OptionSetVisibility(s.options.ShowProgressBar), progressbar.OptionClearOnFinish())
 	loaded, err := workload.Load(ctx, s.database, dataset, func(rowCount int64) { _ = bar.Add64(rowCount) })
 	if err != nil {
-		return fmt.Errorf("load the freight tables: %w", err)
+		return fmt.Errorf("load the %s tables: %w", dataset.Schema, err)
 	}
 	if loaded != dataset {
 		s.options.printProgress("Using the %d shipments of an earlier run instead", loaded.ShipmentCount)

@@ -32,13 +32,10 @@ func (r Result) WriteText(output io.Writer) {
 		for _, example := range measurement.AttemptErrors.Examples {
 			fmt.Fprintf(output, "  retried or failed after: %.150s\n", example)
 		}
+		writePhases(output, measurement.Phases)
 		writeTrials(output, measurement.Trials)
 	}
-	fmt.Fprintf(output, "\n%d shipments, seed %d", r.ShipmentCount, r.Seed)
-	if r.DatabaseBytes > 0 {
-		fmt.Fprintf(output, ", %.0f MB at the end", float64(r.DatabaseBytes)/megabyte)
-	}
-	fmt.Fprintln(output)
+	r.writeSummary(output)
 	r.writeChecks(output)
 }
 
@@ -56,14 +53,8 @@ func (m Measurement) writeLatencies(output io.Writer) {
 	table.Flush()
 	fmt.Fprintf(output, "  throughput %.0f requests/s; %d failed (%.4f%%); %d retries; longest write stall %.0f ms\n",
 		m.Throughput, m.FailureCount, 100*float64(m.FailureCount)/float64(max(m.Reads.Count+m.Writes.Count, 1)), m.RetryCount, m.WriteStall)
-	var durations []float64
-	for _, replacement := range m.Replacements {
-		durations = append(durations, replacement.SecondsToVoter)
-	}
-	if len(durations) > 0 {
-		fmt.Fprintf(output, "  %d replacements; time to voter: median %.1f s, worst %.1f s\n",
-			len(durations), getMedian(durations), slices.Max(durations))
-	}
+	m.writeConflicts(output)
+	writeReplacements(output, m.Replacements)
 }
 
 func (m Measurement) writeResources(output io.Writer) {
@@ -80,9 +71,10 @@ func (m Measurement) writeResources(output io.Writer) {
 		usage := resources.Nodes[nodeID]
 		nodes = append(nodes, fmt.Sprintf("%s %.2f/%.0f", nodeID, usage.CPUSeconds/m.Seconds, float64(usage.PeakRSSBytes)/megabyte))
 	}
+	m.writeNodeCosts(output)
 	if len(nodes) > 0 {
-		fmt.Fprintf(output, "  leader: %.2f cores, %.1f µs per request, %d new terms\n  cores/peak RSS in MB: %s\n",
-			resources.LeaderCores, 1e6*resources.LeaderCores/m.Throughput, resources.TermCount, strings.Join(nodes, ", "))
+		fmt.Fprintf(output, "  leader: %.1f µs per request, %d elections\n  cores/peak RSS in MB: %s\n",
+			1e6*resources.LeaderCores/m.Throughput, resources.TermCount, strings.Join(nodes, ", "))
 	}
 }
 

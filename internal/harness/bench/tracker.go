@@ -10,39 +10,41 @@ import (
 
 	"quorate/api"
 	"quorate/client"
-	"quorate/internal/harness/workload/generator"
 )
 
 const (
-	statusPollInterval = 40 * time.Millisecond
+	statusPollInterval = 20 * time.Millisecond
 	statusTimeout      = 5 * time.Second
 )
 
 // leaderTracker polls each member's status separately, so that a silent member delays no other
 // poll, and routes the generator's connections accordingly.
 type leaderTracker struct {
-	ctx              context.Context
-	cancel           context.CancelFunc
-	clientOptions    client.Options
-	routers          map[string]*generator.Router
-	throughFollowers bool
-	pollers          sync.WaitGroup
-	foundLeader      chan struct{}
+	ctx           context.Context
+	cancel        context.CancelFunc
+	clientOptions client.Options
+	routers       map[string]*routers
+	routing       string
+	pollers       sync.WaitGroup
+	foundLeader   chan struct{}
 
 	mutex sync.Mutex
 	// statuses has one entry for each polled address. It is zero while that address does not answer.
 	statuses map[string]api.Status
+	// isSilent holds the addresses whose current poll is overdue.
+	isSilent map[string]bool
 	// leaderStatus is the latest status of the newest leader, which may have failed since.
 	leaderStatus api.Status
+	hasLeader    bool
 	lastFailure  error
 }
 
 func startLeaderTracker(
-	ctx context.Context, options client.Options, routers map[string]*generator.Router, throughFollowers bool,
+	ctx context.Context, options client.Options, routers map[string]*routers, routing string,
 ) *leaderTracker {
 	t := &leaderTracker{
-		clientOptions: options, routers: routers, throughFollowers: throughFollowers,
-		foundLeader: make(chan struct{}), statuses: map[string]api.Status{},
+		clientOptions: options, routers: routers, routing: routing,
+		foundLeader: make(chan struct{}), statuses: map[string]api.Status{}, isSilent: map[string]bool{},
 	}
 	t.ctx, t.cancel = context.WithCancel(ctx)
 	t.mutex.Lock()
@@ -92,20 +94,20 @@ func (t *leaderTracker) startPollerLocked(address string) {
 	t.statuses[address] = api.Status{}
 	t.pollers.Go(func() {
 		defer nodeClient.Close()
-		for t.ctx.Err() == nil && t.pollStatus(address, nodeClient) {
+		var timer probeTimer
+		for t.ctx.Err() == nil && t.pollStatus(address, nodeClient, &timer) {
 			time.Sleep(statusPollInterval)
 		}
 	})
 }
 
 // pollStatus returns false once address neither answers nor belongs to a member.
-func (t *leaderTracker) pollStatus(address string, nodeClient *client.Client) bool {
-	ctx, cancel := context.WithTimeout(t.ctx, statusTimeout)
-	defer cancel()
-	status, err := nodeClient.GetStatus(ctx)
+func (t *leaderTracker) pollStatus(address string, nodeClient *client.Client, timer *probeTimer) bool {
+	status, err := t.probeStatus(address, nodeClient, timer)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.statuses[address], t.lastFailure = status, err
+	delete(t.isSilent, address)
 	members := t.leaderStatus.Members
 	if err == nil {
 		t.lastFailure = fmt.Errorf("node %s is in state %s: %s", status.NodeID, status.State, status.Reason)
@@ -122,38 +124,56 @@ func (t *leaderTracker) pollStatus(address string, nodeClient *client.Client) bo
 	return true
 }
 
+// probeStatus marks address as silent while its answer is later than the timer allows.
+func (t *leaderTracker) probeStatus(address string, nodeClient *client.Client, timer *probeTimer) (api.Status, error) {
+	ctx, cancel := context.WithTimeout(t.ctx, statusTimeout)
+	defer cancel()
+	defer time.AfterFunc(timer.getTimeout(), func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		if ctx.Err() == nil {
+			t.isSilent[address] = true
+			t.updateRoutesLocked()
+		}
+	}).Stop()
+	start := time.Now()
+	status, err := nodeClient.GetStatus(ctx)
+	if err == nil {
+		timer.addRoundTrip(time.Since(start))
+	}
+	return status, err
+}
+
 func (t *leaderTracker) updateRoutesLocked() {
-	hasLeader, hadLeader := false, t.leaderStatus.State == api.StateLeader
+	hadLeader := t.leaderStatus.State == api.StateLeader
+	t.hasLeader = false
 	for _, status := range t.statuses {
 		if status.State == api.StateLeader && status.Term >= t.leaderStatus.Term {
-			t.leaderStatus, hasLeader = status, true
+			t.leaderStatus, t.hasLeader = status, true
 		}
 	}
-	for protocol, router := range t.routers {
-		var leader, followers []string
-		for _, member := range t.leaderStatus.Members {
-			if member.NodeID == t.leaderStatus.NodeID {
-				leader = append(leader, getAddress(member, protocol))
-			} else if member.Role == api.MemberVoter {
-				followers = append(followers, getAddress(member, protocol))
-			}
-		}
-		preferred := leader
-		if !hasLeader {
-			preferred = nil
-		} else if t.throughFollowers {
-			preferred = followers
-		}
-		router.SetRoute(preferred, slices.Concat(followers, leader))
+	for protocol, routers := range t.routers {
+		routers.selected.SetRoute(t.buildRouteLocked(t.routing, protocol))
+		routers.leader.SetRoute(t.buildRouteLocked(RoutingLeader, protocol))
 	}
-	if hasLeader && !hadLeader {
+	if t.hasLeader && !hadLeader {
 		close(t.foundLeader)
 	}
 }
 
-func getAddress(member api.MemberStatus, protocol string) string {
-	if protocol == ProtocolHTTP {
-		return member.HTTPAddress
+// listReadyVoters returns the members that answer as ready voters.
+func (t *leaderTracker) listReadyVoters() (voters []api.MemberStatus) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, member := range t.leaderStatus.Members {
+		// A silent node keeps its last status, so the leader's account of it decides.
+		if t.isReadyVoterLocked(member) && (member.Reachable || !t.isSilent[member.HTTPAddress]) {
+			voters = append(voters, member)
+		}
 	}
-	return member.PostgresAddress
+	return voters
+}
+
+func (t *leaderTracker) isAtFullStrength() bool {
+	return len(t.listReadyVoters()) >= t.getLeaderStatus().TargetVoterCount
 }

@@ -36,7 +36,7 @@ type auditor struct {
 // status and balance equals the sum of its events or invoices. No source may be in use. A write
 // that timed out can commit during the audit, which then starts again.
 func (l *Ledger) AuditDatabase(ctx context.Context, database Database) (Audit, error) {
-	before, err := readExtent(ctx, database)
+	before, err := l.dataset.readExtent(ctx, database)
 	if err != nil {
 		return Audit{}, err
 	}
@@ -45,7 +45,7 @@ func (l *Ledger) AuditDatabase(ctx context.Context, database Database) (Audit, e
 		if err := attempt.compareTables(ctx, database, before); err != nil {
 			return Audit{}, err
 		}
-		after, err := readExtent(ctx, database)
+		after, err := l.dataset.readExtent(ctx, database)
 		if err != nil || after == before {
 			return attempt.Audit, err
 		}
@@ -89,7 +89,10 @@ func (a *auditor) compareTables(ctx context.Context, database Database, actual e
 func (a *auditor) scanInsertedRows(
 	ctx context.Context, database Database, table string, kind Kind, previousID, lastID int64,
 ) (rowCount int64, err error) {
-	err = scanRows(ctx, database, "SELECT * FROM "+table+" WHERE", insertedColumnCount, previousID+1, lastID, func(row Row) {
+	schema := a.ledger.dataset.Schema
+	table = schema.GetTableName(table)
+	scan := tableScan{selection: "SELECT * FROM " + table + " WHERE", columnCount: schema.getColumnCounts().insertedRow}
+	err = scan.visitRows(ctx, database, previousID+1, lastID, func(row Row) {
 		rowCount++
 		if err := a.checkInsertedRow(kind, row); err != nil {
 			a.Violations.AddError(fmt.Errorf("row %s of %s: %w", row, table, err))
@@ -99,8 +102,10 @@ func (a *auditor) scanInsertedRows(
 }
 
 func (a *auditor) checkInsertedRow(kind Kind, row Row) error {
-	write := Operation{Kind: kind, key: parseInteger(row[1]), timestamp: parseInteger(row[4]), ledger: a.ledger}
-	if a.ledger.findWrite(kind, write.key, write.timestamp) == nil {
+	dataset := a.ledger.dataset
+	write := Operation{Kind: kind, key: dataset.Schema.parseKey(row[1]), timestamp: parseInteger(row[4]), ledger: a.ledger}
+	record := a.ledger.findWrite(kind, write.key, write.timestamp)
+	if record == nil {
 		return errors.New("no such write was sent")
 	}
 	offset := write.timestamp - a.ledger.firstTimestamp
@@ -109,14 +114,18 @@ func (a *auditor) checkInsertedRow(kind Kind, row Row) error {
 		return errors.New("duplicated write")
 	}
 	*isStored = true
+	if record.returnedID != 0 && record.returnedID != parseInteger(row[0]) {
+		a.Violations.AddError(fmt.Errorf("%s %d: the row has id %s, but the client received %d", kind, write.key, row[0], record.returnedID))
+	}
 	if kind == TrackShipment {
 		a.statuses[write.key]--
 		return write.checkEvent(row)
 	}
-	shipmentID, amountCents := a.ledger.dataset.computeInvoice(write.key, write.timestamp)
+	shipmentID, amountCents := dataset.computeInvoice(write.key, write.timestamp)
 	a.balances[write.key] -= amountCents
 	a.InvoicedCents += parseInteger(row[3])
-	return cmp.Or(checkInteger("shipment_id", row[2], shipmentID), checkInteger("amount_cents", row[3], amountCents))
+	return cmp.Or(dataset.Schema.checkKey("shipment_id", row[2], shipmentID), checkInteger("amount_cents", row[3], amountCents),
+		dataset.checkToken(row, dataset.invoiceCount()))
 }
 
 func (a *auditor) compareOutcomes() {

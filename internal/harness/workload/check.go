@@ -8,13 +8,7 @@ import (
 	"math"
 )
 
-const (
-	shipmentColumnCount = 8
-	// insertedColumnCount is the number of columns of an event and of an invoice. In both, the ID
-	// is first, the parent's key is second and the timestamp is last.
-	insertedColumnCount = 5
-	eventLimit          = 10
-)
+const eventLimit = 10
 
 // ErrStaleRead marks an answer that omits a write that was acknowledged or read before the request.
 var ErrStaleRead = errors.New("stale read")
@@ -56,21 +50,22 @@ func (o *Operation) checkCounter(name string, value int64) error {
 }
 
 func (o *Operation) checkShipment(rows []Row) error {
-	if err := checkShape(rows, 1, 1, shipmentColumnCount); err != nil {
+	if err := checkShape(rows, 1, 1, o.ledger.dataset.Schema.getColumnCounts().shipmentRead); err != nil {
 		return err
 	}
 	var buffer [320]byte
 	row, dataset := rows[0], o.ledger.dataset
 	hashes, status := dataset.hashShipment(o.key), parseInteger(row[2])
 	return cmp.Or(
-		checkInteger("id", row[0], o.key),
-		checkInteger("customer_id", row[1], o.key%dataset.AccountCount()+1),
+		dataset.Schema.checkKey("id", row[0], o.key),
+		dataset.Schema.checkKey("customer_id", row[1], dataset.computeCustomer(o.key)),
 		o.checkCounter("status", status),
 		checkText("origin", row[3], originField.appendValue(buffer[:0], &hashes)),
 		checkText("destination", row[4], destinationField.appendValue(buffer[:0], &hashes)),
 		checkText("weight_grams", row[5], weightField.appendValue(buffer[:0], &hashes)),
 		o.checkUpdateTimestamp(parseInteger(row[6]), status),
 		checkText("details", row[7], appendDetails(buffer[:0], &hashes)),
+		dataset.checkShipmentJoin(o.key, row),
 	)
 }
 
@@ -99,11 +94,11 @@ func (o *Operation) checkNewestWrite(timestamp, writeCount int64) error {
 }
 
 func (o *Operation) checkEvents(rows []Row) error {
-	if err := checkShape(rows, loadedEventsPerShipment, eventLimit, insertedColumnCount); err != nil {
+	if err := checkShape(rows, loadedEventsPerShipment, eventLimit, o.ledger.dataset.Schema.getColumnCounts().eventRead); err != nil {
 		return err
 	}
 	for index, row := range rows {
-		if err := o.checkEvent(row); err != nil {
+		if err := cmp.Or(o.checkEvent(row), o.ledger.dataset.checkEventJoin(o.key, row)); err != nil {
 			return fmt.Errorf("event %s: %w", row[0], err)
 		}
 		if index > 0 && parseInteger(row[0]) >= parseInteger(rows[index-1][0]) {
@@ -133,7 +128,8 @@ func (o *Operation) checkEvent(row Row) error {
 	var buffer [32]byte
 	hashes := o.ledger.dataset.hashInsertedRow(o.key, timestamp)
 	return cmp.Or(
-		checkInteger("shipment_id", row[1], o.key),
+		o.ledger.dataset.Schema.checkKey("shipment_id", row[1], o.key),
+		o.ledger.dataset.checkToken(row, o.ledger.dataset.eventCount()),
 		checkText("status", row[2], eventStatusField.appendValue(buffer[:0], &hashes)),
 		checkText("location", row[3], eventLocationField.appendValue(buffer[:0], &hashes)),
 	)

@@ -17,20 +17,35 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB, shipmentCount int64) *fixture {
-	database, ledger := workloadtest.Load(t, shipmentCount)
+	return newSchemaFixture(t, workload.SchemaFreight, shipmentCount)
+}
+
+func newSchemaFixture(t testing.TB, schema workload.Schema, shipmentCount int64) *fixture {
+	database, ledger := workloadtest.LoadSchema(t, schema, shipmentCount)
 	return &fixture{t, database, ledger}
+}
+
+func runOnEachSchema(t *testing.T, test func(*testing.T, workload.Schema)) {
+	for _, schema := range []workload.Schema{workload.SchemaFreight, workload.SchemaApplication} {
+		t.Run(schema.String(), func(t *testing.T) { test(t, schema) })
+	}
 }
 
 // runStatements executes the operation and returns the rows of its last statement.
 func (f *fixture) runStatements(operation workload.Operation) (rows []workload.Row) {
-	for _, statement := range operation.Kind.GetStatements(workload.DialectSQLite) {
-		var arguments []any
-		for _, parameter := range statement.Parameters {
-			arguments = append(arguments, string(operation.AppendParameter(nil, parameter)))
-		}
-		rows = f.queryRows(statement.SQL, arguments...)
+	variant := workload.Variant{Schema: f.ledger.Dataset().Schema}
+	for _, statement := range variant.GetStatements(operation.Kind) {
+		rows = f.runStatement(&operation, statement)
 	}
 	return rows
+}
+
+func (f *fixture) runStatement(operation *workload.Operation, statement workload.Statement) []workload.Row {
+	var arguments []any
+	for _, parameter := range statement.Parameters {
+		arguments = append(arguments, string(operation.AppendParameter(nil, parameter)))
+	}
+	return f.queryRows(statement.SQL, arguments...)
 }
 
 func (f *fixture) queryRows(sql string, arguments ...any) []workload.Row {

@@ -40,10 +40,13 @@ type extent struct {
 	lastEventID, lastInvoiceID                            int64
 }
 
-func readExtent(ctx context.Context, database Database) (e extent, err error) {
-	err = queryIntegers(ctx, database, `SELECT (SELECT count(*) FROM shipments), (SELECT count(*) FROM accounts), `+
-		`(SELECT count(*) FROM shipment_events), (SELECT count(*) FROM invoices), `+
-		`(SELECT coalesce(max(id), 0) FROM shipment_events), (SELECT coalesce(max(id), 0) FROM invoices)`,
+func (d Dataset) readExtent(ctx context.Context, database Database) (e extent, err error) {
+	sql := fmt.Sprintf(`SELECT (SELECT count(*) FROM %[1]s), (SELECT count(*) FROM %[2]s), `+
+		`(SELECT count(*) FROM %[3]s), (SELECT count(*) FROM %[4]s), `+
+		`(SELECT coalesce(max(id), 0) FROM %[3]s), (SELECT coalesce(max(id), 0) FROM %[4]s)`,
+		d.Schema.GetTableName("shipments"), d.Schema.GetTableName("accounts"),
+		d.Schema.GetTableName("shipment_events"), d.Schema.GetTableName("invoices"))
+	err = QueryIntegers(ctx, database, sql,
 		&e.shipmentCount, &e.accountCount, &e.eventCount, &e.invoiceCount, &e.lastEventID, &e.lastInvoiceID)
 	return e, err
 }
@@ -52,12 +55,13 @@ func readExtent(ctx context.Context, database Database) (e extent, err error) {
 func OpenLedger(ctx context.Context, database Database, dataset Dataset) (*Ledger, error) {
 	ledger := &Ledger{dataset: dataset, idempotencyPrefix: rand.Text()[:8] + "-"}
 	var err error
-	if ledger.initialExtent, err = readExtent(ctx, database); err != nil {
+	if ledger.initialExtent, err = dataset.readExtent(ctx, database); err != nil {
 		return nil, err
 	}
 	var lastTimestamp int64
-	sql := fmt.Sprintf("SELECT coalesce(max(created_at), 0) FROM shipment_events WHERE id >= %d", dataset.eventCount())
-	if err := queryIntegers(ctx, database, sql, &lastTimestamp); err != nil {
+	sql := fmt.Sprintf("SELECT coalesce(max(created_at), 0) FROM %s WHERE id >= %d",
+		dataset.Schema.GetTableName("shipment_events"), dataset.eventCount())
+	if err := QueryIntegers(ctx, database, sql, &lastTimestamp); err != nil {
 		return nil, err
 	}
 	ledger.firstTimestamp = max(lastTimestamp+1, time.Now().UnixMicro())
@@ -88,9 +92,8 @@ func (l *Ledger) issueOperation(sourceIndex int, kind Kind, key int64) Operation
 	if kind.IsWrite() {
 		operation.timestamp = l.computeTimestamp(sourceIndex, l.writes[sourceIndex].appendRecord(kind, key))
 		counter.issued.Add(operation.getIncrement())
-	} else {
-		operation.floor = max(counter.acknowledged.Load(), counter.observed.Load())
 	}
+	operation.floor = max(counter.acknowledged.Load(), counter.observed.Load())
 	return operation
 }
 
@@ -124,7 +127,9 @@ func (o *Operation) getCounter() *counter {
 // RecordAcknowledgement records that the write committed. The database must then hold it once.
 func (o *Operation) RecordAcknowledgement() {
 	counter := o.getCounter()
-	o.ledger.findWrite(o.Kind, o.key, o.timestamp).ceiling.Store(counter.issued.Load())
+	record := o.ledger.findWrite(o.Kind, o.key, o.timestamp)
+	record.returnedID = o.returnedID
+	record.ceiling.Store(counter.issued.Load())
 	counter.acknowledged.Add(o.getIncrement())
 }
 

@@ -1,24 +1,35 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	_ "embed"
 	"fmt"
 	"regexp"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
 )
 
 //go:embed schema.sql
-var schema string
+var freightDefinitions string
 
-// loadBatchSize is the number of rows that one statement inserts.
-const loadBatchSize = 10_000
+const (
+	// loadBatchSize is the number of rows that one statement inserts.
+	loadBatchSize           = 10_000
+	postgresLoadConcurrency = 8
+	// markerTable records the Dataset of a completed load.
+	markerTable = "freight_dataset"
+)
 
-// Load creates the freight tables, fills them on the server and returns dataset. If an earlier call
+// loadTimestampSQL is the timestamp of loaded row i.
+var loadTimestampSQL = fmt.Sprintf("%d + i", loadTimestamp)
+
+// Load creates the tables of dataset, fills them on the server and returns dataset. If an earlier call
 // completed on this database, Load changes nothing and returns that call's dataset. It fails if
 // other tables have the same names. reportRows receives the size of each loaded batch.
 func Load(ctx context.Context, database Database, dataset Dataset, reportRows func(rowCount int64)) (Dataset, error) {
-	if existing, found, err := findDataset(ctx, database); found || err != nil {
+	if existing, found, err := findDataset(ctx, database, dataset.Schema); found || err != nil {
 		return existing, err
 	}
 	before, after := dataset.buildSetupStatements(database.Dialect())
@@ -26,47 +37,73 @@ func Load(ctx context.Context, database Database, dataset Dataset, reportRows fu
 		return dataset, err
 	}
 	for _, table := range dataset.describeTables() {
-		for first := int64(1); first <= table.rowCount; first += loadBatchSize {
-			last := min(first+loadBatchSize-1, table.rowCount)
-			if err := database.Execute(ctx, table.formatInsert(first, last)); err != nil {
-				return dataset, fmt.Errorf("load rows %d to %d of %s: %w", first, last, table.name, err)
-			}
-			reportRows(last - first + 1)
+		table.name = dataset.Schema.GetTableName(table.name)
+		if err := InsertBatches(ctx, database, table.rowCount, table.formatInsert, reportRows); err != nil {
+			return dataset, fmt.Errorf("load %s: %w", table.name, err)
 		}
 	}
 	return dataset, ExecuteAll(ctx, database, after)
 }
 
-func findDataset(ctx context.Context, database Database) (dataset Dataset, found bool, err error) {
-	countTables := "SELECT count(*) FROM sqlite_master WHERE name = 'freight_dataset'"
+// InsertBatches runs the statements that formatInsert returns for consecutive ranges of the rows
+// from 1 to rowCount. reportRows receives the size of each batch, possibly concurrently.
+func InsertBatches(
+	ctx context.Context, database Database, rowCount int64, formatInsert func(first, last int64) string, reportRows func(rowCount int64),
+) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(1) // Quorate has one writer, and ascending inserts leave its pages full.
 	if database.Dialect() == DialectPostgres {
-		countTables = "SELECT count(to_regclass('freight_dataset'))"
+		group.SetLimit(postgresLoadConcurrency)
+	}
+	for first := int64(1); first <= rowCount && groupContext.Err() == nil; first += loadBatchSize {
+		group.Go(func() error {
+			last := min(first+loadBatchSize-1, rowCount)
+			if err := database.Execute(groupContext, formatInsert(first, last)); err != nil {
+				return fmt.Errorf("insert rows %d to %d: %w", first, last, err)
+			}
+			reportRows(last - first + 1)
+			return nil
+		})
+	}
+	return cmp.Or(group.Wait(), ctx.Err())
+}
+
+func findDataset(ctx context.Context, database Database, schema Schema) (dataset Dataset, found bool, err error) {
+	marker := schema.GetTableName(markerTable)
+	countTables := "SELECT count(*) FROM sqlite_master WHERE name = '" + marker + "'"
+	if database.Dialect() == DialectPostgres {
+		countTables = "SELECT count(to_regclass('" + marker + "'))"
 	}
 	var tableCount int64
-	if err := queryIntegers(ctx, database, countTables, &tableCount); err != nil || tableCount == 0 {
+	if err := QueryIntegers(ctx, database, countTables, &tableCount); err != nil || tableCount == 0 {
 		return dataset, false, err
 	}
-	err = queryIntegers(ctx, database, "SELECT shipment_count, seed FROM freight_dataset", &dataset.ShipmentCount, &dataset.Seed)
+	err = QueryIntegers(ctx, database, "SELECT shipment_count, seed FROM "+marker, &dataset.ShipmentCount, &dataset.Seed)
 	if err == nil {
-		dataset, err = NewDataset(dataset.ShipmentCount, uint64(dataset.Seed))
+		dataset, err = NewDataset(schema, dataset.ShipmentCount, uint64(dataset.Seed))
 	}
 	return dataset, true, err
 }
 
-var generatedKeyPattern = regexp.MustCompile(`(TABLE (?:shipment_events|invoices) \(id) INTEGER`)
+var generatedKeyPattern = regexp.MustCompile(`(TABLE \w*(?:shipment_events|invoices) \(id) INTEGER`)
 
 // buildSetupStatements returns the statements that run before and after the rows are loaded.
 func (d Dataset) buildSetupStatements(dialect Dialect) (before, after []string) {
-	definitions := strings.TrimSpace(schema)
+	definitions, getName := freightDefinitions, d.Schema.GetTableName
+	if d.Schema == SchemaApplication {
+		definitions, after = applicationDefinitions+formatPortsInsert(), buildTriggerStatements(dialect)
+	}
 	if dialect == DialectPostgres {
 		definitions = generatedKeyPattern.ReplaceAllString(definitions, "$1 BIGSERIAL")
-		after = []string{
-			fmt.Sprintf("ALTER SEQUENCE shipment_events_id_seq RESTART %d", d.eventCount()+1),
-			"VACUUM (FREEZE, ANALYZE) shipments, shipment_events, accounts",
+		after = append(after,
+			fmt.Sprintf("ALTER SEQUENCE %s_id_seq RESTART %d", getName("shipment_events"), d.eventCount()+1),
+			fmt.Sprintf("ALTER SEQUENCE %s_id_seq RESTART %d", getName("invoices"), d.invoiceCount()+1))
+		for _, table := range d.describeTables() {
+			after = append(after, "VACUUM (FREEZE, ANALYZE) "+getName(table.name))
 		}
 	}
-	marker := fmt.Sprintf("CREATE TABLE freight_dataset AS SELECT %d AS shipment_count, %d AS seed", d.ShipmentCount, d.Seed)
-	return strings.Split(definitions, "\n"), append(after, marker)
+	marker := fmt.Sprintf("CREATE TABLE %s AS SELECT %d AS shipment_count, %d AS seed", getName(markerTable), d.ShipmentCount, d.Seed)
+	return strings.Split(strings.TrimSpace(definitions), "\n"), append(after, marker)
 }
 
 // tableContent holds the SQL expressions that compute row i of a table.
@@ -82,23 +119,24 @@ func (d Dataset) describeTables() []tableContent {
 	for index := range len(rowHashes{}) {
 		shipmentHashes = append(shipmentHashes, formatHashSQL(index, "i", d.Seed))
 	}
-	timestamp := fmt.Sprintf("%d + i", loadTimestamp)
-	eventShipmentID := fmt.Sprintf("(i - 1) %% %d + 1", d.ShipmentCount)
-	eventHash := formatHashSQL(0, fmt.Sprintf("(%s + %s) %% %d", eventShipmentID, timestamp, hashModulus), d.Seed)
-	return []tableContent{
-		{"accounts", d.AccountCount(), nil, []string{"0"}},
-		{"shipments", d.ShipmentCount, shipmentHashes, []string{
-			fmt.Sprintf("i %% %d + 1", d.AccountCount()), "0", originField.formatSQL(), destinationField.formatSQL(),
-			weightField.formatSQL(), timestamp, formatDetailsSQL(),
-		}},
-		{"shipment_events", d.eventCount(), []string{eventHash}, []string{
-			eventShipmentID, eventStatusField.formatSQL(), eventLocationField.formatSQL(), timestamp,
-		}},
+	key, eventShipmentID := d.Schema.formatKeySQL("i"), fmt.Sprintf("(i - 1) %% %d + 1", d.ShipmentCount)
+	eventHash := formatHashSQL(0, fmt.Sprintf("(%s + %s) %% %d", eventShipmentID, loadTimestampSQL, hashModulus), d.Seed)
+	accounts := tableContent{"accounts", d.AccountCount(), nil, []string{key, "0"}}
+	shipments := tableContent{"shipments", d.ShipmentCount, shipmentHashes, []string{
+		key, d.formatCustomerSQL(), "0", originField.formatSQL(), destinationField.formatSQL(),
+		weightField.formatSQL(), loadTimestampSQL, formatDetailsSQL(),
+	}}
+	events := tableContent{"shipment_events", d.eventCount(), []string{eventHash}, []string{
+		"i", d.Schema.formatKeySQL(eventShipmentID), eventStatusField.formatSQL(), eventLocationField.formatSQL(), loadTimestampSQL,
+	}}
+	if d.Schema == SchemaApplication {
+		return d.extendTables(accounts, shipments, events)
 	}
+	return []tableContent{accounts, shipments, events}
 }
 
 func (t tableContent) formatInsert(first, last int64) string {
-	return fmt.Sprintf("INSERT INTO %s WITH RECURSIVE %s, hashed AS MATERIALIZED (SELECT %s FROM series) SELECT i, %s FROM hashed",
+	return fmt.Sprintf("INSERT INTO %s WITH RECURSIVE %s, hashed AS MATERIALIZED (SELECT %s FROM series) SELECT %s FROM hashed",
 		t.name, FormatSeries(first, last), strings.Join(append([]string{"i"}, t.hashes...), ", "), strings.Join(t.columns, ", "))
 }
 
@@ -118,8 +156,8 @@ func ExecuteAll(ctx context.Context, database Database, statements []string) err
 	return nil
 }
 
-// queryIntegers stores the only row of a query in destinations.
-func queryIntegers(ctx context.Context, database Database, sql string, destinations ...*int64) error {
+// QueryIntegers stores the only row of a query in destinations.
+func QueryIntegers(ctx context.Context, database Database, sql string, destinations ...*int64) error {
 	rows, err := database.Query(ctx, sql)
 	if err == nil {
 		err = checkShape(rows, 1, 1, len(destinations))

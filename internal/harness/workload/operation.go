@@ -37,35 +37,41 @@ const (
 	ParameterEventLocation
 	ParameterInvoiceShipment
 	ParameterInvoiceAmount
+	ParameterNewCounter
+	ParameterTextKey
+	ParameterInvoiceTextShipment
+	ParameterToken
 )
 
 // IsText reports whether the value is text. All other values are 64-bit integers.
-func (p Parameter) IsText() bool { return p == ParameterEventLocation }
+func (p Parameter) IsText() bool { return p == ParameterEventLocation || p >= ParameterTextKey }
 
 // Statement is SQL text whose placeholder $n binds Parameters[n-1].
 type Statement struct {
 	SQL        string
 	Parameters []Parameter
+	Step       Step
 }
 
 const (
+	selectBalance  = "SELECT balance_cents FROM accounts WHERE id = $1"
 	updateShipment = "UPDATE shipments SET status = status + 1, updated_at = $1 WHERE id = $2"
 	insertEvent    = "INSERT INTO shipment_events (created_at, shipment_id, status, location) VALUES ($1, $2, $3, $4)"
 	updateAccount  = "UPDATE accounts SET balance_cents = balance_cents + $1 WHERE id = $2"
 	insertInvoice  = "INSERT INTO invoices (amount_cents, account_id, shipment_id, created_at) VALUES ($1, $2, $3, $4)"
 )
 
-// GetStatements returns the statements of the transaction. Each statement of a write changes one
-// row. In DialectSQLite, each placeholder occurs once and in ascending order.
+// GetStatements returns the statements of the atomic transaction on SchemaFreight. Each statement
+// of a write changes one row. In DialectSQLite, each placeholder occurs once and in ascending order.
 func (k Kind) GetStatements(dialect Dialect) []Statement {
 	key := []Parameter{ParameterKey}
 	switch k {
 	case ReadShipment:
-		return []Statement{{"SELECT * FROM shipments WHERE id = $1", key}}
+		return []Statement{{SQL: "SELECT * FROM shipments WHERE id = $1", Parameters: key}}
 	case ReadEvents:
-		return []Statement{{"SELECT * FROM shipment_events WHERE shipment_id = $1 ORDER BY id DESC LIMIT 10", key}}
+		return []Statement{{SQL: "SELECT * FROM shipment_events WHERE shipment_id = $1 ORDER BY id DESC LIMIT 10", Parameters: key}}
 	case ReadBalance:
-		return []Statement{{"SELECT balance_cents FROM accounts WHERE id = $1", key}}
+		return []Statement{{SQL: selectBalance, Parameters: key}}
 	case TrackShipment:
 		return buildWrite(dialect, updateShipment, insertEvent, ParameterTimestamp,
 			ParameterKey, ParameterEventStatus, ParameterEventLocation)
@@ -78,9 +84,9 @@ func (k Kind) GetStatements(dialect Dialect) []Statement {
 // buildWrite gives PostgreSQL one statement, the form that holds the row lock for the shortest time.
 func buildWrite(dialect Dialect, update, insert string, parameters ...Parameter) []Statement {
 	if dialect == DialectPostgres {
-		return []Statement{{"WITH updated AS (" + update + ") " + insert, parameters}}
+		return []Statement{{SQL: "WITH updated AS (" + update + ") " + insert, Parameters: parameters}}
 	}
-	return []Statement{{update, parameters[:2]}, {insert, parameters}}
+	return []Statement{{SQL: update, Parameters: parameters[:2]}, {SQL: insert, Parameters: parameters}}
 }
 
 // Operation is one request. A retry sends the same Operation again.
@@ -91,8 +97,10 @@ type Operation struct {
 	// timestamp identifies a write. It is unique in the ledger and is stored in the inserted row.
 	timestamp int64
 	// floor is the least counter value that a read may return.
-	floor  int64
-	ledger *Ledger
+	floor int64
+	// counterValue and returnedID are results of the latest attempt of an interactive write.
+	counterValue, returnedID int64
+	ledger                   *Ledger
 }
 
 // AppendParameter appends the text form of a parameter, which needs no escaping in JSON.
@@ -109,6 +117,15 @@ func (o *Operation) AppendParameter(buffer []byte, parameter Parameter) []byte {
 		value, _ = o.ledger.dataset.computeInvoice(o.key, o.timestamp)
 	case ParameterInvoiceAmount:
 		value = o.getIncrement()
+	case ParameterNewCounter:
+		value = o.counterValue + o.getIncrement()
+	case ParameterTextKey:
+		return appendTextKey(buffer, o.key)
+	case ParameterInvoiceTextShipment:
+		shipmentID, _ := o.ledger.dataset.computeInvoice(o.key, o.timestamp)
+		return appendTextKey(buffer, shipmentID)
+	case ParameterToken:
+		return appendToken(buffer, o.timestamp, 0)
 	}
 	return strconv.AppendInt(buffer, value, 10)
 }

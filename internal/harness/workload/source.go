@@ -9,11 +9,12 @@ const (
 	RatedRate      = RatedWriteRate + RatedReadRate
 )
 
-// Mix selects the share of writes and the distribution of keys.
+// Mix selects the share and the style of writes, and the distribution of keys.
 type Mix struct {
 	WriteFraction float64
 	// IsUniform selects uniform keys instead of scrambled Zipfian ones.
 	IsUniform bool
+	Style     WriteStyle
 }
 
 // Mixes are the standard mixes by name.
@@ -22,6 +23,11 @@ var Mixes = map[string]Mix{
 	"reads":          {},
 	"writes":         {WriteFraction: 1},
 	"uniform-writes": {WriteFraction: 1, IsUniform: true},
+
+	"interactive-mixed":          {WriteFraction: float64(RatedWriteRate) / RatedRate, Style: StyleInteractive},
+	"interactive-writes":         {WriteFraction: 1, Style: StyleInteractive},
+	"interactive-uniform-writes": {WriteFraction: 1, IsUniform: true, Style: StyleInteractive},
+	"read-modify-write":          {WriteFraction: 1, Style: StyleReadModifyWrite},
 }
 
 // GetShare returns the fraction of requests that are of the given kind.

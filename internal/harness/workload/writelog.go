@@ -15,6 +15,8 @@ type writeRecord struct {
 	// isRefused means that the server reported every attempt as not executed. Only the issuing
 	// thread and the final check access it.
 	isRefused bool
+	// returnedID is the row ID that the committed attempt returned, or 0. It is accessed like isRefused.
+	returnedID int64
 	// ceiling is 0 until the write is acknowledged. It is then the key's issued total at that time,
 	// which bounds the key's counter in any state in which this write is the newest.
 	ceiling atomic.Int64

@@ -29,9 +29,9 @@ func BenchmarkClientCPU(b *testing.B) {
 	database, dataset := workload.NewWireDatabase(config, workload.DialectSQLite), workload.Dataset{ShipmentCount: 10_000}
 	_, err = workload.Load(b.Context(), database, dataset, func(int64) {})
 	require.NoError(b, err)
-	protocol := NewPostgres(config, workload.DialectSQLite).(*postgresProtocol)
+	protocol := NewPostgres(config, workload.Variant{}).(*postgresProtocol)
 	options := Options{Protocol: protocol, Router: new(Router), ConnectionCount: 64, Timeout: time.Minute}
-	options.Router.SetRoute([]string{node.PostgresAddress()}, nil)
+	options.Router.SetRoute(Route{Preferred: []string{node.PostgresAddress()}})
 	options.Ledger, err = workload.OpenLedger(b.Context(), database, dataset)
 	require.NoError(b, err)
 
@@ -47,7 +47,7 @@ func BenchmarkClientCPU(b *testing.B) {
 		return runGoroutines(b, options, func(connection *pgconn.PgConn) roundTrip {
 			buffer, parsed := make([]byte, 4096), new(response)
 			return func(operation *workload.Operation) []workload.Row {
-				_, _ = connection.Conn().Write(protocol.appendRequest(buffer[:0], operation))
+				_, _ = connection.Conn().Write(protocol.appendRequest(buffer[:0], operation, 0))
 				length, _ := connection.Conn().Read(buffer)
 				parsed.reset()
 				_, _ = protocol.parseResponse(buffer[:length], parsed)

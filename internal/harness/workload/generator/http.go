@@ -18,6 +18,7 @@ import (
 // httpProtocol speaks the HTTP data API from pre-encoded fragments.
 type httpProtocol struct {
 	tlsConfig *tls.Config
+	variant   workload.Variant
 	templates [workload.KindCount]httpTemplate
 }
 
@@ -29,27 +30,27 @@ type httpTemplate struct {
 }
 
 // NewHTTP returns Quorate's HTTP protocol. tlsConfig may be nil and password may be empty.
-func NewHTTP(tlsConfig *tls.Config, user, password string) Protocol {
+func NewHTTP(tlsConfig *tls.Config, user, password string, schema workload.Schema) Protocol {
 	header := " HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\n"
 	if password != "" {
 		header += "Authorization: Basic " + base64.StdEncoding.EncodeToString([]byte(user+":"+password)) + "\r\n"
 	}
-	protocol := &httpProtocol{tlsConfig: tlsConfig}
+	protocol := &httpProtocol{tlsConfig: tlsConfig, variant: workload.Variant{Schema: schema}}
 	for kind := range workload.KindCount {
-		protocol.templates[kind] = buildHTTPTemplate(kind, header)
+		protocol.templates[kind] = protocol.buildTemplate(kind, header)
 	}
 	return protocol
 }
 
 var placeholderPattern = regexp.MustCompile(`\$\d+`)
 
-func buildHTTPTemplate(kind workload.Kind, header string) httpTemplate {
+func (p *httpProtocol) buildTemplate(kind workload.Kind, header string) httpTemplate {
 	template := httpTemplate{header: "POST /db/query" + header}
 	if kind.IsWrite() {
 		template.header = "POST /db/execute?transaction" + header
 	}
 	fragment, opening := "", "[["
-	for _, statement := range kind.GetStatements(workload.DialectSQLite) {
+	for _, statement := range p.variant.GetStatements(kind) {
 		fragment += opening + strconv.Quote(placeholderPattern.ReplaceAllString(statement.SQL, "?"))
 		opening = "],["
 		for _, parameter := range statement.Parameters {
@@ -66,7 +67,7 @@ func buildHTTPTemplate(kind workload.Kind, header string) httpTemplate {
 	return template
 }
 
-func (p *httpProtocol) getDialect() workload.Dialect { return workload.DialectSQLite }
+func (p *httpProtocol) getVariant() workload.Variant { return p.variant }
 
 func (p *httpProtocol) connect(ctx context.Context, address string) (net.Conn, error) {
 	socket, err := dialSocket(ctx, "tcp", address)
@@ -83,9 +84,9 @@ func (p *httpProtocol) connect(ctx context.Context, address string) (net.Conn, e
 	return connection, nil
 }
 
-func (p *httpProtocol) appendRequest(buffer []byte, operation *workload.Operation) []byte {
+func (p *httpProtocol) appendRequest(buffer []byte, operation *workload.Operation, _ int) []byte {
 	template := &p.templates[operation.Kind]
-	body := make([]byte, 0, 384)
+	body := make([]byte, 0, 512)
 	for index, parameter := range template.parameters {
 		body = operation.AppendParameter(append(body, template.fragments[index]...), parameter)
 	}

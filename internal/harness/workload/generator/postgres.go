@@ -18,9 +18,10 @@ import (
 
 const (
 	// bindTrailer asks for results in text format.
-	bindTrailer    = "\x00\x00"
-	executeMessage = "E\x00\x00\x00\x09\x00\x00\x00\x00\x00"
-	syncMessage    = "S\x00\x00\x00\x04"
+	bindTrailer     = "\x00\x00"
+	executeMessage  = "E\x00\x00\x00\x09\x00\x00\x00\x00\x00"
+	syncMessage     = "S\x00\x00\x00\x04"
+	rollbackMessage = "Q\x00\x00\x00\x0dROLLBACK\x00"
 	// emptyLength reserves a length field.
 	emptyLength = "\x00\x00\x00\x00"
 )
@@ -29,13 +30,15 @@ const (
 // The handshake is pgconn's.
 type postgresProtocol struct {
 	config     *pgconn.Config
-	dialect    workload.Dialect
+	variant    workload.Variant
 	statements [workload.KindCount][]preparedStatement
 }
 
 type preparedStatement struct {
 	workload.Statement
 	name string
+	// stepIndex is the round trip in which the statement is sent.
+	stepIndex int
 	// bindHeader is the start of a Bind message, up to its first parameter.
 	bindHeader    []byte
 	parameterOIDs []uint32
@@ -43,19 +46,27 @@ type preparedStatement struct {
 	bindsIdempotencyKey bool
 }
 
-// NewPostgres returns the PostgreSQL protocol, for Quorate if dialect is workload.DialectSQLite.
+// NewPostgres returns the PostgreSQL protocol, for Quorate if variant has workload.DialectSQLite.
 // The router's addresses replace the host and port of config.
-func NewPostgres(config *pgconn.Config, dialect workload.Dialect) Protocol {
-	protocol := &postgresProtocol{config: config, dialect: dialect}
+func NewPostgres(config *pgconn.Config, variant workload.Variant) Protocol {
+	protocol := &postgresProtocol{config: config, variant: variant}
 	for kind := range workload.KindCount {
-		if kind.IsWrite() && dialect == workload.DialectSQLite {
+		statements, stepIndex := variant.GetStatements(kind), 0
+		if variant.IsInteractive(kind) { // BEGIN precedes the idempotency key, in the same round trip.
+			protocol.addStatement(kind, preparedStatement{Statement: statements[0]})
+			statements = statements[1:]
+		}
+		if kind.IsWrite() && variant.Dialect == workload.DialectSQLite {
 			statement := workload.Statement{SQL: "SELECT set_config('quorate.idempotency_key', $1, true)"}
 			protocol.addStatement(kind, preparedStatement{
 				Statement: statement, parameterOIDs: []uint32{pgtype.TextOID}, bindsIdempotencyKey: true,
 			})
 		}
-		for _, statement := range kind.GetStatements(dialect) {
-			protocol.addStatement(kind, preparedStatement{Statement: statement})
+		for _, statement := range statements {
+			if variant.IsInteractive(kind) {
+				stepIndex++
+			}
+			protocol.addStatement(kind, preparedStatement{Statement: statement, stepIndex: stepIndex})
 		}
 	}
 	return protocol
@@ -76,7 +87,7 @@ func (p *postgresProtocol) addStatement(kind workload.Kind, statement preparedSt
 	p.statements[kind] = append(p.statements[kind], statement)
 }
 
-func (p *postgresProtocol) getDialect() workload.Dialect { return p.dialect }
+func (p *postgresProtocol) getVariant() workload.Variant { return p.variant }
 
 func (p *postgresProtocol) connect(ctx context.Context, address string) (net.Conn, error) {
 	host, portText, addressError := net.SplitHostPort(address)
@@ -117,9 +128,15 @@ func (p *postgresProtocol) prepareStatements(ctx context.Context, connection *pg
 	return connection.SyncConn(ctx)
 }
 
-func (p *postgresProtocol) appendRequest(buffer []byte, operation *workload.Operation) []byte {
+func (p *postgresProtocol) appendRequest(buffer []byte, operation *workload.Operation, stepIndex int) []byte {
+	if stepIndex == rollbackStepIndex {
+		return append(buffer, rollbackMessage...)
+	}
 	for index := range p.statements[operation.Kind] {
 		statement, messageStart := &p.statements[operation.Kind][index], len(buffer)+1
+		if statement.stepIndex != stepIndex {
+			continue
+		}
 		buffer = append(buffer, statement.bindHeader...)
 		for parameterIndex := range statement.parameterOIDs {
 			buffer = append(buffer, emptyLength...)
@@ -161,6 +178,7 @@ func (p *postgresProtocol) parseResponse(data []byte, response *response) (isCom
 				fmt.Errorf("SQLSTATE %s: %s", message.Code, message.Message)
 		case 'Z':
 			isComplete = true
+			response.isInTransaction = string(body) != "I"
 		}
 		data = data[end:]
 	}
@@ -190,7 +208,11 @@ func parseDataRow(body []byte, response *response) error {
 
 func classifySQLState(code string) outcome {
 	switch {
-	case code == "40001" || code == "57P03" || strings.HasPrefix(code, "53"):
+	case code == "40001" || code == "40P01":
+		return outcomeConflict
+	case code == "0A000":
+		return outcomeKeyReused
+	case code == "57P03" || strings.HasPrefix(code, "53"):
 		return outcomeNotExecuted
 	case code == "40003" || strings.HasPrefix(code, "57") || strings.HasPrefix(code, "08"):
 		return outcomeUnknown

@@ -11,12 +11,13 @@ import (
 type Protocol interface {
 	// connect returns a connection from dialSocket, possibly inside TLS, after the handshake.
 	connect(ctx context.Context, address string) (net.Conn, error)
-	appendRequest(buffer []byte, operation *workload.Operation) []byte
+	// appendRequest encodes one round trip. stepIndex is 0 unless the operation is interactive.
+	appendRequest(buffer []byte, operation *workload.Operation, stepIndex int) []byte
 	// parseResponse fills an empty response, which then refers to data. An error means that data
 	// is malformed.
 	parseResponse(data []byte, response *response) (isComplete bool, err error)
-	// getDialect tells which server is addressed. Only Quorate has idempotency keys.
-	getDialect() workload.Dialect
+	// getVariant returns the statements' variant. Only workload.DialectSQLite has idempotency keys.
+	getVariant() workload.Variant
 }
 
 // outcome is what one attempt reveals about its request.
@@ -25,7 +26,11 @@ type outcome uint8
 const (
 	outcomeSuccess outcome = iota
 	outcomeNotExecuted
+	// outcomeConflict is a rollback because of a concurrent transaction or a leader change.
+	outcomeConflict
 	outcomeUnknown
+	// outcomeKeyReused means that a transaction with other results has committed under the same key.
+	outcomeKeyReused
 	// outcomeWrong is an error that a valid request must never get.
 	outcomeWrong
 )
@@ -39,6 +44,8 @@ type response struct {
 	values  [][]byte
 	// changeCount is the number of statements that reported exactly one changed row.
 	changeCount int
+	// isInTransaction means that the connection has an open or a failed transaction.
+	isInTransaction bool
 }
 
 func (r *response) reset() { *r = response{rows: r.rows[:0], values: r.values[:0]} }

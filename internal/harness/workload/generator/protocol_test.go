@@ -12,7 +12,7 @@ import (
 	"quorate/internal/harness/workload/workloadtest"
 )
 
-var testProtocols = []Protocol{NewHTTP(nil, "", ""), NewPostgres(nil, workload.DialectSQLite)}
+var testProtocols = []Protocol{NewHTTP(nil, "", "", workload.SchemaFreight), NewPostgres(nil, workload.Variant{})}
 
 // buildResponses returns the same two rows for each of testProtocols.
 func buildResponses() [][]byte {
@@ -47,7 +47,7 @@ func TestResponseIsCompleteOnlyAfterItsLastByte(t *testing.T) {
 func TestPostgresWriteIsOneGroupWithItsIdempotencyKey(t *testing.T) {
 	_, ledger := workloadtest.Load(t, 100)
 	operation := ledger.NewSource(0, workload.Mix{}, 1).IssueOperation(workload.TrackShipment)
-	backend := pgproto3.NewBackend(bytes.NewReader(testProtocols[1].appendRequest(nil, &operation)), io.Discard)
+	backend := pgproto3.NewBackend(bytes.NewReader(testProtocols[1].appendRequest(nil, &operation, 0)), io.Discard)
 	var actual string
 	for message, err := backend.Receive(); err == nil; message, err = backend.Receive() {
 		if bind, isBind := message.(*pgproto3.Bind); isBind {
@@ -70,7 +70,7 @@ func TestProtocolsDoNotAllocate(t *testing.T) {
 		for kind := range workload.KindCount {
 			operation := ledger.NewSource(0, workload.Mix{}, 1).IssueOperation(kind)
 			if allocationCount := testing.AllocsPerRun(10, func() {
-				testProtocols[index].appendRequest(buffer, &operation)
+				testProtocols[index].appendRequest(buffer, &operation, 0)
 				parsed.reset()
 				_, _ = testProtocols[index].parseResponse(data, parsed)
 			}); allocationCount != 0 {

@@ -19,10 +19,15 @@ const (
 // Sample describes the requests that ended in one period. A failed request is counted in Reads or
 // Writes with a latency of at least the timeout.
 type Sample struct {
-	Reads        Distribution `json:"reads"`
-	Writes       Distribution `json:"writes"`
-	FailureCount int64        `json:"failures"`
-	RetryCount   int64        `json:"retries"`
+	Reads                  Distribution `json:"reads"`
+	Writes                 Distribution `json:"writes"`
+	FailureCount           int64        `json:"failures"`
+	RetryCount             int64        `json:"retries"`
+	AcknowledgedWriteCount int64        `json:"acknowledged_writes"`
+	// ConflictCount is the number of attempts of interactive transactions that ended in SQLSTATE
+	// 40001 or 40P01, and MaximumConflictCount the largest such number for one transaction.
+	ConflictCount        int64 `json:"conflicts"`
+	MaximumConflictCount int64 `json:"max_conflicts_of_one_transaction"`
 	// WriteStall is the longest time between two consecutive acknowledged writes.
 	WriteStall float64 `json:"longest_write_stall_ms"`
 	// SchedulingLag is the generator's own delay in sending a request that was due and had a
@@ -54,9 +59,11 @@ type Report struct {
 
 // period accumulates a Sample.
 type period struct {
-	reads, writes, lag       Histogram
-	failureCount, retryCount int64
-	writeStall               time.Duration
+	reads, writes, lag                  Histogram
+	failureCount, retryCount            int64
+	acknowledgedWriteCount              int64
+	conflictCount, maximumConflictCount int64
+	writeStall                          time.Duration
 }
 
 func (p *period) addLatency(kind workload.Kind, latency time.Duration) {
@@ -73,6 +80,9 @@ func (p *period) addPeriod(other *period) {
 	p.lag.AddHistogram(&other.lag)
 	p.failureCount += other.failureCount
 	p.retryCount += other.retryCount
+	p.acknowledgedWriteCount += other.acknowledgedWriteCount
+	p.conflictCount += other.conflictCount
+	p.maximumConflictCount = max(p.maximumConflictCount, other.maximumConflictCount)
 	p.writeStall = max(p.writeStall, other.writeStall)
 }
 
@@ -84,6 +94,8 @@ func summarizePeriods(periods ...*period) Sample {
 	return Sample{
 		Reads: sum.reads.GetDistribution(), Writes: sum.writes.GetDistribution(), SchedulingLag: sum.lag.GetDistribution(),
 		FailureCount: sum.failureCount, RetryCount: sum.retryCount, WriteStall: ToMilliseconds(sum.writeStall),
+		ConflictCount: sum.conflictCount, MaximumConflictCount: sum.maximumConflictCount,
+		AcknowledgedWriteCount: sum.acknowledgedWriteCount,
 	}
 }
 
@@ -107,6 +119,19 @@ func (t *timeline) summarizeRange(first, end int) Sample {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return summarizePeriods(t.seconds[min(first, len(t.seconds)):min(end, len(t.seconds))]...)
+}
+
+// summarizeSelection describes the seconds for which isSelected returns true.
+func (t *timeline) summarizeSelection(isSelected func(second int) bool) (sample Sample, secondCount int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	var selected []*period
+	for second, period := range t.seconds {
+		if isSelected(second) {
+			selected = append(selected, period)
+		}
+	}
+	return summarizePeriods(selected...), len(selected)
 }
 
 // buildReport requires that all threads have ended.

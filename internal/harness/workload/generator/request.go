@@ -28,9 +28,11 @@ type request struct {
 	// scheduledAt is the start of the request's latency.
 	scheduledAt, deadline, retryAt time.Duration
 	mayHaveExecuted                bool
+	conflictCount                  int64
 }
 
 func (w *worker) scheduleNextArrival() {
+	w.nextKind = w.source.DrawKind()
 	if options := &w.run.options; options.Rate > 0 {
 		rate := options.Rate * float64(len(w.slots)) / float64(options.ConnectionCount)
 		w.nextArrival += time.Duration(w.random.ExpFloat64() / rate * float64(time.Second))
@@ -41,24 +43,27 @@ func (w *worker) hasUnissuedRequests() bool {
 	return w.nextArrival < time.Duration(w.run.endTime.Load())
 }
 
-// sendDueRequests sends retries and new requests while connections are free. It returns the time at
-// which another request is due, which is never if that request would have to wait for a connection.
+// sendDueRequests continues paused transactions, and sends retries and new requests while
+// connections are free. It returns the time at which something else is due, which is never if that
+// would have to wait for a connection.
 func (w *worker) sendDueRequests() (nextDue, now time.Duration) {
 	for {
-		nextDue, now = never, w.readClock()
+		now = w.readClock()
+		nextDue = w.resumeTransactions(now)
 		if w.run.options.Rate == 0 {
 			w.nextArrival = now
 		}
-		hasIdleSlot := w.hasIdleSlot()
 		if w.isBlocked {
 			w.unblockedAt = now
 		}
-		w.isBlocked = !hasIdleSlot || w.outstandingCount == len(w.slots)
-		if hasIdleSlot && w.retries.length > 0 {
-			if nextDue = w.retries.getFront().retryAt; nextDue <= now {
+		w.isBlocked = !w.getPool(w.nextKind).hasIdleSlot() || w.outstandingCount == len(w.slots)
+		if w.retries.length > 0 && w.getPool(w.retries.getFront().operation.Kind).hasIdleSlot() {
+			retryAt := w.retries.getFront().retryAt
+			if retryAt <= now {
 				w.sendRequest(w.retries.popFront())
 				continue
 			}
+			nextDue = min(nextDue, retryAt)
 		}
 		if w.isBlocked || !w.hasUnissuedRequests() {
 			return nextDue, now
@@ -74,15 +79,21 @@ func (w *worker) issueRequest(now time.Duration) {
 	w.measured.lag.AddDuration(now - max(w.nextArrival, w.unblockedAt))
 	w.outstandingCount++
 	w.sendRequest(request{
-		operation: w.source.IssueOperation(w.source.DrawKind()), scheduledAt: w.nextArrival, deadline: now + w.run.options.Timeout,
+		operation: w.source.IssueOperation(w.nextKind), scheduledAt: w.nextArrival, deadline: now + w.run.options.Timeout,
 	})
 	w.scheduleNextArrival()
 }
 
 func (w *worker) sendRequest(request request) {
-	slot := w.idleSlots.popFront()
-	slot.isQueued, slot.isBusy, slot.request = false, true, request
-	if _, err := slot.connection.stream.Write(w.run.options.Protocol.appendRequest(w.buffer[:0], &slot.request.operation)); err != nil {
+	slot := w.getPool(request.operation.Kind).idleSlots.popFront()
+	slot.isQueued, slot.isBusy, slot.request, slot.transaction = false, true, request, transactionState{}
+	w.sendStep(slot)
+}
+
+// sendStep starts the current round trip of the slot's request.
+func (w *worker) sendStep(slot *slot) {
+	message := w.run.options.Protocol.appendRequest(w.buffer[:0], &slot.request.operation, slot.transaction.stepIndex)
+	if _, err := slot.connection.stream.Write(message); err != nil {
 		w.replaceConnection(slot, err)
 	}
 }
@@ -92,8 +103,7 @@ func (w *worker) receiveResponse(slot *slot) {
 		return
 	}
 	if err := w.readResponse(slot); err == nil {
-		w.markIdle(slot)
-		w.handleResponse(&slot.request)
+		w.handleResponse(slot, w.readClock())
 	} else if !errors.Is(err, unix.EAGAIN) {
 		w.replaceConnection(slot, err)
 	}
@@ -109,7 +119,7 @@ func (w *worker) readResponse(slot *slot) error {
 			slot.partialResponse = append(slot.partialResponse, w.buffer[:length]...)
 			return err
 		}
-		if !slot.isBusy {
+		if !slot.isBusy || slot.transaction.isPaused {
 			return errUnsolicitedInput
 		}
 		length += byteCount
@@ -121,39 +131,60 @@ func (w *worker) readResponse(slot *slot) error {
 	return errResponseIsTooLarge
 }
 
-func (w *worker) handleResponse(request *request) {
-	response, operation := &w.response, &request.operation
-	switch response.outcome {
-	case outcomeNotExecuted, outcomeUnknown:
-		w.retryRequest(*request, response.outcome, response.failure, refusalDelay)
-		return
-	case outcomeWrong:
-		w.wrongAnswers.AddError(fmt.Errorf("%s: %w", operation.Kind, response.failure))
-		w.failRequest(request)
-		return
-	}
-	now := w.readClock()
-	w.outstandingCount--
-	w.measured.addLatency(operation.Kind, now-request.scheduledAt)
-	if !operation.Kind.IsWrite() {
+func (w *worker) handleResponse(slot *slot, now time.Duration) {
+	*slot.connection.lastResponseAt = now
+	response, operation := &w.response, &slot.request.operation
+	switch {
+	case w.variant.IsInteractive(operation.Kind):
+		w.continueTransaction(slot, now)
+	case response.outcome != outcomeSuccess:
+		w.failAttempt(slot, response.outcome, response.failure)
+	case operation.Kind.IsWrite():
+		w.checkChangeCount(operation.Kind, len(w.statements[operation.Kind]))
+		w.completeRequest(slot, now)
+	default:
 		w.wrongAnswers.AddError(operation.CheckAnswer(response.rows))
-		return
-	}
-	operation.RecordAcknowledgement()
-	w.measured.writeStall = max(w.measured.writeStall, w.run.stalls.recordWrite(now))
-	if expected := w.changeCounts[operation.Kind]; response.changeCount != expected {
-		w.wrongAnswers.AddError(fmt.Errorf("%s: %d statements reported one changed row, expected %d",
-			operation.Kind, response.changeCount, expected))
+		w.completeRequest(slot, now)
 	}
 }
 
-// retryRequest queues another attempt, unless the request has timed out or could be duplicated.
-func (w *worker) retryRequest(request request, outcome outcome, cause error, delay time.Duration) {
+func (w *worker) checkChangeCount(kind workload.Kind, expected int) {
+	if actual := w.response.changeCount; actual != expected {
+		w.wrongAnswers.AddError(fmt.Errorf("%s: %d statements reported one changed row, expected %d", kind, actual, expected))
+	}
+}
+
+// completeRequest records the success of the slot's request and frees the slot.
+func (w *worker) completeRequest(slot *slot, now time.Duration) {
+	w.markIdle(slot)
+	w.outstandingCount--
+	operation := &slot.request.operation
+	w.measured.addLatency(operation.Kind, now-slot.request.scheduledAt)
+	if operation.Kind.IsWrite() {
+		operation.RecordAcknowledgement()
+		w.measured.acknowledgedWriteCount++
+		w.measured.writeStall = max(w.measured.writeStall, w.run.stalls.recordWrite(now))
+	}
+}
+
+// failAttempt handles an error response and frees the slot.
+func (w *worker) failAttempt(slot *slot, outcome outcome, cause error) {
+	w.markIdle(slot)
+	if outcome != outcomeWrong && outcome != outcomeKeyReused {
+		w.retryRequest(slot, outcome, cause, refusalDelay)
+		return
+	}
+	w.wrongAnswers.AddError(fmt.Errorf("%s: %w", slot.request.operation.Kind, cause))
+	w.failRequest(&slot.request)
+}
+
+// retryRequest queues another attempt of the slot's request, unless it has timed out or could be duplicated.
+func (w *worker) retryRequest(slot *slot, outcome outcome, cause error, delay time.Duration) {
 	w.attemptErrors.AddError(cause)
-	request.mayHaveExecuted = request.mayHaveExecuted || outcome == outcomeUnknown
+	request := slot.request
+	request.mayHaveExecuted = request.mayHaveExecuted || outcome == outcomeUnknown && w.isLastStep(slot)
 	request.retryAt = w.readClock() + delay
-	canDuplicate := request.mayHaveExecuted && request.operation.Kind.IsWrite() &&
-		w.run.options.Protocol.getDialect() == workload.DialectPostgres
+	canDuplicate := request.mayHaveExecuted && request.operation.Kind.IsWrite() && w.variant.Dialect == workload.DialectPostgres
 	if canDuplicate || request.retryAt >= request.deadline {
 		w.failRequest(&request)
 		return
@@ -190,7 +221,7 @@ func (w *worker) expireRequests(now time.Duration) {
 		w.failRequest(new(w.retries.popFront()))
 	}
 	for w.run.options.Rate > 0 && w.hasUnissuedRequests() && w.nextArrival+w.run.options.Timeout <= now {
-		w.recordFailure(w.source.DrawKind(), w.nextArrival)
+		w.recordFailure(w.nextKind, w.nextArrival)
 		w.scheduleNextArrival()
 	}
 }

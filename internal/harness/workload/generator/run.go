@@ -36,9 +36,11 @@ type Options struct {
 	Protocol Protocol
 	// Router must have a route.
 	Router *Router
-	Ledger *workload.Ledger
-	Mix    workload.Mix
-	Seed   uint64
+	// WriteRouter, if set, routes half of the connections, which then carry all writes and no reads.
+	WriteRouter *Router
+	Ledger      *workload.Ledger
+	Mix         workload.Mix
+	Seed        uint64
 	// Rate is the number of Poisson arrivals per second. If it is 0, the loop is closed: each
 	// connection sends its next request when the previous one ends.
 	Rate            float64
@@ -54,6 +56,14 @@ type Options struct {
 // GetDefaultThreadCount returns about a third of the number of cores.
 func GetDefaultThreadCount() int { return min(runtime.GOMAXPROCS(0)/3+1, workload.MaximumSourceCount) }
 
+// listRouters returns the router of each pool of connections.
+func (o Options) listRouters() []*Router {
+	if o.WriteRouter == nil {
+		return []*Router{o.Router}
+	}
+	return []*Router{o.Router, o.WriteRouter}
+}
+
 // Validate checks the numeric options.
 func (o Options) Validate() error {
 	switch {
@@ -61,6 +71,8 @@ func (o Options) Validate() error {
 		return fmt.Errorf("rate %g is neither 0 nor in the range %d to %d", o.Rate, minimumRate, maximumRate)
 	case o.ConnectionCount < 1 || o.ConnectionCount > maximumConnectionCount:
 		return fmt.Errorf("connection count %d is outside the range 1 to %d", o.ConnectionCount, maximumConnectionCount)
+	case o.ConnectionCount < len(o.listRouters()):
+		return fmt.Errorf("connection count is %d, but separate routes for reads and writes need 2", o.ConnectionCount)
 	case o.ThreadCount < 0 || o.ThreadCount > workload.MaximumSourceCount:
 		return fmt.Errorf("thread count %d is outside the range 1 to %d", o.ThreadCount, workload.MaximumSourceCount)
 	case o.Timeout <= 0 || o.Warmup < 0:
@@ -90,7 +102,7 @@ func Start(ctx context.Context, options Options) (*Run, error) {
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}
-	options.ThreadCount = min(cmp.Or(options.ThreadCount, GetDefaultThreadCount()), options.ConnectionCount)
+	options.ThreadCount = min(cmp.Or(options.ThreadCount, GetDefaultThreadCount()), options.ConnectionCount/len(options.listRouters()))
 	run := &Run{options: options, dialLimit: semaphore.NewWeighted(dialConcurrency)}
 	run.ctx, run.cancel = context.WithCancel(ctx)
 	run.endTime.Store(int64(never))
@@ -140,6 +152,11 @@ func (r *Run) WaitUntil(ctx context.Context, elapsed time.Duration) error {
 // GetSample describes the seconds from first up to but not including end. The threads report a
 // second some milliseconds after it has ended.
 func (r *Run) GetSample(first, end int) Sample { return r.timeline.summarizeRange(first, end) }
+
+// SummarizeSeconds describes the seconds for which isSelected returns true, and counts them.
+func (r *Run) SummarizeSeconds(isSelected func(second int) bool) (sample Sample, secondCount int) {
+	return r.timeline.summarizeSelection(isSelected)
+}
 
 // WaitForWrite waits until another write is acknowledged, or ctx ends.
 func (r *Run) WaitForWrite(ctx context.Context) (err error) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"quorate/internal/harness/require"
+	"quorate/internal/harness/workload"
 )
 
 func TestWriteIsRetriedUnderItsKeyAfterEachKindOfFailure(t *testing.T) {
@@ -67,7 +68,7 @@ func TestResponseMayArriveInSeveralTLSRecords(t *testing.T) {
 		fmt.Fprint(writer, body[10:])
 	})
 	listener.StartTLS()
-	server.options.Protocol = NewHTTP(listener.Client().Transport.(*http.Transport).TLSClientConfig, "user", "password")
+	server.options.Protocol = NewHTTP(listener.Client().Transport.(*http.Transport).TLSClientConfig, "user", "password", workload.SchemaFreight)
 	if report := server.expectCleanRun(server.startLoad(), 100); report.RetryCount != 0 {
 		t.Errorf("retried after %q", report.AttemptErrors.Examples)
 	}

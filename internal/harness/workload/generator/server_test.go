@@ -40,7 +40,7 @@ const writeResponse = `{"results":[{"rows_affected":1},{"last_insert_id":9,"rows
 func newTestServer(t *testing.T) *testServer {
 	database, ledger := workloadtest.Load(t, 100)
 	return &testServer{t: t, database: database, executedKeys: map[string]bool{}, options: Options{
-		Protocol: NewHTTP(nil, "", ""), Router: new(Router), Ledger: ledger, Mix: workload.Mix{WriteFraction: 0.5},
+		Protocol: NewHTTP(nil, "", "", workload.SchemaFreight), Router: new(Router), Ledger: ledger, Mix: workload.Mix{WriteFraction: 0.5},
 		Seed: 1, ConnectionCount: 4, ThreadCount: 2, Timeout: time.Minute,
 	}}
 }
@@ -51,7 +51,7 @@ func (s *testServer) newListener(intercept interceptor) *httptest.Server {
 		intercept(s.requestCount.Add(1), writer, request, func() string { return s.executeRequest(request) })
 	}))
 	s.t.Cleanup(listener.Close)
-	s.options.Router.SetRoute([]string{listener.Listener.Addr().String()}, nil)
+	s.options.Router.SetRoute(Route{Preferred: []string{listener.Listener.Addr().String()}})
 	return listener
 }
 

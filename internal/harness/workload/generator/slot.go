@@ -5,23 +5,42 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"quorate/internal/harness/workload"
 )
 
-// maximumRedialDelay bounds the random delay after a dial that reached no server.
-const maximumRedialDelay = 500 * time.Millisecond
+const (
+	// maximumRedialDelay bounds the random delay after a dial that reached no server.
+	maximumRedialDelay = 500 * time.Millisecond
+	// MinimumSilenceTimeout is the least time without a response after which a server is left.
+	MinimumSilenceTimeout = 50 * time.Millisecond
+)
 
-var errConnectionMoved = errors.New("connection moved to another server")
+var (
+	errConnectionMoved = errors.New("connection moved to another server")
+	errServerIsSilent  = errors.New("server answers neither requests nor the liveness probe")
+)
+
+// pool is a worker's connections that follow one router.
+type pool struct {
+	router *Router
+	// idleSlots is used in rotation, so that every connection carries traffic. It may also hold
+	// slots that have lost their connection.
+	idleSlots queue[*slot]
+}
 
 // slot is one of the run's logical connections. It outlives the sockets that serve it.
 type slot struct {
-	// index is the position in worker.slots, and number the position among all slots of the run.
+	// index is the position in worker.slots, and number the position among the run's slots of its router.
 	index, number int
+	pool          *pool
 	connection    *connection // Nil after a failure, until a dial succeeds.
 	isDialing     bool
 	nextDial      time.Duration
-	isQueued      bool // Invariant: true exactly if the slot is in worker.idleSlots.
+	isQueued      bool // Invariant: true exactly if the slot is in pool.idleSlots.
 	isBusy        bool // Invariant: implies connection != nil and !isQueued.
 	request       request
+	transaction   transactionState
 	// partialResponse holds the start of a response that needs several reads.
 	partialResponse []byte
 }
@@ -46,11 +65,14 @@ func (w *worker) connectSlots() error {
 	return nil
 }
 
-// repairSlots dials for each slot whose connection is broken or belongs elsewhere.
+// repairSlots dials for each slot whose connection is broken, is silent or belongs elsewhere.
 func (w *worker) repairSlots(now time.Duration) {
-	route := w.run.options.Router.current.Load()
 	for index := range w.slots {
 		slot := &w.slots[index]
+		route := slot.pool.router.current.Load()
+		if slot.connection != nil && route.isSilent(slot.connection.address) && *slot.connection.lastResponseAt < now-MinimumSilenceTimeout {
+			w.closeConnection(slot, errServerIsSilent)
+		}
 		if now >= slot.nextDial && (slot.connection == nil || route.isMisplaced(slot.number, slot.connection.address)) {
 			w.startDial(slot)
 		}
@@ -64,7 +86,7 @@ func (w *worker) startDial(slot *slot) {
 	}
 	slot.isDialing = true
 	w.dialCount++
-	route := w.run.options.Router.current.Load()
+	route := slot.pool.router.current.Load()
 	addresses := route.listAddresses(slot.number, slot.connection == nil)
 	go func() {
 		connection, err := w.run.openConnection(route.ctx, addresses)
@@ -93,6 +115,11 @@ func (w *worker) finishDial(result dialResult) error {
 	}
 	w.closeConnection(slot, errConnectionMoved)
 	slot.connection = result.connection
+	address := slot.connection.address
+	if w.lastResponseTimes[address] == nil {
+		w.lastResponseTimes[address] = new(-never)
+	}
+	slot.connection.lastResponseAt = w.lastResponseTimes[address]
 	w.markIdle(slot)
 	return nil
 }
@@ -105,7 +132,7 @@ func (w *worker) closeConnection(slot *slot, cause error) {
 	slot.connection, slot.partialResponse = nil, slot.partialResponse[:0]
 	if slot.isBusy {
 		slot.isBusy = false
-		w.retryRequest(slot.request, outcomeUnknown, cause, 0)
+		w.retryRequest(slot, outcomeUnknown, cause, 0)
 	}
 }
 
@@ -118,16 +145,24 @@ func (w *worker) markIdle(slot *slot) {
 	slot.isBusy = false
 	if !slot.isQueued {
 		slot.isQueued = true
-		w.idleSlots.pushBack(slot)
+		slot.pool.idleSlots.pushBack(slot)
 	}
 }
 
-// hasIdleSlot reports whether the front of idleSlots can take a request.
-func (w *worker) hasIdleSlot() bool {
-	for w.idleSlots.length > 0 && w.idleSlots.getFront().connection == nil {
-		w.idleSlots.popFront().isQueued = false
+// getPool returns the pool that carries requests of the given kind.
+func (w *worker) getPool(kind workload.Kind) *pool {
+	if kind.IsWrite() {
+		return w.pools[len(w.pools)-1]
 	}
-	return w.idleSlots.length > 0
+	return w.pools[0]
+}
+
+// hasIdleSlot reports whether the front of idleSlots can take a request.
+func (p *pool) hasIdleSlot() bool {
+	for p.idleSlots.length > 0 && p.idleSlots.getFront().connection == nil {
+		p.idleSlots.popFront().isQueued = false
+	}
+	return p.idleSlots.length > 0
 }
 
 // close requires that the loop is not running and that the run's context has ended.

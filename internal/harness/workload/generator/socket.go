@@ -84,6 +84,8 @@ type connection struct {
 	stream     io.ReadWriter
 	descriptor int
 	address    string
+	// lastResponseAt is shared by the connections of one worker to address.
+	lastResponseAt *time.Duration
 }
 
 func (c *connection) close() { unix.Close(c.descriptor) }

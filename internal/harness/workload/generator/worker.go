@@ -21,24 +21,28 @@ type worker struct {
 	random *rand.Rand
 
 	slots []slot
-	// idleSlots is used in rotation, so that every connection carries traffic. It may also hold
-	// slots that have lost their connection.
-	idleSlots   queue[*slot]
-	dialResults chan dialResult
-	dialCount   int
+	pools []*pool
+	// lastResponseTimes holds the time of the latest response from each address.
+	lastResponseTimes map[string]*time.Duration
+	dialResults       chan dialResult
+	dialCount         int
 
 	// nextArrival is the scheduled time of the first request that has not been issued.
 	nextArrival time.Duration
+	nextKind    workload.Kind
 	// unblockedAt is the last time at which a connection became free while none was.
 	unblockedAt time.Duration
 	isBlocked   bool
 	// outstandingCount counts the requests in flight and in retries. Invariant: at most len(slots).
 	outstandingCount int
 	retries          queue[request]
+	// pauses is ordered by resumeAt.
+	pauses []pause
 
-	buffer       []byte
-	response     response
-	changeCounts [workload.KindCount]int
+	buffer     []byte
+	response   response
+	variant    workload.Variant
+	statements [workload.KindCount][]workload.Statement
 
 	// measured holds the requests that ended in the second before periodEnd.
 	measured                    period
@@ -57,14 +61,20 @@ func newWorker(run *Run, index int) (*worker, error) {
 	w := &worker{
 		run: run, index: index, poller: poller, source: options.Ledger.NewSource(index, options.Mix, options.Seed),
 		random: rand.New(rand.NewPCG(uint64(index), options.Seed)), buffer: make([]byte, maximumResponseBytes),
-		slots: make([]slot, slotCount), idleSlots: newQueue[*slot](slotCount), retries: newQueue[request](slotCount),
-		dialResults: make(chan dialResult, slotCount), nextArrival: -options.Warmup,
+		slots: make([]slot, slotCount), lastResponseTimes: map[string]*time.Duration{}, retries: newQueue[request](slotCount),
+		dialResults: make(chan dialResult, slotCount), nextArrival: -options.Warmup, variant: options.Protocol.getVariant(),
+	}
+	for _, router := range options.listRouters() {
+		w.pools = append(w.pools, &pool{router: router, idleSlots: newQueue[*slot](slotCount)})
 	}
 	for slotIndex := range w.slots {
-		w.slots[slotIndex] = slot{index: slotIndex, number: slotIndex*options.ThreadCount + index, nextDial: -options.Warmup}
+		w.slots[slotIndex] = slot{
+			index: slotIndex, number: slotIndex/len(w.pools)*options.ThreadCount + index,
+			pool: w.pools[slotIndex%len(w.pools)], nextDial: -options.Warmup,
+		}
 	}
 	for kind := range workload.KindCount {
-		w.changeCounts[kind] = len(kind.GetStatements(options.Protocol.getDialect()))
+		w.statements[kind] = w.variant.GetStatements(kind)
 	}
 	w.scheduleNextArrival()
 	return w, nil

@@ -19,12 +19,18 @@ type Database struct{ *sql.DB }
 // Load returns a database with shipmentCount shipments, and its ledger.
 func Load(t testing.TB, shipmentCount int64) (Database, *workload.Ledger) {
 	t.Helper()
+	return LoadSchema(t, workload.SchemaFreight, shipmentCount)
+}
+
+// LoadSchema is Load for any schema.
+func LoadSchema(t testing.TB, schema workload.Schema, shipmentCount int64) (Database, *workload.Ledger) {
+	t.Helper()
 	pool, err := driver.Open(":memory:")
 	require.NoError(t, err)
 	pool.SetMaxOpenConns(1)
 	t.Cleanup(func() { pool.Close() })
 	database := Database{pool}
-	return database, database.OpenLedger(t, workload.Dataset{ShipmentCount: shipmentCount, Seed: 12345})
+	return database, database.OpenLedger(t, workload.Dataset{ShipmentCount: shipmentCount, Seed: 12345, Schema: schema})
 }
 
 // OpenLedger loads dataset unless the database has data, and returns a new ledger.

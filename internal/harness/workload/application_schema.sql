@@ -1,0 +1,10 @@
+CREATE TABLE app_ports (id TEXT PRIMARY KEY, terminal TEXT NOT NULL);
+CREATE TABLE app_accounts (id TEXT PRIMARY KEY, balance_cents BIGINT NOT NULL CHECK (balance_cents >= 0), name TEXT NOT NULL);
+CREATE TABLE app_shipments (id TEXT PRIMARY KEY, customer_id TEXT NOT NULL REFERENCES app_accounts (id), status INTEGER NOT NULL, origin TEXT NOT NULL REFERENCES app_ports (id), destination TEXT NOT NULL, weight_grams BIGINT NOT NULL, updated_at BIGINT NOT NULL, details TEXT NOT NULL);
+CREATE INDEX app_shipments_by_customer ON app_shipments (customer_id, updated_at);
+CREATE TABLE app_shipment_events (id INTEGER PRIMARY KEY, shipment_id TEXT NOT NULL REFERENCES app_shipments (id), status INTEGER NOT NULL, location TEXT NOT NULL, created_at BIGINT NOT NULL, token TEXT NOT NULL);
+CREATE INDEX app_shipment_events_by_shipment ON app_shipment_events (shipment_id, id);
+CREATE UNIQUE INDEX app_shipment_events_by_token ON app_shipment_events (token);
+CREATE TABLE app_invoices (id INTEGER PRIMARY KEY, account_id TEXT NOT NULL REFERENCES app_accounts (id), shipment_id TEXT NOT NULL REFERENCES app_shipments (id), amount_cents BIGINT NOT NULL, created_at BIGINT NOT NULL, token TEXT NOT NULL);
+CREATE INDEX app_invoices_by_account ON app_invoices (account_id, id);
+CREATE UNIQUE INDEX app_invoices_by_token ON app_invoices (token);
