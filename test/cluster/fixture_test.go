@@ -3,7 +3,10 @@ package cluster_test
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
+	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
@@ -35,7 +38,11 @@ func startEmptyFixture(t *testing.T, options localcluster.Options) fixture {
 
 // startFixture starts five nodes with an empty table called writes.
 func startFixture(t *testing.T) fixture {
-	started := startEmptyFixture(t, localcluster.Options{NodeCount: 5})
+	return startFixtureWith(t, localcluster.Options{NodeCount: 5})
+}
+
+func startFixtureWith(t *testing.T, options localcluster.Options) fixture {
+	started := startEmptyFixture(t, options)
 	_, err := started.client.Execute(started.ctx, "CREATE TABLE writes (id INTEGER PRIMARY KEY)")
 	require.NoError(t, err)
 	return started
@@ -93,4 +100,26 @@ func (f fixture) expectNoService(nodes []*localcluster.Node) {
 		}
 	}
 	require.NoError(f.t, group.Wait())
+}
+
+// runCommand runs the quorate binary and returns its output.
+func (f fixture) runCommand(expectSuccess bool, expectedText string, arguments ...string) string {
+	f.t.Helper()
+	output, err := exec.CommandContext(f.ctx, clustertest.BuildBinary(f.t), arguments...).CombinedOutput()
+	if (err == nil) != expectSuccess || !strings.Contains(string(output), expectedText) {
+		f.t.Fatalf("quorate %v: error = %v with expectSuccess = %t; expected the text %q in:\n%s",
+			arguments, err, expectSuccess, expectedText, output)
+	}
+	return string(output)
+}
+
+func (f fixture) waitForLogText(node *localcluster.Node, text string) {
+	f.t.Helper()
+	require.WaitUntil(f.t, clustertest.Timeout, "the log contains "+text, func() bool { return strings.Contains(node.ReadLogTail(1000), text) })
+}
+
+func newRandomBytes(length int) []byte {
+	content := make([]byte, length)
+	_, _ = rand.Read(content)
+	return content
 }

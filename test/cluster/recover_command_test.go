@@ -2,7 +2,6 @@ package cluster_test
 
 import (
 	"errors"
-	"os/exec"
 	"strings"
 	"testing"
 
@@ -15,16 +14,12 @@ import (
 
 func (f fixture) runRecover(expectSuccess bool, expectedText string, arguments ...string) {
 	f.t.Helper()
-	output, err := exec.CommandContext(f.ctx, clustertest.BuildBinary(f.t), append([]string{"recover"}, arguments...)...).CombinedOutput()
-	f.t.Logf("quorate recover %v:\n%s", arguments, output)
-	if (err == nil) != expectSuccess || !strings.Contains(string(output), expectedText) {
-		f.t.Fatalf("error = %v with expectSuccess = %t; expected the text %q", err, expectSuccess, expectedText)
-	}
+	f.runCommand(expectSuccess, expectedText, append([]string{"recover"}, arguments...)...)
 }
 
-func (f fixture) recoverNode(node *localcluster.Node, expectSuccess bool, expectedText string) {
+func (f fixture) recoverNode(node *localcluster.Node, expectSuccess bool, expectedText string, arguments ...string) {
 	f.t.Helper()
-	f.runRecover(expectSuccess, expectedText, "--data-dir", node.DataDirectory, "--runtime-dir", node.RuntimeDirectory())
+	f.runRecover(expectSuccess, expectedText, append(arguments, "--data-dir", node.DataDirectory, "--runtime-dir", node.RuntimeDirectory())...)
 }
 
 func (f fixture) connectTo(node *localcluster.Node) *client.Client {
@@ -79,12 +74,13 @@ func TestRecoveryAfterALostMajority(t *testing.T) {
 	older.Kill()
 	f.recoverNode(older, false, "n5 is newer than n4")
 	newest.Kill()
-	f.recoverNode(newest, true, "n5 is now the only voter")
+	f.recoverNode(newest, false, "no other member answers")
+	f.recoverNode(newest, true, "n5 is now the only voter", "--force")
 	// A reboot before the cluster has grown requires a second recovery.
 	require.NoError(t, newest.Reboot())
 	f.waitForState(newest, api.StateNoQuorum)
 	newest.Kill()
-	f.recoverNode(newest, true, "n5 is now the only voter")
+	f.recoverNode(newest, true, "n5 is now the only voter", "--force")
 	require.NoError(t, newest.Start())
 	recovered := f.waitForState(newest, api.StateLeader)
 	if recovered.ClusterID == before.ClusterID {
@@ -123,6 +119,7 @@ func TestRecoveryIsRefusedBesideAWorkingCluster(t *testing.T) {
 			require.NoError(t, err)
 			followers[0].Kill()
 			f.recoverNode(followers[0], false, expectedText)
+			f.recoverNode(followers[0], false, expectedText, "--url", followers[0].URL())
 		})
 	}
 }
@@ -135,7 +132,7 @@ func TestRecoverStartsAClusterThatOldMembersCannotAffect(t *testing.T) {
 	require.NoError(t, err)
 	previousClusterID := f.getStatus(survivor).ClusterID
 	f.KillNodes()
-	f.recoverNode(survivor, true, "is now the only voter")
+	f.recoverNode(survivor, true, "is now the only voter", "--force")
 
 	wiped, oldMembers := others[:2], others[2:]
 	require.NoError(t, errors.Join(wiped[0].Wipe(), wiped[1].Wipe()))
@@ -149,4 +146,20 @@ func TestRecoverStartsAClusterThatOldMembersCannotAffect(t *testing.T) {
 	if f.getStatus(survivor).ClusterID == previousClusterID {
 		t.Fatalf("the recovered cluster kept the ID %s", previousClusterID)
 	}
+}
+
+func TestRecoveryIsRefusedWhileAQuorumMayExist(t *testing.T) {
+	t.Parallel()
+	f := startEmptyFixture(t, localcluster.Options{NodeCount: 5})
+	nodes := f.Nodes()
+	nodes[0].Kill()
+	for _, node := range nodes[2:] { // To the others, a paused majority looks like one behind a partition.
+		require.NoError(t, node.Pause())
+	}
+	f.waitForReason(nodes[1], "Start or reconnect")
+	f.recoverNode(nodes[0], false, "may still serve")
+
+	f.KillNodes()
+	f.startNodes(nodes[1], nodes[2])
+	f.recoverNode(nodes[0], false, "a majority still has its data")
 }
