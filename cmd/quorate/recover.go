@@ -7,7 +7,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"quorate/api"
 	"quorate/internal/node"
 )
 
@@ -26,14 +25,15 @@ func newRecoverCommand() *cobra.Command {
 		Short: "Start a new cluster from one survivor after a majority is lost for good",
 		Long: "Without --data-dir, compare the running survivors at --url and change nothing. With --data-dir, make\n" +
 			"that stopped node the first voter of a new cluster. Writes that only the lost nodes held are lost.",
-		Example: "  quorate recover --url db4:4001,db5:4001\n  quorate recover --data-dir /var/lib/quorate --runtime-dir /run/quorate",
-		Args:    cobra.NoArgs,
-		RunE:    func(command *cobra.Command, _ []string) error { return flags.runRecovery(command) },
+		Example: "  quorate recover --url db4:4001,db5:4001\n" +
+			"  quorate recover --data-dir /var/lib/quorate --runtime-dir /run/quorate --url db4:4001,db5:4001",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return flags.runRecovery(command) },
 	}
 	flags.connection = addConnectionFlags(command.Flags())
 	command.Flags().StringVar(&flags.dataDirectory, "data-dir", "", "data directory of the stopped survivor")
 	addRuntimeDirectoryFlag(command.Flags(), &flags.runtimeDirectory)
-	command.Flags().BoolVar(&flags.isForced, "force", false, "recover although another survivor is newer or refuses to show its status")
+	command.Flags().BoolVar(&flags.isForced, "force", false, "recover although another survivor is newer, or the other members cannot be checked")
 	return addConfirmationFlag(command)
 }
 
@@ -57,31 +57,31 @@ func (f *recoverFlags) runRecovery(command *cobra.Command) error {
 	}
 	if !command.Flags().Changed("url") {
 		options.URLs = nil
-		for _, member := range local.Members {
-			if member.HTTPAddress != "" { // The row of a recovered node has no address until it has led.
-				options.URLs = append(options.URLs, member.HTTPAddress)
-			}
-		}
 	}
+	options.URLs = addMemberURLs(options.URLs, local)
 	others, err := f.fetchStatuses(command.Context(), options)
 	if err != nil {
 		return err
 	}
-	others = slices.DeleteFunc(others, func(other api.Status) bool {
+	others = slices.DeleteFunc(others, func(other survivor) bool {
 		return other.NodeID != "" && other.ClusterName != local.ClusterName
 	})
-	newest, err := reportSurvivors(command, append([]api.Status{local}, others...))
+	newest, err := reportSurvivors(command, append([]survivor{{Status: local}}, others...))
 	if err != nil {
 		return err
 	}
 	if compareLogs(newest, local) > 0 && !f.isForced {
 		return fmt.Errorf("%s is newer than %s; recover there, or pass --force to lose the difference", newest.NodeID, local.NodeID)
 	}
+	if err := verifyQuorumIsLost(local, others); err != nil && !f.isForced {
+		return err
+	}
 	if err := confirmAction(command, fmt.Sprintf("%s will leave cluster %s for good and start a new one.", local.NodeID, local.ClusterID)); err != nil {
 		return err
 	}
 	clusterID, err := node.Recover(command.Context(), f.dataDirectory, f.runtimeDirectory, slog.Default())
 	return printSuccess(command, err,
-		"%s is now the only voter of cluster %s.\nStart it with its usual command line. Then start each other "+
-			"node with an empty data directory; move old directories aside rather than delete them.", local.NodeID, clusterID)
+		"%s is now the only voter of cluster %s.\nStart it with its usual command line. Empty nodes join by themselves.\n"+
+			"Then, one at a time, restart each node that still shows cluster %.8s with its data directory moved aside.",
+		local.NodeID, clusterID, local.ClusterID)
 }
