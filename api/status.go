@@ -101,3 +101,14 @@ type Traffic struct {
 	P50Milliseconds float64 `json:"p50_ms"`
 	P99Milliseconds float64 `json:"p99_ms"`
 }
+
+// IsReadyStandby reports whether the node is a caught-up standby of a cluster at full strength.
+func (s *Status) IsReadyStandby() bool {
+	voterCount := 0
+	for _, member := range s.Members {
+		if member.Role == MemberVoter && member.Reachable {
+			voterCount++
+		}
+	}
+	return s.CatchUp != nil && s.CatchUp.Phase == PhaseStandby && voterCount >= s.TargetVoterCount
+}

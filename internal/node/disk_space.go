@@ -5,9 +5,13 @@ import (
 
 	"quorate/api"
 	"quorate/internal/consensus/membership"
+	"quorate/internal/platform/descriptor"
 	"quorate/internal/platform/timeutil"
 	"quorate/internal/storage/diskspace"
 )
+
+// bytesPerStorageFile is half the size of a page store segment, each of which stays open.
+const bytesPerStorageFile = 32 << 20
 
 // monitorDiskSpace keeps the disk status and the growth budget current.
 func (n *Node) monitorDiskSpace(ctx context.Context) {
@@ -25,9 +29,11 @@ func (n *Node) measureDiskSpace() error {
 	if err != nil {
 		return err
 	}
+	store := n.machine.Store.Statistics()
+	descriptor.SetStorageFileCount(store.DiskBytes / bytesPerStorageFile)
 	disk := &api.Disk{
 		TotalBytes: usage.TotalBytes, FreeBytes: usage.FreeBytes, ReserveBytes: usage.ReserveBytes,
-		HeadroomBytes: usage.HeadroomBytes() - n.machine.Store.Statistics().DirtyBytes, TemporaryBytes: diskspace.GetTemporaryBytes(),
+		HeadroomBytes: usage.HeadroomBytes() - store.DirtyBytes, TemporaryBytes: diskspace.GetTemporaryBytes(),
 	}
 	previous := n.disk.Swap(disk)
 	if disk.HeadroomBytes <= 0 && (previous == nil || previous.HeadroomBytes > 0) {

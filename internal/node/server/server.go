@@ -13,6 +13,7 @@ import (
 
 	"quorate/internal/consensus/membership"
 	"quorate/internal/node"
+	"quorate/internal/platform/descriptor"
 	"quorate/internal/platform/eventloop"
 	"quorate/internal/platform/timeutil"
 	"quorate/internal/protocol/httpapi"
@@ -76,6 +77,10 @@ func runIncarnation(ctx context.Context, config Config) error {
 	logger := config.Node.Logger
 	if config.Node.RequireAuthentication && config.Node.AdminPassword == "" {
 		logger.Warn("without --admin-password-file, clients can log in only as users that the cluster already has")
+	}
+	if limit := descriptor.GetBudget().ClientConnectionCount; limit < config.MaxConnections {
+		logger.Warn("the limit on open files lowers the number of client connections; raise it with ulimit -n or LimitNOFILE",
+			"open_files", descriptor.GetLimit(), "client_connections", limit)
 	}
 	adapters := []adapter{
 		httpapi.NewServer(member, httpapi.Options{

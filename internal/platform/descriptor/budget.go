@@ -2,24 +2,41 @@ package descriptor
 
 import (
 	"math"
+	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
 
-// Budget divides RLIMIT_NOFILE among the descriptors whose number depends on clients and peers. The
-// remaining quarter is for the log, the page store and outgoing connections, whose open calls must not fail.
+// Budget limits the descriptors whose number depends on clients and peers. It leaves at least an eighth
+// of RLIMIT_NOFILE to new storage files and to connections between members, which must not fail.
 type Budget struct {
-	// ClientConnectionCount is the limit for each of the two client listeners.
+	// ClientConnectionCount covers all protocols together.
 	ClientConnectionCount int
-	PeerConnectionCount   int
-	TemporaryFileCount    int
+	// SurplusConnectionCount further connections for each protocol receive a refusal or carry a probe.
+	SurplusConnectionCount int
+	// PeerHandshakeCount connections may be unidentified. Each has two descriptors: see CloseFirstOnExit.
+	PeerHandshakeCount int
+	TemporaryFileCount int
 }
 
-// GetBudget returns the budget of this process. The Go runtime has raised its soft limit to the hard one.
-func GetBudget() Budget {
+var storageFileCount atomic.Int64
+
+// GetLimit returns RLIMIT_NOFILE, which the Go runtime raises to its hard limit at start.
+var GetLimit = sync.OnceValue(func() int {
 	var limit unix.Rlimit
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // It fails only for an invalid resource or address.
-	totalCount := int(min(limit.Cur, math.MaxInt32))
-	// A peer connection has two descriptors: see CloseFirstOnExit.
-	return Budget{ClientConnectionCount: totalCount * 9 / 32, PeerConnectionCount: totalCount / 16, TemporaryFileCount: totalCount / 16}
+	return int(min(limit.Cur, math.MaxInt32))
+})
+
+// SetStorageFileCount excludes the open files of the log and the page store from the budget.
+func SetStorageFileCount(fileCount int64) { storageFileCount.Store(fileCount) }
+
+// GetBudget returns the current budget of this process.
+func GetBudget() Budget {
+	totalCount := GetLimit() - int(storageFileCount.Load())
+	return Budget{
+		ClientConnectionCount: totalCount * 5 / 8, SurplusConnectionCount: min(max(totalCount/32, 1), 256),
+		PeerHandshakeCount: min(max(totalCount/16, 1), 512), TemporaryFileCount: totalCount / 16,
+	}
 }

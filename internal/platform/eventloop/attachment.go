@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
+
+	"quorate/internal/platform/descriptor"
 )
 
 const (
@@ -18,6 +20,14 @@ const (
 )
 
 var openConnectionCount atomic.Int64
+
+// ExceedsDescriptorBudget reports whether more connections are open than RLIMIT_NOFILE has room for.
+func ExceedsDescriptorBudget() bool {
+	return openConnectionCount.Load() > int64(descriptor.GetBudget().ClientConnectionCount)
+}
+
+// GetConnectionCount returns the number of open connections of the process.
+func GetConnectionCount() int64 { return openConnectionCount.Load() }
 
 type contextKey struct{}
 

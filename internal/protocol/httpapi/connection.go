@@ -28,8 +28,10 @@ type connection struct {
 	net.Conn // Hides the methods of socket that would bypass Read and Write.
 	socket   *eventloop.Conn
 	set      *connectionSet
-	// isSurplus marks a connection beyond the limit, which gets one refusal.
+	// isSurplus marks a connection beyond the limit, which carries one request that runs no SQL.
 	isSurplus bool
+	// isAdministering is set once the request of a surplus connection is authorized.
+	isAdministering atomic.Bool
 	// context ends when the connection closes or its client goes away.
 	context context.Context
 	cancel  context.CancelFunc

@@ -2,35 +2,38 @@ package httpapi
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
+	"quorate/internal/platform/descriptor"
 	"quorate/internal/platform/eventloop"
 	"quorate/internal/platform/timeutil"
 )
 
 const (
 	sweepInterval = time.Second
-	// Up to maxSurplusConnections beyond the limit get surplusTimeout to send a request and receive
-	// a refusal. Further ones are closed at once.
-	maxSurplusConnections = 256
-	surplusTimeout        = 2 * time.Second
-	drainPollInterval     = 10 * time.Millisecond
+	// A connection beyond the limit has surplusTimeout to send its one request.
+	surplusTimeout    = 2 * time.Second
+	drainPollInterval = 10 * time.Millisecond
 )
 
 // connectionSet holds the open connections and enforces their limit and timeouts.
 type connectionSet struct {
-	limit     int
-	isClosing atomic.Bool
+	limit         int
+	isClosing     atomic.Bool
+	limitWarnings rate.Sometimes
 
-	mutex        sync.Mutex
-	connections  map[*connection]struct{}
-	surplusCount int
+	mutex       sync.Mutex
+	connections map[*connection]struct{}
+	surplus     []*connection // The connections beyond the limit, oldest first.
 }
 
 func newConnectionSet(limit int) *connectionSet {
-	return &connectionSet{limit: limit, connections: make(map[*connection]struct{})}
+	return &connectionSet{limit: limit, limitWarnings: rate.Sometimes{Interval: time.Minute}, connections: make(map[*connection]struct{})}
 }
 
 // add returns nil if there is no room for socket.
@@ -39,21 +42,39 @@ func (s *connectionSet) add(socket *eventloop.Conn) *connection {
 	added.context, added.cancel = context.WithCancel(socket.Context())
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if added.isSurplus = len(s.connections)-s.surplusCount >= s.limit; added.isSurplus {
-		if s.surplusCount >= maxSurplusConnections {
+	added.isSurplus = len(s.connections)-len(s.surplus) >= s.limit || eventloop.ExceedsDescriptorBudget()
+	if added.isSurplus {
+		if len(s.surplus) >= descriptor.GetBudget().SurplusConnectionCount && !s.evictSurplusLocked() {
 			return nil
 		}
-		s.surplusCount++
+		s.surplus = append(s.surplus, added)
 	}
 	s.connections[added] = struct{}{}
 	return added
 }
 
+// evictSurplusLocked closes the oldest surplus connection that runs no administration request, so
+// that connections that send nothing cannot keep a probe out. It reports whether there was one.
+func (s *connectionSet) evictSurplusLocked() bool {
+	for _, candidate := range s.surplus {
+		if !candidate.isAdministering.Load() {
+			candidate.abort()
+			s.removeLocked(candidate)
+			return true
+		}
+	}
+	return false
+}
+
 func (s *connectionSet) remove(removed *connection) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if _, found := s.connections[removed]; found && removed.isSurplus {
-		s.surplusCount--
+	s.removeLocked(removed)
+}
+
+func (s *connectionSet) removeLocked(removed *connection) {
+	if removed.isSurplus {
+		s.surplus = slices.DeleteFunc(s.surplus, func(candidate *connection) bool { return candidate == removed })
 	}
 	delete(s.connections, removed)
 }
@@ -81,7 +102,7 @@ func (s *connectionSet) sweep(elapsed time.Duration) {
 	s.abortWhere(func(candidate *connection) bool {
 		candidate.stalledTime += elapsed
 		switch activity := candidate.activity.Load(); {
-		case candidate.isSurplus:
+		case candidate.isSurplus && !candidate.isAdministering.Load():
 			return candidate.stalledTime > surplusTimeout
 		case activity != candidate.sweptActivity:
 			candidate.sweptActivity, candidate.stalledTime = activity, 0

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"expvar"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/valyala/fasthttp"
@@ -12,6 +13,7 @@ import (
 
 	"quorate/api"
 	"quorate/internal/platform/codec"
+	"quorate/internal/platform/descriptor"
 	"quorate/internal/protocol/console"
 )
 
@@ -97,7 +99,10 @@ func (s *Server) handleRequest(request *fasthttp.RequestCtx) {
 func (s *Server) dispatchRequest(request *fasthttp.RequestCtx, connection *connection) error {
 	if connection.isSurplus {
 		request.SetConnectionClose()
-		return newFailure(kindUnavailable, "the node has reached its limit of %d HTTP connections", s.connections.limit)
+		if !isAdministrationPath(string(request.Path())) {
+			return newFailure(kindUnavailable, "the node has reached its limit of %d HTTP connections",
+				min(s.connections.limit, descriptor.GetBudget().ClientConnectionCount))
+		}
 	}
 	if err := s.checkClusterID(request); err != nil {
 		return err
@@ -123,7 +128,16 @@ func (s *Server) dispatchRequest(request *fasthttp.RequestCtx, connection *conne
 	if connection.recheckRole = nil; !hasCurrentUsers {
 		connection.recheckRole = s.newRoleCheck(request, role)
 	}
+	if connection.isSurplus {
+		connection.isAdministering.Store(true)
+	}
 	return route.handle(request, role)
+}
+
+// isAdministrationPath reports whether a connection beyond the limit may request path.
+func isAdministrationPath(path string) bool {
+	return slices.Contains([]string{"/livez", "/readyz", "/status", "/nodes", "/metrics"}, path) ||
+		strings.HasPrefix(path, "/cluster/") || strings.HasPrefix(path, "/debug/")
 }
 
 func (s *Server) findRoute(request *fasthttp.RequestCtx) (*route, error) {

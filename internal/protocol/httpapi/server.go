@@ -92,22 +92,33 @@ func (s *Server) Serve(listener net.Listener) error {
 		case !isTCP:
 			return errors.Join(fmt.Errorf("accepted a %T, expected a TCP connection", accepted), accepted.Close())
 		default:
-			go s.serveConnection(eventloop.NewConn(socket))
+			s.startConnection(eventloop.NewConn(socket))
 		}
 	}
 }
 
-func (s *Server) serveConnection(socket *eventloop.Conn) {
+// startConnection runs on the accepting goroutine, so that sockets cannot accumulate before the limit applies.
+func (s *Server) startConnection(socket *eventloop.Conn) {
 	c := s.connections.add(socket)
 	if c == nil {
 		socket.Close()
 		return
 	}
+	if c.isSurplus {
+		s.connections.limitWarnings.Do(func() {
+			cmp.Or(s.options.Logger, slog.Default()).Warn("the connection limit is reached, so new HTTP clients cannot run SQL",
+				"open_connections", eventloop.GetConnectionCount())
+		})
+	}
+	go s.serveConnection(c)
+}
+
+func (s *Server) serveConnection(c *connection) {
 	if c.stream = c; s.options.TLSConfig != nil {
 		c.stream = tls.Server(c, s.options.TLSConfig)
 	}
 	c.input.source = c.stream
-	defer socket.Detach()
+	defer c.socket.Detach()
 	defer c.stream.Close()
 	for c.waitForRequest() {
 		if !s.serveRequest(c) {

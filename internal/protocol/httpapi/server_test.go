@@ -66,7 +66,7 @@ func TestConnectionBeyondTheLimitIsRefused(t *testing.T) {
 	server.sendRequest("POST /db/execute", `["A"]`).expectResponse(503, "limit of 1 HTTP connections")
 	first.Close()
 	require.WaitUntil(t, testTimeout, "a new connection is served", func() bool {
-		return server.sendRequest("GET /livez", "").StatusCode == 200
+		return server.sendRequest("POST /db/execute", `["A"]`).StatusCode == 200
 	})
 }
 

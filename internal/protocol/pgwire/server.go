@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"quorate/internal/node/service"
+	"quorate/internal/platform/descriptor"
 	"quorate/internal/platform/eventloop"
 	"quorate/internal/protocol/pgwire/plan"
 )
@@ -26,10 +27,7 @@ import (
 const (
 	// DefaultMaxConnections applies if Options.MaxConnections is 0.
 	DefaultMaxConnections = 16384
-	// maxExtraSockets is the number of sockets beyond MaxConnections that may be in startup, so
-	// that a full server still takes cancel requests and explains its refusals.
-	maxExtraSockets  = 256
-	acceptRetryDelay = 50 * time.Millisecond
+	acceptRetryDelay      = 50 * time.Millisecond
 )
 
 // Options configure a Server. The zero value is valid.
@@ -55,6 +53,8 @@ type Server struct {
 	isClosing   atomic.Bool
 	listeners   []net.Listener
 	connections map[int32]*connection // By process ID.
+	// surplusCount connections arrived beyond a limit. They let a full server take cancel requests and explain its refusals.
+	surplusCount int
 }
 
 // NewServer returns a server that has no listener yet.
@@ -96,9 +96,13 @@ func (s *Server) Serve(listener net.Listener) error {
 func (s *Server) startConnection(socket clientSocket) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isClosing.Load() || len(s.connections) >= s.options.MaxConnections+maxExtraSockets {
+	isSurplus := len(s.connections)-s.surplusCount >= s.options.MaxConnections || eventloop.ExceedsDescriptorBudget()
+	if s.isClosing.Load() || isSurplus && s.surplusCount >= descriptor.GetBudget().SurplusConnectionCount {
 		socket.Close()
 		return
+	}
+	if isSurplus {
+		s.surplusCount++
 	}
 	c := newConnection(s, socket, s.allocateProcessIDLocked())
 	s.connections[c.processID] = c
@@ -107,6 +111,9 @@ func (s *Server) startConnection(socket clientSocket) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		delete(s.connections, c.processID)
+		if isSurplus {
+			s.surplusCount--
+		}
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"quorate/api"
+	"quorate/internal/platform/eventloop"
 	"quorate/internal/protocol/pgwire/settings"
 	"quorate/internal/protocol/pgwire/wire"
 	"quorate/internal/sql/sqlstate"
@@ -41,6 +42,9 @@ func (c *connection) startSession() error {
 	}
 	if err := c.checkMembership(); err != nil {
 		return err
+	}
+	if eventloop.ExceedsDescriptorBudget() {
+		return sqlstate.NewFatal(sqlstate.TooManyConnections, "the node's limit on open files allows no more connections")
 	}
 	if limit := c.server.options.MaxConnections; c.server.sessionCount.Add(1) > int64(limit) {
 		c.server.sessionCount.Add(-1)
