@@ -29,7 +29,6 @@ type serveFlags struct {
 	peerTLS                      security.PeerTLSOptions
 	clientTLS                    security.ServerTLSOptions
 	adminPasswordFile            string
-	isInsecure                   bool
 	logLevel, logFormat          string
 	cacheMiB, maxLogMiB          int64
 	checkpointRate, snapshotRate int64
@@ -54,6 +53,7 @@ func (f *serveFlags) register(flags *pflag.FlagSet) {
 	flags.StringVar(&config.Addresses.Postgres, "advertise-postgres-addr", "", "address at which clients reach --postgres-addr")
 	flags.StringSliceVar(&config.Join, "join", nil, "comma-separated peer addresses of the cluster")
 	flags.IntVar(&config.BootstrapExpect, "bootstrap-expect", 0, "create the cluster once this many empty nodes, all of --join, answer")
+	flags.StringVar(&config.DiscardedClusterID, "discard-cluster", "", "`ID` of a lost cluster that an empty one of the same name may replace")
 	flags.BoolVar(&config.AcceptDataLoss, "accept-data-loss", false, "start a standalone node whose log is damaged or was rolled back")
 
 	flags.StringVar(&f.peerTLS.SecretFile, "cluster-secret-file", "", "file with the cluster's secret, from which TLS certificates derive")
@@ -64,7 +64,7 @@ func (f *serveFlags) register(flags *pflag.FlagSet) {
 	flags.StringVar(&f.clientTLS.KeyFile, "tls-key-file", "", "PEM file with the key of --tls-cert-file")
 	flags.StringSliceVar(&f.clientTLS.Hosts, "tls-host", nil, "further host names for the certificate that derives from the secret")
 	flags.StringVar(&f.adminPasswordFile, "admin-password-file", "", "file with the initial password of the user quorate")
-	flags.BoolVar(&f.isInsecure, "insecure", false, "allow listeners outside loopback without TLS and passwords")
+	flags.BoolVar(&config.IsInsecure, "insecure", false, "allow listeners outside loopback without TLS and passwords")
 
 	flags.Int64Var(&f.cacheMiB, "cache-mib", pagestore.DefaultCacheBytes>>20, "size of the page cache")
 	flags.Int64Var(&f.maxLogMiB, "max-log-mib", 1024, "log retained for absent or slow members")

@@ -27,7 +27,7 @@ func (f *serveFlags) resolveSecurity() (err error) {
 		listeners = append(listeners, listen.Peer)
 	}
 	exposed := slices.DeleteFunc(listeners, isLoopbackAddress)
-	needsSecurity := len(exposed) > 0 && !f.isInsecure
+	needsSecurity := len(exposed) > 0 && !config.IsInsecure
 	if needsSecurity && (f.config.ClientTLS == nil || isCluster && config.PeerTLS == nil) {
 		return fmt.Errorf("listen address %s is outside loopback: pass --cluster-secret-file (see `quorate secret`) or your own "+
 			"peer and client certificates, or --insecure to allow anyone who can connect", exposed[0])

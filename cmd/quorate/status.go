@@ -45,6 +45,9 @@ func printStatus(output io.Writer, status api.Status) {
 }
 
 func describeTolerance(status api.Status) string {
+	if status.TargetVoterCount == 0 {
+		return "unknown, because this node has no membership view"
+	}
 	voterCount := 0
 	for _, member := range status.Members {
 		if member.Role == api.MemberVoter && member.Reachable {

@@ -52,6 +52,10 @@ type Config struct {
 	PeerTLS         *tls.Config
 	// AcceptDataLoss lets a standalone node start although its log is known to have lost entries.
 	AcceptDataLoss bool
+	// DiscardedClusterID names a lost cluster of the same name that a bootstrap may replace.
+	DiscardedClusterID string
+	// IsInsecure accepts any peer without PeerTLS, even if clients need credentials.
+	IsInsecure bool
 	// RequireAuthentication demands credentials even while no user exists.
 	RequireAuthentication bool
 	// AdminPassword, if set, is the password of api.DefaultUser while no user exists.
@@ -74,6 +78,8 @@ type Node struct {
 	memberReports memberReports
 	disk          atomic.Pointer[api.Disk]
 	growthBudget  diskspace.GrowthBudget
+	// bootstrapObjection, if set, says why this process takes no part in creating a cluster.
+	bootstrapObjection string
 
 	isStopped    atomic.Bool
 	leaderLink   atomic.Pointer[leaderLink]
@@ -119,6 +125,11 @@ func Open(config Config, peerListener net.Listener) (*Node, error) {
 		config.Logger.Warn("--runtime-dir is not on tmpfs, so every restart changes the incarnation",
 			"runtime_dir", config.RuntimeDirectory)
 	}
+	n.bootstrapObjection = n.findBootstrapObjection()
+	if n.bootstrapObjection != "" {
+		n.config.BootstrapExpect = 0
+		config.Logger.Info("this node is empty and waits for its cluster", "detail", n.bootstrapObjection)
+	}
 	if err := n.connectComponents(peerListener); err != nil {
 		return nil, errors.Join(err, n.identity.Close())
 	}
@@ -163,7 +174,7 @@ func (n *Node) Run(ctx context.Context) error {
 	})
 	group.Go(func() error { return n.machine.Run(ctx) })
 	for _, task := range []func(context.Context){
-		n.followState, n.maintainLog, n.sampleProgress, n.exchangeReports, n.createInitialUser, n.monitorDiskSpace,
+		n.followState, n.maintainLog, n.sampleProgress, n.exchangeReports, n.createInitialUser, n.monitorDiskSpace, n.maintainToken,
 	} {
 		group.Go(func() error { task(ctx); return nil })
 	}

@@ -11,6 +11,7 @@ import (
 	"quorate/internal/consensus/replicator"
 	"quorate/internal/peer/forward"
 	"quorate/internal/peer/transport"
+	"quorate/internal/security"
 )
 
 const forwardConnectionCount = 2
@@ -28,6 +29,7 @@ func (l *leaderLink) leadsTo(process *membership.Process) bool {
 func (n *Node) buildTransportOptions() transport.Options {
 	return transport.Options{
 		ClusterName: n.config.ClusterName, Process: n.self, TLS: n.config.PeerTLS, Logger: n.config.Logger,
+		VerifyPeer: n.verifyPeerAccount,
 		OnMessage: func(message raft.Message) {
 			n.replicator.Update(func(core *replica.Replica) { core.Step(&message) })
 		},
@@ -39,6 +41,14 @@ func (n *Node) buildTransportOptions() transport.Options {
 			transport.StreamSnapshot: n.serveSnapshotStream,
 		},
 	}
+}
+
+// verifyPeerAccount keeps the peer port from bypassing the passwords of a cluster without peer TLS.
+func (n *Node) verifyPeerAccount(connection net.Conn) error {
+	if n.config.PeerTLS != nil || n.config.IsInsecure || !n.RequiresAuthentication() {
+		return nil
+	}
+	return security.VerifyLocalPeer(connection)
 }
 
 func (n *Node) serveForwardStream(ctx context.Context, connection net.Conn, remote *membership.Process) {

@@ -94,9 +94,12 @@ func (n *Node) explainStatus(local *replica.Status) string {
 	if local.Leader != nil {
 		return explanation
 	}
+	if n.bootstrapObjection != "" && local.LastIndex == 0 && local.Phase != replica.PhaseRemoved {
+		explanation += " " + n.bootstrapObjection
+	}
 	for _, address := range n.config.Join {
 		if err := n.transport.GetDialError(address); errors.Is(err, transport.ErrRefused) {
-			return fmt.Sprintf("%s Peer %s: %v.", explanation, address, err)
+			return fmt.Sprintf("Correct this first: peer %s: %v. %s", address, err, explanation)
 		}
 	}
 	return explanation

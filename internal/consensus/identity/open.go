@@ -65,6 +65,10 @@ func (s *Store) recoverState(forced decision) error {
 	if err != nil {
 		return err
 	}
+	s.PreviousClusterID, err = s.config.readMarker()
+	if err != nil {
+		return err
+	}
 	if result.verdict == VerdictErased && s.config.IsStandalone && !s.config.AcceptDataLoss {
 		return fmt.Errorf("%w: %s; restore a backup into an empty data directory, or start once with --accept-data-loss",
 			ErrDataLoss, result.reason)
@@ -83,6 +87,10 @@ func (s *Store) recoverState(forced decision) error {
 		return err
 	}
 	s.Restored = s.log.Restored()
+	s.clusterID = s.Restored.HardState.ClusterID
+	if err := s.writeMarkerLocked(); err != nil {
+		return err
+	}
 	if err := s.establishLineage(disk); err != nil || !s.HasToken {
 		return err
 	}
@@ -97,7 +105,7 @@ func (s *Store) decideVerdict(disk diskState) (result decision, err error) {
 		}
 	}
 	tokens := newTokenDirectory(s.config)
-	if err := s.config.Runtime.MakeDirectory(tokens.path); err != nil {
+	if err := s.config.prepareRuntimeDirectories(); err != nil {
 		return result, err
 	}
 	if s.HasToken, err = s.config.Runtime.IsTmpfs(tokens.path); err != nil {

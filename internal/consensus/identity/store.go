@@ -61,14 +61,17 @@ type Store struct {
 	Restored raft.Restored
 	// HasToken is false if RuntimeDirectory is not on tmpfs. Every restart then counts as a reboot.
 	HasToken bool
+	// PreviousClusterID is the cluster of this name that last used RuntimeDirectory, or zero.
+	PreviousClusterID membership.ClusterID
 
 	config Config
 	lock   filesystem.File
 	log    *raftlog.Log
 
-	mutex    sync.Mutex // Guards the fields below.
-	token    *tokenFile // nil unless HasToken.
-	isErased bool
+	mutex     sync.Mutex // Guards the fields below.
+	token     *tokenFile // nil unless HasToken.
+	isErased  bool
+	clusterID membership.ClusterID // Of the last durable hard state.
 }
 
 // Persist makes writes durable as one atomic group, and then updates the token. Messages that depend on
@@ -81,6 +84,15 @@ func (s *Store) Persist(writes []raft.Write) error {
 	defer s.mutex.Unlock()
 	if s.isErased {
 		return ErrLineageErased
+	}
+	for _, write := range writes {
+		if write.HardState == nil || write.HardState.ClusterID == s.clusterID {
+			continue
+		}
+		s.clusterID = write.HardState.ClusterID
+		if err := s.writeMarkerLocked(); err != nil {
+			return err
+		}
 	}
 	if s.token == nil {
 		return nil

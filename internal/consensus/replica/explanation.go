@@ -93,9 +93,13 @@ func explainLeaderless(view *membership.View, diagnosis raft.Diagnosis) (phase, 
 	case !diagnosis.CanBootstrap:
 		return PhaseJoining, "This node is empty and no member answers at the --join addresses. " +
 			"Check them and the cluster name; a new cluster needs --bootstrap-expect."
+	case len(diagnosis.Answers) <= 1:
+		return PhaseBootstrapping, fmt.Sprintf("This node is empty and no peer answers at %s. Start those nodes or repair the network.",
+			strings.Join(diagnosis.MissingJoinAddresses, ", "))
 	case len(diagnosis.MissingJoinAddresses) > 0:
 		return PhaseBootstrapping,
-			fmt.Sprintf("A new cluster needs an empty node with the same --cluster-name, --join and --bootstrap-expect at: %s.",
+			fmt.Sprintf("This node is empty and waits for the nodes at %s. Start them with their data, or read their status. "+
+				"A new cluster needs the same --cluster-name, --join and --bootstrap-expect on every node.",
 				strings.Join(diagnosis.MissingJoinAddresses, ", "))
 	}
 	return PhaseBootstrapping, "Every --join address answers. The cluster is created if their node IDs all differ."

@@ -10,14 +10,11 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"quorate/internal/platform/descriptor"
 	"quorate/internal/platform/timeutil"
 )
 
-const (
-	// maxPendingHandshakes limits the connections that have not yet identified themselves.
-	maxPendingHandshakes = 512
-	warningInterval      = 10 * time.Second
-)
+const warningInterval = 10 * time.Second
 
 // acceptor is the state that the accepted connections share.
 type acceptor struct {
@@ -27,6 +24,7 @@ type acceptor struct {
 }
 
 func (t *Transport) acceptConnections() {
+	maxPendingHandshakes := descriptor.GetBudget().PeerHandshakeCount
 	a := &acceptor{t, make(chan struct{}, maxPendingHandshakes), rate.Sometimes{Interval: warningInterval}}
 	for {
 		accepted, err := t.listener.Accept()
@@ -72,7 +70,7 @@ func (a *acceptor) answerHandshake(conn *peerConn) (StreamKind, error) {
 	if a.options.TLS != nil {
 		conn.Conn = tls.Server(conn.socket, a.options.TLS)
 	}
-	remote, err := readHello(conn, a.options.ClusterName)
+	remote, err := a.receiveHello(conn)
 	if err == nil && !remote.kind.isLane() && a.options.Handlers[remote.kind] == nil {
 		err = newRefusal("stream kind %d is not served", remote.kind)
 	}

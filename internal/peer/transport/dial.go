@@ -53,7 +53,7 @@ func (t *Transport) initiateHandshake(conn *peerConn, kind StreamKind) error {
 	if err := t.sendHello(conn, kind); err != nil {
 		return err
 	}
-	remote, err := readHello(conn, t.options.ClusterName)
+	remote, err := t.receiveHello(conn)
 	conn.remote = remote.process
 	return err
 }

@@ -81,3 +81,14 @@ func (t *Transport) sendHello(conn *peerConn, kind StreamKind) error {
 	}
 	return writeHello(conn, hello{clusterName: t.options.ClusterName, kind: kind, process: t.options.Process})
 }
+
+func (t *Transport) receiveHello(conn *peerConn) (hello, error) {
+	remote, err := readHello(conn, t.options.ClusterName)
+	if err != nil || t.options.VerifyPeer == nil {
+		return remote, err
+	}
+	if err := t.options.VerifyPeer(conn); err != nil {
+		return hello{}, newRefusal("%v", err)
+	}
+	return remote, nil
+}

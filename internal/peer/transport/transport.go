@@ -35,13 +35,15 @@ func (k StreamKind) isLane() bool { return k <= streamBulkLane }
 // ctx and closes conn.
 type StreamHandler func(ctx context.Context, conn net.Conn, remote *membership.Process)
 
-// Options configure a Transport. Only TLS and Handlers may be nil.
+// Options configure a Transport. Only TLS, VerifyPeer and Handlers may be nil.
 type Options struct {
 	ClusterName string
 	Process     *membership.Process
 	// TLS is used both to dial and to accept.
 	TLS    *tls.Config
 	Logger *slog.Logger
+	// VerifyPeer is called on both sides once the remote hello has arrived. An error refuses the peer.
+	VerifyPeer func(net.Conn) error
 	// OnMessage runs on the goroutine of the message's connection. It may retain the message.
 	OnMessage func(raft.Message)
 	// OnDisconnect reports a lane that the remote process reset or closed without notice, which

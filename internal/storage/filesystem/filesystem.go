@@ -39,6 +39,9 @@ type FileSystem interface {
 	SyncDirectory(directory string) error
 	// IsTmpfs reports whether the content of directory is lost at reboot and absent from disk images.
 	IsTmpfs(directory string) (bool, error)
+	// VerifyOwner fails if directory belongs to an account other than this one or root, or if every
+	// account can replace its entries.
+	VerifyOwner(directory string) error
 }
 
 // File is safe for concurrent use. A write or truncation is durable only after SyncData.

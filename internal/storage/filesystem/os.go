@@ -2,6 +2,7 @@ package filesystem
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -78,6 +79,23 @@ func (OS) IsTmpfs(directory string) (bool, error) {
 	var status unix.Statfs_t
 	err := unix.Statfs(directory, &status)
 	return status.Type == unix.TMPFS_MAGIC, wrapError("statfs", directory, err)
+}
+
+// VerifyOwner implements FileSystem. For a symbolic link, it checks both the link and its target.
+func (OS) VerifyOwner(directory string) error {
+	var status unix.Stat_t
+	for _, readStatus := range []func(string, *unix.Stat_t) error{unix.Lstat, unix.Stat} {
+		if err := readStatus(filepath.Clean(directory), &status); err != nil {
+			return wrapError("stat", directory, err)
+		}
+		if status.Uid != 0 && int(status.Uid) != os.Geteuid() {
+			return fmt.Errorf("%s has owner %d, expected user ID %d or root", directory, status.Uid, os.Geteuid())
+		}
+	}
+	if status.Mode&(unix.S_IWOTH|unix.S_ISVTX) == unix.S_IWOTH {
+		return fmt.Errorf("%s has mode %#o, so every account can replace its files; run chmod o-w on it", directory, status.Mode&0o777)
+	}
+	return nil
 }
 
 type inodeID struct {

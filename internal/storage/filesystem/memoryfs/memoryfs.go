@@ -210,3 +210,6 @@ func (m *FileSystem) IsTmpfs(string) (bool, error) { return m.isTmpfs, nil }
 func newPathError(operation, path string, err error) error {
 	return &fs.PathError{Op: operation, Path: path, Err: err}
 }
+
+// VerifyOwner implements filesystem.FileSystem. Files in memory have no owner.
+func (*FileSystem) VerifyOwner(string) error { return nil }
