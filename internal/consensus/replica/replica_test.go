@@ -54,8 +54,8 @@ func TestBootstrapNeedsAgreementOfEveryJoinAddress(t *testing.T) {
 		third    Config
 		expected string
 	}{
-		"unlisted node":    {newConfig(4, join), "at: a3."},
-		"other join list":  {newConfig(3, []string{"a1", "a3", "a4"}), "at: a3."},
+		"unlisted node":    {newConfig(4, join), "at a3."},
+		"other join list":  {newConfig(3, []string{"a1", "a3", "a4"}), "at a3."},
 		"repeated node ID": {repeatedNodeID, "node IDs all differ"},
 	} {
 		cluster := startCluster(t, newConfig(1, join), newConfig(2, join), test.third)
