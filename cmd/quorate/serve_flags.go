@@ -15,6 +15,8 @@ import (
 	"quorate/internal/consensus/membership"
 	"quorate/internal/node/server"
 	"quorate/internal/security"
+	"quorate/internal/sql/query"
+	"quorate/internal/sql/writer"
 	"quorate/internal/storage/pagestore"
 	"quorate/internal/storage/snapshot"
 )
@@ -73,6 +75,10 @@ func (f *serveFlags) register(flags *pflag.FlagSet) {
 	flags.Int64Var(&f.snapshotRate, "snapshot-mib-per-second", snapshot.DefaultBytesPerSecond>>20,
 		"rate of one snapshot transfer, after compression")
 	flags.DurationVar(&config.Tuning.CheckpointInterval, "checkpoint-interval", 2*time.Second, "mean time between checkpoints")
+	flags.DurationVar(&config.Tuning.Writer.BlockingTimeout, "blocking-timeout", writer.DefaultBlockingTimeout,
+		"how long a write may keep other writes waiting before it is rolled back; 0 is unlimited")
+	flags.DurationVar(&config.Tuning.Writer.IdempotencyRetention, "idempotency-retention", writer.DefaultIdempotencyRetention,
+		"how long an idempotency key is retained at 8,000 keyed writes per second")
 	flags.DurationVar(&config.ElectionTimeout, "election-timeout", 500*time.Millisecond, "silence after which a leader is replaced")
 	flags.Uint32Var(&f.diskReserveMiB, "disk-reserve-mib", 0,
 		"free space below which the database may not grow (default: a tenth of the volume, from 256 to 2048)")
@@ -84,7 +90,7 @@ func (f *serveFlags) register(flags *pflag.FlagSet) {
 // buildConfig validates the flags and fills in what derives from them.
 func (f *serveFlags) buildConfig() (server.Config, error) {
 	f.config.Node.Version = version
-	for _, step := range []func() error{f.resolveIdentity, f.resolveAddresses, f.resolveTuning, f.resolveSecurity, f.resolveLogger} {
+	for _, step := range []func() error{f.resolveIdentity, f.resolveAddresses, f.resolveTuning, f.resolveWriter, f.resolveSecurity, f.resolveLogger} {
 		if err := step(); err != nil {
 			return server.Config{}, err
 		}
@@ -141,6 +147,19 @@ func (f *serveFlags) resolveTuning() error {
 	if min(config.ElectionTimeout, config.Tuning.CheckpointInterval) < minInterval {
 		return fmt.Errorf("--election-timeout (%s) and --checkpoint-interval (%s) must be at least %s",
 			config.ElectionTimeout, config.Tuning.CheckpointInterval, minInterval)
+	}
+	return nil
+}
+
+func (f *serveFlags) resolveWriter() error {
+	const minRetention, maxRetention = time.Second, time.Hour
+	options := &f.config.Node.Tuning.Writer
+	if options.BlockingTimeout < 0 {
+		return fmt.Errorf("--blocking-timeout is %s, expected 0 or more", options.BlockingTimeout)
+	}
+	options.BlockingTimeout = cmp.Or(options.BlockingTimeout, query.NoTimeout)
+	if retention := options.IdempotencyRetention; retention < minRetention || retention > maxRetention {
+		return fmt.Errorf("--idempotency-retention is %s, expected %s to %s", retention, minRetention, maxRetention)
 	}
 	return nil
 }

@@ -5,8 +5,9 @@ import (
 	"io"
 	"time"
 
-	"quorate/internal/consensus/membership"
+	"quorate/internal/sql/importer"
 	"quorate/internal/sql/query"
+	"quorate/internal/sql/writer"
 )
 
 // backupLagTimeout is how long a node may take to apply what the leader had published.
@@ -14,24 +15,10 @@ const backupLagTimeout = 30 * time.Second
 
 var (
 	callWaitForPublication = registerLeaderMethod("published-index", idempotent, (*Node).waitForPublication)
-	callPropose            = registerLeaderMethod("propose", atMostOnce, (*Node).proposeRestoreCommand)
+	callRestoreStep        = registerLeaderMethod("restore-step", atMostOnce, func(n *Node, ctx context.Context, step writer.RestoreStep) (none, error) {
+		return none{}, n.machine.Writer.RunRestoreStep(ctx, step)
+	})
 )
-
-type restoreCommand struct {
-	Command []byte
-	// Proposer has already passed the command through the write gate of its own engine.
-	Proposer membership.Incarnation
-}
-
-func (n *Node) proposeRestoreCommand(ctx context.Context, request restoreCommand) (none, error) {
-	if request.Proposer != n.self.Incarnation() {
-		if err := n.machine.Engine.AdmitWrite(ctx); err != nil {
-			return none{}, err
-		}
-		defer n.machine.Engine.FinishWrite()
-	}
-	return none{}, n.proposeCommand(ctx, request.Command)
-}
 
 // waitForAppliedIndex returns the index of the local database once it is at least minimumIndex.
 func (n *Node) waitForAppliedIndex(ctx context.Context, minimumIndex uint64) (uint64, error) {
@@ -85,7 +72,7 @@ func (n *Node) OpenBackup(ctx context.Context) (io.ReadCloser, int64, error) {
 	if err := n.waitForLeaderState(ctx); err != nil {
 		return nil, 0, err
 	}
-	backup, size, err := n.machine.Engine.OpenBackup()
+	backup, size, err := n.machine.Database.OpenBackup()
 	if err != nil {
 		return nil, 0, n.classifyReadError(err)
 	}
@@ -101,8 +88,17 @@ func (n *Node) Restore(ctx context.Context, source io.Reader, overwrite bool) er
 	if err := n.waitForLeaderState(ctx); err != nil {
 		return err
 	}
-	return n.machine.Engine.Restore(ctx, source, overwrite, func(command []byte) error {
-		_, err := callPropose(&n.router, ctx, restoreCommand{Command: command, Proposer: n.self.Incarnation()})
+	local := n.machine.Database
+	file, err := importer.Import(source, local.TemporaryDirectory, func() *query.Error { return local.CheckCanceled(ctx) })
+	if err != nil {
+		return err
+	}
+	defer file.Reset()
+	return writer.SendRestore(file, overwrite, func(step writer.RestoreStep) error {
+		if err := local.CheckCanceled(ctx); err != nil && step.Action != writer.RestoreAbort {
+			return err
+		}
+		_, err := callRestoreStep(&n.router, context.WithoutCancel(ctx), step)
 		return err
 	})
 }

@@ -8,9 +8,8 @@ import (
 
 	"quorate/internal/consensus/replicator"
 	"quorate/internal/peer/forward"
-	"quorate/internal/platform/eventloop"
-	"quorate/internal/sql/engine"
 	"quorate/internal/sql/query"
+	"quorate/internal/sql/writer"
 )
 
 // Query implements service.Database.
@@ -24,7 +23,7 @@ func (r *router) Query(ctx context.Context, request *query.Request, results quer
 			err = leader.Query(ctx, request, guarded)
 		} else if err = n.confirmRead(ctx, state); err == nil {
 			guarded.term = state.Term
-			if err = n.machine.Engine.Query(ctx, request, guarded); err != nil && !guarded.hasWriterFailed {
+			if err = n.machine.Readers.Query(ctx, request, guarded); err != nil && !guarded.hasWriterFailed {
 				err = n.classifyReadError(err)
 			}
 		}
@@ -42,7 +41,7 @@ func (r *router) Describe(ctx context.Context, sql string) (description *query.D
 		if leader != nil {
 			description, err = leader.Describe(ctx, sql)
 		} else if err = r.node.confirmRead(ctx, state); err == nil {
-			description, err = r.node.machine.Engine.Describe(ctx, sql)
+			description, err = r.node.machine.Readers.Describe(ctx, sql)
 			err = cmp.Or(r.node.checkTerm(state.Term), r.node.classifyReadError(err))
 		}
 		return true, err
@@ -57,9 +56,10 @@ func (r *router) Execute(ctx context.Context, request *query.Request, results qu
 	err = r.routeIdempotent(ctx, func(_ *replicator.State, leader *forward.Client) (isRetryable bool, err error) {
 		sinceIndex := n.getMinNextIndex()
 		if leader == nil {
-			var records []byte
-			if index, records, err = n.proposeRequest(ctx, request, startTime); err == nil {
-				return false, query.Replay(records, results)
+			var result writer.Result
+			if result, err = n.executeLocally(ctx, request, startTime); err == nil {
+				index = result.Index
+				return false, query.Replay(result.Records, results)
 			}
 		} else {
 			request = ensureIdempotencyKey(request)
@@ -88,22 +88,10 @@ func ensureIdempotencyKey(request *query.Request) *query.Request {
 	return &keyed
 }
 
-func (n *Node) proposeRequest(ctx context.Context, request *query.Request, now time.Time) (uint64, []byte, error) {
-	command, err := engine.EncodeRequest(request, now)
-	if err != nil {
-		return 0, nil, err
+func (n *Node) executeLocally(ctx context.Context, request *query.Request, now time.Time) (writer.Result, error) {
+	if err := n.checkRetryIndex(request.RetrySinceIndex); err != nil {
+		return writer.Result{}, err
 	}
-	if !n.machine.Engine.TryAdmitWrite() {
-		if err := n.machine.Engine.AdmitWrite(eventloop.Detach(ctx)); err != nil {
-			return 0, nil, err
-		}
-	}
-	defer n.machine.Engine.FinishWrite()
-	index, records, err := n.proposeAttempt(ctx, command, request.RetrySinceIndex)
-	return uint64(index), records, err
-}
-
-func (n *Node) proposeCommand(ctx context.Context, command []byte) error {
-	_, _, err := n.replicator.Propose(ctx, command)
-	return err
+	command := writer.NewCommand(request, now)
+	return n.machine.Writer.Execute(ctx, &command)
 }

@@ -3,11 +3,12 @@ package node
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"time"
 
 	"quorate/internal/node/service"
-	"quorate/internal/sql/engine"
 	"quorate/internal/sql/query"
+	"quorate/internal/sql/writer"
 )
 
 var callResolveCommit = registerLeaderMethod("resolve-commit", idempotent, (*Node).resolveCommit)
@@ -45,11 +46,12 @@ func (t *forwardedTransaction) Commit(ctx context.Context, idempotencyKey string
 	}
 }
 
-// resolveCommit proposes an empty request under the key of commit. Only the first of the two in the
+// resolveCommit executes an empty request under the key of commit. Only the first of the two in the
 // log takes effect, so if the request succeeds, commit has not taken effect and never will.
 func (n *Node) resolveCommit(ctx context.Context, commit unconfirmedCommit) (hasCommitted bool, err error) {
 	request := query.Request{IdempotencyKey: commit.IdempotencyKey, RetrySinceIndex: commit.SinceIndex}
-	if _, _, err = n.proposeRequest(ctx, &request, time.Now()); engine.IsKeyReuseError(err, commit.IdempotencyKey) {
+	_, err = n.executeLocally(ctx, &request, time.Now())
+	if _, isReused := errors.AsType[writer.KeyReuseError](err); isReused {
 		return true, nil
 	}
 	return false, err

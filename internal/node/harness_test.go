@@ -17,6 +17,7 @@ import (
 	"quorate/internal/harness/require"
 	"quorate/internal/node/statemachine"
 	"quorate/internal/sql/query"
+	"quorate/internal/sql/writer"
 )
 
 // testTimeout is long, so that the tests pass on an overloaded machine.
@@ -54,7 +55,10 @@ func newTestNode(t *testing.T, nodeID membership.NodeID) *testNode {
 	require.NoError(t, err)
 	n := &testNode{t: t, stop: func() {}, settings: Config{
 		NodeID: nodeID, DataDirectory: t.TempDir(), RuntimeDirectory: runtimeDirectory, ElectionTimeout: time.Second,
-		Tuning: statemachine.Tuning{CacheBytes: 16 << 20, CheckpointInterval: 200 * time.Millisecond, MaxLogBytes: 64 << 20},
+		Tuning: statemachine.Tuning{
+			CacheBytes: 16 << 20, CheckpointInterval: 200 * time.Millisecond, MaxLogBytes: 64 << 20,
+			Writer: writer.Options{IdempotencyRetention: time.Second, IdempotencyBlockBytes: 64 << 10},
+		},
 		Logger: slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", nodeID),
 	}}
 	t.Cleanup(func() {

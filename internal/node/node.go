@@ -158,6 +158,7 @@ func (n *Node) connectComponents(peerListener net.Listener) error {
 	options := statemachine.Options{
 		Tuning: n.config.Tuning, DataDirectory: n.config.DataDirectory, Log: n.identity, Logger: n.config.Logger,
 	}
+	options.Writer.GrowthBudget = &n.growthBudget
 	if len(n.config.Join) > 0 {
 		options.DialSource = n.dialSnapshotSource
 	}

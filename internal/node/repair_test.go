@@ -10,11 +10,10 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
-	"time"
 
 	"quorate/api"
 	"quorate/internal/harness/require"
-	"quorate/internal/sql/engine"
+	"quorate/internal/storage/pagestore"
 )
 
 func (n *testNode) verifyReplicas() (verification api.Verification) {
@@ -41,12 +40,12 @@ func TestVerificationDetectsADivergedReplica(t *testing.T) {
 
 	diverged := followers[0]
 	diverged.stopAfterCheckpoint(index)
-	command, err := engine.EncodeRequest(newRequest("UPDATE items SET content = 'local'"), time.Now())
-	require.NoError(t, err)
 	diverged.startWith(func(n *Node, ctx context.Context) error {
-		checkpoint := n.machine.Store.LastCheckpoint()
-		_, err := n.machine.Engine.Apply([]engine.Entry{{Command: command}}, checkpoint.Index, checkpoint.Metadata)
-		return errors.Join(err, n.Run(ctx))
+		const itemsPage = 1
+		checkpoint, pages, page := n.machine.Store.LastCheckpoint(), n.machine.Store.Writer(), make([]byte, pagestore.PageSize)
+		return errors.Join(pages.ReadPage(0, itemsPage, page),
+			pages.WritePage(0, itemsPage, bytes.ReplaceAll(page, []byte("replicated"), []byte("only local"))),
+			pages.Commit(checkpoint.Index, checkpoint.Metadata), n.Run(ctx))
 	})
 	cluster.waitUntilReady()
 

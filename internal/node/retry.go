@@ -2,12 +2,10 @@ package node
 
 import (
 	"cmp"
-	"context"
-	"errors"
 
-	"quorate/internal/consensus/raft"
-	"quorate/internal/consensus/replicator"
+	"quorate/internal/consensus/replica"
 	"quorate/internal/sql/query"
+	"quorate/internal/sql/writer"
 )
 
 // getMinNextIndex returns a lower bound of the log index of any write that is sent after the call.
@@ -21,17 +19,15 @@ func markAsRetry(request *query.Request, sinceIndex uint64) *query.Request {
 	return &retry
 }
 
-// proposeAttempt proposes command. If retrySinceIndex is positive, it does so only at a log index at
-// which the idempotency key of an earlier attempt is certain to be retained.
-func (n *Node) proposeAttempt(ctx context.Context, command []byte, retrySinceIndex uint64) (raft.Index, []byte, error) {
-	if retrySinceIndex == 0 {
-		return n.replicator.Propose(ctx, command)
+// checkRetryIndex refuses a mark beyond the end of the log, which cannot bound an earlier attempt.
+func (n *Node) checkRetryIndex(sinceIndex uint64) (err error) {
+	if sinceIndex <= n.machine.Writer.GetCommittedIndex()+1 {
+		return nil
 	}
-	maxIndex := n.machine.Engine.GetMaxRetryIndex(retrySinceIndex)
-	index, records, err := n.replicator.ProposeWithin(ctx, command, raft.Index(retrySinceIndex), raft.Index(maxIndex))
-	if errors.Is(err, replicator.ErrIndexOutOfRange) {
-		err = query.NewError(query.ClassOutcomeUnknown, "outcome unknown: the retry was not run, because log index %d "+
-			"is not among the latest %d, so its idempotency key may have been evicted", retrySinceIndex, maxIndex-retrySinceIndex)
-	}
-	return index, records, err
+	n.replicator.Update(func(core *replica.Replica) {
+		if state := core.State(); state.IsLeader && sinceIndex > uint64(state.LastIndex)+1 {
+			err = writer.NewLateRetryError(sinceIndex)
+		}
+	})
+	return err
 }

@@ -13,9 +13,9 @@ import (
 	"quorate/internal/sql/query"
 )
 
-// evictIdempotencyKeys commits as many empty requests as the table of keys holds.
+// evictIdempotencyKeys commits twice as many empty requests as the table of keys holds.
 func (n *testNode) evictIdempotencyKeys() {
-	const writerCount, maxKeyCount = 1 << 10, 1 << 21
+	const writerCount, maxKeyCount = 1 << 7, 1 << 14
 	var writers errgroup.Group
 	for writerIndex := range writerCount {
 		writers.Go(func() (err error) {

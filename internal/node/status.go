@@ -38,7 +38,7 @@ func (n *Node) GetStatus() api.Status {
 		Leader: getLeaderID(&local.State), Term: uint64(local.Term),
 		LastLogTerm: uint64(local.LastTerm), LastLogIndex: uint64(local.LastIndex),
 		CommitIndex: uint64(local.Commit), AppliedIndex: uint64(local.Applied), CheckpointIndex: n.machine.Store.LastCheckpoint().Index,
-		DatabaseBytes: n.machine.Engine.GetDatabaseBytes(), UptimeSeconds: time.Since(n.startTime).Seconds(),
+		DatabaseBytes: n.machine.Database.GetSizeBytes(), UptimeSeconds: time.Since(n.startTime).Seconds(),
 		SnapshotCount: n.machine.GetSnapshotCount(), FailureTolerance: local.FailureTolerance,
 		TargetVoterCount: local.LatestView.TargetVoterCount, Disk: n.disk.Load(),
 		Reads: n.traffic.reads.getSummary(), Writes: n.traffic.writes.getSummary(),

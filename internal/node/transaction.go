@@ -8,13 +8,13 @@ import (
 	"quorate/internal/node/service"
 	"quorate/internal/peer/forward"
 	"quorate/internal/platform/eventloop"
-	"quorate/internal/sql/engine"
 	"quorate/internal/sql/query"
+	"quorate/internal/sql/transaction"
 )
 
-// transaction is an interactive transaction on the leader of term.
-type transaction struct {
-	*engine.Transaction
+// localTransaction is an interactive transaction on the leader of term.
+type localTransaction struct {
+	*transaction.Transaction
 	node *Node
 	term raft.Term
 }
@@ -32,7 +32,7 @@ func (r *router) Begin(ctx context.Context, options service.TransactionOptions) 
 		if err := r.node.confirmRead(ctx, state); err != nil {
 			return true, err
 		}
-		local, err := r.node.machine.Engine.Begin(ctx, options)
+		local, err := r.node.machine.Transactions.Begin(ctx, options)
 		if err != nil {
 			return true, r.node.classifyReadError(err)
 		}
@@ -40,13 +40,13 @@ func (r *router) Begin(ctx context.Context, options service.TransactionOptions) 
 			local.Rollback()
 			return true, err
 		}
-		opened = &transaction{Transaction: local, node: r.node, term: state.Term}
+		opened = &localTransaction{Transaction: local, node: r.node, term: state.Term}
 		return true, nil
 	})
 	return opened, err
 }
 
-func (t *transaction) Run(ctx context.Context, statement *query.Statement, results query.ResultWriter) error {
+func (t *localTransaction) Run(ctx context.Context, statement *query.Statement, results query.ResultWriter) error {
 	guarded := &guardedResults{ResultWriter: results, node: t.node, term: t.term}
 	err := t.Transaction.Run(ctx, statement, guarded)
 	if guarded.hasWriterFailed {
@@ -55,15 +55,13 @@ func (t *transaction) Run(ctx context.Context, statement *query.Statement, resul
 	return t.abortIfUnavailable(t.node.classifyReadError(err))
 }
 
-func (t *transaction) Commit(ctx context.Context, idempotencyKey string) error {
-	return t.abortIfUnavailable(t.Transaction.Commit(ctx, idempotencyKey, func(command []byte) error {
-		return t.node.proposeCommand(ctx, command)
-	}))
+func (t *localTransaction) Commit(ctx context.Context, idempotencyKey string) error {
+	return t.abortIfUnavailable(t.Transaction.Commit(ctx, idempotencyKey))
 }
 
 // abortIfUnavailable reports a lost leadership as a conflict: only the client can run the
 // transaction again.
-func (t *transaction) abortIfUnavailable(err error) error {
+func (t *localTransaction) abortIfUnavailable(err error) error {
 	if err == nil || query.GetClass(err) != query.ClassUnavailable {
 		return err
 	}

@@ -10,7 +10,7 @@ import (
 	"quorate/internal/node/service"
 	"quorate/internal/platform/timeutil"
 	"quorate/internal/security"
-	"quorate/internal/sql/engine"
+	"quorate/internal/sql/database"
 	"quorate/internal/sql/query"
 )
 
@@ -24,11 +24,11 @@ type userChange struct {
 	Credential *service.Credential
 }
 
-func (c userChange) encodeCommand() []byte {
+func (c userChange) applyTo(records database.Records) database.Records {
 	if c.Credential == nil {
-		return engine.EncodeDeleteRecord(userPrefix + c.Name)
+		return records.WithValue(userPrefix+c.Name, nil)
 	}
-	return engine.EncodePutRecord(userPrefix+c.Name, []byte(string(c.Credential.Role)+" "+c.Credential.Verifier))
+	return records.WithValue(userPrefix+c.Name, []byte(string(c.Credential.Role)+" "+c.Credential.Verifier))
 }
 
 // PutUser implements service.Users.
@@ -83,9 +83,9 @@ func (n *Node) applyUserChange(ctx context.Context, change userChange) (none, er
 		return none{}, query.NewError(query.ClassInvalid, "the change to user %q would leave no user with the admin role", change.Name)
 	}
 	// Cancellation must not release changeMutex while the change can still invalidate the next check.
-	index, _, err := n.replicator.Propose(context.WithoutCancel(ctx), change.encodeCommand())
+	index, err := n.machine.Writer.UpdateRecords(context.WithoutCancel(ctx), change.applyTo)
 	if err == nil {
-		n.waitForMembers(ctx, uint64(index))
+		n.waitForMembers(ctx, index)
 	}
 	return none{}, err
 }
@@ -122,5 +122,6 @@ func (n *Node) proposeInitialUser(ctx context.Context) error {
 	if !found || n.hasUsers() {
 		return nil
 	}
-	return n.proposeCommand(ctx, userChange{Name: api.DefaultUser, Credential: &credential}.encodeCommand())
+	_, err := n.machine.Writer.UpdateRecords(ctx, userChange{Name: api.DefaultUser, Credential: &credential}.applyTo)
+	return err
 }

@@ -42,17 +42,20 @@ func decodeCredential(record []byte) service.Credential {
 }
 
 func (n *Node) listLocalUsers() (users []api.User) {
-	for _, record := range n.machine.Engine.ListRecords(userPrefix) {
+	for _, record := range n.machine.Database.Catalog().Records.SelectPrefix(userPrefix) {
 		users = append(users, api.User{Name: strings.TrimPrefix(record.Key, userPrefix), Role: decodeCredential(record.Value).Role})
 	}
 	return users
 }
 
-func (n *Node) hasUsers() bool { return n.machine.Engine.HasRecords(userPrefix) }
+func (n *Node) hasUsers() bool {
+	catalog := n.machine.Database.Catalog()
+	return !catalog.IsLoaded || len(catalog.Records.SelectPrefix(userPrefix)) > 0
+}
 
 func (n *Node) computeUsersDigest() uint64 {
 	var encoded []byte
-	for _, record := range n.machine.Engine.ListRecords(userPrefix) {
+	for _, record := range n.machine.Database.Catalog().Records.SelectPrefix(userPrefix) {
 		encoded = codec.AppendBytes(codec.AppendString(encoded, record.Key), record.Value)
 	}
 	return xxh3.Hash(encoded)
@@ -79,7 +82,7 @@ func (n *Node) RequiresAuthentication() bool { return n.config.RequireAuthentica
 
 // GetCredential implements service.Users.
 func (n *Node) GetCredential(name string) (service.Credential, bool) {
-	if record, found := n.machine.Engine.GetRecord(userPrefix + name); found {
+	if record, found := n.machine.Database.Catalog().Records.FindValue(userPrefix + name); found {
 		return decodeCredential(record), true
 	}
 	isInitial := name == api.DefaultUser && n.users.initialVerifier != "" && !n.hasUsers()

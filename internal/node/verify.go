@@ -7,7 +7,6 @@ import (
 
 	"quorate/api"
 	"quorate/internal/consensus/membership"
-	"quorate/internal/node/statemachine"
 )
 
 var (
@@ -23,7 +22,7 @@ func (n *Node) VerifyReplicas(ctx context.Context) (api.Verification, error) {
 }
 
 func (n *Node) compareReplicas(ctx context.Context, _ none) (api.Verification, error) {
-	index, _, err := n.replicator.Propose(ctx, statemachine.VerificationCommand)
+	index, err := n.machine.Writer.RequestVerification(ctx)
 	if err != nil {
 		return api.Verification{}, err
 	}
@@ -32,7 +31,7 @@ func (n *Node) compareReplicas(ctx context.Context, _ none) (api.Verification, e
 	var group sync.WaitGroup
 	for offset, member := range members {
 		group.Go(func() {
-			digest, err := n.fetchDigest(ctx, member, uint64(index))
+			digest, err := n.fetchDigest(ctx, member, index)
 			replicas[offset] = api.ReplicaDigest{NodeID: string(member.NodeID), Digest: digest}
 			if err != nil {
 				replicas[offset].Error = err.Error()
@@ -43,7 +42,7 @@ func (n *Node) compareReplicas(ctx context.Context, _ none) (api.Verification, e
 	hasMismatch := slices.ContainsFunc(replicas, func(replica api.ReplicaDigest) bool {
 		return replica.Error != "" || replica.Digest != replicas[0].Digest
 	})
-	return api.Verification{Index: uint64(index), Consistent: !hasMismatch, Replicas: replicas}, nil
+	return api.Verification{Index: index, Consistent: !hasMismatch, Replicas: replicas}, nil
 }
 
 func (n *Node) fetchDigest(ctx context.Context, member membership.Member, index uint64) (digest string, err error) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -96,15 +95,13 @@ func (c *testCluster) runFor(duration time.Duration) {
 	synctest.Wait()
 }
 
-// applyCommitted answers each committed proposal of the leader with its own command.
-func (c *testCluster) applyCommitted() {
-	entries, proposals := c.leader.TakeCommitted(1 << 30)
-	for offset, proposal := range proposals {
-		if proposal != nil {
-			proposal.Finish(entries[offset].Data, nil)
-		}
-		c.leader.Update(func(core *replica.Replica) { core.ReportApplied(entries[offset].Index) })
-	}
+// applyCommitted returns the leader's newly committed entries and reports them as applied.
+func (c *testCluster) applyCommitted() (entries []raft.Entry) {
+	c.leader.Update(func(core *replica.Replica) {
+		entries = core.TakeCommitted(1 << 30)
+		core.ReportApplied(core.State().Commit)
+	})
+	return entries
 }
 
 var errPending = errors.New("the call has not returned")
@@ -124,14 +121,8 @@ func (c *testCluster) startRead() func() error {
 	return startCall(func() error { return c.leader.ConfirmLeadership(context.Background(), c.leader.State().Term) })
 }
 
-func (c *testCluster) startProposal(ctx context.Context, command ...byte) func() error {
-	return startCall(func() error {
-		_, records, err := c.leader.Propose(ctx, command)
-		if err == nil && !slices.Equal(records, command) {
-			return errors.New("the proposal received the results of another command")
-		}
-		return err
-	})
+func (c *testCluster) startProposal(term raft.Term, command []byte) func() error {
+	return startCall(func() error { return c.leader.Propose(context.Background(), term, command) })
 }
 
 func expectError(t *testing.T, actual, expected error) {

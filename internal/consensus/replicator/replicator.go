@@ -60,7 +60,7 @@ type Replicator struct {
 	isStopped    bool
 	signalIndex  raft.Index // The commit index at the last signal on committed.
 	reads        readQueue
-	proposals    proposalQueue
+	proposals    proposalWindow
 }
 
 // New returns a Replicator that owns core. It makes no progress until Run is called.
@@ -104,7 +104,7 @@ func (r *Replicator) runClock(ctx context.Context) (err error) {
 			now := time.Now()
 			core.Tick(now)
 			state := core.State()
-			r.proposals.tick(now, &state)
+			r.proposals.throttle.tick(state.ShouldThrottle)
 			r.signalCommitLocked(state.Commit)
 			err = core.Err()
 		})
@@ -147,12 +147,10 @@ func (r *Replicator) advanceLocked() (finishedReads *readBatch, hasSent bool) {
 	state := r.replica.State()
 	if r.isStopped {
 		state.Leader, state.IsLeader, state.IsServing, state.IsReady = nil, false, false, false
-		r.proposals.abandon("the node stopped")
 	}
 	r.publishStateLocked(state)
 	previousReads := r.reads.inFlight
 	finishedReads = r.reads.advance(r.replica, &state)
-	r.proposals.advance(r.replica, &state)
 	if r.isStopped {
 		return finishedReads, false
 	}

@@ -13,28 +13,29 @@ const (
 
 // throttle lowers the write rate while a learner that holds a slot is not gaining on the leader.
 type throttle struct {
-	averagePerTick float64 // Admissions per tick before throttling began.
+	averagePerTick float64 // Bytes per tick before throttling began.
 	fraction       float64 // The admitted part of averagePerTick, or 0 if there is no limit.
-	admittedCount  int     // Admissions in this tick.
+	admittedBytes  int     // The bytes of this tick, and while throttled the excess of earlier ones.
 }
 
 func (t *throttle) tick(shouldThrottle bool) {
+	excessBytes := max(-t.getAllowance(), 0)
 	switch {
 	case !shouldThrottle:
-		t.averagePerTick += rateSmoothing * (float64(t.admittedCount) - t.averagePerTick)
+		t.averagePerTick += rateSmoothing * (float64(t.admittedBytes) - t.averagePerTick)
 		t.fraction = 0
 	case t.fraction == 0:
 		t.fraction = 1
 	default:
 		t.fraction = max(t.fraction*throttleDecay, minThrottledFraction)
 	}
-	t.admittedCount = 0
+	t.admittedBytes = excessBytes
 }
 
-// getAllowance returns the number of proposals that may still be appended in this tick.
+// getAllowance returns the bytes that may still be appended in this tick. It may be negative.
 func (t *throttle) getAllowance() int {
 	if t.fraction == 0 {
 		return math.MaxInt
 	}
-	return max(0, 1+int(t.averagePerTick*t.fraction)-t.admittedCount)
+	return 1 + int(t.averagePerTick*t.fraction) - t.admittedBytes
 }

@@ -18,10 +18,10 @@ func TestThrottleDecaysToItsFloorAndEndsAtOnce(t *testing.T) {
 	} {
 		for range phase.tickCount {
 			limiter.tick(phase.shouldThrottle)
-			limiter.admittedCount = min(offeredCount, limiter.getAllowance())
+			limiter.admittedBytes = min(offeredCount, limiter.getAllowance())
 		}
-		if actual := limiter.admittedCount; actual < phase.minCount || actual > phase.maxCount {
-			t.Fatalf("phase %+v admitted %d proposals in its last tick", phase, actual)
+		if actual := limiter.admittedBytes; actual < phase.minCount || actual > phase.maxCount {
+			t.Fatalf("phase %+v admitted %d bytes in its last tick", phase, actual)
 		}
 	}
 }

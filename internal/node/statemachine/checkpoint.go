@@ -2,11 +2,13 @@ package statemachine
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
 	"quorate/internal/consensus/raft"
 	"quorate/internal/consensus/replica"
+	"quorate/internal/storage/pagestore"
 )
 
 // retainedLogBytes is the log that a node keeps behind its checkpoint even if no member needs it
@@ -30,7 +32,9 @@ func (m *Machine) runCheckpoints(ctx context.Context) error {
 		version := m.Store.Acquire()
 		err := m.Store.Checkpoint(ctx, version)
 		version.Release()
-		if err = m.handleLocalFailure(err); err != nil && ctx.Err() == nil {
+		if errors.Is(err, pagestore.ErrNoSpace) {
+			m.options.Logger.Warn("a checkpoint failed and will be repeated", "error", err)
+		} else if err := m.handleLocalFailure(err); err != nil && ctx.Err() == nil {
 			return err
 		}
 		m.compactLog()

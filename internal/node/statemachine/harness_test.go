@@ -2,6 +2,7 @@ package statemachine
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -13,7 +14,10 @@ import (
 	"quorate/internal/consensus/replica"
 	"quorate/internal/consensus/replicator"
 	"quorate/internal/harness/require"
-	"quorate/internal/sql/engine"
+	"quorate/internal/sql/database"
+	"quorate/internal/storage/changeset"
+	"quorate/internal/storage/pagestore"
+	"quorate/internal/storage/pagestoretest"
 )
 
 func newProcess(nodeID string) *membership.Process {
@@ -34,12 +38,20 @@ func newView(clusterNumber byte, nodeIDs ...string) *membership.View {
 type memoryLog []raft.Entry
 
 // newLog returns view in term 1, followed by entries of term that set the record "key" to each value.
-func newLog(view *membership.View, term raft.Term, values ...string) memoryLog {
+// An empty value stands for a verification.
+func newLog(t *testing.T, view *membership.View, term raft.Term, values ...string) memoryLog {
 	log := memoryLog{{Index: 1, Term: 1, Kind: raft.EntryView, Data: membership.EncodeView(view)}}
+	pages := pagestoretest.OpenStore(t, pagestore.Options{}).Writer()
+	var state database.State
 	for offset, value := range values {
-		log = append(log, raft.Entry{
-			Index: raft.Index(2 + offset), Term: term, Kind: raft.EntryCommand, Data: engine.EncodePutRecord("key", []byte(value)),
-		})
+		if value != "" {
+			require.NoError(t, errors.Join(state.WriteRecords(pages, database.Records{{Key: "key", Value: []byte(value)}}), state.Write(pages)))
+		}
+		header := changeset.Header{Format: changeset.FirstFormat, Term: uint64(term), BaseVersion: uint64(offset), IsVerification: value == ""}
+		require.NoError(t, new(changeset.Encoder).Encode(pages.Seal(), header, func(entry []byte) error {
+			log = append(log, raft.Entry{Index: raft.Index(1 + len(log)), Term: term, Kind: raft.EntryCommand, Data: entry})
+			return nil
+		}))
 	}
 	return log
 }
@@ -88,7 +100,7 @@ func createCheckpoint(t *testing.T, log memoryLog) Options {
 	options := newOptions(t)
 	m, err := openDatabase(options)
 	require.NoError(t, err)
-	require.NoError(t, m.applyEntries(log, make([]*replicator.Proposal, len(log))))
+	require.NoError(t, m.pipeline.ApplyEntries(log))
 	require.NoError(t, m.forceCheckpoint(t.Context(), uint64(len(log))))
 	require.NoError(t, m.Close())
 	return options
@@ -106,7 +118,7 @@ func newSourceDialer(t *testing.T, source *Machine) func(context.Context, string
 
 func expectRecord(t *testing.T, m *Machine, expected string) {
 	t.Helper()
-	if actual, _ := m.Engine.GetRecord("key"); string(actual) != expected {
+	if actual, _ := m.Database.Catalog().Records.FindValue("key"); string(actual) != expected {
 		t.Fatalf("record = %q, expected %q", actual, expected)
 	}
 }

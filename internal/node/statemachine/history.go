@@ -1,45 +1,91 @@
 package statemachine
 
 import (
+	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
+	"time"
 
 	"quorate/api"
 	"quorate/internal/consensus/membership"
-	"quorate/internal/sql/engine"
+	"quorate/internal/platform/timeutil"
+	"quorate/internal/sql/database"
 )
 
 const (
 	historyPrefix = "history/"
 	// maxHistoryCount is the number of retained changes: 5 hours at 200 replacements an hour.
 	maxHistoryCount = 2000
+	// The leader moves changes from the metadata to the records once it has minRecordedCount of them.
+	minRecordedCount  = 16
+	recordingInterval = time.Second
 )
 
-// encodeHistory returns the commands that record the difference between two consecutive views.
-// They depend on the log alone, so every replica stores the same history.
-func encodeHistory(previous, next *membership.View) ([][]byte, error) {
-	events := listEvents(previous, next)
-	if len(events) == 0 {
-		return nil, nil
+// recordView makes the encoded view current and adds its events to the history. Only the leader may
+// change a page, so each node keeps recent events in its metadata until the records hold them.
+func (d *localDatabase) recordView(encoded []byte) error {
+	view, err := membership.DecodeView(encoded)
+	if err != nil {
+		return err
 	}
-	record, err := json.Marshal(events)
-	return [][]byte{
-		engine.EncodePutRecord(fmt.Sprintf("%s%020d", historyPrefix, next.Index), record),
-		engine.EncodeTrimRecords(historyPrefix, maxHistoryCount),
-	}, err
+	current, records := &d.position, d.machine.Database.Catalog().Records
+	current.history = slices.DeleteFunc(current.history, func(recent database.Record) bool { return isRecorded(records, recent) })
+	if events := listEvents(current.view, view); len(events) > 0 {
+		value, err := json.Marshal(events)
+		if err != nil {
+			return err
+		}
+		key := fmt.Sprintf("%s%020d", historyPrefix, view.Index)
+		current.history = current.history.WithValue(key, value).WithNewest(historyPrefix, maxHistoryCount/4)
+	}
+	current.view, current.View = view, bytes.Clone(encoded)
+	return nil
+}
+
+func isRecorded(records database.Records, recent database.Record) bool {
+	_, found := records.FindValue(recent.Key)
+	return found
+}
+
+// readHistory returns the changes that the records hold, and the later ones.
+func (m *Machine) readHistory() (recorded, unrecorded database.Records, err error) {
+	version := m.Store.Acquire()
+	defer version.Release()
+	published, err := decodePosition(version.Description())
+	recorded = m.Database.Catalog().Records.SelectPrefix(historyPrefix)
+	return recorded, slices.DeleteFunc(published.history, func(recent database.Record) bool { return isRecorded(recorded, recent) }), err
+}
+
+func (m *Machine) runHistoryRecorder(ctx context.Context) {
+	for timeutil.Sleep(ctx, recordingInterval) {
+		_, unrecorded, _ := m.readHistory() // ListHistory reports the error.
+		if len(unrecorded) < minRecordedCount {
+			continue
+		}
+		// It fails unless the node leads.
+		_, _ = m.Writer.UpdateRecords(ctx, func(records database.Records) database.Records {
+			for _, recent := range unrecorded {
+				records = records.WithValue(recent.Key, recent.Value)
+			}
+			return records.WithNewest(historyPrefix, maxHistoryCount)
+		})
+	}
 }
 
 // ListHistory returns the retained membership events, oldest first.
 func (m *Machine) ListHistory() ([]api.MembershipEvent, error) {
 	var history []api.MembershipEvent
-	for _, record := range m.Engine.ListRecords(historyPrefix) {
+	recorded, unrecorded, err := m.readHistory()
+	for _, record := range slices.Concat(recorded, unrecorded) {
 		var events []api.MembershipEvent
 		if err := json.Unmarshal(record.Value, &events); err != nil {
 			return nil, fmt.Errorf("decode record %q: %w", record.Key, err)
 		}
 		history = append(history, events...)
 	}
-	return history, nil
+	return history, err
 }
 
 func listEvents(previous, next *membership.View) (events []api.MembershipEvent) {

@@ -1,18 +1,18 @@
 package statemachine
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
 	"quorate/api"
 	"quorate/internal/consensus/membership"
-	"quorate/internal/consensus/raft"
 	"quorate/internal/harness/require"
 )
 
 func TestHistoryRecordsEachKindOfChangeInOrder(t *testing.T) {
 	view := newView(1, "a", "b", "c")
-	m := openMachine(t, newOptions(t), newLog(view, 2, "value"))
+	m := openMachine(t, newOptions(t), newLog(t, view, 2, "value"))
 	original, successor := view.Members[2].Incarnation.String(), membership.Incarnation{9}
 	var expected []api.MembershipEvent
 	for _, step := range []struct {
@@ -45,9 +45,9 @@ func TestHistoryRecordsEachKindOfChangeInOrder(t *testing.T) {
 	} {
 		step.changeView()
 		view.Index, view.Reason = 3*view.Index, "reason" // The growing digit count tests the key order.
-		require.NoError(t, m.finishBatch(m.addView(raft.Entry{Data: membership.EncodeView(view)})))
+		require.NoError(t, errors.Join(m.local.recordView(membership.EncodeView(view)), m.local.Publish()))
 		if step.event.Action != "" {
-			step.event.Index, step.event.Reason, step.event.Time = view.Index, view.Reason, m.view.ChangedAt.UTC()
+			step.event.Index, step.event.Reason, step.event.Time = view.Index, view.Reason, m.local.position.view.ChangedAt.UTC()
 			expected = append(expected, step.event)
 		}
 	}

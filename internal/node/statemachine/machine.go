@@ -16,14 +16,21 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quorate/api"
-	"quorate/internal/consensus/membership"
 	"quorate/internal/consensus/raft"
 	"quorate/internal/consensus/replica"
 	"quorate/internal/consensus/replicator"
+	"quorate/internal/node/pipeline"
 	"quorate/internal/platform/timeutil"
-	"quorate/internal/sql/engine"
+	"quorate/internal/sql/database"
+	"quorate/internal/sql/reader"
+	"quorate/internal/sql/transaction"
+	"quorate/internal/sql/writer"
+	"quorate/internal/storage/changeset"
 	"quorate/internal/storage/pagestore"
 )
+
+// readerCount limits concurrent queries; more wait.
+const readerCount = 256
 
 // LogRetention reports the size of the log on disk.
 type LogRetention interface {
@@ -39,6 +46,7 @@ type Tuning struct {
 	SnapshotBytesPerSecond   int64
 	// MaxLogBytes caps the log that is retained for absent or slow members.
 	MaxLogBytes int64
+	Writer      writer.Options
 }
 
 // Options configures Open.
@@ -53,9 +61,13 @@ type Options struct {
 
 // Machine is the replicated state machine of one node.
 type Machine struct {
-	// Store and Engine are for reading. Only the machine writes through them.
-	Store  *pagestore.Store
-	Engine *engine.Engine
+	// Store is for reading. Only the machine writes to it.
+	Store        *pagestore.Store
+	Database     *database.Database
+	Readers      *reader.Pool
+	Transactions *transaction.Manager
+	// Writer accepts writes while the node leads. Only the machine starts and stops it.
+	Writer *writer.Writer
 
 	options    Options
 	replicator *replicator.Replicator
@@ -67,9 +79,8 @@ type Machine struct {
 	verifications    verificationSet
 
 	// The fields below belong to the apply goroutine.
-	applied raft.Base
-	view    *membership.View // The decoded applied.View.
-	batch   batch
+	pipeline *pipeline.Pipeline[*writer.Batch]
+	local    localDatabase
 	// rewoundFrom is the highest index that was applied before a snapshot was installed.
 	rewoundFrom raft.Index
 }
@@ -81,8 +92,8 @@ func Open(source *replicator.Replicator, options Options) (*Machine, error) {
 		return nil, err
 	}
 	m.replicator = source
-	if m.applied.Index > 0 {
-		err = source.InstallSnapshot(m.applied)
+	if m.local.position.Index > 0 {
+		err = m.reportSnapshot()
 	} else if baseIndex := m.getReplicaState().BaseIndex; baseIndex > 0 {
 		err = errors.Join(fmt.Errorf("the database is missing and the log starts after index %d", baseIndex), m.Store.Damage())
 	}
@@ -125,19 +136,55 @@ func openDatabase(options Options) (m *Machine, err error) {
 	if damage := m.Store.Damage(); damage != nil {
 		options.Logger.Warn("set a damaged database aside", "error", damage)
 	}
-	if err = m.loadCheckpointPosition(); err == nil {
-		m.Engine, err = engine.Open(m.Store, engine.Options{TemporaryDirectory: temporaryDirectory})
-	}
-	if err != nil {
+	if err := m.openComponents(temporaryDirectory); err != nil {
 		return nil, errors.Join(err, m.Store.Close())
 	}
 	return m, nil
 }
 
+// openComponents succeeds on a corrupt store, so that a snapshot can repair it.
+func (m *Machine) openComponents(temporaryDirectory string) (err error) {
+	m.Database = database.New(m.Store, database.Options{TemporaryDirectory: temporaryDirectory})
+	if m.Writer, err = writer.New(m.Database, m.options.Writer); err != nil {
+		return err
+	}
+	m.Readers = reader.NewPool(m.Database, readerCount)
+	m.Transactions = transaction.NewManager(m.Database, m.Writer, transaction.Options{})
+	m.local = localDatabase{machine: m, applier: changeset.NewApplier(m.Store)}
+	m.pipeline = pipeline.New(&m.local, 0)
+	if err := m.loadCheckpoint(); err != nil && !errors.Is(err, pagestore.ErrCorrupt) {
+		return errors.Join(err, m.Writer.Close())
+	}
+	return nil
+}
+
+// loadCheckpoint continues from the last checkpoint, which is the latest version.
+func (m *Machine) loadCheckpoint() (err error) {
+	if m.local.position, err = decodePosition(m.Store.LastCheckpoint()); err != nil {
+		return err
+	}
+	m.local.DropParts()
+	m.local.accepted = nil
+	m.pipeline.Restart(m.local.position.version)
+	if err := m.Database.RefreshCatalog(); err != nil {
+		return err
+	}
+	return m.Writer.LoadKeys(true)
+}
+
+// reportSnapshot tells the replica that the database holds the state of the last checkpoint.
+func (m *Machine) reportSnapshot() (err error) {
+	m.replicator.Update(func(core *replica.Replica) {
+		err = core.InstallSnapshot(m.local.position.Base)
+		core.SetDatabaseUsable(err == nil)
+	})
+	return err
+}
+
 // setAside closes a database of another cluster and renames it, since it may be the last copy.
 func (m *Machine) setAside() error {
 	directory := getDatabaseDirectory(m.options)
-	destination := fmt.Sprintf("%s-of-cluster-%s-%d", directory, m.view.ClusterID, time.Now().UnixNano())
+	destination := fmt.Sprintf("%s-of-cluster-%s-%d", directory, m.local.position.view.ClusterID, time.Now().UnixNano())
 	m.options.Logger.Warn("the database and the log belong to different clusters", "database_moved_to", destination)
 	return errors.Join(m.Close(), os.Rename(directory, destination))
 }
@@ -148,14 +195,17 @@ func (m *Machine) Run(ctx context.Context) error {
 	group.Go(func() error { return m.runApply(ctx) })
 	group.Go(func() error { return m.runCheckpoints(ctx) })
 	group.Go(func() error { m.runScrubbing(ctx); return nil })
+	group.Go(func() error { m.runHistoryRecorder(ctx); return nil })
 	return group.Wait()
 }
 
 // Close releases the database. Run must have returned.
 func (m *Machine) Close() error {
 	m.verifications.expire(time.Now().Add(verificationLifetime))
-	m.Engine.Close()
-	return m.Store.Close()
+	m.Database.Close()
+	m.Transactions.Close()
+	m.Readers.Close()
+	return errors.Join(m.Writer.Close(), m.Store.Close())
 }
 
 func (m *Machine) getReplicaState() (state raft.State) {

@@ -14,22 +14,22 @@ import (
 )
 
 func TestOpenContinuesFromTheCheckpoint(t *testing.T) {
-	log := newLog(newView(1, "a"), 2, "old", "new")
+	log := newLog(t, newView(1, "a"), 2, "old", "new")
 	options := createCheckpoint(t, log[:2])
 	log[1].Data = []byte("fails if it is applied again")
 	expectRecord(t, openMachine(t, options, log), "new")
 }
 
 func TestDatabaseOfAnotherClusterIsSetAsideAndTheLogIsReplayed(t *testing.T) {
-	options := createCheckpoint(t, newLog(newView(2, "a"), 2, "foreign"))
-	expectRecord(t, openMachine(t, options, newLog(newView(1, "a"), 2, "own")), "own")
+	options := createCheckpoint(t, newLog(t, newView(2, "a"), 2, "foreign"))
+	expectRecord(t, openMachine(t, options, newLog(t, newView(1, "a"), 2, "own")), "own")
 	if paths, _ := filepath.Glob(filepath.Join(options.DataDirectory, "database-of-cluster-*", "manifest")); len(paths) != 1 {
 		t.Fatalf("set-aside manifests = %v, expected one", paths)
 	}
 }
 
 func TestRepairFromAnOlderCheckpointIsRewoundUntilTheLogIsReplayed(t *testing.T) {
-	log, options := newLog(newView(1, "a", "b", "c"), 2, "old", "new"), newOptions(t)
+	log, options := newLog(t, newView(1, "a", "b", "c"), 2, "old", "new"), newOptions(t)
 	options.DialSource = newSourceDialer(t, openMachine(t, createCheckpoint(t, log[:2]), log))
 	m := openMachine(t, options, log)
 	m.ReportFailure(pagestore.ErrCorrupt)
@@ -61,8 +61,7 @@ func TestOnlyDamageOnAClusterMemberIsRepaired(t *testing.T) {
 
 func TestDigestDescribesTheVerifiedIndexInsideABatch(t *testing.T) {
 	openVerified := func(before, after string) *Machine {
-		log := newLog(newView(1, "a"), 2, before, "", after)
-		log[2].Data = VerificationCommand
+		log := newLog(t, newView(1, "a"), 2, before, "", after)
 		return openMachine(t, newOptions(t), log)
 	}
 	computeDigest := func(before, after string) string {
@@ -83,7 +82,7 @@ func TestDigestDescribesTheVerifiedIndexInsideABatch(t *testing.T) {
 func TestRecoverAppliesOnlyALogThatContinuesTheCheckpoint(t *testing.T) {
 	view := newView(1, "a", "b", "c")
 	for logTerm, expectedIndex := range map[raft.Term]raft.Index{2: 2, 3: 3, 4: 2} {
-		options, log := createCheckpoint(t, newLog(view, 3, "committed")), newLog(view, logTerm, "committed", "uncommitted")
+		options, log := createCheckpoint(t, newLog(t, view, 3, "committed")), newLog(t, view, logTerm, "committed", "uncommitted")
 		restored, _ := log.describeLog()
 		var last raft.Base
 		require.NoError(t, Recover(t.Context(), options, log, restored, func(base raft.Base) ([]byte, error) {

@@ -6,39 +6,49 @@ import (
 	"quorate/internal/consensus/membership"
 	"quorate/internal/consensus/raft"
 	"quorate/internal/platform/codec"
+	"quorate/internal/sql/database"
 	"quorate/internal/storage/pagestore"
 )
 
-// The metadata of a database version is this number, the term of the last applied entry, and the
-// view in effect there, which carries the cluster ID.
-const metadataFormatVersion = 1
+// The metadata of a database version is this number, the term of the last applied entry, the view in
+// effect there, which carries the cluster ID, the number of changesets, and the recent history.
+// Format 1 ends after the view.
+const metadataFormatVersion = 2
 
-func appendMetadata(buffer []byte, base raft.Base) []byte {
+// position is the state of the log at which a version of the database is current.
+type position struct {
+	raft.Base
+	view    *membership.View // The decoded Base.View.
+	version uint64           // The number of changesets that have taken effect.
+	history database.Records // The membership changes that the records may lack.
+}
+
+func (p *position) appendMetadata(buffer []byte) []byte {
 	buffer = codec.AppendUint(buffer, metadataFormatVersion)
-	buffer = codec.AppendUint(buffer, uint64(base.Term))
-	return codec.AppendBytes(buffer, base.View)
+	buffer = codec.AppendUint(buffer, uint64(p.Term))
+	buffer = codec.AppendBytes(buffer, p.View)
+	return p.history.AppendTo(codec.AppendUint(buffer, p.version))
 }
 
-func decodePosition(description pagestore.Description) (raft.Base, error) {
+func decodePosition(description pagestore.Description) (decoded position, err error) {
+	if description.Index == 0 {
+		return position{view: &membership.View{}}, nil
+	}
 	reader := codec.NewReader(description.Metadata)
-	if version := reader.ReadUint(); version != metadataFormatVersion {
-		return raft.Base{}, fmt.Errorf("checkpoint metadata has format version %d; this release reads version %d",
-			version, metadataFormatVersion)
+	format := reader.ReadUint()
+	if format == 0 || format > metadataFormatVersion {
+		return decoded, fmt.Errorf("checkpoint metadata has format version %d; this release reads versions 1 to %d", format, metadataFormatVersion)
 	}
-	base := raft.Base{Index: raft.Index(description.Index), Term: raft.Term(reader.ReadUint()), View: reader.ReadBytes()}
-	return base, reader.Finish()
-}
-
-// loadCheckpointPosition makes the last checkpoint the applied position.
-func (m *Machine) loadCheckpointPosition() (err error) {
-	checkpoint := m.Store.LastCheckpoint()
-	if checkpoint.Index == 0 {
-		m.applied, m.view = raft.Base{}, &membership.View{}
-		return nil
+	decoded.Base = raft.Base{Index: raft.Index(description.Index), Term: raft.Term(reader.ReadUint()), View: reader.ReadBytes()}
+	if format > 1 {
+		decoded.version = reader.ReadUint()
 	}
-	if m.applied, err = decodePosition(checkpoint); err != nil {
-		return err
+	if err := reader.Err(); err != nil {
+		return decoded, err
 	}
-	m.view, err = membership.DecodeView(m.applied.View)
-	return err
+	if decoded.history, err = database.DecodeRecords(reader.ReadFixed(reader.Len())); err != nil {
+		return decoded, err
+	}
+	decoded.view, err = membership.DecodeView(decoded.View)
+	return decoded, err
 }

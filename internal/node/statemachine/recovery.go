@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"quorate/internal/consensus/raft"
-	"quorate/internal/consensus/replicator"
 )
 
 // ErrRecoveryInterrupted means that Recover stored its checkpoint, but the log was not yet rewritten.
@@ -14,7 +13,8 @@ var ErrRecoveryInterrupted = errors.New("`quorate recover` was interrupted on th
 
 // isRecoveryCheckpoint reports whether the database is as Recover left it.
 func (m *Machine) isRecoveryCheckpoint() bool {
-	return len(m.view.Members) == 1 && !m.view.IsStandalone() && m.view.Index == uint64(m.applied.Index)
+	view := m.local.position.view
+	return len(view.Members) == 1 && !view.IsStandalone() && view.Index == uint64(m.local.position.Index)
 }
 
 // getLogTerm returns the term of the entry at index, which is from log.Base.Index to log.LastIndex.
@@ -37,14 +37,14 @@ func CheckRecoverable(ctx context.Context, options Options, restored raft.Restor
 	}
 	defer func() { err = errors.Join(err, m.Close()) }()
 	switch {
-	case m.applied.Index < restored.Base.Index:
-		return fmt.Errorf("the database ends at index %d but the log starts after index %d", m.applied.Index, restored.Base.Index)
-	case m.applied.Index == 0 && restored.LastIndex == 0:
+	case m.local.position.Index < restored.Base.Index:
+		return fmt.Errorf("the database ends at index %d but the log starts after index %d", m.local.position.Index, restored.Base.Index)
+	case m.local.position.Index == 0 && restored.LastIndex == 0:
 		return errors.New("the data directory holds no data")
 	}
 	version := m.Store.Acquire()
 	defer version.Release()
-	_, err = m.Engine.ComputeDigest(ctx, version)
+	_, err = m.Database.ComputeDigest(ctx, version)
 	return err
 }
 
@@ -59,22 +59,23 @@ func Recover(
 	}
 	defer func() { err = errors.Join(err, m.Close()) }()
 	// The terms differ if a snapshot superseded the log just before the node stopped.
-	isContinued := getLogTerm(restored, m.applied.Index) == m.applied.Term
-	for isContinued && m.applied.Index < restored.LastIndex {
-		entries, err := log.ReadEntries(m.applied.Index+1, restored.LastIndex, followerBatchBytes)
+	isContinued := getLogTerm(restored, m.local.position.Index) == m.local.position.Term
+	for isContinued && m.local.position.Index < restored.LastIndex {
+		entries, err := log.ReadEntries(m.local.position.Index+1, restored.LastIndex, maxBatchBytes)
 		if err != nil {
 			return err
 		}
-		if err := m.applyEntries(entries, make([]*replicator.Proposal, len(entries))); err != nil {
+		if err := m.pipeline.ApplyEntries(entries); err != nil {
 			return err
 		}
 	}
-	view, err := rebase(m.applied)
+	view, err := rebase(m.local.position.Base)
 	if err != nil {
 		return err
 	}
-	if err := m.finishBatch(m.addView(raft.Entry{Index: m.applied.Index, Data: view})); err != nil {
+	m.local.DropParts() // The log may end inside a change.
+	if err := errors.Join(m.local.recordView(view), m.local.Publish()); err != nil {
 		return err
 	}
-	return m.forceCheckpoint(ctx, uint64(m.applied.Index))
+	return m.forceCheckpoint(ctx, uint64(m.local.position.Index))
 }

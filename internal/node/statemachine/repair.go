@@ -76,13 +76,17 @@ func (m *Machine) fetchSnapshotIfNeeded(ctx context.Context) error {
 	if !isNeeded || len(need.Sources) == 0 {
 		return nil
 	}
+	if err := m.handleLocalFailure(m.pipeline.StopExecution()); err != nil {
+		return err
+	}
+	m.pipeline.Abandon("the node needed a snapshot")
 	defer m.snapshotProgress.Store(nil)
 	for _, source := range need.Sources {
 		err := m.fetchSnapshot(ctx, source, need.MinIndex)
 		switch {
 		case err == nil:
 			return m.handleLocalFailure(m.adoptSnapshot())
-		case errors.Is(err, pagestore.ErrWriteFailed):
+		case errors.Is(err, pagestore.ErrWriteFailed) && !errors.Is(err, pagestore.ErrNoSpace):
 			return err
 		case ctx.Err() != nil:
 			return nil
@@ -125,9 +129,9 @@ func describeTransfer(progress snapshot.Progress, elapsed time.Duration) *api.Ca
 }
 
 func (m *Machine) validateSnapshot(description pagestore.Description) error {
-	base, err := decodePosition(description)
+	decoded, err := decodePosition(description)
 	if err == nil {
-		m.replicator.Update(func(core *replica.Replica) { err = core.CheckSnapshot(base) })
+		m.replicator.Update(func(core *replica.Replica) { err = core.CheckSnapshot(decoded.Base) })
 	}
 	return err
 }
@@ -135,13 +139,13 @@ func (m *Machine) validateSnapshot(description pagestore.Description) error {
 // adoptSnapshot continues from the snapshot that the store has just installed.
 func (m *Machine) adoptSnapshot() error {
 	m.snapshotCount.Add(1)
-	m.rewoundFrom = max(m.rewoundFrom, m.applied.Index)
+	m.rewoundFrom = max(m.rewoundFrom, m.local.position.Index)
 	m.isRewound.Store(m.Store.LastCheckpoint().Index < uint64(m.rewoundFrom))
 	m.damage.Store(nil)
-	if err := errors.Join(m.loadCheckpointPosition(), m.Engine.Reload()); err != nil {
+	if err := m.loadCheckpoint(); err != nil {
 		return err
 	}
-	if err := m.replicator.InstallSnapshot(m.applied); err != nil {
+	if err := m.reportSnapshot(); err != nil {
 		m.reportDamage(err)
 	}
 	return nil

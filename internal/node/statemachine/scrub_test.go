@@ -20,7 +20,7 @@ func runOneScrub(t *testing.T, m *Machine) {
 }
 
 func TestScrubbingStartsRepairOfPageThatNothingReads(t *testing.T) {
-	log := newLog(newView(1, "a", "b", "c"), 2, "value")
+	log := newLog(t, newView(1, "a", "b", "c"), 2, "value")
 	options := createCheckpoint(t, log)
 	options.DialSource = newSourceDialer(t, openMachine(t, createCheckpoint(t, log), log))
 	m := openMachine(t, options, log)

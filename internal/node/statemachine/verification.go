@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"quorate/internal/sql/engine"
 	"quorate/internal/storage/pagestore"
 )
 
@@ -17,15 +16,13 @@ const (
 	maxVerificationCount = 16
 )
 
-// VerificationCommand makes every replica pin its database as of the entry that holds it.
-var VerificationCommand = engine.EncodeDeleteRecord("verification")
-
 type verification struct {
+	index    uint64
 	version  *pagestore.Version
 	deadline time.Time
 }
 
-// verificationSet holds the versions that VerificationCommand pinned, oldest first.
+// verificationSet holds the versions that Writer.RequestVerification pinned, oldest first.
 type verificationSet struct {
 	mutex     sync.Mutex
 	pinned    []verification
@@ -35,7 +32,7 @@ type verificationSet struct {
 func (s *verificationSet) add(version *pagestore.Version) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.pinned = append(s.pinned, verification{version, time.Now().Add(verificationLifetime)})
+	s.pinned = append(s.pinned, verification{version.Index(), version, time.Now().Add(verificationLifetime)})
 	s.lastIndex = version.Index()
 }
 
@@ -52,7 +49,7 @@ func (s *verificationSet) expire(now time.Time) {
 func (s *verificationSet) take(index uint64) (version *pagestore.Version, isPending bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	offset := slices.IndexFunc(s.pinned, func(v verification) bool { return v.version.Index() == index })
+	offset := slices.IndexFunc(s.pinned, func(v verification) bool { return v.index == index })
 	if offset < 0 {
 		return nil, s.lastIndex < index
 	}
@@ -61,13 +58,13 @@ func (s *verificationSet) take(index uint64) (version *pagestore.Version, isPend
 	return version, false
 }
 
-// ComputeDigest returns the digest of the database as of the VerificationCommand at index.
+// ComputeDigest returns the digest of the database as of the verification at index.
 func (m *Machine) ComputeDigest(ctx context.Context, index uint64) (string, error) {
 	for deadline := time.Now().Add(verificationLifetime); ctx.Err() == nil; time.Sleep(pollInterval) {
 		version, isPending := m.verifications.take(index)
 		if version != nil {
 			defer version.Release()
-			return m.Engine.ComputeDigest(ctx, version)
+			return m.Database.ComputeDigest(ctx, version)
 		}
 		if !isPending || m.GetSnapshotProgress() != nil || time.Now().After(deadline) {
 			return "", fmt.Errorf("the replica has no version at index %d because it is catching up", index)

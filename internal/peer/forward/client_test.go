@@ -161,7 +161,7 @@ func failRow([]query.Value) error { return syscall.EPIPE }
 func TestRequestsBeyondLimitsAreRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
-		oversized := newRequest("echo", query.NewBlob(make([]byte, query.MaxRequestBytes)))
+		oversized := newRequest("echo", query.NewBlob(make([]byte, query.MaxEncodedRequestBytes)))
 		expectClass(t, "oversized request", f.Query(t.Context(), oversized, nil), query.ClassLimit)
 		for range maxActiveCalls {
 			startCall(func() error { return executeSQL(t.Context(), f, sqlBlock) })

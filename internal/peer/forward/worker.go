@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"time"
 
 	"quorate/internal/node/service"
 	"quorate/internal/platform/codec"
@@ -127,7 +128,10 @@ func (w *worker) returnDescription(description *query.Description, err error) er
 
 func (w *worker) beginTransaction() error {
 	reader := codec.NewReader(w.arguments)
-	options := service.TransactionOptions{ReadOnly: reader.ReadBool(), ConflictCount: int(reader.ReadInt())}
+	options := service.TransactionOptions{
+		ReadOnly: reader.ReadBool(), ConflictCount: int(reader.ReadInt()),
+		BlockingTimeout: time.Duration(reader.ReadInt()), SchemaVersion: reader.ReadUint(),
+	}
 	if err := reader.Finish(); err != nil {
 		return newDecodingError(err)
 	}

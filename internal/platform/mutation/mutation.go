@@ -36,6 +36,16 @@ const (
 	PromoteWithoutCatchUp     Mutation = "promote-without-catch-up"
 )
 
+// Mutations of the rules of package pipeline.
+const (
+	ExecuteBeforeEarlierTerms Mutation = "execute-before-earlier-terms"
+	PublishBeforeCommit       Mutation = "publish-before-commit"
+	AnswerBeforeCommit        Mutation = "answer-before-commit"
+	KeepSealedAfterTerm       Mutation = "keep-sealed-after-term"
+	PublishUnfinishedChange   Mutation = "publish-unfinished-change"
+	KeepUnfinishedChange      Mutation = "keep-unfinished-change"
+)
+
 // Mutations of the liveness rules.
 const (
 	LeadWithoutQuorum  Mutation = "lead-without-quorum"

@@ -15,27 +15,27 @@ import (
 	"quorate/api"
 	"quorate/internal/harness/require"
 	"quorate/internal/node/service"
-	"quorate/internal/sql/engine"
 	"quorate/internal/sql/query"
+	"quorate/internal/sql/sqltest"
+	"quorate/internal/sql/writer"
 	"quorate/internal/storage/pagestore"
 	"quorate/internal/storage/pagestoretest"
 )
 
 const testTimeout = 2 * time.Minute
 
-// testNode is a node without replication: the real engine, and a record of the calls.
+// testNode is a node without replication: a real database, and a record of the calls.
 type testNode struct {
 	service.Node
-	engine      *engine.Engine
+	leader      *sqltest.Leader
 	isFollower  atomic.Bool
 	credentials *sync.Map // Of service.Credential. Authentication is off if it is nil.
 	// interceptCall, if set before the first connection, runs first in each call and can fail it.
 	interceptCall        func(ctx context.Context, method string) error
 	openTransactionCount atomic.Int64
 
-	mutex     sync.Mutex
-	calls     []string
-	lastIndex uint64
+	mutex sync.Mutex
+	calls []string
 	// conflictCount is the last TransactionOptions.ConflictCount.
 	conflictCount atomic.Int64
 
@@ -52,10 +52,7 @@ func (n *testNode) GetStatus() api.Status {
 
 func newTestNode(t testing.TB) *testNode {
 	store := pagestoretest.OpenStore(t, pagestore.Options{CacheBytes: 32 << 20})
-	database, err := engine.Open(store, engine.Options{TemporaryDirectory: t.TempDir()})
-	require.NoError(t, err)
-	t.Cleanup(database.Close)
-	return &testNode{engine: database}
+	return &testNode{leader: sqltest.OpenLeader(t, store, sqltest.Options{})}
 }
 
 func (n *testNode) recordCall(ctx context.Context, method string) error {
@@ -76,47 +73,30 @@ func (n *testNode) takeCalls() string {
 	return calls
 }
 
-func (n *testNode) applyCommand(command []byte) ([]byte, error) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	n.lastIndex++
-	results, err := n.engine.Apply([]engine.Entry{{Index: n.lastIndex, Command: command}}, n.lastIndex, nil)
-	if err != nil {
-		return nil, err
-	}
-	if results[0].Error != nil {
-		return nil, results[0].Error
-	}
-	return results[0].Records, nil
-}
-
 func (n *testNode) Query(ctx context.Context, request *query.Request, results query.ResultWriter) error {
 	if err := n.recordCall(ctx, "Query"); err != nil {
 		return err
 	}
-	return n.engine.Query(ctx, request, results)
+	return n.leader.Query(ctx, request, results)
 }
 
 func (n *testNode) Execute(ctx context.Context, request *query.Request, results query.ResultWriter) (uint64, error) {
 	if err := n.recordCall(ctx, "Execute"); err != nil {
 		return 0, err
 	}
-	command, err := engine.EncodeRequest(request, time.Now())
+	command := writer.NewCommand(request, time.Now())
+	result, err := n.leader.Writer.Execute(ctx, &command)
 	if err != nil {
 		return 0, err
 	}
-	records, err := n.applyCommand(command)
-	if err != nil {
-		return 0, err
-	}
-	return 1, query.Replay(records, results)
+	return 1, query.Replay(result.Records, results)
 }
 
 func (n *testNode) Describe(ctx context.Context, sql string) (*query.Description, error) {
 	if err := n.recordCall(ctx, "Describe"); err != nil {
 		return nil, err
 	}
-	return n.engine.Describe(ctx, sql)
+	return n.leader.Describe(ctx, sql)
 }
 
 func (n *testNode) Begin(ctx context.Context, options service.TransactionOptions) (service.Transaction, error) {
@@ -124,7 +104,7 @@ func (n *testNode) Begin(ctx context.Context, options service.TransactionOptions
 		return nil, err
 	}
 	n.conflictCount.Store(int64(options.ConflictCount))
-	opened, err := n.engine.Begin(ctx, options)
+	opened, err := n.leader.Begin(ctx, options)
 	if err != nil {
 		return nil, err
 	}
@@ -145,7 +125,7 @@ func (n *testNode) GetCredential(name string) (service.Credential, bool) {
 }
 
 type testTransaction struct {
-	*engine.Transaction
+	service.Transaction
 	node      *testNode
 	recordEnd func()
 }
@@ -155,10 +135,7 @@ func (t *testTransaction) Commit(ctx context.Context, idempotencyKey string) err
 	if err := t.node.recordCall(ctx, "Commit"); err != nil {
 		return err
 	}
-	return t.Transaction.Commit(ctx, idempotencyKey, func(command []byte) error {
-		_, err := t.node.applyCommand(command)
-		return err
-	})
+	return t.Transaction.Commit(ctx, idempotencyKey)
 }
 
 func (t *testTransaction) Rollback() {

@@ -3,65 +3,105 @@ package idempotency
 import (
 	"fmt"
 	"iter"
+	"maps"
+	"math/bits"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 
 	"quorate/internal/platform/cpucache"
 )
 
-// slot holds 32 bits of a key's hash above its record's offset plus 1. An empty slot is 0.
-type slot uint64
+const (
+	// keysPerBucket is the average load at which a key rarely finds both of its buckets full.
+	keysPerBucket = 5
+	offsetBits    = 40
+	offsetMask    = 1<<offsetBits - 1
+)
 
-func newSlot(hash, offset uint32) slot { return slot(hash)<<32 | slot(offset+1) }
+// bucket fills one processor cache line. A slot holds a nonzero tag above the low offsetBits of an offset.
+type bucket [8]uint64
 
-func (s slot) hash() uint32   { return uint32(s >> 32) }
-func (s slot) offset() uint64 { return uint64(uint32(s) - 1) }
-
-// hashIndex is a linear-probing table that is at most half full. It has no pointers, so the garbage
-// collector does not scan it, and a lookup followed by an insertion costs one cache miss.
+// hashIndex maps a key to the offsets at which its record may be. A key goes to the emptier of two
+// buckets. A slot is vacant once its offset is outside [tail, head), so eviction costs nothing. The
+// buckets are outside the Go heap, where they would multiply the collector's headroom.
 type hashIndex struct {
-	slots []slot
-	mask  uint32
+	mapping  []byte
+	buckets  []bucket
+	overflow map[Key]uint64 // The keys whose buckets were both full.
 }
 
-func newHashIndex(maxKeyCount uint64) hashIndex {
-	slots := make([]slot, 2*maxKeyCount)
-	cpucache.UseHugePages(slots)
-	return hashIndex{slots: slots, mask: uint32(2*maxKeyCount - 1)}
+func countIndexBytes(keyCount uint64) int {
+	return int(keyCount/keysPerBucket+1) * int(unsafe.Sizeof(bucket{}))
 }
 
-func (h *hashIndex) prefetchSlot(hash uint32) { cpucache.PrefetchValue(&h.slots[hash&h.mask]) }
+func newHashIndex(keyCount uint64) (hashIndex, error) {
+	mapping, err := unix.Mmap(-1, 0, countIndexBytes(keyCount), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil {
+		return hashIndex{}, fmt.Errorf("map the index of %d idempotency keys: %w", keyCount, err)
+	}
+	buckets := unsafe.Slice((*bucket)(unsafe.Pointer(&mapping[0])), len(mapping)/int(unsafe.Sizeof(bucket{})))
+	return hashIndex{mapping: mapping, buckets: buckets, overflow: map[Key]uint64{}}, nil
+}
 
-// getCandidates yields the offsets of the records whose keys have the given hash.
-func (h *hashIndex) getCandidates(hash uint32) iter.Seq[uint64] {
+func (h *hashIndex) removeAll() error {
+	clear(h.overflow)
+	return unix.Madvise(h.mapping, unix.MADV_DONTNEED)
+}
+
+func (h *hashIndex) getBuckets(key Key) [2]*bucket {
+	first, _ := bits.Mul64(key.Lo, uint64(len(h.buckets)))
+	second, _ := bits.Mul64(key.Hi, uint64(len(h.buckets)))
+	return [...]*bucket{&h.buckets[first], &h.buckets[second]}
+}
+
+func getTag(key Key) uint64 { return (key.Lo | 1) << offsetBits }
+
+func (h *hashIndex) prefetchBuckets(key Key) {
+	for _, candidate := range h.getBuckets(key) {
+		cpucache.PrefetchValue(candidate)
+	}
+}
+
+// getCandidates yields offsets from tail on. The caller must compare the key of each record.
+func (h *hashIndex) getCandidates(key Key, tail uint64) iter.Seq[uint64] {
 	return func(yield func(uint64) bool) {
-		for index := hash & h.mask; h.slots[index] != 0; index = (index + 1) & h.mask {
-			if h.slots[index].hash() == hash && !yield(h.slots[index].offset()) {
-				return
+		for _, candidate := range h.getBuckets(key) {
+			for _, slot := range candidate {
+				if slot&^offsetMask == getTag(key) && !yield(tail+(slot-tail)&offsetMask) {
+					return
+				}
+			}
+		}
+		if offset, found := h.overflow[key]; found {
+			yield(offset)
+		}
+	}
+}
+
+// insert adds the record at head. Every other live record is in [tail, head).
+func (h *hashIndex) insert(key Key, tail, head uint64) {
+	var chosen *uint64
+	maxVacantCount := 0
+	for _, candidate := range h.getBuckets(key) {
+		vacantCount := 0
+		for position, slot := range candidate {
+			if slot != 0 && (slot-tail)&offsetMask < head-tail {
+				continue
+			}
+			vacantCount++
+			if vacantCount > maxVacantCount {
+				chosen, maxVacantCount = &candidate[position], vacantCount
 			}
 		}
 	}
+	if chosen == nil {
+		h.overflow[key] = head
+		return
+	}
+	*chosen = getTag(key) | head&offsetMask
 }
 
-// findIndex returns the index of entry, or else that of the empty slot that ends its probe sequence.
-func (h *hashIndex) findIndex(entry slot) uint32 {
-	index := entry.hash() & h.mask
-	for h.slots[index] != 0 && h.slots[index] != entry {
-		index = (index + 1) & h.mask
-	}
-	return index
-}
-
-func (h *hashIndex) insert(entry slot) { h.slots[h.findIndex(entry)] = entry }
-
-// remove shifts later entries of the probe sequence backward, so there are no tombstones.
-func (h *hashIndex) remove(entry slot) {
-	vacant := h.findIndex(entry)
-	if h.slots[vacant] == 0 {
-		panic(fmt.Sprintf("idempotency index has no entry for the record at offset %d", entry.offset()))
-	}
-	for index := (vacant + 1) & h.mask; h.slots[index] != 0; index = (index + 1) & h.mask {
-		if displacement := (index - h.slots[index].hash()) & h.mask; displacement >= (index-vacant)&h.mask {
-			h.slots[vacant], vacant = h.slots[index], index
-		}
-	}
-	h.slots[vacant] = 0
+func (h *hashIndex) pruneOverflow(tail uint64) {
+	maps.DeleteFunc(h.overflow, func(_ Key, offset uint64) bool { return offset < tail })
 }

@@ -43,7 +43,7 @@ func runScript(conn *sqlite.Conn, source io.Reader, poll func() *query.Error) er
 		if strings.EqualFold(statement, "ROLLBACK") {
 			return fmt.Errorf("statement %d is ROLLBACK, which marks a dump that had errors", number)
 		}
-		conn.SetLimits(sqlite.Limits{Work: sqlite.NoLimits.Work, GrowthBytes: baseGrowthBytes + growthPerScriptByte*script.byteCount})
+		conn.SetLimits(sqlite.Limits{GrowthBytes: baseGrowthBytes + growthPerScriptByte*script.byteCount})
 		if err := conn.Execute(statement); err != nil {
 			return fmt.Errorf("statement %d (%.60q): %w", number, statement, err)
 		}

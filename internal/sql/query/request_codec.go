@@ -88,8 +88,7 @@ func ReadStatement(reader *codec.Reader, statement *Statement) {
 	}
 }
 
-// AppendRequest appends the encoding of request. RetrySinceIndex is an optional last field, so
-// release 0.1.0 reads every request without it, and refuses the others as malformed.
+// AppendRequest appends the encoding of request. The fields after the statements are omitted if all are zero.
 func AppendRequest(buffer []byte, request *Request) []byte {
 	buffer = codec.AppendString(buffer, request.IdempotencyKey)
 	buffer = codec.AppendInt(buffer, int64(request.StatementTimeout))
@@ -98,8 +97,9 @@ func AppendRequest(buffer []byte, request *Request) []byte {
 	for index := range request.Statements {
 		buffer = AppendStatement(buffer, &request.Statements[index])
 	}
-	if request.RetrySinceIndex > 0 {
-		buffer = codec.AppendUint(buffer, request.RetrySinceIndex)
+	if request.RetrySinceIndex > 0 || request.BlockingTimeout != 0 || request.Batched || request.SchemaVersion > 0 {
+		buffer = codec.AppendInt(codec.AppendUint(buffer, request.RetrySinceIndex), int64(request.BlockingTimeout))
+		buffer = codec.AppendUint(codec.AppendBool(buffer, request.Batched), request.SchemaVersion)
 	}
 	return buffer
 }
@@ -119,9 +119,11 @@ func DecodeRequest(data []byte, request *Request) error {
 		}
 		ReadStatement(&reader, &statements[len(statements)-1])
 	}
-	request.Statements, request.RetrySinceIndex = statements, 0
+	request.Statements = statements
+	request.RetrySinceIndex, request.BlockingTimeout, request.Batched, request.SchemaVersion = 0, 0, false, 0
 	if reader.Len() > 0 {
-		request.RetrySinceIndex = reader.ReadUint()
+		request.RetrySinceIndex, request.BlockingTimeout = reader.ReadUint(), time.Duration(reader.ReadInt())
+		request.Batched, request.SchemaVersion = reader.ReadBool(), reader.ReadUint()
 	}
 	return reader.Finish()
 }

@@ -19,6 +19,11 @@ const (
 	// Schema changes are included: the order of indexes and triggers in memory can differ from the
 	// order that a new connection loads.
 	TraitStateful
+	// TraitChangesSchema marks CREATE, ALTER, DROP, REINDEX and ANALYZE.
+	TraitChangesSchema
+	// TraitConfiguresVirtualTable marks a transaction after which the connection must be closed, because
+	// it would not report the next change of that table's settings.
+	TraitConfiguresVirtualTable
 	// TraitChangesStatistics marks a statement that can change the input of the query planner.
 	TraitChangesStatistics
 	// TraitReturnsInsertedKey marks an INSERT that returns an INTEGER column.
@@ -27,9 +32,6 @@ const (
 	traitBegin
 	traitCommit
 	traitSavepoint
-	// traitExplain marks EXPLAIN, whose rows can contain memory addresses.
-	traitExplain
-	traitDependsOnBuild
 	traitReadsDataVersion
 	traitDisablesForeignKeys
 	traitEnablesForeignKeys
@@ -37,10 +39,6 @@ const (
 
 // TraitsWithEffects marks the statements that can affect later ones.
 const TraitsWithEffects = TraitWrites | TraitStateful | traitSavepoint | traitEnablesForeignKeys
-
-var buildFunctions = []string{
-	"sqlite_version", "sqlite_source_id", "sqlite_compileoption_get", "sqlite_compileoption_used", "fts5_source_id",
-}
 
 // findings is what the authorizer has seen of one statement.
 type findings struct {
@@ -74,11 +72,7 @@ func (a *authorizer) Authorize(action sqlite.Action, first, second, database str
 		return sqlite.Allow
 	}
 	switch action {
-	case sqlite.ActionSelect, sqlite.ActionRecursive, sqlite.ActionRead:
-	case sqlite.ActionFunction:
-		if slices.Contains(buildFunctions, second) {
-			a.findings.traits |= traitDependsOnBuild
-		}
+	case sqlite.ActionSelect, sqlite.ActionRecursive, sqlite.ActionRead, sqlite.ActionFunction:
 	case sqlite.ActionInsert, sqlite.ActionUpdate, sqlite.ActionDelete:
 		if first == "sqlite_stat4" && action != sqlite.ActionDelete {
 			return a.deny("table sqlite_stat4 may not be modified: every connection loads it into memory")
@@ -90,7 +84,7 @@ func (a *authorizer) Authorize(action sqlite.Action, first, second, database str
 			a.findings.traits |= TraitStateful | TraitChangesStatistics
 		}
 	case sqlite.ActionAnalyze:
-		a.findings.traits |= TraitStateful | TraitChangesStatistics
+		a.findings.traits |= TraitStateful | TraitChangesSchema | TraitChangesStatistics
 	case sqlite.ActionSavepoint:
 		a.findings.traits |= traitSavepoint
 	case sqlite.ActionTransaction:
@@ -122,7 +116,7 @@ func (a *authorizer) authorizeSchemaChange(action sqlite.Action, name, database 
 	if database == "temp" || action == sqlite.ActionCreateTempTrigger {
 		return a.deny("temporary objects are not supported, because a request has no connection of its own")
 	}
-	a.findings.traits |= TraitStateful
+	a.findings.traits |= TraitStateful | TraitChangesSchema
 	if action == sqlite.ActionDropTable {
 		a.findings.droppedTable = strings.Clone(name)
 	}

@@ -36,7 +36,7 @@ type Pages interface {
 
 // DatabaseFile presents Pages as a SQLite database file. An empty array is an empty database.
 //
-// SQLite counts commits in the header, and replicas commit at different times. The stored counter
+// SQLite counts commits in the header, which would change that page in every version. The stored counter
 // is therefore always zero, and SQLite reads changeCounter in its place.
 type DatabaseFile struct {
 	Pages         Pages

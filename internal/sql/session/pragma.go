@@ -33,9 +33,7 @@ func (a *authorizer) authorizePragma(name, argument, database string) sqlite.Dec
 		return a.authorizeSetting(name, argument)
 	case argument != "":
 		return a.denyPragma(name)
-	case slices.Contains(valuePragmas, name):
-	case slices.Contains(buildPragmas, name):
-		a.findings.traits |= traitDependsOnBuild
+	case slices.Contains(valuePragmas, name), slices.Contains(buildPragmas, name):
 	case name == "data_version" && database != "": // FTS5 needs this form. Session.prepare refuses it to clients.
 		a.findings.traits |= traitReadsDataVersion
 	default:

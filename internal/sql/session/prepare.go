@@ -66,7 +66,7 @@ func newPreparedStatement(compiled *sqlite.Statement, found findings, text strin
 	isInteger := func(column query.Column) bool { return column.DeclaredType == "integer" }
 	switch {
 	case verb.Is("EXPLAIN"):
-		statement.findings = findings{traits: traitExplain | found.traits&TraitStateful}
+		statement.findings = findings{traits: found.traits & TraitStateful}
 	case verb.IsAny("INSERT", "REPLACE") && slices.ContainsFunc(statement.columns, isInteger):
 		statement.traits |= TraitWrites | TraitReturnsInsertedKey
 	case !compiled.IsReadOnly():

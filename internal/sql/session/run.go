@@ -13,8 +13,6 @@ var (
 	}
 	errUnbalancedControl = query.NewError(query.ClassInvalid,
 		"BEGIN and COMMIT must be paired inside one SQL string: use an atomic request or an interactive transaction")
-	errDependsOnBuild = query.NewError(query.ClassInvalid,
-		"a statement that writes cannot use the version or build options of SQLite, which can differ between nodes")
 )
 
 // Run runs the statements in source.SQL and passes the rows of the last one to results. It does not
@@ -22,16 +20,12 @@ var (
 // The error is a local failure or comes from results.
 func (s *Session) Run(source *query.Statement, environment *Environment, results query.ResultWriter) (query.Outcome, error) {
 	s.host.setEnvironment(environment)
-	s.host.appliesSettings, s.host.refusal = s.mode != ModeResident && !s.ReadOnly, nil
+	s.host.appliesSettings, s.host.refusal = !s.IsShared && !s.ReadOnly, nil
 	s.ResetRandomness()
 	s.lastRunTraits = 0
 	run := scriptRun{session: s, script: s.NewScript(source.SQL), binder: binder{source: source}, results: results}
 	err := s.explainError(run.runStatements())
 	run.script.Close()
-	// A journal file draws from SQLite's generator too, so a random rowid differs in the other modes.
-	if s.mode == ModeResident && s.host.wasSeedRequested && !s.IsBroken() {
-		err = ErrNeedsIsolation
-	}
 	if err == nil {
 		return run.outcome, run.deliveryError
 	}
@@ -90,9 +84,6 @@ func (r *scriptRun) runStatement(statement *preparedStatement) error {
 	if err := r.executeStatement(statement); err != nil || statement.traits&(TraitWrites|traitCommit) == 0 {
 		return err
 	}
-	if s.host.findings.traits&traitDependsOnBuild != 0 {
-		return errDependsOnBuild
-	}
 	counters := s.Counters()
 	if statement.isLast {
 		r.outcome = query.Outcome{RowsAffected: counters.Changes, LastInsertID: counters.LastInsertID}
@@ -115,8 +106,10 @@ func (r *scriptRun) checkPermitted(statement *preparedStatement) error {
 		return errReadOnly
 	case s.mode == ModeRead && traits&traitSavepoint != 0: // It would leave a transaction open.
 		return errReadOnly
-	case s.mode == ModeResident && traits&(TraitStateful|traitExplain) != 0, s.isJournalOff && traits&traitSavepoint != 0:
+	case s.IsShared && traits&(TraitStateful|traitSavepoint) != 0:
 		return ErrNeedsIsolation
+	case s.isJournalOff && traits&traitSavepoint != 0:
+		return ErrNeedsJournal
 	}
 	return nil
 }
@@ -128,8 +121,8 @@ func (r *scriptRun) executeStatement(statement *preparedStatement) error {
 	err := r.deliverRows(statement)
 	// FTS5 keeps a changed setting in memory even after a rollback.
 	if len(s.host.findings.settingsTables) > len(statement.settingsTables) {
-		s.transaction.traits |= TraitStateful
-		if s.mode == ModeResident && !s.IsBroken() {
+		s.transaction.traits |= TraitStateful | TraitConfiguresVirtualTable
+		if s.IsShared && !s.IsBroken() {
 			return ErrNeedsIsolation
 		}
 	}

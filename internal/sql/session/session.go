@@ -1,9 +1,11 @@
 // Package session runs clients' SQL on one SQLite connection. It decides which statements are
-// permitted, binds parameters, caches statements and supplies the logged time and randomness.
+// permitted, binds parameters, caches statements and supplies the time and randomness.
 package session
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 
 	"golang.org/x/sync/semaphore"
 
@@ -18,17 +20,14 @@ type Mode uint8
 const (
 	// ModeRead refuses writes.
 	ModeRead Mode = iota
-	// ModeResident is the long-lived writer. It writes pages only when it commits, and fails any
-	// statement that would leave state in the connection with ErrNeedsIsolation.
-	ModeResident
-	// ModeIsolated is a writer that runs a single transaction.
-	ModeIsolated
+	// ModeWrite runs the transactions that commit.
+	ModeWrite
 	// ModeSpeculative runs transactions that are always rolled back.
 	ModeSpeculative
 )
 
-// Both writers use one cache size, because it also determines when a sort moves to a file.
-// With secure_delete, the bytes of a page do not depend on when earlier changes were committed.
+// The writer's cache size also determines when a sort moves to a file. With secure_delete, a free page
+// compresses to almost nothing and no backup holds a deleted row.
 // Any analysis_limit disables the STAT4 samples, which would make readers recompile on each call.
 const (
 	writePragmas  = "PRAGMA synchronous=OFF; PRAGMA secure_delete=ON; PRAGMA analysis_limit=2000000000;"
@@ -40,20 +39,27 @@ var modeSettings = [...]struct {
 	pragmas        string
 }{
 	ModeRead:        {1 << 30, "PRAGMA cache_size=-4096;"},
-	ModeResident:    {384 << 20, commitPragmas + "PRAGMA cache_spill=OFF; PRAGMA journal_mode=MEMORY;"},
-	ModeIsolated:    {1920 << 20, commitPragmas},
+	ModeWrite:       {1920 << 20, commitPragmas + "PRAGMA journal_mode=TRUNCATE;"},
 	ModeSpeculative: {1 << 30, writePragmas + "PRAGMA cache_size=-2048;"},
 }
 
-// ErrNeedsIsolation is the result of a statement that ModeResident cannot run in its present state.
-var ErrNeedsIsolation = query.NewError(query.ClassInvalid, "statement needs an isolated connection")
+// A statement that fails with one of these errors has not run.
+var (
+	// ErrNeedsIsolation means that the statement cannot run while Session.IsShared is set.
+	ErrNeedsIsolation = query.NewError(query.ClassInvalid, "statement needs its own transaction")
+	// ErrNeedsJournal means that the statement needs Session.SetJournal(true).
+	ErrNeedsJournal = query.NewError(query.ClassInvalid, "statement needs a rollback journal")
+)
 
-// Config holds the parameters of Open. See sqlite.Config for the last three fields.
+// Config holds the parameters of Open. See sqlite.Config for the last four fields.
 type Config struct {
 	Mode  Mode
 	Pages Pages
+	// MaxMemoryBytes, if positive, lowers the memory limit of the mode.
+	MaxMemoryBytes int64
 	// Poll, if set, is called regularly while a statement runs. An error interrupts it.
 	Poll               func() *query.Error
+	CheckCanceled      func() *query.Error
 	Journal            sqlite.File
 	TemporaryDirectory string
 	MemoryBudget       *semaphore.Weighted
@@ -64,6 +70,8 @@ type Session struct {
 	*sqlite.Conn
 	// ReadOnly makes every statement that writes fail.
 	ReadOnly bool
+	// IsShared says that the transaction holds the statements of several clients' transactions.
+	IsShared bool
 
 	mode          Mode
 	file          DatabaseFile
@@ -100,11 +108,13 @@ func (h *host) Poll() *query.Error {
 // Open opens a connection to config.Pages. It first rolls back any transaction in config.Journal.
 func Open(config Config) (*Session, error) {
 	s := &Session{mode: config.Mode, ReadOnly: config.Mode == ModeRead, file: DatabaseFile{Pages: config.Pages}}
+	maxMemoryBytes := min(modeSettings[s.mode].maxMemoryBytes, cmp.Or(int(config.MaxMemoryBytes), math.MaxInt))
 	var err error
 	s.host.setEnvironment(&Environment{}) // FTS5 draws random bytes when it is loaded.
 	s.Conn, err = sqlite.Open(sqlite.Config{
 		Host: &s.host, Database: &s.file, Journal: config.Journal, TemporaryDirectory: config.TemporaryDirectory,
-		MaxMemoryBytes: modeSettings[s.mode].maxMemoryBytes, MemoryBudget: config.MemoryBudget, UsesBufferPool: s.mode != ModeIsolated,
+		MaxMemoryBytes: maxMemoryBytes, MemoryBudget: config.MemoryBudget, UsesBufferPool: true,
+		CheckCanceled: config.CheckCanceled,
 	})
 	if err != nil {
 		return nil, err
@@ -113,7 +123,7 @@ func Open(config Config) (*Session, error) {
 		s.Close()
 		return nil, fmt.Errorf("configure a SQLite connection: %w", err)
 	}
-	if s.mode == ModeResident {
+	if s.mode == ModeWrite {
 		s.UseHugePages()
 	}
 	if s.mode == ModeRead {
@@ -157,14 +167,15 @@ func (s *Session) executeControl(statement *sqlite.Statement) error {
 	return err
 }
 
-// SetJournal turns the rollback journal of ModeResident on or off, outside a transaction. Without
+// SetJournal turns the rollback journal of ModeWrite on or off, outside a transaction. Without
 // it, any failed statement requires Rollback, which then discards the whole page cache.
 func (s *Session) SetJournal(enabled bool) error {
 	if s.isJournalOff != enabled {
 		return nil
 	}
-	if s.isJournalOff = !enabled; enabled {
-		return s.executeTrusted("PRAGMA journal_mode=MEMORY")
+	s.isJournalOff = !enabled
+	if enabled {
+		return s.executeTrusted("PRAGMA journal_mode=TRUNCATE")
 	}
 	return s.executeTrusted("PRAGMA journal_mode=OFF")
 }
@@ -185,6 +196,10 @@ func (s *Session) ReportFileChange() error {
 
 // Begin starts a transaction.
 func (s *Session) Begin() error {
+	if s.transaction.traits&TraitStateful != 0 { // These settings last for one transaction.
+		s.Configure(sqlite.SettingForeignKeys, true)
+		s.Configure(sqlite.SettingLegacyAlterTable, false)
+	}
 	s.transaction = transactionState{}
 	return s.executeControl(s.begin)
 }

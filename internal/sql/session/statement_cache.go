@@ -1,7 +1,6 @@
 package session
 
 import (
-	"maps"
 	"slices"
 	"strings"
 
@@ -50,9 +49,8 @@ func (c *statementCache) add(text string, statement *preparedStatement) {
 
 // removeAll closes the statements, none of which may be in use.
 func (c *statementCache) removeAll() {
-	// A fixed order keeps the heap of an isolated connection reproducible.
-	for _, text := range slices.Sorted(maps.Keys(c.statements)) {
-		c.statements[text].Close()
+	for _, statement := range c.statements {
+		statement.Close()
 	}
 	c.statements, c.cost = map[string]*preparedStatement{}, 0
 }

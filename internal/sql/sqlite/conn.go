@@ -18,8 +18,8 @@ import (
 	"quorate/internal/sql/query"
 )
 
-// The translated localtime_r reads time.Local and cannot be replaced. Replicas must agree on the
-// results of the 'localtime' and 'utc' modifiers.
+// The translated localtime_r reads time.Local and cannot be replaced. Every node must give the same
+// results for the 'localtime' and 'utc' modifiers.
 func init() { time.Local = time.UTC }
 
 // Result codes of SQLite.
@@ -46,6 +46,7 @@ const (
 	SettingForeignKeys      Setting = 1002
 	SettingStablePlans      Setting = 1007
 	SettingDefensive        Setting = 1010
+	SettingLegacyAlterTable Setting = 1012
 	SettingQuotedStringsDML Setting = 1013
 	SettingQuotedStringsDDL Setting = 1014
 	SettingTrustedSchema    Setting = 1017
@@ -64,8 +65,10 @@ type Config struct {
 	MaxMemoryBytes int
 	// MemoryBudget, if set, limits the linear memory of all connections that share it.
 	MemoryBudget *semaphore.Weighted
-	// UsesBufferPool replaces SQLite's page cache by a faster one. It changes Work and MemoryBytes,
-	// so it must be false where their limits decide the meaning of the log (journal/processor-cache.md).
+	// CheckCanceled, if set, is called on another goroutine while a statement runs for long without
+	// calling Host.Poll. An error ends the statement and breaks the Conn. It must not block.
+	CheckCanceled func() *query.Error
+	// UsesBufferPool replaces SQLite's page cache by a small, faster one (journal/processor-cache.md).
 	UsesBufferPool bool
 }
 
@@ -76,16 +79,12 @@ type Conn struct {
 	memory memory
 	handle int32
 	// scratch addresses scratchBytes for output parameters, followed by the binding arena.
-	scratch   int32
-	arenaUsed int32
-	files     []File // Indexed by the handle in sqlite3_file. Closed files are nil.
-	pools     []*bufferPool
-	meter     meter
-	// running is the statement inside Step, or nil, and runningFrame the stack pointer of its program.
-	running      *Statement
-	runningFrame int32
-	// rowSetDestructor is the function pointer that identifies a register with a row set.
-	rowSetDestructor int32
+	scratch    int32
+	arenaUsed  int32
+	files      []File // Indexed by the handle in sqlite3_file. Closed files are nil.
+	pools      []*bufferPool
+	meter      meter
+	revocation revocation
 	// isInsideFile is set between enterFile and leaveFile.
 	isInsideFile bool
 	// failure is the local failure or trap that made the Conn unusable.
@@ -102,6 +101,7 @@ const (
 // Open starts an instance of SQLite and opens config.Database.
 func Open(config Config) (*Conn, error) {
 	c := &Conn{config: config}
+	c.revocation.mutex.Lock()
 	c.SetLimits(NoLimits)
 	if err := c.memory.reserve(config.MaxMemoryBytes, config.MemoryBudget); err != nil {
 		return nil, err
@@ -109,6 +109,10 @@ func Open(config Config) (*Conn, error) {
 	if err := c.start(); err != nil {
 		c.Close()
 		return nil, err
+	}
+	if config.CheckCanceled != nil {
+		supervisedConns.Store(c, nil)
+		startSupervisor()
 	}
 	return c, nil
 }
@@ -121,7 +125,6 @@ func (c *Conn) start() (err error) {
 	table := c.getFunctionTable()
 	removeDecimalExtension(table)
 	c.replaceMathFunctions(table)
-	c.installByteMeters(table)
 	if c.config.UsesBufferPool {
 		c.replacePageCache(table)
 	}
@@ -156,6 +159,7 @@ const recordOverheadBytes = 64 << 10
 
 // Close discards the instance. It neither commits nor rolls back.
 func (c *Conn) Close() {
+	supervisedConns.Delete(c)
 	for handle := range c.files {
 		c.closeFile(int32(handle))
 	}
@@ -220,6 +224,9 @@ func (c *Conn) CheckSchemaSize() error {
 	if err := c.Execute("SELECT 1 FROM sqlite_schema LIMIT 0"); err != nil { // It loads the schema.
 		return err
 	}
+	if c.MemoryBytes() <= maxSchemaBytes { // Measuring the schema takes time in proportion to its size.
+		return nil
+	}
 	c.module.Xsqlite3_db_status(c.handle, statusSchemaUsed, c.scratch, c.scratch+4, 0)
 	if size := c.memory.readInt32(c.scratch); size > maxSchemaBytes {
 		return query.NewError(query.ClassLimit, "the schema needs %d bytes of memory, the limit is %d", size, maxSchemaBytes)
@@ -265,6 +272,10 @@ func (c *Conn) checkCode(code int32) error {
 	}
 	message := c.memory.readString(c.module.Xsqlite3_errmsg(c.handle))
 	return &query.Error{Class: query.ClassSQL, SQLiteCode: int(code), Message: message}
+}
+
+func (c *Conn) getArgument(arguments, index int32) int32 {
+	return c.memory.readInt32(arguments + 4*index)
 }
 
 func (c *Conn) allocate(size int) int32 {

@@ -2,8 +2,9 @@ package sqlite
 
 import (
 	"errors"
-	"strings"
 	"testing"
+
+	"github.com/prometheus/procfs"
 
 	"quorate/internal/harness/require"
 	"quorate/internal/sql/query"
@@ -49,52 +50,22 @@ func TestSetCountersIsVisibleToSQL(t *testing.T) {
 	}
 }
 
-func TestWorkIncludesBytesProcessed(t *testing.T) {
-	conn, _ := openTestConn(t)
-	require.NoError(t, conn.Execute("CREATE TABLE t AS SELECT zeroblob(3000) FROM generate_series(1, 400)"))
-	// A literal stays in its register, so no copy is charged.
-	repeatExpression := func(expression string) string {
-		return "SELECT " + strings.ReplaceAll(expression, "LARGE", "'"+strings.Repeat("0", 100000)+"'") + " FROM generate_series(1, 1000)"
+// Strict overcommit counts every writable private mapping, as the data size of a process does.
+func TestUnusedMemoryIsNotCommitted(t *testing.T) {
+	measureDataBytes := func() uint64 {
+		process, err := procfs.Self()
+		require.NoError(t, err)
+		status, err := process.NewStatus()
+		require.NoError(t, err)
+		return status.VmData
 	}
-	const repeatedBytes = 100000 * 1000
-	for sql, expectedMinimum := range map[string]int64{
-		"SELECT typeof(randomblob(1000000))":          1000000 / allocatedBytesPerWork,
-		"SELECT abs(zeroblob(1000000))":               1000000 / argumentBytesPerWork,
-		"SELECT instr(zeroblob(9000), zeroblob(999))": 9000 * 999 / searchBytePairsPerWork,
-		"SELECT count(*) FROM t":                      400 * workPerPageAccess,
-
-		repeatExpression("count(value || 'x' || LARGE)"):                        repeatedBytes / allocatedBytesPerWork,
-		repeatExpression("count(iif(value, LARGE, '') = LARGE COLLATE BINARY)"): repeatedBytes / comparedBytesPerWork,
-		repeatExpression("count(iif(value, LARGE, '') = LARGE COLLATE NOCASE)"): repeatedBytes / argumentBytesPerWork,
-		repeatExpression("sum(LARGE)"):                                          repeatedBytes / argumentBytesPerWork,
-		repeatExpression("count(max(value, 0, LARGE))"):                         repeatedBytes / argumentBytesPerWork,
-
-		"SELECT format('%.*c', 100, 'a') REGEXP '(a?){400}b'": 100 * 800 * 800 / statePairsPerWork,
-
-		"SELECT json_patch('{}', json_group_object(value, 1)) FROM generate_series(1, 1000)": 1000 * 500 / memberPairsPerWork,
-	} {
-		conn.SetLimits(NoLimits)
-		if err := conn.Execute(sql); err != nil || conn.Work() < expectedMinimum {
-			t.Errorf("%.80s: work = %d with error %v, expected at least %d", sql, conn.Work(), err, expectedMinimum)
-		}
-	}
-}
-
-func TestWorkExcludesBytesThatAreNotProcessed(t *testing.T) {
-	const sql = `SELECT length(zeroblob(6e7)), typeof(zeroblob(6e7)), octet_length(zeroblob(6e7)),
-		'user@example.org' REGEXP '^\w+@\w+\.(com|org)$'`
-	conn, _ := openTestConn(t)
-	conn.SetLimits(Limits{Work: 10_000})
-	require.NoError(t, conn.Execute(sql))
-}
-
-func TestWorkLimitEndsAStatementWithoutLoops(t *testing.T) {
-	const limit = 200_000
-	conn, _ := openTestConn(t)
-	conn.SetLimits(Limits{Work: limit})
-	err := conn.Execute("SELECT CASE" + strings.Repeat(" WHEN a || a IS NULL THEN 1", 500) + " END FROM (SELECT randomblob(1000000) AS a)")
-	if query.GetClass(err) != query.ClassLimit || conn.Work() > 2*limit {
-		t.Fatalf("work = %d with error %v, expected an exceeded limit near %d", conn.Work(), err, limit)
+	const maxMemoryBytes = 1 << 30
+	initialBytes := measureDataBytes()
+	conn, err := Open(Config{Host: testHost{}, Database: NewTemporaryFile(t.TempDir()), MaxMemoryBytes: maxMemoryBytes})
+	require.NoError(t, err)
+	defer conn.Close()
+	if actual := measureDataBytes(); actual > initialBytes+maxMemoryBytes/8 {
+		t.Fatalf("an idle connection raised the writable memory from %d to %d bytes", initialBytes, actual)
 	}
 }
 

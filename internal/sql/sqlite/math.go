@@ -21,16 +21,10 @@ var (
 // replaceMathFunctions detaches SQLite from package math, whose results depend on the CPU.
 func (c *Conn) replaceMathFunctions(table functionTable) {
 	for name, function := range unaryMathFunctions {
-		replaceFunction(table, name, func(x float64) float64 {
-			c.chargeWork(workPerMathFunction)
-			return function(x)
-		})
+		replaceFunction(table, name, function)
 	}
 	for name, function := range binaryMathFunctions {
-		replaceFunction(table, name, func(x, y float64) float64 {
-			c.chargeWork(workPerMathFunction)
-			return function(x, y)
-		})
+		replaceFunction(table, name, function)
 	}
 	replaceFunction(table, "logFunc", c.computeLogarithm)
 }
@@ -38,7 +32,6 @@ func (c *Conn) replaceMathFunctions(table functionTable) {
 // computeLogarithm implements ln(X), log(X), log10(X), log2(X) and log(B, X). As in SQLite, the result
 // is NULL unless the first argument is numeric, X exceeds 0 and B exceeds 1.
 func (c *Conn) computeLogarithm(context, argumentCount, arguments int32) {
-	c.chargeWork(workPerMathFunction)
 	first := c.getArgument(arguments, 0)
 	if kind := c.module.Xsqlite3_value_numeric_type(first); kind != typeInteger && kind != typeReal {
 		return

@@ -23,19 +23,20 @@ const (
 // memory is the linear memory of one instance. Its address never changes, so a slice of it stays
 // valid when it grows.
 type memory struct {
-	bytes         []byte // The limit is its capacity minus reservedBytes.
-	reservedBytes int64
-	budget        *semaphore.Weighted
+	// mapping is the reserved address range. Only its prefix bytes is accessible, and counts toward
+	// the kernel's commit limit.
+	mapping, bytes []byte
+	budget         *semaphore.Weighted
 	// refusal is set when growth is refused, until the next SetLimits.
 	refusal *query.Error
 }
 
 func (m *memory) reserve(maxBytes int, budget *semaphore.Weighted) error {
-	mapping, err := unix.Mmap(-1, 0, maxBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
+	mapping, err := unix.Mmap(-1, 0, maxBytes, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
 	if err != nil {
 		return fmt.Errorf("reserve %d bytes for SQLite: %w", maxBytes, err)
 	}
-	m.bytes, m.budget = mapping[:0], budget
+	m.mapping, m.bytes, m.budget = mapping, mapping[:0], budget
 	if m.Grow(initialMemoryPages, 0) < 0 {
 		m.release()
 		return m.refusal
@@ -47,7 +48,7 @@ func (m *memory) release() {
 	if m.budget != nil {
 		m.budget.Release(int64(len(m.bytes)))
 	}
-	if err := unix.Munmap(m.bytes[:cap(m.bytes)]); err != nil {
+	if err := unix.Munmap(m.mapping); err != nil {
 		panic(fmt.Sprintf("unmap %d bytes of SQLite memory: %v", cap(m.bytes), err))
 	}
 	m.bytes = nil
@@ -65,12 +66,19 @@ func (m *memory) Slice() *[]byte { return &m.bytes }
 // Grow implements the module's Memory. It returns the previous page count, or -1.
 func (m *memory) Grow(pageCount, _ int64) int64 {
 	size, growth := int64(len(m.bytes)), pageCount*memoryPageBytes
-	if limit := int64(cap(m.bytes)) - m.reservedBytes; size+growth > limit {
+	if limit := int64(len(m.mapping)); size+growth > limit {
 		m.refusal = query.NewError(query.ClassLimit, "statement exceeds the memory limit of %d MiB", limit>>20)
 		return -1
 	}
 	if m.budget != nil && !m.budget.TryAcquire(growth) {
 		m.refusal = query.NewError(query.ClassOverloaded, "concurrent queries and transactions have exhausted their shared memory")
+		return -1
+	}
+	if err := unix.Mprotect(m.mapping[size:size+growth], unix.PROT_READ|unix.PROT_WRITE); err != nil && growth > 0 {
+		if m.budget != nil {
+			m.budget.Release(growth)
+		}
+		m.refusal = query.NewError(query.ClassOverloaded, "the operating system refused %d more bytes of memory: %v", growth, err)
 		return -1
 	}
 	m.bytes = m.bytes[:size+growth]

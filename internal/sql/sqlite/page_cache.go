@@ -2,7 +2,7 @@ package sqlite
 
 import "slices"
 
-// wrapPageCache meters page accesses, and skips the truncations that cannot remove a page.
+// wrapPageCache skips the truncations that cannot remove a page.
 //
 // SQLite truncates its cache to the database size at each commit, and scans the whole cache if it
 // has seen a greater page number. Balancing a b-tree briefly renumbers a page to 262,145, so in a
@@ -14,7 +14,6 @@ func (c *Conn) wrapPageCache(table functionTable) {
 			if mayCreate != 0 {
 				maxPageNumber = max(maxPageNumber, uint32(number))
 			}
-			c.chargeWork(workPerPageAccess)
 			return fetch(cache, number, mayCreate)
 		}
 	})

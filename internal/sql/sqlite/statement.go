@@ -40,7 +40,9 @@ func (s *Script) Prepare(offset int, replacement string, persistent bool) (_ *St
 	}
 	start := s.address + int32(offset)
 	copy(c.memory.slice(start, int32(len(s.sql)-offset)), replacement)
+	c.revocation.beginCall()
 	code := c.module.Xsqlite3_prepare_v3(c.handle, start, int32(len(s.sql)-offset+1), toInt32(persistent), c.scratch, c.scratch+4)
+	c.revocation.endCall()
 	statement := &Statement{conn: c, handle: c.memory.readInt32(c.scratch)}
 	length = int(c.memory.readInt32(c.scratch+4) - start)
 	if err := c.checkCode(code); err != nil || statement.handle == 0 {
@@ -72,8 +74,6 @@ type Statement struct {
 	handle          int32
 	row             []query.Value
 	hasHeapBindings bool
-	// parameterWeight is the largest result of weighValue for the bound parameters.
-	parameterWeight, largestParameterBytes int64
 }
 
 // IsReadOnly reports whether the statement leaves the database unchanged.
@@ -136,8 +136,6 @@ func (s *Statement) bindBytes(position int32, value *query.Value) int32 {
 	destination := c.memory.slice(address, int32(length)+1)
 	destination[copy(destination, value.Bytes())] = 0
 	s.hasHeapBindings = s.hasHeapBindings || !fitsArena
-	s.parameterWeight = max(s.parameterWeight, c.weighValue(value.Bytes()))
-	s.largestParameterBytes = max(s.largestParameterBytes, length)
 	switch isText := value.Kind() == query.KindText; {
 	case fitsArena && isText:
 		return c.module.Xsqlite3_bind_text64(s.handle, position, address, length, destructorStatic, encodingTerminatedUTF8)
@@ -155,9 +153,13 @@ func (s *Statement) bindBytes(position int32, value *query.Value) int32 {
 func (s *Statement) Step() (_ []query.Value, err error) {
 	c := s.conn
 	defer c.recoverTrap(&err, debug.SetPanicOnFault(true))
-	c.running, c.runningFrame = s, *c.module.X__stack_pointer()-stepFrameBytes
+	c.recordProgress(stepsPerCall)
+	if interruption := c.meter.interruption; interruption != nil { // Starting a statement would clear SQLite's flag.
+		return nil, interruption
+	}
+	c.revocation.beginCall()
 	code := c.module.Xsqlite3_step(s.handle)
-	c.running = nil
+	c.revocation.endCall()
 	if code == codeRow {
 		for index := range s.row {
 			s.row[index] = c.readValue(c.module.Xsqlite3_column_value(s.handle, int32(index)))
@@ -190,7 +192,6 @@ func (s *Statement) Reset() {
 		return
 	}
 	s.conn.module.Xsqlite3_reset(s.handle)
-	s.resetSampling()
 	s.conn.arenaUsed = 0
 	if s.hasHeapBindings {
 		s.conn.module.Xsqlite3_clear_bindings(s.handle)

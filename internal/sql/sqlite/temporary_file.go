@@ -53,6 +53,9 @@ func (f *TemporaryFile) WriteAt(source []byte, offset int64) (int, error) {
 
 // Truncate implements File. It can also extend the file with zeros.
 func (f *TemporaryFile) Truncate(size int64) error {
+	if size == 0 && f.disk != nil { // A journal that was once large returns to memory.
+		f.Reset()
+	}
 	if size > maxBufferedFileBytes {
 		if err := f.allocation.Grow(f.directory, size); err != nil {
 			return err

@@ -2,6 +2,7 @@ package sqlite
 
 import (
 	"fmt"
+	"log/slog"
 	"runtime/debug"
 
 	"golang.org/x/sys/unix"
@@ -39,7 +40,13 @@ func (c *Conn) recoverTrap(err *error, wasPanicOnFault bool) {
 	if c.isInsideFile { // The panic belongs to this node, not to the statement.
 		panic(trap)
 	}
-	if c.failure = c.checkCode(codeOK); c.failure == nil {
+	c.revocation.lock()
+	c.revocation.isInsideCall = false
+	c.failure = c.checkCode(codeOK)
+	if cause := c.revocation.cause; cause != nil {
+		c.failure = cause
+	} else if c.failure == nil {
+		slog.Warn("a statement made SQLite trap", "cause", trap, "stack", string(debug.Stack()))
 		c.failure = query.NewError(query.ClassLimit, "statement is too complex: it overflowed the stack of SQLite or made it trap")
 	}
 	*err = c.failure

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"quorate/internal/sql/query"
-	"quorate/internal/storage/pagestore"
 )
 
 const (
@@ -26,6 +25,7 @@ type File interface {
 
 // enterFile returns the File of a sqlite3_file. The caller must end its use with leaveFile.
 func (c *Conn) enterFile(address int32) File {
+	c.revocation.suspend()
 	c.isInsideFile = true
 	return c.files[c.memory.readInt32(address+fileHandleOffset)]
 }
@@ -42,6 +42,7 @@ func (c *Conn) closeFile(handle int32) {
 // A *query.Error is a refusal to grow the file, which fails only the statement.
 func (c *Conn) leaveFile(err error) int32 {
 	c.isInsideFile = false
+	c.revocation.resume()
 	if err == nil {
 		return codeOK
 	}
@@ -87,12 +88,9 @@ func (i *imports) Xgo_close(address int32) int32 {
 }
 
 func (i *imports) Xgo_read(address, buffer, length int32, offset int64) int32 {
-	i.chargeWork(int64(length / fileBytesPerWork))
 	destination := i.memory.slice(buffer, length)
 	file := i.enterFile(address)
-	if len(i.meter.wasPageRead) > 0 && file == i.config.Database {
-		i.meter.recordPageRead(offset)
-	}
+	i.recordProgress(int64(length / fileBytesPerStep))
 	readCount, err := file.ReadAt(destination, offset)
 	if errors.Is(err, io.EOF) && offset+int64(length) > file.Size() {
 		clear(destination[readCount:])
@@ -103,14 +101,11 @@ func (i *imports) Xgo_read(address, buffer, length int32, offset int64) int32 {
 }
 
 func (i *imports) Xgo_write(address, buffer, length int32, offset int64) int32 {
-	i.chargeWork(int64(length / fileBytesPerWork))
 	file := i.enterFile(address)
+	i.recordProgress(int64(length / fileBytesPerStep))
 	if growth := offset + int64(length) - file.Size(); growth > 0 && file != i.config.Journal && !i.chargeGrowth(growth) {
 		i.leaveFile(nil)
 		return codeFull
-	}
-	if length == pagestore.PageSize && file == i.config.Journal { // SQLite journals each existing page once.
-		i.meter.pageCount++
 	}
 	_, err := file.WriteAt(i.memory.slice(buffer, length), offset)
 	return i.leaveFile(err)
@@ -138,6 +133,7 @@ func (i *imports) Xgo_delete(_, name, _ int32) int32 {
 	if !i.isExistingJournal(name) {
 		return codeOK
 	}
+	i.revocation.suspend()
 	return i.leaveFile(i.config.Journal.Truncate(0))
 }
 

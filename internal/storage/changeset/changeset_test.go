@@ -17,7 +17,7 @@ func openSmallStore(t testing.TB) *pagestore.Store {
 }
 
 func encodeChange(t testing.TB, change *pagestore.Change) (entries [][]byte) {
-	require.NoError(t, new(Encoder).Encode(change, Header{Format: FirstFormat}, func(entry []byte, _ bool) error {
+	require.NoError(t, new(Encoder).Encode(change, Header{Format: FirstFormat}, func(entry []byte) error {
 		entries = append(entries, entry)
 		return nil
 	}))

@@ -26,13 +26,13 @@ type Encoder struct {
 
 // Encode passes the entries of change to emit, which may keep them. It sets header.Part and
 // header.IsFinal, and does not use change after it has emitted the final entry.
-func (e *Encoder) Encode(change *pagestore.Change, header Header, emit func(entry []byte, isFinal bool) error) error {
+func (e *Encoder) Encode(change *pagestore.Change, header Header, emit func(entry []byte) error) error {
 	e.body = appendResizes(e.body[:0], change)
 	header.Part, header.IsFinal = 0, false
 	pageCount := 0
 	for space, number := range change.WrittenPages() {
 		if len(e.body) >= maxPartBytes || pageCount == maxPartPages {
-			if err := emit(e.takeEntry(header), false); err != nil {
+			if err := emit(e.takeEntry(header)); err != nil {
 				return err
 			}
 			header.Part++
@@ -44,7 +44,7 @@ func (e *Encoder) Encode(change *pagestore.Change, header Header, emit func(entr
 		pageCount++
 	}
 	header.IsFinal = true
-	return emit(e.takeEntry(header), true)
+	return emit(e.takeEntry(header))
 }
 
 func (e *Encoder) takeEntry(header Header) []byte {

@@ -1,0 +1,121 @@
+package database
+
+import (
+	"quorate/internal/sql/query"
+	"quorate/internal/sql/session"
+	"quorate/internal/sql/sqlite"
+	"quorate/internal/storage/pagestore"
+)
+
+// maxIdleSessionBytes is the memory that a connection may keep between uses.
+const maxIdleSessionBytes = 12 << 20
+
+// Connection is a session that moves from version to version of the store. It pins a version only
+// between Attach and Detach. In session.ModeRead it keeps each cached page until a version changes it.
+// It is not safe for concurrent use.
+type Connection struct {
+	// Session and State are valid after a successful Attach.
+	Session *session.Session
+	State   State
+
+	database *Database
+	config   session.Config
+	pages    overlayPages
+	journal  *sqlite.TemporaryFile
+	sequence uint64 // The sequence of the version that Session has cached.
+	page     [pagestore.PageSize]byte
+}
+
+// NewConnection returns a detached Connection. See session.Config for the parameters.
+func (d *Database) NewConnection(mode session.Mode, poll, checkCanceled func() *query.Error) *Connection {
+	c := &Connection{
+		database: d, pages: overlayPages{file: sqlite.NewTemporaryFile(d.TemporaryDirectory)},
+		journal: sqlite.NewTemporaryFile(d.TemporaryDirectory),
+	}
+	c.config = session.Config{
+		Mode: mode, Pages: &c.pages, Poll: poll, CheckCanceled: checkCanceled, Journal: c.journal,
+		TemporaryDirectory: d.TemporaryDirectory, MemoryBudget: d.SessionMemory,
+	}
+	return c
+}
+
+// Version returns the attached version.
+func (c *Connection) Version() *pagestore.Version { return c.pages.version }
+
+// Attach takes over the caller's pin of version, and begins a transaction.
+// The caller must call Detach even after an error.
+func (c *Connection) Attach(version *pagestore.Version) error {
+	c.pages.version = version
+	if c.Session == nil || version.Sequence() != c.sequence {
+		if err := c.refresh(version); err != nil {
+			c.Close()
+			return err
+		}
+	}
+	c.Session.SetLimits(sqlite.NoLimits)
+	if c.Session.InTransaction() { // A reader keeps its transaction for as long as its version.
+		return nil
+	}
+	c.Session.SetCounters(sqlite.Counters{})
+	return c.Session.Begin()
+}
+
+func (c *Connection) refresh(version *pagestore.Version) (err error) {
+	oldSchemaVersion, oldSequence := c.State.SchemaVersion(), c.sequence
+	if err := c.State.Read(version, &c.page); err != nil {
+		return err
+	}
+	if c.State.SchemaVersion() != oldSchemaVersion {
+		c.Close()
+	}
+	c.sequence = version.Sequence()
+	c.pages.space = c.State.LiveSpace()
+	c.pages.pageCount = version.PageCount(c.pages.space)
+	if c.Session != nil {
+		return c.invalidatePages(version, oldSequence)
+	}
+	c.Session, err = session.Open(c.config)
+	return err
+}
+
+// invalidatePages removes from the session's cache at least the pages that changed after oldSequence.
+func (c *Connection) invalidatePages(version *pagestore.Version, oldSequence uint64) error {
+	if err := c.Session.ReportFileChange(); err != nil || c.config.Mode != session.ModeRead {
+		return err
+	}
+	if !version.VisitChangedPages(c.pages.space, oldSequence, c.Session.DiscardPage) {
+		c.Session.DiscardAllPages()
+	}
+	return nil
+}
+
+// Detach discards any changes and releases the version, if one is attached.
+func (c *Connection) Detach() {
+	if c.pages.version == nil {
+		return
+	}
+	if s := c.Session; s != nil {
+		isReusable := !s.IsBroken() && s.MemoryBytes() <= maxIdleSessionBytes
+		if c.config.Mode == session.ModeSpeculative {
+			isReusable = isReusable && len(c.pages.offsets) == 0 && s.TransactionTraits()&session.TraitStateful == 0 && s.Rollback() == nil
+		}
+		if !isReusable {
+			c.Close()
+		}
+	}
+	c.pages.version.Release()
+	c.pages.version = nil
+}
+
+// Close discards the session. The next Attach opens another.
+func (c *Connection) Close() {
+	if c.Session != nil {
+		c.Session.Close()
+		c.Session, c.pages.offsets = nil, nil
+		c.pages.file.Reset()
+		c.journal.Reset()
+	}
+}
+
+// GetLimits returns the limits of a statement on the attached version.
+func (c *Connection) GetLimits() sqlite.Limits { return c.database.GetLimits(c.pages.pageCount) }

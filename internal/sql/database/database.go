@@ -1,0 +1,114 @@
+// Package database lays out a SQLite database and its system records in a page store, and opens
+// connections to the store's versions.
+package database
+
+import (
+	"cmp"
+	"context"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"quorate/internal/sql/query"
+	"quorate/internal/sql/sqlite"
+	"quorate/internal/storage/pagestore"
+)
+
+// Options configures New. A zero field selects its default.
+type Options struct {
+	// TemporaryDirectory receives unlinked files for large sorts, rollback journals and restores.
+	TemporaryDirectory string
+	// SessionMemoryBytes limits the memory of all queries and transactions. The default is 4 GiB.
+	SessionMemoryBytes int64
+	// BaseGrowthBytes limits the new and temporary data of a statement on an empty database. The default is 1 GiB.
+	BaseGrowthBytes int64
+}
+
+// ErrClosed ends the work that runs during or after Database.Close.
+var ErrClosed = query.NewError(query.ClassUnavailable, "the database is closed")
+
+// Database is what the readers, the transactions and the writer of one node share. It is safe for
+// concurrent use.
+type Database struct {
+	Options
+	Store         *pagestore.Store
+	SessionMemory *semaphore.Weighted
+
+	isClosed atomic.Bool
+	catalog  atomic.Pointer[Catalog]
+}
+
+// Catalog is the decoded system state of a published version. It is immutable.
+type Catalog struct {
+	State
+	Records Records
+	// IsLoaded is false while a corrupt store has kept the records from loading, so that missing users
+	// are not mistaken for no users.
+	IsLoaded bool
+}
+
+// New returns the Database in store. Its catalog is empty until RefreshCatalog succeeds.
+func New(store *pagestore.Store, options Options) *Database {
+	options.SessionMemoryBytes = cmp.Or(options.SessionMemoryBytes, 4<<30)
+	options.BaseGrowthBytes = cmp.Or(options.BaseGrowthBytes, 1<<30)
+	d := &Database{Options: options, Store: store, SessionMemory: semaphore.NewWeighted(options.SessionMemoryBytes)}
+	d.catalog.Store(&Catalog{})
+	return d
+}
+
+// Catalog returns the catalog as of the last RefreshCatalog.
+func (d *Database) Catalog() *Catalog { return d.catalog.Load() }
+
+// RefreshCatalog must follow each publication of a version, on the goroutine that published it.
+func (d *Database) RefreshCatalog() error {
+	version := d.Store.Acquire()
+	defer version.Release()
+	var state State
+	page := statePagePool.Get().(*[pagestore.PageSize]byte)
+	defer statePagePool.Put(page)
+	if err := state.Read(version, page); err != nil {
+		return err
+	}
+	if previous := d.Catalog(); previous.IsLoaded && previous.State == state {
+		return nil
+	}
+	records, err := state.ReadRecords(version)
+	if err == nil {
+		d.catalog.Store(&Catalog{State: state, Records: records, IsLoaded: true})
+	}
+	return err
+}
+
+// GetSizeBytes returns the size of the database, plus that of any restore in progress.
+func (d *Database) GetSizeBytes() int64 {
+	version := d.Store.Acquire()
+	defer version.Release()
+	return (int64(version.PageCount(0)) + int64(version.PageCount(1))) * pagestore.PageSize
+}
+
+// GetLimits returns the limits of a statement on a database of pageCount pages.
+func (d *Database) GetLimits(pageCount uint32) sqlite.Limits {
+	return sqlite.Limits{GrowthBytes: d.BaseGrowthBytes + 2*int64(pageCount)*pagestore.PageSize}
+}
+
+// Close makes CheckCanceled fail. It does not close the store.
+func (d *Database) Close() { d.isClosed.Store(true) }
+
+// IsClosed reports whether Close has been called.
+func (d *Database) IsClosed() bool { return d.isClosed.Load() }
+
+// CheckCanceled returns the reason to stop work on behalf of ctx, if there is one.
+func (d *Database) CheckCanceled(ctx context.Context) *query.Error {
+	if d.IsClosed() {
+		return ErrClosed
+	}
+	if err := ctx.Err(); err != nil {
+		return NewCanceledError(err)
+	}
+	return nil
+}
+
+// NewCanceledError returns the error of a statement whose context ended with cause.
+func NewCanceledError(cause error) *query.Error {
+	return query.NewError(query.ClassCanceled, "statement canceled: %v", cause)
+}

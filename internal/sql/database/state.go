@@ -1,0 +1,101 @@
+package database
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+
+	"quorate/internal/sql/query"
+	"quorate/internal/storage/pagestore"
+)
+
+// Spaces 0 and 1 hold the live database and the one that a restore is loading, in either order.
+const (
+	// SystemSpace holds State in page 0, then the records, and from ResultsPage on the large results
+	// of idempotent writes.
+	SystemSpace pagestore.Space = 2
+	// IdempotencySpace holds the idempotency keys.
+	IdempotencySpace pagestore.Space = 3
+	// ResultsPage is the first page of SystemSpace after the records.
+	ResultsPage = 1 + MaxRecordBytes/pagestore.PageSize
+)
+
+// stateFormatVersion covers the layout of SystemSpace and IdempotencySpace.
+const stateFormatVersion = 2
+
+var statePagePool = sync.Pool{New: func() any { return new([pagestore.PageSize]byte) }}
+
+// State is the root of the replicated state. Its page holds stateFormatVersion and then the fields in
+// the order of getFields, as little-endian 64-bit integers. An empty store reads as zeros.
+type State struct {
+	liveSpace uint64
+	// schemaEpoch is drawn anew when the schema or the planner's statistics change. A counter could
+	// give a discarded schema and its replacement the same value.
+	schemaEpoch  uint64
+	recordBytes  uint64
+	recordsEpoch uint64 // It increases with each change of the records.
+	// RestoreID identifies the restore that owns the staging space, or is 0.
+	RestoreID uint64
+	// RestoreDeadline is the time, in Unix milliseconds, after which that restore is abandoned.
+	RestoreDeadline uint64
+}
+
+func (s *State) getFields() [6]*uint64 {
+	return [...]*uint64{&s.liveSpace, &s.schemaEpoch, &s.recordBytes, &s.recordsEpoch, &s.RestoreID, &s.RestoreDeadline}
+}
+
+// LiveSpace returns the space of the database that clients see.
+func (s *State) LiveSpace() pagestore.Space { return pagestore.Space(s.liveSpace) }
+
+// StagingSpace returns the space that a restore loads.
+func (s *State) StagingSpace() pagestore.Space { return pagestore.Space(s.liveSpace ^ 1) }
+
+// SwapSpaces makes the staging space the live one.
+func (s *State) SwapSpaces() {
+	s.liveSpace ^= 1
+	s.ChangeSchemaVersion()
+}
+
+// SchemaVersion identifies the schema and the planner's statistics. It is from 1 to 2^62.
+func (s *State) SchemaVersion() uint64 { return s.schemaEpoch + 1 }
+
+// ChangeSchemaVersion makes every connection load the schema again.
+func (s *State) ChangeSchemaVersion() { s.schemaEpoch = rand.Uint64N(1 << 62) }
+
+// CheckSchemaVersion implements query.Request.SchemaVersion.
+func (s *State) CheckSchemaVersion(expected uint64) error {
+	if expected != 0 && expected != s.SchemaVersion() {
+		return query.ErrSchemaChanged
+	}
+	return nil
+}
+
+// PageReader is a *pagestore.Version or a *pagestore.Writer.
+type PageReader interface {
+	ReadPage(space pagestore.Space, number uint32, destination []byte) error
+}
+
+// Read loads the state of version, using page as a buffer.
+func (s *State) Read(version *pagestore.Version, page *[pagestore.PageSize]byte) error {
+	fields := s.getFields()
+	if err := version.ReadPagePrefix(SystemSpace, 0, page[:], 8+8*len(fields)); err != nil {
+		return err
+	}
+	if format := binary.LittleEndian.Uint64(page[:]); format != 0 && format != stateFormatVersion {
+		return fmt.Errorf("database state has format version %d, this program supports %d", format, stateFormatVersion)
+	}
+	for index, field := range fields {
+		*field = binary.LittleEndian.Uint64(page[8+8*index:])
+	}
+	return nil
+}
+
+// Write stores the state.
+func (s *State) Write(pages *pagestore.Writer) error {
+	encoded := binary.LittleEndian.AppendUint64(nil, stateFormatVersion)
+	for _, field := range s.getFields() {
+		encoded = binary.LittleEndian.AppendUint64(encoded, *field)
+	}
+	return WritePages(pages, SystemSpace, 0, encoded)
+}

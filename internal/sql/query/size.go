@@ -1,0 +1,13 @@
+package query
+
+// EstimateBytes returns about the encoded size of the statement.
+func (s *Statement) EstimateBytes() int { return 8 + len(s.SQL) + EstimateValueBytes(s.Parameters) }
+
+// EstimateValueBytes returns an upper bound of the encoded size of values.
+func EstimateValueBytes(values []Value) int {
+	size := 11 * len(values)
+	for index := range values {
+		size += len(values[index].Bytes())
+	}
+	return size
+}

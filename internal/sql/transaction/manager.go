@@ -1,0 +1,101 @@
+// Package transaction runs interactive transactions on private copies of a database's versions.
+package transaction
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"quorate/internal/sql/database"
+	"quorate/internal/sql/query"
+	"quorate/internal/sql/session"
+	"quorate/internal/sql/writer"
+)
+
+// maxIdleConnections bounds the connections kept for later transactions.
+const maxIdleConnections = 256
+
+// Options configures NewManager. A zero field selects its default.
+type Options struct {
+	// MaxCount limits the open transactions. The default is 2,048.
+	MaxCount int
+	// IdleTimeout ends a transaction that is not used. The default is 1 minute.
+	IdleTimeout time.Duration
+}
+
+// Manager tracks the open transactions and recycles their connections. It is safe for concurrent use.
+type Manager struct {
+	database *database.Database
+	writer   *writer.Writer
+	options  Options
+
+	mutex           sync.Mutex
+	open            map[*Transaction]struct{}
+	idleConnections []*pooledConnection
+}
+
+// pooledConnection serves one transaction at a time.
+type pooledConnection struct {
+	*database.Connection
+	ctx context.Context // The context of the transaction's running method.
+}
+
+// NewManager returns a Manager whose transactions read source and commit through destination.
+func NewManager(source *database.Database, destination *writer.Writer, options Options) *Manager {
+	options.MaxCount = cmp.Or(options.MaxCount, 2048)
+	options.IdleTimeout = cmp.Or(options.IdleTimeout, time.Minute)
+	return &Manager{database: source, writer: destination, options: options, open: map[*Transaction]struct{}{}}
+}
+
+// add registers t and gives it a connection.
+func (m *Manager) add(t *Transaction) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.database.IsClosed() {
+		return database.ErrClosed
+	}
+	if len(m.open) >= m.options.MaxCount {
+		return query.NewError(query.ClassOverloaded, "too many open transactions, the limit is %d", m.options.MaxCount)
+	}
+	m.open[t] = struct{}{}
+	if last := len(m.idleConnections) - 1; last >= 0 {
+		t.connection, m.idleConnections = m.idleConnections[last], m.idleConnections[:last]
+		return nil
+	}
+	connection := &pooledConnection{}
+	checkCanceled := func() *query.Error { return m.database.CheckCanceled(connection.ctx) }
+	connection.Connection = m.database.NewConnection(session.ModeSpeculative, checkCanceled, checkCanceled)
+	t.connection = connection
+	return nil
+}
+
+// remove takes back the detached connection of t.
+func (m *Manager) remove(t *Transaction) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	delete(m.open, t)
+	t.connection.ctx = nil
+	if len(m.idleConnections) < maxIdleConnections && !m.database.IsClosed() {
+		m.idleConnections = append(m.idleConnections, t.connection)
+	} else {
+		t.connection.Close()
+	}
+	t.connection = nil
+}
+
+// Close ends every transaction. The database must already be closed.
+func (m *Manager) Close() {
+	m.mutex.Lock()
+	open, idleConnections := slices.Collect(maps.Keys(m.open)), m.idleConnections
+	m.idleConnections = nil
+	m.mutex.Unlock()
+	for _, t := range open {
+		t.abort(database.ErrClosed)
+	}
+	for _, connection := range idleConnections {
+		connection.Close()
+	}
+}

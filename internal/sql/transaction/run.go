@@ -1,0 +1,79 @@
+package transaction
+
+import (
+	"context"
+	"time"
+
+	"quorate/internal/platform/codec"
+	"quorate/internal/sql/query"
+	"quorate/internal/sql/session"
+	"quorate/internal/sql/writer"
+)
+
+// loggedStatementBytes estimates the memory of a logged statement besides its encoding.
+const loggedStatementBytes = 128
+
+// Run runs one statement. The transaction survives an ordinary failure of the statement, and the
+// cancellation of a read. It ends if a write is interrupted or if SQLite rolls back.
+func (t *Transaction) Run(ctx context.Context, statement *query.Statement, results query.ResultWriter) error {
+	if err := t.lockForCall(ctx); err != nil {
+		return err
+	}
+	defer t.unlockAfterCall()
+	outcome, err := t.runLocked(statement, results)
+	if err != nil {
+		return err
+	}
+	outcome.LastInsertID = 0 // It is not validated at commit.
+	return results.EndStatement(outcome)
+}
+
+func (t *Transaction) runLocked(statement *query.Statement, results query.ResultWriter) (query.Outcome, error) {
+	connection, environment := t.connection.Session, t.log.Environment
+	environment.UnixMilliseconds, environment.Ordinal = time.Now().UnixMilli(), len(t.log.Observations)
+	if t.options.ReadOnly { // Nothing is logged, so the ordinal does not advance.
+		environment = session.NewEnvironment(time.Now())
+	}
+	connection.SetLimits(t.connection.GetLimits())
+	t.digester.StartStatement(results, 0)
+	outcome, err := connection.Run(statement, &environment, &t.digester)
+	t.schemaVersion = 0
+
+	observed := writer.Observation{UnixMilliseconds: environment.UnixMilliseconds}
+	isAbandoned := err != nil || connection.WasInterrupted()
+	hasEffects := connection.StatementTraits()&session.TraitsWithEffects != 0
+	switch {
+	case connection.IsBroken() || !connection.InTransaction() || isAbandoned && hasEffects:
+		_ = t.endLocked(query.NewError(query.ClassInvalid, "the transaction was rolled back when a statement failed"))
+		return outcome, err
+	case t.options.ReadOnly || isAbandoned && t.digester.RowCount() == 0:
+		return outcome, err
+	case isAbandoned:
+		observed.RowLimit = t.digester.RowCount()
+	default:
+		t.digester.HashOutcome(outcome)
+	}
+	observed.Digest, observed.HasFailed = t.digester.Digest(), outcome.Error != nil
+	if err := t.appendToLog(statement, observed); err != nil {
+		return outcome, t.endLocked(err)
+	}
+	return outcome, err
+}
+
+func (t *Transaction) appendToLog(statement *query.Statement, observed writer.Observation) error {
+	encoded := query.AppendStatement(make([]byte, 0, statement.EstimateBytes()), statement)
+	size := int64(len(encoded)) + loggedStatementBytes
+	if t.logBytes+size > query.MaxRequestBytes {
+		return query.NewError(query.ClassLimit, "the statements of the transaction exceed the limit of %d bytes", query.MaxRequestBytes)
+	}
+	if !t.manager.database.SessionMemory.TryAcquire(size) {
+		return query.NewError(query.ClassOverloaded, "open transactions have exhausted their shared memory")
+	}
+	t.logBytes += size
+	var logged query.Statement
+	reader := codec.NewReader(encoded)
+	query.ReadStatement(&reader, &logged)
+	t.log.Request.Statements = append(t.log.Request.Statements, logged)
+	t.log.Observations = append(t.log.Observations, observed)
+	return nil
+}

@@ -1,0 +1,149 @@
+package transaction
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"quorate/internal/node/service"
+	"quorate/internal/sql/query"
+	"quorate/internal/sql/session"
+	"quorate/internal/sql/writer"
+)
+
+var errTransactionEnded = query.NewError(query.ClassInvalid, "the transaction has ended")
+
+// Transaction is an interactive transaction. Its statements run on a private copy of one version.
+// The writer repeats them on its newest version, and they take effect only if every result
+// is the one that the client saw. Only Rollback may be called concurrently with another method.
+type Transaction struct {
+	manager *Manager
+	options service.TransactionOptions
+
+	mutex sync.Mutex
+	// endReason is what the methods return once the transaction has ended. Until then it is nil.
+	endReason  error
+	connection *pooledConnection
+	idleTimer  *time.Timer
+
+	log writer.Command
+	// logBytes estimates the size of log. It is reserved in Database.SessionMemory.
+	logBytes int64
+	digester writer.Digester
+	// schemaVersion, if not 0, identifies a schema that the transaction may have changed.
+	schemaVersion uint64
+}
+
+// Begin opens a transaction on the latest version. The transaction outlives ctx.
+func (m *Manager) Begin(ctx context.Context, options service.TransactionOptions) (*Transaction, error) {
+	t := &Transaction{manager: m, options: options}
+	t.log.Environment = session.NewEnvironment(time.Now())
+	t.log.Request = query.Request{Atomic: true, BlockingTimeout: options.BlockingTimeout, SchemaVersion: options.SchemaVersion}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if err := m.add(t); err != nil {
+		return nil, err
+	}
+	t.connection.ctx = ctx
+	timeout := m.options.IdleTimeout
+	t.idleTimer = time.AfterFunc(timeout, func() {
+		t.abort(query.NewError(query.ClassConflict, "the transaction was rolled back after being idle for %v", timeout))
+	})
+	if err := t.connection.Attach(m.database.Store.Acquire()); err != nil {
+		return nil, t.endLocked(err)
+	}
+	if err := t.connection.State.CheckSchemaVersion(options.SchemaVersion); err != nil {
+		return nil, t.endLocked(err)
+	}
+	t.connection.Session.ReadOnly = options.ReadOnly
+	return t, nil
+}
+
+// lockForCall starts a method. After success the caller must call unlockAfterCall.
+func (t *Transaction) lockForCall(ctx context.Context) error {
+	t.mutex.Lock()
+	if reason := t.endReason; reason != nil {
+		t.mutex.Unlock()
+		return reason
+	}
+	t.connection.ctx = ctx
+	t.idleTimer.Stop()
+	return nil
+}
+
+func (t *Transaction) unlockAfterCall() {
+	if t.endReason == nil {
+		t.idleTimer.Reset(t.manager.options.IdleTimeout)
+	}
+	t.mutex.Unlock()
+}
+
+// endLocked releases the resources of an open transaction and returns reason.
+func (t *Transaction) endLocked(reason error) error {
+	t.endReason = reason
+	t.idleTimer.Stop()
+	t.connection.Detach()
+	t.manager.remove(t)
+	t.manager.database.SessionMemory.Release(t.logBytes)
+	t.log = writer.Command{}
+	return reason
+}
+
+func (t *Transaction) abort(reason error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.endReason == nil {
+		_ = t.endLocked(reason)
+	}
+}
+
+// Rollback discards the transaction. It does nothing if the transaction has ended.
+func (t *Transaction) Rollback() { t.abort(errTransactionEnded) }
+
+// Describe compiles the first statement of sql against the schema that the transaction sees.
+func (t *Transaction) Describe(ctx context.Context, sql string) (*query.Description, error) {
+	if err := t.lockForCall(ctx); err != nil {
+		return nil, err
+	}
+	defer t.unlockAfterCall()
+	columns, _, err := t.describeLocked(sql)
+	if err != nil {
+		return nil, err
+	}
+	description := &query.Description{Columns: columns, SchemaVersion: t.connection.State.SchemaVersion()}
+	if t.connection.Session.TransactionTraits()&session.TraitStateful != 0 {
+		if t.schemaVersion == 0 {
+			t.schemaVersion = rand.Uint64() | 1<<63
+		}
+		description.SchemaVersion = t.schemaVersion
+	}
+	return description, nil
+}
+
+func (t *Transaction) describeLocked(sql string) ([]query.Column, session.Traits, error) {
+	t.connection.Session.SetLimits(t.connection.GetLimits())
+	columns, traits, err := t.connection.Session.Describe(sql)
+	if t.connection.Session.IsBroken() {
+		return nil, 0, t.endLocked(err)
+	}
+	return columns, traits, err
+}
+
+// Commit ends the transaction. If it may have written, Commit waits until the writer has repeated it
+// and the result has committed.
+func (t *Transaction) Commit(ctx context.Context, idempotencyKey string) error {
+	if err := t.lockForCall(ctx); err != nil {
+		return err
+	}
+	log := t.log
+	hasWritten := t.connection.Session.TransactionTraits()&session.TraitWrites != 0
+	_ = t.endLocked(errTransactionEnded)
+	t.unlockAfterCall()
+	if !hasWritten {
+		return nil
+	}
+	log.Request.IdempotencyKey = idempotencyKey
+	_, err := t.manager.writer.Execute(ctx, &log)
+	return err
+}

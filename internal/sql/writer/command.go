@@ -1,0 +1,87 @@
+package writer
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"quorate/internal/sql/idempotency"
+	"quorate/internal/sql/query"
+	"quorate/internal/sql/session"
+)
+
+// Observation is what the client of an interactive transaction saw of one statement.
+type Observation struct {
+	UnixMilliseconds int64
+	// RowLimit is the number of rows delivered before the statement was abandoned, or 0 if it ended.
+	RowLimit  uint64
+	Digest    uint64
+	HasFailed bool
+}
+
+// Command is a request or an interactive transaction.
+type Command struct {
+	Request     query.Request
+	Environment session.Environment
+	// Observations is empty for a request, and has one element per statement for a transaction.
+	Observations []Observation
+}
+
+// NewCommand returns the command that runs request at the time now, with a new random seed.
+func NewCommand(request *query.Request, now time.Time) Command {
+	return Command{Request: *request, Environment: session.NewEnvironment(now)}
+}
+
+// Result is the result of a write that has committed.
+type Result struct {
+	Index uint64 // The log index at which the write took effect.
+	// Records is the input of query.Replay. It is empty for an interactive transaction.
+	Records []byte
+}
+
+// Execute runs command and returns once the state that it read and wrote has committed. If ctx ends
+// before the write is part of a batch, the write is rolled back. Execute does not retain command.
+func (w *Writer) Execute(ctx context.Context, command *Command) (Result, error) {
+	request := &command.Request
+	if length := len(request.IdempotencyKey); length > query.MaxIdempotencyKeyBytes {
+		return Result{}, query.NewError(query.ClassLimit, "idempotency key has %d bytes, the limit is %d", length, query.MaxIdempotencyKeyBytes)
+	}
+	submitted := &write{command: *command}
+	for index := range request.Statements {
+		submitted.sizeBytes += int64(request.Statements[index].EstimateBytes())
+	}
+	if submitted.sizeBytes > query.MaxEncodedRequestBytes {
+		return Result{}, query.NewError(query.ClassLimit, "request has about %d bytes, the limit is %d", submitted.sizeBytes, query.MaxEncodedRequestBytes)
+	}
+	if submitted.hasKey() {
+		submitted.key, submitted.requestHash = idempotency.NewKey(request.IdempotencyKey), command.computeHash()
+	}
+	return w.queue.submit(ctx, submitted)
+}
+
+var hashBufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// computeHash identifies the request, and for a transaction also the results that its client saw. It
+// omits the fields that may differ between retries. The result is persisted and cannot change.
+func (c *Command) computeHash() uint64 {
+	const maxPooledBytes = 64 << 10
+	buffer := hashBufferPool.Get().(*[]byte)
+	*buffer = query.AppendRequest((*buffer)[:0], &query.Request{
+		Statements: c.Request.Statements, Atomic: c.Request.Atomic, IdempotencyKey: c.Request.IdempotencyKey,
+	})
+	hash := xxh3.Hash(*buffer)
+	if cap(*buffer) <= maxPooledBytes {
+		hashBufferPool.Put(buffer)
+	}
+	for _, observed := range c.Observations {
+		hash = hash*31 + observed.Digest
+	}
+	return hash
+}
+
+func (c *Command) isTransaction() bool { return len(c.Observations) > 0 }
+
+// isAtomic reports whether the command is one transaction.
+func (c *Command) isAtomic() bool { return c.Request.Atomic || len(c.Request.Statements) <= 1 }

@@ -1,0 +1,191 @@
+package writer
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"quorate/internal/platform/timeutil"
+	"quorate/internal/sql/database"
+	"quorate/internal/sql/session"
+	"quorate/internal/sql/sqlite"
+	"quorate/internal/storage/pagestore"
+)
+
+const (
+	// maxUnfinishedBatches is the depth of the replication pipeline. Writes that run while it is full
+	// share one entry and one fsync.
+	maxUnfinishedBatches = 2
+	// maxSealDelay is how long a write that has run waits for queued ones, if the pipeline has room.
+	maxSealDelay = 250 * time.Microsecond
+	// maxBatchWrites is the size at which a batch is sealed although the pipeline is full.
+	maxBatchWrites = 512
+)
+
+// Batch is a sealed change and the writes that wait for it.
+type Batch struct {
+	Change *pagestore.Change
+	// IsVerification is set by Writer.RequestVerification.
+	IsVerification bool
+
+	executor *executor
+	writes   []*write
+}
+
+// Finish answers the writes: with their results if the change was published at index, and otherwise
+// with err. It must be called exactly once.
+func (b *Batch) Finish(index uint64, err error) {
+	e := b.executor
+	if err == nil {
+		e.committedIndex.Store(index)
+	}
+	e.unfinishedCount.Add(-1)
+	if e.isWaitingForRoom.Load() {
+		e.queue.wake()
+	}
+	for _, finished := range b.writes {
+		finished.result.Index = index
+		if err != nil {
+			finished.result, finished.err = Result{}, err
+		}
+		e.queue.finish(finished)
+	}
+}
+
+// executor is the goroutine that runs writes from one Writer.Start to the next Writer.Stop. Its methods
+// return only local failures of the page store.
+type executor struct {
+	*Writer
+	batches chan *Batch
+	done    chan struct{}
+	failure error
+
+	isStopping, isWaitingForRoom atomic.Bool
+	unfinishedCount              atomic.Int32
+
+	pages   *pagestore.Writer
+	state   database.State
+	records database.Records
+
+	// taken holds the writes that have left the queue and have not run.
+	taken []*write
+	// executed holds the writes whose changes are in pages, and group those in the open transaction.
+	executed, group []*write
+	firstWriteTime  time.Duration // When the first of these writes started.
+	isVerification  bool
+
+	session *session.Session // It is opened on demand.
+	journal *sqlite.TemporaryFile
+	policy  transactionPolicy
+	running runningWrite
+
+	recorder limitedRecorder
+	digester Digester
+}
+
+func newExecutor(w *Writer) *executor {
+	catalog := w.database.Catalog()
+	return &executor{
+		Writer: w, batches: make(chan *Batch, maxBacklogCount), done: make(chan struct{}),
+		pages: w.database.Store.Writer(), state: catalog.State, records: catalog.Records,
+		journal: sqlite.NewTemporaryFile(w.database.TemporaryDirectory),
+	}
+}
+
+func (e *executor) run() {
+	e.failure = e.runWrites()
+	e.closeSession()
+	for _, unsealed := range slices.Concat(e.executed, e.group, e.taken, e.queue.close()) {
+		e.queue.reject(unsealed, ErrStopped)
+	}
+	close(e.batches)
+	close(e.done)
+}
+
+func (e *executor) runWrites() (err error) {
+	var buffer []*write
+	for err == nil && !e.isStopping.Load() {
+		if len(e.taken) == 0 {
+			buffer = e.queue.takeWaiting(buffer)
+			e.taken = buffer
+		}
+		now := timeutil.ReadMonotonicClock()
+		switch {
+		case e.shouldSeal(now):
+			err = e.sealBatch()
+		case len(e.taken) > 0:
+			err = e.runNextWrite(now)
+		default:
+			e.waitForWork()
+		}
+	}
+	return err
+}
+
+func (e *executor) countUnsealed() int { return len(e.executed) + len(e.group) }
+
+func (e *executor) hasRoom() bool { return e.unfinishedCount.Load() < maxUnfinishedBatches }
+
+func (e *executor) shouldSeal(now time.Duration) bool {
+	count := e.countUnsealed()
+	return count >= maxBatchWrites || count > 0 && (len(e.taken) == 0 || now-e.firstWriteTime > maxSealDelay) && e.hasRoom()
+}
+
+func (e *executor) waitForWork() {
+	hasUnsealed := e.countUnsealed() > 0
+	e.isWaitingForRoom.Store(hasUnsealed)
+	if !hasUnsealed || !e.hasRoom() {
+		<-e.queue.signal
+	}
+	e.isWaitingForRoom.Store(false)
+}
+
+func (e *executor) sealBatch() error {
+	if err := e.commitGroup(); err != nil || len(e.executed) == 0 {
+		return err
+	}
+	if err := e.keys.Flush(); err != nil {
+		return err
+	}
+	batch := &Batch{Change: e.pages.Seal(), IsVerification: e.isVerification, executor: e, writes: e.executed}
+	for _, sealed := range batch.writes {
+		sealed.command, sealed.update = Command{}, nil
+		sealed.phase.Store(phaseSealed)
+	}
+	e.executed, e.isVerification = make([]*write, 0, len(batch.writes)), false
+	e.unfinishedCount.Add(1)
+	e.batches <- batch
+	return nil
+}
+
+// runNextWrite makes one attempt at e.taken[0]. The write stays in e.taken until it has a result, and
+// an attempt that discards the open transaction puts the writes of e.group back before it.
+func (e *executor) runNextWrite(now time.Duration) error {
+	next := e.taken[0]
+	if !e.queue.leaveQueuedPhase(next, phaseExecuting) && next.phase.Load() == phaseAbandoned {
+		e.queue.finish(e.popWrite())
+		return nil
+	}
+	if e.countUnsealed() == 0 {
+		e.firstWriteTime = now
+	} else if next.isLong {
+		return e.sealBatch()
+	}
+	if next.update != nil {
+		return e.runUpdate(next)
+	}
+	if len(e.taken) > 1 && e.taken[1].hasKey() {
+		e.keys.PrefetchCacheLines(e.taken[1].key)
+	}
+	if isAnswered, err := e.answerWithoutRunning(next); isAnswered || err != nil {
+		return err
+	}
+	e.running = runningWrite{startTime: now}
+	return e.runCommand(next)
+}
+
+func (e *executor) popWrite() *write {
+	popped := e.taken[0]
+	e.taken = e.taken[1:]
+	return popped
+}

@@ -1,0 +1,66 @@
+package writer
+
+import (
+	"slices"
+	"strings"
+
+	"quorate/internal/sql/idempotency"
+	"quorate/internal/sql/query"
+)
+
+// KeyReuseError is the refusal of a command because a different one has taken effect under its key.
+type KeyReuseError struct{ Key string }
+
+func (k KeyReuseError) Error() string { return k.Unwrap().Error() }
+
+// Unwrap returns the error for the client.
+func (k KeyReuseError) Unwrap() error {
+	return query.NewError(query.ClassInvalid, "idempotency key %q was already used by a different request", k.Key)
+}
+
+// answerWithoutRunning handles a repeated write, and one for another schema. Such an answer depends on
+// uncommitted state, so it waits for a batch like any other.
+func (e *executor) answerWithoutRunning(next *write) (isHandled bool, err error) {
+	request := &next.command.Request
+	var previous *idempotency.Record
+	if next.hasKey() {
+		if slices.ContainsFunc(e.group, func(grouped *write) bool { return grouped.key == next.key }) {
+			return true, e.commitGroup()
+		}
+		if previous, err = e.keys.Find(next.key); err != nil {
+			return false, err
+		}
+	}
+	switch {
+	case previous == nil && request.RetrySinceIndex > 0 && !e.keys.HoldsKeysSince(request.RetrySinceIndex):
+		next.err = NewLateRetryError(request.RetrySinceIndex)
+	case previous == nil:
+		next.err = e.state.CheckSchemaVersion(request.SchemaVersion)
+		if next.err == nil {
+			return false, nil
+		}
+	case previous.RequestHash != next.requestHash:
+		next.err = KeyReuseError{Key: strings.Clone(request.IdempotencyKey)}
+	case previous.LacksResults:
+		next.err = query.NewError(query.ClassOutcomeUnknown,
+			"the request with idempotency key %q has already run, but its results are no longer retained", request.IdempotencyKey)
+	default:
+		next.result.Records = previous.Results
+	}
+	e.executed = append(e.executed, e.popWrite())
+	return true, nil
+}
+
+// NewLateRetryError returns the refusal of a request whose RetrySinceIndex is outside the retained keys.
+func NewLateRetryError(sinceIndex uint64) error {
+	return query.NewError(query.ClassOutcomeUnknown,
+		"outcome unknown: the retry was not run, because its idempotency key may have been evicted since log index %d", sinceIndex)
+}
+
+// storeKey follows the commit of the last transaction of executed.
+func (e *executor) storeKey(executed *write) error {
+	if !executed.hasKey() || executed.err != nil {
+		return nil
+	}
+	return e.keys.Add(executed.key, idempotency.Record{RequestHash: executed.requestHash, Results: executed.result.Records}, e.committedIndex.Load())
+}

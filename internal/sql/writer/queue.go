@@ -1,0 +1,174 @@
+package writer
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"quorate/internal/platform/eventloop"
+	"quorate/internal/platform/timeutil"
+	"quorate/internal/sql/database"
+	"quorate/internal/sql/idempotency"
+	"quorate/internal/sql/query"
+)
+
+const (
+	// The backlog is every write that has been submitted and has not finished.
+	maxBacklogCount = min(16384, idempotency.MaxUncommittedKeyCount)
+	maxBacklogBytes = 256 << 20
+	// A canceled write that is already in a batch waits outcomeTimeout for its outcome.
+	outcomeTimeout = 250 * time.Millisecond
+)
+
+// The phases of a write. Only phaseQueued can become phaseAbandoned.
+const (
+	phaseQueued int32 = iota
+	// phaseExecuting lasts for as long as the executor may read the caller's memory.
+	phaseExecuting
+	phaseSealed
+	phaseAbandoned
+)
+
+// write is one submitted command, or an update if that field is set.
+type write struct {
+	command     Command
+	update      func(*executor) error
+	key         idempotency.Key
+	requestHash uint64
+	sizeBytes   int64
+	// An earlier attempt found that the write needs its own transaction, or its own batch.
+	needsIsolation, isLong bool
+
+	phase        atomic.Int32
+	cancellation atomic.Pointer[query.Error]
+
+	// The caller may read the result once done is set.
+	result Result
+	err    error
+	done   eventloop.Event
+}
+
+func (w *write) hasKey() bool { return w.command.Request.IdempotencyKey != "" }
+
+// writeQueue passes writes from their callers to the executor.
+type writeQueue struct {
+	signal                     chan struct{} // It wakes the executor.
+	backlogCount, backlogBytes atomic.Int64
+	// waitingCount counts the commands in phaseQueued. It has been positive since the monotonic time waitingSince.
+	waitingCount, waitingSince atomic.Int64
+
+	mutex   sync.Mutex
+	isOpen  bool
+	waiting []*write
+}
+
+func (q *writeQueue) submit(ctx context.Context, submitted *write) (Result, error) {
+	submitted.done.Initialize()
+	if err := q.enqueue(submitted); err != nil {
+		return Result{}, err
+	}
+	if cause := submitted.done.Wait(ctx); cause != nil {
+		if err := q.cancel(ctx, submitted, cause); err != nil {
+			return Result{}, err
+		}
+	}
+	return submitted.result, submitted.err
+}
+
+func (q *writeQueue) enqueue(submitted *write) error {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if !q.isOpen {
+		return ErrStopped
+	}
+	if count, size := q.backlogCount.Load(), q.backlogBytes.Load(); count >= maxBacklogCount || size+submitted.sizeBytes > maxBacklogBytes {
+		return query.NewError(query.ClassOverloaded, "not executed: %d writes of %d bytes are already queued; retry after a delay", count, size)
+	}
+	q.backlogCount.Add(1)
+	q.backlogBytes.Add(submitted.sizeBytes)
+	if submitted.update == nil {
+		if q.waitingCount.Load() == 0 {
+			q.waitingSince.Store(int64(timeutil.ReadMonotonicClock()))
+		}
+		q.waitingCount.Add(1)
+	}
+	q.waiting = append(q.waiting, submitted)
+	if len(q.waiting) == 1 {
+		q.wake()
+	}
+	return nil
+}
+
+// cancel returns nil if canceled has finished.
+func (q *writeQueue) cancel(ctx context.Context, canceled *write, cause error) error {
+	cancellation := database.NewCanceledError(cause)
+	if q.leaveQueuedPhase(canceled, phaseAbandoned) {
+		return cancellation
+	}
+	canceled.cancellation.Store(cancellation)
+	ctx = context.WithoutCancel(eventloop.Detach(ctx))
+	for isSealed := false; !isSealed; {
+		isSealed = canceled.phase.Load() == phaseSealed
+		waitContext, stop := context.WithTimeout(ctx, outcomeTimeout)
+		err := canceled.done.Wait(waitContext)
+		stop()
+		if err == nil {
+			return nil
+		}
+	}
+	return query.NewError(query.ClassOutcomeUnknown, "outcome unknown: the write was proposed, then %v", cause)
+}
+
+func (q *writeQueue) leaveQueuedPhase(queued *write, phase int32) bool {
+	hasLeft := queued.phase.CompareAndSwap(phaseQueued, phase)
+	if hasLeft && queued.update == nil {
+		q.waitingCount.Add(-1)
+	}
+	return hasLeft
+}
+
+// finish answers the caller of finished.
+func (q *writeQueue) finish(finished *write) {
+	q.backlogCount.Add(-1)
+	q.backlogBytes.Add(-finished.sizeBytes)
+	finished.done.Set()
+}
+
+// reject answers a write that has had no effect, with an error that reveals nothing of the database.
+func (q *writeQueue) reject(rejected *write, err error) {
+	q.leaveQueuedPhase(rejected, phaseExecuting)
+	rejected.result, rejected.err = Result{}, err
+	q.finish(rejected)
+}
+
+func (q *writeQueue) wake() {
+	select {
+	case q.signal <- struct{}{}:
+	default:
+	}
+}
+
+// takeWaiting returns the queued writes, and collects later ones in spare.
+func (q *writeQueue) takeWaiting(spare []*write) []*write {
+	clear(spare)
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	taken := q.waiting
+	q.waiting = spare[:0]
+	return taken
+}
+
+func (q *writeQueue) open() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.isOpen = true
+}
+
+// close refuses later writes and returns the queued ones.
+func (q *writeQueue) close() []*write {
+	q.mutex.Lock()
+	q.isOpen = false
+	q.mutex.Unlock()
+	return q.takeWaiting(nil)
+}

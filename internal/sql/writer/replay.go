@@ -1,0 +1,99 @@
+package writer
+
+import (
+	"errors"
+
+	"github.com/zeebo/xxh3"
+
+	"quorate/internal/sql/query"
+	"quorate/internal/sql/session"
+)
+
+var errRowLimit = errors.New("row limit reached")
+
+// Digester is a query.ResultWriter that hashes the result of one statement.
+type Digester struct {
+	// next, if set, receives the columns and the rows.
+	next query.ResultWriter
+	// rowLimit, if positive, stops the statement with errRowLimit.
+	rowLimit, rowCount uint64
+	digest             uint64
+	recorder           limitedRecorder
+}
+
+// Digest returns the hash of the result so far.
+func (d *Digester) Digest() uint64 { return d.digest }
+
+// RowCount returns the number of rows so far.
+func (d *Digester) RowCount() uint64 { return d.rowCount }
+
+// StartStatement starts the hash of a result, which d passes on to next unless that is nil.
+func (d *Digester) StartStatement(next query.ResultWriter, rowLimit uint64) {
+	d.next, d.rowLimit, d.rowCount, d.digest = next, rowLimit, 0, 0
+}
+
+// hashRecord chains the record in d.recorder to the digest.
+func (d *Digester) hashRecord() {
+	d.digest = xxh3.HashSeed(d.recorder.Buffer, d.digest)
+	d.recorder.reset()
+}
+
+// BeginRows implements query.ResultWriter.
+func (d *Digester) BeginRows(columns []query.Column) error {
+	err := d.recorder.BeginRows(columns)
+	if d.hashRecord(); d.next != nil {
+		return d.next.BeginRows(columns)
+	}
+	return err
+}
+
+// WriteRow implements query.ResultWriter.
+func (d *Digester) WriteRow(row []query.Value) error {
+	err := d.recorder.Recorder.WriteRow(row)
+	d.hashRecord()
+	if d.rowCount++; d.rowCount == d.rowLimit {
+		return errRowLimit
+	}
+	if d.next != nil {
+		return d.next.WriteRow(row)
+	}
+	return err
+}
+
+// EndStatement implements query.ResultWriter.
+func (d *Digester) EndStatement(outcome query.Outcome) error {
+	d.HashOutcome(outcome)
+	return nil
+}
+
+// HashOutcome omits LastInsertID, which a transaction does not report: any two transactions that
+// insert into one table would conflict.
+func (d *Digester) HashOutcome(outcome query.Outcome) {
+	outcome.LastInsertID = 0
+	d.recorder.recordOutcome(outcome)
+	d.hashRecord()
+}
+
+// replayTransaction runs the statements of command again, in the open transaction of connection.
+// It returns a failure of query.ClassConflict if a result differs from its observation.
+func (d *Digester) replayTransaction(connection *session.Session, command *Command) error {
+	environment := command.Environment
+	for index, observed := range command.Observations {
+		environment.Ordinal, environment.UnixMilliseconds = index, observed.UnixMilliseconds
+		d.StartStatement(nil, observed.RowLimit)
+		outcome, err := connection.Run(&command.Request.Statements[index], &environment, d)
+		if err == nil {
+			d.HashOutcome(outcome)
+		} else if !errors.Is(err, errRowLimit) {
+			return err
+		}
+		if outcome.Error != nil && (isRestartRequest(outcome.Error) || connection.WasInterrupted()) {
+			return outcome.Error
+		}
+		if d.digest != observed.Digest || !connection.InTransaction() {
+			return query.NewError(query.ClassConflict,
+				"could not serialize access: a concurrent write changed the result of statement %d of the transaction", index+1)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,95 @@
+package writer
+
+import (
+	"quorate/internal/sql/session"
+)
+
+const (
+	// runsAfterFailure is the number of commands for which a slower way of running them stays in effect.
+	// It amortizes the work that the faster way wasted.
+	runsAfterFailure = 4096
+	// maxIdleSessionBytes is the memory that the session may keep between commands.
+	maxIdleSessionBytes = 96 << 20
+
+	schemaCookieSQL = "PRAGMA schema_version"
+	// countUngroupableObjectsSQL finds the objects that act at commit: a virtual table flushes its
+	// buffers, and a deferred foreign key is checked. A false match only costs speed.
+	countUngroupableObjectsSQL = `SELECT count(*) FROM sqlite_schema
+		WHERE type = 'table' AND (rootpage = 0 OR sql LIKE '%INITIALLY%DEFERRED%')`
+)
+
+// transactionPolicy chooses the fastest way in which commands have recently succeeded.
+type transactionPolicy struct {
+	// The next two fields count the commands that will commit alone, and those that will have a journal.
+	ungroupedRunCount, journaledRunCount int
+
+	// The remaining fields describe the open session.
+	schemaCookie int64
+	// isGroupable says that the session's schema is known to have no object that acts at commit.
+	isGroupable bool
+	// hasChangedSchema says that the order of indexes and triggers in the session's memory may differ
+	// from the order that other connections load.
+	hasChangedSchema bool
+}
+
+// prepareSession opens a session that is fit for command. No transaction may be open.
+func (e *executor) prepareSession(command *Command) error {
+	policy := &e.policy
+	// Loading the schema after every change would make a series of changes take quadratic time.
+	isOutdated := policy.hasChangedSchema && (policy.ungroupedRunCount == 0 || command.isTransaction())
+	if e.session != nil && (isOutdated || e.session.MemoryBytes() > maxIdleSessionBytes) {
+		e.closeSession()
+	}
+	if e.session == nil {
+		if err := e.openSession(); err != nil {
+			return err
+		}
+	}
+	return e.session.SetJournal(policy.journaledRunCount > 0)
+}
+
+func (e *executor) openSession() (err error) {
+	pages := &livePages{writer: e.pages, space: e.state.LiveSpace(), budget: e.options.GrowthBudget}
+	e.session, err = session.Open(session.Config{
+		Mode: session.ModeWrite, Pages: pages, Poll: e.poll, CheckCanceled: e.checkCanceled,
+		Journal: e.journal, TemporaryDirectory: e.database.TemporaryDirectory, MaxMemoryBytes: e.options.MemoryBytes,
+	})
+	if err != nil {
+		return err
+	}
+	objectCount, err := e.session.QueryInteger(countUngroupableObjectsSQL)
+	if err != nil {
+		return err
+	}
+	e.policy.isGroupable, e.policy.hasChangedSchema = objectCount == 0, false
+	e.policy.schemaCookie, err = e.session.QueryInteger(schemaCookieSQL)
+	return err
+}
+
+func (e *executor) closeSession() {
+	if e.session != nil {
+		e.session.Close()
+		e.session = nil
+	}
+	e.journal.Reset()
+}
+
+func (e *executor) beginTransaction(isShared bool) error {
+	e.pages.SetSavepoint()
+	e.session.IsShared = isShared
+	return e.session.Begin()
+}
+
+// rollBackTransaction needs no journal: the page store discards the pages that SQLite has written.
+func (e *executor) rollBackTransaction() {
+	s := e.session
+	isReusable := !s.IsBroken() && !e.pages.HasUnsavedChanges() && s.TransactionTraits()&session.TraitStateful == 0
+	if isReusable && !s.HasJournal() && !e.policy.isGroupable { // A virtual table may hold pages of the transaction.
+		isReusable = false
+		e.policy.journaledRunCount = runsAfterFailure
+	}
+	if !isReusable || s.Rollback() != nil {
+		e.closeSession()
+	}
+	e.pages.Rollback()
+}

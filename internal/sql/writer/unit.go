@@ -1,0 +1,175 @@
+package writer
+
+import (
+	"errors"
+
+	"quorate/internal/sql/query"
+	"quorate/internal/sql/session"
+	"quorate/internal/sql/sqlite"
+)
+
+// writeUnit iterates over the transactions of a command: all its statements if it is atomic, and
+// otherwise one at a time.
+type writeUnit struct {
+	command    *Command
+	start, end int
+	// counters is the connection state that the committed transactions of the command have left.
+	counters sqlite.Counters
+	// outcome belongs to the last statement that ran. It is not yet recorded, because a failure of
+	// the commit replaces it.
+	outcome query.Outcome
+}
+
+func (u *writeUnit) selectNextTransaction() bool {
+	statementCount := len(u.command.Request.Statements)
+	u.start, u.end = u.end, u.end+1
+	if u.command.Request.Atomic {
+		u.end = statementCount
+	}
+	return u.start < statementCount
+}
+
+// runAlone runs each transaction of next in its own transaction of SQLite.
+func (e *executor) runAlone(next *write, unit *writeUnit) error {
+	// A command cannot start again once part of it has committed, nor be sealed before its end.
+	if !next.command.isAtomic() && e.countUnsealed() > 0 {
+		return e.sealBatch()
+	}
+	e.recorder.reset()
+	var failure *query.Error
+	for wasInterrupted := false; unit.selectNextTransaction(); {
+		// Otherwise one request could exhaust the limits once for each of its statements.
+		if !wasInterrupted {
+			var err error
+			if failure, wasInterrupted, err = e.runTransaction(next, unit); err != nil {
+				return err
+			}
+		}
+		switch {
+		case failure == errLongWrite:
+			next.isLong = true
+			return nil
+		case failure == ErrStopped: // The earlier transactions of the command will be discarded.
+			return nil
+		case failure != nil && unit.start == 0 && isTransient(failure):
+			e.queue.reject(e.popWrite(), failure)
+			return nil
+		case failure != nil:
+			unit.outcome = query.Outcome{Error: failure}
+		}
+		e.recorder.recordOutcome(unit.outcome)
+	}
+	e.policy.ungroupedRunCount = max(e.policy.ungroupedRunCount-1, 0)
+	e.policy.journaledRunCount = max(e.policy.journaledRunCount-1, 0)
+	return e.completeWrite(failure)
+}
+
+// completeWrite moves e.taken[0], whose transactions have ended, to e.executed.
+func (e *executor) completeWrite(failure *query.Error) error {
+	completed := e.popWrite()
+	e.setResult(completed, failure)
+	e.executed = append(e.executed, completed)
+	return e.storeKey(completed)
+}
+
+func (e *executor) setResult(completed *write, failure *query.Error) {
+	if !completed.command.isTransaction() {
+		completed.result.Records = e.recorder.cloneRecords()
+	} else if failure != nil {
+		completed.err = failure
+	}
+}
+
+// runTransaction commits the selected transaction of unit, or rolls it back and returns its failure.
+func (e *executor) runTransaction(next *write, unit *writeUnit) (failure *query.Error, wasInterrupted bool, err error) {
+	resultBytes := len(e.recorder.Buffer)
+	if err := e.prepareSession(unit.command); err != nil {
+		e.closeSession()
+		failure, err = splitError(err)
+		return failure, true, err
+	}
+	e.running.write = next
+	failure, err = splitError(e.runAndCommit(unit))
+	e.running.write = nil
+	if failure == nil {
+		return nil, false, err
+	}
+	wasInterrupted = e.session.WasInterrupted() || isTransient(failure)
+	e.rollBackTransaction()
+	if failure != session.ErrNeedsJournal {
+		return failure, wasInterrupted, nil
+	}
+	e.policy.journaledRunCount = runsAfterFailure
+	e.recorder.truncate(resultBytes)
+	return e.runTransaction(next, unit)
+}
+
+func (e *executor) runAndCommit(unit *writeUnit) error {
+	if err := e.beginTransaction(false); err != nil {
+		return err
+	}
+	if failure := e.checkCanceled(); failure != nil { // Short transactions never poll.
+		return failure
+	}
+	if err := e.runStatements(unit); err != nil {
+		return err
+	}
+	counters := e.session.Counters()
+	if err := e.session.Commit(); err != nil {
+		return err
+	}
+	unit.counters = counters
+	if e.session.TransactionTraits()&session.TraitStateful != 0 {
+		return e.recordSchemaChange()
+	}
+	return nil
+}
+
+// recordSchemaChange follows the commit of a transaction that may have changed the schema.
+func (e *executor) recordSchemaChange() error {
+	policy, traits := &e.policy, e.session.TransactionTraits()
+	policy.isGroupable, policy.hasChangedSchema, policy.ungroupedRunCount = false, true, runsAfterFailure
+	cookie, err := e.session.QueryInteger(schemaCookieSQL)
+	if err != nil {
+		return err
+	}
+	if traits&(session.TraitChangesStatistics|session.TraitConfiguresVirtualTable) != 0 {
+		e.closeSession() // A connection reads edited statistics only when it opens.
+	}
+	if cookie == policy.schemaCookie && traits&session.TraitChangesStatistics == 0 {
+		return nil
+	}
+	policy.schemaCookie = cookie
+	e.state.ChangeSchemaVersion()
+	return wrapStoreError(e.state.Write(e.pages))
+}
+
+// runStatements runs the selected statements of unit until one fails, and sets unit.outcome.
+func (e *executor) runStatements(unit *writeUnit) (err error) {
+	connection, command := e.session, unit.command
+	connection.SetLimits(e.database.GetLimits(e.pages.PageCount(e.state.LiveSpace())))
+	connection.SetCounters(unit.counters)
+	if command.isTransaction() {
+		return e.digester.replayTransaction(connection, command)
+	}
+	environment := command.Environment
+	for index := unit.start; ; index++ {
+		environment.Ordinal = index
+		resultBytes := len(e.recorder.Buffer)
+		if resultBytes > query.MaxWriteResultBytes {
+			return errResultLimit
+		}
+		e.running.startStatement()
+		unit.outcome, err = connection.Run(&command.Request.Statements[index], &environment, &e.recorder)
+		if errors.Is(err, errResultLimit) {
+			e.recorder.truncate(resultBytes)
+		}
+		if unit.outcome.Error != nil {
+			return unit.outcome.Error
+		}
+		if err != nil || index == unit.end-1 {
+			return err
+		}
+		e.recorder.recordOutcome(unit.outcome)
+	}
+}

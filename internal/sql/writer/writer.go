@@ -1,0 +1,123 @@
+// Package writer executes writes on the newest version of a database, one at a time, and seals their
+// changes into batches. Its user replicates each batch and then finishes it, which answers the clients.
+package writer
+
+import (
+	"cmp"
+	"sync/atomic"
+	"time"
+
+	"quorate/internal/sql/database"
+	"quorate/internal/sql/idempotency"
+	"quorate/internal/sql/query"
+	"quorate/internal/storage/diskspace"
+)
+
+// Defaults of Options.
+const (
+	DefaultBlockingTimeout      = time.Second
+	DefaultIdempotencyRetention = 15 * time.Minute
+)
+
+// ratedWritesPerSecond converts Options.IdempotencyRetention to a number of keys.
+const ratedWritesPerSecond = 8000
+
+// ErrStopped is the result of a write that was not part of any batch when the Writer stopped.
+var ErrStopped = query.NewError(query.ClassUnavailable, "not executed: the node is not the serving leader")
+
+// Options configures New. A zero field selects its default.
+type Options struct {
+	// BlockingTimeout is the default of query.Request.BlockingTimeout. It may be query.NoTimeout.
+	BlockingTimeout time.Duration
+	// IdempotencyRetention is how long a key is retained at ratedWritesPerSecond.
+	IdempotencyRetention time.Duration
+	// IdempotencyBlockBytes is set only by tests.
+	IdempotencyBlockBytes uint64
+	// MemoryBytes limits the memory of one write.
+	MemoryBytes int64
+	// GrowthBudget, if set, refuses the writes for which a voter lacks disk space.
+	GrowthBudget *diskspace.GrowthBudget
+}
+
+// GetKeyLayout returns the layout of the idempotency keys.
+func (o *Options) GetKeyLayout() idempotency.Layout {
+	return idempotency.Layout{
+		Keys:       idempotency.Region{Space: database.IdempotencySpace},
+		Results:    idempotency.Region{Space: database.SystemSpace, DirectoryPage: database.ResultsPage},
+		BlockBytes: cmp.Or(o.IdempotencyBlockBytes, idempotency.DefaultBlockBytes),
+		KeyCount:   uint64(cmp.Or(o.IdempotencyRetention, DefaultIdempotencyRetention).Seconds() * ratedWritesPerSecond),
+	}
+}
+
+// Writer accepts writes from any goroutine. One goroutine at a time may call LoadKeys, Start, Stop and
+// Close. From Start to Stop, the Writer is the only user of the store's pagestore.Writer.
+type Writer struct {
+	database *database.Database
+	options  Options
+	keys     *idempotency.Table
+	queue    writeQueue
+	// committedIndex is the log index of the last finished batch, or of the version at Start.
+	committedIndex atomic.Uint64
+	executor       *executor // It is nil unless the Writer has started.
+}
+
+// New returns a Writer that refuses writes until Start.
+func New(target *database.Database, options Options) (*Writer, error) {
+	options.BlockingTimeout = cmp.Or(options.BlockingTimeout, DefaultBlockingTimeout)
+	keys, err := idempotency.NewTable(target.Store.Writer(), options.GetKeyLayout())
+	if err != nil {
+		return nil, err
+	}
+	return &Writer{database: target, options: options, keys: keys, queue: writeQueue{signal: make(chan struct{}, 1)}}, nil
+}
+
+// GetCommittedIndex returns a log index that has committed. It is recent while the Writer runs.
+func (w *Writer) GetCommittedIndex() uint64 { return w.committedIndex.Load() }
+
+// LoadKeys indexes the idempotency keys that have been published since its last call, so that Start
+// need not. isReplaced says that a snapshot was installed meanwhile. The Writer must be stopped.
+func (w *Writer) LoadKeys(isReplaced bool) error {
+	if isReplaced {
+		if err := w.keys.Unload(); err != nil {
+			return err
+		}
+	}
+	version := w.database.Store.Acquire()
+	defer version.Release()
+	return w.keys.Load(version)
+}
+
+// Start executes writes on top of the latest version, and returns the sealed batches in order. The
+// channel is closed after Stop, or after a local failure, which Stop then returns.
+func (w *Writer) Start() (<-chan *Batch, error) {
+	if err := w.LoadKeys(false); err != nil {
+		return nil, err
+	}
+	w.committedIndex.Store(w.database.Store.Writer().Head().Index())
+	w.executor = newExecutor(w)
+	w.queue.open()
+	go w.executor.run()
+	return w.executor.batches, nil
+}
+
+// Stop interrupts the running write and fails those that are in no batch. The caller must finish the
+// batches, and call Discard once it no longer reads their changes.
+func (w *Writer) Stop() error {
+	stopped := w.executor
+	w.executor = nil
+	stopped.isStopping.Store(true)
+	w.queue.wake()
+	<-stopped.done
+	return stopped.failure
+}
+
+// Discard undoes the batches that were not published.
+func (w *Writer) Discard() error {
+	if err := w.database.Store.Writer().DiscardUnpublished(); err != nil {
+		return err
+	}
+	return w.LoadKeys(false)
+}
+
+// Close releases the memory of a stopped Writer.
+func (w *Writer) Close() error { return w.keys.Close() }
