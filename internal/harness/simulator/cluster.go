@@ -22,6 +22,8 @@ type cluster struct {
 	// hasMemorySnapshot says that a continuity token was restored along with its disk.
 	hasMemorySnapshot bool
 	commandCount      uint64
+	// exitCount counts the processes that stopped on an error.
+	exitCount int
 }
 
 // addCluster adds the stopped, empty hosts of a cluster whose join list has their DNS names or addresses.

@@ -20,7 +20,7 @@ func drawFaults(s *simulation) []fault {
 		(*randomRun).isolateVictim, (*randomRun).partitionNetwork, (*randomRun).moveVictim,
 		(*randomRun).wipeVictim, (*randomRun).restoreInPlace, (*randomRun).restoreElsewhere, (*randomRun).cloneVictim,
 		(*randomRun).failWrite, (*randomRun).damageFile, (*randomRun).damageVictimDatabase,
-		(*randomRun).transferLeadership, (*randomRun).changeMembership,
+		(*randomRun).transferLeadership, (*randomRun).changeMembership, (*randomRun).injectPartialFault,
 	} {
 		for range drawElement(s, 0, 0, 1, 3) {
 			faults = append(faults, optional)

@@ -41,6 +41,8 @@ type host struct {
 	process          *process
 	// entryApplyDelay, if it is not 0, is the time that the database takes for each entry.
 	entryApplyDelay time.Duration
+	// A write that starts before diskHungUntil ends after it. One before diskSlowUntil takes longer.
+	diskHungUntil, diskSlowUntil time.Duration
 
 	// isDamaged and ownIncarnations, those started since the last loss, track the fault budget.
 	isDamaged       bool

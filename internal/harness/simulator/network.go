@@ -21,7 +21,7 @@ type packet struct {
 }
 
 func (s *simulation) sendPacket(source *host, envelope *raft.Envelope) {
-	if s.interceptPacket != nil && s.interceptPacket(&packet{*envelope, source}) {
+	if s.interceptPacket != nil && s.interceptPacket(&packet{*envelope, source}) || s.isConnectionFailed(source, envelope) {
 		return
 	}
 	if s.drawChance(s.duplicationRate) {
@@ -108,6 +108,7 @@ func (h *host) canReach(destination *host) bool {
 }
 
 func (s *simulation) healNetwork() {
+	clear(s.connectionFailedUntil)
 	for _, healed := range s.hosts {
 		healed.links = fullyConnected
 	}

@@ -153,7 +153,7 @@ func (p *process) startWrite() {
 	if cluster.drawChance(cluster.diskStallRate) {
 		delay = maxDiskStall
 	}
-	cluster.scheduleEvent(cluster.drawDuration(delay), p, func() {
+	cluster.scheduleEvent(cluster.drawDuration(delay)+p.host.computeDiskFaultDelay(), p, func() {
 		if err := p.persistWrites(); err != nil {
 			p.host.volume.files.MarkPagesClean()
 			p.exitWithError(err)
@@ -178,6 +178,7 @@ func (p *process) persistWrites() error {
 func (p *process) exitWithError(err error) {
 	cluster := p.host.cluster
 	cluster.traceEvent(p.host, "exit: %v", err)
+	cluster.exitCount++
 	if errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, raft.ErrRolledBack) && cluster.hasMemorySnapshot {
 		p.host.recordLoss()
 		err = p.store.EraseLineage(err.Error())

@@ -19,6 +19,7 @@ const (
 	ViolationViewChange     ViolationKind = "invalid view change"
 	ViolationEarlyPromotion ViolationKind = "early promotion"
 	ViolationNoRecovery     ViolationKind = "no recovery"
+	ViolationNoProgress     ViolationKind = "no progress"
 	ViolationInternalError  ViolationKind = "internal error"
 )
 

@@ -18,7 +18,8 @@ const (
 	pollInterval = 100 * time.Millisecond
 )
 
-// randomRun is one seed: a phase of random faults under load, then a phase of required recovery.
+// randomRun is one seed: a phase of random faults under load, a phase of required recovery, and a
+// phase of required progress with a faulty minority.
 // Each seed draws its own subset of faults and its own rates, which reaches rarer states than one
 // fixed mix does.
 type randomRun struct {
@@ -45,6 +46,9 @@ func RunSeed(seed uint64, trace io.Writer) (result Result) {
 	run := newRandomRun(s)
 	run.runFaultPhase()
 	run.runRecoveryPhase()
+	if s.violation == nil && !run.budget.isExceeded {
+		run.runDegradedPhase()
+	}
 	return result
 }
 
@@ -134,6 +138,9 @@ func (r *randomRun) runRecoveryPhase() {
 	r.isRecovering, r.onTransition, r.conditions, r.forcedCompactionRate = true, nil, healthyConditions, 0
 	r.tickInterval = tickInterval
 	r.healNetwork()
+	for _, member := range r.members {
+		member.diskHungUntil, member.diskSlowUntil = 0, 0
+	}
 	if r.drawChance(0.5) {
 		for _, member := range r.members {
 			r.destroyClone(member)

@@ -46,6 +46,8 @@ type simulation struct {
 	hostCount int
 	// interceptPacket, if it is not nil, sees each packet that is sent, and drops it by returning true.
 	interceptPacket func(*packet) bool
+	// connectionFailedUntil holds the time up to which each listed connection drops its messages.
+	connectionFailedUntil map[connection]time.Duration
 	// onTransition, if it is not nil, runs when a host enters a critical step of the protocol.
 	onTransition func(*host)
 
@@ -58,7 +60,10 @@ func newSimulation(seed uint64, trace io.Writer) *simulation {
 	var key [32]byte
 	binary.LittleEndian.PutUint64(key[:], seed)
 	entropy := rand.NewChaCha8(key)
-	return &simulation{conditions: healthyConditions, random: rand.New(entropy), entropy: entropy, trace: trace}
+	return &simulation{
+		conditions: healthyConditions, random: rand.New(entropy), entropy: entropy, trace: trace,
+		connectionFailedUntil: map[connection]time.Duration{},
+	}
 }
 
 // event delivers packet if action is nil. An event with an owner is dropped once that process has
