@@ -84,8 +84,11 @@ func (c *Core) canCampaign() bool {
 	return view.CountIntactSlots(c.self) > 0 || mutation.IsEnabled(mutation.MismatchedCampaigns)
 }
 
+// stopCampaign makes c a follower. It keeps a suspected leader.
+func (c *Core) stopCampaign() { c.role, c.roster, c.campaign = roleFollower, nil, campaign{} }
+
 func (c *Core) startCampaign(role role) {
-	c.becomeFollower()
+	c.stopCampaign()
 	c.resetElectionDeadline()
 	c.role = role
 	c.round++

@@ -92,6 +92,18 @@ func (c *Config) applyLagLimit() time.Duration { return 4 * c.ElectionTimeout }
 // quorumTimeout is how long a leader continues without hearing from a quorum.
 func (c *Config) quorumTimeout() time.Duration { return c.ElectionTimeout * 3 / 2 }
 
+// roundInterval is the longest time between two heartbeat rounds.
+func (c *Config) roundInterval() time.Duration { return c.HeartbeatInterval * 2 / 5 }
+
+// minSuspicionTimeout is the shortest silence after which a follower suspects its leader.
+func (c *Config) minSuspicionTimeout() time.Duration { return 4 * c.roundInterval() }
+
+// stallTimeout is how long work may wait without progress before the process reports a stall.
+func (c *Config) stallTimeout() time.Duration { return c.ElectionTimeout * 5 / 4 }
+
+// resignationPeriod is how long a leader that resigned for a stall is not ready and campaigns last.
+func (c *Config) resignationPeriod() time.Duration { return 10 * c.ElectionTimeout }
+
 // contactTimeout is how long a silent process outside the view is remembered.
 func (c *Config) contactTimeout() time.Duration { return 2 * c.ElectionTimeout }
 

@@ -48,7 +48,7 @@ func (c *Core) expireContacts() {
 
 // listReferrals returns the addresses that a prober should also ask: the leader's, if there is one.
 func (c *Core) listReferrals() []string {
-	if leader := c.findLeader(); leader != nil {
+	if leader := c.findTrustedLeader(); leader != nil {
 		return []string{leader.Addresses.Peer}
 	}
 	var addresses []string

@@ -51,6 +51,9 @@ type Core struct {
 	// electionDeadline is when a process without a leader starts its next probe.
 	electionDeadline time.Duration
 	votedAt          time.Duration
+	// voteCount counts the votes that this process has cast since it had a leader, in leaderTerm.
+	voteCount  int
+	leaderTerm Term
 	// roster is fixed for the term by a cold candidate, and nil once exact quorums suffice.
 	roster membership.Roster
 
@@ -60,8 +63,11 @@ type Core struct {
 	contacts   contactList
 
 	// The following fields outlive a leader change.
-	standing Standing
-	lag      lagTracker
+	standing   Standing
+	lag        lagTracker
+	stalls     stallState
+	detector   failureDetector
+	statistics Statistics
 	// retainIndex is the last Message.Retain from a leader.
 	retainIndex Index
 	// settledAnswers are those of the last probe that outlasted its window since there was a leader.
@@ -102,16 +108,20 @@ func (c *Core) stopWithError(err error) {
 // Tick advances the clock to now. A gap longer than the heartbeat interval is a local pause, and
 // does not count as silence of the peers.
 func (c *Core) Tick(now time.Time) {
-	c.now += min(max(now.Sub(c.wallTime), 0), c.config.HeartbeatInterval)
+	elapsed := min(max(now.Sub(c.wallTime), 0), c.config.HeartbeatInterval)
+	c.now += elapsed
+	c.detector.observeTick(c.now, now.Sub(c.wallTime))
 	c.wallTime = now
+	c.observeLocalStalls()
+	c.monitorLeader()
 	switch {
 	case c.err != nil:
 	case c.role == roleLeader:
 		c.tickLeader()
-	case c.following.leader != nil:
-		if c.now-c.following.contactAt >= c.config.ElectionTimeout {
-			c.abandonLeader()
-		}
+	case c.findTrustedLeader() != nil:
+	case !c.outbox.isHardStateDurable():
+		// No message leaves, so no answer is overdue.
+		c.electionDeadline += elapsed
 	case c.now >= c.electionDeadline:
 		c.startProbe()
 	case c.role == roleProber:
@@ -127,6 +137,7 @@ func (c *Core) Step(message *Message) {
 	if message.Term > c.hardState.Term && message.Kind != MessageProbe {
 		c.enterTerm(message.Term)
 	}
+	c.observeSender(message.From)
 	if mutation.IsEnabled(mutation.CountVotesByNodeID) && (message.Kind == MessageProbeReply || message.Kind == MessageVoteReply) ||
 		mutation.IsEnabled(mutation.CountMatchesByNodeID) && message.Match > 0 {
 		c.attributeToRow(message)
@@ -162,7 +173,7 @@ func (c *Core) attributeToRow(message *Message) {
 
 // ReportDisconnect tells c that a connection to process was reset.
 func (c *Core) ReportDisconnect(process *membership.Process) {
-	if leader := c.following.leader; leader != nil && leader.Incarnation() == process.Incarnation() {
+	if c.isFollowing(process) {
 		c.abandonLeader()
 		c.disconnectedLeader = process.Incarnation()
 	}
@@ -223,15 +234,16 @@ func (c *Core) enterTerm(term Term) {
 	if c.role != roleProber {
 		c.becomeFollower()
 	}
+	c.following = following{}
 }
 
 // becomeFollower makes c a follower without a leader.
 func (c *Core) becomeFollower() {
-	if c.role == roleLeader || c.following.leader != nil {
+	if c.findTrustedLeader() != nil {
 		c.resetElectionDeadline()
 	}
-	c.role, c.roster = roleFollower, nil
-	c.following, c.campaign, c.leadership = following{}, campaign{}, leadership{}
+	c.stopCampaign()
+	c.following, c.leadership = following{}, leadership{}
 }
 
 func (c *Core) resetElectionDeadline() {

@@ -1,13 +1,17 @@
 package raft
 
 import (
+	"time"
+
 	"quorate/internal/consensus/membership"
 	"quorate/internal/platform/mutation"
 )
 
 // startElection asks for votes in a new term. With a nil roster only an exact quorum can elect.
 func (c *Core) startElection(roster membership.Roster) {
+	c.becomeFollower()
 	c.startCampaign(roleCandidate)
+	c.statistics.ElectionCount++
 	c.roster = roster
 	c.hardState.Term++
 	c.castVote(c.incarnation)
@@ -17,6 +21,15 @@ func (c *Core) startElection(roster membership.Roster) {
 func (c *Core) castVote(candidate membership.Incarnation) {
 	c.hardState.VotedFor, c.votedAt = candidate, c.now
 	c.persistHardState()
+	c.voteCount++
+	c.resetElectionDeadline()
+	c.electionDeadline = c.now + c.applyBackoff(c.electionDeadline-c.now)
+}
+
+// applyBackoff doubles timeout for each failed election after the first, up to 16 times its length.
+// Otherwise no election could finish on disks that take longer than the election timeout.
+func (c *Core) applyBackoff(timeout time.Duration) time.Duration {
+	return timeout << min(max(c.voteCount-2, 0), 4)
 }
 
 func (c *Core) handleVote(message *Message) {
@@ -27,9 +40,8 @@ func (c *Core) handleVote(message *Message) {
 	isVoteFree := votedFor == membership.Incarnation{} && c.following.leader == nil
 	isGranted := message.Term == c.hardState.Term && (isVoteFree || votedFor == candidate) && c.isLogAcceptable(message.Last)
 	if isGranted && isVoteFree {
-		c.castVote(candidate)
 		c.becomeFollower()
-		c.resetElectionDeadline()
+		c.castVote(candidate)
 	}
 	if c.role == roleCandidate && message.Term == c.hardState.Term && !c.isOutrankedBy(message) {
 		// The vote may split. The better candidate retries early, and the other waits out its timeout.

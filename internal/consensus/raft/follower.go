@@ -8,10 +8,14 @@ import (
 	"quorate/internal/platform/mutation"
 )
 
-// following is the state of a follower under one leader. It is zero without a leader.
+// following is the state of a follower or a prober under one leader. It is zero without a leader.
 type following struct {
 	leader    *membership.Process
 	contactAt time.Duration
+	// isSuspected lets the process probe and grant pre-votes. The leader's next message clears it,
+	// except before invitedUntil.
+	isSuspected  bool
+	invitedUntil time.Duration
 	// verified is the last index at which the log is known to equal the leader's.
 	verified             Index
 	isAcknowledgementDue bool
@@ -34,11 +38,16 @@ func (c *Core) handleLeaderMessage(message *Message) {
 	if c.following.leader == nil {
 		c.becomeFollower()
 		c.following.leader, c.settledAnswers, c.disconnectedLeader = message.From, nil, membership.Incarnation{}
+		c.recordLeader()
 	}
 	if message.IsClusterCommitted {
 		c.adoptClusterID(message.ClusterID)
 	}
-	c.following.contactAt = c.now
+	if message.CannotLead {
+		c.following.invitedUntil = c.now + c.config.lagLimit()
+		c.suspectLeader()
+	}
+	c.recordLeaderContact()
 	switch message.Kind {
 	case MessageAppend:
 		c.handleAppend(message)
@@ -47,8 +56,8 @@ func (c *Core) handleLeaderMessage(message *Message) {
 	}
 	c.commitThrough(min(message.Commit, c.following.verified))
 	c.lag.observeProgress(c.now, min(c.log.applied, c.log.writes.durableIndex), message.Commit)
-	if message.Kind == MessageTransfer && c.canCampaign() {
-		c.startElection(nil)
+	if message.Kind == MessageTransfer {
+		c.handleTransfer(message)
 	}
 }
 
@@ -100,26 +109,4 @@ func (c *Core) flushAcknowledgement() {
 		Received: state.verified, Match: match, Applied: c.log.applied,
 		SnapshotIndex: c.checkpointIndex, CannotLead: !c.isDatabaseUsable,
 	})
-}
-
-// abandonLeader stops waiting for a silent or disconnected leader. The voters then probe one after
-// another in the order of their rows, so that they do not split the vote. One that would have
-// to apply a long backlog before it could serve probes after all the others.
-func (c *Core) abandonLeader() {
-	leader, rank := c.following.leader, 1
-	for _, member := range c.log.latestView().Members {
-		if member.Role != membership.RoleVoter || member.NodeID == leader.NodeID {
-			continue
-		}
-		if member.Incarnation == c.incarnation {
-			break
-		}
-		rank++
-	}
-	if c.lag.computeLag(c.now) > c.config.applyLagLimit() {
-		rank += c.log.latestView().Members.CountSlots()
-	}
-	c.becomeFollower()
-	c.addContact(leader.Addresses.Peer, false)
-	c.electionDeadline = c.now + time.Duration(rank)*c.config.rankDelay()
 }

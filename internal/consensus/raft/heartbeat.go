@@ -29,7 +29,7 @@ func (c *Core) flushRound() {
 	c.round++
 	state.isReadRoundDue, state.self.round = false, c.round
 	if isPeriodic {
-		state.heartbeatAt = c.now + c.config.HeartbeatInterval
+		state.heartbeatAt = c.now + c.config.roundInterval()
 		c.retainIndex = c.computeRetainIndex()
 	}
 	for _, peer := range state.peers[1:] {

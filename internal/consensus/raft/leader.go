@@ -21,6 +21,8 @@ type leadership struct {
 	confirmedRound           Round
 
 	transfer transfer
+	change   viewChange
+	stalls   leaderStalls
 }
 
 func (l *leadership) findPeer(incarnation membership.Incarnation) *progress {
@@ -36,6 +38,8 @@ func (c *Core) becomeLeader() {
 	answers, hasPredecessorAnswered := c.campaign.answers, c.campaign.findAnswer(c.disconnectedLeader) != nil
 	c.role, c.campaign, c.standing, c.settledAnswers = roleLeader, campaign{}, StandingMember, nil
 	c.leadership = leadership{termStart: c.log.last.Index + 1}
+	c.stalls.resignedFor = StallNone
+	c.recordLeader()
 	for _, answer := range answers {
 		c.trackPeer(answer.Process)
 	}
@@ -111,6 +115,9 @@ func (c *Core) tickLeader() {
 		peer := state.findPeer(incarnation)
 		return peer != nil && c.now-peer.answeredAt <= c.config.quorumTimeout()
 	}
+	if !c.log.latestView().HasQuorum(c.roster, isRecent) || c.isJointViewOverdue() {
+		c.revertJointView()
+	}
 	if !c.log.latestView().HasQuorum(c.roster, isRecent) && !mutation.IsEnabled(mutation.LeadWithoutQuorum) {
 		c.becomeFollower()
 		c.electionDeadline = c.now
@@ -126,6 +133,9 @@ func (c *Core) tickLeader() {
 		c.observeCatchUp(peer)
 	}
 	c.advertiseLeader()
+	c.observeViewChange()
+	c.observeLeaderStalls()
+	c.resignIfStalled()
 	c.advanceView()
 }
 
@@ -179,11 +189,15 @@ func (c *Core) appendEntry(kind EntryKind, data []byte) {
 	c.log.persistFrom(c.log.last.Index)
 }
 
-// computeQuorumMatch returns the last index that a quorum has stored.
-func (c *Core) computeQuorumMatch(roster membership.Roster) Index {
-	return Index(c.log.latestView().ComputeQuorumValue(roster, func(incarnation membership.Incarnation) (uint64, bool) {
+// computeQuorumMatch returns the last index that a quorum of view has stored.
+func (c *Core) computeQuorumMatch(view *membership.View, roster membership.Roster) Index {
+	return c.computeQuorumIndex(view, roster, func(peer *progress) Index { return peer.match })
+}
+
+func (c *Core) computeQuorumIndex(view *membership.View, roster membership.Roster, getIndex func(*progress) Index) Index {
+	return Index(view.ComputeQuorumValue(roster, func(incarnation membership.Incarnation) (uint64, bool) {
 		if peer := c.leadership.findPeer(incarnation); peer != nil {
-			return uint64(peer.match), peer.hasAnswered
+			return uint64(getIndex(peer)), peer.hasAnswered
 		}
 		return 0, false
 	}))
@@ -192,10 +206,10 @@ func (c *Core) computeQuorumMatch(roster membership.Roster) Index {
 func (c *Core) advanceCommit() {
 	viewIndex := Index(c.log.latestView().Index)
 	isViewPending := c.log.commit < max(viewIndex, c.leadership.termStart)
-	if index := c.computeQuorumMatch(c.roster); index >= c.leadership.termStart || mutation.IsEnabled(mutation.CommitOlderTerm) {
+	if index := c.computeQuorumMatch(c.log.latestView(), c.roster); index >= c.leadership.termStart || mutation.IsEnabled(mutation.CommitOlderTerm) {
 		c.commitThrough(index)
 	}
-	if c.roster != nil && c.hasCommittedInTerm() && c.computeQuorumMatch(nil) >= c.log.commit {
+	if c.roster != nil && c.hasCommittedInTerm() && c.computeQuorumMatch(c.log.latestView(), nil) >= c.log.commit {
 		c.roster = nil
 		c.trackRows()
 	}
@@ -204,6 +218,7 @@ func (c *Core) advanceCommit() {
 		c.leadership.heartbeatAt = c.now
 		c.advanceView()
 	}
+	c.appendConfirmedView()
 }
 
 func (c *Core) flushLeader() {

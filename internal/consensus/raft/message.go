@@ -24,7 +24,7 @@ const (
 	MessageAcknowledge
 	// MessageReject refuses the append at Previous. Last is the newest entry that may match.
 	MessageReject
-	// MessageTransfer tells the recipient to start an election at once.
+	// MessageTransfer tells the recipient to start an election at once, unless it has CannotLead.
 	MessageTransfer
 	// MessageFetch asks a process that cannot lead for its entries after Previous.Index.
 	MessageFetch
@@ -84,7 +84,8 @@ type Message struct {
 	// disk and in its database.
 	Received, Match, Applied Index
 
-	// Addresses are snapshot sources in a heartbeat, and further processes to ask in a probe reply.
+	// Addresses are snapshot sources in a heartbeat, further processes to ask in a probe reply, and the
+	// leaders that recently resigned for a stall in a transfer.
 	Addresses []string
 	// Route is the address to which a probe was sent. The reply echoes it.
 	Route string
@@ -96,7 +97,8 @@ type Message struct {
 	IsClusterCommitted bool
 	IsGranted          bool
 	// CannotLead says that the sender does not campaign. In an acknowledgement it says that the
-	// sender's database is unusable.
+	// sender's database is unusable. From a leader it invites the recipient to probe, so that the leader
+	// is replaced only if a quorum can do without it.
 	CannotLead bool
 	// IsEstablished, in a heartbeat, says that an exact quorum holds a commit of the leader's term.
 	IsEstablished bool

@@ -47,6 +47,7 @@ func (c *Core) TakeMessages() []Envelope {
 	case roleFollower:
 		c.flushAcknowledgement()
 	case roleProber, roleCandidate:
+		c.flushAcknowledgement()
 		c.flushCampaign()
 	}
 	if c.err != nil {

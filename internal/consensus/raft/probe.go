@@ -32,7 +32,10 @@ func (c *Core) handleProbe(message *Message) {
 		return
 	}
 	c.addContact(message.From.Addresses.Peer, true)
-	hasLeader := c.findLeader() != nil
+	if c.isFollowing(message.From) && message.Term >= c.hardState.Term {
+		c.abandonLeader()
+	}
+	hasLeader := c.findTrustedLeader() != nil
 	// A second election would depose the winner of the first, whose first entry then outdates its log.
 	hasJustVoted := c.now-c.votedAt < c.config.probeWindow()
 	isGranted := !hasLeader && !hasJustVoted && c.isLogAcceptable(message.Last)
@@ -43,9 +46,9 @@ func (c *Core) handleProbe(message *Message) {
 	if c.role == roleLeader {
 		c.registerProber(message.From)
 	} else if isGranted && c.shouldYield(message) {
-		c.becomeFollower()
+		c.stopCampaign()
 		c.campaign.hasYielded = true
-		c.electionDeadline = c.now + 2*c.config.probeWindow()
+		c.electionDeadline = c.now + c.applyBackoff(2*c.config.probeWindow())
 	} else if !hasLeader && !message.CannotLead {
 		c.campaign.recordRival(message.From.Incarnation())
 	}

@@ -53,6 +53,8 @@ type progress struct {
 
 	lag   lagTracker
 	trend trendTracker
+	// delivery runs while the peer answers heartbeats but receives none of the entries that it lacks.
+	delivery stallTimer
 	// behindAt is the last time at which the peer was not caught up.
 	behindAt time.Duration
 }

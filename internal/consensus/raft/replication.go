@@ -87,7 +87,9 @@ func (c *Core) sendEmptyAppend(peer *progress) {
 }
 
 func (c *Core) sendAppend(peer *progress, entries []Entry) {
-	c.sendTo(peer.process, Message{Kind: MessageAppend, Previous: c.log.getPosition(peer.next - 1), Entries: entries, Commit: c.log.commit})
+	c.sendTo(peer.process, Message{
+		Kind: MessageAppend, Previous: c.log.getPosition(peer.next - 1), Entries: entries, Commit: c.log.commit, CannotLead: c.isInvitingProbes(),
+	})
 }
 
 // streamEntries sends peer the entries that its flow control window admits.

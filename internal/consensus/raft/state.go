@@ -27,6 +27,9 @@ type State struct {
 	// or that a majority of the voters applies it too late.
 	ShouldThrottle bool
 	Standing       Standing
+	// Stall is what keeps the process from progress now, and ResignedFor the stall for which it offered
+	// the leadership to others within the last ten election timeouts. Either makes IsReady false.
+	Stall, ResignedFor Stall
 	// TermCommitIndex is the first index of the leader's term once it has committed, and else 0.
 	TermCommitIndex                    Index
 	Commit, Applied                    Index
@@ -44,7 +47,7 @@ func (c *Core) State() State {
 	state := State{
 		ClusterID: c.hardState.ClusterID, Term: c.hardState.Term, Leader: c.findLeader(),
 		IsLeader: c.role == roleLeader, IsServing: c.isServing(), ShouldThrottle: c.shouldThrottle(), Standing: c.standing,
-		Commit: c.log.commit, Applied: c.log.applied,
+		Stall: c.findStall(), ResignedFor: c.stalls.resignedFor, Commit: c.log.commit, Applied: c.log.applied,
 		BaseIndex: c.log.base.Index, DurableIndex: c.log.writes.durableIndex, LastIndex: c.log.last.Index, LastTerm: c.log.last.Term,
 		ConfirmedRound: c.leadership.confirmedRound, CommittedView: c.log.committedView(), LatestView: c.log.latestView(),
 	}
@@ -56,8 +59,26 @@ func (c *Core) State() State {
 	}
 	state.IsCaughtUp = c.isDatabaseUsable && (state.IsCaughtUp || c.lag.isWithin(c.now, 2*c.config.ElectionTimeout))
 	state.IsReady = state.MatchesRow && state.IsCaughtUp && (c.isEstablished() || c.following.isLeaderEstablished) &&
-		state.CommittedView.HasSettledVoter(c.incarnation) && state.LatestView.HasSettledVoter(c.incarnation)
+		state.CommittedView.HasSettledVoter(c.incarnation) && state.LatestView.HasSettledVoter(c.incarnation) && !c.isImpaired()
 	return state
+}
+
+// Statistics are totals since the process started.
+type Statistics struct {
+	// ElectionCount counts the elections that this process started, and LeaderChangeCount the terms in
+	// which it had a leader.
+	ElectionCount, LeaderChangeCount uint64
+}
+
+// Statistics returns the current totals of c.
+func (c *Core) Statistics() Statistics { return c.statistics }
+
+// recordLeader notes that the current term has a leader.
+func (c *Core) recordLeader() {
+	if c.leaderTerm != c.hardState.Term {
+		c.statistics.LeaderChangeCount++
+	}
+	c.leaderTerm, c.voteCount = c.hardState.Term, 0
 }
 
 func (c *Core) findLeader() *membership.Process {

@@ -3,6 +3,7 @@ package raft
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"quorate/internal/consensus/membership"
@@ -33,8 +34,13 @@ func (c *Core) TransferLeadership(target membership.NodeID) error {
 	if peer == nil {
 		return fmt.Errorf("%w: %s", ErrNoTransferTarget, c.explainMissingSuccessor(target))
 	}
-	c.leadership.transfer = transfer{target: peer, deadline: c.now + c.config.ElectionTimeout}
+	c.startTransfer(peer)
 	return nil
+}
+
+func (c *Core) startTransfer(target *progress) {
+	c.leadership.transfer = transfer{target: target, deadline: c.now + c.config.ElectionTimeout}
+	c.leadership.change.next = nil
 }
 
 func (c *Core) explainMissingSuccessor(target membership.NodeID) string {
@@ -50,19 +56,30 @@ func (c *Core) explainMissingSuccessor(target membership.NodeID) string {
 	}
 }
 
-// selectSuccessor returns the most advanced responsive voter, limited to nodeID unless that is empty.
+// selectSuccessor returns the best responsive voter, limited to nodeID unless that is empty.
 func (c *Core) selectSuccessor(nodeID membership.NodeID) *progress {
 	var best *progress
 	for _, peer := range c.leadership.peers[1:] {
 		isEligible := c.isResponsive(peer) && !peer.isDatabaseUnusable && c.log.latestView().HasSettledVoter(peer.incarnation)
-		if !isEligible || nodeID != "" && nodeID != peer.process.NodeID {
-			continue
-		}
-		if best == nil || c.isCaughtUp(peer) && !c.isCaughtUp(best) || c.isCaughtUp(peer) == c.isCaughtUp(best) && peer.match > best.match {
+		if isEligible && (nodeID == "" || nodeID == peer.process.NodeID) && (best == nil || c.isBetterSuccessor(peer, best)) {
 			best = peer
 		}
 	}
 	return best
+}
+
+// isBetterSuccessor prefers the voter that stalled as a leader less recently, then one that is caught
+// up, then the longer log.
+func (c *Core) isBetterSuccessor(peer, other *progress) bool {
+	for _, address := range slices.Backward(c.stalls.stalledLeaders) {
+		if address == peer.process.Addresses.Peer || address == other.process.Addresses.Peer {
+			return address == other.process.Addresses.Peer
+		}
+	}
+	if c.isCaughtUp(peer) != c.isCaughtUp(other) {
+		return c.isCaughtUp(peer)
+	}
+	return peer.match > other.match
 }
 
 // flushTransfer signals the target once it has the whole log and every proposal has committed, so
@@ -76,7 +93,28 @@ func (c *Core) flushTransfer() {
 }
 
 func (c *Core) sendTransfer(target *progress) {
-	c.sendTo(target.process, Message{Kind: MessageTransfer, Commit: c.log.commit})
+	c.sendTo(target.process, Message{Kind: MessageTransfer, Commit: c.log.commit, Addresses: c.listStalledLeaders()})
+}
+
+// inviteProbes asks the voters to elect another leader if they can. This one serves until they have.
+func (c *Core) inviteProbes() {
+	for _, peer := range c.leadership.peers[1:] {
+		if peer.isVoter {
+			c.sendTo(peer.process, Message{Kind: MessageTransfer, CannotLead: true, Commit: c.log.commit, Addresses: c.listStalledLeaders()})
+		}
+	}
+}
+
+// isInvitingProbes marks the appends too, which may be all that reaches a voter.
+func (c *Core) isInvitingProbes() bool {
+	return c.stalls.resignedFor != StallNone && c.leadership.transfer.target == nil
+}
+
+func (c *Core) handleTransfer(message *Message) {
+	c.stalls.stalledLeaders = message.Addresses[max(0, len(message.Addresses)-maxStalledLeaderCount):]
+	if !message.CannotLead && c.canCampaign() {
+		c.startElection(nil)
+	}
 }
 
 // resignLeadership steps down at once and spares the best successor the election timeout.

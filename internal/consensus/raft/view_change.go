@@ -11,6 +11,16 @@ import (
 // ReasonColdStart is the View.Reason of the change that binds the rows to a roster.
 const ReasonColdStart = "cold start"
 
+// viewChange is a leader's membership change in progress.
+type viewChange struct {
+	// next, unless it is nil, waits until its quorum has stored the no-op at barrierIndex.
+	next         *membership.View
+	barrierIndex Index
+	// delay runs while a quorum of the old voters has stored the no-op or the joint view, and a quorum
+	// of the new voters has not.
+	delay stallTimer
+}
+
 // canAppendView reports whether the leader has committed an entry of its term and the latest view.
 func (c *Core) canAppendView() bool {
 	isSettled := c.hasCommittedInTerm() || mutation.IsEnabled(mutation.ChangeBeforeTermCommit) && c.role == roleLeader
@@ -19,17 +29,62 @@ func (c *Core) canAppendView() bool {
 
 // CanProposeView reports whether c is an established leader with no change or transfer in progress.
 func (c *Core) CanProposeView() bool {
-	return c.canAppendView() && c.roster == nil && !c.log.latestView().IsJoint() && c.leadership.transfer.target == nil
+	return c.canAppendView() && c.roster == nil && !c.log.latestView().IsJoint() &&
+		c.leadership.transfer.target == nil && c.leadership.change.next == nil
 }
 
 // ProposeView starts the joint change from the latest view to next, a modified View.CloneFinal of
-// it. The core appends the final view by itself. CanProposeView must hold.
+// it. CanProposeView must hold. A joint view commits nothing without a quorum of next, so that quorum
+// must first store a new no-op. The core then appends the joint and the final view by itself. It gives
+// the change up if that quorum is an election timeout later than the current one.
 func (c *Core) ProposeView(next *membership.View) {
 	if !c.CanProposeView() {
 		panic(fmt.Sprintf("propose view %q: view %d is not settled at commit index %d",
 			next.Reason, c.log.latestView().Index, c.log.commit))
 	}
-	c.appendJointView(next)
+	if mutation.IsEnabled(mutation.SkipViewConfirmation) {
+		c.appendJointView(next)
+		return
+	}
+	c.appendEntry(EntryNoOp, nil)
+	c.leadership.change = viewChange{next: next, barrierIndex: c.log.last.Index}
+}
+
+func (c *Core) appendConfirmedView() {
+	change := c.leadership.change
+	if change.next != nil && min(c.log.commit, c.computeQuorumMatch(change.next, nil)) >= change.barrierIndex {
+		c.leadership.change = viewChange{}
+		c.appendJointView(change.next)
+	}
+}
+
+func (c *Core) observeViewChange() {
+	change, view := &c.leadership.change, c.log.latestView()
+	isDelayed := change.next != nil && c.log.commit >= change.barrierIndex ||
+		view.IsJoint() && c.computeQuorumMatch(&membership.View{Members: view.OldMembers}, nil) >= Index(view.Index)
+	change.delay.observeProgress(c.now, view.Index, isDelayed && c.roster == nil)
+	if change.delay.elapsed > c.config.ElectionTimeout {
+		change.next = nil
+	}
+}
+
+func (c *Core) isJointViewOverdue() bool {
+	return c.leadership.change.delay.elapsed > c.config.ElectionTimeout
+}
+
+// revertJointView ends a joint view that this leader appended and has not committed, by appending the
+// view before it again. Every quorum of that view intersects those of the joint view, but not those of
+// its final view. Only the leader that appended the joint view knows that no final view exists, so an
+// inherited one is never reverted (journal/stalls.md).
+func (c *Core) revertJointView() {
+	joint := c.log.latestView()
+	isOwn := Index(joint.Index) > c.leadership.termStart || mutation.IsEnabled(mutation.RevertInheritedView)
+	if !joint.IsJoint() || !isOwn || Index(joint.Index) <= c.log.commit || mutation.IsEnabled(mutation.KeepJointView) {
+		return
+	}
+	previous := c.log.views[len(c.log.views)-2].CloneFinal()
+	previous.Reason = fmt.Sprintf("reverted %q, which no quorum of the new view stored", joint.Reason)
+	c.appendView(previous)
 }
 
 func (c *Core) appendJointView(next *membership.View) {

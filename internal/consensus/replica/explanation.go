@@ -53,6 +53,25 @@ func explainState(self *membership.Process, state raft.State, diagnosis raft.Dia
 	return phase, explanation
 }
 
+var stallCauses = map[raft.Stall]string{
+	raft.StallLog:      "a write to its log does not finish. Check its disk.",
+	raft.StallDatabase: "a write to its database does not finish. Check its disk.",
+	raft.StallApply:    "it does not apply committed entries. Check its disk and its processor load.",
+	raft.StallAppend:   "its log entries do not reach voters that answer its heartbeats. Check its peer connections.",
+	raft.StallQuorum:   "no quorum stores its log entries. Check its peer connections and the disks of the other voters.",
+}
+
+// ExplainStall says why the process is stalled or has just resigned, or returns "".
+func ExplainStall(state *raft.State) string {
+	switch {
+	case state.ResignedFor != raft.StallNone && (!state.IsLeader || state.Stall == raft.StallNone):
+		return "This node resigned as the leader because " + stallCauses[state.ResignedFor]
+	case state.Stall != raft.StallNone:
+		return "This node is stalled because " + stallCauses[state.Stall]
+	}
+	return ""
+}
+
 func explainFollower(self *membership.Process, state raft.State) (phase, explanation string) {
 	leaderID := state.Leader.NodeID
 	switch member := state.LatestView.Members.FindIncarnation(self.Incarnation()); {

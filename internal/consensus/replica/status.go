@@ -32,6 +32,9 @@ type MemberStatus struct {
 func (r *Replica) Status() Status {
 	status, diagnosis := Status{State: r.State(), FailureTolerance: -1}, r.Diagnosis()
 	status.Phase, status.Explanation = explainState(r.self, status.State, diagnosis)
+	if stall := ExplainStall(&status.State); stall != "" {
+		status.Explanation = stall + " " + status.Explanation
+	}
 	cluster := r.observeCluster()
 	if status.IsLeader {
 		status.FailureTolerance = max(0, cluster.CountSpareVoters(status.LatestView.Members))

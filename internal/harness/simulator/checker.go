@@ -211,8 +211,9 @@ func (c *checker) checkCommittedView(entry raft.Entry) {
 	} else if view.Reason == raft.ReasonColdStart {
 		c.statistics.ColdStartCount++
 	}
-	if previous != nil &&
-		(view.IsJoint() == previous.IsJoint() || view.ClusterID != previous.ClusterID || !slices.Equal(continued, previous.Members)) {
+	// A final view completes the joint view before it or reverts it.
+	if previous != nil && (view.IsJoint() == previous.IsJoint() || view.ClusterID != previous.ClusterID ||
+		!slices.Equal(continued, previous.Members) && !slices.Equal(continued, previous.OldMembers)) {
 		c.reportViolation(ViolationViewChange, "%s follows %s", formatView(view), formatView(previous))
 	}
 	for _, member := range view.Members {

@@ -53,7 +53,7 @@ func runPromotionThenWipe(s *script, a, b, c *host) {
 	c.rebootHost()
 	s.waitUntilAdmitted(c)
 	s.runFor(400 * time.Millisecond)
-	s.holdPackets(func(sent *packet) bool { return s.isAppendTo(sent, b) })
+	s.holdPacketsFromNextView(a, func(sent *packet) bool { return s.isAppendTo(sent, b) })
 	s.waitUntil("the promotion", func() bool { return a.process.state.LatestView.Members.HasVoter(c.process.self.Incarnation()) })
 	index := a.process.submitWrites(1)
 	s.runFor(time.Second)

@@ -21,7 +21,7 @@ func TestFailoverMeetsStallTargetsWithoutSplitVotes(t *testing.T) {
 		stopLeader func(*host)
 	}{
 		{"killed", 150 * time.Millisecond, (*host).killProcess},
-		{"silent", time.Second, (*host).cutPower},
+		{"silent", 150 * time.Millisecond, (*host).cutPower},
 		{"transferred", 50 * time.Millisecond, func(leader *host) {
 			if err := leader.process.replica.TransferLeadership(""); err != nil {
 				t.Error(err)
@@ -33,6 +33,7 @@ func TestFailoverMeetsStallTargetsWithoutSplitVotes(t *testing.T) {
 		splitCount := 0
 		measureStall := func(s *script, a, _, _ *host) {
 			s.networkJitter, s.diskDelay = time.Millisecond, 10*time.Millisecond
+			s.runFor(time.Second)
 			s.runBusyLoad(30 * time.Millisecond)
 			term := a.process.state.Term
 			test.stopLeader(a)
@@ -77,4 +78,55 @@ func TestDisturbancesCauseNoElection(t *testing.T) {
 			}
 		}),
 	})
+}
+
+// stealProcessors pauses a random process, for up to maxPause, at intervals of about meanInterval.
+func (s *script) stealProcessors(meanInterval, maxPause time.Duration) {
+	s.scheduleEvent(maxPause+s.drawDuration(2*meanInterval), nil, func() {
+		drawElement(s.simulation, s.members...).process.pausedUntil = s.now + s.drawDuration(maxPause)
+		s.stealProcessors(meanInterval, maxPause)
+	})
+}
+
+func TestDelaysCauseNoRepeatedElections(t *testing.T) {
+	const duration, seedCount = 2 * time.Minute, 5
+	for _, test := range []struct {
+		name             string
+		maxElectionCount int
+		delayCluster     func(*script)
+	}{
+		{"80ms round trip", 0, func(s *script) { s.networkDelay, s.networkJitter = 40*time.Millisecond, 10*time.Millisecond }},
+		{"queues of up to 200ms", 1, func(s *script) { s.networkJitter = 200 * time.Millisecond }},
+		{"frequent pauses of up to 50ms", 0, func(s *script) { s.stealProcessors(20*time.Millisecond, 50*time.Millisecond) }},
+		{"frequent pauses of up to 300ms", 2, func(s *script) { s.stealProcessors(100*time.Millisecond, 300*time.Millisecond) }},
+		{"rare pauses of up to 300ms", 2, func(s *script) { s.stealProcessors(3*time.Second, 300*time.Millisecond) }},
+	} {
+		totalCount := 0
+		countElections := func(s *script, _, _, _ *host) {
+			s.runFor(time.Second)
+			before := s.statistics.ElectionCount
+			test.delayCluster(s)
+			s.runFor(duration)
+			electionCount := s.statistics.ElectionCount - before
+			totalCount += electionCount
+			s.expectTrue(electionCount <= test.maxElectionCount, "at most %d elections, not %d", test.maxElectionCount, electionCount)
+		}
+		for seed := range uint64(seedCount) {
+			if violation := runScenario(scenario{test.name, 5, countElections}, seed); violation != nil {
+				t.Fatalf("%s, seed %d: %s", test.name, seed, violation)
+			}
+		}
+		t.Logf("%s: %d elections in %d runs of %s", test.name, totalCount, seedCount, duration)
+	}
+}
+
+func TestSuspicionKeepsLeaderAndReadiness(t *testing.T) {
+	runScenarios(t, []scenario{{"follower receives nothing for 300ms", 5, func(s *script, a, b, _ *host) {
+		s.runFor(time.Second)
+		s.expectTrue(b.process.replica.SuspicionTimeout() < 100*time.Millisecond, "a suspicion timeout below 100ms")
+		s.failConnection(connection{source: a, destination: b}, 300*time.Millisecond)
+		s.expectTrue(!s.runUntil(time.Second, func() bool { return !b.process.state.IsReady }), "n2 to stay ready")
+		s.expectTrue(b.process.replica.SuspicionTimeout() > 300*time.Millisecond, "a suspicion timeout above the silence")
+		s.waitUntil("the former timeout", func() bool { return b.process.replica.SuspicionTimeout() < 100*time.Millisecond })
+	}}})
 }

@@ -21,7 +21,7 @@ func findViolation(t *testing.T, detector string) *Violation {
 			}
 		}
 	}
-	for _, scripted := range slices.Concat(counterexamples, publicReports) {
+	for _, scripted := range slices.Concat(counterexamples, publicReports, interruptedChanges) {
 		if scripted.name == detector {
 			return runScenario(scripted, 0)
 		}
@@ -63,6 +63,10 @@ func TestEveryMutationIsCaught(t *testing.T) {
 		{mutation.ReadWithOldRound, randomSeeds, ViolationStaleRead},
 		{mutation.SkipRollbackCheck, "rollback that includes the token", ViolationInternalError},
 		{mutation.PromoteWithoutCatchUp, "acknowledgements delayed across a wipe", ViolationEarlyPromotion},
+		{mutation.RevertInheritedView, "inherited joint view", ViolationViewChange},
+		{mutation.LeadWhileStalled, randomSeeds, ViolationNoProgress},
+		{mutation.SkipViewConfirmation, "resize after two voters stopped", violationExpectation},
+		{mutation.KeepJointView, "two voters stop during a resize", violationExpectation},
 		{mutation.LeadWithoutQuorum, "followers reboot under a leader", violationExpectation},
 		{mutation.LeadAsDuplicate, "clone as leader", violationExpectation},
 		{mutation.EvictLiveIncumbent, randomSeeds, ViolationNoRecovery},

@@ -1,6 +1,8 @@
 package simulator
 
 import (
+	"container/heap"
+	"slices"
 	"time"
 
 	"quorate/internal/consensus/raft"
@@ -105,6 +107,11 @@ var fullyConnected = links{send: 0xff, receive: 0xff}
 
 func (h *host) canReach(destination *host) bool {
 	return h == destination || h.links.send&destination.links.receive != 0
+}
+
+func (s *simulation) dropPacketsInFlight() {
+	s.events = slices.DeleteFunc(s.events, func(scheduled *event) bool { return scheduled.action == nil })
+	heap.Init(&s.events)
 }
 
 func (s *simulation) healNetwork() {

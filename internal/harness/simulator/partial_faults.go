@@ -93,6 +93,8 @@ func (r *randomRun) injectPartialFault(target *host) {
 // that usually includes the leader, and requires writes to continue.
 func (r *randomRun) runDegradedPhase() {
 	leader := r.findLeader()
+	r.traceEvent(leader.host, "leads at the start of the degraded phase")
+	r.dropPacketsInFlight()
 	members := leader.state.LatestView.Members
 	voters := slices.DeleteFunc(slices.Clone(r.members), func(member *host) bool {
 		return !members.HasVoter(member.process.self.Incarnation())

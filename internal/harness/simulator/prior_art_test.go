@@ -159,7 +159,7 @@ func runWipeBeforePromotion(s *script, a, _, c *host) {
 	c.wipeDisk()
 	s.waitUntilAdmitted(c)
 	s.runFor(400 * time.Millisecond)
-	late := s.holdPackets(func(sent *packet) bool { return sent.Message.Kind == raft.MessageAppend })
+	late := s.holdPacketsFromNextView(a, func(sent *packet) bool { return sent.Message.Kind == raft.MessageAppend })
 	s.waitUntil("the promotion", func() bool { return a.process.state.LatestView.IsJoint() })
 	s.holdPackets(func(sent *packet) bool { return s.isAppendTo(sent, c) })
 	c.wipeDisk()
@@ -200,8 +200,7 @@ func runRemovalsOnIsolatedLeader(s *script, a, _, _ *host) {
 }
 
 func runReadsOnRemovedLeader(s *script, a, _, _ *host) {
-	requestRemoval(a)(a.process.replica)
-	a.process.collectOutputs()
+	s.waitForJointView(s.startRequest(requestRemoval(a)))
 	elapsed := s.waitUntil("a successor", func() bool {
 		s.expectTrue(!a.process.submitRead(), "the removed leader to refuse reads")
 		return s.findLeader() != nil

@@ -144,6 +144,12 @@ func (s *script) holdPackets(isHeld func(*packet) bool) *[]packet {
 	return held
 }
 
+// holdPacketsFromNextView is holdPackets from the time at which leader appends its next view.
+func (s *script) holdPacketsFromNextView(leader *host, isHeld func(*packet) bool) *[]packet {
+	running, view := leader.process, leader.process.state.LatestView
+	return s.holdPackets(func(sent *packet) bool { return running.replica.State().LatestView != view && isHeld(sent) })
+}
+
 func (s *script) deliverPackets(packets []packet, recipient *host) {
 	for _, held := range packets {
 		if s.findHost(held.Address) == recipient {

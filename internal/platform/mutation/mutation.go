@@ -33,6 +33,7 @@ const (
 	ServeWithoutRow           Mutation = "serve-without-row"
 	ReadWithOldRound          Mutation = "read-with-old-round"
 	SkipRollbackCheck         Mutation = "skip-rollback-check"
+	RevertInheritedView       Mutation = "revert-inherited-view"
 	PromoteWithoutCatchUp     Mutation = "promote-without-catch-up"
 )
 
@@ -48,8 +49,11 @@ const (
 
 // Mutations of the liveness rules.
 const (
-	LeadWithoutQuorum  Mutation = "lead-without-quorum"
-	LeadAsDuplicate    Mutation = "lead-as-duplicate"
-	EvictLiveIncumbent Mutation = "evict-live-incumbent"
-	SkipLogAdoption    Mutation = "skip-log-adoption"
+	LeadWithoutQuorum    Mutation = "lead-without-quorum"
+	LeadAsDuplicate      Mutation = "lead-as-duplicate"
+	EvictLiveIncumbent   Mutation = "evict-live-incumbent"
+	LeadWhileStalled     Mutation = "lead-while-stalled"
+	SkipViewConfirmation Mutation = "skip-view-confirmation"
+	KeepJointView        Mutation = "keep-joint-view"
+	SkipLogAdoption      Mutation = "skip-log-adoption"
 )

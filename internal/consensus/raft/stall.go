@@ -1,0 +1,184 @@
+package raft
+
+import (
+	"slices"
+	"time"
+
+	"quorate/internal/platform/mutation"
+)
+
+// Heartbeats prove only that the leader runs and that its control connections work. This file detects
+// a leader that answers them but makes no progress. An election cannot cure a delay that affects every
+// voter, so a leader resigns only if the cause is its own and another voter can take over.
+
+// Stall is the reason for which a process makes no progress.
+type Stall uint8
+
+// The stalls.
+const (
+	StallNone     Stall = iota
+	StallLog            // A write to the local log does not finish.
+	StallDatabase       // The database waits for a write to the local disk.
+	StallApply          // The leader does not apply committed entries.
+	StallAppend         // The leader's appends do not reach a voter that a commit needs.
+	StallQuorum         // No quorum stores the leader's entries.
+)
+
+const (
+	// stallMemory is the time without a stall after which a process forgets one stalled leader.
+	stallMemory = 10 * time.Second
+	// maxStalledLeaderCount limits the resignation timeout to 16 stall timeouts.
+	maxStalledLeaderCount = 5
+	// bytesPerStallTimeout is the amount of appends in flight that extends a peer's timeout by its length.
+	bytesPerStallTimeout = 8 << 20
+)
+
+// stallTimer measures for how long work has been waiting while a progress counter stood still.
+type stallTimer struct {
+	progress           uint64
+	startedAt, elapsed time.Duration
+}
+
+func (t *stallTimer) observeProgress(now time.Duration, progress uint64, isWaiting bool) {
+	if !isWaiting || progress != t.progress || t.startedAt == 0 {
+		t.progress, t.startedAt = progress, now
+	}
+	t.elapsed = now - t.startedAt
+}
+
+// stallState outlives a leader change.
+type stallState struct {
+	log, database     stallTimer
+	isDatabaseBlocked bool
+	// resignedFor is the cause of this process's last resignation, until resignedUntil.
+	resignedFor   Stall
+	resignedUntil time.Duration
+	// stalledLeaders are the peer addresses of the recent leaders that resigned, oldest first. Each
+	// passes the list to its successor. The slice is immutable.
+	stalledLeaders []string
+	// healthy runs while there is no stall and stalledLeaders keeps its length.
+	healthy stallTimer
+}
+
+// leaderStalls are the timers of one term.
+type leaderStalls struct {
+	commit, apply stallTimer
+	// logBehind and applyBehind run only while a quorum has finished the work that the leader has not.
+	logBehind, applyBehind stallTimer
+}
+
+// SetDatabaseBlocked records whether the database waits for its disk and has made no progress since
+// the previous call.
+func (c *Core) SetDatabaseBlocked(isBlocked bool) { c.stalls.isDatabaseBlocked = isBlocked }
+
+func (c *Core) observeLocalStalls() {
+	state := &c.stalls
+	state.log.observeProgress(c.now, c.outbox.durableSequence, len(c.log.writes.inflight) > 0)
+	state.database.observeProgress(c.now, 0, state.isDatabaseBlocked)
+	if c.now >= state.resignedUntil {
+		state.resignedFor = StallNone
+	}
+	stalledCount := len(state.stalledLeaders)
+	state.healthy.observeProgress(c.now, uint64(stalledCount), stalledCount > 0 && c.findStall() == StallNone)
+	if state.healthy.elapsed > stallMemory {
+		state.stalledLeaders = state.stalledLeaders[1:]
+	}
+}
+
+func (c *Core) observeLeaderStalls() {
+	timers, log := &c.leadership.stalls, &c.log
+	timers.commit.observeProgress(c.now, uint64(log.commit), log.commit < log.last.Index)
+	timers.apply.observeProgress(c.now, uint64(log.applied), log.applied < log.commit)
+	// The others have stored the whole batch, so its size does not explain the delay.
+	isBatchCommitted := len(log.writes.inflight) > 0 && log.commit >= max(log.writes.inflight[0].lastIndex, log.writes.durableIndex+1)
+	timers.logBehind.observeProgress(c.now, c.outbox.durableSequence, isBatchCommitted)
+	quorumApplied := c.computeQuorumIndex(log.latestView(), nil, func(peer *progress) Index { return peer.applied })
+	timers.applyBehind.observeProgress(c.now, uint64(log.applied), log.applied < quorumApplied)
+	for _, peer := range c.leadership.peers[1:] {
+		// A peer that has stored all that it received is not held back by flow control.
+		isWaiting := peer.match == peer.received && peer.received < log.last.Index && peer.mode != modeSnapshot
+		peer.delivery.observeProgress(c.now, uint64(peer.received), isWaiting && peer.isVoter && c.isResponsive(peer))
+	}
+}
+
+// findStall returns what has kept this process from progress for the stall timeout.
+func (c *Core) findStall() Stall {
+	switch timers, timeout := &c.leadership.stalls, c.config.stallTimeout(); {
+	case c.stalls.log.elapsed > timeout:
+		return StallLog
+	case c.stalls.database.elapsed > timeout:
+		return StallDatabase
+	case timers.apply.elapsed > timeout:
+		return StallApply
+	case c.hasLostAppends(timeout):
+		return StallAppend
+	case timers.commit.elapsed > timeout:
+		return StallQuorum
+	}
+	return StallNone
+}
+
+// findOwnStall returns a stall that another leader would probably not have. From the third resignation
+// in a row each doubles the timeout, which ends the elections if the cause was shared after all.
+func (c *Core) findOwnStall() Stall {
+	switch timers, timeout := &c.leadership.stalls, c.config.stallTimeout()<<max(0, len(c.stalls.stalledLeaders)-1); {
+	case timers.logBehind.elapsed > timeout+c.computeSlowDiskAllowance():
+		return StallLog
+	case c.stalls.database.elapsed > timeout:
+		return StallDatabase
+	case timers.applyBehind.elapsed > timeout:
+		return StallApply
+	case c.hasLostAppends(timeout):
+		return StallAppend
+	case timers.commit.elapsed > timeout && slices.ContainsFunc(c.leadership.peers, c.isUnresponsiveVoter):
+		// The others may be able to reach that voter.
+		return StallQuorum
+	}
+	return StallNone
+}
+
+// computeSlowDiskAllowance grows with the time that the quorum took to store the leader's pending
+// write, because an election takes several writes in series on those disks.
+func (c *Core) computeSlowDiskAllowance() time.Duration {
+	return 4 * min(c.stalls.log.elapsed-c.leadership.stalls.logBehind.elapsed, c.config.stallTimeout())
+}
+
+func (c *Core) isUnresponsiveVoter(peer *progress) bool { return peer.isVoter && !c.isResponsive(peer) }
+
+func (c *Core) hasLostAppends(timeout time.Duration) bool {
+	return c.leadership.stalls.commit.elapsed > timeout && slices.ContainsFunc(c.leadership.peers, func(peer *progress) bool {
+		return peer.delivery.elapsed > timeout*time.Duration(1+peer.inflightBytes/bytesPerStallTimeout)
+	})
+}
+
+// resignIfStalled first tries a transfer, which leaves no outcome unknown but needs the log to commit.
+func (c *Core) resignIfStalled() {
+	state, stall := &c.leadership, c.findOwnStall()
+	if state.transfer.target != nil || mutation.IsEnabled(mutation.LeadWhileStalled) {
+		return
+	}
+	isFirstAttempt := c.stalls.resignedFor == StallNone
+	c.stalls.resignedFor, c.stalls.resignedUntil = stall, c.now+c.config.resignationPeriod()
+	if stall == StallNone {
+		return
+	}
+	isCommitting := state.stalls.commit.elapsed < c.config.lagLimit()
+	if successor := c.selectSuccessor(""); successor != nil && isFirstAttempt && isCommitting {
+		c.startTransfer(successor)
+	} else if isFirstAttempt || c.now >= state.heartbeatAt {
+		c.inviteProbes()
+	}
+}
+
+// listStalledLeaders returns the stalledLeaders of this leader's successor.
+func (c *Core) listStalledLeaders() []string {
+	if c.stalls.resignedFor == StallNone {
+		return c.stalls.stalledLeaders
+	}
+	return append(slices.Clip(c.stalls.stalledLeaders), c.self.Addresses.Peer)
+}
+
+// isImpaired reports whether this process is stalled or has just resigned for a stall.
+func (c *Core) isImpaired() bool {
+	return c.stalls.resignedFor != StallNone || c.findStall() != StallNone
+}
