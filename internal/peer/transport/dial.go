@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -27,7 +28,7 @@ func (t *Transport) Dial(ctx context.Context, address string, kind StreamKind) (
 func (t *Transport) dialPeer(ctx context.Context, address string, kind StreamKind) (*peerConn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	dialed, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	dialed, err := t.dialAddress(ctx, address)
 	if err != nil {
 		return nil, err
 	}
@@ -44,6 +45,24 @@ func (t *Transport) dialPeer(ctx context.Context, address string, kind StreamKin
 		return nil, fmt.Errorf("connect to peer %s: %w", address, classifyTLSError(err))
 	}
 	return conn, nil
+}
+
+// dialAddress tries each IP address of the host in address for an equal share of handshakeTimeout.
+func (t *Transport) dialAddress(ctx context.Context, address string) (net.Conn, error) {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return nil, err
+	}
+	ipAddresses, lookupErr := t.resolver.resolveHost(ctx, host)
+	for _, ipAddress := range ipAddresses {
+		dialer := net.Dialer{Timeout: handshakeTimeout / time.Duration(len(ipAddresses))}
+		conn, dialErr := dialer.DialContext(ctx, "tcp", net.JoinHostPort(ipAddress.Unmap().String(), port))
+		if dialErr == nil {
+			return conn, nil
+		}
+		err = cmp.Or(err, dialErr)
+	}
+	return nil, cmp.Or(lookupErr, err)
 }
 
 func (t *Transport) initiateHandshake(conn *peerConn, kind StreamKind) error {

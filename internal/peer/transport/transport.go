@@ -66,6 +66,7 @@ type Transport struct {
 	ctx         context.Context
 	cancel      context.CancelFunc
 	goroutines  sync.WaitGroup
+	resolver    *resolver
 
 	sentBytes, receivedBytes, droppedMessages, refusedConnections atomic.Uint64
 
@@ -81,6 +82,7 @@ func New(listener net.Listener, options Options) *Transport {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Transport{
 		options: options, listener: listener, idleTimeout: time.Minute, ctx: ctx, cancel: cancel, lanes: make(map[laneKey]*lane),
+		resolver: &resolver{lookupHost: net.DefaultResolver.LookupNetIP},
 	}
 }
 
