@@ -8,6 +8,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"quorate/api"
+	"quorate/internal/consensus/raft"
+	"quorate/internal/consensus/replica"
 )
 
 // metricsCollector reads the node's state at each scrape. It is unchecked: Describe sends nothing.
@@ -26,6 +28,8 @@ func (metricsCollector) Describe(chan<- *prometheus.Desc) {}
 func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
 	status, store, network := c.node.GetStatus(), c.node.machine.Store.Statistics(), c.node.transport.GetStatistics()
+	var consensus raft.Statistics
+	c.node.replicator.Update(func(core *replica.Replica) { consensus = core.Statistics() })
 	toNumber, roleCounts := map[bool]float64{true: 1}, map[string]float64{}
 	for _, member := range status.Members {
 		roleCounts[member.Role]++
@@ -45,6 +49,10 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 		{"learners", gauge, roleCounts[api.MemberLearner], "Learners in the view, standbys included."},
 		{"target_voters", gauge, float64(status.TargetVoterCount), "Voters at full strength."},
 		{"term", gauge, float64(status.Term), "Current Raft term."},
+		{"elections_total", counter, float64(consensus.ElectionCount), "Elections that this node started."},
+		{"leader_changes_total", counter, float64(consensus.LeaderChangeCount), "Terms in which this node had a leader."},
+		{"suspicion_timeout_seconds", gauge, consensus.SuspicionTimeout.Seconds(), "Silence after which this node suspects its leader."},
+		{"stalled", gauge, toNumber[c.node.replicator.State().Stall != raft.StallNone], "1 while the node cannot store, commit or apply."},
 		{"commit_index", gauge, float64(status.CommitIndex), "Last log index known to be committed."},
 		{"applied_index", gauge, float64(status.AppliedIndex), "Last log index applied to the database."},
 		{"checkpoint_index", gauge, float64(status.CheckpointIndex), "Log index of the last durable checkpoint."},
@@ -69,9 +77,14 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 		{"snapshots_installed_total", counter, float64(status.SnapshotCount), "Snapshots received from peers."},
 		{"peer_sent_bytes_total", counter, float64(network.SentBytes), "Bytes of consensus messages sent."},
 		{"peer_received_bytes_total", counter, float64(network.ReceivedBytes), "Bytes of consensus messages received."},
+		{"peer_dial_failures_total", counter, float64(network.DialFailures), "Failed attempts to open a consensus connection."},
 		{"peer_refused_connections_total", counter, float64(network.RefusedConnections), "Peer connections that failed the handshake."},
 	} {
 		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc(metric.name, metric.help, nil, nil), metric.kind, metric.value)
+	}
+	if _, notAfter := c.node.getPeerCertificateValidity(); !notAfter.IsZero() {
+		expiry := prometheus.NewDesc("peer_certificate_expiry_timestamp_seconds", "Unix time at which the peer certificate expires.", nil, nil)
+		metrics <- prometheus.MustNewConstMetric(expiry, gauge, float64(notAfter.Unix()))
 	}
 	collectTraffic(metrics, "read", &c.node.traffic.reads)
 	collectTraffic(metrics, "write", &c.node.traffic.writes)

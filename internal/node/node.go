@@ -176,6 +176,7 @@ func (n *Node) Run(ctx context.Context) error {
 	group.Go(func() error { return n.machine.Run(ctx) })
 	for _, task := range []func(context.Context){
 		n.followState, n.maintainLog, n.sampleProgress, n.exchangeReports, n.createInitialUser, n.monitorDiskSpace, n.maintainToken,
+		n.monitorDatabaseWrites, n.monitorPeerCertificate,
 	} {
 		group.Go(func() error { task(ctx); return nil })
 	}

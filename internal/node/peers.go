@@ -94,6 +94,10 @@ func (n *Node) followState(ctx context.Context) {
 		if leaderID := getLeaderID(&state.State); leaderID != getLeaderID(&previous.State) {
 			n.config.Logger.Info("leader changed", "leader", leaderID, "term", state.Term)
 		}
+		n.logStallChange(&previous.State, &state.State)
+		if state.LatestView != previous.LatestView {
+			n.transport.SetMembers(n.listPeerAddresses(state.LatestView))
+		}
 		if view := state.CommittedView; view != previous.CommittedView && view.Index > 0 && !view.IsJoint() {
 			n.config.Logger.Info("membership committed", "index", view.Index, "reason", view.Reason)
 		}

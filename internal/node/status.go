@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"quorate/api"
 	"quorate/internal/consensus/membership"
 	"quorate/internal/consensus/replica"
-	"quorate/internal/peer/transport"
 )
 
 var statesByPhase = map[string]string{
@@ -91,16 +89,8 @@ func (n *Node) explainStatus(local *replica.Status) string {
 	if damage := n.machine.GetDamage(); damage != nil {
 		explanation += fmt.Sprintf(" Cause: %v.", damage)
 	}
-	if local.Leader != nil {
-		return explanation
-	}
-	if n.bootstrapObjection != "" && local.LastIndex == 0 && local.Phase != replica.PhaseRemoved {
+	if local.Leader == nil && n.bootstrapObjection != "" && local.LastIndex == 0 && local.Phase != replica.PhaseRemoved {
 		explanation += " " + n.bootstrapObjection
 	}
-	for _, address := range n.config.Join {
-		if err := n.transport.GetDialError(address); errors.Is(err, transport.ErrRefused) {
-			return fmt.Sprintf("Correct this first: peer %s: %v. %s", address, err, explanation)
-		}
-	}
-	return explanation
+	return n.addDialErrors(explanation, &local.State)
 }

@@ -46,8 +46,8 @@ type failureDetector struct {
 	suspectContactAt time.Duration
 }
 
-// SuspicionTimeout returns the silence after which this process would now probe for a new leader.
-func (c *Core) SuspicionTimeout() time.Duration {
+// computeSuspicionTimeout returns the election timeout until the delays have been measured for twice as long.
+func (c *Core) computeSuspicionTimeout() time.Duration {
 	detector, limit := &c.detector, c.config.ElectionTimeout
 	if detector.measuredTime < 2*limit {
 		return limit
@@ -97,7 +97,7 @@ func (c *Core) monitorLeader() {
 	case state.leader == nil:
 	case c.now-state.contactAt >= c.config.ElectionTimeout:
 		c.abandonLeader()
-	case c.now-state.contactAt >= c.SuspicionTimeout():
+	case c.now-state.contactAt >= c.computeSuspicionTimeout():
 		c.detector.suspect, c.detector.suspectContactAt = state.leader.Incarnation(), state.contactAt
 		c.suspectLeader()
 	}

@@ -2,6 +2,7 @@ package raft
 
 import (
 	"slices"
+	"time"
 
 	"quorate/internal/consensus/membership"
 )
@@ -63,15 +64,21 @@ func (c *Core) State() State {
 	return state
 }
 
-// Statistics are totals since the process started.
+// Statistics describe the elections since the process started.
 type Statistics struct {
 	// ElectionCount counts the elections that this process started, and LeaderChangeCount the terms in
 	// which it had a leader.
 	ElectionCount, LeaderChangeCount uint64
+	// SuspicionTimeout is the silence after which this process would now probe for a new leader.
+	SuspicionTimeout time.Duration
 }
 
-// Statistics returns the current totals of c.
-func (c *Core) Statistics() Statistics { return c.statistics }
+// Statistics returns the current statistics of c.
+func (c *Core) Statistics() Statistics {
+	statistics := c.statistics
+	statistics.SuspicionTimeout = c.computeSuspicionTimeout()
+	return statistics
+}
 
 // recordLeader notes that the current term has a leader.
 func (c *Core) recordLeader() {

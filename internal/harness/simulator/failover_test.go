@@ -123,10 +123,10 @@ func TestDelaysCauseNoRepeatedElections(t *testing.T) {
 func TestSuspicionKeepsLeaderAndReadiness(t *testing.T) {
 	runScenarios(t, []scenario{{"follower receives nothing for 300ms", 5, func(s *script, a, b, _ *host) {
 		s.runFor(time.Second)
-		s.expectTrue(b.process.replica.SuspicionTimeout() < 100*time.Millisecond, "a suspicion timeout below 100ms")
+		s.expectTrue(b.process.replica.Statistics().SuspicionTimeout < 100*time.Millisecond, "a suspicion timeout below 100ms")
 		s.failConnection(connection{source: a, destination: b}, 300*time.Millisecond)
 		s.expectTrue(!s.runUntil(time.Second, func() bool { return !b.process.state.IsReady }), "n2 to stay ready")
-		s.expectTrue(b.process.replica.SuspicionTimeout() > 300*time.Millisecond, "a suspicion timeout above the silence")
-		s.waitUntil("the former timeout", func() bool { return b.process.replica.SuspicionTimeout() < 100*time.Millisecond })
+		s.expectTrue(b.process.replica.Statistics().SuspicionTimeout > 300*time.Millisecond, "a suspicion timeout above the silence")
+		s.waitUntil("the former timeout", func() bool { return b.process.replica.Statistics().SuspicionTimeout < 100*time.Millisecond })
 	}}})
 }

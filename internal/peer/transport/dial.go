@@ -12,7 +12,7 @@ import (
 	"quorate/internal/consensus/membership"
 )
 
-// handshakeTimeout covers name resolution and the TCP, TLS and peer handshakes.
+// handshakeTimeout covers the wait for a name lookup and the TCP, TLS and peer handshakes.
 const handshakeTimeout = 3 * time.Second
 
 // Dial opens a stream to the handler for kind at address, and returns the process that answered.

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"quorate/internal/consensus/raft"
@@ -16,6 +17,10 @@ const (
 	// redialDelay follows a failed dial, and refusalDelay a refused one, which costs both sides more.
 	redialDelay  = 10 * time.Millisecond
 	refusalDelay = 100 * time.Millisecond
+	// reconnectInterval separates the dials of a lane to a member while it has no message.
+	reconnectInterval = 500 * time.Millisecond
+	// dialWarningInterval separates the warnings about one lane while its dials fail.
+	dialWarningInterval = time.Minute
 )
 
 // maxQueuedBytes is the size at which a queue accepts no further message.
@@ -45,6 +50,7 @@ type lane struct {
 	batchBytes int
 	encoded    []byte
 	conn       *laneConn
+	warnedAt   time.Time // The time of the last warning, or zero after a successful dial.
 }
 
 func estimateMessageBytes(message *raft.Message) int {
@@ -88,10 +94,17 @@ func (l *lane) flushInline() {
 func (l *lane) run() {
 	idleChecks := time.NewTicker(l.transport.idleTimeout)
 	defer idleChecks.Stop()
+	reconnections := time.NewTicker(reconnectInterval)
+	defer reconnections.Stop()
 	for {
 		select {
 		case <-l.wake:
 			l.sendBatches()
+		case <-reconnections.C:
+			if l.claimForReconnection() {
+				l.connect()
+				l.sendBatches()
+			}
 		case <-idleChecks.C:
 			if l.removeIfIdle() {
 				if l.isConnected() {
@@ -105,10 +118,25 @@ func (l *lane) run() {
 	}
 }
 
+func (l *lane) leadsToMemberLocked() bool {
+	return slices.Contains(l.transport.memberAddresses, l.address)
+}
+
+// claimForReconnection claims an unclaimed lane that leads to a member and has no connection.
+func (l *lane) claimForReconnection() bool {
+	l.transport.mutex.Lock()
+	defer l.transport.mutex.Unlock()
+	if l.isClaimed || l.isConnected() || !l.leadsToMemberLocked() {
+		return false
+	}
+	l.isClaimed = true
+	return true
+}
+
 func (l *lane) removeIfIdle() bool {
 	l.transport.mutex.Lock()
 	defer l.transport.mutex.Unlock()
-	isIdle := !l.wasUsed && !l.isClaimed && !l.isUnflushed
+	isIdle := !l.wasUsed && !l.isClaimed && !l.isUnflushed && !l.leadsToMemberLocked()
 	l.wasUsed = false
 	if isIdle {
 		delete(l.transport.lanes, l.laneKey)
@@ -133,10 +161,7 @@ func (l *lane) connect() {
 	t := l.transport
 	var err error
 	l.conn, err = t.dialLane(l.laneKey)
-	t.mutex.Lock()
-	wasRefused := errors.Is(l.dialErr, ErrRefused)
-	l.dialErr = err
-	t.mutex.Unlock()
+	l.recordDialResult(err)
 	if err == nil {
 		return
 	}
@@ -145,11 +170,28 @@ func (l *lane) connect() {
 	delay := redialDelay
 	if errors.Is(err, ErrRefused) {
 		delay = refusalDelay
-		if !wasRefused {
-			t.options.Logger.Warn("cannot connect to peer", "address", l.address, "error", err)
-		}
 	}
 	timeutil.Sleep(t.ctx, delay)
+}
+
+func (l *lane) recordDialResult(err error) {
+	t := l.transport
+	t.mutex.Lock()
+	previousErr := l.dialErr
+	l.dialErr = err
+	t.mutex.Unlock()
+	switch {
+	case t.ctx.Err() != nil:
+	case err != nil:
+		t.dialFailures.Add(1)
+		if time.Since(l.warnedAt) > dialWarningInterval || errors.Is(err, ErrRefused) && !errors.Is(previousErr, ErrRefused) {
+			l.warnedAt = time.Now()
+			t.options.Logger.Warn("cannot connect to peer", "address", l.address, "bulk", l.kind == streamBulkLane, "error", err)
+		}
+	case previousErr != nil:
+		l.warnedAt = time.Time{}
+		t.options.Logger.Info("connected to peer", "address", l.address, "bulk", l.kind == streamBulkLane)
+	}
 }
 
 // writeBatch loses the rest of the batch if the connection fails.

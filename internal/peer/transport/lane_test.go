@@ -149,3 +149,28 @@ func measureRoundTrips(b *testing.B, secure func(*Transport)) {
 	slices.Sort(durations)
 	b.ReportMetric(float64(durations[len(durations)/2]), "p50-ns")
 }
+
+func TestLanesToMembersAreOpenedWithoutMessagesAndAreKept(t *testing.T) {
+	sender := startPeer(t, anyAddress, 1, func(transport *Transport) { transport.idleTimeout = time.Millisecond })
+	recipient, other := startPeer(t, anyAddress, 2), startPeer(t, anyAddress, 3)
+	waitForOpenLanes := func(expectedCount int) {
+		require.WaitUntil(t, testTimeout, "the expected lanes", func() bool {
+			sender.mutex.Lock()
+			defer sender.mutex.Unlock()
+			for _, listed := range sender.lanes {
+				if listed.isClaimed || !listed.isConnected() {
+					return false
+				}
+			}
+			return len(sender.lanes) == expectedCount
+		})
+	}
+	sender.SetMembers([]string{recipient.address})
+	sender.sendTo(other, newHeartbeat(1))
+	waitForOpenLanes(2)
+	require.NoError(t, recipient.listener.Close())
+	sender.sendTo(recipient, newAppend(1, nil))
+	receiveFrom(t, recipient.messages)
+	sender.SetMembers(nil)
+	waitForOpenLanes(0)
+}

@@ -55,24 +55,25 @@ type Options struct {
 
 // Statistics are totals since New. The byte counts cover consensus messages.
 type Statistics struct {
-	SentBytes, ReceivedBytes, DroppedMessages, RefusedConnections uint64
+	SentBytes, ReceivedBytes, DroppedMessages, RefusedConnections, DialFailures uint64
 }
 
 // Transport is the peer endpoint of one process. It is safe for concurrent use.
 type Transport struct {
 	options     Options
 	listener    net.Listener
-	idleTimeout time.Duration // A lane that is unused for this long is closed and forgotten.
+	idleTimeout time.Duration // A lane that is unused for this long is closed, unless it leads to a member.
 	ctx         context.Context
 	cancel      context.CancelFunc
 	goroutines  sync.WaitGroup
 	resolver    *resolver
 
-	sentBytes, receivedBytes, droppedMessages, refusedConnections atomic.Uint64
+	sentBytes, receivedBytes, droppedMessages, refusedConnections, dialFailures atomic.Uint64
 
 	// mutex guards the fields below and the queue of every lane. It is never held during I/O.
-	mutex sync.Mutex
-	lanes map[laneKey]*lane
+	mutex           sync.Mutex
+	lanes           map[laneKey]*lane
+	memberAddresses []string
 	// unflushed lists, for each kind of lane, those with a Send since their last Flush.
 	unflushed [streamBulkLane + 1][]*lane
 }
@@ -82,7 +83,7 @@ func New(listener net.Listener, options Options) *Transport {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Transport{
 		options: options, listener: listener, idleTimeout: time.Minute, ctx: ctx, cancel: cancel, lanes: make(map[laneKey]*lane),
-		resolver: &resolver{lookupHost: net.DefaultResolver.LookupNetIP},
+		resolver: newResolver(ctx),
 	}
 }
 
@@ -99,6 +100,29 @@ func (t *Transport) Close() {
 	t.goroutines.Wait()
 }
 
+// SetMembers keeps both lanes to each of addresses open, even without messages, so that neither a write
+// after an idle period nor an election needs a name server or a valid certificate.
+func (t *Transport) SetMembers(addresses []string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.memberAddresses = addresses
+	for _, address := range addresses {
+		t.getLaneLocked(laneKey{address, streamControlLane})
+		t.getLaneLocked(laneKey{address, streamBulkLane})
+	}
+}
+
+// getLaneLocked creates a missing lane, or returns nil if t is closed.
+func (t *Transport) getLaneLocked(key laneKey) *lane {
+	found := t.lanes[key]
+	if found == nil && t.ctx.Err() == nil {
+		found = &lane{laneKey: key, transport: t, wake: make(chan struct{}, 1)}
+		t.lanes[key] = found
+		t.goroutines.Go(found.run)
+	}
+	return found
+}
+
 // Send queues message for address until the next Flush. It drops the message if the queue is full.
 func (t *Transport) Send(address string, message raft.Message) {
 	key := laneKey{address, streamControlLane}
@@ -108,12 +132,7 @@ func (t *Transport) Send(address string, message raft.Message) {
 	messageBytes := estimateMessageBytes(&message)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	target := t.lanes[key]
-	if target == nil && t.ctx.Err() == nil {
-		target = &lane{laneKey: key, transport: t, wake: make(chan struct{}, 1)}
-		t.lanes[key] = target
-		t.goroutines.Go(target.run)
-	}
+	target := t.getLaneLocked(key)
 	if target == nil || target.queuedBytes >= maxQueuedBytes[key.kind] {
 		t.droppedMessages.Add(1)
 		return
@@ -151,17 +170,21 @@ func (t *Transport) Flush() {
 	}
 }
 
-// GetDialError returns why the latest attempt to open the control lane to address failed, or nil.
+// GetDialError returns why the latest attempt to open a lane to address failed, or nil.
 func (t *Transport) GetDialError(address string) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if control := t.lanes[laneKey{address, streamControlLane}]; control != nil {
-		return control.dialErr
+	for kind := range streamBulkLane + 1 {
+		if found := t.lanes[laneKey{address, kind}]; found != nil && found.dialErr != nil {
+			return found.dialErr
+		}
 	}
 	return nil
 }
 
 // GetStatistics returns the current totals.
 func (t *Transport) GetStatistics() Statistics {
-	return Statistics{t.sentBytes.Load(), t.receivedBytes.Load(), t.droppedMessages.Load(), t.refusedConnections.Load()}
+	return Statistics{
+		t.sentBytes.Load(), t.receivedBytes.Load(), t.droppedMessages.Load(), t.refusedConnections.Load(), t.dialFailures.Load(),
+	}
 }

@@ -30,6 +30,7 @@ type counters struct {
 	pageMisses, corruptReads, writerStalls     atomic.Int64
 	flushedPages, writtenBytes, relocatedBytes atomic.Int64
 	checkpoints, lastCheckpointDuration        atomic.Int64
+	isWriterWaiting                            atomic.Bool
 }
 
 // Statistics returns the current statistics.
@@ -51,6 +52,12 @@ func (s *Store) Statistics() Statistics {
 		Checkpoints:            s.counters.checkpoints.Load(),
 		LastCheckpointDuration: time.Duration(s.counters.lastCheckpointDuration.Load()),
 	}
+}
+
+// GetWriterWait reports whether the writer waits for the disk. progress changes with each new wait and
+// each finished write. It takes no lock.
+func (s *Store) GetWriterWait() (progress int64, isWaiting bool) {
+	return s.counters.writerStalls.Load() + s.counters.writtenBytes.Load(), s.counters.isWriterWaiting.Load()
 }
 
 // CountPageMisses returns Statistics.PageMisses without taking a lock.

@@ -180,6 +180,8 @@ func (w *Writer) Rollback() {
 func (w *Writer) spillPages() error {
 	s, ctx := w.store, context.Background()
 	s.counters.writerStalls.Add(1)
+	s.counters.isWriterWaiting.Store(true)
+	defer s.counters.isWriterWaiting.Store(false)
 	unlock, err := s.lockDiskUrgently(ctx)
 	if err != nil {
 		return err
