@@ -60,5 +60,6 @@ func newCommand() *cobra.Command {
 	flags.IntVar(&options.RoundCount, "rounds", 0, "stop after this many rounds of faults per cluster")
 	flags.StringSliceVar(&options.Faults, "faults", nil, "inject only these of: "+strings.Join(faults.ListFaults(), ", "))
 	flags.DurationVar(&options.RecoveryTimeout, "recovery-timeout", time.Minute, "time allowed from the end of a fault to full strength")
+	flags.DurationVar(&options.MaxStall, "max-stall", 2*time.Second, "longest time without an acknowledged write during a partial fault")
 	return command
 }

@@ -39,7 +39,9 @@ type Options struct {
 	Faults []string
 	// RecoveryTimeout limits the time from the end of a fault to full strength.
 	RecoveryTimeout time.Duration
-	Logger          *slog.Logger
+	// MaxStall limits the time without an acknowledged write during a partial fault. Default: RecoveryTimeout.
+	MaxStall time.Duration
+	Logger   *slog.Logger
 }
 
 func (o Options) validate() error {

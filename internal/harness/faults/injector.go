@@ -21,6 +21,8 @@ const (
 	scopeDisk
 	// scopeMembership changes the views, so it has a round without damage to itself.
 	scopeMembership
+	// scopePartial leaves a process running but impaired. It has a round to itself, in which writes must continue.
+	scopePartial
 )
 
 type fault struct {
@@ -52,6 +54,10 @@ var faults = []fault{
 	{"corrupt-database", scopeDisk, 2, (*injector).corruptDatabase},
 	{"missing-file", scopeDisk, 2, (*injector).removeFile},
 	{"outdated-file", scopeDisk, 2, (*injector).restoreFile},
+	{"slow-disk", scopePartial, 1, (*injector).slowDisk},
+	{"hung-disk", scopePartial, 2, (*injector).hangDisk},
+	{"blocked-appends", scopePartial, 2, (*injector).blockAppends},
+	{"blocked-connection", scopePartial, 2, (*injector).blockRandomConnections},
 	{"remove-readmit", scopeMembership, 2, (*injector).removeAndReadmit},
 	{"replace", scopeMembership, 2, (*injector).replaceAndRevert},
 	{"resize", scopeMembership, 1, (*injector).resizeAndRevert},
@@ -77,6 +83,9 @@ type injector struct {
 	extraNodes map[string]*localcluster.Node
 	// mayHaveLatentDamage lists this round's nodes whose damage may go unnoticed until a later round.
 	mayHaveLatentDamage []*localcluster.Node
+	// tracers delay the disks in this round, and those of hungNodes until its end.
+	tracers   []*localcluster.Process
+	hungNodes []*localcluster.Node
 }
 
 func newInjector(t *trial) *injector {
@@ -128,6 +137,10 @@ func (i *injector) planRound(leader *localcluster.Node) (plan []plannedFault) {
 			addFaults(scopeMembership, 1)
 			continue
 		}
+		if i.random.IntN(6) == 0 {
+			addFaults(scopePartial, min(1+i.random.IntN(2), (len(i.voters)-1)/2))
+			continue
+		}
 		addFaults(scopeDisk, (len(i.voters)-1)/2)
 		addFaults(scopeProcess, i.random.IntN(3))
 	}
@@ -152,6 +165,11 @@ func (i *injector) runRound(ctx context.Context, round int) (replacementCount in
 			return 0, fmt.Errorf("%s of node %s: %w", planned.name, planned.victim.ID, err)
 		}
 	}
+	if plan[0].scope == scopePartial {
+		if err := errors.Join(i.checkProgress(ctx, plan), i.stopTracers(ctx)); err != nil {
+			return 0, err
+		}
+	}
 	after, err := i.endFaults(ctx)
 	if err != nil {
 		return 0, err
@@ -170,6 +188,9 @@ func (i *injector) injectFault(ctx context.Context, planned plannedFault) error 
 	i.counters.addCount("faults/"+planned.name, 1)
 	if err := errors.Join(i.checkExits(), planned.inject(i, ctx, planned.victim)); err != nil {
 		return err
+	}
+	if planned.scope == scopePartial {
+		return nil // A delay would hide part of the stall from checkProgress.
 	}
 	defer i.sleepUpTo(700 * time.Millisecond)
 	if i.random.IntN(2) == 0 {

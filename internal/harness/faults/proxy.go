@@ -1,20 +1,28 @@
 package faults
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"net"
-	"regexp"
 	"sync"
+
+	"quorate/internal/peer/transport"
 )
 
-const proxyPort = "4012"
-
-// advertisedAddressPattern finds the dialer's host in its unencrypted handshake. The source address of a
-// loopback connection does not identify the process.
-var advertisedAddressPattern = regexp.MustCompile(`(127\.\d+\.\d+\.\d+):` + proxyPort)
+const (
+	proxyPort   = "4012"
+	clusterName = "faults"
+)
 
 // link is one direction between two hosts.
 type link struct{ source, destination string }
+
+// connection is one direction of the connections of one kind between two hosts.
+type connection struct {
+	link
+	kind transport.StreamKind
+}
 
 // network puts a TCP proxy in front of each peer listener. A blocked link holds its bytes, as TCP does
 // across a partition, so they arrive late, possibly after their sender was replaced.
@@ -22,14 +30,17 @@ type network struct {
 	ctx  context.Context // Its end closes all proxies.
 	fail func(error)
 
-	mutex     sync.Mutex
-	isProxied map[string]bool
-	isBlocked map[link]bool
-	changed   chan struct{} // Closed and replaced when isBlocked changes.
+	mutex               sync.Mutex
+	isProxied           map[string]bool
+	isBlocked           map[link]bool
+	isConnectionBlocked map[connection]bool
+	changed             chan struct{} // Closed and replaced by blockLinks.
 }
 
 func newNetwork(ctx context.Context, fail func(error)) *network {
-	return &network{ctx: ctx, fail: fail, isProxied: map[string]bool{}, changed: make(chan struct{})}
+	return &network{
+		ctx: ctx, fail: fail, isProxied: map[string]bool{}, isConnectionBlocked: map[connection]bool{}, changed: make(chan struct{}),
+	}
 }
 
 // getProxyAddress starts the proxy for listenAddress on first use.
@@ -61,18 +72,25 @@ func (n *network) getProxyAddress(listenAddress string) string {
 	return address
 }
 
-// blockLinks replaces the set of blocked links.
+// blockLinks replaces the set of blocked links, and unblocks every single connection.
 func (n *network) blockLinks(isBlocked map[link]bool) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	clear(n.isConnectionBlocked)
 	close(n.changed)
 	n.isBlocked, n.changed = isBlocked, make(chan struct{})
 }
 
-func (n *network) waitUntilOpen(direction link) {
+func (n *network) blockConnection(blocked connection) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.isConnectionBlocked[blocked] = true
+}
+
+func (n *network) waitUntilOpen(direction connection) {
 	for n.ctx.Err() == nil {
 		n.mutex.Lock()
-		isBlocked, changed := n.isBlocked[direction], n.changed
+		isBlocked, changed := n.isBlocked[direction.link] || n.isConnectionBlocked[direction], n.changed
 		n.mutex.Unlock()
 		if !isBlocked {
 			return
@@ -87,28 +105,25 @@ func (n *network) waitUntilOpen(direction link) {
 func (n *network) relayConnection(accepted net.Conn, host, listenAddress string) {
 	defer accepted.Close()
 	defer context.AfterFunc(n.ctx, func() { accepted.Close() })()
-	handshake := make([]byte, 0, 4096)
-	var match [][]byte
-	for match == nil {
-		length, _ := accepted.Read(handshake[len(handshake):cap(handshake)])
-		if length == 0 {
-			return
-		}
-		handshake = handshake[:len(handshake)+length]
-		match = advertisedAddressPattern.FindSubmatch(handshake)
+	// The source address of a loopback connection does not identify the process, but its handshake does.
+	var handshake bytes.Buffer
+	dialer, kind, err := transport.IdentifyDialer(io.TeeReader(accepted, &handshake), clusterName)
+	if err != nil {
+		return
 	}
-	dialerHost := string(match[1])
-	n.waitUntilOpen(link{dialerHost, host})
+	dialerHost, _, _ := net.SplitHostPort(dialer.Addresses.Peer)
+	forward, backward := connection{link{dialerHost, host}, kind}, connection{link{host, dialerHost}, kind}
+	n.waitUntilOpen(forward)
 	dialed, err := new(net.Dialer).DialContext(n.ctx, "tcp", listenAddress)
 	if err != nil {
 		return
 	}
-	go n.copyBytes(accepted, dialed, nil, link{host, dialerHost})
-	n.copyBytes(dialed, accepted, handshake, link{dialerHost, host})
+	go n.copyBytes(accepted, dialed, nil, backward)
+	n.copyBytes(dialed, accepted, handshake.Bytes(), forward)
 }
 
 // copyBytes sends pending and then the bytes from source, and closes destination at their end.
-func (n *network) copyBytes(destination, source net.Conn, pending []byte, direction link) {
+func (n *network) copyBytes(destination, source net.Conn, pending []byte, direction connection) {
 	defer destination.Close()
 	buffer := make([]byte, 32<<10)
 	for {

@@ -57,7 +57,7 @@ func runTrial(parent context.Context, options Options, seed uint64, totals *coun
 	t.cluster, err = localcluster.New(localcluster.Options{
 		BinaryPath: options.BinaryPath, NodeCount: options.NodeCount, Directory: directory, Persistent: true,
 		ServeArguments: options.ServeArguments, AdvertisePeerAddress: t.network.getProxyAddress,
-		ChooseEnvironment: newEnvironmentChooser(seed, t.events),
+		ClusterName: clusterName, ChooseEnvironment: newEnvironmentChooser(seed, t.events),
 	})
 	if err != nil {
 		return err

@@ -45,6 +45,12 @@ func writeHello(writer io.Writer, local hello) error {
 	return err
 }
 
+// IdentifyDialer reads the start of an unencrypted connection of the cluster clusterName, as a proxy would.
+func IdentifyDialer(source io.Reader, clusterName string) (*membership.Process, StreamKind, error) {
+	remote, err := readHello(source, clusterName)
+	return remote.process, remote.kind, err
+}
+
 // readHello returns the hello of a process of the cluster clusterName.
 func readHello(source io.Reader, clusterName string) (hello, error) {
 	magic := make([]byte, len(helloMagic))

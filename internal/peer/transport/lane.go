@@ -24,7 +24,7 @@ const (
 )
 
 // maxQueuedBytes is the size at which a queue accepts no further message.
-var maxQueuedBytes = [...]int{streamControlLane: 1 << 20, streamBulkLane: 32 << 20}
+var maxQueuedBytes = [...]int{StreamControlLane: 1 << 20, StreamBulkLane: 32 << 20}
 
 type laneKey struct {
 	address string
@@ -186,11 +186,11 @@ func (l *lane) recordDialResult(err error) {
 		t.dialFailures.Add(1)
 		if time.Since(l.warnedAt) > dialWarningInterval || errors.Is(err, ErrRefused) && !errors.Is(previousErr, ErrRefused) {
 			l.warnedAt = time.Now()
-			t.options.Logger.Warn("cannot connect to peer", "address", l.address, "bulk", l.kind == streamBulkLane, "error", err)
+			t.options.Logger.Warn("cannot connect to peer", "address", l.address, "bulk", l.kind == StreamBulkLane, "error", err)
 		}
 	case previousErr != nil:
 		l.warnedAt = time.Time{}
-		t.options.Logger.Info("connected to peer", "address", l.address, "bulk", l.kind == streamBulkLane)
+		t.options.Logger.Info("connected to peer", "address", l.address, "bulk", l.kind == StreamBulkLane)
 	}
 }
 

@@ -56,7 +56,7 @@ func TestStalledBulkLaneDropsExcessKeepsOrderAndDelaysNoHeartbeat(t *testing.T) 
 		require.WaitUntil(t, testTimeout, "an unclaimed lane", func() bool {
 			sender.mutex.Lock()
 			defer sender.mutex.Unlock()
-			bulk := sender.lanes[laneKey{recipient.address, streamBulkLane}]
+			bulk := sender.lanes[laneKey{recipient.address, StreamBulkLane}]
 			return !bulk.isClaimed && bulk.conn.socket.setStallTimeout(StreamSnapshot) == nil
 		})
 		round := 0

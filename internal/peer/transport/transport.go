@@ -23,13 +23,13 @@ type StreamKind uint64
 
 // The stream kinds.
 const (
-	streamControlLane StreamKind = iota
-	streamBulkLane
+	StreamControlLane StreamKind = iota
+	StreamBulkLane
 	StreamForward
 	StreamSnapshot
 )
 
-func (k StreamKind) isLane() bool { return k <= streamBulkLane }
+func (k StreamKind) isLane() bool { return k <= StreamBulkLane }
 
 // StreamHandler serves one accepted stream, which is closed when it returns. Transport.Close ends
 // ctx and closes conn.
@@ -75,7 +75,7 @@ type Transport struct {
 	lanes           map[laneKey]*lane
 	memberAddresses []string
 	// unflushed lists, for each kind of lane, those with a Send since their last Flush.
-	unflushed [streamBulkLane + 1][]*lane
+	unflushed [StreamBulkLane + 1][]*lane
 }
 
 // New returns a Transport that owns listener. It accepts no connection before Start.
@@ -107,8 +107,8 @@ func (t *Transport) SetMembers(addresses []string) {
 	defer t.mutex.Unlock()
 	t.memberAddresses = addresses
 	for _, address := range addresses {
-		t.getLaneLocked(laneKey{address, streamControlLane})
-		t.getLaneLocked(laneKey{address, streamBulkLane})
+		t.getLaneLocked(laneKey{address, StreamControlLane})
+		t.getLaneLocked(laneKey{address, StreamBulkLane})
 	}
 }
 
@@ -125,9 +125,9 @@ func (t *Transport) getLaneLocked(key laneKey) *lane {
 
 // Send queues message for address until the next Flush. It drops the message if the queue is full.
 func (t *Transport) Send(address string, message raft.Message) {
-	key := laneKey{address, streamControlLane}
+	key := laneKey{address, StreamControlLane}
 	if message.IsBulk() {
-		key.kind = streamBulkLane
+		key.kind = StreamBulkLane
 	}
 	messageBytes := estimateMessageBytes(&message)
 	t.mutex.Lock()
@@ -174,7 +174,7 @@ func (t *Transport) Flush() {
 func (t *Transport) GetDialError(address string) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for kind := range streamBulkLane + 1 {
+	for kind := range StreamBulkLane + 1 {
 		if found := t.lanes[laneKey{address, kind}]; found != nil && found.dialErr != nil {
 			return found.dialErr
 		}
