@@ -81,7 +81,7 @@ func (i *injector) blockRandomConnections(_ context.Context, target *localcluste
 
 // checkProgress writes through a node that plan does not affect, and then requires each node with a
 // hung disk to be neither ready nor the leader.
-func (i *injector) checkProgress(ctx context.Context, plan []plannedFault) error {
+func (i *injector) checkProgress(ctx context.Context, plan []plannedFault, leader *localcluster.Node) error {
 	healthyNodes := slices.DeleteFunc(slices.Clone(i.voters), func(node *localcluster.Node) bool {
 		return slices.ContainsFunc(plan, func(planned plannedFault) bool { return planned.victim == node })
 	})
@@ -91,6 +91,9 @@ func (i *injector) checkProgress(ctx context.Context, plan []plannedFault) error
 	}
 	i.options.Logger.Info("writes continued", "seed", i.seed, "fault", plan[0].name, "fault_count", len(plan), "longest_stall", stall)
 	i.counters.addCount("checks/progress", 1)
+	if !slices.Contains(healthyNodes, leader) {
+		i.counters.addCount("checks/progress-with-faulty-leader", 1)
+	}
 	ctx, cancel := context.WithTimeout(ctx, i.options.RecoveryTimeout)
 	defer cancel()
 	for _, node := range i.hungNodes {

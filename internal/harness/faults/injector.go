@@ -166,7 +166,7 @@ func (i *injector) runRound(ctx context.Context, round int) (replacementCount in
 		}
 	}
 	if plan[0].scope == scopePartial {
-		if err := errors.Join(i.checkProgress(ctx, plan), i.stopTracers(ctx)); err != nil {
+		if err := errors.Join(i.checkProgress(ctx, plan, leader), i.stopTracers(ctx)); err != nil {
 			return 0, err
 		}
 	}
