@@ -47,7 +47,8 @@ With 8 connections on 3,000 shipments, the share of attempts that conflicted was
 
 A timeout for each request was rejected without a trial: while the leader is silent, requests on all
 followers are late too, so all 2,000 connections would be reopened during the election. The rule
-instead needs two signs: an overdue status request, and no answer from that node for 50 ms.
+instead needs two signs: an overdue status request, and no answer from that node for 60 ms. The
+trial below used a minimum of 50 ms, which was then raised to match the Go client.
 
 With clients spread over five nodes at 500 requests/s and one follower stopped for 2 s, the slowest
 request took 2,038 ms without the rule and 108 ms with it. The p99 did not show the fault, because

@@ -85,7 +85,7 @@ func TestProbeTimeoutFollowsRoundTripsWithinItsBounds(t *testing.T) {
 		for range 200 {
 			timer.addRoundTrip(roundTrip)
 		}
-		expected := min(generator.MinimumSilenceTimeout+roundTrip, maximumSilenceTimeout)
+		expected := min(max(3*roundTrip, generator.MinimumSilenceTimeout), maximumSilenceTimeout)
 		if actual := timer.getTimeout().Round(time.Millisecond); actual != expected {
 			t.Errorf("timeout after round trips of %s = %s, expected %s", roundTrip, actual, expected)
 		}

@@ -121,7 +121,9 @@ func (m *resourceMonitor) sampleNodes() {
 		}
 	}
 	m.leaderCPUSeconds += increases[leaderStatus.NodeID]
-	followers := slices.DeleteFunc(m.tracker.listReadyVoters(), func(voter api.MemberStatus) bool { return voter.NodeID == leaderStatus.NodeID })
+	followers := slices.DeleteFunc(m.tracker.listReadyVoters(), func(voter api.MemberStatus) bool {
+		return voter.NodeID == leaderStatus.NodeID
+	})
 	for _, follower := range followers {
 		m.followerCPUSeconds += increases[follower.NodeID] / float64(len(followers))
 	}

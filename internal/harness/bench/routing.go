@@ -17,7 +17,7 @@ const (
 	RoutingSpreadReads = "spread-reads"
 )
 
-const maximumSilenceTimeout = time.Second
+const maximumSilenceTimeout = 2 * time.Second
 
 // ListRoutings returns the names that SystemOptions.Routing accepts.
 func ListRoutings() []string {
@@ -31,7 +31,7 @@ type routers struct {
 }
 
 // probeTimer derives the timeout of a liveness probe from the earlier round trips, with the
-// weights of TCP's retransmission timer.
+// weights of TCP's retransmission timer and the factor and bounds of the Go client.
 type probeTimer struct{ mean, deviation time.Duration }
 
 func (p *probeTimer) addRoundTrip(roundTrip time.Duration) {
@@ -40,7 +40,7 @@ func (p *probeTimer) addRoundTrip(roundTrip time.Duration) {
 }
 
 func (p *probeTimer) getTimeout() time.Duration {
-	return min(generator.MinimumSilenceTimeout+p.mean+4*p.deviation, maximumSilenceTimeout)
+	return min(max(3*(p.mean+4*p.deviation), generator.MinimumSilenceTimeout), maximumSilenceTimeout)
 }
 
 // isReadyVoterLocked reports whether the member's own process answers as a ready voter.

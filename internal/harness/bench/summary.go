@@ -74,7 +74,8 @@ func (m Measurement) writeNodeCosts(output io.Writer) {
 	fmt.Fprintf(output, "  leader/follower: %.2f/%.2f cores", resources.LeaderCores, resources.FollowerCores)
 	if m.AcknowledgedWriteCount > 0 {
 		microsecondsPerWrite := 1e6 * m.Seconds / float64(m.AcknowledgedWriteCount)
-		fmt.Fprintf(output, ", %.0f/%.0f µs per write", resources.LeaderCores*microsecondsPerWrite, resources.FollowerCores*microsecondsPerWrite)
+		fmt.Fprintf(output, ", %.0f/%.0f µs per write",
+			resources.LeaderCores*microsecondsPerWrite, resources.FollowerCores*microsecondsPerWrite)
 	}
 	var peakRSSBytes uint64
 	for _, usage := range resources.Nodes {

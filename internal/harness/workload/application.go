@@ -41,8 +41,10 @@ func getApplicationStatements(kind Kind, dialect Dialect) []Statement {
 			ParameterTimestamp, ParameterTextKey, ParameterEventStatus, ParameterEventLocation, ParameterToken)
 	default:
 		return []Statement{{
-			SQL:        "INSERT INTO app_invoices (amount_cents, account_id, shipment_id, created_at, token) VALUES ($1, $2, $3, $4, $5)",
-			Parameters: []Parameter{ParameterInvoiceAmount, ParameterTextKey, ParameterInvoiceTextShipment, ParameterTimestamp, ParameterToken},
+			SQL: "INSERT INTO app_invoices (amount_cents, account_id, shipment_id, created_at, token) VALUES ($1, $2, $3, $4, $5)",
+			Parameters: []Parameter{
+				ParameterInvoiceAmount, ParameterTextKey, ParameterInvoiceTextShipment, ParameterTimestamp, ParameterToken,
+			},
 		}}
 	}
 }

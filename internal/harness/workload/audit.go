@@ -115,7 +115,8 @@ func (a *auditor) checkInsertedRow(kind Kind, row Row) error {
 	}
 	*isStored = true
 	if record.returnedID != 0 && record.returnedID != parseInteger(row[0]) {
-		a.Violations.AddError(fmt.Errorf("%s %d: the row has id %s, but the client received %d", kind, write.key, row[0], record.returnedID))
+		a.Violations.AddError(fmt.Errorf("%s %d: the row has id %s, but the client received %d",
+			kind, write.key, row[0], record.returnedID))
 	}
 	if kind == TrackShipment {
 		a.statuses[write.key]--

@@ -68,7 +68,8 @@ func TestResponseMayArriveInSeveralTLSRecords(t *testing.T) {
 		fmt.Fprint(writer, body[10:])
 	})
 	listener.StartTLS()
-	server.options.Protocol = NewHTTP(listener.Client().Transport.(*http.Transport).TLSClientConfig, "user", "password", workload.SchemaFreight)
+	tlsConfig := listener.Client().Transport.(*http.Transport).TLSClientConfig
+	server.options.Protocol = NewHTTP(tlsConfig, "user", "password", workload.SchemaFreight)
 	if report := server.expectCleanRun(server.startLoad(), 100); report.RetryCount != 0 {
 		t.Errorf("retried after %q", report.AttemptErrors.Examples)
 	}

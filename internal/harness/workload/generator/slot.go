@@ -13,7 +13,7 @@ const (
 	// maximumRedialDelay bounds the random delay after a dial that reached no server.
 	maximumRedialDelay = 500 * time.Millisecond
 	// MinimumSilenceTimeout is the least time without a response after which a server is left.
-	MinimumSilenceTimeout = 50 * time.Millisecond
+	MinimumSilenceTimeout = 60 * time.Millisecond
 )
 
 var (
@@ -70,7 +70,8 @@ func (w *worker) repairSlots(now time.Duration) {
 	for index := range w.slots {
 		slot := &w.slots[index]
 		route := slot.pool.router.current.Load()
-		if slot.connection != nil && route.isSilent(slot.connection.address) && *slot.connection.lastResponseAt < now-MinimumSilenceTimeout {
+		if slot.connection != nil && route.isSilent(slot.connection.address) &&
+			*slot.connection.lastResponseAt < now-MinimumSilenceTimeout {
 			w.closeConnection(slot, errServerIsSilent)
 		}
 		if now >= slot.nextDial && (slot.connection == nil || route.isMisplaced(slot.number, slot.connection.address)) {
