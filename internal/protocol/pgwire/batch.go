@@ -3,7 +3,6 @@ package pgwire
 import (
 	"cmp"
 	"errors"
-	"slices"
 
 	"quorate/internal/platform/codec"
 	"quorate/internal/protocol/pgwire/plan"
@@ -11,13 +10,11 @@ import (
 	"quorate/internal/sql/sqlstate"
 )
 
-// maxProbeCount is the number of tables beyond which a read is planned with Describe instead.
-const maxProbeCount = 16
-
 var (
-	errStaleSchema   = errors.New("cached table definitions are missing or outdated")
-	errUnknownSchema = errors.New("parameter types depend on a schema change that has not run")
-	errResultCount   = errors.New("the results do not match the statements: the idempotency key was used for another transaction")
+	errResultCount          = errors.New("the results do not match the statements: the idempotency key was used for another transaction")
+	errBatchedInTransaction = sqlstate.NewError(sqlstate.ActiveTransaction,
+		"with quorate.batched, an UPDATE or DELETE commits in parts and cannot be part of a transaction").
+		WithHint("Send it alone with autocommit, or run SET quorate.batched = off.")
 )
 
 // batch sends the queue as one request, and is the query.ResultWriter of that request.
@@ -25,9 +22,7 @@ type batch struct {
 	connection *connection
 	request    query.Request
 	values     []query.Value
-	// probes are the tables whose ProbeSQL precedes the queued statements in request.
-	probes []*plan.Table
-	// index is the queued execution that the next result belongs to. It is negative during probes.
+	// index is the queued execution that the next result belongs to.
 	index int
 	// failure is the error of the execution at index, after which no more output is produced.
 	failure error
@@ -48,88 +43,89 @@ func (c *connection) runQueue() error {
 		c.discardQueue(0)
 		return err
 	}
-	if !c.queue.hasWrite && b.buildRequest(true) == nil {
-		if err := b.sendRequest(); !errors.Is(b.failure, errStaleSchema) {
+	for attempt := 0; ; attempt++ {
+		err := b.buildRequest(attempt)
+		isSent := err == nil
+		if isSent {
+			err = b.sendRequest()
+		}
+		if isSent && !query.IsSchemaChanged(err) {
 			return b.finishQueue(err)
 		}
-	}
-	if err := b.buildRequest(false); err != nil {
-		if b.index > 0 {
-			// The client must receive the results of the earlier statements before this error.
+		shouldRetry, err := c.isCausedByOutdatedSchema(&c.planner, err)
+		switch {
+		case shouldRetry:
+		case b.index > 0: // The client must receive the results of the earlier statements before this error.
 			return c.runQueueInteractively()
+		default:
+			c.discardQueue(0)
+			return err
 		}
-		c.discardQueue(0)
-		return err
 	}
-	return b.finishQueue(b.sendRequest())
 }
 
 func (b *batch) clearRequest() {
-	b.request.Statements = resetSlice(b.request.Statements, maxRetainedCount)
+	b.request = query.Request{Statements: resetSlice(b.request.Statements, maxRetainedCount)}
 	b.values = resetSlice(b.values, maxRetainedCount)
-	b.probes, b.failure, b.isRolledBack = b.probes[:0], nil, false
+	b.failure, b.isRolledBack = nil, false
+	b.connection.planner = plan.Planner{}
 }
 
 // buildRequest plans and decodes the queue. On an error, b.index is the failed execution.
-func (b *batch) buildRequest(isOptimistic bool) (err error) {
+func (b *batch) buildRequest(attempt int) error {
+	c := b.connection
 	b.clearRequest()
-	followsSchemaChange := false
-	for b.index = range b.connection.queue.executions {
-		run := &b.connection.queue.executions[b.index]
-		if run.currentPlan = run.getKnownPlan(); run.currentPlan == nil {
-			if run.currentPlan, err = b.choosePlan(run.Template, isOptimistic, followsSchemaChange); err != nil {
-				return err
-			}
-		}
-		start := len(b.values)
-		if b.values, err = run.appendParameters(b.values, run.currentPlan); err != nil {
+	c.planner = c.newPlanner()
+	b.request.Atomic, b.request.StatementTimeout = true, c.queue.settings.StatementTimeout
+	if c.queue.hasWrite {
+		b.request.IdempotencyKey = codec.AliasString(c.transaction.idempotencyKey)
+		b.request.BlockingTimeout, b.request.Batched = c.queue.settings.BlockingTimeout, c.queue.executions[0].isBatched
+	}
+	// During a migration, check only the definitions in use. That adds to the text of the request,
+	// which must not vary under an idempotency key.
+	if attempt >= maxOptimisticAttempts && b.request.IdempotencyKey == "" && !b.request.Batched {
+		c.planner.Schema = plan.NewPrivateSchema()
+	}
+	for b.index = range c.queue.executions {
+		if err := b.appendStatement(&c.queue.executions[b.index]); err != nil {
 			return err
 		}
-		b.request.Statements = append(b.request.Statements, query.Statement{SQL: run.SQL, Parameters: b.values[start:]})
-		followsSchemaChange = followsSchemaChange || run.ChangesSchema
 	}
-	for index, table := range b.probes {
-		b.request.Statements = slices.Insert(b.request.Statements, index, query.Statement{SQL: table.ProbeSQL})
+	if c.planner.UsesSchema {
+		b.request.SchemaVersion = c.planner.Schema.Version
+		b.request.Statements[0].SQL = c.planner.DefinitionChecks + b.request.Statements[0].SQL
 	}
 	return nil
 }
 
-func (b *batch) choosePlan(template *plan.Template, isOptimistic, followsSchemaChange bool) (*plan.Plan, error) {
-	switch {
-	case followsSchemaChange && template.HasUntypedParameters():
-		return nil, errUnknownSchema
-	case followsSchemaChange:
-		return template.BuildSchemalessPlan()
-	case !isOptimistic:
-		return b.connection.buildPlan(template)
-	}
-	optimistic := b.connection.server.plans.GetOptimisticPlan(template)
-	if optimistic == nil || len(b.probes)+len(optimistic.Tables) > maxProbeCount {
-		return nil, errStaleSchema
-	}
-	for _, table := range optimistic.Tables {
-		if !slices.Contains(b.probes, table) {
-			b.probes = append(b.probes, table)
-		}
-	}
-	return optimistic, nil
-}
-
-func (b *batch) sendRequest() (err error) {
+func (b *batch) appendStatement(run *execution) (err error) {
 	c := b.connection
-	c.freshDescription = nil
-	b.selectExecution(-len(b.probes))
-	b.request = query.Request{Statements: b.request.Statements, Atomic: true}
-	if !c.queue.hasWrite {
-		b.request.StatementTimeout = c.settings.Current.StatementTimeout
-		if err = c.server.node.Query(c.ctx, &b.request, b); errors.Is(err, errPortalClosed) {
-			return nil
-		}
+	if run.isBatched && (len(c.queue.executions) > 1 || run.status != statusIdle) {
+		return errBatchedInTransaction
+	}
+	run.currentPlan, err = run.getPlan(&c.planner)
+	if err != nil {
 		return err
 	}
-	b.request.IdempotencyKey = codec.AliasString(c.transaction.idempotencyKey)
-	_, err = c.server.node.Execute(c.ctx, &b.request, b)
+	c.planner.RecordChange(run.currentPlan)
+	start := len(b.values)
+	b.values, err = run.appendParameters(b.values, run.currentPlan)
+	b.request.Statements = append(b.request.Statements, query.Statement{SQL: run.currentPlan.SQL, Parameters: b.values[start:]})
 	return err
+}
+
+func (b *batch) sendRequest() error {
+	c := b.connection
+	c.isSchemaFresh = false
+	b.selectExecution(0)
+	if c.queue.hasWrite {
+		_, err := c.server.node.Execute(c.ctx, &b.request, b)
+		return err
+	}
+	if err := c.server.node.Query(c.ctx, &b.request, b); !errors.Is(err, errPortalClosed) {
+		return err
+	}
+	return nil
 }
 
 // finishQueue empties the queue after a request that returned err.
@@ -143,7 +139,7 @@ func (b *batch) finishQueue(err error) error {
 		b.failure = errResultCount
 	}
 	isWriteUndecided := c.queue.hasWrite && !b.isRolledBack
-	c.discardQueue(min(max(b.index, 0), len(c.queue.executions)-1))
+	c.discardQueue(min(b.index, len(c.queue.executions)-1))
 	switch {
 	case b.failure != nil && !isWriteUndecided:
 		return b.failure
@@ -163,7 +159,8 @@ func (b *batch) finishQueue(err error) error {
 
 func (b *batch) selectExecution(index int) {
 	c := b.connection
-	if b.index = index; 0 <= index && index < len(c.queue.executions) {
+	b.index = index
+	if index < len(c.queue.executions) {
 		c.encoder.startStatement(&c.output, &c.queue.executions[index])
 	}
 }
@@ -173,7 +170,7 @@ func (b *batch) isEncoding() bool {
 	if b.failure == nil && b.index == len(b.connection.queue.executions) {
 		b.failure = errResultCount
 	}
-	return b.failure == nil && b.index >= 0
+	return b.failure == nil
 }
 
 // getStopReason stops a read at its first failure. The results of a write are consumed to the end,
@@ -189,8 +186,6 @@ func (b *batch) getStopReason() error {
 func (b *batch) BeginRows(columns []query.Column) error {
 	if b.isEncoding() {
 		b.failure = b.connection.encoder.BeginRows(columns)
-	} else if b.index < 0 && !slices.Equal(columns, b.probes[len(b.probes)+b.index].Columns) {
-		b.failure = errStaleSchema
 	}
 	return b.getStopReason()
 }
@@ -212,12 +207,8 @@ func (b *batch) WriteRow(row []query.Value) error {
 func (b *batch) EndStatement(outcome query.Outcome) error {
 	c := b.connection
 	switch {
-	case outcome.Error != nil && b.index < 0:
-		b.failure = errStaleSchema
 	case outcome.Error != nil:
 		b.failure, b.isRolledBack = outcome.Error, true
-	case b.index < 0:
-		b.selectExecution(b.index + 1)
 	case b.isEncoding():
 		c.encoder.appendCompletion(outcome)
 		c.queue.restoreResponses(&c.output, b.index)

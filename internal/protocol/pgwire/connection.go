@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quorate/internal/protocol/pgwire/plan"
 	"quorate/internal/protocol/pgwire/settings"
 	"quorate/internal/protocol/pgwire/wire"
 	"quorate/internal/sql/query"
@@ -61,9 +62,13 @@ type connection struct {
 	encoder resultEncoder
 	// callValues is scratch space for the parameters and the result row of server functions.
 	callValues []query.Value
-	// freshDescription is nil, or was requested after all buffered input had arrived and after the
-	// last statement had run. Its schema version is therefore valid for that input.
-	freshDescription *query.Description
+	// planner plans the current statement or batch.
+	planner plan.Planner
+	// isSchemaFresh is set if the schema of the server was refreshed after all buffered input had
+	// arrived and after the last statement had run.
+	isSchemaFresh bool
+	// isInSplitTrigger is set from an incomplete CREATE TRIGGER to the end of its body.
+	isInSplitTrigger bool
 }
 
 func newConnection(server *Server, socket clientSocket, processID int32) *connection {
@@ -76,7 +81,7 @@ func newConnection(server *Server, socket clientSocket, processID int32) *connec
 
 // Read implements io.Reader for c.reader.
 func (c *connection) Read(buffer []byte) (int, error) {
-	c.freshDescription = nil
+	c.isSchemaFresh = false
 	return c.output.socket.Read(buffer)
 }
 
@@ -182,6 +187,8 @@ func (c *connection) convertReadError(err error) error {
 		return err
 	case c.server.isClosing.Load():
 		return sqlstate.NewFatal(sqlstate.AdminShutdown, "terminating connection because the node is shutting down")
+	case c.transaction.isAbsent():
+		return sqlstate.NewFatal(sqlstate.IdleSessionTimeout, "terminating connection after %v idle", c.getIdleTimeout())
 	default:
 		return sqlstate.NewFatal(sqlstate.IdleInTransactionTimeout, "terminating connection after %v idle in a transaction",
 			c.getIdleTimeout())
@@ -192,8 +199,8 @@ func (c *connection) convertReadError(err error) error {
 func (c *connection) getIdleTimeout() time.Duration {
 	timeout := c.settings.Current.IdleTransactionTimeout
 	switch {
-	case c.transaction.interactive == nil && c.transaction.status == statusIdle:
-		return 0
+	case c.transaction.isAbsent():
+		return c.settings.Current.IdleSessionTimeout
 	case c.transaction.interactive != nil && (timeout == 0 || timeout > maxIdleTransactionTime):
 		return maxIdleTransactionTime
 	default:

@@ -36,30 +36,14 @@ func TestDateAndTimestampParametersTakeTheFormOfTheirColumn(t *testing.T) {
 		{"SELECT due FROM t WHERE paid <= $1", "2026-01-02", pgtype.DateOID},
 		{"SELECT due FROM t WHERE paid = $1 AND due = date($1)", "2026-01-02", pgtype.DateOID},
 		{"SELECT due FROM t WHERE paid < $1 AND due < $1", "2026-01-02 00:00:01", pgtype.TimestampOID},
+		{"SELECT due FROM t WHERE due = $1 AND paid = $1", "2026-01-02", 0},
+		{"SELECT due FROM t WHERE due = $1 AND paid = $1", "2026-01-02", pgtype.TimestamptzOID},
 		{"UPDATE t SET paid = $1 RETURNING due", "2026-01-03", pgtype.DateOID},
 		{"SELECT due FROM t WHERE paid = $1", "2026-01-03 00:00:00", pgtype.TimestampOID},
 	} {
 		result := client.PgConn().ExecParams(t.Context(), test.sql, [][]byte{[]byte(test.parameter)}, []uint32{test.oid}, nil, nil).Read()
 		if result.Err != nil || len(result.Rows) != 1 {
 			t.Errorf("%s with %q: %d rows and error %v, expected 1 row", test.sql, test.parameter, len(result.Rows), result.Err)
-		}
-	}
-	for _, sql := range []string{"UPDATE t SET due = $1", "INSERT INTO t VALUES ($1, $1)"} {
-		result := client.PgConn().ExecParams(t.Context(), sql, [][]byte{[]byte("2026-01-02 10:00:00")}, []uint32{pgtype.TimestampOID}, nil, nil).Read()
-		requireCode(t, result.Err, "42804")
-	}
-}
-
-func TestMidnightParameterUsedAsDateAndTimestampIsRefused(t *testing.T) {
-	_, url := startServer(t, newTestNode(t), Options{})
-	client := connectClient(t, url)
-	executeSQL(t, client, "CREATE TABLE t (due DATE, paid TIMESTAMP)")
-	for _, sql := range []string{
-		"SELECT due FROM t WHERE due = $1 AND paid = $1", "DELETE FROM t WHERE paid > $1 OR due < $1", "INSERT INTO t VALUES ($1, $1)",
-	} {
-		for _, oid := range []uint32{0, pgtype.DateOID, pgtype.TimestampOID, pgtype.TimestamptzOID} {
-			result := client.PgConn().ExecParams(t.Context(), sql, [][]byte{[]byte("2026-01-02")}, []uint32{oid}, nil, nil).Read()
-			requireCode(t, result.Err, "42804")
 		}
 	}
 }

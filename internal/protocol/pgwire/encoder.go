@@ -1,7 +1,6 @@
 package pgwire
 
 import (
-	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -10,28 +9,30 @@ import (
 	"quorate/internal/protocol/pgwire/wire"
 	"quorate/internal/sql/query"
 	"quorate/internal/sql/sqlstate"
+	"quorate/internal/sql/translate"
+	"quorate/internal/sql/types"
 )
 
 // field is the encoding of one result column.
 type field struct {
-	oid      datatype.OID
+	types.Type
 	isBinary bool
 	hasValue bool
-	// oidOffset is the position of oid in the output, or 0 if oid is final. It is valid only until
+	// oidOffset is the position of the OID in the output, or 0 if Type is final. It is valid only until
 	// the output is flushed.
 	oidOffset int
 }
 
 // resultEncoder is a query.ResultWriter that turns the result of one statement into messages.
 //
-// Where the RowDescription travels with the rows, the type of a column that no table declares stays
+// Where the RowDescription travels with the rows, the type of a column with dynamic typing stays
 // open to correction by its values for as long as the RowDescription is in the output buffer.
 type resultEncoder struct {
 	output *output
 	run    execution
 	// flushCount is output.flushCount at the time of the RowDescription.
 	flushCount uint64
-	columns    []query.Column
+	columns    []translate.Column
 	fields     []field
 	rowCount   int64
 }
@@ -42,15 +43,19 @@ func (e *resultEncoder) startStatement(out *output, run *execution) {
 
 // BeginRows implements query.ResultWriter.
 func (e *resultEncoder) BeginRows(columns []query.Column) error {
-	s := e.run.statement
-	if s.ChangesSchema {
+	if e.run.ChangesSchema {
 		// The internal checks of ALTER TABLE have result columns but no rows.
 		return nil
 	}
+	return e.beginColumns(e.run.currentPlan.GetColumns(columns))
+}
+
+func (e *resultEncoder) beginColumns(columns []translate.Column) error {
+	s := e.run.statement
 	isFinal := s.isDescribed || s.hasColumns && e.run.description == describeNothing
 	if !isFinal {
-		s.setColumns(columns, e.run.currentPlan)
-	} else if !slices.EqualFunc(columns, s.columns, hasSameDefinition) {
+		s.setColumns(columns)
+	} else if !slices.Equal(columns, s.columns) {
 		return &sqlstate.Error{
 			Code: sqlstate.FeatureNotSupported, Message: "cached plan must not change result type", Routine: "RevalidateCachedQuery",
 		}
@@ -60,8 +65,8 @@ func (e *resultEncoder) BeginRows(columns []query.Column) error {
 			len(e.run.resultFormats)/2, len(columns))
 	}
 	e.columns, e.fields = columns, e.fields[:0]
-	for index, oid := range s.columnTypes {
-		e.fields = append(e.fields, field{oid: oid, isBinary: e.run.resultFormats.IsBinary(index)})
+	for index, columnType := range s.columnTypes {
+		e.fields = append(e.fields, field{Type: columnType, isBinary: e.run.resultFormats.IsBinary(index)})
 	}
 	if e.run.description != describeNothing {
 		e.appendRowDescription(isFinal)
@@ -69,12 +74,9 @@ func (e *resultEncoder) BeginRows(columns []query.Column) error {
 	return nil
 }
 
-func hasSameDefinition(left, right query.Column) bool {
-	return left.DeclaredType == right.DeclaredType && left.Name == right.Name
-}
-
-func appendType(buffer []byte, oid datatype.OID) []byte {
-	buffer = binary.BigEndian.AppendUint32(buffer, uint32(cmp.Or(oid, datatype.Text)))
+func appendType(buffer []byte, kind types.Kind) []byte {
+	oid := datatype.GetOID(kind)
+	buffer = binary.BigEndian.AppendUint32(buffer, uint32(oid))
 	return binary.BigEndian.AppendUint16(buffer, uint16(oid.Size()))
 }
 
@@ -88,7 +90,7 @@ func (e *resultEncoder) appendRowDescription(isFinal bool) {
 			target.oidOffset = len(buffer)
 		}
 		// The type is followed by the type modifier -1 and the format.
-		buffer = append(appendType(buffer, target.oid), 0xff, 0xff, 0xff, 0xff, 0, 0)
+		buffer = append(appendType(buffer, target.Kind), 0xff, 0xff, 0xff, 0xff, 0, 0)
 		if target.isBinary {
 			buffer[len(buffer)-1] = 1
 		}
@@ -116,13 +118,13 @@ func (e *resultEncoder) appendRow(buffer []byte, row []query.Value) ([]byte, err
 			continue
 		}
 		target, valueStart := &e.fields[index], len(buffer)
-		if target.oid == datatype.Unspecified && !target.hasValue {
+		if target.Kind == types.Any && !target.hasValue {
 			e.correctType(buffer, index, row[index].Kind())
 		}
-		extended, fits := datatype.AppendValue(buffer, row[index], target.oid, target.isBinary)
+		extended, fits := datatype.AppendValue(buffer, row[index], target.Type, target.isBinary)
 		if !fits {
 			e.correctType(buffer, index, row[index].Kind())
-			if extended, fits = datatype.AppendValue(buffer, row[index], target.oid, target.isBinary); !fits {
+			if extended, fits = datatype.AppendValue(buffer, row[index], target.Type, target.isBinary); !fits {
 				return buffer[:start], e.newMismatchError(index, row[index])
 			}
 		}
@@ -139,19 +141,18 @@ func (e *resultEncoder) correctType(buffer []byte, index int, kind query.Kind) {
 	if target.oidOffset == 0 || e.flushCount != e.output.flushCount {
 		return
 	}
-	_, isDeclared := e.run.currentPlan.GetColumnType(e.columns, index)
-	switch storageType := datatype.GetStorageType(kind); {
-	case isDeclared, target.hasValue && (target.isBinary || !target.oid.IsNumber() && target.oid != datatype.Text):
+	switch storageKind := types.GetStorageKind(kind); {
+	case !e.columns[index].IsDynamic, target.hasValue && (target.isBinary || !target.Kind.IsNumber() && target.Kind != types.Text):
 		return
-	case !target.hasValue && storageType != datatype.Text:
-		target.oid = storageType
-	case target.oid.IsNumber() && storageType.IsNumber():
-		target.oid = datatype.Numeric
+	case !target.hasValue && storageKind != types.Text:
+		target.Kind = storageKind
+	case target.Kind.IsNumber() && storageKind.IsNumber():
+		target.Kind = types.Numeric
 	default:
-		target.oid = datatype.Unspecified
+		target.Kind = types.Any
 	}
-	e.run.columnTypes[index] = target.oid
-	appendType(buffer[:target.oidOffset], target.oid)
+	e.run.columnTypes[index] = target.Type
+	appendType(buffer[:target.oidOffset], target.Kind)
 }
 
 // finalizeTypes ends the correction of types.
@@ -163,13 +164,13 @@ func (e *resultEncoder) finalizeTypes() {
 
 func (e *resultEncoder) newMismatchError(index int, value query.Value) error {
 	name := e.columns[index].Name
-	if value.Kind() == query.KindText && !datatype.IsValidText(value.Bytes()) {
+	if value.Kind() == query.KindText && !types.IsValidText(value.Bytes()) {
 		return sqlstate.NewError(sqlstate.CharacterNotInRepertoire, "column %.64q holds text with NUL or invalid UTF-8", name).
 			WithHint("Select it with CAST(value AS BLOB).")
 	}
 	return sqlstate.NewError(sqlstate.DatatypeMismatch,
 		"column %.64q has type %s, but holds a value of storage class %s that does not fit it",
-		name, e.fields[index].oid, value.Kind()).WithHint("Select it with CAST(value AS type), or inspect it with quote(value).")
+		name, e.fields[index].Kind, value.Kind()).WithHint("Inspect it with quote(value), and correct it with UPDATE.")
 }
 
 func (e *resultEncoder) isAtRowLimit() bool {

@@ -5,28 +5,17 @@ import (
 
 	"quorate/internal/platform/codec"
 	"quorate/internal/protocol/pgwire/command"
-	"quorate/internal/protocol/pgwire/datatype"
 	"quorate/internal/protocol/pgwire/settings"
 	"quorate/internal/protocol/pgwire/wire"
 	"quorate/internal/sql/query"
+	"quorate/internal/sql/types"
 )
-
-// getSessionColumns returns the result columns of a command that is not a SQL query.
-func getSessionColumns(parsed *command.Command) (columns []query.Column) {
-	if parsed.Kind == command.KindShowAll {
-		return []query.Column{{Name: "name", DeclaredType: "text"}, {Name: "setting", DeclaredType: "text"}}
-	}
-	for _, call := range parsed.Calls {
-		columns = append(columns, call.Column)
-	}
-	return columns
-}
 
 // appendSessionRows appends the result of a session command. Unlike the result of a SQL statement
 // it never flushes the output, because statements before it may still be queued.
 func (c *connection) appendSessionRows(run *execution, rows ...[]query.Value) error {
 	c.encoder.startStatement(&c.output, run)
-	err := c.encoder.BeginRows(run.columns)
+	err := c.encoder.beginColumns(run.columns)
 	for index := 0; index < len(rows) && err == nil; index++ {
 		c.output.buffer, err = c.encoder.appendRow(c.output.buffer, rows[index])
 	}
@@ -90,13 +79,15 @@ func (c *connection) callFunction(function command.Function, arguments *[3]query
 		}
 		return query.NewText(value), err
 	case command.FunctionIsInRecovery:
-		return datatype.NewBool(!c.server.node.IsLeader()), nil
+		return types.NewBoolean(!c.server.node.IsLeader()), nil
 	case command.FunctionBackendPID:
 		return query.NewInteger(int64(c.processID)), nil
 	case command.FunctionVersion:
 		return query.NewText("PostgreSQL " + settings.ServerVersion + ", SQLite dialect"), nil
 	case command.FunctionCurrentDatabase:
 		return query.NewText(databaseName), nil
+	case command.FunctionUnlockAll:
+		return query.NewText(""), nil
 	case command.FunctionCurrentSchema:
 		return query.NewText("public"), nil
 	default:

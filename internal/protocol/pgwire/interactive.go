@@ -7,6 +7,7 @@ import (
 
 	"quorate/internal/node/service"
 	"quorate/internal/protocol/pgwire/command"
+	"quorate/internal/protocol/pgwire/plan"
 	"quorate/internal/protocol/pgwire/settings"
 	"quorate/internal/protocol/pgwire/wire"
 	"quorate/internal/sql/query"
@@ -45,7 +46,7 @@ func (c *connection) acquireTransaction() error {
 	if err := c.authorizeUser(c.transaction.hasWrite); err != nil {
 		return err
 	}
-	c.freshDescription = nil
+	c.isSchemaFresh = false
 	if c.transaction.interactive != nil {
 		c.bufferActiveCursor()
 		return nil
@@ -53,9 +54,21 @@ func (c *connection) acquireTransaction() error {
 	options := service.TransactionOptions{
 		ReadOnly: !c.queue.hasWrite && c.authorizeStatement(true) != nil, ConflictCount: c.transaction.conflictCount,
 	}
-	interactive, err := c.server.node.Begin(c.ctx, options)
-	if err == nil {
-		c.transaction.interactive = interactive
+	options.BlockingTimeout = c.settings.Current.BlockingTimeout
+	schema, err := c.server.plans.GetSchema(sessionDatabase{c})
+	for attempt := 0; err == nil; attempt++ {
+		if attempt == maxOptimisticAttempts { // The transaction then reads the definitions, and its commit verifies them.
+			schema = plan.NewPrivateSchema()
+		}
+		options.SchemaVersion = schema.Version
+		interactive, beginErr := c.server.node.Begin(c.ctx, options)
+		if beginErr == nil {
+			c.transaction.interactive, c.transaction.schema = interactive, schema
+		}
+		if !query.IsSchemaChanged(beginErr) {
+			return beginErr
+		}
+		schema, err = c.refreshSchema()
 	}
 	return err
 }
@@ -69,6 +82,9 @@ func (c *connection) startStatementTimer() (stopTimer func() bool) {
 }
 
 func (c *connection) runInteractively(run *execution) (err error) {
+	if run.isBatched {
+		return errBatchedInTransaction
+	}
 	defer c.startStatementTimer()()
 	if err := c.acquireTransaction(); err != nil {
 		return err
@@ -79,7 +95,10 @@ func (c *connection) runInteractively(run *execution) (err error) {
 	if run.currentPlan, err = c.getCurrentPlan(run.statement); err != nil {
 		return err
 	}
-	sql := &query.Statement{SQL: run.SQL}
+	if run.ChangesSchema || run.Kind == command.KindRollbackTo && c.transaction.changesSchema {
+		c.transaction.schema = plan.NewPrivateSchema()
+	}
+	sql := &query.Statement{SQL: run.currentPlan.SQL}
 	if sql.Parameters, err = run.appendParameters(nil, run.currentPlan); err != nil {
 		return err
 	}

@@ -7,8 +7,6 @@ import (
 
 	"quorate/internal/platform/codec"
 	"quorate/internal/protocol/pgwire/command"
-	"quorate/internal/protocol/pgwire/datatype"
-	"quorate/internal/protocol/pgwire/plan"
 	"quorate/internal/protocol/pgwire/wire"
 	"quorate/internal/sql/sqlstate"
 	"quorate/internal/sql/syntax"
@@ -19,15 +17,15 @@ const syncTimeout = 2 * time.Millisecond
 
 func (c *connection) handleSimpleQuery(body []byte) error {
 	fields := wire.NewFields(body)
-	text, rest := syntax.CutStatement(fields.ReadString())
+	text, rest := syntax.PostgreSQL.CutStatement(fields.ReadString())
 	if err := fields.Finish("Query"); err != nil {
 		return err
 	}
 	c.replaceStatement("", nil)
 	c.closePortal("")
 	for hasNext := true; hasNext; hasNext = text != "" {
-		// The template aliases body. That is safe because the queue is empty before the next read.
-		template, err := plan.NewTemplate(text, nil)
+		// The template may alias body. That is safe because the queue is empty before the next read.
+		template, err := c.server.plans.GetSimpleTemplate(text)
 		if err != nil {
 			return err
 		}
@@ -40,7 +38,7 @@ func (c *connection) handleSimpleQuery(body []byte) error {
 		if err := c.checkQueueSize(); err != nil {
 			return err
 		}
-		text, rest = syntax.CutStatement(rest)
+		text, rest = syntax.PostgreSQL.CutStatement(rest)
 	}
 	return c.completeStatements()
 }
@@ -150,10 +148,7 @@ func (c *connection) describeStatement(name string) error {
 		return err
 	}
 	var message pgproto3.ParameterDescription
-	for _, oid := range described.plan.Parameters {
-		if oid == datatype.Unknown {
-			oid = datatype.Text
-		}
+	for _, oid := range described.plan.ParameterTypes {
 		message.ParameterOIDs = append(message.ParameterOIDs, uint32(oid))
 	}
 	c.output.appendMessage(&message)
@@ -178,7 +173,7 @@ func (c *connection) appendDescription(bound binding) error {
 		return nil
 	}
 	c.encoder.startStatement(&c.output, &execution{binding: bound, description: describeAlways})
-	return c.encoder.BeginRows(bound.columns)
+	return c.encoder.beginColumns(bound.columns)
 }
 
 func (c *connection) handleExecute(body []byte) error {

@@ -3,7 +3,6 @@ package pgwire
 import (
 	"strings"
 
-	"quorate/internal/protocol/pgwire/datatype"
 	"quorate/internal/protocol/pgwire/plan"
 	"quorate/internal/protocol/pgwire/wire"
 	"quorate/internal/sql/query"
@@ -22,16 +21,14 @@ type binding struct {
 	parameterData                   []byte
 }
 
-// appendParameters decodes the parameters that the statement uses, with the types of types.
-func (b *binding) appendParameters(values []query.Value, types *plan.Plan) ([]query.Value, error) {
+// appendParameters decodes the parameters that the statement uses, with the types of current.
+func (b *binding) appendParameters(values []query.Value, current *plan.Plan) ([]query.Value, error) {
 	fields := wire.NewFields(b.parameterData)
-	for index, oid := range types.Parameters[:b.ParameterCount] {
+	for index := range b.ParameterCount {
 		var value query.Value
 		if data, isNull := fields.ReadParameter(); !isNull {
 			var err error
-			if value, err = datatype.DecodeValue(data, oid, b.parameterFormats.IsBinary(index)); err == nil {
-				value, err = types.ConvertParameter(index, value)
-			}
+			value, err = current.DecodeParameter(index, data, b.parameterFormats.IsBinary(index))
 			if err != nil {
 				return values, sqlstate.AddContext(err, "parameter $%d", index+1)
 			}

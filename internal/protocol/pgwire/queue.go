@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"quorate/internal/protocol/pgwire/plan"
+	"quorate/internal/protocol/pgwire/settings"
 	"quorate/internal/sql/query"
 	"quorate/internal/sql/sqlstate"
 )
@@ -36,6 +37,8 @@ type execution struct {
 	// portal is set only if rowLimit is not 0.
 	portal   *portal
 	rowLimit int64
+	// isBatched is set if the setting quorate.batched applies.
+	isBatched bool
 	// currentPlan is set before the statement runs.
 	currentPlan *plan.Plan
 
@@ -61,8 +64,10 @@ type statementChange struct {
 type queue struct {
 	executions []execution
 	hasWrite   bool
-	byteCount  int
-	changes    []statementChange
+	// settings are those under which the last execution was queued.
+	settings  *settings.Snapshot
+	byteCount int
+	changes   []statementChange
 	// responses holds, while the queue runs, the output that followed the first execution.
 	responses []byte
 }
@@ -72,6 +77,7 @@ func (q *queue) isEmpty() bool { return len(q.executions) == 0 }
 func (c *connection) enqueueExecution(run *execution) {
 	run.status, run.outputOffset = c.transaction.status, len(c.output.buffer)
 	c.queue.executions = append(c.queue.executions, *run)
+	c.queue.settings = c.settings.Current
 	c.queue.hasWrite = c.queue.hasWrite || run.IsWrite
 	c.queue.byteCount += run.EstimateBytes() + len(run.parameterData) + valueOverheadBytes*run.ParameterCount
 }

@@ -185,7 +185,7 @@ func TestRequestFailuresHaveDistinctCodes(t *testing.T) {
 		client := connectClient(t, url)
 		failures <- failure
 		expectedCode, expectedStatus, _ := strings.Cut(expected, " ")
-		requireCode(t, getStatementError(t, client, "BEGIN; DELETE FROM t; COMMIT"), expectedCode)
+		requireCode(t, getStatementError(t, client, "BEGIN; DROP TABLE t; COMMIT"), expectedCode)
 		if actual := string(client.PgConn().TxStatus()); actual != expectedStatus {
 			t.Errorf("transaction status %s after %s, expected %s", actual, expectedCode, expectedStatus)
 		}

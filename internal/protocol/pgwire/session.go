@@ -3,6 +3,7 @@ package pgwire
 import (
 	"quorate/internal/platform/codec"
 	"quorate/internal/protocol/pgwire/command"
+	"quorate/internal/protocol/pgwire/settings"
 	"quorate/internal/protocol/pgwire/wire"
 	"quorate/internal/sql/query"
 	"quorate/internal/sql/sqlstate"
@@ -35,6 +36,8 @@ func (c *connection) executeSessionCommand(run *execution) (err error) {
 		err = c.resetSetting(run.Name, run.IsLocal)
 	case command.KindDeallocate:
 		err = c.deallocateStatements(run.Name)
+	case command.KindCloseAll:
+		c.closePortalsAfter(0)
 	case command.KindDiscardAll:
 		err = c.discardSession()
 	}
@@ -78,6 +81,9 @@ func (c *connection) getSetting(name string) (string, error) {
 
 // changeSetting retains neither string.
 func (c *connection) changeSetting(name, value string, isLocal bool) error {
+	if name == settings.BlockingTimeout && c.transaction.interactive != nil {
+		return sqlstate.NewError(sqlstate.ActiveTransaction, "%s must be set before the first statement of a transaction", name)
+	}
 	if name != idempotencyKeySetting {
 		return c.settings.SetValue(name, value, isLocal)
 	}

@@ -6,6 +6,7 @@ import (
 	"quorate/internal/node/service"
 	"quorate/internal/platform/codec"
 	"quorate/internal/protocol/pgwire/command"
+	"quorate/internal/protocol/pgwire/plan"
 	"quorate/internal/protocol/pgwire/wire"
 	"quorate/internal/sql/query"
 	"quorate/internal/sql/sqlstate"
@@ -32,7 +33,9 @@ type transaction struct {
 
 	// interactive is nil until results are needed before the end of the transaction.
 	interactive service.Transaction
-	savepoints  []savepoint
+	// schema is what interactive sees. It is nil if interactive is.
+	schema     *plan.Schema
+	savepoints []savepoint
 	// unsentSavepoints run before the next statement. They create the last elements of savepoints.
 	unsentSavepoints []query.Statement
 	// activeCursor is the cursor whose call of interactive.Run is suspended, or nil.
@@ -45,6 +48,8 @@ type transaction struct {
 	conflictCount int
 }
 
+func (t *transaction) isAbsent() bool { return t.interactive == nil && t.status == statusIdle }
+
 func (t *transaction) checkCommand(kind command.Kind) error {
 	if t.status != statusFailed || kind == command.KindCommit || kind == command.KindRollback ||
 		kind == command.KindRollbackTo || kind == command.KindEmpty {
@@ -56,6 +61,9 @@ func (t *transaction) checkCommand(kind command.Kind) error {
 
 // executeCommand queues a SQL statement if possible, and runs anything else at once.
 func (c *connection) executeCommand(run *execution) error {
+	if err := c.checkSplitTrigger(run); err != nil {
+		return err
+	}
 	if err := c.transaction.checkCommand(run.Kind); err != nil {
 		return err
 	}
@@ -65,6 +73,7 @@ func (c *connection) executeCommand(run *execution) error {
 	if err := c.authorizeStatement(run.IsWrite); err != nil {
 		return err
 	}
+	run.isBatched = c.settings.Current.IsBatched && run.IsUpdateOrDelete()
 	c.transaction.hasStatements = true
 	c.transaction.hasWrite = c.transaction.hasWrite || run.IsWrite
 	c.transaction.changesSchema = c.transaction.changesSchema || run.ChangesSchema
@@ -90,6 +99,7 @@ func (c *connection) commitTransaction() error {
 	}
 	if interactive := c.transaction.interactive; interactive != nil {
 		c.closeAllPortals()
+		defer c.startStatementTimer()()
 		if err = c.authorizeUser(c.transaction.hasWrite); err == nil {
 			err = interactive.Commit(c.ctx, codec.AliasString(c.transaction.idempotencyKey))
 		}
@@ -114,6 +124,9 @@ func (c *connection) endTransaction(isCommitted bool) {
 	t := &c.transaction
 	c.closeAllPortals()
 	c.releaseTransaction(isCommitted)
+	if isCommitted && t.changesSchema {
+		c.server.plans.ForgetSchema()
+	}
 	if t.hasStatements || t.isKeyLocal || !isCommitted {
 		t.idempotencyKey = t.idempotencyKey[:0]
 	}
@@ -131,7 +144,7 @@ func (c *connection) releaseTransaction(isCommitted bool) {
 	if t.interactive != nil {
 		t.interactive.Rollback()
 	}
-	t.interactive, t.activeCursor = nil, nil
+	t.interactive, t.schema, t.activeCursor = nil, nil, nil
 	c.settings.EndTransaction(isCommitted)
 }
 
@@ -148,6 +161,9 @@ func (c *connection) reportError(err error) error {
 	t := &c.transaction
 	if query.GetClass(err) == query.ClassConflict {
 		t.conflictCount++
+	}
+	if query.IsSchemaChanged(err) {
+		c.server.plans.ForgetSchema()
 	}
 	switch {
 	case t.status == statusIdle:

@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"quorate/internal/harness/require"
+	"quorate/internal/sql/query"
 )
 
 // A transcript has one item per line:
@@ -21,6 +22,7 @@ import (
 //	Describe S|P NAME | Close S|P NAME | Flush | Sync      a message; "-" is the empty name
 //	Run SQL [<- VALUE...]                                  Parse, Bind and Execute, all unnamed
 //	=> RESPONSE | RESPONSE ...                             sends the messages and reads responses
+//	untranslated SQL                                       a write with SQLite's typing, as over HTTP
 //	calls METHOD...                                        the node's calls for the last exchange
 func TestTranscripts(t *testing.T) {
 	paths, err := filepath.Glob("testdata/*/*.txt")
@@ -79,6 +81,8 @@ func checkTranscript(t *testing.T, path, url string, node *testNode) {
 			if node != nil {
 				calls = node.takeCalls()
 			}
+		case "untranslated":
+			executeUntranslated(t, node, expected)
 		case "calls":
 			if node != nil && calls != expected {
 				t.Errorf("%s:%d: calls %q, expected %q", path, index+1, calls, expected)
@@ -87,6 +91,16 @@ func checkTranscript(t *testing.T, path, url string, node *testNode) {
 			sendLine(frontend, line)
 		}
 	}
+}
+
+func executeUntranslated(t testing.TB, node *testNode, sql string) {
+	t.Helper()
+	var collector query.Collector
+	_, err := node.Execute(t.Context(), &query.Request{Statements: []query.Statement{{SQL: sql}}, Atomic: true}, &collector)
+	if require.NoError(t, err); collector.Results[0].Error != nil {
+		t.Fatalf("%s: %v", sql, collector.Results[0].Error)
+	}
+	node.takeCalls()
 }
 
 func sendLine(frontend *pgproto3.Frontend, line string) {
@@ -116,7 +130,7 @@ func exchangeMessages(t testing.TB, frontend *pgproto3.Frontend, expected string
 func parseLine(line string) []pgproto3.FrontendMessage {
 	verb, rest, _ := strings.Cut(line, " ")
 	switch verb {
-	case "", "#", "=>", "calls":
+	case "", "#", "=>", "calls", "untranslated":
 		return nil
 	case "Run":
 		sql, values, _ := strings.Cut(rest, " <- ")

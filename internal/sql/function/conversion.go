@@ -11,12 +11,14 @@ import (
 
 func newConversionFunctions() map[string]Scalar {
 	functions := map[string]Scalar{
-		"fit":      newBinary(readValue, readType, func(value query.Value, target types.Type) (query.Value, error) { return target.FitValue(value) }),
-		"store":    newBinary(readValue, readType, func(value query.Value, target types.Type) (query.Value, error) { return target.StoreValue(value) }),
-		"not_null": {ArgumentCount: 2, AcceptsNull: true, Call: requireNotNull},
-		"lower":    newUnary(readText, func(text []byte) (query.Value, error) { return query.NewTextBytes(bytes.ToLower(text)), nil }),
-		"upper":    newUnary(readText, func(text []byte) (query.Value, error) { return query.NewTextBytes(bytes.ToUpper(text)), nil }),
-		"uuid_v4":  newUnary(readValue, newRandomUUID),
+		"fit":                newBinary(readValue, readType, func(value query.Value, target types.Type) (query.Value, error) { return target.FitValue(value) }),
+		"store":              newBinary(readValue, readType, func(value query.Value, target types.Type) (query.Value, error) { return target.StoreValue(value) }),
+		"not_null":           {ArgumentCount: 2, AcceptsNull: true, Call: requireNotNull},
+		"lower":              newUnary(readText, func(text []byte) (query.Value, error) { return query.NewTextBytes(bytes.ToLower(text)), nil }),
+		"upper":              newUnary(readText, func(text []byte) (query.Value, error) { return query.NewTextBytes(bytes.ToUpper(text)), nil }),
+		"require_definition": newBinary(readValue, readValue, requireDefinition),
+		"bytea_substr":       {ArgumentCount: 3, Call: sliceBlob},
+		"uuid_v4":            newUnary(readValue, newRandomUUID),
 	}
 	for kind := types.Boolean; kind < types.KindCount; kind++ {
 		functions["to_"+kind.String()] = newUnary(readValue, kind.ConvertValue)
@@ -73,4 +75,21 @@ func newRandomUUID(random query.Value) (query.Value, error) {
 	copy(octets[:], random.Bytes())
 	octets[6], octets[8] = octets[6]&0x0f|0x40, octets[8]&0x3f|0x80
 	return types.NewUUID(octets[:]), nil
+}
+
+func requireDefinition(actual, expected query.Value) (query.Value, error) {
+	if !bytes.Equal(actual.Bytes(), expected.Bytes()) {
+		return query.Value{}, sqlstate.NewError(sqlstate.SerializationFailure, "a table was altered while the transaction was planned: run it again")
+	}
+	return query.Value{}, nil
+}
+
+// sliceBlob has the arguments of substr: a blob, a start that counts from 1, and a length.
+func sliceBlob(arguments []query.Value) (query.Value, error) {
+	blob, start := arguments[0].Bytes(), arguments[1].Integer()-1
+	if arguments[0].Kind() != query.KindBlob {
+		return query.Value{}, types.Bytea.NewMismatchError(arguments[0])
+	}
+	end := min(max(start+arguments[2].Integer(), 0), int64(len(blob)))
+	return query.NewBlob(blob[min(max(start, 0), end):end]), nil
 }

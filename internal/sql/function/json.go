@@ -13,6 +13,7 @@ import (
 
 var jsonFunctions = map[string]Scalar{
 	"json_get":     newBinary(types.JSON.ConvertValue, readValue, getMember),
+	"jsonb_get":    newBinary(types.JSON.ConvertValue, readValue, getCanonicalMember),
 	"json_unquote": newUnary(readValue, unquoteMember),
 	"jsonb_remove": newBinary(types.ReadDocument, readValue, removeMember),
 	"jsonb_concat": newBinary(types.ReadDocument, types.ReadDocument, concatenateDocuments),
@@ -44,6 +45,18 @@ func getMember(document, key query.Value) (query.Value, error) {
 		}
 	}
 	return query.Value{}, nil
+}
+
+// getCanonicalMember is getMember for jsonb, in which PostgreSQL treats a scalar as an array of one element.
+func getCanonicalMember(document, key query.Value) (query.Value, error) {
+	if first := bytes.TrimSpace(document.Bytes())[0]; first != '[' && first != '{' {
+		document = query.NewText("[" + string(document.Bytes()) + "]")
+	}
+	member, err := getMember(document, key)
+	if member.Kind() == query.KindNull {
+		return member, err
+	}
+	return types.JSONB.ConvertValue(member)
 }
 
 // unquoteMember turns the result of -> into that of ->>.

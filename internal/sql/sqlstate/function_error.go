@@ -19,7 +19,7 @@ const (
 var functionCodes = []Code{
 	InvalidParameterValue, FeatureNotSupported, CardinalityViolation, StringTooLong, NumericValueOutOfRange,
 	InvalidDatetimeFormat, DatetimeFieldOverflow, DivisionByZero, CharacterNotInRepertoire, InvalidTextRepresentation,
-	NotNullViolation, DatatypeMismatch,
+	NotNullViolation, DatatypeMismatch, SerializationFailure,
 }
 
 // EncodeFunctionError returns the message and SQLite result code from which ConvertError restores err.

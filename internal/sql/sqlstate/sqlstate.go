@@ -76,6 +76,7 @@ const (
 	CannotChangeParameter        Code = "55P02"
 	QueryCanceled                Code = "57014"
 	AdminShutdown                Code = "57P01"
+	IdleSessionTimeout           Code = "57P05"
 	RaiseException               Code = "P0001"
 )
 

@@ -7,18 +7,19 @@ import "strings"
 // the read path. It does not allocate.
 func IsReadOnly(sql string) bool {
 	if strings.IndexByte(sql, ';') < 0 {
-		return isReadOnlyStatement(sql)
+		return SQLite.IsReadOnlyStatement(sql)
 	}
 	for statement, rest := CutStatement(sql); statement != ""; statement, rest = CutStatement(rest) {
-		if !isReadOnlyStatement(statement) {
+		if !SQLite.IsReadOnlyStatement(statement) {
 			return false
 		}
 	}
 	return true
 }
 
-func isReadOnlyStatement(statement string) bool {
-	scanner := NewScanner(statement)
+// IsReadOnlyStatement is IsReadOnly for one statement in dialect d.
+func (d Dialect) IsReadOnlyStatement(statement string) bool {
+	scanner := d.NewScanner(statement)
 	verb := scanner.NextVerb()
 	if verb.Is("PRAGMA") {
 		return isReadOnlyPragma(&scanner)

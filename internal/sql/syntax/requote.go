@@ -33,7 +33,7 @@ func requoteNamesOutside(sql string, excludedRanges []textRange) string {
 		if outerGroups = context.consumeToken(token, outerGroups); !needsName {
 			return token.Text
 		}
-		name := quoteWithBackticks(token.Unquote())
+		name := QuoteWithBackticks(token.Unquote())
 		if getByte(sql, token.EndOffset()) == '`' { // Two adjacent backticks are an escape.
 			return name + " "
 		}
@@ -41,21 +41,13 @@ func requoteNamesOutside(sql string, excludedRanges []textRange) string {
 	})
 }
 
-// RequoteAllNames is like RequoteNames, but allows no string in double quotes. SQLite's setting for that
-// would also break the views and triggers of restored databases.
-func RequoteAllNames(sql string) string {
-	if !strings.Contains(sql, `"`) {
-		return sql
-	}
-	return replaceQuotes(sql, '"', quoteWithBackticks)
-}
-
 // RestoreDoubleQuotes replaces every `name` in expression by "name".
 func RestoreDoubleQuotes(expression string) string {
 	return replaceQuotes(expression, '`', QuoteIdentifier)
 }
 
-func quoteWithBackticks(name string) string { return "`" + strings.ReplaceAll(name, "`", "``") + "`" }
+// QuoteWithBackticks returns name as an identifier that SQLite never takes for a string.
+func QuoteWithBackticks(name string) string { return "`" + strings.ReplaceAll(name, "`", "``") + "`" }
 
 // replaceQuotes applies quoteName to each identifier of text that is enclosed in delimiter.
 func replaceQuotes(text string, delimiter byte, quoteName func(string) string) string {

@@ -57,6 +57,9 @@ func (t Token) IsAny(keywordsOrSymbols ...string) bool {
 // IsName reports whether t is a word or a quoted identifier.
 func (t Token) IsName() bool { return t.Kind == KindWord || t.Kind == KindQuotedIdentifier }
 
+// IsString reports whether t is a string literal.
+func (t Token) IsString() bool { return t.Kind == KindString || t.Kind == KindEscapeString }
+
 // EndOffset returns the byte index that follows t in the scanned text.
 func (t Token) EndOffset() int { return t.Offset + len(t.Text) }
 

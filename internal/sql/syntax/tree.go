@@ -6,11 +6,15 @@ type Span struct{ Start, End int }
 // GetText returns the part of statement that s covers.
 func (s Span) GetText(statement string) string { return statement[s.Start:s.End] }
 
+// GetSpan returns s.
+func (s Span) GetSpan() Span { return s }
+
 // Statement is *Select, *Insert, *Update, *Delete, *CreateTable, *AddColumn, *CreateIndex,
 // *CreateView, *CreateTrigger, *Drop, *Explain or *Other.
 type Statement interface {
 	// GetText returns the text of the statement, given the text that was parsed.
 	GetText(parsed string) string
+	GetSpan() Span
 }
 
 // Other is a statement without expressions that Parse does not analyze, such as PRAGMA.

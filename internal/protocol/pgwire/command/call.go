@@ -22,6 +22,8 @@ const (
 	FunctionCurrentDatabase
 	FunctionCurrentSchema
 	FunctionCurrentUser
+	// FunctionUnlockAll has no lock to release. Connection pools call it.
+	FunctionUnlockAll
 )
 
 // Argument is a placeholder or a constant.
@@ -72,14 +74,15 @@ var signatures = map[string]signature{
 		argumentTypes: []datatype.OID{datatype.Text, datatype.Bool},
 		optionalCount: 1,
 	},
-	"pg_is_in_recovery": {function: FunctionIsInRecovery, resultType: "boolean"},
-	"pg_backend_pid":    {function: FunctionBackendPID, resultType: "integer"},
-	"version":           {function: FunctionVersion, resultType: "text"},
-	"current_database":  {function: FunctionCurrentDatabase, resultType: "text"},
-	"current_catalog":   {function: FunctionCurrentDatabase, resultType: "text", isKeyword: true},
-	"current_schema":    {function: FunctionCurrentSchema, resultType: "text", isKeyword: true},
-	"current_user":      {function: FunctionCurrentUser, resultType: "text", isKeyword: true},
-	"session_user":      {function: FunctionCurrentUser, resultType: "text", isKeyword: true},
+	"pg_is_in_recovery":      {function: FunctionIsInRecovery, resultType: "boolean"},
+	"pg_advisory_unlock_all": {function: FunctionUnlockAll, resultType: "text"},
+	"pg_backend_pid":         {function: FunctionBackendPID, resultType: "integer"},
+	"version":                {function: FunctionVersion, resultType: "text"},
+	"current_database":       {function: FunctionCurrentDatabase, resultType: "text"},
+	"current_catalog":        {function: FunctionCurrentDatabase, resultType: "text", isKeyword: true},
+	"current_schema":         {function: FunctionCurrentSchema, resultType: "text", isKeyword: true},
+	"current_user":           {function: FunctionCurrentUser, resultType: "text", isKeyword: true},
+	"session_user":           {function: FunctionCurrentUser, resultType: "text", isKeyword: true},
 }
 
 func (p *parser) parseShow() Command {
@@ -141,7 +144,7 @@ func (p *parser) parseArgument(oid datatype.OID) Argument {
 	switch token := p.takeToken(); {
 	case token.Kind == syntax.KindParameter:
 		argument.ParameterNumber, err = parseParameterNumber(token)
-	case token.Kind == syntax.KindString, token.IsAny("TRUE", "FALSE"):
+	case token.IsString(), token.IsAny("TRUE", "FALSE"):
 		argument.Constant, err = datatype.DecodeValue([]byte(token.Unquote()), oid, false)
 	default:
 		p.requireCondition(token.Is("NULL"))

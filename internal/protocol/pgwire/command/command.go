@@ -7,9 +7,13 @@ import (
 	"strconv"
 	"strings"
 
+	"quorate/internal/sql/query"
 	"quorate/internal/sql/sqlstate"
 	"quorate/internal/sql/syntax"
 )
+
+// maxParameterCount is SQLite's limit, which SQLite takes quadratic time to report.
+const maxParameterCount = 32766
 
 // Kind identifies what runs a command.
 type Kind uint8
@@ -33,6 +37,7 @@ const (
 	KindShowAll
 	KindDeallocate
 	KindDiscardAll
+	KindCloseAll
 	// KindIgnored is a command that has nothing to act on, such as UNLISTEN.
 	KindIgnored
 )
@@ -48,12 +53,12 @@ type Command struct {
 	// ParameterCount is the highest placeholder number.
 	ParameterCount int
 
-	// IsWrite, ChangesSchema, ReturnsRows and HasExpressions describe a command of KindSQL.
+	// IsWrite, ChangesSchema, ReturnsRows and IsPartialTrigger describe a command of KindSQL.
 	IsWrite       bool
 	ChangesSchema bool
 	ReturnsRows   bool
-	// HasExpressions is false if every result column is certainly a plain column reference.
-	HasExpressions bool
+	// IsPartialTrigger marks a CREATE TRIGGER that ends inside its body.
+	IsPartialTrigger bool
 
 	// Name is the setting, savepoint or prepared statement. It is empty for ALL.
 	Name string
@@ -94,18 +99,11 @@ func Parse(statement string) (Command, error) {
 }
 
 func classifySQL(statement string) (Command, error) {
-	command := Command{SQL: statement, IsWrite: !syntax.IsReadOnly(statement)}
+	command := Command{SQL: statement, IsWrite: !syntax.PostgreSQL.IsReadOnlyStatement(statement)}
 	command.setTag()
-	if command.ChangesSchema { // The schema keeps the quotes of the names that it defines.
-		command.SQL = syntax.RequoteNames(statement)
-	} else {
-		command.SQL = syntax.RequoteAllNames(statement)
-	}
 	command.ReturnsRows = !command.IsWrite || command.Tag == "PRAGMA"
-	scanner := syntax.NewScanner(statement)
-	previous := scanner.Next()
-	isInResultColumns, hasSubquery := previous.Is("SELECT"), previous.Is("VALUES")
-	for token := scanner.Next(); token.Kind != syntax.KindEnd; previous, token = token, scanner.Next() {
+	scanner, isTrigger := syntax.PostgreSQL.NewScanner(statement), command.Tag == "CREATE TRIGGER"
+	for previous, token := scanner.Next(), scanner.Next(); token.Kind != syntax.KindEnd; previous, token = token, scanner.Next() {
 		switch {
 		case token.Kind == syntax.KindParameter:
 			number, err := parseParameterNumber(token)
@@ -117,29 +115,33 @@ func classifySQL(statement string) (Command, error) {
 			return Command{}, sqlstate.NewError(sqlstate.FeatureNotSupported, "%s is not supported: the catalog is SQLite's",
 				previous.Text).
 				WithHint("Use SELECT * FROM sqlite_schema and SELECT * FROM pragma_table_info('name').")
-		case token.Is("FROM"):
-			isInResultColumns = false
+		case command.Tag == "CREATE TABLE" && token.IsAny("SELECT", "VALUES"):
+			command.Tag, command.HasRowCount = "SELECT", true
 		case token.Is("RETURNING"):
-			isInResultColumns, command.ReturnsRows = true, true
-		case token.IsAny("SELECT", "VALUES"):
-			hasSubquery = true
+			command.ReturnsRows = true
+		case isTrigger && (token.Is("BEGIN") || token.Is("END") && previous.Is(";")):
+			command.IsPartialTrigger = token.Is("BEGIN")
 		}
-		command.HasExpressions = command.HasExpressions || isInResultColumns && !isColumnReferencePart(token, previous)
 	}
-	command.HasExpressions = command.HasExpressions || hasSubquery && !command.IsWrite
 	return command, nil
 }
 
-func isColumnReferencePart(token, previous syntax.Token) bool {
-	if token.IsAny(",", ".", "AS", "RETURNING") {
-		return true
+// GetColumns returns the result columns of a command that is not of KindSQL.
+func (c *Command) GetColumns() (columns []query.Column) {
+	if c.Kind == KindShowAll {
+		return []query.Column{{Name: "name", DeclaredType: "text"}, {Name: "setting", DeclaredType: "text"}}
 	}
-	return (token.IsName() || token.Is("*")) && previous.IsAny(",", ".", "AS", "RETURNING", "SELECT") &&
-		!token.IsAny("TRUE", "FALSE", "CURRENT_TIMESTAMP", "CURRENT_DATE")
+	for _, call := range c.Calls {
+		columns = append(columns, call.Column)
+	}
+	return columns
 }
 
+// IsUpdateOrDelete reports whether the setting quorate.batched applies to c.
+func (c *Command) IsUpdateOrDelete() bool { return c.Tag == "UPDATE" || c.Tag == "DELETE" }
+
 func (c *Command) setTag() {
-	scanner := syntax.NewScanner(c.SQL)
+	scanner := syntax.PostgreSQL.NewScanner(c.SQL)
 	switch verb := scanner.NextVerb(); {
 	case !c.IsWrite && !verb.Is("EXPLAIN"):
 		c.Tag, c.HasRowCount = "SELECT", true
@@ -160,10 +162,14 @@ func parseParameterNumber(token syntax.Token) (int, error) {
 	number, err := strconv.Atoi(token.Text[1:])
 	if err != nil || token.Text[0] != '$' && token.Text[0] != '?' {
 		return 0, sqlstate.NewError(sqlstate.SyntaxError, "syntax error at or near %.64q", token.Text).
-			WithHint("The SQL dialect is SQLite's. Write parameters as $1, $2 and casts as CAST(value AS type).")
+			WithHint("Write parameters as $1, $2.")
 	}
 	if number < 1 || number > math.MaxUint16 {
 		return 0, sqlstate.NewError(sqlstate.UndefinedParameter, "parameter number %d is outside the range 1 to %d", number, math.MaxUint16)
+	}
+	if number > maxParameterCount {
+		return 0, sqlstate.NewError(sqlstate.ProgramLimitExceeded, "parameter $%d exceeds the limit of %d parameters per statement", number, maxParameterCount).
+			WithHint("Split the statement, or pass a JSON array: id IN (SELECT value FROM json_each($1)).")
 	}
 	return number, nil
 }

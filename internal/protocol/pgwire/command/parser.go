@@ -15,7 +15,7 @@ type parser struct {
 }
 
 func newParser(statement string) parser {
-	p := parser{scanner: syntax.NewScanner(statement)}
+	p := parser{scanner: syntax.PostgreSQL.NewScanner(statement)}
 	p.takeToken()
 	return p
 }

@@ -41,6 +41,8 @@ func (p *parser) parseSessionCommand(verb syntax.Token) Command {
 		return Command{Kind: KindDeallocate, Tag: "DEALLOCATE", Name: p.parseIdentifier()}
 	case verb.Is("DISCARD") && p.acceptToken("ALL"):
 		return Command{Kind: KindDiscardAll, Tag: "DISCARD ALL"}
+	case verb.Is("CLOSE") && p.acceptToken("ALL"):
+		return Command{Kind: KindCloseAll, Tag: "CLOSE CURSOR ALL"}
 	case verb.Is("UNLISTEN"):
 		p.takeToken()
 		return Command{Kind: KindIgnored, Tag: "UNLISTEN"}
@@ -96,7 +98,7 @@ func (p *parser) parseSet() Command {
 		if p.acceptToken("-") {
 			value.WriteByte('-')
 		}
-		p.requireCondition(p.token.IsName() || p.token.Kind == syntax.KindString || p.token.Kind == syntax.KindNumber)
+		p.requireCondition(p.token.IsName() || p.token.IsString() || p.token.Kind == syntax.KindNumber)
 		value.WriteString(p.takeToken().Unquote())
 		if !p.acceptToken(",") {
 			command.Value = value.String()

@@ -1,23 +1,20 @@
-// Package datatype converts between SQLite values and PostgreSQL's text and binary formats.
+// Package datatype maps the kinds of package types to PostgreSQL's type OIDs and binary formats.
 package datatype
 
 import (
-	"fmt"
-	"strings"
+	"slices"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/sql/types"
 )
 
 // OID identifies a PostgreSQL type.
 type OID uint32
 
-// Unspecified means that no type is known.
-const Unspecified OID = 0
-
-// Unknown is the type of a value extracted from JSON, which may be text or a number. SQLite converts
-// neither side of a comparison with such a value, so a parameter of this type is refused if its
-// text could stand for either. Clients are told that it is text.
-const Unknown OID = 705
+// Unspecified and Unknown leave the type of a parameter to the server.
+const (
+	Unspecified OID = 0
+	Unknown     OID = 705
+)
 
 // The types of result columns and inferred parameters.
 const (
@@ -28,9 +25,13 @@ const (
 	JSON        OID = 114
 	Float8      OID = 701
 	Date        OID = 1082
+	Time        OID = 1083
 	Timestamp   OID = 1114
 	Timestamptz OID = 1184
+	Interval    OID = 1186
 	Numeric     OID = 1700
+	UUID        OID = 2950
+	JSONB       OID = 3802
 )
 
 // Further types that a client may declare for a parameter.
@@ -41,82 +42,55 @@ const (
 	Float4  OID = 700
 	Bpchar  OID = 1042
 	Varchar OID = 1043
-	Time    OID = 1083
-	UUID    OID = 2950
-	JSONB   OID = 3802
 )
 
-var typeNames = map[OID]string{
-	Unspecified: "text", Bool: "boolean", Bytea: "bytea", Int8: "bigint", Text: "text", JSON: "json",
-	Float8: "double precision", Date: "date", Timestamp: "timestamp", Timestamptz: "timestamp with time zone",
-	Numeric: "numeric", Int2: "smallint", Int4: "integer", Float4: "real", Time: "time", UUID: "uuid",
+var oidsByKind = [types.KindCount]OID{
+	types.Any: Unspecified, types.Boolean: Bool, types.Integer: Int8, types.Numeric: Numeric, types.Float: Float8, types.Text: Text,
+	types.Bytea: Bytea, types.Date: Date, types.Timestamp: Timestamp, types.Timestamptz: Timestamptz, types.Time: Time,
+	types.Interval: Interval, types.UUID: UUID, types.JSON: JSON, types.JSONB: JSONB,
 }
 
-// String returns PostgreSQL's name of the type.
-func (o OID) String() string {
-	if name, found := typeNames[o]; found {
-		return name
+// GetOID returns the type under which values of kind are announced. For Any that is text.
+func GetOID(kind types.Kind) OID {
+	if kind == types.Any {
+		return Text
 	}
-	return fmt.Sprintf("OID %d", uint32(o))
+	return oidsByKind[kind]
 }
 
-// Size returns pg_type.typlen of a result type: its length in bytes, or -1 if that varies.
+// GetKind returns the kind of a parameter of type o. A type that Quorate lacks is text.
+func (o OID) GetKind() types.Kind {
+	switch o {
+	case Int2, Int4:
+		return types.Integer
+	case Float4:
+		return types.Float
+	case Unknown:
+		return types.Any
+	}
+	if index := slices.Index(oidsByKind[:], o); index >= 0 {
+		return types.Kind(index)
+	}
+	return types.Text
+}
+
+// Size returns pg_type.typlen: the length of a value in bytes, or -1 if that varies.
 func (o OID) Size() int16 {
 	switch o {
 	case Bool:
 		return 1
-	case Date:
+	case Int2:
+		return 2
+	case Date, Int4, Float4:
 		return 4
-	case Int8, Float8, Timestamp, Timestamptz:
+	case Int8, Float8, Time, Timestamp, Timestamptz:
 		return 8
+	case Interval, UUID:
+		return 16
 	default:
 		return -1
 	}
 }
 
-// IsNumber reports whether o is one of the three numeric result types.
-func (o OID) IsNumber() bool { return o == Int8 || o == Float8 || o == Numeric }
-
-// GetResultType returns the result type that holds the values of the parameter type o.
-func (o OID) GetResultType() OID {
-	switch o {
-	case Int2, Int4:
-		return Int8
-	case Float4:
-		return Float8
-	case JSONB:
-		return JSON
-	case Unspecified, Bool, Bytea, Int8, JSON, Float8, Date, Timestamp, Timestamptz, Numeric:
-		return o
-	default:
-		return Text
-	}
-}
-
-// declaredTypeRules is ordered. It starts with SQLite's rules for column affinity and then divides
-// the names of NUMERIC affinity.
-var declaredTypeRules = []struct {
-	fragment string
-	oid      OID
-}{
-	{"int", Int8}, {"text", Text}, {"char", Text}, {"clob", Text}, {"blob", Bytea},
-	{"real", Float8}, {"floa", Float8}, {"doub", Float8}, //nolint:misspell // SQLite matches this prefix.
-	{"bool", Bool}, {"bytea", Bytea}, {"binary", Bytea}, {"serial", Int8}, {"json", JSON},
-	{"timestamptz", Timestamptz}, {"timestamp with time zone", Timestamptz}, {"datetime", Timestamptz},
-	{"timestamp", Timestamp}, {"date", Date}, {"numeric", Numeric}, {"decimal", Numeric},
-}
-
-// ParseDeclaredType returns the type for a lower-case SQLite type name, or Unspecified.
-func ParseDeclaredType(declaredType string) OID {
-	for _, rule := range declaredTypeRules {
-		if strings.Contains(declaredType, rule.fragment) {
-			return rule.oid
-		}
-	}
-	return Unspecified
-}
-
-// GetStorageType returns the type that corresponds to a storage class, Unspecified for NULL.
-func GetStorageType(kind query.Kind) OID {
-	return [...]OID{query.KindInteger: Int8, query.KindReal: Float8, query.KindText: Text, query.KindBlob: Bytea}[kind]
-}
+// jsonbVersion precedes the text in the binary format of jsonb.
+const jsonbVersion = 1

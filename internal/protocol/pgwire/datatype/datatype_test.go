@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"quorate/internal/sql/query"
+	"quorate/internal/sql/types"
 )
 
 var conversionTests = []struct {
@@ -21,8 +22,12 @@ var conversionTests = []struct {
 	{Float8, query.NewReal(0.1), "0.1"},
 	{Float8, query.NewReal(-1e-7), "-1e-07"},
 	{Float8, query.NewReal(math.Inf(1)), "Infinity"},
-	{Numeric, query.NewInteger(9007199254740993), "9007199254740993"},
-	{Numeric, query.NewReal(-12345.00067), "-12345.00067"},
+	{Numeric, query.NewText("9007199254740993"), "9007199254740993"},
+	{Numeric, query.NewText("-12345.000670"), "-12345.000670"},
+	{Time, query.NewText("23:59:59.5"), "23:59:59.5"},
+	{Interval, query.NewText("1 year 2 mons -3 days +04:05:06.5"), "1 year 2 mons -3 days +04:05:06.5"},
+	{UUID, query.NewText("12345678-1234-5678-1234-56781234567a"), "12345678-1234-5678-1234-56781234567a"},
+	{JSONB, query.NewText(`{"a": 1}`), `{"a": 1}`},
 	{Bool, query.NewInteger(1), "t"},
 	{Text, query.NewText("Köln"), "Köln"},
 	{JSON, query.NewText(`{"a":1}`), `{"a":1}`},
@@ -37,18 +42,18 @@ func isSameValue(left, right query.Value) bool {
 }
 
 func TestBothFormatsAgreeWithPgtype(t *testing.T) {
-	types := pgtype.NewMap()
+	codecs := pgtype.NewMap()
 	for _, test := range conversionTests {
 		var decoded [2]any
 		for format, isBinary := range []bool{false, true} {
-			encoded, fits := AppendValue(nil, test.stored, test.oid, isBinary)
+			encoded, fits := AppendValue(nil, test.stored, types.Type{Kind: test.oid.GetKind()}, isBinary)
 			if !fits || !isBinary && string(encoded) != test.text {
-				t.Errorf("%s: encoded %q with fits %t, expected %q", test.oid, encoded, fits, test.text)
+				t.Errorf("OID %d: encoded %q with fits %t, expected %q", test.oid, encoded, fits, test.text)
 			}
 			if actual, err := DecodeValue(encoded, test.oid, isBinary); err != nil || !isSameValue(actual, test.stored) {
-				t.Errorf("%s %s in format %d: decoded %v with error %v", test.oid, test.text, format, actual, err)
+				t.Errorf("OID %d %s in format %d: decoded %v with error %v", test.oid, test.text, format, actual, err)
 			}
-			if err := types.Scan(uint32(test.oid), int16(format), encoded, &decoded[format]); err != nil {
+			if err := codecs.Scan(uint32(test.oid), int16(format), encoded, &decoded[format]); err != nil {
 				t.Error(err)
 			}
 		}
@@ -56,7 +61,7 @@ func TestBothFormatsAgreeWithPgtype(t *testing.T) {
 			decoded = [2]any{instant.UTC(), decoded[1].(time.Time).UTC()}
 		}
 		if !reflect.DeepEqual(decoded[0], decoded[1]) {
-			t.Errorf("%s: pgtype reads %v from text and %v from binary", test.oid, decoded[0], decoded[1])
+			t.Errorf("OID %d: pgtype reads %v from text and %v from binary", test.oid, decoded[0], decoded[1])
 		}
 	}
 }
@@ -65,7 +70,7 @@ func TestValueThatDoesNotFitIsRefused(t *testing.T) {
 	for oid, values := range map[OID][]query.Value{
 		Int8:        {query.NewText("1"), query.NewReal(1.5), query.NewReal(1 << 63)},
 		Float8:      {query.NewInteger(1<<53 + 1), query.NewText("1")},
-		Numeric:     {query.NewText("1")},
+		Numeric:     {query.NewText("n/a")},
 		Bool:        {query.NewInteger(2), query.NewInteger(-1), query.NewText("true")},
 		Text:        {query.NewInteger(1), query.NewBlob([]byte("a")), query.NewText("\xff"), query.NewText("a\x00")},
 		Bytea:       {query.NewText("a")},
@@ -76,8 +81,8 @@ func TestValueThatDoesNotFitIsRefused(t *testing.T) {
 	} {
 		for _, value := range values {
 			for _, isBinary := range []bool{false, true} {
-				if encoded, fits := AppendValue(nil, value, oid, isBinary); fits {
-					t.Errorf("%v was encoded as %s %q", value, oid, encoded)
+				if encoded, fits := AppendValue(nil, value, types.Type{Kind: oid.GetKind()}, isBinary); fits {
+					t.Errorf("%v was encoded as OID %d %q", value, oid, encoded)
 				}
 			}
 		}
@@ -95,15 +100,13 @@ func TestTextParametersAreNormalizedOrRefused(t *testing.T) {
 		{Timestamptz, "2026-01-01 10:00 -0530", query.NewText("2026-01-01 15:30:00")},
 		{Timestamptz, "2026-01-01 10:00:00Z", query.NewText("2026-01-01 10:00:00")},
 		{Date, "2026-01-01 +01", query.NewText("2026-01-01")},
-		{Numeric, "9007199254740993.00", query.NewInteger(9007199254740993)},
-		{Numeric, "2.0", query.NewReal(2)},
+		{Numeric, "9007199254740993.00", query.NewText("9007199254740993.00")},
+		{Numeric, "2.0", query.NewText("2.0")},
 		{Int4, " 42 ", query.NewInteger(42)},
-		{Numeric, "-0.0120e-3", query.NewReal(-0.000012)},
+		{Numeric, "-0.0120e-3", query.NewText("-0.0000120")},
 		{UUID, "1234567812345678123456781234567A", query.NewText("12345678-1234-5678-1234-56781234567a")},
 		{UUID, "1234", refused},
-		{Numeric, "12345678901234567.89", refused},
-		{Numeric, "123456789012345678901234", refused},
-		{Numeric, "1e-400", refused},
+		{Numeric, "1e-4000", refused},
 		{Timestamp, "infinity", refused},
 		{Int8, "9223372036854775808", refused},
 		{Int8, "1.5", refused},
@@ -115,7 +118,7 @@ func TestTextParametersAreNormalizedOrRefused(t *testing.T) {
 	} {
 		actual, err := DecodeValue([]byte(test.text), test.oid, false)
 		if (err != nil) != isSameValue(test.expected, refused) || err == nil && !isSameValue(actual, test.expected) {
-			t.Errorf("%s %q: decoded %v with error %v, expected %v", test.oid, test.text, actual, err, test.expected)
+			t.Errorf("OID %d %q: decoded %v with error %v, expected %v", test.oid, test.text, actual, err, test.expected)
 		}
 	}
 }
@@ -124,7 +127,7 @@ func TestTextParametersAreNormalizedOrRefused(t *testing.T) {
 func FuzzDecodeValue(f *testing.F) {
 	for _, test := range conversionTests {
 		for _, isBinary := range []bool{false, true} {
-			encoded, _ := AppendValue(nil, test.stored, test.oid, isBinary)
+			encoded, _ := AppendValue(nil, test.stored, types.Type{Kind: test.oid.GetKind()}, isBinary)
 			f.Add(encoded, uint16(test.oid), isBinary)
 		}
 	}
@@ -133,11 +136,11 @@ func FuzzDecodeValue(f *testing.F) {
 		if err != nil {
 			return
 		}
-		oid := OID(number).GetResultType()
-		first, fits := AppendValue(nil, stored, oid, isBinary)
+		oid := GetOID(OID(number).GetKind())
+		first, fits := AppendValue(nil, stored, types.Type{Kind: oid.GetKind()}, isBinary)
 		again, err := DecodeValue(first, oid, isBinary)
-		if second, _ := AppendValue(nil, again, oid, isBinary); !fits || err != nil || !bytes.Equal(first, second) {
-			t.Fatalf("%s %q: encoded as %q (fits %t), then as %q (error %v)", oid, data, first, fits, second, err)
+		if second, _ := AppendValue(nil, again, types.Type{Kind: oid.GetKind()}, isBinary); !fits || err != nil || !bytes.Equal(first, second) {
+			t.Fatalf("OID %d %q: encoded as %q (fits %t), then as %q (error %v)", oid, data, first, fits, second, err)
 		}
 	})
 }

@@ -3,6 +3,9 @@ package plan
 import (
 	"strings"
 	"sync"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
 
 	"quorate/internal/platform/codec"
 	"quorate/internal/protocol/pgwire/datatype"
@@ -11,7 +14,7 @@ import (
 
 const (
 	maxCacheBytes = 16 << 20
-	maxEntryBytes = 256 << 10
+	maxEntryBytes = 1 << 20
 )
 
 // boundedMap is a concurrent map that drops all entries when their sizes exceed maxCacheBytes.
@@ -42,10 +45,60 @@ func (m *boundedMap[T]) putEntry(key string, value *T, valueBytes int) {
 	m.byteCount += entryBytes
 }
 
-// Cache holds templates and table definitions. The zero value is empty and safe for concurrent use.
+// Cache holds templates and the latest known schema. The zero value is empty and safe for concurrent use.
 type Cache struct {
+	// templates has the definitions of prepared statements as keys, which contain NUL, and the
+	// texts of simple queries, which do not.
 	templates boundedMap[Template]
-	tables    boundedMap[Table]
+	// recentHashes keeps a simple query out of templates until it recurs. Most have unique literals.
+	recentHashes [4096]atomic.Uint64
+	schema       atomic.Pointer[Schema]
+}
+
+// GetSchema returns the latest known schema. It calls database only if there is none.
+func (c *Cache) GetSchema(database Database) (*Schema, error) {
+	if latest := c.schema.Load(); latest != nil {
+		return latest, nil
+	}
+	return c.RefreshSchema(database)
+}
+
+// RefreshSchema returns the current schema of database, and makes it the latest known one.
+func (c *Cache) RefreshSchema(database Database) (*Schema, error) {
+	description, err := database.Describe("SELECT 1")
+	if err != nil {
+		return nil, err
+	}
+	latest := c.schema.Load()
+	if latest == nil || latest.Version != description.SchemaVersion {
+		latest = NewPrivateSchema()
+		latest.Version = description.SchemaVersion
+		c.schema.Store(latest)
+	}
+	return latest, nil
+}
+
+// ForgetSchema discards the latest known schema, which spares the next request a refusal.
+func (c *Cache) ForgetSchema() { c.schema.Store(nil) }
+
+func (c *Cache) putTemplate(key string, template *Template) {
+	const planSizeFactor = 4
+	c.templates.putEntry(key, template, planSizeFactor*template.EstimateBytes())
+}
+
+// GetSimpleTemplate returns the template for one statement of a simple query. The result may alias statement.
+func (c *Cache) GetSimpleTemplate(statement string) (*Template, error) {
+	if template := c.templates.getEntry(statement); template != nil {
+		return template, nil
+	}
+	if hash := xxh3.HashString(statement); c.recentHashes[hash%uint64(len(c.recentHashes))].Swap(hash) != hash {
+		return newTemplate(statement, nil)
+	}
+	template, err := newTemplate(strings.Clone(statement), nil)
+	if err == nil {
+		c.putTemplate(statement, template)
+	}
+	return template, err
 }
 
 // GetTemplate returns the template for the fields that follow the statement name in a Parse
@@ -59,18 +112,14 @@ func (c *Cache) GetTemplate(definition []byte) (*Template, error) {
 	sql := fields.ReadString()
 	var declaredTypes []datatype.OID
 	for oids := wire.NewFields(fields.ReadBytes(4 * fields.ReadCount())); len(oids.Rest()) > 0; {
-		oid := datatype.OID(oids.ReadInt32())
-		if oid == datatype.Unknown {
-			oid = datatype.Unspecified
-		}
-		declaredTypes = append(declaredTypes, oid)
+		declaredTypes = append(declaredTypes, datatype.OID(oids.ReadInt32()))
 	}
 	if err := fields.Finish("Parse"); err != nil {
 		return nil, err
 	}
 	template, err := newPreparedTemplate(sql, declaredTypes)
 	if err == nil {
-		c.templates.putEntry(key, template, template.EstimateBytes())
+		c.putTemplate(key, template)
 	}
 	return template, err
 }

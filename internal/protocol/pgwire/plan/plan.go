@@ -1,74 +1,70 @@
 package plan
 
 import (
+	"encoding/json"
 	"slices"
+	"strings"
+	"sync/atomic"
 
-	"quorate/internal/protocol/pgwire/inference"
+	"quorate/internal/protocol/pgwire/datatype"
 	"quorate/internal/sql/query"
+	"quorate/internal/sql/sqlstate"
+	"quorate/internal/sql/translate"
+	"quorate/internal/sql/types"
 )
 
-// Plan is the types of a statement under one schema. It is immutable.
+// Plan is a statement translated under one schema. It is safe for concurrent use.
 type Plan struct {
-	inference.Types
-	// Description is nil unless the plan comes from Cache.BuildPlan.
-	Description *query.Description
-	// Tables are the definitions from which the types were inferred.
-	Tables []*Table
-	// isVerifiable is set if the types depend on nothing but Tables.
-	isVerifiable bool
+	translate.Result
+	// ParameterTypes has the types in which the client sends the parameters.
+	ParameterTypes []datatype.OID
+	// Description is set once SQLite has compiled SQL.
+	Description atomic.Pointer[query.Description]
+	// schemaID identifies the Schema under which the plan is valid. It is 0 if the plan is valid under all.
+	schemaID uint64
+	change   schemaChange
 }
 
-// GetPlan returns the result of the last Cache.BuildPlan if it has schemaVersion, and otherwise nil.
-func (t *Template) GetPlan(schemaVersion uint64) *Plan {
-	if last := t.lastPlan.Load(); last != nil && last.Description != nil && last.Description.SchemaVersion == schemaVersion {
-		return last
-	}
-	return nil
-}
-
-// BuildPlan returns the plan of t under the schema of database, which has just produced description
-// for t. Set isUncommitted if that schema includes uncommitted changes: its version may then be
-// reused for another schema, so the cache is neither read nor written.
-func (c *Cache) BuildPlan(t *Template, description *query.Description, database Database, isUncommitted bool) (*Plan, error) {
-	if isUncommitted {
-		return t.inferPlan(&schema{cache: &Cache{}, database: database, version: description.SchemaVersion}, description)
-	}
-	if last := t.GetPlan(description.SchemaVersion); last != nil {
-		return last, nil
-	}
-	source := &schema{cache: c, database: database, version: description.SchemaVersion}
-	result, err := t.inferPlan(source, description)
-	if err == nil && !source.hasChanged {
-		t.lastPlan.Store(result)
-	}
-	return result, err
-}
-
-// GetOptimisticPlan returns a plan from cached table definitions, or nil if they do not suffice.
-// The definitions may be outdated: the plan is valid only in a request in which the probe of each
-// of its Tables succeeds.
-func (c *Cache) GetOptimisticPlan(t *Template) *Plan {
-	if last := t.lastPlan.Load(); last != nil && last.isVerifiable {
-		return last
-	}
-	if result, err := t.inferPlan(&schema{cache: c}, nil); err == nil && result.isVerifiable {
-		return result
-	}
-	return nil
-}
-
-// BuildSchemalessPlan returns the types that follow from the text of t alone.
-func (t *Template) BuildSchemalessPlan() (*Plan, error) {
-	return t.inferPlan(&schema{cache: &Cache{}}, nil)
-}
-
-func (t *Template) inferPlan(source *schema, description *query.Description) (*Plan, error) {
-	types := t.declared.Types
-	if t.needsInference {
-		var err error
-		if types, err = inference.InferTypes(t.SQL, t.declared.Parameters, source); err != nil {
-			return nil, err
+func newPlan(result translate.Result, declaredTypes []datatype.OID) *Plan {
+	p := &Plan{Result: result, ParameterTypes: slices.Clone(declaredTypes)}
+	for index, oid := range declaredTypes {
+		if oid.GetKind() == types.Any {
+			p.ParameterTypes[index] = datatype.GetOID(result.Parameters[index].Kind)
 		}
 	}
-	return &Plan{Types: types, Description: description, Tables: slices.Clip(source.tables), isVerifiable: !source.isIncomplete}, nil
+	return p
+}
+
+func convertDeclaredTypes(declaredTypes []datatype.OID) []translate.Parameter {
+	parameters := make([]translate.Parameter, len(declaredTypes))
+	for index, oid := range declaredTypes {
+		parameters[index].Kind = oid.GetKind()
+	}
+	return parameters
+}
+
+// DecodeParameter returns the value to bind for the parameter at index, which is not NULL.
+func (p *Plan) DecodeParameter(index int, data []byte, isBinary bool) (query.Value, error) {
+	if p.Parameters[index].IsAmbiguous && len(data) > 0 && strings.IndexByte("-0123456789tf", data[0]) >= 0 && json.Valid(data) {
+		return query.Value{}, sqlstate.NewError(sqlstate.IndeterminateDatatype,
+			"cannot tell whether %.64q is text, because it is compared with a value from JSON", data).
+			WithHint("Write CAST($1 AS INTEGER), CAST($1 AS REAL), CAST($1 AS BOOLEAN) or CAST($1 AS TEXT).")
+	}
+	return datatype.DecodeValue(data, p.ParameterTypes[index], isBinary)
+}
+
+// GetColumns returns the result columns for the client, given those that SQLite reports.
+func (p *Plan) GetColumns(reported []query.Column) []translate.Column {
+	if len(p.Columns) == len(reported) {
+		return p.Columns
+	}
+	return convertColumns(reported)
+}
+
+func convertColumns(reported []query.Column) (columns []translate.Column) {
+	for _, column := range reported {
+		declared := types.ParseDeclared(column.DeclaredType)
+		columns = append(columns, translate.Column{Name: column.Name, Type: declared, IsDynamic: declared.Kind == types.Any})
+	}
+	return columns
 }

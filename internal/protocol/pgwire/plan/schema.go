@@ -1,82 +1,73 @@
 package plan
 
 import (
+	"strings"
+	"sync/atomic"
+
+	"quorate/internal/sql/function"
 	"quorate/internal/sql/query"
+	"quorate/internal/sql/sqlstate"
 	"quorate/internal/sql/syntax"
+	"quorate/internal/sql/translate"
 )
 
-// Database is the node or the transaction whose schema is analyzed.
+// Database is the node or the transaction whose schema is read.
 type Database interface {
 	Describe(sql string) (*query.Description, error)
-	// Query runs one read-only statement.
-	Query(statement query.Statement, results query.ResultWriter) error
+	// Query runs one read-only statement. schemaVersion is that of query.Request.
+	Query(statement query.Statement, schemaVersion uint64, results query.ResultWriter) error
 }
 
-// Table is the definition of a table or view at one schema version. It is immutable.
-type Table struct {
-	// ProbeSQL returns no rows. Its columns equal Columns as long as the definition is current.
-	ProbeSQL string
-	*query.Description
+// Schema caches the definitions that were read from one schema. It is safe for concurrent use.
+type Schema struct {
+	// Version is 0 for a private schema, whose definitions are read without a check.
+	Version   uint64
+	id        uint64
+	relations boundedMap[translate.Relation]
 }
 
-// schema implements inference.Schema and records what the inference depends on.
-type schema struct {
-	cache *Cache
-	// database is nil if definitions must come from the cache. Any version is then accepted.
-	database Database
-	version  uint64
+var lastSchemaID atomic.Uint64
 
-	tables []*Table
-	// isIncomplete is set if the inference asked for anything that tables does not record.
-	isIncomplete bool
-	// hasChanged is set if the schema changed from version during the inference.
-	hasChanged bool
+// NewPrivateSchema returns an empty schema for one transaction or request.
+func NewPrivateSchema() *Schema { return &Schema{id: lastSchemaID.Add(1)} }
+
+// formatDefinitionQuery returns a query for the statements that define a relation and its triggers.
+func formatDefinitionQuery(name string) string {
+	return "SELECT sql FROM main.sqlite_schema WHERE tbl_name = " + syntax.QuoteString(name) + " COLLATE NOCASE AND type <> 'index'"
 }
 
-func (s *schema) GetColumns(name string) ([]query.Column, error) {
-	table := s.cache.tables.getEntry(name)
-	if s.database != nil && (table == nil || table.SchemaVersion != s.version) {
-		var err error
-		if table, err = s.describeTable(name); err != nil && query.GetClass(err) != query.ClassSQL {
-			return nil, err
-		}
-	}
-	if table == nil {
-		s.isIncomplete = true
-		return nil, nil
-	}
-	s.tables = append(s.tables, table)
-	return table.Columns, nil
+// formatDefinitionCheck returns a statement that fails unless the relation has these definitions.
+func formatDefinitionCheck(name string, definitions []string) string {
+	return "SELECT " + function.Prefix + "require_definition(coalesce(group_concat(sql, ''), ''), " +
+		syntax.QuoteString(strings.Join(definitions, "")) + ") FROM (" + formatDefinitionQuery(name) + ");"
 }
 
-func (s *schema) describeTable(name string) (*Table, error) {
-	const columnBytes = 128
-	probeSQL := "SELECT * FROM " + syntax.QuoteIdentifier(name) + " LIMIT 0"
-	description, err := s.database.Describe(probeSQL)
-	if err != nil {
-		return nil, err
-	}
-	table := &Table{ProbeSQL: probeSQL, Description: description}
-	s.hasChanged = s.hasChanged || table.SchemaVersion != s.version
-	s.cache.tables.putEntry(name, table, columnBytes*len(table.Columns))
-	return table, nil
-}
-
-func (s *schema) QueryStrings(sql, parameter string) (texts []string, err error) {
-	if s.isIncomplete = true; s.database == nil {
-		return nil, nil
-	}
+// loadRelation reads and caches a relation. The relation is nil if none has that name.
+func (s *Schema) loadRelation(database Database, name string) (_ *translate.Relation, definitions []string, _ error) {
+	const overheadBytes, treeBytesPerTextByte = 1024, 16
 	var collector query.Collector
-	if err := s.database.Query(query.Statement{SQL: sql, Parameters: []query.Value{query.NewText(parameter)}}, &collector); err != nil {
-		return nil, err
+	if err := database.Query(query.Statement{SQL: formatDefinitionQuery(name)}, s.Version, &collector); err != nil {
+		return nil, nil, err
 	}
-	for _, result := range collector.Results {
-		if result.Error != nil {
-			return nil, result.Error
-		}
-		for _, row := range result.Rows {
-			texts = append(texts, string(row[0].Bytes()))
-		}
+	if err := collector.Results[0].Error; err != nil {
+		return nil, nil, err
 	}
-	return texts, nil
+	byteCount := overheadBytes
+	for _, row := range collector.Results[0].Rows {
+		definitions = append(definitions, string(row[0].Bytes()))
+		byteCount += treeBytesPerTextByte * len(row[0].Bytes())
+	}
+	relation := translate.ParseRelation(definitions)
+	if relation == nil {
+		description, err := database.Describe("SELECT * FROM " + syntax.QuoteWithBackticks(name))
+		if err != nil && sqlstate.ConvertError(err).Code == sqlstate.UndefinedTable {
+			return nil, definitions, nil
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+		relation = translate.NewRelation(description.Columns)
+	}
+	s.relations.putEntry(name, relation, min(byteCount, maxEntryBytes/2))
+	return relation, definitions, nil
 }

@@ -1,19 +1,26 @@
 package settings
 
 import (
+	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 
-	"quorate/internal/protocol/pgwire/datatype"
+	"quorate/internal/sql/query"
+	"quorate/internal/sql/types"
 )
 
 // The names of the settings that have an effect.
 const (
 	DefaultTransactionReadOnly = "default_transaction_read_only"
 	TransactionReadOnly        = "transaction_read_only"
+	BlockingTimeout            = "quorate.blocking_timeout"
+	batched                    = "quorate.batched"
+	idleSessionTimeout         = "idle_session_timeout"
 	statementTimeout           = "statement_timeout"
 	idleTransactionTimeout     = "idle_in_transaction_session_timeout"
 	inHotStandby               = "in_hot_standby"
@@ -35,6 +42,9 @@ var definitions = map[string]definition{
 	TransactionReadOnly:        {"", "", normalizeBool},
 	statementTimeout:           {"", "0", normalizeDuration},
 	idleTransactionTimeout:     {"", "0", normalizeDuration},
+	idleSessionTimeout:         {"", "0", normalizeDuration},
+	BlockingTimeout:            {"", serverDefault, normalizeBlockingTimeout},
+	batched:                    {"", "off", normalizeBool},
 	"application_name":         {"application_name", "", keepValue},
 
 	inHotStandby:            {"", "", nil},
@@ -47,9 +57,12 @@ var definitions = map[string]definition{
 
 	// Other values of these would change the meaning of data, so they are refused.
 	"client_encoding":             {"client_encoding", "UTF8", requireValue("UTF8", "utf-8", "'utf-8'", "unicode", "sql_ascii")},
-	"datestyle":                   {"DateStyle", "ISO, MDY", requireValue("ISO, MDY", "iso", "iso,mdy", "iso, dmy", "iso, ymd")},
+	"datestyle":                   {"DateStyle", "ISO, MDY", normalizeDateStyle},
 	"timezone":                    {"TimeZone", "UTC", requireValue("UTC", "etc/utc", "gmt", "0", "+00:00", "local")},
 	"standard_conforming_strings": {"standard_conforming_strings", "on", requireValue("on", "true")},
+	"intervalstyle":               {"IntervalStyle", "postgres", requireValue("postgres")},
+	"extra_float_digits":          {"", "1", requireValue("1", "2", "3")},
+	"search_path":                 {"", "public", normalizeSearchPath},
 	"bytea_output":                {"", "hex", requireValue("hex")},
 
 	// The server always gives the strongest form of these.
@@ -58,9 +71,6 @@ var definitions = map[string]definition{
 	"synchronous_commit":            {"", "on", replaceValue("on")},
 
 	// Drivers and tools set these, and they have nothing to act on.
-	"intervalstyle":         {"IntervalStyle", "postgres", keepValue},
-	"extra_float_digits":    {"", "1", keepValue},
-	"search_path":           {"", "public", keepValue},
 	"client_min_messages":   {"", "notice", keepValue},
 	"lock_timeout":          {"", "0", normalizeDuration},
 	"escape_string_warning": {"", "on", normalizeBool},
@@ -83,8 +93,51 @@ func requireValue(supported string, synonyms ...string) func(string) (string, er
 	}
 }
 
+func splitList(value string) []string {
+	return strings.FieldsFunc(strings.ToLower(value), func(character rune) bool { return strings.ContainsRune(`, "`, character) })
+}
+
+// normalizeDateStyle accepts every field order, because no ambiguous date is accepted as input.
+func normalizeDateStyle(value string) (string, error) {
+	orders := map[string]string{"mdy": "MDY", "us": "MDY", "dmy": "DMY", "euro": "DMY", "european": "DMY", "ymd": "YMD"}
+	order := "MDY"
+	for _, element := range splitList(value) {
+		if element != "iso" && orders[element] == "" {
+			return "", errors.New("the only supported output format is ISO")
+		}
+		order = cmp.Or(orders[element], order)
+	}
+	return "ISO, " + order, nil
+}
+
+func normalizeSearchPath(value string) (string, error) {
+	schemas := slices.DeleteFunc(splitList(value), func(name string) bool { return name == "$user" || name == "pg_catalog" })
+	if !slices.Equal(schemas, []string{"public"}) {
+		return "", errors.New("the only schema is public")
+	}
+	return value, nil
+}
+
+// serverDefault is the value of BlockingTimeout that selects the flag of the leader.
+const serverDefault = "default"
+
+func normalizeBlockingTimeout(value string) (string, error) {
+	if value == serverDefault {
+		return value, nil
+	}
+	return normalizeDuration(value)
+}
+
+// parseBlockingTimeout returns the value of query.Request.BlockingTimeout.
+func parseBlockingTimeout(value string) time.Duration {
+	if value == serverDefault {
+		return 0
+	}
+	return cmp.Or(parseDuration(value), query.NoTimeout)
+}
+
 func normalizeBool(value string) (string, error) {
-	isOn, err := datatype.ParseBool(value)
+	isOn, err := types.ParseBoolean(value)
 	return formatBool(isOn), err
 }
 
@@ -97,19 +150,23 @@ func formatBool(isOn bool) string {
 
 func normalizeDuration(value string) (string, error) {
 	if parseDuration(value) < 0 {
-		return "", errors.New("expected a non-negative number with the unit us, ms (the default), s, min or h")
+		return "", errors.New("expected a non-negative number with the unit us, ms (the default), s, min, h or d")
 	}
 	return value, nil
 }
 
+var durationUnits = map[string]time.Duration{
+	"us": time.Microsecond, "": time.Millisecond, "ms": time.Millisecond, "s": time.Second, "m": time.Minute, "min": time.Minute,
+	"h": time.Hour, "d": 24 * time.Hour,
+}
+
 // parseDuration returns a negative duration if value is invalid.
 func parseDuration(value string) time.Duration {
-	if _, err := strconv.ParseFloat(value, 64); err == nil {
-		value += "ms"
+	number := strings.TrimRightFunc(value, unicode.IsLetter)
+	count, err := strconv.ParseFloat(strings.TrimSpace(number), 64)
+	unit, isUnit := durationUnits[value[len(number):]]
+	if nanoseconds := math.Ceil(count * float64(unit)); err == nil && isUnit && 0 <= count && nanoseconds < 1<<62 {
+		return time.Duration(nanoseconds)
 	}
-	duration, err := time.ParseDuration(strings.Replace(strings.ReplaceAll(value, " ", ""), "min", "m", 1))
-	if err != nil {
-		return -1
-	}
-	return duration
+	return -1
 }

@@ -24,8 +24,11 @@ type Snapshot struct {
 
 	// IsReadOnly reports whether the client made the transaction read-only.
 	IsReadOnly bool
-	// StatementTimeout and IdleTransactionTimeout are 0 if the client set none.
-	StatementTimeout, IdleTransactionTimeout time.Duration
+	// These timeouts are 0 if the client set none.
+	StatementTimeout, IdleTransactionTimeout, IdleSessionTimeout time.Duration
+	// BlockingTimeout and IsBatched have the meanings of the fields of query.Request.
+	BlockingTimeout time.Duration
+	IsBatched       bool
 }
 
 func newSnapshot(sessionValues, localValues map[string]string) *Snapshot {
@@ -37,6 +40,9 @@ func newSnapshot(sessionValues, localValues map[string]string) *Snapshot {
 	s.IsReadOnly = cmp.Or(getValue(TransactionReadOnly), getValue(DefaultTransactionReadOnly)) == "on"
 	s.StatementTimeout = parseDuration(getValue(statementTimeout))
 	s.IdleTransactionTimeout = parseDuration(getValue(idleTransactionTimeout))
+	s.IdleSessionTimeout = parseDuration(getValue(idleSessionTimeout))
+	s.BlockingTimeout = parseBlockingTimeout(getValue(BlockingTimeout))
+	s.IsBatched = getValue(batched) == "on"
 	return s
 }
 
@@ -69,13 +75,14 @@ func New(parameters map[string]string, isLeader func() bool) (*Settings, error) 
 	if err != nil {
 		return nil, err
 	}
-	maps.Copy(values, parameters)
-	for name, value := range values {
+	for name, value := range parameters {
 		// JDBC and libpq send the client's time zone unasked. ParameterStatus tells them the real one.
-		if name = strings.ToLower(name); name == "options" || name == "timezone" {
-			continue
+		if name != "options" && !strings.EqualFold(name, "timezone") {
+			values[name] = value
 		}
-		if err := s.SetValue(name, value, false); err != nil {
+	}
+	for name, value := range values {
+		if err := s.SetValue(strings.ToLower(name), value, false); err != nil {
 			return nil, err
 		}
 	}

@@ -1,0 +1,145 @@
+package pgwire
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"quorate/internal/harness/require"
+	"quorate/internal/protocol/pgwire/datatype"
+)
+
+var (
+	firstSeed = flag.Uint64("differential.first", 0, "the first seed of TestGeneratedStatementsMatchPostgreSQL")
+	seedCount = flag.Uint64("differential.seeds", 30, "the number of its seeds, each with its own schema")
+)
+
+const statementsPerSeed = 300
+
+// outcome is the names, kinds and values of a result as text, or the error.
+type outcome struct {
+	text    string
+	failure *pgconn.PgError
+}
+
+func runGenerated(t *testing.T, client *pgx.Conn, sql string, parameters [][]byte) outcome {
+	var results []*pgconn.Result
+	var err error
+	if parameters == nil {
+		results, err = client.PgConn().Exec(t.Context(), sql).ReadAll()
+	} else {
+		result := client.PgConn().ExecParams(t.Context(), sql, parameters, nil, nil, nil).Read()
+		results, err = []*pgconn.Result{result}, result.Err
+	}
+	if failure, found := errors.AsType[*pgconn.PgError](err); found {
+		return outcome{text: err.Error(), failure: failure}
+	}
+	require.NoError(t, err)
+	result := results[len(results)-1]
+	text := result.CommandTag.String()
+	for _, column := range result.FieldDescriptions {
+		text += fmt.Sprintf(" %s:%s", column.Name, datatype.OID(column.DataTypeOID).GetKind())
+	}
+	for _, row := range result.Rows {
+		text += "\n"
+		for _, value := range row {
+			if value == nil {
+				value = []byte("NULL")
+			}
+			text += string(value) + " | "
+		}
+	}
+	return outcome{text: text}
+}
+
+// comparison runs statements on both servers and counts the outcomes.
+type comparison struct {
+	quorate, reference                                    *pgx.Conn
+	equalCount, refusedCount, invalidCount, extendedCount int
+}
+
+// compareStatement reports whether the two databases still have the same content.
+func (c *comparison) compareStatement(t *testing.T, seed uint64, statement generatedStatement) bool {
+	actual := runGenerated(t, c.quorate, statement.sql, statement.parameters)
+	referenceSQL, isRead := statement.sql, strings.HasPrefix(statement.sql, "SELECT") || strings.HasPrefix(statement.sql, "WITH")
+	if statement.referenceSQL != "" {
+		referenceSQL = statement.referenceSQL
+	}
+	if actual.failure != nil {
+		executeSQL(t, c.reference, "BEGIN")
+	}
+	expected := runGenerated(t, c.reference, referenceSQL, statement.parameters)
+	if actual.failure != nil {
+		executeSQL(t, c.reference, "ROLLBACK")
+	}
+	switch {
+	case actual.failure != nil && expected.failure != nil:
+		c.invalidCount++
+	case actual.failure != nil:
+		c.refusedCount++
+		if actual.failure.Hint == "" && !statement.isIllTyped {
+			t.Errorf("seed %d: %s %q\nwas refused without a hint: %s", seed, statement.sql, statement.parameters, actual.text)
+		}
+		t.Logf("refused: %s", actual.text)
+	case expected.failure != nil && (strings.HasPrefix(expected.failure.Code, "42") || statement.isIllTyped):
+		c.extendedCount++ // SQLite's dialect has a form that PostgreSQL lacks, such as a boolean used as a number.
+		return isRead
+	case actual.text == expected.text:
+		c.equalCount++
+	default:
+		t.Errorf("seed %d: %s %q\n%s", seed, statement.sql, statement.parameters, formatDifference(actual, expected))
+	}
+	return isRead || strings.HasPrefix(statement.sql, "CREATE") || c.compareTables(t, seed, statement)
+}
+
+func (c *comparison) compareTables(t *testing.T, seed uint64, statement generatedStatement) bool {
+	for _, sql := range []string{"SELECT * FROM t ORDER BY id", "SELECT count(*), sum(amount * id), sum(due - '2000-01-01') FROM audit"} {
+		actual, expected := runGenerated(t, c.quorate, sql, nil), runGenerated(t, c.reference, sql, nil)
+		if actual.text != expected.text && expected.failure == nil {
+			t.Errorf("seed %d: %s after %s %q\n%s", seed, sql, statement.sql, statement.parameters, formatDifference(actual, expected))
+			return false
+		}
+	}
+	return true
+}
+
+func formatDifference(actual, expected outcome) string {
+	actualLines, expectedLines, index := strings.Split(actual.text+"\n(end)", "\n"), strings.Split(expected.text+"\n(end)", "\n"), 0
+	for actualLines[index] == expectedLines[index] {
+		index++
+	}
+	return fmt.Sprintf("line %d:  %s\nexpected %s", index, actualLines[index], expectedLines[index])
+}
+
+// Each statement must give PostgreSQL's result, or fail with a hint and change nothing.
+func TestGeneratedStatementsMatchPostgreSQL(t *testing.T) {
+	_, url := startServer(t, newTestNode(t), Options{})
+	c := comparison{quorate: connectClient(t, url), reference: connectClient(t, createPostgreSQLSchema(t))}
+	executeSQL(t, c.reference, "SET TIME ZONE 'UTC'")
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		for _, client := range []*pgx.Conn{c.quorate, c.reference} {
+			executeSQL(t, client, "DROP VIEW IF EXISTS v; DROP TABLE IF EXISTS t; DROP TABLE IF EXISTS audit")
+		}
+		g := generator{Rand: rand.New(rand.NewPCG(seed, 0))}
+		statements := g.generateSchema()
+		for index := len(statements); index < statementsPerSeed; index++ {
+			statements = append(statements, g.generateStatement(index))
+		}
+		for _, statement := range statements {
+			if !c.compareStatement(t, seed, statement) {
+				break
+			}
+		}
+	}
+	t.Logf("%d equal, %d refused only by Quorate, %d refused by both, %d refused only by PostgreSQL",
+		c.equalCount, c.refusedCount, c.invalidCount, c.extendedCount)
+	if c.refusedCount*10 > c.equalCount {
+		t.Error("more than a tenth of the valid statements were refused")
+	}
+}

@@ -1,0 +1,185 @@
+package translate
+
+import (
+	"quorate/internal/sql/query"
+	"quorate/internal/sql/sqlstate"
+	"quorate/internal/sql/types"
+)
+
+// requireSuccess aborts the translation with an error of package types.
+func requireSuccess[T any](result T, err error) T {
+	if err != nil {
+		panic(sqlstate.ConvertError(err))
+	}
+	return result
+}
+
+// isNative reports whether kind is one of SQLite's own storage classes, or its dynamic typing.
+func isNative(kind types.Kind) bool {
+	return kind == types.Any || kind == types.Integer || kind == types.Float || kind == types.Text || kind == types.Bytea
+}
+
+// canonicalize converts a stored value whose kind has more than one representation.
+func canonicalize(value operand) operand {
+	switch {
+	case value.form != formStored || isNative(value.Kind):
+		return value
+	case value.Kind == types.Numeric:
+		return callScalar("numeric_pad", types.Numeric, value, newIntegerConstant(int64(value.Scale)))
+	case value.Kind == types.Timestamp: // A stored offset counts, as it does when the column is read.
+		return callScalar("to_timestamptz", value.Kind, value)
+	default:
+		return callConversion(value, value.Kind)
+	}
+}
+
+func callConversion(value operand, kind types.Kind) operand {
+	return callScalar("to_"+kind.String(), kind, value)
+}
+
+func castWithSQLite(value operand, typeName string, kind types.Kind) operand {
+	return operand{valueType: newType(kind), sql: "CAST(" + value.sql + " AS " + typeName + ")"}
+}
+
+// convertKind converts value as a cast does. It fails if there is no such cast.
+func (t *translator) convertKind(value operand, kind types.Kind) operand {
+	switch source := value.Kind; {
+	case kind == types.Any:
+		return convertToDynamic(value)
+	case value.form == formUntyped:
+		return t.resolveUntyped(value, kind)
+	case source == kind:
+		return value
+	case kind == types.Text:
+		return convertToText(value)
+	case source == types.Integer && kind == types.Numeric && value.constant == nil:
+		value.form = formStored
+		return value.withKind(kind)
+	case source == types.Float && kind == types.Numeric:
+		return callScalar("numeric_from_float8", kind, value)
+	case source == types.Numeric && kind == types.Integer:
+		return callConversion(callScalar("numeric_round", source, value, newIntegerConstant(0)), kind)
+	case source == types.Boolean && kind == types.Integer:
+		value = t.prepareKey(value, true)
+		value.valueType = narrowIntegerType
+		return value
+	case source == types.Boolean && kind.IsNumber():
+		return t.convertKind(t.convertKind(value, types.Integer), kind)
+	case isTimestamp(source) && isTimestamp(kind):
+		return value.withKind(kind)
+	case source == types.Any, source == types.Text, source.IsNumber() && kind.IsNumber(), source.HasDate() && kind.HasDate(),
+		source.IsJSON() && kind.IsJSON(), isTimestamp(source) && kind == types.Time, source == types.Integer && kind == types.Boolean:
+		return callConversion(canonicalize(value), kind)
+	default:
+		panic(sqlstate.NewError(sqlstate.CannotCoerce, "cannot convert type %s to %s", source, kind).WithHint(getUsageHint(source, kind)))
+	}
+}
+
+func isTimestamp(kind types.Kind) bool { return kind == types.Timestamp || kind == types.Timestamptz }
+
+func (t *translator) resolveUntyped(value operand, kind types.Kind) operand {
+	switch {
+	case value.isNull():
+		return newConstant(newType(kind), query.Value{})
+	case value.constant != nil:
+		return newConstant(newType(kind), requireSuccess(kind.ParseText(value.constant.Bytes())))
+	}
+	isCanonical := kind == types.Text || value.isPlaceholder()
+	for _, index := range value.parameters {
+		if t.parameters[index].Kind == types.Any {
+			t.parameters[index].Kind = kind
+		}
+		isCanonical = isCanonical && t.parameters[index].Kind == kind
+	}
+	if !isCanonical {
+		return callConversion(value, kind)
+	}
+	value.valueType = newType(kind)
+	return value
+}
+
+// convertToDynamic returns value as SQLite's own operators and functions expect it.
+func convertToDynamic(value operand) operand {
+	switch {
+	case value.clockKeyword != "":
+		return operand{sql: value.clockKeyword}
+	case value.Kind != types.Numeric || value.form == formStored || value.isNull():
+		return value
+	case value.constant != nil:
+		return newOperation(types.Any, string(value.constant.Bytes()))
+	default:
+		return castWithSQLite(value, "NUMERIC", types.Any)
+	}
+}
+
+func convertToText(value operand) operand {
+	switch {
+	case value.clockKeyword != "":
+		return convertToDynamic(value).withKind(types.Text)
+	case value.Kind == types.Any, value.Kind == types.Integer && value.constant == nil:
+		return castWithSQLite(value, "TEXT", types.Text)
+	case value.Kind == types.Boolean:
+		return operand{valueType: newType(types.Text), sql: "CASE " + canonicalize(value).sql + " WHEN 1 THEN 'true' WHEN 0 THEN 'false' END"}
+	case value.Kind == types.Numeric:
+		value = canonicalize(value)
+	}
+	return callScalar("format_"+value.Kind.String(), types.Text, value)
+}
+
+// castValue implements CAST and ::. Unlike convertKind it also converts a stored value of the same kind.
+func (t *translator) castValue(value operand, target types.Type) operand {
+	value.clockKeyword = ""
+	if value.form == formStored && value.Kind == target.Kind && isNative(target.Kind) {
+		value.valueType = valueType{}
+	}
+	if value.Kind == types.Integer && target.Kind == types.Boolean {
+		return t.compareValues("<>", value, newIntegerConstant(0))
+	}
+	result := canonicalize(t.convertKind(value, target.Kind))
+	switch {
+	case target.IsLimited && target.Kind == types.Text:
+		result = callBuiltin("substr", newType(types.Text), result, newIntegerConstant(1), newIntegerConstant(int64(target.Precision)))
+	case target.IsLimited:
+		result = callScalar("fit", target.Kind, result, newTextConstant(target.String()))
+	}
+	result.Type = target
+	return result
+}
+
+// assignValue returns the value that column stores for value.
+func (t *translator) assignValue(value operand, column *field) operand {
+	result := value
+	// A definition trusts a stored value of the same type, so that copying it needs no function.
+	if !t.isDefinition || value.form != formStored || value.Type != column.Type {
+		result = t.storeValue(t.convertKind(value, column.Kind), column.Type)
+	}
+	if column.isNullableKey {
+		return callScalar("not_null", column.Kind, result, newTextConstant(column.name))
+	}
+	return result
+}
+
+func (t *translator) storeValue(value operand, target types.Type) operand {
+	if target.Kind == types.Any {
+		return value
+	}
+	value = canonicalize(value)
+	if target.IsLimited || target.Kind == types.Numeric || target.Kind.IsJSON() || value.form == formStored && target.Kind != types.Text && !t.isDefinition {
+		return callScalar("store", target.Kind, value, newTextConstant(target.String()))
+	}
+	return value
+}
+
+// getUsageHint shows the working forms for an operation that is refused on the given kinds.
+func getUsageHint(left, right types.Kind) string {
+	switch kind := max(left, right); {
+	case kind.IsJSON():
+		return "Use value -> 'key' and value ->> 'key'. The operators =, - and || need CAST(value AS JSONB)."
+	case left == types.Text || right == types.Text:
+		return "Convert the text first, as in CAST(value AS NUMERIC) or CAST(value AS DATE)."
+	case kind.HasDate(), kind == types.Time, kind == types.Interval:
+		return "Use date + 30, date - date, timestamp + INTERVAL '1 day' * 30, timestamp - timestamp, or extract(epoch FROM value)."
+	default:
+		return "Convert the value with CAST(value AS type)."
+	}
+}

@@ -1,0 +1,219 @@
+package translate
+
+import (
+	"strconv"
+	"strings"
+
+	"quorate/internal/sql/query"
+	"quorate/internal/sql/sqlstate"
+	"quorate/internal/sql/syntax"
+	"quorate/internal/sql/types"
+)
+
+// nowSQL is the time of the statement in canonical form. It needs no function of Quorate, so that a
+// column default works in any SQLite.
+const nowSQL = "rtrim(rtrim(strftime('%Y-%m-%d %H:%M:%f', 'now'), '0'), '.')"
+
+func (t *translator) lowerValue(e *syntax.Expression, s *scope) operand {
+	value := t.lowerRowOrValue(e, s)
+	if value.row != nil {
+		panic(errRowMisused)
+	}
+	return value
+}
+
+func (t *translator) lowerValues(expressions []*syntax.Expression, s *scope) []operand {
+	values := make([]operand, len(expressions))
+	for index, e := range expressions {
+		values[index] = t.lowerValue(e, s)
+	}
+	return values
+}
+
+func (t *translator) lowerRowOrValue(e *syntax.Expression, s *scope) operand {
+	t.enterLevel()
+	collationCount, referenceCount := t.collationCount, len(s.ungrouped)
+	result := t.lowerByKind(e, s)
+	// SQLite would apply the collation of a nested numeric comparison to this text too.
+	if t.collationCount != collationCount && e.Kind != syntax.ExpressionCollate && e.Kind != syntax.ExpressionRow && result.row == nil &&
+		result.Kind != types.Boolean && result.Kind != types.Interval && !result.Kind.IsNumber() {
+		result = applyCollation(result, "BINARY")
+	}
+	s.applyGroupKeys(result.sql, referenceCount)
+	t.addWork(len(result.sql))
+	t.leaveLevel()
+	return result
+}
+
+func (t *translator) lowerByKind(e *syntax.Expression, s *scope) operand {
+	switch e.Kind {
+	case syntax.ExpressionLiteral:
+		return t.lowerLiteral(e.Token)
+	case syntax.ExpressionParameter:
+		return t.lowerParameter(e.Token)
+	case syntax.ExpressionColumn:
+		return t.lowerColumn(e, s)
+	case syntax.ExpressionUnary:
+		return t.lowerUnary(e, s)
+	case syntax.ExpressionBinary:
+		return t.lowerBinary(e, s)
+	case syntax.ExpressionMatch:
+		return t.lowerMatch(e, s)
+	case syntax.ExpressionBetween:
+		return t.lowerBetween(e, s)
+	case syntax.ExpressionIn:
+		return t.lowerIn(e, s)
+	case syntax.ExpressionCase:
+		return t.lowerCase(e, s)
+	case syntax.ExpressionCast:
+		return t.lowerCast(e, s)
+	case syntax.ExpressionCollate:
+		return t.collateText(t.lowerValue(e.Operands[0], s), e.Token)
+	case syntax.ExpressionCall:
+		return t.lowerCall(e, s)
+	case syntax.ExpressionSubquery:
+		return t.lowerScalarSubquery(e.Select, s)
+	case syntax.ExpressionExists:
+		return operand{valueType: newType(types.Boolean), sql: "EXISTS (" + t.lowerSelect(e.Select, s, nil).formatSQL(false) + ")"}
+	case syntax.ExpressionRaise:
+		return callBuiltin("RAISE", untypedType, append([]operand{{sql: e.Token.Text}}, t.lowerValues(e.Operands, s)...)...)
+	}
+	if len(e.Operands) == 1 {
+		return t.lowerRowOrValue(e.Operands[0], s)
+	}
+	return operand{row: &row{elements: t.lowerValues(e.Operands, s), formatSQL: formatRow}}
+}
+
+func (t *translator) lowerLiteral(token syntax.Token) operand {
+	switch {
+	case token.Kind == syntax.KindNumber:
+		return lowerNumber(token.Text)
+	case token.Kind == syntax.KindBlob:
+		return operand{valueType: newType(types.Bytea), sql: token.Text}
+	case token.Kind != syntax.KindWord:
+		return newConstant(untypedType, requireSuccess(types.Text.ParseText([]byte(token.Unquote()))))
+	case token.Is("NULL"):
+		return newConstant(untypedType, query.Value{})
+	case token.IsAny("TRUE", "FALSE"):
+		return newConstant(newType(types.Boolean), types.NewBoolean(token.Is("TRUE")))
+	case token.Is("CURRENT_DATE"):
+		return operand{valueType: newType(types.Date), sql: token.Text, clockKeyword: token.Text}
+	case token.Is("CURRENT_TIME"):
+		return operand{valueType: newType(types.Time), sql: token.Text, clockKeyword: token.Text}
+	default:
+		return operand{valueType: newType(types.Timestamptz), sql: nowSQL, clockKeyword: token.Text}
+	}
+}
+
+// lowerNumber returns an integer if text is one that fits 64 bits, and otherwise an exact numeric.
+func lowerNumber(text string) operand {
+	if strings.ContainsAny(text, "xX") {
+		return newOperation(types.Integer, text)
+	}
+	digits := strings.ReplaceAll(text, "_", "")
+	if !strings.Contains(digits, ".") {
+		if integer, err := strconv.ParseInt(digits, 10, 64); err == nil {
+			return newIntegerConstant(integer)
+		}
+	}
+	return newConstant(newType(types.Numeric), requireSuccess(types.Numeric.ParseText([]byte(digits))))
+}
+
+func (t *translator) lowerParameter(token syntax.Token) operand {
+	number, err := strconv.Atoi(token.Text[1:])
+	if err != nil || number < 1 || number > len(t.parameters) {
+		panic(sqlstate.NewError(sqlstate.UndefinedParameter, "there is no parameter %.64s", token.Text))
+	}
+	result := operand{valueType: newType(t.parameters[number-1].Kind), sql: "$" + token.Text[1:]}
+	switch result.Kind {
+	case types.Any, types.Text: // JDBC declares every string as varchar, whatever it stands for.
+		result.valueType = untypedType
+		result.parameters = []int{number - 1}
+	case types.Integer:
+		result.valueType = narrowIntegerType
+	}
+	return result
+}
+
+func (t *translator) lowerCast(e *syntax.Expression, s *scope) operand {
+	value := t.lowerValue(e.Operands[0], s)
+	if strings.EqualFold(e.Name, "BLOB") && len(value.parameters) == 0 { // SQLite's cast reinterprets text and never fails.
+		return castWithSQLite(value, "BLOB", types.Bytea)
+	}
+	return t.castValue(value, requireSuccess(types.ParseName(e.Name)))
+}
+
+func (t *translator) collateText(value operand, collation syntax.Token) operand {
+	if !isNative(value.Kind) {
+		panic(sqlstate.NewError(sqlstate.DatatypeMismatch, "collations are not supported by type %s", value.Kind).WithHint("Remove the COLLATE clause."))
+	}
+	return applyCollation(value, quoteToken(collation))
+}
+
+// lowerCondition returns an empty operand if e is nil.
+func (t *translator) lowerCondition(e *syntax.Expression, s *scope) operand {
+	if e == nil {
+		return operand{}
+	}
+	return t.convertToCondition(t.lowerValue(e, s))
+}
+
+// convertToCondition also accepts a number, as SQLite's dialect does.
+func (t *translator) convertToCondition(value operand) operand {
+	if value.Kind == types.Any || value.Kind.IsNumber() {
+		return convertToDynamic(value)
+	}
+	return t.prepareKey(t.convertKind(value, types.Boolean), false)
+}
+
+func (t *translator) lowerMatch(e *syntax.Expression, s *scope) operand {
+	values := t.lowerValues(e.Operands, s)
+	for index := range values {
+		values[index] = t.convertToString(values[index])
+	}
+	result := newOperation(types.Boolean, values[0].enclose()+getNegation(e)+" "+e.Name+" "+values[1].enclose())
+	if len(values) > 2 {
+		result.sql += " ESCAPE " + values[2].enclose()
+	}
+	return result
+}
+
+// convertToString converts the argument of an operation on text, unless SQLite's conversion is the same.
+func (t *translator) convertToString(value operand) operand {
+	if value.Kind == types.Any || value.Kind == types.Integer {
+		return value
+	}
+	if value.Kind == types.Bytea {
+		panic(sqlstate.NewError(sqlstate.UndefinedFunction, "this operation on text is not supported for type bytea").
+			WithHint("Use hex(value), substr(value, start, length) or instr(value, part)."))
+	}
+	return t.convertKind(value, types.Text)
+}
+
+func (t *translator) lowerCase(e *syntax.Expression, s *scope) operand {
+	base, defaultResult := e.Operands[0], e.Operands[len(e.Operands)-1]
+	tests, results, lowerTest := []operand{{}}, []operand(nil), t.lowerCondition
+	if base != nil {
+		tests[0], lowerTest = t.lowerValue(base, s), t.lowerValue
+	}
+	for index := 1; index < len(e.Operands)-1; index += 2 {
+		tests = append(tests, lowerTest(e.Operands[index], s))
+		results = append(results, t.lowerValue(e.Operands[index+1], s))
+	}
+	if base != nil {
+		t.prepareComparison("=", tests)
+	}
+	if defaultResult != nil {
+		results = append(results, t.lowerValue(defaultResult, s))
+	}
+	resultType := t.mergeValues("CASE", results)
+	parts := []string{"CASE" + formatClause("", tests[0].sql)}
+	for index, result := range results {
+		if index+1 < len(tests) {
+			parts = append(parts, "WHEN", tests[index+1].sql, "THEN", result.sql)
+		} else {
+			parts = append(parts, "ELSE", result.sql)
+		}
+	}
+	return operand{valueType: resultType, sql: strings.Join(append(parts, "END"), " ")}
+}

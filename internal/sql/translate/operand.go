@@ -1,0 +1,215 @@
+package translate
+
+import (
+	"encoding/hex"
+	"math"
+	"strconv"
+	"strings"
+
+	"quorate/internal/sql/function"
+	"quorate/internal/sql/query"
+	"quorate/internal/sql/syntax"
+	"quorate/internal/sql/types"
+)
+
+// form says what is known about the representation of a value.
+type form uint8
+
+const (
+	// formCanonical is the canonical form of package types. For Numeric it is the exact form.
+	formCanonical form = iota
+	// formStored comes from a column, to which other interfaces can write any value. For Numeric it
+	// is the stored form, with the scale in the type.
+	formStored
+	// formUntyped is text that takes its type from its use: a string literal, NULL, a parameter, or
+	// the result of a function such as strftime().
+	formUntyped
+)
+
+// valueType is the static type of an expression.
+type valueType struct {
+	types.Type
+	form form
+	// likelyKind is the kind that a value of kind Any is combined with, if any.
+	likelyKind types.Kind
+	// isFromJSON marks a value of kind Any that SQLite extracted from JSON.
+	isFromJSON bool
+	// parameters holds the indexes of the placeholders that take the type of an untyped value.
+	parameters []int
+}
+
+func newType(kind types.Kind) valueType { return valueType{Type: types.Type{Kind: kind}} }
+
+var (
+	untypedType = valueType{Type: types.Type{Kind: types.Text}, form: formUntyped}
+	// narrowIntegerType is PostgreSQL's integer. It differs from bigint only in the type of its sum.
+	narrowIntegerType = valueType{Type: types.ParseDeclared("integer")}
+	jsonValueType     = valueType{isFromJSON: true}
+)
+
+// binding is how loosely the outermost operator of some SQL binds.
+type binding uint8
+
+const (
+	bindingAtom binding = iota
+	bindingOperator
+	bindingAnd
+	bindingOr
+)
+
+// operand is a lowered expression.
+type operand struct {
+	valueType
+	binding binding
+	sql     string
+	// constant is the value, if it is known.
+	constant *query.Value
+	// owner is the scope that has the column, if sql is only a column reference.
+	owner *scope
+	// clockKeyword is CURRENT_DATE or its like, if that is the expression. Next to text it means SQLite's text.
+	clockKeyword string
+	// row is set instead of a type for a row value.
+	row *row
+}
+
+// row is a row value, or the columns of a subquery.
+type row struct {
+	elements []operand
+	// formatSQL returns the SQL for converted elements.
+	formatSQL func(elements []operand) string
+}
+
+func newOperation(kind types.Kind, sql string) operand {
+	return operand{valueType: newType(kind), sql: sql, binding: bindingOperator}
+}
+
+func newConstant(constantType valueType, value query.Value) operand {
+	constant := operand{valueType: constantType, constant: &value, sql: formatLiteral(value)}
+	if constant.sql[0] == '-' {
+		constant.binding = bindingOperator
+	}
+	return constant
+}
+
+func newIntegerConstant(integer int64) operand {
+	if integer != int64(int32(integer)) {
+		return newConstant(newType(types.Integer), query.NewInteger(integer))
+	}
+	return newConstant(narrowIntegerType, query.NewInteger(integer))
+}
+
+func newTextConstant(text string) operand { return newConstant(untypedType, query.NewText(text)) }
+
+func formatLiteral(value query.Value) string {
+	switch value.Kind() {
+	case query.KindNull:
+		return "NULL"
+	case query.KindInteger:
+		return strconv.FormatInt(value.Integer(), 10)
+	case query.KindText:
+		return syntax.QuoteString(string(value.Bytes()))
+	case query.KindBlob:
+		return "x'" + hex.EncodeToString(value.Bytes()) + "'"
+	}
+	text := string(types.FormatValue(value))
+	switch {
+	case math.IsInf(value.Real(), 0):
+		return strings.Replace(text, "Infinity", "9e999", 1)
+	case strings.ContainsAny(text, ".e"):
+		return text
+	default:
+		return text + ".0"
+	}
+}
+
+func (o operand) isNull() bool { return o.constant != nil && o.constant.Kind() == query.KindNull }
+
+func (o operand) isPlaceholder() bool { return o.binding == bindingAtom && o.sql[0] == '$' }
+
+// withKind returns o as a value of another kind that has the same representation.
+func (o operand) withKind(kind types.Kind) operand {
+	o.Type = types.Type{Kind: kind}
+	return o
+}
+
+// enclose returns the SQL of o as an operand of any operator.
+func (o operand) enclose() string { return o.encloseAbove(bindingAtom) }
+
+func (o operand) encloseAbove(limit binding) string {
+	if o.binding > limit {
+		return "(" + o.sql + ")"
+	}
+	return o.sql
+}
+
+// formatList joins the SQL of elements with commas.
+func formatList[T any](elements []T, formatElement func(T) string) string {
+	if len(elements) == 1 {
+		return formatElement(elements[0])
+	}
+	var list strings.Builder
+	list.Grow(16 * len(elements))
+	for index, element := range elements {
+		if index > 0 {
+			list.WriteString(", ")
+		}
+		list.WriteString(formatElement(element))
+	}
+	return list.String()
+}
+
+func joinOperands(operands []operand) string {
+	return formatList(operands, func(element operand) string { return element.sql })
+}
+
+func formatRow(elements []operand) string { return "(" + joinOperands(elements) + ")" }
+
+// formatClause returns the clause with a leading space, or "" if content is empty.
+func formatClause(keywords, content string) string {
+	if content == "" {
+		return ""
+	}
+	return " " + keywords + content
+}
+
+// quoteToken never uses double quotes, in which SQLite takes an unknown name for a string.
+func quoteToken(name syntax.Token) string {
+	if name.Kind == syntax.KindWord || name.Kind == syntax.KindEnd {
+		return name.Text
+	}
+	return syntax.QuoteWithBackticks(name.Unquote())
+}
+
+// formatNames returns a list in parentheses with a leading space, or "" if names is empty.
+func formatNames(names []syntax.Token) string {
+	if len(names) == 0 {
+		return ""
+	}
+	return " (" + formatList(names, quoteToken) + ")"
+}
+
+// callBuiltin returns a call of one of SQLite's own functions.
+func callBuiltin(name string, resultType valueType, arguments ...operand) operand {
+	return operand{valueType: resultType, sql: name + formatRow(arguments)}
+}
+
+// callScalar returns a call of an element of function.Scalars, or its result if the arguments are
+// constants. A failure is left to the time of execution, which the call may never reach.
+func callScalar(name string, resultKind types.Kind, arguments ...operand) operand {
+	scalar := function.Scalars[name]
+	var values []query.Value
+	for _, argument := range arguments {
+		if argument.constant != nil && !argument.isNull() {
+			values = append(values, *argument.constant)
+		}
+	}
+	if len(values) == len(arguments) {
+		if result, err := scalar.Call(values); err == nil {
+			return newConstant(newType(resultKind), result)
+		}
+	}
+	if arguments[0].isNull() && len(values) == len(arguments)-1 && !scalar.AcceptsNull {
+		return newConstant(newType(resultKind), query.Value{})
+	}
+	return callBuiltin(function.Prefix+name, newType(resultKind), arguments...)
+}

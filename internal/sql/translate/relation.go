@@ -1,0 +1,162 @@
+package translate
+
+import (
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"quorate/internal/sql/query"
+	"quorate/internal/sql/syntax"
+	"quorate/internal/sql/types"
+)
+
+// Relation is the definition of a table, view or table function. It is safe for concurrent use.
+type Relation struct {
+	fields   []field
+	hasRowID bool
+	// text is the statement from which table or foreignView was parsed.
+	text  string
+	table *syntax.CreateTable
+	// foreignView replaces fields for a view that was stored without translation.
+	foreignView *syntax.CreateView
+	triggers    []trigger
+	// verifiedEvents is the eventSet for which checkStoredDefinitions has succeeded.
+	verifiedEvents atomic.Uint32
+}
+
+type trigger struct {
+	*syntax.CreateTrigger
+	text string
+}
+
+// ParseRelation returns the relation that the statements in sqlite_schema define: one for the table or
+// view, and one for each trigger. It returns nil if they do not determine the columns.
+func ParseRelation(definitions []string) *Relation {
+	var relation *Relation
+	var triggers []trigger
+	for _, text := range definitions {
+		switch tree, _ := syntax.SQLite.Parse(text); tree := tree.(type) {
+		case *syntax.CreateTable:
+			relation = newTable(tree, text)
+		case *syntax.CreateView:
+			relation = newView(tree, text)
+		case *syntax.CreateTrigger:
+			triggers = append(triggers, trigger{tree, text})
+		}
+	}
+	if relation != nil {
+		relation.triggers = triggers
+	}
+	return relation
+}
+
+// NewRelation returns a relation of which only the result of SELECT * is known, such as a virtual table.
+func NewRelation(columns []query.Column) *Relation {
+	relation := &Relation{hasRowID: true}
+	for _, column := range columns {
+		relation.fields = append(relation.fields, newField(column.Name, valueType{Type: types.ParseDeclared(column.DeclaredType), form: formStored}))
+	}
+	return relation
+}
+
+func newField(name string, fieldType valueType) field {
+	return field{valueType: fieldType, name: name, sqlName: syntax.QuoteWithBackticks(name)}
+}
+
+// tableFunctions has the table-valued functions whose declared column types do not suffice.
+var tableFunctions = indexByName(map[string]*Relation{
+	"generate_series": {fields: []field{newField("value", narrowIntegerType)}},
+	"json_each json_tree jsonb_each jsonb_tree": {fields: []field{
+		newField("key", jsonValueType), newField("value", jsonValueType), newField("type", newType(types.Text)),
+		newField("atom", jsonValueType), newField("id", narrowIntegerType), newField("parent", narrowIntegerType),
+		newField("fullkey", newType(types.Text)), newField("path", newType(types.Text)),
+	}},
+})
+
+func (r *Relation) newSource(name syntax.Token) *source {
+	table := newSource(name, r.fields)
+	table.hasRowID, table.text = r.hasRowID, r.text
+	return table
+}
+
+func newTableField(tree *syntax.ColumnDefinition, text string) field {
+	return field{
+		valueType: valueType{Type: types.ParseDeclared(tree.Type.GetText(text)), form: formStored},
+		name:      tree.Name.Unquote(), sqlName: quoteToken(tree.Name), definition: tree,
+	}
+}
+
+func newTable(tree *syntax.CreateTable, text string) *Relation {
+	table := &Relation{hasRowID: !tree.WithoutRowid, text: text, table: tree}
+	keyColumns := slices.DeleteFunc(slices.Clone(tree.Columns), func(column *syntax.ColumnDefinition) bool { return !column.IsPrimaryKey })
+	for _, definition := range tree.Columns {
+		column := newTableField(definition, text)
+		switch {
+		case !definition.IsPrimaryKey || tree.WithoutRowid:
+		case len(keyColumns) == 1 && !definition.IsDescending && strings.EqualFold(strings.Trim(definition.Type.GetText(text), "\"'`[]"), "INTEGER"):
+			column.form = formCanonical // It is the rowid.
+		default:
+			column.isNullableKey = !definition.IsNotNull && !tree.IsStrict
+		}
+		table.fields = append(table.fields, column)
+	}
+	return table
+}
+
+// The query of a translated view starts with a comment that has the type of each column, and before
+// it the word "stored" or "canonical". The number in the prefix is the version of this format.
+const (
+	viewTypesPrefix = "/* quorate column types 1: "
+	viewTypesSuffix = " */"
+	storedPrefix    = "stored "
+	canonicalPrefix = "canonical "
+)
+
+func formatViewTypes(fields []field) string {
+	const maxPrecision = 1000
+	return viewTypesPrefix + formatList(fields, func(column field) string {
+		if column.Scale > 0 && !column.IsLimited {
+			column.IsLimited, column.Precision = true, maxPrecision
+		}
+		if column.form == formStored {
+			return storedPrefix + column.Type.String()
+		}
+		return canonicalPrefix + column.Type.String()
+	}) + viewTypesSuffix
+}
+
+func newView(tree *syntax.CreateView, text string) *Relation {
+	_, list, isTranslated := strings.Cut(text[tree.Name.EndOffset():tree.Select.Start], viewTypesPrefix)
+	list, _, _ = strings.Cut(list, viewTypesSuffix)
+	typeNames, names := strings.Split(list, ", "), getViewColumnNames(tree)
+	if !isTranslated || len(typeNames) != len(names) {
+		return &Relation{text: text, foreignView: tree}
+	}
+	view := &Relation{}
+	for index, typeName := range typeNames {
+		var columnType valueType
+		if strings.HasPrefix(typeName, storedPrefix) {
+			columnType.form = formStored
+		}
+		_, typeName, _ = strings.Cut(typeName, " ")
+		columnType.Type, _ = types.ParseName(typeName)
+		view.fields = append(view.fields, newField(names[index], columnType))
+	}
+	return view
+}
+
+func getViewColumnNames(tree *syntax.CreateView) (names []string) {
+	switch core := tree.Select.Cores[0]; {
+	case tree.Columns != nil:
+		for _, name := range tree.Columns {
+			names = append(names, name.Unquote())
+		}
+	case core.Rows != nil:
+		return getValuesColumnNames(core)
+	default:
+		for _, column := range core.Columns {
+			names = append(names, column.Alias.Unquote())
+		}
+	}
+	return names
+}

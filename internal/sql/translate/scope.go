@@ -1,0 +1,193 @@
+package translate
+
+import (
+	"slices"
+	"strings"
+
+	"quorate/internal/sql/sqlstate"
+	"quorate/internal/sql/syntax"
+	"quorate/internal/sql/types"
+)
+
+// field is a column of a table or of a query.
+type field struct {
+	valueType
+	name string
+	// sqlName is the quoted name under which SQLite knows the column. It is unique in its table.
+	sqlName string
+	// definition is set for a column of an ordinary table.
+	definition *syntax.ColumnDefinition
+	// isNullableKey marks a column of a primary key in which SQLite would accept NULL.
+	isNullableKey bool
+}
+
+var rowIDField = field{valueType: newType(types.Integer), name: "rowid", sqlName: "rowid"}
+
+// source is a table that a scope makes visible.
+type source struct {
+	name, sqlName string
+	fields        []field
+	hasRowID      bool
+	// text is the statement from which the definitions of fields were parsed.
+	text string
+	// needsQualifier marks the rows excluded, new and old.
+	needsQualifier bool
+	// joinedNames lists the columns that USING merged with those of an earlier source.
+	joinedNames []string
+}
+
+func containsName(names []string, name string) bool {
+	return slices.ContainsFunc(names, func(candidate string) bool { return strings.EqualFold(candidate, name) })
+}
+
+func (s *source) findField(name string) *field {
+	for index := range s.fields {
+		if candidate := &s.fields[index]; len(candidate.name) == len(name) && strings.EqualFold(candidate.name, name) {
+			return candidate
+		}
+	}
+	if s.hasRowID && containsName([]string{"rowid", "oid", "_rowid_"}, name) {
+		return &rowIDField
+	}
+	return nil
+}
+
+// reference is a column of a source.
+type reference struct {
+	source *source
+	field  *field
+}
+
+// scope holds the names that one query or WITH clause defines.
+type scope struct {
+	outer        *scope
+	sources      []*source
+	commonTables []*commonTable
+	// aliases holds the result columns that the current clause can name, as SQLite allows.
+	aliases []syntax.ResultColumn
+
+	// guards are conditions that the WHERE clause evaluates first, if acceptsGuards is set.
+	guards        []string
+	acceptsGuards bool
+
+	// ungrouped holds the references to sources that are inside no aggregate and no group key.
+	ungrouped    []reference
+	isAggregated bool
+	// groupColumns and groupExpressions hold the keys of GROUP BY, the latter as normalizeSQL returns them.
+	groupColumns     []reference
+	groupExpressions []string
+}
+
+// formatWhere returns the WHERE clause with the guards. Call it after all other clauses are lowered.
+func (s *scope) formatWhere(condition operand) string {
+	if len(s.guards) == 0 {
+		return formatClause("WHERE ", condition.sql)
+	}
+	return " WHERE " + strings.Join(s.guards, " AND ") + formatClause("AND ", condition.encloseAbove(bindingAnd))
+}
+
+// findReference returns the first match among the sources of s. SQLite reports an ambiguous name.
+func (t *translator) findReference(sources []*source, qualifier, name string) (reference, bool) {
+	for _, candidate := range sources {
+		t.addWork(len(candidate.fields) + 1)
+		if qualifier == "" && !candidate.needsQualifier || strings.EqualFold(candidate.name, qualifier) {
+			if found := candidate.findField(name); found != nil {
+				return reference{candidate, found}, true
+			}
+		}
+	}
+	return reference{}, false
+}
+
+func (s *scope) useReference(column reference, isQualified bool) operand {
+	s.ungrouped = append(s.ungrouped, column)
+	result := operand{valueType: column.field.valueType, sql: column.field.sqlName, owner: s}
+	if isQualified {
+		result.sql = column.source.sqlName + "." + result.sql
+	}
+	return result
+}
+
+func (t *translator) lowerColumn(e *syntax.Expression, innermost *scope) operand {
+	name := e.Token.Unquote()
+	for s := innermost; s != nil; s = s.outer {
+		if column, found := t.findReference(s.sources, e.Name, name); found {
+			return s.useReference(column, e.Name != "")
+		}
+		t.addWork(len(s.aliases))
+		if index := slices.IndexFunc(s.aliases, func(column syntax.ResultColumn) bool {
+			return e.Name == "" && column.Expression != nil && strings.EqualFold(column.Alias.Unquote(), name)
+		}); index >= 0 {
+			return t.lowerAlias(index, s, s != innermost)
+		}
+	}
+	if t.isForeign && e.Name == "" && e.Token.Text[0] == '"' {
+		return newTextConstant(name)
+	}
+	// It is a hidden column of a virtual table, or SQLite reports it.
+	if e.Name != "" {
+		return operand{sql: syntax.QuoteWithBackticks(e.Name) + "." + quoteToken(e.Token)}
+	}
+	return operand{sql: quoteToken(e.Token)}
+}
+
+// lowerAlias repeats the expression of a result column of s.
+func (t *translator) lowerAlias(index int, s *scope, isInSubquery bool) operand {
+	aliases := s.aliases
+	if isInSubquery { // The tables of the subquery could capture the names in the expression.
+		panic(sqlstate.NewError(sqlstate.UndefinedColumn, "a subquery cannot use the result column %.64s", aliases[index].Alias.Text).
+			WithHint("Repeat its expression with qualified column names."))
+	}
+	s.aliases = nil
+	result := t.lowerValue(aliases[index].Expression, s)
+	s.aliases = aliases
+	return result
+}
+
+// normalizeSQL removes the qualifiers from the column references in lowered SQL.
+func normalizeSQL(sql string) string {
+	var parts []string
+	for _, token := range syntax.Tokenize(sql) {
+		if token.Text == "." {
+			parts = parts[:len(parts)-1]
+		} else {
+			parts = append(parts, token.Text)
+		}
+	}
+	return strings.Join(parts, " ")
+}
+
+// applyGroupKeys forgets the references after the first referenceCount if sql, which has them, is a group key.
+func (s *scope) applyGroupKeys(sql string, referenceCount int) {
+	if len(s.groupExpressions) > 0 && len(s.ungrouped) > referenceCount && slices.Contains(s.groupExpressions, normalizeSQL(sql)) {
+		s.ungrouped = s.ungrouped[:referenceCount]
+	}
+}
+
+// checkGrouping refuses a column that has no single value in a group. SQLite would pick any row.
+func (s *scope) checkGrouping() {
+	if !s.isAggregated {
+		return
+	}
+	for _, column := range s.ungrouped {
+		if !slices.Contains(s.groupColumns, column) && !s.isGroupedByPrimaryKey(column.source) {
+			panic(sqlstate.NewError(sqlstate.GroupingError, "column %.64q must appear in the GROUP BY clause or be used in an aggregate function",
+				column.field.name).WithHint("Add it to GROUP BY, or select min(column)."))
+		}
+	}
+}
+
+func (s *scope) isGroupedByPrimaryKey(table *source) (hasKey bool) {
+	if slices.Contains(s.groupColumns, reference{table, &rowIDField}) {
+		return true
+	}
+	for index := range table.fields {
+		if column := &table.fields[index]; column.definition != nil && column.definition.IsPrimaryKey {
+			if !slices.Contains(s.groupColumns, reference{table, column}) {
+				return false
+			}
+			hasKey = true
+		}
+	}
+	return hasKey
+}

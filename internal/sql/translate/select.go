@@ -1,0 +1,253 @@
+package translate
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"quorate/internal/sql/function"
+	"quorate/internal/sql/sqlstate"
+	"quorate/internal/sql/syntax"
+	"quorate/internal/sql/types"
+)
+
+// loweredQuery is a query whose result columns can still be named or left unnamed.
+type loweredQuery struct {
+	tree         *syntax.Select
+	with, suffix string
+	cores        []*loweredCore
+	fields       []field
+}
+
+// lowerSelect lowers a query. table is set if the query is that of a WITH clause.
+func (t *translator) lowerSelect(tree *syntax.Select, outer *scope, table *commonTable) *loweredQuery {
+	t.enterLevel()
+	defer t.leaveLevel()
+	q := &loweredQuery{tree: tree}
+	if table != nil {
+		table.query = q
+	}
+	q.with, outer = t.lowerWith(&tree.With, outer)
+	for _, core := range tree.Cores {
+		lowered := t.lowerCore(core, outer)
+		q.cores = append(q.cores, lowered)
+	}
+	if table != nil && table.isRecursive {
+		t.mergeRecursiveCores(q)
+	} else {
+		t.mergeCores(q, nil)
+	}
+	t.prepareResultKeys(q)
+	orderBy := formatList(tree.OrderBy, func(term syntax.OrderTerm) string {
+		return t.lowerResultOrder(term.Expression, q) + formatClause("", term.Direction.GetText(t.text))
+	})
+	q.suffix = formatClause("ORDER BY ", orderBy) + t.lowerLimit(&tree.Ordering, outer) + formatClause("", tree.Lock.GetText(t.text))
+	for _, core := range q.cores {
+		if !t.isForeign {
+			core.scope.checkGrouping()
+		}
+	}
+	return q
+}
+
+// mergeCores gives each column one type in all rows of q, applies convert if it is set, and sets q.fields.
+func (t *translator) mergeCores(q *loweredQuery, convert func(operand) operand) {
+	rows := slices.Clip(q.cores[0].rows)
+	for _, core := range q.cores[1:] {
+		rows = append(rows, core.rows...)
+	}
+	q.fields = make([]field, len(rows[0]))
+	transformColumns(rows, func(index int, column []operand) {
+		result := &q.fields[index]
+		result.name, result.valueType = q.cores[0].names[index], column[0].valueType
+		if len(column) > 1 {
+			result.valueType = t.mergeValues("UNION or VALUES", column)
+		}
+		for rowIndex := 0; convert != nil && rowIndex < len(column); rowIndex++ {
+			column[rowIndex] = convert(column[rowIndex])
+		}
+		if convert != nil {
+			result.valueType = convert(operand{valueType: result.valueType}).valueType
+		}
+	})
+	assignSQLNames(q.fields)
+}
+
+// mergeRecursiveCores requires that the recursive part keeps the types with which it read the table.
+func (t *translator) mergeRecursiveCores(q *loweredQuery) {
+	initial := q.fields
+	t.mergeCores(q, canonicalize)
+	for index, result := range q.fields {
+		if kind := initial[index].Kind; kind != result.Kind && kind != types.Any && result.Kind != types.Any && initial[index].form != formUntyped {
+			panic(sqlstate.NewError(sqlstate.DatatypeMismatch, "column %d of a recursive query has type %s in the first term but type %s overall",
+				index+1, kind, result.Kind).WithHint("Write CAST(value AS " + result.Kind.String() + ") in the first term."))
+		}
+	}
+}
+
+func assignSQLNames(fields []field) {
+	isUsed := make(map[string]bool, 8)
+	for index := range fields {
+		name := fields[index].name
+		for isUsed[strings.ToLower(name)] {
+			name += ":" + strconv.Itoa(index)
+		}
+		isUsed[strings.ToLower(name)] = true
+		fields[index].sqlName = syntax.QuoteWithBackticks(name)
+	}
+}
+
+// prepareResultKeys prepares the result columns that DISTINCT or a compound query compares.
+func (t *translator) prepareResultKeys(q *loweredQuery) {
+	comparesRows := len(q.cores) > 1 && len(q.tree.OrderBy) > 0
+	for index, operator := range q.tree.Operators {
+		comparesRows = comparesRows || operator != "UNION ALL"
+		if index > 0 && operator == "INTERSECT" && q.tree.Operators[index-1] != operator && !t.isForeign {
+			panic(sqlstate.NewError(sqlstate.FeatureNotSupported, "INTERSECT after %s has another precedence in SQLite than in PostgreSQL",
+				q.tree.Operators[index-1]).WithHint("Put the part that is evaluated first in a subquery."))
+		}
+	}
+	for _, core := range q.cores {
+		core.keepsStar = core.keepsStar && len(q.cores) == 1
+		for _, results := range core.rows {
+			for index := 0; index < len(results) && (comparesRows || core.tree.IsDistinct); index++ {
+				results[index] = t.prepareKey(results[index], true)
+			}
+		}
+	}
+}
+
+func (t *translator) lowerResultOrder(e *syntax.Expression, q *loweredQuery) string {
+	key, collation := splitCollation(e)
+	for _, core := range q.cores {
+		index := findResultIndex(key, core.names)
+		if index < 0 {
+			continue
+		}
+		result := core.rows[0][index]
+		ordinal := operand{valueType: result.valueType, sql: strconv.Itoa(index + 1)}
+		switch {
+		case collation.Kind != syntax.KindEnd:
+			return t.collateText(ordinal, collation).sql
+		case len(q.cores) > 1:
+			return ordinal.sql
+		case result.form != formStored:
+			return t.prepareKey(ordinal, true).sql
+		}
+		if prepared := t.prepareKey(result, true); prepared.sql != result.sql {
+			return prepared.sql
+		}
+		return ordinal.sql
+	}
+	return formatKey(t.prepareKey(t.lowerValue(e, q.cores[0].scope), true))
+}
+
+// formatKey keeps SQLite from taking a computed constant for the number of a result column.
+func formatKey(key operand) string {
+	if key.constant != nil {
+		return "NULL"
+	}
+	return key.sql
+}
+
+func splitCollation(e *syntax.Expression) (*syntax.Expression, syntax.Token) {
+	if e.Kind == syntax.ExpressionCollate {
+		return removeParentheses(e.Operands[0]), e.Token
+	}
+	return removeParentheses(e), syntax.Token{}
+}
+
+func removeParentheses(e *syntax.Expression) *syntax.Expression {
+	for e.Kind == syntax.ExpressionRow && len(e.Operands) == 1 {
+		e = e.Operands[0]
+	}
+	return e
+}
+
+// findResultIndex returns the result column that e selects by number or by name, or -1.
+func findResultIndex(e *syntax.Expression, names []string) int {
+	if e.Kind == syntax.ExpressionColumn && e.Name == "" {
+		return slices.IndexFunc(names, func(name string) bool { return strings.EqualFold(name, e.Token.Unquote()) })
+	}
+	if e.Kind != syntax.ExpressionLiteral || e.Token.Kind != syntax.KindNumber {
+		return -1
+	}
+	number, err := strconv.Atoi(e.Token.Text)
+	if err != nil || number < 1 || number > len(names) {
+		panic(sqlstate.NewError(sqlstate.SyntaxOrAccessRuleViolation, "position %.64s is not in the select list", e.Token.Text))
+	}
+	return number - 1
+}
+
+func (t *translator) lowerLimit(ordering *syntax.Ordering, outer *scope) string {
+	lowerCount := func(e *syntax.Expression) string {
+		if e == nil {
+			return ""
+		}
+		return t.convertKind(t.lowerValue(e, &scope{outer: outer}), types.Integer).sql
+	}
+	return formatClause("LIMIT ", lowerCount(ordering.Limit)) + formatClause("OFFSET ", lowerCount(ordering.Offset))
+}
+
+// formatSQL returns the query. With needsNames, SQLite names its columns as q.fields says.
+func (q *loweredQuery) formatSQL(needsNames bool) string {
+	var sql strings.Builder
+	sql.Grow(q.tree.End - q.tree.Start)
+	sql.WriteString(q.with)
+	for index, core := range q.cores {
+		var fields []field
+		if index > 0 {
+			sql.WriteString(" " + q.tree.Operators[index-1] + " ")
+		} else if needsNames {
+			fields = q.fields
+		}
+		core.writeSQL(&sql, fields)
+	}
+	sql.WriteString(q.suffix)
+	return sql.String()
+}
+
+// getColumns returns references to the result columns, for use in formatProjection.
+func (q *loweredQuery) getColumns() []operand {
+	columns := make([]operand, len(q.fields))
+	for index, result := range q.fields {
+		columns[index] = operand{valueType: result.valueType, sql: result.sqlName}
+	}
+	return columns
+}
+
+func (q *loweredQuery) formatProjection(columns []operand) string {
+	return "SELECT " + joinOperands(columns) + " FROM (" + q.formatSQL(true) + ")"
+}
+
+func (q *loweredQuery) getRow() *row {
+	return &row{elements: q.getColumns(), formatSQL: func(columns []operand) string {
+		if slices.EqualFunc(columns, q.fields, func(column operand, result field) bool { return column.sql == result.sqlName }) {
+			return "(" + q.formatSQL(false) + ")"
+		}
+		return "(" + q.formatProjection(columns) + ")"
+	}}
+}
+
+func (q *loweredQuery) hasAtMostOneRow() bool {
+	if limit := q.tree.Limit; limit != nil && limit.Kind == syntax.ExpressionLiteral && limit.Token.Text == "1" {
+		return true
+	}
+	core := q.cores[0]
+	return len(q.cores) == 1 && len(core.rows) == 1 &&
+		(core.tree.From == nil || core.scope.isAggregated && core.tree.GroupBy == nil || core.selectsByPrimaryKey())
+}
+
+func (t *translator) lowerScalarSubquery(tree *syntax.Select, s *scope) operand {
+	subquery := t.lowerSelect(tree, s, nil)
+	result := subquery.getRow()
+	if !subquery.hasAtMostOneRow() {
+		for index, column := range result.elements {
+			result.elements[index] = callBuiltin(function.Prefix+"only_row", column.valueType, column)
+		}
+	}
+	if len(result.elements) > 1 {
+		return operand{row: result}
+	}
+	return operand{valueType: result.elements[0].valueType, sql: result.formatSQL(result.elements)}
+}

@@ -1,0 +1,148 @@
+// Package translate resolves the types in a statement of a PostgreSQL client and lowers it to SQL for
+// SQLite. An operation on a typed value then gives PostgreSQL's result, or fails.
+//
+// One pass over the syntax tree turns each expression into an operand: SQL text with its type and
+// its form. Where SQLite's operator would give another result, the text calls package function.
+package translate
+
+import (
+	"cmp"
+	"slices"
+
+	"quorate/internal/sql/sqlstate"
+	"quorate/internal/sql/syntax"
+	"quorate/internal/sql/types"
+)
+
+// Limits on one translation, which views, stars and aliases can make much larger than its statement.
+const (
+	// maxWork counts the bytes of SQL produced and the names examined.
+	maxWork  = 1 << 29
+	maxDepth = 4000
+)
+
+// Catalog gives access to the schema.
+type Catalog interface {
+	// GetRelation returns a table, view or table function, or nil if none has that name.
+	GetRelation(name string) (*Relation, error)
+}
+
+// Parameter is the type of a placeholder, whose value must be bound in canonical form.
+type Parameter struct {
+	// Kind is Any until the client or the statement determines it.
+	Kind types.Kind
+	// IsAmbiguous marks text that is compared with a value from SQLite's JSON functions. It would
+	// not match a JSON number or boolean that is spelled alike.
+	IsAmbiguous bool
+}
+
+// Column is one result column.
+type Column struct {
+	Name string
+	Type types.Type
+	// IsDynamic is set if SQLite's typing applies, so that Type is only what the values probably are.
+	IsDynamic bool
+}
+
+// Result is a translated statement.
+type Result struct {
+	SQL        string
+	Parameters []Parameter
+	// Columns is nil if the statement returns no rows or if only SQLite knows its columns.
+	Columns []Column
+}
+
+// Translate lowers statement, which was parsed from text. parameters has an element for each
+// placeholder number. The error is a *sqlstate.Error or comes from catalog.
+func Translate(text string, statement syntax.Statement, parameters []Parameter, catalog Catalog) (Result, error) {
+	t := translator{translation: &translation{catalog: catalog, parameters: slices.Clone(parameters)}, text: text}
+	var result Result
+	err := catchError(func() {
+		var fields []field
+		result.SQL, fields = t.lowerStatement(statement, nil)
+		result.Columns = slices.Grow(result.Columns, len(fields))
+		for index := range fields {
+			result.Columns = append(result.Columns, t.describeField(&fields[index]))
+		}
+	})
+	for index := range t.parameters {
+		t.parameters[index].Kind = cmp.Or(t.parameters[index].Kind, types.Text)
+	}
+	result.Parameters = t.parameters
+	return result, cmp.Or(t.catalogError, err)
+}
+
+// translation is the state that a statement shares with the definitions that it uses.
+type translation struct {
+	catalog      Catalog
+	catalogError error
+	parameters   []Parameter
+	work, depth  int
+	// aliasCount and collationCount count the generated table aliases and COLLATE operators.
+	aliasCount, collationCount int
+}
+
+// translator lowers the trees of one text. Its methods report an error by panicking with a *sqlstate.Error.
+type translator struct {
+	*translation
+	text string
+	// isDefinition is set if the result is stored in the schema. It then has no guards.
+	isDefinition bool
+	// isForeign is set for a stored definition, which only had to satisfy SQLite.
+	isForeign bool
+	// audit is set if the result is discarded, because only differences from SQLite are of interest.
+	audit *audit
+}
+
+func catchError(run func()) (err error) {
+	defer sqlstate.RecoverError(&err)
+	run()
+	return nil
+}
+
+func (t *translation) addWork(amount int) {
+	t.work += amount
+	if t.work > maxWork || t.depth > maxDepth {
+		panic(sqlstate.NewError(sqlstate.StatementTooComplex, "the statement is too large or too deeply nested after its views and stars are expanded"))
+	}
+}
+
+func (t *translation) enterLevel() {
+	const levelWork = 64
+	t.depth++
+	t.addWork(levelWork)
+}
+
+func (t *translation) leaveLevel() { t.depth-- }
+
+// lowerStatement returns the SQL and its result columns. outer has the rows of a trigger.
+func (t *translator) lowerStatement(statement syntax.Statement, outer *scope) (string, []field) {
+	switch statement := statement.(type) {
+	case *syntax.Select:
+		lowered := t.lowerSelect(statement, outer, nil)
+		return lowered.formatSQL(false), lowered.fields
+	case *syntax.Insert:
+		return t.lowerInsert(statement, outer)
+	case *syntax.Update:
+		return t.lowerUpdate(statement, outer)
+	case *syntax.Delete:
+		return t.lowerDelete(statement, outer)
+	case *syntax.Explain:
+		sql, _ := t.lowerStatement(statement.Statement, outer)
+		sql, _ = syntax.CutStatement(sql) // A second statement would run.
+		return statement.Prefix.GetText(t.text) + " " + sql, nil
+	default:
+		return t.lowerSchemaChange(statement), nil
+	}
+}
+
+func (t *translator) describeField(result *field) Column {
+	column := Column{Name: result.name, Type: result.Type}
+	switch {
+	case result.form == formUntyped && len(result.parameters) > 0:
+		column.Type.Kind = cmp.Or(t.parameters[result.parameters[0]].Kind, types.Text)
+	case result.Kind == types.Any:
+		column.Type.Kind, column.IsDynamic = result.likelyKind, true
+	}
+	return column
+}

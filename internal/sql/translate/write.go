@@ -1,0 +1,225 @@
+package translate
+
+import (
+	"slices"
+	"strings"
+
+	"quorate/internal/sql/function"
+	"quorate/internal/sql/query"
+	"quorate/internal/sql/sqlstate"
+	"quorate/internal/sql/syntax"
+	"quorate/internal/sql/types"
+)
+
+// writeTarget is the lowered start of INSERT, UPDATE or DELETE.
+type writeTarget struct {
+	sql   string
+	table *source
+	// scope has table as its first source.
+	scope *scope
+}
+
+func (t *translator) lowerTarget(write *syntax.Write, outer *scope, events eventSet) writeTarget {
+	with, outer := t.lowerWith(&write.With, outer)
+	relation := t.getRelation(write.Table.Name)
+	t.checkStoredDefinitions(relation, events)
+	table := t.newRowSource(relation, getVisibleName(write.Table))
+	return writeTarget{
+		sql:   with + write.Verb.GetText(t.text) + " " + t.formatTableName(write.Table) + t.formatAliasAndHint(write.Table),
+		table: table, scope: &scope{outer: outer, sources: []*source{table}, acceptsGuards: true},
+	}
+}
+
+// newRowSource returns the rows of a relation as SQLite itself sees them, which for a view is without expansion.
+func (t *translator) newRowSource(relation *Relation, name syntax.Token) *source {
+	table := relation.newSource(name)
+	if relation.foreignView != nil {
+		_, table.fields = t.expandView(relation)
+		for index := range table.fields {
+			table.fields[index].form = formStored
+		}
+		assignSQLNames(table.fields)
+	}
+	return table
+}
+
+// newPseudoTable returns the row excluded, new or old of table.
+func newPseudoTable(name string, table *source) *source {
+	return &source{name: name, sqlName: name, fields: table.fields, hasRowID: table.hasRowID, needsQualifier: true}
+}
+
+// getTargetFields leaves an unknown name to SQLite, because it can be a hidden column.
+func getTargetFields(table *source, names []syntax.Token) []*field {
+	fields := make([]*field, len(names))
+	for index, name := range names {
+		fields[index] = table.findField(name.Unquote())
+		if fields[index] == nil {
+			fields[index] = &field{name: name.Unquote(), sqlName: quoteToken(name)}
+		}
+	}
+	return fields
+}
+
+// checkDistinctTargets refuses a second value for one column, which SQLite would ignore.
+func checkDistinctTargets(targets []*field) {
+	for index, target := range targets {
+		if index >= maxColumnCount || slices.Contains(targets[:index], target) {
+			panic(sqlstate.NewError(sqlstate.DuplicateColumn, "column %.64q is assigned more than once, or is not in the table", target.name))
+		}
+	}
+}
+
+func formatFields(fields []*field) string {
+	return "(" + formatList(fields, func(column *field) string { return column.sqlName }) + ")"
+}
+
+func (t *translator) lowerReturning(write *syntax.Write, target writeTarget) (string, []field) {
+	if write.Returning == nil {
+		return "", nil
+	}
+	table := *target.table
+	table.sqlName = quoteToken(write.Table.Name) // SQLite does not know the alias here.
+	underOwnName := table
+	underOwnName.name = write.Table.Name.Unquote()
+	s := &scope{outer: &scope{outer: target.scope.outer, sources: []*source{&underOwnName}}, sources: []*source{&table}}
+	columns, names := t.expandColumns(write.Returning, s)
+	results, fields := t.lowerResults(columns, s), make([]field, len(columns))
+	for index, result := range results {
+		fields[index] = field{valueType: result.valueType, name: names[index]}
+	}
+	return " RETURNING " + joinOperands(results), fields
+}
+
+func (t *translator) lowerAssignments(assignments []syntax.Assignment, table *source, s *scope) string {
+	var allTargets []*field
+	sql := formatList(assignments, func(assignment syntax.Assignment) string {
+		targets, value := getTargetFields(table, assignment.Columns), t.lowerRowOrValue(assignment.Value, s)
+		allTargets = append(allTargets, targets...)
+		if value.row == nil {
+			return targets[0].sqlName + " = " + t.assignRow([]operand{value}, targets)[0].sql
+		}
+		return formatFields(targets) + " = " + value.row.formatSQL(t.assignRow(value.row.elements, targets))
+	})
+	checkDistinctTargets(allTargets)
+	return " SET " + sql
+}
+
+// assignRow applies assignValue in place.
+func (t *translator) assignRow(values []operand, targets []*field) []operand {
+	if len(values) != len(targets) {
+		panic(sqlstate.NewError(sqlstate.SyntaxError, "%d values are given for %d columns", len(values), len(targets)))
+	}
+	for index, value := range values {
+		values[index] = t.assignValue(value, targets[index])
+	}
+	return values
+}
+
+// lowerFilter returns the clauses from WHERE to the end of UPDATE or DELETE.
+func (t *translator) lowerFilter(write *syntax.Write, target writeTarget, where *syntax.Expression, ordering *syntax.Ordering) (string, []field) {
+	condition := t.lowerCondition(where, target.scope)
+	returning, fields := t.lowerReturning(write, target)
+	orderBy := formatClause("ORDER BY ", t.lowerSortKeys(ordering.OrderBy, target.scope))
+	return target.scope.formatWhere(condition) + returning + orderBy + t.lowerLimit(ordering, target.scope.outer), fields
+}
+
+func (t *translator) lowerUpdate(update *syntax.Update, outer *scope) (string, []field) {
+	target := t.lowerTarget(&update.Write, outer, eventUpdate)
+	from := formatClause("FROM ", t.lowerSources(update.From, target.scope))
+	assignments := t.lowerAssignments(update.Assignments, target.table, target.scope)
+	filter, fields := t.lowerFilter(&update.Write, target, update.Where, &update.Ordering)
+	return target.sql + assignments + from + filter, fields
+}
+
+func (t *translator) lowerDelete(deletion *syntax.Delete, outer *scope) (string, []field) {
+	target := t.lowerTarget(&deletion.Write, outer, eventDelete)
+	filter, fields := t.lowerFilter(&deletion.Write, target, deletion.Where, &deletion.Ordering)
+	return target.sql + filter, fields
+}
+
+func (t *translator) lowerInsert(insert *syntax.Insert, outer *scope) (string, []field) {
+	events := eventInsert
+	if slices.ContainsFunc(insert.Upserts, func(upsert syntax.Upsert) bool { return upsert.Assignments != nil }) {
+		events |= eventUpdate
+	}
+	target := t.lowerTarget(&insert.Write, outer, events)
+	parts := []string{target.sql, t.lowerInsertedRows(insert, target)}
+	for index := range insert.Upserts {
+		parts = append(parts, t.lowerUpsert(&insert.Upserts[index], target))
+	}
+	returning, fields := t.lowerReturning(&insert.Write, target)
+	return strings.Join(append(parts, returning), ""), fields
+}
+
+// lowerInsertedRows returns the column list and the query of an INSERT.
+func (t *translator) lowerInsertedRows(insert *syntax.Insert, target writeTarget) string {
+	tree, targets := insert.Select, getTargetFields(target.table, insert.Columns)
+	checkDistinctTargets(targets)
+	var omittedFields []*field
+	var omittedValues []operand
+	for index := range target.table.fields {
+		switch column := &target.table.fields[index]; {
+		case column.definition != nil && column.definition.Generated != nil:
+		case insert.Columns == nil && tree != nil:
+			targets = append(targets, column)
+		case column.definition != nil && !slices.Contains(targets, column):
+			if value, isNeeded := t.lowerOmittedValue(column, target.table.text); isNeeded {
+				omittedFields, omittedValues = append(omittedFields, column), append(omittedValues, value)
+			}
+		}
+	}
+	columns := " " + formatFields(slices.Concat(targets, omittedFields))
+	if insert.Columns == nil && tree != nil {
+		columns = ""
+	}
+	completeRow := func(values []operand) []operand { return append(t.assignRow(values, targets), omittedValues...) }
+	switch {
+	case tree == nil && omittedFields == nil:
+		return " DEFAULT VALUES"
+	case tree == nil:
+		return columns + " VALUES " + formatRow(omittedValues)
+	case len(tree.Cores) == 1 && tree.Cores[0].Rows != nil && tree.With.Tables == nil && tree.OrderBy == nil && tree.Limit == nil:
+		s := &scope{outer: target.scope.outer}
+		return columns + " VALUES " + formatList(tree.Cores[0].Rows, func(expressions []*syntax.Expression) string {
+			return formatRow(completeRow(t.lowerValues(expressions, s)))
+		})
+	default: // Without a WHERE clause, SQLite would take ON CONFLICT for a join condition.
+		rows := t.lowerSelect(tree, target.scope.outer, nil)
+		return columns + " " + rows.formatProjection(completeRow(rows.getColumns())) + " WHERE 1"
+	}
+}
+
+// lowerOmittedValue returns the value of a column that an INSERT omits, if SQLite would store one that
+// does not fit. That happens only in a table that was created without translation, from tableText.
+func (t *translator) lowerOmittedValue(column *field, tableText string) (_ operand, isNeeded bool) {
+	tree := column.definition.Default
+	switch {
+	case tree == nil && column.isNullableKey:
+		return t.assignValue(newConstant(untypedType, query.Value{}), column), true
+	case tree == nil, t.isDefinition, column.Kind == types.Any, column.Kind == types.Text, column.form != formStored:
+		return operand{}, false
+	}
+	written := removeParentheses(tree).GetText(tableText)
+	if strings.Contains(written, function.Prefix) || written == nowSQL {
+		return operand{}, false
+	}
+	nested := translator{translation: t.translation, text: tableText, isForeign: true}
+	value := nested.lowerDefault(tree, column)
+	return value, value.sql != written
+}
+
+func (t *translator) lowerUpsert(upsert *syntax.Upsert, target writeTarget) string {
+	sql := " ON CONFLICT"
+	if upsert.Target != nil { // The target must match the text of an index.
+		definition := *t
+		definition.isDefinition = true
+		sql += " (" + formatList(upsert.Target, func(term syntax.OrderTerm) string {
+			return definition.lowerIndexKey(term.Expression, target.scope) + formatClause("", term.Direction.GetText(t.text))
+		}) + ")" + formatClause("WHERE ", definition.lowerCondition(upsert.TargetWhere, target.scope).sql)
+	}
+	if upsert.Assignments == nil {
+		return sql + " DO NOTHING"
+	}
+	s := &scope{outer: target.scope.outer, sources: []*source{target.table, newPseudoTable("excluded", target.table)}}
+	return sql + " DO UPDATE" + t.lowerAssignments(upsert.Assignments, target.table, s) + formatClause("WHERE ", t.lowerCondition(upsert.Where, s).sql)
+}
