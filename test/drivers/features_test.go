@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"path/filepath"
 	"reflect"
 	"strings"
 	"testing"
@@ -39,6 +40,7 @@ func TestFeatures(t *testing.T) {
 			t.Errorf("pg_is_in_recovery() = %q with error %v, expected f", actual, err)
 		}
 	})
+	t.Run("psycopg2 and asyncpg", func(t *testing.T) { checkPythonTypes(t, cluster, followers[0].PostgresURL()) })
 	t.Run("psql catalog", func(t *testing.T) { checkPsqlCatalog(t, leader.PostgresURL()) })
 }
 
@@ -80,13 +82,27 @@ func checkGoTypes(t *testing.T, connectionURL string) {
 	}
 }
 
+func checkPythonTypes(t *testing.T, cluster *localcluster.Cluster, connectionURL string) {
+	requireInstallation(t, debianPython, "-c", "import psycopg2, asyncpg")
+	_, err := runCommand(t.Context(), "", debianPython, "testdata/typed_values.py", connectionURL)
+	require.NoError(t, err)
+	backup, err := os.Create(filepath.Join(t.TempDir(), "backup.db"))
+	require.NoError(t, err)
+	defer backup.Close()
+	_, err = clustertest.NewClient(t, cluster).Backup(t.Context(), backup, func(int64) {})
+	require.NoError(t, err)
+	_, err = runCommand(t.Context(), "", debianPython, "testdata/typed_values.py", "--backup", backup.Name())
+	require.NoError(t, err)
+}
+
 func checkErrorCodes(t *testing.T, connectionURL string) {
 	connection := connectPgx(t, connectionURL)
 	keyedInsert := fmt.Sprintf("BEGIN; SET quorate.idempotency_key = '%s'; INSERT INTO mixed VALUES (1) RETURNING rowid", t.Name())
 	for _, step := range []struct{ sql, expectedCode string }{
-		{"CREATE TABLE mixed (n INTEGER); INSERT INTO mixed VALUES ('text') RETURNING n", "QC000"},
-		{"SELECT n FROM mixed", "42804"},
-		{"BEGIN; INSERT INTO mixed VALUES (1); SAVEPOINT s; SELECT n FROM mixed", "42804"},
+		{"CREATE TABLE mixed (n INTEGER); INSERT INTO mixed VALUES (0) RETURNING char(n)", "QC000"},
+		{"INSERT INTO mixed VALUES ('text')", "22P02"},
+		{"UPDATE mixed SET n = 1 / n", "22012"},
+		{"BEGIN; INSERT INTO mixed VALUES (1); SAVEPOINT s; SELECT 1 / n FROM mixed", "22012"},
 		{"ROLLBACK TO s; COMMIT", ""},
 		{keyedInsert, ""},
 		{"COMMIT", ""},

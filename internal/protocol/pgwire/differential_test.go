@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -48,14 +49,23 @@ func runGenerated(t *testing.T, client *pgx.Conn, sql string, parameters [][]byt
 	}
 	for _, row := range result.Rows {
 		text += "\n"
-		for _, value := range row {
-			if value == nil {
-				value = []byte("NULL")
-			}
-			text += string(value) + " | "
+		for index, value := range row {
+			text += formatComparable(result.FieldDescriptions[index], value) + " | "
 		}
 	}
 	return outcome{text: text}
+}
+
+// formatComparable rounds a floating-point sum, whose last digits depend on the order of addition.
+func formatComparable(column pgconn.FieldDescription, value []byte) string {
+	switch number, _ := strconv.ParseFloat(string(value), 64); {
+	case value == nil:
+		return "NULL"
+	case datatype.OID(column.DataTypeOID) == datatype.Float8 && (column.Name == "sum" || column.Name == "avg"):
+		return fmt.Sprintf("%.12g", number)
+	default:
+		return string(value)
+	}
 }
 
 // comparison runs statements on both servers and counts the outcomes.

@@ -2,6 +2,7 @@ package function
 
 import (
 	"bytes"
+	"unicode/utf8"
 
 	"quorate/internal/platform/codec"
 	"quorate/internal/sql/query"
@@ -18,6 +19,7 @@ func newConversionFunctions() map[string]Scalar {
 		"upper":              newUnary(readText, func(text []byte) (query.Value, error) { return query.NewTextBytes(bytes.ToUpper(text)), nil }),
 		"require_definition": newBinary(readValue, readValue, requireDefinition),
 		"bytea_substr":       {ArgumentCount: 3, Call: sliceBlob},
+		"require_ascii":      newUnary(readText, requireASCII),
 		"uuid_v4":            newUnary(readValue, newRandomUUID),
 	}
 	for kind := types.Boolean; kind < types.KindCount; kind++ {
@@ -92,4 +94,13 @@ func sliceBlob(arguments []query.Value) (query.Value, error) {
 	}
 	end := min(max(start+arguments[2].Integer(), 0), int64(len(blob)))
 	return query.NewBlob(blob[min(max(start, 0), end):end]), nil
+}
+
+func requireASCII(text []byte) (query.Value, error) {
+	if utf8.RuneCount(text) != len(text) {
+		return query.Value{}, sqlstate.NewError(sqlstate.FeatureNotSupported,
+			"cannot look up %.64q in an index on SQLite's lower() or upper(), which map only ASCII letters", text).
+			WithHint("Drop the index and create it again over the PostgreSQL protocol.")
+	}
+	return query.NewTextBytes(text), nil
 }

@@ -67,7 +67,7 @@ func (t *translator) formatCall(c *call, name string, resultType valueType) oper
 	name += "("
 	if c.isDistinct && len(c.arguments) > 0 {
 		name += "DISTINCT "
-		c.arguments[0] = t.prepareKey(c.arguments[0], true)
+		c.arguments[0] = t.prepareKey(c.arguments[0], c.name != "count") // Only count() ignores what the key looks like.
 	}
 	return operand{valueType: resultType, sql: name + joinOperands(c.arguments) + c.innerClauses + ")" + c.outerClauses}
 }
@@ -105,7 +105,7 @@ func (t *translator) lowerWindow(window *syntax.Window, s *scope) string {
 	if window.IsReference {
 		return quoteWindowName(window.Base)
 	}
-	partition := formatList(window.PartitionBy, func(e *syntax.Expression) string { return t.prepareKey(t.lowerValue(e, s), true).sql })
+	partition := formatList(window.PartitionBy, func(e *syntax.Expression) string { return t.prepareKey(t.lowerValue(e, s), false).sql })
 	frame := textEditor{text: t.text, span: window.Frame}
 	for _, offset := range window.FrameOffsets {
 		t.checkRangeFrame(window, s)

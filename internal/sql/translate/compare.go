@@ -29,6 +29,9 @@ func findCommonType(operation string, values []operand) valueType {
 			common.Kind, isNarrow = combineKinds(operation, common.Kind, value.Kind), isNarrow && value.Precision != 0
 		}
 	}
+	if common.Kind == types.Boolean && slices.ContainsFunc(values, func(value operand) bool { return value.Kind == types.Integer && value.owner != nil }) {
+		common.Kind = types.Integer
+	}
 	if clockKind != types.Any && common.Kind != types.Text && !hasDynamic {
 		common.Kind = combineKinds(operation, common.Kind, clockKind)
 	}
@@ -252,6 +255,9 @@ func (t *translator) lowerComparison(e *syntax.Expression, s *scope) operand {
 	left, right := t.lowerRowOrValue(e.Operands[0], s), t.lowerRowOrValue(e.Operands[1], s)
 	if e.Name == "IS" && right.isNull() {
 		return formatInfix(types.Boolean, left, e.Name+getNegation(e), right)
+	}
+	if e.Name == "=" && left.asciiSQL != "" { // Equality with ASCII text does not depend on the case of other letters.
+		return formatInfix(types.Boolean, operand{sql: left.asciiSQL}, e.Name, callScalar("require_ascii", types.Text, t.convertKind(right, types.Text)))
 	}
 	return t.compareValues(e.Name+getNegation(e), left, right)
 }

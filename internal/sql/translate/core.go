@@ -222,7 +222,7 @@ func (t *translator) lowerGroupKey(e *syntax.Expression, s *scope, columns []res
 	if collation.Kind != syntax.KindEnd {
 		return t.collateText(key, collation).sql
 	}
-	return formatKey(t.prepareKey(key, true))
+	return formatKey(t.prepareKey(key, false))
 }
 
 // selectsByPrimaryKey recognizes "FROM table WHERE key = value" with a value from outside the table.

@@ -90,7 +90,7 @@ func lowerRounding(t *translator, c *call) operand {
 }
 
 func lowerModulo(t *translator, c *call) operand {
-	return t.computeArithmetic("%", c.arguments[0], c.arguments[1])
+	return inheritWidth(t.computeArithmetic("%", c.arguments[0], c.arguments[1]), c.arguments...)
 }
 
 var floatFunctionNames = map[string]string{"log": "log10", "pow": "power"}

@@ -34,6 +34,8 @@ type valueType struct {
 	likelyKind types.Kind
 	// isFromJSON marks a value of kind Any that SQLite extracted from JSON.
 	isFromJSON bool
+	// hasASCIIIndex marks a column that has an index on SQLite's lower() or upper(), which map only ASCII.
+	hasASCIIIndex bool
 	// parameters holds the indexes of the placeholders that take the type of an untyped value.
 	parameters []int
 }
@@ -68,6 +70,8 @@ type operand struct {
 	owner *scope
 	// clockKeyword is CURRENT_DATE or its like, if that is the expression. Next to text it means SQLite's text.
 	clockKeyword string
+	// asciiSQL is the indexed expression, if this is lower() or upper() of a column with hasASCIIIndex.
+	asciiSQL string
 	// row is set instead of a type for a row value.
 	row *row
 }

@@ -2,6 +2,7 @@ package translate
 
 import (
 	"bytes"
+	"slices"
 
 	"quorate/internal/sql/sqlstate"
 	"quorate/internal/sql/syntax"
@@ -25,9 +26,9 @@ func (t *translator) lowerUnary(e *syntax.Expression, s *scope) operand {
 	}
 	switch value := t.lowerValue(argument, s); {
 	case e.Name == "-":
-		return t.computeArithmetic("*", value, newIntegerConstant(-1))
+		return inheritWidth(t.computeArithmetic("*", value, newIntegerConstant(-1)), value)
 	case e.Name == "~":
-		return newOperation(types.Integer, "~"+t.convertToInteger(value).enclose())
+		return inheritWidth(newOperation(types.Integer, "~"+t.convertToInteger(value).enclose()), value)
 	case value.constant != nil:
 		return value
 	default: // In SQLite's dialect + keeps the planner from using an index.
@@ -50,12 +51,13 @@ func (t *translator) lowerBinary(e *syntax.Expression, s *scope) operand {
 	case "->", "->>":
 		return t.extractMember(e.Name, left, right)
 	case "&", "|":
-		return formatInfix(types.Integer, t.convertToInteger(left), e.Name, t.convertToInteger(right))
+		return inheritWidth(formatInfix(types.Integer, t.convertToInteger(left), e.Name, t.convertToInteger(right)), left, right)
 	case "<<", ">>":
-		return formatInfix(types.Integer, t.convertToInteger(left), e.Name, callScalar("shift_count", types.Integer, t.convertToInteger(right)))
+		count := callScalar("shift_count", types.Integer, t.convertToInteger(right))
+		return inheritWidth(formatInfix(types.Integer, t.convertToInteger(left), e.Name, count), left)
 	default:
 		t.audit.inspectOperation(e.Name, left, right)
-		return t.computeArithmetic(e.Name, left, right)
+		return inheritWidth(t.computeArithmetic(e.Name, left, right), left, right)
 	}
 }
 
@@ -107,7 +109,6 @@ func chooseOperandKind(operator string, other operand) types.Kind {
 }
 
 func (t *translator) computeArithmetic(operator string, left, right operand) operand {
-	isNarrow := (left.form == formUntyped || left.Precision != 0) && (right.form == formUntyped || right.Precision != 0)
 	left, right = t.convertToNumber(left, chooseOperandKind(operator, right)), t.convertToNumber(right, chooseOperandKind(operator, left))
 	kind := max(left.Kind, right.Kind)
 	switch {
@@ -118,8 +119,13 @@ func (t *translator) computeArithmetic(operator string, left, right operand) ope
 		result.likelyKind = types.Numeric
 		return result
 	}
-	result := callScalar(kind.String()+"_"+operatorNames[operator], kind, t.prepareNumber(left, kind), t.prepareNumber(right, kind))
-	if kind == types.Integer && isNarrow {
+	return callScalar(kind.String()+"_"+operatorNames[operator], kind, t.prepareNumber(left, kind), t.prepareNumber(right, kind))
+}
+
+// inheritWidth gives an integer result the type integer unless one of operands is a bigint.
+func inheritWidth(result operand, operands ...operand) operand {
+	isBigint := func(value operand) bool { return value.Kind == types.Integer && value.Precision == 0 }
+	if result.Kind == types.Integer && !slices.ContainsFunc(operands, isBigint) {
 		result.valueType = narrowIntegerType
 	}
 	return result
@@ -148,9 +154,7 @@ func computeTypedArithmetic(operator string, left, right operand) operand {
 		return callScalar("interval_"+name, types.Interval, left, right)
 	case operator != "-":
 	case left.Kind == types.Date && right.Kind == types.Date:
-		result := callScalar("date_difference", types.Integer, left, right)
-		result.valueType = narrowIntegerType
-		return result
+		return callScalar("date_difference", types.Integer, left, right)
 	case left.Kind.HasDate() && right.Kind.HasDate():
 		return callScalar("timestamp_difference", types.Interval, left, right)
 	case left.Kind == types.Time && right.Kind == types.Time:

@@ -30,24 +30,38 @@ type trigger struct {
 }
 
 // ParseRelation returns the relation that the statements in sqlite_schema define: one for the table or
-// view, and one for each trigger. It returns nil if they do not determine the columns.
+// view, and one for each trigger and index. It returns nil if they do not determine the columns.
 func ParseRelation(definitions []string) *Relation {
 	var relation *Relation
 	var triggers []trigger
+	var indexKeys []syntax.OrderTerm
 	for _, text := range definitions {
 		switch tree, _ := syntax.SQLite.Parse(text); tree := tree.(type) {
 		case *syntax.CreateTable:
 			relation = newTable(tree, text)
 		case *syntax.CreateView:
 			relation = newView(tree, text)
+		case *syntax.CreateIndex:
+			indexKeys = append(indexKeys, tree.Columns...)
 		case *syntax.CreateTrigger:
 			triggers = append(triggers, trigger{tree, text})
 		}
 	}
 	if relation != nil {
 		relation.triggers = triggers
+		relation.markASCIIIndexes(indexKeys)
 	}
 	return relation
+}
+
+func (r *Relation) markASCIIIndexes(keys []syntax.OrderTerm) {
+	for _, key := range keys {
+		if e := removeParentheses(key.Expression); e.Call != nil && (e.Name == "lower" || e.Name == "upper") && len(e.Operands) == 1 {
+			if column := (&source{fields: r.fields}).findField(e.Operands[0].Token.Unquote()); column != nil {
+				column.hasASCIIIndex = true
+			}
+		}
+	}
 }
 
 // NewRelation returns a relation of which only the result of SELECT * is known, such as a virtual table.

@@ -93,7 +93,11 @@ func (t *translator) lowerCreateTable(editor *textEditor, tree *syntax.CreateTab
 		column := &table.fields[index]
 		needsConstraint := column.isNullableKey
 		column.isNullableKey = false
-		t.lowerColumnDefinition(editor, column, s)
+		generatedSQL := t.lowerColumnDefinition(editor, column, s)
+		// Another program could not read a virtual column that needs a function of Quorate.
+		if storage := column.definition.Storage; strings.Contains(generatedSQL, function.Prefix) && storage.Start == storage.End {
+			editor.replaceSpan(storage, " STORED")
+		}
 		if end := column.definition.End; needsConstraint {
 			editor.replaceSpan(syntax.Span{Start: end, End: end}, " NOT NULL")
 		}
@@ -101,7 +105,7 @@ func (t *translator) lowerCreateTable(editor *textEditor, tree *syntax.CreateTab
 	t.replaceConditions(editor, s, tree.Checks...)
 }
 
-func (t *translator) lowerColumnDefinition(editor *textEditor, column *field, s *scope) {
+func (t *translator) lowerColumnDefinition(editor *textEditor, column *field, s *scope) (generatedSQL string) {
 	tree := column.definition
 	if name := tree.Type.GetText(t.text); name != "" && !strings.EqualFold(name, "ANY") {
 		checkColumnKind(column.name, requireSuccess(types.ParseName(name)).Kind)
@@ -118,13 +122,10 @@ func (t *translator) lowerColumnDefinition(editor *textEditor, column *field, s 
 		editor.replaceSpan(tree.Default.Span, value.sql)
 	}
 	if tree.Generated != nil {
-		sql := t.assignValue(t.lowerValue(tree.Generated, s), column).sql
-		editor.replaceSpan(tree.Generated.Span, sql)
-		// Another program could not read a virtual column that needs a function of Quorate.
-		if strings.Contains(sql, function.Prefix) && tree.Storage.Start == tree.Storage.End {
-			editor.replaceSpan(tree.Storage, " STORED")
-		}
+		generatedSQL = t.assignValue(t.lowerValue(tree.Generated, s), column).sql
+		editor.replaceSpan(tree.Generated.Span, generatedSQL)
 	}
+	return generatedSQL
 }
 
 func checkColumnKind(name string, kind types.Kind) {
@@ -173,7 +174,7 @@ func (t *translator) lowerCreateIndex(editor *textEditor, tree *syntax.CreateInd
 	}
 	s := &scope{sources: []*source{t.getRelation(tree.Table).newSource(tree.Table)}}
 	for _, term := range tree.Columns {
-		editor.replaceSpan(term.Expression.Span, t.lowerIndexKey(term.Expression, s))
+		editor.replaceSpan(term.Expression.Span, t.lowerIndexKey(term.Expression, s).sql)
 	}
 	t.replaceConditions(editor, s, tree.Where)
 }
@@ -184,11 +185,11 @@ func isColumnKey(e *syntax.Expression) bool {
 	return key.Kind == syntax.ExpressionColumn || key.Token.Kind == syntax.KindString
 }
 
-func (t *translator) lowerIndexKey(e *syntax.Expression, s *scope) string {
+func (t *translator) lowerIndexKey(e *syntax.Expression, s *scope) operand {
 	if isColumnKey(e) {
-		return e.GetText(t.text)
+		return operand{sql: e.GetText(t.text)}
 	}
-	return t.prepareKey(t.lowerValue(e, s), false).sql
+	return t.prepareKey(t.lowerValue(e, s), false)
 }
 
 // lowerViewQuery records the column types in a comment, because the lowered query does not show them.

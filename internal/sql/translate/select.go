@@ -41,7 +41,7 @@ func (t *translator) lowerSelect(tree *syntax.Select, outer *scope, table *commo
 	orderBy := formatList(tree.OrderBy, func(term syntax.OrderTerm) string {
 		return t.lowerResultOrder(term.Expression, q) + formatClause("", term.Direction.GetText(t.text))
 	})
-	q.suffix = formatClause("ORDER BY ", orderBy) + t.lowerLimit(&tree.Ordering, outer) + formatClause("", tree.Lock.GetText(t.text))
+	q.suffix = formatClause("ORDER BY ", orderBy) + t.lowerLimit(&tree.Ordering, outer)
 	for _, core := range q.cores {
 		if !t.isForeign {
 			core.scope.checkGrouping()

@@ -139,7 +139,11 @@ func lowerConcat(t *translator, c *call) operand {
 }
 
 func lowerCaseMapping(t *translator, c *call) operand {
-	return callScalar(c.name, types.Text, t.convertToString(c.arguments[0]))
+	result := callScalar(c.name, types.Text, t.convertToString(c.arguments[0]))
+	if c.arguments[0].hasASCIIIndex && c.arguments[0].Kind == types.Text {
+		result.asciiSQL = callBuiltin(c.name, result.valueType, c.arguments[0]).sql
+	}
+	return result
 }
 
 func lowerSubstring(t *translator, c *call) operand {

@@ -120,7 +120,8 @@ func (t *translator) lowerStatement(statement syntax.Statement, outer *scope) (s
 	switch statement := statement.(type) {
 	case *syntax.Select:
 		lowered := t.lowerSelect(statement, outer, nil)
-		return lowered.formatSQL(false), lowered.fields
+		// FOR UPDATE matters only at the end of a statement, because every transaction is serializable.
+		return lowered.formatSQL(false) + formatClause("", statement.Lock.GetText(t.text)), lowered.fields
 	case *syntax.Insert:
 		return t.lowerInsert(statement, outer)
 	case *syntax.Update:

@@ -1,6 +1,7 @@
 package translate
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -200,7 +201,8 @@ func (t *translator) lowerOmittedValue(column *field, tableText string) (_ opera
 		return operand{}, false
 	}
 	written := removeParentheses(tree).GetText(tableText)
-	if strings.Contains(written, function.Prefix) || written == nowSQL {
+	if strings.Contains(written, function.Prefix) || written == nowSQL ||
+		(column.Kind == types.Float || column.Kind.IsJSON()) && strings.Trim(written, "0123456789+-.e") == "" {
 		return operand{}, false
 	}
 	nested := translator{translation: t.translation, text: tableText, isForeign: true}
@@ -214,7 +216,8 @@ func (t *translator) lowerUpsert(upsert *syntax.Upsert, target writeTarget) stri
 		definition := *t
 		definition.isDefinition = true
 		sql += " (" + formatList(upsert.Target, func(term syntax.OrderTerm) string {
-			return definition.lowerIndexKey(term.Expression, target.scope) + formatClause("", term.Direction.GetText(t.text))
+			key := definition.lowerIndexKey(term.Expression, target.scope)
+			return cmp.Or(key.asciiSQL, key.sql) + formatClause("", term.Direction.GetText(t.text))
 		}) + ")" + formatClause("WHERE ", definition.lowerCondition(upsert.TargetWhere, target.scope).sql)
 	}
 	if upsert.Assignments == nil {

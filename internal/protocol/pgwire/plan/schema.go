@@ -31,9 +31,9 @@ var lastSchemaID atomic.Uint64
 // NewPrivateSchema returns an empty schema for one transaction or request.
 func NewPrivateSchema() *Schema { return &Schema{id: lastSchemaID.Add(1)} }
 
-// formatDefinitionQuery returns a query for the statements that define a relation and its triggers.
+// formatDefinitionQuery returns a query for the statements that define a relation, its indexes and its triggers.
 func formatDefinitionQuery(name string) string {
-	return "SELECT sql FROM main.sqlite_schema WHERE tbl_name = " + syntax.QuoteString(name) + " COLLATE NOCASE AND type <> 'index'"
+	return "SELECT sql FROM main.sqlite_schema WHERE tbl_name = " + syntax.QuoteString(name) + " COLLATE NOCASE AND sql IS NOT NULL"
 }
 
 // formatDefinitionCheck returns a statement that fails unless the relation has these definitions.
