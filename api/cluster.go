@@ -19,6 +19,8 @@ type Member struct {
 	PeerAddress     string `json:"peer_addr"`
 	HTTPAddress     string `json:"http_addr"`
 	PostgresAddress string `json:"postgres_addr"`
+	// Zone is the failure domain that --zone names.
+	Zone string `json:"zone,omitempty"`
 }
 
 // Members is the committed membership view.

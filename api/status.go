@@ -42,10 +42,21 @@ type Status struct {
 	TargetVoterCount int            `json:"target_voters"`
 	Members          []MemberStatus `json:"members"`
 	Disk             *Disk          `json:"disk,omitempty"`
+	// Zones is nil unless every member with a slot has a zone.
+	Zones *Zones `json:"zones,omitempty"`
 	// CatchUp is set while this node catches up.
 	CatchUp *CatchUp `json:"catch_up,omitempty"`
 	Reads   Traffic  `json:"reads"`
 	Writes  Traffic  `json:"writes"`
+}
+
+// Zones says how the voters in contact are spread over the zones.
+type Zones struct {
+	// SurvivesZoneLoss is true if a quorum remains after the loss of any one zone.
+	SurvivesZoneLoss bool `json:"survives_zone_loss"`
+	// Critical lists the zones whose loss would leave no quorum.
+	Critical    []string       `json:"critical,omitempty"`
+	VoterCounts map[string]int `json:"voters"`
 }
 
 // MemberStatus is a row of the node's latest view, with what the leader knows of that member.

@@ -45,6 +45,7 @@ func (f *serveFlags) register(flags *pflag.FlagSet) {
 	config, listen := &f.config.Node, &f.config.Listen
 	flags.StringVar(&config.ClusterName, "cluster-name", "", "name shared by the nodes of one cluster; omit it for a standalone node")
 	flags.StringVar(&f.nodeID, "node-id", "", "durable identity of this node; required in a cluster")
+	flags.StringVar(&config.Addresses.Zone, "zone", "", "failure domain of this node, such as an availability zone or a rack")
 	flags.StringVar(&config.DataDirectory, "data-dir", defaultDataDirectory, "directory for the log and the database")
 	addRuntimeDirectoryFlag(flags, &config.RuntimeDirectory)
 	flags.StringVar(&listen.HTTP, "http-addr", "127.0.0.1:4001", "listen address for HTTP")
@@ -112,6 +113,9 @@ func (f *serveFlags) resolveIdentity() error {
 	}
 	if !namePattern.MatchString(f.nodeID) {
 		return fmt.Errorf("--node-id must match %s, got %q", namePattern, f.nodeID)
+	}
+	if zone := config.Addresses.Zone; zone != "" && !namePattern.MatchString(zone) {
+		return fmt.Errorf("--zone must match %s, got %q", namePattern, zone)
 	}
 	config.NodeID = membership.NodeID(f.nodeID)
 	for index, address := range config.Join {

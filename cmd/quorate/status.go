@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -23,6 +26,9 @@ func printStatus(output io.Writer, status api.Status) {
 	fmt.Fprintf(output, "Cluster:    %s (ID %s)\n", cmp.Or(status.ClusterName, "standalone"), abbreviateID(status.ClusterID))
 	fmt.Fprintf(output, "Leader:     %s (term %d)\n", cmp.Or(status.Leader, "none"), status.Term)
 	fmt.Fprintf(output, "Tolerance:  %s\n", describeTolerance(status))
+	if zones := describeZones(status); zones != "" {
+		fmt.Fprintf(output, "Zones:      %s\n", zones)
+	}
 	fmt.Fprintf(output, "Node:       %s, version %s, up %s\n", status.NodeID, status.Version, roundSeconds(status.UptimeSeconds))
 	fmt.Fprintf(output, "Identity:   incarnation %s: %s\n", abbreviateID(status.Incarnation), status.StartVerdict)
 	fmt.Fprintf(output, "State:      %s, %s: %s\n", status.State, selectText(status.Ready, "ready", "not ready"), status.Reason)
@@ -59,6 +65,30 @@ func describeTolerance(status api.Status) string {
 		return "NO QUORUM (" + voters + ")"
 	}
 	return fmt.Sprintf("can survive %d more %s (%s)", status.FailureTolerance, selectText(status.FailureTolerance == 1, "failure", "failures"), voters)
+}
+
+// describeZones returns "" if no member has a zone.
+func describeZones(status api.Status) string {
+	nodeIDsByZone := map[string][]string{}
+	for _, member := range status.Members {
+		if member.Zone != "" {
+			nodeIDsByZone[member.Zone] = append(nodeIDsByZone[member.Zone], member.NodeID)
+		}
+	}
+	var zones []string
+	for _, zone := range slices.Sorted(maps.Keys(nodeIDsByZone)) {
+		zones = append(zones, zone+": "+strings.Join(nodeIDsByZone[zone], ", "))
+	}
+	switch placement := " (" + strings.Join(zones, "; ") + ")"; {
+	case len(zones) == 0:
+		return ""
+	case status.Zones == nil:
+		return "unknown, because a voter has no --zone" + placement
+	case status.Zones.SurvivesZoneLoss:
+		return "can survive the loss of any one zone" + placement
+	default:
+		return "CANNOT survive the loss of zone " + strings.Join(status.Zones.Critical, " or ") + placement
+	}
 }
 
 func describeCatchUp(progress *api.CatchUp) string {

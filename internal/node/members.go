@@ -72,6 +72,7 @@ func describeMember(member membership.Member) api.Member {
 	return api.Member{
 		NodeID: string(member.NodeID), Incarnation: member.Incarnation.String(), Role: member.Role.String(), HasSlot: member.HasSlot,
 		PeerAddress: member.Addresses.Peer, HTTPAddress: member.Addresses.HTTP, PostgresAddress: member.Addresses.Postgres,
+		Zone: member.Addresses.Zone,
 	}
 }
 

@@ -45,6 +45,7 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 		{"has_leader", gauge, toNumber[status.Leader != ""], "1 if the node is in contact with a leader."},
 		{"repairing", gauge, toNumber[status.State == api.StateRepairing], "1 while the database awaits a repair."},
 		{"failure_tolerance", gauge, float64(status.FailureTolerance), "Further voters that can fail; -1 without a quorum."},
+		{"zone_at_risk", gauge, toNumber[status.Zones != nil && !status.Zones.SurvivesZoneLoss], "1 if the quorum depends on one zone."},
 		{"voters", gauge, roleCounts[api.MemberVoter], "Voters in the view."},
 		{"learners", gauge, roleCounts[api.MemberLearner], "Learners in the view, standbys included."},
 		{"target_voters", gauge, float64(status.TargetVoterCount), "Voters at full strength."},

@@ -59,6 +59,7 @@ func (n *Node) GetStatus() api.Status {
 	} else if !local.IsLeader {
 		n.mergeLeaderReport(&status)
 	}
+	status.Zones = describeZones(status.Members)
 	status.CatchUp = n.describeCatchUp(&local, &status)
 	return status
 }

@@ -49,7 +49,7 @@ type Cluster struct {
 func (c *Cluster) PlanChange() *membership.View {
 	planners := [...]func(*Cluster, *membership.Member) *membership.View{
 		(*Cluster).planReplacement, (*Cluster).planPromotion, (*Cluster).planTakeover,
-		(*Cluster).planAddressChange, (*Cluster).planExpiry,
+		(*Cluster).planAddressChange, (*Cluster).planExpiry, (*Cluster).planSpread,
 	}
 	if c.CountSpareVoters(c.View.Members) < 0 {
 		return nil
@@ -78,11 +78,15 @@ func (c *Cluster) FindPeer(member *membership.Member) *raft.Peer {
 func (c *Cluster) CountSpareVoters(members membership.Members) int {
 	spareCount := -members.QuorumSize()
 	for offset := range members {
-		if member := &members[offset]; member.Role == membership.RoleVoter && c.FindPeer(member).IsResponsive {
+		if c.isResponsiveVoter(&members[offset]) {
 			spareCount++
 		}
 	}
 	return spareCount
+}
+
+func (c *Cluster) isResponsiveVoter(member *membership.Member) bool {
+	return member.Role == membership.RoleVoter && c.FindPeer(member).IsResponsive
 }
 
 // deriveView returns the view with rows set and with the formatted reason.
@@ -135,7 +139,7 @@ func (c *Cluster) planPromotion(member *membership.Member) *membership.View {
 		return nil
 	}
 	peer := c.FindPeer(member)
-	if !c.isPromotable(peer) {
+	if !c.isPromotable(peer) || !member.HasSlot && peer != c.selectStandby(c.View.Members) {
 		return nil
 	}
 	return c.deriveView(membership.Members{membership.NewVoter(peer.Process)}, "%s caught up", member.NodeID)
@@ -147,20 +151,18 @@ func (c *Cluster) planTakeover(member *membership.Member) *membership.View {
 	if !member.HasSlot || holder.Silence < c.Policy.StandbyTimeout {
 		return nil
 	}
-	for _, standby := range c.listStandbys() {
-		if c.isPromotable(standby) {
-			return c.deriveView(membership.Members{membership.NewVoter(standby.Process), membership.NewLearner(holder.Process, false)},
-				"standby %s took the slot of silent %s", standby.Process.NodeID, member.NodeID)
-		}
+	if standby := c.selectStandby(c.View.Members); standby != nil {
+		return c.deriveView(membership.Members{membership.NewVoter(standby.Process), membership.NewLearner(holder.Process, false)},
+			"standby %s took the slot of silent %s", standby.Process.NodeID, member.NodeID)
 	}
 	return nil
 }
 
 // listStandbys returns the responsive members without a slot.
-func (c *Cluster) listStandbys() []*raft.Peer {
+func (c *Cluster) listStandbys(members membership.Members) []*raft.Peer {
 	var standbys []*raft.Peer
-	for member := range c.View.AllRows {
-		if peer := c.FindPeer(member); !member.HasSlot && peer.IsResponsive {
+	for offset := range members {
+		if peer := c.FindPeer(&members[offset]); !members[offset].HasSlot && peer.IsResponsive {
 			standbys = append(standbys, peer)
 		}
 	}
@@ -174,7 +176,7 @@ func (c *Cluster) planAddressChange(member *membership.Member) *membership.View 
 	}
 	moved := *member
 	moved.Addresses = peer.Process.Addresses
-	return c.deriveView(membership.Members{moved}, "%s changed its addresses", member.NodeID)
+	return c.deriveView(membership.Members{moved}, "%s changed its addresses or its zone", member.NodeID)
 }
 
 // planExpiry deletes a silent standby, sooner if another member now answers at its address.

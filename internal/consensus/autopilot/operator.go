@@ -136,17 +136,17 @@ func (c *Cluster) DecideResize(voterCount int) Decision {
 	for next.Members.CountSlots() > voterCount {
 		next.SetMember(membership.NewLearner(c.selectSurplusPeer(next).Process, false))
 	}
-	var laggingStandby *raft.Peer
-	for _, standby := range c.listStandbys() {
-		if !c.isPromotable(standby) {
-			laggingStandby = standby
-		} else if next.Members.CountSlots() < voterCount {
-			next.SetMember(membership.NewVoter(standby.Process))
+	for next.Members.CountSlots() < voterCount {
+		standby := c.selectStandby(next.Members)
+		if standby == nil {
+			break
 		}
+		next.SetMember(membership.NewVoter(standby.Process))
 	}
+	laggingStandbys := c.listStandbys(next.Members)
 	switch vacantCount := voterCount - next.Members.CountSlots(); {
-	case vacantCount > 0 && laggingStandby != nil:
-		return c.reportCatchUp(laggingStandby)
+	case vacantCount > 0 && len(laggingStandbys) > 0:
+		return c.reportCatchUp(laggingStandbys[0])
 	case voterCount != c.View.TargetVoterCount || !slices.Equal(next.Members, c.View.Members):
 		return c.decideChange(next)
 	case vacantCount > 0:
@@ -155,15 +155,17 @@ func (c *Cluster) DecideResize(voterCount int) Decision {
 	return newDecision(OutcomeDone, "")
 }
 
-// selectSurplusPeer returns the slot holder of view that is least useful, and never the leader.
+// selectSurplusPeer returns the slot holder of view that is least useful, and never the leader. Among
+// equals it selects one from the zone with the most voters.
 func (c *Cluster) selectSurplusPeer(view *membership.View) *raft.Peer {
 	var surplus *raft.Peer
 	lowestScore := 0
 	for member := range view.AllRows {
-		peer, score := c.FindPeer(member), 0
+		peer := c.FindPeer(member)
+		score := -c.countZoneVoters(view.Members, peer)
 		for _, isUseful := range [...]bool{peer.IsResponsive, peer.IsCaughtUp, peer.IsResponsive && member.Role == membership.RoleVoter} {
 			if isUseful {
-				score++
+				score += membership.MaxSlotCount + 1
 			}
 		}
 		if member.HasSlot && member.NodeID != c.Peers[0].Process.NodeID && (surplus == nil || score <= lowestScore) {

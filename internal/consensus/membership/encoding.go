@@ -7,8 +7,8 @@ import (
 	"quorate/internal/platform/codec"
 )
 
-// viewFormatVersion is the first varint of an encoded view.
-const viewFormatVersion = 1
+// viewFormatVersion is the first varint of an encoded view. The rows of version 1 have no zone.
+const viewFormatVersion = 2
 
 // ReadIdentifier reads the 16 bytes of a ClusterID or an Incarnation.
 func ReadIdentifier(reader *codec.Reader) (identifier [16]byte) {
@@ -32,7 +32,7 @@ func ReadProcess(reader *codec.Reader) *Process {
 	for count := reader.ReadCount(); count > 0 && reader.Err() == nil; count-- {
 		process.Lineage = append(process.Lineage, ReadIdentifier(reader))
 	}
-	process.Addresses = readAddresses(reader)
+	process.Addresses = readAddresses(reader, viewFormatVersion)
 	if process.NodeID == "" || len(process.Lineage) == 0 || process.Incarnation() == (Incarnation{}) {
 		reader.Fail("process %q has no node ID or no incarnation", process.NodeID)
 	}
@@ -59,14 +59,15 @@ func EncodeView(view *View) []byte {
 // DecodeView decodes and validates the result of EncodeView.
 func DecodeView(data []byte) (*View, error) {
 	reader := codec.NewReader(data)
-	if version := reader.ReadUint(); version != viewFormatVersion {
-		reader.Fail("view format version is %d, expected %d", version, viewFormatVersion)
+	version := reader.ReadUint()
+	if version < 1 || version > viewFormatVersion {
+		reader.Fail("view format version is %d, expected 1 to %d", version, viewFormatVersion)
 	}
 	view := &View{
 		ClusterID:        ReadIdentifier(&reader),
 		Index:            reader.ReadUint(),
-		Members:          readMembers(&reader),
-		OldMembers:       readMembers(&reader),
+		Members:          readMembers(&reader, version),
+		OldMembers:       readMembers(&reader, version),
 		TargetVoterCount: int(reader.ReadUint()),
 		ChangedAt:        time.UnixMilli(reader.ReadInt()).UTC(),
 		Reason:           reader.ReadString(),
@@ -95,7 +96,7 @@ func appendMembers(buffer []byte, members Members) []byte {
 	return buffer
 }
 
-func readMembers(reader *codec.Reader) Members {
+func readMembers(reader *codec.Reader, version uint64) Members {
 	rowCount := reader.ReadCount()
 	if rowCount > MaxMemberCount {
 		reader.Fail("row count %d exceeds %d", rowCount, MaxMemberCount)
@@ -108,7 +109,7 @@ func readMembers(reader *codec.Reader) Members {
 		members[index] = Member{
 			NodeID:      NodeID(reader.ReadString()),
 			Incarnation: ReadIdentifier(reader),
-			Addresses:   readAddresses(reader),
+			Addresses:   readAddresses(reader, version),
 			Role:        Role(reader.ReadUint()),
 			HasSlot:     reader.ReadBool(),
 		}
@@ -119,9 +120,14 @@ func readMembers(reader *codec.Reader) Members {
 func appendAddresses(buffer []byte, addresses Addresses) []byte {
 	buffer = codec.AppendString(buffer, addresses.Peer)
 	buffer = codec.AppendString(buffer, addresses.HTTP)
-	return codec.AppendString(buffer, addresses.Postgres)
+	buffer = codec.AppendString(buffer, addresses.Postgres)
+	return codec.AppendString(buffer, addresses.Zone)
 }
 
-func readAddresses(reader *codec.Reader) Addresses {
-	return Addresses{Peer: reader.ReadString(), HTTP: reader.ReadString(), Postgres: reader.ReadString()}
+func readAddresses(reader *codec.Reader, version uint64) Addresses {
+	addresses := Addresses{Peer: reader.ReadString(), HTTP: reader.ReadString(), Postgres: reader.ReadString()}
+	if version > 1 {
+		addresses.Zone = reader.ReadString()
+	}
+	return addresses
 }

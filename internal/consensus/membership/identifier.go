@@ -15,9 +15,11 @@ type Incarnation [16]byte
 // Lineage lists the incarnations that a disk has had, oldest first. The last is the current one.
 type Lineage []Incarnation
 
-// Addresses are the advertised HOST:PORT routes to a process.
+// Addresses are the advertised HOST:PORT routes to a process, and the zone that they lead to.
 type Addresses struct {
 	Peer, HTTP, Postgres string
+	// Zone names a failure domain, or is empty. Safety does not depend on it.
+	Zone string
 }
 
 // String returns 32 hexadecimal digits.

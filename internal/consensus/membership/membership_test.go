@@ -81,7 +81,9 @@ func TestQuorumValueMatchesDefinition(t *testing.T) {
 	})
 }
 
-var exampleProcess = &Process{NodeID: "n1", Lineage: Lineage{{1}, {2}}, Addresses: Addresses{Peer: "p:1", HTTP: "h:2", Postgres: "s:3"}}
+var exampleProcess = &Process{
+	NodeID: "n1", Lineage: Lineage{{1}, {2}}, Addresses: Addresses{Peer: "p:1", HTTP: "h:2", Postgres: "s:3", Zone: "z"},
+}
 
 func newExampleView() *View {
 	return &View{
@@ -98,6 +100,16 @@ func TestEncodingRoundTrips(t *testing.T) {
 	reader := codec.NewReader(AppendProcess(nil, exampleProcess))
 	if process := ReadProcess(&reader); reader.Finish() != nil || !reflect.DeepEqual(process, exampleProcess) {
 		t.Errorf("process = %+v, %v; expected %+v", process, reader.Err(), exampleProcess)
+	}
+}
+
+func TestViewOfFormatVersion1Decodes(t *testing.T) {
+	identifier := string(make([]byte, 16))
+	row := "\x02n1" + identifier + "\x01p\x01h\x01s\x01\x01"
+	view, err := DecodeView([]byte("\x01" + identifier + "\x09\x01" + row + "\x00\x03\x00\x01r\x00"))
+	expected := Members{{NodeID: "n1", Addresses: Addresses{Peer: "p", HTTP: "h", Postgres: "s"}, Role: RoleVoter, HasSlot: true}}
+	if err != nil || !reflect.DeepEqual(view.Members, expected) || view.Reason != "r" {
+		t.Errorf("view = %+v, %v; expected the rows %+v", view, err, expected)
 	}
 }
 

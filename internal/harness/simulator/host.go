@@ -35,6 +35,7 @@ type host struct {
 	nodeID  membership.NodeID
 	// dnsName resolves to the oldest host of the node ID.
 	address, dnsName string
+	zone             string
 	links            links
 	volume           volume
 	tmpfs            *memoryfs.FileSystem

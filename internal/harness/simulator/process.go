@@ -89,7 +89,9 @@ func (h *host) openProcess() (*process, error) {
 		return nil, err
 	}
 	config := h.cluster.config
-	config.Self = &membership.Process{NodeID: h.nodeID, Lineage: store.Lineage, Addresses: membership.Addresses{Peer: h.address}}
+	config.Self = &membership.Process{
+		NodeID: h.nodeID, Lineage: store.Lineage, Addresses: membership.Addresses{Peer: h.address, Zone: h.zone},
+	}
 	config.Restored, config.Log, config.Random, config.Now = store.Restored, store, h.cluster.random, epoch.Add(h.cluster.now)
 	config.PrefetchEntries = func(raft.Index, raft.Index, int) bool { return h.cluster.random.IntN(2) == 0 }
 	opened := &process{host: h, self: config.Self, store: store}

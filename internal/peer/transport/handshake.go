@@ -15,7 +15,7 @@ import (
 const (
 	helloMagic = "QUORATE\n"
 	// formatVersion covers everything on a peer connection: hello, messages and streams.
-	formatVersion = 1
+	formatVersion = 2
 	maxHelloBytes = 64 << 10
 )
 

@@ -1,0 +1,54 @@
+package autopilot
+
+import (
+	"cmp"
+	"slices"
+
+	"quorate/internal/consensus/membership"
+	"quorate/internal/consensus/raft"
+)
+
+// countZoneVoters returns the number of responsive voters of members in the zone of peer. A peer
+// without a zone may share one with any voter, so it gets the largest count.
+func (c *Cluster) countZoneVoters(members membership.Members, peer *raft.Peer) (voterCount int) {
+	zone := peer.Process.Addresses.Zone
+	if zone == "" {
+		return membership.MaxSlotCount
+	}
+	for offset := range members {
+		if member := &members[offset]; member.Addresses.Zone == zone && c.isResponsiveVoter(member) {
+			voterCount++
+		}
+	}
+	return voterCount
+}
+
+// selectStandby returns the promotable standby of members whose zone has the fewest voters, or nil.
+func (c *Cluster) selectStandby(members membership.Members) *raft.Peer {
+	standbys := slices.DeleteFunc(c.listStandbys(members), func(standby *raft.Peer) bool { return !c.isPromotable(standby) })
+	if len(standbys) == 0 {
+		return nil
+	}
+	return slices.MinFunc(standbys, func(a, b *raft.Peer) int {
+		return cmp.Compare(c.countZoneVoters(members, a), c.countZoneVoters(members, b))
+	})
+}
+
+// planSpread moves a slot out of a zone whose loss would cost the quorum, to a standby in a zone with at
+// least two voters fewer. It acts only at full strength, and undoes the takeovers of a zone outage.
+func (c *Cluster) planSpread(member *membership.Member) *membership.View {
+	members, holder := c.View.Members, c.FindPeer(member)
+	if member.Addresses.Zone == "" || member.Role != membership.RoleVoter || c.isLeader(holder) {
+		return nil
+	}
+	spareCount, zoneVoterCount := c.CountSpareVoters(members), c.countZoneVoters(members, holder)
+	if spareCount+members.QuorumSize() < members.CountSlots() || zoneVoterCount <= spareCount {
+		return nil
+	}
+	standby := c.selectStandby(members)
+	if standby == nil || standby.CaughtUpFor < c.Policy.StandbyTimeout || c.countZoneVoters(members, standby)+2 > zoneVoterCount {
+		return nil
+	}
+	return c.deriveView(membership.Members{membership.NewVoter(standby.Process), membership.NewLearner(holder.Process, false)},
+		"standby %s took the slot of %s to spread the voters over the zones", standby.Process.NodeID, member.NodeID)
+}
