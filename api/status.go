@@ -13,6 +13,9 @@ const (
 
 // Status is one node's local account of itself and of the cluster.
 type Status struct {
+	// ClusterVersion is the format of new log entries. It rises once every member supports a newer one.
+	ClusterVersion uint64 `json:"cluster_version"`
+
 	Version     string `json:"version"`
 	ClusterName string `json:"cluster_name"`
 	ClusterID   string `json:"cluster_id"`
@@ -70,9 +73,11 @@ type MemberStatus struct {
 
 // MemberReport is what a member tells the leader about itself. It is empty for a silent member.
 type MemberReport struct {
-	Version string   `json:"version,omitempty"`
-	Disk    *Disk    `json:"disk,omitempty"`
-	CatchUp *CatchUp `json:"catch_up,omitempty"`
+	Version string `json:"version,omitempty"`
+	// MaxClusterVersion is the highest Status.ClusterVersion that the member's release supports.
+	MaxClusterVersion uint64   `json:"max_cluster_version,omitempty"`
+	Disk              *Disk    `json:"disk,omitempty"`
+	CatchUp           *CatchUp `json:"catch_up,omitempty"`
 }
 
 // Disk describes the volume of a node's data directory.

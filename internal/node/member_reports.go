@@ -7,6 +7,7 @@ import (
 
 	"quorate/api"
 	"quorate/internal/consensus/membership"
+	"quorate/internal/storage/changeset"
 )
 
 const reportLifetime = 8 * reportInterval
@@ -58,5 +59,5 @@ func (r *memberReports) isAnyLearnerGaining() bool {
 }
 
 func buildMemberReport(status *api.Status) api.MemberReport {
-	return api.MemberReport{Version: status.Version, Disk: status.Disk, CatchUp: status.CatchUp}
+	return api.MemberReport{Version: status.Version, MaxClusterVersion: changeset.LatestFormat, Disk: status.Disk, CatchUp: status.CatchUp}
 }

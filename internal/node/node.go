@@ -174,9 +174,10 @@ func (n *Node) Run(ctx context.Context) error {
 		return n.replicator.Run(ctx)
 	})
 	group.Go(func() error { return n.machine.Run(ctx) })
+	group.Go(func() error { return n.stopAtOutdatedPeer(ctx) })
 	for _, task := range []func(context.Context){
 		n.followState, n.maintainLog, n.sampleProgress, n.exchangeReports, n.createInitialUser, n.monitorDiskSpace, n.maintainToken,
-		n.monitorDatabaseWrites, n.monitorPeerCertificate,
+		n.monitorDatabaseWrites, n.monitorPeerCertificate, n.raiseClusterVersion,
 	} {
 		group.Go(func() error { task(ctx); return nil })
 	}

@@ -29,7 +29,7 @@ func (n *Node) GetStatus() api.Status {
 	var local replica.Status
 	n.replicator.Update(func(core *replica.Replica) { local = core.Status() })
 	status := api.Status{
-		Version: n.config.Version, ClusterName: n.config.ClusterName,
+		Version: n.config.Version, ClusterVersion: n.machine.GetClusterVersion(), ClusterName: n.config.ClusterName,
 		NodeID: string(n.self.NodeID), Incarnation: n.self.Incarnation().String(), StartVerdict: n.identity.Reason,
 		State: statesByPhase[local.Phase], Reason: n.explainStatus(&local),
 		Ready:  n.replicator.State().IsReady && n.machine.GetDamage() == nil && !n.machine.IsRewound(),

@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -18,7 +19,7 @@ func (n *Node) Start() error {
 	if err := os.MkdirAll(n.RuntimeDirectory(), 0o700); err != nil {
 		return fmt.Errorf("start node %s: %w", n.ID, err)
 	}
-	command := n.BuildCommand(context.Background(), n.cluster.options.BinaryPath, n.buildArguments()...)
+	command := n.BuildCommand(context.Background(), cmp.Or(n.BinaryPath, n.cluster.options.BinaryPath), n.buildArguments()...)
 	command.Env = append(os.Environ(), n.cluster.options.Environment...)
 	if chooseEnvironment := n.cluster.options.ChooseEnvironment; chooseEnvironment != nil {
 		command.Env = append(command.Env, chooseEnvironment(n.ID)...)

@@ -22,6 +22,8 @@ type Node struct {
 	DataDirectory string
 	// LogPath is the file to which each of the node's processes appends its output.
 	LogPath string
+	// BinaryPath, if set, replaces Options.BinaryPath from the next Start on.
+	BinaryPath string
 
 	cluster       *Cluster
 	processorList string // Empty if the node may use all processors.

@@ -67,7 +67,7 @@ func (m *Machine) applyCommitted() (hasMore bool, err error) {
 	if len(entries) == 0 {
 		return false, nil
 	}
-	if err := m.pipeline.ApplyEntries(entries); err != nil {
+	if err := m.applyEntries(entries); err != nil {
 		return false, m.handleApplyFailure(err)
 	}
 	appliedIndex := m.local.position.Index

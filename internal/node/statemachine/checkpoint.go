@@ -26,7 +26,7 @@ func (m *Machine) runCheckpoints(ctx context.Context) error {
 		case <-m.Store.Pressure():
 		}
 		timer.Reset(m.drawCheckpointDelay())
-		if m.GetDamage() != nil {
+		if m.GetDamage() != nil || m.IsLegacy() { // An earlier release could not read a new checkpoint.
 			continue
 		}
 		version := m.Store.Acquire()

@@ -60,6 +60,8 @@ func (l memoryLog) ReadEntries(first, last raft.Index, _ int) ([]raft.Entry, err
 	return l[first-1 : last], nil
 }
 
+func (memoryLog) FindCompactionIndex(int64) raft.Index { return 0 }
+
 func (l memoryLog) describeLog() (raft.Restored, *membership.View) {
 	last := l[len(l)-1]
 	view, _ := membership.DecodeView(l[0].Data)
@@ -87,6 +89,7 @@ func openMachine(t *testing.T, options Options, log memoryLog) *Machine {
 	}
 	core, err := replica.New(replica.Config{Config: config})
 	require.NoError(t, err)
+	options.Log = log
 	m, err := Open(replicator.New(core, discardingNetwork{}, nil), options)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, m.Close()) })

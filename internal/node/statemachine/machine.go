@@ -20,6 +20,7 @@ import (
 	"quorate/internal/consensus/replica"
 	"quorate/internal/consensus/replicator"
 	"quorate/internal/node/pipeline"
+	"quorate/internal/node/upgrade"
 	"quorate/internal/platform/timeutil"
 	"quorate/internal/sql/database"
 	"quorate/internal/sql/reader"
@@ -32,8 +33,9 @@ import (
 // readerCount limits concurrent queries; more wait.
 const readerCount = 256
 
-// LogRetention reports the size of the log on disk.
-type LogRetention interface {
+// Log is the log on disk.
+type Log interface {
+	raft.LogReader
 	// FindCompactionIndex returns the largest index whose compaction leaves at least retainBytes.
 	FindCompactionIndex(retainBytes int64) raft.Index
 }
@@ -53,7 +55,7 @@ type Tuning struct {
 type Options struct {
 	Tuning
 	DataDirectory string
-	Log           LogRetention
+	Log           Log
 	// DialSource opens a snapshot stream to a peer. It is nil on a standalone node.
 	DialSource func(ctx context.Context, address string) (net.Conn, error)
 	Logger     *slog.Logger
@@ -77,10 +79,14 @@ type Machine struct {
 	snapshotCount    atomic.Int64
 	isRewound        atomic.Bool
 	verifications    verificationSet
+	clusterVersion   atomic.Uint64 // It is 0 before the first changeset.
+	versionPermit    atomic.Pointer[versionPermit]
+	hasLegacyEntries atomic.Bool
 
 	// The fields below belong to the apply goroutine.
 	pipeline *pipeline.Pipeline[*writer.Batch]
 	local    localDatabase
+	replayer *upgrade.Replayer // It is nil unless the last entries were of an earlier release.
 	// rewoundFrom is the highest index that was applied before a snapshot was installed.
 	rewoundFrom raft.Index
 }
@@ -113,6 +119,8 @@ func Open(source *replicator.Replicator, options Options) (*Machine, error) {
 		}
 		m.reportDamage(err)
 		m.suspendReplica()
+	} else if err := m.checkLegacyLog(); err != nil {
+		return nil, errors.Join(err, m.Close())
 	}
 	return m, nil
 }
@@ -145,6 +153,7 @@ func openDatabase(options Options) (m *Machine, err error) {
 // openComponents succeeds on a corrupt store, so that a snapshot can repair it.
 func (m *Machine) openComponents(temporaryDirectory string) (err error) {
 	m.Database = database.New(m.Store, database.Options{TemporaryDirectory: temporaryDirectory})
+	m.options.Writer.Migrate = upgrade.Convert
 	if m.Writer, err = writer.New(m.Database, m.options.Writer); err != nil {
 		return err
 	}
@@ -163,6 +172,8 @@ func (m *Machine) loadCheckpoint() (err error) {
 	if m.local.position, err = decodePosition(m.Store.LastCheckpoint()); err != nil {
 		return err
 	}
+	m.clusterVersion.Store(m.local.position.clusterVersion)
+	m.closeReplayer()
 	m.local.DropParts()
 	m.local.accepted = nil
 	m.pipeline.Restart(m.local.position.version)
@@ -202,6 +213,7 @@ func (m *Machine) Run(ctx context.Context) error {
 // Close releases the database. Run must have returned.
 func (m *Machine) Close() error {
 	m.verifications.expire(time.Now().Add(verificationLifetime))
+	m.closeReplayer()
 	m.Database.Close()
 	m.Transactions.Close()
 	m.Readers.Close()

@@ -1,33 +1,36 @@
 package statemachine
 
 import (
+	"errors"
 	"fmt"
 
 	"quorate/internal/consensus/membership"
 	"quorate/internal/consensus/raft"
 	"quorate/internal/platform/codec"
 	"quorate/internal/sql/database"
+	"quorate/internal/storage/changeset"
 	"quorate/internal/storage/pagestore"
 )
 
 // The metadata of a database version is this number, the term of the last applied entry, the view in
-// effect there, which carries the cluster ID, the number of changesets, and the recent history.
-// Format 1 ends after the view.
+// effect there, which carries the cluster ID, the number of changesets, the cluster version and the
+// recent history. Format 1 ends after the view.
 const metadataFormatVersion = 2
 
 // position is the state of the log at which a version of the database is current.
 type position struct {
 	raft.Base
-	view    *membership.View // The decoded Base.View.
-	version uint64           // The number of changesets that have taken effect.
-	history database.Records // The membership changes that the records may lack.
+	view           *membership.View // The decoded Base.View.
+	version        uint64           // The number of changesets that have taken effect.
+	clusterVersion uint64           // The newest format of those changesets.
+	history        database.Records // The membership changes that the records may lack.
 }
 
 func (p *position) appendMetadata(buffer []byte) []byte {
 	buffer = codec.AppendUint(buffer, metadataFormatVersion)
 	buffer = codec.AppendUint(buffer, uint64(p.Term))
 	buffer = codec.AppendBytes(buffer, p.View)
-	return p.history.AppendTo(codec.AppendUint(buffer, p.version))
+	return p.history.AppendTo(codec.AppendUint(codec.AppendUint(buffer, p.version), p.clusterVersion))
 }
 
 func decodePosition(description pagestore.Description) (decoded position, err error) {
@@ -41,9 +44,9 @@ func decodePosition(description pagestore.Description) (decoded position, err er
 	}
 	decoded.Base = raft.Base{Index: raft.Index(description.Index), Term: raft.Term(reader.ReadUint()), View: reader.ReadBytes()}
 	if format > 1 {
-		decoded.version = reader.ReadUint()
+		decoded.version, decoded.clusterVersion = reader.ReadUint(), reader.ReadUint()
 	}
-	if err := reader.Err(); err != nil {
+	if err := errors.Join(reader.Err(), changeset.CheckFormat(max(decoded.clusterVersion, changeset.FirstFormat))); err != nil {
 		return decoded, err
 	}
 	if decoded.history, err = database.DecodeRecords(reader.ReadFixed(reader.Len())); err != nil {

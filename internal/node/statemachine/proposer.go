@@ -55,7 +55,7 @@ func (m *Machine) proposeBatches(ctx context.Context, term raft.Term, batches <-
 	propose := func(entry []byte) error { return m.replicator.Propose(ctx, term, entry) }
 	for batch := range batches {
 		header := m.pipeline.Seal(batch)
-		header.Format, header.IsVerification, header.UnixMilliseconds = changeset.FirstFormat, batch.IsVerification, time.Now().UnixMilli()
+		header.Format, header.IsVerification, header.UnixMilliseconds = m.chooseEntryFormat(term), batch.IsVerification, time.Now().UnixMilli()
 		if err := encoder.Encode(batch.Change, header, propose); err != nil {
 			m.pipeline.WithdrawLast()
 			return err

@@ -65,7 +65,7 @@ func Recover(
 		if err != nil {
 			return err
 		}
-		if err := m.pipeline.ApplyEntries(entries); err != nil {
+		if err := m.applyEntries(entries); err != nil {
 			return err
 		}
 	}

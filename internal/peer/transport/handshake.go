@@ -14,7 +14,8 @@ import (
 // every version. The dialer sends one, and the acceptor answers with its own.
 const (
 	helloMagic = "QUORATE\n"
-	// formatVersion covers everything on a peer connection: hello, messages and streams.
+	// formatVersion covers everything on a peer connection: hello, messages and streams. A later release
+	// keeps sending this version until the cluster version shows that every member knows another.
 	formatVersion = 2
 	maxHelloBytes = 64 << 10
 )
@@ -22,6 +23,11 @@ const (
 // ErrRefused marks a mismatch of protocol, format version, cluster name or credentials, which a
 // retry does not resolve.
 var ErrRefused = errors.New("handshake refused")
+
+var errOutdatedPeer = newRefusal("the peer runs release 0.2.0 or 0.1.0; stop every node and then start each with this release")
+
+// OutdatedPeerSeen returns a channel that is closed once a peer has used format version 1.
+func (t *Transport) OutdatedPeerSeen() <-chan struct{} { return t.outdatedPeerSeen }
 
 type hello struct {
 	// refusal, if set, is why the acceptor refuses the connection. No other field is then sent.
@@ -65,7 +71,9 @@ func readHello(source io.Reader, clusterName string) (hello, error) {
 		return hello{}, err
 	}
 	reader := codec.NewReader(payload)
-	if version := reader.ReadUint(); version != formatVersion {
+	if version := reader.ReadUint(); version == 1 {
+		return hello{}, errOutdatedPeer
+	} else if version != formatVersion {
 		return hello{}, newRefusal("peer uses format version %d, and this release supports only version %d", version, formatVersion)
 	}
 	if refusal := reader.ReadString(); refusal != "" {
@@ -90,6 +98,9 @@ func (t *Transport) sendHello(conn *peerConn, kind StreamKind) error {
 
 func (t *Transport) receiveHello(conn *peerConn) (hello, error) {
 	remote, err := readHello(conn, t.options.ClusterName)
+	if errors.Is(err, errOutdatedPeer) {
+		t.outdatedPeerOnce.Do(func() { close(t.outdatedPeerSeen) })
+	}
 	if err != nil || t.options.VerifyPeer == nil {
 		return remote, err
 	}

@@ -60,6 +60,9 @@ type Statistics struct {
 
 // Transport is the peer endpoint of one process. It is safe for concurrent use.
 type Transport struct {
+	outdatedPeerSeen chan struct{}
+	outdatedPeerOnce sync.Once
+
 	options     Options
 	listener    net.Listener
 	idleTimeout time.Duration // A lane that is unused for this long is closed, unless it leads to a member.
@@ -82,7 +85,7 @@ type Transport struct {
 func New(listener net.Listener, options Options) *Transport {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Transport{
-		options: options, listener: listener, idleTimeout: time.Minute, ctx: ctx, cancel: cancel, lanes: make(map[laneKey]*lane),
+		outdatedPeerSeen: make(chan struct{}), options: options, listener: listener, idleTimeout: time.Minute, ctx: ctx, cancel: cancel, lanes: make(map[laneKey]*lane),
 		resolver: newResolver(ctx),
 	}
 }

@@ -24,6 +24,9 @@ type Options struct {
 	BaseGrowthBytes int64
 }
 
+// CountObjectsSQL yields 0 for an empty database.
+const CountObjectsSQL = "SELECT count(*) FROM sqlite_schema WHERE name NOT GLOB 'sqlite_*'"
+
 // ErrClosed ends the work that runs during or after Database.Close.
 var ErrClosed = query.NewError(query.ClassUnavailable, "the database is closed")
 
@@ -69,7 +72,7 @@ func (d *Database) RefreshCatalog() error {
 	if err := state.Read(version, page); err != nil {
 		return err
 	}
-	if previous := d.Catalog(); previous.IsLoaded && previous.State == state {
+	if previous := d.Catalog(); previous.IsLoaded && previous.State == state && !state.IsLegacy {
 		return nil
 	}
 	records, err := state.ReadRecords(version)

@@ -39,6 +39,9 @@ type State struct {
 	RestoreID uint64
 	// RestoreDeadline is the time, in Unix milliseconds, after which that restore is abandoned.
 	RestoreDeadline uint64
+	// IsLegacy says that the page has format 1, of which only the first three fields are read. Package
+	// upgrade must convert such a database before anything writes to it.
+	IsLegacy bool
 }
 
 func (s *State) getFields() [6]*uint64 {
@@ -82,11 +85,16 @@ func (s *State) Read(version *pagestore.Version, page *[pagestore.PageSize]byte)
 	if err := version.ReadPagePrefix(SystemSpace, 0, page[:], 8+8*len(fields)); err != nil {
 		return err
 	}
-	if format := binary.LittleEndian.Uint64(page[:]); format != 0 && format != stateFormatVersion {
+	format := binary.LittleEndian.Uint64(page[:])
+	if format > stateFormatVersion {
 		return fmt.Errorf("database state has format version %d, this program supports %d", format, stateFormatVersion)
 	}
 	for index, field := range fields {
 		*field = binary.LittleEndian.Uint64(page[8+8*index:])
+	}
+	s.IsLegacy = format == 1
+	if s.IsLegacy {
+		s.recordsEpoch, s.RestoreID, s.RestoreDeadline = 0, 0, 0
 	}
 	return nil
 }

@@ -95,7 +95,7 @@ func (t *Table) Unload() error {
 // Load makes the table describe version, and indexes only the records that it has not seen. Of the
 // table's last state and version, one must descend from the other. Find and Add require that the
 // writer's pages equal version.
-func (t *Table) Load(version *pagestore.Version) error {
+func (t *Table) Load(version pageReader) error {
 	previousTail := t.keys.getTail()
 	defer func() { t.keys.source, t.results.source = t.pages, t.pages }()
 	if err := errors.Join(t.keys.load(version), t.results.load(version)); err != nil {
@@ -195,6 +195,11 @@ func (t *Table) readRecord(header recordHeader, offset uint64) (*Record, error) 
 // HoldsKeysSince reports whether no key of the log entries from index on has been evicted.
 func (t *Table) HoldsKeysSince(index uint64) bool { return index > t.keys.evictedLogIndex }
 
+// RecordEviction notes that the table may lack the keys of the log entries up to index.
+func (t *Table) RecordEviction(index uint64) {
+	t.keys.evictedLogIndex, t.keys.isDirectoryDirty = max(t.keys.evictedLogIndex, index), true
+}
+
 // Add stores the record of a key that the table does not hold. Every key but the latest
 // MaxUncommittedKeyCount must be in the log at or before committedIndex.
 func (t *Table) Add(key Key, record Record, committedIndex uint64) error {
@@ -244,7 +249,7 @@ func (t *Table) startKeyBlock(committedIndex uint64) {
 	}
 	for len(log.blocks) == maxBlockCount || len(log.blocks) >= 2 && keyCount-uint64(log.blocks[0].recordCount) >= t.keyCount {
 		keyCount -= uint64(log.blocks[0].recordCount)
-		log.evictedLogIndex = max(log.evictedLogIndex, log.blocks[0].maxLogIndex)
+		t.RecordEviction(log.blocks[0].maxLogIndex)
 		log.evictBlocks(1)
 	}
 	t.index.pruneOverflow(log.getTail())

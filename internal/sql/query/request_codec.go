@@ -25,7 +25,8 @@ func AppendValue(buffer []byte, value Value) []byte {
 	}
 }
 
-func readValue(reader *codec.Reader) Value {
+// ReadValue decodes what AppendValue appended. The value aliases the input of reader.
+func ReadValue(reader *codec.Reader) Value {
 	switch kind := reader.ReadUint(); kind {
 	case uint64(KindNull):
 	case uint64(KindInteger):
@@ -54,7 +55,7 @@ func appendValues(buffer []byte, values []Value) []byte {
 func readValues(reader *codec.Reader, values []Value) []Value {
 	values = values[:0]
 	for count := reader.ReadCount(); count > 0 && reader.Err() == nil; count-- {
-		values = append(values, readValue(reader))
+		values = append(values, ReadValue(reader))
 	}
 	return values
 }

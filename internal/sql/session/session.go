@@ -51,7 +51,7 @@ var (
 	ErrNeedsJournal = query.NewError(query.ClassInvalid, "statement needs a rollback journal")
 )
 
-// Config holds the parameters of Open. See sqlite.Config for the last four fields.
+// Config holds the parameters of Open. See sqlite.Config for the fields after Poll.
 type Config struct {
 	Mode  Mode
 	Pages Pages
@@ -60,6 +60,7 @@ type Config struct {
 	// Poll, if set, is called regularly while a statement runs. An error interrupts it.
 	Poll               func() *query.Error
 	CheckCanceled      func() *query.Error
+	Observer           sqlite.Observer
 	Journal            sqlite.File
 	TemporaryDirectory string
 	MemoryBudget       *semaphore.Weighted
@@ -114,7 +115,7 @@ func Open(config Config) (*Session, error) {
 	s.Conn, err = sqlite.Open(sqlite.Config{
 		Host: &s.host, Database: &s.file, Journal: config.Journal, TemporaryDirectory: config.TemporaryDirectory,
 		MaxMemoryBytes: maxMemoryBytes, MemoryBudget: config.MemoryBudget, UsesBufferPool: true,
-		CheckCanceled: config.CheckCanceled,
+		CheckCanceled: config.CheckCanceled, Observer: config.Observer,
 	})
 	if err != nil {
 		return nil, err

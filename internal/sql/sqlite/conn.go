@@ -68,6 +68,8 @@ type Config struct {
 	// CheckCanceled, if set, is called on another goroutine while a statement runs for long without
 	// calling Host.Poll. An error ends the statement and breaks the Conn. It must not block.
 	CheckCanceled func() *query.Error
+	// Observer may be nil.
+	Observer Observer
 	// UsesBufferPool replaces SQLite's page cache by a small, faster one (journal/processor-cache.md).
 	UsesBufferPool bool
 }
@@ -125,6 +127,9 @@ func (c *Conn) start() (err error) {
 	table := c.getFunctionTable()
 	removeDecimalExtension(table)
 	c.replaceMathFunctions(table)
+	if c.config.Observer != nil {
+		c.installObserver(table, c.config.Observer)
+	}
 	if c.config.UsesBufferPool {
 		c.replacePageCache(table)
 	}

@@ -66,6 +66,9 @@ func (c *Conn) chargeGrowth(growthBytes int64) bool {
 
 func (i *imports) Xgo_progress_handler(int32) int32 {
 	i.revocation.suspend()
+	if observer := i.config.Observer; observer != nil {
+		observer.ObserveSteps(stepsPerProgressCall)
+	}
 	i.recordProgress(stepsPerProgressCall)
 	i.revocation.resume()
 	return toInt32(i.meter.interruption != nil)

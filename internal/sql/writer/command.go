@@ -56,16 +56,16 @@ func (w *Writer) Execute(ctx context.Context, command *Command) (Result, error) 
 		return Result{}, query.NewError(query.ClassLimit, "request has about %d bytes, the limit is %d", submitted.sizeBytes, query.MaxEncodedRequestBytes)
 	}
 	if submitted.hasKey() {
-		submitted.key, submitted.requestHash = idempotency.NewKey(request.IdempotencyKey), command.computeHash()
+		submitted.key, submitted.requestHash = idempotency.NewKey(request.IdempotencyKey), command.ComputeHash()
 	}
 	return w.queue.submit(ctx, submitted)
 }
 
 var hashBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
-// computeHash identifies the request, and for a transaction also the results that its client saw. It
+// ComputeHash identifies the request, and for a transaction also the results that its client saw. It
 // omits the fields that may differ between retries. The result is persisted and cannot change.
-func (c *Command) computeHash() uint64 {
+func (c *Command) ComputeHash() uint64 {
 	const maxPooledBytes = 64 << 10
 	buffer := hashBufferPool.Get().(*[]byte)
 	*buffer = query.AppendRequest((*buffer)[:0], &query.Request{

@@ -103,6 +103,9 @@ func (e *executor) run() {
 }
 
 func (e *executor) runWrites() (err error) {
+	if e.state.IsLegacy {
+		err = e.runMigration()
+	}
 	var buffer []*write
 	for err == nil && !e.isStopping.Load() {
 		if len(e.taken) == 0 {

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"quorate/internal/sql/query"
+	"quorate/internal/sql/session"
 	"quorate/internal/storage/diskspace"
 	"quorate/internal/storage/pagestore"
 )
@@ -39,6 +40,11 @@ type livePages struct {
 	space  pagestore.Space
 	budget *diskspace.GrowthBudget
 	header [pagestore.PageSize]byte
+}
+
+// NewLivePages returns space of writer as the pages of a session, without a budget.
+func NewLivePages(writer *pagestore.Writer, space pagestore.Space) session.Pages {
+	return &livePages{writer: writer, space: space}
 }
 
 func (p *livePages) PageCount() uint32 { return p.writer.PageCount(p.space) }

@@ -100,7 +100,7 @@ func (e *executor) checkOverwrite(overwrite bool) error {
 	if err := e.openSession(); err != nil {
 		return err
 	}
-	objectCount, err := e.session.QueryInteger("SELECT count(*) FROM sqlite_schema WHERE name NOT GLOB 'sqlite_*'")
+	objectCount, err := e.session.QueryInteger(database.CountObjectsSQL)
 	if objectCount > 0 {
 		return ErrDatabaseNotEmpty
 	}

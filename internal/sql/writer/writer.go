@@ -11,6 +11,7 @@ import (
 	"quorate/internal/sql/idempotency"
 	"quorate/internal/sql/query"
 	"quorate/internal/storage/diskspace"
+	"quorate/internal/storage/pagestore"
 )
 
 // Defaults of Options.
@@ -35,9 +36,14 @@ type Options struct {
 	IdempotencyBlockBytes uint64
 	// MemoryBytes limits the memory of one write.
 	MemoryBytes int64
+	// Migrate is the first write to a database whose state is legacy.
+	Migrate Migration
 	// GrowthBudget, if set, refuses the writes for which a voter lacks disk space.
 	GrowthBudget *diskspace.GrowthBudget
 }
+
+// Migration converts the system spaces of pages, whose state and records are given, and loads keys.
+type Migration func(pages *pagestore.Writer, state *database.State, records database.Records, keys *idempotency.Table) error
 
 // GetKeyLayout returns the layout of the idempotency keys.
 func (o *Options) GetKeyLayout() idempotency.Layout {
@@ -81,6 +87,9 @@ func (w *Writer) LoadKeys(isReplaced bool) error {
 		if err := w.keys.Unload(); err != nil {
 			return err
 		}
+	}
+	if w.database.Catalog().IsLegacy {
+		return nil
 	}
 	version := w.database.Store.Acquire()
 	defer version.Release()

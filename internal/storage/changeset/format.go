@@ -16,9 +16,6 @@ import (
 // FirstFormat is the oldest format of a changeset. Format 1 held SQL text.
 const FirstFormat = 2
 
-// LatestFormat is the newest format that this build reads and writes.
-const LatestFormat = FirstFormat
-
 // ErrUnknownFormat is wrapped by the error for an entry whose format this build cannot read.
 var ErrUnknownFormat = errors.New("unknown entry format")
 
@@ -50,13 +47,21 @@ func AppendHeader(buffer []byte, header Header) []byte {
 	return codec.AppendInt(buffer, header.UnixMilliseconds)
 }
 
+// CheckFormat returns an error unless this build reads format.
+func CheckFormat(format uint64) error {
+	if format < FirstFormat || format > LatestFormat {
+		return fmt.Errorf("%w: the cluster version is %d, and this release supports %d to %d; run the release that the other members run",
+			ErrUnknownFormat, format, FirstFormat, LatestFormat)
+	}
+	return nil
+}
+
 // SplitEntry returns the header of entry and the operations that follow it.
 func SplitEntry(entry []byte) (header Header, body []byte, err error) {
 	reader := codec.NewReader(entry)
 	format := reader.ReadUint()
-	if format < FirstFormat || format > LatestFormat {
-		return header, nil, fmt.Errorf("%w %d: this release reads formats %d to %d; run the release that the other members run",
-			ErrUnknownFormat, format, FirstFormat, LatestFormat)
+	if err := CheckFormat(format); err != nil {
+		return header, nil, err
 	}
 	header = Header{
 		Format: format, Term: reader.ReadUint(), BaseVersion: reader.ReadUint(), Part: reader.ReadUint(),

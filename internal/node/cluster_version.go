@@ -1,0 +1,44 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"quorate/internal/platform/timeutil"
+	"quorate/internal/sql/database"
+	"quorate/internal/storage/changeset"
+)
+
+var errOutdatedPeer = errors.New("a peer runs release 0.2.0 or 0.1.0, which cannot share a cluster with this release; " +
+	"nothing was changed: stop every node and then start each with this release, or start this node with the earlier release again")
+
+// stopAtOutdatedPeer ends the node while an earlier release can still open its data directory.
+func (n *Node) stopAtOutdatedPeer(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+	case <-n.transport.OutdatedPeerSeen():
+		if n.machine.IsLegacy() {
+			return errOutdatedPeer
+		}
+	}
+	return nil
+}
+
+// raiseClusterVersion makes the leader use the newest entry format that every member has reported.
+func (n *Node) raiseClusterVersion(ctx context.Context) {
+	for timeutil.Sleep(ctx, reportInterval) {
+		state, commonVersion := n.replicator.State(), uint64(changeset.LatestFormat)
+		for member := range state.LatestView.AllRows {
+			if member.Incarnation != n.self.Incarnation() {
+				commonVersion = min(commonVersion, n.memberReports.getReport(member.Incarnation).MaxClusterVersion)
+			}
+		}
+		if !state.CanRead || commonVersion <= n.machine.GetClusterVersion() {
+			continue
+		}
+		n.machine.PermitClusterVersion(state.Term, commonVersion)
+		// Any entry carries the new format. After a failure, the next leader tries again.
+		_, _ = n.machine.Writer.UpdateRecords(ctx, slices.Clip[database.Records])
+	}
+}

@@ -1,0 +1,6 @@
+//go:build !nextformat
+
+package changeset
+
+// LatestFormat is the newest format that this build reads and writes.
+const LatestFormat = FirstFormat
