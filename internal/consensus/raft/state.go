@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quorate/internal/consensus/membership"
+	"quorate/internal/platform/mutation"
 )
 
 // State summarizes a Core. It is comparable, and computing it does not allocate.
@@ -41,6 +42,18 @@ type State struct {
 	ConfirmedRound Round
 	// The views are never nil.
 	CommittedView, LatestView *membership.View
+}
+
+// HasAppliedEarlierTerms reports whether the process is a serving leader that has applied the first
+// entry of its term.
+func (s *State) HasAppliedEarlierTerms() bool {
+	return s.IsServing && s.TermCommitIndex > 0 && s.Applied >= s.TermCommitIndex
+}
+
+// CanReadLatestVersion reports whether a read that arrives now may use the latest published version
+// once a later round has confirmed the term.
+func (s *State) CanReadLatestVersion() bool {
+	return s.HasAppliedEarlierTerms() || s.IsServing && mutation.IsEnabled(mutation.ReadBeforeEarlierTerms)
 }
 
 // State returns the current summary of c.

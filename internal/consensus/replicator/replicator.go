@@ -186,7 +186,7 @@ func (r *Replicator) signalCommitLocked(commit raft.Index) {
 }
 
 func (r *Replicator) publishStateLocked(state raft.State) {
-	canRead := state.IsServing && state.Applied >= state.TermCommitIndex
+	canRead := state.CanReadLatestVersion()
 	state.BaseIndex, state.Applied, state.Commit, state.DurableIndex, state.LastIndex = 0, 0, 0, 0, 0
 	state.ConfirmedRound = 0
 	if previous := r.state.Load(); previous.State != state || previous.CanRead != canRead {

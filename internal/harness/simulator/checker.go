@@ -12,7 +12,8 @@ import (
 // disks really stored.
 type checker struct {
 	*simulation
-	// hashes[index] is the content of a database at that committed index.
+	versionHistory
+	// hashes[index] is the hash of the log up to that committed index.
 	hashes []uint64
 	// view is the last committed view, and admissions the first view index of each incarnation.
 	view         *membership.View
@@ -34,7 +35,8 @@ type incarnationRecord struct {
 
 func newChecker(s *simulation) checker {
 	return checker{
-		simulation: s, hashes: []uint64{0}, commitByTerm: map[raft.Term]raft.Index{}, admissions: map[membership.Incarnation]raft.Index{},
+		versionHistory: versionHistory{contents: []uint64{0}},
+		simulation:     s, hashes: []uint64{0}, commitByTerm: map[raft.Term]raft.Index{}, admissions: map[membership.Incarnation]raft.Index{},
 		leaders: map[raft.Term]*process{}, incarnations: map[membership.Incarnation]*incarnationRecord{},
 	}
 }
@@ -162,6 +164,9 @@ func (c *checker) checkCommitQuorum(leader *process, previous *raft.State) {
 
 func (c *checker) checkRead(leader *process, read pendingRead) {
 	c.statistics.ReadCount++
+	if read.usesDatabase {
+		c.checkReadVersion(leader, read.revealedIndex)
+	}
 	if read.index < read.requiredIndex {
 		c.reportViolation(ViolationStaleRead, "%s read at index %d after index %d had committed",
 			leader.host, read.index, read.requiredIndex)
@@ -184,15 +189,10 @@ func (c *checker) checkCommittedEntry(reporter *process, entry raft.Entry) {
 		return
 	}
 	c.hashes = append(c.hashes, expected.hash)
+	c.recordCommittedContent(entry)
 	c.statistics.CommitCount++
 	if entry.Kind == raft.EntryView {
 		c.checkCommittedView(entry)
-	}
-}
-
-func (c *checker) checkDatabase(owner *process) {
-	if index := owner.database.base.Index; index > c.lastCommit() || owner.database.hash != c.hashes[index] {
-		c.reportViolation(ViolationLostCommit, "the database of %s differs from the history at index %d", owner.host, index)
 	}
 }
 

@@ -151,7 +151,8 @@ func (s *script) recoverCluster(survivor *host) {
 	self := &membership.Process{NodeID: survivor.nodeID, Lineage: store.Lineage, Addresses: stopped.self.Addresses}
 	write, err := replica.BuildRecovery(self, stopped.database.base, stopped.state.Term, membership.ClusterID{1}, epoch)
 	s.expectTrue(err == nil && store.Persist([]raft.Write{write}) == nil && store.Close() == nil, "the recovery to be stored")
-	survivor.volume.checkpoint, s.checker.view = database{base: *write.Reset, hash: stopped.database.hash}, nil
+	survivor.volume.checkpoint, s.checker.view = stopped.database, nil
+	survivor.volume.checkpoint.base = *write.Reset
 	survivor.startProcess()
 }
 

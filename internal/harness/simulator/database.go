@@ -9,10 +9,12 @@ import (
 	"quorate/internal/consensus/raft"
 )
 
-// database stands in for the SQL engine. Its content is a hash of every applied entry.
+// database is one published version.
 type database struct {
 	base raft.Base
-	hash uint64
+	hash uint64 // A hash of every entry up to base.
+	// version counts the changesets up to base. See versionStore for content.
+	version, content uint64
 }
 
 func (d *database) applyEntry(entry raft.Entry) {
@@ -26,6 +28,7 @@ func (d *database) applyEntry(entry raft.Entry) {
 // openDatabase loads the checkpoint and reconciles it with the log.
 func (p *process) openDatabase() {
 	p.database = p.host.volume.checkpoint
+	p.resetVersions()
 	if p.database.base.Index < p.store.Restored.Base.Index {
 		p.damageDatabase()
 	} else if p.database.base.Index > 0 {
@@ -36,6 +39,7 @@ func (p *process) openDatabase() {
 func (p *process) damageDatabase() {
 	p.host.cluster.traceEvent(p.host, "database damaged")
 	p.database, p.host.volume.checkpoint, p.unapplied = database{}, database{}, nil
+	p.resetVersions()
 	p.replica.SetDatabaseUsable(false)
 }
 
@@ -62,12 +66,10 @@ func (p *process) applyEntries() {
 		entryCount = 1
 		cluster.scheduleEvent(p.host.entryApplyDelay, p, p.applyEntries)
 	}
-	for _, entry := range p.unapplied[:entryCount] {
-		p.database.applyEntry(entry)
-	}
+	p.checkPipelineError(p.versions.pipeline.ApplyEntries(p.unapplied[:entryCount]))
 	p.unapplied = slices.Delete(p.unapplied, 0, entryCount)
-	cluster.checker.checkDatabase(p)
-	p.replica.ReportApplied(p.database.base.Index)
+	p.replica.ReportApplied(p.versions.next.base.Index)
+	p.observeLeadership()
 	if !cluster.drawChance(cluster.checkpointRate) {
 		return
 	}
@@ -114,5 +116,6 @@ func (p *process) installSnapshot(snapshot database) {
 		return
 	}
 	p.database, p.host.volume.checkpoint, p.unapplied = snapshot, snapshot, nil
+	p.resetVersions()
 	p.replica.SetDatabaseUsable(true)
 }

@@ -37,6 +37,14 @@ func TestEveryMutationIsCaught(t *testing.T) {
 		detector string
 		expected ViolationKind
 	}{
+		{mutation.ExecuteBeforeEarlierTerms, randomSeeds, ViolationDivergence},
+		{mutation.PublishBeforeCommit, randomSeeds, ViolationDirtyRead},
+		{mutation.AnswerBeforeCommit, randomSeeds, ViolationWrongOutcome},
+		{mutation.RefuseBeforeLaterTerm, randomSeeds, ViolationWrongOutcome},
+		{mutation.KeepSealedAfterTerm, randomSeeds, ViolationDivergence},
+		{mutation.PublishUnfinishedChange, randomSeeds, ViolationDirtyRead},
+		{mutation.KeepUnfinishedChange, randomSeeds, ViolationDirtyRead},
+		{mutation.ReadBeforeEarlierTerms, randomSeeds, ViolationStaleRead},
 		{mutation.SkipJointView, randomSeeds, ViolationViewChange},
 		{mutation.ChangeBeforeTermCommit, "interrupted cold start", ViolationViewChange},
 		{mutation.SkipClusterCheck, "neighbouring cluster at a listed address", violationExpectation},

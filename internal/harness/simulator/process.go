@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"encoding/binary"
 	"errors"
 	"time"
 
@@ -34,6 +33,7 @@ type process struct {
 	reads  []pendingRead
 
 	database database
+	versions versionStore
 	// unapplied holds the committed entries that the database has yet to apply.
 	unapplied          []raft.Entry
 	isFetchingSnapshot bool
@@ -43,6 +43,9 @@ type process struct {
 type pendingRead struct {
 	round                raft.Round
 	index, requiredIndex raft.Index
+	// usesDatabase says that a node would answer the read from its latest version once round is confirmed.
+	usesDatabase  bool
+	revealedIndex raft.Index
 }
 
 func (p *process) isRunning() bool    { return p.host.process == p }
@@ -77,6 +80,7 @@ func (h *host) startProcess() {
 	tickReplica = func() {
 		h.cluster.scheduleEvent(h.cluster.tickInterval, started, tickReplica)
 		started.replica.Tick(epoch.Add(h.cluster.now))
+		started.tickPipeline()
 		started.fetchSnapshot()
 	}
 	h.cluster.scheduleEvent(h.cluster.drawDuration(h.cluster.tickInterval), started, tickReplica)
@@ -200,28 +204,17 @@ func (h *host) scheduleStart(delay time.Duration) {
 	})
 }
 
-// submitWrites proposes commandCount unique commands and returns the index of the last, or 0.
-func (p *process) submitWrites(commandCount int) raft.Index {
-	commands := make([][]byte, commandCount)
-	for offset := range commands {
-		p.host.cluster.commandCount++
-		commands[offset] = binary.BigEndian.AppendUint64(nil, p.host.cluster.commandCount)
-	}
-	first, err := p.replica.Propose(commands)
-	if err != nil {
-		return 0
-	}
-	p.collectOutputs()
-	return first.Index + raft.Index(commandCount) - 1
-}
-
 // submitRead reports whether the process accepted a read.
 func (p *process) submitRead() bool {
 	round, index, err := p.replica.RequestRead()
 	if err != nil {
 		return false
 	}
-	p.reads = append(p.reads, pendingRead{round: round, index: index, requiredIndex: p.host.cluster.checker.lastCommit()})
+	checker, state := &p.host.cluster.checker, p.replica.State()
+	p.reads = append(p.reads, pendingRead{
+		round: round, index: index, requiredIndex: checker.lastCommit(),
+		usesDatabase: state.CanReadLatestVersion(), revealedIndex: checker.revealedIndex,
+	})
 	p.collectOutputs()
 	return true
 }

@@ -13,6 +13,9 @@ const (
 	ViolationLostCommit     ViolationKind = "lost commit"
 	ViolationTwoLeaders     ViolationKind = "two leaders"
 	ViolationStaleRead      ViolationKind = "stale read"
+	ViolationDirtyRead      ViolationKind = "dirty read"
+	ViolationWrongOutcome   ViolationKind = "wrong outcome"
+	ViolationDivergence     ViolationKind = "divergence"
 	ViolationFalseQuorum    ViolationKind = "false quorum"
 	ViolationIdentity       ViolationKind = "identity"
 	ViolationUnsyncedVote   ViolationKind = "unsynced vote"
@@ -38,11 +41,13 @@ type Statistics struct {
 	CommitCount, ReadCount, ViewChangeCount            int
 	ElectionCount, ColdStartCount                      int
 	SnapshotCount, AdoptionCount, BeyondBudgetRunCount int
+	DiscardedWriteCount                                int // Executed, and then reported as not committed.
 	SimulatedTime                                      time.Duration
 }
 
 // Add adds other to s.
 func (s *Statistics) Add(other Statistics) {
+	s.DiscardedWriteCount += other.DiscardedWriteCount
 	s.EventCount += other.EventCount
 	s.FaultCount += other.FaultCount
 	s.DiskLossCount += other.DiskLossCount

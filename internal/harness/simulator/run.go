@@ -124,7 +124,9 @@ func (r *randomRun) submitRequests() {
 	for _, target := range r.hosts {
 		switch running := target.process; {
 		case running == nil || running.isPaused() || !running.state.IsServing:
-		case r.drawChance(0.6):
+		case r.drawChance(0.15):
+			running.submitPartialWrite(2+r.random.IntN(4), r.random.IntN(2))
+		case r.drawChance(0.5):
 			running.submitWrites(1 + r.random.IntN(3))
 		default:
 			running.submitRead()

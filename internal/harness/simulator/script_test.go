@@ -85,7 +85,7 @@ func (s *script) waitUntilReady(expected *host) time.Duration {
 }
 
 func (s *script) waitForLeader() *process {
-	s.waitUntil("a serving leader", func() bool { return s.findLeader() != nil })
+	s.waitUntil("a serving leader", func() bool { return s.findLeader() != nil && s.findLeader().versions.isExecuting })
 	return s.findLeader()
 }
 

@@ -120,7 +120,11 @@ func (p *Pipeline[B]) StopExecution() error {
 		return nil
 	}
 	p.isExecuting = false
-	return p.database.StopExecution()
+	err := p.database.StopExecution()
+	if mutation.IsEnabled(mutation.RefuseBeforeLaterTerm) && len(p.pending) > 0 {
+		p.pending[0].finish(0, ErrNotCommitted)
+	}
+	return err
 }
 
 func (p *Pipeline[B]) discardSealed() error {

@@ -42,6 +42,8 @@ const (
 	ExecuteBeforeEarlierTerms Mutation = "execute-before-earlier-terms"
 	PublishBeforeCommit       Mutation = "publish-before-commit"
 	AnswerBeforeCommit        Mutation = "answer-before-commit"
+	RefuseBeforeLaterTerm     Mutation = "refuse-before-later-term"
+	ReadBeforeEarlierTerms    Mutation = "read-before-earlier-terms"
 	KeepSealedAfterTerm       Mutation = "keep-sealed-after-term"
 	PublishUnfinishedChange   Mutation = "publish-unfinished-change"
 	KeepUnfinishedChange      Mutation = "keep-unfinished-change"
