@@ -26,6 +26,8 @@ type Statement struct {
 	Parameters []Value
 	// Names is empty, or holds the name of each parameter without its prefix character.
 	Names []string
+	// DeniesSchemaChange fails SQL that would change the schema, with SQLITE_AUTH.
+	DeniesSchemaChange bool
 }
 
 // Request is a list of statements. No other request interleaves with it, and all statements of a

@@ -62,10 +62,14 @@ func readValues(reader *codec.Reader, values []Value) []Value {
 
 func readAliasedString(reader *codec.Reader) string { return codec.AliasString(reader.ReadBytes()) }
 
-// AppendStatement appends the encoding of statement.
+// AppendStatement appends the encoding of statement. DeniesSchemaChange is an impossible name count
+// before the real one, so a release that does not know the field refuses the statement.
 func AppendStatement(buffer []byte, statement *Statement) []byte {
 	buffer = codec.AppendString(buffer, statement.SQL)
 	buffer = appendValues(buffer, statement.Parameters)
+	if statement.DeniesSchemaChange {
+		buffer = codec.AppendUint(buffer, uint64(len(statement.Parameters))+1)
+	}
 	buffer = codec.AppendUint(buffer, uint64(len(statement.Names)))
 	for _, name := range statement.Names {
 		buffer = codec.AppendString(buffer, name)
@@ -79,8 +83,12 @@ func ReadStatement(reader *codec.Reader, statement *Statement) {
 	statement.SQL = readAliasedString(reader)
 	statement.Parameters = readValues(reader, statement.Parameters)
 	statement.Names = statement.Names[:0]
-	nameCount := reader.ReadCount()
-	if nameCount != 0 && nameCount != len(statement.Parameters) {
+	nameCount := reader.ReadUint()
+	statement.DeniesSchemaChange = nameCount == uint64(len(statement.Parameters))+1
+	if statement.DeniesSchemaChange {
+		nameCount = reader.ReadUint()
+	}
+	if nameCount != 0 && nameCount != uint64(len(statement.Parameters)) {
 		reader.Fail("%d names for %d parameters", nameCount, len(statement.Parameters))
 		return
 	}

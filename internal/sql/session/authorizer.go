@@ -35,6 +35,7 @@ const (
 	traitReadsDataVersion
 	traitDisablesForeignKeys
 	traitEnablesForeignKeys
+	traitChangesHeader
 )
 
 // TraitsWithEffects marks the statements that can affect later ones.

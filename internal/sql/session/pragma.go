@@ -46,7 +46,7 @@ func (a *authorizer) authorizeSetting(name, value string) sqlite.Decision {
 	isOn := slices.Contains([]string{"1", "on", "true", "yes"}, strings.ToLower(value))
 	switch name {
 	case "user_version", "application_id":
-		a.findings.traits |= TraitWrites
+		a.findings.traits |= TraitWrites | traitChangesHeader
 	case "defer_foreign_keys":
 		if !isOn { // SQLite would forget the violations so far. The setting ends with the transaction.
 			return sqlite.Ignore

@@ -100,6 +100,8 @@ func (r *scriptRun) checkPermitted(statement *preparedStatement) error {
 		r.isInsideBegin = !r.isInsideBegin
 	}
 	switch {
+	case r.binder.source.DeniesSchemaChange && traits&traitsBeyondRows != 0:
+		return errSchemaChangeDenied
 	case r.isInsideBegin && statement.isLast:
 		return errUnbalancedControl
 	case s.ReadOnly && traits&(TraitWrites|TraitStateful) != 0:

@@ -1,0 +1,13 @@
+package session
+
+import "quorate/internal/sql/query"
+
+// traitsBeyondRows marks the statements that query.Statement.DeniesSchemaChange refuses.
+const traitsBeyondRows = TraitChangesSchema | TraitChangesStatistics | traitDisablesForeignKeys | traitChangesHeader
+
+const codeAuth = 23 // SQLITE_AUTH
+
+var errSchemaChangeDenied = &query.Error{
+	Class: query.ClassSQL, SQLiteCode: codeAuth,
+	Message: "not authorized: the user may change rows, but not the schema, its statistics or its constraints",
+}
