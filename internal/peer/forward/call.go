@@ -3,11 +3,15 @@ package forward
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
+	"time"
 
 	"quorate/internal/platform/codec"
 	"quorate/internal/sql/query"
 )
+
+const cancellationTimeout = time.Second
 
 // call is the client's state of one request. It belongs to the calling goroutine.
 type call struct {
@@ -68,6 +72,14 @@ func (c *call) roundTrip(ctx context.Context, connection *connection, results qu
 	if err != nil {
 		return query.NewError(c.kind.classifyFailure(false, ctx.Err() != nil), "request was not sent to the leader: %v", err)
 	}
+	err = c.receiveReplies(ctx, results)
+	if c.kind != frameExecute || c.isAnswered || c.hasDeliveryFailed || !errors.Is(ctx.Err(), context.Canceled) {
+		return err
+	}
+	// A client repeats a write whose outcome is unknown, so a canceled write waits for the leader's answer.
+	c.sendCancel()
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cancellationTimeout)
+	defer cancel()
 	return c.receiveReplies(ctx, results)
 }
 
