@@ -31,6 +31,7 @@ type serveFlags struct {
 	peerTLS                      security.PeerTLSOptions
 	clientTLS                    security.ServerTLSOptions
 	adminPasswordFile            string
+	auditLogFile                 string
 	logLevel, logFormat          string
 	cacheMiB, maxLogMiB          int64
 	checkpointRate, snapshotRate int64
@@ -84,6 +85,9 @@ func (f *serveFlags) register(flags *pflag.FlagSet) {
 	flags.Uint32Var(&f.diskReserveMiB, "disk-reserve-mib", 0,
 		"free space below which the database may not grow (default: a tenth of the volume, from 256 to 2048)")
 	flags.IntVar(&f.config.MaxConnections, "max-connections", 16384, "client connections for each protocol")
+	flags.DurationVar(&f.config.SlowQueryThreshold, "slow-query-threshold", time.Second, "log requests that take this long; 0 logs none")
+	flags.BoolVar(&f.config.LogsLiterals, "log-literals", false, "keep the literals of SQL in the slow query log and the audit log")
+	flags.StringVar(&f.auditLogFile, "audit-log-file", "", "file to which audit records are appended as JSON (default: the node's log)")
 	flags.StringVar(&f.logLevel, "log-level", "info", "debug, info, warn or error")
 	flags.StringVar(&f.logFormat, "log-format", "text", "text or json")
 }
@@ -91,7 +95,9 @@ func (f *serveFlags) register(flags *pflag.FlagSet) {
 // buildConfig validates the flags and fills in what derives from them.
 func (f *serveFlags) buildConfig() (server.Config, error) {
 	f.config.Node.Version = version
-	for _, step := range []func() error{f.resolveIdentity, f.resolveAddresses, f.resolveTuning, f.resolveWriter, f.resolveSecurity, f.resolveLogger} {
+	for _, step := range []func() error{
+		f.resolveIdentity, f.resolveAddresses, f.resolveTuning, f.resolveWriter, f.resolveSecurity, f.resolveLogger, f.resolveAuditLog,
+	} {
 		if err := step(); err != nil {
 			return server.Config{}, err
 		}

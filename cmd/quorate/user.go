@@ -24,7 +24,7 @@ type userFlags struct {
 func newUserCommand() *cobra.Command {
 	var flags userFlags
 	add := newClientCommand("add NAME", "Create a user, or change a user's role or password", cobra.ExactArgs(1), flags.addUser)
-	add.Flags().StringVar(&flags.role, "role", "", "`ROLE`: read, write or admin (default: the current role, or read)")
+	add.Flags().StringVar(&flags.role, "role", "", "`ROLE`: "+api.RoleNames+" (default: the current role, or read)")
 	add.Flags().StringVar(&flags.passwordFile, "new-password-file", "",
 		"`FILE` with the password of NAME (default: ask on a terminal, else keep it)")
 	return newCommandGroup("user", "Manage the users and their roles", add,
@@ -47,7 +47,7 @@ func (f *userFlags) addUser(command *cobra.Command, cluster *client.Client, argu
 		user = users[index]
 	}
 	if user.Role = cmp.Or(api.Role(f.role), user.Role); !user.Role.IsValid() {
-		return fmt.Errorf("--role is %q, expected read, write or admin", f.role)
+		return fmt.Errorf("--role is %q, expected %s", f.role, api.RoleNames)
 	}
 	password, err := f.readNewPassword(command)
 	if err != nil {

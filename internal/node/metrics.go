@@ -10,16 +10,17 @@ import (
 	"quorate/api"
 	"quorate/internal/consensus/raft"
 	"quorate/internal/consensus/replica"
+	"quorate/internal/platform/eventloop"
 )
 
 // metricsCollector reads the node's state at each scrape. It is unchecked: Describe sends nothing.
 type metricsCollector struct{ node *Node }
 
-// NewMetricsHandler returns the handler of the Prometheus endpoint.
-func (n *Node) NewMetricsHandler() http.Handler {
+// NewMetricsHandler returns the handler of the Prometheus endpoint. It prefixes the names of additional.
+func (n *Node) NewMetricsHandler(additional ...prometheus.Collector) http.Handler {
 	registry := prometheus.NewRegistry()
-	prometheus.WrapRegistererWithPrefix("quorate_", registry).MustRegister(
-		metricsCollector{n}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	prometheus.WrapRegistererWithPrefix("quorate_", registry).MustRegister(append(additional, metricsCollector{n})...)
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
 }
 
@@ -64,6 +65,7 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 		{"disk_free_bytes", gauge, float64(status.Disk.FreeBytes), "Free space on the data volume."},
 		{"disk_headroom_bytes", gauge, float64(status.Disk.HeadroomBytes), "Free space above the reserve. At 0, growing writes are refused."},
 		{"temporary_bytes", gauge, float64(status.Disk.TemporaryBytes), "Disk space of temporary files."},
+		{"client_connections", gauge, float64(eventloop.GetConnectionCount()), "Open client connections of all protocols."},
 		{"cache_bytes", gauge, float64(store.CacheBytes), "Memory of the page cache in use."},
 		{"cache_misses_total", counter, float64(store.PageMisses), "Page reads that went to disk."},
 		{"corrupt_reads_total", counter, float64(store.CorruptReads), "Reads of stored data that failed verification."},
@@ -87,6 +89,8 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 		expiry := prometheus.NewDesc("peer_certificate_expiry_timestamp_seconds", "Unix time at which the peer certificate expires.", nil, nil)
 		metrics <- prometheus.MustNewConstMetric(expiry, gauge, float64(notAfter.Unix()))
 	}
+	buildLabels := prometheus.Labels{"version": status.Version, "cluster_name": status.ClusterName, "node_id": status.NodeID}
+	metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("build_info", "Always 1.", nil, buildLabels), gauge, 1)
 	collectTraffic(metrics, "read", &c.node.traffic.reads)
 	collectTraffic(metrics, "write", &c.node.traffic.writes)
 }

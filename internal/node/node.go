@@ -75,9 +75,10 @@ type Node struct {
 	replicator *replicator.Replicator
 	machine    *statemachine.Machine
 
-	memberReports memberReports
-	disk          atomic.Pointer[api.Disk]
-	growthBudget  diskspace.GrowthBudget
+	memberReports    memberReports
+	disk             atomic.Pointer[api.Disk]
+	growthBudget     diskspace.GrowthBudget
+	broadcastHandler service.RelayHandler
 	// bootstrapObjection, if set, says why this process takes no part in creating a cluster.
 	bootstrapObjection string
 

@@ -95,3 +95,6 @@ func (n *Node) explainStatus(local *replica.Status) string {
 	}
 	return n.addDialErrors(explanation, &local.State)
 }
+
+// GetLongWrite is writer.Writer.GetLongWrite.
+func (n *Node) GetLongWrite() string { return n.machine.Writer.GetLongWrite() }

@@ -37,7 +37,7 @@ func (n *Node) PutUser(ctx context.Context, user api.User, password string) (err
 	case !userNamePattern.MatchString(user.Name):
 		return query.NewError(query.ClassInvalid, "user name %q must have 1 to 63 letters, digits or characters of _.@-", user.Name)
 	case !user.Role.IsValid():
-		return query.NewError(query.ClassInvalid, "role %q is not read, write or admin", user.Role)
+		return query.NewError(query.ClassInvalid, "role %q is not %s", user.Role, api.RoleNames)
 	}
 	credential := &service.Credential{Role: user.Role}
 	if password != "" {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"log/slog"
 	"net"
 	"sync"
 	"time"
@@ -16,8 +17,6 @@ import (
 	"quorate/internal/platform/descriptor"
 	"quorate/internal/platform/eventloop"
 	"quorate/internal/platform/timeutil"
-	"quorate/internal/protocol/httpapi"
-	"quorate/internal/protocol/pgwire"
 )
 
 const (
@@ -33,13 +32,12 @@ type Config struct {
 	Listen    membership.Addresses
 	ClientTLS *tls.Config
 	// IsLoopbackOnly says that the HTTP listener is on a loopback address.
-	IsLoopbackOnly bool
-	MaxConnections int
-}
-
-type adapter interface {
-	Serve(listener net.Listener) error
-	Shutdown(ctx context.Context) error
+	IsLoopbackOnly     bool
+	MaxConnections     int
+	SlowQueryThreshold time.Duration
+	// LogsLiterals keeps the literals of SQL in the slow query log and the audit log.
+	LogsLiterals bool
+	AuditHandler slog.Handler
 }
 
 // Run serves until ctx ends or the node fails. A leader hands over before it stops.
@@ -82,13 +80,7 @@ func runIncarnation(ctx context.Context, config Config) error {
 		logger.Warn("the limit on open files lowers the number of client connections; raise it with ulimit -n or LimitNOFILE",
 			"open_files", descriptor.GetLimit(), "client_connections", limit)
 	}
-	adapters := []adapter{
-		httpapi.NewServer(member, httpapi.Options{
-			TLSConfig: config.ClientTLS, MetricsHandler: member.NewMetricsHandler(), Logger: logger,
-			MaxConnections: config.MaxConnections, LoopbackOnly: config.IsLoopbackOnly, Streams: member,
-		}),
-		pgwire.NewServer(member, pgwire.Options{TLSConfig: config.ClientTLS, Logger: logger, MaxConnections: config.MaxConnections}),
-	}
+	adapters := newAdapters(member, config)
 	logger.Info("listening", "http_addr", config.Listen.HTTP, "postgres_addr", config.Listen.Postgres, "tls", config.ClientTLS != nil)
 
 	nodeContext, stopNode := context.WithCancel(context.WithoutCancel(ctx))

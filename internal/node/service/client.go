@@ -20,6 +20,8 @@ type Client struct {
 	// User is empty if the protocol named none. Role is empty if the node needs no credentials.
 	User string
 	Role api.Role
+	// Cancel, if set, ends the context of the current call. It spares each call a context of its own.
+	Cancel context.CancelFunc
 }
 
 type clientKey struct{}

@@ -13,15 +13,17 @@ import (
 
 	"quorate/api"
 	"quorate/internal/node/service"
+	"quorate/internal/security/audit"
 	"quorate/internal/sql/query"
 )
 
 // Call is one authenticated HTTP request.
 type Call struct {
 	// IsCursor selects the cursor endpoint instead of the pipeline endpoint.
-	IsCursor bool
-	Body     []byte
-	User     api.User
+	IsCursor      bool
+	Body          []byte
+	User          api.User
+	ClientAddress string
 	// Options supplies the timeouts of every statement, and the idempotency key of the only commit.
 	Options query.Request
 }
@@ -30,14 +32,15 @@ type Call struct {
 type Server struct {
 	database        service.Database
 	relay           service.Relay
+	auditLog        *audit.Log
 	streams         *registry
 	storedSQLBudget *semaphore.Weighted // Bytes of maxNodeStoredSQLBytes.
 }
 
 // NewServer returns a Server, which also answers the calls that other members send through relay.
-func NewServer(database service.Database, relay service.Relay) *Server {
+func NewServer(database service.Database, relay service.Relay, auditLog *audit.Log) *Server {
 	server := &Server{
-		database: database, relay: relay, streams: newRegistry(relay.Incarnation()),
+		database: database, relay: relay, auditLog: auditLog, streams: newRegistry(relay.Incarnation()),
 		storedSQLBudget: semaphore.NewWeighted(maxNodeStoredSQLBytes),
 	}
 	relay.SetRelayHandler(server.serveRelayedCall)
@@ -94,7 +97,8 @@ func (s *Server) serveRelayedCall(ctx context.Context, request json.RawMessage) 
 	if err := json.Unmarshal(request, &call); err != nil {
 		return nil, query.NewError(query.ClassInvalid, "decode a relayed Hrana call: %v", err)
 	}
-	body, err := s.Serve(ctx, &call, nil, nil)
+	client := &service.Client{Protocol: service.ProtocolHrana, Address: call.ClientAddress, User: call.User.Name, Role: call.User.Role}
+	body, err := s.Serve(service.WithClient(ctx, client), &call, nil, nil)
 	if errors.Is(err, errStreamExpired) {
 		return relayedResponse{}, nil
 	}

@@ -89,7 +89,7 @@ func (t *fakeTransaction) Rollback() {
 
 func newTestServer() (*Server, *fakeNode) {
 	node := &fakeNode{}
-	return NewServer(node, node), node
+	return NewServer(node, node, nil), node
 }
 
 func newCall(body string) *Call {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 
 	"quorate/api"
+	"quorate/internal/node/service"
+	"quorate/internal/security/audit"
 	"quorate/internal/sql/query"
 )
 
@@ -54,7 +56,12 @@ func (e *exchange) writeEmptyResult(current *step, failure *query.Error) {
 	e.finishStep(current, query.Outcome{Error: failure})
 }
 
-func (e *exchange) canWrite() bool { return e.call.User.Role.Includes(api.RoleWrite) }
+func (e *exchange) refuseWrite() *query.Error {
+	e.server.auditLog.RecordEvent(audit.EventDenied, service.GetClient(e.ctx), "required_role", api.RoleDML)
+	return errNeedsWriteRole
+}
+
+func (e *exchange) canWrite() bool { return e.call.User.Role.Includes(api.RoleDML) }
 
 // runStep runs the only element of steps.
 func (e *exchange) runStep(steps []step) {
@@ -97,7 +104,7 @@ func (e *exchange) sendRequest(steps []step, isWrite bool) *query.Error {
 		return convertError(e.server.database.Query(e.ctx, &e.request, &e.results))
 	}
 	if !e.canWrite() {
-		return errNeedsWriteRole
+		return e.refuseWrite()
 	}
 	if failure := e.useIdempotencyKey(); failure != nil {
 		return failure

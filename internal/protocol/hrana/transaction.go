@@ -174,7 +174,7 @@ func (e *exchange) runInternalStatement(sql string) query.Result {
 // runInTransaction runs the only element of steps and writes its rows.
 func (e *exchange) runInTransaction(steps []step, isWrite bool) query.Outcome {
 	if isWrite && !e.canWrite() {
-		return query.Outcome{Error: errNeedsWriteRole}
+		return query.Outcome{Error: e.refuseWrite()}
 	}
 	e.results = stepResults{exchange: e, pending: steps}
 	outcome := e.sendStatement(e.stream.buildStatement(&steps[0]), &e.results, isWrite)

@@ -2,13 +2,16 @@ package httpapi
 
 import (
 	"encoding/base64"
+	"fmt"
 	"net/netip"
 	"strings"
 
 	"github.com/valyala/fasthttp"
 
 	"quorate/api"
+	"quorate/internal/node/service"
 	"quorate/internal/platform/codec"
+	"quorate/internal/security/audit"
 	"quorate/internal/sql/query"
 )
 
@@ -46,10 +49,9 @@ func isLoopbackHost(host string) bool {
 	return err == nil && address.IsLoopback()
 }
 
-// authenticate returns the role of the request's credentials, and sets connection.userName.
+// authenticate returns the role of the request's credentials, and sets connection.client.
 func (s *Server) authenticate(request *fasthttp.RequestCtx) (api.Role, error) {
 	connection := getRoundTrip(request).connection
-	connection.userName = ""
 	if !s.node.RequiresAuthentication() {
 		return api.RoleAdmin, nil
 	}
@@ -64,16 +66,39 @@ func (s *Server) authenticate(request *fasthttp.RequestCtx) (api.Role, error) {
 	}
 	decoded, err := appendCredentials(connection.credentialBuffer[:0], token, isBearer)
 	connection.credentialBuffer = decoded
+	failedClient := service.Client{Protocol: connection.client.Protocol, Address: connection.client.Address}
 	if name, password, found := strings.Cut(codec.AliasString(decoded), ":"); found && err == nil {
 		if role, isValid := s.authenticator.Authenticate(name, password); isValid {
-			connection.userName = name
+			s.recordLogin(&connection.client, name, role)
 			return role, nil
 		}
+		failedClient.User = name
 	}
 	if !s.node.HasCurrentUsers() {
 		return "", errUsersOutdated
 	}
+	s.options.Audit.RecordEvent(audit.EventLoginFailed, failedClient)
 	return "", newFailure(kindUnauthenticated, "the user name or password is wrong")
+}
+
+// recordLogin counts the first request of each user on a connection as a login.
+func (s *Server) recordLogin(client *service.Client, name string, role api.Role) {
+	client.Role = role
+	if client.User != name {
+		client.User = strings.Clone(name)
+		s.options.Audit.RecordEvent(audit.EventLogin, *client, "role", role)
+	}
+}
+
+// recordRefusal audits a request that lacks a role or has no credentials.
+func (s *Server) recordRefusal(request *fasthttp.RequestCtx, refusal *failure) {
+	isAnonymous := refusal.failureKind == kindUnauthenticated && len(request.Request.Header.Peek("Authorization")) == 0
+	if client := getRoundTrip(request).client; refusal.failureKind == kindForbidden || isAnonymous {
+		if isAnonymous {
+			client.User = ""
+		}
+		s.options.Audit.RecordEvent(audit.EventDenied, client, "path", fmt.Sprintf("%.100s", request.Path()), "reason", refusal.message)
+	}
 }
 
 // appendCredentials appends the NAME:PASSWORD of token. libSQL clients can send only a bearer token, which

@@ -62,11 +62,11 @@ func TestEveryEndpointEnforcesItsRole(t *testing.T) {
 		"DELETE /remove", "POST /cluster/leader", "POST /cluster/verify",
 		"GET /cluster/users", "PUT /cluster/users", "DELETE /cluster/users", "GET /debug/pprof/heap", "GET /debug/vars",
 	} {
-		server.sendRequest(line, "", formatAuthorization("write")).expectResponse(403, "needs the role admin")
+		server.sendRequest(line, "", formatAuthorization("write")).expectResponse(403, "the user has the role write")
 	}
 	reader := formatAuthorization("read")
-	server.sendRequest("POST /db/execute", `["SELECT 1"]`, reader).expectResponse(403, "needs the role write")
-	server.sendRequest("POST /db/request", `["DELETE FROM t"]`, reader).expectResponse(403, "needs the role write")
+	server.sendRequest("POST /db/execute", `["SELECT 1"]`, reader).expectResponse(403, "needs the role dml")
+	server.sendRequest("POST /db/request", `["DELETE FROM t"]`, reader).expectResponse(403, "needs the role dml")
 	server.sendRequest("POST /db/request", `["SELECT 1"]`, reader).expectResponse(200, "results")
 	server.sendRequest("POST /db/request", `["DELETE FROM t"]`, formatAuthorization("write")).expectResponse(200, "results")
 	server.sendRequest("GET /debug/pprof/goroutine?debug=1", "", formatAuthorization("admin")).expectResponse(200, "goroutine profile")

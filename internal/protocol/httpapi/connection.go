@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quorate/internal/node/service"
 	"quorate/internal/platform/eventloop"
 )
 
@@ -52,8 +53,8 @@ type connection struct {
 	// Used only by the goroutine that serves the connection.
 	stream           net.Conn // The TLS connection if there is one, and otherwise this connection.
 	credentialBuffer []byte
-	// userName aliases credentialBuffer. It is empty if the request needed no credentials.
-	userName string
+	// client, which context carries, has the user of the last request that authenticated.
+	client service.Client
 	// recheckRole is set if the request was admitted against outdated users. It follows each read
 	// of the body, which the client could otherwise delay until the node has caught up.
 	recheckRole func() error

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"quorate/internal/node/service"
 	"quorate/internal/platform/descriptor"
 	"quorate/internal/platform/eventloop"
 	"quorate/internal/platform/timeutil"
@@ -39,7 +40,8 @@ func newConnectionSet(limit int) *connectionSet {
 // add returns nil if there is no room for socket.
 func (s *connectionSet) add(socket *eventloop.Conn) *connection {
 	added := &connection{Conn: socket, socket: socket, set: s}
-	added.context, added.cancel = context.WithCancel(socket.Context())
+	added.context, added.cancel = context.WithCancel(service.WithClient(socket.Context(), &added.client))
+	added.client = service.Client{Protocol: service.ProtocolHTTP, Address: socket.RemoteAddr().String(), Cancel: added.cancel}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	added.isSurplus = len(s.connections)-len(s.surplus) >= s.limit || eventloop.ExceedsDescriptorBudget()

@@ -28,7 +28,7 @@ func (s *Server) newDataHandler(endpoint dataEndpoint) handler {
 		err := exchange.readRequest(request)
 		exchange.isWrite = endpoint == endpointExecute || (endpoint == endpointRequest && containsWrite(exchange.request.Statements))
 		if err == nil && exchange.isWrite {
-			err = checkRole(role, api.RoleWrite)
+			err = checkRole(role, api.RoleDML)
 		}
 		if err != nil || s.addLeaderHint(request, exchange.parameters.redirect) {
 			return err

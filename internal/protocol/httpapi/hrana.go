@@ -28,7 +28,7 @@ func (s *Server) buildHranaRoutes() []route {
 		{http.MethodPost, "/v2/pipeline", api.RoleRead, s.newHranaHandler(false)},
 		{http.MethodPost, "/v3/pipeline", api.RoleRead, s.newHranaHandler(false)},
 		{http.MethodPost, "/v3/cursor", api.RoleRead, s.newHranaHandler(true)},
-		{http.MethodPost, "/db/resolve", api.RoleWrite, s.serveResolve},
+		{http.MethodPost, "/db/resolve", api.RoleDML, s.serveResolve},
 	}
 }
 
@@ -50,7 +50,10 @@ func (s *Server) newHranaHandler(isCursor bool) handler {
 		defer cancel()
 		s.addLeaderHint(request, false)
 		request.SetContentType(contentTypeJSON)
-		e.hranaCall = hrana.Call{IsCursor: isCursor, Body: e.body, User: api.User{Name: e.roundTrip.userName, Role: role}, Options: e.request}
+		e.hranaCall = hrana.Call{
+			IsCursor: isCursor, Body: e.body, Options: e.request,
+			User: api.User{Name: e.roundTrip.client.User, Role: role}, ClientAddress: e.roundTrip.client.Address,
+		}
 		body, err := s.hrana.Serve(ctx, &e.hranaCall, e.encoder.buffer[:0], e.roundTrip.sendChunk)
 		e.hranaCall = hrana.Call{}
 		if err == nil {

@@ -71,7 +71,7 @@ func (s *Server) serveRequest(c *connection) (isReusable bool) {
 	if c.hasUnreadInput.Load() {
 		return false // r is not reused, because a canceled restore may still read the body.
 	}
-	isReusable = r.writeError == nil && !r.request.Response.ConnectionClose()
+	isReusable = r.writeError == nil && c.context.Err() == nil && !r.request.Response.ConnectionClose()
 	if r.largeHeaderBytes > 0 {
 		return isReusable // r is not reused, because it retains the buffers of the header.
 	}
@@ -147,7 +147,8 @@ func (s *Server) readHeader(r *roundTrip) error {
 // setConnectionHeader decides whether the connection outlives the response.
 func (r *roundTrip) setConnectionHeader() {
 	header := &r.request.Response.Header
-	if header.ConnectionClose() || r.request.Request.ConnectionClose() || r.hasUnreadInput.Load() || r.set.isClosing.Load() {
+	isEnding := r.set.isClosing.Load() || r.context.Err() != nil // Canceling a query ends the context of its connection.
+	if header.ConnectionClose() || r.request.Request.ConnectionClose() || r.hasUnreadInput.Load() || isEnding {
 		header.SetConnectionClose()
 	} else if !r.request.Request.Header.IsHTTP11() {
 		header.Set("Connection", "keep-alive")

@@ -12,6 +12,7 @@ import (
 	"github.com/valyala/fasthttp/pprofhandler"
 
 	"quorate/api"
+	"quorate/internal/node/service"
 	"quorate/internal/platform/codec"
 	"quorate/internal/platform/descriptor"
 	"quorate/internal/protocol/console"
@@ -38,21 +39,21 @@ func (s *Server) buildRoutes() map[string][]route {
 	routes := []route{
 		{http.MethodPost, "/db/query", api.RoleRead, s.newDataHandler(endpointQuery)},
 		{http.MethodGet, "/db/query", api.RoleRead, s.newDataHandler(endpointQuery)},
-		{http.MethodPost, "/db/execute", api.RoleWrite, s.newDataHandler(endpointExecute)},
+		{http.MethodPost, "/db/execute", api.RoleDML, s.newDataHandler(endpointExecute)},
 		{http.MethodPost, "/db/request", api.RoleRead, s.newDataHandler(endpointRequest)},
-		{http.MethodGet, "/db/backup", api.RoleAdmin, s.serveBackup},
+		{http.MethodGet, "/db/backup", api.RoleBackup, s.serveBackup},
 		{http.MethodPost, "/db/load", api.RoleAdmin, s.serveLoad},
 		{http.MethodPost, "/boot", api.RoleAdmin, s.serveLoad},
 
 		{http.MethodGet, "/livez", rolePublic, newDocumentHandler(checkLiveness)},
 		{http.MethodGet, "/readyz", rolePublic, newDocumentHandler(s.checkReadiness)},
-		{http.MethodGet, "/status", api.RoleRead, newDocumentHandler(s.getStatus)},
-		{http.MethodGet, "/nodes", api.RoleRead, newDocumentHandler(s.getNodes)},
+		{http.MethodGet, "/status", api.RoleMonitor, newDocumentHandler(s.getStatus)},
+		{http.MethodGet, "/nodes", api.RoleMonitor, newDocumentHandler(s.getNodes)},
 
-		{http.MethodGet, "/cluster/members", api.RoleRead, newReportHandler(s.node.GetMembers)},
+		{http.MethodGet, "/cluster/members", api.RoleMonitor, newReportHandler(s.node.GetMembers)},
 		{http.MethodPost, "/cluster/members", api.RoleAdmin, newChangeHandler(s.node.ChangeMembers)},
 		{http.MethodDelete, "/remove", api.RoleAdmin, newChangeHandler(s.removeMember)},
-		{http.MethodGet, "/cluster/history", api.RoleRead, newListHandler(s.node.GetHistory)},
+		{http.MethodGet, "/cluster/history", api.RoleMonitor, newListHandler(s.node.GetHistory)},
 		{http.MethodPost, "/cluster/leader", api.RoleAdmin, newChangeHandler(s.transferLeadership)},
 		{http.MethodPost, "/cluster/verify", api.RoleAdmin, newReportHandler(s.node.VerifyReplicas)},
 		{http.MethodGet, "/cluster/users", api.RoleAdmin, newListHandler(s.node.ListUsers)},
@@ -66,10 +67,13 @@ func (s *Server) buildRoutes() map[string][]route {
 		{http.MethodGet, "/debug/vars", api.RoleAdmin, adaptHandler(fasthttpadaptor.NewFastHTTPHandler(expvar.Handler()))},
 	}
 	if metrics := s.options.MetricsHandler; metrics != nil {
-		routes = append(routes, route{http.MethodGet, "/metrics", api.RoleRead, adaptHandler(fasthttpadaptor.NewFastHTTPHandler(metrics))})
+		routes = append(routes, route{http.MethodGet, "/metrics", api.RoleMonitor, adaptHandler(fasthttpadaptor.NewFastHTTPHandler(metrics))})
 	}
 	if s.hrana != nil {
 		routes = append(routes, s.buildHranaRoutes()...)
+	}
+	if s.options.Queries != nil {
+		routes = append(routes, buildQueryRoutes(s.options.Queries)...)
 	}
 	routesByPath := make(map[string][]route)
 	for _, route := range routes {
@@ -92,7 +96,9 @@ func (s *Server) handleRequest(request *fasthttp.RequestCtx) {
 		request.Response.Header.Set("X-Content-Type-Options", "nosniff")
 	}
 	if err := s.dispatchRequest(request, getRoundTrip(request).connection); err != nil {
-		writeFailure(request, convertError(err, !isRetrieval))
+		requestFailure := convertError(err, !isRetrieval)
+		s.recordRefusal(request, requestFailure)
+		writeFailure(request, requestFailure)
 	}
 }
 
@@ -113,6 +119,10 @@ func (s *Server) dispatchRequest(request *fasthttp.RequestCtx, connection *conne
 	}
 	if route.requiredRole == rolePublic {
 		return route.handle(request, rolePublic)
+	}
+	connection.client.Protocol = service.ProtocolHTTP
+	if isHranaRequest(request) {
+		connection.client.Protocol = service.ProtocolHrana
 	}
 	if err := s.checkBrowser(request); err != nil {
 		return err

@@ -20,6 +20,7 @@ import (
 	"quorate/internal/platform/eventloop"
 	"quorate/internal/protocol/hrana"
 	"quorate/internal/security"
+	"quorate/internal/security/audit"
 )
 
 const acceptRetryDelay = 50 * time.Millisecond
@@ -31,6 +32,9 @@ type Options struct {
 	// MetricsHandler, if set, serves /metrics.
 	MetricsHandler http.Handler
 	Logger         *slog.Logger
+	Audit          *audit.Log
+	// Queries, if set, serves /cluster/queries.
+	Queries service.Queries
 	// MaxConnections defaults to DefaultMaxConnections.
 	MaxConnections int
 	// LoopbackOnly states that the listener is on a loopback address. While the node needs no
@@ -70,7 +74,7 @@ func NewServer(node service.Node, options Options) *Server {
 	}
 	server.acceptContext, server.stopAccepting = context.WithCancel(context.Background())
 	if options.Streams != nil {
-		server.hrana = hrana.NewServer(node, options.Streams)
+		server.hrana = hrana.NewServer(node, options.Streams, options.Audit)
 	}
 	server.routes = server.buildRoutes()
 	server.leaderHint.Store(&cachedURL{})

@@ -10,6 +10,7 @@ import (
 	"quorate/api"
 	"quorate/internal/protocol/pgwire/wire"
 	"quorate/internal/security"
+	"quorate/internal/security/audit"
 	"quorate/internal/sql/sqlstate"
 )
 
@@ -50,9 +51,14 @@ func (c *connection) authenticateUser() error {
 	}
 	serverFinal, err := conversation.Step(string(body))
 	if err != nil || !conversation.Valid() {
-		c.server.options.Logger.Warn("PostgreSQL authentication failed", "client", c.rawSocket.RemoteAddr(), "user", c.user)
+		c.server.options.Audit.RecordEvent(audit.EventLoginFailed, c.client)
 		return sqlstate.NewFatal(sqlstate.InvalidPassword, "password authentication failed for user %q", c.user)
 	}
+	// A role that cannot read gets no session, in which it could describe the schema.
+	if err := c.authorizeUser(false); err != nil {
+		return err
+	}
+	c.server.options.Audit.RecordEvent(audit.EventLogin, c.client, "role", c.client.Role)
 	c.output.appendMessage(&pgproto3.AuthenticationSASLFinal{Data: []byte(serverFinal)})
 	return c.output.flushBuffer()
 }
@@ -87,7 +93,7 @@ func (c *connection) authorizeUser(isWrite bool) error {
 	if c.server.node.RequiresAuthentication() {
 		requiredRole := api.RoleRead
 		if isWrite {
-			requiredRole = api.RoleWrite
+			requiredRole = api.RoleDML
 		}
 		credential, found := c.server.node.GetCredential(c.user)
 		if !found || credential.Verifier != c.verifier {
@@ -97,7 +103,9 @@ func (c *connection) authorizeUser(isWrite bool) error {
 			return sqlstate.NewFatal(sqlstate.InvalidAuthorization,
 				"the credential of user %q was changed or deleted: connect again", c.user)
 		}
+		c.client.Role = credential.Role
 		if !credential.Role.Includes(requiredRole) {
+			c.server.options.Audit.RecordEvent(audit.EventDenied, c.client, "required_role", requiredRole)
 			return sqlstate.NewError(sqlstate.InsufficientPrivilege,
 				"permission denied: user %q has role %q, the statement requires %q", c.user, credential.Role, requiredRole)
 		}

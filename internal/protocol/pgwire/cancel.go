@@ -5,6 +5,8 @@ import (
 	"crypto/subtle"
 	"math/rand/v2"
 	"time"
+
+	"quorate/internal/node/service"
 )
 
 const disconnectCheckInterval = time.Second
@@ -52,7 +54,7 @@ func (c *connection) cancelRequest() { (*c.cancel.Load())() }
 
 // renewContext replaces the context that all requests share until one of them is canceled.
 func (c *connection) renewContext() {
-	ctx, cancel := context.WithCancel(c.rawSocket.Context())
-	c.ctx = ctx
+	ctx, cancel := context.WithCancel(service.WithClient(c.rawSocket.Context(), &c.client))
+	c.ctx, c.client.Cancel = ctx, cancel
 	c.cancel.Store(&cancel)
 }

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quorate/internal/node/service"
 	"quorate/internal/protocol/pgwire/plan"
 	"quorate/internal/protocol/pgwire/settings"
 	"quorate/internal/protocol/pgwire/wire"
@@ -48,7 +49,8 @@ type connection struct {
 	// isSkipping is set from an error in an extended query until the next Sync.
 	isSkipping bool
 
-	user string
+	user   string
+	client service.Client
 	// verifier is the credential with which the user authenticated, or "".
 	verifier string
 	settings *settings.Settings

@@ -22,6 +22,7 @@ import (
 	"quorate/internal/platform/descriptor"
 	"quorate/internal/platform/eventloop"
 	"quorate/internal/protocol/pgwire/plan"
+	"quorate/internal/security/audit"
 )
 
 const (
@@ -35,6 +36,7 @@ type Options struct {
 	// TLSConfig, if set, makes TLS mandatory.
 	TLSConfig *tls.Config
 	Logger    *slog.Logger
+	Audit     *audit.Log
 	// MaxConnections limits the number of authenticated connections.
 	MaxConnections int
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"quorate/api"
+	"quorate/internal/node/service"
 	"quorate/internal/platform/eventloop"
 	"quorate/internal/protocol/pgwire/settings"
 	"quorate/internal/protocol/pgwire/wire"
@@ -141,6 +142,7 @@ func (c *connection) applyStartupParameters(parameters map[string]string) (err e
 	if c.user = parameters["user"]; c.user == "" {
 		return sqlstate.NewFatal(sqlstate.InvalidAuthorization, "the startup message names no user")
 	}
+	c.client.Protocol, c.client.Address, c.client.User = service.ProtocolPostgres, c.rawSocket.RemoteAddr().String(), c.user
 	if c.server.node.RequiresAuthentication() {
 		if err := c.authenticateUser(); err != nil {
 			return err

@@ -184,6 +184,7 @@ func (e *executor) runNextWrite(now time.Duration) error {
 		return err
 	}
 	e.running = runningWrite{startTime: now}
+	defer e.clearLongWrite()
 	return e.runCommand(next)
 }
 

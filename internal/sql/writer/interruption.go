@@ -46,6 +46,7 @@ func (e *executor) poll() *query.Error {
 	if e.running.write != nil && e.running.pollCount > maxShortPollCount && e.countUnsealed() > 0 {
 		return errLongWrite
 	}
+	e.publishLongWrite()
 	return e.checkCanceled()
 }
 

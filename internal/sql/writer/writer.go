@@ -64,6 +64,7 @@ type Writer struct {
 	queue    writeQueue
 	// committedIndex is the log index of the last finished batch, or of the version at Start.
 	committedIndex atomic.Uint64
+	longWrite      atomic.Pointer[string]
 	executor       *executor // It is nil unless the Writer has started.
 }
 

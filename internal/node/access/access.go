@@ -1,0 +1,73 @@
+// Package access wraps a service.Node with the rules that are the same in every protocol: it keeps
+// api.RoleDML from changing the schema, and writes administration and schema changes to the audit log.
+package access
+
+import (
+	"context"
+	"io"
+
+	"quorate/api"
+	"quorate/internal/node/service"
+	"quorate/internal/security/audit"
+	"quorate/internal/sql/query"
+)
+
+// Node implements service.Node and service.Queries by calling the embedded ones.
+type Node struct {
+	service.Node
+	service.Queries
+	Audit *audit.Log
+	// LogsLiterals records schema changes as they were received, instead of normalized.
+	LogsLiterals bool
+}
+
+// recordOutcome returns err. It records only the class of err, because its text can quote values.
+func (n *Node) recordOutcome(client service.Client, event audit.Event, err error, details ...any) error {
+	n.Audit.RecordEvent(event, client, append(details, "outcome", describeOutcome(err))...)
+	return err
+}
+
+func describeOutcome(err error) string {
+	if err == nil {
+		return "ok"
+	}
+	return query.GetClass(err).Name()
+}
+
+// PutUser implements service.Users.
+func (n *Node) PutUser(ctx context.Context, user api.User, password string) error {
+	return n.recordOutcome(service.GetClient(ctx), audit.EventUser, n.Node.PutUser(ctx, user, password),
+		"operation", "put", "name", user.Name, "role", user.Role, "sets_password", password != "")
+}
+
+// DeleteUser implements service.Users.
+func (n *Node) DeleteUser(ctx context.Context, name string) error {
+	return n.recordOutcome(service.GetClient(ctx), audit.EventUser, n.Node.DeleteUser(ctx, name), "operation", "delete", "name", name)
+}
+
+// ChangeMembers implements service.Cluster.
+func (n *Node) ChangeMembers(ctx context.Context, change api.MemberChange) error {
+	return n.recordOutcome(service.GetClient(ctx), audit.EventMembership, n.Node.ChangeMembers(ctx, change),
+		"operation", change.Operation, "node_id", change.NodeID, "new_node_id", change.NewNodeID, "voters", change.VoterCount)
+}
+
+// TransferLeadership implements service.Cluster.
+func (n *Node) TransferLeadership(ctx context.Context, nodeID string) error {
+	return n.recordOutcome(service.GetClient(ctx), audit.EventLeadership, n.Node.TransferLeadership(ctx, nodeID), "node_id", nodeID)
+}
+
+// OpenBackup implements service.Backups.
+func (n *Node) OpenBackup(ctx context.Context) (io.ReadCloser, int64, error) {
+	backup, size, err := n.Node.OpenBackup(ctx)
+	return backup, size, n.recordOutcome(service.GetClient(ctx), audit.EventBackup, err)
+}
+
+// Restore implements service.Backups.
+func (n *Node) Restore(ctx context.Context, source io.Reader, overwrite bool) error {
+	return n.recordOutcome(service.GetClient(ctx), audit.EventRestore, n.Node.Restore(ctx, source, overwrite), "overwrite", overwrite)
+}
+
+// CancelQuery implements service.Queries.
+func (n *Node) CancelQuery(ctx context.Context, queryID string) error {
+	return n.recordOutcome(service.GetClient(ctx), audit.EventCancel, n.Queries.CancelQuery(ctx, queryID), "id", queryID)
+}

@@ -1,0 +1,142 @@
+package access
+
+import (
+	"cmp"
+	"context"
+	"strings"
+
+	"quorate/api"
+	"quorate/internal/node/service"
+	"quorate/internal/security/audit"
+	"quorate/internal/sql/query"
+	"quorate/internal/sql/syntax"
+)
+
+// schemaChange is a statement that awaits its audit record.
+type schemaChange struct {
+	statementIndex int
+	sql            string
+	client         service.Client
+}
+
+func mayChangeSchema(role api.Role) bool { return role == "" || role.Includes(api.RoleWrite) }
+
+// inspectStatement sets statement.DeniesSchemaChange from the role of client, and appends the schema
+// changes in statement to changes. Only the audit log relies on that search: SQLite's authorizer
+// enforces the role.
+func (n *Node) inspectStatement(changes []schemaChange, client service.Client, statement *query.Statement, index int) []schemaChange {
+	statement.DeniesSchemaChange = !mayChangeSchema(client.Role)
+	appendSQL := syntax.AppendNormalized
+	if n.LogsLiterals {
+		appendSQL = syntax.AppendTruncated
+	}
+	for rest := statement.SQL; rest != ""; {
+		sql := rest
+		rest = ""
+		if strings.Contains(sql, ";") {
+			sql, rest = syntax.CutStatement(sql)
+		}
+		if scanner := syntax.NewScanner(sql); scanner.Next().IsAny("CREATE", "ALTER", "DROP") {
+			changes = append(changes, schemaChange{index, string(appendSQL(nil, sql)), client})
+		}
+	}
+	return changes
+}
+
+func (n *Node) recordSchemaChange(change schemaChange, outcome string) {
+	event := audit.EventSchema
+	if !mayChangeSchema(change.client.Role) {
+		event = audit.EventDenied
+	}
+	n.Audit.RecordEvent(event, change.client, "sql", change.sql, "outcome", outcome)
+}
+
+// failureRecorder keeps the error, or nil, of each statement that has ended.
+type failureRecorder struct {
+	query.ResultWriter
+	failures []error
+}
+
+func (r *failureRecorder) EndStatement(outcome query.Outcome) error {
+	var failure error
+	if outcome.Error != nil {
+		failure = outcome.Error
+	}
+	r.failures = append(r.failures, failure)
+	return r.ResultWriter.EndStatement(outcome)
+}
+
+// Execute implements service.Database.
+func (n *Node) Execute(ctx context.Context, request *query.Request, results query.ResultWriter) (uint64, error) {
+	var changes []schemaChange
+	client := service.GetClient(ctx)
+	for index := range request.Statements {
+		changes = n.inspectStatement(changes, client, &request.Statements[index], index)
+	}
+	if len(changes) == 0 {
+		return n.Node.Execute(ctx, request, results)
+	}
+	recorder := &failureRecorder{ResultWriter: results}
+	logIndex, err := n.Node.Execute(ctx, request, recorder)
+	requestFailure := err
+	if request.Atomic {
+		requestFailure = cmp.Or(err, cmp.Or(recorder.failures...))
+	}
+	for _, change := range changes {
+		failure := requestFailure
+		if failure == nil && change.statementIndex < len(recorder.failures) {
+			failure = recorder.failures[change.statementIndex]
+		}
+		n.recordSchemaChange(change, describeOutcome(failure))
+	}
+	return logIndex, err
+}
+
+// transaction records its schema changes when their outcome is known.
+type transaction struct {
+	service.Transaction
+	node    *Node
+	changes []schemaChange
+}
+
+// Begin implements service.Database.
+func (n *Node) Begin(ctx context.Context, options service.TransactionOptions) (service.Transaction, error) {
+	inner, err := n.Node.Begin(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	return &transaction{Transaction: inner, node: n}, nil
+}
+
+func (t *transaction) Run(ctx context.Context, statement *query.Statement, results query.ResultWriter) error {
+	previousCount := len(t.changes)
+	t.changes = t.node.inspectStatement(t.changes, service.GetClient(ctx), statement, 0)
+	if len(t.changes) == previousCount {
+		return t.Transaction.Run(ctx, statement, results)
+	}
+	recorder := &failureRecorder{ResultWriter: results}
+	err := t.Transaction.Run(ctx, statement, recorder)
+	if failure := cmp.Or(err, cmp.Or(recorder.failures...)); failure != nil {
+		t.recordChanges(previousCount, describeOutcome(failure))
+	}
+	return err
+}
+
+func (t *transaction) Commit(ctx context.Context, idempotencyKey string) error {
+	err := t.Transaction.Commit(ctx, idempotencyKey)
+	t.recordChanges(0, describeOutcome(err))
+	return err
+}
+
+func (t *transaction) Rollback() {
+	t.Transaction.Rollback()
+	t.recordChanges(0, "rolled_back")
+}
+
+// recordChanges records and forgets the changes from firstIndex on.
+func (t *transaction) recordChanges(firstIndex int, outcome string) {
+	for _, change := range t.changes[firstIndex:] {
+		t.node.recordSchemaChange(change, outcome)
+	}
+	t.changes = t.changes[:firstIndex]
+}

@@ -1,0 +1,51 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+	"sync"
+	"time"
+
+	"quorate/internal/consensus/membership"
+	"quorate/internal/node/service"
+	"quorate/internal/platform/eventloop"
+)
+
+const broadcastTimeout = 2 * time.Second
+
+var methodBroadcast = registerPeerMethod("broadcast-v1", func(r *router, ctx context.Context, request json.RawMessage) (any, error) {
+	if !r.node.replicator.State().LatestView.HasIncarnation(r.origin.Incarnation()) {
+		return nil, errNotMember
+	}
+	return r.node.broadcastHandler(ctx, request)
+})
+
+// SetBroadcastHandler implements service.Broadcaster.
+func (n *Node) SetBroadcastHandler(handler service.RelayHandler) { n.broadcastHandler = handler }
+
+// Broadcast implements service.Broadcaster.
+func (n *Node) Broadcast(ctx context.Context, request json.RawMessage) []service.MemberReply {
+	ctx, cancel := context.WithTimeout(eventloop.Detach(ctx), broadcastTimeout)
+	defer cancel()
+	peers := slices.DeleteFunc(slices.Clone(n.replicator.State().LatestView.Members), func(member membership.Member) bool {
+		return member.Incarnation == n.self.Incarnation()
+	})
+	replies := make([]service.MemberReply, len(peers))
+	var group sync.WaitGroup
+	for index, peer := range peers {
+		reply := &replies[index]
+		*reply = service.MemberReply{NodeID: string(peer.NodeID), Err: errNotMember}
+		if n.HasCurrentUsers() { // Otherwise the client may have logged in against an empty or outdated database.
+			group.Go(func() { reply.Err = n.getRelayClient(peer).Call(ctx, methodBroadcast, request, &reply.Body) })
+		}
+	}
+	local := service.MemberReply{NodeID: string(n.self.NodeID)}
+	var response any
+	response, local.Err = n.broadcastHandler(ctx, request)
+	if local.Err == nil {
+		local.Body, local.Err = json.Marshal(response)
+	}
+	group.Wait()
+	return append(replies, local)
+}

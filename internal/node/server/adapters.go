@@ -1,0 +1,39 @@
+package server
+
+import (
+	"context"
+	"net"
+
+	"quorate/internal/node"
+	"quorate/internal/node/access"
+	"quorate/internal/node/activity"
+	"quorate/internal/protocol/httpapi"
+	"quorate/internal/protocol/pgwire"
+	"quorate/internal/security/audit"
+)
+
+type adapter interface {
+	Serve(listener net.Listener) error
+	Shutdown(ctx context.Context) error
+}
+
+// newAdapters returns the HTTP and the PostgreSQL server. Their requests pass the access rules and
+// the statement registry before they reach member.
+func newAdapters(member *node.Node, config Config) []adapter {
+	logger, auditLog := config.Node.Logger, audit.NewLog(config.AuditHandler)
+	registry := activity.NewRegistry(member, member, activity.Options{
+		NodeID: string(config.Node.NodeID), SlowThreshold: config.SlowQueryThreshold, LogsLiterals: config.LogsLiterals, Logger: logger,
+		GetLongWrite: member.GetLongWrite,
+	})
+	guarded := &access.Node{Node: registry, Queries: registry, Audit: auditLog, LogsLiterals: config.LogsLiterals}
+	collectors := append(auditLog.Collectors(), registry.NewCollector())
+	return []adapter{
+		httpapi.NewServer(guarded, httpapi.Options{
+			TLSConfig: config.ClientTLS, MetricsHandler: member.NewMetricsHandler(collectors...), Logger: logger, Audit: auditLog,
+			MaxConnections: config.MaxConnections, LoopbackOnly: config.IsLoopbackOnly, Streams: member, Queries: guarded,
+		}),
+		pgwire.NewServer(guarded, pgwire.Options{
+			TLSConfig: config.ClientTLS, Logger: logger, Audit: auditLog, MaxConnections: config.MaxConnections,
+		}),
+	}
+}
