@@ -29,9 +29,9 @@ type Database interface {
 // TransactionOptions are the parameters of Database.Begin.
 type TransactionOptions struct {
 	ReadOnly bool
-	// ConflictCount is the number of consecutive transactions of this client that ended in
-	// query.ClassConflict. The leader uses it to prevent starvation.
-	ConflictCount int
+	// ReportsLastInsertID makes Transaction.Run set query.Outcome.LastInsertID. The commit then validates it,
+	// and it is among the results that an idempotency key identifies.
+	ReportsLastInsertID bool
 	// BlockingTimeout applies to the commit. See query.Request.
 	BlockingTimeout time.Duration
 	// SchemaVersion applies to Begin and to the commit. See query.Request.

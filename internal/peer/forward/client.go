@@ -116,7 +116,7 @@ func (c *Client) Describe(ctx context.Context, sql string) (*query.Description, 
 func (c *Client) Begin(ctx context.Context, options service.TransactionOptions) (service.Transaction, error) {
 	call := newCall(&c.callPool, frameBegin)
 	defer call.release()
-	call.buffer = codec.AppendInt(codec.AppendBool(call.buffer, options.ReadOnly), int64(options.ConflictCount))
+	call.buffer = codec.AppendBool(codec.AppendBool(call.buffer, options.ReadOnly), options.ReportsLastInsertID)
 	call.buffer = codec.AppendUint(codec.AppendInt(call.buffer, int64(options.BlockingTimeout)), options.SchemaVersion)
 	err := c.roundTrip(ctx, call, nil)
 	transaction := &remoteTransaction{callPool: &c.callPool, connection: call.connection, transactionID: call.callID}

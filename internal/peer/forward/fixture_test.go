@@ -145,7 +145,7 @@ func (f *fixture) breakConnections() {
 
 func (f *fixture) beginTransaction(t *testing.T) service.Transaction {
 	t.Helper()
-	transaction, err := f.Begin(t.Context(), service.TransactionOptions{ReadOnly: true, ConflictCount: 2})
+	transaction, err := f.Begin(t.Context(), service.TransactionOptions{ReadOnly: true, ReportsLastInsertID: true})
 	require.NoError(t, err)
 	return transaction
 }

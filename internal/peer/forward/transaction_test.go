@@ -27,7 +27,7 @@ func TestTransactionEndsExactlyOnce(t *testing.T) {
 			t.Fatal(err)
 		}
 		if description.Columns[0].Name != "SELECT 1" ||
-			f.database.options != (service.TransactionOptions{ReadOnly: true, ConflictCount: 2}) {
+			f.database.options != (service.TransactionOptions{ReadOnly: true, ReportsLastInsertID: true}) {
 			t.Errorf("description %+v or options %+v changed in transit", description, f.database.options)
 		}
 		committed.Rollback()

@@ -129,7 +129,7 @@ func (w *worker) returnDescription(description *query.Description, err error) er
 func (w *worker) beginTransaction() error {
 	reader := codec.NewReader(w.arguments)
 	options := service.TransactionOptions{
-		ReadOnly: reader.ReadBool(), ConflictCount: int(reader.ReadInt()),
+		ReadOnly: reader.ReadBool(), ReportsLastInsertID: reader.ReadBool(),
 		BlockingTimeout: time.Duration(reader.ReadInt()), SchemaVersion: reader.ReadUint(),
 	}
 	if err := reader.Finish(); err != nil {

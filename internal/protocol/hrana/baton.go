@@ -25,7 +25,6 @@ const (
 	portableBatonPrefix = "p1."
 	nonceBytes          = 8
 	checksumBytes       = 8
-	maxConflictCount    = 16
 )
 
 // portableState is the part of a stream that needs no memory on a node.
@@ -34,8 +33,6 @@ type portableState struct {
 	lastInsertID, changeCount int64
 	// changedPragmas has the bit of each element of streamPragmas that does not have its default value.
 	changedPragmas uint64
-	// conflictCount is service.TransactionOptions.ConflictCount.
-	conflictCount uint64
 	// hasFailedCommit makes the ROLLBACK that clients send after a failed COMMIT succeed.
 	hasFailedCommit bool
 }
@@ -57,7 +54,7 @@ func findBatonOwner(baton string) string {
 func encodePortableBaton(state portableState, userName string) string {
 	content := binary.LittleEndian.AppendUint64(make([]byte, 0, 64), mathrand.Uint64()) // Successive batons must differ.
 	content = codec.AppendInt(codec.AppendInt(content, state.lastInsertID), state.changeCount)
-	content = codec.AppendUint(codec.AppendUint(content, state.changedPragmas), state.conflictCount)
+	content = codec.AppendUint(content, state.changedPragmas)
 	content = codec.AppendBool(content, state.hasFailedCommit)
 	content = binary.LittleEndian.AppendUint64(content, computeChecksum(content, userName))
 	return portableBatonPrefix + base64.RawURLEncoding.EncodeToString(content)
@@ -73,7 +70,7 @@ func decodePortableBaton(baton, userName string) (portableState, error) {
 	reader := codec.NewReader(content[nonceBytes:end])
 	state := portableState{
 		lastInsertID: reader.ReadInt(), changeCount: reader.ReadInt(), changedPragmas: reader.ReadUint(),
-		conflictCount: reader.ReadUint(), hasFailedCommit: reader.ReadBool(),
+		hasFailedCommit: reader.ReadBool(),
 	}
 	if reader.Finish() != nil {
 		return portableState{}, errStreamExpired

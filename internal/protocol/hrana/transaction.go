@@ -48,7 +48,7 @@ func (e *exchange) beginTransaction(isReadOnly bool) *query.Error {
 	e.ctx = eventloop.Detach(e.ctx)
 	options := service.TransactionOptions{
 		ReadOnly: isReadOnly || !e.canWrite(), BlockingTimeout: e.call.Options.BlockingTimeout,
-		ConflictCount: int(min(s.conflictCount, maxConflictCount)),
+		ReportsLastInsertID: true,
 	}
 	transaction, err := e.server.database.Begin(e.ctx, options)
 	e.beginFailure = convertError(err)
@@ -69,9 +69,6 @@ func (e *exchange) commitTransaction() *query.Error {
 	if failure == nil {
 		failure = s.abortTransaction(convertError(s.transaction.Commit(e.ctx, e.call.Options.IdempotencyKey)))
 	}
-	if failure == nil {
-		s.conflictCount = 0
-	}
 	s.endTransaction()
 	s.hasFailedCommit = failure != nil
 	return failure
@@ -84,9 +81,6 @@ func (s *stream) abortTransaction(reason *query.Error) *query.Error {
 	}
 	s.transaction.Rollback()
 	s.abortReason = reason
-	if reason.Class == query.ClassConflict {
-		s.conflictCount++
-	}
 	return reason
 }
 
@@ -177,15 +171,5 @@ func (e *exchange) runInTransaction(steps []step, isWrite bool) query.Outcome {
 		return query.Outcome{Error: e.refuseWrite()}
 	}
 	e.results = stepResults{exchange: e, pending: steps}
-	outcome := e.sendStatement(e.stream.buildStatement(&steps[0]), &e.results, isWrite)
-	if outcome.Error != nil || outcome.RowsAffected == 0 || outcome.LastInsertID != 0 || !isInsert(getVerb(steps[0].source.text)) {
-		return outcome
-	}
-	// Clients use the rowid as the key of the new row. Reading it makes the commit validate it.
-	result := e.runInternalStatement("SELECT last_insert_rowid()")
-	if result.Error != nil {
-		return query.Outcome{Error: e.stream.abortTransaction(result.Error)}
-	}
-	outcome.LastInsertID = result.Rows[0][0].Integer()
-	return outcome
+	return e.sendStatement(e.stream.buildStatement(&steps[0]), &e.results, isWrite)
 }

@@ -52,7 +52,7 @@ func (c *connection) acquireTransaction() error {
 		return nil
 	}
 	options := service.TransactionOptions{
-		ReadOnly: !c.queue.hasWrite && c.authorizeStatement(true) != nil, ConflictCount: c.transaction.conflictCount,
+		ReadOnly: !c.queue.hasWrite && c.authorizeStatement(true) != nil,
 	}
 	options.BlockingTimeout = c.settings.Current.BlockingTimeout
 	schema, err := c.server.plans.GetSchema(sessionDatabase{c})

@@ -36,8 +36,6 @@ type testNode struct {
 
 	mutex sync.Mutex
 	calls []string
-	// conflictCount is the last TransactionOptions.ConflictCount.
-	conflictCount atomic.Int64
 
 	hasOutdatedUsers atomic.Bool
 	isRemoved        atomic.Bool
@@ -103,7 +101,6 @@ func (n *testNode) Begin(ctx context.Context, options service.TransactionOptions
 	if err := n.recordCall(ctx, "Begin"); err != nil {
 		return nil, err
 	}
-	n.conflictCount.Store(int64(options.ConflictCount))
 	opened, err := n.leader.Begin(ctx, options)
 	if err != nil {
 		return nil, err

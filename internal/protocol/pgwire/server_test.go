@@ -192,25 +192,6 @@ func TestRequestFailuresHaveDistinctCodes(t *testing.T) {
 	}
 }
 
-func TestConflictCountCoversConsecutiveConflicts(t *testing.T) {
-	node := newTestNode(t)
-	_, url := startServer(t, node, Options{})
-	client, competitor := connectClient(t, url), connectClient(t, url)
-	executeSQL(t, client, "CREATE TABLE t (n INTEGER); INSERT INTO t VALUES (0)")
-	for attempt, expectedCount := range []int64{0, 1, 2, 0} {
-		executeSQL(t, client, "BEGIN; SELECT n FROM t; UPDATE t SET n = 100")
-		if actual := node.conflictCount.Load(); actual != expectedCount {
-			t.Fatalf("attempt %d: ConflictCount %d, expected %d", attempt, actual, expectedCount)
-		}
-		if attempt >= 2 {
-			executeSQL(t, client, "COMMIT")
-			continue
-		}
-		executeSQL(t, competitor, "UPDATE t SET n = n + 1")
-		requireCode(t, getStatementError(t, client, "COMMIT"), "40001")
-	}
-}
-
 func TestCancelRequestNeedsSecretKeyAndSparesLaterRequests(t *testing.T) {
 	node, contexts := newTestNode(t), make(chan context.Context, 2)
 	node.interceptCall = func(ctx context.Context, _ string) error {

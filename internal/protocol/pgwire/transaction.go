@@ -44,8 +44,6 @@ type transaction struct {
 	// idempotencyKey outlives a committed transaction without statements, unless isKeyLocal.
 	idempotencyKey []byte
 	isKeyLocal     bool
-	// conflictCount counts the conflicts since the last interactive transaction that committed.
-	conflictCount int
 }
 
 func (t *transaction) isAbsent() bool { return t.interactive == nil && t.status == statusIdle }
@@ -103,9 +101,6 @@ func (c *connection) commitTransaction() error {
 		if err = c.authorizeUser(c.transaction.hasWrite); err == nil {
 			err = interactive.Commit(c.ctx, codec.AliasString(c.transaction.idempotencyKey))
 		}
-		if err == nil {
-			c.transaction.conflictCount = 0
-		}
 	}
 	c.endTransaction(err == nil)
 	return err
@@ -159,9 +154,6 @@ func (c *connection) reportError(err error) error {
 		return failure
 	}
 	t := &c.transaction
-	if query.GetClass(err) == query.ClassConflict {
-		t.conflictCount++
-	}
 	if query.IsSchemaChanged(err) {
 		c.server.plans.ForgetSchema()
 	}

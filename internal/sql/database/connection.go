@@ -17,9 +17,10 @@ type Connection struct {
 	// Session and State are valid after a successful Attach.
 	Session *session.Session
 	State   State
+	// Config may be amended before the first Attach.
+	Config session.Config
 
 	database *Database
-	config   session.Config
 	pages    overlayPages
 	journal  *sqlite.TemporaryFile
 	sequence uint64 // The sequence of the version that Session has cached.
@@ -32,7 +33,7 @@ func (d *Database) NewConnection(mode session.Mode, poll, checkCanceled func() *
 		database: d, pages: overlayPages{file: sqlite.NewTemporaryFile(d.TemporaryDirectory)},
 		journal: sqlite.NewTemporaryFile(d.TemporaryDirectory),
 	}
-	c.config = session.Config{
+	c.Config = session.Config{
 		Mode: mode, Pages: &c.pages, Poll: poll, CheckCanceled: checkCanceled, Journal: c.journal,
 		TemporaryDirectory: d.TemporaryDirectory, MemoryBudget: d.SessionMemory,
 	}
@@ -74,13 +75,13 @@ func (c *Connection) refresh(version *pagestore.Version) (err error) {
 	if c.Session != nil {
 		return c.invalidatePages(version, oldSequence)
 	}
-	c.Session, err = session.Open(c.config)
+	c.Session, err = session.Open(c.Config)
 	return err
 }
 
 // invalidatePages removes from the session's cache at least the pages that changed after oldSequence.
 func (c *Connection) invalidatePages(version *pagestore.Version, oldSequence uint64) error {
-	if err := c.Session.ReportFileChange(); err != nil || c.config.Mode != session.ModeRead {
+	if err := c.Session.ReportFileChange(); err != nil || c.Config.Mode != session.ModeRead {
 		return err
 	}
 	if !version.VisitChangedPages(c.pages.space, oldSequence, c.Session.DiscardPage) {
@@ -96,7 +97,7 @@ func (c *Connection) Detach() {
 	}
 	if s := c.Session; s != nil {
 		isReusable := !s.IsBroken() && s.MemoryBytes() <= maxIdleSessionBytes
-		if c.config.Mode == session.ModeSpeculative {
+		if c.Config.Mode == session.ModeSpeculative {
 			isReusable = isReusable && len(c.pages.offsets) == 0 && s.TransactionTraits()&session.TraitStateful == 0 && s.Rollback() == nil
 		}
 		if !isReusable {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"quorate/internal/sql/query"
+	"quorate/internal/sql/rowid"
 	"quorate/internal/sql/sqlite"
 	"quorate/internal/storage/pagestore"
 )
@@ -36,6 +37,7 @@ type Database struct {
 	Options
 	Store         *pagestore.Store
 	SessionMemory *semaphore.Weighted
+	Rowids        rowid.Allocator
 
 	isClosed atomic.Bool
 	catalog  atomic.Pointer[Catalog]

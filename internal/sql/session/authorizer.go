@@ -26,8 +26,6 @@ const (
 	TraitConfiguresVirtualTable
 	// TraitChangesStatistics marks a statement that can change the input of the query planner.
 	TraitChangesStatistics
-	// TraitReturnsInsertedKey marks an INSERT that returns an INTEGER column.
-	TraitReturnsInsertedKey
 
 	traitBegin
 	traitCommit

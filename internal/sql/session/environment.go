@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"time"
+
+	"quorate/internal/sql/rowid"
 )
 
 // Environment holds the inputs of a statement besides the database and its parameters.
@@ -12,6 +14,8 @@ type Environment struct {
 	Seed             [16]byte
 	// Ordinal distinguishes the statements that share Seed.
 	Ordinal int
+	// Rowids holds what an earlier run of the statement generated.
+	Rowids rowid.Log
 }
 
 // NewEnvironment returns an Environment with the given time and an unpredictable seed.
@@ -30,12 +34,14 @@ type environmentSource struct {
 	isGeneratorSeeded bool
 	wasSeedRequested  bool
 	generator         rand.ChaCha8
+	loggedRowids      rowid.Cursor
 }
 
 func (e *environmentSource) setEnvironment(environment *Environment) {
 	e.isSet, e.isGeneratorSeeded, e.wasSeedRequested = environment != nil, false, false
 	if e.isSet {
 		e.environment = *environment
+		e.loggedRowids.Reset(environment.Rowids)
 	}
 }
 

@@ -1,8 +1,6 @@
 package session
 
 import (
-	"slices"
-
 	"quorate/internal/sql/query"
 	"quorate/internal/sql/sqlite"
 	"quorate/internal/sql/syntax"
@@ -63,12 +61,9 @@ func newPreparedStatement(compiled *sqlite.Statement, found findings, text strin
 		columns: compiled.GetColumns(),
 	}
 	verb := getVerb(text[:length])
-	isInteger := func(column query.Column) bool { return column.DeclaredType == "integer" }
 	switch {
 	case verb.Is("EXPLAIN"):
 		statement.findings = findings{traits: found.traits & TraitStateful}
-	case verb.IsAny("INSERT", "REPLACE") && slices.ContainsFunc(statement.columns, isInteger):
-		statement.traits |= TraitWrites | TraitReturnsInsertedKey
 	case !compiled.IsReadOnly():
 		statement.traits |= TraitWrites
 	}

@@ -57,6 +57,9 @@ type Config struct {
 	Pages Pages
 	// MaxMemoryBytes, if positive, lowers the memory limit of the mode.
 	MaxMemoryBytes int64
+	// ChooseRowid, if set, replaces candidate, a rowid that SQLite generated. logged is the next one
+	// of Environment.Rowids, or 0.
+	ChooseRowid func(table string, candidate, logged int64) int64
 	// Poll, if set, is called regularly while a statement runs. An error interrupts it.
 	Poll               func() *query.Error
 	CheckCanceled      func() *query.Error
@@ -110,12 +113,18 @@ func (h *host) Poll() *query.Error {
 func Open(config Config) (*Session, error) {
 	s := &Session{mode: config.Mode, ReadOnly: config.Mode == ModeRead, file: DatabaseFile{Pages: config.Pages}}
 	maxMemoryBytes := min(modeSettings[s.mode].maxMemoryBytes, cmp.Or(int(config.MaxMemoryBytes), math.MaxInt))
+	var chooseRowid func(table string, candidate int64) int64
+	if config.ChooseRowid != nil {
+		chooseRowid = func(table string, candidate int64) int64 {
+			return config.ChooseRowid(table, candidate, s.host.loggedRowids.ReadRowid(table))
+		}
+	}
 	var err error
 	s.host.setEnvironment(&Environment{}) // FTS5 draws random bytes when it is loaded.
 	s.Conn, err = sqlite.Open(sqlite.Config{
 		Host: &s.host, Database: &s.file, Journal: config.Journal, TemporaryDirectory: config.TemporaryDirectory,
 		MaxMemoryBytes: maxMemoryBytes, MemoryBudget: config.MemoryBudget, UsesBufferPool: true,
-		CheckCanceled: config.CheckCanceled, Observer: config.Observer,
+		CheckCanceled: config.CheckCanceled, Observer: config.Observer, ChooseRowid: chooseRowid,
 	})
 	if err != nil {
 		return nil, err

@@ -72,6 +72,9 @@ type Config struct {
 	Observer Observer
 	// UsesBufferPool replaces SQLite's page cache by a small, faster one (journal/processor-cache.md).
 	UsesBufferPool bool
+	// ChooseRowid, if set, replaces candidate, the rowid that SQLite generated. It is called again if its
+	// result is in use. table is valid only during the call.
+	ChooseRowid func(table string, candidate int64) int64
 }
 
 // Conn is a database connection. It is not safe for concurrent use.
@@ -93,6 +96,9 @@ type Conn struct {
 	failure error
 
 	functions functionState
+	observers rowObservers
+	// rowidContext is the sqlite3_context that each patched program copies.
+	rowidContext string
 }
 
 const (
@@ -155,7 +161,10 @@ func (c *Conn) start() (err error) {
 	if err := c.registerFunctions(); err != nil {
 		return err
 	}
-	return c.loadExtensions()
+	if err := c.loadExtensions(); err != nil || c.config.ChooseRowid == nil {
+		return err
+	}
+	return c.interceptRowids()
 }
 
 // recordOverheadBytes lets a row hold one value of the maximum size beside small ones: SQLite has

@@ -70,6 +70,9 @@ func (i *imports) Xgo_authorizer(_, action, first, second, database, _ int32) in
 	if argument == "" && second != 0 {
 		argument = "''"
 	}
+	if i.isRowidFunctionCall(Action(action), argument) {
+		return int32(Deny)
+	}
 	return int32(i.config.Host.Authorize(Action(action), i.memory.aliasString(first), argument, i.memory.aliasString(database)))
 }
 
@@ -105,6 +108,10 @@ func (c *Conn) replaceRandomFunctions() error {
 func (i *imports) Xgo_func(context, userData, argumentCount, arguments int32) {
 	if userData >= firstUserData {
 		i.callScalar(context, userData, argumentCount, arguments)
+		return
+	}
+	if userData == rowidFunctionUserData {
+		i.chooseRowid(context, arguments)
 		return
 	}
 	if argumentCount == 0 {

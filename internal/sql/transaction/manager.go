@@ -11,6 +11,7 @@ import (
 
 	"quorate/internal/sql/database"
 	"quorate/internal/sql/query"
+	"quorate/internal/sql/rowid"
 	"quorate/internal/sql/session"
 	"quorate/internal/sql/writer"
 )
@@ -40,7 +41,8 @@ type Manager struct {
 // pooledConnection serves one transaction at a time.
 type pooledConnection struct {
 	*database.Connection
-	ctx context.Context // The context of the transaction's running method.
+	ctx    context.Context // The context of the transaction's running method.
+	rowids *rowid.Reservation
 }
 
 // NewManager returns a Manager whose transactions read source and commit through destination.
@@ -68,6 +70,9 @@ func (m *Manager) add(t *Transaction) error {
 	connection := &pooledConnection{}
 	checkCanceled := func() *query.Error { return m.database.CheckCanceled(connection.ctx) }
 	connection.Connection = m.database.NewConnection(session.ModeSpeculative, checkCanceled, checkCanceled)
+	connection.Config.ChooseRowid = func(table string, candidate, logged int64) int64 {
+		return connection.rowids.ChooseRowid(table, candidate, logged)
+	}
 	t.connection = connection
 	return nil
 }

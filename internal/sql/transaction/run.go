@@ -24,7 +24,6 @@ func (t *Transaction) Run(ctx context.Context, statement *query.Statement, resul
 	if err != nil {
 		return err
 	}
-	outcome.LastInsertID = 0 // It is not validated at commit.
 	return results.EndStatement(outcome)
 }
 
@@ -39,7 +38,10 @@ func (t *Transaction) runLocked(statement *query.Statement, results query.Result
 	outcome, err := connection.Run(statement, &environment, &t.digester)
 	t.schemaVersion = 0
 
-	observed := writer.Observation{UnixMilliseconds: environment.UnixMilliseconds}
+	if !t.options.ReportsLastInsertID {
+		outcome.LastInsertID = 0
+	}
+	observed := writer.Observation{UnixMilliseconds: environment.UnixMilliseconds, LastInsertID: outcome.LastInsertID, Rowids: t.rowids.TakeLog()}
 	isAbandoned := err != nil || connection.WasInterrupted()
 	hasEffects := connection.StatementTraits()&session.TraitsWithEffects != 0
 	switch {

@@ -8,6 +8,7 @@ import (
 
 	"quorate/internal/node/service"
 	"quorate/internal/sql/query"
+	"quorate/internal/sql/rowid"
 	"quorate/internal/sql/session"
 	"quorate/internal/sql/writer"
 )
@@ -27,7 +28,8 @@ type Transaction struct {
 	connection *pooledConnection
 	idleTimer  *time.Timer
 
-	log writer.Command
+	rowids *rowid.Reservation
+	log    writer.Command
 	// logBytes estimates the size of log. It is reserved in Database.SessionMemory.
 	logBytes int64
 	digester writer.Digester
@@ -37,7 +39,7 @@ type Transaction struct {
 
 // Begin opens a transaction on the latest version. The transaction outlives ctx.
 func (m *Manager) Begin(ctx context.Context, options service.TransactionOptions) (*Transaction, error) {
-	t := &Transaction{manager: m, options: options}
+	t := &Transaction{manager: m, options: options, rowids: m.database.Rowids.NewReservation()}
 	t.log.Environment = session.NewEnvironment(time.Now())
 	t.log.Request = query.Request{Atomic: true, BlockingTimeout: options.BlockingTimeout, SchemaVersion: options.SchemaVersion}
 	t.mutex.Lock()
@@ -56,6 +58,8 @@ func (m *Manager) Begin(ctx context.Context, options service.TransactionOptions)
 	if err := t.connection.State.CheckSchemaVersion(options.SchemaVersion); err != nil {
 		return nil, t.endLocked(err)
 	}
+	t.connection.rowids = t.rowids
+	t.rowids.SetVersion(t.connection.Version().Sequence())
 	t.connection.Session.ReadOnly = options.ReadOnly
 	return t, nil
 }
@@ -87,6 +91,7 @@ func (t *Transaction) endLocked(reason error) error {
 	t.manager.remove(t)
 	t.manager.database.SessionMemory.Release(t.logBytes)
 	t.log = writer.Command{}
+	t.rowids.Release()
 	return reason
 }
 
@@ -136,7 +141,9 @@ func (t *Transaction) Commit(ctx context.Context, idempotencyKey string) error {
 	if err := t.lockForCall(ctx); err != nil {
 		return err
 	}
-	log := t.log
+	log, rowids := t.log, t.rowids
+	t.rowids = &rowid.Reservation{}
+	defer rowids.Release()
 	hasWritten := t.connection.Session.TransactionTraits()&session.TraitWrites != 0
 	_ = t.endLocked(errTransactionEnded)
 	t.unlockAfterCall()

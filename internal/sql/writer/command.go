@@ -9,6 +9,7 @@ import (
 
 	"quorate/internal/sql/idempotency"
 	"quorate/internal/sql/query"
+	"quorate/internal/sql/rowid"
 	"quorate/internal/sql/session"
 )
 
@@ -19,6 +20,9 @@ type Observation struct {
 	RowLimit  uint64
 	Digest    uint64
 	HasFailed bool
+	// LastInsertID is 0 unless the client received it.
+	LastInsertID int64
+	Rowids       rowid.Log
 }
 
 // Command is a request or an interactive transaction.
@@ -76,7 +80,7 @@ func (c *Command) ComputeHash() uint64 {
 		hashBufferPool.Put(buffer)
 	}
 	for _, observed := range c.Observations {
-		hash = hash*31 + observed.Digest
+		hash = hash*31 + observed.Digest + uint64(observed.LastInsertID)
 	}
 	return hash
 }

@@ -66,6 +66,8 @@ type executor struct {
 	pages   *pagestore.Writer
 	state   database.State
 	records database.Records
+	// sealedSequence identifies the last version that lacks the unsealed writes.
+	sealedSequence uint64
 
 	// taken holds the writes that have left the queue and have not run.
 	taken []*write
@@ -88,7 +90,7 @@ func newExecutor(w *Writer) *executor {
 	return &executor{
 		Writer: w, batches: make(chan *Batch, maxBacklogCount), done: make(chan struct{}),
 		pages: w.database.Store.Writer(), state: catalog.State, records: catalog.Records,
-		journal: sqlite.NewTemporaryFile(w.database.TemporaryDirectory),
+		journal: sqlite.NewTemporaryFile(w.database.TemporaryDirectory), sealedSequence: w.database.Store.Sequence(),
 	}
 }
 
@@ -151,6 +153,7 @@ func (e *executor) sealBatch() error {
 		return err
 	}
 	batch := &Batch{Change: e.pages.Seal(), IsVerification: e.isVerification, executor: e, writes: e.executed}
+	e.sealedSequence = batch.Change.Result.Sequence()
 	for _, sealed := range batch.writes {
 		sealed.command, sealed.update = Command{}, nil
 		sealed.phase.Store(phaseSealed)

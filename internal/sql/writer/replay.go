@@ -66,8 +66,7 @@ func (d *Digester) EndStatement(outcome query.Outcome) error {
 	return nil
 }
 
-// HashOutcome omits LastInsertID, which a transaction does not report: any two transactions that
-// insert into one table would conflict.
+// HashOutcome omits LastInsertID, which only some clients receive.
 func (d *Digester) HashOutcome(outcome query.Outcome) {
 	outcome.LastInsertID = 0
 	d.recorder.recordOutcome(outcome)
@@ -79,7 +78,7 @@ func (d *Digester) HashOutcome(outcome query.Outcome) {
 func (d *Digester) replayTransaction(connection *session.Session, command *Command) error {
 	environment := command.Environment
 	for index, observed := range command.Observations {
-		environment.Ordinal, environment.UnixMilliseconds = index, observed.UnixMilliseconds
+		environment.Ordinal, environment.UnixMilliseconds, environment.Rowids = index, observed.UnixMilliseconds, observed.Rowids
 		d.StartStatement(nil, observed.RowLimit)
 		outcome, err := connection.Run(&command.Request.Statements[index], &environment, d)
 		if err == nil {
@@ -90,10 +89,16 @@ func (d *Digester) replayTransaction(connection *session.Session, command *Comma
 		if outcome.Error != nil && (isRestartRequest(outcome.Error) || connection.WasInterrupted()) {
 			return outcome.Error
 		}
-		if d.digest != observed.Digest || !connection.InTransaction() {
+		hasOtherRowid := observed.LastInsertID != 0 && outcome.LastInsertID != observed.LastInsertID
+		if d.digest != observed.Digest || hasOtherRowid || !connection.InTransaction() {
 			return query.NewError(query.ClassConflict,
 				"could not serialize access: a concurrent write changed the result of statement %d of the transaction", index+1)
 		}
 	}
 	return nil
+}
+
+// chooseRowid implements session.Config.ChooseRowid.
+func (e *executor) chooseRowid(table string, candidate, logged int64) int64 {
+	return e.database.Rowids.ChooseForWriter(table, candidate, logged, e.sealedSequence)
 }

@@ -1,0 +1,58 @@
+package sqlite
+
+import "quorate/internal/sql/query"
+
+// RowChange describes a row that is about to be inserted, updated or deleted. It and the values that
+// it returns are valid only during the call of the observer.
+type RowChange struct {
+	// Operation is ActionInsert, ActionUpdate or ActionDelete.
+	Operation Action
+	Table     string
+	// Both rowids are 0 in a WITHOUT ROWID table.
+	OldRowid, NewRowid int64
+
+	conn *Conn
+}
+
+// rowObservers is the state of SQLite's pre-update hook.
+type rowObservers struct {
+	functions []func(*RowChange)
+	change    RowChange
+}
+
+// AddRowObserver calls observe before each change of a row, except in SQLite's own tables. It must
+// precede the compilation of the statements: only then does DELETE without WHERE visit each row.
+func (c *Conn) AddRowObserver(observe func(*RowChange)) {
+	c.observers.functions = append(c.observers.functions, observe)
+	c.module.Xsqlite3_preupdate_hook_go(c.handle, 1)
+}
+
+func (i *imports) Xgo_preupdate_hook(_, _, operation, _, table int32, oldRowid, newRowid int64) {
+	change := &i.observers.change
+	*change = RowChange{Operation: Action(operation), Table: i.memory.aliasString(table), OldRowid: oldRowid, NewRowid: newRowid, conn: i.Conn}
+	for _, observe := range i.observers.functions {
+		observe(change)
+	}
+}
+
+// GetDepth returns 0 for a direct change, and otherwise the nesting depth of the trigger or foreign key action.
+func (r *RowChange) GetDepth() int {
+	return int(r.conn.module.Xsqlite3_preupdate_depth(r.conn.handle))
+}
+
+// GetOldValue returns a column of an updated or deleted row, or NULL if SQLite cannot supply it.
+func (r *RowChange) GetOldValue(columnIndex int) query.Value {
+	return r.readColumn(r.conn.module.Xsqlite3_preupdate_old(r.conn.handle, int32(columnIndex), r.conn.scratch))
+}
+
+// GetNewValue is like GetOldValue for the new content of an inserted or updated row.
+func (r *RowChange) GetNewValue(columnIndex int) query.Value {
+	return r.readColumn(r.conn.module.Xsqlite3_preupdate_new(r.conn.handle, int32(columnIndex), r.conn.scratch))
+}
+
+func (r *RowChange) readColumn(code int32) query.Value {
+	if code != codeOK {
+		return query.Value{}
+	}
+	return r.conn.readValue(r.conn.memory.readInt32(r.conn.scratch))
+}
