@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"runtime"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -37,7 +38,7 @@ type constantNode struct {
 }
 
 func newConstantNode() *constantNode {
-	node := &constantNode{}
+	node := &constantNode{description: query.Description{SchemaVersion: 1}}
 	for name := range strings.FieldsSeq("id customer_id status weight_grams updated_at") {
 		node.description.Columns = append(node.description.Columns, query.Column{Name: name, DeclaredType: "bigint"})
 		node.row = append(node.row, query.NewInteger(123456))
@@ -143,6 +144,18 @@ func BenchmarkRequest(b *testing.B) {
 			serveRequests(b, &scriptedSocket{request: test.request, shouldRepeat: b.Loop})
 		})
 	}
+}
+
+// BenchmarkUncachedRequest sends a text that never recurs, so every request is parsed and translated.
+func BenchmarkUncachedRequest(b *testing.B) {
+	request, number := encodeLines("Query SELECT * FROM shipments WHERE origin = '1000000000'"), int64(1e9)
+	digits := request[bytes.IndexByte(request, '\'')+1:]
+	b.ReportAllocs()
+	serveRequests(b, &scriptedSocket{request: request, shouldRepeat: func() bool {
+		number++
+		digits = strconv.AppendInt(digits[:0], number, 10)
+		return b.Loop()
+	}})
 }
 
 func BenchmarkIdleConnectionMemory(b *testing.B) {

@@ -25,14 +25,11 @@ func (c *connection) handleSimpleQuery(body []byte) error {
 	c.closePortal("")
 	for hasNext := true; hasNext; hasNext = text != "" {
 		// The template may alias body. That is safe because the queue is empty before the next read.
-		template, err := c.server.plans.GetSimpleTemplate(text)
+		bound, err := c.bindSimpleStatement(text)
 		if err != nil {
 			return err
 		}
-		if template.ParameterCount > 0 {
-			return sqlstate.NewError(sqlstate.UndefinedParameter, "there is no parameter $%d in a simple query", template.ParameterCount)
-		}
-		if err := c.executeCommand(&execution{binding: binding{statement: &statement{Template: template}}, description: describeRowsOnly}); err != nil {
+		if err := c.executeCommand(&execution{binding: bound, description: describeRowsOnly}); err != nil {
 			return err
 		}
 		if err := c.checkQueueSize(); err != nil {
@@ -41,6 +38,22 @@ func (c *connection) handleSimpleQuery(body []byte) error {
 		text, rest = syntax.PostgreSQL.CutStatement(rest)
 	}
 	return c.completeStatements()
+}
+
+func (c *connection) bindSimpleStatement(text string) (binding, error) {
+	if c.queue.isEmpty() {
+		c.portals.arena = c.portals.arena[:0]
+	}
+	if template, arena := c.server.plans.GetShapeTemplate(text, c.portals.arena); template != nil {
+		bound := binding{statement: &statement{Template: template, literalText: text}, parameterData: arena[len(c.portals.arena):]}
+		c.portals.arena = arena
+		return bound, nil
+	}
+	template, err := c.server.plans.GetSimpleTemplate(text)
+	if err == nil && template.ParameterCount > 0 {
+		err = sqlstate.NewError(sqlstate.UndefinedParameter, "there is no parameter $%d in a simple query", template.ParameterCount)
+	}
+	return binding{statement: &statement{Template: template}}, err
 }
 
 func (c *connection) handleParse(body []byte) error {

@@ -56,6 +56,14 @@ func (c *connection) getCurrentPlan(s *statement) (*plan.Plan, error) {
 
 func (s *statement) getPlan(planner *plan.Planner) (*plan.Plan, error) {
 	current, err := planner.GetPlan(s.Template, s.plan)
+	if _, isPlanningError := errors.AsType[*sqlstate.Error](err); s.literalText != "" && (isPlanningError || err == nil && current.NeedsLiterals) {
+		template, err := planner.Cache.GetSimpleTemplate(s.literalText)
+		if err != nil {
+			return nil, err
+		}
+		s.Template, s.literalText = template, ""
+		return s.getPlan(planner)
+	}
 	if err == nil && s.plan != nil {
 		s.plan = current
 	}

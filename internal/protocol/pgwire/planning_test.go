@@ -3,6 +3,7 @@ package pgwire
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 
 	"quorate/internal/harness/require"
@@ -72,4 +73,34 @@ func TestStatementsProgressDuringAMigrationOfOtherTables(t *testing.T) {
 	<-changeFormat
 	changeFormat <- "ALTER TABLE t ADD COLUMN c%d"
 	requireCode(t, getStatementError(t, client, "DELETE FROM t"), "40001")
+}
+
+// textNode reports the text of each read, except those of the schema.
+type textNode struct {
+	*testNode
+	texts chan string
+}
+
+func (n textNode) Query(ctx context.Context, request *query.Request, results query.ResultWriter) error {
+	if sql := request.Statements[0].SQL; !strings.Contains(sql, "sqlite_schema") {
+		n.texts <- strings.Clone(sql)
+	}
+	return n.testNode.Query(ctx, request, results)
+}
+
+func TestIntegersBecomeParametersUnlessAnIndexNeedsThem(t *testing.T) {
+	node := textNode{newTestNode(t), make(chan string, 1)}
+	_, url := startServer(t, node, Options{})
+	client := connectClient(t, url)
+	executeSQL(t, client, "CREATE TABLE t (n INT); CREATE TABLE u (n INT); CREATE INDEX i ON u (n) WHERE n = 5")
+	for sql, expected := range map[string]string{
+		"SELECT 1 FROM t WHERE n = -5 ORDER BY 1 LIMIT 2": "SELECT 1 FROM t WHERE n = $1 ORDER BY 1 LIMIT 2",
+		"SELECT 1 FROM u WHERE n = 5":                     "SELECT 1 FROM u WHERE n = 5",
+		"SELECT n = 5 FROM t GROUP BY n = 5":              "SELECT n = 5 FROM t GROUP BY n = 5",
+	} {
+		executeSQL(t, client, sql)
+		if actual := <-node.texts; actual != expected {
+			t.Errorf("%s reached the node as %s, expected %s", sql, actual, expected)
+		}
+	}
 }

@@ -16,6 +16,8 @@ const maxStatementCount = 10000
 // statement is a prepared statement of one connection.
 type statement struct {
 	*plan.Template
+	// literalText is the statement of a simple query, if Template is its shape.
+	literalText string
 	// plan fixes the parameter types. It is nil for a statement that is planned when it runs.
 	plan *plan.Plan
 	// reportedColumns are SQLite's columns at the time at which plan was first set.

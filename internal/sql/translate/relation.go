@@ -20,6 +20,8 @@ type Relation struct {
 	// foreignView replaces fields for a view that was stored without translation.
 	foreignView *syntax.CreateView
 	triggers    []trigger
+	// hasIndexExpression is set if an index is partial or has a key that is no column.
+	hasIndexExpression bool
 	// verifiedEvents is the eventSet for which checkStoredDefinitions has succeeded.
 	verifiedEvents atomic.Uint32
 }
@@ -34,7 +36,7 @@ type trigger struct {
 func ParseRelation(definitions []string) *Relation {
 	var relation *Relation
 	var triggers []trigger
-	var indexKeys []syntax.OrderTerm
+	var indexes []*syntax.CreateIndex
 	for _, text := range definitions {
 		switch tree, _ := syntax.SQLite.Parse(text); tree := tree.(type) {
 		case *syntax.CreateTable:
@@ -42,20 +44,23 @@ func ParseRelation(definitions []string) *Relation {
 		case *syntax.CreateView:
 			relation = newView(tree, text)
 		case *syntax.CreateIndex:
-			indexKeys = append(indexKeys, tree.Columns...)
+			indexes = append(indexes, tree)
 		case *syntax.CreateTrigger:
 			triggers = append(triggers, trigger{tree, text})
 		}
 	}
 	if relation != nil {
 		relation.triggers = triggers
-		relation.markASCIIIndexes(indexKeys)
+		for _, index := range indexes {
+			relation.recordIndex(index)
+		}
 	}
 	return relation
 }
 
-func (r *Relation) markASCIIIndexes(keys []syntax.OrderTerm) {
-	for _, key := range keys {
+func (r *Relation) recordIndex(index *syntax.CreateIndex) {
+	for _, key := range index.Columns {
+		r.hasIndexExpression = r.hasIndexExpression || index.Where != nil || !isColumnKey(key.Expression)
 		if e := removeParentheses(key.Expression); e.Call != nil && (e.Name == "lower" || e.Name == "upper") && len(e.Operands) == 1 {
 			if column := (&source{fields: r.fields}).findField(e.Operands[0].Token.Unquote()); column != nil {
 				column.hasASCIIIndex = true

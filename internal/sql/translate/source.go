@@ -73,6 +73,7 @@ func (t *translator) findRelation(name string) *Relation {
 		t.catalogError = cmp.Or(t.catalogError, err)
 		panic(sqlstate.ConvertError(err))
 	}
+	t.needsLiterals = t.needsLiterals || t.audit == nil && relation != nil && (relation.table == nil || relation.hasIndexExpression)
 	return relation
 }
 

@@ -50,6 +50,8 @@ type Result struct {
 	Parameters []Parameter
 	// Columns is nil if the statement returns no rows or if only SQLite knows its columns.
 	Columns []Column
+	// NeedsLiterals is set if a parameter in place of a literal could keep SQLite from using an index.
+	NeedsLiterals bool
 }
 
 // Translate lowers statement, which was parsed from text. parameters has an element for each
@@ -68,16 +70,17 @@ func Translate(text string, statement syntax.Statement, parameters []Parameter, 
 	for index := range t.parameters {
 		t.parameters[index].Kind = cmp.Or(t.parameters[index].Kind, types.Text)
 	}
-	result.Parameters = t.parameters
+	result.Parameters, result.NeedsLiterals = t.parameters, t.needsLiterals
 	return result, cmp.Or(t.catalogError, err)
 }
 
 // translation is the state that a statement shares with the definitions that it uses.
 type translation struct {
-	catalog      Catalog
-	catalogError error
-	parameters   []Parameter
-	work, depth  int
+	catalog       Catalog
+	catalogError  error
+	parameters    []Parameter
+	needsLiterals bool
+	work, depth   int
 	// aliasCount and collationCount count the generated table aliases and COLLATE operators.
 	aliasCount, collationCount int
 }

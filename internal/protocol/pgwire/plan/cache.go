@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -47,10 +48,9 @@ func (m *boundedMap[T]) putEntry(key string, value *T, valueBytes int) {
 
 // Cache holds templates and the latest known schema. The zero value is empty and safe for concurrent use.
 type Cache struct {
-	// templates has the definitions of prepared statements as keys, which contain NUL, and the
-	// texts of simple queries, which do not.
-	templates boundedMap[Template]
-	// recentHashes keeps a simple query out of templates until it recurs. Most have unique literals.
+	// templates, simpleTemplates and shapes are keyed by Parse message, statement text and shape.
+	templates, simpleTemplates, shapes boundedMap[Template]
+	// recentHashes keeps a simple query out of the cache until it recurs. Many have unique strings.
 	recentHashes [4096]atomic.Uint64
 	schema       atomic.Pointer[Schema]
 }
@@ -81,22 +81,39 @@ func (c *Cache) RefreshSchema(database Database) (*Schema, error) {
 // ForgetSchema discards the latest known schema, which spares the next request a refusal.
 func (c *Cache) ForgetSchema() { c.schema.Store(nil) }
 
-func (c *Cache) putTemplate(key string, template *Template) {
-	const planSizeFactor = 4
-	c.templates.putEntry(key, template, planSizeFactor*template.EstimateBytes())
-}
+// planSizeFactor estimates the memory of a template with its plan from that of the template.
+const planSizeFactor = 4
 
 // GetSimpleTemplate returns the template for one statement of a simple query. The result may alias statement.
 func (c *Cache) GetSimpleTemplate(statement string) (*Template, error) {
-	if template := c.templates.getEntry(statement); template != nil {
+	if template := c.simpleTemplates.getEntry(statement); template != nil {
 		return template, nil
 	}
-	if hash := xxh3.HashString(statement); c.recentHashes[hash%uint64(len(c.recentHashes))].Swap(hash) != hash {
-		return newTemplate(statement, nil)
+	return c.admitTemplate(&c.simpleTemplates, statement, nil)
+}
+
+// GetShapeTemplate returns the template for the shape of statement, and appends its parameters to
+// values. The template is nil if the shape is the statement itself or is no SQL statement.
+func (c *Cache) GetShapeTemplate(statement string, values []byte) (*Template, []byte) {
+	var buffer [maxShapeBytes / 2]byte
+	shape, extended, count := appendShape(buffer[:0], values, statement)
+	if count == 0 {
+		return nil, values
 	}
-	template, err := newTemplate(strings.Clone(statement), nil)
+	if template := c.shapes.getEntry(codec.AliasString(shape)); template != nil {
+		return template, extended
+	}
+	template, _ := c.admitTemplate(&c.shapes, string(shape), slices.Repeat([]datatype.OID{datatype.Int4}, count))
+	return template, extended
+}
+
+func (c *Cache) admitTemplate(templates *boundedMap[Template], text string, declaredTypes []datatype.OID) (*Template, error) {
+	if hash := xxh3.HashString(text); c.recentHashes[hash%uint64(len(c.recentHashes))].Swap(hash) != hash {
+		return newTemplate(text, declaredTypes)
+	}
+	template, err := newTemplate(strings.Clone(text), declaredTypes)
 	if err == nil {
-		c.putTemplate(statement, template)
+		templates.putEntry(text, template, planSizeFactor*template.EstimateBytes())
 	}
 	return template, err
 }
@@ -119,7 +136,7 @@ func (c *Cache) GetTemplate(definition []byte) (*Template, error) {
 	}
 	template, err := newPreparedTemplate(sql, declaredTypes)
 	if err == nil {
-		c.putTemplate(key, template)
+		c.templates.putEntry(key, template, planSizeFactor*template.EstimateBytes())
 	}
 	return template, err
 }
