@@ -27,7 +27,8 @@ func TestTypedComparisonsUseIndexes(t *testing.T) {
 		"t WHERE u = 'A0EEBC999C0B4EF8BB6D6BB9BD380A11'", "t WHERE lower(s) = 'ä'", "t WHERE lower(mail) = lower('A')",
 		"t WHERE j ->> 'id' = '42'", "v WHERE at > '2026-03-01'", "untranslated WHERE at > '2026-03-01'",
 	} {
-		if steps := runGenerated(t, client, "EXPLAIN QUERY PLAN SELECT * FROM "+clauses, nil).text; !strings.Contains(steps, "SEARCH") ||
+		if steps := runGenerated(t, client, "EXPLAIN QUERY PLAN SELECT * FROM "+clauses, nil).text; !strings.Contains(steps, "USING INDEX") ||
+			!strings.Contains(steps, "SEARCH") ||
 			strings.Contains(steps, "TEMP B-TREE") {
 			t.Errorf("%s: plan %s, expected an index search without a sort", clauses, steps)
 		}

@@ -78,6 +78,7 @@ const (
 	AdminShutdown                Code = "57P01"
 	IdleSessionTimeout           Code = "57P05"
 	RaiseException               Code = "P0001"
+	InternalError                Code = "XX000"
 )
 
 // Error is the content of an ErrorResponse message.
@@ -117,13 +118,14 @@ func (e *Error) WithHint(hint string) *Error {
 // Error returns the message.
 func (e *Error) Error() string { return e.Message }
 
-// RecoverError, if deferred, stores the *Error of a panic in err. Other panics continue.
+// RecoverError, if deferred, stores the *Error of a panic in err. Any other panic becomes an
+// InternalError, so the caller must change no shared state: one statement must not stop a node.
 func RecoverError(err *error) {
 	switch recovered := recover().(type) {
 	case nil:
 	case *Error:
 		*err = recovered
 	default:
-		panic(recovered)
+		*err = NewError(InternalError, "internal error in the analysis of the statement: %v", recovered)
 	}
 }

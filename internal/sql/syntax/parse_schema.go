@@ -144,13 +144,12 @@ func (p *parser) parseTableConstraint(table *CreateTable) {
 		p.parseName()
 	case keyword.Is("CHECK"):
 		table.Checks = append(table.Checks, p.parseEnclosedExpression())
-	case keyword.Is("UNIQUE"):
-		parseGroup(p, (*parser).parseOrderTerm)
-	case keyword.Is("PRIMARY"):
-		p.expectToken("KEY")
+	case keyword.Is("UNIQUE"), keyword.Is("PRIMARY") && p.acceptToken("KEY"):
 		for _, name := range parseGroup(p, (*parser).parseKeyColumn) {
 			for _, column := range table.Columns[:min(len(table.Columns), maxColumnCount)] {
-				column.IsPrimaryKey = column.IsPrimaryKey || strings.EqualFold(column.Name.Unquote(), name)
+				if strings.EqualFold(column.Name.Unquote(), name) {
+					column.IsInUniqueKey, column.IsPrimaryKey = true, column.IsPrimaryKey || keyword.Is("PRIMARY")
+				}
 			}
 		}
 	default:
@@ -195,7 +194,9 @@ func (p *parser) parseColumnConstraints(column *ColumnDefinition) {
 			column.IsPrimaryKey, column.IsDescending = true, !p.acceptToken("ASC") && p.acceptToken("DESC")
 		case p.acceptPair("NOT", "NULL"):
 			column.IsNotNull = true
-		case p.acceptToken("NULL", "UNIQUE", "AUTOINCREMENT"), p.acceptPair("GENERATED", "ALWAYS"), p.acceptDeferrable():
+		case p.acceptToken("UNIQUE"):
+			column.IsInUniqueKey = true
+		case p.acceptToken("NULL", "AUTOINCREMENT"), p.acceptPair("GENERATED", "ALWAYS"), p.acceptDeferrable():
 		case p.acceptToken("CHECK"):
 			column.Checks = append(column.Checks, p.parseEnclosedExpression())
 		case p.acceptToken("DEFAULT"):

@@ -131,6 +131,9 @@ func (p *parser) parseAlias() Token {
 	if p.acceptToken("AS") {
 		return p.parseName()
 	}
+	if p.token.Kind == KindString && p.isPostgreSQL() { // It would hide a literal such as B'101'.
+		p.failSyntax()
+	}
 	if lookahead := p.scanner; !p.isAtName() || isJoinKeyword(p.token) || p.token.Is("INDEXED") || p.isAtLock() ||
 		p.token.Is("WINDOW") && lookahead.Next().IsName() && lookahead.Next().Is("AS") {
 		return Token{}

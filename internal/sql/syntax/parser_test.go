@@ -8,7 +8,7 @@ import (
 )
 
 var validStatements = []string{
-	"SELECT DISTINCT a.*, *, b AS c, d e, 'x' 'y', count(*) FILTER (WHERE a) OVER w FROM main.t AS a INDEXED BY i " +
+	"SELECT DISTINCT a.*, *, b AS c, d e, 'x' AS 'y', count(*) FILTER (WHERE a) OVER w FROM main.t AS a INDEXED BY i " +
 		"LEFT OUTER JOIN (u NATURAL JOIN v) USING (k), json_each(a.j) j ON 1 WHERE a NOT NULL AND b NOT IN u " +
 		"GROUP BY 1, 2 HAVING a WINDOW w AS (PARTITION BY a ORDER BY b ROWS BETWEEN 1 PRECEDING AND CURRENT ROW EXCLUDE TIES) " +
 		"UNION ALL VALUES (1), (2) ORDER BY 1 DESC NULLS LAST LIMIT 1, 2 FOR UPDATE OF a SKIP LOCKED",
@@ -75,6 +75,7 @@ func TestParseErrors(t *testing.T) {
 	for sql, expected := range map[string]sqlstate.Code{
 		"SELECT 1 +":                                     sqlstate.SyntaxError,
 		"SELECT INTERVAL '1' DAY":                        sqlstate.SyntaxError,
+		"SELECT b'101' FROM t":                           sqlstate.SyntaxError,
 		"SELECT a[1] FROM t":                             sqlstate.FeatureNotSupported,
 		"CREATE TABLE t (a TEXT [])":                     sqlstate.FeatureNotSupported,
 		"SELECT " + strings.Repeat("(", 100000):          sqlstate.StatementTooComplex,
@@ -95,7 +96,11 @@ func FuzzParse(f *testing.F) {
 	f.Fuzz(func(t *testing.T, script string) {
 		for _, dialect := range []Dialect{SQLite, PostgreSQL} {
 			sql, _ := dialect.CutStatement(script)
-			if statement, err := dialect.Parse(sql); err == nil && statement.GetText(sql) != sql {
+			statement, err := dialect.Parse(sql)
+			if err != nil && sqlstate.ConvertError(err).Code == sqlstate.InternalError {
+				t.Fatal(err)
+			}
+			if err == nil && statement.GetText(sql) != sql {
 				t.Fatalf("the tree covers %q, expected %q", statement.GetText(sql), sql)
 			}
 		}

@@ -228,6 +228,7 @@ type ColumnDefinition struct {
 	Name                    Token
 	Type                    Span
 	IsNotNull, IsPrimaryKey bool
+	IsInUniqueKey           bool
 	// IsDescending marks PRIMARY KEY DESC, which is never an alias of the rowid.
 	IsDescending       bool
 	Default, Generated *Expression
@@ -242,7 +243,7 @@ type CreateTable struct {
 	IfNotExists bool
 	Name        Token
 	Columns     []*ColumnDefinition
-	// Checks holds the table constraints. A PRIMARY KEY constraint is recorded in its columns.
+	// Checks holds the table constraints. A PRIMARY KEY or UNIQUE constraint is recorded in its columns.
 	Checks                 []*Expression
 	IsStrict, WithoutRowid bool
 	Select                 *Select

@@ -144,6 +144,18 @@ func (s *scope) addGuard(column operand) {
 	}
 }
 
+// formatSampleCheck returns a condition that guards the oldest and the newest row of a table. An index
+// search skips a value in another form, so the guard in the WHERE clause would not see it. A writer
+// that uses another form usually does so in every row.
+func formatSampleCheck(table *syntax.CreateTable, column *field) string {
+	guard := callScalar("check_"+column.Kind.String(), types.Boolean, operand{sql: column.sqlName}, newTextConstant(column.name))
+	sample := "(SELECT " + guard.sql + " FROM main." + quoteToken(table.Name) + " NOT INDEXED"
+	if table.WithoutRowid {
+		return sample + " LIMIT 1) IS NOT 0"
+	}
+	return sample + " LIMIT 1) & " + sample + " ORDER BY _rowid_ DESC LIMIT 1) IS NOT 0"
+}
+
 // storedBounds names the function that turns x into a stored form with the same result of "stored operator x".
 var storedBounds = map[string]string{">": "stored_below", "<=": "stored_below", "<": "stored_above", ">=": "stored_above"}
 
@@ -168,6 +180,10 @@ func (t *translator) prepareComparison(operator string, values []operand) {
 		default:
 			values[index] = canonicalize(other)
 		}
+	}
+	// SQLite evaluates the value even if the index then yields no row. A literal may have to match a partial index.
+	if first.sampleSQL != "" && !t.isDefinition && len(values) > 1 && values[1].owner == nil && (values[1].constant == nil || !t.needsLiterals) {
+		values[1] = operand{valueType: values[1].valueType, sql: "iif(" + first.sampleSQL + ", " + values[1].sql + ", NULL)"}
 	}
 }
 
@@ -253,7 +269,7 @@ func getNegation(e *syntax.Expression) string {
 
 func (t *translator) lowerComparison(e *syntax.Expression, s *scope) operand {
 	left, right := t.lowerRowOrValue(e.Operands[0], s), t.lowerRowOrValue(e.Operands[1], s)
-	if e.Name == "IS" && right.isNull() {
+	if e.Name == "IS" && right.isNull() && left.row == nil {
 		return formatInfix(types.Boolean, left, e.Name+getNegation(e), right)
 	}
 	if e.Name == "=" && left.asciiSQL != "" { // Equality with ASCII text does not depend on the case of other letters.

@@ -36,6 +36,8 @@ type valueType struct {
 	isFromJSON bool
 	// hasASCIIIndex marks a column that has an index on SQLite's lower() or upper(), which map only ASCII.
 	hasASCIIIndex bool
+	// sampleSQL is set for an indexed column whose values can have several forms. See formatSampleCheck.
+	sampleSQL string
 	// parameters holds the indexes of the placeholders that take the type of an untyped value.
 	parameters []int
 }

@@ -61,11 +61,20 @@ func ParseRelation(definitions []string) *Relation {
 func (r *Relation) recordIndex(index *syntax.CreateIndex) {
 	for _, key := range index.Columns {
 		r.hasIndexExpression = r.hasIndexExpression || index.Where != nil || !isColumnKey(key.Expression)
-		if e := removeParentheses(key.Expression); e.Call != nil && (e.Name == "lower" || e.Name == "upper") && len(e.Operands) == 1 {
-			if column := (&source{fields: r.fields}).findField(e.Operands[0].Token.Unquote()); column != nil {
-				column.hasASCIIIndex = true
-			}
+		e, _ := splitCollation(key.Expression)
+		if e.Call == nil || e.Name != "lower" && e.Name != "upper" || len(e.Operands) != 1 {
+			r.recordKey(e.Token.Unquote())
+		} else if column := r.findField(e.Operands[0].Token.Unquote()); column != nil {
+			column.hasASCIIIndex = true
 		}
+	}
+}
+
+func (r *Relation) findField(name string) *field { return (&source{fields: r.fields}).findField(name) }
+
+func (r *Relation) recordKey(name string) {
+	if column := r.findField(name); column != nil && (column.Kind.HasDate() || column.Kind == types.Time || column.Kind == types.UUID) {
+		column.sampleSQL = formatSampleCheck(r.table, column)
 	}
 }
 
@@ -118,6 +127,9 @@ func newTable(tree *syntax.CreateTable, text string) *Relation {
 			column.isNullableKey = !definition.IsNotNull && !tree.IsStrict
 		}
 		table.fields = append(table.fields, column)
+		if definition.IsPrimaryKey || definition.IsInUniqueKey {
+			table.recordKey(column.name)
+		}
 	}
 	return table
 }

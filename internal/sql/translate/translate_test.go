@@ -120,7 +120,11 @@ func FuzzTranslate(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, script string) {
 		sql, _ := syntax.PostgreSQL.CutStatement(script)
-		if result, err := translateText(sql, 8); err == nil && result.Columns != nil && len(syntax.Split(result.SQL)) != 1 {
+		result, err := translateText(sql, 8)
+		if err != nil && sqlstate.ConvertError(err).Code == sqlstate.InternalError {
+			t.Fatal(err)
+		}
+		if err == nil && result.Columns != nil && len(syntax.Split(result.SQL)) != 1 {
 			t.Fatalf("%q became %q", sql, result.SQL)
 		}
 	})

@@ -125,7 +125,7 @@ func storeNumeric(exact []byte) (query.Value, error) {
 // below it if direction is -1. No stored value lies strictly between the two.
 func RoundToStored(number decimal.Decimal, direction int) query.Value {
 	nearest := number.InexactFloat64()
-	if math.Abs(nearest) >= 1<<53 {
+	if math.Abs(nearest) >= 1<<53 || number.IsInteger() {
 		whole := number.Ceil()
 		if direction < 0 {
 			whole = number.Floor()
