@@ -51,6 +51,8 @@ type Status struct {
 	CatchUp *CatchUp `json:"catch_up,omitempty"`
 	Reads   Traffic  `json:"reads"`
 	Writes  Traffic  `json:"writes"`
+	// ClientTraffic is nil in the first second of the process.
+	ClientTraffic *ClientTraffic `json:"client_traffic,omitempty"`
 }
 
 // Zones says how the voters in contact are spread over the zones.
@@ -73,6 +75,8 @@ type MemberStatus struct {
 
 // MemberReport is what a member tells the leader about itself. It is empty for a silent member.
 type MemberReport struct {
+	ClientTraffic *ClientTraffic `json:"client_traffic,omitempty"`
+
 	Version string `json:"version,omitempty"`
 	// MaxClusterVersion is the highest Status.ClusterVersion that the member's release supports.
 	MaxClusterVersion uint64   `json:"max_cluster_version,omitempty"`

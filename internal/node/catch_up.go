@@ -47,6 +47,9 @@ func (n *Node) sampleProgress(ctx context.Context) {
 		n.catchUp.addSample(&previous, &current)
 		n.traffic.reads.summarize(current.UptimeSeconds - previous.UptimeSeconds)
 		n.traffic.writes.summarize(current.UptimeSeconds - previous.UptimeSeconds)
+		n.clientTraffic.summarize(current.UptimeSeconds - previous.UptimeSeconds)
+		current.ClientTraffic = n.clientTraffic.summary.Load()
+		n.statusHistory.addStatus(&current, time.Now())
 		previous = current
 	}
 }

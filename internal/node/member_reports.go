@@ -59,5 +59,8 @@ func (r *memberReports) isAnyLearnerGaining() bool {
 }
 
 func buildMemberReport(status *api.Status) api.MemberReport {
-	return api.MemberReport{Version: status.Version, MaxClusterVersion: changeset.LatestFormat, Disk: status.Disk, CatchUp: status.CatchUp}
+	return api.MemberReport{
+		Version: status.Version, MaxClusterVersion: changeset.LatestFormat, Disk: status.Disk, CatchUp: status.CatchUp,
+		ClientTraffic: status.ClientTraffic,
+	}
 }

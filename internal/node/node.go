@@ -92,6 +92,8 @@ type Node struct {
 	changeMutex  sync.Mutex // Orders operators' membership changes on the leader.
 	// sampledCommit is a committed log index. It follows the leader's by about reportInterval.
 	sampledCommit atomic.Uint64
+	clientTraffic clientTrafficMeter
+	statusHistory statusHistory
 }
 
 var _ service.Node = (*Node)(nil)

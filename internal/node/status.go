@@ -39,7 +39,7 @@ func (n *Node) GetStatus() api.Status {
 		DatabaseBytes: n.machine.Database.GetSizeBytes(), UptimeSeconds: time.Since(n.startTime).Seconds(),
 		SnapshotCount: n.machine.GetSnapshotCount(), FailureTolerance: local.FailureTolerance,
 		TargetVoterCount: local.LatestView.TargetVoterCount, Disk: n.disk.Load(),
-		Reads: n.traffic.reads.getSummary(), Writes: n.traffic.writes.getSummary(),
+		Reads: n.traffic.reads.getSummary(), Writes: n.traffic.writes.getSummary(), ClientTraffic: n.clientTraffic.summary.Load(),
 	}
 	if local.ClusterID != (membership.ClusterID{}) {
 		status.ClusterID = local.ClusterID.String()

@@ -2,6 +2,7 @@
 package httpclients
 
 import (
+	"encoding/json"
 	"os"
 	"os/exec"
 	"testing"
@@ -57,7 +58,8 @@ func runJavaScript(t *testing.T, cluster *localcluster.Cluster, path string, env
 	}
 	_, follower := findLeaderAndFollower(t, cluster)
 	command := exec.CommandContext(clustertest.NewContext(t), "node", path)
-	command.Env = append(append(os.Environ(), environment...), "NODE_URL="+follower.URL(), "ADMIN_PASSWORD="+cluster.Password())
+	command.Env = append(append(os.Environ(), environment...), "NODE_URL="+follower.URL(), "NODE_ID="+follower.ID,
+		"ADMIN_PASSWORD="+cluster.Password())
 	if output, err := command.CombinedOutput(); err != nil {
 		t.Fatalf("node %s: %v\n%s", path, err, output)
 	}
@@ -72,5 +74,11 @@ func testConsole(t *testing.T, cluster *localcluster.Cluster) {
 	if err != nil {
 		clustertest.SkipOrFail(t, "install chromium")
 	}
-	runJavaScript(t, cluster, "testdata/console.js", "CHROMIUM_PATH="+browserPath)
+	processIDs := make(map[string]int)
+	for _, node := range cluster.Nodes() {
+		processIDs[node.ID] = node.ProcessID()
+	}
+	encoded, err := json.Marshal(processIDs)
+	require.NoError(t, err)
+	runJavaScript(t, cluster, "testdata/console/main.js", "CHROMIUM_PATH="+browserPath, "PROCESS_IDS="+string(encoded))
 }

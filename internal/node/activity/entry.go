@@ -3,6 +3,7 @@ package activity
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -107,6 +108,10 @@ func (e *entry) endCall(err error) {
 	duration := timeutil.ReadMonotonicClock() - e.callStartTime
 	if threshold := e.registry.options.SlowThreshold; threshold > 0 && duration >= threshold {
 		e.registry.logSlowCall(e, duration, err)
+	}
+	if recordCall := e.registry.options.RecordCall; recordCall != nil {
+		hasFailed := err != nil || slices.ContainsFunc(e.outcomes, func(outcome statementOutcome) bool { return outcome.failure != nil })
+		recordCall(e.waitingFor == api.WaitCommit, duration, hasFailed)
 	}
 	if e.ownsContext {
 		e.client.Cancel()

@@ -18,6 +18,8 @@ import (
 // Options configure a Registry.
 type Options struct {
 	NodeID string
+	// RecordCall, if set, is called at the end of each request and of each call of a transaction.
+	RecordCall func(isWrite bool, latency time.Duration, hasFailed bool)
 	// SlowThreshold is the duration from which a request is logged. 0 logs none.
 	SlowThreshold time.Duration
 	// LogsLiterals writes SQL to the log as it was received. Parameters are never written.

@@ -55,6 +55,8 @@ type Transaction interface {
 type Cluster interface {
 	// GetStatus answers from local state, without a quorum.
 	GetStatus() api.Status
+	// GetStatusHistory returns what this process has observed, without the samples up to the given time.
+	GetStatusHistory(sinceUnixMilliseconds int64) api.StatusHistory
 	// IsLeader is a cheap local hint for routing.
 	IsLeader() bool
 	GetMembers(ctx context.Context) (api.Members, error)

@@ -46,6 +46,8 @@ func (e *exchange) finishStep(current *step, outcome query.Outcome) {
 	current.hasSucceeded, current.failure = outcome.Error == nil, truncateMessage(outcome.Error)
 	if current.hasSucceeded && current.changesRows {
 		e.stream.recordCounters(outcome)
+	} else { // SQLite repeats the counts of an earlier statement.
+		outcome = query.Outcome{}
 	}
 	e.output.endStep(current, outcome)
 }

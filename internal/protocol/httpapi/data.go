@@ -82,6 +82,9 @@ func (e *exchange) decodeStatements(allowsSQLText bool) (err error) {
 		return err
 	}
 	e.request.Statements, err = e.decoder.decodeBody(e.body, allowsSQLText)
+	if err == nil && e.parameters.split {
+		return e.splitScript()
+	}
 	if err != nil || e.request.Atomic || len(e.request.Statements) < 2 {
 		return err
 	}

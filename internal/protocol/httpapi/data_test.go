@@ -224,3 +224,23 @@ func TestWriteOptionsReachTheNode(t *testing.T) {
 		}
 	}
 }
+
+func TestSplitFlagMakesAScriptAnAtomicListOfStatements(t *testing.T) {
+	node := newFakeNode()
+	node.run = func(_ context.Context, request *query.Request, _ query.ResultWriter) error {
+		text := fmt.Sprint(request.Atomic)
+		for _, statement := range request.Statements {
+			text += "|" + statement.SQL
+		}
+		return query.NewError(query.ClassInvalid, "%s.", text)
+	}
+	server := startServer(t, node, Options{})
+	for body, expected := range map[string]string{
+		`["A ';'; B;"]`:     "true|A ';'|B.",
+		`["BEGIN; A; END"]`: "true|BEGIN; COMMIT|A|BEGIN; END.",
+		`["BEGIN; A"]`:      "without a COMMIT",
+		`[["A ?; B", 1]]`:   "without parameter values",
+	} {
+		server.sendRequest("POST /db/request?split", body).expectResponse(400, expected)
+	}
+}

@@ -60,6 +60,9 @@ func (e *exchange) respond(request *fasthttp.RequestCtx) {
 func (e *exchange) callNode() (logIndex uint64, err error) {
 	ctx, cancel := e.parameters.applyTimeout(e.roundTrip.context)
 	defer cancel()
+	if e.isWrite && e.parameters.split && len(e.request.Statements) > 1 {
+		return e.server.node.Execute(ctx, &e.request, &splitResults{ResultWriter: &e.encoder, remaining: e.request.Statements})
+	}
 	if e.isWrite {
 		return e.server.node.Execute(ctx, &e.request, &e.encoder)
 	}

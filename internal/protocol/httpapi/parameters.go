@@ -15,7 +15,7 @@ import (
 
 // urlParameters are the flags and durations of a query string.
 type urlParameters struct {
-	transaction, queue, redirect, batched          bool
+	transaction, queue, redirect, batched, split   bool
 	timings, pretty, associative, blobArray        bool
 	qualifyColumns, raftIndex, exact               bool
 	omitsErrorV1, omitsErrorV2                     bool
@@ -78,6 +78,8 @@ func (p *urlParameters) findFlag(key string) *bool {
 		return &p.transaction
 	case "batched":
 		return &p.batched
+	case "split":
+		return &p.split
 	case "queue":
 		return &p.queue
 	case "redirect":

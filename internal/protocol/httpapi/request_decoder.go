@@ -11,7 +11,10 @@ import (
 	"quorate/internal/sql/query"
 )
 
-const byteOrderMark = "\uFEFF"
+const (
+	byteOrderMark   = "\uFEFF"
+	bytesPerElement = 72 // A query.Statement, or a query.Value with its name twice.
+)
 
 var errInvalidUTF8 = query.NewError(query.ClassInvalid, "the request is not valid UTF-8")
 
@@ -59,7 +62,6 @@ func (d *requestDecoder) decodeBody(body []byte, allowsSQLText bool) ([]query.St
 
 // estimateDecodedBytes returns the memory that decodeBody may need beside body itself.
 func estimateDecodedBytes(body []byte) int {
-	const bytesPerElement = 72 // A query.Statement, or a query.Value with its name twice.
 	return min(bytes.Count(body, []byte(",")), maxStatementCount+maxValueCount) * bytesPerElement
 }
 

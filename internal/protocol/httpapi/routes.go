@@ -48,6 +48,7 @@ func (s *Server) buildRoutes() map[string][]route {
 		{http.MethodGet, "/livez", rolePublic, newDocumentHandler(checkLiveness)},
 		{http.MethodGet, "/readyz", rolePublic, newDocumentHandler(s.checkReadiness)},
 		{http.MethodGet, "/status", api.RoleMonitor, newDocumentHandler(s.getStatus)},
+		{http.MethodGet, "/status/history", api.RoleMonitor, newDocumentHandler(s.getStatusHistory)},
 		{http.MethodGet, "/nodes", api.RoleMonitor, newDocumentHandler(s.getNodes)},
 
 		{http.MethodGet, "/cluster/members", api.RoleMonitor, newReportHandler(s.node.GetMembers)},

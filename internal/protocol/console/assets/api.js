@@ -1,4 +1,5 @@
 const MAX_RESPONSE_MEBIBYTES = 8;
+const POLL_TIMEOUT_MILLISECONDS = 10000;
 
 // The credentials stay in this page's memory, so that no other page can make the browser send them.
 const headers = { "Content-Type": "application/json" };
@@ -12,7 +13,7 @@ export const hasCredentials = () => "Authorization" in headers;
 
 // Returns the response body. If the node refused the request, the error has the property errorClass.
 export async function fetchText(path, options) {
-  const response = await fetch(path, { ...options, headers });
+  const response = await fetch(path, { ...options, headers: { ...headers, ...options.headers } });
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
   let text = "";
   for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
@@ -28,3 +29,5 @@ export async function fetchText(path, options) {
   }
   return text;
 }
+
+export const fetchDocument = (path) => fetchText(path, { signal: AbortSignal.timeout(POLL_TIMEOUT_MILLISECONDS) }).then(JSON.parse);

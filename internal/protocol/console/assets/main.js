@@ -1,46 +1,68 @@
-import { fetchText, hasCredentials, setCredentials } from "./api.js";
-import { recordTraffic } from "./charts.js";
-import { renderStatus, renderTimeline } from "./cluster.js";
-import { getElement } from "./dom.js";
-import { runQuery } from "./query.js";
+import { handleCancelClick, renderRunningQueries, renderSlowQueries } from "./activity.js";
+import { fetchDocument, hasCredentials, setCredentials } from "./api.js";
+import { addSamples, getLastSampleTime, renderCharts } from "./charts.js";
+import { formatTime, getElement, updateChildren } from "./dom.js";
+import { assessHealth, renderSummary } from "./health.js";
+import { renderMembers } from "./members.js";
+import { refreshPanel } from "./panel.js";
+import { cancelQuery, runQuery } from "./query.js";
+import { handleTableClick, refreshTables } from "./tables.js";
+import { setLeaderChanges, setMembershipEvents } from "./timeline.js";
 
-const STATUS_INTERVAL_MILLISECONDS = 1000;
-const HISTORY_INTERVAL_MILLISECONDS = 3000;
-const POLL_TIMEOUT_MILLISECONDS = 10000;
+const STALE_AFTER_MILLISECONDS = 1750;
 
 const signInForm = getElement("sign-in");
+const dashboard = getElement("dashboard");
+let staleTimer;
 
 // Polling pauses while the sign-in form is shown, so that a wrong password is not sent repeatedly.
-async function pollDocument(path, intervalMilliseconds, handleDocument, handleError) {
+async function repeatWhile(isEnabled, intervalMilliseconds, refresh) {
   for (;;) {
-    if (signInForm.hidden) {
-      await fetchText(path, { signal: AbortSignal.timeout(POLL_TIMEOUT_MILLISECONDS) }).then(JSON.parse).then(handleDocument).catch(handleError);
-    }
-    await new Promise((resolve) => setTimeout(resolve, intervalMilliseconds));
+    if (isEnabled()) await refresh();
+    await new Promise((resolve) => setTimeout(resolve, isEnabled() ? intervalMilliseconds : 100));
   }
 }
 
-function showAlert(message) {
-  Object.assign(getElement("alert"), { textContent: message, hidden: message === "" });
+function showAlert(message, color) {
+  Object.assign(getElement("alert"), { hidden: message === "", className: color });
+  updateChildren(getElement("alert"), message);
+}
+
+function markPageStale(nodeID, answerTime) {
+  document.body.classList.add("stale");
+  showAlert(`${nodeID} has not answered since ${formatTime(answerTime)}, so this page is out of date. Open another member's address.`, "red");
 }
 
 function handleStatus(status) {
-  getElement("dashboard").hidden = false;
-  showAlert(status.ready ? "" : `This node is not ready: ${status.reason}`);
-  renderStatus(status);
-  recordTraffic(status);
+  status.members ??= [];
+  if (dashboard.hidden) refreshTables();
+  dashboard.hidden = false;
+  getElement("sign-out").hidden = !hasCredentials();
+  document.body.classList.remove("stale");
+  clearTimeout(staleTimer);
+  staleTimer = setTimeout(markPageStale, STALE_AFTER_MILLISECONDS, status.node_id, Date.now());
+  const { message, color } = assessHealth(status);
+  showAlert(message, color);
+  renderSummary(status);
+  renderMembers(status);
 }
 
 function handleStatusError(error) {
-  const needsSignIn = error.errorClass === "unauthenticated" || (error.errorClass && hasCredentials() && getElement("dashboard").hidden);
+  const needsSignIn = error.errorClass === "unauthenticated" || (error.errorClass && hasCredentials() && dashboard.hidden);
   if (!needsSignIn) {
-    showAlert(`The node does not answer, so this page is out of date: ${error.message}`);
+    if (dashboard.hidden) showAlert(`The node does not answer: ${error.message}`, "red"); // Otherwise staleTimer reports it.
     return;
   }
-  showAlert(hasCredentials() ? `Sign-in failed: ${error.message}` : "");
-  getElement("dashboard").hidden = true;
+  clearTimeout(staleTimer);
+  showAlert(hasCredentials() ? `Sign-in failed: ${error.message}` : "", "red");
+  dashboard.hidden = true;
   signInForm.hidden = false;
   signInForm.elements.password.focus();
+}
+
+function handleHistory({ samples, leader_changes: leaderChanges }) {
+  addSamples(samples);
+  setLeaderChanges(leaderChanges);
 }
 
 signInForm.addEventListener("submit", (event) => {
@@ -49,15 +71,32 @@ signInForm.addEventListener("submit", (event) => {
   signInForm.elements.password.value = "";
   signInForm.hidden = true;
 });
+getElement("sign-out").addEventListener("click", () => location.reload()); // It discards the credentials and all results.
 getElement("query").addEventListener("submit", (event) => {
   event.preventDefault();
   runQuery();
 });
+// A short write ends between the clicks of a double click, or before a held key repeats.
+getElement("run").addEventListener("click", (event) => event.detail > 1 && event.preventDefault());
+getElement("run").addEventListener("keydown", (event) => event.key === "Enter" && event.repeat && event.preventDefault());
 getElement("sql").addEventListener("keydown", (event) => {
-  if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) getElement("run").click();
+  if (event.key === "Enter" && (event.ctrlKey || event.metaKey) && !event.repeat) getElement("run").click();
 });
+getElement("cancel").addEventListener("click", cancelQuery);
+getElement("refresh-tables").addEventListener("click", refreshTables);
+getElement("tables").addEventListener("click", handleTableClick);
+getElement("period").addEventListener("change", renderCharts);
+dashboard.addEventListener("click", handleCancelClick);
+addEventListener("resize", renderCharts);
 
-pollDocument("/status", STATUS_INTERVAL_MILLISECONDS, handleStatus, handleStatusError);
-pollDocument("/cluster/history", HISTORY_INTERVAL_MILLISECONDS, renderTimeline, (error) => {
-  getElement("timeline-note").textContent = `out of date: ${error.message}`;
+// A browser opens six connections to a host, so panels share a loop and leave two for the user's requests.
+const isDashboardShown = () => !dashboard.hidden;
+repeatWhile(() => signInForm.hidden, 500, async () => {
+  await fetchDocument("/status").then(handleStatus, handleStatusError);
+  if (isDashboardShown()) await refreshPanel("throughput", `/status/history?since=${getLastSampleTime()}`, handleHistory);
 });
+repeatWhile(isDashboardShown, 1000, async () => {
+  await refreshPanel("running", "/cluster/queries", renderRunningQueries);
+  await refreshPanel("slow", "/cluster/queries/slow", renderSlowQueries);
+});
+repeatWhile(isDashboardShown, 3000, () => refreshPanel("timeline", "/cluster/history", setMembershipEvents));

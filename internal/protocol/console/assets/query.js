@@ -1,5 +1,6 @@
 import { fetchText } from "./api.js";
 import { createElement, formatCount, formatQuantity, getElement } from "./dom.js";
+import { refreshTables } from "./tables.js";
 
 const MAX_ROW_COUNT = 1000;
 const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.e+-]*/g;
@@ -8,37 +9,68 @@ const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.e+-]*/g;
 const parseWithoutRounding = (text) =>
   JSON.parse(text.replace(STRING_OR_NUMBER, (token) => (token.startsWith('"') ? token : `["number","${token}"]`)));
 
+// A script without these keywords only reads. A match may also be a name or part of a string.
+const WRITE_KEYWORD = /\b(insert|update|delete|replace|create|drop|alter|pragma|vacuum|analyze|reindex)\b/i;
+
+// runningQuery is the AbortController of the request in flight, or null.
+let runningQuery = null;
+// unconfirmedWrite is the { sql, key } of the last write if its outcome is unknown, or null.
+let unconfirmedWrite = null;
+
+export const cancelQuery = () => runningQuery?.abort(new Error("Canceled"));
+
+// Run is not disabled, because a disabled button loses the focus.
+function setRunningQuery(controller) {
+  runningQuery = controller;
+  getElement("run").ariaDisabled = controller !== null;
+  getElement("cancel").hidden = controller === null;
+}
+
 export async function runQuery() {
-  getElement("run").disabled = true;
+  if (runningQuery) return;
+  setRunningQuery(new AbortController());
   getElement("query-result").replaceChildren();
   showSummary("muted", "Running…");
+  const sql = getElement("sql").value;
+  const mayWrite = WRITE_KEYWORD.test(sql);
+  const isRetry = unconfirmedWrite?.sql === sql;
+  const key = isRetry ? unconfirmedWrite.key : crypto.getRandomValues(new Uint32Array(4)).join("-");
+  unconfirmedWrite = null;
   try {
-    const startTime = performance.now();
-    const body = JSON.stringify([getElement("sql").value]);
-    const result = parseWithoutRounding(await fetchText("/db/request?exact&transaction", { method: "POST", body })).results.at(-1);
-    if (result.error_v2) showError(result.error_v2.message, result.error_v2.class);
-    else showResult(result, performance.now() - startTime);
-  } catch (error) {
-    showError(error.message, error.errorClass);
+    await sendScript(sql, key);
+    if (mayWrite) refreshTables();
+  } catch ({ message, errorClass = "outcome_unknown" }) {
+    if (mayWrite && (errorClass === "outcome_unknown" || (isRetry && errorClass !== "sql"))) unconfirmedWrite = { sql, key };
+    showSummary("red", unconfirmedWrite ? `${message}. The write may have committed.` : message);
   }
-  getElement("run").disabled = false;
+  setRunningQuery(null);
+}
+
+async function sendScript(sql, key) {
+  const startTime = performance.now();
+  const options = { method: "POST", body: JSON.stringify([sql]), headers: { "Idempotency-Key": key }, signal: runningQuery.signal };
+  const { results } = parseWithoutRounding(await fetchText("/db/request?exact&split", options));
+  const failure = results.at(-1).error_v2;
+  if (failure) {
+    const prefix = results.length > 1 && failure.class !== "outcome_unknown" ? `Statement ${results.length} failed, so nothing was changed: ` : "";
+    throw Object.assign(new Error(prefix + failure.message), { errorClass: failure.class });
+  }
+  showSummary("muted", `${results.map(describeResult).join("; ")} in ${formatCount(performance.now() - startTime)} ms`);
+  getElement("query-result").replaceChildren(...results.filter((result) => result.columns).map(createResultTable));
 }
 
 function showSummary(className, textContent) {
   Object.assign(getElement("query-summary"), { className, textContent });
 }
 
-function showError(message, errorClass = "outcome_unknown") {
-  showSummary("red", errorClass === "outcome_unknown" ? `${message}. If this was a write, it may have committed.` : message);
+function describeResult({ columns, values: rows = [], rows_affected: [, changedCount] = ["number", "0"] }) {
+  if (!columns) return `${formatQuantity(Number(changedCount), "row")} changed`;
+  return formatQuantity(rows.length, "row") + (rows.length > MAX_ROW_COUNT ? ` (first ${formatCount(MAX_ROW_COUNT)} shown)` : "");
 }
 
-function showResult({ columns, values: rows = [], rows_affected: [, changedCount] = ["number", "0"] }, milliseconds) {
-  const count = columns ? formatQuantity(rows.length, "row") : `${formatQuantity(Number(changedCount), "row")} changed`;
-  const truncation = rows.length > MAX_ROW_COUNT ? `, first ${formatCount(MAX_ROW_COUNT)} shown` : "";
-  showSummary("muted", `${count} in ${formatCount(milliseconds)} ms${truncation}`);
-  if (!columns) return;
+function createResultTable({ columns, values: rows = [] }) {
   const headings = columns.map((name, index) => createElement("th", rows[0]?.[index]?.[0] === "number" ? "number" : "", name));
-  getElement("query-result").replaceChildren(
+  return createElement("table", "",
     createElement("thead", "", createElement("tr", "", ...headings)),
     createElement("tbody", "", ...rows.slice(0, MAX_ROW_COUNT).map((row) => createElement("tr", "", ...row.map(createValueCell)))));
 }

@@ -3,36 +3,22 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import { chromium } from "playwright-core";
+import { ACCESSIBILITY_CHECKS } from "./accessibility.js";
+import { FAULT_CHECKS } from "./faults.js";
+import { expectNoteCount, MARKUP, QUERY_BOX_CHECKS } from "./query-box.js";
 
 const { NODE_URL, CHROMIUM_PATH, ADMIN_PASSWORD } = process.env;
-const MARKUP = `<img src=x onerror="document.title='injected'">`;
 
 async function signIn(page, password) {
   await page.getByLabel("Password").fill(password);
   await page.getByRole("button", { name: "Sign in" }).click();
 }
 
-async function runQuery(page, sql) {
-  await page.locator("#sql").fill(sql);
-  await page.locator("#sql").press("Control+Enter");
-  await page.locator("#run:enabled").waitFor();
-  return { summary: await page.locator("#query-summary").textContent(), cells: await page.locator("#query-result :is(th, td)").allTextContents() };
-}
-
 async function checkDashboard(page) {
   await page.locator("#members .badge", { hasText: "leader" }).waitFor();
   await page.locator("#timeline li").nth(2).waitFor();
   assert.equal(await page.locator("#members tr").count(), ADMIN_PASSWORD ? 3 : 5);
-  assert.equal(await page.locator("svg polyline").count(), 6);
-}
-
-async function checkQueryBox(page) {
-  assert.match((await runQuery(page, "CREATE TABLE notes (body); INSERT INTO notes VALUES (1), (2)")).summary, /^2 rows changed/);
-  const { cells } = await runQuery(page, `SELECT '${MARKUP.replaceAll("'", "''")}' AS [${MARKUP}], 9007199254740993 AS a, x'cafe' AS b, NULL AS c`);
-  assert.deepEqual(cells, [MARKUP, "a", "b", "c", MARKUP, "9007199254740993", "x'cafe'", "NULL"]);
-  assert.equal((await runQuery(page, `SELECT * FROM [${MARKUP}]`)).summary, `no such table: ${MARKUP}`);
-  const endless = await runQuery(page, "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i FROM n) SELECT hex(zeroblob(5000)) FROM n");
-  assert.match(endless.summary, /exceeds the console's limit/);
+  await page.locator("#traffic-source", { hasText: ADMIN_PASSWORD ? "3 nodes" : "5 nodes" }).waitFor();
 }
 
 // A real snapshot of this small database ends too soon to be observed, so the status is amended.
@@ -55,7 +41,13 @@ async function checkOtherOrigin(page) {
   // The promise resolves only if the browser has sent the request and received an answer.
   await otherPage.evaluate((url) => fetch(url, { method: "POST", mode: "no-cors", credentials: "include", body: "DELETE FROM notes" }), `${NODE_URL}/db/execute`);
   await otherPage.close();
-  assert.deepEqual((await runQuery(page, "SELECT count(*) AS n FROM notes")).cells, ["n", "2"]);
+  await expectNoteCount(page, 4);
+}
+
+async function checkSignOut(page) {
+  await page.getByRole("button", { name: "Sign out" }).click();
+  await page.getByLabel("Password").waitFor();
+  assert.equal(await page.locator("td").count(), 0);
 }
 
 const browser = await chromium.launch({ executablePath: CHROMIUM_PATH, args: ["--disable-gpu", "--disable-quic"] });
@@ -67,13 +59,15 @@ try {
   page.on("pageerror", (error) => problems.push(error.message));
   page.on("console", (message) => /Security Policy|Trusted/.test(message.text()) && problems.push(message.text()));
   page.on("request", (request) => request.url().startsWith(NODE_URL) || problems.push(request.url()));
+  page.on("dialog", (dialog) => dialog.accept());
   await page.goto(NODE_URL);
   if (ADMIN_PASSWORD) {
     await signIn(page, "wrong password");
     await page.getByText("Sign-in failed").waitFor();
     await signIn(page, ADMIN_PASSWORD);
   }
-  for (const check of [checkDashboard, checkQueryBox, checkLearnerProgress, checkOtherOrigin]) await check(page);
+  for (const check of [checkDashboard, ...QUERY_BOX_CHECKS, checkLearnerProgress, checkOtherOrigin]) await check(page);
+  for (const check of ADMIN_PASSWORD ? [checkSignOut] : [...ACCESSIBILITY_CHECKS, ...FAULT_CHECKS]) await check(page);
   assert.deepEqual(problems, []);
   await assert.rejects(page.evaluate((markup) => (document.body.innerHTML = markup), MARKUP), /TrustedHTML/);
 } finally {

@@ -1,0 +1,54 @@
+package httpapi
+
+import (
+	"quorate/internal/sql/query"
+	"quorate/internal/sql/syntax"
+)
+
+// splitScript implements the split flag: it makes each statement of the request's only string a statement
+// of an atomic request, so that each has its own result.
+func (e *exchange) splitScript() error {
+	if len(e.request.Statements) != 1 || len(e.request.Statements[0].Parameters) > 0 {
+		return query.NewError(query.ClassInvalid, "the URL parameter split needs one SQL string without parameter values")
+	}
+	var statements []query.Statement
+	isInsideBegin := false
+	for sql, rest := syntax.CutStatement(e.request.Statements[0].SQL); sql != ""; sql, rest = syntax.CutStatement(rest) {
+		scanner := syntax.NewScanner(sql)
+		if verb := scanner.Next(); !isInsideBegin && verb.Is("BEGIN") || isInsideBegin && verb.IsAny("COMMIT", "END") {
+			isInsideBegin = !isInsideBegin
+			if verb.Is("BEGIN") { // The engine accepts only a pair, and checks its syntax.
+				sql += "; COMMIT"
+			} else {
+				sql = "BEGIN; " + sql
+			}
+		}
+		statements = append(statements, query.Statement{SQL: sql})
+		if len(statements) > maxStatementCount {
+			return query.NewError(query.ClassLimit, "the request has more than %d statements", maxStatementCount)
+		}
+	}
+	if isInsideBegin {
+		return query.NewError(query.ClassInvalid, "the script has a BEGIN without a COMMIT")
+	}
+	if len(statements) > 1 {
+		e.request.Statements, e.request.Atomic = statements, true
+	}
+	return e.reserveBytes(len(e.body) + len(statements)*bytesPerElement)
+}
+
+// splitResults clears the counts of each statement that changes no rows, for which SQLite repeats those
+// of an earlier statement.
+type splitResults struct {
+	query.ResultWriter
+	remaining []query.Statement
+}
+
+// EndStatement implements query.ResultWriter.
+func (r *splitResults) EndStatement(outcome query.Outcome) error {
+	if scanner := syntax.NewScanner(r.remaining[0].SQL); !scanner.NextVerb().IsAny("INSERT", "REPLACE", "UPDATE", "DELETE") {
+		outcome = query.Outcome{Error: outcome.Error}
+	}
+	r.remaining = r.remaining[1:]
+	return r.ResultWriter.EndStatement(outcome)
+}
