@@ -5,12 +5,14 @@ package database
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
 	"quorate/internal/sql/query"
 	"quorate/internal/sql/rowid"
+	"quorate/internal/sql/rowlock"
 	"quorate/internal/sql/sqlite"
 	"quorate/internal/storage/pagestore"
 )
@@ -38,6 +40,7 @@ type Database struct {
 	Store         *pagestore.Store
 	SessionMemory *semaphore.Weighted
 	Rowids        rowid.Allocator
+	RowLocks      *rowlock.Table
 
 	isClosed atomic.Bool
 	catalog  atomic.Pointer[Catalog]
@@ -57,6 +60,7 @@ func New(store *pagestore.Store, options Options) *Database {
 	options.SessionMemoryBytes = cmp.Or(options.SessionMemoryBytes, 4<<30)
 	options.BaseGrowthBytes = cmp.Or(options.BaseGrowthBytes, 1<<30)
 	d := &Database{Options: options, Store: store, SessionMemory: semaphore.NewWeighted(options.SessionMemoryBytes)}
+	d.RowLocks = rowlock.NewTable(rowlock.DefaultTimeout)
 	d.catalog.Store(&Catalog{})
 	return d
 }
@@ -111,6 +115,15 @@ func (d *Database) CheckCanceled(ctx context.Context) *query.Error {
 		return NewCanceledError(err)
 	}
 	return nil
+}
+
+// LockRows is RowLocks.Acquire, whose every error is a *query.Error.
+func (d *Database) LockRows(ctx context.Context, owner *rowlock.Owner, keys []rowlock.Key, mode rowlock.Mode) (rowlock.Grant, error) {
+	grant, err := d.RowLocks.Acquire(ctx, owner, keys, mode)
+	if err != nil && errors.Is(err, ctx.Err()) {
+		return grant, NewCanceledError(err)
+	}
+	return grant, err
 }
 
 // NewCanceledError returns the error of a statement whose context ended with cause.

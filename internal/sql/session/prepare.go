@@ -16,6 +16,7 @@ type preparedStatement struct {
 	isCached   bool
 	columns    []query.Column
 	parameters parameterList
+	locking    lockingState
 }
 
 // prepare returns the statement at offset in sql, the text of script, or nil if none remains. The
@@ -28,7 +29,7 @@ func (s *Session) prepare(script *sqlite.Script, sql string, offset int) (*prepa
 	}
 	s.host.findings = findings{}
 	replacement, names := anonymizeParameters(text)
-	compiled, length, err := script.Prepare(offset, replacement, shouldCache)
+	compiled, length, clause, err := compileStatement(script, offset, text, replacement, shouldCache)
 	if s.host.appliesSettings { // A PRAGMA takes effect even if a syntax error follows it.
 		s.transaction.traits |= s.host.findings.traits & TraitStateful
 	}
@@ -43,7 +44,7 @@ func (s *Session) prepare(script *sqlite.Script, sql string, offset int) (*prepa
 		names = compiled.GetParameterNames()
 	}
 	statement = newPreparedStatement(compiled, s.host.findings, text, length)
-	statement.parameters = newParameterList(names)
+	statement.parameters, statement.locking.clause = newParameterList(names), clause
 	if statement.traits&traitReadsDataVersion != 0 && getVerb(text).Is("PRAGMA") {
 		compiled.Close()
 		s.host.denyPragma("data_version")

@@ -53,21 +53,25 @@ func (r *scriptRun) runStatements() error {
 		if statement == nil {
 			return err
 		}
-		err = r.runStatement(statement)
+		err = r.runStatement(statement, r.binder.source.SQL[offset:][:statement.textLength])
 		statement.release()
 		if s.transaction.traits&TraitStateful != 0 && statement.traits&(TraitStateful|traitSavepoint) != 0 {
 			s.cache.removeAll() // The columns and traits of cached statements may have changed.
+			s.ForgetKeyColumns()
 		}
-		if err != nil || statement.isLast {
+		if err != nil || r.deliveryError != nil || statement.isLast {
 			return err
 		}
 		offset += statement.textLength
 	}
 }
 
-func (r *scriptRun) runStatement(statement *preparedStatement) error {
+func (r *scriptRun) runStatement(statement *preparedStatement, sql string) error {
 	s := r.session
 	if err := r.checkPermitted(statement); err != nil {
+		return err
+	}
+	if err := r.lockSelectedRows(statement, sql); err != nil || r.deliveryError != nil {
 		return err
 	}
 	s.lastRunTraits |= statement.traits
@@ -134,7 +138,10 @@ func (r *scriptRun) executeStatement(statement *preparedStatement) error {
 func (r *scriptRun) deliverRows(statement *preparedStatement) error {
 	row, err := statement.Step()
 	if statement.isLast && len(statement.columns) > 0 && err == nil {
-		r.deliveryError = r.results.BeginRows(statement.columns)
+		r.deliveryError = r.lockReturnedRows(statement)
+		if r.deliveryError == nil {
+			r.deliveryError = r.results.BeginRows(statement.columns)
+		}
 	}
 	for row != nil && r.deliveryError == nil {
 		if statement.isLast {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"quorate/internal/sql/query"
+	"quorate/internal/sql/rowlock"
 	"quorate/internal/sql/sqlite"
 )
 
@@ -60,6 +61,8 @@ type Config struct {
 	// ChooseRowid, if set, replaces candidate, a rowid that SQLite generated. logged is the next one
 	// of Environment.Rowids, or 0.
 	ChooseRowid func(table string, candidate, logged int64) int64
+	// RecordsChangedRows fills Session.ChangedRows.
+	RecordsChangedRows bool
 	// Poll, if set, is called regularly while a statement runs. An error interrupts it.
 	Poll               func() *query.Error
 	CheckCanceled      func() *query.Error
@@ -76,6 +79,10 @@ type Session struct {
 	ReadOnly bool
 	// IsShared says that the transaction holds the statements of several clients' transactions.
 	IsShared bool
+	// Locker may be nil. It needs Config.RecordsChangedRows.
+	Locker RowLocker
+	// ChangedRows holds the first rowlock.MaxOwnerLockCount rows that were updated or deleted since Begin.
+	ChangedRows []rowlock.Key
 
 	mode          Mode
 	file          DatabaseFile
@@ -85,6 +92,8 @@ type Session struct {
 	isJournalOff  bool
 	transaction   transactionState
 	lastRunTraits Traits
+	// statementRows holds the rows that the running statement must lock.
+	statementRows []rowlock.Key
 }
 
 // transactionState is what the statements since Begin have done.
@@ -138,6 +147,9 @@ func Open(config Config) (*Session, error) {
 	}
 	if s.mode == ModeRead {
 		s.RetainPages()
+	}
+	if config.RecordsChangedRows {
+		s.AddRowObserver(s.recordChangedRow)
 	}
 	s.host.poll = config.Poll
 	return s, nil
@@ -210,7 +222,7 @@ func (s *Session) Begin() error {
 		s.Configure(sqlite.SettingForeignKeys, true)
 		s.Configure(sqlite.SettingLegacyAlterTable, false)
 	}
-	s.transaction = transactionState{}
+	s.transaction, s.ChangedRows = transactionState{}, s.ChangedRows[:0]
 	return s.executeControl(s.begin)
 }
 

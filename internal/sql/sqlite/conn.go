@@ -95,8 +95,9 @@ type Conn struct {
 	// failure is the local failure or trap that made the Conn unusable.
 	failure error
 
-	functions functionState
-	observers rowObservers
+	functions  functionState
+	observers  rowObservers
+	keyColumns map[string][]KeyColumn
 	// rowidContext is the sqlite3_context that each patched program copies.
 	rowidContext string
 }

@@ -19,6 +19,7 @@ var codesByClass = map[query.Class]Code{
 
 // codesBySQLiteCode has primary and extended result codes as keys.
 var codesBySQLiteCode = map[int]Code{
+	5:    LockNotAvailable,             // SQLITE_BUSY
 	8:    ReadOnlyTransaction,          // SQLITE_READONLY
 	9:    QueryCanceled,                // SQLITE_INTERRUPT
 	18:   ProgramLimitExceeded,         // SQLITE_TOOBIG

@@ -74,6 +74,7 @@ const (
 	StatementTooComplex          Code = "54001"
 	ObjectNotInPrerequisiteState Code = "55000"
 	CannotChangeParameter        Code = "55P02"
+	LockNotAvailable             Code = "55P03"
 	QueryCanceled                Code = "57014"
 	AdminShutdown                Code = "57P01"
 	IdleSessionTimeout           Code = "57P05"

@@ -3,7 +3,6 @@ package transaction
 
 import (
 	"cmp"
-	"context"
 	"maps"
 	"slices"
 	"sync"
@@ -11,7 +10,6 @@ import (
 
 	"quorate/internal/sql/database"
 	"quorate/internal/sql/query"
-	"quorate/internal/sql/rowid"
 	"quorate/internal/sql/session"
 	"quorate/internal/sql/writer"
 )
@@ -29,9 +27,10 @@ type Options struct {
 
 // Manager tracks the open transactions and recycles their connections. It is safe for concurrent use.
 type Manager struct {
-	database *database.Database
-	writer   *writer.Writer
-	options  Options
+	database  *database.Database
+	writer    *writer.Writer
+	options   Options
+	predictor lockPredictor
 
 	mutex           sync.Mutex
 	open            map[*Transaction]struct{}
@@ -41,8 +40,7 @@ type Manager struct {
 // pooledConnection serves one transaction at a time.
 type pooledConnection struct {
 	*database.Connection
-	ctx    context.Context // The context of the transaction's running method.
-	rowids *rowid.Reservation
+	claims *claims // They belong to the present transaction.
 }
 
 // NewManager returns a Manager whose transactions read source and commit through destination.
@@ -68,10 +66,11 @@ func (m *Manager) add(t *Transaction) error {
 		return nil
 	}
 	connection := &pooledConnection{}
-	checkCanceled := func() *query.Error { return m.database.CheckCanceled(connection.ctx) }
+	checkCanceled := func() *query.Error { return m.database.CheckCanceled(connection.claims.ctx) }
 	connection.Connection = m.database.NewConnection(session.ModeSpeculative, checkCanceled, checkCanceled)
+	connection.Config.RecordsChangedRows = true
 	connection.Config.ChooseRowid = func(table string, candidate, logged int64) int64 {
-		return connection.rowids.ChooseRowid(table, candidate, logged)
+		return connection.claims.rowids.ChooseRowid(table, candidate, logged)
 	}
 	t.connection = connection
 	return nil
@@ -82,7 +81,7 @@ func (m *Manager) remove(t *Transaction) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	delete(m.open, t)
-	t.connection.ctx = nil
+	t.connection.claims = nil
 	if len(m.idleConnections) < maxIdleConnections && !m.database.IsClosed() {
 		m.idleConnections = append(m.idleConnections, t.connection)
 	} else {

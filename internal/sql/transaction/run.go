@@ -2,6 +2,7 @@ package transaction
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"quorate/internal/platform/codec"
@@ -14,13 +15,19 @@ import (
 const loggedStatementBytes = 128
 
 // Run runs one statement. The transaction survives an ordinary failure of the statement, and the
-// cancellation of a read. It ends if a write is interrupted or if SQLite rolls back.
+// cancellation of a read. It ends at a conflict, if a write is interrupted, or if SQLite rolls back.
 func (t *Transaction) Run(ctx context.Context, statement *query.Statement, results query.ResultWriter) error {
 	if err := t.lockForCall(ctx); err != nil {
 		return err
 	}
 	defer t.unlockAfterCall()
 	outcome, err := t.runLocked(statement, results)
+	for errors.Is(err, errOutdated) { // Each repetition has locked a further row.
+		if err := t.moveToLatestVersionLocked(); err != nil {
+			return t.endLocked(err)
+		}
+		outcome, err = t.runLocked(statement, results)
+	}
 	if err != nil {
 		return err
 	}
@@ -41,10 +48,14 @@ func (t *Transaction) runLocked(statement *query.Statement, results query.Result
 	if !t.options.ReportsLastInsertID {
 		outcome.LastInsertID = 0
 	}
-	observed := writer.Observation{UnixMilliseconds: environment.UnixMilliseconds, LastInsertID: outcome.LastInsertID, Rowids: t.rowids.TakeLog()}
+	observed := writer.Observation{UnixMilliseconds: environment.UnixMilliseconds, LastInsertID: outcome.LastInsertID, Rowids: t.claims.rowids.TakeLog()}
 	isAbandoned := err != nil || connection.WasInterrupted()
 	hasEffects := connection.StatementTraits()&session.TraitsWithEffects != 0
 	switch {
+	case errors.Is(err, errOutdated):
+		return outcome, err
+	case err != nil && query.GetClass(err) == query.ClassConflict:
+		return outcome, t.endLocked(err)
 	case connection.IsBroken() || !connection.InTransaction() || isAbandoned && hasEffects:
 		_ = t.endLocked(query.NewError(query.ClassInvalid, "the transaction was rolled back when a statement failed"))
 		return outcome, err
@@ -64,7 +75,7 @@ func (t *Transaction) runLocked(statement *query.Statement, results query.Result
 
 func (t *Transaction) appendToLog(statement *query.Statement, observed writer.Observation) error {
 	encoded := query.AppendStatement(make([]byte, 0, statement.EstimateBytes()), statement)
-	size := int64(len(encoded)) + loggedStatementBytes
+	size := int64(len(encoded)) + observed.Rowids.EstimateBytes() + loggedStatementBytes
 	if t.logBytes+size > query.MaxRequestBytes {
 		return query.NewError(query.ClassLimit, "the statements of the transaction exceed the limit of %d bytes", query.MaxRequestBytes)
 	}

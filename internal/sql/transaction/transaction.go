@@ -8,7 +8,6 @@ import (
 
 	"quorate/internal/node/service"
 	"quorate/internal/sql/query"
-	"quorate/internal/sql/rowid"
 	"quorate/internal/sql/session"
 	"quorate/internal/sql/writer"
 )
@@ -28,7 +27,7 @@ type Transaction struct {
 	connection *pooledConnection
 	idleTimer  *time.Timer
 
-	rowids *rowid.Reservation
+	claims claims
 	log    writer.Command
 	// logBytes estimates the size of log. It is reserved in Database.SessionMemory.
 	logBytes int64
@@ -39,7 +38,7 @@ type Transaction struct {
 
 // Begin opens a transaction on the latest version. The transaction outlives ctx.
 func (m *Manager) Begin(ctx context.Context, options service.TransactionOptions) (*Transaction, error) {
-	t := &Transaction{manager: m, options: options, rowids: m.database.Rowids.NewReservation()}
+	t := &Transaction{manager: m, options: options, claims: claims{manager: m, ctx: ctx, rowids: m.database.Rowids.NewReservation()}}
 	t.log.Environment = session.NewEnvironment(time.Now())
 	t.log.Request = query.Request{Atomic: true, BlockingTimeout: options.BlockingTimeout, SchemaVersion: options.SchemaVersion}
 	t.mutex.Lock()
@@ -47,20 +46,14 @@ func (m *Manager) Begin(ctx context.Context, options service.TransactionOptions)
 	if err := m.add(t); err != nil {
 		return nil, err
 	}
-	t.connection.ctx = ctx
+	t.connection.claims = &t.claims
 	timeout := m.options.IdleTimeout
 	t.idleTimer = time.AfterFunc(timeout, func() {
 		t.abort(query.NewError(query.ClassConflict, "the transaction was rolled back after being idle for %v", timeout))
 	})
-	if err := t.connection.Attach(m.database.Store.Acquire()); err != nil {
+	if err := t.attachLocked(m.database.Store.Acquire()); err != nil {
 		return nil, t.endLocked(err)
 	}
-	if err := t.connection.State.CheckSchemaVersion(options.SchemaVersion); err != nil {
-		return nil, t.endLocked(err)
-	}
-	t.connection.rowids = t.rowids
-	t.rowids.SetVersion(t.connection.Version().Sequence())
-	t.connection.Session.ReadOnly = options.ReadOnly
 	return t, nil
 }
 
@@ -71,7 +64,7 @@ func (t *Transaction) lockForCall(ctx context.Context) error {
 		t.mutex.Unlock()
 		return reason
 	}
-	t.connection.ctx = ctx
+	t.claims.ctx = ctx
 	t.idleTimer.Stop()
 	return nil
 }
@@ -85,14 +78,23 @@ func (t *Transaction) unlockAfterCall() {
 
 // endLocked releases the resources of an open transaction and returns reason.
 func (t *Transaction) endLocked(reason error) error {
+	t.closeLocked(reason)
+	t.claims.release(reason)
+	return reason
+}
+
+// closeLocked is endLocked, except that it keeps t.claims.
+func (t *Transaction) closeLocked(reason error) {
 	t.endReason = reason
 	t.idleTimer.Stop()
+	if connection := t.connection.Session; connection != nil {
+		t.claims.recordChangedRows(connection.ChangedRows)
+		connection.Locker = nil
+	}
 	t.connection.Detach()
 	t.manager.remove(t)
 	t.manager.database.SessionMemory.Release(t.logBytes)
 	t.log = writer.Command{}
-	t.rowids.Release()
-	return reason
 }
 
 func (t *Transaction) abort(reason error) {
@@ -141,16 +143,16 @@ func (t *Transaction) Commit(ctx context.Context, idempotencyKey string) error {
 	if err := t.lockForCall(ctx); err != nil {
 		return err
 	}
-	log, rowids := t.log, t.rowids
-	t.rowids = &rowid.Reservation{}
-	defer rowids.Release()
-	hasWritten := t.connection.Session.TransactionTraits()&session.TraitWrites != 0
-	_ = t.endLocked(errTransactionEnded)
-	t.unlockAfterCall()
-	if !hasWritten {
+	if t.connection.Session.TransactionTraits()&session.TraitWrites == 0 {
+		_ = t.endLocked(errTransactionEnded)
+		t.unlockAfterCall()
 		return nil
 	}
-	log.Request.IdempotencyKey = idempotencyKey
+	log := t.log
+	t.closeLocked(errTransactionEnded)
+	t.unlockAfterCall()
+	log.Request.IdempotencyKey, log.LockOwner = idempotencyKey, &t.claims.owner
 	_, err := t.manager.writer.Execute(ctx, &log)
+	t.claims.release(err)
 	return err
 }

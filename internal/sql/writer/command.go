@@ -10,6 +10,7 @@ import (
 	"quorate/internal/sql/idempotency"
 	"quorate/internal/sql/query"
 	"quorate/internal/sql/rowid"
+	"quorate/internal/sql/rowlock"
 	"quorate/internal/sql/session"
 )
 
@@ -31,6 +32,8 @@ type Command struct {
 	Environment session.Environment
 	// Observations is empty for a request, and has one element per statement for a transaction.
 	Observations []Observation
+	// LockOwner holds the row locks of a transaction, whose commit may add to them. It is nil for a request.
+	LockOwner *rowlock.Owner
 }
 
 // NewCommand returns the command that runs request at the time now, with a new random seed.
@@ -62,7 +65,7 @@ func (w *Writer) Execute(ctx context.Context, command *Command) (Result, error) 
 	if submitted.hasKey() {
 		submitted.key, submitted.requestHash = idempotency.NewKey(request.IdempotencyKey), command.ComputeHash()
 	}
-	return w.queue.submit(ctx, submitted)
+	return w.submitWithRowLocks(ctx, submitted, command)
 }
 
 var hashBufferPool = sync.Pool{New: func() any { return new([]byte) }}

@@ -48,7 +48,7 @@ func (e *executor) runInGroup(next *write, unit *writeUnit) error {
 	e.recorder.reset()
 	unit.end = len(next.command.Request.Statements)
 	e.running.write = next
-	failure, err := splitError(e.runStatements(unit))
+	failure, err := splitError(e.runUnlessRowLocked(unit))
 	e.running.write = nil
 	if err != nil {
 		return err

@@ -36,6 +36,7 @@ type write struct {
 	update      func(*executor) error
 	key         idempotency.Key
 	requestHash uint64
+	locks       lockAttempt
 	sizeBytes   int64
 	// An earlier attempt found that the write needs its own transaction, or its own batch.
 	needsIsolation, isLong bool

@@ -73,9 +73,9 @@ func (d *Digester) HashOutcome(outcome query.Outcome) {
 	d.hashRecord()
 }
 
-// replayTransaction runs the statements of command again, in the open transaction of connection.
+// ReplayTransaction runs the statements of command again, in the open transaction of connection.
 // It returns a failure of query.ClassConflict if a result differs from its observation.
-func (d *Digester) replayTransaction(connection *session.Session, command *Command) error {
+func (d *Digester) ReplayTransaction(connection *session.Session, command *Command) error {
 	environment := command.Environment
 	for index, observed := range command.Observations {
 		environment.Ordinal, environment.UnixMilliseconds, environment.Rowids = index, observed.UnixMilliseconds, observed.Rowids

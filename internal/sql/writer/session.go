@@ -51,7 +51,7 @@ func (e *executor) prepareSession(command *Command) error {
 func (e *executor) openSession() (err error) {
 	pages := &livePages{writer: e.pages, space: e.state.LiveSpace(), budget: e.options.GrowthBudget}
 	e.session, err = session.Open(session.Config{
-		Mode: session.ModeWrite, Pages: pages, Poll: e.poll, CheckCanceled: e.checkCanceled, ChooseRowid: e.chooseRowid,
+		Mode: session.ModeWrite, Pages: pages, Poll: e.poll, CheckCanceled: e.checkCanceled, ChooseRowid: e.chooseRowid, RecordsChangedRows: true,
 		Journal: e.journal, TemporaryDirectory: e.database.TemporaryDirectory, MaxMemoryBytes: e.options.MemoryBytes,
 	})
 	if err != nil {

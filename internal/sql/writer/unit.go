@@ -111,7 +111,7 @@ func (e *executor) runAndCommit(unit *writeUnit) error {
 	if failure := e.checkCanceled(); failure != nil { // Short transactions never poll.
 		return failure
 	}
-	if err := e.runStatements(unit); err != nil {
+	if err := e.runUnlessRowLocked(unit); err != nil {
 		return err
 	}
 	counters := e.session.Counters()
@@ -150,7 +150,7 @@ func (e *executor) runStatements(unit *writeUnit) (err error) {
 	connection.SetLimits(e.database.GetLimits(e.pages.PageCount(e.state.LiveSpace())))
 	connection.SetCounters(unit.counters)
 	if command.isTransaction() {
-		return e.digester.replayTransaction(connection, command)
+		return e.digester.ReplayTransaction(connection, command)
 	}
 	environment := command.Environment
 	for index := unit.start; ; index++ {

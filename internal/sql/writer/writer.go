@@ -118,6 +118,7 @@ func (w *Writer) Stop() error {
 	stopped.isStopping.Store(true)
 	w.queue.wake()
 	<-stopped.done
+	w.database.RowLocks.Reset()
 	return stopped.failure
 }
 

@@ -1,0 +1,160 @@
+package rowlock
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"quorate/internal/sql/query"
+)
+
+// Mode says how a request waits and whether its lock can be revoked. Every lock has one holder.
+type Mode uint8
+
+// The modes.
+const (
+	// ModeAdvisory is revocable. The request continues without the lock instead of failing.
+	ModeAdvisory Mode = iota
+	// ModeWrite is revocable. It is for a write that is about to run again.
+	ModeWrite
+	// ModeExclusive lasts until Release.
+	ModeExclusive
+	// ModeNoWait is ModeExclusive, but the request fails instead of waiting.
+	ModeNoWait
+)
+
+func (m Mode) isRevocable() bool { return m <= ModeWrite }
+
+// codeBusy is SQLITE_BUSY.
+const codeBusy = 5
+
+// ErrDeadlock is the failure of the request that would complete a cycle of waits.
+var ErrDeadlock = query.NewError(query.ClassConflict,
+	"deadlock detected: the transaction was rolled back, because it and another one each needed a row that the other had locked")
+
+var errSkipped = errors.New("the advisory lock was skipped")
+
+func newBusyError(format string, arguments ...any) error {
+	err := query.NewError(query.ClassSQL, "could not lock a row: "+format, arguments...)
+	err.SQLiteCode = codeBusy
+	return err
+}
+
+// Grant describes the locks that one request added to its owner.
+type Grant struct {
+	HasWaited bool
+	// OutdatedSequence is the last version that may lack a change to those rows, or 0. A later one may
+	// not be published yet.
+	OutdatedSequence uint64
+}
+
+// Acquire locks keys, which it sorts. The error is a *query.Error or that of ctx; owner then keeps the
+// locks that it has received.
+func (t *Table) Acquire(ctx context.Context, owner *Owner, keys []Key, mode Mode) (Grant, error) {
+	slices.Sort(keys)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	var grant Grant
+	for _, key := range keys {
+		held := t.locks[key]
+		switch {
+		case held != nil && held.holder == owner:
+			held.isRevocable = held.isRevocable && mode.isRevocable()
+			continue
+		case held != nil:
+			grant.HasWaited = true
+			if err := t.waitLocked(ctx, owner, held, mode); errors.Is(err, errSkipped) {
+				continue
+			} else if err != nil {
+				return grant, err
+			}
+		case len(owner.keys) >= MaxOwnerLockCount || len(t.locks) >= maxLockCount:
+			continue
+		default:
+			held = &lock{key: key}
+			held.grant(owner, mode)
+			t.locks[key] = held
+		}
+		grant.OutdatedSequence = max(grant.OutdatedSequence, t.outdatedSequences[key%changeSlotCount])
+	}
+	return grant, nil
+}
+
+// waitLocked returns nil once owner has received held. It unlocks t.mutex while it waits.
+func (t *Table) waitLocked(ctx context.Context, owner *Owner, held *lock, mode Mode) error {
+	if mode == ModeNoWait {
+		return newBusyError("another transaction holds it, and the statement has NOWAIT")
+	}
+	queued, startTime := &waiter{owner: owner, mode: mode, result: make(chan error, 1)}, time.Now()
+	held.waiters, owner.awaited = append(held.waiters, queued), held
+	err := t.resolveDeadlockLocked(owner)
+	for err == nil && len(queued.result) == 0 {
+		switch remaining := time.Until(t.computeDeadline(held, mode, startTime)); {
+		case remaining > 0:
+			// The next holder may have an earlier deadline.
+			if isAnswered, result := t.receiveLocked(ctx, queued, min(remaining, LeaseDuration)); isAnswered {
+				return result
+			}
+			err = ctx.Err()
+		case held.isRevocable:
+			t.transferLocked(held)
+		default:
+			err = newBusyError("another transaction held it for the lock timeout of %v", t.timeout)
+		}
+	}
+	if len(queued.result) > 0 {
+		return <-queued.result
+	}
+	held.waiters = slices.DeleteFunc(held.waiters, func(other *waiter) bool { return other == queued })
+	owner.awaited = nil
+	if mode == ModeAdvisory && ctx.Err() == nil {
+		return errSkipped
+	}
+	return err
+}
+
+// computeDeadline returns the end of the wait for the present holder. A queue that advances never times out.
+func (t *Table) computeDeadline(held *lock, mode Mode, startTime time.Time) time.Time {
+	switch {
+	case held.isRevocable || mode == ModeAdvisory:
+		return held.grantTime.Add(LeaseDuration)
+	case held.grantTime.After(startTime):
+		return held.grantTime.Add(t.timeout)
+	default:
+		return startTime.Add(t.timeout)
+	}
+}
+
+func (t *Table) receiveLocked(ctx context.Context, queued *waiter, timeout time.Duration) (isAnswered bool, result error) {
+	t.mutex.Unlock()
+	defer t.mutex.Lock()
+	select {
+	case result = <-queued.result:
+		return true, result
+	case <-time.After(timeout):
+	case <-ctx.Done():
+	}
+	return false, nil
+}
+
+// resolveDeadlockLocked follows the waits from requester, which has just started to wait. Only such a
+// request can close a cycle, because a new holder is not waiting. It breaks a cycle at a revocable lock,
+// or else returns ErrDeadlock.
+func (t *Table) resolveDeadlockLocked(requester *Owner) error {
+	var revocable *lock
+	for held := requester.awaited; held != nil; held = held.holder.awaited {
+		if held.isRevocable {
+			revocable = held
+		}
+		if held.holder != requester {
+			continue
+		}
+		if revocable == nil {
+			return ErrDeadlock
+		}
+		t.transferLocked(revocable)
+		break
+	}
+	return nil
+}

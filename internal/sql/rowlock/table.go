@@ -1,0 +1,128 @@
+// Package rowlock queues the transactions that need the same row. Its locks exist only on the leader
+// and serve only progress: the validation at commit decides whether a transaction takes effect.
+package rowlock
+
+import (
+	"sync"
+	"time"
+
+	"quorate/internal/sql/query"
+)
+
+const (
+	// DefaultTimeout is how long a request waits for one holder of a lock.
+	DefaultTimeout = 10 * time.Second
+	// LeaseDuration is how long a revocable lock is held before a waiter can take it.
+	LeaseDuration = time.Second
+	// MaxOwnerLockCount and maxLockCount bound the memory. Further rows are not locked.
+	MaxOwnerLockCount = 16384
+	maxLockCount      = 1 << 19
+
+	changeSlotCount = 1 << 15
+)
+
+var errTermEnded = query.NewError(query.ClassUnavailable, "not executed: the leader changed during the wait for a row lock")
+
+// Key is a hash of a table's name and a row's rowid or primary key.
+type Key uint64
+
+// Owner is a transaction or a request. The zero value holds nothing. Table.mutex guards the fields.
+type Owner struct {
+	// keys lists the locks that were granted, including revoked ones.
+	keys    []Key
+	awaited *lock
+}
+
+// lock is a held lock. Invariant: holder is not nil.
+type lock struct {
+	key         Key
+	holder      *Owner
+	isRevocable bool
+	grantTime   time.Time
+	waiters     []*waiter // In order of arrival.
+}
+
+type waiter struct {
+	owner  *Owner
+	mode   Mode
+	result chan error // It receives one value when the waiter leaves the queue with the lock, or by Reset.
+}
+
+// Table holds the locks of one database, and knows which rows have changed recently. It is safe for
+// concurrent use.
+type Table struct {
+	timeout time.Duration
+
+	mutex sync.Mutex
+	locks map[Key]*lock
+	// outdatedSequences holds, for the keys that share a slot, the last version that may lack a change.
+	outdatedSequences [changeSlotCount]uint64
+}
+
+// NewTable returns a Table whose requests wait for at most timeout for each holder.
+func NewTable(timeout time.Duration) *Table { return &Table{timeout: timeout, locks: map[Key]*lock{}} }
+
+func (l *lock) grant(owner *Owner, mode Mode) {
+	l.holder, l.isRevocable, l.grantTime = owner, mode.isRevocable(), time.Now()
+	owner.keys, owner.awaited = append(owner.keys, l.key), nil
+}
+
+// transferLocked takes held from its holder and grants it to the first waiter, if any.
+func (t *Table) transferLocked(held *lock) {
+	if len(held.waiters) == 0 {
+		delete(t.locks, held.key)
+		return
+	}
+	next := held.waiters[0]
+	held.waiters = held.waiters[1:]
+	held.grant(next.owner, next.mode)
+	next.result <- nil
+}
+
+// Release releases the locks of owner. Their next holders must read a version after outdatedSequence,
+// because a lock can guard other rows than its own.
+func (t *Table) Release(owner *Owner, outdatedSequence uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.recordChangesLocked(owner.keys, outdatedSequence)
+	for _, key := range owner.keys {
+		if held := t.locks[key]; held != nil && held.holder == owner {
+			t.transferLocked(held)
+		}
+	}
+	owner.keys = nil
+}
+
+// Reset discards every lock and fails every waiter.
+func (t *Table) Reset() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, held := range t.locks {
+		for _, failed := range held.waiters {
+			failed.owner.awaited = nil
+			failed.result <- errTermEnded
+		}
+	}
+	clear(t.locks)
+}
+
+func (t *Table) recordChangesLocked(keys []Key, outdatedSequence uint64) {
+	for _, key := range keys {
+		slot := &t.outdatedSequences[key%changeSlotCount]
+		*slot = max(*slot, outdatedSequence)
+	}
+}
+
+// AdmitChanges reports whether no other owner holds one of keys, and if so records that they change
+// after the version with outdatedSequence. A nil owner is always admitted.
+func (t *Table) AdmitChanges(owner *Owner, keys []Key, outdatedSequence uint64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, key := range keys {
+		if held := t.locks[key]; held != nil && owner != nil && held.holder != owner {
+			return false
+		}
+	}
+	t.recordChangesLocked(keys, outdatedSequence)
+	return true
+}

@@ -1,0 +1,96 @@
+package session
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"quorate/internal/sql/query"
+	"quorate/internal/sql/rowlock"
+	"quorate/internal/sql/sqlite"
+	"quorate/internal/sql/syntax"
+)
+
+// lockingClause is FOR UPDATE or one of its variants, which SQLite does not have.
+type lockingClause struct {
+	isPresent bool
+	mode      rowlock.Mode
+	// tables holds the lower-case names after OF.
+	tables []string
+}
+
+var modesByStrength = map[string]rowlock.Mode{
+	"FOR UPDATE": rowlock.ModeExclusive, "FOR NO KEY UPDATE": rowlock.ModeExclusive,
+	"FOR SHARE": rowlock.ModeAdvisory, "FOR KEY SHARE": rowlock.ModeAdvisory,
+}
+
+// parseQuery parses the first statement of text, and also returns its offset and text. The tree is nil
+// unless it is a valid query.
+func parseQuery(text string) (_ *syntax.Select, offset int, sql string) {
+	scanner := syntax.NewScanner(text)
+	first := scanner.Next()
+	for first.Is(";") {
+		first = scanner.Next()
+	}
+	if !first.IsAny("SELECT", "WITH") {
+		return nil, 0, ""
+	}
+	sql, _ = syntax.CutStatement(text)
+	parsed, _ := syntax.SQLite.Parse(sql) // SQLite reports syntax errors.
+	tree, _ := parsed.(*syntax.Select)
+	return tree, first.Offset, sql
+}
+
+// selectsTableRows is false if a row of the result can stand for several rows of a table.
+func selectsTableRows(tree *syntax.Select) bool {
+	return len(tree.Cores) == 1 && !tree.Cores[0].IsDistinct && len(tree.Cores[0].GroupBy) == 0
+}
+
+// compileStatement is script.Prepare for text, the script from offset on. If SQLite refuses a query that
+// has a locking clause, it compiles the query without it.
+func compileStatement(script *sqlite.Script, offset int, text, replacement string, isPersistent bool) (*sqlite.Statement, int, lockingClause, error) {
+	compiled, length, err := script.Prepare(offset, replacement, isPersistent)
+	if err == nil || query.GetClass(err) != query.ClassSQL {
+		return compiled, length, lockingClause{}, err
+	}
+	tree, start, sql := parseQuery(text)
+	if tree == nil {
+		return nil, length, lockingClause{}, err
+	}
+	clause := parseLockingClause(tree.Lock.GetText(sql))
+	if !clause.isPresent {
+		return nil, length, clause, err
+	}
+	if !selectsTableRows(tree) {
+		return nil, length, clause, query.NewError(query.ClassInvalid, "FOR UPDATE is not allowed with DISTINCT, GROUP BY, UNION, INTERSECT or EXCEPT")
+	}
+	replacement = cmp.Or(replacement, text)[:start+tree.Lock.Start] + strings.Repeat(" ", tree.Lock.End-tree.Lock.Start)
+	compiled, length, err = script.Prepare(offset, replacement, isPersistent)
+	return compiled, length, clause, err
+}
+
+// parseLockingClause returns the zero value unless text is a valid clause.
+func parseLockingClause(text string) (clause lockingClause) {
+	tokens, hasNoWait := syntax.Tokenize(text), false
+	switch count := len(tokens); {
+	case count > 1 && tokens[count-1].Is("NOWAIT"):
+		tokens, hasNoWait = tokens[:count-1], true
+	case count > 2 && tokens[count-2].Is("SKIP") && tokens[count-1].Is("LOCKED"):
+		tokens = tokens[:count-2] // A result that skips rows is not serializable, so the query waits.
+	}
+	if index := slices.IndexFunc(tokens, func(token syntax.Token) bool { return token.Is("OF") }); index >= 0 {
+		for _, name := range tokens[index+1:] {
+			clause.tables = append(clause.tables, strings.Clone(strings.ToLower(name.Unquote())))
+		}
+		tokens = tokens[:index]
+	}
+	keywords := make([]string, len(tokens))
+	for index, token := range tokens {
+		keywords[index] = strings.ToUpper(token.Text)
+	}
+	clause.mode, clause.isPresent = modesByStrength[strings.Join(keywords, " ")]
+	if hasNoWait && clause.mode == rowlock.ModeExclusive {
+		clause.mode = rowlock.ModeNoWait
+	}
+	return clause
+}

@@ -1,0 +1,105 @@
+package session
+
+import (
+	"math"
+
+	"github.com/zeebo/xxh3"
+
+	"quorate/internal/sql/query"
+	"quorate/internal/sql/rowlock"
+	"quorate/internal/sql/sqlite"
+	"quorate/internal/sql/syntax"
+)
+
+// maxAdvisoryKeyCount is the number of rows above which a query without FOR UPDATE locks none.
+const maxAdvisoryKeyCount = 16
+
+// LockRequest names the rows that a statement is about to reveal.
+type LockRequest struct {
+	// Keys is valid only during the call.
+	Keys []rowlock.Key
+	Mode rowlock.Mode
+	// Fingerprint is 0 unless the request follows RowLocker.TracksQuery.
+	Fingerprint uint64
+}
+
+// RowLocker locks rows for the transaction of a Session.
+type RowLocker interface {
+	// TracksQuery reports whether to call LockRows for a query that has no locking clause. Queries that
+	// differ only in their literals have the same fingerprint.
+	TracksQuery(fingerprint uint64) bool
+	// LockRows precedes the first result of a statement. Session.Run returns its error.
+	LockRows(request LockRequest) error
+}
+
+func hashKeyValue(key rowlock.Key, value query.Value) rowlock.Key {
+	const oddMultiplier = 0x9e3779b97f4a7c15
+	var bits uint64
+	switch value.Kind() {
+	case query.KindInteger:
+		bits = uint64(value.Integer())
+	case query.KindReal:
+		bits = math.Float64bits(value.Real())
+	default:
+		bits = xxh3.Hash(value.Bytes())
+	}
+	key = (key ^ rowlock.Key(bits)) * oddMultiplier
+	return key ^ key>>32
+}
+
+func hashTableName(table string) rowlock.Key { return rowlock.Key(xxh3.HashString(table)) }
+
+// recordChangedRow ignores an inserted row, which no other transaction can have locked.
+func (s *Session) recordChangedRow(change *sqlite.RowChange) {
+	if change.Operation == sqlite.ActionInsert || len(s.ChangedRows) >= rowlock.MaxOwnerLockCount {
+		return
+	}
+	key, columns := hashTableName(change.Table), change.GetKeyColumns()
+	if columns == nil {
+		key = hashKeyValue(key, query.NewInteger(change.OldRowid))
+	}
+	for _, column := range columns {
+		key = hashKeyValue(key, change.GetOldValue(column.Index))
+	}
+	s.ChangedRows = append(s.ChangedRows, key)
+	if s.Locker != nil && change.GetDepth() == 0 {
+		s.statementRows = append(s.statementRows, key)
+	}
+}
+
+// lockReturnedRows follows the first step of statement, in which a write with RETURNING makes all its changes.
+func (r *scriptRun) lockReturnedRows(statement *preparedStatement) error {
+	s := r.session
+	if len(s.statementRows) == 0 || statement.traits&TraitWrites == 0 {
+		return nil
+	}
+	return s.Locker.LockRows(LockRequest{Keys: s.statementRows, Mode: rowlock.ModeExclusive})
+}
+
+// lockSelectedRows precedes the binding of statement, whose text is sql.
+func (r *scriptRun) lockSelectedRows(statement *preparedStatement, sql string) error {
+	s, locking := r.session, &statement.locking
+	s.statementRows = s.statementRows[:0]
+	if s.Locker == nil || statement.traits != 0 {
+		return nil
+	}
+	request, maxKeyCount := LockRequest{Mode: locking.clause.mode}, rowlock.MaxOwnerLockCount
+	if !locking.clause.isPresent {
+		if locking.fingerprint == 0 {
+			locking.fingerprint = xxh3.Hash(syntax.AppendNormalized(nil, sql))
+		}
+		if !s.Locker.TracksQuery(locking.fingerprint) {
+			return nil
+		}
+		request.Fingerprint, maxKeyCount = locking.fingerprint, maxAdvisoryKeyCount
+	}
+	// The statement itself repeats an ordinary failure of its key query, in a way that the commit can validate.
+	if err := r.selectKeys(locking, sql, maxKeyCount); err != nil && s.WasInterrupted() {
+		return err
+	}
+	request.Keys, s.statementRows = s.statementRows, s.statementRows[:0]
+	if len(request.Keys) > 0 && (locking.clause.isPresent || len(request.Keys) <= maxKeyCount) {
+		r.deliveryError = s.Locker.LockRows(request)
+	}
+	return nil
+}

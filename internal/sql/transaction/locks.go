@@ -1,0 +1,107 @@
+package transaction
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"quorate/internal/platform/eventloop"
+	"quorate/internal/sql/query"
+	"quorate/internal/sql/rowid"
+	"quorate/internal/sql/rowlock"
+	"quorate/internal/sql/session"
+)
+
+// maxQueryUseCount bounds the queries that one transaction reports to the lockPredictor, and the rows of each.
+const maxQueryUseCount = 32
+
+// errOutdated abandons a statement whose newly locked rows may have changed since the transaction's version.
+var errOutdated = errors.New("a locked row is outdated")
+
+// claims holds what a transaction keeps from others until its commit has been published. It implements
+// session.RowLocker.
+type claims struct {
+	manager *Manager
+	// ctx and versionSequence belong to the running statement.
+	ctx             context.Context
+	versionSequence uint64
+	// keepsVersion says that the transaction has failed to move to a later version.
+	keepsVersion bool
+	// isMoveOptional says that the last errOutdated was for an advisory lock.
+	isMoveOptional bool
+
+	rowids  *rowid.Reservation
+	owner   rowlock.Owner
+	queries []trackedQuery
+}
+
+type trackedQuery struct {
+	queryUse
+	keys []rowlock.Key
+}
+
+func (c *claims) findQuery(fingerprint uint64) int {
+	return slices.IndexFunc(c.queries, func(tracked trackedQuery) bool { return tracked.fingerprint == fingerprint })
+}
+
+// TracksQuery implements session.RowLocker.
+func (c *claims) TracksQuery(fingerprint uint64) bool {
+	if c.findQuery(fingerprint) < 0 {
+		if len(c.queries) == maxQueryUseCount {
+			return false
+		}
+		c.queries = append(c.queries, trackedQuery{queryUse: queryUse{fingerprint: fingerprint}})
+	}
+	isTracked, _ := c.manager.predictor.predictQuery(fingerprint)
+	return isTracked && !c.keepsVersion
+}
+
+// LockRows implements session.RowLocker.
+func (c *claims) LockRows(request session.LockRequest) error {
+	m, tracked := c.manager, &trackedQuery{}
+	if request.Fingerprint != 0 {
+		tracked = &c.queries[c.findQuery(request.Fingerprint)]
+		tracked.hasSelectedRows = true
+		if len(tracked.keys) < maxQueryUseCount {
+			tracked.keys = append(tracked.keys, request.Keys...)
+		}
+		if _, shouldLock := m.predictor.predictQuery(request.Fingerprint); !shouldLock {
+			return nil
+		}
+	}
+	ctx := eventloop.Detach(c.ctx)
+	grant, err := m.database.LockRows(ctx, &c.owner, request.Keys, request.Mode)
+	tracked.hasWaited = tracked.hasWaited || grant.HasWaited
+	c.isMoveOptional = request.Mode == rowlock.ModeAdvisory
+	if err != nil || c.versionSequence > grant.OutdatedSequence || c.keepsVersion && c.isMoveOptional {
+		return err
+	}
+	if m.database.Store.Sequence() <= grant.OutdatedSequence {
+		if err := m.writer.WaitForPublication(ctx); err != nil {
+			return query.NewError(query.ClassConflict, "the transaction was rolled back while it waited for a change to a locked row: %v", err)
+		}
+	}
+	return errOutdated
+}
+
+// recordChangedRows takes the rows that the transaction has updated or deleted.
+func (c *claims) recordChangedRows(changedRows []rowlock.Key) {
+	for index := range c.queries {
+		tracked := &c.queries[index]
+		tracked.hasChangedRows = slices.ContainsFunc(tracked.keys, func(key rowlock.Key) bool { return slices.Contains(changedRows, key) })
+	}
+}
+
+// release follows the end of the transaction. outcome is nil if it has written and committed.
+func (c *claims) release(outcome error) {
+	m, outdatedSequence := c.manager, uint64(0)
+	if outcome == nil {
+		outdatedSequence = m.database.Store.Sequence() - 1
+	}
+	m.database.RowLocks.Release(&c.owner, outdatedSequence)
+	c.rowids.Release()
+	hasConflicted := outcome != nil && query.GetClass(outcome) == query.ClassConflict
+	for _, tracked := range c.queries {
+		m.predictor.recordUse(tracked.queryUse, hasConflicted)
+	}
+}

@@ -1,0 +1,91 @@
+package writer
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"quorate/internal/platform/eventloop"
+	"quorate/internal/sql/query"
+	"quorate/internal/sql/rowlock"
+)
+
+// maxLockedAttempts bounds the attempts of a write that needs other locked rows each time. The last
+// one ignores the locks, so their holders may fail to commit.
+const maxLockedAttempts = 8
+
+// errRowLocked rolls back a write. Its class makes the executor reject the write without using up its key.
+var errRowLocked = query.NewError(query.ClassOverloaded, "not executed: another transaction has locked a row")
+
+// lockAttempt is the part of a write that concerns row locks. The zero value ignores them.
+type lockAttempt struct {
+	owner *rowlock.Owner
+	// keys holds the rows that the write had changed when it failed with errRowLocked.
+	keys []rowlock.Key
+}
+
+// ownerWithoutLocks stands for every request that has not waited. It is never changed.
+var ownerWithoutLocks rowlock.Owner
+
+// submitWithRowLocks submits a write. If that changes a locked row, it is rolled back, waits for the
+// locks of all the rows that it changed, and is submitted again. The executor itself never waits.
+func (w *Writer) submitWithRowLocks(ctx context.Context, submitted *write, command *Command) (Result, error) {
+	owner := command.LockOwner
+	if owner == nil {
+		owner = &ownerWithoutLocks
+	}
+	submitted.locks.owner = owner
+	result, err := w.queue.submit(ctx, submitted)
+	if !errors.Is(err, errRowLocked) {
+		return result, err
+	}
+	if command.LockOwner == nil {
+		owner = new(rowlock.Owner)
+		defer w.database.RowLocks.Release(owner, 0)
+	}
+	ctx = eventloop.Detach(ctx)
+	for attempt := 2; errors.Is(err, errRowLocked); attempt++ {
+		if err := w.waitForRows(ctx, owner, submitted); err != nil {
+			return Result{}, err
+		}
+		submitted = &write{command: *command, key: submitted.key, requestHash: submitted.requestHash, sizeBytes: submitted.sizeBytes}
+		if attempt < maxLockedAttempts {
+			submitted.locks.owner = owner
+		}
+		result, err = w.queue.submit(ctx, submitted)
+	}
+	return result, err
+}
+
+func (w *Writer) waitForRows(ctx context.Context, owner *rowlock.Owner, blocked *write) error {
+	if timeout := blocked.command.Request.StatementTimeout; timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, timeout)
+		defer cancel()
+	}
+	_, err := w.database.LockRows(ctx, owner, blocked.locks.keys, rowlock.ModeWrite)
+	return err
+}
+
+// runUnlessRowLocked is runStatements, followed by the check of the rows that the statements changed.
+func (e *executor) runUnlessRowLocked(unit *writeUnit) error {
+	e.session.ChangedRows = e.session.ChangedRows[:0]
+	if err := e.runStatements(unit); err != nil || len(e.session.ChangedRows) == 0 {
+		return err
+	}
+	attempt := &e.running.write.locks
+	if unit.start > 0 { // Part of the request has committed, so it cannot start again.
+		attempt.owner = nil
+	}
+	if e.database.RowLocks.AdmitChanges(attempt.owner, e.session.ChangedRows, e.sealedSequence) {
+		return nil
+	}
+	attempt.keys = slices.Clone(e.session.ChangedRows)
+	return errRowLocked
+}
+
+// WaitForPublication returns once every write that ran before the call has been published.
+func (w *Writer) WaitForPublication(ctx context.Context) error {
+	_, err := w.queue.submit(ctx, &write{update: func(*executor) error { return nil }})
+	return err
+}
