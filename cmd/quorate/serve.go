@@ -33,6 +33,10 @@ func newServeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			plan := flags.memoryPlan
+			plan.Apply()
+			config.Node.Logger.Info("divided the memory", "total_mib", plan.TotalBytes>>20, "cache_mib", plan.CacheBytes>>20,
+				"requests_mib", plan.RequestBytes>>20, "max_connections", config.MaxConnections)
 			if os.Getenv("GOGC") == "" {
 				debug.SetGCPercent(serveGCPercent)
 			}

@@ -14,6 +14,7 @@ import (
 
 	"quorate/internal/consensus/membership"
 	"quorate/internal/node/server"
+	"quorate/internal/platform/memory"
 	"quorate/internal/security"
 	"quorate/internal/sql/query"
 	"quorate/internal/sql/writer"
@@ -33,6 +34,8 @@ type serveFlags struct {
 	adminPasswordFile            string
 	auditLogFile                 string
 	logLevel, logFormat          string
+	memoryPlan                   memory.Plan
+	memoryMiB                    int64
 	cacheMiB, maxLogMiB          int64
 	checkpointRate, snapshotRate int64
 	diskReserveMiB               uint32
@@ -70,7 +73,8 @@ func (f *serveFlags) register(flags *pflag.FlagSet) {
 	flags.StringVar(&f.adminPasswordFile, "admin-password-file", "", "file with the initial password of the user quorate")
 	flags.BoolVar(&config.IsInsecure, "insecure", false, "allow listeners outside loopback without TLS and passwords")
 
-	flags.Int64Var(&f.cacheMiB, "cache-mib", pagestore.DefaultCacheBytes>>20, "size of the page cache")
+	flags.Int64Var(&f.memoryMiB, "memory-mib", 0, "all memory of the node (default: the cgroup's limit, or else half of the host's memory)")
+	flags.Int64Var(&f.cacheMiB, "cache-mib", 0, "the page cache's share of --memory-mib (default: what requests do not need)")
 	flags.Int64Var(&f.maxLogMiB, "max-log-mib", 1024, "log retained for absent or slow members")
 	flags.Int64Var(&f.checkpointRate, "checkpoint-mib-per-second",
 		pagestore.DefaultCheckpointBytesPerSecond>>20, "disk write rate of checkpoints")
@@ -96,7 +100,8 @@ func (f *serveFlags) register(flags *pflag.FlagSet) {
 func (f *serveFlags) buildConfig() (server.Config, error) {
 	f.config.Node.Version = version
 	for _, step := range []func() error{
-		f.resolveIdentity, f.resolveAddresses, f.resolveTuning, f.resolveWriter, f.resolveSecurity, f.resolveLogger, f.resolveAuditLog,
+		f.resolveIdentity, f.resolveAddresses, f.resolveTuning, f.resolveWriter, f.resolveMemory,
+		f.resolveSecurity, f.resolveLogger, f.resolveAuditLog,
 	} {
 		if err := step(); err != nil {
 			return server.Config{}, err
@@ -141,7 +146,6 @@ func (f *serveFlags) resolveTuning() error {
 		mebibytes int64
 		bytes     *int64
 	}{
-		{"--cache-mib", f.cacheMiB, &config.Tuning.CacheBytes},
 		{"--max-log-mib", f.maxLogMiB, &config.Tuning.MaxLogBytes},
 		{"--checkpoint-mib-per-second", f.checkpointRate, &config.Tuning.CheckpointBytesPerSecond},
 		{"--snapshot-mib-per-second", f.snapshotRate, &config.Tuning.SnapshotBytesPerSecond},

@@ -11,6 +11,7 @@ import (
 	"quorate/internal/consensus/raft"
 	"quorate/internal/consensus/replica"
 	"quorate/internal/platform/eventloop"
+	"quorate/internal/platform/memory"
 )
 
 // metricsCollector reads the node's state at each scrape. It is unchecked: Describe sends nothing.
@@ -66,6 +67,8 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 		{"disk_headroom_bytes", gauge, float64(status.Disk.HeadroomBytes), "Free space above the reserve. At 0, growing writes are refused."},
 		{"temporary_bytes", gauge, float64(status.Disk.TemporaryBytes), "Disk space of temporary files."},
 		{"client_connections", gauge, float64(eventloop.GetConnectionCount()), "Open client connections of all protocols."},
+		{"request_memory_bytes", gauge, float64(memory.Requests.UsedBytes()), "Memory that sessions, request bodies and results have reserved."},
+		{"request_memory_limit_bytes", gauge, float64(memory.Requests.LimitBytes()), "The share of --memory-mib beyond which requests are refused."},
 		{"cache_bytes", gauge, float64(store.CacheBytes), "Memory of the page cache in use."},
 		{"cache_misses_total", counter, float64(store.PageMisses), "Page reads that went to disk."},
 		{"corrupt_reads_total", counter, float64(store.CorruptReads), "Reads of stored data that failed verification."},

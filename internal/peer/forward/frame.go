@@ -8,6 +8,7 @@ package forward
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -82,6 +83,11 @@ func appendFrame(buffer []byte, header frameHeader, payload []byte) []byte {
 
 // readFrame returns the next header and payload. It reuses the capacity of buffer.
 func readFrame(reader *bufio.Reader, buffer []byte) (frameHeader, []byte, error) {
+	return readFrameWith(reader, buffer, func(buffer []byte, length int) ([]byte, error) { return slices.Grow(buffer, length), nil })
+}
+
+// readFrameWith is readFrame, but skips the payload if growBuffer fails.
+func readFrameWith(reader *bufio.Reader, buffer []byte, growBuffer func([]byte, int) ([]byte, error)) (frameHeader, []byte, error) {
 	encoded, err := reader.Peek(headerBytes)
 	if err != nil {
 		return frameHeader{}, nil, err
@@ -92,7 +98,12 @@ func readFrame(reader *bufio.Reader, buffer []byte) (frameHeader, []byte, error)
 		return header, nil, fmt.Errorf("%w: frame of %d bytes exceeds %d", codec.ErrMalformed, length, maxPayloadBytes)
 	}
 	_, _ = reader.Discard(headerBytes) // Peek has buffered these bytes.
-	payload := slices.Grow(buffer[:0], int(length))[:length]
+	payload, err := growBuffer(buffer[:0], int(length))
+	if err != nil {
+		_, discardError := reader.Discard(int(length))
+		return header, payload, cmp.Or(discardError, err)
+	}
+	payload = payload[:length]
 	_, err = io.ReadFull(reader, payload)
 	return header, payload, err
 }

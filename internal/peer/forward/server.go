@@ -12,6 +12,7 @@ import (
 
 	"quorate/internal/node/service"
 	"quorate/internal/platform/codec"
+	"quorate/internal/platform/memory"
 	"quorate/internal/sql/query"
 )
 
@@ -81,12 +82,14 @@ func (s *server) dispatchFrames(reader *bufio.Reader) (err error) {
 	var header frameHeader
 	var buffer []byte
 	for err == nil {
-		if header, buffer, err = readFrame(reader, recycleBuffer(buffer, ioBufferBytes)); err != nil {
-			break
-		}
-		if header.kind >= frameQuery && header.kind <= frameCommit {
+		header, buffer, err = readFrameWith(reader, recycleBuffer(buffer, ioBufferBytes), memory.GrowBuffer)
+		switch {
+		case errors.Is(err, memory.ErrExhausted):
+			err = s.refuseCall(header, query.NewError(query.ClassOverloaded, "on the leader, %v", err))
+		case err != nil:
+		case header.kind >= frameQuery && header.kind <= frameCommit:
 			buffer, err = s.startCall(header, buffer)
-		} else {
+		default:
 			err = s.handleControlFrame(header, buffer)
 		}
 	}
@@ -115,12 +118,16 @@ func (s *server) handleControlFrame(header frameHeader, payload []byte) error {
 	return reader.Finish()
 }
 
+func (s *server) refuseCall(header frameHeader, refusal *query.Error) error {
+	_, err := s.writer.sendFrame(s.ctx, frameHeader{frameResponse, header.callID}, appendResponse(nil, refusal, nil, nil))
+	return err
+}
+
 // startCall hands payload to a worker, or refuses the call. It returns a buffer for the next frame.
 func (s *server) startCall(header frameHeader, payload []byte) ([]byte, error) {
 	assigned, refusal := s.assignWorker(header, payload)
 	if refusal != nil {
-		_, err := s.writer.sendFrame(s.ctx, frameHeader{frameResponse, header.callID}, appendResponse(nil, refusal, nil, nil))
-		return payload, err
+		return payload, s.refuseCall(header, refusal)
 	}
 	spare := assigned.buffer
 	assigned.buffer = payload

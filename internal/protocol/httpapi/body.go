@@ -11,6 +11,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"quorate/internal/platform/memory"
 	"quorate/internal/sql/query"
 )
 
@@ -89,7 +90,7 @@ func (e *exchange) readBody(request *fasthttp.RequestCtx) error {
 		if reader.remainingBytes < 0 {
 			targetLength = len(e.body) + max(len(e.body)/4, unbudgetedBytes/2)
 		}
-		if err := e.reserveBytes(targetLength); err != nil {
+		if err := e.reserveBytes(bodyCopyCount * targetLength); err != nil {
 			return err
 		}
 		e.body = slices.Grow(e.body, targetLength-len(e.body))
@@ -115,7 +116,7 @@ func (e *exchange) reserveBytes(totalBytes int) error {
 		return nil
 	}
 	if !e.server.bufferBudget.TryAcquire(int64(missingBytes)) {
-		return query.NewError(query.ClassOverloaded, "the requests in flight would exceed %d bytes", maxBufferedBytes)
+		return query.NewError(query.ClassOverloaded, "%v", memory.ErrExhausted)
 	}
 	e.reservedBytes += missingBytes
 	return nil

@@ -78,7 +78,7 @@ func (e *exchange) readRequest(request *fasthttp.RequestCtx) error {
 }
 
 func (e *exchange) decodeStatements(allowsSQLText bool) (err error) {
-	if err := e.reserveBytes(len(e.body) + estimateDecodedBytes(e.body)); err != nil {
+	if err := e.reserveBytes(bodyCopyCount*len(e.body) + estimateDecodedBytes(e.body)); err != nil {
 		return err
 	}
 	e.request.Statements, err = e.decoder.decodeBody(e.body, allowsSQLText)

@@ -43,7 +43,7 @@ func (s *Server) newHranaHandler(isCursor bool) handler {
 		if err := e.readBody(request); err != nil {
 			return err
 		}
-		if err := e.reserveBytes(len(e.body) + hrana.EstimateDecodedBytes(e.body)); err != nil {
+		if err := e.reserveBytes(bodyCopyCount*len(e.body) + hrana.EstimateDecodedBytes(e.body)); err != nil {
 			return err
 		}
 		ctx, cancel := e.parameters.applyTimeout(e.roundTrip.context)

@@ -16,10 +16,10 @@ const (
 	maxDocumentBytes  = 8 << 10 // The body of an administration request.
 	maxStatementCount = 250_000
 	maxValueCount     = 2_000_000
-	// maxBufferedBytes limits the memory of all requests in flight, except for the first
-	// unbudgetedBytes of each, which the connection limit bounds.
-	maxBufferedBytes = 512 << 20
-	unbudgetedBytes  = 16 << 10
+	// A request reserves its memory beyond unbudgetedBytes, which the connection limit bounds.
+	unbudgetedBytes = 16 << 10
+	// bodyCopyCount allows for a body and the encoding that is hashed or forwarded.
+	bodyCopyCount = 2
 	// maxLargeHeadersBytes limits the headers in flight that exceed unbudgetedBytes. It is a separate
 	// budget because a header precedes authentication.
 	maxLargeHeadersBytes = 16 << 20

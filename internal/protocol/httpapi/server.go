@@ -18,6 +18,7 @@ import (
 
 	"quorate/internal/node/service"
 	"quorate/internal/platform/eventloop"
+	"quorate/internal/platform/memory"
 	"quorate/internal/protocol/hrana"
 	"quorate/internal/security"
 	"quorate/internal/security/audit"
@@ -51,8 +52,8 @@ type Server struct {
 	routes        map[string][]route // Keyed by path. Immutable.
 	authenticator *security.Authenticator
 	connections   *connectionSet
-	hrana         *hrana.Server       // nil without Options.Streams.
-	bufferBudget  *semaphore.Weighted // Bytes of maxBufferedBytes.
+	hrana         *hrana.Server // nil without Options.Streams.
+	bufferBudget  *memory.Budget
 	headerBudget  *semaphore.Weighted // Bytes of maxLargeHeadersBytes.
 	// leaderHint is never nil. It spares requests the cost of GetStatus.
 	leaderHint atomic.Pointer[cachedURL]
@@ -69,7 +70,7 @@ func NewServer(node service.Node, options Options) *Server {
 		options:       options,
 		authenticator: security.NewAuthenticator(node),
 		connections:   newConnectionSet(cmp.Or(options.MaxConnections, DefaultMaxConnections)),
-		bufferBudget:  semaphore.NewWeighted(maxBufferedBytes),
+		bufferBudget:  memory.Requests,
 		headerBudget:  semaphore.NewWeighted(maxLargeHeadersBytes),
 	}
 	server.acceptContext, server.stopAccepting = context.WithCancel(context.Background())

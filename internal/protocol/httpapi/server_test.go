@@ -46,7 +46,7 @@ func TestOversizedRequestIsRefusedBeforeItsBodyArrives(t *testing.T) {
 func TestExhaustedBufferBudgetRefusesOnlyLargeRequests(t *testing.T) {
 	server := startServer(t, newFakeNode(), Options{})
 	largeBody := `["` + strings.Repeat("x", 100_000) + `"]`
-	const occupiedBytes = maxBufferedBytes - 50_000
+	occupiedBytes := server.bufferBudget.LimitBytes() - 50_000
 	server.bufferBudget.TryAcquire(occupiedBytes)
 	server.sendRequest("POST /db/execute", largeBody).expectResponse(429, "in flight")
 	server.sendRequest("POST /db/execute", `[[""`+strings.Repeat(",0", 2000)+"]]").expectResponse(429, "in flight")
@@ -54,7 +54,7 @@ func TestExhaustedBufferBudgetRefusesOnlyLargeRequests(t *testing.T) {
 	server.bufferBudget.Release(occupiedBytes)
 	server.sendRequest("POST /db/execute", largeBody).expectResponse(200, "results")
 	server.sendRequest("POST /db/execute", largeBody[1:]).expectResponse(400, "JSON array")
-	if !server.bufferBudget.TryAcquire(maxBufferedBytes) {
+	if server.bufferBudget.UsedBytes() > 0 {
 		t.Fatal("a finished request still holds part of the budget")
 	}
 }

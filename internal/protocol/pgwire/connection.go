@@ -88,6 +88,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 }
 
 func (c *connection) serveClient() {
+	defer c.reader.ReleaseMemory()
 	err := c.startSession()
 	if err == nil {
 		err = c.serveMessages()
@@ -111,14 +112,17 @@ func (c *connection) serveMessages() error {
 	for c.output.err == nil {
 		messageType, body, err := c.readMessage()
 		switch {
-		case err != nil:
+		case err != nil && !errors.Is(err, wire.ErrMemoryExhausted):
 			return err
 		case messageType == 'X':
 			return io.EOF
 		case c.isSkipping && messageType != 'S':
 			continue
 		}
-		if err := c.handleMessage(messageType, body); err != nil {
+		if err == nil {
+			err = c.handleMessage(messageType, body)
+		}
+		if err != nil {
 			if fatal := c.reportError(err); fatal != nil {
 				return fatal
 			}
@@ -174,13 +178,13 @@ func (c *connection) readMessage() (messageType byte, body []byte, err error) {
 	if err = os.ErrDeadlineExceeded; !isIdle || !c.server.isClosing.Load() {
 		messageType, body, err = c.reader.ReadMessage(query.MaxRequestBytes)
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, wire.ErrMemoryExhausted) {
 		return 0, nil, c.convertReadError(err)
 	}
 	if isIdle {
 		c.beginRequest()
 	}
-	return messageType, body, nil
+	return messageType, body, err
 }
 
 func (c *connection) convertReadError(err error) error {
@@ -242,6 +246,7 @@ func (c *connection) beginRequest() {
 
 // endRequest sends ReadyForQuery. The queue is empty.
 func (c *connection) endRequest() {
+	c.reader.ReleaseMemory()
 	c.isSkipping = false
 	c.settings.ReportChanges(c.output.appendParameterStatus)
 	c.output.buffer = wire.AppendReadyForQuery(c.output.buffer, c.transaction.status.getIndicator())

@@ -7,8 +7,8 @@ import (
 	"quorate/internal/storage/pagestore"
 )
 
-// maxIdleSessionBytes is the memory that a connection may keep between uses.
-const maxIdleSessionBytes = 12 << 20
+// A connection may keep maxIdleSessionBytes between uses, and smallSessionBytes while memory is scarce.
+const maxIdleSessionBytes, smallSessionBytes = 12 << 20, 2 << 20
 
 // Connection is a session that moves from version to version of the store. It pins a version only
 // between Attach and Detach. In session.ModeRead it keeps each cached page until a version changes it.
@@ -96,7 +96,8 @@ func (c *Connection) Detach() {
 		return
 	}
 	if s := c.Session; s != nil {
-		isReusable := !s.IsBroken() && s.MemoryBytes() <= maxIdleSessionBytes
+		isReusable := !s.IsBroken() && s.MemoryBytes() <= maxIdleSessionBytes &&
+			(s.MemoryBytes() <= smallSessionBytes || !c.database.SessionMemory.IsScarce())
 		if c.Config.Mode == session.ModeSpeculative {
 			isReusable = isReusable && len(c.pages.offsets) == 0 && s.TransactionTraits()&session.TraitStateful == 0 && s.Rollback() == nil
 		}

@@ -8,8 +8,7 @@ import (
 	"errors"
 	"sync/atomic"
 
-	"golang.org/x/sync/semaphore"
-
+	"quorate/internal/platform/memory"
 	"quorate/internal/sql/query"
 	"quorate/internal/sql/rowid"
 	"quorate/internal/sql/rowlock"
@@ -21,8 +20,8 @@ import (
 type Options struct {
 	// TemporaryDirectory receives unlinked files for large sorts, rollback journals and restores.
 	TemporaryDirectory string
-	// SessionMemoryBytes limits the memory of all queries and transactions. The default is 4 GiB.
-	SessionMemoryBytes int64
+	// SessionMemory limits the memory of all queries and transactions. The default is memory.Requests.
+	SessionMemory *memory.Budget
 	// BaseGrowthBytes limits the new and temporary data of a statement on an empty database. The default is 1 GiB.
 	BaseGrowthBytes int64
 }
@@ -37,10 +36,9 @@ var ErrClosed = query.NewError(query.ClassUnavailable, "the database is closed")
 // concurrent use.
 type Database struct {
 	Options
-	Store         *pagestore.Store
-	SessionMemory *semaphore.Weighted
-	Rowids        rowid.Allocator
-	RowLocks      *rowlock.Table
+	Store    *pagestore.Store
+	Rowids   rowid.Allocator
+	RowLocks *rowlock.Table
 
 	isClosed atomic.Bool
 	catalog  atomic.Pointer[Catalog]
@@ -57,9 +55,9 @@ type Catalog struct {
 
 // New returns the Database in store. Its catalog is empty until RefreshCatalog succeeds.
 func New(store *pagestore.Store, options Options) *Database {
-	options.SessionMemoryBytes = cmp.Or(options.SessionMemoryBytes, 4<<30)
+	options.SessionMemory = cmp.Or(options.SessionMemory, memory.Requests)
 	options.BaseGrowthBytes = cmp.Or(options.BaseGrowthBytes, 1<<30)
-	d := &Database{Options: options, Store: store, SessionMemory: semaphore.NewWeighted(options.SessionMemoryBytes)}
+	d := &Database{Options: options, Store: store}
 	d.RowLocks = rowlock.NewTable(rowlock.DefaultTimeout)
 	d.catalog.Store(&Catalog{})
 	return d

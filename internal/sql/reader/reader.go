@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/cpu"
 
+	"quorate/internal/platform/memory"
 	"quorate/internal/platform/timeutil"
 	"quorate/internal/sql/database"
 	"quorate/internal/sql/query"
@@ -18,6 +19,8 @@ const (
 	pollsPerTimeSlice = 16
 	// longResultBytes is the size of a result beyond which its consumer may block for long.
 	longResultBytes = 64 << 10
+	// encodedCopyCount allows for the consumer's encoding of a row, as hexadecimal digits for example.
+	encodedCopyCount = 2
 )
 
 var errTooManyLongQueries = query.NewError(query.ClassOverloaded, "too many long queries are running")
@@ -162,10 +165,17 @@ func (r *reader) BeginRows(columns []query.Column) error {
 func (r *reader) WriteRow(row []query.Value) error {
 	r.stopComputing()
 	r.pollsSinceLastRow = 0
-	if !r.isLong {
-		if r.resultBytes += query.EstimateValueBytes(row); r.resultBytes > longResultBytes && !r.markLong() {
-			return errTooManyLongQueries
+	rowBytes := query.EstimateValueBytes(row)
+	r.resultBytes += rowBytes
+	if r.resultBytes > longResultBytes && !r.markLong() {
+		return errTooManyLongQueries
+	}
+	if rowBytes > longResultBytes {
+		budget, encodedBytes := r.pool.database.SessionMemory, encodedCopyCount*int64(rowBytes)
+		if !budget.TryAcquire(encodedBytes) {
+			return query.NewError(query.ClassOverloaded, "%v", memory.ErrExhausted)
 		}
+		defer budget.Release(encodedBytes)
 	}
 	return r.results.WriteRow(row)
 }

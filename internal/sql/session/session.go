@@ -3,12 +3,9 @@
 package session
 
 import (
-	"cmp"
 	"fmt"
-	"math"
 
-	"golang.org/x/sync/semaphore"
-
+	"quorate/internal/platform/memory"
 	"quorate/internal/sql/query"
 	"quorate/internal/sql/rowlock"
 	"quorate/internal/sql/sqlite"
@@ -56,8 +53,6 @@ var (
 type Config struct {
 	Mode  Mode
 	Pages Pages
-	// MaxMemoryBytes, if positive, lowers the memory limit of the mode.
-	MaxMemoryBytes int64
 	// ChooseRowid, if set, replaces candidate, a rowid that SQLite generated. logged is the next one
 	// of Environment.Rowids, or 0.
 	ChooseRowid func(table string, candidate, logged int64) int64
@@ -69,7 +64,7 @@ type Config struct {
 	Observer           sqlite.Observer
 	Journal            sqlite.File
 	TemporaryDirectory string
-	MemoryBudget       *semaphore.Weighted
+	MemoryBudget       *memory.Budget
 }
 
 // Session is a connection for clients' SQL. It is not safe for concurrent use.
@@ -121,7 +116,6 @@ func (h *host) Poll() *query.Error {
 // Open opens a connection to config.Pages. It first rolls back any transaction in config.Journal.
 func Open(config Config) (*Session, error) {
 	s := &Session{mode: config.Mode, ReadOnly: config.Mode == ModeRead, file: DatabaseFile{Pages: config.Pages}}
-	maxMemoryBytes := min(modeSettings[s.mode].maxMemoryBytes, cmp.Or(int(config.MaxMemoryBytes), math.MaxInt))
 	var chooseRowid func(table string, candidate int64) int64
 	if config.ChooseRowid != nil {
 		chooseRowid = func(table string, candidate int64) int64 {
@@ -132,7 +126,7 @@ func Open(config Config) (*Session, error) {
 	s.host.setEnvironment(&Environment{}) // FTS5 draws random bytes when it is loaded.
 	s.Conn, err = sqlite.Open(sqlite.Config{
 		Host: &s.host, Database: &s.file, Journal: config.Journal, TemporaryDirectory: config.TemporaryDirectory,
-		MaxMemoryBytes: maxMemoryBytes, MemoryBudget: config.MemoryBudget, UsesBufferPool: true,
+		MaxMemoryBytes: modeSettings[s.mode].maxMemoryBytes, MemoryBudget: config.MemoryBudget, UsesBufferPool: true,
 		CheckCanceled: config.CheckCanceled, Observer: config.Observer, ChooseRowid: chooseRowid,
 	})
 	if err != nil {

@@ -9,12 +9,13 @@
 package sqlite
 
 import (
+	"cmp"
 	"runtime/debug"
 	"time"
 
 	wasm "github.com/ncruces/go-sqlite3-wasm/v6"
-	"golang.org/x/sync/semaphore"
 
+	"quorate/internal/platform/memory"
 	"quorate/internal/sql/query"
 )
 
@@ -63,8 +64,9 @@ type Config struct {
 	TemporaryDirectory string
 	// MaxMemoryBytes limits the linear memory. It must be less than 2 GiB.
 	MaxMemoryBytes int
-	// MemoryBudget, if set, limits the linear memory of all connections that share it.
-	MemoryBudget *semaphore.Weighted
+	// MemoryBudget limits the linear memory of all connections that share it, and that of each to seven
+	// eighths of it. The default is memory.Requests.
+	MemoryBudget *memory.Budget
 	// CheckCanceled, if set, is called on another goroutine while a statement runs for long without
 	// calling Host.Poll. An error ends the statement and breaks the Conn. It must not block.
 	CheckCanceled func() *query.Error
@@ -81,7 +83,7 @@ type Config struct {
 type Conn struct {
 	config Config
 	module *wasm.Module
-	memory memory
+	memory linearMemory
 	handle int32
 	// scratch addresses scratchBytes for output parameters, followed by the binding arena.
 	scratch    int32
@@ -112,7 +114,7 @@ func Open(config Config) (*Conn, error) {
 	c := &Conn{config: config}
 	c.revocation.mutex.Lock()
 	c.SetLimits(NoLimits)
-	if err := c.memory.reserve(config.MaxMemoryBytes, config.MemoryBudget); err != nil {
+	if err := c.memory.reserve(config.MaxMemoryBytes, cmp.Or(config.MemoryBudget, memory.Requests)); err != nil {
 		return nil, err
 	}
 	if err := c.start(); err != nil {

@@ -19,7 +19,7 @@ type customFTS5Callbacks interface {
 type extensionImports struct {
 	*wasm.Module
 	customFTS5Callbacks
-	memory                *memory
+	memory                *linearMemory
 	memoryBase, tableBase int32
 }
 

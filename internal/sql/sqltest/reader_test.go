@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"quorate/internal/harness/require"
+	"quorate/internal/platform/memory"
 	"quorate/internal/sql/database"
 	"quorate/internal/sql/query"
 )
@@ -111,7 +112,7 @@ func TestSlowConsumersLeaveReadersForShortQueries(t *testing.T) {
 }
 
 func TestQueriesShareABoundedMemory(t *testing.T) {
-	node := openTestNode(t, Options{Database: database.Options{SessionMemoryBytes: 16 << 20}})
+	node := openTestNode(t, Options{Database: database.Options{SessionMemory: memory.NewBudget(16 << 20)}})
 	requireEqual(t, node.querySQL("SELECT length(randomblob(20000000))", "SELECT 1"),
 		"error: concurrent queries and transactions have exhausted their shared memory | 1")
 	// A sort of twice that size uses a temporary file.

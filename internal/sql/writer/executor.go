@@ -149,6 +149,9 @@ func (e *executor) sealBatch() error {
 	if err := e.commitGroup(); err != nil || len(e.executed) == 0 {
 		return err
 	}
+	if e.isSessionOversized() {
+		e.closeSession()
+	}
 	if err := e.keys.Flush(); err != nil {
 		return err
 	}

@@ -1,6 +1,9 @@
 package writer
 
-import "quorate/internal/sql/query"
+import (
+	"quorate/internal/platform/memory"
+	"quorate/internal/sql/query"
+)
 
 // maxReusedRecordBytes limits the buffer that a limitedRecorder keeps between commands.
 const maxReusedRecordBytes = 1 << 20
@@ -25,9 +28,16 @@ func (r *limitedRecorder) truncate(length int) { r.Buffer = r.Buffer[:length] }
 
 // WriteRow implements query.ResultWriter.
 func (r *limitedRecorder) WriteRow(row []query.Value) error {
-	if len(r.Buffer)+query.EstimateValueBytes(row) > query.MaxWriteResultBytes {
+	rowBytes := query.EstimateValueBytes(row)
+	if len(r.Buffer)+rowBytes > query.MaxWriteResultBytes {
 		return errResultLimit
 	}
+	const outcomeBytes = 1 << 10 // Otherwise the outcome could cause an unreserved copy.
+	grown, err := memory.GrowBuffer(r.Buffer, rowBytes+outcomeBytes)
+	if err != nil {
+		return query.NewError(query.ClassOverloaded, "%v", err)
+	}
+	r.Buffer = grown
 	return r.Recorder.WriteRow(row)
 }
 

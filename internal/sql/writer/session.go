@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"quorate/internal/platform/memory"
 	"quorate/internal/sql/session"
 )
 
@@ -37,7 +38,7 @@ func (e *executor) prepareSession(command *Command) error {
 	policy := &e.policy
 	// Loading the schema after every change would make a series of changes take quadratic time.
 	isOutdated := policy.hasChangedSchema && (policy.ungroupedRunCount == 0 || command.isTransaction())
-	if e.session != nil && (isOutdated || e.session.MemoryBytes() > maxIdleSessionBytes) {
+	if isOutdated || e.isSessionOversized() {
 		e.closeSession()
 	}
 	if e.session == nil {
@@ -52,7 +53,7 @@ func (e *executor) openSession() (err error) {
 	pages := &livePages{writer: e.pages, space: e.state.LiveSpace(), budget: e.options.GrowthBudget}
 	e.session, err = session.Open(session.Config{
 		Mode: session.ModeWrite, Pages: pages, Poll: e.poll, CheckCanceled: e.checkCanceled, ChooseRowid: e.chooseRowid, RecordsChangedRows: true,
-		Journal: e.journal, TemporaryDirectory: e.database.TemporaryDirectory, MaxMemoryBytes: e.options.MemoryBytes,
+		Journal: e.journal, TemporaryDirectory: e.database.TemporaryDirectory, MemoryBudget: memory.Writer,
 	})
 	if err != nil {
 		return err
@@ -64,6 +65,10 @@ func (e *executor) openSession() (err error) {
 	e.policy.isGroupable, e.policy.hasChangedSchema = objectCount == 0, false
 	e.policy.schemaCookie, err = e.session.QueryInteger(schemaCookieSQL)
 	return err
+}
+
+func (e *executor) isSessionOversized() bool {
+	return e.session != nil && e.session.MemoryBytes() > maxIdleSessionBytes
 }
 
 func (e *executor) closeSession() {

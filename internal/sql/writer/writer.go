@@ -34,8 +34,6 @@ type Options struct {
 	IdempotencyRetention time.Duration
 	// IdempotencyBlockBytes is set only by tests.
 	IdempotencyBlockBytes uint64
-	// MemoryBytes limits the memory of one write.
-	MemoryBytes int64
 	// Migrate is the first write to a database whose state is legacy.
 	Migrate Migration
 	// GrowthBudget, if set, refuses the writes for which a voter lacks disk space.

@@ -4,6 +4,7 @@ package wire
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/binary"
 	"io"
 	"slices"
@@ -20,11 +21,14 @@ const (
 
 // Reader reads messages from a client. A body is valid until the next call of a method.
 type Reader struct {
-	input *bufio.Reader
+	input       *bufio.Reader
+	reservation *reservation
 }
 
 // NewReader returns a Reader of source.
-func NewReader(source io.Reader) Reader { return Reader{bufio.NewReaderSize(source, bufferBytes)} }
+func NewReader(source io.Reader) Reader {
+	return Reader{bufio.NewReaderSize(source, bufferBytes), new(reservation)}
+}
 
 // HasBufferedInput reports whether bytes of a further message have been received.
 func (r Reader) HasBufferedInput() bool { return r.input.Buffered() > 0 }
@@ -44,6 +48,9 @@ func (r Reader) ReadMessage(maxBodyBytes int) (messageType byte, body []byte, er
 		return 0, nil, err
 	}
 	body, err = r.ReadBody(maxBodyBytes)
+	if err == nil && (messageType == 'Q' || messageType == 'P') && !r.reservation.addSyntaxTree(body) {
+		return messageType, nil, ErrMemoryExhausted
+	}
 	return messageType, body, err
 }
 
@@ -59,6 +66,9 @@ func (r Reader) ReadBody(maxBodyBytes int) ([]byte, error) {
 	case length-lengthBytes > maxBodyBytes:
 		return nil, sqlstate.NewFatal(sqlstate.ProgramLimitExceeded, "message of %d bytes exceeds the limit of %d bytes",
 			length-lengthBytes, maxBodyBytes)
+	case !r.reservation.addMessage(length - lengthBytes):
+		_, err := r.input.Discard(length - lengthBytes)
+		return nil, cmp.Or[error](err, ErrMemoryExhausted)
 	default:
 		return r.readBytes(length - lengthBytes)
 	}
