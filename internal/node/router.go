@@ -116,6 +116,8 @@ func (r *router) findLeader(state *replicator.State) (leader *forward.Client, is
 		return nil, true, nil
 	case state.Standing == raft.StandingDuplicate || state.Standing == raft.StandingRemoved:
 		return nil, false, errNotMember
+	case !r.node.mayHoldRequests(state) && (state.Leader == nil || !state.MatchesRow || !r.node.hasCurrentUsers(state)):
+		return nil, false, errNotMember
 	case state.Leader == nil:
 		return nil, true, errNoLeader
 	case !state.MatchesRow || !r.node.hasCurrentUsers(state):
@@ -125,6 +127,12 @@ func (r *router) findLeader(state *replicator.State) (leader *forward.Client, is
 		return link.client, true, nil
 	}
 	return nil, true, errNoLeader
+}
+
+// mayHoldRequests reports whether the node can expect to serve once a leader is elected. Any other
+// process refuses at once, or else the connections of a client's pool would accumulate on it.
+func (n *Node) mayHoldRequests(state *replicator.State) bool {
+	return len(n.config.Join) == 0 || state.LatestView.Members.HasVoter(n.self.Incarnation())
 }
 
 // confirmRead returns nil if the latest version of the database is linearizable for a read that
