@@ -74,6 +74,15 @@ func (s *Store) recoverState(forced decision) error {
 			ErrDataLoss, result.reason)
 	}
 	result = cmp.Or(forced, result)
+	if result.verdict == VerdictExtended && s.HasToken {
+		s.pendingSeal, err = s.findSeal(disk)
+		if err != nil {
+			return fmt.Errorf("read the seal: %w", err)
+		}
+	}
+	if s.pendingSeal != nil {
+		result = decision{VerdictSealed, "the node sealed its disk when it stopped, because the quorum depended on it"}
+	}
 	s.Verdict, s.Reason = result.verdict, result.reason
 	if s.Verdict == VerdictErased {
 		if err := s.writeRecord(record{logID: disk.log.ID(), erasureReason: s.Reason}); err != nil {
@@ -136,7 +145,7 @@ func (s *Store) decideVerdict(disk diskState) (result decision, err error) {
 
 func (s *Store) establishLineage(disk diskState) error {
 	switch s.Verdict {
-	case VerdictContinued:
+	case VerdictContinued, VerdictSealed:
 		s.Lineage = disk.record.lineage
 		return nil
 	case VerdictExtended:
@@ -177,6 +186,9 @@ func (s *Store) issueToken() (err error) {
 				return err
 			}
 		}
+	}
+	if s.pendingSeal != nil {
+		return s.token.writeSeal(s.pendingSeal)
 	}
 	return s.token.writeBothSlots()
 }

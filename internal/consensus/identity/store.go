@@ -53,7 +53,7 @@ func ReadBootID() (string, error) {
 // Store is the durable Raft state of one process. One goroutine at a time may call Persist and Close.
 // Any goroutine may call the other methods. The exported fields do not change after Open.
 type Store struct {
-	// Lineage ends with this process's incarnation.
+	// Lineage is that of the disk. See ProcessLineage.
 	Lineage membership.Lineage
 	Verdict Verdict
 	// Reason explains Verdict to an operator.
@@ -64,9 +64,10 @@ type Store struct {
 	// PreviousClusterID is the cluster of this name that last used RuntimeDirectory, or zero.
 	PreviousClusterID membership.ClusterID
 
-	config Config
-	lock   filesystem.File
-	log    *raftlog.Log
+	config      Config
+	lock        filesystem.File
+	log         *raftlog.Log
+	pendingSeal *sealRecord // nil unless Verdict is VerdictSealed.
 
 	mutex     sync.Mutex // Guards the fields below.
 	token     *tokenFile // nil unless HasToken.
@@ -74,9 +75,21 @@ type Store struct {
 	clusterID membership.ClusterID // Of the last durable hard state.
 }
 
+// ProcessLineage returns the lineage under which the process appears to its peers. Until a seal is
+// redeemed, it holds only the nonce of the redemption, which matches no row of any view.
+func (s *Store) ProcessLineage() membership.Lineage {
+	if s.pendingSeal != nil {
+		return membership.Lineage{s.pendingSeal.nonce}
+	}
+	return s.Lineage
+}
+
 // Persist makes writes durable as one atomic group, and then updates the token. Messages that depend on
 // them may be sent only after it succeeds. After an error the process must stop using the store.
 func (s *Store) Persist(writes []raft.Write) error {
+	if s.isSealed() {
+		return ErrSealed
+	}
 	if err := s.log.Persist(writes); err != nil {
 		return err
 	}

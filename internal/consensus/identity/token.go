@@ -15,7 +15,9 @@ import (
 // These constants are persisted and cannot change.
 const (
 	tokenMagic = "QRTTKN\r\n"
-	slotSize   = len(tokenMagic) + 1 + 16 + 4*8 + codec.ChecksumSize
+	// sealedTokenMagic replaces tokenMagic, so that a release without seals rejects the slot.
+	sealedTokenMagic = "QRTTKS\r\n"
+	slotSize         = len(tokenMagic) + 1 + 16 + 4*8 + codec.ChecksumSize
 )
 
 // tokenState is the content of one token slot.
@@ -26,10 +28,16 @@ type tokenState struct {
 	bootHash    uint64
 	// startNumber orders the process starts of one node ID on this host.
 	startNumber uint64
+	// isSealed says that the incarnation may have continued elsewhere. The token still reveals a rollback.
+	isSealed bool
 }
 
 func (t tokenState) appendTo(buffer []byte) []byte {
-	buffer = append(append(append(buffer, tokenMagic...), formatVersion), t.incarnation[:]...)
+	magic := tokenMagic
+	if t.isSealed {
+		magic = sealedTokenMagic
+	}
+	buffer = append(append(append(buffer, magic...), formatVersion), t.incarnation[:]...)
 	for _, value := range [...]uint64{t.position.Sequence, t.position.Hash, t.bootHash, t.startNumber} {
 		buffer = binary.LittleEndian.AppendUint64(buffer, value)
 	}
@@ -37,11 +45,15 @@ func (t tokenState) appendTo(buffer []byte) []byte {
 }
 
 func decodeSlot(slot *[slotSize]byte) (tokenState, error) {
-	reader, err := openEnvelope(slot[:], tokenMagic)
+	reader, err := openEnvelope(slot[:], sealedTokenMagic)
+	isSealed := !errors.Is(err, errInvalidChecksum)
+	if !isSealed {
+		reader, err = openEnvelope(slot[:], tokenMagic)
+	}
 	if err != nil {
 		return tokenState{}, err
 	}
-	state := tokenState{incarnation: membership.ReadIdentifier(&reader)}
+	state := tokenState{incarnation: membership.ReadIdentifier(&reader), isSealed: isSealed}
 	for _, field := range [...]*uint64{&state.position.Sequence, &state.position.Hash, &state.bootHash, &state.startNumber} {
 		*field = binary.LittleEndian.Uint64(reader.ReadFixed(8))
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"quorate/internal/consensus/membership"
+	"quorate/internal/platform/mutation"
 )
 
 // Verdict says what a starting process could prove about its disk.
@@ -18,6 +19,9 @@ const (
 	VerdictContinued Verdict = "continued"
 	// VerdictExtended: nothing proves or disproves a loss. The process appends a new incarnation.
 	VerdictExtended Verdict = "extended"
+	// VerdictSealed: only witnesses can prove that the disk lost nothing. The process writes nothing, runs
+	// under a temporary incarnation and asks them.
+	VerdictSealed Verdict = "sealed"
 	// VerdictErased: the disk lost state. The process starts a new lineage and keeps what is readable.
 	VerdictErased Verdict = "erased"
 )
@@ -85,6 +89,8 @@ func (d diskState) evaluateToken(token *tokenFile, isEvicted bool, bootHash uint
 		return newDecision(VerdictExtended, "the continuity token is at group %d, before the newest log segment", expected.Sequence)
 	case hash != expected.Hash:
 		return newDecision(VerdictErased, "the disk has another history than the continuity token at group %d", expected.Sequence)
+	case token.state.isSealed && !mutation.IsEnabled(mutation.TrustSealedToken):
+		return decision{VerdictExtended, "the continuity token is sealed, and the witnesses did not confirm this disk"}
 	}
 	return decision{VerdictContinued, "the disk contains the continuity token's state"}
 }

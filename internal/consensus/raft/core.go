@@ -61,6 +61,11 @@ type Core struct {
 	campaign   campaign
 	leadership leadership
 	contacts   contactList
+	// departure is nil until StartDeparture.
+	departure  *departure
+	redemption redemption
+	// announcedAt has the slot holders whose last message announced their graceful stop.
+	announcedAt map[membership.NodeID]time.Duration
 
 	// The following fields outlive a leader change.
 	standing   Standing
@@ -94,6 +99,7 @@ func NewCore(config Config) (*Core, error) {
 	return &Core{
 		config: config, self: config.Self, incarnation: config.Self.Incarnation(), now: time.Hour, wallTime: config.Now,
 		hardState: config.Restored.HardState, log: log, isDatabaseUsable: true, round: Round(config.Random.Uint32()),
+		announcedAt: map[membership.NodeID]time.Duration{},
 	}, nil
 }
 
@@ -116,6 +122,10 @@ func (c *Core) Tick(now time.Time) {
 	c.monitorLeader()
 	switch {
 	case c.err != nil:
+	case c.departure != nil:
+		c.tickDeparture()
+	case c.config.Seal != nil:
+		c.tickRedemption()
 	case c.role == roleLeader:
 		c.tickLeader()
 	case c.findTrustedLeader() != nil:
@@ -133,6 +143,18 @@ func (c *Core) Tick(now time.Time) {
 func (c *Core) Step(message *Message) {
 	if c.err != nil || !c.admitMessage(message) {
 		return
+	}
+	if message.Kind.isEscrow() {
+		c.handleEscrowMessage(message)
+		return
+	}
+	if c.isWithdrawn() {
+		c.addContact(message.From.Addresses.Peer, true)
+		return
+	}
+	// An append may arrive after the announcement, which travels on another connection.
+	if !message.IsBulk() {
+		delete(c.announcedAt, message.From.NodeID)
 	}
 	if message.Term > c.hardState.Term && message.Kind != MessageProbe {
 		c.enterTerm(message.Term)
@@ -185,7 +207,8 @@ func (c *Core) ReportDisconnect(process *membership.Process) {
 // admitMessage reports whether message is meant for this cluster and this incarnation.
 func (c *Core) admitMessage(message *Message) bool {
 	// A process that holds only an abandoned bootstrap may join and stand in, but not campaign or lead.
-	isJoinOrConsent := message.Kind == MessageProbe || message.Kind == MessageProbeReply || message.Kind == MessageVoteReply
+	isJoinOrConsent := message.Kind == MessageProbe || message.Kind == MessageProbeReply || message.Kind == MessageVoteReply ||
+		message.Kind == MessageRedeemReply
 	if c.isForeignCluster(message.ClusterID) && (message.IsClusterCommitted || !isJoinOrConsent) &&
 		!mutation.IsEnabled(mutation.SkipClusterCheck) {
 		c.foreignProcess = message.From
@@ -195,8 +218,7 @@ func (c *Core) admitMessage(message *Message) bool {
 		}
 		return false
 	}
-	if message.To != c.incarnation && message.Kind != MessageProbe && message.Kind != MessageVote &&
-		!mutation.IsEnabled(mutation.SkipRecipientCheck) {
+	if message.To != c.incarnation && !message.Kind.isForAnyIncarnation() && !mutation.IsEnabled(mutation.SkipRecipientCheck) {
 		// The sender knows an earlier process at this address, so it is worth probing.
 		c.addContact(message.From.Addresses.Peer, true)
 		return false

@@ -29,8 +29,22 @@ const (
 	// MessageFetch asks a process that cannot lead for its entries after Previous.Index.
 	MessageFetch
 	MessageFetchReply
+	// MessageDeparture announces a graceful stop and asks for the recipient's witness ID.
+	MessageDeparture
+	MessageDepartureReply
+	// MessageRedeem asks for the grant of a seal whose log ends at Last.
+	MessageRedeem
+	MessageRedeemReply
 	messageKindCount
 )
+
+// isEscrow reports whether messages of kind k have Message.Escrow.
+func (k MessageKind) isEscrow() bool { return k >= MessageDeparture }
+
+// isForAnyIncarnation reports whether messages of kind k go to whichever process has an address.
+func (k MessageKind) isForAnyIncarnation() bool {
+	return k == MessageProbe || k == MessageVote || k == MessageDeparture || k == MessageRedeem
+}
 
 // Standing is the leader's classification of the recipient of a heartbeat.
 type Standing uint8
@@ -61,7 +75,7 @@ func (p Position) IsNewerThan(other Position) bool {
 type Message struct {
 	// From is not encoded. The transport sets it from the connection's handshake.
 	From *membership.Process
-	// To is the only incarnation that may act on the message. It is zero in probes and vote requests.
+	// To is the only incarnation that may act on the message. It is zero if any may.
 	To membership.Incarnation
 	// ClusterID is that of the sender's log, or zero. It is tentative unless IsClusterCommitted.
 	ClusterID membership.ClusterID
@@ -91,6 +105,7 @@ type Message struct {
 	Route string
 	// BootstrapDigest, in a probe reply, identifies the bootstrap list of an empty process.
 	BootstrapDigest uint64
+	Escrow          *EscrowFields
 
 	Kind               MessageKind
 	Standing           Standing

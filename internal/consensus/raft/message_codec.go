@@ -50,6 +50,9 @@ func AppendMessage(buffer []byte, message *Message) []byte {
 		buffer = codec.AppendUint(buffer, uint64(entry.Kind))
 		buffer = codec.AppendBytes(buffer, entry.Data)
 	}
+	if message.Kind.isEscrow() {
+		buffer = appendEscrowFields(buffer, message.Escrow)
+	}
 	return buffer
 }
 
@@ -79,6 +82,9 @@ func DecodeMessage(data []byte) (Message, error) {
 		message.Addresses = append(message.Addresses, reader.ReadString())
 	}
 	message.Entries = readEntries(&reader, message.Previous, message.Term)
+	if message.Kind.isEscrow() {
+		message.Escrow = readEscrowFields(&reader)
+	}
 	if err := reader.Finish(); err != nil {
 		return Message{}, fmt.Errorf("decode peer message: %w", err)
 	}

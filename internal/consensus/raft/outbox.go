@@ -10,7 +10,7 @@ import (
 // maxHeldMessageCount bounds the messages that wait for a stalled disk. Further ones are lost.
 const maxHeldMessageCount = 1024
 
-// outbox holds outgoing messages. Every message states the term, so none leaves before the hard
+// outbox holds outgoing messages. Every Raft message states the term, so none leaves before the hard
 // state at the time of sending is durable. No message waits for entries: an acknowledgement reports
 // only what is already durable.
 type outbox struct {
@@ -70,8 +70,11 @@ func (c *Core) sendToAddress(address string, message *Message) {
 	if !message.IsClusterCommitted {
 		message.ClusterID = c.log.latestView().ClusterID
 	}
+	if message.Kind.isEscrow() {
+		message.Term = 0
+	}
 	switch {
-	case c.outbox.isHardStateDurable():
+	case c.outbox.isHardStateDurable() || message.Kind.isEscrow():
 		c.outbox.ready = append(c.outbox.ready, Envelope{Address: address, Message: *message})
 	case len(c.outbox.held) < maxHeldMessageCount:
 		c.outbox.held = append(c.outbox.held, heldEnvelope{c.outbox.requiredSequence, Envelope{Address: address, Message: *message}})

@@ -91,6 +91,11 @@ func explainFollower(self *membership.Process, state raft.State) (phase, explana
 }
 
 func explainLeaderless(view *membership.View, diagnosis raft.Diagnosis) (phase, explanation string) {
+	if diagnosis.IsRedeeming && len(diagnosis.SilentIDs) > 0 {
+		return PhaseNoQuorum, fmt.Sprintf("This node stopped while the quorum depended on it. It votes again once the voters that ran then "+
+			"confirm that no copy of its disk has started, or once every node ID answers. Start or reconnect: %s. "+
+			"An empty process may stand in for a dead host.", strings.Join(diagnosis.SilentIDs, ", "))
+	}
 	if view.Index > 0 && len(diagnosis.Answers) == 0 {
 		return PhaseElecting, "This node is looking for a leader."
 	}

@@ -62,11 +62,18 @@ func (r *incarnationRecord) recordWrites(writes []raft.Write, persistCount int) 
 
 func (c *checker) lastCommit() raft.Index { return raft.Index(len(c.hashes) - 1) }
 
-// checkStart verifies that started keeps an incarnation only if its disk lost nothing.
+// checkStart verifies that started keeps an incarnation only if its disk lost nothing and no other
+// process has it.
 func (c *checker) checkStart(started *process) *incarnationRecord {
 	restored, persistCount := started.store.Restored, started.host.volume.persistCount
 	record := c.incarnations[started.self.Incarnation()]
-	if record == nil {
+	for _, other := range c.hosts {
+		if other != started.host && other.process != nil && other.process.self.Incarnation() == started.self.Incarnation() {
+			c.reportViolation(ViolationIdentity, "%s and %s have the same incarnation", started.host, other)
+		}
+	}
+	// A redemption keeps its nonce across restarts, and persists nothing.
+	if record == nil || started.store.Verdict == identity.VerdictSealed {
 		record = &incarnationRecord{lastIndexByTerm: map[raft.Term]raft.Index{}}
 		c.incarnations[started.self.Incarnation()] = record
 	} else if started.store.Verdict != identity.VerdictContinued || persistCount < record.persistCount {

@@ -11,7 +11,7 @@ type image struct {
 func (r *randomRun) recordImages(*host) {
 	for _, member := range r.members {
 		if member.process != nil && r.drawChance(1/float64(1+len(r.images[member.nodeID]))) {
-			r.images[member.nodeID] = append(r.images[member.nodeID], image{member.takeImage(), member.process.self.Lineage[0]})
+			r.images[member.nodeID] = append(r.images[member.nodeID], image{member.takeImage(), member.process.store.Lineage[0]})
 		}
 	}
 }
@@ -34,7 +34,7 @@ func (r *randomRun) wipeVictim(victim *host) {
 
 func (r *randomRun) restoreInPlace(victim *host) {
 	restored := r.drawImage(victim)
-	if r.budget.admitLoss(victim, victim.process != nil && victim.process.self.Lineage[0] == restored.firstIncarnation) {
+	if r.budget.admitLoss(victim, victim.process != nil && victim.process.store.Lineage[0] == restored.firstIncarnation) {
 		victim.restoreImage(restored.volume)
 	}
 }

@@ -21,6 +21,7 @@ func drawFaults(s *simulation) []fault {
 		(*randomRun).wipeVictim, (*randomRun).restoreInPlace, (*randomRun).restoreElsewhere, (*randomRun).cloneVictim,
 		(*randomRun).failWrite, (*randomRun).damageFile, (*randomRun).damageVictimDatabase,
 		(*randomRun).transferLeadership, (*randomRun).changeMembership, (*randomRun).injectPartialFault,
+		(*randomRun).rescheduleTarget, (*randomRun).rescheduleLastVoter, (*randomRun).rescheduleLastVoter, (*randomRun).damageWitnessRecord,
 	} {
 		for range drawElement(s, 0, 0, 1, 3) {
 			faults = append(faults, optional)

@@ -40,6 +40,8 @@ type host struct {
 	volume           volume
 	tmpfs            *memoryfs.FileSystem
 	process          *process
+	// formerTmpfs belong to the machines on which the volume ran before.
+	formerTmpfs []*memoryfs.FileSystem
 	// entryApplyDelay, if it is not 0, is the time that the database takes for each entry.
 	entryApplyDelay time.Duration
 	// A write that starts before diskHungUntil ends after it. One before diskSlowUntil takes longer.

@@ -21,7 +21,7 @@ func findViolation(t *testing.T, detector string) *Violation {
 			}
 		}
 	}
-	for _, scripted := range slices.Concat(counterexamples, publicReports, interruptedChanges) {
+	for _, scripted := range slices.Concat(counterexamples, publicReports, interruptedChanges, escrowScenarios) {
 		if scripted.name == detector {
 			return runScenario(scripted, 0)
 		}
@@ -75,6 +75,20 @@ func TestEveryMutationIsCaught(t *testing.T) {
 		{mutation.LeadWhileStalled, randomSeeds, ViolationNoProgress},
 		{mutation.SkipViewConfirmation, "resize after two voters stopped", violationExpectation},
 		{mutation.KeepJointView, "two voters stop during a resize", violationExpectation},
+		{mutation.TrustSealedToken, "later image on the former host", ViolationIdentity},
+		{mutation.SealDiskBeforeToken, "crash while sealing", ViolationIdentity},
+		{mutation.DeriveNonceFromDisk, "image during a redemption", ViolationIdentity},
+		{mutation.RedeemAtAnyPosition, "seal beside an earlier log", ViolationIdentity},
+		{mutation.RedeemWithOneGrant, "clone, then restart in place", ViolationIdentity},
+		{mutation.GrantSealRepeatedly, "concurrent clones", ViolationIdentity},
+		{mutation.GrantSealRepeatedly, randomSeeds, ViolationIdentity},
+		{mutation.GrantUnderAnyWitnessID, "rebooted witnesses", ViolationIdentity},
+		{mutation.SkipRecipientCheck, "replayed grants", ViolationIdentity},
+		{mutation.GrantSupersededSeal, "superseded seals", ViolationTwoLeaders},
+		{mutation.SealWithoutLostVoter, "healthy power-down", violationExpectation},
+		{mutation.AbandonSealOnTimeout, "slow restart in place", violationExpectation},
+		{mutation.KeepSealDespiteLeader, "silent witness and a leader", violationExpectation},
+		{mutation.KeepSealDespiteAllSlots, "degraded power-down", violationExpectation},
 		{mutation.LeadWithoutQuorum, "followers reboot under a leader", violationExpectation},
 		{mutation.LeadAsDuplicate, "clone as leader", violationExpectation},
 		{mutation.EvictLiveIncumbent, randomSeeds, ViolationNoRecovery},

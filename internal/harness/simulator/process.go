@@ -26,6 +26,7 @@ type process struct {
 	replica     *replica.Replica
 	record      *incarnationRecord
 	pausedUntil time.Duration
+	isStopping  bool
 	// state is the replica's state after its last input.
 	state raft.State
 	// writes is the batch that the disk is working on.
@@ -94,9 +95,10 @@ func (h *host) openProcess() (*process, error) {
 	}
 	config := h.cluster.config
 	config.Self = &membership.Process{
-		NodeID: h.nodeID, Lineage: store.Lineage, Addresses: membership.Addresses{Peer: h.address, Zone: h.zone},
+		NodeID: h.nodeID, Lineage: store.ProcessLineage(), Addresses: membership.Addresses{Peer: h.address, Zone: h.zone},
 	}
 	config.Restored, config.Log, config.Random, config.Now = store.Restored, store, h.cluster.random, epoch.Add(h.cluster.now)
+	config.Witness, config.Seal = store, store.PendingSeal()
 	config.PrefetchEntries = func(raft.Index, raft.Index, int) bool { return h.cluster.random.IntN(2) == 0 }
 	opened := &process{host: h, self: config.Self, store: store}
 	opened.replica, err = replica.New(config)
@@ -124,7 +126,9 @@ func (p *process) collectOutputs() {
 		cluster.checker.checkRead(p, p.reads[0])
 	}
 	p.takeCommitted()
-	if err := p.replica.Err(); err != nil {
+	if err := p.replica.Err(); errors.Is(err, raft.ErrSealRedeemed) || errors.Is(err, raft.ErrSealRefused) {
+		p.finishRedemption(errors.Is(err, raft.ErrSealRedeemed))
+	} else if err != nil {
 		p.exitWithError(err)
 	}
 }

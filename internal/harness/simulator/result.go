@@ -42,6 +42,7 @@ type Statistics struct {
 	ElectionCount, ColdStartCount                      int
 	SnapshotCount, AdoptionCount, BeyondBudgetRunCount int
 	DiscardedWriteCount                                int // Executed, and then reported as not committed.
+	SealCount, RedemptionCount                         int
 	SimulatedTime                                      time.Duration
 }
 
@@ -59,6 +60,8 @@ func (s *Statistics) Add(other Statistics) {
 	s.SnapshotCount += other.SnapshotCount
 	s.AdoptionCount += other.AdoptionCount
 	s.BeyondBudgetRunCount += other.BeyondBudgetRunCount
+	s.SealCount += other.SealCount
+	s.RedemptionCount += other.RedemptionCount
 	s.SimulatedTime += other.SimulatedTime
 }
 

@@ -108,6 +108,11 @@ func (r *randomRun) runFaultPhase() {
 			})
 		}
 	}
+	r.beforeEscrowWrite = func(subject *host) {
+		if !r.isRecovering && r.drawChance(0.2) {
+			subject.injectIOFailure(5)
+		}
+	}
 	for _, started := range r.hosts {
 		started.scheduleStart(r.drawDuration(100 * time.Millisecond))
 	}

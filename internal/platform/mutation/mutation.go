@@ -59,3 +59,23 @@ const (
 	KeepJointView        Mutation = "keep-joint-view"
 	SkipLogAdoption      Mutation = "skip-log-adoption"
 )
+
+// Mutations of the token escrow's safety rules.
+const (
+	TrustSealedToken       Mutation = "trust-sealed-token"
+	SealDiskBeforeToken    Mutation = "seal-disk-before-token"
+	DeriveNonceFromDisk    Mutation = "derive-nonce-from-disk"
+	RedeemAtAnyPosition    Mutation = "redeem-at-any-position"
+	RedeemWithOneGrant     Mutation = "redeem-with-one-grant"
+	GrantSealRepeatedly    Mutation = "grant-seal-repeatedly"
+	GrantUnderAnyWitnessID Mutation = "grant-under-any-witness-id"
+	GrantSupersededSeal    Mutation = "grant-superseded-seal"
+)
+
+// Mutations of the token escrow's liveness rules.
+const (
+	SealWithoutLostVoter    Mutation = "seal-without-lost-voter"
+	AbandonSealOnTimeout    Mutation = "abandon-seal-on-timeout"
+	KeepSealDespiteLeader   Mutation = "keep-seal-despite-leader"
+	KeepSealDespiteAllSlots Mutation = "keep-seal-despite-all-slots"
+)
