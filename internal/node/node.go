@@ -121,7 +121,7 @@ func Open(config Config, peerListener net.Listener) (*Node, error) {
 	if n.identity, err = identity.Open(identityConfig); err != nil {
 		return nil, err
 	}
-	n.self = &membership.Process{NodeID: config.NodeID, Lineage: n.identity.Lineage, Addresses: config.Addresses}
+	n.self = &membership.Process{NodeID: config.NodeID, Lineage: n.identity.ProcessLineage(), Addresses: config.Addresses}
 	config.Logger.Info("opened the data directory", "incarnation", n.self.Incarnation().String(),
 		"verdict", n.identity.Verdict, "reason", n.identity.Reason)
 	if !n.identity.HasToken && len(config.Join) > 0 {
@@ -150,6 +150,7 @@ func (n *Node) connectComponents(peerListener net.Listener) error {
 	core, err := replica.New(replica.Config{Config: raft.Config{
 		Self: n.self, Join: n.config.Join, BootstrapExpect: n.config.BootstrapExpect,
 		Restored: n.identity.Restored, Log: log, PrefetchEntries: log.PrefetchEntries,
+		Witness: n.identity, Seal: n.identity.PendingSeal(),
 		Random: rand.New(rand.NewChaCha8(seed)), Now: time.Now(),
 		ElectionTimeout: n.config.ElectionTimeout, HeartbeatInterval: n.config.ElectionTimeout / 10,
 	}})
@@ -189,7 +190,7 @@ func (n *Node) Run(ctx context.Context) error {
 		n.transport.Start()
 		defer n.transport.Close()
 	}
-	err := group.Wait()
+	err := n.finishEscrow(group.Wait())
 	if !errors.Is(err, raft.ErrRolledBack) && !errors.Is(err, raftlog.ErrCorrupt) {
 		return err
 	}

@@ -35,6 +35,9 @@ func (c *Core) StartDeparture() {
 // DepartureResult returns the witnesses of the seal that the caller must write once nothing is
 // persisted any more, or nil if it must not seal.
 func (c *Core) DepartureResult() (witnesses []WitnessID, isFinished bool) {
+	if c.departure == nil {
+		return nil, false
+	}
 	return c.departure.witnesses, c.departure.isFinished
 }
 

@@ -66,7 +66,7 @@ func (i *injector) blockAppends(_ context.Context, target *localcluster.Node) er
 
 // blockRandomConnections blocks one or several of the consensus connections from and to target.
 func (i *injector) blockRandomConnections(_ context.Context, target *localcluster.Node) error {
-	others := slices.DeleteFunc(slices.Clone(i.voters), func(node *localcluster.Node) bool { return node == target })
+	others := i.listOtherVoters(target)
 	for range chooseElement(i.random, []int{1, 4, 8}) {
 		other := chooseElement(i.random, others)
 		blocked := connection{

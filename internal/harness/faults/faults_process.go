@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -37,6 +38,24 @@ func (i *injector) terminateNode(ctx context.Context, victim *localcluster.Node)
 		return err
 	}
 	return victim.Terminate(ctx)
+}
+
+// rescheduleLastVoter kills every voter that the quorum can spare, stops target gracefully, and starts
+// it without its continuity token.
+func (i *injector) rescheduleLastVoter(ctx context.Context, target *localcluster.Node) error {
+	others := i.listOtherVoters(target)
+	for _, index := range i.random.Perm(len(others))[:len(others)/2] {
+		others[index].Kill()
+	}
+	if err := i.terminateNode(ctx, target); err != nil {
+		return err
+	}
+	defer i.holdOutage()
+	return target.Reboot()
+}
+
+func (i *injector) listOtherVoters(excluded *localcluster.Node) []*localcluster.Node {
+	return slices.DeleteFunc(slices.Clone(i.voters), func(node *localcluster.Node) bool { return node == excluded })
 }
 
 func (i *injector) pauseNode(_ context.Context, victim *localcluster.Node) error {

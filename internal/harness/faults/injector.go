@@ -38,6 +38,7 @@ var faults = []fault{
 	{"terminate", scopeProcess, 2, (*injector).terminateNode},
 	{"pause", scopeProcess, 3, (*injector).pauseNode},
 	{"reboot", scopeProcess, 2, (*injector).powerOffNode},
+	{"reschedule", scopeProcess, 2, (*injector).rescheduleLastVoter},
 	{"kill-all", scopeProcess, 1, (*injector).killAllNodes},
 	{"power-failure", scopeProcess, 2, (*injector).powerOffAllNodes},
 	{"partition", scopeProcess, 6, (*injector).partitionNetwork},

@@ -44,6 +44,9 @@ type Config struct {
 func Run(ctx context.Context, config Config) error {
 	for {
 		err := runIncarnation(ctx, config)
+		if errors.Is(err, node.ErrRedemptionFinished) {
+			continue
+		}
 		if !errors.Is(err, node.ErrReopenRequired) {
 			return err
 		}
@@ -99,6 +102,7 @@ func runIncarnation(ctx context.Context, config Config) error {
 	case <-nodeContext.Done():
 	}
 	drainAdapters(adapters, config)
+	member.Depart(nodeContext)
 	stopNode()
 	return errors.Join(group.Wait(), member.Close())
 }

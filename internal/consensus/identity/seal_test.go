@@ -1,0 +1,116 @@
+package identity
+
+import (
+	"errors"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"quorate/internal/consensus/membership"
+	"quorate/internal/consensus/raft"
+	"quorate/internal/harness/require"
+	"quorate/internal/platform/codec"
+)
+
+func newSealedHost(t *testing.T) *host {
+	sealed := newHost(t)
+	require.NoError(t, sealed.store.Seal([]raft.WitnessID{{1}}))
+	return sealed
+}
+
+// startRedemption returns the nonce of the started process.
+func (h *host) startRedemption() membership.Incarnation {
+	h.t.Helper()
+	h.restartProcess(VerdictSealed)
+	return h.store.ProcessLineage()[0]
+}
+
+func TestSealedStorePersistsNothing(t *testing.T) {
+	h := newSealedHost(t)
+	for range 2 {
+		if err := h.appendEntry(); !errors.Is(err, ErrSealed) {
+			t.Fatalf("error = %v, expected ErrSealed", err)
+		}
+		h.startRedemption()
+	}
+}
+
+func TestNonceLastsForOneBootAndIsNotInTheLineage(t *testing.T) {
+	h := newSealedHost(t)
+	first, second := h.startRedemption(), h.startRedemption()
+	h.bootID = "next"
+	if third := h.startRedemption(); first != second || third == first || slices.Contains(h.store.Lineage, first) {
+		t.Fatalf("nonces = %s, %s and after a reboot %s; lineage = %v", first, second, third, h.store.Lineage)
+	}
+}
+
+func TestVerdictOfWitnessesDecidesTheNextStart(t *testing.T) {
+	for isRedeemed, expected := range map[bool]Verdict{true: VerdictContinued, false: VerdictExtended} {
+		h := newSealedHost(t)
+		h.cutPower()
+		h.startRedemption()
+		require.NoError(t, h.store.FinishRedemption(isRedeemed))
+		h.restartProcess(expected)
+		h.cutPower()
+		h.restartProcess(VerdictExtended)
+	}
+}
+
+func TestDamagedSealCountsAsNone(t *testing.T) {
+	h := newSealedHost(t)
+	h.cutPower()
+	require.NoError(t, h.disk.FlipByte("/data/seal", 20))
+	h.restartProcess(VerdictExtended)
+}
+
+func TestWitnessNeverGrantsSealTwice(t *testing.T) {
+	getRecordPath := func(h *host) string { return filepath.Join(newTokenDirectory(h.getConfig()).path, witnessName) }
+	for name, changeHost := range map[string]func(*host, raft.WitnessID){
+		"restarted": func(h *host, _ raft.WitnessID) { h.restartProcess(VerdictContinued) },
+		"deleted":   func(h *host, _ raft.WitnessID) { require.NoError(t, h.runtime.Remove(getRecordPath(h))) },
+		"damaged":   func(h *host, _ raft.WitnessID) { require.NoError(t, h.runtime.FlipByte(getRecordPath(h), 40)) },
+		"full": func(h *host, witness raft.WitnessID) {
+			for number := range maxGrantCount {
+				seal := &raft.Seal{ID: raft.SealID{2, byte(number), byte(number >> 8)}, Witnesses: []raft.WitnessID{witness}}
+				_, err := h.store.GrantSeal(seal, membership.Incarnation{1})
+				require.NoError(t, err)
+			}
+			if next, err := h.store.GetWitnessID(); err != nil || next == witness {
+				t.Errorf("witness ID = %x, %v; expected a new record", next, err)
+			}
+		},
+	} {
+		h := newHost(t)
+		witness, err := h.store.GetWitnessID()
+		require.NoError(t, err)
+		expectGrant := func(redeemer byte, expected raft.WitnessID) {
+			seal := &raft.Seal{ID: raft.SealID{1}, Witnesses: []raft.WitnessID{witness}}
+			if actual, err := h.store.GrantSeal(seal, membership.Incarnation{redeemer}); err != nil || actual != expected {
+				t.Errorf("%s record, redeemer %d: grant = %x, %v; expected %x", name, redeemer, actual, err, expected)
+			}
+		}
+		expectGrant(1, witness)
+		expectGrant(2, raft.WitnessID{})
+		expectGrant(1, witness)
+		changeHost(h, witness)
+		_, err = h.store.GetWitnessID()
+		require.NoError(t, err)
+		expectGrant(2, raft.WitnessID{})
+	}
+}
+
+func FuzzDecodeEscrowFiles(f *testing.F) {
+	seal, record := sealRecord{Seal: raft.Seal{Witnesses: []raft.WitnessID{{1}}}}, witnessRecord{grants: make([]grant, 2)}
+	for _, encoded := range [][]byte{seal.encode(), record.encode(0)} {
+		f.Add(encoded[:len(encoded)-codec.ChecksumSize])
+	}
+	f.Fuzz(func(t *testing.T, content []byte) {
+		data := codec.AppendChecksum(slices.Clone(content))
+		if decoded := decodeSeal(data); decoded != nil && decodeSeal(decoded.encode()).ID != decoded.ID {
+			t.Errorf("seal %+v does not survive encoding", decoded)
+		}
+		if decoded := decodeWitnessRecord(data, 0); !slices.Equal(decodeWitnessRecord(decoded.encode(0), 0).grants, decoded.grants) {
+			t.Errorf("record %+v does not survive encoding", decoded)
+		}
+	})
+}
