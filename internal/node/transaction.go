@@ -56,6 +56,10 @@ func (t *localTransaction) Run(ctx context.Context, statement *query.Statement, 
 }
 
 func (t *localTransaction) Commit(ctx context.Context, idempotencyKey string) error {
+	// Another leader may have generated the rowids that the transaction reserved.
+	if err := t.node.checkTerm(t.term); err != nil && t.HasWritten() {
+		return t.abortIfUnavailable(err)
+	}
 	return t.abortIfUnavailable(t.Transaction.Commit(ctx, idempotencyKey))
 }
 

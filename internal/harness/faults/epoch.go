@@ -29,8 +29,9 @@ type epoch struct {
 	Registers    []history.RegisterOperation
 	Transactions []history.Transaction
 	FinalLists   map[int64]string
+	Entries      entryHistory
 
-	mutex    sync.Mutex // Guards Registers and Transactions until calls is done.
+	mutex    sync.Mutex // Guards Registers, Transactions and Entries until calls is done.
 	calls    sync.WaitGroup
 	sealTime time.Time
 }
@@ -92,7 +93,10 @@ func (t *trial) checkEpoch(ctx context.Context, sealed *epoch) error {
 		sealed.Registers = append(sealed.Registers, history.RegisterOperation{Call: finalRead, Key: key, Observed: &values[offset]})
 		sealed.FinalLists[key] = values[keysPerEpoch+offset]
 	}
-	if violation := errors.Join(history.CheckRegisters(sealed.Registers),
+	if err := t.readFinalEntries(ctx, sealed); err != nil {
+		return err
+	}
+	if violation := errors.Join(history.CheckRegisters(sealed.Registers), t.checkEntries(&sealed.Entries), t.checkIntegrity(ctx),
 		history.CheckTransactions(sealed.Transactions, sealed.FinalLists)); violation != nil {
 		evidence, err := json.MarshalIndent(sealed, "", " ")
 		return errors.Join(violation, err, os.WriteFile(filepath.Join(t.cluster.Directory(), "history.json"), evidence, 0o600))

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,9 +30,10 @@ type trial struct {
 	// voters are the initial nodes. They are exactly the members between two rounds.
 	voters []*localcluster.Node
 
-	epochs     epochQueue
-	ledger     history.Ledger
-	isStopping atomic.Bool
+	epochs       epochQueue
+	ledger       history.Ledger
+	entryChecker history.EntryChecker
+	isStopping   atomic.Bool
 }
 
 func (t *trial) readClock() int64 { return int64(time.Since(t.startTime)) }
@@ -97,6 +99,9 @@ func (t *trial) runPhases(ctx context.Context, fail func(error)) error {
 	for owner := range history.WideRowOwnerCount {
 		startTask(&workers, func(ctx context.Context) error { return t.accessWideRows(ctx, owner) })
 	}
+	for index := range entryClientCount {
+		startTask(&workers, func(ctx context.Context) error { return t.generateEntries(ctx, t.options.ClientCount+index) })
+	}
 	startTask(&workers, t.rewritePadding)
 	startTask(&checkers, t.sampleViews)
 	startTask(&checkers, t.checkEpochs)
@@ -119,7 +124,7 @@ func (t *trial) startCluster(ctx context.Context) error {
 		return err
 	}
 	return t.retryAdministration(ctx, func(ctx context.Context, nodeClient *client.Client) error {
-		_, err := runHTTPTransaction(ctx, nodeClient, "schema", append(buildSchema(t.options.ClientCount), buildWideRows()...))
+		_, err := runHTTPTransaction(ctx, nodeClient, "schema", slices.Concat(buildSchema(t.options.ClientCount), buildWideRows(), buildEntrySchema()))
 		return err
 	})
 }

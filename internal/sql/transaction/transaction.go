@@ -137,13 +137,24 @@ func (t *Transaction) describeLocked(sql string) ([]query.Column, session.Traits
 	return columns, traits, err
 }
 
+// HasWritten reports whether the transaction is open and may have changed the database.
+func (t *Transaction) HasWritten() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.endReason == nil && t.hasWrittenLocked()
+}
+
+func (t *Transaction) hasWrittenLocked() bool {
+	return t.connection.Session.TransactionTraits()&session.TraitWrites != 0
+}
+
 // Commit ends the transaction. If it may have written, Commit waits until the writer has repeated it
 // and the result has committed.
 func (t *Transaction) Commit(ctx context.Context, idempotencyKey string) error {
 	if err := t.lockForCall(ctx); err != nil {
 		return err
 	}
-	if t.connection.Session.TransactionTraits()&session.TraitWrites == 0 {
+	if !t.hasWrittenLocked() {
 		_ = t.endLocked(errTransactionEnded)
 		t.unlockAfterCall()
 		return nil

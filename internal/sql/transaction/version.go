@@ -2,7 +2,6 @@ package transaction
 
 import (
 	"quorate/internal/sql/query"
-	"quorate/internal/sql/session"
 	"quorate/internal/storage/pagestore"
 )
 
@@ -33,7 +32,7 @@ func (t *Transaction) attachLocked(version *pagestore.Version) error {
 // moveToLatestVersionLocked follows errOutdated. It fails if a result that the client has seen is
 // different there, unless the transaction can still commit on its old version because it has only read.
 func (t *Transaction) moveToLatestVersionLocked() error {
-	canStay := t.claims.isMoveOptional && t.connection.Session.TransactionTraits()&session.TraitWrites == 0
+	canStay := t.claims.isMoveOptional && !t.hasWrittenLocked()
 	oldVersion := t.connection.Version()
 	oldVersion.Retain()
 	err := t.attachLocked(t.manager.database.Store.Acquire())
