@@ -38,13 +38,17 @@ func (c *Client) send(ctx context.Context, call *call) error {
 		}
 		mayHaveExecuted = mayHaveExecuted || failure.Class == ClassOutcomeUnknown
 		if triedEveryNode || failure.Class == ClassOverloaded {
-			timeutil.Sleep(ctx, backoff/2+rand.N(backoff/2))
+			sleepWithJitter(ctx, backoff)
 			backoff = min(2*backoff, maxBackoff)
 		}
 		if ctx.Err() != nil {
 			return call.concludeFailure(newError(ClassCanceled, "%w; last attempt: %v", ctx.Err(), failure.Message), mayHaveExecuted)
 		}
 	}
+}
+
+func sleepWithJitter(ctx context.Context, backoff time.Duration) {
+	timeutil.Sleep(ctx, backoff/2+rand.N(backoff/2))
 }
 
 // concludeFailure returns the error of the whole call. A refusal of the last attempt says nothing

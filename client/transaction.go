@@ -13,9 +13,6 @@ type TransactionOptions struct {
 	ReadOnly bool
 	// BlockingTimeout applies to the commit. See Request.
 	BlockingTimeout time.Duration
-	// Previous, if set, is the caller's last transaction. If that ended in a conflict, the cluster gives this
-	// one priority, so that retries do not starve.
-	Previous *Transaction
 }
 
 // Transaction is a strictly serializable interactive transaction. After an error of ClassConflict, which
@@ -28,16 +25,11 @@ type Transaction struct {
 	baton      string // Continues the transaction's stream in libSQL's protocol.
 	// endReason is what the methods return once the transaction has ended. Until then it is nil.
 	endReason *Error
-	// isBatonReusable is set if the node has confirmed the end of the transaction.
-	isBatonReusable bool
 }
 
 // Begin opens a transaction, which outlives ctx. The caller must call Commit or Rollback.
 func (c *Client) Begin(ctx context.Context, options TransactionOptions) (*Transaction, error) {
 	t := &Transaction{client: c, isReadOnly: options.ReadOnly}
-	if previous := options.Previous; previous != nil && previous.isBatonReusable {
-		t.baton, previous.isBatonReusable = previous.baton, false
-	}
 	sql := "BEGIN"
 	if options.ReadOnly {
 		sql = "BEGIN TRANSACTION READONLY"
@@ -84,7 +76,7 @@ func (t *Transaction) Run(ctx context.Context, statement Statement) (Result, err
 func (t *Transaction) reportLostStream(failure *Error) *Error {
 	if failure.isNodeFailure() {
 		t.client.router.reportFailure(t.node)
-	} else if !t.isBatonReusable {
+	} else {
 		t.sendRollback()
 	}
 	if failure.isTransient() || failure.isStreamExpired {
@@ -108,10 +100,11 @@ func (t *Transaction) Commit(ctx context.Context) error {
 		call.changesState, call.isCheapToResend, call.idempotencyKey = true, true, rand.Text()
 	}
 	failure := t.client.sendTrackedAttempt(ctx, t.node, &call.call)
-	t.isBatonReusable = call.wasAnswered
 	switch {
 	case failure == nil:
 		return nil
+	case call.wasAnswered && !failure.isTransient():
+		return failure
 	case failure.Class != ClassOutcomeUnknown:
 		return t.reportLostStream(failure)
 	}
@@ -141,7 +134,7 @@ func (t *Transaction) sendRollback() {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), maxSilenceTimeout)
 	defer cancel()
-	t.isBatonReusable = t.client.sendAttempt(ctx, t.node, &call.call) == nil
+	_ = t.client.sendAttempt(ctx, t.node, &call.call) // The idle timeout covers a failure.
 }
 
 // ResolveCommit decides the outcome of a Transaction.Commit that returned an unknown outcome, from the
@@ -165,7 +158,8 @@ func (c *Client) ResolveCommit(ctx context.Context, idempotencyKey string, retry
 // RunTransaction calls body in a transaction, which it commits if body returns nil. After a conflict it
 // calls body again in a new transaction, for up to Options.RetryTimeout.
 func (c *Client) RunTransaction(ctx context.Context, options TransactionOptions, body func(*Transaction) error) error {
-	for retryDeadline := time.Now().Add(c.options.RetryTimeout); ; {
+	retryDeadline := time.Now().Add(c.options.RetryTimeout)
+	for backoff := initialBackoff; ; backoff = min(2*backoff, maxBackoff) {
 		transaction, err := c.Begin(ctx, options)
 		if err != nil {
 			return err
@@ -174,7 +168,7 @@ func (c *Client) RunTransaction(ctx context.Context, options TransactionOptions,
 		if GetErrorClass(err) != ClassConflict || c.options.DisableRetries || time.Now().After(retryDeadline) {
 			return err
 		}
-		options.Previous = transaction
+		sleepWithJitter(ctx, backoff)
 	}
 }
 

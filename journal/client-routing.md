@@ -28,7 +28,7 @@ Measured with one sequential caller on five local nodes, by pausing the follower
 | Reads | 82 to 88 ms | 0 |
 | Writes | 90 to 156 ms, median 95 | 0 |
 
-False alarms at saturation and at an 80 ms round trip were not measured.
+With 128 concurrent callers and no fault, at a load average of 18 where a request took 250 ms on average, 4 of 4,065 and 18 of 4,563 requests were resent. Each of their 1,013 inserts ran once. An 80 ms round trip was not measured.
 
 ## Spreading reads
 

@@ -13,19 +13,17 @@ var errNeedsTransaction = &client.Error{Class: client.ClassInvalid, Message: "SA
 
 // connection implements driver.Conn. It holds no socket, so it never breaks.
 type connection struct {
-	cluster *client.Client
-	// lastTransaction is nil before the first transaction. It is open while isInTransaction is set.
-	lastTransaction *client.Transaction
-	isInTransaction bool
+	cluster     *client.Client
+	transaction *client.Transaction // nil unless a transaction is open.
 }
 
 // BeginTx accepts every isolation level, because strict serializability satisfies them all.
 func (c *connection) BeginTx(ctx context.Context, options driver.TxOptions) (driver.Tx, error) {
-	transaction, err := c.cluster.Begin(ctx, client.TransactionOptions{ReadOnly: options.ReadOnly, Previous: c.lastTransaction})
+	transaction, err := c.cluster.Begin(ctx, client.TransactionOptions{ReadOnly: options.ReadOnly})
 	if err != nil {
 		return nil, err
 	}
-	c.lastTransaction, c.isInTransaction = transaction, true
+	c.transaction = transaction
 	return &transactionHandle{connection: c, ctx: ctx}, nil
 }
 
@@ -34,11 +32,16 @@ func (c *connection) Begin() (driver.Tx, error) {
 }
 
 func (c *connection) Close() error {
-	if c.isInTransaction {
-		c.lastTransaction.Rollback()
-	}
-	c.isInTransaction = false
+	c.endTransaction()
 	return nil
+}
+
+// endTransaction rolls back a transaction that has not ended.
+func (c *connection) endTransaction() {
+	if c.transaction != nil {
+		c.transaction.Rollback()
+	}
+	c.transaction = nil
 }
 
 func (c *connection) Ping(ctx context.Context) error {
@@ -60,8 +63,8 @@ func (c *connection) QueryContext(ctx context.Context, sql string, arguments []d
 
 func (c *connection) runStatement(ctx context.Context, sql string, arguments []driver.NamedValue) (*resultSet, error) {
 	statement := newStatement(sql, arguments)
-	if c.isInTransaction {
-		result, err := c.lastTransaction.Run(ctx, statement)
+	if c.transaction != nil {
+		result, err := c.transaction.Run(ctx, statement)
 		return &resultSet{result: result}, err
 	}
 	if scanner := syntax.NewScanner(sql); scanner.Next().Is("SAVEPOINT") && len(syntax.Split(sql)) == 1 {
@@ -93,13 +96,12 @@ type transactionHandle struct {
 }
 
 func (h *transactionHandle) Commit() error {
-	h.connection.isInTransaction = false
-	return h.connection.lastTransaction.Commit(h.ctx)
+	defer h.connection.endTransaction()
+	return h.connection.transaction.Commit(h.ctx)
 }
 
 func (h *transactionHandle) Rollback() error {
-	h.connection.isInTransaction = false
-	h.connection.lastTransaction.Rollback()
+	h.connection.endTransaction()
 	return nil
 }
 

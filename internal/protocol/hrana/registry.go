@@ -91,7 +91,7 @@ func (r *registry) closeAll() {
 		case <-entry.stored:
 			entry.idleTimer.Stop()
 			r.closeEntry(entry)
-		default: // A cursor closes its own stream when its request is canceled.
+		default: // A cursor is still running. Its stream ends with the idle timeout.
 		}
 	}
 }

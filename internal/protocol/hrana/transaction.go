@@ -57,7 +57,7 @@ func (e *exchange) beginTransaction(isReadOnly bool) *query.Error {
 	}
 	s.transaction, s.hasInserted, s.hasChanged = transaction, false, false
 	if script := s.takePragmaScript(); script != "" && !options.ReadOnly {
-		return s.abortTransaction(e.runInternalStatement(script).Error)
+		return s.abortTransaction(e.runInternalStatement(script))
 	}
 	return nil
 }
@@ -96,11 +96,14 @@ func (e *exchange) runSavepointControl(sql string, parsed classification) *query
 			return failure
 		}
 	}
-	index := s.findSavepoint(parsed.operand)
+	index := -1
+	if parsed.kind != kindSavepoint {
+		index = s.findSavepoint(parsed.operand)
+	}
 	if parsed.kind == kindRelease && index == 0 {
 		return e.commitTransaction()
 	}
-	if failure := e.runInternalStatement(sql).Error; failure != nil {
+	if failure := e.runInternalStatement(sql); failure != nil {
 		return failure
 	}
 	switch {
@@ -159,10 +162,8 @@ func (e *exchange) sendStatement(statement query.Statement, rows query.ResultWri
 }
 
 // runInternalStatement runs a statement whose result the client does not receive.
-func (e *exchange) runInternalStatement(sql string) query.Result {
-	var collector query.Collector
-	_ = collector.EndStatement(e.sendStatement(query.Statement{SQL: sql}, &collector, true)) // A Collector cannot fail.
-	return collector.Results[0]
+func (e *exchange) runInternalStatement(sql string) *query.Error {
+	return e.sendStatement(query.Statement{SQL: sql}, &query.Collector{}, true).Error
 }
 
 // runInTransaction runs the only element of steps and writes its rows.

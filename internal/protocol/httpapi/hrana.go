@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/http"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/valyala/fasthttp"
 
@@ -37,7 +38,7 @@ func (s *Server) newHranaHandler(isCursor bool) handler {
 	return func(request *fasthttp.RequestCtx, role api.Role) error {
 		e := s.beginExchange(request)
 		defer e.finish()
-		if err := e.readOptions(request); err != nil {
+		if err := e.readStreamOptions(request); err != nil {
 			return err
 		}
 		if err := e.readBody(request); err != nil {
@@ -64,6 +65,15 @@ func (s *Server) newHranaHandler(isCursor bool) handler {
 	}
 }
 
+// readStreamOptions is readOptions for a request whose key can travel between nodes as a JSON string.
+func (e *exchange) readStreamOptions(request *fasthttp.RequestCtx) error {
+	err := e.readOptions(request)
+	if err == nil && !utf8.ValidString(e.request.IdempotencyKey) {
+		return errInvalidUTF8
+	}
+	return err
+}
+
 func isHranaRequest(request *fasthttp.RequestCtx) bool {
 	path := codec.AliasString(request.Path())
 	return strings.HasPrefix(path, "/v2/") || strings.HasPrefix(path, "/v3/")
@@ -79,7 +89,7 @@ func (f *failure) appendHranaFields(buffer []byte) []byte {
 func (s *Server) serveResolve(request *fasthttp.RequestCtx, _ api.Role) error {
 	e := s.beginExchange(request)
 	defer e.finish()
-	if err := e.readOptions(request); err != nil {
+	if err := e.readStreamOptions(request); err != nil {
 		return err
 	}
 	ctx, cancel := e.parameters.applyTimeout(e.roundTrip.context)
