@@ -1,0 +1,123 @@
+package cluster_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"quorate/api"
+	"quorate/internal/harness/localcluster"
+	"quorate/internal/harness/localcluster/clustertest"
+	"quorate/internal/harness/require"
+)
+
+const (
+	volumeBytes = 100 << 20
+	insertBlob  = "INSERT INTO writes (content) VALUES (randomblob(1 << 20))"
+	updateBlob  = "UPDATE writes SET content = randomblob(1 << 20) WHERE id = 1"
+)
+
+// startOnSmallVolumes starts three nodes, each on a tmpfs of volumeBytes, with an empty table called writes.
+func startOnSmallVolumes(t *testing.T) fixture {
+	cluster := clustertest.New(t, localcluster.Options{NodeCount: 3})
+	for _, node := range cluster.Nodes() {
+		require.NoError(t, os.Mkdir(node.DataDirectory, 0o700))
+		if err := unix.Mount("tmpfs", node.DataDirectory, "tmpfs", 0, "size=100m"); err != nil {
+			clustertest.SkipOrFail(t, "mounting a tmpfs needs root: "+err.Error())
+		}
+		t.Cleanup(func() { require.NoError(t, unix.Unmount(node.DataDirectory, unix.MNT_DETACH)) })
+	}
+	f := fixture{cluster, t, clustertest.NewContext(t), clustertest.NewClient(t, cluster)}
+	require.NoError(t, errors.Join(f.StartNodes(), f.WaitForFullStrength(f.ctx)))
+	_, err := f.client.Execute(f.ctx, "CREATE TABLE writes (id INTEGER PRIMARY KEY, content BLOB)")
+	require.NoError(t, err)
+	return f
+}
+
+// tryWrite reports whether sql committed. The only other permitted outcome is a refusal for lack of space.
+func (f fixture) tryWrite(sql string) bool {
+	f.t.Helper()
+	for _, node := range f.Nodes() {
+		require.NoError(f.t, node.CheckUnexpectedExit())
+	}
+	_, err := f.client.Execute(f.ctx, sql)
+	if err != nil && !strings.Contains(err.Error(), "disk is full") {
+		f.t.Fatalf("%s: %v", sql, err)
+	}
+	return err == nil
+}
+
+func (f fixture) retryWrite(sql string) {
+	f.t.Helper()
+	require.WaitUntil(f.t, clustertest.Timeout, sql+" commits", func() bool { return f.tryWrite(sql) })
+}
+
+// TestRunbookRecoversFromAFullDisk follows the section "Full disk" of docs/runbook.md.
+func TestRunbookRecoversFromAFullDisk(t *testing.T) {
+	t.Parallel()
+	f := startOnSmallVolumes(t)
+	_, err := f.client.Query(f.ctx, "SELECT randomblob(10000) AS content FROM generate_series(1, 20000) ORDER BY content")
+	if err == nil || !strings.Contains(err.Error(), "temporary files") {
+		t.Fatalf("a sort of 200 MB: error = %v, expected the limit on temporary files", err)
+	}
+	if f.tryWrite("INSERT INTO writes (content) SELECT randomblob(1 << 20) FROM generate_series(1, 120)") {
+		t.Fatal("a write that exceeds the volume committed")
+	}
+	var rowCount int64
+	for f.retryWrite(insertBlob); f.tryWrite(insertBlob); {
+		rowCount++
+	}
+	rowCount++
+	t.Logf("the volumes are full after %d rows", rowCount)
+
+	// Updates leave garbage in the page store, and an absent member makes the others retain their logs.
+	f.Nodes()[2].Kill()
+	for range 120 {
+		f.retryWrite(updateBlob)
+	}
+	f.KillNodes()
+	require.NoError(t, errors.Join(f.StartNodes(), f.WaitForFullStrength(f.ctx)))
+	f.expectRowCount(rowCount)
+	f.runAdministration("verify")
+	f.runAdministration("backup", filepath.Join(t.TempDir(), "backup.db"))
+
+	f.retryWrite("DELETE FROM writes")
+	for range rowCount / 2 {
+		f.retryWrite(insertBlob)
+	}
+	for _, node := range f.Nodes() {
+		require.NoError(t, unix.Mount("", node.DataDirectory, "", unix.MS_REMOUNT, "size=500m"))
+	}
+	for range rowCount {
+		f.retryWrite(insertBlob)
+	}
+	f.expectRowCount(rowCount/2 + rowCount)
+}
+
+func TestNodesSurviveVolumesThatAnotherProgramFills(t *testing.T) {
+	t.Parallel()
+	f := startOnSmallVolumes(t)
+	f.retryWrite(insertBlob)
+	for _, node := range f.Nodes() {
+		require.ErrorIs(t, os.WriteFile(filepath.Join(node.DataDirectory, "filler"), make([]byte, volumeBytes), 0o600), unix.ENOSPC)
+		_, err := node.WaitForStatus(f.ctx, func(status api.Status) bool { return status.Disk.FreeBytes < status.Disk.ReserveBytes/4 })
+		require.NoError(t, err)
+	}
+	for range 40 {
+		f.tryWrite(updateBlob)
+	}
+	f.expectRowCount(1)
+	f.KillNodes()
+	require.NoError(t, errors.Join(f.StartNodes(), f.WaitForFullStrength(f.ctx)))
+	f.expectRowCount(1)
+	f.runAdministration("verify")
+	for _, node := range f.Nodes() {
+		require.NoError(t, os.Remove(filepath.Join(node.DataDirectory, "filler")))
+	}
+	f.retryWrite(insertBlob)
+	f.expectRowCount(2)
+}
