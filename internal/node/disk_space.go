@@ -2,6 +2,9 @@ package node
 
 import (
 	"context"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"quorate/api"
 	"quorate/internal/consensus/membership"
@@ -12,6 +15,8 @@ import (
 
 // bytesPerStorageFile is half the size of a page store segment, each of which stays open.
 const bytesPerStorageFile = 32 << 20
+
+var fullDiskWarnings = rate.Sometimes{Interval: time.Minute}
 
 // monitorDiskSpace keeps the disk status and the growth budget current.
 func (n *Node) monitorDiskSpace(ctx context.Context) {
@@ -35,18 +40,26 @@ func (n *Node) measureDiskSpace() error {
 		TotalBytes: usage.TotalBytes, FreeBytes: usage.FreeBytes, ReserveBytes: usage.ReserveBytes,
 		HeadroomBytes: usage.HeadroomBytes() - store.DirtyBytes, TemporaryBytes: diskspace.GetTemporaryBytes(),
 	}
-	previous := n.disk.Swap(disk)
-	if disk.HeadroomBytes <= 0 && (previous == nil || previous.HeadroomBytes > 0) {
-		n.config.Logger.Warn("the data volume has reached its reserve, so writes that enlarge the database are refused",
-			"free_bytes", disk.FreeBytes, "reserve_bytes", disk.ReserveBytes)
+	n.disk.Store(disk)
+	if disk.HeadroomBytes <= 0 {
+		fullDiskWarnings.Do(func() {
+			n.config.Logger.Warn("the data volume has reached its reserve, so writes that enlarge the database are refused",
+				"free_bytes", disk.FreeBytes, "reserve_bytes", disk.ReserveBytes)
+		})
 	}
-	nodeID, headroomBytes := n.self.NodeID, disk.HeadroomBytes
+	// Reclaiming starts before the first refusal, so that garbage alone causes none.
+	isSpaceLow := disk.HeadroomBytes < disk.ReserveBytes
+	n.machine.Store.SetSpaceLow(isSpaceLow)
+	n.identity.SetSpaceLow(isSpaceLow)
+	n.machine.LimitLog(max(disk.ReserveBytes/8, (n.identity.RetainedBytes()+disk.HeadroomBytes)/2))
+
+	nodeID, fullest := n.self.NodeID, disk
 	for _, member := range n.replicator.State().LatestView.Members {
 		reported := n.memberReports.getReport(member.Incarnation).Disk
-		if member.Role == membership.RoleVoter && reported != nil && reported.HeadroomBytes < headroomBytes {
-			nodeID, headroomBytes = member.NodeID, reported.HeadroomBytes
+		if member.Role == membership.RoleVoter && reported != nil && reported.HeadroomBytes < fullest.HeadroomBytes {
+			nodeID, fullest = member.NodeID, reported
 		}
 	}
-	n.growthBudget.Reset(string(nodeID), headroomBytes)
+	n.growthBudget.Reset(string(nodeID), fullest.HeadroomBytes, fullest.ReserveBytes)
 	return nil
 }

@@ -122,6 +122,9 @@ func (s *Store) ReadEntries(first, last raft.Index, maxBytes int) ([]raft.Entry,
 // RetainedBytes is raftlog.Log.RetainedBytes.
 func (s *Store) RetainedBytes() int64 { return s.log.RetainedBytes() }
 
+// SetSpaceLow is raftlog.Log.SetSpaceLow.
+func (s *Store) SetSpaceLow(isLow bool) { s.log.SetSpaceLow(isLow) }
+
 // FindCompactionIndex is raftlog.Log.FindCompactionIndex.
 func (s *Store) FindCompactionIndex(retainBytes int64) raft.Index {
 	return s.log.FindCompactionIndex(retainBytes)

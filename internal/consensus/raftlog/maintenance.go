@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"quorate/internal/storage/filesystem"
 )
@@ -27,6 +28,8 @@ var zeros [32 << 10]byte
 
 // maintenance is the state of the work that keeps metadata changes out of Persist.
 type maintenance struct {
+	isSpaceLow atomic.Bool
+
 	// mutex guards the fields below and is held during I/O. It is acquired before Log.mutex.
 	mutex sync.Mutex
 	// unfinished, if not nil, is the file unfinishedName, of which filledSize bytes are written.
@@ -36,6 +39,9 @@ type maintenance struct {
 	setAsideBelow uint64
 	isStopped     bool
 }
+
+// SetSpaceLow makes Maintain delete the compacted segments that it does not need as spares at once.
+func (l *Log) SetSpaceLow(isLow bool) { l.maintenance.isSpaceLow.Store(isLow) }
 
 // Maintain does one short step of freeing compacted segments or preparing spare ones. Persist works
 // without it, but more slowly. An error leaves the log usable.
@@ -50,7 +56,7 @@ func (l *Log) Maintain() (hasMoreWork bool, err error) {
 		return false, nil
 	case len(obsolete) > 0 && obsolete[0] < l.maintenance.setAsideBelow:
 		err = l.retireSegment(obsolete[0], l.setSegmentAside)
-	case len(obsolete) > maxObsoleteCount:
+	case len(obsolete) > maxObsoleteCount, len(obsolete) > 0 && spareCount >= minSpareCount && l.maintenance.isSpaceLow.Load():
 		err = l.retireSegment(obsolete[0], l.fileSystem.Remove)
 	case l.maintenance.unfinished == nil && len(obsolete) > 0 && spareCount < maxSpareCount:
 		err = l.retireSegment(obsolete[0], l.recycleSegment)

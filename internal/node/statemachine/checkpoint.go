@@ -1,8 +1,10 @@
 package statemachine
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -58,9 +60,13 @@ func (m *Machine) forceCheckpoint(ctx context.Context, minimumIndex uint64) erro
 	return m.Store.CheckpointUnpaced(ctx, version)
 }
 
+// LimitLog keeps the retained log within availableBytes, if that is less than Tuning.MaxLogBytes.
+func (m *Machine) LimitLog(availableBytes int64) { m.availableLogBytes.Store(availableBytes) }
+
 func (m *Machine) compactLog() {
+	maxLogBytes := min(m.options.MaxLogBytes, cmp.Or(m.availableLogBytes.Load(), math.MaxInt64))
 	checkpointIndex := raft.Index(m.Store.LastCheckpoint().Index)
-	forcedIndex := min(checkpointIndex, m.options.Log.FindCompactionIndex(m.options.MaxLogBytes))
+	forcedIndex := min(checkpointIndex, m.options.Log.FindCompactionIndex(maxLogBytes))
 	desiredIndex := min(checkpointIndex, m.options.Log.FindCompactionIndex(retainedLogBytes))
 	m.replicator.Update(func(core *replica.Replica) {
 		core.ReportCheckpoint(checkpointIndex)

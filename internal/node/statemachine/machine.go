@@ -27,6 +27,7 @@ import (
 	"quorate/internal/sql/transaction"
 	"quorate/internal/sql/writer"
 	"quorate/internal/storage/changeset"
+	"quorate/internal/storage/diskspace"
 	"quorate/internal/storage/pagestore"
 )
 
@@ -63,6 +64,8 @@ type Options struct {
 
 // Machine is the replicated state machine of one node.
 type Machine struct {
+	availableLogBytes atomic.Int64 // 0 until LimitLog.
+
 	// Store is for reading. Only the machine writes to it.
 	Store        *pagestore.Store
 	Database     *database.Database
@@ -134,9 +137,14 @@ func openDatabase(options Options) (m *Machine, err error) {
 	if err := errors.Join(os.RemoveAll(temporaryDirectory), os.MkdirAll(temporaryDirectory, 0o700)); err != nil {
 		return nil, err
 	}
+	usage, err := diskspace.MeasureUsage(options.DataDirectory)
+	if err != nil {
+		return nil, err
+	}
 	m = &Machine{options: options}
 	m.Store, err = pagestore.Open(getDatabaseDirectory(options), pagestore.Options{
-		CacheBytes: options.CacheBytes, CheckpointBytesPerSecond: options.CheckpointBytesPerSecond, OnCorrupt: m.reportDamage,
+		SegmentBytes: pagestore.ChooseSegmentBytes(usage.ReserveBytes),
+		CacheBytes:   options.CacheBytes, CheckpointBytesPerSecond: options.CheckpointBytesPerSecond, OnCorrupt: m.reportDamage,
 	})
 	if err != nil {
 		return nil, err

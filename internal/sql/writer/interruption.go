@@ -9,6 +9,7 @@ import (
 	"quorate/internal/sql/database"
 	"quorate/internal/sql/query"
 	"quorate/internal/sql/session"
+	"quorate/internal/storage/diskspace"
 )
 
 // maxShortPollCount is about two milliseconds of work. A write that needs more is long.
@@ -24,7 +25,8 @@ func isRestartRequest(failure *query.Error) bool {
 
 // isTransient reports whether failure says nothing about the database, so that a retry may succeed.
 func isTransient(failure *query.Error) bool {
-	return failure.Class == query.ClassCanceled || failure.Class == query.ClassUnavailable || failure.Class == query.ClassOverloaded
+	return failure.Class == query.ClassCanceled || failure.Class == query.ClassUnavailable || failure.Class == query.ClassOverloaded ||
+		diskspace.IsFullError(failure)
 }
 
 // runningWrite is the state of one attempt. Its times are monotonic.

@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 
@@ -39,7 +40,9 @@ type livePages struct {
 	writer *pagestore.Writer
 	space  pagestore.Space
 	budget *diskspace.GrowthBudget
-	header [pagestore.PageSize]byte
+	// chargedBytes counts the pages of the open transaction.
+	chargedBytes int64
+	header       [pagestore.PageSize]byte
 }
 
 // NewLivePages returns space of writer as the pages of a session, without a budget.
@@ -53,7 +56,7 @@ func (p *livePages) ReadPage(number uint32, destination []byte) error {
 	return wrapStoreError(p.writer.ReadPage(p.space, number, destination))
 }
 
-// WritePage charges the budget for the pages that extend the file or leave the freelist.
+// WritePage counts as growth the pages that extend the file or leave the freelist.
 func (p *livePages) WritePage(number uint32, source []byte) error {
 	addedCount := int64(number) + 1 - int64(p.PageCount())
 	if number == 0 {
@@ -62,7 +65,7 @@ func (p *livePages) WritePage(number uint32, source []byte) error {
 		}
 		addedCount = countFreePages(p.header[:]) - countFreePages(source)
 	}
-	if refusal := p.budget.AdmitGrowth(addedCount * pagestore.PageSize); refusal != nil {
+	if refusal := p.chargePage(source, addedCount); refusal != nil {
 		return refusal
 	}
 	return wrapStoreError(p.writer.WritePage(p.space, number, source))
@@ -75,4 +78,19 @@ func countFreePages(header []byte) int64 {
 
 func (p *livePages) Truncate(pageCount uint32) error {
 	return wrapStoreError(p.writer.Truncate(p.space, pageCount))
+}
+
+var zeroPage [pagestore.PageSize]byte
+
+// chargePage does not charge for a page that a delete has zeroed, which takes almost no space.
+func (p *livePages) chargePage(source []byte, addedCount int64) *query.Error {
+	if !p.writer.HasUnsavedChanges() {
+		p.chargedBytes = 0
+	}
+	if addedCount <= 0 && bytes.Equal(source, zeroPage[:]) {
+		return nil
+	}
+	refusal := p.budget.AdmitWrite(pagestore.PageSize, p.chargedBytes, addedCount > 0)
+	p.chargedBytes += pagestore.PageSize
+	return refusal
 }

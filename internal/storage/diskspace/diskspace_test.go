@@ -9,7 +9,7 @@ import (
 
 func TestGrowthBudgetChargesTheLogAndTheCheckpoint(t *testing.T) {
 	var budget GrowthBudget
-	budget.Reset("n2", 100)
+	budget.Reset("n2", 100, 400)
 	for _, step := range []struct {
 		growthBytes int64
 		isAdmitted  bool
@@ -33,4 +33,21 @@ func TestTemporaryFilesShareOneBudget(t *testing.T) {
 	}
 	first.Release()
 	require.NoError(t, second.Grow(directory, fileBytes))
+}
+
+func TestLongTransactionLeavesRoomForItsLogEntries(t *testing.T) {
+	var budget GrowthBudget
+	var writtenBytes int64
+	for budget.Reset("n1", 0, 400); budget.AdmitWrite(1, writtenBytes, false) == nil; {
+		writtenBytes++
+		if writtenBytes%10 == 0 {
+			budget.Reset("n1", -writtenBytes, 400)
+		}
+	}
+	if writtenBytes < 140 || writtenBytes > 160 {
+		t.Fatalf("the transaction wrote %d bytes, expected about half of the 300 available", writtenBytes)
+	}
+	if refusal := budget.AdmitWrite(1, 0, false); refusal != nil {
+		t.Fatalf("the next transaction was refused: %v", refusal)
+	}
 }

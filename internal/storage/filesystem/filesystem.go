@@ -6,12 +6,16 @@ package filesystem
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"path/filepath"
 )
 
 // ErrLocked is wrapped by the error of File.Lock if another open file holds the lock.
 var ErrLocked = errors.New("locked by another process")
+
+// ErrNotReplaced is wrapped by an error of ReplaceFile after which the file certainly has its old content.
+var ErrNotReplaced = errors.New("file was not replaced")
 
 // OpenMode says how FileSystem.Open treats a path.
 type OpenMode uint8
@@ -81,7 +85,17 @@ func ReadFile(fileSystem FileSystem, path string) ([]byte, error) {
 // ReplaceFile atomically and durably sets the content of the file at path. It uses path + ".tmp".
 func ReplaceFile(fileSystem FileSystem, path string, content []byte) error {
 	temporaryPath := path + ".tmp"
-	file, err := fileSystem.Open(temporaryPath, CreateEmpty)
+	if err := writeDurableFile(fileSystem, temporaryPath, content); err != nil {
+		return fmt.Errorf("%w: %w", ErrNotReplaced, err)
+	}
+	if err := fileSystem.Rename(temporaryPath, path); err != nil {
+		return err
+	}
+	return fileSystem.SyncDirectory(filepath.Dir(path))
+}
+
+func writeDurableFile(fileSystem FileSystem, path string, content []byte) error {
+	file, err := fileSystem.Open(path, CreateEmpty)
 	if err != nil {
 		return err
 	}
@@ -89,11 +103,5 @@ func ReplaceFile(fileSystem FileSystem, path string, content []byte) error {
 	if _, err := file.WriteAt(content, 0); err != nil {
 		return err
 	}
-	if err := file.SyncData(); err != nil {
-		return err
-	}
-	if err := fileSystem.Rename(temporaryPath, path); err != nil {
-		return err
-	}
-	return fileSystem.SyncDirectory(filepath.Dir(path))
+	return file.SyncData()
 }

@@ -2,6 +2,7 @@ package pagestore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"time"
@@ -84,13 +85,15 @@ func (s *Store) commitCheckpoint(ctx context.Context, next checkpoint) error {
 		return err
 	}
 	content := encodeManifest(makeManifest(next, s.sweepCursor))
-	err := s.segments.runWrite(func() error {
-		// The names of new segments must be durable before a manifest that lists them can be.
-		if err := s.options.FileSystem.SyncDirectory(s.directory); err != nil {
-			return err
-		}
-		return filesystem.ReplaceFile(s.options.FileSystem, filepath.Join(s.directory, manifestName), content)
-	})
+	// The names of new segments must be durable before a manifest that lists them can be.
+	if err := s.segments.runWrite(func() error { return s.options.FileSystem.SyncDirectory(s.directory) }); err != nil {
+		return err
+	}
+	replaceError, classify := filesystem.ReplaceFile(s.options.FileSystem, filepath.Join(s.directory, manifestName), content), s.segments.runWrite
+	if errors.Is(replaceError, filesystem.ErrNotReplaced) {
+		classify = s.segments.runAllocation
+	}
+	err := classify(func() error { return replaceError })
 	if err == nil {
 		s.setDurable(next)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 )
 
@@ -46,10 +47,14 @@ func (s *Store) selectVictims(source *table) map[segmentID]bool {
 // no reverse index.
 func (s *Store) cleanSegments(tableEditor *editor, flushedBytes int64) error {
 	tableEditor.victims = s.selectVictims(tableEditor.result)
+	maxSweptBytes := sweptBytesPerFlushedByte * flushedBytes
+	if s.isSpaceLow.Load() {
+		tableEditor.victims, s.sweepCursor, maxSweptBytes = s.selectSegmentsWithMostGarbage(tableEditor.result), 0, math.MaxInt64
+	}
 	if len(tableEditor.victims) == 0 {
 		return nil
 	}
-	for sweptCount, sweptBytes := 0, int64(0); sweptCount < minSweptPages || sweptBytes < sweptBytesPerFlushedByte*flushedBytes; sweptCount++ {
+	for sweptCount, sweptBytes := 0, int64(0); sweptCount < minSweptPages || sweptBytes < maxSweptBytes; sweptCount++ {
 		key, stored, err := tableEditor.findNextPage(s.sweepCursor, endPageKey)
 		if err != nil {
 			return err

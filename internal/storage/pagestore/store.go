@@ -77,6 +77,7 @@ type Store struct {
 	encodedPages [flushBatchPages]encodedBlock
 
 	urgentWaiterCount atomic.Int32 // Callers that wait for or hold diskLock and suspend pacing.
+	isSpaceLow        atomic.Bool
 	throttle          flushThrottle
 	counters          counters
 }
