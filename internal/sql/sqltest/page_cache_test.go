@@ -51,9 +51,9 @@ func TestReaderDoesNotReadUnchangedPagesAgain(t *testing.T) {
 	node.mustExecute("CREATE TABLE t AS SELECT zeroblob(3000) FROM generate_series(1, 110)", "CREATE TABLE other (a)")
 	require.NoError(t, pagestoretest.CheckpointLatest(t, node.Store))
 	countMisses := func() int64 {
-		initialCount := node.Store.CountPageMisses()
+		initialCount := node.Store.Statistics().PageMisses
 		require.NoError(t, node.Query(t.Context(), newRequest(false, "SELECT count(*) FROM t"), &query.Recorder{}))
-		return node.Store.CountPageMisses() - initialCount
+		return node.Store.Statistics().PageMisses - initialCount
 	}
 	uncachedCount := countMisses()
 	node.mustExecute("INSERT INTO other VALUES (1)")

@@ -20,6 +20,7 @@ import (
 	"quorate/internal/sql/query"
 	"quorate/internal/sql/writer"
 	"quorate/internal/storage/changeset"
+	"quorate/internal/storage/filesystem"
 	"quorate/internal/storage/pagestore"
 	"quorate/internal/storage/pagestoretest"
 )
@@ -29,6 +30,7 @@ var (
 	cacheMebibytes      = flag.Int64("cache-mib", 1024, "size of the benchmark's page cache")
 	writesPerCheckpoint = flag.Int("checkpoint-writes", 16_000, "write transactions between two checkpoints")
 	mixName             = flag.String("mix", "writes", "writes or uniform-writes")
+	schemaName          = flag.String("schema", "freight", "freight or application")
 	readLatency         = flag.Duration("read-latency", 0, "delay of each segment read after loading, which stands for a disk without a cache")
 	loadedDirectory     = flag.String("loaded-dir", "", "directory that keeps the loaded database between runs")
 )
@@ -38,7 +40,7 @@ type freightDatabase struct{ node *testNode }
 
 func openBenchmarkStore(b *testing.B, directory string, latency time.Duration) *pagestore.Store {
 	store, err := pagestore.Open(directory, pagestore.Options{
-		CacheBytes: *cacheMebibytes << 20, CheckpointBytesPerSecond: pagestoretest.Unpaced, FileSystem: pagestoretest.SlowDisk{ReadLatency: latency},
+		CacheBytes: *cacheMebibytes << 20, CheckpointBytesPerSecond: pagestoretest.Unpaced, FileSystem: &pagestoretest.SlowDisk{FileSystem: filesystem.OS{}, ReadLatency: latency},
 	})
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, store.Close()) })
@@ -59,6 +61,7 @@ func (d freightDatabase) Execute(_ context.Context, sql string) error {
 
 func loadFreightDatabase(b *testing.B) (leader *testNode, follower *pagestore.Store, source *workload.Source) {
 	dataset := workload.Dataset{ShipmentCount: *shipmentCount, Seed: 1}
+	require.NoError(b, dataset.Schema.UnmarshalText([]byte(*schemaName)))
 	sourceDirectory := cmp.Or(*loadedDirectory, b.TempDir())
 	if store := openBenchmarkStore(b, sourceDirectory, 0); store.LastCheckpoint().Index == 0 {
 		_, err := workload.Load(b.Context(), freightDatabase{&testNode{OpenLeader(b, store, Options{})}}, dataset, func(int64) {})
@@ -69,7 +72,7 @@ func loadFreightDatabase(b *testing.B) (leader *testNode, follower *pagestore.St
 		require.NoError(b, os.CopyFS(directory, os.DirFS(sourceDirectory)))
 		return openBenchmarkStore(b, directory, *readLatency)
 	}
-	smallDatabase, _ := workloadtest.Load(b, 10) // A ledger needs only the counters, which are all 0.
+	smallDatabase, _ := workloadtest.LoadSchema(b, dataset.Schema, 10) // A ledger needs only the counters, which are all 0.
 	ledger, err := workload.OpenLedger(b.Context(), smallDatabase, dataset)
 	require.NoError(b, err)
 	return &testNode{OpenLeader(b, openCopy(), Options{})}, openCopy(), ledger.NewSource(0, workload.Mixes[*mixName], 1)

@@ -3,10 +3,8 @@ package changeset
 import (
 	"cmp"
 	"fmt"
-	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/klauspost/compress/s2"
 	"github.com/zeebo/xxh3"
@@ -20,10 +18,8 @@ import (
 const (
 	// chunkPages is the number of pages that are computed in parallel before they are written.
 	chunkPages = 512
-	// A worker needs cachedPagesPerWorker pages to repay its start, but only a few that wait for the disk.
-	cachedPagesPerWorker   = 128
-	uncachedPagesPerWorker = 4
-	maxDiskWorkerCount     = 32
+	// pagesPerWorker is the number of pages that repays the start of a worker.
+	pagesPerWorker = 128
 )
 
 var scratchPagePool = sync.Pool{New: func() any { return new([pagestore.PageSize]byte) }}
@@ -37,9 +33,8 @@ type Applier struct {
 	// in operations, from the highest bit.
 	order []uint64
 	// chains holds one run of order for each page.
-	chains        [][]uint64
-	pages         [][pagestore.PageSize]byte
-	lastMissCount int64
+	chains [][]uint64
+	pages  [][pagestore.PageSize]byte
 }
 
 // operationIndexBits is the width of the index in an element of Applier.order.
@@ -117,32 +112,34 @@ func (a *Applier) getOperation(element uint64) *operation {
 	return &a.operations[element%(1<<operationIndexBits)]
 }
 
-func (a *Applier) chooseWorkerCount(pageCount int) int {
-	missCount := a.store.CountPageMisses()
-	recentMissCount := int(missCount - a.lastMissCount)
-	a.lastMissCount = missCount
-	return max(min(pageCount/cachedPagesPerWorker, runtime.GOMAXPROCS(0)),
-		min(min(pageCount, recentMissCount)/uncachedPagesPerWorker, maxDiskWorkerCount))
-}
-
 // computePages stores the result of each chain in a.pages.
 func (a *Applier) computePages(chains [][]uint64) error {
-	var claimedCount atomic.Int64
-	runWorker := func() error {
-		scratch := scratchPagePool.Get().(*[pagestore.PageSize]byte)
-		defer scratchPagePool.Put(scratch)
-		for position := claimedCount.Add(1) - 1; position < int64(len(chains)); position = claimedCount.Add(1) - 1 {
-			if err := a.computePage(chains[position], a.pages[position][:], scratch[:]); err != nil {
-				return err
-			}
-		}
-		return nil
-	}
 	var workers errgroup.Group
-	for range a.chooseWorkerCount(len(chains)) - 1 {
-		workers.Go(runWorker)
+	for first := pagesPerWorker; first < len(chains); first += pagesPerWorker {
+		workers.Go(func() error {
+			return a.computeShare(chains[first:min(first+pagesPerWorker, len(chains))], a.pages[first:])
+		})
 	}
-	return cmp.Or(runWorker(), workers.Wait())
+	return cmp.Or(a.computeShare(chains[:min(pagesPerWorker, len(chains))], a.pages), workers.Wait())
+}
+
+// computeShare stores the result of each of at most pagesPerWorker chains in results.
+func (a *Applier) computeShare(chains [][]uint64, results [][pagestore.PageSize]byte) error {
+	bases := make([]pagestore.PageID, 0, pagesPerWorker)
+	for _, chain := range chains {
+		if first := a.getOperation(chain[0]); first.kind == operationPatch {
+			bases = append(bases, pagestore.PageID{Space: first.space, Number: first.number})
+		}
+	}
+	a.store.Writer().LoadPages(bases)
+	scratch := scratchPagePool.Get().(*[pagestore.PageSize]byte)
+	defer scratchPagePool.Put(scratch)
+	for position, chain := range chains {
+		if err := a.computePage(chain, results[position][:], scratch[:]); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // computePage runs the operations of one page and verifies the result, which it leaves in result.

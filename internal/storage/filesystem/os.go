@@ -134,6 +134,14 @@ func (f *osFile) WriteBack(offset, length int64) error {
 	return wrapError("sync_file_range", f.Name(), err)
 }
 
+// Advice affects only speed, so its errors are ignored.
+
+func (f *osFile) DisableReadAhead() { _ = unix.Fadvise(f.descriptor, 0, 0, unix.FADV_RANDOM) }
+
+func (f *osFile) Prefetch(offset, length int64) {
+	_ = unix.Fadvise(f.descriptor, offset, length, unix.FADV_WILLNEED)
+}
+
 func (f *osFile) Lock() error {
 	err := unix.Flock(f.descriptor, unix.LOCK_EX|unix.LOCK_NB)
 	if errors.Is(err, unix.EWOULDBLOCK) {

@@ -16,7 +16,6 @@ type encodedBlock struct {
 
 // blockEncoder chooses between a delta and a full record. It is not safe for concurrent use.
 type blockEncoder struct {
-	reader        blockReader
 	previousBlock [PageSize]byte
 	patches       patch.Encoder
 	records       recordEncoder
@@ -26,14 +25,14 @@ var blockEncoderPool = sync.Pool{New: func() any { return new(blockEncoder) }}
 
 // encodeBlock sets result to the record of block, whose entry in e.result is previous, and reuses the
 // memory of result.record. Calls may run concurrently while e does not change.
-func (e *editor) encodeBlock(previous entry, block []byte, result *encodedBlock) {
+func (e *editor) encodeBlock(reader *blockReader, previous entry, block []byte, result *encodedBlock) {
 	encoder := blockEncoderPool.Get().(*blockEncoder)
 	defer blockEncoderPool.Put(encoder)
 	*result = encodedBlock{previous: storedBlock{entry: previous}, hash: hashBlock(block), record: result.record[:0]}
 	// An unreadable block is no error, so that it can be overwritten: see findRecords.
-	if !previous.isEmpty() && encoder.reader.readBlock(e.result, previous, encoder.previousBlock[:]) == nil {
-		result.previous.base = encoder.reader.header.base
-		header, baseBlock := encoder.getNextHeader(previous)
+	if !previous.isEmpty() && reader.readBlock(e.result, previous, encoder.previousBlock[:]) == nil {
+		result.previous.base = reader.header.base
+		header, baseBlock := encoder.getNextHeader(reader, previous)
 		delta := encoder.patches.Append(header.appendTo(result.record), baseBlock, block, header.getMaxLength())
 		if delta != nil && !e.victims[header.base.segmentID()] {
 			result.record, result.base = delta, header.base
@@ -45,14 +44,14 @@ func (e *editor) encodeBlock(previous entry, block []byte, result *encodedBlock)
 }
 
 // getNextHeader returns the header and the base block for a delta that replaces previous, which
-// e.reader has just read.
-func (e *blockEncoder) getNextHeader(previous entry) (deltaHeader, []byte) {
+// reader has just read.
+func (e *blockEncoder) getNextHeader(reader *blockReader, previous entry) (deltaHeader, []byte) {
 	if !previous.isDelta() {
 		return deltaHeader{base: previous}, e.previousBlock[:]
 	}
-	header := e.reader.header
+	header := reader.header
 	header.precedingBytes += int(previous.length())
-	return header, e.reader.baseBlock[:]
+	return header, reader.baseBlock[:]
 }
 
 // storeEncodedBlock appends encoded and makes it the target of the entry for key in the node of level.
@@ -72,7 +71,7 @@ func (e *editor) storeBlock(level int, key pageKey, previous entry, block []byte
 	if err := e.store.segments.makeReadable(e.ctx, previous); err != nil {
 		return entry{}, err
 	}
-	e.encodeBlock(previous, block, &e.encoded)
+	e.encodeBlock(&e.reader, previous, block, &e.encoded)
 	return e.storeEncodedBlock(level, key, &e.encoded)
 }
 
@@ -83,11 +82,12 @@ func (e *editor) findRecords(stored entry) (storedBlock, error) {
 	if !stored.isDelta() {
 		return records, nil
 	}
-	encoder := blockEncoderPool.Get().(*blockEncoder)
-	defer blockEncoderPool.Put(encoder)
+	reader, block := openBlockReader(), blockPool.Get().(*[PageSize]byte)
+	defer reader.release()
+	defer blockPool.Put(block)
 	err := e.store.segments.makeReadable(e.ctx, stored)
-	if err == nil && encoder.reader.readBlock(e.result, stored, encoder.previousBlock[:]) == nil {
-		records.base = encoder.reader.header.base
+	if err == nil && reader.readBlock(e.result, stored, block[:]) == nil {
+		records.base = reader.header.base
 	}
 	return records, err
 }

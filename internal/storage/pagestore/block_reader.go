@@ -16,26 +16,37 @@ type blockReader struct {
 	header    deltaHeader
 	baseBlock [PageSize]byte // Set only for a delta.
 
+	batch                          *blockBatch // Records that were read in advance, or nil.
 	recordBuffer, baseRecordBuffer [PageSize]byte
 }
 
 var blockReaderPool = sync.Pool{New: func() any { return new(blockReader) }}
 
-// readBlock is blockReader.readBlock with a pooled reader. An empty entry reads as zeros.
+func openBlockReader() *blockReader { return blockReaderPool.Get().(*blockReader) }
+
+func (r *blockReader) release() {
+	if r.batch != nil {
+		blockBatchPool.Put(r.batch)
+		r.batch = nil
+	}
+	blockReaderPool.Put(r)
+}
+
+// readBlock is blockReader.readBlock with a pooled reader.
 func (t *table) readBlock(stored entry, destination []byte) error {
+	reader := openBlockReader()
+	defer reader.release()
+	return reader.readBlock(t, stored, destination)
+}
+
+// readBlock fills destination with the verified block of stored. An empty entry reads as zeros.
+func (r *blockReader) readBlock(source *table, stored entry, destination []byte) (err error) {
+	r.header = deltaHeader{}
 	if stored.isEmpty() {
 		clear(destination)
 		return nil
 	}
-	reader := blockReaderPool.Get().(*blockReader)
-	defer blockReaderPool.Put(reader)
-	return reader.readBlock(t, stored, destination)
-}
-
-// readBlock fills destination with the verified block of stored, which must not be empty.
-func (r *blockReader) readBlock(source *table, stored entry, destination []byte) (err error) {
-	r.header = deltaHeader{}
-	if r.record, err = source.readRecord(stored, r.recordBuffer[:]); err != nil {
+	if r.record, err = r.readRecord(source, stored, r.recordBuffer[:]); err != nil {
 		return err
 	}
 	if stored.isDelta() {
@@ -49,7 +60,7 @@ func (r *blockReader) applyDelta(source *table, stored entry, destination []byte
 	if err != nil {
 		return wrapCorruption(stored, err)
 	}
-	baseRecord, err := source.readRecord(header.base, r.baseRecordBuffer[:])
+	baseRecord, err := r.readRecord(source, header.base, r.baseRecordBuffer[:])
 	if err != nil {
 		return err
 	}
@@ -63,9 +74,12 @@ func (r *blockReader) applyDelta(source *table, stored entry, destination []byte
 	return wrapCorruption(stored, err)
 }
 
-// readRecord returns the unverified record of stored, in buffer.
-func (t *table) readRecord(stored entry, buffer []byte) ([]byte, error) {
-	usage, found := t.usage[stored.segmentID()]
+// readRecord returns the unverified record of stored, in buffer unless r.batch has it.
+func (r *blockReader) readRecord(source *table, stored entry, buffer []byte) ([]byte, error) {
+	if record := r.batch.findRecord(stored); record != nil {
+		return record, nil
+	}
+	usage, found := source.usage[stored.segmentID()]
 	if !found {
 		return nil, fmt.Errorf("%w: entry refers to unlisted segment %d", ErrCorrupt, stored.segmentID())
 	}

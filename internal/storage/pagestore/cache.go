@@ -114,6 +114,9 @@ func (c *cache) getBucket(key pageKey) *atomic.Uint32 {
 // getFrameLimit converts sixteenths of the capacity to a frame count.
 func (c *cache) getFrameLimit(sixteenths int) int { return c.capacity * sixteenths / 16 }
 
+// isFull reports whether every frame has been used, so that a new page usually evicts another.
+func (c *cache) isFull() bool { return int(c.touchedCount.Load()) == c.capacity }
+
 func (c *cache) isDirtyBeyond(sixteenths int) bool {
 	return int(c.dirtyCount.Load()) >= c.getFrameLimit(sixteenths)
 }

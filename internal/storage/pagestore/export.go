@@ -49,11 +49,15 @@ func (s *Store) readLeaf(source *table, group Group) ([]entry, error) {
 	if err := s.readNode(source, leaf, 0, block[:]); err != nil {
 		return nil, err
 	}
-	entries := make([]entry, group.PageCount)
+	return decodeEntries(block[:], group.PageCount), nil
+}
+
+func decodeEntries(node []byte, entryCount int) []entry {
+	entries := make([]entry, entryCount)
 	for position := range entries {
-		entries[position] = decodeEntry(block[position*entrySize:])
+		entries[position] = decodeEntry(node[position*entrySize:])
 	}
-	return entries, nil
+	return entries
 }
 
 // Export is a pinned checkpoint. It holds disk space but no memory, and is safe for concurrent use.
@@ -80,8 +84,14 @@ func (e *Export) ReadGroup(group Group, receiverHashes []Hash, visit func(Stored
 	if err != nil {
 		return e.store.reportCorruption(fmt.Errorf("export %v: %w", group.getKey(0), err))
 	}
-	reader := blockReaderPool.Get().(*blockReader)
-	defer blockReaderPool.Put(reader)
+	var missingEntries []entry
+	for position, stored := range entries {
+		if stored.hash != receiverHashes[position] {
+			missingEntries = append(missingEntries, stored)
+		}
+	}
+	reader := e.source.table.openBatchReader(missingEntries)
+	defer reader.release()
 	encoder, block := &recordEncoder{useZstd: e.store.options.UseZstd}, make([]byte, PageSize)
 	for position, stored := range entries {
 		page := StoredPage{Hash: stored.hash}
@@ -99,8 +109,4 @@ func (e *Export) ReadGroup(group Group, receiverHashes []Hash, visit func(Stored
 }
 
 // Close unpins the checkpoint. It must be called exactly once.
-func (e *Export) Close() {
-	e.store.mutex.Lock()
-	defer e.store.mutex.Unlock()
-	e.source.table.pinCount--
-}
+func (e *Export) Close() { e.store.unpinTable(e.source.table) }

@@ -56,14 +56,19 @@ func (e *editor) encodePagesInParallel(version *Version, pages []dirtyPage, resu
 
 // encodePages encodes each of pages against its record in the base of version, from which e derives.
 func (e *editor) encodePages(version *Version, pages []dirtyPage, results []encodedBlock) (err error) {
+	previousEntries := make([]entry, len(pages))
 	for position, page := range pages {
-		var previous entry
 		if page.key.isWithin(version.baseLimits) {
-			if previous, err = e.store.findEntry(version.base, page.key, 0); err != nil {
-				return err
-			}
+			previousEntries[position], err = e.store.findEntry(version.base, page.key, 0)
 		}
-		e.encodeBlock(previous, e.store.cache.getBuffer(page.index), &results[position])
+		if err != nil {
+			return err
+		}
+	}
+	reader := version.base.openBatchReader(previousEntries)
+	defer reader.release()
+	for position, page := range pages {
+		e.encodeBlock(reader, previousEntries[position], e.store.cache.getBuffer(page.index), &results[position])
 	}
 	return nil
 }

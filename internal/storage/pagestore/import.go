@@ -61,18 +61,19 @@ func (s *Store) BeginImport(ctx context.Context, description Description) (*Impo
 // for whatever reason, counts as absent and is therefore transferred.
 func (i *Import) InspectGroup(group Group) *IncomingGroup {
 	incoming := &IncomingGroup{Group: group, localEntries: make([]storedBlock, group.PageCount)}
-	reader, block := blockReaderPool.Get().(*blockReader), make([]byte, PageSize)
-	defer blockReaderPool.Put(reader)
+	block := make([]byte, PageSize)
 	for _, source := range i.sources {
 		entries, err := i.store.readLeaf(source, group)
 		if err != nil {
 			continue
 		}
+		reader := source.openBatchReader(entries)
 		for position, stored := range entries {
 			if !stored.isEmpty() && incoming.localEntries[position].isEmpty() && reader.readBlock(source, stored, block) == nil {
 				incoming.localEntries[position] = storedBlock{stored, reader.header.base}
 			}
 		}
+		reader.release()
 	}
 	return incoming
 }
@@ -83,16 +84,26 @@ func (g *IncomingGroup) LocalHashes() []Hash {
 	for position, stored := range g.localEntries {
 		hashes[position] = stored.hash
 	}
+	for position, page := range g.pages {
+		if len(page.Record) > 0 {
+			hashes[position] = page.Hash
+		}
+	}
 	return hashes
 }
 
-// SetPages verifies the sender's answer to LocalHashes and keeps pages until StoreGroup.
+// SetPages verifies the sender's answer to LocalHashes and keeps pages until StoreGroup. They count
+// as local copies if the exchange is repeated with another sender, whose answer then takes precedence.
 func (g *IncomingGroup) SetPages(pages []StoredPage) error {
 	if len(pages) != g.PageCount {
 		return fmt.Errorf("%w: group has %d pages, expected %d", ErrInvalidTransfer, len(pages), g.PageCount)
 	}
 	block := make([]byte, PageSize)
 	for position, page := range pages {
+		if len(page.Record) == 0 && g.pages != nil && page.Hash == g.pages[position].Hash {
+			pages[position] = g.pages[position]
+			continue
+		}
 		if len(page.Record) == 0 && (page.Hash == 0 || page.Hash == g.localEntries[position].hash) {
 			continue
 		}

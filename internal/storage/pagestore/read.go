@@ -1,6 +1,10 @@
 package pagestore
 
-import "fmt"
+import (
+	"fmt"
+
+	"quorate/internal/platform/timeutil"
+)
 
 // ReadPage copies a page to destination, whose length must be PageSize. A page that was never
 // written, or is beyond PageCount, reads as zeros. A cached page is read without a lock. The error
@@ -22,7 +26,7 @@ func (v *Version) ReadPagePrefix(space Space, number uint32, destination []byte,
 	if v.store.cache.copyBlock(key, v.sequence, 0, destination[:prefixBytes]) {
 		return nil
 	}
-	if err := v.readUncachedPage(key, destination); err != nil {
+	if err := v.readUncachedPage(key, nil, destination); err != nil {
 		clear(destination)
 		return v.store.reportCorruption(fmt.Errorf("read %v: %w", key, err))
 	}
@@ -30,8 +34,8 @@ func (v *Version) ReadPagePrefix(space Space, number uint32, destination []byte,
 }
 
 // readUncachedPage repeats the cache lookup under the mutex, where a miss is definite, and then
-// reads the page from the base.
-func (v *Version) readUncachedPage(key pageKey, destination []byte) error {
+// reads the page from the base. batchReader is nil unless the page is part of LoadPages.
+func (v *Version) readUncachedPage(key pageKey, batchReader *blockReader, destination []byte) error {
 	s := v.store
 	s.mutex.Lock()
 	if s.cache.copyBlock(key, v.sequence, 0, destination) {
@@ -48,23 +52,80 @@ func (v *Version) readUncachedPage(key pageKey, destination []byte) error {
 	reserved := s.cache.reserveFrameLocked()
 	s.mutex.Unlock()
 
-	err := s.readStoredPage(base, key, destination)
+	startTime := timeutil.ReadMonotonicClock()
+	err := s.readStoredPage(base, key, batchReader, destination)
+	hasWaited := timeutil.ReadMonotonicClock()-startTime >= minDeviceReadTime
 	if reserved != 0 {
 		copy(s.cache.getBuffer(reserved), destination)
 	}
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	base.pinCount--
 	s.counters.pageMisses.Add(1)
+	if hasWaited && v == s.versions[len(s.versions)-1] {
+		s.counters.writerDeviceReads.Add(1)
+	}
+	scannedPageCount, shouldReadAhead := 0, false
+	if batchReader == nil {
+		scannedPageCount, shouldReadAhead = s.scans.recordMiss(key, hasWaited)
+	}
 	if reserved != 0 {
 		var end uint64
-		if err == nil {
+		if err == nil && (scannedPageCount <= s.cache.getFrameLimit(scannedSixteenths) || !s.cache.isFull()) {
 			end = v.getValidityEndLocked(key, base)
 		}
 		s.cache.endReservationLocked(reserved, key, base.sequence, end)
 	}
+	if shouldReadAhead {
+		s.mutex.Unlock()
+		s.readAhead(base, key, scannedPageCount == 0)
+		s.mutex.Lock()
+	}
+	base.pinCount--
 	return err
+}
+
+// PageID names a page of a version.
+type PageID struct {
+	Space  Space
+	Number uint32
+}
+
+// LoadPages brings pages into the cache with concurrent and merged disk reads. It leaves errors to the
+// read that needs the page.
+func (v *Version) LoadPages(pages []PageID) {
+	s := v.store
+	var keys []pageKey
+	for _, page := range pages {
+		if key := makePageKey(page.Space, page.Number); key.isWithin(v.pageCounts) && s.cache.findFrame(key, v.sequence).index == 0 {
+			keys = append(keys, key)
+		}
+	}
+	if len(keys) == 0 {
+		return
+	}
+	s.mutex.Lock()
+	base := v.base
+	base.pinCount++
+	s.mutex.Unlock()
+	defer s.unpinTable(base)
+
+	entries := make([]entry, len(keys))
+	for position, key := range keys {
+		entries[position], _ = s.findEntry(base, key, 0)
+	}
+	reader, block := base.openBatchReader(entries), blockPool.Get().(*[PageSize]byte)
+	defer reader.release()
+	defer blockPool.Put(block)
+	for _, key := range keys {
+		_ = v.readUncachedPage(key, reader, block[:])
+	}
+}
+
+func (s *Store) unpinTable(pinned *table) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	pinned.pinCount--
 }
 
 // getValidityEndLocked returns the end of the sequences for which the page that v read from base is
@@ -83,10 +144,13 @@ func (v *Version) getValidityEndLocked(key pageKey, base *table) uint64 {
 	return v.sequence + 1
 }
 
-func (s *Store) readStoredPage(source *table, key pageKey, destination []byte) error {
+func (s *Store) readStoredPage(source *table, key pageKey, batchReader *blockReader, destination []byte) error {
 	page, err := s.findEntry(source, key, 0)
 	if err != nil {
 		return err
+	}
+	if batchReader != nil {
+		return batchReader.readBlock(source, page, destination)
 	}
 	return source.readBlock(page, destination)
 }

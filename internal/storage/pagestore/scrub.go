@@ -35,8 +35,11 @@ func (t *table) verifyGroup(group Group) error {
 		}
 		stored = decodeEntry(node[group.getKey(0).getEntryOffset(level):])
 	}
-	for position := range group.PageCount {
-		if err := t.readBlock(decodeEntry(node[position*entrySize:]), page); err != nil {
+	entries := decodeEntries(node, group.PageCount)
+	reader := t.openBatchReader(entries)
+	defer reader.release()
+	for position, stored := range entries {
+		if err := reader.readBlock(t, stored, page); err != nil {
 			return fmt.Errorf("%v: %w", group.getKey(position), err)
 		}
 	}

@@ -30,6 +30,7 @@ type counters struct {
 	pageMisses, corruptReads, writerStalls     atomic.Int64
 	flushedPages, writtenBytes, relocatedBytes atomic.Int64
 	checkpoints, lastCheckpointDuration        atomic.Int64
+	writerDeviceReads                          atomic.Int64
 	isWriterWaiting                            atomic.Bool
 }
 
@@ -59,6 +60,3 @@ func (s *Store) Statistics() Statistics {
 func (s *Store) GetWriterWait() (progress int64, isWaiting bool) {
 	return s.counters.writerStalls.Load() + s.counters.writtenBytes.Load(), s.counters.isWriterWaiting.Load()
 }
-
-// CountPageMisses returns Statistics.PageMisses without taking a lock.
-func (s *Store) CountPageMisses() int64 { return s.counters.pageMisses.Load() }

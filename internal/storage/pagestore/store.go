@@ -64,6 +64,7 @@ type Store struct {
 	versions []*Version
 	// unpublished holds the sealed changes after latest, oldest first, and one pin of the result of each.
 	unpublished []*Change
+	scans       scanDetector
 	durable     checkpoint // Changes only while diskLock is held too.
 
 	// diskLock is a semaphore that serializes all disk writes and guards the fields of this group.

@@ -70,6 +70,9 @@ func (e entry) offset() int64    { return int64(e.location >> lengthBits % maxSe
 func (e entry) length() int64    { return int64(e.location%(1<<lengthBits)) + 1 }
 func (e entry) nodeKey() pageKey { return nodeKeyFlag | pageKey(e.location>>lengthBits) }
 
+// position orders records by segment and offset.
+func (e entry) position() uint64 { return e.location &^ deltaFlag >> lengthBits }
+
 // storedBlock names the records that a block needs.
 type storedBlock struct {
 	entry

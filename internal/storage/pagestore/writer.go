@@ -28,6 +28,12 @@ func (w *Writer) ReadPage(space Space, number uint32, destination []byte) error 
 	return w.pending.ReadPage(space, number, destination)
 }
 
+// LoadPages is like Version.LoadPages.
+func (w *Writer) LoadPages(pages []PageID) { w.pending.LoadPages(pages) }
+
+// CountDeviceReads returns the number of calls of ReadPage that have waited for the disk.
+func (w *Writer) CountDeviceReads() int64 { return w.store.counters.writerDeviceReads.Load() }
+
 // PageCount returns the number of pages in space.
 func (w *Writer) PageCount(space Space) uint32 { return w.pending.PageCount(space) }
 

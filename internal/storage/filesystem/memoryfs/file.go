@@ -96,6 +96,10 @@ func (f *file) SyncData() error {
 
 func (f *file) WriteBack(_, _ int64) error { return f.runIfOpen(func() error { return nil }) }
 
+func (*file) DisableReadAhead() {}
+
+func (*file) Prefetch(_, _ int64) {}
+
 func (f *file) Lock() error {
 	return f.runIfOpen(func() error {
 		if holder := f.inode.lockHolder; holder != nil && holder != f && holder.isOpenLocked() {
