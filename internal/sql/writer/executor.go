@@ -189,6 +189,7 @@ func (e *executor) runNextWrite(now time.Duration) error {
 	if isAnswered, err := e.answerWithoutRunning(next); isAnswered || err != nil {
 		return err
 	}
+	e.queue.preexecutor.policy.recordWrite(now, e.pages.CountDeviceReads())
 	e.running = runningWrite{startTime: now}
 	defer e.clearLongWrite()
 	return e.runCommand(next)

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"quorate/internal/platform/eventloop"
 	"quorate/internal/platform/timeutil"
 	"quorate/internal/sql/database"
@@ -59,14 +61,35 @@ type writeQueue struct {
 	// waitingCount counts the commands in phaseQueued. It has been positive since the monotonic time waitingSince.
 	waitingCount, waitingSince atomic.Int64
 
-	mutex   sync.Mutex
-	isOpen  bool
-	waiting []*write
+	preexecutor preexecutor
+	// answeredCount and answeredNanoseconds total the writes that have a result and their latencies.
+	answeredCount, answeredNanoseconds atomic.Int64
+
+	mutex     sync.Mutex
+	isOpen    bool
+	waiting   []*write
+	admission admissionControl
+}
+
+func newWriteQueue(target *database.Database) writeQueue {
+	return writeQueue{
+		signal:      make(chan struct{}, 1),
+		preexecutor: preexecutor{database: target, permits: semaphore.NewWeighted(maxPreexecutionCount)},
+	}
 }
 
 func (q *writeQueue) submit(ctx context.Context, submitted *write) (Result, error) {
 	submitted.done.Initialize()
+	startTime := timeutil.ReadMonotonicClock()
+	if err := q.admit(submitted, startTime); err != nil {
+		return Result{}, err
+	}
+	if q.preexecutor.shouldRun(submitted, startTime) {
+		ctx = eventloop.Detach(ctx)
+		q.preexecutor.loadPages(ctx, &submitted.command)
+	}
 	if err := q.enqueue(submitted); err != nil {
+		q.finish(submitted)
 		return Result{}, err
 	}
 	if cause := submitted.done.Wait(ctx); cause != nil {
@@ -74,20 +97,40 @@ func (q *writeQueue) submit(ctx context.Context, submitted *write) (Result, erro
 			return Result{}, err
 		}
 	}
+	q.answeredCount.Add(1)
+	q.answeredNanoseconds.Add(int64(timeutil.ReadMonotonicClock() - startTime))
 	return submitted.result, submitted.err
 }
 
+// GetLatencyTotals returns the number of answered writes and the sum of their latencies.
+func (w *Writer) GetLatencyTotals() (count uint64, seconds float64) {
+	return uint64(w.queue.answeredCount.Load()), time.Duration(w.queue.answeredNanoseconds.Load()).Seconds()
+}
+
+// admit adds submitted to the backlog.
+func (q *writeQueue) admit(submitted *write, now time.Duration) error {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if !q.isOpen {
+		return ErrStopped
+	}
+	count, size := q.backlogCount.Load(), q.backlogBytes.Load()
+	isAdministrative := submitted.update != nil && count < maxBacklogCount
+	if size+submitted.sizeBytes > maxBacklogBytes || !isAdministrative && !q.admission.admitWrite(now, count) {
+		return query.NewError(query.ClassOverloaded, "not executed: %d writes of %d bytes are already queued; retry after a delay", count, size)
+	}
+	q.backlogCount.Add(1)
+	q.backlogBytes.Add(submitted.sizeBytes)
+	return nil
+}
+
+// enqueue passes an admitted write to the executor.
 func (q *writeQueue) enqueue(submitted *write) error {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if !q.isOpen {
 		return ErrStopped
 	}
-	if count, size := q.backlogCount.Load(), q.backlogBytes.Load(); count >= maxBacklogCount || size+submitted.sizeBytes > maxBacklogBytes {
-		return query.NewError(query.ClassOverloaded, "not executed: %d writes of %d bytes are already queued; retry after a delay", count, size)
-	}
-	q.backlogCount.Add(1)
-	q.backlogBytes.Add(submitted.sizeBytes)
 	if submitted.update == nil {
 		if q.waitingCount.Load() == 0 {
 			q.waitingSince.Store(int64(timeutil.ReadMonotonicClock()))

@@ -73,7 +73,7 @@ func New(target *database.Database, options Options) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Writer{database: target, options: options, keys: keys, queue: writeQueue{signal: make(chan struct{}, 1)}}, nil
+	return &Writer{database: target, options: options, keys: keys, queue: newWriteQueue(target)}, nil
 }
 
 // GetCommittedIndex returns a log index that has committed. It is recent while the Writer runs.
@@ -129,4 +129,7 @@ func (w *Writer) Discard() error {
 }
 
 // Close releases the memory of a stopped Writer.
-func (w *Writer) Close() error { return w.keys.Close() }
+func (w *Writer) Close() error {
+	w.queue.preexecutor.close()
+	return w.keys.Close()
+}
