@@ -32,3 +32,10 @@ For the second question, all five servers lost power three times under 20,000 wr
 continuity tokens were deleted, as in a reboot, and the cluster made a cold start. Once they were
 kept, which checks that a token never claims more than the disk holds: all five nodes kept their
 incarnations. Of 465,768 acknowledged writes none was lost or duplicated, and the replicas were equal.
+
+## A third question: data larger than memory
+
+On one machine five nodes share one disk, so their reads queue behind each other and a learner's writes
+delay every node's log. Only separate machines show whether a node with its own disk and a quarter of
+the data in memory holds 8,000 uniform writes/s, and what a wipe then costs the clients.
+[Disk reads](disk-reads.md) and [catch-up](catch-up.md) have the answers.

@@ -23,6 +23,9 @@ type leaderReport struct {
 	Members          []api.MemberStatus
 	// UsersDigest is 0 until the leader has applied the entries of earlier terms.
 	UsersDigest uint64
+	// WriteCount and WriteSeconds total the writes that the leader has answered and their latencies.
+	WriteCount   uint64
+	WriteSeconds float64
 
 	requestedAt  time.Time
 	hasSameUsers bool // UsersDigest equalled the local digest when the report arrived.
@@ -30,11 +33,20 @@ type leaderReport struct {
 
 func (r *leaderReport) isRecent() bool { return r != nil && time.Since(r.requestedAt) < reportLifetime }
 
+// computeWriteLatency returns the mean latency of the writes since previous, or 0 if it is unknown.
+func (r *leaderReport) computeWriteLatency(previous *leaderReport) time.Duration {
+	if previous == nil || previous.Term != r.Term || r.WriteCount <= previous.WriteCount {
+		return 0
+	}
+	return time.Duration((r.WriteSeconds - previous.WriteSeconds) / float64(r.WriteCount-previous.WriteCount) * float64(time.Second))
+}
+
 func (n *Node) buildReport() leaderReport {
 	status := n.GetStatus()
 	report := leaderReport{
 		Term: status.Term, CommitIndex: status.CommitIndex, FailureTolerance: status.FailureTolerance, Members: status.Members,
 	}
+	report.WriteCount, report.WriteSeconds = n.machine.Writer.GetLatencyTotals()
 	if n.replicator.State().CanRead {
 		report.UsersDigest = n.computeUsersDigest()
 	}
@@ -48,6 +60,7 @@ func (n *Node) exchangeReports(ctx context.Context) {
 		requestedAt := time.Now()
 		if report, err := n.fetchReport(ctx); err == nil {
 			report.requestedAt, report.hasSameUsers = requestedAt, report.UsersDigest == n.computeUsersDigest()
+			n.machine.SnapshotPacer.ObserveLatency(report.computeWriteLatency(n.leaderReport.Load()))
 			n.leaderReport.Store(&report)
 			n.sampledCommit.Store(report.CommitIndex)
 		}

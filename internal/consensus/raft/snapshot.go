@@ -73,12 +73,6 @@ func (c *Core) listSnapshotSources(minIndex Index) []string {
 	return append(sources, c.self.Addresses.Peer)
 }
 
-// CheckSnapshot returns the error that InstallSnapshot would return for base.
-func (c *Core) CheckSnapshot(base Base) error {
-	_, err := c.decodeSnapshotView(base)
-	return err
-}
-
 func (c *Core) decodeSnapshotView(base Base) (*membership.View, error) {
 	if base.Index < c.log.base.Index {
 		return nil, fmt.Errorf("%w: its index is %d and the log starts after %d", ErrSnapshotTooOld, base.Index, c.log.base.Index)
@@ -96,6 +90,24 @@ func (c *Core) decodeSnapshotView(base Base) (*membership.View, error) {
 			ErrForeignSnapshot, base.Index, base.Term, c.log.getPosition(base.Index).Term)
 	}
 	return view, c.config.validateAgainstView(view)
+}
+
+// BeginSnapshot tells c that the transfer of the snapshot at base has started, and returns the error that
+// InstallSnapshot would return. A learner that lacks base restarts its log after it, so that it receives
+// entries during the transfer and needs no second snapshot, however short the leader's log is. Its
+// database is then unusable. A voter keeps its log and database, with which it may have to lead.
+func (c *Core) BeginSnapshot(base Base) error {
+	view, err := c.decodeSnapshotView(base)
+	if err != nil || base.Index <= c.log.last.Index || c.following.leader == nil {
+		return err
+	}
+	for member := range view.AllRows {
+		if member.Role == membership.RoleVoter && c.self.IsIntact(member) {
+			return nil
+		}
+	}
+	c.SetDatabaseUsable(false)
+	return c.InstallSnapshot(base)
 }
 
 // InstallSnapshot tells c that the database now holds the committed state at base. The log is kept

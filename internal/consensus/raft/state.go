@@ -25,7 +25,7 @@ type State struct {
 	// IsReady says that the process is a committed, caught-up voter in contact with an established
 	// leader, so that another node can be wiped.
 	IsReady bool
-	// ShouldThrottle says that a learner with a slot cannot gain on the log at the current write rate,
+	// ShouldThrottle says that no voter is spare and a learner with a slot cannot gain on the log,
 	// or that a majority of the voters applies it too late.
 	ShouldThrottle bool
 	Standing       Standing
@@ -118,8 +118,23 @@ func (c *Core) isMajorityLagging() bool {
 	return laggingCount > 0 && laggingCount >= c.log.latestView().Members.QuorumSize()
 }
 
+// hasSpareVoter reports whether a quorum of voters would remain after one more failure.
+func (c *Core) hasSpareVoter() bool {
+	responsiveCount := 0
+	for _, peer := range c.leadership.peers {
+		if peer.isVoter && (peer == c.leadership.self || c.isResponsive(peer)) {
+			responsiveCount++
+		}
+	}
+	return responsiveCount > c.log.latestView().Members.QuorumSize()
+}
+
 func (c *Core) shouldThrottle() bool {
-	return c.isMajorityLagging() || slices.ContainsFunc(c.leadership.peers, func(peer *progress) bool {
+	return c.isMajorityLagging() || c.isSlotHolderFallingBehind() && !c.hasSpareVoter()
+}
+
+func (c *Core) isSlotHolderFallingBehind() bool {
+	return slices.ContainsFunc(c.leadership.peers, func(peer *progress) bool {
 		return peer.trend.isFallingBehind && peer.isReplicated && c.log.latestView().HasSlot(peer.process.NodeID)
 	})
 }

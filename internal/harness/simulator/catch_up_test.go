@@ -15,6 +15,8 @@ func TestCatchUp(t *testing.T) {
 		{"snapshots bound the backlog of one slow voter", 3, runSlowVoter},
 		{"a restarted voter that gains needs no snapshot", 3, runLongReplay},
 		{"a slow majority throttles writes", 3, runSlowMajority},
+		{"a slow learner throttles nothing while a voter is spare", 5, runSlowLearnerWithSpareVoter},
+		{"one snapshot suffices although the leader keeps no log", 3, runTransferLongerThanLog},
 		{"a failover avoids a slow voter", 5, runFailoverWithSlowVoter},
 		{"a killed leader is replaced at a new address without the full timeout", 5, runLeaderAtNewAddress},
 		{"the newest checkpoint is the first source", 5, runNewestCheckpointFirst},
@@ -85,8 +87,25 @@ func runNewestCheckpointFirst(s *script, a, _, c *host) {
 	newest := s.members[3]
 	newest.process.replica.ReportCheckpoint(newest.process.state.Applied)
 	c.wipeDisk()
+	c.process.isFetchingSnapshot = true // The request ends once a transfer begins.
 	s.runLoad(time.Second)
 	need, _ := c.process.replica.SnapshotNeed()
 	s.expectTrue(len(need.Sources) == 4 && need.Sources[0] == newest.address && need.Sources[3] == a.address,
 		"%s first and the leader last, not %v", newest.address, need.Sources)
+}
+
+func runSlowLearnerWithSpareVoter(s *script, a, _, c *host) {
+	s.starveLearner(a, c)
+	s.expectTrue(!a.process.state.ShouldThrottle && a.process.replica.Status().Members[2].IsFallingBehind, "a slow learner and no throttling")
+}
+
+func runTransferLongerThanLog(s *script, _, _, c *host) {
+	s.checkpointRate, s.forcedCompactionRate, s.snapshotDelay = 1, 1, 10*time.Second
+	s.runLoad(time.Second)
+	c.wipeDisk()
+	s.statistics.SnapshotCount, s.forcedCompactionRate = 0, 0
+	s.runLoad(2 * time.Second)
+	s.forcedCompactionRate = 1
+	s.runLoad(20 * time.Second)
+	s.expectTrue(c.process.state.IsReady && s.statistics.SnapshotCount == 1, "a voter after one snapshot, not %d", s.statistics.SnapshotCount)
 }

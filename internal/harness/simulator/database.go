@@ -95,6 +95,7 @@ func (p *process) fetchSnapshot() {
 		}
 		snapshot := source.database
 		p.isFetchingSnapshot = true
+		_ = p.replica.BeginSnapshot(snapshot.base) // installSnapshot meets the same error.
 		cluster.scheduleEvent(cluster.snapshotDelay/2+cluster.drawDuration(cluster.snapshotDelay/2), p, func() {
 			p.isFetchingSnapshot = false
 			cluster.statistics.SnapshotCount++

@@ -157,7 +157,8 @@ func runReadsDuringDiskStall(s *script, a, _, _ *host) {
 	s.expectTrue(elapsed == 2*s.networkDelay && a.process.state.Commit < index, "one round trip and no commit, not %s", elapsed)
 }
 
-func runLearnerThatCannotGain(s *script, a, _, c *host) {
+// starveLearner wipes c and delivers its entries more slowly than a appends them, until a throttles.
+func (s *script) starveLearner(a, c *host) {
 	c.wipeDisk()
 	s.waitUntilAdmitted(c)
 	s.runFor(100 * time.Millisecond)
@@ -167,6 +168,10 @@ func runLearnerThatCannotGain(s *script, a, _, c *host) {
 		s.runLoad(150 * time.Millisecond)
 		s.deliverPackets((*backlog)[offset:offset+1], c)
 	}
+}
+
+func runLearnerThatCannotGain(s *script, a, _, c *host) {
+	s.starveLearner(a, c)
 	s.expectTrue(a.process.state.ShouldThrottle && a.process.replica.Status().Members[2].IsFallingBehind, "a request to throttle")
 	s.expectTrue(c.process.state.Standing == raft.StandingMember && !c.process.state.IsReady, "an unpromoted learner")
 	s.restoreFullStrength()

@@ -62,8 +62,7 @@ func (m *Machine) applyCommitted() (hasMore bool, err error) {
 	if m.GetDamage() != nil {
 		return false, nil
 	}
-	var entries []raft.Entry
-	m.replicator.Update(func(core *replica.Replica) { entries = core.TakeCommitted(maxBatchBytes) })
+	entries := m.takeCommitted()
 	if len(entries) == 0 {
 		return false, nil
 	}

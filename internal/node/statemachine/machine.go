@@ -29,6 +29,7 @@ import (
 	"quorate/internal/storage/changeset"
 	"quorate/internal/storage/diskspace"
 	"quorate/internal/storage/pagestore"
+	"quorate/internal/storage/snapshot"
 )
 
 // readerCount limits concurrent queries; more wait.
@@ -73,6 +74,8 @@ type Machine struct {
 	Transactions *transaction.Manager
 	// Writer accepts writes while the node leads. Only the machine starts and stops it.
 	Writer *writer.Writer
+	// SnapshotPacer must be told the latency of the clients' writes.
+	SnapshotPacer snapshot.Pacer
 
 	options    Options
 	replicator *replicator.Replicator
@@ -92,6 +95,8 @@ type Machine struct {
 	replayer *upgrade.Replayer // It is nil unless the last entries were of an earlier release.
 	// rewoundFrom is the highest index that was applied before a snapshot was installed.
 	rewoundFrom raft.Index
+	// isReplaying lasts from the installation of a snapshot until the node has caught up.
+	isReplaying bool
 }
 
 // Open opens the database in options.DataDirectory and reconciles it with the log of source.

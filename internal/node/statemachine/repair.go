@@ -81,8 +81,8 @@ func (m *Machine) fetchSnapshotIfNeeded(ctx context.Context) error {
 	}
 	m.pipeline.Abandon("the node needed a snapshot")
 	defer m.snapshotProgress.Store(nil)
-	for _, source := range need.Sources {
-		err := m.fetchSnapshot(ctx, source, need.MinIndex)
+	for position, source := range need.Sources {
+		err := m.fetchSnapshot(ctx, need.Sources[position:], need.MinIndex)
 		switch {
 		case err == nil:
 			return m.handleLocalFailure(m.adoptSnapshot())
@@ -97,15 +97,23 @@ func (m *Machine) fetchSnapshotIfNeeded(ctx context.Context) error {
 	return nil
 }
 
-func (m *Machine) fetchSnapshot(ctx context.Context, source string, minimumIndex raft.Index) error {
+// fetchSnapshot copies the checkpoint of the first of sources, with the help of the others but the last,
+// which is the leader.
+func (m *Machine) fetchSnapshot(ctx context.Context, sources []string, minimumIndex raft.Index) error {
+	source := sources[0]
+	var auxiliaries []snapshot.Dialer
+	for _, address := range sources[1:max(len(sources)-1, 1)] {
+		auxiliaries = append(auxiliaries, func(ctx context.Context) (net.Conn, error) { return m.options.DialSource(ctx, address) })
+	}
 	connection, err := m.options.DialSource(ctx, source)
 	if err != nil {
 		return err
 	}
 	startTime := time.Now()
 	progress, err := snapshot.Fetch(ctx, connection, m.Store, snapshot.FetchOptions{
-		MinimumIndex: uint64(minimumIndex),
-		Validate:     m.validateSnapshot,
+		MinimumIndex:     uint64(minimumIndex),
+		AuxiliarySources: auxiliaries,
+		Validate:         m.beginSnapshot,
 		OnProgress: func(progress snapshot.Progress) {
 			m.snapshotProgress.Store(describeTransfer(progress, time.Since(startTime)))
 		},
@@ -128,10 +136,10 @@ func describeTransfer(progress snapshot.Progress, elapsed time.Duration) *api.Ca
 	return catchUp
 }
 
-func (m *Machine) validateSnapshot(description pagestore.Description) error {
+func (m *Machine) beginSnapshot(description pagestore.Description) error {
 	decoded, err := decodePosition(description)
 	if err == nil {
-		m.replicator.Update(func(core *replica.Replica) { err = core.CheckSnapshot(decoded.Base) })
+		m.replicator.Update(func(core *replica.Replica) { err = core.BeginSnapshot(decoded.Base) })
 	}
 	return err
 }
@@ -139,6 +147,7 @@ func (m *Machine) validateSnapshot(description pagestore.Description) error {
 // adoptSnapshot continues from the snapshot that the store has just installed.
 func (m *Machine) adoptSnapshot() error {
 	m.snapshotCount.Add(1)
+	m.isReplaying = true
 	m.rewoundFrom = max(m.rewoundFrom, m.local.position.Index)
 	m.isRewound.Store(m.Store.LastCheckpoint().Index < uint64(m.rewoundFrom))
 	m.damage.Store(nil)
@@ -154,6 +163,6 @@ func (m *Machine) adoptSnapshot() error {
 // ServeSnapshot sends a checkpoint to the peer at the other end of connection.
 func (m *Machine) ServeSnapshot(ctx context.Context, connection net.Conn) error {
 	return snapshot.Serve(ctx, connection, m.Store, snapshot.ServeOptions{
-		BytesPerSecond: m.options.SnapshotBytesPerSecond, ForceCheckpoint: m.forceCheckpoint,
+		BytesPerSecond: m.options.SnapshotBytesPerSecond, ForceCheckpoint: m.forceCheckpoint, Pacer: &m.SnapshotPacer,
 	})
 }

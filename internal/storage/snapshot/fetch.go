@@ -20,6 +20,8 @@ const windowGroupCount = 64
 type FetchOptions struct {
 	// MinimumIndex is the lowest acceptable index of the source's checkpoint.
 	MinimumIndex uint64
+	// AuxiliarySources share the work of the primary source. Their failures only slow the transfer.
+	AuxiliarySources []Dialer
 	// Validate is called before any page is transferred. Its error ends the transfer.
 	Validate func(description pagestore.Description) error
 	// OnProgress is called after each group of pages, never concurrently.
@@ -39,19 +41,23 @@ type Progress struct {
 // receiver is the receiving side of one transfer.
 type receiver struct {
 	pipeline
-	stream   *stream
-	store    *pagestore.Store
-	options  FetchOptions
-	importer *pagestore.Import
-	progress Progress
+	stream      *stream
+	auxiliaries []*auxiliarySource
+	store       *pagestore.Store
+	options     FetchOptions
+	importer    *pagestore.Import
+	progress    Progress
 }
 
-// receivedGroup is a group and the message that holds its records.
-type receivedGroup struct {
+// transferredGroup is a group and the messages that hold its records.
+type transferredGroup struct {
 	*pagestore.IncomingGroup
-	message     *message
+	replies     []*message
 	recordCount int64
 }
+
+// transferStep is one part of the exchange about group with the source at the other end of source.
+type transferStep func(group *transferredGroup, source *stream) error
 
 // Fetch copies the checkpoint that Serve offers on connection, atomically installs it as the latest
 // version and last checkpoint of store, and closes connection. It transfers only the pages that store
@@ -91,10 +97,13 @@ func (r *receiver) receiveCheckpoint() error {
 	if r.importer, err = r.store.BeginImport(r.ctx, description); err != nil {
 		return err
 	}
-	inspected := startParallelStage(r.pipeline, startGroupStage(r.pipeline, description.PageCounts), receiverWorkerCount, r.inspectGroup)
-	requested := startSerialStage(r.pipeline, inspected, windowGroupCount, r.sendHashes)
-	received := startSerialStage(r.pipeline, requested, 0, r.receivePages)
-	for group := range startParallelStage(r.pipeline, received, receiverWorkerCount, verifyPages) {
+	r.connectAuxiliaries(description.PageCounts)
+	allGroups := startGroupStage(r.pipeline, stripe{count: 1, pageCounts: description.PageCounts})
+	groups := startParallelStage(r.pipeline, allGroups, receiverWorkerCount, r.inspectGroup)
+	if len(r.auxiliaries) > 0 {
+		groups = r.startExchange(groups, r.askAuxiliary)
+	}
+	for group := range r.startExchange(groups, r.askPrimary) {
 		if err := r.storeGroup(group); err != nil {
 			return err
 		}
@@ -102,10 +111,23 @@ func (r *receiver) receiveCheckpoint() error {
 	return nil
 }
 
+// startExchange emits each of groups once a source has answered its hashes.
+func (r *receiver) startExchange(
+	groups <-chan *transferredGroup, askSource func(transferStep) func(*transferredGroup) (*transferredGroup, error),
+) <-chan *transferredGroup {
+	requested := startSerialStage(r.pipeline, groups, windowGroupCount, askSource(r.sendHashes))
+	received := startSerialStage(r.pipeline, requested, 0, askSource(receivePages))
+	return startParallelStage(r.pipeline, received, receiverWorkerCount, askSource(verifyPages))
+}
+
+func (r *receiver) askPrimary(step transferStep) func(*transferredGroup) (*transferredGroup, error) {
+	return func(group *transferredGroup) (*transferredGroup, error) { return group, step(group, r.stream) }
+}
+
 func (r *receiver) requestDescription() (pagestore.Description, error) {
-	request := newMessage(kindRequest)
-	request.content = appendRequest(request.content, r.options.MinimumIndex)
-	if err := r.stream.sendMessage(r.ctx, request); err != nil {
+	sent := newMessage(kindRequest)
+	sent.content = appendRequest(sent.content, request{minimumIndex: r.options.MinimumIndex})
+	if err := r.stream.sendMessage(r.ctx, sent); err != nil {
 		return pagestore.Description{}, err
 	}
 	description, err := receiveValue(r.stream, kindDescription, decodeDescription)
@@ -118,45 +140,50 @@ func (r *receiver) requestDescription() (pagestore.Description, error) {
 	return description, err
 }
 
-func (r *receiver) inspectGroup(group pagestore.Group) (*pagestore.IncomingGroup, error) {
-	return r.importer.InspectGroup(group), nil
+func (r *receiver) inspectGroup(group pagestore.Group) (*transferredGroup, error) {
+	return &transferredGroup{IncomingGroup: r.importer.InspectGroup(group)}, nil
 }
 
-func (r *receiver) sendHashes(group *pagestore.IncomingGroup) (*pagestore.IncomingGroup, error) {
-	request := newMessage(kindHashes)
-	request.content = appendGroup(request.content, group.Group)
+func (r *receiver) sendHashes(group *transferredGroup, source *stream) error {
+	sent := newMessage(kindHashes)
+	sent.content = appendGroup(sent.content, group.Group)
 	for _, hash := range group.LocalHashes() {
-		request.content = appendHash(request.content, hash)
+		sent.content = appendHash(sent.content, hash)
 	}
-	return group, r.stream.sendMessage(r.ctx, request)
+	return source.sendMessage(r.ctx, sent)
 }
 
-func (r *receiver) receivePages(group *pagestore.IncomingGroup) (receivedGroup, error) {
-	reply, err := r.stream.receiveMessage(kindPages)
-	return receivedGroup{IncomingGroup: group, message: reply}, err
+func receivePages(group *transferredGroup, source *stream) error {
+	reply, err := source.receiveMessage(kindPages)
+	if err == nil {
+		group.replies = append(group.replies, reply)
+	}
+	return err
 }
 
-func verifyPages(group receivedGroup) (receivedGroup, error) {
-	pages, err := decodePages(group.message.payload(), group.Group)
+func verifyPages(group *transferredGroup, _ *stream) error {
+	pages, err := decodePages(group.replies[len(group.replies)-1].payload(), group.Group)
 	if err != nil {
-		return group, err
+		return err
 	}
 	for _, page := range pages {
 		if len(page.Record) > 0 {
 			group.recordCount++
 		}
 	}
-	return group, group.SetPages(pages)
+	return group.SetPages(pages)
 }
 
-func (r *receiver) storeGroup(group receivedGroup) error {
-	defer group.message.release()
+func (r *receiver) storeGroup(group *transferredGroup) error {
 	if err := r.importer.StoreGroup(group.IncomingGroup); err != nil {
 		return err
 	}
 	r.progress.CompletedPages += int64(group.PageCount)
 	r.progress.ReceivedPages += group.recordCount
-	r.progress.ReceivedBytes += int64(len(group.message.content))
+	for _, reply := range group.replies {
+		r.progress.ReceivedBytes += int64(len(reply.content))
+		reply.release()
+	}
 	if r.options.OnProgress != nil {
 		r.options.OnProgress(r.progress)
 	}

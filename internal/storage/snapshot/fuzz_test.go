@@ -41,7 +41,7 @@ type recordingConnection struct {
 func (c *recordingConnection) Write(source []byte) (int, error) { return c.written.Write(source) }
 
 func TestServeRefusesUnknownProtocolVersion(t *testing.T) {
-	connection := connectToScript(t, scriptedMessage{kindRequest, []byte{protocolVersion + 1}})
+	connection := connectToScript(t, scriptedMessage{kindRequest, []byte{stripeVersion + 1}})
 	require.ErrorIs(t, Serve(t.Context(), connection, newSource(t, 1).Store, ServeOptions{}), ErrUnknownProtocol)
 }
 
@@ -65,13 +65,17 @@ func FuzzReadMessage(f *testing.F) {
 
 func FuzzServe(f *testing.F) {
 	source, group := newSource(f, 1), pagestore.Group{Space: 1, PageCount: 1}
-	f.Add(appendRequest(nil, sourceIndex), appendHash(appendGroup(nil, group), 5))
-	f.Fuzz(func(t *testing.T, request, hashes []byte) {
-		connection := connectToScript(t, scriptedMessage{kindRequest, request}, scriptedMessage{kindHashes, hashes})
+	f.Add(appendRequest(nil, request{stripe: stripe{0, 2, pagestore.PageCounts{1: 1}}}), appendHash(appendGroup(nil, group), 5))
+	f.Add(appendRequest(nil, request{minimumIndex: sourceIndex}), appendHash(appendGroup(nil, group), 5))
+	f.Fuzz(func(t *testing.T, payload, hashes []byte) {
+		connection := connectToScript(t, scriptedMessage{kindRequest, payload}, scriptedMessage{kindHashes, hashes})
 		err := Serve(t.Context(), connection, source.Store, ServeOptions{})
-		minimumIndex, requestErr := decodeRequest(request)
+		decoded, requestErr := decodeRequest(payload)
+		if requestErr == nil && decoded.stripe.count > 0 {
+			return // The stripe determines which hashes are valid.
+		}
 		_, hashesErr := decodeHashes(hashes, group)
-		if isValid := requestErr == nil && hashesErr == nil && minimumIndex <= sourceIndex; isValid != (err == nil) {
+		if isValid := requestErr == nil && hashesErr == nil && decoded.minimumIndex <= sourceIndex; isValid != (err == nil) {
 			t.Fatalf("error = %v for a request whose validity is %v", err, isValid)
 		}
 	})

@@ -12,8 +12,8 @@ import (
 // The number of groups that one stage processes at once.
 const (
 	receiverWorkerCount = 4
-	// The source also compresses the pages that it stores as deltas. Its rate limit bounds its use of cores.
-	sourceWorkerCount = 8
+	// Each worker of the source may have a group's reads in the device's queue, ahead of the log's writes.
+	sourceWorkerCount = 3
 )
 
 // pipeline runs stages that are connected by bounded channels. The first error stops all of them.
@@ -38,12 +38,12 @@ func sendValue[Value any](ctx context.Context, channel chan<- Value, value Value
 	}
 }
 
-// startGroupStage emits the groups that hold pageCounts pages.
-func startGroupStage(p pipeline, pageCounts pagestore.PageCounts) <-chan pagestore.Group {
+// startGroupStage emits the groups of selected.
+func startGroupStage(p pipeline, selected stripe) <-chan pagestore.Group {
 	outputs := make(chan pagestore.Group)
 	p.Go(func() error {
 		defer close(outputs)
-		for group := range pageCounts.Groups() {
+		for group := range selected.getGroups() {
 			if err := sendValue(p.ctx, outputs, group); err != nil {
 				return err
 			}

@@ -8,6 +8,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
+	"math"
 	"time"
 
 	"quorate/internal/platform/codec"
@@ -21,8 +23,11 @@ const (
 	// checkpoints of five nodes on one disk of 218 MB/s.
 	DefaultBytesPerSecond = 160 << 20
 
-	protocolVersion = 1
-	hashSize        = 8
+	// A request for a whole checkpoint has wholeVersion, and one for a stripe has stripeVersion.
+	wholeVersion   = 1
+	stripeVersion  = 2
+	maxStripeCount = 1024
+	hashSize       = 8
 )
 
 var (
@@ -36,7 +41,7 @@ var (
 type messageKind byte
 
 const (
-	kindRequest     messageKind = 1 // Receiver: protocol version and minimum index.
+	kindRequest     messageKind = 1 // Receiver: a request.
 	kindRefusal     messageKind = 2 // Source: error text. It can replace any other message.
 	kindKeepalive   messageKind = 3 // Source: a checkpoint is still being written.
 	kindDescription messageKind = 4 // Source: the description of the checkpoint.
@@ -44,17 +49,69 @@ const (
 	kindPages       messageKind = 6 // Source: the pages of one group.
 )
 
-func appendRequest(buffer []byte, minimumIndex uint64) []byte {
-	return codec.AppendUint(codec.AppendUint(buffer, protocolVersion), minimumIndex)
+// stripe selects one of every count groups that hold pageCounts pages.
+type stripe struct {
+	index, count int
+	pageCounts   pagestore.PageCounts
 }
 
-func decodeRequest(payload []byte) (minimumIndex uint64, err error) {
-	reader := codec.NewReader(payload)
-	if version := reader.ReadUint(); version != protocolVersion {
-		return 0, fmt.Errorf("%w: received %d, expected %d", ErrUnknownProtocol, version, protocolVersion)
+func findStripeIndex(group pagestore.Group, stripeCount int) int {
+	return int(group.FirstNumber/pagestore.GroupSize) % stripeCount
+}
+
+func (s stripe) getGroups() iter.Seq[pagestore.Group] {
+	return func(yield func(pagestore.Group) bool) {
+		for group := range s.pageCounts.Groups() {
+			if findStripeIndex(group, s.count) == s.index && !yield(group) {
+				return
+			}
+		}
 	}
-	minimumIndex = reader.ReadUint()
-	return minimumIndex, reader.Finish()
+}
+
+// request asks for a stripe of any checkpoint or, if stripe is zero, for all of a checkpoint of at
+// least minimumIndex.
+type request struct {
+	minimumIndex uint64
+	stripe       stripe
+}
+
+func appendRequest(buffer []byte, sent request) []byte {
+	if sent.stripe.count == 0 {
+		return codec.AppendUint(codec.AppendUint(buffer, wholeVersion), sent.minimumIndex)
+	}
+	for _, field := range [...]int{stripeVersion, sent.stripe.index, sent.stripe.count} {
+		buffer = codec.AppendUint(buffer, uint64(field))
+	}
+	for _, pageCount := range sent.stripe.pageCounts {
+		buffer = codec.AppendUint(buffer, uint64(pageCount))
+	}
+	return buffer
+}
+
+func decodeRequest(payload []byte) (decoded request, err error) {
+	reader := codec.NewReader(payload)
+	switch version := reader.ReadUint(); version {
+	case wholeVersion:
+		decoded.minimumIndex = reader.ReadUint()
+	case stripeVersion:
+		decoded.stripe = readStripe(&reader)
+	default:
+		return decoded, fmt.Errorf("%w: received %d, expected %d or %d", ErrUnknownProtocol, version, wholeVersion, stripeVersion)
+	}
+	return decoded, reader.Finish()
+}
+
+func readStripe(reader *codec.Reader) stripe {
+	index, count := reader.ReadUint(), reader.ReadUint()
+	if index >= count || count > maxStripeCount {
+		reader.Fail("stripe index is %d of %d, expected a count of at most %d", index, count, maxStripeCount)
+	}
+	decoded := stripe{index: int(index), count: int(count)}
+	for space := range decoded.pageCounts {
+		decoded.pageCounts[space] = uint32(min(reader.ReadUint(), math.MaxUint32))
+	}
+	return decoded
 }
 
 func decodeDescription(payload []byte) (pagestore.Description, error) {

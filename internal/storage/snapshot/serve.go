@@ -21,7 +21,9 @@ type ServeOptions struct {
 	OnStart func(description pagestore.Description)
 	// BytesPerSecond limits the rate of this transfer, and thereby the receiver's disk writes.
 	BytesPerSecond int64
-	IdleTimeout    time.Duration
+	// Pacer lowers that rate. One Pacer can serve many transfers.
+	Pacer       *Pacer
+	IdleTimeout time.Duration
 }
 
 // sender is the source's side of one transfer.
@@ -54,6 +56,9 @@ func Serve(ctx context.Context, connection net.Conn, store *pagestore.Store, opt
 	if bytesPerSecond < 0 {
 		return fmt.Errorf("serve snapshot: BytesPerSecond %d is negative", options.BytesPerSecond)
 	}
+	options.Pacer = cmp.Or(options.Pacer, new(Pacer))
+	options.Pacer.addTransfers(1)
+	defer options.Pacer.addTransfers(-1)
 	s := &sender{
 		pipeline: newPipeline(ctx, connection),
 		stream:   newStream(connection, cmp.Or(options.IdleTimeout, DefaultIdleTimeout), bytesPerSecond),
@@ -72,12 +77,15 @@ func Serve(ctx context.Context, connection net.Conn, store *pagestore.Store, opt
 }
 
 func (s *sender) answerRequest() error {
-	minimumIndex, err := receiveValue(s.stream, kindRequest, decodeRequest)
+	received, err := receiveValue(s.stream, kindRequest, decodeRequest)
 	if err == nil {
-		err = s.openExport(minimumIndex)
+		err = s.openExport(received.minimumIndex)
 	}
 	if err != nil {
 		return s.sendRefusal(err)
+	}
+	if received.stripe.count > 0 {
+		return s.sendGroups(received.stripe)
 	}
 	description := s.export.Description()
 	if s.options.OnStart != nil {
@@ -88,7 +96,7 @@ func (s *sender) answerRequest() error {
 	if err := s.stream.sendMessage(s.ctx, reply); err != nil {
 		return err
 	}
-	return s.sendGroups(description.PageCounts)
+	return s.sendGroups(stripe{count: 1, pageCounts: description.PageCounts})
 }
 
 func (s *sender) openExport(minimumIndex uint64) error {
@@ -136,12 +144,16 @@ func (s *sender) sendRefusal(reason error) error {
 	return reason
 }
 
-func (s *sender) sendGroups(pageCounts pagestore.PageCounts) error {
-	requests := startSerialStage(s.pipeline, startGroupStage(s.pipeline, pageCounts), windowGroupCount, s.receiveHashes)
+// sendGroups sends a stripe at its share of the rate. The receiver takes groups in order, so that limits
+// the whole transfer.
+func (s *sender) sendGroups(selected stripe) error {
+	maxRate := s.stream.limiter.Limit() / rate.Limit(selected.count)
+	requests := startSerialStage(s.pipeline, startGroupStage(s.pipeline, selected), windowGroupCount, s.receiveHashes)
 	for reply := range startParallelStage(s.pipeline, requests, sourceWorkerCount, s.readGroup) {
 		if reply.err != nil {
 			return s.sendRefusal(reply.err)
 		}
+		s.stream.limiter.SetLimit(maxRate * rate.Limit(s.options.Pacer.getRateFraction()))
 		if err := s.stream.sendMessage(s.ctx, reply.message); err != nil {
 			return err
 		}
