@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"flag"
+	"fmt"
 	"os"
+	"runtime"
 	"slices"
 	"strconv"
 	"testing"
@@ -30,10 +32,12 @@ var (
 	cacheMebibytes      = flag.Int64("cache-mib", 1024, "size of the benchmark's page cache")
 	writesPerCheckpoint = flag.Int("checkpoint-writes", 16_000, "write transactions between two checkpoints")
 	mixName             = flag.String("mix", "writes", "writes or uniform-writes")
-	schemaName          = flag.String("schema", "freight", "freight or application")
 	readLatency         = flag.Duration("read-latency", 0, "delay of each segment read after loading, which stands for a disk without a cache")
 	loadedDirectory     = flag.String("loaded-dir", "", "directory that keeps the loaded database between runs")
+	schema              workload.Schema
 )
+
+func init() { flag.TextVar(&schema, "schema", workload.SchemaFreight, "freight or application") }
 
 // freightDatabase implements workload.Database as far as workload.Load needs.
 type freightDatabase struct{ node *testNode }
@@ -60,8 +64,7 @@ func (d freightDatabase) Execute(_ context.Context, sql string) error {
 }
 
 func loadFreightDatabase(b *testing.B) (leader *testNode, follower *pagestore.Store, source *workload.Source) {
-	dataset := workload.Dataset{ShipmentCount: *shipmentCount, Seed: 1}
-	require.NoError(b, dataset.Schema.UnmarshalText([]byte(*schemaName)))
+	dataset := workload.Dataset{ShipmentCount: *shipmentCount, Seed: 1, Schema: schema}
 	sourceDirectory := cmp.Or(*loadedDirectory, b.TempDir())
 	if store := openBenchmarkStore(b, sourceDirectory, 0); store.LastCheckpoint().Index == 0 {
 		_, err := workload.Load(b.Context(), freightDatabase{&testNode{OpenLeader(b, store, Options{})}}, dataset, func(int64) {})
@@ -80,8 +83,9 @@ func loadFreightDatabase(b *testing.B) (leader *testNode, follower *pagestore.St
 
 func drawWrite(source *workload.Source) writer.Command {
 	operation := source.IssueOperation(source.DrawKind())
+	variant := workload.Variant{Schema: schema, Dialect: workload.DialectSQLite}
 	request := query.Request{Atomic: true, IdempotencyKey: string(operation.AppendIdempotencyKey(nil))}
-	for _, statement := range operation.Kind.GetStatements(workload.DialectSQLite) {
+	for _, statement := range variant.GetStatements(operation.Kind) {
 		values := make([]query.Value, len(statement.Parameters))
 		for position, parameter := range statement.Parameters {
 			text := string(operation.AppendParameter(nil, parameter))
@@ -130,6 +134,9 @@ func BenchmarkReplication(b *testing.B) {
 	leader, follower, source := loadFreightDatabase(b)
 	applier, commands, logBytes := changeset.NewApplier(follower), make([]writer.Command, *writesPerCheckpoint), 0
 	var leaderTime, followerTime, checkpointTime stopwatch
+	countInsertedRows := fmt.Sprintf("SELECT (SELECT max(id) FROM %s) + (SELECT coalesce(max(id), 0) FROM %s)",
+		schema.GetTableName("shipment_events"), schema.GetTableName("invoices"))
+	initialRowCount := leader.querySQL(countInsertedRows)
 	for b.Loop() {
 		for position := range commands {
 			commands[position] = drawWrite(source)
@@ -144,6 +151,7 @@ func BenchmarkReplication(b *testing.B) {
 		require.NoError(b, pagestoretest.CheckpointLatest(b, leader.Store))
 	}
 	statistics, writeCount := follower.Statistics(), float64(b.N*len(commands))
+	requireEqual(b, leader.querySQL(countInsertedRows+"- "+initialRowCount), strconv.Itoa(b.N*len(commands)))
 	b.ReportMetric(float64(logBytes)/writeCount, "entry-B/write")
 	b.ReportMetric(float64(statistics.WrittenBytes)/writeCount, "disk-B/write")
 	b.ReportMetric(float64(statistics.RelocatedBytes)/writeCount, "cleaning-B/write")
@@ -160,6 +168,8 @@ func BenchmarkReplication(b *testing.B) {
 func reportExportCost(b *testing.B, store *pagestore.Store) {
 	export, pageCount, byteCount := store.OpenExport(), 0, 0
 	defer export.Close()
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
 	threadTime := pagestoretest.MeasureThreadTime(b, func() {
 		for group := range export.Description().PageCounts.Groups() {
 			require.NoError(b, export.ReadGroup(group, make([]pagestore.Hash, group.PageCount), func(page pagestore.StoredPage) {
