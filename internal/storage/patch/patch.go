@@ -13,7 +13,8 @@ const (
 	// BlockSize is the length of every block and base.
 	BlockSize = 4096
 
-	wordSize       = 8 // The shortest range that a patch copies.
+	wordSize       = 8   // The shortest range that a patch copies.
+	lineSize       = 128 // The unit of vectorized comparison.
 	patchIndexBits = 11
 )
 
@@ -30,12 +31,24 @@ func hashWord(word uint64) uint64 {
 	return word * oddMultiplier >> (64 - patchIndexBits)
 }
 
+// indexBase indexes every word of the lines that differ, because moved bytes leave such a line, and one
+// word of each other line. Lower offsets replace higher ones, which favours long runs of zeros.
+func (e *Encoder) indexBase(base, block []byte) {
+	for lineStart := BlockSize - lineSize; lineStart >= 0; lineStart -= lineSize {
+		line, offset := (*[lineSize]byte)(base[lineStart:]), 0
+		if *line != *(*[lineSize]byte)(block[lineStart:]) {
+			offset = lineSize - wordSize
+		}
+		for ; offset >= 0; offset -= wordSize {
+			e.baseOffsets[hashWord(loadWord(line[:], offset))] = uint16(lineStart + offset)
+		}
+	}
+}
+
 // Append appends the patch from base to block. It gives up and returns nil once the result would
 // be longer than maxLength.
 func (e *Encoder) Append(buffer, base, block []byte, maxLength int) []byte {
-	for offset := BlockSize - wordSize; offset >= 0; offset -= wordSize {
-		e.baseOffsets[hashWord(loadWord(base, offset))] = uint16(offset)
-	}
+	e.indexBase(base, block)
 	literalStart := 0
 	for offset := 0; offset <= BlockSize-wordSize && len(buffer)+offset-literalStart <= maxLength; {
 		word, baseOffset := loadWord(block, offset), offset
@@ -69,6 +82,9 @@ func appendStep(buffer, literal []byte, copyLength, baseDistance int) []byte {
 // countEqualBytes returns the length of the common prefix of left and right.
 func countEqualBytes(left, right []byte) int {
 	count, limit := 0, min(len(left), len(right))
+	for count+lineSize <= limit && *(*[lineSize]byte)(left[count:]) == *(*[lineSize]byte)(right[count:]) {
+		count += lineSize
+	}
 	for ; count+wordSize <= limit; count += wordSize {
 		if difference := loadWord(left, count) ^ loadWord(right, count); difference != 0 {
 			return count + bits.TrailingZeros64(difference)/8
