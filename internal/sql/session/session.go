@@ -84,6 +84,7 @@ type Session struct {
 	host          host
 	cache         statementCache
 	begin, commit *sqlite.Statement
+	rollback      *sqlite.Statement
 	isJournalOff  bool
 	transaction   transactionState
 	lastRunTraits Traits
@@ -158,6 +159,9 @@ func (s *Session) configure() (err error) {
 	s.host.isTrusted = true
 	defer func() { s.host.isTrusted = false }()
 	if s.begin, err = s.Prepare("BEGIN"); err != nil {
+		return err
+	}
+	if s.rollback, err = s.Prepare("ROLLBACK"); err != nil {
 		return err
 	}
 	s.commit, err = s.Prepare("COMMIT")
@@ -243,10 +247,7 @@ func (s *Session) Rollback() error {
 	if !s.InTransaction() {
 		return nil
 	}
-	s.host.isTrusted = true
-	err := s.Execute("ROLLBACK")
-	s.host.isTrusted = false
-	return err
+	return s.executeControl(s.rollback)
 }
 
 // StatementTraits returns the union of the traits of the statements that the last Run started.
