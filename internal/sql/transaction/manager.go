@@ -40,7 +40,8 @@ type Manager struct {
 // pooledConnection serves one transaction at a time.
 type pooledConnection struct {
 	*database.Connection
-	claims *claims // They belong to the present transaction.
+	claims   *claims // They belong to the present transaction.
+	digester writer.Digester
 }
 
 // NewManager returns a Manager whose transactions read source and commit through destination.

@@ -41,8 +41,8 @@ func (t *Transaction) runLocked(statement *query.Statement, results query.Result
 		environment = session.NewEnvironment(time.Now())
 	}
 	connection.SetLimits(t.connection.GetLimits())
-	t.digester.StartStatement(results, 0)
-	outcome, err := connection.Run(statement, &environment, &t.digester)
+	t.connection.digester.StartStatement(results, 0)
+	outcome, err := connection.Run(statement, &environment, &t.connection.digester)
 	t.schemaVersion = 0
 
 	if !t.options.ReportsLastInsertID {
@@ -59,14 +59,14 @@ func (t *Transaction) runLocked(statement *query.Statement, results query.Result
 	case connection.IsBroken() || !connection.InTransaction() || isAbandoned && hasEffects:
 		_ = t.endLocked(query.NewError(query.ClassInvalid, "the transaction was rolled back when a statement failed"))
 		return outcome, err
-	case t.options.ReadOnly || isAbandoned && t.digester.RowCount() == 0:
+	case t.options.ReadOnly || isAbandoned && t.connection.digester.RowCount() == 0:
 		return outcome, err
 	case isAbandoned:
-		observed.RowLimit = t.digester.RowCount()
+		observed.RowLimit = t.connection.digester.RowCount()
 	default:
-		t.digester.HashOutcome(outcome)
+		t.connection.digester.HashOutcome(outcome)
 	}
-	observed.Digest, observed.HasFailed = t.digester.Digest(), outcome.Error != nil
+	observed.Digest, observed.HasFailed = t.connection.digester.Digest(), outcome.Error != nil
 	if err := t.appendToLog(statement, observed); err != nil {
 		return outcome, t.endLocked(err)
 	}

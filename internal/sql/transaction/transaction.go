@@ -12,6 +12,8 @@ import (
 	"quorate/internal/sql/writer"
 )
 
+const typicalStatementCount = 4
+
 var errTransactionEnded = query.NewError(query.ClassInvalid, "the transaction has ended")
 
 // Transaction is an interactive transaction. Its statements run on a private copy of one version.
@@ -31,7 +33,6 @@ type Transaction struct {
 	log    writer.Command
 	// logBytes estimates the size of log. It is reserved in Database.SessionMemory.
 	logBytes int64
-	digester writer.Digester
 	// schemaVersion, if not 0, identifies a schema that the transaction may have changed.
 	schemaVersion uint64
 }
@@ -41,6 +42,8 @@ func (m *Manager) Begin(ctx context.Context, options service.TransactionOptions)
 	t := &Transaction{manager: m, options: options, claims: claims{manager: m, ctx: ctx, rowids: m.database.Rowids.NewReservation()}}
 	t.log.Environment = session.NewEnvironment(time.Now())
 	t.log.Request = query.Request{Atomic: true, BlockingTimeout: options.BlockingTimeout, SchemaVersion: options.SchemaVersion}
+	t.log.Request.Statements = make([]query.Statement, 0, typicalStatementCount)
+	t.log.Observations = make([]writer.Observation, 0, typicalStatementCount)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if err := m.add(t); err != nil {

@@ -19,7 +19,7 @@ func (t *Transaction) attachLocked(version *pagestore.Version) error {
 	t.claims.rowids.SetVersion(version.Sequence())
 	connection.Session.ReadOnly, connection.Session.Locker = t.options.ReadOnly, nil
 	connection.Session.SetLimits(connection.GetLimits())
-	if err := t.digester.ReplayTransaction(connection.Session, &t.log); err != nil {
+	if err := t.connection.digester.ReplayTransaction(connection.Session, &t.log); err != nil {
 		return err
 	}
 	t.claims.rowids.TakeLog() // These rowids belong to no logged statement.
