@@ -14,9 +14,11 @@ chmod 755 "$package_root"
 install -D -t "$package_root/usr/bin" "$output_directory/quorate"
 install -D -m 644 -t "$package_root/usr/lib/systemd/system" debian/quorate.service
 install -D -m 644 -t "$package_root/etc/quorate" debian/quorate.env
-install -D -m 644 -t "$package_root/usr/share/doc/quorate" ../README.md prometheus/alerts.yml
+install -D -m 644 -t "$package_root/usr/share/doc/quorate" ../README.md ../CHANGELOG.md ../LICENSE prometheus/alerts.yml
 install -m 644 ../LICENSE "$package_root/usr/share/doc/quorate/copyright"
-cp -r ../docs "$package_root/usr/share/doc/quorate"
+# The pages link to these directories by relative paths.
+tar -c -C .. --exclude node_modules docs journal api examples deploy/grafana deploy/kubernetes deploy/prometheus |
+  tar -x -C "$package_root/usr/share/doc/quorate"
 install -D -t "$package_root/DEBIAN" debian/postinst debian/prerm debian/postrm
 echo /etc/quorate/quorate.env >"$package_root/DEBIAN/conffiles"
 sed "s/@VERSION@/$version/; s/@ARCHITECTURE@/$(go env GOARCH)/" debian/control >"$package_root/DEBIAN/control"

@@ -42,10 +42,11 @@ func printStatus(output io.Writer, status api.Status) {
 		fmt.Fprintf(output, "Catch-up:   %s\n", describeCatchUp(status.CatchUp))
 	}
 	fmt.Fprintln(output)
-	printTable(output, "NODE\tINCARNATION\tROLE\tPEER ADDRESS\tCONTACT\tSTORED\tAPPLIED\tCATCH-UP", status.Members, func(member api.MemberStatus) []any {
+	printTable(output, "NODE\tINCARNATION\tROLE\tPEER ADDRESS\tCONTACT\tSTORED\tAPPLIED\tVERSION\tFREE DISK\tCATCH-UP", status.Members, func(member api.MemberStatus) []any {
 		return []any{
 			member.NodeID, abbreviateID(member.Incarnation), describeRole(member.Member, status.Leader), member.PeerAddress,
-			selectText(member.Reachable, "ok", "MISSING"), formatIndex(member.MatchIndex), formatIndex(member.AppliedIndex), describeCatchUp(member.CatchUp),
+			selectText(member.Reachable, "ok", "MISSING"), formatIndex(member.MatchIndex), formatIndex(member.AppliedIndex),
+			cmp.Or(member.Version, "-"), describeFreeSpace(member.Disk), describeCatchUp(member.CatchUp),
 		}
 	})
 }
@@ -89,6 +90,13 @@ func describeZones(status api.Status) string {
 	default:
 		return "CANNOT survive the loss of zone " + strings.Join(status.Zones.Critical, " or ") + placement
 	}
+}
+
+func describeFreeSpace(disk *api.Disk) string {
+	if disk == nil {
+		return "-"
+	}
+	return formatBytes(disk.FreeBytes) + selectText(disk.HeadroomBytes > 0, "", " FULL")
 }
 
 func describeCatchUp(progress *api.CatchUp) string {

@@ -38,8 +38,10 @@ metadata:
 spec:
   serviceName: quorate-peers
   replicas: 5
-  # Bootstrap and cold start need every pod before any is ready. Updates still go one at a time.
+  # Bootstrap and cold start need every pod before any is ready.
   podManagementPolicy: Parallel
+  # A rolling update would delete a pod while lower ordinals are down. Use restart.sh instead.
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app: quorate}
   template:
@@ -99,7 +101,7 @@ spec:
             - --bootstrap-expect=5
             - --cluster-secret-file=/etc/quorate/cluster-secret
             - --admin-password-file=/etc/quorate/admin-password
-            - --tls-host=quorate,quorate.$(NAMESPACE).svc
+            - --tls-host=quorate,quorate.$(NAMESPACE),quorate.$(NAMESPACE).svc,quorate.$(NAMESPACE).svc.cluster.local
           ports:
             - {name: https, containerPort: 4001}
             - {name: peer, containerPort: 4002}

@@ -74,3 +74,48 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The volume of {{ $labels.instance }} is nearly full, or will be full within a day."
+      - alert: QuorateNoTargets
+        expr: absent(up{job=~"quorate.*"})
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Prometheus scrapes no Quorate node."
+      - alert: QuorateClusterVanished
+        expr: group by (job) (last_over_time(up{job=~"quorate.*"}[1d])) unless on (job) up
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Service discovery has dropped every node of {{ $labels.job }}."
+      - alert: QuorateNodeRestartsRepeatedly
+        expr: changes(process_start_time_seconds{job=~"quorate.*"}[15m]) > 2 or changes(up{job=~"quorate.*"}[15m]) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has restarted or failed at least three times in 15 minutes."
+      - alert: QuorateCertificateExpires
+        expr: min by (job, instance) ({__name__=~"quorate_(peer|tls)_certificate_expiry_timestamp_seconds"}) - time() < 7 * 86400
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "A certificate of {{ $labels.instance }} expires within a week."
+      - alert: QuorateVersionsDiffer
+        expr: count by (job) (count by (job, version) (quorate_build_info)) > 1
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: "The nodes of {{ $labels.job }} run different versions. Finish the upgrade."
+      - alert: QuorateLongQuery
+        expr: quorate_oldest_query_seconds > 600
+        labels: {severity: warning}
+        annotations:
+          summary: "A request or transaction on {{ $labels.instance }} is over 10 minutes old. See `quorate query list`."
+      - alert: QuorateLoginsFail
+        expr: sum by (job) (rate(quorate_audit_events_total{event="login_failed"}[5m])) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Logins to {{ $labels.job }} keep failing. The audit log names the clients."
+      - alert: QuorateAuditRecordsLost
+        expr: increase(quorate_audit_write_failures_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its audit log."

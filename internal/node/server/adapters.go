@@ -2,7 +2,10 @@ package server
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"quorate/internal/node"
 	"quorate/internal/node/access"
@@ -27,6 +30,9 @@ func newAdapters(member *node.Node, config Config) []adapter {
 	})
 	guarded := &access.Node{Node: registry, Queries: registry, Audit: auditLog, LogsLiterals: config.LogsLiterals}
 	collectors := append(auditLog.Collectors(), registry.NewCollector())
+	if config.ClientTLS != nil {
+		collectors = append(collectors, newExpiryGauge(config.ClientTLS))
+	}
 	return []adapter{
 		httpapi.NewServer(guarded, httpapi.Options{
 			TLSConfig: config.ClientTLS, MetricsHandler: member.NewMetricsHandler(collectors...), Logger: logger, Audit: auditLog,
@@ -36,4 +42,17 @@ func newAdapters(member *node.Node, config Config) []adapter {
 			TLSConfig: config.ClientTLS, Logger: logger, Audit: auditLog, MaxConnections: config.MaxConnections,
 		}),
 	}
+}
+
+func newExpiryGauge(clientTLS *tls.Config) prometheus.Collector {
+	options := prometheus.GaugeOpts{
+		Name: "tls_certificate_expiry_timestamp_seconds", Help: "Unix time at which the certificate that clients see expires.",
+	}
+	return prometheus.NewGaugeFunc(options, func() float64 {
+		certificate, err := clientTLS.GetCertificate(nil)
+		if err != nil {
+			return 0
+		}
+		return float64(certificate.Leaf.NotAfter.Unix())
+	})
 }
