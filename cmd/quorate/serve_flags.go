@@ -64,6 +64,7 @@ func (f *serveFlags) register(flags *pflag.FlagSet) {
 	flags.BoolVar(&config.AcceptDataLoss, "accept-data-loss", false, "start a standalone node whose log is damaged or was rolled back")
 
 	flags.StringVar(&f.peerTLS.SecretFile, "cluster-secret-file", "", "file with the cluster's secret, from which TLS certificates derive")
+	flags.StringVar(&f.peerTLS.PreviousSecretFile, "previous-secret-file", "", "file with the secret that peers may still use during a rotation")
 	flags.StringVar(&f.peerTLS.CAFile, "peer-ca-file", "", "PEM file with your own CA for peers")
 	flags.StringVar(&f.peerTLS.CertificateFile, "peer-cert-file", "", "PEM file with this node's certificate from --peer-ca-file")
 	flags.StringVar(&f.peerTLS.KeyFile, "peer-key-file", "", "PEM file with the key of --peer-cert-file")

@@ -1,9 +1,11 @@
 package security
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
-	"crypto/x509/pkix"
+	"errors"
 	"fmt"
 	"slices"
 )
@@ -13,76 +15,78 @@ import (
 type PeerTLSOptions struct {
 	SecretFile                       string
 	CAFile, CertificateFile, KeyFile string
+	// PreviousSecretFile holds a secret that is also accepted, and used toward the peers that still have only it.
+	PreviousSecretFile string
 }
 
 // NewPeerTLS returns a mutual TLS configuration for both dialing and accepting, or nil if options
 // is empty. An operator's files are reloaded at each handshake.
 func NewPeerTLS(options PeerTLSOptions) (*tls.Config, error) {
+	current, err := selectPeerCredential(options)
+	if err != nil {
+		return nil, err
+	}
+	previous, err := derivePeerCredential(options.PreviousSecretFile)
+	switch {
+	case err != nil:
+		return nil, err
+	case current != nil:
+		return newMutualTLS(current, cmp.Or(previous, current)), nil
+	case previous != nil:
+		return nil, errors.New("--previous-secret-file needs --cluster-secret-file or your own peer certificates")
+	}
+	return nil, nil
+}
+
+func selectPeerCredential(options PeerTLSOptions) (*peerCredential, error) {
 	switch {
 	case options.CAFile != "" && options.CertificateFile != "" && options.KeyFile != "":
-		return loadPeerTLS(options)
+		return loadPeerCredential(options)
 	case options.CAFile != "" || options.CertificateFile != "" || options.KeyFile != "":
 		return nil, fmt.Errorf("peer TLS needs a CA file, a certificate file and a key file, received %q, %q and %q",
 			options.CAFile, options.CertificateFile, options.KeyFile)
-	case options.SecretFile != "":
-		return derivePeerTLS(options.SecretFile)
-	default:
-		return nil, nil
 	}
+	return derivePeerCredential(options.SecretFile)
 }
 
-func loadPeerTLS(options PeerTLSOptions) (*tls.Config, error) {
-	roots, err := newReloader(parseCertificatePool, options.CAFile)
-	if err != nil {
-		return nil, err
+// newMutualTLS accepts both credentials. Each side names its current one if that is derived: the dialer
+// as the server name, and the acceptor as the acceptable CA. The other side presents previous only if
+// that is the one named.
+func newMutualTLS(current, previous *peerCredential) *tls.Config {
+	selectCertificate := func(isPreviousNamed bool) (*tls.Certificate, error) {
+		if isPreviousNamed {
+			return previous.getCertificate(), nil
+		}
+		return current.getCertificate(), nil
 	}
-	keyPair, err := newReloader(parseKeyPair, options.CertificateFile, options.KeyFile)
-	if err != nil {
-		return nil, err
-	}
-	if err := verifyPeerUsage(keyPair.getValue().Leaf); err != nil {
-		return nil, fmt.Errorf("load %s: %w", options.CertificateFile, err)
-	}
-	return newMutualTLS(keyPair.getValue, roots.getValue), nil
-}
-
-func derivePeerTLS(secretFile string) (*tls.Config, error) {
-	issuer, err := deriveAuthority(secretFile, purposePeer)
-	if err != nil {
-		return nil, err
-	}
-	certificate, err := issuer.issueCertificate(x509.Certificate{
-		Subject:     pkix.Name{CommonName: "Quorate peer"},
-		NotBefore:   authorityNotBefore,
-		NotAfter:    authorityNotAfter,
-		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
-	})
-	if err != nil {
-		return nil, err
-	}
-	roots := x509.NewCertPool()
-	roots.AddCert(issuer.certificate)
-	return newMutualTLS(func() *tls.Certificate { return certificate }, func() *x509.CertPool { return roots }), nil
-}
-
-func newMutualTLS(getCertificate func() *tls.Certificate, getRoots func() *x509.CertPool) *tls.Config {
-	return &tls.Config{
+	previousIssuer := previous.getCertificate().Leaf.RawIssuer
+	config := &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
-		GetCertificate:              func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return getCertificate(), nil },
-		GetClientCertificate:        func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return getCertificate(), nil },
+		ServerName:                  current.serverName,
+		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+			return selectCertificate(hello != nil && hello.ServerName == previous.serverName)
+		},
+		GetClientCertificate: func(request *tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return selectCertificate(len(request.AcceptableCAs) == 1 && bytes.Equal(request.AcceptableCAs[0], previousIssuer))
+		},
 		// VerifyConnection replaces the built-in verification on both sides, because the roots are
 		// reloaded and because an address is only a route, so a host name proves nothing.
 		ClientAuth:         tls.RequireAnyClientCert,
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if err := verifyPeer(state.PeerCertificates, getCertificate().Leaf, getRoots()); err != nil {
-				return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
+			err := current.verifyChain(state.PeerCertificates)
+			if err == nil || previous != current && previous.verifyChain(state.PeerCertificates) == nil {
+				return nil
 			}
-			return nil
+			return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
 		},
 	}
+	if current.serverName != "" {
+		config.ClientCAs = current.getRoots()
+	}
+	return config
 }
 
 // verifyPeer checks a chain, which is never empty. The organizational unit separates the clusters

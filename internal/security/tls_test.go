@@ -173,3 +173,21 @@ func TestOperatorFilesAreReloaded(t *testing.T) {
 	expectHandshake(t, "both peers with the new CA", first, second, true)
 	expectHandshake(t, "server with the new CA", second, server, true)
 }
+
+func TestEachStepOfARotationReachesOnlyItsNeighbors(t *testing.T) {
+	oldSecretFile := writeSecretFile(t, sampleSecret)
+	for name, target := range map[string]PeerTLSOptions{
+		"secret":     {SecretFile: writeSecretFile(t, GenerateSecret())},
+		"private CA": writeOperatorFiles(t, t.TempDir(), GenerateSecret(), "freight", peerUsages...),
+	} {
+		before, after := requireValue(NewPeerTLS(PeerTLSOptions{SecretFile: oldSecretFile})), requireValue(NewPeerTLS(target))
+		target.PreviousSecretFile = oldSecretFile
+		during := requireValue(NewPeerTLS(target))
+		for step, other := range []*tls.Config{before, during, after} {
+			expectHandshake(t, fmt.Sprint(name, ": dial step ", step), during, other, true)
+			expectHandshake(t, fmt.Sprint(name, ": accept step ", step), other, during, true)
+		}
+		expectNoPeer(t, name+": retired secret", after, before)
+		expectNoPeer(t, name+": third secret", during, requireValue(NewPeerTLS(PeerTLSOptions{SecretFile: writeSecretFile(t, GenerateSecret())})))
+	}
+}
