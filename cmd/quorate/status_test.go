@@ -33,7 +33,7 @@ func TestStatusShowsAnUnknownIndexAsADash(t *testing.T) {
 	var output strings.Builder
 	printStatus(&output, api.Status{Members: []api.MemberStatus{{Reachable: true, MatchIndex: 9, AppliedIndex: 8}, {}}})
 	actual := strings.Join(strings.Fields(output.String()), " ")
-	if !strings.Contains(actual, "ok 9 8 -") || !strings.HasSuffix(actual, "MISSING - - -") {
+	if !strings.Contains(actual, "ok 9 8 -") || !strings.HasSuffix(actual, "MISSING - - - - -") {
 		t.Errorf("expected indexes 9 and 8, then dashes:\n%s", &output)
 	}
 }

@@ -1,0 +1,33 @@
+# Full disks, descriptors and connections
+
+In 0.2.0 a full volume stopped all nodes together, since replicas fill at one rate. One sort, or 1,100 idle connections, stopped a node too. The tests use three nodes on 100 MiB tmpfs volumes, and a limit of 512 open files.
+
+## Disk
+
+**First design: refuse growth at a reserve.** It passed the original reproduction, after 11 rows of 1 MiB. The guess that other writes need no space was wrong: repeated updates of one row then stopped the cluster. Reading the code gave three consumers that ignored the volume: page garbage up to the live size plus a 64 MiB segment, 1 GiB of log for an absent member, and 16 compacted log segments. They were fixed together, so their separate effects are not measured.
+
+| Change | Reason |
+|---|---|
+| Every page write is charged twice, for the log and the checkpoint. Rewrites may use three quarters of the reserve | Updates and deletes continue, and wait for a checkpoint when they outrun it |
+| Zeroed pages are free | A delete rewrites every page that it frees |
+| A transaction's own total counts across measurements | Its log entries are written only at its end, so `statfs` cannot see them |
+| A refusal refunds the transaction | Otherwise one oversized write fails its neighbors for 250 ms |
+| A refusal is not stored under the idempotency key | A retry must succeed once there is space |
+| Within a second reserve, each flush evacuates the segments with the most garbage, copying at most four | The usual sweep frees nothing until it ends, and starts only at 50% garbage |
+| Segment size and retained log follow the volume | 64 MiB and 1 GiB exceed a small reserve |
+
+The volumes now take 13 to 16 rows and survive 120 MiB of updates with a member down, a restart, a delete and a refill. A second test, in which another program takes every byte, found that ENOSPC on the temporary manifest was still fatal.
+
+The leader follows the *fullest* voter, so one full volume stops inserts on the whole cluster. Following the majority would keep them, but that voter would exit on its log append. Stopping it lifts the refusal within 2 s, which leaves the choice to the operator.
+
+Temporary files share half of the space above the reserve. Half is what a restore needs: the upload, and then its pages.
+
+Not measured: the time of a full table sweep in each checkpoint of a nearly full 50 GB volume. Still fatal: ENOSPC on a log append, which needs another program to take the last quarter of the reserve during heavy writes, or a learner whose volume is too small.
+
+## Descriptors
+
+A fixed share for each protocol would have allowed 1,152 connections at the kernel's default limit of 4,096, below the rated 2,000. Judging by the number of the accepted descriptor needs no counter, but drifts without bound, because attaching a connection to an event loop swaps a low number for a high one. So all protocols share one counter and five eighths of the limit, after subtracting the page store's files.
+
+## Probes at the limit
+
+Connections beyond the limit may now carry one probe or administration request. That alone is not enough, because idle connections fill those 256 slots too, so a new one evicts the oldest that has not been authorized. A separate port would have needed changes to every probe and firewall.
