@@ -23,6 +23,7 @@ import (
 
 func testSQLDriver(t *testing.T, balancer *loadBalancer) {
 	t.Run("Values", func(t *testing.T) { testDriverValues(t, openDatabase(t, strings.Join(balancer.cluster.URLs(), ","))) })
+	t.Run("RowLocks", func(t *testing.T) { testRowLocksAcrossProtocolsAndNodes(t, balancer) })
 	t.Run("LostCommit", func(t *testing.T) { testLostCommit(t, balancer) })
 	t.Run("LeaderWipes", func(t *testing.T) { testTransactionsAcrossLeaderWipes(t, balancer) })
 }
