@@ -211,3 +211,5 @@ func TestPreparedRequestTakesOneReadOneWriteAndNoAllocation(t *testing.T) {
 func (*scriptedSocket) Context() context.Context { return context.Background() }
 func (*scriptedSocket) Detach()                  {}
 func (*scriptedSocket) HasPeerClosed() bool      { return false }
+
+func (*scriptedSocket) RemoteAddr() net.Addr { return &net.TCPAddr{} }
