@@ -23,6 +23,7 @@ import (
 	"quorate/internal/node/upgrade"
 	"quorate/internal/platform/timeutil"
 	"quorate/internal/sql/database"
+	"quorate/internal/sql/job"
 	"quorate/internal/sql/reader"
 	"quorate/internal/sql/transaction"
 	"quorate/internal/sql/writer"
@@ -72,6 +73,7 @@ type Machine struct {
 	Database     *database.Database
 	Readers      *reader.Pool
 	Transactions *transaction.Manager
+	Jobs         *job.Manager
 	// Writer accepts writes while the node leads. Only the machine starts and stops it.
 	Writer *writer.Writer
 	// SnapshotPacer must be told the latency of the clients' writes.
@@ -170,6 +172,7 @@ func (m *Machine) openComponents(temporaryDirectory string) (err error) {
 	if m.Writer, err = writer.New(m.Database, m.options.Writer); err != nil {
 		return err
 	}
+	m.Jobs = job.NewManager(m.Database, m.Writer)
 	m.Readers = reader.NewPool(m.Database, readerCount)
 	m.Transactions = transaction.NewManager(m.Database, m.Writer, transaction.Options{})
 	m.local = localDatabase{machine: m, applier: changeset.NewApplier(m.Store)}
@@ -228,6 +231,7 @@ func (m *Machine) Close() error {
 	m.verifications.expire(time.Now().Add(verificationLifetime))
 	m.closeReplayer()
 	m.Database.Close()
+	m.Jobs.Close()
 	m.Transactions.Close()
 	m.Readers.Close()
 	return errors.Join(m.Writer.Close(), m.Store.Close())

@@ -9,17 +9,16 @@ import (
 	"quorate/internal/storage/pagestore"
 )
 
-// OpenBackup returns the latest version as an ordinary SQLite file, and its size in bytes. The
-// version stays pinned until Close.
+// OpenBackup returns the latest version as an ordinary SQLite file without free pages, and its size in
+// bytes. The version stays pinned until Close.
 func (d *Database) OpenBackup() (io.ReadCloser, int64, error) {
 	version := d.Store.Acquire()
-	var state State
-	if err := state.Read(version, new([pagestore.PageSize]byte)); err != nil {
+	pages, err := d.openCompactPages(version)
+	if err != nil {
 		version.Release()
 		return nil, 0, err
 	}
-	space := state.LiveSpace()
-	file := &session.DatabaseFile{Pages: &overlayPages{version: version, space: space, pageCount: version.PageCount(space)}}
+	file := &session.DatabaseFile{Pages: pages}
 	return &backupReader{content: io.NewSectionReader(file, 0, file.Size()), version: version}, file.Size(), nil
 }
 

@@ -30,7 +30,7 @@ type Connection struct {
 // NewConnection returns a detached Connection. See session.Config for the parameters.
 func (d *Database) NewConnection(mode session.Mode, poll, checkCanceled func() *query.Error) *Connection {
 	c := &Connection{
-		database: d, pages: overlayPages{file: sqlite.NewTemporaryFile(d.TemporaryDirectory)},
+		database: d, pages: overlayPages{changed: d.NewPrivatePages()},
 		journal: sqlite.NewTemporaryFile(d.TemporaryDirectory),
 	}
 	c.Config = session.Config{
@@ -42,6 +42,9 @@ func (d *Database) NewConnection(mode session.Mode, poll, checkCanceled func() *
 
 // Version returns the attached version.
 func (c *Connection) Version() *pagestore.Version { return c.pages.version }
+
+// LivePages returns the file of the attached version, without private changes.
+func (c *Connection) LivePages() *LivePages { return &c.pages.LivePages }
 
 // Attach takes over the caller's pin of version, and begins a transaction.
 // The caller must call Detach even after an error.
@@ -62,7 +65,7 @@ func (c *Connection) Attach(version *pagestore.Version) error {
 }
 
 func (c *Connection) refresh(version *pagestore.Version) (err error) {
-	oldSchemaVersion, oldSequence := c.State.SchemaVersion(), c.sequence
+	oldSchemaVersion, oldRedirectionID, oldSequence := c.State.SchemaVersion(), c.State.redirectionID, c.sequence
 	if err := c.State.Read(version, &c.page); err != nil {
 		return err
 	}
@@ -70,21 +73,23 @@ func (c *Connection) refresh(version *pagestore.Version) (err error) {
 		c.Close()
 	}
 	c.sequence = version.Sequence()
-	c.pages.space = c.State.LiveSpace()
+	if c.pages.LivePages, err = c.database.locateLivePages(version, &c.State); err != nil {
+		return err
+	}
 	c.pages.pageCount = version.PageCount(c.pages.space)
 	if c.Session != nil {
-		return c.invalidatePages(version, oldSequence)
+		return c.invalidatePages(version, oldSequence, oldRedirectionID)
 	}
 	c.Session, err = session.Open(c.Config)
 	return err
 }
 
 // invalidatePages removes from the session's cache at least the pages that changed after oldSequence.
-func (c *Connection) invalidatePages(version *pagestore.Version, oldSequence uint64) error {
+func (c *Connection) invalidatePages(version *pagestore.Version, oldSequence, oldRedirectionID uint64) error {
 	if err := c.Session.ReportFileChange(); err != nil || c.Config.Mode != session.ModeRead {
 		return err
 	}
-	if !version.VisitChangedPages(c.pages.space, oldSequence, c.Session.DiscardPage) {
+	if c.State.redirectionID != oldRedirectionID || !version.VisitChangedPages(c.pages.space, oldSequence, c.Session.DiscardPage) {
 		c.Session.DiscardAllPages()
 	}
 	return nil
@@ -99,7 +104,7 @@ func (c *Connection) Detach() {
 		isReusable := !s.IsBroken() && s.MemoryBytes() <= maxIdleSessionBytes &&
 			(s.MemoryBytes() <= smallSessionBytes || !c.database.SessionMemory.IsScarce())
 		if c.Config.Mode == session.ModeSpeculative {
-			isReusable = isReusable && len(c.pages.offsets) == 0 && s.TransactionTraits()&session.TraitStateful == 0 && s.Rollback() == nil
+			isReusable = isReusable && len(c.pages.changed.slots) == 0 && s.TransactionTraits()&session.TraitStateful == 0 && s.Rollback() == nil
 		}
 		if !isReusable {
 			c.Close()
@@ -113,8 +118,8 @@ func (c *Connection) Detach() {
 func (c *Connection) Close() {
 	if c.Session != nil {
 		c.Session.Close()
-		c.Session, c.pages.offsets = nil, nil
-		c.pages.file.Reset()
+		c.Session = nil
+		c.pages.changed.Reset()
 		c.journal.Reset()
 	}
 }

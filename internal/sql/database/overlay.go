@@ -1,40 +1,78 @@
 package database
 
 import (
+	"iter"
+	"maps"
+
 	"quorate/internal/sql/sqlite"
 	"quorate/internal/storage/pagestore"
 )
 
+// PrivatePages holds changed pages in a temporary file.
+type PrivatePages struct {
+	slots map[uint32]uint32 // The index of each page in file.
+	file  *sqlite.TemporaryFile
+}
+
+// NewPrivatePages returns an empty set of pages. Reset releases it.
+func (d *Database) NewPrivatePages() *PrivatePages {
+	return &PrivatePages{slots: map[uint32]uint32{}, file: sqlite.NewTemporaryFile(d.TemporaryDirectory)}
+}
+
+// Contains reports whether the page number has been written.
+func (p *PrivatePages) Contains(number uint32) bool {
+	_, found := p.slots[number]
+	return found
+}
+
+// Numbers yields the written pages in no particular order.
+func (p *PrivatePages) Numbers() iter.Seq[uint32] { return maps.Keys(p.slots) }
+
+// ReadPage reads a page that p contains.
+func (p *PrivatePages) ReadPage(number uint32, destination []byte) error {
+	_, err := p.file.ReadAt(destination, int64(p.slots[number])*pagestore.PageSize)
+	return err
+}
+
+// WritePage adds or replaces a page.
+func (p *PrivatePages) WritePage(number uint32, source []byte) error {
+	slot, found := p.slots[number]
+	if !found {
+		slot = uint32(len(p.slots))
+	}
+	if _, err := p.file.WriteAt(source, int64(slot)*pagestore.PageSize); err != nil {
+		return err
+	}
+	p.slots[number] = slot
+	return nil
+}
+
+// Reset removes all pages.
+func (p *PrivatePages) Reset() {
+	p.slots = map[uint32]uint32{}
+	p.file.Reset()
+}
+
 // overlayPages is the database of a version plus private changes. SQLite writes to it only when the
 // changes of a transaction exceed its page cache.
 type overlayPages struct {
-	version   *pagestore.Version
-	space     pagestore.Space
+	LivePages
 	pageCount uint32
-	offsets   map[uint32]int64 // The position of each changed page in file.
-	file      *sqlite.TemporaryFile
+	changed   *PrivatePages
 }
 
 func (p *overlayPages) PageCount() uint32 { return p.pageCount }
 
 func (p *overlayPages) ReadPage(number uint32, destination []byte) error {
-	if offset, found := p.offsets[number]; found {
-		_, err := p.file.ReadAt(destination, offset)
-		return err
+	if p.changed.Contains(number) {
+		return p.changed.ReadPage(number, destination)
 	}
-	return p.version.ReadPage(p.space, number, destination)
+	return p.LivePages.ReadPage(number, destination)
 }
 
 func (p *overlayPages) WritePage(number uint32, source []byte) error {
-	if p.offsets == nil {
-		p.offsets = map[uint32]int64{}
-	}
-	if _, found := p.offsets[number]; !found {
-		p.offsets[number] = p.file.Size()
-	}
 	p.pageCount = max(p.pageCount, number+1)
-	_, err := p.file.WriteAt(source, p.offsets[number])
-	return err
+	return p.changed.WritePage(number, source)
 }
 
 func (p *overlayPages) Truncate(pageCount uint32) error {

@@ -11,7 +11,7 @@ import (
 )
 
 // MaxRecordBytes limits the encoded size of all records together.
-const MaxRecordBytes = 4 << 20
+const MaxRecordBytes = 3 << 20
 
 // Record is a replicated key-value pair that SQL cannot reach. Callers must not modify Value.
 type Record struct {
@@ -87,13 +87,22 @@ func DecodeRecords(encoded []byte) (records Records, err error) {
 
 // ReadRecords returns the records of source, whose state is s.
 func (s *State) ReadRecords(source PageReader) (Records, error) {
-	encoded := make([]byte, countPages(s.recordBytes)*pagestore.PageSize)
-	for number := range countPages(s.recordBytes) {
-		if err := source.ReadPage(SystemSpace, 1+number, encoded[number*pagestore.PageSize:][:pagestore.PageSize]); err != nil {
+	encoded, err := readBytes(source, SystemSpace, 1, s.recordBytes)
+	if err != nil {
+		return nil, err
+	}
+	return DecodeRecords(encoded)
+}
+
+// readBytes is the inverse of WritePages.
+func readBytes(source PageReader, space pagestore.Space, firstNumber uint32, byteCount uint64) ([]byte, error) {
+	content := make([]byte, countPages(byteCount)*pagestore.PageSize)
+	for index := range countPages(byteCount) {
+		if err := source.ReadPage(space, firstNumber+index, content[index*pagestore.PageSize:][:pagestore.PageSize]); err != nil {
 			return nil, err
 		}
 	}
-	return DecodeRecords(encoded[:s.recordBytes])
+	return content[:byteCount], nil
 }
 
 // WriteRecords replaces the records of pages. The caller must then write s.

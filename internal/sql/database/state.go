@@ -12,13 +12,13 @@ import (
 
 // Spaces 0 and 1 hold the live database and the one that a restore is loading, in either order.
 const (
-	// SystemSpace holds State in page 0, then the records, and from ResultsPage on the large results
-	// of idempotent writes.
+	// SystemSpace holds State in page 0, then the records and the job records, and from ResultsPage on
+	// the large results of idempotent writes.
 	SystemSpace pagestore.Space = 2
 	// IdempotencySpace holds the idempotency keys.
 	IdempotencySpace pagestore.Space = 3
-	// ResultsPage is the first page of SystemSpace after the records.
-	ResultsPage = 1 + MaxRecordBytes/pagestore.PageSize
+	// ResultsPage is the first page of SystemSpace after the job records.
+	ResultsPage = jobRecordsPage + MaxJobRecordBytes/pagestore.PageSize
 )
 
 // stateFormatVersion covers the layout of SystemSpace and IdempotencySpace.
@@ -42,10 +42,15 @@ type State struct {
 	// IsLegacy says that the page has format 1, of which only the first three fields are read. Package
 	// upgrade must convert such a database before anything writes to it.
 	IsLegacy bool
+	// The next two fields describe the Redirection that is in effect, and are 0 without one.
+	redirectionID, bitmapPageCount uint64
 }
 
-func (s *State) getFields() [6]*uint64 {
-	return [...]*uint64{&s.liveSpace, &s.schemaEpoch, &s.recordBytes, &s.recordsEpoch, &s.RestoreID, &s.RestoreDeadline}
+func (s *State) getFields() [8]*uint64 {
+	return [...]*uint64{
+		&s.liveSpace, &s.schemaEpoch, &s.recordBytes, &s.recordsEpoch, &s.RestoreID, &s.RestoreDeadline,
+		&s.redirectionID, &s.bitmapPageCount,
+	}
 }
 
 // LiveSpace returns the space of the database that clients see.
@@ -95,6 +100,7 @@ func (s *State) Read(version *pagestore.Version, page *[pagestore.PageSize]byte)
 	s.IsLegacy = format == 1
 	if s.IsLegacy {
 		s.recordsEpoch, s.RestoreID, s.RestoreDeadline = 0, 0, 0
+		s.SetRedirection(nil)
 	}
 	return nil
 }

@@ -43,7 +43,8 @@ func ReadValue(reader *codec.Reader) Value {
 	return Value{}
 }
 
-func appendValues(buffer []byte, values []Value) []byte {
+// AppendValues appends the number of values and each value.
+func AppendValues(buffer []byte, values []Value) []byte {
 	buffer = codec.AppendUint(buffer, uint64(len(values)))
 	for _, value := range values {
 		buffer = AppendValue(buffer, value)
@@ -51,8 +52,8 @@ func appendValues(buffer []byte, values []Value) []byte {
 	return buffer
 }
 
-// readValues reuses the capacity of values.
-func readValues(reader *codec.Reader, values []Value) []Value {
+// ReadValues is the inverse of AppendValues. It reuses the capacity of values.
+func ReadValues(reader *codec.Reader, values []Value) []Value {
 	values = values[:0]
 	for count := reader.ReadCount(); count > 0 && reader.Err() == nil; count-- {
 		values = append(values, ReadValue(reader))
@@ -66,7 +67,7 @@ func readAliasedString(reader *codec.Reader) string { return codec.AliasString(r
 // before the real one, so a release that does not know the field refuses the statement.
 func AppendStatement(buffer []byte, statement *Statement) []byte {
 	buffer = codec.AppendString(buffer, statement.SQL)
-	buffer = appendValues(buffer, statement.Parameters)
+	buffer = AppendValues(buffer, statement.Parameters)
 	if statement.DeniesSchemaChange {
 		buffer = codec.AppendUint(buffer, uint64(len(statement.Parameters))+1)
 	}
@@ -81,7 +82,7 @@ func AppendStatement(buffer []byte, statement *Statement) []byte {
 // input of reader, so clone any that outlives the input, such as a cache key.
 func ReadStatement(reader *codec.Reader, statement *Statement) {
 	statement.SQL = readAliasedString(reader)
-	statement.Parameters = readValues(reader, statement.Parameters)
+	statement.Parameters = ReadValues(reader, statement.Parameters)
 	statement.Names = statement.Names[:0]
 	nameCount := reader.ReadUint()
 	statement.DeniesSchemaChange = nameCount == uint64(len(statement.Parameters))+1

@@ -23,7 +23,7 @@ func (r *Recorder) BeginRows(columns []Column) error {
 
 // WriteRow implements ResultWriter.
 func (r *Recorder) WriteRow(row []Value) error {
-	r.Buffer = appendValues(append(r.Buffer, recordRow), row)
+	r.Buffer = AppendValues(append(r.Buffer, recordRow), row)
 	return nil
 }
 
@@ -48,7 +48,7 @@ func Replay(records []byte, results ResultWriter) error {
 				err = results.BeginRows(columns)
 			}
 		case recordRow:
-			if row = readValues(&reader, row); reader.Err() == nil {
+			if row = ReadValues(&reader, row); reader.Err() == nil {
 				err = results.WriteRow(row)
 			}
 		case recordOutcome:

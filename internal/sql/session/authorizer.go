@@ -55,7 +55,9 @@ type authorizer struct {
 	isTrusted bool
 	// appliesSettings lets a PRAGMA change the connection, which happens when it is compiled.
 	appliesSettings bool
-	findings        findings
+	// skipsRowCheck is set by Session.ExecuteWithoutRowCheck.
+	skipsRowCheck bool
+	findings      findings
 	// refusal explains the last Deny. SQLite itself reports only "not authorized".
 	refusal *query.Error
 }

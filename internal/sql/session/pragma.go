@@ -28,6 +28,8 @@ func (a *authorizer) denyPragma(name string) sqlite.Decision {
 
 func (a *authorizer) authorizePragma(name, argument, database string) sqlite.Decision {
 	switch {
+	case a.skipsRowCheck && name == "quick_check":
+		return sqlite.Ignore
 	case slices.Contains(reportPragmas, name):
 	case argument != "" && !strings.EqualFold(database, "temp"):
 		return a.authorizeSetting(name, argument)

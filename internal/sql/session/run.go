@@ -85,7 +85,7 @@ func (r *scriptRun) runStatement(statement *preparedStatement, sql string) error
 	if err := r.binder.bind(statement); err != nil {
 		return err
 	}
-	if err := r.executeStatement(statement); err != nil || statement.traits&(TraitWrites|traitCommit) == 0 {
+	if err := r.executeOrSubstitute(statement, sql); err != nil || statement.traits&(TraitWrites|traitCommit) == 0 {
 		return err
 	}
 	counters := s.Counters()

@@ -78,6 +78,8 @@ type Session struct {
 	Locker RowLocker
 	// ChangedRows holds the first rowlock.MaxOwnerLockCount rows that were updated or deleted since Begin.
 	ChangedRows []rowlock.Key
+	// Substitute, if set, is offered each statement that changes the schema.
+	Substitute Substitute
 
 	mode          Mode
 	file          DatabaseFile
@@ -129,6 +131,7 @@ func Open(config Config) (*Session, error) {
 		Host: &s.host, Database: &s.file, Journal: config.Journal, TemporaryDirectory: config.TemporaryDirectory,
 		MaxMemoryBytes: modeSettings[s.mode].maxMemoryBytes, MemoryBudget: config.MemoryBudget, UsesBufferPool: true,
 		CheckCanceled: config.CheckCanceled, Observer: config.Observer, ChooseRowid: chooseRowid,
+		FailsReadsWhenInterrupted: config.Mode == ModeWrite,
 	})
 	if err != nil {
 		return nil, err
@@ -153,7 +156,7 @@ func Open(config Config) (*Session, error) {
 func (s *Session) configure() (err error) {
 	// A plan that depends on bound values would also depend on the history of a cached statement.
 	s.Configure(sqlite.SettingStablePlans, s.mode != ModeRead)
-	if err := s.executeTrusted(modeSettings[s.mode].pragmas); err != nil {
+	if err := s.ExecuteTrusted(modeSettings[s.mode].pragmas); err != nil {
 		return err
 	}
 	s.host.isTrusted = true
@@ -168,8 +171,8 @@ func (s *Session) configure() (err error) {
 	return err
 }
 
-// executeTrusted runs PRAGMAs that clients may not.
-func (s *Session) executeTrusted(sql string) error {
+// ExecuteTrusted runs PRAGMAs that clients may not.
+func (s *Session) ExecuteTrusted(sql string) error {
 	s.host.isTrusted = true
 	s.Configure(sqlite.SettingDefensive, false)
 	err := s.Execute(sql)
@@ -195,9 +198,9 @@ func (s *Session) SetJournal(enabled bool) error {
 	}
 	s.isJournalOff = !enabled
 	if enabled {
-		return s.executeTrusted("PRAGMA journal_mode=TRUNCATE")
+		return s.ExecuteTrusted("PRAGMA journal_mode=TRUNCATE")
 	}
-	return s.executeTrusted("PRAGMA journal_mode=OFF")
+	return s.ExecuteTrusted("PRAGMA journal_mode=OFF")
 }
 
 // HasJournal reports whether the transaction can continue after a failed statement.

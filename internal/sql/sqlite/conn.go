@@ -26,6 +26,7 @@ func init() { time.Local = time.UTC }
 // Result codes of SQLite.
 const (
 	CodeReadOnly             = 8
+	CodeCorrupt              = 11
 	CodeConstraintForeignKey = 787
 
 	codeOK        = 0
@@ -77,6 +78,9 @@ type Config struct {
 	// ChooseRowid, if set, replaces candidate, the rowid that SQLite generated. It is called again if its
 	// result is in use. table is valid only during the call.
 	ChooseRowid func(table string, candidate int64) int64
+	// FailsReadsWhenInterrupted also stops the loops in which SQLite ignores an interruption, such as the
+	// one that frees a b-tree. SQLite may then be unable to roll the transaction back.
+	FailsReadsWhenInterrupted bool
 }
 
 // Conn is a database connection. It is not safe for concurrent use.

@@ -3,6 +3,7 @@ package sqlite
 import (
 	"encoding/binary"
 	"math"
+	"strings"
 
 	wasm "github.com/ncruces/go-sqlite3-wasm/v6"
 
@@ -25,6 +26,7 @@ const (
 	ActionUpdate            Action = 23
 	ActionAttach            Action = 24
 	ActionDetach            Action = 25
+	ActionAlterTable        Action = 26
 	ActionAnalyze           Action = 28
 	ActionFunction          Action = 31
 	ActionSavepoint         Action = 32
@@ -72,6 +74,9 @@ func (i *imports) Xgo_authorizer(_, action, first, second, database, _ int32) in
 	}
 	if i.isRowidFunctionCall(Action(action), argument) {
 		return int32(Deny)
+	}
+	if observe := i.observers.observeAction; observe != nil {
+		observe(Action(action), strings.Clone(i.memory.aliasString(first)), strings.Clone(argument))
 	}
 	return int32(i.config.Host.Authorize(Action(action), i.memory.aliasString(first), argument, i.memory.aliasString(database)))
 }

@@ -20,6 +20,11 @@ type Limits struct {
 	GrowthBytes int64
 }
 
+// NewGrowthError returns the error of a statement that exceeds GrowthBytes.
+func (l Limits) NewGrowthError() *query.Error {
+	return query.NewError(query.ClassLimit, "new and temporary data exceed the limit of %d MiB", l.GrowthBytes>>20)
+}
+
 // NoLimits lets statements run until Host.Poll interrupts them.
 var NoLimits = Limits{GrowthBytes: math.MaxInt64}
 
@@ -60,7 +65,7 @@ func (c *Conn) chargeGrowth(growthBytes int64) bool {
 	if m.growthBytes <= m.limits.GrowthBytes {
 		return true
 	}
-	m.interruption = query.NewError(query.ClassLimit, "new and temporary data exceed the limit of %d MiB", m.limits.GrowthBytes>>20)
+	m.interruption = m.limits.NewGrowthError()
 	return false
 }
 

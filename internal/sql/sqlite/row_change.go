@@ -16,8 +16,9 @@ type RowChange struct {
 
 // rowObservers is the state of SQLite's pre-update hook.
 type rowObservers struct {
-	functions []func(*RowChange)
-	change    RowChange
+	functions     []func(*RowChange)
+	change        RowChange
+	observeAction func(action Action, first, second string)
 }
 
 // AddRowObserver calls observe before each change of a row, except in SQLite's own tables. It must
@@ -27,12 +28,19 @@ func (c *Conn) AddRowObserver(observe func(*RowChange)) {
 	c.module.Xsqlite3_preupdate_hook_go(c.handle, 1)
 }
 
+// SetActionObserver passes the arguments of each call of Host.Authorize to observe.
+func (c *Conn) SetActionObserver(observe func(action Action, first, second string)) {
+	c.observers.observeAction = observe
+}
+
 func (i *imports) Xgo_preupdate_hook(_, _, operation, _, table int32, oldRowid, newRowid int64) {
+	i.revocation.suspend()
 	change := &i.observers.change
 	*change = RowChange{Operation: Action(operation), Table: i.memory.aliasString(table), OldRowid: oldRowid, NewRowid: newRowid, conn: i.Conn}
 	for _, observe := range i.observers.functions {
 		observe(change)
 	}
+	i.revocation.resume()
 }
 
 // GetDepth returns 0 for a direct change, and otherwise the nesting depth of the trigger or foreign key action.

@@ -91,6 +91,10 @@ func (i *imports) Xgo_read(address, buffer, length int32, offset int64) int32 {
 	destination := i.memory.slice(buffer, length)
 	file := i.enterFile(address)
 	i.recordProgress(int64(length / fileBytesPerStep))
+	if i.meter.interruption != nil && i.config.FailsReadsWhenInterrupted {
+		i.leaveFile(nil)
+		return codeInterrupt
+	}
 	readCount, err := file.ReadAt(destination, offset)
 	if errors.Is(err, io.EOF) && offset+int64(length) > file.Size() {
 		clear(destination[readCount:])

@@ -39,12 +39,12 @@ func TestStatementsThatReachOutsideTheDatabaseAreRefused(t *testing.T) {
 	node := newTestNode(t, "CREATE TABLE t (a)")
 	expectedDigest := node.computeDigest()
 	for sql, expected := range map[string]string{
-		"ATTACH 'other.db' AS other":                "ATTACH",
-		"VACUUM":                                    "cannot VACUUM",
-		"VACUUM INTO 'copy.db'":                     "cannot VACUUM",
-		"CREATE TEMP TABLE x (a)":                   "temporary",
-		"CREATE TABLE temp.x (a)":                   "temporary",
-		"CREATE VIRTUAL TABLE temp.x USING fts5(a)": "temporary",
+		"ATTACH 'other.db' AS other":                                  "ATTACH",
+		"SELECT 1; VACUUM":                                            "cannot VACUUM",
+		"VACUUM INTO 'copy.db'":                                       "cannot VACUUM",
+		"CREATE TEMP TABLE x (a)":                                     "temporary",
+		"CREATE TABLE temp.x (a)":                                     "temporary",
+		"CREATE VIRTUAL TABLE temp.x USING fts5(a)":                   "temporary",
 		"CREATE TEMP TRIGGER x AFTER INSERT ON t BEGIN SELECT 1; END": "temporary",
 		"PRAGMA journal_mode = WAL":                                   "PRAGMA journal_mode",
 		"PRAGMA writable_schema = ON":                                 "PRAGMA writable_schema",

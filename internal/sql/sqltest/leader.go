@@ -7,8 +7,10 @@ import (
 	"sync"
 	"testing"
 
+	"quorate/api"
 	"quorate/internal/harness/require"
 	"quorate/internal/sql/database"
+	"quorate/internal/sql/job"
 	"quorate/internal/sql/reader"
 	"quorate/internal/sql/transaction"
 	"quorate/internal/sql/writer"
@@ -22,6 +24,7 @@ type Options struct {
 	Writer       writer.Options
 	Transactions transaction.Options
 	ReaderCount  int
+	OnJobPhase   func(api.Job)
 }
 
 // Leader is a database whose batches commit at once.
@@ -31,6 +34,7 @@ type Leader struct {
 	Store    *pagestore.Store
 	Database *database.Database
 	Writer   *writer.Writer
+	Jobs     *job.Manager
 	// Entries is the log, and LastIndex counts its changesets. They may be read while no write is in progress.
 	Entries   [][]byte
 	LastIndex uint64
@@ -50,9 +54,12 @@ func OpenLeader(t testing.TB, store *pagestore.Store, options Options) *Leader {
 	require.NoError(t, errors.Join(err, l.Database.RefreshCatalog()))
 	l.Pool = reader.NewPool(l.Database, cmp.Or(options.ReaderCount, 256))
 	l.Manager = transaction.NewManager(l.Database, l.Writer, options.Transactions)
+	l.Jobs = job.NewManager(l.Database, l.Writer)
+	l.Jobs.OnPhase = options.OnJobPhase
 	l.StartWriter()
 	l.Close = sync.OnceFunc(func() {
 		l.StopWriter()
+		l.Jobs.Close()
 		l.Database.Close()
 		l.Manager.Close()
 		l.Pool.Close()

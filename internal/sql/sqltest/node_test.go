@@ -24,15 +24,23 @@ type testNode struct{ *Leader }
 // newTestNode returns a node whose log, when the test ends, must turn an empty store into a copy.
 func newTestNode(t testing.TB, setup ...string) *testNode {
 	node := openTestNode(t, Options{
-		Writer: writer.Options{BlockingTimeout: query.NoTimeout, IdempotencyRetention: 8 * time.Millisecond, IdempotencyBlockBytes: 64 << 10},
+		Writer: writer.Options{
+			BlockingTimeout: query.NoTimeout, LongWriteThreshold: query.NoTimeout,
+			IdempotencyRetention: 8 * time.Millisecond, IdempotencyBlockBytes: 64 << 10,
+		},
 	})
-	follower := pagestoretest.OpenStore(t, pagestore.Options{})
-	t.Cleanup(func() {
-		applyEntries(t, changeset.NewApplier(follower), follower, node.Entries)
-		requireEqual(t, hashPages(t, follower), hashPages(t, node.Store))
-	})
+	node.checkFollowerAtEnd()
 	node.mustExecute(setup...)
 	return node
+}
+
+func (n *testNode) checkFollowerAtEnd() {
+	follower := pagestoretest.OpenStore(n.t, pagestore.Options{})
+	n.t.Cleanup(func() {
+		n.waitForCleanup()
+		applyEntries(n.t, changeset.NewApplier(follower), follower, n.Entries)
+		requireEqual(n.t, hashPages(n.t, follower), hashPages(n.t, n.Store))
+	})
 }
 
 func openTestNode(t testing.TB, options Options) *testNode {

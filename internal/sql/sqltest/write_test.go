@@ -99,7 +99,9 @@ func TestDeepNestingFailsWithoutHarm(t *testing.T) {
 }
 
 func TestFailureAfterPagesWereSpilledIsRolledBack(t *testing.T) {
-	node := openTestNodeWithCache(t, 16<<20, Options{Database: database.Options{BaseGrowthBytes: 80 << 20}})
+	node := openTestNodeWithCache(t, 16<<20, Options{
+		Database: database.Options{BaseGrowthBytes: 80 << 20}, Writer: writer.Options{LongWriteThreshold: query.NoTimeout},
+	})
 	node.mustExecute("CREATE TABLE t (a)", "INSERT INTO t SELECT randomblob(500) FROM generate_series(1, 100)")
 	expected := hashPages(t, node.Store)
 	result := node.executeAtomic("CREATE TABLE u (a)", "UPDATE t SET a = 0",

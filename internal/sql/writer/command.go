@@ -65,7 +65,7 @@ func (w *Writer) Execute(ctx context.Context, command *Command) (Result, error) 
 	if submitted.hasKey() {
 		submitted.key, submitted.requestHash = idempotency.NewKey(request.IdempotencyKey), command.ComputeHash()
 	}
-	return w.submitWithRowLocks(ctx, submitted, command)
+	return w.dispatch(ctx, submitted, command)
 }
 
 var hashBufferPool = sync.Pool{New: func() any { return new([]byte) }}

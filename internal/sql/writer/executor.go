@@ -7,7 +7,6 @@ import (
 
 	"quorate/internal/platform/timeutil"
 	"quorate/internal/sql/database"
-	"quorate/internal/sql/session"
 	"quorate/internal/sql/sqlite"
 	"quorate/internal/storage/pagestore"
 )
@@ -68,36 +67,48 @@ type executor struct {
 	records database.Records
 	// sealedSequence identifies the last version that lacks the unsealed writes.
 	sealedSequence uint64
+	live           livePages
+
+	term         *Term
+	jobRecords   database.Records
+	observer     rowObserver
+	stagingOwner *Staging
+	commandCount uint64
 
 	// taken holds the writes that have left the queue and have not run.
 	taken []*write
+	// blocked holds the writes that wait for a TableLock.
+	blocked []*write
 	// executed holds the writes whose changes are in pages, and group those in the open transaction.
 	executed, group []*write
 	firstWriteTime  time.Duration // When the first of these writes started.
 	isVerification  bool
 
-	session *session.Session // It is opened on demand.
-	journal *sqlite.TemporaryFile
-	policy  transactionPolicy
-	running runningWrite
-
-	recorder limitedRecorder
-	digester Digester
+	statementRunner // Its session is opened on demand.
+	journal         *sqlite.TemporaryFile
+	policy          transactionPolicy
 }
 
-func newExecutor(w *Writer) *executor {
+func newExecutor(w *Writer) (e *executor, err error) {
 	catalog := w.database.Catalog()
-	return &executor{
+	e = &executor{
 		Writer: w, batches: make(chan *Batch, maxBacklogCount), done: make(chan struct{}),
 		pages: w.database.Store.Writer(), state: catalog.State, records: catalog.Records,
 		journal: sqlite.NewTemporaryFile(w.database.TemporaryDirectory), sealedSequence: w.database.Store.Sequence(),
 	}
+	e.live = livePages{writer: e.pages, state: &e.state, budget: w.options.GrowthBudget}
+	if e.live.redirection, err = w.database.LoadRedirection(e.pages, &e.state); err != nil {
+		return nil, err
+	}
+	e.jobRecords, err = database.ReadJobRecords(e.pages)
+	return e, err
 }
 
 func (e *executor) run() {
 	e.failure = e.runWrites()
+	e.term.end(ErrStopped)
 	e.closeSession()
-	for _, unsealed := range slices.Concat(e.executed, e.group, e.taken, e.queue.close()) {
+	for _, unsealed := range slices.Concat(e.executed, e.group, e.taken, e.blocked, e.queue.close()) {
 		e.queue.reject(unsealed, ErrStopped)
 	}
 	close(e.batches)
@@ -133,7 +144,7 @@ func (e *executor) hasRoom() bool { return e.unfinishedCount.Load() < maxUnfinis
 
 func (e *executor) shouldSeal(now time.Duration) bool {
 	count := e.countUnsealed()
-	return count >= maxBatchWrites || count > 0 && (len(e.taken) == 0 || now-e.firstWriteTime > maxSealDelay) && e.hasRoom()
+	return count >= e.options.MaxBatchWrites || count > 0 && (len(e.taken) == 0 || now-e.firstWriteTime > maxSealDelay) && e.hasRoom()
 }
 
 func (e *executor) waitForWork() {
@@ -192,6 +203,7 @@ func (e *executor) runNextWrite(now time.Duration) error {
 	e.queue.preexecutor.policy.recordWrite(now, e.pages.CountDeviceReads())
 	e.running = runningWrite{startTime: now}
 	defer e.clearLongWrite()
+	e.commandCount++
 	return e.runCommand(next)
 }
 

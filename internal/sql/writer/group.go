@@ -11,8 +11,7 @@ import (
 // the whole group, whose commands then run again and get new results.
 func (e *executor) runCommand(next *write) error {
 	command, policy := &next.command, &e.policy
-	needsJournal := slices.ContainsFunc(command.Observations, func(observed Observation) bool { return observed.HasFailed })
-	if needsJournal {
+	if command.hasFailedStatement() {
 		policy.journaledRunCount = runsAfterFailure
 	}
 	unit := writeUnit{command: command}
@@ -44,6 +43,10 @@ func (e *executor) runCommand(next *write) error {
 	return err
 }
 
+func (c *Command) hasFailedStatement() bool {
+	return slices.ContainsFunc(c.Observations, func(observed Observation) bool { return observed.HasFailed })
+}
+
 func (e *executor) runInGroup(next *write, unit *writeUnit) error {
 	e.recorder.reset()
 	unit.end = len(next.command.Request.Statements)
@@ -67,8 +70,10 @@ func (e *executor) runInGroup(next *write, unit *writeUnit) error {
 
 func (e *executor) handleGroupFailure(next *write, failure *query.Error) error {
 	wasFirst := len(e.group) == 0
+	isDeferred := e.deferWrite(failure)
 	e.discardGroup()
 	switch {
+	case isDeferred && wasFirst || failure == ErrNeedsJob:
 	case failure == errLongWrite:
 		next.isLong = true
 	case !wasFirst:

@@ -18,9 +18,13 @@ const maxShortPollCount = 16
 // errLongWrite restarts a long write, so that the writes before it need not wait for it.
 var errLongWrite = query.NewError(query.ClassInvalid, "statement needs its own batch")
 
+// ErrNeedsJob rolls back a write that has exceeded Options.LongWriteThreshold.
+var ErrNeedsJob = query.NewError(query.ClassOverloaded, "not executed: the statement is too long for the writer")
+
 // isRestartRequest reports whether failure asks for another attempt, and is no result for the client.
 func isRestartRequest(failure *query.Error) bool {
-	return failure == errLongWrite || failure == session.ErrNeedsIsolation || failure == session.ErrNeedsJournal
+	return failure == errLongWrite || failure == ErrNeedsJob || failure == ErrTableLocked ||
+		failure == session.ErrNeedsIsolation || failure == session.ErrNeedsJournal
 }
 
 // isTransient reports whether failure says nothing about the database, so that a retry may succeed.
@@ -34,6 +38,9 @@ type runningWrite struct {
 	write               *write // It is nil while nothing may be interrupted.
 	startTime, deadline time.Duration
 	pollCount           int
+	// hasCommitted says that an earlier transaction of the write has ended, so that it cannot start again.
+	hasCommitted bool
+	options      RunOptions
 }
 
 // startStatement starts the statement timeout.
@@ -45,11 +52,48 @@ func (r *runningWrite) startStatement() {
 
 func (e *executor) poll() *query.Error {
 	e.running.pollCount++
-	if e.running.write != nil && e.running.pollCount > maxShortPollCount && e.countUnsealed() > 0 {
+	if e.running.write == nil || e.running.pollCount <= e.options.ShortPollCount {
+		return e.checkCanceled()
+	}
+	if e.shouldBecomeJob() {
+		return ErrNeedsJob
+	}
+	if e.countUnsealed() > 0 && !e.running.write.isStep {
 		return errLongWrite
 	}
 	e.publishLongWrite()
-	return e.checkCanceled()
+	return cmp.Or(e.checkCanceled(), e.checkTableLocks())
+}
+
+// shouldBecomeJob weighs the delay of other writes against the work that a job must repeat.
+func (e *executor) shouldBecomeJob() bool {
+	const schemaChangeDivisor, idleFactor, bytesPerThreshold = 10, 5, 128 << 10
+	running, threshold := &e.running, e.options.LongWriteThreshold
+	if running.options.IsUnlimited || !running.write.command.isAtomic() || threshold < 0 {
+		return false
+	}
+	switch {
+	case e.session.TransactionTraits()&session.TraitChangesSchema != 0 && !running.write.isStep && e.queue.waitingCount.Load() > 0:
+		threshold /= schemaChangeDivisor
+	case e.queue.waitingCount.Load() == 0:
+		threshold *= idleFactor
+	}
+	// Concurrent bulk inserts would conflict as jobs, and their size already bounds their time.
+	threshold += e.options.LongWriteThreshold * time.Duration(min(running.write.sizeBytes/bytesPerThreshold, 2*idleFactor))
+	return timeutil.ReadMonotonicClock()-running.startTime > threshold
+}
+
+// deferWrite removes e.taken[0] and returns true if failure says that it must run later or elsewhere.
+func (e *executor) deferWrite(failure *query.Error) bool {
+	switch failure {
+	case ErrNeedsJob:
+		e.queue.reject(e.popWrite(), failure)
+	case ErrTableLocked:
+		e.blockWrite()
+	default:
+		return false
+	}
+	return true
 }
 
 // checkCanceled returns the reason to roll back the running write, if there is one.
@@ -62,16 +106,22 @@ func (e *executor) checkCanceled() *query.Error {
 		return ErrStopped
 	case running.write.cancellation.Load() != nil:
 		return running.write.cancellation.Load()
+	case running.options.CheckCanceled != nil && running.options.CheckCanceled() != nil:
+		return running.options.CheckCanceled()
 	case running.deadline > 0 && now > running.deadline:
 		return database.NewCanceledError(context.DeadlineExceeded)
 	}
 	timeout := cmp.Or(running.write.command.Request.BlockingTimeout, e.options.BlockingTimeout)
-	if timeout < 0 || e.queue.waitingCount.Load() == 0 || e.session.TransactionTraits()&session.TraitChangesSchema != 0 {
+	if timeout < 0 || e.queue.waitingCount.Load() == 0 {
 		return nil
 	}
 	if now-max(running.startTime, time.Duration(e.queue.waitingSince.Load())) <= timeout {
 		return nil
 	}
+	return newBlockingTimeoutError(timeout)
+}
+
+func newBlockingTimeoutError(timeout time.Duration) *query.Error {
 	return query.NewError(query.ClassCanceled, "statement canceled: it kept other writes waiting for the blocking timeout of %v; "+
-		"change fewer rows at once, add an index, or raise the timeout with SET quorate.blocking_timeout or the HTTP parameter blocking_timeout", timeout)
+		"run it as a batched statement, add an index, or raise the timeout with SET quorate.blocking_timeout or the HTTP parameter blocking_timeout", timeout)
 }

@@ -21,12 +21,20 @@ func (k KeyReuseError) Unwrap() error {
 // answerWithoutRunning handles a repeated write, and one for another schema. Such an answer depends on
 // uncommitted state, so it waits for a batch like any other.
 func (e *executor) answerWithoutRunning(next *write) (isHandled bool, err error) {
+	if next.hasKey() && slices.ContainsFunc(e.group, func(grouped *write) bool { return grouped.key == next.key }) {
+		return true, e.commitGroup()
+	}
+	if isHandled, err = e.findAnswer(next); isHandled {
+		e.executed = append(e.executed, e.popWrite())
+	}
+	return isHandled, err
+}
+
+// findAnswer sets the result of next and returns true if next must not run.
+func (e *executor) findAnswer(next *write) (isAnswered bool, err error) {
 	request := &next.command.Request
 	var previous *idempotency.Record
 	if next.hasKey() {
-		if slices.ContainsFunc(e.group, func(grouped *write) bool { return grouped.key == next.key }) {
-			return true, e.commitGroup()
-		}
 		if previous, err = e.keys.Find(next.key); err != nil {
 			return false, err
 		}
@@ -47,7 +55,6 @@ func (e *executor) answerWithoutRunning(next *write) (isHandled bool, err error)
 	default:
 		next.result.Records = previous.Results
 	}
-	e.executed = append(e.executed, e.popWrite())
 	return true, nil
 }
 

@@ -2,9 +2,10 @@ package writer
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 
+	"quorate/internal/sql/database"
+	"quorate/internal/sql/fileformat"
 	"quorate/internal/sql/query"
 	"quorate/internal/sql/session"
 	"quorate/internal/storage/diskspace"
@@ -35,49 +36,105 @@ func splitError(err error) (failure *query.Error, storeFailure error) {
 	return query.NewError(query.ClassOverloaded, "the write was rolled back: %v", err), nil
 }
 
-// livePages is the live database as the store's writer sees it.
+// livePages is the live database as the executor's SQLite sees it: without the reserved pages.
 type livePages struct {
 	writer *pagestore.Writer
-	space  pagestore.Space
+	state  *database.State
 	budget *diskspace.GrowthBudget
 	// chargedBytes counts the pages of the open transaction.
 	chargedBytes int64
-	header       [pagestore.PageSize]byte
+	redirection  *database.Redirection
+	watches      []*PageWatch
+	// reserved is in reverse order: the stored header points to the last element, and the first element
+	// points to the visible freelist. reservedCount is the sum of their page counts.
+	reserved      []reservedTrunk
+	reservedCount uint32
+	header, trunk fileformat.Page // Buffers.
 }
 
 // NewLivePages returns space of writer as the pages of a session, without a budget.
 func NewLivePages(writer *pagestore.Writer, space pagestore.Space) session.Pages {
-	return &livePages{writer: writer, space: space}
+	state := new(database.State)
+	if state.LiveSpace() != space {
+		state.SwapSpaces()
+	}
+	return &livePages{writer: writer, state: state}
 }
 
-func (p *livePages) PageCount() uint32 { return p.writer.PageCount(p.space) }
+func (p *livePages) PageCount() uint32 { return p.writer.PageCount(p.state.LiveSpace()) }
 
 func (p *livePages) ReadPage(number uint32, destination []byte) error {
-	return wrapStoreError(p.writer.ReadPage(p.space, number, destination))
+	if err := p.readStoredPage(number, destination); err != nil || number != 0 || len(p.reserved) == 0 {
+		return err
+	}
+	err := p.readStoredPage(p.reserved[0].number, p.trunk[:])
+	header := (*fileformat.Page)(destination)
+	_, freeCount := header.GetFreelist()
+	header.SetFreelist(p.trunk.GetPointer(fileformat.NextTrunkOffset), freeCount-p.reservedCount)
+	return err
+}
+
+func (p *livePages) readStoredPage(number uint32, destination []byte) error {
+	if stagedNumber, isRedirected := p.redirection.FindStagedPage(number); isRedirected {
+		return wrapStoreError(p.writer.ReadPage(p.state.StagingSpace(), stagedNumber, destination))
+	}
+	return wrapStoreError(p.writer.ReadPage(p.state.LiveSpace(), number, destination))
 }
 
 // WritePage counts as growth the pages that extend the file or leave the freelist.
 func (p *livePages) WritePage(number uint32, source []byte) error {
-	addedCount := int64(number) + 1 - int64(p.PageCount())
+	page, addedCount := (*fileformat.Page)(source), int64(number)+1-int64(p.PageCount())
 	if number == 0 {
 		if err := p.ReadPage(0, p.header[:]); err != nil {
 			return err
 		}
-		addedCount = countFreePages(p.header[:]) - countFreePages(source)
+		_, oldFreeCount := p.header.GetFreelist()
+		_, newFreeCount := page.GetFreelist()
+		addedCount = int64(oldFreeCount) - int64(newFreeCount)
 	}
 	if refusal := p.chargePage(source, addedCount); refusal != nil {
 		return refusal
 	}
-	return wrapStoreError(p.writer.WritePage(p.space, number, source))
+	return p.writeVisiblePage(number, page)
 }
 
-func countFreePages(header []byte) int64 {
-	const freePageCountOffset = 36
-	return int64(binary.BigEndian.Uint32(header[freePageCountOffset:]))
+// writeVisiblePage is the inverse of ReadPage.
+func (p *livePages) writeVisiblePage(number uint32, source *fileformat.Page) error {
+	if number != 0 || len(p.reserved) == 0 {
+		return p.writeStoredPage(number, source)
+	}
+	p.header = *source
+	firstTrunk, freeCount := source.GetFreelist()
+	p.header.SetFreelist(p.reserved[len(p.reserved)-1].number, freeCount+p.reservedCount)
+	if err := p.linkTrunk(p.reserved[0].number, firstTrunk); err != nil {
+		return err
+	}
+	return p.writeStoredPage(0, &p.header)
+}
+
+// linkTrunk makes next the successor of the reserved trunk number.
+func (p *livePages) linkTrunk(number, next uint32) error {
+	if err := p.readStoredPage(number, p.trunk[:]); err != nil || p.trunk.GetPointer(fileformat.NextTrunkOffset) == next {
+		return err
+	}
+	p.trunk.SetPointer(fileformat.NextTrunkOffset, next)
+	return p.writeStoredPage(number, &p.trunk)
+}
+
+func (p *livePages) writeStoredPage(number uint32, source *fileformat.Page) error {
+	for _, watch := range p.watches {
+		watch.addPage(&watch.written, &watch.used, number)
+	}
+	if stagedNumber, isRedirected := p.redirection.FindStagedPage(number); isRedirected {
+		if err := p.writer.WritePage(p.state.StagingSpace(), stagedNumber, source[:]); err != nil {
+			return storeError{err}
+		}
+	}
+	return wrapStoreError(p.writer.WritePage(p.state.LiveSpace(), number, source[:]))
 }
 
 func (p *livePages) Truncate(pageCount uint32) error {
-	return wrapStoreError(p.writer.Truncate(p.space, pageCount))
+	return wrapStoreError(p.writer.Truncate(p.state.LiveSpace(), pageCount))
 }
 
 var zeroPage [pagestore.PageSize]byte

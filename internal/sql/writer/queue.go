@@ -17,7 +17,9 @@ import (
 
 const (
 	// The backlog is every write that has been submitted and has not finished.
-	maxBacklogCount = min(16384, idempotency.MaxUncommittedKeyCount)
+	maxBacklogCount = min(16384, idempotency.MaxUncommittedKeyCount-maxStepKeyCount)
+	// maxStepKeyCount exceeds the number of jobs that can store an idempotency key at one time.
+	maxStepKeyCount = 64
 	maxBacklogBytes = 256 << 20
 	// A canceled write that is already in a batch waits outcomeTimeout for its outcome.
 	outcomeTimeout = 250 * time.Millisecond
@@ -42,6 +44,8 @@ type write struct {
 	sizeBytes   int64
 	// An earlier attempt found that the write needs its own transaction, or its own batch.
 	needsIsolation, isLong bool
+	// isStep marks the work of a job, which is never refused.
+	isStep bool
 
 	phase        atomic.Int32
 	cancellation atomic.Pointer[query.Error]
@@ -116,7 +120,7 @@ func (q *writeQueue) admit(submitted *write, now time.Duration) error {
 	}
 	count, size := q.backlogCount.Load(), q.backlogBytes.Load()
 	isAdministrative := submitted.update != nil && count < maxBacklogCount
-	if size+submitted.sizeBytes > maxBacklogBytes || !isAdministrative && !q.admission.admitWrite(now, count) {
+	if !submitted.isStep && (size+submitted.sizeBytes > maxBacklogBytes || !isAdministrative && !q.admission.admitWrite(now, count)) {
 		return query.NewError(query.ClassOverloaded, "not executed: %d writes of %d bytes are already queued; retry after a delay", count, size)
 	}
 	q.backlogCount.Add(1)
@@ -132,16 +136,20 @@ func (q *writeQueue) enqueue(submitted *write) error {
 		return ErrStopped
 	}
 	if submitted.update == nil {
-		if q.waitingCount.Load() == 0 {
-			q.waitingSince.Store(int64(timeutil.ReadMonotonicClock()))
-		}
-		q.waitingCount.Add(1)
+		q.countWaitingWrite()
 	}
 	q.waiting = append(q.waiting, submitted)
 	if len(q.waiting) == 1 {
 		q.wake()
 	}
 	return nil
+}
+
+func (q *writeQueue) countWaitingWrite() {
+	if q.waitingCount.Load() == 0 {
+		q.waitingSince.Store(int64(timeutil.ReadMonotonicClock()))
+	}
+	q.waitingCount.Add(1)
 }
 
 // cancel returns nil if canceled has finished.

@@ -2,6 +2,7 @@ package writer
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/klauspost/compress/s2"
@@ -112,12 +113,19 @@ func (e *executor) finishRestore(overwrite bool) error {
 		return err
 	}
 	e.closeSession()
+	if err := errors.Join(e.revokeStaging(), (&Head{e}).SetJobRecords(nil)); err != nil {
+		return err
+	}
+	defer e.startTerm()
 	e.state.SwapSpaces()
 	e.keys.RemoveAll() // They vouch for writes that the restored database may lack.
 	return e.discardStagedPages()
 }
 
 func (e *executor) discardStagedPages() error {
+	if err := e.revokeStaging(); err != nil {
+		return err
+	}
 	e.state.RestoreID, e.state.RestoreDeadline = 0, 0
 	if err := e.pages.Truncate(e.state.StagingSpace(), 0); err != nil {
 		return err

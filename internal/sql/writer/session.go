@@ -50,13 +50,16 @@ func (e *executor) prepareSession(command *Command) error {
 }
 
 func (e *executor) openSession() (err error) {
-	pages := &livePages{writer: e.pages, space: e.state.LiveSpace(), budget: e.options.GrowthBudget}
 	e.session, err = session.Open(session.Config{
-		Mode: session.ModeWrite, Pages: pages, Poll: e.poll, CheckCanceled: e.checkCanceled, ChooseRowid: e.chooseRowid, RecordsChangedRows: true,
+		Mode: session.ModeWrite, Pages: &e.live, Poll: e.poll, CheckCanceled: e.checkCanceled, ChooseRowid: e.chooseRowid, RecordsChangedRows: true,
 		Journal: e.journal, TemporaryDirectory: e.database.TemporaryDirectory, MemoryBudget: memory.Writer,
 	})
 	if err != nil {
 		return err
+	}
+	if e.observer.isActive() {
+		e.session.AddRowObserver(e.observer.observeRow)
+		e.session.SetActionObserver(e.observer.observeAction)
 	}
 	objectCount, err := e.session.QueryInteger(countUngroupableObjectsSQL)
 	if err != nil {
@@ -88,7 +91,7 @@ func (e *executor) beginTransaction(isShared bool) error {
 // rollBackTransaction needs no journal: the page store discards the pages that SQLite has written.
 func (e *executor) rollBackTransaction() {
 	s := e.session
-	isReusable := !s.IsBroken() && !e.pages.HasUnsavedChanges() && s.TransactionTraits()&session.TraitStateful == 0
+	isReusable := !s.WasInterrupted() && !e.pages.HasUnsavedChanges() && s.TransactionTraits()&session.TraitStateful == 0
 	if isReusable && !s.HasJournal() && !e.policy.isGroupable { // A virtual table may hold pages of the transaction.
 		isReusable = false
 		e.policy.journaledRunCount = runsAfterFailure

@@ -46,6 +46,8 @@ func (e *executor) runAlone(next *write, unit *writeUnit) error {
 			}
 		}
 		switch {
+		case e.deferWrite(failure):
+			return nil
 		case failure == errLongWrite:
 			next.isLong = true
 			return nil
@@ -58,6 +60,7 @@ func (e *executor) runAlone(next *write, unit *writeUnit) error {
 			unit.outcome = query.Outcome{Error: failure}
 		}
 		e.recorder.recordOutcome(unit.outcome)
+		e.running.hasCommitted = true
 	}
 	e.policy.ungroupedRunCount = max(e.policy.ungroupedRunCount-1, 0)
 	e.policy.journaledRunCount = max(e.policy.journaledRunCount-1, 0)
@@ -144,25 +147,45 @@ func (e *executor) recordSchemaChange() error {
 	return wrapStoreError(e.state.Write(e.pages))
 }
 
-// runStatements runs the selected statements of unit until one fails, and sets unit.outcome.
-func (e *executor) runStatements(unit *writeUnit) (err error) {
-	connection, command := e.session, unit.command
-	connection.SetLimits(e.database.GetLimits(e.pages.PageCount(e.state.LiveSpace())))
+// runStatements is runSelectedStatements on the newest version.
+func (e *executor) runStatements(unit *writeUnit) error {
+	e.session.SetLimits(e.database.GetLimits(e.live.PageCount()))
+	e.session.Substitute, e.observer.violatedLock = e.running.options.Substitute, nil
+	if err := e.runSelectedStatements(unit); err != nil {
+		return err
+	}
+	if failure := e.checkTableLocks(); failure != nil {
+		return failure
+	}
+	return nil
+}
+
+// statementRunner runs the statements of commands on one session.
+type statementRunner struct {
+	session  *session.Session
+	running  runningWrite
+	recorder limitedRecorder
+	digester Digester
+}
+
+// runSelectedStatements runs the selected statements of unit until one fails, and sets unit.outcome.
+func (r *statementRunner) runSelectedStatements(unit *writeUnit) (err error) {
+	connection, command := r.session, unit.command
 	connection.SetCounters(unit.counters)
 	if command.isTransaction() {
-		return e.digester.ReplayTransaction(connection, command)
+		return r.digester.ReplayTransaction(connection, command)
 	}
 	environment := command.Environment
 	for index := unit.start; ; index++ {
 		environment.Ordinal = index
-		resultBytes := len(e.recorder.Buffer)
+		resultBytes := len(r.recorder.Buffer)
 		if resultBytes > query.MaxWriteResultBytes {
 			return errResultLimit
 		}
-		e.running.startStatement()
-		unit.outcome, err = connection.Run(&command.Request.Statements[index], &environment, &e.recorder)
+		r.running.startStatement()
+		unit.outcome, err = connection.Run(&command.Request.Statements[index], &environment, &r.recorder)
 		if errors.Is(err, errResultLimit) {
-			e.recorder.truncate(resultBytes)
+			r.recorder.truncate(resultBytes)
 		}
 		if unit.outcome.Error != nil {
 			return unit.outcome.Error
@@ -170,6 +193,6 @@ func (e *executor) runStatements(unit *writeUnit) (err error) {
 		if err != nil || index == unit.end-1 {
 			return err
 		}
-		e.recorder.recordOutcome(unit.outcome)
+		r.recorder.recordOutcome(unit.outcome)
 	}
 }

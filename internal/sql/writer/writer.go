@@ -16,6 +16,7 @@ import (
 
 // Defaults of Options.
 const (
+	DefaultLongWriteThreshold   = 20 * time.Millisecond
 	DefaultBlockingTimeout      = time.Second
 	DefaultIdempotencyRetention = 15 * time.Minute
 )
@@ -30,10 +31,13 @@ var ErrStopped = query.NewError(query.ClassUnavailable, "not executed: the node 
 type Options struct {
 	// BlockingTimeout is the default of query.Request.BlockingTimeout. It may be query.NoTimeout.
 	BlockingTimeout time.Duration
+	// LongWriteThreshold is the time after which a write that delays others becomes a job. It may be query.NoTimeout.
+	LongWriteThreshold time.Duration
 	// IdempotencyRetention is how long a key is retained at ratedWritesPerSecond.
 	IdempotencyRetention time.Duration
-	// IdempotencyBlockBytes is set only by tests.
-	IdempotencyBlockBytes uint64
+	// The next three fields are set only by tests.
+	IdempotencyBlockBytes          uint64
+	MaxBatchWrites, ShortPollCount int
 	// Migrate is the first write to a database whose state is legacy.
 	Migrate Migration
 	// GrowthBudget, if set, refuses the writes for which a voter lacks disk space.
@@ -60,6 +64,7 @@ type Writer struct {
 	options  Options
 	keys     *idempotency.Table
 	queue    writeQueue
+	jobs     JobRunner
 	// committedIndex is the log index of the last finished batch, or of the version at Start.
 	committedIndex atomic.Uint64
 	longWrite      atomic.Pointer[string]
@@ -69,6 +74,8 @@ type Writer struct {
 // New returns a Writer that refuses writes until Start.
 func New(target *database.Database, options Options) (*Writer, error) {
 	options.BlockingTimeout = cmp.Or(options.BlockingTimeout, DefaultBlockingTimeout)
+	options.LongWriteThreshold = cmp.Or(options.LongWriteThreshold, DefaultLongWriteThreshold)
+	options.MaxBatchWrites, options.ShortPollCount = cmp.Or(options.MaxBatchWrites, maxBatchWrites), cmp.Or(options.ShortPollCount, maxShortPollCount)
 	keys, err := idempotency.NewTable(target.Store.Writer(), options.GetKeyLayout())
 	if err != nil {
 		return nil, err
@@ -102,8 +109,13 @@ func (w *Writer) Start() (<-chan *Batch, error) {
 		return nil, err
 	}
 	w.committedIndex.Store(w.database.Store.Writer().Head().Index())
-	w.executor = newExecutor(w)
+	started, err := newExecutor(w)
+	if err != nil {
+		return nil, err
+	}
+	w.executor = started
 	w.queue.open()
+	w.executor.startTerm()
 	go w.executor.run()
 	return w.executor.batches, nil
 }

@@ -50,6 +50,13 @@ func (w *Writer) SetSavepoint() {
 	}
 }
 
+// AcquireSavepoint is SetSavepoint, and pins the resulting version, which may never be published.
+func (w *Writer) AcquireSavepoint() *Version {
+	w.SetSavepoint()
+	w.savepoint.Result.Retain()
+	return w.savepoint.Result
+}
+
 // HasUnsavedChanges reports whether Rollback would discard anything.
 func (w *Writer) HasUnsavedChanges() bool {
 	return len(w.change.keys) > len(w.savepoint.keys) || w.changes.hasUntrackedChanges || w.pending.pageCounts != w.savepoint.Result.pageCounts

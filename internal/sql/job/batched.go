@@ -1,0 +1,202 @@
+package job
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"quorate/internal/sql/database"
+	"quorate/internal/sql/fileformat"
+	"quorate/internal/sql/query"
+	"quorate/internal/sql/session"
+	"quorate/internal/sql/writer"
+)
+
+// A batch has at least minBatchRowCount rows unless that takes longer than writer.Options.LongWriteThreshold.
+// Otherwise a statement with a high fixed cost, such as a subquery, would run once for each row.
+const minBatchRowCount = 16
+
+// batchedRun runs a batched statement for one term.
+type batchedRun struct {
+	*job
+	record     batchedRecord
+	statement  *batchedStatement
+	connection *database.Connection
+	// target is the table as of schemaVersion.
+	target        *table
+	schemaVersion uint64
+	rowCount      int // The size of the next batch.
+}
+
+func (r *batchedRun) runToEnd() (writer.Result, error) {
+	var outcome query.Outcome
+	if err := r.runBatches(); err != nil {
+		outcome.Error = query.NewError(query.ClassLimit, "%v", err)
+		if failure, found := errors.AsType[*query.Error](err); found {
+			*outcome.Error = *failure
+		}
+		outcome.Error.Message += fmt.Sprintf(" (earlier batches have changed %d rows, which stay changed)", r.record.changedRowCount)
+	} else {
+		outcome.RowsAffected = r.record.changedRowCount
+	}
+	command := writer.Command{Request: r.record.request}
+	command.Request.SchemaVersion, command.Request.RetrySinceIndex = 0, 0 // They were checked at the start.
+	var records []byte
+	report, err := r.term.RunStep(func(head *writer.Head) (err error) {
+		if err := head.SetJobRecords(head.JobRecords().WithValue(batchedKeyPrefix+r.id, nil)); err != nil {
+			return err
+		}
+		if _, isKeyUsed, _ := head.FindAnswer(&command); isKeyUsed { // Another request took the key meanwhile.
+			command.Request.IdempotencyKey = ""
+		}
+		records, err = head.StoreAnswer(&command, newOutcome(outcome))
+		return err
+	})
+	if err != nil && !errors.Is(context.Cause(r.term.Context), writer.ErrRestored) {
+		err = newContinuingError(r.id, errors.New("the leader changed"))
+	}
+	return writer.Result{Index: report.Index, Records: records}, err
+}
+
+// newOutcome returns the result of a request whose only statement has no rows.
+func newOutcome(outcome query.Outcome) writer.Outcome {
+	var recorder query.Recorder
+	_ = recorder.EndStatement(outcome) // A Recorder never fails.
+	return writer.Outcome{Records: recorder.Buffer, Failure: outcome.Error}
+}
+
+func (r *batchedRun) runBatches() (err error) {
+	if r.statement, err = parseBatchedStatement(&r.record.request); err != nil {
+		return err
+	}
+	r.connection, r.rowCount = r.newConnection(session.ModeRead), minBatchRowCount
+	defer r.connection.Close()
+	// After one step, the published version has every write that preceded the statement.
+	err = r.runStep(func(*writer.Head) error { return nil })
+	for isLast := false; !isLast && err == nil; {
+		r.reportRowCount(r.record.changedRowCount)
+		r.reportProgress(phaseChanging, int(r.record.visitedRowCount), int(r.record.estimatedCount))
+		isLast, err = r.runBatch()
+		if errors.Is(err, writer.ErrNeedsJob) {
+			r.rowCount = max(r.rowCount/4, 1)
+		}
+		if err != nil && query.GetClass(err) == query.ClassOverloaded {
+			err = r.sleep(pollInterval)
+		}
+	}
+	return err
+}
+
+// runBatch changes nothing if it fails.
+func (r *batchedRun) runBatch() (isLast bool, err error) {
+	next := r.record
+	if isLast, err = r.planBatch(&next); err != nil {
+		return false, err
+	}
+	request := query.Request{Atomic: true, StatementTimeout: next.request.StatementTimeout, BlockingTimeout: next.request.BlockingTimeout}
+	if len(r.record.cursor) == 0 { // The bounds must not hide a missing or surplus parameter.
+		request.Statements = append(request.Statements, r.statement.addCondition("0"))
+	}
+	if len(next.cursor) > 0 {
+		request.Statements = append(request.Statements, r.statement.restrictToRange(r.target, r.record.cursor, next.cursor))
+	}
+	command := writer.NewCommand(&request, next.startedAt)
+	if err := r.runPacedStep(func(head *writer.Head) error { return r.commitBatch(head, &command, next) }); err != nil {
+		return false, err
+	}
+	r.rowCount = max(r.pacer.scaleRowCount(r.rowCount), min(r.rowCount, minBatchRowCount))
+	return isLast, nil
+}
+
+func (r *batchedRun) commitBatch(head *writer.Head, command *writer.Command, next batchedRecord) error {
+	if head.SchemaVersion() != r.schemaVersion {
+		return errConflict
+	}
+	outcome, err := head.Run(command, writer.RunOptions{IsUnlimited: r.rowCount == 1, CheckCanceled: r.checkCanceled})
+	if outcome.Failure != nil {
+		return outcome.Failure
+	}
+	if err != nil {
+		return err
+	}
+	next.changedRowCount += outcome.RowsAffected
+	r.record = next
+	return head.SetJobRecords(head.JobRecords().WithValue(batchedKeyPrefix+r.id, next.encode()))
+}
+
+// planBatch advances next.cursor, which stays empty if the table is. It reads the batch's pages, so that
+// the writer does not wait for the disk. Any sequence of cursors divides the keys, so the version may be old.
+func (r *batchedRun) planBatch(next *batchedRecord) (isLast bool, err error) {
+	defer r.connection.Detach()
+	if err := r.connection.Attach(r.manager.database.Store.Acquire()); err != nil {
+		return false, err
+	}
+	if err := r.refreshTarget(); err != nil {
+		return false, err
+	}
+	if next.keyColumns == "" {
+		if err := r.measureTable(next); err != nil || len(next.lastKey) == 0 {
+			return true, err
+		}
+	}
+	upperKey, err := r.selectKey(fmt.Sprintf("WHERE %s ORDER BY %s LIMIT 1 OFFSET $%d",
+		formatRange(r.target, r.target.name, len(next.cursor) > 0, 1), next.keyColumns, len(next.lastKey)+len(next.cursor)+1),
+		slices.Concat(next.lastKey, next.cursor, []query.Value{query.NewInteger(int64(r.rowCount - 1))}))
+	next.visitedRowCount += int64(r.rowCount)
+	next.cursor = upperKey
+	if upperKey == nil {
+		next.cursor = next.lastKey
+	}
+	return upperKey == nil, err
+}
+
+const keyOrderFormat = "%[1]s COLLATE %[2]s"
+
+func (r *batchedRun) refreshTarget() (err error) {
+	if r.connection.State.SchemaVersion() == r.schemaVersion {
+		return nil
+	}
+	name := r.statement.write.Table.Name.Unquote()
+	r.target, err = describeTable(r.connection.Session, name)
+	switch {
+	case errors.Is(err, errUnsupported):
+		return newBatchingError("there is no ordinary table named %q", name)
+	case err != nil:
+		return err
+	case r.record.keyColumns != "" && r.record.keyColumns != r.target.formatKey(keyOrderFormat, 0):
+		return newBatchingError("the key of table %q has changed", name)
+	}
+	r.schemaVersion = r.connection.State.SchemaVersion()
+	return r.statement.checkAssignments(r.target)
+}
+
+func (r *batchedRun) measureTable(next *batchedRecord) error {
+	next.keyColumns = r.target.formatKey(keyOrderFormat, 0)
+	file, err := fileformat.Open(r.connection.LivePages())
+	if err != nil {
+		return err
+	}
+	size, err := file.EstimateTreeSize(r.target.root)
+	if err != nil {
+		return err
+	}
+	next.estimatedCount = int64(size.RowCount)
+	next.lastKey, err = r.selectKey("ORDER BY "+r.target.formatKey(keyOrderFormat+" DESC", 0)+" LIMIT 1", nil)
+	return err
+}
+
+// selectKey returns the key of the first row that clauses select, or nil.
+func (r *batchedRun) selectKey(clauses string, parameters []query.Value) ([]query.Value, error) {
+	columns := r.target.formatKey(keyOrderFormat, 0)
+	rows, err := runStatement(r.connection.Session, query.Statement{
+		SQL: fmt.Sprintf("SELECT %s FROM %s %s", columns, r.target.quoteName(), clauses), Parameters: parameters,
+	})
+	if len(rows) == 0 {
+		return nil, err
+	}
+	if size := len(columns) + len(query.AppendValues(nil, rows[0])); size > maxBatchedKeyBytes {
+		return nil, newBatchingError("a key of table %q has %d bytes, the limit is %d", r.target.name, size, maxBatchedKeyBytes)
+	}
+	return rows[0], err
+}

@@ -1,0 +1,151 @@
+package job
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"quorate/api"
+	"quorate/internal/platform/codec"
+	"quorate/internal/sql/query"
+	"quorate/internal/sql/writer"
+)
+
+const (
+	batchedKeyPrefix     = "batched/"
+	batchedFormatVersion = 1
+	// These limits keep the records of batched statements within three quarters of database.MaxJobRecordBytes.
+	maxBatchedCount        = 8
+	maxBatchedRequestBytes = 64 << 10
+	maxBatchedKeyBytes     = 8 << 10
+)
+
+// batchedRecord is the replicated state of a batched statement. Each batch commits together with it.
+type batchedRecord struct {
+	request   query.Request
+	startedAt time.Time
+	// keyColumns is empty until the first batch. lastKey is the greatest key at that time.
+	keyColumns string
+	lastKey    []query.Value
+	// cursor is the upper key of the last batch.
+	cursor                                           []query.Value
+	changedRowCount, visitedRowCount, estimatedCount int64
+}
+
+func (r *batchedRecord) encode() []byte {
+	encoded := codec.AppendBytes(codec.AppendUint(nil, batchedFormatVersion), query.AppendRequest(nil, &r.request))
+	encoded = query.AppendValues(query.AppendValues(codec.AppendString(encoded, r.keyColumns), r.lastKey), r.cursor)
+	for _, field := range []int64{r.startedAt.UnixMilli(), r.changedRowCount, r.visitedRowCount, r.estimatedCount} {
+		encoded = codec.AppendInt(encoded, field)
+	}
+	return encoded
+}
+
+// decodeBatchedRecord returns a record that aliases encoded.
+func decodeBatchedRecord(encoded []byte) (r batchedRecord, err error) {
+	reader := codec.NewReader(encoded)
+	if version := reader.ReadUint(); version != batchedFormatVersion {
+		reader.Fail("batched job has format version %d, expected %d", version, batchedFormatVersion)
+	}
+	request := reader.ReadBytes()
+	r.keyColumns, r.lastKey, r.cursor = reader.ReadString(), query.ReadValues(&reader, nil), query.ReadValues(&reader, nil)
+	r.startedAt = time.UnixMilli(reader.ReadInt())
+	r.changedRowCount, r.visitedRowCount, r.estimatedCount = reader.ReadInt(), reader.ReadInt(), reader.ReadInt()
+	if err := reader.Finish(); err != nil {
+		return r, err
+	}
+	err = query.DecodeRequest(request, &r.request)
+	return r, err
+}
+
+// executeBatched starts the job for command, or finds it by its idempotency key, and waits for it.
+// The job continues if ctx ends.
+func (m *Manager) executeBatched(ctx context.Context, t *term, command *writer.Command) (writer.Result, error) {
+	encoded := (&batchedRecord{request: command.Request, startedAt: time.UnixMilli(command.Environment.UnixMilliseconds)}).encode()
+	if len(encoded) > maxBatchedRequestBytes {
+		return writer.Result{}, query.NewError(query.ClassLimit, "batched statement has %d bytes, the limit is %d", len(encoded), maxBatchedRequestBytes)
+	}
+	if _, err := parseBatchedStatement(&command.Request); err != nil {
+		return writer.Result{}, err
+	}
+	var j *job
+	var records []byte
+	report, err := t.RunStep(func(head *writer.Head) (err error) {
+		if j, err = m.findBatchedJob(t, &command.Request); j != nil || err != nil {
+			return err
+		}
+		var isAnswered bool
+		if records, isAnswered, err = head.FindAnswer(command); isAnswered || err != nil {
+			return err
+		}
+		j, err = m.createBatchedJob(t, head, encoded)
+		return err
+	})
+	if err != nil || j == nil {
+		return writer.Result{Index: report.Index, Records: records}, err
+	}
+	select {
+	case <-j.done:
+		return j.result, j.err
+	case <-ctx.Done():
+		return writer.Result{}, newContinuingError(j.id, ctx.Err())
+	}
+}
+
+func newContinuingError(id string, cause error) error {
+	return query.NewError(query.ClassOutcomeUnknown,
+		"outcome unknown: the batched statement continues as job %[1]s, which `quorate job cancel %[1]s` stops (%[2]v)", id, cause)
+}
+
+// findBatchedJob must run in a step.
+func (m *Manager) findBatchedJob(t *term, request *query.Request) (*job, error) {
+	found := m.findJobs(func(j *job) bool {
+		return j.term == t && j.batchedRequest != nil && j.batchedRequest.IdempotencyKey == request.IdempotencyKey
+	})
+	if len(found) == 0 || request.IdempotencyKey == "" {
+		return nil, nil
+	}
+	if !bytes.Equal(query.AppendStatement(nil, &request.Statements[0]), query.AppendStatement(nil, &found[0].batchedRequest.Statements[0])) {
+		return nil, writer.KeyReuseError{Key: found[0].batchedRequest.IdempotencyKey}
+	}
+	return found[0], nil
+}
+
+func (m *Manager) createBatchedJob(t *term, head *writer.Head, encoded []byte) (*job, error) {
+	if count := len(head.JobRecords().SelectPrefix(batchedKeyPrefix)); count >= maxBatchedCount {
+		return nil, query.NewError(query.ClassOverloaded, "not executed: %d batched statements are in progress; retry after a delay", count)
+	}
+	record, err := decodeBatchedRecord(encoded) // The job outlives the memory of the request.
+	if err != nil {
+		return nil, err
+	}
+	id := newStatus(api.JobBatched, &record.request).ID
+	if _, isUsed := head.JobRecords().FindValue(batchedKeyPrefix + id); isUsed {
+		return nil, query.NewError(query.ClassOverloaded, "not executed: another batched statement has the job ID %s", id)
+	}
+	if err := head.SetJobRecords(head.JobRecords().WithValue(batchedKeyPrefix+id, encoded)); err != nil {
+		return nil, err
+	}
+	return m.startBatchedJob(t, id, record), nil
+}
+
+// resumeBatchedJobs leaves a record of an unknown format to a leader that can read it.
+func (m *Manager) resumeBatchedJobs(t *term) {
+	for _, stored := range t.JobRecords.SelectPrefix(batchedKeyPrefix) {
+		if record, err := decodeBatchedRecord(stored.Value); err == nil {
+			m.startBatchedJob(t, stored.Key[len(batchedKeyPrefix):], record)
+		}
+	}
+}
+
+func (m *Manager) startBatchedJob(t *term, id string, record batchedRecord) *job {
+	status := newStatus(api.JobBatched, &record.request)
+	status.ID, status.StartedAt = id, record.startedAt
+	j := m.addJob(context.Background(), t, status)
+	j.batchedRequest = &record.request
+	go func() {
+		defer m.removeJob(j)
+		j.result, j.err = (&batchedRun{job: j, record: record}).runToEnd()
+	}()
+	return j
+}

@@ -1,0 +1,101 @@
+package job
+
+import (
+	"slices"
+	"strconv"
+
+	"quorate/internal/sql/query"
+	"quorate/internal/sql/syntax"
+)
+
+// batchedStatement is an UPDATE or DELETE to which a condition can be added.
+type batchedStatement struct {
+	source      query.Statement
+	write       syntax.Write
+	where       *syntax.Expression
+	assignments []syntax.Assignment
+}
+
+func newBatchingError(format string, arguments ...any) *query.Error {
+	return query.NewError(query.ClassInvalid, "cannot run in batches: "+format, arguments...)
+}
+
+func parseBatchedStatement(request *query.Request) (*batchedStatement, error) {
+	if len(request.Statements) != 1 || len(syntax.Split(request.Statements[0].SQL)) != 1 {
+		return nil, newBatchingError("the request must have exactly one statement")
+	}
+	s := &batchedStatement{source: request.Statements[0]}
+	s.source.SQL, _ = syntax.CutStatement(s.source.SQL)
+	parsed, err := syntax.SQLite.Parse(s.source.SQL)
+	if err != nil {
+		return nil, newBatchingError("%v", err)
+	}
+	var ordering syntax.Ordering
+	switch parsed := parsed.(type) {
+	case *syntax.Update:
+		s.write, s.where, s.assignments, ordering = parsed.Write, parsed.Where, parsed.Assignments, parsed.Ordering
+	case *syntax.Delete:
+		s.write, s.where, ordering = parsed.Write, parsed.Where, parsed.Ordering
+	default:
+		return nil, newBatchingError("the statement must be UPDATE or DELETE")
+	}
+	if len(s.write.Returning) > 0 || len(ordering.OrderBy) > 0 || ordering.Limit != nil {
+		return nil, newBatchingError("the statement may not have RETURNING, ORDER BY or LIMIT")
+	}
+	return s, nil
+}
+
+// checkAssignments refuses an UPDATE that could move a row into a later batch.
+func (s *batchedStatement) checkAssignments(target *table) error {
+	for _, assignment := range s.assignments {
+		for _, name := range assignment.Columns {
+			if containsName(target.keyNames, name.Unquote()) {
+				return newBatchingError("the statement changes column %q, by which the rows are divided into batches", name.Unquote())
+			}
+		}
+	}
+	return nil
+}
+
+// addCondition returns the statement for only the rows that satisfy condition. It forbids the use of an
+// index, through which each batch would visit the rows of all batches.
+func (s *batchedStatement) addCondition(condition string) query.Statement {
+	restricted, sql, source := s.source, s.source.SQL, s.write.Table
+	restricted.SQL = sql[:max(source.Name.EndOffset(), s.getQualifier().EndOffset())] + " NOT INDEXED "
+	if s.where == nil {
+		restricted.SQL += sql[source.End:s.write.End] + " WHERE " + condition
+	} else {
+		restricted.SQL += sql[source.End:s.where.Start] + "(" + s.where.GetText(sql) + ") AND " + condition
+	}
+	return restricted
+}
+
+func (s *batchedStatement) getQualifier() syntax.Token {
+	if alias := s.write.Table.Alias; alias.Kind != syntax.KindEnd {
+		return alias
+	}
+	return s.write.Table.Name
+}
+
+// restrictToRange returns the statement for the keys after lowerKey, unless that is empty, up to upperKey.
+func (s *batchedStatement) restrictToRange(target *table, lowerKey, upperKey []query.Value) query.Statement {
+	parameterCount := len(s.source.Parameters)
+	restricted := s.addCondition(formatRange(target, s.getQualifier().Unquote(), len(lowerKey) > 0, parameterCount+1))
+	restricted.Parameters = slices.Concat(restricted.Parameters, upperKey, lowerKey)
+	if len(restricted.Names) > 0 {
+		restricted.Names = slices.Clone(restricted.Names)
+		for index := parameterCount; index < len(restricted.Parameters); index++ {
+			restricted.Names = append(restricted.Names, strconv.Itoa(index+1))
+		}
+	}
+	return restricted
+}
+
+// formatRange returns a condition whose parameters, from firstNumber on, are the upper key and any lower key.
+func formatRange(target *table, qualifier string, hasLowerKey bool, firstNumber int) string {
+	condition := target.compareKey(qualifier, "<=", firstNumber)
+	if hasLowerKey {
+		condition += " AND " + target.compareKey(qualifier, ">", firstNumber+len(target.key))
+	}
+	return condition
+}

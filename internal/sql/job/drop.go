@@ -1,0 +1,151 @@
+package job
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"quorate/internal/sql/database"
+	"quorate/internal/sql/fileformat"
+	"quorate/internal/sql/query"
+	"quorate/internal/sql/session"
+	"quorate/internal/sql/syntax"
+	"quorate/internal/sql/writer"
+	"quorate/internal/storage/pagestore"
+)
+
+// maxDetachedRootCount limits the b-trees that one command detaches. With hasRoomForDetachedTrees it
+// keeps their record within the quarter of database.MaxJobRecordBytes that batched statements leave.
+const maxDetachedRootCount = 4096
+
+func hasRoomForDetachedTrees(records database.Records) bool {
+	roots, err := records.GetDetachedTrees()
+	return err == nil && len(roots) <= 2*maxDetachedRootCount
+}
+
+// dropObject is the substitute for DROP TABLE and DROP INDEX. It removes the object from the schema, and
+// leaves its b-trees to be freed later.
+func (c *schemaChange) dropObject(connection *session.Session, drop *syntax.Drop) (isDone bool, err error) {
+	if !drop.Object.IsAny("TABLE", "INDEX") {
+		return false, nil
+	}
+	schemaColumn, statisticsColumn := "tbl_name", "tbl"
+	if drop.Object.Is("INDEX") {
+		schemaColumn, statisticsColumn = "name", "idx"
+	}
+	comparison := " = " + syntax.QuoteString(drop.Name.Unquote()) + " COLLATE NOCASE"
+	roots, err := connection.QueryRows("SELECT rootpage - 1 FROM sqlite_schema WHERE rootpage > 0 AND tbl_name NOT GLOB 'sqlite_*' AND " + schemaColumn + comparison)
+	if len(roots) == 0 || len(roots) > maxDetachedRootCount {
+		return false, err
+	}
+	edit := "DELETE FROM sqlite_schema WHERE " + schemaColumn + comparison
+	err = connection.ForEachRow("SELECT name FROM sqlite_schema WHERE name IN ('sqlite_stat1', 'sqlite_stat4', 'sqlite_sequence')", func(row []query.Value) error {
+		if name := getText(row[0]); name != "sqlite_sequence" {
+			edit += fmt.Sprintf("; DELETE FROM %s WHERE %s%s", name, statisticsColumn, comparison)
+		} else if drop.Object.Is("TABLE") {
+			edit += "; DELETE FROM sqlite_sequence WHERE name" + comparison
+		}
+		return nil
+	})
+	if err != nil {
+		return false, err
+	}
+	for _, row := range roots {
+		c.detachedRoots = append(c.detachedRoots, fileformat.Reference{Number: uint32(row[0].Integer())})
+	}
+	return true, connection.EditSchema(edit)
+}
+
+// detachTrees records b-trees to which the schema no longer refers, and frees them in the background.
+// They go before the recorded ones, because the job that frees those works from the end.
+func (m *Manager) detachTrees(t *term, head *writer.Head, roots []fileformat.Reference) error {
+	if len(roots) == 0 {
+		return nil
+	}
+	recorded, _ := head.JobRecords().GetDetachedTrees() // hasRoomForDetachedTrees has decoded them.
+	if err := head.SetJobRecords(head.JobRecords().WithDetachedTrees(slices.Concat(roots, recorded))); err != nil {
+		return err
+	}
+	m.startReclaiming(t, head.JobRecords())
+	return nil
+}
+
+// startReclaiming must run in a step, or before the first one.
+func (m *Manager) startReclaiming(t *term, records database.Records) {
+	if roots, _ := records.GetDetachedTrees(); len(roots) > 0 && !t.isReclaiming {
+		t.isReclaiming = true
+		m.reclaimerCount.Add(1)
+		j := m.startCleanup(t, func(j *job) error { return (&reclaimer{job: j}).freeTrees() })
+		context.AfterFunc(j.ctx, func() { m.reclaimerCount.Add(-1) })
+	}
+}
+
+// reclaimer frees the detached trees. Each step frees some pages and replaces them, in the record, by the
+// children that it has not freed, so another leader can continue at any point.
+type reclaimer struct {
+	*job
+	version *pagestore.Version
+	// roots is the record as of version. walkTrees divides its trees into numbers and remaining.
+	roots, remaining           []fileformat.Reference
+	numbers                    []uint32
+	freedCount, estimatedCount int
+}
+
+func (r *reclaimer) freeTrees() error {
+	for {
+		err := r.runPacedStep(r.freePages)
+		if err == nil && len(r.roots) > 0 {
+			err = r.walkTrees()
+		}
+		if r.version != nil {
+			r.version.Release()
+			r.version = nil
+		}
+		if err != nil || len(r.roots) == 0 {
+			return err
+		}
+		r.reportProgress(phaseFreeing, r.freedCount, r.estimatedCount)
+	}
+}
+
+func (r *reclaimer) freePages(head *writer.Head) error {
+	recorded, err := head.JobRecords().GetDetachedTrees()
+	if err != nil {
+		return err
+	}
+	r.roots = slices.Concat(recorded[:len(recorded)-len(r.roots)], r.remaining)
+	r.freedCount += len(r.numbers)
+	if err := erasePages(head, r.numbers); err != nil {
+		return err
+	}
+	if err := head.FreePages(r.numbers); err != nil {
+		return err
+	}
+	r.version, r.term.isReclaiming = head.AcquireVersion(), len(r.roots) > 0
+	return head.SetJobRecords(head.JobRecords().WithDetachedTrees(r.roots))
+}
+
+func (r *reclaimer) walkTrees() error {
+	file, err := r.manager.database.OpenFile(r.version)
+	if err != nil {
+		return err
+	}
+	if r.estimatedCount <= r.freedCount {
+		r.estimatedCount = r.freedCount + r.freedCount/8 + estimateLeafCount(file, r.roots)
+	}
+	r.numbers = nil
+	r.remaining, err = file.WalkTrees(slices.Clone(r.roots), r.pacer.getStepPageCount(), func(number uint32) { r.numbers = append(r.numbers, number) })
+	slices.Sort(r.numbers)
+	return err
+}
+
+// estimateLeafCount ignores a damaged page, which the caller reads again.
+func estimateLeafCount(file *fileformat.File, roots []fileformat.Reference) (leafCount int) {
+	for _, root := range roots {
+		if !root.IsOverflow {
+			size, _ := file.EstimateTreeSize(root.Number)
+			leafCount += size.LeafCount
+		}
+	}
+	return leafCount
+}

@@ -1,0 +1,187 @@
+package job
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"quorate/api"
+	"quorate/internal/platform/timeutil"
+	"quorate/internal/sql/database"
+	"quorate/internal/sql/query"
+	"quorate/internal/sql/session"
+	"quorate/internal/sql/writer"
+	"quorate/internal/storage/pagestore"
+)
+
+// These errors end one attempt of a job, and never reach a client.
+var (
+	errConflict    = query.NewError(query.ClassOverloaded, "a concurrent write invalidated the work of the job")
+	errUnsupported = query.NewError(query.ClassOverloaded, "the job cannot run the statement in this way")
+)
+
+// job is one long operation. Except where noted, only its own goroutine and its steps use it.
+type job struct {
+	manager *Manager
+	term    *term
+	id      string
+	kind    api.JobKind
+
+	ctx               context.Context
+	cancel            context.CancelCauseFunc
+	stopFollowingTerm func() bool
+	pacer             pacer
+	// lock is the job's lock while it is in effect, and lockRequest holds its blocking timeout.
+	lock        *writer.TableLock
+	lockRequest *query.Request
+
+	// batchedRequest is set for a batched statement, whose result others may read once done is closed.
+	batchedRequest *query.Request
+	result         writer.Result
+	err            error
+	done           chan struct{}
+
+	mutex  sync.Mutex // Guards the fields below.
+	status api.Job
+	// The time left is estimated from the progress since initialProgress was reported at initialTime.
+	initialTime     time.Time
+	initialProgress float64
+}
+
+func (j *job) isInCurrentTerm() bool { return j.term.Context.Err() == nil }
+
+// getCancellation returns the error for a statement whose ctx has ended.
+func getCancellation(ctx context.Context) *query.Error {
+	if failure, found := errors.AsType[*query.Error](context.Cause(ctx)); found {
+		return failure
+	}
+	return database.NewCanceledError(ctx.Err())
+}
+
+// checkCanceled returns the reason to stop, if there is one.
+func (j *job) checkCanceled() *query.Error {
+	if j.ctx.Err() != nil {
+		return getCancellation(j.ctx)
+	}
+	if j.lock != nil {
+		return j.term.CheckBlockingTimeout(j.lock, j.lockRequest)
+	}
+	return nil
+}
+
+func (j *job) sleep(duration time.Duration) error {
+	if duration > 0 {
+		timeutil.Sleep(j.ctx, duration)
+	}
+	if failure := j.checkCanceled(); failure != nil {
+		return failure
+	}
+	return nil
+}
+
+// runStep runs a step whose outcome no client can observe, even if the job is canceled.
+func (j *job) runStep(run func(*writer.Head) error) error {
+	startTime := time.Now()
+	report, err := j.term.RunStep(run)
+	if report.Index == 0 && err != nil && query.GetClass(err) == query.ClassOutcomeUnknown {
+		return writer.ErrStopped
+	}
+	j.pacer.recordStep(report, time.Since(startTime))
+	return err
+}
+
+// runPacedStep is runStep for one of many steps. It first yields to the clients' writes.
+func (j *job) runPacedStep(run func(*writer.Head) error) error {
+	delay := j.pacer.getDelay()
+	if j.lock != nil {
+		delay = 0
+	}
+	if err := j.sleep(delay); err != nil {
+		return err
+	}
+	return j.runStep(run)
+}
+
+// runFinalStep gives command its effect through apply, unless it must not run, and returns its result.
+// If apply fails, it must have changed nothing that a client can observe.
+func (j *job) runFinalStep(command *writer.Command, apply func(*writer.Head) (writer.Outcome, error)) (writer.Result, error) {
+	var records []byte
+	var applyError error
+	report, err := j.term.RunStep(func(head *writer.Head) (err error) {
+		var isAnswered bool
+		if records, isAnswered, err = head.FindAnswer(command); isAnswered || err != nil {
+			return err
+		}
+		var outcome writer.Outcome
+		if outcome, applyError = apply(head); applyError != nil {
+			return applyError
+		}
+		records, err = head.StoreAnswer(command, outcome)
+		return err
+	})
+	if report.Index == 0 && applyError != nil {
+		return writer.Result{}, writer.ErrStopped
+	}
+	return writer.Result{Index: report.Index, Records: records}, err
+}
+
+// lockTables makes writes to tables wait, for at most the blocking timeout of request.
+func (j *job) lockTables(head *writer.Head, tables map[string]bool, request *query.Request) {
+	previous := j.lock
+	j.lock, j.lockRequest = writer.NewTableLock(tables, previous), request
+	head.AddTableLock(j.lock)
+	if previous != nil {
+		head.RemoveTableLock(previous)
+	}
+}
+
+func (j *job) unlockTables(head *writer.Head) {
+	if j.lock != nil {
+		head.RemoveTableLock(j.lock)
+		j.lock = nil
+	}
+}
+
+// undoInStep runs undo, which removes something that would also end with the term.
+func (j *job) undoInStep(undo func(*writer.Head)) {
+	_ = j.runStep(func(head *writer.Head) error { // It fails only if the term has ended.
+		undo(head)
+		return nil
+	})
+}
+
+// acquireHead pins the newest version.
+func (j *job) acquireHead() (version *pagestore.Version, err error) {
+	err = j.runStep(func(head *writer.Head) error {
+		version = head.AcquireVersion()
+		return nil
+	})
+	if err != nil && version != nil {
+		version.Release()
+	}
+	return version, err
+}
+
+func (j *job) newConnection(mode session.Mode) *database.Connection {
+	return j.manager.database.NewConnection(mode, j.checkCanceled, j.checkCanceled)
+}
+
+func closeConnection(connection *database.Connection) {
+	connection.Detach()
+	connection.Close()
+}
+
+// inspectHead calls inspect with a connection to the newest version.
+func (j *job) inspectHead(mode session.Mode, inspect func(*database.Connection) error) error {
+	version, err := j.acquireHead()
+	if err != nil {
+		return err
+	}
+	connection := j.newConnection(mode)
+	defer closeConnection(connection)
+	if err := connection.Attach(version); err != nil {
+		return err
+	}
+	return inspect(connection)
+}

@@ -1,0 +1,204 @@
+package job
+
+import (
+	"errors"
+	"maps"
+	"strings"
+
+	"quorate/internal/sql/query"
+	"quorate/internal/sql/session"
+	"quorate/internal/sql/sqlite"
+	"quorate/internal/sql/writer"
+)
+
+// maxAttemptCount limits the private attempts at a write. After them it runs on the writer.
+const maxAttemptCount = 6
+
+// longWrite runs a command on a workspace, and merges the result if no page that it has used has changed
+// meanwhile. The command then has the effect that it would have had at the time of the merge.
+type longWrite struct {
+	*job
+	command *writer.Command
+	// usedTables holds the tables that the attempts have used. They are locked after a conflict.
+	usedTables             map[string]bool
+	isLocking, usesJournal bool
+	// readsFileLayout says that a statement would see the fictitious size and freelist of a workspace.
+	readsFileLayout bool
+}
+
+func (j *job) runLongWrite(command *writer.Command) (result writer.Result, err error) {
+	l := &longWrite{job: j, command: command, usedTables: map[string]bool{}}
+	err = errConflict
+	for count := 0; count < maxAttemptCount && (errors.Is(err, errConflict) || errors.Is(err, session.ErrNeedsJournal)); count++ {
+		result, err = (&writeAttempt{longWrite: l, writtenTables: map[string]bool{}}).run()
+		l.isLocking = l.isLocking || errors.Is(err, errConflict)
+		l.usesJournal = l.usesJournal || errors.Is(err, session.ErrNeedsJournal)
+	}
+	if j.lock != nil {
+		j.undoInStep(j.unlockTables)
+	}
+	if !errors.Is(err, errConflict) && !errors.Is(err, errUnsupported) && !errors.Is(err, session.ErrNeedsJournal) {
+		return result, err
+	}
+	if l.readsFileLayout { // The writer does not see the pages that the workspace has reserved until they are released.
+		if err := j.manager.WaitForCleanup(j.ctx); err != nil {
+			return result, err
+		}
+	}
+	j.reportProgress(phase{name: "executing on the writer"}, 0, 0)
+	return j.runFinalStep(command, func(head *writer.Head) (writer.Outcome, error) {
+		return head.Run(command, writer.RunOptions{IsUnlimited: true, CheckCanceled: j.checkCanceled})
+	})
+}
+
+// writeAttempt is one run of a longWrite.
+type writeAttempt struct {
+	*longWrite
+	workspace     *workspace
+	watch         writer.PageWatch
+	schemaVersion uint64
+	// captures holds, for each index build that was running at the start, the rows that this run has changed.
+	captures      map[*writer.RowCapture]*writer.RowCapture
+	writtenTables map[string]bool
+	traits        session.Traits
+}
+
+func (a *writeAttempt) observeAction(action sqlite.Action, name, argument string) {
+	if action != sqlite.ActionPragma {
+		return
+	}
+	isForOneTable := argument != "" && !strings.ContainsAny(argument[:1], "+-0123456789")
+	if containsName([]string{"page_count", "freelist_count", "integrity_check", "quick_check"}, name) && !isForOneTable {
+		a.readsFileLayout = true
+	}
+}
+
+func (a *writeAttempt) observeRow(change *sqlite.RowChange) {
+	if !a.writtenTables[change.Table] {
+		a.writtenTables[strings.Clone(change.Table)] = true
+	}
+	for _, capture := range a.captures {
+		capture.ObserveRow(change)
+	}
+}
+
+func (a *writeAttempt) checkAttempt() *query.Error {
+	switch {
+	case a.readsFileLayout:
+		return errUnsupported
+	case a.watch.HasConflict():
+		return errConflict
+	}
+	return a.checkCanceled()
+}
+
+func (a *writeAttempt) run() (_ writer.Result, err error) {
+	if failure := a.checkCanceled(); failure != nil {
+		return writer.Result{}, failure
+	}
+	a.workspace, err = a.openWorkspace(a.startWatching)
+	defer a.workspace.close()
+	defer a.undoInStep(func(head *writer.Head) { head.RemovePageWatch(&a.watch) })
+	if err != nil {
+		return writer.Result{}, err
+	}
+	outcome, err := a.executeCommand()
+	if failure := a.checkAttempt(); failure != nil {
+		return writer.Result{}, failure
+	}
+	var changes *merge
+	if err == nil && outcome.Failure == nil {
+		changes, err = a.workspace.prepareMerge(a.watch.HasConflict)
+	}
+	if err != nil {
+		return writer.Result{}, err
+	}
+	return a.runFinalStep(a.command, func(head *writer.Head) (writer.Outcome, error) { return outcome, a.commit(head, changes) })
+}
+
+func (a *writeAttempt) startWatching(head *writer.Head) {
+	head.AddPageWatch(&a.watch)
+	if a.isLocking {
+		a.lockTables(head, maps.Clone(a.usedTables), &a.command.Request)
+	}
+	a.schemaVersion, a.captures = head.SchemaVersion(), map[*writer.RowCapture]*writer.RowCapture{}
+	for _, capture := range head.RowCaptures() {
+		a.captures[capture] = &writer.RowCapture{Table: capture.Table, KeyColumns: capture.KeyColumns}
+	}
+}
+
+// listTreesSQL assigns each b-tree to the tables whose writes can change it.
+const listTreesSQL = `SELECT rootpage - 1, tbl_name FROM sqlite_schema WHERE rootpage > 0
+	UNION ALL SELECT sequence.rootpage - 1, user.name FROM sqlite_schema sequence CROSS JOIN sqlite_schema user
+	WHERE sequence.name = 'sqlite_sequence' AND user.type = 'table' AND user.sql LIKE '%AUTOINCREMENT%'`
+
+func (a *writeAttempt) executeCommand() (writer.Outcome, error) {
+	w := a.workspace
+	tablesByRoot, accessCount, estimatedCount := map[uint32][]string{}, 0, 0
+	w.onBasePage = func(number uint32) {
+		a.watch.RecordUse(number)
+		if tables, isRoot := tablesByRoot[number]; isRoot {
+			delete(tablesByRoot, number)
+			for _, name := range tables {
+				a.usedTables[name] = true
+			}
+			size, _ := w.base.EstimateTreeSize(number) // A damaged page fails the statement if it needs that page.
+			estimatedCount += 2 * size.LeafCount       // A page can be read and written.
+		}
+		accessCount++
+		if accessCount%progressInterval == 0 {
+			a.reportProgress(phaseExecuting, accessCount, estimatedCount)
+		}
+	}
+	a.reportProgress(phaseExecuting, 0, 0)
+	connection, err := w.openSession(a.checkAttempt, a.usesJournal)
+	if err != nil {
+		return writer.Outcome{}, err
+	}
+	defer connection.Close()
+	err = connection.ForEachRow(listTreesSQL, func(row []query.Value) error {
+		root := uint32(row[0].Integer())
+		tablesByRoot[root] = append(tablesByRoot[root], getText(row[1]))
+		return nil
+	})
+	if err != nil {
+		return writer.Outcome{}, err
+	}
+	connection.AddRowObserver(a.observeRow)
+	connection.SetActionObserver(a.observeAction)
+	outcome, err := a.term.RunPrivately(connection, a.command, w.limits)
+	a.traits = connection.TransactionTraits()
+	if w.isOutOfSpace {
+		return outcome, errUnsupported
+	}
+	return outcome, err
+}
+
+// commit validates the attempt, and applies changes unless the command has failed.
+func (a *writeAttempt) commit(head *writer.Head, changes *merge) error {
+	if a.watch.HasConflict() || head.SchemaVersion() != a.schemaVersion {
+		return errConflict
+	}
+	if changes == nil {
+		return nil
+	}
+	if err := changes.apply(head); err != nil {
+		return err
+	}
+	a.unlockTables(head)
+	changesSchema := a.traits&(session.TraitChangesSchema|session.TraitChangesStatistics|session.TraitConfiguresVirtualTable) != 0
+	for _, capture := range head.RowCaptures() {
+		own, found := a.captures[capture]
+		if found {
+			capture.AddKeys(own)
+		}
+		if changesSchema || !found && a.writtenTables[capture.Table] {
+			capture.IsIncomplete = true
+		}
+	}
+	if changesSchema {
+		return head.ChangeSchemaVersion()
+	}
+	head.DiscardSession() // A virtual table can hold the content of its pages.
+	return nil
+}

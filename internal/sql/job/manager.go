@@ -1,0 +1,215 @@
+// Package job runs long operations on the leader while the writer keeps serving: long writes, schema
+// changes, batched statements and VACUUM. A job works on its own goroutine, and changes the database only
+// in short steps between other writes. docs/schema-changes.md describes the behavior.
+package job
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"quorate/api"
+	"quorate/internal/sql/database"
+	"quorate/internal/sql/query"
+	"quorate/internal/sql/writer"
+)
+
+const (
+	// maxRunningCount limits the jobs that have a private version. More wait, up to maxJobCount in all.
+	maxRunningCount = 4
+	maxJobCount     = 1024
+	// pollInterval is the time between two checks of a condition for which a job waits.
+	pollInterval = 10 * time.Millisecond
+)
+
+// Manager implements writer.JobRunner. It is safe for concurrent use.
+type Manager struct {
+	// OnPhase, if set before the writer starts, is called when a job enters a phase. Only tests set it.
+	OnPhase func(api.Job)
+
+	database       *database.Database
+	term           atomic.Pointer[term]
+	runningSlots   chan struct{}
+	vacuumSlot     chan struct{}
+	reclaimerCount atomic.Int32
+
+	mutex sync.Mutex
+	jobs  []*job // In the order of their start.
+}
+
+// term is a writer.Term with the state that its jobs share.
+type term struct {
+	*writer.Term
+	// isReclaiming says that a job frees the detached trees. Only steps access it.
+	isReclaiming bool
+}
+
+// NewManager returns the job runner of target, which must not have started.
+func NewManager(source *database.Database, target *writer.Writer) *Manager {
+	m := &Manager{database: source, runningSlots: make(chan struct{}, maxRunningCount), vacuumSlot: make(chan struct{}, 1)}
+	target.SetJobRunner(m)
+	return m
+}
+
+// StartTerm implements writer.JobRunner. It resumes the jobs that have replicated state.
+func (m *Manager) StartTerm(started *writer.Term) {
+	t := &term{Term: started}
+	m.resumeBatchedJobs(t)
+	m.startReclaiming(t, t.JobRecords)
+	if t.Staging != nil {
+		m.startCleanup(t, func(j *job) error { return j.drainStaging(t.Staging) })
+	}
+	m.term.Store(t)
+}
+
+func (m *Manager) getTerm() (*term, error) {
+	if t := m.term.Load(); t != nil && t.Context.Err() == nil {
+		return t, nil
+	}
+	return nil, writer.ErrStopped
+}
+
+// HasDetachedTrees reports cheaply whether the pages of a dropped object may be neither used nor free.
+func (m *Manager) HasDetachedTrees() bool { return m.reclaimerCount.Load() > 0 }
+
+// Execute implements writer.JobRunner.
+func (m *Manager) Execute(ctx context.Context, command *writer.Command) (writer.Result, error) {
+	t, err := m.getTerm()
+	if err != nil {
+		return writer.Result{}, err
+	}
+	request := &command.Request
+	if request.Batched {
+		return m.executeBatched(ctx, t, command)
+	}
+	if count := len(m.findJobs(func(*job) bool { return true })); count >= maxJobCount {
+		return writer.Result{}, query.NewError(query.ClassOverloaded, "not executed: %d long operations are in progress; retry after a delay", count)
+	}
+	if timeout := request.StatementTimeout * time.Duration(len(request.Statements)); timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, timeout)
+		defer cancel()
+	}
+	kind, slots, run := api.JobLongWrite, m.runningSlots, (*job).runLongWrite
+	if writer.IsVacuum(request) {
+		kind, slots, run = api.JobVacuum, m.vacuumSlot, (*job).runVacuum
+	} else if len(findSchemaChanges(command)) > 0 {
+		kind, run = api.JobSchemaChange, (*job).runSchemaChange
+	}
+	j := m.addJob(ctx, t, newStatus(kind, request))
+	defer m.removeJob(j)
+	select {
+	case slots <- struct{}{}:
+		defer func() { <-slots }()
+		result, err := run(j, command)
+		if _, isClassified := errors.AsType[*query.Error](err); err != nil && !isClassified { // A local failure precedes the final step.
+			err = query.NewError(query.ClassOverloaded, "the write was rolled back: %v", err)
+		}
+		return result, err
+	case <-j.ctx.Done():
+		return writer.Result{}, j.checkCanceled()
+	}
+}
+
+func (m *Manager) addJob(ctx context.Context, t *term, status api.Job) *job {
+	j := &job{manager: m, term: t, id: status.ID, kind: status.Kind, status: status, done: make(chan struct{})}
+	j.ctx, j.cancel = context.WithCancelCause(ctx)
+	j.stopFollowingTerm = context.AfterFunc(t.Context, func() { j.cancel(context.Cause(t.Context)) })
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.jobs = append(m.jobs, j)
+	return j
+}
+
+func (m *Manager) removeJob(removed *job) {
+	removed.stopFollowingTerm()
+	removed.cancel(nil)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.jobs = slices.DeleteFunc(m.jobs, func(j *job) bool { return j == removed })
+	close(removed.done)
+}
+
+func (m *Manager) findJobs(matches func(*job) bool) []*job {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(m.jobs), func(j *job) bool { return !matches(j) })
+}
+
+// startCleanup repeats run on a new goroutine until it succeeds or the term ends.
+func (m *Manager) startCleanup(t *term, run func(*job) error) *job {
+	const retryDelay = time.Second
+	j := m.addJob(context.Background(), t, newStatus(api.JobCleanup, &query.Request{}))
+	go func() {
+		defer m.removeJob(j)
+		for run(j) != nil {
+			if j.sleep(retryDelay) != nil {
+				return
+			}
+		}
+	}()
+	return j
+}
+
+// WaitForCleanup returns once the pages that finished jobs have left are free, or with the error of ctx.
+func (m *Manager) WaitForCleanup(ctx context.Context) error {
+	for _, j := range m.findJobs(func(j *job) bool { return j.kind == api.JobCleanup }) {
+		select {
+		case <-j.done:
+		case <-ctx.Done():
+			return getCancellation(ctx)
+		}
+	}
+	return nil
+}
+
+// ListJobs returns the jobs in the order of their start.
+func (m *Manager) ListJobs() (statuses []api.Job, err error) {
+	if _, err := m.getTerm(); err != nil {
+		return nil, err
+	}
+	for _, j := range m.findJobs((*job).isInCurrentTerm) {
+		statuses = append(statuses, j.getStatus())
+	}
+	return statuses, nil
+}
+
+// CancelJob returns once the job with id has ended. A job that was about to commit may still do so.
+func (m *Manager) CancelJob(ctx context.Context, id string) error {
+	if _, err := m.getTerm(); err != nil {
+		return err
+	}
+	found := m.findJobs(func(j *job) bool { return j.id == id && j.isInCurrentTerm() })
+	if len(found) == 0 {
+		return query.NewError(query.ClassInvalid, "no running job has the ID %q", id)
+	}
+	if found[0].kind == api.JobCleanup {
+		return query.NewError(query.ClassInvalid, "job %s frees pages and cannot be canceled", id)
+	}
+	for _, j := range found {
+		j.cancel(query.NewError(query.ClassCanceled, "statement canceled: job %s was canceled", id))
+		select {
+		case <-j.done:
+		case <-ctx.Done():
+			return query.NewError(query.ClassOutcomeUnknown, "job %s has not ended yet: %v", id, ctx.Err())
+		}
+		if j.kind == api.JobBatched && j.err != nil { // The next leader resumes it.
+			return j.err
+		}
+	}
+	return nil
+}
+
+// Close waits until the jobs have released their versions. The writer must have stopped.
+func (m *Manager) Close() {
+	for {
+		remaining := m.findJobs(func(*job) bool { return true })
+		if len(remaining) == 0 {
+			return
+		}
+		<-remaining[0].done
+	}
+}

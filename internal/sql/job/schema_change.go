@@ -1,0 +1,228 @@
+package job
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"quorate/internal/sql/fileformat"
+	"quorate/internal/sql/query"
+	"quorate/internal/sql/session"
+	"quorate/internal/sql/syntax"
+	"quorate/internal/sql/writer"
+	"quorate/internal/storage/pagestore"
+)
+
+const (
+	// maxSchemaChangeAttemptCount limits how often other schema changes can make one start again.
+	maxSchemaChangeAttemptCount = 3
+	// finalRowCount is the number of changed rows that the final step may apply to the built indexes. Each
+	// round that does not reduce the number adds as many.
+	finalRowCount = 48
+	// After this many such rounds the job no longer pauses, and then it locks the tables.
+	urgentStallCount, lockingStallCount = 3, 8
+)
+
+var errNotCaughtUp = query.NewError(query.ClassOverloaded, "the built indexes lack too many changes")
+
+// schemaChange does the slow part of a command's schema changes in advance. It then runs the command on the
+// writer, where a session.Substitute gives those statements their effect from the prepared results.
+type schemaChange struct {
+	*job
+	command *writer.Command
+	builds  []*indexBuild
+	// The next two maps are keyed by the text of a statement.
+	buildsBySQL     map[string][]*indexBuild
+	statisticsBySQL map[string]string
+	// analyzedCookie is the schema cookie to which the statistics apply.
+	analyzedCookie int64
+	// detachedRoots holds the b-trees that the substitutes have removed from the schema.
+	detachedRoots []fileformat.Reference
+}
+
+// findSchemaChanges returns the statements of command that may have a substitute. It returns none if the
+// command can undo a statement without failing, because a substitute has effects outside SQLite.
+func findSchemaChanges(command *writer.Command) (found []string) {
+	if slices.ContainsFunc(command.Observations, func(observed writer.Observation) bool { return observed.HasFailed }) {
+		return nil
+	}
+	for index := range command.Request.Statements {
+		for sql, rest := syntax.CutStatement(command.Request.Statements[index].SQL); sql != ""; sql, rest = syntax.CutStatement(rest) {
+			scanner := syntax.NewScanner(sql)
+			verb, object := scanner.Next(), scanner.Next()
+			if verb.IsAny("SAVEPOINT", "RELEASE", "ROLLBACK") {
+				return nil
+			}
+			if verb.IsAny("DROP", "ALTER", "ANALYZE", "REINDEX") || verb.Is("CREATE") && object.IsAny("INDEX", "UNIQUE") {
+				found = append(found, sql)
+			}
+		}
+	}
+	return found
+}
+
+func getVerb(sql string) syntax.Token {
+	scanner := syntax.NewScanner(sql)
+	return scanner.Next()
+}
+
+func (j *job) runSchemaChange(command *writer.Command) (result writer.Result, err error) {
+	err = errConflict
+	for count := 0; count < maxSchemaChangeAttemptCount && errors.Is(err, errConflict); count++ {
+		change := &schemaChange{job: j, command: command, buildsBySQL: map[string][]*indexBuild{}, statisticsBySQL: map[string]string{}}
+		result, err = change.run()
+		change.close()
+	}
+	if errors.Is(err, errConflict) || errors.Is(err, errUnsupported) || errors.Is(err, writer.ErrNeedsJob) {
+		return j.runLongWrite(command)
+	}
+	return result, err
+}
+
+func (c *schemaChange) close() {
+	if c.lock != nil {
+		c.undoInStep(c.unlockTables)
+	}
+	for _, build := range c.builds {
+		build.close()
+	}
+	c.pacer.isUrgent = false
+}
+
+func (c *schemaChange) run() (writer.Result, error) {
+	for _, sql := range findSchemaChanges(c.command) {
+		prepare := c.buildIndexes
+		if getVerb(sql).Is("ANALYZE") {
+			prepare = c.computeStatistics
+		}
+		if err := prepare(sql); err != nil {
+			return writer.Result{}, err
+		}
+	}
+	for stallCount, previousCount := 0, math.MaxInt; ; {
+		c.reportProgress(phaseCatchingUp, 0, 0)
+		round := catchUpRound{schemaChange: c, stallCount: stallCount}
+		result, err := round.run()
+		if errors.Is(err, writer.ErrTableLocked) {
+			err = c.sleep(pollInterval)
+		} else if !errors.Is(err, errNotCaughtUp) {
+			return result, err
+		} else if round.rowCount > previousCount-previousCount/4 {
+			stallCount++
+		}
+		if err != nil && !errors.Is(err, errNotCaughtUp) {
+			return result, err
+		}
+		previousCount, c.pacer.isUrgent = round.rowCount, stallCount >= urgentStallCount
+	}
+}
+
+// catchUpRound applies the captured changes to the built indexes. If they are few, it does so inside a
+// step, and runs the command in the same step.
+type catchUpRound struct {
+	*schemaChange
+	stallCount int
+
+	version  *pagestore.Version
+	keys     [][]byte // The captured keys of each build.
+	rowCount int
+}
+
+func (r *catchUpRound) run() (writer.Result, error) {
+	if failure := r.checkCanceled(); failure != nil {
+		return writer.Result{}, failure
+	}
+	result, err := r.runFinalStep(r.command, r.runInStep)
+	if r.version == nil {
+		return result, err
+	}
+	defer r.version.Release()
+	if errors.Is(err, errNotCaughtUp) {
+		if err := r.applyKeys(nil); err != nil {
+			return result, err
+		}
+	}
+	return result, err
+}
+
+func (r *catchUpRound) runInStep(head *writer.Head) (writer.Outcome, error) {
+	tables := map[string]bool{}
+	for _, build := range r.builds {
+		if build.capture.IsIncomplete {
+			return writer.Outcome{}, errConflict
+		}
+		keys, keyCount := build.capture.TakeKeys()
+		r.keys, tables[build.table.name] = append(r.keys, keys), true
+		r.rowCount += keyCount
+	}
+	r.version = head.AcquireVersion()
+	if r.rowCount > finalRowCount*(1+r.stallCount) {
+		if r.stallCount >= lockingStallCount && r.lock == nil {
+			r.lockTables(head, tables, &r.command.Request)
+		}
+		return writer.Outcome{}, errNotCaughtUp
+	}
+	r.unlockTables(head)
+	if err := r.applyKeys(head); err != nil {
+		return writer.Outcome{}, err
+	}
+	return r.runCommand(head)
+}
+
+// applyKeys runs inside the step of head, or outside any step if that is nil.
+func (r *catchUpRound) applyKeys(head *writer.Head) error {
+	for index, build := range r.builds {
+		build.workspace.head = head
+		err := build.catchUp(r.version, r.keys[index])
+		build.workspace.head = nil
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runCommand requires that the built indexes match head.
+func (c *schemaChange) runCommand(head *writer.Head) (writer.Outcome, error) {
+	if !hasRoomForDetachedTrees(head.JobRecords()) {
+		return writer.Outcome{}, errUnsupported
+	}
+	c.detachedRoots = nil
+	for _, build := range c.builds {
+		for _, index := range build.indexes {
+			index.isAdopted = false
+		}
+	}
+	outcome, err := head.Run(c.command, writer.RunOptions{Substitute: c.substituteStatement, CheckCanceled: c.checkCanceled})
+	if err != nil || outcome.Failure != nil {
+		return outcome, err
+	}
+	for _, build := range c.builds {
+		if err := c.takeBuiltPages(head, build); err != nil {
+			return outcome, err
+		}
+	}
+	return outcome, c.manager.detachTrees(c.term, head, c.detachedRoots)
+}
+
+// substituteStatement implements session.Substitute.
+func (c *schemaChange) substituteStatement(connection *session.Session, text string) (isDone bool, err error) {
+	sql, _ := syntax.CutStatement(text)
+	if len(c.detachedRoots) > maxDetachedRootCount {
+		return false, nil
+	}
+	if builds := c.buildsBySQL[sql]; len(builds) > 0 {
+		return c.adoptIndexes(connection, builds, getVerb(sql).Is("CREATE"))
+	}
+	if getVerb(sql).Is("ANALYZE") {
+		return c.storeStatistics(connection, sql)
+	}
+	parsed, _ := syntax.SQLite.Parse(sql) // SQLite runs a statement that has no tree.
+	switch parsed := parsed.(type) {
+	case *syntax.Drop:
+		return c.dropObject(connection, parsed)
+	case *syntax.AddColumn:
+		return addColumn(connection, sql, parsed)
+	}
+	return false, nil
+}

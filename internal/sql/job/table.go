@@ -1,0 +1,137 @@
+package job
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"quorate/internal/sql/query"
+	"quorate/internal/sql/session"
+	"quorate/internal/sql/sqlite"
+	"quorate/internal/sql/syntax"
+)
+
+var rowidNames = []string{"rowid", "_rowid_", "oid"}
+
+// table describes an ordinary table.
+type table struct {
+	name, sql                string
+	root                     uint32 // Zero-based.
+	isWithoutRowid, isStrict bool
+	columns                  []column
+	// key identifies and orders the rows: the rowid, or the primary key of a table WITHOUT ROWID.
+	key []keyColumn
+	// keyNames holds every name under which a statement can assign to the key.
+	keyNames []string
+}
+
+type column struct {
+	name                   string
+	isGenerated, isVirtual bool
+}
+
+type keyColumn struct {
+	name, collation string
+	index           int // The index in table.columns, or -1 for the rowid.
+}
+
+func getText(value query.Value) string { return string(value.Bytes()) }
+
+func containsName(names []string, name string) bool {
+	return slices.ContainsFunc(names, func(candidate string) bool { return strings.EqualFold(candidate, name) })
+}
+
+// describeTable returns errUnsupported unless name is an ordinary table whose key SQL can refer to.
+func describeTable(connection *session.Session, name string) (*table, error) {
+	rows, err := connection.QueryRows(fmt.Sprintf(`SELECT s.name, sql, rootpage, wr, strict FROM sqlite_schema s, pragma_table_list(s.name) l
+		WHERE s.type = 'table' AND l.type = 'table' AND s.name = %s COLLATE NOCASE AND s.name NOT GLOB 'sqlite_*'`, syntax.QuoteString(name)))
+	if err != nil {
+		return nil, err
+	}
+	if len(rows) == 0 {
+		return nil, errUnsupported
+	}
+	row := rows[0]
+	t := &table{
+		name: getText(row[0]), sql: getText(row[1]), root: uint32(row[2].Integer() - 1),
+		isWithoutRowid: row[3].Integer() != 0, isStrict: row[4].Integer() != 0,
+	}
+	if err := t.loadColumns(connection); err != nil {
+		return nil, err
+	}
+	return t, t.loadKey(connection)
+}
+
+func (t *table) loadColumns(connection *session.Session) error {
+	const hiddenVirtual = 2
+	// A primary key without an index is an alias of the rowid.
+	return connection.ForEachRow(fmt.Sprintf(`SELECT name, hidden, pk, EXISTS (SELECT 1 FROM pragma_index_list(%[1]s) WHERE origin = 'pk')
+		FROM pragma_table_xinfo(%[1]s)`, syntax.QuoteString(t.name)), func(row []query.Value) error {
+		name, hidden := getText(row[0]), row[1].Integer()
+		t.columns = append(t.columns, column{name: name, isGenerated: hidden != 0, isVirtual: hidden == hiddenVirtual})
+		if row[2].Integer() != 0 && (t.isWithoutRowid || row[3].Integer() == 0) {
+			t.keyNames = append(t.keyNames, name)
+		}
+		return nil
+	})
+}
+
+func (t *table) loadKey(connection *session.Session) error {
+	if t.isWithoutRowid {
+		return connection.ForEachRow(fmt.Sprintf(`SELECT x.name, coll, cid FROM pragma_index_list(%s) l, pragma_index_xinfo(l.name) x
+			WHERE origin = 'pk' AND key ORDER BY seqno`, syntax.QuoteString(t.name)), func(row []query.Value) error {
+			t.key = append(t.key, keyColumn{name: getText(row[0]), collation: getText(row[1]), index: int(row[2].Integer())})
+			return nil
+		})
+	}
+	unshadowed := slices.DeleteFunc(slices.Clone(rowidNames), func(name string) bool {
+		return slices.ContainsFunc(t.columns, func(c column) bool { return strings.EqualFold(c.name, name) })
+	})
+	if len(unshadowed) == 0 {
+		return errUnsupported
+	}
+	t.key, t.keyNames = []keyColumn{{name: unshadowed[0], collation: "BINARY", index: -1}}, append(t.keyNames, unshadowed...)
+	return nil
+}
+
+func (t *table) quoteName() string { return syntax.QuoteIdentifier(t.name) }
+
+// formatKey joins one copy of format for each key column. Its arguments are the quoted name, the quoted
+// collation, and firstNumber plus the column's index in the key.
+func (t *table) formatKey(format string, firstNumber int) string {
+	parts := make([]string, len(t.key))
+	for index, part := range t.key {
+		parts[index] = fmt.Sprintf(format, syntax.QuoteIdentifier(part.name), syntax.QuoteIdentifier(part.collation), firstNumber+index)
+	}
+	return strings.Join(parts, ", ")
+}
+
+// compareKey returns a comparison of the key of the table named qualifier with the parameters from firstNumber on.
+func (t *table) compareKey(qualifier, operator string, firstNumber int) string {
+	columns := t.formatKey(strings.ReplaceAll(syntax.QuoteIdentifier(qualifier), "%", "%%")+".%[1]s", 0)
+	return fmt.Sprintf("(%s) %s (%s)", columns, operator, t.formatKey("$%[3]d COLLATE %[2]s", firstNumber))
+}
+
+// bindValues binds the parameters of statement in order.
+func bindValues(statement *sqlite.Statement, values []query.Value) error {
+	for index := range values {
+		if err := statement.Bind(index, &values[index]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runStatement returns the rows of a statement that is subject to the same rules as a client's.
+func runStatement(connection *session.Session, statement query.Statement) ([][]query.Value, error) {
+	var collector query.Collector
+	outcome, err := connection.Run(&statement, nil, &collector)
+	if outcome.Error != nil {
+		return nil, outcome.Error
+	}
+	if err != nil {
+		return nil, err
+	}
+	err = collector.EndStatement(outcome)
+	return collector.Results[0].Rows, err
+}

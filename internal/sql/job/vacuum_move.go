@@ -1,0 +1,178 @@
+package job
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"quorate/internal/sql/database"
+	"quorate/internal/sql/fileformat"
+	"quorate/internal/sql/query"
+	"quorate/internal/sql/session"
+	"quorate/internal/sql/writer"
+)
+
+// treeNode is a page with the path on which a walk has found it in an earlier version.
+type treeNode struct {
+	fileformat.Reference
+	parent *treeNode // It is nil for the root of a b-tree.
+	// verifiedStep is the last step that has found the path unchanged.
+	verifiedStep int
+}
+
+// pageMover is one pass of a vacuum over all b-trees.
+type pageMover struct {
+	*vacuum
+	// The roots of the walk are valid for as long as the schema has schemaVersion.
+	schemaVersion uint64
+	pending       []*treeNode // The pages that the next step moves. A parent precedes its children.
+	// vacated receives the pages from limit on that become free.
+	vacated *writer.Reservation
+
+	// The remaining fields belong to the running step.
+	stepCount      int
+	head           *writer.Head
+	file           *fileformat.File
+	vacatedNumbers []uint32
+	page           fileformat.Page
+}
+
+// movePages ends early, without an error, if the schema changes or no free page is left.
+func (v *vacuum) movePages() error {
+	m := &pageMover{vacuum: v, vacated: v.addGroup()}
+	err := v.inspectHead(session.ModeRead, m.walkTrees)
+	if errors.Is(err, errConflict) {
+		return nil
+	}
+	return err
+}
+
+func (m *pageMover) walkTrees(connection *database.Connection) error {
+	m.schemaVersion = connection.State.SchemaVersion()
+	file, err := fileformat.Open(connection.LivePages())
+	if err != nil {
+		return err
+	}
+	stack := []*treeNode{{}}
+	err = connection.Session.ForEachRow("SELECT rootpage - 1 FROM sqlite_schema WHERE rootpage > 0", func(row []query.Value) error {
+		stack = append(stack, &treeNode{Reference: fileformat.Reference{Number: uint32(row[0].Integer())}})
+		return nil
+	})
+	var children []fileformat.Reference
+	buffer := new(fileformat.Page)
+	for visitedCount := 0; len(stack) > 0 && err == nil; visitedCount++ {
+		node := stack[len(stack)-1]
+		stack = stack[:len(stack)-1]
+		if children, err = file.AppendChildren(children[:0], node.Reference, buffer); err != nil {
+			return err
+		}
+		for _, child := range slices.Backward(children) {
+			stack = append(stack, &treeNode{Reference: child, parent: node})
+		}
+		if node.Number >= m.limit {
+			m.pending = append(m.pending, node)
+		}
+		if visitedCount%progressInterval == 0 {
+			m.reportProgress(phaseMoving, visitedCount, int(m.limit))
+			err = m.sleep(0)
+		}
+		// A step moves at most one root, because that reloads the schema.
+		isRootPending := node.parent == nil && node.Number >= m.limit
+		if err == nil && (len(m.pending) >= m.pacer.getStepPageCount() || isRootPending || len(stack) == 0) {
+			err = m.runPacedStep(m.movePendingPages)
+		}
+	}
+	return err
+}
+
+func (m *pageMover) movePendingPages(head *writer.Head) (err error) {
+	if head.SchemaVersion() != m.schemaVersion {
+		return errConflict
+	}
+	m.stepCount++
+	m.head, m.vacatedNumbers = head, nil
+	m.file, err = fileformat.Open(head)
+	for index := 0; index < len(m.pending) && err == nil; index++ {
+		err = m.movePage(m.pending[index])
+	}
+	m.pending, m.schemaVersion = nil, head.SchemaVersion()
+	return errors.Join(err, erasePages(head, m.vacatedNumbers), head.AddReservedPages(m.vacated, m.vacatedNumbers))
+}
+
+// findPointer reads the parent of node into m.page, and returns the offset of its pointer to node, or -1.
+func (m *pageMover) findPointer(node *treeNode) (pointerOffset int, err error) {
+	pointerOffset = -1
+	if err := m.head.ReadPage(node.parent.Number, m.page[:]); err != nil {
+		return pointerOffset, err
+	}
+	err = m.file.VisitPointers(node.parent.Reference, &m.page, func(offset int, target fileformat.Reference) {
+		if target == node.Reference {
+			pointerOffset = offset
+		}
+	})
+	return pointerOffset, err
+}
+
+// verifyPath reports whether the newest version still has the path to node.
+func (m *pageMover) verifyPath(node *treeNode) (bool, error) {
+	var unverified []*treeNode
+	for ; node.parent != nil && node.verifiedStep != m.stepCount; node = node.parent {
+		unverified = append(unverified, node)
+	}
+	for _, ancestor := range slices.Backward(unverified) {
+		if offset, err := m.findPointer(ancestor); offset < 0 || err != nil {
+			return false, err
+		}
+		ancestor.verifiedStep = m.stepCount
+	}
+	return true, nil
+}
+
+// movePage leaves a page whose path has changed to the next pass.
+func (m *pageMover) movePage(node *treeNode) error {
+	if isValid, err := m.verifyPath(node); !isValid {
+		return err
+	}
+	destination, err := m.allocateLowPage()
+	if err != nil {
+		return err
+	}
+	if err := m.head.ReadPage(node.Number, m.page[:]); err != nil {
+		return err
+	}
+	if err := m.head.WritePage(destination, &m.page); err != nil {
+		return err
+	}
+	if err := m.redirectPointer(node, destination); err != nil {
+		m.vacatedNumbers = append(m.vacatedNumbers, destination)
+		return err
+	}
+	m.vacatedNumbers = append(m.vacatedNumbers, node.Number)
+	node.Number = destination
+	return nil
+}
+
+func (m *pageMover) allocateLowPage() (uint32, error) {
+	for {
+		number, err := m.head.AllocatePage()
+		if err == nil && number == 0 {
+			err = errConflict
+		}
+		if err != nil || number < m.limit {
+			return number, err
+		}
+		m.vacatedNumbers = append(m.vacatedNumbers, number)
+	}
+}
+
+func (m *pageMover) redirectPointer(node *treeNode, destination uint32) error {
+	if node.parent == nil {
+		return m.head.EditSchema(fmt.Sprintf("UPDATE sqlite_schema SET rootpage = %d WHERE rootpage = %d", destination+1, node.Number+1))
+	}
+	offset, err := m.findPointer(node)
+	if err != nil {
+		return err
+	}
+	m.page.SetPointer(offset, destination)
+	return m.head.WritePage(node.parent.Number, &m.page)
+}

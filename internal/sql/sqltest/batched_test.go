@@ -1,0 +1,110 @@
+package sqltest
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"quorate/internal/harness/require"
+	"quorate/internal/sql/query"
+)
+
+const batchedSchema = `CREATE TABLE t (id INTEGER PRIMARY KEY, n INT, code TEXT);
+	CREATE INDEX t_n ON t (n);
+	INSERT INTO t SELECT value * 3 - 300, 0, 'c' || value FROM generate_series(1, 3000);
+	CREATE TABLE "odd % name" (a TEXT, b, n INT, PRIMARY KEY (a COLLATE NOCASE, b DESC)) WITHOUT ROWID;
+	INSERT INTO "odd % name" SELECT char(65 + value % 5 + value % 2 * 32), iif(value % 3, value, 'v' || value), 0 FROM generate_series(1, 3000);
+	CREATE TABLE shadowed (rowid TEXT PRIMARY KEY, n INT);
+	INSERT INTO shadowed SELECT value, 0 FROM generate_series(1, 3000);
+	CREATE TABLE empty (a, n);
+	CREATE VIEW v AS SELECT * FROM t`
+
+func TestBatchedStatementHasTheEffectOfTheAtomicOne(t *testing.T) {
+	node, serial := newJobNode(t, batchedSchema), newSerialNode(t, batchedSchema)
+	two, five := query.NewInteger(2), query.NewInteger(5)
+	for _, statement := range []query.Statement{
+		{SQL: "UPDATE t SET n = n + 1 -- comment"},
+		{SQL: "UPDATE t INDEXED BY t_n SET n = n + ? WHERE n > 0 AND id % ? = 0;", Parameters: []query.Value{two, five}},
+		{SQL: "UPDATE main.t AS x SET n = x.n + ?2 WHERE id < 0 OR id % ?1 = 1", Parameters: []query.Value{two, five}},
+		{SQL: "UPDATE t SET n = t.n + :a FROM shadowed s WHERE s.oid = t.id", Parameters: []query.Value{two}, Names: []string{"a"}},
+		{SQL: `WITH c(v) AS (SELECT 3) UPDATE "odd % name" SET n = n + (SELECT v FROM c)`},
+		{SQL: "UPDATE shadowed SET n = n + 1, rowid = rowid || 'x'"},
+		{SQL: `DELETE FROM "ODD % NAME" WHERE typeof(b) = 'text'`},
+		{SQL: "DELETE FROM shadowed"},
+		{SQL: "DELETE FROM empty"},
+	} {
+		expected := serial.executeRequest(&query.Request{Statements: []query.Statement{statement}})
+		requireContains(t, expected, "changed")
+		requireEqual(t, node.executeRequest(&query.Request{Statements: []query.Statement{statement}, Batched: true}), expected)
+		requireSameContent(t, node.testNode, serial)
+	}
+	node.requireIntegrity()
+}
+
+func TestBatchedStatementIsRefusedWithAReason(t *testing.T) {
+	node := newJobNode(t, batchedSchema)
+	for sql, expected := range map[string]string{
+		"INSERT INTO empty VALUES (1, 1)":  "must be UPDATE or DELETE",
+		"DELETE FROM t; DELETE FROM empty": "exactly one statement",
+		"DELETE FROM t RETURNING id":       "may not have RETURNING",
+		"DELETE FROM t WHERE":              "syntax error",
+		"DELETE FROM v":                    `no ordinary table named "v"`,
+		"DELETE FROM t WHERE n = ?":        "no value for parameter 1",
+		"UPDATE empty SET missing = 1":     "no such column",
+		"UPDATE t SET ID = id + 1":         `changes column "ID"`,
+		"UPDATE t SET (n, oid) = (1, 2)":   `changes column "oid"`,
+		`UPDATE "odd % name" SET b = 1`:    `changes column "b"`,
+	} {
+		requireContains(t, node.executeRequest(newBatchedRequest(sql)), expected)
+	}
+	requireEqual(t, node.querySQL("SELECT count(*), sum(n) FROM t"), "3000,0")
+}
+
+func TestFailedBatchKeepsAndReportsTheEarlierOnes(t *testing.T) {
+	node := newJobNode(t, batchedSchema)
+	result := node.executeRequest(newBatchedRequest("UPDATE t SET n = iif(id = 6000, json('['), 1)"))
+	changedCount := node.queryInteger("SELECT sum(n) FROM t")
+	requireContains(t, result, fmt.Sprintf("malformed JSON (earlier batches have changed %d rows", changedCount))
+	requireEqual(t, changedCount > 0 && changedCount < 2100, true)
+}
+
+// slowUpdateSQL needs many batches.
+const slowUpdateSQL = "UPDATE t SET n = n + (SELECT count(*) > 0 FROM generate_series(id, id + 400)) WHERE id < 3000"
+
+func (n *jobNode) waitForChangedRows(count int) {
+	require.WaitUntil(n.t, time.Minute, "a batch", func() bool { return n.queryInteger("SELECT sum(n) FROM t") >= count })
+}
+
+func TestBatchedStatementResumesInEachTermAndChangesEachRowOnce(t *testing.T) {
+	node := newJobNode(t, batchedSchema)
+	request := newBatchedRequest(slowUpdateSQL)
+	request.IdempotencyKey = "key"
+	job, finish := node.pauseAtPhase("changing rows", request)
+	other := newBatchedRequest("DELETE FROM t")
+	other.IdempotencyKey = request.IdempotencyKey
+	requireContains(t, node.executeRequest(other), "already used by a different request")
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	requireContains(t, node.submitCommand(ctx, newCommand(request))(), "continues as job "+job.ID)
+	node.restartWriter()
+	requireContains(t, finish(), "outcome unknown: the batched statement continues as job "+job.ID)
+	for count := 1; count < 1000; count += 100 {
+		node.waitForChangedRows(count)
+		node.restartWriter()
+	}
+	requireEqual(t, node.executeRequest(request), "changed 1099, id 0")
+	requireEqual(t, node.executeRequest(request), "changed 1099, id 0")
+	requireEqual(t, node.querySQL("SELECT count(*) FROM t WHERE n <> (id < 3000)"), "0")
+}
+
+func TestCanceledBatchedStatementDoesNotResume(t *testing.T) {
+	node := newJobNode(t, batchedSchema)
+	request := newBatchedRequest("UPDATE t SET n = (SELECT count(*) FROM generate_series(1, iif(id < 600, 1, 1e18)))")
+	getResult := node.submitCommand(t.Context(), newCommand(request))
+	node.waitForChangedRows(299)
+	require.NoError(t, node.Jobs.CancelJob(t.Context(), node.listJobs()[0].ID))
+	requireContains(t, getResult(), "was canceled (earlier batches have changed 299 rows")
+	node.restartWriter()
+	requireEqual(t, len(node.listJobs()), 0)
+}

@@ -1,0 +1,158 @@
+package writer
+
+import (
+	"errors"
+
+	"quorate/internal/platform/timeutil"
+	"quorate/internal/sql/database"
+	"quorate/internal/sql/fileformat"
+	"quorate/internal/sql/idempotency"
+	"quorate/internal/sql/query"
+	"quorate/internal/sql/session"
+	"quorate/internal/storage/pagestore"
+)
+
+// Head is the newest version of the database, which may be uncommitted. It is valid during one step.
+// A step must return every error of a method, because a failure of the page store ends the executor.
+type Head struct{ executor *executor }
+
+// Outcome is the result of the only transaction of a command.
+type Outcome struct {
+	// Records is the input of query.Replay. It includes Failure.
+	Records []byte
+	// RowsAffected belongs to the last statement.
+	RowsAffected int64
+	// Failure is set if the transaction was rolled back because of what the database holds.
+	Failure *query.Error
+}
+
+// AcquireVersion pins the present content.
+func (h *Head) AcquireVersion() *pagestore.Version { return h.executor.pages.AcquireSavepoint() }
+
+// SchemaVersion is database.State.SchemaVersion.
+func (h *Head) SchemaVersion() uint64 { return h.executor.state.SchemaVersion() }
+
+// ChangeSchemaVersion must follow a change of the schema or of the statistics through WritePage.
+func (h *Head) ChangeSchemaVersion() error {
+	e := h.executor
+	e.closeSession()
+	e.state.ChangeSchemaVersion()
+	return wrapStoreError(e.state.Write(e.pages))
+}
+
+// DiscardSession makes the executor forget all that it has derived from the pages.
+func (h *Head) DiscardSession() { h.executor.closeSession() }
+
+// PageCount returns the size of the SQLite file.
+func (h *Head) PageCount() uint32 { return h.executor.live.PageCount() }
+
+// ReadPage reads a page of the SQLite file. The freelist in page 0 omits the reserved pages.
+func (h *Head) ReadPage(number uint32, destination []byte) error {
+	return h.executor.live.ReadPage(number, destination)
+}
+
+// WritePage replaces an existing page of the SQLite file. It does not charge Options.GrowthBudget.
+func (h *Head) WritePage(number uint32, source *fileformat.Page) error {
+	h.discardCachedPage(number)
+	return h.executor.live.writeVisiblePage(number, source)
+}
+
+func (h *Head) discardCachedPage(number uint32) {
+	if connection := h.executor.session; connection != nil {
+		connection.DiscardPage(number)
+	}
+}
+
+// Resize sets the size of the SQLite file. The caller must account for the pages that it adds or removes.
+func (h *Head) Resize(pageCount uint32) error {
+	h.executor.closeSession() // SQLite never rereads the size of a file that it has locked exclusively.
+	file, err := fileformat.Open(h)
+	if err != nil {
+		return err
+	}
+	file.Header.SetPageCount(pageCount)
+	return errors.Join(h.executor.live.Truncate(pageCount), h.WritePage(0, &file.Header))
+}
+
+// JobRecords returns the replicated state of the jobs.
+func (h *Head) JobRecords() database.Records { return h.executor.jobRecords }
+
+// SetJobRecords replaces the job records. The caller must keep them within database.MaxJobRecordBytes.
+func (h *Head) SetJobRecords(records database.Records) error {
+	e := h.executor
+	previous := e.jobRecords
+	e.jobRecords = records
+	return wrapStoreError(database.WriteJobRecords(e.pages, previous, records))
+}
+
+func newStepWrite(command *Command) *write {
+	return &write{
+		command: *command, isStep: true, key: idempotency.NewKey(command.Request.IdempotencyKey), requestHash: command.ComputeHash(),
+	}
+}
+
+// FindAnswer returns true or an error if command must not run, because its idempotency key has been
+// used or it is for another schema. records is then the result of its first run.
+func (h *Head) FindAnswer(command *Command) (records []byte, isAnswered bool, err error) {
+	repeated := newStepWrite(command)
+	if isAnswered, err = h.executor.findAnswer(repeated); err != nil {
+		return nil, false, storeError{err}
+	}
+	return repeated.result.Records, isAnswered, repeated.err
+}
+
+// StoreAnswer uses up the idempotency key of command, and returns what Writer.Execute would for outcome.
+func (h *Head) StoreAnswer(command *Command, outcome Outcome) (records []byte, err error) {
+	e, completed := h.executor, newStepWrite(command)
+	e.recorder.Buffer = append(e.recorder.Buffer[:0], outcome.Records...)
+	e.setResult(completed, outcome.Failure)
+	if err := e.storeKey(completed); err != nil {
+		return nil, storeError{err}
+	}
+	return completed.result.Records, completed.err
+}
+
+// RunOptions are the parameters of Head.Run.
+type RunOptions struct {
+	Substitute session.Substitute
+	// IsUnlimited replaces ErrNeedsJob by the blocking timeout.
+	IsUnlimited bool
+	// CheckCanceled returns the reason to stop, if there is one. It must be safe for concurrent use.
+	CheckCanceled func() *query.Error
+}
+
+// Run runs command as one transaction, regardless of its idempotency key. After an error, such as
+// ErrNeedsJob or ErrTableLocked, the transaction has been rolled back.
+func (h *Head) Run(command *Command, options RunOptions) (Outcome, error) {
+	e, unit := h.executor, writeUnit{command: command, end: len(command.Request.Statements)}
+	e.running = runningWrite{startTime: timeutil.ReadMonotonicClock(), options: options}
+	e.recorder.reset()
+	failure, _, err := e.runTransaction(&write{command: *command, isStep: true}, &unit)
+	e.running = runningWrite{}
+	e.clearLongWrite()
+	if err != nil {
+		return Outcome{}, err
+	}
+	return e.takeOutcome(&unit, failure)
+}
+
+// EditSchema commits the effect of session.Session.EditSchema, or changes nothing.
+func (h *Head) EditSchema(sql string) error {
+	e := h.executor
+	defer e.closeSession()
+	if err := e.prepareSession(&Command{}); err != nil {
+		return err
+	}
+	err := e.beginTransaction(false)
+	if err == nil {
+		err = e.session.EditSchema(sql)
+	}
+	if err == nil {
+		err = e.session.Commit()
+	}
+	if err != nil {
+		e.pages.Rollback()
+		return err
+	}
+	return h.ChangeSchemaVersion()
+}

@@ -1,0 +1,45 @@
+package writer
+
+import (
+	"errors"
+
+	"quorate/internal/sql/query"
+	"quorate/internal/sql/session"
+	"quorate/internal/sql/sqlite"
+)
+
+// RunPrivately runs command as one transaction of connection, a session in session.ModeWrite on pages
+// that only the caller uses. Unless the transaction commits, the caller must discard those pages. The
+// error can be session.ErrNeedsJournal.
+func (t *Term) RunPrivately(connection *session.Session, command *Command, limits sqlite.Limits) (Outcome, error) {
+	runner := statementRunner{session: connection, running: runningWrite{write: &write{command: *command}}}
+	unit := writeUnit{command: command, end: len(command.Request.Statements)}
+	if command.hasFailedStatement() && !connection.HasJournal() {
+		return Outcome{}, session.ErrNeedsJournal
+	}
+	err := connection.Begin()
+	if err == nil {
+		connection.SetLimits(limits)
+		err = runner.runSelectedStatements(&unit)
+	}
+	if err == nil {
+		err = connection.Commit()
+	}
+	failure, isFailure := errors.AsType[*query.Error](err)
+	if err != nil && !isFailure {
+		return Outcome{}, err
+	}
+	return runner.takeOutcome(&unit, failure)
+}
+
+// takeOutcome follows the end of the only transaction of unit.
+func (r *statementRunner) takeOutcome(unit *writeUnit, failure *query.Error) (Outcome, error) {
+	if failure != nil {
+		if isRestartRequest(failure) || isTransient(failure) {
+			return Outcome{}, failure
+		}
+		unit.outcome = query.Outcome{Error: failure}
+	}
+	r.recorder.recordOutcome(unit.outcome)
+	return Outcome{Records: r.recorder.cloneRecords(), RowsAffected: unit.outcome.RowsAffected, Failure: failure}, nil
+}

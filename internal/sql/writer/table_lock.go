@@ -1,0 +1,79 @@
+package writer
+
+import (
+	"cmp"
+	"sync/atomic"
+	"time"
+
+	"quorate/internal/platform/timeutil"
+	"quorate/internal/sql/query"
+	"quorate/internal/sql/session"
+)
+
+// ErrTableLocked rolls back a transaction that must wait for a TableLock.
+var ErrTableLocked = query.NewError(query.ClassOverloaded, "not executed: a long write has locked the table")
+
+// TableLock makes schema changes and the writes to some tables wait, so that a long write can finish.
+// It only ensures progress: a request that has already committed one of its transactions ignores it.
+type TableLock struct {
+	tables map[string]bool
+	// waitingSince is the monotonic time at which the first write started to wait, or 0.
+	waitingSince atomic.Int64
+}
+
+// NewTableLock returns a lock that retains tables. It continues the blocking timeout of replaced, if that is set.
+func NewTableLock(tables map[string]bool, replaced *TableLock) *TableLock {
+	lock := &TableLock{tables: tables}
+	if replaced != nil {
+		lock.waitingSince.Store(replaced.waitingSince.Load())
+	}
+	return lock
+}
+
+// AddTableLock puts lock into effect.
+func (h *Head) AddTableLock(lock *TableLock) {
+	h.executor.changeObserver(func(o *rowObserver) { o.locks = append(o.locks, lock) })
+}
+
+// RemoveTableLock lets the writes that wait for lock run after the step.
+func (h *Head) RemoveTableLock(lock *TableLock) {
+	h.executor.changeObserver(func(o *rowObserver) { o.locks = removeElement(o.locks, lock) })
+	h.executor.resumeBlockedWrites()
+}
+
+// CheckBlockingTimeout fails once lock has kept a write waiting for the blocking timeout of request.
+func (t *Term) CheckBlockingTimeout(lock *TableLock, request *query.Request) *query.Error {
+	timeout, since := cmp.Or(request.BlockingTimeout, t.Options.BlockingTimeout), time.Duration(lock.waitingSince.Load())
+	if timeout < 0 || since == 0 || timeutil.ReadMonotonicClock()-since <= timeout {
+		return nil
+	}
+	return newBlockingTimeoutError(timeout)
+}
+
+// checkTableLocks returns ErrTableLocked if the running transaction must wait.
+func (e *executor) checkTableLocks() *query.Error {
+	o := &e.observer
+	if len(o.locks) == 0 || e.running.hasCommitted {
+		return nil
+	}
+	if o.violatedLock == nil && e.session.TransactionTraits()&session.TraitChangesSchema != 0 {
+		o.violatedLock = o.locks[0]
+	}
+	if o.violatedLock == nil {
+		return nil
+	}
+	return ErrTableLocked
+}
+
+// blockWrite sets e.taken[0] aside after ErrTableLocked. Its caller can cancel it like a queued write.
+func (e *executor) blockWrite() {
+	e.observer.violatedLock.waitingSince.CompareAndSwap(0, int64(timeutil.ReadMonotonicClock()))
+	blocked := e.popWrite()
+	e.blocked = append(e.blocked, blocked)
+	e.queue.countWaitingWrite()
+	blocked.phase.Store(phaseQueued)
+}
+
+func (e *executor) resumeBlockedWrites() {
+	e.taken, e.blocked = append(e.taken, e.blocked...), nil
+}
