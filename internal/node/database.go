@@ -16,6 +16,7 @@ import (
 func (r *router) Query(ctx context.Context, request *query.Request, results query.ResultWriter) error {
 	n, startTime := r.node, time.Now()
 	request, results = requoteNames(request, results)
+	ctx = n.waitBeforeIntegrityCheck(ctx, request)
 	guarded := guardedResultsPool.Get().(*guardedResults)
 	*guarded = guardedResults{ResultWriter: results, node: n}
 	err := r.route(ctx, func(state *replicator.State, leader *forward.Client) (_ bool, err error) {
@@ -53,6 +54,9 @@ func (r *router) Describe(ctx context.Context, sql string) (description *query.D
 func (r *router) Execute(ctx context.Context, request *query.Request, results query.ResultWriter) (index uint64, err error) {
 	n, startTime := r.node, time.Now()
 	request, results = requoteNames(request, results)
+	if request.Batched { // The key finds the job again on the next leader.
+		request = ensureIdempotencyKey(request)
+	}
 	err = r.routeIdempotent(ctx, func(_ *replicator.State, leader *forward.Client) (isRetryable bool, err error) {
 		sinceIndex := n.getMinNextIndex()
 		if leader == nil {

@@ -25,6 +25,10 @@ type Options struct {
 	// Format is one of FormatNames.
 	Format      string
 	ShowsTiming bool
+	// Batched runs each UPDATE and DELETE in batches. ShowsProgress requires that Messages is a terminal.
+	// Both have an effect only if Jobs is set.
+	Batched, ShowsProgress bool
+	Jobs                   Jobs
 	// Output receives results. Messages receives everything else, so Output stays machine-readable.
 	Output, Messages io.Writer
 }
@@ -118,7 +122,7 @@ func (s *Shell) sendStatements(ctx context.Context, statements ...inputItem) err
 		}
 	}
 	start := time.Now()
-	response, err := s.database.Run(ctx, request)
+	response, err := s.runRequest(ctx, request)
 	if err == nil && printer.rowCount == 0 && len(response.Results) == 1 {
 		printer.beginResult(0, response.Results[0].Columns)
 	}

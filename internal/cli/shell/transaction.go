@@ -91,5 +91,8 @@ func (s *Shell) endTransaction(ctx context.Context, isCommit bool) error {
 	if err := ended.checkSize(s.maxRequestBytes); err != nil || len(ended.statements) == 0 {
 		return err
 	}
+	if slices.ContainsFunc(ended.statements, func(statement inputItem) bool { return s.isBatched(statement.text) }) {
+		return errors.New("the transaction was not run: --batched cannot apply to an UPDATE or DELETE between BEGIN and COMMIT")
+	}
 	return s.sendStatements(ctx, ended.statements...)
 }

@@ -12,10 +12,11 @@ import (
 	"quorate/internal/sql/query"
 )
 
-// Node implements service.Node and service.Queries by calling the embedded ones.
+// Node implements service.Node, service.Queries and service.Jobs by calling the embedded ones.
 type Node struct {
 	service.Node
 	service.Queries
+	service.Jobs
 	Audit *audit.Log
 	// LogsLiterals records schema changes as they were received, instead of normalized.
 	LogsLiterals bool
@@ -65,6 +66,11 @@ func (n *Node) OpenBackup(ctx context.Context) (io.ReadCloser, int64, error) {
 // Restore implements service.Backups.
 func (n *Node) Restore(ctx context.Context, source io.Reader, overwrite bool) error {
 	return n.recordOutcome(service.GetClient(ctx), audit.EventRestore, n.Node.Restore(ctx, source, overwrite), "overwrite", overwrite)
+}
+
+// CancelJob implements service.Jobs.
+func (n *Node) CancelJob(ctx context.Context, jobID string) error {
+	return n.recordOutcome(service.GetClient(ctx), audit.EventCancel, n.Jobs.CancelJob(ctx, jobID), "job_id", jobID)
 }
 
 // CancelQuery implements service.Queries.

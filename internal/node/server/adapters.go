@@ -28,7 +28,7 @@ func newAdapters(member *node.Node, config Config) []adapter {
 		NodeID: string(config.Node.NodeID), SlowThreshold: config.SlowQueryThreshold, LogsLiterals: config.LogsLiterals, Logger: logger,
 		GetLongWrite: member.GetLongWrite, RecordCall: member.RecordClientCall,
 	})
-	guarded := &access.Node{Node: registry, Queries: registry, Audit: auditLog, LogsLiterals: config.LogsLiterals}
+	guarded := &access.Node{Node: registry, Queries: registry, Jobs: member, Audit: auditLog, LogsLiterals: config.LogsLiterals}
 	collectors := append(auditLog.Collectors(), registry.NewCollector())
 	if config.ClientTLS != nil {
 		collectors = append(collectors, newExpiryGauge(config.ClientTLS))
@@ -36,7 +36,7 @@ func newAdapters(member *node.Node, config Config) []adapter {
 	return []adapter{
 		httpapi.NewServer(guarded, httpapi.Options{
 			TLSConfig: config.ClientTLS, MetricsHandler: member.NewMetricsHandler(collectors...), Logger: logger, Audit: auditLog,
-			MaxConnections: config.MaxConnections, LoopbackOnly: config.IsLoopbackOnly, Streams: member, Queries: guarded,
+			MaxConnections: config.MaxConnections, LoopbackOnly: config.IsLoopbackOnly, Streams: member, Queries: guarded, Jobs: guarded,
 		}),
 		pgwire.NewServer(guarded, pgwire.Options{
 			TLSConfig: config.ClientTLS, Logger: logger, Audit: auditLog, MaxConnections: config.MaxConnections,

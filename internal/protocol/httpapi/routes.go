@@ -76,6 +76,9 @@ func (s *Server) buildRoutes() map[string][]route {
 	if s.options.Queries != nil {
 		routes = append(routes, buildQueryRoutes(s.options.Queries)...)
 	}
+	if s.options.Jobs != nil {
+		routes = append(routes, buildJobRoutes(s.options.Jobs)...)
+	}
 	routesByPath := make(map[string][]route)
 	for _, route := range routes {
 		routesByPath[route.path] = append(routesByPath[route.path], route)

@@ -36,6 +36,8 @@ type Options struct {
 	Audit          *audit.Log
 	// Queries, if set, serves /cluster/queries.
 	Queries service.Queries
+	// Jobs, if set, serves /cluster/jobs.
+	Jobs service.Jobs
 	// MaxConnections defaults to DefaultMaxConnections.
 	MaxConnections int
 	// LoopbackOnly states that the listener is on a loopback address. While the node needs no

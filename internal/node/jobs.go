@@ -1,0 +1,46 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"quorate/api"
+	"quorate/internal/platform/eventloop"
+	"quorate/internal/sql/query"
+)
+
+var (
+	callListJobs = registerLeaderMethod("list-jobs", idempotent, func(n *Node, _ context.Context, _ none) ([]api.Job, error) {
+		return n.machine.Jobs.ListJobs()
+	})
+	callCancelJob = registerLeaderMethod("cancel-job", idempotent, func(n *Node, ctx context.Context, jobID string) (none, error) {
+		return none{}, n.machine.Jobs.CancelJob(ctx, jobID)
+	})
+)
+
+// ListJobs implements service.Jobs.
+func (n *Node) ListJobs(ctx context.Context) ([]api.Job, error) {
+	return callListJobs(&n.router, ctx, none{})
+}
+
+// CancelJob implements service.Jobs.
+func (n *Node) CancelJob(ctx context.Context, jobID string) error {
+	_, err := callCancelJob(&n.router, ctx, jobID)
+	return err
+}
+
+// waitBeforeIntegrityCheck delays a check that would report the pages of a dropped table as never used.
+// If ctx ends first, so does the request.
+func (n *Node) waitBeforeIntegrityCheck(ctx context.Context, request *query.Request) context.Context {
+	if n.machine.Jobs.HasDetachedTrees() && slices.ContainsFunc(request.Statements, checksIntegrity) {
+		ctx = eventloop.Detach(ctx)
+		_ = n.machine.Jobs.WaitForCleanup(ctx)
+	}
+	return ctx
+}
+
+func checksIntegrity(statement query.Statement) bool {
+	sql := strings.ToLower(statement.SQL)
+	return strings.Contains(sql, "integrity_check") || strings.Contains(sql, "quick_check")
+}

@@ -1,0 +1,15 @@
+package service
+
+import (
+	"context"
+
+	"quorate/api"
+)
+
+// Jobs reports and cancels the long operations of the leader.
+type Jobs interface {
+	// ListJobs returns the jobs, oldest first.
+	ListJobs(ctx context.Context) ([]api.Job, error)
+	// CancelJob returns once the job has ended. A job that was about to commit may still do so.
+	CancelJob(ctx context.Context, jobID string) error
+}

@@ -1,0 +1,25 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/valyala/fasthttp"
+
+	"quorate/api"
+	"quorate/internal/node/service"
+)
+
+func buildJobRoutes(jobs service.Jobs) []route {
+	return []route{
+		{http.MethodGet, "/cluster/jobs", api.RoleMonitor, newListHandler(jobs.ListJobs)},
+		{http.MethodDelete, "/cluster/jobs", api.RoleAdmin, newCancelHandler(jobs.CancelJob)},
+	}
+}
+
+// newCancelHandler passes the URL parameter id to cancel and answers {}.
+func newCancelHandler(cancel func(ctx context.Context, id string) error) handler {
+	return newDocumentHandler(func(ctx context.Context, request *fasthttp.RequestCtx, _ *urlParameters) (any, error) {
+		return struct{}{}, cancel(ctx, string(request.QueryArgs().Peek("id")))
+	})
+}
