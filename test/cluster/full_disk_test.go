@@ -2,6 +2,7 @@ package cluster_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -21,15 +22,19 @@ const (
 	updateBlob  = "UPDATE writes SET content = randomblob(1 << 20) WHERE id = 1"
 )
 
+func mountVolume(t *testing.T, node *localcluster.Node, sizeBytes int) {
+	require.NoError(t, os.Mkdir(node.DataDirectory, 0o700))
+	if err := unix.Mount("tmpfs", node.DataDirectory, "tmpfs", 0, fmt.Sprint("size=", sizeBytes)); err != nil {
+		clustertest.SkipOrFail(t, "mounting a tmpfs needs root: "+err.Error())
+	}
+	t.Cleanup(func() { require.NoError(t, unix.Unmount(node.DataDirectory, unix.MNT_DETACH)) })
+}
+
 // startOnSmallVolumes starts three nodes, each on a tmpfs of volumeBytes, with an empty table called writes.
 func startOnSmallVolumes(t *testing.T) fixture {
 	cluster := clustertest.New(t, localcluster.Options{NodeCount: 3})
 	for _, node := range cluster.Nodes() {
-		require.NoError(t, os.Mkdir(node.DataDirectory, 0o700))
-		if err := unix.Mount("tmpfs", node.DataDirectory, "tmpfs", 0, "size=100m"); err != nil {
-			clustertest.SkipOrFail(t, "mounting a tmpfs needs root: "+err.Error())
-		}
-		t.Cleanup(func() { require.NoError(t, unix.Unmount(node.DataDirectory, unix.MNT_DETACH)) })
+		mountVolume(t, node, volumeBytes)
 	}
 	f := fixture{cluster, t, clustertest.NewContext(t), clustertest.NewClient(t, cluster)}
 	require.NoError(t, errors.Join(f.StartNodes(), f.WaitForFullStrength(f.ctx)))
@@ -120,4 +125,27 @@ func TestNodesSurviveVolumesThatAnotherProgramFills(t *testing.T) {
 	}
 	f.retryWrite(insertBlob)
 	f.expectRowCount(2)
+}
+
+func TestStandbyOnASmallVolumeWaitsForSpace(t *testing.T) {
+	t.Parallel()
+	f := startFixtureWith(t, localcluster.Options{NodeCount: 3})
+	f.retryWrite("ALTER TABLE writes ADD content BLOB")
+	standby, err := f.AddNode("n4")
+	require.NoError(t, err)
+	mountVolume(t, standby, 30<<20)
+	f.startUntilReady(standby)
+	for range 40 {
+		if !f.tryWrite(insertBlob) {
+			t.Fatal("the full volume of a standby caused a refusal")
+		}
+	}
+	require.NoError(t, localcluster.WaitUntil(f.ctx, f.Nodes(), func() error {
+		if !strings.Contains(standby.ReadLogTail(100), "the log waits for disk space") {
+			return errors.New("the standby's log is not full")
+		}
+		return nil
+	}))
+	require.NoError(t, unix.Mount("", standby.DataDirectory, "", unix.MS_REMOUNT, "size=500m"))
+	f.runAdministration("verify")
 }
