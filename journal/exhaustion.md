@@ -18,11 +18,13 @@ In 0.2.0 a full volume stopped all nodes together, since replicas fill at one ra
 
 The volumes now take 13 to 16 rows and survive 120 MiB of updates with a member down, a restart, a delete and a refill. A second test, in which another program takes every byte, found that ENOSPC on the temporary manifest was still fatal.
 
-The leader follows the *fullest* voter, so one full volume stops inserts on the whole cluster. Following the majority would keep them, but that voter would exit on its log append. Stopping it lifts the refusal within 2 s, which leaves the choice to the operator.
+The leader follows the *fullest* voter, so one full volume stops inserts on the whole cluster. Following the majority would keep them, but that voter would stall and no longer count. Stopping it lifts the refusal within 2 s, which leaves the choice to the operator.
 
 Temporary files share half of the space above the reserve. Half is what a restore needs: the upload, and then its pages.
 
-Not measured: the time of a full table sweep in each checkpoint of a nearly full 50 GB volume. Still fatal: ENOSPC on a log append, which needs another program to take the last quarter of the reserve during heavy writes, or a learner whose volume is too small.
+Not measured: the time of a full table sweep in each checkpoint of a nearly full 50 GB volume.
+
+No budget covers a learner, or a volume that another program fills between two measurements. A log write that gets ENOSPC therefore waits and writes the same bytes again, which consensus sees as a slow disk. A failed fsync stays fatal.
 
 ## Descriptors
 

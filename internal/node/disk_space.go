@@ -63,3 +63,12 @@ func (n *Node) measureDiskSpace() error {
 	n.growthBudget.Reset(string(nodeID), fullest.HeadroomBytes, fullest.ReserveBytes)
 	return nil
 }
+
+// newSpaceWaiter makes a full volume delay the log, as a slow disk does, until ctx ends.
+func (n *Node) newSpaceWaiter(ctx context.Context) func() bool {
+	warnings := rate.Sometimes{Interval: time.Minute}
+	return func() bool {
+		warnings.Do(func() { n.config.Logger.Error("the log waits for disk space; grow the data volume") })
+		return timeutil.Sleep(ctx, reportInterval)
+	}
+}

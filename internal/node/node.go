@@ -173,6 +173,7 @@ func (n *Node) connectComponents(peerListener net.Listener) error {
 // Run takes part in the cluster until ctx ends or the node fails.
 func (n *Node) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
+	n.identity.SetSpaceWaiter(n.newSpaceWaiter(ctx))
 	group.Go(func() error {
 		defer n.isStopped.Store(true)
 		return n.replicator.Run(ctx)

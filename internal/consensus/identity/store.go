@@ -122,6 +122,9 @@ func (s *Store) ReadEntries(first, last raft.Index, maxBytes int) ([]raft.Entry,
 // RetainedBytes is raftlog.Log.RetainedBytes.
 func (s *Store) RetainedBytes() int64 { return s.log.RetainedBytes() }
 
+// SetSpaceWaiter sets raftlog.Log.WaitForSpace. It must not be called during Persist.
+func (s *Store) SetSpaceWaiter(waitForSpace func() bool) { s.log.WaitForSpace = waitForSpace }
+
 // SetSpaceLow is raftlog.Log.SetSpaceLow.
 func (s *Store) SetSpaceLow(isLow bool) { s.log.SetSpaceLow(isLow) }
 

@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"sync"
+	"syscall"
 
 	"quorate/internal/consensus/raft"
 	"quorate/internal/storage/filesystem"
@@ -14,6 +15,9 @@ import (
 // Log is an open log. One goroutine at a time may call Persist, Position, Restored and Close. Any
 // goroutine may call the other methods.
 type Log struct {
+	// WaitForSpace, if set, is called when a write of Persist fails with ENOSPC. It reports whether to repeat the write.
+	WaitForSpace func() bool
+
 	directory
 	segmentSize int64
 
@@ -81,7 +85,7 @@ func (l *Log) persistGroup(writes []raft.Write) error {
 	if err := l.encodeGroup(writes, isRotated); err != nil {
 		return err
 	}
-	if _, err := l.active.WriteAt(l.encoder.output, l.state.getActiveSegment().end); err != nil {
+	if err := l.retryWhileFull(l.writeGroup); err != nil {
 		return err
 	}
 	if err := l.active.SyncData(); err != nil {
@@ -96,6 +100,20 @@ func (l *Log) persistGroup(writes []raft.Write) error {
 		return previousFile.Close()
 	}
 	return nil
+}
+
+func (l *Log) writeGroup() error {
+	_, err := l.active.WriteAt(l.encoder.output, l.state.getActiveSegment().end)
+	return err
+}
+
+// retryWhileFull repeats write, which must write all of its bytes again each time.
+func (l *Log) retryWhileFull(write func() error) error {
+	err := write()
+	for errors.Is(err, syscall.ENOSPC) && l.WaitForSpace != nil && l.WaitForSpace() {
+		err = write()
+	}
+	return err
 }
 
 // estimateSize ignores compression. An underestimate only makes one write extend the file.
@@ -120,7 +138,7 @@ func (l *Log) rotateIfFull(groupSize int64) (isRotated bool, err error) {
 		}
 	}
 	if end >= l.segmentSize && l.countSpares() == 0 {
-		if err := l.publishUnfinishedSpare(); err != nil {
+		if err := l.retryWhileFull(l.publishUnfinishedSpare); err != nil {
 			return false, err
 		}
 	}
