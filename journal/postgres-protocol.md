@@ -54,3 +54,13 @@ An early version of the driver test let fast clients run without limit while it 
 ## A code for "committed, but no results"
 
 `INSERT ... RETURNING` can commit and then yield a value that does not fit its column. 42804 would tell the client that nothing happened, and 40003 would make it retry into the same error. No PostgreSQL code means "committed", so we use QC000. The adapter reads the remaining outcomes first, because a later statement may have rolled everything back.
+
+## SAVEPOINT must not report a lost transaction
+
+The failover test failed once in four runs with psycopg's `OutOfOrderTransactionNesting`. The leader had been killed between two statements, so the next one got 40001, and it happened to be `SAVEPOINT`. psycopg 3.1.7 increments its count of open blocks before it sends `SAVEPOINT`, and does not decrement it if that fails. The enclosing block then finds the wrong count and raises a programming error in place of the retryable one. PostgreSQL has no serialization failure at `SAVEPOINT`, so its users do not meet this.
+
+Catching the exception in the test would have left every application with it. Instead `SAVEPOINT` is acknowledged locally and sent with the next statement, which gets the 40001. `TestLostTransactionIsReportedAfterSavepoint` failed before that change without needing a race.
+
+## A trigger that psql has split
+
+psql sends `CREATE TRIGGER ... BEGIN INSERT ...;`, then `DELETE FROM cache;`, then `END;`. The first part failed and the second ran. We considered joining the parts, and rejected it without building it: each part needs an answer, and if `END` never comes, a real `DELETE` has been acknowledged and dropped. So after an incomplete trigger the connection refuses data statements up to and including `END`, which would otherwise commit. Any other statement ends that state.

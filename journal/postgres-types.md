@@ -1,5 +1,7 @@
 # PostgreSQL protocol: types for an untyped database
 
+This is the design of releases 0.1.0 and 0.2.0. [typed-sql.md](typed-sql.md) says why it was replaced.
+
 ## Problem
 
 pgx and lib/pq ask for parameter and result types before a statement runs. SQLite reports only the declared type of a plain column. It has none for `count(*)` or `$1`.

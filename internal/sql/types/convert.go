@@ -92,9 +92,7 @@ func (k Kind) IsComparable(value query.Value) bool {
 	case k == Boolean:
 		return value.Kind() == query.KindInteger && uint64(value.Integer()) <= 1
 	case k.HasDate():
-		var buffer [len(timestampLayout)]byte
-		instant, err := k.ReadTime(value)
-		return err == nil && bytes.Equal(k.appendTime(buffer[:0], instant), value.Bytes())
+		return value.Kind() == query.KindText && k.hasCanonicalLayout(value.Bytes())
 	default:
 		canonical, err := k.ConvertValue(value)
 		return err == nil && canonical.Kind() == value.Kind() && bytes.Equal(canonical.Bytes(), value.Bytes())

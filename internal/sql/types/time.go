@@ -184,6 +184,22 @@ func (k Kind) appendTime(buffer []byte, instant time.Time) []byte {
 	}
 }
 
+// hasCanonicalLayout reports whether text has digits and separators where the canonical form of a date
+// or timestamp has them. It runs for every row of a scan, so it does not parse the fields.
+func (k Kind) hasCanonicalLayout(text []byte) bool {
+	switch length := len(text); {
+	case k == Date && length == len(time.DateOnly), k != Date && length == len(time.DateTime):
+	case k == Date, length <= len(time.DateTime)+1, length > len(timestampLayout), text[length-1] == '0':
+		return false
+	}
+	for index, character := range text {
+		if expected := timestampLayout[index]; character != expected && (character-'0' > 9 || expected-'0' > 9) {
+			return false
+		}
+	}
+	return true
+}
+
 // roundTime rounds a half away from the origin from which PostgreSQL counts.
 func (t Type) roundTime(value query.Value) (query.Value, error) {
 	instant, err := t.Kind.ReadTime(value)

@@ -57,6 +57,20 @@ func TestStoreValue(t *testing.T) {
 	}
 }
 
+func TestOnlyCanonicalTimestampsAreComparable(t *testing.T) {
+	for _, text := range []string{
+		"2026-03-01 10:00:00", "2026-03-01 10:00:00.000001", "2026-03-01 10:00:00.500", "2026-03-01 10:00:00.", "2026-03-01T10:00:00",
+		"2026-03-01 10:00:00+01", "2026-03-01 10:00", "2026-03-01", "2026-03-01 10:00:00.0000001",
+	} {
+		for _, kind := range []Kind{Date, Timestamptz} {
+			canonical, _ := kind.ParseText([]byte(text))
+			if actual := kind.IsComparable(query.NewText(text)); actual != (string(canonical.Bytes()) == text) {
+				t.Errorf("%s %q: IsComparable is %t, and the canonical form is %q", kind, text, actual, canonical.Bytes())
+			}
+		}
+	}
+}
+
 func TestRoundToStoredEnclosesTheNumber(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		number := decimal.New(rapid.Int64().Draw(t, "coefficient"), rapid.Int32Range(-25, 3).Draw(t, "exponent"))
