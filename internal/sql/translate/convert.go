@@ -163,6 +163,9 @@ func (t *translator) storeValue(value operand, target types.Type) operand {
 	if target.Kind == types.Any {
 		return value
 	}
+	if value.constant != nil && !value.isNull() { // As in PostgreSQL, this fails even if no row is written.
+		return newConstant(newType(target.Kind), requireSuccess(target.StoreValue(*value.constant)))
+	}
 	value = canonicalize(value)
 	if target.IsLimited || target.Kind == types.Numeric || target.Kind.IsJSON() || value.form == formStored && target.Kind != types.Text && !t.isDefinition {
 		return callScalar("store", target.Kind, value, newTextConstant(target.String()))
