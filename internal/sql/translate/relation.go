@@ -150,9 +150,9 @@ func formatViewTypes(fields []field) string {
 			column.IsLimited, column.Precision = true, maxPrecision
 		}
 		if column.form == formStored {
-			return storedPrefix + column.Type.String()
+			return storedPrefix + column.String()
 		}
-		return canonicalPrefix + column.Type.String()
+		return canonicalPrefix + column.String()
 	}) + viewTypesSuffix
 }
 

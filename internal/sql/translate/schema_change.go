@@ -110,7 +110,7 @@ func (t *translator) lowerColumnDefinition(editor *textEditor, column *field, s 
 	if name := tree.Type.GetText(t.text); name != "" && !strings.EqualFold(name, "ANY") {
 		checkColumnKind(column.name, requireSuccess(types.ParseName(name)).Kind)
 		if _, suffix, _ := strings.Cut(name, ")"); suffix != "" { // SQLite cannot parse TIMESTAMP(3) WITH TIME ZONE.
-			editor.replaceSpan(tree.Type, column.Type.String())
+			editor.replaceSpan(tree.Type, column.String())
 		}
 	}
 	t.replaceConditions(editor, s, tree.Checks...)
@@ -158,7 +158,7 @@ func (t *translator) lowerCreateTableAs(tree *syntax.CreateTable) string {
 		if column.Kind == types.Any {
 			return column.sqlName
 		}
-		return column.sqlName + " " + column.Type.String()
+		return column.sqlName + " " + column.String()
 	}) + ")"
 	values := t.assignRow(rows.getColumns(), targets)
 	if tree.IfNotExists && t.findRelation(tree.Name.Unquote()) != nil {

@@ -41,7 +41,7 @@ func (a *Argument) CheckValue(value query.Value) error {
 		expectedKind = query.KindInteger
 	}
 	if value.Kind() != expectedKind && value.Kind() != query.KindNull {
-		return sqlstate.NewError(sqlstate.DatatypeMismatch, "parameter $%d is %s, expected %s", a.ParameterNumber, value.Kind(), a.Type)
+		return sqlstate.NewError(sqlstate.DatatypeMismatch, "parameter $%d is %s, expected %s", a.ParameterNumber, value.Kind(), a.Type.GetKind())
 	}
 	return nil
 }
