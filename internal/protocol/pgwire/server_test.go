@@ -218,6 +218,19 @@ func TestStatementTimeoutCancelsReads(t *testing.T) {
 	}
 }
 
+func TestStatementTimeoutRollsBackWrites(t *testing.T) {
+	_, url := startServer(t, newTestNode(t), Options{})
+	client := connectClient(t, url+"?quorate.blocking_timeout=0")
+	executeSQL(t, client, "CREATE TABLE t (n BIGINT)")
+	for _, prefix := range []string{"", "BEGIN; "} {
+		sql := prefix + "SET statement_timeout = 20; INSERT INTO t VALUES (1); " + endlessRows + "INSERT INTO t SELECT count(*) FROM c"
+		requireCode(t, getStatementError(t, client, sql), "57014")
+		if tag, err := client.Exec(t.Context(), "ROLLBACK; SELECT * FROM t"); err != nil || tag.RowsAffected() != 0 {
+			t.Errorf("prefix %q: %s with error %v after the canceled write, expected no rows", prefix, tag, err)
+		}
+	}
+}
+
 func TestDisconnectCancelsRunningStatement(t *testing.T) {
 	node := newTestNode(t)
 	node.interceptCall = func(ctx context.Context, _ string) error {
