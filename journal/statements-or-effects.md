@@ -35,3 +35,5 @@ CPU and bytes are for one transaction and one follower. One bulk UPDATE logged 1
 ## Decision
 
 Statements stay. Computing deltas loads the one thread that limits write throughput, and the log grows four to twelve times on a disk that is already the scarce resource. Effects win on followers, which need a quarter of the CPU, and on replay, which is two to six times faster. They would also make determinism unnecessary. They deserve another trial if the deltas can be computed off the writer's thread, which we did not try.
+
+Release 0.3.0 made that trial and reversed the decision: see [page-patches.md](page-patches.md).

@@ -40,6 +40,7 @@ func newHashIndex(keyCount uint64) (hashIndex, error) {
 	if err != nil {
 		return hashIndex{}, fmt.Errorf("map the index of %d idempotency keys: %w", keyCount, err)
 	}
+	cpucache.UseHugePages(mapping)
 	buckets := unsafe.Slice((*bucket)(unsafe.Pointer(&mapping[0])), len(mapping)/int(unsafe.Sizeof(bucket{})))
 	return hashIndex{mapping: mapping, buckets: buckets, overflow: map[Key]uint64{}}, nil
 }
