@@ -2,9 +2,13 @@ package cluster_test
 
 import (
 	"log/slog"
+	"strings"
+	"syscall"
 	"testing"
 
+	"quorate/api"
 	"quorate/internal/harness/faults"
+	"quorate/internal/harness/localcluster"
 	"quorate/internal/harness/localcluster/clustertest"
 	"quorate/internal/harness/require"
 )
@@ -23,4 +27,26 @@ func TestWritesContinueDuringPartialFaults(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The log does not use sync_file_range on its commit path, so only the database of the leader hangs.
+func TestLeaderResignsWhenDatabaseWritesHang(t *testing.T) {
+	const rowCount = 24
+	f := startEmptyFixture(t, localcluster.Options{NodeCount: 3, ServeArguments: []string{"--cache-mib", "8", "--election-timeout", "1s"}})
+	_, err := f.client.Execute(f.ctx, "CREATE TABLE writes (value BLOB)")
+	require.NoError(t, err)
+	leader, _, err := f.FindVoters(f.ctx)
+	require.NoError(t, err)
+	tracer, err := leader.DelaySystemCalls("sync_file_range", clustertest.Timeout)
+	require.NoError(t, err)
+	defer func() { _ = tracer.Stop(f.ctx, syscall.SIGKILL) }() // The error reports the signal.
+	for range rowCount {
+		_, err := f.client.Execute(f.ctx, "INSERT INTO writes VALUES (randomblob(1 << 20))")
+		require.NoError(t, err)
+	}
+	_, err = leader.WaitForStatus(f.ctx, func(status api.Status) bool {
+		return !status.Ready && status.Leader != leader.ID && strings.Contains(status.Reason, "Check its disk")
+	})
+	require.NoError(t, err)
+	f.expectRowCount(rowCount)
 }

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"os/exec"
 	"slices"
-	"strconv"
 	"syscall"
 	"time"
 
@@ -33,12 +31,9 @@ func (i *injector) hangDisk(_ context.Context, target *localcluster.Node) error 
 	return i.delaySyncs(target, hungSyncDelay)
 }
 
-// delaySyncs attaches strace to the process of target, and delays each system call that waits for the disk.
+// delaySyncs delays each system call of target that waits for the disk.
 func (i *injector) delaySyncs(target *localcluster.Node, delay time.Duration) error {
-	const systemCalls = "fsync,fdatasync,sync_file_range"
-	command := exec.Command("strace", "-f", "-qq", "-o", "/dev/null", "-p", strconv.Itoa(target.ProcessID()),
-		"-e", "trace="+systemCalls, "-e", fmt.Sprintf("inject=%s:delay_enter=%d", systemCalls, delay.Microseconds()))
-	tracer, err := localcluster.StartProcess(command, target.LogPath)
+	tracer, err := target.DelaySystemCalls("fsync,fdatasync,sync_file_range", delay)
 	if err == nil {
 		i.tracers = append(i.tracers, tracer)
 	}
