@@ -86,7 +86,7 @@ func (f *serveFlags) register(flags *pflag.FlagSet) {
 		"how long a write may keep other writes waiting before it is rolled back; 0 is unlimited")
 	flags.DurationVar(&config.Tuning.Writer.IdempotencyRetention, "idempotency-retention", writer.DefaultIdempotencyRetention,
 		"how long an idempotency key is retained at 8,000 keyed writes per second")
-	flags.DurationVar(&config.ElectionTimeout, "election-timeout", 500*time.Millisecond, "silence after which a leader is replaced")
+	flags.DurationVar(&config.ElectionTimeout, "election-timeout", 500*time.Millisecond, "longest silence after which a leader is replaced")
 	flags.Uint32Var(&f.diskReserveMiB, "disk-reserve-mib", 0,
 		"free space below which the database may not grow (default: a tenth of the volume, from 256 to 2048)")
 	flags.IntVar(&f.config.MaxConnections, "max-connections", 16384, "client connections for each protocol")

@@ -57,6 +57,13 @@ spec:
         fsGroup: 10001
         fsGroupChangePolicy: OnRootMismatch
         seccompProfile: {type: RuntimeDefault}
+      # Use DoNotSchedule if every host has a zone label, so that no volume is created in a crowded zone.
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: {app: quorate}
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
@@ -85,12 +92,16 @@ spec:
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
             - name: NAMESPACE
               valueFrom: {fieldRef: {fieldPath: metadata.namespace}}
+            # From 1.35, Kubernetes copies this label from the host to the pod. Before that it is empty.
+            - name: ZONE
+              valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
             - name: DOMAIN
               value: quorate-peers.$(NAMESPACE).svc
           args:
             - serve
             - --cluster-name=$(NAMESPACE)
             - --node-id=$(POD)
+            - --zone=$(ZONE)
             - --data-dir=/var/lib/quorate/data
             - --runtime-dir=/run/quorate
             - --http-addr=0.0.0.0:4001

@@ -119,3 +119,21 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} cannot write its audit log."
+      - alert: QuorateStalled
+        expr: max_over_time(quorate_stalled[1m]) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot store, commit or apply. Its status gives the cause."
+      - alert: QuoratePeerUnreachable
+        expr: rate(quorate_peer_dial_failures_total[5m]) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot connect to a peer. Its status gives the error."
+      - alert: QuorateZoneAtRisk
+        expr: max by (job) (quorate_zone_at_risk) == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.job }} would lose its quorum with one zone. quorate status names it."
