@@ -127,7 +127,13 @@ func (w *Writer) Stop() error {
 	w.executor = nil
 	stopped.isStopping.Store(true)
 	w.queue.wake()
+	// The executor may be waiting for a disk that hangs, so no client waits for it without need.
+	for _, queued := range w.queue.close() {
+		w.queue.reject(queued, ErrStopped)
+	}
+	stopped.pages.SuspendThrottle(true)
 	<-stopped.done
+	stopped.pages.SuspendThrottle(false)
 	w.database.RowLocks.Reset()
 	return stopped.failure
 }

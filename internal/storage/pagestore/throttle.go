@@ -12,7 +12,8 @@ const throttlePollInterval = 200 * time.Microsecond
 // pages written. The writer then waits briefly at each commit instead of once for the whole flush.
 type flushThrottle struct {
 	// dirtyLimit is the number of dirty frames above which a commit waits, or 0 between flushes.
-	dirtyLimit atomic.Int64
+	dirtyLimit  atomic.Int64
+	isSuspended atomic.Bool
 	// The limits at the start and the end of the flush. They are guarded by Store.diskLock.
 	firstLimit, lastLimit int64
 }
@@ -28,9 +29,13 @@ func (t *flushThrottle) reportProgress(writtenCount, totalCount int) {
 
 func (t *flushThrottle) endFlush() { t.dirtyLimit.Store(0) }
 
+// SuspendThrottle sets whether Seal and Commit return without waiting for a running flush. Any goroutine
+// may call it.
+func (w *Writer) SuspendThrottle(isSuspended bool) { w.store.throttle.isSuspended.Store(isSuspended) }
+
 // waitForProgress blocks the writer while it is ahead of the running flush.
 func (t *flushThrottle) waitForProgress(pages *cache) {
-	for limit := t.dirtyLimit.Load(); limit != 0 && pages.dirtyCount.Load() > limit; limit = t.dirtyLimit.Load() {
+	for limit := t.dirtyLimit.Load(); limit != 0 && pages.dirtyCount.Load() > limit && !t.isSuspended.Load(); limit = t.dirtyLimit.Load() {
 		time.Sleep(throttlePollInterval)
 	}
 }
