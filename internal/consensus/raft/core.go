@@ -116,7 +116,7 @@ func (c *Core) stopWithError(err error) {
 func (c *Core) Tick(now time.Time) {
 	elapsed := min(max(now.Sub(c.wallTime), 0), c.config.HeartbeatInterval)
 	c.now += elapsed
-	c.detector.observeTick(c.now, now.Sub(c.wallTime))
+	c.observeTick(now.Sub(c.wallTime))
 	c.wallTime = now
 	c.observeLocalStalls()
 	c.monitorLeader()

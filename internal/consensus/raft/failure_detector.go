@@ -57,12 +57,15 @@ func (c *Core) computeSuspicionTimeout() time.Duration {
 }
 
 // observeTick takes the real time since the previous tick, because a host that pauses this process
-// may pause its peers too.
-func (d *failureDetector) observeTick(now, interval time.Duration) {
-	d.delays.advanceWindow(now, delayWindow)
-	d.mistakes.advanceWindow(now, mistakeWindow)
-	if d.measuredTime > 0 {
-		d.delays.addSample(interval)
+// may pause its peers too. After a pause beyond the election timeout, the measurement starts again.
+func (c *Core) observeTick(interval time.Duration) {
+	detector := &c.detector
+	detector.delays.advanceWindow(c.now, delayWindow)
+	detector.mistakes.advanceWindow(c.now, mistakeWindow)
+	if interval >= c.config.ElectionTimeout {
+		detector.measuredTime = 0
+	} else if detector.measuredTime > 0 {
+		detector.delays.addSample(interval)
 	}
 }
 

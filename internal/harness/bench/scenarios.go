@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"quorate/internal/harness/localcluster"
+	"quorate/internal/platform/timeutil"
 )
 
 const (
@@ -26,7 +27,7 @@ var scenarios = []scenario{
 	{name: "kill", inject: func(t *trialRun, _ context.Context) error { t.leader.Kill(); return nil }},
 	{name: "terminate", inject: func(t *trialRun, ctx context.Context) error { return t.leader.Terminate(ctx) }},
 	{name: "transfer", inject: func(t *trialRun, ctx context.Context) error { return t.client.TransferLeadership(ctx, "") }},
-	{name: "pause", inject: func(t *trialRun, _ context.Context) error { return t.leader.Pause() }},
+	{name: "pause", inject: (*trialRun).pauseLeader},
 	{name: "restart", inject: restartFollowerAfter(func(node *localcluster.Node) error { node.Kill(); return nil })},
 	{name: "reboot", inject: restartFollowerAfter((*localcluster.Node).PowerOff)},
 	{name: "wipe", inject: restartFollowerAfter((*localcluster.Node).Wipe)},
@@ -49,6 +50,13 @@ type trialRun struct {
 	leader    *localcluster.Node
 	followers []*localcluster.Node // In random order.
 	standby   *localcluster.Node
+}
+
+// pauseLeader outlasts the election timeout. Followers treat a shorter pause as stolen processor time,
+// and would wait longer in the next trial.
+func (t *trialRun) pauseLeader(ctx context.Context) error {
+	defer timeutil.Sleep(ctx, silenceDuration)
+	return t.leader.Pause()
 }
 
 func restartFollowerAfter(injectFault func(*localcluster.Node) error) func(*trialRun, context.Context) error {
