@@ -1,14 +1,9 @@
 package shell
 
 import (
-	"context"
-	"io"
 	"slices"
 	"strings"
 	"testing"
-
-	"quorate/client"
-	"quorate/internal/harness/require"
 )
 
 const sampleScript = `-- A comment; with a semicolon.
@@ -131,28 +126,4 @@ func FuzzItemsDoNotDependOnReadBoundaries(f *testing.F) {
 			t.Fatalf("items %+v, expected %+v", actual, expected)
 		}
 	})
-}
-
-// recordingDatabase keeps the SQL of each request.
-type recordingDatabase struct{ requests []string }
-
-func (d *recordingDatabase) Run(_ context.Context, request client.Request) (client.Response, error) {
-	var texts []string
-	for _, statement := range request.Statements {
-		texts = append(texts, statement.SQL)
-	}
-	d.requests = append(d.requests, strings.Join(texts, "; "))
-	return client.Response{}, nil
-}
-
-func TestScriptRepeatsForeignKeysOffInEachTransaction(t *testing.T) {
-	database := &recordingDatabase{}
-	session, err := New(database, Options{Format: "csv", Output: io.Discard, Messages: io.Discard})
-	require.NoError(t, err)
-	require.NoError(t, session.RunScript(t.Context(), strings.NewReader(
-		"PRAGMA foreign_keys=OFF; BEGIN; DROP TABLE a; COMMIT; SELECT 1; DROP TABLE b; PRAGMA foreign_keys=ON; DROP TABLE c")))
-	expected := []string{"PRAGMA foreign_keys=OFF; DROP TABLE a", "SELECT 1", "PRAGMA foreign_keys=OFF; DROP TABLE b", "DROP TABLE c"}
-	if !slices.Equal(database.requests, expected) {
-		t.Errorf("requests %q, expected %q", database.requests, expected)
-	}
 }

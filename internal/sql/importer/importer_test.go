@@ -10,6 +10,8 @@ import (
 	"testing"
 	"testing/iotest"
 
+	"golang.org/x/text/encoding/unicode"
+
 	"quorate/internal/harness/require"
 	"quorate/internal/sql/query"
 	"quorate/internal/sql/sqlite"
@@ -70,14 +72,17 @@ func queryImported(t *testing.T, source io.Reader, sql string) (result string) {
 func TestEveryFormatIsConvertedWithItsContent(t *testing.T) {
 	walFile := buildSampleFile(t, "")
 	walFile[formatVersionOffset], walFile[formatVersionOffset+1] = formatVersionWAL, formatVersionWAL
+	utf16Script, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().Bytes([]byte(sampleScript))
+	require.NoError(t, err)
 	for name, source := range map[string][]byte{
+		"script in UTF-16":    utf16Script,
 		"native":              buildSampleFile(t, ""),
 		"WAL":                 walFile,
 		"small pages":         buildSampleFile(t, "PRAGMA page_size = 512"),
 		"largest pages":       buildSampleFile(t, "PRAGMA page_size = 65536"),
 		"auto_vacuum":         buildSampleFile(t, "PRAGMA auto_vacuum = FULL"),
 		"UTF-16":              buildSampleFile(t, "PRAGMA encoding = 'UTF-16be'; PRAGMA page_size = 1024"),
-		"script from Windows": []byte(byteOrderMark + strings.ReplaceAll(sampleScript, "\n", "\r\n")),
+		"script from Windows": []byte("\ufeff" + strings.ReplaceAll(sampleScript, "\n", "\r\n")),
 		"script with PRAGMAs": []byte("PRAGMA page_size = 512; PRAGMA encoding = 'UTF-16'; PRAGMA auto_vacuum = 1; PRAGMA journal_mode = WAL;" + sampleScript + "VACUUM"),
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -116,6 +121,11 @@ func TestInvalidInputIsRefused(t *testing.T) {
 		{strings.NewReader("CREATE TABLE t (a);\nINSERT INTO u VALUES (1);"), `statement 2 ("INSERT INTO u VALUES (1)"): no such table: u`},
 		{strings.NewReader(strings.TrimSuffix(sampleScript, "COMMIT;\n")), "truncated"},
 		{strings.NewReader("BEGIN; CREATE TABLE t (a); ROLLBACK; -- due to errors"), "ROLLBACK"},
+		{strings.NewReader("CREATE TABLE t (a); BEGIN; INSERT INTO t VALUES (1); ROLLBACK TRANSACTION"), "ROLLBACK"},
+		{strings.NewReader("CREATE TABLE t(x);\r-- rows\rINSERT INTO t VALUES(1);\r"), "CR alone"},
+		{strings.NewReader("-- schema\rCREATE TABLE t(x);\r"), "CR alone"},
+		{strings.NewReader("CREATE TABLE t(x);\n-- rows\rINSERT INTO t VALUES(1);\nINSERT INTO t VALUES(2);\n"), "CR alone"},
+		{strings.NewReader("CREATE TABLE t(x);\n/* rows\nINSERT INTO t VALUES(1);\n"), "/* comment"},
 		{strings.NewReader("ATTACH '" + outsidePath + "' AS outside"), "not authorized"},
 		{strings.NewReader("ATTACH '' || '" + outsidePath + "' AS outside"), "unable to open"},
 		{strings.NewReader("VACUUM INTO '" + outsidePath + "'"), "authoriz"},
@@ -131,6 +141,17 @@ func TestInvalidInputIsRefused(t *testing.T) {
 	}
 	if entries, err := os.ReadDir(directory); err != nil || len(entries) > 0 {
 		t.Fatalf("directory has entries %v (error %v), expected none", entries, err)
+	}
+}
+
+// The script changes the definitions after the rows are indexed, as a change of SQLite's arithmetic does.
+func TestIndexesThatAnotherVersionOfSQLiteComputedAreRebuilt(t *testing.T) {
+	const script = `CREATE TABLE t (a, b AS (a + 100)); INSERT INTO t VALUES (1);
+		CREATE INDEX by_expression ON t (a + 100); CREATE INDEX by_column ON t (b); CREATE INDEX partial ON t (a) WHERE a + 100 > 150;
+		PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = replace(sql, '100', '200')`
+	const sql = "SELECT 'found' FROM t INDEXED BY by_expression WHERE a + 200 = 201"
+	if actual := queryImported(t, strings.NewReader(script), sql); actual != "found" {
+		t.Fatalf("the index returned %q, expected the row", actual)
 	}
 }
 
