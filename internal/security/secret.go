@@ -7,6 +7,10 @@ import (
 	"io"
 	"os"
 	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 const (
@@ -22,8 +26,9 @@ func GenerateSecret() string {
 	return hex.EncodeToString(secret)
 }
 
-// ReadPasswordFile returns the content of the file at path without a byte order mark and without
-// trailing line ends. An empty file is an error.
+// ReadPasswordFile returns the password or secret in the file at path. Text is UTF-8, or UTF-16 with
+// a byte order mark; blank lines and the white space around each line do not count. Other content
+// counts in full, except for trailing line ends. An empty result is an error.
 func ReadPasswordFile(path string) (string, error) {
 	file, err := os.Open(path)
 	if err != nil {
@@ -37,11 +42,31 @@ func ReadPasswordFile(path string) (string, error) {
 	if len(content) > maxSecretFileBytes {
 		return "", fmt.Errorf("file %s exceeds %d bytes", path, maxSecretFileBytes)
 	}
-	password := strings.TrimRight(strings.TrimPrefix(string(content), "\uFEFF"), "\r\n")
+	password, _, err := transform.String(unicode.BOMOverride(transform.Nop), string(content))
+	switch {
+	case err != nil:
+		return "", fmt.Errorf("decode file %s: %w", path, err)
+	case !utf8.ValidString(password):
+		password = strings.TrimRight(password, "\r\n")
+	case strings.Contains(password, "\x00"):
+		return "", fmt.Errorf("file %s holds text with NUL bytes; save it as UTF-8", path)
+	default:
+		password = trimLines(password)
+	}
 	if password == "" {
 		return "", fmt.Errorf("file %s is empty", path)
 	}
 	return password, nil
+}
+
+func trimLines(text string) string {
+	var lines []string
+	for line := range strings.Lines(strings.ReplaceAll(text, "\r", "\n")) {
+		if trimmed := strings.TrimSpace(line); trimmed != "" {
+			lines = append(lines, trimmed)
+		}
+	}
+	return strings.Join(lines, "\n")
 }
 
 func readSecretFile(path string) ([]byte, error) {
