@@ -9,6 +9,7 @@ import (
 
 	"quorate/internal/platform/codec"
 	"quorate/internal/sql/query"
+	"quorate/internal/sql/syntax"
 )
 
 const (
@@ -47,9 +48,10 @@ func (d *requestDecoder) decodeBody(body []byte, allowsSQLText bool) ([]query.St
 			d.fail("unexpected text after the array of statements")
 		}
 	case d.offset == len(body):
-	case allowsSQLText && !bytes.ContainsRune(body, '\n') && bytes.ContainsRune(body, '\r') && bytes.Contains(body, []byte("--")):
-		d.fail("the lines end in CR alone, which does not end a -- comment; use LF or CRLF")
 	case allowsSQLText:
+		if err := syntax.CheckComments(codec.AliasString(body)); err != nil {
+			return nil, query.NewError(query.ClassInvalid, "%v", err)
+		}
 		d.statements = append(d.statements, query.Statement{SQL: codec.AliasString(body[d.offset:])})
 	default:
 		d.fail("expected a JSON array of statements; send SQL text with Content-Type: text/plain")

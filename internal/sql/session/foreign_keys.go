@@ -13,12 +13,45 @@ import (
 // then commits only if it has added no violation.
 type foreignKeyState struct {
 	isDisabledByPragma bool
-	wasSuspended       bool
-	// initialViolationCount is positive only if a restored database had violations.
-	initialViolationCount int64
+	// initial is nil until foreign keys are suspended. Only a restored database starts with violations.
+	initial *foreignKeyReport
 }
 
-const countViolationsSQL = "SELECT count(*) FROM pragma_foreign_key_check"
+// foreignKeyReport is the result of checking each table that has a foreign key.
+type foreignKeyReport struct {
+	tableNames          []string
+	violationCounts     map[string]int64
+	totalViolationCount int64
+	// mismatches holds the error of each table that cannot be checked, because a parent key is not unique.
+	mismatches map[string]error
+}
+
+const listChildTablesSQL = `SELECT name FROM sqlite_schema AS child
+	WHERE type = 'table' AND sql LIKE '%REFERENCES%' AND EXISTS (SELECT 1 FROM pragma_foreign_key_list(child.name))`
+
+func (s *Session) checkForeignKeys() (*foreignKeyReport, error) {
+	report := &foreignKeyReport{violationCounts: map[string]int64{}, mismatches: map[string]error{}}
+	err := s.ForEachRow(listChildTablesSQL, func(row []query.Value) error {
+		report.tableNames = append(report.tableNames, string(row[0].Bytes()))
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range report.tableNames {
+		violationCount, err := s.QueryInteger("SELECT count(*) FROM pragma_foreign_key_check(" + syntax.QuoteString(name) + ")")
+		switch {
+		case err == nil:
+			report.violationCounts[name] = violationCount
+			report.totalViolationCount += violationCount
+		case query.GetClass(err) == query.ClassSQL:
+			report.mismatches[name] = err
+		default:
+			return nil, err
+		}
+	}
+	return report, nil
+}
 
 // adjustForeignKeys sets the enforcement of foreign keys for statement.
 func (s *Session) adjustForeignKeys(statement *preparedStatement) (err error) {
@@ -28,15 +61,13 @@ func (s *Session) adjustForeignKeys(statement *preparedStatement) (err error) {
 	}
 	isSuspended := state.isDisabledByPragma
 	if !isSuspended && statement.droppedTable != "" {
-		if isSuspended, err = s.isReferenced(statement.droppedTable); err != nil {
-			return err
-		}
+		isSuspended, err = s.isReferenced(statement.droppedTable)
 	}
-	if isSuspended && !state.wasSuspended {
-		if state.initialViolationCount, err = s.QueryInteger(countViolationsSQL); err != nil {
-			return err
-		}
-		state.wasSuspended = true
+	if err == nil && isSuspended && state.initial == nil {
+		state.initial, err = s.checkForeignKeys()
+	}
+	if err != nil {
+		return err
 	}
 	s.Configure(sqlite.SettingForeignKeys, !isSuspended)
 	return nil
@@ -50,14 +81,24 @@ func (s *Session) isReferenced(table string) (bool, error) {
 	return referenceCount > 0, err
 }
 
+// checkSuspendedForeignKeys compares totals, because the transaction may have renamed tables.
 func (s *Session) checkSuspendedForeignKeys() error {
-	state := &s.transaction.foreignKeys
-	if !state.wasSuspended {
+	initial := s.transaction.foreignKeys.initial
+	if initial == nil {
 		return nil
 	}
-	violationCount, err := s.QueryInteger(countViolationsSQL)
-	if err == nil && violationCount > state.initialViolationCount {
-		return &query.Error{Class: query.ClassSQL, SQLiteCode: sqlite.CodeConstraintForeignKey, Message: "FOREIGN KEY constraint failed"}
+	final, err := s.checkForeignKeys()
+	if err != nil {
+		return err
 	}
-	return err
+	for _, name := range final.tableNames {
+		if len(final.mismatches) > len(initial.mismatches) && final.mismatches[name] != nil && initial.mismatches[name] == nil {
+			return final.mismatches[name]
+		}
+		if final.totalViolationCount > initial.totalViolationCount && final.violationCounts[name] > initial.violationCounts[name] {
+			return &query.Error{Class: query.ClassSQL, SQLiteCode: sqlite.CodeConstraintForeignKey, Message: fmt.Sprintf(
+				"FOREIGN KEY constraint failed: rows of %s would have no parent; put a table rebuild inside BEGIN ... COMMIT", name)}
+		}
+	}
+	return nil
 }

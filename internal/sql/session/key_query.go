@@ -53,7 +53,7 @@ func (s *Session) prepareKeyQuery(locking *lockingState, text string) error {
 	sql = sql[:fromOffset] + keyColumns + " " + sql[fromOffset:]
 	script := s.NewScript(sql)
 	defer script.Close()
-	replacement, names := anonymizeParameters(sql)
+	replacement, names, _ := anonymizeParameters(sql) // SQLite refuses too many parameters as well.
 	compiled, _, err := script.Prepare(0, replacement, true)
 	if err != nil {
 		return err

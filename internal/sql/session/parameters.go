@@ -34,7 +34,8 @@ func newParameterList(names []string) parameterList {
 			continue
 		}
 		list.placeholders[index].position = list.distinctCount
-		if list.distinctCount++; name == "" {
+		list.distinctCount++
+		if name == "" {
 			continue
 		}
 		indexByName[name] = index
@@ -44,6 +45,9 @@ func newParameterList(names []string) parameterList {
 		}
 		if number, err := strconv.Atoi(name[1:]); err == nil && number > 0 {
 			list.placeholders[index].number, list.hasNumbers = number, true
+			if name[0] == '?' { // As in SQLite, the next "?" follows the highest ?N.
+				list.distinctCount = max(list.distinctCount-1, min(number, maxParameters))
+			}
 		}
 	}
 	return list
@@ -55,29 +59,51 @@ const (
 )
 
 // anonymizeParameters returns the first statement of text with each placeholder replaced by a
-// padded "?", and the names of the placeholders. SQLite needs quadratic time to compile named or
-// numbered placeholders. The results are empty for a statement that has few.
-func anonymizeParameters(text string) (replacement string, names []string) {
+// padded "?", and the names of the placeholders. SQLite's time to compile a statement grows with the
+// number of placeholders times the number of distinct names, even if it then refuses the statement.
+// The results are empty for a statement that has few distinct names.
+func anonymizeParameters(text string) (replacement string, names []string, err error) {
 	if len(text) < 3*minAnonymizedParameters {
-		return "", nil
+		return "", nil, nil
 	}
 	_, rest := syntax.CutStatement(text)
 	text = text[:len(text)-len(rest)]
+	placeholderCount, hasManyNames := countPlaceholders(text)
+	if !hasManyNames {
+		return "", nil, nil
+	}
+	if placeholderCount > maxParameters {
+		return "", nil, query.NewError(query.ClassLimit,
+			"too many SQL variables: the statement has %d, the limit is %d; pass a long list as one JSON array to json_each",
+			placeholderCount, maxParameters)
+	}
 	var rewritten strings.Builder
 	scanner := syntax.NewScanner(text)
-	plainCount := 0
-	for token := scanner.Next(); token.Kind != syntax.KindEnd && len(names) <= maxParameters; token = scanner.Next() {
+	for token := scanner.Next(); token.Kind != syntax.KindEnd; token = scanner.Next() {
 		if token.Text == "?" {
-			plainCount++
+			names = append(names, "")
 		} else if token.Kind == syntax.KindParameter {
 			names = append(names, strings.Clone(token.Text))
 			rewritten.WriteString(text[rewritten.Len():token.Offset] + "?" + strings.Repeat(" ", len(token.Text)-1))
 		}
 	}
-	if plainCount > 0 || len(names) < minAnonymizedParameters || len(names) > maxParameters {
-		return "", nil
+	return rewritten.String(), names, nil
+}
+
+// countPlaceholders also reports whether statement has minAnonymizedParameters distinct names.
+func countPlaceholders(statement string) (placeholderCount int, hasManyNames bool) {
+	distinctNames := map[string]bool{}
+	scanner := syntax.NewScanner(statement)
+	for token := scanner.Next(); token.Kind != syntax.KindEnd; token = scanner.Next() {
+		if token.Kind != syntax.KindParameter {
+			continue
+		}
+		placeholderCount++
+		if len(distinctNames) < minAnonymizedParameters {
+			distinctNames[token.Text] = true
+		}
 	}
-	return rewritten.String(), names
+	return placeholderCount, len(distinctNames) == minAnonymizedParameters
 }
 
 // maxScannedNames is the number of named values above which a map replaces a linear search.
@@ -97,7 +123,8 @@ func (b *binder) bind(statement *preparedStatement) error {
 	for index, placeholder := range placeholders {
 		valueIndex := b.consumedCount + placeholder.position
 		if len(b.source.Names) > 0 {
-			if valueIndex = b.findName(placeholder.name); valueIndex < 0 {
+			valueIndex = b.findName(placeholder.name)
+			if valueIndex < 0 {
 				return query.NewError(query.ClassInvalid, "no value for the parameter named %q", placeholder.name)
 			}
 		} else if placeholder.number > 0 {

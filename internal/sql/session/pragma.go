@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"quorate/internal/sql/sqlite"
+	"quorate/internal/sql/syntax"
 )
 
 // reportPragmas only read, with or without an argument.
@@ -45,7 +46,7 @@ func (a *authorizer) authorizePragma(name, argument, database string) sqlite.Dec
 }
 
 func (a *authorizer) authorizeSetting(name, value string) sqlite.Decision {
-	isOn := slices.Contains([]string{"1", "on", "true", "yes"}, strings.ToLower(value))
+	isOn := syntax.IsPragmaEnabled(value)
 	switch name {
 	case "user_version", "application_id":
 		a.findings.traits |= TraitWrites | traitChangesHeader

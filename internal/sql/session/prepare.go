@@ -1,6 +1,8 @@
 package session
 
 import (
+	"cmp"
+
 	"quorate/internal/sql/query"
 	"quorate/internal/sql/sqlite"
 	"quorate/internal/sql/syntax"
@@ -17,6 +19,8 @@ type preparedStatement struct {
 	columns    []query.Column
 	parameters parameterList
 	locking    lockingState
+	// trustedSQL, if set, runs before the statement and without the authorizer.
+	trustedSQL string
 }
 
 // prepare returns the statement at offset in sql, the text of script, or nil if none remains. The
@@ -28,15 +32,18 @@ func (s *Session) prepare(script *sqlite.Script, sql string, offset int) (*prepa
 		return statement, nil
 	}
 	s.host.findings = findings{}
-	replacement, names := anonymizeParameters(text)
+	replacement, names, err := anonymizeParameters(text)
+	if err != nil {
+		return nil, err
+	}
 	compiled, length, clause, err := compileStatement(script, offset, text, replacement, shouldCache)
 	if s.host.appliesSettings { // A PRAGMA takes effect even if a syntax error follows it.
 		s.transaction.traits |= s.host.findings.traits & TraitStateful
 	}
 	if compiled == nil {
-		return nil, err
+		return s.prepareVirtualTableDrop(text, err)
 	}
-	if err := checkTypeNames(text[:length]); err != nil {
+	if err := cmp.Or(checkTypeNames(text[:length]), s.checkDefinitionNames(text[:length])); err != nil {
 		compiled.Close()
 		return nil, err
 	}

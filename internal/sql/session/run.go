@@ -82,6 +82,11 @@ func (r *scriptRun) runStatement(statement *preparedStatement, sql string) error
 			return err
 		}
 	}
+	if statement.trustedSQL != "" {
+		if err := s.ExecuteTrusted(statement.trustedSQL); err != nil {
+			return err
+		}
+	}
 	if err := r.binder.bind(statement); err != nil {
 		return err
 	}

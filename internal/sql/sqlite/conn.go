@@ -161,6 +161,7 @@ func (c *Conn) start() (err error) {
 	c.module.Xsqlite3_progress_handler_go(c.handle, stepsPerProgressCall)
 	c.module.Xsqlite3_set_authorizer_go(c.handle, 1)
 	c.Configure(SettingQuotedStringsDML, true)
+	c.Configure(SettingQuotedStringsDDL, true)
 	c.Configure(SettingTrustedSchema, true)
 	if err := c.replaceRandomFunctions(); err != nil {
 		return err

@@ -127,7 +127,7 @@ func (i *imports) Xgo_func(context, userData, argumentCount, arguments int32) {
 		return
 	}
 	length := max(i.module.Xsqlite3_value_int64(i.memory.readInt32(arguments)), 1)
-	if length > query.MaxValueBytes {
+	if length > query.MaxValueBytes+recordOverheadBytes {
 		i.module.Xsqlite3_result_error_toobig(context)
 		return
 	}

@@ -124,7 +124,7 @@ func TestStatementWithManyParameters(t *testing.T) {
 func TestTableRebuildDoesNotCascade(t *testing.T) {
 	const rebuild = `CREATE TABLE new_parent (id INTEGER PRIMARY KEY, note); INSERT INTO new_parent (id) SELECT id FROM parent;
 		DROP TABLE parent; ALTER TABLE new_parent RENAME TO parent;`
-	const violation = "error: FOREIGN KEY constraint failed"
+	const violation = "error: FOREIGN KEY constraint failed: rows of child would have no parent; put a table rebuild inside BEGIN ... COMMIT"
 	node := newTestNode(t, `CREATE TABLE parent (id INTEGER PRIMARY KEY); CREATE TABLE child (id REFERENCES Parent ON DELETE CASCADE);
 		INSERT INTO parent VALUES (1); INSERT INTO child VALUES (1)`)
 	node.mustExecute(rebuild)

@@ -8,6 +8,8 @@ type tokenGroup struct {
 	isInValues bool
 	// isValueList is set in a list whose elements are values, such as that of IN.
 	isValueList bool
+	// isColumnExpression is set in a CHECK constraint or the expression of a generated column.
+	isColumnExpression bool
 	// isInBetween is set from BETWEEN to its AND.
 	isInBetween bool
 	// hasWindowClause is set from the first definition of a WINDOW clause.
@@ -18,8 +20,10 @@ type tokenGroup struct {
 type nameContext struct {
 	previous, secondPrevious Token
 	group                    tokenGroup
-	// isDefinition is set in the definition of a table or index, where SQLite itself is strict.
+	// isDefinition is set in the definition of a table or index, which RequoteDefinition checks.
 	isDefinition bool
+	// isAlteration is set in ALTER TABLE, whose new column SQLite checks only in the stored text.
+	isAlteration bool
 	// hasColumns is set from the first clause of a statement whose expressions can name columns.
 	hasColumns bool
 	// expectsValue is set if the next token starts a right operand or an element of a value list.
@@ -59,7 +63,10 @@ func (c *nameContext) consumeToken(token Token, outerGroups []tokenGroup) []toke
 	case token.Text == "(":
 		isTableFunction := c.previous.IsName() && c.secondPrevious.IsAny("FROM", "JOIN")
 		outerGroups = append(outerGroups, c.group)
-		c.group = tokenGroup{isInValues: c.group.isInValues, isValueList: c.expectsValue || isTableFunction}
+		c.group = tokenGroup{
+			isInValues: c.group.isInValues, isValueList: c.expectsValue || isTableFunction,
+			isColumnExpression: c.group.isColumnExpression || c.isDefinition && c.previous.IsAny("CHECK", "AS"),
+		}
 	case token.Text == ")" && last >= 0:
 		c.group, outerGroups = outerGroups[last], outerGroups[:last]
 	case token.Kind == KindWord:
@@ -79,6 +86,7 @@ func (c *nameContext) enterClause(keyword Token) {
 		c.group.isInValues = true
 	case keyword.IsAny("TABLE", "INDEX"):
 		c.isDefinition = true
+		c.isAlteration = c.previous.Is("ALTER")
 	case keyword.IsAny("SET", "WHERE", "RETURNING"):
 		c.group, c.hasColumns = tokenGroup{}, !c.isDefinition
 	case keyword.Is("AS") && c.secondPrevious.Is("WINDOW"):

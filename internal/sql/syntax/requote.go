@@ -30,7 +30,11 @@ func requoteNamesOutside(sql string, excludedRanges []textRange) string {
 		}
 		isExcluded := len(excludedRanges) > 0 && excludedRanges[0].start <= token.Offset
 		needsName := token.Text[0] == '"' && !isExcluded && context.needsName(token, next)
-		if outerGroups = context.consumeToken(token, outerGroups); !needsName {
+		if context.isAlteration && token.Text[0] == '"' {
+			needsName = context.group.isColumnExpression && context.needsNameInDefinition(token, next)
+		}
+		outerGroups = context.consumeToken(token, outerGroups)
+		if !needsName {
 			return token.Text
 		}
 		name := QuoteWithBackticks(token.Unquote())

@@ -1,0 +1,72 @@
+package session
+
+import (
+	"cmp"
+	"strings"
+
+	"quorate/internal/sql/query"
+	"quorate/internal/sql/sqlite"
+	"quorate/internal/sql/syntax"
+)
+
+// prepareVirtualTableDrop handles compileError, the failure of the first statement of text. SQLite
+// cannot drop a virtual table without its module, and a restored database can hold one, such as an
+// FTS4 table. For that DROP TABLE, the result is an empty statement whose trustedSQL does the work.
+func (s *Session) prepareVirtualTableDrop(text string, compileError error) (*preparedStatement, error) {
+	if compileError == nil || query.GetClass(compileError) != query.ClassSQL || !getVerb(text).Is("DROP") {
+		return nil, compileError
+	}
+	statement, rest := syntax.CutStatement(text)
+	var dropSQL string
+	err := s.ForEachRow("SELECT name, sql FROM sqlite_schema WHERE type = 'table' AND rootpage = 0 AND name = "+
+		syntax.QuoteString(parseDroppedTable(statement))+" COLLATE NOCASE", func(row []query.Value) error {
+		dropSQL = buildVirtualTableDrop(string(row[0].Bytes()), string(row[1].Bytes()))
+		return nil
+	})
+	if err != nil || dropSQL == "" {
+		return nil, cmp.Or(err, compileError)
+	}
+	compiled, err := s.Prepare("DROP TABLE IF EXISTS sqlite_nonexistent")
+	if err != nil {
+		return nil, err
+	}
+	s.host.authorizeSchemaChange(sqlite.ActionDropTable, "", "main")
+	prepared := newPreparedStatement(compiled, s.host.findings, text, len(text)-len(rest))
+	prepared.trustedSQL = dropSQL
+	return prepared, nil
+}
+
+// parseDroppedTable returns the name in DROP TABLE [IF EXISTS] [main.]name, and otherwise "".
+func parseDroppedTable(statement string) string {
+	scanner := syntax.NewScanner(statement)
+	if !scanner.Next().Is("DROP") || !scanner.Next().Is("TABLE") {
+		return ""
+	}
+	name, next := scanner.Next(), scanner.Next()
+	if name.Is("IF") && next.Is("EXISTS") {
+		name, next = scanner.Next(), scanner.Next()
+	}
+	if strings.EqualFold(name.Unquote(), "main") && next.Is(".") {
+		name, next = scanner.Next(), scanner.Next()
+	}
+	if next.Kind != syntax.KindEnd {
+		return ""
+	}
+	return name.Unquote()
+}
+
+// buildVirtualTableDrop redefines the table as a view, which has no pages either. DROP VIEW then
+// updates the schema version, and makes a rollback reload the schema.
+func buildVirtualTableDrop(name, definition string) string {
+	statements := []string{
+		"PRAGMA writable_schema=ON",
+		"UPDATE sqlite_schema SET type = 'view', sql = " + syntax.QuoteString("CREATE VIEW "+syntax.QuoteIdentifier(name)+" AS SELECT 1") +
+			" WHERE type = 'table' AND name = " + syntax.QuoteString(name),
+		"PRAGMA writable_schema=RESET",
+		"DROP VIEW " + syntax.QuoteIdentifier(name),
+	}
+	for _, shadowName := range syntax.ListShadowTables(name, definition) {
+		statements = append(statements, "DROP TABLE IF EXISTS "+syntax.QuoteIdentifier(shadowName))
+	}
+	return strings.Join(statements, ";")
+}
