@@ -31,9 +31,18 @@ const (
 	encodingUTF8        = 1
 )
 
+const maxWarnings = 20
+
+// Database is a converted database file.
+type Database struct {
+	*sqlite.TemporaryFile
+	// Warnings describe what was accepted but will not work as the user may expect.
+	Warnings []string
+}
+
 // Import reads source and returns the converted database, which the caller must Reset. It calls
 // poll regularly and stops if poll returns an error. Every error is a *query.Error.
-func Import(source io.Reader, temporaryDirectory string, poll func() *query.Error) (*sqlite.TemporaryFile, error) {
+func Import(source io.Reader, temporaryDirectory string, poll func() *query.Error) (*Database, error) {
 	job := &importJob{directory: temporaryDirectory, poll: poll, file: sqlite.NewTemporaryFile(temporaryDirectory)}
 	reader := bufio.NewReader(source)
 	prefix, err := reader.Peek(len(fileMagic))
@@ -42,13 +51,13 @@ func Import(source io.Reader, temporaryDirectory string, poll func() *query.Erro
 	case string(prefix) == fileMagic:
 		err = job.importFile(reader)
 	default:
-		err = job.useDatabase(job.file, func(conn *sqlite.Conn) error { return runScript(conn, reader, poll) })
+		err = job.useDatabase(job.file, func(conn *sqlite.Conn) error { return job.runScript(conn, reader) })
 	}
 	if err == nil {
-		err = job.useDatabase(job.file, checkDatabase)
+		err = job.useDatabase(job.file, job.checkDatabase)
 	}
 	if err == nil {
-		return job.file, nil
+		return &Database{TemporaryFile: job.file, Warnings: job.warnings}, nil
 	}
 	job.file.Reset()
 	if failure, found := errors.AsType[*query.Error](err); found {
@@ -63,11 +72,21 @@ type importJob struct {
 	poll      func() *query.Error
 	file      *sqlite.TemporaryFile
 	isTrusted bool
+	warnings  []string
+}
+
+func (j *importJob) addWarning(format string, arguments ...any) {
+	if len(j.warnings) < maxWarnings {
+		j.warnings = append(j.warnings, fmt.Sprintf(format, arguments...))
+	} else if len(j.warnings) == maxWarnings {
+		j.warnings = append(j.warnings, "further warnings are omitted")
+	}
 }
 
 var permittedPragmas = []string{
 	"user_version", "application_id", "writable_schema", "legacy_alter_table", "foreign_keys", "defer_foreign_keys",
-	"recursive_triggers", "ignore_check_constraints", "integrity_check", "table_xinfo",
+	"recursive_triggers", "ignore_check_constraints", "integrity_check", "table_xinfo", "index_list", "index_xinfo",
+	"foreign_key_check", "case_sensitive_like",
 }
 
 // Authorize implements sqlite.Host. It ignores the PRAGMAs that would change the file format.
@@ -106,7 +125,6 @@ func (j *importJob) useDatabase(file sqlite.File, use func(*sqlite.Conn) error) 
 	}
 	defer conn.Close()
 	conn.Configure(sqlite.SettingForeignKeys, false)
-	conn.Configure(sqlite.SettingQuotedStringsDDL, true)
 	j.isTrusted = true
 	err = conn.Execute(fmt.Sprintf("PRAGMA page_size=%d; PRAGMA auto_vacuum=NONE; PRAGMA locking_mode=EXCLUSIVE; "+
 		"PRAGMA synchronous=OFF; PRAGMA cache_size=-65536", pagestore.PageSize))
@@ -147,22 +165,5 @@ func (j *importJob) convertEncoding() error {
 	j.file = sqlite.NewTemporaryFile(j.directory)
 	return j.useDatabase(original, func(source *sqlite.Conn) error {
 		return j.useDatabase(j.file, func(destination *sqlite.Conn) error { return copyDatabase(source, destination) })
-	})
-}
-
-// checkDatabase verifies the structure of the database. Like SQLite, it accepts existing rows that
-// violate a CHECK constraint or a foreign key.
-func checkDatabase(conn *sqlite.Conn) error {
-	if err := conn.Execute("PRAGMA ignore_check_constraints=ON"); err != nil {
-		return err
-	}
-	if err := conn.CheckSchemaSize(); err != nil {
-		return err
-	}
-	return conn.ForEachRow("PRAGMA integrity_check(1)", func(row []query.Value) error {
-		if report := string(row[0].Bytes()); report != "ok" {
-			return fmt.Errorf("the database fails its integrity check: %s", report)
-		}
-		return nil
 	})
 }

@@ -5,6 +5,10 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"quorate/internal/sql/query"
 	"quorate/internal/sql/sqlite"
@@ -18,12 +22,13 @@ const (
 	// A statement may write baseGrowthBytes plus growthPerScriptByte for each byte read so far.
 	baseGrowthBytes     = 1 << 30
 	growthPerScriptByte = 16
-	byteOrderMark       = "\ufeff"
+	codeConstraintCheck = 275
 )
 
 // runScript runs the statements in source, and holds only about one of them in memory.
-func runScript(conn *sqlite.Conn, source io.Reader, poll func() *query.Error) error {
-	script := scriptReader{source: source}
+func (j *importJob) runScript(conn *sqlite.Conn, source io.Reader) error {
+	script := scriptReader{source: transform.NewReader(source, unicode.BOMOverride(transform.Nop))}
+	runner := statementRunner{job: j, conn: conn}
 	for number := 1; ; number++ {
 		statement, err := script.readStatement()
 		switch {
@@ -35,27 +40,85 @@ func runScript(conn *sqlite.Conn, source io.Reader, poll func() *query.Error) er
 		case conn.InTransaction():
 			return errors.New("the script ends inside a transaction: it may be truncated")
 		default:
-			return checkHasSchema(conn)
+			return j.checkScriptResult(conn)
 		}
-		if failure := poll(); failure != nil {
+		if failure := j.poll(); failure != nil {
 			return failure
 		}
-		if strings.EqualFold(statement, "ROLLBACK") {
+		if isRollback(statement) {
 			return fmt.Errorf("statement %d is ROLLBACK, which marks a dump that had errors", number)
 		}
 		conn.SetLimits(sqlite.Limits{GrowthBytes: baseGrowthBytes + growthPerScriptByte*script.byteCount})
-		if err := conn.Execute(statement); err != nil {
+		if err := runner.runStatement(number, statement); err != nil {
 			return fmt.Errorf("statement %d (%.60q): %w", number, statement, err)
 		}
 	}
 }
 
-// checkHasSchema refuses a script that would only erase the database. sqlite3 prints such a dump,
-// and succeeds, for a path that does not exist.
-func checkHasSchema(conn *sqlite.Conn) error {
-	return conn.ForEachRow("SELECT 1 WHERE NOT EXISTS (SELECT 1 FROM sqlite_schema)", func([]query.Value) error {
+func isRollback(statement string) bool {
+	scanner := syntax.NewScanner(statement)
+	return scanner.Next().Is("ROLLBACK") && !scanner.Next().Is("TO") && !scanner.Next().Is("TO")
+}
+
+// dumpHeader holds the statements with which SQLite and Quorate start a dump.
+var dumpHeader = [...]string{"PRAGMA foreign_keys=OFF", "BEGIN TRANSACTION"}
+
+// statementRunner runs the statements of one script, and warns once of each kind of doubtful value.
+type statementRunner struct {
+	job                               *importJob
+	conn                              *sqlite.Conn
+	headerMatchCount                  int
+	hasInvalidText, hasCheckViolation bool
+}
+
+func (r *statementRunner) runStatement(number int, statement string) error {
+	if number <= len(dumpHeader) && statement == dumpHeader[number-1] {
+		r.headerMatchCount++
+	}
+	if !r.hasInvalidText && !utf8.ValidString(statement) {
+		r.hasInvalidText = true
+		r.job.addWarning("statement %d (%.60q) is the first that is not valid UTF-8. Its bytes are stored unchanged, and clients "+
+			"cannot read them as text. If the script has another encoding, convert it with iconv and restore it again", number, statement)
+	}
+	err := r.conn.Execute(statement)
+	isDumpedRow := r.headerMatchCount == len(dumpHeader) && strings.HasPrefix(statement, "INSERT INTO ")
+	failure, found := errors.AsType[*query.Error](err)
+	if !found || failure.SQLiteCode != codeConstraintCheck || !isDumpedRow {
+		return err
+	}
+	// A dump must restore whatever its database file would.
+	if !r.hasCheckViolation {
+		r.hasCheckViolation = true
+		r.job.addWarning("statement %d (%.60q) is the first whose row is kept despite a violation: %v", number, statement, err)
+	}
+	return r.conn.Execute("PRAGMA ignore_check_constraints=ON;" + statement + ";PRAGMA ignore_check_constraints=OFF")
+}
+
+// checkScriptResult refuses a script that would only erase the database. sqlite3 prints such a dump,
+// and succeeds, for a path that does not exist. It warns of what a write request would have refused.
+func (j *importJob) checkScriptResult(conn *sqlite.Conn) error {
+	err := conn.ForEachRow("SELECT 1 WHERE NOT EXISTS (SELECT 1 FROM sqlite_schema)", func([]query.Value) error {
 		return errors.New("the script creates no table: check the path of the dumped database")
 	})
+	if err != nil {
+		return err
+	}
+	names, err := queryNames(conn, "SELECT name FROM pragma_table_list WHERE schema <> 'main' AND name NOT GLOB 'sqlite_*'")
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		j.addWarning("%q is temporary and is not restored", name)
+	}
+	names, err = queryNames(conn, `SELECT DISTINCT "table" FROM pragma_foreign_key_check`)
+	for _, name := range names {
+		j.addWarning("table %q has rows that violate a foreign key; PRAGMA foreign_key_check lists them", name)
+	}
+	if query.GetClass(err) == query.ClassSQL {
+		j.addWarning("the foreign keys cannot be checked: %v", err)
+		return nil
+	}
+	return err
 }
 
 // scriptReader splits a stream into statements.
@@ -71,8 +134,9 @@ func (r *scriptReader) readStatement() (string, error) {
 	for {
 		// A statement is known to be whole only if text follows its semicolon.
 		if statement, rest := syntax.CutStatement(r.pending); r.isAtEnd || statement != "" && rest != "" {
+			consumed := r.pending[:len(r.pending)-len(rest)]
 			r.pending = rest
-			return statement, nil
+			return statement, syntax.CheckComments(consumed)
 		}
 		if err := r.readChunk(); err != nil {
 			return "", err
@@ -88,12 +152,11 @@ func (r *scriptReader) readChunk() error {
 	var text strings.Builder
 	text.WriteString(r.pending)
 	readCount, err := io.CopyN(&text, r.source, int64(max(scriptChunkBytes, min(len(r.pending), maxStatementBytes-len(r.pending)))))
-	if r.isAtEnd = errors.Is(err, io.EOF); err != nil && !r.isAtEnd {
+	r.isAtEnd = errors.Is(err, io.EOF)
+	if err != nil && !r.isAtEnd {
 		return err
 	}
-	if r.pending = text.String(); r.byteCount == 0 {
-		r.pending = strings.TrimPrefix(r.pending, byteOrderMark)
-	}
+	r.pending = text.String()
 	r.byteCount += readCount
 	if strings.Contains(r.pending, "\x00") {
 		return errors.New("the input is neither a SQLite file nor UTF-8 SQL text: it contains a NUL byte")
