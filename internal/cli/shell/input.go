@@ -1,6 +1,7 @@
 package shell
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -21,6 +22,8 @@ const longStatementBytes = 256 << 10
 type inputItem struct {
 	text       string
 	lineNumber int
+	// err, if set, is a defect of the item or of the comments before it.
+	err error
 }
 
 func (i inputItem) isCommand() bool { return strings.HasPrefix(i.text, ".") }
@@ -50,16 +53,44 @@ func (b *inputBuffer) addText(text string, isLast bool) []inputItem {
 		if !isTerminated && !isLast {
 			break
 		}
-		items = append(items, inputItem{item, b.consumedLineCount + strings.Count(remaining[:start], "\n") + 1})
-		b.consumedLineCount += strings.Count(remaining[:len(remaining)-len(rest)], "\n")
+		consumed := remaining[:len(remaining)-len(rest)]
+		items = append(items, b.newItem(item, consumed, start))
+		b.consumedLineCount += strings.Count(consumed, "\n")
 		remaining = rest
 	}
 	b.pending.Reset()
 	b.pending.WriteString(remaining)
-	if b.nextScanBytes = 0; len(remaining) > longStatementBytes {
+	b.nextScanBytes = 0
+	if len(remaining) > longStatementBytes {
 		b.nextScanBytes = min(2*len(remaining), query.MaxRequestBytes)
 	}
 	return items
+}
+
+// newItem returns the item with the given text, which starts at offset start of consumed.
+func (b *inputBuffer) newItem(text, consumed string, start int) inputItem {
+	item := inputItem{text: text, lineNumber: b.consumedLineCount + strings.Count(consumed[:start], "\n") + 1}
+	switch {
+	case !item.isCommand():
+		item.err = syntax.CheckComments(consumed)
+	case strings.Contains(text, "\r"):
+		item.err = syntax.ErrCarriageReturn
+	default:
+		item.err = syntax.CheckComments(consumed[:start])
+	}
+	return item
+}
+
+// findPendingDefect returns an item for a defective comment that follows the last complete item.
+func (b *inputBuffer) findPendingDefect(isLast bool) []inputItem {
+	pending := b.pending.String()
+	if b.nextScanBytes > 0 && !isLast || findItemStart(pending) >= 0 {
+		return nil
+	}
+	if item := b.newItem("", pending, 0); errors.Is(item.err, syntax.ErrCarriageReturn) || isLast && item.err != nil {
+		return []inputItem{item}
+	}
+	return nil
 }
 
 // findItemStart skips white space, comments and empty statements. It returns -1 if nothing follows.
@@ -84,21 +115,6 @@ func cutItem(text string) (item, rest string, isTerminated bool) {
 
 // isIncomplete reports whether the pending text ends within a statement or a block comment.
 func (b *inputBuffer) isIncomplete() bool { return !syntax.IsComplete(";" + b.pending.String()) }
-
-// isCommentedOutByLineEnds reports whether the input has no line feed, and lastText ends it within a
-// line comment that contains further lines.
-func (b *inputBuffer) isCommentedOutByLineEnds(lastText []byte) bool {
-	text := b.pending.String() + string(lastText)
-	if b.consumedLineCount > 0 || strings.Contains(text, "\n") {
-		return false
-	}
-	scanner, commentOffset := syntax.NewScanner(text), 0
-	for token := scanner.Next(); token.Kind != syntax.KindEnd; token = scanner.Next() {
-		commentOffset = token.EndOffset()
-	}
-	_, comment, _ := strings.Cut(text[commentOffset:], "--")
-	return strings.Contains(strings.TrimRight(comment, "\r "), "\r")
-}
 
 func (b *inputBuffer) checkSize(maxBytes int) error {
 	if b.pending.Len() > maxBytes {

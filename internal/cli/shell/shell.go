@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"quorate/client"
@@ -42,9 +43,7 @@ type Shell struct {
 	maxRequestBytes int
 	// transaction is nil outside BEGIN ... COMMIT.
 	transaction *queuedTransaction
-	// transactionPrefix holds a script's PRAGMA foreign_keys = OFF, which SQLite's dumps and migrations
-	// put before BEGIN. A node keeps the setting for one transaction, so each one repeats it.
-	transactionPrefix []inputItem
+	group       statementGroup
 }
 
 // errQuit ends the session successfully.
@@ -76,31 +75,47 @@ func (s *Shell) runSource(ctx context.Context, source io.Reader) error {
 	for {
 		byteCount, readErr := text.Read(chunk)
 		isLast := errors.Is(readErr, io.EOF)
-		if isLast && input.isCommentedOutByLineEnds(chunk[:byteCount]) {
-			return errors.New("lines end with CR alone, which does not end a -- comment; save the script with LF or CRLF")
-		}
-		if err := s.runItems(ctx, input.addText(string(chunk[:byteCount]), isLast)); err != nil || isLast {
+		items := input.addText(string(chunk[:byteCount]), isLast)
+		if err := s.runItems(ctx, append(items, input.findPendingDefect(isLast)...)); err != nil {
 			return err
 		}
+		if isLast {
+			return s.flushGroup(ctx)
+		}
 		if err := cmp.Or(readErr, input.checkSize(s.maxRequestBytes)); err != nil {
-			return fmt.Errorf("read input after line %d: %w", input.consumedLineCount, err)
+			return fmt.Errorf("read input after line %d: %w%s", input.consumedLineCount, err, describeUnsent(s.group.statements))
 		}
 	}
 }
 
 func (s *Shell) runItems(ctx context.Context, items []inputItem) error {
+	if index := slices.IndexFunc(items, func(item inputItem) bool { return item.err != nil }); index >= 0 {
+		return s.locateError(items[index], fmt.Errorf("%w%s", items[index].err, describeUnsent(slices.Concat(s.group.statements, items))))
+	}
 	for _, item := range items {
-		var err error
-		if item.isCommand() {
-			err = s.locateError(item, s.runCommand(ctx, item.text))
-		} else {
-			err = s.runStatement(ctx, item)
-		}
-		if err != nil {
+		if err := s.runItem(ctx, item); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// describeUnsent returns the end of an error message about items that were read and will not run.
+func describeUnsent(items []inputItem) string {
+	if len(items) == 0 {
+		return ""
+	}
+	return fmt.Sprintf(" (the script stopped at line %d)", items[0].lineNumber)
+}
+
+func (s *Shell) runItem(ctx context.Context, item inputItem) error {
+	if !item.isCommand() {
+		return s.runStatement(ctx, item)
+	}
+	if err := s.flushGroup(ctx); err != nil {
+		return err
+	}
+	return s.locateError(item, s.runCommand(ctx, item.text))
 }
 
 func (s *Shell) locateError(item inputItem, err error) error {

@@ -42,6 +42,9 @@ func (s *Shell) runStatement(ctx context.Context, statement inputItem) error {
 	verb := scanner.Next()
 	switch isBoundary := isTransactionBoundary(verb, &scanner); {
 	case isBoundary && verb.Is("BEGIN"):
+		if err := s.flushGroup(ctx); err != nil {
+			return err
+		}
 		return s.locateError(statement, s.beginTransaction())
 	case s.transaction == nil && (isBoundary || verb.IsAny("SAVEPOINT", "RELEASE", "ROLLBACK")):
 		return s.locateError(statement, fmt.Errorf("%s needs a transaction that BEGIN has opened", verb.Text))
@@ -56,25 +59,11 @@ func (s *Shell) runStatement(ctx context.Context, statement inputItem) error {
 	}
 }
 
-func (s *Shell) runOutsideTransaction(ctx context.Context, statement inputItem) error {
-	scanner := syntax.NewScanner(statement.text)
-	if !s.isInteractive && scanner.Next().Is("PRAGMA") && scanner.Next().Is("foreign_keys") && scanner.Next().Is("=") {
-		if s.transactionPrefix = nil; !scanner.Next().IsAny("ON", "TRUE", "YES", "1") {
-			s.transactionPrefix = []inputItem{statement}
-		}
-		return nil
-	}
-	if syntax.IsReadOnly(statement.text) {
-		return s.sendStatements(ctx, statement)
-	}
-	return s.sendStatements(ctx, append(slices.Clone(s.transactionPrefix), statement)...)
-}
-
 func (s *Shell) beginTransaction() error {
 	if s.transaction != nil {
 		return errors.New("cannot start a transaction within a transaction")
 	}
-	s.transaction = &queuedTransaction{statements: slices.Clone(s.transactionPrefix)}
+	s.transaction = &queuedTransaction{statements: s.group.listPragmas()}
 	if s.isInteractive {
 		s.printMessage("Statements are queued. COMMIT runs them atomically and prints their results.")
 	}

@@ -53,7 +53,7 @@ func (s *Session) prepareKeyQuery(locking *lockingState, text string) error {
 	sql = sql[:fromOffset] + keyColumns + " " + sql[fromOffset:]
 	script := s.NewScript(sql)
 	defer script.Close()
-	replacement, names, _ := anonymizeParameters(sql) // SQLite refuses too many parameters as well.
+	replacement, names, _ := anonymizeParameters(sql) // The statement itself has passed the limit.
 	compiled, _, err := script.Prepare(0, replacement, true)
 	if err != nil {
 		return err

@@ -134,7 +134,7 @@ func TestTableRebuildDoesNotCascade(t *testing.T) {
 	requireEqual(t, node.executeAtomic("DROP TABLE parent"), violation)
 	requireEqual(t, node.executeAtomic("PRAGMA foreign_keys = OFF; INSERT INTO child VALUES (2)"), violation)
 	requireEqual(t, node.executeAtomic("PRAGMA defer_foreign_keys = ON; INSERT INTO child VALUES (2); PRAGMA defer_foreign_keys = OFF"),
-		violation)
+		"error: FOREIGN KEY constraint failed")
 	requireEqual(t, node.querySQL("SELECT * FROM child"), "1")
 	node.mustExecute("DELETE FROM parent")
 	requireEqual(t, node.querySQL("SELECT count(*) FROM child"), "0")

@@ -1,0 +1,181 @@
+package shell
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"quorate/internal/sql/syntax"
+)
+
+// maxGroupedStatements is below the number of statements that one HTTP request may have.
+const maxGroupedStatements = 200_000
+
+// scopedPragmaDefaults holds the settings that SQLite keeps for a connection and a node for one transaction.
+var scopedPragmaDefaults = map[string]bool{"foreign_keys": true, "defer_foreign_keys": false, "legacy_alter_table": false}
+
+// rebuildPatterns holds the first two keywords of each statement, for both ways to rebuild a table.
+var rebuildPatterns = [][rebuildLength][2]string{
+	{{"CREATE", "TABLE"}, {"INSERT", "INTO"}, {"DROP", "TABLE"}, {"ALTER", "TABLE"}},
+	{{"ALTER", "TABLE"}, {"CREATE", "TABLE"}, {"INSERT", "INTO"}, {"DROP", "TABLE"}},
+}
+
+const rebuildLength = 4
+
+// scopedPragma is a statement that changed a setting of scopedPragmaDefaults from its default.
+type scopedPragma struct {
+	name      string
+	statement inputItem
+}
+
+// statementGroup holds the statements of a script, outside BEGIN ... COMMIT, that must not be half
+// applied: those that run while foreign keys are off or deferred, and those of a table rebuild.
+// Migration tools generate both without BEGIN.
+type statementGroup struct {
+	// pragmas are in effect at the present position of the script.
+	pragmas []scopedPragma
+	// prefix holds the pragmas that were in effect before statements[0].
+	prefix     []inputItem
+	statements []inputItem
+	byteCount  int
+	// isAtomic is false while statements is only a possible start of a table rebuild.
+	isAtomic bool
+}
+
+func (g *statementGroup) listPragmas() []inputItem {
+	var statements []inputItem
+	for _, pragma := range g.pragmas {
+		statements = append(statements, pragma.statement)
+	}
+	return statements
+}
+
+// recordPragma reports whether statement sets one of scopedPragmaDefaults.
+func (g *statementGroup) recordPragma(statement inputItem) bool {
+	name, value := syntax.ParsePragmaSetting(statement.text)
+	defaultValue, found := scopedPragmaDefaults[name]
+	if !found {
+		return false
+	}
+	g.pragmas = slices.DeleteFunc(g.pragmas, func(pragma scopedPragma) bool { return pragma.name == name })
+	if syntax.IsPragmaEnabled(value) != defaultValue {
+		g.pragmas = append(g.pragmas, scopedPragma{name, statement})
+	}
+	return true
+}
+
+func (g *statementGroup) areForeignKeysSuspended() bool {
+	return slices.ContainsFunc(g.pragmas, func(pragma scopedPragma) bool { return pragma.name != "legacy_alter_table" })
+}
+
+func (g *statementGroup) addStatement(statement inputItem) {
+	if len(g.statements) == 0 {
+		g.prefix = g.listPragmas()
+	}
+	g.statements = append(g.statements, statement)
+	g.byteCount += len(statement.text)
+}
+
+// startsRebuild reports whether statements match the start of one of rebuildPatterns.
+func startsRebuild(statements []inputItem) bool {
+	return slices.ContainsFunc(rebuildPatterns, func(pattern [rebuildLength][2]string) bool {
+		return slices.EqualFunc(statements, pattern[:len(statements)], func(statement inputItem, keywords [2]string) bool {
+			scanner := syntax.NewScanner(statement.text)
+			return scanner.Next().Is(keywords[0]) && scanner.Next().Is(keywords[1]) && (keywords[0] != "ALTER" || renamesTable(statement))
+		})
+	})
+}
+
+func renamesTable(alter inputItem) bool {
+	tokens := syntax.Tokenize(alter.text)
+	return len(tokens) > 3 && tokens[len(tokens)-3].Is("RENAME")
+}
+
+// runOutsideTransaction sends statement, or holds it in s.group until its transaction is complete.
+func (s *Shell) runOutsideTransaction(ctx context.Context, statement inputItem) error {
+	group := &s.group
+	if s.isInteractive {
+		return s.sendStatements(ctx, statement)
+	}
+	isPragma := group.recordPragma(statement)
+	switch {
+	case isPragma && group.isAtomic && group.areForeignKeysSuspended():
+		group.addStatement(statement)
+		return nil
+	case isPragma:
+		return s.flushGroup(ctx)
+	case len(group.statements) == 0 && syntax.IsReadOnly(statement.text):
+		return s.sendStatements(ctx, statement)
+	case group.areForeignKeysSuspended():
+		return s.extendAtomicGroup(ctx, statement)
+	default:
+		return s.extendRebuild(ctx, statement)
+	}
+}
+
+func (s *Shell) extendAtomicGroup(ctx context.Context, statement inputItem) error {
+	group := &s.group
+	// The margin is for the request's encoding.
+	isFull := len(group.statements) >= maxGroupedStatements || group.byteCount+len(statement.text) > s.maxRequestBytes/3*2
+	if isFull && len(group.statements) > 0 {
+		s.printMessage("Committing before line %d: the statements without foreign keys exceed one transaction.", statement.lineNumber)
+		if err := s.flushGroup(ctx); err != nil {
+			return err
+		}
+	}
+	group.addStatement(statement)
+	group.isAtomic = true
+	return nil
+}
+
+// extendRebuild sends, each by itself, the statements that cannot be part of a table rebuild.
+func (s *Shell) extendRebuild(ctx context.Context, statement inputItem) error {
+	group := &s.group
+	group.addStatement(statement)
+	for !startsRebuild(group.statements) {
+		first := group.statements[0]
+		group.statements = group.statements[1:]
+		group.byteCount -= len(first.text)
+		if err := s.sendWithPragmas(ctx, group.prefix, first); err != nil {
+			return err
+		}
+	}
+	if len(group.statements) < rebuildLength {
+		return nil
+	}
+	group.isAtomic = true
+	return s.flushGroup(ctx)
+}
+
+func (s *Shell) sendWithPragmas(ctx context.Context, pragmas []inputItem, statement inputItem) error {
+	if syntax.IsReadOnly(statement.text) {
+		return s.sendStatements(ctx, statement)
+	}
+	return s.sendStatements(ctx, append(slices.Clone(pragmas), statement)...)
+}
+
+// flushGroup sends the statements that s.group holds.
+func (s *Shell) flushGroup(ctx context.Context) error {
+	group := s.group
+	s.group = statementGroup{pragmas: group.pragmas}
+	if group.isAtomic {
+		return s.sendAtomicGroup(ctx, group.prefix, group.statements)
+	}
+	for _, statement := range group.statements {
+		if err := s.sendWithPragmas(ctx, group.prefix, statement); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Shell) sendAtomicGroup(ctx context.Context, pragmas, statements []inputItem) error {
+	// A node refuses a scoped PRAGMA that no statement follows.
+	for new(statementGroup).recordPragma(statements[len(statements)-1]) {
+		statements = statements[:len(statements)-1]
+	}
+	if err := s.sendStatements(ctx, slices.Concat(pragmas, statements)...); err != nil {
+		return fmt.Errorf("%w (lines %d to %d were one transaction)", err, statements[0].lineNumber, statements[len(statements)-1].lineNumber)
+	}
+	return nil
+}
