@@ -31,7 +31,7 @@ func TestImportReadsTheFormsThatSpreadsheetsSave(t *testing.T) {
 func TestImportReadsRawCSVOutput(t *testing.T) {
 	const content = `id,"city, ""zone""",code,price,since,active,scan
 9223372036854775807,"=a
-'); DROP TABLE rates; --","",-0.1,2027-01-08 10:00:00,1,x'00ff'
+'); DROP TABLE rates; --","",-0.1,2027-01-08,1,x'00ff'
 ,,x,,,,
 `
 	// The unary plus hides the declared types, by which database/sql would convert the values.
@@ -67,6 +67,37 @@ func TestImportRefusesAmbiguousOrMalformedFileBeforeWriting(t *testing.T) {
 	database.expectOutput(t, "SELECT id FROM rates", "id\n")
 }
 
+func TestImportStoresTypedValuesInTheirCanonicalForm(t *testing.T) {
+	for _, test := range []struct{ declaredType, field, expected, expectedError string }{
+		{"TIMESTAMPTZ", "2027-01-08T10:00:00+02:00", "2027-01-08 08:00:00", ""},
+		{"TIMESTAMP", "2027-01-08T10:00:00.50Z", "2027-01-08 10:00:00.5", ""},
+		{"DATETIME", "2027-01-08 23:30-01", "2027-01-09 00:30:00", ""},
+		{"DATETIME", "2027-01-08", "2027-01-08 00:00:00", ""},
+		{"DATETIME", "2027-01-08 at noon", "", "is not a time"},
+		{"DATE", "2027-01-08 00:00:00", "2027-01-08", ""},
+		{"DATE", "2027-01-08 10:00:00", "", "time of day"},
+		{"TIME", "09:05", "09:05:00", ""},
+		{"NUMERIC(5,2)", "1.2351", "1.24", ""},
+		{"NUMERIC(5,2)", "1234", "", "does not fit"},
+		{"SMALLINT", "40000", "", "does not fit"},
+		{"VARCHAR(3)", " 07", " 07", ""},
+		{"VARCHAR(3)", "Oslo", "", "does not fit"},
+		{"UUID", "A0EEBC999C0B4EF8BB6D6BB9BD380A11", "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11", ""},
+		{"JSONB", "[ 1 ]", "[1]", ""},
+		{"JSON", "{", "", "does not fit"},
+		{"BYTEA", `\xcafe`, "x'cafe'", ""},
+		{"BOOLEAN", "Yes", "1", ""},
+	} {
+		database := newMemoryDatabase(t, "CREATE TABLE t(a "+test.declaredType+")")
+		script := buildImport(t, "a\n"+test.field, "t") + "SELECT +a AS a FROM t"
+		if test.expectedError != "" {
+			database.expectError(t, script, test.expectedError)
+		} else {
+			database.expectOutput(t, script, "a\n"+test.expected+"\n")
+		}
+	}
+}
+
 func TestFailedImportReportsItsCommittedRows(t *testing.T) {
 	database, content := newMemoryDatabase(t, ratesSchema), "id,code\n"
 	for _, id := range []int{1, 2, 3, 1} {
@@ -80,7 +111,8 @@ func FuzzRowsMatchTheHeader(f *testing.F) {
 	f.Add("title\na;;b;c\n1.234,5;;x'00';2027-01-08\n")
 	f.Fuzz(func(t *testing.T, content string) {
 		job := importer{
-			decimalStyle: "comma", columns: []importColumn{{"a", columnNumber, false}, {"b", columnBlob, false}, {"c", columnDate, false}},
+			decimalStyle: "comma",
+			columns:      []importColumn{{name: "a", kind: columnNumber}, {name: "b", kind: columnBlob}, {name: "c", kind: columnDate}},
 		}
 		_ = job.readBatches(strings.NewReader(content), func(statements []client.Statement, _ []int) error {
 			for _, statement := range statements {
