@@ -12,6 +12,7 @@ import (
 
 	"quorate/client"
 	"quorate/internal/sql/syntax"
+	"quorate/internal/sql/types"
 )
 
 // importBatchBytes is about the size of one transaction of an import. Other writes wait for it.
@@ -44,7 +45,9 @@ func (s *Shell) runImport(ctx context.Context, arguments []string) error {
 		return fmt.Errorf("no such table: %s; create it first, so that the column types are known", job.table)
 	}
 	for _, row := range rows {
-		job.columns = append(job.columns, importColumn{name: row[0], kind: classifyType(row[1]), isNotNull: row[2] != "0"})
+		job.columns = append(job.columns, importColumn{
+			name: row[0], kind: classifyType(row[1]), declaredType: types.ParseDeclared(row[1]), isNotNull: row[2] != "0",
+		})
 	}
 	if err := job.importFile(ctx, path); err != nil {
 		return fmt.Errorf("import %s (rows committed: %d): %w", path, job.committedRowCount, err)

@@ -6,7 +6,8 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
-	"time"
+
+	"quorate/internal/sql/types"
 )
 
 type columnKind int
@@ -21,9 +22,10 @@ const (
 )
 
 type importColumn struct {
-	name      string
-	kind      columnKind
-	isNotNull bool
+	name         string
+	kind         columnKind
+	declaredType types.Type
+	isNotNull    bool
 }
 
 // typeKeywords starts with SQLite's affinity rules, in their order.
@@ -34,7 +36,7 @@ var typeKeywords = []struct {
 	{"INT", columnInteger}, {"CHAR", columnText}, {"CLOB", columnText}, {"TEXT", columnText}, {"BLOB", columnBlob},
 	{"REAL", columnNumber}, {"FLOA", columnNumber},
 	{"DOUB", columnNumber}, {"NUM", columnNumber}, {"DEC", columnNumber}, //nolint:misspell // These are prefixes.
-	{"BOOL", columnBoolean}, {"DATE", columnDate}, {"TIMESTAMP", columnDate},
+	{"BOOL", columnBoolean}, {"DATE", columnDate}, {"TIMESTAMP", columnDate}, {"BYTEA", columnBlob},
 }
 
 func classifyType(declaredType string) columnKind {
@@ -72,7 +74,7 @@ var numberStyles = map[string]*numberStyle{
 var (
 	// ambiguousNumberPattern matches 1.234, which is an integer where the decimal mark is a comma.
 	ambiguousNumberPattern = regexp.MustCompile(`^\D?[1-9]\d{0,2}\.\d{3}$`)
-	blobPattern            = regexp.MustCompile(`^[xX]'((?:[[:xdigit:]]{2})*)'$`)
+	blobPattern            = regexp.MustCompile(`^(?:[xX]'((?:[[:xdigit:]]{2})*)'|\\x((?:[[:xdigit:]]{2})*))$`)
 	errNotNumber           = errors.New("is not a number in the expected style; " +
 		"a decimal comma or grouped digits need --decimal=comma or --decimal=point, and a missing value is an empty field")
 )
@@ -85,35 +87,36 @@ type fieldConverter struct {
 }
 
 func (c fieldConverter) convertField(field string, column *importColumn) (any, error) {
-	if column.kind == columnText && (field != "" || column.isNotNull) {
-		return field, nil
+	keepsSpaces := column.kind == columnText && (column.declaredType.Kind == types.Any || column.declaredType.Kind == types.Text)
+	if keepsSpaces && (field != "" || column.isNotNull) {
+		return storeTypedField(field, column.declaredType)
 	}
-	if field = strings.TrimSpace(field); field == "" {
+	field = strings.TrimSpace(field)
+	if field == "" {
 		return nil, nil
 	}
 	switch column.kind {
+	case columnText:
+		return storeTypedField(field, column.declaredType)
 	case columnBoolean:
-		if value, err := strconv.ParseBool(field); err == nil {
+		if value, err := types.ParseBoolean(field); err == nil {
 			return value, nil
 		}
-		return nil, errors.New("is not true, false, 1 or 0")
+		return nil, errors.New("is not true, false, yes, no, 1 or 0")
 	case columnDate:
-		if _, err := time.Parse(time.DateOnly, field[:min(len(field), len(time.DateOnly))]); err == nil {
-			return field, nil
-		}
-		return nil, errors.New("does not start with a date in the form YYYY-MM-DD")
+		return storeDateField(field, column.declaredType)
 	case columnBlob:
 		if match := blobPattern.FindStringSubmatch(field); match != nil {
-			return hex.DecodeString(match[1])
+			return hex.DecodeString(match[1] + match[2])
 		}
 		return nil, errors.New("is not a BLOB in the form x'cafe'")
 	default:
-		return c.parseNumber(field, column.kind == columnInteger)
+		return c.parseNumber(field, column)
 	}
 }
 
-func (c fieldConverter) parseNumber(field string, needsInteger bool) (any, error) {
-	style := numberStyles[c.decimalStyle]
+func (c fieldConverter) parseNumber(field string, column *importColumn) (any, error) {
+	style, needsInteger := numberStyles[c.decimalStyle], column.kind == columnInteger
 	if !style.pattern.MatchString(field) {
 		return nil, errNotNumber
 	}
@@ -121,8 +124,14 @@ func (c fieldConverter) parseNumber(field string, needsInteger bool) (any, error
 		return nil, errors.New("is ambiguous; pass --decimal=point or --decimal=comma")
 	}
 	normalized := style.replacer.Replace(field)
+	if column.declaredType.Kind == types.Numeric {
+		return storeTypedField(normalized, column.declaredType)
+	}
 	whole, fraction, _ := strings.Cut(normalized, ".")
 	if integer, err := strconv.ParseInt(whole, 10, 64); err == nil && strings.Trim(fraction, "0") == "" {
+		if column.declaredType.IsLimited {
+			return storeTypedField(whole, column.declaredType)
+		}
 		return integer, nil
 	}
 	if needsInteger {
