@@ -7,3 +7,6 @@ const RetrySinceHeader = "X-Quorate-Retry-Since"
 
 // ClusterIDHeader names the cluster that a request is meant for. A node of any other cluster refuses it.
 const ClusterIDHeader = "X-Quorate-Cluster-Id"
+
+// LogIndexHeader accompanies a backup file. Its value is the log index whose state the file holds.
+const LogIndexHeader = "X-Quorate-Log-Index"

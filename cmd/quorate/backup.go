@@ -1,7 +1,9 @@
 package main
 
 import (
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
@@ -20,6 +22,7 @@ const standardStreamPath = "-"
 
 type backupFlags struct {
 	overwrite bool
+	checksum  string
 }
 
 func newBackupCommand() *cobra.Command {
@@ -35,25 +38,35 @@ func newRestoreCommand() *cobra.Command {
 	command := newClientCommand("restore FILE", "Load a backup, a SQLite database or a .dump script (- for standard input)",
 		cobra.ExactArgs(1), flags.runRestore)
 	command.Flags().BoolVar(&flags.overwrite, "overwrite", false, "replace the cluster's database even if it has tables")
+	command.Flags().StringVar(&flags.checksum, "checksum", "", "refuse FILE unless it has this `SHA256`, which quorate backup printed")
 	return addConfirmationFlag(command)
 }
 
 func (f *backupFlags) runBackup(command *cobra.Command, cluster *client.Client, arguments []string) error {
-	var sizeBytes int64
+	var report client.BackupReport
+	hasher := sha256.New()
+	formatSummary := func(destination string) string {
+		return fmt.Sprintf("Saved %s to %s. Log index %d, checksum sha256:%x",
+			formatBytes(report.SizeBytes), destination, report.LogIndex, hasher.Sum(nil))
+	}
 	download := func(destination io.Writer) (err error) {
 		progress := newProgressBar(command, "Backup", -1)
-		sizeBytes, err = cluster.Backup(command.Context(), io.MultiWriter(destination, progress), progress.ChangeMax64)
+		report, err = cluster.BackupWithReport(command.Context(), io.MultiWriter(destination, hasher, progress), progress.ChangeMax64)
 		return errors.Join(err, progress.Finish())
 	}
 	path := arguments[0]
 	if path != standardStreamPath {
 		err := backupfile.Write(path, f.overwrite, download)
-		return printSuccess(command, err, "Saved %s to %s.", formatBytes(sizeBytes), path)
+		return printSuccess(command, err, "%s", formatSummary(path))
 	}
 	if isTerminal(command.OutOrStdout()) {
 		return errors.New("standard output is a terminal; redirect it or name a FILE")
 	}
-	return download(command.OutOrStdout())
+	if err := download(command.OutOrStdout()); err != nil {
+		return err
+	}
+	command.PrintErrln(formatSummary("standard output"))
+	return nil
 }
 
 func (f *backupFlags) runRestore(command *cobra.Command, cluster *client.Client, arguments []string) error {
@@ -66,7 +79,14 @@ func (f *backupFlags) runRestore(command *cobra.Command, cluster *client.Client,
 	upload := func(source io.Reader, sizeBytes int64) error {
 		progress := newProgressBar(command, "Restore", sizeBytes)
 		defer progress.Close()
-		return cluster.Restore(command.Context(), io.TeeReader(source, progress), f.overwrite)
+		if f.checksum != "" {
+			source = backupfile.RequireChecksum(source, f.checksum)
+		}
+		warnings, err := cluster.RestoreWithWarnings(command.Context(), io.TeeReader(source, progress), f.overwrite)
+		for _, warning := range warnings {
+			command.PrintErrln("Warning:", warning)
+		}
+		return err
 	}
 	if path == standardStreamPath {
 		return printSuccess(command, upload(openStandardInput(command), -1), "Restored standard input.")

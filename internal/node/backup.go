@@ -5,6 +5,7 @@ import (
 	"io"
 	"time"
 
+	"quorate/internal/sql/backup"
 	"quorate/internal/sql/importer"
 	"quorate/internal/sql/query"
 	"quorate/internal/sql/writer"
@@ -67,34 +68,34 @@ func (n *Node) confirmBackup(ctx context.Context, snapshotCount int) error {
 }
 
 // OpenBackup implements service.Backups. It reads the local replica, which spares the leader.
-func (n *Node) OpenBackup(ctx context.Context) (io.ReadCloser, int64, error) {
+func (n *Node) OpenBackup(ctx context.Context) (backup.Image, error) {
 	snapshotCount := n.machine.GetSnapshotCount()
 	if err := n.waitForLeaderState(ctx); err != nil {
-		return nil, 0, err
+		return backup.Image{}, err
 	}
-	backup, size, err := n.machine.Database.OpenBackup()
+	image, err := n.machine.Database.OpenBackup()
 	if err != nil {
-		return nil, 0, n.classifyReadError(err)
+		return backup.Image{}, n.classifyReadError(err)
 	}
 	if err := n.confirmBackup(ctx, snapshotCount); err != nil {
-		backup.Close()
-		return nil, 0, err
+		image.Close()
+		return backup.Image{}, err
 	}
-	return backup, size, nil
+	return image, nil
 }
 
 // Restore implements service.Backups.
-func (n *Node) Restore(ctx context.Context, source io.Reader, overwrite bool) error {
+func (n *Node) Restore(ctx context.Context, source io.Reader, overwrite bool) (warnings []string, err error) {
 	if err := n.waitForLeaderState(ctx); err != nil {
-		return err
+		return nil, err
 	}
 	local := n.machine.Database
 	file, err := importer.Import(source, local.TemporaryDirectory, func() *query.Error { return local.CheckCanceled(ctx) })
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer file.Reset()
-	return writer.SendRestore(file, overwrite, func(step writer.RestoreStep) error {
+	return file.Warnings, writer.SendRestore(file, overwrite, func(step writer.RestoreStep) error {
 		if err := local.CheckCanceled(ctx); err != nil && step.Action != writer.RestoreAbort {
 			return err
 		}

@@ -15,18 +15,20 @@ func TestBackupAndRestoreThroughFollowers(t *testing.T) {
 	cluster := startCluster(t)
 	leader, followers := cluster.waitUntilReady()
 	leader.executeSQL("INSERT INTO items VALUES (1, zeroblob(1500000)), (2, 'second')")
-	backup, size, err := followers[0].OpenBackup(t.Context())
+	backup, err := followers[0].OpenBackup(t.Context())
 	require.NoError(t, err)
 	leader.executeSQL("DELETE FROM items")
 	image, err := io.ReadAll(backup)
 	require.NoError(t, backup.Close())
-	if err != nil || int64(len(image)) != size {
-		t.Fatalf("read %d bytes with error %v, expected %d", len(image), err, size)
+	if err != nil || int64(len(image)) != backup.SizeBytes {
+		t.Fatalf("read %d bytes with error %v, expected %d", len(image), err, backup.SizeBytes)
 	}
 
-	requireClass(t, followers[1].Restore(t.Context(), bytes.NewReader(image), false), query.ClassInvalid)
+	_, err = followers[1].Restore(t.Context(), bytes.NewReader(image), false)
+	requireClass(t, err, query.ClassInvalid)
 	leader.expectItemCount(0)
-	require.NoError(t, followers[1].Restore(t.Context(), bytes.NewReader(image), true))
+	_, err = followers[1].Restore(t.Context(), bytes.NewReader(image), true)
+	require.NoError(t, err)
 	leader.expectItemCount(2)
 	cluster.expectConsistency()
 }
@@ -38,7 +40,7 @@ func TestLaggingFollowerServesNoOutdatedBackup(t *testing.T) {
 	followers[0].expectItemCount(1)
 	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
 	defer cancel()
-	if backup, _, err := followers[0].OpenBackup(ctx); err == nil {
+	if backup, err := followers[0].OpenBackup(ctx); err == nil {
 		backup.Close()
 		t.Fatal("a follower without the acknowledged write served a backup")
 	}

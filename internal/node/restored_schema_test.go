@@ -1,7 +1,10 @@
 package node
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
+	"io"
 	"strings"
 	"testing"
 
@@ -19,9 +22,11 @@ CREATE TABLE notes_segments(blockid INTEGER PRIMARY KEY, block BLOB);
 CREATE TABLE notes_archive(note);
 PRAGMA writable_schema=OFF;`
 
-func (n *testNode) restoreScript(script string) {
+func (n *testNode) restoreScript(script string) (warnings []string) {
 	n.t.Helper()
-	require.NoError(n.t, n.Restore(n.t.Context(), strings.NewReader(script), true))
+	warnings, err := n.Restore(n.t.Context(), strings.NewReader(script), true)
+	require.NoError(n.t, err)
+	return warnings
 }
 
 func (n *testNode) dumpScript(tableNames ...string) string {
@@ -50,6 +55,43 @@ func TestDoubleQuotedStringInARestoredSchemaDoesNotBlockMigrations(t *testing.T)
 		n.executeSQL("INSERT INTO u VALUES ('a')")
 		n.expectStatementError("INSERT INTO u VALUES ('c')", "CHECK constraint failed")
 	}
+}
+
+func TestRestoreWarnsOfWhatWillNotWork(t *testing.T) {
+	n := startStandalone(t)
+	for script, expected := range map[string]string{
+		"CREATE TABLE t(x TEXT); INSERT INTO t VALUES('S\xe3o'); INSERT INTO t VALUES('\xe3')":              "not valid UTF-8",
+		"CREATE TABLE p(id INTEGER PRIMARY KEY); CREATE TABLE c(id REFERENCES p); INSERT INTO c VALUES (1)": "violate a foreign key",
+		"CREATE TABLE t(x); CREATE TEMP TABLE u(x)":                                                         "is temporary",
+		"CREATE VIEW v AS SELECT custom(1)":                                                                 "no such function: custom",
+		fts4Script:                                                                                          "no such module: fts4",
+	} {
+		if warnings := n.restoreScript(script); len(warnings) != 1 || !strings.Contains(warnings[0], expected) {
+			t.Errorf("script %q: warnings %q, expected one with %q", script, warnings, expected)
+		}
+	}
+}
+
+func TestRestoreRefusesABackupWithAChangedByte(t *testing.T) {
+	n := startStandalone(t)
+	n.executeSQL("INSERT INTO items (content) VALUES ('amount 100')")
+	image, err := n.OpenBackup(t.Context())
+	require.NoError(t, err)
+	content, err := io.ReadAll(image)
+	require.NoError(t, errors.Join(err, image.Close()))
+	for _, offset := range []int{bytes.Index(content, []byte("amount 100")), 18, 27, 31, 95, len(content) - 1} {
+		damaged := bytes.Clone(content)
+		damaged[offset] ^= 3
+		if _, err := n.Restore(t.Context(), bytes.NewReader(damaged), true); err == nil || !strings.Contains(err.Error(), "checksum") {
+			t.Errorf("changed byte %d: error = %v, expected one about the checksum", offset, err)
+		}
+	}
+	if warnings := n.restoreScript(string(content)); len(warnings) > 0 {
+		t.Errorf("warnings %q, expected none", warnings)
+	}
+	content[27], content[95] = 1, 1 // SQLite counts its own commits in these fields.
+	n.restoreScript(string(content))
+	n.expectItemCount(1)
 }
 
 func TestDefinitionsFollowTheRulesForDoubleQuotes(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"quorate/api"
 	"quorate/internal/node/service"
 	"quorate/internal/security/audit"
+	"quorate/internal/sql/backup"
 	"quorate/internal/sql/query"
 )
 
@@ -58,14 +59,15 @@ func (n *Node) TransferLeadership(ctx context.Context, nodeID string) error {
 }
 
 // OpenBackup implements service.Backups.
-func (n *Node) OpenBackup(ctx context.Context) (io.ReadCloser, int64, error) {
-	backup, size, err := n.Node.OpenBackup(ctx)
-	return backup, size, n.recordOutcome(service.GetClient(ctx), audit.EventBackup, err)
+func (n *Node) OpenBackup(ctx context.Context) (backup.Image, error) {
+	image, err := n.Node.OpenBackup(ctx)
+	return image, n.recordOutcome(service.GetClient(ctx), audit.EventBackup, err)
 }
 
 // Restore implements service.Backups.
-func (n *Node) Restore(ctx context.Context, source io.Reader, overwrite bool) error {
-	return n.recordOutcome(service.GetClient(ctx), audit.EventRestore, n.Node.Restore(ctx, source, overwrite), "overwrite", overwrite)
+func (n *Node) Restore(ctx context.Context, source io.Reader, overwrite bool) ([]string, error) {
+	warnings, err := n.Node.Restore(ctx, source, overwrite)
+	return warnings, n.recordOutcome(service.GetClient(ctx), audit.EventRestore, err, "overwrite", overwrite)
 }
 
 // CancelJob implements service.Jobs.

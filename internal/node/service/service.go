@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"quorate/api"
+	"quorate/internal/sql/backup"
 	"quorate/internal/sql/query"
 )
 
@@ -70,11 +71,11 @@ type Cluster interface {
 
 // Backups moves whole databases in and out as ordinary SQLite files.
 type Backups interface {
-	// OpenBackup returns a linearizable image of the database and its size in bytes.
-	OpenBackup(ctx context.Context) (io.ReadCloser, int64, error)
+	// OpenBackup returns a linearizable image of the database.
+	OpenBackup(ctx context.Context) (backup.Image, error)
 	// Restore atomically replaces the database with source, a SQLite file or a SQL script. It
 	// refuses to replace a database that has a schema unless overwrite is set.
-	Restore(ctx context.Context, source io.Reader, overwrite bool) error
+	Restore(ctx context.Context, source io.Reader, overwrite bool) (warnings []string, err error)
 }
 
 // Credential is the replicated record of one user.

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"io"
+	"strconv"
 	"strings"
 
 	"github.com/klauspost/compress/gzip"
@@ -58,7 +59,11 @@ func (s *Server) openBackup(ctx context.Context, request *fasthttp.RequestCtx) (
 			return nil, 0, query.NewError(query.ClassInvalid, "the URL parameter tables needs fmt=sql")
 		}
 		request.SetContentType("application/octet-stream")
-		return s.node.OpenBackup(ctx)
+		image, err := s.node.OpenBackup(ctx)
+		if err == nil {
+			request.Response.Header.Set(api.LogIndexHeader, strconv.FormatUint(image.LogIndex, 10))
+		}
+		return image.ReadCloser, image.SizeBytes, err
 	default:
 		return nil, 0, query.NewError(query.ClassInvalid, "the URL parameter fmt is %.100q, expected sql, binary or delete", format)
 	}

@@ -15,6 +15,7 @@ import (
 	"quorate/api"
 	"quorate/internal/harness/require"
 	"quorate/internal/node/service"
+	"quorate/internal/sql/backup"
 	"quorate/internal/sql/query"
 )
 
@@ -87,12 +88,12 @@ func (n *fakeNode) GetCredential(name string) (service.Credential, bool) {
 	return credential, found
 }
 
-func (n *fakeNode) OpenBackup(context.Context) (io.ReadCloser, int64, error) {
-	return io.NopCloser(n.backup), n.backupBytes, nil
+func (n *fakeNode) OpenBackup(context.Context) (backup.Image, error) {
+	return backup.Image{ReadCloser: io.NopCloser(n.backup), SizeBytes: n.backupBytes}, nil
 }
 
-func (n *fakeNode) Restore(_ context.Context, source io.Reader, overwrite bool) error {
-	return n.restore(source, overwrite)
+func (n *fakeNode) Restore(_ context.Context, source io.Reader, overwrite bool) ([]string, error) {
+	return nil, n.restore(source, overwrite)
 }
 
 type testServer struct {

@@ -28,10 +28,15 @@ func (s *Server) serveLoad(request *fasthttp.RequestCtx, _ api.Role) error {
 	}
 	ctx, cancel := exchange.parameters.applyTimeout(exchange.roundTrip.context)
 	defer cancel()
-	if err := s.node.Restore(ctx, source, exchange.parameters.overwrite); err != nil {
+	warnings, err := s.node.Restore(ctx, source, exchange.parameters.overwrite)
+	if err != nil {
 		return err
 	}
-	return writeDocument(request, object{"results": []object{{}}}, exchange.parameters.pretty)
+	document := object{"results": []object{{}}}
+	if len(warnings) > 0 {
+		document["warnings"] = warnings
+	}
+	return writeDocument(request, document, exchange.parameters.pretty)
 }
 
 // readLoadRequest returns the source of a restore, or nil after it has prepared e.request.

@@ -5,21 +5,23 @@ import (
 	"io/fs"
 	"sync"
 
+	"quorate/internal/sql/backup"
 	"quorate/internal/sql/session"
 	"quorate/internal/storage/pagestore"
 )
 
-// OpenBackup returns the latest version as an ordinary SQLite file without free pages, and its size in
-// bytes. The version stays pinned until Close.
-func (d *Database) OpenBackup() (io.ReadCloser, int64, error) {
+// OpenBackup returns the latest version as an ordinary SQLite file without free pages, followed by its
+// checksum. The version stays pinned until Close.
+func (d *Database) OpenBackup() (backup.Image, error) {
 	version := d.Store.Acquire()
 	pages, err := d.openCompactPages(version)
 	if err != nil {
 		version.Release()
-		return nil, 0, err
+		return backup.Image{}, err
 	}
 	file := &session.DatabaseFile{Pages: pages}
-	return &backupReader{content: io.NewSectionReader(file, 0, file.Size()), version: version}, file.Size(), nil
+	reader := &backupReader{content: backup.AppendChecksum(io.NewSectionReader(file, 0, file.Size())), version: version}
+	return backup.Image{ReadCloser: reader, SizeBytes: file.Size() + backup.TrailerBytes, LogIndex: version.Index()}, nil
 }
 
 type backupReader struct {

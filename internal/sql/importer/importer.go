@@ -14,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	"quorate/internal/sql/backup"
 	"quorate/internal/sql/query"
 	"quorate/internal/sql/sqlite"
 	"quorate/internal/storage/pagestore"
@@ -140,10 +141,17 @@ func (j *importJob) importFile(source io.Reader) error {
 	if _, err := io.ReadFull(source, header); err != nil {
 		return fmt.Errorf("read the file header: %w", err)
 	}
-	if header[formatVersionOffset] == formatVersionWAL {
-		header[formatVersionOffset], header[formatVersionOffset+1] = 1, 1
-	}
 	if _, err := io.Copy(io.NewOffsetWriter(j.file, 0), io.MultiReader(bytes.NewReader(header), source)); err != nil {
+		return err
+	}
+	databaseBytes, err := backup.VerifyChecksum(j.file, j.file.Size())
+	if err == nil {
+		err = j.file.Truncate(databaseBytes)
+	}
+	if err == nil && header[formatVersionOffset] == formatVersionWAL {
+		_, err = j.file.WriteAt([]byte{1, 1}, formatVersionOffset)
+	}
+	if err != nil {
 		return err
 	}
 	// The two bytes are big-endian, except that 1 stands for 65,536.

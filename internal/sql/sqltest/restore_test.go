@@ -14,12 +14,12 @@ import (
 )
 
 func (n *testNode) readBackup() []byte {
-	reader, size, err := n.Database.OpenBackup()
+	reader, err := n.Database.OpenBackup()
 	require.NoError(n.t, err)
 	n.mustExecute("CREATE TABLE after_backup (a); DROP TABLE after_backup")
 	content, err := io.ReadAll(reader)
 	require.NoError(n.t, errors.Join(err, reader.Close()))
-	requireEqual(n.t, int64(len(content)), size)
+	requireEqual(n.t, int64(len(content)), reader.SizeBytes)
 	return content
 }
 

@@ -1,0 +1,96 @@
+// Package backup defines the checksum of a backup file. It is one page that follows the pages of the
+// database, where SQLite ignores it: trailerMagic, the XXH3-128 of all earlier bytes, and zeros.
+package backup
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io"
+
+	"github.com/zeebo/xxh3"
+
+	"quorate/internal/storage/pagestore"
+)
+
+// TrailerBytes is the number of bytes that AppendChecksum adds.
+const TrailerBytes = pagestore.PageSize
+
+const trailerMagic = "Quorate backup checksum 1\x00"
+
+// Offsets in the header of a SQLite database.
+const (
+	changeCounterOffset   = 24
+	pageCountOffset       = 28
+	versionValidForOffset = 92
+	headerBytes           = 100
+)
+
+// ErrChecksumMismatch means that a backup differs from what the node wrote.
+var ErrChecksumMismatch = errors.New("the backup is damaged: its content does not match its checksum")
+
+// Image is a backup file that is being read.
+type Image struct {
+	io.ReadCloser
+	SizeBytes int64
+	// LogIndex is the position of the log whose state the file holds.
+	LogIndex uint64
+}
+
+// AppendChecksum returns the content of database, whose change counter is 0, followed by its trailer.
+func AppendChecksum(database io.Reader) io.Reader {
+	hasher := xxh3.New()
+	return io.MultiReader(io.TeeReader(database, hasher), &trailerReader{hasher: hasher})
+}
+
+// trailerReader takes the sum of hasher at its first Read.
+type trailerReader struct {
+	hasher  *xxh3.Hasher
+	trailer *bytes.Reader
+}
+
+func (r *trailerReader) Read(destination []byte) (int, error) {
+	if r.trailer == nil {
+		r.trailer = bytes.NewReader(buildTrailer(r.hasher))
+	}
+	return r.trailer.Read(destination)
+}
+
+func buildTrailer(hasher *xxh3.Hasher) []byte {
+	trailer, checksum := make([]byte, TrailerBytes), hasher.Sum128().Bytes()
+	copy(trailer, trailerMagic)
+	copy(trailer[len(trailerMagic):], checksum[:])
+	return trailer
+}
+
+// VerifyChecksum returns the size of a SQLite file without its trailer. A file that has no trailer, or
+// that SQLite has changed since the backup, passes without verification.
+func VerifyChecksum(file io.ReaderAt, sizeBytes int64) (databaseBytes int64, err error) {
+	databaseBytes = sizeBytes - TrailerBytes
+	if databaseBytes < headerBytes {
+		return sizeBytes, nil
+	}
+	header, trailer := make([]byte, headerBytes), make([]byte, TrailerBytes)
+	if _, err := file.ReadAt(header, 0); err != nil {
+		return 0, err
+	}
+	if _, err := file.ReadAt(trailer, databaseBytes); err != nil {
+		return 0, err
+	}
+	if !bytes.HasPrefix(trailer, []byte(trailerMagic)) {
+		return sizeBytes, nil
+	}
+	// SQLite writes the same positive value to both fields at each commit.
+	changeCounter := binary.BigEndian.Uint32(header[changeCounterOffset:])
+	if changeCounter > 0 && changeCounter == binary.BigEndian.Uint32(header[versionValidForOffset:]) {
+		return min(sizeBytes, max(databaseBytes, int64(binary.BigEndian.Uint32(header[pageCountOffset:]))*pagestore.PageSize)), nil
+	}
+	hasher := xxh3.New()
+	if _, err := io.Copy(hasher, io.NewSectionReader(file, 0, databaseBytes)); err != nil {
+		return 0, err
+	}
+	if !bytes.Equal(trailer, buildTrailer(hasher)) {
+		return 0, ErrChecksumMismatch
+	}
+	return databaseBytes, nil
+}
