@@ -1,5 +1,5 @@
 import { fetchText } from "./api.js";
-import { createButton, createCell, createRow, formatCount, formatSeconds, formatTime, renderRows, updateChildren } from "./dom.js";
+import { createButton, createCell, createElement, createRow, formatCount, formatSeconds, formatTime, renderRows, updateChildren } from "./dom.js";
 
 // Returns the note of a panel that shows a report of all members.
 function describeMissingEntries({ omitted, node_errors: nodeErrors = {} }) {
@@ -9,11 +9,11 @@ function describeMissingEntries({ omitted, node_errors: nodeErrors = {} }) {
 
 const createClientCell = (query) => createCell([query.node_id, query.protocol, query.user, query.client_address].filter(Boolean).join(" · "), "muted");
 
-const createCancelCell = (cancelPath, sql) => createCell(createButton("Cancel", { cancelPath, sql }));
+const createCancelCell = (path, { id, sql }) => createCell(createButton("Cancel", { cancelPath: `${path}?id=${encodeURIComponent(id)}`, sql }));
 
 export function renderRunningQueries(report) {
   renderRows("running", report.queries, (query) => createRow(query.id,
-    createCancelCell(`/cluster/queries?id=${encodeURIComponent(query.id)}`, query.sql), createCell(formatSeconds(query.seconds), "number"),
+    createCancelCell("/cluster/queries", query), createCell(formatSeconds(query.seconds), "number"),
     createCell(query.sql, "sql"), createCell(query.waiting_for), createClientCell(query)));
   return describeMissingEntries(report);
 }
@@ -23,6 +23,18 @@ export function renderSlowQueries(report) {
     createCell(formatTime(query.start_time), "muted"), createCell(formatSeconds(query.seconds), "number"), createCell(query.sql, "sql"),
     query.error_class ? createCell(query.error_class, "number red") : createCell(formatCount(query.rows), "number"), createClientCell(query)));
   return describeMissingEntries(report);
+}
+
+export function renderJobs(jobs) {
+  renderRows("jobs", jobs, (job) => {
+    const bar = Object.assign(createElement("progress", ""), { value: job.progress });
+    const details = [job.kind, job.phase];
+    if (job.rows_affected) details.push(`${formatCount(job.rows_affected)} rows`);
+    if (job.remaining_seconds) details.push(`${formatSeconds(job.remaining_seconds)} left`);
+    return createRow(job.id,
+      job.kind === "cleanup" ? createCell("") : createCancelCell("/cluster/jobs", job),
+      createCell(formatTime(job.started_at), "muted"), createCell(job.sql, "sql"), createElement("td", "", bar, details.join(" · ")));
+  });
 }
 
 // The rows move at each refresh, so the confirmation names the statement that the click has hit.

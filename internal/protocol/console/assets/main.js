@@ -1,4 +1,4 @@
-import { handleCancelClick, renderRunningQueries, renderSlowQueries } from "./activity.js";
+import { handleCancelClick, renderJobs, renderRunningQueries, renderSlowQueries } from "./activity.js";
 import { fetchDocument, hasCredentials, setCredentials } from "./api.js";
 import { addSamples, getLastSampleTime, renderCharts } from "./charts.js";
 import { formatTime, getElement, updateChildren } from "./dom.js";
@@ -99,4 +99,5 @@ repeatWhile(isDashboardShown, 1000, async () => {
   await refreshPanel("running", "/cluster/queries", renderRunningQueries);
   await refreshPanel("slow", "/cluster/queries/slow", renderSlowQueries);
 });
+repeatWhile(isDashboardShown, 1000, () => refreshPanel("jobs", "/cluster/jobs", renderJobs));
 repeatWhile(isDashboardShown, 3000, () => refreshPanel("timeline", "/cluster/history", setMembershipEvents));

@@ -62,6 +62,14 @@ async function checkCancellation(page) {
   await page.locator("#slow tr", { hasText: "count(*) FROM n" }).nth(1).waitFor();
 }
 
+async function checkJobCancellation(page) {
+  await startQuery(page, `INSERT INTO notes ${ENDLESS_SERIES} SELECT max(i) FROM n`);
+  const jobRow = page.locator("#jobs tr", { hasText: "INSERT INTO notes" });
+  await jobRow.getByRole("button").click();
+  assert.match((await readResult(page)).summary, /cancel/);
+  await jobRow.waitFor({ state: "detached" });
+}
+
 async function checkTableList(page) {
   await runQuery(page, `CREATE TABLE [${MARKUP}] AS SELECT 7 AS a`);
   await page.locator("#tables").getByRole("button", { name: MARKUP }).click();
@@ -69,4 +77,4 @@ async function checkTableList(page) {
   assert.deepEqual((await readResult(page)).cells, ["a", "7"]);
 }
 
-export const QUERY_BOX_CHECKS = [checkResults, checkWriteRunsOnce, checkCancellation, checkTableList];
+export const QUERY_BOX_CHECKS = [checkResults, checkWriteRunsOnce, checkCancellation, checkJobCancellation, checkTableList];
