@@ -75,3 +75,11 @@ func TestLoadRestoresFilesAndDumpsAndExecutesOtherScripts(t *testing.T) {
 	require.NoError(t, truncated.CloseWrite())
 	truncated.readResponse().expectResponse(400, "incomplete")
 }
+
+func TestStatusNamesTheVersionInRqlitesHeader(t *testing.T) {
+	node := newFakeNode()
+	node.status.Version = "1.2.3"
+	if actual := startServer(t, node, Options{}).sendRequest("GET /status", "").Header.Get("X-RQLITE-VERSION"); actual != "1.2.3" {
+		t.Fatalf("version = %q, expected 1.2.3", actual)
+	}
+}

@@ -5,7 +5,7 @@ import { createServer } from "node:http";
 import { chromium } from "playwright-core";
 import { ACCESSIBILITY_CHECKS } from "./accessibility.js";
 import { FAULT_CHECKS } from "./faults.js";
-import { expectNoteCount, MARKUP, QUERY_BOX_CHECKS } from "./query-box.js";
+import { CANCELLATION_CHECKS, expectNoteCount, MARKUP, QUERY_BOX_CHECKS } from "./query-box.js";
 
 const { NODE_URL, CHROMIUM_PATH, ADMIN_PASSWORD } = process.env;
 
@@ -67,7 +67,7 @@ try {
     await signIn(page, ADMIN_PASSWORD);
   }
   for (const check of [checkDashboard, ...QUERY_BOX_CHECKS, checkLearnerProgress, checkOtherOrigin]) await check(page);
-  for (const check of ADMIN_PASSWORD ? [checkSignOut] : [...ACCESSIBILITY_CHECKS, ...FAULT_CHECKS]) await check(page);
+  for (const check of ADMIN_PASSWORD ? [checkSignOut] : [...CANCELLATION_CHECKS, ...ACCESSIBILITY_CHECKS, ...FAULT_CHECKS]) await check(page);
   assert.deepEqual(problems, []);
   await assert.rejects(page.evaluate((markup) => (document.body.innerHTML = markup), MARKUP), /TrustedHTML/);
 } finally {

@@ -77,4 +77,5 @@ async function checkTableList(page) {
   assert.deepEqual((await readResult(page)).cells, ["a", "7"]);
 }
 
-export const QUERY_BOX_CHECKS = [checkResults, checkWriteRunsOnce, checkCancellation, checkJobCancellation, checkTableList];
+export const QUERY_BOX_CHECKS = [checkResults, checkWriteRunsOnce, checkTableList];
+export const CANCELLATION_CHECKS = [checkCancellation, checkJobCancellation];
