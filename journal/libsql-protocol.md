@@ -49,4 +49,6 @@ The decoder uses the `jx` library; the encoder shares the string and number rout
 | Read of 8 columns | 21.5, 21.0, 22.8 | 24.5, 23.7, 24.9 | 1.14, 1.13, 1.09 |
 | Update of one row | 58.3, 59.6, 74.6 | 65.2, 63.5, 87.8 | 1.12, 1.07, 1.18 |
 
+One later run, with page replication and statement statistics and on a busier machine, gave 1.15 for reads (54.9 and 63.1 µs) and 1.01 for writes (102.9 and 104.3 µs).
+
 The target was 1.25, so no handwritten decoder was tried. `libsql-client-go` closes its stream with a second HTTP request whenever `database/sql` reuses a connection; that request is not in these figures.

@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"quorate/internal/platform/eventloop"
+	"quorate/internal/platform/memory"
 	"quorate/internal/protocol/jsontext"
 	"quorate/internal/sql/query"
 )
@@ -34,6 +35,9 @@ type exchange struct {
 
 // release returns e to exchangePool, unless it holds the buffers of a large body.
 func (e *exchange) release() {
+	if e.output.reservedBytes > 0 {
+		memory.Requests.Release(e.output.reservedBytes)
+	}
 	if cap(e.decoder.strings) > chunkBytes {
 		return
 	}

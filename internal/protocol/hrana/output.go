@@ -3,6 +3,7 @@ package hrana
 import (
 	"strconv"
 
+	"quorate/internal/platform/memory"
 	"quorate/internal/protocol/jsontext"
 	"quorate/internal/sql/query"
 )
@@ -29,6 +30,8 @@ type output struct {
 	// sendError is the first error of sendChunk. No statement starts after it.
 	sendError error
 	format    resultFormat
+	// reservedBytes is the share of memory.Requests of a response that cannot be streamed.
+	reservedBytes int64
 
 	// stepOffset is the index in buffer of the current step's result, or -1 once that was sent.
 	stepOffset int
@@ -104,10 +107,19 @@ func (o *output) writeRow(current *step, row []query.Value) error {
 	return o.checkBufferLimit()
 }
 
-// checkBufferLimit fails once a response that cannot be streamed is too large.
+// checkBufferLimit fails once a response that cannot be streamed exceeds its limit or the node's memory.
 func (o *output) checkBufferLimit() error {
-	if o.sendChunk == nil && len(o.buffer) > maxBufferedResponseBytes {
+	const copyCount = 4 // The buffer, its base64 encoding and the frame for the peer.
+	missingBytes := int64(copyCount*len(o.buffer)) - o.reservedBytes
+	switch {
+	case o.sendChunk != nil:
+	case len(o.buffer) > maxBufferedResponseBytes:
 		return errResponseTooLarge
+	case missingBytes < chunkBytes:
+	case !memory.Requests.TryAcquire(missingBytes):
+		return query.NewError(query.ClassOverloaded, "%v", memory.ErrExhausted)
+	default:
+		o.reservedBytes += missingBytes
 	}
 	return nil
 }

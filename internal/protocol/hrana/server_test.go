@@ -14,6 +14,7 @@ import (
 	"quorate/api"
 	"quorate/internal/harness/require"
 	"quorate/internal/node/service"
+	"quorate/internal/platform/memory"
 	"quorate/internal/sql/query"
 )
 
@@ -171,8 +172,10 @@ func TestStatementsAfterAFailedBeginDoNotCommit(t *testing.T) {
 	}
 }
 
+var largeRead = fmt.Sprintf(`{"type":"execute","stmt":{"sql":"SELECT ?","args":[{"type":"text","value":%q}]}}`,
+	strings.Repeat("x", chunkBytes))
+
 func TestLostClientEndsItsPipelineAndItsTransaction(t *testing.T) {
-	largeRead := fmt.Sprintf(`{"type":"execute","stmt":{"sql":"SELECT ?","args":[{"type":"text","value":%q}]}}`, strings.Repeat("x", chunkBytes))
 	for _, firstSQL := range []string{"BEGIN", "SELECT 1"} {
 		server, node := newTestServer()
 		call := newCall(formatPipeline("", formatStatement(firstSQL), largeRead, formatStatement("DELETE FROM t")))
@@ -194,6 +197,18 @@ func TestStoredSQLAndItsExpansionAreLimited(t *testing.T) {
 	}
 	if response, _ := sendPipeline(t, server, "", requests...); strings.Count(response, `"class":"limit"`) != 2 {
 		t.Fatalf("response = %s, expected the second text and the last use to fail", response)
+	}
+}
+
+func TestBufferedResponseCountsAgainstTheMemoryBudget(t *testing.T) {
+	server, _ := newTestServer()
+	occupiedBytes := memory.Requests.LimitBytes() - chunkBytes
+	memory.Requests.TryAcquire(occupiedBytes)
+	refusal, _ := sendPipeline(t, server, "", largeRead)
+	memory.Requests.Release(occupiedBytes)
+	success, _ := sendPipeline(t, server, "", largeRead)
+	if !strings.Contains(refusal, "OVERLOADED") || len(success) < chunkBytes || memory.Requests.UsedBytes() != 0 {
+		t.Fatalf("responses %.200s and %.200s leave %d bytes reserved", refusal, success, memory.Requests.UsedBytes())
 	}
 }
 
