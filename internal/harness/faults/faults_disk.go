@@ -31,46 +31,46 @@ func (i *injector) discardImages(nodes ...*localcluster.Node) (err error) {
 	return err
 }
 
-func (i *injector) wipeDisk(_ context.Context, victim *localcluster.Node) error { return victim.Wipe() }
+func (i *injector) wipeDisk(_ context.Context, target *localcluster.Node) error { return target.Wipe() }
 
 // wipeRunningNode takes the data directory away from under the process, which may exit.
-func (i *injector) wipeRunningNode(_ context.Context, victim *localcluster.Node) error {
-	removedDirectory := victim.DataDirectory + "-removed"
-	if err := os.Rename(victim.DataDirectory, removedDirectory); err != nil && !errors.Is(err, fs.ErrNotExist) {
+func (i *injector) wipeRunningNode(_ context.Context, target *localcluster.Node) error {
+	removedDirectory := target.DataDirectory + "-removed"
+	if err := os.Rename(target.DataDirectory, removedDirectory); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	i.sleepUpTo(time.Second)
-	return errors.Join(victim.Wipe(), os.RemoveAll(removedDirectory))
+	return errors.Join(target.Wipe(), os.RemoveAll(removedDirectory))
 }
 
-func (i *injector) restoreInPlace(_ context.Context, victim *localcluster.Node) error {
-	return victim.RestoreImage(i.images[victim])
+func (i *injector) restoreInPlace(_ context.Context, target *localcluster.Node) error {
+	return target.RestoreImage(i.images[target])
 }
 
 // restoreElsewhere is a rollback that no token reveals.
-func (i *injector) restoreElsewhere(_ context.Context, victim *localcluster.Node) error {
-	return errors.Join(victim.RestoreImage(i.images[victim]), victim.MoveToNewHost())
+func (i *injector) restoreElsewhere(_ context.Context, target *localcluster.Node) error {
+	return errors.Join(target.RestoreImage(i.images[target]), target.MoveToNewHost())
 }
 
 // changeAddress moves the node with or without its disk.
-func (i *injector) changeAddress(_ context.Context, victim *localcluster.Node) (err error) {
+func (i *injector) changeAddress(_ context.Context, target *localcluster.Node) (err error) {
 	if i.random.IntN(2) == 0 {
-		err = victim.Wipe()
+		err = target.Wipe()
 	}
-	return errors.Join(err, victim.MoveToNewHost())
+	return errors.Join(err, target.MoveToNewHost())
 }
 
 // startClone runs a copy of the disk on another host. The original is paused for a time, during which the
 // clone may take its row, and then runs beside it.
-func (i *injector) startClone(ctx context.Context, victim *localcluster.Node) error {
-	clone, err := i.getExtraNode(victim.ID)
+func (i *injector) startClone(ctx context.Context, target *localcluster.Node) error {
+	clone, err := i.getExtraNode(target.ID)
 	if err != nil {
 		return err
 	}
-	image, err := victim.TakeImage()
+	image, err := target.TakeImage()
 	if err != nil {
 		return err
 	}
-	defer victim.Resume()
-	return errors.Join(clone.PowerOff(), clone.RestoreImage(image), image.Remove(), clone.Start(), i.pauseNode(ctx, victim))
+	defer target.Resume()
+	return errors.Join(clone.PowerOff(), clone.RestoreImage(image), image.Remove(), clone.Start(), i.pauseNode(ctx, target))
 }

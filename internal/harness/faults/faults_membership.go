@@ -38,10 +38,10 @@ func (i *injector) changeMembers(ctx context.Context, changes ...api.MemberChang
 		})
 	}
 	err := i.discardImages(i.voters...)
-	if victim := chooseElement(i.random, i.voters); i.random.IntN(3) == 0 {
+	if target := chooseElement(i.random, i.voters); i.random.IntN(3) == 0 {
 		i.sleepUpTo(20 * time.Millisecond)
-		i.events.Info("restart during change", "node", victim.ID)
-		err = errors.Join(err, i.checkExits(), i.killNode(ctx, victim), victim.Start())
+		i.events.Info("restart during change", "node", target.ID)
+		err = errors.Join(err, i.checkExits(), i.killNode(ctx, target), target.Start())
 	}
 	return errors.Join(err, group.Wait())
 }
@@ -69,20 +69,20 @@ func getRole(view api.Members, nodeID string) string {
 	return ""
 }
 
-func (i *injector) removeAndReadmit(ctx context.Context, victim *localcluster.Node) error {
-	if err := i.changeMembers(ctx, api.MemberChange{Operation: api.OperationRemove, NodeID: victim.ID}); err != nil {
+func (i *injector) removeAndReadmit(ctx context.Context, target *localcluster.Node) error {
+	if err := i.changeMembers(ctx, api.MemberChange{Operation: api.OperationRemove, NodeID: target.ID}); err != nil {
 		return err
 	}
 	if i.sleepUpTo(time.Second); i.random.IntN(2) == 0 {
-		if err := errors.Join(i.checkExits(), victim.Wipe(), victim.Start()); err != nil {
+		if err := errors.Join(i.checkExits(), target.Wipe(), target.Start()); err != nil {
 			return err
 		}
 		i.sleepUpTo(time.Second)
 	}
-	if err := i.expectView(ctx, "no node "+victim.ID, func(view api.Members) bool { return getRole(view, victim.ID) == "" }); err != nil {
+	if err := i.expectView(ctx, "no node "+target.ID, func(view api.Members) bool { return getRole(view, target.ID) == "" }); err != nil {
 		return err
 	}
-	return i.changeMembers(ctx, api.MemberChange{Operation: api.OperationReadmit, NodeID: victim.ID})
+	return i.changeMembers(ctx, api.MemberChange{Operation: api.OperationReadmit, NodeID: target.ID})
 }
 
 // startExtraMembers starts count empty nodes with node IDs that are not in the view.
@@ -100,18 +100,18 @@ func (i *injector) startExtraMembers(ctx context.Context, count int) (nodeIDs []
 	return nodeIDs, nil
 }
 
-func (i *injector) replaceAndRevert(ctx context.Context, victim *localcluster.Node) error {
+func (i *injector) replaceAndRevert(ctx context.Context, target *localcluster.Node) error {
 	extraIDs, err := i.startExtraMembers(ctx, 1)
 	if err != nil {
 		return err
 	}
-	if err := i.replaceMember(ctx, victim.ID, extraIDs[0]); err != nil {
+	if err := i.replaceMember(ctx, target.ID, extraIDs[0]); err != nil {
 		return err
 	}
-	if err := i.changeMembers(ctx, api.MemberChange{Operation: api.OperationReadmit, NodeID: victim.ID}); err != nil {
+	if err := i.changeMembers(ctx, api.MemberChange{Operation: api.OperationReadmit, NodeID: target.ID}); err != nil {
 		return err
 	}
-	return i.replaceMember(ctx, extraIDs[0], victim.ID)
+	return i.replaceMember(ctx, extraIDs[0], target.ID)
 }
 
 func (i *injector) replaceMember(ctx context.Context, oldID, newID string) error {

@@ -78,7 +78,7 @@ func (i *injector) blockRandomConnections(_ context.Context, target *localcluste
 // hung disk to be neither ready nor the leader.
 func (i *injector) checkProgress(ctx context.Context, plan []plannedFault, leader *localcluster.Node) error {
 	healthyNodes := slices.DeleteFunc(slices.Clone(i.voters), func(node *localcluster.Node) bool {
-		return slices.ContainsFunc(plan, func(planned plannedFault) bool { return planned.victim == node })
+		return slices.ContainsFunc(plan, func(planned plannedFault) bool { return planned.target == node })
 	})
 	stall, err := measureWriteStall(ctx, chooseElement(i.random, healthyNodes), cmp.Or(i.options.MaxStall, i.options.RecoveryTimeout))
 	if err != nil {

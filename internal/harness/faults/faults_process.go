@@ -22,22 +22,22 @@ func (i *injector) holdOutage() {
 	}
 }
 
-func (i *injector) killNode(_ context.Context, victim *localcluster.Node) error {
-	victim.Kill()
+func (i *injector) killNode(_ context.Context, target *localcluster.Node) error {
+	target.Kill()
 	return nil
 }
 
 // terminateNode requires exit status 0. It first waits until the process has installed its handler.
-func (i *injector) terminateNode(ctx context.Context, victim *localcluster.Node) error {
-	if victim.Resume(); !victim.IsRunning() {
+func (i *injector) terminateNode(ctx context.Context, target *localcluster.Node) error {
+	if target.Resume(); !target.IsRunning() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, i.options.RecoveryTimeout)
 	defer cancel()
-	if _, err := victim.WaitForStatus(ctx, func(api.Status) bool { return true }); err != nil {
+	if _, err := target.WaitForStatus(ctx, func(api.Status) bool { return true }); err != nil {
 		return err
 	}
-	return victim.Terminate(ctx)
+	return target.Terminate(ctx)
 }
 
 // rescheduleLastVoter kills every voter that the quorum can spare, stops target gracefully, and starts
@@ -58,13 +58,13 @@ func (i *injector) listOtherVoters(excluded *localcluster.Node) []*localcluster.
 	return slices.DeleteFunc(slices.Clone(i.voters), func(node *localcluster.Node) bool { return node == excluded })
 }
 
-func (i *injector) pauseNode(_ context.Context, victim *localcluster.Node) error {
+func (i *injector) pauseNode(_ context.Context, target *localcluster.Node) error {
 	defer i.holdOutage()
-	return victim.Pause()
+	return target.Pause()
 }
 
-func (i *injector) powerOffNode(_ context.Context, victim *localcluster.Node) error {
-	return victim.PowerOff()
+func (i *injector) powerOffNode(_ context.Context, target *localcluster.Node) error {
+	return target.PowerOff()
 }
 
 func (i *injector) killAllNodes(context.Context, *localcluster.Node) error {
@@ -80,9 +80,9 @@ func (i *injector) powerOffAllNodes(context.Context, *localcluster.Node) (err er
 	return err
 }
 
-// partitionNetwork cuts a minority that includes victim off in one direction or both, or cuts random links.
-func (i *injector) partitionNetwork(_ context.Context, victim *localcluster.Node) error {
-	isMinority := map[*localcluster.Node]bool{victim: true}
+// partitionNetwork cuts a minority that includes target off in one direction or both, or cuts random links.
+func (i *injector) partitionNetwork(_ context.Context, target *localcluster.Node) error {
+	isMinority := map[*localcluster.Node]bool{target: true}
 	for range i.random.IntN((len(i.voters) - 1) / 2) {
 		isMinority[chooseElement(i.random, i.voters)] = true
 	}
@@ -118,14 +118,14 @@ func (i *injector) transferLeadership(ctx context.Context, _ *localcluster.Node)
 
 // failWrites imitates a full disk without privileges: with a file size limit, writes beyond that offset
 // are cut short or fail. The limit leaves room for the node's log output. The process may exit.
-func (i *injector) failWrites(_ context.Context, victim *localcluster.Node) error {
-	processID := victim.ProcessID()
-	output, err := os.Stat(victim.LogPath)
+func (i *injector) failWrites(_ context.Context, target *localcluster.Node) error {
+	processID := target.ProcessID()
+	output, err := os.Stat(target.LogPath)
 	if processID == 0 || err != nil {
 		return err
 	}
 	limit := uint64(output.Size()) + 8192
-	defer victim.Kill()
+	defer target.Kill()
 	defer i.holdOutage()
 	return unix.Prlimit(processID, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: limit, Max: limit}, nil)
 }

@@ -66,9 +66,9 @@ func listStateFiles(directory string) (names []string) {
 }
 
 // tearLogTail writes the start of a record after the last complete one.
-func (i *injector) tearLogTail(_ context.Context, victim *localcluster.Node) error {
-	victim.Kill()
-	segments, err := readLogSegments(victim)
+func (i *injector) tearLogTail(_ context.Context, target *localcluster.Node) error {
+	target.Kill()
+	segments, err := readLogSegments(target)
 	if len(segments) == 0 {
 		return err
 	}
@@ -94,29 +94,29 @@ func (i *injector) flipByte(path string, content []byte) error {
 	return i.overwriteBytes(path, offset, []byte{^content[offset]})
 }
 
-func (i *injector) corruptLog(_ context.Context, victim *localcluster.Node) error {
-	victim.Kill()
-	segments, err := readLogSegments(victim)
+func (i *injector) corruptLog(_ context.Context, target *localcluster.Node) error {
+	target.Kill()
+	segments, err := readLogSegments(target)
 	if len(segments) == 0 {
 		return err
 	}
 	index := i.random.IntN(len(segments))
 	if index < len(segments)-1 { // An older segment is verified only when it is read.
-		i.mayHaveLatentDamage = append(i.mayHaveLatentDamage, victim)
+		i.mayHaveLatentDamage = append(i.mayHaveLatentDamage, target)
 	}
 	return i.flipByte(segments[index].path, segments[index].content[:segments[index].end])
 }
 
-func (i *injector) corruptDatabase(_ context.Context, victim *localcluster.Node) error {
-	victim.Kill()
-	names := slices.DeleteFunc(listStateFiles(victim.DataDirectory), func(name string) bool {
+func (i *injector) corruptDatabase(_ context.Context, target *localcluster.Node) error {
+	target.Kill()
+	names := slices.DeleteFunc(listStateFiles(target.DataDirectory), func(name string) bool {
 		return name == "identity" || filepath.Dir(name) == "log"
 	})
 	if len(names) == 0 {
 		i.counters.addCount("faults/corrupt-database", -1) // The node has no checkpoint yet.
 		return nil
 	}
-	path := filepath.Join(victim.DataDirectory, chooseElement(i.random, names))
+	path := filepath.Join(target.DataDirectory, chooseElement(i.random, names))
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return err
@@ -124,21 +124,21 @@ func (i *injector) corruptDatabase(_ context.Context, victim *localcluster.Node)
 	return i.flipByte(path, content)
 }
 
-func (i *injector) removeFile(_ context.Context, victim *localcluster.Node) error {
-	victim.Kill()
-	name := chooseElement(i.random, listStateFiles(victim.DataDirectory))
+func (i *injector) removeFile(_ context.Context, target *localcluster.Node) error {
+	target.Kill()
+	name := chooseElement(i.random, listStateFiles(target.DataDirectory))
 	i.events.Info("remove file", "name", name)
-	return os.Remove(filepath.Join(victim.DataDirectory, name))
+	return os.Remove(filepath.Join(target.DataDirectory, name))
 }
 
 // restoreFile copies one file from the node's image over its current disk.
-func (i *injector) restoreFile(_ context.Context, victim *localcluster.Node) error {
-	victim.Kill()
-	name := chooseElement(i.random, listStateFiles(i.images[victim].Directory))
+func (i *injector) restoreFile(_ context.Context, target *localcluster.Node) error {
+	target.Kill()
+	name := chooseElement(i.random, listStateFiles(i.images[target].Directory))
 	i.events.Info("restore file", "name", name)
-	content, err := os.ReadFile(filepath.Join(i.images[victim].Directory, name))
+	content, err := os.ReadFile(filepath.Join(i.images[target].Directory, name))
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(victim.DataDirectory, name), content, 0o600)
+	return os.WriteFile(filepath.Join(target.DataDirectory, name), content, 0o600)
 }

@@ -120,16 +120,16 @@ func (i *injector) runRounds(ctx context.Context) error {
 
 type plannedFault struct {
 	fault
-	victim *localcluster.Node
+	target *localcluster.Node
 }
 
-// planRound makes the leader a victim more often than the others.
+// planRound makes the leader a target more often than the others.
 func (i *injector) planRound(leader *localcluster.Node) (plan []plannedFault) {
 	addFaults := func(scope faultScope, count int) {
 		for ; count > 0 && len(i.weighted[scope]) > 0; count-- {
-			victim := chooseElement(i.random, append([]*localcluster.Node{leader, leader}, i.voters...))
-			if !slices.ContainsFunc(plan, func(other plannedFault) bool { return other.scope == scope && other.victim == victim }) {
-				plan = append(plan, plannedFault{chooseElement(i.random, i.weighted[scope]), victim})
+			target := chooseElement(i.random, append([]*localcluster.Node{leader, leader}, i.voters...))
+			if !slices.ContainsFunc(plan, func(other plannedFault) bool { return other.scope == scope && other.target == target }) {
+				plan = append(plan, plannedFault{chooseElement(i.random, i.weighted[scope]), target})
 			}
 		}
 	}
@@ -163,7 +163,7 @@ func (i *injector) runRound(ctx context.Context, round int) (replacementCount in
 	}
 	for _, planned := range plan {
 		if err := i.injectFault(ctx, planned); err != nil {
-			return 0, fmt.Errorf("%s of node %s: %w", planned.name, planned.victim.ID, err)
+			return 0, fmt.Errorf("%s of node %s: %w", planned.name, planned.target.ID, err)
 		}
 	}
 	if plan[0].scope == scopePartial {
@@ -176,7 +176,7 @@ func (i *injector) runRound(ctx context.Context, round int) (replacementCount in
 		return 0, err
 	}
 	for _, planned := range plan {
-		if planned.scope == scopeDisk && before[planned.victim.ID] != after[planned.victim.ID] {
+		if planned.scope == scopeDisk && before[planned.target.ID] != after[planned.target.ID] {
 			replacementCount++
 		}
 	}
@@ -185,9 +185,9 @@ func (i *injector) runRound(ctx context.Context, round int) (replacementCount in
 
 // injectFault sometimes restarts the stopped nodes, so that the next fault strikes during their recovery.
 func (i *injector) injectFault(ctx context.Context, planned plannedFault) error {
-	i.events.Info("inject "+planned.name, "node", planned.victim.ID, "host", planned.victim.Host())
+	i.events.Info("inject "+planned.name, "node", planned.target.ID, "host", planned.target.Host())
 	i.counters.addCount("faults/"+planned.name, 1)
-	if err := errors.Join(i.checkExits(), planned.inject(i, ctx, planned.victim)); err != nil {
+	if err := errors.Join(i.checkExits(), planned.inject(i, ctx, planned.target)); err != nil {
 		return err
 	}
 	if planned.scope == scopePartial {

@@ -17,13 +17,13 @@ type faultBudget struct {
 	isUnlimited, isExceeded bool
 }
 
-// admitLoss reports whether victim may lose state now.
-func (b *faultBudget) admitLoss(victim *host, isDetected bool) bool {
+// admitLoss reports whether target may lose state now.
+func (b *faultBudget) admitLoss(target *host, isDetected bool) bool {
 	// If every bootstrap peer is empty at once, nothing shows that the cluster ever existed.
-	if b.isUnlimited && (!isDetected || victim.nodeID == "n1") {
+	if b.isUnlimited && (!isDetected || target.nodeID == "n1") {
 		return false
 	}
-	damagedIDs := []membership.NodeID{victim.nodeID}
+	damagedIDs := []membership.NodeID{target.nodeID}
 	for _, member := range b.cluster.members {
 		member.isDamaged = member.isDamaged && !b.isRepaired(member)
 		if member.isDamaged && !slices.Contains(damagedIDs, member.nodeID) {

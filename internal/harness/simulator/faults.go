@@ -8,18 +8,18 @@ import (
 	"quorate/internal/consensus/membership"
 )
 
-// fault strikes victim, or does nothing if it does not apply.
-type fault func(run *randomRun, victim *host)
+// fault affects target, or does nothing if it does not apply.
+type fault func(run *randomRun, target *host)
 
 // drawFaults returns a random multiset of the faults.
 func drawFaults(s *simulation) []fault {
 	faults := []fault{(*randomRun).recordImages, (*randomRun).destroyClone}
 	for _, optional := range []fault{
-		(*randomRun).killVictim, (*randomRun).rebootVictim, (*randomRun).killAll, (*randomRun).rebootAll,
-		(*randomRun).interruptStart, (*randomRun).pauseVictim, (*randomRun).resetVictimConnections,
-		(*randomRun).isolateVictim, (*randomRun).partitionNetwork, (*randomRun).moveVictim,
-		(*randomRun).wipeVictim, (*randomRun).restoreInPlace, (*randomRun).restoreElsewhere, (*randomRun).cloneVictim,
-		(*randomRun).failWrite, (*randomRun).damageFile, (*randomRun).damageVictimDatabase,
+		(*randomRun).killTarget, (*randomRun).rebootTarget, (*randomRun).killAll, (*randomRun).rebootAll,
+		(*randomRun).interruptStart, (*randomRun).pauseTarget, (*randomRun).resetTargetConnections,
+		(*randomRun).isolateTarget, (*randomRun).partitionNetwork, (*randomRun).moveTarget,
+		(*randomRun).wipeTarget, (*randomRun).restoreInPlace, (*randomRun).restoreElsewhere, (*randomRun).cloneTarget,
+		(*randomRun).failWrite, (*randomRun).damageFile, (*randomRun).damageTargetDatabase,
 		(*randomRun).transferLeadership, (*randomRun).changeMembership, (*randomRun).injectPartialFault,
 		(*randomRun).rescheduleTarget, (*randomRun).rescheduleLastVoter, (*randomRun).rescheduleLastVoter, (*randomRun).damageWitnessRecord,
 	} {
@@ -30,10 +30,10 @@ func drawFaults(s *simulation) []fault {
 	return faults
 }
 
-func (r *randomRun) injectFault(victim *host) {
-	if !r.isRecovering && slices.Contains(r.members, victim) {
+func (r *randomRun) injectFault(target *host) {
+	if !r.isRecovering && slices.Contains(r.members, target) {
 		r.statistics.FaultCount++
-		drawElement(r.simulation, r.faults...)(r, victim)
+		drawElement(r.simulation, r.faults...)(r, target)
 	}
 }
 
@@ -41,14 +41,14 @@ func (r *randomRun) drawOutage() time.Duration {
 	return r.drawDuration(drawElement(r.simulation, 20*time.Millisecond, 500*time.Millisecond, 4*time.Second))
 }
 
-func (r *randomRun) killVictim(victim *host) {
-	victim.killProcess()
-	victim.scheduleStart(r.drawOutage())
+func (r *randomRun) killTarget(target *host) {
+	target.killProcess()
+	target.scheduleStart(r.drawOutage())
 }
 
-func (r *randomRun) rebootVictim(victim *host) {
-	victim.cutPower()
-	victim.scheduleStart(r.drawOutage())
+func (r *randomRun) rebootTarget(target *host) {
+	target.cutPower()
+	target.scheduleStart(r.drawOutage())
 }
 
 func (r *randomRun) killAll(*host)   { r.stopAll((*host).killProcess) }
@@ -62,33 +62,33 @@ func (r *randomRun) stopAll(stopHost func(*host)) {
 	}
 }
 
-// interruptStart stops victim, and stops it again in the middle of its next start.
-func (r *randomRun) interruptStart(victim *host) {
-	drawElement(r.simulation, r.killVictim, r.rebootVictim)(victim)
-	victim.injectIOFailure(10)
-	victim.startProcess()
-	drawElement(r.simulation, r.killVictim, r.rebootVictim)(victim)
+// interruptStart stops target, and stops it again in the middle of its next start.
+func (r *randomRun) interruptStart(target *host) {
+	drawElement(r.simulation, r.killTarget, r.rebootTarget)(target)
+	target.injectIOFailure(10)
+	target.startProcess()
+	drawElement(r.simulation, r.killTarget, r.rebootTarget)(target)
 }
 
-// pauseVictim suspends the process. A read is waiting when it resumes.
-func (r *randomRun) pauseVictim(victim *host) {
-	if paused := victim.process; paused != nil && !paused.isPaused() {
+// pauseTarget suspends the process. A read is waiting when it resumes.
+func (r *randomRun) pauseTarget(target *host) {
+	if paused := target.process; paused != nil && !paused.isPaused() {
 		paused.pausedUntil = r.now + r.drawOutage()
-		r.traceEvent(victim, "paused until %s", paused.pausedUntil)
+		r.traceEvent(target, "paused until %s", paused.pausedUntil)
 		r.scheduleEvent(paused.pausedUntil-r.now, paused, func() { paused.submitRead() })
 	}
 }
 
-func (r *randomRun) resetVictimConnections(victim *host) {
-	if victim.process != nil {
-		r.traceEvent(victim, "connections reset")
-		r.resetConnections(victim.process)
+func (r *randomRun) resetTargetConnections(target *host) {
+	if target.process != nil {
+		r.traceEvent(target, "connections reset")
+		r.resetConnections(target.process)
 	}
 }
 
-// isolateVictim cuts victim off in one direction or both.
-func (r *randomRun) isolateVictim(victim *host) {
-	r.setLinks(victim, drawElement(r.simulation, links{}, links{send: 0xff}, links{receive: 0xff}), 2*r.drawOutage())
+// isolateTarget cuts target off in one direction or both.
+func (r *randomRun) isolateTarget(target *host) {
+	r.setLinks(target, drawElement(r.simulation, links{}, links{send: 0xff}, links{receive: 0xff}), 2*r.drawOutage())
 }
 
 // partitionNetwork splits the hosts into two sides. Some reach both, in one direction or both.
@@ -99,28 +99,28 @@ func (r *randomRun) partitionNetwork(*host) {
 	}
 }
 
-func (r *randomRun) setLinks(victim *host, restricted links, duration time.Duration) {
-	victim.links = restricted
-	r.traceEvent(victim, "links %+v until %s", restricted, r.now+duration)
+func (r *randomRun) setLinks(target *host, restricted links, duration time.Duration) {
+	target.links = restricted
+	r.traceEvent(target, "links %+v until %s", restricted, r.now+duration)
 	r.scheduleEvent(duration, nil, func() {
-		if victim.links == restricted {
-			victim.links = fullyConnected
+		if target.links == restricted {
+			target.links = fullyConnected
 		}
 	})
 }
 
 // canVacateAddress keeps a join list of plain addresses usable: bootstrap needs all of them.
-func (r *randomRun) canVacateAddress(victim *host) bool {
-	return r.fixedHost == nil || victim != r.fixedHost && r.checker.lastCommit() > 0
+func (r *randomRun) canVacateAddress(target *host) bool {
+	return r.fixedHost == nil || target != r.fixedHost && r.checker.lastCommit() > 0
 }
 
-// moveVictim gives victim another address. A node of the neighbouring cluster takes the old one.
-func (r *randomRun) moveVictim(victim *host) {
-	if !r.canVacateAddress(victim) {
+// moveTarget gives target another address. A node of the neighbouring cluster takes the old one.
+func (r *randomRun) moveTarget(target *host) {
+	if !r.canVacateAddress(target) {
 		return
 	}
-	vacated := victim.address
-	victim.changeAddress(r.findFreeAddress())
+	vacated := target.address
+	target.changeAddress(r.findFreeAddress())
 	if r.neighbour != nil {
 		drawElement(r.simulation, r.neighbour.members...).changeAddress(vacated)
 	}

@@ -40,10 +40,10 @@ func runRestartOfThree(s *script, _, _, _ *host) {
 
 func runRollingWipe(s *script, _, _, _ *host) {
 	for offset := range 9 {
-		victim := s.members[offset%3]
-		victim.wipeDisk()
+		target := s.members[offset%3]
+		target.wipeDisk()
 		s.commitWrites(1)
-		s.waitUntilReady(victim)
+		s.waitUntilReady(target)
 	}
 	s.expectTrue(s.statistics.ColdStartCount == 0, "an exact quorum throughout")
 }
