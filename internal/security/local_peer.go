@@ -10,6 +10,8 @@ import (
 
 // VerifyLocalPeer returns an error unless the other end of the loopback connection is open in a
 // process of this account or of root. Such a process can already read the data directory.
+//
+//nolint:staticcheck // procfs recommends netlink instead, whose socket diagnostics need an optional kernel module.
 func VerifyLocalPeer(connection net.Conn) error {
 	local, remote := connection.LocalAddr().(*net.TCPAddr), connection.RemoteAddr().(*net.TCPAddr)
 	proc, err := procfs.NewDefaultFS()

@@ -17,9 +17,10 @@ import (
 )
 
 const (
-	volumeBytes = 100 << 20
-	insertBlob  = "INSERT INTO writes (content) VALUES (randomblob(1 << 20))"
-	updateBlob  = "UPDATE writes SET content = randomblob(1 << 20) WHERE id = 1"
+	volumeBytes     = 100 << 20
+	createBlobTable = "CREATE TABLE writes (id INTEGER PRIMARY KEY, content BLOB)"
+	insertBlob      = "INSERT INTO writes (content) VALUES (randomblob(1 << 20))"
+	updateBlob      = "UPDATE writes SET content = randomblob(1 << 20) WHERE id = 1"
 )
 
 func mountVolume(t *testing.T, node *localcluster.Node, sizeBytes int) {
@@ -38,7 +39,7 @@ func startOnSmallVolumes(t *testing.T) fixture {
 	}
 	f := fixture{cluster, t, clustertest.NewContext(t), clustertest.NewClient(t, cluster)}
 	require.NoError(t, errors.Join(f.StartNodes(), f.WaitForFullStrength(f.ctx)))
-	_, err := f.client.Execute(f.ctx, "CREATE TABLE writes (id INTEGER PRIMARY KEY, content BLOB)")
+	_, err := f.client.Execute(f.ctx, createBlobTable)
 	require.NoError(t, err)
 	return f
 }
@@ -91,6 +92,11 @@ func TestRunbookRecoversFromAFullDisk(t *testing.T) {
 	f.runAdministration("backup", filepath.Join(t.TempDir(), "backup.db"))
 
 	f.retryWrite("DELETE FROM writes")
+	for range rowCount / 2 {
+		f.retryWrite(insertBlob)
+	}
+	f.retryWrite("DROP TABLE writes")
+	f.retryWrite(createBlobTable)
 	for range rowCount / 2 {
 		f.retryWrite(insertBlob)
 	}

@@ -31,6 +31,8 @@ func TestRolesHoldInEveryProtocol(t *testing.T) {
 	_, followers, err := runner.cluster.FindVoters(clustertest.NewContext(t))
 	require.NoError(t, err)
 	runner.expectSuccess("", "sql", "CREATE TABLE invoices (cents INTEGER); CREATE VIRTUAL TABLE notes USING fts5(content)")
+	runner.expectSuccess("", "sql",
+		"CREATE TABLE large (value INTEGER UNIQUE); INSERT INTO large SELECT value FROM generate_series(1, 300000)")
 	const readers, writers = "read dml write", "dml write"
 	for _, role := range []api.Role{api.RoleMonitor, api.RoleBackup, api.RoleRead, api.RoleDML, api.RoleWrite} {
 		user := runner.addAccount(role, followers[0])
@@ -45,14 +47,20 @@ func TestRolesHoldInEveryProtocol(t *testing.T) {
 		expectPermission(t, user.name+" cancels", false, err)
 
 		for protocol, runSQL := range user.connectProtocols() {
+			for _, sql := range []string{"VACUUM", "REINDEX", "DROP TABLE large", "CREATE INDEX second ON large (value)"} {
+				if role == api.RoleDML { // These would run as jobs.
+					expectPermission(t, "dml over "+protocol+": "+sql, false, runSQL(sql))
+				}
+			}
 			for sql, allowedRoles := range map[string]string{
-				"SELECT * FROM invoices":                   readers,
-				"INSERT INTO invoices VALUES (1)":          writers,
-				"INSERT INTO notes VALUES ('paid')":        writers,
-				"DELETE FROM invoices":                     writers,
-				"CREATE TABLE IF NOT EXISTS t (a INTEGER)": "write",
-				"PRAGMA user_version = 7":                  "write",
-				"ANALYZE":                                  "write",
+				"SELECT * FROM invoices":                                  readers,
+				"INSERT INTO invoices VALUES (1)":                         writers,
+				"INSERT INTO notes VALUES ('paid')":                       writers,
+				"DELETE FROM invoices":                                    writers,
+				"CREATE TABLE IF NOT EXISTS t (a INTEGER)":                "write",
+				"PRAGMA user_version = 7":                                 "write",
+				"CREATE INDEX IF NOT EXISTS by_cents ON invoices (cents)": "write",
+				"ANALYZE": "write",
 				"INSERT INTO invoices VALUES (2); /**/ ALTER TABLE invoices ADD b TEXT; ALTER TABLE invoices DROP b": "write",
 			} {
 				description, isAllowed := user.name+" over "+protocol+": "+sql, strings.Contains(allowedRoles, user.name)
