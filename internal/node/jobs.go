@@ -44,3 +44,11 @@ func checksIntegrity(statement query.Statement) bool {
 	sql := strings.ToLower(statement.SQL)
 	return strings.Contains(sql, "integrity_check") || strings.Contains(sql, "quick_check")
 }
+
+// ListLocalJobs returns the jobs that this node runs as the leader. It needs no quorum.
+func (n *Node) ListLocalJobs() ([]api.Job, error) {
+	if !n.IsLeader() {
+		return nil, nil
+	}
+	return n.machine.Jobs.ListJobs()
+}

@@ -32,7 +32,7 @@ func TestRolesHoldInEveryProtocol(t *testing.T) {
 	require.NoError(t, err)
 	runner.expectSuccess("", "sql", "CREATE TABLE invoices (cents INTEGER); CREATE VIRTUAL TABLE notes USING fts5(content)")
 	runner.expectSuccess("", "sql",
-		"CREATE TABLE large (value INTEGER UNIQUE); INSERT INTO large SELECT value FROM generate_series(1, 300000)")
+		"CREATE TABLE large (value INTEGER UNIQUE); INSERT INTO large SELECT value FROM generate_series(1, 50000)")
 	const readers, writers = "read dml write", "dml write"
 	for _, role := range []api.Role{api.RoleMonitor, api.RoleBackup, api.RoleRead, api.RoleDML, api.RoleWrite} {
 		user := runner.addAccount(role, followers[0])

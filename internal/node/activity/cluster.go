@@ -30,6 +30,7 @@ type broadcastRequest struct {
 type memberReport[Entry any] struct {
 	api.QueryReport[Entry]
 	LongWrite string
+	Jobs      []api.Job
 }
 
 func compareAge(a, b api.Query) int     { return cmp.Compare(b.Seconds, a.Seconds) }
@@ -39,20 +40,32 @@ func compareRecency(a, b api.Query) int { return b.StartTime.Compare(a.StartTime
 func (r *Registry) ListRunningQueries(ctx context.Context) (api.QueryReport[api.Query], error) {
 	report, err := gatherReports[api.Query](ctx, r, broadcastRequest{Operation: operationRunning})
 	sorted := sortReport(report.QueryReport, compareAge)
+	for _, job := range report.Jobs {
+		markExecutingWrite(sorted.Queries, job.SQL)
+	}
 	markBlockedWrites(sorted.Queries, report.LongWrite)
 	return sorted, err
 }
 
-// markBlockedWrites takes the oldest write that starts with longWrite for the one that is running.
+// markExecutingWrite takes the oldest waiting write that starts with sql for the one that is running.
+func markExecutingWrite(oldestFirst []api.Query, sql string) {
+	isMatch := func(listed api.Query) bool {
+		return listed.WaitingFor == api.WaitCommit && strings.HasPrefix(listed.SQL, sql)
+	}
+	if index := slices.IndexFunc(oldestFirst, isMatch); index >= 0 {
+		oldestFirst[index].WaitingFor = api.WaitExecution
+	}
+}
+
+// markBlockedWrites does nothing if longWrite, which occupies the writer, is empty.
 func markBlockedWrites(oldestFirst []api.Query, longWrite string) {
-	isFound := false
+	if longWrite == "" {
+		return
+	}
+	markExecutingWrite(oldestFirst, longWrite)
 	for index := range oldestFirst {
-		switch listed := &oldestFirst[index]; {
-		case longWrite == "" || listed.WaitingFor != api.WaitCommit:
-		case !isFound && strings.HasPrefix(listed.SQL, longWrite):
-			listed.WaitingFor, isFound = api.WaitExecution, true
-		default:
-			listed.WaitingFor = api.WaitWriter
+		if oldestFirst[index].WaitingFor == api.WaitCommit {
+			oldestFirst[index].WaitingFor = api.WaitWriter
 		}
 	}
 }
@@ -98,6 +111,7 @@ func gatherReports[Entry any](ctx context.Context, r *Registry, request broadcas
 		merged.Queries = append(merged.Queries, report.Queries...)
 		merged.OmittedCount += report.OmittedCount
 		merged.LongWrite = cmp.Or(merged.LongWrite, report.LongWrite)
+		merged.Jobs = append(merged.Jobs, report.Jobs...)
 	}
 	return merged, nil
 }
@@ -119,7 +133,8 @@ func (r *Registry) handleBroadcast(_ context.Context, encoded json.RawMessage) (
 	switch request.Operation {
 	case operationRunning:
 		running := sortReport(api.QueryReport[api.Query]{Queries: r.listLocalQueries()}, compareAge)
-		return memberReport[api.Query]{running, r.options.GetLongWrite()}, nil
+		jobs, _ := r.options.ListJobs() // Without them, their writes are still listed, as api.WaitCommit.
+		return memberReport[api.Query]{running, r.options.GetLongWrite(), jobs}, nil
 	case operationSlow:
 		return api.QueryReport[api.Query]{Queries: r.slowLog.listRecent()}, nil
 	case operationStatistics:

@@ -26,7 +26,9 @@ type Options struct {
 	LogsLiterals bool
 	// GetLongWrite returns the normalized first statement of a long write that occupies this node's writer, or "".
 	GetLongWrite func() string
-	Logger       *slog.Logger
+	// ListJobs returns the writes that run beside this node's writer.
+	ListJobs func() ([]api.Job, error)
+	Logger   *slog.Logger
 }
 
 // Registry is a service.Node that also implements service.Queries.

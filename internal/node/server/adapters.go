@@ -26,7 +26,7 @@ func newAdapters(member *node.Node, config Config) []adapter {
 	logger, auditLog := config.Node.Logger, audit.NewLog(config.AuditHandler)
 	registry := activity.NewRegistry(member, member, activity.Options{
 		NodeID: string(config.Node.NodeID), SlowThreshold: config.SlowQueryThreshold, LogsLiterals: config.LogsLiterals, Logger: logger,
-		GetLongWrite: member.GetLongWrite, RecordCall: member.RecordClientCall,
+		GetLongWrite: member.GetLongWrite, ListJobs: member.ListLocalJobs, RecordCall: member.RecordClientCall,
 	})
 	guarded := &access.Node{Node: registry, Queries: registry, Jobs: member, Audit: auditLog, LogsLiterals: config.LogsLiterals}
 	collectors := append(auditLog.Collectors(), registry.NewCollector())

@@ -14,6 +14,7 @@ import (
 	"quorate/api"
 	"quorate/internal/sql/database"
 	"quorate/internal/sql/query"
+	"quorate/internal/sql/session"
 	"quorate/internal/sql/writer"
 )
 
@@ -95,6 +96,9 @@ func (m *Manager) Execute(ctx context.Context, command *writer.Command) (writer.
 	}
 	kind, slots, run := api.JobLongWrite, m.runningSlots, (*job).runLongWrite
 	if writer.IsVacuum(request) {
+		if request.Statements[0].DeniesSchemaChange {
+			return writer.Result{}, session.ErrSchemaChangeDenied
+		}
 		kind, slots, run = api.JobVacuum, m.vacuumSlot, (*job).runVacuum
 	} else if len(findSchemaChanges(command)) > 0 {
 		kind, run = api.JobSchemaChange, (*job).runSchemaChange

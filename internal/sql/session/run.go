@@ -110,7 +110,7 @@ func (r *scriptRun) checkPermitted(statement *preparedStatement) error {
 	}
 	switch {
 	case r.binder.source.DeniesSchemaChange && traits&traitsBeyondRows != 0:
-		return errSchemaChangeDenied
+		return ErrSchemaChangeDenied
 	case r.isInsideBegin && statement.isLast:
 		return errUnbalancedControl
 	case s.ReadOnly && traits&(TraitWrites|TraitStateful) != 0:

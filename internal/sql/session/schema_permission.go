@@ -7,7 +7,8 @@ const traitsBeyondRows = TraitChangesSchema | TraitChangesStatistics | traitDisa
 
 const codeAuth = 23 // SQLITE_AUTH
 
-var errSchemaChangeDenied = &query.Error{
+// ErrSchemaChangeDenied is the failure that query.Statement.DeniesSchemaChange causes.
+var ErrSchemaChangeDenied = &query.Error{
 	Class: query.ClassSQL, SQLiteCode: codeAuth,
 	Message: "not authorized: the user may change rows, but not the schema, its statistics or its constraints",
 }
