@@ -6,13 +6,16 @@ import (
 	"testing"
 
 	"quorate/api"
+	"quorate/internal/harness/localcluster"
 	"quorate/internal/harness/localcluster/clustertest"
 	"quorate/internal/harness/require"
 )
 
 func TestLeaderExportsEverySeriesOfTheAlertsAndTheDashboard(t *testing.T) {
 	t.Parallel()
-	runner := startSecureCluster(t, 3)
+	runner := commandRunner{t, clustertest.Start(t, localcluster.Options{
+		NodeCount: 3, Secure: true, Environment: []string{"QUORATE_ARCHIVE_URL=file://" + t.TempDir()},
+	})}
 	leader, err := runner.cluster.FindLeader(clustertest.NewContext(t))
 	require.NoError(t, err)
 	metrics, err := runner.addAccount(api.RoleMonitor, leader).sendRequest(http.MethodGet, "/metrics", "")
