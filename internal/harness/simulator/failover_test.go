@@ -88,6 +88,25 @@ func (s *script) stealProcessors(meanInterval, maxPause time.Duration) {
 	})
 }
 
+// pauseLeaders models a delay that follows the load, and therefore the leadership.
+func (s *script) pauseLeaders() {
+	s.scheduleEvent(15*time.Second, nil, func() {
+		s.findLeader().pausedUntil = s.now + 200*time.Millisecond
+		s.pauseLeaders()
+	})
+}
+
+func TestSilentLeaderCostsOneElectionWithLongRoundTrip(t *testing.T) {
+	runScenarios(t, []scenario{{"80ms round trip", 5, func(s *script, a, _, _ *host) {
+		s.networkDelay, s.networkJitter = 40*time.Millisecond, 10*time.Millisecond
+		s.runBusyLoad(time.Second)
+		before := s.statistics.ElectionCount
+		a.cutPower()
+		s.expectWriteStall(time.Second)
+		s.expectTrue(s.statistics.ElectionCount == before+1, "one election")
+	}}})
+}
+
 func TestDelaysCauseNoRepeatedElections(t *testing.T) {
 	const duration, seedCount = 2 * time.Minute, 5
 	for _, test := range []struct {
@@ -100,6 +119,7 @@ func TestDelaysCauseNoRepeatedElections(t *testing.T) {
 		{"frequent pauses of up to 50ms", 0, func(s *script) { s.stealProcessors(20*time.Millisecond, 50*time.Millisecond) }},
 		{"frequent pauses of up to 300ms", 2, func(s *script) { s.stealProcessors(100*time.Millisecond, 300*time.Millisecond) }},
 		{"rare pauses of up to 300ms", 2, func(s *script) { s.stealProcessors(3*time.Second, 300*time.Millisecond) }},
+		{"a pause of each leader after 15s", 1, (*script).pauseLeaders},
 	} {
 		totalCount := 0
 		countElections := func(s *script, _, _, _ *host) {
