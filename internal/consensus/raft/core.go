@@ -158,6 +158,10 @@ func (c *Core) Step(message *Message) {
 	}
 	if message.Term > c.hardState.Term && message.Kind != MessageProbe {
 		c.enterTerm(message.Term)
+		if message.Kind == MessageVote && c.role == roleProber {
+			// The pre-votes so far precede that election, and would depose its winner.
+			c.startProbe()
+		}
 	}
 	c.observeSender(message.From)
 	if mutation.IsEnabled(mutation.CountVotesByNodeID) && (message.Kind == MessageProbeReply || message.Kind == MessageVoteReply) ||
