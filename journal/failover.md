@@ -8,6 +8,8 @@ A killed leader may cost 150 ms and a silent one 1 s. Random timeouts short enou
 
 A connection reset, or 500 ms of silence, makes a follower give up its leader. The voters then probe in row order, 12.5 ms apart. A spurious reset is harmless: followers that still have the leader refuse the probe, and the leader answers it with a heartbeat. The clock advances by at most one heartbeat interval per tick, so a paused process does not blame its peers.
 
+[A later change](failure-detector.md) shortened the 500 ms.
+
 ## What failed
 
 The first version had the row order and one guard, *yield*: a process that grants a better probe postpones its own. In 4 of 200 simulated kills it needed a second election, and the worst stall was 625 ms.

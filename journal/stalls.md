@@ -1,0 +1,55 @@
+# Stalls with a faulty minority
+
+## Problem
+
+Four schedules with at most two faulty nodes stopped writes indefinitely: a hung fsync on the leader, append connections that drop everything, a leader that cannot redial, and a membership change whose new voters had just stopped. In the first three every node reported ready. The leader's only check was that a quorum answers heartbeats, which use neither the disk nor the append connections.
+
+The simulator missed them because it required progress only after all faults had ended. Each seed now ends with a phase in which one or two nodes keep a hung or slow disk or failed connections, and a write must be applied every 2 s. Seed 5 failed before the fixes.
+
+## When a leader resigns
+
+"No commit for 625 ms, so resign" would hold an election for every slow moment of a saturated cluster, and would end reads where no other node can do better. Each rule therefore needs evidence that the cause is local:
+
+| Stall | Evidence |
+|---|---|
+| Log | A quorum has committed the leader's whole pending write without it |
+| Apply | A quorum has applied more |
+| Appends | A voter answers heartbeats, has stored all that it received, and receives nothing |
+| Quorum | A voter is silent, and the others may reach it |
+| Database | None: the writer waits and no byte reaches the disk. The backoff bounds the elections |
+
+Each leader passes the list of recently stalled leaders on. Successors avoid them, and from the third entry each doubles the timeout.
+
+## What failed
+
+- **Choosing a successor that can win.** The first version resigned only if a quorum of responsive voters remained without the leader. 20 of 728 seeds stalled. Some were artifacts of late packets from the previous phase. In the others the leader had lost its control connection to one voter and its append connection to another, so it could not know that the rest formed a quorum. Now it *invites* probes and keeps serving reads; the pre-vote finds out. That left 3 of 3,000 seeds, in which a voter received appends but no invitation. Appends now carry the flag too.
+- **Resigning on slow disks.** With every fsync taking up to 3 s, one resignation led to 10 terms without a leader: a vote took longer than the election timeout. That livelock was older than this work. The election deadline now stands still while the vote is not durable, and doubles after failed elections. The log rule also allows four times what the quorum needed.
+- **Watching one wait of the page store.** We reported the writer's wait for a spill. On real processes it hung in the flush throttle instead. After that fix the leader resigned, but its own clients were never answered, because stopping the writer waited for the same flush. Stopping now rejects the queue first and suspends the throttle. The one batch inside a hung spill or page read still waits for the disk.
+
+## Results
+
+Real processes on two cores shared with other work, so the times are upper bounds.
+
+| Fault | Longest write |
+|---|---|
+| Leader's fsync hangs; 64 MiB cache, 110 rows of 1 MiB | 0.21 s (reported for 0.2.0: no write after 87 MiB) |
+| Only its database writes hang; 8 MiB cache | 0.75 s |
+| Fault harness, 10 rounds of hung disks and blocked connections on one or two of five nodes | 0.08 to 0.82 s |
+
+## The joint view that cannot commit
+
+Remove C from {A, B, C, D, E} just after D and E have stopped. The joint view needs three of {A, B, D, E}. If D and E are then wiped, no cold start can finish it.
+
+**Confirmation.** A fresh heartbeat round would not notice hung disks, so the new view's quorum must store a fresh no-op. That costs one more commit for each change. Writes do not wait for it.
+
+**Reverting.** D and E can still fail after the no-op. The leader then appends the old view again, after 500 ms or when it loses its quorum. Old quorums intersect joint quorums, so the only danger is the final view. The leader that appended the joint view has not appended that. A later leader needs a majority of the old view twice, for its election and for its first commit, so it either sees a committed reversal or prevents one.
+
+An **inherited** joint view cannot be reverted. Resize to {A, B, C}; A commits the joint view and alone holds the final one. D wins the next term under the joint view and reverts with C and E. A then wins a further term with B: two leaders with disjoint quorums. The scenario "inherited joint view" runs this schedule.
+
+So one window remains: the leader fails too, and the new view has lost its majority of disks. The survivors cannot tell this from the same failure a millisecond later, after the final view and client writes had committed on the lost disks. Continuing could lose those writes, so the cluster refuses, as the new view's budget says.
+
+**The stopped clone.** A cold start binds a row to a clone that has just stopped, and another node is wiped. The product refused service for ever, like the abstract model. The same reversal repairs it.
+
+## Dialing
+
+Idle append connections closed after a minute, so the first write after a quiet period needed the name server and a valid certificate. Both connections to every member now stay open, also between followers. A lookup runs for up to a minute, independently of the 3 s dial; a dial waits 50 ms for it if an older answer exists. Failed lookups back off to one in 2 s, where each dial used to make one. We kept the 10 ms delay between TCP dials: they are cheap, and a backoff would slow every rejoin.
