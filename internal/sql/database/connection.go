@@ -46,6 +46,9 @@ func (c *Connection) Version() *pagestore.Version { return c.pages.version }
 // LivePages returns the file of the attached version, without private changes.
 func (c *Connection) LivePages() *LivePages { return &c.pages.LivePages }
 
+// ObserveReads calls onRead whenever the session reads a page that it has not cached.
+func (c *Connection) ObserveReads(onRead func()) { c.pages.onRead = onRead }
+
 // Attach takes over the caller's pin of version, and begins a transaction.
 // The caller must call Detach even after an error.
 func (c *Connection) Attach(version *pagestore.Version) error {

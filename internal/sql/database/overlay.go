@@ -59,6 +59,8 @@ type overlayPages struct {
 	LivePages
 	pageCount uint32
 	changed   *PrivatePages
+	// onRead, if set, is called for each page of the version that is read.
+	onRead func()
 }
 
 func (p *overlayPages) PageCount() uint32 { return p.pageCount }
@@ -66,6 +68,9 @@ func (p *overlayPages) PageCount() uint32 { return p.pageCount }
 func (p *overlayPages) ReadPage(number uint32, destination []byte) error {
 	if p.changed.Contains(number) {
 		return p.changed.ReadPage(number, destination)
+	}
+	if p.onRead != nil {
+		p.onRead()
 	}
 	return p.LivePages.ReadPage(number, destination)
 }

@@ -4,8 +4,10 @@ import (
 	"strings"
 
 	"quorate/internal/sql/database"
+	"quorate/internal/sql/fileformat"
 	"quorate/internal/sql/query"
 	"quorate/internal/sql/session"
+	"quorate/internal/sql/syntax"
 )
 
 // sampledAnalysisSQL bounds the rows that ANALYZE reads of each index. It lasts for one transaction,
@@ -43,6 +45,9 @@ func (c *schemaChange) computeStatistics(sql string) error {
 		if err != nil {
 			return err
 		}
+		if err := c.trackAnalysis(connection, sql); err != nil {
+			return err
+		}
 		if err := private.Execute(sql); err != nil {
 			return err
 		}
@@ -68,6 +73,23 @@ func (c *schemaChange) computeStatistics(sql string) error {
 	if query.GetClass(err) == query.ClassSQL { // The statement may depend on an earlier one of the command.
 		return nil
 	}
+	return err
+}
+
+// trackAnalysis reports progress. ANALYZE scans each index, and each table that has none.
+func (c *schemaChange) trackAnalysis(connection *database.Connection, sql string) error {
+	file, err := fileformat.Open(connection.LivePages())
+	if err != nil {
+		return err
+	}
+	tokens := syntax.Tokenize(sql)
+	roots, err := queryRoots(connection.Session, syntax.QuoteString(tokens[len(tokens)-1].Unquote())+` COLLATE NOCASE IN ('analyze', 'main', name, tbl_name)
+		AND (type = 'index' OR name NOT IN (SELECT tbl_name FROM sqlite_schema WHERE type = 'index'))`)
+	readCount, estimatedCount := 0, estimateLeafCount(file, roots)
+	connection.ObserveReads(func() {
+		readCount++
+		c.reportProgress(phaseAnalyzing, readCount, estimatedCount)
+	})
 	return err
 }
 

@@ -34,7 +34,7 @@ func (c *schemaChange) dropObject(connection *session.Session, drop *syntax.Drop
 		schemaColumn, statisticsColumn = "name", "idx"
 	}
 	comparison := " = " + syntax.QuoteString(drop.Name.Unquote()) + " COLLATE NOCASE"
-	roots, err := connection.QueryRows("SELECT rootpage - 1 FROM sqlite_schema WHERE rootpage > 0 AND tbl_name NOT GLOB 'sqlite_*' AND " + schemaColumn + comparison)
+	roots, err := queryRoots(connection, "tbl_name NOT GLOB 'sqlite_*' AND "+schemaColumn+comparison)
 	if len(roots) == 0 || len(roots) > maxDetachedRootCount {
 		return false, err
 	}
@@ -50,9 +50,7 @@ func (c *schemaChange) dropObject(connection *session.Session, drop *syntax.Drop
 	if err != nil {
 		return false, err
 	}
-	for _, row := range roots {
-		c.detachedRoots = append(c.detachedRoots, fileformat.Reference{Number: uint32(row[0].Integer())})
-	}
+	c.detachedRoots = append(c.detachedRoots, roots...)
 	return true, connection.EditSchema(edit)
 }
 

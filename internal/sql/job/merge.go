@@ -72,12 +72,12 @@ func (m *merge) stageBitmap(pages *bitset.BitSet) (err error) {
 	}
 	var bitmap []byte
 	m.redirection, bitmap = database.NewRedirection(pages)
-	number := uint32(0)
-	for chunk := range slices.Chunk(bitmap, busyStepPageCount*pagestore.PageSize) {
+	number, pageCount := uint32(0), w.job.pacer.getStepPageCount()
+	for chunk := range slices.Chunk(bitmap, pageCount*pagestore.PageSize) {
 		if err := w.job.runStagingStep(w.staging, func(*writer.Head) error { return w.staging.WritePages(number, chunk) }); err != nil {
 			return err
 		}
-		number += busyStepPageCount
+		number += uint32(pageCount)
 	}
 	return nil
 }

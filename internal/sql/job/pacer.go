@@ -9,11 +9,14 @@ import (
 const (
 	// The writer counts as busy for idleDelay after a client's write.
 	idleDelay = 250 * time.Millisecond
-	// A step should occupy a busy writer for busyStepTime, or write busyStepPageCount pages. On an idle
-	// writer it may be idleStepFactor times as large.
-	busyStepTime      = 500 * time.Microsecond
-	busyStepPageCount = 48
-	idleStepFactor    = 10
+	// A step should occupy a busy writer for a quarter of the usual latency of a write, within these bounds.
+	// On an idle writer it has the upper one.
+	minStepTime = 500 * time.Microsecond
+	maxStepTime = 5 * time.Millisecond
+	// pageTime is about how long the pipeline needs to store, encode and send one page.
+	pageTime = 10 * time.Microsecond
+	// smoothingStepCount is the number of steps over which the latency is averaged.
+	smoothingStepCount = 16
 	// maxDelay keeps one slow commit from stopping a job for as long again.
 	maxDelay = 250 * time.Millisecond
 )
@@ -28,6 +31,9 @@ type pacer struct {
 	report                  writer.StepReport // The report of the last step.
 	latency                 time.Duration
 	stepEndTime, lastBusyAt time.Time
+	// usualLatency is the lowest averageLatency on a busy writer, so a step does not grow in an overload.
+	averageLatency, usualLatency time.Duration
+	busyStepCount                int
 }
 
 func (p *pacer) recordStep(report writer.StepReport, latency time.Duration) {
@@ -36,6 +42,14 @@ func (p *pacer) recordStep(report writer.StepReport, latency time.Duration) {
 		p.lastBusyAt = p.stepEndTime
 	}
 	p.report, p.latency = report, latency
+	if !p.isBusy() {
+		return
+	}
+	p.busyStepCount++
+	p.averageLatency += (latency - p.averageLatency) / time.Duration(min(p.busyStepCount, smoothingStepCount))
+	if p.busyStepCount == smoothingStepCount || p.averageLatency < p.usualLatency {
+		p.usualLatency = p.averageLatency
+	}
 }
 
 func (p *pacer) isBusy() bool { return p.stepEndTime.Sub(p.lastBusyAt) < idleDelay }
@@ -47,17 +61,17 @@ func (p *pacer) getDelay() time.Duration {
 	return min(p.latency, maxDelay) - time.Since(p.stepEndTime)
 }
 
-func (p *pacer) getStepFactor() int {
-	if p.isBusy() && !p.isUrgent {
-		return 1
+func (p *pacer) getStepTime() time.Duration {
+	if p.isUrgent || !p.isBusy() {
+		return maxStepTime
 	}
-	return idleStepFactor
+	return min(max(p.usualLatency/4, minStepTime), maxStepTime)
 }
 
-func (p *pacer) getStepPageCount() int { return busyStepPageCount * p.getStepFactor() }
+func (p *pacer) getStepPageCount() int { return int(p.getStepTime() / pageTime) }
 
 // scaleRowCount returns the size of the next step, given that of the last one.
 func (p *pacer) scaleRowCount(rowCount int) int {
-	ratio := float64(busyStepTime) * float64(p.getStepFactor()) / float64(max(p.report.ExecutionTime, 1))
+	ratio := float64(p.getStepTime()) / float64(max(p.report.ExecutionTime, 1))
 	return int(float64(rowCount)*min(max(ratio, 0.25), 2) + 0.5)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"quorate/internal/sql/fileformat"
 	"quorate/internal/sql/query"
 	"quorate/internal/sql/session"
 	"quorate/internal/sql/sqlite"
@@ -43,18 +44,21 @@ func containsName(names []string, name string) bool {
 
 // describeTable returns errUnsupported unless name is an ordinary table whose key SQL can refer to.
 func describeTable(connection *session.Session, name string) (*table, error) {
-	rows, err := connection.QueryRows(fmt.Sprintf(`SELECT s.name, sql, rootpage, wr, strict FROM sqlite_schema s, pragma_table_list(s.name) l
-		WHERE s.type = 'table' AND l.type = 'table' AND s.name = %s COLLATE NOCASE AND s.name NOT GLOB 'sqlite_*'`, syntax.QuoteString(name)))
+	var t *table
+	sql := `SELECT s.name, sql, rootpage - 1, wr, strict FROM sqlite_schema s, pragma_table_list(s.name) l
+		WHERE s.type = 'table' AND l.type = 'table' AND s.name NOT GLOB 'sqlite_*' AND s.name COLLATE NOCASE = ` + syntax.QuoteString(name)
+	err := connection.ForEachRow(sql, func(row []query.Value) error {
+		t = &table{
+			name: getText(row[0]), sql: getText(row[1]), root: uint32(row[2].Integer()),
+			isWithoutRowid: row[3].Integer() != 0, isStrict: row[4].Integer() != 0,
+		}
+		return nil
+	})
 	if err != nil {
 		return nil, err
 	}
-	if len(rows) == 0 {
+	if t == nil {
 		return nil, errUnsupported
-	}
-	row := rows[0]
-	t := &table{
-		name: getText(row[0]), sql: getText(row[1]), root: uint32(row[2].Integer() - 1),
-		isWithoutRowid: row[3].Integer() != 0, isStrict: row[4].Integer() != 0,
 	}
 	if err := t.loadColumns(connection); err != nil {
 		return nil, err
@@ -110,6 +114,15 @@ func (t *table) formatKey(format string, firstNumber int) string {
 func (t *table) compareKey(qualifier, operator string, firstNumber int) string {
 	columns := t.formatKey(strings.ReplaceAll(syntax.QuoteIdentifier(qualifier), "%", "%%")+".%[1]s", 0)
 	return fmt.Sprintf("(%s) %s (%s)", columns, operator, t.formatKey("$%[3]d COLLATE %[2]s", firstNumber))
+}
+
+// queryRoots returns the roots of the b-trees whose rows of sqlite_schema satisfy condition.
+func queryRoots(connection *session.Session, condition string) (roots []fileformat.Reference, err error) {
+	err = connection.ForEachRow("SELECT rootpage - 1 FROM sqlite_schema WHERE rootpage > 0 AND "+condition, func(row []query.Value) error {
+		roots = append(roots, fileformat.Reference{Number: uint32(row[0].Integer())})
+		return nil
+	})
+	return roots, err
 }
 
 // bindValues binds the parameters of statement in order.

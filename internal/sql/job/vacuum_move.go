@@ -7,7 +7,6 @@ import (
 
 	"quorate/internal/sql/database"
 	"quorate/internal/sql/fileformat"
-	"quorate/internal/sql/query"
 	"quorate/internal/sql/session"
 	"quorate/internal/sql/writer"
 )
@@ -54,10 +53,10 @@ func (m *pageMover) walkTrees(connection *database.Connection) error {
 		return err
 	}
 	stack := []*treeNode{{}}
-	err = connection.Session.ForEachRow("SELECT rootpage - 1 FROM sqlite_schema WHERE rootpage > 0", func(row []query.Value) error {
-		stack = append(stack, &treeNode{Reference: fileformat.Reference{Number: uint32(row[0].Integer())}})
-		return nil
-	})
+	roots, err := queryRoots(connection.Session, "true")
+	for _, root := range roots {
+		stack = append(stack, &treeNode{Reference: root})
+	}
 	var children []fileformat.Reference
 	buffer := new(fileformat.Page)
 	for visitedCount := 0; len(stack) > 0 && err == nil; visitedCount++ {

@@ -1,10 +1,6 @@
 package session
 
-import (
-	"fmt"
-
-	"quorate/internal/sql/query"
-)
+import "fmt"
 
 // Substitute can give a schema change its effect in another way than SQLite would. It is called after sql,
 // one statement, has been compiled and permitted. SQLite runs the statement unless it returns true.
@@ -44,20 +40,4 @@ func (s *Session) EditSchema(sql string) error {
 	}
 	s.transaction.traits |= TraitWrites | TraitStateful | TraitChangesSchema
 	return s.ExecuteTrusted(fmt.Sprintf("PRAGMA writable_schema=ON; %s; PRAGMA schema_version=%d; PRAGMA writable_schema=RESET", sql, cookie+1))
-}
-
-// QueryRows returns a copy of the rows of sql.
-func (s *Session) QueryRows(sql string) ([][]query.Value, error) {
-	var collector query.Collector
-	err := collector.BeginRows(nil)
-	if err == nil {
-		err = s.ForEachRow(sql, collector.WriteRow)
-	}
-	if err == nil {
-		err = collector.EndStatement(query.Outcome{})
-	}
-	if err != nil {
-		return nil, err
-	}
-	return collector.Results[0].Rows, nil
 }
