@@ -19,7 +19,7 @@ const (
 	scopeProcess faultScope = iota
 	// scopeDisk damages one node ID. A round damages at most a minority.
 	scopeDisk
-	// scopeMembership changes the views, so it has a round without damage to itself.
+	// scopeMembership changes the views or needs a serving cluster, so it has a round without damage to itself.
 	scopeMembership
 	// scopePartial leaves a process running but impaired. It has a round to itself, in which writes must continue.
 	scopePartial
@@ -61,6 +61,7 @@ var faults = []fault{
 	{"blocked-connection", scopePartial, 2, (*injector).blockRandomConnections},
 	{"remove-readmit", scopeMembership, 2, (*injector).removeAndReadmit},
 	{"replace", scopeMembership, 2, (*injector).replaceAndRevert},
+	{"interrupt-job", scopeMembership, 2, (*injector).interruptJob},
 	{"resize", scopeMembership, 1, (*injector).resizeAndRevert},
 }
 
@@ -87,6 +88,8 @@ type injector struct {
 	// tracers delay the disks in this round, and those of hungNodes until its end.
 	tracers   []*localcluster.Process
 	hungNodes []*localcluster.Node
+
+	interruptedJobCount uint64
 }
 
 func newInjector(t *trial) *injector {
