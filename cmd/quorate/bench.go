@@ -32,9 +32,7 @@ freight tables in the given database and leaves them there. Lists in --protocol,
 	flags.DurationVar(&options.Duration, "duration", time.Minute, "measured time of each case")
 	flags.IntVar(&options.ReportSeconds, "report-seconds", 10, "period of progress lines; 0 turns them off")
 	flags.BoolVar(&options.CaptureProfiles, "cpu-profile", false, "save CPU profiles of the leader and the generator in --output-dir")
-	hasChurn := flags.Bool("churn", false, "wipe, restore and move the local nodes during the run")
-	churnInterval := flags.Duration("churn-interval", 18*time.Second, "time between the replacements of --churn")
-	flags.StringSliceVar(&options.StopMethods, "stops", bench.ListStopMethods(), "methods by which --churn stops nodes, in rotation")
+	applyChurnFlags := addChurnFlags(flags, options)
 	flags.IntVar(&options.ExtraReadRate, "extra-reads", 0, "reads per second in addition to --rate")
 	loadsOnly := flags.Bool("load-only", false, "load the data for later runs, and measure nothing")
 	flags.StringVar(&options.PostgresURL, "postgres-url", "", "connection string of a running PostgreSQL server to measure")
@@ -43,9 +41,7 @@ freight tables in the given database and leaves them there. Lists in --protocol,
 	command.AddCommand(newCompareCommand(), newFailoverCommand(), newMaintenanceCommand(), newTPCBCommand(), newWideCommand())
 	defineBenchCommand(command, options, func(ctx context.Context) (_ benchOutcome, err error) {
 		options.Cases = listCases()
-		if *hasChurn {
-			options.ChurnInterval = *churnInterval
-		}
+		applyChurnFlags()
 		if urlFlag.Changed {
 			if options.Client, err = connection.getClientOptions(); err != nil {
 				return nil, err
@@ -110,16 +106,19 @@ Scenarios:
 func newMaintenanceCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "maintenance",
-		Short:   "Measure latency beside a backup, ANALYZE, a batched change, DROP TABLE and an index build",
+		Short:   "Measure latency beside a backup, bulk changes, schema changes and VACUUM",
 		Example: "  quorate bench maintenance --shipments 5000000 --operations index,backup",
 	}
 	options, flags := newBenchOptions(), command.Flags()
 	listCases := addCaseFlags(flags)
 	addFreightFlags(flags, options)
 	flags.DurationVar(&options.Duration, "duration", 10*time.Second, "measured time before the first operation")
+	addLocalPostgresFlags(flags, &options.Postgres)
+	applyChurnFlags := addChurnFlags(flags, options)
 	operationNames := flags.StringSlice("operations", bench.ListMaintenanceOperations(), "operations to run")
 	return defineBenchCommand(command, options, func(ctx context.Context) (benchOutcome, error) {
 		options.Cases = listCases()
+		applyChurnFlags()
 		return bench.MeasureMaintenance(ctx, *options, *operationNames)
 	})
 }

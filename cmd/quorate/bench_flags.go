@@ -114,6 +114,18 @@ func addFreightFlags(flags *pflag.FlagSet, options *bench.Options) {
 		"drop the local nodes' databases from the kernel's cache continually, which forces device reads")
 }
 
+// addChurnFlags returns a function that completes options once the flags are parsed.
+func addChurnFlags(flags *pflag.FlagSet, options *bench.Options) func() {
+	hasChurn := flags.Bool("churn", false, "wipe, restore and move the local nodes during the run")
+	churnInterval := flags.Duration("churn-interval", 18*time.Second, "time between the replacements of --churn")
+	flags.StringSliceVar(&options.StopMethods, "stops", bench.ListStopMethods(), "methods by which --churn stops nodes, in rotation")
+	return func() {
+		if *hasChurn {
+			options.ChurnInterval = *churnInterval
+		}
+	}
+}
+
 func addLocalPostgresFlags(flags *pflag.FlagSet, options *bench.PostgresOptions) {
 	flags.StringVar(&options.Prefix, "postgres-prefix", "", "start replicated PostgreSQL from the `directory` that contains bin/postgres")
 	flags.StringArrayVar(&options.Settings, "postgres-setting", nil, "`name=value` setting of the local PostgreSQL; repeatable")

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -82,11 +83,10 @@ func newChurn(s *session) *churn {
 
 // runChurn replaces one node per interval. Like a rollout that waits for readiness, it delays a
 // replacement until the previous target is a voter again.
-func runChurn(ctx context.Context, s *session) (err error) {
+func runChurn(ctx context.Context, s *session, isEnded func(elapsed time.Duration) bool) (err error) {
 	c, interval := newChurn(s), s.options.ChurnInterval
-	for number, start := 0,
-		interval/6; err == nil && max(start, s.load.GetElapsed()) < s.options.Duration; number, start = number+1, start+interval {
-		if err = s.load.WaitUntil(ctx, start); err == nil {
+	for number, start := 0, interval/6; err == nil && !isEnded(max(start, s.load.GetElapsed())); number, start = number+1, start+interval {
+		if err = s.load.WaitUntil(ctx, start); err == nil && !isEnded(start) {
 			err = c.replaceTarget(ctx, churnFaults[number%len(churnFaults)], number%leaderTargetPeriod == firstLeaderTarget)
 		}
 	}

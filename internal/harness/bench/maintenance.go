@@ -8,10 +8,14 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"quorate/client"
 	"quorate/internal/harness/workload"
+	"quorate/internal/platform/timeutil"
 )
 
 // maintenanceOperation runs once beside the load. In its SQL, {shipments} is the schema's table of
@@ -21,6 +25,8 @@ type maintenanceOperation struct {
 	// sql is empty for the backup.
 	sql       string
 	isBatched bool
+	// postgresSQL is the equivalent for PostgreSQL, if there is one. Its effect is not checked.
+	postgresSQL string
 	// usesCopy means that the operation needs maintenance_copy, a copy of the shipments that the
 	// load does not use.
 	usesCopy bool
@@ -28,13 +34,17 @@ type maintenanceOperation struct {
 	checkSQL string
 }
 
-// maintenanceOperations run in this order. The index is last because it slows all later writes.
+// maintenanceOperations run in this order.
 var maintenanceOperations = []maintenanceOperation{
 	{name: "backup"},
 	{name: "analyze", sql: "ANALYZE", checkSQL: "SELECT count(*) > 0 FROM sqlite_stat1 WHERE tbl = '{shipments}'"},
 	{
 		name: "batched", sql: "UPDATE maintenance_copy SET revision = revision + 1 WHERE id <= {fifth}", isBatched: true, usesCopy: true,
 		checkSQL: "SELECT sum(revision) = {fifth} AND min(revision = (id <= {fifth})) FROM maintenance_copy",
+	},
+	{
+		name: "update", sql: "UPDATE maintenance_copy SET revision = -1 WHERE id > 4 * {fifth}", usesCopy: true,
+		checkSQL: "SELECT min((revision = -1) = (id > 4 * {fifth})) FROM maintenance_copy",
 	},
 	{
 		name: "drop-table", sql: "DROP TABLE maintenance_copy", usesCopy: true,
@@ -45,7 +55,10 @@ var maintenanceOperations = []maintenanceOperation{
 		name: "index", sql: "CREATE INDEX maintenance_index ON {shipments} (weight_grams, status)",
 		checkSQL: "SELECT (SELECT count(*), sum(status) FROM {shipments} INDEXED BY maintenance_index WHERE weight_grams > 0) = " +
 			"(SELECT count(*), sum(status) FROM {shipments} NOT INDEXED)",
+		postgresSQL: "CREATE INDEX CONCURRENTLY maintenance_index ON {shipments} (weight_grams, status)",
 	},
+	{name: "drop-index", sql: "DROP INDEX maintenance_index", checkSQL: "SELECT count(*) = 0 FROM sqlite_schema WHERE name = 'maintenance_index'"},
+	{name: "vacuum", sql: "VACUUM", checkSQL: "SELECT freelist_count < page_count / 20 FROM pragma_freelist_count, pragma_page_count"},
 }
 
 var maintenanceCleanup = []string{"DROP INDEX IF EXISTS maintenance_index", "DROP TABLE IF EXISTS maintenance_copy"}
@@ -69,6 +82,9 @@ func MeasureMaintenance(ctx context.Context, options Options, names []string) (r
 	operations := slices.DeleteFunc(slices.Clone(maintenanceOperations), func(operation maintenanceOperation) bool {
 		return !slices.Contains(names, operation.name)
 	})
+	if options.isPostgres() && slices.ContainsFunc(operations, func(operation maintenanceOperation) bool { return operation.postgresSQL == "" }) {
+		return result, errors.New("on PostgreSQL, only the operation index can be measured")
+	}
 	err = useLoadedSystem(ctx, options, func(s *system) error {
 		if err := s.prepareMaintenance(ctx, operations); err != nil {
 			return fmt.Errorf("prepare the maintenance operations: %w", err)
@@ -104,19 +120,26 @@ func (s *system) prepareMaintenance(ctx context.Context, operations []maintenanc
 	if err := workload.InsertBatches(ctx, s.database, s.ledger.Dataset().ShipmentCount, formatInsert, func(int64) {}); err != nil {
 		return err
 	}
+	s.waitForJobs(ctx)
 	return s.waitForReplicas(ctx)
 }
 
 // runMaintenance continues after a failed operation, so that the others are still measured.
 func (s *session) runMaintenance(ctx context.Context, operations []maintenanceOperation) error {
 	s.baselineEnd = s.options.Duration
+	var churn errgroup.Group
+	var isEnded atomic.Bool
+	if s.options.ChurnInterval > 0 {
+		churn.Go(func() error { return runChurn(ctx, s, func(time.Duration) bool { return isEnded.Load() }) })
+	}
 	failures := []error{s.load.WaitUntil(ctx, s.baselineEnd)}
 	for _, operation := range operations {
 		if err := s.measureOperation(ctx, operation); err != nil {
 			failures = append(failures, fmt.Errorf("operation %s: %w", operation.name, err))
 		}
 	}
-	return errors.Join(failures...)
+	isEnded.Store(true)
+	return errors.Join(append(failures, churn.Wait())...)
 }
 
 // measureOperation starts the operation and its check on whole seconds, so that the samples of the
@@ -130,6 +153,8 @@ func (s *session) measureOperation(ctx context.Context, operation maintenanceOpe
 	}
 	s.printEvent("start %s", operation.name)
 	operationError := s.runOperation(ctx, operation)
+	s.printEvent("%s returned after %.2f s", operation.name, (s.load.GetElapsed() - start).Seconds())
+	s.waitForJobs(ctx)
 	end := s.load.GetElapsed()
 	s.printEvent("%s ended after %.1f s", operation.name, (end - start).Seconds())
 	phase := Phase{Name: operation.name, Intervals: []Interval{{start.Seconds(), end.Seconds()}}}
@@ -138,7 +163,7 @@ func (s *session) measureOperation(ctx context.Context, operation maintenanceOpe
 	}
 	s.measurement.Phases = append(s.measurement.Phases, phase)
 	waitError := s.load.WaitUntil(ctx, (end+backlogDuration).Truncate(time.Second)+time.Second)
-	if err := errors.Join(operationError, waitError); err != nil || operation.checkSQL == "" {
+	if err := errors.Join(operationError, waitError); err != nil || operation.checkSQL == "" || s.client == nil {
 		return err
 	}
 	var actual int64
@@ -149,7 +174,19 @@ func (s *session) measureOperation(ctx context.Context, operation maintenanceOpe
 	return fmt.Errorf("check %q returned %d, expected 1", checkSQL, actual)
 }
 
+// waitForJobs returns once the background work of an operation has ended, or ctx has.
+func (s *system) waitForJobs(ctx context.Context) {
+	for s.client != nil && timeutil.Sleep(ctx, statusPollInterval) {
+		if jobs, err := s.client.ListJobs(ctx); err == nil && len(jobs) == 0 {
+			return
+		}
+	}
+}
+
 func (s *system) runOperation(ctx context.Context, operation maintenanceOperation) error {
+	if s.client == nil {
+		return s.database.Execute(ctx, s.expandMaintenanceSQL(operation.postgresSQL))
+	}
 	if operation.sql == "" {
 		var header backupHeader
 		sizeBytes, err := s.client.Backup(ctx, &header, func(int64) {})

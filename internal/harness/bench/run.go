@@ -150,7 +150,7 @@ func Load(ctx context.Context, options Options) error {
 
 func runSteadyLoad(ctx context.Context, s *session) error {
 	if s.options.ChurnInterval > 0 {
-		if err := runChurn(ctx, s); err != nil {
+		if err := runChurn(ctx, s, func(elapsed time.Duration) bool { return elapsed >= s.options.Duration }); err != nil {
 			return err
 		}
 	}
