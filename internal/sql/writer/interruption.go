@@ -67,19 +67,19 @@ func (e *executor) poll() *query.Error {
 
 // shouldBecomeJob weighs the delay of other writes against the work that a job must repeat.
 func (e *executor) shouldBecomeJob() bool {
-	const schemaChangeDivisor, idleFactor, bytesPerThreshold = 10, 5, 128 << 10
+	const schemaChangeDivisor, idleFactor, bytesPerThreshold, maxSizeFactor = 10, 50, 128 << 10, 10
 	running, threshold := &e.running, e.options.LongWriteThreshold
 	if running.options.IsUnlimited || !running.write.command.isAtomic() || threshold < 0 {
 		return false
 	}
-	switch {
-	case e.session.TransactionTraits()&session.TraitChangesSchema != 0 && !running.write.isStep && e.queue.waitingCount.Load() > 0:
-		threshold /= schemaChangeDivisor
-	case e.queue.waitingCount.Load() == 0:
+	if e.queue.waitingCount.Load() == 0 {
 		threshold *= idleFactor
 	}
+	if e.session.TransactionTraits()&session.TraitChangesSchema != 0 && !running.write.isStep {
+		threshold /= schemaChangeDivisor
+	}
 	// Concurrent bulk inserts would conflict as jobs, and their size already bounds their time.
-	threshold += e.options.LongWriteThreshold * time.Duration(min(running.write.sizeBytes/bytesPerThreshold, 2*idleFactor))
+	threshold += e.options.LongWriteThreshold * time.Duration(min(running.write.sizeBytes/bytesPerThreshold, maxSizeFactor))
 	return timeutil.ReadMonotonicClock()-running.startTime > threshold
 }
 
