@@ -105,7 +105,11 @@ func (r *batchedRun) runBatch() (isLast bool, err error) {
 	if err := r.runPacedStep(func(head *writer.Head) error { return r.commitBatch(head, &command, next) }); err != nil {
 		return false, err
 	}
-	r.rowCount = max(r.pacer.scaleRowCount(r.rowCount), min(r.rowCount, minBatchRowCount))
+	minRowCount := r.rowCount
+	if r.pacer.report.ExecutionTime < maxStepTime {
+		minRowCount *= 2
+	}
+	r.rowCount = max(r.pacer.scaleRowCount(r.rowCount), min(minRowCount, minBatchRowCount))
 	return isLast, nil
 }
 

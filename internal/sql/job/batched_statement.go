@@ -1,6 +1,7 @@
 package job
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
 
@@ -14,6 +15,7 @@ type batchedStatement struct {
 	write       syntax.Write
 	where       *syntax.Expression
 	assignments []syntax.Assignment
+	isJoin      bool
 }
 
 func newBatchingError(format string, arguments ...any) *query.Error {
@@ -34,6 +36,7 @@ func parseBatchedStatement(request *query.Request) (*batchedStatement, error) {
 	switch parsed := parsed.(type) {
 	case *syntax.Update:
 		s.write, s.where, s.assignments, ordering = parsed.Write, parsed.Where, parsed.Assignments, parsed.Ordering
+		s.isJoin = len(parsed.From) > 0
 	case *syntax.Delete:
 		s.write, s.where, ordering = parsed.Write, parsed.Where, parsed.Ordering
 	default:
@@ -57,16 +60,20 @@ func (s *batchedStatement) checkAssignments(target *table) error {
 	return nil
 }
 
-// addCondition returns the statement for only the rows that satisfy condition. It forbids the use of an
-// index, through which each batch would visit the rows of all batches.
+// addCondition returns the statement for only the rows that satisfy condition. SQLite must find the
+// rows by condition: through an index or the statement's own WHERE, each batch would visit the rows of all.
 func (s *batchedStatement) addCondition(condition string) query.Statement {
 	restricted, sql, source := s.source, s.source.SQL, s.write.Table
 	restricted.SQL = sql[:max(source.Name.EndOffset(), s.getQualifier().EndOffset())] + " NOT INDEXED "
 	if s.where == nil {
 		restricted.SQL += sql[source.End:s.write.End] + " WHERE " + condition
-	} else {
-		restricted.SQL += sql[source.End:s.where.Start] + "(" + s.where.GetText(sql) + ") AND " + condition
+		return restricted
 	}
+	own := "(" + s.where.GetText(sql) + ")"
+	if !s.isJoin { // The unary plus hides it from the planner. A join needs it for the other tables.
+		own = "+" + own
+	}
+	restricted.SQL += sql[source.End:s.where.Start] + own + " AND " + condition
 	return restricted
 }
 
@@ -93,9 +100,10 @@ func (s *batchedStatement) restrictToRange(target *table, lowerKey, upperKey []q
 
 // formatRange returns a condition whose parameters, from firstNumber on, are the upper key and any lower key.
 func formatRange(target *table, qualifier string, hasLowerKey bool, firstNumber int) string {
-	condition := target.compareKey(qualifier, "<=", firstNumber)
+	const selectiveFormat = "likelihood(%s, 0.00001)" // The planner then prefers it to any other bound.
+	condition := fmt.Sprintf(selectiveFormat, target.compareKey(qualifier, "<=", firstNumber))
 	if hasLowerKey {
-		condition += " AND " + target.compareKey(qualifier, ">", firstNumber+len(target.key))
+		condition += " AND " + fmt.Sprintf(selectiveFormat, target.compareKey(qualifier, ">", firstNumber+len(target.key)))
 	}
 	return condition
 }

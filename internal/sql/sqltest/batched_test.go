@@ -3,6 +3,7 @@ package sqltest
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -67,6 +68,23 @@ func TestFailedBatchKeepsAndReportsTheEarlierOnes(t *testing.T) {
 	changedCount := node.queryInteger("SELECT sum(n) FROM t")
 	requireContains(t, result, fmt.Sprintf("malformed JSON (earlier batches have changed %d rows", changedCount))
 	requireEqual(t, changedCount > 0 && changedCount < 2100, true)
+}
+
+// A batch that scanned beyond its range would reach the failing row before the earlier ones are changed.
+func TestBatchReadsOnlyItsOwnRange(t *testing.T) {
+	node := newJobNode(t, batchedSchema, `CREATE TABLE pairs (a TEXT COLLATE NOCASE, id INT, n, PRIMARY KEY (a, id)) WITHOUT ROWID;
+		INSERT INTO pairs SELECT 'same', id, n FROM t`)
+	for _, sql := range []string{
+		"UPDATE t SET n = 1 WHERE json(iif(id = 6000, '[', '1')) AND id <= 8000",
+		"UPDATE t SET n = 1 WHERE json(iif(id = 6000, '[', '1')) AND id IN (-297, 6000)",
+		"UPDATE t SET n = 1 FROM shadowed s WHERE json(iif(id = 6000, '[', '1')) AND id BETWEEN -900 AND 8000 AND s.oid = 1",
+		"UPDATE pairs SET n = 1 WHERE json(iif(id = 6000, '[', '1'))",
+	} {
+		_, count, _ := strings.Cut(node.executeRequest(newBatchedRequest(sql)), "malformed JSON (earlier batches have changed ")
+		if count == "" || count[0] == '0' {
+			t.Errorf("%s: changed %q before the failure, expected some rows", sql, count)
+		}
+	}
 }
 
 // slowUpdateSQL needs many batches.

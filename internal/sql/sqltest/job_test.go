@@ -243,7 +243,7 @@ func TestVacuumAndBackupsOmitFreePages(t *testing.T) {
 	node, serial, restored := newJobNode(t, setup...), newSerialNode(t, setup...), newJobNode(t)
 	usedCount := node.queryInteger("SELECT page_count - freelist_count FROM pragma_page_count, pragma_freelist_count")
 	backup := node.readBackup()
-	requireEqual(t, len(backup), usedCount*4096)
+	requireEqual(t, len(backup), (usedCount+1)*4096) // The last page holds the checksum.
 	requireEqual(t, bytes.Contains(backup, []byte("secret")), false)
 	requireEqual(t, restored.executeAtomic("VACUUM"), "changed 0, id 0")
 	require.NoError(t, restored.restoreFrom(backup, false))
