@@ -50,7 +50,7 @@ func findSchemaChanges(command *writer.Command) (found []string) {
 		for sql, rest := syntax.CutStatement(command.Request.Statements[index].SQL); sql != ""; sql, rest = syntax.CutStatement(rest) {
 			scanner := syntax.NewScanner(sql)
 			verb, object := scanner.Next(), scanner.Next()
-			if verb.IsAny("SAVEPOINT", "RELEASE", "ROLLBACK") {
+			if verb.IsAny("SAVEPOINT", "RELEASE", "ROLLBACK") || command.Request.Statements[index].DeniesSchemaChange {
 				return nil
 			}
 			if verb.IsAny("DROP", "ALTER", "ANALYZE", "REINDEX") || verb.Is("CREATE") && object.IsAny("INDEX", "UNIQUE") {
