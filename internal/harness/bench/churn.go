@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"time"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
