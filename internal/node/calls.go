@@ -54,7 +54,7 @@ func registerLeaderMethod[Request, Response any](
 		err = route(r, ctx, func(state *replicator.State, leader *forward.Client) (_ bool, err error) {
 			if leader != nil {
 				err = leader.Call(ctx, name, request, &response)
-			} else if err = r.node.confirmRead(ctx, state); err == nil {
+			} else if err = r.node.confirmLeadership(ctx, state); err == nil {
 				response, err = handle(r.node, ctx, request)
 			}
 			return true, err

@@ -34,7 +34,7 @@ func (n *Node) raiseClusterVersion(ctx context.Context) {
 				commonVersion = min(commonVersion, n.memberReports.getReport(member.Incarnation).MaxClusterVersion)
 			}
 		}
-		if !state.CanRead || commonVersion <= n.machine.GetClusterVersion() {
+		if !state.CanExecute || commonVersion <= n.machine.GetClusterVersion() {
 			continue
 		}
 		n.machine.PermitClusterVersion(state.Term, commonVersion)

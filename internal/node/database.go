@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"time"
@@ -11,44 +10,6 @@ import (
 	"quorate/internal/sql/query"
 	"quorate/internal/sql/writer"
 )
-
-// Query implements service.Database.
-func (r *router) Query(ctx context.Context, request *query.Request, results query.ResultWriter) error {
-	n, startTime := r.node, time.Now()
-	request, results = requoteNames(request, results)
-	ctx = n.waitBeforeIntegrityCheck(ctx, request)
-	guarded := guardedResultsPool.Get().(*guardedResults)
-	*guarded = guardedResults{ResultWriter: results, node: n}
-	err := r.route(ctx, func(state *replicator.State, leader *forward.Client) (_ bool, err error) {
-		if guarded.term = 0; leader != nil {
-			err = leader.Query(ctx, request, guarded)
-		} else if err = n.confirmRead(ctx, state); err == nil {
-			guarded.term = state.Term
-			if err = n.machine.Readers.Query(ctx, request, guarded); err != nil && !guarded.hasWriterFailed {
-				err = n.classifyReadError(err)
-			}
-		}
-		return !guarded.hasStarted, err
-	})
-	*guarded = guardedResults{}
-	guardedResultsPool.Put(guarded)
-	n.traffic.reads.record(time.Since(startTime), err)
-	return err
-}
-
-// Describe implements service.Database.
-func (r *router) Describe(ctx context.Context, sql string) (description *query.Description, err error) {
-	err = r.route(ctx, func(state *replicator.State, leader *forward.Client) (_ bool, err error) {
-		if leader != nil {
-			description, err = leader.Describe(ctx, sql)
-		} else if err = r.node.confirmRead(ctx, state); err == nil {
-			description, err = r.node.machine.Readers.Describe(ctx, sql)
-			err = cmp.Or(r.node.checkTerm(state.Term), r.node.classifyReadError(err))
-		}
-		return true, err
-	})
-	return description, err
-}
 
 // Execute implements service.Database.
 func (r *router) Execute(ctx context.Context, request *query.Request, results query.ResultWriter) (index uint64, err error) {
@@ -67,8 +28,8 @@ func (r *router) Execute(ctx context.Context, request *query.Request, results qu
 			}
 		} else {
 			request = ensureIdempotencyKey(request)
-			guarded := &guardedResults{ResultWriter: results}
-			if index, err = leader.Execute(ctx, request, guarded); err == nil || guarded.hasStarted {
+			tracked := &trackedResults{ResultWriter: results}
+			if index, err = leader.Execute(ctx, request, tracked); err == nil || tracked.hasStarted {
 				return false, err
 			}
 		}

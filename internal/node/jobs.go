@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"slices"
 	"strings"
 
 	"quorate/api"
@@ -32,23 +31,26 @@ func (n *Node) CancelJob(ctx context.Context, jobID string) error {
 
 // waitBeforeIntegrityCheck delays a check that would report the pages of a dropped table as never used.
 // If ctx ends first, so does the request.
-func (n *Node) waitBeforeIntegrityCheck(ctx context.Context, request *query.Request) context.Context {
-	if n.machine.Jobs.HasDetachedTrees() && slices.ContainsFunc(request.Statements, checksIntegrity) {
+func (n *Node) waitBeforeIntegrityCheck(ctx context.Context) context.Context {
+	if n.machine.Jobs.HasDetachedTrees() {
 		ctx = eventloop.Detach(ctx)
 		_ = n.machine.Jobs.WaitForCleanup(ctx)
 	}
 	return ctx
 }
 
+// checksIntegrity runs for every read, so it does not allocate.
 func checksIntegrity(statement query.Statement) bool {
-	sql := strings.ToLower(statement.SQL)
-	return strings.Contains(sql, "integrity_check") || strings.Contains(sql, "quick_check")
+	const suffix = "check"
+	for before, after, found := strings.Cut(statement.SQL, "_"); found; before, after, found = strings.Cut(after, "_") {
+		if len(after) >= len(suffix) && strings.EqualFold(after[:len(suffix)], suffix) &&
+			(hasSuffixFold(before, "integrity") || hasSuffixFold(before, "quick")) {
+			return true
+		}
+	}
+	return false
 }
 
-// ListLocalJobs returns the jobs that this node runs as the leader. It needs no quorum.
-func (n *Node) ListLocalJobs() ([]api.Job, error) {
-	if !n.IsLeader() {
-		return nil, nil
-	}
-	return n.machine.Jobs.ListJobs()
+func hasSuffixFold(text, suffix string) bool {
+	return strings.EqualFold(text[max(len(text)-len(suffix), 0):], suffix)
 }

@@ -47,7 +47,7 @@ func (n *Node) buildReport() leaderReport {
 		Term: status.Term, CommitIndex: status.CommitIndex, FailureTolerance: status.FailureTolerance, Members: status.Members,
 	}
 	report.WriteCount, report.WriteSeconds = n.machine.Writer.GetLatencyTotals()
-	if n.replicator.State().CanRead {
+	if n.replicator.State().CanExecute {
 		report.UsersDigest = n.computeUsersDigest()
 	}
 	return report
@@ -68,7 +68,7 @@ func (n *Node) exchangeReports(ctx context.Context) {
 }
 
 func (n *Node) fetchReport(ctx context.Context) (report leaderReport, err error) {
-	if n.replicator.State().CanRead {
+	if n.replicator.State().CanExecute {
 		return n.buildReport(), nil
 	}
 	link := n.leaderLink.Load()

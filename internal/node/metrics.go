@@ -56,6 +56,8 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 		{"leader_changes_total", counter, float64(consensus.LeaderChangeCount), "Terms in which this node had a leader."},
 		{"suspicion_timeout_seconds", gauge, consensus.SuspicionTimeout.Seconds(), "Silence after which this node suspects its leader."},
 		{"stalled", gauge, toNumber[c.node.replicator.State().Stall != raft.StallNone], "1 while the node cannot store, commit or apply."},
+		{"follower_reads_total", counter, float64(c.node.traffic.followerReadCount.Load()), "Reads that this node executed as a follower."},
+		{"forwarded_reads_total", counter, float64(c.node.traffic.forwardedReadCount.Load()), "Reads that this node sent to the leader."},
 		{"commit_index", gauge, float64(status.CommitIndex), "Last log index known to be committed."},
 		{"applied_index", gauge, float64(status.AppliedIndex), "Last log index applied to the database."},
 		{"checkpoint_index", gauge, float64(status.CheckpointIndex), "Log index of the last durable checkpoint."},

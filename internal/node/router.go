@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"quorate/internal/consensus/membership"
@@ -33,7 +32,7 @@ var (
 	errStopped    = query.NewError(query.ClassUnavailable, "not executed: the node has stopped; use another node")
 )
 
-// router takes each request to the leader.
+// router takes each request to the node that executes it.
 type router struct {
 	node *Node
 	// origin is the peer that forwarded the requests, or nil for this node's own clients. A
@@ -41,20 +40,27 @@ type router struct {
 	origin *membership.Process
 }
 
-// attempt runs a request once: on this node if leader is nil, and otherwise through leader. It
+// attempt runs a request once: leader is nil if this node leads. It
 // reports whether the request may run again after an error of query.ClassUnavailable.
 type attempt func(state *replicator.State, leader *forward.Client) (isRetryable bool, err error)
 
-// route repeats run until it has an answer, and thereby holds the request through an election.
+// route is retryAttempt for a request that only the leader executes.
 func (r *router) route(ctx context.Context, run attempt) error {
+	return r.retryAttempt(ctx, func(state *replicator.State, leader *forward.Client) (bool, error) {
+		if leader != nil {
+			eventloop.Detach(ctx)
+		}
+		return run(state, leader)
+	})
+}
+
+// retryAttempt repeats run until it has an answer, and thereby holds the request through an election.
+func (r *router) retryAttempt(ctx context.Context, run attempt) error {
 	var deadline time.Time
 	var heldUsersDigest uint64 // The digest of the users when the first attempt failed.
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		state := r.node.replicator.State()
 		leader, isRetryable, err := r.findLeader(state)
-		if leader != nil {
-			ctx = eventloop.Detach(ctx)
-		}
 		if err == nil {
 			// The client may have authenticated against the users of an empty or outdated database.
 			if !deadline.IsZero() && heldUsersDigest != r.node.computeUsersDigest() {
@@ -135,30 +141,10 @@ func (n *Node) mayHoldRequests(state *replicator.State) bool {
 	return len(n.config.Join) == 0 || state.LatestView.Members.HasVoter(n.self.Incarnation())
 }
 
-// confirmRead returns nil if the latest version of the database is linearizable for a read that
-// arrived before the call. The read need not wait for the commit index to be applied: a write is
-// acknowledged, or visible to any read, only after the leader has published it.
-func (n *Node) confirmRead(ctx context.Context, state *replicator.State) error {
-	if !state.CanRead || n.machine.GetDamage() != nil {
-		return replicator.ErrNotServing
-	}
-	return n.replicator.ConfirmLeadership(ctx, state.Term)
-}
-
-// checkTerm must follow the choice of a version to read. A deposed leader applies its successor's
-// entries, and must not reveal one that the successor has not yet published.
+// checkTerm returns an error unless the node leads term.
 func (n *Node) checkTerm(term raft.Term) error {
 	if state := n.replicator.State(); !state.IsLeader || state.Term != term {
 		return replicator.ErrNotServing
 	}
 	return nil
-}
-
-// classifyReadError turns a local failure, such as a corrupt page, into a refusal.
-func (n *Node) classifyReadError(err error) error {
-	if _, isClassified := errors.AsType[*query.Error](err); err == nil || isClassified {
-		return err
-	}
-	n.machine.ReportFailure(err)
-	return query.NewError(query.ClassUnavailable, "not executed: %v", err)
 }

@@ -21,6 +21,8 @@ var latencyBounds = prometheus.ExponentialBuckets(20e-6, 1.5, latencyBucketCount
 
 type trafficMeters struct {
 	reads, writes trafficMeter
+	// The reads that this node executed as a follower, and its attempts to forward one.
+	followerReadCount, forwardedReadCount atomic.Uint64
 }
 
 // latencyCounts has a count for each bound, and a last one for greater latencies.

@@ -29,7 +29,7 @@ func (r *router) Begin(ctx context.Context, options service.TransactionOptions) 
 			}
 			return true, err
 		}
-		if err := r.node.confirmRead(ctx, state); err != nil {
+		if err := r.node.confirmLeadership(ctx, state); err != nil {
 			return true, err
 		}
 		local, err := r.node.machine.Transactions.Begin(ctx, options)
@@ -47,9 +47,12 @@ func (r *router) Begin(ctx context.Context, options service.TransactionOptions) 
 }
 
 func (t *localTransaction) Run(ctx context.Context, statement *query.Statement, results query.ResultWriter) error {
-	guarded := &guardedResults{ResultWriter: results, node: t.node, term: t.term}
-	err := t.Transaction.Run(ctx, statement, guarded)
-	if guarded.hasWriterFailed {
+	if err := t.node.checkTerm(t.term); err != nil {
+		return t.abortIfUnavailable(err)
+	}
+	tracked := &trackedResults{ResultWriter: results}
+	err := t.Transaction.Run(ctx, statement, tracked)
+	if tracked.hasWriterFailed {
 		return err
 	}
 	return t.abortIfUnavailable(t.node.classifyReadError(err))

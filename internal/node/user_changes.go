@@ -106,7 +106,7 @@ func (n *Node) waitForMembers(ctx context.Context, index uint64) {
 // createInitialUser replicates Config.AdminPassword, so that a wiped node does not need it.
 func (n *Node) createInitialUser(ctx context.Context) {
 	for n.users.initialVerifier != "" && !n.hasUsers() && timeutil.Sleep(ctx, 50*time.Millisecond) {
-		if n.confirmRead(ctx, n.replicator.State()) != nil {
+		if n.confirmLeadership(ctx, n.replicator.State()) != nil {
 			continue
 		}
 		if err := n.proposeInitialUser(ctx); err != nil {

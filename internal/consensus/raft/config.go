@@ -93,6 +93,9 @@ func (c *Config) lagLimit() time.Duration { return max(c.ElectionTimeout/2, 4*c.
 // applyLagLimit is the lag at which a voter campaigns last and a majority of voters throttles writes.
 func (c *Config) applyLagLimit() time.Duration { return 4 * c.ElectionTimeout }
 
+// readLagLimit is the lag at which a follower leaves its reads to the leader.
+func (c *Config) readLagLimit() time.Duration { return c.HeartbeatInterval / 5 }
+
 // quorumTimeout is how long a leader continues without hearing from a quorum.
 func (c *Config) quorumTimeout() time.Duration { return c.ElectionTimeout * 3 / 2 }
 

@@ -70,6 +70,7 @@ type Core struct {
 	// The following fields outlive a leader change.
 	standing   Standing
 	lag        lagTracker
+	reads      readState
 	stalls     stallState
 	detector   failureDetector
 	statistics Statistics
@@ -99,7 +100,7 @@ func NewCore(config Config) (*Core, error) {
 	return &Core{
 		config: config, self: config.Self, incarnation: config.Self.Incarnation(), now: time.Hour, wallTime: config.Now,
 		hardState: config.Restored.HardState, log: log, isDatabaseUsable: true, round: Round(config.Random.Uint32()),
-		announcedAt: map[membership.NodeID]time.Duration{},
+		announcedAt: map[membership.NodeID]time.Duration{}, reads: newReadState(&config),
 	}, nil
 }
 
@@ -119,6 +120,7 @@ func (c *Core) Tick(now time.Time) {
 	c.observeTick(now.Sub(c.wallTime))
 	c.wallTime = now
 	c.observeLocalStalls()
+	c.observeApplyLag()
 	c.monitorLeader()
 	switch {
 	case c.err != nil:
@@ -177,8 +179,10 @@ func (c *Core) Step(message *Message) {
 		c.handleVote(message)
 	case MessageVoteReply:
 		c.handleVoteReply(message)
-	case MessageAppend, MessageHeartbeat, MessageTransfer:
+	case MessageAppend, MessageHeartbeat, MessageTransfer, MessageReadReply:
 		c.handleLeaderMessage(message)
+	case MessageReadRequest:
+		c.handleReadRequest(message)
 	case MessageAcknowledge, MessageReject:
 		c.handleFollowerMessage(message)
 	case MessageFetch:

@@ -19,6 +19,8 @@ type following struct {
 	// verified is the last index at which the log is known to equal the leader's.
 	verified             Index
 	isAcknowledgementDue bool
+	// leaderCommit is the highest commit index that the leader has sent. It can arrive before its entries.
+	leaderCommit Index
 	// applyTrend compares the applied index with the leader's commit index.
 	applyTrend trendTracker
 
@@ -53,8 +55,11 @@ func (c *Core) handleLeaderMessage(message *Message) {
 		c.handleAppend(message)
 	case MessageHeartbeat:
 		c.handleHeartbeat(message)
+	case MessageReadReply:
+		c.handleReadReply(message)
 	}
-	c.commitThrough(min(message.Commit, c.following.verified))
+	c.following.leaderCommit = max(c.following.leaderCommit, message.Commit)
+	c.commitThrough(min(c.following.leaderCommit, c.following.verified))
 	c.lag.observeProgress(c.now, min(c.log.applied, c.log.writes.durableIndex), message.Commit)
 	if message.Kind == MessageTransfer {
 		c.handleTransfer(message)

@@ -1,29 +1,12 @@
 package raft
 
-import (
-	"quorate/internal/consensus/membership"
-	"quorate/internal/platform/mutation"
-)
-
-// RequestRead starts the confirmation of a linearizable read. The read may run once
-// State.ConfirmedRound reaches round in the current term and the database has applied index.
-// All calls before the next TakeMessages share one round.
-func (c *Core) RequestRead() (round Round, index Index, err error) {
-	if !c.isServing() {
-		return 0, 0, ErrNotServing
-	}
-	c.leadership.isReadRoundDue = true
-	if mutation.IsEnabled(mutation.ReadWithOldRound) {
-		return c.round, c.log.commit, nil
-	}
-	return c.round + 1, c.log.commit, nil
-}
+import "quorate/internal/consensus/membership"
 
 // flushRound starts a round if one is due. A round for reads goes to the voters only.
 func (c *Core) flushRound() {
 	state := &c.leadership
 	isPeriodic := c.now >= state.heartbeatAt
-	if !isPeriodic && !state.isReadRoundDue {
+	if !isPeriodic && (!state.isReadRoundDue || state.isRoundWindowFull()) {
 		return
 	}
 	c.round++
@@ -31,6 +14,8 @@ func (c *Core) flushRound() {
 	if isPeriodic {
 		state.heartbeatAt = c.now + c.config.roundInterval()
 		c.retainIndex = c.computeRetainIndex()
+	} else {
+		state.recordReadRound(c.round)
 	}
 	for _, peer := range state.peers[1:] {
 		if isPeriodic || peer.isVoter && peer.answeredAt > peer.disconnectedAt {

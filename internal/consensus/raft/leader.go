@@ -18,7 +18,10 @@ type leadership struct {
 
 	heartbeatAt, advertiseAt time.Duration
 	isReadRoundDue           bool
-	confirmedRound           Round
+	// confirmedRound is the newest round of this term that an exact quorum has answered.
+	confirmedRound Round
+	// readRounds are the last rounds that were started for reads alone, oldest first.
+	readRounds [maxReadRoundsInFlight]Round
 
 	transfer transfer
 	change   viewChange
@@ -223,6 +226,7 @@ func (c *Core) advanceCommit() {
 
 func (c *Core) flushLeader() {
 	c.flushRound()
+	c.flushReadReplies()
 	for _, peer := range c.leadership.peers[1:] {
 		if peer.isReplicated && c.err == nil {
 			c.streamEntries(peer)

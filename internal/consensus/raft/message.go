@@ -35,11 +35,15 @@ const (
 	// MessageRedeem asks for the grant of a seal whose log ends at Last.
 	MessageRedeem
 	MessageRedeemReply
+	// MessageReadRequest asks the leader for a read index. Round numbers the request.
+	MessageReadRequest
+	// MessageReadReply has the read index in Applied if IsGranted.
+	MessageReadReply
 	messageKindCount
 )
 
 // isEscrow reports whether messages of kind k have Message.Escrow.
-func (k MessageKind) isEscrow() bool { return k >= MessageDeparture }
+func (k MessageKind) isEscrow() bool { return k >= MessageDeparture && k <= MessageRedeemReply }
 
 // isForAnyIncarnation reports whether messages of kind k go to whichever process has an address.
 func (k MessageKind) isForAnyIncarnation() bool {
@@ -57,7 +61,7 @@ const (
 	StandingRemoved                   // Its node ID was removed.
 )
 
-// Round numbers the heartbeats and probes of one process.
+// Round numbers the heartbeats and probes, or the read requests, of one process.
 type Round uint64
 
 // Position identifies a log entry.

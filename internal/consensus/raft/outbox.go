@@ -46,8 +46,10 @@ func (c *Core) TakeMessages() []Envelope {
 		c.flushLeader()
 	case roleFollower:
 		c.flushAcknowledgement()
+		c.flushReadRequest()
 	case roleProber, roleCandidate:
 		c.flushAcknowledgement()
+		c.flushReadRequest()
 		c.flushCampaign()
 	}
 	if c.err != nil {

@@ -40,6 +40,7 @@ type progress struct {
 	round                      Round
 	isDatabaseUnusable         bool
 	checkpointIndex            Index
+	readRequests               []readRequest
 
 	mode replicationMode
 	// Invariant: match < next.

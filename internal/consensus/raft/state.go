@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"quorate/internal/consensus/membership"
-	"quorate/internal/platform/mutation"
 )
 
 // State summarizes a Core. It is comparable, and computing it does not allocate.
@@ -16,7 +15,7 @@ type State struct {
 	// Leader is nil without leader contact, and the process itself if IsLeader.
 	Leader   *membership.Process
 	IsLeader bool
-	// IsServing says that Propose and RequestRead succeed.
+	// IsServing says that the process leads and accepts writes and reads.
 	IsServing bool
 	// MatchesRow says that the latest view names this incarnation and no leader has said otherwise.
 	MatchesRow bool
@@ -38,8 +37,6 @@ type State struct {
 	BaseIndex, DurableIndex, LastIndex Index
 	// LastTerm is the term of the entry at LastIndex.
 	LastTerm Term
-	// ConfirmedRound is the newest round of this term that an exact quorum has answered.
-	ConfirmedRound Round
 	// The views are never nil.
 	CommittedView, LatestView *membership.View
 }
@@ -50,12 +47,6 @@ func (s *State) HasAppliedEarlierTerms() bool {
 	return s.IsServing && s.TermCommitIndex > 0 && s.Applied >= s.TermCommitIndex
 }
 
-// CanReadLatestVersion reports whether a read that arrives now may use the latest published version
-// once a later round has confirmed the term.
-func (s *State) CanReadLatestVersion() bool {
-	return s.HasAppliedEarlierTerms() || s.IsServing && mutation.IsEnabled(mutation.ReadBeforeEarlierTerms)
-}
-
 // State returns the current summary of c.
 func (c *Core) State() State {
 	state := State{
@@ -63,7 +54,7 @@ func (c *Core) State() State {
 		IsLeader: c.role == roleLeader, IsServing: c.isServing(), ShouldThrottle: c.shouldThrottle(), Standing: c.standing,
 		Stall: c.findStall(), ResignedFor: c.stalls.resignedFor, Commit: c.log.commit, Applied: c.log.applied,
 		BaseIndex: c.log.base.Index, DurableIndex: c.log.writes.durableIndex, LastIndex: c.log.last.Index, LastTerm: c.log.last.Term,
-		ConfirmedRound: c.leadership.confirmedRound, CommittedView: c.log.committedView(), LatestView: c.log.latestView(),
+		CommittedView: c.log.committedView(), LatestView: c.log.latestView(),
 	}
 	isRefused := c.standing == StandingDuplicate || c.standing == StandingRemoved || c.standing == StandingJoining && c.following.round > 0
 	state.MatchesRow = c.err == nil && !isRefused && state.LatestView.Members.FindIncarnation(c.incarnation) != nil

@@ -33,12 +33,13 @@ func TestReadsShareOneRoundWithoutAllocating(t *testing.T) {
 	cluster, leader := startFiveVoters(t)
 	allocationCount := testing.AllocsPerRun(100, func() {
 		cluster.messageCount = 0
-		first, _, _ := leader.RequestRead()
-		second, _, _ := leader.RequestRead()
-		before := leader.State().ConfirmedRound
+		err := errors.Join(leader.RequestRead(), leader.RequestRead())
+		_, isEarly := leader.TakeReadResult()
 		cluster.drainOutputs()
-		if after := leader.State().ConfirmedRound; first != second || before >= first || after != first || cluster.messageCount != 8 {
-			t.Fatalf("rounds %d and %d, confirmed %d then %d, %d messages", first, second, before, after, cluster.messageCount)
+		first, _ := leader.TakeReadResult()
+		second, isFinished := leader.TakeReadResult()
+		if err != nil || isEarly || !isFinished || first != second || first.Err != nil || cluster.messageCount != 8 {
+			t.Fatalf("error %v, finished early %t, results %v and %v, %d messages", err, isEarly, first, second, cluster.messageCount)
 		}
 	})
 	if allocationCount != 0 {
@@ -142,10 +143,11 @@ func TestInstallSnapshotRefusesForeignAndOutdatedSnapshots(t *testing.T) {
 func BenchmarkReadRound(b *testing.B) {
 	cluster, leader := startFiveVoters(b)
 	for b.Loop() {
-		if _, _, err := leader.RequestRead(); err != nil {
+		if err := leader.RequestRead(); err != nil {
 			b.Fatal(err)
 		}
 		cluster.drainOutputs()
+		leader.TakeReadResult()
 	}
 }
 

@@ -65,7 +65,7 @@ func runWithNodes(t *testing.T, names, join []string, test func(*testing.T, *tes
 				c.leader = member
 			}
 		}
-		if c.leader == nil || c.leader.State().CanRead {
+		if c.leader == nil || c.leader.State().CanExecute {
 			t.Fatal("expected a serving leader that cannot read before it has applied its first entry")
 		}
 		c.applyCommitted()
@@ -118,7 +118,7 @@ func startCall(call func() error) (getResult func() error) {
 }
 
 func (c *testCluster) startRead() func() error {
-	return startCall(func() error { return c.leader.ConfirmLeadership(context.Background(), c.leader.State().Term) })
+	return startCall(func() error { return c.leader.ConfirmRead(context.Background()) })
 }
 
 func (c *testCluster) startProposal(term raft.Term, command []byte) func() error {

@@ -2,9 +2,9 @@ package replicator
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 
-	"quorate/internal/consensus/raft"
 	"quorate/internal/consensus/replica"
 	"quorate/internal/platform/eventloop"
 	"quorate/internal/sql/query"
@@ -13,20 +13,19 @@ import (
 // ErrNotServing means that this node is not the serving leader and did not execute the request.
 var ErrNotServing = query.NewError(query.ClassUnavailable, "not executed: the node is not the serving leader")
 
-// readBatch is the set of reads that one confirmation round serves.
+// readBatch is the set of reads that one call of raft.Core.RequestRead serves.
 type readBatch struct {
-	hasReaders atomic.Bool
-	done       eventloop.Event
-	round      raft.Round
-	term       raft.Term // The confirmed term, or 0 after a failure. Valid once done is set.
+	hasReaders  atomic.Bool
+	done        eventloop.Event
+	isConfirmed bool // Valid once done is set.
 }
 
-// readQueue keeps at most one round in flight, so batches grow with the load.
 type readQueue struct {
-	// next collects arriving reads without a lock. Invariant: it is replaced before its round
-	// starts, so the round starts after each of its reads arrived.
-	next     atomic.Pointer[readBatch]
-	inFlight *readBatch
+	// next collects arriving reads without a lock. Invariant: it is replaced before its confirmation
+	// starts, so that starts after each of its reads arrived.
+	next atomic.Pointer[readBatch]
+	// pending has the batches that await a result from the replica, oldest first.
+	pending []*readBatch
 }
 
 func newReadBatch() *readBatch {
@@ -35,9 +34,10 @@ func newReadBatch() *readBatch {
 	return batch
 }
 
-// ConfirmLeadership returns nil if a quorum acknowledged this node as the leader of term after the
-// call began, and ErrNotServing otherwise. A leader without a quorum steps down, which bounds the wait.
-func (r *Replicator) ConfirmLeadership(ctx context.Context, term raft.Term) error {
+// ConfirmRead returns nil once the local database has applied every entry that had committed when the
+// call began. It returns ErrNotServing if the node is not an exact voter, lags, or gets no confirmation
+// from a leader. A leader without a quorum steps down and a silent one is abandoned, which bounds the wait.
+func (r *Replicator) ConfirmRead(ctx context.Context) error {
 	batch := r.reads.next.Load()
 	if !batch.hasReaders.Load() && batch.hasReaders.CompareAndSwap(false, true) {
 		r.Update(func(*replica.Replica) {})
@@ -45,42 +45,38 @@ func (r *Replicator) ConfirmLeadership(ctx context.Context, term raft.Term) erro
 	if err := batch.done.Wait(ctx); err != nil {
 		return query.NewError(query.ClassCanceled, "not executed: %v", err)
 	}
-	if batch.term != term {
+	if !batch.isConfirmed {
 		return ErrNotServing
 	}
 	return nil
 }
 
-// advance starts the next round if it can. The caller wakes the finished batch, outside the lock.
-func (q *readQueue) advance(core *replica.Replica, state *raft.State) (finished *readBatch) {
-	if batch := q.inFlight; batch != nil {
-		if !state.IsLeader || state.Term != batch.term {
-			batch.term = 0
-		} else if state.ConfirmedRound < batch.round {
-			return nil
-		}
-		finished, q.inFlight = batch, nil
+// startBatch requests the confirmation of the waiting reads if it can, and appends a refused batch to finished.
+func (q *readQueue) startBatch(core *replica.Replica, finished []*readBatch) []*readBatch {
+	if !q.next.Load().hasReaders.Load() || core.IsReadWindowFull() {
+		return finished
 	}
-	if batch := q.next.Load(); batch.hasReaders.Load() {
-		q.next.Store(newReadBatch())
-		q.startRound(core, state, batch)
+	batch := q.next.Swap(newReadBatch())
+	if core.RequestRead() != nil {
+		return append(finished, batch)
+	}
+	q.pending = append(q.pending, batch)
+	return finished
+}
+
+// collectResults appends the batches that have a result to finished.
+func (q *readQueue) collectResults(core *replica.Replica, finished []*readBatch) []*readBatch {
+	for result, isFinished := core.TakeReadResult(); isFinished; result, isFinished = core.TakeReadResult() {
+		q.pending[0].isConfirmed = result.Err == nil
+		finished = append(finished, q.pending[0])
+		q.pending = slices.Delete(q.pending, 0, 1)
 	}
 	return finished
 }
 
-func (q *readQueue) startRound(core *replica.Replica, state *raft.State, batch *readBatch) {
-	if round, _, err := core.RequestRead(); err == nil && state.IsLeader {
-		batch.round, batch.term, q.inFlight = round, state.Term, batch
-		return
-	}
-	batch.done.Set()
-}
-
-// finishIfConfirmed follows the TakeMessages call that starts the round of q.inFlight. A sole voter is
-// its own quorum, so no reply would wake its readers.
-func (q *readQueue) finishIfConfirmed(core *replica.Replica) {
-	if batch := q.inFlight; batch != nil && core.State().ConfirmedRound >= batch.round {
-		q.inFlight = nil
-		batch.done.Set()
-	}
+// refuseAll appends every batch to finished.
+func (q *readQueue) refuseAll(finished []*readBatch) []*readBatch {
+	finished = append(finished, q.pending...)
+	q.pending = nil
+	return append(finished, q.next.Swap(newReadBatch()))
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"testing"
 	"time"
+
+	"quorate/internal/consensus/replica"
 )
 
 func TestReadIsNotConfirmedByARoundThatStartedBeforeIt(t *testing.T) {
@@ -32,16 +34,24 @@ func TestReadFailsWithoutAQuorum(t *testing.T) {
 	})
 }
 
-func TestReadOfAnotherTermOrOnAFollowerFails(t *testing.T) {
+func TestFollowerConfirmsReadsUnlessItLags(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *testCluster) {
 		for _, member := range c.members {
-			term := member.State().Term
 			if member == c.leader {
-				term++
+				continue
 			}
-			read := startCall(func() error { return member.ConfirmLeadership(context.Background(), term) })
+			confirmRead := func() error { return member.ConfirmRead(context.Background()) }
+			expectError(t, startCall(confirmRead)(), ErrNotServing)
+
+			member.Update(func(core *replica.Replica) {
+				core.TakeCommitted(1 << 30)
+				core.ReportApplied(core.State().Commit)
+			})
+			c.runFor(3 * tickInterval)
+			read := startCall(confirmRead)
+			expectError(t, read(), errPending)
 			c.runFor(tickInterval)
-			expectError(t, read(), ErrNotServing)
+			expectError(t, read(), nil)
 		}
 	})
 }

@@ -32,10 +32,10 @@ type Disk interface {
 
 // State is the part of the replica's state that decides where a request goes. It is immutable.
 type State struct {
-	// State has zeros in the indexes and the round, which change with every request.
+	// State has zeros in the indexes, which change with every request.
 	raft.State
-	// CanRead is true on a serving leader that has applied every entry of earlier terms.
-	CanRead bool
+	// CanExecute is true on a serving leader that has applied every entry of earlier terms.
+	CanExecute bool
 	// Changed is closed when another State replaces this one.
 	Changed chan struct{}
 }
@@ -133,29 +133,31 @@ func (r *Replicator) runDisk(ctx context.Context) error {
 func (r *Replicator) Update(change func(core *replica.Replica)) {
 	r.mutex.Lock()
 	change(r.replica)
-	finishedReads, hasSent := r.advanceLocked()
+	var storage [4]*readBatch
+	finishedReads, hasSent := r.advanceLocked(storage[:0])
 	r.mutex.Unlock()
 	if hasSent { // The next round travels while the readers of the last one are woken.
 		r.network.Flush()
 	}
-	if finishedReads != nil {
-		finishedReads.done.Set()
+	for _, batch := range finishedReads {
+		batch.done.Set()
 	}
 }
 
-func (r *Replicator) advanceLocked() (finishedReads *readBatch, hasSent bool) {
+// advanceLocked appends to finishedReads the batches that the caller must wake, outside the lock.
+func (r *Replicator) advanceLocked(finishedReads []*readBatch) (_ []*readBatch, hasSent bool) {
 	state := r.replica.State()
 	if r.isStopped {
 		state.Leader, state.IsLeader, state.IsServing, state.IsReady = nil, false, false, false
 	}
 	r.publishStateLocked(state)
-	previousReads := r.reads.inFlight
-	finishedReads = r.reads.advance(r.replica, &state)
 	if r.isStopped {
-		return finishedReads, false
+		return r.reads.refuseAll(finishedReads), false
 	}
-	// Nobody waits for a follower to apply, so it applies on ticks, in larger and cheaper batches.
-	if state.IsLeader {
+	finishedReads = r.reads.collectResults(r.replica, finishedReads)
+	finishedReads = r.reads.startBatch(r.replica, finishedReads)
+	// A follower for which no read waits applies on ticks, in larger and cheaper batches.
+	if state.IsLeader || len(r.reads.pending) > 0 {
 		r.signalCommitLocked(state.Commit)
 	}
 	if !r.isPersisting {
@@ -168,10 +170,8 @@ func (r *Replicator) advanceLocked() (finishedReads *readBatch, hasSent bool) {
 	for index := range envelopes {
 		r.network.Send(envelopes[index].Address, envelopes[index].Message)
 	}
-	if r.reads.inFlight != previousReads {
-		r.reads.finishIfConfirmed(r.replica)
-	}
-	return finishedReads, len(envelopes) > 0
+	// A sole voter is its own quorum, so TakeMessages has confirmed the round that it started.
+	return r.reads.collectResults(r.replica, finishedReads), len(envelopes) > 0
 }
 
 func (r *Replicator) signalCommitLocked(commit raft.Index) {
@@ -186,11 +186,10 @@ func (r *Replicator) signalCommitLocked(commit raft.Index) {
 }
 
 func (r *Replicator) publishStateLocked(state raft.State) {
-	canRead := state.CanReadLatestVersion()
+	canExecute := state.HasAppliedEarlierTerms()
 	state.BaseIndex, state.Applied, state.Commit, state.DurableIndex, state.LastIndex = 0, 0, 0, 0, 0
-	state.ConfirmedRound = 0
-	if previous := r.state.Load(); previous.State != state || previous.CanRead != canRead {
-		r.state.Store(&State{State: state, CanRead: canRead, Changed: make(chan struct{})})
+	if previous := r.state.Load(); previous.State != state || previous.CanExecute != canExecute {
+		r.state.Store(&State{State: state, CanExecute: canExecute, Changed: make(chan struct{})})
 		close(previous.Changed)
 	}
 }

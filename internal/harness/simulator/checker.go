@@ -169,17 +169,6 @@ func (c *checker) checkCommitQuorum(leader *process, previous *raft.State) {
 	}
 }
 
-func (c *checker) checkRead(leader *process, read pendingRead) {
-	c.statistics.ReadCount++
-	if read.usesDatabase {
-		c.checkReadVersion(leader, read.revealedIndex)
-	}
-	if read.index < read.requiredIndex {
-		c.reportViolation(ViolationStaleRead, "%s read at index %d after index %d had committed",
-			leader.host, read.index, read.requiredIndex)
-	}
-}
-
 // checkCommittedEntry verifies that entry extends or repeats the one committed history.
 func (c *checker) checkCommittedEntry(reporter *process, entry raft.Entry) {
 	if entry.Index > c.lastCommit()+1 {

@@ -21,7 +21,7 @@ func findViolation(t *testing.T, detector string) *Violation {
 			}
 		}
 	}
-	for _, scripted := range slices.Concat(counterexamples, publicReports, interruptedChanges, escrowScenarios) {
+	for _, scripted := range slices.Concat(counterexamples, publicReports, interruptedChanges, escrowScenarios, readScenarios) {
 		if scripted.name == detector {
 			return runScenario(scripted, 0)
 		}
@@ -44,7 +44,17 @@ func TestEveryMutationIsCaught(t *testing.T) {
 		{mutation.KeepSealedAfterTerm, randomSeeds, ViolationDivergence},
 		{mutation.PublishUnfinishedChange, randomSeeds, ViolationDirtyRead},
 		{mutation.KeepUnfinishedChange, randomSeeds, ViolationDirtyRead},
-		{mutation.ReadBeforeEarlierTerms, randomSeeds, ViolationStaleRead},
+		{mutation.ReadOnLeaderBeforeApply, "follower applies before the leader", ViolationStaleRead},
+		{mutation.ReadOnLeaderBeforeApply, randomSeeds, ViolationStaleRead},
+		{mutation.ReadOnFollowerBeforeApply, randomSeeds, ViolationStaleRead},
+		{mutation.ConfirmFollowerWithOldRound, "deposed leader with one follower", ViolationStaleRead},
+		{mutation.AcceptAnyReadReply, "delayed confirmation", ViolationStaleRead},
+		{mutation.ReuseReadRequestNumbers, "confirmation delayed across a restart", ViolationStaleRead},
+		{mutation.ReadOnNonVoter, "reads on a wiped node", ViolationIdentity},
+		{mutation.ConfirmReadForNonVoter, "reads on a voter that is unaware of its removal", violationExpectation},
+		{mutation.ReadUnusableDatabase, "database damaged during a read", ViolationStaleRead},
+		{mutation.HoldReadsWhileLagging, "lagging voter", violationExpectation},
+		{mutation.HoldReadsWithoutLeader, "leader killed during a read", violationExpectation},
 		{mutation.SkipJointView, randomSeeds, ViolationViewChange},
 		{mutation.ChangeBeforeTermCommit, "interrupted cold start", ViolationViewChange},
 		{mutation.SkipClusterCheck, "neighbouring cluster at a listed address", violationExpectation},

@@ -40,15 +40,6 @@ type process struct {
 	isFetchingSnapshot bool
 }
 
-// pendingRead is linearizable if index is at least requiredIndex, the last commit before it arrived.
-type pendingRead struct {
-	round                raft.Round
-	index, requiredIndex raft.Index
-	// usesDatabase says that a node would answer the read from its latest version once round is confirmed.
-	usesDatabase  bool
-	revealedIndex raft.Index
-}
-
 func (p *process) isRunning() bool    { return p.host.process == p }
 func (p *process) isPaused() bool     { return p.pausedUntil > p.host.cluster.now }
 func (p *process) hasClusterID() bool { return p.state.ClusterID != membership.ClusterID{} }
@@ -122,9 +113,7 @@ func (p *process) collectOutputs() {
 		p.state = state
 		p.observeChange(&previous)
 	}
-	for ; len(p.reads) > 0 && p.reads[0].round <= p.state.ConfirmedRound; p.reads = p.reads[1:] {
-		cluster.checker.checkRead(p, p.reads[0])
-	}
+	p.executeReads()
 	p.takeCommitted()
 	if err := p.replica.Err(); errors.Is(err, raft.ErrSealRedeemed) || errors.Is(err, raft.ErrSealRefused) {
 		p.finishRedemption(errors.Is(err, raft.ErrSealRedeemed))
@@ -141,9 +130,6 @@ func (p *process) observeChange(previous *raft.State) {
 		cluster.traceEvent(p.host, "%s", formatState(state))
 	}
 	cluster.checker.checkState(p, previous)
-	if isNewRole {
-		p.reads = nil
-	}
 	if cluster.onTransition != nil && (state.IsLeader && (isNewRole || isNewView) || state.Term > cluster.checker.highestTerm) {
 		cluster.onTransition(p.host)
 	}
@@ -206,19 +192,4 @@ func (h *host) scheduleStart(delay time.Duration) {
 			h.startProcess()
 		}
 	})
-}
-
-// submitRead reports whether the process accepted a read.
-func (p *process) submitRead() bool {
-	round, index, err := p.replica.RequestRead()
-	if err != nil {
-		return false
-	}
-	checker, state := &p.host.cluster.checker, p.replica.State()
-	p.reads = append(p.reads, pendingRead{
-		round: round, index: index, requiredIndex: checker.lastCommit(),
-		usesDatabase: state.CanReadLatestVersion(), revealedIndex: checker.revealedIndex,
-	})
-	p.collectOutputs()
-	return true
 }

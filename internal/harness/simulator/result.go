@@ -38,7 +38,8 @@ func (v *Violation) String() string { return fmt.Sprintf("%s at %s: %s", v.Kind,
 // Statistics counts what runs exercised.
 type Statistics struct {
 	EventCount, FaultCount, DiskLossCount              int
-	CommitCount, ReadCount, ViewChangeCount            int
+	ReadCount, FollowerReadCount                       int
+	CommitCount, ViewChangeCount                       int
 	ElectionCount, ColdStartCount                      int
 	SnapshotCount, AdoptionCount, BeyondBudgetRunCount int
 	DiscardedWriteCount                                int // Executed, and then reported as not committed.
@@ -54,6 +55,7 @@ func (s *Statistics) Add(other Statistics) {
 	s.DiskLossCount += other.DiskLossCount
 	s.CommitCount += other.CommitCount
 	s.ReadCount += other.ReadCount
+	s.FollowerReadCount += other.FollowerReadCount
 	s.ViewChangeCount += other.ViewChangeCount
 	s.ElectionCount += other.ElectionCount
 	s.ColdStartCount += other.ColdStartCount

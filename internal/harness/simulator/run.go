@@ -124,11 +124,15 @@ func (r *randomRun) runFaultPhase() {
 
 func (r *randomRun) drawHost() *host { return drawElement(r.simulation, r.members...) }
 
-// submitRequests sends a request to every process that believes that it serves.
+// submitRequests sends reads to every process, and writes to each that believes that it serves.
 func (r *randomRun) submitRequests() {
 	for _, target := range r.hosts {
 		switch running := target.process; {
-		case running == nil || running.isPaused() || !running.state.IsServing:
+		case running == nil || running.isPaused():
+		case !running.state.IsServing:
+			if r.drawChance(0.5) {
+				running.submitRead()
+			}
 		case r.drawChance(0.15):
 			running.submitPartialWrite(2+r.random.IntN(4), r.random.IntN(2))
 		case r.drawChance(0.5):

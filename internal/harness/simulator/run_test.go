@@ -14,7 +14,7 @@ func TestRandomSeedsPass(t *testing.T) {
 		}
 		total.Add(result.Statistics)
 	}
-	if min(total.DiskLossCount, total.ReadCount, total.ColdStartCount, total.SnapshotCount, total.RedemptionCount, total.BeyondBudgetRunCount) == 0 {
+	if min(total.DiskLossCount, total.FollowerReadCount, total.ColdStartCount, total.SnapshotCount, total.RedemptionCount, total.BeyondBudgetRunCount) == 0 {
 		t.Fatalf("statistics = %+v, expected losses, reads, cold starts, snapshots, redemptions and runs beyond the budget", total)
 	}
 }

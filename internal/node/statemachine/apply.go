@@ -27,7 +27,7 @@ func (m *Machine) runApply(ctx context.Context) (err error) {
 		if state.IsLeader && m.GetDamage() == nil {
 			leaderTerm = state.Term
 		}
-		if err := m.handleApplyFailure(m.pipeline.ObserveLeadership(time.Now(), leaderTerm, state.CanRead)); err != nil {
+		if err := m.handleApplyFailure(m.pipeline.ObserveLeadership(time.Now(), leaderTerm, state.CanExecute)); err != nil {
 			return err
 		}
 		select {

@@ -62,6 +62,7 @@ func (d *localDatabase) Publish() error {
 		return err
 	}
 	d.accepted, d.hasAppliedParts = nil, false
+	d.machine.Database.RecordPublication(uint64(d.position.Index))
 	return d.machine.Database.RefreshCatalog()
 }
 

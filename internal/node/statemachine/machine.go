@@ -189,6 +189,7 @@ func (m *Machine) loadCheckpoint() (err error) {
 		return err
 	}
 	m.clusterVersion.Store(m.local.position.clusterVersion)
+	m.Database.RecordPublication(uint64(m.local.position.Index))
 	m.closeReplayer()
 	m.local.DropParts()
 	m.local.accepted = nil

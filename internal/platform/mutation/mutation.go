@@ -31,10 +31,24 @@ const (
 	MismatchedCampaigns       Mutation = "mismatched-campaigns"
 	ServeBeforeTermCommit     Mutation = "serve-before-term-commit"
 	ServeWithoutRow           Mutation = "serve-without-row"
-	ReadWithOldRound          Mutation = "read-with-old-round"
 	SkipRollbackCheck         Mutation = "skip-rollback-check"
 	RevertInheritedView       Mutation = "revert-inherited-view"
 	PromoteWithoutCatchUp     Mutation = "promote-without-catch-up"
+)
+
+// Mutations of the rules for reads. The last two affect only liveness.
+const (
+	ReadWithOldRound            Mutation = "read-with-old-round"
+	ConfirmFollowerWithOldRound Mutation = "confirm-follower-with-old-round"
+	ConfirmReadForNonVoter      Mutation = "confirm-read-for-non-voter"
+	ReadOnNonVoter              Mutation = "read-on-non-voter"
+	ReadOnLeaderBeforeApply     Mutation = "read-on-leader-before-apply"
+	ReadOnFollowerBeforeApply   Mutation = "read-on-follower-before-apply"
+	ReadUnusableDatabase        Mutation = "read-unusable-database"
+	AcceptAnyReadReply          Mutation = "accept-any-read-reply"
+	ReuseReadRequestNumbers     Mutation = "reuse-read-request-numbers"
+	HoldReadsWhileLagging       Mutation = "hold-reads-while-lagging"
+	HoldReadsWithoutLeader      Mutation = "hold-reads-without-leader"
 )
 
 // Mutations of the rules of package pipeline.
@@ -43,7 +57,6 @@ const (
 	PublishBeforeCommit       Mutation = "publish-before-commit"
 	AnswerBeforeCommit        Mutation = "answer-before-commit"
 	RefuseBeforeLaterTerm     Mutation = "refuse-before-later-term"
-	ReadBeforeEarlierTerms    Mutation = "read-before-earlier-terms"
 	KeepSealedAfterTerm       Mutation = "keep-sealed-after-term"
 	PublishUnfinishedChange   Mutation = "publish-unfinished-change"
 	KeepUnfinishedChange      Mutation = "keep-unfinished-change"

@@ -13,7 +13,10 @@ import (
 // OpenBackup returns the latest version as an ordinary SQLite file without free pages, followed by its
 // checksum. The version stays pinned until Close.
 func (d *Database) OpenBackup() (backup.Image, error) {
-	version := d.Store.Acquire()
+	version, err := d.AcquireLatest()
+	if err != nil {
+		return backup.Image{}, err
+	}
 	pages, err := d.openCompactPages(version)
 	if err != nil {
 		version.Release()

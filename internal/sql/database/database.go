@@ -40,9 +40,10 @@ type Database struct {
 	Rowids   rowid.Allocator
 	RowLocks *rowlock.Table
 
-	isClosed    atomic.Bool
-	catalog     atomic.Pointer[Catalog]
-	redirection atomic.Pointer[Redirection] // The last result of LoadRedirection.
+	isClosed          atomic.Bool
+	maxPublishedIndex atomic.Uint64
+	catalog           atomic.Pointer[Catalog]
+	redirection       atomic.Pointer[Redirection] // The last result of LoadRedirection.
 }
 
 // Catalog is the decoded system state of a published version. It is immutable.

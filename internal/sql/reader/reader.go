@@ -93,7 +93,11 @@ func (r *reader) start(ctx context.Context, results query.ResultWriter) error {
 	if r.pool.database.IsClosed() {
 		return database.ErrClosed
 	}
-	return r.connection.Attach(r.pool.database.Store.Acquire())
+	version, err := r.pool.database.AcquireLatest()
+	if err != nil {
+		return err
+	}
+	return r.connection.Attach(version)
 }
 
 func (r *reader) finish() {

@@ -33,9 +33,13 @@ func (t *Transaction) attachLocked(version *pagestore.Version) error {
 // different there, unless the transaction can still commit on its old version because it has only read.
 func (t *Transaction) moveToLatestVersionLocked() error {
 	canStay := t.claims.isMoveOptional && !t.hasWrittenLocked()
+	latestVersion, err := t.manager.database.AcquireLatest()
+	if err != nil {
+		return err
+	}
 	oldVersion := t.connection.Version()
 	oldVersion.Retain()
-	err := t.attachLocked(t.manager.database.Store.Acquire())
+	err = t.attachLocked(latestVersion)
 	if err == nil || !canStay || query.GetClass(err) != query.ClassConflict {
 		oldVersion.Release()
 		return err

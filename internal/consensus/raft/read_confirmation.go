@@ -1,0 +1,68 @@
+package raft
+
+import (
+	"slices"
+
+	"quorate/internal/platform/mutation"
+)
+
+const (
+	// Reads that find this many rounds or requests unanswered share the next one, so batches grow with
+	// the load. journal/follower-reads.md compares other values.
+	maxReadRoundsInFlight   = 1
+	maxReadRequestsInFlight = 1
+	// maxQueuedReadRequests bounds the unconfirmed requests of one follower. It repeats a dropped one.
+	maxQueuedReadRequests = 16
+)
+
+// readRequest is a follower's request. The leader answers it with index once round is confirmed.
+type readRequest struct {
+	number, round Round
+	index         Index
+}
+
+// scheduleReadRound returns the round that confirms a read that has just arrived. oldRoundMutation
+// makes it return one that has already started.
+func (c *Core) scheduleReadRound(oldRoundMutation mutation.Mutation) Round {
+	c.leadership.isReadRoundDue = true
+	if mutation.IsEnabled(oldRoundMutation) {
+		return c.round
+	}
+	return c.round + 1
+}
+
+func (l *leadership) isRoundWindowFull() bool { return l.readRounds[0] > l.confirmedRound }
+
+func (l *leadership) recordReadRound(round Round) {
+	copy(l.readRounds[:], l.readRounds[1:])
+	l.readRounds[len(l.readRounds)-1] = round
+}
+
+func (c *Core) handleReadRequest(message *Message) {
+	peer := c.leadership.findPeer(message.From.Incarnation())
+	switch {
+	case peer == nil || message.Term != c.hardState.Term:
+	case !c.isServing() || !c.mayExecuteReads(peer):
+		c.sendTo(message.From, Message{Kind: MessageReadReply, Round: message.Round, Commit: c.log.commit})
+	case len(peer.readRequests) < maxQueuedReadRequests:
+		round := c.scheduleReadRound(mutation.ConfirmFollowerWithOldRound)
+		peer.readRequests = append(peer.readRequests, readRequest{number: message.Round, round: round, index: c.log.commit})
+	}
+}
+
+func (c *Core) mayExecuteReads(peer *progress) bool {
+	return c.log.latestView().HasSettledVoter(peer.incarnation) || mutation.IsEnabled(mutation.ConfirmReadForNonVoter)
+}
+
+func (c *Core) flushReadReplies() {
+	state := &c.leadership
+	for _, peer := range state.peers[1:] {
+		for len(peer.readRequests) > 0 && peer.readRequests[0].round <= state.confirmedRound {
+			request := peer.readRequests[0]
+			peer.readRequests = slices.Delete(peer.readRequests, 0, 1)
+			c.sendTo(peer.process, Message{
+				Kind: MessageReadReply, Round: request.number, IsGranted: true, Applied: request.index, Commit: c.log.commit,
+			})
+		}
+	}
+}
