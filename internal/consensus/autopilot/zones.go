@@ -23,15 +23,22 @@ func (c *Cluster) countZoneVoters(members membership.Members, peer *raft.Peer) (
 	return voterCount
 }
 
-// selectStandby returns the promotable standby of members whose zone has the fewest voters, or nil.
+// selectStandby returns a promotable standby of members whose zone has the fewest voters, or nil. It waits
+// for a caught-up standby in a better zone, because a new leader starts to observe each at another time.
 func (c *Cluster) selectStandby(members membership.Members) *raft.Peer {
-	standbys := slices.DeleteFunc(c.listStandbys(members), func(standby *raft.Peer) bool { return !c.isPromotable(standby) })
-	if len(standbys) == 0 {
-		return nil
-	}
-	return slices.MinFunc(standbys, func(a, b *raft.Peer) int {
-		return cmp.Compare(c.countZoneVoters(members, a), c.countZoneVoters(members, b))
+	standbys := slices.DeleteFunc(c.listStandbys(members), func(standby *raft.Peer) bool {
+		return !standby.IsCaughtUp && !c.isPromotable(standby)
 	})
+	compareZones := func(a, b *raft.Peer) int {
+		return cmp.Compare(c.countZoneVoters(members, a), c.countZoneVoters(members, b))
+	}
+	slices.SortStableFunc(standbys, compareZones)
+	for _, standby := range standbys {
+		if compareZones(standby, standbys[0]) == 0 && c.isPromotable(standby) {
+			return standby
+		}
+	}
+	return nil
 }
 
 // planSpread moves a slot out of a zone whose loss would cost the quorum, to a standby in a zone with at
