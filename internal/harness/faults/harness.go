@@ -96,5 +96,8 @@ func Run(ctx context.Context, options Options) (map[string]int, error) {
 			err = fmt.Errorf("no call through %s was acknowledged, so the run proves nothing about it", route)
 		}
 	}
+	if err == nil && totals.values[followerReadCounter] == 0 {
+		err = errors.New("no follower executed a read, so the run proves nothing about such reads")
+	}
 	return maps.Clone(totals.values), err
 }

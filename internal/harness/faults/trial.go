@@ -104,6 +104,7 @@ func (t *trial) runPhases(ctx context.Context, fail func(error)) error {
 	}
 	startTask(&workers, t.rewritePadding)
 	startTask(&checkers, t.sampleViews)
+	startTask(&checkers, t.countFollowerReads)
 	startTask(&checkers, t.checkEpochs)
 	if err := newInjector(t).runRounds(ctx); err != nil {
 		fail(err)
