@@ -82,20 +82,18 @@ func runReadsOnLaggingVoter(s *script, a, b, _ *host) {
 	s.expectRead(b)
 }
 
+// runReadsUnderDeposedLeader makes the request the first input of a leader that resumes from a pause.
 func runReadsUnderDeposedLeader(s *script, a, b, _ *host) {
+	s.expectRead(a)
 	s.connectOnly(s.members[2:]...)
 	a.process.pausedUntil, b.process.pausedUntil = s.now+3*time.Second, s.now+3*time.Second
 	s.runFor(2 * time.Second)
 	s.acknowledgeWrite(s.waitForLeader().host)
-	s.holdPackets(func(sent *packet) bool {
-		recipient := s.findHost(sent.Address)
-		return (sent.source == a || sent.source == b) != (recipient == a || recipient == b)
-	})
-	s.runFor(100 * time.Millisecond)
-	s.healNetwork()
-	s.runFor(a.process.pausedUntil - s.now)
+	held := s.holdPackets(func(sent *packet) bool { return sent.source == a || sent.source == b })
 	s.startRead(b)
-	s.expectRefusalWithin(b, time.Second)
+	s.deliverPackets(*held, a)
+	s.deliverPackets(*held, b)
+	s.expectRefusalWithin(b, 2*time.Second)
 }
 
 // replayConfirmation answers a read of reader with the reply to a request from before interruptReader.
