@@ -54,3 +54,11 @@ func checksIntegrity(statement query.Statement) bool {
 func hasSuffixFold(text, suffix string) bool {
 	return strings.EqualFold(text[max(len(text)-len(suffix), 0):], suffix)
 }
+
+// ListLocalJobs returns the jobs that this node runs as the leader. It needs no quorum.
+func (n *Node) ListLocalJobs() ([]api.Job, error) {
+	if !n.IsLeader() {
+		return nil, nil
+	}
+	return n.machine.Jobs.ListJobs()
+}
