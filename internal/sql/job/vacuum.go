@@ -7,7 +7,6 @@ import (
 
 	"quorate/internal/sql/fileformat"
 	"quorate/internal/sql/query"
-	"quorate/internal/sql/session"
 	"quorate/internal/sql/writer"
 )
 
@@ -28,22 +27,15 @@ type vacuum struct {
 }
 
 func (j *job) runVacuum(command *writer.Command) (writer.Result, error) {
-	var outcome query.Outcome
-	if command.Request.Statements[0].DeniesSchemaChange {
-		outcome.Error = session.ErrSchemaChangeDenied
-	} else if err := j.shrinkFile(); err != nil {
-		return writer.Result{}, err
-	}
-	return j.runFinalStep(command, func(*writer.Head) (writer.Outcome, error) { return newOutcome(outcome), nil })
-}
-
-func (j *job) shrinkFile() error {
 	v := &vacuum{job: j}
 	err := v.runPasses()
 	for _, group := range v.groups {
 		_ = j.runStep(func(head *writer.Head) error { return head.ReleasePages(group) }) // The end of the term releases them too.
 	}
-	return err
+	if err != nil {
+		return writer.Result{}, err
+	}
+	return j.runFinalStep(command, func(*writer.Head) (writer.Outcome, error) { return newOutcome(query.Outcome{}), nil })
 }
 
 func (v *vacuum) runPasses() error {

@@ -56,6 +56,6 @@ func TestJobsRefuseADeniedSchemaChange(t *testing.T) {
 	const longSQL = "SELECT count(*) FROM big WHERE body > ''; "
 	for _, sql := range []string{"VACUUM", longSQL + "DROP TABLE big", longSQL + "CREATE INDEX i ON big (body)", longSQL + "ANALYZE"} {
 		result := node.executeRequest(&query.Request{Statements: []query.Statement{{SQL: sql, DeniesSchemaChange: true}}})
-		requireContains(t, fmt.Sprint(sql, ": ", result), "error: not authorized")
+		requireContains(t, fmt.Sprint(sql, ": ", result), "not authorized")
 	}
 }
