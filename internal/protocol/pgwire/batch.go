@@ -45,6 +45,10 @@ func (c *connection) runQueue() error {
 	}
 	for attempt := 0; ; attempt++ {
 		err := b.buildRequest(attempt)
+		if err == nil && c.planner.ScannedColumns != nil {
+			c.createFormIndexes(c.planner.ScannedColumns)
+			err = b.buildRequest(attempt)
+		}
 		isSent := err == nil
 		if isSent {
 			err = b.sendRequest()
@@ -108,9 +112,12 @@ func (b *batch) appendStatement(run *execution) (err error) {
 		return err
 	}
 	c.planner.RecordChange(run.currentPlan)
+	c.deferFormIndexes(run.currentPlan.GetIndexedColumns())
 	start := len(b.values)
 	b.values, err = run.appendParameters(b.values, run.currentPlan)
-	b.request.Statements = append(b.request.Statements, query.Statement{SQL: run.currentPlan.SQL, Parameters: b.values[start:]})
+	b.request.Statements = append(b.request.Statements, query.Statement{
+		SQL: run.currentPlan.SQL, Parameters: b.values[start:], Precondition: run.currentPlan.Precondition,
+	})
 	return err
 }
 

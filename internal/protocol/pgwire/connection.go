@@ -16,6 +16,7 @@ import (
 	"quorate/internal/protocol/pgwire/wire"
 	"quorate/internal/sql/query"
 	"quorate/internal/sql/sqlstate"
+	"quorate/internal/sql/translate"
 )
 
 // maxIdleTransactionTime limits how long a client holds a service.Transaction without sending a
@@ -71,6 +72,8 @@ type connection struct {
 	isSchemaFresh bool
 	// isInSplitTrigger is set from an incomplete CREATE TRIGGER to the end of its body.
 	isInSplitTrigger bool
+	// deferredFormColumns may need a form index once the transaction has ended.
+	deferredFormColumns map[translate.ColumnName]bool
 }
 
 func newConnection(server *Server, socket clientSocket, processID int32) *connection {
@@ -246,6 +249,7 @@ func (c *connection) beginRequest() {
 
 // endRequest sends ReadyForQuery. The queue is empty.
 func (c *connection) endRequest() {
+	c.createDeferredFormIndexes()
 	c.reader.ReleaseMemory()
 	c.isSkipping = false
 	c.settings.ReportChanges(c.output.appendParameterStatus)

@@ -98,7 +98,9 @@ func (c *connection) runInteractively(run *execution) (err error) {
 	if run.ChangesSchema || run.Kind == command.KindRollbackTo && c.transaction.changesSchema {
 		c.transaction.schema = plan.NewPrivateSchema()
 	}
-	sql := &query.Statement{SQL: run.currentPlan.SQL}
+	c.deferFormIndexes(run.currentPlan.ScannedColumns)
+	c.deferFormIndexes(run.currentPlan.GetIndexedColumns())
+	sql := &query.Statement{SQL: run.currentPlan.SQL, Precondition: run.currentPlan.Precondition}
 	if sql.Parameters, err = run.appendParameters(nil, run.currentPlan); err != nil {
 		return err
 	}

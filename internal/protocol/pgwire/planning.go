@@ -127,7 +127,7 @@ func (d sessionDatabase) Describe(sql string) (*query.Description, error) {
 // state of a cache, because a repetition under its idempotency key must have the same ones.
 func (d sessionDatabase) Query(statement query.Statement, schemaVersion uint64, results query.ResultWriter) error {
 	if d.transaction.interactive == nil || schemaVersion != 0 {
-		return d.server.node.Query(d.ctx, &query.Request{Statements: []query.Statement{statement}, SchemaVersion: schemaVersion}, results)
+		return nodeDatabase{d.ctx, d.server.node}.Query(statement, schemaVersion, results)
 	}
 	d.bufferActiveCursor()
 	return d.transaction.interactive.Run(d.ctx, &statement, results)

@@ -47,6 +47,8 @@ type Server struct {
 	options Options
 	plans   plan.Cache
 
+	formIndexes formIndexBuilder
+
 	sessionCount atomic.Int64
 	goroutines   sync.WaitGroup
 

@@ -2,6 +2,7 @@ package function
 
 import (
 	"bytes"
+	"strings"
 	"unicode/utf8"
 
 	"quorate/internal/platform/codec"
@@ -57,10 +58,13 @@ func checkComparable(kind types.Kind, value query.Value, columnName []byte) erro
 	if value.Kind() == query.KindNull || kind.IsComparable(value) {
 		return nil
 	}
-	column := string(columnName)
+	table, column, isQualified := strings.Cut(string(columnName), ".")
+	if !isQualified {
+		table, column = "table", table
+	}
 	return sqlstate.NewError(sqlstate.DatatypeMismatch, "column %.64q holds %.64q, which is not in the stored form of type %s and would compare wrongly",
-		column, types.FormatValue(value), kind).
-		WithHint("Convert the stored values with UPDATE table SET " + column + " = " + column + ", or use CAST(" + column + " AS " + kind.String() + ").")
+		columnName, types.FormatValue(value), kind).
+		WithHint("Convert the stored values with UPDATE " + table + " SET " + column + " = " + column + ", or use CAST(" + column + " AS " + kind.String() + ").")
 }
 
 func requireNotNull(arguments []query.Value) (query.Value, error) {

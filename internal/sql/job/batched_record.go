@@ -105,7 +105,8 @@ func (m *Manager) findBatchedJob(t *term, request *query.Request) (*job, error) 
 	if len(found) == 0 || request.IdempotencyKey == "" {
 		return nil, nil
 	}
-	if !bytes.Equal(query.AppendStatement(nil, &request.Statements[0]), query.AppendStatement(nil, &found[0].batchedRequest.Statements[0])) {
+	repeated, original := query.RemovePreconditions(request.Statements), query.RemovePreconditions(found[0].batchedRequest.Statements)
+	if !bytes.Equal(query.AppendStatement(nil, &repeated[0]), query.AppendStatement(nil, &original[0])) {
 		return nil, writer.KeyReuseError{Key: found[0].batchedRequest.IdempotencyKey}
 	}
 	return found[0], nil

@@ -28,6 +28,9 @@ type Statement struct {
 	Names []string
 	// DeniesSchemaChange fails SQL that would change the schema, with SQLITE_AUTH.
 	DeniesSchemaChange bool
+	// Precondition, if set, is a query that runs before SQL. Its error is the error of the statement.
+	// It may differ between the attempts of one request.
+	Precondition string
 }
 
 // Request is a list of statements. No other request interleaves with it, and all statements of a

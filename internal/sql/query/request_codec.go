@@ -2,6 +2,7 @@ package query
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"quorate/internal/platform/codec"
@@ -63,11 +64,26 @@ func ReadValues(reader *codec.Reader, values []Value) []Value {
 
 func readAliasedString(reader *codec.Reader) string { return codec.AliasString(reader.ReadBytes()) }
 
-// AppendStatement appends the encoding of statement. DeniesSchemaChange is an impossible name count
-// before the real one, so a release that does not know the field refuses the statement.
+// RemovePreconditions returns statements as they identify a request. It does not modify its argument.
+func RemovePreconditions(statements []Statement) []Statement {
+	if !slices.ContainsFunc(statements, func(statement Statement) bool { return statement.Precondition != "" }) {
+		return statements
+	}
+	statements = slices.Clone(statements)
+	for index := range statements {
+		statements[index].Precondition = ""
+	}
+	return statements
+}
+
+// AppendStatement appends the encoding of statement. Precondition and DeniesSchemaChange each start with an
+// impossible name count before the real one, so a release that does not know them refuses the statement.
 func AppendStatement(buffer []byte, statement *Statement) []byte {
 	buffer = codec.AppendString(buffer, statement.SQL)
 	buffer = AppendValues(buffer, statement.Parameters)
+	if statement.Precondition != "" {
+		buffer = codec.AppendString(codec.AppendUint(buffer, uint64(len(statement.Parameters))+2), statement.Precondition)
+	}
 	if statement.DeniesSchemaChange {
 		buffer = codec.AppendUint(buffer, uint64(len(statement.Parameters))+1)
 	}
@@ -85,6 +101,11 @@ func ReadStatement(reader *codec.Reader, statement *Statement) {
 	statement.Parameters = ReadValues(reader, statement.Parameters)
 	statement.Names = statement.Names[:0]
 	nameCount := reader.ReadUint()
+	statement.Precondition = ""
+	if nameCount == uint64(len(statement.Parameters))+2 {
+		statement.Precondition = readAliasedString(reader)
+		nameCount = reader.ReadUint()
+	}
 	statement.DeniesSchemaChange = nameCount == uint64(len(statement.Parameters))+1
 	if statement.DeniesSchemaChange {
 		nameCount = reader.ReadUint()

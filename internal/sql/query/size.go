@@ -1,7 +1,9 @@
 package query
 
 // EstimateBytes returns about the encoded size of the statement.
-func (s *Statement) EstimateBytes() int { return 8 + len(s.SQL) + EstimateValueBytes(s.Parameters) }
+func (s *Statement) EstimateBytes() int {
+	return 8 + len(s.SQL) + len(s.Precondition) + EstimateValueBytes(s.Parameters)
+}
 
 // EstimateValueBytes returns an upper bound of the encoded size of values.
 func EstimateValueBytes(values []Value) int {

@@ -57,6 +57,11 @@ func (s *Session) prepare(script *sqlite.Script, sql string, offset int) (*prepa
 		s.host.denyPragma("data_version")
 		return nil, s.host.refusal
 	}
+	statement.trustedSQL, err = s.buildFormIndexDrops(text[:length])
+	if err != nil {
+		compiled.Close()
+		return nil, err
+	}
 	if shouldCache && statement.traits&TraitStateful == 0 {
 		s.cache.add(text, statement)
 	}

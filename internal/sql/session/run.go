@@ -48,6 +48,11 @@ type scriptRun struct {
 
 func (r *scriptRun) runStatements() error {
 	s := r.session
+	if precondition := r.binder.source.Precondition; precondition != "" {
+		if err := s.checkPrecondition(precondition); err != nil {
+			return err
+		}
+	}
 	for offset := 0; ; {
 		statement, err := s.prepare(&r.script, r.binder.source.SQL, offset)
 		if statement == nil {

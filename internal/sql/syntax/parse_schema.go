@@ -90,6 +90,11 @@ func (p *parser) parseCreateTrigger(start int) *CreateTrigger {
 
 func (p *parser) parseAlterTable(start int) Statement {
 	_, table := p.parseQualifiedName()
+	if p.acceptToken("DROP") && !p.token.Is("CONSTRAINT") {
+		p.acceptToken("COLUMN")
+		column := p.parseName()
+		return &DropColumn{Span: p.getSpanFrom(start), Table: table, Column: column}
+	}
 	if !p.acceptToken("ADD") {
 		return p.skipStatement(start)
 	}

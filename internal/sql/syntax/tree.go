@@ -9,8 +9,8 @@ func (s Span) GetText(statement string) string { return statement[s.Start:s.End]
 // GetSpan returns s.
 func (s Span) GetSpan() Span { return s }
 
-// Statement is *Select, *Insert, *Update, *Delete, *CreateTable, *AddColumn, *CreateIndex,
-// *CreateView, *CreateTrigger, *Drop, *Explain or *Other.
+// Statement is *Select, *Insert, *Update, *Delete, *CreateTable, *AddColumn, *DropColumn,
+// *CreateIndex, *CreateView, *CreateTrigger, *Drop, *Explain or *Other.
 type Statement interface {
 	// GetText returns the text of the statement, given the text that was parsed.
 	GetText(parsed string) string
@@ -254,6 +254,12 @@ type AddColumn struct {
 	Span
 	Table  Token
 	Column *ColumnDefinition
+}
+
+// DropColumn is ALTER TABLE ... DROP with a column.
+type DropColumn struct {
+	Span
+	Table, Column Token
 }
 
 // CreateIndex is a CREATE INDEX statement.

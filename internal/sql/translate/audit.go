@@ -1,7 +1,9 @@
 package translate
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	"quorate/internal/sql/sqlstate"
@@ -21,7 +23,8 @@ const (
 var eventsByName = map[string]eventSet{"INSERT": eventInsert, "UPDATE": eventUpdate, "DELETE": eventDelete}
 
 // audit searches the triggers, checks and generated columns that a write runs for SQLite's own
-// arithmetic on typed columns. Only a definition that was stored without translation has any.
+// arithmetic on typed columns. Only a definition that was stored without translation has any. It also
+// finds the columns that these definitions and views compare, because a definition has no guards.
 type audit struct {
 	visitedEvents map[*Relation]eventSet
 	// object describes the definition that is being searched.
@@ -61,17 +64,38 @@ func (t *translator) checkStoredDefinitions(relation *Relation, events eventSet)
 		t.auditRelation(t.audit, relation, events)
 		return
 	}
-	if t.isDefinition || events&^eventSet(relation.verifiedEvents.Load()) == 0 {
+	if t.isDefinition {
 		return
 	}
-	search := &audit{visitedEvents: map[*Relation]eventSet{}}
-	t.auditRelation(search, relation, events)
-	if search.finding != nil {
-		panic(search.finding)
+	required := relation.auditResults[events].Load()
+	if required == nil {
+		search, auditor := &audit{visitedEvents: map[*Relation]eventSet{}}, translator{translation: &translation{catalog: t.catalog}}
+		auditor.auditRelation(search, relation, events)
+		t.catalogError = cmp.Or(t.catalogError, auditor.catalogError)
+		if search.finding != nil {
+			panic(search.finding)
+		}
+		t.addWork(auditor.work)
+		required = &auditor.formColumns
+		if t.catalogError == nil {
+			relation.auditResults[events].Store(required)
+		}
 	}
-	if t.catalogError == nil {
-		relation.verifiedEvents.Or(uint32(events))
-	}
+	t.requireStoredForms(*required...)
+}
+
+// auditView requires the columns that a translated view compares, and returns its fields with their origins.
+func (t *translator) auditView(view *Relation) []field {
+	fields := slices.Clone(view.fields)
+	auditor := translator{translation: t.translation, text: view.text, isDefinition: true, isForeign: true, audit: &audit{}}
+	auditor.runAuditStep(func() {
+		results := auditor.lowerSelect(view.view.Select, nil, nil).fields
+		for index := range min(len(results), len(fields)) {
+			fields[index].origins = results[index].origins
+		}
+	})
+	t.addWork(len(fields))
+	return fields
 }
 
 func (t *translator) auditRelation(search *audit, relation *Relation, events eventSet) {
@@ -93,7 +117,13 @@ func (t *translator) auditRelation(search *audit, relation *Relation, events eve
 	auditExpressions := func(description string, isCheck bool, expressions ...*syntax.Expression) {
 		for _, e := range expressions {
 			search.object, search.isCheck = fmt.Sprintf("a %s of table %.64q", description, relation.table.Name.Unquote()), isCheck
+			required := t.formColumns
+			s.ungrouped = nil
 			auditor.runAuditStep(func() { auditor.lowerValue(e, s) })
+			// An assigned value is in the stored form, and SQLite runs a check only if one of its columns is assigned.
+			if events&eventUpdate == 0 || len(slices.Compact(s.ungrouped)) <= 1 {
+				t.formColumns = required
+			}
 		}
 	}
 	auditExpressions("check", true, relation.table.Checks...)

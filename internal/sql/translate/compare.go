@@ -75,6 +75,8 @@ func (t *translator) mergeValues(operation string, values []operand) valueType {
 		if value.form == formStored {
 			hasUniformForm = hasUniformForm && (common.form != formStored || common.Scale == value.Scale)
 			common.form, common.Scale = formStored, value.Scale
+			common.origins = append(common.origins, value.origins...)
+			t.addWork(8 * len(value.origins))
 		}
 		values[index], hasUniformForm = value, hasUniformForm && (value.form == formStored || value.isNull())
 	}
@@ -117,8 +119,11 @@ func (t *translator) prepareKey(value operand, needsOrder bool) operand {
 		return applyCollation(value, function.Prefix+value.Kind.String())
 	case value.form != formStored, value.Kind.IsNumber() && !needsOrder, isNative(value.Kind) && !value.Kind.IsNumber():
 		return value
+	}
+	t.requireFormsOfKey(value)
+	switch {
 	case t.isDefinition:
-	case value.owner != nil && value.owner.acceptsGuards:
+	case value.acceptsGuard():
 		value.owner.addGuard(value)
 	case !value.Kind.IsNumber():
 		return canonicalize(value)
@@ -144,18 +149,6 @@ func (s *scope) addGuard(column operand) {
 	}
 }
 
-// formatSampleCheck returns a condition that guards the oldest and the newest row of a table. An index
-// search skips a value in another form, so the guard in the WHERE clause would not see it. A writer
-// that uses another form usually does so in every row.
-func formatSampleCheck(table *syntax.CreateTable, column *field) string {
-	guard := callScalar("check_"+column.Kind.String(), types.Boolean, operand{sql: column.sqlName}, newTextConstant(column.name))
-	sample := "(SELECT " + guard.sql + " FROM main." + quoteToken(table.Name) + " NOT INDEXED"
-	if table.WithoutRowid {
-		return sample + " LIMIT 1) IS NOT 0"
-	}
-	return sample + " LIMIT 1) & " + sample + " ORDER BY _rowid_ DESC LIMIT 1) IS NOT 0"
-}
-
 // storedBounds names the function that turns x into a stored form with the same result of "stored operator x".
 var storedBounds = map[string]string{">": "stored_below", "<=": "stored_below", "<": "stored_above", ">=": "stored_above"}
 
@@ -163,6 +156,7 @@ var storedBounds = map[string]string{">": "stored_below", "<=": "stored_below", 
 // changes the first as little as possible.
 func (t *translator) prepareComparison(operator string, values []operand) {
 	common, first := findCommonType("a comparison", values), values[0]
+	t.requireFormsOfFilter(values...)
 	bound, needsOrder := storedBounds[operator]
 	keepsDate := first.Kind == types.Date && first.owner != nil && isTimestamp(common.Kind)
 	if !keepsDate {
@@ -180,10 +174,6 @@ func (t *translator) prepareComparison(operator string, values []operand) {
 		default:
 			values[index] = canonicalize(other)
 		}
-	}
-	// SQLite evaluates the value even if the index then yields no row. A literal may have to match a partial index.
-	if first.sampleSQL != "" && !t.isDefinition && len(values) > 1 && values[1].owner == nil && (values[1].constant == nil || !t.needsLiterals) {
-		values[1] = operand{valueType: values[1].valueType, sql: "iif(" + first.sampleSQL + ", " + values[1].sql + ", NULL)"}
 	}
 }
 

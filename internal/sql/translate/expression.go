@@ -33,7 +33,8 @@ func (t *translator) lowerValues(expressions []*syntax.Expression, s *scope) []o
 func (t *translator) lowerRowOrValue(e *syntax.Expression, s *scope) operand {
 	t.enterLevel()
 	collationCount, referenceCount := t.collationCount, len(s.ungrouped)
-	result := t.lowerByKind(e, s)
+	result := operand{sql: "NULL"}
+	t.runAuditStep(func() { result = t.lowerByKind(e, s) })
 	// SQLite would apply the collation of a nested numeric comparison to this text too.
 	if t.collationCount != collationCount && e.Kind != syntax.ExpressionCollate && e.Kind != syntax.ExpressionRow && result.row == nil &&
 		result.Kind != types.Boolean && result.Kind != types.Interval && !result.Kind.IsNumber() {
@@ -163,6 +164,7 @@ func (t *translator) convertToCondition(value operand) operand {
 	if value.Kind == types.Any || value.Kind.IsNumber() {
 		return convertToDynamic(value)
 	}
+	t.requireFormsOfFilter(value)
 	return t.prepareKey(t.convertKind(value, types.Boolean), false)
 }
 

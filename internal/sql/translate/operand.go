@@ -36,8 +36,8 @@ type valueType struct {
 	isFromJSON bool
 	// hasASCIIIndex marks a column that has an index on SQLite's lower() or upper(), which map only ASCII.
 	hasASCIIIndex bool
-	// sampleSQL is set for an indexed column whose values can have several forms. See formatSampleCheck.
-	sampleSQL string
+	// origins holds the columns of tables from which a stored value can come, if their kind has other forms.
+	origins []*formColumn
 	// parameters holds the indexes of the placeholders that take the type of an untyped value.
 	parameters []int
 }
@@ -129,6 +129,8 @@ func formatLiteral(value query.Value) string {
 }
 
 func (o operand) isNull() bool { return o.constant != nil && o.constant.Kind() == query.KindNull }
+
+func (o operand) acceptsGuard() bool { return o.owner != nil && o.owner.acceptsGuards }
 
 func (o operand) isPlaceholder() bool { return o.binding == bindingAtom && o.sql[0] == '$' }
 

@@ -14,16 +14,17 @@ import (
 type Relation struct {
 	fields   []field
 	hasRowID bool
-	// text is the statement from which table or foreignView was parsed.
+	// text is the statement from which table, view or foreignView was parsed.
 	text  string
 	table *syntax.CreateTable
+	view  *syntax.CreateView
 	// foreignView replaces fields for a view that was stored without translation.
 	foreignView *syntax.CreateView
 	triggers    []trigger
 	// hasIndexExpression is set if an index is partial or has a key that is no column.
 	hasIndexExpression bool
-	// verifiedEvents is the eventSet for which checkStoredDefinitions has succeeded.
-	verifiedEvents atomic.Uint32
+	// auditResults holds, for each eventSet for which checkStoredDefinitions has succeeded, the columns that it requires.
+	auditResults [eventDelete << 1]atomic.Pointer[[]*formColumn]
 }
 
 type trigger struct {
@@ -37,6 +38,7 @@ func ParseRelation(definitions []string) *Relation {
 	var relation *Relation
 	var triggers []trigger
 	var indexes []*syntax.CreateIndex
+	var indexTexts []string
 	for _, text := range definitions {
 		switch tree, _ := syntax.SQLite.Parse(text); tree := tree.(type) {
 		case *syntax.CreateTable:
@@ -44,26 +46,35 @@ func ParseRelation(definitions []string) *Relation {
 		case *syntax.CreateView:
 			relation = newView(tree, text)
 		case *syntax.CreateIndex:
-			indexes = append(indexes, tree)
+			indexes, indexTexts = append(indexes, tree), append(indexTexts, text)
 		case *syntax.CreateTrigger:
 			triggers = append(triggers, trigger{tree, text})
 		}
 	}
 	if relation != nil {
 		relation.triggers = triggers
-		for _, index := range indexes {
-			relation.recordIndex(index)
+		for position, index := range indexes {
+			relation.recordIndex(index, indexTexts[position])
 		}
 	}
 	return relation
 }
 
-func (r *Relation) recordIndex(index *syntax.CreateIndex) {
+func (r *Relation) recordIndex(index *syntax.CreateIndex, text string) {
+	if isFormIndex(index) {
+		r.recordFormIndex(index, text)
+		return
+	}
+	if index.Where != nil {
+		for _, token := range syntax.Tokenize(index.Where.GetText(text)) {
+			r.recordKey(token.Unquote(), index.IsUnique)
+		}
+	}
 	for _, key := range index.Columns {
 		r.hasIndexExpression = r.hasIndexExpression || index.Where != nil || !isColumnKey(key.Expression)
 		e, _ := splitCollation(key.Expression)
 		if e.Call == nil || e.Name != "lower" && e.Name != "upper" || len(e.Operands) != 1 {
-			r.recordKey(e.Token.Unquote())
+			r.recordKey(e.Token.Unquote(), index.IsUnique)
 		} else if column := r.findField(e.Operands[0].Token.Unquote()); column != nil {
 			column.hasASCIIIndex = true
 		}
@@ -72,9 +83,12 @@ func (r *Relation) recordIndex(index *syntax.CreateIndex) {
 
 func (r *Relation) findField(name string) *field { return (&source{fields: r.fields}).findField(name) }
 
-func (r *Relation) recordKey(name string) {
-	if column := r.findField(name); column != nil && (column.Kind.HasDate() || column.Kind == types.Time || column.Kind == types.UUID) {
-		column.sampleSQL = formatSampleCheck(r.table, column)
+func (r *Relation) recordKey(name string, isUnique bool) {
+	if column := r.findField(name); column != nil {
+		column.isInUniqueKey = column.isInUniqueKey || isUnique
+	}
+	if column := r.findFormColumn(name); column != nil {
+		column.isIndexed = true
 	}
 }
 
@@ -126,9 +140,12 @@ func newTable(tree *syntax.CreateTable, text string) *Relation {
 		default:
 			column.isNullableKey = !definition.IsNotNull && !tree.IsStrict
 		}
+		if column.Kind.HasOtherForms() {
+			column.origins = []*formColumn{{ColumnName: ColumnName{tree.Name.Unquote(), column.name}, kind: column.Kind}}
+		}
 		table.fields = append(table.fields, column)
 		if definition.IsPrimaryKey || definition.IsInUniqueKey {
-			table.recordKey(column.name)
+			table.recordKey(column.name, true)
 		}
 	}
 	return table
@@ -163,7 +180,7 @@ func newView(tree *syntax.CreateView, text string) *Relation {
 	if !isTranslated || len(typeNames) != len(names) {
 		return &Relation{text: text, foreignView: tree}
 	}
-	view := &Relation{}
+	view := &Relation{text: text, view: tree}
 	for index, typeName := range typeNames {
 		var columnType valueType
 		if strings.HasPrefix(typeName, storedPrefix) {

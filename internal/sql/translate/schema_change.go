@@ -60,6 +60,7 @@ func (t *translator) lowerSchemaChange(statement syntax.Statement) string {
 	switch statement := statement.(type) {
 	case *syntax.CreateTable:
 		t.lowerCreateTable(editor, statement)
+		return editor.getResult() + t.formatKeyFormIndexes(statement)
 	case *syntax.AddColumn:
 		table := t.getRelation(statement.Table).newSource(statement.Table)
 		table.fields = append(slices.Clip(table.fields), newTableField(statement.Column, t.text))
@@ -168,6 +169,10 @@ func (t *translator) lowerCreateTableAs(tree *syntax.CreateTable) string {
 }
 
 func (t *translator) lowerCreateIndex(editor *textEditor, tree *syntax.CreateIndex) {
+	if isFormIndex(tree) { // It comes from a dump, whose CREATE TABLE may already have created it.
+		editor.replaceSpan(syntax.Span{Start: tree.Start + len("CREATE"), End: tree.Name.Offset}, " INDEX IF NOT EXISTS ")
+		return
+	}
 	editor.replaceSpan(tree.Concurrently, "")
 	if tree.Where == nil && !slices.ContainsFunc(tree.Columns, func(term syntax.OrderTerm) bool { return !isColumnKey(term.Expression) }) {
 		return
@@ -210,6 +215,12 @@ func (t *translator) lowerViewQuery(tree *syntax.Select) string {
 
 func (t *translator) lowerTrigger(editor *textEditor, tree *syntax.CreateTrigger, relation *Relation) {
 	table := t.newRowSource(relation, tree.Table)
+	if tree.Event.Is("INSERT") { // The values of the new row are in the stored form.
+		table.fields = slices.Clone(table.fields)
+		for index := range table.fields {
+			table.fields[index].origins = nil
+		}
+	}
 	s := &scope{sources: []*source{newPseudoTable("new", table), newPseudoTable("old", table)}}
 	t.runAuditStep(func() { t.replaceConditions(editor, s, tree.When) })
 	for _, statement := range tree.Body {

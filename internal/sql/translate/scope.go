@@ -19,6 +19,7 @@ type field struct {
 	definition *syntax.ColumnDefinition
 	// isNullableKey marks a column of a primary key in which SQLite would accept NULL.
 	isNullableKey bool
+	isInUniqueKey bool
 }
 
 var rowIDField = field{valueType: newType(types.Integer), name: "rowid", sqlName: "rowid"}

@@ -177,7 +177,11 @@ func (t *translator) lowerSource(table *syntax.Source, s *scope) string {
 	if table.IsCall {
 		sql += t.lowerTableArguments(table, s)
 	}
-	s.sources = append(s.sources, relation.newSource(getVisibleName(table)))
+	added := relation.newSource(getVisibleName(table))
+	if relation.view != nil && (!t.isDefinition || t.audit != nil) {
+		added.fields = t.auditView(relation)
+	}
+	s.sources = append(s.sources, added)
 	return sql + t.formatAliasAndHint(table)
 }
 

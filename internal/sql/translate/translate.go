@@ -52,6 +52,9 @@ type Result struct {
 	Columns []Column
 	// NeedsLiterals is set if a parameter in place of a literal could keep SQLite from using an index.
 	NeedsLiterals bool
+	// Precondition is that of query.Statement. It scans the tables of ScannedColumns, which lack a form index.
+	Precondition   string
+	ScannedColumns []ColumnName
 }
 
 // Translate lowers statement, which was parsed from text. parameters has an element for each
@@ -62,6 +65,7 @@ func Translate(text string, statement syntax.Statement, parameters []Parameter, 
 	err := catchError(func() {
 		var fields []field
 		result.SQL, fields = t.lowerStatement(statement, nil)
+		t.setPrecondition(&result)
 		result.Columns = slices.Grow(result.Columns, len(fields))
 		for index := range fields {
 			result.Columns = append(result.Columns, t.describeField(&fields[index]))
@@ -81,6 +85,8 @@ type translation struct {
 	parameters    []Parameter
 	needsLiterals bool
 	work, depth   int
+	// formColumns must hold only stored forms when the statement starts.
+	formColumns []*formColumn
 	// aliasCount and collationCount count the generated table aliases and COLLATE operators.
 	aliasCount, collationCount int
 }
@@ -134,6 +140,7 @@ func (t *translator) lowerStatement(statement syntax.Statement, outer *scope) (s
 	case *syntax.Explain:
 		sql, _ := t.lowerStatement(statement.Statement, outer)
 		sql, _ = syntax.CutStatement(sql) // A second statement would run.
+		t.formColumns = nil
 		return statement.Prefix.GetText(t.text) + " " + sql, nil
 	default:
 		return t.lowerSchemaChange(statement), nil

@@ -102,6 +102,9 @@ func (t *translator) lowerAssignments(assignments []syntax.Assignment, table *so
 		return formatFields(targets) + " = " + value.row.formatSQL(t.assignRow(value.row.elements, targets))
 	})
 	checkDistinctTargets(allTargets)
+	if slices.ContainsFunc(allTargets, func(column *field) bool { return column.isInUniqueKey }) {
+		t.requireFormsOfUniqueKeys(table)
+	}
 	return " SET " + sql
 }
 
@@ -128,6 +131,9 @@ func (t *translator) lowerUpdate(update *syntax.Update, outer *scope) (string, [
 	target := t.lowerTarget(&update.Write, outer, eventUpdate)
 	from := formatClause("FROM ", t.lowerSources(update.From, target.scope))
 	assignments := t.lowerAssignments(update.Assignments, target.table, target.scope)
+	if t.audit == nil && isConversion(update) {
+		t.formColumns = nil
+	}
 	filter, fields := t.lowerFilter(&update.Write, target, update.Where, &update.Ordering)
 	return target.sql + assignments + from + filter, fields
 }
@@ -144,6 +150,7 @@ func (t *translator) lowerInsert(insert *syntax.Insert, outer *scope) (string, [
 		events |= eventUpdate
 	}
 	target := t.lowerTarget(&insert.Write, outer, events)
+	t.requireFormsOfUniqueKeys(target.table)
 	parts := []string{target.sql, t.lowerInsertedRows(insert, target)}
 	for index := range insert.Upserts {
 		parts = append(parts, t.lowerUpsert(&insert.Upserts[index], target))

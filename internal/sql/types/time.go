@@ -197,7 +197,8 @@ func (k Kind) hasCanonicalLayout(text []byte) bool {
 			return false
 		}
 	}
-	return true
+	const hourOffset, secondOffset = len("2006-01-02 "), len("2006-01-02 15:04:")
+	return k == Date || string(text[hourOffset:hourOffset+2]) != "24" && text[secondOffset] != '6'
 }
 
 // roundTime rounds a half away from the origin from which PostgreSQL counts.

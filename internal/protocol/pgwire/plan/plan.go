@@ -43,6 +43,9 @@ func convertDeclaredTypes(declaredTypes []datatype.OID) []translate.Parameter {
 	return parameters
 }
 
+// GetIndexedColumns returns the key columns of the index that the statement creates, if any.
+func (p *Plan) GetIndexedColumns() []translate.ColumnName { return p.change.indexedColumns }
+
 // DecodeParameter returns the value to bind for the parameter at index, which is not NULL.
 func (p *Plan) DecodeParameter(index int, data []byte, isBinary bool) (query.Value, error) {
 	if p.Parameters[index].IsAmbiguous && len(data) > 0 && strings.IndexByte("-0123456789tf", data[0]) >= 0 && json.Valid(data) {

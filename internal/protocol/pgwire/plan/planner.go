@@ -20,6 +20,9 @@ type schemaChange struct {
 	ifNotExists      bool
 	// isUnknown is set if only SQLite can tell the effect.
 	isUnknown bool
+	// extendedTable is the table that gets an index on indexedColumns, or else a trigger.
+	extendedTable  string
+	indexedColumns []translate.ColumnName
 }
 
 func findSchemaChange(tree syntax.Statement, loweredSQL string) schemaChange {
@@ -29,8 +32,14 @@ func findSchemaChange(tree syntax.Statement, loweredSQL string) schemaChange {
 		return schemaChange{name: tree.Name.Unquote(), definition: definition, ifNotExists: tree.IfNotExists}
 	case *syntax.CreateView:
 		return schemaChange{name: tree.Name.Unquote(), definition: definition, ifNotExists: tree.IfNotExists}
-	case *syntax.CreateIndex, *syntax.CreateTrigger:
-		return schemaChange{}
+	case *syntax.CreateIndex:
+		change := schemaChange{extendedTable: tree.Table.Unquote()}
+		for _, key := range tree.Columns {
+			change.indexedColumns = append(change.indexedColumns, translate.ColumnName{Table: change.extendedTable, Column: key.Expression.Token.Unquote()})
+		}
+		return change
+	case *syntax.CreateTrigger:
+		return schemaChange{extendedTable: tree.Table.Unquote()}
 	case *syntax.Drop:
 		if tree.Object.IsAny("TABLE", "VIEW") {
 			return schemaChange{name: tree.Name.Unquote()}
@@ -51,10 +60,14 @@ type Planner struct {
 	UsesSchema bool
 	// DefinitionChecks has, if Schema is private, statements that fail if a definition has changed since it was read.
 	DefinitionChecks string
+	// ScannedColumns collects those of the plans passed to RecordChange before any change of the schema.
+	ScannedColumns []translate.ColumnName
 
 	// pending holds, by lower-case name, the last changes of the statements passed to RecordChange.
 	pending          map[string]*pendingRelation
 	hasUnknownChange bool
+	// extendedTables holds the lower-case names of the tables that get an index (false) or a trigger (true).
+	extendedTables map[string]bool
 }
 
 type pendingRelation struct {
@@ -85,7 +98,9 @@ func (p *Planner) GetPlan(template *Template, previous *Plan) (*Plan, error) {
 	return result, nil
 }
 
-func (p *Planner) hasPendingChanges() bool { return p.pending != nil || p.hasUnknownChange }
+func (p *Planner) hasPendingChanges() bool {
+	return p.pending != nil || p.extendedTables != nil || p.hasUnknownChange
+}
 
 func (p *Planner) isValid(candidate *Plan) bool {
 	if candidate == nil || candidate.schemaID == 0 {
@@ -104,7 +119,7 @@ func (p *Planner) translateTemplate(template *Template, declaredTypes []datatype
 	if err != nil {
 		return nil, err
 	}
-	catalog := &plannerCatalog{Planner: p}
+	catalog := &plannerCatalog{Planner: p, isForDefinition: template.ChangesSchema}
 	translated, err := translate.Translate(template.SQL, tree, convertDeclaredTypes(declaredTypes), catalog)
 	if err != nil {
 		return nil, err
@@ -124,7 +139,18 @@ func (p *Planner) translateTemplate(template *Template, declaredTypes []datatype
 
 // RecordChange makes later plans see the schema that results from running earlier.
 func (p *Planner) RecordChange(earlier *Plan) {
+	for _, column := range earlier.ScannedColumns {
+		if !p.hasPendingChanges() && !slices.Contains(p.ScannedColumns, column) {
+			p.ScannedColumns = append(p.ScannedColumns, column)
+		}
+	}
 	change := &earlier.change
+	if name := strings.ToLower(change.extendedTable); name != "" {
+		if p.extendedTables == nil {
+			p.extendedTables = map[string]bool{}
+		}
+		p.extendedTables[name] = p.extendedTables[name] || change.indexedColumns == nil
+	}
 	p.hasUnknownChange = p.hasUnknownChange || change.isUnknown
 	if change.name == "" {
 		return
@@ -141,7 +167,7 @@ func (p *Planner) RecordChange(earlier *Plan) {
 // plannerCatalog is the translate.Catalog of one statement.
 type plannerCatalog struct {
 	*Planner
-	isUsed bool
+	isUsed, isForDefinition bool
 }
 
 func (c *plannerCatalog) GetRelation(name string) (relation *translate.Relation, err error) {
@@ -158,6 +184,10 @@ func (c *plannerCatalog) GetRelation(name string) (relation *translate.Relation,
 	pending := c.pending[strings.ToLower(name)]
 	if pending == nil || pending.ifNotExists {
 		relation, err = c.getStoredRelation(name)
+	}
+	// The new index or trigger could add to the precondition of the statement.
+	if hasTrigger, found := c.extendedTables[strings.ToLower(name)]; found && !c.isForDefinition && relation != nil && (hasTrigger || relation.HasOtherForms()) {
+		return nil, ErrUnknownSchema
 	}
 	if pending != nil && relation == nil {
 		relation = pending.relation

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"fmt"
 	"strings"
 	"sync/atomic"
 
@@ -40,6 +41,19 @@ func formatDefinitionQuery(name string) string {
 func formatDefinitionCheck(name string, definitions []string) string {
 	return "SELECT " + function.Prefix + "require_definition(coalesce(group_concat(sql, ''), ''), " +
 		syntax.QuoteString(strings.Join(definitions, "")) + ") FROM (" + formatDefinitionQuery(name) + ");"
+}
+
+// FormatMissingFormIndex returns the statement that creates the form index of column, or "" if it needs none.
+// The name contains s.Version, because a renamed table keeps the names of its indexes.
+func (s *Schema) FormatMissingFormIndex(database Database, column translate.ColumnName) (_ string, err error) {
+	relation := s.relations.getEntry(column.Table)
+	if relation == nil {
+		relation, _, err = s.loadRelation(database, column.Table)
+	}
+	if relation == nil {
+		return "", err
+	}
+	return relation.FormatMissingFormIndex(column.Column, fmt.Sprintf("_%08x", uint32(s.Version))), nil
 }
 
 // loadRelation reads and caches a relation. The relation is nil if none has that name.
