@@ -3,7 +3,6 @@ package forward
 import (
 	"cmp"
 	"context"
-	"errors"
 	"sync"
 	"time"
 
@@ -73,10 +72,10 @@ func (c *call) roundTrip(ctx context.Context, connection *connection, results qu
 		return query.NewError(c.kind.classifyFailure(false, ctx.Err() != nil), "request was not sent to the leader: %v", err)
 	}
 	err = c.receiveReplies(ctx, results)
-	if c.kind != frameExecute || c.isAnswered || c.hasDeliveryFailed || !errors.Is(ctx.Err(), context.Canceled) {
+	if c.kind != frameExecute || c.isAnswered || c.hasDeliveryFailed || ctx.Err() == nil {
 		return err
 	}
-	// A client repeats a write whose outcome is unknown, so a canceled write waits for the leader's answer.
+	// A client repeats a write whose outcome is unknown, so after a cancellation or timeout a write waits for the leader's answer.
 	c.sendCancel()
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cancellationTimeout)
 	defer cancel()

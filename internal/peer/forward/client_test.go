@@ -108,9 +108,16 @@ func TestDeadlineCancelsTheCallOnTheLeader(t *testing.T) {
 		f := newFixture(t)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		write := startCall(func() error { return executeSQL(ctx, f, sqlBlock) })
+		write := startCall(func() error { return executeSQL(ctx, f, sqlRollBack) })
+		committed := startCall(func() error { return executeSQL(ctx, f, sqlIgnoreCancel) })
+		unanswered := startCall(func() error { return executeSQL(ctx, f, sqlHang) })
 		expectClass(t, "read", f.Query(ctx, newRequest(sqlBlock), nil), query.ClassCanceled)
-		expectClass(t, "sent write", <-write, query.ClassOutcomeUnknown)
+		expectClass(t, "write that the leader rolled back", <-write, query.ClassCanceled)
+		if err := <-committed; err != nil {
+			t.Errorf("write that committed despite the timeout: %v", err)
+		}
+		expectClass(t, "write without an answer", <-unanswered, query.ClassOutcomeUnknown)
+		f.database.released <- struct{}{}
 		expectClass(t, "unsent write", executeSQL(ctx, f, sqlHang), query.ClassCanceled)
 		synctest.Wait()
 		expectCount(t, "runningCount", &f.database.runningCount, 0)

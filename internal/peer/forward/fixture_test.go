@@ -17,6 +17,7 @@ import (
 // The statements that fakeDatabase interprets. Any other returns its parameters as one row.
 const (
 	sqlBlock        = "block until canceled"
+	sqlRollBack     = "roll back once canceled"
 	sqlIgnoreCancel = "succeed once canceled"
 	sqlHang         = "block until released"
 	sqlStream       = "stream streamRowCount rows"
@@ -46,6 +47,9 @@ func (d *fakeDatabase) Run(ctx context.Context, statement *query.Statement, resu
 	case sqlBlock:
 		<-ctx.Done()
 		return ctx.Err()
+	case sqlRollBack:
+		<-ctx.Done()
+		return query.NewError(query.ClassCanceled, "the write was rolled back")
 	case sqlIgnoreCancel:
 		<-ctx.Done()
 	case sqlHang:
