@@ -48,6 +48,9 @@ func (b *Budget) tryAdd(sizeBytes int64) bool {
 	}
 }
 
+// Acquire reserves sizeBytes even beyond the limit. It is for memory that is already in use.
+func (b *Budget) Acquire(sizeBytes int64) { b.usedBytes.Add(sizeBytes) }
+
 // Release ends a reservation.
 func (b *Budget) Release(sizeBytes int64) { b.usedBytes.Add(-sizeBytes) }
 

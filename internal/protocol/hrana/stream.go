@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"quorate/internal/node/service"
+	"quorate/internal/platform/memory"
 	"quorate/internal/sql/query"
 )
 
@@ -45,7 +46,7 @@ func (s *stream) endTransaction() {
 func (s *stream) close() {
 	s.endTransaction()
 	if s.storedBytes > 0 {
-		s.storedSQLBudget.Release(s.storedBytes)
+		s.releaseStoredBytes(s.storedBytes)
 	}
 	*s = stream{isClosed: true}
 }
@@ -59,6 +60,9 @@ func (s *stream) storeSQL(source *sqlSource, budget *semaphore.Weighted) *query.
 		return query.NewError(query.ClassLimit, "the stored SQL of the stream would exceed %d bytes", maxStreamStoredSQLBytes)
 	case !budget.TryAcquire(size):
 		return query.NewError(query.ClassOverloaded, "the stored SQL of the node would exceed %d bytes", maxNodeStoredSQLBytes)
+	case !memory.Requests.TryAcquire(size):
+		budget.Release(size)
+		return query.NewError(query.ClassOverloaded, "%v", memory.ErrExhausted)
 	case s.storedSQL == nil:
 		s.storedSQL, s.storedSQLBudget = make(map[int32]string), budget
 	}
@@ -69,9 +73,13 @@ func (s *stream) storeSQL(source *sqlSource, budget *semaphore.Weighted) *query.
 
 func (s *stream) closeSQL(id int32) {
 	if text, found := s.storedSQL[id]; found {
-		size := int64(len(text) + storedSQLOverheadBytes)
 		delete(s.storedSQL, id)
-		s.storedBytes -= size
-		s.storedSQLBudget.Release(size)
+		s.releaseStoredBytes(int64(len(text) + storedSQLOverheadBytes))
 	}
+}
+
+func (s *stream) releaseStoredBytes(size int64) {
+	s.storedBytes -= size
+	s.storedSQLBudget.Release(size)
+	memory.Requests.Release(size)
 }
