@@ -17,9 +17,14 @@ func (s *Session) prepareVirtualTableDrop(text string, compileError error) (*pre
 		return nil, compileError
 	}
 	statement, rest := syntax.CutStatement(text)
+	tree, _ := syntax.SQLite.Parse(statement)
+	drop, isDrop := tree.(*syntax.Drop)
+	if !isDrop || !drop.Object.Is("TABLE") || !strings.EqualFold(cmp.Or(drop.Schema.Unquote(), "main"), "main") {
+		return nil, compileError
+	}
 	var dropSQL string
 	err := s.ForEachRow("SELECT name, sql FROM sqlite_schema WHERE type = 'table' AND rootpage = 0 AND name = "+
-		syntax.QuoteString(parseDroppedTable(statement))+" COLLATE NOCASE", func(row []query.Value) error {
+		syntax.QuoteString(drop.Name.Unquote())+" COLLATE NOCASE", func(row []query.Value) error {
 		dropSQL = buildVirtualTableDrop(string(row[0].Bytes()), string(row[1].Bytes()))
 		return nil
 	})
@@ -34,25 +39,6 @@ func (s *Session) prepareVirtualTableDrop(text string, compileError error) (*pre
 	prepared := newPreparedStatement(compiled, s.host.findings, text, len(text)-len(rest))
 	prepared.trustedSQL = dropSQL
 	return prepared, nil
-}
-
-// parseDroppedTable returns the name in DROP TABLE [IF EXISTS] [main.]name, and otherwise "".
-func parseDroppedTable(statement string) string {
-	scanner := syntax.NewScanner(statement)
-	if !scanner.Next().Is("DROP") || !scanner.Next().Is("TABLE") {
-		return ""
-	}
-	name, next := scanner.Next(), scanner.Next()
-	if name.Is("IF") && next.Is("EXISTS") {
-		name, next = scanner.Next(), scanner.Next()
-	}
-	if strings.EqualFold(name.Unquote(), "main") && next.Is(".") {
-		name, next = scanner.Next(), scanner.Next()
-	}
-	if next.Kind != syntax.KindEnd {
-		return ""
-	}
-	return name.Unquote()
 }
 
 // buildVirtualTableDrop redefines the table as a view, which has no pages either. DROP VIEW then

@@ -114,7 +114,11 @@ func (p *parser) parseOperator(left *Expression, precedence int) *Expression {
 		p.parseMembers(e)
 		return e
 	case "IS":
-		e.IsNegated = p.acceptToken("NOT") != p.acceptPair("DISTINCT", "FROM")
+		hasNot := p.acceptToken("NOT")
+		if p.isPostgreSQL() && p.token.IsAny("NULL", "TRUE", "FALSE") { // These are postfix operators there.
+			precedence = precedenceCast
+		}
+		e.IsNegated = hasNot != p.acceptPair("DISTINCT", "FROM")
 	case "BETWEEN":
 		e.Kind, e.Operands = ExpressionBetween, append(e.Operands, p.parseOperators(precedenceAnd))
 		p.expectToken("AND")

@@ -43,7 +43,7 @@ func (p *parser) parseDrop(start int) *Drop {
 		drop.Concurrently = p.acceptSpan("CONCURRENTLY")
 	}
 	drop.IfExists = p.acceptPair("IF", "EXISTS")
-	_, drop.Name = p.parseQualifiedName()
+	drop.Schema, drop.Name = p.parseQualifiedName()
 	drop.Span = p.getSpanFrom(start)
 	return drop
 }

@@ -295,7 +295,7 @@ type CreateTrigger struct {
 // Drop is a DROP statement. Object is TABLE, VIEW, INDEX or TRIGGER.
 type Drop struct {
 	Span
-	Object, Name Token
-	Concurrently Span
-	IfExists     bool
+	Object, Schema, Name Token
+	Concurrently         Span
+	IfExists             bool
 }

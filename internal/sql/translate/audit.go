@@ -1,14 +1,12 @@
 package translate
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
 
 	"quorate/internal/sql/sqlstate"
 	"quorate/internal/sql/syntax"
-	"quorate/internal/sql/types"
 )
 
 // eventSet is a set of the kinds of write that fire triggers.
@@ -30,21 +28,10 @@ type audit struct {
 	// object describes the definition that is being searched.
 	object  string
 	isCheck bool
+	// inexactCount counts the floating-point operations on numeric columns in checks.
+	inexactCount int
 	// finding is the first such operation, or nil.
 	finding *sqlstate.Error
-}
-
-// inspectOperation does nothing if a is nil.
-func (a *audit) inspectOperation(name string, operands ...operand) {
-	for index := 0; a != nil && a.finding == nil && index < len(operands); index++ {
-		kind := operands[index].Kind
-		// Such a check errs only in the sixteenth digit, and computes no stored value.
-		isTolerable := a.isCheck && kind == types.Numeric && name != "/" && name != "%"
-		if operands[index].form == formStored && !isNative(kind) && kind != types.Boolean && !isTolerable {
-			a.finding = sqlstate.NewError(sqlstate.FeatureNotSupported, "%s applies SQLite's %q to a value of type %s, which gives wrong results",
-				a.object, name, kind).WithHint("Drop it and create it again over the PostgreSQL protocol, or send this write over HTTP.")
-		}
-	}
 }
 
 // runAuditStep runs step. An audit ignores its errors, which SQLite either accepts or reports itself.
@@ -58,6 +45,16 @@ func (t *translator) runAuditStep(step func()) {
 	t.depth = depth
 }
 
+// auditExpression takes an expression that cannot be lowered for a dynamic value, so that the audit continues.
+func (t *translator) auditExpression(e *syntax.Expression, s *scope) operand {
+	result, inexactCount := operand{sql: "NULL"}, t.audit.inexactCount
+	t.runAuditStep(func() { result = t.lowerByKind(e, s) })
+	if t.audit.inexactCount > inexactCount {
+		t.audit.inspectInexactUse(e)
+	}
+	return result
+}
+
 // checkStoredDefinitions refuses a write whose side effects would not follow the types of their columns.
 func (t *translator) checkStoredDefinitions(relation *Relation, events eventSet) {
 	if t.audit != nil {
@@ -69,14 +66,16 @@ func (t *translator) checkStoredDefinitions(relation *Relation, events eventSet)
 	}
 	required := relation.auditResults[events].Load()
 	if required == nil {
-		search, auditor := &audit{visitedEvents: map[*Relation]eventSet{}}, translator{translation: &translation{catalog: t.catalog}}
-		auditor.auditRelation(search, relation, events)
-		t.catalogError = cmp.Or(t.catalogError, auditor.catalogError)
+		search := &audit{visitedEvents: map[*Relation]eventSet{}}
+		ownColumns, aliasCount := t.formColumns, t.aliasCount
+		t.formColumns = nil
+		t.auditRelation(search, relation, events)
 		if search.finding != nil {
 			panic(search.finding)
 		}
-		t.addWork(auditor.work)
-		required = &auditor.formColumns
+		t.addWork(0) // The audit has ignored any excess.
+		auditedColumns := t.formColumns
+		required, t.formColumns, t.aliasCount = &auditedColumns, ownColumns, aliasCount
 		if t.catalogError == nil {
 			relation.auditResults[events].Store(required)
 		}
@@ -114,23 +113,27 @@ func (t *translator) auditRelation(search *audit, relation *Relation, events eve
 	}
 	auditor.text = relation.text
 	s := &scope{sources: []*source{relation.newSource(relation.table.Name)}}
-	auditExpressions := func(description string, isCheck bool, expressions ...*syntax.Expression) {
+	auditExpressions := func(description string, generated *field, expressions ...*syntax.Expression) {
 		for _, e := range expressions {
-			search.object, search.isCheck = fmt.Sprintf("a %s of table %.64q", description, relation.table.Name.Unquote()), isCheck
+			search.object, search.isCheck = fmt.Sprintf("a %s of table %.64q", description, relation.table.Name.Unquote()), generated == nil
 			required := t.formColumns
 			s.ungrouped = nil
-			auditor.runAuditStep(func() { auditor.lowerValue(e, s) })
+			auditor.runAuditStep(func() {
+				if value := auditor.lowerValue(e, s); generated != nil {
+					search.inspectAssignment(value, generated)
+				}
+			})
 			// An assigned value is in the stored form, and SQLite runs a check only if one of its columns is assigned.
 			if events&eventUpdate == 0 || len(slices.Compact(s.ungrouped)) <= 1 {
 				t.formColumns = required
 			}
 		}
 	}
-	auditExpressions("check", true, relation.table.Checks...)
-	for _, column := range relation.table.Columns {
-		auditExpressions("check", true, column.Checks...)
+	auditExpressions("check", nil, relation.table.Checks...)
+	for index, column := range relation.table.Columns {
+		auditExpressions("check", nil, column.Checks...)
 		if column.Generated != nil {
-			auditExpressions("generated column", false, column.Generated)
+			auditExpressions("generated column", &relation.fields[index], column.Generated)
 		}
 	}
 }

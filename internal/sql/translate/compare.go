@@ -156,6 +156,7 @@ var storedBounds = map[string]string{">": "stored_below", "<=": "stored_below", 
 // changes the first as little as possible.
 func (t *translator) prepareComparison(operator string, values []operand) {
 	common, first := findCommonType("a comparison", values), values[0]
+	t.audit.inspectComparison(operator, common.Kind, values)
 	t.requireFormsOfFilter(values...)
 	bound, needsOrder := storedBounds[operator]
 	keepsDate := first.Kind == types.Date && first.owner != nil && isTimestamp(common.Kind)

@@ -148,6 +148,7 @@ func (t *translator) castValue(value operand, target types.Type) operand {
 
 // assignValue returns the value that column stores for value.
 func (t *translator) assignValue(value operand, column *field) operand {
+	t.audit.inspectAssignment(value, column)
 	result := value
 	// A definition trusts a stored value of the same type, so that copying it needs no function.
 	if !t.isDefinition || value.form != formStored || value.Type != column.Type {

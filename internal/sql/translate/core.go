@@ -160,6 +160,9 @@ func deriveName(column syntax.ResultColumn) (name string, isStrong bool) {
 			return foldName(e.Token), true
 		}
 	case syntax.ExpressionCall:
+		if e.Name == "trim" {
+			return "btrim", true
+		}
 		return e.Name, true
 	case syntax.ExpressionExists:
 		return "exists", true

@@ -33,8 +33,12 @@ func (t *translator) lowerValues(expressions []*syntax.Expression, s *scope) []o
 func (t *translator) lowerRowOrValue(e *syntax.Expression, s *scope) operand {
 	t.enterLevel()
 	collationCount, referenceCount := t.collationCount, len(s.ungrouped)
-	result := operand{sql: "NULL"}
-	t.runAuditStep(func() { result = t.lowerByKind(e, s) })
+	var result operand
+	if t.audit == nil {
+		result = t.lowerByKind(e, s)
+	} else {
+		result = t.auditExpression(e, s)
+	}
 	// SQLite would apply the collation of a nested numeric comparison to this text too.
 	if t.collationCount != collationCount && e.Kind != syntax.ExpressionCollate && e.Kind != syntax.ExpressionRow && result.row == nil &&
 		result.Kind != types.Boolean && result.Kind != types.Interval && !result.Kind.IsNumber() {

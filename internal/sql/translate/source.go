@@ -180,7 +180,10 @@ func (t *translator) lowerSource(table *syntax.Source, s *scope) string {
 	added := relation.newSource(getVisibleName(table))
 	if relation.view != nil && (!t.isDefinition || t.audit != nil) {
 		added.fields = t.auditView(relation)
+	} else if relation.view != nil {
+		t.sourceNames = append(t.sourceNames, "")
 	}
+	t.sourceNames = append(t.sourceNames, table.Name.Unquote())
 	s.sources = append(s.sources, added)
 	return sql + t.formatAliasAndHint(table)
 }

@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"slices"
 
+	"quorate/internal/platform/memory"
 	"quorate/internal/sql/sqlstate"
 	"quorate/internal/sql/syntax"
 	"quorate/internal/sql/types"
@@ -61,6 +62,8 @@ type Result struct {
 // placeholder number. The error is a *sqlstate.Error or comes from catalog.
 func Translate(text string, statement syntax.Statement, parameters []Parameter, catalog Catalog) (Result, error) {
 	t := translator{translation: &translation{catalog: catalog, parameters: slices.Clone(parameters)}, text: text}
+	t.coveredWork = unreservedWork + workPerTextByte*len(text)
+	defer t.expansion.Resize(0)
 	var result Result
 	err := catchError(func() {
 		var fields []field
@@ -85,6 +88,11 @@ type translation struct {
 	parameters    []Parameter
 	needsLiterals bool
 	work, depth   int
+	// expansion reserves memory for the work beyond coveredWork.
+	expansion   memory.Reservation
+	coveredWork int
+	// sourceNames holds the tables and views of the FROM clauses so far. A view that was not expanded is "".
+	sourceNames []string
 	// formColumns must hold only stored forms when the statement starts.
 	formColumns []*formColumn
 	// aliasCount and collationCount count the generated table aliases and COLLATE operators.
@@ -114,6 +122,7 @@ func (t *translation) addWork(amount int) {
 	if t.work > maxWork || t.depth > maxDepth {
 		panic(sqlstate.NewError(sqlstate.StatementTooComplex, "the statement is too large or too deeply nested after its views and stars are expanded"))
 	}
+	t.reserveExpansion()
 }
 
 func (t *translation) enterLevel() {

@@ -14,7 +14,9 @@ import (
 
 // writeTarget is the lowered start of INSERT, UPDATE or DELETE.
 type writeTarget struct {
-	sql   string
+	sql string
+	// name is that of the table, not its alias.
+	name  string
 	table *source
 	// scope has table as its first source.
 	scope *scope
@@ -27,6 +29,7 @@ func (t *translator) lowerTarget(write *syntax.Write, outer *scope, events event
 	table := t.newRowSource(relation, getVisibleName(write.Table))
 	return writeTarget{
 		sql:   with + write.Verb.GetText(t.text) + " " + t.formatTableName(write.Table) + t.formatAliasAndHint(write.Table),
+		name:  write.Table.Name.Unquote(),
 		table: table, scope: &scope{outer: outer, sources: []*source{table}, acceptsGuards: true},
 	}
 }
@@ -74,6 +77,15 @@ func formatFields(fields []*field) string {
 	return "(" + formatList(fields, func(column *field) string { return column.sqlName }) + ")"
 }
 
+// checkTargetIsNotRead examines the sources after the first sourceCount. They would see the changes of
+// the statement, which in PostgreSQL they do not.
+func (t *translator) checkTargetIsNotRead(target writeTarget, sourceCount int, clause string) {
+	if t.audit == nil && containsName(t.sourceNames[sourceCount:], target.name) {
+		panic(sqlstate.NewError(sqlstate.FeatureNotSupported, "a subquery in %s cannot read table %.64q, which the statement changes", clause, target.name).
+			WithHint("Read the table in a separate statement of the same transaction."))
+	}
+}
+
 func (t *translator) lowerReturning(write *syntax.Write, target writeTarget) (string, []field) {
 	if write.Returning == nil {
 		return "", nil
@@ -84,7 +96,9 @@ func (t *translator) lowerReturning(write *syntax.Write, target writeTarget) (st
 	underOwnName.name = write.Table.Name.Unquote()
 	s := &scope{outer: &scope{outer: target.scope.outer, sources: []*source{&underOwnName}}, sources: []*source{&table}}
 	columns, names := t.expandColumns(write.Returning, s)
+	sourceCount := len(t.sourceNames)
 	results, fields := t.lowerResults(columns, s), make([]field, len(columns))
+	t.checkTargetIsNotRead(target, sourceCount, "RETURNING")
 	for index, result := range results {
 		fields[index] = field{valueType: result.valueType, name: names[index]}
 	}
@@ -130,7 +144,12 @@ func (t *translator) lowerFilter(write *syntax.Write, target writeTarget, where 
 func (t *translator) lowerUpdate(update *syntax.Update, outer *scope) (string, []field) {
 	target := t.lowerTarget(&update.Write, outer, eventUpdate)
 	from := formatClause("FROM ", t.lowerSources(update.From, target.scope))
+	sourceCount := len(t.sourceNames)
 	assignments := t.lowerAssignments(update.Assignments, target.table, target.scope)
+	// Only with a FROM clause does SQLite compute all new values before it changes a row.
+	if names := t.sourceNames[sourceCount:]; from == "" && (containsName(names, target.name) || slices.Contains(names, "")) {
+		from = " FROM (SELECT 1 AS `quorate single row`)"
+	}
 	if t.audit == nil && isConversion(update) {
 		t.formColumns = nil
 	}
@@ -152,8 +171,12 @@ func (t *translator) lowerInsert(insert *syntax.Insert, outer *scope) (string, [
 	target := t.lowerTarget(&insert.Write, outer, events)
 	t.requireFormsOfUniqueKeys(target.table)
 	parts := []string{target.sql, t.lowerInsertedRows(insert, target)}
+	sourceCount := len(t.sourceNames)
 	for index := range insert.Upserts {
 		parts = append(parts, t.lowerUpsert(&insert.Upserts[index], target))
+	}
+	if rows := insert.Select; rows != nil && (len(rows.Cores) > 1 || len(rows.Cores[0].Rows) != 1) {
+		t.checkTargetIsNotRead(target, sourceCount, "the ON CONFLICT clause of an INSERT of several rows")
 	}
 	returning, fields := t.lowerReturning(&insert.Write, target)
 	return strings.Join(append(parts, returning), ""), fields

@@ -1,0 +1,89 @@
+package translate
+
+import (
+	"bytes"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"quorate/internal/sql/function"
+	"quorate/internal/sql/sqlstate"
+	"quorate/internal/sql/syntax"
+	"quorate/internal/sql/types"
+)
+
+// The methods in this file find where SQLite's typing gives another result than PostgreSQL's. The
+// inspect methods do nothing if the audit is nil.
+
+func (a *audit) recordFinding(format string, arguments ...any) {
+	if a.finding == nil {
+		a.finding = sqlstate.NewError(sqlstate.FeatureNotSupported, "%s %s, which gives wrong results", a.object, fmt.Sprintf(format, arguments...)).
+			WithHint("Drop it and create it again over the PostgreSQL protocol, or send this write over HTTP.")
+	}
+}
+
+func (a *audit) inspectOperation(name string, operands ...operand) {
+	if a == nil {
+		return
+	}
+	isDivision := name == "/" || name == "%"
+	for _, value := range operands {
+		switch {
+		case value.form != formStored, isNative(value.Kind), value.Kind == types.Boolean:
+		case a.isCheck && value.Kind == types.Numeric && !isDivision:
+			a.inexactCount++
+		default:
+			a.recordFinding("applies SQLite's %q to a value of type %s", name, value.Kind)
+		}
+	}
+}
+
+// inspectInexactUse examines e, which contains a floating-point operation. Its error can turn a tie into
+// an inequality. That makes =, <= and >= refuse a valid row, but would make their negations accept an invalid one.
+func (a *audit) inspectInexactUse(e *syntax.Expression) {
+	isStrict := e.Kind == syntax.ExpressionBinary && slices.Contains([]string{"<", ">", "<>"}, e.Name)
+	if isStrict {
+		left := removeParentheses(e.Operands[0])
+		hasExactSign := !slices.ContainsFunc(left.Operands, func(operand *syntax.Expression) bool { return operand == nil || operand.Operands != nil })
+		isStrict = left.Name != "abs" && (!hasExactSign || e.Operands[1].Token.Text != "0") // abs(x) < y is a tolerance.
+	}
+	if isStrict || e.Name == "NOT" || e.IsNegated {
+		a.recordFinding("compares the result of floating-point arithmetic on type numeric")
+	}
+}
+
+// inspectComparison finds a literal that SQLite compares as it is written.
+func (a *audit) inspectComparison(operator string, kind types.Kind, values []operand) {
+	for index := 0; a != nil && kind.HasOtherForms() && index < len(values); index++ {
+		if values[index].form != formUntyped || values[index].constant == nil {
+			continue
+		}
+		written := values[index].constant.Bytes()
+		canonical, err := kind.ParseText(written)
+		if err != nil {
+			continue
+		}
+		// A day sorts right before its midnight.
+		if text := types.FormatValue(canonical); !bytes.Equal(text, written) && (!bytes.HasPrefix(text, written) || operator != ">=" && operator != "<") {
+			a.recordFinding("compares type %s with %.64q instead of %.64q", kind, written, text)
+		}
+	}
+}
+
+// inspectAssignment finds a computed fraction that SQLite stores without rounding. A translated
+// definition has a call of package function there, whose kind an audit takes for Any.
+func (a *audit) inspectAssignment(value operand, column *field) {
+	if a == nil || value.constant != nil || column.Kind != types.Integer && (column.Kind != types.Numeric || !column.IsLimited) {
+		return
+	}
+	if name, _, _ := strings.Cut(value.sql, "("); strings.HasSuffix(name, "round") || strings.HasSuffix(name, "floor") || strings.HasSuffix(name, "ceil") {
+		return
+	}
+	if value.Kind == types.Float || value.Kind == types.Numeric && (value.Scale > column.Scale || numericArithmetic.MatchString(value.sql)) {
+		a.recordFinding("stores a fraction in column %.64q without rounding it", column.name)
+	}
+}
+
+// numericArithmetic matches the calls that the audit has produced. Those in the definition itself are quoted.
+var numericArithmetic = regexp.MustCompile(function.Prefix + `numeric_(add|subtract|multiply|divide|avg)\(`)
