@@ -97,6 +97,7 @@ func (c *connection) serveClient() {
 		err = c.serveMessages()
 		c.rawSocket.Detach()
 		c.endTransaction(false)
+		c.statements.removeAllStatements()
 		c.server.sessionCount.Add(-1)
 	}
 	c.cancelRequest()
@@ -250,6 +251,7 @@ func (c *connection) beginRequest() {
 // endRequest sends ReadyForQuery. The queue is empty.
 func (c *connection) endRequest() {
 	c.createDeferredFormIndexes()
+	c.portals.reservation.Resize(c.portals.getRetainedBytes())
 	c.reader.ReleaseMemory()
 	c.isSkipping = false
 	c.settings.ReportChanges(c.output.appendParameterStatus)

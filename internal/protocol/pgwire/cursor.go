@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"iter"
 
+	"quorate/internal/protocol/pgwire/wire"
 	"quorate/internal/sql/query"
 	"quorate/internal/sql/sqlstate"
 )
@@ -114,6 +115,8 @@ func (c *connection) bufferActiveCursor() {
 			err = sqlstate.NewError(sqlstate.ProgramLimitExceeded, "the unfetched rows of suspended portals exceed %d bytes",
 				query.MaxRequestBytes).
 				WithHint("Fetch a large result to its end before running another statement in its transaction.")
+		} else if !c.portals.reservation.RaiseTo(c.portals.getRetainedBytes() + int64(cap(active.bufferedRows))) {
+			err = wire.ErrMemoryExhausted
 		}
 		if err != nil {
 			active.stop()

@@ -65,7 +65,7 @@ func (s *statement) getPlan(planner *plan.Planner) (*plan.Plan, error) {
 		return s.getPlan(planner)
 	}
 	if err == nil && s.plan != nil {
-		s.plan = current
+		s.setPlan(current)
 	}
 	return current, err
 }
@@ -94,7 +94,7 @@ func (c *connection) planStatement(s *statement) error {
 	if description := current.Description.Load(); description != nil {
 		s.reportedColumns = description.Columns
 	}
-	s.plan = current
+	s.setPlan(current)
 	return nil
 }
 

@@ -3,6 +3,7 @@ package pgwire
 import (
 	"strings"
 
+	"quorate/internal/platform/memory"
 	"quorate/internal/protocol/pgwire/plan"
 	"quorate/internal/protocol/pgwire/wire"
 	"quorate/internal/sql/query"
@@ -68,8 +69,14 @@ type portalTable struct {
 	byName       map[string]*portal
 	byteCount    int
 	lastSequence uint64
+	reservation  memory.Reservation
 	// undescribed is the portal of a Describe message that the next message, an Execute, answers.
 	undescribed *portal
+}
+
+// getRetainedBytes returns the memory that the portals keep between requests.
+func (t *portalTable) getRetainedBytes() int64 {
+	return int64(t.byteCount + max(0, cap(t.arena)-maxUnreservedBytes))
 }
 
 func (t *portalTable) findPortal(name string) *portal {
@@ -115,6 +122,8 @@ func (t *portalTable) addPortal(name string, bound *binding, byteCount int) erro
 	case len(t.byName) >= maxPortalCount || t.byteCount+byteCount > query.MaxRequestBytes:
 		return sqlstate.NewError(sqlstate.ProgramLimitExceeded, "portal %.64q exceeds the limit of %d portals or %d bytes per connection",
 			name, maxPortalCount, query.MaxRequestBytes)
+	case !t.reservation.RaiseTo(t.getRetainedBytes() + int64(byteCount)):
+		return wire.ErrMemoryExhausted
 	case t.byName == nil:
 		t.byName = map[string]*portal{}
 	}
@@ -156,4 +165,5 @@ func (c *connection) closeAllPortals() {
 	if cap(c.portals.arena) > maxRetainedArenaBytes {
 		c.portals.arena = nil
 	}
+	c.portals.reservation.Resize(0)
 }

@@ -4,14 +4,20 @@ import (
 	"slices"
 	"strings"
 
+	"quorate/internal/platform/memory"
 	"quorate/internal/protocol/pgwire/plan"
+	"quorate/internal/protocol/pgwire/wire"
 	"quorate/internal/sql/query"
 	"quorate/internal/sql/sqlstate"
 	"quorate/internal/sql/translate"
 	"quorate/internal/sql/types"
 )
 
-const maxStatementCount = 10000
+const (
+	maxStatementCount = 10000
+	// The connection limit bounds the unnamed statements up to maxUnreservedBytes.
+	maxUnreservedBytes = 16 << 10
+)
 
 // statement is a prepared statement of one connection.
 type statement struct {
@@ -28,6 +34,32 @@ type statement struct {
 	hasColumns  bool
 	// isDescribed is set once the columns were announced apart from any rows. They are then final.
 	isDescribed bool
+	// isReserved is set while the statement holds its template and plan in memory.Requests.
+	isReserved bool
+}
+
+// setReserved does nothing if isReserved is unchanged.
+func (s *statement) setReserved(isReserved bool) {
+	if s.isReserved == isReserved {
+		return
+	}
+	delta := -1
+	if isReserved {
+		delta = 1
+	}
+	s.isReserved = isReserved
+	s.Holders.ChangeHolders(delta, s.EstimateBytes())
+	if s.plan != nil {
+		s.plan.Holders.ChangeHolders(delta, s.plan.EstimateBytes())
+	}
+}
+
+func (s *statement) setPlan(current *plan.Plan) {
+	if wasReserved := s.isReserved; current != s.plan {
+		s.setReserved(false)
+		s.plan = current
+		s.setReserved(wasReserved)
+	}
 }
 
 func (s *statement) setColumns(columns []translate.Column) {
@@ -60,14 +92,23 @@ func (t *statementTable) checkInsertion(name string, template *plan.Template) er
 			"prepared statement %.64q exceeds the limit of %d statements or %d bytes per connection",
 			name, maxStatementCount, query.MaxRequestBytes)
 	}
+	if !memory.Requests.TryAcquire(0) { // The insertion itself cannot fail, because discardQueue must be able to repeat it.
+		return wire.ErrMemoryExhausted
+	}
 	return nil
 }
 
 // replaceStatement stores replacement, or deletes if it is nil. It does not retain name.
 func (t *statementTable) replaceStatement(name string, replacement *statement) (previous *statement) {
+	const overheadBytes = 320
+	entryBytes := int64(overheadBytes + len(name))
 	if previous = t.byName[name]; previous != nil {
 		t.byteCount -= len(name) + previous.EstimateBytes()
 		delete(t.byName, name)
+		previous.setReserved(false)
+		if name != "" {
+			memory.Requests.Release(entryBytes)
+		}
 	}
 	if replacement != nil {
 		if t.byName == nil {
@@ -75,8 +116,19 @@ func (t *statementTable) replaceStatement(name string, replacement *statement) (
 		}
 		t.byteCount += len(name) + replacement.EstimateBytes()
 		t.byName[strings.Clone(name)] = replacement
+		replacement.setReserved(name != "" || replacement.EstimateBytes() > maxUnreservedBytes ||
+			replacement.plan != nil && replacement.plan.EstimateBytes() > maxUnreservedBytes)
+		if name != "" {
+			memory.Requests.Acquire(entryBytes)
+		}
 	}
 	return previous
+}
+
+func (t *statementTable) removeAllStatements() {
+	for name := range t.byName {
+		t.replaceStatement(name, nil)
+	}
 }
 
 // describeColumns makes the result columns of s final.

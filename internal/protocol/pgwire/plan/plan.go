@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"quorate/internal/platform/memory"
 	"quorate/internal/protocol/pgwire/datatype"
 	"quorate/internal/sql/query"
 	"quorate/internal/sql/sqlstate"
@@ -23,6 +24,8 @@ type Plan struct {
 	// schemaID identifies the Schema under which the plan is valid. It is 0 if the plan is valid under all.
 	schemaID uint64
 	change   schemaChange
+	// Holders counts the prepared statements that keep the plan in memory.
+	Holders memory.SharedReservation
 }
 
 func newPlan(result translate.Result, declaredTypes []datatype.OID) *Plan {
@@ -41,6 +44,12 @@ func convertDeclaredTypes(declaredTypes []datatype.OID) []translate.Parameter {
 		parameters[index].Kind = oid.GetKind()
 	}
 	return parameters
+}
+
+// EstimateBytes returns the approximate memory use of p.
+func (p *Plan) EstimateBytes() int {
+	const overheadBytes, columnBytes, parameterBytes = 384, 128, 8
+	return overheadBytes + len(p.SQL) + len(p.Precondition) + columnBytes*len(p.Columns) + parameterBytes*len(p.Parameters)
 }
 
 // GetIndexedColumns returns the key columns of the index that the statement creates, if any.

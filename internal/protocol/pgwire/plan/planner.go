@@ -5,7 +5,9 @@ import (
 	"slices"
 	"strings"
 
+	"quorate/internal/platform/memory"
 	"quorate/internal/protocol/pgwire/datatype"
+	"quorate/internal/protocol/pgwire/wire"
 	"quorate/internal/sql/syntax"
 	"quorate/internal/sql/translate"
 )
@@ -115,6 +117,11 @@ func (p *Planner) isValid(candidate *Plan) bool {
 }
 
 func (p *Planner) translateTemplate(template *Template, declaredTypes []datatype.OID) (*Plan, error) {
+	var reservation memory.Reservation
+	defer reservation.Resize(0)
+	if !reservation.RaiseTo(translate.EstimateBytes(template.SQL)) {
+		return nil, wire.ErrMemoryExhausted
+	}
 	tree, err := syntax.PostgreSQL.Parse(template.SQL)
 	if err != nil {
 		return nil, err

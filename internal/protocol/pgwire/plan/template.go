@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"unicode/utf8"
 
+	"quorate/internal/platform/memory"
 	"quorate/internal/protocol/pgwire/catalog"
 	"quorate/internal/protocol/pgwire/command"
 	"quorate/internal/protocol/pgwire/datatype"
@@ -22,6 +23,8 @@ type Template struct {
 	textBytes     int
 	declaredTypes []datatype.OID
 	lastPlan      atomic.Pointer[Plan]
+	// Holders counts the prepared statements that keep the template in memory.
+	Holders memory.SharedReservation
 }
 
 // newTemplate classifies one statement as CutStatement returns it. It retains both arguments.

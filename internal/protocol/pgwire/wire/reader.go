@@ -48,9 +48,6 @@ func (r Reader) ReadMessage(maxBodyBytes int) (messageType byte, body []byte, er
 		return 0, nil, err
 	}
 	body, err = r.ReadBody(maxBodyBytes)
-	if err == nil && (messageType == 'Q' || messageType == 'P') && !r.reservation.addSyntaxTree(body) {
-		return messageType, nil, ErrMemoryExhausted
-	}
 	return messageType, body, err
 }
 
