@@ -188,3 +188,22 @@ func TestTransactionCountAndIdleTimeAreBounded(t *testing.T) {
 		node.beginTransaction().Rollback()
 	})
 }
+
+func TestIdleConnectionsAreKeptForReuseAndThenClosed(t *testing.T) {
+	node := newTestNode(t, accountSchema)
+	synctest.Test(t, func(t *testing.T) {
+		budget := node.Database.SessionMemory
+		initialBytes, transactions := budget.UsedBytes(), make([]testTransaction, 300)
+		for index := range transactions {
+			transactions[index] = node.beginTransaction()
+		}
+		peakBytes := budget.UsedBytes() - initialBytes
+		for _, transaction := range transactions {
+			transaction.Rollback()
+		}
+		time.Sleep(5 * time.Second)
+		requireEqual(t, budget.UsedBytes()-initialBytes, peakBytes)
+		time.Sleep(time.Minute)
+		requireEqual(t, budget.UsedBytes()-initialBytes < peakBytes/4, true)
+	})
+}

@@ -14,8 +14,13 @@ import (
 	"quorate/internal/sql/writer"
 )
 
-// maxIdleConnections bounds the connections kept for later transactions.
-const maxIdleConnections = 256
+// Opening a connection costs as much as several transactions, and the number of open transactions varies
+// with each batch of commits. Idle connections are therefore closed by age, not by count.
+const (
+	minIdleConnections    = 32
+	idleConnectionTimeout = 10 * time.Second
+	trimInterval          = time.Second
+)
 
 // Options configures NewManager. A zero field selects its default.
 type Options struct {
@@ -34,14 +39,16 @@ type Manager struct {
 
 	mutex           sync.Mutex
 	open            map[*Transaction]struct{}
-	idleConnections []*pooledConnection
+	idleConnections []*pooledConnection // The longest idle comes first.
+	isTrimScheduled bool
 }
 
 // pooledConnection serves one transaction at a time.
 type pooledConnection struct {
 	*database.Connection
-	claims   *claims // They belong to the present transaction.
-	digester writer.Digester
+	claims    *claims // They belong to the present transaction.
+	digester  writer.Digester
+	idleSince time.Time
 }
 
 // NewManager returns a Manager whose transactions read source and commit through destination.
@@ -79,16 +86,39 @@ func (m *Manager) add(t *Transaction) error {
 
 // remove takes back the detached connection of t.
 func (m *Manager) remove(t *Transaction) {
+	connection := t.connection
+	t.connection, connection.claims, connection.idleSince = nil, nil, time.Now()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	delete(m.open, t)
-	t.connection.claims = nil
-	if len(m.idleConnections) < maxIdleConnections && !m.database.IsClosed() {
-		m.idleConnections = append(m.idleConnections, t.connection)
-	} else {
-		t.connection.Close()
+	if m.database.IsClosed() {
+		connection.Close()
+		return
 	}
-	t.connection = nil
+	m.idleConnections = append(m.idleConnections, connection)
+	m.scheduleTrimLocked()
+}
+
+func (m *Manager) scheduleTrimLocked() {
+	if !m.isTrimScheduled && len(m.idleConnections) > minIdleConnections {
+		m.isTrimScheduled = true
+		time.AfterFunc(trimInterval, m.trimIdleConnections)
+	}
+}
+
+func (m *Manager) trimIdleConnections() {
+	m.mutex.Lock()
+	count, isScarce := 0, m.database.SessionMemory.IsScarce()
+	for count < len(m.idleConnections)-minIdleConnections && (isScarce || time.Since(m.idleConnections[count].idleSince) > idleConnectionTimeout) {
+		count++
+	}
+	expired := slices.Clone(m.idleConnections[:count])
+	m.idleConnections, m.isTrimScheduled = slices.Delete(m.idleConnections, 0, count), false
+	m.scheduleTrimLocked()
+	m.mutex.Unlock()
+	for _, connection := range expired {
+		connection.Close()
+	}
 }
 
 // Close ends every transaction. The database must already be closed.
