@@ -28,6 +28,9 @@ func (a *audit) inspectOperation(name string, operands ...operand) {
 		return
 	}
 	isDivision := name == "/" || name == "%"
+	if isDivision && operands[0].Kind.IsNumber() && operands[1].Kind.IsNumber() && operands[1].Kind != types.Numeric && operands[1].owner != nil {
+		a.recordFinding("divides by %.64s with SQLite's %q and so yields NULL for zero", operands[1].sql, name)
+	}
 	for _, value := range operands {
 		switch {
 		case value.form != formStored, isNative(value.Kind), value.Kind == types.Boolean:

@@ -156,6 +156,7 @@ func (t *translator) lowerSource(table *syntax.Source, s *scope) string {
 		return t.lowerSource(&syntax.Source{Select: all, Alias: table.Alias}, s)
 	}
 	if common := t.findCommonTable(table, s); common != nil {
+		t.sourceNames = append(t.sourceNames, "")
 		s.sources = append(s.sources, newSource(getVisibleName(table), t.getCommonFields(common)))
 		return quoteToken(table.Name) + t.formatAliasAndHint(table)
 	}

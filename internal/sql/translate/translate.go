@@ -91,7 +91,7 @@ type translation struct {
 	// expansion reserves memory for the work beyond coveredWork.
 	expansion   memory.Reservation
 	coveredWork int
-	// sourceNames holds the tables and views of the FROM clauses so far. A view that was not expanded is "".
+	// sourceNames holds the tables and views of the FROM clauses so far. "" stands for unknown tables.
 	sourceNames []string
 	// formColumns must hold only stored forms when the statement starts.
 	formColumns []*formColumn

@@ -135,6 +135,35 @@ untranslated CREATE TABLE hi (cents BIGINT, gross BIGINT GENERATED ALWAYS AS (ce
 refused INSERT INTO hi (cents) VALUES (1999)
 untranslated CREATE TABLE ho (n NUMERIC(9,2), at TIMESTAMP CHECK (at >= '2020-01-01'), cents BIGINT, gross BIGINT GENERATED ALWAYS AS (round(cents * 1.075)) STORED, CHECK (n * n > 0))
 INSERT INTO ho (n, at, cents) VALUES (1.10, '2020-01-01', 1999) RETURNING gross
+untranslated CREATE TABLE hz (cents BIGINT, n BIGINT, part BIGINT GENERATED ALWAYS AS (cents / n) STORED)
+invalid INSERT INTO hz (cents, n) VALUES (1999, 0)
+
+-- Payments
+CREATE TABLE p (id INTEGER PRIMARY KEY, amount NUMERIC(12,2), rate NUMERIC(9,4), code TEXT, f DOUBLE PRECISION, day DATE, j JSONB, k SMALLINT)
+INSERT INTO p VALUES (1, 9, 9, '010', 0.5, '2026-01-31', '1.5', 1), (2, 10.5, 0.0725, '9', 2.5, '2026-02-28', '"x"', 2), (3, 100, 10.5, '10', 1e3, '2026-03-31', 'null', 30000)
+SELECT j, j::text, j IS NULL, code > '9', code::int > 9, k + 1 FROM p ORDER BY id
+SELECT x FROM (SELECT amount AS x FROM p UNION ALL SELECT rate FROM p UNION ALL SELECT -amount FROM p) s WHERE x > -10 ORDER BY x, x::text
+SELECT max(x), min(x), count(DISTINCT x) FROM (SELECT amount * 1 AS x FROM p UNION ALL SELECT rate * 2 FROM p) s
+SELECT CASE WHEN id = 1 THEN amount WHEN id = 2 THEN rate ELSE id END AS v FROM p ORDER BY v
+SELECT coalesce(nullif(amount, 9), id), coalesce(nullif(rate, 9), amount), greatest(amount, id) FROM p ORDER BY id
+SELECT amount * f, f::numeric, f::int, round(f), amount > f, amount::float8 / 3 FROM p ORDER BY id
+SELECT id, sum(amount) OVER (ORDER BY amount * 2 RANGE UNBOUNDED PRECEDING), sum(amount) OVER (ORDER BY id ROWS BETWEEN 1 FOLLOWING AND 2 FOLLOWING), sum(amount / 3) OVER (ORDER BY id ROWS CURRENT ROW) FROM p ORDER BY id
+SELECT id, sum(CASE WHEN id = 1 THEN rate ELSE amount END) OVER (ORDER BY id ROWS CURRENT ROW), dense_rank() OVER (PARTITION BY amount * 0 ORDER BY -amount) FROM p ORDER BY id
+SELECT * FROM (SELECT id, least(amount, greatest(0, 15 - coalesce(sum(amount) OVER (ORDER BY day ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING), 0))) AS applied FROM p) s WHERE applied > 0 ORDER BY id
+SELECT a.id FROM (SELECT id, amount * 1 AS x FROM p) a JOIN (SELECT rate * 1 AS x FROM p) b ON a.x = b.x ORDER BY 1
+SELECT amount FROM p FULL JOIN (SELECT rate AS amount FROM p) r USING (amount) ORDER BY 1
+SELECT id FROM p WHERE amount NOT IN (SELECT rate FROM p) AND id NOT IN (1.5, 2.0) AND id < 3.5 AND amount <> 100.001
+SELECT (SELECT amount * 2 FROM p ORDER BY amount * 2 DESC LIMIT 1) > 99, EXISTS (SELECT count(*) FROM p HAVING sum(amount) = 119.5)
+SELECT amount > 9.5 AS is_large, sum(amount) FROM p GROUP BY is_large ORDER BY 1
+SELECT floor(amount / 10) * 10 AS bucket, count(*) FROM p GROUP BY bucket ORDER BY bucket DESC
+SELECT amount * (day - DATE '2026-01-01') / extract(day FROM date_trunc('month', day) + INTERVAL '1 month -1 day') FROM p ORDER BY id
+SELECT extract(year FROM day) || '-' || extract(month FROM day), extract(quarter FROM day) / 2, extract(week FROM day), extract(doy FROM day) FROM p ORDER BY id
+WITH r(code, factor) AS (VALUES ('9', 1.5), ('10', 2), ('010', 10.25)) SELECT amount * factor FROM p JOIN r USING (code) ORDER BY factor
+UPDATE p SET amount = rate, rate = amount, k = f, code = amount; SELECT amount, rate, k, code FROM p ORDER BY id
+UPDATE p SET k = k * 100
+INSERT INTO p (id, amount, day) SELECT id + 10, rate / 7, day + INTERVAL '36 hours' FROM p; SELECT amount, day FROM p ORDER BY id
+WITH total AS (SELECT sum(amount) AS s FROM p) UPDATE p SET amount = CASE WHEN id = 1 THEN 1 ELSE (SELECT s FROM total) END; SELECT amount FROM p ORDER BY id
+WITH other AS (SELECT id, amount FROM p) UPDATE p SET amount = (SELECT sum(amount) FROM other WHERE other.id <= p.id); SELECT amount FROM p ORDER BY id
 
 -- SQLite's dialect
 quorate SELECT date(due, '+30 days'), datetime(at, 'start of month'), strftime('%Y-%m', at), julianday(due) - julianday(at), unixepoch(at) / 60, time(at), timediff(at, local) FROM d
