@@ -27,5 +27,25 @@ long as they are reachable, and a refused reservation first runs the collector.
 `TestNoRequestTakesANodeBeyondItsMemory` sends eleven kinds of oversized load to three nodes with 1,024 MiB each.
 In its first run the highest peak was 931 MiB. It reads the peak from the kernel; no real cgroup was available.
 
-Not counted: the prepared statements that a PostgreSQL connection keeps, and libSQL's stored SQL. Each has its
-own limit.
+## Translation and prepared statements
+
+The first estimate for translation was 512 bytes for each comma of a message. It missed a `CASE` without commas,
+and charged a script for all its statements although they are translated one at a time. These are the peak heap
+sizes for 30,000 repetitions, sampled with `GOGC=10`:
+
+| Repeated part | Bytes for each token |
+|---|---|
+| `(1,2.5,'a'),` in an `INSERT` | 63 |
+| `(1),` in `VALUES` | 144 |
+| `WHEN a THEN b+b+b+b` | 192 |
+| `(SELECT 1),` | 209 |
+| `1,` in `IN` | 215 |
+| `SELECT 1 UNION` | 477 |
+
+One rate for all would charge the common large statement, the `INSERT`, seven times its need. So punctuation is
+free, and another token costs 200 bytes in an inserted row and 600 elsewhere. Views and repeated arguments can
+expand a short text without bound, so the translator reserves that part as it goes.
+
+Connections share the template and plan of a prepared statement. Charging each connection would refuse a large pool
+for memory that it does not use, so they are counted once while any connection holds them. Portals, their unfetched
+rows and libSQL's stored SQL are counted by their owners. The plan cache is not counted; each of its maps has 16 MiB.

@@ -29,7 +29,7 @@ We feared that SQLite and Go might parse one literal to different reals. They ag
 
 A timestamp with `T`, or an upper-case UUID, compares wrongly as text. Converting the column in every comparison is exact and gives up every index. Widening each index range to whole days would scan a day of events to find ten. We keep the column bare, and put a guard in `WHERE` that fails on any visited row in another form.
 
-That was not enough. An index search never visits the row that it misses, so a UUID that 0.2.0 had stored and found in upper case would have vanished without an error. The searched value now also guards the first and last row of the table, which catches an old writer and a current one. A stray row in the middle can still be missed, and the docs say so. Closing that gap needs either typed writes over HTTP or a recorded proof for each column.
+That was not enough. An index search never visits the row that it misses, so a UUID that 0.2.0 had stored and found in upper case would have vanished without an error. A first fix also guarded the first and last row of the table. It still missed a row in the middle, and did nothing for joins, unique keys, views, checks and triggers. [Form indexes](form-indexes.md) replaced it.
 
 The first guard parsed and formatted each timestamp. A scan of 100,000 rows took 83 to 108 ms of CPU time, against 17 to 33 ms without a guard. Checking only the layout gave 31 to 35 ms, against 23 to 26 ms.
 
@@ -74,3 +74,18 @@ The hand-written cases had none of these.
 | The last digits of a floating-point sum differ, because SQLite compensates | Kept; the test compares 12 digits of such sums |
 
 The current counts are in [docs/types.md](../docs/types.md#verification). The share refused depends on the generator, which sorts `jsonb` far more often than applications do.
+
+## What a second, model-written check found
+
+The script `testdata/billing.sql` has the cases of the first comparison and shapes that the generator lacks. The first cases all agreed or were refused. Most new differences came from the order of evaluation and from untranslated definitions, not from values.
+
+| Difference | Fix |
+|---|---|
+| `UPDATE m SET n = (SELECT sum(n) FROM m x WHERE x.id <= m.id)` stored 13 for 8, because the subquery saw changed rows. The same through a view or `WITH` | A `FROM` clause of one row, with which SQLite computes all values first |
+| A subquery in `RETURNING`, or in the upsert of several rows, can see them too | Refused |
+| `n IS NULL = false` was parsed as `n IS (NULL = false)` | Postfix operator |
+| An untranslated `CHECK (net + tax > minimum)` accepted 1.10, 2.20 and 3.30. We had tolerated it as an error in the sixteenth digit, but ties are the common case in money | Refused for strict comparisons and negations |
+| An untranslated check compared with `'2026-03-01T09:00:00Z'` as text | Refused |
+| An untranslated generated `BIGINT` stored `cents * 1.075` as a real, and `cents / 0` as NULL | Refused |
+| The search of an untranslated definition stopped at its first ill-typed expression | It continues with a dynamic value |
+| A negative `LIMIT`; an upsert that hits one row twice | Kept as SQLite's dialect, and listed |
