@@ -47,6 +47,8 @@ type Status struct {
 	Disk             *Disk          `json:"disk,omitempty"`
 	// Zones is nil unless every member with a slot has a zone.
 	Zones *Zones `json:"zones,omitempty"`
+	// Archive is nil without --archive-url.
+	Archive *Archive `json:"archive,omitempty"`
 	// CatchUp is set while this node catches up.
 	CatchUp *CatchUp `json:"catch_up,omitempty"`
 	Reads   Traffic  `json:"reads"`

@@ -12,17 +12,13 @@ import (
 	"quorate/internal/cli/backupfile"
 )
 
-func init() {
-	registerCommand(newBackupCommand)
-	registerCommand(newRestoreCommand)
-}
+func init() { registerCommand(newBackupCommand) }
 
 // standardStreamPath stands for standard input or output.
 const standardStreamPath = "-"
 
 type backupFlags struct {
 	overwrite bool
-	checksum  string
 }
 
 func newBackupCommand() *cobra.Command {
@@ -31,15 +27,6 @@ func newBackupCommand() *cobra.Command {
 		cobra.ExactArgs(1), flags.runBackup)
 	command.Flags().BoolVar(&flags.overwrite, "overwrite", false, "replace FILE once the new backup is complete")
 	return command
-}
-
-func newRestoreCommand() *cobra.Command {
-	var flags backupFlags
-	command := newClientCommand("restore FILE", "Load a backup, a SQLite database or a .dump script (- for standard input)",
-		cobra.ExactArgs(1), flags.runRestore)
-	command.Flags().BoolVar(&flags.overwrite, "overwrite", false, "replace the cluster's database even if it has tables")
-	command.Flags().StringVar(&flags.checksum, "checksum", "", "refuse FILE unless it has this `SHA256`, which quorate backup printed")
-	return addConfirmationFlag(command)
 }
 
 func (f *backupFlags) runBackup(command *cobra.Command, cluster *client.Client, arguments []string) error {
@@ -67,29 +54,4 @@ func (f *backupFlags) runBackup(command *cobra.Command, cluster *client.Client, 
 	}
 	command.PrintErrln(formatSummary("standard output"))
 	return nil
-}
-
-func (f *backupFlags) runRestore(command *cobra.Command, cluster *client.Client, arguments []string) error {
-	path := arguments[0]
-	if f.overwrite {
-		if err := confirmAction(command, "All tables of the cluster will be replaced by the content of "+path+"."); err != nil {
-			return err
-		}
-	}
-	upload := func(source io.Reader, sizeBytes int64) error {
-		progress := newProgressBar(command, "Restore", sizeBytes)
-		defer progress.Close()
-		if f.checksum != "" {
-			source = backupfile.RequireChecksum(source, f.checksum)
-		}
-		warnings, err := cluster.RestoreWithWarnings(command.Context(), io.TeeReader(source, progress), f.overwrite)
-		for _, warning := range warnings {
-			command.PrintErrln("Warning:", warning)
-		}
-		return err
-	}
-	if path == standardStreamPath {
-		return printSuccess(command, upload(openStandardInput(command), -1), "Restored standard input.")
-	}
-	return printSuccess(command, backupfile.Read(command.Context(), path, upload), "Restored %s.", path)
 }

@@ -28,6 +28,7 @@ var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}$`)
 
 type serveFlags struct {
 	config                       server.Config
+	archive                      serveArchiveFlags
 	nodeID                       string
 	peerTLS                      security.PeerTLSOptions
 	clientTLS                    security.ServerTLSOptions
@@ -52,6 +53,7 @@ func (f *serveFlags) register(flags *pflag.FlagSet) {
 	flags.StringVar(&config.Addresses.Zone, "zone", "", "failure domain of this node, such as an availability zone or a rack")
 	flags.StringVar(&config.DataDirectory, "data-dir", defaultDataDirectory, "directory for the log and the database")
 	addRuntimeDirectoryFlag(flags, &config.RuntimeDirectory)
+	f.archive.register(flags)
 	flags.StringVar(&listen.HTTP, "http-addr", "127.0.0.1:4001", "listen address for HTTP")
 	flags.StringVar(&listen.Peer, "peer-addr", "", "listen address for peers (default: the HTTP port plus 1)")
 	flags.StringVar(&listen.Postgres, "postgres-addr", "", "listen address for the PostgreSQL protocol (default: the HTTP port plus 2)")
@@ -102,7 +104,7 @@ func (f *serveFlags) buildConfig() (server.Config, error) {
 	f.config.Node.Version = version
 	for _, step := range []func() error{
 		f.resolveIdentity, f.resolveAddresses, f.resolveTuning, f.resolveWriter, f.resolveMemory,
-		f.resolveSecurity, f.resolveLogger, f.resolveAuditLog,
+		f.resolveSecurity, f.resolveArchive, f.resolveLogger, f.resolveAuditLog,
 	} {
 		if err := step(); err != nil {
 			return server.Config{}, err

@@ -38,6 +38,10 @@ func printStatus(output io.Writer, status api.Status) {
 		fmt.Fprintf(output, "Disk:       %s free of %s, reserve %s%s\n", formatBytes(disk.FreeBytes), formatBytes(disk.TotalBytes),
 			formatBytes(disk.ReserveBytes), selectText(disk.HeadroomBytes > 0, "", "; FULL: writes that enlarge the database are refused"))
 	}
+	if archive := status.Archive; archive != nil {
+		fmt.Fprintf(output, "Archive:    index %d, %.1f s behind%s%s\n", archive.ArchivedIndex, archive.LagSeconds,
+			selectText(archive.CompleteUntil.IsZero(), "; no complete checkpoint yet", ""), selectText(archive.Error == "", "", "; FAILING: "+archive.Error))
+	}
 	if status.CatchUp != nil {
 		fmt.Fprintf(output, "Catch-up:   %s\n", describeCatchUp(status.CatchUp))
 	}

@@ -137,3 +137,15 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.job }} would lose its quorum with one zone. quorate status names it."
+      - alert: QuorateArchiveBehind
+        expr: min by (job) (quorate_archive_lag_seconds and quorate_is_leader == 1) > 30
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The archive of {{ $labels.job }} lacks recent writes. `quorate status` names the cause."
+      - alert: QuorateArchiveFailing
+        expr: max by (job) (quorate_archive_failing) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Archiving fails on {{ $labels.job }}. `quorate status` names the cause."

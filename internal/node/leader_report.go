@@ -21,6 +21,7 @@ type leaderReport struct {
 	CommitIndex      uint64
 	FailureTolerance int
 	Members          []api.MemberStatus
+	Archive          *api.Archive
 	// UsersDigest is 0 until the leader has applied the entries of earlier terms.
 	UsersDigest uint64
 	// WriteCount and WriteSeconds total the writes that the leader has answered and their latencies.
@@ -45,6 +46,7 @@ func (n *Node) buildReport() leaderReport {
 	status := n.GetStatus()
 	report := leaderReport{
 		Term: status.Term, CommitIndex: status.CommitIndex, FailureTolerance: status.FailureTolerance, Members: status.Members,
+		Archive: status.Archive,
 	}
 	report.WriteCount, report.WriteSeconds = n.machine.Writer.GetLatencyTotals()
 	if n.replicator.State().CanExecute {
@@ -63,6 +65,7 @@ func (n *Node) exchangeReports(ctx context.Context) {
 			n.machine.SnapshotPacer.ObserveLatency(report.computeWriteLatency(n.leaderReport.Load()))
 			n.leaderReport.Store(&report)
 			n.sampledCommit.Store(report.CommitIndex)
+			n.followArchive(report.Archive)
 		}
 	}
 }

@@ -96,6 +96,14 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	buildLabels := prometheus.Labels{"version": status.Version, "cluster_name": status.ClusterName, "node_id": status.NodeID}
 	metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("build_info", "Always 1.", nil, buildLabels), gauge, 1)
+	if archive := status.Archive; archive != nil {
+		lag := prometheus.NewDesc("archive_lag_seconds", "Age of the newest state that the archive can restore.", nil, nil)
+		metrics <- prometheus.MustNewConstMetric(lag, gauge, archive.LagSeconds)
+		index := prometheus.NewDesc("archive_index", "Last log index in the archive.", nil, nil)
+		metrics <- prometheus.MustNewConstMetric(index, gauge, float64(archive.ArchivedIndex))
+		failing := prometheus.NewDesc("archive_failing", "1 while the log, a checkpoint or the retention of the archive fails.", nil, nil)
+		metrics <- prometheus.MustNewConstMetric(failing, gauge, toNumber[archive.Error != ""])
+	}
 	collectTraffic(metrics, "read", &c.node.traffic.reads)
 	collectTraffic(metrics, "write", &c.node.traffic.writes)
 }

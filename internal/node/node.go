@@ -24,6 +24,7 @@ import (
 	"quorate/internal/consensus/raftlog"
 	"quorate/internal/consensus/replica"
 	"quorate/internal/consensus/replicator"
+	"quorate/internal/node/archiver"
 	"quorate/internal/node/service"
 	"quorate/internal/node/statemachine"
 	"quorate/internal/peer/transport"
@@ -49,6 +50,7 @@ type Config struct {
 	BootstrapExpect int
 	ElectionTimeout time.Duration
 	Tuning          statemachine.Tuning
+	Archive         archiver.Options
 	PeerTLS         *tls.Config
 	// AcceptDataLoss lets a standalone node start although its log is known to have lost entries.
 	AcceptDataLoss bool
@@ -94,6 +96,10 @@ type Node struct {
 	sampledCommit atomic.Uint64
 	clientTraffic clientTrafficMeter
 	statusHistory statusHistory
+
+	archiver *archiver.Archiver // It is nil without an archive.
+	// archiveObjection is like bootstrapObjection, and ends once the archive permits a bootstrap.
+	archiveObjection atomic.Pointer[string]
 }
 
 var _ service.Node = (*Node)(nil)
@@ -137,7 +143,7 @@ func Open(config Config, peerListener net.Listener) (*Node, error) {
 		return nil, errors.Join(err, n.identity.Close())
 	}
 	n.sampledCommit.Store(n.machine.Store.LastCheckpoint().Index)
-	if err := n.measureDiskSpace(); err != nil {
+	if err := errors.Join(n.measureDiskSpace(), n.openArchiver()); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
 	return n, nil
@@ -182,7 +188,7 @@ func (n *Node) Run(ctx context.Context) error {
 	group.Go(func() error { return n.stopAtOutdatedPeer(ctx) })
 	for _, task := range []func(context.Context){
 		n.followState, n.maintainLog, n.sampleProgress, n.exchangeReports, n.createInitialUser, n.monitorDiskSpace, n.maintainToken,
-		n.monitorDatabaseWrites, n.monitorPeerCertificate, n.raiseClusterVersion,
+		n.monitorDatabaseWrites, n.monitorPeerCertificate, n.runArchiver, n.reviewArchiveObjection, n.raiseClusterVersion,
 	} {
 		group.Go(func() error { task(ctx); return nil })
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -38,7 +39,7 @@ func (n *Node) GetStatus() api.Status {
 		CommitIndex: uint64(local.Commit), AppliedIndex: uint64(local.Applied), CheckpointIndex: n.machine.Store.LastCheckpoint().Index,
 		DatabaseBytes: n.machine.Database.GetSizeBytes(), UptimeSeconds: time.Since(n.startTime).Seconds(),
 		SnapshotCount: n.machine.GetSnapshotCount(), FailureTolerance: local.FailureTolerance,
-		TargetVoterCount: local.LatestView.TargetVoterCount, Disk: n.disk.Load(),
+		TargetVoterCount: local.LatestView.TargetVoterCount, Disk: n.disk.Load(), Archive: n.getArchiveStatus(),
 		Reads: n.traffic.reads.getSummary(), Writes: n.traffic.writes.getSummary(), ClientTraffic: n.clientTraffic.summary.Load(),
 	}
 	if local.ClusterID != (membership.ClusterID{}) {
@@ -90,8 +91,9 @@ func (n *Node) explainStatus(local *replica.Status) string {
 	if damage := n.machine.GetDamage(); damage != nil {
 		explanation += fmt.Sprintf(" Cause: %v.", damage)
 	}
-	if local.Leader == nil && n.bootstrapObjection != "" && local.LastIndex == 0 && local.Phase != replica.PhaseRemoved {
-		explanation += " " + n.bootstrapObjection
+	objection := cmp.Or(n.getArchiveObjection(), n.bootstrapObjection)
+	if local.Leader == nil && objection != "" && local.LastIndex == 0 && local.Phase != replica.PhaseRemoved {
+		explanation += " " + objection
 	}
 	return n.addDialErrors(explanation, &local.State)
 }

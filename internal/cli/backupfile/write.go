@@ -16,7 +16,7 @@ const signatureBytes = 16
 // the file has another name and no SQLite signature, so not even a crash leaves a partial file that
 // looks whole. Without overwrite, Write refuses to replace a file that has content.
 func Write(path string, overwrite bool, download func(io.Writer) error) error {
-	if err := checkDestination(path, overwrite); err != nil {
+	if err := CheckDestination(path, overwrite); err != nil {
 		return err
 	}
 	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*.partial")
@@ -33,13 +33,14 @@ func Write(path string, overwrite bool, download func(io.Writer) error) error {
 		return err
 	}
 	_, err = file.WriteAt(writer.signature, 0)
-	if err = errors.Join(err, file.Sync(), checkDestination(path, overwrite)); err != nil {
+	if err = errors.Join(err, file.Sync(), CheckDestination(path, overwrite)); err != nil {
 		return err
 	}
 	return renameDurably(file.Name(), path)
 }
 
-func checkDestination(path string, overwrite bool) error {
+// CheckDestination returns the error with which Write would refuse path.
+func CheckDestination(path string, overwrite bool) error {
 	if journalPath := findJournal(path); journalPath != "" {
 		return fmt.Errorf("%s exists, and SQLite would apply it to the backup; choose another file name", journalPath)
 	}

@@ -56,6 +56,9 @@ func newRowReader(source io.Reader, columns []importColumn, decimalStyle string)
 		names = append(names, column.name)
 	}
 	firstLine, _, _ := bytes.Cut(start, []byte("\n"))
+	if bytes.ContainsRune(bytes.TrimSpace(firstLine), '\r') {
+		return nil, errors.New("lines end with CR alone; save the file with LF or CRLF")
+	}
 	return nil, fmt.Errorf("found no header whose fields are all distinct columns of the table (%s); line 1 is %.200q",
 		strings.Join(names, ", "), firstLine)
 }

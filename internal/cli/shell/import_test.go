@@ -54,6 +54,7 @@ func TestImportRefusesAmbiguousOrMalformedFileBeforeWriting(t *testing.T) {
 		"id,price\n1":              "none for column price",
 		"id,price\n1,12,5":         `field 3, "5", has no column`,
 		"id,cost\n1,2":             "found no header",
+		"id\r1\r":                  "CR alone",
 		"id,id\n1,2":               "found no header",
 		"":                         "found no header",
 		"id,code\n1,\"open\n2,b\n": "line 2",

@@ -106,6 +106,11 @@ func (s *Shell) runOutsideTransaction(ctx context.Context, statement inputItem) 
 		return s.flushGroup(ctx)
 	case len(group.statements) == 0 && syntax.IsReadOnly(statement.text):
 		return s.sendStatements(ctx, statement)
+	case s.isBatched(statement.text): // It cannot be part of a transaction.
+		if err := s.flushGroup(ctx); err != nil {
+			return err
+		}
+		return s.sendWithPragmas(ctx, group.listPragmas(), statement)
 	case group.areForeignKeysSuspended():
 		return s.extendAtomicGroup(ctx, statement)
 	default:

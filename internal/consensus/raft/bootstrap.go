@@ -12,8 +12,12 @@ import (
 
 // canBootstrap reports whether this process may take part in creating a cluster.
 func (c *Core) canBootstrap() bool {
-	return c.log.last.Index == 0 && !c.isClusterCommitted() && (c.config.BootstrapExpect > 0 || c.config.isStandalone())
+	return c.log.last.Index == 0 && !c.isClusterCommitted() && !c.isBootstrapSuspended &&
+		(c.config.BootstrapExpect > 0 || c.config.isStandalone())
 }
+
+// SuspendBootstrap keeps this process from taking part in creating a cluster, or ends that.
+func (c *Core) SuspendBootstrap(isSuspended bool) { c.isBootstrapSuspended = isSuspended }
 
 // computeBootstrapDigest returns a nonzero digest of the join list, or 0 if c cannot bootstrap.
 func (c *Core) computeBootstrapDigest() uint64 {

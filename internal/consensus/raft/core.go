@@ -82,6 +82,8 @@ type Core struct {
 	disconnectedLeader membership.Incarnation
 	// foreignProcess is the last sender that belonged to another cluster.
 	foreignProcess *membership.Process
+
+	isBootstrapSuspended bool
 }
 
 // NewCore returns the Core of a process that has just started.

@@ -102,6 +102,7 @@ func runIncarnation(ctx context.Context, config Config) error {
 	case <-nodeContext.Done():
 	}
 	drainAdapters(adapters, config)
+	member.FlushArchive(nodeContext)
 	member.Depart(nodeContext)
 	stopNode()
 	return errors.Join(group.Wait(), member.Close())

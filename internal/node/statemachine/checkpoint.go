@@ -71,6 +71,6 @@ func (m *Machine) compactLog() {
 	m.replicator.Update(func(core *replica.Replica) {
 		core.ReportCheckpoint(checkpointIndex)
 		core.Compact(forcedIndex, true)
-		core.Compact(desiredIndex, false)
+		core.Compact(m.limitCompaction(desiredIndex), false)
 	})
 }

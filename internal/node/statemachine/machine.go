@@ -82,14 +82,15 @@ type Machine struct {
 	options    Options
 	replicator *replicator.Replicator
 
-	damage           atomic.Pointer[error] // Why the database needs a repair, or nil.
-	snapshotProgress atomic.Pointer[api.CatchUp]
-	snapshotCount    atomic.Int64
-	isRewound        atomic.Bool
-	verifications    verificationSet
-	clusterVersion   atomic.Uint64 // It is 0 before the first changeset.
-	versionPermit    atomic.Pointer[versionPermit]
-	hasLegacyEntries atomic.Bool
+	damage             atomic.Pointer[error] // Why the database needs a repair, or nil.
+	snapshotProgress   atomic.Pointer[api.CatchUp]
+	firstRetainedIndex atomic.Uint64 // It is 0 without an archive.
+	snapshotCount      atomic.Int64
+	isRewound          atomic.Bool
+	verifications      verificationSet
+	clusterVersion     atomic.Uint64 // It is 0 before the first changeset.
+	versionPermit      atomic.Pointer[versionPermit]
+	hasLegacyEntries   atomic.Bool
 
 	// The fields below belong to the apply goroutine.
 	pipeline *pipeline.Pipeline[*writer.Batch]

@@ -57,7 +57,7 @@ func (j *importJob) rebuildComputedIndexes(conn *sqlite.Conn, integrityError err
 			return fmt.Errorf("%w; rebuild index %s: %w", integrityError, name, err)
 		}
 	}
-	j.addWarning("%d indexes on expressions were rebuilt, because they did not match the results of this version of SQLite", len(names))
+	j.addWarning("the indexes on expressions were rebuilt, because they did not match the results of this version of SQLite")
 	return checkIntegrity(conn)
 }
 

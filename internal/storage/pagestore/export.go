@@ -39,6 +39,11 @@ type StoredPage struct {
 	Record []byte
 }
 
+// Decode writes the content of a page that has a record to destination, and verifies its hash.
+func (p StoredPage) Decode(destination []byte) error {
+	return decodeRecord(p.Record, p.Hash, destination)
+}
+
 // readLeaf returns the entries of the pages of group.
 func (s *Store) readLeaf(source *table, group Group) ([]entry, error) {
 	leaf, err := s.findEntry(source, group.getKey(0), 1)

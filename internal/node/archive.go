@@ -1,0 +1,134 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"quorate/api"
+	"quorate/internal/consensus/replica"
+	"quorate/internal/consensus/replicator"
+	"quorate/internal/node/archiver"
+	"quorate/internal/platform/timeutil"
+)
+
+// archiveFlushTimeout is how long a stopping leader waits for its archive.
+const archiveFlushTimeout = 3 * time.Second
+
+func (n *Node) findArchiveObjection(ctx context.Context) string {
+	return archiver.FindBootstrapObjection(ctx, n.config.Archive.Archive, n.config.ClusterName, n.config.DiscardedClusterID)
+}
+
+// openArchiver precedes Run. An empty member may join its cluster at once, but creates none before it has read the archive.
+func (n *Node) openArchiver() error {
+	if n.config.Archive.Archive == nil {
+		return nil
+	}
+	n.archiver = archiver.New(n.config.Archive, archiveSource{n}, n.config.Logger)
+	n.machine.RetainLogFrom(1)
+	if n.identity.Restored.LastIndex > 0 {
+		return nil
+	}
+	if len(n.config.Join) > 0 {
+		n.setArchiveObjection("It has not yet read its archive, so it objects to the bootstrap of an empty cluster.")
+	} else if objection := n.findArchiveObjection(context.Background()); objection != "" {
+		return errors.New("the node is empty. " + objection)
+	}
+	return nil
+}
+
+func (n *Node) setArchiveObjection(objection string) {
+	n.archiveObjection.Store(&objection)
+	n.replicator.Update(func(core *replica.Replica) { core.SuspendBootstrap(objection != "") })
+}
+
+func (n *Node) getArchiveObjection() string {
+	if objection := n.archiveObjection.Load(); objection != nil {
+		return *objection
+	}
+	return ""
+}
+
+// reviewArchiveObjection reads the archive until it permits a bootstrap or the node has found its cluster.
+func (n *Node) reviewArchiveObjection(ctx context.Context) {
+	for delay := time.Duration(0); n.getArchiveObjection() != "" && timeutil.Sleep(ctx, delay); delay = time.Second {
+		objection := n.findArchiveObjection(ctx)
+		if n.getLogState().LastIndex > 0 || ctx.Err() != nil {
+			return
+		}
+		if objection != "" && delay == 0 {
+			n.config.Logger.Info("this node is empty and waits for its cluster", "detail", objection)
+		}
+		n.setArchiveObjection(objection)
+	}
+}
+
+// runArchiver archives during each term that the node leads.
+func (n *Node) runArchiver(ctx context.Context) {
+	for n.archiver != nil && ctx.Err() == nil {
+		state := n.replicator.State()
+		if state.CanExecute && !n.machine.IsLegacy() {
+			n.archiveTerm(ctx, state)
+		}
+		select {
+		case <-state.Changed:
+		case <-time.After(reportInterval):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (n *Node) archiveTerm(ctx context.Context, state *replicator.State) {
+	leadership := archiver.Leadership{ClusterName: n.config.ClusterName, ClusterID: state.ClusterID.String(), Term: uint64(state.Term)}
+	if len(n.config.Join) == 0 {
+		leadership.Incarnation = n.self.Incarnation().String()
+	}
+	if n.identity.Restored.LastIndex == 0 && n.machine.HasAppliedOnlyChangesets() {
+		leadership.EmptyAt = n.startTime
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		for current := state; current.IsLeader && current.Term == state.Term && ctx.Err() == nil; current = n.replicator.State() {
+			select {
+			case <-current.Changed:
+			case <-ctx.Done():
+			}
+		}
+	}()
+	n.archiver.Lead(ctx, leadership)
+}
+
+// FlushArchive lets a leader that is about to stop archive its last writes.
+func (n *Node) FlushArchive(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, archiveFlushTimeout)
+	defer cancel()
+	for stopTime := time.Now(); n.archiver != nil && n.IsLeader() && n.archiver.GetStatus().CompleteUntil.Before(stopTime); {
+		if !timeutil.Sleep(ctx, 10*time.Millisecond) {
+			n.config.Logger.Warn("stopping before the archive is complete", "lag_seconds", n.archiver.GetStatus().LagSeconds)
+			return
+		}
+	}
+}
+
+func (n *Node) getArchiveStatus() *api.Archive {
+	if n.archiver == nil {
+		return nil
+	}
+	return new(n.archiver.GetStatus())
+}
+
+// followArchive makes every member keep the entries that the archive lacks, because any may lead next.
+func (n *Node) followArchive(reported *api.Archive) {
+	if n.archiver == nil {
+		return
+	}
+	if reported == nil {
+		reported = n.getArchiveStatus()
+		reported.Error = "the leader runs without --archive-url"
+	}
+	if !n.IsLeader() {
+		n.archiver.AdoptStatus(*reported)
+	}
+	n.machine.RetainLogFrom(reported.ArchivedIndex)
+}

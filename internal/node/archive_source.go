@@ -1,0 +1,113 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"quorate/internal/consensus/membership"
+	"quorate/internal/consensus/raft"
+	"quorate/internal/consensus/raftlog"
+	"quorate/internal/consensus/replica"
+	"quorate/internal/consensus/replicator"
+	"quorate/internal/node/archiver"
+	"quorate/internal/platform/timeutil"
+	"quorate/internal/storage/archive"
+	"quorate/internal/storage/pagestore"
+)
+
+// entryFetchTimeout bounds the wait for one member's answer to methodReadEntries.
+const entryFetchTimeout = 5 * time.Second
+
+var methodReadEntries = registerPeerMethod("read-entries", func(r *router, ctx context.Context, request entryRange) ([]archive.Entry, error) {
+	return r.node.readCommittedEntries(ctx, request)
+})
+
+type entryRange struct {
+	ClusterID   string
+	First, Last raft.Index
+	MaxBytes    int
+}
+
+// archiveSource implements archiver.Source.
+type archiveSource struct{ node *Node }
+
+func (s archiveSource) ConfirmCommit(ctx context.Context, term uint64) (uint64, error) {
+	if err := s.node.replicator.ConfirmRead(ctx); err != nil {
+		return 0, err
+	}
+	state := s.node.getLogState()
+	if !state.IsLeader || state.Term != raft.Term(term) {
+		return 0, replicator.ErrNotServing
+	}
+	return uint64(state.Commit), nil
+}
+
+func (s archiveSource) OpenExport(ctx context.Context, minimumIndex uint64) (*pagestore.Export, error) {
+	return s.node.machine.OpenExport(ctx, minimumIndex)
+}
+
+// ReadEntries asks the other members for entries that a snapshot has replaced on this one.
+func (s archiveSource) ReadEntries(ctx context.Context, firstIndex, lastIndex uint64, maxBytes int) ([]archive.Entry, error) {
+	state := s.node.replicator.State()
+	request := entryRange{ClusterID: state.ClusterID.String(), First: raft.Index(firstIndex), Last: raft.Index(lastIndex), MaxBytes: maxBytes}
+	if entries, err := s.node.readCommittedEntries(ctx, request); err != nil || len(entries) > 0 {
+		return entries, err
+	}
+	for _, member := range state.CommittedView.Members {
+		if member.Incarnation == s.node.self.Incarnation() {
+			continue
+		}
+		if entries, err := s.node.fetchEntries(ctx, member, request); err == nil && len(entries) > 0 {
+			return entries, nil
+		}
+	}
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	return nil, archiver.ErrCompacted
+}
+
+func (n *Node) fetchEntries(ctx context.Context, member membership.Member, request entryRange) (entries []archive.Entry, err error) {
+	ctx, cancel := context.WithTimeout(ctx, entryFetchTimeout)
+	defer cancel()
+	client := n.newPeerClient(member.Addresses.Peer, member.Incarnation)
+	defer client.Close()
+	err = client.Call(ctx, methodReadEntries, request, &entries)
+	return entries, err
+}
+
+func (n *Node) getLogState() (state raft.State) {
+	n.replicator.Update(func(core *replica.Replica) { state = core.State() })
+	return state
+}
+
+// readCommittedEntries returns nothing unless this node stores request.First and knows that it has committed.
+func (n *Node) readCommittedEntries(ctx context.Context, request entryRange) ([]archive.Entry, error) {
+	state := n.getLogState()
+	for state.DurableIndex < request.First && request.First <= state.Commit { // A commit need not wait for the leader's disk.
+		if !timeutil.Sleep(ctx, 5*time.Millisecond) {
+			return nil, ctx.Err()
+		}
+		state = n.getLogState()
+	}
+	last := min(request.Last, state.Commit, state.DurableIndex)
+	if request.ClusterID != state.ClusterID.String() || request.First <= state.BaseIndex || request.First > last {
+		return nil, nil
+	}
+	stored, err := n.identity.ReadEntries(request.First, last, request.MaxBytes)
+	if err != nil && !errors.Is(err, raftlog.ErrUnavailable) {
+		return nil, fmt.Errorf("read the local log: %w", err)
+	}
+	entries := make([]archive.Entry, len(stored))
+	for position, entry := range stored {
+		entries[position] = archive.Entry{Index: uint64(entry.Index), Term: uint64(entry.Term), Fingerprint: xxh3.Hash(entry.Data)}
+		if entry.Kind == raft.EntryCommand {
+			entries[position].Data = entry.Data
+		}
+	}
+	return entries, nil
+}

@@ -1,0 +1,114 @@
+// Package archiver copies the committed log and periodic checkpoints of the leader to an archive. It only
+// reads what the node has already stored, so no write ever waits for the archive.
+package archiver
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"quorate/api"
+	"quorate/internal/platform/timeutil"
+	"quorate/internal/storage/archive"
+	"quorate/internal/storage/pagestore"
+)
+
+// Defaults of Options.
+const (
+	DefaultRetention          = 7 * 24 * time.Hour
+	DefaultCheckpointInterval = time.Hour
+	DefaultLogInterval        = 500 * time.Millisecond
+	DefaultBytesPerSecond     = 32 << 20
+)
+
+// Options holds the settings that an operator can change.
+type Options struct {
+	// Archive is nil if the node does not archive.
+	Archive   *archive.Archive
+	Retention time.Duration
+	// CheckpointInterval is the longest time between checkpoints of a database that changes.
+	CheckpointInterval time.Duration
+	LogInterval        time.Duration
+	// BytesPerSecond paces checkpoints. The log is not paced.
+	BytesPerSecond int64
+}
+
+// ErrCompacted means that no member has an entry any more.
+var ErrCompacted = errors.New("the log entry was compacted")
+
+// Source is the node whose state is archived.
+type Source interface {
+	// ConfirmCommit returns an index that includes every write acknowledged before the call. It fails
+	// unless the node still leads term.
+	ConfirmCommit(ctx context.Context, term uint64) (index uint64, err error)
+	// ReadEntries returns at least one, and about maxBytes, of the committed entries from firstIndex to lastIndex.
+	ReadEntries(ctx context.Context, firstIndex, lastIndex uint64, maxBytes int) ([]archive.Entry, error)
+	// OpenExport pins a committed version with at least minimumIndex.
+	OpenExport(ctx context.Context, minimumIndex uint64) (*pagestore.Export, error)
+}
+
+// Leadership identifies the term in which the node archives.
+type Leadership struct {
+	ClusterName, ClusterID string
+	// Incarnation is set only on a standalone node.
+	Incarnation string
+	Term        uint64
+	// EmptyAt, if not zero, is a time at which the node had no log. Its entry 1 then follows an empty database.
+	EmptyAt time.Time
+}
+
+// Archiver is safe for concurrent use.
+type Archiver struct {
+	options Options
+	source  Source
+	logger  *slog.Logger
+
+	mutex  sync.Mutex
+	status api.Archive
+	// unknownSince stands in for status.CompleteUntil while that is zero.
+	unknownSince time.Time
+}
+
+// New returns an Archiver that does nothing until Lead is called.
+func New(options Options, source Source, logger *slog.Logger) *Archiver {
+	return &Archiver{options: options, source: source, logger: logger, unknownSince: time.Now()}
+}
+
+// GetStatus returns the state of the archive as this node last learned it.
+func (a *Archiver) GetStatus() api.Archive {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	status, since := a.status, a.status.CompleteUntil
+	if since.IsZero() {
+		since = a.unknownSince
+	}
+	status.LagSeconds = max(time.Since(since).Seconds(), 0)
+	return status
+}
+
+// AdoptStatus records what the leader has reported.
+func (a *Archiver) AdoptStatus(reported api.Archive) {
+	a.updateStatus(func(status *api.Archive) { *status = reported })
+}
+
+func (a *Archiver) updateStatus(update func(status *api.Archive)) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	update(&a.status)
+}
+
+// Lead archives until ctx ends. After any failure it starts again from what the archive holds.
+func (a *Archiver) Lead(ctx context.Context, leadership Leadership) {
+	failures := rate.Sometimes{Interval: time.Minute}
+	for isLeading := true; isLeading; isLeading = timeutil.Sleep(ctx, a.options.LogInterval) {
+		current := &session{Archiver: a, leadership: leadership}
+		if err := current.run(ctx); ctx.Err() == nil {
+			a.updateStatus(func(status *api.Archive) { status.Error = err.Error() })
+			failures.Do(func() { a.logger.Error("archiving failed and will be repeated", "error", err) })
+		}
+	}
+}

@@ -1,0 +1,92 @@
+package archiver
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"quorate/internal/platform/timeutil"
+	"quorate/internal/storage/archive"
+	"quorate/internal/storage/pagestore"
+)
+
+const (
+	// exportLifetime bounds the time for which a version is pinned, and the work that a leader change repeats.
+	exportLifetime = 5 * time.Second
+	// minCheckpointLogBytes keeps a small database from a checkpoint after every few writes.
+	minCheckpointLogBytes = 64 << 20
+	// A byte of log takes about as long to restore as logCostFactor bytes of a checkpoint's pages.
+	logCostFactor = 8
+)
+
+// isCheckpointDue limits the time that a restore spends on the log. latest is nil if there is no usable checkpoint.
+func (s *session) isCheckpointDue(latest *archive.Checkpoint) bool {
+	if latest == nil {
+		return true
+	}
+	isOld := time.Since(latest.EndTime) >= min(s.options.CheckpointInterval, s.options.Retention)
+	return s.getHead().LastIndex > latest.EndIndex && (isOld || s.logBytes.Load() >= max(minCheckpointLogBytes, latest.SizeBytes()/logCostFactor))
+}
+
+func (s *session) planCheckpoint(ctx context.Context, number, minimumIndex uint64) (*archive.Checkpoint, error) {
+	export, err := s.source.OpenExport(ctx, minimumIndex)
+	if err != nil {
+		return nil, err
+	}
+	defer export.Close()
+	return archive.NewCheckpoint(number, export.Description(), time.Now()), nil
+}
+
+// findUnfinishedCheckpoint returns the checkpoint with number that this or an earlier session began, or nil.
+func (s *session) findUnfinishedCheckpoint(ctx context.Context, number uint64) (*archive.Checkpoint, error) {
+	if initial := s.initial; initial != nil {
+		s.initial = nil
+		return initial, nil
+	}
+	if head := s.getHead(); number == 1 && head.StartIndex == 0 {
+		return archive.NewCheckpoint(1, pagestore.Description{}, head.StartTime), nil
+	}
+	unfinished, err := s.history.ReadUnfinishedCheckpoint(ctx)
+	if errors.Is(err, archive.ErrDamaged) || err == nil && unfinished.Number != number {
+		return nil, nil
+	}
+	return unfinished, err
+}
+
+// finishCheckpoint copies the remaining chunks and publishes checkpoint. previous may be nil.
+func (s *session) finishCheckpoint(ctx context.Context, checkpoint, previous *archive.Checkpoint) error {
+	for !checkpoint.IsFinished() {
+		if err := s.copyChunks(ctx, checkpoint, previous); err != nil {
+			return err
+		}
+	}
+	for s.getHead().LastIndex < checkpoint.EndIndex {
+		if !timeutil.Sleep(ctx, s.options.LogInterval/4) {
+			return ctx.Err()
+		}
+	}
+	if _, err := s.source.ConfirmCommit(ctx, s.leadership.Term); err != nil {
+		return err
+	}
+	return s.history.PutCheckpoint(ctx, checkpoint)
+}
+
+// copyChunks copies from one version for exportLifetime, and then saves the progress.
+func (s *session) copyChunks(ctx context.Context, checkpoint, previous *archive.Checkpoint) error {
+	export, err := s.source.OpenExport(ctx, checkpoint.EndIndex)
+	if err != nil {
+		return err
+	}
+	defer export.Close()
+	for exportTime := time.Now(); time.Since(exportTime) < exportLifetime; {
+		startTime := time.Now()
+		byteCount, err := s.history.CopyChunk(ctx, checkpoint, previous, export, exportTime)
+		if err != nil || checkpoint.IsFinished() {
+			return err
+		}
+		if !timeutil.Sleep(ctx, time.Duration(byteCount)*time.Second/time.Duration(s.options.BytesPerSecond)-time.Since(startTime)) {
+			return ctx.Err()
+		}
+	}
+	return s.history.PutUnfinishedCheckpoint(ctx, checkpoint)
+}

@@ -1,0 +1,160 @@
+package archiver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"quorate/api"
+	"quorate/internal/platform/timeutil"
+	"quorate/internal/storage/archive"
+)
+
+// The checkpoints are listed again after inspectionIntervals log intervals, which reveals an emptied store.
+const inspectionIntervals = 60
+
+// runMaintenance writes checkpoints and deletes expired objects until ctx ends. Its failures do not stop the log.
+func (s *session) runMaintenance(ctx context.Context) error {
+	failures := rate.Sometimes{Interval: time.Minute}
+	state := maintenance{session: s}
+	for {
+		err := state.runRound(ctx)
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if err == nil {
+			s.maintenanceError.Store(nil)
+			continue
+		}
+		s.maintenanceError.Store(&err)
+		failures.Do(func() { s.logger.Error("maintenance of the archive failed and will be repeated", "error", err) })
+		timeutil.Sleep(ctx, 4*s.options.LogInterval)
+	}
+}
+
+// maintenance is the state of runMaintenance.
+type maintenance struct {
+	*session
+	checkpoints []archive.CheckpointName
+	// latest is nil if the last of checkpoints is missing or damaged.
+	latest *archive.Checkpoint
+}
+
+// runRound writes a checkpoint if one is due, and otherwise waits for that or for the next inspection.
+func (m *maintenance) runRound(ctx context.Context) error {
+	if err := m.loadCheckpoints(ctx); err != nil {
+		return err
+	}
+	if err := m.writeCheckpointIfDue(ctx); err != nil {
+		return fmt.Errorf("write a checkpoint: %w", err)
+	}
+	if err := m.deleteExpired(ctx); err != nil {
+		return fmt.Errorf("delete expired objects: %w", err)
+	}
+	m.maintenanceError.Store(nil)
+	for range inspectionIntervals {
+		if !timeutil.Sleep(ctx, m.options.LogInterval) || m.isCheckpointDue(m.latest) {
+			break
+		}
+	}
+	return nil
+}
+
+func (m *maintenance) loadCheckpoints(ctx context.Context) (err error) {
+	m.latest = nil
+	m.checkpoints, err = m.history.ListCheckpoints(ctx)
+	if err != nil || len(m.checkpoints) == 0 {
+		return err
+	}
+	last := m.checkpoints[len(m.checkpoints)-1]
+	m.latest, err = m.history.ReadCheckpoint(ctx, last)
+	if errors.Is(err, archive.ErrDamaged) {
+		m.logger.Warn("the last checkpoint of the archive is damaged, so a new one follows", "error", err)
+	} else if err != nil {
+		return err
+	}
+	m.updateStatus(func(status *api.Archive) { status.CheckpointTime = last.EndTime })
+	if last.Number <= m.getHead().LastCheckpoint {
+		return nil
+	}
+	return m.updateHead(ctx, func(head *archive.Head) {
+		head.FirstCheckpoint, head.LastCheckpoint = max(head.FirstCheckpoint, 1), last.Number
+	})
+}
+
+func (m *maintenance) writeCheckpointIfDue(ctx context.Context) error {
+	head := m.getHead()
+	checkpoint, err := m.findUnfinishedCheckpoint(ctx, head.LastCheckpoint+1)
+	if err == nil && checkpoint == nil && m.isCheckpointDue(m.latest) {
+		checkpoint, err = m.planCheckpoint(ctx, head.LastCheckpoint+1, head.LastIndex)
+	}
+	if err != nil || checkpoint == nil {
+		return err
+	}
+	coveredLogBytes := m.logBytes.Load()
+	if m.latest != nil {
+		if err := m.history.ForgetUnusableChunks(ctx, m.latest, m.findOldestBaseIndex(ctx)); err != nil {
+			return err
+		}
+	}
+	if err := m.finishCheckpoint(ctx, checkpoint, m.latest); err != nil {
+		return err
+	}
+	m.logBytes.Add(-coveredLogBytes)
+	return m.loadCheckpoints(ctx)
+}
+
+// findOldestBaseIndex returns the start of the oldest checkpoint, so that every page is uploaded again
+// once in each retention period. It returns 0 if that checkpoint is unreadable.
+func (m *maintenance) findOldestBaseIndex(ctx context.Context) uint64 {
+	oldest, err := m.history.ReadCheckpoint(ctx, m.checkpoints[0])
+	if err != nil {
+		return 0
+	}
+	return oldest.StartIndex
+}
+
+// deleteExpired keeps the newest checkpoint from before the retention period, and everything after it.
+func (m *maintenance) deleteExpired(ctx context.Context) error {
+	cutoff, kept := time.Now().Add(-m.options.Retention), m.checkpoints
+	for len(kept) > 1 && kept[1].EndTime.Before(cutoff) {
+		kept = kept[1:]
+	}
+	if len(kept) == 0 {
+		return errors.New("the store does not list the checkpoint that it accepted")
+	}
+	// Each deletion lists the whole log, so it waits until a part of the retention period has expired.
+	const deletionsPerRetention = 50
+	if kept[0].Number > m.checkpoints[0].Number && kept[0].EndTime.Sub(m.checkpoints[0].EndTime) >= m.options.Retention/deletionsPerRetention {
+		if err := m.updateHead(ctx, func(head *archive.Head) { head.FirstCheckpoint = kept[0].Number }); err != nil {
+			return err
+		}
+		if err := m.history.DeleteBefore(ctx, kept); err != nil {
+			return err
+		}
+	}
+	return m.deleteExpiredHistories(ctx, cutoff)
+}
+
+// deleteExpiredHistories deletes earlier histories once this one spans the whole retention period. It
+// keeps those of other cluster IDs, which may be the last copy of a lost cluster.
+func (m *maintenance) deleteExpiredHistories(ctx context.Context, cutoff time.Time) error {
+	if m.checkpoints[0].EndTime.After(cutoff) {
+		return nil
+	}
+	histories, err := m.options.Archive.ListHistories(ctx)
+	if err != nil {
+		return err
+	}
+	for _, history := range histories {
+		if history.ID != m.history.ID && history.ID.ClusterID == m.leadership.ClusterID && history.HeadError == nil && history.Head.EndTime.Before(cutoff) {
+			if err := history.Delete(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

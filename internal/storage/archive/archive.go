@@ -1,0 +1,121 @@
+// Package archive keeps the log and the checkpoints of a page store in an object store, and rebuilds
+// any archived state from them. docs/archive-format.md describes the objects.
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+
+	"quorate/internal/platform/codec"
+	"quorate/internal/storage/objectstore"
+)
+
+// A request to the store fails after requestTimeout, or after transferTimeout if it can be large.
+const (
+	requestTimeout    = 15 * time.Second
+	transferTimeout   = 10 * time.Minute
+	minBytesPerSecond = 128 << 10
+	// parallelRequestCount hides the latency of a remote store.
+	parallelRequestCount = 16
+)
+
+// ErrDamaged is wrapped by every error about a missing or corrupt object.
+var ErrDamaged = errors.New("the archive is damaged")
+
+func newDamageError(format string, arguments ...any) error {
+	return fmt.Errorf("%w: %w", ErrDamaged, fmt.Errorf(format, arguments...))
+}
+
+// Archive is safe for concurrent use.
+type Archive struct {
+	store objectstore.Store
+	key   []byte
+}
+
+// New returns the archive in store. Its objects are encrypted unless key, which must be random, is empty.
+func New(store objectstore.Store, key []byte) *Archive { return &Archive{store: store, key: key} }
+
+func (a *Archive) putObject(ctx context.Context, name string, content []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout+time.Duration(len(content)/minBytesPerSecond)*time.Second)
+	defer cancel()
+	if err := a.store.Put(ctx, name, sealObject(a.key, name, content)); err != nil {
+		return fmt.Errorf("write %s: %w", name, err)
+	}
+	return nil
+}
+
+// readObject passes the verified content of an object to decode, which must consume all of it.
+func (a *Archive) readObject(ctx context.Context, name string, decode func(*codec.Reader)) error {
+	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	defer cancel()
+	object, err := a.store.Get(ctx, name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return newDamageError("object %s is missing", name)
+	}
+	if err != nil {
+		return fmt.Errorf("read %s: %w", name, err)
+	}
+	content, err := openObject(a.key, name, object)
+	if err != nil {
+		return err
+	}
+	reader := codec.NewReader(content)
+	decode(&reader)
+	if err := reader.Finish(); err != nil {
+		return newDamageError("object %s: %w", name, err)
+	}
+	return nil
+}
+
+func (a *Archive) listObjects(ctx context.Context, directory, startAfter string) ([]string, error) {
+	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	defer cancel()
+	names, err := a.store.List(ctx, directory, startAfter)
+	if err != nil {
+		return nil, fmt.Errorf("list the archive: %w", err)
+	}
+	return names, nil
+}
+
+// fetchInOrder calls fetch for several items at once, and consume for one result after another.
+func fetchInOrder[Item, Result any](
+	ctx context.Context, items []Item, fetch func(context.Context, Item) (Result, error), consume func(Item, Result) error,
+) error {
+	type outcome struct {
+		result Result
+		err    error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var pending []chan outcome
+	defer func() {
+		cancel()
+		for _, done := range pending {
+			<-done
+		}
+	}()
+	for index, item := range items {
+		for len(pending) < parallelRequestCount && index+len(pending) < len(items) {
+			done, next := make(chan outcome, 1), items[index+len(pending)]
+			pending = append(pending, done)
+			go func() {
+				result, err := fetch(ctx, next)
+				done <- outcome{result, err}
+			}()
+		}
+		fetched := <-pending[0]
+		pending = pending[1:]
+		if fetched.err != nil {
+			return fetched.err
+		}
+		if err := consume(item, fetched.result); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// FormatTime returns the RFC 3339 form of instant, with the precision of archived times.
+func FormatTime(instant time.Time) string { return instant.UTC().Format("2006-01-02T15:04:05.000Z") }

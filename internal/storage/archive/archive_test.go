@@ -1,0 +1,193 @@
+package archive
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"quorate/internal/harness/require"
+	"quorate/internal/platform/codec"
+)
+
+func TestEveryRetainedStateIsRestoredFromFuzzyCheckpoints(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it rebuilds hundreds of stores")
+	}
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			f := newFixture(t, seed, strings.Repeat("k", int(seed%2)))
+			f.fillSpace(2*chunkPages + 100)
+			for range 4 {
+				f.writeCheckpoint(func() {
+					for range f.random.IntN(4) {
+						f.changeAtRandom()
+					}
+				})
+				f.changeAtRandom()
+			}
+			f.head.FirstCheckpoint = 1 + seed%3
+			f.shipLog(true)
+			kept := f.getCoverage().Checkpoints[f.head.FirstCheckpoint-1:]
+			_, bytesBefore := f.listFiles()
+			require.NoError(t, f.history.DeleteBefore(t.Context(), kept))
+			if _, bytesAfter := f.listFiles(); f.head.FirstCheckpoint > 1 && bytesAfter >= bytesBefore {
+				t.Errorf("retention left %d of %d bytes", bytesAfter, bytesBefore)
+			}
+			require.NoError(t, errors.Join(f.verifyArchive()...))
+			for index := kept[0].EndIndex; index <= f.getLastIndex(); index++ {
+				require.NoError(t, f.restoreState([]Target{{Index: index}, {Time: getTime(index + 1)}}[f.random.IntN(2)], index))
+			}
+			for _, target := range []Target{{Index: kept[0].EndIndex - 1}, {Index: f.getLastIndex() + 1}, {Time: getTime(f.getLastIndex() + 2)}} {
+				if err := f.restoreState(target, 0); err == nil || !strings.Contains(err.Error(), "does not cover") {
+					t.Errorf("restore of %s: error = %v, expected a refusal", target, err)
+				}
+			}
+		})
+	}
+}
+
+func TestDamageToAnyObjectIsFoundAndNeverYieldsAnotherState(t *testing.T) {
+	f := newFixture(t, 1, "")
+	f.fillSpace(50)
+	changePages := func() {
+		for number := range uint32(3) {
+			f.changePage(0, number)
+			f.logChange(false)
+		}
+	}
+	f.head.LastIndex = f.getLastIndex()
+	f.writeCheckpoint(changePages)
+	f.writeCheckpoint(changePages)
+	changePages()
+	f.shipLog(false)
+	paths, _ := f.listFiles()
+	for position, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		other, err := os.ReadFile(paths[(position+1)%len(paths)])
+		require.NoError(t, err)
+		flipped := bytes.Clone(content)
+		flipped[f.random.IntN(len(flipped))] ^= 1
+		for damage, damaged := range map[string][]byte{"deleted": nil, "flipped": flipped, "truncated": content[:len(content)/2], "swapped": other} {
+			require.NoError(t, os.Remove(path))
+			if damaged != nil {
+				require.NoError(t, os.WriteFile(path, damaged, 0o600))
+			}
+			if len(f.verifyArchive()) == 0 {
+				t.Errorf("%s %s: verification found nothing", damage, path)
+			}
+			for _, target := range []Target{{}, {Time: f.head.EndTime}} {
+				if err := f.restoreState(target, f.getLastIndex()); err != nil && !errors.Is(err, ErrDamaged) {
+					t.Errorf("%s %s: restore of %s: error = %v, expected ErrDamaged", damage, path, target, err)
+				}
+			}
+			require.NoError(t, os.WriteFile(path, content, 0o600))
+		}
+	}
+	require.NoError(t, errors.Join(append(f.verifyArchive(), f.restoreState(Target{}, f.getLastIndex()))...))
+}
+
+func TestCheckpointAfterASmallChangeIsSmallAndTheLargeChangeIsListed(t *testing.T) {
+	f := newFixture(t, 1, "")
+	f.fillSpace(3 * chunkPages)
+	largeIndex := f.getLastIndex()
+	f.writeCheckpoint(func() {})
+	_, fullBytes := f.listFiles()
+	f.changePage(0, 7)
+	f.logChange(false)
+	f.writeCheckpoint(func() {})
+	if _, totalBytes := f.listFiles(); totalBytes-fullBytes > fullBytes/10 {
+		t.Errorf("the second checkpoint has %d bytes and the first %d", totalBytes-fullBytes, fullBytes)
+	}
+	f.shipLog(true)
+	for _, readsAll := range []bool{false, true} {
+		changes, err := f.history.ListChanges(t.Context(), getTime(largeIndex), getTime(largeIndex), readsAll)
+		if expected := (Change{largeIndex, getTime(largeIndex), 3 * chunkPages}); err != nil || len(changes) != 1 || changes[0] != expected {
+			t.Errorf("readsAll %t: changes %v and error %v, expected %v", readsAll, changes, err, expected)
+		}
+	}
+}
+
+func TestLateWriteOfAnOldHeadDoesNotShortenTheHistory(t *testing.T) {
+	f := newFixture(t, 1, "")
+	paths, _ := f.listFiles()
+	oldHead, err := os.ReadFile(paths[0])
+	require.NoError(t, err)
+	f.writeCheckpoint(nil)
+	f.fillSpace(3)
+	f.shipLog(false)
+	require.NoError(t, os.WriteFile(paths[0], oldHead, 0o600))
+	require.NoError(t, f.restoreState(Target{Time: f.head.EndTime}, f.getLastIndex()))
+}
+
+func TestEncryptedObjectNeedsItsKeyAndName(t *testing.T) {
+	key, content := []byte("first key"), []byte("invoice 4711")
+	object := sealObject(key, "a", content)
+	if bytes.Contains(object, content) || bytes.Equal(object, sealObject(key, "a", content)) {
+		t.Error("the object reveals its content")
+	}
+	for _, test := range []struct {
+		key, name string
+		object    []byte
+		expected  error
+	}{
+		{"first key", "a", object, nil}, {"first key", "b", object, ErrDamaged}, {"other key", "a", object, ErrWrongKey},
+		{"", "a", object, ErrWrongKey}, {"first key", "a", sealObject(nil, "a", content), ErrWrongKey},
+	} {
+		_, err := openObject([]byte(test.key), test.name, bytes.Clone(test.object))
+		require.ErrorIs(t, err, test.expected)
+	}
+}
+
+func TestHistoryIsSelectedOnlyIfNoOtherCouldHoldTheTarget(t *testing.T) {
+	newCoverage := func(clusterID string, firstIndex, lastIndex, startTime, endTime uint64) Coverage {
+		head := Head{StartIndex: firstIndex, StartTime: getTime(startTime), EndTime: getTime(endTime)}
+		return Coverage{
+			History:     &History{ID: HistoryID{ClusterID: clusterID, Generation: startTime}, Head: head},
+			Checkpoints: []CheckpointName{{1, firstIndex, getTime(startTime)}}, LastIndex: lastIndex,
+		}
+	}
+	successor, clone := newCoverage("aa", 150, 200, 20, 30), newCoverage("aa", 50, 60, 4, 30)
+	successor.Head.Predecessor, clone.Head.Predecessor = "aa-1", "aa-1"
+	const refused = -1
+	for name, test := range map[string]struct {
+		second   Coverage
+		target   Target
+		expected int
+	}{
+		"successor after a gap":       {successor, Target{}, 1},
+		"clone beside its original":   {clone, Target{}, refused},
+		"time in the gap":             {successor, Target{Time: getTime(15)}, refused},
+		"successor after a rollback":  {newCoverage("aa", 101, 160, 20, 30), Target{}, refused},
+		"empty replacement":           {newCoverage("bb", 0, 2, 20, 30), Target{}, refused},
+		"time before the replacement": {newCoverage("bb", 0, 2, 20, 30), Target{Time: getTime(5)}, 0},
+		"time in a concurrent fork":   {newCoverage("bb", 50, 60, 4, 30), Target{Time: getTime(5)}, refused},
+		"index in both":               {newCoverage("bb", 50, 60, 20, 30), Target{Index: 55}, refused},
+	} {
+		coverages := []Coverage{newCoverage("aa", 0, 100, 1, 10), test.second}
+		selected, err := SelectHistory(coverages, test.target)
+		if (err != nil) != (test.expected == refused) || err == nil && selected.ID != coverages[test.expected].ID {
+			t.Errorf("%s: selected %v with error %v, expected position %d", name, selected.History, err, test.expected)
+		}
+	}
+}
+
+func FuzzDecodeCheckpoint(f *testing.F) {
+	f.Add(appendUints(nil, 1, 9, 1000, 5, 3000, 0, 1, 5, 5, 0, 77))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		var first, second Checkpoint
+		reader := codec.NewReader(content)
+		first.decode(&reader)
+		if reader.Finish() != nil {
+			return
+		}
+		reader = codec.NewReader(first.encode())
+		second.decode(&reader)
+		if reader.Finish() != nil || !bytes.Equal(first.encode(), second.encode()) {
+			t.Fatalf("checkpoint %+v was decoded as %+v", first, second)
+		}
+	})
+}

@@ -1,0 +1,151 @@
+package objectstore
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+)
+
+const (
+	temporaryPrefix = ".partial-"
+	// abandonedFileAge is the age at which a temporary file can only be that of a killed process.
+	abandonedFileAge = time.Hour
+	// maxDirectoryOperations bounds the threads that a hung network file system can block.
+	maxDirectoryOperations = 32
+)
+
+type directoryStore struct {
+	root  string
+	slots chan struct{}
+}
+
+func newDirectoryStore(root string) *directoryStore {
+	return &directoryStore{root: root, slots: make(chan struct{}, maxDirectoryOperations)}
+}
+
+// runCancelable abandons operation when ctx ends, because a system call cannot be interrupted.
+func runCancelable[T any](ctx context.Context, s *directoryStore, operation func() (T, error)) (zero T, _ error) {
+	select {
+	case s.slots <- struct{}{}:
+	case <-ctx.Done():
+		return zero, ctx.Err()
+	}
+	var result T
+	done := make(chan error, 1)
+	go func() {
+		defer func() { <-s.slots }()
+		err := ctx.Err()
+		if err == nil {
+			result, err = operation()
+		}
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return result, err
+	case <-ctx.Done():
+		return zero, ctx.Err()
+	}
+}
+
+func (s *directoryStore) Put(ctx context.Context, name string, content []byte) error {
+	_, err := runCancelable(ctx, s, func() (any, error) { return nil, s.writeFile(filepath.Join(s.root, name), content) })
+	return err
+}
+
+func (s *directoryStore) writeFile(path string, content []byte) error {
+	if err := createDirectory(filepath.Dir(path)); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(s.root, temporaryPrefix)
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	_, err = file.Write(content)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	return syncParent(path)
+}
+
+// createDirectory is a durable os.MkdirAll.
+func createDirectory(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := createDirectory(filepath.Dir(path)); err != nil {
+		return err
+	}
+	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return syncParent(path)
+}
+
+func syncParent(path string) error {
+	parent, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(parent.Sync(), parent.Close())
+}
+
+func (s *directoryStore) Get(ctx context.Context, name string) ([]byte, error) {
+	return runCancelable(ctx, s, func() ([]byte, error) {
+		path := filepath.Join(s.root, name)
+		information, err := os.Stat(path)
+		if err != nil {
+			return nil, err
+		}
+		if err := checkObjectSize(name, information.Size()); err != nil {
+			return nil, err
+		}
+		return os.ReadFile(path)
+	})
+}
+
+func (s *directoryStore) List(ctx context.Context, directory, startAfter string) ([]string, error) {
+	return runCancelable(ctx, s, func() (names []string, _ error) {
+		entries, err := os.ReadDir(filepath.Join(s.root, directory))
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil, nil
+		}
+		for _, entry := range entries {
+			if strings.HasPrefix(entry.Name(), temporaryPrefix) {
+				s.removeIfAbandoned(entry)
+			} else if entry.Name() > startAfter {
+				names = append(names, entry.Name())
+			}
+		}
+		return names, err
+	})
+}
+
+func (s *directoryStore) removeIfAbandoned(temporary fs.DirEntry) {
+	if information, err := temporary.Info(); err == nil && time.Since(information.ModTime()) > abandonedFileAge {
+		_ = os.Remove(filepath.Join(s.root, temporary.Name())) // A reader may lack the permission.
+	}
+}
+
+// Delete also removes the directories that become empty, as in a bucket.
+func (s *directoryStore) Delete(ctx context.Context, name string) error {
+	_, err := runCancelable(ctx, s, func() (any, error) {
+		path := filepath.Join(s.root, name)
+		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		for parent := filepath.Dir(path); parent != s.root && os.Remove(parent) == nil; {
+			parent = filepath.Dir(parent)
+		}
+		return nil, nil
+	})
+	return err
+}

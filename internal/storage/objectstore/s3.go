@@ -1,0 +1,110 @@
+package objectstore
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/url"
+	"os"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+)
+
+const (
+	defaultS3Endpoint = "https://s3.amazonaws.com"
+	maxS3Attempts     = 4
+)
+
+type s3Store struct {
+	client         *minio.Client
+	bucket, prefix string
+}
+
+func openS3Store(storeURL *url.URL) (*s3Store, error) {
+	parameters, err := url.ParseQuery(storeURL.RawQuery)
+	if err != nil {
+		return nil, err
+	}
+	for name := range parameters {
+		if !slices.Contains([]string{"endpoint", "region", "credentials"}, name) {
+			return nil, fmt.Errorf("the URL has the parameter %q, expected endpoint, region or credentials", name)
+		}
+	}
+	endpoint, err := url.Parse(
+		cmp.Or(parameters.Get("endpoint"), os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), defaultS3Endpoint))
+	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || endpoint.User != nil || strings.Trim(endpoint.Path, "/") != "" {
+		return nil, errors.New("the S3 endpoint must have the form https://HOST[:PORT] or http://HOST[:PORT]")
+	}
+	provider, err := selectCredentials(parameters.Get("credentials"))
+	if err != nil {
+		return nil, err
+	}
+	client, err := minio.New(endpoint.Host, &minio.Options{
+		Creds: provider, Secure: endpoint.Scheme == "https", MaxRetries: maxS3Attempts,
+		Region: cmp.Or(parameters.Get("region"), os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
+	})
+	return &s3Store{client: client, bucket: storeURL.Host, prefix: strings.Trim(storeURL.Path, "/")}, err
+}
+
+func selectCredentials(source string) (*credentials.Credentials, error) {
+	switch source {
+	case "":
+		return credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}), nil
+	case "iam":
+		return credentials.NewIAM(""), nil
+	}
+	return nil, errors.New("the URL parameter credentials must be iam or absent")
+}
+
+func (s *s3Store) Put(ctx context.Context, name string, content []byte) error {
+	_, err := s.client.PutObject(ctx, s.bucket, path.Join(s.prefix, name), bytes.NewReader(content), int64(len(content)),
+		minio.PutObjectOptions{DisableMultipart: true})
+	return err
+}
+
+func (s *s3Store) Get(ctx context.Context, name string) ([]byte, error) {
+	body, information, _, err := minio.Core{Client: s.client}.GetObject(ctx, s.bucket, path.Join(s.prefix, name), minio.GetObjectOptions{})
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		return nil, fmt.Errorf("%s: %w", name, fs.ErrNotExist)
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	if err := checkObjectSize(name, information.Size); err != nil {
+		return nil, err
+	}
+	content := make([]byte, information.Size)
+	_, err = io.ReadFull(body, content)
+	return content, err
+}
+
+func (s *s3Store) List(ctx context.Context, directory, startAfter string) ([]string, error) {
+	options := minio.ListObjectsOptions{Prefix: strings.TrimPrefix(path.Join(s.prefix, directory)+"/", "/")}
+	if startAfter != "" {
+		options.StartAfter = options.Prefix + startAfter
+	}
+	var names []string
+	for object := range s.client.ListObjectsIter(ctx, s.bucket, options) {
+		if object.Err != nil {
+			return nil, object.Err
+		}
+		if object.Key != options.Prefix {
+			names = append(names, path.Base(object.Key))
+		}
+	}
+	slices.Sort(names)
+	return names, ctx.Err() // The iterator ends without an error when ctx does.
+}
+
+func (s *s3Store) Delete(ctx context.Context, name string) error {
+	return s.client.RemoveObject(ctx, s.bucket, path.Join(s.prefix, name), minio.RemoveObjectOptions{})
+}

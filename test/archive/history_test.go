@@ -1,0 +1,191 @@
+package archive_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"quorate/api"
+	"quorate/internal/harness/localcluster"
+	"quorate/internal/harness/localcluster/clustertest"
+	"quorate/internal/harness/require"
+)
+
+const (
+	createNotes = "CREATE TABLE notes (note TEXT); INSERT INTO notes VALUES ('first')"
+	selectNotes = "SELECT group_concat(note) FROM notes"
+)
+
+func selectDirectory(directory string) string { return "QUORATE_ARCHIVE_URL=file://" + directory }
+
+// blockDirectory puts a file in the place of directory until unblock is called.
+func (f *fixture) blockDirectory(directory string) (unblock func()) {
+	for _, node := range f.Nodes() {
+		require.NoError(f.t, node.Pause())
+	}
+	require.NoError(f.t, os.Rename(directory, directory+".moved"))
+	require.NoError(f.t, os.WriteFile(directory, nil, 0o600))
+	for _, node := range f.Nodes() {
+		node.Resume()
+	}
+	f.waitForStatus(func(status api.Status) bool { return status.Archive.Error != "" })
+	return func() {
+		require.NoError(f.t, os.Symlink(directory+".moved", directory+".link"))
+		require.NoError(f.t, os.Rename(directory+".link", directory))
+	}
+}
+
+func TestRolledBackDisksBeginAnotherHistory(t *testing.T) {
+	for _, nodeCount := range []int{1, 3} {
+		t.Run(fmt.Sprint(nodeCount, " nodes"), func(t *testing.T) {
+			f := startFixture(t, nodeCount, selectDirectory(t.TempDir()))
+			f.executeSQL(createNotes)
+			f.KillNodes()
+			images := map[*localcluster.Node]*localcluster.Image{}
+			for _, node := range f.Nodes() {
+				image, err := node.TakeImage()
+				require.NoError(t, err)
+				images[node] = image
+			}
+			f.startCluster()
+			f.executeSQL("INSERT INTO notes VALUES ('original')")
+			beforeRollback, original := formatNow(), f.waitForArchive().Archive.History
+			f.KillNodes()
+			for node, image := range images {
+				require.NoError(t, node.PowerOff())
+				require.NoError(t, node.RestoreImage(image))
+			}
+			f.startCluster()
+			f.executeSQL("INSERT INTO notes VALUES ('fork')")
+			fork := f.waitForArchive().Archive.History
+
+			f.expectIntactHistories(2)
+			f.runCommand(false, "choose one with --history", "restore", "--output", filepath.Join(t.TempDir(), "latest.db"))
+			f.expectRestoredText(selectNotes, "first,original", "--time", beforeRollback)
+			f.expectRestoredText(selectNotes, "first,original", "--history", original)
+			f.expectRestoredText(selectNotes, "first,fork", "--history", fork)
+		})
+	}
+}
+
+func TestNeighbourAndEmptyNodeCannotUseAnArchive(t *testing.T) {
+	archive := selectDirectory(t.TempDir())
+	owner := startFixture(t, 1, archive)
+	owner.executeSQL(createNotes)
+	require.NoError(t, owner.Nodes()[0].Terminate(owner.newContext()))
+
+	neighbour := startFixture(t, 3)
+	neighbour.KillNodes()
+	neighbour.environment = []string{archive}
+	neighbour.startCluster()
+	neighbour.executeSQL("CREATE TABLE other (id)")
+	neighbour.waitForStatus(func(status api.Status) bool { return strings.Contains(status.Archive.Error, "belongs to the cluster") })
+
+	owner.destroyNodes()
+	require.NoError(t, owner.StartNodes())
+	require.WaitUntil(t, clustertest.Timeout, "the empty node exits", func() bool { return !owner.Nodes()[0].IsRunning() })
+	if log := owner.Nodes()[0].ReadLogTail(5); !strings.Contains(log, "--discard-cluster") {
+		t.Errorf("the log does not name --discard-cluster:\n%s", log)
+	}
+	owner.KillNodes()
+	owner.expectIntactHistories(1)
+	owner.expectRestoredText(selectNotes, "first")
+}
+
+func TestLeaderFromASnapshotArchivesTheEntriesThatItNeverHad(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "archive")
+	f := startFixture(t, 3, selectDirectory(directory), "QUORATE_CHECKPOINT_INTERVAL=200ms")
+	f.executeSQL(createNotes + "; CREATE TABLE scans (content)")
+	for range 10 {
+		f.executeSQL("INSERT INTO scans VALUES (randomblob(5000000))")
+	}
+	f.waitForArchive()
+	unblock := f.blockDirectory(directory)
+	f.executeSQL("INSERT INTO notes VALUES ('during the outage')")
+	duringOutage := formatNow()
+	f.executeSQL("DELETE FROM notes")
+	_, followers, err := f.FindVoters(f.newContext())
+	require.NoError(t, err)
+	for _, node := range f.Nodes() {
+		_, err := node.WaitForStatus(f.newContext(), func(status api.Status) bool { return status.CheckpointIndex == status.LastLogIndex })
+		require.NoError(t, err)
+	}
+	f.replaceNode(followers[0])
+	f.runCommand(true, "", "leader", "transfer", followers[0].ID)
+	if status, err := followers[0].GetStatus(f.newContext()); err != nil || status.SnapshotCount == 0 {
+		t.Fatalf("the new leader installed %d snapshots (error %v), expected at least one", status.SnapshotCount, err)
+	}
+	unblock()
+	f.waitForArchive()
+	f.expectIntactHistories(1)
+	f.expectRestoredText(selectNotes, "first,during the outage", "--time", duringOutage)
+}
+
+func TestOutageLongerThanTheLogLeavesAVisibleGap(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "archive")
+	f := startFixture(t, 1, selectDirectory(directory), "QUORATE_MAX_LOG_MIB=1", "QUORATE_CHECKPOINT_INTERVAL=100ms")
+	f.executeSQL(createNotes + "; CREATE TABLE scans (content)")
+	beforeOutage := formatNow()
+	f.waitForArchive()
+	unblock := f.blockDirectory(directory)
+	f.executeSQL("INSERT INTO notes VALUES ('during the outage')")
+	duringOutage := formatNow()
+	for range 6 {
+		f.executeSQL("INSERT INTO scans VALUES (randomblob(4000000))")
+		f.waitForStatus(func(status api.Status) bool { return status.CheckpointIndex == status.LastLogIndex })
+	}
+	unblock()
+	f.waitForArchive()
+	f.expectIntactHistories(2)
+	f.runCommand(false, "does not cover", "restore", "--overwrite", "--time", duringOutage)
+	f.expectRestoredText(selectNotes, "first", "--time", beforeOutage)
+	f.expectRestoredText(selectNotes, "first,during the outage")
+}
+
+func TestListFindsALargeDeleteAndRetentionExpiresIt(t *testing.T) {
+	t.Parallel() // SeaweedFS delays writes during its first 15 s.
+	_, environment := startS3Server(t)
+	f := startFixture(t, 1, environment...)
+	f.executeSQL(createNotes)
+	for range 5 {
+		f.executeSQL("INSERT INTO notes SELECT hex(randomblob(100)) FROM generate_series(1, 2000)")
+	}
+	f.executeSQL("DELETE FROM notes WHERE note <> 'first'")
+	f.waitForArchive()
+	var list struct {
+		Histories []struct {
+			FirstIndex uint64 `json:"first_index"`
+			Changes    []struct {
+				Index uint64
+				Time  string
+			}
+		}
+	}
+	readList := func() {
+		require.NoError(t, json.Unmarshal([]byte(f.runCommand(true, "", "archive", "list", "--json", "--limit", "1")), &list))
+	}
+	readList()
+	largest := list.Histories[0].Changes[0]
+	indexBefore := fmt.Sprint(largest.Index - 1)
+	f.runCommand(true, "--index "+indexBefore, "archive", "list", "--all", "--since", largest.Time)
+	f.expectRestoredText("SELECT count(*) FROM notes", "10001", "--index", indexBefore)
+	f.expectRestoredText("SELECT count(*) FROM notes", "10001", "--time", largest.Time)
+
+	f.executeSQL("INSERT INTO notes VALUES ('last')")
+	f.KillNodes()
+	f.environment = append(f.environment, "QUORATE_ARCHIVE_RETENTION=1s")
+	f.startCluster()
+	require.WaitUntil(t, clustertest.Timeout, "the delete has expired", func() bool {
+		f.executeSQL("UPDATE notes SET note = iif(note = 'last', 'LAST', 'last') WHERE rowid > 1")
+		f.waitForArchive()
+		readList()
+		return list.Histories[0].FirstIndex > largest.Index && list.Histories[0].Changes[0].Index > largest.Index
+	})
+	f.KillNodes()
+	f.runCommand(false, "does not cover", "restore", "--index", indexBefore)
+	f.expectIntactHistories(1)
+	f.expectRestoredText("SELECT count(*) FROM notes", "2")
+}
