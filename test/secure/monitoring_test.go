@@ -20,7 +20,7 @@ func TestLeaderExportsEverySeriesOfTheAlertsAndTheDashboard(t *testing.T) {
 	require.NoError(t, err)
 	metrics, err := runner.addAccount(api.RoleMonitor, leader).sendRequest(http.MethodGet, "/metrics", "")
 	require.NoError(t, err)
-	definitions := readTrimmedFile(t, "../../deploy/prometheus/alerts.yml")
+	definitions := readTrimmedFile(t, "../../deploy/prometheus/alerts.yml") + readTrimmedFile(t, "../../deploy/grafana/fleet.json")
 	for _, name := range regexp.MustCompile(`\b(quorate|process)_(\([a-z|]+\))?\w+`).FindAllString(definitions, -1) {
 		if !regexp.MustCompile(`(?m)^` + name + `[ {]`).MatchString(metrics) {
 			t.Errorf("/metrics lacks the series %s", name)
