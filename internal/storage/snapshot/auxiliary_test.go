@@ -69,8 +69,8 @@ func TestPacerSlowsTransfersOnlyWhileLatencyIsAboveItsBaseline(t *testing.T) {
 			return time.Since(startTime).Seconds()
 		}
 		slowedSeconds := measureTransfer(20 * time.Millisecond)
-		if ratio := slowedSeconds / measureTransfer(12*time.Millisecond); ratio < 3.5 || ratio > 4.5 {
-			t.Fatalf("high latency made the transfer %.1f times as long, expected 4", ratio)
+		if ratio := slowedSeconds / measureTransfer(12*time.Millisecond); ratio < 1.8 || ratio > 2.2 {
+			t.Fatalf("high latency made the transfer %.1f times as long, expected 2", ratio)
 		}
 	})
 }

@@ -9,13 +9,13 @@ const (
 	// baselineSampleCount is about the number of samples that the baseline averages.
 	baselineSampleCount = 32
 	// A sample is high if it exceeds the baseline by this fraction plus toleratedLatency.
-	toleratedFraction = 0.3
-	toleratedLatency  = time.Millisecond
+	toleratedFraction = 0.2
+	toleratedLatency  = 100 * time.Microsecond
 	// A high sample multiplies the rate by slowdownFactor, and another adds recoveryStep of the limit.
 	slowdownFactor = 0.85
 	recoveryStep   = 0.05
 	// minRateFraction bounds the time for which a cluster lacks a voter, whatever raised the latency.
-	minRateFraction = 0.25
+	minRateFraction = 0.5
 )
 
 // Pacer slows a source's transfers while clients' latency is above its level before them. The zero value
