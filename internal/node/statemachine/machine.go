@@ -153,6 +153,7 @@ func openDatabase(options Options) (m *Machine, err error) {
 	m.Store, err = pagestore.Open(getDatabaseDirectory(options), pagestore.Options{
 		SegmentBytes: pagestore.ChooseSegmentBytes(usage.ReserveBytes),
 		CacheBytes:   options.CacheBytes, CheckpointBytesPerSecond: options.CheckpointBytesPerSecond, OnCorrupt: m.reportDamage,
+		CheckpointSpread: options.CheckpointInterval * 3 / 4,
 	})
 	if err != nil {
 		return nil, err

@@ -95,7 +95,7 @@ func (e *Export) ReadGroup(group Group, receiverHashes []Hash, visit func(Stored
 			missingEntries = append(missingEntries, stored)
 		}
 	}
-	reader := e.source.table.openBatchReader(missingEntries)
+	reader := e.source.table.openBatchReader(missingEntries, uncachedGapBytes)
 	defer reader.release()
 	encoder, block := &recordEncoder{useZstd: e.store.options.UseZstd}, make([]byte, PageSize)
 	for position, stored := range entries {

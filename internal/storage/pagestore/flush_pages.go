@@ -11,7 +11,7 @@ import (
 const (
 	flushBatchPages = 256
 	// A flush encodes on one goroutine, which leaves the other cores to requests. Once it is urgent or
-	// has run for serialFlushDuration it uses flushWorkerCount, because it may be waiting for disk reads.
+	// has run for serialFlushDuration beyond Options.CheckpointSpread, it uses flushWorkerCount.
 	serialFlushDuration = time.Second
 	flushWorkerCount    = 8
 )
@@ -24,7 +24,8 @@ func (s *Store) flushPages(tableEditor *editor, version *Version, pages []dirtyP
 	encoded := s.encodedPages[:]
 	for batch := range slices.Chunk(pages, flushBatchPages) {
 		s.throttle.reportProgress(flushedCount, len(pages))
-		if s.isUrgent() || time.Since(startTime) > serialFlushDuration {
+		batchStartTime := time.Now()
+		if s.isUrgent() || batchStartTime.Sub(startTime) > s.options.CheckpointSpread+serialFlushDuration {
 			workerCount = flushWorkerCount
 		}
 		if err := tableEditor.encodePagesInParallel(version, batch, encoded, workerCount); err != nil {
@@ -37,6 +38,10 @@ func (s *Store) flushPages(tableEditor *editor, version *Version, pages []dirtyP
 			flushedBytes += int64(len(encoded[position].record))
 		}
 		flushedCount += len(batch)
+		if workerCount == 1 && !s.cache.isDirtyBeyond(pressureSixteenths) {
+			dueTime := startTime.Add(s.options.CheckpointSpread / time.Duration(len(pages)) * time.Duration(flushedCount))
+			time.Sleep(min(time.Since(batchStartTime), time.Until(dueTime)))
+		}
 	}
 	s.counters.flushedPages.Add(int64(flushedCount))
 	return flushedBytes, nil
@@ -65,7 +70,7 @@ func (e *editor) encodePages(version *Version, pages []dirtyPage, results []enco
 			return err
 		}
 	}
-	reader := version.base.openBatchReader(previousEntries)
+	reader := version.base.openBatchReader(previousEntries, cachedGapBytes)
 	defer reader.release()
 	for position, page := range pages {
 		e.encodeBlock(reader, previousEntries[position], e.store.cache.getBuffer(page.index), &results[position])

@@ -67,7 +67,7 @@ func (i *Import) InspectGroup(group Group) *IncomingGroup {
 		if err != nil {
 			continue
 		}
-		reader := source.openBatchReader(entries)
+		reader := source.openBatchReader(entries, uncachedGapBytes)
 		for position, stored := range entries {
 			if !stored.isEmpty() && incoming.localEntries[position].isEmpty() && reader.readBlock(source, stored, block) == nil {
 				incoming.localEntries[position] = storedBlock{stored, reader.header.base}

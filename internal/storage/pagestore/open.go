@@ -40,6 +40,7 @@ func openStore(directory string, options Options) (*Store, error) {
 	}
 	s := &Store{
 		options:   options,
+		mutex:     newSpinningMutex(),
 		directory: directory,
 		cache:     pages,
 		pressure:  make(chan struct{}, 1),

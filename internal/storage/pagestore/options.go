@@ -3,6 +3,7 @@ package pagestore
 import (
 	"cmp"
 	"fmt"
+	"time"
 
 	"quorate/internal/storage/filesystem"
 )
@@ -33,6 +34,9 @@ type Options struct {
 	CacheBytes int64
 	// CheckpointBytesPerSecond paces the writes of a checkpoint while the cache has room.
 	CheckpointBytesPerSecond int64
+	// CheckpointSpread is the time for which a checkpoint uses at most half of a core, while the cache
+	// has room. By default it never pauses.
+	CheckpointSpread time.Duration
 	// SegmentBytes is the size limit of a segment file. The default and maximum is 64 MiB.
 	SegmentBytes int64
 	// UseZstd compresses new records with zstd instead of s2; both are always readable. On the freight

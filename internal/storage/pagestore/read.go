@@ -114,7 +114,7 @@ func (v *Version) LoadPages(pages []PageID) {
 	for position, key := range keys {
 		entries[position], _ = s.findEntry(base, key, 0)
 	}
-	reader, block := base.openBatchReader(entries), blockPool.Get().(*[PageSize]byte)
+	reader, block := base.openBatchReader(entries, uncachedGapBytes), blockPool.Get().(*[PageSize]byte)
 	defer reader.release()
 	defer blockPool.Put(block)
 	for _, key := range keys {

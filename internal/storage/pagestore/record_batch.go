@@ -10,9 +10,11 @@ import (
 )
 
 const (
-	// maxGapBytes is the most that one read skips between two records. A device transfers about this
+	// uncachedGapBytes is the most that one read skips between two records. A device transfers about this
 	// much in the time that it needs for another request (journal/disk-reads.md).
-	maxGapBytes = 16 << 10
+	uncachedGapBytes = 16 << 10
+	// cachedGapBytes replaces it for records that the kernel probably has. It spans no further kernel page.
+	cachedGapBytes = 4<<10 - 1
 	// maxExtentBytes bounds the time for which one read occupies the device.
 	maxExtentBytes = 256 << 10
 	// minDeviceReadTime separates a read of one record from the kernel's cache and from the device.
@@ -52,7 +54,7 @@ func (b *recordBatch) addRecord(stored entry) {
 }
 
 // mergeExtents covers the records with extents of the segments of source.
-func (b *recordBatch) mergeExtents(source *table) {
+func (b *recordBatch) mergeExtents(source *table, maxGapBytes int64) {
 	b.records = slices.DeleteFunc(b.records, func(record batchRecord) bool { return source.usage[record.segmentID()].segment == nil })
 	slices.SortFunc(b.records, func(left, right batchRecord) int { return cmp.Compare(left.position(), right.position()) })
 	for _, record := range b.records {
@@ -114,7 +116,7 @@ type blockBatch struct{ deltas, fullRecords recordBatch }
 var blockBatchPool = sync.Pool{New: func() any { return new(blockBatch) }}
 
 // planReads reads the deltas among blocks, and lists the extents of the full records that blocks need.
-func (b *blockBatch) planReads(source *table, blocks []entry) {
+func (b *blockBatch) planReads(source *table, blocks []entry, maxGapBytes int64) {
 	b.deltas.reset()
 	b.fullRecords.reset()
 	for _, stored := range blocks {
@@ -124,14 +126,14 @@ func (b *blockBatch) planReads(source *table, blocks []entry) {
 			b.fullRecords.addRecord(stored)
 		}
 	}
-	b.deltas.mergeExtents(source)
+	b.deltas.mergeExtents(source, maxGapBytes)
 	b.deltas.readExtents()
 	for _, delta := range b.deltas.records {
 		if header, _, err := decodeDelta(delta.content); err == nil {
 			b.fullRecords.addRecord(header.base)
 		}
 	}
-	b.fullRecords.mergeExtents(source)
+	b.fullRecords.mergeExtents(source, maxGapBytes)
 }
 
 // findRecord returns the unverified record of stored, or nil. b may be nil.
@@ -146,10 +148,10 @@ func (b *blockBatch) findRecord(stored entry) []byte {
 }
 
 // openBatchReader returns a reader that already has the records of blocks. The caller must release it.
-func (t *table) openBatchReader(blocks []entry) *blockReader {
+func (t *table) openBatchReader(blocks []entry, maxGapBytes int64) *blockReader {
 	reader := openBlockReader()
 	reader.batch = blockBatchPool.Get().(*blockBatch)
-	reader.batch.planReads(t, blocks)
+	reader.batch.planReads(t, blocks, maxGapBytes)
 	reader.batch.fullRecords.readExtents()
 	return reader
 }
@@ -158,6 +160,6 @@ func (t *table) openBatchReader(blocks []entry) *blockReader {
 func (t *table) prefetchBlocks(blocks []entry) {
 	batch := blockBatchPool.Get().(*blockBatch)
 	defer blockBatchPool.Put(batch)
-	batch.planReads(t, blocks)
+	batch.planReads(t, blocks, uncachedGapBytes)
 	prefetchExtents(batch.fullRecords.extents)
 }

@@ -3,8 +3,9 @@ package pagestore
 const (
 	// regionPages is the unit of read-ahead. It divides GroupSize.
 	regionPages = 64
-	// missesPerScannedRegion is the number of recent misses in one region that reveals a scan.
-	missesPerScannedRegion = 4
+	// missesPerScannedRegion is the number of recent misses in one region that reveals a scan. Balancing
+	// a b-tree reads three adjacent pages.
+	missesPerScannedRegion = 6
 	trackedRegionCount     = 64
 )
 

@@ -36,7 +36,7 @@ func (t *table) verifyGroup(group Group) error {
 		stored = decodeEntry(node[group.getKey(0).getEntryOffset(level):])
 	}
 	entries := decodeEntries(node, group.PageCount)
-	reader := t.openBatchReader(entries)
+	reader := t.openBatchReader(entries, uncachedGapBytes)
 	defer reader.release()
 	for position, stored := range entries {
 		if err := reader.readBlock(t, stored, page); err != nil {

@@ -69,7 +69,7 @@ func (s *segmentSet) openSegment(id segmentID, mode filesystem.OpenMode) (*segme
 	if err != nil {
 		return nil, err
 	}
-	file.DisableReadAhead() // The store knows which records follow a page, and the kernel does not.
+	file.AdviseRandomReads() // The store knows which records follow a page, and the kernel does not.
 	size, err := file.Size()
 	if err != nil {
 		return nil, errors.Join(err, file.Close())

@@ -11,7 +11,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sys/cpu"
@@ -58,7 +57,7 @@ type Store struct {
 
 	// mutex guards changes to the cache, the fields of this group and the mutable fields of versions.
 	// It is never held during I/O.
-	mutex sync.Mutex
+	mutex spinningMutex
 	// versions holds the pinned versions by ascending sequence and, last, the writer's pending one.
 	// Invariant: the sequences of their bases do not decrease.
 	versions []*Version

@@ -96,7 +96,7 @@ func (f *file) SyncData() error {
 
 func (f *file) WriteBack(_, _ int64) error { return f.runIfOpen(func() error { return nil }) }
 
-func (*file) DisableReadAhead() {}
+func (*file) AdviseRandomReads() {}
 
 func (*file) Prefetch(_, _ int64) {}
 
