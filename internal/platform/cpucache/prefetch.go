@@ -12,3 +12,8 @@ func PrefetchBytes(content []byte) {
 func PrefetchValue[Value any](value *Value) {
 	prefetchRange(unsafe.Pointer(value), unsafe.Sizeof(*value))
 }
+
+// PrefetchBytesForWriting is like PrefetchBytes, and also removes content from other processors' caches.
+func PrefetchBytesForWriting(content []byte) {
+	prefetchRangeForWriting(unsafe.Pointer(unsafe.SliceData(content)), uintptr(len(content)))
+}

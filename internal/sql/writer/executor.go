@@ -16,7 +16,8 @@ const (
 	// share one entry and one fsync.
 	maxUnfinishedBatches = 2
 	// maxSealDelay is how long a write that has run waits for queued ones, if the pipeline has room.
-	maxSealDelay = 250 * time.Microsecond
+	maxSealDelay                = 250 * time.Microsecond
+	queuedWritesPerBatchedWrite = 4
 	// maxBatchWrites is the size at which a batch is sealed although the pipeline is full.
 	maxBatchWrites = 512
 )
@@ -144,7 +145,12 @@ func (e *executor) hasRoom() bool { return e.unfinishedCount.Load() < maxUnfinis
 
 func (e *executor) shouldSeal(now time.Duration) bool {
 	count := e.countUnsealed()
-	return count >= e.options.MaxBatchWrites || count > 0 && (len(e.taken) == 0 || now-e.firstWriteTime > maxSealDelay) && e.hasRoom()
+	return count >= e.options.MaxBatchWrites || count > 0 && (len(e.taken) == 0 || e.isSealDue(now)) && e.hasRoom()
+}
+
+// isSealDue lets batches grow with the queue: each seal has a fixed cost, which all queued writes pay.
+func (e *executor) isSealDue(now time.Duration) bool {
+	return now-e.firstWriteTime > maxSealDelay && int64(e.countUnsealed())*queuedWritesPerBatchedWrite >= e.queue.waitingCount.Load()
 }
 
 func (e *executor) waitForWork() {
@@ -194,9 +200,7 @@ func (e *executor) runNextWrite(now time.Duration) error {
 	if next.update != nil {
 		return e.runUpdate(next)
 	}
-	if len(e.taken) > 1 && e.taken[1].hasKey() {
-		e.keys.PrefetchCacheLines(e.taken[1].key)
-	}
+	e.prefetchQueuedWrites()
 	if isAnswered, err := e.answerWithoutRunning(next); isAnswered || err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"quorate/internal/platform/cpucache"
 	"quorate/internal/platform/eventloop"
 	"quorate/internal/platform/timeutil"
 	"quorate/internal/sql/database"
@@ -36,12 +37,13 @@ const (
 
 // write is one submitted command, or an update if that field is set.
 type write struct {
-	command     Command
-	update      func(*executor) error
-	key         idempotency.Key
-	requestHash uint64
-	locks       lockAttempt
-	sizeBytes   int64
+	command      Command
+	update       func(*executor) error
+	key          idempotency.Key
+	requestHash  uint64
+	locks        lockAttempt
+	sizeBytes    int64
+	callerMemory cpucache.RangeList
 	// An earlier attempt found that the write needs its own transaction, or its own batch.
 	needsIsolation, isLong bool
 	// isStep marks the work of a job, which is never refused.
@@ -84,6 +86,7 @@ func newWriteQueue(target *database.Database) writeQueue {
 
 func (q *writeQueue) submit(ctx context.Context, submitted *write) (Result, error) {
 	submitted.done.Initialize()
+	submitted.listCallerMemory()
 	startTime := timeutil.ReadMonotonicClock()
 	if err := q.admit(submitted, startTime); err != nil {
 		return Result{}, err

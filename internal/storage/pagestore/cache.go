@@ -201,6 +201,14 @@ func (c *cache) allocateFrameLocked() frameIndex {
 	}
 }
 
+// prefetchFreeFrameLocked starts to load the frame that the next allocation returns.
+func (c *cache) prefetchFreeFrameLocked() {
+	if last := len(c.freeFrames) - 1; last >= 0 {
+		cpucache.PrefetchValue(&c.frames[c.freeFrames[last]])
+		cpucache.PrefetchBytesForWriting(c.getBuffer(c.freeFrames[last]))
+	}
+}
+
 // reserveFrameLocked allocates a frame that the caller fills without the mutex and then passes to
 // endReservationLocked. It returns 0 if too many frames are reserved.
 func (c *cache) reserveFrameLocked() frameIndex {

@@ -69,6 +69,7 @@ func (w *Writer) getPendingFrame(key pageKey) frameIndex {
 		w.supersedeFrameLocked(current)
 	}
 	index := pages.allocateFrameLocked()
+	pages.prefetchFreeFrameLocked()
 	w.writtenFrames = append(w.writtenFrames, pages.linkFrameLocked(index, key, sequence, unbounded))
 	pages.markDirtyLocked(index)
 	w.change.keys = append(w.change.keys, key)
