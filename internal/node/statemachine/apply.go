@@ -7,6 +7,7 @@ import (
 
 	"quorate/internal/consensus/raft"
 	"quorate/internal/consensus/replica"
+	"quorate/internal/platform/memory"
 )
 
 const (
@@ -62,7 +63,10 @@ func (m *Machine) applyCommitted() (hasMore bool, err error) {
 	if m.GetDamage() != nil {
 		return false, nil
 	}
-	entries := m.takeCommitted()
+	entries, reservedBytes := m.takeCommitted()
+	if reservedBytes > 0 {
+		defer memory.Requests.Release(reservedBytes)
+	}
 	if len(entries) == 0 {
 		return false, nil
 	}

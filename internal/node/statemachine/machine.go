@@ -225,6 +225,7 @@ func (m *Machine) Run(ctx context.Context) error {
 	group.Go(func() error { return m.runApply(ctx) })
 	group.Go(func() error { return m.runCheckpoints(ctx) })
 	group.Go(func() error { m.runScrubbing(ctx); return nil })
+	group.Go(func() error { m.runWarming(ctx); return nil })
 	group.Go(func() error { m.runHistoryRecorder(ctx); return nil })
 	return group.Wait()
 }

@@ -12,19 +12,40 @@ import (
 	"quorate/internal/storage/pagestoretest"
 )
 
-func TestPreexecutionTakesDiskReadsOffTheWriterAndChangesNothing(t *testing.T) {
-	const rowCount, writeCount = 16384, 1024
+const coldRowCount = 16384
+
+// openColdNode returns a node with an empty cache and a slow disk, whose table t has one row on each page.
+func openColdNode(t *testing.T) *testNode {
 	disk := &pagestoretest.SlowDisk{FileSystem: memoryfs.New()}
 	options := pagestore.Options{FileSystem: disk, CacheBytes: 32 << 20, CheckpointBytesPerSecond: pagestoretest.Unpaced}
 	loader := &testNode{OpenLeader(t, pagestoretest.OpenStore(t, options), Options{})}
-	loader.mustExecute(fmt.Sprintf("CREATE TABLE t AS SELECT 0 AS counter, zeroblob(3000) FROM generate_series(1, %d)", rowCount))
+	loader.mustExecute(fmt.Sprintf("CREATE TABLE t AS SELECT 0 AS counter, zeroblob(3000) FROM generate_series(1, %d)", coldRowCount))
 	require.NoError(t, pagestoretest.CheckpointLatest(t, loader.Store))
 
 	disk.ReadLatency = time.Millisecond
-	node := &testNode{OpenLeader(t, pagestoretest.OpenStore(t, options), Options{})}
+	return &testNode{OpenLeader(t, pagestoretest.OpenStore(t, options), Options{})}
+}
+
+func TestWarmingLeavesOneMissForEachLookup(t *testing.T) {
+	const lookupCount = 32
+	node := openColdNode(t)
+	require.NoError(t, node.Database.WarmInteriorPages(t.Context(), coldRowCount))
+	warmedCount := node.Store.Statistics().PageMisses
+	if warmedCount > coldRowCount/100 {
+		t.Fatalf("warming read %d pages, expected no more than 1%% of %d", warmedCount, coldRowCount)
+	}
+	for index := range lookupCount {
+		requireEqual(t, node.querySQL(fmt.Sprint("SELECT counter FROM t WHERE rowid = ", 2+index*coldRowCount/lookupCount)), "0")
+	}
+	requireEqual(t, fmt.Sprint(node.Store.Statistics().PageMisses-warmedCount), fmt.Sprint(lookupCount))
+}
+
+func TestPreexecutionTakesDiskReadsOffTheWriterAndChangesNothing(t *testing.T) {
+	const writeCount = 1024
+	node := openColdNode(t)
 	commands := make([]writer.Command, writeCount)
 	for index := range commands {
-		commands[index] = newCommand(newRequest(true, fmt.Sprintf("UPDATE t SET counter = counter + 1 WHERE rowid = %d", 1+index*7919%rowCount)))
+		commands[index] = newCommand(newRequest(true, fmt.Sprintf("UPDATE t SET counter = counter + 1 WHERE rowid = %d", 1+index*7919%coldRowCount)))
 	}
 	node.executeConcurrently(commands)
 	if readCount := node.Store.Writer().CountDeviceReads(); readCount > writeCount/2 {

@@ -79,6 +79,10 @@ func (a *Applier) Rollback() {
 }
 
 func (a *Applier) clearQueue() {
+	const maxRetainedOperations = 1 << 16 // Only a replay queues more.
+	if cap(a.operations) > maxRetainedOperations {
+		a.operations, a.order, a.chains = nil, nil, nil
+	}
 	clear(a.operations)
 	a.operations, a.order, a.chains = a.operations[:0], a.order[:0], a.chains[:0]
 }

@@ -69,8 +69,8 @@ func TestPacerSlowsTransfersOnlyWhileLatencyIsAboveItsBaseline(t *testing.T) {
 			return time.Since(startTime).Seconds()
 		}
 		slowedSeconds := measureTransfer(20 * time.Millisecond)
-		if ratio := slowedSeconds / measureTransfer(12*time.Millisecond); ratio < 1.8 || ratio > 2.2 {
-			t.Fatalf("high latency made the transfer %.1f times as long, expected 2", ratio)
+		if ratio := slowedSeconds / measureTransfer(12*time.Millisecond); ratio < 1.4 || ratio > 1.8 {
+			t.Fatalf("high latency made the transfer %.1f times as long, expected 1.6", ratio)
 		}
 	})
 }

@@ -15,7 +15,7 @@ const (
 	slowdownFactor = 0.85
 	recoveryStep   = 0.05
 	// minRateFraction bounds the time for which a cluster lacks a voter, whatever raised the latency.
-	minRateFraction = 0.5
+	minRateFraction = 0.625
 )
 
 // Pacer slows a source's transfers while clients' latency is above its level before them. The zero value

@@ -19,9 +19,9 @@ import (
 const (
 	// DefaultIdleTimeout is the default time without progress after which a transfer fails.
 	DefaultIdleTimeout = 10 * time.Second
-	// DefaultBytesPerSecond is the default rate limit of one transfer. It leaves room for the logs and
-	// checkpoints of five nodes on one disk of 218 MB/s.
-	DefaultBytesPerSecond = 160 << 20
+	// DefaultBytesPerSecond is the default rate limit of one transfer. A higher one raises the
+	// latency of nodes that share a disk (journal/catch-up.md).
+	DefaultBytesPerSecond = 128 << 20
 
 	// A request for a whole checkpoint has wholeVersion, and one for a stripe has stripeVersion.
 	wholeVersion   = 1
