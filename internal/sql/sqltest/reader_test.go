@@ -112,9 +112,12 @@ func TestSlowConsumersLeaveReadersForShortQueries(t *testing.T) {
 }
 
 func TestQueriesShareABoundedMemory(t *testing.T) {
-	node := openTestNode(t, Options{Database: database.Options{SessionMemory: memory.NewBudget(16 << 20)}})
-	requireEqual(t, node.querySQL("SELECT length(randomblob(20000000))", "SELECT 1"),
-		"error: concurrent queries and transactions have exhausted their shared memory | 1")
+	budget := memory.NewBudget(16 << 20)
+	node := openTestNode(t, Options{Database: database.Options{SessionMemory: budget}})
+	requireEqual(t, node.querySQL("SELECT length(randomblob(20000000))", "SELECT 1"), "error: statement exceeds the memory limit of 14 MiB | 1")
+	budget.TryAcquire(8 << 20)
+	requireEqual(t, node.querySQL("SELECT length(randomblob(10000000))", "SELECT 1"), "error: "+memory.ErrExhausted.Error()+" | 1")
+	budget.Release(8 << 20)
 	// A sort of twice that size uses a temporary file.
 	requireEqual(t, node.querySQL("SELECT count(*) FROM (SELECT randomblob(1000) AS key FROM generate_series(1, 32000) GROUP BY key)"),
 		"32000")
