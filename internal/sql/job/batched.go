@@ -171,6 +171,9 @@ func (r *batchedRun) refreshTarget() (err error) {
 	case r.record.keyColumns != "" && r.record.keyColumns != r.target.formatKey(keyOrderFormat, 0):
 		return newBatchingError("the key of table %q has changed", name)
 	}
+	if err := r.statement.checkSources(r.connection.Session); err != nil {
+		return err
+	}
 	r.schemaVersion = r.connection.State.SchemaVersion()
 	return r.statement.checkAssignments(r.target)
 }

@@ -180,6 +180,9 @@ func (p *parser) parseSource() *Source {
 
 func (p *parser) parseTableCall(source *Source) {
 	source.Schema, source.Name = p.parseQualifiedName()
+	if p.observeSource != nil {
+		p.observeSource(source.Name)
+	}
 	if !p.token.Is("(") {
 		return
 	}

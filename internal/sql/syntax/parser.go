@@ -15,9 +15,22 @@ const (
 
 // Parse returns the tree of one statement as CutStatement returns it. It accepts all that SQLite
 // accepts and a little more, which SQLite then refuses. The error is a *sqlstate.Error.
-func (d Dialect) Parse(statement string) (_ Statement, err error) {
-	defer sqlstate.RecoverError(&err)
+func (d Dialect) Parse(statement string) (Statement, error) {
 	p := parser{scanner: d.NewScanner(statement)}
+	return p.parseInput()
+}
+
+// ListSources returns the names of the tables, views, common tables and table functions that statement
+// reads through FROM, JOIN or IN, at any depth. The target of a write is not a source.
+func ListSources(statement string) ([]string, error) {
+	var names []string
+	p := parser{scanner: NewScanner(statement), observeSource: func(name Token) { names = append(names, name.Unquote()) }}
+	_, err := p.parseInput()
+	return names, err
+}
+
+func (p *parser) parseInput() (_ Statement, err error) {
+	defer sqlstate.RecoverError(&err)
 	p.takeToken()
 	parsed := p.parseStatement()
 	if p.token.Kind != KindEnd {
@@ -33,6 +46,8 @@ type parser struct {
 	// previousEnd is the offset that follows the last consumed token.
 	previousEnd       int
 	depth, tokenCount int
+	// observeSource, unless it is nil, receives the name of each Source that is read.
+	observeSource func(name Token)
 }
 
 func (p *parser) isPostgreSQL() bool { return p.scanner.dialect == PostgreSQL }
