@@ -8,7 +8,7 @@ import (
 // checkSplitTrigger refuses every part of a CREATE TRIGGER that the client split at its semicolons, as
 // psql does. The statements of the body would otherwise run, and END would commit.
 func (c *connection) checkSplitTrigger(run *execution) error {
-	const hint = `In psql, write the semicolons inside a trigger as \; or run the script with quorate sql.`
+	const hint = `In psql, write \; for each semicolon inside a trigger.`
 	if run.IsPartialTrigger {
 		c.isInSplitTrigger = true
 		return sqlstate.NewError(sqlstate.SyntaxError, "CREATE TRIGGER arrived without the END of its body").WithHint(hint)

@@ -42,7 +42,7 @@ func TestDocumentedRebuildKeepsConcurrentWrites(t *testing.T) {
 			sql, _, _ = strings.Cut(sql, "RESET quorate.batched;")
 			requireContains(t, node.executeRequest(newBatchedRequest(sql)), "id 0")
 		} else {
-			node.mustExecute(block)
+			node.mustExecute(strings.ReplaceAll(block, `\;`, ";"))
 		}
 	}
 	isFinished.Store(true)
