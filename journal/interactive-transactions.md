@@ -1,5 +1,7 @@
 # Interactive transactions
 
+Release 0.3.0 replaced the priority lock described here by `rowid-reservation.md` and `row-locks.md`. The [last section](#speed-without-the-priority-lock) has the results.
+
 ## Problem
 
 `BEGIN ... COMMIT` must be strictly serializable, and an idle transaction must not block the single writer.
@@ -50,3 +52,44 @@ A follower closes its link when the leader changes, so every forwarded `COMMIT` 
 | **Give the commit a key, and propose an empty request under the same key** | Chosen. The log orders the two, and the second is refused. A conflict does not store its key, so a stored key means that the transaction committed |
 
 It needs no new kind of command. A forwarded commit now takes one slot in the ring of keys. The empty request is a marked retry (`idempotency.md`), so an evicted key gives 40003 and never a false 40001. A client's own key is left alone, because the empty request would use it up and its retry would then be refused.
+
+## Speed without the priority lock
+
+Five nodes, or PostgreSQL 18.6 with four standbys, shared one virtual machine of 32 cores with the generator. Its host was busy: most runs lost 5 to 9 cores to it, and the same case varied by a factor of 2. Each figure is one run of 2 to 4 s, in transactions per second at the best connection count.
+
+| Load | Quorate | `READ COMMITTED` | `SERIALIZABLE` (conflicts) | Stolen cores |
+|---|---|---|---|---|
+| Interactive, Zipfian, 1,000,000 shipments | 23,251 | 3,596 | | Not recorded |
+| The same on 200,000 | 20,148 | 2,984 | 1,739 (70%) | 5 to 9 |
+| Uniform keys, 200,000 | 15,470 | 10,513 | | 5 to 9 |
+| Read-modify-write, Zipfian, 1,000,000 | 4,518 | 2,758 | | Not recorded |
+| The same on 200,000 | 2,056 | 1,302 | 1,873 (71%) | 5 to 9 |
+| `tpcb-like` at scale 100 | 17,997 | 3,443 | 2,652 (36%) | Not recorded |
+
+Quorate's conflict rate was 0.00% in each. Most of its lead comes from increments of a busy row, which PostgreSQL serializes and Quorate does not: with uniform keys the ratio is 1.5, and 0.74 at 64 connections. The slowest read-modify-write took 0.42 s, against 2.9 s. Through followers the second row reached 15,732 on 1,000,000 shipments (6.4 cores stolen).
+
+### The main job misses its target
+
+| Rated load with interactive writes | Stolen cores | Write p50 | Write p99 | Read p99 |
+|---|---|---|---|---|
+| No churn, 0.4 GB, 6 s | 1.1 | 7.5 ms | 14.6 ms | 4.5 ms |
+| 8 replacements, 2 GB, 133 s | 5.7 | 26.6 ms | 729 ms | 664 ms |
+| Of these, the 33 s with all voters | | | 56 ms | 18 ms |
+
+The target is 20 ms. No request failed, and the only conflicts were 99 at the two leader changes. Those changes set the p99: writes resumed after 150 ms, but requests then queued for up to 1.2 s. Two causes are suspected and neither was tested. The leader used 12.0 cores, which is its processor limit. A new leader also opens a SQLite instance for each waiting transaction at once.
+
+### Where the time goes
+
+At saturation (30,007 per second, 1,000 connections, 0.6 cores stolen) the writer is the limit, at 33 µs for each transaction. The leader spends 511 µs in all: about 130 in the private execution, 115 in system calls and 55 in the scheduler. With 32 clients on one core, `BenchmarkInteractiveTransaction` needs only 16 µs in the writer and 33 outside it, probably because fewer instances share the processor's caches.
+
+| Change | Result | Kept |
+|---|---|---|
+| Close idle connections by age, not above 256 | 1,000 connections: from 3,197 (5.6 cores stolen) and 15,369 to 30,007 per second. Opening and closing had been 27% of the leader's time | Yes |
+| Keep `ROLLBACK` prepared | Removes 1.4 µs of parsing from the profile | Yes |
+| Allocate the log once, reuse the digester | From 45 to 38 allocations | Yes |
+| Keep unchanged pages in the private cache | Median 66 µs against 74, with ranges of 53 to 77 and 69 to 88 | No |
+| No journal on the private version | Median 70 µs, range 48 to 78 | No |
+
+In five alternating runs of the benchmark, none of the last four differed from the baseline (53 to 82 µs) by more than the noise. The last two were experiments of a few lines that ignored failed statements, and neither relieves the writer.
+
+Not built: skipping the confirmation round at `BEGIN`, because a transaction that rolls back would have shown a stale read; and sending `BEGIN` with the first forwarded statement, which saves one of five round trips between nodes but turns an outdated schema, now retried unseen, into a conflict.
