@@ -86,7 +86,7 @@ spec:
             - {name: runtime, mountPath: /run/quorate, subPathExpr: $(NAMESPACE)}
       containers:
         - name: quorate
-          image: quorate:0.2.0
+          image: quorate:0.3.0
           env:
             - name: POD
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
