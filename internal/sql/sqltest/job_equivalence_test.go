@@ -1,0 +1,47 @@
+package sqltest
+
+import (
+	"testing"
+
+	"quorate/api"
+	"quorate/internal/harness/require"
+)
+
+func TestFailedStatementHasNoEffectWhenAJobFallsBackToTheWriter(t *testing.T) {
+	const journaledCommandCount = 4096 // The writer turns its journal off after this many commands.
+	node := newJobNode(t, jobSchema)
+	transaction := node.beginTransaction()
+	requireContains(t, transaction.runSQL("INSERT INTO other VALUES (1, 'partial'), (1, 'duplicate')"), "UNIQUE")
+	requireContains(t, transaction.runSQL("UPDATE big SET n = -n"), "changed 6000")
+	requireEqual(t, transaction.runSQL("PRAGMA quick_check"), "ok") // It cannot run on a private version.
+	node.runAtPhase("executing on the writer", func(api.Job) {
+		for range journaledCommandCount {
+			node.executeAtomic("SELECT 1")
+		}
+	})
+	require.NoError(t, transaction.commitToNode())
+	requireEqual(t, node.countPhase("executing on the writer"), 1)
+	requireEqual(t, node.querySQL("SELECT count(*) FROM other"), "0")
+	node.requireIntegrity()
+}
+
+func TestDropIndexJobKeepsATriggerWithTheSameName(t *testing.T) {
+	node := newJobNode(t, jobSchema, "CREATE INDEX big_body ON big (body)", "CREATE TRIGGER big_body AFTER DELETE ON other BEGIN SELECT 1; END")
+	node.mustExecute("DROP INDEX big_body")
+	requireEqual(t, node.countPhase("catching up"), 1)
+	requireEqual(t, node.querySQL("SELECT type FROM sqlite_schema WHERE name = 'big_body'"), "trigger")
+}
+
+func TestDropTableJobResolvesTheDeferredViolationsOfItsRows(t *testing.T) {
+	setup := []string{
+		"CREATE TABLE parent (id INTEGER PRIMARY KEY, body); INSERT INTO parent (id) VALUES (1), (2)",
+		"CREATE TABLE child (id INTEGER REFERENCES parent DEFERRABLE INITIALLY DEFERRED, body); CREATE INDEX child_id ON child (id)",
+		"INSERT INTO child SELECT min(value, 2), zeroblob(2000) FROM generate_series(1, 3000)",
+	}
+	const sql = "DELETE FROM parent WHERE id = 1; DROP TABLE child"
+	node, serial := newJobNode(t, setup...), newSerialNode(t, setup...)
+	requireEqual(t, node.executeAtomic(sql), serial.executeAtomic(sql))
+	requireEqual(t, node.countPhase("catching up"), 1)
+	requireSameContent(t, node.testNode, serial)
+	node.requireIntegrity()
+}
