@@ -46,7 +46,8 @@ func (e *executor) prepareSession(command *Command) error {
 			return err
 		}
 	}
-	return e.session.SetJournal(policy.journaledRunCount > 0)
+	// Without a journal, a failed statement keeps its partial changes.
+	return e.session.SetJournal(policy.journaledRunCount > 0 || command.hasFailedStatement())
 }
 
 func (e *executor) openSession() (err error) {
