@@ -29,16 +29,16 @@ func (c *schemaChange) dropObject(connection *session.Session, drop *syntax.Drop
 	if !drop.Object.IsAny("TABLE", "INDEX") {
 		return false, nil
 	}
-	schemaColumn, statisticsColumn := "tbl_name", "tbl"
+	schemaFilter, statisticsColumn := "tbl_name", "tbl"
 	if drop.Object.Is("INDEX") {
-		schemaColumn, statisticsColumn = "name", "idx"
+		schemaFilter, statisticsColumn = "type = 'index' AND name", "idx" // A trigger can have the same name.
 	}
 	comparison := " = " + syntax.QuoteString(drop.Name.Unquote()) + " COLLATE NOCASE"
-	roots, err := queryRoots(connection, "tbl_name NOT GLOB 'sqlite_*' AND "+schemaColumn+comparison)
+	roots, err := queryRoots(connection, "tbl_name NOT GLOB 'sqlite_*' AND "+schemaFilter+comparison)
 	if len(roots) == 0 || len(roots) > maxDetachedRootCount {
 		return false, err
 	}
-	edit := "DELETE FROM sqlite_schema WHERE " + schemaColumn + comparison
+	edit := "DELETE FROM sqlite_schema WHERE " + schemaFilter + comparison
 	err = connection.ForEachRow("SELECT name FROM sqlite_schema WHERE name IN ('sqlite_stat1', 'sqlite_stat4', 'sqlite_sequence')", func(row []query.Value) error {
 		if name := getText(row[0]); name != "sqlite_sequence" {
 			edit += fmt.Sprintf("; DELETE FROM %s WHERE %s%s", name, statisticsColumn, comparison)
