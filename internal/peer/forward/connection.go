@@ -53,7 +53,7 @@ func (c *connection) run(ctx context.Context, dial DialFunc) {
 	close(c.dialed)
 	go c.writer.writeBatches()
 	defer context.AfterFunc(ctx, c.writer.close)()
-	err = c.deliverReplies(bufio.NewReaderSize(conn, ioBufferBytes))
+	err = c.deliverReplies(newStreamReader(conn))
 	c.writer.close()
 	c.failCalls(err)
 }
@@ -65,6 +65,10 @@ func (c *connection) deliverReplies(reader *bufio.Reader) error {
 		header, payload, err := readFrame(reader, next.payload)
 		if err != nil {
 			return err
+		}
+		if header.kind == frameHeartbeat {
+			next.release()
+			continue
 		}
 		if header.kind != frameRecords && header.kind != frameResponse {
 			return fmt.Errorf("%w: frame kind %d is not a reply", codec.ErrMalformed, header.kind)

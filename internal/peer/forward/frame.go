@@ -47,6 +47,7 @@ const (
 	frameCredit                                   // Number of consumed bytes, unanswered.
 	frameRecords                                  // Result records.
 	frameResponse                                 // Error, return value, the last result records.
+	frameHeartbeat                                // Empty, unanswered. Both ends send it.
 )
 
 // canCommit reports whether a request of this kind can change durable state.

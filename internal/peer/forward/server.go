@@ -55,7 +55,7 @@ func Serve(ctx context.Context, conn net.Conn, database service.Database, handle
 	}
 	context.AfterFunc(serverContext, s.writer.close)
 	s.goroutines.Go(s.writer.writeBatches)
-	err := s.dispatchFrames(bufio.NewReaderSize(conn, ioBufferBytes))
+	err := s.dispatchFrames(newStreamReader(conn))
 	cancel()
 	s.stopWorkers()
 	s.goroutines.Wait()
@@ -86,7 +86,7 @@ func (s *server) dispatchFrames(reader *bufio.Reader) (err error) {
 		switch {
 		case errors.Is(err, memory.ErrExhausted):
 			err = s.refuseCall(header, query.NewError(query.ClassOverloaded, "on the leader, %v", err))
-		case err != nil:
+		case err != nil, header.kind == frameHeartbeat:
 		case header.kind >= frameQuery && header.kind <= frameCommit:
 			buffer, err = s.startCall(header, buffer)
 		default:

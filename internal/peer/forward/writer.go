@@ -81,6 +81,7 @@ func (w *frameWriter) dequeueLocked(replacement []byte) []byte {
 // writeBatches runs until the writer is closed. A failed write closes it.
 func (w *frameWriter) writeBatches() {
 	defer w.close()
+	w.scheduleHeartbeat()
 	var batch []byte
 	for range w.wake {
 		// Runnable goroutines add their frames first. On an idle process this returns at once.
