@@ -14,8 +14,10 @@ import (
 var ErrUncertain = errors.New("this release cannot be sure of its outcome")
 
 var (
-	errNearLimit      = fmt.Errorf("%w, because it may have exceeded a limit of the release that logged it", ErrUncertain)
-	errChangedMessage = fmt.Errorf("%w, because it depends on the text of an error message", ErrUncertain)
+	errNearLimit           = fmt.Errorf("%w, because it may have exceeded a limit of the release that logged it", ErrUncertain)
+	errChangedMessage      = fmt.Errorf("%w, because it depends on the text of an error message", ErrUncertain)
+	errChangedPlaceholders = fmt.Errorf("%w, because it has hundreds of repeated or numbered placeholders", ErrUncertain)
+	errForeignKeyMismatch  = fmt.Errorf("%w, because it suspends a foreign key that has no parent key", ErrUncertain)
 )
 
 // changedBehavior matches the words and names that release 0.2.0 refused, or ran in another way.
@@ -25,21 +27,53 @@ var changedBehavior = regexp.MustCompile(`(?i)^(sqlite_(version|source_id|compil
 const countUnavailableModulesSQL = `SELECT count(*) FROM sqlite_schema
 	WHERE type = 'table' AND rootpage = 0 AND sql NOT LIKE '%USING fts5%' AND sql NOT LIKE '%USING rtree%'`
 
-// hasUnusableTables reports whether a restored schema has a foreign key without a parent key, or a table
-// without a module. Release 0.2.0 refused more migrations of such a schema than this release does.
-func (r *Replayer) hasUnusableTables() bool {
+// hasUnavailableModules reports whether a restored schema has a table that release 0.2.0 could not drop.
+func (r *Replayer) hasUnavailableModules() bool {
 	tableCount, err := r.session.QueryInteger(countUnavailableModulesSQL)
-	return tableCount > 0 || errors.Join(err, r.session.Execute("EXPLAIN PRAGMA foreign_key_check")) != nil
+	return tableCount > 0 || err != nil
+}
+
+// isChangedSetting reports whether name and the following tokens set a PRAGMA to a number that release 0.2.0 read as false.
+func isChangedSetting(name syntax.Token, following syntax.Scanner) bool {
+	if !(syntax.Token{Text: name.Unquote()}).IsAny("foreign_keys", "defer_foreign_keys", "legacy_alter_table") {
+		return false
+	}
+	value := following.Next()
+	for value.IsAny("=", "==", "(", "+") {
+		value = following.Next()
+	}
+	return syntax.IsPragmaEnabled(value.Unquote()) && !(syntax.Token{Text: value.Unquote()}).IsAny("1", "on", "true", "yes")
+}
+
+// hasChangedPlaceholders reports whether the releases may differ in the limit, the order or the column
+// names of the placeholders of statement. Both replace many names by "?", but under different conditions.
+func hasChangedPlaceholders(statement string) bool {
+	const minReplacedCount, maxPlaceholderCount = 256, 32766
+	distinctNames, namedCount, hasQuestionMark := map[string]bool{}, 0, false
+	scanner := syntax.NewScanner(statement)
+	for token := scanner.Next(); token.Kind != syntax.KindEnd && namedCount <= maxPlaceholderCount; token = scanner.Next() {
+		hasQuestionMark = hasQuestionMark || token.Text[0] == '?'
+		if token.Kind == syntax.KindParameter && token.Text != "?" {
+			distinctNames[token.Text] = true
+			namedCount++
+		}
+	}
+	return namedCount >= minReplacedCount && (hasQuestionMark || len(distinctNames) < minReplacedCount || namedCount > maxPlaceholderCount)
 }
 
 func (r *Replayer) checkUnchangedBehavior(statements []query.Statement) error {
 	for _, statement := range statements {
+		for sql, rest := syntax.CutStatement(statement.SQL); sql != ""; sql, rest = syntax.CutStatement(rest) {
+			if hasChangedPlaceholders(sql) {
+				return errChangedPlaceholders
+			}
+		}
 		scanner := syntax.NewScanner(statement.SQL)
 		var previous syntax.Token
 		for token := scanner.Next(); token.Kind != syntax.KindEnd; previous, token = token, scanner.Next() {
 			isRowLock := previous.Is("FOR") && !token.Is("EACH")
 			if token.Kind != syntax.KindString && changedBehavior.MatchString(token.Unquote()) || isRowLock ||
-				token.IsAny("DROP", "FOREIGN_KEYS") && r.hasUnusableTables() {
+				isChangedSetting(token, scanner) || token.Is("DROP") && r.hasUnavailableModules() {
 				return fmt.Errorf("%w, because it uses %.40q", ErrUncertain, token.Text)
 			}
 		}

@@ -112,6 +112,9 @@ func (r *Replayer) replayTransaction(run *commandRun, start, end int) (query.Out
 	if r.session.WasInterrupted() || r.work.isNearLimit() || len(run.results.Buffer) > query.MaxWriteResultBytes/2 {
 		return outcome, errNearLimit
 	}
+	if r.session.HasUncheckedForeignKeys() {
+		return outcome, errForeignKeyMismatch
+	}
 	isStateful := r.session.TransactionTraits()&session.TraitStateful != 0
 	if outcome.Error != nil {
 		r.pages.Rollback()

@@ -73,6 +73,12 @@ func (s *Session) adjustForeignKeys(statement *preparedStatement) (err error) {
 	return nil
 }
 
+// HasUncheckedForeignKeys reports whether the last transaction suspended foreign keys while one had a mismatch.
+func (s *Session) HasUncheckedForeignKeys() bool {
+	initial := s.transaction.foreignKeys.initial
+	return initial != nil && len(initial.mismatches) > 0
+}
+
 // isReferenced reports whether another table has a foreign key to table.
 func (s *Session) isReferenced(table string) (bool, error) {
 	referenceCount, err := s.QueryInteger(fmt.Sprintf(`SELECT count(*)
