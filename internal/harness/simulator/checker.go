@@ -17,6 +17,7 @@ type checker struct {
 	hashes []uint64
 	// view is the last committed view, and admissions the first view index of each incarnation.
 	view         *membership.View
+	viewTerm     raft.Term // The term of the entry that holds view.
 	admissions   map[membership.Incarnation]raft.Index
 	leaders      map[raft.Term]*process
 	incarnations map[membership.Incarnation]*incarnationRecord
@@ -73,7 +74,8 @@ func (c *checker) checkStart(started *process) *incarnationRecord {
 		}
 	}
 	// A redemption keeps its nonce across restarts, and persists nothing.
-	if record == nil || started.store.Verdict == identity.VerdictSealed {
+	isRedemption := started.store.Verdict == identity.VerdictSealed && !slices.Contains(started.store.Lineage, started.self.Incarnation())
+	if record == nil || isRedemption {
 		record = &incarnationRecord{lastIndexByTerm: map[raft.Term]raft.Index{}}
 		c.incarnations[started.self.Incarnation()] = record
 	} else if started.store.Verdict != identity.VerdictContinued || persistCount < record.persistCount {
@@ -200,16 +202,17 @@ func (c *checker) checkCommittedView(entry raft.Entry) {
 		return
 	}
 	previous, continued := c.view, view.Members
-	c.view = view
+	isReversal := previous != nil && entry.Term == c.viewTerm && slices.Equal(view.Members, previous.OldMembers)
+	c.view, c.viewTerm = view, entry.Term
 	if view.IsJoint() {
 		continued = view.OldMembers
 		c.statistics.ViewChangeCount++
 	} else if view.Reason == raft.ReasonColdStart {
 		c.statistics.ColdStartCount++
 	}
-	// A final view completes the joint view before it or reverts it.
+	// A final view completes the joint view before it, or reverts it in the same term.
 	if previous != nil && (view.IsJoint() == previous.IsJoint() || view.ClusterID != previous.ClusterID ||
-		!slices.Equal(continued, previous.Members) && !slices.Equal(continued, previous.OldMembers)) {
+		!slices.Equal(continued, previous.Members) && !isReversal) {
 		c.reportViolation(ViolationViewChange, "%s follows %s", formatView(view), formatView(previous))
 	}
 	for _, member := range view.Members {
