@@ -45,3 +45,23 @@ func TestDropTableJobResolvesTheDeferredViolationsOfItsRows(t *testing.T) {
 	requireSameContent(t, node.testNode, serial)
 	node.requireIntegrity()
 }
+
+func TestLongMigrationWithoutConcurrentWritesHasNoConflict(t *testing.T) {
+	const treeSchema = `CREATE TABLE tree (id INTEGER PRIMARY KEY, parent INTEGER REFERENCES tree, body); CREATE INDEX tree_parent ON tree (parent);
+		INSERT INTO tree SELECT value, NULL, zeroblob(2000) FROM generate_series(1, 3000)`
+	for name, statements := range map[string][]string{
+		"row count of a drop":   {"DROP TABLE tree"},
+		"root page of an index": {"CREATE INDEX tree_length ON tree (length(body))", "SELECT * FROM sqlite_master"},
+		"root page of a table":  {"CREATE TABLE copy AS SELECT * FROM tree", "SELECT * FROM sqlite_schema"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node := newJobNode(t, treeSchema)
+			transaction := node.beginTransaction()
+			transaction.runSQL(statements...)
+			require.NoError(t, transaction.commitToNode())
+			serial := newSerialNode(t, treeSchema, statements[0])
+			requireEqual(t, node.querySQL("SELECT name FROM sqlite_schema"), serial.querySQL("SELECT name FROM sqlite_schema"))
+			node.requireIntegrity()
+		})
+	}
+}
