@@ -194,6 +194,10 @@ func (c *schemaChange) runCommand(head *writer.Head) (writer.Outcome, error) {
 		}
 	}
 	outcome, err := head.Run(c.command, writer.RunOptions{Substitute: c.substituteStatement, CheckCanceled: c.checkCanceled})
+	// Only SQLite's own DROP TABLE resolves the deferred violations of the table's rows, and counts those rows.
+	if outcome.Failure != nil && len(c.detachedRoots) > 0 {
+		return writer.Outcome{}, errUnsupported
+	}
 	if err != nil || outcome.Failure != nil {
 		return outcome, err
 	}
