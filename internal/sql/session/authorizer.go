@@ -41,8 +41,9 @@ const TraitsWithEffects = TraitWrites | TraitStateful | traitSavepoint | traitEn
 
 // findings is what the authorizer has seen of one statement.
 type findings struct {
-	traits       Traits
-	droppedTable string
+	traits         Traits
+	droppedTable   string
+	readsRootPages bool
 	// scopedPragma names a PRAGMA whose effect ends with the transaction.
 	scopedPragma string
 	// settingsTables lists the written tables that are named like those in which FTS5 stores settings.
@@ -73,7 +74,9 @@ func (a *authorizer) Authorize(action sqlite.Action, first, second, database str
 		return sqlite.Allow
 	}
 	switch action {
-	case sqlite.ActionSelect, sqlite.ActionRecursive, sqlite.ActionRead, sqlite.ActionFunction:
+	case sqlite.ActionSelect, sqlite.ActionRecursive, sqlite.ActionFunction:
+	case sqlite.ActionRead:
+		a.findings.readsRootPages = a.findings.readsRootPages || first == "sqlite_master" && second == "rootpage"
 	case sqlite.ActionInsert, sqlite.ActionUpdate, sqlite.ActionDelete:
 		if first == "sqlite_stat4" && action != sqlite.ActionDelete {
 			return a.deny("table sqlite_stat4 may not be modified: every connection loads it into memory")

@@ -82,6 +82,9 @@ func (r *scriptRun) runStatement(statement *preparedStatement, sql string) error
 	s.lastRunTraits |= statement.traits
 	s.transaction.traits |= statement.traits
 	s.transaction.unusedPragma = statement.scopedPragma
+	if statement.readsRootPages && statement.traits&TraitChangesSchema == 0 && s.transaction.traits&TraitChangesSchema != 0 {
+		s.transaction.hasReadNewRootPages = true
+	}
 	if s.transaction.traits&TraitStateful != 0 {
 		if err := s.adjustForeignKeys(statement); err != nil {
 			return err

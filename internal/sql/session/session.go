@@ -98,8 +98,9 @@ type Session struct {
 type transactionState struct {
 	traits Traits
 	// unusedPragma names a transaction-scoped PRAGMA that no statement has followed yet.
-	unusedPragma string
-	foreignKeys  foreignKeyState
+	unusedPragma        string
+	foreignKeys         foreignKeyState
+	hasReadNewRootPages bool
 }
 
 type host struct {
@@ -258,3 +259,6 @@ func (s *Session) StatementTraits() Traits { return s.lastRunTraits }
 
 // TransactionTraits returns the union of the traits of the statements since Begin.
 func (s *Session) TransactionTraits() Traits { return s.transaction.traits }
+
+// HasReadNewRootPages reports whether the transaction has read sqlite_schema.rootpage after a schema change.
+func (s *Session) HasReadNewRootPages() bool { return s.transaction.hasReadNewRootPages }

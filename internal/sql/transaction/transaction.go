@@ -163,6 +163,7 @@ func (t *Transaction) Commit(ctx context.Context, idempotencyKey string) error {
 		return nil
 	}
 	log := t.log
+	log.DependsOnPageNumbers = t.connection.Session.HasReadNewRootPages()
 	t.closeLocked(errTransactionEnded)
 	t.unlockAfterCall()
 	log.Request.IdempotencyKey, log.LockOwner = idempotencyKey, &t.claims.owner

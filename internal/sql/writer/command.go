@@ -34,6 +34,8 @@ type Command struct {
 	Observations []Observation
 	// LockOwner holds the row locks of a transaction, whose commit may add to them. It is nil for a request.
 	LockOwner *rowlock.Owner
+	// DependsOnPageNumbers keeps a transaction on the executor. A job allocates other pages, so it would always conflict.
+	DependsOnPageNumbers bool
 }
 
 // NewCommand returns the command that runs request at the time now, with a new random seed.

@@ -69,7 +69,7 @@ func (e *executor) poll() *query.Error {
 func (e *executor) shouldBecomeJob() bool {
 	const schemaChangeDivisor, idleFactor, bytesPerThreshold, maxSizeFactor = 10, 50, 128 << 10, 10
 	running, threshold := &e.running, e.options.LongWriteThreshold
-	if running.options.IsUnlimited || !running.write.command.isAtomic() || threshold < 0 {
+	if running.options.IsUnlimited || !running.write.command.isAtomic() || running.write.command.DependsOnPageNumbers || threshold < 0 {
 		return false
 	}
 	if e.queue.waitingCount.Load() == 0 {
