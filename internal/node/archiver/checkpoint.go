@@ -14,7 +14,7 @@ const (
 	// exportLifetime bounds the time for which a version is pinned, and the work that a leader change repeats.
 	exportLifetime = 5 * time.Second
 	// minCheckpointLogBytes keeps a small database from a checkpoint after every few writes.
-	minCheckpointLogBytes = 64 << 20
+	minCheckpointLogBytes = 512 << 20
 	// A byte of log takes about as long to restore as logCostFactor bytes of a checkpoint's pages.
 	logCostFactor = 8
 )
@@ -25,7 +25,9 @@ func (s *session) isCheckpointDue(latest *archive.Checkpoint) bool {
 		return true
 	}
 	isOld := time.Since(latest.EndTime) >= min(s.options.CheckpointInterval, s.options.Retention)
-	return s.getHead().LastIndex > latest.EndIndex && (isOld || s.logBytes.Load() >= max(minCheckpointLogBytes, latest.SizeBytes()/logCostFactor))
+	head := s.getHead()
+	hasLongLog := int64(head.RecentLogBytes) >= max(minCheckpointLogBytes, latest.SizeBytes()/logCostFactor)
+	return head.LastIndex > latest.EndIndex && (isOld || hasLongLog)
 }
 
 func (s *session) planCheckpoint(ctx context.Context, number, minimumIndex uint64) (*archive.Checkpoint, error) {

@@ -94,7 +94,6 @@ func (m *maintenance) writeCheckpointIfDue(ctx context.Context) error {
 	if err != nil || checkpoint == nil {
 		return err
 	}
-	coveredLogBytes := m.logBytes.Load()
 	if m.latest != nil {
 		if err := m.history.ForgetUnusableChunks(ctx, m.latest, m.findOldestBaseIndex(ctx)); err != nil {
 			return err
@@ -103,7 +102,9 @@ func (m *maintenance) writeCheckpointIfDue(ctx context.Context) error {
 	if err := m.finishCheckpoint(ctx, checkpoint, m.latest); err != nil {
 		return err
 	}
-	m.logBytes.Add(-coveredLogBytes)
+	if err := m.updateHead(ctx, func(updated *archive.Head) { updated.RecentLogBytes -= head.RecentLogBytes }); err != nil {
+		return err
+	}
 	return m.loadCheckpoints(ctx)
 }
 

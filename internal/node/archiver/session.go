@@ -24,8 +24,6 @@ type session struct {
 	// initial is the first checkpoint of a history that this session began, until it is being copied.
 	initial *archive.Checkpoint
 	meter   archive.ChangeMeter
-	// logBytes is the size of the entries that this session has stored since the last checkpoint began.
-	logBytes atomic.Int64
 	// maintenanceError is the last failure of a checkpoint or of retention, or nil.
 	maintenanceError atomic.Pointer[error]
 
@@ -60,6 +58,7 @@ func (s *session) shipLog(ctx context.Context, startTime time.Time) error {
 	if err != nil {
 		return err
 	}
+	var logBytes uint64
 	for lastIndex := s.getHead().LastIndex; lastIndex < commitIndex; {
 		entries, err := s.source.ReadEntries(ctx, lastIndex+1, commitIndex, maxSegmentBytes)
 		if err != nil {
@@ -69,12 +68,15 @@ func (s *session) shipLog(ctx context.Context, startTime time.Time) error {
 			return err
 		}
 		for _, entry := range entries {
-			s.logBytes.Add(int64(len(entry.Data)))
+			logBytes += uint64(len(entry.Data))
 		}
 		lastIndex = entries[len(entries)-1].Index
 		s.updateStatus(func(status *api.Archive) { status.ArchivedIndex = lastIndex })
 	}
-	return s.updateHead(ctx, func(head *archive.Head) { head.LastIndex, head.EndTime = max(head.LastIndex, commitIndex), startTime })
+	return s.updateHead(ctx, func(head *archive.Head) {
+		head.LastIndex, head.EndTime = max(head.LastIndex, commitIndex), startTime
+		head.RecentLogBytes += logBytes
+	})
 }
 
 func (s *session) getHead() archive.Head {

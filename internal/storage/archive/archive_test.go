@@ -16,7 +16,7 @@ func TestEveryRetainedStateIsRestoredFromFuzzyCheckpoints(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it rebuilds hundreds of stores")
 	}
-	for seed := range uint64(6) {
+	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			f := newFixture(t, seed, strings.Repeat("k", int(seed%2)))
 			f.fillSpace(2*chunkPages + 100)

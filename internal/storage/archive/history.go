@@ -56,6 +56,8 @@ type Head struct {
 	EndTime   time.Time
 	// A checkpoint exists for each number from FirstCheckpoint to LastCheckpoint. Both are 0 without any.
 	FirstCheckpoint, LastCheckpoint uint64
+	// RecentLogBytes is about the size of the entries since the last checkpoint began.
+	RecentLogBytes uint64
 }
 
 // History reads and writes the objects of one history.
@@ -144,6 +146,7 @@ func (h *Head) decode(reader *codec.Reader) {
 		ClusterName: reader.ReadString(), Predecessor: reader.ReadString(),
 		StartTime: time.UnixMilli(reader.ReadInt()), EndTime: time.UnixMilli(reader.ReadInt()),
 		StartIndex: reader.ReadUint(), LastIndex: reader.ReadUint(), FirstCheckpoint: reader.ReadUint(), LastCheckpoint: reader.ReadUint(),
+		RecentLogBytes: reader.ReadUint(),
 	}
 }
 
@@ -152,7 +155,7 @@ func (h *Head) decode(reader *codec.Reader) {
 func (h *History) PutHead(ctx context.Context, head Head) error {
 	content := codec.AppendString(codec.AppendString(nil, head.ClusterName), head.Predecessor)
 	content = codec.AppendInt(codec.AppendInt(content, head.StartTime.UnixMilli()), head.EndTime.UnixMilli())
-	content = appendUints(content, head.StartIndex, head.LastIndex, head.FirstCheckpoint, head.LastCheckpoint)
+	content = appendUints(content, head.StartIndex, head.LastIndex, head.FirstCheckpoint, head.LastCheckpoint, head.RecentLogBytes)
 	sequence := uint64(time.Now().UnixMicro())
 	if count := len(h.headNames); count > 0 {
 		sequence = max(sequence, parseNumbers(h.headNames[count-1], 1)[0]+1)

@@ -3,9 +3,11 @@ package objectstore
 import (
 	"context"
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 )
@@ -113,25 +115,41 @@ func (s *directoryStore) Get(ctx context.Context, name string) ([]byte, error) {
 }
 
 func (s *directoryStore) List(ctx context.Context, directory, startAfter string) ([]string, error) {
-	return runCancelable(ctx, s, func() (names []string, _ error) {
-		entries, err := os.ReadDir(filepath.Join(s.root, directory))
-		if errors.Is(err, fs.ErrNotExist) {
-			return nil, nil
-		}
-		for _, entry := range entries {
-			if strings.HasPrefix(entry.Name(), temporaryPrefix) {
-				s.removeIfAbandoned(entry)
-			} else if entry.Name() > startAfter {
-				names = append(names, entry.Name())
-			}
-		}
-		return names, err
-	})
+	return runCancelable(ctx, s, func() ([]string, error) { return listDirectory(filepath.Join(s.root, directory), startAfter) })
 }
 
-func (s *directoryStore) removeIfAbandoned(temporary fs.DirEntry) {
-	if information, err := temporary.Info(); err == nil && time.Since(information.ModTime()) > abandonedFileAge {
-		_ = os.Remove(filepath.Join(s.root, temporary.Name())) // A reader may lack the permission.
+// listDirectory filters before it sorts, because a directory can have a million files.
+func listDirectory(path, startAfter string) (names []string, _ error) {
+	directory, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer directory.Close()
+	for {
+		batch, err := directory.Readdirnames(1024)
+		if errors.Is(err, io.EOF) {
+			slices.Sort(names)
+			return names, nil
+		}
+		if err != nil {
+			return nil, err
+		}
+		for _, name := range batch {
+			if strings.HasPrefix(name, temporaryPrefix) {
+				removeIfAbandoned(filepath.Join(path, name))
+			} else if name > startAfter {
+				names = append(names, name)
+			}
+		}
+	}
+}
+
+func removeIfAbandoned(temporaryPath string) {
+	if information, err := os.Stat(temporaryPath); err == nil && time.Since(information.ModTime()) > abandonedFileAge {
+		_ = os.Remove(temporaryPath) // A reader may lack the permission.
 	}
 }
 
