@@ -58,12 +58,12 @@ func (f *fixture) digestStore(store *pagestore.Store) uint64 {
 	version, hasher, page := store.Acquire(), xxh3.New(), make([]byte, pagestore.PageSize)
 	defer version.Release()
 	for space := range pagestore.Space(SpaceCount) {
-		hasher.Write(binary.LittleEndian.AppendUint32(nil, version.PageCount(space)))
+		_, _ = hasher.Write(binary.LittleEndian.AppendUint32(nil, version.PageCount(space)))
 		for number := range version.PageCount(space) {
 			if err := version.ReadPage(space, number, page); err != nil {
 				f.Fatal(err)
 			}
-			hasher.Write(page)
+			_, _ = hasher.Write(page)
 		}
 	}
 	return hasher.Sum64()
