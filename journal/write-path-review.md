@@ -1,13 +1,13 @@
 # Review of the write path of 0.3.0
 
 This is a model-written review. The reviewer wrote none of the reviewed code, and worked by reading it
-and running single tests. It ran no cluster, no fault harness and no race detector.
+and running single tests. It ran no load, no fault harness and no race detector.
 
 ## Scope
 
 `pagestore` (seal and writer), `changeset`, `pipeline`, `statemachine`, `writer`, `sqlite` (revocation and
 rowids), `idempotency`, `job`, `database`, `session`, `transaction`, `rowid`, `rowlock`, `upgrade`, `forward`,
-and Raft's escrow and reversal of a joint view. Of the archive, only the node's source of entries was read.
+`archive`, `archiver`, and Raft's escrow and reversal of a joint view.
 
 ## Faults that were fixed
 
@@ -52,6 +52,7 @@ Options that were rejected:
 | `VACUUM` moves a page that a long write refers to but has not read | The move writes the parent, which the long write has read |
 | A job corrupts the pointer map of a restored file | The import turns `auto_vacuum` off |
 | A restore takes the staging space from a merge | It first completes the redirection, and each step checks its claim |
+| A restore from the archive holds half a change or half a merge | The replay rolls back unfinished parts, and it rebuilds the staging space and the redirection |
 | A reverted joint view coexists with its final view | Each needs a quorum of the old voters, and only the joint view's own term reverts |
 | Two copies of a sealed disk continue | Each needs a majority of fixed witnesses, and the nonce is in no disk image |
 
