@@ -146,7 +146,10 @@ func TestStartupParameters(t *testing.T) {
 	requireCode(t, getConnectError(t, url+"_other"), "3D000")
 	requireCode(t, getConnectError(t, url+"?client_encoding=LATIN1"), "22023")
 	requireCode(t, getConnectError(t, url+"?replication=true"), "42704")
-	client := connectClient(t, url+"?max_protocol_version=3.2&TimeZone=Europe/Berlin&options=-c%20application_name%3Da%5C%20b")
+	if _, err := pgx.Connect(t.Context(), url+"?timezone=Asia/Seoul"); err == nil || !strings.Contains(err.Error(), "22023") {
+		t.Errorf("error = %v for a time zone that would be ignored, expected SQLSTATE 22023", err)
+	}
+	client := connectClient(t, url+"?max_protocol_version=3.2&DateStyle=ISO&TimeZone=Europe/Berlin&options=-c%20application_name%3Da%5C%20b")
 	for name, expected := range map[string]string{"application_name": "a b", "TimeZone": "UTC"} {
 		if actual := client.PgConn().ParameterStatus(name); actual != expected {
 			t.Errorf("%s = %q, expected %q", name, actual, expected)

@@ -75,9 +75,11 @@ func New(parameters map[string]string, isLeader func() bool) (*Settings, error) 
 	if err != nil {
 		return nil, err
 	}
+	// JDBC sends the client's time zone unasked, and an offset with every timestamp. ParameterStatus tells
+	// it the real zone. Any other client names a zone only if its user did.
+	isJDBC := parameters["DateStyle"] == "ISO"
 	for name, value := range parameters {
-		// JDBC and libpq send the client's time zone unasked. ParameterStatus tells them the real one.
-		if name != "options" && !strings.EqualFold(name, "timezone") {
+		if name != "options" && (name != "TimeZone" || !isJDBC) {
 			values[name] = value
 		}
 	}
