@@ -90,3 +90,43 @@ connection would hide a failure. Over the PostgreSQL protocol, the default name 
 still shows backticks.
 
 Not tried: packaging, the `go test` commands, the interactive shell, `member replace` and `recover --data-dir`.
+
+## Release 0.3.0
+
+A second model-written test, of 058fb60, from the README, `docs/` and `--help`; the backup page did not exist yet.
+It used three nodes with 3.5 MB of data on two overloaded cores, so it says nothing about speed or scale.
+
+| Task | Result |
+|---|---|
+| One new node beside two of 0.2.0 | It exited with the right instruction, and 0.2.0 started again on its disk |
+| Upgrade with typed tables written by psql and HTTP, two users and three idempotency keys | Equal replicas, and users kept. No key ran twice; see fault 5 |
+| Drizzle with three workers that read a balance and write it back, during all of the next two rows | 314 acknowledged transactions, each stored once, and no other stored. Balances equal the ledger. 11 failed while their only node was being wiped |
+| Two index builds, `ADD COLUMN`, a batched backfill, a rebuild and `VACUUM` | All 20,001 rows and their sum kept, and the 2,000 rows that refer to them. 1,921 pages became 420 |
+| A wipe of each node's disk and runtime directory, two after SIGTERM and one after SIGKILL | Each was ready within 4 s, and `verify` passed |
+| A delete of 18,101 rows, then `restore --time` from a `file://` archive | The same count and sum in the file, and the same count in the cluster. Times and indexes outside the archive were refused |
+| Loss of all disks and runtime directories | The archive prevented an empty cluster, and the commands in `status` restored the data |
+
+| | Fault | Now |
+|---|---|---|
+| 1 | A batched `DELETE FROM e WHERE id IN (SELECT id FROM e ORDER BY id LIMIT 5000)` deleted all 20,000 rows and succeeded. The manual said only that a subquery runs again in each batch | A batched statement that reads a table that it changes is refused |
+| 2 | No tool ran the documented rebuild: psql split its triggers, and `quorate sql` has no `SET`. The hint said to create the triggers with `quorate sql`, after which updates of the table over the PostgreSQL protocol failed, because those triggers multiply a `NUMERIC` with SQLite's typing | The steps are written for psql, and the hint no longer names the shell. The test of that section had used neither tool, and a `REAL` column |
+| 3 | The rebuild's swap fails on a view, and drops the table's own triggers | The page says what to create again |
+| 4 | With `PGTZ=Asia/Seoul`, `'2026-03-01 09:00'::timestamptz` silently meant 09:00 UTC | The connection is refused. JDBC's zone is still ignored |
+| 5 | Over the PostgreSQL protocol, an identical retry got "already used by a different request" after the upgrade, and after `ADD COLUMN` with `RETURNING *`. The error table implied that nothing had run | **Not fixed**, but in the error table and the changelog. The key's hash would have to cover the client's text instead of its translation |
+| 6 | The hinted conversion of a UUID key failed on its foreign keys, in either order | The page names `defer_foreign_keys` |
+| 7 | After the loss of every disk, the runbook restored the data before the users, so a loopback cluster served it without a password | Users come first |
+
+The first fix for fault 1 compared the sources with the target table alone. A `LIMIT` subquery on a child table
+with `ON DELETE CASCADE` has the same effect, so the changed tables now come from `EXPLAIN`, which includes the
+programs of triggers and foreign keys. The rule also refuses harmless self-joins, such as one that reads only
+columns that the statement leaves alone. Running each subquery once would accept them, but its result would
+have to survive a leader change.
+
+These caveats still describe a silent wrong result under default settings:
+
+| Caveat | Why it remains |
+|---|---|
+| Outside the PostgreSQL protocol, `DELETE ... WHERE code <> "misspelled"` deletes every row | rqlite's clients [write strings that way](double-quotes.md) |
+| Over the PostgreSQL protocol, `LIKE` ignores case and NULL sorts first | The dialect is SQLite's |
+| `BEGIN; UPDATE ...; COMMIT; SELEC 1` in one simple query commits; PostgreSQL runs none of it | The client does receive the `COMMIT` tag before the error |
+| gorqlite, rqlite-js and pyrqlite can run a write twice | They resend without a key |
