@@ -32,6 +32,9 @@ const CountObjectsSQL = "SELECT count(*) FROM sqlite_schema WHERE name NOT GLOB 
 // ErrClosed ends the work that runs during or after Database.Close.
 var ErrClosed = query.NewError(query.ClassUnavailable, "the database is closed")
 
+// ErrMemoryExhausted refuses work for which Options.SessionMemory has no room.
+var ErrMemoryExhausted = query.NewError(query.ClassOverloaded, "%v", memory.ErrExhausted)
+
 // Database is what the readers, the transactions and the writer of one node share. It is safe for
 // concurrent use.
 type Database struct {

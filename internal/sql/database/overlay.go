@@ -4,19 +4,25 @@ import (
 	"iter"
 	"maps"
 
+	"quorate/internal/platform/memory"
 	"quorate/internal/sql/sqlite"
 	"quorate/internal/storage/pagestore"
 )
 
+// Each group of slotGroupCount pages after the first takes about slotGroupBytes from the memory budget.
+const slotGroupCount, slotGroupBytes = 4096, 96 << 10
+
 // PrivatePages holds changed pages in a temporary file.
 type PrivatePages struct {
-	slots map[uint32]uint32 // The index of each page in file.
-	file  *sqlite.TemporaryFile
+	slots         map[uint32]uint32 // The index of each page in file.
+	file          *sqlite.TemporaryFile
+	budget        *memory.Budget
+	acquiredBytes int64
 }
 
 // NewPrivatePages returns an empty set of pages. Reset releases it.
 func (d *Database) NewPrivatePages() *PrivatePages {
-	return &PrivatePages{slots: map[uint32]uint32{}, file: sqlite.NewTemporaryFile(d.TemporaryDirectory)}
+	return &PrivatePages{slots: map[uint32]uint32{}, file: sqlite.NewTemporaryFile(d.TemporaryDirectory), budget: d.SessionMemory}
 }
 
 // Contains reports whether the page number has been written.
@@ -40,6 +46,12 @@ func (p *PrivatePages) WritePage(number uint32, source []byte) error {
 	if !found {
 		slot = uint32(len(p.slots))
 	}
+	if int64(slot/slotGroupCount)*slotGroupBytes > p.acquiredBytes {
+		if !p.budget.TryAcquire(slotGroupBytes) {
+			return ErrMemoryExhausted
+		}
+		p.acquiredBytes += slotGroupBytes
+	}
 	if _, err := p.file.WriteAt(source, int64(slot)*pagestore.PageSize); err != nil {
 		return err
 	}
@@ -49,7 +61,8 @@ func (p *PrivatePages) WritePage(number uint32, source []byte) error {
 
 // Reset removes all pages.
 func (p *PrivatePages) Reset() {
-	p.slots = map[uint32]uint32{}
+	p.budget.Release(p.acquiredBytes)
+	p.slots, p.acquiredBytes = map[uint32]uint32{}, 0
 	p.file.Reset()
 }
 

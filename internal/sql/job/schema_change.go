@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"quorate/internal/sql/database"
 	"quorate/internal/sql/fileformat"
 	"quorate/internal/sql/query"
 	"quorate/internal/sql/session"
@@ -171,6 +172,12 @@ func (r *catchUpRound) runInStep(head *writer.Head) (writer.Outcome, error) {
 
 // applyKeys runs inside the step of head, or outside any step if that is nil.
 func (r *catchUpRound) applyKeys(head *writer.Head) error {
+	const bytesPerKey = 64 // A key is listed as captured, and often as old or new.
+	budget, sizeBytes := r.manager.database.SessionMemory, int64(r.rowCount)*bytesPerKey
+	if !budget.TryAcquire(sizeBytes) {
+		return database.ErrMemoryExhausted
+	}
+	defer budget.Release(sizeBytes)
 	for index, build := range r.builds {
 		build.workspace.head = head
 		err := build.catchUp(r.version, r.keys[index])
