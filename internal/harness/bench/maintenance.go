@@ -215,6 +215,7 @@ func (h *backupHeader) Write(data []byte) (int, error) {
 
 func (h *backupHeader) checkSize(sizeBytes int64) error {
 	pageSize, pageCount := int64(binary.BigEndian.Uint16(h.content[16:])), int64(binary.BigEndian.Uint32(h.content[28:]))
+	pageCount++ // A page with the checksum follows the database.
 	if !bytes.HasPrefix(h.content[:], []byte("SQLite format 3\x00")) || sizeBytes != pageSize*pageCount {
 		return fmt.Errorf("backup has header %q and %d bytes, expected a SQLite file of %d", h.content, sizeBytes, pageSize*pageCount)
 	}
