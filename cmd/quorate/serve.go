@@ -7,7 +7,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"quorate/internal/node/server"
-	"quorate/internal/platform/teardown"
 	"quorate/internal/storage/diskspace"
 )
 
@@ -39,11 +38,6 @@ func newServeCommand() *cobra.Command {
 				"requests_mib", plan.RequestBytes>>20, "max_connections", config.MaxConnections)
 			if os.Getenv("GOGC") == "" {
 				debug.SetGCPercent(serveGCPercent)
-			}
-			if stopHolder, err := teardown.StartHolder(); err != nil {
-				config.Node.Logger.Info("peers will notice a kill of this process only after its memory is freed", "cause", err)
-			} else {
-				defer stopHolder()
 			}
 			diskspace.SetReserveBytes(int64(flags.diskReserveMiB) << 20)
 			return server.Run(command.Context(), config)
