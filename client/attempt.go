@@ -37,6 +37,8 @@ type call struct {
 	isLocal bool
 	// isSpread marks a read that goes to the nodes in turn.
 	isSpread bool
+	// prefersFollower makes a spread call skip the turn of the leader.
+	prefersFollower bool
 	// isProbe marks a call whose response time is never that of a statement.
 	isProbe bool
 	// isCheapToResend lets an attempt leave a silent node after the adaptive timeout.

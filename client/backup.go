@@ -29,7 +29,7 @@ type BackupReport struct {
 // BackupWithReport is Backup that also returns the log index of the image.
 func (c *Client) BackupWithReport(ctx context.Context, destination io.Writer, reportSize func(sizeBytes int64)) (BackupReport, error) {
 	var report BackupReport
-	call := &call{method: http.MethodGet, path: "/db/backup"}
+	call := &call{method: http.MethodGet, path: "/db/backup", isSpread: !c.options.DisableReadSpreading, prefersFollower: true}
 	call.readResponse = func(response *http.Response) (err error) {
 		call.isConsumed.Store(true)
 		if reportSize != nil {

@@ -20,6 +20,9 @@ func (c *Client) send(ctx context.Context, call *call) error {
 	mayHaveExecuted := call.isResumed
 	for attemptCount := 1; ; attemptCount++ {
 		call.node = c.router.chooseEndpoint(call.isSpread)
+		if call.prefersFollower && call.node == c.router.chooseEndpoint(false) {
+			call.node = c.router.chooseEndpoint(call.isSpread)
+		}
 		failure := c.sendTrackedAttempt(ctx, call.node, call)
 		if failure == nil {
 			if call.isCheapToResend {

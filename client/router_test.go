@@ -1,6 +1,7 @@
 package client
 
 import (
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -42,6 +43,15 @@ func TestRouterSpreadsReadsEvenlyOverNodesThatHaveNotFailed(t *testing.T) {
 	router.reportFailure(router.listed[1])
 	router.reportFailure(router.listed[2])
 	expectCounts([3]int{4, 4, 4})
+}
+
+func TestBackupsAvoidTheNodeThatReceivesWrites(t *testing.T) {
+	leader := startNode(t, func(http.ResponseWriter, *http.Request) { t.Error("the leader received a backup request") })
+	client := openClient(t, Options{}, leader.URL, startNode(t, answerSuccess).URL)
+	for range 3 {
+		_, err := client.Backup(t.Context(), io.Discard, nil)
+		require.NoError(t, err)
+	}
 }
 
 func TestReadsReachADiscoveredVoterOnceItIsReady(t *testing.T) {
