@@ -9,8 +9,8 @@ import (
 const (
 	// Reads that find this many rounds or requests unanswered share the next one, so batches grow with
 	// the load. journal/follower-reads.md compares other values.
-	maxReadRoundsInFlight   = 1
-	maxReadRequestsInFlight = 1
+	maxReadRoundsInFlight   = 2
+	maxReadRequestsInFlight = 2
 	// maxQueuedReadRequests bounds the unconfirmed requests of one follower. It repeats a dropped one.
 	maxQueuedReadRequests = 16
 )
