@@ -37,3 +37,25 @@ The build uses a scratch schema with only the table, and lets SQLite compute eve
 
 ## Verification
 
+The property test runs two clients of long operations and one of short writes, and repeats their writes in log order on a node without jobs. All 8 seeds passed. Without page validation, 8 failed. Without passing a long write's rows to an index build, 3 failed. Using pages that were freed after the job's version failed none, so a scripted test covers that. In the fault `interrupt-job`, one run of ten rounds removed the leader in nine of the ten phases, and another run in the tenth.
+
+## Measurements
+
+One run each: five nodes and the generator on 32 cores, the rated load, 2.5 million shipments (half of the target's data), 0.5% stolen CPU, no churn. The baseline's p99 was 1.52 ms for reads and 2.88 ms for writes. No request failed.
+
+| Operation | Returned after; with cleanup | p99 ratio, read and write | Longest write |
+|---|---|---|---|
+| Backup | 0.9 s | 1.0, 1.0 | 5 ms |
+| `ANALYZE` | 1.8 s | 2.0, 4.8 | 40 ms |
+| Batched `UPDATE` of 500,000 rows | 7.0 s | 1.5, 1.6 | 9 ms |
+| Atomic `UPDATE` of 500,000 rows | 4.0 s; 6.5 s | 1.6, 4.0 | 35 ms |
+| `DROP TABLE` | 0.01 s; 12.1 s | 1.5, 1.8 | 29 ms |
+| `CREATE INDEX` | 8.0 s | 3.3, 4.8 | 92 ms |
+| `DROP INDEX` | 0.02 s; 0.7 s | 3.0, 6.0 | 99 ms |
+| `VACUUM` | 1.8 s | 5.1, 26.7 | 165 ms |
+
+**Only the backup meets the target.** The causes were not profiled. `ANALYZE` takes almost no steps and still has 4.8, so the first suspect is the change of the schema version, after which every reader reopens and every connection prepares its statements again. `VACUUM` changes it for each root that it moves, and truncates in one step.
+
+PostgreSQL's `CREATE INDEX CONCURRENTLY` took 19.6 s (0.7% stolen). That is no fair comparison: with 256 connections it was already overloaded at this rate, with a p99 of 1.6 s.
+
+Two more runs reached their time limit before the summary, so they have no latencies and no audit. Under churn, with smaller steps and doubled pauses, the batched `UPDATE` outlasted a killed leader and took 22.7 s, and the index 9.6 s (2.5% stolen). With `--memory-mib 768`, the kernel's cache evicted and 8,000 uniform writes/s, the index took 38 s (0.4% stolen); its peak memory was not recorded.
