@@ -167,6 +167,18 @@ func TestIndexBuildFollowsWritesToItsTable(t *testing.T) {
 	}
 }
 
+func TestIndexBuildDoesNotOverwritePagesThatWereFreedAfterItsVersion(t *testing.T) {
+	node := newJobNode(t, jobSchema, "CREATE INDEX a ON big (body); CREATE INDEX b ON big (n, body)", "VACUUM")
+	_, finish := node.pauseAtPhase("building", newRequest(true, "REINDEX big"))
+	node.mustExecute("DELETE FROM big WHERE id > 1000")
+	node.waitForCleanup()
+	privateCount := node.countPhase("executing")
+	requireEqual(t, finish(), "changed 0, id 0")
+	requireEqual(t, node.countPhase("storing"), 1)
+	requireEqual(t, node.countPhase("executing"), privateCount)
+	node.requireIntegrity()
+}
+
 func TestSchemaChangesEqualThoseOfSQLite(t *testing.T) {
 	const setup = `CREATE TABLE counted (id INTEGER PRIMARY KEY AUTOINCREMENT, body UNIQUE); INSERT INTO counted (body) SELECT body FROM big;
 		CREATE TRIGGER on_counted AFTER DELETE ON COUNTED BEGIN DELETE FROM last; END`
