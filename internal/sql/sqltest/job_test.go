@@ -200,7 +200,7 @@ func TestSchemaChangesEqualThoseOfSQLite(t *testing.T) {
 		{"CREATE UNIQUE INDEX i ON big (a)", true},
 		{"DELETE FROM big WHERE id = 7; CREATE INDEX i ON big (body)", false},
 		{"SAVEPOINT s; DROP TABLE big; ROLLBACK TO s; RELEASE s", false},
-		{"DROP TABLE big; SELECT json('[')", true},
+		{"DROP TABLE big; SELECT json('[')", false},
 		{"DROP TABLE Counted; DROP INDEX big_n", true},
 		{"UPDATE big SET n = n + 1; SELECT * FROM pragma_integrity_check", false},
 	} {
