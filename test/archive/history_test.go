@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"quorate/api"
 	"quorate/internal/harness/localcluster"
@@ -143,6 +145,20 @@ func TestOutageLongerThanTheLogLeavesAVisibleGap(t *testing.T) {
 	f.runCommand(false, "does not cover", "restore", "--overwrite", "--time", duringOutage)
 	f.expectRestoredText(selectNotes, "first", "--time", beforeOutage)
 	f.expectRestoredText(selectNotes, "first,during the outage")
+}
+
+func TestListPointsBeforeAnOperationThatRunsInSmallSteps(t *testing.T) {
+	f := startFixture(t, 1, selectDirectory(t.TempDir()))
+	f.executeSQL(createNotes + "; INSERT INTO notes SELECT hex(zeroblob(200)) FROM generate_series(1, 200000)")
+	f.waitForArchive()
+	time.Sleep(2 * time.Second) // Operations without a pause between them are listed as one.
+	since := formatNow()
+	f.executeSQL("DROP TABLE notes")
+	f.waitForArchive()
+	output := f.runCommand(true, "--index", "archive", "list", "--since", since)
+	for _, match := range regexp.MustCompile(`--index (\d+)`).FindAllStringSubmatch(output, -1) {
+		f.expectRestoredText("SELECT count(*) FROM notes", "200001", "--index", match[1])
+	}
 }
 
 func TestListFindsALargeDeleteAndRetentionExpiresIt(t *testing.T) {
