@@ -39,6 +39,11 @@ ID, so each leader compares the last archived entry with its own log before it c
   compared, or when the same cluster had compacted them.
 - **A checkpoint followed 64 MiB of log**, counted since the last leader change. That would be one every 150 s at the
   rated load on 2 GB (computed), and none under churn. The minimum is now 512 MiB, and the head holds the count.
+- **The list of the largest changes missed the largest deletes.** Long writes are replicated in steps of about 100 pages.
+  After three statements that each removed 600,000 rows, all ten listed changes were steps that freed pages, and
+  "the state before" each already lacked the rows. Segment names now also record the first write to the database's
+  control pages, and the list shows such periods from their start. That found only the `DROP TABLE`: a long `DELETE`
+  took effect in a change of 40 ordinary pages. Every upload during which a job ran is therefore marked too.
 
 ## Measurements
 
@@ -53,7 +58,9 @@ A standalone node with one million shipments (379 MB) and a directory archive, o
 | Log for 70,658 writes | 14.9 MB, and 11.4 MB with zstd |
 | Restore from a checkpoint alone, three runs | 0.98 to 1.13 s user and 1.6 to 2.9 s system CPU; 3.9 to 9.1 s wall |
 | From the checkpoint before, with the end of the load and those writes | 1.29 to 1.63 s user and 1.9 to 2.6 s system CPU |
-| The same with a 32 MiB cache, one run | 3.1 s user CPU |
+| A 462 MB file from the log of a bulk load alone, load average 4, three runs | 3.05, 2.42 and 1.36 s wall: 151 to 340 MB/s |
+| The same into the running node, one run | 13.1 s wall: 35 MB/s, of which the command used 2.9 s of CPU |
+| The restore with the freight writes and a 32 MiB cache, one run | 3.1 s user CPU |
 
 With a 32 MiB cache, the system time of the restore without log fell from 3.4 to 3.8 s to 1.4 to 1.8 s, so much of it
 is the first touch of memory. The lag and p99 at the rated load, and the restore rate on an idle machine, were not

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -44,16 +45,17 @@ type archiveListFlags struct {
 
 // historyReport is one history in the output of `quorate archive list`.
 type historyReport struct {
-	History         string           `json:"history"`
-	ClusterName     string           `json:"cluster_name"`
-	ClusterID       string           `json:"cluster_id"`
-	CheckpointCount int              `json:"checkpoints"`
-	FirstIndex      uint64           `json:"first_index"`
-	LastIndex       uint64           `json:"last_index"`
-	FirstTime       time.Time        `json:"first_time,omitzero"`
-	LastTime        time.Time        `json:"last_time,omitzero"`
-	Error           string           `json:"error,omitempty"`
-	Changes         []archive.Change `json:"changes"`
+	History         string              `json:"history"`
+	ClusterName     string              `json:"cluster_name"`
+	ClusterID       string              `json:"cluster_id"`
+	CheckpointCount int                 `json:"checkpoints"`
+	FirstIndex      uint64              `json:"first_index"`
+	LastIndex       uint64              `json:"last_index"`
+	FirstTime       time.Time           `json:"first_time,omitzero"`
+	LastTime        time.Time           `json:"last_time,omitzero"`
+	Error           string              `json:"error,omitempty"`
+	Changes         []archive.Change    `json:"changes"`
+	Operations      []archive.Operation `json:"operations"`
 }
 
 func (f *archiveListFlags) runList(command *cobra.Command, _ []string) error {
@@ -63,14 +65,11 @@ func (f *archiveListFlags) runList(command *cobra.Command, _ []string) error {
 	}
 	var reports []historyReport
 	for _, coverage := range coverages {
-		changes, err := coverage.ListChanges(command.Context(), f.since, cmp.Or(f.until, time.Now().AddDate(100, 0, 0)), f.showsAll)
-		if err != nil {
+		report := buildHistoryReport(coverage)
+		if err := f.addChanges(command.Context(), &report, coverage.History); err != nil {
 			return err
 		}
-		if !f.showsAll {
-			changes = selectLargestChanges(changes, int(f.limit))
-		}
-		reports = append(reports, buildHistoryReport(coverage, changes))
+		reports = append(reports, report)
 	}
 	if f.printsJSON {
 		return printJSON(command.OutOrStdout(), map[string]any{"histories": reports})
@@ -78,6 +77,25 @@ func (f *archiveListFlags) runList(command *cobra.Command, _ []string) error {
 	for _, report := range reports {
 		printHistoryReport(command.OutOrStdout(), report)
 	}
+	return nil
+}
+
+func (f *archiveListFlags) addChanges(ctx context.Context, report *historyReport, history *archive.History) error {
+	segments, err := history.ListSegments(ctx, 0)
+	if err != nil {
+		return err
+	}
+	until := cmp.Or(f.until, time.Now().AddDate(100, 0, 0))
+	changes, err := history.ListChanges(ctx, segments, f.since, until, f.showsAll)
+	if err != nil {
+		return err
+	}
+	report.Operations = archive.FindOperations(segments, f.since, until)
+	if !f.showsAll {
+		changes = selectLargestChanges(archive.RemoveSteps(changes, report.Operations), int(f.limit))
+		report.Operations = report.Operations[max(len(report.Operations)-int(f.limit), 0):]
+	}
+	report.Changes = append([]archive.Change{}, changes...)
 	return nil
 }
 
@@ -89,11 +107,10 @@ func selectLargestChanges(changes []archive.Change, limit int) []archive.Change 
 	return largest
 }
 
-func buildHistoryReport(coverage archive.Coverage, changes []archive.Change) historyReport {
+func buildHistoryReport(coverage archive.Coverage) historyReport {
 	report := historyReport{
 		History: coverage.ID.String(), ClusterName: coverage.Head.ClusterName, ClusterID: coverage.ID.ClusterID,
 		CheckpointCount: len(coverage.Checkpoints), LastIndex: coverage.LastIndex, LastTime: coverage.Head.EndTime,
-		Changes: append([]archive.Change{}, changes...),
 	}
 	if len(coverage.Checkpoints) > 0 {
 		report.FirstIndex, report.FirstTime = coverage.Checkpoints[0].EndIndex, coverage.Checkpoints[0].EndTime.Add(time.Millisecond)
@@ -117,7 +134,18 @@ func printHistoryReport(output io.Writer, report historyReport) {
 			archive.FormatTime(report.FirstTime), archive.FormatTime(report.LastTime), report.FirstIndex, report.LastIndex)
 	}
 	fmt.Fprintln(output)
+	if len(report.Operations) > 0 {
+		fmt.Fprintln(output, "Schema changes, bulk writes and administration:")
+		printTable(output, "TIME\tINDEX\tUNTIL\tSTATE BEFORE IT", report.Operations, func(operation archive.Operation) []any {
+			return []any{
+				archive.FormatTime(operation.Time), operation.Index, archive.FormatTime(operation.LastTime),
+				fmt.Sprintf("--index %d", operation.Index-1),
+			}
+		})
+		fmt.Fprintln(output)
+	}
 	if len(report.Changes) > 0 {
+		fmt.Fprintln(output, "Changes:")
 		printTable(output, "TIME\tINDEX\tPAGES\tSIZE\tSTATE BEFORE IT", report.Changes, func(change archive.Change) []any {
 			return []any{
 				archive.FormatTime(change.Time), change.Index, change.PageCount, formatBytes(change.PageCount * pagestore.PageSize),

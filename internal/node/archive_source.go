@@ -46,6 +46,10 @@ func (s archiveSource) ConfirmCommit(ctx context.Context, term uint64) (uint64, 
 	return uint64(state.Commit), nil
 }
 
+func (s archiveSource) CountJobs() (startedCount, endedCount uint64) {
+	return s.node.machine.Jobs.CountJobs()
+}
+
 func (s archiveSource) OpenExport(ctx context.Context, minimumIndex uint64) (*pagestore.Export, error) {
 	return s.node.machine.OpenExport(ctx, minimumIndex)
 }

@@ -169,6 +169,7 @@ func TestListFindsALargeDeleteAndRetentionExpiresIt(t *testing.T) {
 	for range 5 {
 		f.executeSQL("INSERT INTO notes SELECT hex(randomblob(100)) FROM generate_series(1, 2000)")
 	}
+	f.waitForArchive()
 	f.executeSQL("DELETE FROM notes WHERE note <> 'first'")
 	f.waitForArchive()
 	var list struct {

@@ -13,6 +13,7 @@ import (
 
 	"quorate/api"
 	"quorate/internal/platform/timeutil"
+	"quorate/internal/sql/database"
 	"quorate/internal/storage/archive"
 	"quorate/internal/storage/pagestore"
 )
@@ -47,6 +48,8 @@ type Source interface {
 	ConfirmCommit(ctx context.Context, term uint64) (index uint64, err error)
 	// ReadEntries returns at least one, and about maxBytes, of the committed entries from firstIndex to lastIndex.
 	ReadEntries(ctx context.Context, firstIndex, lastIndex uint64, maxBytes int) ([]archive.Entry, error)
+	// CountJobs returns the numbers of long operations that have started and ended.
+	CountJobs() (startedCount, endedCount uint64)
 	// OpenExport pins a committed version with at least minimumIndex.
 	OpenExport(ctx context.Context, minimumIndex uint64) (*pagestore.Export, error)
 }
@@ -101,11 +104,16 @@ func (a *Archiver) updateStatus(update func(status *api.Archive)) {
 	update(&a.status)
 }
 
+// isControlPage selects the pages of the database's state, records and job records.
+func isControlPage(space pagestore.Space, number uint32) bool {
+	return space == database.SystemSpace && number < database.ResultsPage
+}
+
 // Lead archives until ctx ends. After any failure it starts again from what the archive holds.
 func (a *Archiver) Lead(ctx context.Context, leadership Leadership) {
 	failures := rate.Sometimes{Interval: time.Minute}
 	for isLeading := true; isLeading; isLeading = timeutil.Sleep(ctx, a.options.LogInterval) {
-		current := &session{Archiver: a, leadership: leadership}
+		current := &session{Archiver: a, leadership: leadership, meter: archive.ChangeMeter{IsControlPage: isControlPage}}
 		if err := current.run(ctx); ctx.Err() == nil {
 			a.updateStatus(func(status *api.Archive) { status.Error = err.Error() })
 			failures.Do(func() { a.logger.Error("archiving failed and will be repeated", "error", err) })

@@ -24,6 +24,8 @@ type session struct {
 	// initial is the first checkpoint of a history that this session began, until it is being copied.
 	initial *archive.Checkpoint
 	meter   archive.ChangeMeter
+	// endedJobCount is that of the previous upload.
+	endedJobCount uint64
 	// maintenanceError is the last failure of a checkpoint or of retention, or nil.
 	maintenanceError atomic.Pointer[error]
 
@@ -36,6 +38,7 @@ func (s *session) run(ctx context.Context) error {
 	if err := s.openHistory(ctx); err != nil {
 		return err
 	}
+	_, s.endedJobCount = s.source.CountJobs()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.runMaintenance(ctx) })
 	group.Go(func() error {
@@ -58,13 +61,16 @@ func (s *session) shipLog(ctx context.Context, startTime time.Time) error {
 	if err != nil {
 		return err
 	}
+	startedJobCount, endedJobCount := s.source.CountJobs()
+	hasJob := startedJobCount > s.endedJobCount
+	s.endedJobCount = endedJobCount
 	var logBytes uint64
 	for lastIndex := s.getHead().LastIndex; lastIndex < commitIndex; {
 		entries, err := s.source.ReadEntries(ctx, lastIndex+1, commitIndex, maxSegmentBytes)
 		if err != nil {
 			return fmt.Errorf("read entry %d: %w", lastIndex+1, err)
 		}
-		if err := s.history.PutSegment(ctx, entries, &s.meter); err != nil {
+		if err := s.history.PutSegment(ctx, entries, &s.meter, hasJob); err != nil {
 			return err
 		}
 		for _, entry := range entries {

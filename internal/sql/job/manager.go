@@ -31,11 +31,12 @@ type Manager struct {
 	// OnPhase, if set before the writer starts, is called when a job enters a phase. Only tests set it.
 	OnPhase func(api.Job)
 
-	database       *database.Database
-	term           atomic.Pointer[term]
-	runningSlots   chan struct{}
-	vacuumSlot     chan struct{}
-	reclaimerCount atomic.Int32
+	database                 *database.Database
+	term                     atomic.Pointer[term]
+	runningSlots             chan struct{}
+	vacuumSlot               chan struct{}
+	reclaimerCount           atomic.Int32
+	startedCount, endedCount atomic.Uint64
 
 	mutex sync.Mutex
 	jobs  []*job // In the order of their start.
@@ -125,6 +126,7 @@ func (m *Manager) addJob(ctx context.Context, t *term, status api.Job) *job {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.jobs = append(m.jobs, j)
+	m.startedCount.Add(1)
 	return j
 }
 
@@ -134,7 +136,14 @@ func (m *Manager) removeJob(removed *job) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.jobs = slices.DeleteFunc(m.jobs, func(j *job) bool { return j == removed })
+	m.endedCount.Add(1)
 	close(removed.done)
+}
+
+// CountJobs returns the numbers of jobs that have started and ended on this node.
+func (m *Manager) CountJobs() (startedCount, endedCount uint64) {
+	endedCount = m.endedCount.Load()
+	return m.startedCount.Load(), endedCount
 }
 
 func (m *Manager) findJobs(matches func(*job) bool) []*job {

@@ -103,9 +103,12 @@ func TestCheckpointAfterASmallChangeIsSmallAndTheLargeChangeIsListed(t *testing.
 		t.Errorf("the second checkpoint has %d bytes and the first %d", totalBytes-fullBytes, fullBytes)
 	}
 	f.shipLog(true)
+	segments, err := f.history.ListSegments(t.Context(), 0)
+	require.NoError(t, err)
+	expected := Change{Index: largeIndex, Time: getTime(largeIndex), PageCount: 3 * chunkPages}
 	for _, readsAll := range []bool{false, true} {
-		changes, err := f.history.ListChanges(t.Context(), getTime(largeIndex), getTime(largeIndex), readsAll)
-		if expected := (Change{largeIndex, getTime(largeIndex), 3 * chunkPages}); err != nil || len(changes) != 1 || changes[0] != expected {
+		changes, err := f.history.ListChanges(t.Context(), segments, getTime(largeIndex), getTime(largeIndex), readsAll)
+		if err != nil || len(changes) != 1 || changes[0] != expected {
 			t.Errorf("readsAll %t: changes %v and error %v, expected %v", readsAll, changes, err, expected)
 		}
 	}

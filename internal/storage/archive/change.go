@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quorate/internal/storage/changeset"
+	"quorate/internal/storage/pagestore"
 )
 
 // Change describes one changeset: the transactions that committed together.
@@ -15,10 +16,17 @@ type Change struct {
 	Index     uint64    `json:"index"`
 	Time      time.Time `json:"time"`
 	PageCount uint64    `json:"pages"`
+
+	writesControlPage bool
 }
 
 // ChangeMeter measures the changes in consecutive entries. The zero value is ready for use.
-type ChangeMeter struct{ pageCount uint64 }
+type ChangeMeter struct {
+	// IsControlPage, if set, selects the pages that schema changes and long operations write, and ordinary writes do not.
+	IsControlPage func(space pagestore.Space, number uint32) bool
+
+	current Change
+}
 
 // measureChanges returns the changes that end in entries.
 func (m *ChangeMeter) measureChanges(entries []Entry) ([]Change, error) {
@@ -29,7 +37,7 @@ func (m *ChangeMeter) measureChanges(entries []Entry) ([]Change, error) {
 		}
 		header, body, err := changeset.SplitEntry(entry.Data)
 		if header.Part == 0 {
-			m.pageCount = 0
+			m.current = Change{}
 		}
 		if err == nil {
 			err = changeset.VisitOperations(body, m.countOperation)
@@ -38,7 +46,8 @@ func (m *ChangeMeter) measureChanges(entries []Entry) ([]Change, error) {
 			return nil, fmt.Errorf("entry %d: %w", entry.Index, err)
 		}
 		if header.IsFinal {
-			changes = append(changes, Change{Index: entry.Index, Time: time.UnixMilli(header.UnixMilliseconds), PageCount: m.pageCount})
+			m.current.Index, m.current.Time = entry.Index, time.UnixMilli(header.UnixMilliseconds)
+			changes = append(changes, m.current)
 		}
 	}
 	return changes, nil
@@ -46,17 +55,15 @@ func (m *ChangeMeter) measureChanges(entries []Entry) ([]Change, error) {
 
 func (m *ChangeMeter) countOperation(target changeset.Target, _ []byte) {
 	if !target.IsResize && target.Space < SpaceCount {
-		m.pageCount++
+		m.current.PageCount++
+		m.current.writesControlPage = m.current.writesControlPage || m.IsControlPage != nil && m.IsControlPage(target.Space, target.Number)
 	}
 }
 
 // ListChanges returns the changes from since to until, in log order. Without readsAll it returns only
 // the largest change of each segment, which needs no download.
-func (h *History) ListChanges(ctx context.Context, since, until time.Time, readsAll bool) ([]Change, error) {
-	segments, err := h.ListSegments(ctx, 0)
-	if err != nil {
-		return nil, err
-	}
+// segments is a result of ListSegments.
+func (h *History) ListChanges(ctx context.Context, segments []Segment, since, until time.Time, readsAll bool) ([]Change, error) {
 	segments = removeContainedSegments(segments)
 	if end := slices.IndexFunc(segments, func(segment Segment) bool { return segment.LatestTime.After(until) }); end >= 0 {
 		segments = segments[:end+1]
@@ -79,7 +86,7 @@ func (h *History) ListChanges(ctx context.Context, since, until time.Time, reads
 		return changes, nil
 	}
 	var meter ChangeMeter
-	err = fetchInOrder(ctx, segments[start:], h.ReadSegment, func(segment Segment, entries []Entry) error {
+	err := fetchInOrder(ctx, segments[start:], h.ReadSegment, func(segment Segment, entries []Entry) error {
 		measured, err := meter.measureChanges(entries)
 		for _, change := range measured {
 			if change.Index == segment.Largest.Index { // Its first parts can precede the segments that are read.

@@ -139,7 +139,7 @@ func (f *fixture) shipLog(overlaps bool) {
 		var meter ChangeMeter
 		_, err := meter.measureChanges(f.entries[:start])
 		require.NoError(f, err)
-		require.NoError(f, f.history.PutSegment(f.Context(), f.entries[start:f.head.LastIndex], &meter))
+		require.NoError(f, f.history.PutSegment(f.Context(), f.entries[start:f.head.LastIndex], &meter, false))
 	}
 	f.head.EndTime = getTime(f.getLastIndex() + 1)
 	require.NoError(f, f.history.PutHead(f.Context(), f.head))

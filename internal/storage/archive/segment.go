@@ -36,6 +36,8 @@ type Segment struct {
 	// LatestTime is the highest time of the changes that end in the segment, and Largest the largest of them.
 	LatestTime time.Time
 	Largest    Change
+	// FirstOperation is the first change that may belong to an Operation, without its size. Its Index is 0 without one.
+	FirstOperation Change
 }
 
 func formatIndex(index uint64) string { return fmt.Sprintf("%016d", index) }
@@ -57,8 +59,9 @@ func parseNumbers(name string, count int) []uint64 {
 }
 
 func (s Segment) formatName() string {
-	return fmt.Sprintf("%s-%d-%d-%d-%d-%d", formatIndex(s.LastIndex), s.FirstIndex, max(s.LatestTime.UnixMilli(), 0),
-		s.Largest.Index, max(s.Largest.Time.UnixMilli(), 0), s.Largest.PageCount)
+	return fmt.Sprintf("%s-%d-%d-%d-%d-%d-%d-%d", formatIndex(s.LastIndex), s.FirstIndex, max(s.LatestTime.UnixMilli(), 0),
+		s.Largest.Index, max(s.Largest.Time.UnixMilli(), 0), s.Largest.PageCount,
+		s.FirstOperation.Index, max(s.FirstOperation.Time.UnixMilli(), 0))
 }
 
 // ListSegments returns the segments that end at minimumIndex or later, in the order of LastIndex.
@@ -67,10 +70,11 @@ func (h *History) ListSegments(ctx context.Context, minimumIndex uint64) ([]Segm
 	names, err := h.archive.listObjects(ctx, h.joinName(logDirectory), formatIndex(minimumIndex))
 	var segments []Segment
 	for _, name := range names {
-		if fields := parseNumbers(name, 6); fields != nil && 0 < fields[1] && fields[1] <= fields[0] {
+		if fields := parseNumbers(name, 8); fields != nil && 0 < fields[1] && fields[1] <= fields[0] {
 			segments = append(segments, Segment{
 				LastIndex: fields[0], FirstIndex: fields[1], LatestTime: time.UnixMilli(int64(fields[2])),
-				Largest: Change{Index: fields[3], Time: time.UnixMilli(int64(fields[4])), PageCount: fields[5]},
+				Largest:        Change{Index: fields[3], Time: time.UnixMilli(int64(fields[4])), PageCount: fields[5]},
+				FirstOperation: Change{Index: fields[6], Time: time.UnixMilli(int64(fields[7]))},
 			})
 		}
 	}
@@ -90,7 +94,8 @@ func removeContainedSegments(segments []Segment) []Segment {
 }
 
 // PutSegment stores entries, which are consecutive and not empty. meter has seen the entries before them.
-func (h *History) PutSegment(ctx context.Context, entries []Entry, meter *ChangeMeter) error {
+// hasJob says that a long operation ran while they were logged.
+func (h *History) PutSegment(ctx context.Context, entries []Entry, meter *ChangeMeter, hasJob bool) error {
 	segment := Segment{FirstIndex: entries[0].Index, LastIndex: entries[len(entries)-1].Index}
 	changes, err := meter.measureChanges(entries)
 	if err != nil {
@@ -99,6 +104,9 @@ func (h *History) PutSegment(ctx context.Context, entries []Entry, meter *Change
 	for _, change := range changes {
 		if change.Time.After(segment.LatestTime) {
 			segment.LatestTime = change.Time
+		}
+		if (hasJob || change.writesControlPage) && segment.FirstOperation.Index == 0 {
+			segment.FirstOperation = change
 		}
 		if change.PageCount > segment.Largest.PageCount {
 			segment.Largest = change
