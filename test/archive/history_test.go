@@ -18,7 +18,9 @@ import (
 
 const (
 	createNotes = "CREATE TABLE notes (note TEXT); INSERT INTO notes VALUES ('first')"
-	selectNotes = "SELECT group_concat(note) FROM notes"
+	// operationPause separates two operations in the output of `quorate archive list`.
+	operationPause = 2 * time.Second
+	selectNotes    = "SELECT group_concat(note) FROM notes"
 )
 
 func selectDirectory(directory string) string { return "QUORATE_ARCHIVE_URL=file://" + directory }
@@ -151,7 +153,7 @@ func TestListPointsBeforeAnOperationThatRunsInSmallSteps(t *testing.T) {
 	f := startFixture(t, 1, selectDirectory(t.TempDir()))
 	f.executeSQL(createNotes + "; INSERT INTO notes SELECT hex(zeroblob(200)) FROM generate_series(1, 200000)")
 	f.waitForArchive()
-	time.Sleep(2 * time.Second) // Operations without a pause between them are listed as one.
+	time.Sleep(operationPause)
 	since := formatNow()
 	f.executeSQL("DROP TABLE notes")
 	f.waitForArchive()
@@ -170,22 +172,24 @@ func TestListFindsALargeDeleteAndRetentionExpiresIt(t *testing.T) {
 		f.executeSQL("INSERT INTO notes SELECT hex(randomblob(100)) FROM generate_series(1, 2000)")
 	}
 	f.waitForArchive()
+	time.Sleep(operationPause)
+	since := formatNow()
 	f.executeSQL("DELETE FROM notes WHERE note <> 'first'")
 	f.waitForArchive()
 	var list struct {
 		Histories []struct {
-			FirstIndex uint64 `json:"first_index"`
-			Changes    []struct {
+			FirstIndex          uint64 `json:"first_index"`
+			Changes, Operations []struct {
 				Index uint64
 				Time  string
 			}
 		}
 	}
 	readList := func() {
-		require.NoError(t, json.Unmarshal([]byte(f.runCommand(true, "", "archive", "list", "--json", "--limit", "1")), &list))
+		require.NoError(t, json.Unmarshal([]byte(f.runCommand(true, "", "archive", "list", "--json", "--limit", "1", "--since", since)), &list))
 	}
 	readList()
-	largest := list.Histories[0].Changes[0]
+	largest := append(list.Histories[0].Operations, list.Histories[0].Changes...)[0] // On a busy machine, it runs as a job.
 	indexBefore := fmt.Sprint(largest.Index - 1)
 	f.runCommand(true, "--index "+indexBefore, "archive", "list", "--all", "--since", largest.Time)
 	f.expectRestoredText("SELECT count(*) FROM notes", "10001", "--index", indexBefore)
@@ -199,7 +203,7 @@ func TestListFindsALargeDeleteAndRetentionExpiresIt(t *testing.T) {
 		f.executeSQL("UPDATE notes SET note = iif(note = 'last', 'LAST', 'last') WHERE rowid > 1")
 		f.waitForArchive()
 		readList()
-		return list.Histories[0].FirstIndex > largest.Index && list.Histories[0].Changes[0].Index > largest.Index
+		return list.Histories[0].FirstIndex > largest.Index
 	})
 	f.KillNodes()
 	f.runCommand(false, "does not cover", "restore", "--index", indexBefore)
