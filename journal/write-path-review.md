@@ -60,8 +60,7 @@ Options that were rejected:
 
 All are from reading, and none was reproduced.
 
-- A batched statement follows its table by name. If a rebuild renumbers the rowids meanwhile, rows can be missed or visited twice.
-- A batched statement on an empty table with a composite key reports a missing parameter if the leader changes just before its last step.
+- A batched statement follows its table by name. It detects a rebuild by the table's rowid in `sqlite_schema`; the root page would not do, because `VACUUM` moves it and a new table can reuse it. That rowid is reused only if the newest table is dropped and created again between two batches, with no newer object such as its copy.
 - A long transaction that reads `PRAGMA page_count` or `freelist_count` can have a conflict because of its own job's reservation.
 - A leader that discards the last step of a restore copies the whole former database on the apply goroutine.
 - A restore removes the idempotency keys, so a commit that is resolved after it counts as rolled back.

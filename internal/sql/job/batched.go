@@ -140,9 +140,12 @@ func (r *batchedRun) planBatch(next *batchedRecord) (isLast bool, err error) {
 		return false, err
 	}
 	if next.keyColumns == "" {
-		if err := r.measureTable(next); err != nil || len(next.lastKey) == 0 {
-			return true, err
+		if err := r.measureTable(next); err != nil {
+			return false, err
 		}
+	}
+	if len(next.lastKey) == 0 {
+		return true, nil
 	}
 	upperKey, err := r.selectKey(fmt.Sprintf("WHERE %s ORDER BY %s LIMIT 1 OFFSET $%d",
 		formatRange(r.target, r.target.name, len(next.cursor) > 0, 1), next.keyColumns, len(next.lastKey)+len(next.cursor)+1),
@@ -170,6 +173,8 @@ func (r *batchedRun) refreshTarget() (err error) {
 		return err
 	case r.record.keyColumns != "" && r.record.keyColumns != r.target.formatKey(keyOrderFormat, 0):
 		return newBatchingError("the key of table %q has changed", name)
+	case r.record.keyColumns != "" && !r.target.isWithoutRowid && r.record.schemaRowid != r.target.schemaRowid:
+		return newBatchingError("table %q was rebuilt or replaced, which may have renumbered its rowids", name)
 	}
 	if err := r.statement.checkSources(r.connection.Session); err != nil {
 		return err
@@ -179,7 +184,7 @@ func (r *batchedRun) refreshTarget() (err error) {
 }
 
 func (r *batchedRun) measureTable(next *batchedRecord) error {
-	next.keyColumns = r.target.formatKey(keyOrderFormat, 0)
+	next.keyColumns, next.schemaRowid = r.target.formatKey(keyOrderFormat, 0), r.target.schemaRowid
 	file, err := fileformat.Open(r.connection.LivePages())
 	if err != nil {
 		return err

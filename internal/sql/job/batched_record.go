@@ -27,6 +27,8 @@ type batchedRecord struct {
 	// keyColumns is empty until the first batch. lastKey is the greatest key at that time.
 	keyColumns string
 	lastKey    []query.Value
+	// schemaRowid is that of the table at the first batch.
+	schemaRowid int64
 	// cursor is the upper key of the last batch.
 	cursor                                           []query.Value
 	changedRowCount, visitedRowCount, estimatedCount int64
@@ -35,7 +37,7 @@ type batchedRecord struct {
 func (r *batchedRecord) encode() []byte {
 	encoded := codec.AppendBytes(codec.AppendUint(nil, batchedFormatVersion), query.AppendRequest(nil, &r.request))
 	encoded = query.AppendValues(query.AppendValues(codec.AppendString(encoded, r.keyColumns), r.lastKey), r.cursor)
-	for _, field := range []int64{r.startedAt.UnixMilli(), r.changedRowCount, r.visitedRowCount, r.estimatedCount} {
+	for _, field := range []int64{r.startedAt.UnixMilli(), r.changedRowCount, r.visitedRowCount, r.estimatedCount, r.schemaRowid} {
 		encoded = codec.AppendInt(encoded, field)
 	}
 	return encoded
@@ -51,6 +53,7 @@ func decodeBatchedRecord(encoded []byte) (r batchedRecord, err error) {
 	r.keyColumns, r.lastKey, r.cursor = reader.ReadString(), query.ReadValues(&reader, nil), query.ReadValues(&reader, nil)
 	r.startedAt = time.UnixMilli(reader.ReadInt())
 	r.changedRowCount, r.visitedRowCount, r.estimatedCount = reader.ReadInt(), reader.ReadInt(), reader.ReadInt()
+	r.schemaRowid = reader.ReadInt()
 	if err := reader.Finish(); err != nil {
 		return r, err
 	}

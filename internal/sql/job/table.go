@@ -20,6 +20,8 @@ type table struct {
 	root                     uint32 // Zero-based.
 	isWithoutRowid, isStrict bool
 	columns                  []column
+	// schemaRowid is the table's rowid in sqlite_schema. ALTER TABLE and VACUUM keep it, and a rebuild does not.
+	schemaRowid int64
 	// key identifies and orders the rows: the rowid, or the primary key of a table WITHOUT ROWID.
 	key []keyColumn
 	// keyNames holds every name under which a statement can assign to the key.
@@ -45,12 +47,12 @@ func containsName(names []string, name string) bool {
 // describeTable returns errUnsupported unless name is an ordinary table whose key SQL can refer to.
 func describeTable(connection *session.Session, name string) (*table, error) {
 	var t *table
-	sql := `SELECT s.name, sql, rootpage - 1, wr, strict FROM sqlite_schema s, pragma_table_list(s.name) l
+	sql := `SELECT s.name, sql, rootpage - 1, wr, strict, s.rowid FROM sqlite_schema s, pragma_table_list(s.name) l
 		WHERE s.type = 'table' AND l.type = 'table' AND s.name NOT GLOB 'sqlite_*' AND s.name COLLATE NOCASE = ` + syntax.QuoteString(name)
 	err := connection.ForEachRow(sql, func(row []query.Value) error {
 		t = &table{
 			name: getText(row[0]), sql: getText(row[1]), root: uint32(row[2].Integer()),
-			isWithoutRowid: row[3].Integer() != 0, isStrict: row[4].Integer() != 0,
+			isWithoutRowid: row[3].Integer() != 0, isStrict: row[4].Integer() != 0, schemaRowid: row[5].Integer(),
 		}
 		return nil
 	})

@@ -126,3 +126,22 @@ func TestCanceledBatchedStatementDoesNotResume(t *testing.T) {
 	node.restartWriter()
 	requireEqual(t, len(node.listJobs()), 0)
 }
+
+func TestBatchedStatementFailsOnlyAfterARebuild(t *testing.T) {
+	for sql, expected := range map[string]string{
+		"CREATE TABLE u (id INT, n INT); INSERT INTO u SELECT * FROM t WHERE id > 8; DROP TABLE t; ALTER TABLE u RENAME TO t":         "was rebuilt",
+		"CREATE TABLE u AS SELECT * FROM t WHERE id > 8; DROP TABLE t; CREATE TABLE t (id INT, n INT); INSERT INTO t SELECT * FROM u": "was rebuilt",
+		"ALTER TABLE t ADD COLUMN note TEXT": "changed 2000,",
+	} {
+		node := newJobNode(t, `CREATE TABLE cost AS SELECT 50000 AS iterations;
+			CREATE TABLE t (id INT, n INT); INSERT INTO t SELECT value, 0 FROM generate_series(1, 2000)`)
+		request := newBatchedRequest("UPDATE t SET n = n + (SELECT count(*) > 0 FROM cost, generate_series(id, id + iterations))")
+		request.IdempotencyKey = "key"
+		getFirstResult := node.submitCommand(t.Context(), newCommand(request))
+		node.waitForChangedRows(1)
+		node.restartWriter()
+		requireContains(t, getFirstResult(), "continues as job")
+		node.mustExecute(sql + "; UPDATE cost SET iterations = 0")
+		requireContains(t, node.executeRequest(request), expected)
+	}
+}

@@ -1,0 +1,23 @@
+package job
+
+import (
+	"context"
+
+	"quorate/internal/sql/query"
+	"quorate/internal/sql/session"
+)
+
+// PlanResumedBatch plans the first batch of sql, and then the batch with which the next leader would resume.
+func (m *Manager) PlanResumedBatch(ctx context.Context, sql string) (isLast bool, err error) {
+	run := &batchedRun{job: &job{manager: m, ctx: ctx}, rowCount: minBatchRowCount}
+	run.statement, err = parseBatchedStatement(&query.Request{Statements: []query.Statement{{SQL: sql}}})
+	if err != nil {
+		return false, err
+	}
+	run.connection = run.newConnection(session.ModeRead)
+	defer run.connection.Close()
+	if _, err := run.planBatch(&run.record); err != nil {
+		return false, err
+	}
+	return run.planBatch(&run.record)
+}
