@@ -17,12 +17,18 @@ const syncTimeout = 2 * time.Millisecond
 
 func (c *connection) handleSimpleQuery(body []byte) error {
 	fields := wire.NewFields(body)
-	text, rest := syntax.PostgreSQL.CutStatement(fields.ReadString())
+	script := fields.ReadString()
+	text, rest := syntax.PostgreSQL.CutStatement(script)
 	if err := fields.Finish("Query"); err != nil {
 		return err
 	}
 	c.replaceStatement("", nil)
 	c.closePortal("")
+	if hasInnerTransactionEnd(text, rest) {
+		if err := c.checkScriptSyntax(script); err != nil {
+			return err
+		}
+	}
 	for hasNext := true; hasNext; hasNext = text != "" {
 		// The template may alias body. That is safe because the queue is empty before the next read.
 		bound, err := c.bindSimpleStatement(text)

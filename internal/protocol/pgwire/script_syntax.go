@@ -1,0 +1,45 @@
+package pgwire
+
+import (
+	"quorate/internal/platform/memory"
+	"quorate/internal/protocol/pgwire/command"
+	"quorate/internal/protocol/pgwire/wire"
+	"quorate/internal/sql/sqlstate"
+	"quorate/internal/sql/syntax"
+	"quorate/internal/sql/translate"
+)
+
+// hasInnerTransactionEnd reports whether a transaction ends before the last statement of the simple query that
+// consists of the statement text and the script rest. A later syntax error could not undo that.
+func hasInnerTransactionEnd(text, rest string) bool {
+	for rest != "" {
+		scanner := syntax.PostgreSQL.NewScanner(text)
+		text, rest = syntax.PostgreSQL.CutStatement(rest)
+		if text != "" && scanner.Next().IsAny("COMMIT", "END", "ROLLBACK", "ABORT") {
+			return true
+		}
+	}
+	return false
+}
+
+// checkScriptSyntax returns the first syntax error in script. Other errors arise when their statement runs.
+func (c *connection) checkScriptSyntax(script string) error {
+	var reservation memory.Reservation
+	defer reservation.Resize(0)
+	for text, rest := syntax.PostgreSQL.CutStatement(script); text != ""; text, rest = syntax.PostgreSQL.CutStatement(rest) {
+		template, err := c.server.plans.GetSimpleTemplate(text)
+		switch {
+		case err != nil, template.Kind != command.KindSQL:
+		case template.IsPartialTrigger:
+			return c.checkSplitTrigger(&execution{binding: binding{statement: &statement{Template: template}}})
+		case !reservation.RaiseTo(translate.EstimateBytes(template.SQL)):
+			return wire.ErrMemoryExhausted
+		case template.SQL == text: // Otherwise it is a recognized catalog query.
+			_, err = syntax.PostgreSQL.Parse(text)
+		}
+		if err != nil && sqlstate.ConvertError(err).Code == sqlstate.SyntaxError {
+			return err
+		}
+	}
+	return nil
+}
