@@ -112,7 +112,7 @@ It used three nodes with 3.5 MB of data on two overloaded cores, so it says noth
 | 2 | No tool ran the documented rebuild: psql split its triggers, and `quorate sql` has no `SET`. The hint said to create the triggers with `quorate sql`, after which updates of the table over the PostgreSQL protocol failed, because those triggers multiply a `NUMERIC` with SQLite's typing | The steps are written for psql, and the hint no longer names the shell. The test of that section had used neither tool, and a `REAL` column |
 | 3 | The rebuild's swap fails on a view, and drops the table's own triggers | The page says what to create again |
 | 4 | With `PGTZ=Asia/Seoul`, `'2026-03-01 09:00'::timestamptz` silently meant 09:00 UTC | The connection is refused. JDBC's zone is still ignored |
-| 5 | Over the PostgreSQL protocol, an identical retry got "already used by a different request" after the upgrade, and after `ADD COLUMN` with `RETURNING *`. The error table implied that nothing had run | **Not fixed**, but in the error table and the changelog. The key's hash would have to cover the client's text instead of its translation |
+| 5 | Over the PostgreSQL protocol, an identical retry got "already used by a different request" after the upgrade, and after `ADD COLUMN` with `RETURNING *`. The error table implied that nothing had run | The hash covers the client's text and the decoded parameters, as in 0.2.0. The raw Bind message would also survive a change of a parameter's type, but would match no stored hash. A replayed `RETURNING *` keeps its first column names |
 | 6 | The hinted conversion of a UUID key failed on its foreign keys, in either order | The page names `defer_foreign_keys` |
 | 7 | After the loss of every disk, the runbook restored the data before the users, so a loopback cluster served it without a password | Users come first |
 

@@ -85,8 +85,8 @@ func (b *batch) buildRequest(attempt int) error {
 		b.request.IdempotencyKey = codec.AliasString(c.transaction.idempotencyKey)
 		b.request.BlockingTimeout, b.request.Batched = c.queue.settings.BlockingTimeout, c.queue.executions[0].isBatched
 	}
-	// During a migration, check only the definitions in use. That adds to the text of the request,
-	// which must not vary under an idempotency key.
+	// During a migration, check only the definitions in use. A failed check is a statement error,
+	// which must not become the answer to an idempotency key.
 	if attempt >= maxOptimisticAttempts && b.request.IdempotencyKey == "" && !b.request.Batched {
 		c.planner.Schema = plan.NewPrivateSchema()
 	}
@@ -115,9 +115,11 @@ func (b *batch) appendStatement(run *execution) (err error) {
 	c.deferFormIndexes(run.currentPlan.GetIndexedColumns())
 	start := len(b.values)
 	b.values, err = run.appendParameters(b.values, run.currentPlan)
-	b.request.Statements = append(b.request.Statements, query.Statement{
-		SQL: run.currentPlan.SQL, Parameters: b.values[start:], Precondition: run.currentPlan.Precondition,
-	})
+	translated := query.Statement{SQL: run.currentPlan.SQL, Parameters: b.values[start:], Precondition: run.currentPlan.Precondition}
+	if b.request.IdempotencyKey != "" {
+		run.setSource(&translated, true)
+	}
+	b.request.Statements = append(b.request.Statements, translated)
 	return err
 }
 

@@ -47,6 +47,9 @@ func (e *resultEncoder) BeginRows(columns []query.Column) error {
 		// The internal checks of ALTER TABLE have result columns but no rows.
 		return nil
 	}
+	if e.run.IsWrite {
+		return e.beginColumns(e.run.currentPlan.GetReturningColumns(columns))
+	}
 	return e.beginColumns(e.run.currentPlan.GetColumns(columns))
 }
 

@@ -101,6 +101,7 @@ func (c *connection) runInteractively(run *execution) (err error) {
 	c.deferFormIndexes(run.currentPlan.ScannedColumns)
 	c.deferFormIndexes(run.currentPlan.GetIndexedColumns())
 	sql := &query.Statement{SQL: run.currentPlan.SQL, Precondition: run.currentPlan.Precondition}
+	run.setSource(sql, len(c.transaction.idempotencyKey) > 0)
 	if sql.Parameters, err = run.appendParameters(nil, run.currentPlan); err != nil {
 		return err
 	}

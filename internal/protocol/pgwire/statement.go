@@ -1,8 +1,12 @@
 package pgwire
 
 import (
+	"cmp"
 	"slices"
+	"strconv"
 	"strings"
+
+	"github.com/zeebo/xxh3"
 
 	"quorate/internal/platform/memory"
 	"quorate/internal/protocol/pgwire/plan"
@@ -66,6 +70,17 @@ func (s *statement) setColumns(columns []translate.Column) {
 	s.columns, s.columnTypes, s.hasColumns = columns, slices.Grow(s.columnTypes[:0], len(columns)), true
 	for _, column := range columns {
 		s.columnTypes = append(s.columnTypes, column.Type)
+	}
+}
+
+// setSource makes the client's text identify translated. If hasIdempotencyKey is set, the source is the text
+// itself, as in the request hashes that release 0.2.0 stored. Otherwise, and for a long text, it is a digest,
+// which does not count twice against the size limits.
+func (s *statement) setSource(translated *query.Statement, hasIdempotencyKey bool) {
+	const maxSourceBytes = 4 << 10
+	translated.Source, translated.HasExtractedLiterals = cmp.Or(s.literalText, s.SQL), s.literalText != ""
+	if !hasIdempotencyKey || len(translated.Source) > maxSourceBytes {
+		translated.Source = strconv.FormatUint(xxh3.HashString(translated.Source), 32)
 	}
 }
 

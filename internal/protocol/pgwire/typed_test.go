@@ -87,3 +87,20 @@ func TestSettingsReachWrites(t *testing.T) {
 		}
 	}
 }
+
+// Release 0.2.0 stored the hash of the untranslated request.
+func TestRetryMatchesUntranslatedRequest(t *testing.T) {
+	const sql = "UPDATE t SET n = n + 1"
+	node := newTestNode(t)
+	executeUntranslated(t, node, "CREATE TABLE t (n BIGINT); INSERT INTO t VALUES (0)")
+	_, err := node.Execute(t.Context(), &query.Request{Statements: []query.Statement{{SQL: sql}}, Atomic: true, IdempotencyKey: "key"}, &query.Collector{})
+	require.NoError(t, err)
+	_, url := startServer(t, node, Options{})
+	client := connectClient(t, url)
+	executeSQL(t, client, "SET quorate.idempotency_key = 'key'; "+sql)
+	var executionCount int
+	require.NoError(t, client.QueryRow(t.Context(), "SELECT n FROM t").Scan(&executionCount))
+	if executionCount != 1 {
+		t.Errorf("the update ran %d times, expected 1", executionCount)
+	}
+}

@@ -108,7 +108,7 @@ func (m *Manager) findBatchedJob(t *term, request *query.Request) (*job, error) 
 	if len(found) == 0 || request.IdempotencyKey == "" {
 		return nil, nil
 	}
-	repeated, original := query.RemovePreconditions(request.Statements), query.RemovePreconditions(found[0].batchedRequest.Statements)
+	repeated, original := query.RemoveTranslations(request.Statements), query.RemoveTranslations(found[0].batchedRequest.Statements)
 	if !bytes.Equal(query.AppendStatement(nil, &repeated[0]), query.AppendStatement(nil, &original[0])) {
 		return nil, writer.KeyReuseError{Key: found[0].batchedRequest.IdempotencyKey}
 	}

@@ -31,6 +31,11 @@ type Statement struct {
 	// Precondition, if set, is a query that runs before SQL. Its error is the error of the statement.
 	// It may differ between the attempts of one request.
 	Precondition string
+	// Source, if set, is the client's text from which SQL was translated, or a digest of that text. It
+	// replaces SQL in the identity of the request, because a translation depends on the schema.
+	Source string
+	// HasExtractedLiterals is set if Parameters are literals of Source, and so no part of the identity.
+	HasExtractedLiterals bool
 }
 
 // Request is a list of statements. No other request interleaves with it, and all statements of a

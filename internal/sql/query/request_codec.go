@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -64,23 +65,30 @@ func ReadValues(reader *codec.Reader, values []Value) []Value {
 
 func readAliasedString(reader *codec.Reader) string { return codec.AliasString(reader.ReadBytes()) }
 
-// RemovePreconditions returns statements as they identify a request. It does not modify its argument.
-func RemovePreconditions(statements []Statement) []Statement {
-	if !slices.ContainsFunc(statements, func(statement Statement) bool { return statement.Precondition != "" }) {
+// RemoveTranslations returns statements as they identify a request. It does not modify its argument.
+func RemoveTranslations(statements []Statement) []Statement {
+	if !slices.ContainsFunc(statements, func(statement Statement) bool { return statement.Precondition != "" || statement.Source != "" }) {
 		return statements
 	}
 	statements = slices.Clone(statements)
-	for index := range statements {
-		statements[index].Precondition = ""
+	for index, statement := range statements {
+		statements[index] = Statement{SQL: cmp.Or(statement.Source, statement.SQL), DeniesSchemaChange: statement.DeniesSchemaChange}
+		if !statement.HasExtractedLiterals {
+			statements[index].Parameters, statements[index].Names = statement.Parameters, statement.Names
+		}
 	}
 	return statements
 }
 
-// AppendStatement appends the encoding of statement. Precondition and DeniesSchemaChange each start with an
+// AppendStatement appends the encoding of statement. Source, Precondition and DeniesSchemaChange each start with an
 // impossible name count before the real one, so a release that does not know them refuses the statement.
 func AppendStatement(buffer []byte, statement *Statement) []byte {
 	buffer = codec.AppendString(buffer, statement.SQL)
 	buffer = AppendValues(buffer, statement.Parameters)
+	if statement.Source != "" {
+		buffer = codec.AppendString(codec.AppendUint(buffer, uint64(len(statement.Parameters))+3), statement.Source)
+		buffer = codec.AppendBool(buffer, statement.HasExtractedLiterals)
+	}
 	if statement.Precondition != "" {
 		buffer = codec.AppendString(codec.AppendUint(buffer, uint64(len(statement.Parameters))+2), statement.Precondition)
 	}
@@ -101,7 +109,11 @@ func ReadStatement(reader *codec.Reader, statement *Statement) {
 	statement.Parameters = ReadValues(reader, statement.Parameters)
 	statement.Names = statement.Names[:0]
 	nameCount := reader.ReadUint()
-	statement.Precondition = ""
+	statement.Source, statement.HasExtractedLiterals, statement.Precondition = "", false, ""
+	if nameCount == uint64(len(statement.Parameters))+3 {
+		statement.Source, statement.HasExtractedLiterals = readAliasedString(reader), reader.ReadBool()
+		nameCount = reader.ReadUint()
+	}
 	if nameCount == uint64(len(statement.Parameters))+2 {
 		statement.Precondition = readAliasedString(reader)
 		nameCount = reader.ReadUint()

@@ -53,6 +53,8 @@ type Result struct {
 	Columns []Column
 	// NeedsLiterals is set if a parameter in place of a literal could keep SQLite from using an index.
 	NeedsLiterals bool
+	// HasReturningStar is set if RETURNING contains a *. SQLite then reports the names in Columns.
+	HasReturningStar bool
 	// Precondition is that of query.Statement. It scans the tables of ScannedColumns, which lack a form index.
 	Precondition   string
 	ScannedColumns []ColumnName
@@ -77,17 +79,18 @@ func Translate(text string, statement syntax.Statement, parameters []Parameter, 
 	for index := range t.parameters {
 		t.parameters[index].Kind = cmp.Or(t.parameters[index].Kind, types.Text)
 	}
-	result.Parameters, result.NeedsLiterals = t.parameters, t.needsLiterals
+	result.Parameters, result.NeedsLiterals, result.HasReturningStar = t.parameters, t.needsLiterals, t.hasReturningStar
 	return result, cmp.Or(t.catalogError, err)
 }
 
 // translation is the state that a statement shares with the definitions that it uses.
 type translation struct {
-	catalog       Catalog
-	catalogError  error
-	parameters    []Parameter
-	needsLiterals bool
-	work, depth   int
+	catalog          Catalog
+	catalogError     error
+	parameters       []Parameter
+	needsLiterals    bool
+	hasReturningStar bool
+	work, depth      int
 	// expansion reserves memory for the work beyond coveredWork.
 	expansion   memory.Reservation
 	coveredWork int

@@ -99,8 +99,12 @@ func (t *translator) lowerReturning(write *syntax.Write, target writeTarget) (st
 	sourceCount := len(t.sourceNames)
 	results, fields := t.lowerResults(columns, s), make([]field, len(columns))
 	t.checkTargetIsNotRead(target, sourceCount, "RETURNING")
+	t.hasReturningStar = slices.ContainsFunc(write.Returning, func(column syntax.ResultColumn) bool { return column.Expression == nil })
 	for index, result := range results {
 		fields[index] = field{valueType: result.valueType, name: names[index]}
+		if t.hasReturningStar {
+			results[index].sql += " AS " + syntax.QuoteWithBackticks(names[index])
+		}
 	}
 	return " RETURNING " + joinOperands(results), fields
 }

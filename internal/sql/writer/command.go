@@ -78,7 +78,7 @@ func (c *Command) ComputeHash() uint64 {
 	const maxPooledBytes = 64 << 10
 	buffer := hashBufferPool.Get().(*[]byte)
 	*buffer = query.AppendRequest((*buffer)[:0], &query.Request{
-		Statements: query.RemovePreconditions(c.Request.Statements), Atomic: c.Request.Atomic, IdempotencyKey: c.Request.IdempotencyKey,
+		Statements: query.RemoveTranslations(c.Request.Statements), Atomic: c.Request.Atomic, IdempotencyKey: c.Request.IdempotencyKey,
 	})
 	hash := xxh3.Hash(*buffer)
 	if cap(*buffer) <= maxPooledBytes {

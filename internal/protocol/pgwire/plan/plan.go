@@ -73,6 +73,15 @@ func (p *Plan) GetColumns(reported []query.Column) []translate.Column {
 	return convertColumns(reported)
 }
 
+// GetReturningColumns is GetColumns for a write. The stored result of a retried write may come from
+// another schema, in which RETURNING * had other columns than those of p.
+func (p *Plan) GetReturningColumns(reported []query.Column) []translate.Column {
+	if p.HasReturningStar && !slices.EqualFunc(p.Columns, reported, func(planned translate.Column, actual query.Column) bool { return planned.Name == actual.Name }) {
+		return convertColumns(reported)
+	}
+	return p.GetColumns(reported)
+}
+
 func convertColumns(reported []query.Column) (columns []translate.Column) {
 	for _, column := range reported {
 		declared := types.ParseDeclared(column.DeclaredType)
