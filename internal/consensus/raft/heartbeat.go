@@ -1,5 +1,7 @@
 package raft
 
+import "quorate/internal/platform/experiment"
+
 import "quorate/internal/consensus/membership"
 
 // flushRound starts a round if one is due. A round for reads goes to the voters only.
@@ -18,7 +20,7 @@ func (c *Core) flushRound() {
 		state.recordReadRound(c.round)
 	}
 	for _, peer := range state.peers[1:] {
-		if isPeriodic || peer.isVoter && peer.answeredAt > peer.disconnectedAt {
+		if isPeriodic || peer.isVoter && peer.answeredAt > peer.disconnectedAt && (peer.isInLastQuorum || !experiment.QuorumOnly) {
 			c.sendHeartbeat(peer)
 		}
 		isOverdue := peer.match+1 < peer.next && c.now-peer.advancedAt >= c.config.HeartbeatInterval

@@ -1,5 +1,7 @@
 package raft
 
+import "quorate/internal/platform/experiment"
+
 import (
 	"slices"
 
@@ -9,8 +11,8 @@ import (
 const (
 	// Reads that find this many rounds or requests unanswered share the next one, so batches grow with
 	// the load. journal/follower-reads.md compares other values.
-	maxReadRoundsInFlight   = 2
-	maxReadRequestsInFlight = 2
+	maxReadRoundsInFlight   = 4
+	maxReadRequestsInFlight = 1
 	// maxQueuedReadRequests bounds the unconfirmed requests of one follower. It repeats a dropped one.
 	maxQueuedReadRequests = 16
 )
@@ -31,7 +33,9 @@ func (c *Core) scheduleReadRound(oldRoundMutation mutation.Mutation) Round {
 	return c.round + 1
 }
 
-func (l *leadership) isRoundWindowFull() bool { return l.readRounds[0] > l.confirmedRound }
+func (l *leadership) isRoundWindowFull() bool {
+	return l.readRounds[4-experiment.GetWindow()] > l.confirmedRound
+}
 
 func (l *leadership) recordReadRound(round Round) {
 	copy(l.readRounds[:], l.readRounds[1:])

@@ -1,5 +1,7 @@
 package raft
 
+import "quorate/internal/platform/experiment"
+
 import (
 	"errors"
 	"slices"
@@ -81,7 +83,7 @@ func (c *Core) IsReadWindowFull() bool {
 	if c.role == roleLeader {
 		return c.leadership.isRoundWindowFull()
 	}
-	pending := c.reads.pending
+	pending, maxReadRequestsInFlight := c.reads.pending, experiment.GetWindow()
 	return len(pending) >= maxReadRequestsInFlight && pending[len(pending)-maxReadRequestsInFlight].index == 0
 }
 

@@ -1,5 +1,7 @@
 package eventloop
 
+import "quorate/internal/platform/experiment"
+
 import (
 	"context"
 	"os"
@@ -77,7 +79,7 @@ func (c *Conn) Detach() {
 
 // attachIfBusy counts one wait and reports whether the goroutine now runs on a loop.
 func (c *Conn) attachIfBusy() bool {
-	if isLimited.Load() {
+	if experiment.NoLoops || isLimited.Load() {
 		c.Detach()
 		return false
 	}

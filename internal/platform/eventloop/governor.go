@@ -1,5 +1,7 @@
 package eventloop
 
+import "quorate/internal/platform/experiment"
+
 import (
 	"context"
 	"runtime"
@@ -47,10 +49,12 @@ type governor struct {
 // journal/processor-limit.md has the measurements.
 func RunGovernor(ctx context.Context) {
 	processorCount := runtime.GOMAXPROCS(0)
-	if processorCount < minGovernedProcessorCount {
+	if experiment.NoGovernor || processorCount < minGovernedProcessorCount {
 		return
 	}
-	getLoops() // Their number must follow from all processors.
+	if !experiment.NoLoops {
+		getLoops()
+	}
 	defer setLimit(false, processorCount)
 	for g := (governor{processorCount: processorCount, isLimited: true}); timeutil.Sleep(ctx, sampleInterval); {
 		g.observeLoad(takeLoadSample())
