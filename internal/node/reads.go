@@ -1,7 +1,5 @@
 package node
 
-import "quorate/internal/platform/experiment"
-
 import (
 	"context"
 	"errors"
@@ -26,11 +24,6 @@ func (r *router) Query(ctx context.Context, request *query.Request, results quer
 	tracked := trackedResultsPool.Get().(*trackedResults)
 	tracked.ResultWriter = results
 	err := r.retryAttempt(ctx, func(_ *replicator.State, leader *forward.Client) (bool, error) {
-		if experiment.Overlap && leader == nil { // An upper bound: it neither buffers results nor repeats an outdated read.
-			var err error
-			confirmationError := n.replicator.OverlapRead(ctx, func() { err = n.queryLocally(ctx, request, tracked) })
-			return false, errors.Join(confirmationError, err)
-		}
 		isLocal, err := n.chooseReadNode(ctx, leader, needsLeader)
 		if isLocal {
 			err = n.queryLocally(ctx, request, tracked)

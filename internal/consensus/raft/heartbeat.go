@@ -1,7 +1,5 @@
 package raft
 
-import "quorate/internal/platform/experiment"
-
 import "quorate/internal/consensus/membership"
 
 // flushRound starts a round if one is due. A round for reads goes to the voters only.
@@ -20,7 +18,7 @@ func (c *Core) flushRound() {
 		state.recordReadRound(c.round)
 	}
 	for _, peer := range state.peers[1:] {
-		if isPeriodic || peer.isVoter && peer.answeredAt > peer.disconnectedAt && (peer.isInLastQuorum || !experiment.QuorumOnly) {
+		if isPeriodic || peer.isVoter && peer.answeredAt > peer.disconnectedAt {
 			c.sendHeartbeat(peer)
 		}
 		isOverdue := peer.match+1 < peer.next && c.now-peer.advancedAt >= c.config.HeartbeatInterval

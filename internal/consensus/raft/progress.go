@@ -28,8 +28,7 @@ type progress struct {
 	// isReplicated is set for the rows of the view and the roster. Other peers get only heartbeats.
 	isReplicated bool
 	// isVoter is set if either half of the view has the incarnation as a voter.
-	isVoter        bool
-	isInLastQuorum bool
+	isVoter bool
 
 	// isUnconfirmed is set from the probe that introduced the peer until it answers a heartbeat sent
 	// since then. The probe and any other reply may be late messages of a stopped process.

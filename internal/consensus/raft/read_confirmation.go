@@ -1,7 +1,5 @@
 package raft
 
-import "quorate/internal/platform/experiment"
-
 import (
 	"slices"
 
@@ -11,8 +9,8 @@ import (
 const (
 	// Reads that find this many rounds or requests unanswered share the next one, so batches grow with
 	// the load. journal/follower-reads.md compares other values.
-	maxReadRoundsInFlight   = 4
-	maxReadRequestsInFlight = 1
+	maxReadRoundsInFlight   = 2
+	maxReadRequestsInFlight = 2
 	// maxQueuedReadRequests bounds the unconfirmed requests of one follower. It repeats a dropped one.
 	maxQueuedReadRequests = 16
 )
@@ -33,9 +31,7 @@ func (c *Core) scheduleReadRound(oldRoundMutation mutation.Mutation) Round {
 	return c.round + 1
 }
 
-func (l *leadership) isRoundWindowFull() bool {
-	return l.readRounds[4-experiment.GetWindow()] > l.confirmedRound
-}
+func (l *leadership) isRoundWindowFull() bool { return l.readRounds[0] > l.confirmedRound }
 
 func (l *leadership) recordReadRound(round Round) {
 	copy(l.readRounds[:], l.readRounds[1:])

@@ -1,7 +1,5 @@
 package raft
 
-import "quorate/internal/platform/experiment"
-
 import (
 	"errors"
 	"slices"
@@ -83,7 +81,7 @@ func (c *Core) IsReadWindowFull() bool {
 	if c.role == roleLeader {
 		return c.leadership.isRoundWindowFull()
 	}
-	pending, maxReadRequestsInFlight := c.reads.pending, experiment.GetWindow()
+	pending := c.reads.pending
 	return len(pending) >= maxReadRequestsInFlight && pending[len(pending)-maxReadRequestsInFlight].index == 0
 }
 

@@ -22,7 +22,6 @@ func (c *Core) handleAcknowledgement(peer *progress, message *Message) {
 	if message.Round > peer.round {
 		peer.process, peer.round = message.From, message.Round
 		peer.answeredAt = max(peer.answeredAt, message.SentAt)
-		peer.isInLastQuorum = message.Round > c.leadership.confirmedRound
 		c.confirmRounds()
 	}
 	hasAdvanced := message.Match > peer.match || !peer.hasAnswered

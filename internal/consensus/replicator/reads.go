@@ -37,15 +37,11 @@ func newReadBatch() *readBatch {
 // ConfirmRead returns nil once the local database has applied every entry that had committed when the
 // call began. It returns ErrNotServing if the node is not an exact voter, lags, or gets no confirmation
 // from a leader. A leader without a quorum steps down and a silent one is abandoned, which bounds the wait.
-func (r *Replicator) ConfirmRead(ctx context.Context) error { return r.OverlapRead(ctx, func() {}) }
-
-// OverlapRead is ConfirmRead, but calls execute while the round travels.
-func (r *Replicator) OverlapRead(ctx context.Context, execute func()) error {
+func (r *Replicator) ConfirmRead(ctx context.Context) error {
 	batch := r.reads.next.Load()
 	if !batch.hasReaders.Load() && batch.hasReaders.CompareAndSwap(false, true) {
 		r.Update(func(*replica.Replica) {})
 	}
-	execute()
 	if err := batch.done.Wait(ctx); err != nil {
 		return query.NewError(query.ClassCanceled, "not executed: %v", err)
 	}

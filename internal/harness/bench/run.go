@@ -196,7 +196,6 @@ func useLoadedSystem(ctx context.Context, options Options, use func(*system) err
 // measureCases records a failure in the result instead of returning it, so that the measurements
 // before it and the audit are still reported.
 func (s *system) measureCases(ctx context.Context, options Options, runScript script) Result {
-	options.Cases = selectCases(options.Cases)
 	result := Result{System: s.name, Schema: options.Schema, Seed: options.Seed, ShipmentCount: s.ledger.Dataset().ShipmentCount}
 	for _, loadCase := range options.Cases {
 		session := &session{system: s, options: options, measurement: Measurement{Case: loadCase}, baselineEnd: math.MaxInt64}

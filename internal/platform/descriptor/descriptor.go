@@ -6,8 +6,6 @@
 // connect to a new leader.
 package descriptor
 
-import "quorate/internal/platform/experiment"
-
 import (
 	"sync"
 	"syscall"
@@ -24,9 +22,6 @@ const (
 // CloseFirstOnExit holds a high-numbered duplicate of socket, which therefore stays open until
 // release is called. If no such number is free, only the order of closing is lost.
 func CloseFirstOnExit(socket syscall.Conn) (release func()) {
-	if experiment.NoDescriptorOrder {
-		return func() {}
-	}
 	duplicate := -1
 	var limit unix.Rlimit
 	if raw, err := socket.SyscallConn(); err == nil && unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) == nil {

@@ -1,7 +1,5 @@
 package eventloop
 
-import "quorate/internal/platform/experiment"
-
 import (
 	"context"
 	"os"
@@ -79,7 +77,7 @@ func (c *Conn) Detach() {
 
 // attachIfBusy counts one wait and reports whether the goroutine now runs on a loop.
 func (c *Conn) attachIfBusy() bool {
-	if experiment.NoLoops || isLimited.Load() {
+	if isLimited.Load() {
 		c.Detach()
 		return false
 	}

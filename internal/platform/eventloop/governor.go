@@ -1,7 +1,5 @@
 package eventloop
 
-import "quorate/internal/platform/experiment"
-
 import (
 	"context"
 	"runtime"
@@ -49,12 +47,10 @@ type governor struct {
 // journal/processor-limit.md has the measurements.
 func RunGovernor(ctx context.Context) {
 	processorCount := runtime.GOMAXPROCS(0)
-	if experiment.NoGovernor || processorCount < minGovernedProcessorCount {
+	if processorCount < minGovernedProcessorCount {
 		return
 	}
-	if !experiment.NoLoops {
-		getLoops()
-	}
+	getLoops() // Their number must follow from all processors.
 	defer setLimit(false, processorCount)
 	for g := (governor{processorCount: processorCount, isLimited: true}); timeutil.Sleep(ctx, sampleInterval); {
 		g.observeLoad(takeLoadSample())
