@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"quorate/internal/node/server"
+	"quorate/internal/platform/eventloop"
 	"quorate/internal/storage/diskspace"
 )
 
@@ -39,6 +40,7 @@ func newServeCommand() *cobra.Command {
 			if os.Getenv("GOGC") == "" {
 				debug.SetGCPercent(serveGCPercent)
 			}
+			config.RunBackgroundTask = eventloop.RunGovernor
 			diskspace.SetReserveBytes(int64(flags.diskReserveMiB) << 20)
 			return server.Run(command.Context(), config)
 		},

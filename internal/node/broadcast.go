@@ -9,7 +9,7 @@ import (
 
 	"quorate/internal/consensus/membership"
 	"quorate/internal/node/service"
-	"quorate/internal/platform/eventloop"
+	"quorate/internal/platform/scheduling"
 )
 
 const broadcastTimeout = 2 * time.Second
@@ -26,7 +26,7 @@ func (n *Node) SetBroadcastHandler(handler service.RelayHandler) { n.broadcastHa
 
 // Broadcast implements service.Broadcaster.
 func (n *Node) Broadcast(ctx context.Context, request json.RawMessage) []service.MemberReply {
-	ctx, cancel := context.WithTimeout(eventloop.Detach(ctx), broadcastTimeout)
+	ctx, cancel := context.WithTimeout(scheduling.Detach(ctx), broadcastTimeout)
 	defer cancel()
 	peers := slices.DeleteFunc(slices.Clone(n.replicator.State().LatestView.Members), func(member membership.Member) bool {
 		return member.Incarnation == n.self.Incarnation()

@@ -6,7 +6,7 @@ import (
 
 	"quorate/internal/consensus/replicator"
 	"quorate/internal/peer/forward"
-	"quorate/internal/platform/eventloop"
+	"quorate/internal/platform/scheduling"
 	"quorate/internal/sql/query"
 )
 
@@ -50,7 +50,7 @@ func registerLeaderMethod[Request, Response any](
 	name string, route routingPolicy, handle func(*Node, context.Context, Request) (Response, error),
 ) func(*router, context.Context, Request) (Response, error) {
 	call := func(r *router, ctx context.Context, request Request) (response Response, err error) {
-		ctx = eventloop.Detach(ctx)
+		ctx = scheduling.Detach(ctx)
 		err = route(r, ctx, func(state *replicator.State, leader *forward.Client) (_ bool, err error) {
 			if leader != nil {
 				err = leader.Call(ctx, name, request, &response)

@@ -5,7 +5,7 @@ import (
 	"strings"
 
 	"quorate/api"
-	"quorate/internal/platform/eventloop"
+	"quorate/internal/platform/scheduling"
 	"quorate/internal/sql/query"
 )
 
@@ -33,7 +33,7 @@ func (n *Node) CancelJob(ctx context.Context, jobID string) error {
 // If ctx ends first, so does the request.
 func (n *Node) waitBeforeIntegrityCheck(ctx context.Context) context.Context {
 	if n.machine.Jobs.HasDetachedTrees() {
-		ctx = eventloop.Detach(ctx)
+		ctx = scheduling.Detach(ctx)
 		_ = n.machine.Jobs.WaitForCleanup(ctx)
 	}
 	return ctx

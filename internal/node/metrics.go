@@ -10,7 +10,7 @@ import (
 	"quorate/api"
 	"quorate/internal/consensus/raft"
 	"quorate/internal/consensus/replica"
-	"quorate/internal/platform/eventloop"
+	"quorate/internal/platform/descriptor"
 	"quorate/internal/platform/memory"
 )
 
@@ -68,7 +68,7 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 		{"disk_free_bytes", gauge, float64(status.Disk.FreeBytes), "Free space on the data volume."},
 		{"disk_headroom_bytes", gauge, float64(status.Disk.HeadroomBytes), "Free space above the reserve. At 0, growing writes are refused."},
 		{"temporary_bytes", gauge, float64(status.Disk.TemporaryBytes), "Disk space of temporary files."},
-		{"client_connections", gauge, float64(eventloop.GetConnectionCount()), "Open client connections of all protocols."},
+		{"client_connections", gauge, float64(descriptor.ClientConnectionCount.Load()), "Open client connections of all protocols."},
 		{"request_memory_bytes", gauge, float64(memory.Requests.UsedBytes()), "Memory that sessions, request bodies and results have reserved."},
 		{"request_memory_limit_bytes", gauge, float64(memory.Requests.LimitBytes()), "The share of --memory-mib beyond which requests are refused."},
 		{"cache_bytes", gauge, float64(store.CacheBytes), "Memory of the page cache in use."},

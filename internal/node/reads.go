@@ -8,7 +8,7 @@ import (
 
 	"quorate/internal/consensus/replicator"
 	"quorate/internal/peer/forward"
-	"quorate/internal/platform/eventloop"
+	"quorate/internal/platform/scheduling"
 	"quorate/internal/sql/query"
 )
 
@@ -29,7 +29,7 @@ func (r *router) Query(ctx context.Context, request *query.Request, results quer
 			err = n.queryLocally(ctx, request, tracked)
 		} else if err == nil {
 			n.traffic.forwardedReadCount.Add(1)
-			err = leader.Query(eventloop.Detach(ctx), request, tracked)
+			err = leader.Query(scheduling.Detach(ctx), request, tracked)
 		}
 		if isLocal && leader != nil && err == nil {
 			n.traffic.followerReadCount.Add(1)
@@ -50,7 +50,7 @@ func (r *router) Describe(ctx context.Context, sql string) (description *query.D
 			description, err = r.node.machine.Readers.Describe(ctx, sql)
 			err = r.node.classifyReadError(err)
 		} else if err == nil {
-			description, err = leader.Describe(eventloop.Detach(ctx), sql)
+			description, err = leader.Describe(scheduling.Detach(ctx), sql)
 		}
 		return true, err
 	})

@@ -9,7 +9,7 @@ import (
 	"quorate/internal/consensus/membership"
 	"quorate/internal/node/service"
 	"quorate/internal/peer/forward"
-	"quorate/internal/platform/eventloop"
+	"quorate/internal/platform/scheduling"
 	"quorate/internal/sql/query"
 )
 
@@ -47,7 +47,7 @@ func (n *Node) RelayCall(ctx context.Context, incarnation string, request, respo
 	}
 	for _, member := range n.replicator.State().LatestView.Members {
 		if member.Incarnation.String() == incarnation {
-			return n.getRelayClient(member).Call(eventloop.Detach(ctx), methodRelay, request, response)
+			return n.getRelayClient(member).Call(scheduling.Detach(ctx), methodRelay, request, response)
 		}
 	}
 	return service.ErrUnknownIncarnation

@@ -8,7 +8,7 @@ import (
 	"quorate/internal/consensus/raft"
 	"quorate/internal/consensus/replicator"
 	"quorate/internal/peer/forward"
-	"quorate/internal/platform/eventloop"
+	"quorate/internal/platform/scheduling"
 	"quorate/internal/sql/query"
 )
 
@@ -48,7 +48,7 @@ type attempt func(state *replicator.State, leader *forward.Client) (isRetryable 
 func (r *router) route(ctx context.Context, run attempt) error {
 	return r.retryAttempt(ctx, func(state *replicator.State, leader *forward.Client) (bool, error) {
 		if leader != nil {
-			eventloop.Detach(ctx)
+			scheduling.Detach(ctx)
 		}
 		return run(state, leader)
 	})
@@ -76,7 +76,7 @@ func (r *router) retryAttempt(ctx context.Context, run attempt) error {
 		} else if now.After(deadline) {
 			return err
 		}
-		ctx = eventloop.Detach(ctx)
+		ctx = scheduling.Detach(ctx)
 		select {
 		case <-ctx.Done():
 			return query.NewError(query.ClassUnavailable, "%v (%v)", err, ctx.Err())

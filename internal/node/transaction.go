@@ -7,7 +7,7 @@ import (
 	"quorate/internal/consensus/replicator"
 	"quorate/internal/node/service"
 	"quorate/internal/peer/forward"
-	"quorate/internal/platform/eventloop"
+	"quorate/internal/platform/scheduling"
 	"quorate/internal/sql/query"
 	"quorate/internal/sql/transaction"
 )
@@ -21,7 +21,7 @@ type localTransaction struct {
 
 // Begin implements service.Database.
 func (r *router) Begin(ctx context.Context, options service.TransactionOptions) (opened service.Transaction, err error) {
-	ctx = eventloop.Detach(ctx)
+	ctx = scheduling.Detach(ctx)
 	err = r.route(ctx, func(state *replicator.State, leader *forward.Client) (_ bool, err error) {
 		if leader != nil {
 			if opened, err = leader.Begin(ctx, options); err == nil {

@@ -38,6 +38,8 @@ type busySession struct {
 }
 
 func TestConnectionsOnEventLoops(t *testing.T) {
+	t.Setenv("QUORATE_SMALL_NODE_LOOPS", "1")
+	t.Setenv("GOMAXPROCS", "4")
 	for _, isSecure := range []bool{false, true} {
 		t.Run(fmt.Sprint("TLS=", isSecure), func(t *testing.T) {
 			f := startEmptyFixture(t, localcluster.Options{NodeCount: 1, Secure: isSecure})

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 
 	"quorate/internal/consensus/replica"
-	"quorate/internal/platform/eventloop"
+	"quorate/internal/platform/scheduling"
 	"quorate/internal/sql/query"
 )
 
@@ -16,7 +16,7 @@ var ErrNotServing = query.NewError(query.ClassUnavailable, "not executed: the no
 // readBatch is the set of reads that one call of raft.Core.RequestRead serves.
 type readBatch struct {
 	hasReaders  atomic.Bool
-	done        eventloop.Event
+	done        scheduling.Event
 	isConfirmed bool // Valid once done is set.
 }
 

@@ -22,6 +22,7 @@ func newEnvironmentChooser(seed uint64, events *slog.Logger) func(nodeID string)
 	return func(nodeID string) []string {
 		random := rand.New(rand.NewPCG(^seed, startCount.Add(1)))
 		environment := []string{
+			"QUORATE_SMALL_NODE_LOOPS=1",
 			fmt.Sprintf("GOMAXPROCS=%d", chooseElement(random, processorCounts)),
 			fmt.Sprintf("QUORATE_CACHE_MIB=%d", chooseElement(random, cacheSizesMiB)),
 		}

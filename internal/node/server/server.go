@@ -15,7 +15,6 @@ import (
 	"quorate/internal/consensus/membership"
 	"quorate/internal/node"
 	"quorate/internal/platform/descriptor"
-	"quorate/internal/platform/eventloop"
 	"quorate/internal/platform/timeutil"
 )
 
@@ -38,6 +37,8 @@ type Config struct {
 	// LogsLiterals keeps the literals of SQL in the slow query log and the audit log.
 	LogsLiterals bool
 	AuditHandler slog.Handler
+	// RunBackgroundTask, if set, starts once the node and the adapters have sized their pools. ctx ends with the node.
+	RunBackgroundTask func(ctx context.Context)
 }
 
 // Run serves until ctx ends or the node fails. A leader hands over before it stops.
@@ -89,10 +90,12 @@ func runIncarnation(ctx context.Context, config Config) error {
 	nodeContext, stopNode := context.WithCancel(context.WithoutCancel(ctx))
 	group, nodeContext := errgroup.WithContext(nodeContext)
 	group.Go(func() error { return member.Run(nodeContext) })
-	group.Go(func() error { // The node and the adapters have already sized their pools for all processors.
-		eventloop.RunGovernor(nodeContext)
-		return nil
-	})
+	if config.RunBackgroundTask != nil {
+		group.Go(func() error {
+			config.RunBackgroundTask(nodeContext)
+			return nil
+		})
+	}
 	for index, adapter := range adapters {
 		group.Go(func() error { return adapter.Serve(listeners[index]) })
 	}

@@ -22,6 +22,14 @@ type Budget struct {
 
 var storageFileCount atomic.Int64
 
+// ClientConnectionCount counts the open client connections of all protocols.
+var ClientConnectionCount atomic.Int64
+
+// ExceedsClientBudget reports whether more client connections are open than RLIMIT_NOFILE has room for.
+func ExceedsClientBudget() bool {
+	return ClientConnectionCount.Load() > int64(GetBudget().ClientConnectionCount)
+}
+
 // GetLimit returns RLIMIT_NOFILE, which the Go runtime raises to its hard limit at start.
 var GetLimit = sync.OnceValue(func() int {
 	var limit unix.Rlimit

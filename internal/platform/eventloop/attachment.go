@@ -3,11 +3,11 @@ package eventloop
 import (
 	"context"
 	"os"
-	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
 	"quorate/internal/platform/descriptor"
+	"quorate/internal/platform/scheduling"
 )
 
 const (
@@ -19,41 +19,29 @@ const (
 	maxAttachDelay = 512
 )
 
-var openConnectionCount atomic.Int64
+var wakeLoop = func(index int) { getLoops()[index].signal() }
 
-// ExceedsDescriptorBudget reports whether more connections are open than RLIMIT_NOFILE has room for.
-func ExceedsDescriptorBudget() bool {
-	return openConnectionCount.Load() > int64(descriptor.GetBudget().ClientConnectionCount)
-}
+// Context returns a context that has c as its scheduling.Scheduler.
+func (c *Conn) Context() context.Context { return scheduling.WithScheduler(context.Background(), c) }
 
-// GetConnectionCount returns the number of open connections of the process.
-func GetConnectionCount() int64 { return openConnectionCount.Load() }
-
-type contextKey struct{}
-
-// Context returns a context through which Event.Wait and Detach find c.
-func (c *Conn) Context() context.Context {
-	return context.WithValue(context.Background(), contextKey{}, c)
-}
-
-func findConn(ctx context.Context) *Conn {
-	c, _ := ctx.Value(contextKey{}).(*Conn)
-	return c
-}
-
-// Detach calls Conn.Detach on the connection from which ctx derives, if there is one. It returns a
-// context that never attaches that connection, and that any goroutine may therefore use.
-func Detach(ctx context.Context) context.Context {
-	c := findConn(ctx)
-	if c == nil {
-		return ctx
+// SuspendUntil implements scheduling.Scheduler.
+func (c *Conn) SuspendUntil(ctx context.Context, event *scheduling.Event) {
+	if !c.attachIfBusy() {
+		return
 	}
-	c.Detach()
-	return context.WithValue(ctx, contextKey{}, nil)
+	t := c.task
+	event.Subscribe(t.loop.index, &wakeLoop)
+	// The task suspends even if event is set, so that a pipelining client cannot monopolize the loop.
+	if event.IsSet() {
+		t.loop.signal()
+	}
+	t.event, t.ctx = event, ctx
+	c.suspendTask()
+	t.event, t.ctx = nil, nil
 }
 
 // Detach returns the serving goroutine to Go's scheduler, at least until its second wait for an
-// Event. That goroutine should call it before it blocks, and must call it before it stops serving c
+// scheduling.Event. That goroutine should call it before it blocks, and must call it before it stops serving c
 // or lets another goroutine read or write c.
 func (c *Conn) Detach() {
 	c.waitCount = 0
@@ -83,7 +71,7 @@ func (c *Conn) attachIfBusy() bool {
 	}
 	if c.task != nil {
 		c.attachDelay = max(c.attachDelay-1, minAttachDelay)
-	} else if c.waitCount++; c.waitCount >= c.attachDelay && openConnectionCount.Load() >= minConnectionCount {
+	} else if c.waitCount++; c.waitCount >= c.attachDelay && descriptor.ClientConnectionCount.Load() >= minConnectionCount {
 		c.attach()
 	}
 	return c.task != nil

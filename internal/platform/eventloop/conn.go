@@ -10,6 +10,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"quorate/internal/platform/descriptor"
 )
 
 // maxAttachedWriteBytes bounds the time of one system call on a loop.
@@ -41,7 +43,7 @@ type Conn struct {
 
 // NewConn takes over socket. The connection starts detached.
 func NewConn(socket *net.TCPConn) *Conn {
-	openConnectionCount.Add(1)
+	descriptor.ClientConnectionCount.Add(1)
 	return &Conn{socket: socket, localAddress: socket.LocalAddr(), remoteAddress: socket.RemoteAddr(), attachDelay: minAttachDelay}
 }
 
@@ -99,7 +101,7 @@ func (c *Conn) Close() error {
 		return net.ErrClosed
 	}
 	c.isClosed = true
-	openConnectionCount.Add(-1)
+	descriptor.ClientConnectionCount.Add(-1)
 	if c.task == nil {
 		return c.socket.Close()
 	}

@@ -13,12 +13,15 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"quorate/internal/platform/descriptor"
+	"quorate/internal/platform/scheduling"
 )
 
 const testTimeout = time.Minute
 
 func TestMain(m *testing.M) {
-	openConnectionCount.Add(minConnectionCount)
+	descriptor.ClientConnectionCount.Add(minConnectionCount)
 	os.Exit(m.Run())
 }
 
@@ -40,7 +43,7 @@ func connectPair(t *testing.T) (server *Conn, client net.Conn) {
 }
 
 func waitForNewEvent(ctx context.Context) error {
-	var event Event
+	var event scheduling.Event
 	event.Initialize()
 	go event.Set()
 	return event.Wait(ctx)
@@ -174,7 +177,7 @@ func TestWriteBeyondSocketBufferArrivesWhole(t *testing.T) {
 func TestCanceledContextEndsAttachedWait(t *testing.T) {
 	server, _ := connectPair(t)
 	ctx, cancel := context.WithCancel(server.Context())
-	var event Event
+	var event scheduling.Event
 	event.Initialize()
 	result := serveAttached(server, func() error { return event.Wait(ctx) })
 	cancel()
@@ -199,7 +202,7 @@ func TestBlockedTasksDoNotStopTheirLoops(t *testing.T) {
 
 func TestDetachedContextNeverAttaches(t *testing.T) {
 	server, _ := connectPair(t)
-	ctx := Detach(server.Context())
+	ctx := scheduling.Detach(server.Context())
 	for range 2 * maxAttachDelay {
 		if err := waitForNewEvent(ctx); err != nil || server.task != nil {
 			t.Fatalf("wait returned %v with task %v, expected neither", err, server.task)

@@ -2,6 +2,7 @@ package eventloop
 
 import (
 	"context"
+	"os"
 	"runtime"
 	"runtime/metrics"
 	"sync/atomic"
@@ -23,6 +24,11 @@ const (
 	limitedUsageShare = 0.9 // Of limitedProcessorCount.
 	totalUsageShare   = 0.7 // Of all processors.
 )
+
+// smallNodeLoopsVariable turns the loops on below minGovernedProcessorCount. On three processors they gain
+// about 4% at saturation but double the p99 at the rated load (journal/tuned-mechanisms.md). Set it only
+// to test the loops on a small machine.
+const smallNodeLoopsVariable = "QUORATE_SMALL_NODE_LOOPS"
 
 // isLimited is true while the process runs on at most limitedProcessorCount processors, without loops.
 var isLimited atomic.Bool
@@ -48,6 +54,7 @@ type governor struct {
 func RunGovernor(ctx context.Context) {
 	processorCount := runtime.GOMAXPROCS(0)
 	if processorCount < minGovernedProcessorCount {
+		isLimited.Store(os.Getenv(smallNodeLoopsVariable) == "")
 		return
 	}
 	getLoops() // Their number must follow from all processors.

@@ -18,6 +18,8 @@ import (
 
 	"golang.org/x/sys/cpu"
 	"golang.org/x/sys/unix"
+
+	"quorate/internal/platform/scheduling"
 )
 
 const (
@@ -29,7 +31,7 @@ const (
 )
 
 type eventWaiter struct {
-	event *Event
+	event *scheduling.Event
 	task  *task
 }
 
@@ -132,7 +134,7 @@ func (l *loop) collectReadyTasks() {
 	l.isSleeping.Store(false)
 	if l.hasSignal.Swap(false) {
 		l.acceptPostedTasks()
-		l.wakeWaiters(func(waiter eventWaiter) bool { return waiter.event.isSet.Load() })
+		l.wakeWaiters(func(waiter eventWaiter) bool { return waiter.event.IsSet() })
 	}
 	if time.Since(l.cancellationCheck) >= cancellationInterval {
 		l.cancellationCheck = time.Now()

@@ -11,7 +11,7 @@ const (
 	// Loops use 7/8 of the processors up to saturatingLoopCount, and never less than 5/8. The rest
 	// replicate and apply.
 	saturatingLoopCount = 20
-	// maxLoopCount cannot exceed the bits of Event.waitingLoops.
+	// maxLoopCount cannot exceed the bits of scheduling.Event.waitingLoops.
 	maxLoopCount = 64
 	// A task that runs through a whole interval loses its loop. The longer interval applies while
 	// no task has run.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"iter"
 	"sync/atomic"
+
+	"quorate/internal/platform/scheduling"
 )
 
 // task is one attachment of a connection's goroutine to a loop.
@@ -20,7 +22,7 @@ type task struct {
 
 	// The goroutine sets these before it suspends. With neither set it waits for input.
 	isLeaving bool
-	event     *Event
+	event     *scheduling.Event
 	ctx       context.Context // Ends the wait for event.
 
 	// These belong to the loop's driver. An idle task waits for input.

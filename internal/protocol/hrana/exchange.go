@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strconv"
 
-	"quorate/internal/platform/eventloop"
 	"quorate/internal/platform/memory"
+	"quorate/internal/platform/scheduling"
 	"quorate/internal/protocol/jsontext"
 	"quorate/internal/sql/query"
 )
@@ -57,7 +57,7 @@ func (e *exchange) openStream(baton string) (err error) {
 	case findBatonOwner(baton) == "":
 		e.stream.portableState, err = decodePortableBaton(baton, e.call.User.Name)
 	default:
-		e.ctx = eventloop.Detach(e.ctx)
+		e.ctx = scheduling.Detach(e.ctx)
 		e.stream, err = e.server.streams.takeStream(e.ctx, baton, e.call.User.Name)
 	}
 	return err

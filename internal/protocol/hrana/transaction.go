@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"quorate/internal/node/service"
-	"quorate/internal/platform/eventloop"
+	"quorate/internal/platform/scheduling"
 	"quorate/internal/sql/query"
 )
 
@@ -45,7 +45,7 @@ func (e *exchange) runControl(sql string, parsed classification) *query.Error {
 
 func (e *exchange) beginTransaction(isReadOnly bool) *query.Error {
 	s := &e.stream
-	e.ctx = eventloop.Detach(e.ctx)
+	e.ctx = scheduling.Detach(e.ctx)
 	options := service.TransactionOptions{
 		ReadOnly: isReadOnly || !e.canWrite(), BlockingTimeout: e.call.Options.BlockingTimeout,
 		ReportsLastInsertID: true,

@@ -11,7 +11,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"quorate/api"
-	"quorate/internal/platform/eventloop"
+	"quorate/internal/platform/scheduling"
 	"quorate/internal/sql/dump"
 	"quorate/internal/sql/query"
 )
@@ -24,7 +24,7 @@ func (s *Server) serveBackup(request *fasthttp.RequestCtx, _ api.Role) error {
 		return err
 	}
 	// A SQL dump runs its queries on another goroutine.
-	source, sizeBytes, err := s.openBackup(eventloop.Detach(getRoundTrip(request).context), request)
+	source, sizeBytes, err := s.openBackup(scheduling.Detach(getRoundTrip(request).context), request)
 	if err != nil {
 		return err
 	}

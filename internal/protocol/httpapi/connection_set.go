@@ -44,7 +44,7 @@ func (s *connectionSet) add(socket *eventloop.Conn) *connection {
 	added.client = service.Client{Protocol: service.ProtocolHTTP, Address: socket.RemoteAddr().String(), Cancel: added.cancel}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	added.isSurplus = len(s.connections)-len(s.surplus) >= s.limit || eventloop.ExceedsDescriptorBudget()
+	added.isSurplus = len(s.connections)-len(s.surplus) >= s.limit || descriptor.ExceedsClientBudget()
 	if added.isSurplus {
 		if len(s.surplus) >= descriptor.GetBudget().SurplusConnectionCount && !s.evictSurplusLocked() {
 			return nil

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"quorate/internal/node/service"
+	"quorate/internal/platform/descriptor"
 	"quorate/internal/platform/eventloop"
 	"quorate/internal/platform/memory"
 	"quorate/internal/protocol/hrana"
@@ -114,7 +115,7 @@ func (s *Server) startConnection(socket *eventloop.Conn) {
 	if c.isSurplus {
 		s.connections.limitWarnings.Do(func() {
 			cmp.Or(s.options.Logger, slog.Default()).Warn("the connection limit is reached, so new HTTP clients cannot run SQL",
-				"open_connections", eventloop.GetConnectionCount())
+				"open_connections", descriptor.ClientConnectionCount.Load())
 		})
 	}
 	go s.serveConnection(c)

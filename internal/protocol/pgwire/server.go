@@ -100,7 +100,7 @@ func (s *Server) Serve(listener net.Listener) error {
 func (s *Server) startConnection(socket clientSocket) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isSurplus := len(s.connections)-s.surplusCount >= s.options.MaxConnections || eventloop.ExceedsDescriptorBudget()
+	isSurplus := len(s.connections)-s.surplusCount >= s.options.MaxConnections || descriptor.ExceedsClientBudget()
 	if s.isClosing.Load() || isSurplus && s.surplusCount >= descriptor.GetBudget().SurplusConnectionCount {
 		socket.Close()
 		return

@@ -10,7 +10,7 @@ import (
 
 	"quorate/api"
 	"quorate/internal/node/service"
-	"quorate/internal/platform/eventloop"
+	"quorate/internal/platform/descriptor"
 	"quorate/internal/protocol/pgwire/settings"
 	"quorate/internal/protocol/pgwire/wire"
 	"quorate/internal/sql/sqlstate"
@@ -44,7 +44,7 @@ func (c *connection) startSession() error {
 	if err := c.checkMembership(); err != nil {
 		return err
 	}
-	if eventloop.ExceedsDescriptorBudget() {
+	if descriptor.ExceedsClientBudget() {
 		return sqlstate.NewFatal(sqlstate.TooManyConnections, "the node's limit on open files allows no more connections")
 	}
 	if limit := c.server.options.MaxConnections; c.server.sessionCount.Add(1) > int64(limit) {

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"quorate/internal/platform/eventloop"
+	"quorate/internal/platform/scheduling"
 	"quorate/internal/sql/query"
 	"quorate/internal/sql/rowid"
 	"quorate/internal/sql/rowlock"
@@ -69,7 +69,7 @@ func (c *claims) LockRows(request session.LockRequest) error {
 			return nil
 		}
 	}
-	ctx := eventloop.Detach(c.ctx)
+	ctx := scheduling.Detach(c.ctx)
 	grant, err := m.database.LockRows(ctx, &c.owner, request.Keys, request.Mode)
 	tracked.hasWaited = tracked.hasWaited || grant.HasWaited
 	c.isMoveOptional = request.Mode == rowlock.ModeAdvisory

@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"quorate/internal/platform/cpucache"
-	"quorate/internal/platform/eventloop"
+	"quorate/internal/platform/scheduling"
 	"quorate/internal/platform/timeutil"
 	"quorate/internal/sql/database"
 	"quorate/internal/sql/idempotency"
@@ -55,7 +55,7 @@ type write struct {
 	// The caller may read the result once done is set.
 	result Result
 	err    error
-	done   eventloop.Event
+	done   scheduling.Event
 }
 
 func (w *write) hasKey() bool { return w.command.Request.IdempotencyKey != "" }
@@ -92,7 +92,7 @@ func (q *writeQueue) submit(ctx context.Context, submitted *write) (Result, erro
 		return Result{}, err
 	}
 	if q.preexecutor.shouldRun(submitted, startTime) {
-		ctx = eventloop.Detach(ctx)
+		ctx = scheduling.Detach(ctx)
 		q.preexecutor.loadPages(ctx, &submitted.command)
 	}
 	if err := q.enqueue(submitted); err != nil {
@@ -162,7 +162,7 @@ func (q *writeQueue) cancel(ctx context.Context, canceled *write, cause error) e
 		return cancellation
 	}
 	canceled.cancellation.Store(cancellation)
-	ctx = context.WithoutCancel(eventloop.Detach(ctx))
+	ctx = context.WithoutCancel(scheduling.Detach(ctx))
 	for isSealed := false; !isSealed; {
 		isSealed = canceled.phase.Load() == phaseSealed
 		waitContext, stop := context.WithTimeout(ctx, outcomeTimeout)

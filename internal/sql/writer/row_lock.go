@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"quorate/internal/platform/eventloop"
+	"quorate/internal/platform/scheduling"
 	"quorate/internal/sql/query"
 	"quorate/internal/sql/rowlock"
 )
@@ -43,7 +43,7 @@ func (w *Writer) submitWithRowLocks(ctx context.Context, submitted *write, comma
 		owner = new(rowlock.Owner)
 		defer w.database.RowLocks.Release(owner, 0)
 	}
-	ctx = eventloop.Detach(ctx)
+	ctx = scheduling.Detach(ctx)
 	for attempt := 2; errors.Is(err, errRowLocked); attempt++ {
 		if err := w.waitForRows(ctx, owner, submitted); err != nil {
 			return Result{}, err

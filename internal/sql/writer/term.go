@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"quorate/internal/platform/eventloop"
+	"quorate/internal/platform/scheduling"
 	"quorate/internal/sql/database"
 	"quorate/internal/sql/query"
 	"quorate/internal/sql/syntax"
@@ -33,7 +33,7 @@ func (w *Writer) dispatch(ctx context.Context, submitted *write, command *Comman
 			return result, err
 		}
 	}
-	return w.jobs.Execute(eventloop.Detach(ctx), new(*command)) // The copy keeps short commands off the heap.
+	return w.jobs.Execute(scheduling.Detach(ctx), new(*command)) // The copy keeps short commands off the heap.
 }
 
 // IsVacuum reports whether request consists of the statement VACUUM.
