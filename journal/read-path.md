@@ -1,5 +1,7 @@
 # Linearizable reads without leases or an event queue
 
+[Reads on every voter](follower-reads.md) later replaced the single round and the skipped wait.
+
 ## Problem
 
 Reads are 88% of the load and must never be stale. A lease would depend on clocks, and a paused or

@@ -1,5 +1,7 @@
 # Closing a killed node's sockets first
 
+The holder was later deleted; see [tuned mechanisms](tuned-mechanisms.md).
+
 ## Problem
 
 In the first 30-minute run, a killed leader stalled writes for a median of 280 ms, against 87 ms in short
