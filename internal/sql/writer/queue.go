@@ -2,6 +2,7 @@ package writer
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -89,6 +90,10 @@ func (q *writeQueue) submit(ctx context.Context, submitted *write) (Result, erro
 	submitted.listCallerMemory()
 	startTime := timeutil.ReadMonotonicClock()
 	if err := q.admit(submitted, startTime); err != nil {
+		if !errors.Is(err, ErrStopped) {
+			time.AfterFunc(refusalDelay, submitted.done.Set)
+			_ = submitted.done.Wait(ctx)
+		}
 		return Result{}, err
 	}
 	if q.preexecutor.shouldRun(submitted, startTime) {
