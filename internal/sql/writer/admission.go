@@ -7,10 +7,10 @@ const (
 	// burst or one long write causes no refusal.
 	admissionWindow = time.Second
 	// maxStandingDelay is the time that an admitted write waits during a sustained overload.
-	maxStandingDelay = 100 * time.Millisecond
+	maxStandingDelay = 500 * time.Millisecond
 	// refusalDelay precedes each refusal. A client with a connection pool reuses a refused connection at
 	// once, so immediate refusals would take the processors that admitted writes need.
-	refusalDelay = maxStandingDelay
+	refusalDelay = 100 * time.Millisecond
 	// minBacklogLimit admits one write from each of the rated 2,000 connections, however slow the writer is.
 	minBacklogLimit = 2048
 )

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// simulatedQueue finishes 40 writes in each millisecond.
+// simulatedQueue finishes 8 writes in each millisecond.
 type simulatedQueue struct {
 	admissionControl
 	now          time.Duration
@@ -21,18 +21,18 @@ func (q *simulatedQueue) offerWrites(countPerMillisecond int, duration time.Dura
 				refusedCount++
 			}
 		}
-		finishedCount += min(q.backlogCount, 40)
-		q.backlogCount -= min(q.backlogCount, 40)
+		finishedCount += min(q.backlogCount, 8)
+		q.backlogCount -= min(q.backlogCount, 8)
 	}
 	return refusedCount, finishedCount
 }
 
 func TestSustainedOverloadKeepsThroughputAndShortensQueue(t *testing.T) {
 	var queue simulatedQueue
-	queue.offerWrites(80, 3*time.Second)
+	queue.offerWrites(16, 3*time.Second)
 	for range 10 {
-		if _, finishedCount := queue.offerWrites(80, time.Second); finishedCount != 40_000 || queue.backlogCount > 4000 {
-			t.Fatalf("at %v: finished %d writes with a backlog of %d, expected 40000 and at most 4000", queue.now, finishedCount, queue.backlogCount)
+		if _, finishedCount := queue.offerWrites(16, time.Second); finishedCount != 8000 || queue.backlogCount > 4000 {
+			t.Fatalf("at %v: finished %d writes with a backlog of %d, expected 8000 and at most 4000", queue.now, finishedCount, queue.backlogCount)
 		}
 	}
 }
@@ -40,10 +40,10 @@ func TestSustainedOverloadKeepsThroughputAndShortensQueue(t *testing.T) {
 func TestBurstIsAdmittedBeforeAndAfterOverload(t *testing.T) {
 	var queue simulatedQueue
 	for range 2 {
-		queue.offerWrites(10, 3*time.Second)
+		queue.offerWrites(2, 3*time.Second)
 		if refusedCount, _ := queue.offerWrites(1000, 15*time.Millisecond); refusedCount != 0 {
 			t.Fatalf("at %v: refused %d writes of a burst, expected none", queue.now, refusedCount)
 		}
-		queue.offerWrites(80, 5*time.Second)
+		queue.offerWrites(16, 5*time.Second)
 	}
 }
