@@ -42,3 +42,5 @@ Single runs of `quorate bench --churn --duration 36s`, with 0.8 GB, one follower
 | Freight, `--node-cores 3 --routing spread` | 1,229, 1,278 | 918, 950 | 123 ms | 0.2 |
 
 With three cores for each node, the cluster saturates at 79,000 requests/s, and its leader uses 2.8 cores.
+
+The ratio to PostgreSQL on the application schema is not measured. In our one comparison, with a million shipments, no write on PostgreSQL succeeded. It works with 20,000. We suspect that the machine's 24 GB disk was full, but did not keep the logs.
