@@ -19,6 +19,8 @@ type Connection struct {
 	State   State
 	// Config may be amended before the first Attach.
 	Config session.Config
+	// ReloadsSchema keeps Session across a schema change. Its user must hold no prepared statement.
+	ReloadsSchema bool
 
 	database *Database
 	pages    overlayPages
@@ -72,19 +74,31 @@ func (c *Connection) refresh(version *pagestore.Version) (err error) {
 	if err := c.State.Read(version, &c.page); err != nil {
 		return err
 	}
-	if c.State.SchemaVersion() != oldSchemaVersion {
-		c.Close()
-	}
 	c.sequence = version.Sequence()
 	if c.pages.LivePages, err = c.database.locateLivePages(version, &c.State); err != nil {
 		return err
 	}
 	c.pages.pageCount = version.PageCount(c.pages.space)
-	if c.Session != nil {
+	if c.Session != nil && c.State.SchemaVersion() == oldSchemaVersion {
 		return c.invalidatePages(version, oldSequence, oldRedirectionID)
 	}
+	if c.Session != nil && c.ReloadsSchema && c.reloadSchema() == nil {
+		return nil
+	}
+	c.Close()
 	c.Session, err = session.Open(c.Config)
 	return err
+}
+
+// reloadSchema discards every cached page, because a restore may have replaced the file.
+func (c *Connection) reloadSchema() error {
+	if err := c.Session.ReportFileChange(); err != nil {
+		return err
+	}
+	if c.Config.Mode == session.ModeRead {
+		c.Session.DiscardAllPages()
+	}
+	return c.Session.ReloadSchema()
 }
 
 // invalidatePages removes from the session's cache at least the pages that changed after oldSequence.

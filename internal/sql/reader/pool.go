@@ -39,6 +39,7 @@ func NewPool(source *database.Database, readerCount int) *Pool {
 	for range readerCount {
 		r := &reader{pool: pool}
 		r.connection = source.NewConnection(session.ModeRead, r.superviseQuery, r.checkCanceled)
+		r.connection.ReloadsSchema = true
 		pool.readers = append(pool.readers, r)
 	}
 	return pool

@@ -208,7 +208,7 @@ func (s *Session) SetJournal(enabled bool) error {
 func (s *Session) HasJournal() bool { return !s.isJournalOff }
 
 // ReportFileChange ends any read transaction, and makes the next transaction discard what it has cached.
-// In ModeRead the caller must then discard the changed pages. The schema must be unchanged.
+// In ModeRead the caller must then discard the changed pages. ReloadSchema must follow a schema change.
 func (s *Session) ReportFileChange() error {
 	s.file.changeCounter++
 	s.file.isCounterUnread = true
@@ -216,6 +216,19 @@ func (s *Session) ReportFileChange() error {
 		return s.executeControl(s.commit)
 	}
 	return nil
+}
+
+// ReloadSchema discards the compiled statements, disconnects the virtual tables, and loads the schema and
+// the statistics as Open does. It does not depend on the schema cookie, which ANALYZE leaves unchanged and
+// a restored database may share. No transaction may be open. After an error the caller must call Close.
+func (s *Session) ReloadSchema() error {
+	s.SetLimits(sqlite.NoLimits)
+	s.cache.removeAll()
+	s.ForgetKeyColumns()
+	poll := s.host.poll
+	s.host.poll = nil
+	defer func() { s.host.poll = poll }()
+	return s.ExecuteTrusted("PRAGMA writable_schema=RESET; SELECT 1 FROM sqlite_schema LIMIT 0")
 }
 
 // Begin starts a transaction.

@@ -133,6 +133,7 @@ func (p *preexecutor) takeIdle() *preexecution {
 		}
 		return p.database.CheckCanceled(run.ctx)
 	}, func() *query.Error { return errLongPreexecution })
+	run.connection.ReloadsSchema = true
 	return run
 }
 
