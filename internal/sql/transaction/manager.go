@@ -4,6 +4,7 @@ package transaction
 import (
 	"cmp"
 	"maps"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -36,6 +37,10 @@ type Manager struct {
 	writer    *writer.Writer
 	options   Options
 	predictor lockPredictor
+	// openPermits is a semaphore that bounds the connections that are being opened.
+	openPermits chan struct{}
+	// releasedConnections is unbuffered. It serves the transactions that wait for openPermits.
+	releasedConnections chan *pooledConnection
 
 	mutex           sync.Mutex
 	open            map[*Transaction]struct{}
@@ -55,10 +60,13 @@ type pooledConnection struct {
 func NewManager(source *database.Database, destination *writer.Writer, options Options) *Manager {
 	options.MaxCount = cmp.Or(options.MaxCount, 2048)
 	options.IdleTimeout = cmp.Or(options.IdleTimeout, time.Minute)
-	return &Manager{database: source, writer: destination, options: options, open: map[*Transaction]struct{}{}}
+	return &Manager{
+		database: source, writer: destination, options: options, open: map[*Transaction]struct{}{},
+		openPermits: make(chan struct{}, max(runtime.GOMAXPROCS(0)/4, 1)), releasedConnections: make(chan *pooledConnection),
+	}
 }
 
-// add registers t and gives it a connection.
+// add registers t and gives it an idle connection, if there is one.
 func (m *Manager) add(t *Transaction) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -69,19 +77,48 @@ func (m *Manager) add(t *Transaction) error {
 		return query.NewError(query.ClassOverloaded, "too many open transactions, the limit is %d", m.options.MaxCount)
 	}
 	m.open[t] = struct{}{}
+	t.connection = m.popIdleConnectionLocked()
+	return nil
+}
+
+func (m *Manager) popIdleConnectionLocked() (connection *pooledConnection) {
 	if last := len(m.idleConnections) - 1; last >= 0 {
-		t.connection, m.idleConnections = m.idleConnections[last], m.idleConnections[:last]
-		return nil
+		connection, m.idleConnections = m.idleConnections[last], m.idleConnections[:last]
 	}
+	return connection
+}
+
+// waitForConnection returns a released connection, or a new one if a permit becomes available first. A burst
+// of transactions thus opens few connections. The wait does not depend on the end of any transaction.
+// If isNew is set, the caller must call releaseOpenPermit after the first Attach.
+func (m *Manager) waitForConnection() (connection *pooledConnection, isNew bool) {
+	select {
+	case connection = <-m.releasedConnections:
+		return connection, false
+	case m.openPermits <- struct{}{}:
+	}
+	m.mutex.Lock()
+	connection = m.popIdleConnectionLocked()
+	m.mutex.Unlock()
+	if connection == nil {
+		return m.newConnection(), true
+	}
+	m.releaseOpenPermit()
+	return connection, false
+}
+
+func (m *Manager) releaseOpenPermit() { <-m.openPermits }
+
+func (m *Manager) newConnection() *pooledConnection {
 	connection := &pooledConnection{}
 	checkCanceled := func() *query.Error { return m.database.CheckCanceled(connection.claims.ctx) }
 	connection.Connection = m.database.NewConnection(session.ModeSpeculative, checkCanceled, checkCanceled)
+	connection.ReloadsSchema = true
 	connection.Config.RecordsChangedRows = true
 	connection.Config.ChooseRowid = func(table string, candidate, logged int64) int64 {
 		return connection.claims.rowids.ChooseRowid(table, candidate, logged)
 	}
-	t.connection = connection
-	return nil
+	return connection
 }
 
 // remove takes back the detached connection of t.
@@ -95,8 +132,12 @@ func (m *Manager) remove(t *Transaction) {
 		connection.Close()
 		return
 	}
-	m.idleConnections = append(m.idleConnections, connection)
-	m.scheduleTrimLocked()
+	select {
+	case m.releasedConnections <- connection:
+	default:
+		m.idleConnections = append(m.idleConnections, connection)
+		m.scheduleTrimLocked()
+	}
 }
 
 func (m *Manager) scheduleTrimLocked() {

@@ -49,6 +49,13 @@ func (m *Manager) Begin(ctx context.Context, options service.TransactionOptions)
 	if err := m.add(t); err != nil {
 		return nil, err
 	}
+	if t.connection == nil {
+		connection, isNew := m.waitForConnection()
+		if isNew {
+			defer m.releaseOpenPermit()
+		}
+		t.connection = connection
+	}
 	t.connection.claims = &t.claims
 	timeout := m.options.IdleTimeout
 	t.idleTimer = time.AfterFunc(timeout, func() {
