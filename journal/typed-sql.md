@@ -88,4 +88,7 @@ The script `testdata/billing.sql` has the cases of the first comparison and shap
 | An untranslated check compared with `'2026-03-01T09:00:00Z'` as text | Refused |
 | An untranslated generated `BIGINT` stored `cents * 1.075` as a real, and `cents / 0` as NULL | Refused |
 | The search of an untranslated definition stopped at its first ill-typed expression | It continues with a dynamic value |
-| A negative `LIMIT`; an upsert that hits one row twice | Kept as SQLite's dialect, and listed |
+| A negative `LIMIT` or `OFFSET` | 2201W or 2201X. A constant count is checked during translation |
+| An upsert that hits one row twice | 21000, from a `GROUP BY` over the materialized rows. A window function would need no second pass, but would reorder the rows and so their generated keys. The cost was not measured |
+| A foreign key action fired an untranslated trigger | The query that loads a table also finds its child tables, and the audit follows the actions |
+| An untranslated definition exceeded a length or an integer width; a check rounded 2.01 * 0.5 to 1.00 | Refused. Overflow of 64 bits is not, because that would refuse every counter in a trigger |

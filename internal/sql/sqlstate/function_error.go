@@ -19,7 +19,7 @@ const (
 var functionCodes = []Code{
 	InvalidParameterValue, FeatureNotSupported, CardinalityViolation, StringTooLong, NumericValueOutOfRange,
 	InvalidDatetimeFormat, DatetimeFieldOverflow, DivisionByZero, CharacterNotInRepertoire, InvalidTextRepresentation,
-	NotNullViolation, DatatypeMismatch, SerializationFailure,
+	NotNullViolation, DatatypeMismatch, SerializationFailure, InvalidRowCountInLimit, InvalidRowCountInOffset,
 }
 
 // EncodeFunctionError returns the message and SQLite result code from which ConvertError restores err.

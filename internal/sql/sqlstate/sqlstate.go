@@ -32,6 +32,8 @@ const (
 	InvalidDatetimeFormat        Code = "22007"
 	DatetimeFieldOverflow        Code = "22008"
 	DivisionByZero               Code = "22012"
+	InvalidRowCountInLimit       Code = "2201W"
+	InvalidRowCountInOffset      Code = "2201X"
 	CharacterNotInRepertoire     Code = "22021"
 	InvalidParameterValue        Code = "22023"
 	InvalidTextRepresentation    Code = "22P02"

@@ -116,6 +116,7 @@ func (p *parser) parseCreateTable(start int) *CreateTable {
 		table.Select = p.parseSelect()
 	} else {
 		p.parseTableElements(table)
+		table.Actions = p.foreignKeyActions
 	}
 	table.Span = p.getSpanFrom(start)
 	return table
@@ -161,7 +162,7 @@ func (p *parser) parseTableConstraint(table *CreateTable) {
 		p.expectToken("KEY")
 		parseGroup(p, (*parser).parseOrderTerm)
 		p.expectToken("REFERENCES")
-		p.skipReference()
+		p.parseReference()
 		p.acceptDeferrable()
 	}
 	p.skipConflictClause()
@@ -207,7 +208,7 @@ func (p *parser) parseColumnConstraints(column *ColumnDefinition) {
 		case p.acceptToken("DEFAULT"):
 			column.Default = p.parseDefault()
 		case p.acceptToken("REFERENCES"):
-			p.skipReference()
+			p.parseReference()
 		case p.acceptToken("AS"):
 			column.Generated = p.parseEnclosedExpression()
 			column.Storage = p.acceptSpan("STORED", "VIRTUAL")
@@ -233,14 +234,17 @@ func (p *parser) skipConflictClause() {
 	}
 }
 
-func (p *parser) skipReference() {
-	p.parseName()
+func (p *parser) parseReference() {
+	parent := p.parseName()
 	if p.token.Is("(") {
 		parseGroup(p, (*parser).parseOrderTerm)
 	}
 	for p.token.IsAny("ON", "MATCH") {
 		if p.takeToken().Is("ON") {
-			p.expectToken("DELETE", "UPDATE", "INSERT")
+			event := p.expectToken("DELETE", "UPDATE", "INSERT")
+			if !event.Is("INSERT") && p.token.IsAny("CASCADE", "SET") {
+				p.foreignKeyActions = append(p.foreignKeyActions, ForeignKeyAction{parent, event.Is("DELETE"), p.token.Is("CASCADE")})
+			}
 			p.acceptToken("SET", "NO")
 		}
 		p.takeToken()

@@ -47,7 +47,8 @@ type parser struct {
 	previousEnd       int
 	depth, tokenCount int
 	// observeSource, unless it is nil, receives the name of each Source that is read.
-	observeSource func(name Token)
+	observeSource     func(name Token)
+	foreignKeyActions []ForeignKeyAction
 }
 
 func (p *parser) isPostgreSQL() bool { return p.scanner.dialect == PostgreSQL }

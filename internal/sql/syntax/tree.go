@@ -247,6 +247,14 @@ type CreateTable struct {
 	Checks                 []*Expression
 	IsStrict, WithoutRowid bool
 	Select                 *Select
+	// Actions holds the actions of its foreign keys that change rows.
+	Actions []ForeignKeyAction
+}
+
+// ForeignKeyAction is ON DELETE or ON UPDATE with CASCADE, or else with SET NULL or SET DEFAULT.
+type ForeignKeyAction struct {
+	Parent                Token
+	IsOnDelete, IsCascade bool
 }
 
 // AddColumn is ALTER TABLE ... ADD with a column, or with only a CHECK constraint if Column has no name.

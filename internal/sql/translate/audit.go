@@ -15,6 +15,8 @@ type eventSet uint32
 const (
 	eventInsert eventSet = 1 << iota
 	eventUpdate
+	// eventKeyUpdate is an update of a unique key, which fires the ON UPDATE actions of foreign keys.
+	eventKeyUpdate
 	eventDelete
 )
 
@@ -30,6 +32,8 @@ type audit struct {
 	isCheck bool
 	// inexactCount counts the floating-point operations on numeric columns in checks.
 	inexactCount int
+	// maxScale bounds the number of fractional digits in the exact results of the current check.
+	maxScale int
 	// finding is the first such operation, or nil.
 	finding *sqlstate.Error
 }
@@ -108,7 +112,8 @@ func (t *translator) auditRelation(search *audit, relation *Relation, events eve
 			auditor.runAuditStep(func() { auditor.lowerTrigger(&textEditor{text: stored.text}, stored.CreateTrigger, relation) })
 		}
 	}
-	if relation.table == nil || events&^eventDelete == 0 {
+	auditor.auditCascades(relation, events)
+	if relation.table == nil || events&(eventInsert|eventUpdate) == 0 {
 		return
 	}
 	auditor.text = relation.text
@@ -117,7 +122,7 @@ func (t *translator) auditRelation(search *audit, relation *Relation, events eve
 		for _, e := range expressions {
 			search.object, search.isCheck = fmt.Sprintf("a %s of table %.64q", description, relation.table.Name.Unquote()), generated == nil
 			required := t.formColumns
-			s.ungrouped = nil
+			s.ungrouped, search.maxScale = nil, 0
 			auditor.runAuditStep(func() {
 				if value := auditor.lowerValue(e, s); generated != nil {
 					search.inspectAssignment(value, generated)

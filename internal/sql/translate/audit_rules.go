@@ -27,6 +27,7 @@ func (a *audit) inspectOperation(name string, operands ...operand) {
 	if a == nil {
 		return
 	}
+	a.updateMaxScale(name, operands)
 	isDivision := name == "/" || name == "%"
 	if isDivision && operands[0].Kind.IsNumber() && operands[1].Kind.IsNumber() && operands[1].Kind != types.Numeric && operands[1].owner != nil {
 		a.recordFinding("divides by %.64s with SQLite's %q and so yields NULL for zero", operands[1].sql, name)
@@ -39,6 +40,63 @@ func (a *audit) inspectOperation(name string, operands ...operand) {
 		default:
 			a.recordFinding("applies SQLite's %q to a value of type %s", name, value.Kind)
 		}
+	}
+}
+
+// getScaleBound returns an upper bound on the number of fractional digits of value.
+func (a *audit) getScaleBound(value operand) int {
+	const unlimitedScale = 1000
+	switch {
+	case value.Kind != types.Numeric:
+		return 0
+	case value.constant != nil:
+		_, fraction, _ := bytes.Cut(value.constant.Bytes(), []byte("."))
+		return len(fraction)
+	case value.IsLimited:
+		return int(value.Scale)
+	case value.form == formStored:
+		return unlimitedScale
+	default:
+		return min(a.maxScale, unlimitedScale)
+	}
+}
+
+func (a *audit) updateMaxScale(name string, operands []operand) {
+	if name == "*" {
+		a.maxScale = max(a.maxScale, a.getScaleBound(operands[0])+a.getScaleBound(operands[1]))
+	}
+	for _, value := range operands {
+		a.maxScale = max(a.maxScale, a.getScaleBound(value))
+	}
+}
+
+// inspectRounding finds a check in which a floating-point error can change the last digit that is kept.
+// That is impossible if round drops no digit, or if a stored value becomes an integer.
+func (a *audit) inspectRounding(name string, value, scale operand) {
+	if a == nil || !a.isCheck || value.Kind != types.Numeric || value.constant != nil {
+		return
+	}
+	isExact := scale.constant != nil && (name == "round" && int64(a.getScaleBound(value)) <= scale.constant.Integer() ||
+		value.owner != nil && scale.constant.Integer() == 0)
+	if !isExact {
+		a.recordFinding("applies SQLite's floating-point %q to type numeric", name)
+	}
+}
+
+// inspectLimit finds a value that may exceed the length or the integer width of column, which SQLite ignores.
+func (a *audit) inspectLimit(value operand, column *field) {
+	if a == nil || !column.IsLimited || column.Kind != types.Text && column.Kind != types.Integer || value.Kind == types.Any || value.isNull() {
+		return
+	}
+	const maxFormattedLength = 36 // That of a UUID, which no integer, date or timestamp exceeds.
+	fits := value.Kind == column.Kind && value.IsLimited && value.Precision <= column.Precision ||
+		column.Kind == types.Text && column.Precision >= maxFormattedLength && (value.Kind == types.Integer || value.Kind == types.UUID || value.Kind.HasDate())
+	if value.constant != nil {
+		_, err := column.StoreValue(*value.constant)
+		fits = err == nil
+	}
+	if !fits {
+		a.recordFinding("stores a value in column %.64q without checking that it fits type %s", column.name, column.Type)
 	}
 }
 
@@ -77,6 +135,7 @@ func (a *audit) inspectComparison(operator string, kind types.Kind, values []ope
 // inspectAssignment finds a computed fraction that SQLite stores without rounding. A translated
 // definition has a call of package function there, whose kind an audit takes for Any.
 func (a *audit) inspectAssignment(value operand, column *field) {
+	a.inspectLimit(value, column)
 	if a == nil || value.constant != nil || column.Kind != types.Integer && (column.Kind != types.Numeric || !column.IsLimited) {
 		return
 	}

@@ -77,6 +77,7 @@ func lowerRounding(t *translator, c *call) operand {
 		scale = t.convertToInteger(c.arguments[1])
 		c.arguments[1] = scale
 	}
+	t.audit.inspectRounding(c.name, argument, scale)
 	switch {
 	case argument.Kind == types.Numeric, argument.Kind == types.Integer && hasScale:
 		return callScalar("numeric_"+c.name, types.Numeric, argument, scale)

@@ -21,6 +21,7 @@ type Relation struct {
 	// foreignView replaces fields for a view that was stored without translation.
 	foreignView *syntax.CreateView
 	triggers    []trigger
+	cascades    []cascade
 	// hasIndexExpression is set if an index is partial or has a key that is no column.
 	hasIndexExpression bool
 	// auditResults holds, for each eventSet for which checkStoredDefinitions has succeeded, the columns that it requires.

@@ -180,13 +180,17 @@ func findResultIndex(e *syntax.Expression, names []string) int {
 }
 
 func (t *translator) lowerLimit(ordering *syntax.Ordering, outer *scope) string {
-	lowerCount := func(e *syntax.Expression) string {
+	lowerCount := func(e *syntax.Expression, functionName string) string {
 		if e == nil {
 			return ""
 		}
-		return t.convertKind(t.lowerValue(e, &scope{outer: outer}), types.Integer).sql
+		count := t.convertKind(t.lowerValue(e, &scope{outer: outer}), types.Integer)
+		if t.isForeign { // Its author meant SQLite's LIMIT -1.
+			return count.sql
+		}
+		return callScalar(functionName, types.Integer, count).sql
 	}
-	return formatClause("LIMIT ", lowerCount(ordering.Limit)) + formatClause("OFFSET ", lowerCount(ordering.Offset))
+	return formatClause("LIMIT ", lowerCount(ordering.Limit, "limit_count")) + formatClause("OFFSET ", lowerCount(ordering.Offset, "offset_count"))
 }
 
 // formatSQL returns the query. With needsNames, SQLite names its columns as q.fields says.

@@ -16,8 +16,9 @@ import (
 type writeTarget struct {
 	sql string
 	// name is that of the table, not its alias.
-	name  string
-	table *source
+	name     string
+	relation *Relation
+	table    *source
 	// scope has table as its first source.
 	scope *scope
 }
@@ -28,8 +29,8 @@ func (t *translator) lowerTarget(write *syntax.Write, outer *scope, events event
 	t.checkStoredDefinitions(relation, events)
 	table := t.newRowSource(relation, getVisibleName(write.Table))
 	return writeTarget{
-		sql:   with + write.Verb.GetText(t.text) + " " + t.formatTableName(write.Table) + t.formatAliasAndHint(write.Table),
-		name:  write.Table.Name.Unquote(),
+		sql:  with + write.Verb.GetText(t.text) + " " + t.formatTableName(write.Table) + t.formatAliasAndHint(write.Table),
+		name: write.Table.Name.Unquote(), relation: relation,
 		table: table, scope: &scope{outer: outer, sources: []*source{table}, acceptsGuards: true},
 	}
 }
@@ -109,7 +110,8 @@ func (t *translator) lowerReturning(write *syntax.Write, target writeTarget) (st
 	return " RETURNING " + joinOperands(results), fields
 }
 
-func (t *translator) lowerAssignments(assignments []syntax.Assignment, table *source, s *scope) string {
+func (t *translator) lowerAssignments(assignments []syntax.Assignment, target writeTarget, s *scope) string {
+	table := target.table
 	var allTargets []*field
 	sql := formatList(assignments, func(assignment syntax.Assignment) string {
 		targets, value := getTargetFields(table, assignment.Columns), t.lowerRowOrValue(assignment.Value, s)
@@ -122,6 +124,7 @@ func (t *translator) lowerAssignments(assignments []syntax.Assignment, table *so
 	checkDistinctTargets(allTargets)
 	if slices.ContainsFunc(allTargets, func(column *field) bool { return column.isInUniqueKey }) {
 		t.requireFormsOfUniqueKeys(table)
+		t.checkStoredDefinitions(target.relation, eventKeyUpdate)
 	}
 	return " SET " + sql
 }
@@ -149,7 +152,7 @@ func (t *translator) lowerUpdate(update *syntax.Update, outer *scope) (string, [
 	target := t.lowerTarget(&update.Write, outer, eventUpdate)
 	from := formatClause("FROM ", t.lowerSources(update.From, target.scope))
 	sourceCount := len(t.sourceNames)
-	assignments := t.lowerAssignments(update.Assignments, target.table, target.scope)
+	assignments := t.lowerAssignments(update.Assignments, target, target.scope)
 	// Only with a FROM clause does SQLite compute all new values before it changes a row.
 	if names := t.sourceNames[sourceCount:]; from == "" && (containsName(names, target.name) || slices.Contains(names, "")) {
 		from = " FROM (SELECT 1 AS `quorate single row`)"
@@ -215,12 +218,17 @@ func (t *translator) lowerInsertedRows(insert *syntax.Insert, target writeTarget
 		return columns + " VALUES " + formatRow(omittedValues)
 	case len(tree.Cores) == 1 && tree.Cores[0].Rows != nil && tree.With.Tables == nil && tree.OrderBy == nil && tree.Limit == nil:
 		s := &scope{outer: target.scope.outer}
-		return columns + " VALUES " + formatList(tree.Cores[0].Rows, func(expressions []*syntax.Expression) string {
+		sql := "VALUES " + formatList(tree.Cores[0].Rows, func(expressions []*syntax.Expression) string {
 			return formatRow(completeRow(t.lowerValues(expressions, s)))
 		})
+		if len(tree.Cores[0].Rows) > 1 {
+			sql = t.requireDistinctKeys(sql, slices.Concat(targets, omittedFields), insert.Upserts, target)
+		}
+		return columns + " " + sql
 	default: // Without a WHERE clause, SQLite would take ON CONFLICT for a join condition.
 		rows := t.lowerSelect(tree, target.scope.outer, nil)
-		return columns + " " + rows.formatProjection(completeRow(rows.getColumns())) + " WHERE 1"
+		sql := rows.formatProjection(completeRow(rows.getColumns())) + " WHERE 1"
+		return columns + " " + t.requireDistinctKeys(sql, slices.Concat(targets, omittedFields), insert.Upserts, target)
 	}
 }
 
@@ -258,5 +266,5 @@ func (t *translator) lowerUpsert(upsert *syntax.Upsert, target writeTarget) stri
 		return sql + " DO NOTHING"
 	}
 	s := &scope{outer: target.scope.outer, sources: []*source{target.table, newPseudoTable("excluded", target.table)}}
-	return sql + " DO UPDATE" + t.lowerAssignments(upsert.Assignments, target.table, s) + formatClause("WHERE ", t.lowerCondition(upsert.Where, s).sql)
+	return sql + " DO UPDATE" + t.lowerAssignments(upsert.Assignments, target, s) + formatClause("WHERE ", t.lowerCondition(upsert.Where, s).sql)
 }

@@ -37,6 +37,15 @@ func formatDefinitionQuery(name string) string {
 	return "SELECT sql FROM main.sqlite_schema WHERE tbl_name = " + syntax.QuoteString(name) + " COLLATE NOCASE AND sql IS NOT NULL"
 }
 
+// formatRelationQuery returns a query for the rows of formatDefinitionQuery, followed by the definitions of
+// the tables that may have a foreign key action on the relation. Its second column is 1 for the latter.
+func formatRelationQuery(name string) string {
+	// A quote in the name may be doubled in a definition.
+	pattern := "%REFERENCES%" + strings.NewReplacer(`"`, "%", "'", "%", "`", "%").Replace(fmt.Sprintf("%.64s", name)) + "%ON%"
+	return "SELECT sql, 0 FROM (" + formatDefinitionQuery(name) +
+		") UNION ALL SELECT sql, 1 FROM main.sqlite_schema WHERE type = 'table' AND sql LIKE " + syntax.QuoteString(pattern)
+}
+
 // formatDefinitionCheck returns a statement that fails unless the relation has these definitions.
 func formatDefinitionCheck(name string, definitions []string) string {
 	return "SELECT " + function.Prefix + "require_definition(coalesce(group_concat(sql, ''), ''), " +
@@ -60,14 +69,20 @@ func (s *Schema) FormatMissingFormIndex(database Database, column translate.Colu
 func (s *Schema) loadRelation(database Database, name string) (_ *translate.Relation, definitions []string, _ error) {
 	const overheadBytes, treeBytesPerTextByte = 1024, 16
 	var collector query.Collector
-	if err := database.Query(query.Statement{SQL: formatDefinitionQuery(name)}, s.Version, &collector); err != nil {
+	if err := database.Query(query.Statement{SQL: formatRelationQuery(name)}, s.Version, &collector); err != nil {
 		return nil, nil, err
 	}
 	if err := collector.Results[0].Error; err != nil {
 		return nil, nil, err
 	}
 	byteCount := overheadBytes
+	var childDefinitions []string
 	for _, row := range collector.Results[0].Rows {
+		if row[1].Integer() == 1 {
+			childDefinitions = append(childDefinitions, string(row[0].Bytes()))
+			byteCount += len(row[0].Bytes())
+			continue
+		}
 		definitions = append(definitions, string(row[0].Bytes()))
 		byteCount += treeBytesPerTextByte * len(row[0].Bytes())
 	}
@@ -81,6 +96,9 @@ func (s *Schema) loadRelation(database Database, name string) (_ *translate.Rela
 			return nil, nil, err
 		}
 		relation = translate.NewRelation(description.Columns)
+	}
+	for _, definition := range childDefinitions {
+		relation.RecordCascades(definition)
 	}
 	s.relations.putEntry(name, relation, min(byteCount, maxEntryBytes/2))
 	return relation, definitions, nil
