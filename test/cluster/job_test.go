@@ -18,7 +18,7 @@ func TestJobsSurviveTheLossOfTheLeaderInEachPhase(t *testing.T) {
 	require.NoError(t, err)
 	t.Log(counts)
 	// Polling can miss a short phase. The tests in sqltest stop a job at each one.
-	if actual, minimum := int(counts["checks/interrupted-jobs"]), faults.CountJobInterruptions()/2; actual < minimum {
+	if actual, minimum := counts["checks/interrupted-jobs"], faults.CountJobInterruptions()/2; actual < minimum {
 		t.Fatalf("%d jobs were interrupted in the chosen phase, expected at least %d", actual, minimum)
 	}
 }

@@ -134,8 +134,10 @@ func TestQueueDoesNotChangeResponses(t *testing.T) {
 func TestRandomSessionsMatchPostgreSQL(t *testing.T) {
 	url := createPostgreSQLSchema(t)
 	executeSQL(t, connectClient(t, url), "CREATE TABLE t (id BIGINT)")
-	frontend := connectFrontend(t, url)
+	conn := connectClient(t, url).PgConn().Conn()
+	frontend := pgproto3.NewFrontend(conn, conn)
 	compareRandomSessions(t, 3000, func(_ *Server, lines []string) (responses []string) {
+		require.NoError(t, conn.SetDeadline(time.Now().Add(testTimeout)))
 		for _, line := range lines {
 			if sendLine(frontend, line); line == "Sync" || strings.HasPrefix(line, "Query") {
 				responses = append(responses, strings.Split(exchangeMessages(t, frontend, "Ready"), " | ")...)
