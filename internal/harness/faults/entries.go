@@ -72,7 +72,7 @@ func (w *worker) accessEntries(ctx context.Context) error {
 	current := w.epochs.beginCall(ctx)
 	defer current.calls.Done()
 	transaction := entryTransaction{worker: w, steps: make([]history.Step, 1+w.random.IntN(3)), receivedIDs: map[string]int64{}}
-	route, send := protocolInteractive, transaction.runInteractively
+	route, send := chooseElement(w.random, interactiveProtocols), transaction.runInteractively
 	if w.random.IntN(4) == 0 {
 		route, send, transaction.steps = protocolHTTP, transaction.runAsRequest, transaction.steps[:1]
 	}
@@ -83,7 +83,7 @@ func (w *worker) accessEntries(ctx context.Context) error {
 		}
 	}
 	call, err := w.recordCall(ctx, w.random.Int(), route, func(ctx context.Context, target *session) error {
-		return convertLockTimeout(send(ctx, target))
+		return convertLockTimeout(send(ctx, target, route))
 	})
 	current.mutex.Lock()
 	defer current.mutex.Unlock()
@@ -108,19 +108,19 @@ func convertLockTimeout(err error) error {
 	return err
 }
 
-func (e *entryTransaction) runAsRequest(ctx context.Context, target *session) error {
+func (e *entryTransaction) runAsRequest(ctx context.Context, target *session, route protocol) error {
 	step := e.steps[0]
-	values, err := target.runTransaction(ctx, protocolHTTP, "", []client.Statement{buildEntryUpsert(step.Key, step.Appended)})
+	values, err := target.runTransaction(ctx, route, "", []client.Statement{buildEntryUpsert(step.Key, step.Appended)})
 	if err == nil {
 		e.recordID(step.Appended, values[0])
 	}
 	return err
 }
 
-func (e *entryTransaction) runInteractively(ctx context.Context, target *session) error {
-	return target.runInteractive(ctx, func() error {
+func (e *entryTransaction) runInteractively(ctx context.Context, target *session, route protocol) error {
+	return target.runInteractive(ctx, route, func(runStatement statementRunner) error {
 		for index := range e.steps {
-			if err := e.runStep(ctx, target, &e.steps[index]); err != nil {
+			if err := e.runStep(runStatement, &e.steps[index]); err != nil {
 				return err
 			}
 			time.Sleep(chooseDuration(e.random, 10*time.Millisecond))
@@ -129,11 +129,11 @@ func (e *entryTransaction) runInteractively(ctx context.Context, target *session
 	})
 }
 
-func (e *entryTransaction) runStep(ctx context.Context, target *session, step *history.Step) error {
+func (e *entryTransaction) runStep(runStatement statementRunner, step *history.Step) error {
 	if step.Appended == "" || e.random.IntN(2) == 0 {
 		read := buildRead(entryListTable, step.Key)
 		read.SQL += chooseElement(e.random, []string{"", " FOR UPDATE", " FOR SHARE"})
-		list, err := target.runStatement(ctx, read)
+		list, err := runStatement(read)
 		if err != nil {
 			return err
 		}
@@ -145,13 +145,13 @@ func (e *entryTransaction) runStep(ctx context.Context, target *session, step *h
 	if e.random.IntN(3) == 0 {
 		discarded := buildEntryUpsert(step.Key, e.generateValue())
 		for _, statement := range []client.Statement{client.NewStatement("SAVEPOINT s"), discarded, client.NewStatement("ROLLBACK TO s")} {
-			if _, err := target.runStatement(ctx, statement); err != nil {
+			if _, err := runStatement(statement); err != nil {
 				return err
 			}
 		}
 	}
 	for range 1 + e.random.IntN(2) { // The second upsert updates the row of the first.
-		id, err := target.runStatement(ctx, buildEntryUpsert(step.Key, step.Appended))
+		id, err := runStatement(buildEntryUpsert(step.Key, step.Appended))
 		if err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"time"
 
 	"quorate/client"
@@ -60,8 +61,10 @@ func (w *worker) accessLists(ctx context.Context) (err error) {
 	}
 	route, mustFail := chooseElement(w.random, protocols[:]), w.random.IntN(20) == 0
 	transaction.Call, err = w.recordCall(ctx, w.index, route, func(ctx context.Context, target *session) error {
-		if route == protocolInteractive {
-			return target.runInteractive(ctx, func() error { return runInteractiveSteps(ctx, target, transaction.Steps, mustFail) })
+		if slices.Contains(interactiveProtocols, route) {
+			return target.runInteractive(ctx, route, func(runStatement statementRunner) error {
+				return runInteractiveSteps(runStatement, transaction.Steps, mustFail)
+			})
 		}
 		return runBatchedSteps(ctx, target, route, transaction.Steps, mustFail)
 	})
@@ -97,11 +100,11 @@ func runBatchedSteps(ctx context.Context, target *session, route protocol, steps
 
 // runInteractiveSteps appends in the client and writes the whole list back, so that weak isolation
 // loses an update.
-func runInteractiveSteps(ctx context.Context, target *session, steps []history.Step, mustFail bool) (err error) {
+func runInteractiveSteps(runStatement statementRunner, steps []history.Step, mustFail bool) (err error) {
 	for index, step := range steps {
-		list, err := target.runStatement(ctx, buildRead(listTable, step.Key))
+		list, err := runStatement(buildRead(listTable, step.Key))
 		if err == nil && step.Appended != "" {
-			_, err = target.runStatement(ctx, buildWrite(listTable, step.Key, list+step.Appended+" "))
+			_, err = runStatement(buildWrite(listTable, step.Key, list+step.Appended+" "))
 		}
 		if err != nil {
 			return err
@@ -109,7 +112,7 @@ func runInteractiveSteps(ctx context.Context, target *session, steps []history.S
 		steps[index].Observed = &list
 	}
 	if mustFail {
-		_, err = target.runStatement(ctx, statementViolatingCheck)
+		_, err = runStatement(statementViolatingCheck)
 	}
 	return err
 }
@@ -121,7 +124,7 @@ func (w *worker) sendTransfer(ctx context.Context) error {
 			Client: w.index, Source: w.random.IntN(history.AccountCount), Destination: w.random.IntN(history.AccountCount),
 			Sequence: w.transfer.Sequence + 1, Amount: 1 + w.random.Int64N(1000),
 		}
-		w.transferProtocol, w.isTransferPending = chooseElement(w.random, []protocol{protocolHTTP, protocolPostgres}), true
+		w.transferProtocol, w.isTransferPending = chooseElement(w.random, []protocol{protocolHTTP, protocolPostgres, protocolLibSQL}), true
 	} else {
 		w.counters.addCount("checks/idempotent-retries", 1)
 	}

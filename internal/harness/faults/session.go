@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -17,12 +18,16 @@ import (
 type protocol string
 
 const (
-	protocolHTTP        protocol = "http"
-	protocolPostgres    protocol = "postgres"
-	protocolInteractive protocol = "postgres-interactive"
+	protocolHTTP                protocol = "http"
+	protocolPostgres            protocol = "postgres"
+	protocolPostgresInteractive protocol = "postgres-interactive"
+	protocolLibSQL              protocol = "libsql"
+	protocolLibSQLInteractive   protocol = "libsql-interactive"
 )
 
-var protocols = [...]protocol{protocolHTTP, protocolPostgres, protocolInteractive}
+var protocols = [...]protocol{protocolHTTP, protocolPostgres, protocolPostgresInteractive, protocolLibSQL, protocolLibSQLInteractive}
+
+var interactiveProtocols = []protocol{protocolPostgresInteractive, protocolLibSQLInteractive}
 
 // errNotCommitted marks a failure before the client asked for a commit.
 var errNotCommitted = errors.New("commit was not requested")
@@ -30,18 +35,20 @@ var errNotCommitted = errors.New("commit was not requested")
 // session holds one client's connections to one host. It never retries. Its methods return the first
 // value of each statement's result as text, which is empty if there is no row.
 type session struct {
-	postgresURL string
-	http        *client.Client
-	postgres    *pgx.Conn
+	httpURL, postgresURL string
+	http                 *client.Client
+	postgres             *pgx.Conn
+	libSQLTransport      http.Transport
 }
 
 func newSession(node *localcluster.Node) (*session, error) {
 	httpClient, err := client.New(client.Options{URLs: []string{node.URL()}, DisableRetries: true, DisableLeaderTracking: true})
-	return &session{postgresURL: node.PostgresURL(), http: httpClient}, err
+	return &session{httpURL: node.URL(), postgresURL: node.PostgresURL(), http: httpClient}, err
 }
 
 func (s *session) closeConnections() {
 	s.http.Close()
+	s.libSQLTransport.CloseIdleConnections()
 	if s.postgres != nil {
 		s.postgres.Close(context.Background())
 	}
@@ -65,10 +72,12 @@ func (s *session) runTransaction(
 		return runHTTPTransaction(ctx, s.http, idempotencyKey, statements)
 	case protocolPostgres:
 		return s.runBatch(ctx, idempotencyKey, statements)
+	case protocolLibSQL:
+		return s.runLibSQLBatch(ctx, idempotencyKey, statements)
 	}
-	err = s.runInteractive(ctx, func() error {
+	err = s.runInteractive(ctx, route, func(runStatement statementRunner) error {
 		for _, statement := range statements {
-			value, err := s.runStatement(ctx, statement)
+			value, err := runStatement(statement)
 			if values = append(values, value); err != nil {
 				return err
 			}
@@ -84,11 +93,16 @@ func runHTTPTransaction(
 	response, err := httpClient.Run(ctx, client.Request{Statements: statements, IdempotencyKey: idempotencyKey})
 	values := make([]string, len(statements))
 	for index, result := range response.Results {
-		if len(result.Rows) > 0 {
-			values[index] = fmt.Sprint(result.Rows[0][0])
-		}
+		values[index] = formatFirstValue(result)
 	}
 	return values, err
+}
+
+func formatFirstValue(result client.Result) string {
+	if len(result.Rows) == 0 {
+		return ""
+	}
+	return fmt.Sprint(result.Rows[0][0])
 }
 
 // runBatch sends the statements before one Sync.
@@ -110,8 +124,14 @@ func (s *session) runBatch(ctx context.Context, idempotencyKey string, statement
 	return values, s.postgres.SendBatch(ctx, &batch).Close()
 }
 
-// runInteractive calls body, which uses runStatement, between BEGIN and COMMIT or ROLLBACK.
-func (s *session) runInteractive(ctx context.Context, body func() error) error {
+// statementRunner runs one statement of an interactive transaction.
+type statementRunner func(client.Statement) (firstValue string, err error)
+
+// runInteractive calls body between BEGIN and COMMIT or ROLLBACK. route is one of interactiveProtocols.
+func (s *session) runInteractive(ctx context.Context, route protocol, body func(statementRunner) error) error {
+	if route == protocolLibSQLInteractive {
+		return s.runLibSQLInteractive(ctx, body)
+	}
 	if err := s.connectPostgres(ctx); err != nil {
 		return err
 	}
@@ -119,13 +139,13 @@ func (s *session) runInteractive(ctx context.Context, body func() error) error {
 	if err != nil {
 		return errors.Join(errNotCommitted, err, s.postgres.Close(ctx))
 	}
-	if err := body(); err != nil {
+	if err := body(func(statement client.Statement) (string, error) { return s.runPostgresStatement(ctx, statement) }); err != nil {
 		return errors.Join(errNotCommitted, err, transaction.Rollback(ctx))
 	}
 	return transaction.Commit(ctx)
 }
 
-func (s *session) runStatement(ctx context.Context, statement client.Statement) (string, error) {
+func (s *session) runPostgresStatement(ctx context.Context, statement client.Statement) (string, error) {
 	rows, err := s.postgres.Query(ctx, statement.SQL, statement.Parameters...)
 	if err != nil {
 		return "", err
@@ -153,6 +173,9 @@ func classifyError(err error) (outcome history.Outcome, isExpected bool) {
 			return history.NotExecuted, true
 		}
 		return history.NotExecuted, httpError.SQLiteCode == sqliteConstraintCheck
+	}
+	if failure, isFound := errors.AsType[*libSQLError](err); isFound {
+		return failure.classifyCode()
 	}
 	if postgresError, isFound := errors.AsType[*pgconn.PgError](err); isFound {
 		switch postgresError.Code {
