@@ -106,3 +106,7 @@ Only package tests cover the refusal of a retry after 1,048,576 entries, and scr
 ## Final runs of release 0.2.0
 
 At 35f01d8, on 32 cores, simulator seeds 1 to 1,000,000 passed. So did the harness with 14 clusters and `--checkpoint-interval 1s --max-log-mib 1`: 770 rounds, 1,018 replacements and 1,042,261 acknowledged calls through both interfaces. The real power loss was not repeated with page store format 2.
+
+## Check of release 0.3.0
+
+Question for separate machines: with this release's log, page store and write path, does a power loss that drops unsynced writes on all five nodes lose an acknowledged write? On one machine the kernel's page cache survives every fault. The smallest cluster that answers it has five servers and one client.
