@@ -114,3 +114,19 @@ func FuzzDecodeEscrowFiles(f *testing.F) {
 		}
 	})
 }
+
+func TestInterruptedStartOnNewHostKeepsTheSeal(t *testing.T) {
+	errInterrupted := errors.New("injected tmpfs failure")
+	for operationNumber := 1; ; operationNumber++ {
+		h := newSealedHost(t)
+		h.cutPower()
+		h.runtime.FailFrom(operationNumber, errInterrupted)
+		_, err := Open(h.getConfig())
+		h.runtime.SetHook(nil)
+		h.startRedemption()
+		if !errors.Is(err, errInterrupted) {
+			require.NoError(t, err)
+			return
+		}
+	}
+}

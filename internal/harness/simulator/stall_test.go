@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"quorate/internal/consensus/raft"
 )
 
 const faultDuration = 4 * time.Second
@@ -104,4 +106,46 @@ func TestUniformSlownessCausesNoRepeatedElections(t *testing.T) {
 			}
 		}),
 	})
+}
+
+func TestResolvedStallsDoNotDelayTheNextResignation(t *testing.T) {
+	runScenarios(t, []scenario{{"leader and successor drop appends twice", 5, func(s *script, a, b, _ *host) {
+		for range 2 {
+			a.dropAppends(faultDuration)
+			b.dropAppends(faultDuration)
+			s.expectWriteStall(1500 * time.Millisecond)
+			s.restoreFullStrength()
+			s.makeLeader(a)
+		}
+	}}})
+}
+
+func TestRecurringAppendDelayStillBacksOff(t *testing.T) {
+	runScenarios(t, []scenario{{"appends stop for 1s of every 3s", 5, func(s *script, _, _, _ *host) {
+		before := s.statistics.ElectionCount
+		for range 12 {
+			s.waitForLeader().host.dropAppends(time.Second)
+			s.measureWriteStall(3 * time.Second)
+		}
+		electionCount := s.statistics.ElectionCount - before
+		s.expectTrue(electionCount <= 5, "at most 5 elections, not %d", electionCount)
+	}}})
+}
+
+func TestNewLeaderStaysWhileItsQuorumCatchesUp(t *testing.T) {
+	runScenarios(t, []scenario{{"one voter is dead and one is behind", 3, func(s *script, a, b, c *host) {
+		s.config.MaxAppendBytes, s.config.MaxInflightBytes = 1, 1
+		b.killProcess()
+		s.restoreFullStrength()
+		s.holdPackets(func(sent *packet) bool { return s.isAppendTo(sent, c) })
+		s.commitWrites(60)
+		a.killProcess()
+		s.interceptPacket, s.networkDelay = nil, 10*time.Millisecond
+		hasResigned := false
+		elapsed := s.waitUntil("n2 to serve", func() bool {
+			hasResigned = hasResigned || b.process.state.ResignedFor != raft.StallNone
+			return b.process.state.IsServing
+		})
+		s.expectTrue(elapsed > time.Second && !hasResigned, "a catch-up of over 1s (took %s) without a resignation", elapsed)
+	}}})
 }
