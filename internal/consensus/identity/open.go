@@ -187,8 +187,15 @@ func (s *Store) issueToken() (err error) {
 			}
 		}
 	}
-	if s.pendingSeal != nil {
-		return s.token.writeSeal(s.pendingSeal)
+	if s.pendingSeal == nil {
+		return s.token.writeBothSlots()
 	}
-	return s.token.writeBothSlots()
+	if s.token.isEmpty {
+		// A seal written first would leave two zeroed slots, which the next start would read as damage.
+		s.token.state.isSealed = true
+		if err := s.token.writeBothSlots(); err != nil {
+			return err
+		}
+	}
+	return s.token.writeSeal(s.pendingSeal)
 }
