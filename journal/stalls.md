@@ -53,3 +53,13 @@ So one window remains: the leader fails too, and the new view has lost its major
 ## Dialing
 
 Idle append connections closed after a minute, so the first write after a quiet period needed the name server and a valid certificate. Both connections to every member now stay open, also between followers. A lookup runs for up to a minute, independently of the 3 s dial; a dial waits 50 ms for it if an older answer exists. Failed lookups back off to one in 2 s, where each dial used to make one. We kept the 10 ms delay between TCP dials: they are cheap, and a backoff would slow every rejoin.
+
+## What 40,000 seeds found
+
+11 seeds failed, none of them a safety check. No check or limit changed.
+
+**Old resignations counted as "in a row" (8 seeds).** The list of stalled leaders loses one entry every 10 s, and its length set the backoff. A stall that had ended seconds earlier therefore doubled the next timeout, and two faulty leaders in succession exceeded 2 s. The two stalls that stop every commit (appends and quorum) now use a separate count. It restarts when a leader has had no stall for 625 ms and commits an entry within about 250 ms. We rejected clearing the list itself: on a slow link, small commits between the retries of one large write would prevent the backoff for ever. So a full list of five still sets the timeout. The cost is that a recurring delay can cause five elections, not two, before the backoff starts.
+
+**Catch-up counted as a stall (1 seed).** A new leader cannot commit until a quorum has its first entry. With one voter silent and the other 43 entries behind, it resigned in the middle of the catch-up, and the faulty node won again. The commit timer now follows the index that a quorum has stored.
+
+**An interrupted sealed start erased an intact disk's lineage (2 seeds).** On a host without a token, the start wrote the seal after the token's two slots before it wrote the slots. A stop between those writes left zeroed slots, which the next start read as damage. The quorum depends on a sealed node by definition, so with one more disk lost the cluster refused service permanently. An empty token now gets its sealed slots first. The test fails each tmpfs operation of that start in turn.

@@ -91,6 +91,9 @@ func (c *Core) handleHeartbeat(message *Message) {
 	}
 	state := &c.following
 	state.verified, state.isAcknowledgementDue = max(state.verified, acknowledged.Index), true
+	if message.IsGranted && state.invitedUntil == 0 {
+		c.stalls.unresolvedCount = 0
+	}
 	if message.Round >= state.round {
 		state.round, state.sentAt, state.isLeaderEstablished = message.Round, message.SentAt, message.IsEstablished
 		state.snapshotNeed = SnapshotNeed{MinIndex: message.SnapshotIndex, Sources: message.Addresses}

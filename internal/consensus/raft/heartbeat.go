@@ -33,6 +33,7 @@ func (c *Core) sendHeartbeat(peer *progress) {
 	message := Message{
 		Kind: MessageHeartbeat, Round: c.round, SentAt: c.now, Previous: c.log.getPosition(peer.match), Commit: c.log.commit,
 		Retain: c.retainIndex, Standing: c.classifyPeer(peer), IsEstablished: c.isEstablished(),
+		IsGranted: c.leadership.stalls.hasResolvedStalls,
 	}
 	if peer.match < c.log.base.Index {
 		message.Previous = Position{}

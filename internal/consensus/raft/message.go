@@ -19,12 +19,14 @@ const (
 	// MessageAppend carries entries. Without entries it tests whether the log contains Previous.
 	MessageAppend
 	// MessageHeartbeat starts a round. Previous is the last entry that the recipient acknowledged.
+	// IsGranted says that the leader has committed at normal speed after earlier leaders stalled.
 	MessageHeartbeat
 	// MessageAcknowledge answers an append or a heartbeat with the follower's progress.
 	MessageAcknowledge
 	// MessageReject refuses the append at Previous. Last is the newest entry that may match.
 	MessageReject
 	// MessageTransfer tells the recipient to start an election at once, unless it has CannotLead.
+	// Round counts the resignations since a leader last committed at normal speed.
 	MessageTransfer
 	// MessageFetch asks a process that cannot lead for its entries after Previous.Index.
 	MessageFetch

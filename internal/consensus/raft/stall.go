@@ -56,6 +56,8 @@ type stallState struct {
 	// stalledLeaders are the peer addresses of the recent leaders that resigned, oldest first. Each
 	// passes the list to its successor. The slice is immutable.
 	stalledLeaders []string
+	// unresolvedCount is the number of resignations since a leader last proved that replication works.
+	unresolvedCount int
 	// healthy runs while there is no stall and stalledLeaders keeps its length.
 	healthy stallTimer
 }
@@ -65,6 +67,11 @@ type leaderStalls struct {
 	commit, apply stallTimer
 	// logBehind and applyBehind run only while a quorum has finished the work that the leader has not.
 	logBehind, applyBehind stallTimer
+	// sampledIndex was the last index of the log at sampledAt.
+	sampledIndex Index
+	sampledAt    time.Duration
+	// hasResolvedStalls is sent as IsGranted in heartbeats, which resets the unresolvedCount of followers.
+	hasResolvedStalls bool
 }
 
 // SetDatabaseBlocked records whether the database waits for its disk and has made no progress since
@@ -87,7 +94,10 @@ func (c *Core) observeLocalStalls() {
 
 func (c *Core) observeLeaderStalls() {
 	timers, log := &c.leadership.stalls, &c.log
-	timers.commit.observeProgress(c.now, uint64(log.commit), log.commit < log.last.Index)
+	// A quorum that stores entries of earlier terms makes progress, although they cannot commit yet.
+	quorumMatch := max(log.commit, c.computeQuorumMatch(log.latestView(), c.roster))
+	timers.commit.observeProgress(c.now, uint64(quorumMatch), log.commit < log.last.Index)
+	c.observeCommitLatency()
 	timers.apply.observeProgress(c.now, uint64(log.applied), log.applied < log.commit)
 	// The others have stored the whole batch, so its size does not explain the delay.
 	isBatchCommitted := len(log.writes.inflight) > 0 && log.commit >= max(log.writes.inflight[0].lastIndex, log.writes.durableIndex+1)
@@ -99,6 +109,34 @@ func (c *Core) observeLeaderStalls() {
 		isWaiting := peer.match == peer.received && peer.received < log.last.Index && peer.mode != modeSnapshot
 		peer.delivery.observeProgress(c.now, uint64(peer.received), isWaiting && peer.isVoter && c.isResponsive(peer))
 	}
+}
+
+// observeCommitLatency resets unresolvedCount if an entry commits within about lagLimit of its append,
+// after a stall timeout without a stall. The earlier stalls then had no cause that all voters share.
+func (c *Core) observeCommitLatency() {
+	timers := &c.leadership.stalls
+	if timers.sampledAt != 0 && c.log.commit > timers.sampledIndex && c.stalls.healthy.elapsed > c.config.stallTimeout() {
+		c.stalls.unresolvedCount, timers.hasResolvedStalls = 0, true
+	}
+	if c.now-timers.sampledAt >= c.config.lagLimit() {
+		timers.sampledIndex, timers.sampledAt = c.log.last.Index, c.now
+	}
+}
+
+// computeResignationTimeout doubles from the third resignation on, which ends the elections if the
+// cause was shared after all.
+func (c *Core) computeResignationTimeout(resignationCount int) time.Duration {
+	return c.config.stallTimeout() << max(0, resignationCount-1)
+}
+
+// computeReplicationTimeout is the resignation timeout of the stalls that stop every commit. It ignores
+// resolved stalls until stalledLeaders is full, so that a recurring delay still ends in a backoff.
+func (c *Core) computeReplicationTimeout() time.Duration {
+	resignationCount := len(c.stalls.stalledLeaders)
+	if resignationCount < maxStalledLeaderCount {
+		resignationCount = min(resignationCount, c.stalls.unresolvedCount)
+	}
+	return c.computeResignationTimeout(resignationCount)
 }
 
 // findStall returns what has kept this process from progress for the stall timeout.
@@ -118,19 +156,19 @@ func (c *Core) findStall() Stall {
 	return StallNone
 }
 
-// findOwnStall returns a stall that another leader would probably not have. From the third resignation
-// in a row each doubles the timeout, which ends the elections if the cause was shared after all.
+// findOwnStall returns a stall that another leader would probably not have.
 func (c *Core) findOwnStall() Stall {
-	switch timers, timeout := &c.leadership.stalls, c.config.stallTimeout()<<max(0, len(c.stalls.stalledLeaders)-1); {
+	replicationTimeout := c.computeReplicationTimeout()
+	switch timers, timeout := &c.leadership.stalls, c.computeResignationTimeout(len(c.stalls.stalledLeaders)); {
 	case timers.logBehind.elapsed > timeout+c.computeSlowDiskAllowance():
 		return StallLog
 	case c.stalls.database.elapsed > timeout:
 		return StallDatabase
 	case timers.applyBehind.elapsed > timeout:
 		return StallApply
-	case c.hasLostAppends(timeout):
+	case c.hasLostAppends(replicationTimeout):
 		return StallAppend
-	case timers.commit.elapsed > timeout && slices.ContainsFunc(c.leadership.peers, c.isUnresponsiveVoter):
+	case timers.commit.elapsed > replicationTimeout && slices.ContainsFunc(c.leadership.peers, c.isUnresponsiveVoter):
 		// The others may be able to reach that voter.
 		return StallQuorum
 	}
@@ -170,12 +208,18 @@ func (c *Core) resignIfStalled() {
 	}
 }
 
-// listStalledLeaders returns the stalledLeaders of this leader's successor.
-func (c *Core) listStalledLeaders() []string {
-	if c.stalls.resignedFor == StallNone {
-		return c.stalls.stalledLeaders
+// buildTransfer returns a MessageTransfer with the successor's stalledLeaders in Addresses and its
+// unresolvedCount in Round.
+func (c *Core) buildTransfer(isInvitation bool) Message {
+	message := Message{
+		Kind: MessageTransfer, CannotLead: isInvitation, Commit: c.log.commit,
+		Addresses: c.stalls.stalledLeaders, Round: Round(min(c.stalls.unresolvedCount, len(c.stalls.stalledLeaders))),
 	}
-	return append(slices.Clip(c.stalls.stalledLeaders), c.self.Addresses.Peer)
+	if c.stalls.resignedFor != StallNone {
+		message.Addresses = append(slices.Clip(message.Addresses), c.self.Addresses.Peer)
+		message.Round++
+	}
+	return message
 }
 
 // isImpaired reports whether this process is stalled or has just resigned for a stall.

@@ -93,14 +93,14 @@ func (c *Core) flushTransfer() {
 }
 
 func (c *Core) sendTransfer(target *progress) {
-	c.sendTo(target.process, Message{Kind: MessageTransfer, Commit: c.log.commit, Addresses: c.listStalledLeaders()})
+	c.sendTo(target.process, c.buildTransfer(false))
 }
 
 // inviteProbes asks the voters to elect another leader if they can. This one serves until they have.
 func (c *Core) inviteProbes() {
 	for _, peer := range c.leadership.peers[1:] {
 		if peer.isVoter {
-			c.sendTo(peer.process, Message{Kind: MessageTransfer, CannotLead: true, Commit: c.log.commit, Addresses: c.listStalledLeaders()})
+			c.sendTo(peer.process, c.buildTransfer(true))
 		}
 	}
 }
@@ -112,6 +112,7 @@ func (c *Core) isInvitingProbes() bool {
 
 func (c *Core) handleTransfer(message *Message) {
 	c.stalls.stalledLeaders = message.Addresses[max(0, len(message.Addresses)-maxStalledLeaderCount):]
+	c.stalls.unresolvedCount = int(min(message.Round, maxStalledLeaderCount))
 	if !message.CannotLead && c.canCampaign() {
 		c.startElection(nil)
 	}
