@@ -15,8 +15,8 @@ import (
 // archiveFlushTimeout is how long a stopping leader waits for its archive.
 const archiveFlushTimeout = 3 * time.Second
 
-func (n *Node) findArchiveObjection(ctx context.Context) string {
-	return archiver.FindBootstrapObjection(ctx, n.config.Archive.Archive, n.config.ClusterName, n.config.DiscardedClusterID)
+func (n *Node) findArchiveVeto(ctx context.Context) string {
+	return archiver.FindBootstrapVeto(ctx, n.config.Archive.Archive, n.config.ClusterName, n.config.DiscardedClusterID)
 }
 
 // openArchiver precedes Run. An empty member may join its cluster at once, but creates none before it has read the archive.
@@ -30,36 +30,36 @@ func (n *Node) openArchiver() error {
 		return nil
 	}
 	if len(n.config.Join) > 0 {
-		n.setArchiveObjection("It has not yet read its archive, so it objects to the bootstrap of an empty cluster.")
-	} else if objection := n.findArchiveObjection(context.Background()); objection != "" {
-		return errors.New("the node is empty. " + objection)
+		n.setArchiveVeto("It has not yet read its archive, so it objects to the bootstrap of an empty cluster.")
+	} else if veto := n.findArchiveVeto(context.Background()); veto != "" {
+		return errors.New("the node is empty. " + veto)
 	}
 	return nil
 }
 
-func (n *Node) setArchiveObjection(objection string) {
-	n.archiveObjection.Store(&objection)
-	n.replicator.Update(func(core *replica.Replica) { core.SuspendBootstrap(objection != "") })
+func (n *Node) setArchiveVeto(veto string) {
+	n.archiveVeto.Store(&veto)
+	n.replicator.Update(func(core *replica.Replica) { core.SuspendBootstrap(veto != "") })
 }
 
-func (n *Node) getArchiveObjection() string {
-	if objection := n.archiveObjection.Load(); objection != nil {
-		return *objection
+func (n *Node) getArchiveVeto() string {
+	if veto := n.archiveVeto.Load(); veto != nil {
+		return *veto
 	}
 	return ""
 }
 
-// reviewArchiveObjection reads the archive until it permits a bootstrap or the node has found its cluster.
-func (n *Node) reviewArchiveObjection(ctx context.Context) {
-	for delay := time.Duration(0); n.getArchiveObjection() != "" && timeutil.Sleep(ctx, delay); delay = time.Second {
-		objection := n.findArchiveObjection(ctx)
+// reviewArchiveVeto reads the archive until it permits a bootstrap or the node has found its cluster.
+func (n *Node) reviewArchiveVeto(ctx context.Context) {
+	for delay := time.Duration(0); n.getArchiveVeto() != "" && timeutil.Sleep(ctx, delay); delay = time.Second {
+		veto := n.findArchiveVeto(ctx)
 		if n.getLogState().LastIndex > 0 || ctx.Err() != nil {
 			return
 		}
-		if objection != "" && delay == 0 {
-			n.config.Logger.Info("this node is empty and waits for its cluster", "detail", objection)
+		if veto != "" && delay == 0 {
+			n.config.Logger.Info("this node is empty and waits for its cluster", "detail", veto)
 		}
-		n.setArchiveObjection(objection)
+		n.setArchiveVeto(veto)
 	}
 }
 

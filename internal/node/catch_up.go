@@ -64,7 +64,7 @@ func (n *Node) describeCatchUp(local *replica.Status, status *api.Status) *api.C
 	defer n.catchUp.mutex.Unlock()
 	progress.RatePerSecond = n.catchUp.applyRate
 	switch {
-	case local.IsReady || local.IsLeader || local.Leader == nil || !local.MatchesRow:
+	case local.IsReady || local.IsLeader || local.Leader == nil || !local.IsMember:
 		return nil
 	case local.Phase == replica.PhaseStandby:
 		progress.Phase = api.PhaseStandby

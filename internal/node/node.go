@@ -81,8 +81,8 @@ type Node struct {
 	disk             atomic.Pointer[api.Disk]
 	growthBudget     diskspace.GrowthBudget
 	broadcastHandler service.RelayHandler
-	// bootstrapObjection, if set, says why this process takes no part in creating a cluster.
-	bootstrapObjection string
+	// bootstrapVeto, if set, says why this process takes no part in creating a cluster.
+	bootstrapVeto string
 
 	isStopped    atomic.Bool
 	leaderLink   atomic.Pointer[leaderLink]
@@ -98,8 +98,8 @@ type Node struct {
 	statusHistory statusHistory
 
 	archiver *archiver.Archiver // It is nil without an archive.
-	// archiveObjection is like bootstrapObjection, and ends once the archive permits a bootstrap.
-	archiveObjection atomic.Pointer[string]
+	// archiveVeto is like bootstrapVeto, and ends once the archive permits a bootstrap.
+	archiveVeto atomic.Pointer[string]
 }
 
 var _ service.Node = (*Node)(nil)
@@ -129,15 +129,15 @@ func Open(config Config, peerListener net.Listener) (*Node, error) {
 	}
 	n.self = &membership.Process{NodeID: config.NodeID, Lineage: n.identity.ProcessLineage(), Addresses: config.Addresses}
 	config.Logger.Info("opened the data directory", "incarnation", n.self.Incarnation().String(),
-		"verdict", n.identity.Verdict, "reason", n.identity.Reason)
+		"verdict", n.identity.Continuity, "reason", n.identity.Reason)
 	if !n.identity.HasToken && len(config.Join) > 0 {
 		config.Logger.Warn("--runtime-dir is not on tmpfs, so every restart changes the incarnation",
 			"runtime_dir", config.RuntimeDirectory)
 	}
-	n.bootstrapObjection = n.findBootstrapObjection()
-	if n.bootstrapObjection != "" {
+	n.bootstrapVeto = n.findBootstrapVeto()
+	if n.bootstrapVeto != "" {
 		n.config.BootstrapExpect = 0
-		config.Logger.Info("this node is empty and waits for its cluster", "detail", n.bootstrapObjection)
+		config.Logger.Info("this node is empty and waits for its cluster", "detail", n.bootstrapVeto)
 	}
 	if err := n.connectComponents(peerListener); err != nil {
 		return nil, errors.Join(err, n.identity.Close())
@@ -188,7 +188,7 @@ func (n *Node) Run(ctx context.Context) error {
 	group.Go(func() error { return n.stopAtOutdatedPeer(ctx) })
 	for _, task := range []func(context.Context){
 		n.followState, n.maintainLog, n.sampleProgress, n.exchangeReports, n.createInitialUser, n.monitorDiskSpace, n.maintainToken,
-		n.monitorDatabaseWrites, n.monitorPeerCertificate, n.runArchiver, n.reviewArchiveObjection, n.raiseClusterVersion,
+		n.monitorDatabaseWrites, n.monitorPeerCertificate, n.runArchiver, n.reviewArchiveVeto, n.raiseClusterVersion,
 	} {
 		group.Go(func() error { task(ctx); return nil })
 	}

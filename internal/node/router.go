@@ -120,13 +120,13 @@ func (r *router) findLeader(state *replicator.State) (leader *forward.Client, is
 		return nil, true, replicator.ErrNotServing
 	case state.IsLeader:
 		return nil, true, nil
-	case state.Standing == raft.StandingDuplicate || state.Standing == raft.StandingRemoved:
+	case state.MemberStatus == raft.MemberStatusDuplicate || state.MemberStatus == raft.MemberStatusRemoved:
 		return nil, false, errNotMember
-	case !r.node.mayHoldRequests(state) && (state.Leader == nil || !state.MatchesRow || !r.node.hasCurrentUsers(state)):
+	case !r.node.mayHoldRequests(state) && (state.Leader == nil || !state.IsMember || !r.node.hasCurrentUsers(state)):
 		return nil, false, errNotMember
 	case state.Leader == nil:
 		return nil, true, errNoLeader
-	case !state.MatchesRow || !r.node.hasCurrentUsers(state):
+	case !state.IsMember || !r.node.hasCurrentUsers(state):
 		return nil, r.node.machine.GetSnapshotProgress() == nil, errNotMember
 	}
 	if link := r.node.leaderLink.Load(); link.leadsTo(state.Leader) {

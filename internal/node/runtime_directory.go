@@ -27,9 +27,9 @@ func (n *Node) maintainToken(ctx context.Context) {
 	}
 }
 
-// findBootstrapObjection returns why this process must not help to create a cluster, or "". A
-// bootstrap needs every process of the join list, so one objection prevents it.
-func (n *Node) findBootstrapObjection() string {
+// findBootstrapVeto returns why this process must not help to create a cluster, or "". A
+// bootstrap needs every process of the join list, so one veto prevents it.
+func (n *Node) findBootstrapVeto() string {
 	previousID := n.identity.PreviousClusterID
 	if previousID == (membership.ClusterID{}) || previousID.String() == n.config.DiscardedClusterID || n.identity.Restored.LastIndex > 0 {
 		return ""

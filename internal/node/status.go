@@ -91,9 +91,9 @@ func (n *Node) explainStatus(local *replica.Status) string {
 	if damage := n.machine.GetDamage(); damage != nil {
 		explanation += fmt.Sprintf(" Cause: %v.", damage)
 	}
-	objection := cmp.Or(n.getArchiveObjection(), n.bootstrapObjection)
-	if local.Leader == nil && objection != "" && local.LastIndex == 0 && local.Phase != replica.PhaseRemoved {
-		explanation += " " + objection
+	veto := cmp.Or(n.getArchiveVeto(), n.bootstrapVeto)
+	if local.Leader == nil && veto != "" && local.LastIndex == 0 && local.Phase != replica.PhaseRemoved {
+		explanation += " " + veto
 	}
 	return n.addDialErrors(explanation, &local.State)
 }

@@ -30,7 +30,7 @@ type host struct {
 // newHost returns a host whose process has acknowledged three entries.
 func newHost(t *testing.T) *host {
 	created := &host{t: t, disk: memoryfs.New(), runtime: memoryfs.NewTmpfs(), random: rand.NewChaCha8([32]byte{})}
-	created.restartProcess(VerdictEmpty)
+	created.restartProcess(ContinuityEmpty)
 	created.appendEntries(3)
 	return created
 }
@@ -48,24 +48,24 @@ func (h *host) killProcess() {
 }
 
 // restartProcess checks the verdict, and that the lineage is what the verdict implies.
-func (h *host) restartProcess(expected Verdict) {
+func (h *host) restartProcess(expected ContinuityResult) {
 	h.t.Helper()
 	h.killProcess()
 	inspection, err := Inspect(h.disk, "/data")
 	require.NoError(h.t, err)
 	h.store, err = Open(h.getConfig())
 	require.NoError(h.t, err)
-	if h.store.Verdict != expected || h.store.Reason == "" {
-		h.t.Fatalf("verdict = %s (%s), expected %s", h.store.Verdict, h.store.Reason, expected)
+	if h.store.Continuity != expected || h.store.Reason == "" {
+		h.t.Fatalf("verdict = %s (%s), expected %s", h.store.Continuity, h.store.Reason, expected)
 	}
 	current := h.store.Lineage[len(h.store.Lineage)-1]
 	expectedLineage := membership.Lineage{current}
 	switch {
-	case expected == VerdictContinued || expected == VerdictSealed:
+	case expected == ContinuityContinued || expected == ContinuitySealed:
 		expectedLineage = inspection.Lineage
 	case slices.Contains(inspection.Lineage, current):
 		h.t.Fatalf("verdict %s reused incarnation %s", expected, current)
-	case expected == VerdictExtended:
+	case expected == ContinuityExtended:
 		expectedLineage = append(inspection.Lineage, current)
 	}
 	if len(expectedLineage) <= MaxLineageLength && !slices.Equal(h.store.Lineage, expectedLineage) {

@@ -70,7 +70,7 @@ func Inspect(disk filesystem.FileSystem, dataDirectory string) (Inspection, erro
 		}
 	}
 	inspection.Restored = state.log.Restored()
-	if result := state.evaluateDisk(); result.verdict == VerdictErased {
+	if result := state.evaluateDisk(); result.verdict == ContinuityErased {
 		inspection.Damage = result.reason
 	}
 	return inspection, nil

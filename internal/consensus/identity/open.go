@@ -21,10 +21,10 @@ import (
 // raftlog.ErrUnsupportedVersion without changing that state.
 func Open(config Config) (*Store, error) { return openStore(config, decision{}) }
 
-// OpenWithNewLineage is Open with the verdict VerdictErased, for a caller that is about to rewrite the
+// OpenWithNewLineage is Open with the verdict ContinuityErased, for a caller that is about to rewrite the
 // state. The existing log segments are set aside once they are obsolete, never deleted.
 func OpenWithNewLineage(config Config, reason string) (*Store, error) {
-	return openStore(config, decision{VerdictErased, reason})
+	return openStore(config, decision{ContinuityErased, reason})
 }
 
 func openStore(config Config, forced decision) (*Store, error) {
@@ -61,7 +61,7 @@ func (s *Store) recoverState(forced decision) error {
 	if err != nil {
 		return err
 	}
-	result, err := s.decideVerdict(disk)
+	result, err := s.checkContinuity(disk)
 	if err != nil {
 		return err
 	}
@@ -69,22 +69,22 @@ func (s *Store) recoverState(forced decision) error {
 	if err != nil {
 		return err
 	}
-	if result.verdict == VerdictErased && s.config.IsStandalone && !s.config.AcceptDataLoss {
+	if result.verdict == ContinuityErased && s.config.IsStandalone && !s.config.AcceptDataLoss {
 		return fmt.Errorf("%w: %s; restore a backup into an empty data directory, or start once with --accept-data-loss",
 			ErrDataLoss, result.reason)
 	}
 	result = cmp.Or(forced, result)
-	if result.verdict == VerdictExtended && s.HasToken {
+	if result.verdict == ContinuityExtended && s.HasToken {
 		s.pendingSeal, err = s.findSeal(disk)
 		if err != nil {
 			return fmt.Errorf("read the seal: %w", err)
 		}
 	}
 	if s.pendingSeal != nil {
-		result = decision{VerdictSealed, "the node sealed its disk when it stopped, because the quorum depended on it"}
+		result = decision{ContinuitySealed, "the node sealed its disk when it stopped, because the quorum depended on it"}
 	}
-	s.Verdict, s.Reason = result.verdict, result.reason
-	if s.Verdict == VerdictErased {
+	s.Continuity, s.Reason = result.verdict, result.reason
+	if s.Continuity == ContinuityErased {
 		if err := s.writeRecord(record{logID: disk.log.ID(), erasureReason: s.Reason}); err != nil {
 			return err
 		}
@@ -106,8 +106,8 @@ func (s *Store) recoverState(forced decision) error {
 	return s.issueToken()
 }
 
-// decideVerdict leaves the disk's token, if it can have one, locked in s.token.
-func (s *Store) decideVerdict(disk diskState) (result decision, err error) {
+// checkContinuity leaves the disk's token, if it can have one, locked in s.token.
+func (s *Store) checkContinuity(disk diskState) (result decision, err error) {
 	if disk.record != nil {
 		if err := disk.record.verifyOwner(s.config); err != nil {
 			return result, err
@@ -125,7 +125,7 @@ func (s *Store) decideVerdict(disk diskState) (result decision, err error) {
 		return result, nil
 	}
 	if !s.HasToken {
-		return cmp.Or(result, newDecision(VerdictExtended,
+		return cmp.Or(result, newDecision(ContinuityExtended,
 			"runtime directory %s is not on tmpfs, so there is no continuity token", s.config.RuntimeDirectory)), nil
 	}
 	name := getTokenName(disk.record.lineage)
@@ -135,20 +135,20 @@ func (s *Store) decideVerdict(disk diskState) (result decision, err error) {
 	isEvicted, err := tokens.isEvicted(name)
 	tokenResult := disk.evaluateToken(s.token, isEvicted, xxh3.HashString(s.config.BootID))
 	if mutation.IsEnabled(mutation.IgnoreToken) {
-		tokenResult.verdict = VerdictContinued
+		tokenResult.verdict = ContinuityContinued
 	}
-	if mutation.IsEnabled(mutation.KeepLineageAfterRollback) && tokenResult.verdict == VerdictErased {
-		tokenResult.verdict = VerdictExtended
+	if mutation.IsEnabled(mutation.KeepLineageAfterRollback) && tokenResult.verdict == ContinuityErased {
+		tokenResult.verdict = ContinuityExtended
 	}
 	return cmp.Or(result, tokenResult), err
 }
 
 func (s *Store) establishLineage(disk diskState) error {
-	switch s.Verdict {
-	case VerdictContinued, VerdictSealed:
+	switch s.Continuity {
+	case ContinuityContinued, ContinuitySealed:
 		s.Lineage = disk.record.lineage
 		return nil
-	case VerdictExtended:
+	case ContinuityExtended:
 		s.Lineage = disk.pruneLineage()
 	}
 	var incarnation membership.Incarnation
@@ -163,7 +163,7 @@ func (s *Store) establishLineage(disk diskState) error {
 // reveals the next restore of the same image.
 func (s *Store) issueToken() (err error) {
 	tokens, name := newTokenDirectory(s.config), getTokenName(s.Lineage)
-	if previous := s.token; previous == nil || s.Verdict == VerdictErased {
+	if previous := s.token; previous == nil || s.Continuity == ContinuityErased {
 		if previous != nil {
 			defer previous.file.Close()
 		}

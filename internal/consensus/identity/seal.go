@@ -25,7 +25,7 @@ const (
 	tokenSealOffset = int64(2 * slotSize)
 )
 
-// ErrSealed is returned by Persist after Seal, and with the verdict VerdictSealed.
+// ErrSealed is returned by Persist after Seal, and with the verdict ContinuitySealed.
 var ErrSealed = errors.New("the data directory is sealed")
 
 // sealRecord hands the proof of continuity for the log at position from the token to the witnesses.
@@ -152,7 +152,7 @@ func (s *Store) readTokenSeal() (*sealRecord, error) {
 	return decodeSeal(content), err
 }
 
-// PendingSeal returns the seal that the process must redeem, or nil unless the verdict is VerdictSealed.
+// PendingSeal returns the seal that the process must redeem, or nil unless the verdict is ContinuitySealed.
 func (s *Store) PendingSeal() *raft.Seal {
 	if s.pendingSeal == nil {
 		return nil
@@ -161,7 +161,7 @@ func (s *Store) PendingSeal() *raft.Seal {
 }
 
 // FinishRedemption stores the witnesses' verdict on PendingSeal and erases the nonce. The next Open
-// returns VerdictContinued if isRedeemed, and VerdictExtended otherwise.
+// returns ContinuityContinued if isRedeemed, and ContinuityExtended otherwise.
 func (s *Store) FinishRedemption(isRedeemed bool) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -21,7 +21,7 @@ func newSealedHost(t *testing.T) *host {
 // startRedemption returns the nonce of the started process.
 func (h *host) startRedemption() membership.Incarnation {
 	h.t.Helper()
-	h.restartProcess(VerdictSealed)
+	h.restartProcess(ContinuitySealed)
 	return h.store.ProcessLineage()[0]
 }
 
@@ -45,14 +45,14 @@ func TestNonceLastsForOneBootAndIsNotInTheLineage(t *testing.T) {
 }
 
 func TestVerdictOfWitnessesDecidesTheNextStart(t *testing.T) {
-	for isRedeemed, expected := range map[bool]Verdict{true: VerdictContinued, false: VerdictExtended} {
+	for isRedeemed, expected := range map[bool]ContinuityResult{true: ContinuityContinued, false: ContinuityExtended} {
 		h := newSealedHost(t)
 		h.cutPower()
 		h.startRedemption()
 		require.NoError(t, h.store.FinishRedemption(isRedeemed))
 		h.restartProcess(expected)
 		h.cutPower()
-		h.restartProcess(VerdictExtended)
+		h.restartProcess(ContinuityExtended)
 	}
 }
 
@@ -60,13 +60,13 @@ func TestDamagedSealCountsAsNone(t *testing.T) {
 	h := newSealedHost(t)
 	h.cutPower()
 	require.NoError(t, h.disk.FlipByte("/data/seal", 20))
-	h.restartProcess(VerdictExtended)
+	h.restartProcess(ContinuityExtended)
 }
 
 func TestWitnessNeverGrantsSealTwice(t *testing.T) {
 	getRecordPath := func(h *host) string { return filepath.Join(newTokenDirectory(h.getConfig()).path, witnessName) }
 	for name, changeHost := range map[string]func(*host, raft.WitnessID){
-		"restarted": func(h *host, _ raft.WitnessID) { h.restartProcess(VerdictContinued) },
+		"restarted": func(h *host, _ raft.WitnessID) { h.restartProcess(ContinuityContinued) },
 		"deleted":   func(h *host, _ raft.WitnessID) { require.NoError(t, h.runtime.Remove(getRecordPath(h))) },
 		"damaged":   func(h *host, _ raft.WitnessID) { require.NoError(t, h.runtime.FlipByte(getRecordPath(h), 40)) },
 		"full": func(h *host, witness raft.WitnessID) {

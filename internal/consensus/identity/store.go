@@ -54,9 +54,9 @@ func ReadBootID() (string, error) {
 // Any goroutine may call the other methods. The exported fields do not change after Open.
 type Store struct {
 	// Lineage is that of the disk. See ProcessLineage.
-	Lineage membership.Lineage
-	Verdict Verdict
-	// Reason explains Verdict to an operator.
+	Lineage    membership.Lineage
+	Continuity ContinuityResult
+	// Reason explains ContinuityResult to an operator.
 	Reason   string
 	Restored raft.Restored
 	// HasToken is false if RuntimeDirectory is not on tmpfs. Every restart then counts as a reboot.
@@ -67,7 +67,7 @@ type Store struct {
 	config      Config
 	lock        filesystem.File
 	log         *raftlog.Log
-	pendingSeal *sealRecord // nil unless Verdict is VerdictSealed.
+	pendingSeal *sealRecord // nil unless ContinuityResult is ContinuitySealed.
 
 	mutex     sync.Mutex // Guards the fields below.
 	token     *tokenFile // nil unless HasToken.
@@ -151,7 +151,7 @@ func (s *Store) verifyLockInPlace() error {
 }
 
 // EraseLineage durably records that this disk lacks state that it acknowledged. The next Open verifies
-// the whole log and returns VerdictErased with reason.
+// the whole log and returns ContinuityErased with reason.
 func (s *Store) EraseLineage(reason string) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

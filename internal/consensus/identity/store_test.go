@@ -33,7 +33,7 @@ func TestRefusedOpenChangesNothing(t *testing.T) {
 		if _, err := Open(config); !errors.Is(err, tested.expectedError) || !strings.Contains(err.Error(), tested.expectedText) {
 			t.Errorf("error = %v, expected %v with %q", err, tested.expectedError, tested.expectedText)
 		}
-		h.restartProcess(VerdictContinued)
+		h.restartProcess(ContinuityContinued)
 	}
 }
 
@@ -91,7 +91,7 @@ func TestTokenIsNeverAheadOfTheDisk(t *testing.T) {
 			acknowledgedCount++
 		}
 		h.disk.Crash(seed)
-		if h.restartProcess(VerdictContinued); int(h.store.Restored.LastIndex) < acknowledgedCount {
+		if h.restartProcess(ContinuityContinued); int(h.store.Restored.LastIndex) < acknowledgedCount {
 			t.Fatalf("seed %d: last index = %d, expected at least %d", seed, h.store.Restored.LastIndex, acknowledgedCount)
 		}
 	}
@@ -101,13 +101,13 @@ func TestCorruptionKeepsTheNewestTermAndTheReadablePrefix(t *testing.T) {
 	h := newHost(t)
 	require.NoError(h.t, h.disk.FlipByte(firstSegmentPath, int64(len(h.readFile(h.disk, firstSegmentPath))-1)))
 	h.appendEntries(30)
-	h.restartProcess(VerdictContinued) // Open does not read the middle of an older segment.
+	h.restartProcess(ContinuityContinued) // Open does not read the middle of an older segment.
 	_, err := h.store.ReadEntries(1, 33, 1<<20)
 	if !errors.Is(err, raftlog.ErrCorrupt) {
 		t.Fatalf("read error = %v, expected ErrCorrupt", err)
 	}
 	require.NoError(h.t, h.store.EraseLineage(err.Error()))
-	h.restartProcess(VerdictErased)
+	h.restartProcess(ContinuityErased)
 	if restored := h.store.Restored; restored.LastIndex != 2 || restored.HardState.Term != 33 || h.store.Reason != err.Error() {
 		t.Fatalf("restored = %+v with reason %q, expected last index 2 and term 33", restored, h.store.Reason)
 	}
@@ -119,7 +119,7 @@ func TestPruningKeepsTheFirstIncarnationAndThoseThatWrote(t *testing.T) {
 	var writers membership.Lineage
 	for reboot := range 3 * MaxLineageLength {
 		h.cutPower()
-		if h.restartProcess(VerdictExtended); reboot < MaxLineageLength+10 {
+		if h.restartProcess(ContinuityExtended); reboot < MaxLineageLength+10 {
 			h.appendEntries(1)
 			writers = append(writers, h.store.Lineage[len(h.store.Lineage)-1])
 		}
@@ -136,14 +136,14 @@ func TestTokenCountIsBoundedAndEvictionStillRevealsARestore(t *testing.T) {
 	h.appendEntries(1)
 	for range maxTokenCount + 5 {
 		h.disk = memoryfs.New()
-		h.restartProcess(VerdictEmpty)
+		h.restartProcess(ContinuityEmpty)
 	}
 	if paths := h.runtime.ListPaths(); len(paths) > maxTokenCount+1 || slices.Contains(paths, tokenPath) {
 		t.Fatalf("runtime directory has %d files, expected %d tokens without the oldest", len(paths), maxTokenCount)
 	}
-	h.restartProcess(VerdictContinued)
+	h.restartProcess(ContinuityContinued)
 	h.disk = image
-	h.restartProcess(VerdictErased)
+	h.restartProcess(ContinuityErased)
 }
 
 func TestInspectChangesNothingAndNewLineageKeepsTheState(t *testing.T) {
@@ -160,7 +160,7 @@ func TestInspectChangesNothingAndNewLineageKeepsTheState(t *testing.T) {
 	if slices.Contains(store.Lineage, expected.Lineage[0]) || !reflect.DeepEqual(store.Restored, expected.Restored) {
 		t.Fatalf("lineage = %v and state = %+v, expected a new lineage and %+v", store.Lineage, store.Restored, expected.Restored)
 	}
-	h.restartProcess(VerdictContinued)
+	h.restartProcess(ContinuityContinued)
 }
 
 func TestProcessLeavesAWipedDirectoryUnchanged(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 // copies that log. This is safe at every step: the copy replaces only entries that a more up-to-date
 // log lacks, and no commit can depend on such an entry.
 
-// findAdoptionSource returns a process whose objection is all that prevents an election, or nil.
+// findAdoptionSource returns a process whose veto is all that prevents an election, or nil.
 func (c *Core) findAdoptionSource() *membership.Process {
 	answers := c.campaign.answers
 	offset := slices.IndexFunc(answers, func(answer Answer) bool { return answer.IsAdoptable })

@@ -53,7 +53,7 @@ func (c *campaign) hasGranted(incarnation membership.Incarnation) bool {
 	return answer != nil && answer.IsGranted
 }
 
-func (c *campaign) hasObjection() bool {
+func (c *campaign) hasVeto() bool {
 	return slices.ContainsFunc(c.answers, func(answer Answer) bool { return !answer.IsGranted })
 }
 

@@ -114,7 +114,7 @@ func (c *Config) resignationPeriod() time.Duration { return 10 * c.ElectionTimeo
 // contactTimeout is how long a silent process outside the view is remembered.
 func (c *Config) contactTimeout() time.Duration { return 2 * c.ElectionTimeout }
 
-// probeWindow is how long a prober waits for exact voters and objections before a cold election.
+// probeWindow is how long a prober waits for exact voters and vetoes before a cold election.
 func (c *Config) probeWindow() time.Duration { return 2 * c.HeartbeatInterval }
 
 // rankDelay separates the first probes of successive voters after they lose their leader.

@@ -57,7 +57,7 @@ type Core struct {
 	// roster is fixed for the term by a cold candidate, and nil once exact quorums suffice.
 	roster membership.Roster
 
-	following  following
+	follower   followerState
 	campaign   campaign
 	leadership leadership
 	contacts   contactList
@@ -68,12 +68,12 @@ type Core struct {
 	announcedAt map[membership.NodeID]time.Duration
 
 	// The following fields outlive a leader change.
-	standing   Standing
-	lag        lagTracker
-	reads      readState
-	stalls     stallState
-	detector   failureDetector
-	statistics Statistics
+	memberStatus MemberStatus
+	lag          lagTracker
+	reads        readState
+	stalls       stallState
+	detector     failureDetector
+	statistics   Statistics
 	// retainIndex is the last Message.Retain from a leader.
 	retainIndex Index
 	// settledAnswers are those of the last probe that outlasted its window since there was a leader.
@@ -266,7 +266,7 @@ func (c *Core) enterTerm(term Term) {
 	if c.role != roleProber {
 		c.becomeFollower()
 	}
-	c.following = following{}
+	c.follower = followerState{}
 }
 
 // becomeFollower makes c a follower without a leader.
@@ -275,7 +275,7 @@ func (c *Core) becomeFollower() {
 		c.resetElectionDeadline()
 	}
 	c.stopCampaign()
-	c.following, c.leadership = following{}, leadership{}
+	c.follower, c.leadership = followerState{}, leadership{}
 }
 
 func (c *Core) resetElectionDeadline() {

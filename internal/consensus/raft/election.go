@@ -37,7 +37,7 @@ func (c *Core) handleVote(message *Message) {
 	if candidate == c.incarnation {
 		return
 	}
-	isVoteFree := votedFor == membership.Incarnation{} && c.following.leader == nil
+	isVoteFree := votedFor == membership.Incarnation{} && c.follower.leader == nil
 	isGranted := message.Term == c.hardState.Term && (isVoteFree || votedFor == candidate) && c.isLogAcceptable(message.Last)
 	if isGranted && isVoteFree {
 		c.becomeFollower()

@@ -83,7 +83,7 @@ func (c *Core) observeSender(sender *membership.Process) {
 }
 
 func (c *Core) recordLeaderContact() {
-	state := &c.following
+	state := &c.follower
 	if state.contactAt != 0 {
 		c.detector.delays.addSample(c.now - state.contactAt)
 		c.detector.measuredTime += c.now - state.contactAt
@@ -96,7 +96,7 @@ func (c *Core) recordLeaderContact() {
 }
 
 func (c *Core) monitorLeader() {
-	switch state := &c.following; {
+	switch state := &c.follower; {
 	case state.leader == nil:
 	case c.now-state.contactAt >= c.config.ElectionTimeout:
 		c.abandonLeader()
@@ -107,12 +107,12 @@ func (c *Core) monitorLeader() {
 }
 
 func (c *Core) isFollowing(process *membership.Process) bool {
-	return c.following.leader != nil && c.following.leader.Incarnation() == process.Incarnation()
+	return c.follower.leader != nil && c.follower.leader.Incarnation() == process.Incarnation()
 }
 
 // findTrustedLeader returns the leader unless there is none or it is suspected.
 func (c *Core) findTrustedLeader() *membership.Process {
-	if c.following.isSuspected {
+	if c.follower.isSuspected {
 		return nil
 	}
 	return c.findLeader()
@@ -122,10 +122,10 @@ func (c *Core) findTrustedLeader() *membership.Process {
 // that they do not split the vote. One that is stalled, or would have to apply a long backlog before
 // it could serve, probes after all the others.
 func (c *Core) suspectLeader() {
-	if c.following.isSuspected {
+	if c.follower.isSuspected {
 		return
 	}
-	leader, rank := c.following.leader, 1
+	leader, rank := c.follower.leader, 1
 	for _, member := range c.log.latestView().Members {
 		if member.Role != membership.RoleVoter || member.NodeID == leader.NodeID {
 			continue
@@ -138,7 +138,7 @@ func (c *Core) suspectLeader() {
 	if c.lag.computeLag(c.now) > c.config.applyLagLimit() || c.isImpaired() {
 		rank += c.log.latestView().Members.CountSlots()
 	}
-	c.following.isSuspected = true
+	c.follower.isSuspected = true
 	c.addContact(leader.Addresses.Peer, false)
 	c.electionDeadline = c.now + time.Duration(rank)*c.config.rankDelay()
 }
@@ -146,5 +146,5 @@ func (c *Core) suspectLeader() {
 // abandonLeader stops waiting for a leader that is silent, is disconnected or has stepped down.
 func (c *Core) abandonLeader() {
 	c.suspectLeader()
-	c.following, c.detector.suspect = following{}, membership.Incarnation{}
+	c.follower, c.detector.suspect = followerState{}, membership.Incarnation{}
 }

@@ -8,8 +8,8 @@ import (
 	"quorate/internal/platform/mutation"
 )
 
-// following is the state of a follower or a prober under one leader. It is zero without a leader.
-type following struct {
+// followerState is the state of a follower or a prober under one leader. It is zero without a leader.
+type followerState struct {
 	leader    *membership.Process
 	contactAt time.Duration
 	// isSuspected lets the process probe and grant pre-votes. The leader's next message clears it,
@@ -37,16 +37,16 @@ func (c *Core) handleLeaderMessage(message *Message) {
 		c.sendTo(message.From, Message{Kind: MessageReject})
 		return
 	}
-	if c.following.leader == nil {
+	if c.follower.leader == nil {
 		c.becomeFollower()
-		c.following.leader, c.settledAnswers, c.disconnectedLeader = message.From, nil, membership.Incarnation{}
+		c.follower.leader, c.settledAnswers, c.disconnectedLeader = message.From, nil, membership.Incarnation{}
 		c.recordLeader()
 	}
 	if message.IsClusterCommitted {
 		c.adoptClusterID(message.ClusterID)
 	}
 	if message.CannotLead {
-		c.following.invitedUntil = c.now + c.config.lagLimit()
+		c.follower.invitedUntil = c.now + c.config.lagLimit()
 		c.suspectLeader()
 	}
 	c.recordLeaderContact()
@@ -58,8 +58,8 @@ func (c *Core) handleLeaderMessage(message *Message) {
 	case MessageReadReply:
 		c.handleReadReply(message)
 	}
-	c.following.leaderCommit = max(c.following.leaderCommit, message.Commit)
-	c.commitThrough(min(c.following.leaderCommit, c.following.verified))
+	c.follower.leaderCommit = max(c.follower.leaderCommit, message.Commit)
+	c.commitThrough(min(c.follower.leaderCommit, c.follower.verified))
 	c.lag.observeProgress(c.now, min(c.log.applied, c.log.writes.durableIndex), message.Commit)
 	if message.Kind == MessageTransfer {
 		c.handleTransfer(message)
@@ -75,10 +75,10 @@ func (c *Core) handleAppend(message *Message) {
 		return
 	}
 	lastIndex := message.Previous.Index + Index(len(message.Entries))
-	c.following.verified = max(c.following.verified, lastIndex)
+	c.follower.verified = max(c.follower.verified, lastIndex)
 	// ReportDurable acknowledges new entries.
 	if len(message.Entries) == 0 || lastIndex <= c.log.writes.durableIndex {
-		c.following.isAcknowledgementDue = true
+		c.follower.isAcknowledgementDue = true
 	}
 }
 
@@ -89,7 +89,7 @@ func (c *Core) handleHeartbeat(message *Message) {
 			ErrRolledBack, c.incarnation, acknowledged.Index, acknowledged.Term, c.log.last.Index, c.log.last.Term))
 		return
 	}
-	state := &c.following
+	state := &c.follower
 	state.verified, state.isAcknowledgementDue = max(state.verified, acknowledged.Index), true
 	if message.IsGranted && state.invitedUntil == 0 {
 		c.stalls.unresolvedCount = 0
@@ -97,13 +97,13 @@ func (c *Core) handleHeartbeat(message *Message) {
 	if message.Round >= state.round {
 		state.round, state.sentAt, state.isLeaderEstablished = message.Round, message.SentAt, message.IsEstablished
 		state.snapshotNeed = SnapshotNeed{MinIndex: message.SnapshotIndex, Sources: message.Addresses}
-		c.standing, c.retainIndex = message.Standing, message.Retain
+		c.memberStatus, c.retainIndex = message.MemberStatus, message.Retain
 		state.applyTrend.observeProgress(c.now, c.log.applied, message.Commit)
 	}
 }
 
 func (c *Core) flushAcknowledgement() {
-	state := &c.following
+	state := &c.follower
 	if !state.isAcknowledgementDue || !c.outbox.isHardStateDurable() {
 		return
 	}

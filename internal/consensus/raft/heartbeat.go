@@ -32,7 +32,7 @@ func (c *Core) flushRound() {
 func (c *Core) sendHeartbeat(peer *progress) {
 	message := Message{
 		Kind: MessageHeartbeat, Round: c.round, SentAt: c.now, Previous: c.log.getPosition(peer.match), Commit: c.log.commit,
-		Retain: c.retainIndex, Standing: c.classifyPeer(peer), IsEstablished: c.isEstablished(),
+		Retain: c.retainIndex, MemberStatus: c.classifyPeer(peer), IsEstablished: c.isEstablished(),
 		IsGranted: c.leadership.stalls.hasResolvedStalls,
 	}
 	if peer.match < c.log.base.Index {
@@ -45,19 +45,19 @@ func (c *Core) sendHeartbeat(peer *progress) {
 	c.sendTo(peer.process, message)
 }
 
-func (c *Core) classifyPeer(peer *progress) Standing {
+func (c *Core) classifyPeer(peer *progress) MemberStatus {
 	if peer.isReplicated {
-		return StandingMember
+		return MemberStatusListed
 	}
 	view := c.log.latestView()
 	if view.IsRemoved(peer.process.NodeID) {
-		return StandingRemoved
+		return MemberStatusRemoved
 	}
 	if member := view.Members.FindMember(peer.process.NodeID); member != nil && member.Addresses.Peer != peer.process.Addresses.Peer &&
 		c.isResponsive(c.leadership.findPeer(member.Incarnation)) {
-		return StandingDuplicate
+		return MemberStatusDuplicate
 	}
-	return StandingJoining
+	return MemberStatusJoining
 }
 
 // confirmRounds advances the newest round that an exact quorum has answered.

@@ -39,7 +39,7 @@ func (l *leadership) findPeer(incarnation membership.Incarnation) *progress {
 
 func (c *Core) becomeLeader() {
 	answers, hasPredecessorAnswered := c.campaign.answers, c.campaign.findAnswer(c.disconnectedLeader) != nil
-	c.role, c.campaign, c.standing, c.settledAnswers = roleLeader, campaign{}, StandingMember, nil
+	c.role, c.campaign, c.memberStatus, c.settledAnswers = roleLeader, campaign{}, MemberStatusListed, nil
 	c.leadership = leadership{termStart: c.log.last.Index + 1}
 	c.stalls.resignedFor = StallNone
 	c.recordLeader()

@@ -52,15 +52,15 @@ func (k MessageKind) isForAnyIncarnation() bool {
 	return k == MessageProbe || k == MessageVote || k == MessageDeparture || k == MessageRedeem
 }
 
-// Standing is the leader's classification of the recipient of a heartbeat.
-type Standing uint8
+// MemberStatus is the leader's classification of the recipient of a heartbeat.
+type MemberStatus uint8
 
-// The standings. The constants are part of the wire format.
+// The member statuses. The constants are part of the wire format.
 const (
-	StandingJoining   Standing = iota // No row names the process yet.
-	StandingMember                    // A row names the process.
-	StandingDuplicate                 // Another live process holds the row of its node ID.
-	StandingRemoved                   // Its node ID was removed.
+	MemberStatusJoining   MemberStatus = iota // No row names the process yet.
+	MemberStatusListed                        // A row names the process.
+	MemberStatusDuplicate                     // Another live process holds the row of its node ID.
+	MemberStatusRemoved                       // Its node ID was removed.
 )
 
 // Round numbers the heartbeats and probes, or the read requests, of one process.
@@ -114,7 +114,7 @@ type Message struct {
 	Escrow          *EscrowFields
 
 	Kind               MessageKind
-	Standing           Standing
+	MemberStatus       MemberStatus
 	IsClusterCommitted bool
 	IsGranted          bool
 	// CannotLead says that the sender does not campaign. In an acknowledgement it says that the
@@ -125,7 +125,7 @@ type Message struct {
 	IsEstablished bool
 }
 
-// IsBulk reports whether m travels on the bulk lane. An append without entries does too, because
+// IsBulk reports whether m travels on the bulk channel. An append without entries does too, because
 // it must not overtake the appends whose arrival it tests.
 func (m *Message) IsBulk() bool { return m.Kind == MessageAppend || m.Kind == MessageFetchReply }
 

@@ -28,7 +28,7 @@ func (m *Message) listFlags() [4]*bool {
 // the format version.
 func AppendMessage(buffer []byte, message *Message) []byte {
 	buffer = codec.AppendUint(buffer, uint64(message.Kind))
-	buffer = codec.AppendUint(buffer, uint64(message.Standing))
+	buffer = codec.AppendUint(buffer, uint64(message.MemberStatus))
 	buffer = append(buffer, message.To[:]...)
 	buffer = append(buffer, message.ClusterID[:]...)
 	buffer = codec.AppendInt(buffer, int64(message.SentAt))
@@ -60,17 +60,17 @@ func AppendMessage(buffer []byte, message *Message) []byte {
 // caller must not reuse data if the message has entries.
 func DecodeMessage(data []byte) (Message, error) {
 	reader := codec.NewReader(data)
-	kind, standing := reader.ReadUint(), reader.ReadUint()
-	if kind >= uint64(messageKindCount) || standing > uint64(StandingRemoved) {
-		reader.Fail("unknown message kind %d or standing %d", kind, standing)
+	kind, memberStatus := reader.ReadUint(), reader.ReadUint()
+	if kind >= uint64(messageKindCount) || memberStatus > uint64(MemberStatusRemoved) {
+		reader.Fail("unknown message kind %d or member status %d", kind, memberStatus)
 	}
 	message := Message{
-		Kind:      MessageKind(kind),
-		Standing:  Standing(standing),
-		To:        membership.ReadIdentifier(&reader),
-		ClusterID: membership.ReadIdentifier(&reader),
-		SentAt:    time.Duration(reader.ReadInt()),
-		Route:     reader.ReadString(),
+		Kind:         MessageKind(kind),
+		MemberStatus: MemberStatus(memberStatus),
+		To:           membership.ReadIdentifier(&reader),
+		ClusterID:    membership.ReadIdentifier(&reader),
+		SentAt:       time.Duration(reader.ReadInt()),
+		Route:        reader.ReadString(),
 	}
 	for _, field := range message.listIntegers() {
 		*field = reader.ReadUint()

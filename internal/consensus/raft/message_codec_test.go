@@ -14,7 +14,7 @@ func newExampleMessage() Message {
 		To: membership.Incarnation{1}, ClusterID: membership.ClusterID{2}, Term: 30, Round: 4, SentAt: 5,
 		Previous: Position{6, 7}, Last: Position{8, 9}, Entries: []Entry{{Index: 7, Term: 8, Kind: EntryCommand, Data: []byte("command")}},
 		Commit: 10, Retain: 11, SnapshotIndex: 12, Received: 13, Match: 14, Applied: 15,
-		Addresses: []string{"a1", "a2"}, Route: "a3", BootstrapDigest: 16, Kind: MessageRedeem, Standing: StandingRemoved,
+		Addresses: []string{"a1", "a2"}, Route: "a3", BootstrapDigest: 16, Kind: MessageRedeem, MemberStatus: MemberStatusRemoved,
 		IsClusterCommitted: true, IsGranted: true, CannotLead: true, IsEstablished: true,
 		Escrow: &EscrowFields{
 			Seal:    Seal{ID: SealID{17}, Incarnation: membership.Incarnation{18}, Witnesses: []WitnessID{{19}}},

@@ -109,7 +109,7 @@ func (c *Core) evaluateProbe() {
 	case isWindowOpen && (!view.Members.HasVoter(c.incarnation) || c.campaign.hasActiveRival()) || !c.canCampaign():
 	case view.HasQuorum(nil, c.campaign.hasGranted):
 		c.startElection(nil)
-	case isWindowOpen || c.campaign.hasObjection() && !mutation.IsEnabled(mutation.IgnoreObjections):
+	case isWindowOpen || c.campaign.hasVeto() && !mutation.IsEnabled(mutation.IgnoreVetoes):
 	case view.Index == 0:
 		if roster := c.buildBootstrapRoster(); roster != nil {
 			c.startElection(roster)

@@ -134,14 +134,14 @@ func (c *Core) canExecuteRead(read *pendingRead) bool {
 // flushReadRequest sends a request for new reads, or because the last request or its reply may be lost.
 func (c *Core) flushReadRequest() {
 	state := &c.reads
-	if len(state.pending) == 0 || c.following.leader == nil {
+	if len(state.pending) == 0 || c.follower.leader == nil {
 		return
 	}
 	isOverdue := state.pending[len(state.pending)-1].index == 0 && c.now-state.lastRequestAt >= c.config.HeartbeatInterval
 	if state.isRequestDue || isOverdue {
 		state.lastRequest++
 		state.lastRequestAt, state.isRequestDue = c.now, false
-		c.sendTo(c.following.leader, Message{Kind: MessageReadRequest, Round: state.lastRequest})
+		c.sendTo(c.follower.leader, Message{Kind: MessageReadRequest, Round: state.lastRequest})
 	}
 }
 
@@ -161,7 +161,7 @@ func (c *Core) observeApplyLag() {
 	switch state := &c.reads; {
 	case c.log.applied >= state.applyTarget:
 		state.isLagging, state.isTargetOverdue = state.isTargetOverdue, false
-		state.applyTarget, state.applyTargetAt = c.following.leaderCommit, c.now
+		state.applyTarget, state.applyTargetAt = c.follower.leaderCommit, c.now
 	case c.now-state.applyTargetAt >= c.config.readLagLimit():
 		state.isLagging, state.isTargetOverdue = true, true
 	}

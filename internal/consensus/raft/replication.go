@@ -77,7 +77,7 @@ func (c *Core) requireRetainedLog(peer *progress) {
 }
 
 // sendEmptyAppend tests whether peer has everything before its next index. Because it follows the
-// earlier appends on the bulk lane, a rejection proves a loss, and nothing is ever sent twice merely
+// earlier appends on the bulk channel, a rejection proves a loss, and nothing is ever sent twice merely
 // because it was slow.
 func (c *Core) sendEmptyAppend(peer *progress) {
 	if c.requireRetainedLog(peer); peer.mode != modeSnapshot {

@@ -31,10 +31,10 @@ type SnapshotNeed struct {
 
 // SnapshotNeed returns the snapshot that the leader requests, or that an unusable or slow database requires.
 func (c *Core) SnapshotNeed() (SnapshotNeed, bool) {
-	if need := c.following.snapshotNeed; need.MinIndex > c.log.commit {
+	if need := c.follower.snapshotNeed; need.MinIndex > c.log.commit {
 		return need, true
 	}
-	need, leader := SnapshotNeed{}, c.following.leader
+	need, leader := SnapshotNeed{}, c.follower.leader
 	switch {
 	case !c.isDatabaseUsable:
 		need.MinIndex = max(c.log.base.Index, 1)
@@ -57,7 +57,7 @@ func (c *Core) SnapshotNeed() (SnapshotNeed, bool) {
 
 // isApplyTooSlow reports whether a follower's backlog of committed entries is long, old and growing.
 func (c *Core) isApplyTooSlow() bool {
-	return c.following.applyTrend.isGapGrowing && c.log.applied+c.config.SnapshotLag < c.log.commit && c.lag.isOverdue(c.now, maxApplyLag)
+	return c.follower.applyTrend.isGapGrowing && c.log.applied+c.config.SnapshotLag < c.log.commit && c.lag.isOverdue(c.now, maxApplyLag)
 }
 
 // listSnapshotSources puts the newest checkpoint first, because it leaves the fewest entries to replay.
@@ -98,7 +98,7 @@ func (c *Core) decodeSnapshotView(base Base) (*membership.View, error) {
 // database is then unusable. A voter keeps its log and database, with which it may have to lead.
 func (c *Core) BeginSnapshot(base Base) error {
 	view, err := c.decodeSnapshotView(base)
-	if err != nil || base.Index <= c.log.last.Index || c.following.leader == nil {
+	if err != nil || base.Index <= c.log.last.Index || c.follower.leader == nil {
 		return err
 	}
 	for member := range view.AllRows {
@@ -131,8 +131,8 @@ func (c *Core) InstallSnapshot(base Base) error {
 	c.adoptClusterID(view.ClusterID)
 	c.commitThrough(base.Index)
 	c.log.delivered, c.log.applied, c.checkpointIndex = base.Index, base.Index, base.Index
-	c.following.applyTrend = trendTracker{}
-	c.following.isAcknowledgementDue = c.following.leader != nil
+	c.follower.applyTrend = trendTracker{}
+	c.follower.isAcknowledgementDue = c.follower.leader != nil
 	return nil
 }
 

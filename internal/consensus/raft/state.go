@@ -17,8 +17,8 @@ type State struct {
 	IsLeader bool
 	// IsServing says that the process leads and accepts writes and reads.
 	IsServing bool
-	// MatchesRow says that the latest view names this incarnation and no leader has said otherwise.
-	MatchesRow bool
+	// IsMember says that the latest view names this incarnation and no leader has said otherwise.
+	IsMember bool
 	// IsCaughtUp says that the database was up to date within the last two election timeouts.
 	IsCaughtUp bool
 	// IsReady says that the process is a committed, caught-up voter in contact with an established
@@ -27,7 +27,7 @@ type State struct {
 	// ShouldThrottle says that no voter is spare and a learner with a slot cannot gain on the log,
 	// or that a majority of the voters applies it too late.
 	ShouldThrottle bool
-	Standing       Standing
+	MemberStatus   MemberStatus
 	// Stall is what keeps the process from progress now, and ResignedFor the stall for which it offered
 	// the leadership to others within the last ten election timeouts. Either makes IsReady false.
 	Stall, ResignedFor Stall
@@ -51,19 +51,19 @@ func (s *State) HasAppliedEarlierTerms() bool {
 func (c *Core) State() State {
 	state := State{
 		ClusterID: c.hardState.ClusterID, Term: c.hardState.Term, Leader: c.findLeader(),
-		IsLeader: c.role == roleLeader, IsServing: c.isServing(), ShouldThrottle: c.shouldThrottle(), Standing: c.standing,
+		IsLeader: c.role == roleLeader, IsServing: c.isServing(), ShouldThrottle: c.shouldThrottle(), MemberStatus: c.memberStatus,
 		Stall: c.findStall(), ResignedFor: c.stalls.resignedFor, Commit: c.log.commit, Applied: c.log.applied,
 		BaseIndex: c.log.base.Index, DurableIndex: c.log.writes.durableIndex, LastIndex: c.log.last.Index, LastTerm: c.log.last.Term,
 		CommittedView: c.log.committedView(), LatestView: c.log.latestView(),
 	}
-	isRefused := c.standing == StandingDuplicate || c.standing == StandingRemoved || c.standing == StandingJoining && c.following.round > 0
-	state.MatchesRow = c.err == nil && !isRefused && state.LatestView.Members.FindIncarnation(c.incarnation) != nil
+	isRefused := c.memberStatus == MemberStatusDuplicate || c.memberStatus == MemberStatusRemoved || c.memberStatus == MemberStatusJoining && c.follower.round > 0
+	state.IsMember = c.err == nil && !isRefused && state.LatestView.Members.FindIncarnation(c.incarnation) != nil
 	if c.hasCommittedInTerm() {
 		state.TermCommitIndex = c.leadership.termStart
 		state.IsCaughtUp = c.log.applied >= state.TermCommitIndex
 	}
 	state.IsCaughtUp = c.isDatabaseUsable && (state.IsCaughtUp || c.lag.isWithin(c.now, 2*c.config.ElectionTimeout))
-	state.IsReady = state.MatchesRow && state.IsCaughtUp && (c.isEstablished() || c.following.isLeaderEstablished) &&
+	state.IsReady = state.IsMember && state.IsCaughtUp && (c.isEstablished() || c.follower.isLeaderEstablished) &&
 		state.CommittedView.HasSettledVoter(c.incarnation) && state.LatestView.HasSettledVoter(c.incarnation) && !c.isImpaired()
 	return state
 }
@@ -96,7 +96,7 @@ func (c *Core) findLeader() *membership.Process {
 	if c.role == roleLeader {
 		return c.self
 	}
-	return c.following.leader
+	return c.follower.leader
 }
 
 func (c *Core) isMajorityLagging() bool {

@@ -77,7 +77,7 @@ func (c *Core) ReportDurable(sequence uint64) {
 	if c.role == roleLeader {
 		c.leadership.self.match = queue.durableIndex
 		c.advanceCommit()
-	} else if c.following.leader != nil && queue.durableIndex > previousIndex {
-		c.following.isAcknowledgementDue = true
+	} else if c.follower.leader != nil && queue.durableIndex > previousIndex {
+		c.follower.isAcknowledgementDue = true
 	}
 }

@@ -25,9 +25,9 @@ const (
 
 func explainState(self *membership.Process, state raft.State, diagnosis raft.Diagnosis) (phase, explanation string) {
 	switch {
-	case state.Standing == raft.StandingRemoved || state.Leader == nil && state.CommittedView.IsRemoved(self.NodeID):
+	case state.MemberStatus == raft.MemberStatusRemoved || state.Leader == nil && state.CommittedView.IsRemoved(self.NodeID):
 		return PhaseRemoved, fmt.Sprintf("Node %[1]s was removed from the cluster. Stop this process, or run `quorate member readmit %[1]s`.", self.NodeID)
-	case state.Standing == raft.StandingDuplicate && state.Leader != nil:
+	case state.MemberStatus == raft.MemberStatusDuplicate && state.Leader != nil:
 		return PhaseDuplicate, fmt.Sprintf("Another running process holds node ID %s, so this one neither votes nor serves. "+
 			"Stop one of them, or wipe this one and give it another --node-id.", self.NodeID)
 	case !diagnosis.IsDatabaseUsable:
@@ -75,7 +75,7 @@ func ExplainStall(state *raft.State) string {
 func explainFollower(self *membership.Process, state raft.State) (phase, explanation string) {
 	leaderID := state.Leader.NodeID
 	switch member := state.LatestView.Members.FindIncarnation(self.Incarnation()); {
-	case state.Standing == raft.StandingJoining:
+	case state.MemberStatus == raft.MemberStatusJoining:
 		return PhaseJoining, fmt.Sprintf("Leader %s will add this process as a learner once any earlier process of node %s is silent.",
 			leaderID, self.NodeID)
 	case state.IsReady:

@@ -70,11 +70,11 @@ func TestBootstrapNeedsAgreementOfEveryJoinAddress(t *testing.T) {
 
 func TestStandaloneNodeServesAfterRestartRebootAndRestore(t *testing.T) {
 	disk, tmpfs, entropy := memoryfs.New(), memoryfs.NewTmpfs(), rand.NewChaCha8([32]byte{})
-	runNode := func(expected identity.Verdict) {
+	runNode := func(expected identity.ContinuityResult) {
 		store, err := identity.Open(identity.Config{
 			Disk: disk, Runtime: tmpfs, DataDirectory: "/data", RuntimeDirectory: "/run",
 			NodeID: "n1", IsStandalone: true, Random: entropy, SegmentSize: 4096,
-			AcceptDataLoss: expected == identity.VerdictErased,
+			AcceptDataLoss: expected == identity.ContinuityErased,
 		})
 		require.NoError(t, err)
 		defer store.Close()
@@ -86,17 +86,17 @@ func TestStandaloneNodeServesAfterRestartRebootAndRestore(t *testing.T) {
 			require.NoError(t, store.Persist(writes))
 			node.ReportDurable(sequence)
 		}
-		if store.Verdict != expected || !node.State().IsServing || node.ResizeCluster(3).Outcome != autopilot.OutcomeRefused {
-			t.Fatalf("verdict %q, status %+v; expected %q and a serving node that cannot grow", store.Verdict, node.Status(), expected)
+		if store.Continuity != expected || !node.State().IsServing || node.ResizeCluster(3).Outcome != autopilot.OutcomeRefused {
+			t.Fatalf("verdict %q, status %+v; expected %q and a serving node that cannot grow", store.Continuity, node.Status(), expected)
 		}
 	}
-	runNode(identity.VerdictEmpty)
+	runNode(identity.ContinuityEmpty)
 	image := disk.Clone()
-	runNode(identity.VerdictContinued)
+	runNode(identity.ContinuityContinued)
 	tmpfs.Crash(0)
-	runNode(identity.VerdictExtended)
+	runNode(identity.ContinuityExtended)
 	disk = image
-	runNode(identity.VerdictErased)
+	runNode(identity.ContinuityErased)
 }
 
 func encodeBase(index raft.Index, clusterID membership.ClusterID, targetVoterCount int) raft.Base {

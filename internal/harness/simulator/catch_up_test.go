@@ -75,7 +75,7 @@ func runLeaderAtNewAddress(s *script, a, _, _ *host) {
 	s.waitForLeader()
 	successor := s.addHost(a.nodeID)
 	successor.startProcess()
-	elapsed := s.waitUntil("the replacement", func() bool { return successor.process.state.MatchesRow })
+	elapsed := s.waitUntil("the replacement", func() bool { return successor.process.state.IsMember })
 	s.expectTrue(elapsed < 400*time.Millisecond, "a replacement within 400ms, not %s", elapsed)
 }
 

@@ -74,11 +74,11 @@ func (c *checker) checkStart(started *process) *incarnationRecord {
 		}
 	}
 	// A redemption keeps its nonce across restarts, and persists nothing.
-	isRedemption := started.store.Verdict == identity.VerdictSealed && !slices.Contains(started.store.Lineage, started.self.Incarnation())
+	isRedemption := started.store.Continuity == identity.ContinuitySealed && !slices.Contains(started.store.Lineage, started.self.Incarnation())
 	if record == nil || isRedemption {
 		record = &incarnationRecord{lastIndexByTerm: map[raft.Term]raft.Index{}}
 		c.incarnations[started.self.Incarnation()] = record
-	} else if started.store.Verdict != identity.VerdictContinued || persistCount < record.persistCount {
+	} else if started.store.Continuity != identity.ContinuityContinued || persistCount < record.persistCount {
 		c.reportViolation(ViolationIdentity, "%s kept its incarnation with %d of its %d writes",
 			started.host, persistCount, record.persistCount)
 	}

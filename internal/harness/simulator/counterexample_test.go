@@ -220,7 +220,7 @@ func runRestartBeforeColdStart(s *script, _, _, _ *host) {
 	for _, member := range s.members {
 		member.killProcess()
 		member.startProcess()
-		s.expectTrue(member.process.store.Verdict == identity.VerdictContinued, "%s to keep its unlisted incarnation", member)
+		s.expectTrue(member.process.store.Continuity == identity.ContinuityContinued, "%s to keep its unlisted incarnation", member)
 	}
 	s.restoreFullStrength()
 }
@@ -370,5 +370,5 @@ func runRollbackWithToken(s *script, _, _, c *host) {
 	c.restoreImage(image)
 	s.expectTrue(c.process.self.Incarnation() == before.self.Incarnation(), "the restored token to match")
 	s.restoreFullStrength()
-	s.expectTrue(c.process.store.Verdict == identity.VerdictErased, "the leader's heartbeat to reveal the rollback")
+	s.expectTrue(c.process.store.Continuity == identity.ContinuityErased, "the leader's heartbeat to reveal the rollback")
 }

@@ -153,8 +153,8 @@ func (s *script) runClone(original *host, disk volume) *host {
 	return clone
 }
 
-func (s *script) expectVerdict(subject *host, expected identity.Verdict) {
-	s.expectTrue(subject.process != nil && subject.process.store.Verdict == expected, "%s to run with the verdict %s", subject, expected)
+func (s *script) expectContinuity(subject *host, expected identity.ContinuityResult) {
+	s.expectTrue(subject.process != nil && subject.process.store.Continuity == expected, "%s to run with the verdict %s", subject, expected)
 }
 
 // refuseSeal starts a sealed host under a new incarnation, and leaves its seal unused.
@@ -162,7 +162,7 @@ func (s *script) refuseSeal(sealed *host) {
 	sealed.startProcess()
 	sealed.process.finishRedemption(false)
 	s.startHosts(sealed)
-	s.expectVerdict(sealed, identity.VerdictExtended)
+	s.expectContinuity(sealed, identity.ContinuityExtended)
 }
 
 func runCrashWhileSealing(s *script, _, _, c *host) {
@@ -171,13 +171,13 @@ func runCrashWhileSealing(s *script, _, _, c *host) {
 	s.beforeEscrowWrite = nil
 	s.runClone(c, stopped)
 	s.startHosts(c)
-	s.expectVerdict(c, identity.VerdictContinued)
+	s.expectContinuity(c, identity.ContinuityContinued)
 }
 
 func runCloneThenRestart(s *script, _, _, c *host) {
-	s.expectVerdict(s.runClone(c, s.takeSealedImage(c)), identity.VerdictContinued)
+	s.expectContinuity(s.runClone(c, s.takeSealedImage(c)), identity.ContinuityContinued)
 	s.startHosts(c)
-	s.expectVerdict(c, identity.VerdictSealed)
+	s.expectContinuity(c, identity.ContinuitySealed)
 }
 
 func runLaterImageOnFormerHost(s *script, _, _, c *host) {
@@ -189,7 +189,7 @@ func runLaterImageOnFormerHost(s *script, _, _, c *host) {
 	c.killProcess()
 	c.changeTmpfs(c.formerTmpfs[0])
 	c.restoreImage(later)
-	s.expectVerdict(c, identity.VerdictExtended)
+	s.expectContinuity(c, identity.ContinuityExtended)
 }
 
 func runSealBesideEarlierLog(s *script, _, _, c *host) {
@@ -198,14 +198,14 @@ func runSealBesideEarlierLog(s *script, _, _, c *host) {
 	s.commitWrites(1)
 	seal, err := filesystem.ReadFile(s.takeSealedImage(c).files, sealPath)
 	s.expectTrue(err == nil && filesystem.ReplaceFile(earlier.files, sealPath, seal) == nil, "a copy of the seal")
-	s.expectVerdict(s.runClone(c, earlier), identity.VerdictExtended)
+	s.expectContinuity(s.runClone(c, earlier), identity.ContinuityExtended)
 }
 
 func runUnusedSealRestoredInPlace(s *script, _, _, c *host) {
 	sealed := s.takeSealedImage(c)
 	s.refuseSeal(c)
 	c.restoreImage(sealed)
-	s.expectVerdict(c, identity.VerdictErased)
+	s.expectContinuity(c, identity.ContinuityErased)
 }
 
 func runImageDuringRedemption(s *script, _, _, c *host) {
@@ -229,7 +229,7 @@ func runReplayedGrants(s *script, _, _, c *host) {
 	clone := s.runClone(c, sealed)
 	s.interceptPacket = nil
 	s.startHosts(c)
-	s.expectVerdict(clone, identity.VerdictContinued)
+	s.expectContinuity(clone, identity.ContinuityContinued)
 	for _, grant := range *grants {
 		c.process.replica.Step(&grant.Message)
 	}
@@ -247,7 +247,7 @@ func runConcurrentClones(s *script, _, _, c *host) {
 func newSecondRedemption(damageWitness func(witness *host, earlier volume)) func(s *script, a, b, c *host) {
 	return func(s *script, a, b, c *host) {
 		sealed, earlierA, earlierB := s.takeSealedImage(c), a.takeImage(), b.takeImage()
-		s.expectVerdict(s.runClone(c, sealed), identity.VerdictContinued)
+		s.expectContinuity(s.runClone(c, sealed), identity.ContinuityContinued)
 		damageWitness(a, earlierA)
 		damageWitness(b, earlierB)
 		for _, witness := range s.members[:2] {
@@ -291,8 +291,8 @@ func runWitnessWithoutVerdict(s *script, a, b, c *host) {
 	s.takeSealedImage(b)
 	s.killHosts(a, s.members[3])
 	s.startHosts(b, c)
-	s.expectVerdict(b, identity.VerdictSealed)
-	s.expectVerdict(c, identity.VerdictContinued)
+	s.expectContinuity(b, identity.ContinuitySealed)
+	s.expectContinuity(c, identity.ContinuityContinued)
 }
 
 func runSlowRestartInPlace(s *script, a, b, c *host) {
@@ -365,6 +365,6 @@ func runReschedulingWithStandby(s *script, _, b, c *host) {
 	s.takeSealedImage(c)
 	standby.cutPower()
 	s.startOnNewHosts(c)
-	s.expectVerdict(c, identity.VerdictContinued)
+	s.expectContinuity(c, identity.ContinuityContinued)
 	s.commitWrites(1)
 }

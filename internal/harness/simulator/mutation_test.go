@@ -73,7 +73,7 @@ func TestEveryMutationIsCaught(t *testing.T) {
 		{mutation.ColdWithoutIntactMajority, "superseded process", ViolationLostCommit},
 		{mutation.ColdCommitOnMajority, "bootstrap on a majority", violationExpectation},
 		{mutation.ColdWithOneSlot, "image of a recovered node", ViolationTwoLeaders},
-		{mutation.IgnoreObjections, "retired view with an objecting join address", ViolationLostCommit},
+		{mutation.IgnoreVetoes, "retired view with an objecting join address", ViolationLostCommit},
 		{mutation.UnpinnedRoster, "votes collected over time", ViolationLostCommit},
 		{mutation.MismatchedCampaigns, "newest log on a rolled-back disk", ViolationIdentity},
 		{mutation.ServeBeforeTermCommit, randomSeeds, ViolationStaleRead},

@@ -173,7 +173,7 @@ func (s *script) starveLearner(a, c *host) {
 func runLearnerThatCannotGain(s *script, a, _, c *host) {
 	s.starveLearner(a, c)
 	s.expectTrue(a.process.state.ShouldThrottle && a.process.replica.Status().Members[2].IsFallingBehind, "a request to throttle")
-	s.expectTrue(c.process.state.Standing == raft.StandingMember && !c.process.state.IsReady, "an unpromoted learner")
+	s.expectTrue(c.process.state.MemberStatus == raft.MemberStatusListed && !c.process.state.IsReady, "an unpromoted learner")
 	s.restoreFullStrength()
 	s.expectTrue(!a.process.state.ShouldThrottle, "the end of the throttling")
 }

@@ -137,7 +137,7 @@ func runTwoCopies(s *script, _, _, c *host) {
 	s.restoreFullStrength()
 	view := s.checker.view
 	s.runFor(5 * time.Second)
-	s.expectTrue(s.checker.view == view && winner.process.state.IsReady && !loser.process.state.MatchesRow, "only the first copy to count")
+	s.expectTrue(s.checker.view == view && winner.process.state.IsReady && !loser.process.state.IsMember, "only the first copy to count")
 	s.expectPhase(loser, replica.PhaseDuplicate)
 }
 
@@ -207,6 +207,6 @@ func runReadsOnRemovedLeader(s *script, a, _, _ *host) {
 	})
 	s.expectTrue(elapsed < 50*time.Millisecond, "a handover within 50ms, not %s", elapsed)
 	s.restoreFullStrength()
-	s.expectTrue(!a.process.submitRead() && !a.process.state.MatchesRow, "the removed node to refuse clients")
+	s.expectTrue(!a.process.submitRead() && !a.process.state.IsMember, "the removed node to refuse clients")
 	s.expectPhase(a, replica.PhaseRemoved)
 }

@@ -65,7 +65,7 @@ func (h *host) startProcess() {
 		return
 	}
 	h.process, h.ownIncarnations = started, append(h.ownIncarnations, started.self.Incarnation())
-	h.cluster.traceEvent(h, "start %s: %s", started.store.Verdict, started.store.Reason)
+	h.cluster.traceEvent(h, "start %s: %s", started.store.Continuity, started.store.Reason)
 	started.record = h.cluster.checker.checkStart(started)
 	started.openDatabase()
 	var tickReplica func()

@@ -18,9 +18,9 @@ const continuationTimeout = 30 * time.Second
 // every disk was rolled back.
 var errDiverged = errors.New("the archived log is not a prefix of the cluster's log")
 
-// FindBootstrapObjection returns why no empty cluster may be created with source as its archive, or "".
+// FindBootstrapVeto returns why no empty cluster may be created with source as its archive, or "".
 // discardedClusterID names a cluster that the operator has given up.
-func FindBootstrapObjection(ctx context.Context, source *archive.Archive, clusterName, discardedClusterID string) string {
+func FindBootstrapVeto(ctx context.Context, source *archive.Archive, clusterName, discardedClusterID string) string {
 	histories, err := source.ListHistories(ctx)
 	if err := cmp.Or(err, checkOwner(histories, clusterName)); err != nil {
 		return fmt.Sprintf("It cannot use its archive, so it objects to the bootstrap of an empty cluster: %v.", err)

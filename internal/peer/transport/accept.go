@@ -58,8 +58,8 @@ func (a *acceptor) serveConnection(accepted *net.TCPConn) {
 	if err != nil {
 		return
 	}
-	if kind.isLane() {
-		incoming := &laneConn{peerConn: conn, transport: a.Transport}
+	if kind.isChannel() {
+		incoming := &channelConn{peerConn: conn, transport: a.Transport}
 		incoming.reportEnd(incoming.receiveMessages())
 	} else {
 		a.options.Handlers[kind](a.ctx, conn, conn.remote)
@@ -71,7 +71,7 @@ func (a *acceptor) answerHandshake(conn *peerConn) (StreamKind, error) {
 		conn.Conn = tls.Server(conn.socket, a.options.TLS)
 	}
 	remote, err := a.receiveHello(conn)
-	if err == nil && !remote.kind.isLane() && a.options.Handlers[remote.kind] == nil {
+	if err == nil && !remote.kind.isChannel() && a.options.Handlers[remote.kind] == nil {
 		err = newRefusal("stream kind %d is not served", remote.kind)
 	}
 	if err == nil {

@@ -17,8 +17,8 @@ import (
 // The kernel ends a connection whose data or keepalive probes stay unacknowledged, or whose
 // receive window stays closed, for this long. A stream may wait for a slow consumer.
 const (
-	laneStallTimeout   = 3 * time.Second
-	streamStallTimeout = time.Minute
+	channelStallTimeout = 3 * time.Second
+	streamStallTimeout  = time.Minute
 )
 
 // peerConn is a connection to a peer: its socket, or a TLS session over it.
@@ -39,7 +39,7 @@ type socket struct {
 	raw           syscall.RawConn
 	isNonblocking atomic.Bool
 
-	// mutex orders the writes of a lane with the alerts that TLS sends from the reading goroutine.
+	// mutex orders the writes of a channel with the alerts that TLS sends from the reading goroutine.
 	mutex   sync.Mutex
 	backlog []byte
 	// attempt is the state of writeOnce, which allocates nothing because it runs for every read round.
@@ -61,8 +61,8 @@ func newPeerConn(conn *net.TCPConn) (*peerConn, error) {
 
 func (s *socket) setStallTimeout(kind StreamKind) error {
 	timeout := streamStallTimeout
-	if kind.isLane() {
-		timeout = laneStallTimeout
+	if kind.isChannel() {
+		timeout = channelStallTimeout
 	}
 	var optionErr error
 	err := s.raw.Control(func(descriptor uintptr) {

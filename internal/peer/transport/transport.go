@@ -1,8 +1,8 @@
 // Package transport connects peers. Every connection starts with a handshake that names the
 // process at each end, so a message is credited to the process that sent it, never to an address.
 //
-// Consensus messages travel one way, on connections that their sender dials: a control lane and a
-// bulk lane for each address. A lane keeps the order of its messages and may lose any of them.
+// Consensus messages travel one way, on connections that their sender dials: a control channel and a
+// bulk channel for each address. A channel keeps the order of its messages and may lose any of them.
 package transport
 
 import (
@@ -23,13 +23,13 @@ type StreamKind uint64
 
 // The stream kinds.
 const (
-	StreamControlLane StreamKind = iota
-	StreamBulkLane
+	StreamControlChannel StreamKind = iota
+	StreamBulkChannel
 	StreamForward
 	StreamSnapshot
 )
 
-func (k StreamKind) isLane() bool { return k <= StreamBulkLane }
+func (k StreamKind) isChannel() bool { return k <= StreamBulkChannel }
 
 // StreamHandler serves one accepted stream, which is closed when it returns. Transport.Close ends
 // ctx and closes conn.
@@ -46,7 +46,7 @@ type Options struct {
 	VerifyPeer func(net.Conn) error
 	// OnMessage runs on the goroutine of the message's connection. It may retain the message.
 	OnMessage func(raft.Message)
-	// OnDisconnect reports a lane that the remote process reset or closed without notice, which
+	// OnDisconnect reports a channel that the remote process reset or closed without notice, which
 	// usually means that the process has ended. It runs once for each connection, after that
 	// connection's last message.
 	OnDisconnect func(*membership.Process)
@@ -65,7 +65,7 @@ type Transport struct {
 
 	options     Options
 	listener    net.Listener
-	idleTimeout time.Duration // A lane that is unused for this long is closed, unless it leads to a member.
+	idleTimeout time.Duration // A channel that is unused for this long is closed, unless it leads to a member.
 	ctx         context.Context
 	cancel      context.CancelFunc
 	goroutines  sync.WaitGroup
@@ -73,19 +73,19 @@ type Transport struct {
 
 	sentBytes, receivedBytes, droppedMessages, refusedConnections, dialFailures atomic.Uint64
 
-	// mutex guards the fields below and the queue of every lane. It is never held during I/O.
+	// mutex guards the fields below and the queue of every channel. It is never held during I/O.
 	mutex           sync.Mutex
-	lanes           map[laneKey]*lane
+	channels        map[channelKey]*channel
 	memberAddresses []string
-	// unflushed lists, for each kind of lane, those with a Send since their last Flush.
-	unflushed [StreamBulkLane + 1][]*lane
+	// unflushed lists, for each kind of channel, those with a Send since their last Flush.
+	unflushed [StreamBulkChannel + 1][]*channel
 }
 
 // New returns a Transport that owns listener. It accepts no connection before Start.
 func New(listener net.Listener, options Options) *Transport {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Transport{
-		outdatedPeerSeen: make(chan struct{}), options: options, listener: listener, idleTimeout: time.Minute, ctx: ctx, cancel: cancel, lanes: make(map[laneKey]*lane),
+		outdatedPeerSeen: make(chan struct{}), options: options, listener: listener, idleTimeout: time.Minute, ctx: ctx, cancel: cancel, channels: make(map[channelKey]*channel),
 		resolver: newResolver(ctx),
 	}
 }
@@ -93,7 +93,7 @@ func New(listener net.Listener, options Options) *Transport {
 // Start begins to accept connections.
 func (t *Transport) Start() { t.goroutines.Go(t.acceptConnections) }
 
-// Close closes the listener, the lanes and the accepted streams, and waits for the callbacks and
+// Close closes the listener, the channels and the accepted streams, and waits for the callbacks and
 // handlers. Peers see it as the end of the process.
 func (t *Transport) Close() {
 	t.mutex.Lock()
@@ -103,24 +103,24 @@ func (t *Transport) Close() {
 	t.goroutines.Wait()
 }
 
-// SetMembers keeps both lanes to each of addresses open, even without messages, so that neither a write
+// SetMembers keeps both channels to each of addresses open, even without messages, so that neither a write
 // after an idle period nor an election needs a name server or a valid certificate.
 func (t *Transport) SetMembers(addresses []string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.memberAddresses = addresses
 	for _, address := range addresses {
-		t.getLaneLocked(laneKey{address, StreamControlLane})
-		t.getLaneLocked(laneKey{address, StreamBulkLane})
+		t.getChannelLocked(channelKey{address, StreamControlChannel})
+		t.getChannelLocked(channelKey{address, StreamBulkChannel})
 	}
 }
 
-// getLaneLocked creates a missing lane, or returns nil if t is closed.
-func (t *Transport) getLaneLocked(key laneKey) *lane {
-	found := t.lanes[key]
+// getChannelLocked creates a missing channel, or returns nil if t is closed.
+func (t *Transport) getChannelLocked(key channelKey) *channel {
+	found := t.channels[key]
 	if found == nil && t.ctx.Err() == nil {
-		found = &lane{laneKey: key, transport: t, wake: make(chan struct{}, 1)}
-		t.lanes[key] = found
+		found = &channel{channelKey: key, transport: t, wake: make(chan struct{}, 1)}
+		t.channels[key] = found
 		t.goroutines.Go(found.run)
 	}
 	return found
@@ -128,14 +128,14 @@ func (t *Transport) getLaneLocked(key laneKey) *lane {
 
 // Send queues message for address until the next Flush. It drops the message if the queue is full.
 func (t *Transport) Send(address string, message raft.Message) {
-	key := laneKey{address, StreamControlLane}
+	key := channelKey{address, StreamControlChannel}
 	if message.IsBulk() {
-		key.kind = StreamBulkLane
+		key.kind = StreamBulkChannel
 	}
 	messageBytes := estimateMessageBytes(&message)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	target := t.getLaneLocked(key)
+	target := t.getChannelLocked(key)
 	if target == nil || target.queuedBytes >= maxQueuedBytes[key.kind] {
 		t.droppedMessages.Add(1)
 		return
@@ -149,15 +149,15 @@ func (t *Transport) Send(address string, message raft.Message) {
 	}
 }
 
-// Flush sends the queued messages, control lanes first, and never waits for a peer. The calling
+// Flush sends the queued messages, control channels first, and never waits for a peer. The calling
 // goroutine writes small messages itself, which saves a thread wake-up on each round trip. Dialing,
-// large messages and full sockets are left to the lane's goroutine.
+// large messages and full sockets are left to the channel's goroutine.
 func (t *Transport) Flush() {
-	var storage [16]*lane
+	var storage [16]*channel
 	claimed := storage[:0]
 	t.mutex.Lock()
-	for kind, lanes := range t.unflushed {
-		for _, unflushed := range lanes {
+	for kind, channels := range t.unflushed {
+		for _, unflushed := range channels {
 			unflushed.isUnflushed = false
 			if !unflushed.isClaimed && len(unflushed.queue) > 0 {
 				unflushed.isClaimed = true
@@ -165,7 +165,7 @@ func (t *Transport) Flush() {
 				claimed = append(claimed, unflushed)
 			}
 		}
-		t.unflushed[kind] = lanes[:0]
+		t.unflushed[kind] = channels[:0]
 	}
 	t.mutex.Unlock()
 	for _, next := range claimed {
@@ -173,12 +173,12 @@ func (t *Transport) Flush() {
 	}
 }
 
-// GetDialError returns why the latest attempt to open a lane to address failed, or nil.
+// GetDialError returns why the latest attempt to open a channel to address failed, or nil.
 func (t *Transport) GetDialError(address string) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for kind := range StreamBulkLane + 1 {
-		if found := t.lanes[laneKey{address, kind}]; found != nil && found.dialErr != nil {
+	for kind := range StreamBulkChannel + 1 {
+		if found := t.channels[channelKey{address, kind}]; found != nil && found.dialErr != nil {
 			return found.dialErr
 		}
 	}

@@ -26,7 +26,7 @@ const (
 	ColdWithoutIntactMajority Mutation = "cold-without-intact-majority"
 	ColdCommitOnMajority      Mutation = "cold-commit-on-majority"
 	ColdWithOneSlot           Mutation = "cold-with-one-slot"
-	IgnoreObjections          Mutation = "ignore-objections"
+	IgnoreVetoes              Mutation = "ignore-vetoes"
 	UnpinnedRoster            Mutation = "unpinned-roster"
 	MismatchedCampaigns       Mutation = "mismatched-campaigns"
 	ServeBeforeTermCommit     Mutation = "serve-before-term-commit"

@@ -10,38 +10,38 @@ import (
 )
 
 const (
-	// maxInlineBytes limits what Flush encodes, encrypts and writes for one lane.
+	// maxInlineBytes limits what Flush encodes, encrypts and writes for one channel.
 	maxInlineBytes = 64 << 10
 	// maxWriteBytes is the amount of encoded messages that ends one write.
 	maxWriteBytes = 1 << 20
 	// redialDelay follows a failed dial, and refusalDelay a refused one, which costs both sides more.
 	redialDelay  = 10 * time.Millisecond
 	refusalDelay = 100 * time.Millisecond
-	// reconnectInterval separates the dials of a lane to a member while it has no message.
+	// reconnectInterval separates the dials of a channel to a member while it has no message.
 	reconnectInterval = 500 * time.Millisecond
-	// dialWarningInterval separates the warnings about one lane while its dials fail.
+	// dialWarningInterval separates the warnings about one channel while its dials fail.
 	dialWarningInterval = time.Minute
 )
 
 // maxQueuedBytes is the size at which a queue accepts no further message.
-var maxQueuedBytes = [...]int{StreamControlLane: 1 << 20, StreamBulkLane: 32 << 20}
+var maxQueuedBytes = [...]int{StreamControlChannel: 1 << 20, StreamBulkChannel: 32 << 20}
 
-type laneKey struct {
+type channelKey struct {
 	address string
 	kind    StreamKind
 }
 
-// lane is an ordered queue of messages for one address.
-type lane struct {
-	laneKey
+// channel is an ordered queue of messages for one address.
+type channel struct {
+	channelKey
 	transport *Transport
-	// wake passes the claim from Flush to the lane's goroutine.
+	// wake passes the claim from Flush to the channel's goroutine.
 	wake chan struct{}
 
 	// transport.mutex guards these fields.
 	queue       []raft.Message
 	queuedBytes int
-	isUnflushed bool // The lane is in transport.unflushed.
+	isUnflushed bool // The channel is in transport.unflushed.
 	isClaimed   bool // One goroutine owns the fields below, and sends until queue is empty.
 	wasUsed     bool // There was a Send since the last idle check.
 	dialErr     error
@@ -49,7 +49,7 @@ type lane struct {
 	batch      []raft.Message
 	batchBytes int
 	encoded    []byte
-	conn       *laneConn
+	conn       *channelConn
 	warnedAt   time.Time // The time of the last warning, or zero after a successful dial.
 }
 
@@ -62,13 +62,13 @@ func estimateMessageBytes(message *raft.Message) int {
 	return byteCount
 }
 
-func (l *lane) takeBatchLocked() {
+func (l *channel) takeBatchLocked() {
 	l.batch, l.queue = l.queue, l.batch
 	l.batchBytes, l.queuedBytes = l.queuedBytes, 0
 }
 
 // renewClaim takes the next batch. If there is none, it releases the claim and returns false.
-func (l *lane) renewClaim() bool {
+func (l *channel) renewClaim() bool {
 	l.transport.mutex.Lock()
 	defer l.transport.mutex.Unlock()
 	l.takeBatchLocked()
@@ -76,9 +76,9 @@ func (l *lane) renewClaim() bool {
 	return l.isClaimed
 }
 
-func (l *lane) isConnected() bool { return l.conn != nil && l.conn.cause.Load() == nil }
+func (l *channel) isConnected() bool { return l.conn != nil && l.conn.cause.Load() == nil }
 
-func (l *lane) flushInline() {
+func (l *channel) flushInline() {
 	if l.isConnected() && l.batchBytes <= maxInlineBytes {
 		l.conn.socket.isNonblocking.Store(true)
 		l.writeBatch()
@@ -90,8 +90,8 @@ func (l *lane) flushInline() {
 	l.wake <- struct{}{}
 }
 
-// run does the work that can block, until the lane is idle or the transport is closed.
-func (l *lane) run() {
+// run does the work that can block, until the channel is idle or the transport is closed.
+func (l *channel) run() {
 	idleChecks := time.NewTicker(l.transport.idleTimeout)
 	defer idleChecks.Stop()
 	reconnections := time.NewTicker(reconnectInterval)
@@ -118,12 +118,12 @@ func (l *lane) run() {
 	}
 }
 
-func (l *lane) leadsToMemberLocked() bool {
+func (l *channel) leadsToMemberLocked() bool {
 	return slices.Contains(l.transport.memberAddresses, l.address)
 }
 
-// claimForReconnection claims an unclaimed lane that leads to a member and has no connection.
-func (l *lane) claimForReconnection() bool {
+// claimForReconnection claims an unclaimed channel that leads to a member and has no connection.
+func (l *channel) claimForReconnection() bool {
 	l.transport.mutex.Lock()
 	defer l.transport.mutex.Unlock()
 	if l.isClaimed || l.isConnected() || !l.leadsToMemberLocked() {
@@ -133,18 +133,18 @@ func (l *lane) claimForReconnection() bool {
 	return true
 }
 
-func (l *lane) removeIfIdle() bool {
+func (l *channel) removeIfIdle() bool {
 	l.transport.mutex.Lock()
 	defer l.transport.mutex.Unlock()
 	isIdle := !l.wasUsed && !l.isClaimed && !l.isUnflushed && !l.leadsToMemberLocked()
 	l.wasUsed = false
 	if isIdle {
-		delete(l.transport.lanes, l.laneKey)
+		delete(l.transport.channels, l.channelKey)
 	}
 	return isIdle
 }
 
-func (l *lane) sendBatches() {
+func (l *channel) sendBatches() {
 	if l.isConnected() {
 		l.conn.closeOnError(l.conn.socket.writeBacklog())
 	}
@@ -157,10 +157,10 @@ func (l *lane) sendBatches() {
 }
 
 // connect dials. After a failure it drops the batch and waits; later messages queue meanwhile.
-func (l *lane) connect() {
+func (l *channel) connect() {
 	t := l.transport
 	var err error
-	l.conn, err = t.dialLane(l.laneKey)
+	l.conn, err = t.dialChannel(l.channelKey)
 	l.recordDialResult(err)
 	if err == nil {
 		return
@@ -174,7 +174,7 @@ func (l *lane) connect() {
 	timeutil.Sleep(t.ctx, delay)
 }
 
-func (l *lane) recordDialResult(err error) {
+func (l *channel) recordDialResult(err error) {
 	t := l.transport
 	t.mutex.Lock()
 	previousErr := l.dialErr
@@ -186,16 +186,16 @@ func (l *lane) recordDialResult(err error) {
 		t.dialFailures.Add(1)
 		if time.Since(l.warnedAt) > dialWarningInterval || errors.Is(err, ErrRefused) && !errors.Is(previousErr, ErrRefused) {
 			l.warnedAt = time.Now()
-			t.options.Logger.Warn("cannot connect to peer", "address", l.address, "bulk", l.kind == StreamBulkLane, "error", err)
+			t.options.Logger.Warn("cannot connect to peer", "address", l.address, "bulk", l.kind == StreamBulkChannel, "error", err)
 		}
 	case previousErr != nil:
 		l.warnedAt = time.Time{}
-		t.options.Logger.Info("connected to peer", "address", l.address, "bulk", l.kind == StreamBulkLane)
+		t.options.Logger.Info("connected to peer", "address", l.address, "bulk", l.kind == StreamBulkChannel)
 	}
 }
 
 // writeBatch loses the rest of the batch if the connection fails.
-func (l *lane) writeBatch() {
+func (l *channel) writeBatch() {
 	for index := 0; index < len(l.batch) && l.isConnected(); index++ {
 		l.encoded = appendMessageFrame(l.encoded, &l.batch[index])
 		if len(l.encoded) >= maxWriteBytes || index == len(l.batch)-1 {
@@ -211,7 +211,7 @@ func (l *lane) writeBatch() {
 	l.clearBatch()
 }
 
-func (l *lane) clearBatch() {
+func (l *channel) clearBatch() {
 	clear(l.batch)
 	l.batch = l.batch[:0]
 }

@@ -17,21 +17,21 @@ import (
 // errClosedWithNotice ends a connection whose dialer sent the empty frame that announces an idle close.
 var errClosedWithNotice = errors.New("idle connection closed")
 
-// laneConn is either end of a lane's connection.
-type laneConn struct {
+// channelConn is either end of a channel's connection.
+type channelConn struct {
 	*peerConn
 	transport *Transport
 	// cause is the first error, which closed the connection.
 	cause atomic.Pointer[error]
 }
 
-// dialLane also watches the connection. The acceptor writes nothing, so a read returns when it ends.
-func (t *Transport) dialLane(key laneKey) (*laneConn, error) {
+// dialChannel also watches the connection. The acceptor writes nothing, so a read returns when it ends.
+func (t *Transport) dialChannel(key channelKey) (*channelConn, error) {
 	dialed, err := t.dialPeer(t.ctx, key.address, key.kind)
 	if err != nil {
 		return nil, err
 	}
-	conn := &laneConn{peerConn: dialed, transport: t}
+	conn := &channelConn{peerConn: dialed, transport: t}
 	t.goroutines.Go(func() {
 		// The peer learns of this process's death from the reset of this connection.
 		defer descriptor.CloseFirstOnExit(conn.socket.Conn.(syscall.Conn))()
@@ -43,7 +43,7 @@ func (t *Transport) dialLane(key laneKey) (*laneConn, error) {
 }
 
 // receiveMessages runs until the connection ends, and returns the cause.
-func (c *laneConn) receiveMessages() error {
+func (c *channelConn) receiveMessages() error {
 	reader := bufio.NewReaderSize(c, maxInlineBytes)
 	var buffer []byte
 	for {
@@ -67,7 +67,7 @@ func (c *laneConn) receiveMessages() error {
 	}
 }
 
-func (c *laneConn) closeOnError(err error) {
+func (c *channelConn) closeOnError(err error) {
 	if err != nil && c.cause.CompareAndSwap(nil, new(err)) {
 		c.Close()
 	}
@@ -75,7 +75,7 @@ func (c *laneConn) closeOnError(err error) {
 
 // reportEnd runs on the reading goroutine, so that no callback runs within Flush. It reports only
 // what the remote host did: a timeout says nothing about its process.
-func (c *laneConn) reportEnd(readErr error) {
+func (c *channelConn) reportEnd(readErr error) {
 	c.closeOnError(readErr)
 	switch cause := *c.cause.Load(); {
 	case c.transport.ctx.Err() != nil:
@@ -87,7 +87,7 @@ func (c *laneConn) reportEnd(readErr error) {
 	}
 }
 
-func (c *laneConn) closeWithNotice() {
+func (c *channelConn) closeWithNotice() {
 	c.cause.Store(&errClosedWithNotice)
 	defer c.Close()
 	c.socket.isNonblocking.Store(true)
