@@ -84,3 +84,16 @@ Five nodes on one 32-core machine, 2 million shipments, three alternating runs o
 | The same during a catch-up | 9.0 to 11.7 | 9.6 to 14.9 |
 
 That version also had the typed front end and rowid reservation, so not all of the loss belongs to patches.
+[Later tuning](writer-headroom.md) reached 77% of the old throughput, where the aim was 85%.
+
+Bytes for each skewed write, from one 10 s run of three nodes on 2 cores with 200,000 shipments. They are the growth
+of a follower's `peer_received_bytes_total` and `storage_written_bytes_total`, divided by the run's average rate.
+Of the 8,000 writes/s offered, 0.2.0 sustained 6,500 there.
+
+| | 0.2.0 | Patches (87de03a) |
+|---|---|---|
+| Log, with message headers | 215 | 270 |
+| Checkpoints | 140 to 150 | 180 to 190 |
+
+We keep patches despite the quarter more bytes and the lower peak. The peak is six times the rated load, and only
+this design can cancel a write, bound its memory, and let a learner replay faster than the leader executes.
