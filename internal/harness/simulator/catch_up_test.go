@@ -109,3 +109,13 @@ func runTransferLongerThanLog(s *script, _, _, c *host) {
 	s.runLoad(20 * time.Second)
 	s.expectTrue(c.process.state.IsReady && s.statistics.SnapshotCount == 1, "a voter after one snapshot, not %d", s.statistics.SnapshotCount)
 }
+
+func TestLeaderExecutesNothingInItsTermAfterSnapshot(t *testing.T) {
+	runScenarios(t, []scenario{{"uncommitted write", 3, func(s *script, a, _, _ *host) {
+		a.process.submitWrites(1)
+		a.process.installSnapshot(a.process.database)
+		a.process.submitWrites(1)
+		s.runFor(time.Second)
+		s.restoreFullStrength()
+	}}})
+}
