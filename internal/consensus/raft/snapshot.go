@@ -117,6 +117,10 @@ func (c *Core) InstallSnapshot(base Base) error {
 	if err != nil {
 		return err
 	}
+	// The snapshot discards the uncommitted changes on which this term's next ones would have to build.
+	if c.role == roleLeader && c.log.getPosition(c.log.applied).Term == c.hardState.Term {
+		c.resignLeadership()
+	}
 	position := Position{Index: base.Index, Term: base.Term}
 	if !c.log.containsPosition(position) || c.log.latestView().ClusterID != view.ClusterID {
 		if c.role != roleFollower {
