@@ -110,3 +110,38 @@ At 35f01d8, on 32 cores, simulator seeds 1 to 1,000,000 passed. So did the harne
 ## Check of release 0.3.0
 
 Question for separate machines: with this release's log, page store and write path, does a power loss that drops unsynced writes on all five nodes lose an acknowledged write? On one machine the kernel's page cache survives every fault. The smallest cluster that answers it has five servers and one client.
+
+This check is model-written, by a model that wrote none of the product's code up to the checked commit, d1fd058. Real processes lost no write and served no stale read. **The target of no stall over 2 s is missed, and 7 simulator seeds failed.**
+
+### A gap in the harness
+
+No fault schedule used libSQL's protocol. The harness now sends batches and the Go client's transactions through it (86f9983). Two defects in throwaway servers were each detected in about 30 s: `/db/resolve` always answers false, and `OUTCOME_UNKNOWN` is sent as `UNAVAILABLE`.
+
+### Runs
+
+| Run | Command | Result |
+|---|---|---|
+| Power loss, six machines of 2 cores | `quorate bench --url URLS --shipments 100000 --mix writes --rate 8000 --extra-reads 1000 --connections 256 --duration 52s` | 341,475 acknowledged writes, none lost or duplicated; equal replicas |
+| Twelve clusters on 32 cores | `quorate-faults --seed S --duration 400s`, seeds 4000 to 4011; odd ones with `--checkpoint-interval 1s --max-log-mib 1` | 1,157 rounds, 1,257 replacements, 1,758,014 acknowledged calls. Seed 4000 ended in round 3 at finding 2; the others passed |
+| Simulator | `quorate-simulate`, seeds 40000001 to 40100000 | 99,993 passed |
+
+All five servers lost power three times, twice with checkpoints every 200 ms. The tokens were deleted twice; when they were kept, every node kept its incarnation. The servers were saturated, and 93,178 requests failed, none with an unknown outcome.
+
+| Acknowledged calls | Single request or batch | Interactive |
+|---|---|---|
+| HTTP | 475,563 | |
+| PostgreSQL | 434,399 | 270,137 |
+| libSQL | 303,407 | 274,508 |
+
+### Findings
+
+1. **A simulated leader published an uncommitted version** (seed 40090531). It installed a snapshot that it had requested as a follower, which dropped its sealed changes, and executed again in the same term. By reading, a real node cannot do this: a transfer blocks the goroutine that starts execution, and no leader starts one. Nothing else enforced the rule, so such a leader now resigns. After that fix only the seed and the package tests ran.
+2. **A leader with a slow disk stopped writes for over 2 s** (1 of 168 progress checks). Each finished write of a spill resets the stall detector. With 300 ms syncs and a 2.4 MB update, a concurrent insert took 2.4 s with a 1 MiB cache, as that leader had, and 0.06 s with 1 GiB. Not fixed: a minimum write rate could depose healthy leaders, and needs measurements.
+3. **A disk that returns to a former host can erase its lineage** (seeds 40005336, 40037624, 40047929, 40065819, 40066620). That host's token is from before a restore, so the repaired disk looks like an old image. The simulator's budget does not count this loss, and with f further losses the cluster refuses to serve. Not fixed: the token cannot tell the two cases apart.
+4. **Three resignations took 2.05 s** (seed 40078594). The first of two faulty leaders was elected again. Not fixed.
+
+A rehearsal on 66593fa failed 6 of 25,000 seeds from 30000001. Two were finding 3. The others had the causes that dafa647 and 4c06c49 fix: an interrupted sealed start, and a backoff for an old resignation. One of its twelve clusters, seed 3004, failed the progress check. Overload was the wrong guess: the check wrote through a follower whose two connections from the leader were both blocked. No check was changed, so these failures can recur.
+
+### Not covered
+
+These runs do not cover TLS and users, backup, restore and the archive, upgrades, the memory limit, latency targets, data larger than memory, or libSQL's cursors and streams that another node relays. The power loss tore no 4 KiB block. Only 24 jobs were interrupted.
