@@ -135,12 +135,21 @@ All five servers lost power three times, twice with checkpoints every 200 ms. Th
 
 ### Findings
 
-1. **A simulated leader published an uncommitted version** (seed 40090531). It installed a snapshot that it had requested as a follower, which dropped its sealed changes, and executed again in the same term. By reading, a real node cannot do this: a transfer blocks the goroutine that starts execution, and no leader starts one. Nothing else enforced the rule, so such a leader now resigns. After that fix only the seed and the package tests ran.
+1. **A simulated leader published an uncommitted version** (seed 40090531). It installed a snapshot that it had requested as a follower, which dropped its sealed changes, and executed again in the same term. By reading, a real node cannot do this: a transfer blocks the goroutine that starts execution, and no leader starts one. Nothing else enforced the rule, so such a leader now resigns.
 2. **A leader with a slow disk stopped writes for over 2 s** (1 of 168 progress checks). Each finished write of a spill resets the stall detector. With 300 ms syncs and a 2.4 MB update, a concurrent insert took 2.4 s with a 1 MiB cache, as that leader had, and 0.06 s with 1 GiB. Not fixed: a minimum write rate could depose healthy leaders, and needs measurements.
 3. **A disk that returns to a former host can erase its lineage** (seeds 40005336, 40037624, 40047929, 40065819, 40066620). That host's token is from before a restore, so the repaired disk looks like an old image. The simulator's budget does not count this loss, and with f further losses the cluster refuses to serve. Not fixed: the token cannot tell the two cases apart.
 4. **Three resignations took 2.05 s** (seed 40078594). The first of two faulty leaders was elected again. Not fixed.
 
 A rehearsal on 66593fa failed 6 of 25,000 seeds from 30000001. Two were finding 3. The others had the causes that dafa647 and 4c06c49 fix: an interrupted sealed start, and a backoff for an old resignation. One of its twelve clusters, seed 3004, failed the progress check. Overload was the wrong guess: the check wrote through a follower whose two connections from the leader were both blocked. No check was changed, so these failures can recur.
+
+### Repeat after the fix of finding 1
+
+At 5afe431, and not independent. The power loss was not repeated.
+
+- Simulator seeds 50000001 to 50020000 found no safety violation. Seed 50008918 resembles finding 4, and 50014905 and 50019687 resemble finding 3; none was traced.
+- Harness seeds 5000 to 5011 ran for 300 s, with 850 replacements and no lost write or stale read. **Four failed.**
+- Seeds 5001, 5005 and 5006 stalled for over 2 s, each while the leader had a slow disk. Whether a spill was the cause, as in finding 2, is not confirmed.
+- In seed 5003, `integrity_check` reported at least 100 pages as never used, and nothing else, just as the leader was to be removed in round 14. The cause is unknown. Our guess is the pages of an interrupted job; we do not know whether they would have been freed later.
 
 ### Not covered
 
