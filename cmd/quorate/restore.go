@@ -11,7 +11,7 @@ import (
 
 	"quorate/client"
 	"quorate/internal/cli/backupfile"
-	"quorate/internal/sql/backup"
+	"quorate/internal/service/backup"
 	"quorate/internal/storage/archive"
 )
 

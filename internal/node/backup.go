@@ -5,9 +5,9 @@ import (
 	"io"
 	"time"
 
-	"quorate/internal/sql/backup"
+	"quorate/internal/query"
+	"quorate/internal/service/backup"
 	"quorate/internal/sql/importer"
-	"quorate/internal/sql/query"
 	"quorate/internal/sql/writer"
 )
 

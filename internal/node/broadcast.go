@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"quorate/internal/consensus/membership"
-	"quorate/internal/node/service"
 	"quorate/internal/platform/scheduling"
+	"quorate/internal/service"
 )
 
 const broadcastTimeout = 2 * time.Second

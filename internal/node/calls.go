@@ -7,7 +7,7 @@ import (
 	"quorate/internal/consensus/replicator"
 	"quorate/internal/peer/forward"
 	"quorate/internal/platform/scheduling"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 // callHandlers holds the methods that a peer can call, by name.

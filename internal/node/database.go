@@ -7,7 +7,7 @@ import (
 
 	"quorate/internal/consensus/replicator"
 	"quorate/internal/peer/forward"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/writer"
 )
 

@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"quorate/internal/harness/require"
-	"quorate/internal/node/service"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
+	"quorate/internal/service"
 )
 
 func startStandalone(t *testing.T) *testNode {

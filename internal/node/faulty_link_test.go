@@ -4,9 +4,9 @@ import (
 	"context"
 	"net"
 
-	"quorate/internal/node/service"
 	"quorate/internal/peer/forward"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
+	"quorate/internal/service"
 )
 
 var errLostResponse = query.NewError(query.ClassOutcomeUnknown, "the response was lost")

@@ -6,8 +6,8 @@ import (
 	"errors"
 	"time"
 
-	"quorate/internal/node/service"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
+	"quorate/internal/service"
 	"quorate/internal/sql/writer"
 )
 

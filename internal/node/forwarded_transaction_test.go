@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"quorate/internal/harness/require"
-	"quorate/internal/node/service"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
+	"quorate/internal/service"
 )
 
 // commitInterceptor passes each commit to intercept, and reports an unknown outcome.

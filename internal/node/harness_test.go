@@ -16,7 +16,7 @@ import (
 	"quorate/internal/consensus/membership"
 	"quorate/internal/harness/require"
 	"quorate/internal/node/statemachine"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/writer"
 )
 

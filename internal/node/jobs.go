@@ -6,7 +6,7 @@ import (
 
 	"quorate/api"
 	"quorate/internal/platform/scheduling"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 var (

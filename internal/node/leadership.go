@@ -7,7 +7,7 @@ import (
 	"quorate/internal/consensus/membership"
 	"quorate/internal/consensus/raft"
 	"quorate/internal/consensus/replica"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 var callTransfer = registerLeaderMethod("transfer", idempotent, (*Node).advanceTransfer)

@@ -11,7 +11,7 @@ import (
 	"quorate/internal/consensus/replica"
 	"quorate/internal/consensus/replicator"
 	"quorate/internal/platform/timeutil"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 
 	"quorate/api"
 	"quorate/internal/harness/require"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 func TestTransferThroughAFollowerSucceeds(t *testing.T) {

@@ -25,10 +25,10 @@ import (
 	"quorate/internal/consensus/replica"
 	"quorate/internal/consensus/replicator"
 	"quorate/internal/node/archiver"
-	"quorate/internal/node/service"
 	"quorate/internal/node/statemachine"
 	"quorate/internal/peer/transport"
 	"quorate/internal/platform/timeutil"
+	"quorate/internal/service"
 	"quorate/internal/storage/diskspace"
 	"quorate/internal/storage/filesystem"
 )

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"quorate/internal/harness/require"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 func TestMisspelledDoubleQuotedNameIsAnError(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"quorate/internal/consensus/replicator"
 	"quorate/internal/peer/forward"
 	"quorate/internal/platform/scheduling"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 // Query implements service.Database.

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"quorate/internal/harness/require"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 func TestFollowersExecuteReads(t *testing.T) {

@@ -7,10 +7,10 @@ import (
 	"sync/atomic"
 
 	"quorate/internal/consensus/membership"
-	"quorate/internal/node/service"
 	"quorate/internal/peer/forward"
 	"quorate/internal/platform/scheduling"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
+	"quorate/internal/service"
 )
 
 var methodRelay = registerPeerMethod("relay-v1", func(r *router, ctx context.Context, request json.RawMessage) (any, error) {

@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"quorate/internal/harness/require"
+	"quorate/internal/query"
 	"quorate/internal/sql/dump"
-	"quorate/internal/sql/query"
 )
 
 // fts4Script is the form in which sqlite3 dumps an FTS4 table.

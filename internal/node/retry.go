@@ -4,7 +4,7 @@ import (
 	"cmp"
 
 	"quorate/internal/consensus/replica"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/writer"
 )
 

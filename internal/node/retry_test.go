@@ -9,8 +9,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quorate/internal/harness/require"
-	"quorate/internal/node/service"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
+	"quorate/internal/service"
 )
 
 // evictIdempotencyKeys commits twice as many empty requests as the table of keys holds.

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"quorate/internal/harness/require"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 // expectImmediateRefusal uses a context that has ended, which a held request would report.

@@ -3,7 +3,7 @@ package node
 import (
 	"sync"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 // trackedResults records whether a request has produced results, after which it must not run again,

@@ -5,10 +5,10 @@ import (
 
 	"quorate/internal/consensus/raft"
 	"quorate/internal/consensus/replicator"
-	"quorate/internal/node/service"
 	"quorate/internal/peer/forward"
 	"quorate/internal/platform/scheduling"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
+	"quorate/internal/service"
 	"quorate/internal/sql/transaction"
 )
 

@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"quorate/api"
-	"quorate/internal/node/service"
 	"quorate/internal/platform/timeutil"
+	"quorate/internal/query"
 	"quorate/internal/security"
+	"quorate/internal/service"
 	"quorate/internal/sql/database"
-	"quorate/internal/sql/query"
 )
 
 var userNamePattern = regexp.MustCompile(`^[\pL\pN_.@-]{1,63}$`)

@@ -9,9 +9,9 @@ import (
 
 	"quorate/api"
 	"quorate/internal/consensus/replicator"
-	"quorate/internal/node/service"
 	"quorate/internal/platform/codec"
 	"quorate/internal/security"
+	"quorate/internal/service"
 )
 
 // A user's record has the key userPrefix + name, and holds the role, a space and the verifier.

@@ -11,7 +11,7 @@ import (
 	"quorate/internal/consensus/replicator"
 	"quorate/internal/harness/require"
 	"quorate/internal/peer/forward"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 const testPassword = "a long test password"

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"quorate/api"
-	"quorate/internal/node/service"
+	"quorate/internal/service"
 )
 
 // A key derivation takes about 1 ms of CPU, so wrong passwords take at most a tenth of one core.

@@ -10,7 +10,7 @@ import (
 
 	"quorate/api"
 	"quorate/internal/harness/require"
-	"quorate/internal/node/service"
+	"quorate/internal/service"
 )
 
 // pencilVerifier was computed for the password "pencil" by an independent implementation.

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"os"
 
-	"quorate/internal/sql/backup"
+	"quorate/internal/service/backup"
 	"quorate/internal/sql/database"
 	"quorate/internal/storage/archive"
 	"quorate/internal/storage/filesystem"

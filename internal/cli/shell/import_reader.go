@@ -10,7 +10,7 @@ import (
 	"slices"
 	"strings"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 const (

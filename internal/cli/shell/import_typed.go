@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/types"
 )
 

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"quorate/client"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/syntax"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"quorate/internal/consensus/replica"
 	"quorate/internal/platform/scheduling"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 // ErrNotServing means that this node is not the serving leader and did not execute the request.

@@ -7,7 +7,7 @@ import (
 
 	"quorate/internal/consensus/raft"
 	"quorate/internal/node/pipeline"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/storage/changeset"
 )
 

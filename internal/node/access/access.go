@@ -7,10 +7,10 @@ import (
 	"io"
 
 	"quorate/api"
-	"quorate/internal/node/service"
+	"quorate/internal/query"
 	"quorate/internal/security/audit"
-	"quorate/internal/sql/backup"
-	"quorate/internal/sql/query"
+	"quorate/internal/service"
+	"quorate/internal/service/backup"
 )
 
 // Node implements service.Node, service.Queries and service.Jobs by calling the embedded ones.

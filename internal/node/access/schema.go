@@ -6,9 +6,9 @@ import (
 	"strings"
 
 	"quorate/api"
-	"quorate/internal/node/service"
+	"quorate/internal/query"
 	"quorate/internal/security/audit"
-	"quorate/internal/sql/query"
+	"quorate/internal/service"
 	"quorate/internal/sql/syntax"
 )
 

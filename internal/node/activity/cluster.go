@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"quorate/api"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 // maxReportedCount bounds the entries of one report.

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"quorate/api"
-	"quorate/internal/node/service"
 	"quorate/internal/platform/timeutil"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
+	"quorate/internal/service"
 	"quorate/internal/sql/syntax"
 )
 

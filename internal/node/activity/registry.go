@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"quorate/api"
-	"quorate/internal/node/service"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
+	"quorate/internal/service"
 )
 
 // Options configure a Registry.

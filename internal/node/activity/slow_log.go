@@ -9,7 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"quorate/api"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/syntax"
 )
 

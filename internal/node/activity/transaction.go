@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 
 	"quorate/api"
-	"quorate/internal/node/service"
 	"quorate/internal/platform/timeutil"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
+	"quorate/internal/service"
 )
 
 var (

@@ -17,7 +17,7 @@ import (
 
 	"quorate/internal/consensus/raft"
 	"quorate/internal/platform/mutation"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/storage/changeset"
 )
 

@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"quorate/internal/harness/require"
+	"quorate/internal/query"
 	"quorate/internal/sql/database"
-	"quorate/internal/sql/query"
 	"quorate/internal/storage/pagestore"
 	"quorate/internal/storage/pagestoretest"
 )

@@ -4,8 +4,8 @@ import (
 	"errors"
 
 	"quorate/internal/platform/codec"
+	"quorate/internal/query"
 	"quorate/internal/sql/idempotency"
-	"quorate/internal/sql/query"
 	"quorate/internal/sql/session"
 	"quorate/internal/sql/sqlite"
 	"quorate/internal/sql/writer"

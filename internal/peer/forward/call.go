@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"quorate/internal/platform/codec"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 const cancellationTimeout = time.Second

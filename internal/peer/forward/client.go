@@ -8,9 +8,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"quorate/internal/node/service"
 	"quorate/internal/platform/codec"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
+	"quorate/internal/service"
 )
 
 // DialFunc opens a stream whose other end is passed to Serve. It must return once ctx ends.

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"quorate/internal/platform/codec"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 func TestConcurrentCallsReceiveTheirOwnResults(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"quorate/internal/platform/codec"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 // cancelTimeout is how long a transaction waits for the leader to stop a canceled statement.

@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"quorate/internal/harness/require"
-	"quorate/internal/node/service"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
+	"quorate/internal/service"
 )
 
 // The statements that fakeDatabase interprets. Any other returns its parameters as one row.

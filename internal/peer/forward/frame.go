@@ -15,7 +15,7 @@ import (
 	"slices"
 
 	"quorate/internal/platform/codec"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 const (

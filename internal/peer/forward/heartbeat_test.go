@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"quorate/internal/harness/require"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 // lossyConn discards the written bytes while isDropping is set.

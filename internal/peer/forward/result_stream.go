@@ -4,7 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 // resultStream is the query.ResultWriter of a served call. It sends records in chunks and waits

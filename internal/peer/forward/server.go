@@ -10,10 +10,10 @@ import (
 	"net"
 	"sync"
 
-	"quorate/internal/node/service"
 	"quorate/internal/platform/codec"
 	"quorate/internal/platform/memory"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
+	"quorate/internal/service"
 )
 
 const (

@@ -1,9 +1,9 @@
 package forward
 
 import (
-	"quorate/internal/node/service"
 	"quorate/internal/platform/codec"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
+	"quorate/internal/service"
 )
 
 // servedTransaction gives one worker at a time the use of a transaction.

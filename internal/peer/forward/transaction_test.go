@@ -8,8 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"quorate/internal/node/service"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
+	"quorate/internal/service"
 )
 
 func runWithTimeout(transaction service.Transaction, sql string) error {

@@ -6,9 +6,9 @@ import (
 	"errors"
 	"time"
 
-	"quorate/internal/node/service"
 	"quorate/internal/platform/codec"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
+	"quorate/internal/service"
 )
 
 // worker runs one call at a time. It keeps its goroutine, whose stack SQLite has grown, its

@@ -9,7 +9,7 @@ import (
 
 	"quorate/internal/consensus/raft"
 	"quorate/internal/harness/require"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 func TestSuccessorAtReusedAddressIsReachedAndNamed(t *testing.T) {

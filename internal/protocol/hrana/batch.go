@@ -1,7 +1,7 @@
 package hrana
 
 import (
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/syntax"
 )
 

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"unicode"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/syntax"
 )
 

@@ -10,7 +10,7 @@ import (
 	"github.com/go-faster/jx"
 
 	"quorate/internal/platform/codec"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 // decoder decodes a request body. It ignores unknown fields, as the specification requires, and treats

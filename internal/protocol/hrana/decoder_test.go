@@ -11,7 +11,7 @@ import (
 	"unicode/utf8"
 
 	"quorate/internal/harness/require"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 const seedBatch = `{"steps":[{"stmt":{"sql":"PRAGMA foreign_keys=off"}},{"stmt":{"sql":"BEGIN IMMEDIATE"}},

@@ -6,7 +6,7 @@ import (
 	"strconv"
 
 	"quorate/internal/protocol/jsontext"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/syntax"
 )
 

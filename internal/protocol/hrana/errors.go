@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"quorate/internal/protocol/jsontext"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 // SQLite's result codes for the errors that arise outside SQLite.

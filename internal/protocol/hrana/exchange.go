@@ -9,7 +9,7 @@ import (
 	"quorate/internal/platform/memory"
 	"quorate/internal/platform/scheduling"
 	"quorate/internal/protocol/jsontext"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 // exchange is the reusable state of one Call.

@@ -5,7 +5,7 @@ import (
 
 	"quorate/internal/platform/memory"
 	"quorate/internal/protocol/jsontext"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 var errResponseTooLarge = query.NewError(query.ClassLimit,

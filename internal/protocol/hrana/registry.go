@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 // registry holds the resident streams between HTTP requests.

@@ -3,7 +3,7 @@ package hrana
 import (
 	"slices"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 // request is one element of a pipeline.

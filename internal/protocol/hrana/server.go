@@ -12,9 +12,9 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"quorate/api"
-	"quorate/internal/node/service"
+	"quorate/internal/query"
 	"quorate/internal/security/audit"
-	"quorate/internal/sql/query"
+	"quorate/internal/service"
 )
 
 // Call is one authenticated HTTP request.

@@ -4,9 +4,9 @@ import (
 	"cmp"
 
 	"quorate/api"
-	"quorate/internal/node/service"
+	"quorate/internal/query"
 	"quorate/internal/security/audit"
-	"quorate/internal/sql/query"
+	"quorate/internal/service"
 )
 
 var errMissingResult = query.NewError(query.ClassOutcomeUnknown, "the database returned no result for the statement")

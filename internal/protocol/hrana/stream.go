@@ -5,9 +5,9 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"quorate/internal/node/service"
 	"quorate/internal/platform/memory"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
+	"quorate/internal/service"
 )
 
 // stream is the state that a SQLite connection would keep between statements. The zero value is a new stream.

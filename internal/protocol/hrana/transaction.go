@@ -6,9 +6,9 @@ import (
 	"slices"
 	"strings"
 
-	"quorate/internal/node/service"
 	"quorate/internal/platform/scheduling"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
+	"quorate/internal/service"
 )
 
 // runControl runs a statement that is neither kindRead nor kindWrite.

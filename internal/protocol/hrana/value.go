@@ -13,7 +13,7 @@ import (
 
 	"quorate/internal/platform/codec"
 	"quorate/internal/protocol/jsontext"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 // valueFields holds the fields of a value, which can arrive in any order.

@@ -9,10 +9,10 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"quorate/api"
-	"quorate/internal/node/service"
 	"quorate/internal/platform/codec"
+	"quorate/internal/query"
 	"quorate/internal/security/audit"
-	"quorate/internal/sql/query"
+	"quorate/internal/service"
 )
 
 // errUsersOutdated replaces a 401, which would stop the retries of a valid client.

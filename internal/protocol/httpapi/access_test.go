@@ -7,8 +7,8 @@ import (
 
 	"quorate/api"
 	"quorate/internal/harness/require"
-	"quorate/internal/node/service"
 	"quorate/internal/security"
+	"quorate/internal/service"
 )
 
 // newSecuredNode has one user per role, named after it.

@@ -9,7 +9,7 @@ import (
 	"testing/iotest"
 
 	"quorate/internal/harness/require"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 func TestDiscoveryDocuments(t *testing.T) {

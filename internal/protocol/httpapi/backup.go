@@ -12,8 +12,8 @@ import (
 
 	"quorate/api"
 	"quorate/internal/platform/scheduling"
+	"quorate/internal/query"
 	"quorate/internal/sql/dump"
-	"quorate/internal/sql/query"
 )
 
 // serveBackup streams the database. A failure after the first byte closes the connection before the

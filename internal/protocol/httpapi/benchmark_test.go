@@ -12,7 +12,7 @@ import (
 	"testing"
 
 	"quorate/internal/harness/require"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 const shipmentBody = `[["SELECT id, customer_id, status, origin, destination, weight_grams, updated_at, details FROM shipments WHERE id = ?",483920]]`

@@ -12,7 +12,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"quorate/internal/platform/memory"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 // chunkedLength is fasthttp's content length of a chunked body.

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"quorate/internal/node/service"
 	"quorate/internal/platform/eventloop"
+	"quorate/internal/service"
 )
 
 // The low bits of connection.activity.

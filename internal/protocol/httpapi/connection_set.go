@@ -9,10 +9,10 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"quorate/internal/node/service"
 	"quorate/internal/platform/descriptor"
 	"quorate/internal/platform/eventloop"
 	"quorate/internal/platform/timeutil"
+	"quorate/internal/service"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 
 	"quorate/api"
 	"quorate/internal/platform/codec"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/syntax"
 )
 

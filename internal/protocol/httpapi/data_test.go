@@ -12,7 +12,7 @@ import (
 
 	"quorate/client"
 	"quorate/internal/harness/require"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 const plainText = "Content-Type: text/plain"

@@ -6,7 +6,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"quorate/internal/protocol/hrana"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 var errResponseAborted = errors.New("the client stopped receiving the response")

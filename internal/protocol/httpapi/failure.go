@@ -7,7 +7,7 @@ import (
 	"strconv"
 
 	"quorate/internal/protocol/jsontext"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 // failure is an error as a client sees it.

@@ -14,9 +14,9 @@ import (
 
 	"quorate/api"
 	"quorate/internal/harness/require"
-	"quorate/internal/node/service"
-	"quorate/internal/sql/backup"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
+	"quorate/internal/service"
+	"quorate/internal/service/backup"
 )
 
 const testTimeout = time.Minute

@@ -9,10 +9,10 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"quorate/api"
-	"quorate/internal/node/service"
 	"quorate/internal/platform/codec"
 	"quorate/internal/protocol/hrana"
 	"quorate/internal/protocol/jsontext"
+	"quorate/internal/service"
 )
 
 // StreamService is what transactions that span several HTTP requests need from a node.

@@ -7,7 +7,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"quorate/api"
-	"quorate/internal/node/service"
+	"quorate/internal/service"
 )
 
 func buildJobRoutes(jobs service.Jobs) []route {

@@ -9,7 +9,7 @@ import (
 
 	"quorate/internal/platform/codec"
 	"quorate/internal/protocol/jsontext"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 // jsonScanner reads JSON tokens from valid UTF-8. It unescapes strings in place, so its results

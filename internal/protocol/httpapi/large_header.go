@@ -5,7 +5,7 @@ import (
 	"bytes"
 	"errors"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 // readLargeHeader parses a header that exceeds the pooled input buffer, such as that of a client that

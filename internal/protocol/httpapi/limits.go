@@ -3,7 +3,7 @@ package httpapi
 import (
 	"time"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 // DefaultMaxConnections is the default of Options.MaxConnections.

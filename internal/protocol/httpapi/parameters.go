@@ -10,7 +10,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"quorate/internal/platform/codec"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 // urlParameters are the flags and durations of a query string.

@@ -4,7 +4,7 @@ import (
 	"net/http"
 
 	"quorate/api"
-	"quorate/internal/node/service"
+	"quorate/internal/service"
 )
 
 func buildQueryRoutes(queries service.Queries) []route {

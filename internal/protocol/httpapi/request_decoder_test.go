@@ -13,7 +13,7 @@ import (
 	"unicode/utf8"
 
 	"quorate/internal/harness/require"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 func describeValue(value query.Value) string {

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"quorate/internal/protocol/jsontext"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 // resultEncoder is a query.ResultWriter that appends the JSON response to buffer.

@@ -13,7 +13,7 @@ import (
 
 	"quorate/internal/harness/require"
 	"quorate/internal/protocol/jsontext"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/timestamp"
 )
 

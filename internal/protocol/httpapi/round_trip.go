@@ -10,7 +10,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 // writeBufferBytes is the size up to which a response takes one system call to write.

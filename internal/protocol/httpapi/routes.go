@@ -12,10 +12,10 @@ import (
 	"github.com/valyala/fasthttp/pprofhandler"
 
 	"quorate/api"
-	"quorate/internal/node/service"
 	"quorate/internal/platform/codec"
 	"quorate/internal/platform/descriptor"
 	"quorate/internal/protocol/console"
+	"quorate/internal/service"
 )
 
 const (

@@ -16,13 +16,13 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"quorate/internal/node/service"
 	"quorate/internal/platform/descriptor"
 	"quorate/internal/platform/eventloop"
 	"quorate/internal/platform/memory"
 	"quorate/internal/protocol/hrana"
 	"quorate/internal/security"
 	"quorate/internal/security/audit"
+	"quorate/internal/service"
 )
 
 const acceptRetryDelay = 50 * time.Millisecond

@@ -1,7 +1,7 @@
 package httpapi
 
 import (
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/syntax"
 )
 

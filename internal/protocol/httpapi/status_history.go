@@ -7,7 +7,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 func (s *Server) getStatusHistory(_ context.Context, request *fasthttp.RequestCtx, _ *urlParameters) (any, error) {

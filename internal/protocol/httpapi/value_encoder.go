@@ -8,7 +8,7 @@ import (
 
 	"quorate/internal/platform/codec"
 	"quorate/internal/protocol/jsontext"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/timestamp"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	"quorate/internal/platform/codec"
 	"quorate/internal/protocol/pgwire/plan"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
 )
 

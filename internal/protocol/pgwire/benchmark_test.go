@@ -14,7 +14,7 @@ import (
 
 	"quorate/internal/harness/require"
 	"quorate/internal/protocol/pgwire/wire"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 var startupMessage = wire.AppendMessage(nil, &pgproto3.StartupMessage{

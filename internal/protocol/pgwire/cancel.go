@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"quorate/internal/node/service"
+	"quorate/internal/service"
 )
 
 const disconnectCheckInterval = time.Second

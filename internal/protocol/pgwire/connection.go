@@ -10,11 +10,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"quorate/internal/node/service"
 	"quorate/internal/protocol/pgwire/plan"
 	"quorate/internal/protocol/pgwire/settings"
 	"quorate/internal/protocol/pgwire/wire"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
+	"quorate/internal/service"
 	"quorate/internal/sql/sqlstate"
 	"quorate/internal/sql/translate"
 )

@@ -5,7 +5,7 @@ import (
 	"iter"
 
 	"quorate/internal/protocol/pgwire/wire"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"quorate/internal/protocol/pgwire/datatype"
 	"quorate/internal/protocol/pgwire/wire"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
 	"quorate/internal/sql/translate"
 	"quorate/internal/sql/types"

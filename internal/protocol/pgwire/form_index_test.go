@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"quorate/internal/harness/require"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/types"
 )
 

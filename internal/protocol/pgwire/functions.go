@@ -7,7 +7,7 @@ import (
 	"quorate/internal/protocol/pgwire/command"
 	"quorate/internal/protocol/pgwire/settings"
 	"quorate/internal/protocol/pgwire/wire"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/types"
 )
 

@@ -5,12 +5,12 @@ import (
 	"strings"
 	"time"
 
-	"quorate/internal/node/service"
 	"quorate/internal/protocol/pgwire/command"
 	"quorate/internal/protocol/pgwire/plan"
 	"quorate/internal/protocol/pgwire/settings"
 	"quorate/internal/protocol/pgwire/wire"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
+	"quorate/internal/service"
 	"quorate/internal/sql/sqlstate"
 )
 

@@ -14,8 +14,8 @@ import (
 
 	"quorate/api"
 	"quorate/internal/harness/require"
-	"quorate/internal/node/service"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
+	"quorate/internal/service"
 	"quorate/internal/sql/sqltest"
 	"quorate/internal/sql/writer"
 	"quorate/internal/storage/pagestore"

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"quorate/internal/harness/require"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 // Another node or interface replaces the table, so nothing tells this server that its plans are outdated.

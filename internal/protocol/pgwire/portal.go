@@ -6,7 +6,7 @@ import (
 	"quorate/internal/platform/memory"
 	"quorate/internal/protocol/pgwire/plan"
 	"quorate/internal/protocol/pgwire/wire"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
 )
 

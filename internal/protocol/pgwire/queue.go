@@ -6,7 +6,7 @@ import (
 
 	"quorate/internal/protocol/pgwire/plan"
 	"quorate/internal/protocol/pgwire/settings"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
 )
 

@@ -5,8 +5,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"quorate/internal/node/service"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
+	"quorate/internal/service"
 )
 
 // deposedNode fails every call of an open transaction once isDeposed is set, like a lost leader.

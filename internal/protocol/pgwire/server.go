@@ -18,11 +18,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"quorate/internal/node/service"
 	"quorate/internal/platform/descriptor"
 	"quorate/internal/platform/eventloop"
 	"quorate/internal/protocol/pgwire/plan"
 	"quorate/internal/security/audit"
+	"quorate/internal/service"
 )
 
 const (

@@ -16,9 +16,9 @@ import (
 
 	"quorate/api"
 	"quorate/internal/harness/require"
-	"quorate/internal/node/service"
+	"quorate/internal/query"
 	"quorate/internal/security"
-	"quorate/internal/sql/query"
+	"quorate/internal/service"
 )
 
 const endlessRows = "WITH RECURSIVE c(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM c) "

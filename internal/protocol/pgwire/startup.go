@@ -9,10 +9,10 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"quorate/api"
-	"quorate/internal/node/service"
 	"quorate/internal/platform/descriptor"
 	"quorate/internal/protocol/pgwire/settings"
 	"quorate/internal/protocol/pgwire/wire"
+	"quorate/internal/service"
 	"quorate/internal/sql/sqlstate"
 )
 

@@ -11,7 +11,7 @@ import (
 	"quorate/internal/platform/memory"
 	"quorate/internal/protocol/pgwire/plan"
 	"quorate/internal/protocol/pgwire/wire"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
 	"quorate/internal/sql/translate"
 	"quorate/internal/sql/types"

@@ -3,12 +3,12 @@ package pgwire
 import (
 	"cmp"
 
-	"quorate/internal/node/service"
 	"quorate/internal/platform/codec"
 	"quorate/internal/protocol/pgwire/command"
 	"quorate/internal/protocol/pgwire/plan"
 	"quorate/internal/protocol/pgwire/wire"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
+	"quorate/internal/service"
 	"quorate/internal/sql/sqlstate"
 )
 

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"quorate/internal/harness/require"
-	"quorate/internal/node/service"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
+	"quorate/internal/service"
 )
 
 func TestTypedComparisonsUseIndexes(t *testing.T) {

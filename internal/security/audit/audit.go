@@ -11,7 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
-	"quorate/internal/node/service"
+	"quorate/internal/service"
 )
 
 // Event names a kind of record.

@@ -5,7 +5,7 @@ import (
 	"io/fs"
 	"sync"
 
-	"quorate/internal/sql/backup"
+	"quorate/internal/service/backup"
 	"quorate/internal/sql/session"
 	"quorate/internal/storage/pagestore"
 )

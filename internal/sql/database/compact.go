@@ -6,8 +6,8 @@ import (
 
 	"github.com/bits-and-blooms/bitset"
 
+	"quorate/internal/query"
 	"quorate/internal/sql/fileformat"
-	"quorate/internal/sql/query"
 	"quorate/internal/sql/session"
 	"quorate/internal/storage/pagestore"
 )

@@ -1,7 +1,7 @@
 package database
 
 import (
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/session"
 	"quorate/internal/sql/sqlite"
 	"quorate/internal/storage/pagestore"

@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 
 	"quorate/internal/platform/memory"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/rowid"
 	"quorate/internal/sql/rowlock"
 	"quorate/internal/sql/sqlite"

@@ -5,8 +5,8 @@ import (
 	"fmt"
 
 	"quorate/internal/platform/codec"
+	"quorate/internal/query"
 	"quorate/internal/sql/fileformat"
-	"quorate/internal/sql/query"
 	"quorate/internal/storage/pagestore"
 )
 

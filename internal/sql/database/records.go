@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"quorate/internal/platform/codec"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/storage/pagestore"
 )
 

@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 	"sync"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/storage/pagestore"
 )
 

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"quorate/internal/platform/timeutil"
+	"quorate/internal/query"
 	"quorate/internal/sql/fileformat"
-	"quorate/internal/sql/query"
 	"quorate/internal/sql/session"
 )
 

@@ -5,7 +5,7 @@ import (
 	"context"
 	"io"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 // Querier runs read requests. service.Database implements it.

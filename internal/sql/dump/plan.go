@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/syntax"
 )
 

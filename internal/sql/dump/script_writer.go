@@ -9,7 +9,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/syntax"
 )
 

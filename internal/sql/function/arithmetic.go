@@ -3,7 +3,7 @@ package function
 import (
 	"math"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
 	"quorate/internal/sql/types"
 )

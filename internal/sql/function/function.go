@@ -8,7 +8,7 @@ package function
 import (
 	"maps"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 // Prefix starts the SQL name of every function and collation.

@@ -6,7 +6,7 @@ import (
 	"maps"
 	"slices"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
 	"quorate/internal/sql/types"
 )

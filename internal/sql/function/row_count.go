@@ -1,7 +1,7 @@
 package function
 
 import (
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
 )
 

@@ -14,8 +14,8 @@ import (
 	"strings"
 	"time"
 
-	"quorate/internal/sql/backup"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
+	"quorate/internal/service/backup"
 	"quorate/internal/sql/sqlite"
 	"quorate/internal/storage/pagestore"
 )

@@ -4,7 +4,7 @@ import (
 	"strconv"
 	"strings"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/session"
 	"quorate/internal/sql/syntax"
 )

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"quorate/internal/harness/require"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/sqltest"
 	"quorate/internal/sql/writer"
 	"quorate/internal/storage/pagestore"

@@ -3,7 +3,7 @@ package job
 import (
 	"context"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/session"
 )
 

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
+	"quorate/internal/query"
 	"quorate/internal/sql/database"
 	"quorate/internal/sql/fileformat"
-	"quorate/internal/sql/query"
 	"quorate/internal/sql/session"
 	"quorate/internal/sql/syntax"
 	"quorate/internal/sql/writer"

@@ -7,8 +7,8 @@ import (
 	"strings"
 
 	"quorate/internal/platform/codec"
+	"quorate/internal/query"
 	"quorate/internal/sql/database"
-	"quorate/internal/sql/query"
 	"quorate/internal/sql/session"
 	"quorate/internal/sql/sqlite"
 	"quorate/internal/sql/syntax"

@@ -8,8 +8,8 @@ import (
 
 	"quorate/api"
 	"quorate/internal/platform/timeutil"
+	"quorate/internal/query"
 	"quorate/internal/sql/database"
-	"quorate/internal/sql/query"
 	"quorate/internal/sql/session"
 	"quorate/internal/sql/writer"
 	"quorate/internal/storage/pagestore"

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"quorate/api"
+	"quorate/internal/query"
 	"quorate/internal/sql/database"
-	"quorate/internal/sql/query"
 	"quorate/internal/sql/session"
 	"quorate/internal/sql/writer"
 )

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"quorate/api"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/syntax"
 )
 

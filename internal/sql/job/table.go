@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"quorate/internal/query"
 	"quorate/internal/sql/fileformat"
-	"quorate/internal/sql/query"
 	"quorate/internal/sql/session"
 	"quorate/internal/sql/sqlite"
 	"quorate/internal/sql/syntax"

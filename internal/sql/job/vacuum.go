@@ -5,8 +5,8 @@ import (
 
 	"github.com/bits-and-blooms/bitset"
 
+	"quorate/internal/query"
 	"quorate/internal/sql/fileformat"
-	"quorate/internal/sql/query"
 	"quorate/internal/sql/writer"
 )
 

@@ -6,9 +6,9 @@ import (
 
 	"github.com/bits-and-blooms/bitset"
 
+	"quorate/internal/query"
 	"quorate/internal/sql/database"
 	"quorate/internal/sql/fileformat"
-	"quorate/internal/sql/query"
 	"quorate/internal/sql/rowid"
 	"quorate/internal/sql/session"
 	"quorate/internal/sql/sqlite"

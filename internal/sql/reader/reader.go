@@ -10,8 +10,8 @@ import (
 
 	"quorate/internal/platform/memory"
 	"quorate/internal/platform/timeutil"
+	"quorate/internal/query"
 	"quorate/internal/sql/database"
-	"quorate/internal/sql/query"
 )
 
 const (

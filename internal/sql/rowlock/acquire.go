@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 // Mode says how a request waits and whether its lock can be revoked. Every lock has one holder.

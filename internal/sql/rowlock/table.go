@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 const (

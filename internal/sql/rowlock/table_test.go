@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"quorate/internal/harness/require"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 // startAcquire returns once the request has finished or is waiting.

@@ -3,7 +3,7 @@ package session
 import (
 	"fmt"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/sqlite"
 	"quorate/internal/sql/syntax"
 )

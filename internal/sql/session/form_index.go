@@ -3,7 +3,7 @@ package session
 import (
 	"strings"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/syntax"
 	"quorate/internal/sql/types"
 )

@@ -5,7 +5,7 @@ import (
 	"strconv"
 	"strings"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/syntax"
 )
 

@@ -3,7 +3,7 @@ package session
 import (
 	"errors"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/sqlite"
 )
 

@@ -1,6 +1,6 @@
 package session
 
-import "quorate/internal/sql/query"
+import "quorate/internal/query"
 
 // traitsBeyondRows marks the statements that query.Statement.DeniesSchemaChange refuses.
 const traitsBeyondRows = TraitChangesSchema | TraitChangesStatistics | traitDisablesForeignKeys | traitChangesHeader

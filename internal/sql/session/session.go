@@ -6,7 +6,7 @@ import (
 	"fmt"
 
 	"quorate/internal/platform/memory"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/rowlock"
 	"quorate/internal/sql/sqlite"
 )

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"strings"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/sqlite"
 	"quorate/internal/sql/syntax"
 )

@@ -16,7 +16,7 @@ import (
 	wasm "github.com/ncruces/go-sqlite3-wasm/v6"
 
 	"quorate/internal/platform/memory"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 // The translated localtime_r reads time.Local and cannot be replaced. Every node must give the same

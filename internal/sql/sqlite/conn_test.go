@@ -7,7 +7,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"quorate/internal/harness/require"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 type testHost struct{}

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"quorate/internal/platform/codec"
+	"quorate/internal/query"
 	"quorate/internal/sql/function"
-	"quorate/internal/sql/query"
 	"quorate/internal/sql/sqlstate"
 )
 

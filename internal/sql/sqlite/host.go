@@ -7,7 +7,7 @@ import (
 
 	wasm "github.com/ncruces/go-sqlite3-wasm/v6"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 // Action is an action code of sqlite3_set_authorizer.

@@ -3,7 +3,7 @@ package sqlite
 import (
 	"math"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 // Progress is measured in instructions of SQLite's virtual machine. It only sets the pace of Host.Poll.

@@ -11,7 +11,7 @@ import (
 
 	"quorate/internal/platform/cpucache"
 	"quorate/internal/platform/memory"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 const (

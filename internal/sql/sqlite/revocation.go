@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 // revocationInterval is how long SQLite must run without a callback before its Conn can be revoked.

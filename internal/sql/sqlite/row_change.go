@@ -1,6 +1,6 @@
 package sqlite
 
-import "quorate/internal/sql/query"
+import "quorate/internal/query"
 
 // RowChange describes a row that is about to be inserted, updated or deleted. It and the values that
 // it returns are valid only during the call of the observer.

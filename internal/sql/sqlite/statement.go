@@ -4,7 +4,7 @@ import (
 	"runtime/debug"
 	"strings"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 // Fundamental datatypes of SQLite.

@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 const (

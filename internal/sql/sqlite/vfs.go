@@ -5,7 +5,7 @@ import (
 	"io"
 	"slices"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 const (

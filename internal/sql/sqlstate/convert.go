@@ -5,7 +5,7 @@ import (
 	"errors"
 	"strings"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 var codesByClass = map[query.Class]Code{

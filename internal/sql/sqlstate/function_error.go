@@ -4,7 +4,7 @@ import (
 	"slices"
 	"strings"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 // An error of a SQL function crosses SQLite and the cluster as a message and an extended code of

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"quorate/internal/harness/require"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 const batchedSchema = `CREATE TABLE t (id INTEGER PRIMARY KEY, n INT, code TEXT);

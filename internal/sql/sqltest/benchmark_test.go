@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"quorate/internal/harness/require"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/writer"
 	"quorate/internal/storage/pagestoretest"
 )

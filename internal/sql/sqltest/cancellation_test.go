@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 // runawayStatements would each run for hours or for ever. The last three never poll.

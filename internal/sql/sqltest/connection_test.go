@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"quorate/internal/harness/require"
+	"quorate/internal/query"
 	"quorate/internal/sql/database"
-	"quorate/internal/sql/query"
 	"quorate/internal/sql/session"
 )
 

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 func TestDialectFeatures(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"quorate/internal/harness/require"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 func requireEqual[T comparable](t testing.TB, actual, expected T) {

@@ -10,7 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"quorate/internal/harness/require"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/session"
 	"quorate/internal/sql/writer"
 	"quorate/internal/storage/pagestore"

@@ -11,7 +11,7 @@ import (
 
 	"quorate/api"
 	"quorate/internal/harness/require"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/writer"
 )
 

@@ -12,9 +12,9 @@ import (
 
 	"quorate/api"
 	"quorate/internal/harness/require"
+	"quorate/internal/query"
 	"quorate/internal/sql/fileformat"
 	"quorate/internal/sql/importer"
-	"quorate/internal/sql/query"
 	"quorate/internal/sql/writer"
 )
 

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"quorate/internal/harness/require"
+	"quorate/internal/query"
 	"quorate/internal/sql/database"
-	"quorate/internal/sql/query"
 	"quorate/internal/sql/writer"
 	"quorate/internal/storage/changeset"
 	"quorate/internal/storage/pagestore"

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"quorate/internal/harness/require"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/storage/pagestore"
 	"quorate/internal/storage/pagestoretest"
 )

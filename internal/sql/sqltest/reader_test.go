@@ -9,8 +9,8 @@ import (
 
 	"quorate/internal/harness/require"
 	"quorate/internal/platform/memory"
+	"quorate/internal/query"
 	"quorate/internal/sql/database"
-	"quorate/internal/sql/query"
 )
 
 // rowCallback is a query.ResultWriter that calls onRow instead of keeping a row.

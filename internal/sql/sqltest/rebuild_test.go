@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"quorate/internal/harness/require"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 // TestDocumentedRebuildKeepsConcurrentWrites runs the SQL blocks of the manual's section.

@@ -19,7 +19,7 @@ import (
 	"quorate/internal/harness/workload"
 	"quorate/internal/harness/workload/workloadtest"
 	"quorate/internal/platform/timeutil"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/writer"
 	"quorate/internal/storage/changeset"
 	"quorate/internal/storage/filesystem"

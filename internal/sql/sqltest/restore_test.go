@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"quorate/internal/harness/require"
+	"quorate/internal/query"
 	"quorate/internal/sql/importer"
-	"quorate/internal/sql/query"
 	"quorate/internal/sql/writer"
 )
 

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"quorate/internal/harness/require"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/rowlock"
 )
 

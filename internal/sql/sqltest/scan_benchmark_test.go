@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"quorate/internal/harness/require"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 const ticketCount = 1_000_000

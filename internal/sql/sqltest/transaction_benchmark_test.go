@@ -7,7 +7,7 @@ import (
 
 	"quorate/internal/harness/require"
 	"quorate/internal/platform/timeutil"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 // BenchmarkInteractiveTransaction reports the CPU time of the whole process, which includes the writer

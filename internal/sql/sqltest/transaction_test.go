@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"quorate/internal/harness/require"
-	"quorate/internal/node/service"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
+	"quorate/internal/service"
 	"quorate/internal/sql/transaction"
 )
 

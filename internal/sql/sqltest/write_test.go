@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"quorate/internal/harness/require"
+	"quorate/internal/query"
 	"quorate/internal/sql/database"
-	"quorate/internal/sql/query"
 	"quorate/internal/sql/writer"
 	"quorate/internal/storage/diskspace"
 )

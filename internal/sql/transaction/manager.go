@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"quorate/internal/query"
 	"quorate/internal/sql/database"
-	"quorate/internal/sql/query"
 	"quorate/internal/sql/session"
 	"quorate/internal/sql/writer"
 )

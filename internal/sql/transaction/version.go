@@ -1,7 +1,7 @@
 package transaction
 
 import (
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/storage/pagestore"
 )
 

@@ -2,7 +2,7 @@ package translate
 
 import (
 	"quorate/internal/platform/memory"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
 	"quorate/internal/sql/syntax"
 )

@@ -6,8 +6,8 @@ import (
 	"strconv"
 	"strings"
 
+	"quorate/internal/query"
 	"quorate/internal/sql/function"
-	"quorate/internal/sql/query"
 	"quorate/internal/sql/syntax"
 	"quorate/internal/sql/types"
 )

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/syntax"
 	"quorate/internal/sql/types"
 )

@@ -5,7 +5,7 @@ import (
 	"math"
 	"unicode/utf8"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
 )
 

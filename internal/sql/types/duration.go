@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
 )
 

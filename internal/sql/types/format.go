@@ -5,7 +5,7 @@ import (
 	"math"
 	"strconv"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
 )
 

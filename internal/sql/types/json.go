@@ -11,7 +11,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
 )
 

@@ -8,7 +8,7 @@ import (
 	"github.com/shopspring/decimal"
 
 	"quorate/internal/platform/codec"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
 )
 

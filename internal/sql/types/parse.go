@@ -10,7 +10,7 @@ import (
 	"unicode/utf8"
 
 	"quorate/internal/platform/codec"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
 )
 

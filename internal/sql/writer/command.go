@@ -7,8 +7,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"quorate/internal/query"
 	"quorate/internal/sql/idempotency"
-	"quorate/internal/sql/query"
 	"quorate/internal/sql/rowid"
 	"quorate/internal/sql/rowlock"
 	"quorate/internal/sql/session"

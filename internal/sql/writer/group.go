@@ -3,7 +3,7 @@ package writer
 import (
 	"slices"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 // runCommand makes one attempt at next, which is e.taken[0]. Where it can, it adds the command to a

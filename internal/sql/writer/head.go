@@ -4,10 +4,10 @@ import (
 	"errors"
 
 	"quorate/internal/platform/timeutil"
+	"quorate/internal/query"
 	"quorate/internal/sql/database"
 	"quorate/internal/sql/fileformat"
 	"quorate/internal/sql/idempotency"
-	"quorate/internal/sql/query"
 	"quorate/internal/sql/session"
 	"quorate/internal/storage/pagestore"
 )

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"strings"
 
+	"quorate/internal/query"
 	"quorate/internal/sql/idempotency"
-	"quorate/internal/sql/query"
 )
 
 // KeyReuseError is the refusal of a command because a different one has taken effect under its key.

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"errors"
 
+	"quorate/internal/query"
 	"quorate/internal/sql/database"
 	"quorate/internal/sql/fileformat"
-	"quorate/internal/sql/query"
 	"quorate/internal/sql/session"
 	"quorate/internal/storage/diskspace"
 	"quorate/internal/storage/pagestore"

@@ -3,7 +3,7 @@ package writer
 import (
 	"errors"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/session"
 	"quorate/internal/sql/sqlite"
 )

@@ -12,9 +12,9 @@ import (
 	"quorate/internal/platform/cpucache"
 	"quorate/internal/platform/scheduling"
 	"quorate/internal/platform/timeutil"
+	"quorate/internal/query"
 	"quorate/internal/sql/database"
 	"quorate/internal/sql/idempotency"
-	"quorate/internal/sql/query"
 )
 
 const (

@@ -2,7 +2,7 @@ package writer
 
 import (
 	"quorate/internal/platform/memory"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 // maxReusedRecordBytes limits the buffer that a limitedRecorder keeps between commands.

@@ -7,8 +7,8 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
+	"quorate/internal/query"
 	"quorate/internal/sql/database"
-	"quorate/internal/sql/query"
 	"quorate/internal/storage/pagestore"
 )
 

@@ -3,7 +3,7 @@ package writer
 import (
 	"strings"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/sqlite"
 )
 

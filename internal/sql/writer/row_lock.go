@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"quorate/internal/platform/scheduling"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/rowlock"
 )
 

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"quorate/internal/platform/timeutil"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/session"
 )
 

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"quorate/internal/platform/scheduling"
+	"quorate/internal/query"
 	"quorate/internal/sql/database"
-	"quorate/internal/sql/query"
 	"quorate/internal/sql/syntax"
 )
 

@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 
+	"quorate/internal/query"
 	"quorate/internal/sql/database"
-	"quorate/internal/sql/query"
 )
 
 // runUpdate runs a change that is not SQL. An update that returns a *query.Error has changed nothing

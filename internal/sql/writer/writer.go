@@ -7,9 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quorate/internal/query"
 	"quorate/internal/sql/database"
 	"quorate/internal/sql/idempotency"
-	"quorate/internal/sql/query"
 	"quorate/internal/storage/diskspace"
 	"quorate/internal/storage/pagestore"
 )

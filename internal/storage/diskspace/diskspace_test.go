@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"quorate/internal/harness/require"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 func TestGrowthBudgetChargesTheLogAndTheCheckpoint(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"sync"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 const (

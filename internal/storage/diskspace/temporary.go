@@ -4,7 +4,7 @@ import (
 	"sync"
 
 	"quorate/internal/platform/descriptor"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 // allocationUnitBytes spaces the measurements of the volume while a temporary file grows.

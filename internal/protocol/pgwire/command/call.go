@@ -4,7 +4,7 @@ import (
 	"strings"
 
 	"quorate/internal/protocol/pgwire/datatype"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
 	"quorate/internal/sql/syntax"
 )

@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
 	"quorate/internal/sql/types"
 )

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/types"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"quorate/internal/platform/memory"
 	"quorate/internal/protocol/pgwire/datatype"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
 	"quorate/internal/sql/translate"
 	"quorate/internal/sql/types"

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"quorate/internal/query"
 	"quorate/internal/sql/function"
-	"quorate/internal/sql/query"
 	"quorate/internal/sql/sqlstate"
 	"quorate/internal/sql/syntax"
 	"quorate/internal/sql/translate"

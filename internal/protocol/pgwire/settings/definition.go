@@ -10,7 +10,7 @@ import (
 	"time"
 	"unicode"
 
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 	"quorate/internal/sql/types"
 )
 

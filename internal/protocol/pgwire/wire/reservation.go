@@ -2,7 +2,7 @@ package wire
 
 import (
 	"quorate/internal/platform/memory"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
 )
 
 const (

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"quorate/api"
-	"quorate/internal/sql/backup"
-	"quorate/internal/sql/query"
+	"quorate/internal/query"
+	"quorate/internal/service/backup"
 )
 
 // Database runs SQL on the leader. A node forwards requests and holds them through an election.
