@@ -13,6 +13,12 @@ import (
 var errOutdatedPeer = errors.New("a peer runs release 0.2.0 or 0.1.0, which cannot share a cluster with this release; " +
 	"nothing was changed: stop every node and then start each with this release, or start this node with the earlier release again")
 
+// clusterVersion040 is the cluster version of release 0.4.0.
+const clusterVersion040 = 3
+
+// UsesRelease040 reports whether every member supports the messages and records that release 0.4.0 added.
+func (n *Node) UsesRelease040() bool { return n.machine.GetClusterVersion() >= clusterVersion040 }
+
 // stopAtOutdatedPeer ends the node while an earlier release can still open its data directory.
 func (n *Node) stopAtOutdatedPeer(ctx context.Context) error {
 	select {
