@@ -1,0 +1,74 @@
+package node
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"quorate/internal/peer/forward"
+	"quorate/internal/query"
+	"quorate/internal/service"
+)
+
+// crashingLeader is a series of leaders, each of which dies when it receives a request.
+type crashingLeader struct {
+	service.Database
+	crash func()
+}
+
+func (l crashingLeader) Query(context.Context, *query.Request, query.ResultWriter) error {
+	l.crash()
+	return nil
+}
+
+func (l crashingLeader) Execute(context.Context, *query.Request, query.ResultWriter) (uint64, error) {
+	l.crash()
+	return 0, nil
+}
+
+func (n *testNode) forwardToCrashingLeaders(leader *testNode, crashCount *atomic.Int32) {
+	peerRouter := &router{node: leader.Node, origin: n.self}
+	client := forward.NewClient(func(context.Context) (net.Conn, error) {
+		local, remote := net.Pipe()
+		database := crashingLeader{crash: func() {
+			crashCount.Add(1)
+			n.forwardToCrashingLeaders(leader, crashCount)
+		}}
+		go func() { _ = forward.Serve(n.t.Context(), remote, database, peerRouter.handleCall) }()
+		return local, nil
+	}, forwardConnectionCount)
+	n.replaceLeaderLink(&leaderLink{leader: leader.self, client: client})
+}
+
+func TestRequestIsResentOnceAfterItsLeaderDied(t *testing.T) {
+	leader, followers := startCluster(t).waitUntilReady()
+	var crashCount atomic.Int32
+	followers[0].forwardToCrashingLeaders(leader, &crashCount)
+
+	_, err := followers[0].Execute(t.Context(), newRequest("DELETE FROM items"), &query.Collector{})
+	requireClass(t, err, query.ClassOutcomeUnknown)
+	if actual := crashCount.Swap(0); actual != 2 {
+		t.Errorf("the write reached %d leaders, expected 2", actual)
+	}
+	requireClass(t, followers[0].Query(t.Context(), newRequest("PRAGMA integrity_check"), &query.Collector{}), query.ClassUnavailable)
+	if actual := crashCount.Load(); actual != 2 {
+		t.Errorf("the read reached %d leaders, expected 2", actual)
+	}
+}
+
+func TestStatementTimeoutEndsTheWaitForALeader(t *testing.T) {
+	leader, followers := startCluster(t).waitUntilReady()
+	followers[1].stop()
+	leader.stop()
+	survivor := followers[0]
+	for state := survivor.replicator.State(); state.Leader != nil; state = survivor.replicator.State() {
+		<-state.Changed
+	}
+	request := newRequest("SELECT 1")
+	request.StatementTimeout = 50 * time.Millisecond
+	requireClass(t, survivor.Query(t.Context(), request, &query.Collector{}), query.ClassCanceled)
+	_, err := survivor.Execute(t.Context(), request, &query.Collector{})
+	requireClass(t, err, query.ClassCanceled)
+}
