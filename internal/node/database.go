@@ -13,6 +13,8 @@ import (
 
 // Execute implements service.Database.
 func (r *router) Execute(ctx context.Context, request *query.Request, results query.ResultWriter) (index uint64, err error) {
+	ctx, cancel := r.applyStatementTimeout(ctx, request)
+	defer cancel()
 	n, startTime := r.node, time.Now()
 	request, results = requoteNames(request, results)
 	if request.Batched { // The key finds the job again on the next leader.

@@ -14,6 +14,8 @@ import (
 
 // Query implements service.Database.
 func (r *router) Query(ctx context.Context, request *query.Request, results query.ResultWriter) error {
+	ctx, cancel := r.applyStatementTimeout(ctx, request)
+	defer cancel()
 	n, startTime := r.node, time.Now()
 	request, results = requoteNames(request, results)
 	// Only the leader knows whether a job has yet to free the pages of a dropped table.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"quorate/internal/consensus/membership"
@@ -22,6 +23,9 @@ const (
 	// maxUnknownOutcomeCount allows for the failure of every connection to one leader. A request
 	// whose own result is an unknown outcome ends after as many attempts.
 	maxUnknownOutcomeCount = forwardConnectionCount + 2
+	// maxLostLeaderCount bounds the leaders that may leave one request unanswered, because the request
+	// may be what ends their processes.
+	maxLostLeaderCount = 2
 )
 
 var (
@@ -29,6 +33,7 @@ var (
 	errNotMember = query.NewError(query.ClassUnavailable,
 		"not executed: this process is not a caught-up member of the cluster; use another node")
 	errNeedsLogin = query.NewError(query.ClassUnavailable, "not executed: the users changed while the request waited; connect again")
+	errTimedOut   = query.NewError(query.ClassCanceled, "statement canceled: its timeout expired while it waited for a leader")
 	errStopped    = query.NewError(query.ClassUnavailable, "not executed: the node has stopped; use another node")
 )
 
@@ -58,6 +63,8 @@ func (r *router) route(ctx context.Context, run attempt) error {
 func (r *router) retryAttempt(ctx context.Context, run attempt) error {
 	var deadline time.Time
 	var heldUsersDigest uint64 // The digest of the users when the first attempt failed.
+	var lostLeader *forward.Client
+	lostLeaderCount := 0
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		state := r.node.replicator.State()
 		leader, isRetryable, err := r.findLeader(state)
@@ -71,6 +78,11 @@ func (r *router) retryAttempt(ctx context.Context, run attempt) error {
 		if err == nil || !isRetryable || query.GetClass(err) != query.ClassUnavailable {
 			return err
 		}
+		if _, isUnanswered := errors.AsType[forward.UnansweredError](err); isUnanswered && leader != lostLeader {
+			if lostLeader, lostLeaderCount = leader, lostLeaderCount+1; lostLeaderCount == maxLostLeaderCount {
+				return err
+			}
+		}
 		if now := time.Now(); deadline.IsZero() {
 			deadline, heldUsersDigest = now.Add(holdElectionTimeouts*r.node.config.ElectionTimeout), r.node.computeUsersDigest()
 		} else if now.After(deadline) {
@@ -79,12 +91,25 @@ func (r *router) retryAttempt(ctx context.Context, run attempt) error {
 		ctx = scheduling.Detach(ctx)
 		select {
 		case <-ctx.Done():
+			if errors.Is(context.Cause(ctx), errTimedOut) {
+				return errTimedOut
+			}
 			return query.NewError(query.ClassUnavailable, "%v (%v)", err, ctx.Err())
 		case <-state.Changed:
 			delay = minRetryDelay / 2 // The link to a new leader follows the state change within moments.
 		case <-time.After(delay):
 		}
 	}
+}
+
+// applyStatementTimeout makes the timeout of request's statements also end its waits for a leader, a
+// quorum and the writer. A batched statement has that timeout for each batch instead.
+func (r *router) applyStatementTimeout(ctx context.Context, request *query.Request) (context.Context, context.CancelFunc) {
+	timeout := request.StatementTimeout * time.Duration(len(request.Statements))
+	if timeout <= 0 || request.Batched || r.origin != nil {
+		return ctx, func() {}
+	}
+	return context.WithTimeoutCause(ctx, timeout, errTimedOut)
 }
 
 // routeIdempotent is route for a request that may also run again after an unknown outcome. Unless
@@ -99,7 +124,7 @@ func (r *router) routeIdempotent(ctx context.Context, run attempt) error {
 		}
 		unknownOutcome = err
 		unknownCount++
-		return r.origin == nil && unknownCount < maxUnknownOutcomeCount, errNoLeader
+		return r.origin == nil && unknownCount < maxUnknownOutcomeCount, errors.Join(errNoLeader, err)
 	})
 	if err != nil && unknownOutcome != nil {
 		return unknownOutcome

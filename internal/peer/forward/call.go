@@ -88,8 +88,7 @@ func (c *call) receiveReplies(ctx context.Context, results query.ResultWriter) (
 		select {
 		case next, isOpen := <-c.replies:
 			if !isOpen {
-				class := c.kind.classifyFailure(c.connection.writer.hasStarted(c.batch), false)
-				return query.NewError(class, "connection to the leader ended before its response: %v", *c.connection.failure.Load())
+				return c.newConnectionError()
 			}
 			if next.kind == frameRecords {
 				err = c.consumeRecords(next.payload, results)
@@ -100,6 +99,22 @@ func (c *call) receiveReplies(ctx context.Context, results query.ResultWriter) (
 		case <-ctx.Done():
 			return query.NewError(c.kind.classifyFailure(true, true), "no response from the leader: %v", ctx.Err())
 		}
+	}
+	return err
+}
+
+// UnansweredError is the error of a request that may have arrived before its connection ended.
+type UnansweredError struct{ error }
+
+// Unwrap returns the *query.Error.
+func (e UnansweredError) Unwrap() error { return e.error }
+
+func (c *call) newConnectionError() error {
+	mayHaveArrived := c.connection.writer.hasStarted(c.batch)
+	err := query.NewError(c.kind.classifyFailure(mayHaveArrived, false),
+		"connection to the leader ended before its response: %v", *c.connection.failure.Load())
+	if mayHaveArrived {
+		return UnansweredError{err}
 	}
 	return err
 }

@@ -116,6 +116,7 @@ func (c *connection) prepareSchema() error {
 type sessionDatabase struct{ *connection }
 
 func (d sessionDatabase) Describe(sql string) (*query.Description, error) {
+	defer d.startStatementTimer()()
 	if d.transaction.interactive == nil {
 		return d.server.node.Describe(d.ctx, sql)
 	}
@@ -126,6 +127,7 @@ func (d sessionDatabase) Describe(sql string) (*query.Description, error) {
 // Query avoids the transaction if it can. The statements of a transaction must not depend on the
 // state of a cache, because a repetition under its idempotency key must have the same ones.
 func (d sessionDatabase) Query(statement query.Statement, schemaVersion uint64, results query.ResultWriter) error {
+	defer d.startStatementTimer()()
 	if d.transaction.interactive == nil || schemaVersion != 0 {
 		return nodeDatabase{d.ctx, d.server.node}.Query(statement, schemaVersion, results)
 	}
