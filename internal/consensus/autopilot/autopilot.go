@@ -51,12 +51,12 @@ func (c *Cluster) PlanChange() *membership.View {
 		(*Cluster).planReplacement, (*Cluster).planPromotion, (*Cluster).planTakeover,
 		(*Cluster).planAddressChange, (*Cluster).planExpiry, (*Cluster).planSpread,
 	}
-	if c.CountSpareVoters(c.View.Members) < 0 {
+	if c.countSpareVoters(c.View.Members) < 0 {
 		return nil
 	}
 	for _, planRow := range planners {
 		for offset := range c.View.Members {
-			if next := planRow(c, &c.View.Members[offset]); next != nil && c.CountSpareVoters(next.Members) >= 0 {
+			if next := planRow(c, &c.View.Members[offset]); next != nil && c.countSpareVoters(next.Members) >= 0 {
 				return next
 			}
 		}
@@ -74,8 +74,8 @@ func (c *Cluster) FindPeer(member *membership.Member) *raft.Peer {
 	panic(fmt.Sprintf("find peer: node %q with incarnation %s is not observed", member.NodeID, member.Incarnation))
 }
 
-// CountSpareVoters returns the number of responsive voters in members beyond a quorum.
-func (c *Cluster) CountSpareVoters(members membership.Members) int {
+// countSpareVoters returns the number of responsive voters in members beyond a quorum.
+func (c *Cluster) countSpareVoters(members membership.Members) int {
 	spareCount := -members.QuorumSize()
 	for offset := range members {
 		if c.isResponsiveVoter(&members[offset]) {
@@ -83,6 +83,22 @@ func (c *Cluster) CountSpareVoters(members membership.Members) int {
 		}
 	}
 	return spareCount
+}
+
+// ComputeFailureTolerance returns the number of responsive voters with a database in members beyond a
+// quorum. A voter without one can acknowledge entries, but the data does not survive on it alone.
+func (c *Cluster) ComputeFailureTolerance(members membership.Members) int {
+	return c.countDatabases(members) - members.QuorumSize()
+}
+
+func (c *Cluster) countDatabases(members membership.Members) (databaseCount int) {
+	for offset := range members {
+		if member := &members[offset]; c.isResponsiveVoter(member) &&
+			(c.FindPeer(member).HasDatabase || mutation.IsEnabled(mutation.CountVotersWithoutDatabase)) {
+			databaseCount++
+		}
+	}
+	return databaseCount
 }
 
 func (c *Cluster) isResponsiveVoter(member *membership.Member) bool {

@@ -14,7 +14,7 @@ func (c *Cluster) addPeer(nodeID membership.NodeID, address string) *raft.Peer {
 	process := &membership.Process{
 		NodeID: nodeID, Lineage: membership.Lineage{{byte(len(c.Peers) + 1)}}, Addresses: membership.Addresses{Peer: address},
 	}
-	c.Peers = append(c.Peers, raft.Peer{Process: process, IsResponsive: true, IsCaughtUp: true, CaughtUpFor: time.Second})
+	c.Peers = append(c.Peers, raft.Peer{Process: process, IsResponsive: true, HasDatabase: true, IsCaughtUp: true, CaughtUpFor: time.Second})
 	return &c.Peers[len(c.Peers)-1]
 }
 

@@ -39,20 +39,26 @@ func newDecision(outcome Outcome, format string, arguments ...any) Decision {
 	return Decision{Result: Result{Outcome: outcome, Reason: fmt.Sprintf(format, arguments...)}}
 }
 
-// decideChange proposes next unless it would leave the cluster without a reachable quorum.
+// decideChange proposes next unless it would leave the cluster without a reachable quorum, or reduce
+// the voters with a database to fewer than a quorum.
 func (c *Cluster) decideChange(next *membership.View) Decision {
 	slotCount := next.Members.CountSlots()
 	if slotCount < min(2, c.View.Members.CountSlots()) {
 		return newDecision(OutcomeRefused, "a cluster cannot shrink to %d voters; use backup and restore for a standalone node", slotCount)
 	}
-	if c.CountSpareVoters(c.View.Members) < 0 {
+	if c.countSpareVoters(c.View.Members) < 0 {
 		return newDecision(OutcomePending, "the leader cannot reach a quorum of the current voters")
 	}
-	if spareCount := c.CountSpareVoters(next.Members); spareCount < 0 {
+	if spareCount := c.countSpareVoters(next.Members); spareCount < 0 {
 		quorumSize := next.Members.QuorumSize()
 		return newDecision(OutcomeRefused,
 			"the change would lose the quorum: %d of %d slots would have a reachable voter, and %d are required",
 			quorumSize+spareCount, slotCount, quorumSize)
+	}
+	if databaseCount := c.countDatabases(next.Members); databaseCount < min(next.Members.QuorumSize(), c.countDatabases(c.View.Members)) {
+		return newDecision(OutcomeRefused,
+			"the change would lose the quorum: %d of %d slots would have a reachable voter with a database, and %d are required; "+
+				"wait until the snapshots are installed", databaseCount, slotCount, next.Members.QuorumSize())
 	}
 	return Decision{Result: Result{Outcome: OutcomePending, Reason: "the change is committing"}, Next: next}
 }

@@ -48,7 +48,7 @@ func (c *Cluster) planSpread(member *membership.Member) *membership.View {
 	if member.Addresses.Zone == "" || member.Role != membership.RoleVoter || c.isLeader(holder) {
 		return nil
 	}
-	spareCount, zoneVoterCount := c.CountSpareVoters(members), c.countZoneVoters(members, holder)
+	spareCount, zoneVoterCount := c.ComputeFailureTolerance(members), c.countZoneVoters(members, holder)
 	if spareCount+members.QuorumSize() < members.CountSlots() || zoneVoterCount <= spareCount {
 		return nil
 	}

@@ -88,7 +88,9 @@ type Peer struct {
 	// IsDisconnected says that it has answered no heartbeat since its connection was reset.
 	IsDisconnected bool
 	// IsCaughtUp says that it stores and applies entries within half an election timeout.
-	IsCaughtUp                     bool
+	IsCaughtUp bool
+	// HasDatabase says that its database is usable and that the leader's log suffices to update it.
+	HasDatabase                    bool
 	NeedsSnapshot, IsFallingBehind bool
 	Match, Applied                 Index
 	Silence, Lag, CaughtUpFor      time.Duration
@@ -100,7 +102,7 @@ func (c *Core) AppendPeers(buffer []Peer) []Peer {
 		buffer = append(buffer, Peer{
 			Process: peer.process, IsResponsive: c.isResponsive(peer), IsDisconnected: peer.disconnectedAt >= peer.answeredAt,
 			IsCaughtUp: c.isCaughtUp(peer), NeedsSnapshot: peer.mode == modeSnapshot, IsFallingBehind: peer.trend.isFallingBehind,
-			Match: peer.match, Applied: peer.applied,
+			HasDatabase: !peer.isDatabaseUnusable && peer.mode != modeSnapshot, Match: peer.match, Applied: peer.applied,
 			Silence: c.now - peer.answeredAt, Lag: peer.lag.computeLag(c.now), CaughtUpFor: c.now - peer.behindAt,
 		})
 	}

@@ -13,7 +13,7 @@ func (c *Core) handleFollowerMessage(message *Message) {
 }
 
 func (c *Core) handleAcknowledgement(peer *progress, message *Message) {
-	if message.Round >= peer.round {
+	if message.Round > peer.round || message.Round == peer.round && message.Match >= peer.match {
 		peer.applied, peer.checkpointIndex, peer.isDatabaseUnusable = message.Applied, message.SnapshotIndex, message.CannotLead
 	}
 	if message.SentAt >= peer.answeredAt {

@@ -123,7 +123,8 @@ func (c *Core) isDuplicateLeader() bool {
 }
 
 // bindRoster returns view with each silent process's slot given to its stand-in. A process becomes a
-// voter if it is intact and has stored view and an entry of this term, and a learner otherwise.
+// voter if it is intact and up to date, and a learner otherwise. While the voters are too few for an exact
+// quorum, the leader keeps the roster, and so promotes such a learner once it is up to date.
 func (c *Core) bindRoster(view *membership.View) *membership.View {
 	next := view.CloneFinal()
 	next.Reason = ReasonColdStart
@@ -136,11 +137,17 @@ func (c *Core) bindRoster(view *membership.View) *membership.View {
 		}
 		switch {
 		case !member.HasSlot || peer == nil:
-		case peer.process.IsIntact(member) && peer.match >= max(c.leadership.termStart, Index(view.Index)):
+		case peer.process.IsIntact(member) && peer.isUpToDate(member.Role, max(c.leadership.termStart, Index(view.Index))):
 			*member = membership.NewVoter(peer.process)
 		case peer.incarnation != member.Incarnation:
 			*member = membership.NewLearner(peer.process, true)
 		}
 	}
 	return next
+}
+
+// isUpToDate reports whether p has a database and has stored index. A learner must also have applied it.
+func (p *progress) isUpToDate(role membership.Role, index Index) bool {
+	hasDatabase := !p.isDatabaseUnusable && (role == membership.RoleVoter || p.applied >= index)
+	return p.match >= index && (hasDatabase || mutation.IsEnabled(mutation.BindWithoutDatabase))
 }

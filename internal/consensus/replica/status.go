@@ -37,7 +37,7 @@ func (r *Replica) Status() Status {
 	}
 	cluster := r.observeCluster()
 	if status.IsLeader {
-		status.FailureTolerance = max(0, cluster.CountSpareVoters(status.LatestView.Members))
+		status.FailureTolerance = max(0, cluster.ComputeFailureTolerance(status.LatestView.Members))
 	}
 	for _, member := range status.LatestView.Members {
 		row := MemberStatus{Member: member}

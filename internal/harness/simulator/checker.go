@@ -31,6 +31,8 @@ type incarnationRecord struct {
 	hardState       raft.HardState
 	lastIndexByTerm map[raft.Term]raft.Index
 	highestIndex    raft.Index
+	// restorableIndex is the last log index that it held together with a database from which its log continues.
+	restorableIndex raft.Index
 	persistCount    int
 }
 
@@ -226,6 +228,10 @@ func (c *checker) checkCommittedView(entry raft.Entry) {
 		if isPromoted && c.incarnations[member.Incarnation].highestIndex < admission {
 			c.reportViolation(ViolationEarlyPromotion, "%s promotes %s, which lacks its own admission at index %d",
 				formatView(view), member.NodeID, admission)
+		}
+		if isPromoted && previous != nil && c.incarnations[member.Incarnation].restorableIndex < raft.Index(previous.Index) {
+			c.reportViolation(ViolationEarlyPromotion, "%s promotes %s, which has had no database since view %d",
+				formatView(view), member.NodeID, previous.Index)
 		}
 	}
 }

@@ -29,11 +29,16 @@ func (d *database) applyEntry(entry raft.Entry) {
 func (p *process) openDatabase() {
 	p.database = p.host.volume.checkpoint
 	p.resetVersions()
-	if p.database.base.Index < p.store.Restored.Base.Index {
+	if !p.hasDatabase(p.store.Restored.Base.Index) {
 		p.damageDatabase()
 	} else if p.database.base.Index > 0 {
 		p.installSnapshot(p.database)
 	}
+}
+
+// hasDatabase reports whether the database covers the entries up to logBaseIndex, which the log lacks.
+func (p *process) hasDatabase(logBaseIndex raft.Index) bool {
+	return p.database.base.Index >= logBaseIndex
 }
 
 func (p *process) damageDatabase() {

@@ -21,7 +21,8 @@ func findViolation(t *testing.T, detector string) *Violation {
 			}
 		}
 	}
-	for _, scripted := range slices.Concat(counterexamples, publicReports, interruptedChanges, escrowScenarios, readScenarios) {
+	for _, scripted := range slices.Concat(counterexamples, publicReports, interruptedChanges, escrowScenarios, readScenarios,
+		missingDatabaseScenarios) {
 		if scripted.name == detector {
 			return runScenario(scripted, 0)
 		}
@@ -81,6 +82,9 @@ func TestEveryMutationIsCaught(t *testing.T) {
 		{mutation.ReadWithOldRound, randomSeeds, ViolationStaleRead},
 		{mutation.SkipRollbackCheck, "rollback that includes the token", ViolationInternalError},
 		{mutation.PromoteWithoutCatchUp, "acknowledgements delayed across a wipe", ViolationEarlyPromotion},
+		{mutation.BindWithoutDatabase, "cold start during two snapshots", ViolationEarlyPromotion},
+		{mutation.BindWithoutDatabase, randomSeeds, ViolationEarlyPromotion},
+		{mutation.CountVotersWithoutDatabase, "two voters with damaged databases", violationExpectation},
 		{mutation.RevertInheritedView, "inherited joint view", ViolationViewChange},
 		{mutation.LeadWhileStalled, randomSeeds, ViolationNoProgress},
 		{mutation.SkipViewConfirmation, "resize after two voters stopped", violationExpectation},

@@ -108,7 +108,11 @@ func (p *process) collectOutputs() {
 		cluster.sendPacket(p.host, &envelopes[offset])
 	}
 	p.startWrite()
-	if state := p.replica.State(); state != p.state {
+	state := p.replica.State()
+	if p.hasDatabase(state.BaseIndex) {
+		p.record.restorableIndex = max(p.record.restorableIndex, state.LastIndex)
+	}
+	if state != p.state {
 		previous := p.state
 		p.state = state
 		p.observeChange(&previous)
