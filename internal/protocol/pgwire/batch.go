@@ -111,6 +111,9 @@ func (b *batch) appendStatement(run *execution) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := run.checkTimeZone(); err != nil {
+		return err
+	}
 	c.planner.RecordChange(run.currentPlan)
 	c.deferFormIndexes(run.currentPlan.GetIndexedColumns())
 	start := len(b.values)

@@ -29,7 +29,9 @@ type savepoint struct {
 // runQueueInteractively runs the queue, if it is not empty, in a transaction that stays open.
 func (c *connection) runQueueInteractively() error {
 	c.queue.detachResponses(&c.output)
+	defer func(latest *settings.Snapshot) { c.settings.Current = latest }(c.settings.Current)
 	for index := range c.queue.executions {
+		c.settings.Current = c.queue.executions[index].settings
 		if err := c.runInteractively(&c.queue.executions[index]); err != nil {
 			c.discardQueue(index)
 			return err
@@ -93,6 +95,9 @@ func (c *connection) runInteractively(run *execution) (err error) {
 		return err
 	}
 	if run.currentPlan, err = c.getCurrentPlan(run.statement); err != nil {
+		return err
+	}
+	if err := run.checkTimeZone(); err != nil {
 		return err
 	}
 	if run.ChangesSchema || run.Kind == command.KindRollbackTo && c.transaction.changesSchema {

@@ -39,6 +39,8 @@ type execution struct {
 	rowLimit int64
 	// isBatched is set if the setting quorate.batched applies.
 	isBatched bool
+	// settings are those under which the client sent the statement.
+	settings *settings.Snapshot
 	// currentPlan is set before the statement runs.
 	currentPlan *plan.Plan
 

@@ -12,6 +12,15 @@ import (
 // idempotencyKeySetting is kept outside settings.Settings so that setting it does not allocate.
 const idempotencyKeySetting = "quorate.idempotency_key"
 
+var (
+	errLateBlockingTimeout = sqlstate.NewError(sqlstate.ActiveTransaction,
+		"%s must be set before the first statement of a transaction", settings.BlockingTimeout)
+	errKeyOutsideTransaction = sqlstate.NewError(sqlstate.NoActiveTransaction,
+		"%s has no effect, because its transaction ended without a statement", idempotencyKeySetting).
+		WithHint("Set the key after BEGIN, or send it in one query or batch with the statements that it covers.")
+	errSecondKey = sqlstate.NewError(sqlstate.ActiveTransaction, "%s cannot change after a write of its transaction", idempotencyKeySetting)
+)
+
 func (c *connection) executeSessionCommand(run *execution) (err error) {
 	tag := run.Tag
 	switch run.Kind {
@@ -47,9 +56,15 @@ func (c *connection) executeSessionCommand(run *execution) (err error) {
 	return err
 }
 
+func (c *connection) appendWarning(code sqlstate.Code, message string) {
+	if !c.settings.Current.SuppressesWarnings {
+		c.output.buffer = wire.AppendWarning(c.output.buffer, code, message)
+	}
+}
+
 func (c *connection) beginBlock(begin *command.Command) error {
 	if c.transaction.status == statusInBlock {
-		c.output.buffer = wire.AppendWarning(c.output.buffer, sqlstate.ActiveTransaction, "there is already a transaction in progress")
+		c.appendWarning(sqlstate.ActiveTransaction, "there is already a transaction in progress")
 	}
 	if c.transaction.status = statusInBlock; begin.Name == "" {
 		return nil
@@ -60,7 +75,7 @@ func (c *connection) beginBlock(begin *command.Command) error {
 // endBlock runs COMMIT or ROLLBACK. COMMIT of a failed block rolls back, which its tag shows.
 func (c *connection) endBlock(kind command.Kind) (tag string, err error) {
 	if c.transaction.status == statusIdle {
-		c.output.buffer = wire.AppendWarning(c.output.buffer, sqlstate.NoActiveTransaction, "there is no transaction in progress")
+		c.appendWarning(sqlstate.NoActiveTransaction, "there is no transaction in progress")
 	}
 	if kind == command.KindCommit && c.transaction.status != statusFailed {
 		return "COMMIT", c.commitTransaction()
@@ -82,7 +97,7 @@ func (c *connection) getSetting(name string) (string, error) {
 // changeSetting retains neither string.
 func (c *connection) changeSetting(name, value string, isLocal bool) error {
 	if name == settings.BlockingTimeout && c.transaction.interactive != nil {
-		return sqlstate.NewError(sqlstate.ActiveTransaction, "%s must be set before the first statement of a transaction", name)
+		return errLateBlockingTimeout
 	}
 	if name != idempotencyKeySetting {
 		return c.settings.SetValue(name, value, isLocal)
@@ -91,13 +106,16 @@ func (c *connection) changeSetting(name, value string, isLocal bool) error {
 		return sqlstate.NewError(sqlstate.InvalidParameterValue, "idempotency key of %d bytes exceeds the limit of %d bytes",
 			len(value), query.MaxIdempotencyKeyBytes)
 	}
+	if key := c.transaction.idempotencyKey; c.transaction.hasWrite && len(key) > 0 && string(key) != value {
+		return errSecondKey
+	}
 	c.transaction.idempotencyKey, c.transaction.isKeyLocal = append(c.transaction.idempotencyKey[:0], value...), isLocal
 	return nil
 }
 
-// resetSetting resets all settings if name is empty.
+// resetSetting resets all settings if name is empty. A key that covers a write lasts until the transaction ends.
 func (c *connection) resetSetting(name string, isLocal bool) error {
-	if name == "" || name == idempotencyKeySetting {
+	if (name == "" || name == idempotencyKeySetting) && !c.transaction.hasWrite {
 		c.transaction.idempotencyKey = c.transaction.idempotencyKey[:0]
 	}
 	if name == idempotencyKeySetting {

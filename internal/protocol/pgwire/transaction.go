@@ -41,7 +41,7 @@ type transaction struct {
 	// activeCursor is the cursor whose call of interactive.Run is suspended, or nil.
 	activeCursor *cursor
 
-	// idempotencyKey outlives a committed transaction without statements, unless isKeyLocal.
+	// idempotencyKey ends with the transaction, because a pooler may then give the connection to another client.
 	idempotencyKey []byte
 	isKeyLocal     bool
 }
@@ -65,10 +65,14 @@ func (c *connection) executeCommand(run *execution) error {
 	if err := c.transaction.checkCommand(run.Kind); err != nil {
 		return err
 	}
+	run.settings = c.settings.Current
 	if run.Kind != command.KindSQL {
 		return c.executeSessionCommand(run)
 	}
 	if err := c.authorizeStatement(run.IsWrite); err != nil {
+		return err
+	}
+	if err := c.separateTimeouts(run); err != nil {
 		return err
 	}
 	run.isBatched = c.settings.Current.IsBatched && run.IsUpdateOrDelete()
@@ -82,6 +86,18 @@ func (c *connection) executeCommand(run *execution) error {
 	return nil
 }
 
+// separateTimeouts keeps run from replacing the timeouts of the queued statements, which share one request.
+func (c *connection) separateTimeouts(run *execution) error {
+	switch queued := c.queue.settings; {
+	case c.queue.isEmpty():
+	case c.queue.hasWrite && queued.BlockingTimeout != run.settings.BlockingTimeout:
+		return errLateBlockingTimeout
+	case queued.StatementTimeout != run.settings.StatementTimeout:
+		return c.runQueueInteractively()
+	}
+	return nil
+}
+
 // completeStatements handles Sync and the end of a simple query.
 func (c *connection) completeStatements() error {
 	if c.transaction.status == statusIdle {
@@ -91,6 +107,10 @@ func (c *connection) completeStatements() error {
 }
 
 func (c *connection) commitTransaction() error {
+	if t := &c.transaction; len(t.idempotencyKey) > 0 && !t.hasStatements && (t.status == statusIdle || !t.isKeyLocal) {
+		c.endTransaction(false)
+		return errKeyOutsideTransaction
+	}
 	err := c.runQueue()
 	if err != nil {
 		return err
@@ -122,9 +142,7 @@ func (c *connection) endTransaction(isCommitted bool) {
 	if isCommitted && t.changesSchema {
 		c.server.plans.ForgetSchema()
 	}
-	if t.hasStatements || t.isKeyLocal || !isCommitted {
-		t.idempotencyKey = t.idempotencyKey[:0]
-	}
+	t.idempotencyKey = t.idempotencyKey[:0]
 	t.status, t.savepoints, t.unsentSavepoints = statusIdle, nil, nil
 	t.hasStatements, t.hasWrite, t.changesSchema = false, false, false
 	c.encoder.run = execution{}

@@ -1,6 +1,7 @@
 package translate
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -38,6 +39,12 @@ type audit struct {
 	finding *sqlstate.Error
 }
 
+// auditResult is what the definitions that a write runs add to its translation.
+type auditResult struct {
+	formColumns []*formColumn
+	timeZoneUse string
+}
+
 // runAuditStep runs step. An audit ignores its errors, which SQLite either accepts or reports itself.
 func (t *translator) runAuditStep(step func()) {
 	if t.audit == nil {
@@ -71,20 +78,21 @@ func (t *translator) checkStoredDefinitions(relation *Relation, events eventSet)
 	required := relation.auditResults[events].Load()
 	if required == nil {
 		search := &audit{visitedEvents: map[*Relation]eventSet{}}
-		ownColumns, aliasCount := t.formColumns, t.aliasCount
-		t.formColumns = nil
+		ownColumns, ownZoneUse, aliasCount := t.formColumns, t.timeZoneUse, t.aliasCount
+		t.formColumns, t.timeZoneUse = nil, ""
 		t.auditRelation(search, relation, events)
 		if search.finding != nil {
 			panic(search.finding)
 		}
 		t.addWork(0) // The audit has ignored any excess.
-		auditedColumns := t.formColumns
-		required, t.formColumns, t.aliasCount = &auditedColumns, ownColumns, aliasCount
+		required = &auditResult{t.formColumns, t.timeZoneUse}
+		t.formColumns, t.timeZoneUse, t.aliasCount = ownColumns, ownZoneUse, aliasCount
 		if t.catalogError == nil {
 			relation.auditResults[events].Store(required)
 		}
 	}
-	t.requireStoredForms(*required...)
+	t.requireStoredForms(required.formColumns...)
+	t.timeZoneUse = cmp.Or(t.timeZoneUse, required.timeZoneUse)
 }
 
 // auditView requires the columns that a translated view compares, and returns its fields with their origins.

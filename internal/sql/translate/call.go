@@ -3,6 +3,7 @@ package translate
 import (
 	"strings"
 
+	"quorate/internal/sql/function"
 	"quorate/internal/sql/sqlstate"
 	"quorate/internal/sql/syntax"
 	"quorate/internal/sql/types"
@@ -55,6 +56,10 @@ func (t *translator) lowerCall(e *syntax.Expression, s *scope) operand {
 	if isAggregate(e) {
 		s.isAggregated, s.ungrouped = true, s.ungrouped[:referenceCount]
 	}
+	if t.audit != nil && e.Name == function.Prefix+"to_timestamptz" && len(c.arguments) == 1 && c.arguments[0].Kind == types.Timestamptz {
+		return canonicalize(c.arguments[0])
+	}
+	t.recordZonedCall(strings.TrimPrefix(e.Name, function.Prefix), c.arguments...) // For stored definitions.
 	if lower, found := signatures[e.Name]; found {
 		return lower(t, c)
 	}

@@ -160,7 +160,9 @@ func (t *translator) prepareComparison(operator string, values []operand) {
 	t.requireFormsOfFilter(values...)
 	bound, needsOrder := storedBounds[operator]
 	keepsDate := first.Kind == types.Date && first.owner != nil && isTimestamp(common.Kind)
-	if !keepsDate {
+	if keepsDate {
+		t.recordZonedConversion(first, common.Kind)
+	} else {
 		first = t.convertForComparison(first, common)
 	}
 	values[0] = t.prepareKey(first, needsOrder)

@@ -43,6 +43,7 @@ func castWithSQLite(value operand, typeName string, kind types.Kind) operand {
 
 // convertKind converts value as a cast does. It fails if there is no such cast.
 func (t *translator) convertKind(value operand, kind types.Kind) operand {
+	t.recordZonedConversion(value, kind)
 	switch source := value.Kind; {
 	case kind == types.Any:
 		return convertToDynamic(value)

@@ -102,8 +102,10 @@ func (t *translator) lowerLiteral(token syntax.Token) operand {
 	case token.IsAny("TRUE", "FALSE"):
 		return newConstant(newType(types.Boolean), types.NewBoolean(token.Is("TRUE")))
 	case token.Is("CURRENT_DATE"):
+		t.timeZoneUse = "CURRENT_DATE"
 		return operand{valueType: newType(types.Date), sql: token.Text, clockKeyword: token.Text}
 	case token.Is("CURRENT_TIME"):
+		t.timeZoneUse = "CURRENT_TIME"
 		return operand{valueType: newType(types.Time), sql: token.Text, clockKeyword: token.Text}
 	default:
 		return operand{valueType: newType(types.Timestamptz), sql: nowSQL, clockKeyword: token.Text}

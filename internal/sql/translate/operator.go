@@ -113,7 +113,7 @@ func (t *translator) computeArithmetic(operator string, left, right operand) ope
 	kind := max(left.Kind, right.Kind)
 	switch {
 	case kind > types.Float:
-		return computeTypedArithmetic(operator, left, right)
+		return t.computeTypedArithmetic(operator, left, right)
 	case kind <= types.Integer && min(left.Kind, right.Kind) == types.Any:
 		result := formatInfix(types.Any, left, operator, right)
 		result.likelyKind = types.Numeric
@@ -140,7 +140,7 @@ func (t *translator) prepareNumber(value operand, kind types.Kind) operand {
 }
 
 // computeTypedArithmetic handles the operands that are not both numbers.
-func computeTypedArithmetic(operator string, left, right operand) operand {
+func (t *translator) computeTypedArithmetic(operator string, left, right operand) operand {
 	if operator == "+" && right.Kind.HasDate() || operator == "*" && right.Kind == types.Interval {
 		left, right = right, left
 	}
@@ -149,14 +149,14 @@ func computeTypedArithmetic(operator string, left, right operand) operand {
 	case isAdditive && left.Kind == types.Date && right.Kind == types.Integer:
 		return callScalar("date_"+name, types.Date, left, right)
 	case isAdditive && left.Kind.HasDate() && right.Kind == types.Interval:
-		return callScalar("timestamp_"+name, max(left.Kind, types.Timestamp), left, right)
+		return t.callZonedScalar("timestamp_"+name, max(left.Kind, types.Timestamp), left, right)
 	case left.Kind == types.Interval && (isAdditive && right.Kind == types.Interval || operator == "*" && right.Kind == types.Integer):
 		return callScalar("interval_"+name, types.Interval, left, right)
 	case operator != "-":
 	case left.Kind == types.Date && right.Kind == types.Date:
 		return callScalar("date_difference", types.Integer, left, right)
 	case left.Kind.HasDate() && right.Kind.HasDate():
-		return callScalar("timestamp_difference", types.Interval, left, right)
+		return t.callZonedScalar("timestamp_difference", types.Interval, left, right)
 	case left.Kind == types.Time && right.Kind == types.Time:
 		return callScalar("time_difference", types.Interval, left, right)
 	case left.Kind == types.JSONB && (right.Kind == types.Text || right.Kind == types.Integer):

@@ -25,7 +25,7 @@ type Relation struct {
 	// hasIndexExpression is set if an index is partial or has a key that is no column.
 	hasIndexExpression bool
 	// auditResults holds, for each eventSet for which checkStoredDefinitions has succeeded, the columns that it requires.
-	auditResults [eventDelete << 1]atomic.Pointer[[]*formColumn]
+	auditResults [eventDelete << 1]atomic.Pointer[auditResult]
 }
 
 type trigger struct {

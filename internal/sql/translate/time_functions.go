@@ -25,7 +25,7 @@ func lowerDateTrunc(t *translator, c *call) operand {
 	if c.arguments[1].Kind == types.Timestamp {
 		kind = types.Timestamp
 	}
-	return callScalar("timestamp_trunc", kind, t.convertKind(c.arguments[0], types.Text), t.convertKind(c.arguments[1], kind))
+	return t.callZonedScalar("timestamp_trunc", kind, t.convertKind(c.arguments[0], types.Text), t.convertKind(c.arguments[1], kind))
 }
 
 func lowerExtract(t *translator, c *call) operand {
@@ -33,10 +33,12 @@ func lowerExtract(t *translator, c *call) operand {
 	switch {
 	case source.Kind == types.Interval, source.Kind == types.Date && c.name == "extract":
 		name = source.Kind.String() + "_extract"
+	case source.Kind == types.Date, source.Kind == types.Timestamp:
+		source = t.convertKind(source, types.Timestamp)
 	default:
 		source = t.convertKind(source, types.Timestamptz)
 	}
-	result := callScalar(name, types.Numeric, t.convertKind(c.arguments[0], types.Text), source)
+	result := t.callZonedScalar(name, types.Numeric, t.convertKind(c.arguments[0], types.Text), source)
 	if c.name == "date_part" {
 		return t.convertKind(result, types.Float)
 	}

@@ -55,6 +55,8 @@ type Result struct {
 	NeedsLiterals bool
 	// HasReturningStar is set if RETURNING contains a *. SQLite then reports the names in Columns.
 	HasReturningStar bool
+	// TimeZoneUse describes an operation whose result depends on the time zone of the session, if there is one.
+	TimeZoneUse string
 	// Precondition is that of query.Statement. It scans the tables of ScannedColumns, which lack a form index.
 	Precondition   string
 	ScannedColumns []ColumnName
@@ -80,6 +82,7 @@ func Translate(text string, statement syntax.Statement, parameters []Parameter, 
 		t.parameters[index].Kind = cmp.Or(t.parameters[index].Kind, types.Text)
 	}
 	result.Parameters, result.NeedsLiterals, result.HasReturningStar = t.parameters, t.needsLiterals, t.hasReturningStar
+	result.TimeZoneUse = t.timeZoneUse
 	return result, cmp.Or(t.catalogError, err)
 }
 
@@ -90,6 +93,7 @@ type translation struct {
 	parameters       []Parameter
 	needsLiterals    bool
 	hasReturningStar bool
+	timeZoneUse      string
 	work, depth      int
 	// expansion reserves memory for the work beyond coveredWork.
 	expansion   memory.Reservation

@@ -201,6 +201,7 @@ func (t *translator) lowerInsertedRows(insert *syntax.Insert, target writeTarget
 		case insert.Columns == nil && tree != nil:
 			targets = append(targets, column)
 		case column.definition != nil && !slices.Contains(targets, column):
+			t.recordZonedDefault(column)
 			if value, isNeeded := t.lowerOmittedValue(column, target.table.text); isNeeded {
 				omittedFields, omittedValues = append(omittedFields, column), append(omittedValues, value)
 			}

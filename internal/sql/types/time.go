@@ -133,6 +133,15 @@ func (k Kind) scanTime(text []byte) (local time.Time, offset time.Duration, err 
 	return local, offset, err
 }
 
+// HasUTCOffset reports whether anything follows the date and the time of day in the text of a timestamp.
+func HasUTCOffset(text []byte) bool {
+	p := timeParser{rest: codec.AliasString(bytes.TrimSpace(text))}
+	if p.readDate(); p.acceptByte("Tt ") && p.countDigits() > 0 {
+		p.readClock()
+	}
+	return p.rest != ""
+}
+
 func (k Kind) parseTime(text []byte) (query.Value, error) {
 	local, offset, err := k.scanTime(text)
 	switch {

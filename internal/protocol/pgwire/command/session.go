@@ -30,6 +30,8 @@ func (p *parser) parseSessionCommand(verb syntax.Token) Command {
 		return p.parseSavepoint(KindRelease, "RELEASE", "RELEASE ")
 	case verb.Is("SET"):
 		return p.parseSet()
+	case verb.Is("RESET") && (p.acceptSequence("SESSION", "AUTHORIZATION") || p.acceptToken("ROLE")):
+		return Command{Kind: KindIgnored, Tag: "RESET"}
 	case verb.Is("RESET"):
 		return Command{Kind: KindReset, Tag: "RESET", Name: p.parseSettingName()}
 	case verb.Is("SHOW"):
@@ -39,8 +41,8 @@ func (p *parser) parseSessionCommand(verb syntax.Token) Command {
 			return Command{Kind: KindDeallocate, Tag: "DEALLOCATE ALL"}
 		}
 		return Command{Kind: KindDeallocate, Tag: "DEALLOCATE", Name: p.parseIdentifier()}
-	case verb.Is("DISCARD") && p.acceptToken("ALL"):
-		return Command{Kind: KindDiscardAll, Tag: "DISCARD ALL"}
+	case verb.Is("DISCARD"):
+		return p.parseDiscard()
 	case verb.Is("CLOSE") && p.acceptToken("ALL"):
 		return Command{Kind: KindCloseAll, Tag: "CLOSE CURSOR ALL"}
 	case verb.Is("UNLISTEN"):
@@ -49,6 +51,19 @@ func (p *parser) parseSessionCommand(verb syntax.Token) Command {
 	default:
 		return Command{}
 	}
+}
+
+// parseDiscard relies on a session having no temporary tables, no sequence state and no outdated plans.
+func (p *parser) parseDiscard() Command {
+	switch {
+	case p.acceptToken("ALL"):
+		return Command{Kind: KindDiscardAll, Tag: "DISCARD ALL"}
+	case p.acceptToken("TEMP", "TEMPORARY"):
+		return Command{Kind: KindIgnored, Tag: "DISCARD TEMP"}
+	}
+	command := Command{Kind: KindIgnored, Tag: "DISCARD " + strings.ToUpper(p.token.Text)}
+	p.requireCondition(p.acceptToken("PLANS", "SEQUENCES"))
+	return command
 }
 
 func (p *parser) parseSavepoint(kind Kind, tag, sqlPrefix string) Command {
@@ -81,6 +96,9 @@ func (p *parser) parseSet() Command {
 	command := Command{Kind: KindSet, Tag: "SET"}
 	if p.acceptSequence("SESSION", "CHARACTERISTICS", "AS", "TRANSACTION") {
 		return p.parseTransactionModes(command, settings.DefaultTransactionReadOnly)
+	}
+	if p.acceptSequence("SESSION", "AUTHORIZATION", "DEFAULT") || p.acceptSequence("ROLE", "NONE") {
+		return Command{Kind: KindIgnored, Tag: "SET"} // A session always has the user that authenticated.
 	}
 	command.IsLocal = !p.acceptToken("SESSION") && p.acceptToken("LOCAL")
 	if p.acceptToken("TRANSACTION") {

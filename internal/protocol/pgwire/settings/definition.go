@@ -23,6 +23,8 @@ const (
 	idleSessionTimeout         = "idle_session_timeout"
 	statementTimeout           = "statement_timeout"
 	idleTransactionTimeout     = "idle_in_transaction_session_timeout"
+	timeZone                   = "timezone"
+	clientMinMessages          = "client_min_messages"
 	inHotStandby               = "in_hot_standby"
 )
 
@@ -45,6 +47,7 @@ var definitions = map[string]definition{
 	idleSessionTimeout:         {"", "0", normalizeDuration},
 	BlockingTimeout:            {"", serverDefault, normalizeBlockingTimeout},
 	batched:                    {"", "off", normalizeBool},
+	clientMinMessages:          {"", "notice", normalizeMessageLevel},
 	"application_name":         {"application_name", "", keepValue},
 
 	inHotStandby:            {"", "", nil},
@@ -58,7 +61,7 @@ var definitions = map[string]definition{
 	// Other values of these would change the meaning of data, so they are refused.
 	"client_encoding":             {"client_encoding", "UTF8", requireValue("UTF8", "utf-8", "'utf-8'", "unicode", "sql_ascii")},
 	"datestyle":                   {"DateStyle", "ISO, MDY", normalizeDateStyle},
-	"timezone":                    {"TimeZone", "UTC", requireValue("UTC", "etc/utc", "gmt", "0", "+00:00", "local")},
+	timeZone:                      {"TimeZone", serverTimeZone, normalizeTimeZone},
 	"standard_conforming_strings": {"standard_conforming_strings", "on", requireValue("on", "true")},
 	"intervalstyle":               {"IntervalStyle", "postgres", requireValue("postgres")},
 	"extra_float_digits":          {"", "1", requireValue("1", "2", "3")},
@@ -71,7 +74,6 @@ var definitions = map[string]definition{
 	"synchronous_commit":            {"", "on", replaceValue("on")},
 
 	// Drivers and tools set these, and they have nothing to act on.
-	"client_min_messages":   {"", "notice", keepValue},
 	"lock_timeout":          {"", "0", normalizeDuration},
 	"escape_string_warning": {"", "on", normalizeBool},
 	"jit":                   {"", "off", normalizeBool},
@@ -91,6 +93,20 @@ func requireValue(supported string, synonyms ...string) func(string) (string, er
 		}
 		return supported, nil
 	}
+}
+
+// serverTimeZone is the zone in which every statement computes.
+const serverTimeZone = "UTC"
+
+var normalizeTimeZone = requireValue(serverTimeZone, strings.Fields(
+	"etc/utc uct etc/uct universal etc/universal zulu etc/zulu gmt etc/gmt gmt+00:00 gmt-00:00 0 +00:00")...)
+
+func normalizeMessageLevel(value string) (string, error) {
+	const levels = "debug5, debug4, debug3, debug2, debug1, debug, log, info, notice, warning, error"
+	if value = strings.ToLower(value); !slices.Contains(splitList(levels), value) {
+		return "", errors.New("expected one of " + levels)
+	}
+	return value, nil
 }
 
 func splitList(value string) []string {

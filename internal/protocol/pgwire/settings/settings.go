@@ -29,6 +29,11 @@ type Snapshot struct {
 	// BlockingTimeout and IsBatched have the meanings of the fields of query.Request.
 	BlockingTimeout time.Duration
 	IsBatched       bool
+	// ClientTimeZone is the zone other than UTC that the driver asked for at startup, until the client selects UTC.
+	// While it is set, a statement that depends on the time zone must fail.
+	ClientTimeZone string
+	// SuppressesWarnings is set if client_min_messages is error.
+	SuppressesWarnings bool
 }
 
 func newSnapshot(sessionValues, localValues map[string]string) *Snapshot {
@@ -43,6 +48,10 @@ func newSnapshot(sessionValues, localValues map[string]string) *Snapshot {
 	s.IdleSessionTimeout = parseDuration(getValue(idleSessionTimeout))
 	s.BlockingTimeout = parseBlockingTimeout(getValue(BlockingTimeout))
 	s.IsBatched = getValue(batched) == "on"
+	s.SuppressesWarnings = getValue(clientMinMessages) == "error"
+	if zone := getValue(timeZone); zone != serverTimeZone {
+		s.ClientTimeZone = zone
+	}
 	return s
 }
 
@@ -75,11 +84,17 @@ func New(parameters map[string]string, isLeader func() bool) (*Settings, error) 
 	if err != nil {
 		return nil, err
 	}
-	// JDBC sends the client's time zone unasked, and an offset with every timestamp. ParameterStatus tells
-	// it the real zone. Any other client names a zone only if its user did.
+	// JDBC sends the time zone of its JVM unasked, so that zone must not fail the connection. Any other
+	// client names a zone only if its user did.
 	isJDBC := parameters["DateStyle"] == "ISO"
 	for name, value := range parameters {
-		if name != "options" && (name != "TimeZone" || !isJDBC) {
+		switch {
+		case name == "TimeZone" && isJDBC:
+			normalized, _ := normalizeTimeZone(value)
+			if err := s.storeValue(timeZone, cmp.Or(normalized, value), false); err != nil {
+				return nil, err
+			}
+		case name != "options":
 			values[name] = value
 		}
 	}
@@ -122,6 +137,8 @@ func (s *Settings) GetValue(name string) (string, error) {
 	switch name {
 	case inHotStandby:
 		return formatBool(!s.isLeader()), nil
+	case timeZone:
+		return serverTimeZone, nil
 	case TransactionReadOnly:
 		return formatBool(s.Current.IsReadOnly || !s.isLeader()), nil
 	}
@@ -139,6 +156,9 @@ func newUnknownSettingError(name string) error {
 // SetValue changes a setting, until the end of the transaction if isLocal is set. A name with a
 // prefix other than "quorate." defines a custom setting. SetValue retains neither string.
 func (s *Settings) SetValue(name, value string, isLocal bool) error {
+	if name == timeZone && strings.EqualFold(value, "local") {
+		return s.ResetValue(timeZone, isLocal)
+	}
 	setting, found := definitions[name]
 	if !found {
 		if !strings.Contains(name, ".") || strings.HasPrefix(name, "quorate.") {
@@ -173,13 +193,19 @@ func (s *Settings) storeValue(name, value string, isLocal bool) error {
 }
 
 // ResetValue restores the value that a setting had at the start of the session. An empty name
-// stands for all settings.
+// stands for all settings but the access mode of the transaction.
 func (s *Settings) ResetValue(name string, isLocal bool) error {
 	if name == "" {
-		s.Current = s.initial
+		accessMode, hasAccessMode := s.Current.localValues[TransactionReadOnly]
+		if s.Current = s.initial; hasAccessMode {
+			return s.storeValue(TransactionReadOnly, accessMode, true)
+		}
 		return nil
 	}
 	value, _ := s.initial.findValue(name)
+	if name == timeZone {
+		return s.storeValue(timeZone, value, isLocal)
+	}
 	if name == TransactionReadOnly {
 		value = formatBool(s.initial.IsReadOnly)
 	}

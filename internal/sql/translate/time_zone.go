@@ -1,0 +1,79 @@
+package translate
+
+import (
+	"strings"
+
+	"quorate/internal/sql/syntax"
+	"quorate/internal/sql/types"
+)
+
+// Every operation computes in UTC. The methods in this file find those for which PostgreSQL would use
+// the time zone of the session, and record one in Result.TimeZoneUse.
+
+func (t *translator) recordZonedConversion(value operand, kind types.Kind) {
+	switch {
+	case value.Kind == kind, value.isNull(), kind == types.Any:
+	case value.Kind != types.Timestamptz && kind != types.Timestamptz:
+	case value.form == formUntyped && value.isPlaceholder(): // The caller checks the bound value.
+	case value.Kind == types.Text && value.constant != nil && types.HasUTCOffset(value.constant.Bytes()):
+	case value.Kind == types.Text:
+		t.timeZoneUse = "a timestamptz without a UTC offset"
+	default:
+		t.timeZoneUse = "the conversion of " + value.Kind.String() + " to " + kind.String()
+	}
+}
+
+// recordZonedCall inspects a call of the element of function.Scalars with the given name.
+func (t *translator) recordZonedCall(name string, arguments ...operand) {
+	zonedCount := 0
+	for _, argument := range arguments {
+		if argument.Kind == types.Timestamptz {
+			zonedCount++
+		}
+	}
+	if zonedCount != 1 {
+		return
+	}
+	switch name {
+	case "to_date", "to_time", "to_timestamp", "format_timestamptz":
+		t.timeZoneUse = "a conversion of timestamptz"
+	case "timestamp_trunc", "timestamp_extract":
+		if unit := arguments[0].constant; unit == nil || !zoneIndependentUnits[strings.ToLower(string(unit.Bytes()))] {
+			t.timeZoneUse = "date_trunc or extract on a timestamptz"
+		}
+	case "timestamp_difference":
+		t.timeZoneUse = "the difference between a timestamptz and a date or timestamp"
+	case "timestamp_add", "timestamp_subtract":
+		if !hasFixedLength(arguments[len(arguments)-1]) {
+			t.timeZoneUse = "timestamptz arithmetic with an interval that may have days or months"
+		}
+	}
+}
+
+var zoneIndependentUnits = indexByName(map[string]bool{"epoch second seconds millisecond milliseconds microsecond microseconds": true})
+
+func hasFixedLength(interval operand) bool {
+	if interval.constant == nil {
+		return false
+	}
+	duration, err := types.ReadDuration(*interval.constant)
+	return err == nil && duration.Days == 0 && duration.Months == 0
+}
+
+// callZonedScalar is callScalar for a function on timestamps.
+func (t *translator) callZonedScalar(name string, resultKind types.Kind, arguments ...operand) operand {
+	t.recordZonedCall(name, arguments...)
+	return callScalar(name, resultKind, arguments...)
+}
+
+// recordZonedDefault inspects the default of a column that an INSERT omits. A stored default of these
+// kinds is a string constant unless it reads the clock.
+func (t *translator) recordZonedDefault(column *field) {
+	tree := column.definition.Default
+	if tree == nil || column.Kind != types.Date && column.Kind != types.Time && column.Kind != types.Timestamp {
+		return
+	}
+	if tree = removeParentheses(tree); tree.Kind != syntax.ExpressionLiteral || tree.Token.Kind == syntax.KindWord && !tree.Token.Is("NULL") {
+		t.timeZoneUse = "the default of column " + syntax.QuoteIdentifier(column.name)
+	}
+}
