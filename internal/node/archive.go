@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"quorate/api"
-	"quorate/internal/consensus/replica"
 	"quorate/internal/consensus/replicator"
 	"quorate/internal/node/archiver"
 	"quorate/internal/platform/timeutil"
@@ -39,7 +38,7 @@ func (n *Node) openArchiver() error {
 
 func (n *Node) setArchiveVeto(veto string) {
 	n.archiveVeto.Store(&veto)
-	n.replicator.Update(func(core *replica.Replica) { core.SuspendBootstrap(veto != "") })
+	n.replicator.SuspendBootstrap(veto != "")
 }
 
 func (n *Node) getArchiveVeto() string {

@@ -11,7 +11,6 @@ import (
 	"quorate/internal/consensus/membership"
 	"quorate/internal/consensus/raft"
 	"quorate/internal/consensus/raftlog"
-	"quorate/internal/consensus/replica"
 	"quorate/internal/consensus/replicator"
 	"quorate/internal/node/archiver"
 	"quorate/internal/platform/timeutil"
@@ -84,10 +83,7 @@ func (n *Node) fetchEntries(ctx context.Context, member membership.Member, reque
 	return entries, err
 }
 
-func (n *Node) getLogState() (state raft.State) {
-	n.replicator.Update(func(core *replica.Replica) { state = core.State() })
-	return state
-}
+func (n *Node) getLogState() raft.State { return n.replicator.GetLogState() }
 
 // readCommittedEntries returns nothing unless this node stores request.First and knows that it has committed.
 func (n *Node) readCommittedEntries(ctx context.Context, request entryRange) ([]archive.Entry, error) {

@@ -6,7 +6,6 @@ import (
 
 	"quorate/internal/consensus/membership"
 	"quorate/internal/consensus/raft"
-	"quorate/internal/consensus/replica"
 	"quorate/internal/query"
 )
 
@@ -41,7 +40,7 @@ func (n *Node) advanceTransfer(_ context.Context, request transferRequest) (_ no
 	if request.Target == n.self.NodeID || request.Target == "" && request.Former != n.self.NodeID {
 		return none{}, nil
 	}
-	n.replicator.Update(func(core *replica.Replica) { err = core.TransferLeadership(request.Target) })
+	err = n.replicator.TransferLeadership(request.Target)
 	if errors.Is(err, raft.ErrNoTransferTarget) {
 		return none{}, query.NewError(query.ClassInvalid, "%v", err)
 	}

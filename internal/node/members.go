@@ -151,7 +151,7 @@ func (n *Node) advanceMemberChange(step func(*replica.Replica) autopilot.Result)
 	n.changeMutex.Lock()
 	defer n.changeMutex.Unlock()
 	for deadline := time.Now().Add(n.config.ElectionTimeout); ; time.Sleep(changePollInterval) {
-		n.replicator.Update(func(core *replica.Replica) { result = step(core) })
+		result = n.replicator.ChangeMembers(step)
 		if result.Outcome != autopilot.OutcomePending || time.Now().After(deadline) {
 			return result
 		}

@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 
-	"quorate/internal/consensus/replica"
 	"quorate/internal/query"
 	"quorate/internal/sql/writer"
 )
@@ -20,14 +19,12 @@ func markAsRetry(request *query.Request, sinceIndex uint64) *query.Request {
 }
 
 // checkRetryIndex refuses a mark beyond the end of the log, which cannot bound an earlier attempt.
-func (n *Node) checkRetryIndex(sinceIndex uint64) (err error) {
+func (n *Node) checkRetryIndex(sinceIndex uint64) error {
 	if sinceIndex <= n.machine.Writer.GetCommittedIndex()+1 {
 		return nil
 	}
-	n.replicator.Update(func(core *replica.Replica) {
-		if state := core.State(); state.IsLeader && sinceIndex > uint64(state.LastIndex)+1 {
-			err = writer.NewLateRetryError(sinceIndex)
-		}
-	})
-	return err
+	if state := n.replicator.GetLogState(); state.IsLeader && sinceIndex > uint64(state.LastIndex)+1 {
+		return writer.NewLateRetryError(sinceIndex)
+	}
+	return nil
 }

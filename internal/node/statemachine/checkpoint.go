@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"quorate/internal/consensus/raft"
-	"quorate/internal/consensus/replica"
 	"quorate/internal/storage/pagestore"
 )
 
@@ -68,9 +67,5 @@ func (m *Machine) compactLog() {
 	checkpointIndex := raft.Index(m.Store.LastCheckpoint().Index)
 	forcedIndex := min(checkpointIndex, m.options.Log.FindCompactionIndex(maxLogBytes))
 	desiredIndex := min(checkpointIndex, m.options.Log.FindCompactionIndex(retainedLogBytes))
-	m.replicator.Update(func(core *replica.Replica) {
-		core.ReportCheckpoint(checkpointIndex)
-		core.Compact(forcedIndex, true)
-		core.Compact(m.limitCompaction(desiredIndex), false)
-	})
+	m.replicator.CompactLog(checkpointIndex, forcedIndex, m.limitCompaction(desiredIndex))
 }

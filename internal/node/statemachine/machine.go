@@ -17,7 +17,6 @@ import (
 
 	"quorate/api"
 	"quorate/internal/consensus/raft"
-	"quorate/internal/consensus/replica"
 	"quorate/internal/consensus/replicator"
 	"quorate/internal/node/pipeline"
 	"quorate/internal/node/upgrade"
@@ -121,7 +120,7 @@ func Open(source *replicator.Replicator, options Options) (*Machine, error) {
 		if err := m.setAside(); err != nil {
 			return nil, err
 		}
-		source.Update(func(core *replica.Replica) { core.SetDatabaseUsable(true) })
+		source.SetDatabaseUsable(true)
 		return Open(source, options)
 	}
 	if err != nil {
@@ -203,13 +202,7 @@ func (m *Machine) loadCheckpoint() (err error) {
 }
 
 // reportSnapshot tells the replica that the database holds the state of the last checkpoint.
-func (m *Machine) reportSnapshot() (err error) {
-	m.replicator.Update(func(core *replica.Replica) {
-		err = core.InstallSnapshot(m.local.position.Base)
-		core.SetDatabaseUsable(err == nil)
-	})
-	return err
-}
+func (m *Machine) reportSnapshot() error { return m.replicator.InstallSnapshot(m.local.position.Base) }
 
 // setAside closes a database of another cluster and renames it, since it may be the last copy.
 func (m *Machine) setAside() error {
@@ -241,10 +234,7 @@ func (m *Machine) Close() error {
 	return errors.Join(m.Writer.Close(), m.Store.Close())
 }
 
-func (m *Machine) getReplicaState() (state raft.State) {
-	m.replicator.Update(func(core *replica.Replica) { state = core.State() })
-	return state
-}
+func (m *Machine) getReplicaState() raft.State { return m.replicator.GetLogState() }
 
 // AcquireVersion waits until the latest version has at least minimumIndex and pins it.
 func (m *Machine) AcquireVersion(ctx context.Context, minimumIndex uint64) (*pagestore.Version, error) {

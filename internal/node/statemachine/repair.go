@@ -10,7 +10,6 @@ import (
 
 	"quorate/api"
 	"quorate/internal/consensus/raft"
-	"quorate/internal/consensus/replica"
 	"quorate/internal/storage/pagestore"
 	"quorate/internal/storage/snapshot"
 )
@@ -62,7 +61,7 @@ func (m *Machine) GetSnapshotProgress() *api.CatchUp { return m.snapshotProgress
 func (m *Machine) GetSnapshotCount() int { return int(m.snapshotCount.Load()) }
 
 func (m *Machine) suspendReplica() {
-	m.replicator.Update(func(core *replica.Replica) { core.SetDatabaseUsable(false) })
+	m.replicator.SetDatabaseUsable(false)
 }
 
 // fetchSnapshotIfNeeded tries each source once. It returns only errors that must stop the node.
@@ -70,9 +69,7 @@ func (m *Machine) fetchSnapshotIfNeeded(ctx context.Context) error {
 	if m.GetDamage() != nil {
 		m.suspendReplica()
 	}
-	var need raft.SnapshotNeed
-	var isNeeded bool
-	m.replicator.Update(func(core *replica.Replica) { need, isNeeded = core.SnapshotNeed() })
+	need, isNeeded := m.replicator.GetSnapshotNeed()
 	if !isNeeded || len(need.Sources) == 0 {
 		return nil
 	}
@@ -139,7 +136,7 @@ func describeTransfer(progress snapshot.Progress, elapsed time.Duration) *api.Ca
 func (m *Machine) beginSnapshot(description pagestore.Description) error {
 	decoded, err := decodePosition(description)
 	if err == nil {
-		m.replicator.Update(func(core *replica.Replica) { err = core.BeginSnapshot(decoded.Base) })
+		err = m.replicator.BeginSnapshot(decoded.Base)
 	}
 	return err
 }

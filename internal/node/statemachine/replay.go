@@ -2,7 +2,6 @@ package statemachine
 
 import (
 	"quorate/internal/consensus/raft"
-	"quorate/internal/consensus/replica"
 	"quorate/internal/platform/memory"
 )
 
@@ -35,11 +34,9 @@ func (m *Machine) takeCommitted() (batch []raft.Entry, reservedBytes int64) {
 }
 
 func (m *Machine) takeEntries() (entries []raft.Entry, commitIndex raft.Index) {
-	m.replicator.Update(func(core *replica.Replica) {
-		entries = core.TakeCommitted(maxBatchBytes)
-		if m.isReplaying {
-			commitIndex = core.State().Commit
-		}
-	})
+	entries = m.replicator.TakeCommitted(maxBatchBytes)
+	if m.isReplaying {
+		commitIndex = m.replicator.GetLogState().Commit
+	}
 	return entries, commitIndex
 }
