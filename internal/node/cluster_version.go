@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"quorate/internal/peer/forward"
 	"quorate/internal/platform/timeutil"
 	"quorate/internal/sql/database"
 	"quorate/internal/storage/changeset"
@@ -18,6 +19,18 @@ const clusterVersion040 = 3
 
 // UsesRelease040 reports whether every member supports the messages and records that release 0.4.0 added.
 func (n *Node) UsesRelease040() bool { return n.machine.GetClusterVersion() >= clusterVersion040 }
+
+// supportsStatementOptions reports whether leader runs release 0.4.0 or later. The cluster version alone
+// would leave column types unenforced in the first second of a new cluster.
+func (n *Node) supportsStatementOptions(ctx context.Context, leader *forward.Client) (bool, error) {
+	if n.UsesRelease040() {
+		return true, nil
+	}
+	var report leaderReport
+	status := n.GetStatus()
+	err := leader.Call(ctx, methodReport, buildMemberReport(&status), &report)
+	return report.MaxClusterVersion >= clusterVersion040, err
+}
 
 // stopAtOutdatedPeer ends the node while an earlier release can still open its data directory.
 func (n *Node) stopAtOutdatedPeer(ctx context.Context) error {

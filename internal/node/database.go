@@ -60,5 +60,11 @@ func (n *Node) executeLocally(ctx context.Context, request *query.Request, now t
 		return writer.Result{}, err
 	}
 	command := writer.NewCommand(request, now)
+	if request.Batched && !n.UsesRelease040() { // The next leader must be able to decode the record of the job.
+		var err error
+		if command.Request.Statements, err = query.RemoveOptions(request.Statements); err != nil {
+			return writer.Result{}, err
+		}
+	}
 	return n.machine.Writer.Execute(ctx, &command)
 }

@@ -6,6 +6,7 @@ import (
 
 	"quorate/api"
 	"quorate/internal/platform/timeutil"
+	"quorate/internal/storage/changeset"
 )
 
 const reportInterval = 250 * time.Millisecond
@@ -27,6 +28,8 @@ type leaderReport struct {
 	// WriteCount and WriteSeconds total the writes that the leader has answered and their latencies.
 	WriteCount   uint64
 	WriteSeconds float64
+	// MaxClusterVersion is 0 from release 0.3.0.
+	MaxClusterVersion uint64
 
 	requestedAt  time.Time
 	hasSameUsers bool // UsersDigest equalled the local digest when the report arrived.
@@ -46,7 +49,7 @@ func (n *Node) buildReport() leaderReport {
 	status := n.GetStatus()
 	report := leaderReport{
 		Term: status.Term, CommitIndex: status.CommitIndex, FailureTolerance: status.FailureTolerance, Members: status.Members,
-		Archive: status.Archive,
+		Archive: status.Archive, MaxClusterVersion: changeset.LatestFormat,
 	}
 	report.WriteCount, report.WriteSeconds = n.machine.Writer.GetLatencyTotals()
 	if n.replicator.State().CanExecute {

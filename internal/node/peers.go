@@ -71,7 +71,7 @@ func (n *Node) dialSnapshotSource(ctx context.Context, address string) (net.Conn
 
 // newPeerClient returns a client that reaches only the given incarnation, whoever has its address.
 func (n *Node) newPeerClient(address string, incarnation membership.Incarnation) *forward.Client {
-	return forward.NewClient(func(ctx context.Context) (net.Conn, error) {
+	client := forward.NewClient(func(ctx context.Context) (net.Conn, error) {
 		connection, remote, err := n.transport.Dial(ctx, address, transport.StreamForward)
 		if err == nil && remote.Incarnation() != incarnation {
 			connection.Close()
@@ -79,6 +79,8 @@ func (n *Node) newPeerClient(address string, incarnation membership.Incarnation)
 		}
 		return connection, err
 	}, forwardConnectionCount)
+	client.SetOptionCheck(func(ctx context.Context) (bool, error) { return n.supportsStatementOptions(ctx, client) })
+	return client
 }
 
 // followState logs each change of leader or view and keeps the leader link current.

@@ -24,7 +24,7 @@ type Statement struct {
 	// Parameters are positional unless Names is set. The placeholders $N and ?N take
 	// Parameters[N-1] wherever they occur.
 	Parameters []Value
-	// Names is empty, or holds the name of each parameter without its prefix character.
+	// Names is empty, or holds the name of each parameter. A name without a prefix character matches any prefix.
 	Names []string
 	// DeniesSchemaChange fails SQL that would change the schema, with SQLITE_AUTH.
 	DeniesSchemaChange bool
@@ -36,6 +36,15 @@ type Statement struct {
 	Source string
 	// HasExtractedLiterals is set if Parameters are literals of Source, and so no part of the identity.
 	HasExtractedLiterals bool
+	// EnforcesTypes marks SQL that a client wrote in SQLite's dialect. The engine translates each of its
+	// statements that uses a typed table.
+	EnforcesTypes bool
+	// HasCounters makes SQL start with Counters instead of those that earlier statements of its request or
+	// transaction have left. They are no part of the identity.
+	HasCounters bool
+	// Analysis, if it is known, describes SQL. It is not encoded.
+	Analysis Analysis
+	Counters Counters
 }
 
 // Request is a list of statements. No other request interleaves with it, and all statements of a

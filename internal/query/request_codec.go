@@ -67,7 +67,9 @@ func readAliasedString(reader *codec.Reader) string { return codec.AliasString(r
 
 // RemoveTranslations returns statements as they identify a request. It does not modify its argument.
 func RemoveTranslations(statements []Statement) []Statement {
-	if !slices.ContainsFunc(statements, func(statement Statement) bool { return statement.Precondition != "" || statement.Source != "" }) {
+	if !slices.ContainsFunc(statements, func(statement Statement) bool {
+		return statement.Precondition != "" || statement.Source != "" || statement.HasOptions()
+	}) {
 		return statements
 	}
 	statements = slices.Clone(statements)
@@ -76,15 +78,21 @@ func RemoveTranslations(statements []Statement) []Statement {
 		if !statement.HasExtractedLiterals {
 			statements[index].Parameters, statements[index].Names = statement.Parameters, statement.Names
 		}
+		if names, isAmbiguous := removePrefixes(statements[index].Names); !isAmbiguous {
+			statements[index].Names = names
+		}
 	}
 	return statements
 }
 
-// AppendStatement appends the encoding of statement. Source, Precondition and DeniesSchemaChange each start with an
-// impossible name count before the real one, so a release that does not know them refuses the statement.
+// AppendStatement appends the encoding of statement. The options, Source, Precondition and DeniesSchemaChange each start
+// with an impossible name count before the real one, so a release that does not know them refuses the statement.
 func AppendStatement(buffer []byte, statement *Statement) []byte {
 	buffer = codec.AppendString(buffer, statement.SQL)
 	buffer = AppendValues(buffer, statement.Parameters)
+	if statement.HasOptions() {
+		buffer = appendOptions(codec.AppendUint(buffer, uint64(len(statement.Parameters))+4), statement)
+	}
 	if statement.Source != "" {
 		buffer = codec.AppendString(codec.AppendUint(buffer, uint64(len(statement.Parameters))+3), statement.Source)
 		buffer = codec.AppendBool(buffer, statement.HasExtractedLiterals)
@@ -110,6 +118,11 @@ func ReadStatement(reader *codec.Reader, statement *Statement) {
 	statement.Names = statement.Names[:0]
 	nameCount := reader.ReadUint()
 	statement.Source, statement.HasExtractedLiterals, statement.Precondition = "", false, ""
+	statement.EnforcesTypes, statement.HasCounters, statement.Counters, statement.Analysis = false, false, Counters{}, Analysis{}
+	if nameCount == uint64(len(statement.Parameters))+4 {
+		readOptions(reader, statement)
+		nameCount = reader.ReadUint()
+	}
 	if nameCount == uint64(len(statement.Parameters))+3 {
 		statement.Source, statement.HasExtractedLiterals = readAliasedString(reader), reader.ReadBool()
 		nameCount = reader.ReadUint()
@@ -128,6 +141,21 @@ func ReadStatement(reader *codec.Reader, statement *Statement) {
 	}
 	for range nameCount {
 		statement.Names = append(statement.Names, readAliasedString(reader))
+	}
+}
+
+func appendOptions(buffer []byte, statement *Statement) []byte {
+	buffer = codec.AppendBool(codec.AppendBool(buffer, statement.EnforcesTypes), statement.HasCounters)
+	if !statement.HasCounters {
+		return buffer
+	}
+	return codec.AppendInt(codec.AppendInt(buffer, statement.Counters.LastInsertID), statement.Counters.ChangeCount)
+}
+
+func readOptions(reader *codec.Reader, statement *Statement) {
+	statement.EnforcesTypes, statement.HasCounters = reader.ReadBool(), reader.ReadBool()
+	if statement.HasCounters {
+		statement.Counters = Counters{LastInsertID: reader.ReadInt(), ChangeCount: reader.ReadInt()}
 	}
 }
 

@@ -26,7 +26,7 @@ func testProtocol(t *testing.T, balancer *loadBalancer) {
 		"Values": testValues, "Describe": testDescribe, "Conditions": testConditions, "StoredSQL": testStoredSQL,
 		"Transactions": testTransactions, "Conflict": testConflict, "TransactionBatch": testTransactionBatch,
 		"Savepoints": testSavepoints, "Counters": testCounters, "TableRebuild": testTableRebuild, "Cursor": testCursor,
-		"IdempotencyKey": testIdempotencyKey,
+		"IdempotencyKey": testIdempotencyKey, "CountersAreState": testCountersAreState, "PragmaValues": testPragmaValues,
 	} {
 		t.Run(name, func(t *testing.T) { test(openStream(t, balancer.URL)) })
 	}
@@ -41,6 +41,7 @@ func testValues(s *testStream) {
 	newArgument := func(name, text string) object {
 		return object{"name": name, "value": object{"type": "text", "value": text}}
 	}
+	s.expectResults("x,y", newExecute(object{"sql": "SELECT :a, @a", "named_args": []any{newArgument(":a", "x"), newArgument("@a", "y")}}))
 	s.expectResults("x,y ok SQL_MANY_STATEMENTS 1 ok STREAM_CLOSED",
 		newExecute(object{"sql": "SELECT :a, @b", "named_args": []any{newArgument("b", "y"), newArgument(":a", "x")}}),
 		newExecute(object{"sql": "SELECT 1", "want_rows": false}), "SELECT 1; SELECT 2", "SELECT 1; -- end", object{"type": "close"}, "SELECT 1")
@@ -130,6 +131,25 @@ func testCounters(s *testStream) {
 	s.expectResults("ok", "BEGIN")
 	s.expectFragment(`"affected_row_count":1,"last_insert_rowid":"44"`,
 		newBatch(newStep("INSERT INTO crates DEFAULT VALUES", nil), newStep("ROLLBACK", nil)))
+}
+
+func testCountersAreState(s *testStream) {
+	s.expectResults("ok ok 2,3", newSequence(`CREATE TABLE parents (id INTEGER PRIMARY KEY); CREATE TABLE children (parent);
+		CREATE TABLE labels (name PRIMARY KEY, parent DEFAULT (last_insert_rowid())) WITHOUT ROWID;
+		INSERT INTO parents DEFAULT VALUES; PRAGMA foreign_keys=OFF; INSERT INTO parents DEFAULT VALUES;
+		INSERT INTO children VALUES (last_insert_rowid());
+		CREATE TRIGGER add_child AFTER INSERT ON parents BEGIN INSERT INTO children VALUES (last_insert_rowid()); END`),
+		"INSERT INTO parents DEFAULT VALUES", "SELECT group_concat(parent) FROM children")
+	s.expectResults("ok 3 3 ok 3 ok", "BEGIN", "INSERT INTO labels VALUES ('a', last_insert_rowid()) RETURNING parent",
+		"INSERT INTO labels (name) VALUES ('b') RETURNING parent", "INSERT OR IGNORE INTO parents VALUES (1)", "SELECT last_insert_rowid()", "COMMIT")
+	s.expectResults("ok 9,2", newSequence("INSERT INTO parents VALUES (9); UPDATE labels SET parent = 1; SELECT 1"), "SELECT last_insert_rowid(), changes()")
+	s.expectResults("ok 0", "INSERT INTO parents VALUES (0)", "SELECT last_insert_rowid()")
+}
+
+func testPragmaValues(s *testStream) {
+	for value, expected := range map[string]string{"0x1": "1", "0x100": "0", "1.5": "1", "+1": "1", "-1": "0", "256": "0", "'yes'": "1", "full": "0"} {
+		s.expectResults("ok "+expected, "PRAGMA foreign_keys="+value, "PRAGMA foreign_keys")
+	}
 }
 
 func testTableRebuild(s *testStream) {

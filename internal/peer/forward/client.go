@@ -28,6 +28,7 @@ type Client struct {
 	// connections[0] carries the large requests, so that they do not delay the others.
 	connections []atomic.Pointer[connection]
 	callPool    sync.Pool
+	options     optionSupport
 
 	// mutex orders the start of a connection with Close.
 	mutex      sync.Mutex
@@ -81,18 +82,22 @@ func (c *Client) roundTrip(ctx context.Context, call *call, results query.Result
 }
 
 // Query implements service.Database.
-func (c *Client) Query(ctx context.Context, request *query.Request, results query.ResultWriter) error {
+func (c *Client) Query(ctx context.Context, request *query.Request, results query.ResultWriter) (err error) {
 	call := newCall(&c.callPool, frameQuery)
 	defer call.release()
-	call.buffer = query.AppendRequest(call.buffer, request)
+	if call.buffer, err = c.options.appendRequest(ctx, call.buffer, request); err != nil {
+		return err
+	}
 	return c.roundTrip(ctx, call, results)
 }
 
 // Execute implements service.Database.
-func (c *Client) Execute(ctx context.Context, request *query.Request, results query.ResultWriter) (uint64, error) {
+func (c *Client) Execute(ctx context.Context, request *query.Request, results query.ResultWriter) (_ uint64, err error) {
 	call := newCall(&c.callPool, frameExecute)
 	defer call.release()
-	call.buffer = query.AppendRequest(call.buffer, request)
+	if call.buffer, err = c.options.appendRequest(ctx, call.buffer, request); err != nil {
+		return 0, err
+	}
 	if err := c.roundTrip(ctx, call, results); err != nil {
 		return 0, err
 	}
@@ -119,7 +124,7 @@ func (c *Client) Begin(ctx context.Context, options service.TransactionOptions) 
 	call.buffer = codec.AppendBool(codec.AppendBool(call.buffer, options.ReadOnly), options.ReportsLastInsertID)
 	call.buffer = codec.AppendUint(codec.AppendInt(call.buffer, int64(options.BlockingTimeout)), options.SchemaVersion)
 	err := c.roundTrip(ctx, call, nil)
-	transaction := &remoteTransaction{callPool: &c.callPool, connection: call.connection, transactionID: call.callID}
+	transaction := &remoteTransaction{callPool: &c.callPool, options: &c.options, connection: call.connection, transactionID: call.callID}
 	if call.isPending() {
 		transaction.Rollback()
 	}

@@ -15,6 +15,7 @@ const cancelTimeout = 2 * time.Second
 // remoteTransaction is the client's handle of a transaction on the leader.
 type remoteTransaction struct {
 	callPool      *sync.Pool
+	options       *optionSupport
 	connection    *connection
 	transactionID uint64
 	hasEnded      bool
@@ -52,10 +53,12 @@ func (t *remoteTransaction) roundTrip(ctx context.Context, call *call, results q
 	return err
 }
 
-func (t *remoteTransaction) Run(ctx context.Context, statement *query.Statement, results query.ResultWriter) error {
+func (t *remoteTransaction) Run(ctx context.Context, statement *query.Statement, results query.ResultWriter) (err error) {
 	call := t.newCall(frameTransactionRun)
 	defer call.release()
-	call.buffer = query.AppendStatement(call.buffer, statement)
+	if call.buffer, err = t.options.appendStatement(ctx, call.buffer, statement); err != nil {
+		return err
+	}
 	return t.roundTrip(ctx, call, results)
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"quorate/internal/platform/codec"
+	"quorate/internal/query"
 )
 
 // A baton continues a stream in the next HTTP request. Its prefix names one of two versioned formats.
@@ -29,8 +30,7 @@ const (
 
 // portableState is the part of a stream that needs no memory on a node.
 type portableState struct {
-	// lastInsertID and changeCount are the values of last_insert_rowid() and changes().
-	lastInsertID, changeCount int64
+	counters query.Counters
 	// changedPragmas has the bit of each element of streamPragmas that does not have its default value.
 	changedPragmas uint64
 	// hasFailedCommit makes the ROLLBACK that clients send after a failed COMMIT succeed.
@@ -53,7 +53,7 @@ func findBatonOwner(baton string) string {
 
 func encodePortableBaton(state portableState, userName string) string {
 	content := binary.LittleEndian.AppendUint64(make([]byte, 0, 64), mathrand.Uint64()) // Successive batons must differ.
-	content = codec.AppendInt(codec.AppendInt(content, state.lastInsertID), state.changeCount)
+	content = codec.AppendInt(codec.AppendInt(content, state.counters.LastInsertID), state.counters.ChangeCount)
 	content = codec.AppendUint(content, state.changedPragmas)
 	content = codec.AppendBool(content, state.hasFailedCommit)
 	content = binary.LittleEndian.AppendUint64(content, computeChecksum(content, userName))
@@ -69,7 +69,7 @@ func decodePortableBaton(baton, userName string) (portableState, error) {
 	}
 	reader := codec.NewReader(content[nonceBytes:end])
 	state := portableState{
-		lastInsertID: reader.ReadInt(), changeCount: reader.ReadInt(), changedPragmas: reader.ReadUint(),
+		counters: query.Counters{LastInsertID: reader.ReadInt(), ChangeCount: reader.ReadInt()}, changedPragmas: reader.ReadUint(),
 		hasFailedCommit: reader.ReadBool(),
 	}
 	if reader.Finish() != nil {

@@ -72,7 +72,7 @@ func classifyStatement(text string) classification {
 	case parser.token.Is("SAVEPOINT"):
 		parsed = parser.parseSavepoint(kindSavepoint)
 	case parser.acceptToken("PRAGMA") && parser.parsePragma(&parsed):
-	case syntax.IsReadOnly(text):
+	case !syntax.Analyze(text).MayWrite:
 		return classification{kind: kindRead}
 	default:
 		return classification{kind: kindWrite}
@@ -126,7 +126,12 @@ func (p *controlParser) parsePragma(parsed *classification) bool {
 	}
 	*parsed = classification{kind: kindPragma, pragmaIndex: findStreamPragma(name.Unquote())}
 	if hasParenthesis := p.acceptToken("("); hasParenthesis || p.acceptToken("=") {
-		parsed.operand = p.consumeToken().Unquote()
+		if p.acceptToken("-") {
+			parsed.operand = "-"
+		} else {
+			p.acceptToken("+")
+		}
+		parsed.operand += p.consumeToken().Unquote()
 		if parsed.operand == "" || hasParenthesis && !p.acceptToken(")") {
 			parsed.kind = kindInvalid
 		}

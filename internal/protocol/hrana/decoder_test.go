@@ -55,7 +55,7 @@ func FuzzServe(f *testing.F) {
 		`{"type":"execute","stmt":{"sql_id":1,"named_args":[{"name":":a","value":{"type":"float","value":-1e3}}]}}`,
 		`{"type":"sequence","sql":"SAVEPOINT a; ROLLBACK TO a; RELEASE a; PRAGMA main.legacy_alter_table(1); BEGIN"}`,
 		`{"type":"close_sql","sql_id":1}`, `{"type":"get_autocommit","extension":[{}]}`, `{"type":"close"}`), false)
-	f.Add(formatPipeline(encodePortableBaton(portableState{lastInsertID: 7}, "clerk"), formatStatement("SELECT last_insert_rowid()")), false)
+	f.Add(formatPipeline(encodePortableBaton(portableState{counters: query.Counters{LastInsertID: 7}}, "clerk"), formatStatement("SELECT last_insert_rowid()")), false)
 	f.Fuzz(func(t *testing.T, body string, isCursor bool) {
 		server, node := newTestServer()
 		call := newCall(body)

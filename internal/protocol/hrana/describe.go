@@ -40,7 +40,8 @@ func (e *exchange) describeStatement(source *sqlSource) *query.Error {
 		}
 	}
 	buffer = appendColumns(append(buffer, "],"...), description.Columns)
-	e.output.buffer = fmt.Appendf(buffer, `,"is_explain":%t,"is_readonly":%t}}}`, getVerb(sql).Is("EXPLAIN"), parsed.kind != kindWrite)
+	scanner := syntax.NewScanner(sql)
+	e.output.buffer = fmt.Appendf(buffer, `,"is_explain":%t,"is_readonly":%t}}}`, scanner.Next().Is("EXPLAIN"), parsed.kind != kindWrite)
 	return nil
 }
 

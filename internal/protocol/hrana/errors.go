@@ -15,6 +15,7 @@ const (
 	codeError        = 1
 	codeInterrupt    = 9
 	codeTooBig       = 18
+	codeConstraint   = 19
 	codeAuth         = 23
 	codeBusySnapshot = 517
 )

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"quorate/internal/sql/syntax"
 )
 
 // streamPragma is a setting that migration tools send outside a transaction. In SQLite it belongs to the
@@ -63,15 +65,10 @@ func (e *exchange) rewritePragma(current *step, parsed classification, isInTrans
 		return kindWrite
 	default:
 		e.stream.changedPragmas &^= 1 << index
-		if parsePragmaBoolean(parsed.operand) != pragma.defaultValue {
+		if syntax.IsPragmaEnabled(parsed.operand) != pragma.defaultValue {
 			e.stream.changedPragmas |= 1 << index
 		}
 		current.source.text = ""
 	}
 	return kindRead
-}
-
-func parsePragmaBoolean(text string) bool {
-	number, err := strconv.Atoi(text)
-	return err == nil && number != 0 || slices.Contains([]string{"on", "true", "yes"}, strings.ToLower(text))
 }

@@ -25,7 +25,7 @@ type sqlSource struct {
 // step is one statement with its condition, and its outcome once it has run.
 type step struct {
 	source sqlSource
-	// names is empty, or holds the name of each value without its prefix character.
+	// names is empty, or holds the name of each value.
 	values []query.Value
 	names  []string
 	// condition is nil if the step always runs.
@@ -34,9 +34,8 @@ type step struct {
 	index     int
 	omitsRows bool
 
-	// buildStatement sets these fields.
-	changesRows   bool
-	substitutions []string
+	// analysis is set by buildStatement.
+	analysis query.Analysis
 
 	// A step that was skipped has neither hasSucceeded nor failure.
 	hasSucceeded bool

@@ -7,6 +7,7 @@ import (
 	"quorate/internal/query"
 	"quorate/internal/security/audit"
 	"quorate/internal/service"
+	"quorate/internal/sql/syntax"
 )
 
 var errMissingResult = query.NewError(query.ClassOutcomeUnknown, "the database returned no result for the statement")
@@ -23,7 +24,7 @@ type stepResults struct {
 // BeginRows implements query.ResultWriter.
 func (r *stepResults) BeginRows(columns []query.Column) error {
 	r.hasStarted = true
-	r.exchange.output.writeColumns(&r.pending[0], restoreColumnNames(columns, r.pending[0].substitutions))
+	r.exchange.output.writeColumns(&r.pending[0], columns)
 	return r.exchange.output.checkBufferLimit()
 }
 
@@ -44,9 +45,8 @@ func (r *stepResults) EndStatement(outcome query.Outcome) error {
 
 func (e *exchange) finishStep(current *step, outcome query.Outcome) {
 	current.hasSucceeded, current.failure = outcome.Error == nil, truncateMessage(outcome.Error)
-	if current.hasSucceeded && current.changesRows {
-		e.stream.recordCounters(outcome)
-	} else { // SQLite repeats the counts of an earlier statement.
+	e.stream.recordCounters(current.analysis, outcome)
+	if !current.hasSucceeded || !current.analysis.ChangesRows { // SQLite repeats the counts of an earlier statement.
 		outcome = query.Outcome{}
 	}
 	e.output.endStep(current, outcome)
@@ -111,7 +111,10 @@ func (e *exchange) sendRequest(steps []step, isWrite bool) *query.Error {
 	if failure := e.useIdempotencyKey(); failure != nil {
 		return failure
 	}
-	e.request.Statements[0].SQL = e.stream.takePragmaScript() + e.request.Statements[0].SQL
+	if script, first := e.stream.takePragmaScript(), &e.request.Statements[0]; script != "" {
+		first.SQL = script + first.SQL
+		first.Analysis = syntax.Analyze(first.SQL)
+	}
 	_, err := e.server.database.Execute(e.ctx, &e.request, &e.results)
 	if err != nil && e.results.hasStarted { // Whatever stopped the results did not undo the write.
 		return query.NewError(query.ClassOutcomeUnknown, "outcome unknown: %v", err)
@@ -123,10 +126,10 @@ func (e *exchange) buildRequest(steps []step) *query.Error {
 	if failure := cmp.Or(e.beginFailure, e.checkCanceled()); failure != nil {
 		return failure
 	}
-	e.stream.hasInserted, e.stream.hasChanged, e.stream.hasFailedCommit = false, false, false
+	e.stream.hasFailedCommit = false
 	statements := e.request.Statements[:0]
 	for index := range steps {
-		statements = append(statements, e.stream.buildStatement(&steps[index]))
+		statements = append(statements, e.stream.buildStatement(&steps[index], index == 0))
 	}
 	e.request = e.call.Options
 	e.request.Statements, e.request.Atomic = statements, len(steps) > 1

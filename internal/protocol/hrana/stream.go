@@ -22,9 +22,6 @@ type stream struct {
 	abortReason *query.Error
 	// savepoints lists the open savepoints if SAVEPOINT, not BEGIN, opened transaction.
 	savepoints []string
-	// hasInserted and hasChanged report whether the current transaction has set SQLite's own
-	// last_insert_rowid() and changes().
-	hasInserted, hasChanged bool
 
 	storedSQL map[int32]string
 	// storedBytes is this stream's share of storedSQLBudget, which is set with storedSQL.

@@ -55,7 +55,7 @@ func (e *exchange) beginTransaction(isReadOnly bool) *query.Error {
 	if err != nil {
 		return e.beginFailure
 	}
-	s.transaction, s.hasInserted, s.hasChanged = transaction, false, false
+	s.transaction = transaction
 	if script := s.takePragmaScript(); script != "" && !options.ReadOnly {
 		return s.abortTransaction(e.runInternalStatement(script))
 	}
@@ -172,5 +172,5 @@ func (e *exchange) runInTransaction(steps []step, isWrite bool) query.Outcome {
 		return query.Outcome{Error: e.refuseWrite()}
 	}
 	e.results = stepResults{exchange: e, pending: steps}
-	return e.sendStatement(e.stream.buildStatement(&steps[0]), &e.results, isWrite)
+	return e.sendStatement(e.stream.buildStatement(&steps[0], true), &e.results, isWrite)
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
-	"strings"
 	"unicode/utf8"
 
 	"github.com/go-faster/jx"
@@ -96,9 +95,6 @@ func (d *decoder) appendNamedValue(names *[]string) error {
 	}
 	if name == "" || len(d.values) != valueStart+1 {
 		return errors.New("a named argument needs a name and one value")
-	}
-	if strings.ContainsAny(name[:1], ":@$?") {
-		name = name[1:]
 	}
 	*names = append(*names, name)
 	return nil

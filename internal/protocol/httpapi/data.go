@@ -39,7 +39,7 @@ func (s *Server) newDataHandler(endpoint dataEndpoint) handler {
 }
 
 func containsWrite(statements []query.Statement) bool {
-	return slices.ContainsFunc(statements, func(statement query.Statement) bool { return !syntax.IsReadOnly(statement.SQL) })
+	return slices.ContainsFunc(statements, func(statement query.Statement) bool { return statement.Analysis.MayWrite })
 }
 
 // readOptions reads the query string and the headers.
@@ -83,7 +83,10 @@ func (e *exchange) decodeStatements(allowsSQLText bool) (err error) {
 	}
 	e.request.Statements, err = e.decoder.decodeBody(e.body, allowsSQLText)
 	if err == nil && e.parameters.split {
-		return e.splitScript()
+		err = e.splitScript()
+	}
+	if err == nil {
+		err = analyzeStatements(e.request.Statements)
 	}
 	if err != nil || e.request.Atomic || len(e.request.Statements) < 2 {
 		return err
@@ -97,8 +100,27 @@ func (e *exchange) decodeStatements(allowsSQLText bool) (err error) {
 }
 
 func opensTransaction(statement query.Statement) bool {
-	scanner := syntax.NewScanner(statement.SQL)
-	return scanner.Next().IsAny("BEGIN", "SAVEPOINT") && len(syntax.Split(statement.SQL)) == 1
+	return statement.Analysis.OpensTransaction
+}
+
+// analyzeStatements completes the decoded statements of a request. A request has no session, so it may
+// not read a counter that it has not set.
+func analyzeStatements(statements []query.Statement) error {
+	const format = "statement %d calls %s before any %s of its request, and no request sees the counters of another: " +
+		"send both in one request, or use %s of the earlier response"
+	hasInserted, hasChangedRows := false, false
+	for index := range statements {
+		analysis := syntax.Analyze(statements[index].SQL)
+		statements[index].Analysis, statements[index].EnforcesTypes = analysis, true
+		if analysis.NeedsLastInsertID && !hasInserted {
+			return query.NewError(query.ClassInvalid, format, index+1, "last_insert_rowid()", "INSERT", "last_insert_id")
+		}
+		if analysis.NeedsChangeCount && !hasChangedRows {
+			return query.NewError(query.ClassInvalid, format, index+1, "changes()", "INSERT, UPDATE or DELETE", "rows_affected")
+		}
+		hasInserted, hasChangedRows = hasInserted || analysis.InsertsRows, hasChangedRows || analysis.ChangesRows
+	}
+	return nil
 }
 
 // isPlainText decides whether a body may be SQL text. curl's default content type does not

@@ -46,7 +46,7 @@ type splitResults struct {
 
 // EndStatement implements query.ResultWriter.
 func (r *splitResults) EndStatement(outcome query.Outcome) error {
-	if scanner := syntax.NewScanner(r.remaining[0].SQL); !scanner.NextVerb().IsAny("INSERT", "REPLACE", "UPDATE", "DELETE") {
+	if !r.remaining[0].Analysis.ChangesRows {
 		outcome = query.Outcome{Error: outcome.Error}
 	}
 	r.remaining = r.remaining[1:]

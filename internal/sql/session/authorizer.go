@@ -48,6 +48,14 @@ type findings struct {
 	scopedPragma string
 	// settingsTables lists the written tables that are named like those in which FTS5 stores settings.
 	settingsTables []string
+	// usedTables lists the clients' tables and views that are read or written, also by triggers and foreign keys.
+	usedTables []string
+}
+
+func (f *findings) recordUsedTable(name string) {
+	if !strings.HasPrefix(name, "sqlite_") && !slices.Contains(f.usedTables, name) {
+		f.usedTables = append(f.usedTables, strings.Clone(name))
+	}
 }
 
 // authorizer implements the policy of sqlite.Host. SQLite also calls it for the statements that
@@ -76,8 +84,10 @@ func (a *authorizer) Authorize(action sqlite.Action, first, second, database str
 	switch action {
 	case sqlite.ActionSelect, sqlite.ActionRecursive, sqlite.ActionFunction:
 	case sqlite.ActionRead:
+		a.findings.recordUsedTable(first)
 		a.findings.readsRootPages = a.findings.readsRootPages || first == "sqlite_master" && second == "rootpage"
 	case sqlite.ActionInsert, sqlite.ActionUpdate, sqlite.ActionDelete:
+		a.findings.recordUsedTable(first)
 		if first == "sqlite_stat4" && action != sqlite.ActionDelete {
 			return a.deny("table sqlite_stat4 may not be modified: every connection loads it into memory")
 		}

@@ -22,9 +22,10 @@ type lockingState struct {
 	keyColumnCount int
 }
 
-// Close frees the statement and its key query.
+// Close frees the statement, its translations and its key query.
 func (p *preparedStatement) Close() {
 	p.Statement.Close()
+	p.typing.closeVariants()
 	if p.locking.keyQuery != nil {
 		p.locking.keyQuery.Close()
 	}

@@ -11,7 +11,7 @@ import (
 
 // parameter is one placeholder of a statement.
 type parameter struct {
-	// name has no prefix. It is empty for "?".
+	// name includes the prefix. It is empty for "?".
 	name string
 	// number is N for ?N and $N, and otherwise 0.
 	number int
@@ -39,7 +39,7 @@ func newParameterList(names []string) parameterList {
 			continue
 		}
 		indexByName[name] = index
-		list.placeholders[index].name = name[1:]
+		list.placeholders[index].name = name
 		if name[0] != '?' && name[0] != '$' {
 			continue
 		}
@@ -119,13 +119,21 @@ type binder struct {
 }
 
 func (b *binder) bind(statement *preparedStatement) error {
-	values, placeholders := b.source.Parameters, statement.parameters.placeholders
-	for index, placeholder := range placeholders {
+	return b.takeValues(&statement.parameters, statement.isLast, statement.Bind)
+}
+
+// takeValues calls use with the value of each of parameters, which belong to the next statement.
+func (b *binder) takeValues(parameters *parameterList, isLast bool, use func(index int, value *query.Value) error) error {
+	values := b.source.Parameters
+	for index, placeholder := range parameters.placeholders {
 		valueIndex := b.consumedCount + placeholder.position
 		if len(b.source.Names) > 0 {
-			valueIndex = b.findName(placeholder.name)
+			bareName := placeholder.name[min(1, len(placeholder.name)):]
+			if valueIndex = b.findName(placeholder.name); valueIndex < 0 {
+				valueIndex = b.findName(bareName)
+			}
 			if valueIndex < 0 {
-				return query.NewError(query.ClassInvalid, "no value for the parameter named %q", placeholder.name)
+				return query.NewError(query.ClassInvalid, "no value for the parameter named %q", bareName)
 			}
 		} else if placeholder.number > 0 {
 			valueIndex = placeholder.number - 1
@@ -136,13 +144,13 @@ func (b *binder) bind(statement *preparedStatement) error {
 		if size := len(values[valueIndex].Bytes()); size > query.MaxValueBytes {
 			return query.NewError(query.ClassLimit, "parameter %d has %d bytes, the limit is %d", valueIndex+1, size, query.MaxValueBytes)
 		}
-		if err := statement.Bind(index, &values[valueIndex]); err != nil {
+		if err := use(index, &values[valueIndex]); err != nil {
 			return err
 		}
 	}
-	b.consumedCount += statement.parameters.distinctCount
-	b.hasNumbers = b.hasNumbers || statement.parameters.hasNumbers
-	if statement.isLast && b.consumedCount < len(values) && !b.hasNumbers && len(b.source.Names) == 0 {
+	b.consumedCount += parameters.distinctCount
+	b.hasNumbers = b.hasNumbers || parameters.hasNumbers
+	if isLast && b.consumedCount < len(values) && !b.hasNumbers && len(b.source.Names) == 0 {
 		return query.NewError(query.ClassInvalid, "received %d values for %d parameters", len(values), b.consumedCount)
 	}
 	return nil

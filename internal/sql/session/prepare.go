@@ -6,6 +6,7 @@ import (
 	"quorate/internal/query"
 	"quorate/internal/sql/sqlite"
 	"quorate/internal/sql/syntax"
+	"quorate/internal/sql/typed"
 )
 
 // preparedStatement is the first statement of a SQL text.
@@ -19,6 +20,9 @@ type preparedStatement struct {
 	columns    []query.Column
 	parameters parameterList
 	locking    lockingState
+	typing     typingState
+	// typedPlan is set if the statement is the translation of another.
+	typedPlan *typed.Plan
 	// trustedSQL, if set, runs before the statement and without the authorizer.
 	trustedSQL string
 }
@@ -31,12 +35,21 @@ func (s *Session) prepare(script *sqlite.Script, sql string, offset int) (*prepa
 	if statement != nil {
 		return statement, nil
 	}
+	statement, err := s.compile(script, text, offset, shouldCache)
+	if statement != nil && shouldCache && statement.traits&TraitStateful == 0 {
+		s.cache.add(text, statement)
+	}
+	return statement, err
+}
+
+// compile is prepare without the cache. text is the script from offset on.
+func (s *Session) compile(script *sqlite.Script, text string, offset int, isPersistent bool) (*preparedStatement, error) {
 	s.host.findings = findings{}
 	replacement, names, err := anonymizeParameters(text)
 	if err != nil {
 		return nil, err
 	}
-	compiled, length, clause, err := compileStatement(script, offset, text, replacement, shouldCache)
+	compiled, length, clause, err := compileStatement(script, offset, text, replacement, isPersistent)
 	if s.host.appliesSettings { // A PRAGMA takes effect even if a syntax error follows it.
 		s.transaction.traits |= s.host.findings.traits & TraitStateful
 	}
@@ -50,7 +63,7 @@ func (s *Session) prepare(script *sqlite.Script, sql string, offset int) (*prepa
 	if names == nil {
 		names = compiled.GetParameterNames()
 	}
-	statement = newPreparedStatement(compiled, s.host.findings, text, length)
+	statement := newPreparedStatement(compiled, s.host.findings, text, length)
 	statement.parameters, statement.locking.clause = newParameterList(names), clause
 	if statement.traits&traitReadsDataVersion != 0 && getVerb(text).Is("PRAGMA") {
 		compiled.Close()
@@ -61,9 +74,6 @@ func (s *Session) prepare(script *sqlite.Script, sql string, offset int) (*prepa
 	if err != nil {
 		compiled.Close()
 		return nil, err
-	}
-	if shouldCache && statement.traits&TraitStateful == 0 {
-		s.cache.add(text, statement)
 	}
 	return statement, nil
 }
@@ -76,7 +86,7 @@ func newPreparedStatement(compiled *sqlite.Statement, found findings, text strin
 	verb := getVerb(text[:length])
 	switch {
 	case verb.Is("EXPLAIN"):
-		statement.findings = findings{traits: found.traits & TraitStateful}
+		statement.findings = findings{traits: found.traits & TraitStateful, usedTables: found.usedTables}
 	case !compiled.IsReadOnly():
 		statement.traits |= TraitWrites
 	}

@@ -23,7 +23,12 @@ func (s *Session) Run(source *query.Statement, environment *Environment, results
 	s.host.appliesSettings, s.host.refusal = !s.IsShared && !s.ReadOnly, nil
 	s.ResetRandomness()
 	s.lastRunTraits = 0
-	run := scriptRun{session: s, script: s.NewScript(source.SQL), binder: binder{source: source}, results: results}
+	if source.HasCounters {
+		counters := s.Counters()
+		counters.LastInsertID, counters.Changes = source.Counters.LastInsertID, source.Counters.ChangeCount
+		s.SetCounters(counters)
+	}
+	run := scriptRun{session: s, script: s.NewScript(source.SQL), binder: binder{source: source}, results: results, reportsCounters: source.HasCounters}
 	err := s.explainError(run.runStatements())
 	run.script.Close()
 	if err == nil {
@@ -42,8 +47,10 @@ type scriptRun struct {
 	binder        binder
 	results       query.ResultWriter
 	isInsideBegin bool
-	outcome       query.Outcome
-	deliveryError error
+	// reportsCounters gives outcome the final counters even if the last statement is a query.
+	reportsCounters bool
+	outcome         query.Outcome
+	deliveryError   error
 }
 
 func (r *scriptRun) runStatements() error {
@@ -55,14 +62,20 @@ func (r *scriptRun) runStatements() error {
 	}
 	for offset := 0; ; {
 		statement, err := s.prepare(&r.script, r.binder.source.SQL, offset)
+		if err != nil && r.binder.source.EnforcesTypes {
+			statement, err = s.prepareTranslatable(r.binder.source.SQL[offset:], err)
+		}
 		if statement == nil {
 			return err
 		}
-		err = r.runStatement(statement, r.binder.source.SQL[offset:][:statement.textLength])
+		if sql := r.binder.source.SQL[offset:][:statement.textLength]; r.binder.source.EnforcesTypes {
+			err = r.runWithTypes(statement, sql)
+		} else {
+			err = r.runStatement(statement, sql)
+		}
 		statement.release()
 		if s.transaction.traits&TraitStateful != 0 && statement.traits&(TraitStateful|traitSavepoint) != 0 {
-			s.cache.removeAll() // The columns and traits of cached statements may have changed.
-			s.ForgetKeyColumns()
+			s.forgetSchema()
 		}
 		if err != nil || r.deliveryError != nil || statement.isLast {
 			return err
@@ -102,7 +115,7 @@ func (r *scriptRun) runStatement(statement *preparedStatement, sql string) error
 		return err
 	}
 	counters := s.Counters()
-	if statement.isLast {
+	if statement.isLast || r.reportsCounters {
 		r.outcome = query.Outcome{RowsAffected: counters.Changes, LastInsertID: counters.LastInsertID}
 	}
 	return nil
@@ -158,6 +171,9 @@ func (r *scriptRun) deliverRows(statement *preparedStatement) error {
 	}
 	for row != nil && r.deliveryError == nil {
 		if statement.isLast {
+			if statement.typedPlan != nil {
+				statement.typedPlan.ConvertRow(row)
+			}
 			if r.deliveryError = r.results.WriteRow(row); r.deliveryError != nil {
 				break
 			}

@@ -9,6 +9,8 @@ import (
 	"quorate/internal/query"
 	"quorate/internal/sql/rowlock"
 	"quorate/internal/sql/sqlite"
+	"quorate/internal/sql/translate"
+	"quorate/internal/sql/typed"
 )
 
 // Mode is the purpose of a Session.
@@ -92,6 +94,11 @@ type Session struct {
 	lastRunTraits Traits
 	// statementRows holds the rows that the running statement must lock.
 	statementRows []rowlock.Key
+
+	catalog typed.Catalog
+	// typedSource and signature describe the parameters of the running translation.
+	typedSource query.Statement
+	signature   []byte
 }
 
 // transactionState is what the statements since Begin have done.
@@ -151,6 +158,7 @@ func Open(config Config) (*Session, error) {
 		s.AddRowObserver(s.recordChangedRow)
 	}
 	s.host.poll = config.Poll
+	s.catalog.Schema = translate.SchemaReader{ForEachRow: s.ForEachRow, DescribeColumns: s.describeColumns}
 	return s, nil
 }
 
@@ -223,12 +231,18 @@ func (s *Session) ReportFileChange() error {
 // a restored database may share. No transaction may be open. After an error the caller must call Close.
 func (s *Session) ReloadSchema() error {
 	s.SetLimits(sqlite.NoLimits)
-	s.cache.removeAll()
-	s.ForgetKeyColumns()
+	s.forgetSchema()
 	poll := s.host.poll
 	s.host.poll = nil
 	defer func() { s.host.poll = poll }()
 	return s.ExecuteTrusted("PRAGMA writable_schema=RESET; SELECT 1 FROM sqlite_schema LIMIT 0")
+}
+
+// forgetSchema discards what the session has derived from the schema. No statement may be in use.
+func (s *Session) forgetSchema() {
+	s.cache.removeAll()
+	s.catalog.Clear()
+	s.ForgetKeyColumns()
 }
 
 // Begin starts a transaction.

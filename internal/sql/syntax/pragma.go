@@ -24,8 +24,15 @@ func ParsePragmaSetting(statement string) (name, value string) {
 	return strings.ToLower(nameToken.Unquote()), argument.Unquote()
 }
 
-// IsPragmaEnabled reports whether SQLite reads the argument of a Boolean PRAGMA as true.
+// IsPragmaEnabled reports whether SQLite reads the argument of a Boolean PRAGMA as true. Of a value that
+// starts with a digit, it takes the low byte of the leading integer, if that fits 31 bits.
 func IsPragmaEnabled(value string) bool {
-	number, err := strconv.ParseUint(value, 10, 8)
-	return err == nil && number > 0 || Token{Text: value}.IsAny("on", "true", "yes")
+	digits, base := "0123456789", 10
+	if len(value) > 2 && strings.EqualFold(value[:2], "0x") {
+		value, digits, base = value[2:], digits+"abcdefABCDEF", 16
+	} else if (Token{Text: value}).IsAny("on", "true", "yes") {
+		return true
+	}
+	number, err := strconv.ParseUint(value[:len(value)-len(strings.TrimLeft(value, digits))], base, 31)
+	return err == nil && uint8(number) != 0
 }

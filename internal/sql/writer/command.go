@@ -84,7 +84,11 @@ func (c *Command) ComputeHash() uint64 {
 	if cap(*buffer) <= maxPooledBytes {
 		hashBufferPool.Put(buffer)
 	}
-	for _, observed := range c.Observations {
+	for index, observed := range c.Observations {
+		// A rowid that the statement did not generate may come from an earlier transaction of the client's session.
+		if c.Request.Statements[index].HasCounters && len(observed.Rowids) == 0 {
+			observed.LastInsertID = 0
+		}
 		hash = hash*31 + observed.Digest + uint64(observed.LastInsertID)
 	}
 	return hash

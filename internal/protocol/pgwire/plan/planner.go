@@ -128,6 +128,9 @@ func (p *Planner) translateTemplate(template *Template, declaredTypes []datatype
 	}
 	catalog := &plannerCatalog{Planner: p, isForDefinition: template.ChangesSchema}
 	translated, err := translate.Translate(template.SQL, tree, convertDeclaredTypes(declaredTypes), catalog)
+	if err == nil && template.ChangesSchema {
+		translated.SQL, err = translate.MarkDefinition(translated.SQL, true, catalog)
+	}
 	if err != nil {
 		return nil, err
 	}

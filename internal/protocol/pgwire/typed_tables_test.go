@@ -1,0 +1,125 @@
+package pgwire
+
+import (
+	"slices"
+	"testing"
+
+	"quorate/internal/harness/require"
+	"quorate/internal/query"
+)
+
+const (
+	invoiceColumns = "(id INTEGER PRIMARY KEY, net NUMERIC(12,2), rate NUMERIC(5,2), tax NUMERIC(12,2), due DATE, code VARCHAR(5))"
+	lowerCaseUUID  = "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11"
+)
+
+// executeUntranslated stores a definition as a restore or release 0.3.0 does.
+func (f protocolFixture) executeUntranslated(sql string) {
+	f.Helper()
+	var collector query.Collector
+	_, err := f.node.Execute(f.Context(), &query.Request{Statements: []query.Statement{{SQL: sql}}}, &collector)
+	require.NoError(f, err)
+	if failure := collector.Results[0].Error; failure != nil {
+		f.Fatalf("%s: %v", sql, failure)
+	}
+}
+
+func TestTypedTableGivesTypedResultsThroughOtherProtocols(t *testing.T) {
+	runWithEachProtocol(t, func(f protocolFixture) {
+		executeSQL(f, f.postgres, "CREATE TABLE invoices "+invoiceColumns+"; CREATE TABLE events (id UUID PRIMARY KEY, at TIMESTAMPTZ)")
+		f.execute("INSERT INTO invoices VALUES (1, 50.00, 19.00, NULL, CURRENT_DATE, 'a'), (2, ?, 1.10, 10.005, '2026-3-1', 'b')", 10.005)
+		f.expectResult(`[[10.01,10.01,"'2026-03-01'"]]`, "SELECT net, tax, quote(due) FROM invoices WHERE id = 2")
+		f.expectResult("[[9.5]]", "UPDATE invoices SET tax = net * rate / 100 WHERE id = 1 RETURNING tax")
+		f.expectResult("[[0]]", "UPDATE invoices SET rate = rate - ? - ? WHERE id = 2 RETURNING rate", 1.0, 0.1)
+		f.execute("DELETE FROM invoices WHERE id = 1 AND due + ? < CURRENT_DATE RETURNING id", 90.0)
+		f.expectResult(`[[60.01,"60010000000000000.01","2 days"]]`,
+			"SELECT sum(net), sum(net) * 1000000000000000 + 0.01, count(*) * INTERVAL '1 day' FROM invoices")
+		f.expectResult("error: too long", "UPDATE invoices SET code = ?", "abcdef")
+		f.expectResult("error: division by zero", "SELECT id / 0 FROM invoices")
+		f.expectResult("error: misspelled", `DELETE FROM invoices WHERE code <> "misspelled"`)
+
+		f.execute("INSERT INTO events VALUES (?, ?)", lowerCaseUUID, "2026-03-01T10:00:00.000+01:00")
+		f.expectResult("error: UNIQUE", "INSERT INTO events VALUES (upper(?), NULL)", lowerCaseUUID)
+		f.expectResult("error: NULL", "INSERT INTO events VALUES (NULL, NULL)")
+		f.expectResult("error: parameter 1", "UPDATE events SET at = ?", 1772355600000.0)
+		f.expectResult(`[["2026-03-01 09:00:00"]]`, "SELECT at FROM events WHERE at >= ? AND at < ?", "2026-03-01T00:00:00Z", "2026-03-02T00:00:00Z")
+	})
+}
+
+func TestTypedTableKeepsTheConventionsOfSQLiteClients(t *testing.T) {
+	runWithEachProtocol(t, func(f protocolFixture) {
+		executeSQL(f, f.postgres, "CREATE TABLE invoices "+invoiceColumns+"; INSERT INTO invoices (id, net, code) VALUES (5, 50, '42')")
+		for range 3 { // The second run enters the statement cache.
+			f.expectResult("[[2]]", "SELECT id / ? FROM invoices", 2)
+			f.expectResult("[[12.5]]", "SELECT id / ? FROM invoices", 0.4)
+			f.expectResult("[[null]]", "SELECT id / ? FROM invoices", nil)
+			f.expectResult(`[[7,"x"]]`, "SELECT ?, ? FROM invoices WHERE code = ? AND id = ? LIMIT ?", 7, "x", 42, 5.0, 1.0)
+		}
+		f.expectResult("[]", "SELECT id FROM invoices WHERE id = ?", 5.4)
+		f.expectResult("[[2,1,2,3]]", "SELECT ?2, ?1, ?2, ? FROM invoices", 1, 2, 3)
+		f.expectResult(`[["integer","'42'",5]]`, "SELECT typeof(net), quote(code), rowid FROM [invoices] WHERE `code` == '42';")
+		expected := []string{"count(*)", "sum(net) + ?", "code"}
+		if actual := f.send("SELECT count(*), sum(net) + ?, code FROM invoices GROUP BY code", 1).Columns; !slices.Equal(actual, expected) {
+			f.Errorf("columns = %q, expected %q", actual, expected)
+		}
+	})
+}
+
+func TestViewsTriggersAndIndexesOfOtherProtocolsFollowTheTypes(t *testing.T) {
+	runWithEachProtocol(t, func(f protocolFixture) {
+		executeSQL(f, f.postgres, "CREATE TABLE invoices "+invoiceColumns)
+		f.execute("CREATE TABLE orders (amount NUMERIC(12,2), name TEXT, invoice INTEGER REFERENCES invoices)")
+		f.execute("CREATE TRIGGER bill AFTER INSERT ON orders BEGIN INSERT INTO invoices (net, rate) VALUES (new.amount, 19); END")
+		f.execute("CREATE VIEW taxes AS SELECT net * rate / 100 AS tax FROM invoices")
+		f.execute("INSERT INTO orders VALUES (49.996, 'TMP-1', NULL)")
+		f.expectResult("[[9.5,49.996]]", "SELECT tax, amount FROM taxes, orders")
+		f.expectResult("[[1]]", "UPDATE orders SET invoice = 1 WHERE name LIKE 'tmp-%' RETURNING invoice")
+		f.execute("ALTER TABLE invoices ADD COLUMN fee NUMERIC(4,1) DEFAULT 0.25")
+		f.execute("CREATE TABLE copy AS SELECT fee, net * rate / 100 AS tax FROM invoices")
+		f.expectResult("[[0.3,9.5]]", "SELECT * FROM copy")
+		f.execute("CREATE UNIQUE INDEX by_tax ON invoices (net * rate / 100)")
+		f.execute("INSERT INTO invoices (net, rate) VALUES (50, 18)")
+
+		f.executeUntranslated("CREATE TRIGGER old AFTER DELETE ON orders BEGIN UPDATE invoices SET tax = net * rate / 100; END")
+		f.expectResult(`error: trigger "old"`, "DELETE FROM orders")
+	})
+}
+
+func TestTableOfOtherProtocolKeepsSQLiteTyping(t *testing.T) {
+	runWithEachProtocol(t, func(f protocolFixture) {
+		const insertion, plainDefinition = "INSERT INTO t (net) VALUES (10.005) RETURNING net", "CREATE TABLE t (id INTEGER PRIMARY KEY)"
+		f.execute("CREATE TABLE t " + invoiceColumns)
+		for range 3 {
+			f.expectResult("[[10.005]]", insertion)
+		}
+		executeSQL(f, f.postgres, "DROP TABLE t; CREATE TABLE t (first TEXT, net NUMERIC(12,2), last DATETIME)")
+		f.expectResult("[[10.01]]", insertion)
+		f.execute("ALTER TABLE t DROP COLUMN first")
+		f.expectResult("[[10.01]]", insertion)
+		f.execute("ALTER TABLE t ADD CONSTRAINT quorate_untyped CHECK (1)")
+		f.expectResult("[[10.005]]", insertion)
+
+		f.execute("DROP TABLE t")
+		f.execute(plainDefinition)
+		f.expectResult(`[["`+plainDefinition+`"]]`, "SELECT sql FROM sqlite_schema WHERE name = 't'")
+		f.execute("ALTER TABLE t ADD COLUMN net NUMERIC(12,2)")
+		f.expectResult("[[10.005]]", insertion)
+		f.execute("ALTER TABLE t ADD CONSTRAINT quorate_typed CHECK (1)")
+		f.expectResult("[[10.01]]", insertion)
+	})
+}
+
+func TestDefinitionWithoutMarkerDecidesWhetherTableIsTyped(t *testing.T) {
+	runWithEachProtocol(t, func(f protocolFixture) {
+		const typed, untyped = "error: division by zero", "[[null]]"
+		for columns, expected := range map[string]string{
+			"a NUMERIC(12,2)": typed, "a DATE": typed, "a UUID": typed, "a TIMESTAMP WITH TIME ZONE": typed, "a JSONB": typed,
+			"a TEXT CHECK (pg_lower(a) = a)": typed, "a TEXT, b BOOLEAN, c DECIMAL": untyped, "`a` numeric": untyped,
+			"a DATE, b DATETIME": untyped, "a DATE, b TEXT PRIMARY KEY": untyped, "a UUID UNIQUE": untyped, "a DATE, b MONEY": untyped,
+			"a TIMESTAMPTZ DEFAULT CURRENT_TIMESTAMP": untyped,
+		} {
+			f.executeUntranslated("DROP TABLE IF EXISTS t; CREATE TABLE t (n INTEGER, " + columns + "); INSERT INTO t (n) VALUES (1)")
+			f.expectResult(expected, "SELECT n / 0 FROM t -- "+columns)
+		}
+	})
+}

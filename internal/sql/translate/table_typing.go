@@ -1,0 +1,187 @@
+package translate
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	"quorate/internal/sql/function"
+	"quorate/internal/sql/syntax"
+	"quorate/internal/sql/types"
+)
+
+// A typed table has its column types enforced through every protocol. A marker in its definition, either
+// a comment or the name of a constraint, says whether it is one, and the last marker applies. Without a
+// marker the column types decide. Schemas contain these names, so they cannot change.
+const (
+	typedMarker   = "quorate_typed"
+	untypedMarker = "quorate_untyped"
+)
+
+func formatMarkerComment(marker string) string { return "/* " + marker + " */" }
+
+// findMarker returns the last marker in definition, or "".
+func findMarker(definition string) (marker string, isConstraint bool) {
+	scanner := syntax.NewScanner(definition)
+	for previous, token := scanner.Next(), scanner.Next(); token.Kind != syntax.KindEnd; previous, token = token, scanner.Next() {
+		for _, candidate := range [...]string{typedMarker, untypedMarker} {
+			if strings.Contains(definition[previous.EndOffset():token.Offset], formatMarkerComment(candidate)) {
+				marker, isConstraint = candidate, false
+			}
+			if previous.Is("CONSTRAINT") && strings.EqualFold(token.Unquote(), candidate) {
+				marker, isConstraint = candidate, true
+			}
+		}
+	}
+	return marker, isConstraint
+}
+
+// IsTyped reports whether r is a typed table.
+func (r *Relation) IsTyped() bool {
+	if r.table == nil {
+		return false
+	}
+	if marker, _ := findMarker(r.text); marker != "" {
+		return marker == typedMarker
+	}
+	return r.mayAppearTyped() && !slices.ContainsFunc(r.fields, r.contradictsTranslation)
+}
+
+// mayAppearTyped reports whether table r could count as typed without a marker, now or after DROP COLUMN.
+// Release 0.3.0 wrote no markers, but it added NOT NULL to every key that it translated. Drizzle, Knex and
+// GORM quote names with backticks, which PostgreSQL does not have.
+func (r *Relation) mayAppearTyped() bool {
+	return slices.ContainsFunc(r.table.Columns, func(column *syntax.ColumnDefinition) bool { return suggestsTypes(column, r.text) }) &&
+		!slices.ContainsFunc(r.fields, func(column field) bool {
+			return column.isNullableKey || strings.ContainsAny(column.definition.Name.Text[:1], "`[")
+		})
+}
+
+// suggestsTypes reports whether column, which was parsed from text, is unusual in a schema written for SQLite.
+func suggestsTypes(column *syntax.ColumnDefinition, text string) bool {
+	typeName, definition := strings.ToLower(column.Type.GetText(text)), column.GetText(text)
+	switch declared := types.ParseDeclared(typeName); declared.Kind {
+	case types.Date, types.UUID, types.JSONB:
+		return true
+	case types.Numeric:
+		return declared.IsLimited || typeName == "numeric"
+	case types.Timestamptz:
+		return strings.HasPrefix(typeName, "timestamp")
+	default:
+		return typeName == "bytea" || strings.Contains(definition, nowSQL) || translatedCall.MatchString(definition)
+	}
+}
+
+var (
+	translatedCall = regexp.MustCompile(`\b` + function.Prefix + `\w+\(`)
+	// laterFormIndexName matches a form index that was not created together with its table.
+	laterFormIndexName = regexp.MustCompile(`_[0-9a-f]{8}$`)
+)
+
+// contradictsTranslation reports whether column shows that CREATE TABLE did not come from a PostgreSQL client.
+func (r *Relation) contradictsTranslation(column field) bool {
+	tree := column.definition
+	if typeName := strings.ToLower(tree.Type.GetText(r.text)); typeName == "datetime" || column.Kind == types.Any && typeName != "" && typeName != "any" {
+		return true
+	}
+	if isTimestamp(column.Kind) && tree.Default != nil && removeParentheses(tree.Default).Token.Is("CURRENT_TIMESTAMP") {
+		return true
+	}
+	if len(column.origins) == 0 || !tree.IsPrimaryKey && !tree.IsInUniqueKey {
+		return false
+	}
+	indexName := column.origins[0].formIndexName
+	return indexName == "" || laterFormIndexName.MatchString(indexName)
+}
+
+// MarkDefinition returns sql with the marker that its first statement needs: CREATE TABLE gets that of
+// isTyped, and ADD COLUMN keeps an untyped table untyped. A marker that the client wrote stays.
+func MarkDefinition(sql string, isTyped bool, catalog Catalog) (string, error) {
+	definition, rest := syntax.CutStatement(sql)
+	if marker, _ := findMarker(definition); marker != "" {
+		return sql, nil
+	}
+	if rest != "" {
+		rest = ";" + rest
+	}
+	switch tree, _ := syntax.SQLite.Parse(definition); tree := tree.(type) { // SQLite reports a syntax error.
+	case *syntax.CreateTable:
+		if len(tree.Columns) == 0 || !isTyped && !newTable(tree, definition).mayAppearTyped() {
+			break
+		}
+		marker, offset := untypedMarker, tree.Columns[0].Start // DROP COLUMN keeps the text before a column.
+		if isTyped {
+			marker = typedMarker
+		}
+		return definition[:offset] + formatMarkerComment(marker) + " " + definition[offset:] + rest, nil
+	case *syntax.AddColumn:
+		if !suggestsTypes(tree.Column, definition) {
+			break
+		}
+		table, err := catalog.GetRelation(tree.Table.Unquote())
+		if table == nil || table.table == nil || table.IsTyped() || strings.ContainsAny(tree.Column.Name.Text[:1], "`[") {
+			return sql, err
+		}
+		if marker, _ := findMarker(table.text); marker == "" {
+			offset := tree.Column.Name.EndOffset()
+			return definition[:offset] + " " + formatMarkerComment(untypedMarker) + definition[offset:] + rest, nil
+		}
+	}
+	return sql, nil
+}
+
+// AdaptToSQLiteDialect makes r what a statement through libSQL or HTTP sees, and returns r.IsTyped.
+// It must precede any other use of r.
+func (r *Relation) AdaptToSQLiteDialect() (isTyped bool) {
+	isTyped = r.IsTyped()
+	marker, isConstraint := findMarker(r.text)
+	for index := range r.fields {
+		switch column := &r.fields[index]; {
+		case r.view != nil:
+		case !isTyped:
+			column.valueType, column.isNullableKey = valueType{form: formStored, hasASCIIIndex: column.hasASCIIIndex}, false
+		case marker != "" && !isConstraint && len(column.origins) > 0 && column.origins[0].formIndexName == "":
+			column.origins = nil // The table has always been typed, so a scan for other forms would find none.
+		}
+	}
+	return isTyped
+}
+
+// GetViewDefinition returns the CREATE VIEW statement of r, or "" if r is no view.
+func (r *Relation) GetViewDefinition() string {
+	if r.table != nil {
+		return ""
+	}
+	return r.text
+}
+
+// CheckSideEffects examines a write that runs without translation. It fails if a trigger or foreign key
+// action would not follow the types of a table, and otherwise returns the precondition of the write.
+func CheckSideEffects(statement syntax.Statement, catalog Catalog) (precondition string, err error) {
+	var target *syntax.Source
+	var events eventSet
+	switch statement := statement.(type) {
+	case *syntax.Insert:
+		target, events = statement.Table, eventInsert
+		if len(statement.Upserts) > 0 {
+			events |= eventUpdate | eventKeyUpdate
+		}
+	case *syntax.Update:
+		target, events = statement.Table, eventUpdate|eventKeyUpdate
+	case *syntax.Delete:
+		target, events = statement.Table, eventDelete
+	default:
+		return "", nil
+	}
+	t := translator{translation: &translation{catalog: catalog, coveredWork: unreservedWork}}
+	defer t.expansion.Resize(0)
+	var result Result
+	err = catchError(func() {
+		t.checkStoredDefinitions(t.getRelation(target.Name), events)
+		t.setPrecondition(&result)
+	})
+	if t.catalogError != nil {
+		return "", t.catalogError
+	}
+	return result.Precondition, err
+}

@@ -1,0 +1,117 @@
+// Package typed applies package translate to the statements of libSQL and HTTP clients that use a typed
+// table. It converts between SQLite's parameters and results and the canonical forms of package types.
+package typed
+
+import (
+	"cmp"
+	"errors"
+	"strings"
+
+	"quorate/internal/query"
+	"quorate/internal/sql/syntax"
+	"quorate/internal/sql/translate"
+)
+
+const (
+	maxCatalogBytes = 1 << 20
+	codeError       = 1 // SQLITE_ERROR
+)
+
+// Catalog caches the relations that one connection sees. It is not safe for concurrent use.
+type Catalog struct {
+	Schema    translate.SchemaReader
+	entries   map[string]catalogEntry
+	byteCount int
+}
+
+type catalogEntry struct {
+	relation *translate.Relation
+	isTyped  bool
+	// failure is set for a relation whose columns SQLite cannot report, such as a table function that needs arguments.
+	failure error
+}
+
+// Clear must follow each change of the schema.
+func (c *Catalog) Clear() { c.entries, c.byteCount = nil, 0 }
+
+func (c *Catalog) getEntry(name string) (catalogEntry, error) {
+	if entry, found := c.entries[name]; found {
+		return entry, nil
+	}
+	loaded, err := c.Schema.LoadRelation(name)
+	if failure, found := errors.AsType[*query.Error](err); err != nil && (!found || failure.SQLiteCode != codeError) {
+		return catalogEntry{}, err
+	}
+	entry := catalogEntry{loaded.Relation, loaded.Relation != nil && loaded.AdaptToSQLiteDialect(), err}
+	if c.entries == nil || c.byteCount > maxCatalogBytes {
+		c.entries, c.byteCount = map[string]catalogEntry{}, 0
+	}
+	c.entries[strings.Clone(name)] = entry
+	c.byteCount += len(name) + loaded.ByteCount
+	return entry, nil
+}
+
+// GetRelation implements translate.Catalog.
+func (c *Catalog) GetRelation(name string) (*translate.Relation, error) {
+	entry, err := c.getEntry(name)
+	return entry.relation, cmp.Or(err, entry.failure)
+}
+
+func (c *Catalog) countTypedTables(names []string) (typedCount int, _ error) {
+	for _, name := range names {
+		entry, err := c.getEntry(name)
+		if err != nil {
+			return 0, err
+		}
+		if entry.isTyped {
+			typedCount++
+		}
+	}
+	return typedCount, nil
+}
+
+// namesTypedTable reports whether tree, which was parsed from s, names a typed table or a view of one.
+func (c *Catalog) namesTypedTable(s *Statement, tree syntax.Statement) (bool, error) {
+	names, _ := s.dialect.ListSources(s.text) // It has been parsed before, like the views below.
+	names = appendTargets(names, tree)
+	for isVisited := map[string]bool{}; len(names) > 0; names = names[1:] {
+		if isVisited[names[0]] {
+			continue
+		}
+		isVisited[names[0]] = true
+		entry, err := c.getEntry(names[0])
+		if err != nil || entry.isTyped {
+			return entry.isTyped, err
+		}
+		if entry.relation != nil && entry.relation.GetViewDefinition() != "" {
+			sources, _ := syntax.ListSources(entry.relation.GetViewDefinition())
+			names = append(names, sources...)
+		}
+	}
+	return false, nil
+}
+
+// appendTargets appends the relations that tree changes or extends.
+func appendTargets(names []string, tree syntax.Statement) []string {
+	switch tree := tree.(type) {
+	case *syntax.Insert:
+		return append(names, tree.Table.Name.Unquote())
+	case *syntax.Update:
+		return append(names, tree.Table.Name.Unquote())
+	case *syntax.Delete:
+		return append(names, tree.Table.Name.Unquote())
+	case *syntax.AddColumn:
+		return append(names, tree.Table.Unquote())
+	case *syntax.CreateIndex:
+		return append(names, tree.Table.Unquote())
+	case *syntax.Explain:
+		return appendTargets(names, tree.Statement)
+	case *syntax.CreateTrigger:
+		for _, statement := range tree.Body {
+			names = appendTargets(names, statement)
+		}
+		return append(names, tree.Table.Unquote())
+	default:
+		return names
+	}
+}

@@ -1,0 +1,116 @@
+package typed
+
+import (
+	"math"
+
+	"quorate/internal/query"
+	"quorate/internal/sql/sqlstate"
+	"quorate/internal/sql/syntax"
+	"quorate/internal/sql/translate"
+	"quorate/internal/sql/types"
+)
+
+// A parameter means what a literal of its value means: text takes its type from its use, and a real is
+// the decimal with its shortest digits. Where such a literal is refused, as 30.0 is in day + ?, the
+// parameter takes its type from its use too, because JavaScript clients send every number as a real.
+
+// maxSearchBytes bounds the text that CreatePlan translates to find the parameters of the second kind.
+const maxSearchBytes = 256 << 10
+
+// AppendSignature appends, for each of values, the kind that its parameter must be declared with, or
+// types.Any. Values with one signature share a Plan.
+func (s *Statement) AppendSignature(signature []byte, values []query.Value) []byte {
+	for index, value := range values {
+		kind := getLiteralKind(value)
+		if s.inferred != nil {
+			inferred := s.inferred.Parameters[index].Kind
+			if kind == inferred || inferred != types.Integer && inferred != types.Numeric && inferred != types.Text {
+				kind = types.Any
+			}
+		}
+		signature = append(signature, byte(kind))
+	}
+	return signature
+}
+
+func getLiteralKind(value query.Value) types.Kind {
+	switch class := value.Kind(); {
+	case class == query.KindNull, class == query.KindText:
+		return types.Any
+	case class == query.KindReal && !math.IsInf(value.Real(), 0):
+		return types.Numeric
+	default:
+		return types.GetStorageKind(class)
+	}
+}
+
+// CreatePlan returns the plan of s for a result of AppendSignature.
+func (c *Catalog) CreatePlan(s *Statement, signature []byte) (*Plan, error) {
+	search := planSearch{catalog: c, text: s.text, signature: signature, best: s.inferred, parameters: make([]translate.Parameter, len(signature))}
+	var indexes []int
+	for index, kind := range signature {
+		if types.Kind(kind) != types.Any {
+			indexes = append(indexes, index)
+		}
+	}
+	if s.inferred != nil && indexes == nil {
+		return s.inferred, nil
+	}
+	err := s.withTree(func(tree syntax.Statement) error { return search.declareParameters(tree, indexes) })
+	return search.best, err
+}
+
+// planSearch finds the plan in which as many parameters as possible have the kinds in signature.
+type planSearch struct {
+	catalog         *Catalog
+	text            string
+	signature       []byte
+	parameters      []translate.Parameter
+	best            *Plan
+	translatedBytes int
+}
+
+// declareParameters bisects indexes if the statement does not accept all their kinds.
+func (p *planSearch) declareParameters(tree syntax.Statement, indexes []int) error {
+	for _, index := range indexes {
+		p.parameters[index].Kind = types.Kind(p.signature[index])
+	}
+	plan, err := p.catalog.translateTree(p.text, tree, p.parameters)
+	if err == nil {
+		p.best = plan
+		return nil
+	}
+	p.translatedBytes += len(p.text)
+	if p.best == nil || !isRefusal(err) || p.translatedBytes > maxSearchBytes {
+		return err
+	}
+	for _, index := range indexes {
+		p.parameters[index].Kind = types.Any
+	}
+	if len(indexes) == 1 {
+		return nil
+	}
+	if err := p.declareParameters(tree, indexes[:len(indexes)/2]); err != nil {
+		return err
+	}
+	return p.declareParameters(tree, indexes[len(indexes)/2:])
+}
+
+// ConvertParameters replaces each of values by the canonical form of its parameter.
+func (p *Plan) ConvertParameters(values []query.Value) (err error) {
+	for index, value := range values {
+		switch kind, class := p.Parameters[index].Kind, value.Kind(); {
+		case class == query.KindNull, kind == types.Any:
+		case class == query.KindText:
+			values[index], err = kind.ParseText(value.Bytes())
+		case kind == types.Integer && class == query.KindReal && value.Real() != math.Trunc(value.Real()):
+			err = kind.NewMismatchError(value)
+		default:
+			values[index], err = kind.ConvertValue(value)
+		}
+		if err != nil {
+			return convertRefusal(sqlstate.AddContext(err, "parameter %d", index+1))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,182 @@
+package typed
+
+import (
+	"errors"
+	"slices"
+	"strconv"
+	"strings"
+
+	"quorate/internal/platform/memory"
+	"quorate/internal/query"
+	"quorate/internal/sql/sqlstate"
+	"quorate/internal/sql/syntax"
+	"quorate/internal/sql/translate"
+)
+
+// Statement is one statement in SQLite's dialect that cannot run as it is written. It is valid until the
+// schema changes.
+type Statement struct {
+	// ParameterNames has the placeholder for which each of $1, $2, ... stands in a Plan. It is "" for a plain "?".
+	ParameterNames []string
+	// text has those numbers in place of the placeholders.
+	text    string
+	dialect syntax.Dialect
+	// joinsByName is set by USING and NATURAL, after which a star can have another order than in SQLite.
+	joinsByName bool
+	// inferred is the plan in which every parameter takes its type from its use. It is nil if there is none.
+	inferred *Plan
+}
+
+// Plan is the SQL that runs in place of a Statement. For a schema change it can hold several statements.
+type Plan struct{ translate.Result }
+
+// Prepare returns nil if sql, one statement, needs no change. usedTables holds the relations that SQLite
+// reported when it compiled sql, including those of views, triggers and foreign keys.
+func (c *Catalog) Prepare(sql string, usedTables []string, changesSchema bool) (*Statement, error) {
+	typedCount, err := c.countTypedTables(usedTables)
+	if err != nil || typedCount == 0 && !changesSchema {
+		return nil, err
+	}
+	s, needsChange := newStatement(sql, syntax.SQLite), true
+	err = s.withTree(func(tree syntax.Statement) error {
+		switch tree.(type) {
+		case *syntax.CreateView, *syntax.Drop, *syntax.DropColumn, *syntax.Other: // A view is translated where it is used.
+			needsChange = false
+			return nil
+		}
+		isTyped := !changesSchema && typedCount == len(usedTables)
+		if !isTyped {
+			if isTyped, err = c.namesTypedTable(s, tree); err != nil {
+				return err
+			}
+		}
+		if isTyped {
+			return c.inferParameters(s, tree)
+		}
+		s.inferred = &Plan{translate.Result{SQL: s.text, Parameters: make([]translate.Parameter, len(s.ParameterNames))}}
+		if changesSchema {
+			s.inferred.SQL, err = translate.MarkDefinition(s.text, false, c)
+		} else {
+			s.inferred.Precondition, err = translate.CheckSideEffects(tree, c)
+		}
+		needsChange = s.inferred.SQL != s.text || s.inferred.Precondition != ""
+		return err
+	})
+	if err != nil || !needsChange {
+		return nil, err
+	}
+	return s, nil
+}
+
+// PrepareUncompiled is Prepare for a statement that SQLite has refused. On a typed table it may use
+// PostgreSQL's casts, literals and functions, as the hints of package translate advise. The result is nil otherwise.
+func (c *Catalog) PrepareUncompiled(sql string) *Statement {
+	for _, dialect := range [...]syntax.Dialect{syntax.PostgreSQL, syntax.SQLite} {
+		s, isTyped := newStatement(sql, dialect), false
+		err := s.withTree(func(tree syntax.Statement) (err error) {
+			if isTyped, err = c.namesTypedTable(s, tree); !isTyped {
+				return err
+			}
+			return c.inferParameters(s, tree)
+		})
+		if isTyped && err == nil && s.inferred != nil {
+			return s
+		}
+	}
+	return nil
+}
+
+// inferParameters sets s.inferred. It ignores a refusal that the kinds of the parameter values may avoid.
+func (c *Catalog) inferParameters(s *Statement, tree syntax.Statement) (err error) {
+	s.inferred, err = c.translateTree(s.text, tree, make([]translate.Parameter, len(s.ParameterNames)))
+	if isRefusal(err) && len(s.ParameterNames) > 0 {
+		return nil
+	}
+	return err
+}
+
+// newStatement does not retain sql.
+func newStatement(sql string, dialect syntax.Dialect) *Statement {
+	sql, _ = syntax.CutStatement(sql)
+	s, numberByName := &Statement{dialect: dialect}, map[string]int{}
+	var text strings.Builder
+	text.Grow(len(sql))
+	scanner, copiedEnd := dialect.NewScanner(sql), 0
+	for token := scanner.Next(); token.Kind != syntax.KindEnd; token = scanner.Next() {
+		s.joinsByName = s.joinsByName || token.IsAny("USING", "NATURAL")
+		if token.Kind != syntax.KindParameter {
+			continue
+		}
+		// SQLite takes $1::date for the name of a parameter.
+		if number, _, hasCast := strings.Cut(token.Text, "::"); hasCast && strings.TrimRight(number, "0123456789") == "$" && dialect == syntax.SQLite {
+			return newStatement(sql, syntax.PostgreSQL)
+		}
+		if token.Text == "?" {
+			s.ParameterNames = append(s.ParameterNames, "")
+			numberByName[token.Text] = len(s.ParameterNames)
+		} else if numberByName[token.Text] == 0 {
+			s.ParameterNames = append(s.ParameterNames, strings.Clone(token.Text))
+			numberByName[token.Text] = len(s.ParameterNames)
+		}
+		text.WriteString(sql[copiedEnd:token.Offset])
+		text.WriteString(" $" + strconv.Itoa(numberByName[token.Text]) + " ")
+		copiedEnd = token.EndOffset()
+	}
+	text.WriteString(sql[copiedEnd:])
+	s.text = text.String()
+	return s
+}
+
+// withTree calls use with the syntax tree of s, which is too large to keep. It converts a refusal to a *query.Error.
+func (s *Statement) withTree(use func(syntax.Statement) error) error {
+	var reservation memory.Reservation
+	defer reservation.Resize(0)
+	if !reservation.RaiseTo(translate.EstimateBytes(s.text)) {
+		return query.NewError(query.ClassOverloaded, "%v", memory.ErrExhausted)
+	}
+	tree, err := s.dialect.Parse(s.text)
+	if err == nil {
+		err = use(tree)
+	}
+	return convertRefusal(err)
+}
+
+func (c *Catalog) translateTree(text string, tree syntax.Statement, parameters []translate.Parameter) (*Plan, error) {
+	result, err := translate.Translate(text, tree, parameters, c)
+	if _, createsTable := tree.(*syntax.CreateTable); createsTable && err == nil {
+		result.SQL, err = translate.MarkDefinition(result.SQL, false, c)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &Plan{result}, nil
+}
+
+// isRefusal distinguishes an error in a statement from a failure to read the schema.
+func isRefusal(err error) bool {
+	_, found := errors.AsType[*sqlstate.Error](err)
+	return found
+}
+
+func convertRefusal(err error) error {
+	if !isRefusal(err) {
+		return err
+	}
+	message, code := sqlstate.EncodeFunctionError(err)
+	return &query.Error{Class: query.ClassSQL, SQLiteCode: code, Message: message}
+}
+
+// NameColumns returns the result columns of plan. written and translated are those that SQLite reports for
+// the client's text and for plan.SQL. Clients expect the former.
+func (s *Statement) NameColumns(plan *Plan, written, translated []query.Column) []query.Column {
+	isReordered := s.joinsByName && plan.Columns != nil && !slices.EqualFunc(written, plan.Columns, func(left query.Column, right translate.Column) bool {
+		return left.Table == "" || strings.EqualFold(left.Name, right.Name)
+	})
+	if len(written) == len(translated) && !isReordered {
+		return written
+	}
+	for index := range min(len(translated), len(plan.Columns)) {
+		translated[index].Name = plan.Columns[index].Name
+	}
+	return translated
+}
