@@ -127,21 +127,29 @@ func TestCanceledBatchedStatementDoesNotResume(t *testing.T) {
 	requireEqual(t, len(node.listJobs()), 0)
 }
 
-func TestBatchedStatementFailsOnlyAfterARebuild(t *testing.T) {
-	for sql, expected := range map[string]string{
-		"CREATE TABLE u (id INT, n INT); INSERT INTO u SELECT * FROM t WHERE id > 8; DROP TABLE t; ALTER TABLE u RENAME TO t":         "was rebuilt",
-		"CREATE TABLE u AS SELECT * FROM t WHERE id > 8; DROP TABLE t; CREATE TABLE t (id INT, n INT); INSERT INTO t SELECT * FROM u": "was rebuilt",
-		"ALTER TABLE t ADD COLUMN note TEXT": "changed 2000,",
+func TestBatchedStatementFailsOnlyIfItsTableIsReplaced(t *testing.T) {
+	const createSQL = "CREATE TABLE t (id INT PRIMARY KEY, n INT) OPTIONS; INSERT INTO t VALUES (1999, 0), (2000, 0)"
+	for name, test := range map[string]struct{ sql, expected string }{
+		"drop":            {"DROP TABLE t;" + createSQL, "was dropped"},
+		"rename":          {"ALTER TABLE t RENAME TO u;" + createSQL, "was dropped"},
+		"rename and drop": {"ALTER TABLE t RENAME TO u; DROP TABLE u;" + createSQL, "was dropped"},
+		"long write":      {"SELECT count(*) FROM generate_series(1, 100000); DROP TABLE t;" + createSQL, "was dropped"},
+		"rebuild":         {"CREATE TABLE u (id INT PRIMARY KEY, n INT) OPTIONS; INSERT INTO u SELECT * FROM t WHERE id > 8; DROP TABLE t; ALTER TABLE u RENAME TO t", "was dropped"},
+		"other changes":   {"ALTER TABLE t ADD COLUMN note TEXT; CREATE TABLE u (a); DROP TABLE u", "changed 2000,"},
 	} {
-		node := newJobNode(t, `CREATE TABLE cost AS SELECT 50000 AS iterations;
-			CREATE TABLE t (id INT, n INT); INSERT INTO t SELECT value, 0 FROM generate_series(1, 2000)`)
-		request := newBatchedRequest("UPDATE t SET n = n + (SELECT count(*) > 0 FROM cost, generate_series(id, id + iterations))")
-		request.IdempotencyKey = "key"
-		getFirstResult := node.submitCommand(t.Context(), newCommand(request))
-		node.waitForChangedRows(1)
-		node.restartWriter()
-		requireContains(t, getFirstResult(), "continues as job")
-		node.mustExecute(sql + "; UPDATE cost SET iterations = 0")
-		requireContains(t, node.executeRequest(request), expected)
+		for _, options := range []string{"", "WITHOUT ROWID"} {
+			t.Run(name+" "+options, func(t *testing.T) {
+				node := newJobNode(t, "CREATE TABLE cost AS SELECT 50000 AS iterations", strings.ReplaceAll(createSQL, "OPTIONS", options),
+					"INSERT INTO t SELECT value, 0 FROM generate_series(1, 1998)")
+				request := newBatchedRequest("UPDATE t SET n = n + (SELECT count(*) > 0 FROM cost, generate_series(id, id + iterations))")
+				request.IdempotencyKey = "key"
+				getFirstResult := node.submitCommand(t.Context(), newCommand(request))
+				node.waitForChangedRows(1)
+				node.restartWriter()
+				requireContains(t, getFirstResult(), "continues as job")
+				node.mustExecute(strings.ReplaceAll(test.sql, "OPTIONS", options) + "; UPDATE cost SET iterations = 0")
+				requireContains(t, node.executeRequest(request), test.expected)
+			})
+		}
 	}
 }

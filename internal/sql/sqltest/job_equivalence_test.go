@@ -65,3 +65,28 @@ func TestLongMigrationWithoutConcurrentWritesHasNoConflict(t *testing.T) {
 		})
 	}
 }
+
+func TestSchemaJobKeepsTheBufferedChangesOfVirtualTables(t *testing.T) {
+	for _, sql := range []string{"CREATE INDEX big_body ON big (body)", "REINDEX big", "DROP TABLE big"} {
+		node := newJobNode(t, jobSchema, "CREATE VIRTUAL TABLE f USING fts5(t)")
+		result := node.executeAtomic("INSERT INTO f VALUES ('apple')", sql, "INSERT INTO f VALUES ('pear')", "SELECT t FROM f('apple OR pear')")
+		requireContains(t, result, "| apple; pear")
+		requireEqual(t, node.countPhase("catching up"), 1)
+		node.requireIntegrity()
+	}
+}
+
+func TestDropOfAnUnavailableModuleKeepsTheBufferedChangesOfVirtualTables(t *testing.T) {
+	node := newTestNode(t)
+	require.NoError(t, node.restoreFrom([]byte(`CREATE VIRTUAL TABLE f USING fts5(t); PRAGMA writable_schema = ON;
+		INSERT INTO sqlite_schema VALUES ('table', 'old', 'old', 0, 'CREATE VIRTUAL TABLE old USING missing(a)')`), false))
+	result := node.executeAtomic("INSERT INTO f VALUES ('apple')", "DROP TABLE old", "INSERT INTO f VALUES ('pear')", "SELECT t FROM f('apple OR pear')")
+	requireContains(t, result, "| apple; pear")
+	node.requireIntegrity()
+}
+
+func TestAddColumnJobChecksNotNull(t *testing.T) {
+	node := newJobNode(t, jobSchema)
+	requireContains(t, node.executeAtomic("ALTER TABLE big ADD COLUMN x INT NOT NULL DEFAULT (CAST(NULL AS INT))"), "NOT NULL constraint failed")
+	requireEqual(t, node.countPhase("catching up"), 1)
+}

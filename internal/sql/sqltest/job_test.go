@@ -194,6 +194,7 @@ func TestSchemaChangesEqualThoseOfSQLite(t *testing.T) {
 		{"ALTER TABLE big ADD COLUMN c INT DEFAULT 0 CHECK (c > 0)", false},
 		{"ALTER TABLE big ADD COLUMN c INT DEFAULT 'text'", false},
 		{"ALTER TABLE big ADD COLUMN c INT DEFAULT 5999 CHECK (c >= id)", false},
+		{"ALTER TABLE big ADD COLUMN c INT DEFAULT 5999 CHECK (c >= big.'id')", false},
 		{"/* comment */ CREATE INDEX main.'a b' ON BIG (body); CREATE INDEX IF NOT EXISTS big_n ON big (a); INSERT INTO other VALUES (1, 1)", true},
 		{"CREATE INDEX i ON big (body); DELETE FROM big WHERE id = 5; INSERT INTO other VALUES (1, 1)", true},
 		{"CREATE INDEX i ON big (body); DELETE FROM big WHERE id = 6; DROP INDEX i; DROP INDEX 'A B'", true},

@@ -1,0 +1,25 @@
+package sqltest
+
+import (
+	"testing"
+	"time"
+
+	"quorate/internal/harness/require"
+)
+
+// The batch with the row 600 never ends, so each term ends in it, as if that row killed the leader.
+func TestBatchedStatementFailsOnceThreeLeadersHaveStoppedAtTheSameRows(t *testing.T) {
+	node := newJobNode(t, batchedSchema)
+	request := newBatchedRequest("UPDATE t SET n = (SELECT count(*) FROM generate_series(1, iif(id < 600, 1, 1e18)))")
+	request.IdempotencyKey = "key"
+	node.submitCommand(t.Context(), newCommand(request))
+	node.waitForChangedRows(299)
+	for range 3 {
+		require.WaitUntil(t, time.Minute, "a batch", func() bool { return node.Writer.GetLongWrite() != "" })
+		node.restartWriter()
+	}
+	require.WaitUntil(t, 10*time.Second, "the end of the job", func() bool { return len(node.listJobs()) == 0 })
+	requireContains(t, node.executeRequest(request), "3 leaders in turn stopped at the same rows (earlier batches have changed 299 rows")
+	node.restartWriter()
+	requireEqual(t, len(node.listJobs()), 0)
+}
