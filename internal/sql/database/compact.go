@@ -47,7 +47,7 @@ func (d *Database) openCompactPages(version *pagestore.Version) (session.Pages, 
 	if err != nil || !canRenumber {
 		return original, err
 	}
-	p.used = bitset.New(uint(live.PageCount())).SetAll().Difference(unused).Clear(fileformat.LockBytePage)
+	p.used = bitset.New(uint(p.file.Header.GetPageCount(live.PageCount()))).SetAll().Difference(unused).Clear(fileformat.LockBytePage)
 	p.ranks = []uint32{0}
 	for index, word := range p.used.Words() {
 		p.ranks = append(p.ranks, p.ranks[index]+uint32(bits.OnesCount64(word)))

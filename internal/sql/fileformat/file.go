@@ -7,6 +7,7 @@ package fileformat
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 
@@ -54,6 +55,12 @@ func (p *Page) GetFreelist() (firstTrunk, freeCount uint32) {
 func (p *Page) SetFreelist(firstTrunk, freeCount uint32) {
 	p.SetPointer(firstTrunkOffset, firstTrunk)
 	binary.BigEndian.PutUint32(p[freeCountOffset:], freeCount)
+}
+
+// GetPageCount returns the size of the database whose page 0 is p, in a file of filePageCount pages.
+// SQLite ignores any further pages of the file.
+func (p *Page) GetPageCount(filePageCount uint32) uint32 {
+	return min(cmp.Or(binary.BigEndian.Uint32(p[pageCountOffset:]), filePageCount), filePageCount)
 }
 
 // SetPageCount stores the size of the file in p, which must be page 0.

@@ -10,8 +10,12 @@ import (
 	"quorate/internal/storage/pagestore"
 )
 
-// MaxTrunkPages is the number of pages that one trunk accounts for: itself and as many leaves as SQLite writes.
+// MaxTrunkPages is Page.GetTrunkCapacity for a file without reserved bytes.
 const MaxTrunkPages = 1 + pagestore.PageSize/4 - 8
+
+// GetTrunkCapacity returns the number of pages that one trunk accounts for: itself and as many leaves as
+// SQLite writes. p must be page 0.
+func (p *Page) GetTrunkCapacity() int { return MaxTrunkPages - (int(p[reservedBytesOffset])+3)/4 }
 
 // Offsets in a trunk page.
 const (
@@ -28,8 +32,8 @@ type Trunk struct {
 }
 
 // NewTrunks distributes the pages to trunks whose Next is not set.
-func NewTrunks(numbers []uint32) (trunks []Trunk) {
-	for chunk := range slices.Chunk(numbers, MaxTrunkPages) {
+func (f *File) NewTrunks(numbers []uint32) (trunks []Trunk) {
+	for chunk := range slices.Chunk(numbers, f.Header.GetTrunkCapacity()) {
 		trunks = append(trunks, Trunk{Number: chunk[0], Leaves: chunk[1:]})
 	}
 	return trunks

@@ -1,7 +1,9 @@
 package importer
 
 import (
+	"errors"
 	"fmt"
+	"strings"
 
 	"quorate/internal/query"
 	"quorate/internal/sql/sqlite"
@@ -13,6 +15,8 @@ const computedIndexesSQL = `SELECT list.name FROM sqlite_schema AS owner, pragma
 	WHERE owner.type = 'table' AND owner.rootpage > 0 AND (list.partial OR EXISTS (
 		SELECT 1 FROM pragma_index_xinfo(list.name) AS indexed_column
 		WHERE indexed_column.cid = -2 OR indexed_column.cid IN (SELECT cid FROM pragma_table_xinfo(owner.name) WHERE hidden = 2)))`
+
+var errIntegrity = errors.New("the database fails its integrity check")
 
 // checkDatabase verifies the structure of the database. Like SQLite, it accepts existing rows that
 // violate a CHECK constraint or a foreign key.
@@ -27,6 +31,9 @@ func (j *importJob) checkDatabase(conn *sqlite.Conn) error {
 	if err != nil {
 		err = j.rebuildComputedIndexes(conn, err)
 	}
+	if j.isBackup && isDamage(conn, err) {
+		err = j.acceptDamagedBackup(conn, err)
+	}
 	if err != nil {
 		return err
 	}
@@ -36,10 +43,33 @@ func (j *importJob) checkDatabase(conn *sqlite.Conn) error {
 func checkIntegrity(conn *sqlite.Conn) error {
 	return conn.ForEachRow("PRAGMA integrity_check(1)", func(row []query.Value) error {
 		if report := string(row[0].Bytes()); report != "ok" {
-			return fmt.Errorf("the database fails its integrity check: %s", report)
+			return fmt.Errorf("%w: %s", errIntegrity, report)
 		}
 		return nil
 	})
+}
+
+// isDamage reports whether err results from the content of the database, and not from a limit or a cancellation.
+func isDamage(conn *sqlite.Conn, err error) bool {
+	return err != nil && !conn.IsBroken() && !conn.WasInterrupted() && (errors.Is(err, errIntegrity) || query.GetClass(err) == query.ClassSQL)
+}
+
+// acceptDamagedBackup turns damage into a warning, because the backup may be the only copy of a database that a
+// cluster has served in this state. Rebuilding the file repairs pages that are neither used nor free.
+func (j *importJob) acceptDamagedBackup(conn *sqlite.Conn, damage error) error {
+	if strings.HasSuffix(damage.Error(), ": never used") { // SQLite reports any damage of a b-tree before this.
+		err := rebuildFile(conn)
+		if err == nil {
+			j.addWarning("the file was rebuilt, because %v", damage)
+			err = checkIntegrity(conn)
+		}
+		if !isDamage(conn, err) {
+			return err
+		}
+		damage = err
+	}
+	j.addWarning("the backup is intact, but the database was damaged when it was taken, and is restored in that state: %v", damage)
+	return nil
 }
 
 // rebuildComputedIndexes returns nil if that repairs integrityError. Versions of SQLite differ in the

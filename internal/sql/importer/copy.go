@@ -1,6 +1,8 @@
 package importer
 
 import (
+	"cmp"
+	"crypto/rand"
 	"fmt"
 	"slices"
 	"strings"
@@ -87,4 +89,23 @@ func listStoredColumns(source *sqlite.Conn, table string, hasRowID bool) ([]stri
 		columns = append(columns, rowIDNames[0])
 	}
 	return columns, err
+}
+
+// rebuildFile runs VACUUM. That renumbers the rows of a table without an index, so each has an empty one meanwhile.
+func rebuildFile(conn *sqlite.Conn) error {
+	names, err := queryNames(conn, `SELECT name FROM sqlite_schema AS owner WHERE type = 'table' AND rootpage > 0 AND name NOT GLOB 'sqlite_*'
+		AND NOT EXISTS (SELECT 1 FROM pragma_index_list(owner.name) UNION ALL SELECT 1 FROM pragma_table_xinfo(owner.name) WHERE pk)`)
+	var dropSQL strings.Builder
+	for index := 0; index < len(names) && err == nil; index++ {
+		indexName := "rowids_" + rand.Text()
+		fmt.Fprintf(&dropSQL, "DROP INDEX IF EXISTS %s;", indexName)
+		err = conn.Execute(fmt.Sprintf("CREATE INDEX %s ON %s (0) WHERE 0", indexName, syntax.QuoteIdentifier(names[index])))
+	}
+	if err == nil {
+		err = conn.Execute("VACUUM")
+	}
+	if conn.IsBroken() {
+		return err
+	}
+	return cmp.Or(err, conn.Execute(dropSQL.String()))
 }

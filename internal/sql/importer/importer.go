@@ -26,6 +26,8 @@ const (
 	headerBytes         = 100
 	pageSizeOffset      = 16
 	formatVersionOffset = 18
+	changeCounterOffset = 24
+	pageCountOffset     = 28
 	autoVacuumOffset    = 52
 	encodingOffset      = 56
 	formatVersionWAL    = 2
@@ -73,7 +75,9 @@ type importJob struct {
 	poll      func() *query.Error
 	file      *sqlite.TemporaryFile
 	isTrusted bool
-	warnings  []string
+	// isBackup says that the checksum of the file shows it to be exactly what a cluster served.
+	isBackup bool
+	warnings []string
 }
 
 func (j *importJob) addWarning(format string, arguments ...any) {
@@ -146,9 +150,11 @@ func (j *importJob) importFile(source io.Reader) error {
 	}
 	databaseBytes, err := backup.VerifyChecksum(j.file, j.file.Size())
 	if err == nil {
+		j.isBackup = databaseBytes < j.file.Size() && binary.BigEndian.Uint32(header[changeCounterOffset:]) == 0
 		err = j.file.Truncate(databaseBytes)
 	}
-	if err == nil && header[formatVersionOffset] == formatVersionWAL {
+	formatVersion := max(header[formatVersionOffset], header[formatVersionOffset+1])
+	if err == nil && formatVersion == formatVersionWAL {
 		_, err = j.file.WriteAt([]byte{1, 1}, formatVersionOffset)
 	}
 	if err != nil {
@@ -157,14 +163,27 @@ func (j *importJob) importFile(source io.Reader) error {
 	// The two bytes are big-endian, except that 1 stands for 65,536.
 	pageSize := int64(header[pageSizeOffset])<<8 | int64(header[pageSizeOffset+1])<<16
 	switch {
+	case formatVersion > formatVersionWAL:
+		return fmt.Errorf("the file has format version %d, expected at most %d", formatVersion, formatVersionWAL)
 	case pageSize == 0 || j.file.Size()%pageSize != 0:
 		return fmt.Errorf("the file is truncated: its %d bytes are not a multiple of the page size %d", j.file.Size(), pageSize)
 	case binary.BigEndian.Uint32(header[encodingOffset:]) > encodingUTF8:
 		return j.convertEncoding()
 	case pageSize != pagestore.PageSize || binary.BigEndian.Uint32(header[autoVacuumOffset:]) != 0:
-		return j.useDatabase(j.file, func(conn *sqlite.Conn) error { return conn.Execute("VACUUM") })
+		return j.useDatabase(j.file, rebuildFile)
 	}
-	return nil
+	return j.useDatabase(j.file, j.storePageCount)
+}
+
+// storePageCount makes the header and the length of the file agree, as the engine assumes. SQLite ignores
+// the pages beyond the count in the header, and ignores a count that a release before 3.7.0 has outdated.
+func (j *importJob) storePageCount(conn *sqlite.Conn) error {
+	pageCount, err := conn.QueryInteger("PRAGMA page_count")
+	if err != nil {
+		return err
+	}
+	_, err = j.file.WriteAt(binary.BigEndian.AppendUint32(nil, uint32(pageCount)), pageCountOffset)
+	return errors.Join(err, j.file.Truncate(pageCount*pagestore.PageSize))
 }
 
 func (j *importJob) convertEncoding() error {

@@ -3,7 +3,6 @@ package job
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"quorate/internal/sql/session"
@@ -25,9 +24,10 @@ func addColumn(connection *session.Session, sql string, added *syntax.AddColumn)
 		return false, err
 	}
 	name := syntax.QuoteIdentifier(definition.Name.Unquote())
-	violations := []string{"0"}
+	// SQLite would compile "IS NULL" on a NOT NULL column to false.
+	violations := []string{fmt.Sprintf(`typeof(%s) = 'null' AND (SELECT "notnull" FROM pragma_table_xinfo(%s) ORDER BY cid DESC)`, name, syntax.QuoteString(target.name))}
 	for _, check := range definition.Checks {
-		if slices.ContainsFunc(syntax.Tokenize(check.GetText(sql)), target.isColumnName) {
+		if target.isReferencedBy(check.GetText(sql)) {
 			return false, nil
 		}
 		violations = append(violations, "NOT ("+check.GetText(sql)+")")
@@ -46,7 +46,14 @@ func addColumn(connection *session.Session, sql string, added *syntax.AddColumn)
 	return true, err
 }
 
-func (t *table) isColumnName(token syntax.Token) bool {
-	name := token.Unquote()
-	return token.IsName() && (containsName(rowidNames, name) || slices.ContainsFunc(t.columns, func(c column) bool { return strings.EqualFold(c.name, name) }))
+// isReferencedBy reports whether expression may name a column of t. SQLite takes a string after a dot as a name.
+func (t *table) isReferencedBy(expression string) bool {
+	tokens := syntax.Tokenize(expression)
+	for index, token := range tokens {
+		isName := token.IsName() || index > 0 && tokens[index-1].Is(".")
+		if name := token.Unquote(); isName && (containsName(rowidNames, name) || t.hasColumn(name)) {
+			return true
+		}
+	}
+	return false
 }

@@ -21,6 +21,8 @@ const minBatchRowCount = 16
 type batchedRun struct {
 	*job
 	record     batchedRecord
+	resumption resumptionRecord
+	isResumed  bool
 	statement  *batchedStatement
 	connection *database.Connection
 	// target is the table as of schemaVersion.
@@ -44,7 +46,7 @@ func (r *batchedRun) runToEnd() (writer.Result, error) {
 	command.Request.SchemaVersion, command.Request.RetrySinceIndex = 0, 0 // They were checked at the start.
 	var records []byte
 	report, err := r.term.RunStep(func(head *writer.Head) (err error) {
-		if err := head.SetJobRecords(head.JobRecords().WithValue(batchedKeyPrefix+r.id, nil)); err != nil {
+		if err := head.SetJobRecords(head.JobRecords().WithValue(batchedKeyPrefix+r.id, nil).WithValue(resumptionKeyPrefix+r.id, nil)); err != nil {
 			return err
 		}
 		if _, isKeyUsed, _ := head.FindAnswer(&command); isKeyUsed { // Another request took the key meanwhile.
@@ -67,13 +69,20 @@ func newOutcome(outcome query.Outcome) writer.Outcome {
 }
 
 func (r *batchedRun) runBatches() (err error) {
+	// After one step, the published version has every write that preceded the statement.
+	if r.isResumed {
+		err = r.countResumption()
+	} else {
+		err = r.runStep(func(*writer.Head) error { return nil })
+	}
+	if err != nil {
+		return err
+	}
 	if r.statement, err = parseBatchedStatement(&r.record.request); err != nil {
 		return err
 	}
 	r.connection, r.rowCount = r.newConnection(session.ModeRead), minBatchRowCount
 	defer r.connection.Close()
-	// After one step, the published version has every write that preceded the statement.
-	err = r.runStep(func(*writer.Head) error { return nil })
 	for isLast := false; !isLast && err == nil; {
 		r.reportRowCount(r.record.changedRowCount)
 		r.reportProgress(phaseChanging, int(r.record.visitedRowCount), int(r.record.estimatedCount))
@@ -117,6 +126,10 @@ func (r *batchedRun) commitBatch(head *writer.Head, command *writer.Command, nex
 	if head.SchemaVersion() != r.schemaVersion {
 		return errConflict
 	}
+	encoded, _ := head.JobRecords().FindValue(batchedKeyPrefix + r.id)
+	if stored, _ := decodeBatchedRecord(encoded); stored.keyColumns == droppedKeyColumns {
+		return newReplacedTableError(r.target.name)
+	}
 	outcome, err := head.Run(command, writer.RunOptions{IsUnlimited: r.rowCount == 1, CheckCanceled: r.checkCanceled})
 	if outcome.Failure != nil {
 		return outcome.Failure
@@ -125,8 +138,12 @@ func (r *batchedRun) commitBatch(head *writer.Head, command *writer.Command, nex
 		return err
 	}
 	next.changedRowCount += outcome.RowsAffected
-	r.record = next
-	return head.SetJobRecords(head.JobRecords().WithValue(batchedKeyPrefix+r.id, next.encode()))
+	r.record, r.resumption = next, r.resumption.advanceTo(next.visitedRowCount, maxGrowthFactor*r.rowCount)
+	return head.SetJobRecords(r.addResumption(head.JobRecords()).WithValue(batchedKeyPrefix+r.id, next.encode()))
+}
+
+func newReplacedTableError(name string) error {
+	return newBatchingError("table %q was dropped, renamed or rebuilt after the statement started", name)
 }
 
 // planBatch advances next.cursor, which stays empty if the table is. It reads the batch's pages, so that
@@ -171,10 +188,10 @@ func (r *batchedRun) refreshTarget() (err error) {
 		return newBatchingError("there is no ordinary table named %q", name)
 	case err != nil:
 		return err
+	case r.record.keyColumns != "" && r.record.schemaRowid != r.target.schemaRowid, r.record.keyColumns == droppedKeyColumns:
+		return newReplacedTableError(name)
 	case r.record.keyColumns != "" && r.record.keyColumns != r.target.formatKey(keyOrderFormat, 0):
 		return newBatchingError("the key of table %q has changed", name)
-	case r.record.keyColumns != "" && !r.target.isWithoutRowid && r.record.schemaRowid != r.target.schemaRowid:
-		return newBatchingError("table %q was rebuilt or replaced, which may have renumbered its rowids", name)
 	}
 	if err := r.statement.checkSources(r.connection.Session); err != nil {
 		return err

@@ -3,6 +3,7 @@ package job
 import (
 	"bytes"
 	"context"
+	"slices"
 	"time"
 
 	"quorate/api"
@@ -14,6 +15,8 @@ import (
 const (
 	batchedKeyPrefix     = "batched/"
 	batchedFormatVersion = 1
+	// droppedKeyColumns equals the key of no table, so a leader of release 0.3.0 fails the statement too.
+	droppedKeyColumns = "dropped"
 	// These limits keep the records of batched statements within three quarters of database.MaxJobRecordBytes.
 	maxBatchedCount        = 8
 	maxBatchedRequestBytes = 64 << 10
@@ -24,7 +27,8 @@ const (
 type batchedRecord struct {
 	request   query.Request
 	startedAt time.Time
-	// keyColumns is empty until the first batch. lastKey is the greatest key at that time.
+	// keyColumns is empty until the first batch, and droppedKeyColumns once the table has been dropped.
+	// lastKey is the greatest key at the first batch.
 	keyColumns string
 	lastKey    []query.Value
 	// schemaRowid is that of the table at the first batch.
@@ -59,6 +63,22 @@ func decodeBatchedRecord(encoded []byte) (r batchedRecord, err error) {
 	}
 	err = query.DecodeRequest(request, &r.request)
 	return r, err
+}
+
+// markDroppedTargets makes the batched statements on the dropped tables fail at their next batch. No
+// comparison of schemas could, because a new table can have the same name, definition, root and rowid.
+func markDroppedTargets(head *writer.Head, schemaRowids []int64) error {
+	for _, stored := range head.JobRecords().SelectPrefix(batchedKeyPrefix) {
+		record, err := decodeBatchedRecord(stored.Value)
+		if err != nil || record.keyColumns == "" || !slices.Contains(schemaRowids, record.schemaRowid) {
+			continue
+		}
+		record.keyColumns = droppedKeyColumns
+		if err := head.SetJobRecords(head.JobRecords().WithValue(stored.Key, record.encode())); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // executeBatched starts the job for command, or finds it by its idempotency key, and waits for it.
@@ -127,29 +147,29 @@ func (m *Manager) createBatchedJob(t *term, head *writer.Head, encoded []byte) (
 	if _, isUsed := head.JobRecords().FindValue(batchedKeyPrefix + id); isUsed {
 		return nil, query.NewError(query.ClassOverloaded, "not executed: another batched statement has the job ID %s", id)
 	}
-	if err := head.SetJobRecords(head.JobRecords().WithValue(batchedKeyPrefix+id, encoded)); err != nil {
+	if err := head.SetJobRecords(removeOrphanedResumptions(head.JobRecords()).WithValue(batchedKeyPrefix+id, encoded)); err != nil {
 		return nil, err
 	}
-	return m.startBatchedJob(t, id, record), nil
+	return m.startBatchedJob(t, id, &batchedRun{record: record}), nil
 }
 
 // resumeBatchedJobs leaves a record of an unknown format to a leader that can read it.
 func (m *Manager) resumeBatchedJobs(t *term) {
 	for _, stored := range t.JobRecords.SelectPrefix(batchedKeyPrefix) {
 		if record, err := decodeBatchedRecord(stored.Value); err == nil {
-			m.startBatchedJob(t, stored.Key[len(batchedKeyPrefix):], record)
+			m.startBatchedJob(t, stored.Key[len(batchedKeyPrefix):], &batchedRun{record: record, isResumed: true})
 		}
 	}
 }
 
-func (m *Manager) startBatchedJob(t *term, id string, record batchedRecord) *job {
-	status := newStatus(api.JobBatched, &record.request)
-	status.ID, status.StartedAt = id, record.startedAt
+func (m *Manager) startBatchedJob(t *term, id string, run *batchedRun) *job {
+	status := newStatus(api.JobBatched, &run.record.request)
+	status.ID, status.StartedAt = id, run.record.startedAt
 	j := m.addJob(context.Background(), t, status)
-	j.batchedRequest = &record.request
+	run.job, j.batchedRequest = j, new(run.record.request)
 	go func() {
 		defer m.removeJob(j)
-		j.result, j.err = (&batchedRun{job: j, record: record}).runToEnd()
+		j.result, j.err = run.runToEnd()
 	}()
 	return j
 }

@@ -9,43 +9,64 @@ import (
 	"quorate/internal/sql/syntax"
 )
 
-// checkSources refuses a statement that reads, through a subquery, a join or a view, a table that it changes. Each
-// batch would see the changes of the earlier ones, so "WHERE id IN (SELECT id FROM t LIMIT 100)" could match every row.
+// checkFunctions lists the table functions that can read every table.
+var checkFunctions = []string{"pragma_foreign_key_check", "pragma_integrity_check", "pragma_quick_check"}
+
+// checkSources refuses a statement that reads a table that it changes, other than as its target. Each batch
+// would see the changes of the earlier ones, so "WHERE id IN (SELECT id FROM t LIMIT 100)" could match every row.
 func (s *batchedStatement) checkSources(connection *session.Session) error {
 	changedNames, err := s.listChangedTables(connection)
 	if err != nil {
 		return err
 	}
+	names, err := syntax.ListSources(s.source.SQL)
+	if err != nil {
+		return newBatchingError("%v", err)
+	}
 	visitedNames := map[string]bool{}
-	for pendingSQL := []string{s.source.SQL}; len(pendingSQL) > 0; pendingSQL = pendingSQL[1:] {
-		names, err := syntax.ListSources(pendingSQL[0])
-		if err != nil {
-			return newBatchingError("%v", err)
-		}
-		for _, name := range names {
-			if containsName(changedNames, name) {
-				return newBatchingError("a subquery, join or view reads table %q, which earlier batches change; "+
-					"store its result in another table first", name)
-			}
-			if visitedNames[name] {
-				continue
-			}
+	for ; len(names) > 0; names = names[1:] {
+		switch name := names[0]; {
+		case containsName(changedNames, name):
+			return newBatchingError("a subquery, join or view reads table %q, which earlier batches change; "+
+				"store its result in another table first", name)
+		case containsName(checkFunctions, name):
+			names = append(names, changedNames...)
+		case !visitedNames[name]:
 			visitedNames[name] = true
-			sql := "SELECT sql FROM sqlite_schema WHERE type = 'view' AND name COLLATE NOCASE = " + syntax.QuoteString(name)
-			err := connection.ForEachRow(sql, func(row []query.Value) error {
-				pendingSQL = append(pendingSQL, getText(row[0]))
-				return nil
-			})
+			underlyingNames, err := listUnderlyingSources(connection, name)
 			if err != nil {
 				return err
 			}
+			names = append(names, underlyingNames...)
 		}
 	}
 	return nil
 }
 
+// listUnderlyingSources returns what the view or virtual table name reads. FTS5 accepts any abbreviation of
+// its option "content", so the value of every option counts as a name.
+func listUnderlyingSources(connection *session.Session, name string) (names []string, err error) {
+	sql := "SELECT type, sql FROM sqlite_schema WHERE type <> 'trigger' AND rootpage = 0 AND name COLLATE NOCASE = " + syntax.QuoteString(name)
+	err = connection.ForEachRow(sql, func(row []query.Value) (err error) {
+		if getText(row[0]) == "view" {
+			if names, err = syntax.ListSources(getText(row[1])); err != nil {
+				return newBatchingError("%v", err)
+			}
+			return nil
+		}
+		tokens := syntax.Tokenize(getText(row[1]))
+		for index, token := range tokens[1:] {
+			if tokens[index].Is("=") {
+				names = append(names, token.Unquote())
+			}
+		}
+		return nil
+	})
+	return names, err
+}
+
 // listChangedTables includes the tables of triggers and foreign key actions, whose programs EXPLAIN also lists.
-// If the statement changes one virtual table, the result has all of them.
+// If the statement changes one virtual table, the result has all of them and their shadow tables.
 func (s *batchedStatement) listChangedTables(connection *session.Session) (names []string, err error) {
 	const opcodeIndex, p1Index, p2Index, virtualRootPage = 1, 2, 3, "0"
 	instructions, err := runStatement(connection, query.Statement{SQL: "EXPLAIN " + s.source.SQL, Parameters: s.source.Parameters, Names: s.source.Names})
@@ -63,9 +84,10 @@ func (s *batchedStatement) listChangedTables(connection *session.Session) (names
 			rootPages = append(rootPages, virtualRootPage)
 		}
 	}
-	sql := "SELECT tbl_name FROM sqlite_schema WHERE type IN ('table', 'index') AND rootpage IN (" + strings.Join(rootPages, ", ") + ")"
+	sql := "SELECT tbl_name, iif(rootpage = 0, sql, '') FROM sqlite_schema WHERE type IN ('table', 'index') AND rootpage IN (" + strings.Join(rootPages, ", ") + ")"
 	err = connection.ForEachRow(sql, func(row []query.Value) error {
-		names = append(names, getText(row[0]))
+		name := getText(row[0])
+		names = append(append(names, name), syntax.ListShadowTables(name, getText(row[1]))...)
 		return nil
 	})
 	return names, err

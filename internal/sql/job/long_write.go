@@ -58,9 +58,10 @@ type writeAttempt struct {
 	watch         writer.PageWatch
 	schemaVersion uint64
 	// captures holds, for each index build that was running at the start, the rows that this run has changed.
-	captures      map[*writer.RowCapture]*writer.RowCapture
-	writtenTables map[string]bool
-	traits        session.Traits
+	captures            map[*writer.RowCapture]*writer.RowCapture
+	writtenTables       map[string]bool
+	traits              session.Traits
+	droppedSchemaRowids []int64
 }
 
 func (a *writeAttempt) observeAction(action sqlite.Action, name, argument string) {
@@ -167,7 +168,7 @@ func (a *writeAttempt) executeCommand() (writer.Outcome, error) {
 	connection.AddRowObserver(a.observeRow)
 	connection.SetActionObserver(a.observeAction)
 	outcome, err := a.term.RunPrivately(connection, a.command, w.limits)
-	a.traits = connection.TransactionTraits()
+	a.traits, a.droppedSchemaRowids = connection.TransactionTraits(), connection.DroppedSchemaRowids()
 	if w.isOutOfSpace {
 		return outcome, errUnsupported
 	}
@@ -197,7 +198,7 @@ func (a *writeAttempt) commit(head *writer.Head, changes *merge) error {
 		}
 	}
 	if changesSchema {
-		return head.ChangeSchemaVersion()
+		return errors.Join(markDroppedTargets(head, a.droppedSchemaRowids), head.ChangeSchemaVersion())
 	}
 	head.DiscardSession() // A virtual table can hold the content of its pages.
 	return nil

@@ -59,6 +59,7 @@ func NewManager(source *database.Database, target *writer.Writer) *Manager {
 // StartTerm implements writer.JobRunner. It resumes the jobs that have replicated state.
 func (m *Manager) StartTerm(started *writer.Term) {
 	t := &term{Term: started}
+	t.OnTablesDropped = markDroppedTargets
 	m.resumeBatchedJobs(t)
 	m.startReclaiming(t, t.JobRecords)
 	if t.Staging != nil {

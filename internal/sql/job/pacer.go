@@ -17,6 +17,8 @@ const (
 	pageTime = 10 * time.Microsecond
 	// smoothingStepCount is the number of steps over which the latency is averaged.
 	smoothingStepCount = 16
+	// maxGrowthFactor limits the ratio of the rows of a step to those of the step before.
+	maxGrowthFactor = 2
 	// maxDelay keeps one slow commit from stopping a job for as long again.
 	maxDelay = 250 * time.Millisecond
 )
@@ -73,5 +75,5 @@ func (p *pacer) getStepPageCount() int { return int(p.getStepTime() / pageTime) 
 // scaleRowCount returns the size of the next step, given that of the last one.
 func (p *pacer) scaleRowCount(rowCount int) int {
 	ratio := float64(p.getStepTime()) / float64(max(p.report.ExecutionTime, 1))
-	return int(float64(rowCount)*min(max(ratio, 0.25), 2) + 0.5)
+	return int(float64(rowCount)*min(max(ratio, 0.25), maxGrowthFactor) + 0.5)
 }

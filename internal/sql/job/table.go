@@ -90,14 +90,16 @@ func (t *table) loadKey(connection *session.Session) error {
 			return nil
 		})
 	}
-	unshadowed := slices.DeleteFunc(slices.Clone(rowidNames), func(name string) bool {
-		return slices.ContainsFunc(t.columns, func(c column) bool { return strings.EqualFold(c.name, name) })
-	})
+	unshadowed := slices.DeleteFunc(slices.Clone(rowidNames), t.hasColumn)
 	if len(unshadowed) == 0 {
 		return errUnsupported
 	}
 	t.key, t.keyNames = []keyColumn{{name: unshadowed[0], collation: "BINARY", index: -1}}, append(t.keyNames, unshadowed...)
 	return nil
+}
+
+func (t *table) hasColumn(name string) bool {
+	return slices.ContainsFunc(t.columns, func(c column) bool { return strings.EqualFold(c.name, name) })
 }
 
 func (t *table) quoteName() string { return syntax.QuoteIdentifier(t.name) }

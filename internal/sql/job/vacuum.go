@@ -42,6 +42,9 @@ func (v *vacuum) runPasses() error {
 	if err := v.manager.WaitForCleanup(v.ctx); err != nil {
 		return err
 	}
+	if err := v.runStep((*writer.Head).RemoveTrailingPages); err != nil {
+		return err
+	}
 	for pass := 0; ; pass++ {
 		freeCount, err := v.truncateFile()
 		if err != nil {

@@ -70,6 +70,9 @@ func (j *job) openWorkspace(prepare func(*writer.Head)) (*workspace, error) {
 		if head.PageCount() == 0 {
 			return errUnsupported
 		}
+		if err := head.RemoveTrailingPages(); err != nil {
+			return err
+		}
 		prepare(head)
 		err := w.reservePages(head, minReservedPageCount)
 		w.version, w.basePageCount = head.AcquireVersion(), head.PageCount()
@@ -162,7 +165,7 @@ func (w *workspace) generateTrunk() error {
 	if err := w.ensureUnlistedPages(); err != nil {
 		return err
 	}
-	count := min(len(w.unlisted)-1, fileformat.MaxTrunkPages)
+	count := min(len(w.unlisted)-1, w.base.Header.GetTrunkCapacity())
 	trunk := fileformat.Trunk{Number: w.unlisted[0], Leaves: w.unlisted[1:count], Next: w.unlisted[count]}
 	w.unlisted = w.unlisted[count:]
 	return w.changed.WritePage(trunk.Number, trunk.Encode()[:])

@@ -108,6 +108,7 @@ type transactionState struct {
 	unusedPragma        string
 	foreignKeys         foreignKeyState
 	hasReadNewRootPages bool
+	droppedSchemaRowids []int64
 }
 
 type host struct {

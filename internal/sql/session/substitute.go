@@ -1,6 +1,14 @@
 package session
 
-import "fmt"
+import (
+	"fmt"
+
+	"quorate/internal/sql/syntax"
+)
+
+// flushVirtualTablesSQL must precede a reset of the schema inside a transaction. The reset makes later
+// statements open second instances of the virtual tables, which cannot see what the first ones buffer.
+const flushVirtualTablesSQL = "SAVEPOINT flush; RELEASE flush"
 
 // Substitute can give a schema change its effect in another way than SQLite would. It is called after sql,
 // one statement, has been compiled and permitted. SQLite runs the statement unless it returns true.
@@ -9,6 +17,11 @@ type Substitute func(connection *Session, sql string) (isDone bool, err error)
 // executeOrSubstitute runs statement, whose text is sql.
 func (r *scriptRun) executeOrSubstitute(statement *preparedStatement, sql string) error {
 	s := r.session
+	if statement.droppedTable != "" {
+		if err := s.recordDroppedTable(statement.droppedTable); err != nil {
+			return err
+		}
+	}
 	if s.Substitute == nil || statement.traits&TraitChangesSchema == 0 {
 		return r.executeStatement(statement)
 	}
@@ -23,6 +36,16 @@ func (r *scriptRun) executeOrSubstitute(statement *preparedStatement, sql string
 	}
 	return r.executeStatement(statement)
 }
+
+func (s *Session) recordDroppedTable(name string) error {
+	schemaRowid, err := s.QueryInteger("SELECT rowid FROM sqlite_schema WHERE type = 'table' AND name = " + syntax.QuoteString(name))
+	s.transaction.droppedSchemaRowids = append(s.transaction.droppedSchemaRowids, schemaRowid)
+	return err
+}
+
+// DroppedSchemaRowids returns the rowids in sqlite_schema of the tables that the statements since Begin have
+// tried to drop. SQLite can give such a rowid to the next object that is created.
+func (s *Session) DroppedSchemaRowids() []int64 { return s.transaction.droppedSchemaRowids }
 
 // ExecuteWithoutRowCheck runs sql, an ADD COLUMN, without checking the constraints on the existing rows.
 func (s *Session) ExecuteWithoutRowCheck(sql string) error {
@@ -39,5 +62,6 @@ func (s *Session) EditSchema(sql string) error {
 		return err
 	}
 	s.transaction.traits |= TraitWrites | TraitStateful | TraitChangesSchema
-	return s.ExecuteTrusted(fmt.Sprintf("PRAGMA writable_schema=ON; %s; PRAGMA schema_version=%d; PRAGMA writable_schema=RESET", sql, cookie+1))
+	return s.ExecuteTrusted(fmt.Sprintf("%s; PRAGMA writable_schema=ON; %s; PRAGMA schema_version=%d; PRAGMA writable_schema=RESET",
+		flushVirtualTablesSQL, sql, cookie+1))
 }

@@ -45,6 +45,7 @@ func (s *Session) prepareVirtualTableDrop(text string, compileError error) (*pre
 // updates the schema version, and makes a rollback reload the schema.
 func buildVirtualTableDrop(name, definition string) string {
 	statements := []string{
+		flushVirtualTablesSQL,
 		"PRAGMA writable_schema=ON",
 		"UPDATE sqlite_schema SET type = 'view', sql = " + syntax.QuoteString("CREATE VIEW "+syntax.QuoteIdentifier(name)+" AS SELECT 1") +
 			" WHERE type = 'table' AND name = " + syntax.QuoteString(name),

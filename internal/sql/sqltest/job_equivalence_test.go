@@ -86,7 +86,7 @@ func TestDropOfAnUnavailableModuleKeepsTheBufferedChangesOfVirtualTables(t *test
 }
 
 func TestAddColumnJobChecksNotNull(t *testing.T) {
-	node := newJobNode(t, jobSchema)
+	node := newJobNode(t, jobSchema, "INSERT INTO big (n) SELECT 0 FROM generate_series(1, 30000)")
 	requireContains(t, node.executeAtomic("ALTER TABLE big ADD COLUMN x INT NOT NULL DEFAULT (CAST(NULL AS INT))"), "NOT NULL constraint failed")
 	requireEqual(t, node.countPhase("catching up"), 1)
 }

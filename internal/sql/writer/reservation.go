@@ -22,13 +22,13 @@ type reservedTrunk struct {
 }
 
 // editFreelist lets edit change the reserved trunks and the visible freelist, and then links them.
-func (h *Head) editFreelist(edit func(firstTrunk, freeCount *uint32) error) error {
+func (h *Head) editFreelist(edit func(file *fileformat.File, firstTrunk, freeCount *uint32) error) error {
 	file, err := fileformat.Open(h)
 	if err != nil {
 		return err
 	}
 	firstTrunk, freeCount := file.Header.GetFreelist()
-	if err := edit(&firstTrunk, &freeCount); err != nil {
+	if err := edit(file, &firstTrunk, &freeCount); err != nil {
 		return storeError{err} // The edit is incomplete, so it must not be sealed.
 	}
 	file.Header.SetFreelist(firstTrunk, freeCount)
@@ -38,7 +38,7 @@ func (h *Head) editFreelist(edit func(firstTrunk, freeCount *uint32) error) erro
 // ReserveFreePages moves whole trunks from the freelist to owner, until it has moved minPageCount pages
 // or the freelist is empty. It returns the number of pages.
 func (h *Head) ReserveFreePages(owner *Reservation, minPageCount uint32) (movedCount uint32, err error) {
-	err = h.editFreelist(func(firstTrunk, freeCount *uint32) error {
+	err = h.editFreelist(func(_ *fileformat.File, firstTrunk, freeCount *uint32) error {
 		for *firstTrunk != 0 && movedCount < minPageCount {
 			trunk, err := fileformat.ReadTrunk(h, *firstTrunk)
 			if err != nil {
@@ -55,7 +55,17 @@ func (h *Head) ReserveFreePages(owner *Reservation, minPageCount uint32) (movedC
 	return movedCount, err
 }
 
-// ReserveNewPages extends the file by pageCount pages for owner.
+// RemoveTrailingPages truncates the file to the size in its header. Releases before 0.4.0 restored a longer
+// file as it was, and such pages are neither used nor free.
+func (h *Head) RemoveTrailingPages() error {
+	file, err := fileformat.Open(h)
+	if pageCount := file.Header.GetPageCount(h.PageCount()); err == nil && pageCount < h.PageCount() {
+		return h.Resize(pageCount)
+	}
+	return err
+}
+
+// ReserveNewPages extends the file, which must have no trailing pages, by pageCount pages for owner.
 func (h *Head) ReserveNewPages(owner *Reservation, pageCount uint32) error {
 	numbers := make([]uint32, 0, pageCount)
 	for number := h.PageCount(); len(numbers) < cap(numbers); number++ {
@@ -71,8 +81,8 @@ func (h *Head) ReserveNewPages(owner *Reservation, pageCount uint32) error {
 
 // AddReservedPages gives owner the pages with numbers, to which nothing refers. It retains numbers.
 func (h *Head) AddReservedPages(owner *Reservation, numbers []uint32) error {
-	return h.editFreelist(func(_, _ *uint32) error {
-		for _, trunk := range slices.Backward(fileformat.NewTrunks(numbers)) {
+	return h.editFreelist(func(file *fileformat.File, _, _ *uint32) error {
+		for _, trunk := range slices.Backward(file.NewTrunks(numbers)) {
 			if err := h.pushReservedTrunk(owner, trunk); err != nil {
 				return err
 			}
@@ -102,7 +112,7 @@ func (h *Head) TakePages(owner *Reservation) error { return h.endReservation(own
 func (h *Head) endReservation(owner *Reservation, isReleased bool) error {
 	live := &h.executor.live
 	owner.Trunks = nil
-	return h.editFreelist(func(firstTrunk, freeCount *uint32) error {
+	return h.editFreelist(func(_ *fileformat.File, firstTrunk, freeCount *uint32) error {
 		kept, storedNext, lastKept := live.reserved[:0], *firstTrunk, *firstTrunk
 		for _, trunk := range live.reserved {
 			next := storedNext
@@ -130,7 +140,7 @@ func (h *Head) endReservation(owner *Reservation, isReleased bool) error {
 
 // FreePages adds the pages with numbers, to which nothing refers, to the freelist.
 func (h *Head) FreePages(numbers []uint32) error {
-	return h.editFreelist(func(firstTrunk, freeCount *uint32) error {
+	return h.editFreelist(func(file *fileformat.File, firstTrunk, freeCount *uint32) error {
 		*freeCount += uint32(len(numbers))
 		if *firstTrunk != 0 { // The first trunk is filled first.
 			trunk, err := fileformat.ReadTrunk(h, *firstTrunk)
@@ -139,7 +149,7 @@ func (h *Head) FreePages(numbers []uint32) error {
 			}
 			numbers, *firstTrunk = slices.Concat([]uint32{trunk.Number}, trunk.Leaves, numbers), trunk.Next
 		}
-		for _, trunk := range fileformat.NewTrunks(numbers) {
+		for _, trunk := range file.NewTrunks(numbers) {
 			trunk.Next, *firstTrunk = *firstTrunk, trunk.Number
 			if err := h.WritePage(trunk.Number, trunk.Encode()); err != nil {
 				return err
@@ -151,7 +161,7 @@ func (h *Head) FreePages(numbers []uint32) error {
 
 // AllocatePage removes one page from the freelist. It returns 0 if that is empty.
 func (h *Head) AllocatePage() (number uint32, err error) {
-	err = h.editFreelist(func(firstTrunk, freeCount *uint32) error {
+	err = h.editFreelist(func(_ *fileformat.File, firstTrunk, freeCount *uint32) error {
 		if *firstTrunk == 0 {
 			return nil
 		}

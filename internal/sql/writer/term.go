@@ -66,6 +66,9 @@ type Term struct {
 	JobRecords database.Records
 	// Staging is a claim of the staging space if an earlier term has left pages there, and otherwise nil.
 	Staging *Staging
+	// OnTablesDropped, which JobRunner.StartTerm must set, receives session.Session.DroppedSchemaRowids after
+	// each schema change on the executor. Its changes commit together with that one.
+	OnTablesDropped func(head *Head, schemaRowids []int64) error
 
 	writer *Writer
 	end    context.CancelCauseFunc

@@ -1,0 +1,78 @@
+package job
+
+import (
+	"strings"
+	"time"
+
+	"quorate/internal/platform/codec"
+	"quorate/internal/query"
+	"quorate/internal/sql/database"
+	"quorate/internal/sql/writer"
+)
+
+const (
+	// The resumptionRecord has a key of its own, which release 0.3.0 ignores.
+	resumptionKeyPrefix     = "resumption/"
+	resumptionFormatVersion = 1
+	// maxResumptionCount bounds the leaders that one row can crash, after the first.
+	maxResumptionCount = 2
+	// resumptionDelay precedes each resumption after the first, so that a series of short terms counts once.
+	resumptionDelay = time.Second
+)
+
+// resumptionRecord counts the terms that have resumed a batched statement without getting past the batch in
+// which an earlier term ended. Batches start small in each term, so a committed one does not show that.
+type resumptionRecord struct {
+	count int64
+	// visitedRowLimit is at least what batchedRecord.visitedRowCount would have been after that batch.
+	visitedRowLimit int64
+}
+
+func (r resumptionRecord) encode() []byte {
+	return codec.AppendInt(codec.AppendInt(codec.AppendUint(nil, resumptionFormatVersion), r.count), r.visitedRowLimit)
+}
+
+// decodeResumptionRecord returns the zero value for an absent record, and for one of an unknown format.
+func decodeResumptionRecord(encoded []byte) resumptionRecord {
+	reader := codec.NewReader(encoded)
+	if reader.ReadUint() != resumptionFormatVersion {
+		return resumptionRecord{}
+	}
+	return resumptionRecord{count: reader.ReadInt(), visitedRowLimit: reader.ReadInt()}
+}
+
+// advanceTo returns the record after visitedRowCount rows, when the next batch has at most nextRowCount.
+func (r resumptionRecord) advanceTo(visitedRowCount int64, nextRowCount int) resumptionRecord {
+	if r.count > 0 && visitedRowCount < r.visitedRowLimit {
+		return r
+	}
+	return resumptionRecord{visitedRowLimit: visitedRowCount + int64(nextRowCount)}
+}
+
+// countResumption commits the attempt of this term before any of the statement runs.
+func (r *batchedRun) countResumption() error {
+	encoded, _ := r.term.JobRecords.FindValue(resumptionKeyPrefix + r.id)
+	r.resumption = decodeResumptionRecord(encoded).advanceTo(r.record.visitedRowCount, minBatchRowCount)
+	if r.resumption.count >= maxResumptionCount {
+		return query.NewError(query.ClassLimit, "the batched statement was not resumed, because %d leaders in turn stopped at the same rows", r.resumption.count+1)
+	}
+	if err := r.sleep(time.Duration(r.resumption.count) * resumptionDelay); err != nil {
+		return err
+	}
+	r.resumption.count++
+	return r.runStep(func(head *writer.Head) error { return head.SetJobRecords(r.addResumption(head.JobRecords())) })
+}
+
+func (r *batchedRun) addResumption(records database.Records) database.Records {
+	return records.WithValue(resumptionKeyPrefix+r.id, r.resumption.encode())
+}
+
+// removeOrphanedResumptions removes the records of statements that a leader of release 0.3.0 has finished.
+func removeOrphanedResumptions(records database.Records) database.Records {
+	for _, stored := range records.SelectPrefix(resumptionKeyPrefix) {
+		if _, isRunning := records.FindValue(batchedKeyPrefix + strings.TrimPrefix(stored.Key, resumptionKeyPrefix)); !isRunning {
+			records = records.WithValue(stored.Key, nil)
+		}
+	}
+	return records
+}
