@@ -33,7 +33,8 @@ func TestImportReadsRawCSVOutput(t *testing.T) {
 9223372036854775807,"=a
 '); DROP TABLE rates; --","",-0.1,2027-01-08,1,x'00ff'
 ,,x,,,,
-`
+,"",x,,,,
+` + ",\"a\r\nb\"\"\nc\",\"\r\n\",,,,\n"
 	// The unary plus hides the declared types, by which database/sql would convert the values.
 	const export = `SELECT id, "city, ""zone""", code, price, +since AS since, +active AS active, scan FROM rates`
 	newMemoryDatabase(t, ratesSchema).expectOutput(t, buildImport(t, content, "rates")+export, content)
@@ -78,7 +79,15 @@ func TestImportStoresTypedValuesInTheirCanonicalForm(t *testing.T) {
 		{"DATE", "2027-01-08 00:00:00", "2027-01-08", ""},
 		{"DATE", "2027-01-08 10:00:00", "", "time of day"},
 		{"TIME", "09:05", "09:05:00", ""},
-		{"NUMERIC(5,2)", "1.2351", "1.24", ""},
+		{"NUMERIC(5,2)", "1.2351", "", "--round"},
+		{"NUMERIC(5,2)", "1.2300", "1.23", ""},
+		{"NUMERIC(5,2)", "1.00000000000000000001", "", "--round"},
+		{"TIMESTAMP(0)", "2027-01-08 10:00:00.5", "", "--round"},
+		{"TIMESTAMP", "2027-01-08 10:00:00.1234567", "", "--round"},
+		{"TIMESTAMP", "2027-01-08 10:00:00.1234560+00", "2027-01-08 10:00:00.123456", ""},
+		{"TIME(1)", "10:00:00.25", "", "--round"},
+		{"REAL", "9007199254740993", "", "--round"},
+		{"VARCHAR(3)", "abc  ", "", "--round"},
 		{"NUMERIC(5,2)", "1234", "", "does not fit"},
 		{"SMALLINT", "40000", "", "does not fit"},
 		{"VARCHAR(3)", " 07", " 07", ""},
@@ -99,13 +108,33 @@ func TestImportStoresTypedValuesInTheirCanonicalForm(t *testing.T) {
 	}
 }
 
-func TestFailedImportReportsItsCommittedRows(t *testing.T) {
-	database, content := newMemoryDatabase(t, ratesSchema), "id,code\n"
-	for _, id := range []int{1, 2, 3, 1} {
-		content += fmt.Sprintf("%d,%s\n", id, strings.Repeat("x", importBatchBytes/2))
+func TestImportRoundsOnRequest(t *testing.T) {
+	newMemoryDatabase(t, "CREATE TABLE t(a NUMERIC(5,2))").expectOutput(t, buildImport(t, "a\n1.2351", "t --round")+"SELECT a FROM t", "a\n1.24\n")
+}
+
+// formatLargeRows returns a CSV file with rowCount rows of 1 MiB.
+func formatLargeRows(rowCount int) string {
+	content := "id,code\n"
+	for id := range rowCount {
+		content += fmt.Sprintf("%d,%s\n", id, strings.Repeat("x", 1<<20))
 	}
-	database.expectError(t, buildImport(t, content, "rates"), "(rows committed: 2): line 5: ")
-	database.expectOutput(t, "SELECT id FROM rates", "id\n1\n2\n")
+	return content
+}
+
+func TestImportIsAtomicWithinAndBeyondOneRequest(t *testing.T) {
+	const countSQL = "SELECT count(*) AS n, (SELECT count(*) FROM sqlite_schema WHERE type = 'table') AS tables FROM rates"
+	for _, rowCount := range []int{3, 11} {
+		database, content := newMemoryDatabase(t, ratesSchema), formatLargeRows(rowCount)
+		database.expectError(t, buildImport(t, content+"1,duplicate", "rates"), "UNIQUE")
+		database.expectOutput(t, countSQL, "n,tables\n0,1\n")
+		database.expectOutput(t, buildImport(t, content, "rates")+countSQL, fmt.Sprintf("n,tables\n%d,1\n", rowCount))
+	}
+}
+
+func TestFailedBatchedImportReportsItsCommittedRows(t *testing.T) {
+	database := newMemoryDatabase(t, ratesSchema)
+	database.expectError(t, buildImport(t, formatLargeRows(3)+"1,duplicate", "rates --batched"), "(rows committed: 2): line 5: ")
+	database.expectOutput(t, "SELECT id FROM rates", "id\n0\n1\n")
 }
 
 func FuzzRowsMatchTheHeader(f *testing.F) {
