@@ -31,7 +31,7 @@ func newSQLCommand() *cobra.Command {
 	}
 	command.Flags().StringVar(&flags.options.Format, "format", "table", "output `FORMAT`: "+shell.FormatNames)
 	command.Flags().BoolVar(&flags.options.ShowsTiming, "timer", false, "print the time of each statement on standard error")
-	command.Flags().BoolVar(&flags.options.Batched, "batched", false, "run each UPDATE and DELETE in many small transactions, which is not atomic")
+	command.Flags().BoolVar(&flags.options.Batched, "batched", false, "run each UPDATE, DELETE, .import and .copy in many small transactions, which is not atomic")
 	command.Flags().StringVarP(&flags.scriptPath, "file", "f", "", "run the script in `FILE`")
 	command.Flags().StringVar(&flags.historyPath, "history-file", flags.historyPath, "`FILE` for the shell's history; empty for none")
 	return command

@@ -5,6 +5,7 @@ import (
 	"encoding/csv"
 	"fmt"
 	"io"
+	"os"
 	"strings"
 )
 
@@ -14,7 +15,12 @@ const CommandHelp = `.tables [PATTERN]    List the tables and views whose names 
 .mode FORMAT         Set the output format: ` + FormatNames + `
 .timer on|off        Show the time of each statement
 .import FILE TABLE   Insert the rows of a CSV file whose header names columns of TABLE;
-                     --decimal=point or --decimal=comma also accepts grouped digits
+                     --decimal=point or --decimal=comma also accepts grouped digits,
+                     --round accepts excess digits, --skip=NAME ignores a column,
+                     and --batched commits in parts
+.copy FILE TABLE [WHERE CONDITION]
+                     Insert the rows that TABLE has in a SQLite file, such as a backup
+.read FILE           Run a script
 .help                Show this list
 .quit                End the session`
 
@@ -26,6 +32,9 @@ const (
 )
 
 func (s *Shell) runCommand(ctx context.Context, line string) error {
+	if strings.Fields(line)[0] == ".copy" { // Its condition is SQL, which has other rules for quotes.
+		return s.runCopy(ctx, line)
+	}
 	reader := csv.NewReader(strings.NewReader(line))
 	reader.Comma, reader.TrimLeadingSpace = ' ', true
 	words, err := reader.Read()
@@ -47,6 +56,8 @@ func (s *Shell) runCommand(ctx context.Context, line string) error {
 		return s.setTiming(argument)
 	case ".import":
 		return s.runImport(ctx, words[1:])
+	case ".read":
+		return s.runFile(ctx, argument)
 	case ".help":
 		_, err = fmt.Fprintln(s.options.Output, CommandHelp)
 		return err
@@ -55,6 +66,31 @@ func (s *Shell) runCommand(ctx context.Context, line string) error {
 	default:
 		return fmt.Errorf("unknown command %q; .help lists the commands", name)
 	}
+}
+
+// runFile runs the script at path within the session, so a transaction may span files.
+func (s *Shell) runFile(ctx context.Context, path string) error {
+	const maxFileDepth = 16
+	if s.fileDepth == maxFileDepth {
+		return fmt.Errorf(".read is nested more than %d levels deep", maxFileDepth)
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	wasInteractive := s.isInteractive
+	s.isInteractive = false
+	s.fileDepth++
+	err = s.runSource(ctx, file)
+	s.fileDepth--
+	if s.isInteractive = wasInteractive; wasInteractive {
+		s.group = statementGroup{}
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
 }
 
 func (s *Shell) setTiming(argument string) error {

@@ -2,6 +2,7 @@ package shell
 
 import (
 	"bufio"
+	"cmp"
 	"fmt"
 	"math"
 	"strconv"
@@ -10,7 +11,7 @@ import (
 )
 
 // FormatNames lists the output formats.
-const FormatNames = "table, csv, csv-raw or json"
+const FormatNames = "table, csv, csv-raw, csv-spreadsheet or json"
 
 // rowFormatter prints the rows of one statement. Its bufio.Writer keeps the first write error.
 type rowFormatter interface {
@@ -21,10 +22,11 @@ type rowFormatter interface {
 type formatterConstructor func(output *bufio.Writer, columns []string) rowFormatter
 
 var formatterConstructors = map[string]formatterConstructor{
-	"table":   newTableFormatter,
-	"csv":     newCSVConstructor(escapeFormula),
-	"csv-raw": newCSVConstructor(nil),
-	"json":    newJSONFormatter,
+	"table":           newTableFormatter,
+	"csv":             newCSVConstructor(nil),
+	"csv-spreadsheet": newCSVConstructor(escapeFormula),
+	"csv-raw":         newCSVConstructor(nil),
+	"json":            newJSONFormatter,
 }
 
 func validateFormat(name string) error {
@@ -37,13 +39,18 @@ func validateFormat(name string) error {
 // resultPrinter gives each statement of a request its own formatter.
 type resultPrinter struct {
 	output         *bufio.Writer
-	newFormatter   formatterConstructor
+	format         string
 	formatter      rowFormatter // Prints the result of statementIndex; nil before the first row.
 	statementIndex int
 	rowCount       int
 }
 
 func (p *resultPrinter) printRow(statementIndex int, columns []string, row []any) error {
+	if p.format == "csv" {
+		if err := cmp.Or(refuseFormulas(columns, columns), refuseFormulas(columns, row)); err != nil {
+			return err
+		}
+	}
 	if p.formatter == nil || statementIndex != p.statementIndex {
 		p.endResult()
 		p.beginResult(statementIndex, columns)
@@ -56,7 +63,7 @@ func (p *resultPrinter) printRow(statementIndex int, columns []string, row []any
 
 func (p *resultPrinter) beginResult(statementIndex int, columns []string) {
 	if len(columns) > 0 {
-		p.statementIndex, p.formatter = statementIndex, p.newFormatter(p.output, columns)
+		p.statementIndex, p.formatter = statementIndex, formatterConstructors[p.format](p.output, columns)
 	}
 }
 

@@ -7,7 +7,25 @@ import (
 	"strings"
 )
 
-var formulaPattern = regexp.MustCompile(`^[\t\r]|^\s*[-=+@]`)
+// csvSpecialCharacters are those for which a field is quoted.
+const csvSpecialCharacters = ",;\t\"\r\n"
+
+var (
+	formulaPattern = regexp.MustCompile(`^[\t\r]|^\s*[-=+@]`)
+	// activeFormulaPattern omits signed numbers and telephone numbers: a formula needs a letter to name a function or cell.
+	activeFormulaPattern = regexp.MustCompile(`(?s)^\s*(=|[-+@].*\pL)`)
+)
+
+// refuseFormulas fails for text that can be written neither unchanged nor escaped without a possible harm.
+func refuseFormulas[T any](columns []string, row []T) error {
+	for index, value := range row {
+		if text, isText := any(value).(string); isText && activeFormulaPattern.MatchString(text) {
+			return fmt.Errorf("a spreadsheet would run %.64q in column %.64q as a formula; "+
+				"use the format csv-raw to write it unchanged, or csv-spreadsheet to put an apostrophe before it", text, columns[index])
+		}
+	}
+	return nil
+}
 
 // escapeFormula puts an apostrophe before text that a spreadsheet would evaluate.
 func escapeFormula(text string) string {
@@ -36,7 +54,7 @@ func (f csvFormatter) quoteText(text string) string {
 	if f.escapeText != nil {
 		text = f.escapeText(text)
 	}
-	if text == "" || strings.ContainsAny(text, ",;\t\"\r\n") {
+	if text == "" || strings.ContainsAny(text, csvSpecialCharacters) {
 		return `"` + strings.ReplaceAll(text, `"`, `""`) + `"`
 	}
 	return text

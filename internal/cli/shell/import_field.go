@@ -3,6 +3,7 @@ package shell
 import (
 	"encoding/hex"
 	"errors"
+	"math/big"
 	"regexp"
 	"strconv"
 	"strings"
@@ -26,6 +27,8 @@ type importColumn struct {
 	kind         columnKind
 	declaredType types.Type
 	isNotNull    bool
+	// isSkipped marks a name in the header whose fields are not imported.
+	isSkipped bool
 }
 
 // typeKeywords starts with SQLite's affinity rules, in their order.
@@ -82,14 +85,16 @@ var (
 // fieldConverter refuses what SQLite would silently store as text in a column of another type.
 // Its errors complete a sentence that starts with the field.
 type fieldConverter struct {
-	decimalStyle string
-	delimiter    rune
+	decimalStyle   string
+	delimiter      rune
+	allowsRounding bool
 }
 
-func (c fieldConverter) convertField(field string, column *importColumn) (any, error) {
+// convertField takes an empty field of a text column for NULL, unless isEmptyText is set or the column is NOT NULL.
+func (c fieldConverter) convertField(field string, isEmptyText bool, column *importColumn) (any, error) {
 	keepsSpaces := column.kind == columnText && (column.declaredType.Kind == types.Any || column.declaredType.Kind == types.Text)
-	if keepsSpaces && (field != "" || column.isNotNull) {
-		return storeTypedField(field, column.declaredType)
+	if keepsSpaces && (field != "" || isEmptyText || column.isNotNull) {
+		return c.storeTypedField(field, column.declaredType)
 	}
 	field = strings.TrimSpace(field)
 	if field == "" {
@@ -97,14 +102,14 @@ func (c fieldConverter) convertField(field string, column *importColumn) (any, e
 	}
 	switch column.kind {
 	case columnText:
-		return storeTypedField(field, column.declaredType)
+		return c.storeTypedField(field, column.declaredType)
 	case columnBoolean:
 		if value, err := types.ParseBoolean(field); err == nil {
 			return value, nil
 		}
 		return nil, errors.New("is not true, false, yes, no, 1 or 0")
 	case columnDate:
-		return storeDateField(field, column.declaredType)
+		return c.storeDateField(field, column.declaredType)
 	case columnBlob:
 		if match := blobPattern.FindStringSubmatch(field); match != nil {
 			return hex.DecodeString(match[1] + match[2])
@@ -125,12 +130,15 @@ func (c fieldConverter) parseNumber(field string, column *importColumn) (any, er
 	}
 	normalized := style.replacer.Replace(field)
 	if column.declaredType.Kind == types.Numeric {
-		return storeTypedField(normalized, column.declaredType)
+		return c.storeTypedField(normalized, column.declaredType)
 	}
 	whole, fraction, _ := strings.Cut(normalized, ".")
 	if integer, err := strconv.ParseInt(whole, 10, 64); err == nil && strings.Trim(fraction, "0") == "" {
 		if column.declaredType.IsLimited {
-			return storeTypedField(whole, column.declaredType)
+			return c.storeTypedField(whole, column.declaredType)
+		}
+		if _, accuracy := new(big.Float).SetInt64(integer).Float64(); column.declaredType.Kind == types.Float && accuracy != big.Exact && !c.allowsRounding {
+			return nil, newRoundingError(column.declaredType)
 		}
 		return integer, nil
 	}

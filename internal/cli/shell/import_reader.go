@@ -28,9 +28,13 @@ type rowReader struct {
 	header     []*importColumn
 	converter  fieldConverter
 	lineNumber int // Of the last row.
+	// source restores what records discards: whether an empty field was quoted, and CR before a quoted LF.
+	source sourceText
+	// quotesAllFields and endsLinesWithCRLF describe the header. In such a file, quotes and CR say nothing about a value.
+	quotesAllFields, endsLinesWithCRLF bool
 }
 
-func newRowReader(source io.Reader, columns []importColumn, decimalStyle string) (*rowReader, error) {
+func newRowReader(source io.Reader, columns []importColumn, converter fieldConverter) (*rowReader, error) {
 	text := bufio.NewReaderSize(decodeText(source), headerSearchBytes)
 	start, err := text.Peek(headerSearchBytes)
 	if err != nil && !errors.Is(err, io.EOF) {
@@ -40,10 +44,11 @@ func newRowReader(source io.Reader, columns []importColumn, decimalStyle string)
 		for _, delimiter := range ",;\t|" {
 			if header := matchHeader(readHeader(csv.NewReader(bytes.NewReader(start)), delimiter, titleCount), columns); header != nil {
 				limited := &io.LimitedReader{R: text, N: query.MaxRequestBytes}
-				reader := &rowReader{
-					records: csv.NewReader(limited), limited: limited, header: header, converter: fieldConverter{decimalStyle, delimiter},
-				}
+				converter.delimiter = delimiter
+				reader := &rowReader{limited: limited, header: header, converter: converter}
+				reader.records = csv.NewReader(io.TeeReader(limited, &reader.source.unparsed))
 				names := readHeader(reader.records, delimiter, titleCount)
+				reader.detectStyle(names)
 				// A space after each delimiter of the header is part of the delimiter.
 				reader.records.TrimLeadingSpace = delimiter != '\t' && len(names) > 1 &&
 					!slices.ContainsFunc(names[1:], func(name string) bool { return !strings.HasPrefix(name, " ") })
@@ -61,6 +66,16 @@ func newRowReader(source io.Reader, columns []importColumn, decimalStyle string)
 	}
 	return nil, fmt.Errorf("found no header whose fields are all distinct columns of the table (%s); line 1 is %.200q",
 		strings.Join(names, ", "), firstLine)
+}
+
+func (r *rowReader) detectStyle(names []string) {
+	r.source.advanceTo(r.records.InputOffset())
+	r.endsLinesWithCRLF = bytes.HasSuffix(r.source.record, []byte("\r\n"))
+	for index, name := range names {
+		if _, isQuoted := r.source.findQuotedField(r.records.FieldPos(index)); isQuoted && !strings.ContainsAny(name, csvSpecialCharacters) {
+			r.quotesAllFields = true
+		}
+	}
 }
 
 // readHeader returns the record after titleCount others, or nil if it is malformed or missing.
@@ -103,6 +118,7 @@ func (r *rowReader) readRow() ([]any, error) {
 	for {
 		r.limited.N = query.MaxRequestBytes
 		record, err := r.records.Read()
+		r.source.advanceTo(r.records.InputOffset())
 		switch {
 		case r.limited.N == 0:
 			return nil, fmt.Errorf("record after line %d exceeds the limit of %d bytes", r.lineNumber, query.MaxRequestBytes)
@@ -122,8 +138,9 @@ func (r *rowReader) convertRecord(record []string) ([]any, error) {
 	for index := range max(len(record), len(r.header)) {
 		hasColumn, hasField := index < len(r.header) && r.header[index] != nil, index < len(record)
 		switch {
+		case hasColumn && hasField && r.header[index].isSkipped:
 		case hasColumn && hasField:
-			value, err := r.converter.convertField(record[index], r.header[index])
+			value, err := r.convertField(record[index], index)
 			if err != nil {
 				return nil, fmt.Errorf("line %d, column %s: %.100q %w", r.lineNumber, r.header[index].name, record[index], err)
 			}
@@ -135,4 +152,12 @@ func (r *rowReader) convertRecord(record []string) ([]any, error) {
 		}
 	}
 	return row, nil
+}
+
+func (r *rowReader) convertField(field string, index int) (any, error) {
+	original, isQuoted := r.source.findQuotedField(r.records.FieldPos(index))
+	if isQuoted && !r.endsLinesWithCRLF {
+		field = original
+	}
+	return r.converter.convertField(field, isQuoted && !r.quotesAllFields, r.header[index])
 }

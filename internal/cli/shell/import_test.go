@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"golang.org/x/text/encoding/unicode"
-
-	"quorate/client"
 )
 
 const ratesSchema = `CREATE TABLE rates(id INTEGER UNIQUE, "city, ""zone""" TEXT, code TEXT NOT NULL DEFAULT 'none',
@@ -60,7 +58,7 @@ func TestImportRefusesAmbiguousOrMalformedFileBeforeWriting(t *testing.T) {
 		"":                         "found no header",
 		"id,code\n1,\"open\n2,b\n": "line 2",
 		"code\nK\xf6ln":            "invalid UTF-8",
-		"price\n" + strings.Repeat("1\n", importBatchBytes/20) + "x": "not a number",
+		"price\n" + strings.Repeat("1\n", loadBatchBytes/20) + "x": "not a number",
 	} {
 		database.expectError(t, buildImport(t, content, "rates"), expected)
 	}
@@ -141,14 +139,12 @@ func FuzzRowsMatchTheHeader(f *testing.F) {
 	f.Add("title\na;;b;c\n1.234,5;;x'00';2027-01-08\n")
 	f.Fuzz(func(t *testing.T, content string) {
 		job := importer{
-			decimalStyle: "comma",
-			columns:      []importColumn{{name: "a", kind: columnNumber}, {name: "b", kind: columnBlob}, {name: "c", kind: columnDate}},
+			converter: fieldConverter{decimalStyle: "comma"},
+			columns:   []importColumn{{name: "a", kind: columnNumber}, {name: "b", kind: columnBlob}, {name: "c", kind: columnDate}},
 		}
-		_ = job.readBatches(strings.NewReader(content), func(statements []client.Statement, _ []int) error {
-			for _, statement := range statements {
-				if len(statement.Parameters) != strings.Count(statement.SQL, "?") {
-					t.Fatalf("parameters %v do not match %s", statement.Parameters, statement.SQL)
-				}
+		_ = job.readRows(strings.NewReader(content), func(row []any, _ int) error {
+			if len(row) != strings.Count(job.insertSuffix, "?") {
+				t.Fatalf("parameters %v do not match %s", row, job.insertSuffix)
 			}
 			return nil
 		})

@@ -44,6 +44,8 @@ type Shell struct {
 	// transaction is nil outside BEGIN ... COMMIT.
 	transaction *queuedTransaction
 	group       statementGroup
+	// fileDepth counts the running .read commands.
+	fileDepth int
 }
 
 // errQuit ends the session successfully.
@@ -128,7 +130,7 @@ func (s *Shell) locateError(item inputItem, err error) error {
 // sendStatements runs statements as one transaction and prints their rows as they arrive.
 func (s *Shell) sendStatements(ctx context.Context, statements ...inputItem) error {
 	output := bufio.NewWriter(s.options.Output)
-	printer := resultPrinter{output: output, newFormatter: formatterConstructors[s.options.Format]}
+	printer := resultPrinter{output: output, format: s.options.Format}
 	request := client.Request{Mode: client.ModeRead, HandleRow: printer.printRow}
 	for _, statement := range statements {
 		request.Statements = append(request.Statements, client.Statement{SQL: statement.text})

@@ -1,9 +1,13 @@
 package shell
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+
+	"quorate/internal/harness/require"
 )
 
 const sampleScript = `-- A comment; with a semicolon.
@@ -71,9 +75,9 @@ func TestFormatsKeepValuesExactAndTextInert(t *testing.T) {
 	const sql = `SELECT -9007199254740993 AS n, 2.0 AS n, NULL AS "@null", '' AS e, x'cafe' AS b, '=1;"2"' AS f, '東' || char(27) AS t, -9e999 AS i`
 	database := newMemoryDatabase(t, "")
 	for format, expected := range map[string]string{
-		"csv":     "n,n,'@null,e,b,f,t,i\n" + `-9007199254740993,2.0,,"",x'cafe',"'=1;""2""",東` + "\x1b,-9e999\n",
-		"csv-raw": "n,n,@null,e,b,f,t,i\n" + `-9007199254740993,2.0,,"",x'cafe',"=1;""2""",東` + "\x1b,-9e999\n",
-		"json":    `[{"n":-9007199254740993,"n:2":2.0,"@null":null,"e":"","b":"yv4=","f":"=1;\"2\"","t":"東\u001b","i":-9e999}]` + "\n",
+		"csv-spreadsheet": "n,n,'@null,e,b,f,t,i\n" + `-9007199254740993,2.0,,"",x'cafe',"'=1;""2""",東` + "\x1b,-9e999\n",
+		"csv-raw":         "n,n,@null,e,b,f,t,i\n" + `-9007199254740993,2.0,,"",x'cafe',"=1;""2""",東` + "\x1b,-9e999\n",
+		"json":            `[{"n":-9007199254740993,"n:2":2.0,"@null":null,"e":"","b":"yv4=","f":"=1;\"2\"","t":"東\u001b","i":-9e999}]` + "\n",
 		"table": "" +
 			"n                 | n   | @null | e | b       | f      | t      | i\n" +
 			"------------------+-----+-------+---+---------+--------+--------+-------\n" +
@@ -126,4 +130,18 @@ func FuzzItemsDoNotDependOnReadBoundaries(f *testing.F) {
 			t.Fatalf("items %+v, expected %+v", actual, expected)
 		}
 	})
+}
+
+func TestCSVOutputIsExactOrFails(t *testing.T) {
+	database := newMemoryDatabase(t, "")
+	database.expectOutput(t, ".mode csv\nSELECT '+49 40 1234' AS phone, '-12.50' AS amount", "phone,amount\n+49 40 1234,-12.50\n")
+	database.expectError(t, ".mode csv\nSELECT '-1+SUM(A1)' AS note", "csv-spreadsheet")
+}
+
+func TestReadRunsFileWithinTheTransaction(t *testing.T) {
+	database, path := newMemoryDatabase(t, "CREATE TABLE t (a)"), filepath.Join(t.TempDir(), "rows.sql")
+	require.NoError(t, os.WriteFile(path, []byte("INSERT INTO t VALUES (1)"), 0o600))
+	database.expectOutput(t, "BEGIN;\n.read "+path+"\nROLLBACK;\n.read "+path+"\nSELECT a FROM t", "a\n1\n")
+	require.NoError(t, os.WriteFile(path, []byte(".read "+path), 0o600))
+	database.expectError(t, ".read "+path, "nested")
 }

@@ -151,14 +151,19 @@ func TestErrorAfterStreamedRowsIsInTheirEntry(t *testing.T) {
 	server := startServer(t, node, Options{})
 	for sql, expectedTopLevel := range map[string]string{"statement": "", "request": "UNIQUE"} {
 		var document struct {
-			Results []struct{ Error string }
-			Error   string
+			Results []struct {
+				Error  string
+				Values [][]any
+			}
+			Error string
 		}
 		response := server.sendRequest("GET /db/query?q="+sql, "")
 		require.NoError(t, json.Unmarshal([]byte(response.body), &document))
 		if response.ContentLength != -1 || len(document.Results) != 1 ||
 			document.Results[0].Error != "UNIQUE" || document.Error != expectedTopLevel {
 			t.Errorf("%s error: content length %d, document %+v", sql, response.ContentLength, document)
+		} else if rowCount := len(document.Results[0].Values); rowCount > 0 {
+			t.Errorf("%s error: the result keeps %d rows, expected none", sql, rowCount)
 		}
 	}
 }

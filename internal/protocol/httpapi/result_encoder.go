@@ -164,9 +164,23 @@ func (e *resultEncoder) failEntry(entryFailure *failure) {
 		e.buffer = e.buffer[:e.entryOffset]
 	} else {
 		e.closeRows()
+		e.retractRows()
 	}
 	e.buffer = entryFailure.appendFields(e.buffer, e.parameters)
 	e.closeEntry()
+}
+
+// retractRows repeats the member that holds the rows of a failed statement. JSON parsers keep the last
+// value of a name, so a client that does not check the error cannot take partial rows for the result.
+func (e *resultEncoder) retractRows() {
+	key, value := "values", "null"
+	if e.parameters.associative {
+		key = "rows"
+	}
+	if e.parameters.exact { // Released versions of the Go client accept only an array.
+		value = "[]"
+	}
+	e.buffer = append(appendKey(e.buffer, key), value...)
 }
 
 func (e *resultEncoder) closeEntry() {

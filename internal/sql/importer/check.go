@@ -37,7 +37,10 @@ func (j *importJob) checkDatabase(conn *sqlite.Conn) error {
 	if err != nil {
 		return err
 	}
-	return j.reportUnreadableTables(conn)
+	if err := j.reportUnreadableTables(conn); err != nil {
+		return err
+	}
+	return j.reportTypeMismatches(conn)
 }
 
 func checkIntegrity(conn *sqlite.Conn) error {

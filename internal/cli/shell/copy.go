@@ -1,0 +1,79 @@
+package shell
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"quorate/internal/sql/syntax"
+)
+
+var copyPattern = regexp.MustCompile(`^\.copy\s+(?:"([^"]+)"|([^"\s]+))\s+(?:"([^"]+)"|([^"\s]+))(\s+(?i:WHERE)\b.*)?$`)
+
+// runCopy inserts rows of a table in a local SQLite file into the table of that name. The values travel
+// as parameters, so they keep their storage class and every byte.
+func (s *Shell) runCopy(ctx context.Context, line string) error {
+	match := copyPattern.FindStringSubmatch(line)
+	if match == nil {
+		return fmt.Errorf("invalid command %q, expected FILE TABLE [WHERE CONDITION] after .copy", line)
+	}
+	if s.transaction != nil {
+		return errors.New(".copy commits its own transaction and cannot run after BEGIN")
+	}
+	path, loader := match[1]+match[2], &rowLoader{table: match[3] + match[4], positionUnit: "row"}
+	return s.loadRows(ctx, path, loader, func() error { return copyRows(ctx, path, match[5], loader) })
+}
+
+func copyRows(ctx context.Context, path, whereClause string, loader *rowLoader) error {
+	source, err := sqlite3.OpenFlags(path, sqlite3.OPEN_READONLY)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	source.SetInterrupt(ctx)
+	var names []string
+	err = forEachLocalRow(source, "SELECT name FROM pragma_table_info("+syntax.QuoteString(loader.table)+")", func(row []any) error {
+		names = append(names, fmt.Sprint(row[0]))
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if len(names) == 0 {
+		return fmt.Errorf("no such table in the file: %s", loader.table)
+	}
+	loader.setColumns(names)
+	return forEachLocalRow(source, "SELECT "+loader.columnList+" FROM "+syntax.QuoteIdentifier(loader.table)+whereClause, func(row []any) error {
+		return loader.addRow(ctx, row, loader.rowCount+1)
+	})
+}
+
+func forEachLocalRow(source *sqlite3.Conn, sql string, handleRow func([]any) error) error {
+	statement, rest, err := source.Prepare(sql)
+	if err != nil {
+		return err
+	}
+	defer statement.Close()
+	if strings.TrimSpace(rest) != "" {
+		return fmt.Errorf("unexpected %.64q after the condition", rest)
+	}
+	for statement.Step() {
+		row := make([]any, statement.ColumnCount())
+		if err := statement.Columns(row...); err != nil {
+			return err
+		}
+		for index, value := range row {
+			if blob, isBlob := value.([]byte); isBlob && blob == nil { // A nil parameter is NULL.
+				row[index] = []byte{}
+			}
+		}
+		if err := handleRow(row); err != nil {
+			return err
+		}
+	}
+	return statement.Err()
+}
