@@ -60,7 +60,7 @@ func TestDoubleQuotedStringInARestoredSchemaDoesNotBlockMigrations(t *testing.T)
 func TestRestoreWarnsOfWhatWillNotWork(t *testing.T) {
 	n := startStandalone(t)
 	for script, expected := range map[string]string{
-		"CREATE TABLE t(x TEXT); INSERT INTO t VALUES('S\xe3o'); INSERT INTO t VALUES('\xe3')":              "not valid UTF-8",
+		"CREATE TABLE t(x); INSERT INTO t VALUES('S\xe3o'); INSERT INTO t VALUES('\xe3')":                   "not valid UTF-8",
 		"CREATE TABLE p(id INTEGER PRIMARY KEY); CREATE TABLE c(id REFERENCES p); INSERT INTO c VALUES (1)": "violate a foreign key",
 		"CREATE TABLE t(x); CREATE TEMP TABLE u(x)":                                                         "is temporary",
 		"CREATE VIEW v AS SELECT custom(1)":                                                                 "no such function: custom",
