@@ -2,11 +2,11 @@ package node
 
 import (
 	"context"
-	"strings"
 
 	"quorate/api"
 	"quorate/internal/platform/scheduling"
 	"quorate/internal/query"
+	"quorate/internal/sql/syntax"
 )
 
 var (
@@ -39,20 +39,8 @@ func (n *Node) waitBeforeIntegrityCheck(ctx context.Context) context.Context {
 	return ctx
 }
 
-// checksIntegrity runs for every read, so it does not allocate.
 func checksIntegrity(statement query.Statement) bool {
-	const suffix = "check"
-	for before, after, found := strings.Cut(statement.SQL, "_"); found; before, after, found = strings.Cut(after, "_") {
-		if len(after) >= len(suffix) && strings.EqualFold(after[:len(suffix)], suffix) &&
-			(hasSuffixFold(before, "integrity") || hasSuffixFold(before, "quick")) {
-			return true
-		}
-	}
-	return false
-}
-
-func hasSuffixFold(text, suffix string) bool {
-	return strings.EqualFold(text[max(len(text)-len(suffix), 0):], suffix)
+	return syntax.GetAnalysis(&statement).ChecksIntegrity
 }
 
 // ListLocalJobs returns the jobs that this node runs as the leader. It needs no quorum.

@@ -1,19 +1,20 @@
 package node
 
 import (
+	"context"
 	"slices"
 	"strings"
 
 	"quorate/internal/query"
+	"quorate/internal/service"
 	"quorate/internal/sql/syntax"
 )
 
-// requoteNames makes a misspelled double-quoted name in request an error instead of a string. It
-// changes the text before it is logged, so that existing entries keep their meaning.
+// requoteNames makes a misspelled double-quoted name in request an error instead of a string.
 func requoteNames(request *query.Request, results query.ResultWriter) (*query.Request, query.ResultWriter) {
 	var statements []query.Statement
 	for index := range request.Statements {
-		if sql := syntax.RequoteNames(request.Statements[index].SQL); sql != request.Statements[index].SQL {
+		if sql := syntax.GetAnalysis(&request.Statements[index]).RequotedSQL; sql != "" {
 			if statements == nil {
 				statements = slices.Clone(request.Statements)
 			}
@@ -26,6 +27,17 @@ func requoteNames(request *query.Request, results query.ResultWriter) (*query.Re
 	requoted := *request
 	requoted.Statements = statements
 	return &requoted, &requotedResults{ResultWriter: results, remaining: request.Statements}
+}
+
+// requotingTransaction applies requoteNames to the statements of an interactive transaction.
+type requotingTransaction struct{ service.Transaction }
+
+func (t requotingTransaction) Run(ctx context.Context, statement *query.Statement, results query.ResultWriter) error {
+	if syntax.GetAnalysis(statement).RequotedSQL == "" {
+		return t.Transaction.Run(ctx, statement, results)
+	}
+	request, results := requoteNames(&query.Request{Statements: []query.Statement{*statement}}, results)
+	return t.Transaction.Run(ctx, &request.Statements[0], results)
 }
 
 // requotedResults describes results in terms of the SQL that the client sent.

@@ -6,6 +6,7 @@ import (
 
 	"quorate/internal/harness/require"
 	"quorate/internal/query"
+	"quorate/internal/service"
 )
 
 func TestMisspelledDoubleQuotedNameIsAnError(t *testing.T) {
@@ -21,6 +22,10 @@ func TestMisspelledDoubleQuotedNameIsAnError(t *testing.T) {
 		{SQL: `CREATE VIEW contents AS SELECT "contnet" FROM items; SELECT * FROM contents`},
 	}}, &results)
 	require.NoError(t, err)
+	transaction, err := n.Begin(t.Context(), service.TransactionOptions{})
+	require.NoError(t, err)
+	require.NoError(t, transaction.Run(t.Context(), &query.Statement{SQL: `DELETE FROM items WHERE "contnet" <> 1`}, &results))
+	require.NoError(t, transaction.Commit(t.Context(), ""))
 	for index, result := range results.Results {
 		if result.Error == nil || !strings.HasPrefix(result.Error.Message, "no such column: contnet (double quotes") {
 			t.Errorf("statement %d: error = %v, expected one about the double-quoted name", index, result.Error)

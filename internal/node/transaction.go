@@ -43,6 +43,9 @@ func (r *router) Begin(ctx context.Context, options service.TransactionOptions) 
 		opened = &localTransaction{Transaction: local, node: r.node, term: state.Term}
 		return true, nil
 	})
+	if err == nil && r.origin == nil {
+		opened = requotingTransaction{opened}
+	}
 	return opened, err
 }
 

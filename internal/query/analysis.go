@@ -17,11 +17,14 @@ type Analysis struct {
 	IsVacuum bool
 	// OpensTransaction says that the only statement is BEGIN or SAVEPOINT.
 	OpensTransaction bool
+	// MayControlSession marks PRAGMA and the statements that control a transaction or a savepoint.
+	MayControlSession bool
 	// ChecksIntegrity marks integrity_check and quick_check, as a PRAGMA or as a table function.
 	ChecksIntegrity bool
 	// NeedsLastInsertID and NeedsChangeCount mark a call of last_insert_rowid() or changes() before any
 	// statement of the text has set its result.
 	NeedsLastInsertID, NeedsChangeCount bool
-	// HasDoubleQuotedName marks a token that SQLite takes for a string if no column has that name.
-	HasDoubleQuotedName bool
+	// RequotedSQL is the text with backticks in place of the double quotes that must enclose a name. It is
+	// empty if the text has none.
+	RequotedSQL string
 }

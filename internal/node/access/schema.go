@@ -3,7 +3,6 @@ package access
 import (
 	"cmp"
 	"context"
-	"strings"
 
 	"quorate/api"
 	"quorate/internal/query"
@@ -26,17 +25,15 @@ func mayChangeSchema(role api.Role) bool { return role == "" || role.Includes(ap
 // enforces the role.
 func (n *Node) inspectStatement(changes []schemaChange, client service.Client, statement *query.Statement, index int) []schemaChange {
 	statement.DeniesSchemaChange = !mayChangeSchema(client.Role)
+	if !syntax.GetAnalysis(statement).ChangesSchema {
+		return changes
+	}
 	appendSQL := syntax.AppendNormalized
 	if n.LogsLiterals {
 		appendSQL = syntax.AppendTruncated
 	}
-	for rest := statement.SQL; rest != ""; {
-		sql := rest
-		rest = ""
-		if strings.Contains(sql, ";") {
-			sql, rest = syntax.CutStatement(sql)
-		}
-		if scanner := syntax.NewScanner(sql); scanner.Next().IsAny("CREATE", "ALTER", "DROP") {
+	for sql, rest := syntax.CutStatement(statement.SQL); sql != ""; sql, rest = syntax.CutStatement(rest) {
+		if syntax.Analyze(sql).ChangesSchema {
 			changes = append(changes, schemaChange{index, string(appendSQL(nil, sql)), client})
 		}
 	}

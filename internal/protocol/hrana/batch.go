@@ -70,13 +70,13 @@ func (e *exchange) runSequence(source *sqlSource) *query.Error {
 		if text == "" {
 			break
 		}
+		steps[0] = step{source: sqlSource{text: text, hasText: true}}
 		// A table rebuild violates foreign keys until its last statement, so it must be one transaction.
-		if e.stream.transaction == nil && e.stream.hasForeignKeysOff() && classifyStatement(text).kind == kindWrite {
+		if e.stream.transaction == nil && e.stream.hasForeignKeysOff() && e.classifyStep(&steps[0]).kind == kindWrite {
 			rest = skipOrdinaryStatements(rest)
 			steps[0] = step{source: sqlSource{text: script[:len(script)-len(rest)], hasText: true}}
 			e.runAutocommit(steps, true)
 		} else {
-			steps[0] = step{source: sqlSource{text: text, hasText: true}}
 			e.runStep(steps)
 		}
 		script = rest
@@ -88,7 +88,7 @@ func (e *exchange) runSequence(source *sqlSource) *query.Error {
 func skipOrdinaryStatements(script string) string {
 	for {
 		text, rest := syntax.CutStatement(script)
-		if kind := classifyStatement(text).kind; text == "" || kind != kindRead && kind != kindWrite {
+		if kind := classifyStatement(text, syntax.Analyze(text)).kind; text == "" || kind != kindRead && kind != kindWrite {
 			return script
 		}
 		script = rest

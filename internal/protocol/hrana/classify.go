@@ -1,8 +1,6 @@
 package hrana
 
 import (
-	"strings"
-
 	"quorate/internal/query"
 	"quorate/internal/sql/syntax"
 )
@@ -39,19 +37,25 @@ func (e *exchange) classifyStep(current *step) classification {
 	if failure := e.resolveSQL(&current.source); failure != nil {
 		return classification{failure: failure}
 	}
-	text := current.source.text
-	if strings.IndexByte(text, ';') >= 0 {
-		first, rest := syntax.CutStatement(text)
-		if second, _ := syntax.CutStatement(rest); second != "" {
-			return classification{failure: errManyStatements}
-		}
-		text = first
+	text, analysis := current.source.text, current.getAnalysis()
+	if analysis.HasManyStatements {
+		return classification{failure: errManyStatements}
 	}
-	return classifyStatement(text)
+	if analysis.MayControlSession {
+		text, _ = syntax.CutStatement(text)
+	}
+	return classifyStatement(text, analysis)
 }
 
-// classifyStatement takes one statement without its semicolon.
-func classifyStatement(text string) classification {
+// classifyStatement takes one statement with its analysis. One that may control the session has no semicolon.
+func classifyStatement(text string, analysis query.Analysis) classification {
+	ordinary := classification{kind: kindRead}
+	if analysis.MayWrite {
+		ordinary.kind = kindWrite
+	}
+	if !analysis.MayControlSession {
+		return ordinary
+	}
 	parser := controlParser{scanner: syntax.NewScanner(text)}
 	parser.consumeToken()
 	var parsed classification
@@ -72,10 +76,8 @@ func classifyStatement(text string) classification {
 	case parser.token.Is("SAVEPOINT"):
 		parsed = parser.parseSavepoint(kindSavepoint)
 	case parser.acceptToken("PRAGMA") && parser.parsePragma(&parsed):
-	case !syntax.Analyze(text).MayWrite:
-		return classification{kind: kindRead}
 	default:
-		return classification{kind: kindWrite}
+		return ordinary
 	}
 	if parser.token.Kind != syntax.KindEnd || parsed.kind == kindInvalid {
 		return classification{failure: newSQLError(`near "` + parser.token.Text + `": syntax error`)}

@@ -1,16 +1,12 @@
 package hrana
 
-import (
-	"quorate/internal/query"
-	"quorate/internal/sql/syntax"
-)
+import "quorate/internal/query"
 
 // buildStatement returns the statement that the database runs for current. With restoresCounters, it
 // starts with the stream's last_insert_rowid() and changes(), which no connection of the engine keeps.
 func (s *stream) buildStatement(current *step, restoresCounters bool) query.Statement {
-	current.analysis = syntax.Analyze(current.source.text)
 	statement := query.Statement{
-		SQL: current.source.text, Parameters: current.values, Names: current.names, Analysis: current.analysis, EnforcesTypes: true,
+		SQL: current.source.text, Parameters: current.values, Names: current.names, Analysis: current.getAnalysis(), EnforcesTypes: true,
 	}
 	if restoresCounters {
 		statement.HasCounters, statement.Counters = true, s.counters

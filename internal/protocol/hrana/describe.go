@@ -40,8 +40,7 @@ func (e *exchange) describeStatement(source *sqlSource) *query.Error {
 		}
 	}
 	buffer = appendColumns(append(buffer, "],"...), description.Columns)
-	scanner := syntax.NewScanner(sql)
-	e.output.buffer = fmt.Appendf(buffer, `,"is_explain":%t,"is_readonly":%t}}}`, scanner.Next().Is("EXPLAIN"), parsed.kind != kindWrite)
+	e.output.buffer = fmt.Appendf(buffer, `,"is_explain":%t,"is_readonly":%t}}}`, syntax.GetVerb(sql).Is("EXPLAIN"), parsed.kind != kindWrite)
 	return nil
 }
 

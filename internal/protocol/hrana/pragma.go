@@ -57,10 +57,10 @@ func (e *exchange) rewritePragma(current *step, parsed classification, isInTrans
 	index, pragma := parsed.pragmaIndex, streamPragmas[parsed.pragmaIndex]
 	switch {
 	case parsed.operand == "" && e.stream.isPragmaChanged(index):
-		current.source.text = "SELECT " + strconv.FormatBool(!pragma.defaultValue) + " AS " + pragma.name
+		current.replaceText("SELECT " + strconv.FormatBool(!pragma.defaultValue) + " AS " + pragma.name)
 	case parsed.operand == "":
 	case isInTransaction && index == pragmaForeignKeys: // SQLite ignores it too, and Drizzle relies on that.
-		current.source.text = ""
+		current.replaceText("")
 	case isInTransaction:
 		return kindWrite
 	default:
@@ -68,7 +68,7 @@ func (e *exchange) rewritePragma(current *step, parsed classification, isInTrans
 		if syntax.IsPragmaEnabled(parsed.operand) != pragma.defaultValue {
 			e.stream.changedPragmas |= 1 << index
 		}
-		current.source.text = ""
+		current.replaceText("")
 	}
 	return kindRead
 }

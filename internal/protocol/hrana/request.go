@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"quorate/internal/query"
+	"quorate/internal/sql/syntax"
 )
 
 // request is one element of a pipeline.
@@ -34,13 +35,22 @@ type step struct {
 	index     int
 	omitsRows bool
 
-	// analysis is set by buildStatement.
+	// analysis describes source.text, if it is known.
 	analysis query.Analysis
 
 	// A step that was skipped has neither hasSucceeded nor failure.
 	hasSucceeded bool
 	failure      *query.Error
 }
+
+func (s *step) getAnalysis() query.Analysis {
+	if !s.analysis.IsKnown {
+		s.analysis = syntax.Analyze(s.source.text)
+	}
+	return s.analysis
+}
+
+func (s *step) replaceText(text string) { s.source.text, s.analysis = text, query.Analysis{} }
 
 // The kinds of condition.
 const (

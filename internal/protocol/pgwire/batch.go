@@ -8,6 +8,7 @@ import (
 	"quorate/internal/protocol/pgwire/plan"
 	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
+	"quorate/internal/sql/syntax"
 )
 
 var (
@@ -79,7 +80,7 @@ func (b *batch) clearRequest() {
 func (b *batch) buildRequest(attempt int) error {
 	c := b.connection
 	b.clearRequest()
-	c.planner = c.newPlanner()
+	c.planner, c.counters.current = c.newPlanner(), counterSet{}
 	b.request.Atomic, b.request.StatementTimeout = true, c.queue.settings.StatementTimeout
 	if c.queue.hasWrite {
 		b.request.IdempotencyKey = codec.AliasString(c.transaction.idempotencyKey)
@@ -97,7 +98,10 @@ func (b *batch) buildRequest(attempt int) error {
 	}
 	if c.planner.UsesSchema {
 		b.request.SchemaVersion = c.planner.Schema.Version
-		b.request.Statements[0].SQL = c.planner.DefinitionChecks + b.request.Statements[0].SQL
+	}
+	if first := &b.request.Statements[0]; c.planner.DefinitionChecks != "" {
+		first.SQL = c.planner.DefinitionChecks + first.SQL
+		first.Analysis = syntax.Analyze(first.SQL)
 	}
 	return nil
 }
@@ -118,11 +122,19 @@ func (b *batch) appendStatement(run *execution) (err error) {
 	c.deferFormIndexes(run.currentPlan.GetIndexedColumns())
 	start := len(b.values)
 	b.values, err = run.appendParameters(b.values, run.currentPlan)
-	translated := query.Statement{SQL: run.currentPlan.SQL, Parameters: b.values[start:], Precondition: run.currentPlan.Precondition}
+	if err != nil {
+		return err
+	}
+	translated := run.currentPlan.NewStatement()
+	translated.Parameters = b.values[start:]
 	if b.request.IdempotencyKey != "" {
 		run.setSource(&translated, true)
 	}
 	b.request.Statements = append(b.request.Statements, translated)
+	readsCounters, err := c.counters.addStatement(&run.currentPlan.Analysis)
+	if first := &b.request.Statements[0]; readsCounters {
+		first.HasCounters, first.Counters = true, c.counters.Counters
+	}
 	return err
 }
 
@@ -222,6 +234,7 @@ func (b *batch) EndStatement(outcome query.Outcome) error {
 	case outcome.Error != nil:
 		b.failure, b.isRolledBack = outcome.Error, true
 	case b.isEncoding():
+		c.counters.recordOutcome(&c.queue.executions[b.index].currentPlan.Analysis, outcome)
 		c.encoder.appendCompletion(outcome)
 		c.queue.restoreResponses(&c.output, b.index)
 		b.selectExecution(b.index + 1)

@@ -72,6 +72,7 @@ type connection struct {
 	isSchemaFresh bool
 	// isInSplitTrigger is set from an incomplete CREATE TRIGGER to the end of its body.
 	isInSplitTrigger bool
+	counters         sessionCounters
 	// deferredFormColumns may need a form index once the transaction has ended.
 	deferredFormColumns map[translate.ColumnName]bool
 }

@@ -65,7 +65,7 @@ func (c *connection) acquireTransaction() error {
 		options.SchemaVersion = schema.Version
 		interactive, beginErr := c.server.node.Begin(c.ctx, options)
 		if beginErr == nil {
-			c.transaction.interactive, c.transaction.schema = interactive, schema
+			c.transaction.interactive, c.transaction.schema, c.counters.current = interactive, schema, counterSet{}
 		}
 		if !query.IsSchemaChanged(beginErr) {
 			return beginErr
@@ -105,9 +105,12 @@ func (c *connection) runInteractively(run *execution) (err error) {
 	}
 	c.deferFormIndexes(run.currentPlan.ScannedColumns)
 	c.deferFormIndexes(run.currentPlan.GetIndexedColumns())
-	sql := &query.Statement{SQL: run.currentPlan.SQL, Precondition: run.currentPlan.Precondition}
+	sql := new(run.currentPlan.NewStatement())
 	run.setSource(sql, len(c.transaction.idempotencyKey) > 0)
 	if sql.Parameters, err = run.appendParameters(nil, run.currentPlan); err != nil {
+		return err
+	}
+	if err := c.counters.addInteractiveStatement(sql); err != nil {
 		return err
 	}
 	if run.portal != nil {

@@ -146,5 +146,6 @@ func (c *connection) discardSession() error {
 	if err := c.deallocateStatements(""); err != nil {
 		return err
 	}
+	c.counters = sessionCounters{}
 	return c.resetSetting("", false)
 }

@@ -27,7 +27,7 @@ func (s *Session) checkPrecondition(sql string) error {
 // buildFormIndexDrops returns the statements that must precede sql if it drops a column. SQLite refuses
 // to drop an indexed column, and the client did not create its form index.
 func (s *Session) buildFormIndexDrops(sql string) (drops string, _ error) {
-	if !getVerb(sql).Is("ALTER") {
+	if !syntax.GetVerb(sql).Is("ALTER") {
 		return "", nil
 	}
 	sql, _ = syntax.CutStatement(sql)

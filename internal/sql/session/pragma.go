@@ -8,12 +8,6 @@ import (
 	"quorate/internal/sql/syntax"
 )
 
-// reportPragmas only read, with or without an argument.
-var reportPragmas = []string{
-	"table_info", "table_xinfo", "table_list", "index_list", "index_info", "index_xinfo",
-	"foreign_key_list", "foreign_key_check", "integrity_check", "quick_check",
-}
-
 // valuePragmas read a value that is the same on every replica, if they have no argument.
 var valuePragmas = []string{
 	"user_version", "application_id", "schema_version", "page_size", "page_count", "freelist_count", "encoding",
@@ -31,7 +25,7 @@ func (a *authorizer) authorizePragma(name, argument, database string) sqlite.Dec
 	switch {
 	case a.skipsRowCheck && name == "quick_check":
 		return sqlite.Ignore
-	case slices.Contains(reportPragmas, name):
+	case syntax.IsReportPragma(name):
 	case argument != "" && !strings.EqualFold(database, "temp"):
 		return a.authorizeSetting(name, argument)
 	case argument != "":

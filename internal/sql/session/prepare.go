@@ -65,7 +65,7 @@ func (s *Session) compile(script *sqlite.Script, text string, offset int, isPers
 	}
 	statement := newPreparedStatement(compiled, s.host.findings, text, length)
 	statement.parameters, statement.locking.clause = newParameterList(names), clause
-	if statement.traits&traitReadsDataVersion != 0 && getVerb(text).Is("PRAGMA") {
+	if statement.traits&traitReadsDataVersion != 0 && syntax.GetVerb(text).Is("PRAGMA") {
 		compiled.Close()
 		s.host.denyPragma("data_version")
 		return nil, s.host.refusal
@@ -80,10 +80,10 @@ func (s *Session) compile(script *sqlite.Script, text string, offset int, isPers
 
 func newPreparedStatement(compiled *sqlite.Statement, found findings, text string, length int) *preparedStatement {
 	statement := &preparedStatement{
-		Statement: compiled, findings: found, textLength: length, isLast: getVerb(text[length:]).Kind == syntax.KindEnd,
+		Statement: compiled, findings: found, textLength: length, isLast: syntax.GetVerb(text[length:]).Kind == syntax.KindEnd,
 		columns: compiled.GetColumns(),
 	}
-	verb := getVerb(text[:length])
+	verb := syntax.GetVerb(text[:length])
 	switch {
 	case verb.Is("EXPLAIN"):
 		statement.findings = findings{traits: found.traits & TraitStateful, usedTables: found.usedTables}
@@ -91,22 +91,6 @@ func newPreparedStatement(compiled *sqlite.Statement, found findings, text strin
 		statement.traits |= TraitWrites
 	}
 	return statement
-}
-
-// getVerb returns the keyword that determines the kind of the first non-empty statement of text.
-func getVerb(text string) syntax.Token {
-	scanner := syntax.NewScanner(text)
-	for {
-		start := scanner
-		if token := scanner.Next(); token.Is("WITH") {
-			if verb := start.NextVerb(); verb.Kind != syntax.KindEnd {
-				return verb
-			}
-			return token
-		} else if !token.Is(";") {
-			return token
-		}
-	}
 }
 
 func (p *preparedStatement) release() {

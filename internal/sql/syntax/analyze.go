@@ -9,7 +9,7 @@ import (
 	"quorate/internal/query"
 )
 
-const maxCachedAnalysisBytes = 2 << 10
+const maxCachedAnalysisBytes = 1 << 10
 
 type cachedAnalysis struct {
 	sql      string
@@ -50,6 +50,9 @@ func Analyze(sql string) query.Analysis {
 
 func analyzeScript(sql string) query.Analysis {
 	analysis := query.Analysis{IsKnown: true}
+	if requoted := RequoteNames(sql); requoted != sql {
+		analysis.RequotedSQL = requoted
+	}
 	if !strings.Contains(sql, ";") {
 		analyzeStatement(&analysis, sql)
 		return analysis
@@ -78,7 +81,6 @@ func analyzeStatement(a *query.Analysis, statement string) {
 	scanner = NewScanner(statement)
 	for token := scanner.Next(); token.Kind != KindEnd; token = scanner.Next() {
 		if token.Kind == KindQuotedIdentifier || token.Kind == KindString && verb.Is("PRAGMA") {
-			a.HasDoubleQuotedName = a.HasDoubleQuotedName || token.Text[0] == '"'
 			token.Text = token.Text[1 : len(token.Text)-1]
 		} else if token.Kind != KindWord {
 			continue
@@ -99,4 +101,5 @@ func analyzeStatement(a *query.Analysis, statement string) {
 	a.ChangesRows = a.ChangesRows || isInsert || verb.IsAny("UPDATE", "DELETE")
 	a.ChangesSchema = a.ChangesSchema || isDefinition
 	a.OpensTransaction = verb.IsAny("BEGIN", "SAVEPOINT")
+	a.MayControlSession = a.MayControlSession || a.OpensTransaction || verb.IsAny("COMMIT", "END", "ROLLBACK", "RELEASE", "PRAGMA")
 }

@@ -27,6 +27,22 @@ func (d Dialect) IsReadOnlyStatement(statement string) bool {
 	return verb.Kind == KindEnd || verb.IsAny("SELECT", "VALUES", "EXPLAIN")
 }
 
+// GetVerb returns the keyword that determines the kind of the first non-empty statement of text.
+func GetVerb(text string) Token {
+	scanner := NewScanner(text)
+	for {
+		start := scanner
+		if token := scanner.Next(); token.Is("WITH") {
+			if verb := start.NextVerb(); verb.Kind != KindEnd {
+				return verb
+			}
+			return token
+		} else if !token.Is(";") {
+			return token
+		}
+	}
+}
+
 // NextVerb returns the keyword that determines the kind of the statement at which s stands: its
 // first token, or the first one after its WITH clause.
 func (s *Scanner) NextVerb() Token {
@@ -61,6 +77,11 @@ func isReadOnlyPragma(scanner *Scanner) bool {
 	if next.Kind == KindEnd {
 		return !name.IsAny("optimize", "wal_checkpoint", "incremental_vacuum", "shrink_memory")
 	}
-	return name.IsAny("table_info", "table_xinfo", "table_list", "index_info", "index_xinfo", "index_list",
+	return IsReportPragma(name.Text)
+}
+
+// IsReportPragma reports whether the PRAGMA with the given name only reads, with or without an argument.
+func IsReportPragma(name string) bool {
+	return Token{Text: name}.IsAny("table_info", "table_xinfo", "table_list", "index_info", "index_xinfo", "index_list",
 		"foreign_key_list", "foreign_key_check", "integrity_check", "quick_check")
 }

@@ -10,6 +10,7 @@ import (
 	"quorate/internal/protocol/pgwire/datatype"
 	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
+	"quorate/internal/sql/syntax"
 	"quorate/internal/sql/translate"
 	"quorate/internal/sql/types"
 )
@@ -17,6 +18,8 @@ import (
 // Plan is a statement translated under one schema. It is safe for concurrent use.
 type Plan struct {
 	translate.Result
+	// Analysis describes SQL.
+	Analysis query.Analysis
 	// ParameterTypes has the types in which the client sends the parameters.
 	ParameterTypes []datatype.OID
 	// Description is set once SQLite has compiled SQL.
@@ -29,7 +32,7 @@ type Plan struct {
 }
 
 func newPlan(result translate.Result, declaredTypes []datatype.OID) *Plan {
-	p := &Plan{Result: result, ParameterTypes: slices.Clone(declaredTypes)}
+	p := &Plan{Result: result, Analysis: syntax.Analyze(result.SQL), ParameterTypes: slices.Clone(declaredTypes)}
 	for index, oid := range declaredTypes {
 		if oid.GetKind() == types.Any {
 			p.ParameterTypes[index] = datatype.GetOID(result.Parameters[index].Kind)
@@ -44,6 +47,11 @@ func convertDeclaredTypes(declaredTypes []datatype.OID) []translate.Parameter {
 		parameters[index].Kind = oid.GetKind()
 	}
 	return parameters
+}
+
+// NewStatement returns the statement that runs p, without parameters.
+func (p *Plan) NewStatement() query.Statement {
+	return query.Statement{SQL: p.SQL, Precondition: p.Precondition, Analysis: p.Analysis}
 }
 
 // EstimateBytes returns the approximate memory use of p.

@@ -1,0 +1,64 @@
+package pgwire
+
+import (
+	"quorate/internal/query"
+	"quorate/internal/sql/sqlstate"
+)
+
+var errUnknownCounter = sqlstate.NewError(sqlstate.ObjectNotInPrerequisiteState,
+	"last_insert_rowid() and changes() are not available after the interactive transaction that set them has ended").
+	WithHint("Call the function before COMMIT, or use INSERT ... RETURNING.")
+
+// counterSet is a subset of last_insert_rowid() and changes().
+type counterSet struct{ hasLastInsertID, hasChangeCount bool }
+
+// addChanged adds the counters that a statement sets.
+func (s *counterSet) addChanged(analysis *query.Analysis) {
+	s.hasLastInsertID, s.hasChangeCount = s.hasLastInsertID || analysis.InsertsRows, s.hasChangeCount || analysis.ChangesRows
+}
+
+// sessionCounters keeps the counters of a connection between its requests and transactions.
+type sessionCounters struct {
+	query.Counters
+	// unknown holds those that an interactive transaction has set. Its commit may generate other rowids
+	// than its statements did, unless the client has seen them.
+	unknown counterSet
+	// current holds those that the current request or transaction sets in the engine.
+	current counterSet
+}
+
+// addStatement fails if the next statement of the current request or transaction reads an unknown counter.
+// Otherwise it reports whether the statement reads one of s.Counters.
+func (s *sessionCounters) addStatement(analysis *query.Analysis) (readsCounters bool, _ error) {
+	readsLastInsertID := analysis.NeedsLastInsertID && !s.current.hasLastInsertID
+	readsChangeCount := analysis.NeedsChangeCount && !s.current.hasChangeCount
+	if readsLastInsertID && s.unknown.hasLastInsertID || readsChangeCount && s.unknown.hasChangeCount {
+		return false, errUnknownCounter
+	}
+	s.current.addChanged(analysis)
+	return readsLastInsertID || readsChangeCount, nil
+}
+
+// addInteractiveStatement is addStatement for an interactive transaction. The statement gets s.Counters
+// while the transaction has set neither, because it would overwrite both.
+func (s *sessionCounters) addInteractiveStatement(statement *query.Statement) error {
+	if s.current == (counterSet{}) {
+		statement.HasCounters, statement.Counters = true, s.Counters
+	}
+	_, err := s.addStatement(&statement.Analysis)
+	if err == nil {
+		s.unknown.addChanged(&statement.Analysis)
+	}
+	if s.unknown.hasLastInsertID { // A later outcome must not repeat the outdated value.
+		s.LastInsertID = 0
+	}
+	return err
+}
+
+// recordOutcome takes the outcome of a statement of a request.
+func (s *sessionCounters) recordOutcome(analysis *query.Analysis, outcome query.Outcome) {
+	if analysis.ChangesRows {
+		s.RecordOutcome(outcome, false)
+		s.unknown = counterSet{hasLastInsertID: s.unknown.hasLastInsertID && (!analysis.InsertsRows || outcome.LastInsertID == 0)}
+	}
+}
