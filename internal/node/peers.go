@@ -7,7 +7,6 @@ import (
 
 	"quorate/internal/consensus/membership"
 	"quorate/internal/consensus/raft"
-	"quorate/internal/consensus/replica"
 	"quorate/internal/consensus/replicator"
 	"quorate/internal/peer/forward"
 	"quorate/internal/peer/transport"
@@ -29,13 +28,9 @@ func (l *leaderLink) leadsTo(process *membership.Process) bool {
 func (n *Node) buildTransportOptions() transport.Options {
 	return transport.Options{
 		ClusterName: n.config.ClusterName, Process: n.self, TLS: n.config.PeerTLS, Logger: n.config.Logger,
-		VerifyPeer: n.verifyPeerAccount,
-		OnMessage: func(message raft.Message) {
-			n.replicator.Update(func(core *replica.Replica) { core.Step(&message) })
-		},
-		OnDisconnect: func(process *membership.Process) {
-			n.replicator.Update(func(core *replica.Replica) { core.ReportDisconnect(process) })
-		},
+		VerifyPeer:   n.verifyPeerAccount,
+		OnMessage:    func(message raft.Message) { n.replicator.Step(message) },
+		OnDisconnect: func(process *membership.Process) { n.replicator.ReportDisconnect(process) },
 		Handlers: map[transport.StreamKind]transport.StreamHandler{
 			transport.StreamForward:  n.serveForwardStream,
 			transport.StreamSnapshot: n.serveSnapshotStream,

@@ -27,8 +27,7 @@ var statesByPhase = map[string]string{
 
 // GetStatus implements service.Cluster.
 func (n *Node) GetStatus() api.Status {
-	var local replica.Status
-	n.replicator.Update(func(core *replica.Replica) { local = core.Status() })
+	local := n.replicator.GetStatus()
 	status := api.Status{
 		Version: n.config.Version, ClusterVersion: n.machine.GetClusterVersion(), ClusterName: n.config.ClusterName,
 		NodeID: string(n.self.NodeID), Incarnation: n.self.Incarnation().String(), StartVerdict: n.identity.Reason,
