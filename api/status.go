@@ -93,7 +93,7 @@ type Disk struct {
 	// ReserveBytes is kept free for the log and checkpoints.
 	ReserveBytes int64 `json:"reserve_bytes"`
 	// HeadroomBytes is FreeBytes without the reserve and the pages that await a checkpoint. Writes that
-	// enlarge the database are refused unless every voter has headroom for them.
+	// enlarge the database are refused unless the leader and a quorum have headroom for them.
 	HeadroomBytes  int64 `json:"headroom_bytes"`
 	TemporaryBytes int64 `json:"temporary_bytes"`
 }

@@ -18,7 +18,11 @@ In 0.2.0 a full volume stopped all nodes together, since replicas fill at one ra
 
 The volumes now take 13 to 16 rows and survive 120 MiB of updates with a member down, a restart, a delete and a refill. A second test, in which another program takes every byte, found that ENOSPC on the temporary manifest was still fatal.
 
-The leader follows the *fullest* voter, so one full volume stops inserts on the whole cluster. Following the majority would keep them, but that voter would stall and no longer count. Stopping it lifts the refusal within 2 s, which leaves the choice to the operator.
+**Whose headroom counts.** In 0.3.0 the leader followed the fullest voter, to keep every voter counting. That was the wrong trade: one full volume stopped the cluster's inserts until an operator came. The budget is now the headroom that the leader and a quorum of reachable voters have. Three further changes follow from that:
+
+- A nearly full leader transfers to the voter with the most headroom, if a quorum has a quarter of a reserve more. Without that margin, replicas that fill together would pass the leadership around as their checkpoints alternate.
+- A full follower now receives writes for which it has no space. When its cache fills, it waits and repeats the flush, where it used to exit.
+- A voter that has not yet reported to a new leader counts as equal to the leader. Leaving it out would let the full voter complete the first quorum of reports.
 
 Temporary files share half of the space above the reserve. Half is what a restore needs: the upload, and then its pages.
 

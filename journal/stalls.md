@@ -36,6 +36,19 @@ Real processes on two cores shared with other work, so the times are upper bound
 | Only its database writes hang; 8 MiB cache | 0.75 s |
 | Fault harness, 10 rounds of hung disks and blocked connections on one or two of five nodes | 0.08 to 0.82 s |
 
+## A disk that is slow, not hung
+
+The database rule counts every written byte as progress. With each sync delayed by 100 ms and a 16 MiB cache, a leader of 0.3.0 stayed ready and committed 45 to 50 rows of 512 KiB in 10 s, against 174 to 312 once it was a follower. Harness seeds 5001, 5005 and 5006 stalled for over 2 s while the leader had such a disk.
+
+| Option | Assessment |
+|---|---|
+| A minimum rate | Not built. Where all disks are slower, every large transaction would cause elections |
+| Resign if the writer mostly waits and the followers do not | Not built. That describes every transaction larger than the cache, because followers receive nothing until it ends |
+| Compare the sync latencies that nodes report | Not built. A follower's recent syncs are small log writes and the leader's are checkpoint steps, so equal disks with a bandwidth cap look different |
+| **Run the same writes on all voters** | The evidence is current and comparable, and it names the fastest successor |
+
+When the writer waits in three of six samples, 50 ms apart, the leader writes and syncs 16 steps of 256 KiB. If that takes under 250 ms, nothing else happens. Otherwise the other voters do the same, and a quorum that is four times as fast causes a transfer. The time between probes doubles up to 8 s while the writer keeps waiting. A wait for a page read now counts too, for this rule and for the hung disk. A disk that reads slowly but writes fast is still not detected.
+
 ## The joint view that cannot commit
 
 Remove C from {A, B, C, D, E} just after D and E have stopped. The joint view needs three of {A, B, D, E}. If D and E are then wiped, no cold start can finish it.

@@ -36,7 +36,7 @@ func printStatus(output io.Writer, status api.Status) {
 		formatBytes(status.DatabaseBytes), status.CommitIndex, status.AppliedIndex, status.CheckpointIndex)
 	if disk := status.Disk; disk != nil {
 		fmt.Fprintf(output, "Disk:       %s free of %s, reserve %s%s\n", formatBytes(disk.FreeBytes), formatBytes(disk.TotalBytes),
-			formatBytes(disk.ReserveBytes), selectText(disk.HeadroomBytes > 0, "", "; FULL: writes that enlarge the database are refused"))
+			formatBytes(disk.ReserveBytes), selectText(disk.HeadroomBytes > 0, "", "; FULL: grow the volume"))
 	}
 	if archive := status.Archive; archive != nil {
 		fmt.Fprintf(output, "Archive:    index %d, %.1f s behind%s%s\n", archive.ArchivedIndex, archive.LagSeconds,

@@ -65,7 +65,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "The volume of {{ $labels.instance }} is full, so {{ $labels.job }} refuses writes that enlarge the database."
+          summary: "The volume of {{ $labels.instance }} is full. Without space on a majority, {{ $labels.job }} refuses writes that enlarge the database."
       - alert: QuorateDiskFillingUp
         expr: |
           quorate_disk_headroom_bytes < 0.15 * quorate_disk_size_bytes

@@ -54,7 +54,7 @@ tests:
         alertname: QuorateDiskFull
         exp_alerts:
           - exp_labels: {job: quorate-a, instance: n1, severity: critical}
-            exp_annotations: {summary: "The volume of n1 is full, so quorate-a refuses writes that enlarge the database."}
+            exp_annotations: {summary: "The volume of n1 is full. Without space on a majority, quorate-a refuses writes that enlarge the database."}
   - name: either certificate expires
     interval: 1m
     input_series:

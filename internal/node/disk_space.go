@@ -1,13 +1,16 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"quorate/api"
 	"quorate/internal/consensus/membership"
+	"quorate/internal/consensus/replica"
 	"quorate/internal/platform/descriptor"
 	"quorate/internal/platform/timeutil"
 	"quorate/internal/storage/diskspace"
@@ -27,8 +30,7 @@ func (n *Node) monitorDiskSpace(ctx context.Context) {
 	}
 }
 
-// measureDiskSpace sets the growth budget to the least headroom among this node and the voters that
-// have reported to it recently.
+// measureDiskSpace updates the disk status, and the limits and the growth budget that follow from it.
 func (n *Node) measureDiskSpace() error {
 	usage, err := diskspace.MeasureUsage(n.config.DataDirectory)
 	if err != nil {
@@ -43,7 +45,7 @@ func (n *Node) measureDiskSpace() error {
 	n.disk.Store(disk)
 	if disk.HeadroomBytes <= 0 {
 		fullDiskWarnings.Do(func() {
-			n.config.Logger.Warn("the data volume has reached its reserve, so writes that enlarge the database are refused",
+			n.config.Logger.Warn("the data volume has reached its reserve; grow it",
 				"free_bytes", disk.FreeBytes, "reserve_bytes", disk.ReserveBytes)
 		})
 	}
@@ -53,22 +55,75 @@ func (n *Node) measureDiskSpace() error {
 	n.identity.SetSpaceLow(isSpaceLow)
 	n.machine.LimitLog(max(disk.ReserveBytes/8, (n.identity.RetainedBytes()+disk.HeadroomBytes)/2))
 
-	nodeID, fullest := n.self.NodeID, disk
-	for _, member := range n.replicator.State().LatestView.Members {
-		reported := n.memberReports.getReport(member.Incarnation).Disk
-		if member.Role == membership.RoleVoter && reported != nil && reported.HeadroomBytes < fullest.HeadroomBytes {
-			nodeID, fullest = member.NodeID, reported
-		}
-	}
-	n.growthBudget.Reset(string(nodeID), fullest.HeadroomBytes, fullest.ReserveBytes)
+	n.limitGrowth(disk)
 	return nil
 }
 
-// newSpaceWaiter makes a full volume delay the log, as a slow disk does, until ctx ends.
-func (n *Node) newSpaceWaiter(ctx context.Context) func() bool {
+// computeSpaceMargin returns the headroom below which a node should not lead.
+func computeSpaceMargin(disk *api.Disk) int64 { return disk.ReserveBytes / 4 }
+
+// voterDisk is the volume of one voter.
+type voterDisk struct {
+	nodeID      membership.NodeID
+	incarnation membership.Incarnation
+	*api.Disk
+}
+
+// limitGrowth sets the growth budget to the headroom that both this node and a quorum have. A nearly
+// full leader transfers the leadership if a quorum has clearly more.
+func (n *Node) limitGrowth(own *api.Disk) {
+	var status replica.Status
+	n.replicator.Update(func(core *replica.Replica) { status = core.Status() })
+	limiting, disks := voterDisk{nodeID: n.self.NodeID, Disk: own}, n.listVoterDisks(&status, own)
+	if quorumDisk, found := findQuorumDisk(status.LatestView, disks); found {
+		marginBytes := computeSpaceMargin(own)
+		if quorumDisk.HeadroomBytes < own.HeadroomBytes {
+			limiting = quorumDisk
+		} else if own.HeadroomBytes < marginBytes && quorumDisk.HeadroomBytes > own.HeadroomBytes+marginBytes {
+			n.transferForDisk(disks[0].nodeID, "the data volume is nearly full")
+		}
+	}
+	n.growthBudget.Reset(string(limiting.nodeID), limiting.HeadroomBytes, limiting.ReserveBytes)
+}
+
+// listVoterDisks returns the volumes of the voters that this leader reaches, by descending headroom.
+// A voter that has not reported yet counts as equal to own.
+func (n *Node) listVoterDisks(status *replica.Status, own *api.Disk) (disks []voterDisk) {
+	for _, member := range status.Members {
+		if status.IsLeader && member.Role == membership.RoleVoter && member.IsReachable {
+			disks = append(disks, voterDisk{member.NodeID, member.Incarnation, cmp.Or(n.memberReports.getReport(member.Incarnation).Disk, own)})
+		}
+	}
+	slices.SortFunc(disks, func(a, b voterDisk) int { return cmp.Compare(b.HeadroomBytes, a.HeadroomBytes) })
+	return disks
+}
+
+// findQuorumDisk returns the last element of the shortest prefix of disks that is a quorum of view.
+func findQuorumDisk(view *membership.View, disks []voterDisk) (_ voterDisk, found bool) {
+	isIncluded := map[membership.Incarnation]bool{}
+	for _, disk := range disks {
+		isIncluded[disk.incarnation] = true
+		if view.HasQuorum(nil, func(incarnation membership.Incarnation) bool { return isIncluded[incarnation] }) {
+			return disk, true
+		}
+	}
+	return voterDisk{}, false
+}
+
+// transferForDisk starts a leadership transfer to target. The caller repeats it while reason holds.
+func (n *Node) transferForDisk(target membership.NodeID, reason string) {
+	var err error
+	n.replicator.Update(func(core *replica.Replica) { err = core.TransferLeadership(target) })
+	if err == nil {
+		n.config.Logger.Warn("transferring the leadership", "target", target, "reason", reason)
+	}
+}
+
+// newSpaceWaiter makes a full volume delay component, as a slow disk does, until ctx ends.
+func (n *Node) newSpaceWaiter(ctx context.Context, component string) func() bool {
 	warnings := rate.Sometimes{Interval: time.Minute}
 	return func() bool {
-		warnings.Do(func() { n.config.Logger.Error("the log waits for disk space; grow the data volume") })
+		warnings.Do(func() { n.config.Logger.Error("the " + component + " waits for disk space; grow the data volume") })
 		return timeutil.Sleep(ctx, reportInterval)
 	}
 }

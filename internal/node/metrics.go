@@ -66,7 +66,7 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 		{"log_bytes", gauge, float64(c.node.identity.RetainedBytes()), "Size of the retained log on disk."},
 		{"disk_size_bytes", gauge, float64(status.Disk.TotalBytes), "Size of the data volume."},
 		{"disk_free_bytes", gauge, float64(status.Disk.FreeBytes), "Free space on the data volume."},
-		{"disk_headroom_bytes", gauge, float64(status.Disk.HeadroomBytes), "Free space above the reserve. At 0, growing writes are refused."},
+		{"disk_headroom_bytes", gauge, float64(status.Disk.HeadroomBytes), "Free space above the reserve. Growing writes need it on a quorum."},
 		{"temporary_bytes", gauge, float64(status.Disk.TemporaryBytes), "Disk space of temporary files."},
 		{"client_connections", gauge, float64(descriptor.ClientConnectionCount.Load()), "Open client connections of all protocols."},
 		{"request_memory_bytes", gauge, float64(memory.Requests.UsedBytes()), "Memory that sessions, request bodies and results have reserved."},

@@ -29,6 +29,7 @@ import (
 	"quorate/internal/peer/transport"
 	"quorate/internal/platform/timeutil"
 	"quorate/internal/service"
+	"quorate/internal/storage/diskprobe"
 	"quorate/internal/storage/diskspace"
 	"quorate/internal/storage/filesystem"
 )
@@ -80,6 +81,7 @@ type Node struct {
 	memberReports    memberReports
 	disk             atomic.Pointer[api.Disk]
 	growthBudget     diskspace.GrowthBudget
+	diskProber       diskprobe.Prober
 	broadcastHandler service.RelayHandler
 	// bootstrapVeto, if set, says why this process takes no part in creating a cluster.
 	bootstrapVeto string
@@ -179,7 +181,8 @@ func (n *Node) connectComponents(peerListener net.Listener) error {
 // Run takes part in the cluster until ctx ends or the node fails.
 func (n *Node) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	n.identity.SetSpaceWaiter(n.newSpaceWaiter(ctx))
+	n.identity.SetSpaceWaiter(n.newSpaceWaiter(ctx, "log"))
+	n.machine.SetSpaceWaiter(n.newSpaceWaiter(ctx, "database"))
 	group.Go(func() error {
 		defer n.isStopped.Store(true)
 		return n.replicator.Run(ctx)
@@ -188,7 +191,7 @@ func (n *Node) Run(ctx context.Context) error {
 	group.Go(func() error { return n.stopAtOutdatedPeer(ctx) })
 	for _, task := range []func(context.Context){
 		n.followState, n.maintainLog, n.sampleProgress, n.exchangeReports, n.createInitialUser, n.monitorDiskSpace, n.maintainToken,
-		n.monitorDatabaseWrites, n.monitorPeerCertificate, n.runArchiver, n.reviewArchiveVeto, n.raiseClusterVersion,
+		n.monitorDatabaseWrites, n.monitorDiskSpeed, n.monitorPeerCertificate, n.runArchiver, n.reviewArchiveVeto, n.raiseClusterVersion,
 	} {
 		group.Go(func() error { task(ctx); return nil })
 	}

@@ -9,12 +9,13 @@ import (
 	"quorate/internal/platform/timeutil"
 )
 
+const writerPollInterval = 50 * time.Millisecond
+
 // monitorDatabaseWrites tells the replica while the page store's writer waits for a disk that makes no
 // progress. The log does not show this, because a blocked writer proposes nothing.
 func (n *Node) monitorDatabaseWrites(ctx context.Context) {
-	const pollInterval = 50 * time.Millisecond
 	previousProgress, wasBlocked := int64(0), false
-	for timeutil.Sleep(ctx, pollInterval) {
+	for timeutil.Sleep(ctx, writerPollInterval) {
 		progress, isWaiting := n.machine.Store.GetWriterWait()
 		isBlocked := isWaiting && progress == previousProgress
 		if isBlocked != wasBlocked {

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -32,8 +34,8 @@ func mountVolume(t *testing.T, node *localcluster.Node, sizeBytes int) {
 }
 
 // startOnSmallVolumes starts three nodes, each on a tmpfs of volumeBytes, with an empty table called writes.
-func startOnSmallVolumes(t *testing.T) fixture {
-	cluster := clustertest.New(t, localcluster.Options{NodeCount: 3})
+func startOnSmallVolumes(t *testing.T, serveArguments ...string) fixture {
+	cluster := clustertest.New(t, localcluster.Options{NodeCount: 3, ServeArguments: serveArguments})
 	for _, node := range cluster.Nodes() {
 		mountVolume(t, node, volumeBytes)
 	}
@@ -42,6 +44,14 @@ func startOnSmallVolumes(t *testing.T) fixture {
 	_, err := f.client.Execute(f.ctx, createBlobTable)
 	require.NoError(t, err)
 	return f
+}
+
+// fillVolume takes all free space of node's volume with a file called filler.
+func (f fixture) fillVolume(node *localcluster.Node) {
+	f.t.Helper()
+	require.ErrorIs(f.t, os.WriteFile(filepath.Join(node.DataDirectory, "filler"), make([]byte, volumeBytes), 0o600), unix.ENOSPC)
+	_, err := node.WaitForStatus(f.ctx, func(status api.Status) bool { return status.Disk.FreeBytes < status.Disk.ReserveBytes/4 })
+	require.NoError(f.t, err)
 }
 
 // tryWrite reports whether sql committed. The only other permitted outcome is a refusal for lack of space.
@@ -114,9 +124,7 @@ func TestNodesSurviveVolumesThatAnotherProgramFills(t *testing.T) {
 	f := startOnSmallVolumes(t)
 	f.retryWrite(insertBlob)
 	for _, node := range f.Nodes() {
-		require.ErrorIs(t, os.WriteFile(filepath.Join(node.DataDirectory, "filler"), make([]byte, volumeBytes), 0o600), unix.ENOSPC)
-		_, err := node.WaitForStatus(f.ctx, func(status api.Status) bool { return status.Disk.FreeBytes < status.Disk.ReserveBytes/4 })
-		require.NoError(t, err)
+		f.fillVolume(node)
 	}
 	for range 40 {
 		f.tryWrite(updateBlob)
@@ -154,4 +162,42 @@ func TestStandbyOnASmallVolumeWaitsForSpace(t *testing.T) {
 	}))
 	require.NoError(t, unix.Mount("", standby.DataDirectory, "", unix.MS_REMOUNT, "size=500m"))
 	f.runAdministration("verify")
+}
+
+func TestInsertsContinueWithOneFullVoter(t *testing.T) {
+	for name, isLeaderFull := range map[string]bool{"follower": false, "leader": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const rowCount = 8
+			f := startOnSmallVolumes(t, "--cache-mib", "2")
+			leader, followers, err := f.FindVoters(f.ctx)
+			require.NoError(t, err)
+			fullNode := followers[0]
+			if isLeaderFull {
+				fullNode = leader
+			}
+			f.fillVolume(fullNode)
+			for _, node := range f.Nodes() {
+				_, err := node.WaitForStatus(f.ctx, func(status api.Status) bool {
+					return status.Leader != "" && status.Leader != fullNode.ID && slices.ContainsFunc(status.Members, func(member api.MemberStatus) bool {
+						return member.Disk != nil && member.Disk.HeadroomBytes < 0
+					})
+				})
+				require.NoError(t, err)
+			}
+			time.Sleep(500 * time.Millisecond) // The leader renews its growth budget every 250 ms.
+			for row := range rowCount {
+				if !f.tryWrite(insertBlob) {
+					t.Fatalf("insert %d was refused although a quorum has space", row)
+				}
+			}
+			_, err = fullNode.WaitForStatus(f.ctx, func(status api.Status) bool { return !status.Ready })
+			require.NoError(t, err)
+
+			require.NoError(t, os.Remove(filepath.Join(fullNode.DataDirectory, "filler")))
+			require.NoError(t, f.WaitForFullStrength(f.ctx))
+			f.expectRowCount(rowCount)
+			f.runAdministration("verify")
+		})
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"quorate/api"
 	"quorate/internal/harness/faults"
@@ -48,5 +49,28 @@ func TestLeaderResignsWhenDatabaseWritesHang(t *testing.T) {
 		return !status.Ready && status.Leader != leader.ID && strings.Contains(status.Reason, "Check its disk")
 	})
 	require.NoError(t, err)
+	f.expectRowCount(rowCount)
+}
+
+// The disk makes progress in each stall timeout, so only the comparison with the other voters reveals the fault.
+func TestLeaderWithSlowDiskTransfersLeadership(t *testing.T) {
+	const maxRowCount = 100
+	f := startEmptyFixture(t, localcluster.Options{NodeCount: 3, ServeArguments: []string{"--cache-mib", "16", "--election-timeout", "2s"}})
+	_, err := f.client.Execute(f.ctx, "CREATE TABLE writes (value BLOB)")
+	require.NoError(t, err)
+	leader, followers, err := f.FindVoters(f.ctx)
+	require.NoError(t, err)
+	tracer, err := leader.DelaySystemCalls("fsync,fdatasync,sync_file_range", 100*time.Millisecond)
+	require.NoError(t, err)
+	defer func() { _ = tracer.Stop(f.ctx, syscall.SIGKILL) }() // The error reports the signal.
+	var rowCount int64
+	for ; f.getStatus(followers[0]).Leader == leader.ID; rowCount++ {
+		if rowCount == maxRowCount {
+			t.Fatalf("node %s still leads after %d rows", leader.ID, rowCount)
+		}
+		_, err := f.client.Execute(f.ctx, "INSERT INTO writes VALUES (randomblob(1 << 19))")
+		require.NoError(t, err)
+	}
+	f.waitForLogText(leader, "the disk is slower")
 	f.expectRowCount(rowCount)
 }

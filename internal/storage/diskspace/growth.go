@@ -23,11 +23,11 @@ func IsFullError(failure *query.Error) bool {
 	return failure.Class == query.ClassLimit && failure.SQLiteCode == codeFull
 }
 
-// GrowthBudget admits the writes for which every voter has space. It is safe for concurrent use. A nil
+// GrowthBudget admits the writes for which the leader and a quorum have space. It is safe for concurrent use. A nil
 // budget, and one before its first Reset, admits every write.
 type GrowthBudget struct {
 	mutex                       sync.Mutex
-	nodeID                      string // The voter with the least headroom. Empty before the first Reset.
+	nodeID                      string // The voter whose headroom is the limit. Empty before the first Reset.
 	headroomBytes, reserveBytes int64
 	chargedBytes                int64 // Since the last Reset.
 }

@@ -49,8 +49,13 @@ func (v *Version) readUncachedPage(key pageKey, batchReader *blockReader, destin
 	}
 	base := v.base
 	base.pinCount++
-	reserved := s.cache.reserveFrameLocked()
+	reserved, isWriter := s.cache.reserveFrameLocked(), v == s.versions[len(s.versions)-1]
 	s.mutex.Unlock()
+	if isWriter {
+		s.counters.writerReads.Add(1)
+		s.counters.writerWaitCount.Add(1)
+		defer s.counters.writerWaitCount.Add(-1)
+	}
 
 	startTime := timeutil.ReadMonotonicClock()
 	err := s.readStoredPage(base, key, batchReader, destination)
@@ -62,7 +67,7 @@ func (v *Version) readUncachedPage(key pageKey, batchReader *blockReader, destin
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.counters.pageMisses.Add(1)
-	if hasWaited && v == s.versions[len(s.versions)-1] {
+	if hasWaited && isWriter {
 		s.counters.writerDeviceReads.Add(1)
 	}
 	scannedPageCount, shouldReadAhead := 0, false

@@ -97,9 +97,9 @@ func (w *Writer) applyBackpressure() {
 		case w.store.pressure <- struct{}{}:
 		default:
 		}
-		w.store.counters.isWriterWaiting.Store(true)
+		w.store.counters.writerWaitCount.Add(1)
 		w.store.throttle.waitForProgress(w.store.cache)
-		w.store.counters.isWriterWaiting.Store(false)
+		w.store.counters.writerWaitCount.Add(-1)
 	}
 }
 

@@ -30,8 +30,8 @@ type counters struct {
 	pageMisses, corruptReads, writerStalls     atomic.Int64
 	flushedPages, writtenBytes, relocatedBytes atomic.Int64
 	checkpoints, lastCheckpointDuration        atomic.Int64
-	writerDeviceReads                          atomic.Int64
-	isWriterWaiting                            atomic.Bool
+	writerReads, writerDeviceReads             atomic.Int64
+	writerWaitCount                            atomic.Int32 // Goroutines of the writer that wait for the disk.
 }
 
 // Statistics returns the current statistics.
@@ -58,5 +58,5 @@ func (s *Store) Statistics() Statistics {
 // GetWriterWait reports whether the writer waits for the disk. progress changes with each new wait and
 // each finished write. It takes no lock.
 func (s *Store) GetWriterWait() (progress int64, isWaiting bool) {
-	return s.counters.writerStalls.Load() + s.counters.writtenBytes.Load(), s.counters.isWriterWaiting.Load()
+	return s.counters.writerStalls.Load() + s.counters.writtenBytes.Load() + s.counters.writerReads.Load(), s.counters.writerWaitCount.Load() > 0
 }

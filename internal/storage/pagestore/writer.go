@@ -38,7 +38,7 @@ func (w *Writer) CountDeviceReads() int64 { return w.store.counters.writerDevice
 func (w *Writer) PageCount(space Space) uint32 { return w.pending.PageCount(space) }
 
 // WritePage copies source, whose length must be PageSize, and extends space to include the page. It
-// waits for the disk only if the cache is full of dirty pages.
+// waits for the disk only if the cache is full of dirty pages. After ErrNoSpace the call may be repeated.
 func (w *Writer) WritePage(space Space, number uint32, source []byte) error {
 	if len(source) != PageSize {
 		return fmt.Errorf("write page %d: source has %d bytes, expected %d", number, len(source), PageSize)
@@ -187,8 +187,8 @@ func (w *Writer) Rollback() {
 func (w *Writer) spillPages() error {
 	s, ctx := w.store, context.Background()
 	s.counters.writerStalls.Add(1)
-	s.counters.isWriterWaiting.Store(true)
-	defer s.counters.isWriterWaiting.Store(false)
+	s.counters.writerWaitCount.Add(1)
+	defer s.counters.writerWaitCount.Add(-1)
 	unlock, err := s.lockDiskUrgently(ctx)
 	if err != nil {
 		return err
@@ -196,6 +196,10 @@ func (w *Writer) spillPages() error {
 	defer unlock()
 	if !s.cache.isDirtyBeyond(unpacedSixteenths) {
 		return nil // A checkpoint finished meanwhile.
+	}
+	// Segments of a flush that found no disk space may occupy the space that this one needs.
+	if err := s.removeUnusedSegments(ctx); err != nil {
+		return err
 	}
 	if err := s.flushVersionsBefore(ctx, w.pending.sequence); err != nil {
 		return err

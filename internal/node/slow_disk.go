@@ -1,0 +1,103 @@
+package node
+
+import (
+	"context"
+	"math/bits"
+	"path/filepath"
+	"time"
+
+	"quorate/internal/consensus/membership"
+	"quorate/internal/platform/timeutil"
+	"quorate/internal/storage/diskprobe"
+	"quorate/internal/storage/filesystem"
+)
+
+// A writer that waits for its disk is no evidence of a fault: a large transaction waits on any node.
+// The leader therefore runs the same writes on its own disk and on the other voters' (journal/stalls.md).
+const (
+	// The comparison starts when the writer was waiting in half of the last waitSampleCount samples.
+	waitSampleCount = 6
+	// A disk that finishes the probe within ownProbeTimeout is not worth a leader change.
+	ownProbeTimeout = 250 * time.Millisecond
+	// minSpeedRatio is the factor by which the disks of a quorum must be faster than the leader's.
+	minSpeedRatio = 4
+	// maxProbeBackoff bounds the time between comparisons while the writer keeps waiting.
+	maxProbeBackoff = 8 * time.Second
+)
+
+// methodProbeDisk reports whether the receiver could lead and finishes a probe within timeout.
+var methodProbeDisk = registerPeerMethod("probe-disk-v1", func(r *router, ctx context.Context, timeout time.Duration) (bool, error) {
+	if !r.node.replicator.State().LatestView.HasIncarnation(r.origin.Incarnation()) {
+		return false, errNotMember
+	}
+	if disk := r.node.disk.Load(); disk.HeadroomBytes < computeSpaceMargin(disk) {
+		return false, nil
+	}
+	finishedCount, err := r.node.probeDisk(ctx, timeout)
+	return err == nil && finishedCount == diskprobe.StepCount, nil
+})
+
+func (n *Node) probeDisk(ctx context.Context, timeout time.Duration) (finishedCount int, err error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return n.diskProber.RunSteps(ctx, filesystem.OS{}, filepath.Join(n.config.DataDirectory, "tmp", "disk-probe.tmp"))
+}
+
+// monitorDiskSpeed transfers the leadership if the writer mostly waits for a disk that is much slower
+// than those of a quorum.
+func (n *Node) monitorDiskSpeed(ctx context.Context) {
+	var waitSamples uint
+	var backoff time.Duration
+	var comparedAt time.Time
+	for timeutil.Sleep(ctx, writerPollInterval) {
+		waitSamples = waitSamples << 1 % (1 << waitSampleCount)
+		if _, isWaiting := n.machine.Store.GetWriterWait(); isWaiting {
+			waitSamples++
+		}
+		if waitSamples == 0 || !n.IsLeader() || len(n.config.Join) == 0 || !n.UsesRelease040() {
+			backoff = 0
+		} else if bits.OnesCount(waitSamples) >= waitSampleCount/2 && time.Since(comparedAt) >= backoff {
+			if target := n.findVoterWithFasterDisk(ctx); target != "" {
+				n.transferForDisk(target, "the disk is slower than those of a quorum and delays writes")
+			}
+			comparedAt, backoff = time.Now(), min(max(2*backoff, writerPollInterval), maxProbeBackoff)
+		}
+	}
+}
+
+// findVoterWithFasterDisk returns the voter with the fastest disk, or "" unless a quorum is minSpeedRatio
+// times as fast as this node.
+func (n *Node) findVoterWithFasterDisk(ctx context.Context) membership.NodeID {
+	finishedCount, err := n.probeDisk(ctx, ownProbeTimeout)
+	if err != nil || finishedCount == diskprobe.StepCount {
+		return ""
+	}
+	timeout := ownProbeTimeout * diskprobe.StepCount / time.Duration(finishedCount+1) / minSpeedRatio
+	ctx, cancel := context.WithTimeout(ctx, timeout+n.config.ElectionTimeout)
+	defer cancel()
+	view := n.replicator.State().LatestView
+	fastVoters := make(chan voterDisk, len(view.Members))
+	for _, member := range view.Members {
+		if member.Role != membership.RoleVoter || member.Incarnation == n.self.Incarnation() {
+			continue
+		}
+		client := n.getRelayClient(member)
+		go func() {
+			var isFast bool
+			if err := client.Call(ctx, methodProbeDisk, timeout, &isFast); err == nil && isFast {
+				fastVoters <- voterDisk{nodeID: member.NodeID, incarnation: member.Incarnation}
+			}
+		}()
+	}
+	for answered := []voterDisk(nil); ; {
+		select {
+		case <-ctx.Done():
+			return ""
+		case voter := <-fastVoters:
+			answered = append(answered, voter)
+		}
+		if _, found := findQuorumDisk(view, answered); found {
+			return answered[0].nodeID
+		}
+	}
+}
