@@ -48,8 +48,7 @@ type Replacement struct {
 	Fault        string  `json:"fault"`
 	WasLeader    bool    `json:"was_leader"`
 	StopMethod   string  `json:"stop_method"`
-	// Stall is the longest time between two acknowledged writes during the replacement.
-	Stall float64 `json:"write_stall_ms"`
+	Impact
 	// SecondsToVoter runs from the exit of the old process until the new process is a ready voter.
 	SecondsToVoter float64 `json:"seconds_to_voter"`
 	SnapshotCount  int     `json:"snapshots"`
@@ -139,13 +138,13 @@ func (s *session) replaceNode(
 ) (*localcluster.Image, error) {
 	ctx, cancel := context.WithTimeout(ctx, s.options.RecoveryTimeout)
 	defer cancel()
-	s.load.TakeLongestStall()
 	replacement := Replacement{
 		StartSeconds: s.load.GetElapsed().Seconds(), NodeID: target.ID, Fault: fault{image != nil, changesAddress}.String(),
 		WasLeader: isLeader, StopMethod: s.chooseStopMethod(),
 	}
 	s.printEvent("%s %s %s, restart it with an %s",
 		strings.ToUpper(replacement.StopMethod), replacement.getRole(), target.ID, replacement.Fault)
+	replacement.Impact = s.beginFault(target)
 	stopError := stopNode(ctx, target, replacement.StopMethod)
 	exitTime := s.load.GetElapsed()
 	previousDisk, err := target.SwapDisk(image)

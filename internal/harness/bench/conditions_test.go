@@ -99,3 +99,12 @@ func TestPhaseIncludesTheSecondInWhichItsBacklogEnds(t *testing.T) {
 		t.Errorf("seconds = %s, expected %s", actual, expected)
 	}
 }
+
+func TestKeptDataServesRunsWithAndWithoutTLS(t *testing.T) {
+	options := newTestOptions(t, ProtocolPostgres)
+	options.KeepsData, options.Cluster.Directory, options.Cluster.NodeCount = true, t.TempDir(), 1
+	for _, options.Cluster.Secure = range []bool{false, true, true, false} {
+		result, err := runBenchmark(t.Context(), options, func(ctx context.Context, s *session) error { return s.load.WaitForWrite(ctx) })
+		require.NoError(t, errors.Join(err, result.Check()))
+	}
+}

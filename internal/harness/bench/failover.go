@@ -22,8 +22,7 @@ const (
 type Trial struct {
 	Scenario     string  `json:"scenario"`
 	StartSeconds float64 `json:"start_seconds"`
-	// Stall is the longest time between two acknowledged writes.
-	Stall float64 `json:"write_stall_ms"`
+	Impact
 	// SecondsToVoter is set if the scenario ends when a node becomes a ready voter.
 	SecondsToVoter float64 `json:"seconds_to_voter,omitempty"`
 	SnapshotCount  int     `json:"snapshots"`
@@ -89,7 +88,7 @@ func (s *session) runTrial(ctx context.Context, scenario scenario, random *rand.
 }
 
 func (t *trialRun) measureStall(ctx context.Context, scenario scenario) error {
-	t.load.TakeLongestStall()
+	t.Impact = t.beginFault(scenario.listTargets(t)...)
 	t.StartSeconds = t.load.GetElapsed().Seconds()
 	if err := scenario.inject(t, ctx); err != nil {
 		return err
@@ -105,29 +104,19 @@ func (t *trialRun) measureStall(ctx context.Context, scenario scenario) error {
 	return err
 }
 
+// writeTrials prints the times to voter.
 func writeTrials(output io.Writer, trials []Trial) {
-	if len(trials) == 0 {
-		return
-	}
-	table := newTable(output)
-	defer table.Flush()
-	fmt.Fprintln(table, "  scenario\ttrials\tmedian stall\tworst stall\tmedian to voter\tworst to voter\tsnapshots")
 	for _, name := range ListScenarios() {
-		var stalls, durations []float64
+		var durations []float64
 		snapshotCount := 0
 		for _, trial := range trials {
-			if trial.Scenario == name {
-				stalls, durations = append(stalls, trial.Stall), append(durations, trial.SecondsToVoter)
+			if trial.Scenario == name && trial.SecondsToVoter > 0 {
+				durations = append(durations, trial.SecondsToVoter)
 				snapshotCount += trial.SnapshotCount
 			}
 		}
-		if len(stalls) == 0 {
-			continue
+		if len(durations) > 0 {
+			fmt.Fprintf(output, "  %s to voter: %.2f/%.2f s, %d snapshots\n", name, getMedian(durations), slices.Max(durations), snapshotCount)
 		}
-		recovery := "-\t-\t-"
-		if slices.Max(durations) > 0 {
-			recovery = fmt.Sprintf("%.2f s\t%.2f s\t%d", getMedian(durations), slices.Max(durations), snapshotCount)
-		}
-		fmt.Fprintf(table, "  %s\t%d\t%.0f ms\t%.0f ms\t%s\n", name, len(stalls), getMedian(stalls), slices.Max(stalls), recovery)
 	}
 }

@@ -60,7 +60,10 @@ type Options struct {
 	Duration, Warmup time.Duration
 	// RequestTimeout is generator.Options.Timeout.
 	RequestTimeout time.Duration
-	ThreadCount    int
+	// DriverTimeout, ThreadCount and Pacing are those of generator.Options.
+	DriverTimeout time.Duration
+	ThreadCount   int
+	Pacing        string
 	// ChurnInterval, if positive, is the time between replacements.
 	ChurnInterval time.Duration
 	// StopMethods stop the replaced nodes, in rotation. If it is empty, all get SIGKILL.
@@ -85,8 +88,8 @@ func (o Options) validate() error {
 		return errors.New("eviction of the kernel's cache needs a local Quorate cluster")
 	case (o.CoresPerNode != 0 || o.KeepsData) && (o.PostgresURL != "" || len(o.Client.URLs) > 0):
 		return errors.New("a processor limit and kept data need local servers")
-	case o.KeepsData && (o.Cluster.Directory == "" || o.Cluster.Secure):
-		return errors.New("kept data needs a data directory, and a cluster without TLS")
+	case o.KeepsData && o.Cluster.Directory == "":
+		return errors.New("kept data needs a data directory")
 	case o.CaptureProfiles && o.OutputDirectory == "":
 		return errors.New("CPU profiles need an output directory")
 	}
@@ -118,7 +121,7 @@ func (o Options) buildGeneratorOptions(loadCase Case) generator.Options {
 	}
 	return generator.Options{
 		Mix: mix, Seed: o.Seed, Rate: rate, ConnectionCount: loadCase.ConnectionCount,
-		ThreadCount: o.ThreadCount, Timeout: o.RequestTimeout, Warmup: o.Warmup,
+		ThreadCount: o.ThreadCount, Pacing: o.Pacing, Timeout: o.RequestTimeout, DriverTimeout: o.DriverTimeout, Warmup: o.Warmup,
 	}
 }
 
@@ -259,6 +262,7 @@ func (s *session) measureLoad(ctx context.Context, runScript script) (err error)
 	stopObservers()
 	s.measurement.Report, err = s.load.Stop()
 	observers.Wait()
+	s.measurement.completeImpacts()
 	s.measurement.Phases = s.summarizePhases(append(s.measurement.Phases, voterPhase))
 	return errors.Join(scriptError, err, profileError)
 }

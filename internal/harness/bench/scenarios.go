@@ -18,21 +18,23 @@ const (
 // scenario is one kind of fault. Afterwards, the caller resumes and restarts all nodes.
 type scenario struct {
 	name string
+	// listTargets returns the nodes whose clients the fault affects directly.
+	listTargets func(*trialRun) []*localcluster.Node
 	// prepare may be nil. It is not measured.
 	prepare, inject func(*trialRun, context.Context) error
 }
 
 // scenarios run in this order. The last one leaves an extra node in the cluster.
 var scenarios = []scenario{
-	{name: "kill", inject: func(t *trialRun, _ context.Context) error { t.leader.Kill(); return nil }},
-	{name: "terminate", inject: func(t *trialRun, ctx context.Context) error { return t.leader.Terminate(ctx) }},
-	{name: "transfer", inject: func(t *trialRun, ctx context.Context) error { return t.client.TransferLeadership(ctx, "") }},
-	{name: "pause", inject: (*trialRun).pauseLeader},
-	{name: "restart", inject: restartFollowerAfter(func(node *localcluster.Node) error { node.Kill(); return nil })},
-	{name: "reboot", inject: restartFollowerAfter((*localcluster.Node).PowerOff)},
-	{name: "wipe", inject: restartFollowerAfter((*localcluster.Node).Wipe)},
-	{name: promotionScenario, prepare: restartFollowerAfter((*localcluster.Node).Wipe), inject: (*trialRun).killTwoOtherVoters},
-	{name: standbyScenario, prepare: (*trialRun).waitForStandby, inject: (*trialRun).killFollowerForStandby},
+	{name: "kill", listTargets: listLeader, inject: func(t *trialRun, _ context.Context) error { t.leader.Kill(); return nil }},
+	{name: "terminate", listTargets: listLeader, inject: func(t *trialRun, ctx context.Context) error { return t.leader.Terminate(ctx) }},
+	{name: "transfer", listTargets: listLeader, inject: func(t *trialRun, ctx context.Context) error { return t.client.TransferLeadership(ctx, "") }},
+	{name: "pause", listTargets: listLeader, inject: (*trialRun).pauseLeader},
+	{name: "restart", listTargets: listFollower, inject: restartFollowerAfter(func(node *localcluster.Node) error { node.Kill(); return nil })},
+	{name: "reboot", listTargets: listFollower, inject: restartFollowerAfter((*localcluster.Node).PowerOff)},
+	{name: "wipe", listTargets: listFollower, inject: restartFollowerAfter((*localcluster.Node).Wipe)},
+	{name: promotionScenario, listTargets: listTwoOtherVoters, prepare: restartFollowerAfter((*localcluster.Node).Wipe), inject: (*trialRun).killTwoOtherVoters},
+	{name: standbyScenario, listTargets: listFollower, prepare: (*trialRun).waitForStandby, inject: (*trialRun).killFollowerForStandby},
 }
 
 // ListScenarios returns the names that MeasureFailover accepts.
@@ -50,6 +52,14 @@ type trialRun struct {
 	leader    *localcluster.Node
 	followers []*localcluster.Node // In random order.
 	standby   *localcluster.Node
+}
+
+func listLeader(t *trialRun) []*localcluster.Node { return []*localcluster.Node{t.leader} }
+
+func listFollower(t *trialRun) []*localcluster.Node { return t.followers[:1] }
+
+func listTwoOtherVoters(t *trialRun) []*localcluster.Node {
+	return []*localcluster.Node{t.leader, t.followers[1]}
 }
 
 // pauseLeader outlasts the election timeout. Followers treat a shorter pause as stolen processor time,
@@ -78,8 +88,9 @@ func (t *trialRun) measureTimeToVoter(ctx context.Context, node *localcluster.No
 func (t *trialRun) killTwoOtherVoters(context.Context) error {
 	t.SecondsToVoter, t.SnapshotCount = 0, 0
 	var group sync.WaitGroup
-	group.Go(t.leader.Kill)
-	group.Go(t.followers[1].Kill)
+	for _, node := range listTwoOtherVoters(t) {
+		group.Go(node.Kill)
+	}
 	group.Wait()
 	return nil
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 	"time"
 
 	"quorate/internal/harness/localcluster"
@@ -48,23 +47,14 @@ func stopNode(ctx context.Context, node *localcluster.Node, method string) error
 	return nil
 }
 
-// writeReplacements prints the times to voter, and the worst write stall for each stop method and role.
+// writeReplacements prints the times to voter.
 func writeReplacements(output io.Writer, replacements []Replacement) {
 	if len(replacements) == 0 {
 		return
 	}
 	var durations []float64
-	stalls := map[string][]float64{}
 	for _, replacement := range replacements {
 		durations = append(durations, replacement.SecondsToVoter)
-		label := replacement.StopMethod + " " + replacement.getRole()
-		stalls[label] = append(stalls[label], replacement.Stall)
 	}
-	var cells []string
-	for label, values := range stalls {
-		cells = append(cells, fmt.Sprintf("%s %.0f (%d)", label, slices.Max(values), len(values)))
-	}
-	slices.Sort(cells)
-	fmt.Fprintf(output, "  %d replacements; time to voter: median %.1f s, worst %.1f s\n  worst stall in ms (stops): %s\n",
-		len(durations), getMedian(durations), slices.Max(durations), strings.Join(cells, ", "))
+	fmt.Fprintf(output, "  %d replacements; time to voter: median %.1f s, worst %.1f s\n", len(durations), getMedian(durations), slices.Max(durations))
 }

@@ -36,9 +36,13 @@ func (m Measurement) writeSummary(output io.Writer) {
 		m.Case, m.Throughput, m.FailureCount, m.WriteStall, m.Resources.TermCount, m.Resources.StolenCores)
 	fmt.Fprintf(output, "  p50/p99/p99.9/worst 10 s p99:%s%s\n",
 		formatPercentiles("read", m.Reads, m.WorstReadP99), formatPercentiles("write", m.Writes, m.WorstWriteP99))
+	if m.Case.Rate > 0 {
+		fmt.Fprintf(output, "  generator lag p99 %.3f\n", m.SchedulingLag.P99)
+	}
 	m.writeConflicts(output)
 	m.writeNodeCosts(output)
 	writeReplacements(output, m.Replacements)
+	m.writeImpacts(output)
 	if len(m.Trials) == 0 {
 		writePhases(output, m.Phases)
 	}

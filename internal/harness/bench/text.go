@@ -55,11 +55,12 @@ func (m Measurement) writeLatencies(output io.Writer) {
 		m.Throughput, m.FailureCount, 100*float64(m.FailureCount)/float64(max(m.Reads.Count+m.Writes.Count, 1)), m.RetryCount, m.WriteStall)
 	m.writeConflicts(output)
 	writeReplacements(output, m.Replacements)
+	m.writeImpacts(output)
 }
 
 func (m Measurement) writeResources(output io.Writer) {
 	resources := m.Resources
-	fmt.Fprintf(output, "  generator: %.2f cores on %d threads, busiest %.0f%%", m.CPUCores, m.ThreadCount, 100*m.BusiestThread)
+	fmt.Fprintf(output, "  generator: %.2f cores on %d threads that %s, busiest %.0f%%", m.CPUCores, m.ThreadCount, m.Pacing, 100*m.BusiestThread)
 	if m.Case.Rate > 0 {
 		fmt.Fprintf(output, "; scheduling lag p50 %.3f, p99 %.3f, max %.1f ms",
 			m.SchedulingLag.P50, m.SchedulingLag.P99, m.SchedulingLag.Maximum)

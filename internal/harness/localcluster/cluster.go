@@ -87,10 +87,8 @@ func (c *Cluster) allocateResources() (err error) {
 	if c.runtimeDirectory, err = os.MkdirTemp("/dev/shm", "quorate-cluster-"); err != nil {
 		return err
 	}
-	if c.options.Secure {
-		if err = c.createCredentials(); err != nil {
-			return err
-		}
+	if err = c.prepareCredentials(); err != nil {
+		return err
 	}
 	c.httpClient = &http.Client{Transport: &http.Transport{TLSClientConfig: c.tlsConfig.Clone(), IdleConnTimeout: 10 * time.Second}}
 	for number := 1; number <= c.options.NodeCount && err == nil; number++ {

@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
@@ -12,10 +13,18 @@ import (
 	"quorate/internal/security"
 )
 
-// createCredentials writes a new cluster secret, its CA certificate and an administrator password.
-func (c *Cluster) createCredentials() error {
-	c.password = rand.Text()
-	err := errors.Join(
+// prepareCredentials writes a secure cluster's secret, CA certificate and administrator password. Persistent
+// data keeps the password that it once received, and requires it without TLS too.
+func (c *Cluster) prepareCredentials() error {
+	keptPassword, err := os.ReadFile(c.PasswordPath())
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if c.password = string(keptPassword); !c.options.Secure {
+		return nil
+	}
+	c.password = cmp.Or(c.password, rand.Text())
+	err = errors.Join(
 		os.WriteFile(c.PasswordPath(), []byte(c.password), 0o600),
 		os.WriteFile(c.SecretPath(), []byte(security.GenerateSecret()), 0o600))
 	if err != nil {
@@ -36,7 +45,7 @@ func (c *Cluster) GetClientOptions() client.Options {
 	return client.Options{URLs: c.URLs(), Password: c.password, TLSConfig: c.TLSConfig()}
 }
 
-// Password returns the password of api.DefaultUser, which is empty unless the cluster is secure.
+// Password returns the password of api.DefaultUser, which is empty unless the cluster is or was secure.
 func (c *Cluster) Password() string { return c.password }
 
 // TLSConfig returns a client configuration that trusts the cluster's CA, or nil unless the cluster

@@ -28,7 +28,7 @@ func (n *Node) GetStatus(ctx context.Context) (api.Status, error) {
 	if err != nil {
 		return status, err
 	}
-	if n.cluster.options.Secure {
+	if n.cluster.password != "" {
 		request.SetBasicAuth(api.DefaultUser, n.cluster.password)
 	}
 	response, err := n.cluster.httpClient.Do(request)

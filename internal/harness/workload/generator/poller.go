@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -53,6 +54,20 @@ func (p *poller) waitForEvents(timeout time.Duration) ([]unix.EpollEvent, error)
 		return nil, fmt.Errorf("wait for sockets: %w", err)
 	}
 	return p.events[:max(eventCount, 0)], nil
+}
+
+// pollEvents is waitForEvents without waiting, so the Go scheduler need not know of the system call.
+func (p *poller) pollEvents() ([]unix.EpollEvent, error) {
+	eventCount, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epollDescriptor),
+		uintptr(unsafe.Pointer(&p.events[0])), uintptr(len(p.events)), 0, 0, 0)
+	switch errno {
+	case 0:
+		return p.events[:eventCount], nil
+	case unix.EINTR:
+		return nil, nil
+	default:
+		return nil, fmt.Errorf("poll sockets: %w", errno)
+	}
 }
 
 func (p *poller) close() {

@@ -8,10 +8,12 @@ import (
 	"net"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/jackc/pgx/v5/pgtype"
+	"github.com/xdg-go/scram"
 
 	"quorate/internal/harness/workload"
 )
@@ -27,9 +29,10 @@ const (
 )
 
 // postgresProtocol runs prepared statements with text parameters and results, as pgbench does.
-// The handshake is pgconn's.
 type postgresProtocol struct {
-	config     *pgconn.Config
+	config *pgconn.Config
+	// getLogin returns the SCRAM client that all connections share.
+	getLogin   func() (*scram.Client, error)
 	variant    workload.Variant
 	statements [workload.KindCount][]preparedStatement
 }
@@ -50,6 +53,7 @@ type preparedStatement struct {
 // The router's addresses replace the host and port of config.
 func NewPostgres(config *pgconn.Config, variant workload.Variant) Protocol {
 	protocol := &postgresProtocol{config: config, variant: variant}
+	protocol.getLogin = sync.OnceValues(func() (*scram.Client, error) { return scram.SHA256.NewClient(config.User, config.Password, "") })
 	for kind := range workload.KindCount {
 		statements, stepIndex := variant.GetStatements(kind), 0
 		if variant.IsInteractive(kind) { // BEGIN precedes the idempotency key, in the same round trip.
@@ -100,7 +104,7 @@ func (p *postgresProtocol) connect(ctx context.Context, address string) (net.Con
 	if config.TLSConfig != nil {
 		config.TLSConfig.ServerName = host
 	}
-	connection, err := pgconn.ConnectConfig(ctx, config)
+	connection, err := p.openSession(ctx, address, config)
 	if err != nil {
 		return nil, err
 	}
@@ -113,6 +117,13 @@ func (p *postgresProtocol) connect(ctx context.Context, address string) (net.Con
 		return nil, err
 	}
 	return hijacked.Conn, nil
+}
+
+func (p *postgresProtocol) openSession(ctx context.Context, address string, config *pgconn.Config) (*pgconn.PgConn, error) {
+	if login, err := p.getLogin(); err == nil && config.TLSConfig != nil && p.variant.Dialect == workload.DialectSQLite {
+		return connectSecurely(ctx, address, config, login)
+	}
+	return pgconn.ConnectConfig(ctx, config)
 }
 
 func (p *postgresProtocol) prepareStatements(ctx context.Context, connection *pgconn.PgConn) error {

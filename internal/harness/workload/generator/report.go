@@ -47,7 +47,8 @@ type Report struct {
 	WorstReadP99  float64 `json:"worst_10s_read_p99_ms"`
 	WorstWriteP99 float64 `json:"worst_10s_write_p99_ms"`
 	ThreadCount   int     `json:"threads"`
-	// CPUCores is the CPU time of all threads per second, and BusiestThread that of the busiest.
+	Pacing        string  `json:"pacing"`
+	// CPUCores is the CPU time of all threads per second, and BusiestThread that of the busiest. Both exclude idle polling.
 	CPUCores      float64           `json:"generator_cores"`
 	BusiestThread float64           `json:"busiest_thread_utilization"`
 	WrongAnswers  workload.Findings `json:"wrong_answers"`
@@ -152,9 +153,10 @@ func (t *timeline) buildReport(elapsed time.Duration) Report {
 // stallMeter measures the gaps between acknowledged writes across all threads. A gap is overstated
 // by at most stallResolution.
 type stallMeter struct {
-	_                     cpu.CacheLinePad
-	lastWrite, longestGap atomic.Int64
-	_                     cpu.CacheLinePad
+	_          cpu.CacheLinePad
+	lastWrite  atomic.Int64
+	longestGap atomicMaximum
+	_          cpu.CacheLinePad
 }
 
 // recordWrite returns the gap that a write at time now ended.
@@ -164,11 +166,8 @@ func (s *stallMeter) recordWrite(now time.Duration) time.Duration {
 	if gap < stallResolution || !s.lastWrite.CompareAndSwap(last, int64(now)) {
 		return 0
 	}
-	for {
-		if longest := s.longestGap.Load(); int64(gap) <= longest || s.longestGap.CompareAndSwap(longest, int64(gap)) {
-			return gap
-		}
-	}
+	s.longestGap.raiseTo(gap)
+	return gap
 }
 
 // getOpenGap returns the time since the last acknowledged write.

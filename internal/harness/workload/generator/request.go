@@ -29,6 +29,8 @@ type request struct {
 	scheduledAt, deadline, retryAt time.Duration
 	mayHaveExecuted                bool
 	conflictCount                  int64
+	// fault is set if an attempt used a slot that it affects.
+	fault *Fault
 }
 
 func (w *worker) scheduleNextArrival() {
@@ -92,6 +94,11 @@ func (w *worker) sendRequest(request request) {
 
 // sendStep starts the current round trip of the slot's request.
 func (w *worker) sendStep(slot *slot) {
+	if timeout := w.run.options.DriverTimeout; timeout > 0 {
+		slot.responseDeadline = min(slot.request.deadline, w.run.GetElapsed()+timeout)
+	} else {
+		slot.responseDeadline = slot.request.deadline
+	}
 	message := w.run.options.Protocol.appendRequest(w.buffer[:0], &slot.request.operation, slot.transaction.stepIndex)
 	if _, err := slot.connection.stream.Write(message); err != nil {
 		w.replaceConnection(slot, err)
@@ -160,11 +167,21 @@ func (w *worker) completeRequest(slot *slot, now time.Duration) {
 	w.outstandingCount--
 	operation := &slot.request.operation
 	w.measured.addLatency(operation.Kind, now-slot.request.scheduledAt)
+	w.attributeRequest(slot).recordRequest(&slot.request, now)
 	if operation.Kind.IsWrite() {
 		operation.RecordAcknowledgement()
 		w.measured.acknowledgedWriteCount++
 		w.measured.writeStall = max(w.measured.writeStall, w.run.stalls.recordWrite(now))
 	}
+}
+
+// attributeRequest returns the current fault, and marks the slot's request if that fault affects the slot.
+func (w *worker) attributeRequest(slot *slot) *Fault {
+	fault := w.run.fault.Load()
+	if fault.affects(slot) {
+		slot.request.fault = fault
+	}
+	return fault
 }
 
 // failAttempt handles an error response and frees the slot.
@@ -181,6 +198,7 @@ func (w *worker) failAttempt(slot *slot, outcome outcome, cause error) {
 // retryRequest queues another attempt of the slot's request, unless it has timed out or could be duplicated.
 func (w *worker) retryRequest(slot *slot, outcome outcome, cause error, delay time.Duration) {
 	w.attemptErrors.AddError(cause)
+	w.attributeRequest(slot)
 	request := slot.request
 	request.mayHaveExecuted = request.mayHaveExecuted || outcome == outcomeUnknown && w.isLastStep(slot)
 	request.retryAt = w.readClock() + delay
@@ -198,13 +216,14 @@ func (w *worker) failRequest(request *request) {
 	if request.operation.Kind.IsWrite() && !request.mayHaveExecuted {
 		request.operation.RecordRefusal()
 	}
-	w.recordFailure(request.operation.Kind, request.scheduledAt)
+	w.recordFailure(request)
 }
 
-func (w *worker) recordFailure(kind workload.Kind, scheduledAt time.Duration) {
-	now := w.readClock()
+func (w *worker) recordFailure(request *request) {
+	now, kind := w.readClock(), request.operation.Kind
+	w.run.fault.Load().recordRequest(request, now)
 	w.measured.failureCount++
-	w.measured.addLatency(kind, max(now-scheduledAt, w.run.options.Timeout))
+	w.measured.addLatency(kind, max(now-request.scheduledAt, w.run.options.Timeout))
 	if kind.IsWrite() {
 		w.measured.writeStall = max(w.measured.writeStall, w.run.stalls.getOpenGap(now))
 	}
@@ -213,7 +232,7 @@ func (w *worker) recordFailure(kind workload.Kind, scheduledAt time.Duration) {
 // expireRequests fails the requests that have waited too long for an answer or a connection.
 func (w *worker) expireRequests(now time.Duration) {
 	for index := range w.slots {
-		if slot := &w.slots[index]; slot.isBusy && slot.request.deadline <= now {
+		if slot := &w.slots[index]; slot.isBusy && slot.responseDeadline <= now {
 			w.replaceConnection(slot, errTimeout)
 		}
 	}
@@ -221,7 +240,7 @@ func (w *worker) expireRequests(now time.Duration) {
 		w.failRequest(new(w.retries.popFront()))
 	}
 	for w.run.options.Rate > 0 && w.hasUnissuedRequests() && w.nextArrival+w.run.options.Timeout <= now {
-		w.recordFailure(w.nextKind, w.nextArrival)
+		w.recordFailure(&request{operation: workload.Operation{Kind: w.nextKind}, scheduledAt: w.nextArrival})
 		w.scheduleNextArrival()
 	}
 }

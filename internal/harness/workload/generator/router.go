@@ -1,14 +1,13 @@
 package generator
 
 import (
-	"context"
 	"slices"
 	"sync/atomic"
 )
 
 // Router tells the generator where its connections belong. The zero value has no route.
 type Router struct {
-	current atomic.Pointer[route]
+	current atomic.Pointer[Route]
 }
 
 // Route lists the servers' addresses.
@@ -23,33 +22,13 @@ type Route struct {
 	Silent []string
 }
 
-// route is immutable.
-type route struct {
-	Route
-	// ctx ends when other addresses become preferred or silent, which cancels the dials of this route.
-	ctx    context.Context
-	cancel context.CancelFunc
-}
+// SetRoute replaces the route. The generator may be running.
+func (r *Router) SetRoute(route Route) { r.current.Store(&route) }
 
-// SetRoute replaces the route. The generator may be running, but calls must not overlap.
-func (r *Router) SetRoute(addresses Route) {
-	previous, next := r.current.Load(), &route{Route: addresses}
-	if previous != nil && slices.Equal(next.Silent, previous.Silent) &&
-		(len(next.Preferred) == 0 || slices.Equal(next.Preferred, previous.Preferred)) {
-		next.ctx, next.cancel = previous.ctx, previous.cancel
-	} else {
-		next.ctx, next.cancel = context.WithCancel(context.Background())
-	}
-	r.current.Store(next)
-	if previous != nil && previous.ctx != next.ctx {
-		previous.cancel()
-	}
-}
-
-func (r *route) isSilent(address string) bool { return slices.Contains(r.Silent, address) }
+func (r *Route) isSilent(address string) bool { return slices.Contains(r.Silent, address) }
 
 // getPreferredAddress returns the address to which connection number index belongs, or "".
-func (r *route) getPreferredAddress(index int) string {
+func (r *Route) getPreferredAddress(index int) string {
 	if len(r.Preferred) == 0 || r.isSilent(r.Preferred[index%len(r.Preferred)]) {
 		return ""
 	}
@@ -57,13 +36,13 @@ func (r *route) getPreferredAddress(index int) string {
 }
 
 // isMisplaced reports whether connection number index should move away from address.
-func (r *route) isMisplaced(index int, address string) bool {
+func (r *Route) isMisplaced(index int, address string) bool {
 	preferred := r.getPreferredAddress(index)
 	return preferred != "" && preferred != address
 }
 
 // listAddresses returns the addresses that connection number index tries, in order.
-func (r *route) listAddresses(index int, includeFallback bool) []string {
+func (r *Route) listAddresses(index int, includeFallback bool) []string {
 	var addresses []string
 	if preferred := r.getPreferredAddress(index); preferred != "" {
 		addresses = append(addresses, preferred)

@@ -47,7 +47,7 @@ func TestWriteRouterReceivesAllWritesAndNoReads(t *testing.T) {
 }
 
 func TestOnlyConnectionsOfUnavailableServerMoveAndTheySpreadEvenly(t *testing.T) {
-	current := route{Route: Route{Preferred: []string{"a", "", "c"}, Fallback: []string{"a", "c"}}}
+	current := Route{Preferred: []string{"a", "", "c"}, Fallback: []string{"a", "c"}}
 	var actual []string
 	for index := range 6 {
 		actual = append(actual, current.listAddresses(index, true)[0])

@@ -6,11 +6,9 @@
 package generator
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math"
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -45,16 +43,17 @@ type Options struct {
 	// connection sends its next request when the previous one ends.
 	Rate            float64
 	ConnectionCount int
-	// ThreadCount defaults to GetDefaultThreadCount.
+	// ThreadCount and Pacing have defaults that depend on Rate and on the number of processors.
 	ThreadCount int
+	Pacing      string
 	// Timeout limits both the wait of a request for a free connection and all its attempts.
 	Timeout time.Duration
+	// DriverTimeout, if positive, makes clients act like ordinary drivers, which have no liveness probe: they
+	// leave a server only when it closes the connection, or a handshake or round trip has lasted that long.
+	DriverTimeout time.Duration
 	// Warmup is the time for which requests are sent and checked but not measured.
 	Warmup time.Duration
 }
-
-// GetDefaultThreadCount returns about a third of the number of cores.
-func GetDefaultThreadCount() int { return min(runtime.GOMAXPROCS(0)/3+1, workload.MaximumSourceCount) }
 
 // listRouters returns the router of each pool of connections.
 func (o Options) listRouters() []*Router {
@@ -75,6 +74,10 @@ func (o Options) Validate() error {
 		return fmt.Errorf("connection count is %d, but separate routes for reads and writes need 2", o.ConnectionCount)
 	case o.ThreadCount < 0 || o.ThreadCount > workload.MaximumSourceCount:
 		return fmt.Errorf("thread count %d is outside the range 1 to %d", o.ThreadCount, workload.MaximumSourceCount)
+	case o.Pacing != "" && o.Pacing != PacingPoll && o.Pacing != PacingSleep:
+		return fmt.Errorf("pacing %q is neither %q nor %q", o.Pacing, PacingPoll, PacingSleep)
+	case o.DriverTimeout < 0 || o.DriverTimeout > 0 && o.DriverTimeout >= o.Timeout:
+		return fmt.Errorf("driver timeout %s must be between 0 and the request timeout %s", o.DriverTimeout, o.Timeout)
 	case o.Timeout <= 0 || o.Warmup < 0:
 		return fmt.Errorf("timeout %s must be positive and warm-up %s must not be negative", o.Timeout, o.Warmup)
 	}
@@ -83,11 +86,13 @@ func (o Options) Validate() error {
 
 // Run is a running load. All times in a run are relative to the end of its warm-up.
 type Run struct {
-	options   Options
-	ctx       context.Context
-	cancel    context.CancelFunc
-	dialLimit *semaphore.Weighted
-	origin    time.Time
+	options                Options
+	ctx                    context.Context
+	cancel                 context.CancelFunc
+	moveLimit, repairLimit *semaphore.Weighted
+	// origin is zero until all connections are open.
+	origin time.Time
+	fault  atomic.Pointer[Fault]
 	// endTime is the time from which no request is scheduled.
 	endTime  atomic.Int64
 	workers  []*worker
@@ -102,8 +107,9 @@ func Start(ctx context.Context, options Options) (*Run, error) {
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}
-	options.ThreadCount = min(cmp.Or(options.ThreadCount, GetDefaultThreadCount()), options.ConnectionCount/len(options.listRouters()))
-	run := &Run{options: options, dialLimit: semaphore.NewWeighted(dialConcurrency)}
+	processorCount := countProcessors()
+	options.chooseThreads(processorCount)
+	run := &Run{options: options, moveLimit: semaphore.NewWeighted(moveConcurrency), repairLimit: semaphore.NewWeighted(int64(processorCount))}
 	run.ctx, run.cancel = context.WithCancel(ctx)
 	run.endTime.Store(int64(never))
 	if err := run.connectWorkers(); err != nil {
@@ -112,7 +118,7 @@ func Start(ctx context.Context, options Options) (*Run, error) {
 	}
 	run.origin = time.Now().Add(options.Warmup)
 	for _, worker := range run.workers {
-		run.threads.Go(worker.runLoop)
+		run.threads.Go(worker.runThread)
 	}
 	_ = run.WaitUntil(ctx, 0) // Stop reports that ctx has ended.
 	return run, nil
@@ -181,7 +187,7 @@ func (r *Run) Stop() (Report, error) {
 		return Report{}, err
 	}
 	report := r.timeline.buildReport(r.GetElapsed())
-	report.ThreadCount = len(r.workers)
+	report.ThreadCount, report.Pacing = len(r.workers), r.options.Pacing
 	for _, worker := range r.workers {
 		report.WrongAnswers.AddFindings(worker.wrongAnswers)
 		report.AttemptErrors.AddFindings(worker.attemptErrors)

@@ -4,17 +4,11 @@ import (
 	"errors"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"quorate/internal/harness/workload"
 )
 
-const (
-	// maximumRedialDelay bounds the random delay after a dial that reached no server.
-	maximumRedialDelay = 500 * time.Millisecond
-	// MinimumSilenceTimeout is the least time without a response after which a server is left.
-	MinimumSilenceTimeout = 60 * time.Millisecond
-)
+// MinimumSilenceTimeout is the least time without a response after which a server is left.
+const MinimumSilenceTimeout = 60 * time.Millisecond
 
 var (
 	errConnectionMoved = errors.New("connection moved to another server")
@@ -35,99 +29,28 @@ type slot struct {
 	index, number int
 	pool          *pool
 	connection    *connection // Nil after a failure, until a dial succeeds.
-	isDialing     bool
+	dial          *dial       // The dial in progress, or nil.
 	nextDial      time.Duration
-	isQueued      bool // Invariant: true exactly if the slot is in pool.idleSlots.
-	isBusy        bool // Invariant: implies connection != nil and !isQueued.
-	request       request
-	transaction   transactionState
+	// redialDelay and dialLag accumulate over the dials since the connection broke.
+	redialDelay, dialLag time.Duration
+	// fault is the last fault whose target lost this slot's connection.
+	fault              *Fault
+	awaitsReconnection bool
+	isQueued           bool // Invariant: true exactly if the slot is in pool.idleSlots.
+	isBusy             bool // Invariant: implies connection != nil and !isQueued.
+	request            request
+	responseDeadline   time.Duration
+	transaction        transactionState
 	// partialResponse holds the start of a response that needs several reads.
 	partialResponse []byte
-}
-
-type dialResult struct {
-	slot       *slot
-	route      *route
-	connection *connection
-	err        error
-}
-
-// connectSlots opens the first connection of each slot.
-func (w *worker) connectSlots() error {
-	for index := range w.slots {
-		w.startDial(&w.slots[index])
-	}
-	for w.dialCount > 0 {
-		if err := w.finishDial(<-w.dialResults); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// repairSlots dials for each slot whose connection is broken, is silent or belongs elsewhere.
-func (w *worker) repairSlots(now time.Duration) {
-	for index := range w.slots {
-		slot := &w.slots[index]
-		route := slot.pool.router.current.Load()
-		if slot.connection != nil && route.isSilent(slot.connection.address) &&
-			*slot.connection.lastResponseAt < now-MinimumSilenceTimeout {
-			w.closeConnection(slot, errServerIsSilent)
-		}
-		if now >= slot.nextDial && (slot.connection == nil || route.isMisplaced(slot.number, slot.connection.address)) {
-			w.startDial(slot)
-		}
-	}
-}
-
-// startDial opens a connection in the background. The slot's current one serves in the meantime.
-func (w *worker) startDial(slot *slot) {
-	if slot.isDialing {
-		return
-	}
-	slot.isDialing = true
-	w.dialCount++
-	route := slot.pool.router.current.Load()
-	addresses := route.listAddresses(slot.number, slot.connection == nil)
-	go func() {
-		connection, err := w.run.openConnection(route.ctx, addresses)
-		w.dialResults <- dialResult{slot, route, connection, err}
-	}()
-}
-
-// finishDial installs a new connection. A request in flight on the previous one is retried, because
-// its server may be a paused former leader that never answers.
-func (w *worker) finishDial(result dialResult) error {
-	slot := result.slot
-	slot.isDialing = false
-	w.dialCount--
-	if result.err != nil && result.route.ctx.Err() != nil {
-		w.startDial(slot)
-		return nil
-	}
-	if result.err == nil {
-		if result.err = w.poller.addDescriptor(result.connection.descriptor, slot.index, unix.EPOLLRDHUP); result.err != nil {
-			result.connection.close()
-		}
-	}
-	if result.err != nil {
-		slot.nextDial = w.run.GetElapsed() + time.Duration(w.random.Int64N(int64(maximumRedialDelay)))
-		return result.err
-	}
-	w.closeConnection(slot, errConnectionMoved)
-	slot.connection = result.connection
-	address := slot.connection.address
-	if w.lastResponseTimes[address] == nil {
-		w.lastResponseTimes[address] = new(-never)
-	}
-	slot.connection.lastResponseAt = w.lastResponseTimes[address]
-	w.markIdle(slot)
-	return nil
 }
 
 // closeConnection ends the attempt in flight, if any, with an unknown outcome.
 func (w *worker) closeConnection(slot *slot, cause error) {
 	if slot.connection != nil {
+		if fault := w.run.fault.Load(); slot.fault != fault && fault.affects(slot) {
+			slot.fault, slot.awaitsReconnection = fault, true
+		}
 		slot.connection.close()
 	}
 	slot.connection, slot.partialResponse = nil, slot.partialResponse[:0]
@@ -139,7 +62,7 @@ func (w *worker) closeConnection(slot *slot, cause error) {
 
 func (w *worker) replaceConnection(slot *slot, cause error) {
 	w.closeConnection(slot, cause)
-	w.startDial(slot)
+	w.startDial(slot, true)
 }
 
 func (w *worker) markIdle(slot *slot) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"io"
 	"net"
 	"syscall"
@@ -12,12 +11,6 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-)
-
-const (
-	dialTimeout = 30 * time.Second
-	// dialConcurrency keeps thousands of reconnections from competing with an election for CPU time.
-	dialConcurrency = 32
 )
 
 // socket is an ordinary connection during the handshake. After detach, it belongs to an event loop:
@@ -90,32 +83,19 @@ type connection struct {
 
 func (c *connection) close() { unix.Close(c.descriptor) }
 
-// openConnection connects to the first of addresses that completes the handshake.
-func (r *Run) openConnection(ctx context.Context, addresses []string) (*connection, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(r.ctx, cancel)()
-	if err := r.dialLimit.Acquire(ctx, 1); err != nil {
+// openConnection completes the handshake with the server at address.
+func openConnection(ctx context.Context, protocol Protocol, address string) (*connection, error) {
+	stream, err := protocol.connect(ctx, address)
+	if err != nil {
 		return nil, err
 	}
-	defer r.dialLimit.Release(1)
-	defer time.AfterFunc(dialTimeout, cancel).Stop()
-	failure := errors.New("no server address is known")
-	for _, address := range addresses {
-		stream, err := r.options.Protocol.connect(ctx, address)
-		if err != nil {
-			failure = fmt.Errorf("connect to %s: %w", address, err)
-			continue
-		}
-		transport := stream
-		if tlsConnection, isTLS := stream.(*tls.Conn); isTLS {
-			transport = tlsConnection.NetConn()
-		}
-		socket := transport.(*socket)
-		if err := socket.detach(); err != nil {
-			return nil, fmt.Errorf("detach connection to %s: %w", address, err)
-		}
-		return &connection{stream: stream, descriptor: socket.descriptor, address: address}, nil
+	transport := stream
+	if tlsConnection, isTLS := stream.(*tls.Conn); isTLS {
+		transport = tlsConnection.NetConn()
 	}
-	return nil, failure
+	socket := transport.(*socket)
+	if err := socket.detach(); err != nil {
+		return nil, err
+	}
+	return &connection{stream: stream, descriptor: socket.descriptor, address: address}, nil
 }

@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"quorate/internal/harness/workload"
 	"quorate/internal/platform/timeutil"
 )
@@ -24,7 +26,7 @@ type worker struct {
 	pools []*pool
 	// lastResponseTimes holds the time of the latest response from each address.
 	lastResponseTimes map[string]*time.Duration
-	dialResults       chan dialResult
+	dialResults       chan *dial
 	dialCount         int
 
 	// nextArrival is the scheduled time of the first request that has not been issued.
@@ -49,6 +51,8 @@ type worker struct {
 	periodEnd                   time.Duration
 	wrongAnswers, attemptErrors workload.Findings
 	utilization                 float64
+	// idleTime is the time spent in polls that found nothing.
+	idleTime time.Duration
 }
 
 func newWorker(run *Run, index int) (*worker, error) {
@@ -62,7 +66,7 @@ func newWorker(run *Run, index int) (*worker, error) {
 		run: run, index: index, poller: poller, source: options.Ledger.NewSource(index, options.Mix, options.Seed),
 		random: rand.New(rand.NewPCG(uint64(index), options.Seed)), buffer: make([]byte, maximumResponseBytes),
 		slots: make([]slot, slotCount), lastResponseTimes: map[string]*time.Duration{}, retries: newQueue[request](slotCount),
-		dialResults: make(chan dialResult, slotCount), nextArrival: -options.Warmup, variant: options.Protocol.getVariant(),
+		dialResults: make(chan *dial, slotCount), nextArrival: -options.Warmup, variant: options.Protocol.getVariant(),
 	}
 	for _, router := range options.listRouters() {
 		w.pools = append(w.pools, &pool{router: router, idleSlots: newQueue[*slot](slotCount)})
@@ -80,10 +84,22 @@ func newWorker(run *Run, index int) (*worker, error) {
 	return w, nil
 }
 
-func (w *worker) runLoop() error {
+// runThread runs the loop and measures its utilization.
+func (w *worker) runThread() error {
+	start := time.Now()
+	// A polling loop is preempted every 10 ms. If it were locked to its thread, that would cost two thread wakeups.
+	if w.run.options.Pacing == PacingPoll {
+		defer func() { w.utilization = 1 - float64(w.idleTime)/float64(time.Since(start)) }()
+		return w.runLoop()
+	}
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	start, startCPUTime := time.Now(), timeutil.GetThreadCPUTime()
+	startCPUTime := timeutil.GetThreadCPUTime()
+	defer func() { w.utilization = float64(timeutil.GetThreadCPUTime()-startCPUTime) / float64(time.Since(start)) }()
+	return w.runLoop()
+}
+
+func (w *worker) runLoop() error {
 	for nextSweep := -never; w.outstandingCount > 0 || w.hasUnissuedRequests(); {
 		if now := w.readClock(); now >= nextSweep {
 			if err := w.run.ctx.Err(); err != nil {
@@ -101,19 +117,40 @@ func (w *worker) runLoop() error {
 		}
 	}
 	w.flushPeriod()
-	w.utilization = float64(timeutil.GetThreadCPUTime()-startCPUTime) / float64(time.Since(start))
 	return nil
 }
 
-func (w *worker) handleEvents() error {
-	if err := w.poller.setTimer(w.sendDueRequests()); err != nil {
-		return err
+// sleepUntil returns at deadline, at the next sweep, or when a socket has input.
+func (w *worker) sleepUntil(deadline, now time.Duration) ([]unix.EpollEvent, error) {
+	if err := w.poller.setTimer(deadline, now); err != nil {
+		return nil, err
 	}
-	timeout := sweepInterval
 	if w.dialCount > 0 {
-		timeout = time.Millisecond
+		return w.poller.waitForEvents(time.Millisecond)
 	}
-	events, err := w.poller.waitForEvents(timeout)
+	return w.poller.waitForEvents(sweepInterval)
+}
+
+// pollUntil is sleepUntil without giving up the processor.
+func (w *worker) pollUntil(deadline, now time.Duration) ([]unix.EpollEvent, error) {
+	for deadline = min(deadline, now+sweepInterval); ; {
+		if events, err := w.poller.pollEvents(); len(events) > 0 || err != nil {
+			return events, err
+		}
+		pollStart := now
+		now = w.run.GetElapsed()
+		if w.idleTime += now - pollStart; now >= deadline || len(w.dialResults) > 0 {
+			return nil, nil
+		}
+	}
+}
+
+func (w *worker) handleEvents() error {
+	waitUntil := w.sleepUntil
+	if w.run.options.Pacing == PacingPoll {
+		waitUntil = w.pollUntil
+	}
+	events, err := waitUntil(w.sendDueRequests())
 	for _, event := range events {
 		if event.Fd != timerToken {
 			w.receiveResponse(&w.slots[event.Fd])
