@@ -45,7 +45,7 @@ func (c *Core) handleLeaderMessage(message *Message) {
 	if message.IsClusterCommitted {
 		c.adoptClusterID(message.ClusterID)
 	}
-	if message.CannotLead {
+	if message.IsInvitation {
 		c.follower.invitedUntil = c.now + c.config.lagLimit()
 		c.suspectLeader()
 	}
@@ -68,7 +68,7 @@ func (c *Core) handleLeaderMessage(message *Message) {
 
 func (c *Core) handleAppend(message *Message) {
 	if !c.log.containsPosition(message.Previous) {
-		c.sendTo(message.From, Message{Kind: MessageReject, Previous: message.Previous, Last: c.log.findRetryPosition(message.Previous)})
+		c.sendTo(message.From, Message{Kind: MessageReject, Previous: message.Previous, Retry: c.log.findRetryPosition(message.Previous)})
 		return
 	}
 	if !c.log.mergeEntries(message.Entries) {
@@ -83,7 +83,7 @@ func (c *Core) handleAppend(message *Message) {
 }
 
 func (c *Core) handleHeartbeat(message *Message) {
-	acknowledged := message.Previous
+	acknowledged := message.Acknowledged
 	if acknowledged.Index > c.log.commit && !c.log.containsPosition(acknowledged) && !mutation.IsEnabled(mutation.SkipRollbackCheck) {
 		c.stopWithError(fmt.Errorf("%w: incarnation %s acknowledged index %d of term %d, but the log ends at index %d of term %d",
 			ErrRolledBack, c.incarnation, acknowledged.Index, acknowledged.Term, c.log.last.Index, c.log.last.Term))
@@ -91,12 +91,12 @@ func (c *Core) handleHeartbeat(message *Message) {
 	}
 	state := &c.follower
 	state.verified, state.isAcknowledgementDue = max(state.verified, acknowledged.Index), true
-	if message.IsGranted && state.invitedUntil == 0 {
+	if message.HasResolvedStalls && state.invitedUntil == 0 {
 		c.stalls.unresolvedCount = 0
 	}
 	if message.Round >= state.round {
 		state.round, state.sentAt, state.isLeaderEstablished = message.Round, message.SentAt, message.IsEstablished
-		state.snapshotNeed = SnapshotNeed{MinIndex: message.SnapshotIndex, Sources: message.Addresses}
+		state.snapshotNeed = SnapshotNeed{MinIndex: message.MinSnapshotIndex, Sources: message.SnapshotSources}
 		c.memberStatus, c.retainIndex = message.MemberStatus, message.Retain
 		state.applyTrend.observeProgress(c.now, c.log.applied, message.Commit)
 	}
@@ -115,6 +115,6 @@ func (c *Core) flushAcknowledgement() {
 	c.sendTo(state.leader, Message{
 		Kind: MessageAcknowledge, Round: state.round, SentAt: state.sentAt, Commit: c.log.commit,
 		Received: state.verified, Match: match, Applied: c.log.applied,
-		SnapshotIndex: c.checkpointIndex, CannotLead: !c.isDatabaseUsable,
+		Checkpoint: c.checkpointIndex, IsDatabaseUnusable: !c.isDatabaseUsable,
 	})
 }

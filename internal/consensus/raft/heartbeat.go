@@ -31,16 +31,16 @@ func (c *Core) flushRound() {
 
 func (c *Core) sendHeartbeat(peer *progress) {
 	message := Message{
-		Kind: MessageHeartbeat, Round: c.round, SentAt: c.now, Previous: c.log.getPosition(peer.match), Commit: c.log.commit,
+		Kind: MessageHeartbeat, Round: c.round, SentAt: c.now, Acknowledged: c.log.getPosition(peer.match), Commit: c.log.commit,
 		Retain: c.retainIndex, MemberStatus: c.classifyPeer(peer), IsEstablished: c.isEstablished(),
-		IsGranted: c.leadership.stalls.hasResolvedStalls,
+		HasResolvedStalls: c.leadership.stalls.hasResolvedStalls,
 	}
 	if peer.match < c.log.base.Index {
-		message.Previous = Position{}
+		message.Acknowledged = Position{}
 	}
 	if peer.mode == modeSnapshot && peer.isReplicated {
-		message.SnapshotIndex = max(peer.next, c.log.base.Index)
-		message.Addresses = c.listSnapshotSources(message.SnapshotIndex)
+		message.MinSnapshotIndex = max(peer.next, c.log.base.Index)
+		message.SnapshotSources = c.listSnapshotSources(message.MinSnapshotIndex)
 	}
 	c.sendTo(peer.process, message)
 }

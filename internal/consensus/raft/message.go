@@ -18,15 +18,13 @@ const (
 	MessageVoteReply
 	// MessageAppend carries entries. Without entries it tests whether the log contains Previous.
 	MessageAppend
-	// MessageHeartbeat starts a round. Previous is the last entry that the recipient acknowledged.
-	// IsGranted says that the leader has committed at normal speed after earlier leaders stalled.
+	// MessageHeartbeat starts a round.
 	MessageHeartbeat
 	// MessageAcknowledge answers an append or a heartbeat with the follower's progress.
 	MessageAcknowledge
-	// MessageReject refuses the append at Previous. Last is the newest entry that may match.
+	// MessageReject refuses the append at Previous.
 	MessageReject
-	// MessageTransfer tells the recipient to start an election at once, unless it has CannotLead.
-	// Round counts the resignations since a leader last committed at normal speed.
+	// MessageTransfer tells the recipient to start an election at once, unless it is an invitation.
 	MessageTransfer
 	// MessageFetch asks a process that cannot lead for its entries after Previous.Index.
 	MessageFetch
@@ -37,9 +35,8 @@ const (
 	// MessageRedeem asks for the grant of a seal whose log ends at Last.
 	MessageRedeem
 	MessageRedeemReply
-	// MessageReadRequest asks the leader for a read index. Round numbers the request.
+	// MessageReadRequest asks the leader for a read index.
 	MessageReadRequest
-	// MessageReadReply has the read index in Applied if IsGranted.
 	MessageReadReply
 	messageKindCount
 )
@@ -63,8 +60,11 @@ const (
 	MemberStatusRemoved                       // Its node ID was removed.
 )
 
-// Round numbers the heartbeats and probes, or the read requests, of one process.
+// Round numbers the heartbeats and probes of one process.
 type Round uint64
+
+// ReadNumber numbers the read requests of one process.
+type ReadNumber uint64
 
 // Position identifies a log entry.
 type Position struct {
@@ -90,23 +90,33 @@ type Message struct {
 	// Round and SentAt, a reading of the requester's clock, are echoed by replies.
 	Round  Round
 	SentAt time.Duration
+	// ReadNumber identifies a read request. Its reply echoes it, and has ReadIndex if IsGranted.
+	ReadNumber ReadNumber
+	ReadIndex  Index
 
-	// Previous is the entry before Entries, and Last the end of the sender's log.
+	// Previous is the entry before the sent, requested or rejected entries, and Last the end of the sender's log.
 	Previous, Last Position
-	Entries        []Entry
-	Commit         Index
+	// Acknowledged, in a heartbeat, is the last entry that the recipient acknowledged.
+	Acknowledged Position
+	// Retry, in a rejection, is the newest entry that may match.
+	Retry   Position
+	Entries []Entry
+	Commit  Index
 	// Retain, in a heartbeat, is the index after which some member still needs the log.
 	Retain Index
-	// SnapshotIndex, in a heartbeat, asks the recipient to install a snapshot at or after it. In an
-	// acknowledgement it is the index of the sender's checkpoint.
-	SnapshotIndex Index
-	// Received, Match and Applied say how much of the leader's log the sender has in memory, on
-	// disk and in its database.
-	Received, Match, Applied Index
+	// Received, Match, Applied and Checkpoint say how much of the leader's log the sender of an
+	// acknowledgement has in memory, on disk, in its database and in its checkpoint.
+	Received, Match, Applied, Checkpoint Index
 
-	// Addresses are snapshot sources in a heartbeat, further processes to ask in a probe reply, and the
-	// leaders that recently resigned for a stall in a transfer.
-	Addresses []string
+	// MinSnapshotIndex, in a heartbeat, asks the recipient to install a snapshot from one of SnapshotSources.
+	MinSnapshotIndex Index
+	SnapshotSources  []string
+	// StalledLeaders, in a transfer, are the peer addresses of the leaders that recently resigned for a
+	// stall. ResignationCount counts the resignations since a leader last committed at normal speed.
+	StalledLeaders   []string
+	ResignationCount uint64
+	// Referrals are further peer addresses that the recipient of a reply should ask.
+	Referrals []string
 	// Route is the address to which a probe was sent. The reply echoes it.
 	Route string
 	// BootstrapDigest, in a probe reply, identifies the bootstrap list of an empty process.
@@ -116,13 +126,20 @@ type Message struct {
 	Kind               MessageKind
 	MemberStatus       MemberStatus
 	IsClusterCommitted bool
-	IsGranted          bool
-	// CannotLead says that the sender does not campaign. In an acknowledgement it says that the
-	// sender's database is unusable. From a leader it invites the recipient to probe, so that the leader
-	// is replaced only if a quorum can do without it.
+	// IsGranted grants a pre-vote, a vote or a read.
+	IsGranted bool
+	// CannotLead says that no process should wait for the sender of a probe or probe reply to campaign.
 	CannotLead bool
-	// IsEstablished, in a heartbeat, says that an exact quorum holds a commit of the leader's term.
+	// IsDatabaseUnusable describes the sender of an acknowledgement.
+	IsDatabaseUnusable bool
+	// IsInvitation, in an append or a transfer, invites the recipient to probe, so that the leader is
+	// replaced only if a quorum can do without it.
+	IsInvitation bool
+	// IsEstablished says that the sender leads, and that an exact quorum holds a commit of its term.
 	IsEstablished bool
+	// HasResolvedStalls, in a heartbeat, says that the leader has committed at normal speed after
+	// earlier leaders stalled.
+	HasResolvedStalls bool
 }
 
 // IsBulk reports whether m travels on the bulk channel. An append without entries does too, because

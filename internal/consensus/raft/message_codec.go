@@ -9,19 +9,36 @@ import (
 	"quorate/internal/platform/codec"
 )
 
-// listIntegers returns the unsigned fields of m in wire order.
-func (m *Message) listIntegers() [13]*uint64 {
-	return [...]*uint64{
-		(*uint64)(&m.Term), (*uint64)(&m.Round), (*uint64)(&m.Previous.Index), (*uint64)(&m.Previous.Term),
-		(*uint64)(&m.Last.Index), (*uint64)(&m.Last.Term), (*uint64)(&m.Commit), (*uint64)(&m.Retain),
-		(*uint64)(&m.SnapshotIndex), (*uint64)(&m.Received), (*uint64)(&m.Match), (*uint64)(&m.Applied),
-		&m.BootstrapDigest,
-	}
+// wireFields points to the fields of a message that the wire format holds. Fields that no kind uses
+// together share a position.
+type wireFields struct {
+	integers  [13]*uint64
+	flags     [4]*bool
+	addresses *[]string
 }
 
-// listFlags returns the boolean fields of m in wire order.
-func (m *Message) listFlags() [4]*bool {
-	return [...]*bool{&m.IsClusterCommitted, &m.IsGranted, &m.CannotLead, &m.IsEstablished}
+func (m *Message) selectWireFields() wireFields {
+	number, previous, last, snapshot, applied := (*uint64)(&m.Round), &m.Previous, &m.Last, &m.MinSnapshotIndex, &m.Applied
+	flags, addresses := [...]*bool{&m.IsClusterCommitted, &m.IsGranted, &m.CannotLead, &m.IsEstablished}, &m.Referrals
+	switch m.Kind {
+	case MessageAppend:
+		flags[2] = &m.IsInvitation
+	case MessageHeartbeat:
+		previous, flags[1], addresses = &m.Acknowledged, &m.HasResolvedStalls, &m.SnapshotSources
+	case MessageAcknowledge:
+		snapshot, flags[2] = &m.Checkpoint, &m.IsDatabaseUnusable
+	case MessageReject:
+		last = &m.Retry
+	case MessageTransfer:
+		number, flags[2], addresses = &m.ResignationCount, &m.IsInvitation, &m.StalledLeaders
+	case MessageReadRequest, MessageReadReply:
+		number, applied = (*uint64)(&m.ReadNumber), &m.ReadIndex
+	}
+	return wireFields{flags: flags, addresses: addresses, integers: [...]*uint64{
+		(*uint64)(&m.Term), number, (*uint64)(&previous.Index), (*uint64)(&previous.Term),
+		(*uint64)(&last.Index), (*uint64)(&last.Term), (*uint64)(&m.Commit), (*uint64)(&m.Retain),
+		(*uint64)(snapshot), (*uint64)(&m.Received), (*uint64)(&m.Match), (*uint64)(applied), &m.BootstrapDigest,
+	}}
 }
 
 // AppendMessage appends the encoding of message, without From. The transport's handshake carries
@@ -33,14 +50,15 @@ func AppendMessage(buffer []byte, message *Message) []byte {
 	buffer = append(buffer, message.ClusterID[:]...)
 	buffer = codec.AppendInt(buffer, int64(message.SentAt))
 	buffer = codec.AppendString(buffer, message.Route)
-	for _, field := range message.listIntegers() {
+	fields := message.selectWireFields()
+	for _, field := range fields.integers {
 		buffer = codec.AppendUint(buffer, *field)
 	}
-	for _, field := range message.listFlags() {
+	for _, field := range fields.flags {
 		buffer = codec.AppendBool(buffer, *field)
 	}
-	buffer = codec.AppendUint(buffer, uint64(len(message.Addresses)))
-	for _, address := range message.Addresses {
+	buffer = codec.AppendUint(buffer, uint64(len(*fields.addresses)))
+	for _, address := range *fields.addresses {
 		buffer = codec.AppendString(buffer, address)
 	}
 	buffer = codec.AppendUint(buffer, uint64(len(message.Entries)))
@@ -72,14 +90,15 @@ func DecodeMessage(data []byte) (Message, error) {
 		SentAt:       time.Duration(reader.ReadInt()),
 		Route:        reader.ReadString(),
 	}
-	for _, field := range message.listIntegers() {
+	fields := message.selectWireFields()
+	for _, field := range fields.integers {
 		*field = reader.ReadUint()
 	}
-	for _, field := range message.listFlags() {
+	for _, field := range fields.flags {
 		*field = reader.ReadBool()
 	}
 	for range reader.ReadCount() {
-		message.Addresses = append(message.Addresses, reader.ReadString())
+		*fields.addresses = append(*fields.addresses, reader.ReadString())
 	}
 	message.Entries = readEntries(&reader, message.Previous, message.Term)
 	if message.Kind.isEscrow() {

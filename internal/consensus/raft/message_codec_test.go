@@ -1,8 +1,12 @@
 package raft
 
 import (
+	"encoding/hex"
 	"errors"
+	"maps"
 	"reflect"
+	"slices"
+	"strings"
 	"testing"
 
 	"quorate/internal/consensus/membership"
@@ -13,8 +17,8 @@ func newExampleMessage() Message {
 	return Message{
 		To: membership.Incarnation{1}, ClusterID: membership.ClusterID{2}, Term: 30, Round: 4, SentAt: 5,
 		Previous: Position{6, 7}, Last: Position{8, 9}, Entries: []Entry{{Index: 7, Term: 8, Kind: EntryCommand, Data: []byte("command")}},
-		Commit: 10, Retain: 11, SnapshotIndex: 12, Received: 13, Match: 14, Applied: 15,
-		Addresses: []string{"a1", "a2"}, Route: "a3", BootstrapDigest: 16, Kind: MessageRedeem, MemberStatus: MemberStatusRemoved,
+		Commit: 10, Retain: 11, MinSnapshotIndex: 12, Received: 13, Match: 14, Applied: 15,
+		Referrals: []string{"a1", "a2"}, Route: "a3", BootstrapDigest: 16, Kind: MessageRedeem, MemberStatus: MemberStatusRemoved,
 		IsClusterCommitted: true, IsGranted: true, CannotLead: true, IsEstablished: true,
 		Escrow: &EscrowFields{
 			Seal:    Seal{ID: SealID{17}, Incarnation: membership.Incarnation{18}, Witnesses: []WitnessID{{19}}},
@@ -23,16 +27,63 @@ func newExampleMessage() Message {
 	}
 }
 
-func TestMessageEncodingKeepsEveryFieldButFrom(t *testing.T) {
-	expected := newExampleMessage()
-	actual, err := DecodeMessage(AppendMessage(nil, &expected))
-	if err != nil || !reflect.DeepEqual(actual, expected) {
-		t.Fatalf("message = %+v, %v; expected %+v", actual, err, expected)
-	}
-	for _, field := range reflect.VisibleFields(reflect.TypeOf(actual)) {
-		if reflect.ValueOf(actual).FieldByIndex(field.Index).IsZero() != (field.Name == "From") {
-			t.Errorf("the example does not cover field %s", field.Name)
+// release030Messages maps what release 0.3.0 encodes, from the term onward, to its meaning.
+var release030Messages = map[string]Message{
+	"000100000203000000000000000001010001016100": {
+		Kind: MessageProbeReply, Round: 1, Last: Position{2, 3}, IsGranted: true, CannotLead: true, Referrals: []string{"a"},
+	},
+	"00000102000000000000000000000001000000": {
+		Kind: MessageAppend, Previous: Position{1, 2}, IsInvitation: true,
+	},
+	"000102030000000004000000000001000101016100": {
+		Kind: MessageHeartbeat, Round: 1, Acknowledged: Position{2, 3}, MinSnapshotIndex: 4,
+		HasResolvedStalls: true, IsEstablished: true, SnapshotSources: []string{"a"},
+	},
+	"00010000000000000200000300000001000000": {
+		Kind: MessageAcknowledge, Round: 1, Checkpoint: 2, Applied: 3, IsDatabaseUnusable: true,
+	},
+	"00000102030400000000000000000000000000": {
+		Kind: MessageReject, Previous: Position{1, 2}, Retry: Position{3, 4},
+	},
+	"000100000000000000000000000000010001016100": {
+		Kind: MessageTransfer, ResignationCount: 1, IsInvitation: true, StalledLeaders: []string{"a"},
+	},
+	"00010000000000000000000000000000000000": {
+		Kind: MessageReadRequest, ReadNumber: 1,
+	},
+	"00010000000000000000000200000100000000": {
+		Kind: MessageReadReply, ReadNumber: 1, ReadIndex: 2, IsGranted: true,
+	},
+}
+
+func TestMessageEncodingEqualsThatOfRelease030(t *testing.T) {
+	for expected, message := range release030Messages {
+		if actual := hex.EncodeToString(AppendMessage(nil, &message)); !strings.HasSuffix(actual, expected) {
+			t.Errorf("kind %d: encoding = %s, expected the suffix %s", message.Kind, actual, expected)
 		}
+	}
+}
+
+func TestMessageEncodingKeepsEveryFieldButFrom(t *testing.T) {
+	examples := append(slices.Collect(maps.Values(release030Messages)), newExampleMessage())
+	for _, expected := range examples {
+		actual, err := DecodeMessage(AppendMessage(nil, &expected))
+		if err != nil || !reflect.DeepEqual(actual, expected) {
+			t.Fatalf("message = %+v, %v; expected %+v", actual, err, expected)
+		}
+	}
+	for _, field := range reflect.VisibleFields(reflect.TypeFor[Message]()) {
+		hasField := func(example Message) bool { return !reflect.ValueOf(example).FieldByIndex(field.Index).IsZero() }
+		if slices.ContainsFunc(examples, hasField) == (field.Name == "From") {
+			t.Errorf("the examples do not cover field %s", field.Name)
+		}
+	}
+}
+
+func TestDecodeMessageDoesNotAllocateForAcknowledgement(t *testing.T) {
+	data := AppendMessage(nil, &Message{Kind: MessageAcknowledge, Round: 1})
+	if allocationCount := testing.AllocsPerRun(10, func() { _, _ = DecodeMessage(data) }); allocationCount != 0 {
+		t.Errorf("allocation count = %v, expected 0", allocationCount)
 	}
 }
 

@@ -41,7 +41,7 @@ func (c *Core) handleProbe(message *Message) {
 	isGranted := !hasLeader && !hasJustVoted && c.isLogAcceptable(message.Last)
 	c.sendTo(message.From, Message{
 		Kind: MessageProbeReply, Round: message.Round, Route: message.Route, Last: c.log.last, IsGranted: isGranted,
-		CannotLead: !hasLeader && !c.canCampaign(), Addresses: c.listReferrals(), BootstrapDigest: c.computeBootstrapDigest(),
+		CannotLead: !hasLeader && !c.canCampaign(), Referrals: c.listReferrals(), BootstrapDigest: c.computeBootstrapDigest(),
 	})
 	if c.role == roleLeader {
 		c.registerProber(message.From)
@@ -83,7 +83,7 @@ func (c *Core) handleProbeReply(message *Message) {
 		return
 	}
 	c.addContact(message.From.Addresses.Peer, true)
-	for _, address := range message.Addresses {
+	for _, address := range message.Referrals {
 		c.addContact(address, false)
 	}
 	// An empty process adopts only an unfinished bootstrap. Otherwise it waits for a leader.

@@ -17,8 +17,9 @@ const (
 
 // readRequest is a follower's request. The leader answers it with index once round is confirmed.
 type readRequest struct {
-	number, round Round
-	index         Index
+	number ReadNumber
+	round  Round
+	index  Index
 }
 
 // scheduleReadRound returns the round that confirms a read that has just arrived. oldRoundMutation
@@ -43,10 +44,10 @@ func (c *Core) handleReadRequest(message *Message) {
 	switch {
 	case peer == nil || message.Term != c.hardState.Term:
 	case !c.isServing() || !c.mayExecuteReads(peer):
-		c.sendTo(message.From, Message{Kind: MessageReadReply, Round: message.Round, Commit: c.log.commit})
+		c.sendTo(message.From, Message{Kind: MessageReadReply, ReadNumber: message.ReadNumber, Commit: c.log.commit})
 	case len(peer.readRequests) < maxQueuedReadRequests:
 		round := c.scheduleReadRound(mutation.ConfirmFollowerWithOldRound)
-		peer.readRequests = append(peer.readRequests, readRequest{number: message.Round, round: round, index: c.log.commit})
+		peer.readRequests = append(peer.readRequests, readRequest{number: message.ReadNumber, round: round, index: c.log.commit})
 	}
 }
 
@@ -61,7 +62,7 @@ func (c *Core) flushReadReplies() {
 			request := peer.readRequests[0]
 			peer.readRequests = slices.Delete(peer.readRequests, 0, 1)
 			c.sendTo(peer.process, Message{
-				Kind: MessageReadReply, Round: request.number, IsGranted: true, Applied: request.index, Commit: c.log.commit,
+				Kind: MessageReadReply, ReadNumber: request.number, IsGranted: true, ReadIndex: request.index, Commit: c.log.commit,
 			})
 		}
 	}

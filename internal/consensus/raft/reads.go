@@ -25,8 +25,9 @@ type ReadResult struct {
 
 type pendingRead struct {
 	term Term
-	// round is the round that confirms the read on a leader, and the number of its request on a follower.
+	// round confirms the read on a leader, and the request with number does on a follower.
 	round       Round
+	number      ReadNumber
 	requestedAt time.Duration
 	// index is 0 on a follower until the leader has confirmed the read.
 	index     Index
@@ -38,7 +39,7 @@ type readState struct {
 	pending []pendingRead
 	// lastRequest numbers the newest MessageReadRequest. It starts at a random value, so that a reply to
 	// an earlier run of the same incarnation matches no request.
-	lastRequest   Round
+	lastRequest   ReadNumber
 	lastRequestAt time.Duration
 	isRequestDue  bool
 
@@ -53,7 +54,7 @@ func newReadState(config *Config) readState {
 	if mutation.IsEnabled(mutation.ReuseReadRequestNumbers) {
 		return readState{}
 	}
-	return readState{lastRequest: Round(config.Random.Uint64() >> 1)}
+	return readState{lastRequest: ReadNumber(config.Random.Uint64() >> 1)}
 }
 
 // RequestRead starts the confirmation of a linearizable read on this process, which must be the serving
@@ -66,7 +67,7 @@ func (c *Core) RequestRead() error {
 	read := pendingRead{term: c.hardState.Term, requestedAt: c.now}
 	switch {
 	case c.role != roleLeader:
-		read.round, c.reads.isRequestDue = c.reads.lastRequest+1, true
+		read.number, c.reads.isRequestDue = c.reads.lastRequest+1, true
 	case c.isServing():
 		read.round, read.index = c.scheduleReadRound(mutation.ReadWithOldRound), c.log.commit
 	default:
@@ -141,7 +142,7 @@ func (c *Core) flushReadRequest() {
 	if state.isRequestDue || isOverdue {
 		state.lastRequest++
 		state.lastRequestAt, state.isRequestDue = c.now, false
-		c.sendTo(c.follower.leader, Message{Kind: MessageReadRequest, Round: state.lastRequest})
+		c.sendTo(c.follower.leader, Message{Kind: MessageReadRequest, ReadNumber: state.lastRequest})
 	}
 }
 
@@ -149,9 +150,9 @@ func (c *Core) flushReadRequest() {
 func (c *Core) handleReadReply(message *Message) {
 	for offset := range c.reads.pending {
 		read := &c.reads.pending[offset]
-		isAnswered := read.round <= message.Round && message.Round <= c.reads.lastRequest
+		isAnswered := read.number <= message.ReadNumber && message.ReadNumber <= c.reads.lastRequest
 		if read.index == 0 && (isAnswered || mutation.IsEnabled(mutation.AcceptAnyReadReply)) {
-			read.index, read.isRefused = message.Applied, !message.IsGranted
+			read.index, read.isRefused = message.ReadIndex, !message.IsGranted
 		}
 	}
 }

@@ -84,7 +84,7 @@ func (c *Core) handleRedeem(message *Message) {
 		addresses = append(addresses, member.Addresses.Peer)
 	}
 	c.sendTo(message.From, Message{
-		Kind: MessageRedeemReply, Last: c.log.last, Addresses: addresses, IsEstablished: c.isEstablished(), Escrow: fields,
+		Kind: MessageRedeemReply, Last: c.log.last, Referrals: addresses, IsEstablished: c.isEstablished(), Escrow: fields,
 	})
 }
 
@@ -96,7 +96,7 @@ func (c *Core) handleRedeemReply(message *Message) {
 		return
 	}
 	c.addContact(message.From.Addresses.Peer, true)
-	for _, address := range message.Addresses {
+	for _, address := range message.Referrals {
 		c.addContact(address, false)
 	}
 	if !slices.Contains(state.answeredIDs, message.From.NodeID) {

@@ -14,7 +14,7 @@ func (c *Core) handleFollowerMessage(message *Message) {
 
 func (c *Core) handleAcknowledgement(peer *progress, message *Message) {
 	if message.Round > peer.round || message.Round == peer.round && message.Match >= peer.match {
-		peer.applied, peer.checkpointIndex, peer.isDatabaseUnusable = message.Applied, message.SnapshotIndex, message.CannotLead
+		peer.applied, peer.checkpointIndex, peer.isDatabaseUnusable = message.Applied, message.Checkpoint, message.IsDatabaseUnusable
 	}
 	if message.SentAt >= peer.answeredAt {
 		peer.isUnconfirmed = false
@@ -52,7 +52,7 @@ func (c *Core) handleReject(peer *progress, message *Message) {
 	if rejected <= peer.match || !isCurrent {
 		return
 	}
-	peer.enterMode(modeSearch, min(rejected, c.log.findMatchCandidate(message.Last)+1))
+	peer.enterMode(modeSearch, min(rejected, c.log.findMatchCandidate(message.Retry)+1))
 	if c.isSnapshotFaster(peer) {
 		peer.mode, peer.hasSkippedLog = modeSnapshot, true
 	}
@@ -88,7 +88,7 @@ func (c *Core) sendEmptyAppend(peer *progress) {
 
 func (c *Core) sendAppend(peer *progress, entries []Entry) {
 	c.sendTo(peer.process, Message{
-		Kind: MessageAppend, Previous: c.log.getPosition(peer.next - 1), Entries: entries, Commit: c.log.commit, CannotLead: c.isInvitingProbes(),
+		Kind: MessageAppend, Previous: c.log.getPosition(peer.next - 1), Entries: entries, Commit: c.log.commit, IsInvitation: c.isInvitingProbes(),
 	})
 }
 

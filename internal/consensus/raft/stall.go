@@ -70,7 +70,7 @@ type leaderStalls struct {
 	// sampledIndex was the last index of the log at sampledAt.
 	sampledIndex Index
 	sampledAt    time.Duration
-	// hasResolvedStalls is sent as IsGranted in heartbeats, which resets the unresolvedCount of followers.
+	// hasResolvedStalls is sent in heartbeats, which resets the unresolvedCount of followers.
 	hasResolvedStalls bool
 }
 
@@ -208,16 +208,15 @@ func (c *Core) resignIfStalled() {
 	}
 }
 
-// buildTransfer returns a MessageTransfer with the successor's stalledLeaders in Addresses and its
-// unresolvedCount in Round.
+// buildTransfer returns a MessageTransfer with the successor's stalledLeaders and unresolvedCount.
 func (c *Core) buildTransfer(isInvitation bool) Message {
 	message := Message{
-		Kind: MessageTransfer, CannotLead: isInvitation, Commit: c.log.commit,
-		Addresses: c.stalls.stalledLeaders, Round: Round(min(c.stalls.unresolvedCount, len(c.stalls.stalledLeaders))),
+		Kind: MessageTransfer, IsInvitation: isInvitation, Commit: c.log.commit,
+		StalledLeaders: c.stalls.stalledLeaders, ResignationCount: uint64(min(c.stalls.unresolvedCount, len(c.stalls.stalledLeaders))),
 	}
 	if c.stalls.resignedFor != StallNone {
-		message.Addresses = append(slices.Clip(message.Addresses), c.self.Addresses.Peer)
-		message.Round++
+		message.StalledLeaders = append(slices.Clip(message.StalledLeaders), c.self.Addresses.Peer)
+		message.ResignationCount++
 	}
 	return message
 }

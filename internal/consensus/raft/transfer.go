@@ -111,9 +111,9 @@ func (c *Core) isInvitingProbes() bool {
 }
 
 func (c *Core) handleTransfer(message *Message) {
-	c.stalls.stalledLeaders = message.Addresses[max(0, len(message.Addresses)-maxStalledLeaderCount):]
-	c.stalls.unresolvedCount = int(min(message.Round, maxStalledLeaderCount))
-	if !message.CannotLead && c.canCampaign() {
+	c.stalls.stalledLeaders = message.StalledLeaders[max(0, len(message.StalledLeaders)-maxStalledLeaderCount):]
+	c.stalls.unresolvedCount = int(min(message.ResignationCount, maxStalledLeaderCount))
+	if !message.IsInvitation && c.canCampaign() {
 		c.startElection(nil)
 	}
 }
