@@ -103,8 +103,11 @@ func (d diskState) pruneLineage() membership.Lineage {
 	switch {
 	case len(lineage) < MaxLineageLength:
 		return lineage
-	case d.record.logSequence == d.log.Position.Sequence:
+	case d.isIncarnationUnused():
 		return lineage[:len(lineage)-1]
 	}
 	return slices.Delete(lineage, 1, 2)
 }
+
+// isIncarnationUnused reports whether the current incarnation has written nothing to the log.
+func (d diskState) isIncarnationUnused() bool { return d.record.logSequence == d.log.Position.Sequence }

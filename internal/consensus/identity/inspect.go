@@ -16,7 +16,9 @@ import (
 type diskState struct {
 	record          *record // nil if the identity file is missing or corrupt.
 	isRecordCorrupt bool
-	log             *raftlog.Recovery
+	// isLineageShortened says that record lacks incarnations that the identity file still has.
+	isLineageShortened bool
+	log                *raftlog.Recovery
 }
 
 func loadDisk(config Config, verifyAll bool) (diskState, error) {

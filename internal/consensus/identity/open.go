@@ -61,7 +61,7 @@ func (s *Store) recoverState(forced decision) error {
 	if err != nil {
 		return err
 	}
-	result, err := s.checkContinuity(disk)
+	result, err := s.checkEveryToken(&disk)
 	if err != nil {
 		return err
 	}
@@ -147,6 +147,9 @@ func (s *Store) establishLineage(disk diskState) error {
 	switch s.Continuity {
 	case ContinuityContinued, ContinuitySealed:
 		s.Lineage = disk.record.lineage
+		if disk.isLineageShortened {
+			return s.writeRecord(*disk.record)
+		}
 		return nil
 	case ContinuityExtended:
 		s.Lineage = disk.pruneLineage()
@@ -170,6 +173,9 @@ func (s *Store) issueToken() (err error) {
 		if s.token, err = tokens.lockToken(name); err != nil {
 			return err
 		}
+	}
+	if err := tokens.writeLineageFile(s.Lineage); err != nil {
+		return err
 	}
 	listed, err := tokens.listTokens()
 	if err != nil {

@@ -56,11 +56,7 @@ func (r record) encode() []byte {
 	buffer = codec.AppendString(buffer, r.erasureReason)
 	buffer = codec.AppendUint(buffer, uint64(r.logID))
 	buffer = codec.AppendUint(buffer, r.logSequence)
-	buffer = codec.AppendUint(buffer, uint64(len(r.lineage)))
-	for _, incarnation := range r.lineage {
-		buffer = append(buffer, incarnation[:]...)
-	}
-	return codec.AppendChecksum(buffer)
+	return codec.AppendChecksum(appendLineage(buffer, r.lineage))
 }
 
 func decodeRecord(data []byte) (record, error) {
@@ -75,9 +71,7 @@ func decodeRecord(data []byte) (record, error) {
 		erasureReason: reader.ReadString(),
 		logID:         raftlog.ID(reader.ReadUint()),
 		logSequence:   reader.ReadUint(),
-	}
-	for range reader.ReadCount() {
-		decoded.lineage = append(decoded.lineage, membership.ReadIdentifier(&reader))
+		lineage:       readLineage(&reader),
 	}
 	return decoded, reader.Finish()
 }

@@ -91,5 +91,5 @@ func (s *Store) RecreateDeletedToken() (wasDeleted bool, err error) {
 	deleted := s.token
 	recreated.state = deleted.state
 	s.token = recreated
-	return true, errors.Join(recreated.writeBothSlots(), deleted.file.Close(), s.writeMarkerLocked())
+	return true, errors.Join(recreated.writeBothSlots(), tokens.writeLineageFile(s.Lineage), deleted.file.Close(), s.writeMarkerLocked())
 }

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 
@@ -162,6 +163,8 @@ func (s *Store) EraseLineage(reason string) error {
 		if err := s.token.writeBothSlots(); err != nil {
 			return err
 		}
+		// A lineage file that lacks the token's incarnation refutes every incarnation, so a failure is safe.
+		_ = newTokenDirectory(s.config).writeLineageFile(append(slices.Clip(s.Lineage), s.token.state.incarnation))
 	}
 	if err := s.verifyLockInPlace(); err != nil {
 		return err

@@ -19,8 +19,8 @@ import (
 const (
 	tokenSuffix = ".token"
 	evictedName = "evicted"
-	// A node ID keeps maxTokenCount tokens of one page each, and after those only their names, up to
-	// maxEvictedBytes: 2 MiB of tmpfs for its last 27,000 wipes on one host.
+	// A node ID keeps maxTokenCount tokens of two pages each, and after those only their names, up to
+	// maxEvictedBytes: 3 MiB of tmpfs for its last 27,000 wipes on one host.
 	maxTokenCount   = 256
 	maxEvictedBytes = 1 << 20
 )
@@ -118,5 +118,5 @@ func (d tokenDirectory) evictToken(name string) error {
 	if err := filesystem.ReplaceFile(d.fileSystem, filepath.Join(d.path, evictedName), names); err != nil {
 		return err
 	}
-	return d.fileSystem.Remove(path)
+	return errors.Join(d.removeLineageFile(name), d.fileSystem.Remove(path))
 }

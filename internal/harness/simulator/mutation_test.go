@@ -22,7 +22,7 @@ func findViolation(t *testing.T, detector string) *Violation {
 		}
 	}
 	for _, scripted := range slices.Concat(counterexamples, publicReports, interruptedChanges, escrowScenarios, readScenarios,
-		missingDatabaseScenarios) {
+		missingDatabaseScenarios, formerHostScenarios) {
 		if scripted.name == detector {
 			return runScenario(scripted, 0)
 		}
@@ -65,6 +65,9 @@ func TestEveryMutationIsCaught(t *testing.T) {
 		{mutation.CountLearners, "promotion then wipe", ViolationFalseQuorum},
 		{mutation.IgnoreToken, "voter restored in place beside two lagging ones", ViolationIdentity},
 		{mutation.KeepLineageAfterRollback, "majority restored in place", ViolationLostCommit},
+		{mutation.KeepSharedIncarnations, "unrepaired images return to their former hosts", ViolationLostCommit},
+		{mutation.IgnoreShortenedLineages, "images restored in place after the return", ViolationLostCommit},
+		{mutation.EraseDivergedLineage, "repaired disk returns to its former host", violationExpectation},
 		{mutation.ForgetVoteAtStart, "vote across a restart", ViolationTwoLeaders},
 		{mutation.SendBeforeSync, randomSeeds, ViolationUnsyncedVote},
 		{mutation.AcknowledgeBeforeSync, randomSeeds, ViolationFalseQuorum},

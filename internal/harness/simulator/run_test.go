@@ -19,6 +19,14 @@ func TestRandomSeedsPass(t *testing.T) {
 	}
 }
 
+func TestSeedsThatFailedForRelease030Pass(t *testing.T) {
+	for _, seed := range []uint64{40005336, 40037624, 40047929, 40065819, 40066620, 40078594, 40090531, 50008918, 50014905, 50019687} {
+		if violation := RunSeed(seed, nil).Violation; violation != nil {
+			t.Errorf("seed %d: %s", seed, violation)
+		}
+	}
+}
+
 func TestSeedReproducesRun(t *testing.T) {
 	for seed := range uint64(10) {
 		var first, second strings.Builder

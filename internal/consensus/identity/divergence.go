@@ -1,0 +1,133 @@
+package identity
+
+import (
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"quorate/internal/consensus/membership"
+	"quorate/internal/platform/codec"
+	"quorate/internal/platform/mutation"
+	"quorate/internal/storage/filesystem"
+)
+
+// A token whose incarnation is not in the disk's lineage belongs to another history of that disk. It
+// proves a loss for the incarnations that both histories share. About the disk's later incarnations
+// this host knows as little as a new one, so the disk keeps those.
+
+// The lineage file holds the lineage of the token with the same name. These constants are persisted
+// and cannot change.
+const (
+	lineageSuffix = ".lineage"
+	lineageMagic  = "QRTLIN\r\n"
+)
+
+func appendLineage(buffer []byte, lineage membership.Lineage) []byte {
+	buffer = codec.AppendUint(buffer, uint64(len(lineage)))
+	for _, incarnation := range lineage {
+		buffer = append(buffer, incarnation[:]...)
+	}
+	return buffer
+}
+
+func readLineage(reader *codec.Reader) (lineage membership.Lineage) {
+	for range reader.ReadCount() {
+		lineage = append(lineage, membership.ReadIdentifier(reader))
+	}
+	return lineage
+}
+
+func (d tokenDirectory) getLineagePath(tokenName string) string {
+	return filepath.Join(d.path, tokenName+lineageSuffix)
+}
+
+func (d tokenDirectory) writeLineageFile(lineage membership.Lineage) error {
+	content := codec.AppendChecksum(appendLineage(append([]byte(lineageMagic), formatVersion), lineage))
+	return filesystem.ReplaceFile(d.fileSystem, d.getLineagePath(getTokenName(lineage)), content)
+}
+
+func (d tokenDirectory) removeLineageFile(tokenName string) error {
+	if err := d.fileSystem.Remove(d.getLineagePath(tokenName)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// decodeLineageFile returns nil for a missing or damaged file. Releases before 0.4.0 wrote none.
+func decodeLineageFile(content []byte) membership.Lineage {
+	reader, err := openEnvelope(content, lineageMagic)
+	if err != nil {
+		return nil
+	}
+	if lineage := readLineage(&reader); reader.Finish() == nil {
+		return lineage
+	}
+	return nil
+}
+
+// checkEveryToken is checkContinuity, but first drops the incarnations that this host's tokens refute
+// from disk.record, unless none would remain. The token of a shortened lineage has another name, so
+// the refuting one keeps its evidence.
+func (s *Store) checkEveryToken(disk *diskState) (decision, error) {
+	for {
+		result, err := s.checkContinuity(*disk)
+		// A standalone disk is the only copy, so the writes of the other history are lost.
+		if err != nil || s.token == nil || s.config.IsStandalone || disk.evaluateDisk() != (decision{}) {
+			return result, err
+		}
+		countRefuted := s.countDroppedIncarnations
+		if result.verdict == ContinuityErased {
+			countRefuted = s.countSharedIncarnations
+		}
+		refutedCount, err := countRefuted(disk)
+		if err != nil || refutedCount == 0 || refutedCount == len(disk.record.lineage) {
+			if disk.isLineageShortened {
+				result.reason += "; the incarnations that it shares with another disk that ran on this host were dropped"
+			}
+			return result, err
+		}
+		if mutation.IsEnabled(mutation.KeepSharedIncarnations) {
+			return decision{ContinuityExtended, result.reason}, nil
+		}
+		disk.record.lineage, disk.isLineageShortened = disk.record.lineage[refutedCount:], true
+		refuting := s.token
+		s.token = nil
+		if err := refuting.file.Close(); err != nil {
+			return result, err
+		}
+	}
+}
+
+// countSharedIncarnations returns the length of the prefix of the disk's lineage that the history of
+// s.token may have had too.
+func (s *Store) countSharedIncarnations(disk *diskState) (int, error) {
+	lineage := disk.record.lineage
+	content, err := filesystem.ReadFile(s.config.Runtime, newTokenDirectory(s.config).getLineagePath(getTokenName(lineage)))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return 0, err
+	}
+	other, sharedCount := decodeLineageFile(content), len(lineage)
+	for sharedCount > 1 && !slices.Contains(other, lineage[sharedCount-1]) {
+		sharedCount--
+	}
+	// pruneLineage may have removed the disk's later incarnations from a full lineage.
+	mayBePruned := len(other) >= MaxLineageLength && (sharedCount == 1 || disk.isIncarnationUnused())
+	if s.token.state == (tokenState{}) || !slices.Contains(other, s.token.state.incarnation) || mayBePruned ||
+		mutation.IsEnabled(mutation.EraseDivergedLineage) {
+		return len(lineage), nil
+	}
+	return sharedCount, nil
+}
+
+// countDroppedIncarnations returns the number of incarnations that a copy of the disk had dropped when
+// it ran on this host, or 0.
+func (s *Store) countDroppedIncarnations(disk *diskState) (int, error) {
+	names, err := s.config.Runtime.List(newTokenDirectory(s.config).path)
+	for offset := 1; offset < len(disk.record.lineage) && !mutation.IsEnabled(mutation.IgnoreShortenedLineages); offset++ {
+		if slices.Contains(names, getTokenName(disk.record.lineage[offset:])) {
+			return offset, err
+		}
+	}
+	return 0, err
+}
