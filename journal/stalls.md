@@ -76,3 +76,15 @@ Idle append connections closed after a minute, so the first write after a quiet 
 **Catch-up counted as a stall (1 seed).** A new leader cannot commit until a quorum has its first entry. With one voter silent and the other 43 entries behind, it resigned in the middle of the catch-up, and the faulty node won again. The commit timer now follows the index that a quorum has stored.
 
 **An interrupted sealed start erased an intact disk's lineage (2 seeds).** On a host without a token, the start wrote the seal after the token's two slots before it wrote the slots. A stop between those writes left zeroed slots, which the next start read as damage. The quorum depends on a sealed node by definition, so with one more disk lost the cluster refused service permanently. An empty token now gets its sealed slots first. The test fails each tmpfs operation of that start in turn.
+
+## Resigned leaders in the next election
+
+A leader that resigned and never heard its successor is already probing when that one resigns. The delay for impaired voters applied only at the moment of suspicion, so it won again: one of ten scripted seeds stalled for 2 s. It now waits 200 ms from the time that its pre-votes first form a quorum. Refusing to campaign would be simpler, but it may have the only complete log.
+
+We had attributed seed 50008918 to the same cause. Its trace has only two resignations, and a first leader that could send but not receive. Such a leader has the longest log, so the others yield to its probes for 200 ms at a time. The probes of an impaired voter now say that nobody should wait for it. In 150 scripted seeds, that alone lowered the worst stall from over 2.5 s to 1.6 s.
+
+## A follower that cannot reach a live leader
+
+Readiness came from received messages only, so a follower whose own messages were lost stayed in the load balancer and held each request for 3 to 6 s. There are now three signals: probe replies say whether the peer has a leader, heartbeats say for how long the leader has had no answer, and the node counts failed reports on its forwarding connections.
+
+Requiring a recent report, as first proposed, would have made every node unready after its own pause or a leader change. Each signal must therefore repeat for at least a second.

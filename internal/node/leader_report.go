@@ -83,7 +83,8 @@ func (n *Node) fetchReport(ctx context.Context) (report leaderReport, err error)
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*n.config.ElectionTimeout)
 	defer cancel()
-	status := n.GetStatus()
+	status, requestedAt := n.GetStatus(), time.Now()
 	err = link.client.Call(ctx, methodReport, buildMemberReport(&status), &report)
+	link.health.observeReport(requestedAt, err != nil && n.replicator.State().IsMember)
 	return report, err
 }

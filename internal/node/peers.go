@@ -19,6 +19,7 @@ const forwardConnectionCount = 2
 type leaderLink struct {
 	leader *membership.Process
 	client *forward.Client
+	health linkHealth
 }
 
 func (l *leaderLink) leadsTo(process *membership.Process) bool {
@@ -86,7 +87,7 @@ func (n *Node) followState(ctx context.Context) {
 		if state.Leader == nil || state.IsLeader {
 			n.replaceLeaderLink(nil)
 		} else if !n.leaderLink.Load().leadsTo(state.Leader) {
-			n.replaceLeaderLink(&leaderLink{state.Leader, n.newPeerClient(state.Leader.Addresses.Peer, state.Leader.Incarnation())})
+			n.replaceLeaderLink(&leaderLink{leader: state.Leader, client: n.newPeerClient(state.Leader.Addresses.Peer, state.Leader.Incarnation())})
 		}
 		if leaderID := getLeaderID(&state.State); leaderID != getLeaderID(&previous.State) {
 			n.config.Logger.Info("leader changed", "leader", leaderID, "term", state.Term)

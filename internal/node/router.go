@@ -52,6 +52,9 @@ type attempt func(state *replicator.State, leader *forward.Client) (isRetryable 
 // route is retryAttempt for a request that only the leader executes.
 func (r *router) route(ctx context.Context, run attempt) error {
 	return r.retryAttempt(ctx, func(state *replicator.State, leader *forward.Client) (bool, error) {
+		if leader != nil && r.node.isForwardingFailed() {
+			return false, errLeaderUnreachable
+		}
 		if leader != nil {
 			scheduling.Detach(ctx)
 		}
@@ -149,6 +152,8 @@ func (r *router) findLeader(state *replicator.State) (leader *forward.Client, is
 		return nil, false, errNotMember
 	case !r.node.mayHoldRequests(state) && (state.Leader == nil || !state.IsMember || !r.node.hasCurrentUsers(state)):
 		return nil, false, errNotMember
+	case state.IsLeaderUnreachable:
+		return nil, false, errLeaderUnreachable
 	case state.Leader == nil:
 		return nil, true, errNoLeader
 	case !state.IsMember || !r.node.hasCurrentUsers(state):

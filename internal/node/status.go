@@ -32,7 +32,7 @@ func (n *Node) GetStatus() api.Status {
 		Version: n.config.Version, ClusterVersion: n.machine.GetClusterVersion(), ClusterName: n.config.ClusterName,
 		NodeID: string(n.self.NodeID), Incarnation: n.self.Incarnation().String(), StartVerdict: n.identity.Reason,
 		State: statesByPhase[local.Phase], Reason: n.explainStatus(&local),
-		Ready:  n.replicator.State().IsReady && n.machine.GetDamage() == nil && !n.machine.IsRewound(),
+		Ready:  n.replicator.State().IsReady && n.machine.GetDamage() == nil && !n.machine.IsRewound() && !n.isForwardingFailed(),
 		Leader: getLeaderID(&local.State), Term: uint64(local.Term),
 		LastLogTerm: uint64(local.LastTerm), LastLogIndex: uint64(local.LastIndex),
 		CommitIndex: uint64(local.Commit), AppliedIndex: uint64(local.Applied), CheckpointIndex: n.machine.Store.LastCheckpoint().Index,
@@ -89,6 +89,9 @@ func (n *Node) explainStatus(local *replica.Status) string {
 	explanation := local.Explanation
 	if damage := n.machine.GetDamage(); damage != nil {
 		explanation += fmt.Sprintf(" Cause: %v.", damage)
+	}
+	if n.isForwardingFailed() && !local.IsLeaderUnreachable {
+		explanation = "This node cannot forward requests to the leader. Check the network between them. " + explanation
 	}
 	veto := cmp.Or(n.getArchiveVeto(), n.bootstrapVeto)
 	if local.Leader == nil && veto != "" && local.LastIndex == 0 && local.Phase != replica.PhaseRemoved {

@@ -21,6 +21,8 @@ type campaign struct {
 	// answers has one element per incarnation. The first is the process's own.
 	answers             []Answer
 	startedAt, resendAt time.Duration
+	// electable runs while the pre-votes form an exact quorum.
+	electable stallTimer
 	// hasYielded limits the deferral to another prober to once per probe, because that prober may
 	// be unable to win.
 	hasYielded bool
@@ -112,7 +114,7 @@ func (c *Core) flushCampaign() {
 func (c *Core) sendCampaignRequest(address string) {
 	message := Message{Kind: MessageVote, Last: c.log.last}
 	if c.role == roleProber {
-		message.Kind, message.Round, message.Route, message.CannotLead = MessageProbe, c.round, address, !c.canCampaign()
+		message.Kind, message.Round, message.Route, message.CannotLead = MessageProbe, c.round, address, !c.canCampaign() || c.isImpaired()
 	}
 	c.sendToAddress(address, &message)
 }

@@ -68,12 +68,13 @@ type Core struct {
 	announcedAt map[membership.NodeID]time.Duration
 
 	// The following fields outlive a leader change.
-	memberStatus MemberStatus
-	lag          lagTracker
-	reads        readState
-	stalls       stallState
-	detector     failureDetector
-	statistics   Statistics
+	memberStatus   MemberStatus
+	lag            lagTracker
+	reads          readState
+	stalls         stallState
+	detector       failureDetector
+	statistics     Statistics
+	contactFailure contactFailure
 	// retainIndex is the last Message.Retain from a leader.
 	retainIndex Index
 	// settledAnswers are those of the last probe that outlasted its window since there was a leader.

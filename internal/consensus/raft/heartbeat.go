@@ -33,7 +33,7 @@ func (c *Core) sendHeartbeat(peer *progress) {
 	message := Message{
 		Kind: MessageHeartbeat, Round: c.round, SentAt: c.now, Acknowledged: c.log.getPosition(peer.match), Commit: c.log.commit,
 		Retain: c.retainIndex, MemberStatus: c.classifyPeer(peer), IsEstablished: c.isEstablished(),
-		HasResolvedStalls: c.leadership.stalls.hasResolvedStalls,
+		HasResolvedStalls: c.leadership.stalls.hasResolvedStalls, SilenceMilliseconds: uint64((c.now - peer.answeredAt).Milliseconds()),
 	}
 	if peer.match < c.log.base.Index {
 		message.Acknowledged = Position{}

@@ -121,7 +121,9 @@ type Message struct {
 	Route string
 	// BootstrapDigest, in a probe reply, identifies the bootstrap list of an empty process.
 	BootstrapDigest uint64
-	Escrow          *EscrowFields
+	// SilenceMilliseconds, in a heartbeat, is the age of the newest heartbeat that the recipient answered.
+	SilenceMilliseconds uint64
+	Escrow              *EscrowFields
 
 	Kind               MessageKind
 	MemberStatus       MemberStatus
@@ -130,6 +132,8 @@ type Message struct {
 	IsGranted bool
 	// CannotLead says that no process should wait for the sender of a probe or probe reply to campaign.
 	CannotLead bool
+	// HasLeader says that the sender of a probe reply leads, or follows a leader that it does not suspect.
+	HasLeader bool
 	// IsDatabaseUnusable describes the sender of an acknowledgement.
 	IsDatabaseUnusable bool
 	// IsInvitation, in an append or a transfer, invites the recipient to probe, so that the leader is

@@ -20,11 +20,14 @@ type wireFields struct {
 func (m *Message) selectWireFields() wireFields {
 	number, previous, last, snapshot, applied := (*uint64)(&m.Round), &m.Previous, &m.Last, &m.MinSnapshotIndex, &m.Applied
 	flags, addresses := [...]*bool{&m.IsClusterCommitted, &m.IsGranted, &m.CannotLead, &m.IsEstablished}, &m.Referrals
+	trailer := &m.BootstrapDigest
 	switch m.Kind {
+	case MessageProbeReply:
+		flags[3] = &m.HasLeader
 	case MessageAppend:
 		flags[2] = &m.IsInvitation
 	case MessageHeartbeat:
-		previous, flags[1], addresses = &m.Acknowledged, &m.HasResolvedStalls, &m.SnapshotSources
+		previous, trailer, flags[1], addresses = &m.Acknowledged, &m.SilenceMilliseconds, &m.HasResolvedStalls, &m.SnapshotSources
 	case MessageAcknowledge:
 		snapshot, flags[2] = &m.Checkpoint, &m.IsDatabaseUnusable
 	case MessageReject:
@@ -37,7 +40,7 @@ func (m *Message) selectWireFields() wireFields {
 	return wireFields{flags: flags, addresses: addresses, integers: [...]*uint64{
 		(*uint64)(&m.Term), number, (*uint64)(&previous.Index), (*uint64)(&previous.Term),
 		(*uint64)(&last.Index), (*uint64)(&last.Term), (*uint64)(&m.Commit), (*uint64)(&m.Retain),
-		(*uint64)(snapshot), (*uint64)(&m.Received), (*uint64)(&m.Match), (*uint64)(applied), &m.BootstrapDigest,
+		(*uint64)(snapshot), (*uint64)(&m.Received), (*uint64)(&m.Match), (*uint64)(applied), trailer,
 	}}
 }
 

@@ -40,7 +40,7 @@ func (c *Core) handleProbe(message *Message) {
 	hasJustVoted := c.now-c.votedAt < c.config.probeWindow()
 	isGranted := !hasLeader && !hasJustVoted && c.isLogAcceptable(message.Last)
 	c.sendTo(message.From, Message{
-		Kind: MessageProbeReply, Round: message.Round, Route: message.Route, Last: c.log.last, IsGranted: isGranted,
+		Kind: MessageProbeReply, Round: message.Round, Route: message.Route, Last: c.log.last, IsGranted: isGranted, HasLeader: hasLeader,
 		CannotLead: !hasLeader && !c.canCampaign(), Referrals: c.listReferrals(), BootstrapDigest: c.computeBootstrapDigest(),
 	})
 	if c.role == roleLeader {
@@ -86,6 +86,9 @@ func (c *Core) handleProbeReply(message *Message) {
 	for _, address := range message.Referrals {
 		c.addContact(address, false)
 	}
+	if message.HasLeader && c.follower.leader == nil {
+		c.recordContactFailure()
+	}
 	// An empty process adopts only an unfinished bootstrap. Otherwise it waits for a leader.
 	mayAdopt := c.log.last.Index > 0 || !message.IsClusterCommitted
 	c.campaign.recordAnswer(Answer{
@@ -99,15 +102,19 @@ func (c *Core) handleProbeReply(message *Message) {
 }
 
 // evaluateProbe starts an election if the answers so far predict that it succeeds. Only an exact
-// voter with an exact quorum and no active rival skips the probe window.
+// voter with an exact quorum and no active rival skips the probe window. An impaired one may have been
+// probing before the others lost their leader, so it leaves them time from when it could first win.
 func (c *Core) evaluateProbe() {
 	view, isWindowOpen := c.log.latestView(), c.isProbeWindowOpen()
 	if !isWindowOpen {
 		c.settledAnswers = c.campaign.answers
 	}
+	hasExactQuorum := view.HasQuorum(nil, c.campaign.hasGranted)
+	c.campaign.electable.observeProgress(c.now, 0, hasExactQuorum)
 	switch {
+	case hasExactQuorum && c.isImpaired() && c.campaign.electable.elapsed < 2*c.config.probeWindow():
 	case isWindowOpen && (!view.Members.HasVoter(c.incarnation) || c.campaign.hasActiveRival()) || !c.canCampaign():
-	case view.HasQuorum(nil, c.campaign.hasGranted):
+	case hasExactQuorum:
 		c.startElection(nil)
 	case isWindowOpen || c.campaign.hasVeto() && !mutation.IsEnabled(mutation.IgnoreVetoes):
 	case view.Index == 0:

@@ -24,6 +24,9 @@ type State struct {
 	// IsReady says that the process is a committed, caught-up voter in contact with an established
 	// leader, so that another node can be wiped.
 	IsReady bool
+	// IsLeaderUnreachable says that a leader exists, but that messages to or from it have been lost for
+	// several election timeouts. No election will end that, so a request should not wait for one.
+	IsLeaderUnreachable bool
 	// ShouldThrottle says that no voter is spare and a learner with a slot cannot gain on the log,
 	// or that a majority of the voters applies it too late.
 	ShouldThrottle bool
@@ -54,7 +57,7 @@ func (c *Core) State() State {
 		IsLeader: c.role == roleLeader, IsServing: c.isServing(), ShouldThrottle: c.shouldThrottle(), MemberStatus: c.memberStatus,
 		Stall: c.findStall(), ResignedFor: c.stalls.resignedFor, Commit: c.log.commit, Applied: c.log.applied,
 		BaseIndex: c.log.base.Index, DurableIndex: c.log.writes.durableIndex, LastIndex: c.log.last.Index, LastTerm: c.log.last.Term,
-		CommittedView: c.log.committedView(), LatestView: c.log.latestView(),
+		CommittedView: c.log.committedView(), LatestView: c.log.latestView(), IsLeaderUnreachable: c.isLeaderUnreachable(),
 	}
 	isRefused := c.memberStatus == MemberStatusDuplicate || c.memberStatus == MemberStatusRemoved || c.memberStatus == MemberStatusJoining && c.follower.round > 0
 	state.IsMember = c.err == nil && !isRefused && state.LatestView.Members.FindIncarnation(c.incarnation) != nil
@@ -63,7 +66,7 @@ func (c *Core) State() State {
 		state.IsCaughtUp = c.log.applied >= state.TermCommitIndex
 	}
 	state.IsCaughtUp = c.isDatabaseUsable && (state.IsCaughtUp || c.lag.isWithin(c.now, 2*c.config.ElectionTimeout))
-	state.IsReady = state.IsMember && state.IsCaughtUp && (c.isEstablished() || c.follower.isLeaderEstablished) &&
+	state.IsReady = state.IsMember && state.IsCaughtUp && (c.isEstablished() || c.follower.isLeaderEstablished) && !state.IsLeaderUnreachable &&
 		state.CommittedView.HasSettledVoter(c.incarnation) && state.LatestView.HasSettledVoter(c.incarnation) && !c.isImpaired()
 	return state
 }

@@ -35,6 +35,10 @@ func (r *Replica) Status() Status {
 	if stall := ExplainStall(&status.State); stall != "" {
 		status.Explanation = stall + " " + status.Explanation
 	}
+	if status.IsLeaderUnreachable {
+		status.Explanation = "The cluster has a leader, but this node cannot exchange messages with it. Check the network between them. " +
+			status.Explanation
+	}
 	cluster := r.observeCluster()
 	if status.IsLeader {
 		status.FailureTolerance = max(0, cluster.ComputeFailureTolerance(status.LatestView.Members))

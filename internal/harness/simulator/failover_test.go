@@ -150,3 +150,25 @@ func TestSuspicionKeepsLeaderAndReadiness(t *testing.T) {
 		s.waitUntil("the former timeout", func() bool { return b.process.replica.Statistics().SuspicionTimeout < 100*time.Millisecond })
 	}}})
 }
+
+func TestFollowerWithoutContactToLiveLeaderIsNotReady(t *testing.T) {
+	newScenario := func(name string, isFailed func(link connection, follower *host) bool) scenario {
+		return scenario{name, 5, func(s *script, a, b, _ *host) {
+			for _, link := range []connection{{a, b, false}, {a, b, true}, {b, a, false}, {b, a, true}} {
+				if isFailed(link, b) {
+					s.failConnection(link, time.Minute)
+				}
+			}
+			s.runFor(2 * time.Second)
+			s.expectTrue(!s.runUntil(3*time.Second, func() bool { return !b.process.state.IsLeaderUnreachable }), "an unreachable leader")
+			s.expectNotReady(b, "cannot exchange messages")
+			s.healNetwork()
+			s.expectTrue(s.waitUntilReady(b) < 100*time.Millisecond, "readiness within 100ms of the repair")
+		}}
+	}
+	runScenarios(t, []scenario{
+		newScenario("both directions", func(connection, *host) bool { return true }),
+		newScenario("follower to leader", func(link connection, follower *host) bool { return link.source == follower }),
+		newScenario("leader to follower", func(link connection, follower *host) bool { return link.destination == follower }),
+	})
+}

@@ -149,3 +149,33 @@ func TestNewLeaderStaysWhileItsQuorumCatchesUp(t *testing.T) {
 		s.expectTrue(elapsed > time.Second && !hasResigned, "a catch-up of over 1s (took %s) without a resignation", elapsed)
 	}}})
 }
+
+// The first leader never hears its successor, so it is already probing when that one resigns.
+func TestResignedLeaderIsNotElectedAgain(t *testing.T) {
+	runScenarios(t, []scenario{{"two leaders drop appends and are partitioned", 5, func(s *script, a, b, _ *host) {
+		before := s.statistics.ElectionCount
+		a.dropAppends(faultDuration)
+		b.dropAppends(faultDuration)
+		s.failConnection(connection{source: a, destination: b}, faultDuration)
+		s.failConnection(connection{source: b, destination: a}, faultDuration)
+		s.expectWriteStall(1600 * time.Millisecond)
+		electionCount := s.statistics.ElectionCount - before
+		s.expectTrue(electionCount <= 2, "at most 2 elections, not %d", electionCount)
+	}}})
+}
+
+// The first leader has the longest log and keeps probing, but receives no answer.
+func TestVotersDoNotYieldToResignedLeader(t *testing.T) {
+	scripted := scenario{"leader receives no reply and its successor drops appends", 5, func(s *script, a, b, _ *host) {
+		s.tickInterval = 50 * time.Millisecond
+		s.runFor(time.Second + s.drawDuration(time.Second))
+		a.dropReplies(faultDuration)
+		b.dropAppends(faultDuration)
+		s.expectWriteStall(maxWriteStall)
+	}}
+	for seed := range uint64(100) {
+		if violation := runScenario(scripted, seed); violation != nil {
+			t.Fatalf("seed %d: %s", seed, violation)
+		}
+	}
+}
