@@ -26,3 +26,9 @@ The package depends on three internals: the offsets of two counters in `struct s
 - The module's stack is 64 KiB. `a + a + ... + a` with 500 terms overflowed it, although SQLite permits a depth of 1,000. The stack is now 320 KiB on the heap, above a `PROT_NONE` guard, and a fault becomes a statement error.
 - The first guard made ordinary statements trap. The translated string functions compare whole blocks and read past the terminator of a string that ends just below the guard. One unused page below the guard ended the traps.
 - A multi-row `INSERT` with `$N` placeholders compiled in quadratic time, because SQLite searches a list for each name. With 16,000 placeholders it took 2.2 s of CPU. Replacing them by `?` before compiling, and binding through our own table, takes 17 ms.
+
+## Nested callbacks
+
+`DELETE` on a `WITHOUT ROWID` table with one 2 KB row ended the process with `unlock of unlocked mutex`. The pre-update hook suspends revocation, reading the old key loads an overflow page, and the file callback resumed revocation a first time. Suspensions now nest by a counter, which a trap resets. A first regression test with a second, larger row passed without the fix; only the single row reproduced it.
+
+FTS5's `xIntegrity` is its only entry point that does not compare `data_version` with its cached index structure, so a reader that had moved to a later version reported a checksum mismatch. Reloading the schema for each check would have worked, but the function table allows a smaller fix: call `xBegin`, which does only that comparison, first.

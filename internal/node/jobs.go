@@ -4,9 +4,6 @@ import (
 	"context"
 
 	"quorate/api"
-	"quorate/internal/platform/scheduling"
-	"quorate/internal/query"
-	"quorate/internal/sql/syntax"
 )
 
 var (
@@ -27,20 +24,6 @@ func (n *Node) ListJobs(ctx context.Context) ([]api.Job, error) {
 func (n *Node) CancelJob(ctx context.Context, jobID string) error {
 	_, err := callCancelJob(&n.router, ctx, jobID)
 	return err
-}
-
-// waitBeforeIntegrityCheck delays a check that would report the pages of a dropped table as never used.
-// If ctx ends first, so does the request.
-func (n *Node) waitBeforeIntegrityCheck(ctx context.Context) context.Context {
-	if n.machine.Jobs.HasDetachedTrees() {
-		ctx = scheduling.Detach(ctx)
-		_ = n.machine.Jobs.WaitForCleanup(ctx)
-	}
-	return ctx
-}
-
-func checksIntegrity(statement query.Statement) bool {
-	return syntax.GetAnalysis(&statement).ChecksIntegrity
 }
 
 // ListLocalJobs returns the jobs that this node runs as the leader. It needs no quorum.

@@ -18,16 +18,15 @@ func (r *router) Query(ctx context.Context, request *query.Request, results quer
 	defer cancel()
 	n, startTime := r.node, time.Now()
 	request, results = requoteNames(request, results)
-	// Only the leader knows whether a job has yet to free the pages of a dropped table.
+	// An integrity check may have to wait for a job, which only the leader runs.
 	needsLeader := slices.ContainsFunc(request.Statements, checksIntegrity)
-	if needsLeader {
-		ctx = n.waitBeforeIntegrityCheck(ctx)
-	}
 	tracked := trackedResultsPool.Get().(*trackedResults)
 	tracked.ResultWriter = results
 	err := r.retryAttempt(ctx, func(_ *replicator.State, leader *forward.Client) (bool, error) {
 		isLocal, err := n.chooseReadNode(ctx, leader, needsLeader)
-		if isLocal {
+		if isLocal && needsLeader {
+			err = n.checkIntegrityLocally(scheduling.Detach(ctx), request, tracked)
+		} else if isLocal {
 			err = n.queryLocally(ctx, request, tracked)
 		} else if err == nil {
 			n.traffic.forwardedReadCount.Add(1)

@@ -61,6 +61,18 @@ func (r Records) GetDetachedTrees() (roots []fileformat.Reference, err error) {
 	return roots, reader.Err()
 }
 
+// ErrDetachedTrees is the error of RefuseDetachedTrees.
+var ErrDetachedTrees = query.NewError(query.ClassUnavailable, "not executed: the pages of a dropped table or index are not free yet")
+
+// RefuseDetachedTrees returns ErrDetachedTrees if source has any.
+func RefuseDetachedTrees(source PageReader) error {
+	records, err := ReadJobRecords(source)
+	if encoded, _ := records.FindValue(detachedTreesKey); len(encoded) > 0 {
+		return ErrDetachedTrees
+	}
+	return err
+}
+
 // WithDetachedTrees returns a copy for which GetDetachedTrees returns roots.
 func (r Records) WithDetachedTrees(roots []fileformat.Reference) Records {
 	var encoded []byte

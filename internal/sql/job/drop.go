@@ -1,7 +1,6 @@
 package job
 
 import (
-	"context"
 	"fmt"
 	"slices"
 
@@ -72,9 +71,7 @@ func (m *Manager) detachTrees(t *term, head *writer.Head, roots []fileformat.Ref
 func (m *Manager) startReclaiming(t *term, records database.Records) {
 	if roots, _ := records.GetDetachedTrees(); len(roots) > 0 && !t.isReclaiming {
 		t.isReclaiming = true
-		m.reclaimerCount.Add(1)
-		j := m.startCleanup(t, func(j *job) error { return (&reclaimer{job: j}).freeTrees() })
-		context.AfterFunc(j.ctx, func() { m.reclaimerCount.Add(-1) })
+		m.startCleanup(t, func(j *job) error { return (&reclaimer{job: j}).freeTrees() })
 	}
 }
 

@@ -35,7 +35,6 @@ type Manager struct {
 	term                     atomic.Pointer[term]
 	runningSlots             chan struct{}
 	vacuumSlot               chan struct{}
-	reclaimerCount           atomic.Int32
 	startedCount, endedCount atomic.Uint64
 
 	mutex sync.Mutex
@@ -74,9 +73,6 @@ func (m *Manager) getTerm() (*term, error) {
 	}
 	return nil, writer.ErrStopped
 }
-
-// HasDetachedTrees reports cheaply whether the pages of a dropped object may be neither used nor free.
-func (m *Manager) HasDetachedTrees() bool { return m.reclaimerCount.Load() > 0 }
 
 // Execute implements writer.JobRunner.
 func (m *Manager) Execute(ctx context.Context, command *writer.Command) (writer.Result, error) {

@@ -28,6 +28,16 @@ var errTooManyLongQueries = query.NewError(query.ClassOverloaded, "too many long
 // Query runs the read-only statements of request on the latest version. The error is a
 // *query.Error if the request did not start, and otherwise a local failure or an error of results.
 func (p *Pool) Query(ctx context.Context, request *query.Request, results query.ResultWriter) error {
+	return p.runRequest(ctx, request, results, false)
+}
+
+// CheckIntegrity is Query for a request that accounts for every page. It fails with
+// database.ErrDetachedTrees unless each page of the version is either used or free.
+func (p *Pool) CheckIntegrity(ctx context.Context, request *query.Request, results query.ResultWriter) error {
+	return p.runRequest(ctx, request, results, true)
+}
+
+func (p *Pool) runRequest(ctx context.Context, request *query.Request, results query.ResultWriter, checksIntegrity bool) error {
 	r, err := p.acquire(ctx)
 	if err != nil {
 		return err
@@ -38,6 +48,11 @@ func (p *Pool) Query(ctx context.Context, request *query.Request, results query.
 	}
 	if err := r.connection.State.CheckSchemaVersion(request.SchemaVersion); err != nil {
 		return err
+	}
+	if checksIntegrity {
+		if err := database.RefuseDetachedTrees(r.connection.Version()); err != nil {
+			return err
+		}
 	}
 	for index := range request.Statements {
 		outcome, err := r.runStatement(&request.Statements[index], request.StatementTimeout)

@@ -46,8 +46,22 @@ func (c *Conn) loadExtensions() error {
 			return err
 		}
 	}
-	c.replaceRankLogarithm(c.getFunctionTable())
+	table := c.getFunctionTable()
+	c.replaceRankLogarithm(table)
+	refreshBeforeFullTextCheck(table)
 	return nil
+}
+
+// refreshBeforeFullTextCheck makes FTS5's integrity check discard the index structure of an earlier version
+// of the file. FTS5 does that only when it opens a cursor, and in its xBegin method, which does nothing else.
+func refreshBeforeFullTextCheck(table functionTable) {
+	refreshStructure := findFunction[func(int32) int32](table, "fts5BeginMethod")
+	wrapFunction(table, "fts5IntegrityMethod", func(check func(_, _, _, _, _ int32) int32) func(_, _, _, _, _ int32) int32 {
+		return func(virtualTable, schema, name, isQuick, message int32) int32 {
+			_ = refreshStructure(virtualTable) // The check reads the same pages, and reports a failure itself.
+			return check(virtualTable, schema, name, isQuick, message)
+		}
+	})
 }
 
 // removeDecimalExtension keeps the decimal functions, which are not part of the SQLite library, from

@@ -38,10 +38,14 @@ func findFunctionNames(functions []any) []string {
 	return names
 }
 
-// wrapFunction replaces the named function. It panics if the table has none of that name and type.
+// findFunction returns the named function. It panics if the table has none of that name and type.
+func findFunction[Function any](table functionTable, name string) Function {
+	return table.functions[slices.Index(table.names, name)].(Function)
+}
+
+// wrapFunction replaces the result of findFunction.
 func wrapFunction[Function any](table functionTable, name string, wrap func(Function) Function) {
-	index := slices.Index(table.names, name)
-	table.functions[index] = wrap(table.functions[index].(Function))
+	table.functions[slices.Index(table.names, name)] = wrap(findFunction[Function](table, name))
 }
 
 func replaceFunction[Function any](table functionTable, name string, replacement Function) {

@@ -22,8 +22,9 @@ type revocation struct {
 	hasProgressed bool
 	cause         *query.Error
 
-	// Only the user of the Conn accesses these two. isUnlocked implies isInsideCall.
+	// Only the user of the Conn accesses these. isUnlocked implies isInsideCall and a suspensionCount of 0.
 	isInsideCall, isUnlocked bool
+	suspensionCount          int
 }
 
 var (
@@ -58,16 +59,33 @@ func (c *Conn) revokeIfCanceled() {
 // beginCall precedes a call into SQLite that may run for long. endCall or recoverTrap must follow.
 func (r *revocation) beginCall() {
 	r.isInsideCall = true
-	r.resume()
+	r.unlockUnlessSuspended()
 }
 
 func (r *revocation) endCall() {
-	r.suspend()
+	r.lockOrTrap()
 	r.isInsideCall = false
 }
 
-// suspend keeps the memory accessible until resume. It traps if the Conn has been revoked.
+// abandonCall is endCall after a trap, which has skipped the pending calls of resume.
+func (r *revocation) abandonCall() {
+	r.lock()
+	r.isInsideCall, r.suspensionCount = false, 0
+}
+
+// suspend keeps the memory accessible until the matching resume. The pairs nest, because a callback can
+// call into SQLite, which then reads a file or reports progress. It traps if the Conn has been revoked.
 func (r *revocation) suspend() {
+	r.lockOrTrap()
+	r.suspensionCount++
+}
+
+func (r *revocation) resume() {
+	r.suspensionCount--
+	r.unlockUnlessSuspended()
+}
+
+func (r *revocation) lockOrTrap() {
 	r.lock()
 	if r.cause != nil {
 		panic(r.cause)
@@ -81,8 +99,8 @@ func (r *revocation) lock() {
 	}
 }
 
-func (r *revocation) resume() {
-	if r.isInsideCall {
+func (r *revocation) unlockUnlessSuspended() {
+	if r.isInsideCall && r.suspensionCount == 0 && !r.isUnlocked {
 		r.hasProgressed, r.isUnlocked = true, true
 		r.mutex.Unlock()
 	}

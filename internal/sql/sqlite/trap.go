@@ -40,8 +40,7 @@ func (c *Conn) recoverTrap(err *error, wasPanicOnFault bool) {
 	if c.isInsideFile { // The panic belongs to this node, not to the statement.
 		panic(trap)
 	}
-	c.revocation.lock()
-	c.revocation.isInsideCall = false
+	c.revocation.abandonCall()
 	c.failure = c.checkCode(codeOK)
 	if cause := c.revocation.cause; cause != nil {
 		c.failure = cause

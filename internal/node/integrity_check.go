@@ -1,0 +1,34 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"quorate/internal/platform/timeutil"
+	"quorate/internal/query"
+	"quorate/internal/sql/database"
+	"quorate/internal/sql/syntax"
+)
+
+const detachedTreePollInterval = 10 * time.Millisecond
+
+// checkIntegrityLocally is queryLocally on the first version that has no pages of a dropped table left,
+// which the check would report as never used.
+func (n *Node) checkIntegrityLocally(ctx context.Context, request *query.Request, results *trackedResults) error {
+	for {
+		err := n.machine.Readers.CheckIntegrity(ctx, request, results)
+		switch {
+		case results.hasWriterFailed:
+			return err
+		case !errors.Is(err, database.ErrDetachedTrees) || !n.IsLeader():
+			return n.classifyReadError(err)
+		case !timeutil.Sleep(ctx, detachedTreePollInterval):
+			return database.NewCanceledError(ctx.Err())
+		}
+	}
+}
+
+func checksIntegrity(statement query.Statement) bool {
+	return syntax.GetAnalysis(&statement).ChecksIntegrity
+}

@@ -1,0 +1,46 @@
+package node
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"quorate/api"
+	"quorate/internal/harness/require"
+	"quorate/internal/query"
+)
+
+func TestIntegrityCheckOnANewLeaderWaitsForThePagesOfADroppedTable(t *testing.T) {
+	cluster := startCluster(t)
+	leader, followers := cluster.waitUntilReady()
+	paused, resumeCleanup := context.WithCancel(t.Context())
+	defer resumeCleanup()
+	isFreeing := make(chan struct{}, 16)
+	for _, n := range cluster {
+		n.machine.Jobs.OnPhase = func(job api.Job) {
+			if job.Phase == "freeing pages" && paused.Err() == nil {
+				isFreeing <- struct{}{}
+				for paused.Err() == nil && n.IsLeader() {
+					time.Sleep(time.Millisecond)
+				}
+			}
+		}
+	}
+	for range 12 {
+		leader.executeSQL("INSERT INTO items (content) SELECT zeroblob(3000) FROM generate_series(1, 400)")
+	}
+	leader.executeSQL("DROP TABLE items")
+	<-isFreeing
+
+	var results query.Collector
+	checkError := make(chan error, 1)
+	go func() { checkError <- followers[0].Query(t.Context(), newRequest("PRAGMA quick_check"), &results) }()
+	require.WaitUntil(t, testTimeout, "the check is forwarded", func() bool { return followers[0].traffic.forwardedReadCount.Load() > 0 })
+	followers[0].takeLeadership()
+	<-isFreeing
+	time.AfterFunc(200*time.Millisecond, resumeCleanup)
+	require.NoError(t, <-checkError)
+	if actual := string(results.Results[0].Rows[0][0].Bytes()); actual != "ok" {
+		t.Fatalf("quick_check = %.80q, expected ok", actual)
+	}
+}
