@@ -15,8 +15,8 @@ import (
 
 // TestDocumentedRebuildKeepsConcurrentWrites runs the SQL blocks of the manual's section.
 func TestDocumentedRebuildKeepsConcurrentWrites(t *testing.T) {
-	const schema = `CREATE TABLE invoices (id INTEGER PRIMARY KEY, amount REAL NOT NULL);
-		INSERT INTO invoices SELECT value, value / 4.0 FROM generate_series(1, 3000)`
+	const schema = `CREATE TABLE invoices (id INTEGER PRIMARY KEY AUTOINCREMENT, number TEXT UNIQUE, amount REAL);
+		INSERT INTO invoices SELECT value, value, value / 4.0 FROM generate_series(1, 3000)`
 	manual, err := os.ReadFile("../../../docs/schema-changes.md")
 	require.NoError(t, err)
 	_, section, _ := strings.Cut(string(manual), "## Rebuilding a busy table")
@@ -27,7 +27,7 @@ func TestDocumentedRebuildKeepsConcurrentWrites(t *testing.T) {
 	client.Go(func() {
 		for random := rand.New(rand.NewPCG(1, 1)); !isFinished.Load(); {
 			sql := drawStatement(random, []string{
-				"REPLACE INTO invoices VALUES (#k, #n)", "UPDATE invoices SET amount = amount + 0.25 WHERE id = #k",
+				"REPLACE INTO invoices VALUES (#k, #k, #n)", "UPDATE invoices SET amount = amount + 0.25 WHERE id = #k",
 				"DELETE FROM invoices WHERE id = #k", "UPDATE OR REPLACE invoices SET id = #k WHERE id = #k",
 			})
 			if strings.Contains(node.executeAtomic("SELECT amount FROM invoices LIMIT 0", sql), "no such column: amount") {
