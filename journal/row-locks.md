@@ -39,3 +39,9 @@ After it receives a lock, a transaction may need a later version, on which it re
 A lock passes on when its holder's commit is published. Passing it when the commit has run would save one replication round for each holder, but the next client would see a value that can still be lost.
 
 `SKIP LOCKED` waits. The commit could not validate a result that omits rows.
+
+## The cap on locks
+
+Release 0.3.0 skipped locks beyond 16,384 for a transaction and 524,288 in all, so two transactions could both get `FOR UPDATE NOWAIT` on one row, and the locks used 68 MiB outside the memory budget. Failing at those caps would have broken large `DELETE ... RETURNING` statements that worked. Each lock now takes 144 bytes of the request budget (the review measured 136), an exclusive request fails when that is exhausted, and the limit for a transaction is 1,048,576. Large requests release the table's mutex every 1,024 keys, because the writer needs it for each write.
+
+`lock_timeout` travels with each statement. A blind write waits at commit, long after a `SET LOCAL` may have ended, so a commit uses the shortest timeout of its statements.

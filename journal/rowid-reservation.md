@@ -33,6 +33,18 @@ SQLite does not check a generated rowid. In the prototype, an explicit insert of
 - The log of a statement holds ranges, so an uncontended `INSERT ... SELECT` of any size needs one element.
 - `LastInsertID` is validated only if the protocol reports it. Otherwise it would be among the results that an idempotency key identifies, and a retried transaction with a plain `INSERT`, which succeeded in 0.2.0, would be refused.
 
+## A reserved rowid that was used and deleted
+
+A model-written review found that `AUTOINCREMENT` reused keys. A transaction on an old version reserved 4974 although a long write had meanwhile inserted and deleted 1 to 100,000. The allocator saw only the rowids that the writer generated, and the commit accepted any logged rowid that was free.
+
+| Option | Verdict |
+|---|---|
+| Refuse a logged rowid below `sqlite_sequence` | Every overtaken commit would conflict |
+| Let each explicit rowid raise the allocator's maximum | A rolled-back insert of 2^63 - 2 would exhaust the table for good |
+| **Keep the explicit rowids as ranges** | Chosen. A reservation skips them, and a commit refuses a logged rowid among them. Beyond 256 ranges the lowest gap is filled, which can only cause a conflict or a gap |
+
+Explicit rowids come from the update hook, because the pre-update hook would make a job's `DELETE` without `WHERE` visit every row. A rename, a restore or an edit of `sqlite_sequence` inserts nothing; the writer notices a candidate above all that it has seen, and revokes the table's reservations. The first version of that test revoked wrongly: `NewRowid` advances the `AUTOINCREMENT` counter to its own candidate even when a lower reserved rowid replaces it.
+
 ## Checks
 
 `TestInterleavedInsertsKeepTheirRowidsWithoutConflicts` interleaves eight transactions and single requests in eight forms of insert. The fault harness compares each returned key with the stored row. With a server that neither reused nor validated reserved rowids, it failed in its first round.

@@ -12,7 +12,7 @@ var errNeedsUpgrade = NewError(ClassUnavailable,
 func hasPrefix(name string) bool { return name != "" && strings.IndexByte(":@$?", name[0]) >= 0 }
 
 // HasOptions reports whether s uses what release 0.4.0 added to a statement.
-func (s Statement) HasOptions() bool { return s.EnforcesTypes || s.HasCounters }
+func (s Statement) HasOptions() bool { return s.LockTimeout > 0 || s.EnforcesTypes || s.HasCounters }
 
 // RemoveOptions makes s a statement for release 0.3.0, and fails if it would then read a wrong counter or parameter.
 func (s *Statement) RemoveOptions() error {
@@ -20,6 +20,7 @@ func (s *Statement) RemoveOptions() error {
 		return errNeedsUpgrade
 	}
 	s.EnforcesTypes, s.HasCounters, s.Counters = false, false, Counters{}
+	s.LockTimeout = 0
 	names, isAmbiguous := removePrefixes(s.Names)
 	if isAmbiguous {
 		return errNeedsUpgrade

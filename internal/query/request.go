@@ -42,6 +42,8 @@ type Statement struct {
 	// HasCounters makes SQL start with Counters instead of those that earlier statements of its request or
 	// transaction have left. They are no part of the identity.
 	HasCounters bool
+	// LockTimeout, if positive, limits each wait of the statement for a lock. It is no part of the identity.
+	LockTimeout time.Duration
 	// Analysis, if it is known, describes SQL. It is not encoded.
 	Analysis Analysis
 	Counters Counters
@@ -70,6 +72,17 @@ type Request struct {
 	// SchemaVersion, if not 0, is the Description.SchemaVersion that the statements were written for.
 	// Under any other schema the request runs nothing and fails with ErrSchemaChanged.
 	SchemaVersion uint64
+}
+
+// GetLockTimeout returns the shortest Statement.LockTimeout, or 0 if none is set. A write waits for
+// the locks of all its statements at once.
+func (r *Request) GetLockTimeout() (shortest time.Duration) {
+	for index := range r.Statements {
+		if timeout := r.Statements[index].LockTimeout; timeout > 0 && (shortest == 0 || timeout < shortest) {
+			shortest = timeout
+		}
+	}
+	return shortest
 }
 
 // NoTimeout is the value of a timeout field whose zero value selects a default.

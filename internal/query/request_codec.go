@@ -119,6 +119,7 @@ func ReadStatement(reader *codec.Reader, statement *Statement) {
 	nameCount := reader.ReadUint()
 	statement.Source, statement.HasExtractedLiterals, statement.Precondition = "", false, ""
 	statement.EnforcesTypes, statement.HasCounters, statement.Counters, statement.Analysis = false, false, Counters{}, Analysis{}
+	statement.LockTimeout = 0
 	if nameCount == uint64(len(statement.Parameters))+4 {
 		readOptions(reader, statement)
 		nameCount = reader.ReadUint()
@@ -145,6 +146,7 @@ func ReadStatement(reader *codec.Reader, statement *Statement) {
 }
 
 func appendOptions(buffer []byte, statement *Statement) []byte {
+	buffer = codec.AppendInt(buffer, int64(statement.LockTimeout))
 	buffer = codec.AppendBool(codec.AppendBool(buffer, statement.EnforcesTypes), statement.HasCounters)
 	if !statement.HasCounters {
 		return buffer
@@ -153,6 +155,7 @@ func appendOptions(buffer []byte, statement *Statement) []byte {
 }
 
 func readOptions(reader *codec.Reader, statement *Statement) {
+	statement.LockTimeout = time.Duration(reader.ReadInt())
 	statement.EnforcesTypes, statement.HasCounters = reader.ReadBool(), reader.ReadBool()
 	if statement.HasCounters {
 		statement.Counters = Counters{LastInsertID: reader.ReadInt(), ChangeCount: reader.ReadInt()}

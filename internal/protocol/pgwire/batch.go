@@ -126,7 +126,7 @@ func (b *batch) appendStatement(run *execution) (err error) {
 		return err
 	}
 	translated := run.currentPlan.NewStatement()
-	translated.Parameters = b.values[start:]
+	translated.Parameters, translated.LockTimeout = b.values[start:], run.settings.LockTimeout
 	if b.request.IdempotencyKey != "" {
 		run.setSource(&translated, true)
 	}

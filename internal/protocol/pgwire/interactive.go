@@ -106,6 +106,7 @@ func (c *connection) runInteractively(run *execution) (err error) {
 	c.deferFormIndexes(run.currentPlan.ScannedColumns)
 	c.deferFormIndexes(run.currentPlan.GetIndexedColumns())
 	sql := new(run.currentPlan.NewStatement())
+	sql.LockTimeout = c.settings.Current.LockTimeout
 	run.setSource(sql, len(c.transaction.idempotencyKey) > 0)
 	if sql.Parameters, err = run.appendParameters(nil, run.currentPlan); err != nil {
 		return err

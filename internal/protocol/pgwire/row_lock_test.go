@@ -1,15 +1,28 @@
 package pgwire
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
-func TestUnavailableLockFailsOnlyItsStatement(t *testing.T) {
+func TestLockTimeoutEndsEveryWaitForARow(t *testing.T) {
 	_, url := startServer(t, newTestNode(t), Options{})
-	holder, client := connectClient(t, url), connectClient(t, url)
-	executeSQL(t, holder, "CREATE TABLE berth (id INTEGER PRIMARY KEY, ship TEXT); INSERT INTO berth (id) VALUES (1), (2)")
-	executeSQL(t, holder, `BEGIN; SELECT * FROM berth AS "B" WHERE id = 1 FOR UPDATE OF "B"`)
-	executeSQL(t, client, "BEGIN; UPDATE berth SET ship = 'Ada' WHERE id = 2; SAVEPOINT s")
-	requireCode(t, getStatementError(t, client, "SELECT ship FROM berth WHERE id = $1 FOR UPDATE NOWAIT", 1), "55P03")
-	executeSQL(t, client, "ROLLBACK TO s; SET LOCAL statement_timeout = 200")
-	requireCode(t, getStatementError(t, client, "SELECT ship FROM berth FOR UPDATE"), "57014")
-	executeSQL(t, client, "ROLLBACK TO s; COMMIT")
+	holder, waiter := connectClient(t, url), connectClient(t, url)
+	executeSQL(t, holder, "CREATE TABLE jobs (id INTEGER PRIMARY KEY, state TEXT); INSERT INTO jobs VALUES (1, 'ready')")
+	executeSQL(t, holder, "BEGIN; SELECT * FROM jobs FOR UPDATE")
+	for sql, expected := range map[string]string{
+		"BEGIN; SELECT * FROM jobs FOR UPDATE": "lock timeout of 5ms",
+		"BEGIN; DELETE FROM jobs RETURNING id": "lock timeout of 5ms",
+		"DELETE FROM jobs":                     "lock timeout of 5ms",
+		"BEGIN; SAVEPOINT s; SET LOCAL lock_timeout = 7; DELETE FROM jobs; RESET lock_timeout; COMMIT": "lock timeout of 7ms",
+		"BEGIN; SELECT id FROM jobs ORDER BY id FOR UPDATE SKIP LOCKED LIMIT 1":                        "outside a transaction: UPDATE",
+	} {
+		executeSQL(t, waiter, "SET lock_timeout = '5ms'")
+		err := getStatementError(t, waiter, sql)
+		requireCode(t, err, "55P03")
+		if !strings.Contains(err.Error(), expected) {
+			t.Errorf("%s: error = %v, expected %q", sql, err, expected)
+		}
+		executeSQL(t, waiter, "ROLLBACK")
+	}
 }

@@ -40,7 +40,7 @@ var ErrMemoryExhausted = query.NewError(query.ClassOverloaded, "%v", memory.ErrE
 type Database struct {
 	Options
 	Store    *pagestore.Store
-	Rowids   rowid.Allocator
+	Rowids   *rowid.Allocator
 	RowLocks *rowlock.Table
 
 	isClosed          atomic.Bool
@@ -63,7 +63,7 @@ func New(store *pagestore.Store, options Options) *Database {
 	options.SessionMemory = cmp.Or(options.SessionMemory, memory.Requests)
 	options.BaseGrowthBytes = cmp.Or(options.BaseGrowthBytes, 1<<30)
 	d := &Database{Options: options, Store: store}
-	d.RowLocks = rowlock.NewTable(rowlock.DefaultTimeout)
+	d.Rowids, d.RowLocks = rowid.NewAllocator(store.Sequence), rowlock.NewTable(rowlock.DefaultTimeout, options.SessionMemory)
 	d.catalog.Store(&Catalog{})
 	return d
 }

@@ -10,9 +10,6 @@ type tableLog struct {
 	ranges []rowidRange
 }
 
-// rowidRange holds the rowids from first to last, inclusive.
-type rowidRange struct{ first, last int64 }
-
 func (l Log) findTable(table string) int {
 	return slices.IndexFunc(l, func(logged tableLog) bool { return logged.table == table })
 }

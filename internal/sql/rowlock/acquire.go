@@ -1,11 +1,13 @@
 package rowlock
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"time"
 
+	"quorate/internal/platform/memory"
 	"quorate/internal/query"
 )
 
@@ -20,6 +22,8 @@ const (
 	ModeWrite
 	// ModeExclusive lasts until Release.
 	ModeExclusive
+	// ModeSkipLocked is ModeExclusive for a query with SKIP LOCKED. A result that skips rows is not serializable.
+	ModeSkipLocked
 	// ModeNoWait is ModeExclusive, but the request fails instead of waiting.
 	ModeNoWait
 )
@@ -33,7 +37,23 @@ const codeBusy = 5
 var ErrDeadlock = query.NewError(query.ClassConflict,
 	"deadlock detected: the transaction was rolled back, because it and another one each needed a row that the other had locked")
 
-var errSkipped = errors.New("the advisory lock was skipped")
+var (
+	errSkipped         = errors.New("the advisory lock was skipped")
+	errTooManyLocks    = query.NewError(query.ClassLimit, "the transaction needs more than the limit of %d row locks", MaxOwnerLockCount)
+	errMemoryExhausted = query.NewError(query.ClassOverloaded, "could not take the row locks: %v", memory.ErrExhausted)
+)
+
+const skipLockedHint = "; SKIP LOCKED waits, because skipping rows is not serializable. Claim a row with one statement outside a transaction: " +
+	"UPDATE jobs SET state = 'running' WHERE id = (SELECT id FROM jobs WHERE state = 'ready' ORDER BY id LIMIT 1) RETURNING *"
+
+// NewTimeoutError returns the failure of a request in mode that has waited for timeout.
+func NewTimeoutError(timeout time.Duration, mode Mode) error {
+	hint := ""
+	if mode == ModeSkipLocked {
+		hint = skipLockedHint
+	}
+	return newBusyError("another transaction held it for the lock timeout of %v%s", timeout, hint)
+}
 
 func newBusyError(format string, arguments ...any) error {
 	err := query.NewError(query.ClassSQL, "could not lock a row: "+format, arguments...)
@@ -52,11 +72,15 @@ type Grant struct {
 // Acquire locks keys, which it sorts. The error is a *query.Error or that of ctx; owner then keeps the
 // locks that it has received.
 func (t *Table) Acquire(ctx context.Context, owner *Owner, keys []Key, mode Mode) (Grant, error) {
+	if len(keys) > MaxOwnerLockCount && !mode.isRevocable() { // The caller has stopped collecting them.
+		return Grant{}, errTooManyLocks
+	}
 	slices.Sort(keys)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	var grant Grant
-	for _, key := range keys {
+	for index, key := range keys {
+		t.yieldLocked(index)
 		held := t.locks[key]
 		switch {
 		case held != nil && held.holder == owner:
@@ -69,16 +93,28 @@ func (t *Table) Acquire(ctx context.Context, owner *Owner, keys []Key, mode Mode
 			} else if err != nil {
 				return grant, err
 			}
-		case len(owner.keys) >= MaxOwnerLockCount || len(t.locks) >= maxLockCount:
-			continue
 		default:
-			held = &lock{key: key}
-			held.grant(owner, mode)
-			t.locks[key] = held
+			if err := t.addLockLocked(owner, key, mode); err != nil && !mode.isRevocable() {
+				return grant, err
+			}
 		}
 		grant.OutdatedSequence = max(grant.OutdatedSequence, t.outdatedSequences[key%changeSlotCount])
 	}
 	return grant, nil
+}
+
+func (t *Table) addLockLocked(owner *Owner, key Key, mode Mode) error {
+	if len(owner.keys) >= MaxOwnerLockCount {
+		return errTooManyLocks
+	}
+	if !t.budget.TryAcquire(lockBytes) {
+		return errMemoryExhausted
+	}
+	added := &lock{key: key}
+	added.grant(owner, mode)
+	t.locks[key] = added
+	t.peakLockCount = max(t.peakLockCount, len(t.locks))
+	return nil
 }
 
 // waitLocked returns nil once owner has received held. It unlocks t.mutex while it waits.
@@ -90,17 +126,18 @@ func (t *Table) waitLocked(ctx context.Context, owner *Owner, held *lock, mode M
 	held.waiters, owner.awaited = append(held.waiters, queued), held
 	err := t.resolveDeadlockLocked(owner)
 	for err == nil && len(queued.result) == 0 {
-		switch remaining := time.Until(t.computeDeadline(held, mode, startTime)); {
+		deadline, isLease := t.computeDeadline(owner, held, mode, startTime)
+		switch remaining := time.Until(deadline); {
 		case remaining > 0:
 			// The next holder may have an earlier deadline.
 			if isAnswered, result := t.receiveLocked(ctx, queued, min(remaining, LeaseDuration)); isAnswered {
 				return result
 			}
 			err = ctx.Err()
-		case held.isRevocable:
+		case held.isRevocable && isLease:
 			t.transferLocked(held)
 		default:
-			err = newBusyError("another transaction held it for the lock timeout of %v", t.timeout)
+			err = NewTimeoutError(cmp.Or(owner.Timeout, t.timeout), mode)
 		}
 	}
 	if len(queued.result) > 0 {
@@ -114,15 +151,19 @@ func (t *Table) waitLocked(ctx context.Context, owner *Owner, held *lock, mode M
 	return err
 }
 
-// computeDeadline returns the end of the wait for the present holder. A queue that advances never times out.
-func (t *Table) computeDeadline(held *lock, mode Mode, startTime time.Time) time.Time {
+// computeDeadline returns the end of the wait for the present holder, and whether that is the end of its
+// lease. Without Owner.Timeout, a queue that advances never times out.
+func (t *Table) computeDeadline(owner *Owner, held *lock, mode Mode, startTime time.Time) (_ time.Time, isLease bool) {
+	leaseEnd, ownerDeadline := held.grantTime.Add(LeaseDuration), startTime.Add(owner.Timeout)
 	switch {
-	case held.isRevocable || mode == ModeAdvisory:
-		return held.grantTime.Add(LeaseDuration)
+	case (held.isRevocable || mode == ModeAdvisory) && (owner.Timeout <= 0 || leaseEnd.Before(ownerDeadline)):
+		return leaseEnd, true
+	case owner.Timeout > 0:
+		return ownerDeadline, false
 	case held.grantTime.After(startTime):
-		return held.grantTime.Add(t.timeout)
+		return held.grantTime.Add(t.timeout), false
 	default:
-		return startTime.Add(t.timeout)
+		return startTime.Add(t.timeout), false
 	}
 }
 

@@ -3,9 +3,12 @@
 package rowlock
 
 import (
+	"maps"
+	"runtime"
 	"sync"
 	"time"
 
+	"quorate/internal/platform/memory"
 	"quorate/internal/query"
 )
 
@@ -14,9 +17,12 @@ const (
 	DefaultTimeout = 10 * time.Second
 	// LeaseDuration is how long a revocable lock is held before a waiter can take it.
 	LeaseDuration = time.Second
-	// MaxOwnerLockCount and maxLockCount bound the memory. Further rows are not locked.
-	MaxOwnerLockCount = 16384
-	maxLockCount      = 1 << 19
+	// MaxOwnerLockCount limits the locks of one owner.
+	MaxOwnerLockCount = 1 << 20
+	// lockBytes is the memory of a lock with its entries in the table and in its owner.
+	lockBytes = 144
+	// keysPerCriticalSection bounds how long a large request keeps the writer from the table.
+	keysPerCriticalSection = 1024
 
 	changeSlotCount = 1 << 15
 )
@@ -26,8 +32,10 @@ var errTermEnded = query.NewError(query.ClassUnavailable, "not executed: the lea
 // Key is a hash of a table's name and a row's rowid or primary key.
 type Key uint64
 
-// Owner is a transaction or a request. The zero value holds nothing. Table.mutex guards the fields.
+// Owner is a transaction or a request. The zero value holds nothing. Table.mutex guards the unexported fields.
 type Owner struct {
+	// Timeout, if positive, limits the whole wait for each lock, in place of the timeout of the Table.
+	Timeout time.Duration
 	// keys lists the locks that were granted, including revoked ones.
 	keys    []Key
 	awaited *lock
@@ -52,15 +60,29 @@ type waiter struct {
 // concurrent use.
 type Table struct {
 	timeout time.Duration
+	budget  *memory.Budget
 
 	mutex sync.Mutex
 	locks map[Key]*lock
+	// peakLockCount is the greatest size that locks has had. A map never shrinks.
+	peakLockCount int
 	// outdatedSequences holds, for the keys that share a slot, the last version that may lack a change.
 	outdatedSequences [changeSlotCount]uint64
 }
 
-// NewTable returns a Table whose requests wait for at most timeout for each holder.
-func NewTable(timeout time.Duration) *Table { return &Table{timeout: timeout, locks: map[Key]*lock{}} }
+// NewTable returns a Table whose requests wait for at most timeout for each holder. Its locks count against budget.
+func NewTable(timeout time.Duration, budget *memory.Budget) *Table {
+	return &Table{timeout: timeout, budget: budget, locks: map[Key]*lock{}}
+}
+
+// yieldLocked lets others use the table during a loop over many keys.
+func (t *Table) yieldLocked(keyIndex int) {
+	if (keyIndex+1)%keysPerCriticalSection == 0 {
+		t.mutex.Unlock()
+		runtime.Gosched()
+		t.mutex.Lock()
+	}
+}
 
 func (l *lock) grant(owner *Owner, mode Mode) {
 	l.holder, l.isRevocable, l.grantTime = owner, mode.isRevocable(), time.Now()
@@ -71,6 +93,7 @@ func (l *lock) grant(owner *Owner, mode Mode) {
 func (t *Table) transferLocked(held *lock) {
 	if len(held.waiters) == 0 {
 		delete(t.locks, held.key)
+		t.budget.Release(lockBytes)
 		return
 	}
 	next := held.waiters[0]
@@ -85,12 +108,16 @@ func (t *Table) Release(owner *Owner, outdatedSequence uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.recordChangesLocked(owner.keys, outdatedSequence)
-	for _, key := range owner.keys {
+	for index, key := range owner.keys {
+		t.yieldLocked(index)
 		if held := t.locks[key]; held != nil && held.holder == owner {
 			t.transferLocked(held)
 		}
 	}
 	owner.keys = nil
+	if len(t.locks) < keysPerCriticalSection && t.peakLockCount > 16*keysPerCriticalSection {
+		t.locks, t.peakLockCount = maps.Collect(maps.All(t.locks)), len(t.locks)
+	}
 }
 
 // Reset discards every lock and fails every waiter.
@@ -103,6 +130,7 @@ func (t *Table) Reset() {
 			failed.result <- errTermEnded
 		}
 	}
+	t.budget.Release(lockBytes * int64(len(t.locks)))
 	clear(t.locks)
 }
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"quorate/internal/harness/require"
+	"quorate/internal/platform/memory"
 	"quorate/internal/query"
 )
 
@@ -27,7 +28,7 @@ func startAcquire(ctx context.Context, table *Table, owner *Owner, mode Mode, ke
 
 func TestQueueThatAdvancesKeepsItsOrderAndNeverTimesOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		table, owners := NewTable(DefaultTimeout), make([]Owner, 5)
+		table, owners := NewTable(DefaultTimeout, memory.Requests), make([]Owner, 5)
 		var results []<-chan error
 		for index := range owners {
 			results = append(results, startAcquire(t.Context(), table, &owners[index], ModeExclusive, 1))
@@ -57,7 +58,7 @@ func TestWaitForIdleHolderEnds(t *testing.T) {
 		{ModeAdvisory, ModeWrite, LeaseDuration, false, true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			table, startTime := NewTable(DefaultTimeout), time.Now()
+			table, startTime := NewTable(DefaultTimeout, memory.Requests), time.Now()
 			var holder, requester Owner
 			require.NoError(t, <-startAcquire(t.Context(), table, &holder, test.held, 1))
 			err := <-startAcquire(t.Context(), table, &requester, test.requested, 1)
@@ -72,7 +73,7 @@ func TestWaitForIdleHolderEnds(t *testing.T) {
 func TestDeadlockRevokesALockIfItCanAndOtherwiseFailsTheRequest(t *testing.T) {
 	for mode, expected := range map[Mode]error{ModeExclusive: ErrDeadlock, ModeAdvisory: nil} {
 		synctest.Test(t, func(t *testing.T) {
-			table, owners, startTime := NewTable(DefaultTimeout), make([]Owner, 3), time.Now()
+			table, owners, startTime := NewTable(DefaultTimeout, memory.Requests), make([]Owner, 3), time.Now()
 			startAcquire(t.Context(), table, &owners[0], mode, 0)
 			startAcquire(t.Context(), table, &owners[2], ModeExclusive, 2)
 			startAcquire(t.Context(), table, &owners[1], ModeExclusive, 1, 2)
@@ -86,7 +87,7 @@ func TestDeadlockRevokesALockIfItCanAndOtherwiseFailsTheRequest(t *testing.T) {
 
 func TestCancellationAndResetEndAWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		table, owners := NewTable(DefaultTimeout), make([]Owner, 4)
+		table, owners := NewTable(DefaultTimeout, memory.Requests), make([]Owner, 4)
 		ctx, cancel := context.WithCancel(t.Context())
 		startAcquire(ctx, table, &owners[0], ModeExclusive, 1)
 		canceled := startAcquire(ctx, table, &owners[1], ModeExclusive, 1)
@@ -108,7 +109,7 @@ func TestCancellationAndResetEndAWait(t *testing.T) {
 
 func TestRandomRequestsNeverTimeOutAndLeaveNoLock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		table := NewTable(LeaseDuration / 2) // Only an undetected deadlock lasts this long.
+		table := NewTable(LeaseDuration/2, memory.Requests) // Only an undetected deadlock lasts this long.
 		var clients sync.WaitGroup
 		for seed := range uint64(8) {
 			clients.Go(func() {

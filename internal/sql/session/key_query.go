@@ -49,7 +49,7 @@ func (s *Session) prepareKeyQuery(locking *lockingState, text string) error {
 		}
 	}
 	if locking.clause.isPresent {
-		sql = sql[:tree.Lock.Start]
+		sql = sql[:tree.Lock.Start] + sql[tree.Lock.End:]
 	}
 	sql = sql[:fromOffset] + keyColumns + " " + sql[fromOffset:]
 	script := s.NewScript(sql)

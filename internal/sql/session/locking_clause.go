@@ -71,12 +71,12 @@ func compileStatement(script *sqlite.Script, offset int, text, replacement strin
 
 // parseLockingClause returns the zero value unless text is a valid clause.
 func parseLockingClause(text string) (clause lockingClause) {
-	tokens, hasNoWait := syntax.Tokenize(text), false
+	tokens, exclusiveMode := syntax.Tokenize(text), rowlock.ModeExclusive
 	switch count := len(tokens); {
 	case count > 1 && tokens[count-1].Is("NOWAIT"):
-		tokens, hasNoWait = tokens[:count-1], true
+		tokens, exclusiveMode = tokens[:count-1], rowlock.ModeNoWait
 	case count > 2 && tokens[count-2].Is("SKIP") && tokens[count-1].Is("LOCKED"):
-		tokens = tokens[:count-2] // A result that skips rows is not serializable, so the query waits.
+		tokens, exclusiveMode = tokens[:count-2], rowlock.ModeSkipLocked
 	}
 	if index := slices.IndexFunc(tokens, func(token syntax.Token) bool { return token.Is("OF") }); index >= 0 {
 		for _, name := range tokens[index+1:] {
@@ -89,8 +89,8 @@ func parseLockingClause(text string) (clause lockingClause) {
 		keywords[index] = strings.ToUpper(token.Text)
 	}
 	clause.mode, clause.isPresent = modesByStrength[strings.Join(keywords, " ")]
-	if hasNoWait && clause.mode == rowlock.ModeExclusive {
-		clause.mode = rowlock.ModeNoWait
+	if clause.mode == rowlock.ModeExclusive {
+		clause.mode = exclusiveMode
 	}
 	return clause
 }

@@ -32,6 +32,15 @@ type RowLocker interface {
 	LockRows(request LockRequest) error
 }
 
+// resetKeys empties keys, and frees the memory that a large statement has used.
+func resetKeys(keys []rowlock.Key) []rowlock.Key {
+	const maxRetainedKeyCount = 16384
+	if cap(keys) > maxRetainedKeyCount {
+		return nil
+	}
+	return keys[:0]
+}
+
 func hashKeyValue(key rowlock.Key, value query.Value) rowlock.Key {
 	const oddMultiplier = 0x9e3779b97f4a7c15
 	var bits uint64
@@ -51,7 +60,7 @@ func hashTableName(table string) rowlock.Key { return rowlock.Key(xxh3.HashStrin
 
 // recordChangedRow ignores an inserted row, which no other transaction can have locked.
 func (s *Session) recordChangedRow(change *sqlite.RowChange) {
-	if change.Operation == sqlite.ActionInsert || len(s.ChangedRows) >= rowlock.MaxOwnerLockCount {
+	if change.Operation == sqlite.ActionInsert {
 		return
 	}
 	key, columns := hashTableName(change.Table), change.GetKeyColumns()
@@ -61,8 +70,10 @@ func (s *Session) recordChangedRow(change *sqlite.RowChange) {
 	for _, column := range columns {
 		key = hashKeyValue(key, change.GetOldValue(column.Index))
 	}
-	s.ChangedRows = append(s.ChangedRows, key)
-	if s.Locker != nil && change.GetDepth() == 0 {
+	if len(s.ChangedRows) < rowlock.MaxOwnerLockCount {
+		s.ChangedRows = append(s.ChangedRows, key)
+	}
+	if s.Locker != nil && change.GetDepth() == 0 && len(s.statementRows) <= rowlock.MaxOwnerLockCount {
 		s.statementRows = append(s.statementRows, key)
 	}
 }
@@ -79,7 +90,7 @@ func (r *scriptRun) lockReturnedRows(statement *preparedStatement) error {
 // lockSelectedRows precedes the binding of statement, whose text is sql.
 func (r *scriptRun) lockSelectedRows(statement *preparedStatement, sql string) error {
 	s, locking := r.session, &statement.locking
-	s.statementRows = s.statementRows[:0]
+	s.statementRows = resetKeys(s.statementRows)
 	if s.Locker == nil || statement.traits != 0 {
 		return nil
 	}
@@ -97,7 +108,7 @@ func (r *scriptRun) lockSelectedRows(statement *preparedStatement, sql string) e
 	if err := r.selectKeys(locking, sql, maxKeyCount); err != nil && s.WasInterrupted() {
 		return err
 	}
-	request.Keys, s.statementRows = s.statementRows, s.statementRows[:0]
+	request.Keys, s.statementRows = s.statementRows, resetKeys(s.statementRows)
 	if len(request.Keys) > 0 && (locking.clause.isPresent || len(request.Keys) <= maxKeyCount) {
 		r.deliveryError = s.Locker.LockRows(request)
 	}

@@ -252,7 +252,7 @@ func (s *Session) Begin() error {
 		s.Configure(sqlite.SettingForeignKeys, true)
 		s.Configure(sqlite.SettingLegacyAlterTable, false)
 	}
-	s.transaction, s.ChangedRows = transactionState{}, s.ChangedRows[:0]
+	s.transaction, s.ChangedRows = transactionState{}, resetKeys(s.ChangedRows)
 	return s.executeControl(s.begin)
 }
 

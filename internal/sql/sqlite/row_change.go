@@ -14,11 +14,16 @@ type RowChange struct {
 	conn *Conn
 }
 
-// rowObservers is the state of SQLite's pre-update hook.
+// rowObservers is the state of SQLite's pre-update and update hooks.
 type rowObservers struct {
 	functions     []func(*RowChange)
 	change        RowChange
 	observeAction func(action Action, first, second string)
+
+	observeExplicitRowid func(table string, rowid int64)
+	// generatedRowid is the last result of Config.ChooseRowid, until it is inserted into generatedTable.
+	generatedRowid int64
+	generatedTable []byte
 }
 
 // AddRowObserver calls observe before each change of a row, except in SQLite's own tables. It must

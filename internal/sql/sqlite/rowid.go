@@ -145,5 +145,29 @@ func (c *Conn) writeInstruction(address int32, opcode byte, operands ...int32) {
 // whose type SQLite has already set to NULL.
 func (c *Conn) chooseRowid(context, arguments int32) {
 	candidate := c.memory.readInt64(c.getArgument(arguments, 0))
-	c.module.Xsqlite3_result_int64(context, c.config.ChooseRowid(c.memory.aliasString(context+contextBytes), candidate))
+	c.revocation.suspend() // A trap inside ChooseRowid would leave its mutex locked.
+	table := c.memory.aliasString(context + contextBytes)
+	c.observers.generatedRowid, c.observers.generatedTable = c.config.ChooseRowid(table, candidate), append(c.observers.generatedTable[:0], table...)
+	c.revocation.resume()
+	c.module.Xsqlite3_result_int64(context, c.observers.generatedRowid)
+}
+
+// ObserveExplicitRowids calls observe after the insertion of a rowid that Config.ChooseRowid did not
+// choose. table is valid only during the call.
+func (c *Conn) ObserveExplicitRowids(observe func(table string, rowid int64)) {
+	c.observers.observeExplicitRowid = observe
+	c.module.Xsqlite3_update_hook_go(c.handle, 1)
+}
+
+func (i *imports) Xgo_update_hook(_, operation, _, table int32, rowid int64) {
+	if Action(operation) != ActionInsert {
+		return
+	}
+	if rowid == i.observers.generatedRowid && i.memory.aliasString(table) == string(i.observers.generatedTable) {
+		i.observers.generatedRowid = 0
+		return
+	}
+	i.revocation.suspend()
+	i.observers.observeExplicitRowid(i.memory.aliasString(table), rowid)
+	i.revocation.resume()
 }

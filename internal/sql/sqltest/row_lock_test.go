@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"quorate/internal/harness/require"
+	"quorate/internal/platform/memory"
 	"quorate/internal/query"
+	"quorate/internal/sql/database"
 	"quorate/internal/sql/rowlock"
 )
 
@@ -18,7 +20,7 @@ const lockFailure = "could not lock a row"
 func newNodeWithShortLockTimeout(t *testing.T, setup ...string) *testNode {
 	node := newTestNode(t, setup...)
 	node.StopWriter()
-	node.Database.RowLocks = rowlock.NewTable(time.Millisecond)
+	node.Database.RowLocks = rowlock.NewTable(time.Millisecond, memory.Requests)
 	node.StartWriter()
 	return node
 }
@@ -33,6 +35,7 @@ func TestLockCoversExactlyTheSelectedRows(t *testing.T) {
 		{"SELECT * FROM ACCOUNT WHERE id = 1 FOR UPDATE", changeAccount + "1", changeAccount + "2"},
 		{"SELECT 1; SELECT a.balance FROM account a ORDER BY 1 LIMIT 1 for no key update; SELECT 2", changeAccount + "0", changeAccount + "1"},
 		{"SELECT size FROM slot WHERE day = 1 FOR UPDATE SKIP LOCKED", changeSlot + "1", changeSlot + "2"},
+		{"SELECT id FROM account ORDER BY id FOR UPDATE SKIP LOCKED LIMIT 1 OFFSET 1", changeAccount + "1", changeAccount + "0"},
 		{"SELECT * FROM (account JOIN slot ON id = day) WHERE id = 2 FOR UPDATE", changeSlot + "2", changeAccount + "1"},
 		{"SELECT * FROM account JOIN slot ON id = day FOR UPDATE OF slot", changeSlot + "2", changeAccount + "2"},
 		{"SELECT * FROM account WHERE id = 1 FOR UPDATE", "INSERT INTO payment VALUES (1)", "INSERT INTO payment VALUES (2)"},
@@ -155,4 +158,31 @@ func TestReadModifyWriteCommitsAtItsThirdAttemptDespiteConstantWrites(t *testing
 	}))
 	requireContains(t, getResult(), "changed")
 	requireEqual(t, node.querySQL("SELECT balance FROM account"), "1013; 0")
+}
+
+func TestEveryRowOfALargeQueryIsLockedWithinTheMemoryBudget(t *testing.T) {
+	const rowCount, lockAll = 40000, "SELECT 1 FROM seat FOR UPDATE"
+	budget := memory.NewBudget(64 << 20)
+	node := openTestNode(t, Options{Database: database.Options{SessionMemory: budget}})
+	node.mustExecute(fmt.Sprintf("CREATE TABLE seat AS SELECT value FROM generate_series(1, %d)", rowCount))
+	holder, other := node.beginTransaction(), node.beginTransaction()
+	holder.runSQL(lockAll)
+	requireContains(t, other.runSQL(fmt.Sprintf("SELECT 1 FROM seat WHERE rowid = %d FOR UPDATE NOWAIT", rowCount)), lockFailure)
+	lockedBytes := budget.UsedBytes()
+	holder.Rollback()
+	if releasedBytes := lockedBytes - budget.UsedBytes(); releasedBytes < 100*rowCount {
+		t.Fatalf("%d locks released %d bytes of the budget", rowCount, releasedBytes)
+	}
+	budget.Acquire(budget.LimitBytes() - budget.UsedBytes() - 3<<20)
+	requireContains(t, other.runSQL(lockAll), "row locks")
+}
+
+func TestLockTimeoutEndsTheWaitForALongWrite(t *testing.T) {
+	node := newJobNode(t, jobSchema)
+	finish := node.startLockedWrite(new(newCommand(newRequest(true, "UPDATE big SET n = n + 1"))))
+	blocked := newRequest(true, "UPDATE big SET n = 0 WHERE id = 1")
+	blocked.Statements[0].LockTimeout = time.Millisecond
+	requireContains(t, node.executeRequest(blocked), "lock timeout of 1ms")
+	requireContains(t, finish(), "changed")
+	requireEqual(t, node.querySQL("SELECT n FROM big WHERE id = 1"), "101")
 }

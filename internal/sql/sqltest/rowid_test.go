@@ -108,3 +108,52 @@ func TestRowidsFollowSQLiteWithoutConcurrency(t *testing.T) {
 	requireEqual(t, node.beginTransaction().runSQL(insert), "1")
 	requireContains(t, node.executeAtomic("SELECT QUORATE_ROWID(1)"), "not authorized")
 }
+
+func TestAutoincrementNeverReusesAKeyThatWasDeletedDuringTheTransaction(t *testing.T) {
+	const (
+		schema   = "CREATE TABLE o (id INTEGER PRIMARY KEY AUTOINCREMENT, v)"
+		insert   = "INSERT INTO o (v) VALUES ('x') RETURNING id"
+		longRead = "SELECT count(*) FROM generate_series(1, 100000); "
+	)
+	for _, test := range []struct {
+		concurrent string
+		// reservesFirst runs insert before the concurrent write. expectedKey is empty for a conflict.
+		reservesFirst bool
+		expectedKey   string
+	}{
+		{"INSERT INTO o (v) SELECT value FROM generate_series(1, 20000)", false, "20001"},
+		{"INSERT INTO o SELECT value, 0 FROM generate_series(1, 20000)", false, "20001"},
+		{"INSERT INTO o VALUES (1, 0)", false, "2"},
+		{longRead + "INSERT INTO o VALUES (1, 0)", false, "2"},
+		{"INSERT INTO o VALUES (1, 0)", true, ""},
+		{longRead + "INSERT INTO o VALUES (1, 0)", true, ""},
+		{"INSERT INTO o SELECT value * 2, 0 FROM generate_series(0, 200)", true, "1"},
+		{"CREATE TABLE n (id INTEGER PRIMARY KEY AUTOINCREMENT, v); INSERT INTO n VALUES (1, 0); DROP TABLE o; ALTER TABLE n RENAME TO o", false, ""},
+	} {
+		t.Run(test.concurrent, func(t *testing.T) {
+			node := newJobNode(t, schema)
+			transaction, key := node.beginTransaction(), ""
+			if test.reservesFirst {
+				key = transaction.runSQL(insert)
+			}
+			node.mustExecute(test.concurrent)
+			node.mustExecute("DELETE FROM o")
+			if !test.reservesFirst {
+				key = transaction.runSQL(insert)
+			}
+			if err := transaction.commitToNode(); test.expectedKey == "" {
+				requireContains(t, err, "could not serialize")
+			}
+			requireContains(t, key, test.expectedKey)
+			requireEqual(t, node.querySQL("SELECT coalesce(max(id), '') || '.' FROM o"), test.expectedKey+".")
+		})
+	}
+}
+
+func TestRolledBackExplicitKeyDoesNotExhaustTheSequence(t *testing.T) {
+	node := newTestNode(t, fmt.Sprintf(itemSchema, "AUTOINCREMENT"))
+	transaction := node.beginTransaction()
+	requireContains(t, node.executeAtomic("INSERT INTO item VALUES (9223372036854775806, 'a'), (5, 'a')"), "UNIQUE")
+	requireEqual(t, transaction.runSQL("INSERT INTO item (tag) VALUES ('b'); SELECT id FROM item"), "1")
+	require.NoError(t, transaction.commitToNode())
+}

@@ -51,11 +51,16 @@ func (p *parser) parseSelectBody(start int, with With) *Select {
 	query.Ordering = p.parseOrdering()
 	lockStart := p.token.Offset
 	if p.isAtLock() {
-		for p.token.IsName() || p.token.Is(",") {
+		for p.token.IsName() && !p.token.IsAny("LIMIT", "OFFSET") || p.token.Is(",") {
 			p.takeToken()
 		}
 	}
-	query.Lock, query.Span = p.getSpanFrom(lockStart), p.getSpanFrom(start)
+	query.Lock = p.getSpanFrom(lockStart)
+	if query.Limit == nil && p.token.Is("LIMIT") { // The two clauses may come in either order.
+		limits := p.parseOrdering()
+		query.Limit, query.Offset = limits.Limit, limits.Offset
+	}
+	query.Span = p.getSpanFrom(start)
 	return query
 }
 

@@ -116,7 +116,7 @@ func (m *Manager) newConnection() *pooledConnection {
 	connection.ReloadsSchema = true
 	connection.Config.RecordsChangedRows = true
 	connection.Config.ChooseRowid = func(table string, candidate, logged int64) int64 {
-		return connection.claims.rowids.ChooseRowid(table, candidate, logged)
+		return connection.claims.rowids.ChooseForTransaction(table, candidate, logged)
 	}
 	return connection
 }

@@ -21,6 +21,7 @@ func (t *Transaction) Run(ctx context.Context, statement *query.Statement, resul
 		return err
 	}
 	defer t.unlockAfterCall()
+	t.claims.owner.Timeout = statement.LockTimeout
 	outcome, err := t.runLocked(statement, results)
 	for errors.Is(err, errOutdated) { // Each repetition has locked a further row.
 		if err := t.moveToLatestVersionLocked(); err != nil {

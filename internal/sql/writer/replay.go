@@ -6,6 +6,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"quorate/internal/query"
+	"quorate/internal/sql/rowid"
 	"quorate/internal/sql/session"
 )
 
@@ -100,5 +101,17 @@ func (d *Digester) ReplayTransaction(connection *session.Session, command *Comma
 
 // chooseRowid implements session.Config.ChooseRowid.
 func (e *executor) chooseRowid(table string, candidate, logged int64) int64 {
-	return e.database.Rowids.ChooseForWriter(table, candidate, logged, e.sealedSequence)
+	return e.database.Rowids.ChooseForWriter(e.getWriteID(), table, candidate, logged, e.sealedSequence)
+}
+
+func (e *executor) recordExplicitRowid(table string, inserted int64) {
+	e.database.Rowids.RecordExplicitRowid(e.getWriteID(), table, inserted, e.sealedSequence)
+}
+
+// getWriteID returns the zero value during the commit of a group, when virtual tables flush their rows.
+func (e *executor) getWriteID() rowid.WriteID {
+	if e.running.write == nil {
+		return rowid.WriteID{}
+	}
+	return e.running.write.command.Environment.Seed
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"quorate/internal/platform/scheduling"
 	"quorate/internal/query"
@@ -22,6 +23,9 @@ type lockAttempt struct {
 	owner *rowlock.Owner
 	// keys holds the rows that the write had changed when it failed with errRowLocked.
 	keys []rowlock.Key
+	// timer calls cancelWait once the write has waited for a TableLock for its lock timeout. Both are nil without one.
+	timer      *time.Timer
+	cancelWait func()
 }
 
 // ownerWithoutLocks stands for every request that has not waited. It is never changed.
@@ -35,7 +39,7 @@ func (w *Writer) submitWithRowLocks(ctx context.Context, submitted *write, comma
 		owner = &ownerWithoutLocks
 	}
 	submitted.locks.owner = owner
-	result, err := w.queue.submit(ctx, submitted)
+	result, err := w.submitWithLockTimeout(ctx, submitted)
 	if !errors.Is(err, errRowLocked) {
 		return result, err
 	}
@@ -52,7 +56,23 @@ func (w *Writer) submitWithRowLocks(ctx context.Context, submitted *write, comma
 		if attempt < maxLockedAttempts {
 			submitted.locks.owner = owner
 		}
-		result, err = w.queue.submit(ctx, submitted)
+		result, err = w.submitWithLockTimeout(ctx, submitted)
+	}
+	return result, err
+}
+
+// submitWithLockTimeout applies the lock timeout of a write to its waits for a TableLock.
+func (w *Writer) submitWithLockTimeout(ctx context.Context, submitted *write) (Result, error) {
+	timeout := submitted.command.Request.GetLockTimeout()
+	if timeout == 0 {
+		return w.queue.submit(ctx, submitted)
+	}
+	waitContext, cancelWait := context.WithCancel(scheduling.Detach(ctx))
+	defer cancelWait()
+	submitted.locks.cancelWait = cancelWait
+	result, err := w.queue.submit(waitContext, submitted)
+	if query.GetClass(err) == query.ClassCanceled && waitContext.Err() != nil && ctx.Err() == nil {
+		err = rowlock.NewTimeoutError(timeout, rowlock.ModeWrite)
 	}
 	return result, err
 }
@@ -63,6 +83,7 @@ func (w *Writer) waitForRows(ctx context.Context, owner *rowlock.Owner, blocked 
 		ctx, cancel = context.WithTimeout(ctx, timeout)
 		defer cancel()
 	}
+	owner.Timeout = blocked.command.Request.GetLockTimeout()
 	_, err := w.database.LockRows(ctx, owner, blocked.locks.keys, rowlock.ModeWrite)
 	return err
 }

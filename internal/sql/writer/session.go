@@ -58,6 +58,7 @@ func (e *executor) openSession() (err error) {
 	if err != nil {
 		return err
 	}
+	e.session.ObserveExplicitRowids(e.recordExplicitRowid)
 	if e.observer.isActive() {
 		e.session.AddRowObserver(e.observer.observeRow)
 		e.session.SetActionObserver(e.observer.observeAction)

@@ -70,10 +70,18 @@ func (e *executor) blockWrite() {
 	e.observer.violatedLock.waitingSince.CompareAndSwap(0, int64(timeutil.ReadMonotonicClock()))
 	blocked := e.popWrite()
 	e.blocked = append(e.blocked, blocked)
+	if timeout := blocked.command.Request.GetLockTimeout(); timeout > 0 && blocked.locks.cancelWait != nil {
+		blocked.locks.timer = time.AfterFunc(timeout, blocked.locks.cancelWait)
+	}
 	e.queue.countWaitingWrite()
 	blocked.phase.Store(phaseQueued)
 }
 
 func (e *executor) resumeBlockedWrites() {
+	for _, resumed := range e.blocked {
+		if timer := resumed.locks.timer; timer != nil {
+			timer.Stop()
+		}
+	}
 	e.taken, e.blocked = append(e.taken, e.blocked...), nil
 }

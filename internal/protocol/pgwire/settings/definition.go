@@ -21,6 +21,7 @@ const (
 	BlockingTimeout            = "quorate.blocking_timeout"
 	batched                    = "quorate.batched"
 	idleSessionTimeout         = "idle_session_timeout"
+	lockTimeout                = "lock_timeout"
 	statementTimeout           = "statement_timeout"
 	idleTransactionTimeout     = "idle_in_transaction_session_timeout"
 	timeZone                   = "timezone"
@@ -42,6 +43,7 @@ type definition struct {
 var definitions = map[string]definition{
 	DefaultTransactionReadOnly: {DefaultTransactionReadOnly, "off", normalizeBool},
 	TransactionReadOnly:        {"", "", normalizeBool},
+	lockTimeout:                {"", "0", normalizeDuration},
 	statementTimeout:           {"", "0", normalizeDuration},
 	idleTransactionTimeout:     {"", "0", normalizeDuration},
 	idleSessionTimeout:         {"", "0", normalizeDuration},
@@ -74,7 +76,6 @@ var definitions = map[string]definition{
 	"synchronous_commit":            {"", "on", replaceValue("on")},
 
 	// Drivers and tools set these, and they have nothing to act on.
-	"lock_timeout":          {"", "0", normalizeDuration},
 	"escape_string_warning": {"", "on", normalizeBool},
 	"jit":                   {"", "off", normalizeBool},
 }

@@ -25,7 +25,7 @@ type Snapshot struct {
 	// IsReadOnly reports whether the client made the transaction read-only.
 	IsReadOnly bool
 	// These timeouts are 0 if the client set none.
-	StatementTimeout, IdleTransactionTimeout, IdleSessionTimeout time.Duration
+	StatementTimeout, LockTimeout, IdleTransactionTimeout, IdleSessionTimeout time.Duration
 	// BlockingTimeout and IsBatched have the meanings of the fields of query.Request.
 	BlockingTimeout time.Duration
 	IsBatched       bool
@@ -44,6 +44,7 @@ func newSnapshot(sessionValues, localValues map[string]string) *Snapshot {
 	}
 	s.IsReadOnly = cmp.Or(getValue(TransactionReadOnly), getValue(DefaultTransactionReadOnly)) == "on"
 	s.StatementTimeout = parseDuration(getValue(statementTimeout))
+	s.LockTimeout = parseDuration(getValue(lockTimeout))
 	s.IdleTransactionTimeout = parseDuration(getValue(idleTransactionTimeout))
 	s.IdleSessionTimeout = parseDuration(getValue(idleSessionTimeout))
 	s.BlockingTimeout = parseBlockingTimeout(getValue(BlockingTimeout))

@@ -1,0 +1,97 @@
+package rowid
+
+import "math"
+
+// maxExplicitRangeCount bounds sequence.explicit. Beyond it the set also covers rowids that were not used.
+const maxExplicitRangeCount = 256
+
+// WriteID identifies a write in all its runs.
+type WriteID [16]byte
+
+// sequence is the state of one table.
+type sequence struct {
+	table string
+	// maxReserved is the greatest rowid that was reserved since reservationCount was last 0.
+	maxReserved      int64
+	reservationCount int
+	// maxInserted is the greatest generated rowid that the table can hold, while reservationCount is positive.
+	maxInserted int64
+	// maxRevoked is the greatest reserved rowid that a write which the allocator did not see may have used.
+	maxRevoked int64
+
+	// maxWritten is the greatest rowid in the table after the last write that generated one, and explicit
+	// holds the rowids that statements have supplied. Only the versions up to writtenAfterSequence lack them.
+	maxWritten           int64
+	explicit             rangeSet
+	writtenAfterSequence uint64
+
+	// repeated holds the reserved rowids that the write repeaterID has inserted.
+	repeaterID WriteID
+	repeated   rangeSet
+}
+
+// addReservation counts a reservation on a copy of the version with versionSequence, in which SQLite
+// generates candidate.
+func (s *sequence) addReservation(versionSequence uint64, candidate int64) {
+	if s.reservationCount == 0 && versionSequence > s.writtenAfterSequence {
+		// The rowids from candidate on were rolled back or may be reused, so an emptied table starts from 1.
+		s.maxWritten, s.explicit = max(s.maxWritten, min(s.explicit.getMaxRowid(), candidate-1)), nil
+	}
+	if s.reservationCount == 0 {
+		s.maxInserted = candidate - 1
+		if versionSequence <= s.writtenAfterSequence {
+			s.maxInserted = max(s.maxInserted, s.maxWritten)
+		}
+	}
+	s.reservationCount++
+}
+
+// reserveRowid returns the least rowid from candidate on that no other write has reserved or used.
+func (s *sequence) reserveRowid(candidate int64) int64 {
+	if s.maxReserved < math.MaxInt64 {
+		candidate = s.explicit.skipMembers(max(s.maxReserved+1, candidate))
+		s.maxReserved = candidate
+	}
+	return candidate
+}
+
+// chooseForWrite implements Allocator.ChooseForWriter.
+func (s *sequence) chooseForWrite(writeID WriteID, candidate, logged int64) int64 {
+	chosen := candidate
+	if s.acceptReservedRowid(writeID, logged, candidate) {
+		chosen = logged
+	} else if s.reservationCount > 0 {
+		chosen = s.reserveRowid(candidate)
+	}
+	s.maxInserted = max(s.maxInserted, chosen, candidate) // AUTOINCREMENT counts a candidate that was replaced.
+	return chosen
+}
+
+// acceptReservedRowid reports whether the write writeID may insert rowid, which it has reserved. Otherwise
+// another row may have had that key, which AUTOINCREMENT forbids. candidate is SQLite's choice.
+func (s *sequence) acceptReservedRowid(writeID WriteID, rowid, candidate int64) bool {
+	// A rename, a restore or an edit of sqlite_sequence advances the table without an insert.
+	if candidate-1 > max(s.maxInserted, s.explicit.getMaxRowid()) {
+		s.maxRevoked = s.maxReserved
+	}
+	if rowid <= s.maxRevoked || s.explicit.containsRowid(rowid) {
+		return false
+	}
+	if s.repeaterID != writeID {
+		s.repeaterID, s.repeated = writeID, s.repeated[:0]
+	}
+	s.repeated.addRowid(rowid)
+	return true
+}
+
+func (s *sequence) addExplicitRowid(rowid int64) {
+	s.explicit.addRowid(rowid)
+	if len(s.explicit) <= maxExplicitRangeCount {
+		return
+	}
+	if s.explicit[1].first > s.maxReserved && s.reservationCount > 0 { // The first gap may hold the reservations.
+		s.explicit.fillGapAfter(1)
+	} else {
+		s.explicit.fillGapAfter(0)
+	}
+}
