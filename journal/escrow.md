@@ -31,3 +31,7 @@ The first test on real processes failed although every simulation passed: the no
 ## Zones
 
 A zone is a field of the view's rows (view format 2), so that the status knows the zone of a dead member. It affects only policy. Preferring the emptiest zone at a takeover was not enough: after a zone outage the returning nodes are standbys, and 2-2-1 stays 3-2-0. A slot therefore moves back, but only at full strength, only out of a zone whose loss would cost the quorum, and only to a zone with two voters fewer, so that two zones cause no loop.
+
+## A state machine of its own
+
+The escrow was 15 methods of `raft.Core`, although its messages have no term. It is now package `escrow`, which `replica` composes, and it reaches the core through `raft.Endpoint`. The wire types stay in `raft` beside their codec. The seal of this entry is now a *shutdown record*, because a sealed version is something else; the file keeps the name `seal`.

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quorate/api"
+	"quorate/internal/consensus/escrow"
 	"quorate/internal/consensus/identity"
 	"quorate/internal/consensus/membership"
 	"quorate/internal/consensus/raft"
@@ -158,10 +159,9 @@ func (n *Node) connectComponents(peerListener net.Listener) error {
 	core, err := replica.New(replica.Config{Config: raft.Config{
 		Self: n.self, Join: n.config.Join, BootstrapExpect: n.config.BootstrapExpect,
 		Restored: n.identity.Restored, Log: log, PrefetchEntries: log.PrefetchEntries,
-		Witness: n.identity, Seal: n.identity.PendingSeal(),
 		Random: rand.New(rand.NewChaCha8(seed)), Now: time.Now(),
 		ElectionTimeout: n.config.ElectionTimeout, HeartbeatInterval: n.config.ElectionTimeout / 10,
-	}})
+	}, Escrow: escrow.Config{Witness: n.identity, ShutdownRecord: n.identity.PendingShutdownRecord()}})
 	if err != nil {
 		return err
 	}

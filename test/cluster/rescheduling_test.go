@@ -32,7 +32,7 @@ func TestVoterIsRescheduledDuringZoneOutageAndItsImageIsNotTrusted(t *testing.T)
 	f.insertRows(3)
 
 	require.NoError(t, moved.Terminate(f.ctx))
-	sealedImage, err := moved.TakeImage()
+	escrowedImage, err := moved.TakeImage()
 	require.NoError(t, err)
 	require.NoError(t, moved.MoveToNewHost())
 	f.startNodes(moved)
@@ -42,7 +42,7 @@ func TestVoterIsRescheduledDuringZoneOutageAndItsImageIsNotTrusted(t *testing.T)
 	}
 
 	require.NoError(t, moved.MoveToNewHost())
-	require.NoError(t, moved.RestoreImage(sealedImage))
+	require.NoError(t, moved.RestoreImage(escrowedImage))
 	f.startNodes(moved)
 	f.expectNoService(f.Nodes()[2:])
 	f.startNodes(f.Nodes()...)

@@ -19,9 +19,9 @@ const (
 	ContinuityContinued ContinuityResult = "continued"
 	// ContinuityExtended: nothing proves or disproves a loss. The process appends a new incarnation.
 	ContinuityExtended ContinuityResult = "extended"
-	// ContinuitySealed: only witnesses can prove that the disk lost nothing. The process writes nothing, runs
+	// ContinuityEscrowed: only witnesses can prove that the disk lost nothing. The process writes nothing, runs
 	// under a temporary incarnation and asks them.
-	ContinuitySealed ContinuityResult = "sealed"
+	ContinuityEscrowed ContinuityResult = "escrowed"
 	// ContinuityErased: the disk lost state. The process starts a new lineage and keeps what is readable.
 	ContinuityErased ContinuityResult = "erased"
 )
@@ -89,8 +89,8 @@ func (d diskState) evaluateToken(token *tokenFile, isEvicted bool, bootHash uint
 		return newDecision(ContinuityExtended, "the continuity token is at group %d, before the newest log segment", expected.Sequence)
 	case hash != expected.Hash:
 		return newDecision(ContinuityErased, "the disk has another history than the continuity token at group %d", expected.Sequence)
-	case token.state.isSealed && !mutation.IsEnabled(mutation.TrustSealedToken):
-		return decision{ContinuityExtended, "the continuity token is sealed, and the witnesses did not confirm this disk"}
+	case token.state.isEscrowed && !mutation.IsEnabled(mutation.TrustEscrowedToken):
+		return decision{ContinuityExtended, "the continuity token is escrowed, and the witnesses did not confirm this disk"}
 	}
 	return decision{ContinuityContinued, "the disk contains the continuity token's state"}
 }

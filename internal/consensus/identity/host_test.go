@@ -61,7 +61,7 @@ func (h *host) restartProcess(expected ContinuityResult) {
 	current := h.store.Lineage[len(h.store.Lineage)-1]
 	expectedLineage := membership.Lineage{current}
 	switch {
-	case expected == ContinuityContinued || expected == ContinuitySealed:
+	case expected == ContinuityContinued || expected == ContinuityEscrowed:
 		expectedLineage = inspection.Lineage
 	case slices.Contains(inspection.Lineage, current):
 		h.t.Fatalf("verdict %s reused incarnation %s", expected, current)

@@ -75,13 +75,13 @@ func (s *Store) recoverState(forced decision) error {
 	}
 	result = cmp.Or(forced, result)
 	if result.verdict == ContinuityExtended && s.HasToken {
-		s.pendingSeal, err = s.findSeal(disk)
+		s.pendingShutdownRecord, err = s.findShutdownRecord(disk)
 		if err != nil {
-			return fmt.Errorf("read the seal: %w", err)
+			return fmt.Errorf("read the shutdown record: %w", err)
 		}
 	}
-	if s.pendingSeal != nil {
-		result = decision{ContinuitySealed, "the node sealed its disk when it stopped, because the quorum depended on it"}
+	if s.pendingShutdownRecord != nil {
+		result = decision{ContinuityEscrowed, "the node wrote a shutdown record when it stopped, because the quorum depended on it"}
 	}
 	s.Continuity, s.Reason = result.verdict, result.reason
 	if s.Continuity == ContinuityErased {
@@ -145,7 +145,7 @@ func (s *Store) checkContinuity(disk diskState) (result decision, err error) {
 
 func (s *Store) establishLineage(disk diskState) error {
 	switch s.Continuity {
-	case ContinuityContinued, ContinuitySealed:
+	case ContinuityContinued, ContinuityEscrowed:
 		s.Lineage = disk.record.lineage
 		if disk.isLineageShortened {
 			return s.writeRecord(*disk.record)
@@ -193,15 +193,15 @@ func (s *Store) issueToken() (err error) {
 			}
 		}
 	}
-	if s.pendingSeal == nil {
+	if s.pendingShutdownRecord == nil {
 		return s.token.writeBothSlots()
 	}
 	if s.token.isEmpty {
-		// A seal written first would leave two zeroed slots, which the next start would read as damage.
-		s.token.state.isSealed = true
+		// A shutdown record written first would leave two zeroed slots, which the next start would read as damage.
+		s.token.state.isEscrowed = true
 		if err := s.token.writeBothSlots(); err != nil {
 			return err
 		}
 	}
-	return s.token.writeSeal(s.pendingSeal)
+	return s.token.writeShutdownRecord(s.pendingShutdownRecord)
 }

@@ -65,10 +65,10 @@ type Store struct {
 	// PreviousClusterID is the cluster of this name that last used RuntimeDirectory, or zero.
 	PreviousClusterID membership.ClusterID
 
-	config      Config
-	lock        filesystem.File
-	log         *raftlog.Log
-	pendingSeal *sealRecord // nil unless ContinuityResult is ContinuitySealed.
+	config                Config
+	lock                  filesystem.File
+	log                   *raftlog.Log
+	pendingShutdownRecord *storedShutdownRecord // nil unless ContinuityResult is ContinuityEscrowed.
 
 	mutex     sync.Mutex // Guards the fields below.
 	token     *tokenFile // nil unless HasToken.
@@ -76,11 +76,11 @@ type Store struct {
 	clusterID membership.ClusterID // Of the last durable hard state.
 }
 
-// ProcessLineage returns the lineage under which the process appears to its peers. Until a seal is
+// ProcessLineage returns the lineage under which the process appears to its peers. Until a shutdown record is
 // redeemed, it holds only the nonce of the redemption, which matches no row of any view.
 func (s *Store) ProcessLineage() membership.Lineage {
-	if s.pendingSeal != nil {
-		return membership.Lineage{s.pendingSeal.nonce}
+	if s.pendingShutdownRecord != nil {
+		return membership.Lineage{s.pendingShutdownRecord.nonce}
 	}
 	return s.Lineage
 }
@@ -88,8 +88,8 @@ func (s *Store) ProcessLineage() membership.Lineage {
 // Persist makes writes durable as one atomic group, and then updates the token. Messages that depend on
 // them may be sent only after it succeeds. After an error the process must stop using the store.
 func (s *Store) Persist(writes []raft.Write) error {
-	if s.isSealed() {
-		return ErrSealed
+	if s.isEscrowed() {
+		return ErrEscrowed
 	}
 	if err := s.log.Persist(writes); err != nil {
 		return err

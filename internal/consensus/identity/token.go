@@ -15,9 +15,9 @@ import (
 // These constants are persisted and cannot change.
 const (
 	tokenMagic = "QRTTKN\r\n"
-	// sealedTokenMagic replaces tokenMagic, so that a release without seals rejects the slot.
-	sealedTokenMagic = "QRTTKS\r\n"
-	slotSize         = len(tokenMagic) + 1 + 16 + 4*8 + codec.ChecksumSize
+	// escrowedTokenMagic replaces tokenMagic, so that a release without shutdown records rejects the slot.
+	escrowedTokenMagic = "QRTTKS\r\n"
+	slotSize           = len(tokenMagic) + 1 + 16 + 4*8 + codec.ChecksumSize
 )
 
 // tokenState is the content of one token slot.
@@ -28,14 +28,14 @@ type tokenState struct {
 	bootHash    uint64
 	// startNumber orders the process starts of one node ID on this host.
 	startNumber uint64
-	// isSealed says that the incarnation may have continued elsewhere. The token still reveals a rollback.
-	isSealed bool
+	// isEscrowed says that the incarnation may have continued elsewhere. The token still reveals a rollback.
+	isEscrowed bool
 }
 
 func (t tokenState) appendTo(buffer []byte) []byte {
 	magic := tokenMagic
-	if t.isSealed {
-		magic = sealedTokenMagic
+	if t.isEscrowed {
+		magic = escrowedTokenMagic
 	}
 	buffer = append(append(append(buffer, magic...), formatVersion), t.incarnation[:]...)
 	for _, value := range [...]uint64{t.position.Sequence, t.position.Hash, t.bootHash, t.startNumber} {
@@ -45,15 +45,15 @@ func (t tokenState) appendTo(buffer []byte) []byte {
 }
 
 func decodeSlot(slot *[slotSize]byte) (tokenState, error) {
-	reader, err := openEnvelope(slot[:], sealedTokenMagic)
-	isSealed := !errors.Is(err, errInvalidChecksum)
-	if !isSealed {
+	reader, err := openEnvelope(slot[:], escrowedTokenMagic)
+	isEscrowed := !errors.Is(err, errInvalidChecksum)
+	if !isEscrowed {
 		reader, err = openEnvelope(slot[:], tokenMagic)
 	}
 	if err != nil {
 		return tokenState{}, err
 	}
-	state := tokenState{incarnation: membership.ReadIdentifier(&reader), isSealed: isSealed}
+	state := tokenState{incarnation: membership.ReadIdentifier(&reader), isEscrowed: isEscrowed}
 	for _, field := range [...]*uint64{&state.position.Sequence, &state.position.Hash, &state.bootHash, &state.startNumber} {
 		*field = binary.LittleEndian.Uint64(reader.ReadFixed(8))
 	}

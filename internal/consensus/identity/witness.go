@@ -28,8 +28,8 @@ const (
 const maxGrantCount = 1024
 
 type grant struct {
-	sealID   raft.SealID
-	redeemer membership.Incarnation
+	shutdownID raft.ShutdownID
+	redeemer   membership.Incarnation
 }
 
 // witnessRecord belongs to one node ID on one boot of one host. Invariant: grants holds every grant that
@@ -43,7 +43,7 @@ func (r *witnessRecord) encode(bootHash uint64) []byte {
 	buffer := codec.AppendUint(append([]byte(witnessMagic), formatVersion), bootHash)
 	buffer = codec.AppendUint(append(buffer, r.id[:]...), uint64(len(r.grants)))
 	for _, granted := range r.grants {
-		buffer = append(append(buffer, granted.sealID[:]...), granted.redeemer[:]...)
+		buffer = append(append(buffer, granted.shutdownID[:]...), granted.redeemer[:]...)
 	}
 	return codec.AppendChecksum(buffer)
 }
@@ -105,18 +105,18 @@ func (s *Store) GetWitnessID() (raft.WitnessID, error) {
 	return record.id, err
 }
 
-// GrantSeal implements raft.Witness.
-func (s *Store) GrantSeal(seal *raft.Seal, redeemer membership.Incarnation) (raft.WitnessID, error) {
+// GrantShutdownRecord implements raft.Witness.
+func (s *Store) GrantShutdownRecord(shutdown *raft.ShutdownRecord, redeemer membership.Incarnation) (raft.WitnessID, error) {
 	record, err := s.updateWitnessRecord(func(record *witnessRecord) (bool, error) {
-		isWitness := slices.Contains(seal.Witnesses, record.id) || mutation.IsEnabled(mutation.GrantUnderAnyWitnessID)
-		isGranted := slices.ContainsFunc(record.grants, func(granted grant) bool { return granted.sealID == seal.ID })
-		if !isWitness || isGranted && !mutation.IsEnabled(mutation.GrantSealRepeatedly) {
+		isWitness := slices.Contains(shutdown.Witnesses, record.id) || mutation.IsEnabled(mutation.GrantUnderAnyWitnessID)
+		isGranted := slices.ContainsFunc(record.grants, func(granted grant) bool { return granted.shutdownID == shutdown.ID })
+		if !isWitness || isGranted && !mutation.IsEnabled(mutation.GrantShutdownRecordRepeatedly) {
 			return false, nil
 		}
-		record.grants = append(record.grants, grant{seal.ID, redeemer})
+		record.grants = append(record.grants, grant{shutdown.ID, redeemer})
 		return true, nil
 	})
-	if !slices.Contains(record.grants, grant{seal.ID, redeemer}) {
+	if !slices.Contains(record.grants, grant{shutdown.ID, redeemer}) {
 		return raft.WitnessID{}, err
 	}
 	return record.id, nil

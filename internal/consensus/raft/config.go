@@ -23,10 +23,6 @@ type Config struct {
 	BootstrapExpect int
 	Restored        Restored
 	Log             LogReader
-	// Witness, if it is not nil, lets this process be a witness of seals.
-	Witness Witness
-	// Seal, if it is not nil, restricts the process to its redemption. Self then has the nonce as its incarnation.
-	Seal *Seal
 	// PrefetchEntries, if set, starts a read of Log in the background and reports whether the same
 	// call of ReadEntries would now return without waiting. The leader skips a peer until it does.
 	PrefetchEntries func(first, last Index, maxBytes int) (isReady bool)

@@ -41,6 +41,13 @@ func (c *Core) addContact(address string, isSender bool) {
 	}
 }
 
+func (c *Core) addContacts(message *Message) {
+	c.addContact(message.From.Addresses.Peer, true)
+	for _, address := range message.Referrals {
+		c.addContact(address, false)
+	}
+}
+
 func (c *Core) expireContacts() {
 	oldest := c.now - c.config.contactTimeout()
 	c.contacts = slices.DeleteFunc(c.contacts, func(known contact) bool { return known.mentionedAt < oldest })

@@ -61,11 +61,8 @@ type Core struct {
 	campaign   campaign
 	leadership leadership
 	contacts   contactList
-	// departure is nil until StartDeparture.
-	departure  *departure
-	redemption redemption
-	// announcedAt has the slot holders whose last message announced their graceful stop.
-	announcedAt map[membership.NodeID]time.Duration
+	// Endpoint.Withdraw sets isWithdrawn and isReadOnly.
+	isWithdrawn, isReadOnly bool
 
 	// The following fields outlive a leader change.
 	memberStatus   MemberStatus
@@ -103,7 +100,7 @@ func NewCore(config Config) (*Core, error) {
 	return &Core{
 		config: config, self: config.Self, incarnation: config.Self.Incarnation(), now: time.Hour, wallTime: config.Now,
 		hardState: config.Restored.HardState, log: log, isDatabaseUsable: true, round: Round(config.Random.Uint32()),
-		announcedAt: map[membership.NodeID]time.Duration{}, reads: newReadState(&config),
+		reads: newReadState(&config),
 	}, nil
 }
 
@@ -126,11 +123,7 @@ func (c *Core) Tick(now time.Time) {
 	c.observeApplyLag()
 	c.monitorLeader()
 	switch {
-	case c.err != nil:
-	case c.departure != nil:
-		c.tickDeparture()
-	case c.config.Seal != nil:
-		c.tickRedemption()
+	case c.err != nil || c.isWithdrawn:
 	case c.role == roleLeader:
 		c.tickLeader()
 	case c.findTrustedLeader() != nil:
@@ -149,17 +142,9 @@ func (c *Core) Step(message *Message) {
 	if c.err != nil || !c.admitMessage(message) {
 		return
 	}
-	if message.Kind.isEscrow() {
-		c.handleEscrowMessage(message)
-		return
-	}
-	if c.isWithdrawn() {
+	if c.isWithdrawn {
 		c.addContact(message.From.Addresses.Peer, true)
 		return
-	}
-	// An append may arrive after the announcement, which travels on another connection.
-	if !message.IsBulk() {
-		delete(c.announcedAt, message.From.NodeID)
 	}
 	if message.Term > c.hardState.Term && message.Kind != MessageProbe {
 		c.enterTerm(message.Term)

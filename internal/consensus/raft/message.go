@@ -32,7 +32,7 @@ const (
 	// MessageDeparture announces a graceful stop and asks for the recipient's witness ID.
 	MessageDeparture
 	MessageDepartureReply
-	// MessageRedeem asks for the grant of a seal whose log ends at Last.
+	// MessageRedeem asks for the grant of a shutdown record whose log ends at Last.
 	MessageRedeem
 	MessageRedeemReply
 	// MessageReadRequest asks the leader for a read index.
@@ -41,8 +41,8 @@ const (
 	messageKindCount
 )
 
-// isEscrow reports whether messages of kind k have Message.Escrow.
-func (k MessageKind) isEscrow() bool { return k >= MessageDeparture && k <= MessageRedeemReply }
+// IsEscrow reports whether messages of kind k have Message.Escrow.
+func (k MessageKind) IsEscrow() bool { return k >= MessageDeparture && k <= MessageRedeemReply }
 
 // isForAnyIncarnation reports whether messages of kind k go to whichever process has an address.
 func (k MessageKind) isForAnyIncarnation() bool {

@@ -71,7 +71,7 @@ func AppendMessage(buffer []byte, message *Message) []byte {
 		buffer = codec.AppendUint(buffer, uint64(entry.Kind))
 		buffer = codec.AppendBytes(buffer, entry.Data)
 	}
-	if message.Kind.isEscrow() {
+	if message.Kind.IsEscrow() {
 		buffer = appendEscrowFields(buffer, message.Escrow)
 	}
 	return buffer
@@ -104,7 +104,7 @@ func DecodeMessage(data []byte) (Message, error) {
 		*fields.addresses = append(*fields.addresses, reader.ReadString())
 	}
 	message.Entries = readEntries(&reader, message.Previous, message.Term)
-	if message.Kind.isEscrow() {
+	if message.Kind.IsEscrow() {
 		message.Escrow = readEscrowFields(&reader)
 	}
 	if err := reader.Finish(); err != nil {

@@ -21,8 +21,8 @@ func newExampleMessage() Message {
 		Referrals: []string{"a1", "a2"}, Route: "a3", BootstrapDigest: 16, Kind: MessageRedeem, MemberStatus: MemberStatusRemoved,
 		IsClusterCommitted: true, IsGranted: true, CannotLead: true, IsEstablished: true,
 		Escrow: &EscrowFields{
-			Seal:    Seal{ID: SealID{17}, Incarnation: membership.Incarnation{18}, Witnesses: []WitnessID{{19}}},
-			Witness: WitnessID{20}, SlotHolders: []membership.NodeID{"n1"},
+			ShutdownRecord: ShutdownRecord{ID: ShutdownID{17}, Incarnation: membership.Incarnation{18}, Witnesses: []WitnessID{{19}}},
+			Witness:        WitnessID{20}, SlotHolders: []membership.NodeID{"n1"},
 		},
 	}
 }

@@ -66,17 +66,19 @@ func (c *Core) sendTo(process *membership.Process, message Message) {
 	c.sendToAddress(process.Addresses.Peer, &message)
 }
 
-func (c *Core) sendToAddress(address string, message *Message) {
-	message.From, message.Term = c.self, c.hardState.Term
+func (c *Core) identifySender(message *Message) {
+	message.From = c.self
 	message.ClusterID, message.IsClusterCommitted = c.hardState.ClusterID, c.isClusterCommitted()
 	if !message.IsClusterCommitted {
 		message.ClusterID = c.log.latestView().ClusterID
 	}
-	if message.Kind.isEscrow() {
-		message.Term = 0
-	}
+}
+
+func (c *Core) sendToAddress(address string, message *Message) {
+	c.identifySender(message)
+	message.Term = c.hardState.Term
 	switch {
-	case c.outbox.isHardStateDurable() || message.Kind.isEscrow():
+	case c.outbox.isHardStateDurable():
 		c.outbox.ready = append(c.outbox.ready, Envelope{Address: address, Message: *message})
 	case len(c.outbox.held) < maxHeldMessageCount:
 		c.outbox.held = append(c.outbox.held, heldEnvelope{c.outbox.requiredSequence, Envelope{Address: address, Message: *message}})

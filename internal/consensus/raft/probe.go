@@ -82,10 +82,7 @@ func (c *Core) handleProbeReply(message *Message) {
 	if c.role != roleProber || message.Round != c.round {
 		return
 	}
-	c.addContact(message.From.Addresses.Peer, true)
-	for _, address := range message.Referrals {
-		c.addContact(address, false)
-	}
+	c.addContacts(message)
 	if message.HasLeader && c.follower.leader == nil {
 		c.recordContactFailure()
 	}

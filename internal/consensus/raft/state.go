@@ -136,9 +136,6 @@ func (c *Core) isSlotHolderFallingBehind() bool {
 // Diagnosis holds what a process knows about why it has no leader or cannot serve.
 type Diagnosis struct {
 	IsDatabaseUsable, CanBootstrap bool
-	// IsRedeeming says that the process waits for witnesses, and SilentIDs which slot holders do not answer it.
-	IsRedeeming bool
-	SilentIDs   []string
 	// Answers are the replies to a recent probe, the process's own first. There are none until the
 	// peers have had time to reply.
 	Answers []Answer
@@ -155,6 +152,6 @@ func (c *Core) Diagnosis() Diagnosis {
 		MissingJoinAddresses: slices.DeleteFunc(slices.Clone(c.config.Join), func(address string) bool {
 			return c.findJoinProcess(address) != nil
 		}),
-		ForeignProcess: c.foreignProcess, IsRedeeming: c.config.Seal != nil, SilentIDs: c.redemption.silentIDs,
+		ForeignProcess: c.foreignProcess,
 	}
 }

@@ -53,7 +53,7 @@ func (q *writeQueue) limitDurableIndex(index Index) {
 // earlier batches, and then passes the returned sequence to ReportDurable.
 func (c *Core) TakeWrites(buffer []Write) ([]Write, uint64) {
 	queue := &c.log.writes
-	if len(queue.pending) > 0 && c.err == nil && c.config.Seal == nil {
+	if len(queue.pending) > 0 && c.err == nil && !c.isReadOnly {
 		queue.pending[len(queue.pending)-1].Commit = c.log.commit
 		buffer = append(buffer, queue.pending...)
 		clear(queue.pending)

@@ -23,7 +23,7 @@ const (
 	PhaseNoQuorum      = "no quorum"
 )
 
-func explainState(self *membership.Process, state raft.State, diagnosis raft.Diagnosis) (phase, explanation string) {
+func explainState(self *membership.Process, state raft.State, diagnosis raft.Diagnosis, silentIDs []string) (phase, explanation string) {
 	switch {
 	case state.MemberStatus == raft.MemberStatusRemoved || state.Leader == nil && state.CommittedView.IsRemoved(self.NodeID):
 		return PhaseRemoved, fmt.Sprintf("Node %[1]s was removed from the cluster. Stop this process, or run `quorate member readmit %[1]s`.", self.NodeID)
@@ -41,7 +41,7 @@ func explainState(self *membership.Process, state raft.State, diagnosis raft.Dia
 	case state.Leader != nil:
 		return explainFollower(self, state)
 	}
-	phase, explanation = explainLeaderless(state.LatestView, diagnosis)
+	phase, explanation = explainLeaderless(state.LatestView, diagnosis, silentIDs)
 	if member := state.LatestView.Members.FindMember(self.NodeID); member != nil && !self.IsIntact(member) {
 		explanation += " This disk was rolled back or superseded, so this process does not count toward a quorum."
 	}
@@ -90,11 +90,11 @@ func explainFollower(self *membership.Process, state raft.State) (phase, explana
 		"It cannot vote until it has caught up.", leaderID, state.Applied)
 }
 
-func explainLeaderless(view *membership.View, diagnosis raft.Diagnosis) (phase, explanation string) {
-	if diagnosis.IsRedeeming && len(diagnosis.SilentIDs) > 0 {
+func explainLeaderless(view *membership.View, diagnosis raft.Diagnosis, silentIDs []string) (phase, explanation string) {
+	if len(silentIDs) > 0 {
 		return PhaseNoQuorum, fmt.Sprintf("This node stopped while the quorum depended on it. It votes again once the voters that ran then "+
 			"confirm that no copy of its disk has started, or once every node ID answers. Start or reconnect: %s. "+
-			"An empty process may stand in for a dead host.", strings.Join(diagnosis.SilentIDs, ", "))
+			"An empty process may stand in for a dead host.", strings.Join(silentIDs, ", "))
 	}
 	if view.Index > 0 && len(diagnosis.Answers) == 0 {
 		return PhaseElecting, "This node is looking for a leader."

@@ -1,11 +1,13 @@
-// Package replica joins the consensus core and the membership policy into the deterministic state
-// machine that both a real node and the simulator drive. It has no I/O, clock or goroutine.
+// Package replica joins the consensus core, the token escrow and the membership policy into the
+// deterministic state machine that both a real node and the simulator drive. It has no I/O,
+// clock or goroutine.
 package replica
 
 import (
 	"time"
 
 	"quorate/internal/consensus/autopilot"
+	"quorate/internal/consensus/escrow"
 	"quorate/internal/consensus/membership"
 	"quorate/internal/consensus/raft"
 )
@@ -14,12 +16,14 @@ import (
 type Config struct {
 	raft.Config
 	Policy autopilot.Policy
+	Escrow escrow.Config
 }
 
 // Replica is the consensus state of one process. It is not safe for concurrent use.
 type Replica struct {
 	*raft.Core
-	self *membership.Process
+	self   *membership.Process
+	escrow *escrow.Machine
 	// cluster is reused by every observation.
 	cluster autopilot.Cluster
 }
@@ -30,12 +34,32 @@ func New(config Config) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Replica{Core: core, self: config.Self, cluster: autopilot.Cluster{Policy: config.Policy.WithDefaults()}}, nil
+	return &Replica{
+		Core: core, self: config.Self, escrow: escrow.NewMachine(config.Escrow, config.Self, core),
+		cluster: autopilot.Cluster{Policy: config.Policy.WithDefaults()},
+	}, nil
+}
+
+// Step processes message. It keeps the entries' data, but not message itself.
+func (r *Replica) Step(message *raft.Message) {
+	r.escrow.Step(message)
+	if !message.Kind.IsEscrow() {
+		r.Core.Step(message)
+	}
+}
+
+// StartDeparture is escrow.Machine.StartDeparture.
+func (r *Replica) StartDeparture() { r.escrow.StartDeparture() }
+
+// DepartureResult is escrow.Machine.DepartureResult.
+func (r *Replica) DepartureResult() (witnesses []raft.WitnessID, isFinished bool) {
+	return r.escrow.DepartureResult()
 }
 
 // Tick advances the clock to now. On the leader it also starts the next automatic membership change.
 func (r *Replica) Tick(now time.Time) {
 	r.Core.Tick(now)
+	r.escrow.Tick()
 	if r.CanProposeView() {
 		if next := r.observeCluster().PlanChange(); next != nil {
 			r.ProposeView(next)

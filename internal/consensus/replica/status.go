@@ -31,7 +31,7 @@ type MemberStatus struct {
 // Status returns the current status. It needs no quorum.
 func (r *Replica) Status() Status {
 	status, diagnosis := Status{State: r.State(), FailureTolerance: -1}, r.Diagnosis()
-	status.Phase, status.Explanation = explainState(r.self, status.State, diagnosis)
+	status.Phase, status.Explanation = explainState(r.self, status.State, diagnosis, r.escrow.SilentIDs())
 	if stall := ExplainStall(&status.State); stall != "" {
 		status.Explanation = stall + " " + status.Explanation
 	}

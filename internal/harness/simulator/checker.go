@@ -76,7 +76,7 @@ func (c *checker) checkStart(started *process) *incarnationRecord {
 		}
 	}
 	// A redemption keeps its nonce across restarts, and persists nothing.
-	isRedemption := started.store.Continuity == identity.ContinuitySealed && !slices.Contains(started.store.Lineage, started.self.Incarnation())
+	isRedemption := started.store.Continuity == identity.ContinuityEscrowed && !slices.Contains(started.store.Lineage, started.self.Incarnation())
 	if record == nil || isRedemption {
 		record = &incarnationRecord{lastIndexByTerm: map[raft.Term]raft.Index{}}
 		c.incarnations[started.self.Incarnation()] = record

@@ -24,18 +24,18 @@ func withLostZone(name string, run func(s *script, a, b, c *host)) scenario {
 
 // The checker fails these scenarios if an incarnation runs twice or continues on a disk that lost a write.
 var escrowScenarios = []scenario{
-	withLostZone("crash while sealing", runCrashWhileSealing),
+	withLostZone("crash while writing the shutdown record", runCrashDuringShutdownRecord),
 	withLostZone("clone, then restart in place", runCloneThenRestart),
 	withLostZone("later image on the former host", runLaterImageOnFormerHost),
-	withLostZone("seal beside an earlier log", runSealBesideEarlierLog),
-	withLostZone("unused seal restored in place", runUnusedSealRestoredInPlace),
+	withLostZone("shutdown record beside an earlier log", runShutdownRecordBesideEarlierLog),
+	withLostZone("unused shutdown record restored in place", runUnusedShutdownRecordRestoredInPlace),
 	withLostZone("image during a redemption", runImageDuringRedemption),
-	withLostZone("earlier seal of the same state", runEarlierSealOfSameState),
+	withLostZone("earlier shutdown record of the same state", runEarlierShutdownRecordOfSameState),
 	withLostZone("replayed grants", runReplayedGrants),
 	withLostZone("concurrent clones", runConcurrentClones),
 	withLostZone("rebooted witnesses", newSecondRedemption(func(witness *host, _ volume) { witness.rebootHost() })),
 	withLostZone("restored witnesses", newSecondRedemption((*host).restoreImage)),
-	withLostZone("superseded seals", runSupersededSeals),
+	withLostZone("superseded shutdown records", runSupersededShutdownRecords),
 	withLostZone("witness without a verdict", runWitnessWithoutVerdict),
 	withLostZone("slow restart in place", runSlowRestartInPlace),
 	withLostZone("degraded power-down", runDegradedPowerDown),
@@ -140,11 +140,11 @@ func (s *script) startOnNewHosts(hosts ...*host) {
 	s.startHosts(hosts...)
 }
 
-func (s *script) takeSealedImage(sealed *host) volume {
-	sealCount := s.statistics.SealCount
-	s.stopHosts(sealed)
-	s.expectTrue(s.statistics.SealCount == sealCount+1, "%s to seal its disk", sealed)
-	return sealed.takeImage()
+func (s *script) takeEscrowedImage(escrowed *host) volume {
+	shutdownRecordCount := s.statistics.ShutdownRecordCount
+	s.stopHosts(escrowed)
+	s.expectTrue(s.statistics.ShutdownRecordCount == shutdownRecordCount+1, "%s to write a shutdown record", escrowed)
+	return escrowed.takeImage()
 }
 
 func (s *script) runClone(original *host, disk volume) *host {
@@ -157,17 +157,17 @@ func (s *script) expectContinuity(subject *host, expected identity.ContinuityRes
 	s.expectTrue(subject.process != nil && subject.process.store.Continuity == expected, "%s to run with the verdict %s", subject, expected)
 }
 
-// refuseSeal starts a sealed host under a new incarnation, and leaves its seal unused.
-func (s *script) refuseSeal(sealed *host) {
-	sealed.startProcess()
-	sealed.process.finishRedemption(false)
-	s.startHosts(sealed)
-	s.expectContinuity(sealed, identity.ContinuityExtended)
+// refuseShutdownRecord starts an escrowed host under a new incarnation, and leaves its shutdown record unused.
+func (s *script) refuseShutdownRecord(escrowed *host) {
+	escrowed.startProcess()
+	escrowed.process.finishRedemption(false)
+	s.startHosts(escrowed)
+	s.expectContinuity(escrowed, identity.ContinuityExtended)
 }
 
-func runCrashWhileSealing(s *script, _, _, c *host) {
+func runCrashDuringShutdownRecord(s *script, _, _, c *host) {
 	s.beforeEscrowWrite = func(*host) { c.tmpfs.FailFrom(1, errInjected) }
-	stopped := s.takeSealedImage(c)
+	stopped := s.takeEscrowedImage(c)
 	s.beforeEscrowWrite = nil
 	s.runClone(c, stopped)
 	s.startHosts(c)
@@ -175,13 +175,13 @@ func runCrashWhileSealing(s *script, _, _, c *host) {
 }
 
 func runCloneThenRestart(s *script, _, _, c *host) {
-	s.expectContinuity(s.runClone(c, s.takeSealedImage(c)), identity.ContinuityContinued)
+	s.expectContinuity(s.runClone(c, s.takeEscrowedImage(c)), identity.ContinuityContinued)
 	s.startHosts(c)
-	s.expectContinuity(c, identity.ContinuitySealed)
+	s.expectContinuity(c, identity.ContinuityEscrowed)
 }
 
 func runLaterImageOnFormerHost(s *script, _, _, c *host) {
-	s.takeSealedImage(c)
+	s.takeEscrowedImage(c)
 	s.startOnNewHosts(c)
 	s.commitWrites(1)
 	later := c.takeImage()
@@ -192,41 +192,41 @@ func runLaterImageOnFormerHost(s *script, _, _, c *host) {
 	s.expectContinuity(c, identity.ContinuityExtended)
 }
 
-func runSealBesideEarlierLog(s *script, _, _, c *host) {
-	const sealPath = dataDirectory + "/seal"
+func runShutdownRecordBesideEarlierLog(s *script, _, _, c *host) {
+	const shutdownRecordPath = dataDirectory + "/seal"
 	earlier := c.takeImage()
 	s.commitWrites(1)
-	seal, err := filesystem.ReadFile(s.takeSealedImage(c).files, sealPath)
-	s.expectTrue(err == nil && filesystem.ReplaceFile(earlier.files, sealPath, seal) == nil, "a copy of the seal")
+	shutdown, err := filesystem.ReadFile(s.takeEscrowedImage(c).files, shutdownRecordPath)
+	s.expectTrue(err == nil && filesystem.ReplaceFile(earlier.files, shutdownRecordPath, shutdown) == nil, "a copy of the shutdown record")
 	s.expectContinuity(s.runClone(c, earlier), identity.ContinuityExtended)
 }
 
-func runUnusedSealRestoredInPlace(s *script, _, _, c *host) {
-	sealed := s.takeSealedImage(c)
-	s.refuseSeal(c)
-	c.restoreImage(sealed)
+func runUnusedShutdownRecordRestoredInPlace(s *script, _, _, c *host) {
+	escrowed := s.takeEscrowedImage(c)
+	s.refuseShutdownRecord(c)
+	c.restoreImage(escrowed)
 	s.expectContinuity(c, identity.ContinuityErased)
 }
 
 func runImageDuringRedemption(s *script, _, _, c *host) {
-	s.takeSealedImage(c)
+	s.takeEscrowedImage(c)
 	c.startProcess()
 	s.runClone(c, c.takeImage())
 }
 
-func runEarlierSealOfSameState(s *script, _, _, c *host) {
-	first := s.takeSealedImage(c)
+func runEarlierShutdownRecordOfSameState(s *script, _, _, c *host) {
+	first := s.takeEscrowedImage(c)
 	s.startHosts(c)
-	second := s.takeSealedImage(c)
-	s.expectTrue(first.persistCount == second.persistCount, "no write between the seals")
+	second := s.takeEscrowedImage(c)
+	s.expectTrue(first.persistCount == second.persistCount, "no write between the shutdown records")
 	s.runClone(c, second)
 	c.restoreImage(first)
 }
 
 func runReplayedGrants(s *script, _, _, c *host) {
-	sealed := s.takeSealedImage(c)
+	escrowed := s.takeEscrowedImage(c)
 	grants := s.holdPackets(func(sent *packet) bool { return sent.Message.Kind == raft.MessageRedeemReply })
-	clone := s.runClone(c, sealed)
+	clone := s.runClone(c, escrowed)
 	s.interceptPacket = nil
 	s.startHosts(c)
 	s.expectContinuity(clone, identity.ContinuityContinued)
@@ -236,62 +236,62 @@ func runReplayedGrants(s *script, _, _, c *host) {
 }
 
 func runConcurrentClones(s *script, _, _, c *host) {
-	sealed := s.takeSealedImage(c)
+	escrowed := s.takeEscrowedImage(c)
 	s.networkJitter = 20 * time.Millisecond
-	c.startClone(sealed)
-	c.startClone(sealed)
+	c.startClone(escrowed)
+	c.startClone(escrowed)
 	c.startProcess()
 }
 
-// newSecondRedemption returns a script that damages both peer witnesses between two starts of one seal.
+// newSecondRedemption returns a script that damages both peer witnesses between two starts of one shutdown record.
 func newSecondRedemption(damageWitness func(witness *host, earlier volume)) func(s *script, a, b, c *host) {
 	return func(s *script, a, b, c *host) {
-		sealed, earlierA, earlierB := s.takeSealedImage(c), a.takeImage(), b.takeImage()
-		s.expectContinuity(s.runClone(c, sealed), identity.ContinuityContinued)
+		escrowed, earlierA, earlierB := s.takeEscrowedImage(c), a.takeImage(), b.takeImage()
+		s.expectContinuity(s.runClone(c, escrowed), identity.ContinuityContinued)
 		damageWitness(a, earlierA)
 		damageWitness(b, earlierB)
 		for _, witness := range s.members[:2] {
 			_, err := witness.process.store.GetWitnessID()
 			s.expectTrue(err == nil, "a witness record, but: %v", err)
 		}
-		s.runClone(c, sealed)
+		s.runClone(c, escrowed)
 	}
 }
 
-// runSupersededSeals exceeds the fault budget: it restores three unused seals after a cold start.
-func runSupersededSeals(s *script, _, _, _ *host) {
-	sealers, witnesses := s.members[:3], s.members[3:]
+// runSupersededShutdownRecords exceeds the fault budget: it restores three unused shutdown records after a cold start.
+func runSupersededShutdownRecords(s *script, _, _, _ *host) {
+	departingHosts, witnesses := s.members[:3], s.members[3:]
 	s.restoreFullStrength()
 	var images []volume
-	for _, sealer := range sealers {
-		s.connectOnly(append([]*host{sealer}, witnesses...)...)
-		images = append(images, s.takeSealedImage(sealer))
+	for _, departing := range departingHosts {
+		s.connectOnly(append([]*host{departing}, witnesses...)...)
+		images = append(images, s.takeEscrowedImage(departing))
 		s.connectOnly()
-		s.refuseSeal(sealer)
+		s.refuseShutdownRecord(departing)
 	}
 	s.restoreFullStrength()
 	s.holdPackets(func(sent *packet) bool {
 		hasWitness := slices.Contains(witnesses, sent.source) || slices.Contains(witnesses, s.findHost(sent.Address))
 		return sent.Message.Escrow == nil || !hasWitness
 	})
-	for offset, sealer := range sealers {
-		sealer.cutPower()
-		sealer.restoreImage(images[offset])
+	for offset, departing := range departingHosts {
+		departing.cutPower()
+		departing.restoreImage(images[offset])
 	}
-	s.startHosts(sealers...)
+	s.startHosts(departingHosts...)
 	s.interceptPacket = nil
-	s.connectOnly(sealers...)
-	s.expectNoService(sealers...)
+	s.connectOnly(departingHosts...)
+	s.expectNoService(departingHosts...)
 }
 
 // runWitnessWithoutVerdict makes n3 depend on a grant from n2, whose own witnesses stay silent.
 func runWitnessWithoutVerdict(s *script, a, b, c *host) {
-	s.takeSealedImage(c)
+	s.takeEscrowedImage(c)
 	s.startHosts(s.members[3])
-	s.takeSealedImage(b)
+	s.takeEscrowedImage(b)
 	s.killHosts(a, s.members[3])
 	s.startHosts(b, c)
-	s.expectContinuity(b, identity.ContinuitySealed)
+	s.expectContinuity(b, identity.ContinuityEscrowed)
 	s.expectContinuity(c, identity.ContinuityContinued)
 }
 
@@ -311,7 +311,7 @@ func runDegradedPowerDown(s *script, a, b, c *host) {
 }
 
 func runSilentWitnessWithLeader(s *script, _, b, c *host) {
-	s.takeSealedImage(c)
+	s.takeEscrowedImage(c)
 	b.killProcess()
 	s.startHosts(s.members[3:]...)
 	s.startOnNewHosts(c)
@@ -320,7 +320,7 @@ func runSilentWitnessWithLeader(s *script, _, b, c *host) {
 
 func runRemovedWitness(s *script, a, b, c *host) {
 	d, e := s.members[3], s.members[4]
-	s.takeSealedImage(c)
+	s.takeEscrowedImage(c)
 	s.startHosts(d, e)
 	s.completeRequest(requestRemoval(b))
 	b.destroyHost()
@@ -328,9 +328,9 @@ func runRemovedWitness(s *script, a, b, c *host) {
 	s.waitUntilReady(a)
 }
 
-// runLostWitnesses shows the cost of a seal: without one, n3, n4 and n5 would serve.
+// runLostWitnesses shows the cost of a shutdown record: without one, n3, n4 and n5 would serve.
 func runLostWitnesses(s *script, a, b, c *host) {
-	s.takeSealedImage(c)
+	s.takeEscrowedImage(c)
 	a.cutPower()
 	b.cutPower()
 	s.startHosts(s.members[2:]...)
@@ -347,13 +347,13 @@ func runHealthyPowerDown(s *script, _, _, _ *host) {
 	s.commitWrites(1)
 	s.restoreFullStrength()
 	s.stopHosts(s.members...)
-	s.expectTrue(s.statistics.SealCount == 0, "no seal")
+	s.expectTrue(s.statistics.ShutdownRecordCount == 0, "no shutdown record")
 }
 
 func runDrainedZone(s *script, _, _, c *host) {
 	s.stopHosts(s.members[3:]...)
 	s.runFor(61 * time.Second)
-	s.takeSealedImage(c)
+	s.takeEscrowedImage(c)
 	s.startOnNewHosts(c)
 	s.commitWrites(1)
 }
@@ -362,7 +362,7 @@ func runReschedulingWithStandby(s *script, _, b, c *host) {
 	standby := s.startNode()
 	s.restoreFullStrength()
 	b.cutPower()
-	s.takeSealedImage(c)
+	s.takeEscrowedImage(c)
 	standby.cutPower()
 	s.startOnNewHosts(c)
 	s.expectContinuity(c, identity.ContinuityContinued)

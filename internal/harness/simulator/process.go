@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"quorate/internal/consensus/escrow"
 	"quorate/internal/consensus/identity"
 	"quorate/internal/consensus/membership"
 	"quorate/internal/consensus/raft"
@@ -89,7 +90,7 @@ func (h *host) openProcess() (*process, error) {
 		NodeID: h.nodeID, Lineage: store.ProcessLineage(), Addresses: membership.Addresses{Peer: h.address, Zone: h.zone},
 	}
 	config.Restored, config.Log, config.Random, config.Now = store.Restored, store, h.cluster.random, epoch.Add(h.cluster.now)
-	config.Witness, config.Seal = store, store.PendingSeal()
+	config.Escrow = escrow.Config{Witness: store, ShutdownRecord: store.PendingShutdownRecord()}
 	config.PrefetchEntries = func(raft.Index, raft.Index, int) bool { return h.cluster.random.IntN(2) == 0 }
 	opened := &process{host: h, self: config.Self, store: store}
 	opened.replica, err = replica.New(config)
@@ -119,8 +120,8 @@ func (p *process) collectOutputs() {
 	}
 	p.executeReads()
 	p.takeCommitted()
-	if err := p.replica.Err(); errors.Is(err, raft.ErrSealRedeemed) || errors.Is(err, raft.ErrSealRefused) {
-		p.finishRedemption(errors.Is(err, raft.ErrSealRedeemed))
+	if err := p.replica.Err(); errors.Is(err, escrow.ErrRedeemed) || errors.Is(err, escrow.ErrRefused) {
+		p.finishRedemption(errors.Is(err, escrow.ErrRedeemed))
 	} else if err != nil {
 		p.exitWithError(err)
 	}

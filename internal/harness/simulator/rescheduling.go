@@ -28,7 +28,7 @@ func (h *host) stopGracefully(onStopped func()) {
 			return
 		}
 		if witnesses != nil {
-			stopping.sealDisk(witnesses)
+			stopping.writeShutdownRecord(witnesses)
 		}
 		h.killProcess()
 		onStopped()
@@ -36,11 +36,11 @@ func (h *host) stopGracefully(onStopped func()) {
 	pollDeparture()
 }
 
-func (p *process) sealDisk(witnesses []raft.WitnessID) {
+func (p *process) writeShutdownRecord(witnesses []raft.WitnessID) {
 	cluster := p.host.cluster
-	cluster.statistics.SealCount++
-	cluster.traceEvent(p.host, "seal with %d witnesses", len(witnesses))
-	p.runEscrowWrite(func() error { return p.store.Seal(witnesses) })
+	cluster.statistics.ShutdownRecordCount++
+	cluster.traceEvent(p.host, "shutdown record with %d witnesses", len(witnesses))
+	p.runEscrowWrite(func() error { return p.store.WriteShutdownRecord(witnesses) })
 }
 
 // finishRedemption stores the verdict and opens the disk again, as a node does.
@@ -48,7 +48,7 @@ func (p *process) finishRedemption(isRedeemed bool) {
 	if isRedeemed {
 		p.host.cluster.statistics.RedemptionCount++
 	}
-	p.host.cluster.traceEvent(p.host, "seal redeemed: %t", isRedeemed)
+	p.host.cluster.traceEvent(p.host, "shutdown record redeemed: %t", isRedeemed)
 	p.runEscrowWrite(func() error { return p.store.FinishRedemption(isRedeemed) })
 	p.host.killProcess()
 	p.host.scheduleStart(time.Millisecond)
@@ -87,7 +87,7 @@ func (r *randomRun) rescheduleTarget(target *host) {
 	})
 }
 
-// rescheduleLastVoter first kills every voter that the quorum can spare, so that target seals its disk.
+// rescheduleLastVoter first kills every voter that the quorum can spare, so that target writes a shutdown record.
 func (r *randomRun) rescheduleLastVoter(target *host) {
 	if target.process == nil {
 		return

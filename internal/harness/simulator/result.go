@@ -43,7 +43,7 @@ type Statistics struct {
 	ElectionCount, ColdStartCount                      int
 	SnapshotCount, AdoptionCount, BeyondBudgetRunCount int
 	DiscardedWriteCount                                int // Executed, and then reported as not committed.
-	SealCount, RedemptionCount                         int
+	ShutdownRecordCount, RedemptionCount               int
 	SimulatedTime                                      time.Duration
 }
 
@@ -62,7 +62,7 @@ func (s *Statistics) Add(other Statistics) {
 	s.SnapshotCount += other.SnapshotCount
 	s.AdoptionCount += other.AdoptionCount
 	s.BeyondBudgetRunCount += other.BeyondBudgetRunCount
-	s.SealCount += other.SealCount
+	s.ShutdownRecordCount += other.ShutdownRecordCount
 	s.RedemptionCount += other.RedemptionCount
 	s.SimulatedTime += other.SimulatedTime
 }

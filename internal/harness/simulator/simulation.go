@@ -50,7 +50,7 @@ type simulation struct {
 	connectionFailedUntil map[connection]time.Duration
 	// onTransition, if it is not nil, runs when a host enters a critical step of the protocol.
 	onTransition func(*host)
-	// beforeEscrowWrite, if it is not nil, runs before a host writes a seal or the verdict on one.
+	// beforeEscrowWrite, if it is not nil, runs before a host writes a shutdown record or the verdict on one.
 	beforeEscrowWrite func(*host)
 
 	statistics Statistics

@@ -80,20 +80,20 @@ const (
 
 // Mutations of the token escrow's safety rules.
 const (
-	TrustSealedToken       Mutation = "trust-sealed-token"
-	SealDiskBeforeToken    Mutation = "seal-disk-before-token"
-	DeriveNonceFromDisk    Mutation = "derive-nonce-from-disk"
-	RedeemAtAnyPosition    Mutation = "redeem-at-any-position"
-	RedeemWithOneGrant     Mutation = "redeem-with-one-grant"
-	GrantSealRepeatedly    Mutation = "grant-seal-repeatedly"
-	GrantUnderAnyWitnessID Mutation = "grant-under-any-witness-id"
-	GrantSupersededSeal    Mutation = "grant-superseded-seal"
+	TrustEscrowedToken            Mutation = "trust-escrowed-token"
+	EscrowDiskBeforeToken         Mutation = "escrow-disk-before-token"
+	DeriveNonceFromDisk           Mutation = "derive-nonce-from-disk"
+	RedeemAtAnyPosition           Mutation = "redeem-at-any-position"
+	RedeemWithOneGrant            Mutation = "redeem-with-one-grant"
+	GrantShutdownRecordRepeatedly Mutation = "grant-shutdown-record-repeatedly"
+	GrantUnderAnyWitnessID        Mutation = "grant-under-any-witness-id"
+	GrantSupersededShutdownRecord Mutation = "grant-superseded-shutdown-record"
 )
 
 // Mutations of the token escrow's liveness rules.
 const (
-	SealWithoutLostVoter    Mutation = "seal-without-lost-voter"
-	AbandonSealOnTimeout    Mutation = "abandon-seal-on-timeout"
-	KeepSealDespiteLeader   Mutation = "keep-seal-despite-leader"
-	KeepSealDespiteAllSlots Mutation = "keep-seal-despite-all-slots"
+	EscrowWithoutLostVoter     Mutation = "escrow-without-lost-voter"
+	AbandonRedemptionOnTimeout Mutation = "abandon-redemption-on-timeout"
+	RedeemDespiteLeader        Mutation = "redeem-despite-leader"
+	RedeemDespiteAllSlots      Mutation = "redeem-despite-all-slots"
 )

@@ -12,31 +12,31 @@ import (
 	"quorate/internal/platform/codec"
 )
 
-func newSealedHost(t *testing.T) *host {
-	sealed := newHost(t)
-	require.NoError(t, sealed.store.Seal([]raft.WitnessID{{1}}))
-	return sealed
+func newEscrowedHost(t *testing.T) *host {
+	escrowed := newHost(t)
+	require.NoError(t, escrowed.store.WriteShutdownRecord([]raft.WitnessID{{1}}))
+	return escrowed
 }
 
 // startRedemption returns the nonce of the started process.
 func (h *host) startRedemption() membership.Incarnation {
 	h.t.Helper()
-	h.restartProcess(ContinuitySealed)
+	h.restartProcess(ContinuityEscrowed)
 	return h.store.ProcessLineage()[0]
 }
 
-func TestSealedStorePersistsNothing(t *testing.T) {
-	h := newSealedHost(t)
+func TestEscrowedStorePersistsNothing(t *testing.T) {
+	h := newEscrowedHost(t)
 	for range 2 {
-		if err := h.appendEntry(); !errors.Is(err, ErrSealed) {
-			t.Fatalf("error = %v, expected ErrSealed", err)
+		if err := h.appendEntry(); !errors.Is(err, ErrEscrowed) {
+			t.Fatalf("error = %v, expected ErrEscrowed", err)
 		}
 		h.startRedemption()
 	}
 }
 
 func TestNonceLastsForOneBootAndIsNotInTheLineage(t *testing.T) {
-	h := newSealedHost(t)
+	h := newEscrowedHost(t)
 	first, second := h.startRedemption(), h.startRedemption()
 	h.bootID = "next"
 	if third := h.startRedemption(); first != second || third == first || slices.Contains(h.store.Lineage, first) {
@@ -46,7 +46,7 @@ func TestNonceLastsForOneBootAndIsNotInTheLineage(t *testing.T) {
 
 func TestVerdictOfWitnessesDecidesTheNextStart(t *testing.T) {
 	for isRedeemed, expected := range map[bool]ContinuityResult{true: ContinuityContinued, false: ContinuityExtended} {
-		h := newSealedHost(t)
+		h := newEscrowedHost(t)
 		h.cutPower()
 		h.startRedemption()
 		require.NoError(t, h.store.FinishRedemption(isRedeemed))
@@ -56,14 +56,14 @@ func TestVerdictOfWitnessesDecidesTheNextStart(t *testing.T) {
 	}
 }
 
-func TestDamagedSealCountsAsNone(t *testing.T) {
-	h := newSealedHost(t)
+func TestDamagedShutdownRecordCountsAsNone(t *testing.T) {
+	h := newEscrowedHost(t)
 	h.cutPower()
 	require.NoError(t, h.disk.FlipByte("/data/seal", 20))
 	h.restartProcess(ContinuityExtended)
 }
 
-func TestWitnessNeverGrantsSealTwice(t *testing.T) {
+func TestWitnessNeverGrantsShutdownRecordTwice(t *testing.T) {
 	getRecordPath := func(h *host) string { return filepath.Join(newTokenDirectory(h.getConfig()).path, witnessName) }
 	for name, changeHost := range map[string]func(*host, raft.WitnessID){
 		"restarted": func(h *host, _ raft.WitnessID) { h.restartProcess(ContinuityContinued) },
@@ -71,8 +71,8 @@ func TestWitnessNeverGrantsSealTwice(t *testing.T) {
 		"damaged":   func(h *host, _ raft.WitnessID) { require.NoError(t, h.runtime.FlipByte(getRecordPath(h), 40)) },
 		"full": func(h *host, witness raft.WitnessID) {
 			for number := range maxGrantCount {
-				seal := &raft.Seal{ID: raft.SealID{2, byte(number), byte(number >> 8)}, Witnesses: []raft.WitnessID{witness}}
-				_, err := h.store.GrantSeal(seal, membership.Incarnation{1})
+				shutdown := &raft.ShutdownRecord{ID: raft.ShutdownID{2, byte(number), byte(number >> 8)}, Witnesses: []raft.WitnessID{witness}}
+				_, err := h.store.GrantShutdownRecord(shutdown, membership.Incarnation{1})
 				require.NoError(t, err)
 			}
 			if next, err := h.store.GetWitnessID(); err != nil || next == witness {
@@ -84,8 +84,8 @@ func TestWitnessNeverGrantsSealTwice(t *testing.T) {
 		witness, err := h.store.GetWitnessID()
 		require.NoError(t, err)
 		expectGrant := func(redeemer byte, expected raft.WitnessID) {
-			seal := &raft.Seal{ID: raft.SealID{1}, Witnesses: []raft.WitnessID{witness}}
-			if actual, err := h.store.GrantSeal(seal, membership.Incarnation{redeemer}); err != nil || actual != expected {
+			shutdown := &raft.ShutdownRecord{ID: raft.ShutdownID{1}, Witnesses: []raft.WitnessID{witness}}
+			if actual, err := h.store.GrantShutdownRecord(shutdown, membership.Incarnation{redeemer}); err != nil || actual != expected {
 				t.Errorf("%s record, redeemer %d: grant = %x, %v; expected %x", name, redeemer, actual, err, expected)
 			}
 		}
@@ -100,14 +100,14 @@ func TestWitnessNeverGrantsSealTwice(t *testing.T) {
 }
 
 func FuzzDecodeEscrowFiles(f *testing.F) {
-	seal, record := sealRecord{Seal: raft.Seal{Witnesses: []raft.WitnessID{{1}}}}, witnessRecord{grants: make([]grant, 2)}
-	for _, encoded := range [][]byte{seal.encode(), record.encode(0)} {
+	shutdown, record := storedShutdownRecord{ShutdownRecord: raft.ShutdownRecord{Witnesses: []raft.WitnessID{{1}}}}, witnessRecord{grants: make([]grant, 2)}
+	for _, encoded := range [][]byte{shutdown.encode(), record.encode(0)} {
 		f.Add(encoded[:len(encoded)-codec.ChecksumSize])
 	}
 	f.Fuzz(func(t *testing.T, content []byte) {
 		data := codec.AppendChecksum(slices.Clone(content))
-		if decoded := decodeSeal(data); decoded != nil && decodeSeal(decoded.encode()).ID != decoded.ID {
-			t.Errorf("seal %+v does not survive encoding", decoded)
+		if decoded := decodeShutdownRecord(data); decoded != nil && decodeShutdownRecord(decoded.encode()).ID != decoded.ID {
+			t.Errorf("shutdown record %+v does not survive encoding", decoded)
 		}
 		if decoded := decodeWitnessRecord(data, 0); !slices.Equal(decodeWitnessRecord(decoded.encode(0), 0).grants, decoded.grants) {
 			t.Errorf("record %+v does not survive encoding", decoded)
@@ -115,10 +115,10 @@ func FuzzDecodeEscrowFiles(f *testing.F) {
 	})
 }
 
-func TestInterruptedStartOnNewHostKeepsTheSeal(t *testing.T) {
+func TestInterruptedStartOnNewHostKeepsTheShutdownRecord(t *testing.T) {
 	errInterrupted := errors.New("injected tmpfs failure")
 	for operationNumber := 1; ; operationNumber++ {
-		h := newSealedHost(t)
+		h := newEscrowedHost(t)
 		h.cutPower()
 		h.runtime.FailFrom(operationNumber, errInterrupted)
 		_, err := Open(h.getConfig())
