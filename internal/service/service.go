@@ -15,11 +15,11 @@ import (
 	"quorate/internal/service/backup"
 )
 
-// Database runs SQL on the leader. A node forwards requests and holds them through an election.
+// Database runs SQL. A node forwards what only the leader can run, and holds requests through an election.
 type Database interface {
 	// Query runs read-only statements linearizably. A statement that writes fails.
 	Query(ctx context.Context, request *query.Request, results query.ResultWriter) error
-	// Execute commits request as one log entry and returns its index. It may include reads.
+	// Execute commits request and returns the log index at which it took effect. It may include reads.
 	Execute(ctx context.Context, request *query.Request, results query.ResultWriter) (uint64, error)
 	// Describe prepares one statement against the current schema without running it.
 	Describe(ctx context.Context, sql string) (*query.Description, error)

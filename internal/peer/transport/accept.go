@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
-	"strings"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -81,9 +80,10 @@ func (a *acceptor) answerHandshake(conn *peerConn) (StreamKind, error) {
 	if headerErr, found := errors.AsType[tls.RecordHeaderError](err); found && headerErr.Conn != nil {
 		conn.Conn = conn.socket // The dialer does not use TLS and can read only a plain refusal.
 	}
-	if err = classifyTLSError(err); errors.Is(err, ErrRefused) {
+	err = classifyTLSError(err)
+	if refusal, isRefusal := errors.AsType[*refusalError](err); isRefusal {
 		a.recordRefusal(conn, err)
-		_ = writeHello(conn, hello{refusal: strings.TrimPrefix(err.Error(), ErrRefused.Error()+": ")})
+		_ = writeHello(conn, hello{refusal: refusal.reason})
 	}
 	return 0, err
 }

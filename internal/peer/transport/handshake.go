@@ -37,8 +37,14 @@ type hello struct {
 	process     *membership.Process
 }
 
+// refusalError is ErrRefused with its reason.
+type refusalError struct{ reason string }
+
+func (e *refusalError) Error() string { return ErrRefused.Error() + ": " + e.reason }
+func (e *refusalError) Unwrap() error { return ErrRefused }
+
 func newRefusal(format string, arguments ...any) error {
-	return fmt.Errorf("%w: %s", ErrRefused, fmt.Sprintf(format, arguments...))
+	return &refusalError{fmt.Sprintf(format, arguments...)}
 }
 
 func writeHello(writer io.Writer, local hello) error {
