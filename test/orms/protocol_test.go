@@ -27,6 +27,7 @@ func testProtocol(t *testing.T, balancer *loadBalancer) {
 		"Transactions": testTransactions, "Conflict": testConflict, "TransactionBatch": testTransactionBatch,
 		"Savepoints": testSavepoints, "Counters": testCounters, "TableRebuild": testTableRebuild, "Cursor": testCursor,
 		"IdempotencyKey": testIdempotencyKey, "CountersAreState": testCountersAreState, "PragmaValues": testPragmaValues,
+		"AlterColumn": testAlterColumn,
 	} {
 		t.Run(name, func(t *testing.T) { test(openStream(t, balancer.URL)) })
 	}
@@ -150,6 +151,25 @@ func testPragmaValues(s *testStream) {
 	for value, expected := range map[string]string{"0x1": "1", "0x100": "0", "1.5": "1", "+1": "1", "-1": "0", "256": "0", "'yes'": "1", "full": "0"} {
 		s.expectResults("ok "+expected, "PRAGMA foreign_keys="+value, "PRAGMA foreign_keys")
 	}
+}
+
+func testAlterColumn(s *testStream) {
+	const alter = "ALTER TABLE `docks` ALTER COLUMN "
+	s.expectResults("ok", newSequence(`CREATE TABLE docks (id INTEGER PRIMARY KEY, name TEXT UNIQUE, CHECK ("docks"."id" > 0));
+		INSERT INTO docks VALUES (1, NULL); ALTER TABLE docks ADD depth INTEGER DEFAULT 5;
+		CREATE TRIGGER keep_depth BEFORE UPDATE OF depth ON docks BEGIN SELECT RAISE(ABORT, 'fixed'); END`))
+	s.expectResults("ok ok 5,9 SQLITE_CONSTRAINT_TRIGGER SQLITE_CONSTRAINT_NOTNULL", alter+`"depth" TO "depth" integer NOT NULL DEFAULT 9;`,
+		"INSERT INTO docks (name) VALUES ('7')", "SELECT group_concat(depth) FROM docks", "UPDATE docks SET depth = 1", "INSERT INTO docks (depth) VALUES (NULL)")
+	s.expectResults("ok", "BEGIN")
+	for _, refused := range []string{
+		"name TO name TEXT UNIQUE NOT NULL", "name TO name TEXT", "name TO name INTEGER UNIQUE", "name TO title TEXT UNIQUE",
+		"name TO name TEXT UNIQUE COLLATE NOCASE", "id TO id TEXT PRIMARY KEY", "depth TO depth TEXT", "depth TO depth CHECK (depth > 5)",
+		"depth TO depth REFERENCES docks", "depth TO depth CHECK (absent > 0)", "depth TO depth INTEGER, added", "depth TO depth AS (1)", "absent TO absent",
+	} {
+		s.expectResults("SQLITE_ERROR", alter+refused)
+	}
+	s.expectResults("ok ok ok 5.0,9.0,2.5", alter+"depth TO depth REAL DEFAULT 2.5", "INSERT INTO docks DEFAULT VALUES", "COMMIT", "SELECT group_concat(depth) FROM docks")
+	s.expectFragment(`"value":"ok"`, newExecute(object{"sql": "PRAGMA integrity_check(docks)"}))
 }
 
 func testTableRebuild(s *testStream) {

@@ -1,11 +1,13 @@
 package pgwire
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"quorate/internal/harness/require"
 	"quorate/internal/query"
+	"quorate/internal/sql/syntax"
 )
 
 const (
@@ -85,6 +87,24 @@ func TestViewsTriggersAndIndexesOfOtherProtocolsFollowTheTypes(t *testing.T) {
 	})
 }
 
+func TestDumpOfTypedTableRunsThroughOtherProtocols(t *testing.T) {
+	runWithEachProtocol(t, func(f protocolFixture) {
+		executeSQL(f, f.postgres, `CREATE TABLE t (id UUID PRIMARY KEY DEFAULT gen_random_uuid(), n NUMERIC, f REAL, s TEXT);
+			CREATE INDEX i ON t (lower(s)); CREATE VIEW v AS SELECT n * 2 AS n FROM t WHERE s LIKE 'a%' ORDER BY f;
+			CREATE TRIGGER r AFTER UPDATE OF s ON t WHEN new.s LIKE 'a%' BEGIN UPDATE t SET n = n / 2; END;
+			CREATE TRIGGER d AFTER DELETE ON t BEGIN DELETE FROM t WHERE s LIKE 'b%'; END`)
+		const definitionQuery = "SELECT group_concat(sql, ';') FROM sqlite_schema WHERE name NOT GLOB 'sqlite_*'"
+		definitions := f.send(definitionQuery)
+		for _, sql := range syntax.Split("DROP VIEW v; DROP TABLE t;" + definitions.Values[0][0].(string)) {
+			f.execute(sql)
+		}
+		f.expectResult(definitions.String(), definitionQuery)
+		f.execute("INSERT INTO t (n, f) VALUES (1.010000000000000009e+00, -9.0e+999)")
+		f.execute("UPDATE t SET s = 'a'")
+		f.expectResult("[[1.01,1]]", "SELECT v.n, f < -1e308 FROM v, t")
+	})
+}
+
 func TestTableOfOtherProtocolKeepsSQLiteTyping(t *testing.T) {
 	runWithEachProtocol(t, func(f protocolFixture) {
 		const insertion, plainDefinition = "INSERT INTO t (net) VALUES (10.005) RETURNING net", "CREATE TABLE t (id INTEGER PRIMARY KEY)"
@@ -122,4 +142,29 @@ func TestDefinitionWithoutMarkerDecidesWhetherTableIsTyped(t *testing.T) {
 			f.expectResult(expected, "SELECT n / 0 FROM t -- "+columns)
 		}
 	})
+}
+
+// BenchmarkEnforcedTypes measures the engine alone, with the statements of a libSQL or HTTP client.
+func BenchmarkEnforcedTypes(b *testing.B) {
+	node := newTestNode(b)
+	_, url := startServer(b, node, Options{})
+	executeSQL(b, connectClient(b, url), "CREATE TABLE invoices "+invoiceColumns+"; INSERT INTO invoices (id, net, code) VALUES (1, 50, 'a')")
+	for _, isCached := range []bool{true, false} {
+		for _, enforcesTypes := range []bool{false, true} {
+			b.Run(fmt.Sprintf("cached=%t/enforced=%t", isCached, enforcesTypes), func(b *testing.B) {
+				const sql = "SELECT net, due, code FROM invoices WHERE id = ?"
+				request := query.Request{Statements: []query.Statement{{SQL: sql, Parameters: []query.Value{query.NewInteger(1)}, EnforcesTypes: enforcesTypes}}}
+				var results query.Recorder
+				for index := 0; b.Loop(); index++ {
+					if !isCached {
+						request.Statements[0].SQL = fmt.Sprint(sql, " -- ", index)
+					}
+					results.Buffer = results.Buffer[:0]
+					if err := node.leader.Query(b.Context(), &request, &results); err != nil {
+						b.Fatal(err)
+					}
+				}
+			})
+		}
+	}
 }

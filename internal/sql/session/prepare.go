@@ -23,8 +23,8 @@ type preparedStatement struct {
 	typing     typingState
 	// typedPlan is set if the statement is the translation of another.
 	typedPlan *typed.Plan
-	// trustedSQL, if set, runs before the statement and without the authorizer.
-	trustedSQL string
+	// action, if set, runs before the statement.
+	action func() error
 }
 
 // prepare returns the statement at offset in sql, the text of script, or nil if none remains. The
@@ -54,6 +54,10 @@ func (s *Session) compile(script *sqlite.Script, text string, offset int, isPers
 		s.transaction.traits |= s.host.findings.traits & TraitStateful
 	}
 	if compiled == nil {
+		sql, rest := syntax.CutStatement(text)
+		if parsed, isAlterColumn := syntax.ParseAlterColumn(sql); isAlterColumn && query.GetClass(err) == query.ClassSQL {
+			return s.prepareColumnAlteration(parsed, text, len(text)-len(rest))
+		}
 		return s.prepareVirtualTableDrop(text, err)
 	}
 	if err := cmp.Or(checkTypeNames(text[:length]), s.checkDefinitionNames(text[:length])); err != nil {
@@ -70,12 +74,27 @@ func (s *Session) compile(script *sqlite.Script, text string, offset int, isPers
 		s.host.denyPragma("data_version")
 		return nil, s.host.refusal
 	}
-	statement.trustedSQL, err = s.buildFormIndexDrops(text[:length])
+	drops, err := s.buildFormIndexDrops(text[:length])
 	if err != nil {
 		compiled.Close()
 		return nil, err
 	}
+	if drops != "" {
+		statement.action = func() error { return s.ExecuteTrusted(drops) }
+	}
 	return statement, nil
+}
+
+// prepareAction returns an empty statement with the current findings that runs action. It stands for the
+// first length bytes of text, a schema change that SQLite cannot compile.
+func (s *Session) prepareAction(text string, length int, action func() error) (*preparedStatement, error) {
+	compiled, err := s.Prepare("DROP TABLE IF EXISTS sqlite_nonexistent")
+	if err != nil {
+		return nil, err
+	}
+	prepared := newPreparedStatement(compiled, s.host.findings, text, length)
+	prepared.action = action
+	return prepared, nil
 }
 
 func newPreparedStatement(compiled *sqlite.Statement, found findings, text string, length int) *preparedStatement {

@@ -103,8 +103,8 @@ func (r *scriptRun) runStatement(statement *preparedStatement, sql string) error
 			return err
 		}
 	}
-	if statement.trustedSQL != "" {
-		if err := s.ExecuteTrusted(statement.trustedSQL); err != nil {
+	if statement.action != nil {
+		if err := statement.action(); err != nil {
 			return err
 		}
 	}

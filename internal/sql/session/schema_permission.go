@@ -7,7 +7,6 @@ const traitsBeyondRows = TraitChangesSchema | TraitChangesStatistics | traitDisa
 
 const codeAuth = 23 // SQLITE_AUTH
 
-// ErrSchemaChangeDenied is the failure that query.Statement.DeniesSchemaChange causes.
 // ErrSchemaChangeDenied is the refusal of a statement with query.Statement.DeniesSchemaChange.
 var ErrSchemaChangeDenied = &query.Error{
 	Class: query.ClassSQL, SQLiteCode: codeAuth,

@@ -11,7 +11,7 @@ import (
 
 // prepareVirtualTableDrop handles compileError, the failure of the first statement of text. SQLite
 // cannot drop a virtual table without its module, and a restored database can hold one, such as an
-// FTS4 table. For that DROP TABLE, the result is an empty statement whose trustedSQL does the work.
+// FTS4 table. For that DROP TABLE, the result edits the schema itself.
 func (s *Session) prepareVirtualTableDrop(text string, compileError error) (*preparedStatement, error) {
 	if compileError == nil || query.GetClass(compileError) != query.ClassSQL || !syntax.GetVerb(text).Is("DROP") {
 		return nil, compileError
@@ -31,14 +31,8 @@ func (s *Session) prepareVirtualTableDrop(text string, compileError error) (*pre
 	if err != nil || dropSQL == "" {
 		return nil, cmp.Or(err, compileError)
 	}
-	compiled, err := s.Prepare("DROP TABLE IF EXISTS sqlite_nonexistent")
-	if err != nil {
-		return nil, err
-	}
 	s.host.authorizeSchemaChange(sqlite.ActionDropTable, "", "main")
-	prepared := newPreparedStatement(compiled, s.host.findings, text, len(text)-len(rest))
-	prepared.trustedSQL = dropSQL
-	return prepared, nil
+	return s.prepareAction(text, len(text)-len(rest), func() error { return s.ExecuteTrusted(dropSQL) })
 }
 
 // buildVirtualTableDrop redefines the table as a view, which has no pages either. DROP VIEW then

@@ -68,15 +68,23 @@ func suggestsTypes(column *syntax.ColumnDefinition, text string) bool {
 	case types.Timestamptz:
 		return strings.HasPrefix(typeName, "timestamp")
 	default:
-		return typeName == "bytea" || strings.Contains(definition, nowSQL) || translatedCall.MatchString(definition)
+		return typeName == "bytea" || IsTranslated(definition)
 	}
 }
 
-var (
-	translatedCall = regexp.MustCompile(`\b` + function.Prefix + `\w+\(`)
-	// laterFormIndexName matches a form index that was not created together with its table.
-	laterFormIndexName = regexp.MustCompile(`_[0-9a-f]{8}$`)
-)
+// IsTranslated reports whether definition holds SQL that only Translate writes, as one from a dump may.
+func IsTranslated(definition string) bool {
+	scanner := syntax.NewScanner(definition)
+	for previous, token := scanner.Next(), scanner.Next(); token.Kind != syntax.KindEnd; previous, token = token, scanner.Next() {
+		if token.Is("(") && strings.HasPrefix(previous.Text, function.Prefix) && function.Scalars[previous.Text[len(function.Prefix):]].Call != nil {
+			return true
+		}
+	}
+	return strings.Contains(definition, nowSQL)
+}
+
+// laterFormIndexName matches a form index that was not created together with its table.
+var laterFormIndexName = regexp.MustCompile(`_[0-9a-f]{8}$`)
 
 // contradictsTranslation reports whether column shows that CREATE TABLE did not come from a PostgreSQL client.
 func (r *Relation) contradictsTranslation(column field) bool {

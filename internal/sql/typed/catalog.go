@@ -57,13 +57,19 @@ func (c *Catalog) GetRelation(name string) (*translate.Relation, error) {
 	return entry.relation, cmp.Or(err, entry.failure)
 }
 
+// IsTyped reports whether name is that of a typed table.
+func (c *Catalog) IsTyped(name string) (bool, error) {
+	entry, err := c.getEntry(name)
+	return entry.isTyped, err
+}
+
 func (c *Catalog) countTypedTables(names []string) (typedCount int, _ error) {
 	for _, name := range names {
-		entry, err := c.getEntry(name)
+		isTyped, err := c.IsTyped(name)
 		if err != nil {
 			return 0, err
 		}
-		if entry.isTyped {
+		if isTyped {
 			typedCount++
 		}
 	}

@@ -2,6 +2,7 @@ package typed
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -34,11 +35,12 @@ type Plan struct{ translate.Result }
 // reported when it compiled sql, including those of views, triggers and foreign keys.
 func (c *Catalog) Prepare(sql string, usedTables []string, changesSchema bool) (*Statement, error) {
 	typedCount, err := c.countTypedTables(usedTables)
-	if err != nil || typedCount == 0 && !changesSchema {
+	if err != nil || typedCount == 0 && !changesSchema || changesSchema && translate.IsTranslated(sql) {
 		return nil, err
 	}
-	s, needsChange := newStatement(sql, syntax.SQLite), true
+	s, isParsed, needsChange := newStatement(sql, syntax.SQLite, true), false, true
 	err = s.withTree(func(tree syntax.Statement) error {
+		isParsed = true
 		switch tree.(type) {
 		case *syntax.CreateView, *syntax.Drop, *syntax.DropColumn, *syntax.Other: // A view is translated where it is used.
 			needsChange = false
@@ -53,6 +55,7 @@ func (c *Catalog) Prepare(sql string, usedTables []string, changesSchema bool) (
 		if isTyped {
 			return c.inferParameters(s, tree)
 		}
+		s = newStatement(sql, syntax.SQLite, false)
 		s.inferred = &Plan{translate.Result{SQL: s.text, Parameters: make([]translate.Parameter, len(s.ParameterNames))}}
 		if changesSchema {
 			s.inferred.SQL, err = translate.MarkDefinition(s.text, false, c)
@@ -62,6 +65,9 @@ func (c *Catalog) Prepare(sql string, usedTables []string, changesSchema bool) (
 		needsChange = s.inferred.SQL != s.text || s.inferred.Precondition != ""
 		return err
 	})
+	if !isParsed && typedCount == 0 && query.GetClass(err) == query.ClassSQL { // It exceeds only the limits of package syntax.
+		return nil, nil
+	}
 	if err != nil || !needsChange {
 		return nil, err
 	}
@@ -72,7 +78,7 @@ func (c *Catalog) Prepare(sql string, usedTables []string, changesSchema bool) (
 // PostgreSQL's casts, literals and functions, as the hints of package translate advise. The result is nil otherwise.
 func (c *Catalog) PrepareUncompiled(sql string) *Statement {
 	for _, dialect := range [...]syntax.Dialect{syntax.PostgreSQL, syntax.SQLite} {
-		s, isTyped := newStatement(sql, dialect), false
+		s, isTyped := newStatement(sql, dialect, true), false
 		err := s.withTree(func(tree syntax.Statement) (err error) {
 			if isTyped, err = c.namesTypedTable(s, tree); !isTyped {
 				return err
@@ -96,7 +102,7 @@ func (c *Catalog) inferParameters(s *Statement, tree syntax.Statement) (err erro
 }
 
 // newStatement does not retain sql.
-func newStatement(sql string, dialect syntax.Dialect) *Statement {
+func newStatement(sql string, dialect syntax.Dialect, isForTranslation bool) *Statement {
 	sql, _ = syntax.CutStatement(sql)
 	s, numberByName := &Statement{dialect: dialect}, map[string]int{}
 	var text strings.Builder
@@ -104,12 +110,17 @@ func newStatement(sql string, dialect syntax.Dialect) *Statement {
 	scanner, copiedEnd := dialect.NewScanner(sql), 0
 	for token := scanner.Next(); token.Kind != syntax.KindEnd; token = scanner.Next() {
 		s.joinsByName = s.joinsByName || token.IsAny("USING", "NATURAL")
+		if shortened := shortenReal(token); shortened != "" && isForTranslation {
+			text.WriteString(sql[copiedEnd:token.Offset] + shortened)
+			copiedEnd = token.EndOffset()
+		}
 		if token.Kind != syntax.KindParameter {
 			continue
 		}
 		// SQLite takes $1::date for the name of a parameter.
-		if number, _, hasCast := strings.Cut(token.Text, "::"); hasCast && strings.TrimRight(number, "0123456789") == "$" && dialect == syntax.SQLite {
-			return newStatement(sql, syntax.PostgreSQL)
+		number, _, hasCast := strings.Cut(token.Text, "::")
+		if hasCast && strings.TrimRight(number, "0123456789") == "$" && dialect == syntax.SQLite && isForTranslation {
+			return newStatement(sql, syntax.PostgreSQL, true)
 		}
 		if token.Text == "?" {
 			s.ParameterNames = append(s.ParameterNames, "")
@@ -125,6 +136,23 @@ func newStatement(sql string, dialect syntax.Dialect) *Statement {
 	text.WriteString(sql[copiedEnd:])
 	s.text = text.String()
 	return s
+}
+
+// shortenReal returns the decimal that token stands for if it is a real as a dump or quote() writes it, such
+// as 1.010000000000000009e+00 or 9.0e+999. It returns "" for any other token.
+func shortenReal(token syntax.Token) string {
+	const minDumpedLength = len("1.0100000000000000e+00")
+	if token.Kind != syntax.KindNumber || !strings.Contains(token.Text, "e") {
+		return ""
+	}
+	switch number, err := strconv.ParseFloat(token.Text, 64); {
+	case math.IsInf(number, 0):
+		return "(CAST('Infinity' AS REAL))"
+	case err == nil && len(token.Text) >= minDumpedLength:
+		return strconv.FormatFloat(number, 'e', -1, 64)
+	default:
+		return ""
+	}
 }
 
 // withTree calls use with the syntax tree of s, which is too large to keep. It converts a refusal to a *query.Error.

@@ -25,7 +25,9 @@ const database = drizzle(url);
 async function expectVersion(version) {
   const { sql } = await database.get("SELECT sql FROM sqlite_schema WHERE name = 'drizzle_accounts'");
   assert.match(sql, new RegExp(`min_length_${version}`));
-  assert.equal(await database.$count(invoices), 1);
+  assert.deepEqual(await database.select({ terms: invoices.terms }).from(invoices), [{ terms: 1 }]);
+  const terms = await database.get("SELECT * FROM pragma_table_info('drizzle_invoices') WHERE name = 'terms'");
+  assert.deepEqual([terms.notnull, terms.dflt_value], [1, String(version)]);
 }
 
 await database.run("DROP TABLE IF EXISTS __drizzle_migrations"); // It holds the history of the billing example.

@@ -1,0 +1,165 @@
+package session
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+
+	"quorate/internal/query"
+	"quorate/internal/sql/syntax"
+	"quorate/internal/sql/translate"
+)
+
+// columnAlteration replaces the definition of a column in sqlite_schema, as libSQL does. Unlike libSQL,
+// it refuses a definition that the existing rows do not satisfy.
+type columnAlteration struct {
+	session *Session
+	syntax.AlterColumn
+	// table and column are quoted.
+	table, column string
+}
+
+// prepareColumnAlteration returns the statement for parsed, which has the first length bytes of text.
+func (s *Session) prepareColumnAlteration(parsed syntax.AlterColumn, text string, length int) (*preparedStatement, error) {
+	a := &columnAlteration{s, parsed, syntax.QuoteWithBackticks(parsed.Table.Unquote()), syntax.QuoteWithBackticks(parsed.Column.Unquote())}
+	// Compiling this checks both names, and shows the authorizer and its observer that the table changes.
+	if _, err := s.describeColumns("ALTER TABLE " + a.table + " RENAME COLUMN " + a.column + " TO " + a.column); err != nil {
+		return nil, err
+	}
+	return s.prepareAction(text, length, a.run)
+}
+
+func (a *columnAlteration) newError(format string, arguments ...any) error {
+	return query.NewError(query.ClassInvalid, "cannot alter column %.64q of table %.64q: %s",
+		a.Column.Unquote(), a.Table.Unquote(), fmt.Sprintf(format, arguments...))
+}
+
+func (a *columnAlteration) run() error {
+	s := a.session
+	counters := s.Counters()
+	defer func() {
+		if !s.IsBroken() {
+			s.SetCounters(counters)
+		}
+	}()
+	condition := " WHERE type = 'table' AND name = " + syntax.QuoteString(a.Table.Unquote()) + " COLLATE NOCASE"
+	var oldDefinition string
+	err := s.ForEachRow("SELECT sql FROM sqlite_schema"+condition, func(row []query.Value) error {
+		oldDefinition = string(row[0].Bytes())
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	newDefinition, changesDefault, err := a.buildDefinition(oldDefinition)
+	if err == nil && changesDefault {
+		err = a.storeDefaults()
+	}
+	if err != nil {
+		return err
+	}
+	setDefinition := func(definition string) error {
+		return s.EditSchema("UPDATE sqlite_schema SET sql = " + syntax.QuoteString(definition) + condition)
+	}
+	if err = setDefinition(newDefinition); err == nil {
+		err = a.checkRows()
+	}
+	if err != nil && !s.IsBroken() && !s.WasInterrupted() { // An interactive transaction continues.
+		return cmp.Or(setDefinition(oldDefinition), err)
+	}
+	return err
+}
+
+// buildDefinition also reports whether the new definition can give another default value.
+func (a *columnAlteration) buildDefinition(oldDefinition string) (definition string, changesDefault bool, _ error) {
+	const rebuildAdvice = "create a new table and copy the rows"
+	catalog := &a.session.catalog
+	switch isTyped, err := catalog.IsTyped(a.Table.Unquote()); {
+	case err != nil:
+		return "", false, err
+	case isTyped:
+		return "", false, a.newError("the table has enforced types; " + rebuildAdvice)
+	case !strings.EqualFold(a.Column.Unquote(), a.NewName.Unquote()):
+		return "", false, a.newError("use RENAME COLUMN to change its name")
+	}
+	oldColumn := a.findColumn(oldDefinition)
+	if oldColumn == nil {
+		return "", false, a.newError("its definition cannot be parsed; " + rebuildAdvice)
+	}
+	definition = oldDefinition[:oldColumn.Name.EndOffset()] + " " + strings.TrimSpace(a.Clauses) + oldDefinition[oldColumn.End:]
+	newColumn := a.findColumn(definition)
+	if newColumn == nil || strings.TrimSpace(definition[newColumn.End:]) != strings.TrimSpace(oldDefinition[oldColumn.End:]) {
+		return "", false, a.newError("syntax error in %.200q", a.Clauses)
+	}
+	changesType := !strings.EqualFold(oldColumn.Type.GetText(oldDefinition), newColumn.Type.GetText(definition))
+	if oldColumn.Generated != nil || newColumn.Generated != nil || changesType && oldColumn.IsPrimaryKey ||
+		listKeyClauses(oldColumn.GetText(oldDefinition)) != listKeyClauses(newColumn.GetText(definition)) {
+		return "", false, a.newError("a key, collation or generated column cannot change in place; " + rebuildAdvice)
+	}
+	changesDefault = changesType || getDefaultText(oldColumn, oldDefinition) != getDefaultText(newColumn, definition)
+	if err := a.checkDefinition(definition); err != nil {
+		return "", false, err
+	}
+	definition, err := translate.MarkDefinition(definition, false, catalog)
+	return definition, changesDefault, err
+}
+
+func (a *columnAlteration) findColumn(definition string) *syntax.ColumnDefinition {
+	parsed, _ := syntax.SQLite.Parse(definition)
+	if table, isTable := parsed.(*syntax.CreateTable); isTable {
+		for _, column := range table.Columns {
+			if strings.EqualFold(column.Name.Unquote(), a.Column.Unquote()) {
+				return column
+			}
+		}
+	}
+	return nil
+}
+
+func getDefaultText(column *syntax.ColumnDefinition, definition string) string {
+	if column.Default == nil {
+		return ""
+	}
+	return column.Default.GetText(definition)
+}
+
+// listKeyClauses returns the words of a column definition on which the b-trees of its table depend.
+func listKeyClauses(column string) (words string) {
+	var previous syntax.Token
+	for _, token := range syntax.Tokenize(column) {
+		if token.IsAny("PRIMARY", "DESC", "AUTOINCREMENT", "UNIQUE") || previous.Is("COLLATE") {
+			words += " " + strings.ToUpper(token.Unquote())
+		}
+		previous = token
+	}
+	return words
+}
+
+// checkDefinition lets SQLite compile definition, since no connection could load a schema with an invalid one.
+func (a *columnAlteration) checkDefinition(definition string) error {
+	s := a.session
+	s.host.isTrusted = true
+	defer func() { s.host.isTrusted = false }()
+	_, err := s.describeColumns("CREATE TEMP" + syntax.RequoteDefinition(definition)[len("CREATE"):])
+	return cmp.Or(err, checkTypeNames("ALTER TABLE t ADD "+a.column+" "+a.Clauses))
+}
+
+// storeDefaults rewrites the rows, because one that is older than its column reads the default from the schema.
+func (a *columnAlteration) storeDefaults() error {
+	const settingTriggers = 1003 // SQLITE_DBCONFIG_ENABLE_TRIGGER
+	a.session.Configure(settingTriggers, false)
+	err := a.session.Execute("UPDATE OR ABORT " + a.table + " SET " + a.column + " = " + a.column)
+	if !a.session.IsBroken() {
+		a.session.Configure(settingTriggers, true)
+	}
+	return err
+}
+
+// checkRows finds a violated constraint, and a value that the affinity of its column would have converted.
+func (a *columnAlteration) checkRows() error {
+	name := syntax.QuoteString(a.Table.Unquote())
+	return a.session.ForEachRow("SELECT integrity_check FROM pragma_integrity_check("+name+") WHERE integrity_check <> 'ok' "+
+		"UNION ALL SELECT 'a foreign key has no row in ' || parent FROM pragma_foreign_key_check("+name+")", func(row []query.Value) error {
+		return a.newError("an existing row does not fit the new definition: %s", row[0].Bytes())
+	})
+}
