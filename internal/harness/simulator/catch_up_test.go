@@ -119,3 +119,18 @@ func TestLeaderExecutesNothingInItsTermAfterSnapshot(t *testing.T) {
 		s.restoreFullStrength()
 	}}})
 }
+
+func TestNewLeaderSendsStoredEntriesWithoutWaitingForTicks(t *testing.T) {
+	runScenarios(t, []scenario{{"the only other voter lacks 60 entries", 3, func(s *script, a, b, c *host) {
+		s.config.MaxAppendBytes, s.config.MaxTailBytes, s.tickInterval = 1, 100, 50*time.Millisecond
+		b.killProcess()
+		s.restoreFullStrength()
+		s.holdPackets(func(sent *packet) bool { return s.isAppendTo(sent, c) })
+		s.commitWrites(60)
+		a.killProcess()
+		s.interceptPacket = nil
+		s.waitUntil("n2 to lead", func() bool { return b.process.state.IsLeader })
+		elapsed := s.waitUntil("n2 to serve", func() bool { return b.process.state.IsServing })
+		s.expectTrue(elapsed < 300*time.Millisecond, "a catch-up within 300ms, not %s", elapsed)
+	}}})
+}
