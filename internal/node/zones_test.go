@@ -15,6 +15,7 @@ func TestDescribeZonesListsZonesThatTheQuorumNeeds(t *testing.T) {
 		"a a a b c":                "a",
 		"a b":                      "a b",
 		"a a b b c:silent":         "a b",
+		"a a b b c:snapshot":       "a b",
 		"a a b b:learner c":        "a",
 		"a b c a:standby :standby": "",
 		"a b :voter":               unknown,
@@ -28,6 +29,9 @@ func TestDescribeZonesListsZonesThatTheQuorumNeeds(t *testing.T) {
 				row.Role = api.MemberLearner
 			}
 			statuses = append(statuses, api.MemberStatus{Member: row, Reachable: condition != "silent"})
+			if condition == api.PhaseSnapshot {
+				statuses[len(statuses)-1].CatchUp = &api.CatchUp{Phase: condition}
+			}
 		}
 		actual, zones := unknown, describeZones(statuses)
 		if zones != nil {
