@@ -29,3 +29,11 @@ SQLite names an expression column after its text, so `max("a")` would have chang
 - `a = "misspelled"` is still a string. It cannot be told from `name = "fiona"`.
 - Existing and restored views and triggers keep their meaning. An expression whose text names a column of a new view or table is not checked ([review](storage-review.md)).
 - A write with a rewritten name has another hash than under release 0.1.0. If its first attempt and its retry straddle the upgrade, the retry is refused as a reuse of its key.
+
+## Second look, for 0.4.0
+
+The question was whether the caveat "a misspelled double-quoted name can become text" could go.
+
+- **One gap was a defect.** Only whole requests were requoted. In an interactive transaction over libSQL, `DELETE FROM items WHERE "contnet" <> 1` still deleted every row, which the extended `TestMisspelledDoubleQuotedNameIsAnError` showed. Transactions now follow the same rule.
+- **Typed tables are strict in every position**, because the translator resolves each name.
+- **`a = "misspelled"` on any other table must stay.** rqlite-js sends `WHERE name="fiona"`, and the manual of 0.3.0 promised that form on HTTP and libSQL. A strict libSQL alone was rejected: the Go driver sends a statement over HTTP or libSQL depending on whether a transaction is open, so `BEGIN` would change its meaning.

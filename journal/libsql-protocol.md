@@ -23,7 +23,7 @@ Each of these would have been a silent wrong result in a plain mapping of statem
 
 | Client sends | Plain mapping | Now |
 |---|---|---|
-| `INSERT`, then `SELECT last_insert_rowid()` or an insert that uses it | 0 | The call is replaced with the stream's value until the transaction has its own |
+| `INSERT`, then `SELECT last_insert_rowid()` or an insert that uses it | 0 | The call is replaced with the stream's value until the transaction has its own. That stored wrong keys, and [state replaced it](session-counters.md) |
 | `INSERT` in a transaction; Kysely and Knex read the rowid of the result | 0, because the commit did not validate it | The transaction reports it and the commit validates it. Before rowids were reserved, the adapter ran `SELECT last_insert_rowid()` for that purpose |
 | `SAVEPOINT` outside a transaction | Succeeds, and the next statements commit one by one | Opens a transaction |
 | A pipeline whose `BEGIN` fails, for example without a leader | The rest commits one by one | The rest fails up to its `COMMIT` |

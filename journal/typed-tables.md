@@ -1,0 +1,53 @@
+# Types belong to the table
+
+## Problem
+
+Release 0.3.0 enforced types only over the PostgreSQL protocol. On the same table, libSQL stored 9.00 for `50.00 * 19.00 / 100`, kept 10.005 in a `NUMERIC(12,2)`, deleted today's row with `d + 90 < CURRENT_DATE`, and accepted a UUID key a second time in upper case.
+
+## Where to translate
+
+Only the last option was built; the others were judged by reading.
+
+| Option | Verdict |
+|---|---|
+| Checks and triggers on the table | They see the value 9, not the integer division that produced it, and no `WHERE` |
+| Refuse typed tables through libSQL and HTTP | Breaks `quorate sql`, the console and every statement that was right |
+| Translate in the adapters, with the plan cache of `pgwire` | A plan needs a schema version and a retry. `pgwire` handles `ALTER TABLE` followed by `UPDATE` with an interactive transaction, but an HTTP request is one write under one idempotency key, and need not be atomic. Requests on untyped tables would fail during migrations too |
+| **Translate in the session, after SQLite has compiled the statement** | The schema is exactly the one that the statement runs under. The authorizer has already named every table behind views, triggers and foreign keys, so an untyped statement is never parsed. The statement cache holds the plan |
+
+The translator and the loader of relations are shared with `pgwire`. The price is a second compilation, on the writer's goroutine for a write. `BenchmarkEnforcedTypes`, five runs on two shared cores:
+
+| Point query | As written | Translated |
+|---|---|---|
+| Cached | 2.34 to 2.47 µs | 2.73 to 2.81 µs, no allocation |
+| Not cached | 20 to 21 µs | 40 to 63 µs |
+
+## Which tables
+
+0.3.0 left no trace of the protocol: `CREATE TABLE t (id INTEGER PRIMARY KEY, net NUMERIC(12,2))` is stored with the same bytes from both. So old tables need a guess, and `docs/typed-tables.md` lists its evidence and the override. A wrong "typed" changes `LIKE` and NULL order and refuses some statements; a wrong "untyped" keeps wrong sums. A table whose only special types are `TIMESTAMP` and `BOOLEAN` stays untyped, because SQLite schemas are full of those.
+
+| Marker | Verdict |
+|---|---|
+| A record outside the schema | Lost in a backup or dump, and must follow `RENAME` |
+| A named `CHECK (1)` on every table | drizzle-kit compares checks by name, so `push` would presumably rebuild the table without it. Kept as the manual override, because `ALTER TABLE` can add it |
+| **A comment before the first column** | Survives `DROP COLUMN` there; after the last column it would be deleted with it |
+
+A table from libSQL or HTTP gets a comment only if the guess could take it for typed, so most definitions, and all of Drizzle, Knex and GORM, are stored as they were sent.
+
+## Parameters
+
+PostgreSQL's clients send text and let the server infer a type. These clients send a storage class, and `@libsql/client` sends every number as a real. Inference alone makes `quantity / ?` with 2.0 an integer division, and `SELECT ?` text. Declaring alone refuses `day + ?` and `substr(s, ?)` from JavaScript. So a parameter has the type of its literal where the statement accepts that, and the inferred type elsewhere. A bisection finds the split once for each combination of classes.
+
+## Wrong guesses
+
+- "A table that the authorizer reports is used by the statement." A foreign key reports its parent, which would have changed `LIKE` on an untyped child. Only named tables and views count. For the rest, the audit of stored triggers runs.
+- "Every reported name can be described." `generate_series` cannot without arguments, and every query on it failed.
+- "A dump is plain SQL." Replayed through `quorate sql`, its table of 0.3.0 was marked untyped. Its triggers are already translated, and `1.010000000000000009e+00` means 1.01.
+
+## Primary keys that accept NULL
+
+A typed table refuses NULL in its key through every protocol. Other tables must keep SQLite's rule: Drizzle's migrator declares `id SERIAL PRIMARY KEY` in `__drizzle_migrations` and stores NULL in it for every migration, and restored files can hold such rows.
+
+## What stays
+
+A leader of 0.3.0 does not know the flag on a statement, so writes are enforced only once the leader is upgraded.
