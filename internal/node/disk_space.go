@@ -72,8 +72,7 @@ type voterDisk struct {
 // limitGrowth sets the growth budget to the headroom that both this node and a quorum have. A nearly
 // full leader transfers the leadership if a quorum has clearly more.
 func (n *Node) limitGrowth(own *api.Disk) {
-	var status replica.Status
-	n.replicator.Update(func(core *replica.Replica) { status = core.Status() })
+	status := n.replicator.GetStatus()
 	limiting, disks := voterDisk{nodeID: n.self.NodeID, Disk: own}, n.listVoterDisks(&status, own)
 	if quorumDisk, found := findQuorumDisk(status.LatestView, disks); found {
 		marginBytes := computeSpaceMargin(own)
@@ -112,9 +111,7 @@ func findQuorumDisk(view *membership.View, disks []voterDisk) (_ voterDisk, foun
 
 // transferForDisk starts a leadership transfer to target. The caller repeats it while reason holds.
 func (n *Node) transferForDisk(target membership.NodeID, reason string) {
-	var err error
-	n.replicator.Update(func(core *replica.Replica) { err = core.TransferLeadership(target) })
-	if err == nil {
+	if n.replicator.TransferLeadership(target) == nil {
 		n.config.Logger.Warn("transferring the leadership", "target", target, "reason", reason)
 	}
 }

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"quorate/internal/consensus/escrow"
-	"quorate/internal/consensus/raft"
-	"quorate/internal/consensus/replica"
 	"quorate/internal/platform/timeutil"
 )
 
@@ -19,9 +17,9 @@ var ErrRedemptionFinished = errors.New("the node must reopen after the verdict o
 // Depart withdraws the node from consensus before a graceful stop, and waits until it knows whether Run
 // must write a shutdown record. That takes one round trip unless a voter is silent.
 func (n *Node) Depart(ctx context.Context) {
-	n.replicator.Update(func(core *replica.Replica) { core.StartDeparture() })
+	n.replicator.StartDeparture()
 	for isFinished := false; !isFinished && timeutil.Sleep(ctx, 2*time.Millisecond); {
-		n.replicator.Update(func(core *replica.Replica) { _, isFinished = core.DepartureResult() })
+		_, isFinished = n.replicator.GetDepartureResult()
 	}
 }
 
@@ -35,8 +33,7 @@ func (n *Node) finishEscrow(runErr error) error {
 		}
 		return ErrRedemptionFinished
 	}
-	var witnesses []raft.WitnessID
-	n.replicator.Update(func(core *replica.Replica) { witnesses, _ = core.DepartureResult() })
+	witnesses, _ := n.replicator.GetDepartureResult()
 	if runErr != nil || witnesses == nil {
 		return runErr
 	}

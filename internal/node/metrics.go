@@ -9,7 +9,6 @@ import (
 
 	"quorate/api"
 	"quorate/internal/consensus/raft"
-	"quorate/internal/consensus/replica"
 	"quorate/internal/platform/descriptor"
 	"quorate/internal/platform/memory"
 )
@@ -30,8 +29,7 @@ func (metricsCollector) Describe(chan<- *prometheus.Desc) {}
 func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
 	status, store, network := c.node.GetStatus(), c.node.machine.Store.Statistics(), c.node.transport.GetStatistics()
-	var consensus raft.Statistics
-	c.node.replicator.Update(func(core *replica.Replica) { consensus = core.Statistics() })
+	consensus := c.node.replicator.GetStatistics()
 	toNumber, roleCounts := map[bool]float64{true: 1}, map[string]float64{}
 	for _, member := range status.Members {
 		roleCounts[member.Role]++

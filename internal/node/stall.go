@@ -19,7 +19,7 @@ func (n *Node) monitorDatabaseWrites(ctx context.Context) {
 		progress, isWaiting := n.machine.Store.GetWriterWait()
 		isBlocked := isWaiting && progress == previousProgress
 		if isBlocked != wasBlocked {
-			n.replicator.Update(func(core *replica.Replica) { core.SetDatabaseBlocked(isBlocked) })
+			n.replicator.SetDatabaseBlocked(isBlocked)
 		}
 		previousProgress, wasBlocked = progress, isBlocked
 	}

@@ -81,7 +81,7 @@ func (c *testCluster) deliverOnce() bool {
 	c.queued = nil
 	c.mutex.Unlock()
 	for _, envelope := range envelopes {
-		c.members[envelope.Address].Update(func(core *replica.Replica) { core.Step(&envelope.Message) })
+		c.members[envelope.Address].update(func(core *replica.Replica) { core.Step(&envelope.Message) })
 	}
 	return len(envelopes) > 0
 }
@@ -97,7 +97,7 @@ func (c *testCluster) runFor(duration time.Duration) {
 
 // applyCommitted returns the leader's newly committed entries and reports them as applied.
 func (c *testCluster) applyCommitted() (entries []raft.Entry) {
-	c.leader.Update(func(core *replica.Replica) {
+	c.leader.update(func(core *replica.Replica) {
 		entries = core.TakeCommitted(1 << 30)
 		core.ReportApplied(core.State().Commit)
 	})

@@ -29,12 +29,12 @@ func (r *Replicator) GetStatistics() raft.Statistics {
 
 // Step handles a message from a peer.
 func (r *Replicator) Step(message raft.Message) {
-	r.Update(func(core *replica.Replica) { core.Step(&message) })
+	r.update(func(core *replica.Replica) { core.Step(&message) })
 }
 
 // ReportDisconnect states that process has closed or reset a connection.
 func (r *Replicator) ReportDisconnect(process *membership.Process) {
-	r.Update(func(core *replica.Replica) { core.ReportDisconnect(process) })
+	r.update(func(core *replica.Replica) { core.ReportDisconnect(process) })
 }
 
 // TakeCommitted returns the next committed entries.
@@ -44,7 +44,7 @@ func (r *Replicator) TakeCommitted(maxBytes int) (entries []raft.Entry) {
 
 // ReportApplied states that the database has applied index, and reports whether a later entry has committed.
 func (r *Replicator) ReportApplied(index raft.Index) (hasMore bool) {
-	r.Update(func(core *replica.Replica) {
+	r.update(func(core *replica.Replica) {
 		core.ReportApplied(index)
 		hasMore = core.State().Commit > index
 	})
@@ -54,7 +54,7 @@ func (r *Replicator) ReportApplied(index raft.Index) (hasMore bool) {
 // CompactLog reports a checkpoint. It then compacts the log up to forcedIndex, and up to desiredIndex
 // as far as no member needs the entries.
 func (r *Replicator) CompactLog(checkpointIndex, forcedIndex, desiredIndex raft.Index) {
-	r.Update(func(core *replica.Replica) {
+	r.update(func(core *replica.Replica) {
 		core.ReportCheckpoint(checkpointIndex)
 		core.Compact(forcedIndex, true)
 		core.Compact(desiredIndex, false)
@@ -63,7 +63,22 @@ func (r *Replicator) CompactLog(checkpointIndex, forcedIndex, desiredIndex raft.
 
 // SetDatabaseUsable suspends or resumes serving and campaigning.
 func (r *Replicator) SetDatabaseUsable(isUsable bool) {
-	r.Update(func(core *replica.Replica) { core.SetDatabaseUsable(isUsable) })
+	r.update(func(core *replica.Replica) { core.SetDatabaseUsable(isUsable) })
+}
+
+// SetDatabaseBlocked states whether the writer of the database waits for a disk that makes no progress.
+func (r *Replicator) SetDatabaseBlocked(isBlocked bool) {
+	r.update(func(core *replica.Replica) { core.SetDatabaseBlocked(isBlocked) })
+}
+
+// StartDeparture withdraws the process from consensus before a graceful stop.
+func (r *Replicator) StartDeparture() { r.update((*replica.Replica).StartDeparture) }
+
+// GetDepartureResult reports whether the departure has finished, and the witnesses of any shutdown record.
+func (r *Replicator) GetDepartureResult() (witnesses []raft.WitnessID, isFinished bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.replica.DepartureResult()
 }
 
 // GetSnapshotNeed reports whether the database needs a snapshot, and from where.
@@ -75,13 +90,13 @@ func (r *Replicator) GetSnapshotNeed() (need raft.SnapshotNeed, isNeeded bool) {
 
 // BeginSnapshot states that a snapshot at base is being received.
 func (r *Replicator) BeginSnapshot(base raft.Base) (err error) {
-	r.Update(func(core *replica.Replica) { err = core.BeginSnapshot(base) })
+	r.update(func(core *replica.Replica) { err = core.BeginSnapshot(base) })
 	return err
 }
 
 // InstallSnapshot states that the database holds base. It is usable unless that fails.
 func (r *Replicator) InstallSnapshot(base raft.Base) (err error) {
-	r.Update(func(core *replica.Replica) {
+	r.update(func(core *replica.Replica) {
 		err = core.InstallSnapshot(base)
 		core.SetDatabaseUsable(err == nil)
 	})
@@ -90,17 +105,17 @@ func (r *Replicator) InstallSnapshot(base raft.Base) (err error) {
 
 // SuspendBootstrap keeps the process from creating a cluster, or lets it again.
 func (r *Replicator) SuspendBootstrap(isSuspended bool) {
-	r.Update(func(core *replica.Replica) { core.SuspendBootstrap(isSuspended) })
+	r.update(func(core *replica.Replica) { core.SuspendBootstrap(isSuspended) })
 }
 
 // TransferLeadership starts a handover to target, or to any voter if that is empty.
 func (r *Replicator) TransferLeadership(target membership.NodeID) (err error) {
-	r.Update(func(core *replica.Replica) { err = core.TransferLeadership(target) })
+	r.update(func(core *replica.Replica) { err = core.TransferLeadership(target) })
 	return err
 }
 
 // ChangeMembers makes one attempt at an operator's request, such as Replica.RemoveMember.
 func (r *Replicator) ChangeMembers(request func(*replica.Replica) autopilot.Result) (result autopilot.Result) {
-	r.Update(func(core *replica.Replica) { result = request(core) })
+	r.update(func(core *replica.Replica) { result = request(core) })
 	return result
 }

@@ -56,7 +56,7 @@ type proposalWindow struct {
 func (r *Replicator) Propose(ctx context.Context, term raft.Term, command []byte) error {
 	for {
 		var isLeader, isAppended bool
-		r.Update(func(core *replica.Replica) {
+		r.update(func(core *replica.Replica) {
 			state := core.State()
 			isLeader = state.IsLeader && state.Term == term && !r.isStopped
 			isAppended = isLeader && r.proposals.tryAppend(core, &state, command)

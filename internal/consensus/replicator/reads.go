@@ -40,7 +40,7 @@ func newReadBatch() *readBatch {
 func (r *Replicator) ConfirmRead(ctx context.Context) error {
 	batch := r.reads.next.Load()
 	if !batch.hasReaders.Load() && batch.hasReaders.CompareAndSwap(false, true) {
-		r.Update(func(*replica.Replica) {})
+		r.update(func(*replica.Replica) {})
 	}
 	if err := batch.done.Wait(ctx); err != nil {
 		return query.NewError(query.ClassCanceled, "not executed: %v", err)

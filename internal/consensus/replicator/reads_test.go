@@ -43,7 +43,7 @@ func TestFollowerConfirmsReadsUnlessItLags(t *testing.T) {
 			confirmRead := func() error { return member.ConfirmRead(context.Background()) }
 			expectError(t, startCall(confirmRead)(), ErrNotServing)
 
-			member.Update(func(core *replica.Replica) {
+			member.update(func(core *replica.Replica) {
 				core.TakeCommitted(1 << 30)
 				core.ReportApplied(core.State().Commit)
 			})

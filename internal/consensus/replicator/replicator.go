@@ -84,7 +84,7 @@ func (r *Replicator) Committed() <-chan struct{} { return r.committed }
 // Run drives the clock and the disk until ctx ends or the replica or the disk fails. It then
 // fails every waiting request.
 func (r *Replicator) Run(ctx context.Context) error {
-	defer r.Update(func(*replica.Replica) { r.isStopped = true })
+	defer r.update(func(*replica.Replica) { r.isStopped = true })
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return r.runClock(ctx) })
 	group.Go(func() error { return r.runDisk(ctx) })
@@ -100,7 +100,7 @@ func (r *Replicator) runClock(ctx context.Context) (err error) {
 			return nil
 		case <-ticker.C:
 		}
-		r.Update(func(core *replica.Replica) {
+		r.update(func(core *replica.Replica) {
 			now := time.Now()
 			core.Tick(now)
 			state := core.State()
@@ -121,7 +121,7 @@ func (r *Replicator) runDisk(ctx context.Context) error {
 			if err := r.disk.Persist(batch.writes); err != nil {
 				return err
 			}
-			r.Update(func(core *replica.Replica) {
+			r.update(func(core *replica.Replica) {
 				r.isPersisting = false
 				core.ReportDurable(batch.sequence)
 			})
@@ -129,8 +129,8 @@ func (r *Replicator) runDisk(ctx context.Context) error {
 	}
 }
 
-// Update calls change with exclusive access to the replica and then carries out its output.
-func (r *Replicator) Update(change func(core *replica.Replica)) {
+// update calls change with exclusive access to the replica and then carries out its output.
+func (r *Replicator) update(change func(core *replica.Replica)) {
 	r.mutex.Lock()
 	change(r.replica)
 	var storage [4]*readBatch

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"quorate/internal/consensus/raft"
-	"quorate/internal/consensus/replica"
 	"quorate/internal/platform/memory"
 )
 
@@ -77,11 +76,7 @@ func (m *Machine) applyCommitted() (hasMore bool, err error) {
 	if m.IsRewound() && appliedIndex >= m.rewoundFrom {
 		m.isRewound.Store(false)
 	}
-	m.replicator.Update(func(core *replica.Replica) {
-		core.ReportApplied(appliedIndex)
-		hasMore = core.State().Commit > appliedIndex
-	})
-	return hasMore, nil
+	return m.replicator.ReportApplied(appliedIndex), nil
 }
 
 func (m *Machine) stopPipeline(reason string) error {
