@@ -53,7 +53,7 @@ func (n *Node) buildReport() leaderReport {
 	}
 	report.WriteCount, report.WriteSeconds = n.machine.Writer.GetLatencyTotals()
 	if n.replicator.State().CanExecute {
-		report.UsersDigest = n.computeUsersDigest()
+		report.UsersDigest = n.users.ComputeDigest()
 	}
 	return report
 }
@@ -64,7 +64,7 @@ func (n *Node) exchangeReports(ctx context.Context) {
 	for timeutil.Sleep(ctx, reportInterval) {
 		requestedAt := time.Now()
 		if report, err := n.fetchReport(ctx); err == nil {
-			report.requestedAt, report.hasSameUsers = requestedAt, report.UsersDigest == n.computeUsersDigest()
+			report.requestedAt, report.hasSameUsers = requestedAt, report.UsersDigest == n.users.ComputeDigest()
 			n.machine.SnapshotPacer.ObserveLatency(report.computeWriteLatency(n.leaderReport.Load()))
 			n.leaderReport.Store(&report)
 			n.sampledCommit.Store(report.CommitIndex)

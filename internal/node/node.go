@@ -27,6 +27,7 @@ import (
 	"quorate/internal/consensus/replicator"
 	"quorate/internal/node/archiver"
 	"quorate/internal/node/statemachine"
+	"quorate/internal/node/users"
 	"quorate/internal/peer/transport"
 	"quorate/internal/platform/timeutil"
 	"quorate/internal/service"
@@ -92,7 +93,7 @@ type Node struct {
 	leaderReport atomic.Pointer[leaderReport]
 	catchUp      catchUpTracker
 	traffic      trafficMeters
-	users        userState
+	users        *users.Store
 	relay        relayState
 	changeMutex  sync.Mutex // Orders operators' membership changes on the leader.
 	// sampledCommit is a committed log index. It follows the leader's by about reportInterval.
@@ -120,9 +121,6 @@ func (c *Config) buildIdentityConfig() (identity.Config, error) {
 func Open(config Config, peerListener net.Listener) (*Node, error) {
 	n := &Node{config: config, startTime: time.Now()}
 	n.router = router{node: n}
-	if err := n.users.initialize(config.AdminPassword); err != nil {
-		return nil, err
-	}
 	identityConfig, err := config.buildIdentityConfig()
 	if err != nil {
 		return nil, err
@@ -146,7 +144,8 @@ func Open(config Config, peerListener net.Listener) (*Node, error) {
 		return nil, errors.Join(err, n.identity.Close())
 	}
 	n.sampledCommit.Store(n.machine.Store.LastCheckpoint().Index)
-	if err := errors.Join(n.measureDiskSpace(), n.openArchiver()); err != nil {
+	n.users, err = users.NewStore(n.machine, config.AdminPassword)
+	if err := errors.Join(err, n.measureDiskSpace(), n.openArchiver()); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
 	return n, nil

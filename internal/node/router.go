@@ -73,7 +73,7 @@ func (r *router) retryAttempt(ctx context.Context, run attempt) error {
 		leader, isRetryable, err := r.findLeader(state)
 		if err == nil {
 			// The client may have authenticated against the users of an empty or outdated database.
-			if !deadline.IsZero() && heldUsersDigest != r.node.computeUsersDigest() {
+			if !deadline.IsZero() && heldUsersDigest != r.node.users.ComputeDigest() {
 				return errNeedsLogin
 			}
 			isRetryable, err = run(state, leader)
@@ -87,7 +87,7 @@ func (r *router) retryAttempt(ctx context.Context, run attempt) error {
 			}
 		}
 		if now := time.Now(); deadline.IsZero() {
-			deadline, heldUsersDigest = now.Add(holdElectionTimeouts*r.node.config.ElectionTimeout), r.node.computeUsersDigest()
+			deadline, heldUsersDigest = now.Add(holdElectionTimeouts*r.node.config.ElectionTimeout), r.node.users.ComputeDigest()
 		} else if now.After(deadline) {
 			return err
 		}

@@ -2,64 +2,22 @@ package node
 
 import (
 	"context"
-	"strings"
-	"sync"
-
-	"github.com/zeebo/xxh3"
+	"slices"
+	"time"
 
 	"quorate/api"
 	"quorate/internal/consensus/replicator"
-	"quorate/internal/platform/codec"
-	"quorate/internal/security"
+	"quorate/internal/node/users"
+	"quorate/internal/platform/timeutil"
 	"quorate/internal/service"
 )
 
-// A user's record has the key userPrefix + name, and holds the role, a space and the verifier.
-const (
-	userPrefix   = "user/"
-	maxUserCount = 1000
+var (
+	callListUsers = registerLeaderMethod("users", idempotent, func(n *Node, _ context.Context, _ none) ([]api.User, error) {
+		return n.users.ListUsers(), nil
+	})
+	callChangeUser = registerLeaderMethod("change-user", atMostOnce, (*Node).applyUserChange)
 )
-
-var callListUsers = registerLeaderMethod("users", idempotent, func(n *Node, _ context.Context, _ none) ([]api.User, error) {
-	return n.listLocalUsers(), nil
-})
-
-type userState struct {
-	initialVerifier string     // The verifier of Config.AdminPassword, or empty.
-	changeMutex     sync.Mutex // Orders changes on the leader.
-}
-
-func (u *userState) initialize(adminPassword string) (err error) {
-	if adminPassword != "" {
-		u.initialVerifier, err = security.NewVerifier(adminPassword)
-	}
-	return err
-}
-
-func decodeCredential(record []byte) service.Credential {
-	role, verifier, _ := strings.Cut(string(record), " ")
-	return service.Credential{Role: api.Role(role), Verifier: verifier}
-}
-
-func (n *Node) listLocalUsers() (users []api.User) {
-	for _, record := range n.machine.Database.Catalog().Records.SelectPrefix(userPrefix) {
-		users = append(users, api.User{Name: strings.TrimPrefix(record.Key, userPrefix), Role: decodeCredential(record.Value).Role})
-	}
-	return users
-}
-
-func (n *Node) hasUsers() bool {
-	catalog := n.machine.Database.Catalog()
-	return !catalog.IsLoaded || len(catalog.Records.SelectPrefix(userPrefix)) > 0
-}
-
-func (n *Node) computeUsersDigest() uint64 {
-	var encoded []byte
-	for _, record := range n.machine.Database.Catalog().Records.SelectPrefix(userPrefix) {
-		encoded = codec.AppendBytes(codec.AppendString(encoded, record.Key), record.Value)
-	}
-	return xxh3.Hash(encoded)
-}
 
 // hasCurrentUsers reports whether the node may act for the clients that it has authenticated. A
 // voter that is behind may, as long as its users recently equalled the leader's.
@@ -78,21 +36,64 @@ func (n *Node) hasCurrentUsers(state *replicator.State) bool {
 func (n *Node) HasCurrentUsers() bool { return n.hasCurrentUsers(n.replicator.State()) }
 
 // RequiresAuthentication implements service.Users.
-func (n *Node) RequiresAuthentication() bool { return n.config.RequireAuthentication || n.hasUsers() }
+func (n *Node) RequiresAuthentication() bool {
+	return n.config.RequireAuthentication || n.users.HasUsers()
+}
 
 // GetCredential implements service.Users.
 func (n *Node) GetCredential(name string) (service.Credential, bool) {
-	if record, found := n.machine.Database.Catalog().Records.FindValue(userPrefix + name); found {
-		return decodeCredential(record), true
-	}
-	isInitial := name == api.DefaultUser && n.users.initialVerifier != "" && !n.hasUsers()
-	if !isInitial {
-		return service.Credential{}, false
-	}
-	return service.Credential{Role: api.RoleAdmin, Verifier: n.users.initialVerifier}, true
+	return n.users.GetCredential(name)
 }
 
 // ListUsers implements service.Users.
 func (n *Node) ListUsers(ctx context.Context) ([]api.User, error) {
 	return callListUsers(&n.router, ctx, none{})
+}
+
+// PutUser implements service.Users.
+func (n *Node) PutUser(ctx context.Context, user api.User, password string) error {
+	change, err := users.NewChange(user, password)
+	if err == nil {
+		_, err = callChangeUser(&n.router, ctx, change)
+	}
+	return err
+}
+
+// DeleteUser implements service.Users.
+func (n *Node) DeleteUser(ctx context.Context, name string) error {
+	_, err := callChangeUser(&n.router, ctx, users.Change{Name: name})
+	return err
+}
+
+func (n *Node) applyUserChange(ctx context.Context, change users.Change) (none, error) {
+	index, err := n.users.ApplyChange(ctx, change)
+	if err == nil {
+		n.waitForMembers(ctx, index)
+	}
+	return none{}, err
+}
+
+// waitForMembers gives the reachable members a moment to apply index, because each authenticates
+// clients from its own state.
+func (n *Node) waitForMembers(ctx context.Context, index uint64) {
+	ctx, cancel := context.WithTimeout(ctx, 2*n.config.ElectionTimeout)
+	defer cancel()
+	isBehind := func(member api.MemberStatus) bool { return member.Reachable && member.AppliedIndex < index }
+	for slices.ContainsFunc(n.GetStatus().Members, isBehind) {
+		if !timeutil.Sleep(ctx, changePollInterval) {
+			return
+		}
+	}
+}
+
+// createInitialUser replicates Config.AdminPassword, so that a wiped node does not need it.
+func (n *Node) createInitialUser(ctx context.Context) {
+	for n.users.NeedsInitialUser() && timeutil.Sleep(ctx, 50*time.Millisecond) {
+		if n.confirmLeadership(ctx, n.replicator.State()) != nil {
+			continue
+		}
+		if err := n.users.CreateInitialUser(ctx); err != nil {
+			n.config.Logger.Warn("creating the initial user failed", "error", err)
+		}
+	}
 }

@@ -35,7 +35,7 @@ func TestUsersReplicateAndKeepAnAdministrator(t *testing.T) {
 	requireClass(t, n.DeleteUser(t.Context(), administrator.Name), query.ClassInvalid)
 	for _, member := range cluster {
 		require.WaitUntil(t, testTimeout, "the member has both users", func() bool {
-			return member.RequiresAuthentication() && slices.Equal(member.listLocalUsers(), []api.User{administrator, reader})
+			return member.RequiresAuthentication() && slices.Equal(member.users.ListUsers(), []api.User{administrator, reader})
 		})
 	}
 }
@@ -81,7 +81,7 @@ func TestInitialPasswordEndsWithItsUser(t *testing.T) {
 	n := newTestNode(t, "n1")
 	n.settings.AdminPassword = testPassword
 	n.start()
-	require.WaitUntil(t, testTimeout, "the initial user exists", n.hasUsers)
+	require.WaitUntil(t, testTimeout, "the initial user exists", n.users.HasUsers)
 	require.NoError(t, n.putUser(administrator, testPassword))
 	require.NoError(t, n.DeleteUser(t.Context(), api.DefaultUser))
 	if _, found := n.GetCredential(api.DefaultUser); found {

@@ -1,0 +1,81 @@
+// Package users keeps the users of a cluster in the replicated records of its database.
+package users
+
+import (
+	"strings"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"quorate/api"
+	"quorate/internal/node/statemachine"
+	"quorate/internal/platform/codec"
+	"quorate/internal/security"
+	"quorate/internal/service"
+	"quorate/internal/sql/database"
+)
+
+// A user's record has the key recordPrefix + name, and holds the role, a space and the verifier.
+const recordPrefix = "user/"
+
+// Store reads the users from the local database, and changes them on the leader.
+type Store struct {
+	machine         *statemachine.Machine
+	initialVerifier string     // It is empty without an initial password.
+	changeMutex     sync.Mutex // Orders changes.
+}
+
+// NewStore returns the Store of machine. initialPassword, if set, is that of api.DefaultUser while no user exists.
+func NewStore(machine *statemachine.Machine, initialPassword string) (s *Store, err error) {
+	s = &Store{machine: machine}
+	if initialPassword != "" {
+		s.initialVerifier, err = security.NewVerifier(initialPassword)
+	}
+	return s, err
+}
+
+func decodeCredential(record []byte) service.Credential {
+	role, verifier, _ := strings.Cut(string(record), " ")
+	return service.Credential{Role: api.Role(role), Verifier: verifier}
+}
+
+func (s *Store) getRecords() database.Records {
+	return s.machine.Database.Catalog().Records.SelectPrefix(recordPrefix)
+}
+
+// ListUsers returns the users in the local database.
+func (s *Store) ListUsers() (users []api.User) {
+	for _, record := range s.getRecords() {
+		users = append(users, api.User{Name: strings.TrimPrefix(record.Key, recordPrefix), Role: decodeCredential(record.Value).Role})
+	}
+	return users
+}
+
+// HasUsers is also true while the records are not loaded.
+func (s *Store) HasUsers() bool {
+	catalog := s.machine.Database.Catalog()
+	return !catalog.IsLoaded || len(catalog.Records.SelectPrefix(recordPrefix)) > 0
+}
+
+// NeedsInitialUser reports whether the initial password applies and is not replicated yet.
+func (s *Store) NeedsInitialUser() bool { return s.initialVerifier != "" && !s.HasUsers() }
+
+// ComputeDigest returns a hash of all names, roles and verifiers.
+func (s *Store) ComputeDigest() uint64 {
+	var encoded []byte
+	for _, record := range s.getRecords() {
+		encoded = codec.AppendBytes(codec.AppendString(encoded, record.Key), record.Value)
+	}
+	return xxh3.Hash(encoded)
+}
+
+// GetCredential is service.Users.GetCredential.
+func (s *Store) GetCredential(name string) (service.Credential, bool) {
+	if record, found := s.machine.Database.Catalog().Records.FindValue(recordPrefix + name); found {
+		return decodeCredential(record), true
+	}
+	if name != api.DefaultUser || !s.NeedsInitialUser() {
+		return service.Credential{}, false
+	}
+	return service.Credential{Role: api.RoleAdmin, Verifier: s.initialVerifier}, true
+}
