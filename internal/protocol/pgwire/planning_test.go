@@ -94,7 +94,7 @@ func TestIntegersBecomeParametersUnlessAnIndexNeedsThem(t *testing.T) {
 	client := connectClient(t, url)
 	executeSQL(t, client, "CREATE TABLE t (n INT); CREATE TABLE u (n INT); CREATE INDEX i ON u (n) WHERE n = 5")
 	for sql, expected := range map[string]string{
-		"SELECT 1 FROM t WHERE n = -5 ORDER BY 1 LIMIT 2": "SELECT 1 FROM t WHERE n = $1 ORDER BY 1 LIMIT 2",
+		"SELECT 1 FROM t WHERE n = -5 ORDER BY 1 LIMIT 2": "SELECT 1 FROM t WHERE n = $1 ORDER BY 1 NULLS LAST LIMIT 2",
 		"SELECT 1 FROM u WHERE n = 5":                     "SELECT 1 FROM u WHERE n = 5",
 		"SELECT n = 5 FROM t GROUP BY n = 5":              "SELECT n = 5 FROM t GROUP BY n = 5",
 	} {

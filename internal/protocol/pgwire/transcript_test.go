@@ -49,13 +49,14 @@ func TestPostgreSQLProducesCommonTranscripts(t *testing.T) {
 func createPostgreSQLSchema(t *testing.T) string {
 	url := os.Getenv("QUORATE_TEST_POSTGRES_URL")
 	if url == "" {
-		t.Skip("set QUORATE_TEST_POSTGRES_URL to a PostgreSQL server, in which the test creates and drops the schema quorate_test")
+		t.Skip("set QUORATE_TEST_POSTGRES_URL to a PostgreSQL server, in which the test creates and drops a schema")
 	}
-	t.Setenv("PGOPTIONS", "-c search_path=quorate_test")
+	schema := fmt.Sprint("quorate_test_", os.Getpid())
+	t.Setenv("PGOPTIONS", "-c search_path="+schema)
 	client := connectClient(t, url)
-	executeSQL(t, client, "CREATE SCHEMA quorate_test")
+	executeSQL(t, client, "CREATE SCHEMA "+schema)
 	t.Cleanup(func() {
-		_, err := client.Exec(context.Background(), "DROP SCHEMA quorate_test CASCADE")
+		_, err := client.Exec(context.Background(), "DROP SCHEMA "+schema+" CASCADE")
 		require.NoError(t, err)
 	})
 	return url

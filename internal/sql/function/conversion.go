@@ -13,8 +13,8 @@ import (
 
 func newConversionFunctions() map[string]Scalar {
 	functions := map[string]Scalar{
-		"fit":                  newBinary(readValue, readType, func(value query.Value, target types.Type) (query.Value, error) { return target.FitValue(value) }),
-		"store":                newBinary(readValue, readType, func(value query.Value, target types.Type) (query.Value, error) { return target.StoreValue(value) }),
+		"fit":                  newBinary(readValue, readName, fitValue),
+		"store":                newBinary(readValue, readName, storeValue),
 		"not_null":             {ArgumentCount: 2, AcceptsNull: true, Call: requireNotNull},
 		"lower":                newUnary(readText, func(text []byte) (query.Value, error) { return query.NewTextBytes(bytes.ToLower(text)), nil }),
 		"upper":                newUnary(readText, func(text []byte) (query.Value, error) { return query.NewTextBytes(bytes.ToUpper(text)), nil }),
@@ -38,8 +38,38 @@ func newConversionFunctions() map[string]Scalar {
 	return functions
 }
 
-func readType(name query.Value) (types.Type, error) {
-	return types.ParseName(codec.AliasString(name.Bytes()))
+// These prefixes of a type name select further operations. Functions of their own would not compile on
+// a node of release 0.3.0 during a rolling upgrade. Schemas contain them, so they cannot change.
+const (
+	// ErrorPrefix and a SQLSTATE make "fit" fail with its value as the message. Release 0.3.0 fails with 0A000.
+	ErrorPrefix = "error "
+	// LosslessPrefix makes "store" refuse to round or truncate. Release 0.3.0 ignores it.
+	LosslessPrefix = "lossless "
+)
+
+func readName(name query.Value) (string, error) { return codec.AliasString(name.Bytes()), nil }
+
+func fitValue(value query.Value, typeName string) (query.Value, error) {
+	if code, isError := strings.CutPrefix(typeName, ErrorPrefix); isError {
+		return query.Value{}, sqlstate.NewError(sqlstate.Code(strings.Clone(code)), "%.400s", value.Bytes())
+	}
+	target, err := types.ParseName(typeName)
+	if err != nil {
+		return query.Value{}, err
+	}
+	return target.FitValue(value)
+}
+
+func storeValue(value query.Value, typeName string) (query.Value, error) {
+	typeName, isLossless := strings.CutPrefix(typeName, LosslessPrefix)
+	switch target, err := types.ParseName(typeName); {
+	case err != nil:
+		return query.Value{}, err
+	case isLossless:
+		return target.StoreLosslessly(value)
+	default:
+		return target.StoreValue(value)
+	}
 }
 
 func readText(value query.Value) ([]byte, error) {

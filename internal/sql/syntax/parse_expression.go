@@ -58,6 +58,8 @@ func (p *parser) getPrecedence() int {
 		return chooseLevel(precedenceEquality, precedenceIs)
 	case isPredicate(token), token.Is("NOT") && (isPredicate(p.peekToken()) || p.peekToken().Is("NULL")):
 		return chooseLevel(precedenceEquality, precedenceInequality)
+	case p.isPostgreSQL() && (token.Is("ILIKE") || token.Is("NOT") && p.peekToken().Is("ILIKE")):
+		return precedenceInequality
 	case token.Is("COLLATE"):
 		return precedenceCollate
 	default:
@@ -122,7 +124,7 @@ func (p *parser) parseOperator(left *Expression, precedence int) *Expression {
 	case "BETWEEN":
 		e.Kind, e.Operands = ExpressionBetween, append(e.Operands, p.parseOperators(precedenceAnd))
 		p.expectToken("AND")
-	case "LIKE", "GLOB", "REGEXP", "MATCH":
+	case "LIKE", "ILIKE", "GLOB", "REGEXP", "MATCH":
 		e.Kind = ExpressionMatch
 	case "==":
 		e.Name = "="

@@ -151,21 +151,34 @@ func (p *parser) parseTableConstraint(table *CreateTable) {
 	case keyword.Is("CHECK"):
 		table.Checks = append(table.Checks, p.parseEnclosedExpression())
 	case keyword.Is("UNIQUE"), keyword.Is("PRIMARY") && p.acceptToken("KEY"):
-		for _, name := range parseGroup(p, (*parser).parseKeyColumn) {
-			for _, column := range table.Columns[:min(len(table.Columns), maxColumnCount)] {
-				if strings.EqualFold(column.Name.Unquote(), name) {
-					column.IsInUniqueKey, column.IsPrimaryKey = true, column.IsPrimaryKey || keyword.Is("PRIMARY")
-				}
-			}
+		for _, column := range p.parseKeyColumns(table) {
+			column.IsInUniqueKey, column.IsPrimaryKey = true, column.IsPrimaryKey || keyword.Is("PRIMARY")
 		}
 	default:
 		p.expectToken("KEY")
-		parseGroup(p, (*parser).parseOrderTerm)
+		columns := p.parseKeyColumns(table)
+		for _, column := range columns {
+			column.IsInForeignKey = true
+		}
 		p.expectToken("REFERENCES")
-		p.parseReference()
+		if isFullMatch := p.parseReference(); isFullMatch {
+			table.FullMatchKeys = append(table.FullMatchKeys, columns)
+		}
 		p.acceptDeferrable()
 	}
 	p.skipConflictClause()
+}
+
+func (p *parser) parseKeyColumns(table *CreateTable) (columns []*ColumnDefinition) {
+	for _, name := range parseGroup(p, (*parser).parseKeyColumn) {
+		for _, column := range table.Columns[:min(len(table.Columns), maxColumnCount)] {
+			if strings.EqualFold(column.Name.Unquote(), name) {
+				columns = append(columns, column)
+				break
+			}
+		}
+	}
+	return columns
 }
 
 func (p *parser) parseKeyColumn() string {
@@ -208,6 +221,7 @@ func (p *parser) parseColumnConstraints(column *ColumnDefinition) {
 		case p.acceptToken("DEFAULT"):
 			column.Default = p.parseDefault()
 		case p.acceptToken("REFERENCES"):
+			column.IsInForeignKey = true
 			p.parseReference()
 		case p.acceptToken("AS"):
 			column.Generated = p.parseEnclosedExpression()
@@ -234,7 +248,7 @@ func (p *parser) skipConflictClause() {
 	}
 }
 
-func (p *parser) parseReference() {
+func (p *parser) parseReference() (isFullMatch bool) {
 	parent := p.parseName()
 	if p.token.Is("(") {
 		parseGroup(p, (*parser).parseOrderTerm)
@@ -247,8 +261,9 @@ func (p *parser) parseReference() {
 			}
 			p.acceptToken("SET", "NO")
 		}
-		p.takeToken()
+		isFullMatch = p.takeToken().Is("FULL") || isFullMatch
 	}
+	return isFullMatch
 }
 
 func (p *parser) acceptDeferrable() bool {

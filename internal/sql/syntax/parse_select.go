@@ -88,11 +88,12 @@ func (p *parser) parseOrderBy() []OrderTerm {
 func (p *parser) parseOrderTerm() OrderTerm {
 	expression := p.parseExpression()
 	start := p.token.Offset
-	p.acceptToken("ASC", "DESC")
-	if p.acceptToken("NULLS") {
+	isDescending := !p.acceptToken("ASC") && p.acceptToken("DESC")
+	hasNullOrder := p.acceptToken("NULLS")
+	if hasNullOrder {
 		p.expectToken("FIRST", "LAST")
 	}
-	return OrderTerm{Expression: expression, Direction: p.getSpanFrom(start)}
+	return OrderTerm{Expression: expression, Direction: p.getSpanFrom(start), IsDescending: isDescending, HasNullOrder: hasNullOrder}
 }
 
 func (p *parser) parseCore() *Core {

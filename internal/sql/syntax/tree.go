@@ -43,7 +43,7 @@ const (
 	// ExpressionBinary has a symbol, AND, OR or IS as its Name. == is named =, and != is named <>.
 	// Every test for NULL and for distinctness is IS.
 	ExpressionBinary
-	// ExpressionMatch has the Name LIKE, GLOB, REGEXP or MATCH. A third operand is the ESCAPE.
+	// ExpressionMatch has the Name LIKE, ILIKE, GLOB, REGEXP or MATCH. A third operand is the ESCAPE.
 	ExpressionMatch
 	// ExpressionBetween has the value and the two bounds as operands.
 	ExpressionBetween
@@ -104,8 +104,9 @@ type Window struct {
 
 // OrderTerm is one sort key. Direction covers ASC, DESC and NULLS FIRST or LAST.
 type OrderTerm struct {
-	Expression *Expression
-	Direction  Span
+	Expression                 *Expression
+	Direction                  Span
+	IsDescending, HasNullOrder bool
 }
 
 // With is a WITH clause. It is absent if Tables is empty.
@@ -225,10 +226,10 @@ type Delete struct {
 // ColumnDefinition is one column of CREATE TABLE or ADD COLUMN.
 type ColumnDefinition struct {
 	Span
-	Name                    Token
-	Type                    Span
-	IsNotNull, IsPrimaryKey bool
-	IsInUniqueKey           bool
+	Name                          Token
+	Type                          Span
+	IsNotNull, IsPrimaryKey       bool
+	IsInUniqueKey, IsInForeignKey bool
 	// IsDescending marks PRIMARY KEY DESC, which is never an alias of the rowid.
 	IsDescending       bool
 	Default, Generated *Expression
@@ -249,6 +250,8 @@ type CreateTable struct {
 	Select                 *Select
 	// Actions holds the actions of its foreign keys that change rows.
 	Actions []ForeignKeyAction
+	// FullMatchKeys holds the columns of each table constraint FOREIGN KEY with MATCH FULL.
+	FullMatchKeys [][]*ColumnDefinition
 }
 
 // ForeignKeyAction is ON DELETE or ON UPDATE with CASCADE, or else with SET NULL or SET DEFAULT.

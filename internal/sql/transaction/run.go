@@ -41,6 +41,9 @@ func (t *Transaction) runLocked(statement *query.Statement, results query.Result
 	if t.options.ReadOnly { // Nothing is logged, so the ordinal does not advance.
 		environment = session.NewEnvironment(time.Now())
 	}
+	if !statement.EnforcesTypes { // SQLite's dialect has the time of the statement, and PostgreSQL's that of the transaction.
+		environment.UnixMilliseconds = t.log.Environment.UnixMilliseconds
+	}
 	connection.SetLimits(t.connection.GetLimits())
 	t.connection.digester.StartStatement(results, 0)
 	outcome, err := connection.Run(statement, &environment, &t.connection.digester)

@@ -102,7 +102,7 @@ func (t *translator) auditView(view *Relation) []field {
 	auditor.runAuditStep(func() {
 		results := auditor.lowerSelect(view.view.Select, nil, nil).fields
 		for index := range min(len(results), len(fields)) {
-			fields[index].origins = results[index].origins
+			fields[index].origins, fields[index].isNotNull = results[index].origins, results[index].isNotNull
 		}
 	})
 	t.addWork(len(fields))

@@ -60,6 +60,13 @@ func (t *translator) lowerCall(e *syntax.Expression, s *scope) operand {
 		return canonicalize(c.arguments[0])
 	}
 	t.recordZonedCall(strings.TrimPrefix(e.Name, function.Prefix), c.arguments...) // For stored definitions.
+	if volatileNames[e.Name] {
+		t.volatileCount++
+		s.volatileCount++
+	}
+	if lower, found := postgreSQLSignatures[e.Name]; found && t.isPostgreSQL {
+		return lower(t, c)
+	}
 	if lower, found := signatures[e.Name]; found {
 		return lower(t, c)
 	}
@@ -90,12 +97,6 @@ func requireArguments(minCount, maxCount int, lower signature) signature {
 func (c *call) newError(hint string) *sqlstate.Error {
 	kinds := formatList(c.arguments, func(argument operand) string { return argument.Kind.String() })
 	return sqlstate.NewError(sqlstate.UndefinedFunction, "function %s(%.200s) does not exist or is not supported", c.name, kinds).WithHint(hint)
-}
-
-func (t *translator) lowerSortKeys(terms []syntax.OrderTerm, s *scope) string {
-	return formatList(terms, func(term syntax.OrderTerm) string {
-		return t.prepareKey(t.lowerValue(term.Expression, s), true).sql + formatClause("", term.Direction.GetText(t.text))
-	})
 }
 
 // quoteWindowName always quotes, because SQLite compares window names with their quotes.

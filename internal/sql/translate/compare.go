@@ -105,8 +105,8 @@ func (t *translator) convertToCommon(value operand, common valueType) operand {
 }
 
 // prepareKey returns an operand that SQLite compares for equality, and with needsOrder also for
-// order, as PostgreSQL compares value. A column stays bare, so that its index applies; a guard in
-// the WHERE clause fails the statement if a visited row holds a value in another form.
+// order, as PostgreSQL compares value. An indexed column stays bare, so that its index applies. A
+// guard fails the statement if a visited row holds a value in another form.
 func (t *translator) prepareKey(value operand, needsOrder bool) operand {
 	switch {
 	case value.Kind == types.JSON, value.Kind == types.JSONB && needsOrder:
@@ -123,6 +123,9 @@ func (t *translator) prepareKey(value operand, needsOrder bool) operand {
 	t.requireFormsOfKey(value)
 	switch {
 	case t.isDefinition:
+	case value.acceptsGuard() && slices.ContainsFunc(value.origins, t.lacksPrecondition):
+		// No index applies. In a separate guard, SQLite could replace the column by a constant that it must equal.
+		value.sql = "CASE WHEN " + formatGuard(value) + " THEN " + value.sql + " END"
 	case value.acceptsGuard():
 		value.owner.addGuard(value)
 	case !value.Kind.IsNumber():
@@ -135,16 +138,21 @@ func (t *translator) prepareKey(value operand, needsOrder bool) operand {
 }
 
 func applyCollation(value operand, collation string) operand {
-	return operand{valueType: value.valueType, sql: value.enclose() + " COLLATE " + collation, binding: bindingOperator}
+	return operand{valueType: value.valueType, sql: value.enclose() + " COLLATE " + collation, binding: bindingOperator, isNotNull: value.isNotNull}
 }
 
-func (s *scope) addGuard(column operand) {
+// formatGuard returns a condition that is true, or fails if column holds a value in another form.
+func formatGuard(column operand) string {
 	name := strings.Trim(column.sql[strings.LastIndexByte(column.sql, '.')+1:], "`")
 	guard := callScalar("check_"+column.Kind.String(), types.Boolean, column, newTextConstant(name)).sql
 	if column.Kind.IsNumber() { // Every number passes without a call.
-		guard = "(+" + column.sql + " <= 9e999 OR " + guard + ")"
+		return "(+" + column.sql + " <= 9e999 OR " + guard + ")"
 	}
-	if !slices.Contains(s.guards, guard) {
+	return guard
+}
+
+func (s *scope) addGuard(column operand) {
+	if guard := formatGuard(column); !slices.Contains(s.guards, guard) {
 		s.guards = append(s.guards, guard)
 	}
 }

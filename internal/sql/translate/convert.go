@@ -2,6 +2,7 @@ package translate
 
 import (
 	"quorate/internal/query"
+	"quorate/internal/sql/function"
 	"quorate/internal/sql/sqlstate"
 	"quorate/internal/sql/types"
 )
@@ -28,6 +29,8 @@ func canonicalize(value operand) operand {
 		return callScalar("numeric_pad", types.Numeric, value, newIntegerConstant(int64(value.Scale)))
 	case value.Kind == types.Timestamp: // A stored offset counts, as it does when the column is read.
 		return callScalar("to_timestamptz", value.Kind, value)
+	case value.Kind == types.Date, value.Kind == types.Time: // A conversion would drop a time of day or an offset.
+		return callScalar("format_"+value.Kind.String(), value.Kind, value)
 	default:
 		return callConversion(value, value.Kind)
 	}
@@ -130,7 +133,7 @@ func convertToText(value operand) operand {
 // castValue implements CAST and ::. Unlike convertKind it also converts a stored value of the same kind.
 func (t *translator) castValue(value operand, target types.Type) operand {
 	value.clockKeyword = ""
-	if value.form == formStored && value.Kind == target.Kind && isNative(target.Kind) {
+	if value.form == formStored && value.Kind == target.Kind && (isNative(target.Kind) || target.Kind == types.Date || target.Kind == types.Time) {
 		value.valueType = valueType{}
 	}
 	if value.Kind == types.Integer && target.Kind == types.Boolean {
@@ -151,12 +154,55 @@ func (t *translator) castValue(value operand, target types.Type) operand {
 func (t *translator) assignValue(value operand, column *field) operand {
 	t.audit.inspectAssignment(value, column)
 	result := value
-	// A definition trusts a stored value of the same type, so that copying it needs no function.
-	if !t.isDefinition || value.form != formStored || value.Type != column.Type {
+	switch {
+	case t.isDefinition && value.form == formStored && value.Type == column.Type: // The copy then needs no function.
+	case t.mustBePreserved(value, column.Type):
+		result = t.storeLosslessly(value, column.Type)
+	default:
 		result = t.storeValue(t.convertKind(value, column.Kind), column.Type)
 	}
-	if column.isNullableKey {
-		return callScalar("not_null", column.Kind, result, newTextConstant(column.name))
+	if column.isNullableKey || column.isRowID && t.isPostgreSQL && !value.isNotNull { // SQLite would generate a rowid for NULL.
+		return requireKey(result, column)
+	}
+	return result
+}
+
+// requireKey makes value fail if it is NULL. Any other value passes without a call.
+func requireKey(value operand, column *field) operand {
+	if value.constant != nil && !value.isNull() {
+		return value
+	}
+	return callBuiltin("coalesce", value.valueType, value, callScalar("not_null", column.Kind, newConstant(untypedType, query.Value{}), newTextConstant(column.name)))
+}
+
+// mustBePreserved reports whether value is stored, and its declared type gives no reason to round it to target.
+func (t *translator) mustBePreserved(value operand, target types.Type) bool {
+	switch source := value.Type; {
+	case value.form != formStored, target.Kind == types.Any, target.Kind == types.Text && !target.IsLimited:
+		return false
+	case source.Kind == types.Integer:
+		return target.Kind == types.Integer || target.Kind == types.Numeric
+	case source.Kind != target.Kind: // In SQLite's dialect, Any also hides the declared types of an untyped table.
+		return (source.Kind == types.Any && t.isPostgreSQL || source.Kind == types.Text) && target.Kind != types.Text
+	case source.Kind == types.Numeric:
+		return source.IsLimited && source.Scale <= target.Scale
+	default:
+		return !target.IsLimited || source.IsLimited && source.Precision <= target.Precision
+	}
+}
+
+func (t *translator) storeLosslessly(value operand, target types.Type) operand {
+	t.recordZonedConversion(value, target.Kind)
+	checked := target
+	if value.Kind == types.Timestamp { // A stored offset counts, as it does when the column is read.
+		checked.Kind = types.Timestamptz
+	}
+	if target.Kind == types.Integer { // Release 0.3.0 would not find the width after the prefix.
+		checked = types.Type{Kind: types.Integer}
+	}
+	result := callScalar("store", target.Kind, value, newTextConstant(function.LosslessPrefix+checked.String()))
+	if target.Kind == types.Integer {
+		return t.storeValue(result, target)
 	}
 	return result
 }

@@ -31,7 +31,6 @@ type loweredCore struct {
 type resultColumn struct {
 	expression *syntax.Expression
 	reference
-	isJoined bool
 }
 
 func (t *translator) lowerCore(tree *syntax.Core, outer *scope) *loweredCore {
@@ -48,15 +47,20 @@ func (t *translator) lowerCore(tree *syntax.Core, outer *scope) *loweredCore {
 	columns, names := t.expandColumns(tree.Columns, s)
 	core.names, s.aliases = names, tree.Columns
 	core.where = t.lowerCondition(tree.Where, s)
+	t.refuseVolatileCall(s.volatileCount > 0 && len(s.sources) > 1, "the conditions of a join")
 	groupBy := formatList(tree.GroupBy, func(e *syntax.Expression) string { return t.lowerGroupKey(e, s, columns, names) })
 	s.ungrouped, s.isAggregated = s.ungrouped[:0], len(tree.GroupBy) > 0
 	having := t.lowerCondition(tree.Having, s)
 	core.rows = [][]operand{t.lowerResults(columns, s)}
+	for index := 0; s.isAggregated && tree.GroupBy == nil && index < len(columns); index++ {
+		core.rows[0][index].isNotNull = false // An empty table yields one row.
+	}
 	windows := formatList(tree.Windows, func(window *syntax.Window) string {
 		return quoteWindowName(window.Name) + " AS " + t.lowerWindow(window, s)
 	})
 	core.grouping = formatClause("GROUP BY ", groupBy) + formatClause("HAVING ", having.sql) + formatClause("WINDOW ", windows)
-	core.keepsStar = len(tree.Columns) == 1 && tree.Columns[0].Expression == nil && len(s.sources) == 1 && !tree.IsDistinct
+	core.keepsStar = len(tree.Columns) == 1 && tree.Columns[0].Expression == nil && len(s.sources) == 1 && !tree.IsDistinct &&
+		!slices.ContainsFunc(s.sources[0].fields, func(column field) bool { return column.computeValue != nil })
 	return core
 }
 
@@ -87,24 +91,15 @@ func (t *translator) expandColumns(trees []syntax.ResultColumn, s *scope) (colum
 }
 
 func appendStarColumns(columns []resultColumn, s *scope, qualifier string) []resultColumn {
-	var joinedNames []string
+	start := len(columns)
 	for _, table := range s.sources {
-		joinedNames = append(joinedNames, table.joinedNames...)
-	}
-	start, joinedEnd := len(columns), len(columns)
-	for _, table := range s.sources {
-		if qualifier != "" && !strings.EqualFold(table.name, qualifier) || len(columns) > maxColumnCount {
+		if !table.matchesQualifier(qualifier) || len(columns) > maxColumnCount {
 			continue
 		}
 		columns = slices.Grow(columns, len(table.fields))
 		for index := range table.fields {
-			switch column := (resultColumn{reference: reference{table, &table.fields[index]}}); {
-			case qualifier != "" || !containsName(joinedNames, column.field.name):
-				columns = append(columns, column)
-			case !containsName(table.joinedNames, column.field.name): // As in PostgreSQL, the columns of USING come first.
-				column.isJoined = true
-				columns = slices.Insert(columns, joinedEnd, column)
-				joinedEnd++
+			if column := &table.fields[index]; !column.isHidden && (qualifier != "" || !containsName(table.joinedNames, column.name)) {
+				columns = append(columns, resultColumn{reference: reference{table, column}})
 			}
 		}
 	}
@@ -117,7 +112,7 @@ func appendStarColumns(columns []resultColumn, s *scope, qualifier string) []res
 // nameResult keeps the spelling with which a table declares a column, because SQLite does not fold it.
 func (t *translator) nameResult(tree syntax.ResultColumn, s *scope) string {
 	if e := removeParentheses(tree.Expression); tree.Alias.Kind == syntax.KindEnd && e.Kind == syntax.ExpressionColumn {
-		if column, found := t.findReference(s.sources, e.Name, e.Token.Unquote()); found && column.field != &rowIDField {
+		if column := t.findReference(s.sources, e.Name, foldName(e.Token)); column.match > matchHidden {
 			return column.field.name
 		}
 	}
@@ -200,7 +195,7 @@ func (t *translator) lowerResults(columns []resultColumn, s *scope) []operand {
 			results[index] = t.lowerValue(column.expression, s)
 		} else {
 			t.addWork(referenceWork)
-			results[index] = s.useReference(column.reference, len(s.sources) > 1 && !column.isJoined)
+			results[index] = s.useReference(column.reference, len(s.sources) > 1)
 		}
 	}
 	s.aliases = aliases
@@ -211,12 +206,13 @@ func (t *translator) lowerGroupKey(e *syntax.Expression, s *scope, columns []res
 	s.ungrouped = s.ungrouped[:0]
 	inner, collation := splitCollation(e)
 	var key operand
-	_, isInputColumn := t.findReference(s.sources, "", inner.Token.Unquote())
+	isInputColumn, volatileCount := t.findReference(s.sources, "", foldName(inner.Token)).match > matchHidden, t.volatileCount
 	if index := findResultIndex(inner, names); index >= 0 && (inner.Kind != syntax.ExpressionColumn || !isInputColumn) {
 		key = t.lowerResults(columns[index:index+1], s)[0]
 	} else {
 		key = t.lowerValue(inner, s)
 	}
+	t.refuseVolatileCall(t.volatileCount > volatileCount, "GROUP BY")
 	if key.owner == s {
 		s.groupColumns = append(s.groupColumns, s.ungrouped...)
 	} else {

@@ -32,7 +32,7 @@ func (t *translator) lowerValues(expressions []*syntax.Expression, s *scope) []o
 
 func (t *translator) lowerRowOrValue(e *syntax.Expression, s *scope) operand {
 	t.enterLevel()
-	collationCount, referenceCount := t.collationCount, len(s.ungrouped)
+	collationCount, referenceCount, volatileCount := t.collationCount, len(s.ungrouped), s.volatileCount
 	var result operand
 	if t.audit == nil {
 		result = t.lowerByKind(e, s)
@@ -43,6 +43,9 @@ func (t *translator) lowerRowOrValue(e *syntax.Expression, s *scope) operand {
 	if t.collationCount != collationCount && e.Kind != syntax.ExpressionCollate && e.Kind != syntax.ExpressionRow && result.row == nil &&
 		result.Kind != types.Boolean && result.Kind != types.Interval && !result.Kind.IsNumber() {
 		result = applyCollation(result, "BINARY")
+	}
+	if s.volatileCount > volatileCount && t.isPostgreSQL {
+		result = hideFromPlanner(e, result)
 	}
 	s.applyGroupKeys(result.sql, referenceCount)
 	t.addWork(len(result.sql))
@@ -178,6 +181,9 @@ func (t *translator) lowerMatch(e *syntax.Expression, s *scope) operand {
 	values := t.lowerValues(e.Operands, s)
 	for index := range values {
 		values[index] = t.convertToString(values[index])
+	}
+	if e.Name == "LIKE" && t.isPostgreSQL || e.Name == "ILIKE" {
+		return lowerLike(e, values)
 	}
 	result := newOperation(types.Boolean, values[0].enclose()+getNegation(e)+" "+e.Name+" "+values[1].enclose())
 	if len(values) > 2 {

@@ -105,10 +105,14 @@ func (t *translator) requireStoredForms(columns ...*formColumn) {
 		return
 	}
 	for _, column := range columns {
-		if !slices.ContainsFunc(t.formColumns, func(required *formColumn) bool { return required.ColumnName == column.ColumnName }) {
+		if t.lacksPrecondition(column) {
 			t.formColumns = append(t.formColumns, column)
 		}
 	}
+}
+
+func (t *translator) lacksPrecondition(column *formColumn) bool {
+	return !slices.ContainsFunc(t.formColumns, func(required *formColumn) bool { return required.ColumnName == column.ColumnName })
 }
 
 // requireFormsOfKey handles a stored value that is compared, sorted or grouped.
@@ -122,9 +126,10 @@ func (t *translator) requireFormsOfKey(value operand) {
 
 // requireFormsOfFilter handles values in a condition, which a join or subquery can evaluate before the guard.
 func (t *translator) requireFormsOfFilter(values ...operand) {
+	isCorrelation := len(values) == 2 && values[0].owner != nil && values[1].owner != nil && values[0].owner != values[1].owner
 	for index := range values {
 		value := &values[index]
-		if value.origins != nil && value.acceptsGuard() && (len(value.owner.sources) > 1 || value.owner.sources[0].fields[0].definition == nil) {
+		if value.origins != nil && value.acceptsGuard() && (isCorrelation || len(value.owner.sources) > 1 || value.owner.sources[0].fields[0].definition == nil) {
 			t.requireStoredForms(value.origins...)
 		}
 	}

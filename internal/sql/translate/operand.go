@@ -8,6 +8,7 @@ import (
 
 	"quorate/internal/query"
 	"quorate/internal/sql/function"
+	"quorate/internal/sql/sqlstate"
 	"quorate/internal/sql/syntax"
 	"quorate/internal/sql/types"
 )
@@ -65,7 +66,9 @@ const (
 type operand struct {
 	valueType
 	binding binding
-	sql     string
+	// isNotNull is set if the value is known not to be NULL.
+	isNotNull bool
+	sql       string
 	// constant is the value, if it is known.
 	constant *query.Value
 	// owner is the scope that has the column, if sql is only a column reference.
@@ -220,4 +223,14 @@ func callScalar(name string, resultKind types.Kind, arguments ...operand) operan
 		return newConstant(newType(resultKind), query.Value{})
 	}
 	return callBuiltin(function.Prefix+name, newType(resultKind), arguments...)
+}
+
+// newFailure returns an expression that fails the statement when it is evaluated.
+func newFailure(code sqlstate.Code, message string) operand {
+	return callBuiltin(function.Prefix+"fit", valueType{}, newTextConstant(message), newTextConstant(function.ErrorPrefix+string(code)))
+}
+
+// failWhen returns value, or failure for the rows for which conditionSQL is true.
+func failWhen(conditionSQL string, failure, value operand) operand {
+	return operand{valueType: value.valueType, sql: "CASE WHEN " + conditionSQL + " THEN " + failure.sql + " ELSE " + value.sql + " END"}
 }

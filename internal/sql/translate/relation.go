@@ -118,7 +118,7 @@ var tableFunctions = indexByName(map[string]*Relation{
 
 func (r *Relation) newSource(name syntax.Token) *source {
 	table := newSource(name, r.fields)
-	table.hasRowID, table.text = r.hasRowID, r.text
+	table.hasRowID, table.text, table.hasUnknownColumns = r.hasRowID, r.text, r.text == ""
 	return table
 }
 
@@ -137,10 +137,11 @@ func newTable(tree *syntax.CreateTable, text string) *Relation {
 		switch {
 		case !definition.IsPrimaryKey || tree.WithoutRowid:
 		case len(keyColumns) == 1 && !definition.IsDescending && strings.EqualFold(strings.Trim(definition.Type.GetText(text), "\"'`[]"), "INTEGER"):
-			column.form = formCanonical // It is the rowid.
+			column.form, column.isRowID = formCanonical, true
 		default:
 			column.isNullableKey = !definition.IsNotNull && !tree.IsStrict
 		}
+		column.isNotNull = definition.IsNotNull || definition.IsPrimaryKey && !column.isNullableKey
 		if column.Kind.HasOtherForms() {
 			column.origins = []*formColumn{{ColumnName: ColumnName{tree.Name.Unquote(), column.name}, kind: column.Kind}}
 		}

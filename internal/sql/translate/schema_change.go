@@ -210,7 +210,7 @@ func (t *translator) lowerViewQuery(tree *syntax.Select) string {
 			}
 		}
 	}
-	return formatViewTypes(lowered.fields) + " " + lowered.formatSQL(true)
+	return formatViewTypes(lowered.fields) + " " + lowered.formatSubquery()
 }
 
 func (t *translator) lowerTrigger(editor *textEditor, tree *syntax.CreateTrigger, relation *Relation) {

@@ -20,9 +20,16 @@ type field struct {
 	// isNullableKey marks a column of a primary key in which SQLite would accept NULL.
 	isNullableKey bool
 	isInUniqueKey bool
+	// isRowID marks an INTEGER PRIMARY KEY.
+	isRowID   bool
+	isNotNull bool
+	// isHidden marks a column that PostgreSQL lacks. A star omits it, and it shadows no other column.
+	isHidden bool
+	// computeValue is set for a column that SQLite does not have, such as the result of USING.
+	computeValue func() operand
 }
 
-var rowIDField = field{valueType: newType(types.Integer), name: "rowid", sqlName: "rowid"}
+var rowIDField = field{valueType: newType(types.Integer), name: "rowid", sqlName: "rowid", isNotNull: true, isHidden: true}
 
 // source is a table that a scope makes visible.
 type source struct {
@@ -33,7 +40,11 @@ type source struct {
 	text string
 	// needsQualifier marks the rows excluded, new and old.
 	needsQualifier bool
-	// joinedNames lists the columns that USING merged with those of an earlier source.
+	// isNullable marks the side of an outer join that can be absent.
+	isNullable bool
+	// hasUnknownColumns marks a virtual table, whose hidden columns only SQLite knows.
+	hasUnknownColumns bool
+	// joinedNames lists the columns that need a qualifier, because USING has merged them.
 	joinedNames []string
 }
 
@@ -64,6 +75,10 @@ type scope struct {
 	outer        *scope
 	sources      []*source
 	commonTables []*commonTable
+	// joinStart is the index of the first source that PostgreSQL shows to the current ON clause.
+	joinStart int
+	// volatileCount is the part of translation.volatileCount that is in no subquery of this scope.
+	volatileCount int
 	// aliases holds the result columns that the current clause can name, as SQLite allows.
 	aliases []syntax.ResultColumn
 
@@ -85,64 +100,6 @@ func (s *scope) formatWhere(condition operand) string {
 		return formatClause("WHERE ", condition.sql)
 	}
 	return " WHERE " + strings.Join(s.guards, " AND ") + formatClause("AND ", condition.encloseAbove(bindingAnd))
-}
-
-// findReference returns the first match among the sources of s. SQLite reports an ambiguous name.
-func (t *translator) findReference(sources []*source, qualifier, name string) (reference, bool) {
-	for _, candidate := range sources {
-		t.addWork(len(candidate.fields) + 1)
-		if qualifier == "" && !candidate.needsQualifier || strings.EqualFold(candidate.name, qualifier) {
-			if found := candidate.findField(name); found != nil {
-				return reference{candidate, found}, true
-			}
-		}
-	}
-	return reference{}, false
-}
-
-func (s *scope) useReference(column reference, isQualified bool) operand {
-	s.ungrouped = append(s.ungrouped, column)
-	result := operand{valueType: column.field.valueType, sql: column.field.sqlName, owner: s}
-	if isQualified {
-		result.sql = column.source.sqlName + "." + result.sql
-	}
-	return result
-}
-
-func (t *translator) lowerColumn(e *syntax.Expression, innermost *scope) operand {
-	name := e.Token.Unquote()
-	for s := innermost; s != nil; s = s.outer {
-		if column, found := t.findReference(s.sources, e.Name, name); found {
-			return s.useReference(column, e.Name != "")
-		}
-		t.addWork(len(s.aliases))
-		if index := slices.IndexFunc(s.aliases, func(column syntax.ResultColumn) bool {
-			return e.Name == "" && column.Expression != nil && strings.EqualFold(column.Alias.Unquote(), name)
-		}); index >= 0 {
-			return t.lowerAlias(index, s, s != innermost)
-		}
-	}
-	if t.isForeign && e.Name == "" && e.Token.Text[0] == '"' {
-		return newTextConstant(name)
-	}
-	// It is a hidden column of a virtual table, or SQLite reports it.
-	if e.Name != "" {
-		return operand{sql: syntax.QuoteWithBackticks(e.Name) + "." + quoteToken(e.Token)}
-	}
-	return operand{sql: quoteToken(e.Token)}
-}
-
-// lowerAlias repeats the expression of a result column of s.
-func (t *translator) lowerAlias(index int, s *scope, isInSubquery bool) operand {
-	aliases := s.aliases
-	if isInSubquery { // The tables of the subquery could capture the names in the expression.
-		panic(sqlstate.NewError(sqlstate.UndefinedColumn, "a subquery cannot use the result column %.64s", aliases[index].Alias.Text).
-			WithHint("Repeat its expression with qualified column names."))
-	}
-	s.aliases = nil
-	result := t.lowerValue(aliases[index].Expression, s)
-	s.aliases = aliases
-	return result
 }
 
 // normalizeSQL removes the qualifiers from the column references in lowered SQL.

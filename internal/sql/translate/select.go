@@ -17,13 +17,14 @@ type loweredQuery struct {
 	with, suffix string
 	cores        []*loweredCore
 	fields       []field
+	isVolatile   bool
 }
 
 // lowerSelect lowers a query. table is set if the query is that of a WITH clause.
 func (t *translator) lowerSelect(tree *syntax.Select, outer *scope, table *commonTable) *loweredQuery {
 	t.enterLevel()
 	defer t.leaveLevel()
-	q := &loweredQuery{tree: tree}
+	q, volatileCount := &loweredQuery{tree: tree}, t.volatileCount
 	if table != nil {
 		table.query = q
 	}
@@ -39,9 +40,11 @@ func (t *translator) lowerSelect(tree *syntax.Select, outer *scope, table *commo
 	}
 	t.prepareResultKeys(q)
 	orderBy := formatList(tree.OrderBy, func(term syntax.OrderTerm) string {
-		return t.lowerResultOrder(term.Expression, q) + formatClause("", term.Direction.GetText(t.text))
+		sql, isNotNull := t.lowerResultOrder(term.Expression, q)
+		return sql + t.formatDirection(term, isNotNull)
 	})
 	q.suffix = formatClause("ORDER BY ", orderBy) + t.lowerLimit(&tree.Ordering, outer)
+	q.isVolatile = t.volatileCount > volatileCount
 	for _, core := range q.cores {
 		if !t.isForeign {
 			core.scope.checkGrouping()
@@ -60,6 +63,7 @@ func (t *translator) mergeCores(q *loweredQuery, convert func(operand) operand) 
 	transformColumns(rows, func(index int, column []operand) {
 		result := &q.fields[index]
 		result.name, result.valueType = q.cores[0].names[index], column[0].valueType
+		result.isNotNull = !slices.ContainsFunc(column, func(value operand) bool { return !value.isNotNull })
 		if len(column) > 1 {
 			result.valueType = t.mergeValues("UNION or VALUES", column)
 		}
@@ -117,31 +121,6 @@ func (t *translator) prepareResultKeys(q *loweredQuery) {
 	}
 }
 
-func (t *translator) lowerResultOrder(e *syntax.Expression, q *loweredQuery) string {
-	key, collation := splitCollation(e)
-	for _, core := range q.cores {
-		index := findResultIndex(key, core.names)
-		if index < 0 {
-			continue
-		}
-		result := core.rows[0][index]
-		ordinal := operand{valueType: result.valueType, sql: strconv.Itoa(index + 1)}
-		switch {
-		case collation.Kind != syntax.KindEnd:
-			return t.collateText(ordinal, collation).sql
-		case len(q.cores) > 1:
-			return ordinal.sql
-		case result.form != formStored:
-			return t.prepareKey(ordinal, true).sql
-		}
-		if prepared := t.prepareKey(result, true); prepared.sql != result.sql {
-			return prepared.sql
-		}
-		return ordinal.sql
-	}
-	return formatKey(t.prepareKey(t.lowerValue(e, q.cores[0].scope), true))
-}
-
 // formatKey keeps SQLite from taking a computed constant for the number of a result column.
 func formatKey(key operand) string {
 	if key.constant != nil {
@@ -167,6 +146,9 @@ func removeParentheses(e *syntax.Expression) *syntax.Expression {
 // findResultIndex returns the result column that e selects by number or by name, or -1.
 func findResultIndex(e *syntax.Expression, names []string) int {
 	if e.Kind == syntax.ExpressionColumn && e.Name == "" {
+		if index := slices.Index(names, foldName(e.Token)); index >= 0 {
+			return index
+		}
 		return slices.IndexFunc(names, func(name string) bool { return strings.EqualFold(name, e.Token.Unquote()) })
 	}
 	if e.Kind != syntax.ExpressionLiteral || e.Token.Kind != syntax.KindNumber {
@@ -221,7 +203,7 @@ func (q *loweredQuery) getColumns() []operand {
 }
 
 func (q *loweredQuery) formatProjection(columns []operand) string {
-	return "SELECT " + joinOperands(columns) + " FROM (" + q.formatSQL(true) + ")"
+	return "SELECT " + joinOperands(columns) + " FROM (" + q.formatSubquery() + ")"
 }
 
 func (q *loweredQuery) getRow() *row {

@@ -62,12 +62,24 @@ var signatures = indexByName(map[string]signature{
 	"gen_random_uuid":                 requireArguments(0, 0, lowerRandomUUID),
 })
 
+// postgreSQLSignatures replaces signatures for the names that mean something else in PostgreSQL.
+var postgreSQLSignatures = indexByName(map[string]signature{
+	"random":                   requireArguments(0, 0, lowerRandom),
+	"like":                     lowerLikeFunction,
+	"json_array":               lowerJSONArray,
+	"json_array_length":        lowerArrayLength,
+	"json_object jsonb_object": lowerJSONObject,
+	"json jsonb":               requireArguments(1, 1, lowerJSONConstructor),
+})
+
 // newDynamicSignature is for a function that PostgreSQL lacks, or that ignores the types of its arguments.
 func newDynamicSignature(resultType valueType) signature {
 	return func(t *translator, c *call) operand {
 		for index, argument := range c.arguments {
 			switch {
 			case c.isDistinct:
+			case argument.Kind == types.Date && argument.form == formStored && dateFunctionNames[c.name]:
+				c.arguments[index] = callConversion(argument, types.Timestamptz)
 			case argument.Kind.HasDate() && c.name != "quote" && c.name != "typeof" && c.name != "count":
 				c.arguments[index] = canonicalize(argument) // SQLite's date functions yield NULL for the offset +00.
 			default:

@@ -44,3 +44,5 @@ func lowerExtract(t *translator, c *call) operand {
 	}
 	return result
 }
+
+var dateFunctionNames = indexByName(map[string]bool{"date time datetime julianday unixepoch strftime timediff": true})

@@ -63,9 +63,10 @@ type Result struct {
 }
 
 // Translate lowers statement, which was parsed from text. parameters has an element for each
-// placeholder number. The error is a *sqlstate.Error or comes from catalog.
-func Translate(text string, statement syntax.Statement, parameters []Parameter, catalog Catalog) (Result, error) {
-	t := translator{translation: &translation{catalog: catalog, parameters: slices.Clone(parameters)}, text: text}
+// placeholder number. dialect gives the meaning of the constructs that do not depend on types, such
+// as LIKE and the order of NULL. The error is a *sqlstate.Error or comes from catalog.
+func Translate(dialect syntax.Dialect, text string, statement syntax.Statement, parameters []Parameter, catalog Catalog) (Result, error) {
+	t := translator{translation: &translation{catalog: catalog, parameters: slices.Clone(parameters)}, text: text, isPostgreSQL: dialect == syntax.PostgreSQL}
 	t.coveredWork = unreservedWork + workPerTextByte*len(text)
 	defer t.expansion.Resize(0)
 	var result Result
@@ -104,6 +105,8 @@ type translation struct {
 	formColumns []*formColumn
 	// aliasCount and collationCount count the generated table aliases and COLLATE operators.
 	aliasCount, collationCount int
+	// volatileCount counts the calls of functions that return another value each time.
+	volatileCount int
 }
 
 // translator lowers the trees of one text. Its methods report an error by panicking with a *sqlstate.Error.
@@ -112,6 +115,8 @@ type translator struct {
 	text string
 	// isDefinition is set if the result is stored in the schema. It then has no guards.
 	isDefinition bool
+	// isPostgreSQL is set if text has the meaning that PostgreSQL gives it. Otherwise only the types are PostgreSQL's.
+	isPostgreSQL bool
 	// isForeign is set for a stored definition, which only had to satisfy SQLite.
 	isForeign bool
 	// audit is set if the result is discarded, because only differences from SQLite are of interest.

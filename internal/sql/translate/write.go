@@ -113,20 +113,34 @@ func (t *translator) lowerReturning(write *syntax.Write, target writeTarget) (st
 func (t *translator) lowerAssignments(assignments []syntax.Assignment, target writeTarget, s *scope) string {
 	table := target.table
 	var allTargets []*field
-	sql := formatList(assignments, func(assignment syntax.Assignment) string {
+	var allValues []operand
+	rows := make([]*row, len(assignments))
+	for index, assignment := range assignments {
 		targets, value := getTargetFields(table, assignment.Columns), t.lowerRowOrValue(assignment.Value, s)
-		allTargets = append(allTargets, targets...)
-		if value.row == nil {
-			return targets[0].sqlName + " = " + t.assignRow([]operand{value}, targets)[0].sql
+		values := []operand{value}
+		if rows[index] = value.row; value.row != nil {
+			values = value.row.elements
+			target.refuseRowAssignment(targets)
 		}
-		return formatFields(targets) + " = " + value.row.formatSQL(t.assignRow(value.row.elements, targets))
-	})
+		allTargets, allValues = append(allTargets, targets...), append(allValues, t.assignRow(values, targets)...)
+	}
+	t.requireFullMatches(target, allTargets, allValues, func(column *field) operand { return s.useReference(reference{table, column}, true) })
+	parts, start := make([]string, len(assignments)), 0
+	for index, assignment := range assignments {
+		end := start + len(assignment.Columns)
+		if rows[index] == nil {
+			parts[index] = allTargets[start].sqlName + " = " + allValues[start].sql
+		} else {
+			parts[index] = formatFields(allTargets[start:end]) + " = " + rows[index].formatSQL(allValues[start:end])
+		}
+		start = end
+	}
 	checkDistinctTargets(allTargets)
 	if slices.ContainsFunc(allTargets, func(column *field) bool { return column.isInUniqueKey }) {
 		t.requireFormsOfUniqueKeys(table)
 		t.checkStoredDefinitions(target.relation, eventKeyUpdate)
 	}
-	return " SET " + sql
+	return " SET " + strings.Join(parts, ", ")
 }
 
 // assignRow applies assignValue in place.
@@ -150,6 +164,11 @@ func (t *translator) lowerFilter(write *syntax.Write, target writeTarget, where 
 
 func (t *translator) lowerUpdate(update *syntax.Update, outer *scope) (string, []field) {
 	target := t.lowerTarget(&update.Write, outer, eventUpdate)
+	isStar := func(column syntax.ResultColumn) bool { return column == syntax.ResultColumn{} }
+	if update.From != nil && t.isPostgreSQL && slices.ContainsFunc(update.Returning, isStar) {
+		panic(sqlstate.NewError(sqlstate.FeatureNotSupported, "RETURNING * cannot return the columns of the tables after FROM").
+			WithHint("Write RETURNING " + target.table.name + ".*."))
+	}
 	from := formatClause("FROM ", t.lowerSources(update.From, target.scope))
 	sourceCount := len(t.sourceNames)
 	assignments := t.lowerAssignments(update.Assignments, target, target.scope)
@@ -207,11 +226,16 @@ func (t *translator) lowerInsertedRows(insert *syntax.Insert, target writeTarget
 			}
 		}
 	}
-	columns := " " + formatFields(slices.Concat(targets, omittedFields))
+	allTargets := slices.Concat(targets, omittedFields)
+	columns := " " + formatFields(allTargets)
 	if insert.Columns == nil && tree != nil {
 		columns = ""
 	}
-	completeRow := func(values []operand) []operand { return append(t.assignRow(values, targets), omittedValues...) }
+	completeRow := func(values []operand) []operand {
+		values = append(t.assignRow(values, targets), omittedValues...)
+		t.requireFullMatches(target, allTargets, values, func(column *field) operand { return t.lowerStoredDefault(column, target.table.text) })
+		return values
+	}
 	switch {
 	case tree == nil && omittedFields == nil:
 		return " DEFAULT VALUES"
@@ -223,13 +247,13 @@ func (t *translator) lowerInsertedRows(insert *syntax.Insert, target writeTarget
 			return formatRow(completeRow(t.lowerValues(expressions, s)))
 		})
 		if len(tree.Cores[0].Rows) > 1 {
-			sql = t.requireDistinctKeys(sql, slices.Concat(targets, omittedFields), insert.Upserts, target)
+			sql = t.requireDistinctKeys(sql, allTargets, insert.Upserts, target)
 		}
 		return columns + " " + sql
 	default: // Without a WHERE clause, SQLite would take ON CONFLICT for a join condition.
 		rows := t.lowerSelect(tree, target.scope.outer, nil)
 		sql := rows.formatProjection(completeRow(rows.getColumns())) + " WHERE 1"
-		return columns + " " + t.requireDistinctKeys(sql, slices.Concat(targets, omittedFields), insert.Upserts, target)
+		return columns + " " + t.requireDistinctKeys(sql, allTargets, insert.Upserts, target)
 	}
 }
 
@@ -238,8 +262,10 @@ func (t *translator) lowerInsertedRows(insert *syntax.Insert, target writeTarget
 func (t *translator) lowerOmittedValue(column *field, tableText string) (_ operand, isNeeded bool) {
 	tree := column.definition.Default
 	switch {
-	case tree == nil && column.isNullableKey:
+	case tree == nil && (column.isNullableKey || column.isRowID && column.definition.IsInForeignKey && t.isPostgreSQL):
 		return t.assignValue(newConstant(untypedType, query.Value{}), column), true
+	case tree != nil && column.isRowID && column.Kind != types.Any: // SQLite would ignore the default.
+		return requireKey(t.lowerStoredDefault(column, tableText), column), true
 	case tree == nil, t.isDefinition, column.Kind == types.Any, column.Kind == types.Text, column.form != formStored:
 		return operand{}, false
 	}
@@ -248,9 +274,17 @@ func (t *translator) lowerOmittedValue(column *field, tableText string) (_ opera
 		(column.Kind == types.Float || column.Kind.IsJSON()) && strings.Trim(written, "0123456789+-.e") == "" {
 		return operand{}, false
 	}
-	nested := translator{translation: t.translation, text: tableText, isForeign: true}
-	value := nested.lowerDefault(tree, column)
+	value := t.lowerStoredDefault(column, tableText)
 	return value, value.sql != written
+}
+
+// lowerStoredDefault returns the default of column, whose definition is in tableText.
+func (t *translator) lowerStoredDefault(column *field, tableText string) operand {
+	if column.definition.Default == nil {
+		return newConstant(untypedType, query.Value{})
+	}
+	nested := translator{translation: t.translation, text: tableText, isForeign: true}
+	return nested.lowerDefault(column.definition.Default, column)
 }
 
 func (t *translator) lowerUpsert(upsert *syntax.Upsert, target writeTarget) string {

@@ -170,7 +170,7 @@ func (s *Statement) withTree(use func(syntax.Statement) error) error {
 }
 
 func (c *Catalog) translateTree(text string, tree syntax.Statement, parameters []translate.Parameter) (*Plan, error) {
-	result, err := translate.Translate(text, tree, parameters, c)
+	result, err := translate.Translate(syntax.SQLite, text, tree, parameters, c)
 	if _, createsTable := tree.(*syntax.CreateTable); createsTable && err == nil {
 		result.SQL, err = translate.MarkDefinition(result.SQL, false, c)
 	}

@@ -15,12 +15,18 @@ import (
 //	invalid SQL        both refuse it, with any SQLSTATE
 //	untranslated SQL   Quorate runs it with SQLite's typing, as over HTTP
 //	quorate SQL        only Quorate runs it, and "postgres SQL" only PostgreSQL
-func TestBillingScriptMatchesPostgreSQL(t *testing.T) {
+func TestScriptsMatchPostgreSQL(t *testing.T) {
+	for _, name := range []string{"billing", "semantics"} {
+		t.Run(name, func(t *testing.T) { compareScript(t, "testdata/"+name+".sql") })
+	}
+}
+
+func compareScript(t *testing.T, path string) {
 	node := newTestNode(t)
 	_, url := startServer(t, node, Options{})
 	client := connectClient(t, url)
 	reference := connectClient(t, createPostgreSQLSchema(t))
-	content, err := os.ReadFile("testdata/billing.sql")
+	content, err := os.ReadFile(path)
 	require.NoError(t, err)
 	for index, line := range strings.Split(string(content), "\n") {
 		switch prefix, sql, _ := strings.Cut(line, " "); prefix {

@@ -1,0 +1,87 @@
+-- Common tables
+CREATE TABLE t (a INTEGER); INSERT INTO t VALUES (1), (2)
+WITH t AS (SELECT 0 a UNION SELECT a FROM t) SELECT sum(a) FROM t
+WITH s AS (SELECT sum(a) n FROM t), t AS (SELECT 100 a) SELECT n, a FROM s, t
+WITH t AS (SELECT a + 1 a FROM t) SELECT (WITH t AS (SELECT a * 10 a FROM t) SELECT sum(t.a) FROM t), sum(a) FROM t
+WITH RECURSIVE s AS (SELECT sum(a) n FROM t), t AS (SELECT 100 a) SELECT n FROM s
+quorate WITH n AS (SELECT 1 a UNION ALL SELECT a + 1 FROM n WHERE a < 3) SELECT * FROM n
+CREATE VIEW shadowed AS WITH t AS (SELECT 0 a UNION SELECT a FROM t) SELECT sum(a) FROM t; SELECT * FROM shadowed
+
+-- Volatile functions
+WITH j AS (SELECT gen_random_uuid() id FROM t) SELECT id = id FROM j
+WITH j AS NOT MATERIALIZED (SELECT gen_random_uuid() id FROM t) SELECT count(*) FROM j JOIN j k USING (id)
+SELECT r = r, r >= 0 AND r < 1 FROM (SELECT random() r FROM t) s
+SELECT count(*) FROM (VALUES (random()), (random())) s WHERE column1 = column1
+CREATE VIEW keys AS SELECT gen_random_uuid() id FROM t; SELECT id = id FROM keys
+CREATE TABLE pairs (debit UUID, credit UUID); INSERT INTO pairs SELECT id, id FROM (SELECT gen_random_uuid() id FROM t) s; SELECT debit = credit FROM pairs
+SELECT count(*) FROM t WHERE random() BETWEEN 0 AND 1
+refused SELECT floor(random() * 3), count(*) FROM t GROUP BY 1
+invalid SELECT abs(random()) % 100
+
+-- Names
+DELETE FROM t WHERE EXISTS (SELECT 0 a WHERE a = 0)
+SELECT (SELECT 5 a FROM (VALUES (1), (2)) v WHERE column1 = a) FROM t ORDER BY 1
+SELECT "a", "A" FROM (SELECT 1 "A", 2 "a") s
+SELECT a "B", -a b FROM t ORDER BY b
+SELECT a FROM (SELECT 1 a, 2 a) s
+SELECT a, -a a FROM t ORDER BY a
+SELECT a, * FROM t ORDER BY a
+SELECT (SELECT t.a FROM (SELECT 1 b) t) FROM t
+SELECT (SELECT max(oid) + min(a) FROM t WHERE a = 1) FROM (SELECT 7 oid) s GROUP BY oid
+SELECT (SELECT count(*) FROM t WHERE oid = 7) FROM (SELECT 7 oid) s
+SELECT * FROM (SELECT -b b FROM (SELECT 1::bigint b UNION SELECT 2) s ORDER BY b::bigint LIMIT 1) x
+
+-- Joins
+CREATE TABLE u (a INTEGER, b TEXT); INSERT INTO u VALUES (2, 'x'), (3, 'y'), (NULL, 'z')
+SELECT sum(u.a) FROM (SELECT 2 a) x, t JOIN t u USING (a)
+SELECT * FROM t x, t RIGHT JOIN u ON t.a = u.a ORDER BY 1, 2, 3
+SELECT * FROM u x, t NATURAL FULL JOIN u ORDER BY 1, 2, 3
+SELECT a, t.a, u.a FROM t RIGHT JOIN u USING (a) ORDER BY a
+SELECT * FROM t FULL JOIN u USING (a) FULL JOIN (SELECT 'y' b, 3.0 a) v USING (b, a) ORDER BY 1, 2
+SELECT a, count(*) FROM t FULL JOIN u USING (a) GROUP BY a ORDER BY a
+SELECT (SELECT count(*) FROM u x, t JOIN t y ON b = 'x') FROM u ORDER BY b
+refused UPDATE t SET a = t.a FROM u WHERE u.a = t.a RETURNING *
+
+-- Keys
+CREATE TABLE d (id INTEGER PRIMARY KEY DEFAULT 7, n INTEGER)
+INSERT INTO d VALUES (NULL, 1)
+INSERT INTO d (n) VALUES (1) RETURNING id
+CREATE TABLE payments (invoice INTEGER PRIMARY KEY REFERENCES d, n INTEGER); INSERT INTO d VALUES (1, 1)
+INSERT INTO payments SELECT a, 1 FROM u WHERE b = 'z'
+INSERT INTO payments (n) VALUES (1)
+CREATE TABLE parent (a INTEGER, b INTEGER, PRIMARY KEY (a, b)); INSERT INTO parent VALUES (1, 1)
+CREATE TABLE child (a INTEGER, b INTEGER, FOREIGN KEY (a, b) REFERENCES parent MATCH FULL)
+INSERT INTO child VALUES (9, NULL)
+INSERT INTO child (b) SELECT 9
+INSERT INTO child VALUES (1, 1), (NULL, NULL)
+UPDATE child SET b = NULL
+UPDATE child SET a = NULL, b = NULL
+
+-- LIKE
+CREATE TABLE codes (code TEXT); CREATE INDEX by_code ON codes (code)
+INSERT INTO codes VALUES ('TMP-4711'), ('tmp-1'), ('FUEL_EU'), ('FUELXEU'), ('a*[b]?'), ('a\\b'), ('a\b'), ('_\%'), ('é%'), ('%'), ('FUEL\_%'), (''), (NULL)
+SELECT code, code LIKE 'tmp-%', code NOT LIKE 'FUEL\_%', code LIKE 'a*[b]?', code LIKE '_!%' ESCAPE '!', code LIKE 'a\b' ESCAPE '', code LIKE '%%' ESCAPE '%' FROM codes ORDER BY 1
+SELECT v.code, p.code, v.code LIKE p.code, v.code ILIKE p.code, v.code LIKE p.code ESCAPE substr('', 1, length(v.code)) FROM codes v, codes p ORDER BY 1, 2
+SELECT 'E' ILIKE 'e', 'a' LIKE NULL, 'a' LIKE 'a' ESCAPE NULL, 'a' NOT ILIKE 'A'
+SELECT 'ab' LIKE 'a\'
+SELECT code || 'x' LIKE code || '\' FROM codes
+SELECT 'a' LIKE 'a' ESCAPE 'ab'
+refused SELECT like('abc', 'a%')
+
+-- NULL order
+SELECT b FROM u ORDER BY a LIMIT 1
+SELECT b FROM u ORDER BY a DESC LIMIT 1
+SELECT b, row_number() OVER (ORDER BY a DESC), count(*) OVER (ORDER BY a RANGE 1 PRECEDING) FROM u ORDER BY a NULLS FIRST
+SELECT string_agg(b, '' ORDER BY a) FROM u
+SELECT d.id FROM t LEFT JOIN d ON d.id = t.a ORDER BY d.id
+SELECT id FROM (SELECT d.id FROM d RIGHT JOIN t ON d.id = t.a) s ORDER BY 1
+SELECT id FROM d UNION SELECT a FROM u ORDER BY 1
+
+-- JSON functions
+SELECT * FROM json_each('{"a":"x","b":true,"c":null,"d":1.50,"e":[1, 2],"f":3}')
+CREATE TABLE documents (id INTEGER, j JSON); INSERT INTO documents VALUES (40, '{"a":"x","b":false}')
+SELECT id, key, value::text FROM documents, json_each(j) ORDER BY 2
+SELECT count(*) FROM documents WHERE EXISTS (SELECT 1 FROM json_each(j) WHERE id = 40)
+SELECT json_array_length('[1,2]'), json_array_length(NULL), json('{"a":  1}'), jsonb('{"a":1}')
+SELECT json_array_length(j) FROM documents
+refused SELECT json_object('{a,b}', '{1,2}')

@@ -1,0 +1,98 @@
+package translate
+
+import (
+	"strings"
+
+	"quorate/internal/sql/sqlstate"
+	"quorate/internal/sql/syntax"
+)
+
+// commonTable is an element of a WITH clause. It is lowered at its first use, which can precede it.
+type commonTable struct {
+	*syntax.CommonTable
+	scope *scope
+	// sqlName differs from Name if SQLite would resolve a name to this table where PostgreSQL does not.
+	sqlName string
+	// query is incomplete while it is being lowered.
+	query                   *loweredQuery
+	isComplete, isRecursive bool
+	// isVisible is set once the table shadows others of its name. Without RECURSIVE that is after its definition.
+	isVisible bool
+}
+
+// lowerWith returns the clause with a trailing space, and the scope in which its tables are visible.
+func (t *translator) lowerWith(with *syntax.With, outer *scope) (string, *scope) {
+	if len(with.Tables) == 0 {
+		return "", outer
+	}
+	s, prefix := &scope{outer: outer}, "WITH "
+	for index := range with.Tables {
+		tree := &with.Tables[index]
+		s.commonTables = append(s.commonTables,
+			&commonTable{CommonTable: tree, scope: s, sqlName: quoteToken(tree.Name), isVisible: with.IsRecursive || !t.isPostgreSQL})
+	}
+	if with.IsRecursive {
+		prefix += "RECURSIVE "
+	}
+	return prefix + formatList(s.commonTables, func(table *commonTable) string {
+		t.getCommonFields(table)
+		table.isVisible = true
+		hint := table.Hint.GetText(t.text)
+		if table.query.isVolatile {
+			hint = "MATERIALIZED"
+		}
+		sql := table.query.formatSQL(true)
+		if !table.isRecursive {
+			sql = table.query.isolateVolatileCalls(sql)
+		}
+		return table.sqlName + formatNames(table.Columns) + " AS" + formatClause("", hint) + " (" + sql + ")"
+	}) + " ", s
+}
+
+func (t *translator) getCommonFields(table *commonTable) []field {
+	switch {
+	case table.query == nil:
+		t.lowerSelect(table.Select, table.scope, table)
+		table.isComplete = true
+	case len(table.query.cores) == 0:
+		panic(sqlstate.NewError(sqlstate.SyntaxOrAccessRuleViolation, "circular reference: %.64s", table.Name.Text).
+			WithHint("To read the table of the same name, write main.name."))
+	case !table.isComplete && !table.isRecursive:
+		table.isRecursive = true
+		t.mergeCores(table.query, canonicalize)
+		for index := range table.query.fields {
+			table.query.fields[index].isNotNull = false // The recursive part is still unknown.
+		}
+	}
+	return renameFields(table.query.fields, table.Columns)
+}
+
+// findCommonTable returns the common table that table names, or nil. As in SQLite, that can be one
+// that is not visible yet, but only if the name has no other meaning.
+func (t *translator) findCommonTable(table *syntax.Source, s *scope) (found *commonTable) {
+	var skipped []*commonTable
+	name := table.Name.Unquote()
+	for ; s != nil && found == nil && table.Schema.Kind == syntax.KindEnd && !table.IsCall; s = s.outer {
+		t.addWork(len(s.commonTables))
+		for _, candidate := range s.commonTables {
+			switch {
+			case !strings.EqualFold(candidate.Name.Unquote(), name):
+			case candidate.isVisible:
+				found = candidate
+			default:
+				skipped = append(skipped, candidate)
+			}
+		}
+	}
+	if found != nil && t.isPostgreSQL && foldName(found.Name) != foldName(table.Name) && t.findRelation(name) != nil {
+		panic(sqlstate.NewError(sqlstate.FeatureNotSupported, "the names %.64s and %.64s differ only in case", found.Name.Text, table.Name.Text).
+			WithHint("Rename the table of the WITH clause."))
+	}
+	if found == nil && skipped != nil && t.findRelation(name) == nil {
+		return skipped[0]
+	}
+	for _, candidate := range skipped {
+		candidate.sqlName = t.generateName("quorate_common_table_")
+	}
+	return found
+}

@@ -1,0 +1,115 @@
+package translate
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"quorate/internal/sql/sqlstate"
+	"quorate/internal/sql/syntax"
+)
+
+// lowerSources adds the tables of a FROM clause to s, and returns the clause without its keyword.
+func (t *translator) lowerSources(tables []*syntax.Source, s *scope) string {
+	var parts []string
+	for start, end := 0, 1; end <= len(tables); end++ {
+		// In PostgreSQL a comma binds more loosely than JOIN, and in SQLite equally.
+		if end < len(tables) && (tables[end].Operator != "," || !t.isPostgreSQL || tables[end].On != nil || tables[end].Using != nil) {
+			continue
+		}
+		sql := t.lowerJoins(tables[start:end], s)
+		if start > 0 && slices.ContainsFunc(tables[start:end], keepsRightRows) { // For other joins the order is irrelevant.
+			sql = "(" + sql + ")"
+		}
+		parts, start = append(parts, sql), end
+	}
+	return strings.Join(parts, ", ")
+}
+
+func keepsLeftRows(join *syntax.Source) bool {
+	return strings.Contains(join.Operator, "LEFT") || strings.Contains(join.Operator, "FULL")
+}
+
+func keepsRightRows(join *syntax.Source) bool {
+	return strings.Contains(join.Operator, "RIGHT") || strings.Contains(join.Operator, "FULL")
+}
+
+// lowerJoins joins tables from left to right. The result has ON in place of USING and NATURAL.
+func (t *translator) lowerJoins(tables []*syntax.Source, s *scope) string {
+	parts, start := make([]string, len(tables)), len(s.sources)
+	parts[0] = t.lowerSource(tables[0], s)
+	for index := 1; index < len(tables); index++ {
+		join, middle := tables[index], len(s.sources)
+		parts[index] = strings.Replace(join.Operator, "NATURAL ", "", 1) + " " + t.lowerSource(join, s)
+		for offset, table := range s.sources[start:] {
+			isLeft := start+offset < middle
+			table.isNullable = table.isNullable || isLeft && keepsRightRows(join) || !isLeft && keepsLeftRows(join)
+		}
+		if join.Using != nil || strings.Contains(join.Operator, "NATURAL") {
+			parts[index] += " ON " + t.joinByName(join, s, start, middle)
+		}
+		if t.isPostgreSQL {
+			s.joinStart = start
+			parts[index] += formatClause("ON ", t.lowerCondition(join.On, s).sql)
+			s.joinStart = 0
+		}
+	}
+	for index := 1; index < len(tables) && !t.isPostgreSQL; index++ { // SQLite lets a condition name a later table.
+		parts[index] += formatClause("ON ", t.lowerCondition(tables[index].On, s).sql)
+	}
+	return strings.Join(parts, " ")
+}
+
+// joinByName returns the condition of USING or NATURAL, whose sides begin at the indexes start and middle
+// of s.sources. It inserts the merged columns before both, where a star lists them in PostgreSQL.
+func (t *translator) joinByName(join *syntax.Source, s *scope, start, middle int) string {
+	leftSources, rightSources := s.sources[start:middle], s.sources[middle:]
+	merged := &source{}
+	var conditions []string
+	for _, name := range t.listJoinedNames(join, leftSources, rightSources) {
+		left, right := t.takeJoinedColumn(leftSources, name), t.takeJoinedColumn(rightSources, name)
+		sides := []operand{s.useReference(left, true), s.useReference(right, true)}
+		conditions = append(conditions, t.compareValues("=", sides[0], sides[1]).sql)
+		kind := findCommonType("USING", sides).Kind
+		merged.fields = append(merged.fields, field{name: left.field.name, computeValue: func() operand {
+			switch {
+			case !keepsRightRows(join):
+				return t.convertKind(s.useReference(left, true), kind)
+			case !keepsLeftRows(join):
+				return t.convertKind(s.useReference(right, true), kind)
+			default:
+				return lowerChoice(t, &call{name: "coalesce", arguments: []operand{s.useReference(left, true), s.useReference(right, true)}})
+			}
+		}})
+	}
+	s.sources = slices.Insert(s.sources, start, merged)
+	return cmp.Or(strings.Join(conditions, " AND "), "1")
+}
+
+func (t *translator) listJoinedNames(join *syntax.Source, leftSources, rightSources []*source) (names []string) {
+	for _, name := range join.Using {
+		names = append(names, foldName(name))
+	}
+	if join.Using != nil {
+		return names
+	}
+	for _, column := range appendStarColumns(nil, &scope{sources: leftSources}, "") {
+		if t.findReference(rightSources, "", column.field.name).match > matchHidden {
+			names = append(names, column.field.name)
+		}
+	}
+	return names
+}
+
+// takeJoinedColumn returns the column of one side of a join, which from then on needs a qualifier.
+func (t *translator) takeJoinedColumn(sources []*source, name string) reference {
+	column := t.findReference(sources, "", name)
+	if column.match == matchNone {
+		panic(sqlstate.NewError(sqlstate.UndefinedColumn, "column %.64q of USING is not on both sides of the join", name))
+	}
+	if column.isAmbiguous && t.isPostgreSQL {
+		panic(newAmbiguityError(name))
+	}
+	column.source.joinedNames = append(column.source.joinedNames, name)
+	return column.reference
+}

@@ -1,0 +1,106 @@
+package translate
+
+import (
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"quorate/internal/query"
+	"quorate/internal/sql/sqlstate"
+	"quorate/internal/sql/syntax"
+	"quorate/internal/sql/types"
+)
+
+// lowerLike uses GLOB, which respects case and can search an index. values are the operands of e as text.
+func lowerLike(e *syntax.Expression, values []operand) operand {
+	escape := newTextConstant(`\`)
+	if len(values) > 2 {
+		escape = values[2]
+	}
+	text, pattern := values[0], convertPattern(values[1], escape)
+	if e.Name == "ILIKE" {
+		text, pattern = callScalar("lower", types.Text, text), callScalar("lower", types.Text, pattern)
+	}
+	return newOperation(types.Boolean, text.enclose()+getNegation(e)+" GLOB "+pattern.enclose())
+}
+
+// newPlaceholder returns a constant that no valid UTF-8 contains. number is at most 7.
+func newPlaceholder(number byte) operand {
+	return newConstant(newType(types.Text), query.NewBlob([]byte{0xf8 + number}))
+}
+
+// replaceText is SQLite's replace(), which it evaluates at once if the arguments are constants.
+func replaceText(text, old, replacement operand) operand {
+	if slices.ContainsFunc([]operand{text, old, replacement}, func(value operand) bool { return value.constant == nil || value.isNull() }) {
+		return callBuiltin("replace", newType(types.Text), text, old, replacement)
+	}
+	return newPatternConstant(strings.ReplaceAll(getPatternText(text), getPatternText(old), getPatternText(replacement)))
+}
+
+func getPatternText(value operand) string {
+	if value.constant.Kind() == query.KindBlob {
+		return string(value.constant.Bytes())
+	}
+	return string(types.FormatValue(*value.constant))
+}
+
+func newPatternConstant(text string) operand {
+	if utf8.ValidString(text) {
+		return newTextConstant(text)
+	}
+	return newConstant(newType(types.Text), query.NewBlob([]byte(text)))
+}
+
+func prependEscape(escape, character operand) operand {
+	if escape.constant == nil {
+		return formatInfix(types.Text, escape, "||", character)
+	}
+	return newPatternConstant(getPatternText(escape) + getPatternText(character))
+}
+
+// checkEscape returns one character, which no pattern contains if escape is empty.
+func checkEscape(escape operand) operand {
+	unused, failure := newPlaceholder(5), newFailure(sqlstate.InvalidEscapeSequence, "the ESCAPE of LIKE must be empty or one character")
+	switch {
+	case escape.constant != nil && getPatternText(escape) == "":
+		return unused
+	case escape.constant != nil && utf8.RuneCountInString(getPatternText(escape)) == 1:
+		return escape
+	default:
+		return failWhen("length("+escape.sql+") > 1", failure, operand{sql: "iif(" + escape.enclose() + " = '', " + unused.sql + ", " + escape.sql + ")"})
+	}
+}
+
+// convertPattern turns a pattern of LIKE into one of GLOB. It needs only SQLite's replace(), which
+// runs once for each statement if the pattern is a parameter, and which every release has.
+func convertPattern(pattern, escape operand) operand {
+	if pattern.isNull() || escape.isNull() {
+		return newConstant(untypedType, query.Value{})
+	}
+	escape = checkEscape(escape)
+	percent, underscore := newTextConstant("%"), newTextConstant("_")
+	literalEscape, literalPercent, literalUnderscore := newPlaceholder(0), newPlaceholder(1), newPlaceholder(2)
+	anyText, anyCharacter := newPlaceholder(3), newPlaceholder(4)
+
+	pattern = replaceText(pattern, prependEscape(escape, escape), literalEscape)
+	if pattern.constant == nil || strings.HasSuffix(getPatternText(pattern), getPatternText(escape)) {
+		failure := newFailure(sqlstate.InvalidEscapeSequence, "LIKE pattern must not end with escape character")
+		pattern = failWhen("substr(CAST("+pattern.sql+" AS TEXT), -1) = "+escape.enclose(), failure, pattern)
+	}
+	for _, step := range [][2]operand{
+		{prependEscape(escape, percent), literalPercent}, {prependEscape(escape, underscore), literalUnderscore}, {escape, newTextConstant("")},
+		{percent, anyText}, {underscore, anyCharacter}, {literalEscape, escape}, {literalPercent, percent}, {literalUnderscore, underscore},
+		{newTextConstant("["), newTextConstant("[[]")}, {newTextConstant("*"), newTextConstant("[*]")}, {newTextConstant("?"), newTextConstant("[?]")},
+		{anyText, newTextConstant("*")}, {anyCharacter, newTextConstant("?")},
+	} {
+		pattern = replaceText(pattern, step[0], step[1])
+	}
+	return pattern
+}
+
+func lowerLikeFunction(t *translator, c *call) operand {
+	if len(c.arguments) == 2 {
+		panic(c.newError("Its arguments have opposite orders in SQLite and PostgreSQL. Use the operator LIKE or ILIKE."))
+	}
+	return signatures[c.name](t, c)
+}

@@ -1,0 +1,74 @@
+package translate
+
+import (
+	"strconv"
+	"strings"
+
+	"quorate/internal/sql/syntax"
+)
+
+// formatDirection makes NULL the greatest value, as in PostgreSQL. It omits that for a key that is never
+// NULL, because SQLite can read only one column of an index in that order.
+func (t *translator) formatDirection(term syntax.OrderTerm, isNotNull bool) string {
+	switch direction := formatClause("", term.Direction.GetText(t.text)); {
+	case isNotNull, term.HasNullOrder, !t.isPostgreSQL:
+		return direction
+	case term.IsDescending:
+		return direction + " NULLS FIRST"
+	default:
+		return direction + " NULLS LAST"
+	}
+}
+
+func (t *translator) lowerSortKeys(terms []syntax.OrderTerm, s *scope) string {
+	return formatList(terms, func(term syntax.OrderTerm) string {
+		key := t.lowerValue(term.Expression, s)
+		return t.prepareKey(key, true).sql + t.formatDirection(term, key.isNotNull)
+	})
+}
+
+func (t *translator) lowerResultOrder(e *syntax.Expression, q *loweredQuery) (sql string, isNotNull bool) {
+	key, collation := splitCollation(e)
+	for _, core := range q.cores {
+		if index := findResultIndex(key, core.names); index >= 0 {
+			if key.Kind == syntax.ExpressionColumn && t.isPostgreSQL {
+				core.checkResultName(index)
+			}
+			return t.formatResultKey(q, core.rows[0][index], index, collation), q.fields[index].isNotNull
+		}
+	}
+	value := t.lowerValue(e, q.cores[0].scope)
+	sql = formatKey(t.prepareKey(value, true))
+	// If a cast has vanished, SQLite would take the remaining name for that of a result column.
+	if name, _, _ := strings.Cut(sql, " COLLATE "); containsName(q.cores[0].names, strings.Trim(name, "`")) {
+		sql = "+" + sql
+	}
+	return sql, value.isNotNull && len(q.cores) == 1
+}
+
+// checkResultName refuses the name of the result column at index if another expression has it too.
+func (c *loweredCore) checkResultName(index int) {
+	for other, name := range c.names {
+		left, right := c.rows[0][index].sql, c.rows[0][other].sql
+		if name == c.names[index] && left != right && (len(c.scope.sources) > 1 || normalizeSQL(left) != normalizeSQL(right)) {
+			panic(newAmbiguityError(name))
+		}
+	}
+}
+
+// formatResultKey returns the sort key for result, the column of q at index.
+func (t *translator) formatResultKey(q *loweredQuery, result operand, index int, collation syntax.Token) string {
+	ordinal := operand{valueType: result.valueType, sql: strconv.Itoa(index + 1)}
+	switch {
+	case collation.Kind != syntax.KindEnd:
+		return t.collateText(ordinal, collation).sql
+	case len(q.cores) > 1:
+		return ordinal.sql
+	case result.form != formStored:
+		return t.prepareKey(ordinal, true).sql
+	}
+	if prepared := t.prepareKey(result, true); prepared.sql != result.sql {
+		return prepared.sql
+	}
+	return ordinal.sql
+}

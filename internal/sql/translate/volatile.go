@@ -1,0 +1,49 @@
+package translate
+
+import (
+	"quorate/internal/sql/sqlstate"
+	"quorate/internal/sql/syntax"
+	"quorate/internal/sql/types"
+)
+
+// SQLite may copy or move an expression as if it always had the same value. This file keeps it from
+// doing so with a volatile function, which PostgreSQL evaluates once for each row of its own query.
+
+var volatileNames = indexByName(map[string]bool{"random randomblob gen_random_uuid": true})
+
+// formatBarrier returns a query of tableSQL that SQLite neither flattens nor pushes a condition into.
+func formatBarrier(tableSQL string, fields []field) string {
+	columns := formatList(fields, func(column field) string { return column.sqlName + " AS " + column.sqlName })
+	return "SELECT " + columns + " FROM " + tableSQL + " LIMIT -1 OFFSET 0"
+}
+
+// isolateVolatileCalls adds a barrier, if q needs one, to sql, which is q.formatSQL(true).
+func (q *loweredQuery) isolateVolatileCalls(sql string) string {
+	if q.isVolatile {
+		return formatBarrier("("+sql+")", q.fields)
+	}
+	return sql
+}
+
+// formatSubquery returns the query for use as a table.
+func (q *loweredQuery) formatSubquery() string { return q.isolateVolatileCalls(q.formatSQL(true)) }
+
+// hideFromPlanner keeps SQLite from evaluating one side of a comparison only once, to search an index.
+func hideFromPlanner(e *syntax.Expression, condition operand) operand {
+	if condition.Kind != types.Boolean || condition.binding != bindingOperator || e.Kind == syntax.ExpressionRow {
+		return condition
+	}
+	return newOperation(types.Boolean, "+"+condition.enclose())
+}
+
+func (t *translator) refuseVolatileCall(hasCall bool, clause string) {
+	if hasCall && t.isPostgreSQL {
+		panic(sqlstate.NewError(sqlstate.FeatureNotSupported, "a volatile function, such as random(), is not supported in %s", clause).
+			WithHint("Compute the value as a column of a subquery, and use that column."))
+	}
+}
+
+// lowerRandom scales as many random bits as a double precision number holds to the range from 0 up to 1.
+func lowerRandom(*translator, *call) operand {
+	return newOperation(types.Float, "(random() & 9007199254740991) / 9007199254740992.0")
+}
