@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"runtime"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -51,4 +52,28 @@ func (o *Options) chooseThreads(processorCount int) {
 		threadCount = min(threadCount, pollingCount)
 	}
 	o.ThreadCount = min(cmp.Or(o.ThreadCount, threadCount), o.ConnectionCount/len(o.listRouters()))
+}
+
+// CountPollingThreads returns the number of threads that would poll in a run with o.
+func (o Options) CountPollingThreads() int {
+	if o.chooseThreads(countProcessors()); o.Pacing != PacingPoll {
+		return 0
+	}
+	return o.ThreadCount
+}
+
+// moveToProcessor moves the calling thread, which then stays there while it does not sleep. A lasting
+// affinity would require locking the goroutine to the thread. Errors only cost accuracy, and are ignored.
+func moveToProcessor(processor uint64) {
+	var current uint32
+	if _, _, _ = unix.RawSyscall(unix.SYS_GETCPU, uintptr(unsafe.Pointer(&current)), 0, 0); uint64(current) == processor {
+		return
+	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var allowed, selected unix.CPUSet
+	if selected.Set(int(processor)); unix.SchedGetaffinity(0, &allowed) == nil {
+		_ = unix.SchedSetaffinity(0, &selected)
+		_ = unix.SchedSetaffinity(0, &allowed)
+	}
 }
