@@ -26,15 +26,23 @@ type jobNode struct {
 	hooks       map[string]func(api.Job)
 }
 
-func newJobNode(t testing.TB, setup ...string) *jobNode {
-	n := &jobNode{phaseCounts: map[string]int{}, hooks: map[string]func(api.Job){}}
-	n.testNode = openTestNodeWithCache(t, 16<<20, Options{
+func newUnopenedJobNode() *jobNode {
+	return &jobNode{phaseCounts: map[string]int{}, hooks: map[string]func(api.Job){}}
+}
+
+func (n *jobNode) getOptions() Options {
+	return Options{
 		Writer: writer.Options{
 			BlockingTimeout: query.NoTimeout, LongWriteThreshold: time.Nanosecond, IdempotencyRetention: time.Second,
 			MaxBatchWrites: 1, ShortPollCount: 2,
 		},
 		OnJobPhase: n.enterPhase,
-	})
+	}
+}
+
+func newJobNode(t testing.TB, setup ...string) *jobNode {
+	n := newUnopenedJobNode()
+	n.testNode = openTestNodeWithCache(t, 16<<20, n.getOptions())
 	n.checkFollowerAtEnd()
 	for _, sql := range setup {
 		n.mustExecute(sql)
@@ -60,6 +68,12 @@ func (n *jobNode) runAtPhase(phase string, hook func(api.Job)) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.hooks[phase] = hook
+}
+
+func (n *jobNode) removeHooks() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	clear(n.hooks)
 }
 
 // pauseAtPhase starts request and returns once its job has entered phase. finish resumes it and returns its result.

@@ -48,7 +48,7 @@ type Leader struct {
 // OpenLeader returns a Leader on store whose writer has started.
 func OpenLeader(t testing.TB, store *pagestore.Store, options Options) *Leader {
 	options.Database.TemporaryDirectory = t.TempDir()
-	l := &Leader{t: t, Store: store, Database: database.New(store, options.Database)}
+	l := &Leader{t: t, Store: store, Database: database.New(store, options.Database), LastIndex: store.Writer().Head().Index()}
 	var err error
 	l.Writer, err = writer.New(l.Database, options.Writer)
 	require.NoError(t, errors.Join(err, l.Database.RefreshCatalog()))
