@@ -43,6 +43,17 @@ func TestBatchedStatementHasTheEffectOfTheAtomicOne(t *testing.T) {
 	node.requireIntegrity()
 }
 
+func TestBatchedStatementVisitsEachRowOnceForAllDirectionsOfAKey(t *testing.T) {
+	node, directions := newJobNode(t), []string{"ASC", "DESC"}
+	for bits := range 8 {
+		node.mustExecute(fmt.Sprintf(`DROP TABLE IF EXISTS t; CREATE TABLE t (a, b, c, n, PRIMARY KEY (a COLLATE NOCASE %s, b %s, c %s)) WITHOUT ROWID;
+			INSERT INTO t SELECT char(65 + value %% 3 + value %% 2 * 32), value * value / 9000, value, 0 FROM generate_series(1, 900)`,
+			directions[bits&1], directions[bits>>1&1], directions[bits>>2]))
+		requireEqual(t, node.executeRequest(newBatchedRequest("UPDATE t SET n = n + 1")), "changed 900, id 0")
+		requireEqual(t, node.querySQL("SELECT min(n), max(n) FROM t"), "1,1")
+	}
+}
+
 func TestBatchedStatementIsRefusedWithAReason(t *testing.T) {
 	node := newJobNode(t, batchedSchema)
 	for sql, expected := range map[string]string{
@@ -73,12 +84,14 @@ func TestFailedBatchKeepsAndReportsTheEarlierOnes(t *testing.T) {
 // A batch that scanned beyond its range would reach the failing row before the earlier ones are changed.
 func TestBatchReadsOnlyItsOwnRange(t *testing.T) {
 	node := newJobNode(t, batchedSchema, `CREATE TABLE pairs (a TEXT COLLATE NOCASE, id INT, n, PRIMARY KEY (a, id)) WITHOUT ROWID;
-		INSERT INTO pairs SELECT 'same', id, n FROM t`)
+		INSERT INTO pairs SELECT 'same', id, n FROM t;
+		CREATE TABLE mixed (a, id INT, c, n, PRIMARY KEY (a, id DESC, c)) WITHOUT ROWID; INSERT INTO mixed SELECT 1, id, 1, n FROM t`)
 	for _, sql := range []string{
 		"UPDATE t SET n = 1 WHERE json(iif(id = 6000, '[', '1')) AND id <= 8000",
 		"UPDATE t SET n = 1 WHERE json(iif(id = 6000, '[', '1')) AND id IN (-297, 6000)",
 		"UPDATE t SET n = 1 FROM shadowed s WHERE json(iif(id = 6000, '[', '1')) AND id BETWEEN -900 AND 8000 AND s.oid = 1",
 		"UPDATE pairs SET n = 1 WHERE json(iif(id = 6000, '[', '1'))",
+		"UPDATE mixed SET n = 1 WHERE json(iif(id = 6000, '[', '1'))",
 	} {
 		_, count, _ := strings.Cut(node.executeRequest(newBatchedRequest(sql)), "malformed JSON (earlier batches have changed ")
 		if count == "" || count[0] == '0' {

@@ -13,6 +13,7 @@ import (
 	"quorate/api"
 	"quorate/internal/harness/require"
 	"quorate/internal/query"
+	"quorate/internal/service"
 	"quorate/internal/sql/fileformat"
 	"quorate/internal/sql/importer"
 	"quorate/internal/sql/writer"
@@ -273,6 +274,25 @@ func TestVacuumAndBackupsOmitFreePages(t *testing.T) {
 	requireEqual(t, node.querySQL("PRAGMA page_count", "PRAGMA freelist_count"), fmt.Sprint(usedCount, " | 0"))
 	node.requireIntegrity()
 	requireSameContent(t, node.testNode, serial)
+}
+
+func TestTransactionsAndPreparedStatementsSurviveAVacuumThatMovesRoots(t *testing.T) {
+	const rootSQL = "SELECT rootpage FROM sqlite_schema WHERE name = 'last'"
+	node := newJobNode(t, jobSchema, "DROP TABLE big")
+	description, err := node.Describe(t.Context(), rootSQL)
+	require.NoError(t, err)
+	request := newRequest(false, rootSQL)
+	request.SchemaVersion = description.SchemaVersion
+	transaction, oldRoot := node.beginWithOptions(service.TransactionOptions{SchemaVersion: request.SchemaVersion}), node.queryInteger(rootSQL)
+	transaction.runSQL("UPDATE last SET body = 'changed' WHERE id = 1")
+	node.mustExecute("VACUUM")
+	requireEqual(t, node.queryInteger(rootSQL) < oldRoot, true)
+	require.NoError(t, transaction.commitToNode())
+	requireEqual(t, node.querySQL("SELECT body FROM last WHERE id = 1"), "changed")
+	requireEqual(t, node.queryRequest(request), node.querySQL(rootSQL))
+	node.mustExecute("ALTER TABLE last ADD COLUMN added")
+	requireContains(t, node.queryRequest(request), query.ErrSchemaChanged.Message)
+	node.requireIntegrity()
 }
 
 var testsLargeFile = flag.Bool("large-file", false, "run the test that needs a database of over 1 GiB")
