@@ -8,7 +8,7 @@ import (
 	"quorate/internal/query"
 	"quorate/internal/service/backup"
 	"quorate/internal/sql/importer"
-	"quorate/internal/sql/writer"
+	"quorate/internal/sql/job"
 )
 
 // backupLagTimeout is how long a node may take to apply what the leader had published.
@@ -18,8 +18,8 @@ var (
 	callGetPublishedIndex = registerLeaderMethod("published-index", idempotent, func(n *Node, _ context.Context, _ none) (uint64, error) {
 		return n.machine.Database.MaxPublishedIndex(), nil
 	})
-	callRestoreStep = registerLeaderMethod("restore-step", atMostOnce, func(n *Node, ctx context.Context, step writer.RestoreStep) (none, error) {
-		return none{}, n.machine.Writer.RunRestoreStep(ctx, step)
+	callRestoreStep = registerLeaderMethod("restore-step", atMostOnce, func(n *Node, _ context.Context, step job.RestoreStep) (none, error) {
+		return none{}, n.machine.Jobs.RunRestoreStep(step)
 	})
 )
 
@@ -60,8 +60,8 @@ func (n *Node) Restore(ctx context.Context, source io.Reader, overwrite bool) (w
 		return nil, err
 	}
 	defer file.Reset()
-	return file.Warnings, writer.SendRestore(file, overwrite, func(step writer.RestoreStep) error {
-		if err := local.CheckCanceled(ctx); err != nil && step.Action != writer.RestoreAbort {
+	return file.Warnings, job.SendRestore(file, overwrite, func(step job.RestoreStep) error {
+		if err := local.CheckCanceled(ctx); err != nil && step.Action != job.RestoreAbort {
 			return err
 		}
 		_, err := callRestoreStep(&n.router, context.WithoutCancel(ctx), step)

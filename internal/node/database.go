@@ -66,5 +66,5 @@ func (n *Node) executeLocally(ctx context.Context, request *query.Request, now t
 			return writer.Result{}, err
 		}
 	}
-	return n.machine.Writer.Execute(ctx, &command)
+	return n.machine.Jobs.Execute(ctx, &command)
 }

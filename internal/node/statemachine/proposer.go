@@ -23,7 +23,7 @@ type proposer struct {
 }
 
 func (d *localDatabase) StartExecution(term raft.Term) error {
-	batches, err := d.machine.Writer.Start()
+	batches, err := d.machine.Jobs.Start()
 	if err != nil {
 		return err
 	}

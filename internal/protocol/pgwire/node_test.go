@@ -83,7 +83,7 @@ func (n *testNode) Execute(ctx context.Context, request *query.Request, results 
 		return 0, err
 	}
 	command := writer.NewCommand(request, time.Now())
-	result, err := n.leader.Writer.Execute(ctx, &command)
+	result, err := n.leader.Jobs.Execute(ctx, &command)
 	if err != nil {
 		return 0, err
 	}

@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,21 +45,24 @@ func (r *batchedRun) runToEnd() (writer.Result, error) {
 	}
 	command := writer.Command{Request: r.record.request}
 	command.Request.SchemaVersion, command.Request.RetrySinceIndex = 0, 0 // They were checked at the start.
-	var records []byte
-	report, err := r.term.RunStep(func(head *writer.Head) (err error) {
+	answer, result := writer.NewAnswer(&command), newOutcome(outcome)
+	report, runError, commitError := r.term.RunStep(func(head *writer.Head) error {
 		if err := head.SetJobRecords(head.JobRecords().WithValue(batchedKeyPrefix+r.id, nil).WithValue(resumptionKeyPrefix+r.id, nil)); err != nil {
 			return err
 		}
-		if _, isKeyUsed, _ := head.FindAnswer(&command); isKeyUsed { // Another request took the key meanwhile.
-			command.Request.IdempotencyKey = ""
+		_, isKeyUsed, err := answer.Find(head)
+		if isKeyUsed { // Another request took the key meanwhile.
+			return nil
 		}
-		records, err = head.StoreAnswer(&command, newOutcome(outcome))
+		if err == nil {
+			_, err = answer.Store(head, result)
+		}
 		return err
 	})
-	if err != nil && !errors.Is(context.Cause(r.term.Context), writer.ErrRestored) {
-		err = newContinuingError(r.id, errors.New("the leader changed"))
+	if commitError != nil && !errors.Is(context.Cause(r.term.Context), writer.ErrRestored) {
+		commitError = newContinuingError(r.id, errors.New("the leader changed"))
 	}
-	return writer.Result{Index: report.Index, Records: records}, err
+	return writer.Result{Index: report.Index, Records: result.Records}, cmp.Or(commitError, runError)
 }
 
 // newOutcome returns the result of a request whose only statement has no rows.
@@ -90,7 +94,7 @@ func (r *batchedRun) runBatches() (err error) {
 		if errors.Is(err, writer.ErrNeedsJob) {
 			r.rowCount = max(r.rowCount/4, 1)
 		}
-		if err != nil && query.GetClass(err) == query.ClassOverloaded {
+		if errors.Is(err, errConflict) || query.GetClass(err) == query.ClassOverloaded {
 			err = r.sleep(pollInterval)
 		}
 	}

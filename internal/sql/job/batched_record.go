@@ -2,6 +2,7 @@ package job
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -93,18 +94,19 @@ func (m *Manager) executeBatched(ctx context.Context, t *term, command *writer.C
 	}
 	var j *job
 	var records []byte
-	report, err := t.RunStep(func(head *writer.Head) (err error) {
+	answer := writer.NewAnswer(command)
+	report, runError, commitError := t.RunStep(func(head *writer.Head) (err error) {
 		if j, err = m.findBatchedJob(t, &command.Request); j != nil || err != nil {
 			return err
 		}
 		var isAnswered bool
-		if records, isAnswered, err = head.FindAnswer(command); isAnswered || err != nil {
+		if records, isAnswered, err = answer.Find(head); isAnswered || err != nil {
 			return err
 		}
 		j, err = m.createBatchedJob(t, head, encoded)
 		return err
 	})
-	if err != nil || j == nil {
+	if err := cmp.Or(commitError, runError); err != nil || j == nil {
 		return writer.Result{Index: report.Index, Records: records}, err
 	}
 	select {

@@ -17,8 +17,8 @@ import (
 
 // These errors end one attempt of a job, and never reach a client.
 var (
-	errConflict    = query.NewError(query.ClassOverloaded, "a concurrent write invalidated the work of the job")
-	errUnsupported = query.NewError(query.ClassOverloaded, "the job cannot run the statement in this way")
+	errConflict    = errors.New("a concurrent write invalidated the work of the job")
+	errUnsupported = errors.New("the job cannot run the statement in this way")
 )
 
 // job is one long operation. Except where noted, only its own goroutine and its steps use it.
@@ -83,12 +83,20 @@ func (j *job) sleep(duration time.Duration) error {
 // runStep runs a step whose outcome no client can observe, even if the job is canceled.
 func (j *job) runStep(run func(*writer.Head) error) error {
 	startTime := time.Now()
-	report, err := j.term.RunStep(run)
-	if report.Index == 0 && err != nil && query.GetClass(err) == query.ClassOutcomeUnknown {
-		return writer.ErrStopped
+	report, runError, commitError := j.term.RunStep(run)
+	if commitError != nil {
+		return getTermEnd(commitError)
 	}
 	j.pacer.recordStep(report, time.Since(startTime))
-	return err
+	return runError
+}
+
+// getTermEnd returns the error for a step that has failed to commit, and had no effect that a client can observe.
+func getTermEnd(commitError error) error {
+	if query.GetClass(commitError) == query.ClassOutcomeUnknown {
+		return writer.ErrStopped
+	}
+	return commitError
 }
 
 // runPacedStep is runStep for one of many steps. It first yields to the clients' writes.
@@ -107,23 +115,26 @@ func (j *job) runPacedStep(run func(*writer.Head) error) error {
 // If apply fails, it must have changed nothing that a client can observe.
 func (j *job) runFinalStep(command *writer.Command, apply func(*writer.Head) (writer.Outcome, error)) (writer.Result, error) {
 	var records []byte
-	var applyError error
-	report, err := j.term.RunStep(func(head *writer.Head) (err error) {
+	var hasFailed bool
+	answer := writer.NewAnswer(command)
+	report, runError, commitError := j.term.RunStep(func(head *writer.Head) (err error) {
 		var isAnswered bool
-		if records, isAnswered, err = head.FindAnswer(command); isAnswered || err != nil {
+		if records, isAnswered, err = answer.Find(head); isAnswered || err != nil {
 			return err
 		}
-		var outcome writer.Outcome
-		if outcome, applyError = apply(head); applyError != nil {
-			return applyError
+		outcome, err := apply(head)
+		if hasFailed = err != nil; !hasFailed {
+			records, err = answer.Store(head, outcome)
 		}
-		records, err = head.StoreAnswer(command, outcome)
 		return err
 	})
-	if report.Index == 0 && applyError != nil {
-		return writer.Result{}, writer.ErrStopped
+	switch {
+	case commitError == nil:
+		return writer.Result{Index: report.Index, Records: records}, runError
+	case hasFailed:
+		return writer.Result{}, getTermEnd(commitError)
 	}
-	return writer.Result{Index: report.Index, Records: records}, err
+	return writer.Result{}, commitError
 }
 
 // lockTables makes writes to tables wait, for at most the blocking timeout of request.

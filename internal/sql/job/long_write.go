@@ -83,14 +83,23 @@ func (a *writeAttempt) observeRow(change *sqlite.RowChange) {
 	}
 }
 
-func (a *writeAttempt) checkAttempt() *query.Error {
+// checkAttempt returns the reason to stop, if there is one. A reason lasts until the attempt ends.
+func (a *writeAttempt) checkAttempt() error {
 	switch {
 	case a.readsFileLayout:
 		return errUnsupported
 	case a.watch.HasConflict():
 		return errConflict
 	}
-	return a.checkCanceled()
+	return a.sleep(0)
+}
+
+// pollAttempt interrupts SQLite for the reason of checkAttempt, which run then returns.
+func (a *writeAttempt) pollAttempt() *query.Error {
+	if err := a.checkAttempt(); err != nil {
+		return writer.ClassifyFailure(err)
+	}
+	return nil
 }
 
 func (a *writeAttempt) run() (_ writer.Result, err error) {
@@ -104,8 +113,8 @@ func (a *writeAttempt) run() (_ writer.Result, err error) {
 		return writer.Result{}, err
 	}
 	outcome, err := a.executeCommand()
-	if failure := a.checkAttempt(); failure != nil {
-		return writer.Result{}, failure
+	if reason := a.checkAttempt(); reason != nil {
+		return writer.Result{}, reason
 	}
 	var changes *merge
 	if err == nil && outcome.Failure == nil {
@@ -152,7 +161,7 @@ func (a *writeAttempt) executeCommand() (writer.Outcome, error) {
 		}
 	}
 	a.reportProgress(phaseExecuting, 0, 0)
-	connection, err := w.openSession(a.checkAttempt, a.usesJournal)
+	connection, err := w.openSession(a.pollAttempt, a.usesJournal)
 	if err != nil {
 		return writer.Outcome{}, err
 	}

@@ -1,6 +1,6 @@
 // Package job runs long operations on the leader while the writer keeps serving: long writes, schema
-// changes, batched statements and VACUUM. A job works on its own goroutine, and changes the database only
-// in short steps between other writes. docs/schema-changes.md describes the behavior.
+// changes, batched statements, VACUUM and restores. A job works on its own goroutine, and changes the database
+// only in short steps between other writes. docs/schema-changes.md describes the behavior.
 package job
 
 import (
@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"quorate/api"
+	"quorate/internal/platform/scheduling"
 	"quorate/internal/query"
 	"quorate/internal/sql/database"
 	"quorate/internal/sql/session"
@@ -26,12 +27,13 @@ const (
 	pollInterval = 10 * time.Millisecond
 )
 
-// Manager implements writer.JobRunner. It is safe for concurrent use.
+// Manager runs each write on the writer, or as a job if the writer finds it too long. It is safe for concurrent use.
 type Manager struct {
 	// OnPhase, if set before the writer starts, is called when a job enters a phase. Only tests set it.
 	OnPhase func(api.Job)
 
 	database                 *database.Database
+	writer                   *writer.Writer
 	term                     atomic.Pointer[term]
 	runningSlots             chan struct{}
 	vacuumSlot               chan struct{}
@@ -48,17 +50,23 @@ type term struct {
 	isReclaiming bool
 }
 
-// NewManager returns the job runner of target, which must not have started.
+// NewManager returns the Manager of target, which only Start may start.
 func NewManager(source *database.Database, target *writer.Writer) *Manager {
-	m := &Manager{database: source, runningSlots: make(chan struct{}, maxRunningCount), vacuumSlot: make(chan struct{}, 1)}
-	target.SetJobRunner(m)
-	return m
+	return &Manager{database: source, writer: target, runningSlots: make(chan struct{}, maxRunningCount), vacuumSlot: make(chan struct{}, 1)}
 }
 
-// StartTerm implements writer.JobRunner. It resumes the jobs that have replicated state.
-func (m *Manager) StartTerm(started *writer.Term) {
+// Start is writer.Writer.Start. The jobs end when the writer stops.
+func (m *Manager) Start() (<-chan *writer.Batch, error) {
+	started, batches, err := m.writer.Start(markDroppedTargets)
+	if err == nil {
+		m.startTerm(started)
+	}
+	return batches, err
+}
+
+// startTerm resumes the jobs that have replicated state. It does not wait for a step.
+func (m *Manager) startTerm(started *writer.Term) {
 	t := &term{Term: started}
-	t.OnTablesDropped = markDroppedTargets
 	m.resumeBatchedJobs(t)
 	m.startReclaiming(t, t.JobRecords)
 	if t.Staging != nil {
@@ -74,8 +82,15 @@ func (m *Manager) getTerm() (*term, error) {
 	return nil, writer.ErrStopped
 }
 
-// Execute implements writer.JobRunner.
+// Execute is writer.Writer.Execute, but runs command as a job instead of returning writer.ErrNeedsJob.
 func (m *Manager) Execute(ctx context.Context, command *writer.Command) (writer.Result, error) {
+	if result, err := m.writer.Execute(ctx, command); !errors.Is(err, writer.ErrNeedsJob) {
+		return result, err
+	}
+	return m.runJob(scheduling.Detach(ctx), new(*command)) // The copy keeps short commands off the heap.
+}
+
+func (m *Manager) runJob(ctx context.Context, command *writer.Command) (writer.Result, error) {
 	t, err := m.getTerm()
 	if err != nil {
 		return writer.Result{}, err
@@ -84,8 +99,8 @@ func (m *Manager) Execute(ctx context.Context, command *writer.Command) (writer.
 	if request.Batched {
 		return m.executeBatched(ctx, t, command)
 	}
-	if count := len(m.findJobs(func(*job) bool { return true })); count >= maxJobCount {
-		return writer.Result{}, query.NewError(query.ClassOverloaded, "not executed: %d long operations are in progress; retry after a delay", count)
+	if startedCount, endedCount := m.CountJobs(); startedCount-endedCount >= maxJobCount {
+		return writer.Result{}, query.NewError(query.ClassOverloaded, "not executed: %d long operations are in progress; retry after a delay", startedCount-endedCount)
 	}
 	if timeout := request.StatementTimeout * time.Duration(len(request.Statements)); timeout > 0 {
 		var cancel context.CancelFunc
@@ -93,7 +108,7 @@ func (m *Manager) Execute(ctx context.Context, command *writer.Command) (writer.
 		defer cancel()
 	}
 	kind, slots, run := api.JobLongWrite, m.runningSlots, (*job).runLongWrite
-	if writer.IsVacuum(request) {
+	if command.IsVacuum() {
 		if request.Statements[0].DeniesSchemaChange {
 			return writer.Result{}, session.ErrSchemaChangeDenied
 		}
@@ -107,8 +122,8 @@ func (m *Manager) Execute(ctx context.Context, command *writer.Command) (writer.
 	case slots <- struct{}{}:
 		defer func() { <-slots }()
 		result, err := run(j, command)
-		if _, isClassified := errors.AsType[*query.Error](err); err != nil && !isClassified { // A local failure precedes the final step.
-			err = query.NewError(query.ClassOverloaded, "the write was rolled back: %v", err)
+		if _, isReuse := errors.AsType[writer.KeyReuseError](err); err != nil && !isReuse {
+			err = writer.ClassifyFailure(err) // A local failure precedes the final step.
 		}
 		return result, err
 	case <-j.ctx.Done():

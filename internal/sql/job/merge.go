@@ -132,7 +132,7 @@ func (j *job) runStagingStep(staging *writer.Staging, run func(*writer.Head) err
 func (j *job) claimEmptyStaging() (staging *writer.Staging, err error) {
 	for staging == nil && err == nil {
 		err = j.runStep(func(head *writer.Head) error {
-			if head.IsRestoring() {
+			if _, restoreID := head.FindRestore(); restoreID != 0 {
 				return errUnsupported
 			}
 			staging = head.ClaimStaging()

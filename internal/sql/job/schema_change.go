@@ -3,9 +3,7 @@ package job
 import (
 	"errors"
 	"math"
-	"slices"
 
-	"quorate/internal/query"
 	"quorate/internal/sql/database"
 	"quorate/internal/sql/fileformat"
 	"quorate/internal/sql/session"
@@ -24,7 +22,7 @@ const (
 	urgentStallCount, lockingStallCount = 3, 8
 )
 
-var errNotCaughtUp = query.NewError(query.ClassOverloaded, "the built indexes lack too many changes")
+var errNotCaughtUp = errors.New("the built indexes lack too many changes")
 
 // schemaChange does the slow part of a command's schema changes in advance. It then runs the command on the
 // writer, where a session.Substitute gives those statements their effect from the prepared results.
@@ -44,7 +42,7 @@ type schemaChange struct {
 // findSchemaChanges returns the statements of command that may have a substitute. It returns none if the
 // command can undo a statement without failing, because a substitute has effects outside SQLite.
 func findSchemaChanges(command *writer.Command) (found []string) {
-	if slices.ContainsFunc(command.Observations, func(observed writer.Observation) bool { return observed.HasFailed }) {
+	if command.HasFailedStatement() {
 		return nil
 	}
 	for index := range command.Request.Statements {
@@ -200,9 +198,14 @@ func (c *schemaChange) runCommand(head *writer.Head) (writer.Outcome, error) {
 			index.isAdopted = false
 		}
 	}
-	outcome, err := head.Run(c.command, writer.RunOptions{Substitute: c.substituteStatement, CheckCanceled: c.checkCanceled})
+	var isUnsupported bool
+	outcome, err := head.Run(c.command, writer.RunOptions{CheckCanceled: c.checkCanceled, Substitute: func(connection *session.Session, sql string) (bool, error) {
+		isDone, err := c.substituteStatement(connection, sql)
+		isUnsupported = errors.Is(err, errUnsupported) // Any error rolls the command back.
+		return isDone, err
+	}})
 	// Only SQLite's own DROP TABLE resolves the deferred violations of the table's rows, and counts those rows.
-	if outcome.Failure != nil && len(c.detachedRoots) > 0 {
+	if isUnsupported || outcome.Failure != nil && len(c.detachedRoots) > 0 {
 		return writer.Outcome{}, errUnsupported
 	}
 	if err != nil || outcome.Failure != nil {

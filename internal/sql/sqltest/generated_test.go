@@ -111,7 +111,7 @@ func (c *comparison) compareStep(step generatedStep) {
 
 func (c *comparison) executeRequest(request *query.Request) (results []string) {
 	command := newCommand(request)
-	executed, err := c.node.Writer.Execute(c.t.Context(), &command)
+	executed, err := c.node.Jobs.Execute(c.t.Context(), &command)
 	if err != nil {
 		return []string{"refused: " + err.Error()}
 	}

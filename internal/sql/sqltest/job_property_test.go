@@ -117,7 +117,7 @@ func runConcurrentWrites(node *jobNode, seed uint64) (history []recordedWrite) {
 	var mutex sync.Mutex
 	execute := func(sql string) {
 		command := newCommand(newRequest(true, sql))
-		executed, err := node.Writer.Execute(node.t.Context(), &command)
+		executed, err := node.Jobs.Execute(node.t.Context(), &command)
 		result := formatResult(node.t, executed.Records, err)
 		if seed%2 == 0 || !strings.Contains(result, "not the serving leader") {
 			mutex.Lock()

@@ -16,6 +16,7 @@ import (
 	"quorate/internal/service"
 	"quorate/internal/sql/fileformat"
 	"quorate/internal/sql/importer"
+	"quorate/internal/sql/job"
 	"quorate/internal/sql/writer"
 )
 
@@ -100,7 +101,7 @@ func TestUnfinishedCleanupIsInvisibleAndSurvivesATermOrARestore(t *testing.T) {
 				case "restore":
 					require.NoError(t, node.runRestoreSteps(steps...))
 				default:
-					require.NoError(t, node.runRestoreSteps(steps[0], steps[1], writer.RestoreStep{Action: writer.RestoreAbort, RestoreID: steps[0].RestoreID}))
+					require.NoError(t, node.runRestoreSteps(steps[0], steps[1], job.RestoreStep{Action: job.RestoreAbort, RestoreID: steps[0].RestoreID}))
 				}
 				resume()
 				node.requireIntegrity()

@@ -53,9 +53,9 @@ func OpenLeader(t testing.TB, store *pagestore.Store, options Options) *Leader {
 	l.Writer, err = writer.New(l.Database, options.Writer)
 	require.NoError(t, errors.Join(err, l.Database.RefreshCatalog()))
 	l.Pool = reader.NewPool(l.Database, cmp.Or(options.ReaderCount, 256))
-	l.Manager = transaction.NewManager(l.Database, l.Writer, options.Transactions)
 	l.Jobs = job.NewManager(l.Database, l.Writer)
 	l.Jobs.OnPhase = options.OnJobPhase
+	l.Manager = transaction.NewManager(l.Database, l.Jobs, options.Transactions)
 	l.StartWriter()
 	l.Close = sync.OnceFunc(func() {
 		l.StopWriter()
@@ -71,7 +71,7 @@ func OpenLeader(t testing.TB, store *pagestore.Store, options Options) *Leader {
 
 // StartWriter starts a term.
 func (l *Leader) StartWriter() {
-	batches, err := l.Writer.Start()
+	batches, err := l.Jobs.Start()
 	require.NoError(l.t, err)
 	l.publisher.Go(func() {
 		encoder := new(changeset.Encoder)

@@ -82,7 +82,7 @@ func (n *testNode) submitCommand(ctx context.Context, command writer.Command) (g
 	isQueued, result := make(chan struct{}), make(chan func() string, 1)
 	onWait := sync.OnceFunc(func() { close(isQueued) })
 	go func() {
-		executed, err := n.Writer.Execute(waitDetector{ctx, onWait}, &command)
+		executed, err := n.Jobs.Execute(waitDetector{ctx, onWait}, &command)
 		onWait()
 		result <- func() string { return formatResult(n.t, executed.Records, err) }
 	}()

@@ -119,7 +119,7 @@ func (n *testNode) executeConcurrently(commands []writer.Command) {
 	for share := range slices.Chunk(commands, len(commands) / *clientCount) {
 		clients.Go(func() (err error) {
 			for index := 0; index < len(share) && err == nil; index++ {
-				_, err = n.Writer.Execute(context.Background(), &share[index])
+				_, err = n.Jobs.Execute(context.Background(), &share[index])
 			}
 			return err
 		})

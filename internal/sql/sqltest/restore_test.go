@@ -10,6 +10,7 @@ import (
 	"quorate/internal/harness/require"
 	"quorate/internal/query"
 	"quorate/internal/sql/importer"
+	"quorate/internal/sql/job"
 	"quorate/internal/sql/writer"
 )
 
@@ -23,20 +24,20 @@ func (n *testNode) readBackup() []byte {
 	return content
 }
 
-func (n *testNode) listRestoreSteps(source []byte, overwrite bool) (steps []writer.RestoreStep) {
+func (n *testNode) listRestoreSteps(source []byte, overwrite bool) (steps []job.RestoreStep) {
 	file, err := importer.Import(bytes.NewReader(source), n.t.TempDir(), func() *query.Error { return nil })
 	require.NoError(n.t, err)
 	defer file.Reset()
-	require.NoError(n.t, writer.SendRestore(file, overwrite, func(step writer.RestoreStep) error {
+	require.NoError(n.t, job.SendRestore(file, overwrite, func(step job.RestoreStep) error {
 		steps = append(steps, step)
 		return nil
 	}))
 	return steps
 }
 
-func (n *testNode) runRestoreSteps(steps ...writer.RestoreStep) error {
+func (n *testNode) runRestoreSteps(steps ...job.RestoreStep) error {
 	for _, step := range steps {
-		if err := n.Writer.RunRestoreStep(n.t.Context(), step); err != nil {
+		if err := n.Jobs.RunRestoreStep(step); err != nil {
 			return err
 		}
 	}
@@ -63,7 +64,7 @@ func TestRestoreOfABackupHasTheSameContent(t *testing.T) {
 	requireEqual(t, destination.executeAtomic("DELETE FROM parent"), "changed 500, id 0")
 	requireEqual(t, destination.querySQL("SELECT count(*) FROM parent"), "0")
 
-	requireEqual[error](t, destination.restoreFrom(emptyBackup, false), writer.ErrDatabaseNotEmpty)
+	requireEqual[error](t, destination.restoreFrom(emptyBackup, false), job.ErrDatabaseNotEmpty)
 	require.NoError(t, destination.restoreFrom(emptyBackup, true))
 	requireEqual(t, destination.computeDigest(), emptyDigest)
 	requireEqual(t, destination.querySQL("SELECT count(*) FROM parent"), "error: no such table: parent")
@@ -88,7 +89,7 @@ func TestLaterRestoreSupersedesAnUnfinishedOne(t *testing.T) {
 	first, second := node.listRestoreSteps([]byte("CREATE TABLE t AS SELECT 'first'"), true),
 		node.listRestoreSteps([]byte("CREATE TABLE t AS SELECT 'second'"), true)
 	require.NoError(t, node.runRestoreSteps(first[0], first[1], second[0], second[1]))
-	requireEqual[error](t, node.runRestoreSteps(first[2]), writer.ErrRestoreSuperseded)
+	requireEqual[error](t, node.runRestoreSteps(first[2]), job.ErrRestoreSuperseded)
 	node.mustExecute(insert)
 	require.NoError(t, node.runRestoreSteps(second[2]))
 	node.mustExecute(insert)
@@ -100,7 +101,7 @@ func TestRestoreRefusesToReplaceATableCreatedMeanwhile(t *testing.T) {
 	steps := node.listRestoreSteps([]byte("CREATE TABLE restored (a)"), false)
 	require.NoError(t, node.runRestoreSteps(steps[:2]...))
 	node.mustExecute("CREATE TABLE created (a)")
-	requireEqual[error](t, node.runRestoreSteps(steps[2]), writer.ErrDatabaseNotEmpty)
+	requireEqual[error](t, node.runRestoreSteps(steps[2]), job.ErrDatabaseNotEmpty)
 	requireEqual(t, node.querySQL("SELECT name FROM sqlite_schema"), "created")
 }
 
@@ -112,7 +113,7 @@ func TestAbandonedRestoreExpires(t *testing.T) {
 	requireEqual(t, node.countStagedPages(), 2)
 	node.executeBatch(writer.NewCommand(newRequest(true, "SELECT 1"), time.Now().Add(time.Hour)))
 	requireEqual(t, node.countStagedPages(), 0)
-	requireEqual[error](t, node.runRestoreSteps(steps[2]), writer.ErrRestoreSuperseded)
+	requireEqual[error](t, node.runRestoreSteps(steps[2]), job.ErrRestoreSuperseded)
 }
 
 func TestDigestDetectsEveryKindOfDifference(t *testing.T) {

@@ -9,8 +9,8 @@ import (
 	"quorate/internal/harness/require"
 	"quorate/internal/query"
 	"quorate/internal/sql/importer"
+	"quorate/internal/sql/job"
 	"quorate/internal/sql/sqlite"
-	"quorate/internal/sql/writer"
 	"quorate/internal/storage/pagestore"
 )
 
@@ -35,7 +35,7 @@ func (n *testNode) installFile(content []byte) {
 	defer file.Reset()
 	_, err := file.WriteAt(content, 0)
 	require.NoError(n.t, err)
-	require.NoError(n.t, writer.SendRestore(file, true, func(step writer.RestoreStep) error { return n.runRestoreSteps(step) }))
+	require.NoError(n.t, job.SendRestore(file, true, func(step job.RestoreStep) error { return n.runRestoreSteps(step) }))
 }
 
 func TestJobsAndBackupsKeepUnusualFilesValid(t *testing.T) {

@@ -139,7 +139,7 @@ func TestOversizedInputIsRefusedBeforeItIsLogged(t *testing.T) {
 		{Statements: []query.Statement{{Parameters: []query.Value{query.NewBlob(make([]byte, 2*query.MaxRequestBytes))}}}},
 	} {
 		command := newCommand(request)
-		_, err := newTestNode(t).Writer.Execute(t.Context(), &command)
+		_, err := newTestNode(t).Jobs.Execute(t.Context(), &command)
 		requireEqual(t, query.GetClass(err), query.ClassLimit)
 	}
 }

@@ -2,6 +2,7 @@ package writer
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"quorate/internal/sql/rowid"
 	"quorate/internal/sql/rowlock"
 	"quorate/internal/sql/session"
+	"quorate/internal/sql/syntax"
 )
 
 // Observation is what the client of an interactive transaction saw of one statement.
@@ -52,6 +54,7 @@ type Result struct {
 
 // Execute runs command and returns once the state that it read and wrote has committed. If ctx ends
 // before the write is part of a batch, the write is rolled back. Execute does not retain command.
+// After ErrNeedsJob the command has had no effect, and package job can run it.
 func (w *Writer) Execute(ctx context.Context, command *Command) (Result, error) {
 	request := &command.Request
 	if length := len(request.IdempotencyKey); length > query.MaxIdempotencyKeyBytes {
@@ -64,10 +67,17 @@ func (w *Writer) Execute(ctx context.Context, command *Command) (Result, error) 
 	if submitted.sizeBytes > query.MaxEncodedRequestBytes {
 		return Result{}, query.NewError(query.ClassLimit, "request has about %d bytes, the limit is %d", submitted.sizeBytes, query.MaxEncodedRequestBytes)
 	}
-	if submitted.hasKey() {
-		submitted.key, submitted.requestHash = idempotency.NewKey(request.IdempotencyKey), command.ComputeHash()
+	if request.Batched || command.IsVacuum() {
+		return Result{}, ErrNeedsJob
 	}
-	return w.dispatch(ctx, submitted, command)
+	submitted.computeHashes()
+	return w.submitWithRowLocks(ctx, submitted, command)
+}
+
+func (w *write) computeHashes() {
+	if w.hasKey() {
+		w.key, w.requestHash = idempotency.NewKey(w.command.Request.IdempotencyKey), w.command.ComputeHash()
+	}
 }
 
 var hashBufferPool = sync.Pool{New: func() any { return new([]byte) }}
@@ -92,6 +102,17 @@ func (c *Command) ComputeHash() uint64 {
 		hash = hash*31 + observed.Digest + uint64(observed.LastInsertID)
 	}
 	return hash
+}
+
+// IsVacuum reports whether the command consists of the statement VACUUM.
+func (c *Command) IsVacuum() bool {
+	statements := c.Request.Statements
+	return len(statements) == 1 && len(statements[0].Parameters) == 0 && syntax.GetAnalysis(&statements[0]).IsVacuum
+}
+
+// HasFailedStatement reports whether the command is a transaction that continued after a failure.
+func (c *Command) HasFailedStatement() bool {
+	return slices.ContainsFunc(c.Observations, func(observed Observation) bool { return observed.HasFailed })
 }
 
 func (c *Command) isTransaction() bool { return len(c.Observations) > 0 }

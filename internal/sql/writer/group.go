@@ -11,7 +11,7 @@ import (
 // the whole group, whose commands then run again and get new results.
 func (e *executor) runCommand(next *write) error {
 	command, policy := &next.command, &e.policy
-	if command.hasFailedStatement() {
+	if command.HasFailedStatement() {
 		policy.journaledRunCount = runsAfterFailure
 	}
 	unit := writeUnit{command: command}
@@ -41,10 +41,6 @@ func (e *executor) runCommand(next *write) error {
 		e.queue.reject(e.popWrite(), failure)
 	}
 	return err
-}
-
-func (c *Command) hasFailedStatement() bool {
-	return slices.ContainsFunc(c.Observations, func(observed Observation) bool { return observed.HasFailed })
 }
 
 func (e *executor) runInGroup(next *write, unit *writeUnit) error {

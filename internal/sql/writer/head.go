@@ -7,7 +7,6 @@ import (
 	"quorate/internal/query"
 	"quorate/internal/sql/database"
 	"quorate/internal/sql/fileformat"
-	"quorate/internal/sql/idempotency"
 	"quorate/internal/sql/session"
 	"quorate/internal/storage/pagestore"
 )
@@ -83,33 +82,6 @@ func (h *Head) SetJobRecords(records database.Records) error {
 	previous := e.jobRecords
 	e.jobRecords = records
 	return wrapStoreError(database.WriteJobRecords(e.pages, previous, records))
-}
-
-func newStepWrite(command *Command) *write {
-	return &write{
-		command: *command, isStep: true, key: idempotency.NewKey(command.Request.IdempotencyKey), requestHash: command.ComputeHash(),
-	}
-}
-
-// FindAnswer returns true or an error if command must not run, because its idempotency key has been
-// used or it is for another schema. records is then the result of its first run.
-func (h *Head) FindAnswer(command *Command) (records []byte, isAnswered bool, err error) {
-	repeated := newStepWrite(command)
-	if isAnswered, err = h.executor.findAnswer(repeated); err != nil {
-		return nil, false, storeError{err}
-	}
-	return repeated.result.Records, isAnswered, repeated.err
-}
-
-// StoreAnswer uses up the idempotency key of command, and returns what Writer.Execute would for outcome.
-func (h *Head) StoreAnswer(command *Command, outcome Outcome) (records []byte, err error) {
-	e, completed := h.executor, newStepWrite(command)
-	e.recorder.Buffer = append(e.recorder.Buffer[:0], outcome.Records...)
-	e.setResult(completed, outcome.Failure)
-	if err := e.storeKey(completed); err != nil {
-		return nil, storeError{err}
-	}
-	return completed.result.Records, completed.err
 }
 
 // RunOptions are the parameters of Head.Run.

@@ -106,10 +106,13 @@ func (e *executor) checkCanceled() *query.Error {
 		return ErrStopped
 	case running.write.cancellation.Load() != nil:
 		return running.write.cancellation.Load()
-	case running.options.CheckCanceled != nil && running.options.CheckCanceled() != nil:
-		return running.options.CheckCanceled()
 	case running.deadline > 0 && now > running.deadline:
 		return database.NewCanceledError(context.DeadlineExceeded)
+	}
+	if check := running.options.CheckCanceled; check != nil {
+		if failure := check(); failure != nil {
+			return failure
+		}
 	}
 	timeout := cmp.Or(running.write.command.Request.BlockingTimeout, e.options.BlockingTimeout)
 	if timeout < 0 || e.queue.waitingCount.Load() == 0 {

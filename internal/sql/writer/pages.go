@@ -30,10 +30,15 @@ func splitError(err error) (failure *query.Error, storeFailure error) {
 	if _, found := errors.AsType[storeError](err); found || err == nil {
 		return nil, err
 	}
+	return ClassifyFailure(err), nil
+}
+
+// ClassifyFailure returns the error for the client of a write that err, which is not nil, has rolled back.
+func ClassifyFailure(err error) *query.Error {
 	if failure, found := errors.AsType[*query.Error](err); found {
-		return failure, nil
+		return failure
 	}
-	return query.NewError(query.ClassOverloaded, "the write was rolled back: %v", err), nil
+	return query.NewError(query.ClassOverloaded, "the write was rolled back: %v", err)
 }
 
 // livePages is the live database as the executor's SQLite sees it: without the reserved pages.

@@ -14,7 +14,7 @@ import (
 func (t *Term) RunPrivately(connection *session.Session, command *Command, limits sqlite.Limits) (Outcome, error) {
 	runner := statementRunner{session: connection, running: runningWrite{write: &write{command: *command}}}
 	unit := writeUnit{command: command, end: len(command.Request.Statements)}
-	if command.hasFailedStatement() && !connection.HasJournal() {
+	if command.HasFailedStatement() && !connection.HasJournal() {
 		return Outcome{}, session.ErrNeedsJournal
 	}
 	err := connection.Begin()

@@ -1,125 +1,68 @@
 package writer
 
 import (
-	"context"
 	"errors"
 	"time"
 
-	"github.com/klauspost/compress/s2"
-
-	"quorate/internal/query"
 	"quorate/internal/sql/database"
 	"quorate/internal/storage/pagestore"
 )
 
-// restoreIdleTimeout is the time without a step after which the next write frees a restore's pages.
-const restoreIdleTimeout = 10 * time.Minute
+// Restore is the use of the staging space for a database that replaces the live one. It is valid during one step.
+type Restore struct{ executor *executor }
 
-// Refusals of a RestoreStep.
-var (
-	ErrRestoreSuperseded = query.NewError(query.ClassConflict, "the restore was superseded by another restore or timed out")
-	ErrDatabaseNotEmpty  = query.NewError(query.ClassInvalid,
-		"the database is not empty: pass --overwrite, or overwrite over HTTP, to replace it")
-)
-
-// RestoreAction is the kind of a RestoreStep.
-type RestoreAction string
-
-// The actions, in their order. Only RestoreFinish changes what clients see.
-const (
-	RestoreBegin  RestoreAction = "begin"
-	RestorePages  RestoreAction = "pages"
-	RestoreFinish RestoreAction = "finish"
-	RestoreAbort  RestoreAction = "abort"
-)
-
-// RestoreStep is one write of a restore, which loads a database into the staging space.
-type RestoreStep struct {
-	Action    RestoreAction
-	RestoreID uint64
-	Overwrite bool
-	// Offset is the size in bytes of the pages that the earlier steps carried.
-	Offset          int64
-	CompressedPages []byte
+// BeginRestore takes the staging space away from any job or other restore, and empties it.
+func (h *Head) BeginRestore(id uint64) error {
+	err := h.executor.discardStagedPages()
+	h.executor.state.RestoreID = id
+	return wrapStoreError(errors.Join(err, h.executor.state.Write(h.executor.pages)))
 }
 
-// RunRestoreStep returns once step has committed.
-func (w *Writer) RunRestoreStep(ctx context.Context, step RestoreStep) (err error) {
-	var pages []byte
-	if step.Action == RestorePages {
-		if length, _ := s2.DecodedLen(step.CompressedPages); length > restoreChunkBytes {
-			return query.NewError(query.ClassInvalid, "restore step has %d bytes, the limit is %d", length, restoreChunkBytes)
-		}
-		if pages, err = s2.Decode(nil, step.CompressedPages); err != nil {
-			return query.NewError(query.ClassInvalid, "decode a restore step: %v", err)
-		}
-	}
-	update := func(e *executor) error { return e.applyRestoreStep(step, pages) }
-	_, err = w.queue.submit(ctx, &write{update: update, sizeBytes: int64(len(pages))})
-	return err
+// FindRestore returns the restore that has the staging space, and its ID, which is 0 if there is none.
+func (h *Head) FindRestore() (_ Restore, id uint64) {
+	return Restore{h.executor}, h.executor.state.RestoreID
 }
 
-func (e *executor) applyRestoreStep(step RestoreStep, pages []byte) error {
-	if step.Action == RestoreBegin {
-		if err := e.checkOverwrite(step.Overwrite); err != nil {
-			return err
-		}
-		if err := e.discardStagedPages(); err != nil {
-			return err
-		}
-		e.state.RestoreID = step.RestoreID
-	}
+// GetSizeBytes returns the size of the pages so far.
+func (r Restore) GetSizeBytes() int64 {
+	return int64(r.executor.pages.PageCount(r.executor.state.StagingSpace())) * pagestore.PageSize
+}
+
+// AppendPages adds content. The first write after deadline aborts the restore.
+func (r Restore) AppendPages(content []byte, deadline time.Time) error {
+	e := r.executor
 	space := e.state.StagingSpace()
-	stagedCount := e.pages.PageCount(space)
-	switch {
-	case step.RestoreID != e.state.RestoreID:
-		return ErrRestoreSuperseded
-	case step.Action == RestoreAbort:
-		return e.discardStagedPages()
-	case step.Offset != int64(stagedCount)*pagestore.PageSize:
-		return query.NewError(query.ClassInvalid, "restore step has offset %d after %d pages", step.Offset, stagedCount)
-	case step.Action == RestoreFinish:
-		return e.finishRestore(step.Overwrite)
-	}
-	if refusal := e.options.GrowthBudget.AdmitGrowth(int64(len(pages))); refusal != nil {
-		return refusal
-	}
-	if err := database.WritePages(e.pages, space, stagedCount, pages); err != nil {
-		return err
-	}
-	e.state.RestoreDeadline = uint64(time.Now().Add(restoreIdleTimeout).UnixMilli())
-	return e.state.Write(e.pages)
+	e.state.RestoreDeadline = uint64(deadline.UnixMilli())
+	return wrapStoreError(errors.Join(database.WritePages(e.pages, space, e.pages.PageCount(space), content), e.state.Write(e.pages)))
 }
 
-// checkOverwrite refuses to replace a schema unless overwrite is set.
-func (e *executor) checkOverwrite(overwrite bool) error {
-	if overwrite {
-		return nil
+// Abort empties and releases the staging space.
+func (r Restore) Abort() error { return wrapStoreError(r.executor.discardStagedPages()) }
+
+// Finish replaces the database, ends the Term, and returns the next one.
+func (r Restore) Finish() (*Term, error) {
+	e := r.executor
+	e.closeSession()
+	if err := errors.Join(e.revokeStaging(), (&Head{e}).SetJobRecords(nil)); err != nil {
+		return nil, storeError{err}
 	}
+	e.state.SwapSpaces()
+	e.keys.RemoveAll() // They vouch for writes that the restored database may lack.
+	if err := r.Abort(); err != nil {
+		return nil, err
+	}
+	return e.startTerm(), nil
+}
+
+// CountObjects returns the result of database.CountObjectsSQL.
+func (h *Head) CountObjects() (int64, error) {
+	e := h.executor
 	e.closeSession()
 	defer e.closeSession()
 	if err := e.openSession(); err != nil {
-		return err
+		return 0, err
 	}
-	objectCount, err := e.session.QueryInteger(database.CountObjectsSQL)
-	if objectCount > 0 {
-		return ErrDatabaseNotEmpty
-	}
-	return err
-}
-
-func (e *executor) finishRestore(overwrite bool) error {
-	if err := e.checkOverwrite(overwrite); err != nil {
-		return err
-	}
-	e.closeSession()
-	if err := errors.Join(e.revokeStaging(), (&Head{e}).SetJobRecords(nil)); err != nil {
-		return err
-	}
-	defer e.startTerm()
-	e.state.SwapSpaces()
-	e.keys.RemoveAll() // They vouch for writes that the restored database may lack.
-	return e.discardStagedPages()
+	return e.session.QueryInteger(database.CountObjectsSQL)
 }
 
 func (e *executor) discardStagedPages() error {

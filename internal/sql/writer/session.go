@@ -47,7 +47,7 @@ func (e *executor) prepareSession(command *Command) error {
 		}
 	}
 	// Without a journal, a failed statement keeps its partial changes.
-	return e.session.SetJournal(policy.journaledRunCount > 0 || command.hasFailedStatement())
+	return e.session.SetJournal(policy.journaledRunCount > 0 || command.HasFailedStatement())
 }
 
 func (e *executor) openSession() (err error) {

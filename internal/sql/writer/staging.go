@@ -21,9 +21,6 @@ func (h *Head) ClaimStaging() *Staging {
 // HoldsStaging must return true in a step before that step calls a method of staging.
 func (h *Head) HoldsStaging(staging *Staging) bool { return h.executor.stagingOwner == staging }
 
-// IsRestoring reports whether a restore uses the staging space.
-func (h *Head) IsRestoring() bool { return h.executor.state.RestoreID != 0 }
-
 // WritePages stores content in the staging space, from page number on.
 func (s *Staging) WritePages(number uint32, content []byte) error {
 	e := s.executor

@@ -136,7 +136,7 @@ func (e *executor) recordSchemaChange() error {
 	if err != nil {
 		return err
 	}
-	if err := e.term.OnTablesDropped(&Head{e}, e.session.DroppedSchemaRowids()); err != nil {
+	if err := e.onDrop(&Head{e}, e.session.DroppedSchemaRowids()); err != nil {
 		return storeError{err} // The transaction has committed, so it must not be sealed alone.
 	}
 	if traits&(session.TraitChangesStatistics|session.TraitConfiguresVirtualTable) != 0 {

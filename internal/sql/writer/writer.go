@@ -64,7 +64,7 @@ type Writer struct {
 	options  Options
 	keys     *idempotency.Table
 	queue    writeQueue
-	jobs     JobRunner
+	onDrop   func(head *Head, schemaRowids []int64) error
 	// committedIndex is the log index of the last finished batch, or of the version at Start.
 	committedIndex atomic.Uint64
 	longWrite      atomic.Pointer[string]
@@ -104,20 +104,21 @@ func (w *Writer) LoadKeys(isReplaced bool) error {
 
 // Start executes writes on top of the latest version, and returns the sealed batches in order. The
 // channel is closed after Stop, or after a local failure, which Stop then returns.
-func (w *Writer) Start() (<-chan *Batch, error) {
+// onDrop receives session.Session.DroppedSchemaRowids after each schema change, and commits together with it.
+func (w *Writer) Start(onDrop func(head *Head, schemaRowids []int64) error) (*Term, <-chan *Batch, error) {
 	if err := w.LoadKeys(false); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	w.committedIndex.Store(w.database.Store.Writer().Head().Index())
 	started, err := newExecutor(w)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	w.executor = started
+	w.executor, w.onDrop = started, onDrop
 	w.queue.open()
-	w.executor.startTerm()
-	go w.executor.run()
-	return w.executor.batches, nil
+	term := started.startTerm()
+	go started.run()
+	return term, started.batches, nil
 }
 
 // Stop interrupts the running write and fails those that are in no batch. The caller must finish the

@@ -1,4 +1,4 @@
-package writer
+package job
 
 import (
 	"math/rand/v2"
@@ -12,7 +12,7 @@ import (
 const restoreChunkBytes = 1 << 20
 
 // SendRestore passes to send the steps that replace a database by file. send takes each to
-// Writer.RunRestoreStep on the leader, which may be another node for each step.
+// Manager.RunRestoreStep on the leader, which may be another node for each step.
 func SendRestore(file sqlite.File, overwrite bool, send func(RestoreStep) error) error {
 	step := RestoreStep{Action: RestoreBegin, RestoreID: rand.Uint64() | 1, Overwrite: overwrite}
 	if err := send(step); err != nil {

@@ -1,0 +1,106 @@
+package job
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/klauspost/compress/s2"
+
+	"quorate/internal/query"
+	"quorate/internal/sql/writer"
+)
+
+// restoreIdleTimeout is the time without a step after which the next write frees a restore's pages.
+const restoreIdleTimeout = 10 * time.Minute
+
+// Refusals of a RestoreStep.
+var (
+	ErrRestoreSuperseded = query.NewError(query.ClassConflict, "the restore was superseded by another restore or timed out")
+	ErrDatabaseNotEmpty  = query.NewError(query.ClassInvalid,
+		"the database is not empty: pass --overwrite, or overwrite over HTTP, to replace it")
+)
+
+// RestoreAction is the kind of a RestoreStep.
+type RestoreAction string
+
+// The actions, in their order. Only RestoreFinish changes what clients see.
+const (
+	RestoreBegin  RestoreAction = "begin"
+	RestorePages  RestoreAction = "pages"
+	RestoreFinish RestoreAction = "finish"
+	RestoreAbort  RestoreAction = "abort"
+)
+
+// RestoreStep is one write of a restore, which loads a database into the staging space.
+type RestoreStep struct {
+	Action    RestoreAction
+	RestoreID uint64
+	Overwrite bool
+	// Offset is the size in bytes of the pages that the earlier steps carried.
+	Offset          int64
+	CompressedPages []byte
+}
+
+// RunRestoreStep returns once step has committed.
+func (m *Manager) RunRestoreStep(step RestoreStep) error {
+	t, err := m.getTerm()
+	if err != nil {
+		return err
+	}
+	var pages []byte
+	if step.Action == RestorePages {
+		if length, _ := s2.DecodedLen(step.CompressedPages); length > restoreChunkBytes {
+			return query.NewError(query.ClassInvalid, "restore step has %d bytes, the limit is %d", length, restoreChunkBytes)
+		}
+		if pages, err = s2.Decode(nil, step.CompressedPages); err != nil {
+			return query.NewError(query.ClassInvalid, "decode a restore step: %v", err)
+		}
+	}
+	_, runError, commitError := t.RunStep(func(head *writer.Head) error { return m.applyRestoreStep(t, head, step, pages) })
+	return cmp.Or(commitError, runError)
+}
+
+func (m *Manager) applyRestoreStep(t *term, head *writer.Head, step RestoreStep, pages []byte) error {
+	if step.Action == RestoreBegin {
+		if err := checkOverwrite(head, step); err != nil {
+			return err
+		}
+		if err := head.BeginRestore(step.RestoreID); err != nil {
+			return err
+		}
+	}
+	restore, id := head.FindRestore()
+	switch {
+	case id == 0 || id != step.RestoreID:
+		return ErrRestoreSuperseded
+	case step.Action == RestoreAbort:
+		return restore.Abort()
+	case step.Offset != restore.GetSizeBytes():
+		return query.NewError(query.ClassInvalid, "restore step has offset %d, expected %d", step.Offset, restore.GetSizeBytes())
+	case step.Action == RestoreFinish:
+		if err := checkOverwrite(head, step); err != nil {
+			return err
+		}
+		next, err := restore.Finish()
+		if err == nil {
+			m.startTerm(next)
+		}
+		return err
+	}
+	if refusal := t.Options.GrowthBudget.AdmitGrowth(int64(len(pages))); refusal != nil {
+		return refusal
+	}
+	return restore.AppendPages(pages, time.Now().Add(restoreIdleTimeout))
+}
+
+// checkOverwrite refuses to replace a schema unless step.Overwrite is set.
+func checkOverwrite(head *writer.Head, step RestoreStep) error {
+	if step.Overwrite {
+		return nil
+	}
+	objectCount, err := head.CountObjects()
+	if objectCount > 0 {
+		return ErrDatabaseNotEmpty
+	}
+	return err
+}
