@@ -50,10 +50,7 @@ func hashDatabase(connection *session.Session, hasher *xxh3.Hasher) error {
 	for ; len(queries) > 0 && err == nil; queries = queries[1:] {
 		_, _ = hasher.WriteString(queries[0])
 		err = connection.ForEachRow(queries[0], func(row []query.Value) error {
-			encoded = encoded[:0]
-			for _, value := range row {
-				encoded = query.AppendValue(encoded, value)
-			}
+			encoded = query.AppendRow(encoded[:0], row)
 			_, err := hasher.Write(encoded)
 			return err
 		})

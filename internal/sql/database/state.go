@@ -1,6 +1,7 @@
 package database
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
@@ -44,12 +45,15 @@ type State struct {
 	IsLegacy bool
 	// The next two fields describe the Redirection that is in effect, and are 0 without one.
 	redirectionID, bitmapPageCount uint64
+	// definitionVersion is 0, or the SchemaVersion before the moves of root pages that alone have changed it
+	// since. Release 0.3.0 does not read this field, and writes 0.
+	definitionVersion uint64
 }
 
-func (s *State) getFields() [8]*uint64 {
+func (s *State) getFields() [9]*uint64 {
 	return [...]*uint64{
 		&s.liveSpace, &s.schemaEpoch, &s.recordBytes, &s.recordsEpoch, &s.RestoreID, &s.RestoreDeadline,
-		&s.redirectionID, &s.bitmapPageCount,
+		&s.redirectionID, &s.bitmapPageCount, &s.definitionVersion,
 	}
 }
 
@@ -68,12 +72,22 @@ func (s *State) SwapSpaces() {
 // SchemaVersion identifies the schema and the planner's statistics. It is from 1 to 2^62.
 func (s *State) SchemaVersion() uint64 { return s.schemaEpoch + 1 }
 
-// ChangeSchemaVersion makes every connection load the schema again.
-func (s *State) ChangeSchemaVersion() { s.schemaEpoch = rand.Uint64N(1 << 62) }
+// DefinitionVersion is like SchemaVersion, but does not depend on root pages. Clients' statements carry it.
+func (s *State) DefinitionVersion() uint64 { return cmp.Or(s.definitionVersion, s.SchemaVersion()) }
+
+// ChangeSchemaVersion makes every connection load the schema again, and outdates the clients' statements.
+func (s *State) ChangeSchemaVersion() { s.schemaEpoch, s.definitionVersion = rand.Uint64N(1<<62), 0 }
+
+// RecordMovedRoots is ChangeSchemaVersion, but keeps DefinitionVersion.
+func (s *State) RecordMovedRoots() {
+	kept := s.DefinitionVersion()
+	s.ChangeSchemaVersion()
+	s.definitionVersion = kept
+}
 
 // CheckSchemaVersion implements query.Request.SchemaVersion.
 func (s *State) CheckSchemaVersion(expected uint64) error {
-	if expected != 0 && expected != s.SchemaVersion() {
+	if expected != 0 && expected != s.DefinitionVersion() {
 		return query.ErrSchemaChanged
 	}
 	return nil
@@ -99,7 +113,7 @@ func (s *State) Read(version *pagestore.Version, page *[pagestore.PageSize]byte)
 	}
 	s.IsLegacy = format == 1
 	if s.IsLegacy {
-		s.recordsEpoch, s.RestoreID, s.RestoreDeadline = 0, 0, 0
+		s.recordsEpoch, s.RestoreID, s.RestoreDeadline, s.definitionVersion = 0, 0, 0, 0
 		s.SetRedirection(nil)
 	}
 	return nil

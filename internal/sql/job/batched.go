@@ -29,7 +29,8 @@ type batchedRun struct {
 	// target is the table as of schemaVersion.
 	target        *table
 	schemaVersion uint64
-	rowCount      int // The size of the next batch.
+	ranges        []keyRange // The keys of the next batch.
+	rowCount      int        // The size of the next batch.
 }
 
 func (r *batchedRun) runToEnd() (writer.Result, error) {
@@ -111,8 +112,8 @@ func (r *batchedRun) runBatch() (isLast bool, err error) {
 	if len(r.record.cursor) == 0 { // The bounds must not hide a missing or surplus parameter.
 		request.Statements = append(request.Statements, r.statement.addCondition("0"))
 	}
-	if len(next.cursor) > 0 {
-		request.Statements = append(request.Statements, r.statement.restrictToRange(r.target, r.record.cursor, next.cursor))
+	for _, keys := range r.ranges {
+		request.Statements = append(request.Statements, r.statement.restrictToRange(keys))
 	}
 	command := writer.NewCommand(&request, next.startedAt)
 	if err := r.runPacedStep(func(head *writer.Head) error { return r.commitBatch(head, &command, next) }); err != nil {
@@ -141,7 +142,11 @@ func (r *batchedRun) commitBatch(head *writer.Head, command *writer.Command, nex
 	if err != nil {
 		return err
 	}
-	next.changedRowCount += outcome.RowsAffected
+	var collector query.Collector
+	_ = query.Replay(outcome.Records, &collector) // The writer has just encoded them.
+	for _, result := range collector.Results {
+		next.changedRowCount += result.RowsAffected
+	}
 	r.record, r.resumption = next, r.resumption.advanceTo(next.visitedRowCount, maxGrowthFactor*r.rowCount)
 	return head.SetJobRecords(r.addResumption(head.JobRecords()).WithValue(batchedKeyPrefix+r.id, next.encode()))
 }
@@ -168,18 +173,39 @@ func (r *batchedRun) planBatch(next *batchedRecord) (isLast bool, err error) {
 	if len(next.lastKey) == 0 {
 		return true, nil
 	}
-	upperKey, err := r.selectKey(fmt.Sprintf("WHERE %s ORDER BY %s LIMIT 1 OFFSET $%d",
-		formatRange(r.target, r.target.name, len(next.cursor) > 0, 1), next.keyColumns, len(next.lastKey)+len(next.cursor)+1),
-		slices.Concat(next.lastKey, next.cursor, []query.Value{query.NewInteger(int64(r.rowCount - 1))}))
-	next.visitedRowCount += int64(r.rowCount)
-	next.cursor = upperKey
-	if upperKey == nil {
-		next.cursor = next.lastKey
+	upperKey, err := r.findUpperKey(next)
+	if err != nil {
+		return false, err
 	}
-	return upperKey == nil, err
+	if isLast = upperKey == nil; isLast {
+		upperKey = next.lastKey
+	}
+	r.ranges, err = r.target.key.listRanges(r.connection.Session, next.cursor, upperKey)
+	next.cursor, next.visitedRowCount = upperKey, next.visitedRowCount+int64(r.rowCount)
+	return isLast, err
 }
 
-const keyOrderFormat = "%[1]s COLLATE %[2]s"
+// findUpperKey returns the key that is r.rowCount rows after next.cursor, or nil if fewer rows remain.
+func (r *batchedRun) findUpperKey(next *batchedRecord) ([]query.Value, error) {
+	ranges, err := r.target.key.listRanges(r.connection.Session, next.cursor, next.lastKey)
+	offset := int64(r.rowCount - 1)
+	for _, keys := range ranges {
+		condition, parameters := keys.formatCondition(r.target.name, nil)
+		upperKey, err := r.selectKey(fmt.Sprintf("WHERE %s ORDER BY %s LIMIT 1 OFFSET $%d", condition, next.keyColumns, len(parameters)+1),
+			append(parameters, query.NewInteger(offset)))
+		if upperKey != nil || err != nil {
+			return upperKey, err
+		}
+		rows, err := runStatement(r.connection.Session, query.Statement{
+			SQL: fmt.Sprintf("SELECT count(*) FROM %s NOT INDEXED WHERE %s", r.target.quoteName(), condition), Parameters: parameters,
+		})
+		if err != nil {
+			return nil, err
+		}
+		offset -= rows[0][0].Integer()
+	}
+	return nil, err
+}
 
 func (r *batchedRun) refreshTarget() (err error) {
 	if r.connection.State.SchemaVersion() == r.schemaVersion {
@@ -194,7 +220,7 @@ func (r *batchedRun) refreshTarget() (err error) {
 		return err
 	case r.record.keyColumns != "" && r.record.schemaRowid != r.target.schemaRowid, r.record.keyColumns == droppedKeyColumns:
 		return newReplacedTableError(name)
-	case r.record.keyColumns != "" && r.record.keyColumns != r.target.formatKey(keyOrderFormat, 0):
+	case r.record.keyColumns != "" && r.record.keyColumns != r.target.key.formatOrder():
 		return newBatchingError("the key of table %q has changed", name)
 	}
 	if err := r.statement.checkSources(r.connection.Session); err != nil {
@@ -205,7 +231,7 @@ func (r *batchedRun) refreshTarget() (err error) {
 }
 
 func (r *batchedRun) measureTable(next *batchedRecord) error {
-	next.keyColumns, next.schemaRowid = r.target.formatKey(keyOrderFormat, 0), r.target.schemaRowid
+	next.keyColumns, next.schemaRowid = r.target.key.formatOrder(), r.target.schemaRowid
 	file, err := fileformat.Open(r.connection.LivePages())
 	if err != nil {
 		return err
@@ -215,20 +241,20 @@ func (r *batchedRun) measureTable(next *batchedRecord) error {
 		return err
 	}
 	next.estimatedCount = int64(size.RowCount)
-	next.lastKey, err = r.selectKey("ORDER BY "+r.target.formatKey(keyOrderFormat+" DESC", 0)+" LIMIT 1", nil)
+	next.lastKey, err = r.selectKey("ORDER BY "+r.target.key.formatReverseOrder()+" LIMIT 1", nil)
 	return err
 }
 
 // selectKey returns the key of the first row that clauses select, or nil.
 func (r *batchedRun) selectKey(clauses string, parameters []query.Value) ([]query.Value, error) {
-	columns := r.target.formatKey(keyOrderFormat, 0)
+	columns := r.target.key.formatColumns("%[1]s", 0)
 	rows, err := runStatement(r.connection.Session, query.Statement{
 		SQL: fmt.Sprintf("SELECT %s FROM %s %s", columns, r.target.quoteName(), clauses), Parameters: parameters,
 	})
 	if len(rows) == 0 {
 		return nil, err
 	}
-	if size := len(columns) + len(query.AppendValues(nil, rows[0])); size > maxBatchedKeyBytes {
+	if size := len(r.target.key.formatOrder()) + len(query.AppendValues(nil, rows[0])); size > maxBatchedKeyBytes {
 		return nil, newBatchingError("a key of table %q has %d bytes, the limit is %d", r.target.name, size, maxBatchedKeyBytes)
 	}
 	return rows[0], err

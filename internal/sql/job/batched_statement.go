@@ -84,26 +84,16 @@ func (s *batchedStatement) getQualifier() syntax.Token {
 	return s.write.Table.Name
 }
 
-// restrictToRange returns the statement for the keys after lowerKey, unless that is empty, up to upperKey.
-func (s *batchedStatement) restrictToRange(target *table, lowerKey, upperKey []query.Value) query.Statement {
-	parameterCount := len(s.source.Parameters)
-	restricted := s.addCondition(formatRange(target, s.getQualifier().Unquote(), len(lowerKey) > 0, parameterCount+1))
-	restricted.Parameters = slices.Concat(restricted.Parameters, upperKey, lowerKey)
+// restrictToRange returns the statement for the rows in keys.
+func (s *batchedStatement) restrictToRange(keys keyRange) query.Statement {
+	condition, parameters := keys.formatCondition(s.getQualifier().Unquote(), s.source.Parameters)
+	restricted := s.addCondition(condition)
+	restricted.Parameters = parameters
 	if len(restricted.Names) > 0 {
 		restricted.Names = slices.Clone(restricted.Names)
-		for index := parameterCount; index < len(restricted.Parameters); index++ {
+		for index := len(s.source.Parameters); index < len(restricted.Parameters); index++ {
 			restricted.Names = append(restricted.Names, strconv.Itoa(index+1))
 		}
 	}
 	return restricted
-}
-
-// formatRange returns a condition whose parameters, from firstNumber on, are the upper key and any lower key.
-func formatRange(target *table, qualifier string, hasLowerKey bool, firstNumber int) string {
-	const selectiveFormat = "likelihood(%s, 0.00001)" // The planner then prefers it to any other bound.
-	condition := fmt.Sprintf(selectiveFormat, target.compareKey(qualifier, "<=", firstNumber))
-	if hasLowerKey {
-		condition += " AND " + fmt.Sprintf(selectiveFormat, target.compareKey(qualifier, ">", firstNumber+len(target.key)))
-	}
-	return condition
 }

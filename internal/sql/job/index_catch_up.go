@@ -26,7 +26,7 @@ type keyStatement struct {
 
 // prepareForKey compiles the statement that consists of prefix, the table and a condition on its key.
 func (b *indexBuild) prepareForKey(connection *session.Session, prefix string) (*keyStatement, error) {
-	statement, err := connection.Prepare(fmt.Sprintf("%s FROM %s WHERE %s", prefix, b.table.quoteName(), b.table.compareKey(b.table.name, "=", 1)))
+	statement, err := connection.Prepare(fmt.Sprintf("%s FROM %s WHERE %s", prefix, b.table.quoteName(), b.table.key.formatComparison(b.table.name, "=", 1)))
 	return &keyStatement{Statement: statement}, err
 }
 
@@ -41,13 +41,6 @@ func (s *keyStatement) runForKey(key []byte) ([]query.Value, error) {
 		return nil, err
 	}
 	return s.Step()
-}
-
-func encodeValues(values []query.Value) (encoded []byte) {
-	for _, value := range values {
-		encoded = query.AppendValue(encoded, value)
-	}
-	return encoded
 }
 
 func removeDuplicateKeys(keys [][]byte) [][]byte {
@@ -106,7 +99,7 @@ func (b *indexBuild) applyChanges(capturedKeys []byte) error {
 // findChangedRows returns the keys of the rows whose index entries must be removed, and must be added.
 // They are the keys as stored: under a collation, different captured keys can select the same row.
 func (b *indexBuild) findChangedRows(capturedKeys []byte) (oldKeys, newKeys [][]byte, err error) {
-	selection := "SELECT " + b.table.formatKey("%[1]s", 0)
+	selection := "SELECT " + b.table.key.formatColumns("%[1]s", 0)
 	for _, candidate := range b.table.columns {
 		if containsName(b.indexedColumns, candidate.name) {
 			selection += ", " + syntax.QuoteIdentifier(candidate.name)
@@ -131,14 +124,14 @@ func (b *indexBuild) findChangedRows(capturedKeys []byte) (oldKeys, newKeys [][]
 		if err != nil {
 			return nil, nil, err
 		}
-		if bytes.Equal(encodeValues(oldRow), encodeValues(newRow)) {
+		if bytes.Equal(query.AppendRow(nil, oldRow), query.AppendRow(nil, newRow)) {
 			continue
 		}
 		if oldRow != nil {
-			oldKeys = append(oldKeys, encodeValues(oldRow[:len(b.table.key)]))
+			oldKeys = append(oldKeys, query.AppendRow(nil, oldRow[:len(b.table.key)]))
 		}
 		if newRow != nil {
-			newKeys = append(newKeys, encodeValues(newRow[:len(b.table.key)]))
+			newKeys = append(newKeys, query.AppendRow(nil, newRow[:len(b.table.key)]))
 		}
 	}
 	return removeDuplicateKeys(oldKeys), removeDuplicateKeys(newKeys), nil
@@ -194,7 +187,7 @@ func (b *indexBuild) copyRows(source *database.Connection, keys [][]byte, addsEn
 
 func (b *indexBuild) listStoredColumns() (quotedNames []string) {
 	if !b.table.isWithoutRowid {
-		quotedNames = append(quotedNames, b.table.formatKey("%[1]s", 0))
+		quotedNames = append(quotedNames, b.table.key.formatColumns("%[1]s", 0))
 	}
 	for _, candidate := range b.table.columns {
 		if isRowid := !b.table.isWithoutRowid && slices.Contains(b.table.keyNames, candidate.name); !candidate.isGenerated && !isRowid {

@@ -23,7 +23,7 @@ type table struct {
 	// schemaRowid is the table's rowid in sqlite_schema. ALTER TABLE and VACUUM keep it, and a rebuild does not.
 	schemaRowid int64
 	// key identifies and orders the rows: the rowid, or the primary key of a table WITHOUT ROWID.
-	key []keyColumn
+	key tableKey
 	// keyNames holds every name under which a statement can assign to the key.
 	keyNames []string
 }
@@ -31,11 +31,6 @@ type table struct {
 type column struct {
 	name                   string
 	isGenerated, isVirtual bool
-}
-
-type keyColumn struct {
-	name, collation string
-	index           int // The index in table.columns, or -1 for the rowid.
 }
 
 func getText(value query.Value) string { return string(value.Bytes()) }
@@ -84,9 +79,9 @@ func (t *table) loadColumns(connection *session.Session) error {
 
 func (t *table) loadKey(connection *session.Session) error {
 	if t.isWithoutRowid {
-		return connection.ForEachRow(fmt.Sprintf(`SELECT x.name, coll, cid FROM pragma_index_list(%s) l, pragma_index_xinfo(l.name) x
-			WHERE origin = 'pk' AND key ORDER BY seqno`, syntax.QuoteString(t.name)), func(row []query.Value) error {
-			t.key = append(t.key, keyColumn{name: getText(row[0]), collation: getText(row[1]), index: int(row[2].Integer())})
+		return connection.ForEachRow(fmt.Sprintf(`SELECT x.name, coll, cid, "desc" <> first_value("desc") OVER (ORDER BY seqno)
+			FROM pragma_index_list(%s) l, pragma_index_xinfo(l.name) x WHERE origin = 'pk' AND key ORDER BY seqno`, syntax.QuoteString(t.name)), func(row []query.Value) error {
+			t.key = append(t.key, keyColumn{name: getText(row[0]), collation: getText(row[1]), index: int(row[2].Integer()), isReversed: row[3].Integer() != 0})
 			return nil
 		})
 	}
@@ -94,7 +89,7 @@ func (t *table) loadKey(connection *session.Session) error {
 	if len(unshadowed) == 0 {
 		return errUnsupported
 	}
-	t.key, t.keyNames = []keyColumn{{name: unshadowed[0], collation: "BINARY", index: -1}}, append(t.keyNames, unshadowed...)
+	t.key, t.keyNames = tableKey{{name: unshadowed[0], collation: "BINARY", index: -1}}, append(t.keyNames, unshadowed...)
 	return nil
 }
 
@@ -103,22 +98,6 @@ func (t *table) hasColumn(name string) bool {
 }
 
 func (t *table) quoteName() string { return syntax.QuoteIdentifier(t.name) }
-
-// formatKey joins one copy of format for each key column. Its arguments are the quoted name, the quoted
-// collation, and firstNumber plus the column's index in the key.
-func (t *table) formatKey(format string, firstNumber int) string {
-	parts := make([]string, len(t.key))
-	for index, part := range t.key {
-		parts[index] = fmt.Sprintf(format, syntax.QuoteIdentifier(part.name), syntax.QuoteIdentifier(part.collation), firstNumber+index)
-	}
-	return strings.Join(parts, ", ")
-}
-
-// compareKey returns a comparison of the key of the table named qualifier with the parameters from firstNumber on.
-func (t *table) compareKey(qualifier, operator string, firstNumber int) string {
-	columns := t.formatKey(strings.ReplaceAll(syntax.QuoteIdentifier(qualifier), "%", "%%")+".%[1]s", 0)
-	return fmt.Sprintf("(%s) %s (%s)", columns, operator, t.formatKey("$%[3]d COLLATE %[2]s", firstNumber))
-}
 
 // queryRoots returns the roots of the b-trees whose rows of sqlite_schema satisfy condition.
 func queryRoots(connection *session.Session, condition string) (roots []fileformat.Reference, err error) {

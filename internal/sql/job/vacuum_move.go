@@ -1,9 +1,11 @@
 package job
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"quorate/internal/sql/database"
 	"quorate/internal/sql/fileformat"
@@ -39,11 +41,53 @@ type pageMover struct {
 // movePages ends early, without an error, if the schema changes or no free page is left.
 func (v *vacuum) movePages() error {
 	m := &pageMover{vacuum: v, vacated: v.addGroup()}
-	err := v.inspectHead(session.ModeRead, m.walkTrees)
+	err := v.inspectHead(session.ModeRead, m.moveRoots)
+	if err == nil {
+		err = v.inspectHead(session.ModeRead, m.walkTrees)
+	}
 	if errors.Is(err, errConflict) {
 		return nil
 	}
 	return err
+}
+
+// moveRoots moves many roots in a step, because every connection then loads the schema again.
+func (m *pageMover) moveRoots(connection *database.Connection) error {
+	m.schemaVersion = connection.State.SchemaVersion()
+	roots, err := queryRoots(connection.Session, fmt.Sprint("rootpage > ", m.limit))
+	if err != nil {
+		return err
+	}
+	m.reportProgress(phaseMoving, 0, 0)
+	for chunk := range slices.Chunk(roots, m.pacer.getStepPageCount()) {
+		if err := m.runMovingStep(func() error { return m.moveRootPages(chunk) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// moveRootPages moves as many of roots as there are free pages for.
+func (m *pageMover) moveRootPages(roots []fileformat.Reference) (copyError error) {
+	var sources, destinations []uint32
+	var pairs []string
+	for _, root := range roots {
+		var destination uint32
+		if destination, copyError = m.copyToLowPage(root.Number); copyError != nil {
+			break
+		}
+		sources, destinations = append(sources, root.Number), append(destinations, destination)
+		pairs = append(pairs, fmt.Sprintf("(%d, %d)", root.Number+1, destination+1))
+	}
+	if len(pairs) == 0 {
+		return copyError
+	}
+	err := m.head.UpdateRoots("UPDATE sqlite_schema SET rootpage = column2 FROM (VALUES " + strings.Join(pairs, ", ") + ") WHERE rootpage = column1")
+	if err != nil {
+		sources = destinations
+	}
+	m.vacatedNumbers = append(m.vacatedNumbers, sources...)
+	return cmp.Or(err, copyError)
 }
 
 func (m *pageMover) walkTrees(connection *database.Connection) error {
@@ -68,34 +112,42 @@ func (m *pageMover) walkTrees(connection *database.Connection) error {
 		for _, child := range slices.Backward(children) {
 			stack = append(stack, &treeNode{Reference: child, parent: node})
 		}
-		if node.Number >= m.limit {
+		if node.Number >= m.limit && node.parent != nil {
 			m.pending = append(m.pending, node)
 		}
 		if visitedCount%progressInterval == 0 {
 			m.reportProgress(phaseMoving, visitedCount, int(m.limit))
 			err = m.sleep(0)
 		}
-		// A step moves at most one root, because that reloads the schema.
-		isRootPending := node.parent == nil && node.Number >= m.limit
-		if err == nil && (len(m.pending) >= m.pacer.getStepPageCount() || isRootPending || len(stack) == 0) {
-			err = m.runPacedStep(m.movePendingPages)
+		if err == nil && (len(m.pending) >= m.pacer.getStepPageCount() || len(stack) == 0) {
+			err = m.runMovingStep(m.movePendingPages)
 		}
 	}
 	return err
 }
 
-func (m *pageMover) movePendingPages(head *writer.Head) (err error) {
-	if head.SchemaVersion() != m.schemaVersion {
-		return errConflict
+func (m *pageMover) runMovingStep(move func() error) error {
+	return m.runPacedStep(func(head *writer.Head) (err error) {
+		if head.SchemaVersion() != m.schemaVersion {
+			return errConflict
+		}
+		m.stepCount++
+		m.head, m.vacatedNumbers = head, nil
+		if m.file, err = fileformat.Open(head); err == nil {
+			err = move()
+		}
+		m.pending, m.schemaVersion = nil, head.SchemaVersion()
+		return errors.Join(err, erasePages(head, m.vacatedNumbers), head.AddReservedPages(m.vacated, m.vacatedNumbers))
+	})
+}
+
+func (m *pageMover) movePendingPages() error {
+	for _, node := range m.pending {
+		if err := m.movePage(node); err != nil {
+			return err
+		}
 	}
-	m.stepCount++
-	m.head, m.vacatedNumbers = head, nil
-	m.file, err = fileformat.Open(head)
-	for index := 0; index < len(m.pending) && err == nil; index++ {
-		err = m.movePage(m.pending[index])
-	}
-	m.pending, m.schemaVersion = nil, head.SchemaVersion()
-	return errors.Join(err, erasePages(head, m.vacatedNumbers), head.AddReservedPages(m.vacated, m.vacatedNumbers))
+	return nil
 }
 
 // findPointer reads the parent of node into m.page, and returns the offset of its pointer to node, or -1.
@@ -132,14 +184,8 @@ func (m *pageMover) movePage(node *treeNode) error {
 	if isValid, err := m.verifyPath(node); !isValid {
 		return err
 	}
-	destination, err := m.allocateLowPage()
+	destination, err := m.copyToLowPage(node.Number)
 	if err != nil {
-		return err
-	}
-	if err := m.head.ReadPage(node.Number, m.page[:]); err != nil {
-		return err
-	}
-	if err := m.head.WritePage(destination, &m.page); err != nil {
 		return err
 	}
 	if err := m.redirectPointer(node, destination); err != nil {
@@ -149,6 +195,16 @@ func (m *pageMover) movePage(node *treeNode) error {
 	m.vacatedNumbers = append(m.vacatedNumbers, node.Number)
 	node.Number = destination
 	return nil
+}
+
+func (m *pageMover) copyToLowPage(source uint32) (destination uint32, err error) {
+	if destination, err = m.allocateLowPage(); err != nil {
+		return 0, err
+	}
+	if err := m.head.ReadPage(source, m.page[:]); err != nil {
+		return 0, err
+	}
+	return destination, m.head.WritePage(destination, &m.page)
 }
 
 func (m *pageMover) allocateLowPage() (uint32, error) {
@@ -165,9 +221,6 @@ func (m *pageMover) allocateLowPage() (uint32, error) {
 }
 
 func (m *pageMover) redirectPointer(node *treeNode, destination uint32) error {
-	if node.parent == nil {
-		return m.head.EditSchema(fmt.Sprintf("UPDATE sqlite_schema SET rootpage = %d WHERE rootpage = %d", destination+1, node.Number+1))
-	}
 	offset, err := m.findPointer(node)
 	if err != nil {
 		return err

@@ -19,8 +19,6 @@ type Head struct{ executor *executor }
 type Outcome struct {
 	// Records is the input of query.Replay. It includes Failure.
 	Records []byte
-	// RowsAffected belongs to the last statement.
-	RowsAffected int64
 	// Failure is set if the transaction was rolled back because of what the database holds.
 	Failure *query.Error
 }
@@ -108,8 +106,8 @@ func (h *Head) Run(command *Command, options RunOptions) (Outcome, error) {
 	return e.takeOutcome(&unit, failure)
 }
 
-// EditSchema commits the effect of session.Session.EditSchema, or changes nothing.
-func (h *Head) EditSchema(sql string) error {
+// UpdateRoots commits sql, which changes only the column rootpage of sqlite_schema, or changes nothing.
+func (h *Head) UpdateRoots(sql string) error {
 	e := h.executor
 	defer e.closeSession()
 	if err := e.prepareSession(&Command{}); err != nil {
@@ -126,5 +124,9 @@ func (h *Head) EditSchema(sql string) error {
 		e.pages.Rollback()
 		return err
 	}
-	return h.ChangeSchemaVersion()
+	if e.options.HasOutdatedMember != nil && e.options.HasOutdatedMember() {
+		return h.ChangeSchemaVersion()
+	}
+	e.state.RecordMovedRoots()
+	return wrapStoreError(e.state.Write(e.pages))
 }

@@ -41,5 +41,5 @@ func (r *statementRunner) takeOutcome(unit *writeUnit, failure *query.Error) (Ou
 		unit.outcome = query.Outcome{Error: failure}
 	}
 	r.recorder.recordOutcome(unit.outcome)
-	return Outcome{Records: r.recorder.cloneRecords(), RowsAffected: unit.outcome.RowsAffected, Failure: failure}, nil
+	return Outcome{Records: r.recorder.cloneRecords(), Failure: failure}, nil
 }

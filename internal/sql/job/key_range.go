@@ -1,0 +1,126 @@
+package job
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"quorate/internal/query"
+	"quorate/internal/sql/session"
+	"quorate/internal/sql/syntax"
+)
+
+// tableKey is the key of a table, or some consecutive columns of it.
+type tableKey []keyColumn
+
+type keyColumn struct {
+	name, collation string
+	index           int // The index in table.columns, or -1 for the rowid.
+	// isReversed says that the b-tree stores the column in the other direction than the first of the key.
+	isReversed bool
+}
+
+// formatColumns joins one copy of format for each column. Its arguments are the quoted name, the quoted
+// collation, firstNumber plus the column's index in k, and " DESC" or "" for each of the two directions.
+func (k tableKey) formatColumns(format string, firstNumber int) string {
+	parts := make([]string, len(k))
+	for index, part := range k {
+		forward, backward := "", " DESC"
+		if part.isReversed {
+			forward, backward = backward, forward
+		}
+		parts[index] = fmt.Sprintf(format, syntax.QuoteIdentifier(part.name), syntax.QuoteIdentifier(part.collation), firstNumber+index, forward, backward)
+	}
+	return strings.Join(parts, ", ")
+}
+
+// formatOrder returns the terms of an ORDER BY that SQLite need not sort for. The result is persisted.
+func (k tableKey) formatOrder() string { return k.formatColumns("%[1]s COLLATE %[2]s%[4]s", 0) }
+
+func (k tableKey) formatReverseOrder() string { return k.formatColumns("%[1]s COLLATE %[2]s%[5]s", 0) }
+
+// formatComparison compares k, in the table named qualifier, with the parameters from firstNumber on.
+func (k tableKey) formatComparison(qualifier, operator string, firstNumber int) string {
+	columns := k.formatColumns(strings.ReplaceAll(syntax.QuoteIdentifier(qualifier), "%", "%%")+".%[1]s", 0)
+	return fmt.Sprintf("(%s) %s (%s)", columns, operator, k.formatColumns("$%[3]d COLLATE %[2]s", firstNumber))
+}
+
+// keyRange is a conjunction of bounds whose rows SQLite finds with one seek.
+type keyRange []keyBound
+
+type keyBound struct {
+	columns  tableKey
+	operator string
+	values   []query.Value
+}
+
+// formatCondition returns r for the table named qualifier, with its values appended to a copy of parameters.
+func (r keyRange) formatCondition(qualifier string, parameters []query.Value) (string, []query.Value) {
+	terms := make([]string, len(r))
+	for index, bound := range r {
+		// The planner then prefers it to any other bound.
+		terms[index] = "likelihood(" + bound.columns.formatComparison(qualifier, bound.operator, len(parameters)+1) + ", 0.00001)"
+		parameters = slices.Concat(parameters, bound.values)
+	}
+	return strings.Join(terms, " AND "), parameters
+}
+
+// listRanges divides the keys after lower, unless that is empty, up to upper into ranges in the order of
+// formatOrder. SQLite seeks by a row value only as far as its columns have one direction, so a key with both
+// directions needs a range for each column in which a row can first differ from lower or from upper.
+func (k tableKey) listRanges(connection *session.Session, lower, upper []query.Value) (ranges []keyRange, err error) {
+	if !slices.ContainsFunc(k, func(part keyColumn) bool { return part.isReversed }) {
+		whole := keyRange{{k, "<=", upper}}
+		if len(lower) > 0 {
+			whole = append(whole, keyBound{k, ">", lower})
+		}
+		return []keyRange{whole}, nil
+	}
+	commonCount, last := 0, len(k)-1
+	if len(lower) > 0 {
+		if commonCount, err = k[:last].countCommonColumns(connection, lower, upper); err != nil {
+			return nil, err
+		}
+		for index := last; index > commonCount; index-- {
+			ranges = append(ranges, k.newColumnRange(index, ">", lower))
+		}
+	}
+	for index := commonCount; index <= last; index++ {
+		operator := "<"
+		if index == last {
+			operator = "<="
+		}
+		next := k.newColumnRange(index, operator, upper)
+		if index == commonCount && len(lower) > 0 {
+			next = append(next, k.newColumnRange(index, ">", lower)[index])
+		}
+		ranges = append(ranges, next)
+	}
+	return ranges, nil
+}
+
+var reversedOperators = map[string]string{"<": ">", "<=": ">=", ">": "<"}
+
+// newColumnRange returns the keys that equal values before the column at index, and satisfy operator in it.
+func (k tableKey) newColumnRange(index int, operator string, values []query.Value) (bounds keyRange) {
+	for equalIndex := range index {
+		bounds = append(bounds, keyBound{k[equalIndex:][:1], "=", values[equalIndex:][:1]})
+	}
+	if k[index].isReversed {
+		operator = reversedOperators[operator]
+	}
+	return append(bounds, keyBound{k[index:][:1], operator, values[index:][:1]})
+}
+
+// countCommonColumns returns the length of the prefix of k in which left and right are equal under its collations.
+func (k tableKey) countCommonColumns(connection *session.Session, left, right []query.Value) (int, error) {
+	for index, part := range k {
+		rows, err := runStatement(connection, query.Statement{
+			SQL: "SELECT 1 WHERE $1 = $2 COLLATE " + syntax.QuoteIdentifier(part.collation), Parameters: []query.Value{left[index], right[index]},
+		})
+		if len(rows) == 0 {
+			return index, err
+		}
+	}
+	return len(k), nil
+}
