@@ -47,7 +47,11 @@ func ReadValue(reader *codec.Reader) Value {
 
 // AppendValues appends the number of values and each value.
 func AppendValues(buffer []byte, values []Value) []byte {
-	buffer = codec.AppendUint(buffer, uint64(len(values)))
+	return AppendRow(codec.AppendUint(buffer, uint64(len(values))), values)
+}
+
+// AppendRow is AppendValues without the number of values.
+func AppendRow(buffer []byte, values []Value) []byte {
 	for _, value := range values {
 		buffer = AppendValue(buffer, value)
 	}

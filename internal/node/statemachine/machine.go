@@ -176,7 +176,7 @@ func (m *Machine) openComponents(temporaryDirectory string) (err error) {
 	}
 	m.Jobs = job.NewManager(m.Database, m.Writer)
 	m.Readers = reader.NewPool(m.Database, readerCount)
-	m.Transactions = transaction.NewManager(m.Database, m.Jobs, transaction.Options{})
+	m.Transactions = transaction.NewManager(m.Database, m.Writer, m.Jobs, transaction.Options{})
 	m.local = localDatabase{machine: m, applier: changeset.NewApplier(m.Store)}
 	m.pipeline = pipeline.New(&m.local, 0)
 	if err := m.loadCheckpoint(); err != nil && !errors.Is(err, pagestore.ErrCorrupt) {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"quorate/internal/query"
 	"quorate/internal/sql/database"
@@ -222,6 +221,14 @@ func (r *batchedRun) refreshTarget() (err error) {
 		return newReplacedTableError(name)
 	case r.record.keyColumns != "" && r.record.keyColumns != r.target.key.formatOrder():
 		return newBatchingError("the key of table %q has changed", name)
+	}
+	// The bounds of a batch are stored keys, which the translation of a typed statement would convert or refuse.
+	translated, err := r.connection.Session.Translate(&r.record.request.Statements[0])
+	if err != nil {
+		return err
+	}
+	if r.statement, err = parseBatchedStatement(&query.Request{Statements: []query.Statement{translated}}); err != nil {
+		return err
 	}
 	if err := r.statement.checkSources(r.connection.Session); err != nil {
 		return err

@@ -10,7 +10,8 @@ import (
 // PlanResumedBatch plans the first batch of sql, and then the batch with which the next leader would resume.
 func (m *Manager) PlanResumedBatch(ctx context.Context, sql string) (isLast bool, err error) {
 	run := &batchedRun{job: &job{manager: m, ctx: ctx}, rowCount: minBatchRowCount}
-	run.statement, err = parseBatchedStatement(&query.Request{Statements: []query.Statement{{SQL: sql}}})
+	run.record.request.Statements = []query.Statement{{SQL: sql}}
+	run.statement, err = parseBatchedStatement(&run.record.request)
 	if err != nil {
 		return false, err
 	}

@@ -43,7 +43,7 @@ func (c *schemaChange) buildIndexes(sql string) error {
 }
 
 func (c *schemaChange) findIndexTargets(sql string) (targets []indexTarget, err error) {
-	if !getVerb(sql).Is("REINDEX") {
+	if !syntax.GetVerb(sql).Is("REINDEX") {
 		parsed, _ := syntax.SQLite.Parse(sql) // SQLite reports a syntax error.
 		if created, isIndex := parsed.(*syntax.CreateIndex); isIndex {
 			targets = append(targets, indexTarget{tableName: created.Table.Unquote(), createSQL: sql})

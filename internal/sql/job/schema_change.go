@@ -60,11 +60,6 @@ func findSchemaChanges(command *writer.Command) (found []string) {
 	return found
 }
 
-func getVerb(sql string) syntax.Token {
-	scanner := syntax.NewScanner(sql)
-	return scanner.Next()
-}
-
 func (j *job) runSchemaChange(command *writer.Command) (result writer.Result, err error) {
 	err = errConflict
 	for count := 0; count < maxSchemaChangeAttemptCount && errors.Is(err, errConflict); count++ {
@@ -91,7 +86,7 @@ func (c *schemaChange) close() {
 func (c *schemaChange) run() (writer.Result, error) {
 	for _, sql := range findSchemaChanges(c.command) {
 		prepare := c.buildIndexes
-		if getVerb(sql).Is("ANALYZE") {
+		if syntax.GetVerb(sql).Is("ANALYZE") {
 			prepare = c.computeStatistics
 		}
 		if err := prepare(sql); err != nil {
@@ -226,9 +221,9 @@ func (c *schemaChange) substituteStatement(connection *session.Session, text str
 		return false, nil
 	}
 	if builds := c.buildsBySQL[sql]; len(builds) > 0 {
-		return c.adoptIndexes(connection, builds, getVerb(sql).Is("CREATE"))
+		return c.adoptIndexes(connection, builds, syntax.GetVerb(sql).Is("CREATE"))
 	}
-	if getVerb(sql).Is("ANALYZE") {
+	if syntax.GetVerb(sql).Is("ANALYZE") {
 		return c.storeStatistics(connection, sql)
 	}
 	parsed, _ := syntax.SQLite.Parse(sql) // SQLite runs a statement that has no tree.

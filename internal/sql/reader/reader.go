@@ -80,7 +80,7 @@ func (p *Pool) Describe(ctx context.Context, sql string) (*query.Description, er
 	if err != nil {
 		return nil, err
 	}
-	return &query.Description{Columns: columns, SchemaVersion: r.connection.State.SchemaVersion()}, nil
+	return &query.Description{Columns: columns, SchemaVersion: r.connection.State.DefinitionVersion()}, nil
 }
 
 // reader runs one query at a time. As a query.ResultWriter it forwards to that of the query.

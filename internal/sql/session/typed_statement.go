@@ -85,31 +85,16 @@ func (s *Session) prepareTranslatable(text string, compileError error) (*prepare
 
 // runWithTypes is runStatement, but runs the translation of a statement that uses a typed table.
 func (r *scriptRun) runWithTypes(statement *preparedStatement, sql string) (err error) {
-	s, typing := r.session, &statement.typing
-	if !typing.isAnalyzed {
-		translatable, err := s.catalog.Prepare(sql, statement.usedTables, statement.traits&TraitChangesSchema != 0)
-		if err != nil {
-			return err
-		}
-		typing.setStatement(translatable)
+	s := r.session
+	if err := s.analyzeTyping(statement, sql); err != nil {
+		return err
 	}
-	if typing.statement == nil {
+	if statement.typing.statement == nil {
 		return r.runStatement(statement, sql)
 	}
-	values := s.typedSource.Parameters[:0]
-	err = r.binder.takeValues(&typing.parameters, statement.isLast, func(_ int, value *query.Value) error {
-		values = append(values, *value)
-		return nil
-	})
+	variant, values, err := s.selectVariant(statement, &r.binder, s.typedSource.Parameters[:0])
 	defer clear(values)
 	if err != nil {
-		return err
-	}
-	variant, err := s.getVariant(statement, values)
-	if err != nil {
-		return err
-	}
-	if err := variant.plan.ConvertParameters(values); err != nil {
 		return err
 	}
 	written := r.binder
@@ -118,6 +103,33 @@ func (r *scriptRun) runWithTypes(statement *preparedStatement, sql string) (err 
 	err = r.runVariant(variant, statement.isLast)
 	r.binder = written
 	return err
+}
+
+func (s *Session) analyzeTyping(statement *preparedStatement, sql string) error {
+	if statement.typing.isAnalyzed {
+		return nil
+	}
+	translatable, err := s.catalog.Prepare(sql, statement.usedTables, statement.traits&TraitChangesSchema != 0)
+	if err == nil {
+		statement.typing.setStatement(translatable)
+	}
+	return err
+}
+
+// selectVariant returns the translation of statement for the next values of source, and appends its parameters to values.
+func (s *Session) selectVariant(statement *preparedStatement, source *binder, values []query.Value) (*typedVariant, []query.Value, error) {
+	err := source.takeValues(&statement.typing.parameters, statement.isLast, func(_ int, value *query.Value) error {
+		values = append(values, *value)
+		return nil
+	})
+	if err != nil {
+		return nil, values, err
+	}
+	variant, err := s.getVariant(statement, values)
+	if err == nil {
+		err = variant.plan.ConvertParameters(values)
+	}
+	return variant, values, err
 }
 
 func (r *scriptRun) runVariant(variant *typedVariant, isLast bool) error {

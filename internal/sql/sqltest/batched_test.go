@@ -57,14 +57,14 @@ func TestBatchedStatementVisitsEachRowOnceForAllDirectionsOfAKey(t *testing.T) {
 // Rows from a restored file can have keys that a typed statement would convert or refuse.
 func TestTypedBatchedStatementComparesKeysAsStored(t *testing.T) {
 	for key, value := range map[string]string{
-		"a INTEGER PRIMARY KEY, b)":                                 "value",
-		"a TIMESTAMP PRIMARY KEY, b) WITHOUT ROWID":                 "strftime('%FT%T', value, 'unixepoch')",
-		"a UUID PRIMARY KEY, b) WITHOUT ROWID":                      "format('%08X-AAAA-AAAA-AAAA-AAAAAAAAAAAA', value)",
+		"a INTEGER PRIMARY KEY, b INT)":                             "value",
+		"a TIMESTAMP PRIMARY KEY, b INT) WITHOUT ROWID":             "strftime('%FT%T', value, 'unixepoch')",
+		"a UUID PRIMARY KEY, b INT) WITHOUT ROWID":                  "format('%08X-AAAA-AAAA-AAAA-AAAAAAAAAAAA', value)",
 		"a NUMERIC(9, 1), b INT, PRIMARY KEY (a, b)) WITHOUT ROWID": "value / 7.0",
 		"a INT, b INT, PRIMARY KEY (b, a DESC)) WITHOUT ROWID":      "iif(value % 2, value + 0.5, 'v' || value)",
 	} {
 		t.Run(key, func(t *testing.T) {
-			node := newJobNode(t, "CREATE TABLE t (n NUMERIC(9, 2), "+key, "INSERT INTO t SELECT 0, "+value+", 1 FROM generate_series(1, 200)")
+			node := newJobNode(t, "CREATE TABLE t (/* quorate_typed */ n NUMERIC(9, 2), "+key, "INSERT INTO t SELECT 0, "+value+", 1 FROM generate_series(1, 200)")
 			request := newBatchedRequest("UPDATE t SET n = n + 1.004")
 			request.Statements[0].EnforcesTypes = true
 			requireEqual(t, node.executeRequest(request), "changed 200, id 0")

@@ -55,7 +55,7 @@ func OpenLeader(t testing.TB, store *pagestore.Store, options Options) *Leader {
 	l.Pool = reader.NewPool(l.Database, cmp.Or(options.ReaderCount, 256))
 	l.Jobs = job.NewManager(l.Database, l.Writer)
 	l.Jobs.OnPhase = options.OnJobPhase
-	l.Manager = transaction.NewManager(l.Database, l.Jobs, options.Transactions)
+	l.Manager = transaction.NewManager(l.Database, l.Writer, l.Jobs, options.Transactions)
 	l.StartWriter()
 	l.Close = sync.OnceFunc(func() {
 		l.StopWriter()

@@ -11,6 +11,7 @@ import (
 
 	"quorate/internal/query"
 	"quorate/internal/sql/database"
+	"quorate/internal/sql/job"
 	"quorate/internal/sql/session"
 	"quorate/internal/sql/writer"
 )
@@ -35,6 +36,7 @@ type Options struct {
 type Manager struct {
 	database  *database.Database
 	writer    *writer.Writer
+	jobs      *job.Manager
 	options   Options
 	predictor lockPredictor
 	// openPermits is a semaphore that bounds the connections that are being opened.
@@ -57,11 +59,11 @@ type pooledConnection struct {
 }
 
 // NewManager returns a Manager whose transactions read source and commit through destination.
-func NewManager(source *database.Database, destination *writer.Writer, options Options) *Manager {
+func NewManager(source *database.Database, destination *writer.Writer, jobs *job.Manager, options Options) *Manager {
 	options.MaxCount = cmp.Or(options.MaxCount, 2048)
 	options.IdleTimeout = cmp.Or(options.IdleTimeout, time.Minute)
 	return &Manager{
-		database: source, writer: destination, options: options, open: map[*Transaction]struct{}{},
+		database: source, writer: destination, jobs: jobs, options: options, open: map[*Transaction]struct{}{},
 		openPermits: make(chan struct{}, max(runtime.GOMAXPROCS(0)/4, 1)), releasedConnections: make(chan *pooledConnection),
 	}
 }

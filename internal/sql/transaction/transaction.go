@@ -128,7 +128,7 @@ func (t *Transaction) Describe(ctx context.Context, sql string) (*query.Descript
 	if err != nil {
 		return nil, err
 	}
-	description := &query.Description{Columns: columns, SchemaVersion: t.connection.State.SchemaVersion()}
+	description := &query.Description{Columns: columns, SchemaVersion: t.connection.State.DefinitionVersion()}
 	if t.connection.Session.TransactionTraits()&session.TraitStateful != 0 {
 		if t.schemaVersion == 0 {
 			t.schemaVersion = rand.Uint64() | 1<<63
@@ -174,7 +174,7 @@ func (t *Transaction) Commit(ctx context.Context, idempotencyKey string) error {
 	t.closeLocked(errTransactionEnded)
 	t.unlockAfterCall()
 	log.Request.IdempotencyKey, log.LockOwner = idempotencyKey, &t.claims.owner
-	_, err := t.manager.writer.Execute(ctx, &log)
+	_, err := t.manager.jobs.Execute(ctx, &log)
 	t.claims.release(err)
 	return err
 }

@@ -114,17 +114,18 @@ func (e *executor) checkCanceled() *query.Error {
 			return failure
 		}
 	}
-	timeout := cmp.Or(running.write.command.Request.BlockingTimeout, e.options.BlockingTimeout)
-	if timeout < 0 || e.queue.waitingCount.Load() == 0 {
+	if e.queue.waitingCount.Load() == 0 {
 		return nil
 	}
-	if now-max(running.startTime, time.Duration(e.queue.waitingSince.Load())) <= timeout {
-		return nil
-	}
-	return newBlockingTimeoutError(timeout)
+	return e.options.checkBlockingTimeout(&running.write.command.Request, now-max(running.startTime, time.Duration(e.queue.waitingSince.Load())))
 }
 
-func newBlockingTimeoutError(timeout time.Duration) *query.Error {
+// checkBlockingTimeout fails if request may not keep other writes waiting for waitTime.
+func (o *Options) checkBlockingTimeout(request *query.Request, waitTime time.Duration) *query.Error {
+	timeout := cmp.Or(request.BlockingTimeout, o.BlockingTimeout)
+	if timeout < 0 || waitTime <= timeout {
+		return nil
+	}
 	return query.NewError(query.ClassCanceled, "statement canceled: it kept other writes waiting for the blocking timeout of %v; "+
 		"run it as a batched statement, add an index, or raise the timeout with SET quorate.blocking_timeout or the HTTP parameter blocking_timeout", timeout)
 }

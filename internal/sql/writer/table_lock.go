@@ -1,7 +1,6 @@
 package writer
 
 import (
-	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -43,11 +42,11 @@ func (h *Head) RemoveTableLock(lock *TableLock) {
 
 // CheckBlockingTimeout fails once lock has kept a write waiting for the blocking timeout of request.
 func (t *Term) CheckBlockingTimeout(lock *TableLock, request *query.Request) *query.Error {
-	timeout, since := cmp.Or(request.BlockingTimeout, t.Options.BlockingTimeout), time.Duration(lock.waitingSince.Load())
-	if timeout < 0 || since == 0 || timeutil.ReadMonotonicClock()-since <= timeout {
+	since := time.Duration(lock.waitingSince.Load())
+	if since == 0 {
 		return nil
 	}
-	return newBlockingTimeoutError(timeout)
+	return t.Options.checkBlockingTimeout(request, timeutil.ReadMonotonicClock()-since)
 }
 
 // checkTableLocks returns ErrTableLocked if the running transaction must wait.
