@@ -23,7 +23,7 @@ const evictionInterval = 100 * time.Millisecond
 // until the system is released.
 func (s *system) reserveProcessors() error {
 	if s.options.CoresPerNode == 0 {
-		return s.reservePollingProcessors()
+		return nil
 	}
 	_, status, err := readProcess(os.Getpid())
 	if err != nil {
@@ -36,20 +36,6 @@ func (s *system) reserveProcessors() error {
 	s.options.Cluster.ProcessorLists = nodeLists
 	s.closers = append(s.closers, func() error { return setOwnAffinity(formatProcessorList(status.CpusAllowedList)) })
 	return setOwnAffinity(ownList)
-}
-
-// reservePollingProcessors keeps the local servers off one processor for each polling thread. Linux tends to
-// wake the receiver of a loopback message on the sender's processor, where it would wait for a time slice.
-func (s *system) reservePollingProcessors() error {
-	if s.options.pollingThreadCount == 0 {
-		return nil
-	}
-	_, status, err := readProcess(os.Getpid())
-	if sharedCount := len(status.CpusAllowedList) - s.options.pollingThreadCount; sharedCount > 0 {
-		s.options.Cluster.ProcessorLists = []string{formatProcessorList(status.CpusAllowedList[:sharedCount])}
-		s.pollingProcessors = status.CpusAllowedList[sharedCount:]
-	}
-	return err
 }
 
 func divideProcessors(processors []uint64, nodeCount, coresPerNode int) (nodeLists []string, remainingList string, err error) {

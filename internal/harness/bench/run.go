@@ -178,7 +178,6 @@ func useLoadedSystem(ctx context.Context, options Options, use func(*system) err
 	}
 	for _, loadCase := range options.Cases {
 		options.Postgres.connectionCount = max(options.Postgres.connectionCount, loadCase.ConnectionCount)
-		options.pollingThreadCount = max(options.pollingThreadCount, options.buildGeneratorOptions(loadCase).CountPollingThreads())
 	}
 	if options.KeepsData {
 		program := filepath.Base(options.Cluster.BinaryPath)
@@ -225,7 +224,7 @@ func (s *system) measureCases(ctx context.Context, options Options, runScript sc
 func (s *session) startLoad(ctx context.Context) (err error) {
 	loadCase := s.measurement.Case
 	options, routers := s.options.buildGeneratorOptions(loadCase), s.routers[loadCase.Protocol]
-	options.Router, options.Ledger, options.PollingProcessors = &routers.selected, s.ledger, s.pollingProcessors
+	options.Router, options.Ledger = &routers.selected, s.ledger
 	if s.options.Routing == RoutingSpreadReads && s.tracker != nil {
 		options.WriteRouter = &routers.leader
 	}

@@ -41,8 +41,6 @@ type SystemOptions struct {
 	Routing string
 	// CoresPerNode, if positive, restricts each local server to that many processors of its own.
 	CoresPerNode int
-	// pollingThreadCount is the largest number of generator threads that poll in one case.
-	pollingThreadCount int
 	// RecoveryTimeout limits each wait for a leader or for a node to become a voter.
 	RecoveryTimeout time.Duration
 	// OutputDirectory, if set, receives results, plots, profiles and the servers' logs.
@@ -68,8 +66,6 @@ type system struct {
 	tracker *leaderTracker
 	// cluster is set for a local Quorate cluster.
 	cluster *localcluster.Cluster
-	// pollingProcessors is generator.Options.PollingProcessors.
-	pollingProcessors []uint64
 	// ledger is set by loadFreight.
 	ledger  *workload.Ledger
 	closers []func() error

@@ -4,27 +4,24 @@ import (
 	"cmp"
 	"math"
 	"runtime"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"quorate/internal/harness/workload"
 )
 
-// The values of Options.Pacing. journal/load-generator.md compares them.
+// The values of Options.Pacing.
 const (
-	// PacingSleep lets a thread sleep until a request is due. Waking a virtual processor can take milliseconds.
+	// PacingSleep, the default, lets a thread sleep until a request is due.
 	PacingSleep = "sleep"
-	// PacingPoll avoids that delay, and takes a whole processor for each thread.
+	// PacingPoll takes 0.1 ms off the median latency, but adds milliseconds to the p99 of servers on the
+	// same machine (journal/generator-pacing.md). Use it to measure medians.
 	PacingPoll = "poll"
 )
 
-const (
-	// pollingThreadRate, in requests per second, leaves a thread the capacity to send the backlog of a fault.
-	pollingThreadRate = 12_000
-	// Below these values, polling is not the default.
-	minimumPollingRate, minimumPollingProcessors = 4000, 12
-)
+// threadRate is the default number of requests per second for each thread. More threads sleep for longer and
+// wake up later; fewer are slow to send the backlog of a fault.
+const threadRate = 12_000
 
 func countProcessors() int {
 	var allowed unix.CPUSet
@@ -44,36 +41,18 @@ func getThreadLimit(processorCount int) int {
 // chooseThreads completes Pacing and ThreadCount.
 func (o *Options) chooseThreads(processorCount int) {
 	threadCount := getThreadLimit(processorCount)
-	pollingCount := cmp.Or(o.ThreadCount, int(math.Ceil(o.Rate/pollingThreadRate)))
-	if o.Rate >= minimumPollingRate && processorCount >= minimumPollingProcessors && pollingCount <= threadCount {
-		o.Pacing = cmp.Or(o.Pacing, PacingPoll)
+	if o.Rate > 0 {
+		threadCount = min(threadCount, int(math.Ceil(o.Rate*o.countRoundTrips()/threadRate)))
 	}
-	if o.Pacing = cmp.Or(o.Pacing, PacingSleep); o.Pacing == PacingPoll && o.Rate > 0 {
-		threadCount = min(threadCount, pollingCount)
-	}
+	o.Pacing = cmp.Or(o.Pacing, PacingSleep)
 	o.ThreadCount = min(cmp.Or(o.ThreadCount, threadCount), o.ConnectionCount/len(o.listRouters()))
 }
 
-// CountPollingThreads returns the number of threads that would poll in a run with o.
-func (o Options) CountPollingThreads() int {
-	if o.chooseThreads(countProcessors()); o.Pacing != PacingPoll {
-		return 0
+// countRoundTrips returns the mean number of round trips in a request.
+func (o *Options) countRoundTrips() float64 {
+	const extraInteractiveRoundTrips = 4
+	if o.Mix.Style == workload.StyleAtomic {
+		return 1
 	}
-	return o.ThreadCount
-}
-
-// moveToProcessor moves the calling thread, which then stays there while it does not sleep. A lasting
-// affinity would require locking the goroutine to the thread. Errors only cost accuracy, and are ignored.
-func moveToProcessor(processor uint64) {
-	var current uint32
-	if _, _, _ = unix.RawSyscall(unix.SYS_GETCPU, uintptr(unsafe.Pointer(&current)), 0, 0); uint64(current) == processor {
-		return
-	}
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	var allowed, selected unix.CPUSet
-	if selected.Set(int(processor)); unix.SchedGetaffinity(0, &allowed) == nil {
-		_ = unix.SchedSetaffinity(0, &selected)
-		_ = unix.SchedSetaffinity(0, &allowed)
-	}
+	return 1 + extraInteractiveRoundTrips*o.Mix.WriteFraction
 }

@@ -2,19 +2,11 @@ package generator
 
 import "testing"
 
-func TestThreadsPollOnlyIfProcessorsAreSpare(t *testing.T) {
-	for _, test := range []struct {
-		processorCount int
-		rate           float64
-		expectedPacing string
-		expectedCount  int
-	}{
-		{32, 68000, PacingPoll, 6}, {17, 68000, PacingPoll, 6}, {32, 8000, PacingPoll, 1},
-		{2, 8000, PacingSleep, 1}, {32, 0, PacingSleep, 11}, {32, 300000, PacingSleep, 11}, {32, 1000, PacingSleep, 11},
-	} {
-		options := Options{Rate: test.rate, ConnectionCount: 2000}
-		if options.chooseThreads(test.processorCount); options.Pacing != test.expectedPacing || options.ThreadCount != test.expectedCount {
-			t.Errorf("%+v: %d threads with pacing %s", test, options.ThreadCount, options.Pacing)
+func TestThreadCountFollowsRateWithinAThirdOfTheProcessors(t *testing.T) {
+	for _, test := range []struct{ processorCount, rate, expected int }{{32, 68000, 6}, {32, 8000, 1}, {32, 0, 11}, {32, 300000, 11}, {2, 68000, 1}} {
+		options := Options{Rate: float64(test.rate), ConnectionCount: 2000}
+		if options.chooseThreads(test.processorCount); options.ThreadCount != test.expected {
+			t.Errorf("%+v: thread count = %d", test, options.ThreadCount)
 		}
 	}
 }

@@ -43,11 +43,9 @@ type Options struct {
 	// connection sends its next request when the previous one ends.
 	Rate            float64
 	ConnectionCount int
-	// ThreadCount and Pacing have defaults that depend on Rate and on the number of processors.
+	// ThreadCount has a default that depends on Rate and on the number of processors.
 	ThreadCount int
 	Pacing      string
-	// PollingProcessors, if set, has for each polling thread a processor on which no server runs.
-	PollingProcessors []uint64
 	// Timeout limits both the wait of a request for a free connection and all its attempts.
 	Timeout time.Duration
 	// DriverTimeout, if positive, makes clients act like ordinary drivers, which have no liveness probe: they

@@ -105,9 +105,6 @@ func (w *worker) runLoop() error {
 			if err := w.run.ctx.Err(); err != nil {
 				return err
 			}
-			if processors := w.run.options.PollingProcessors; w.index < len(processors) {
-				moveToProcessor(processors[w.index])
-			}
 			w.expireRequests(now)
 			w.repairSlots(now)
 			nextSweep = now + sweepInterval
