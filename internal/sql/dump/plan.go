@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"quorate/internal/query"
+	"quorate/internal/sql/rowid"
 	"quorate/internal/sql/syntax"
 )
 
@@ -24,7 +25,7 @@ FROM (
   UNION ALL SELECT 'pragma', '', 'PRAGMA application_id=' || application_id, 0, 0 FROM pragma_application_id WHERE application_id)
 ORDER BY NOT is_stored, iif(tbl_name GLOB 'sqlite_*', tbl_name, ''), position`
 
-const sequenceTable, statisticsTable = "sqlite_sequence", "sqlite_stat1"
+const sequenceTable, statisticsTable = rowid.SequenceTable, "sqlite_stat1"
 
 // schemaObject is one row of schemaSQL.
 type schemaObject struct {
@@ -98,8 +99,12 @@ func planSections(objects []schemaObject) ([]section, string) {
 		case object.tableName != sequenceTable:
 			sections = append(sections, object.planSection(keepsRowIDs))
 			nameLiterals = append(nameLiterals, syntax.QuoteString(object.tableName))
-		case slices.ContainsFunc(objects, schemaObject.usesSequence):
-			sections = append(sections, object.planInternalSection("name", nameLiterals))
+		default:
+			planned := object.planInternalSection("name", nameLiterals)
+			if !slices.ContainsFunc(objects, schemaObject.usesSequence) {
+				planned.prologue = rowid.CreateSequenceTableSQL + planned.prologue
+			}
+			sections = append(sections, planned)
 		}
 	}
 	return sections, epilogue.String()

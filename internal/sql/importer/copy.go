@@ -8,13 +8,15 @@ import (
 	"strings"
 
 	"quorate/internal/query"
+	"quorate/internal/sql/rowid"
 	"quorate/internal/sql/sqlite"
 	"quorate/internal/sql/syntax"
 )
 
 // These queries run on the source and yield statements for the destination.
 const (
-	createTablesSQL = `SELECT sql FROM sqlite_schema WHERE type = 'table' AND rootpage > 0 AND name NOT GLOB 'sqlite_*'`
+	createTablesSQL = `SELECT sql FROM sqlite_schema WHERE type = 'table' AND rootpage > 0 AND name NOT GLOB 'sqlite_*'
+		UNION ALL SELECT '` + rowid.CreateSequenceTableSQL + `' FROM sqlite_schema WHERE name = 'sqlite_sequence'`
 	// A virtual table is added directly to the schema, because its shadow tables already exist.
 	createOtherObjectsSQL = `SELECT iif(type = 'table', format('INSERT INTO sqlite_schema VALUES (%Q, %Q, %Q, 0, %Q)', type, name, tbl_name, sql), sql)
 		FROM sqlite_schema WHERE sql NOT NULL AND (type <> 'table' OR rootpage = 0)

@@ -42,6 +42,7 @@ const TraitsWithEffects = TraitWrites | TraitStateful | traitSavepoint | traitEn
 // findings is what the authorizer has seen of one statement.
 type findings struct {
 	traits         Traits
+	createdTable   string
 	droppedTable   string
 	readsRootPages bool
 	// scopedPragma names a PRAGMA whose effect ends with the transaction.
@@ -50,6 +51,7 @@ type findings struct {
 	settingsTables []string
 	// usedTables lists the clients' tables and views that are read or written, also by triggers and foreign keys.
 	usedTables []string
+	writes     []tableWrite
 }
 
 func (f *findings) recordUsedTable(name string) {
@@ -87,6 +89,7 @@ func (a *authorizer) Authorize(action sqlite.Action, first, second, database str
 		a.findings.recordUsedTable(first)
 		a.findings.readsRootPages = a.findings.readsRootPages || first == "sqlite_master" && second == "rootpage"
 	case sqlite.ActionInsert, sqlite.ActionUpdate, sqlite.ActionDelete:
+		a.findings.recordWrite(action, first, second)
 		a.findings.recordUsedTable(first)
 		if first == "sqlite_stat4" && action != sqlite.ActionDelete {
 			return a.deny("table sqlite_stat4 may not be modified: every connection loads it into memory")
@@ -131,6 +134,9 @@ func (a *authorizer) authorizeSchemaChange(action sqlite.Action, name, database 
 		return a.deny("temporary objects are not supported, because a request has no connection of its own")
 	}
 	a.findings.traits |= TraitStateful | TraitChangesSchema
+	if action == sqlite.ActionCreateTable {
+		a.findings.createdTable = strings.Clone(name)
+	}
 	if action == sqlite.ActionDropTable {
 		a.findings.droppedTable = strings.Clone(name)
 	}

@@ -20,6 +20,7 @@ type preparedStatement struct {
 	columns    []query.Column
 	parameters parameterList
 	locking    lockingState
+	keyUse     keyUse
 	typing     typingState
 	// typedPlan is set if the statement is the translation of another.
 	typedPlan *typed.Plan

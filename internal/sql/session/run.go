@@ -108,11 +108,20 @@ func (r *scriptRun) runStatement(statement *preparedStatement, sql string) error
 			return err
 		}
 	}
+	highestKeys, err := s.prepareKeys(statement, sql)
+	if err != nil {
+		return err
+	}
 	if err := r.binder.bind(statement); err != nil {
 		return err
 	}
 	if err := r.executeOrSubstitute(statement, sql); err != nil || statement.traits&(TraitWrites|traitCommit) == 0 {
 		return err
+	}
+	if r.deliveryError == nil {
+		if err := s.retireKeys(statement, highestKeys); err != nil {
+			return err
+		}
 	}
 	counters := s.Counters()
 	if statement.isLast || r.reportsCounters {

@@ -96,6 +96,9 @@ type Session struct {
 	statementRows []rowlock.Key
 
 	catalog typed.Catalog
+	// retired is used only if choosesRowids is set.
+	retired       retiredKeys
+	choosesRowids bool
 	// typedSource and signature describe the parameters of the running translation.
 	typedSource query.Statement
 	signature   []byte
@@ -129,9 +132,9 @@ func (h *host) Poll() *query.Error {
 func Open(config Config) (*Session, error) {
 	s := &Session{mode: config.Mode, ReadOnly: config.Mode == ModeRead, file: DatabaseFile{Pages: config.Pages}}
 	var chooseRowid func(table string, candidate int64) int64
-	if config.ChooseRowid != nil {
+	if s.choosesRowids = config.ChooseRowid != nil; s.choosesRowids {
 		chooseRowid = func(table string, candidate int64) int64 {
-			return config.ChooseRowid(table, candidate, s.host.loggedRowids.ReadRowid(table))
+			return config.ChooseRowid(table, s.retired.raiseCandidate(table, candidate), s.host.loggedRowids.ReadRowid(table))
 		}
 	}
 	var err error
@@ -243,6 +246,7 @@ func (s *Session) ReloadSchema() error {
 func (s *Session) forgetSchema() {
 	s.cache.removeAll()
 	s.catalog.Clear()
+	s.retired.forgetSchema()
 	s.ForgetKeyColumns()
 }
 
@@ -251,7 +255,9 @@ func (s *Session) Begin() error {
 	if s.transaction.traits&TraitStateful != 0 { // These settings last for one transaction.
 		s.Configure(sqlite.SettingForeignKeys, true)
 		s.Configure(sqlite.SettingLegacyAlterTable, false)
+		s.retired.forgetSchema()
 	}
+	s.retired.isLoaded = false
 	s.transaction, s.ChangedRows = transactionState{}, resetKeys(s.ChangedRows)
 	return s.executeControl(s.begin)
 }

@@ -15,6 +15,7 @@ type Action int32
 
 // The action codes that callers distinguish. Each of the others changes the schema or an index.
 const (
+	ActionCreateTable       Action = 2
 	ActionCreateTempTrigger Action = 5
 	ActionDelete            Action = 9
 	ActionDropTable         Action = 11

@@ -116,7 +116,7 @@ func (p *parser) parseCreateTable(start int) *CreateTable {
 		table.Select = p.parseSelect()
 	} else {
 		p.parseTableElements(table)
-		table.Actions = p.foreignKeyActions
+		table.Actions, table.HasAutoincrement = p.foreignKeyActions, p.hasAutoincrement
 	}
 	table.Span = p.getSpanFrom(start)
 	return table
@@ -183,7 +183,7 @@ func (p *parser) parseKeyColumns(table *CreateTable) (columns []*ColumnDefinitio
 
 func (p *parser) parseKeyColumn() string {
 	key := p.parseOrderTerm().Expression
-	p.acceptToken("AUTOINCREMENT")
+	p.hasAutoincrement = p.acceptToken("AUTOINCREMENT") || p.hasAutoincrement
 	for key.Kind == ExpressionCollate || key.Kind == ExpressionRow {
 		key = key.Operands[0]
 	}
@@ -215,7 +215,9 @@ func (p *parser) parseColumnConstraints(column *ColumnDefinition) {
 			column.IsNotNull = true
 		case p.acceptToken("UNIQUE"):
 			column.IsInUniqueKey = true
-		case p.acceptToken("NULL", "AUTOINCREMENT"), p.acceptPair("GENERATED", "ALWAYS"), p.acceptDeferrable():
+		case p.acceptToken("AUTOINCREMENT"):
+			p.hasAutoincrement = true
+		case p.acceptToken("NULL"), p.acceptPair("GENERATED", "ALWAYS"), p.acceptDeferrable():
 		case p.acceptToken("CHECK"):
 			column.Checks = append(column.Checks, p.parseEnclosedExpression())
 		case p.acceptToken("DEFAULT"):

@@ -49,6 +49,7 @@ type parser struct {
 	// observeSource, unless it is nil, receives the name of each Source that is read.
 	observeSource     func(name Token)
 	foreignKeyActions []ForeignKeyAction
+	hasAutoincrement  bool
 }
 
 func (p *parser) isPostgreSQL() bool { return p.scanner.dialect == PostgreSQL }

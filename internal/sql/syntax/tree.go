@@ -247,6 +247,7 @@ type CreateTable struct {
 	// Checks holds the table constraints. A PRIMARY KEY or UNIQUE constraint is recorded in its columns.
 	Checks                 []*Expression
 	IsStrict, WithoutRowid bool
+	HasAutoincrement       bool
 	Select                 *Select
 	// Actions holds the actions of its foreign keys that change rows.
 	Actions []ForeignKeyAction

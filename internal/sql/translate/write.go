@@ -186,6 +186,9 @@ func (t *translator) lowerUpdate(update *syntax.Update, outer *scope) (string, [
 func (t *translator) lowerDelete(deletion *syntax.Delete, outer *scope) (string, []field) {
 	target := t.lowerTarget(&deletion.Write, outer, eventDelete)
 	filter, fields := t.lowerFilter(&deletion.Write, target, deletion.Where, &deletion.Ordering)
+	if t.isPostgreSQL && !t.isDefinition && target.relation.GetReusableKey() != "" && !target.relation.IsTyped() {
+		target.sql = RetiresKeysMarker + target.sql
+	}
 	return target.sql + filter, fields
 }
 

@@ -1,0 +1,15 @@
+package translate
+
+// RetiresKeysMarker starts a DELETE that must retire the highest key of its table, although that is untyped.
+const RetiresKeysMarker = "/* quorate_retires_keys */ "
+
+// GetReusableKey returns the name of an INTEGER PRIMARY KEY without AUTOINCREMENT, or "". SQLite
+// generates the highest value of such a key again after it is deleted.
+func (r *Relation) GetReusableKey() string {
+	for index := range r.fields {
+		if r.fields[index].isRowID && !r.table.HasAutoincrement {
+			return r.fields[index].name
+		}
+	}
+	return ""
+}
