@@ -14,7 +14,7 @@ import (
 const (
 	dialTimeout = 30 * time.Second
 	// moveConcurrency limits the handshakes of first connections and of those that replace a working one.
-	moveConcurrency = 8
+	moveConcurrency = 32
 	// repairSpacing is the longest time for which the handshake that replaces a broken connection delays the
 	// next one on its processor. It bounds the CPU time of a reconnection storm whatever the servers' speed.
 	repairSpacing = time.Millisecond
