@@ -64,7 +64,7 @@ type comparison struct {
 
 func startComparison(t *testing.T, mode executionMode, file []byte) *comparison {
 	c := &comparison{executionMode: mode, t: t, node: newUnopenedJobNode(), reference: openPlainFile(t, file)}
-	require.NoError(t, c.reference.Exec("PRAGMA synchronous = OFF; PRAGMA foreign_keys = ON; PRAGMA trusted_schema = ON"))
+	require.NoError(t, c.reference.Exec("PRAGMA synchronous = OFF; PRAGMA journal_mode = MEMORY; PRAGMA cache_size = -32768; PRAGMA foreign_keys = ON; PRAGMA trusted_schema = ON"))
 	c.node.testNode = openTestNodeWithCache(t, 16<<20, c.getOptions())
 	require.NoError(t, c.node.restoreFrom(file, false))
 	return c
@@ -72,6 +72,7 @@ func startComparison(t *testing.T, mode executionMode, file []byte) *comparison 
 
 func (c *comparison) getOptions() Options {
 	options := c.node.getOptions()
+	options.Writer.ShortPollCount = 1
 	if !c.usesJobs {
 		options.Writer.LongWriteThreshold = query.NoTimeout
 	}

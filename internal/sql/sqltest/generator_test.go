@@ -71,7 +71,7 @@ var (
 		"SAVEPOINT s\n{DELETE FROM $t WHERE k % 2|REINDEX $t|DROP INDEX IF EXISTS $t_index#3}\nROLLBACK TO s\nRELEASE s",
 		indexTemplate, indexTemplate, indexTemplate,
 		"DROP INDEX IF EXISTS $t_index#3",
-		"{REINDEX|ANALYZE} {|$t}",
+		"REINDEX {|$t}", "ANALYZE {|$t}",
 		"ALTER TABLE $t ADD COLUMN added#3 {INT NOT NULL DEFAULT 7|REAL DEFAULT 2|TEXT DEFAULT 5 CHECK (1)|INT DEFAULT 'x'|INT CHECK (k < #4000)|INT AS (n + k)}",
 		"ALTER TABLE $t DROP COLUMN {added#3|padding|size}",
 		"ALTER TABLE $t RENAME TO renamed\nALTER TABLE renamed RENAME TO $t",
@@ -143,7 +143,7 @@ func (g generator) drawTable(table string) []string {
 				fmt.Sprintf("CREATE TRIGGER $t_update%d AFTER UPDATE ON $t BEGIN %s; %s; END", index, dependent[2], dependent[1]))
 		}
 	}
-	lines = append(lines, fillTemplate)
+	lines = append(lines, fillTemplate, "CREATE INDEX $t_index#3 ON $t ({n|body|g DESC, n})")
 	if g.IntN(4) == 0 {
 		lines = append(lines, "CREATE TABLE $t_child (k INT PRIMARY KEY REFERENCES $t (k) ON DELETE CASCADE ON UPDATE CASCADE, body) {|WITHOUT ROWID}",
 			"INSERT INTO $t_child SELECT k, body FROM $t WHERE k % 2")
