@@ -88,3 +88,5 @@ We had attributed seed 50008918 to the same cause. Its trace has only two resign
 Readiness came from received messages only, so a follower whose own messages were lost stayed in the load balancer and held each request for 3 to 6 s. There are now three signals: probe replies say whether the peer has a leader, heartbeats say for how long the leader has had no answer, and the node counts failed reports on its forwarding connections.
 
 Requiring a recent report, as first proposed, would have made every node unready after its own pause or a leader change. Each signal must therefore repeat for at least a second.
+
+Refusing every request was too strict. In fault seed 5008 only the leader's connections to a follower were blocked, and forwarding still worked. A follower now forwards to the leader that its peers report. That is safe, because the recipient checks that it leads and that the sender is in its view.

@@ -84,10 +84,10 @@ func (n *Node) followState(ctx context.Context) {
 	defer n.replaceLeaderLink(nil)
 	for previous := (&replicator.State{}); ; {
 		state := n.replicator.State()
-		if state.Leader == nil || state.IsLeader {
+		if target := state.ForwardingTarget; target == nil || state.IsLeader {
 			n.replaceLeaderLink(nil)
-		} else if !n.leaderLink.Load().leadsTo(state.Leader) {
-			n.replaceLeaderLink(&leaderLink{leader: state.Leader, client: n.newPeerClient(state.Leader.Addresses.Peer, state.Leader.Incarnation())})
+		} else if !n.leaderLink.Load().leadsTo(target) {
+			n.replaceLeaderLink(&leaderLink{leader: target, client: n.newPeerClient(target.Addresses.Peer, target.Incarnation())})
 		}
 		if leaderID := getLeaderID(&state.State); leaderID != getLeaderID(&previous.State) {
 			n.config.Logger.Info("leader changed", "leader", leaderID, "term", state.Term)

@@ -152,14 +152,14 @@ func (r *router) findLeader(state *replicator.State) (leader *forward.Client, is
 		return nil, false, errNotMember
 	case !r.node.mayHoldRequests(state) && (state.Leader == nil || !state.IsMember || !r.node.hasCurrentUsers(state)):
 		return nil, false, errNotMember
-	case state.IsLeaderUnreachable:
+	case state.IsLeaderUnreachable && (state.ForwardingTarget == nil || r.node.isForwardingFailed()):
 		return nil, false, errLeaderUnreachable
-	case state.Leader == nil:
+	case state.ForwardingTarget == nil:
 		return nil, true, errNoLeader
 	case !state.IsMember || !r.node.hasCurrentUsers(state):
 		return nil, r.node.machine.GetSnapshotProgress() == nil, errNotMember
 	}
-	if link := r.node.leaderLink.Load(); link.leadsTo(state.Leader) {
+	if link := r.node.leaderLink.Load(); link.leadsTo(state.ForwardingTarget) {
 		return link.client, true, nil
 	}
 	return nil, true, errNoLeader

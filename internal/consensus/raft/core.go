@@ -72,6 +72,7 @@ type Core struct {
 	detector       failureDetector
 	statistics     Statistics
 	contactFailure contactFailure
+	reportedLeader reportedLeader
 	// retainIndex is the last Message.Retain from a leader.
 	retainIndex Index
 	// settledAnswers are those of the last probe that outlasted its window since there was a leader.

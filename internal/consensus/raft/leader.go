@@ -79,9 +79,7 @@ func (c *Core) trackRows() {
 	view := c.log.latestView()
 	for member := range view.AllRows {
 		if member.Incarnation != (membership.Incarnation{}) && c.leadership.findPeer(member.Incarnation) == nil {
-			c.trackPeer(&membership.Process{
-				NodeID: member.NodeID, Lineage: membership.Lineage{member.Incarnation}, Addresses: member.Addresses,
-			})
+			c.trackPeer(newRowProcess(member))
 		}
 	}
 	for _, peer := range c.leadership.peers {

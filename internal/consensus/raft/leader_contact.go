@@ -1,6 +1,11 @@
 package raft
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"quorate/internal/consensus/membership"
+)
 
 // contactFailure is a period in which this process is repeatedly told that a leader exists with which
 // it cannot exchange messages: by peers that follow it, or by the leader, which receives no answer.
@@ -27,4 +32,38 @@ func (c *Core) isLeaderUnreachable() bool {
 	failure := &c.contactFailure
 	return failure.lastReportAt-failure.firstReportAt >= c.config.contactTimeout() &&
 		c.now-failure.lastReportAt <= c.config.lagLimit() && c.role != roleLeader
+}
+
+// reportedLeader is the leader of term according to a probe reply.
+type reportedLeader struct {
+	process    *membership.Process
+	term       Term
+	reportedAt time.Duration
+}
+
+// recordReportedLeader takes a probe reply with HasLeader, whose referral is the leader's address.
+func (c *Core) recordReportedLeader(reply *Message) {
+	reported := &c.reportedLeader
+	for _, member := range c.log.latestView().Members {
+		if !slices.Contains(reply.Referrals, member.Addresses.Peer) || member.NodeID == c.self.NodeID || reply.Term != c.hardState.Term {
+			continue
+		}
+		if known := reported.process; known == nil || known.Incarnation() != member.Incarnation || known.Addresses != member.Addresses {
+			reported.process = newRowProcess(&member)
+		}
+		reported.term, reported.reportedAt = reply.Term, c.now
+	}
+}
+
+func (c *Core) findForwardingTarget() *membership.Process {
+	leader, reported := c.findLeader(), &c.reportedLeader
+	if leader == nil && reported.term == c.hardState.Term && c.now-reported.reportedAt <= c.config.lagLimit() {
+		return reported.process
+	}
+	return leader
+}
+
+// newRowProcess returns the process that member names.
+func newRowProcess(member *membership.Member) *membership.Process {
+	return &membership.Process{NodeID: member.NodeID, Lineage: membership.Lineage{member.Incarnation}, Addresses: member.Addresses}
 }

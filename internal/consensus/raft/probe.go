@@ -83,6 +83,9 @@ func (c *Core) handleProbeReply(message *Message) {
 		return
 	}
 	c.addContacts(message)
+	if message.HasLeader {
+		c.recordReportedLeader(message)
+	}
 	if message.HasLeader && c.follower.leader == nil {
 		c.recordContactFailure()
 	}

@@ -102,7 +102,7 @@ func (c *Core) TakeReadResult() (result ReadResult, isFinished bool) {
 
 func (c *Core) checkReadEligibility() error {
 	switch {
-	case c.err != nil || c.isWithdrawn,
+	case c.err != nil || c.isWithdrawn || c.isLeaderUnreachable(),
 		c.findLeader() == nil && !mutation.IsEnabled(mutation.HoldReadsWithoutLeader),
 		!c.isDatabaseUsable && !mutation.IsEnabled(mutation.ReadUnusableDatabase):
 		return ErrNotServing

@@ -15,6 +15,8 @@ type State struct {
 	// Leader is nil without leader contact, and the process itself if IsLeader.
 	Leader   *membership.Process
 	IsLeader bool
+	// ForwardingTarget is Leader or, without leader contact, the leader that peers have just reported.
+	ForwardingTarget *membership.Process
 	// IsServing says that the process leads and accepts writes and reads.
 	IsServing bool
 	// IsMember says that the latest view names this incarnation and no leader has said otherwise.
@@ -53,7 +55,7 @@ func (s *State) HasAppliedEarlierTerms() bool {
 // State returns the current summary of c.
 func (c *Core) State() State {
 	state := State{
-		ClusterID: c.hardState.ClusterID, Term: c.hardState.Term, Leader: c.findLeader(),
+		ClusterID: c.hardState.ClusterID, Term: c.hardState.Term, Leader: c.findLeader(), ForwardingTarget: c.findForwardingTarget(),
 		IsLeader: c.role == roleLeader, IsServing: c.isServing(), ShouldThrottle: c.shouldThrottle(), MemberStatus: c.memberStatus,
 		Stall: c.findStall(), ResignedFor: c.stalls.resignedFor, Commit: c.log.commit, Applied: c.log.applied,
 		BaseIndex: c.log.base.Index, DurableIndex: c.log.writes.durableIndex, LastIndex: c.log.last.Index, LastTerm: c.log.last.Term,

@@ -154,12 +154,17 @@ func TestSuspicionKeepsLeaderAndReadiness(t *testing.T) {
 func TestFollowerWithoutContactToLiveLeaderIsNotReady(t *testing.T) {
 	newScenario := func(name string, isFailed func(link connection, follower *host) bool) scenario {
 		return scenario{name, 5, func(s *script, a, b, _ *host) {
+			s.runFor(time.Second)
 			for _, link := range []connection{{a, b, false}, {a, b, true}, {b, a, false}, {b, a, true}} {
 				if isFailed(link, b) {
 					s.failConnection(link, time.Minute)
 				}
 			}
-			s.runFor(2 * time.Second)
+			s.expectTrue(!s.runUntil(2*time.Second, func() bool {
+				target := b.process.state.ForwardingTarget
+				return target == nil || target.Incarnation() != a.process.self.Incarnation()
+			}), "n2 to keep n1 as its forwarding target")
+			s.expectTrue(!b.process.submitRead(), "n2 to leave reads to the leader")
 			s.expectTrue(!s.runUntil(3*time.Second, func() bool { return !b.process.state.IsLeaderUnreachable }), "an unreachable leader")
 			s.expectNotReady(b, "cannot exchange messages")
 			s.healNetwork()
