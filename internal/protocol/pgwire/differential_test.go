@@ -21,7 +21,7 @@ var (
 	seedCount = flag.Uint64("differential.seeds", 30, "the number of its seeds, each with its own schema")
 )
 
-const statementsPerSeed = 300
+const statementsPerSeed, scopedStatementsPerSeed = 300, 100
 
 // outcome is the names, kinds and values of a result as text, or the error.
 type outcome struct {
@@ -76,8 +76,14 @@ type comparison struct {
 
 // compareStatement reports whether the two databases still have the same content.
 func (c *comparison) compareStatement(t *testing.T, seed uint64, statement generatedStatement) bool {
+	if statement.isRolledBack {
+		for _, client := range []*pgx.Conn{c.quorate, c.reference} {
+			executeSQL(t, client, "BEGIN")
+			defer executeSQL(t, client, "ROLLBACK")
+		}
+	}
 	actual := runGenerated(t, c.quorate, statement.sql, statement.parameters)
-	referenceSQL, isRead := statement.sql, strings.HasPrefix(statement.sql, "SELECT") || strings.HasPrefix(statement.sql, "WITH")
+	referenceSQL, isRead := statement.sql, statement.isRolledBack || strings.HasPrefix(statement.sql, "SELECT") || strings.HasPrefix(statement.sql, "WITH")
 	if statement.referenceSQL != "" {
 		referenceSQL = statement.referenceSQL
 	}
@@ -97,7 +103,8 @@ func (c *comparison) compareStatement(t *testing.T, seed uint64, statement gener
 			t.Errorf("seed %d: %s %q\nwas refused without a hint: %s", seed, statement.sql, statement.parameters, actual.text)
 		}
 		t.Logf("refused: %s", actual.text)
-	case expected.failure != nil && (strings.HasPrefix(expected.failure.Code, "42") || statement.isIllTyped):
+	case expected.failure != nil && (strings.HasPrefix(expected.failure.Code, "42") || statement.isIllTyped ||
+		expected.failure.Code == "22023" && strings.Contains(statement.sql, "_each(")): // SQLite's json_each also reads arrays.
 		c.extendedCount++ // SQLite's dialect has a form that PostgreSQL lacks, such as a boolean used as a number.
 		return isRead
 	case actual.text == expected.text:
@@ -131,14 +138,21 @@ func formatDifference(actual, expected outcome) string {
 func TestGeneratedStatementsMatchPostgreSQL(t *testing.T) {
 	_, url := startServer(t, newTestNode(t), Options{})
 	c := comparison{quorate: connectClient(t, url), reference: connectClient(t, createPostgreSQLSchema(t))}
-	executeSQL(t, c.reference, "SET TIME ZONE 'UTC'")
+	executeSQL(t, c.reference, "SET TIME ZONE 'UTC'; SET jit = off")
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		for _, client := range []*pgx.Conn{c.quorate, c.reference} {
 			executeSQL(t, client, "DROP VIEW IF EXISTS v; DROP TABLE IF EXISTS t; DROP TABLE IF EXISTS audit")
 		}
 		g := generator{Rand: rand.New(rand.NewPCG(seed, 0))}
 		statements := g.generateSchema()
-		for index := len(statements); index < statementsPerSeed; index++ {
+		scoped, firstIndex := scopeGenerator{&g}, len(statements)
+		schema := scoped.generateSchema()
+		executeSQL(t, c.quorate, schema)
+		executeSQL(t, c.reference, schema)
+		for range scopedStatementsPerSeed {
+			statements = append(statements, scoped.generateStatement())
+		}
+		for index := firstIndex; index < statementsPerSeed; index++ {
 			statements = append(statements, g.generateStatement(index))
 		}
 		for _, statement := range statements {

@@ -112,6 +112,8 @@ type generatedStatement struct {
 	parameters   [][]byte
 	// isIllTyped is set if an operand was replaced by one of a random family.
 	isIllTyped bool
+	// isRolledBack runs the statement in a transaction that does not commit.
+	isRolledBack bool
 }
 
 type generator struct {
@@ -144,6 +146,10 @@ func (g *generator) generateValue(familyName string) string {
 	if familyName == "numeric" && g.IntN(3) == 0 {
 		text = fmt.Sprintf("%d.%0*d", g.IntN(2000)-500, 1+g.IntN(5), g.IntN(1000))
 	}
+	return g.formatValue(text)
+}
+
+func (g *generator) formatValue(text string) string {
 	if g.isDefinition || g.IntN(4) > 0 {
 		return "'" + text + "'"
 	}
@@ -187,6 +193,8 @@ func (g *generator) expandTemplate(template string, depth int) string {
 		switch name := strings.Trim(placeholder, "{}"); name {
 		case "cmp":
 			return g.chooseElement("= ; <> ; < ; <= ; > ; >=")
+		case "pattern":
+			return g.generatePattern()
 		case "?":
 			return g.generateExpression(randomFamily, depth)
 		default:

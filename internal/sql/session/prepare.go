@@ -7,6 +7,7 @@ import (
 	"quorate/internal/sql/sqlite"
 	"quorate/internal/sql/syntax"
 	"quorate/internal/sql/typed"
+	"quorate/internal/sql/types"
 )
 
 // preparedStatement is the first statement of a SQL text.
@@ -20,6 +21,7 @@ type preparedStatement struct {
 	columns    []query.Column
 	parameters parameterList
 	locking    lockingState
+	rangeTypes map[string][]types.Type
 	keyUse     keyUse
 	typing     typingState
 	// typedPlan is set if the statement is the translation of another.

@@ -108,6 +108,9 @@ func (r *scriptRun) runStatement(statement *preparedStatement, sql string) error
 			return err
 		}
 	}
+	if err := s.startRangeCheck(statement, sql); err != nil {
+		return err
+	}
 	highestKeys, err := s.prepareKeys(statement, sql)
 	if err != nil {
 		return err
@@ -172,6 +175,9 @@ func (r *scriptRun) executeStatement(statement *preparedStatement) error {
 
 func (r *scriptRun) deliverRows(statement *preparedStatement) error {
 	row, err := statement.Step()
+	if err == nil { // The first step makes all changes.
+		err = r.session.ranges.getError()
+	}
 	if statement.isLast && len(statement.columns) > 0 && err == nil {
 		r.deliveryError = r.lockReturnedRows(statement)
 		if r.deliveryError == nil {

@@ -96,6 +96,7 @@ type Session struct {
 	statementRows []rowlock.Key
 
 	catalog typed.Catalog
+	ranges  rangeCheck
 	// retired is used only if choosesRowids is set.
 	retired       retiredKeys
 	choosesRowids bool

@@ -151,7 +151,9 @@ func (p *parser) parseTableConstraint(table *CreateTable) {
 	case keyword.Is("CHECK"):
 		table.Checks = append(table.Checks, p.parseEnclosedExpression())
 	case keyword.Is("UNIQUE"), keyword.Is("PRIMARY") && p.acceptToken("KEY"):
-		for _, column := range p.parseKeyColumns(table) {
+		columns := p.parseKeyColumns(table)
+		table.UniqueKeys = append(table.UniqueKeys, columns)
+		for _, column := range columns {
 			column.IsInUniqueKey, column.IsPrimaryKey = true, column.IsPrimaryKey || keyword.Is("PRIMARY")
 		}
 	default:
@@ -207,8 +209,10 @@ func (p *parser) parseColumnDefinition() *ColumnDefinition {
 func (p *parser) parseColumnConstraints(column *ColumnDefinition) {
 	for {
 		switch {
-		case p.acceptToken("CONSTRAINT", "COLLATE"):
+		case p.acceptToken("CONSTRAINT"):
 			p.parseName()
+		case p.acceptToken("COLLATE"):
+			column.Collation = p.parseName()
 		case p.acceptPair("PRIMARY", "KEY"):
 			column.IsPrimaryKey, column.IsDescending = true, !p.acceptToken("ASC") && p.acceptToken("DESC")
 		case p.acceptPair("NOT", "NULL"):
@@ -221,7 +225,7 @@ func (p *parser) parseColumnConstraints(column *ColumnDefinition) {
 		case p.acceptToken("CHECK"):
 			column.Checks = append(column.Checks, p.parseEnclosedExpression())
 		case p.acceptToken("DEFAULT"):
-			column.Default = p.parseDefault()
+			p.parseDefault(column)
 		case p.acceptToken("REFERENCES"):
 			column.IsInForeignKey = true
 			p.parseReference()
@@ -236,12 +240,11 @@ func (p *parser) parseColumnConstraints(column *ColumnDefinition) {
 }
 
 // parseDefault accepts arithmetic without parentheses, but leaves a COLLATE clause to the column.
-func (p *parser) parseDefault() *Expression {
-	value := p.parseOperators(precedenceInequality)
-	for value.Kind == ExpressionCollate {
-		value = value.Operands[0]
+func (p *parser) parseDefault(column *ColumnDefinition) {
+	column.Default = p.parseOperators(precedenceInequality)
+	for column.Default.Kind == ExpressionCollate {
+		column.Collation, column.Default = column.Default.Token, column.Default.Operands[0]
 	}
-	return value
 }
 
 func (p *parser) skipConflictClause() {

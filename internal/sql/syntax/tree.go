@@ -233,6 +233,7 @@ type ColumnDefinition struct {
 	// IsDescending marks PRIMARY KEY DESC, which is never an alias of the rowid.
 	IsDescending       bool
 	Default, Generated *Expression
+	Collation          Token
 	// Storage covers STORED or VIRTUAL. If neither follows Generated, it is empty at that position.
 	Storage Span
 	Checks  []*Expression
@@ -251,6 +252,8 @@ type CreateTable struct {
 	Select                 *Select
 	// Actions holds the actions of its foreign keys that change rows.
 	Actions []ForeignKeyAction
+	// UniqueKeys holds the columns of each table constraint PRIMARY KEY or UNIQUE.
+	UniqueKeys [][]*ColumnDefinition
 	// FullMatchKeys holds the columns of each table constraint FOREIGN KEY with MATCH FULL.
 	FullMatchKeys [][]*ColumnDefinition
 }

@@ -35,6 +35,8 @@ type audit struct {
 	inexactCount int
 	// maxScale bounds the number of fractional digits in the exact results of the current check.
 	maxScale int
+	// mayOverflow is set if SQLite computes an integer, or stores a numeric, without checking its range.
+	mayOverflow bool
 	// finding is the first such operation, or nil.
 	finding *sqlstate.Error
 }
@@ -43,6 +45,7 @@ type audit struct {
 type auditResult struct {
 	formColumns []*formColumn
 	timeZoneUse string
+	mayOverflow bool
 }
 
 // runAuditStep runs step. An audit ignores its errors, which SQLite either accepts or reports itself.
@@ -85,13 +88,14 @@ func (t *translator) checkStoredDefinitions(relation *Relation, events eventSet)
 			panic(search.finding)
 		}
 		t.addWork(0) // The audit has ignored any excess.
-		required = &auditResult{t.formColumns, t.timeZoneUse}
+		required = &auditResult{t.formColumns, t.timeZoneUse, search.mayOverflow}
 		t.formColumns, t.timeZoneUse, t.aliasCount = ownColumns, ownZoneUse, aliasCount
 		if t.catalogError == nil {
 			relation.auditResults[events].Store(required)
 		}
 	}
 	t.requireStoredForms(required.formColumns...)
+	t.needsRangeCheck = t.needsRangeCheck || required.mayOverflow
 	t.timeZoneUse = cmp.Or(t.timeZoneUse, required.timeZoneUse)
 }
 

@@ -28,6 +28,7 @@ func (a *audit) inspectOperation(name string, operands ...operand) {
 		return
 	}
 	a.updateMaxScale(name, operands)
+	a.mayOverflow = a.mayOverflow || !a.isCheck
 	isDivision := name == "/" || name == "%"
 	if isDivision && operands[0].Kind.IsNumber() && operands[1].Kind.IsNumber() && operands[1].Kind != types.Numeric && operands[1].owner != nil {
 		a.recordFinding("divides by %.64s with SQLite's %q and so yields NULL for zero", operands[1].sql, name)
@@ -139,6 +140,7 @@ func (a *audit) inspectAssignment(value operand, column *field) {
 	if a == nil || value.constant != nil || column.Kind != types.Integer && (column.Kind != types.Numeric || !column.IsLimited) {
 		return
 	}
+	a.mayOverflow = a.mayOverflow || column.IsLimited && value.Type != column.Type && !strings.HasPrefix(value.sql, "`"+function.Prefix)
 	if name, _, _ := strings.Cut(value.sql, "("); strings.HasSuffix(name, "round") || strings.HasSuffix(name, "floor") || strings.HasSuffix(name, "ceil") {
 		return
 	}

@@ -41,7 +41,7 @@ func isAggregate(e *syntax.Expression) bool {
 }
 
 func (t *translator) lowerCall(e *syntax.Expression, s *scope) operand {
-	referenceCount := len(s.ungrouped)
+	referenceCount, outerCount := len(s.ungrouped), s.outer.countReferences()
 	c := &call{name: e.Name, arguments: t.lowerValues(e.Operands, s), isDistinct: e.Call.IsDistinct}
 	c.innerClauses = formatClause("ORDER BY ", t.lowerSortKeys(e.Call.OrderBy, s))
 	if e.Call.HasStar {
@@ -51,9 +51,11 @@ func (t *translator) lowerCall(e *syntax.Expression, s *scope) operand {
 		c.outerClauses = " FILTER (WHERE " + t.lowerCondition(e.Call.Filter, s).sql + ")"
 	}
 	if e.Call.Over != nil {
+		s.hasWindowCall = true
 		c.outerClauses += " OVER " + t.lowerWindow(e.Call.Over, s)
 	}
-	if isAggregate(e) {
+	// An aggregate of only outer columns belongs to the outer query.
+	if isAggregate(e) && (len(s.ungrouped) > referenceCount || s.outer.countReferences() == outerCount) {
 		s.isAggregated, s.ungrouped = true, s.ungrouped[:referenceCount]
 	}
 	if t.audit != nil && e.Name == function.Prefix+"to_timestamptz" && len(c.arguments) == 1 && c.arguments[0].Kind == types.Timestamptz {
@@ -69,6 +71,9 @@ func (t *translator) lowerCall(e *syntax.Expression, s *scope) operand {
 	}
 	if lower, found := signatures[e.Name]; found {
 		return lower(t, c)
+	}
+	if t.isPostgreSQL && !isDynamicFunction(c.name) {
+		panic(c.newError("The functions are SQLite's, and those in the documentation of types."))
 	}
 	c.name = syntax.QuoteWithBackticks(c.name)
 	return newDynamicSignature(valueType{})(t, c)

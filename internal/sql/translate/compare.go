@@ -204,6 +204,7 @@ func (t *translator) preparePair(operator string, left, right operand) (operand,
 		t.prepareRows(operator, rows)
 		return rows[0], rows[1]
 	}
+	left, right = keepTrailingSpaces(right, left), keepTrailingSpaces(left, right)
 	if left.form != formStored && left.owner == nil && right.constant == nil {
 		pair := []operand{right, left}
 		t.prepareComparison(mirroredOperators[operator], pair)
@@ -271,7 +272,14 @@ func getNegation(e *syntax.Expression) string {
 func (t *translator) lowerComparison(e *syntax.Expression, s *scope) operand {
 	left, right := t.lowerRowOrValue(e.Operands[0], s), t.lowerRowOrValue(e.Operands[1], s)
 	if e.Name == "IS" && right.isNull() && left.row == nil {
+		if left.constant != nil { // SQLite would fold it, and then take it for a column number in GROUP BY.
+			return newConstant(newType(types.Boolean), types.NewBoolean(left.isNull() != e.IsNegated))
+		}
 		return formatInfix(types.Boolean, left, e.Name+getNegation(e), right)
+	}
+	if truth := e.Operands[1]; e.Name == "IS" && truth.Kind == syntax.ExpressionLiteral && truth.Token.IsAny("TRUE", "FALSE") &&
+		left.row == nil && (left.Kind == types.Any || left.Kind.IsNumber()) { // Every number but 0 is true.
+		return formatInfix(types.Boolean, newOperation(types.Boolean, "NOT NOT "+convertToDynamic(left).enclose()), e.Name+getNegation(e), right)
 	}
 	if e.Name == "=" && left.asciiSQL != "" { // Equality with ASCII text does not depend on the case of other letters.
 		return formatInfix(types.Boolean, operand{sql: left.asciiSQL}, e.Name, callScalar("require_ascii", types.Text, t.convertKind(right, types.Text)))

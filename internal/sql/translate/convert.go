@@ -161,6 +161,9 @@ func (t *translator) assignValue(value operand, column *field) operand {
 	default:
 		result = t.storeValue(t.convertKind(value, column.Kind), column.Type)
 	}
+	if column.isPadded {
+		result = removePadding(result)
+	}
 	if column.isNullableKey || column.isRowID && t.isPostgreSQL && !value.isNotNull { // SQLite would generate a rowid for NULL.
 		return requireKey(result, column)
 	}

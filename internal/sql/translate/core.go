@@ -180,6 +180,9 @@ var catalogNames = map[string]string{"bigint": "int8", "int": "int4", "boolean":
 
 // getCatalogName returns the name that a type has in PostgreSQL's catalog.
 func getCatalogName(typeName string) string {
+	if isPaddedTypeName(typeName) {
+		return "bpchar"
+	}
 	parsed, _ := types.ParseName(typeName)
 	name, _, _ := strings.Cut(parsed.String(), "(")
 	return cmp.Or(catalogNames[strings.ToLower(typeName)], catalogNames[name], name)

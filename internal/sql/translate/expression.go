@@ -40,7 +40,7 @@ func (t *translator) lowerRowOrValue(e *syntax.Expression, s *scope) operand {
 		result = t.auditExpression(e, s)
 	}
 	// SQLite would apply the collation of a nested numeric comparison to this text too.
-	if t.collationCount != collationCount && e.Kind != syntax.ExpressionCollate && e.Kind != syntax.ExpressionRow && result.row == nil &&
+	if t.collationCount != collationCount && e.Kind != syntax.ExpressionCollate && e.Kind != syntax.ExpressionRow && result.row == nil && !result.isPadded &&
 		result.Kind != types.Boolean && result.Kind != types.Interval && !result.Kind.IsNumber() {
 		result = applyCollation(result, "BINARY")
 	}
@@ -149,6 +149,13 @@ func (t *translator) lowerCast(e *syntax.Expression, s *scope) operand {
 	value := t.lowerValue(e.Operands[0], s)
 	if strings.EqualFold(e.Name, "BLOB") && len(value.parameters) == 0 { // SQLite's cast reinterprets text and never fails.
 		return castWithSQLite(value, "BLOB", types.Bytea)
+	}
+	if t.isPostgreSQL && isPaddedTypeName(e.Name) {
+		return t.castToPaddedText(value, e.Name)
+	}
+	if value.isPadded { // SQLite's cast would keep the collation.
+		t.collationCount++
+		value.isPadded = false
 	}
 	return t.castValue(value, requireSuccess(types.ParseName(e.Name)))
 }

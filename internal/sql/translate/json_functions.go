@@ -86,7 +86,7 @@ func (t *translator) adaptMemberFunction(document operand, kind types.Kind, resu
 		value, prefix := s.useReference(reference{result, &original[valueIndex]}, true), result.sqlName+"."
 		member := callScalar(kind.String()+"_get", kind, operand{sql: prefix + "json"}, operand{sql: prefix + "key"})
 		return operand{valueType: memberType, sql: "CASE WHEN typeof(" + prefix + "key) <> 'text' OR " + prefix + "type = 'integer' THEN " + value.sql +
-			" WHEN " + prefix + "type = 'text' THEN json_quote(" + value.sql + ") ELSE " + member.sql + " END"}
+			" WHEN " + prefix + "type = 'text' AND NOT instr(" + prefix + "json, '\\') THEN json_quote(" + value.sql + ") ELSE " + member.sql + " END"}
 	}
 	return document
 }

@@ -17,7 +17,7 @@ func lowerLike(e *syntax.Expression, values []operand) operand {
 	if len(values) > 2 {
 		escape = values[2]
 	}
-	text, pattern := values[0], convertPattern(values[1], escape)
+	text, pattern := restorePadding(values[0]), convertPattern(values[1], escape)
 	if e.Name == "ILIKE" {
 		text, pattern = callScalar("lower", types.Text, text), callScalar("lower", types.Text, pattern)
 	}

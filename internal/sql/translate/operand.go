@@ -37,6 +37,8 @@ type valueType struct {
 	isFromJSON bool
 	// hasASCIIIndex marks a column that has an index on SQLite's lower() or upper(), which map only ASCII.
 	hasASCIIIndex bool
+	// isPadded marks text of type CHAR(n).
+	isPadded bool
 	// origins holds the columns of tables from which a stored value can come, if their kind has other forms.
 	origins []*formColumn
 	// parameters holds the indexes of the placeholders that take the type of an untyped value.

@@ -22,6 +22,8 @@ type Relation struct {
 	foreignView *syntax.CreateView
 	triggers    []trigger
 	cascades    []cascade
+	// indexKeys holds the leading plain columns of each index that is not partial.
+	indexKeys [][]*field
 	// hasIndexExpression is set if an index is partial or has a key that is no column.
 	hasIndexExpression bool
 	// auditResults holds, for each eventSet for which checkStoredDefinitions has succeeded, the columns that it requires.
@@ -66,6 +68,7 @@ func (r *Relation) recordIndex(index *syntax.CreateIndex, text string) {
 		r.recordFormIndex(index, text)
 		return
 	}
+	r.recordIndexKeys(index)
 	if index.Where != nil {
 		for _, token := range syntax.Tokenize(index.Where.GetText(text)) {
 			r.recordKey(token.Unquote(), index.IsUnique)
@@ -118,13 +121,15 @@ var tableFunctions = indexByName(map[string]*Relation{
 
 func (r *Relation) newSource(name syntax.Token) *source {
 	table := newSource(name, r.fields)
+	table.indexKeys = r.indexKeys
 	table.hasRowID, table.text, table.hasUnknownColumns = r.hasRowID, r.text, r.text == ""
 	return table
 }
 
 func newTableField(tree *syntax.ColumnDefinition, text string) field {
+	typeName := tree.Type.GetText(text)
 	return field{
-		valueType: valueType{Type: types.ParseDeclared(tree.Type.GetText(text)), form: formStored},
+		valueType: valueType{Type: types.ParseDeclared(typeName), form: formStored, isPadded: tree.Collation.Is(paddedCollation) && isPaddedTypeName(typeName)},
 		name:      tree.Name.Unquote(), sqlName: quoteToken(tree.Name), definition: tree,
 	}
 }
@@ -150,6 +155,7 @@ func newTable(tree *syntax.CreateTable, text string) *Relation {
 			table.recordKey(column.name, true)
 		}
 	}
+	table.recordConstraintKeys()
 	return table
 }
 

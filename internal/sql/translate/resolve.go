@@ -125,6 +125,8 @@ func (s *scope) useReference(column reference, isQualified bool) operand {
 // lowerColumn omits the qualifier only for the single table of the innermost query, which SQLite searches first.
 func (t *translator) lowerColumn(e *syntax.Expression, innermost *scope) operand {
 	switch column, owner := t.resolveColumn(e, innermost); {
+	case column.match != matchNone && t.isPostgreSQL && isSessionKeyword(e, column.field):
+		panic(sqlstate.NewError(sqlstate.FeatureNotSupported, "the keyword %s is not supported here", e.Token.Text).WithHint("To read the column, quote its name."))
 	case column.match != matchNone:
 		return owner.useReference(column.reference, e.Name != "" || owner != innermost || len(owner.sources) > 1)
 	case owner != nil:
@@ -166,4 +168,11 @@ func (t *translator) lowerAlias(index int, s *scope, isInSubquery bool) operand 
 	t.refuseVolatileCall(t.volatileCount > volatileCount, "a result column that another clause names")
 	s.aliases = aliases
 	return result
+}
+
+// isSessionKeyword reports whether PostgreSQL reads e as a function instead of column. It could not
+// have created a column with that name unquoted.
+func isSessionKeyword(e *syntax.Expression, column *field) bool {
+	return e.Name == "" && column.definition != nil && column.definition.Name.Text[0] == '"' &&
+		e.Token.IsAny("user", "current_user", "session_user", "current_role", "current_schema", "current_catalog", "localtime", "localtimestamp")
 }

@@ -114,6 +114,10 @@ func (t *translator) lowerColumnDefinition(editor *textEditor, column *field, s 
 			editor.replaceSpan(tree.Type, column.String())
 		}
 	}
+	if t.needsPaddedCollation(column) {
+		column.isPadded = true
+		editor.replaceSpan(tree.Type, tree.Type.GetText(t.text)+" COLLATE "+paddedCollation)
+	}
 	t.replaceConditions(editor, s, tree.Checks...)
 	if tree.Default != nil {
 		value := t.lowerDefault(tree.Default, column)

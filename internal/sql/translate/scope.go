@@ -36,6 +36,7 @@ type source struct {
 	name, sqlName string
 	fields        []field
 	hasRowID      bool
+	indexKeys     [][]*field
 	// text is the statement from which the definitions of fields were parsed.
 	text string
 	// needsQualifier marks the rows excluded, new and old.
@@ -87,8 +88,8 @@ type scope struct {
 	acceptsGuards bool
 
 	// ungrouped holds the references to sources that are inside no aggregate and no group key.
-	ungrouped    []reference
-	isAggregated bool
+	ungrouped                   []reference
+	isAggregated, hasWindowCall bool
 	// groupColumns and groupExpressions hold the keys of GROUP BY, the latter as normalizeSQL returns them.
 	groupColumns     []reference
 	groupExpressions []string
@@ -148,4 +149,12 @@ func (s *scope) isGroupedByPrimaryKey(table *source) (hasKey bool) {
 		}
 	}
 	return hasKey
+}
+
+// countReferences returns the number of ungrouped references in s, which may be nil, and around it.
+func (s *scope) countReferences() (count int) {
+	for ; s != nil; s = s.outer {
+		count += len(s.ungrouped)
+	}
+	return count
 }

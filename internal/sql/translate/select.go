@@ -45,6 +45,7 @@ func (t *translator) lowerSelect(tree *syntax.Select, outer *scope, table *commo
 	})
 	q.suffix = formatClause("ORDER BY ", orderBy) + t.lowerLimit(&tree.Ordering, outer)
 	q.isVolatile = t.volatileCount > volatileCount
+	t.restrictToLeadingRows(q, outer)
 	for _, core := range q.cores {
 		if !t.isForeign {
 			core.scope.checkGrouping()
@@ -162,17 +163,19 @@ func findResultIndex(e *syntax.Expression, names []string) int {
 }
 
 func (t *translator) lowerLimit(ordering *syntax.Ordering, outer *scope) string {
-	lowerCount := func(e *syntax.Expression, functionName string) string {
-		if e == nil {
-			return ""
-		}
-		count := t.convertKind(t.lowerValue(e, &scope{outer: outer}), types.Integer)
-		if t.isForeign { // Its author meant SQLite's LIMIT -1.
-			return count.sql
-		}
-		return callScalar(functionName, types.Integer, count).sql
+	return formatClause("LIMIT ", t.lowerRowCount(ordering.Limit, "limit_count", outer)) + formatClause("OFFSET ", t.lowerRowCount(ordering.Offset, "offset_count", outer))
+}
+
+// lowerRowCount returns "" if e is nil.
+func (t *translator) lowerRowCount(e *syntax.Expression, functionName string, outer *scope) string {
+	if e == nil {
+		return ""
 	}
-	return formatClause("LIMIT ", lowerCount(ordering.Limit, "limit_count")) + formatClause("OFFSET ", lowerCount(ordering.Offset, "offset_count"))
+	count := t.convertKind(t.lowerValue(e, &scope{outer: outer}), types.Integer)
+	if t.isForeign { // Its author meant SQLite's LIMIT -1.
+		return count.sql
+	}
+	return callScalar(functionName, types.Integer, count).sql
 }
 
 // formatSQL returns the query. With needsNames, SQLite names its columns as q.fields says.

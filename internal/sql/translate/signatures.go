@@ -5,10 +5,11 @@ import (
 	"slices"
 	"strings"
 
+	"quorate/internal/sql/function"
 	"quorate/internal/sql/types"
 )
 
-// signatures covers SQLite's functions and those that Quorate adds. Any other has dynamic typing.
+// signatures covers SQLite's functions and those that Quorate adds, except for dynamicFunctionNames.
 var signatures = indexByName(map[string]signature{
 	"count random changes total_changes last_insert_rowid unixepoch row_number rank dense_rank": newDynamicSignature(newType(types.Integer)),
 
@@ -66,11 +67,26 @@ var signatures = indexByName(map[string]signature{
 var postgreSQLSignatures = indexByName(map[string]signature{
 	"random":                   requireArguments(0, 0, lowerRandom),
 	"like":                     lowerLikeFunction,
+	"octet_length":             requireArguments(1, 1, lowerOctetLength),
+	"lag lead":                 requireArguments(1, 3, lowerNeighbor),
+	"replace":                  requireArguments(3, 3, lowerReplace),
+	"format":                   lowerFormat,
 	"json_array":               lowerJSONArray,
 	"json_array_length":        lowerArrayLength,
 	"json_object jsonb_object": lowerJSONObject,
 	"json jsonb":               requireArguments(1, 1, lowerJSONConstructor),
 })
+
+// dynamicFunctionNames lists the functions that PostgreSQL lacks, and whose results have SQLite's typing.
+var dynamicFunctionNames = indexByName(map[string]bool{
+	"jsonb_extract json_array_insert jsonb_array_insert subtype unistr_quote regexp regexpi match highlight snippet": true,
+})
+
+// isDynamicFunction includes SQLite's extensions, and package function, whose calls are in dumps.
+func isDynamicFunction(name string) bool {
+	return dynamicFunctionNames[name] || slices.ContainsFunc([]string{function.Prefix, "sqlite_", "fts5", "rtree", "geopoly_", "ieee754"},
+		func(prefix string) bool { return strings.HasPrefix(name, prefix) })
+}
 
 // newDynamicSignature is for a function that PostgreSQL lacks, or that ignores the types of its arguments.
 func newDynamicSignature(resultType valueType) signature {
@@ -141,6 +157,8 @@ func lowerConcat(t *translator, c *call) operand {
 	for index, argument := range c.arguments {
 		if argument.Kind == types.Boolean {
 			c.arguments[index] = callScalar("format_boolean", types.Text, argument)
+		} else if t.isPostgreSQL {
+			c.arguments[index] = restorePadding(argument)
 		}
 	}
 	if c.name == "format" && (len(c.arguments) == 0 || c.arguments[0].constant == nil ||

@@ -73,6 +73,9 @@ func Translate(dialect syntax.Dialect, text string, statement syntax.Statement, 
 	err := catchError(func() {
 		var fields []field
 		result.SQL, fields = t.lowerStatement(statement, nil)
+		if t.needsRangeCheck && t.isPostgreSQL {
+			result.SQL = ChecksRangesMarker + result.SQL
+		}
 		t.setPrecondition(&result)
 		result.Columns = slices.Grow(result.Columns, len(fields))
 		for index := range fields {
@@ -94,6 +97,7 @@ type translation struct {
 	parameters       []Parameter
 	needsLiterals    bool
 	hasReturningStar bool
+	needsRangeCheck  bool
 	timeZoneUse      string
 	work, depth      int
 	// expansion reserves memory for the work beyond coveredWork.

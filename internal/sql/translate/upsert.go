@@ -1,6 +1,7 @@
 package translate
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -8,43 +9,54 @@ import (
 	"quorate/internal/sql/syntax"
 )
 
+const proposedRowsName = "`quorate proposed rows`"
+
 // requireDistinctKeys makes rowsSQL, the values of columns, fail if two rows have the same conflict target
-// of DO UPDATE. SQLite would update one row twice. It returns rowsSQL if columns do not determine that key.
+// of DO UPDATE. SQLite would update one row twice.
 func (t *translator) requireDistinctKeys(rowsSQL string, columns []*field, upserts []syntax.Upsert, target writeTarget) string {
-	if t.isDefinition || len(upserts) != 1 || upserts[0].Assignments == nil || upserts[0].Target == nil {
+	if t.isDefinition && !t.isPostgreSQL || len(upserts) != 1 || upserts[0].Assignments == nil || upserts[0].Target == nil {
 		return rowsSQL
 	}
-	definition := *t
+	definition, s := *t, &scope{sources: []*source{target.table}}
 	definition.isDefinition = true
 	keys, conditions := []string{"NULL"}, []string{"1"}
-	if where := upserts[0].TargetWhere; where != nil && t.findOmittedField(where, columns, target.table) == nil {
-		conditions[0] = definition.lowerCondition(where, target.scope).enclose()
+	if where := upserts[0].TargetWhere; where != nil {
+		conditions[0] = definition.lowerCondition(where, s).enclose()
 	}
 	for _, term := range upserts[0].Target {
-		if omitted := t.findOmittedField(term.Expression, columns, target.table); omitted == nil {
-			key := definition.lowerIndexKey(term.Expression, target.scope).sql
-			keys, conditions = append(keys, key), append(conditions, "("+key+") IS NOT NULL")
-		} else if !isColumnKey(term.Expression) || !hasLiteralDefault(omitted.definition) {
-			return rowsSQL
+		key := definition.lowerIndexKey(term.Expression, s).sql
+		if name, collation := splitCollation(term.Expression); isColumnKey(name) {
+			if column := target.table.findField(name.Token.Unquote()); column != nil && column.definition != nil {
+				key = s.useReference(reference{target.table, column}, false).sql + formatClause("COLLATE ", quoteToken(cmp.Or(collation, column.definition.Collation)))
+			}
 		}
+		keys, conditions = append(keys, key), append(conditions, "("+key+") IS NOT NULL")
 	}
-	const name = "`quorate proposed rows`"
-	return "WITH " + name + " " + formatFields(columns) + " AS MATERIALIZED (" + rowsSQL + ") SELECT * FROM " + name +
-		" WHERE (SELECT " + function.Prefix + "refuse_duplicate_key(count(*)) FROM " + name + " AS " + target.table.sqlName +
+	table := proposedRowsName
+	if slices.ContainsFunc(s.ungrouped, func(used reference) bool { return !slices.Contains(columns, used.field) }) {
+		table = t.completeProposedRows(columns, target.table)
+	}
+	return "WITH " + proposedRowsName + " " + formatFields(columns) + " AS MATERIALIZED (" + rowsSQL + ") SELECT * FROM " + proposedRowsName +
+		" WHERE (SELECT " + function.Prefix + "refuse_duplicate_key(count(*)) FROM " + table + " AS " + target.table.sqlName +
 		" WHERE " + strings.Join(conditions, " AND ") + " GROUP BY " + strings.Join(keys, ", ") + " HAVING count(*) > 1) IS NULL"
 }
 
-// findOmittedField returns a field of table that e names and that is not in columns, or nil.
-func (t *translator) findOmittedField(e *syntax.Expression, columns []*field, table *source) *field {
-	for _, token := range syntax.Tokenize(e.GetText(t.text)) {
-		if column := table.findField(token.Unquote()); column != nil && !slices.Contains(columns, column) {
-			return column
+// completeProposedRows returns a subquery that adds the defaults and generated columns of table to columns.
+func (t *translator) completeProposedRows(columns []*field, table *source) string {
+	defaults, generated := "", []string(nil)
+	for index := range table.fields {
+		switch column := &table.fields[index]; {
+		case column.definition == nil, slices.Contains(columns, column):
+		case column.definition.Generated != nil:
+			generated = append(generated, column.definition.Generated.GetText(table.text)+" AS "+column.sqlName)
+		default:
+			defaults += ", " + t.lowerStoredDefault(column, table.text).sql + " AS " + column.sqlName
 		}
 	}
-	return nil
-}
-
-// hasLiteralDefault reports whether all rows that omit column get one value that is not NULL.
-func hasLiteralDefault(column *syntax.ColumnDefinition) bool {
-	return column != nil && column.Default != nil && column.Default.Kind == syntax.ExpressionLiteral && !column.Default.Token.Is("NULL")
+	sql := "(SELECT *" + defaults + " FROM " + proposedRowsName + ")"
+	for _, result := range generated { // Each can use the earlier ones.
+		sql = "(SELECT *, " + result + " FROM " + sql + ")"
+		t.addWork(len(sql))
+	}
+	return sql
 }

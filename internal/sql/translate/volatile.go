@@ -14,7 +14,7 @@ var volatileNames = indexByName(map[string]bool{"random randomblob gen_random_uu
 // formatBarrier returns a query of tableSQL that SQLite neither flattens nor pushes a condition into.
 func formatBarrier(tableSQL string, fields []field) string {
 	columns := formatList(fields, func(column field) string { return column.sqlName + " AS " + column.sqlName })
-	return "SELECT " + columns + " FROM " + tableSQL + " LIMIT -1 OFFSET 0"
+	return "SELECT " + columns + " FROM " + tableSQL + " LIMIT 9223372036854775807 OFFSET 0"
 }
 
 // isolateVolatileCalls adds a barrier, if q needs one, to sql, which is q.formatSQL(true).

@@ -85,3 +85,31 @@ SELECT count(*) FROM documents WHERE EXISTS (SELECT 1 FROM json_each(j) WHERE id
 SELECT json_array_length('[1,2]'), json_array_length(NULL), json('{"a":  1}'), jsonb('{"a":1}')
 SELECT json_array_length(j) FROM documents
 refused SELECT json_object('{a,b}', '{1,2}')
+
+-- An upsert affects a row once
+CREATE TABLE stock (code TEXT, n INTEGER, folded TEXT GENERATED ALWAYS AS (lower(code)) STORED UNIQUE, day DATE DEFAULT now(), UNIQUE (n, day))
+INSERT INTO stock (code, n) VALUES ('a', 1), ('A', 2) ON CONFLICT (folded) DO UPDATE SET n = stock.n + excluded.n
+INSERT INTO stock (code, n) VALUES ('b', 5), ('c', 5) ON CONFLICT (n, day) DO UPDATE SET code = excluded.code
+INSERT INTO stock (code, n) VALUES ('d', 6), ('e', 7) ON CONFLICT (folded) DO UPDATE SET n = 0
+CREATE TABLE totals (k INTEGER PRIMARY KEY, n INTEGER); CREATE TABLE events (k INTEGER)
+quorate CREATE TRIGGER tally AFTER INSERT ON events BEGIN INSERT INTO totals SELECT a * new.k, 1 FROM t WHERE true ON CONFLICT (k) DO UPDATE SET n = totals.n + 1; END
+postgres CREATE FUNCTION tally() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO totals SELECT a * new.k, 1 FROM t ON CONFLICT (k) DO UPDATE SET n = totals.n + 1; RETURN NULL; END $$; CREATE TRIGGER tally AFTER INSERT ON events FOR EACH ROW EXECUTE FUNCTION tally()
+INSERT INTO events VALUES (1), (2); SELECT * FROM totals ORDER BY k
+INSERT INTO events VALUES (1), (0)
+
+-- CHAR(n) ignores trailing spaces
+CREATE TABLE ports (code CHAR(5) PRIMARY KEY); INSERT INTO ports VALUES ('ab '), ('KRPUS'), ('é')
+SELECT code || '|', length(code), code = 'ab', code IN ('ab  ', 'x'), code LIKE 'ab', code LIKE '_____', concat(code, '|'), octet_length(code) FROM ports ORDER BY code
+INSERT INTO ports VALUES ('ab')
+INSERT INTO ports VALUES ('x'), ('x ') ON CONFLICT (code) DO UPDATE SET code = 'y'
+SELECT 'a '::char(3) = 'a', 'a'::char(3) = 'a  ', 'a '::char(3) || '|', 'abc'::char, code::text = 'ab ', code = 'ab '::text FROM ports ORDER BY code
+
+-- Other constructs that the dialects read differently
+CREATE TABLE logins ("user" TEXT); INSERT INTO logins VALUES ('x')
+refused SELECT user FROM logins
+invalid SELECT (SELECT sum(t.a) FROM u) FROM t
+SELECT a, lag(a, -2) OVER (ORDER BY a), lead(a, -1) OVER (ORDER BY a), lag(a, NULL, 0) OVER (ORDER BY a) FROM u ORDER BY a
+SELECT concat_ws(',', '', NULL, 'a', ''), replace('a', '', NULL), format('%s|%s', NULL, 1), right('abc', 0), string_agg('', ',') FROM t
+SELECT format('%s %s', 'a')
+SELECT unknown_function(1)
+SELECT -a FROM t ORDER BY 'x' IS NOT NULL, a

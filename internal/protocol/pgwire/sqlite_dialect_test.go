@@ -1,0 +1,41 @@
+package pgwire
+
+import (
+	"math/rand/v2"
+	"reflect"
+	"testing"
+
+	"quorate/internal/harness/require"
+	"quorate/internal/query"
+)
+
+// Translating a query of libSQL or HTTP must not change what its names, joins and sort keys mean in SQLite.
+func TestGeneratedScopesKeepSQLiteMeaning(t *testing.T) {
+	node := newTestNode(t)
+	_, url := startServer(t, node, Options{})
+	client := connectClient(t, url)
+	equalCount, refusedCount := 0, 0
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		g := scopeGenerator{&generator{Rand: rand.New(rand.NewPCG(seed, 0))}}
+		executeSQL(t, client, g.generateSchema())
+		for range scopedStatementsPerSeed / 5 {
+			var collector query.Collector
+			sql := g.generateRead()
+			require.NoError(t, node.leader.Query(t.Context(), &query.Request{Statements: []query.Statement{{SQL: sql}, {SQL: sql, EnforcesTypes: true}}}, &collector))
+			switch expected, actual := collector.Results[0], collector.Results[1]; {
+			case expected.Error != nil:
+			case actual.Error != nil:
+				refusedCount++
+				t.Logf("refused: %v", actual.Error)
+			case reflect.DeepEqual(actual.Rows, expected.Rows):
+				equalCount++
+			default:
+				t.Errorf("seed %d: %s\nrows %v, expected %v", seed, sql, actual.Rows, expected.Rows)
+			}
+		}
+	}
+	t.Logf("%d equal, %d refused only after translation", equalCount, refusedCount)
+	if refusedCount*20 >= equalCount {
+		t.Error("at least a twentieth of the valid statements were refused")
+	}
+}

@@ -1,0 +1,87 @@
+package session
+
+import (
+	"strings"
+
+	"quorate/internal/query"
+	"quorate/internal/sql/sqlite"
+	"quorate/internal/sql/sqlstate"
+	"quorate/internal/sql/translate"
+	"quorate/internal/sql/types"
+)
+
+// rangeCheck implements translate.ChecksRangesMarker.
+type rangeCheck struct {
+	isInstalled bool
+	// typesByTable is nil unless a statement with the marker is running.
+	typesByTable map[string][]types.Type
+	// failure describes the first value that is out of range.
+	failure error
+}
+
+func (c *rangeCheck) observeRow(change *sqlite.RowChange) {
+	if c.typesByTable == nil || change.Operation == sqlite.ActionDelete {
+		return
+	}
+	for index, columnType := range c.typesByTable[change.Table] {
+		if columnType.Kind == types.Any || c.failure != nil {
+			continue
+		}
+		value := change.GetNewValue(index)
+		if !columnType.Kind.IsComparable(value) {
+			continue
+		}
+		if _, err := columnType.FitValue(value); err != nil && !keepsValue(change, index, value) {
+			c.failure = err
+		}
+	}
+}
+
+// keepsValue reports whether the column at index held number before change.
+func keepsValue(change *sqlite.RowChange, index int, number query.Value) bool {
+	if change.Operation != sqlite.ActionUpdate {
+		return false
+	}
+	old := change.GetOldValue(index)
+	return old.Kind() == number.Kind() && string(types.FormatValue(old)) == string(types.FormatValue(number))
+}
+
+// loadRangeTypes bypasses the catalog's cache, which hides the types of untyped tables.
+func (s *Session) loadRangeTypes(writes []tableWrite) (map[string][]types.Type, error) {
+	typesByTable := map[string][]types.Type{}
+	for _, write := range writes {
+		if typesByTable[write.table] != nil {
+			continue
+		}
+		loaded, err := s.catalog.Schema.LoadRelation(write.table)
+		if err != nil {
+			return nil, err
+		}
+		if loaded.Relation != nil {
+			typesByTable[write.table] = loaded.ListRangeTypes()
+		}
+	}
+	return typesByTable, nil
+}
+
+// startRangeCheck precedes each statement, whose text is sql.
+func (s *Session) startRangeCheck(statement *preparedStatement, sql string) (err error) {
+	if statement.rangeTypes == nil && strings.HasPrefix(sql, translate.ChecksRangesMarker) {
+		if !s.ranges.isInstalled {
+			s.AddRowObserver(s.ranges.observeRow)
+			s.ranges.isInstalled = true
+		}
+		statement.rangeTypes, err = s.loadRangeTypes(statement.writes)
+	}
+	s.ranges.typesByTable, s.ranges.failure = statement.rangeTypes, nil
+	return err
+}
+
+// getError returns the error of the statement that has just run, or nil.
+func (c *rangeCheck) getError() error {
+	if c.failure == nil {
+		return nil
+	}
+	message, code := sqlstate.EncodeFunctionError(c.failure)
+	return &query.Error{Class: query.ClassSQL, SQLiteCode: code, Message: message}
+}
