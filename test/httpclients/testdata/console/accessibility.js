@@ -18,6 +18,9 @@ async function checkNarrowScreen(page) {
   await page.setViewportSize({ width: 320, height: 640 });
   assert.ok((await page.locator("#timeline li div", { has: page.locator("code:not(:empty)") }).first().boundingBox()).width > 100);
   assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 320);
+  await page.locator("#members a").last().focus();
+  await page.keyboard.press("Tab");
+  assert.equal(await page.locator("#members").evaluate((body) => body.closest(".scroll").scrollLeft), 0);
 }
 
 // Runs in the page. Returns WCAG's contrast ratio for a badge of each color.

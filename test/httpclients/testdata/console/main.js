@@ -5,13 +5,26 @@ import { createServer } from "node:http";
 import { chromium } from "playwright-core";
 import { ACCESSIBILITY_CHECKS } from "./accessibility.js";
 import { FAULT_CHECKS } from "./faults.js";
-import { CANCELLATION_CHECKS, expectNoteCount, MARKUP, QUERY_BOX_CHECKS } from "./query-box.js";
+import { HEALTH_CHECKS } from "./health.js";
+import { ACTIVITY_CHECKS, expectNoteCount, MARKUP, QUERY_BOX_CHECKS } from "./query-box.js";
 
 const { NODE_URL, CHROMIUM_PATH, ADMIN_PASSWORD } = process.env;
 
 async function signIn(page, password) {
   await page.getByLabel("Password").fill(password);
   await page.getByRole("button", { name: "Sign in" }).click();
+}
+
+async function checkSignIn(page) {
+  let attemptCount = 0;
+  page.on("request", (request) => (attemptCount += "authorization" in request.headers()));
+  await signIn(page, "wrong password");
+  await page.getByText("Sign-in failed").waitFor();
+  await page.waitForTimeout(1000); // Two polling intervals.
+  assert.deepEqual([attemptCount, await page.locator("#dashboard").isVisible(), await page.getByLabel("Password").inputValue()], [1, false, ""]);
+  await signIn(page, ADMIN_PASSWORD);
+  await page.locator("#dashboard").waitFor();
+  assert.deepEqual(await page.evaluate(() => [localStorage.length, sessionStorage.length, document.cookie, location.search]), [0, 0, "", ""]);
 }
 
 async function checkDashboard(page) {
@@ -61,13 +74,9 @@ try {
   page.on("request", (request) => request.url().startsWith(NODE_URL) || problems.push(request.url()));
   page.on("dialog", (dialog) => dialog.accept());
   await page.goto(NODE_URL);
-  if (ADMIN_PASSWORD) {
-    await signIn(page, "wrong password");
-    await page.getByText("Sign-in failed").waitFor();
-    await signIn(page, ADMIN_PASSWORD);
-  }
+  if (ADMIN_PASSWORD) await checkSignIn(page);
   for (const check of [checkDashboard, ...QUERY_BOX_CHECKS, checkLearnerProgress, checkOtherOrigin]) await check(page);
-  for (const check of ADMIN_PASSWORD ? [checkSignOut] : [...CANCELLATION_CHECKS, ...ACCESSIBILITY_CHECKS, ...FAULT_CHECKS]) await check(page);
+  for (const check of ADMIN_PASSWORD ? [checkSignOut] : [...ACTIVITY_CHECKS, ...ACCESSIBILITY_CHECKS, ...HEALTH_CHECKS, ...FAULT_CHECKS]) await check(page);
   assert.deepEqual(problems, []);
   await assert.rejects(page.evaluate((markup) => (document.body.innerHTML = markup), MARKUP), /TrustedHTML/);
 } finally {

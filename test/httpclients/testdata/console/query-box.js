@@ -27,6 +27,7 @@ async function checkResults(page) {
   assert.match((await runQuery(page, "BEGIN; UPDATE notes SET body = ';'; CREATE INDEX bodies ON notes (body); DELETE FROM notes WHERE false; COMMIT")).summary,
     /^0 rows changed; 2 rows changed(; 0 rows changed){3} in/);
   assert.match((await runQuery(page, "DELETE FROM notes; SELECT absent")).summary, /^Statement 2 failed, so nothing was changed/);
+  assert.match((await runQuery(page, "BEGIN; DELETE FROM notes; ROLLBACK;")).summary, /^nothing was run: .*ROLLBACK/);
   await expectNoteCount(page, 2);
   const { cells } = await runQuery(page, `SELECT '${MARKUP.replaceAll("'", "''")}' AS [${MARKUP}], 9007199254740993 AS a, x'cafe' AS b, NULL AS c`);
   assert.deepEqual(cells, [MARKUP, "a", "b", "c", MARKUP, "9007199254740993", "x'cafe'", "NULL"]);
@@ -52,11 +53,11 @@ async function checkWriteRunsOnce(page) {
 
 async function checkCancellation(page) {
   const runningRow = page.locator("#running tr", { hasText: "count(*) FROM n" });
-  for (const [button, expectedSummary] of [[page.locator("#cancel"), /^Canceled$/], [runningRow.getByRole("button"), /cancel/]]) {
+  for (const button of [page.locator("#cancel"), runningRow.getByRole("button")]) {
     await startQuery(page, `${ENDLESS_SERIES} SELECT count(*) FROM n`);
     await runningRow.getByText(/\d s$/).waitFor(); // It has run long enough to be slow.
     await button.click();
-    assert.match((await readResult(page)).summary, expectedSummary);
+    assert.match((await readResult(page)).summary, /^Canceled$/);
     await runningRow.waitFor({ state: "detached" });
   }
   await page.locator("#slow tr", { hasText: "count(*) FROM n" }).nth(1).waitFor();
@@ -66,16 +67,36 @@ async function checkJobCancellation(page) {
   await startQuery(page, `INSERT INTO notes ${ENDLESS_SERIES} SELECT max(i) FROM n`);
   const jobRow = page.locator("#jobs tr", { hasText: "INSERT INTO notes" });
   await jobRow.getByRole("button").click();
-  assert.match((await readResult(page)).summary, /cancel/);
-  await jobRow.waitFor({ state: "detached" });
+  assert.match((await readResult(page)).summary, /cancel/i);
+  await jobRow.locator(".badge", { hasText: "canceled" }).waitFor();
 }
 
 async function checkTableList(page) {
   await runQuery(page, `CREATE TABLE [${MARKUP}] AS SELECT 7 AS a`);
+  await page.locator("#sql").fill("DELETE FROM notes");
   await page.locator("#tables").getByRole("button", { name: MARKUP }).click();
-  await page.keyboard.press("Control+Enter");
+  assert.equal(await page.locator("#sql").inputValue(), "DELETE FROM notes");
   assert.deepEqual((await readResult(page)).cells, ["a", "7"]);
 }
 
+async function checkFailedTableListIsRetried(page) {
+  const note = page.locator("section", { has: page.locator("#tables") }).locator(".note");
+  await page.route("**/db/query?*", (route) => route.abort());
+  await page.locator("#refresh-tables").click();
+  await note.getByText("out of date").waitFor();
+  await page.unrouteAll({ behavior: "wait" });
+  await note.getByText("out of date").waitFor({ state: "detached" });
+  assert.match(await page.locator("#tables-time").textContent(), /^as of /);
+}
+
+async function checkJobOfAnotherClient(page) {
+  await fetch(new URL("/db/execute", page.url()), { method: "POST", body: '["CREATE TABLE elsewhere (a NOT NULL); INSERT INTO elsewhere VALUES (1)"]' });
+  for (const [assignment, outcome] of [["a = a", "done"], ["a = nullif(a, a)", "failed"]]) {
+    await fetch(new URL("/db/execute?batched", page.url()), { method: "POST", body: JSON.stringify([`UPDATE elsewhere SET ${assignment}`]) });
+    await page.locator("#jobs tr", { hasText: assignment }).locator(".badge", { hasText: outcome }).waitFor();
+  }
+  await page.locator("#tables").getByText("elsewhere").waitFor();
+}
+
 export const QUERY_BOX_CHECKS = [checkResults, checkWriteRunsOnce, checkTableList];
-export const CANCELLATION_CHECKS = [checkCancellation, checkJobCancellation];
+export const ACTIVITY_CHECKS = [checkCancellation, checkJobCancellation, checkJobOfAnotherClient, checkFailedTableListIsRetried];
