@@ -34,6 +34,14 @@ type Job struct {
 	RowsAffected int64 `json:"rows_affected,omitempty"`
 }
 
+// EndedJob is the last state of a job, and its outcome.
+type EndedJob struct {
+	Job
+	EndedAt time.Time `json:"ended_at"`
+	// ErrorClass is empty if the job succeeded.
+	ErrorClass string `json:"error_class,omitempty"`
+}
+
 // GetJobID returns the ID that a request with idempotencyKey has if it becomes a job.
 func GetJobID(idempotencyKey string) string {
 	const idBytes = 6

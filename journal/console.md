@@ -31,3 +31,7 @@ A script is one string with one result. Splitting it in JavaScript would have be
 ## Focus
 
 Each refresh replaced the rows, and with them the focus and the selection. A 25-line routine now updates nodes in place by key. A rendering library would have needed a build step or a vendored copy, and most need an exception from the page's Trusted Types policy.
+
+## Outcomes of jobs
+
+A job's row used to disappear, whatever its outcome. Matching it with an entry of the slow log would be a guess, and a batched statement outlives its request. The leader now keeps its last 20 outcomes, with the error's class only, because the role `monitor` must not see values. A job's end also reloads the list of tables. That list is still not polled, and shows its time instead.

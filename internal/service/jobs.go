@@ -10,6 +10,8 @@ import (
 type Jobs interface {
 	// ListJobs returns the jobs, oldest first.
 	ListJobs(ctx context.Context) ([]api.Job, error)
+	// ListEndedJobs returns the latest jobs that ended on the leader, newest first.
+	ListEndedJobs(ctx context.Context) ([]api.EndedJob, error)
 	// CancelJob returns once the job has ended. A job that was about to commit may still do so.
 	CancelJob(ctx context.Context, jobID string) error
 }

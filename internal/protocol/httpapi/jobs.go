@@ -13,6 +13,7 @@ import (
 func buildJobRoutes(jobs service.Jobs) []route {
 	return []route{
 		{http.MethodGet, "/cluster/jobs", api.RoleMonitor, newListHandler(jobs.ListJobs)},
+		{http.MethodGet, "/cluster/jobs/ended", api.RoleMonitor, newListHandler(jobs.ListEndedJobs)},
 		{http.MethodDelete, "/cluster/jobs", api.RoleAdmin, newCancelHandler(jobs.CancelJob)},
 	}
 }

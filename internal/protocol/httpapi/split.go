@@ -1,6 +1,8 @@
 package httpapi
 
 import (
+	"slices"
+
 	"quorate/internal/query"
 	"quorate/internal/sql/syntax"
 )
@@ -22,6 +24,9 @@ func (e *exchange) splitScript() error {
 			} else {
 				sql = "BEGIN; " + sql
 			}
+		} else if verb.Is("ROLLBACK") && !slices.ContainsFunc(syntax.Tokenize(sql), func(token syntax.Token) bool { return token.Is("TO") }) {
+			return query.NewError(query.ClassInvalid,
+				"nothing was run: a script cannot ROLLBACK its transaction; for a dry run, write SAVEPOINT s; ...; ROLLBACK TO s")
 		}
 		statements = append(statements, query.Statement{SQL: sql})
 		if len(statements) > maxStatementCount {

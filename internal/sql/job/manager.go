@@ -39,8 +39,9 @@ type Manager struct {
 	vacuumSlot               chan struct{}
 	startedCount, endedCount atomic.Uint64
 
-	mutex sync.Mutex
-	jobs  []*job // In the order of their start.
+	mutex     sync.Mutex
+	jobs      []*job // In the order of their start.
+	endedJobs []api.EndedJob
 }
 
 // term is a writer.Term with the state that its jobs share.
@@ -90,7 +91,7 @@ func (m *Manager) Execute(ctx context.Context, command *writer.Command) (writer.
 	return m.runJob(scheduling.Detach(ctx), new(*command)) // The copy keeps short commands off the heap.
 }
 
-func (m *Manager) runJob(ctx context.Context, command *writer.Command) (writer.Result, error) {
+func (m *Manager) runJob(ctx context.Context, command *writer.Command) (result writer.Result, err error) {
 	t, err := m.getTerm()
 	if err != nil {
 		return writer.Result{}, err
@@ -117,7 +118,10 @@ func (m *Manager) runJob(ctx context.Context, command *writer.Command) (writer.R
 		kind, run = api.JobSchemaChange, (*job).runSchemaChange
 	}
 	j := m.addJob(ctx, t, newStatus(kind, request))
-	defer m.removeJob(j)
+	defer func() {
+		j.result, j.err = result, err
+		m.removeJob(j)
+	}()
 	select {
 	case slots <- struct{}{}:
 		defer func() { <-slots }()
@@ -143,6 +147,7 @@ func (m *Manager) addJob(ctx context.Context, t *term, status api.Job) *job {
 }
 
 func (m *Manager) removeJob(removed *job) {
+	m.recordEnd(removed)
 	removed.stopFollowingTerm()
 	removed.cancel(nil)
 	m.mutex.Lock()

@@ -1,5 +1,7 @@
-import { fetchText } from "./api.js";
-import { createButton, createCell, createElement, createRow, formatCount, formatSeconds, formatTime, renderRows, updateChildren } from "./dom.js";
+import { fetchDocument, fetchText } from "./api.js";
+import { createBadge, createButton, createCell, createElement, createRow, formatCount, formatSeconds, formatTime, renderRows, updateChildren } from "./dom.js";
+import { refreshPanel } from "./panel.js";
+import { markTablesOutdated } from "./tables.js";
 
 // Returns the note of a panel that shows a report of all members.
 function describeMissingEntries({ omitted, node_errors: nodeErrors = {} }) {
@@ -25,15 +27,28 @@ export function renderSlowQueries(report) {
   return describeMissingEntries(report);
 }
 
-export function renderJobs(jobs) {
-  renderRows("jobs", jobs, (job) => {
-    const bar = Object.assign(createElement("progress", ""), { value: job.progress });
-    const details = [job.kind, job.phase];
-    if (job.rows_affected) details.push(`${formatCount(job.rows_affected)} rows`);
-    if (job.remaining_seconds) details.push(`${formatSeconds(job.remaining_seconds)} left`);
-    return createRow(job.id,
-      job.kind === "cleanup" ? createCell("") : createCancelCell("/cluster/jobs", job),
-      createCell(formatTime(job.started_at), "muted"), createCell(job.sql, "sql"), createElement("td", "", bar, details.join(" · ")));
+function createProgressCell(job) {
+  const details = [job.kind, ...(job.rows_affected ? [`${formatCount(job.rows_affected)} rows`] : [])];
+  if (job.ended_at) {
+    const [outcome, color] = { "": ["done", "green"], canceled: ["canceled", "amber"], outcome_unknown: ["outcome unknown", "amber"] }[job.error_class ?? ""] ?? ["failed", "red"];
+    return createElement("td", "", createBadge(outcome, color), ` after ${formatSeconds((new Date(job.ended_at) - new Date(job.started_at)) / 1000)} · ${details.join(" · ")}`);
+  }
+  details.push(job.phase, ...(job.remaining_seconds ? [`${formatSeconds(job.remaining_seconds)} left`] : []));
+  return createElement("td", "", Object.assign(createElement("progress", ""), { value: job.progress }), details.join(" · "));
+}
+
+let lastJobEnd;
+
+export function refreshJobs() {
+  return refreshPanel("jobs", "/cluster/jobs", async (runningJobs) => {
+    const endedJobs = await fetchDocument("/cluster/jobs/ended");
+    if (endedJobs[0]?.ended_at !== lastJobEnd) markTablesOutdated();
+    lastJobEnd = endedJobs[0]?.ended_at;
+    // A job that ends between the two requests is in both lists.
+    const jobsByKey = new Map([...runningJobs, ...endedJobs].map((job) => [`${job.id} ${job.started_at}`, job]));
+    renderRows("jobs", [...jobsByKey], ([key, job]) => createRow(key,
+      job.kind === "cleanup" || job.ended_at ? createCell("") : createCancelCell("/cluster/jobs", job),
+      createCell(formatTime(job.started_at), "muted"), createCell(job.sql, "sql"), createProgressCell(job)));
   });
 }
 

@@ -6,8 +6,9 @@ const MAX_SAMPLE_INTERVAL_MILLISECONDS = 2500;
 const PLOT = { left: 46, top: 8, bottom: 128 };
 
 const formatRate = (value) => value.toLocaleString("en-US", { notation: "compact", maximumSignificantDigits: 3 });
-// A latency is the upper bound of a histogram bucket.
-const formatLatency = (value) => `≤ ${value.toLocaleString("en-US", { maximumSignificantDigits: 2, roundingMode: "ceil" })}`;
+// A latency is the upper bound of a histogram bucket, except that the last bucket, from 19 s, has no bound.
+const isOffScale = (latency) => latency > 29_000;
+const formatLatency = (value) => isOffScale(latency) ? "> 19,000" : `≤ ${value.toLocaleString("en-US", { maximumSignificantDigits: 2, roundingMode: "ceil" })}`;
 
 // getValue returns null if the sample has no value. A second without requests has no latency.
 const CHARTS = [
@@ -28,6 +29,8 @@ let samples = [];
 
 export const getLastSampleTime = () => samples.at(-1)?.unix_ms ?? 0;
 
+const listVisibleSamples = () => samples.filter((sample) => sample.unix_ms >= getLastSampleTime() - getElement("period").value * 1000);
+
 export function addSamples(newSamples) {
   if (newSamples.length === 0) return;
   samples = [...samples.filter((sample) => newSamples.at(-1).unix_ms - sample.unix_ms <= RETENTION_MILLISECONDS), ...newSamples];
@@ -38,6 +41,8 @@ export function renderCharts() {
   const latest = samples.at(-1);
   if (!latest) return;
   updateChildren(getElement("traffic-source"), `requests per second on ${formatQuantity(latest.node_count, "node")}`);
+  const hasOffScalePoint = listVisibleSamples().some((sample) => isOffScale(sample.reads.p99_ms) || isOffScale(sample.writes.p99_ms));
+  updateChildren(getElement("latency-scale"), hasOffScalePoint ? "points at 29 s are off the scale" : "");
   for (const { id, formatValue, seriesList } of CHARTS) {
     const legend = seriesList.map(({ label, className, getValue }) =>
       createElement("span", className, label, createElement("b", "", getValue(latest) === null ? "–" : formatValue(getValue(latest)))));
@@ -73,7 +78,7 @@ function createPlot(seriesList, width) {
   const [period] = getElement("period").selectedOptions;
   const periodMilliseconds = period.value * 1000;
   const startTime = getLastSampleTime() - periodMilliseconds;
-  const visibleSamples = samples.filter((sample) => sample.unix_ms >= startTime);
+  const visibleSamples = listVisibleSamples();
   const maximum = computeAxisMaximum(seriesList.flatMap((series) => visibleSamples.map(series.getValue)));
   const right = width - 2;
   const getX = (time) => PLOT.left + ((time - startTime) / periodMilliseconds) * (right - PLOT.left);

@@ -1,12 +1,12 @@
-import { handleCancelClick, renderJobs, renderRunningQueries, renderSlowQueries } from "./activity.js";
+import { handleCancelClick, refreshJobs, renderRunningQueries, renderSlowQueries } from "./activity.js";
 import { fetchDocument, hasCredentials, setCredentials } from "./api.js";
 import { addSamples, getLastSampleTime, renderCharts } from "./charts.js";
 import { formatTime, getElement, updateChildren } from "./dom.js";
 import { assessHealth, renderSummary } from "./health.js";
-import { renderMembers } from "./members.js";
+import { handleMembersBlur, renderMembers } from "./members.js";
 import { refreshPanel } from "./panel.js";
-import { cancelQuery, runQuery } from "./query.js";
-import { handleTableClick, refreshTables } from "./tables.js";
+import { cancelQuery, handleTableClick, runQuery } from "./query.js";
+import { markTablesOutdated, refreshOutdatedTables } from "./tables.js";
 import { setLeaderChanges, setMembershipEvents } from "./timeline.js";
 
 const STALE_AFTER_MILLISECONDS = 1750;
@@ -28,19 +28,21 @@ function showAlert(message, color) {
   updateChildren(getElement("alert"), message);
 }
 
-function markPageStale(nodeID, answerTime) {
+// The last diagnosis stays, because on a slow link the page is stale in every round.
+function markPageStale(status, answerTime) {
   document.body.classList.add("stale");
-  showAlert(`${nodeID} has not answered since ${formatTime(answerTime)}, so this page is out of date. Open another member's address.`, "red");
+  const warning = `${status.node_id} has not answered since ${formatTime(answerTime)}, so this page is out of date. Open another member's address.`;
+  showAlert(`${assessHealth(status).message} ${warning}`.trim(), "red");
 }
 
 function handleStatus(status) {
   status.members ??= [];
-  if (dashboard.hidden) refreshTables();
+  if (dashboard.hidden) markTablesOutdated();
   dashboard.hidden = false;
   getElement("sign-out").hidden = !hasCredentials();
   document.body.classList.remove("stale");
   clearTimeout(staleTimer);
-  staleTimer = setTimeout(markPageStale, STALE_AFTER_MILLISECONDS, status.node_id, Date.now());
+  staleTimer = setTimeout(markPageStale, STALE_AFTER_MILLISECONDS, status, Date.now());
   const { message, color } = assessHealth(status);
   showAlert(message, color);
   renderSummary(status);
@@ -74,7 +76,7 @@ signInForm.addEventListener("submit", (event) => {
 getElement("sign-out").addEventListener("click", () => location.reload()); // It discards the credentials and all results.
 getElement("query").addEventListener("submit", (event) => {
   event.preventDefault();
-  runQuery();
+  runQuery(getElement("sql").value);
 });
 // A short write ends between the clicks of a double click, or before a held key repeats.
 getElement("run").addEventListener("click", (event) => event.detail > 1 && event.preventDefault());
@@ -83,8 +85,9 @@ getElement("sql").addEventListener("keydown", (event) => {
   if (event.key === "Enter" && (event.ctrlKey || event.metaKey) && !event.repeat) getElement("run").click();
 });
 getElement("cancel").addEventListener("click", cancelQuery);
-getElement("refresh-tables").addEventListener("click", refreshTables);
+getElement("refresh-tables").addEventListener("click", markTablesOutdated);
 getElement("tables").addEventListener("click", handleTableClick);
+getElement("members").addEventListener("focusout", handleMembersBlur);
 getElement("period").addEventListener("change", renderCharts);
 dashboard.addEventListener("click", handleCancelClick);
 addEventListener("resize", renderCharts);
@@ -99,5 +102,6 @@ repeatWhile(isDashboardShown, 1000, async () => {
   await refreshPanel("running", "/cluster/queries", renderRunningQueries);
   await refreshPanel("slow", "/cluster/queries/slow", renderSlowQueries);
 });
-repeatWhile(isDashboardShown, 1000, () => refreshPanel("jobs", "/cluster/jobs", renderJobs));
+repeatWhile(isDashboardShown, 1000, refreshJobs);
+repeatWhile(isDashboardShown, 100, refreshOutdatedTables);
 repeatWhile(isDashboardShown, 3000, () => refreshPanel("timeline", "/cluster/history", setMembershipEvents));

@@ -1,5 +1,5 @@
 import { createBadge, createCell, createElement, createIncarnation, createRow, formatBytes, formatCount, getElement, updateChildren } from "./dom.js";
-import { isServing } from "./health.js";
+import { isServing, isStarting } from "./health.js";
 
 export function renderMembers(status) {
   updateChildren(getElement("members"), ...status.members.map((member) => createMemberRow(member, status)));
@@ -23,6 +23,7 @@ function createMemberRow(member, status) {
 }
 
 function createStateCell({ reachable, role, catch_up: catchUp }, status) {
+  if (isStarting(status)) return createCell("connecting", "muted");
   if (!reachable) return createCell("unreachable", "red");
   if (!isServing(status)) return createCell("no quorum", "amber");
   if (!catchUp) return createCell(role === "voter" ? "replicating" : "catching up", "muted");
@@ -31,4 +32,9 @@ function createStateCell({ reachable, role, catch_up: catchUp }, status) {
   const rate = catchUp.phase === "snapshot" ? formatBytes(catchUp.rate_per_second) : `${formatCount(catchUp.rate_per_second)} entries`;
   const timeLeft = catchUp.seconds_left < 0 ? "not gaining" : `${formatCount(catchUp.seconds_left)} s left`;
   return createElement("td", "", bar, `${catchUp.phase} · ${rate}/s · ${timeLeft}`);
+}
+
+// On a narrow screen, focusing a link scrolls the node IDs out of view.
+export function handleMembersBlur({ currentTarget, relatedTarget }) {
+  if (!currentTarget.contains(relatedTarget)) currentTarget.closest(".scroll").scrollLeft = 0;
 }

@@ -1,6 +1,6 @@
 import { fetchText } from "./api.js";
 import { createElement, formatCount, formatQuantity, getElement } from "./dom.js";
-import { refreshTables } from "./tables.js";
+import { markTablesOutdated } from "./tables.js";
 
 const MAX_ROW_COUNT = 1000;
 const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.e+-]*/g;
@@ -11,6 +11,8 @@ const parseWithoutRounding = (text) =>
 
 // A script without these keywords only reads. A match may also be a name or part of a string.
 const WRITE_KEYWORD = /\b(insert|update|delete|replace|create|drop|alter|pragma|vacuum|analyze|reindex)\b/i;
+// The class "canceled" also covers timeouts, whose messages matter.
+const CANCELLATION = /(context|was) canceled$/;
 
 // runningQuery is the AbortController of the request in flight, or null.
 let runningQuery = null;
@@ -26,27 +28,34 @@ function setRunningQuery(controller) {
   getElement("cancel").hidden = controller === null;
 }
 
-export async function runQuery() {
+// Shows the first rows of a table, and leaves the text in the query box.
+export function handleTableClick({ target: { dataset: { tableName } } }) {
+  if (tableName === undefined) return;
+  getElement("query").scrollIntoView({ block: "nearest" });
+  runQuery(`SELECT * FROM "${tableName.replaceAll('"', '""')}" LIMIT 100`, `Table ${tableName}: `);
+}
+
+export async function runQuery(sql, summaryPrefix = "") {
   if (runningQuery) return;
   setRunningQuery(new AbortController());
   getElement("query-result").replaceChildren();
   showSummary("muted", "Running…");
-  const sql = getElement("sql").value;
-  const mayWrite = WRITE_KEYWORD.test(sql);
+  const mayWrite = summaryPrefix === "" && WRITE_KEYWORD.test(sql);
   const isRetry = unconfirmedWrite?.sql === sql;
   const key = isRetry ? unconfirmedWrite.key : crypto.getRandomValues(new Uint32Array(4)).join("-");
-  unconfirmedWrite = null;
+  if (mayWrite) unconfirmedWrite = null;
   try {
-    await sendScript(sql, key);
-    if (mayWrite) refreshTables();
+    await sendScript(sql, key, summaryPrefix);
+    if (mayWrite) markTablesOutdated();
   } catch ({ message, errorClass = "outcome_unknown" }) {
     if (mayWrite && (errorClass === "outcome_unknown" || (isRetry && errorClass !== "sql"))) unconfirmedWrite = { sql, key };
-    showSummary("red", unconfirmedWrite ? `${message}. The write may have committed.` : message);
+    const reason = errorClass !== "sql" && CANCELLATION.test(message) ? "Canceled" : message;
+    showSummary("red", unconfirmedWrite ? `${reason}. The write may have committed.` : reason);
   }
   setRunningQuery(null);
 }
 
-async function sendScript(sql, key) {
+async function sendScript(sql, key, summaryPrefix) {
   const startTime = performance.now();
   const options = { method: "POST", body: JSON.stringify([sql]), headers: { "Idempotency-Key": key }, signal: runningQuery.signal };
   const { results } = parseWithoutRounding(await fetchText("/db/request?exact&split", options));
@@ -55,7 +64,7 @@ async function sendScript(sql, key) {
     const prefix = results.length > 1 && failure.class !== "outcome_unknown" ? `Statement ${results.length} failed, so nothing was changed: ` : "";
     throw Object.assign(new Error(prefix + failure.message), { errorClass: failure.class });
   }
-  showSummary("muted", `${results.map(describeResult).join("; ")} in ${formatCount(performance.now() - startTime)} ms`);
+  showSummary("muted", `${summaryPrefix}${results.map(describeResult).join("; ")} in ${formatCount(performance.now() - startTime)} ms`);
   getElement("query-result").replaceChildren(...results.filter((result) => result.columns).map(createResultTable));
 }
 

@@ -50,4 +50,14 @@ async function checkStalePageKeepsDiagnosis(original) {
   await page.close();
 }
 
-export const HEALTH_CHECKS = [checkFullDisks, checkStartingNode, checkStalePageKeepsDiagnosis];
+async function checkOffScaleLatency(page) {
+  await page.route("**/status/history?*", async (route) => {
+    const history = await (await route.fetch()).json();
+    for (const sample of history.samples) sample.reads.p99_ms = 0.02 * 1.5 ** 35; // The last bound of the node's histogram.
+    await route.fulfill({ json: history });
+  });
+  await page.getByText("off the scale").waitFor();
+  await page.unrouteAll({ behavior: "wait" });
+}
+
+export const HEALTH_CHECKS = [checkOffScaleLatency, checkFullDisks, checkStartingNode, checkStalePageKeepsDiagnosis];
