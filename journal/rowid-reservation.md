@@ -27,7 +27,7 @@ SQLite does not check a generated rowid. In the prototype, an explicit insert of
 
 ## The sequence
 
-- It is not replicated. The rowid of a committed row is in the table, and a transaction cannot commit in a later term.
+- It is not replicated. The rowid of a committed row is in the table, and a transaction cannot commit in a later term. Release 0.4.0 added replicated ceilings (`transaction-resumption.md`).
 - A transaction on an old version must skip the rowids that the writer has generated since. A permanent maximum would do, but a table that was emptied or recreated would never start from 1 again, which test suites expect. The writer's value therefore names the version that it follows, and later versions ignore it.
 - A discarded group of writes runs again and may generate other rowids. The prototype reported the first ones; the writer now replaces the results.
 - The log of a statement holds ranges, so an uncontended `INSERT ... SELECT` of any size needs one element.

@@ -12,69 +12,82 @@ import (
 	"quorate/internal/sql/transaction"
 )
 
-// localTransaction is an interactive transaction on the leader of term.
+// Begin implements service.Database.
+func (r *router) Begin(ctx context.Context, options service.TransactionOptions) (service.Transaction, error) {
+	ctx = scheduling.Detach(ctx)
+	if r.origin == nil {
+		options.IsResumable, options.ResumedLog = len(r.node.config.Join) > 0 && r.node.UsesRelease040(), ""
+	}
+	opened, err := r.openTransaction(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	if r.origin != nil && options.IsResumable { // The origin resumes it.
+		return opened, nil
+	}
+	return newResumingTransaction(r, options, opened), nil
+}
+
+// openTransaction begins a transaction on the leader, or a read-only one wherever a read would run.
+func (r *router) openTransaction(ctx context.Context, options service.TransactionOptions) (opened service.ResumableTransaction, err error) {
+	n, route := r.node, r.route
+	if options.ReadOnly {
+		route = r.retryAttempt
+	}
+	err = route(ctx, func(state *replicator.State, leader *forward.Client) (bool, error) {
+		isLocal, err := n.chooseReadNode(ctx, leader, !options.ReadOnly)
+		if isLocal {
+			localOptions := options
+			if options.ReadOnly && r.origin == nil { // It never needs a leader again.
+				localOptions.IsResumable = false
+			}
+			opened, err = n.beginLocally(ctx, state.Term, localOptions)
+		} else if err == nil {
+			opened, err = leader.BeginResumable(ctx, options)
+		}
+		return true, err
+	})
+	return opened, err
+}
+
+// localTransaction is an interactive transaction on this node, which led term unless it is read-only.
 type localTransaction struct {
 	*transaction.Transaction
 	node *Node
 	term raft.Term
 }
 
-// Begin implements service.Database.
-func (r *router) Begin(ctx context.Context, options service.TransactionOptions) (opened service.Transaction, err error) {
-	ctx = scheduling.Detach(ctx)
-	err = r.route(ctx, func(state *replicator.State, leader *forward.Client) (_ bool, err error) {
-		if leader != nil {
-			if opened, err = leader.Begin(ctx, options); err == nil {
-				opened = &forwardedTransaction{Transaction: opened, router: r}
-			}
-			return true, err
-		}
-		if err := r.node.confirmLeadership(ctx, state); err != nil {
-			return true, err
-		}
-		local, err := r.node.machine.Transactions.Begin(ctx, options)
-		if err != nil {
-			return true, r.node.classifyReadError(err)
-		}
-		if err := r.node.checkTerm(state.Term); err != nil {
-			local.Rollback()
-			return true, err
-		}
-		opened = &localTransaction{Transaction: local, node: r.node, term: state.Term}
-		return true, nil
-	})
-	if err == nil && r.origin == nil {
-		opened = requotingTransaction{opened}
+// beginLocally follows confirmRead.
+func (n *Node) beginLocally(ctx context.Context, term raft.Term, options service.TransactionOptions) (service.ResumableTransaction, error) {
+	local, err := n.machine.Transactions.Begin(ctx, options)
+	if err != nil {
+		return nil, n.classifyReadError(err)
 	}
-	return opened, err
+	if err := n.checkTerm(term); err != nil && !options.ReadOnly {
+		local.Suspend()
+		return nil, err
+	}
+	return &localTransaction{Transaction: local, node: n, term: term}, nil
+}
+
+// suspendAfterTerm makes later calls fail as not executed. A transaction that has only read keeps its version.
+func (t *localTransaction) suspendAfterTerm() {
+	if t.node.checkTerm(t.term) != nil && (t.HasWritten() || t.GetLockContext() != nil) {
+		t.Suspend()
+	}
 }
 
 func (t *localTransaction) Run(ctx context.Context, statement *query.Statement, results query.ResultWriter) error {
-	if err := t.node.checkTerm(t.term); err != nil {
-		return t.abortIfUnavailable(err)
-	}
+	t.suspendAfterTerm()
 	tracked := &trackedResults{ResultWriter: results}
 	err := t.Transaction.Run(ctx, statement, tracked)
 	if tracked.hasWriterFailed {
 		return err
 	}
-	return t.abortIfUnavailable(t.node.classifyReadError(err))
+	return t.node.classifyReadError(err)
 }
 
 func (t *localTransaction) Commit(ctx context.Context, idempotencyKey string) error {
-	// Another leader may have generated the rowids that the transaction reserved.
-	if err := t.node.checkTerm(t.term); err != nil && t.HasWritten() {
-		return t.abortIfUnavailable(err)
-	}
-	return t.abortIfUnavailable(t.Transaction.Commit(ctx, idempotencyKey))
-}
-
-// abortIfUnavailable reports a lost leadership as a conflict: only the client can run the
-// transaction again.
-func (t *localTransaction) abortIfUnavailable(err error) error {
-	if err == nil || query.GetClass(err) != query.ClassUnavailable {
-		return err
-	}
-	t.Rollback()
-	return query.NewError(query.ClassConflict, "the transaction was rolled back; run it again (%v)", err)
+	t.suspendAfterTerm()
+	return t.Transaction.Commit(ctx, idempotencyKey)
 }

@@ -37,6 +37,10 @@ type TransactionOptions struct {
 	BlockingTimeout time.Duration
 	// SchemaVersion applies to Begin and to the commit. See query.Request.
 	SchemaVersion uint64
+	// IsResumable asks the leader for a ResumableTransaction. It continues the one that exported ResumedLog, if
+	// that is set. Only nodes set these two.
+	IsResumable bool
+	ResumedLog  string
 }
 
 // Transaction is an open interactive transaction. It is not safe for concurrent use.

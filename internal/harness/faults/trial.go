@@ -33,6 +33,7 @@ type trial struct {
 	epochs       epochQueue
 	ledger       history.Ledger
 	entryChecker history.EntryChecker
+	receipts     receiptHistory
 	isStopping   atomic.Bool
 }
 
@@ -102,11 +103,17 @@ func (t *trial) runPhases(ctx context.Context, fail func(error)) error {
 	for index := range entryClientCount {
 		startTask(&workers, func(ctx context.Context) error { return t.generateEntries(ctx, t.options.ClientCount+index) })
 	}
+	for clientID := range receiptClientCount {
+		startTask(&workers, func(ctx context.Context) error { return t.generateReceipts(ctx, clientID) })
+	}
 	startTask(&workers, t.rewritePadding)
 	startTask(&checkers, t.sampleViews)
 	startTask(&checkers, t.countFollowerReads)
 	startTask(&checkers, t.checkEpochs)
-	if err := newInjector(t).runRounds(ctx); err != nil {
+	rounds := newInjector(t)
+	if err := rounds.runRounds(ctx); err != nil {
+		fail(err)
+	} else if err := rounds.checkOpenTransactionsSurvive(ctx); err != nil {
 		fail(err)
 	}
 	t.isStopping.Store(true)
@@ -117,7 +124,7 @@ func (t *trial) runPhases(ctx context.Context, fail func(error)) error {
 	t.epochs.sealEpoch(ctx)
 	close(t.epochs.sealed)
 	checkers.Wait()
-	return t.checkFinalBalances(ctx)
+	return errors.Join(t.checkReceipts(ctx), t.checkFinalBalances(ctx))
 }
 
 func (t *trial) startCluster(ctx context.Context) error {
@@ -125,7 +132,7 @@ func (t *trial) startCluster(ctx context.Context) error {
 		return err
 	}
 	return t.retryAdministration(ctx, func(ctx context.Context, nodeClient *client.Client) error {
-		_, err := runHTTPTransaction(ctx, nodeClient, "schema", slices.Concat(buildSchema(t.options.ClientCount), buildWideRows(), buildEntrySchema()))
+		_, err := runHTTPTransaction(ctx, nodeClient, "schema", slices.Concat(buildSchema(t.options.ClientCount), buildWideRows(), buildEntrySchema(), buildReceiptSchema()))
 		return err
 	})
 }

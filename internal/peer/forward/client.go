@@ -19,8 +19,8 @@ type DialFunc func(ctx context.Context) (net.Conn, error)
 // Client is the service.Database of one remote leader. It dials on demand and never repeats a request.
 //
 // When a connection fails, a write, commit or Call that may have been sent fails with
-// query.ClassOutcomeUnknown. Any other call of an open transaction fails with query.ClassConflict,
-// and the rest with query.ClassUnavailable. A read may have delivered rows by then.
+// query.ClassOutcomeUnknown. Any other call fails with query.ClassUnavailable, and its transaction is
+// suspended. A read may have delivered rows by then.
 type Client struct {
 	dial   DialFunc
 	ctx    context.Context
@@ -119,18 +119,27 @@ func (c *Client) Describe(ctx context.Context, sql string) (*query.Description, 
 
 // Begin implements service.Database. The transaction ends with the connection that it began on.
 func (c *Client) Begin(ctx context.Context, options service.TransactionOptions) (service.Transaction, error) {
+	return c.BeginResumable(ctx, options)
+}
+
+// BeginResumable is Begin with the result's full interface.
+func (c *Client) BeginResumable(ctx context.Context, options service.TransactionOptions) (service.ResumableTransaction, error) {
 	call := newCall(&c.callPool, frameBegin)
 	defer call.release()
 	call.buffer = codec.AppendBool(codec.AppendBool(call.buffer, options.ReadOnly), options.ReportsLastInsertID)
 	call.buffer = codec.AppendUint(codec.AppendInt(call.buffer, int64(options.BlockingTimeout)), options.SchemaVersion)
+	if options.IsResumable {
+		call.buffer = codec.AppendString(call.buffer, options.ResumedLog)
+	}
 	err := c.roundTrip(ctx, call, nil)
-	transaction := &remoteTransaction{callPool: &c.callPool, options: &c.options, connection: call.connection, transactionID: call.callID}
+	transaction := &remoteTransaction{client: c, connection: call.connection, transactionID: call.callID}
 	if call.isPending() {
 		transaction.Rollback()
 	}
 	if err != nil {
 		return nil, err
 	}
+	transaction.log.addEntry(nil, call.buffer)
 	return transaction, nil
 }
 

@@ -68,9 +68,9 @@ func TestCallsInFlightFailWithExactClasses(t *testing.T) {
 
 				expectClass(t, "read", <-read, query.ClassUnavailable)
 				expectClass(t, "sent write", <-write, query.ClassOutcomeUnknown)
-				expectClass(t, "statement", <-statement, query.ClassConflict)
+				expectClass(t, "statement", <-statement, query.ClassUnavailable)
 				expectClass(t, "sent commit", <-commit, query.ClassOutcomeUnknown)
-				expectClass(t, "unsent commit", idle.Commit(ctx, ""), query.ClassConflict)
+				expectClass(t, "unsent commit", idle.Commit(ctx, ""), query.ClassUnavailable)
 				expectCount(t, "rollbackCount", &f.database.rollbackCount, 2)
 				expectCount(t, "runningCount", &f.database.runningCount, 0)
 				if err := executeSQL(ctx, f, "echo"); name == "closed" {

@@ -2,7 +2,6 @@ package forward
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"quorate/internal/platform/codec"
@@ -14,15 +13,17 @@ const cancelTimeout = 2 * time.Second
 
 // remoteTransaction is the client's handle of a transaction on the leader.
 type remoteTransaction struct {
-	callPool      *sync.Pool
-	options       *optionSupport
+	client        *Client
 	connection    *connection
 	transactionID uint64
 	hasEnded      bool
+	log           logCopy
+	// statement is the encoding of the running statement.
+	statement []byte
 }
 
 func (t *remoteTransaction) newCall(kind frameKind) *call {
-	call := newCall(t.callPool, kind)
+	call := newCall(&t.client.callPool, kind)
 	call.buffer = codec.AppendUint(call.buffer, t.transactionID)
 	return call
 }
@@ -35,7 +36,8 @@ func (t *remoteTransaction) roundTrip(ctx context.Context, call *call, results q
 		return query.NewError(query.ClassConflict, "transaction has already ended")
 	}
 	err := call.roundTrip(ctx, t.connection, results)
-	if !call.isPending() || call.kind == frameCommit {
+	isConnectionLost := query.GetClass(err) == query.ClassUnavailable && !call.hasDeliveryFailed
+	if isConnectionLost || !call.isPending() || call.kind == frameCommit {
 		return err
 	}
 	call.sendCancel()
@@ -56,10 +58,19 @@ func (t *remoteTransaction) roundTrip(ctx context.Context, call *call, results q
 func (t *remoteTransaction) Run(ctx context.Context, statement *query.Statement, results query.ResultWriter) (err error) {
 	call := t.newCall(frameTransactionRun)
 	defer call.release()
-	if call.buffer, err = t.options.appendStatement(ctx, call.buffer, statement); err != nil {
+	start := len(call.buffer)
+	if call.buffer, err = t.client.options.appendStatement(ctx, call.buffer, statement); err != nil {
 		return err
 	}
-	return t.roundTrip(ctx, call, results)
+	if !t.log.isResumable() {
+		return t.roundTrip(ctx, call, results)
+	}
+	t.statement = append(t.statement, call.buffer[start:]...)
+	if err = t.roundTrip(ctx, call, results); call.isAnswered {
+		t.log.addEntry(t.statement, call.buffer)
+	}
+	t.statement = recycleBuffer(t.statement, ioBufferBytes)
+	return err
 }
 
 func (t *remoteTransaction) Describe(ctx context.Context, sql string) (*query.Description, error) {
@@ -72,21 +83,37 @@ func (t *remoteTransaction) Describe(ctx context.Context, sql string) (*query.De
 	return call.decodeDescription()
 }
 
+// Commit keeps the log until Rollback or Suspend.
 func (t *remoteTransaction) Commit(ctx context.Context, idempotencyKey string) error {
 	call := t.newCall(frameCommit)
 	defer call.release()
 	call.buffer = append(call.buffer, idempotencyKey...)
 	err := t.roundTrip(ctx, call, nil)
 	if err != nil {
-		t.Rollback() // The commit may not have reached the transaction.
+		t.sendRollback(t.log.isResumable()) // The commit may not have reached the transaction.
 	}
 	t.hasEnded = true
 	return err
 }
 
 func (t *remoteTransaction) Rollback() {
-	if !t.hasEnded {
-		t.hasEnded = true
-		t.connection.writer.sendControlFrame(frameHeader{frameRollback, t.transactionID}, nil)
+	t.sendRollback(false)
+	t.log.discardEntries()
+}
+
+func (t *remoteTransaction) Suspend() {
+	t.sendRollback(t.log.isResumable())
+	t.log.discardEntries()
+}
+
+func (t *remoteTransaction) sendRollback(suspends bool) {
+	if t.hasEnded {
+		return
 	}
+	var payload []byte
+	if suspends {
+		payload = codec.AppendBool(nil, true)
+	}
+	t.hasEnded = true
+	t.connection.writer.sendControlFrame(frameHeader{frameRollback, t.transactionID}, payload)
 }

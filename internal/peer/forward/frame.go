@@ -38,11 +38,11 @@ const (
 	frameExecute                                  // Request.
 	frameDescribe                                 // SQL.
 	frameCall                                     // Method, JSON.
-	frameBegin                                    // Read-only flag, conflict count.
+	frameBegin                                    // Options; for a resumable transaction also the resumed log.
 	frameTransactionRun                           // Transaction ID, statement.
 	frameTransactionDescribe                      // Transaction ID, SQL.
 	frameCommit                                   // Transaction ID, idempotency key.
-	frameRollback                                 // Empty, unanswered. The call ID is the transaction ID.
+	frameRollback                                 // Empty, or true to suspend; unanswered. The call ID is the transaction ID.
 	frameCancel                                   // Empty, unanswered.
 	frameCredit                                   // Number of consumed bytes, unanswered.
 	frameRecords                                  // Result records.
@@ -64,8 +64,6 @@ func (k frameKind) classifyFailure(mayHaveArrived, isCanceled bool) query.Class 
 		return query.ClassOutcomeUnknown
 	case isCanceled:
 		return query.ClassCanceled
-	case k.needsTransaction():
-		return query.ClassConflict
 	default:
 		return query.ClassUnavailable
 	}

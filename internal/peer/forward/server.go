@@ -74,7 +74,7 @@ func (s *server) stopWorkers() {
 		close(idle.wake)
 	}
 	for transactionID := range s.transactions {
-		s.abandonTransactionLocked(transactionID)
+		s.abandonTransactionLocked(transactionID, true)
 	}
 }
 
@@ -103,7 +103,7 @@ func (s *server) handleControlFrame(header frameHeader, payload []byte) error {
 	active := s.activeWorkers[header.callID]
 	switch header.kind {
 	case frameRollback:
-		s.abandonTransactionLocked(header.callID)
+		s.abandonTransactionLocked(header.callID, reader.Len() > 0 && reader.ReadBool())
 	case frameCancel:
 		if active != nil {
 			active.cancel()

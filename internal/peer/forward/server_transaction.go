@@ -11,8 +11,10 @@ type servedTransaction struct {
 	transactionID uint64
 	// open is nil before Begin succeeds and after Commit. While isBusy, it belongs to the worker.
 	open service.Transaction
+	// logged is open if the client keeps a copy of its log, and otherwise nil.
+	logged service.LoggedTransaction
 	// server.mutex guards the flags. isAbandoned defers a rollback until the worker has finished.
-	isBusy, isAbandoned bool
+	isBusy, isAbandoned, mayResume bool
 }
 
 // acquireTransactionLocked returns the transaction that a call begins or names, or nil if it has none.
@@ -41,19 +43,24 @@ func (s *server) releaseTransactionLocked(transaction *servedTransaction) {
 	if transaction.open == nil {
 		delete(s.transactions, transaction.transactionID)
 	} else if transaction.isAbandoned {
-		s.abandonTransactionLocked(transaction.transactionID)
+		s.abandonTransactionLocked(transaction.transactionID, transaction.mayResume)
 	}
 }
 
-// abandonTransactionLocked rolls back a transaction as soon as no worker uses it.
-func (s *server) abandonTransactionLocked(transactionID uint64) {
+// abandonTransactionLocked rolls back or suspends a transaction as soon as no worker uses it.
+func (s *server) abandonTransactionLocked(transactionID uint64, mayResume bool) {
 	transaction := s.transactions[transactionID]
 	if transaction == nil {
 		return
 	}
-	transaction.isAbandoned = true
-	if !transaction.isBusy {
-		delete(s.transactions, transactionID)
+	transaction.isAbandoned, transaction.mayResume = true, mayResume
+	if transaction.isBusy {
+		return
+	}
+	delete(s.transactions, transactionID)
+	if mayResume && transaction.logged != nil {
+		s.goroutines.Go(transaction.logged.Suspend)
+	} else {
 		s.goroutines.Go(transaction.open.Rollback)
 	}
 }

@@ -136,14 +136,21 @@ func (w *worker) beginTransaction() error {
 		ReadOnly: reader.ReadBool(), ReportsLastInsertID: reader.ReadBool(),
 		BlockingTimeout: time.Duration(reader.ReadInt()), SchemaVersion: reader.ReadUint(),
 	}
+	if options.IsResumable = reader.Len() > 0; options.IsResumable {
+		options.ResumedLog = reader.ReadString()
+	}
 	if err := reader.Finish(); err != nil {
 		return newDecodingError(err)
 	}
 	transaction, err := w.server.database.Begin(w.ctx, options)
-	if err == nil {
-		w.transaction.open = transaction
+	if err != nil {
+		return err
 	}
-	return err
+	w.transaction.open = transaction
+	if logged, isLogged := transaction.(service.LoggedTransaction); isLogged && options.IsResumable {
+		w.transaction.logged, w.returnValue = logged, appendLog(w.returnValue, logged)
+	}
+	return nil
 }
 
 func (w *worker) runStatement() error {
@@ -153,7 +160,11 @@ func (w *worker) runStatement() error {
 	if err := reader.Finish(); err != nil {
 		return newDecodingError(err)
 	}
-	return w.transaction.open.Run(w.ctx, &statement, &w.results)
+	err := w.transaction.open.Run(w.ctx, &statement, &w.results)
+	if logged := w.transaction.logged; logged != nil {
+		w.returnValue = appendLogEntry(w.returnValue, logged)
+	}
+	return err
 }
 
 func (w *worker) runHandler() error {

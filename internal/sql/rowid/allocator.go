@@ -18,6 +18,9 @@ type Allocator struct {
 
 	mutex     sync.Mutex
 	sequences map[string]*sequence
+	// inherited reserves the rowids up to ceilings, in each table from its first use on.
+	ceilings  map[TableID]int64
+	inherited *Reservation
 }
 
 // NewAllocator returns an Allocator without reservations. getPublishedSequence returns the sequence of the
@@ -35,6 +38,7 @@ func (a *Allocator) getSequenceLocked(table string) *sequence {
 	}
 	created := &sequence{table: strings.Clone(table)}
 	a.sequences[created.table] = created
+	a.inheritCeilingLocked(created)
 	return created
 }
 

@@ -67,6 +67,18 @@ func (r *Reservation) RecordExplicitRowid(table string, rowid int64) {
 	}
 }
 
+// MaxLoggedRowids yields the greatest rowid of each table in the next result of TakeLog.
+func (r *Reservation) MaxLoggedRowids(yield func(TableID, int64) bool) {
+	for _, logged := range r.log {
+		if !yield(GetTableID(logged.table), logged.ranges[len(logged.ranges)-1].last) {
+			return
+		}
+	}
+}
+
+// IsEmpty reports whether r holds no rowid.
+func (r *Reservation) IsEmpty() bool { return len(r.sequences) == 0 }
+
 // TakeLog returns the rowids that were reserved since its last call.
 func (r *Reservation) TakeLog() Log {
 	log := r.log

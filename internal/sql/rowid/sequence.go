@@ -5,6 +5,9 @@ import "math"
 // maxExplicitRangeCount bounds sequence.explicit. Beyond it the set also covers rowids that were not used.
 const maxExplicitRangeCount = 256
 
+// unknownRowid is sequence.maxInserted until SQLite has generated a rowid in the term.
+const unknownRowid = math.MinInt64
+
 // WriteID identifies a write in all its runs.
 type WriteID [16]byte
 
@@ -14,6 +17,8 @@ type sequence struct {
 	// maxReserved is the greatest rowid that was reserved since reservationCount was last 0.
 	maxReserved      int64
 	reservationCount int
+	// maxInherited is the greatest rowid that is reserved for the transactions of earlier terms.
+	maxInherited int64
 	// maxInserted is the greatest generated rowid that the table can hold, while reservationCount is positive.
 	maxInserted int64
 	// maxRevoked is the greatest reserved rowid that a write which the allocator did not see may have used.
@@ -37,7 +42,7 @@ func (s *sequence) addReservation(versionSequence uint64, candidate int64) {
 		// The rowids from candidate on were rolled back or may be reused, so an emptied table starts from 1.
 		s.maxWritten, s.explicit = max(s.maxWritten, min(s.explicit.getMaxRowid(), candidate-1)), nil
 	}
-	if s.reservationCount == 0 {
+	if s.reservationCount == 0 || s.maxInserted == unknownRowid {
 		s.maxInserted = candidate - 1
 		if versionSequence <= s.writtenAfterSequence {
 			s.maxInserted = max(s.maxInserted, s.maxWritten)
@@ -71,10 +76,10 @@ func (s *sequence) chooseForWrite(writeID WriteID, candidate, logged int64) int6
 // another row may have had that key, which AUTOINCREMENT forbids. candidate is SQLite's choice.
 func (s *sequence) acceptReservedRowid(writeID WriteID, rowid, candidate int64) bool {
 	// A rename, a restore or an edit of sqlite_sequence advances the table without an insert.
-	if candidate-1 > max(s.maxInserted, s.explicit.getMaxRowid()) {
+	if s.maxInserted != unknownRowid && candidate-1 > max(s.maxInserted, s.explicit.getMaxRowid()) {
 		s.maxRevoked = s.maxReserved
 	}
-	if rowid <= s.maxRevoked || s.explicit.containsRowid(rowid) {
+	if rowid <= s.maxRevoked || rowid > s.maxReserved || s.explicit.containsRowid(rowid) {
 		return false
 	}
 	if s.repeaterID != writeID {

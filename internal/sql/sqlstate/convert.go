@@ -71,6 +71,9 @@ func ConvertError(err error) *Error {
 		}
 		return &Error{Code: classifySQLiteError(queryError), Message: err.Error()}
 	}
+	if query.IsKeyReuse(err) {
+		return &Error{Code: IdempotencyKeyUsed, Message: err.Error() + ", or by an earlier run of this transaction with other results; this one changed nothing"}
+	}
 	return &Error{Code: cmp.Or(codesByClass[query.GetClass(err)], OutcomeUnknown), Message: err.Error()}
 }
 

@@ -17,6 +17,8 @@ const (
 	InsufficientResources Code = "53000"
 	// OutcomeUnknown means that the transaction may or may not commit.
 	OutcomeUnknown Code = "40003"
+	// IdempotencyKeyUsed means that another write has taken effect under the key. PostgreSQL has no such code.
+	IdempotencyKeyUsed Code = "23Q01"
 	// CommittedWithoutResults means that the transaction committed and that its results could not
 	// be encoded. Every error code of PostgreSQL permits a rollback, so this one is our own.
 	CommittedWithoutResults Code = "QC000"

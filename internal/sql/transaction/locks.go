@@ -10,6 +10,7 @@ import (
 	"quorate/internal/sql/rowid"
 	"quorate/internal/sql/rowlock"
 	"quorate/internal/sql/session"
+	"quorate/internal/sql/writer"
 )
 
 // maxQueryUseCount bounds the queries that one transaction reports to the lockPredictor, and the rows of each.
@@ -30,6 +31,12 @@ type claims struct {
 	// isMoveOptional says that the last errOutdated was for an advisory lock.
 	isMoveOptional bool
 
+	// term is nil unless the transaction began as resumable.
+	term              *term
+	hasExclusiveLocks bool
+	// restoresRowids is set while a resumed transaction reserves its rowids again, and hasLostRowid if that failed.
+	restoresRowids, hasLostRowid bool
+
 	rowids  *rowid.Reservation
 	owner   rowlock.Owner
 	queries []trackedQuery
@@ -38,6 +45,22 @@ type claims struct {
 type trackedQuery struct {
 	queryUse
 	keys []rowlock.Key
+}
+
+// chooseRowid implements session.Config.ChooseRowid.
+func (c *claims) chooseRowid(table string, candidate, logged int64) int64 {
+	if c.restoresRowids && logged != 0 && !c.rowids.RestoreRowid(table, candidate, logged) {
+		c.hasLostRowid = true
+	}
+	return c.rowids.ChooseForTransaction(table, candidate, logged)
+}
+
+// protectRowids returns once the rowids of the running statement would stay reserved under another leader.
+func (c *claims) protectRowids() error {
+	if c.term == nil {
+		return nil
+	}
+	return c.term.protectRowids(c.ctx, c.rowids)
 }
 
 func (c *claims) findQuery(fingerprint uint64) int {
@@ -69,6 +92,13 @@ func (c *claims) LockRows(request session.LockRequest) error {
 			return nil
 		}
 	}
+	if c.term != nil && c.term.hasEnded() {
+		if request.Mode == rowlock.ModeAdvisory {
+			return nil
+		}
+		return writer.ErrStopped
+	}
+	c.hasExclusiveLocks = c.hasExclusiveLocks || request.Mode != rowlock.ModeAdvisory
 	ctx := scheduling.Detach(c.ctx)
 	grant, err := m.database.LockRows(ctx, &c.owner, request.Keys, request.Mode)
 	tracked.hasWaited = tracked.hasWaited || grant.HasWaited
@@ -78,6 +108,9 @@ func (c *claims) LockRows(request session.LockRequest) error {
 	}
 	if m.database.Store.Sequence() <= grant.OutdatedSequence {
 		if err := m.writer.WaitForPublication(ctx); err != nil {
+			if ctx.Err() == nil && query.GetClass(err) != query.ClassOverloaded {
+				return writer.ErrStopped
+			}
 			return query.NewError(query.ClassConflict, "the transaction was rolled back while it waited for a change to a locked row: %v", err)
 		}
 	}

@@ -7,11 +7,13 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"quorate/internal/query"
 	"quorate/internal/sql/database"
 	"quorate/internal/sql/job"
+	"quorate/internal/sql/rowid"
 	"quorate/internal/sql/session"
 	"quorate/internal/sql/writer"
 )
@@ -39,13 +41,15 @@ type Manager struct {
 	jobs      *job.Manager
 	options   Options
 	predictor lockPredictor
+	term      atomic.Pointer[term]
 	// openPermits is a semaphore that bounds the connections that are being opened.
 	openPermits chan struct{}
 	// releasedConnections is unbuffered. It serves the transactions that wait for openPermits.
 	releasedConnections chan *pooledConnection
 
 	mutex           sync.Mutex
-	open            map[*Transaction]struct{}
+	open            map[rowid.WriteID]*Transaction
+	suspended       map[rowid.WriteID]*suspendedRowids
 	idleConnections []*pooledConnection // The longest idle comes first.
 	isTrimScheduled bool
 }
@@ -62,10 +66,18 @@ type pooledConnection struct {
 func NewManager(source *database.Database, destination *writer.Writer, jobs *job.Manager, options Options) *Manager {
 	options.MaxCount = cmp.Or(options.MaxCount, 2048)
 	options.IdleTimeout = cmp.Or(options.IdleTimeout, time.Minute)
-	return &Manager{
-		database: source, writer: destination, jobs: jobs, options: options, open: map[*Transaction]struct{}{},
+	m := &Manager{
+		database: source, writer: destination, jobs: jobs, options: options,
+		open: map[rowid.WriteID]*Transaction{}, suspended: map[rowid.WriteID]*suspendedRowids{},
 		openPermits: make(chan struct{}, max(runtime.GOMAXPROCS(0)/4, 1)), releasedConnections: make(chan *pooledConnection),
 	}
+	m.writer.SetTermObserver(m.startTerm)
+	return m
+}
+
+// NewIdleError returns the failure of a transaction that has exceeded Options.IdleTimeout.
+func (m *Manager) NewIdleError() error {
+	return query.NewError(query.ClassConflict, "the transaction was rolled back after being idle for %v", m.options.IdleTimeout)
 }
 
 // add registers t and gives it an idle connection, if there is one.
@@ -78,7 +90,10 @@ func (m *Manager) add(t *Transaction) error {
 	if len(m.open) >= m.options.MaxCount {
 		return query.NewError(query.ClassOverloaded, "too many open transactions, the limit is %d", m.options.MaxCount)
 	}
-	m.open[t] = struct{}{}
+	if m.open[t.id] != nil { // Two attempts to resume it have overlapped.
+		return errSuspended
+	}
+	m.open[t.id] = t
 	t.connection = m.popIdleConnectionLocked()
 	return nil
 }
@@ -118,7 +133,7 @@ func (m *Manager) newConnection() *pooledConnection {
 	connection.ReloadsSchema = true
 	connection.Config.RecordsChangedRows = true
 	connection.Config.ChooseRowid = func(table string, candidate, logged int64) int64 {
-		return connection.claims.rowids.ChooseForTransaction(table, candidate, logged)
+		return connection.claims.chooseRowid(table, candidate, logged)
 	}
 	return connection
 }
@@ -129,7 +144,7 @@ func (m *Manager) remove(t *Transaction) {
 	t.connection, connection.claims, connection.idleSince = nil, nil, time.Now()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	delete(m.open, t)
+	delete(m.open, t.id)
 	if m.database.IsClosed() {
 		connection.Close()
 		return
@@ -167,7 +182,7 @@ func (m *Manager) trimIdleConnections() {
 // Close ends every transaction. The database must already be closed.
 func (m *Manager) Close() {
 	m.mutex.Lock()
-	open, idleConnections := slices.Collect(maps.Keys(m.open)), m.idleConnections
+	open, idleConnections := slices.Collect(maps.Values(m.open)), m.idleConnections
 	m.idleConnections = nil
 	m.mutex.Unlock()
 	for _, t := range open {

@@ -14,6 +14,22 @@ import (
 // loggedStatementBytes estimates the memory of a logged statement besides its encoding.
 const loggedStatementBytes = 128
 
+// protectedResults withholds the rows of a statement until the keys that it has generated are protected.
+// A write with RETURNING makes all its changes before its first row.
+type protectedResults struct {
+	query.ResultWriter
+	claims      *claims
+	isProtected bool
+}
+
+func (p *protectedResults) BeginRows(columns []query.Column) error {
+	if err := p.claims.protectRowids(); err != nil {
+		return err
+	}
+	p.isProtected = true
+	return p.ResultWriter.BeginRows(columns)
+}
+
 // Run runs one statement. The transaction survives an ordinary failure of the statement, and the
 // cancellation of a read. It ends at a conflict, if a write is interrupted, or if SQLite rolls back.
 func (t *Transaction) Run(ctx context.Context, statement *query.Statement, results query.ResultWriter) error {
@@ -38,16 +54,22 @@ func (t *Transaction) Run(ctx context.Context, statement *query.Statement, resul
 func (t *Transaction) runLocked(statement *query.Statement, results query.ResultWriter) (query.Outcome, error) {
 	connection, environment := t.connection.Session, t.log.Environment
 	environment.UnixMilliseconds, environment.Ordinal = time.Now().UnixMilli(), len(t.log.Observations)
-	if t.options.ReadOnly { // Nothing is logged, so the ordinal does not advance.
+	isLogged := !t.options.ReadOnly || t.options.IsResumable
+	if !isLogged { // Nothing is logged, so the ordinal does not advance.
 		environment = session.NewEnvironment(time.Now())
 	}
 	if !statement.EnforcesTypes { // SQLite's dialect has the time of the statement, and PostgreSQL's that of the transaction.
 		environment.UnixMilliseconds = t.log.Environment.UnixMilliseconds
 	}
 	connection.SetLimits(t.connection.GetLimits())
-	t.connection.digester.StartStatement(results, 0)
+	t.results = protectedResults{ResultWriter: results, claims: &t.claims}
+	t.connection.digester.StartStatement(&t.results, 0)
 	outcome, err := connection.Run(statement, &environment, &t.connection.digester)
 	t.schemaVersion = 0
+	t.recordWritesLocked()
+	if err == nil && !t.results.isProtected && !connection.WasInterrupted() {
+		err = t.claims.protectRowids()
+	}
 
 	if !t.options.ReportsLastInsertID {
 		outcome.LastInsertID = 0
@@ -58,12 +80,14 @@ func (t *Transaction) runLocked(statement *query.Statement, results query.Result
 	switch {
 	case errors.Is(err, errOutdated):
 		return outcome, err
-	case err != nil && query.GetClass(err) == query.ClassConflict:
+	case err != nil && (query.GetClass(err) == query.ClassConflict || query.GetClass(err) == query.ClassUnavailable):
 		return outcome, t.endLocked(err)
+	case outcome.Error != nil && outcome.Error.Class == query.ClassUnavailable:
+		return outcome, t.endLocked(outcome.Error)
 	case connection.IsBroken() || !connection.InTransaction() || isAbandoned && hasEffects:
 		_ = t.endLocked(query.NewError(query.ClassInvalid, "the transaction was rolled back when a statement failed"))
 		return outcome, err
-	case t.options.ReadOnly || isAbandoned && t.connection.digester.RowCount() == 0:
+	case !isLogged || isAbandoned && t.connection.digester.RowCount() == 0:
 		return outcome, err
 	case isAbandoned:
 		observed.RowLimit = t.connection.digester.RowCount()
@@ -80,6 +104,23 @@ func (t *Transaction) runLocked(statement *query.Statement, results query.Result
 func (t *Transaction) appendToLog(statement *query.Statement, observed writer.Observation) error {
 	encoded := query.AppendStatement(make([]byte, 0, statement.EstimateBytes()), statement)
 	size := int64(len(encoded)) + observed.Rowids.EstimateBytes() + loggedStatementBytes
+	if t.options.ReadOnly && t.logBytes+size > maxReadOnlyLogBytes {
+		t.discardLogLocked()
+		return nil
+	}
+	if err := t.reserveLogBytes(size); err != nil {
+		return err
+	}
+	t.hasLoggedLastRun = true
+	var logged query.Statement
+	reader := codec.NewReader(encoded)
+	query.ReadStatement(&reader, &logged)
+	t.log.Request.Statements = append(t.log.Request.Statements, logged)
+	t.log.Observations = append(t.log.Observations, observed)
+	return nil
+}
+
+func (t *Transaction) reserveLogBytes(size int64) error {
 	if t.logBytes+size > query.MaxRequestBytes {
 		return query.NewError(query.ClassLimit, "the statements of the transaction exceed the limit of %d bytes", query.MaxRequestBytes)
 	}
@@ -87,10 +128,5 @@ func (t *Transaction) appendToLog(statement *query.Statement, observed writer.Ob
 		return query.NewError(query.ClassOverloaded, "open transactions have exhausted their shared memory")
 	}
 	t.logBytes += size
-	var logged query.Statement
-	reader := codec.NewReader(encoded)
-	query.ReadStatement(&reader, &logged)
-	t.log.Request.Statements = append(t.log.Request.Statements, logged)
-	t.log.Observations = append(t.log.Observations, observed)
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 
 	"quorate/internal/query"
 	"quorate/internal/service"
+	"quorate/internal/sql/rowid"
 	"quorate/internal/sql/session"
 	"quorate/internal/sql/writer"
 )
@@ -21,9 +22,12 @@ var errTransactionEnded = query.NewError(query.ClassInvalid, "the transaction ha
 // is the one that the client saw. Only Rollback may be called concurrently with another method.
 type Transaction struct {
 	manager *Manager
-	options service.TransactionOptions
+	// id is the same in each resumption.
+	id rowid.WriteID
 
 	mutex sync.Mutex
+	// options.IsResumable is cleared when the log is discarded.
+	options service.TransactionOptions
 	// endReason is what the methods return once the transaction has ended. Until then it is nil.
 	endReason  error
 	connection *pooledConnection
@@ -32,7 +36,9 @@ type Transaction struct {
 	claims claims
 	log    writer.Command
 	// logBytes estimates the size of log. It is reserved in Database.SessionMemory.
-	logBytes int64
+	logBytes                     int64
+	hasWritten, hasLoggedLastRun bool
+	results                      protectedResults
 	// schemaVersion, if not 0, identifies a schema that the transaction may have changed.
 	schemaVersion uint64
 }
@@ -44,32 +50,51 @@ func (m *Manager) Begin(ctx context.Context, options service.TransactionOptions)
 	t.log.Request = query.Request{Atomic: true, BlockingTimeout: options.BlockingTimeout, SchemaVersion: options.SchemaVersion}
 	t.log.Request.Statements = make([]query.Statement, 0, typicalStatementCount)
 	t.log.Observations = make([]writer.Observation, 0, typicalStatementCount)
+	if options.IsResumable {
+		if t.claims.term = m.term.Load(); t.claims.term.hasEnded() {
+			return nil, writer.ErrStopped
+		}
+	}
+	if t.options.ResumedLog = ""; options.ResumedLog != "" {
+		if err := t.importLog(options.ResumedLog); err != nil {
+			return nil, err
+		}
+	}
+	t.id = t.log.Environment.Seed
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if err := m.add(t); err != nil {
+		t.claims.rowids.Release()
 		return nil, err
 	}
-	if t.connection == nil {
-		connection, isNew := m.waitForConnection()
-		if isNew {
-			defer m.releaseOpenPermit()
-		}
-		t.connection = connection
+	t.idleTimer = time.AfterFunc(m.options.IdleTimeout, func() { t.abort(m.NewIdleError()) })
+	err := t.connectLocked()
+	if err == nil && options.ResumedLog != "" {
+		err = t.resumeLocked(len(options.ResumedLog))
 	}
-	t.connection.claims = &t.claims
-	timeout := m.options.IdleTimeout
-	t.idleTimer = time.AfterFunc(timeout, func() {
-		t.abort(query.NewError(query.ClassConflict, "the transaction was rolled back after being idle for %v", timeout))
-	})
-	if err := t.attachLocked(m.database.Store.Acquire()); err != nil {
+	if err != nil {
 		return nil, t.endLocked(err)
 	}
 	return t, nil
 }
 
+// connectLocked gives t a connection to the latest version, also if it fails.
+func (t *Transaction) connectLocked() error {
+	if t.connection == nil {
+		connection, isNew := t.manager.waitForConnection()
+		if isNew {
+			defer t.manager.releaseOpenPermit()
+		}
+		t.connection = connection
+	}
+	t.connection.claims = &t.claims
+	return t.attachLatestLocked(nil)
+}
+
 // lockForCall starts a method. After success the caller must call unlockAfterCall.
 func (t *Transaction) lockForCall(ctx context.Context) error {
 	t.mutex.Lock()
+	t.hasLoggedLastRun = false
 	if reason := t.endReason; reason != nil {
 		t.mutex.Unlock()
 		return reason
@@ -90,10 +115,13 @@ func (t *Transaction) unlockAfterCall() {
 func (t *Transaction) endLocked(reason error) error {
 	t.closeLocked(reason)
 	t.claims.release(reason)
+	if query.GetClass(reason) != query.ClassUnavailable {
+		t.discardLogLocked()
+	}
 	return reason
 }
 
-// closeLocked is endLocked, except that it keeps t.claims.
+// closeLocked is endLocked, except that it keeps t.claims and the log.
 func (t *Transaction) closeLocked(reason error) {
 	t.endReason = reason
 	t.idleTimer.Stop()
@@ -104,7 +132,11 @@ func (t *Transaction) closeLocked(reason error) {
 	t.connection.Detach()
 	t.manager.remove(t)
 	t.manager.database.SessionMemory.Release(t.logBytes)
-	t.log = writer.Command{}
+	t.logBytes = 0
+}
+
+func (t *Transaction) discardLogLocked() {
+	t.options.IsResumable, t.log.Request.Statements, t.log.Observations = false, nil, nil
 }
 
 func (t *Transaction) abort(reason error) {
@@ -147,15 +179,15 @@ func (t *Transaction) describeLocked(sql string) ([]query.Column, session.Traits
 	return columns, traits, err
 }
 
-// HasWritten reports whether the transaction is open and may have changed the database.
+// HasWritten reports whether the transaction may have changed the database.
 func (t *Transaction) HasWritten() bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.endReason == nil && t.hasWrittenLocked()
+	return t.hasWritten
 }
 
-func (t *Transaction) hasWrittenLocked() bool {
-	return t.connection.Session.TransactionTraits()&session.TraitWrites != 0
+func (t *Transaction) recordWritesLocked() {
+	t.hasWritten = t.connection.Session.TransactionTraits()&session.TraitWrites != 0
 }
 
 // Commit ends the transaction. If it may have written, Commit waits until the writer has repeated it
@@ -164,7 +196,7 @@ func (t *Transaction) Commit(ctx context.Context, idempotencyKey string) error {
 	if err := t.lockForCall(ctx); err != nil {
 		return err
 	}
-	if !t.hasWrittenLocked() {
+	if !t.hasWritten {
 		_ = t.endLocked(errTransactionEnded)
 		t.unlockAfterCall()
 		return nil

@@ -2,11 +2,13 @@ package transaction
 
 import (
 	"quorate/internal/query"
+	"quorate/internal/sql/session"
 	"quorate/internal/storage/pagestore"
 )
 
-// attachLocked takes over the pin of version, and repeats the logged statements on it.
-func (t *Transaction) attachLocked(version *pagestore.Version) error {
+// attachLocked takes over the pin of version, and repeats the logged statements on it. They lock
+// their rows again unless replayLocker is nil.
+func (t *Transaction) attachLocked(version *pagestore.Version, replayLocker session.RowLocker) error {
 	connection := t.connection
 	connection.Detach()
 	if err := connection.Attach(version); err != nil {
@@ -17,11 +19,12 @@ func (t *Transaction) attachLocked(version *pagestore.Version) error {
 	}
 	t.claims.versionSequence = version.Sequence()
 	t.claims.rowids.SetVersion(version.Sequence())
-	connection.Session.ReadOnly, connection.Session.Locker = t.options.ReadOnly, nil
+	connection.Session.ReadOnly, connection.Session.Locker = t.options.ReadOnly, replayLocker
 	connection.Session.SetLimits(connection.GetLimits())
 	if err := t.connection.digester.ReplayTransaction(connection.Session, &t.log); err != nil {
 		return err
 	}
+	t.recordWritesLocked()
 	t.claims.rowids.TakeLog() // These rowids belong to no logged statement.
 	if !t.options.ReadOnly {
 		connection.Session.Locker = &t.claims
@@ -29,21 +32,29 @@ func (t *Transaction) attachLocked(version *pagestore.Version) error {
 	return nil
 }
 
+func (t *Transaction) attachLatestLocked(replayLocker session.RowLocker) error {
+	version, err := t.manager.database.AcquireLatest()
+	if err != nil {
+		return err
+	}
+	return t.attachLocked(version, replayLocker)
+}
+
 // moveToLatestVersionLocked follows errOutdated. It fails if a result that the client has seen is
 // different there, unless the transaction can still commit on its old version because it has only read.
 func (t *Transaction) moveToLatestVersionLocked() error {
-	canStay := t.claims.isMoveOptional && !t.hasWrittenLocked()
+	canStay := t.claims.isMoveOptional && !t.hasWritten
 	latestVersion, err := t.manager.database.AcquireLatest()
 	if err != nil {
 		return err
 	}
 	oldVersion := t.connection.Version()
 	oldVersion.Retain()
-	err = t.attachLocked(latestVersion)
+	err = t.attachLocked(latestVersion, nil)
 	if err == nil || !canStay || query.GetClass(err) != query.ClassConflict {
 		oldVersion.Release()
 		return err
 	}
 	t.claims.keepsVersion = true
-	return t.attachLocked(oldVersion)
+	return t.attachLocked(oldVersion, nil)
 }

@@ -15,7 +15,7 @@ func (k KeyReuseError) Error() string { return k.Unwrap().Error() }
 
 // Unwrap returns the error for the client.
 func (k KeyReuseError) Unwrap() error {
-	return query.NewError(query.ClassInvalid, "idempotency key %q was already used by a different request", k.Key)
+	return query.NewKeyReuseError(k.Key)
 }
 
 // answerWithoutRunning handles a repeated write, and one for another schema. Such an answer depends on

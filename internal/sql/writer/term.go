@@ -41,8 +41,14 @@ func (e *executor) startTerm() *Term {
 		e.term.Staging = (&Head{e}).ClaimStaging()
 	}
 	e.term.Context, e.term.end = context.WithCancelCause(context.Background())
+	if e.observeTerm != nil {
+		e.observeTerm(e.term)
+	}
 	return e.term
 }
+
+// SetTermObserver must precede Start. observe receives each Term before its first write, and must not wait for a step.
+func (w *Writer) SetTermObserver(observe func(*Term)) { w.observeTerm = observe }
 
 // StepReport describes a step that has committed.
 type StepReport struct {

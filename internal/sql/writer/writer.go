@@ -62,11 +62,12 @@ func (o *Options) GetKeyLayout() idempotency.Layout {
 // Writer accepts writes from any goroutine. One goroutine at a time may call LoadKeys, Start, Stop and
 // Close. From Start to Stop, the Writer is the only user of the store's pagestore.Writer.
 type Writer struct {
-	database *database.Database
-	options  Options
-	keys     *idempotency.Table
-	queue    writeQueue
-	onDrop   func(head *Head, schemaRowids []int64) error
+	database    *database.Database
+	options     Options
+	keys        *idempotency.Table
+	queue       writeQueue
+	onDrop      func(head *Head, schemaRowids []int64) error
+	observeTerm func(*Term)
 	// committedIndex is the log index of the last finished batch, or of the version at Start.
 	committedIndex atomic.Uint64
 	longWrite      atomic.Pointer[string]

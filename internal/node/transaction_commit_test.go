@@ -9,30 +9,33 @@ import (
 	"quorate/internal/service"
 )
 
-// commitInterceptor passes each commit to intercept, and reports an unknown outcome.
+// commitInterceptor passes the first commit of each transaction to intercept, and reports an unknown outcome.
 type commitInterceptor struct {
 	service.Database
 	intercept func(commit func() error)
 }
 
 type interceptedTransaction struct {
-	service.Transaction
+	service.LoggedTransaction
 	intercept func(commit func() error)
 }
 
 func (c commitInterceptor) Begin(ctx context.Context, options service.TransactionOptions) (service.Transaction, error) {
 	opened, err := c.Database.Begin(ctx, options)
-	return interceptedTransaction{Transaction: opened, intercept: c.intercept}, err
+	if err != nil || options.ResumedLog != "" {
+		return opened, err
+	}
+	return interceptedTransaction{LoggedTransaction: opened.(service.LoggedTransaction), intercept: c.intercept}, nil
 }
 
 func (t interceptedTransaction) Commit(ctx context.Context, idempotencyKey string) error {
-	t.intercept(func() error { return t.Transaction.Commit(context.WithoutCancel(ctx), idempotencyKey) })
+	t.intercept(func() error { return t.LoggedTransaction.Commit(context.WithoutCancel(ctx), idempotencyKey) })
 	return errLostResponse
 }
 
 // commitInsertion inserts an item in a transaction whose commit on leader goes through intercept.
 func (n *testNode) commitInsertion(leader *testNode, idempotencyKey string, intercept func(commit func() error)) error {
-	n.interceptForwarding(leader, commitInterceptor{Database: leader, intercept: intercept})
+	n.interceptForwarding(leader, commitInterceptor{Database: &router{node: leader.Node, origin: n.self}, intercept: intercept})
 	opened, err := n.Begin(n.t.Context(), service.TransactionOptions{})
 	require.NoError(n.t, err)
 	require.NoError(n.t, opened.Run(n.t.Context(), &query.Statement{SQL: "INSERT INTO items DEFAULT VALUES"}, &query.Collector{}))
@@ -40,7 +43,7 @@ func (n *testNode) commitInsertion(leader *testNode, idempotencyKey string, inte
 }
 
 func TestUnconfirmedCommitThatTookEffectSucceedsUnderTheNextLeader(t *testing.T) {
-	leader, followers := startCluster(t).waitUntilReady()
+	leader, followers := startUpgradedCluster(t)
 	transferError := make(chan error, 1)
 	require.NoError(t, followers[0].commitInsertion(leader, "", func(commit func() error) {
 		if err := commit(); err != nil {
@@ -52,19 +55,22 @@ func TestUnconfirmedCommitThatTookEffectSucceedsUnderTheNextLeader(t *testing.T)
 	followers[0].expectItemCount(1)
 }
 
-func TestUnconfirmedCommitThatIsDelayedIsAConflictAndNeverTakesEffect(t *testing.T) {
-	leader, followers := startCluster(t).waitUntilReady()
-	delayedCommit := make(chan func() error, 1)
-	requireClass(t, followers[0].commitInsertion(leader, "", func(commit func() error) { delayedCommit <- commit }), query.ClassConflict)
-	requireClass(t, (<-delayedCommit)(), query.ClassInvalid)
-	leader.expectItemCount(0)
+func TestUnconfirmedCommitThatIsDelayedIsRepeatedAndTakesEffectOnce(t *testing.T) {
+	leader, followers := startUpgradedCluster(t)
+	for index, idempotencyKey := range []string{"", "invoice-7"} {
+		delayedCommit := make(chan func() error, 1)
+		require.NoError(t, followers[0].commitInsertion(leader, idempotencyKey, func(commit func() error) { delayedCommit <- commit }))
+		requireClass(t, (<-delayedCommit)(), query.ClassUnavailable)
+		leader.expectItemCount(int64(index + 1))
+	}
 }
 
-func TestUnconfirmedCommitUnderAClientKeyDoesNotUseUpTheKey(t *testing.T) {
-	leader, followers := startCluster(t).waitUntilReady()
-	delayedCommit := make(chan func() error, 1)
-	err := followers[0].commitInsertion(leader, "invoice-7", func(commit func() error) { delayedCommit <- commit })
-	requireClass(t, err, query.ClassOutcomeUnknown)
-	require.NoError(t, (<-delayedCommit)())
+func TestUnconfirmedCommitUnderAClientKeyIsFound(t *testing.T) {
+	leader, followers := startUpgradedCluster(t)
+	require.NoError(t, followers[0].commitInsertion(leader, "invoice-7", func(commit func() error) {
+		if err := commit(); err != nil {
+			t.Errorf("commit on the leader: %v", err)
+		}
+	}))
 	leader.expectItemCount(1)
 }

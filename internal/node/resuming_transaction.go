@@ -1,0 +1,207 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"quorate/internal/peer/forward"
+	"quorate/internal/platform/timeutil"
+	"quorate/internal/query"
+	"quorate/internal/service"
+	"quorate/internal/sql/database"
+)
+
+// maxResumptionCount bounds the resumptions during one call.
+const maxResumptionCount = 8
+
+var errTransactionEnded = query.NewError(query.ClassInvalid, "the transaction has ended")
+
+// resumingTransaction is the transaction of a client of this node. When the leader or the connection to it is
+// lost, it opens another from the log of the first, which succeeds only if every result is unchanged.
+type resumingTransaction struct {
+	router *router
+	// cancelRelocking ends a resumption that no call has asked for.
+	cancelRelocking atomic.Pointer[context.CancelFunc]
+
+	// mutex is held during each call and each resumption.
+	mutex sync.Mutex
+	// current is nil after the end, and while options.ResumedLog holds the transaction.
+	current   service.ResumableTransaction
+	options   service.TransactionOptions
+	endReason error
+	// hasWritten describes options.ResumedLog.
+	hasWritten bool
+	// lastCallTime is on the monotonic clock.
+	lastCallTime  time.Duration
+	stopLockWatch func() bool
+	results       resumedResults
+}
+
+func newResumingTransaction(r *router, options service.TransactionOptions, opened service.ResumableTransaction) *resumingTransaction {
+	return &resumingTransaction{router: r, options: options, current: opened, lastCallTime: timeutil.ReadMonotonicClock()}
+}
+
+func isUnavailable(err error) bool {
+	return err != nil && query.GetClass(err) == query.ClassUnavailable
+}
+
+func (t *resumingTransaction) Run(ctx context.Context, statement *query.Statement, results query.ResultWriter) error {
+	t.lockForCall(ctx)
+	defer t.unlockAfterCall()
+	t.results.startStatement(results)
+	err := t.retryCallLocked(ctx, func() error {
+		_, isLocal := t.current.(*localTransaction)
+		t.results.startAttempt(!isLocal)
+		return t.results.finishAttempt(t.current.Run(ctx, statement, &t.results))
+	})
+	if t.results.hasUnloggedRows() && t.endReason == nil {
+		return t.abortLocked(err)
+	}
+	return err
+}
+
+func (t *resumingTransaction) Describe(ctx context.Context, sql string) (description *query.Description, err error) {
+	t.lockForCall(ctx)
+	defer t.unlockAfterCall()
+	err = t.retryCallLocked(ctx, func() (err error) {
+		description, err = t.current.Describe(ctx, sql)
+		return err
+	})
+	return description, err
+}
+
+func (t *resumingTransaction) Rollback() {
+	t.interruptRelocking()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.endLocked(errTransactionEnded)
+}
+
+func (t *resumingTransaction) lockForCall(ctx context.Context) {
+	if !t.mutex.TryLock() {
+		defer context.AfterFunc(ctx, t.interruptRelocking)()
+		t.mutex.Lock()
+	}
+	t.checkIdleTimeoutLocked()
+}
+
+func (t *resumingTransaction) unlockAfterCall() {
+	t.lastCallTime = timeutil.ReadMonotonicClock()
+	t.watchLocksLocked()
+	t.mutex.Unlock()
+}
+
+// checkIdleTimeoutLocked applies the leader's idle timeout also while no leader has the transaction.
+func (t *resumingTransaction) checkIdleTimeoutLocked() {
+	transactions := t.router.node.machine.Transactions
+	if t.endReason == nil && timeutil.ReadMonotonicClock()-t.lastCallTime > transactions.GetIdleTimeout() {
+		t.endLocked(transactions.NewIdleError())
+	}
+}
+
+// retryCallLocked runs call on t.current, and again after a resumption for as long as it is not executed.
+func (t *resumingTransaction) retryCallLocked(ctx context.Context, call func() error) error {
+	for resumptionCount, unansweredCount := 0, 0; ; resumptionCount++ {
+		if err := t.resumeLocked(ctx); err != nil {
+			return err
+		}
+		err := call()
+		if !isUnavailable(err) {
+			return err
+		}
+		if _, isUnanswered := errors.AsType[forward.UnansweredError](err); isUnanswered {
+			unansweredCount++
+		}
+		if !t.suspendLocked() || resumptionCount == maxResumptionCount || unansweredCount == maxLostLeaderCount {
+			return t.abortLocked(err)
+		}
+		if resumptionCount > 0 {
+			timeutil.Sleep(ctx, min(minRetryDelay<<resumptionCount, maxRetryDelay))
+		}
+	}
+}
+
+// suspendLocked replaces t.current by its log, and reports whether it had one.
+func (t *resumingTransaction) suspendLocked() bool {
+	t.options.ResumedLog, t.hasWritten = t.current.ExportLog(), t.current.HasWritten()
+	t.current.Suspend()
+	t.forgetCurrentLocked()
+	return t.options.ResumedLog != ""
+}
+
+// resumeLocked returns nil once t.current is set. If ctx ends first, a later call can still resume.
+func (t *resumingTransaction) resumeLocked(ctx context.Context) error {
+	if t.current != nil || t.endReason != nil {
+		return t.endReason
+	}
+	resumed, err := t.router.openTransaction(ctx, t.options)
+	switch {
+	case err == nil:
+		t.current, t.options.ResumedLog = resumed, ""
+		return nil
+	case ctx.Err() != nil:
+		return database.NewCanceledError(ctx.Err())
+	default:
+		return t.abortLocked(err)
+	}
+}
+
+// abortLocked ends the transaction with a conflict: only the client can run it again.
+func (t *resumingTransaction) abortLocked(cause error) error {
+	if query.GetClass(cause) != query.ClassConflict {
+		cause = query.NewError(query.ClassConflict, "the transaction was rolled back; run it again (%v)", cause)
+	}
+	t.endLocked(cause)
+	return cause
+}
+
+func (t *resumingTransaction) endLocked(reason error) {
+	if t.current != nil {
+		t.current.Rollback()
+		t.forgetCurrentLocked()
+	}
+	t.endReason, t.options.ResumedLog = reason, ""
+}
+
+func (t *resumingTransaction) forgetCurrentLocked() {
+	if t.stopLockWatch != nil {
+		t.stopLockWatch()
+	}
+	t.current, t.stopLockWatch = nil, nil
+}
+
+// watchLocksLocked makes a transaction that holds row locks resume as soon as it loses them, so that the rows
+// are not left unlocked while its client is idle.
+func (t *resumingTransaction) watchLocksLocked() {
+	if t.current == nil || t.stopLockWatch != nil {
+		return
+	}
+	watched := t.current
+	lockContext := watched.GetLockContext()
+	if lockContext == nil {
+		return
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	t.cancelRelocking.Store(&cancel)
+	t.stopLockWatch = context.AfterFunc(lockContext, func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		if t.checkIdleTimeoutLocked(); t.current != watched {
+			return
+		}
+		if !t.suspendLocked() {
+			_ = t.abortLocked(errNoLeader)
+		}
+		_ = t.resumeLocked(ctx) // The next call returns t.endReason.
+		t.watchLocksLocked()
+	})
+}
+
+func (t *resumingTransaction) interruptRelocking() {
+	if cancel := t.cancelRelocking.Load(); cancel != nil {
+		(*cancel)()
+	}
+}

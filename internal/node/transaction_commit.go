@@ -1,0 +1,111 @@
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"time"
+	"unicode/utf8"
+
+	"quorate/internal/query"
+	"quorate/internal/sql/writer"
+)
+
+var (
+	callResolveCommit = registerLeaderMethod("resolve-commit", idempotent, (*Node).resolveCommit)
+	callFindCommit    = registerLeaderMethod("find-commit-v1", idempotent, (*Node).findCommit)
+)
+
+// unconfirmedCommit identifies a commit that may be in the log from SinceIndex on, or on its way there.
+type unconfirmedCommit struct {
+	IdempotencyKey string
+	SinceIndex     uint64
+	// Log is the exported log of the transaction. Only findCommit needs it.
+	Log []byte `json:",omitempty"`
+}
+
+// commitStatus is what the leader knows of an unconfirmedCommit.
+type commitStatus struct {
+	HasCommitted bool
+	// IsFinal says that a commit that has not taken effect never will.
+	IsFinal bool
+}
+
+// Commit resolves a commit whose answer is lost, and repeats the transaction if that has not taken effect.
+func (t *resumingTransaction) Commit(ctx context.Context, idempotencyKey string) error {
+	t.lockForCall(ctx)
+	defer t.mutex.Unlock()
+	defer t.endLocked(errTransactionEnded)
+	if t.options.ResumedLog != "" && !t.hasWritten {
+		return nil
+	}
+	var pendingError error // The error of an attempt under idempotencyKey that may still take effect.
+	err := t.retryCallLocked(ctx, func() error {
+		status, err := t.attemptCommitLocked(ctx, idempotencyKey)
+		switch {
+		case status == nil:
+			return err
+		case status.HasCommitted:
+			return nil
+		case !status.IsFinal:
+			pendingError = err
+		}
+		return errors.Join(errNoLeader, err)
+	})
+	if err != nil && pendingError != nil {
+		return pendingError
+	}
+	return err
+}
+
+// attemptCommitLocked commits t.current. status is set if that failed with an outcome that has since been resolved.
+func (t *resumingTransaction) attemptCommitLocked(ctx context.Context, clientKey string) (status *commitStatus, err error) {
+	commit := unconfirmedCommit{IdempotencyKey: clientKey, SinceIndex: t.router.node.getMinNextIndex()}
+	hasWritten := t.current.HasWritten()
+	if _, isLocal := t.current.(*localTransaction); clientKey == "" && hasWritten && !isLocal {
+		commit.IdempotencyKey = rand.Text() // A former leader learns the outcome from its own log.
+	}
+	err = t.current.Commit(ctx, commit.IdempotencyKey)
+	switch isUnknown := err != nil && query.GetClass(err) == query.ClassOutcomeUnknown; {
+	case !hasWritten && (isUnknown || isUnavailable(err)): // Its reads were valid when they ran.
+		return &commitStatus{HasCommitted: true}, err
+	case isUnknown && commit.IdempotencyKey != "":
+		return t.resolveCommitLocked(ctx, commit, clientKey != ""), err
+	default:
+		return nil, err
+	}
+}
+
+// resolveCommitLocked returns nil if the outcome stays unknown. It does not use up a client's key, which
+// the client needs for its retry.
+func (t *resumingTransaction) resolveCommitLocked(ctx context.Context, commit unconfirmedCommit, isClientKey bool) *commitStatus {
+	status, err := commitStatus{IsFinal: true}, error(nil)
+	if !isClientKey {
+		status.HasCommitted, err = callResolveCommit(t.router, ctx, commit)
+	} else if commit.Log = []byte(t.current.ExportLog()); len(commit.Log) > 0 && utf8.ValidString(commit.IdempotencyKey) { // JSON alters other keys.
+		status, err = callFindCommit(t.router, ctx, commit)
+	} else {
+		return nil
+	}
+	if err != nil {
+		return nil
+	}
+	return &status
+}
+
+func (n *Node) findCommit(_ context.Context, commit unconfirmedCommit) (status commitStatus, err error) {
+	request := query.Request{IdempotencyKey: commit.IdempotencyKey, RetrySinceIndex: commit.SinceIndex}
+	status.HasCommitted, status.IsFinal, err = n.machine.Transactions.FindCommit(commit.Log, request)
+	return status, err
+}
+
+// resolveCommit executes an empty request under the key of commit. Only the first of the two in the
+// log takes effect, so if the request succeeds, commit has not taken effect and never will.
+func (n *Node) resolveCommit(ctx context.Context, commit unconfirmedCommit) (hasCommitted bool, err error) {
+	request := query.Request{IdempotencyKey: commit.IdempotencyKey, RetrySinceIndex: commit.SinceIndex}
+	_, err = n.executeLocally(ctx, &request, time.Now())
+	if _, isReused := errors.AsType[writer.KeyReuseError](err); isReused {
+		return true, nil
+	}
+	return false, err
+}

@@ -1,0 +1,63 @@
+package rowid
+
+import "github.com/zeebo/xxh3"
+
+// TableID is a hash of a table's name. It is persisted and cannot change.
+type TableID uint64
+
+// GetTableID returns the TableID of table.
+func GetTableID(table string) TableID { return TableID(xxh3.HashString(table)) }
+
+// StartTerm forgets all reservations, and reserves the rowids up to ceilings for the transactions of earlier
+// terms. The caller releases the result once none of those can resume. It retains ceilings until then.
+func (a *Allocator) StartTerm(ceilings map[TableID]int64) (releaseInherited func()) {
+	inherited := a.NewReservation()
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.sequences, a.ceilings, a.inherited = map[string]*sequence{}, ceilings, inherited
+	return func() {
+		a.mutex.Lock()
+		if a.inherited == inherited {
+			a.ceilings = nil
+		}
+		for _, s := range inherited.sequences {
+			s.maxInherited = 0
+		}
+		a.mutex.Unlock()
+		inherited.Release()
+	}
+}
+
+func (a *Allocator) inheritCeilingLocked(created *sequence) {
+	if ceiling := a.ceilings[GetTableID(created.table)]; ceiling > 0 {
+		created.maxReserved, created.maxInherited, created.reservationCount, created.maxInserted = ceiling, ceiling, 1, unknownRowid
+		a.inherited.sequences = append(a.inherited.sequences, created)
+	}
+}
+
+// ListReservedTables returns the tables that have a reservation.
+func (a *Allocator) ListReservedTables() map[TableID]bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	tables := map[TableID]bool{}
+	for table := range a.ceilings {
+		tables[table] = true
+	}
+	for _, s := range a.sequences {
+		if s.reservationCount > 0 {
+			tables[GetTableID(s.table)] = true
+		}
+	}
+	return tables
+}
+
+// RestoreRowid reserves logged again for a resumed transaction, and reports whether it is certain that no other
+// write has received that rowid. The other parameters are those of Allocator.ChooseForWriter.
+func (r *Reservation) RestoreRowid(table string, candidate, logged int64) bool {
+	r.allocator.mutex.Lock()
+	defer r.allocator.mutex.Unlock()
+	s := r.joinSequenceLocked(table, candidate)
+	isUnused := logged <= s.maxInherited || logged >= candidate && logged > s.maxReserved
+	s.maxReserved = max(s.maxReserved, logged)
+	return isUnused
+}

@@ -1,0 +1,160 @@
+package transaction
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"quorate/internal/platform/codec"
+	"quorate/internal/query"
+	"quorate/internal/sql/rowid"
+	"quorate/internal/sql/writer"
+)
+
+// maxReadOnlyLogBytes limits the log of a read-only transaction, which needs it only to resume.
+const maxReadOnlyLogBytes = 1 << 20
+
+var (
+	errSuspended = query.NewError(query.ClassUnavailable, "not executed: the transaction has lost its leader")
+	errRowidLost = query.NewError(query.ClassConflict, "could not serialize access: another write may have received a key that the transaction generated")
+)
+
+// GetIdleTimeout returns Options.IdleTimeout. A transaction that has been idle for longer must not resume.
+func (m *Manager) GetIdleTimeout() time.Duration { return m.options.IdleTimeout }
+
+// getResumptionTimeout is how long the rowids of a transaction stay reserved without it.
+func (m *Manager) getResumptionTimeout() time.Duration { return m.options.IdleTimeout * 5 / 4 }
+
+// ExportLog implements service.ResumableTransaction.
+func (t *Transaction) ExportLog() string {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if !t.options.IsResumable {
+		return ""
+	}
+	return codec.AliasString(encodeLog(&t.log, t.claims.term.leadershipID))
+}
+
+// AppendObservation implements service.LoggedTransaction.
+func (t *Transaction) AppendObservation(buffer []byte) (_ []byte, isResumable bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.options.IsResumable && t.hasLoggedLastRun {
+		buffer = appendObservation(buffer, &t.log.Observations[len(t.log.Observations)-1])
+	}
+	return buffer, t.options.IsResumable
+}
+
+// GetLockContext implements service.ResumableTransaction.
+func (t *Transaction) GetLockContext() context.Context {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if !t.options.IsResumable || !t.claims.hasExclusiveLocks {
+		return nil
+	}
+	return t.claims.term.Context
+}
+
+// Suspend implements service.ResumableTransaction. It may be called concurrently with another method.
+func (t *Transaction) Suspend() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.endReason != nil {
+		return
+	}
+	if m, reserved := t.manager, t.claims.rowids; !t.claims.term.hasEnded() && !reserved.IsEmpty() {
+		t.claims.rowids = m.database.Rowids.NewReservation()
+		m.keepRowids(t.id, &suspendedRowids{Reservation: reserved, term: t.claims.term})
+	}
+	_ = t.endLocked(errSuspended)
+}
+
+// suspendedRowids belongs to a transaction whose forwarding connection has ended within term.
+type suspendedRowids struct {
+	*rowid.Reservation
+	term   *term
+	expiry *time.Timer
+}
+
+func (m *Manager) keepRowids(id rowid.WriteID, kept *suspendedRowids) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.suspended[id] = kept
+	kept.expiry = time.AfterFunc(m.getResumptionTimeout(), func() {
+		m.mutex.Lock()
+		if m.suspended[id] == kept {
+			delete(m.suspended, id)
+		}
+		m.mutex.Unlock()
+		kept.Release()
+	})
+}
+
+// takeOver ends the earlier instance of the transaction id, and returns its reservation if that is valid in current.
+func (m *Manager) takeOver(id rowid.WriteID, current *term) *rowid.Reservation {
+	m.mutex.Lock()
+	earlier := m.open[id]
+	m.mutex.Unlock()
+	if earlier != nil {
+		earlier.Suspend()
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if kept := m.suspended[id]; kept != nil && kept.term == current && kept.expiry.Stop() {
+		delete(m.suspended, id)
+		return kept.Reservation
+	}
+	return nil
+}
+
+// importLog precedes the registration of a resumed transaction.
+func (t *Transaction) importLog(encoded string) error {
+	if _, err := decodeLog([]byte(encoded), &t.log); err != nil {
+		return err
+	}
+	reserved := t.manager.takeOver(t.log.Environment.Seed, t.claims.term)
+	if t.claims.restoresRowids = reserved == nil; reserved != nil {
+		t.claims.rowids = reserved
+	}
+	return nil
+}
+
+// resumeLocked follows a first run of the imported log, which has reserved its rowids and compared its
+// results. It runs the log again to lock its rows.
+func (t *Transaction) resumeLocked(encodedBytes int) error {
+	if err := t.reserveLogBytes(int64(encodedBytes + len(t.log.Observations)*loggedStatementBytes)); err != nil {
+		return err
+	}
+	if t.claims.restoresRowids = false; t.claims.hasLostRowid {
+		return errRowidLost
+	}
+	if t.options.ReadOnly {
+		return nil
+	}
+	err := errOutdated
+	for errors.Is(err, errOutdated) { // Each repetition has locked a further row.
+		err = t.attachLatestLocked(&t.claims)
+	}
+	return err
+}
+
+// FindCommit reports whether the transaction with the exported log has committed under the idempotency key of
+// request. If it has not and isFinal is set, no commit that was sent before the call will take effect.
+func (m *Manager) FindCommit(log []byte, request query.Request) (hasCommitted, isFinal bool, err error) {
+	current, command := m.term.Load(), writer.Command{Request: request}
+	if current.hasEnded() {
+		return false, false, writer.ErrStopped
+	}
+	command.Request.Atomic = true
+	leadershipID, err := decodeLog(log, &command)
+	if err != nil {
+		return false, false, err
+	}
+	answer := writer.NewAnswer(&command)
+	_, runError, commitError := current.RunStep(func(head *writer.Head) (err error) {
+		_, hasCommitted, err = answer.Find(head)
+		return err
+	})
+	return hasCommitted, leadershipID != current.leadershipID, cmp.Or(commitError, runError)
+}
