@@ -69,6 +69,11 @@ func (f *archiveListFlags) runList(command *cobra.Command, _ []string) error {
 		if err := f.addChanges(command.Context(), &report, coverage.History); err != nil {
 			return err
 		}
+		if err := coverage.FindMissingObject(command.Context()); errors.Is(err, archive.ErrDamaged) {
+			report.Error = cmp.Or(report.Error, err.Error())
+		} else if err != nil {
+			return err
+		}
 		reports = append(reports, report)
 	}
 	if f.printsJSON {
@@ -124,9 +129,11 @@ func buildHistoryReport(coverage archive.Coverage) historyReport {
 func printHistoryReport(output io.Writer, report historyReport) {
 	fmt.Fprintf(output, "History:      %s\nCluster:      %s, ID %s\nCheckpoints:  %d\n", report.History,
 		selectText(report.ClusterName == "", "no name", fmt.Sprintf("%q", report.ClusterName)), report.ClusterID, report.CheckpointCount)
-	switch {
-	case report.Error != "":
+	if report.Error != "" {
 		fmt.Fprintf(output, "Error:        %s\n", report.Error)
+	}
+	switch {
+	case report.LastTime.IsZero():
 	case report.CheckpointCount == 0:
 		fmt.Fprintln(output, "Restores:     nothing, because it has no complete checkpoint")
 	default:
@@ -180,6 +187,14 @@ func (f *readArchiveFlags) runVerify(command *cobra.Command, _ []string) error {
 		return fmt.Errorf("%w (problems: %d)", archive.ErrDamaged, problemCount)
 	case len(coverages[len(coverages)-1].Checkpoints) == 0:
 		return errors.New("the newest history cannot be restored until its first checkpoint is complete")
+	}
+	for position, coverage := range coverages {
+		for _, other := range coverages[:position] {
+			if other.IsConcurrentWith(coverage.History) {
+				return fmt.Errorf("two clusters wrote histories %s and %s at the same time; "+
+					"give the copy its own --archive-url and delete the directory of its history", other.ID, coverage.ID)
+			}
+		}
 	}
 	return nil
 }

@@ -62,7 +62,7 @@ func (f *serveFlags) register(flags *pflag.FlagSet) {
 	flags.StringVar(&config.Addresses.Postgres, "advertise-postgres-addr", "", "address at which clients reach --postgres-addr")
 	flags.StringSliceVar(&config.Join, "join", nil, "comma-separated peer addresses of the cluster")
 	flags.IntVar(&config.BootstrapExpect, "bootstrap-expect", 0, "create the cluster once this many empty nodes, all of --join, answer")
-	flags.StringVar(&config.DiscardedClusterID, "discard-cluster", "", "`ID` of a lost cluster that an empty one of the same name may replace")
+	flags.StringSliceVar(&config.DiscardedClusterIDs, "discard-cluster", nil, "`IDS` of lost clusters that an empty one of the same name may replace")
 	flags.BoolVar(&config.AcceptDataLoss, "accept-data-loss", false, "start a standalone node whose log is damaged or was rolled back")
 
 	flags.StringVar(&f.peerTLS.SecretFile, "cluster-secret-file", "", "file with the cluster's secret, from which TLS certificates derive")

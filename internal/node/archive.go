@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"quorate/api"
@@ -14,8 +15,8 @@ import (
 // archiveFlushTimeout is how long a stopping leader waits for its archive.
 const archiveFlushTimeout = 3 * time.Second
 
-func (n *Node) findArchiveVeto(ctx context.Context) string {
-	return archiver.FindBootstrapVeto(ctx, n.config.Archive.Archive, n.config.ClusterName, n.config.DiscardedClusterID)
+func (n *Node) findArchiveVeto(ctx context.Context) archiver.Veto {
+	return archiver.FindBootstrapVeto(ctx, n.config.Archive, n.config.ClusterName, n.config.DiscardedClusterIDs)
 }
 
 // openArchiver precedes Run. An empty member may join its cluster at once, but creates none before it has read the archive.
@@ -30,8 +31,8 @@ func (n *Node) openArchiver() error {
 	}
 	if len(n.config.Join) > 0 {
 		n.setArchiveVeto("It has not yet read its archive, so it objects to the bootstrap of an empty cluster.")
-	} else if veto := n.findArchiveVeto(context.Background()); veto != "" {
-		return errors.New("the node is empty. " + veto)
+	} else if veto := n.findArchiveVeto(context.Background()); veto.Reason != "" {
+		return errors.New("the node is empty. " + veto.Reason)
 	}
 	return nil
 }
@@ -55,16 +56,25 @@ func (n *Node) reviewArchiveVeto(ctx context.Context) {
 		if n.getLogState().LastIndex > 0 || ctx.Err() != nil {
 			return
 		}
-		if veto != "" && delay == 0 {
-			n.config.Logger.Info("this node is empty and waits for its cluster", "detail", veto)
+		if veto.Reason != "" && delay == 0 {
+			n.config.Logger.Info("this node is empty and waits for its cluster", "detail", veto.Reason)
 		}
-		n.setArchiveVeto(veto)
+		n.setArchiveVeto(veto.Reason)
+		if veto.IsFinal {
+			return
+		}
 	}
 }
 
 // runArchiver archives during each term that the node leads.
 func (n *Node) runArchiver(ctx context.Context) {
-	for n.archiver != nil && ctx.Err() == nil {
+	if n.archiver == nil {
+		return
+	}
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() { n.maintainArchiveBacklog(ctx) })
+	for ctx.Err() == nil {
 		state := n.replicator.State()
 		if state.CanExecute && !n.machine.IsLegacy() {
 			n.archiveTerm(ctx, state)
@@ -78,9 +88,8 @@ func (n *Node) runArchiver(ctx context.Context) {
 }
 
 func (n *Node) archiveTerm(ctx context.Context, state *replicator.State) {
-	leadership := archiver.Leadership{ClusterName: n.config.ClusterName, ClusterID: state.ClusterID.String(), Term: uint64(state.Term)}
-	if len(n.config.Join) == 0 {
-		leadership.Incarnation = n.self.Incarnation().String()
+	leadership := archiver.Leadership{
+		ClusterName: n.config.ClusterName, ClusterID: state.ClusterID.String(), Incarnation: n.self.Incarnation().String(), Term: uint64(state.Term),
 	}
 	if n.identity.Restored.LastIndex == 0 && n.machine.HasAppliedOnlyChangesets() {
 		leadership.EmptyAt = n.startTime

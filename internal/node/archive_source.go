@@ -45,6 +45,18 @@ func (s archiveSource) ConfirmCommit(ctx context.Context, term uint64) (uint64, 
 	return uint64(state.Commit), nil
 }
 
+func (s archiveSource) ListIncarnations() []string {
+	incarnations := []string{s.node.self.Incarnation().String()}
+	for _, member := range s.node.replicator.State().CommittedView.Members {
+		// The view of a clone can still list a standby of the original, which never reports to it.
+		isOwn := member.HasSlot || s.node.memberReports.getReport(member.Incarnation).MaxClusterVersion > 0
+		if isOwn && member.Incarnation != s.node.self.Incarnation() {
+			incarnations = append(incarnations, member.Incarnation.String())
+		}
+	}
+	return incarnations
+}
+
 func (s archiveSource) CountJobs() (startedCount, endedCount uint64) {
 	return s.node.machine.Jobs.CountJobs()
 }
@@ -95,8 +107,11 @@ func (n *Node) readCommittedEntries(ctx context.Context, request entryRange) ([]
 		state = n.getLogState()
 	}
 	last := min(request.Last, state.Commit, state.DurableIndex)
-	if request.ClusterID != state.ClusterID.String() || request.First <= state.BaseIndex || request.First > last {
+	if request.ClusterID != state.ClusterID.String() || request.First > last || request.First <= state.BaseIndex && n.archiver == nil {
 		return nil, nil
+	}
+	if request.First <= state.BaseIndex {
+		return n.archiver.Backlog.ReadEntries(uint64(request.First), uint64(last))
 	}
 	stored, err := n.identity.ReadEntries(request.First, last, request.MaxBytes)
 	if err != nil && !errors.Is(err, raftlog.ErrUnavailable) {

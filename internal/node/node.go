@@ -57,8 +57,8 @@ type Config struct {
 	PeerTLS         *tls.Config
 	// AcceptDataLoss lets a standalone node start although its log is known to have lost entries.
 	AcceptDataLoss bool
-	// DiscardedClusterID names a lost cluster of the same name that a bootstrap may replace.
-	DiscardedClusterID string
+	// DiscardedClusterIDs names lost clusters of the same name that a bootstrap may replace.
+	DiscardedClusterIDs []string
 	// IsInsecure accepts any peer without PeerTLS, even if clients need credentials.
 	IsInsecure bool
 	// RequireAuthentication demands credentials even while no user exists.

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -31,7 +32,7 @@ func (n *Node) maintainToken(ctx context.Context) {
 // bootstrap needs every process of the join list, so one veto prevents it.
 func (n *Node) findBootstrapVeto() string {
 	previousID := n.identity.PreviousClusterID
-	if previousID == (membership.ClusterID{}) || previousID.String() == n.config.DiscardedClusterID || n.identity.Restored.LastIndex > 0 {
+	if previousID == (membership.ClusterID{}) || slices.Contains(n.config.DiscardedClusterIDs, previousID.String()) || n.identity.Restored.LastIndex > 0 {
 		return ""
 	}
 	return fmt.Sprintf("Its runtime directory shows that cluster %[1]s had this name, so it objects to the bootstrap of an empty one. "+

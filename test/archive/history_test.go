@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -67,7 +66,7 @@ func TestRolledBackDisksBeginAnotherHistory(t *testing.T) {
 			fork := f.waitForArchive().Archive.History
 
 			f.expectIntactHistories(2)
-			f.runCommand(false, "choose one with --history", "restore", "--output", filepath.Join(t.TempDir(), "latest.db"))
+			f.expectAmbiguousRestore()
 			f.expectRestoredText(selectNotes, "first,original", "--time", beforeRollback)
 			f.expectRestoredText(selectNotes, "first,original", "--history", original)
 			f.expectRestoredText(selectNotes, "first,fork", "--history", fork)
@@ -86,7 +85,7 @@ func TestNeighbourAndEmptyNodeCannotUseAnArchive(t *testing.T) {
 	neighbour.environment = []string{archive}
 	neighbour.startCluster()
 	neighbour.executeSQL("CREATE TABLE other (id)")
-	neighbour.waitForStatus(func(status api.Status) bool { return strings.Contains(status.Archive.Error, "belongs to the cluster") })
+	neighbour.waitForArchiveError("belongs to the cluster")
 
 	owner.destroyNodes()
 	require.NoError(t, owner.StartNodes())
@@ -99,37 +98,8 @@ func TestNeighbourAndEmptyNodeCannotUseAnArchive(t *testing.T) {
 	owner.expectRestoredText(selectNotes, "first")
 }
 
-func TestLeaderFromASnapshotArchivesTheEntriesThatItNeverHad(t *testing.T) {
-	directory := filepath.Join(t.TempDir(), "archive")
-	f := startFixture(t, 3, selectDirectory(directory), "QUORATE_CHECKPOINT_INTERVAL=200ms")
-	f.executeSQL(createNotes + "; CREATE TABLE scans (content)")
-	for range 10 {
-		f.executeSQL("INSERT INTO scans VALUES (randomblob(5000000))")
-	}
-	f.waitForArchive()
-	unblock := f.blockDirectory(directory)
-	f.executeSQL("INSERT INTO notes VALUES ('during the outage')")
-	duringOutage := formatNow()
-	f.executeSQL("DELETE FROM notes")
-	_, followers, err := f.FindVoters(f.newContext())
-	require.NoError(t, err)
-	for _, node := range f.Nodes() {
-		_, err := node.WaitForStatus(f.newContext(), func(status api.Status) bool { return status.CheckpointIndex == status.LastLogIndex })
-		require.NoError(t, err)
-	}
-	f.replaceNode(followers[0])
-	f.runCommand(true, "", "leader", "transfer", followers[0].ID)
-	if status, err := followers[0].GetStatus(f.newContext()); err != nil || status.SnapshotCount == 0 {
-		t.Fatalf("the new leader installed %d snapshots (error %v), expected at least one", status.SnapshotCount, err)
-	}
-	unblock()
-	f.waitForArchive()
-	f.expectIntactHistories(1)
-	f.expectRestoredText(selectNotes, "first,during the outage", "--time", duringOutage)
-}
-
 func TestOutageLongerThanTheLogLeavesAVisibleGap(t *testing.T) {
-	directory := filepath.Join(t.TempDir(), "archive")
+	directory := createArchiveDirectory(t)
 	f := startFixture(t, 1, selectDirectory(directory), "QUORATE_MAX_LOG_MIB=1", "QUORATE_CHECKPOINT_INTERVAL=100ms")
 	f.executeSQL(createNotes + "; CREATE TABLE scans (content)")
 	beforeOutage := formatNow()

@@ -48,6 +48,8 @@ type Source interface {
 	ConfirmCommit(ctx context.Context, term uint64) (index uint64, err error)
 	// ReadEntries returns at least one, and about maxBytes, of the committed entries from firstIndex to lastIndex.
 	ReadEntries(ctx context.Context, firstIndex, lastIndex uint64, maxBytes int) ([]archive.Entry, error)
+	// ListIncarnations returns the incarnations of the members, including this node's.
+	ListIncarnations() []string
 	// CountJobs returns the numbers of long operations that have started and ended.
 	CountJobs() (startedCount, endedCount uint64)
 	// OpenExport pins a committed version with at least minimumIndex.
@@ -57,7 +59,7 @@ type Source interface {
 // Leadership identifies the term in which the node archives.
 type Leadership struct {
 	ClusterName, ClusterID string
-	// Incarnation is set only on a standalone node.
+	// Incarnation is that of this process.
 	Incarnation string
 	Term        uint64
 	// EmptyAt, if not zero, is a time at which the node had no log. Its entry 1 then follows an empty database.
@@ -66,9 +68,13 @@ type Leadership struct {
 
 // Archiver is safe for concurrent use.
 type Archiver struct {
+	Backlog Backlog
+
 	options Options
 	source  Source
 	logger  *slog.Logger
+	// abandonedHistory has entries of another cluster. Only the session in progress uses it.
+	abandonedHistory archive.HistoryID
 
 	mutex  sync.Mutex
 	status api.Archive

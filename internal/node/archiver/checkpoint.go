@@ -21,11 +21,11 @@ const (
 
 // isCheckpointDue limits the time that a restore spends on the log. latest is nil if there is no usable checkpoint.
 func (s *session) isCheckpointDue(latest *archive.Checkpoint) bool {
-	if latest == nil {
+	head := s.getHead()
+	if report := s.damage.Load(); latest == nil || report != nil && report.checkpointNumber >= head.LastCheckpoint {
 		return true
 	}
 	isOld := time.Since(latest.EndTime) >= min(s.options.CheckpointInterval, s.options.Retention)
-	head := s.getHead()
 	hasLongLog := int64(head.RecentLogBytes) >= max(minCheckpointLogBytes, latest.SizeBytes()/logCostFactor)
 	return head.LastIndex > latest.EndIndex && (isOld || hasLongLog)
 }

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"quorate/internal/storage/archive"
@@ -18,21 +20,6 @@ const continuationTimeout = 30 * time.Second
 // every disk was rolled back.
 var errDiverged = errors.New("the archived log is not a prefix of the cluster's log")
 
-// FindBootstrapVeto returns why no empty cluster may be created with source as its archive, or "".
-// discardedClusterID names a cluster that the operator has given up.
-func FindBootstrapVeto(ctx context.Context, source *archive.Archive, clusterName, discardedClusterID string) string {
-	histories, err := source.ListHistories(ctx)
-	if err := cmp.Or(err, checkOwner(histories, clusterName)); err != nil {
-		return fmt.Sprintf("It cannot use its archive, so it objects to the bootstrap of an empty cluster: %v.", err)
-	}
-	if len(histories) == 0 || histories[len(histories)-1].ID.ClusterID == discardedClusterID {
-		return ""
-	}
-	return fmt.Sprintf("Its archive holds the history of cluster %[1]s, so it objects to the bootstrap of an empty one. If every disk is "+
-		"lost, restart the nodes with --discard-cluster %[1]s; then run `quorate restore --archive-url URL --history %[1]s`.",
-		histories[len(histories)-1].ID.ClusterID)
-}
-
 func checkOwner(histories []*archive.History, clusterName string) error {
 	for _, history := range histories {
 		if history.HeadError == nil && history.Head.ClusterName != clusterName {
@@ -43,53 +30,85 @@ func checkOwner(histories []*archive.History, clusterName string) error {
 	return nil
 }
 
-// openHistory continues the cluster's latest history if the log extends it, and otherwise begins one.
-func (s *session) openHistory(ctx context.Context) error {
-	histories, err := s.options.Archive.ListHistories(ctx)
-	if err := cmp.Or(err, checkOwner(histories, s.leadership.ClusterName)); err != nil {
+// openHistory continues the cluster's own history if the log extends it, and otherwise begins one.
+func (s *session) openHistory(ctx context.Context) (err error) {
+	s.listedHistories, err = s.options.Archive.ListHistories(ctx)
+	if err := cmp.Or(err, checkOwner(s.listedHistories, s.leadership.ClusterName)); err != nil {
 		return err
 	}
-	id := archive.HistoryID{ClusterID: s.leadership.ClusterID, Incarnation: s.leadership.Incarnation, Generation: 1}
-	latest := findLatestHistory(histories, id)
-	if latest == nil {
-		return s.beginHistory(ctx, id, "")
+	related := slices.DeleteFunc(slices.Clone(s.listedHistories), func(history *archive.History) bool {
+		return history.ID.ClusterID != s.leadership.ClusterID
+	})
+	if len(related) == 0 {
+		return s.beginHistory(ctx, archive.HistoryID{ClusterID: s.leadership.ClusterID, Generation: 1}, "")
 	}
-	isOwn := latest.ID.Incarnation == id.Incarnation
-	lastIndex, err := s.verifyPrefix(ctx, latest)
-	switch {
-	case err == nil && isOwn:
-		s.history, s.head = latest, latest.Head
+	own, err := s.findOwnHistory(ctx, related)
+	if err != nil {
+		return err
+	}
+	if own == nil {
+		return s.beginBranch(ctx, related)
+	}
+	lastIndex, err := s.verifyPrefix(ctx, own)
+	if err == nil {
+		s.history, s.head = own, own.Head
 		s.head.LastIndex = lastIndex
 		s.updateStatus(s.describeHead)
 		return nil
-	case err == nil:
-		return s.beginHistory(ctx, id, latest.ID.String())
-	case !errors.Is(err, errDiverged) && !errors.Is(err, ErrCompacted) && !errors.Is(err, archive.ErrDamaged):
+	}
+	if !isDiscontinuity(err) {
 		return err
 	}
-	s.logger.Warn("the archived history cannot be continued, so a new one begins", "history", latest.ID.String(), "reason", err)
-	if isOwn {
-		id.Generation = latest.ID.Generation + 1
+	s.logger.Warn("the archived history cannot be continued, so a new one begins", "history", own.ID.String(), "reason", err)
+	next := own.ID
+	for _, history := range related {
+		next.Generation = max(next.Generation, history.ID.Generation+1)
 	}
-	if isOwn && errors.Is(err, ErrCompacted) {
-		return s.beginHistory(ctx, id, latest.ID.String())
+	switch {
+	case errors.Is(err, ErrCompacted):
+		return s.beginHistory(ctx, next, own.ID.String())
+	case errors.Is(err, archive.ErrDamaged):
+		return s.beginHistory(ctx, next, "")
 	}
-	return s.beginHistory(ctx, id, "")
+	return s.beginBranch(ctx, nil)
 }
 
-// findLatestHistory returns the last generation of id, or else the newest history of another incarnation, or nil.
-func findLatestHistory(histories []*archive.History, id archive.HistoryID) *archive.History {
-	var own, other *archive.History
-	for _, history := range histories {
-		switch {
-		case history.ID.ClusterID != id.ClusterID:
-		case history.ID.Incarnation != id.Incarnation:
-			other = history
-		case own == nil || history.ID.Generation > own.ID.Generation:
-			own = history
+// isDiscontinuity reports whether err, from verifyPrefix, would recur in every attempt.
+func isDiscontinuity(err error) bool {
+	return errors.Is(err, errDiverged) || errors.Is(err, ErrCompacted) || errors.Is(err, archive.ErrDamaged)
+}
+
+// findOwnHistory returns the newest of histories that this very cluster wrote, or nil. An equal log does not
+// prove that, because a clone has it too. The evidence must be absent from every disk image: the name that an
+// earlier leader reported to this process, or the process's incarnation among the history's members.
+func (s *session) findOwnHistory(ctx context.Context, histories []*archive.History) (*archive.History, error) {
+	for _, history := range slices.Backward(histories) {
+		if history.ID == s.abandonedHistory {
+			return nil, nil
+		}
+		// Release 0.3.0 used the incarnation of a standalone node as its branch.
+		if history.ID.String() == s.GetStatus().History || history.ID.Branch == s.leadership.Incarnation {
+			return history, nil
+		}
+		if isMember, err := history.HasMember(ctx, s.leadership.Incarnation); isMember || err != nil {
+			return history, err
 		}
 	}
-	return cmp.Or(own, other)
+	return nil, nil
+}
+
+// beginBranch begins a history under a name that no copy of the cluster uses. Its predecessor is the newest
+// of candidates that the log extends.
+func (s *session) beginBranch(ctx context.Context, candidates []*archive.History) error {
+	id := archive.HistoryID{ClusterID: s.leadership.ClusterID, Branch: fmt.Sprintf("%016x", rand.Uint64()), Generation: 1}
+	for _, candidate := range slices.Backward(candidates) {
+		if _, err := s.verifyPrefix(ctx, candidate); err == nil && candidate.ID != s.abandonedHistory {
+			return s.beginHistory(ctx, id, candidate.ID.String())
+		} else if err != nil && !isDiscontinuity(err) {
+			return err
+		}
+	}
+	return s.beginHistory(ctx, id, "")
 }
 
 // verifyPrefix returns the last index of history if the committed log has the same entry there.
@@ -100,24 +119,29 @@ func (s *session) verifyPrefix(ctx context.Context, history *archive.History) (u
 	if err != nil {
 		return 0, err
 	}
-	// The confirmation follows the reads, so no later leader wrote what they returned.
+	return last.Index, s.compareEntry(ctx, last)
+}
+
+// compareEntry returns an error that wraps errDiverged unless the cluster has committed archived.
+func (s *session) compareEntry(ctx context.Context, archived archive.Entry) error {
+	// The confirmation follows the read of the entry, so no later leader wrote it.
 	commitIndex, err := s.source.ConfirmCommit(ctx, s.leadership.Term)
 	if err != nil {
-		return 0, err
+		return err
 	}
-	if last.Index > commitIndex {
-		return 0, fmt.Errorf("%w: it ends at index %d, and the cluster has committed %d", errDiverged, last.Index, commitIndex)
+	if archived.Index > commitIndex {
+		return fmt.Errorf("%w: it has index %d, and the cluster has committed %d", errDiverged, archived.Index, commitIndex)
 	}
 	// A history without a segment starts after a version of the database, and has no entry to compare.
-	comparedIndex := max(last.Index, 1)
+	comparedIndex := max(archived.Index, 1)
 	entries, err := s.source.ReadEntries(ctx, comparedIndex, comparedIndex, maxSegmentBytes)
 	if err != nil {
-		return 0, fmt.Errorf("read entry %d: %w", comparedIndex, err)
+		return fmt.Errorf("read entry %d: %w", comparedIndex, err)
 	}
-	if last.Term != 0 && (entries[0].Term != last.Term || entries[0].Fingerprint != last.Fingerprint) {
-		return 0, fmt.Errorf("%w: entry %d differs", errDiverged, last.Index)
+	if archived.Term != 0 && !archived.Matches(entries[0]) {
+		return fmt.Errorf("%w: entry %d differs", errDiverged, archived.Index)
 	}
-	return last.Index, nil
+	return nil
 }
 
 // readLastEntry returns an entry without a term if the history has no segment yet.
@@ -142,7 +166,7 @@ func readLastEntry(ctx context.Context, history *archive.History) (archive.Entry
 }
 
 func (s *session) beginHistory(ctx context.Context, id archive.HistoryID, predecessor string) (err error) {
-	s.initial, err = s.planInitialCheckpoint(ctx, id.Generation)
+	s.initial, err = s.planInitialCheckpoint(ctx, id)
 	if err != nil {
 		return err
 	}
@@ -150,7 +174,8 @@ func (s *session) beginHistory(ctx context.Context, id archive.HistoryID, predec
 		ClusterName: s.leadership.ClusterName, Predecessor: predecessor, StartTime: s.initial.EndTime, StartIndex: s.initial.StartIndex,
 		EndTime: s.initial.EndTime, LastIndex: s.initial.StartIndex,
 	}
-	s.history, err = s.options.Archive.CreateHistory(ctx, id, s.head)
+	s.storedMembers = s.source.ListIncarnations()
+	s.history, err = s.options.Archive.CreateHistory(ctx, id, s.head, s.storedMembers)
 	if err != nil {
 		return err
 	}
@@ -160,12 +185,12 @@ func (s *session) beginHistory(ctx context.Context, id archive.HistoryID, predec
 }
 
 // planInitialCheckpoint starts the history of a new cluster at its empty database, so that it covers the first write.
-func (s *session) planInitialCheckpoint(ctx context.Context, generation uint64) (*archive.Checkpoint, error) {
+func (s *session) planInitialCheckpoint(ctx context.Context, id archive.HistoryID) (*archive.Checkpoint, error) {
 	commitIndex, err := s.source.ConfirmCommit(ctx, s.leadership.Term)
 	if err != nil {
 		return nil, err
 	}
-	if generation == 1 && !s.leadership.EmptyAt.IsZero() {
+	if id.Generation == 1 && id.Branch == "" && !s.leadership.EmptyAt.IsZero() {
 		if _, err := s.source.ReadEntries(ctx, 1, 1, maxSegmentBytes); err == nil {
 			return archive.NewCheckpoint(1, pagestore.Description{}, s.leadership.EmptyAt), nil
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -13,8 +14,8 @@ import (
 	"quorate/internal/storage/archive"
 )
 
-// The checkpoints are listed again after inspectionIntervals log intervals, which reveals an emptied store.
-const inspectionIntervals = 60
+// A round of maintenance lasts at most maintenanceIntervals log intervals.
+const maintenanceIntervals = 60
 
 // runMaintenance writes checkpoints and deletes expired objects until ctx ends. Its failures do not stop the log.
 func (s *session) runMaintenance(ctx context.Context) error {
@@ -43,7 +44,7 @@ type maintenance struct {
 	latest *archive.Checkpoint
 }
 
-// runRound writes a checkpoint if one is due, and otherwise waits for that or for the next inspection.
+// runRound writes a checkpoint if one is due, and otherwise waits for that or for the next round.
 func (m *maintenance) runRound(ctx context.Context) error {
 	if err := m.loadCheckpoints(ctx); err != nil {
 		return err
@@ -55,7 +56,7 @@ func (m *maintenance) runRound(ctx context.Context) error {
 		return fmt.Errorf("delete expired objects: %w", err)
 	}
 	m.maintenanceError.Store(nil)
-	for range inspectionIntervals {
+	for range maintenanceIntervals {
 		if !timeutil.Sleep(ctx, m.options.LogInterval) || m.isCheckpointDue(m.latest) {
 			break
 		}
@@ -64,18 +65,17 @@ func (m *maintenance) runRound(ctx context.Context) error {
 }
 
 func (m *maintenance) loadCheckpoints(ctx context.Context) (err error) {
-	m.latest = nil
-	m.checkpoints, err = m.history.ListCheckpoints(ctx)
-	if err != nil || len(m.checkpoints) == 0 {
+	m.checkpoints, m.latest, err = m.readLatestCheckpoint(ctx)
+	if err != nil && !errors.Is(err, archive.ErrDamaged) {
 		return err
+	}
+	if len(m.checkpoints) == 0 {
+		return nil
+	}
+	if err != nil {
+		m.logger.Warn("the last checkpoint of the archive is damaged, so a new one follows", "error", err)
 	}
 	last := m.checkpoints[len(m.checkpoints)-1]
-	m.latest, err = m.history.ReadCheckpoint(ctx, last)
-	if errors.Is(err, archive.ErrDamaged) {
-		m.logger.Warn("the last checkpoint of the archive is damaged, so a new one follows", "error", err)
-	} else if err != nil {
-		return err
-	}
 	m.updateStatus(func(status *api.Archive) { status.CheckpointTime = last.EndTime })
 	if last.Number <= m.getHead().LastCheckpoint {
 		return nil
@@ -95,7 +95,11 @@ func (m *maintenance) writeCheckpointIfDue(ctx context.Context) error {
 		return err
 	}
 	if m.latest != nil {
-		if err := m.history.ForgetUnusableChunks(ctx, m.latest, m.findOldestBaseIndex(ctx)); err != nil {
+		var corruptNames []string
+		if report := m.damage.Load(); report != nil {
+			corruptNames = report.CorruptNames
+		}
+		if err := m.history.ForgetUnusableChunks(ctx, m.latest, m.findOldestBaseIndex(ctx), corruptNames); err != nil {
 			return err
 		}
 	}
@@ -140,8 +144,8 @@ func (m *maintenance) deleteExpired(ctx context.Context) error {
 	return m.deleteExpiredHistories(ctx, cutoff)
 }
 
-// deleteExpiredHistories deletes earlier histories once this one spans the whole retention period. It
-// keeps those of other cluster IDs, which may be the last copy of a lost cluster.
+// deleteExpiredHistories deletes the predecessors of this history once it spans the whole retention period.
+// It keeps every other history, which may hold the last copy of writes that this cluster does not have.
 func (m *maintenance) deleteExpiredHistories(ctx context.Context, cutoff time.Time) error {
 	if m.checkpoints[0].EndTime.After(cutoff) {
 		return nil
@@ -150,11 +154,16 @@ func (m *maintenance) deleteExpiredHistories(ctx context.Context, cutoff time.Ti
 	if err != nil {
 		return err
 	}
-	for _, history := range histories {
-		if history.ID != m.history.ID && history.ID.ClusterID == m.leadership.ClusterID && history.HeadError == nil && history.Head.EndTime.Before(cutoff) {
-			if err := history.Delete(ctx); err != nil {
-				return err
-			}
+	var predecessors []*archive.History
+	successor := m.history
+	for _, history := range slices.Backward(histories) {
+		if history.IsContinuedBy(successor) {
+			predecessors, successor = append(predecessors, history), history
+		}
+	}
+	for _, history := range slices.Backward(predecessors) { // An interruption must not break the chain.
+		if err := history.Delete(ctx); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -1,8 +1,10 @@
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +30,14 @@ type session struct {
 	endedJobCount uint64
 	// maintenanceError is the last failure of a checkpoint or of retention, or nil.
 	maintenanceError atomic.Pointer[error]
+	// concurrentWriterError is set while another cluster writes to the archive.
+	concurrentWriterError atomic.Pointer[error]
+	// damage is set while the latest state cannot be restored.
+	damage atomic.Pointer[damageReport]
+	// listedHistories is the result of the previous search for other writers.
+	listedHistories []*archive.History
+	// storedMembers holds the incarnations that this session last stored in the history.
+	storedMembers []string
 
 	headMutex sync.Mutex // Guards head, and orders its uploads.
 	head      archive.Head
@@ -41,6 +51,7 @@ func (s *session) run(ctx context.Context) error {
 	_, s.endedJobCount = s.source.CountJobs()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.runMaintenance(ctx) })
+	group.Go(func() error { return s.runInspections(ctx) })
 	group.Go(func() error {
 		for {
 			startTime := time.Now()
@@ -60,6 +71,12 @@ func (s *session) shipLog(ctx context.Context, startTime time.Time) error {
 	commitIndex, err := s.source.ConfirmCommit(ctx, s.leadership.Term)
 	if err != nil {
 		return err
+	}
+	if members := s.source.ListIncarnations(); !slices.Equal(members, s.storedMembers) {
+		if err := s.history.PutMembers(ctx, members); err != nil {
+			return err
+		}
+		s.storedMembers = members
 	}
 	startedJobCount, endedJobCount := s.source.CountJobs()
 	hasJob := startedJobCount > s.endedJobCount
@@ -101,8 +118,10 @@ func (s *session) updateHead(ctx context.Context, update func(head *archive.Head
 	}
 	s.updateStatus(func(status *api.Archive) {
 		status.Error = ""
-		if failure := s.maintenanceError.Load(); failure != nil {
+		if failure := cmp.Or(s.concurrentWriterError.Load(), s.maintenanceError.Load()); failure != nil {
 			status.Error = (*failure).Error()
+		} else if report := s.damage.Load(); report != nil {
+			status.Error = "the latest state cannot be restored until a new checkpoint is complete: " + report.Damage.Error()
 		}
 		s.describeHead(status)
 	})
@@ -111,7 +130,7 @@ func (s *session) updateHead(ctx context.Context, update func(head *archive.Head
 
 func (s *session) describeHead(status *api.Archive) {
 	status.History, status.ArchivedIndex = s.history.ID.String(), s.head.LastIndex
-	if s.head.LastCheckpoint > 0 { // A log alone restores nothing.
+	if s.head.LastCheckpoint > 0 && s.damage.Load() == nil { // A log alone restores nothing.
 		status.CompleteUntil = s.head.EndTime
 	}
 }

@@ -29,6 +29,8 @@ func newDamageError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %w", ErrDamaged, fmt.Errorf(format, arguments...))
 }
 
+func newMissingObjectError(name string) error { return newDamageError("object %s is missing", name) }
+
 // Archive is safe for concurrent use.
 type Archive struct {
 	store objectstore.Store
@@ -53,7 +55,7 @@ func (a *Archive) readObject(ctx context.Context, name string, decode func(*code
 	defer cancel()
 	object, err := a.store.Get(ctx, name)
 	if errors.Is(err, fs.ErrNotExist) {
-		return newDamageError("object %s is missing", name)
+		return newMissingObjectError(name)
 	}
 	if err != nil {
 		return fmt.Errorf("read %s: %w", name, err)
@@ -70,14 +72,27 @@ func (a *Archive) readObject(ctx context.Context, name string, decode func(*code
 	return nil
 }
 
-func (a *Archive) listObjects(ctx context.Context, directory, startAfter string) ([]string, error) {
+func (a *Archive) listPage(ctx context.Context, directory, startAfter string) (names []string, hasMore bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
-	names, err := a.store.List(ctx, directory, startAfter)
-	if err != nil {
-		return nil, fmt.Errorf("list the archive: %w", err)
+	if names, hasMore, err = a.store.List(ctx, directory, startAfter); err != nil {
+		return nil, false, fmt.Errorf("list the archive: %w", err)
 	}
-	return names, nil
+	return names, hasMore, nil
+}
+
+// listObjects has a timeout for each request only, so a directory may have any size.
+func (a *Archive) listObjects(ctx context.Context, directory, startAfter string) (names []string, _ error) {
+	for {
+		page, hasMore, err := a.listPage(ctx, directory, startAfter)
+		if err != nil {
+			return nil, err
+		}
+		if names = append(names, page...); !hasMore {
+			return names, nil
+		}
+		startAfter = page[len(page)-1]
+	}
 }
 
 // fetchInOrder calls fetch for several items at once, and consume for one result after another.

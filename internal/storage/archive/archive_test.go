@@ -126,6 +126,20 @@ func TestLateWriteOfAnOldHeadDoesNotShortenTheHistory(t *testing.T) {
 	require.NoError(t, f.restoreState(Target{Time: f.head.EndTime}, f.getLastIndex()))
 }
 
+func TestOverlappingSegmentsThatDifferAreDamage(t *testing.T) {
+	f := newFixture(t, 1, "")
+	f.writeCheckpoint(nil)
+	for range 4 {
+		f.changePage(0, 0)
+		f.logChange(false)
+	}
+	require.NoError(t, f.history.PutSegment(t.Context(), f.entries, &ChangeMeter{}, false))
+	require.NoError(t, f.history.PutSegment(t.Context(), []Entry{{Index: 3, Term: 2}}, &ChangeMeter{}, false))
+	require.ErrorIs(t, errors.Join(f.verifyArchive()...), ErrDamaged)
+	require.ErrorIs(t, f.restoreState(Target{}, 4), ErrDamaged)
+	require.NoError(t, f.restoreState(Target{Index: 2}, 2))
+}
+
 func TestEncryptedObjectNeedsItsKeyAndName(t *testing.T) {
 	key, content := []byte("first key"), []byte("invoice 4711")
 	object := sealObject(key, "a", content)
@@ -168,6 +182,7 @@ func TestHistoryIsSelectedOnlyIfNoOtherCouldHoldTheTarget(t *testing.T) {
 		"empty replacement":           {newCoverage("bb", 0, 2, 20, 30), Target{}, refused},
 		"time before the replacement": {newCoverage("bb", 0, 2, 20, 30), Target{Time: getTime(5)}, 0},
 		"time in a concurrent fork":   {newCoverage("bb", 50, 60, 4, 30), Target{Time: getTime(5)}, refused},
+		"time after a concurrent end": {newCoverage("bb", 50, 60, 4, 30), Target{Time: getTime(11)}, refused},
 		"index in both":               {newCoverage("bb", 50, 60, 20, 30), Target{Index: 55}, refused},
 	} {
 		coverages := []Coverage{newCoverage("aa", 0, 100, 1, 10), test.second}

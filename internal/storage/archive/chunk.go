@@ -189,19 +189,19 @@ func (h *History) putBase(ctx context.Context, copied *chunk, export *pagestore.
 	return len(exported.content), h.archive.putObject(ctx, h.joinName(pageDirectory, copied.formatHashesName()), hashes)
 }
 
-// ForgetUnusableChunks keeps CopyChunk from reusing the chunks of previous whose objects are missing, or
-// whose base was written before minimumIndex. Otherwise damage, or a deleted row, could stay for ever.
-func (h *History) ForgetUnusableChunks(ctx context.Context, previous *Checkpoint, minimumIndex uint64) error {
-	names, err := h.archive.listObjects(ctx, h.joinName(pageDirectory), "")
+// ForgetUnusableChunks keeps CopyChunk from reusing the chunks of previous whose objects are missing or among
+// corruptNames, or whose base was written before minimumIndex. Otherwise damage, or a deleted row, could stay for ever.
+func (h *History) ForgetUnusableChunks(ctx context.Context, previous *Checkpoint, minimumIndex uint64, corruptNames []string) error {
+	missingNames, err := h.findMissingPageObjects(ctx, previous.listObjectNames())
 	if err != nil {
 		return err
 	}
-	exists := map[string]bool{}
-	for _, name := range names {
-		exists[name] = true
+	isUnusable := map[string]bool{}
+	for _, name := range append(missingNames, corruptNames...) {
+		isUnusable[name] = true
 	}
 	for position, stored := range previous.chunks {
-		if stored.baseIndex < minimumIndex || !exists[stored.formatBaseName()] || stored.deltaIndex != 0 && !exists[stored.formatDeltaName()] {
+		if stored.baseIndex < minimumIndex || isUnusable[stored.formatBaseName()] || isUnusable[stored.formatDeltaName()] {
 			previous.chunks[position] = chunk{pageRange: stored.pageRange}
 		}
 	}

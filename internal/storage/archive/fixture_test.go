@@ -40,7 +40,7 @@ func newFixture(t *testing.T, seed uint64, key string) *fixture {
 	f.header = changeset.Header{Format: changeset.FirstFormat, Term: 1}
 	objects, err := objectstore.Open("file://" + f.directory)
 	require.NoError(t, err)
-	f.history, err = New(objects, []byte(key)).CreateHistory(t.Context(), HistoryID{ClusterID: "ab", Generation: 1}, f.head)
+	f.history, err = New(objects, []byte(key)).CreateHistory(t.Context(), HistoryID{ClusterID: "ab", Generation: 1}, f.head, nil)
 	require.NoError(t, err)
 	f.store = f.openStore()
 	t.Cleanup(func() { f.store.Close() })
@@ -202,7 +202,7 @@ func (f *fixture) verifyArchive() []error {
 
 func (f *fixture) listFiles() (paths []string, totalBytes int64) {
 	require.NoError(f, filepath.Walk(f.directory, func(path string, information fs.FileInfo, err error) error {
-		if err == nil && !information.IsDir() {
+		if err == nil && !information.IsDir() && information.Name() != membersName { // No restore reads the members.
 			paths = append(paths, path)
 			totalBytes += information.Size()
 		}

@@ -27,17 +27,18 @@ var historyNamePattern = regexp.MustCompile(`^([0-9a-f]+)(?:\.([0-9a-f]+))?-(\d{
 // of a history writes the same bytes for its index, so a former leader's late writes are harmless.
 type HistoryID struct {
 	ClusterID string
-	// Incarnation is set for a standalone node, each copy of whose disk has the same ClusterID.
-	Incarnation string
-	// Generation counts the histories with the same ClusterID and Incarnation.
+	// Branch separates the copies of a cluster, which all have its ClusterID. It is empty for the first
+	// history of a cluster, and random otherwise.
+	Branch string
+	// Generation counts the histories with the same ClusterID and Branch.
 	Generation uint64
 }
 
 // String returns the name of the history's directory.
 func (id HistoryID) String() string {
 	origin := id.ClusterID
-	if id.Incarnation != "" {
-		origin += "." + id.Incarnation
+	if id.Branch != "" {
+		origin += "." + id.Branch
 	}
 	return fmt.Sprintf("%s-%d", origin, id.Generation)
 }
@@ -76,9 +77,12 @@ func (h *History) joinName(elements ...string) string {
 	return path.Join(h.ID.String(), path.Join(elements...))
 }
 
-// CreateHistory stores the head of a new history.
-func (a *Archive) CreateHistory(ctx context.Context, id HistoryID, head Head) (*History, error) {
+// CreateHistory stores the members and the head of a new history.
+func (a *Archive) CreateHistory(ctx context.Context, id HistoryID, head Head, incarnations []string) (*History, error) {
 	history := &History{ID: id, Head: head, archive: a}
+	if err := history.PutMembers(ctx, incarnations); err != nil {
+		return nil, err
+	}
 	return history, history.PutHead(ctx, head)
 }
 
@@ -110,7 +114,7 @@ func (a *Archive) loadHistory(ctx context.Context, name string) (*History, error
 		return nil, nil
 	}
 	generation, _ := strconv.ParseUint(match[3], 10, 64) // The pattern admits only valid numbers.
-	history := &History{ID: HistoryID{ClusterID: match[1], Incarnation: match[2], Generation: generation}, archive: a}
+	history := &History{ID: HistoryID{ClusterID: match[1], Branch: match[2], Generation: generation}, archive: a}
 	err := history.loadHead(ctx)
 	if !errors.Is(err, ErrDamaged) {
 		return history, err

@@ -39,9 +39,15 @@ func (r *logReplay) run(ctx context.Context, progress Progress) error {
 	if err != nil {
 		return err
 	}
-	segments = removeContainedSegments(segments)
+	allSegments, segments := segments, removeContainedSegments(segments)
 	if last := slices.IndexFunc(segments, r.holdsTarget); last >= 0 {
 		segments = segments[:last+1]
+	}
+	if len(segments) > 0 {
+		lastIndex := cmp.Or(r.target.Index, segments[len(segments)-1].LastIndex)
+		if err := r.coverage.compareOverlaps(ctx, allSegments, lastIndex); err != nil {
+			return err
+		}
 	}
 	addFinished := progress("Log segments", int64(len(segments)), false)
 	err = fetchInOrder(ctx, segments, r.coverage.ReadSegment, func(segment Segment, entries []Entry) error {

@@ -73,7 +73,7 @@ func (h *History) DeleteBefore(ctx context.Context, kept []CheckpointName) error
 
 // Delete deletes the whole history.
 func (h *History) Delete(ctx context.Context) error {
-	if err := h.deleteObjects(ctx, "", []string{unfinishedCheckpointName}); err != nil {
+	if err := h.deleteObjects(ctx, "", []string{unfinishedCheckpointName, membersName}); err != nil {
 		return err
 	}
 	for _, directory := range []string{checkpointDirectory, pageDirectory, logDirectory, headDirectory} {

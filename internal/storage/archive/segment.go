@@ -29,6 +29,11 @@ type Entry struct {
 	Fingerprint uint64
 }
 
+// Matches reports whether other, an entry with the same index, has the same term and content.
+func (e Entry) Matches(other Entry) bool {
+	return e.Term == other.Term && e.Fingerprint == other.Fingerprint
+}
+
 // Segment describes an object that holds consecutive entries. All fields are in its name, so that a
 // listing is enough to find a time or a large change.
 type Segment struct {

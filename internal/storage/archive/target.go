@@ -64,12 +64,8 @@ func (c Coverage) mayCover(target Target) bool {
 	return target.isLatest() || hasLostFirst || slices.ContainsFunc(c.Checkpoints, target.canStartFrom)
 }
 
-// isContinuedBy is false if c went on after successor began, as the original of a cloned node does.
-func (c Coverage) isContinuedBy(successor Coverage) bool {
-	return successor.Head.Predecessor == c.ID.String() && c.HeadError == nil && !c.Head.EndTime.After(successor.Head.StartTime)
-}
-
 // ListCoverage describes the histories whose names start with prefix, oldest first. There is at least one.
+// A complete name selects only that history.
 func (a *Archive) ListCoverage(ctx context.Context, prefix string) ([]Coverage, error) {
 	histories, err := a.ListHistories(ctx)
 	if err != nil {
@@ -77,6 +73,9 @@ func (a *Archive) ListCoverage(ctx context.Context, prefix string) ([]Coverage, 
 	}
 	if len(histories) == 0 {
 		return nil, errors.New("the archive holds no history; check --archive-url")
+	}
+	if position := slices.IndexFunc(histories, func(history *History) bool { return history.ID.String() == prefix }); position >= 0 {
+		histories = histories[position : position+1]
 	}
 	var coverages []Coverage
 	for _, history := range histories {
@@ -110,7 +109,7 @@ func SelectHistory(coverages []Coverage, target Target) (Coverage, error) {
 	var descriptions strings.Builder
 	for _, coverage := range coverages {
 		fmt.Fprintf(&descriptions, "\n  %s", coverage)
-		isSuperseded := target.isLatest() && slices.ContainsFunc(coverages, coverage.isContinuedBy)
+		isSuperseded := target.isLatest() && slices.ContainsFunc(coverages, func(other Coverage) bool { return coverage.IsContinuedBy(other.History) })
 		if !isSuperseded && coverage.mayCover(target) {
 			candidates = append(candidates, coverage)
 		}
@@ -119,7 +118,12 @@ func SelectHistory(coverages []Coverage, target Target) (Coverage, error) {
 	case 0:
 		return Coverage{}, fmt.Errorf("the archive does not cover %s:%s", target, &descriptions)
 	case 1:
-		return candidates[0], nil
+		// A cluster that stopped just before the target may be the one that the operator means.
+		if !slices.ContainsFunc(coverages, func(other Coverage) bool {
+			return other.IsConcurrentWith(candidates[0].History) && (target.Time.IsZero() || target.Time.After(other.Head.StartTime))
+		}) {
+			return candidates[0], nil
+		}
 	}
-	return Coverage{}, fmt.Errorf("%d histories could hold %s; choose one with --history:%s", len(candidates), target, &descriptions)
+	return Coverage{}, fmt.Errorf("several histories could hold %s; choose one with --history:%s", target, &descriptions)
 }

@@ -61,7 +61,7 @@ func (c Coverage) Verify(ctx context.Context, progress Progress) (problems []err
 	var chunks []chunk
 	isListed := map[chunk]bool{}
 	startIndex, endIndex := c.LastIndex, c.LastIndex
-	err = checkEach(ctx, v, "Checkpoints", c.Checkpoints, c.ReadCheckpoint, func(checkpoint *Checkpoint) {
+	err = checkEach(ctx, v, "Checkpoints", c.Checkpoints, c.ReadCheckpoint, func(_ CheckpointName, checkpoint *Checkpoint) {
 		if checkpoint.Number < c.Head.FirstCheckpoint { // It has expired.
 			return
 		}
@@ -75,7 +75,7 @@ func (c Coverage) Verify(ctx context.Context, progress Progress) (problems []err
 		}
 	})
 	if err == nil {
-		err = checkEach(ctx, v, "Chunks", chunks, c.verifyChunk, func([]pagestore.StoredPage) {})
+		err = checkEach(ctx, v, "Chunks", chunks, c.verifyChunk, func(chunk, []pagestore.StoredPage) {})
 	}
 	if err == nil {
 		err = v.verifyLog(ctx, startIndex, endIndex)
@@ -85,7 +85,7 @@ func (c Coverage) Verify(ctx context.Context, progress Progress) (problems []err
 
 // checkEach records the damage that read reports for any of items, and passes the other results to visit.
 func checkEach[Item, Result any](
-	ctx context.Context, v *verification, phase string, items []Item, read func(context.Context, Item) (Result, error), visit func(Result),
+	ctx context.Context, v *verification, phase string, items []Item, read func(context.Context, Item) (Result, error), visit func(Item, Result),
 ) error {
 	addFinished := v.progress(phase, int64(len(items)), false)
 	return fetchInOrder(ctx, items, func(ctx context.Context, item Item) (func(), error) {
@@ -93,7 +93,7 @@ func checkEach[Item, Result any](
 		if errors.Is(err, ErrDamaged) {
 			return func() { v.problems = append(v.problems, err) }, nil
 		}
-		return func() { visit(result) }, err
+		return func() { visit(item, result) }, err
 	}, func(_ Item, record func()) error {
 		record()
 		addFinished(1)
@@ -114,12 +114,11 @@ func (v *verification) verifyLog(ctx context.Context, startIndex, endIndex uint6
 	if err != nil {
 		return err
 	}
-	nextIndex := startIndex + 1
-	for _, segment := range append(removeContainedSegments(segments), Segment{FirstIndex: endIndex + 1}) {
-		if segment.FirstIndex > nextIndex {
-			v.problems = append(v.problems, v.newGapError(nextIndex, segment.FirstIndex-1))
+	v.problems = append(v.problems, v.findGaps(segments, startIndex, endIndex)...)
+	overlaps := v.newOverlapChecker(segments)
+	return checkEach(ctx, v, "Log segments", segments, v.ReadSegment, func(segment Segment, entries []Entry) {
+		if err := overlaps.checkSegment(segment, entries); err != nil {
+			v.problems = append(v.problems, err)
 		}
-		nextIndex = segment.LastIndex + 1
-	}
-	return checkEach(ctx, v, "Log segments", segments, v.ReadSegment, func([]Entry) {})
+	})
 }

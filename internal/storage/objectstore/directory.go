@@ -1,8 +1,10 @@
 package objectstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -60,7 +62,7 @@ func (s *directoryStore) Put(ctx context.Context, name string, content []byte) e
 }
 
 func (s *directoryStore) writeFile(path string, content []byte) error {
-	if err := createDirectory(filepath.Dir(path)); err != nil {
+	if err := s.createDirectory(filepath.Dir(path)); err != nil {
 		return err
 	}
 	file, err := os.CreateTemp(s.root, temporaryPrefix)
@@ -78,12 +80,24 @@ func (s *directoryStore) writeFile(path string, content []byte) error {
 	return syncParent(path)
 }
 
-// createDirectory is a durable os.MkdirAll.
-func createDirectory(path string) error {
+// checkRoot fails if the root is missing. Creating it would put the archive of an unmounted share on the local disk.
+func (s *directoryStore) checkRoot() error {
+	_, err := os.Stat(s.root)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("the archive directory %s does not exist; mount its file system, or create it for a new archive", s.root)
+	}
+	return err
+}
+
+// createDirectory is a durable os.MkdirAll for a path below the root.
+func (s *directoryStore) createDirectory(path string) error {
+	if path == s.root {
+		return s.checkRoot()
+	}
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err := createDirectory(filepath.Dir(path)); err != nil {
+	if err := s.createDirectory(filepath.Dir(path)); err != nil {
 		return err
 	}
 	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
@@ -105,7 +119,7 @@ func (s *directoryStore) Get(ctx context.Context, name string) ([]byte, error) {
 		path := filepath.Join(s.root, name)
 		information, err := os.Stat(path)
 		if err != nil {
-			return nil, err
+			return nil, cmp.Or(s.checkRoot(), err)
 		}
 		if err := checkObjectSize(name, information.Size()); err != nil {
 			return nil, err
@@ -114,15 +128,16 @@ func (s *directoryStore) Get(ctx context.Context, name string) ([]byte, error) {
 	})
 }
 
-func (s *directoryStore) List(ctx context.Context, directory, startAfter string) ([]string, error) {
-	return runCancelable(ctx, s, func() ([]string, error) { return listDirectory(filepath.Join(s.root, directory), startAfter) })
+func (s *directoryStore) List(ctx context.Context, directory, startAfter string) (names []string, hasMore bool, err error) {
+	names, err = runCancelable(ctx, s, func() ([]string, error) { return s.listDirectory(filepath.Join(s.root, directory), startAfter) })
+	return names, false, err
 }
 
 // listDirectory filters before it sorts, because a directory can have a million files.
-func listDirectory(path, startAfter string) (names []string, _ error) {
+func (s *directoryStore) listDirectory(path, startAfter string) (names []string, _ error) {
 	directory, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		return nil, s.checkRoot()
 	}
 	if err != nil {
 		return nil, err

@@ -21,6 +21,7 @@ import (
 const (
 	defaultS3Endpoint = "https://s3.amazonaws.com"
 	maxS3Attempts     = 4
+	listPageSize      = 1000
 )
 
 type s3Store struct {
@@ -66,7 +67,7 @@ func selectCredentials(source string) (*credentials.Credentials, error) {
 
 func (s *s3Store) Put(ctx context.Context, name string, content []byte) error {
 	_, err := s.client.PutObject(ctx, s.bucket, path.Join(s.prefix, name), bytes.NewReader(content), int64(len(content)),
-		minio.PutObjectOptions{DisableMultipart: true})
+		minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true}) // A bucket with Object Lock requires a checksum.
 	return err
 }
 
@@ -87,22 +88,24 @@ func (s *s3Store) Get(ctx context.Context, name string) ([]byte, error) {
 	return content, err
 }
 
-func (s *s3Store) List(ctx context.Context, directory, startAfter string) ([]string, error) {
+func (s *s3Store) List(ctx context.Context, directory, startAfter string) (names []string, hasMore bool, _ error) {
 	options := minio.ListObjectsOptions{Prefix: strings.TrimPrefix(path.Join(s.prefix, directory)+"/", "/")}
 	if startAfter != "" {
 		options.StartAfter = options.Prefix + startAfter
 	}
-	var names []string
 	for object := range s.client.ListObjectsIter(ctx, s.bucket, options) {
 		if object.Err != nil {
-			return nil, object.Err
+			return nil, false, object.Err
 		}
-		if object.Key != options.Prefix {
-			names = append(names, path.Base(object.Key))
+		if name := path.Base(object.Key); object.Key != options.Prefix && name > startAfter {
+			names = append(names, name)
+		}
+		if hasMore = len(names) == listPageSize; hasMore {
+			break
 		}
 	}
 	slices.Sort(names)
-	return names, ctx.Err() // The iterator ends without an error when ctx does.
+	return names, hasMore, ctx.Err() // The iterator ends without an error when ctx does.
 }
 
 func (s *s3Store) Delete(ctx context.Context, name string) error {

@@ -20,8 +20,9 @@ type Store interface {
 	// Get returns an error that wraps fs.ErrNotExist for a missing object.
 	Get(ctx context.Context, name string) ([]byte, error)
 	// List returns, in ascending order, the base names that sort after startAfter among the objects and
-	// subdirectories of directory. A missing directory is empty.
-	List(ctx context.Context, directory, startAfter string) ([]string, error)
+	// subdirectories of directory. A missing directory is empty, but a missing bucket or root directory is an error.
+	// If hasMore is set, names is not empty and further names may follow its last one.
+	List(ctx context.Context, directory, startAfter string) (names []string, hasMore bool, err error)
 	// Delete also succeeds for a missing object.
 	Delete(ctx context.Context, name string) error
 }

@@ -1,0 +1,123 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"path"
+	"slices"
+
+	"quorate/internal/platform/codec"
+)
+
+// maxSampledObjects bounds the requests with which Inspect samples each of the pages and the log.
+const maxSampledObjects = 128
+
+// Inspection is the result of Inspect.
+type Inspection struct {
+	// Damage wraps ErrDamaged and describes the first problem. It is nil if none was found.
+	Damage error
+	// CorruptNames holds the base names of the objects that exist but failed their checksum.
+	CorruptNames []string
+}
+
+// Inspect checks that every object exists that a restore from checkpoint up to lastIndex reads. It also
+// verifies the checksums of a random sample of about sampleBytes. The error is a failure to reach the store.
+func (h *History) Inspect(ctx context.Context, checkpoint *Checkpoint, lastIndex uint64, sampleBytes int) (Inspection, error) {
+	pageNames := checkpoint.listObjectNames()
+	missingNames, err := h.findMissingPageObjects(ctx, pageNames)
+	if err != nil {
+		return Inspection{}, err
+	}
+	segments, err := h.ListSegments(ctx, checkpoint.StartIndex+1)
+	if err != nil {
+		return Inspection{}, err
+	}
+	problems := h.findGaps(segments, checkpoint.StartIndex, lastIndex)
+	if len(missingNames) > 0 {
+		problems = append(problems, newMissingObjectError(h.joinName(pageDirectory, missingNames[0])))
+	}
+	var segmentNames []string
+	for _, segment := range removeContainedSegments(segments) {
+		segmentNames = append(segmentNames, segment.formatName())
+	}
+	var inspection Inspection
+	for directory, names := range map[string][]string{pageDirectory: pageNames, logDirectory: segmentNames} {
+		remainingBytes := sampleBytes / 2
+		for _, position := range rand.Perm(len(names))[:min(len(names), maxSampledObjects)] {
+			if remainingBytes <= 0 {
+				break
+			}
+			name := h.joinName(directory, names[position])
+			err := h.archive.readObject(ctx, name, func(reader *codec.Reader) { remainingBytes -= len(reader.ReadFixed(reader.Len())) })
+			if errors.Is(err, ErrDamaged) {
+				problems, inspection.CorruptNames = append(problems, err), append(inspection.CorruptNames, path.Base(name))
+			} else if err != nil {
+				return Inspection{}, err
+			}
+		}
+	}
+	if len(problems) > 0 {
+		inspection.Damage = problems[0]
+	}
+	return inspection, nil
+}
+
+// listObjectNames returns the sorted names of the objects that hold the pages of c.
+func (c *Checkpoint) listObjectNames() (names []string) {
+	for _, stored := range c.chunks {
+		names = append(names, stored.formatBaseName())
+		if stored.deltaIndex != 0 {
+			names = append(names, stored.formatDeltaName())
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// findMissingPageObjects skips the parts of the listing between sortedNames, which hold other checkpoints' objects.
+func (h *History) findMissingPageObjects(ctx context.Context, sortedNames []string) (missingNames []string, _ error) {
+	for startAfter := ""; len(sortedNames) > 0; {
+		startAfter = max(startAfter, sortedNames[0][:len(sortedNames[0])-1])
+		listed, hasMore, err := h.archive.listPage(ctx, h.joinName(pageDirectory), startAfter)
+		if err != nil {
+			return nil, err
+		}
+		if hasMore {
+			startAfter = listed[len(listed)-1]
+		}
+		for ; len(sortedNames) > 0 && (!hasMore || sortedNames[0] <= startAfter); sortedNames = sortedNames[1:] {
+			if _, found := slices.BinarySearch(listed, sortedNames[0]); !found {
+				missingNames = append(missingNames, sortedNames[0])
+			}
+		}
+	}
+	return missingNames, nil
+}
+
+// findGaps returns an error for each range of the entries after startIndex, up to endIndex, that segments lack.
+func (h *History) findGaps(segments []Segment, startIndex, endIndex uint64) (gaps []error) {
+	nextIndex := startIndex + 1
+	for _, segment := range append(removeContainedSegments(segments), Segment{FirstIndex: endIndex + 1}) {
+		if segment.FirstIndex > nextIndex && nextIndex <= endIndex {
+			gaps = append(gaps, h.newGapError(nextIndex, segment.FirstIndex-1))
+		}
+		nextIndex = segment.LastIndex + 1
+	}
+	return gaps
+}
+
+// FindMissingObject returns an error that wraps ErrDamaged if a listing shows that the oldest checkpoint
+// cannot restore every state of the range.
+func (c Coverage) FindMissingObject(ctx context.Context) error {
+	position := slices.IndexFunc(c.Checkpoints, func(name CheckpointName) bool { return name.Number >= c.Head.FirstCheckpoint })
+	if position < 0 {
+		return nil
+	}
+	oldest, err := c.ReadCheckpoint(ctx, c.Checkpoints[position])
+	if err != nil {
+		return err
+	}
+	inspection, err := c.Inspect(ctx, oldest, c.Head.LastIndex, 0)
+	return errors.Join(err, inspection.Damage)
+}
