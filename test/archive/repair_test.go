@@ -52,7 +52,7 @@ func TestArchiveRepairsTheLossOfAnObjectThatTheLatestStateNeeds(t *testing.T) {
 		paths, err := filepath.Glob(filepath.Join(directory, "*", test.pattern))
 		require.NoError(t, err)
 		damageTimes[f] = time.Now()
-		require.NoError(t, test.damageFile(paths[0]))
+		require.NoError(t, test.damageFile(paths[len(paths)-1]))
 	}
 	for f, damageTime := range damageTimes {
 		f.waitForStatus(func(status api.Status) bool { return status.Archive.CheckpointTime.After(damageTime) })

@@ -82,12 +82,17 @@ func isDiscontinuity(err error) bool {
 // prove that, because a clone has it too. The evidence must be absent from every disk image: the name that an
 // earlier leader reported to this process, or the process's incarnation among the history's members.
 func (s *session) findOwnHistory(ctx context.Context, histories []*archive.History) (*archive.History, error) {
-	for _, history := range slices.Backward(histories) {
+	reportedName := s.GetStatus().History
+	reported := slices.IndexFunc(histories, func(history *archive.History) bool { return history.ID.String() == reportedName })
+	for position, history := range slices.Backward(histories) {
+		if reported >= 0 && history.ID.Branch != histories[reported].ID.Branch { // A clone with the hosts' memory has the same members.
+			continue
+		}
 		if history.ID == s.abandonedHistory {
 			return nil, nil
 		}
 		// Release 0.3.0 used the incarnation of a standalone node as its branch.
-		if history.ID.String() == s.GetStatus().History || history.ID.Branch == s.leadership.Incarnation {
+		if position == reported || history.ID.Branch == s.leadership.Incarnation {
 			return history, nil
 		}
 		if isMember, err := history.HasMember(ctx, s.leadership.Incarnation); isMember || err != nil {
@@ -181,7 +186,23 @@ func (s *session) beginHistory(ctx context.Context, id archive.HistoryID, predec
 	}
 	s.updateStatus(s.describeHead)
 	s.logger.Info("began a history in the archive", "history", id.String(), "index", s.head.StartIndex)
-	return nil
+	return s.putStartEntry(ctx)
+}
+
+// putStartEntry stores the fingerprint of the entry at StartIndex, so that even an idle history has one to compare.
+func (s *session) putStartEntry(ctx context.Context) error {
+	if s.head.StartIndex == 0 {
+		return nil
+	}
+	entries, err := s.source.ReadEntries(ctx, s.head.StartIndex, s.head.StartIndex, maxSegmentBytes)
+	if errors.Is(err, ErrCompacted) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	entries[0].Data = nil
+	return s.history.PutSegment(ctx, entries, &s.meter, false)
 }
 
 // planInitialCheckpoint starts the history of a new cluster at its empty database, so that it covers the first write.
