@@ -49,15 +49,20 @@ func (t *translator) lowerJoins(tables []*syntax.Source, s *scope) string {
 			parts[index] += " ON " + t.joinByName(join, s, start, middle)
 		}
 		if t.isPostgreSQL {
-			s.joinStart = start
-			parts[index] += formatClause("ON ", t.lowerCondition(join.On, s).sql)
-			s.joinStart = 0
+			parts[index] += t.lowerJoinCondition(join, s, start)
 		}
 	}
 	for index := 1; index < len(tables) && !t.isPostgreSQL; index++ { // SQLite lets a condition name a later table.
-		parts[index] += formatClause("ON ", t.lowerCondition(tables[index].On, s).sql)
+		parts[index] += t.lowerJoinCondition(tables[index], s, start)
 	}
 	return strings.Join(parts, " ")
+}
+
+func (t *translator) lowerJoinCondition(join *syntax.Source, s *scope, start int) string {
+	s.joinStart = start
+	condition := t.lowerCondition(join.On, s)
+	s.joinStart = 0
+	return formatClause("ON ", condition.sql)
 }
 
 // joinByName returns the condition of USING or NATURAL, whose sides begin at the indexes start and middle
@@ -94,7 +99,7 @@ func (t *translator) listJoinedNames(join *syntax.Source, leftSources, rightSour
 		return names
 	}
 	for _, column := range appendStarColumns(nil, &scope{sources: leftSources}, "") {
-		if t.findReference(rightSources, "", column.field.name).match > matchHidden {
+		if t.findReference(rightSources, "", column.field.name).match > matchHidden && !containsName(names, column.field.name) {
 			names = append(names, column.field.name)
 		}
 	}

@@ -83,13 +83,13 @@ func (t *translator) resolveColumn(e *syntax.Expression, innermost *scope) (best
 	name := foldName(e.Token)
 	for s := innermost; s != nil; s = s.outer {
 		found := t.findReference(s.sources[s.joinStart:], e.Name, name)
-		if found.match == matchNone { // Only SQLite shows these tables to an ON clause.
+		if found.match == matchNone && t.isPostgreSQL { // SQLite also shows the tables before a comma to an ON clause.
 			found = t.findReference(s.sources[:s.joinStart], e.Name, name)
 			found.match = min(found.match, matchHidden)
 		}
 		if found.match > best.match {
 			// A client of either dialect could mean the inner column, or no qualifier could exclude it.
-			found.isAmbiguous = found.isAmbiguous || best.match == matchIgnoringCase || best.match == matchHidden && strings.EqualFold(best.source.name, found.source.name)
+			found.isAmbiguous = found.isAmbiguous || best.match == matchIgnoringCase || best.match == matchHidden && strings.EqualFold(best.source.sqlName, found.source.sqlName)
 			best, owner = found, s
 		}
 		if owner == nil && t.findAlias(e, s) >= 0 {

@@ -56,8 +56,26 @@ func (t *translator) formatTableName(table *syntax.Source) string {
 	return quoteToken(table.Name)
 }
 
-func (t *translator) formatAliasAndHint(table *syntax.Source) string {
-	return formatClause("AS ", quoteToken(table.Alias)) + formatClause("", table.IndexHint.GetText(t.text))
+func (t *translator) formatAliasAndHint(tree *syntax.Source, table *source) string {
+	hint := formatClause("", tree.IndexHint.GetText(t.text))
+	if table.sqlName == quoteToken(tree.Name) {
+		return hint
+	}
+	return " AS " + table.sqlName + hint
+}
+
+// addSource renames table if an outer query has its name. A qualifier then selects one table, whichever
+// tables SQLite shows to a clause. Unknown columns keep the client's qualifier, so their table keeps its name.
+func (t *translator) addSource(s *scope, table *source) {
+	hasSameName := func(other *source) bool {
+		return strings.EqualFold(strings.Trim(other.sqlName, "`"), strings.Trim(table.sqlName, "`"))
+	}
+	for outer := s.outer; outer != nil && !table.hasUnknownColumns; outer = outer.outer {
+		if slices.ContainsFunc(outer.sources, hasSameName) {
+			table.sqlName = t.generateName("quorate_table_")
+		}
+	}
+	s.sources = append(s.sources, table)
 }
 
 func (t *translator) lowerSource(table *syntax.Source, s *scope) string {
@@ -73,11 +91,11 @@ func (t *translator) lowerSource(table *syntax.Source, s *scope) string {
 	}
 	if common := t.findCommonTable(table, s); common != nil {
 		t.sourceNames = append(t.sourceNames, "")
-		s.sources = append(s.sources, newSource(getVisibleName(table), t.getCommonFields(common)))
-		if common.sqlName != quoteToken(common.Name) {
-			return common.sqlName + " AS " + quoteToken(getVisibleName(table))
+		added := newSource(getVisibleName(table), t.getCommonFields(common))
+		if t.addSource(s, added); common.sqlName == added.sqlName {
+			return common.sqlName
 		}
-		return common.sqlName + t.formatAliasAndHint(table)
+		return common.sqlName + " AS " + added.sqlName
 	}
 	var relation *Relation
 	if table.IsCall {
@@ -104,11 +122,11 @@ func (t *translator) lowerSource(table *syntax.Source, s *scope) string {
 		t.sourceNames = append(t.sourceNames, "")
 	}
 	t.sourceNames = append(t.sourceNames, table.Name.Unquote())
-	s.sources = append(s.sources, added)
+	t.addSource(s, added)
 	if relation.view != nil && t.volatileCount > volatileCount { // Release 0.3.0 stored views without a barrier.
 		return "(" + formatBarrier(sql, added.fields) + ") AS " + added.sqlName
 	}
-	return sql + t.formatAliasAndHint(table)
+	return sql + t.formatAliasAndHint(table, added)
 }
 
 func (t *translator) lowerTableArguments(table *syntax.Source, result *source, s *scope) string {
@@ -136,8 +154,9 @@ func (t *translator) addSubquery(s *scope, alias syntax.Token, sql string, field
 		alias = syntax.Token{Kind: syntax.KindWord, Text: t.generateName("unnamed_subquery_")}
 	}
 	t.addWork(len(sql))
-	s.sources = append(s.sources, newSource(alias, fields))
-	return "(" + sql + ") AS " + quoteToken(alias)
+	added := newSource(alias, fields)
+	t.addSource(s, added)
+	return "(" + sql + ") AS " + added.sqlName
 }
 
 // expandView lowers the query of a view that was stored without translation.

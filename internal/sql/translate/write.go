@@ -29,7 +29,7 @@ func (t *translator) lowerTarget(write *syntax.Write, outer *scope, events event
 	t.checkStoredDefinitions(relation, events)
 	table := t.newRowSource(relation, getVisibleName(write.Table))
 	return writeTarget{
-		sql:  with + write.Verb.GetText(t.text) + " " + t.formatTableName(write.Table) + t.formatAliasAndHint(write.Table),
+		sql:  with + write.Verb.GetText(t.text) + " " + t.formatTableName(write.Table) + t.formatAliasAndHint(write.Table, table),
 		name: write.Table.Name.Unquote(), relation: relation,
 		table: table, scope: &scope{outer: outer, sources: []*source{table}, acceptsGuards: true},
 	}

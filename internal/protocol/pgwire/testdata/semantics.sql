@@ -113,3 +113,4 @@ SELECT concat_ws(',', '', NULL, 'a', ''), replace('a', '', NULL), format('%s|%s'
 SELECT format('%s %s', 'a')
 SELECT unknown_function(1)
 SELECT -a FROM t ORDER BY 'x' IS NOT NULL, a
+SELECT (SELECT count(*) FROM t x JOIN t y ON x.a = u.a JOIN u ON true) FROM u ORDER BY b
