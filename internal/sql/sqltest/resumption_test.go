@@ -1,0 +1,54 @@
+package sqltest
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"quorate/internal/harness/require"
+	"quorate/internal/service"
+)
+
+const insertItemSQL = "INSERT INTO item DEFAULT VALUES; SELECT last_insert_rowid()"
+
+// exportInsertion ends the term while a transaction that has generated the key 1 is open.
+func (n *testNode) exportInsertion(openDuration time.Duration) service.TransactionOptions {
+	open := n.beginWithOptions(service.TransactionOptions{IsResumable: true})
+	requireEqual(n.t, open.runSQL(insertItemSQL), "1")
+	open.runSQL("SELECT unixepoch('subsec'), random()")
+	time.Sleep(openDuration)
+	n.restartWriter()
+	defer open.Suspend()
+	return service.TransactionOptions{IsResumable: true, ResumedLog: open.ExportLog()}
+}
+
+func TestKeysStayReservedAcrossSeveralTerms(t *testing.T) {
+	newTestNode(t, accountSchema) // The supervisor of SQLite must start outside the bubble.
+	synctest.Test(t, func(t *testing.T) {
+		node := newTestNode(t, fmt.Sprintf(itemSchema, "AUTOINCREMENT"))
+		options := node.exportInsertion(50 * time.Second)
+		time.Sleep(30 * time.Second)
+		node.restartWriter()
+		requireEqual(t, node.executeAtomic(insertItemSQL), "34")
+		require.NoError(t, node.beginWithOptions(options).commitToNode())
+		requireEqual(t, node.querySQL("SELECT id FROM item ORDER BY id"), "1; 34")
+
+		time.Sleep(2 * time.Minute) // An unused ceiling causes no further gap.
+		node.restartWriter()
+		requireEqual(t, node.querySQL("SELECT seq + 1 FROM sqlite_sequence"), node.executeAtomic(insertItemSQL))
+	})
+}
+
+func TestLateResumptionDoesNotReuseADeletedKey(t *testing.T) {
+	newTestNode(t, accountSchema)
+	synctest.Test(t, func(t *testing.T) {
+		node := newTestNode(t, fmt.Sprintf(itemSchema, "AUTOINCREMENT"))
+		options := node.exportInsertion(0)
+		time.Sleep(2 * time.Minute)
+		requireEqual(t, node.executeAtomic(insertItemSQL), "1")
+		node.mustExecute("DELETE FROM item; DELETE FROM audit; DELETE FROM audit_copy")
+		_, err := node.Begin(t.Context(), options)
+		requireContains(t, err, "another write may have received a key")
+	})
+}
