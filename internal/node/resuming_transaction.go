@@ -32,8 +32,8 @@ type resumingTransaction struct {
 	current   service.ResumableTransaction
 	options   service.TransactionOptions
 	endReason error
-	// hasWritten describes options.ResumedLog.
-	hasWritten bool
+	// needsLeader is hasWritesOrLocks for options.ResumedLog.
+	needsLeader bool
 	// lastCallTime is on the monotonic clock.
 	lastCallTime  time.Duration
 	stopLockWatch func() bool
@@ -46,6 +46,11 @@ func newResumingTransaction(r *router, options service.TransactionOptions, opene
 
 func isUnavailable(err error) bool {
 	return err != nil && query.GetClass(err) == query.ClassUnavailable
+}
+
+// hasWritesOrLocks reports whether only a leader can confirm the commit of open.
+func hasWritesOrLocks(open service.ResumableTransaction) bool {
+	return open.HasWritten() || open.GetLockContext() != nil
 }
 
 func (t *resumingTransaction) Run(ctx context.Context, statement *query.Statement, results query.ResultWriter) error {
@@ -126,7 +131,7 @@ func (t *resumingTransaction) retryCallLocked(ctx context.Context, call func() e
 
 // suspendLocked replaces t.current by its log, and reports whether it had one.
 func (t *resumingTransaction) suspendLocked() bool {
-	t.options.ResumedLog, t.hasWritten = t.current.ExportLog(), t.current.HasWritten()
+	t.options.ResumedLog, t.needsLeader = t.current.ExportLog(), hasWritesOrLocks(t.current)
 	t.current.Suspend()
 	t.forgetCurrentLocked()
 	return t.options.ResumedLog != ""

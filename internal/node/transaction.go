@@ -72,7 +72,7 @@ func (n *Node) beginLocally(ctx context.Context, term raft.Term, options service
 
 // suspendAfterTerm makes later calls fail as not executed. A transaction that has only read keeps its version.
 func (t *localTransaction) suspendAfterTerm() {
-	if t.node.checkTerm(t.term) != nil && (t.HasWritten() || t.GetLockContext() != nil) {
+	if t.node.checkTerm(t.term) != nil && hasWritesOrLocks(t) {
 		t.Suspend()
 	}
 }

@@ -36,7 +36,7 @@ func (t *resumingTransaction) Commit(ctx context.Context, idempotencyKey string)
 	t.lockForCall(ctx)
 	defer t.mutex.Unlock()
 	defer t.endLocked(errTransactionEnded)
-	if t.options.ResumedLog != "" && !t.hasWritten {
+	if t.options.ResumedLog != "" && !t.needsLeader {
 		return nil
 	}
 	var pendingError error // The error of an attempt under idempotencyKey that may still take effect.
@@ -61,13 +61,13 @@ func (t *resumingTransaction) Commit(ctx context.Context, idempotencyKey string)
 // attemptCommitLocked commits t.current. status is set if that failed with an outcome that has since been resolved.
 func (t *resumingTransaction) attemptCommitLocked(ctx context.Context, clientKey string) (status *commitStatus, err error) {
 	commit := unconfirmedCommit{IdempotencyKey: clientKey, SinceIndex: t.router.node.getMinNextIndex()}
-	hasWritten := t.current.HasWritten()
-	if _, isLocal := t.current.(*localTransaction); clientKey == "" && hasWritten && !isLocal {
+	needsLeader := hasWritesOrLocks(t.current)
+	if _, isLocal := t.current.(*localTransaction); clientKey == "" && needsLeader && !isLocal {
 		commit.IdempotencyKey = rand.Text() // A former leader learns the outcome from its own log.
 	}
 	err = t.current.Commit(ctx, commit.IdempotencyKey)
 	switch isUnknown := err != nil && query.GetClass(err) == query.ClassOutcomeUnknown; {
-	case !hasWritten && (isUnknown || isUnavailable(err)): // Its reads were valid when they ran.
+	case !needsLeader && (isUnknown || isUnavailable(err)): // Its reads were valid when they ran.
 		return &commitStatus{HasCommitted: true}, err
 	case isUnknown && commit.IdempotencyKey != "":
 		return t.resolveCommitLocked(ctx, commit, clientKey != ""), err

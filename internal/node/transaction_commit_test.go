@@ -74,3 +74,18 @@ func TestUnconfirmedCommitUnderAClientKeyIsFound(t *testing.T) {
 	}))
 	leader.expectItemCount(1)
 }
+
+func TestUnconfirmedCommitOfALockHolderIsAConflictIfItsRowChanged(t *testing.T) {
+	leader, followers := startUpgradedCluster(t)
+	leader.executeSQL("INSERT INTO items VALUES (1, 1)")
+	followers[0].interceptForwarding(leader, commitInterceptor{
+		Database: &router{node: leader.Node, origin: followers[0].self},
+		intercept: func(func() error) {
+			leader.machine.Database.RowLocks.Reset()
+			leader.executeSQL("UPDATE items SET content = 2")
+		},
+	})
+	holder := followers[0].beginTransaction(service.TransactionOptions{})
+	holder.runSQL("SELECT content FROM items FOR UPDATE")
+	requireClass(t, holder.commitWithoutKey(), query.ClassConflict)
+}
