@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"quorate/internal/harness/require"
+	"quorate/internal/storage/filesystem/memoryfs"
 	"quorate/internal/storage/pagestore"
 	"quorate/internal/storage/pagestoretest"
 )
@@ -151,4 +152,21 @@ func BenchmarkLargeTable(b *testing.B) {
 	b.ReportMetric(openDuration.Seconds()*1000, "open-ms")
 	b.ReportMetric(float64(memory.HeapAlloc)/(1<<20), "heap-MiB")
 	require.NoError(b, store.Close())
+}
+
+// BenchmarkCheckpointInLargeCache measures the part of a checkpoint that does not depend on its pages.
+func BenchmarkCheckpointInLargeCache(b *testing.B) {
+	const cachedPageCount = 500_000
+	store := pagestoretest.OpenStore(b, pagestore.Options{FileSystem: memoryfs.New(), CacheBytes: 4 << 30, CheckpointBytesPerSecond: pagestoretest.Unpaced})
+	page := make([]byte, pagestore.PageSize)
+	checkpointPages := func(pageCount uint32) {
+		for number := range pageCount {
+			require.NoError(b, store.Writer().WritePage(0, number, page))
+		}
+		require.NoError(b, errors.Join(store.Writer().Commit(1, nil), pagestoretest.CheckpointLatest(b, store)))
+	}
+	checkpointPages(cachedPageCount)
+	for b.Loop() {
+		checkpointPages(1)
+	}
 }

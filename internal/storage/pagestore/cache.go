@@ -36,9 +36,6 @@ type frame struct {
 	begin, end atomic.Uint64
 	next       atomic.Uint32 // The next frame in the hash bucket.
 	referenced atomic.Bool   // The CLOCK bit, which readers set only if it is clear.
-	// dirty is true at least while a version in [begin, end) has a base that is older than begin.
-	// A dirty frame is never evicted.
-	dirty atomic.Bool
 }
 
 func (f *frame) covers(key pageKey, sequence uint64) bool {
@@ -59,6 +56,9 @@ type cache struct {
 	buckets     []atomic.Uint32
 	bucketShift int
 	capacity    int
+	// dirtyBits has the bit of a frame set at least while a version in its [begin, end) has a base that is
+	// older than begin. A dirty frame is never evicted. It is read without a lock and written under Store.mutex.
+	dirtyBits []atomic.Uint64
 
 	_             cpu.CacheLinePad
 	touchedCount  atomic.Uint32 // Frames 1 to touchedCount have been allocated at least once.
@@ -84,6 +84,7 @@ func newCache(cacheBytes int64) (*cache, error) {
 		buckets:     make([]atomic.Uint32, 1<<bucketBits),
 		bucketShift: 64 - bucketBits,
 		capacity:    capacity,
+		dirtyBits:   make([]atomic.Uint64, capacity/64+1),
 	}
 	cpucache.UseHugePages(c.frames)
 	cpucache.UseHugePages(c.buckets)
@@ -190,7 +191,7 @@ func (c *cache) allocateFrameLocked() frameIndex {
 	for secondChanceCount := 0; ; {
 		c.clockHand = c.clockHand%frameIndex(c.capacity) + 1
 		candidate := &c.frames[c.clockHand]
-		if candidate.generation.Load()&1 == 0 || candidate.dirty.Load() {
+		if c.isDirty(c.clockHand) || candidate.generation.Load()&1 == 0 {
 			continue
 		}
 		if secondChanceCount == maxSecondChances || !candidate.referenced.Swap(false) {
@@ -259,13 +260,29 @@ func (c *cache) freeFrameLocked(reference frameReference) {
 	}
 }
 
+func (c *cache) isDirty(index frameIndex) bool {
+	return c.dirtyBits[index/64].Load()>>(index%64)&1 == 1
+}
+
+// dirtyFrames yields at least the frames that are dirty throughout the call. It takes no lock.
+func (c *cache) dirtyFrames(yield func(frameIndex) bool) {
+	for wordIndex := range c.touchedCount.Load()/64 + 1 {
+		for word := c.dirtyBits[wordIndex].Load(); word != 0; word &= word - 1 {
+			if !yield(wordIndex*64 + frameIndex(bits.TrailingZeros64(word))) {
+				return
+			}
+		}
+	}
+}
+
 func (c *cache) markDirtyLocked(index frameIndex) {
-	c.frames[index].dirty.Store(true)
+	c.dirtyBits[index/64].Or(1 << (index % 64))
 	c.dirtyCount.Add(1)
 }
 
 func (c *cache) markCleanLocked(index frameIndex) {
-	if c.frames[index].dirty.Swap(false) {
+	if c.isDirty(index) {
+		c.dirtyBits[index/64].And(^(1 << (index % 64)))
 		c.dirtyCount.Add(-1)
 	}
 }

@@ -19,10 +19,10 @@ type dirtyPage struct {
 func (s *Store) collectDirtyPages(sequence uint64) []dirtyPage {
 	c := s.cache
 	pages := slices.Grow(s.dirtyPages[:0], int(c.dirtyCount.Load()))
-	for index := c.touchedCount.Load(); index > 0; index-- {
+	for index := range c.dirtyFrames {
 		candidate := &c.frames[index]
 		reference := frameReference{index, candidate.generation.Load()}
-		if reference.generation&1 == 0 || !candidate.dirty.Load() {
+		if reference.generation&1 == 0 || !c.isDirty(index) {
 			continue
 		}
 		page := dirtyPage{pageKey(candidate.key.Load()), candidate.begin.Load(), candidate.end.Load(), index}
@@ -113,13 +113,33 @@ func (s *Store) rebaseVersions(version *Version, flushed *table) {
 	}
 }
 
-// markFlushedFramesClean makes the frames evictable that every version can read from its base.
+// markFlushedFramesClean makes the frames evictable that every version can read from its base. It selects
+// them without the mutex, and holds that for a few frames at a time. The caller holds diskLock.
 func (s *Store) markFlushedFramesClean() {
-	s.visitFrames(func(candidate *frame) bool { return candidate.dirty.Load() }, func(reference frameReference) {
-		// The oldest version that can read the frame has the oldest base.
-		begin := s.cache.frames[reference.index].begin.Load()
-		if s.versions[s.findVersionLocked(begin)].base.sequence >= begin {
-			s.cache.markCleanLocked(reference.index)
+	const framesPerLock = 32
+	s.mutex.Lock()
+	flushedSequence := s.versions[len(s.versions)-1].base.sequence
+	s.mutex.Unlock()
+	candidates := make([]frameIndex, 0, framesPerLock)
+	for index := range s.cache.dirtyFrames {
+		if s.cache.frames[index].begin.Load() > flushedSequence {
+			continue
 		}
-	})
+		if candidates = append(candidates, index); len(candidates) == framesPerLock {
+			s.markCleanIfFlushed(candidates)
+			candidates = candidates[:0]
+		}
+	}
+	s.markCleanIfFlushed(candidates)
+}
+
+func (s *Store) markCleanIfFlushed(candidates []frameIndex) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, index := range candidates {
+		// The oldest version that can read the frame has the oldest base.
+		if begin := s.cache.frames[index].begin.Load(); s.versions[s.findVersionLocked(begin)].base.sequence >= begin {
+			s.cache.markCleanLocked(index)
+		}
+	}
 }
