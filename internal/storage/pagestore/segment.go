@@ -19,6 +19,9 @@ const (
 	// writeStepBytes is the most data that the store has in the device's queue, and therefore the most
 	// that an fdatasync of another file waits for.
 	writeStepBytes = 256 << 10
+	// removalStepBytes is the most space that one call frees. Freeing a whole segment at once stalls the
+	// log's syncs for several milliseconds (journal/background-work.md).
+	removalStepBytes = 2 << 20
 )
 
 // segmentID names a segment file. IDs start at 1 and are not reused while the store is open.
@@ -178,8 +181,26 @@ func (s *segmentSet) syncRecords(ctx context.Context) error {
 	return s.runWrite(s.active.file.SyncData)
 }
 
-// removeSegment deletes a segment. A deletion is paced like one write step.
+// shrinkSegment frees all but the first removalStepBytes of an unused segment, in steps that are paced like
+// write steps. It ignores I/O errors, because it only spreads the work of the deletion that follows.
+func (s *segmentSet) shrinkSegment(ctx context.Context, unused *segment) {
+	file, err := s.store.options.FileSystem.Open(s.getPath(unused.id), filesystem.ReadWrite)
+	if err != nil {
+		return
+	}
+	defer file.Close()
+	for unused.size > removalStepBytes && s.waitForBudget(ctx, writeStepBytes) == nil && file.Truncate(unused.size-removalStepBytes) == nil {
+		unused.size -= removalStepBytes
+		s.store.counters.diskBytes.Add(-removalStepBytes)
+	}
+}
+
+// removeSegment deletes a segment.
 func (s *segmentSet) removeSegment(ctx context.Context, unused *segment) error {
+	// After a failure, the manifest on disk may be one that lists the segment.
+	if unused.size > removalStepBytes && s.failure == nil {
+		s.shrinkSegment(ctx, unused)
+	}
 	if err := s.waitForBudget(ctx, int(min(unused.size, writeStepBytes))); err != nil {
 		return err
 	}
