@@ -90,3 +90,14 @@ func TestAddColumnJobChecksNotNull(t *testing.T) {
 	requireContains(t, node.executeAtomic("ALTER TABLE big ADD COLUMN x INT NOT NULL DEFAULT (CAST(NULL AS INT))"), "NOT NULL constraint failed")
 	requireEqual(t, node.countPhase("catching up"), 1)
 }
+
+func TestTranslatedIndexIsBuiltOnline(t *testing.T) {
+	const setup = "CREATE TABLE t (/* quorate_typed */ id INT, n NUMERIC(9, 2)); INSERT INTO t SELECT value, value FROM generate_series(1, 9000)"
+	node, serial, request := newJobNode(t, setup), newSerialNode(t, setup), newRequest(true, "CREATE INDEX i ON t (n * 2) WHERE id > 5")
+	request.Statements[0].EnforcesTypes = true
+	requireEqual(t, node.executeRequest(request), serial.executeRequest(request))
+	requireEqual(t, node.countPhase("storing"), 1)
+	requireEqual(t, node.countPhase("executing"), 0)
+	requireSameContent(t, node.testNode, serial)
+	node.requireIntegrity()
+}
