@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 
+	"quorate/internal/query"
 	"quorate/internal/sql/database"
 	"quorate/internal/sql/fileformat"
 	"quorate/internal/sql/session"
@@ -41,7 +42,7 @@ type schemaChange struct {
 
 // findSchemaChanges returns the statements of command that may have a substitute. It returns none if the
 // command can undo a statement without failing, because a substitute has effects outside SQLite.
-func findSchemaChanges(command *writer.Command) (found []string) {
+func findSchemaChanges(command *writer.Command) (found []query.Statement) {
 	if command.HasFailedStatement() {
 		return nil
 	}
@@ -53,7 +54,7 @@ func findSchemaChanges(command *writer.Command) (found []string) {
 				return nil
 			}
 			if verb.IsAny("DROP", "ALTER", "ANALYZE", "REINDEX") || verb.Is("CREATE") && object.IsAny("INDEX", "UNIQUE") {
-				found = append(found, sql)
+				found = append(found, query.Statement{SQL: sql, EnforcesTypes: command.Request.Statements[index].EnforcesTypes})
 			}
 		}
 	}
@@ -83,13 +84,29 @@ func (c *schemaChange) close() {
 	c.pacer.isUrgent = false
 }
 
-func (c *schemaChange) run() (writer.Result, error) {
-	for _, sql := range findSchemaChanges(c.command) {
-		prepare := c.buildIndexes
-		if syntax.GetVerb(sql).Is("ANALYZE") {
-			prepare = c.computeStatistics
+// prepareStatement does the slow part of statement, under the text that its substitute will receive.
+func (c *schemaChange) prepareStatement(statement query.Statement) error {
+	switch verb := syntax.GetVerb(statement.SQL); {
+	case verb.Is("ANALYZE"):
+		return c.computeStatistics(statement.SQL)
+	case verb.Is("CREATE") && statement.EnforcesTypes:
+		err := c.inspectHead(session.ModeRead, func(connection *database.Connection) error {
+			// The statement may depend on an earlier one of the command. Otherwise the command reports the error.
+			if translated, err := connection.Session.Translate(&statement); err == nil {
+				statement.SQL, _ = syntax.CutStatement(translated.SQL)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
 		}
-		if err := prepare(sql); err != nil {
+	}
+	return c.buildIndexes(statement.SQL)
+}
+
+func (c *schemaChange) run() (writer.Result, error) {
+	for _, statement := range findSchemaChanges(c.command) {
+		if err := c.prepareStatement(statement); err != nil {
 			return writer.Result{}, err
 		}
 	}

@@ -2,8 +2,8 @@ package session
 
 import "quorate/internal/query"
 
-// Translate returns a statement without EnforcesTypes that has the effect of source, one statement that
-// changes no schema, for as long as the schema stays the same. SQL that is added to it keeps SQLite's typing.
+// Translate returns a statement without EnforcesTypes that has the effect of source, one statement, for
+// as long as the schema stays the same. SQL that is added to it keeps SQLite's typing.
 func (s *Session) Translate(source *query.Statement) (query.Statement, error) {
 	result := *source
 	if result.EnforcesTypes = false; !source.EnforcesTypes {
