@@ -34,3 +34,8 @@ Generated variants of one sample for each format, after the fixes. None was misr
 | Script, for `quorate sql` and for `quorate restore` | 11 of 23 each | 12 each, which are not SQL, are empty or have CR line ends. An empty script runs nothing in the shell | |
 | Secret file | 9 of 10 | The empty file | |
 | CA file | 9 of 11 | The empty file and CR line ends | |
+
+Repeated for 0.4.0 with new samples, again without a misread: 39 of 72 CSV files gave the same result, 24 were rejected
+and 9 differ on purpose. Scripts and the secret file gave the figures above. Of 22 password files, 12 gave the same result;
+the others hold another password, NUL or nothing. A CSV file with an extra column now loads with `--skip`, and the shell
+has `.read`. A restore still refuses `.read`, because the script runs on the server and must not open its files.

@@ -64,7 +64,7 @@ func newRowReader(source io.Reader, columns []importColumn, converter fieldConve
 	if bytes.ContainsRune(bytes.TrimSpace(firstLine), '\r') {
 		return nil, errors.New("lines end with CR alone; save the file with LF or CRLF")
 	}
-	return nil, fmt.Errorf("found no header whose fields are all distinct columns of the table (%s); line 1 is %.200q",
+	return nil, fmt.Errorf("found no header whose fields are all distinct columns of the table (%s) or named by --skip; line 1 is %.200q",
 		strings.Join(names, ", "), firstLine)
 }
 

@@ -19,6 +19,7 @@ func TestImportReadsTheFormsThatSpreadsheetsSave(t *testing.T) {
 		"Rates \"2027\"\n\nsep=;\nid;code;price\n1;007;1.234,5\n":     "rates --decimal=comma",
 		"id,code,price\n1,007,\"1,234.5\"\n":                          "rates --decimal point",
 		"id, code, price\n1, \"007\", 1234.5":                         "rates",
+		"id,remark,code,price\n1,new,007,1234.5":                      "rates --skip=Remark",
 		utf16:                                                         "RATES",
 	} {
 		newMemoryDatabase(t, ratesSchema).expectOutput(t,
