@@ -108,7 +108,7 @@ func checkErrorCodes(t *testing.T, connectionURL string) {
 		{"COMMIT", ""},
 		// The repetition saw a rowid that is never stored, so its COMMIT must not simply succeed.
 		{keyedInsert, ""},
-		{"COMMIT", "0A000"},
+		{"COMMIT", "23Q01"},
 		{"DROP TABLE mixed", ""},
 	} {
 		if _, err := connection.Exec(t.Context(), step.sql); convertGoError(err).sqlState != step.expectedCode ||

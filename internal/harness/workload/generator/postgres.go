@@ -221,7 +221,7 @@ func classifySQLState(code string) outcome {
 	switch {
 	case code == "40001" || code == "40P01":
 		return outcomeConflict
-	case code == "0A000":
+	case code == "23Q01" || code == "0A000": // Releases before 0.4.0 send the latter.
 		return outcomeKeyReused
 	case code == "57P03" || strings.HasPrefix(code, "53"):
 		return outcomeNotExecuted
