@@ -199,10 +199,11 @@ func (g scopeGenerator) generateQuery(outer namespace, depth, columnCount int) (
 
 func (g scopeGenerator) generateRead() string {
 	n := namespace{tables: scopeTables}
-	if g.IntN(10) == 0 { // The order of an index.
-		n.references = scopeTables["r"]
-		return g.expandScoped("SELECT * FROM r ; SELECT * FROM r WHERE {condition} ; SELECT * FROM r WHERE c = 1", n, 0) + " ORDER BY " +
-			g.chooseElement("c, a, d ; c DESC, a DESC, d DESC ; a, d, c ; c NULLS FIRST, a, d DESC") + " LIMIT " + g.chooseElement("1 ; 3 ; 2 OFFSET 2")
+	if g.IntN(6) == 0 { // The order of an index.
+		n.references = []string{"r.c", "a", "d"}
+		return g.expandScoped("SELECT * FROM r ; SELECT * FROM r WHERE {condition} ; SELECT * FROM r WHERE c = 1 ; "+
+			"SELECT r.* FROM q JOIN r ON q.b = r.d WHERE q.c {cmp} {value} ; SELECT *, count(*) FROM r WHERE {condition} GROUP BY c, a, d", n, 0) + " ORDER BY " +
+			g.chooseElement("c, a, d ; c DESC, a DESC, d DESC ; a, d, c ; c, a, d NULLS FIRST ; c DESC, a DESC, d DESC NULLS LAST ; c NULLS FIRST, a, d DESC") + " LIMIT " + g.chooseElement("1 ; 3 ; 2 OFFSET 2")
 	}
 	sql, _ := g.generateQuery(n, 2, 3)
 	return sql

@@ -1,6 +1,7 @@
 package translate
 
 import (
+	"slices"
 	"strings"
 
 	"quorate/internal/sql/sqlstate"
@@ -20,6 +21,14 @@ type commonTable struct {
 	isVisible bool
 }
 
+const commonTablePrefix = "quorate_common_table_"
+
+// hasCommonTable searches s, which may be nil, and the scopes around it.
+func (s *scope) hasCommonTable(name string) bool {
+	return s != nil && (s.outer.hasCommonTable(name) ||
+		slices.ContainsFunc(s.commonTables, func(table *commonTable) bool { return strings.EqualFold(table.Name.Unquote(), name) }))
+}
+
 // lowerWith returns the clause with a trailing space, and the scope in which its tables are visible.
 func (t *translator) lowerWith(with *syntax.With, outer *scope) (string, *scope) {
 	if len(with.Tables) == 0 {
@@ -30,6 +39,11 @@ func (t *translator) lowerWith(with *syntax.With, outer *scope) (string, *scope)
 		tree := &with.Tables[index]
 		s.commonTables = append(s.commonTables,
 			&commonTable{CommonTable: tree, scope: s, sqlName: quoteToken(tree.Name), isVisible: with.IsRecursive || !t.isPostgreSQL})
+	}
+	for _, table := range s.commonTables {
+		if t.isPostgreSQL && outer.hasCommonTable(table.Name.Unquote()) { // SQLite could take its use for a recursion of the outer one.
+			table.sqlName = t.generateName(commonTablePrefix)
+		}
 	}
 	if with.IsRecursive {
 		prefix += "RECURSIVE "
@@ -92,7 +106,7 @@ func (t *translator) findCommonTable(table *syntax.Source, s *scope) (found *com
 		return skipped[0]
 	}
 	for _, candidate := range skipped {
-		candidate.sqlName = t.generateName("quorate_common_table_")
+		candidate.sqlName = t.generateName(commonTablePrefix)
 	}
 	return found
 }

@@ -19,8 +19,9 @@ type loweredCore struct {
 	tree  *syntax.Core
 	scope *scope
 	// rows has one element, the result columns, unless the core is VALUES.
-	rows  [][]operand
-	names []string
+	rows    [][]operand
+	names   []string
+	columns []resultColumn
 	// keepsStar is set while SQLite's expansion of a lone * equals rows.
 	keepsStar      bool
 	from, grouping string
@@ -45,7 +46,7 @@ func (t *translator) lowerCore(tree *syntax.Core, outer *scope) *loweredCore {
 	}
 	core.from = t.lowerSources(tree.From, s)
 	columns, names := t.expandColumns(tree.Columns, s)
-	core.names, s.aliases = names, tree.Columns
+	core.names, core.columns, s.aliases = names, columns, tree.Columns
 	core.where = t.lowerCondition(tree.Where, s)
 	t.refuseVolatileCall(s.volatileCount > 0 && len(s.sources) > 1, "the conditions of a join")
 	groupBy := formatList(tree.GroupBy, func(e *syntax.Expression) string { return t.lowerGroupKey(e, s, columns, names) })

@@ -6,12 +6,11 @@ import (
 	"strings"
 
 	"quorate/internal/sql/syntax"
-	"quorate/internal/sql/types"
 )
 
 // An index has NULL first, and SQLite can move it to the end only for the first sort key. For a later
-// key it sorts all rows that share the earlier ones, however small the LIMIT. This file adds a condition
-// that finds the leading rows with one index search for each value of the earlier keys.
+// key it sorts all rows that share the earlier ones, and after GROUP BY all groups, however small the
+// LIMIT. This file adds a condition that finds the leading rows with a few index searches.
 
 func (r *Relation) recordIndexKeys(index *syntax.CreateIndex) {
 	var keys []*field
@@ -37,47 +36,55 @@ func (r *Relation) recordConstraintKeys() {
 
 // sortColumn is a term of ORDER BY that is a column of the table.
 type sortColumn struct {
-	*field
-	direction string
+	field          *field
+	sql, direction string
+	isDescending   bool
 	// movesNull is set if NULL can occur, and sorts elsewhere than in an index.
 	movesNull bool
 }
 
-// findSortColumns returns nil unless each term is a column of the single table of core.
-func (t *translator) findSortColumns(terms []syntax.OrderTerm, core *loweredCore) (keys []sortColumn) {
-	table := core.scope.sources[0]
-	for _, term := range terms {
-		var column *field
-		if index := findResultIndex(term.Expression, core.names); index >= 0 {
-			if result := core.rows[0][index]; result.owner == core.scope {
-				column = table.findField(strings.Trim(strings.TrimPrefix(result.sql, table.sqlName+"."), "`"))
-			}
-		} else {
-			column = t.findOwnColumn(term.Expression, core.scope)
-		}
-		if column == nil {
-			return nil
-		}
-		direction := t.formatDirection(term, column.isNotNull)
-		upperCase := strings.ToUpper(direction)
-		movesNull := strings.HasSuffix(upperCase, "FIRST") && term.IsDescending || strings.HasSuffix(upperCase, "LAST") && !term.IsDescending
-		keys = append(keys, sortColumn{column, direction, movesNull})
+// withIndexOrder returns k with NULL where an index has it.
+func (k sortColumn) withIndexOrder() sortColumn {
+	if k.direction = ""; k.isDescending {
+		k.direction = " DESC"
 	}
-	return keys
+	return k
 }
 
-// findOwnColumn returns the column of s that e is, or nil.
-func (t *translator) findOwnColumn(e *syntax.Expression, s *scope) *field {
+// findSortColumns returns no keys unless all terms are columns of one table of core.
+func (t *translator) findSortColumns(terms []syntax.OrderTerm, core *loweredCore) (table *source, keys []sortColumn) {
+	for _, term := range terms {
+		column := resultColumn{expression: term.Expression}
+		if index := findResultIndex(term.Expression, core.names); index >= 0 {
+			column = core.columns[index]
+		}
+		if column.expression != nil {
+			column.reference = t.findOwnColumn(column.expression, core.scope)
+		}
+		if column.field == nil || table != nil && column.source != table {
+			return nil, nil
+		}
+		direction := strings.ToUpper(t.formatDirection(term, column.field.isNotNull))
+		table, keys = column.source, append(keys, sortColumn{
+			field: column.field, sql: column.source.sqlName + "." + column.field.sqlName, direction: direction, isDescending: term.IsDescending,
+			movesNull: strings.HasSuffix(direction, "FIRST") && term.IsDescending || strings.HasSuffix(direction, "LAST") && !term.IsDescending,
+		})
+	}
+	return table, keys
+}
+
+// findOwnColumn returns the column of s that e is, or the zero value.
+func (t *translator) findOwnColumn(e *syntax.Expression, s *scope) reference {
 	if e.Kind == syntax.ExpressionColumn {
 		if column, owner := t.resolveColumn(e, s); owner == s {
-			return column.field
+			return column.reference
 		}
 	}
-	return nil
+	return reference{}
 }
 
 // isFixedBy reports whether where requires that column equals a literal or parameter.
-func (t *translator) isFixedBy(where *syntax.Expression, column *field, s *scope) bool {
+func (t *translator) isFixedBy(where *syntax.Expression, column reference, s *scope) bool {
 	if where == nil {
 		return false
 	}
@@ -91,61 +98,111 @@ func (t *translator) isFixedBy(where *syntax.Expression, column *field, s *scope
 	}
 }
 
-// prefersOtherIndex reports whether SQLite may evaluate e, a condition, with another index than that of indexKeys.
-func (t *translator) prefersOtherIndex(e *syntax.Expression, indexKeys []*field, s *scope) bool {
+// prefersOtherIndex reports whether SQLite may evaluate e, a condition, with another index than that of table on indexKeys.
+func (t *translator) prefersOtherIndex(e *syntax.Expression, table *source, indexKeys []*field, s *scope) bool {
 	if e == nil {
 		return false
 	}
-	if column := t.findOwnColumn(e, s); column != nil && column != indexKeys[0] {
-		return column == &rowIDField || column.isInUniqueKey && !slices.Contains(indexKeys, column) ||
-			slices.ContainsFunc(s.sources[0].indexKeys, func(keys []*field) bool { return slices.Index(keys, column) == 0 })
+	if column := t.findOwnColumn(e, s); column.field != nil && column != (reference{table, indexKeys[0]}) {
+		return column.field == &rowIDField || column.field.computeValue != nil || column.field.isInUniqueKey && !slices.Contains(indexKeys, column.field) ||
+			slices.ContainsFunc(column.source.indexKeys, func(keys []*field) bool { return slices.Index(keys, column.field) == 0 })
 	}
-	return e.Select != nil || slices.ContainsFunc(e.Operands, func(operand *syntax.Expression) bool { return t.prefersOtherIndex(operand, indexKeys, s) })
+	return e.Select != nil || slices.ContainsFunc(e.Operands, func(operand *syntax.Expression) bool { return t.prefersOtherIndex(operand, table, indexKeys, s) })
+}
+
+// isRepeatable reports whether the FROM and WHERE clauses of q are cheap to repeat, and alone determine its rows or groups.
+func (q *loweredQuery) isRepeatable() bool {
+	core := q.cores[0]
+	return len(q.cores) == 1 && !q.isVolatile && core.from != "" && !core.scope.hasWindowCall && !core.tree.IsDistinct && core.tree.Having == nil &&
+		!slices.ContainsFunc(core.tree.From, func(table *syntax.Source) bool { return keepsRightRows(table) || table.Nested != nil }) &&
+		!slices.ContainsFunc(core.scope.sources, func(table *source) bool { return table.name != "" && table.fields[0].definition == nil })
 }
 
 // restrictToLeadingRows changes only the speed of q.
 func (t *translator) restrictToLeadingRows(q *loweredQuery, outer *scope) {
-	core := q.cores[0]
-	s := core.scope
-	if !t.isPostgreSQL || t.isDefinition || q.tree.Limit == nil || len(q.tree.OrderBy) < 2 || len(q.cores) > 1 || q.isVolatile ||
-		len(s.sources) != 1 || s.isAggregated || s.hasWindowCall || core.tree.IsDistinct || s.sources[0].findField("_rowid_") != &rowIDField {
+	core, s := q.cores[0], q.cores[0].scope
+	if !t.isPostgreSQL || t.isDefinition || q.tree.Limit == nil || !q.isRepeatable() {
 		return
 	}
-	isFixed := func(column *field) bool { return t.isFixedBy(core.tree.Where, column, s) }
-	keys := slices.DeleteFunc(t.findSortColumns(q.tree.OrderBy, core), func(key sortColumn) bool { return isFixed(key.field) })
-	for _, indexKeys := range s.sources[0].indexKeys {
-		searchedCount, remaining := 0, slices.DeleteFunc(slices.Clone(indexKeys), isFixed)
-		for index := 0; index < min(len(keys), len(remaining)) && keys[index].field == remaining[index]; index++ {
+	table, keys := t.findSortColumns(q.tree.OrderBy, core)
+	if keys == nil || table.isNullable || table.findField("_rowid_") != &rowIDField {
+		return
+	}
+	isFixed := func(column *field) bool { return t.isFixedBy(core.tree.Where, reference{table, column}, s) }
+	keys = slices.DeleteFunc(keys, func(key sortColumn) bool { return isFixed(key.field) })
+	for _, indexKeys := range table.indexKeys {
+		lastMoved, remaining := -1, slices.DeleteFunc(slices.Clone(indexKeys), isFixed)
+		for index := 0; index < min(len(keys), len(remaining), maxSearchedKeyCount) && keys[index].field == remaining[index]; index++ {
 			if keys[index].movesNull {
-				searchedCount = index
+				lastMoved = index
 			}
 		}
-		if searchedCount == 0 || t.prefersOtherIndex(core.tree.Where, indexKeys, s) {
+		if lastMoved < 0 || lastMoved == 0 && !s.isAggregated || t.prefersOtherIndex(core.tree.Where, table, indexKeys, s) {
 			continue
 		}
-		rowCount := t.lowerRowCount(q.tree.Limit, "limit_count", outer)
-		if q.tree.Offset != nil { // The cast saturates a sum that has overflowed.
-			rowCount = "iif(" + rowCount + " < 0, -1, CAST(" + rowCount + " + " + t.lowerRowCount(q.tree.Offset, "offset_count", outer) + " AS INTEGER))"
+		search := leadingSearch{
+			translator: t, from: core.from, condition: cmp.Or(core.where.encloseAbove(bindingAnd), "1"), rowID: table.sqlName + "._rowid_",
+			rowCount: t.lowerRowCount(q.tree.Limit, "limit_count", outer),
 		}
-		condition := cmp.Or(core.where.encloseAbove(bindingAnd), "1")
-		core.where = newOperation(types.Boolean, t.formatLeadingRows(core.from, condition, keys, searchedCount, rowCount))
+		if limit := search.rowCount; q.tree.Offset != nil { // The cast saturates a sum that has overflowed.
+			search.rowCount = "iif(" + limit + " < 0, -1, CAST(" + limit + " + max(0, " + t.lowerRowCount(q.tree.Offset, "offset_count", outer) + ") AS INTEGER))"
+		}
+		filter := " AND +(" + search.condition + ")" // A join still needs the condition, but it must not select an index.
+		if !s.isAggregated {
+			core.where = operand{sql: search.formatRowCondition(keys, lastMoved) + filter, binding: bindingAnd}
+		} else if slices.Contains(s.groupColumns, reference{table, keys[0].field}) {
+			core.where = operand{sql: search.formatGroupCondition(keys[0]) + filter, binding: bindingAnd}
+		}
 		return
 	}
 }
 
-// formatLeadingRows returns a condition for the rows of table that satisfy condition, or for a subset that has
-// the first rowCount of them. It searches separately for each value of the first searchedCount keys.
-func (t *translator) formatLeadingRows(table, condition string, keys []sortColumn, searchedCount int, rowCount string) string {
-	t.addWork(len(condition))
-	formatQuery := func(result string, keys []sortColumn) string {
-		orderBy := formatList(keys, func(key sortColumn) string { return key.sqlName + key.direction })
-		return "(SELECT " + result + " FROM " + table + " WHERE " + condition + " ORDER BY " + orderBy + " LIMIT " + rowCount + ")"
+// maxSearchedKeyCount limits the nesting of a leadingSearch.
+const maxSearchedKeyCount = 4
+
+// leadingSearch finds a small superset of the first rowCount rows of from that satisfy condition. Its fields are SQL.
+type leadingSearch struct {
+	*translator
+	from, condition, rowID, rowCount string
+}
+
+func (l leadingSearch) withCondition(condition string) leadingSearch {
+	l.condition += " AND " + condition
+	return l
+}
+
+func (l leadingSearch) formatQuery(result string, keys ...sortColumn) string {
+	l.addWork(len(l.from) + len(l.condition))
+	orderBy := formatList(keys, func(key sortColumn) string { return key.sql + key.direction })
+	return "(SELECT " + result + " FROM " + l.from + " WHERE " + l.condition + formatClause("ORDER BY ", orderBy) + " LIMIT " + l.rowCount + ")"
+}
+
+// formatForEachValue returns a query of the rowids for which formatCondition holds, given each leading value of key.
+func (l leadingSearch) formatForEachValue(key sortColumn, formatCondition func(leadingSearch) string) string {
+	name := l.generateName("quorate_sort_key_")
+	return "SELECT " + l.rowID + " FROM (SELECT DISTINCT " + name + " FROM " + l.formatQuery(key.sql+" AS "+name, key) + ") CROSS JOIN " + l.from +
+		" WHERE " + formatCondition(l.withCondition(key.sql+" IS "+name))
+}
+
+// formatRowCondition restricts the rowid. lastMoved is the index of the last key that the index has and that moves NULL.
+func (l leadingSearch) formatRowCondition(keys []sortColumn, lastMoved int) string {
+	if lastMoved > 1 {
+		return l.rowID + " IN (" + l.formatForEachValue(keys[0], func(inner leadingSearch) string { return inner.formatRowCondition(keys[1:], lastMoved-1) }) + ")"
 	}
-	if searchedCount == 0 {
-		return "_rowid_ IN " + formatQuery("_rowid_", keys)
+	// A leading row either leads in the order of the index too, or is of the kind that moves forward.
+	indexOrder := slices.Concat([]sortColumn{keys[0], keys[1].withIndexOrder()}, keys[2:])
+	moved := "SELECT * FROM " + l.withCondition("+"+keys[1].sql+" IS NOT NULL").formatQuery(l.rowID, indexOrder...)
+	if keys[1].isDescending {
+		moved = l.formatForEachValue(keys[0], func(inner leadingSearch) string {
+			return l.rowID + " IN " + inner.withCondition(keys[1].sql+" IS NULL").formatQuery(l.rowID, keys[2:]...)
+		})
 	}
-	name := t.generateName("quorate_sort_key_")
-	values := "(SELECT DISTINCT " + name + " FROM " + formatQuery(keys[0].sqlName+" AS "+name, keys[:1]) + ")"
-	return "_rowid_ IN (SELECT _rowid_ FROM " + values + " CROSS JOIN " + table + " WHERE " +
-		t.formatLeadingRows(table, condition+" AND "+keys[0].sqlName+" IS "+name, keys[1:], searchedCount-1, rowCount) + ")"
+	return l.rowID + " IN (SELECT * FROM " + l.formatQuery(l.rowID, indexOrder...) + " UNION ALL " + moved + ")"
+}
+
+// formatGroupCondition restricts key, which is the first sort key and also a key of GROUP BY.
+func (l leadingSearch) formatGroupCondition(key sortColumn) string {
+	values := l.withCondition(key.sql+" IS NOT NULL").formatQuery("DISTINCT "+key.sql, key.withIndexOrder())
+	rowIDs := "SELECT " + l.rowID + " FROM " + l.from + " WHERE " + l.condition + " AND " + key.sql
+	return l.rowID + " IN (" + rowIDs + " IN " + values + " UNION ALL " + rowIDs + " IS NULL)"
 }

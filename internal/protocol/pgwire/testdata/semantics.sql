@@ -114,3 +114,4 @@ SELECT format('%s %s', 'a')
 SELECT unknown_function(1)
 SELECT -a FROM t ORDER BY 'x' IS NOT NULL, a
 SELECT (SELECT count(*) FROM t x JOIN t y ON x.a = u.a JOIN u ON true) FROM u ORDER BY b
+WITH y AS (WITH y AS (SELECT 5 a) SELECT 1 a UNION SELECT a FROM y) SELECT sum(a) FROM y
