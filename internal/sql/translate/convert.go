@@ -36,6 +36,14 @@ func canonicalize(value operand) operand {
 	}
 }
 
+// canonicalizeArgument is canonicalize for an argument. It gives the text that indexes on expressions contain.
+func canonicalizeArgument(value operand) operand {
+	if value.Kind == types.Date && value.form == formStored {
+		return callConversion(value, value.Kind)
+	}
+	return canonicalize(value)
+}
+
 func callConversion(value operand, kind types.Kind) operand {
 	return callScalar("to_"+kind.String(), kind, value)
 }
@@ -73,7 +81,7 @@ func (t *translator) convertKind(value operand, kind types.Kind) operand {
 		return value.withKind(kind)
 	case source == types.Any, source == types.Text, source.IsNumber() && kind.IsNumber(), source.HasDate() && kind.HasDate(),
 		source.IsJSON() && kind.IsJSON(), isTimestamp(source) && kind == types.Time, source == types.Integer && kind == types.Boolean:
-		return callConversion(canonicalize(value), kind)
+		return callConversion(canonicalizeArgument(value), kind)
 	default:
 		panic(sqlstate.NewError(sqlstate.CannotCoerce, "cannot convert type %s to %s", source, kind).WithHint(getUsageHint(source, kind)))
 	}
@@ -185,6 +193,8 @@ func (t *translator) mustBePreserved(value operand, target types.Type) bool {
 		return false
 	case source.Kind == types.Integer:
 		return target.Kind == types.Integer || target.Kind == types.Numeric
+	case source.Kind == types.Date:
+		return target.Kind.HasDate()
 	case source.Kind != target.Kind: // In SQLite's dialect, Any also hides the declared types of an untyped table.
 		return (source.Kind == types.Any && t.isPostgreSQL || source.Kind == types.Text) && target.Kind != types.Text
 	case source.Kind == types.Numeric:

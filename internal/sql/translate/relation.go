@@ -22,6 +22,8 @@ type Relation struct {
 	foreignView *syntax.CreateView
 	triggers    []trigger
 	cascades    []cascade
+	// uniqueIndexTexts holds the statements that create the unique indexes.
+	uniqueIndexTexts []string
 	// indexKeys holds the leading plain columns of each index that is not partial.
 	indexKeys [][]*field
 	// hasIndexExpression is set if an index is partial or has a key that is no column.
@@ -69,6 +71,9 @@ func (r *Relation) recordIndex(index *syntax.CreateIndex, text string) {
 		return
 	}
 	r.recordIndexKeys(index)
+	if index.IsUnique {
+		r.uniqueIndexTexts = append(r.uniqueIndexTexts, text)
+	}
 	if index.Where != nil {
 		for _, token := range syntax.Tokenize(index.Where.GetText(text)) {
 			r.recordKey(token.Unquote(), index.IsUnique)

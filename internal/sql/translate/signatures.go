@@ -94,10 +94,8 @@ func newDynamicSignature(resultType valueType) signature {
 		for index, argument := range c.arguments {
 			switch {
 			case c.isDistinct:
-			case argument.Kind == types.Date && argument.form == formStored && dateFunctionNames[c.name]:
-				c.arguments[index] = callConversion(argument, types.Timestamptz)
 			case argument.Kind.HasDate() && c.name != "quote" && c.name != "typeof" && c.name != "count":
-				c.arguments[index] = canonicalize(argument) // SQLite's date functions yield NULL for the offset +00.
+				c.arguments[index] = canonicalizeArgument(argument) // SQLite's date functions yield NULL for the offset +00.
 			default:
 				c.arguments[index] = convertToDynamic(argument)
 			}

@@ -44,5 +44,3 @@ func lowerExtract(t *translator, c *call) operand {
 	}
 	return result
 }
-
-var dateFunctionNames = indexByName(map[string]bool{"date time datetime julianday unixepoch strftime timediff": true})

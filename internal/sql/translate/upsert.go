@@ -17,8 +17,7 @@ func (t *translator) requireDistinctKeys(rowsSQL string, columns []*field, upser
 	if t.isDefinition && !t.isPostgreSQL || len(upserts) != 1 || upserts[0].Assignments == nil || upserts[0].Target == nil {
 		return rowsSQL
 	}
-	definition, s := *t, &scope{sources: []*source{target.table}}
-	definition.isDefinition = true
+	definition, s := t.newTargetTranslator(&upserts[0], target), &scope{sources: []*source{target.table}}
 	keys, conditions := []string{"NULL"}, []string{"1"}
 	if where := upserts[0].TargetWhere; where != nil {
 		conditions[0] = definition.lowerCondition(where, s).enclose()
@@ -59,4 +58,28 @@ func (t *translator) completeProposedRows(columns []*field, table *source) strin
 		t.addWork(len(sql))
 	}
 	return sql
+}
+
+// newTargetTranslator returns a translator for the conflict target of upsert. That only names an index, so it
+// has SQLite's meaning if an index was stored with that meaning.
+func (t *translator) newTargetTranslator(upsert *syntax.Upsert, target writeTarget) translator {
+	own := *t
+	own.isDefinition = true
+	stored := translator{translation: t.translation, text: t.text, isDefinition: true}
+	if target.relation.hasIndexExpression && !own.matchesUniqueIndex(upsert, target) && stored.matchesUniqueIndex(upsert, target) {
+		return stored
+	}
+	return own
+}
+
+func (t *translator) matchesUniqueIndex(upsert *syntax.Upsert, target writeTarget) bool {
+	parts := []string{t.lowerCondition(upsert.TargetWhere, target.scope).sql}
+	for _, term := range upsert.Target {
+		if !isColumnKey(term.Expression) {
+			parts = append(parts, t.lowerIndexKey(term.Expression, target.scope).sql)
+		}
+	}
+	return slices.ContainsFunc(target.relation.uniqueIndexTexts, func(text string) bool {
+		return !slices.ContainsFunc(parts, func(part string) bool { return !strings.Contains(text, part) })
+	})
 }

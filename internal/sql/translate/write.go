@@ -293,8 +293,7 @@ func (t *translator) lowerStoredDefault(column *field, tableText string) operand
 func (t *translator) lowerUpsert(upsert *syntax.Upsert, target writeTarget) string {
 	sql := " ON CONFLICT"
 	if upsert.Target != nil { // The target must match the text of an index.
-		definition := *t
-		definition.isDefinition = true
+		definition := t.newTargetTranslator(upsert, target)
 		sql += " (" + formatList(upsert.Target, func(term syntax.OrderTerm) string {
 			key := definition.lowerIndexKey(term.Expression, target.scope)
 			return cmp.Or(key.asciiSQL, key.sql) + formatClause("", term.Direction.GetText(t.text))
