@@ -3,6 +3,7 @@ package job
 import (
 	"errors"
 	"maps"
+	"slices"
 	"strings"
 
 	"quorate/internal/query"
@@ -145,7 +146,14 @@ const listTreesSQL = `SELECT rootpage - 1, tbl_name FROM sqlite_schema WHERE roo
 func (a *writeAttempt) executeCommand() (writer.Outcome, error) {
 	w := a.workspace
 	tablesByRoot, accessCount, estimatedCount := map[uint32][]string{}, 0, 0
+	var connection *session.Session
+	var retiredKeyPages []uint32
 	w.onBasePage = func(number uint32) {
+		// A write that retires a key also changes its table, so reading these pages need not conflict with other tables.
+		if connection != nil && connection.IsLoadingRetiredKeys() {
+			retiredKeyPages = append(retiredKeyPages, number)
+			return
+		}
 		a.watch.RecordUse(number)
 		if tables, isRoot := tablesByRoot[number]; isRoot {
 			delete(tablesByRoot, number)
@@ -177,6 +185,11 @@ func (a *writeAttempt) executeCommand() (writer.Outcome, error) {
 	connection.AddRowObserver(a.observeRow)
 	connection.SetActionObserver(a.observeAction)
 	outcome, err := a.term.RunPrivately(connection, a.command, w.limits)
+	if slices.ContainsFunc(retiredKeyPages, w.changed.Contains) {
+		for _, number := range retiredKeyPages {
+			w.onBasePage(number)
+		}
+	}
 	a.traits, a.droppedSchemaRowids = connection.TransactionTraits(), connection.DroppedSchemaRowids()
 	if w.isOutOfSpace {
 		return outcome, errUnsupported

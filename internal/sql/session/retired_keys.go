@@ -38,9 +38,9 @@ type keyUse struct {
 
 // retiredKeys caches rowid.SequenceTable until the transaction ends, and its queries until the schema changes.
 type retiredKeys struct {
-	isLoaded   bool
-	keyByTable map[string]int64
-	queries    map[string]*sqlite.Statement
+	isLoaded, isLoading bool
+	keyByTable          map[string]int64
+	queries             map[string]*sqlite.Statement
 	// hasTable is valid if isTableKnown is set.
 	isTableKnown, hasTable bool
 }
@@ -102,7 +102,11 @@ func (s *Session) createSequenceTable() error {
 	return s.ExecuteTrusted(rowid.CreateSequenceTableSQL)
 }
 
+// IsLoadingRetiredKeys reports whether the pages that s reads now only supply the retired keys.
+func (s *Session) IsLoadingRetiredKeys() bool { return s.retired.isLoading }
+
 func (s *Session) loadRetiredKeys() error {
+	s.retired.isLoading = true
 	exists, err := s.hasSequenceTable()
 	clear(s.retired.keyByTable)
 	if exists {
@@ -115,7 +119,7 @@ func (s *Session) loadRetiredKeys() error {
 			}
 		})
 	}
-	s.retired.isLoaded = err == nil
+	s.retired.isLoaded, s.retired.isLoading = err == nil, false
 	return err
 }
 
