@@ -122,6 +122,7 @@ func (c *Core) Tick(now time.Time) {
 	c.wallTime = now
 	c.observeLocalStalls()
 	c.observeApplyLag()
+	c.tickQuorumReads()
 	c.monitorLeader()
 	switch {
 	case c.err != nil || c.isWithdrawn:
@@ -146,6 +147,9 @@ func (c *Core) Step(message *Message) {
 	if c.isWithdrawn {
 		c.addContact(message.From.Addresses.Peer, true)
 		return
+	}
+	if message.Kind == MessageTermReply && mutation.IsEnabled(mutation.IgnoreLaterTermInReply) {
+		message.Term = c.hardState.Term
 	}
 	if message.Term > c.hardState.Term && message.Kind != MessageProbe {
 		c.enterTerm(message.Term)
@@ -172,6 +176,10 @@ func (c *Core) Step(message *Message) {
 		c.handleLeaderMessage(message)
 	case MessageReadRequest:
 		c.handleReadRequest(message)
+	case MessageTermRequest:
+		c.sendTo(message.From, Message{Kind: MessageTermReply, ReadNumber: message.ReadNumber})
+	case MessageTermReply:
+		c.handleTermReply(message)
 	case MessageAcknowledge, MessageReject:
 		c.handleFollowerMessage(message)
 	case MessageFetch:
@@ -215,7 +223,8 @@ func (c *Core) admitMessage(message *Message) bool {
 		}
 		return false
 	}
-	if message.To != c.incarnation && !message.Kind.isForAnyIncarnation() && !mutation.IsEnabled(mutation.SkipRecipientCheck) {
+	if message.To != c.incarnation && !message.Kind.isForAnyIncarnation() && !mutation.IsEnabled(mutation.SkipRecipientCheck) &&
+		(message.Kind != MessageTermRequest || !mutation.IsEnabled(mutation.CountTermsByNodeID)) {
 		// The sender knows an earlier process at this address, so it is worth probing.
 		c.addContact(message.From.Addresses.Peer, true)
 		return false

@@ -38,6 +38,9 @@ const (
 	// MessageReadRequest asks the leader for a read index.
 	MessageReadRequest
 	MessageReadReply
+	// MessageTermRequest asks a voter for its term on behalf of a read request. Release 0.4.0 added it.
+	MessageTermRequest
+	MessageTermReply
 	messageKindCount
 )
 
@@ -93,6 +96,9 @@ type Message struct {
 	// ReadNumber identifies a read request. Its reply echoes it, and has ReadIndex if IsGranted.
 	ReadNumber ReadNumber
 	ReadIndex  Index
+	// QuorumViewIndex, in a read request, names a view whose quorum the sender asks for its term. A reply
+	// that echoes it is valid only with the answers of that quorum.
+	QuorumViewIndex Index
 
 	// Previous is the entry before the sent, requested or rejected entries, and Last the end of the sender's log.
 	Previous, Last Position

@@ -34,8 +34,8 @@ func (m *Message) selectWireFields() wireFields {
 		last = &m.Retry
 	case MessageTransfer:
 		number, flags[2], addresses = &m.ResignationCount, &m.IsInvitation, &m.StalledLeaders
-	case MessageReadRequest, MessageReadReply:
-		number, applied = (*uint64)(&m.ReadNumber), &m.ReadIndex
+	case MessageReadRequest, MessageReadReply, MessageTermRequest, MessageTermReply:
+		number, applied, trailer = (*uint64)(&m.ReadNumber), &m.ReadIndex, (*uint64)(&m.QuorumViewIndex)
 	}
 	return wireFields{flags: flags, addresses: addresses, integers: [...]*uint64{
 		(*uint64)(&m.Term), number, (*uint64)(&previous.Index), (*uint64)(&previous.Term),

@@ -67,6 +67,7 @@ func TestMessageEncodingEqualsThatOfRelease030(t *testing.T) {
 func TestMessageEncodingKeepsEveryFieldButFrom(t *testing.T) {
 	examples := append(slices.Collect(maps.Values(release030Messages)), newExampleMessage(),
 		Message{Kind: MessageProbeReply, HasLeader: true}, Message{Kind: MessageHeartbeat, SilenceMilliseconds: 1},
+		Message{Kind: MessageReadRequest, QuorumViewIndex: 1}, Message{Kind: MessageTermReply, ReadNumber: 1},
 	)
 	for _, expected := range examples {
 		actual, err := DecodeMessage(AppendMessage(nil, &expected))

@@ -45,6 +45,12 @@ func (c *Core) handleReadRequest(message *Message) {
 	case peer == nil || message.Term != c.hardState.Term:
 	case !c.isServing() || !c.mayExecuteReads(peer):
 		c.sendTo(message.From, Message{Kind: MessageReadReply, ReadNumber: message.ReadNumber, Commit: c.log.commit})
+	case message.QuorumViewIndex == Index(c.log.latestView().Index),
+		message.QuorumViewIndex != 0 && mutation.IsEnabled(mutation.SkipQuorumViewCheck):
+		c.sendTo(message.From, Message{
+			Kind: MessageReadReply, ReadNumber: message.ReadNumber, IsGranted: true, ReadIndex: c.log.commit, Commit: c.log.commit,
+			QuorumViewIndex: message.QuorumViewIndex,
+		})
 	case len(peer.readRequests) < maxQueuedReadRequests:
 		round := c.scheduleReadRound(mutation.ConfirmFollowerWithOldRound)
 		peer.readRequests = append(peer.readRequests, readRequest{number: message.ReadNumber, round: round, index: c.log.commit})

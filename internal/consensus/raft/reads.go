@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/consensus/membership"
 	"quorate/internal/platform/mutation"
 )
 
@@ -29,10 +30,16 @@ type pendingRead struct {
 	round       Round
 	number      ReadNumber
 	requestedAt time.Duration
-	// index is 0 on a follower until the leader has confirmed the read.
-	index     Index
-	isRefused bool
+	// index is 0 on a follower until the leader has answered, at answeredAt.
+	index      Index
+	answeredAt time.Duration
+	// unconfirmedView is set while that answer needs the terms of a quorum of the view.
+	unconfirmedView *membership.View
+	isRefused       bool
 }
+
+// isConfirmed applies to a read on a follower.
+func (r *pendingRead) isConfirmed() bool { return r.index > 0 && r.unconfirmedView == nil }
 
 // readState outlives a leader change.
 type readState struct {
@@ -42,6 +49,7 @@ type readState struct {
 	lastRequest   ReadNumber
 	lastRequestAt time.Duration
 	isRequestDue  bool
+	quorum        quorumReads
 
 	// applyTarget was the leader's commit index at applyTargetAt. isLagging lasts from the time at which
 	// a target is overdue until the database reaches a later one on time.
@@ -129,7 +137,7 @@ func (c *Core) canExecuteRead(read *pendingRead) bool {
 	if c.role == roleLeader {
 		return c.leadership.confirmedRound >= read.round && (isApplied || mutation.IsEnabled(mutation.ReadOnLeaderBeforeApply))
 	}
-	return read.index > 0 && (isApplied || mutation.IsEnabled(mutation.ReadOnFollowerBeforeApply))
+	return read.isConfirmed() && (isApplied || mutation.IsEnabled(mutation.ReadOnFollowerBeforeApply))
 }
 
 // flushReadRequest sends a request for new reads, or because the last request or its reply may be lost.
@@ -138,23 +146,33 @@ func (c *Core) flushReadRequest() {
 	if len(state.pending) == 0 || c.follower.leader == nil {
 		return
 	}
-	isOverdue := state.pending[len(state.pending)-1].index == 0 && c.now-state.lastRequestAt >= c.config.HeartbeatInterval
+	isOverdue := c.now-state.lastRequestAt >= c.config.HeartbeatInterval &&
+		slices.ContainsFunc(state.pending, func(read pendingRead) bool { return !read.isConfirmed() })
 	if state.isRequestDue || isOverdue {
 		state.lastRequest++
 		state.lastRequestAt, state.isRequestDue = c.now, false
-		c.sendTo(c.follower.leader, Message{Kind: MessageReadRequest, ReadNumber: state.lastRequest})
+		c.sendTo(c.follower.leader, Message{Kind: MessageReadRequest, ReadNumber: state.lastRequest, QuorumViewIndex: c.startQuorumRead()})
 	}
 }
 
 // handleReadReply answers the reads that arrived before the request of message was sent.
 func (c *Core) handleReadReply(message *Message) {
+	var view *membership.View
+	if message.QuorumViewIndex != 0 {
+		if view = c.log.views[c.log.findViewOffset(message.QuorumViewIndex)]; Index(view.Index) != message.QuorumViewIndex {
+			return // The view was compacted, so the request is repeated.
+		}
+	}
 	for offset := range c.reads.pending {
 		read := &c.reads.pending[offset]
 		isAnswered := read.number <= message.ReadNumber && message.ReadNumber <= c.reads.lastRequest
-		if read.index == 0 && (isAnswered || mutation.IsEnabled(mutation.AcceptAnyReadReply)) {
-			read.index, read.isRefused = message.ReadIndex, !message.IsGranted
+		switch {
+		case !isAnswered && !mutation.IsEnabled(mutation.AcceptAnyReadReply):
+		case read.index == 0, !read.isConfirmed() && view != read.unconfirmedView:
+			read.index, read.isRefused, read.answeredAt, read.unconfirmedView = message.ReadIndex, !message.IsGranted, c.now, view
 		}
 	}
+	c.confirmQuorumReads()
 }
 
 // observeApplyLag runs at each tick.

@@ -21,7 +21,9 @@ type cluster struct {
 	checkpointRate, forcedCompactionRate float64
 	// hasMemorySnapshot says that a continuity token was restored along with its disk.
 	hasMemorySnapshot bool
-	commandCount      uint64
+	// quorumReadRate is the share of the processes that use quorum reads.
+	quorumReadRate float64
+	commandCount   uint64
 	// exitCount counts the processes that stopped on an error.
 	exitCount int
 }

@@ -22,7 +22,7 @@ func findViolation(t *testing.T, detector string) *Violation {
 		}
 	}
 	for _, scripted := range slices.Concat(counterexamples, publicReports, interruptedChanges, escrowScenarios, readScenarios,
-		missingDatabaseScenarios, formerHostScenarios) {
+		missingDatabaseScenarios, formerHostScenarios, quorumReadScenarios) {
 		if scripted.name == detector {
 			return runScenario(scripted, 0)
 		}
@@ -54,6 +54,13 @@ func TestEveryMutationIsCaught(t *testing.T) {
 		{mutation.ReadOnNonVoter, "reads on a wiped node", ViolationIdentity},
 		{mutation.ConfirmReadForNonVoter, "reads on a voter that is unaware of its removal", violationExpectation},
 		{mutation.ReadUnusableDatabase, "database damaged during a read", ViolationStaleRead},
+		{mutation.SkipTermQuorum, "deposed leader answers at once", ViolationStaleRead},
+		{mutation.IgnoreLaterTermInReply, "voters answer with a later term", ViolationStaleRead},
+		{mutation.AcceptAnyTermReply, "delayed terms", ViolationStaleRead},
+		{mutation.ReuseReadRequestNumbers, "terms delayed across a restart", ViolationStaleRead},
+		{mutation.CountTermsByNodeID, "wiped voter forgets the later term", ViolationStaleRead},
+		{mutation.SkipQuorumViewCheck, "follower misses a resize", ViolationStaleRead},
+		{mutation.SkipReadFallback, "follower reaches only the leader", violationExpectation},
 		{mutation.HoldReadsWhileLagging, "lagging voter", violationExpectation},
 		{mutation.HoldReadsWithoutLeader, "leader killed during a read", violationExpectation},
 		{mutation.SkipJointView, randomSeeds, ViolationViewChange},

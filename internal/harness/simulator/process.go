@@ -68,6 +68,9 @@ func (h *host) startProcess() {
 	h.process, h.ownIncarnations = started, append(h.ownIncarnations, started.self.Incarnation())
 	h.cluster.traceEvent(h, "start %s: %s", started.store.Continuity, started.store.Reason)
 	started.record = h.cluster.checker.checkStart(started)
+	if h.cluster.drawChance(h.cluster.quorumReadRate) {
+		started.replica.EnableQuorumReads()
+	}
 	started.openDatabase()
 	var tickReplica func()
 	tickReplica = func() {

@@ -40,7 +40,7 @@ const (
 	CountVotersWithoutDatabase Mutation = "count-voters-without-database"
 )
 
-// Mutations of the rules for reads. The last two affect only liveness.
+// Mutations of the rules for reads. The last three affect only liveness.
 const (
 	ReadWithOldRound            Mutation = "read-with-old-round"
 	ConfirmFollowerWithOldRound Mutation = "confirm-follower-with-old-round"
@@ -51,6 +51,12 @@ const (
 	ReadUnusableDatabase        Mutation = "read-unusable-database"
 	AcceptAnyReadReply          Mutation = "accept-any-read-reply"
 	ReuseReadRequestNumbers     Mutation = "reuse-read-request-numbers"
+	SkipTermQuorum              Mutation = "skip-term-quorum"
+	SkipQuorumViewCheck         Mutation = "skip-quorum-view-check"
+	AcceptAnyTermReply          Mutation = "accept-any-term-reply"
+	IgnoreLaterTermInReply      Mutation = "ignore-later-term-in-reply"
+	CountTermsByNodeID          Mutation = "count-terms-by-node-id"
+	SkipReadFallback            Mutation = "skip-read-fallback"
 	HoldReadsWhileLagging       Mutation = "hold-reads-while-lagging"
 	HoldReadsWithoutLeader      Mutation = "hold-reads-without-leader"
 )
