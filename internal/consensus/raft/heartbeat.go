@@ -17,14 +17,8 @@ func (c *Core) flushRound() {
 	} else {
 		state.recordReadRound(c.round)
 	}
-	for offset, peer := range state.peers[1:] {
-		rank := 0
-		for otherOffset, other := range state.peers[1:] {
-			if other.isVoter && (other.round > peer.round || other.round == peer.round && otherOffset < offset) {
-				rank++
-			}
-		}
-		if isPeriodic || peer.isVoter && peer.answeredAt > peer.disconnectedAt && rank < RoundFanOut {
+	for _, peer := range state.peers[1:] {
+		if isPeriodic || peer.isVoter && peer.answeredAt > peer.disconnectedAt {
 			c.sendHeartbeat(peer)
 		}
 		isOverdue := peer.match+1 < peer.next && c.now-peer.advancedAt >= c.config.HeartbeatInterval

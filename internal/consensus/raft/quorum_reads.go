@@ -45,7 +45,7 @@ func (c *Core) startQuorumRead() Index {
 	}
 	// An answer also confirms all earlier reads. A voter that still owes one is therefore passed over,
 	// and a slow voter delays a read only until the next request is answered.
-	missingCount := view.Members.QuorumSize() - 2 + Spare
+	missingCount := view.Members.QuorumSize() - 2 // This process and the leader count too.
 	missingCount -= c.sendTermRequests(missingCount, true)
 	c.sendTermRequests(missingCount, false)
 	if state.fallbackNumber != 0 {

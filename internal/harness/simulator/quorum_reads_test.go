@@ -198,15 +198,10 @@ func TestMeasureReadConfirmation(t *testing.T) {
 		usesQuorumReads bool
 		spare, fanOut   int
 	}{
-		{"leader", 0, false, 0, 15},
-		{"leader, 3 asked", 0, false, 0, 3},
-		{"leader, 2 asked", 0, false, 0, 2},
-		{"follower, confirmed by the leader", 1, false, 0, 15},
-		{"follower, quorum read", 1, true, 0, 15},
-		{"follower, 2 asked", 1, true, 1, 15},
-		{"follower, 3 asked", 1, true, 2, 15},
+		{"leader", 0, false},
+		{"follower, confirmed by the leader", 1, false},
+		{"follower, quorum read", 1, true},
 	} {
-		raft.Spare, raft.RoundFanOut = variant.spare, variant.fanOut
 		for _, pausedCount := range []int{0, 1, 3} {
 			measure := func(s *script, _, _, _ *host) {
 				s.tickInterval, s.networkDelay, s.networkJitter = 5*time.Millisecond, 50*time.Microsecond, 100*time.Microsecond
