@@ -131,6 +131,8 @@ spec:
             timeoutSeconds: 2
           resources:
             requests: {cpu: "2", memory: 4Gi}
+            # The node divides this limit between its cache and requests. Without one it takes half of the host.
+            limits: {memory: 4Gi}
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true

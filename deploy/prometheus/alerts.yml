@@ -145,7 +145,7 @@ groups:
           summary: "The archive of {{ $labels.job }} lacks recent writes. `quorate status` names the cause."
       - alert: QuorateArchiveFailing
         expr: max by (job) (quorate_archive_failing) == 1
-        for: 10m
+        for: 30s
         labels: {severity: warning}
         annotations:
           summary: "Archiving fails on {{ $labels.job }}. `quorate status` names the cause."

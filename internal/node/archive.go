@@ -104,6 +104,7 @@ func (n *Node) archiveTerm(ctx context.Context, state *replicator.State) {
 			}
 		}
 	}()
+	archiveSource{n}.fetchStatus(ctx)
 	n.archiver.Lead(ctx, leadership)
 }
 

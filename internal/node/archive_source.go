@@ -18,8 +18,8 @@ import (
 	"quorate/internal/storage/pagestore"
 )
 
-// entryFetchTimeout bounds the wait for one member's answer to methodReadEntries.
-const entryFetchTimeout = 5 * time.Second
+// archiveCallTimeout bounds the wait for one member's answer.
+const archiveCallTimeout = 5 * time.Second
 
 var methodReadEntries = registerPeerMethod("read-entries", func(r *router, ctx context.Context, request entryRange) ([]archive.Entry, error) {
 	return r.node.readCommittedEntries(ctx, request)
@@ -76,7 +76,8 @@ func (s archiveSource) ReadEntries(ctx context.Context, firstIndex, lastIndex ui
 		if member.Incarnation == s.node.self.Incarnation() {
 			continue
 		}
-		if entries, err := s.node.fetchEntries(ctx, member, request); err == nil && len(entries) > 0 {
+		var entries []archive.Entry
+		if err := s.callMember(ctx, member, methodReadEntries, request, &entries); err == nil && len(entries) > 0 {
 			return entries, nil
 		}
 	}
@@ -86,13 +87,26 @@ func (s archiveSource) ReadEntries(ctx context.Context, firstIndex, lastIndex ui
 	return nil, archiver.ErrCompacted
 }
 
-func (n *Node) fetchEntries(ctx context.Context, member membership.Member, request entryRange) (entries []archive.Entry, err error) {
-	ctx, cancel := context.WithTimeout(ctx, entryFetchTimeout)
+func (s archiveSource) callMember(ctx context.Context, member membership.Member, method string, request, response any) error {
+	ctx, cancel := context.WithTimeout(ctx, archiveCallTimeout)
 	defer cancel()
-	client := n.newPeerClient(member.Addresses.Peer, member.Incarnation)
+	client := s.node.newPeerClient(member.Addresses.Peer, member.Incarnation)
 	defer client.Close()
-	err = client.Call(ctx, methodReadEntries, request, &entries)
-	return entries, err
+	return client.Call(ctx, method, request, response)
+}
+
+// fetchStatus lets a process that leads before it has received any report learn which history is its cluster's.
+func (s archiveSource) fetchStatus(ctx context.Context) {
+	n, status := s.node, s.node.GetStatus()
+	for _, member := range n.replicator.State().CommittedView.Members {
+		if !member.HasSlot || member.Incarnation == n.self.Incarnation() || n.archiver.GetStatus().History != "" {
+			continue
+		}
+		var report leaderReport
+		if s.callMember(ctx, member, methodReport, buildMemberReport(&status), &report) == nil && report.Archive != nil {
+			n.archiver.AdoptStatus(*report.Archive)
+		}
+	}
 }
 
 func (n *Node) getLogState() raft.State { return n.replicator.GetLogState() }

@@ -4,7 +4,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -42,8 +44,10 @@ func (f *fixture) blockDirectory(directory string) (unblock func()) {
 }
 
 func TestRolledBackDisksBeginAnotherHistory(t *testing.T) {
+	t.Parallel()
 	for _, nodeCount := range []int{1, 3} {
 		t.Run(fmt.Sprint(nodeCount, " nodes"), func(t *testing.T) {
+			t.Parallel()
 			f := startFixture(t, nodeCount, selectDirectory(t.TempDir()))
 			f.executeSQL(createNotes)
 			f.KillNodes()
@@ -70,6 +74,7 @@ func TestRolledBackDisksBeginAnotherHistory(t *testing.T) {
 			f.expectRestoredText(selectNotes, "first,original", "--time", beforeRollback)
 			f.expectRestoredText(selectNotes, "first,original", "--history", original)
 			f.expectRestoredText(selectNotes, "first,fork", "--history", fork)
+			f.waitForArchiveError("history " + original + " may hold writes that this cluster lacks")
 		})
 	}
 }
@@ -117,6 +122,35 @@ func TestOutageLongerThanTheLogLeavesAVisibleGap(t *testing.T) {
 	f.runCommand(false, "does not cover", "restore", "--overwrite", "--time", duringOutage)
 	f.expectRestoredText(selectNotes, "first", "--time", beforeOutage)
 	f.expectRestoredText(selectNotes, "first,during the outage")
+}
+
+func TestReplacementOfADiscardedClusterAcceptsNoWriteBeforeTheRestore(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 3, selectDirectory(t.TempDir()))
+	f.executeSQL(createNotes)
+	clusterID := f.waitForArchive().ClusterID
+	f.destroyNodes()
+	f.environment = append(f.environment, "QUORATE_DISCARD_CLUSTER="+clusterID)
+	f.startCluster()
+	f.runCommand(false, "accepts no write before", "sql", createNotes)
+	f.runCommand(true, "Restored", "restore", "--history", clusterID)
+	f.executeSQL("INSERT INTO notes VALUES ('second')")
+}
+
+func TestOverwrittenPagesOfAnIdleClusterExpire(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	f := startFixture(t, 1, selectDirectory(directory), "QUORATE_ARCHIVE_RETENTION=2s", "QUORATE_ARCHIVE_CHECKPOINT_INTERVAL=1s")
+	listBases := func() []string {
+		paths, err := filepath.Glob(filepath.Join(directory, "*/pages/*-0-0"))
+		require.NoError(t, err)
+		return paths
+	}
+	f.executeSQL(createNotes + "; INSERT INTO notes SELECT hex(randomblob(500)) FROM generate_series(1, 100)")
+	require.WaitUntil(t, clustertest.Timeout, "a checkpoint has the row", func() bool { return len(listBases()) > 0 })
+	firstBase := listBases()[0]
+	f.executeSQL("UPDATE notes SET note = 'other' WHERE note = 'first'")
+	require.WaitUntil(t, clustertest.Timeout, "the pages have expired", func() bool { return !slices.Contains(listBases(), firstBase) })
 }
 
 func TestListPointsBeforeAnOperationThatRunsInSmallSteps(t *testing.T) {

@@ -19,7 +19,7 @@ import (
 	"quorate/internal/harness/require"
 )
 
-var releaseCommits = map[string]string{"0.1.0": "690e71e", "0.2.0": "451b81e"}
+var releaseCommits = map[string]string{"0.1.0": "690e71e", "0.2.0": "451b81e", "0.3.0": "3b1e6ec"}
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
 

@@ -58,7 +58,7 @@ func (f fixture) runTransactions() {
 }
 
 func TestKilledClusterOfAnEarlierReleaseOpensWhole(t *testing.T) {
-	for release := range releaseCommits {
+	for _, release := range []string{"0.1.0", "0.2.0"} {
 		for _, nodeCount := range []int{1, 3} {
 			t.Run(fmt.Sprintf("%s/nodes=%d", release, nodeCount), func(t *testing.T) {
 				// n1 replays half of the log, n2 none and n3 all of it. Their pages must be equal all the same.

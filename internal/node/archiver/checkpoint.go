@@ -27,7 +27,12 @@ func (s *session) isCheckpointDue(latest *archive.Checkpoint) bool {
 	}
 	isOld := time.Since(latest.EndTime) >= min(s.options.CheckpointInterval, s.options.Retention)
 	hasLongLog := int64(head.RecentLogBytes) >= max(minCheckpointLogBytes, latest.SizeBytes()/logCostFactor)
-	return head.LastIndex > latest.EndIndex && (isOld || hasLongLog)
+	return head.LastIndex > latest.EndIndex && (isOld || hasLongLog) || s.isRewriteDue(latest)
+}
+
+// isRewriteDue reports whether an idle database has kept the former content of its pages for a retention period.
+func (s *session) isRewriteDue(latest *archive.Checkpoint) bool {
+	return time.Since(latest.EndTime) >= s.options.Retention && latest.HasDeltas()
 }
 
 func (s *session) planCheckpoint(ctx context.Context, number, minimumIndex uint64) (*archive.Checkpoint, error) {

@@ -60,17 +60,14 @@ func (s *session) openHistory(ctx context.Context) (err error) {
 		return err
 	}
 	s.logger.Warn("the archived history cannot be continued, so a new one begins", "history", own.ID.String(), "reason", err)
+	if errors.Is(err, errDiverged) {
+		return s.beginBranch(ctx, nil)
+	}
 	next := own.ID
 	for _, history := range related {
 		next.Generation = max(next.Generation, history.ID.Generation+1)
 	}
-	switch {
-	case errors.Is(err, ErrCompacted):
-		return s.beginHistory(ctx, next, own.ID.String())
-	case errors.Is(err, archive.ErrDamaged):
-		return s.beginHistory(ctx, next, "")
-	}
-	return s.beginBranch(ctx, nil)
+	return s.beginHistory(ctx, next, own.ID.String())
 }
 
 // isDiscontinuity reports whether err, from verifyPrefix, would recur in every attempt.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"quorate/internal/platform/timeutil"
 	"quorate/internal/storage/archive"
@@ -30,7 +31,7 @@ func (s *session) runInspections(ctx context.Context) error {
 	comparedIndex := s.getHead().LastIndex
 	for round := 0; timeutil.Sleep(ctx, writerCheckIntervals*s.options.LogInterval); round++ {
 		lastIndex := s.getHead().LastIndex
-		if err := errors.Join(s.findConcurrentHistory(ctx), s.compareForeignSegments(ctx, comparedIndex)); err != nil {
+		if err := errors.Join(s.checkOtherHistories(ctx), s.compareForeignSegments(ctx, comparedIndex)); err != nil {
 			return err
 		}
 		comparedIndex = lastIndex
@@ -43,26 +44,37 @@ func (s *session) runInspections(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// findConcurrentHistory sets concurrentWriterError while another history advances.
-func (s *session) findConcurrentHistory(ctx context.Context) error {
+// checkOtherHistories updates conflictError.
+func (s *session) checkOtherHistories(ctx context.Context) error {
 	histories, err := s.options.Archive.ListHistories(ctx)
 	if err != nil {
 		return err
 	}
-	position := slices.IndexFunc(histories, func(history *archive.History) bool {
-		return history.ID != s.history.ID && history.HasAdvancedSince(s.listedHistories)
-	})
+	conflict := s.findConflict(histories)
 	s.listedHistories = histories
-	if position < 0 {
-		s.concurrentWriterError.Store(nil)
-		return nil
-	}
-	err = fmt.Errorf("another cluster writes history %s to this archive, and this cluster writes %s; give each its own --archive-url",
-		histories[position].ID, s.history.ID)
-	if s.concurrentWriterError.Swap(&err) == nil {
-		s.logger.Error("the archive has two writers", "error", err)
+	if conflict == nil {
+		s.conflictError.Store(nil)
+	} else if s.conflictError.Swap(&conflict) == nil {
+		s.logger.Error("the archive holds conflicting histories", "error", conflict)
 	}
 	return nil
+}
+
+// findConflict describes another history that advances, or a recent one of the same cluster ID that this one does not continue.
+func (s *session) findConflict(histories []*archive.History) (conflict error) {
+	predecessors := s.history.ListPredecessors(histories)
+	for _, other := range histories {
+		switch {
+		case other.ID == s.history.ID || slices.Contains(predecessors, other):
+		case other.HasAdvancedSince(s.listedHistories):
+			return fmt.Errorf("another cluster writes history %s to this archive, and this cluster writes %s; give each its own --archive-url",
+				other.ID, s.history.ID)
+		case other.ID.ClusterID == s.leadership.ClusterID && other.Head.LastCheckpoint > 0 && time.Since(other.Head.EndTime) < s.options.Retention:
+			conflict = fmt.Errorf("history %s may hold writes that this cluster lacks, because disks were rolled back or cloned; "+
+				"restore what you need from it, then move its directory out of the archive", other.ID)
+		}
+	}
+	return conflict
 }
 
 // compareForeignSegments abandons the history if a segment after comparedIndex contradicts the cluster's log.

@@ -56,7 +56,7 @@ func (m *maintenance) runRound(ctx context.Context) error {
 		return fmt.Errorf("delete expired objects: %w", err)
 	}
 	m.maintenanceError.Store(nil)
-	for range maintenanceIntervals {
+	for range min(maintenanceIntervals, m.options.Retention/m.options.LogInterval) {
 		if !timeutil.Sleep(ctx, m.options.LogInterval) || m.isCheckpointDue(m.latest) {
 			break
 		}
@@ -115,6 +115,9 @@ func (m *maintenance) writeCheckpointIfDue(ctx context.Context) error {
 // findOldestBaseIndex returns the start of the oldest checkpoint, so that every page is uploaded again
 // once in each retention period. It returns 0 if that checkpoint is unreadable.
 func (m *maintenance) findOldestBaseIndex(ctx context.Context) uint64 {
+	if m.isRewriteDue(m.latest) {
+		return m.latest.EndIndex
+	}
 	oldest, err := m.history.ReadCheckpoint(ctx, m.checkpoints[0])
 	if err != nil {
 		return 0
@@ -154,14 +157,7 @@ func (m *maintenance) deleteExpiredHistories(ctx context.Context, cutoff time.Ti
 	if err != nil {
 		return err
 	}
-	var predecessors []*archive.History
-	successor := m.history
-	for _, history := range slices.Backward(histories) {
-		if history.IsContinuedBy(successor) {
-			predecessors, successor = append(predecessors, history), history
-		}
-	}
-	for _, history := range slices.Backward(predecessors) { // An interruption must not break the chain.
+	for _, history := range slices.Backward(m.history.ListPredecessors(histories)) { // An interruption must not break the chain.
 		if err := history.Delete(ctx); err != nil {
 			return err
 		}

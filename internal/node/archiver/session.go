@@ -30,8 +30,8 @@ type session struct {
 	endedJobCount uint64
 	// maintenanceError is the last failure of a checkpoint or of retention, or nil.
 	maintenanceError atomic.Pointer[error]
-	// concurrentWriterError is set while another cluster writes to the archive.
-	concurrentWriterError atomic.Pointer[error]
+	// conflictError is set while the archive holds a history that conflicts with this one.
+	conflictError atomic.Pointer[error]
 	// damage is set while the latest state cannot be restored.
 	damage atomic.Pointer[damageReport]
 	// listedHistories is the result of the previous search for other writers.
@@ -118,7 +118,7 @@ func (s *session) updateHead(ctx context.Context, update func(head *archive.Head
 	}
 	s.updateStatus(func(status *api.Archive) {
 		status.Error = ""
-		if failure := cmp.Or(s.concurrentWriterError.Load(), s.maintenanceError.Load()); failure != nil {
+		if failure := cmp.Or(s.maintenanceError.Load(), s.conflictError.Load()); failure != nil {
 			status.Error = (*failure).Error()
 		} else if report := s.damage.Load(); report != nil {
 			status.Error = "the latest state cannot be restored until a new checkpoint is complete: " + report.Damage.Error()

@@ -13,6 +13,7 @@ import (
 	"quorate/internal/protocol/httpapi"
 	"quorate/internal/protocol/pgwire"
 	"quorate/internal/security/audit"
+	"quorate/internal/service"
 )
 
 type adapter interface {
@@ -24,7 +25,11 @@ type adapter interface {
 // the statement registry before they reach member.
 func newAdapters(member *node.Node, config Config) []adapter {
 	logger, auditLog := config.Node.Logger, audit.NewLog(config.AuditHandler)
-	registry := activity.NewRegistry(member, member, activity.Options{
+	var served service.Node = member
+	if len(config.Node.DiscardedClusterIDs) > 0 {
+		served = restoreGuard{member, member.GetLocalSchemaVersion}
+	}
+	registry := activity.NewRegistry(served, member, activity.Options{
 		NodeID: string(config.Node.NodeID), SlowThreshold: config.SlowQueryThreshold, LogsLiterals: config.LogsLiterals, Logger: logger,
 		GetLongWrite: member.GetLongWrite, ListJobs: member.ListLocalJobs, RecordCall: member.RecordClientCall,
 	})

@@ -97,7 +97,8 @@ func runIncarnation(ctx context.Context, config Config) error {
 		})
 	}
 	for index, adapter := range adapters {
-		group.Go(func() error { return adapter.Serve(listeners[index]) })
+		listener := restrictAccounts(listeners[index], member, config.Node, []refusalWriter{writeHTTPRefusal, writePostgresRefusal}[index])
+		group.Go(func() error { return adapter.Serve(listener) })
 	}
 	select {
 	case <-ctx.Done():

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"quorate/internal/platform/codec"
@@ -77,6 +78,11 @@ func (c *Checkpoint) findChunk(space pagestore.Space, number uint32) *chunk {
 func (c *Checkpoint) IsFinished() bool {
 	_, hasNext := c.findRange(len(c.chunks))
 	return !hasNext
+}
+
+// HasDeltas reports whether a base object of the checkpoint holds pages that have changed since.
+func (c *Checkpoint) HasDeltas() bool {
+	return slices.ContainsFunc(c.chunks, func(stored chunk) bool { return stored.deltaIndex != 0 })
 }
 
 // SizeBytes returns the size of the pages at StartIndex, before compression.

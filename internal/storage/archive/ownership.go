@@ -47,6 +47,18 @@ func (h *History) IsContinuedBy(successor *History) bool {
 		!h.Head.EndTime.After(successor.Head.StartTime) && h.Head.LastIndex <= successor.Head.StartIndex
 }
 
+// ListPredecessors returns those of histories, a result of ListHistories, that h continues directly or
+// indirectly, newest first.
+func (h *History) ListPredecessors(histories []*History) (predecessors []*History) {
+	successor := h
+	for _, history := range slices.Backward(histories) {
+		if history.IsContinuedBy(successor) {
+			predecessors, successor = append(predecessors, history), history
+		}
+	}
+	return predecessors
+}
+
 // HasAdvancedSince reports whether h has had a writer since earlier, a result of ListHistories, was read.
 // It compares no clocks of different hosts.
 func (h *History) HasAdvancedSince(earlier []*History) bool {

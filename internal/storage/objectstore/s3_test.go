@@ -1,0 +1,47 @@
+package objectstore
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"quorate/internal/harness/require"
+)
+
+func openMockBucket(t *testing.T, handler http.HandlerFunc) Store {
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	t.Setenv("AWS_ACCESS_KEY_ID", "test-access-key")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "test-secret-key")
+	store, err := Open("s3://backups?region=us-east-1&endpoint=" + server.URL)
+	require.NoError(t, err)
+	return store
+}
+
+func TestUploadHasTheChecksumThatObjectLockRequires(t *testing.T) {
+	store := openMockBucket(t, func(response http.ResponseWriter, request *http.Request) {
+		if request.Header.Get("Content-MD5") != "kAFQmDzST7DWlj99KOF/cg==" {
+			response.WriteHeader(http.StatusBadRequest)
+		}
+	})
+	require.NoError(t, store.Put(t.Context(), "name", []byte("abc")))
+}
+
+func TestLongListingIsReturnedInPages(t *testing.T) {
+	store := openMockBucket(t, func(response http.ResponseWriter, request *http.Request) {
+		fmt.Fprint(response, "<ListBucketResult>")
+		for number := range listPageSize + 2 {
+			if key := fmt.Sprintf("log/%04d", number); key > request.URL.Query().Get("start-after") {
+				fmt.Fprintf(response, "<Contents><Key>%s</Key></Contents>", key)
+			}
+		}
+		fmt.Fprint(response, "</ListBucketResult>")
+	})
+	for startAfter, expectedCount := range map[string]int{"": listPageSize, "0999": 2} {
+		names, hasMore, err := store.List(t.Context(), "log", startAfter)
+		if err != nil || len(names) != expectedCount || hasMore != (startAfter == "") {
+			t.Errorf("after %q: %d names, hasMore = %t, error %v; expected %d names", startAfter, len(names), hasMore, err, expectedCount)
+		}
+	}
+}
