@@ -35,7 +35,8 @@ the clone's entries stay unnoticed; the clone then cannot be told from a restart
   incarnation, and a history without segments had no entry to compare. The restore failed on a page hash. A process now
   keeps to the branch that it knows, and a history stores the fingerprint of its start entry.
 - In the rolling upgrade, a node led less than 250 ms after its start. It had no report yet, and 0.3.0 writes no `members`,
-  so it began a branch. A leader without a name now asks the other voters.
+  so it began a branch. Asking the other voters once it could execute was too late, because they had adopted its empty
+  status by then. A voter now asks at its start, and none adopts a status without a history.
 - The first clone test hung: without another secret, the copies found the original and waited as duplicates.
 
 ## Damage

@@ -27,6 +27,8 @@ spec:
         - --peer-addr=[$(POD_IP)]:4002
         - --join=quorate-0.$(DOMAIN):4002,quorate-1.$(DOMAIN):4002,quorate-2.$(DOMAIN):4002,quorate-3.$(DOMAIN):4002,quorate-4.$(DOMAIN):4002
         - --cluster-secret-file=/etc/quorate/cluster-secret
+      resources:
+        limits: {memory: 1Gi}
       securityContext: {allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
       volumeMounts:
         - {name: data, mountPath: /var/lib/quorate}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quorate/api"
+	"quorate/internal/consensus/raft"
 	"quorate/internal/consensus/replicator"
 	"quorate/internal/node/archiver"
 	"quorate/internal/platform/timeutil"
@@ -74,8 +75,13 @@ func (n *Node) runArchiver(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() { n.maintainArchiveBacklog(ctx) })
-	for ctx.Err() == nil {
+	for fetchedTerm := raft.Term(0); ctx.Err() == nil; {
 		state := n.replicator.State()
+		// A process that is not a voter may be a clone, whose view lists the original's members.
+		if state.Term != fetchedTerm && state.LatestView.Members.HasVoter(n.self.Incarnation()) {
+			fetchedTerm = state.Term
+			archiveSource{n}.fetchStatus(ctx)
+		}
 		if state.CanExecute && !n.machine.IsLegacy() {
 			n.archiveTerm(ctx, state)
 		}
@@ -104,7 +110,6 @@ func (n *Node) archiveTerm(ctx context.Context, state *replicator.State) {
 			}
 		}
 	}()
-	archiveSource{n}.fetchStatus(ctx)
 	n.archiver.Lead(ctx, leadership)
 }
 

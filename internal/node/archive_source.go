@@ -95,10 +95,10 @@ func (s archiveSource) callMember(ctx context.Context, member membership.Member,
 	return client.Call(ctx, method, request, response)
 }
 
-// fetchStatus lets a process that leads before it has received any report learn which history is its cluster's.
+// fetchStatus lets a voter learn which history is its cluster's, in case it leads before it has received any report.
 func (s archiveSource) fetchStatus(ctx context.Context) {
 	n, status := s.node, s.node.GetStatus()
-	for _, member := range n.replicator.State().CommittedView.Members {
+	for _, member := range n.replicator.State().LatestView.Members {
 		if !member.HasSlot || member.Incarnation == n.self.Incarnation() || n.archiver.GetStatus().History != "" {
 			continue
 		}

@@ -101,7 +101,11 @@ func (a *Archiver) GetStatus() api.Archive {
 
 // AdoptStatus records what the leader has reported.
 func (a *Archiver) AdoptStatus(reported api.Archive) {
-	a.updateStatus(func(status *api.Archive) { *status = reported })
+	a.updateStatus(func(status *api.Archive) {
+		if status.Error = reported.Error; reported.History != "" { // A new leader may know less than this process.
+			*status = reported
+		}
+	})
 }
 
 func (a *Archiver) updateStatus(update func(status *api.Archive)) {
