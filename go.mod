@@ -14,6 +14,7 @@ require (
 	github.com/ncruces/go-sqlite3 v0.38.0
 	github.com/ncruces/go-sqlite3-wasm/v6 v6.7.35401
 	github.com/peterh/liner v1.2.3
+	github.com/petermattis/goid v0.0.0-20261202000921-637b57f4e54c
 	github.com/prometheus/client_golang v1.25.0
 	github.com/prometheus/common v0.72.0
 	github.com/prometheus/procfs v0.22.0

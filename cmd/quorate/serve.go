@@ -7,7 +7,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"quorate/internal/node/server"
-	"quorate/internal/platform/eventloop"
 	"quorate/internal/storage/diskspace"
 )
 
@@ -40,7 +39,6 @@ func newServeCommand() *cobra.Command {
 			if os.Getenv("GOGC") == "" {
 				debug.SetGCPercent(serveGCPercent)
 			}
-			config.RunBackgroundTask = eventloop.RunGovernor
 			diskspace.SetReserveBytes(int64(flags.diskReserveMiB) << 20)
 			return server.Run(command.Context(), config)
 		},

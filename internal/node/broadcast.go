@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"quorate/internal/consensus/membership"
-	"quorate/internal/platform/scheduling"
 	"quorate/internal/service"
 )
 
@@ -26,7 +25,7 @@ func (n *Node) SetBroadcastHandler(handler service.RelayHandler) { n.broadcastHa
 
 // Broadcast implements service.Broadcaster.
 func (n *Node) Broadcast(ctx context.Context, request json.RawMessage) []service.MemberReply {
-	ctx, cancel := context.WithTimeout(scheduling.Detach(ctx), broadcastTimeout)
+	ctx, cancel := context.WithTimeout(ctx, broadcastTimeout)
 	defer cancel()
 	peers := slices.DeleteFunc(slices.Clone(n.replicator.State().LatestView.Members), func(member membership.Member) bool {
 		return member.Incarnation == n.self.Incarnation()

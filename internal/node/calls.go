@@ -6,7 +6,6 @@ import (
 
 	"quorate/internal/consensus/replicator"
 	"quorate/internal/peer/forward"
-	"quorate/internal/platform/scheduling"
 	"quorate/internal/query"
 )
 
@@ -50,7 +49,6 @@ func registerLeaderMethod[Request, Response any](
 	name string, route routingPolicy, handle func(*Node, context.Context, Request) (Response, error),
 ) func(*router, context.Context, Request) (Response, error) {
 	call := func(r *router, ctx context.Context, request Request) (response Response, err error) {
-		ctx = scheduling.Detach(ctx)
 		err = route(r, ctx, func(state *replicator.State, leader *forward.Client) (_ bool, err error) {
 			if leader != nil {
 				err = leader.Call(ctx, name, request, &response)

@@ -89,6 +89,7 @@ type Node struct {
 	bootstrapVeto string
 
 	isStopped    atomic.Bool
+	heldRequests heldRequests
 	leaderLink   atomic.Pointer[leaderLink]
 	leaderReport atomic.Pointer[leaderReport]
 	catchUp      catchUpTracker

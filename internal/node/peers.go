@@ -89,6 +89,7 @@ func (n *Node) followState(ctx context.Context) {
 		} else if !n.leaderLink.Load().leadsTo(target) {
 			n.replaceLeaderLink(&leaderLink{leader: target, client: n.newPeerClient(target.Addresses.Peer, target.Incarnation())})
 		}
+		n.heldRequests.releaseAll()
 		if leaderID := getLeaderID(&state.State); leaderID != getLeaderID(&previous.State) {
 			n.config.Logger.Info("leader changed", "leader", leaderID, "term", state.Term)
 		}

@@ -8,7 +8,6 @@ import (
 
 	"quorate/internal/consensus/replicator"
 	"quorate/internal/peer/forward"
-	"quorate/internal/platform/scheduling"
 	"quorate/internal/query"
 )
 
@@ -25,12 +24,12 @@ func (r *router) Query(ctx context.Context, request *query.Request, results quer
 	err := r.retryAttempt(ctx, func(_ *replicator.State, leader *forward.Client) (bool, error) {
 		isLocal, err := n.chooseReadNode(ctx, leader, needsLeader)
 		if isLocal && needsLeader {
-			err = n.checkIntegrityLocally(scheduling.Detach(ctx), request, tracked)
+			err = n.checkIntegrityLocally(ctx, request, tracked)
 		} else if isLocal {
 			err = n.queryLocally(ctx, request, tracked)
 		} else if err == nil {
 			n.traffic.forwardedReadCount.Add(1)
-			err = leader.Query(scheduling.Detach(ctx), request, tracked)
+			err = leader.Query(ctx, request, tracked)
 		}
 		if isLocal && leader != nil && err == nil {
 			n.traffic.followerReadCount.Add(1)
@@ -51,7 +50,7 @@ func (r *router) Describe(ctx context.Context, sql string) (description *query.D
 			description, err = r.node.machine.Readers.Describe(ctx, sql)
 			err = r.node.classifyReadError(err)
 		} else if err == nil {
-			description, err = leader.Describe(scheduling.Detach(ctx), sql)
+			description, err = leader.Describe(ctx, sql)
 		}
 		return true, err
 	})

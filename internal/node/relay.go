@@ -8,7 +8,6 @@ import (
 
 	"quorate/internal/consensus/membership"
 	"quorate/internal/peer/forward"
-	"quorate/internal/platform/scheduling"
 	"quorate/internal/query"
 	"quorate/internal/service"
 )
@@ -47,7 +46,7 @@ func (n *Node) RelayCall(ctx context.Context, incarnation string, request, respo
 	}
 	for _, member := range n.replicator.State().LatestView.Members {
 		if member.Incarnation.String() == incarnation {
-			return n.getRelayClient(member).Call(scheduling.Detach(ctx), methodRelay, request, response)
+			return n.getRelayClient(member).Call(ctx, methodRelay, request, response)
 		}
 	}
 	return service.ErrUnknownIncarnation

@@ -9,7 +9,6 @@ import (
 	"quorate/internal/consensus/raft"
 	"quorate/internal/consensus/replicator"
 	"quorate/internal/peer/forward"
-	"quorate/internal/platform/scheduling"
 	"quorate/internal/query"
 )
 
@@ -18,7 +17,7 @@ const (
 	holdElectionTimeouts = 6
 	// A held request tries again at each state change, and after a delay that doubles between
 	// these bounds for the changes that only the leader sees.
-	minRetryDelay = 2 * time.Millisecond
+	minRetryDelay = time.Millisecond
 	maxRetryDelay = 50 * time.Millisecond
 	// maxUnknownOutcomeCount allows for the failure of every connection to one leader. A request
 	// whose own result is an unknown outcome ends after as many attempts.
@@ -55,9 +54,6 @@ func (r *router) route(ctx context.Context, run attempt) error {
 		if leader != nil && r.node.isForwardingFailed() {
 			return false, errLeaderUnreachable
 		}
-		if leader != nil {
-			scheduling.Detach(ctx)
-		}
 		return run(state, leader)
 	})
 }
@@ -69,7 +65,7 @@ func (r *router) retryAttempt(ctx context.Context, run attempt) error {
 	var lostLeader *forward.Client
 	lostLeaderCount := 0
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
-		state := r.node.replicator.State()
+		release, state := r.node.heldRequests.getRelease(), r.node.replicator.State()
 		leader, isRetryable, err := r.findLeader(state)
 		if err == nil {
 			// The client may have authenticated against the users of an empty or outdated database.
@@ -91,16 +87,14 @@ func (r *router) retryAttempt(ctx context.Context, run attempt) error {
 		} else if now.After(deadline) {
 			return err
 		}
-		ctx = scheduling.Detach(ctx)
-		select {
-		case <-ctx.Done():
+		if cause := r.node.heldRequests.waitForRelease(ctx, release, delay); cause != nil {
 			if errors.Is(context.Cause(ctx), errTimedOut) {
 				return errTimedOut
 			}
-			return query.NewError(query.ClassUnavailable, "%v (%v)", err, ctx.Err())
-		case <-state.Changed:
-			delay = minRetryDelay / 2 // The link to a new leader follows the state change within moments.
-		case <-time.After(delay):
+			return query.NewError(query.ClassUnavailable, "%v (%v)", err, cause)
+		}
+		if r.node.replicator.State() != state {
+			delay = minRetryDelay / 2 // The new leader's writer follows the state change within moments.
 		}
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"quorate/internal/consensus/raft"
 	"quorate/internal/consensus/replicator"
 	"quorate/internal/peer/forward"
-	"quorate/internal/platform/scheduling"
 	"quorate/internal/query"
 	"quorate/internal/service"
 	"quorate/internal/sql/transaction"
@@ -14,7 +13,6 @@ import (
 
 // Begin implements service.Database.
 func (r *router) Begin(ctx context.Context, options service.TransactionOptions) (service.Transaction, error) {
-	ctx = scheduling.Detach(ctx)
 	if r.origin == nil {
 		options.IsResumable, options.ResumedLog = len(r.node.config.Join) > 0 && r.node.UsesRelease040(), ""
 	}

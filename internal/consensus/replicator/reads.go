@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 
 	"quorate/internal/consensus/replica"
-	"quorate/internal/platform/scheduling"
+	"quorate/internal/platform/scheduler"
 	"quorate/internal/query"
 )
 
@@ -16,7 +16,7 @@ var ErrNotServing = query.NewError(query.ClassUnavailable, "not executed: the no
 // readBatch is the set of reads that one call of raft.Core.RequestRead serves.
 type readBatch struct {
 	hasReaders  atomic.Bool
-	done        scheduling.Event
+	done        scheduler.Event
 	isConfirmed bool // Valid once done is set.
 }
 
@@ -28,18 +28,13 @@ type readQueue struct {
 	pending []*readBatch
 }
 
-func newReadBatch() *readBatch {
-	batch := &readBatch{}
-	batch.done.Initialize()
-	return batch
-}
-
 // ConfirmRead returns nil once the local database has applied every entry that had committed when the
 // call began. It returns ErrNotServing if the node is not an exact voter, lags, or gets no confirmation
 // from a leader. A leader without a quorum steps down and a silent one is abandoned, which bounds the wait.
 func (r *Replicator) ConfirmRead(ctx context.Context) error {
 	batch := r.reads.next.Load()
 	if !batch.hasReaders.Load() && batch.hasReaders.CompareAndSwap(false, true) {
+		scheduler.Yield() // The requests that have already arrived join this batch.
 		r.update(func(*replica.Replica) {})
 	}
 	if err := batch.done.Wait(ctx); err != nil {
@@ -56,7 +51,7 @@ func (q *readQueue) startBatch(core *replica.Replica, finished []*readBatch) []*
 	if !q.next.Load().hasReaders.Load() || core.IsReadWindowFull() {
 		return finished
 	}
-	batch := q.next.Swap(newReadBatch())
+	batch := q.next.Swap(new(readBatch))
 	if core.RequestRead() != nil {
 		return append(finished, batch)
 	}
@@ -78,5 +73,5 @@ func (q *readQueue) collectResults(core *replica.Replica, finished []*readBatch)
 func (q *readQueue) refuseAll(finished []*readBatch) []*readBatch {
 	finished = append(finished, q.pending...)
 	q.pending = nil
-	return append(finished, q.next.Swap(newReadBatch()))
+	return append(finished, q.next.Swap(new(readBatch)))
 }

@@ -1,13 +1,12 @@
 // Package replicator runs a deterministic replica against a real clock, disk and network.
 //
-// There is no event loop. The goroutine that has an input (a message, a proposal, a finished fsync)
+// The task or goroutine that has an input (a message, a proposal, a finished fsync)
 // locks the replica, steps it and sends its output, so a request crosses no goroutine boundary
 // that it does not need. Nothing waits for the disk or the network while it holds the lock.
 package replicator
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +14,7 @@ import (
 
 	"quorate/internal/consensus/raft"
 	"quorate/internal/consensus/replica"
+	"quorate/internal/platform/scheduler"
 )
 
 const tickInterval = 5 * time.Millisecond
@@ -52,9 +52,9 @@ type Replicator struct {
 
 	state        atomic.Pointer[State]
 	writeBatches chan writeBatch // Holds at most the one batch that isPersisting accounts for.
-	committed    chan struct{}
+	committed    scheduler.Signal
 
-	mutex        sync.Mutex
+	mutex        scheduler.Mutex
 	replica      *replica.Replica
 	isPersisting bool
 	isStopped    bool
@@ -67,9 +67,9 @@ type Replicator struct {
 func New(core *replica.Replica, network Network, disk Disk) *Replicator {
 	r := &Replicator{
 		network: network, disk: disk, replica: core,
-		writeBatches: make(chan writeBatch, 1), committed: make(chan struct{}, 1),
+		writeBatches: make(chan writeBatch, 1), mutex: scheduler.NewMutex(),
 	}
-	r.reads.next.Store(newReadBatch())
+	r.reads.next.Store(new(readBatch))
 	r.state.Store(&State{Changed: make(chan struct{})})
 	r.publishStateLocked(core.State())
 	return r
@@ -78,8 +78,8 @@ func New(core *replica.Replica, network Network, disk Disk) *Replicator {
 // State returns the current routing state with one atomic load.
 func (r *Replicator) State() *State { return r.state.Load() }
 
-// Committed returns a channel that receives a value when TakeCommitted may have entries.
-func (r *Replicator) Committed() <-chan struct{} { return r.committed }
+// Committed returns a signal that is notified when TakeCommitted may have entries.
+func (r *Replicator) Committed() *scheduler.Signal { return &r.committed }
 
 // Run drives the clock and the disk until ctx ends or the replica or the disk fails. It then
 // fails every waiting request.
@@ -179,10 +179,7 @@ func (r *Replicator) signalCommitLocked(commit raft.Index) {
 		return
 	}
 	r.signalIndex = commit
-	select {
-	case r.committed <- struct{}{}:
-	default:
-	}
+	r.committed.Notify()
 }
 
 func (r *Replicator) publishStateLocked(state raft.State) {

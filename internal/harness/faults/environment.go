@@ -4,13 +4,13 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
 	"sync/atomic"
 )
 
 var (
-	// processorCounts give one event loop, several loops, and the processor limit without and with a
-	// change of GOMAXPROCS.
-	processorCounts = []int{2, 4, 8, 20}
+	// processorCounts limit the workers. With all of at least 8 processors, they also poll.
+	processorCounts = []int{2, 4, 8, runtime.NumCPU()}
 	// cacheSizesMiB are below and above the database size. With the first, a node reads its checkpoints back.
 	cacheSizesMiB = []int{1, 1024}
 )
@@ -22,7 +22,6 @@ func newEnvironmentChooser(seed uint64, events *slog.Logger) func(nodeID string)
 	return func(nodeID string) []string {
 		random := rand.New(rand.NewPCG(^seed, startCount.Add(1)))
 		environment := []string{
-			"QUORATE_SMALL_NODE_LOOPS=1",
 			fmt.Sprintf("GOMAXPROCS=%d", chooseElement(random, processorCounts)),
 			fmt.Sprintf("QUORATE_CACHE_MIB=%d", chooseElement(random, cacheSizesMiB)),
 		}

@@ -37,8 +37,6 @@ type Config struct {
 	// LogsLiterals keeps the literals of SQL in the slow query log and the audit log.
 	LogsLiterals bool
 	AuditHandler slog.Handler
-	// RunBackgroundTask, if set, starts once the node and the adapters have sized their pools. ctx ends with the node.
-	RunBackgroundTask func(ctx context.Context)
 }
 
 // Run serves until ctx ends or the node fails. A leader hands over before it stops.
@@ -90,12 +88,6 @@ func runIncarnation(ctx context.Context, config Config) error {
 	nodeContext, stopNode := context.WithCancel(context.WithoutCancel(ctx))
 	group, nodeContext := errgroup.WithContext(nodeContext)
 	group.Go(func() error { return member.Run(nodeContext) })
-	if config.RunBackgroundTask != nil {
-		group.Go(func() error {
-			config.RunBackgroundTask(nodeContext)
-			return nil
-		})
-	}
 	for index, adapter := range adapters {
 		listener := restrictAccounts(listeners[index], member, config.Node, []refusalWriter{writeHTTPRefusal, writePostgresRefusal}[index])
 		group.Go(func() error { return adapter.Serve(listener) })

@@ -3,10 +3,14 @@ package statemachine
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"quorate/internal/consensus/raft"
 	"quorate/internal/platform/memory"
+	"quorate/internal/platform/scheduler"
 )
 
 const (
@@ -16,12 +20,65 @@ const (
 	keyLoadInterval = 100 * time.Millisecond
 )
 
-func (m *Machine) runApply(ctx context.Context) (err error) {
-	defer func() { err = errors.Join(err, m.stopPipeline("the node stopped")) }()
+// applyLock gives either applyAtOnce or superviseDatabase the pipeline.
+type applyLock struct {
+	sync.Mutex
+	// isBehind asks superviseDatabase to apply the next batch.
+	isBehind chan struct{}
+}
+
+func (l *applyLock) reportBacklog() {
+	select {
+	case l.isBehind <- struct{}{}:
+	default:
+	}
+}
+
+func (m *Machine) runApply(ctx context.Context) error {
+	lock := &applyLock{isBehind: make(chan struct{}, 1)}
+	group, ctx := errgroup.WithContext(ctx)
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	group.Go(func() (err error) {
+		scheduler.Run(scheduler.PriorityPeer, func() { err = m.applyAtOnce(ctx, lock, stop) })
+		return err
+	})
+	group.Go(func() error {
+		lock.Lock()
+		defer lock.Unlock()
+		defer stop()
+		return m.superviseDatabase(ctx, lock)
+	})
+	err := group.Wait()
+	return errors.Join(err, m.stopPipeline("the node stopped"))
+}
+
+// applyAtOnce applies each commit on a worker, because reads and writes wait for it. It leaves any backlog
+// to superviseDatabase. After a failure it calls stop before it unlocks, so that nothing further is applied.
+func (m *Machine) applyAtOnce(ctx context.Context, lock *applyLock, stop func()) (err error) {
+	for err == nil && m.replicator.Committed().Wait(ctx) == nil && ctx.Err() == nil {
+		hasMore := true
+		if lock.TryLock() {
+			if ctx.Err() == nil && !m.isReplaying {
+				hasMore, err = m.applyCommitted()
+			}
+			if err != nil {
+				stop()
+			}
+			lock.Unlock()
+		}
+		if hasMore {
+			lock.reportBacklog()
+		}
+	}
+	return err
+}
+
+// superviseDatabase starts and stops the writer, fetches snapshots and applies backlogs. It releases lock
+// only while it waits.
+func (m *Machine) superviseDatabase(ctx context.Context, lock *applyLock) (err error) {
 	pollTicks, keyLoadTicks := time.Tick(pollInterval), time.Tick(keyLoadInterval)
-	isBehind := make(chan struct{})
-	close(isBehind)
-	for ready := m.replicator.Committed(); err == nil && ctx.Err() == nil; {
+	for err == nil {
 		state := m.replicator.State()
 		var leaderTerm raft.Term
 		if state.IsLeader && m.GetDamage() == nil {
@@ -30,21 +87,35 @@ func (m *Machine) runApply(ctx context.Context) (err error) {
 		if err := m.handleApplyFailure(m.pipeline.ObserveLeadership(time.Now(), leaderTerm, state.CanExecute)); err != nil {
 			return err
 		}
+		var hasProposerEnded, isKeyLoadDue, isPollDue bool
+		proposerDone := m.local.proposer.done
+		lock.Unlock()
 		select {
-		case <-ready:
+		case <-ctx.Done():
+		case <-lock.isBehind:
 		case <-state.Changed:
-		case <-m.local.proposer.done:
-			err = m.handleApplyFailure(m.pipeline.ObserveLeadership(time.Now(), 0, false))
+		case <-proposerDone:
+			hasProposerEnded = true
 		case <-keyLoadTicks:
+			isKeyLoadDue = true
+		case <-pollTicks:
+			isPollDue = true
+		}
+		lock.Lock()
+		switch {
+		case ctx.Err() != nil:
+			return nil
+		case hasProposerEnded:
+			err = m.handleApplyFailure(m.pipeline.ObserveLeadership(time.Now(), 0, false))
+		case isKeyLoadDue:
 			err = m.handleApplyFailure(m.loadKeys())
-		case now := <-pollTicks:
-			m.verifications.expire(now)
+		case isPollDue:
+			m.verifications.expire(time.Now())
 			err = m.fetchSnapshotIfNeeded(ctx)
 		}
 		hasMore, applyError := m.applyCommitted()
-		err, ready = errors.Join(err, applyError), m.replicator.Committed()
-		if hasMore {
-			ready = isBehind
+		if err = errors.Join(err, applyError); hasMore {
+			lock.reportBacklog()
 		}
 	}
 	return err

@@ -8,11 +8,12 @@ import (
 	"quorate/internal/consensus/raft"
 	"quorate/internal/consensus/replicator"
 	"quorate/internal/node/pipeline"
+	"quorate/internal/platform/scheduler"
 	"quorate/internal/sql/writer"
 	"quorate/internal/storage/changeset"
 )
 
-// proposer is the goroutine that encodes the writer's batches and appends them to the log, so that the
+// proposer is the task that encodes the writer's batches and appends them to the log, so that the
 // writer can execute the next batch meanwhile.
 type proposer struct {
 	batches <-chan *writer.Batch
@@ -29,12 +30,12 @@ func (d *localDatabase) StartExecution(term raft.Term) error {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	d.proposer = proposer{batches: batches, cancel: cancel, done: make(chan struct{})}
-	go func() {
+	go scheduler.Run(scheduler.PriorityPeer, func() {
 		defer close(d.proposer.done)
-		if err := d.machine.proposeBatches(ctx, term, batches); !errors.Is(err, replicator.ErrNotServing) {
+		if err := d.machine.proposeBatches(scheduler.WrapContext(ctx), term, batches); !errors.Is(err, replicator.ErrNotServing) {
 			d.proposer.failure = err
 		}
-	}()
+	})
 	return nil
 }
 
@@ -53,7 +54,11 @@ func (d *localDatabase) StopExecution() error {
 func (m *Machine) proposeBatches(ctx context.Context, term raft.Term, batches <-chan *writer.Batch) error {
 	encoder := new(changeset.Encoder)
 	propose := func(entry []byte) error { return m.replicator.Propose(ctx, term, entry) }
-	for batch := range batches {
+	for {
+		batch, isOpen, _ := scheduler.Receive(context.Background(), batches, &m.Writer.BatchSealed) // The context never ends.
+		if !isOpen {
+			return nil
+		}
 		header := m.pipeline.Seal(batch)
 		header.Format, header.IsVerification, header.UnixMilliseconds = m.chooseEntryFormat(term), batch.IsVerification, time.Now().UnixMilli()
 		if err := encoder.Encode(batch.Change, header, propose); err != nil {
@@ -61,5 +66,4 @@ func (m *Machine) proposeBatches(ctx context.Context, term raft.Term, batches <-
 			return err
 		}
 	}
-	return nil
 }

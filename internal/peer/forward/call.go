@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quorate/internal/platform/codec"
+	"quorate/internal/platform/scheduler"
 	"quorate/internal/query"
 )
 
@@ -19,10 +20,11 @@ type call struct {
 	// buffer holds the request payload, and after the response the return value.
 	buffer []byte
 	// replies has room for a full window of records and the response.
-	replies    chan *reply
-	connection *connection
-	batch      uint64 // The batch of connection.writer that holds the request; 0 until it is queued.
-	isAnswered bool
+	replies     chan *reply
+	replySignal scheduler.Signal
+	connection  *connection
+	batch       uint64 // The batch of connection.writer that holds the request; 0 until it is queued.
+	isAnswered  bool
 	// hasDeliveryFailed is set once the caller's ResultWriter has returned an error.
 	hasDeliveryFailed bool
 }
@@ -65,7 +67,7 @@ func (c *call) roundTrip(ctx context.Context, connection *connection, results qu
 		return query.NewError(query.ClassLimit, "request of %d bytes exceeds the limit of %d", len(c.buffer), query.MaxEncodedRequestBytes)
 	}
 	c.connection = connection
-	if c.callID, err = connection.registerCall(ctx, c.replies); err == nil {
+	if c.callID, err = connection.registerCall(ctx, c); err == nil {
 		c.batch, err = connection.writer.sendFrame(ctx, c.frameHeader, c.buffer)
 	}
 	if err != nil {
@@ -85,20 +87,18 @@ func (c *call) roundTrip(ctx context.Context, connection *connection, results qu
 // receiveReplies runs until the response or the first error. It discards records if results is nil.
 func (c *call) receiveReplies(ctx context.Context, results query.ResultWriter) (err error) {
 	for !c.isAnswered && err == nil {
-		select {
-		case next, isOpen := <-c.replies:
-			if !isOpen {
-				return c.newConnectionError()
-			}
-			if next.kind == frameRecords {
-				err = c.consumeRecords(next.payload, results)
-			} else {
-				err = c.consumeResponse(next.payload, results)
-			}
-			next.release()
-		case <-ctx.Done():
-			return query.NewError(c.kind.classifyFailure(true, true), "no response from the leader: %v", ctx.Err())
+		next, isOpen, cause := scheduler.Receive(ctx, c.replies, &c.replySignal)
+		switch {
+		case cause != nil:
+			return query.NewError(c.kind.classifyFailure(true, true), "no response from the leader: %v", cause)
+		case !isOpen:
+			return c.newConnectionError()
+		case next.kind == frameRecords:
+			err = c.consumeRecords(next.payload, results)
+		default:
+			err = c.consumeResponse(next.payload, results)
 		}
+		next.release()
 	}
 	return err
 }

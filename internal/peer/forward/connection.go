@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"quorate/internal/platform/codec"
+	"quorate/internal/platform/scheduler"
 )
 
 // reply is a received frameRecords or frameResponse.
@@ -33,12 +34,12 @@ type connection struct {
 
 	mutex      sync.Mutex
 	lastCallID uint64
-	// calls holds the reply channel of each unanswered call. Only run sends on or closes them.
-	calls map[uint64]chan *reply
+	// calls holds the unanswered calls. Only run sends on or closes their reply channels.
+	calls map[uint64]*call
 }
 
 func newConnection() *connection {
-	return &connection{dialed: make(chan struct{}), calls: make(map[uint64]chan *reply)}
+	return &connection{dialed: make(chan struct{}), calls: make(map[uint64]*call)}
 }
 
 // run dials and then delivers replies, until the stream breaks or ctx ends.
@@ -51,9 +52,9 @@ func (c *connection) run(ctx context.Context, dial DialFunc) {
 	}
 	c.writer = newFrameWriter(conn)
 	close(c.dialed)
-	go c.writer.writeBatches()
+	go c.writer.run()
 	defer context.AfterFunc(ctx, c.writer.close)()
-	err = c.deliverReplies(newStreamReader(conn))
+	scheduler.Run(scheduler.PriorityPeer, func() { err = c.deliverReplies(newStreamReader(conn)) })
 	c.writer.close()
 	c.failCalls(err)
 }
@@ -75,18 +76,19 @@ func (c *connection) deliverReplies(reader *bufio.Reader) error {
 		}
 		next.kind, next.payload = header.kind, payload
 		c.mutex.Lock()
-		replies := c.calls[header.callID]
+		pending := c.calls[header.callID]
 		if header.kind == frameResponse {
 			delete(c.calls, header.callID)
 		}
 		c.mutex.Unlock()
 		switch {
-		case replies == nil:
+		case pending == nil:
 			next.release()
-		case len(replies) == cap(replies):
+		case len(pending.replies) == cap(pending.replies):
 			return fmt.Errorf("call %d received more than its window of %d bytes", header.callID, windowBytes)
 		default:
-			replies <- next
+			pending.replies <- next
+			pending.replySignal.Notify()
 		}
 	}
 }
@@ -95,14 +97,15 @@ func (c *connection) failCalls(err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.failure.Store(&err)
-	for _, replies := range c.calls {
-		close(replies)
+	for _, pending := range c.calls {
+		close(pending.replies)
+		pending.replySignal.Notify()
 	}
 	c.calls = nil
 }
 
 // registerCall waits for the dial and returns the ID of a new call.
-func (c *connection) registerCall(ctx context.Context, replies chan *reply) (uint64, error) {
+func (c *connection) registerCall(ctx context.Context, pending *call) (uint64, error) {
 	select {
 	case <-c.dialed:
 	default:
@@ -120,7 +123,7 @@ func (c *connection) registerCall(ctx context.Context, replies chan *reply) (uin
 		return 0, *failure
 	}
 	c.lastCallID++
-	c.calls[c.lastCallID] = replies
+	c.calls[c.lastCallID] = pending
 	return c.lastCallID, nil
 }
 

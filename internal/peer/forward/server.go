@@ -12,6 +12,7 @@ import (
 
 	"quorate/internal/platform/codec"
 	"quorate/internal/platform/memory"
+	"quorate/internal/platform/scheduler"
 	"quorate/internal/query"
 	"quorate/internal/service"
 )
@@ -54,8 +55,9 @@ func Serve(ctx context.Context, conn net.Conn, database service.Database, handle
 		activeWorkers: make(map[uint64]*worker), transactions: make(map[uint64]*servedTransaction),
 	}
 	context.AfterFunc(serverContext, s.writer.close)
-	s.goroutines.Go(s.writer.writeBatches)
-	err := s.dispatchFrames(newStreamReader(conn))
+	s.goroutines.Go(s.writer.run)
+	var err error
+	scheduler.Run(scheduler.PriorityPeer, func() { err = s.dispatchFrames(newStreamReader(conn)) })
 	cancel()
 	s.stopWorkers()
 	s.goroutines.Wait()
@@ -71,7 +73,8 @@ func (s *server) stopWorkers() {
 	defer s.mutex.Unlock()
 	s.isStopped = true
 	for _, idle := range s.idleWorkers {
-		close(idle.wake)
+		idle.isStopped = true
+		idle.wake.Notify()
 	}
 	for transactionID := range s.transactions {
 		s.abandonTransactionLocked(transactionID, true)
@@ -131,7 +134,7 @@ func (s *server) startCall(header frameHeader, payload []byte) ([]byte, error) {
 	}
 	spare := assigned.buffer
 	assigned.buffer = payload
-	assigned.wake <- struct{}{}
+	assigned.wake.Notify()
 	return spare, nil
 }
 
@@ -150,8 +153,9 @@ func (s *server) assignWorker(header frameHeader, payload []byte) (*worker, *que
 	if last := len(s.idleWorkers) - 1; last >= 0 {
 		assigned, s.idleWorkers = s.idleWorkers[last], s.idleWorkers[:last]
 	} else {
-		assigned = newWorker(s)
-		s.goroutines.Go(assigned.serveCalls)
+		started := newWorker(s)
+		s.goroutines.Go(func() { scheduler.Run(scheduler.PriorityClient, started.serveCalls) })
+		assigned = started
 	}
 	assigned.prepareCall(header, reader.ReadFixed(reader.Len()), transaction)
 	s.activeWorkers[header.callID] = assigned

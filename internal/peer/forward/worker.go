@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quorate/internal/platform/codec"
+	"quorate/internal/platform/scheduler"
 	"quorate/internal/query"
 	"quorate/internal/service"
 	"quorate/internal/sql/syntax"
@@ -16,10 +17,11 @@ import (
 // buffers and its context for the next call, so that a call allocates nothing.
 type worker struct {
 	server *server
-	wake   chan struct{}
+	wake   scheduler.Signal
 
 	// The dispatcher sets these fields while the worker is idle.
 	frameHeader
+	isStopped   bool
 	ctx         context.Context
 	cancel      context.CancelFunc
 	buffer      []byte // The request payload, and then the response payload.
@@ -32,19 +34,20 @@ type worker struct {
 }
 
 func newWorker(s *server) *worker {
-	return &worker{server: s, wake: make(chan struct{}, 1), results: resultStream{writer: s.writer, credited: make(chan struct{}, 1)}}
+	return &worker{server: s, results: resultStream{writer: s.writer, credited: make(chan struct{}, 1)}}
 }
 
 func (w *worker) prepareCall(header frameHeader, arguments []byte, transaction *servedTransaction) {
 	if w.ctx == nil || w.ctx.Err() != nil {
 		w.ctx, w.cancel = context.WithCancel(w.server.ctx)
+		w.ctx = scheduler.WrapContext(w.ctx)
 	}
 	w.frameHeader, w.arguments, w.transaction = header, arguments, transaction
 	w.results.reset(w.ctx, header.callID)
 }
 
 func (w *worker) serveCalls() {
-	for range w.wake {
+	for w.wake.Wait(context.Background()) == nil && !w.isStopped {
 		failure := w.convertError(w.runCall())
 		w.server.finishCall(w)
 		w.buffer = appendResponse(w.buffer[:0], failure, w.returnValue, w.results.recorder.Buffer)

@@ -3,8 +3,9 @@ package forward
 import (
 	"context"
 	"net"
-	"runtime"
 	"sync"
+
+	"quorate/internal/platform/scheduler"
 )
 
 // maxQueuedBytes is the amount of unwritten frames at which senders wait.
@@ -13,7 +14,7 @@ const maxQueuedBytes = 1 << 20
 // frameWriter coalesces the frames of many goroutines into one write for each batch.
 type frameWriter struct {
 	conn net.Conn
-	wake chan struct{}
+	wake scheduler.Signal
 
 	mutex  sync.Mutex
 	queued []byte
@@ -25,7 +26,7 @@ type frameWriter struct {
 }
 
 func newFrameWriter(conn net.Conn) *frameWriter {
-	return &frameWriter{conn: conn, wake: make(chan struct{}, 1)}
+	return &frameWriter{conn: conn}
 }
 
 // sendFrame waits for room, queues a frame and returns the number of its batch. After an error the
@@ -64,7 +65,7 @@ func (w *frameWriter) enqueueAndUnlock(header frameHeader, payload []byte) (uint
 	w.queued = appendFrame(w.queued, header, payload)
 	w.mutex.Unlock()
 	if isFirst {
-		sendSignal(w.wake)
+		w.wake.Notify()
 	}
 	return batch, nil
 }
@@ -78,14 +79,15 @@ func (w *frameWriter) dequeueLocked(replacement []byte) []byte {
 	return frames
 }
 
-// writeBatches runs until the writer is closed. A failed write closes it.
+// run writes until the writer is closed. A failed write closes it. The task has the priority of the
+// senders, so those that are ready add their frames first.
+func (w *frameWriter) run() { scheduler.Run(scheduler.PriorityClient, w.writeBatches) }
+
 func (w *frameWriter) writeBatches() {
 	defer w.close()
 	w.scheduleHeartbeat()
 	var batch []byte
-	for range w.wake {
-		// Runnable goroutines add their frames first. On an idle process this returns at once.
-		runtime.Gosched()
+	for w.wake.Wait(context.Background()) == nil {
 		w.mutex.Lock()
 		if w.isClosed {
 			w.mutex.Unlock()
@@ -114,7 +116,7 @@ func (w *frameWriter) close() {
 	w.isClosed = true
 	w.dequeueLocked(nil)
 	w.mutex.Unlock()
-	sendSignal(w.wake)
+	w.wake.Notify()
 	w.conn.Close()
 }
 

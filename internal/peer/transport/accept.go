@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"quorate/internal/platform/descriptor"
+	"quorate/internal/platform/scheduler"
 	"quorate/internal/platform/timeutil"
 )
 
@@ -54,12 +55,14 @@ func (a *acceptor) serveConnection(accepted *net.TCPConn) {
 		timeout.Stop()
 	}
 	<-a.pendingHandshakes
-	if err != nil {
+	if err != nil || kind != StreamSnapshot && conn.moveToWorkers() != nil {
 		return
 	}
+	defer conn.Close()
+	defer context.AfterFunc(a.ctx, func() { conn.Close() })()
 	if kind.isChannel() {
 		incoming := &channelConn{peerConn: conn, transport: a.Transport}
-		incoming.reportEnd(incoming.receiveMessages())
+		scheduler.Run(scheduler.PriorityPeer, func() { incoming.reportEnd(incoming.receiveMessages()) })
 	} else {
 		a.options.Handlers[kind](a.ctx, conn, conn.remote)
 	}

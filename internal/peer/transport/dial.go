@@ -19,6 +19,9 @@ const handshakeTimeout = 3 * time.Second
 // The caller closes the stream. ctx limits only the dial.
 func (t *Transport) Dial(ctx context.Context, address string, kind StreamKind) (net.Conn, *membership.Process, error) {
 	conn, err := t.dialPeer(ctx, address, kind)
+	if err == nil && kind == StreamForward {
+		err = conn.moveToWorkers()
+	}
 	if err != nil {
 		return nil, nil, err
 	}

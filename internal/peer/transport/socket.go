@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"quorate/internal/consensus/membership"
+	"quorate/internal/platform/scheduler"
 )
 
 // The kernel ends a connection whose data or keepalive probes stay unacknowledged, or whose
@@ -31,6 +32,16 @@ type peerConn struct {
 // Close omits the TLS closure alert, for which it could wait. Every protocol on a stream delimits
 // its own data, so truncation is detected without the alert.
 func (c *peerConn) Close() error { return c.socket.Close() }
+
+// moveToWorkers makes the scheduler's workers poll the socket. Nothing else may be using c, and its
+// writes cannot be made non-blocking afterwards.
+func (c *peerConn) moveToWorkers() error {
+	moved, err := scheduler.NewConn(c.socket.Conn.(*net.TCPConn), nil)
+	if err == nil {
+		c.socket.Conn = moved
+	}
+	return err
+}
 
 // socket is a TCP connection whose writes can be made non-blocking. It lies below TLS, which cannot
 // resume a partial write: what the kernel does not take stays in backlog and counts as written.

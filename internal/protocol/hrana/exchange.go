@@ -7,7 +7,6 @@ import (
 	"strconv"
 
 	"quorate/internal/platform/memory"
-	"quorate/internal/platform/scheduling"
 	"quorate/internal/protocol/jsontext"
 	"quorate/internal/query"
 )
@@ -57,7 +56,6 @@ func (e *exchange) openStream(baton string) (err error) {
 	case findBatonOwner(baton) == "":
 		e.stream.portableState, err = decodePortableBaton(baton, e.call.User.Name)
 	default:
-		e.ctx = scheduling.Detach(e.ctx)
 		e.stream, err = e.server.streams.takeStream(e.ctx, baton, e.call.User.Name)
 	}
 	return err

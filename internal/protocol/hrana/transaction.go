@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"quorate/internal/platform/scheduling"
 	"quorate/internal/query"
 	"quorate/internal/service"
 )
@@ -45,7 +44,6 @@ func (e *exchange) runControl(sql string, parsed classification) *query.Error {
 
 func (e *exchange) beginTransaction(isReadOnly bool) *query.Error {
 	s := &e.stream
-	e.ctx = scheduling.Detach(e.ctx)
 	options := service.TransactionOptions{
 		ReadOnly: isReadOnly || !e.canWrite(), BlockingTimeout: e.call.Options.BlockingTimeout,
 		ReportsLastInsertID: true,

@@ -11,7 +11,6 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"quorate/api"
-	"quorate/internal/platform/scheduling"
 	"quorate/internal/query"
 	"quorate/internal/sql/dump"
 )
@@ -24,7 +23,7 @@ func (s *Server) serveBackup(request *fasthttp.RequestCtx, _ api.Role) error {
 		return err
 	}
 	// A SQL dump runs its queries on another goroutine.
-	source, sizeBytes, err := s.openBackup(scheduling.Detach(getRoundTrip(request).context), request)
+	source, sizeBytes, err := s.openBackup(getRoundTrip(request).context, request)
 	if err != nil {
 		return err
 	}

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"quorate/internal/platform/eventloop"
+	"quorate/internal/platform/scheduler"
 	"quorate/internal/service"
 )
 
@@ -27,7 +27,7 @@ const lingerTimeout = time.Second
 // can enforce timeouts and no request touches a timer.
 type connection struct {
 	net.Conn // Hides the methods of socket that would bypass Read and Write.
-	socket   *eventloop.Conn
+	socket   *scheduler.Conn
 	set      *connectionSet
 	// isSurplus marks a connection beyond the limit, which carries one request that runs no SQL.
 	isSurplus bool

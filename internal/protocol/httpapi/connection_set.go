@@ -10,7 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"quorate/internal/platform/descriptor"
-	"quorate/internal/platform/eventloop"
+	"quorate/internal/platform/scheduler"
 	"quorate/internal/platform/timeutil"
 	"quorate/internal/service"
 )
@@ -38,9 +38,10 @@ func newConnectionSet(limit int) *connectionSet {
 }
 
 // add returns nil if there is no room for socket.
-func (s *connectionSet) add(socket *eventloop.Conn) *connection {
+func (s *connectionSet) add(socket *scheduler.Conn) *connection {
 	added := &connection{Conn: socket, socket: socket, set: s}
-	added.context, added.cancel = context.WithCancel(service.WithClient(socket.Context(), &added.client))
+	added.context, added.cancel = context.WithCancel(service.WithClient(context.Background(), &added.client))
+	added.context = scheduler.WrapContext(added.context)
 	added.client = service.Client{Protocol: service.ProtocolHTTP, Address: socket.RemoteAddr().String(), Cancel: added.cancel}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

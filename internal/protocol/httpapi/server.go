@@ -7,7 +7,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -17,8 +16,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"quorate/internal/platform/descriptor"
-	"quorate/internal/platform/eventloop"
 	"quorate/internal/platform/memory"
+	"quorate/internal/platform/scheduler"
 	"quorate/internal/protocol/hrana"
 	"quorate/internal/security"
 	"quorate/internal/security/audit"
@@ -90,23 +89,20 @@ func (s *Server) Serve(listener net.Listener) error {
 	defer context.AfterFunc(s.acceptContext, func() { listener.Close() })()
 	go s.connections.sweepUntilDone(s.acceptContext)
 	for {
-		accepted, err := listener.Accept()
-		switch socket, isTCP := accepted.(*net.TCPConn); {
+		switch socket, err := scheduler.Accept(listener, &descriptor.ClientConnectionCount); {
 		case errors.Is(err, net.ErrClosed):
 			return nil
 		case err != nil:
 			cmp.Or(s.options.Logger, slog.Default()).Warn("accept HTTP connection", "error", err)
 			time.Sleep(acceptRetryDelay)
-		case !isTCP:
-			return errors.Join(fmt.Errorf("accepted a %T, expected a TCP connection", accepted), accepted.Close())
 		default:
-			s.startConnection(eventloop.NewConn(socket))
+			s.startConnection(socket)
 		}
 	}
 }
 
 // startConnection runs on the accepting goroutine, so that sockets cannot accumulate before the limit applies.
-func (s *Server) startConnection(socket *eventloop.Conn) {
+func (s *Server) startConnection(socket *scheduler.Conn) {
 	c := s.connections.add(socket)
 	if c == nil {
 		socket.Close()
@@ -123,16 +119,19 @@ func (s *Server) startConnection(socket *eventloop.Conn) {
 
 func (s *Server) serveConnection(c *connection) {
 	if c.stream = c; s.options.TLSConfig != nil {
-		c.stream = tls.Server(c, s.options.TLSConfig)
-	}
-	c.input.source = c.stream
-	defer c.socket.Detach()
-	defer c.stream.Close()
-	for c.waitForRequest() {
-		if !s.serveRequest(c) {
-			return
+		stream := tls.Server(c, s.options.TLSConfig)
+		c.stream = stream
+		c.isIdle.Store(true)
+		if !c.set.isClosing.Load() {
+			_ = c.socket.RunHandshake(stream.Handshake) // The error recurs in the first read.
 		}
 	}
+	c.input.source = c.stream
+	defer c.stream.Close()
+	scheduler.Run(scheduler.PriorityClient, func() {
+		for c.waitForRequest() && s.serveRequest(c) {
+		}
+	})
 }
 
 // Shutdown closes the listener and the idle connections at once, and waits for the requests in

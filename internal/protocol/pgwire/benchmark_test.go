@@ -208,8 +208,7 @@ func TestPreparedRequestTakesOneReadOneWriteAndNoAllocation(t *testing.T) {
 	}
 }
 
-func (*scriptedSocket) Context() context.Context { return context.Background() }
-func (*scriptedSocket) Detach()                  {}
-func (*scriptedSocket) HasPeerClosed() bool      { return false }
+func (*scriptedSocket) RunHandshake(handshake func() error) error { return handshake() }
+func (*scriptedSocket) HasPeerClosed() bool                       { return false }
 
 func (*scriptedSocket) RemoteAddr() net.Addr { return &net.TCPAddr{} }

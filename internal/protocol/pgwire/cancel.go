@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"quorate/internal/platform/scheduler"
 	"quorate/internal/service"
 )
 
@@ -54,7 +55,7 @@ func (c *connection) cancelRequest() { (*c.cancel.Load())() }
 
 // renewContext replaces the context that all requests share until one of them is canceled.
 func (c *connection) renewContext() {
-	ctx, cancel := context.WithCancel(service.WithClient(c.rawSocket.Context(), &c.client))
-	c.ctx, c.client.Cancel = ctx, cancel
+	ctx, cancel := context.WithCancel(service.WithClient(context.Background(), &c.client))
+	c.ctx, c.client.Cancel = scheduler.WrapContext(ctx), cancel
 	c.cancel.Store(&cancel)
 }

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quorate/internal/platform/scheduler"
 	"quorate/internal/protocol/pgwire/plan"
 	"quorate/internal/protocol/pgwire/settings"
 	"quorate/internal/protocol/pgwire/wire"
@@ -23,11 +24,10 @@ import (
 // message. The node has its own timeout, but to the node a suspended portal is a running statement.
 const maxIdleTransactionTime = 5 * time.Minute
 
-// clientSocket is the part of eventloop.Conn that a connection uses.
+// clientSocket is the part of scheduler.Conn that a connection uses.
 type clientSocket interface {
 	net.Conn
-	Context() context.Context
-	Detach()
+	RunHandshake(handshake func() error) error
 	HasPeerClosed() bool
 }
 
@@ -93,10 +93,9 @@ func (c *connection) Read(buffer []byte) (int, error) {
 
 func (c *connection) serveClient() {
 	defer c.reader.ReleaseMemory()
-	err := c.startSession()
+	err := c.rawSocket.RunHandshake(c.startSession)
 	if err == nil {
-		err = c.serveMessages()
-		c.rawSocket.Detach()
+		scheduler.Run(scheduler.PriorityClient, func() { err = c.serveMessages() })
 		c.endTransaction(false)
 		c.statements.removeAllStatements()
 		c.server.sessionCount.Add(-1)

@@ -28,7 +28,6 @@ type formIndexBuilder struct {
 // If the request is canceled, the build continues.
 func (c *connection) createFormIndexes(columns []translate.ColumnName) {
 	s := c.server
-	c.rawSocket.Detach()
 	defer c.startStatementTimer()()
 	for _, column := range columns {
 		if time.Now().Unix() < s.formIndexes.retryTime.Load() {

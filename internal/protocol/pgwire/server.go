@@ -1,6 +1,6 @@
 // Package pgwire serves the PostgreSQL wire protocol on top of service.Node.
 //
-// Each connection is one goroutine. It queues the statements of a transaction until COMMIT or Sync
+// Each connection is one task. It queues the statements of a transaction until COMMIT or Sync
 // ends the transaction, and sends them as one request (queue.go, batch.go). If results are needed
 // before the transaction ends, the queue runs in a service.Transaction instead (interactive.go).
 package pgwire
@@ -19,7 +19,7 @@ import (
 	"time"
 
 	"quorate/internal/platform/descriptor"
-	"quorate/internal/platform/eventloop"
+	"quorate/internal/platform/scheduler"
 	"quorate/internal/protocol/pgwire/plan"
 	"quorate/internal/security/audit"
 	"quorate/internal/service"
@@ -83,9 +83,9 @@ func (s *Server) Serve(listener net.Listener) error {
 	go s.cancelDisconnectedRequests(ctx)
 
 	for !s.isClosing.Load() {
-		switch socket, err := listener.Accept(); {
+		switch socket, err := scheduler.Accept(listener, &descriptor.ClientConnectionCount); {
 		case err == nil:
-			s.startConnection(eventloop.NewConn(socket.(*net.TCPConn)))
+			s.startConnection(socket)
 		case s.isClosing.Load():
 		case errors.Is(err, net.ErrClosed):
 			return err

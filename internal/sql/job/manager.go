@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"quorate/api"
-	"quorate/internal/platform/scheduling"
 	"quorate/internal/query"
 	"quorate/internal/sql/database"
 	"quorate/internal/sql/session"
@@ -88,7 +87,7 @@ func (m *Manager) Execute(ctx context.Context, command *writer.Command) (writer.
 	if result, err := m.writer.Execute(ctx, command); !errors.Is(err, writer.ErrNeedsJob) {
 		return result, err
 	}
-	return m.runJob(scheduling.Detach(ctx), new(*command)) // The copy keeps short commands off the heap.
+	return m.runJob(ctx, new(*command)) // The copy keeps short commands off the heap.
 }
 
 func (m *Manager) runJob(ctx context.Context, command *writer.Command) (result writer.Result, err error) {

@@ -3,12 +3,12 @@ package reader
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
+	"quorate/internal/platform/scheduler"
 	"quorate/internal/sql/database"
 	"quorate/internal/sql/session"
 )
@@ -34,7 +34,7 @@ func NewPool(source *database.Database, readerCount int) *Pool {
 		database:         source,
 		released:         make(chan struct{}, readerCount),
 		longQueries:      semaphore.NewWeighted(int64(max(readerCount*3/4, 1))),
-		computingQueries: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))),
+		computingQueries: semaphore.NewWeighted(int64(max(scheduler.GetProcessorCount()/2, 1))),
 	}
 	for range readerCount {
 		r := &reader{pool: pool}

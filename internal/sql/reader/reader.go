@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/cpu"
 
 	"quorate/internal/platform/memory"
+	"quorate/internal/platform/scheduler"
 	"quorate/internal/platform/timeutil"
 	"quorate/internal/query"
 	"quorate/internal/sql/database"
@@ -17,6 +18,8 @@ import (
 const (
 	// pollsPerTimeSlice is about a millisecond of work. A query that needs more is long.
 	pollsPerTimeSlice = 16
+	// maxPollsOnWorker is the work after which a query lets another worker take its place.
+	maxPollsOnWorker = 3
 	// longResultBytes is the size of a result beyond which its consumer may block for long.
 	longResultBytes = 64 << 10
 	// encodedCopyCount allows for the consumer's encoding of a row, as hexadecimal digits for example.
@@ -150,6 +153,9 @@ func (r *reader) checkCanceled() *query.Error {
 func (r *reader) superviseQuery() *query.Error {
 	r.pollCount++
 	r.pollsSinceLastRow++
+	if r.pollCount == maxPollsOnWorker {
+		scheduler.ReleaseWorker()
+	}
 	if r.pollCount%pollsPerTimeSlice == 0 {
 		if !r.markLong() {
 			return errTooManyLongQueries

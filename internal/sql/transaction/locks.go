@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"quorate/internal/platform/scheduling"
 	"quorate/internal/query"
 	"quorate/internal/sql/rowid"
 	"quorate/internal/sql/rowlock"
@@ -99,7 +98,7 @@ func (c *claims) LockRows(request session.LockRequest) error {
 		return writer.ErrStopped
 	}
 	c.hasExclusiveLocks = c.hasExclusiveLocks || request.Mode != rowlock.ModeAdvisory
-	ctx := scheduling.Detach(c.ctx)
+	ctx := c.ctx
 	grant, err := m.database.LockRows(ctx, &c.owner, request.Keys, request.Mode)
 	tracked.hasWaited = tracked.hasWaited || grant.HasWaited
 	c.isMoveOptional = request.Mode == rowlock.ModeAdvisory

@@ -4,12 +4,12 @@ package transaction
 import (
 	"cmp"
 	"maps"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"quorate/internal/platform/scheduler"
 	"quorate/internal/query"
 	"quorate/internal/sql/database"
 	"quorate/internal/sql/job"
@@ -69,7 +69,7 @@ func NewManager(source *database.Database, destination *writer.Writer, jobs *job
 	m := &Manager{
 		database: source, writer: destination, jobs: jobs, options: options,
 		open: map[rowid.WriteID]*Transaction{}, suspended: map[rowid.WriteID]*suspendedRowids{},
-		openPermits: make(chan struct{}, max(runtime.GOMAXPROCS(0)/4, 1)), releasedConnections: make(chan *pooledConnection),
+		openPermits: make(chan struct{}, max(scheduler.GetProcessorCount()/4, 1)), releasedConnections: make(chan *pooledConnection),
 	}
 	m.writer.SetTermObserver(m.startTerm)
 	return m

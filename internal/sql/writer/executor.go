@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quorate/internal/platform/scheduler"
 	"quorate/internal/platform/timeutil"
 	"quorate/internal/sql/database"
 	"quorate/internal/sql/sqlite"
@@ -14,7 +15,6 @@ import (
 const (
 	// maxUnfinishedBatches is the depth of the replication pipeline. Writes that run while it is full
 	// share one entry and one fsync.
-	maxUnfinishedBatches = 2
 	// maxSealDelay is how long a write that has run waits for queued ones, if the pipeline has room.
 	maxSealDelay                = 250 * time.Microsecond
 	queuedWritesPerBatchedWrite = 4
@@ -113,6 +113,7 @@ func (e *executor) run() {
 		e.queue.reject(unsealed, ErrStopped)
 	}
 	close(e.batches)
+	e.BatchSealed.Notify()
 	close(e.done)
 }
 
@@ -157,6 +158,9 @@ func (e *executor) waitForWork() {
 	hasUnsealed := e.countUnsealed() > 0
 	e.isWaitingForRoom.Store(hasUnsealed)
 	if !hasUnsealed || !e.hasRoom() {
+		if writerPolls {
+			scheduler.PollUntil(func() bool { return len(e.queue.signal) > 0 })
+		}
 		<-e.queue.signal
 	}
 	e.isWaitingForRoom.Store(false)
@@ -181,6 +185,7 @@ func (e *executor) sealBatch() error {
 	e.executed, e.isVerification = make([]*write, 0, len(batch.writes)), false
 	e.unfinishedCount.Add(1)
 	e.batches <- batch
+	e.BatchSealed.Notify()
 	return nil
 }
 
@@ -216,3 +221,5 @@ func (e *executor) popWrite() *write {
 	e.taken = e.taken[1:]
 	return popped
 }
+
+var maxUnfinishedBatches, writerPolls = int32(scheduler.Knob("BATCHES", 2)), scheduler.Knob("WPOLL", 1) == 1

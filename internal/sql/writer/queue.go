@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"quorate/internal/platform/cpucache"
-	"quorate/internal/platform/scheduling"
+	"quorate/internal/platform/scheduler"
 	"quorate/internal/platform/timeutil"
 	"quorate/internal/query"
 	"quorate/internal/sql/database"
@@ -56,7 +56,7 @@ type write struct {
 	// The caller may read the result once done is set.
 	result Result
 	err    error
-	done   scheduling.Event
+	done   scheduler.Event
 }
 
 func (w *write) hasKey() bool { return w.command.Request.IdempotencyKey != "" }
@@ -86,7 +86,6 @@ func newWriteQueue(target *database.Database) writeQueue {
 }
 
 func (q *writeQueue) submit(ctx context.Context, submitted *write) (Result, error) {
-	submitted.done.Initialize()
 	submitted.listCallerMemory()
 	startTime := timeutil.ReadMonotonicClock()
 	if err := q.admit(submitted, startTime); err != nil {
@@ -97,7 +96,6 @@ func (q *writeQueue) submit(ctx context.Context, submitted *write) (Result, erro
 		return Result{}, err
 	}
 	if q.preexecutor.shouldRun(submitted, startTime) {
-		ctx = scheduling.Detach(ctx)
 		q.preexecutor.loadPages(ctx, &submitted.command)
 	}
 	if err := q.enqueue(submitted); err != nil {
@@ -167,7 +165,7 @@ func (q *writeQueue) cancel(ctx context.Context, canceled *write, cause error) e
 		return cancellation
 	}
 	canceled.cancellation.Store(cancellation)
-	ctx = context.WithoutCancel(scheduling.Detach(ctx))
+	ctx = context.WithoutCancel(ctx)
 	for isSealed := false; !isSealed; {
 		isSealed = canceled.phase.Load() == phaseSealed
 		waitContext, stop := context.WithTimeout(ctx, outcomeTimeout)

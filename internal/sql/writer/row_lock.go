@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"quorate/internal/platform/scheduling"
 	"quorate/internal/query"
 	"quorate/internal/sql/rowlock"
 )
@@ -47,7 +46,6 @@ func (w *Writer) submitWithRowLocks(ctx context.Context, submitted *write, comma
 		owner = new(rowlock.Owner)
 		defer w.database.RowLocks.Release(owner, 0)
 	}
-	ctx = scheduling.Detach(ctx)
 	for attempt := 2; errors.Is(err, errRowLocked); attempt++ {
 		if err := w.waitForRows(ctx, owner, submitted); err != nil {
 			return Result{}, err
@@ -67,7 +65,7 @@ func (w *Writer) submitWithLockTimeout(ctx context.Context, submitted *write) (R
 	if timeout == 0 {
 		return w.queue.submit(ctx, submitted)
 	}
-	waitContext, cancelWait := context.WithCancel(scheduling.Detach(ctx))
+	waitContext, cancelWait := context.WithCancel(ctx)
 	defer cancelWait()
 	submitted.locks.cancelWait = cancelWait
 	result, err := w.queue.submit(waitContext, submitted)

@@ -49,7 +49,6 @@ func (w *Writer) RequestVerification(ctx context.Context) (uint64, error) {
 // runMigration leaves its change to the first batch, for which no client need arrive.
 func (e *executor) runMigration() error {
 	migration := &write{}
-	migration.done.Initialize()
 	migration.phase.Store(phaseExecuting)
 	e.queue.backlogCount.Add(1)
 	e.executed = append(e.executed, migration)

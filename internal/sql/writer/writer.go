@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quorate/internal/platform/scheduler"
 	"quorate/internal/query"
 	"quorate/internal/sql/database"
 	"quorate/internal/sql/idempotency"
@@ -62,6 +63,9 @@ func (o *Options) GetKeyLayout() idempotency.Layout {
 // Writer accepts writes from any goroutine. One goroutine at a time may call LoadKeys, Start, Stop and
 // Close. From Start to Stop, the Writer is the only user of the store's pagestore.Writer.
 type Writer struct {
+	// BatchSealed is notified after each change of the channel that Start returns.
+	BatchSealed scheduler.Signal
+
 	database    *database.Database
 	options     Options
 	keys        *idempotency.Table

@@ -3,6 +3,7 @@ package pagestore
 import (
 	"fmt"
 
+	"quorate/internal/platform/scheduler"
 	"quorate/internal/platform/timeutil"
 )
 
@@ -57,6 +58,7 @@ func (v *Version) readUncachedPage(key pageKey, batchReader *blockReader, destin
 		defer s.counters.writerWaitCount.Add(-1)
 	}
 
+	scheduler.ReleaseWorker()
 	startTime := timeutil.ReadMonotonicClock()
 	err := s.readStoredPage(base, key, batchReader, destination)
 	hasWaited := timeutil.ReadMonotonicClock()-startTime >= minDeviceReadTime

@@ -1,0 +1,56 @@
+package scheduler
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"quorate/internal/platform/timeutil"
+)
+
+// maxLockSpinTime exceeds nearly every critical section of a Mutex.
+const maxLockSpinTime = 20 * time.Microsecond
+
+// Mutex is a mutex for short critical sections. A sync.Mutex spins only on an otherwise idle
+// processor and, once a waiter has waited 1 ms, passes ownership to goroutines that are not running. Under
+// load every acquisition then takes a scheduling delay (journal/disk-reads.md). Here only a running
+// goroutine can acquire it.
+type Mutex struct {
+	owner       sync.Mutex // Only TryLock acquires it.
+	waiterCount atomic.Int32
+	released    chan struct{} // Its capacity is 1.
+}
+
+// NewMutex returns an unlocked Mutex.
+func NewMutex() Mutex { return Mutex{released: make(chan struct{}, 1)} }
+
+// Lock implements sync.Locker.
+func (m *Mutex) Lock() {
+	if m.owner.TryLock() || m.spinForLock() {
+		return
+	}
+	ReleaseWorker()
+	m.waiterCount.Add(1)
+	for !m.owner.TryLock() && !m.spinForLock() {
+		<-m.released
+	}
+	m.waiterCount.Add(-1)
+}
+
+func (m *Mutex) spinForLock() (isLocked bool) {
+	for deadline := timeutil.ReadMonotonicClock() + maxLockSpinTime; !isLocked && timeutil.ReadMonotonicClock() < deadline; {
+		isLocked = m.owner.TryLock()
+	}
+	return isLocked
+}
+
+// Unlock implements sync.Locker.
+func (m *Mutex) Unlock() {
+	m.owner.Unlock()
+	if m.waiterCount.Load() > 0 {
+		select {
+		case m.released <- struct{}{}:
+		default:
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package scheduler
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+)
+
+// Signal wakes one waiter. Notifications that precede a wait count as one. The zero value is ready for use.
+type Signal struct {
+	isSet  atomic.Bool
+	waiter atomic.Pointer[task]
+}
+
+// Notify ends the current or the next call of Wait.
+func (s *Signal) Notify() {
+	if s.isSet.Load() || s.isSet.Swap(true) {
+		return
+	}
+	if waiter := s.waiter.Load(); waiter != nil {
+		waiter.wake()
+	}
+}
+
+// Wait consumes a notification, or returns the error of ctx. Only one call may be in progress.
+func (s *Signal) Wait(ctx context.Context) (err error) {
+	if s.isSet.Swap(false) {
+		return nil
+	}
+	waiter := acquireWaiter()
+	s.waiter.Store(waiter)
+	for err == nil && !s.isSet.Swap(false) {
+		err = waiter.suspend(ctx)
+	}
+	s.waiter.Store(nil)
+	waiter.releaseWaiter()
+	return err
+}
+
+// Receive receives from channel, whose sender notifies signal after each send and after closing it.
+func Receive[Element any](ctx context.Context, channel <-chan Element, signal *Signal) (element Element, isOpen bool, err error) {
+	for err == nil {
+		select {
+		case element, isOpen = <-channel:
+			return element, isOpen, nil
+		default:
+			err = signal.Wait(ctx)
+		}
+	}
+	return element, false, err
+}
+
+// Event is a condition that becomes true once, for any number of waiters. The zero value is ready for use.
+type Event struct {
+	isSet   atomic.Bool
+	mutex   sync.Mutex
+	waiters []*task
+	storage [8]*task // Backs waiters while they are few.
+}
+
+// Set wakes the waiters in the order of their arrival.
+func (e *Event) Set() {
+	e.isSet.Store(true)
+	e.mutex.Lock()
+	waiters := e.waiters
+	e.mutex.Unlock()
+	for _, waiter := range waiters {
+		waiter.wake()
+	}
+}
+
+// Wait returns nil once e is set, or the error of ctx.
+func (e *Event) Wait(ctx context.Context) (err error) {
+	if e.isSet.Load() {
+		return nil
+	}
+	waiter := acquireWaiter()
+	e.mutex.Lock()
+	if e.waiters == nil {
+		e.waiters = e.storage[:0]
+	}
+	e.waiters = append(e.waiters, waiter)
+	e.mutex.Unlock()
+	for err == nil && !e.isSet.Load() {
+		err = waiter.suspend(ctx)
+	}
+	waiter.releaseWaiter()
+	return err
+}

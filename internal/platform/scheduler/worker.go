@@ -1,0 +1,206 @@
+package scheduler
+
+import (
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"quorate/internal/platform/timeutil"
+)
+
+const (
+	// busyPollInterval is how often the sockets are polled while tasks are ready.
+	busyPollInterval = 25 * time.Microsecond
+	// Workers poll for pollingTime after the last task, once minShortSleepCount sleeps in a row were
+	// shorter than shortSleepTime. The heartbeats of an idle cluster do not reach that count.
+	pollingTime        = 300 * time.Microsecond
+	shortSleepTime     = time.Millisecond
+	minShortSleepCount = 12
+
+	// The pool grows if a worker is idle for less than minIdlePercent of a sizingWindow, or if
+	// maxReadyTasksPerWorker are ready. It shrinks if one is idle for more than maxIdlePercent.
+	sizingWindow = 20 * time.Millisecond
+)
+
+var (
+	minIdlePercent         = time.Duration(Knob("MINIDLE", 25))
+	maxIdlePercent         = time.Duration(Knob("MAXIDLE", 62))
+	maxReadyTasksPerWorker = int32(Knob("READY", 6))
+	yields                 = Knob("YIELD", 1) == 1
+)
+
+// The states of a worker. One that has left is in no count of its pool.
+const (
+	workerRunning int32 = iota
+	workerSearching
+	workerSleeping
+	workerLeft
+)
+
+// worker is a goroutine that polls the sockets and runs ready tasks.
+type worker struct {
+	pool               *pool
+	state              atomic.Int32
+	stepCount          atomic.Uint64
+	monitoredStepCount uint64 // Belongs to monitorWorkers.
+
+	windowStartTime, idleTime time.Duration
+	events                    [128]unix.EpollEvent
+}
+
+func (w *worker) run() {
+	p := w.pool
+	p.workers.Store(w, nil)
+	defer p.workers.Delete(w)
+	p.isWorkerStarting.Store(false)
+	w.windowStartTime = timeutil.ReadMonotonicClock()
+	for w.rejoinPool() {
+		w.stepCount.Add(1)
+		now := timeutil.ReadMonotonicClock()
+		if now-w.windowStartTime >= sizingWindow && w.resizePool(now) {
+			return
+		}
+		t := p.dequeueTask()
+		if t == nil {
+			t = w.searchForTask(now)
+		} else if p.recordActivity(now) {
+			p.poller.pollSockets(w.events[:])
+		}
+		if t != nil {
+			w.runTask(t)
+		}
+	}
+}
+
+// recordActivity reports whether busyPollInterval has passed since it last did so.
+func (p *pool) recordActivity(now time.Duration) bool {
+	previous := p.activityTime.Load()
+	return now-time.Duration(previous) >= busyPollInterval && p.activityTime.CompareAndSwap(previous, int64(now))
+}
+
+func (w *worker) runTask(t *task) {
+	p := w.pool
+	if p.countReadyTasks() > maxReadyTasksPerWorker*(p.workerCount.Load()-p.sleepingCount.Load()) {
+		p.growPool()
+	}
+	t.worker = w
+	t.state.Swap(taskRunning)
+	if _, isAlive := t.resume(); isAlive && !t.state.CompareAndSwap(taskRunning, taskSuspended) {
+		p.enqueueTask(t)
+	}
+}
+
+// leavePool does nothing unless w is in expectedState. Any goroutine may call it.
+func (w *worker) leavePool(expectedState int32) {
+	p := w.pool
+	if !w.state.CompareAndSwap(expectedState, workerLeft) {
+		return
+	}
+	if expectedState == workerSearching {
+		p.searchingCount.Add(-1)
+	}
+	if p.workerCount.Add(-1) == 0 {
+		p.startWorker()
+	} else if p.sleepingCount.Load() > 0 && p.countReadyTasks() > 0 {
+		p.poller.interruptWait()
+	}
+}
+
+// rejoinPool reports whether w is part of the pool.
+func (w *worker) rejoinPool() bool {
+	return w.state.Load() != workerLeft || w.pool.changeWorkerCount(1) && w.state.CompareAndSwap(workerLeft, workerRunning)
+}
+
+// resizePool ends a sizing window, and reports whether w has left for lack of work.
+func (w *worker) resizePool(now time.Duration) (hasRetired bool) {
+	p, idlePercent := w.pool, 100*w.idleTime/(now-w.windowStartTime)
+	w.windowStartTime, w.idleTime = now, 0
+	if idlePercent < minIdlePercent {
+		p.growPool()
+	}
+	previous := p.retirementTime.Load()
+	hasRetired = idlePercent > maxIdlePercent && p.workerCount.Load() > 1 &&
+		now-time.Duration(previous) >= sizingWindow && p.retirementTime.CompareAndSwap(previous, int64(now))
+	if hasRetired {
+		w.leavePool(workerRunning)
+	}
+	return hasRetired
+}
+
+// searchForTask polls and then sleeps once. It returns nil if that yields no task.
+func (w *worker) searchForTask(startTime time.Duration) (t *task) {
+	p, now := w.pool, startTime
+	if !w.state.CompareAndSwap(workerRunning, workerSearching) {
+		return nil
+	}
+	p.searchingCount.Add(1)
+	for isPolling := true; isPolling && w.state.Load() == workerSearching; now = timeutil.ReadMonotonicClock() {
+		w.stepCount.Add(1)
+		p.poller.pollSockets(w.events[:])
+		switch t = p.dequeueTask(); {
+		case t != nil:
+			isPolling = false
+		case p.shouldPoll(now):
+			yieldProcessor()
+		default:
+			w.sleepUntilEvent(now)
+			t, isPolling = p.dequeueTask(), false
+		}
+	}
+	if w.state.CompareAndSwap(workerSearching, workerRunning) {
+		p.searchingCount.Add(-1)
+	}
+	if w.idleTime += now - startTime; t != nil {
+		p.recordActivity(now)
+	}
+	return t
+}
+
+func (p *pool) shouldPoll(now time.Duration) bool {
+	return p.shortSleepCount.Load() >= minShortSleepCount && now-time.Duration(p.activityTime.Load()) < pollingTime
+}
+
+// yieldProcessor lets any thread run that the kernel has queued behind the polling one.
+func yieldProcessor() {
+	if yields {
+		unix.RawSyscallNoError(unix.SYS_SCHED_YIELD, 0, 0, 0)
+	}
+}
+
+func (w *worker) sleepUntilEvent(startTime time.Duration) {
+	p := w.pool
+	if !w.state.CompareAndSwap(workerSearching, workerSleeping) {
+		return
+	}
+	// enqueueTask reads the counts after it has changed a queue, so one of the two sees the other.
+	p.sleepingCount.Add(1)
+	p.searchingCount.Add(-1)
+	var events []unix.EpollEvent
+	if p.countReadyTasks() == 0 {
+		timeout := sizingWindow
+		if p.workerCount.Load() == 1 {
+			timeout = time.Second
+		}
+		events = p.poller.waitForEvents(w.events[:], timeout)
+		if timeutil.ReadMonotonicClock()-startTime > shortSleepTime {
+			p.shortSleepCount.Store(0)
+		} else if p.hasSpareCPU && p.shortSleepCount.Load() < minShortSleepCount {
+			p.shortSleepCount.Add(1)
+		}
+	}
+	p.searchingCount.Add(1)
+	p.sleepingCount.Add(-1)
+	w.stepCount.Add(1)
+	w.state.Store(workerSearching)
+	p.poller.dispatchEvents(events)
+}
+
+// PollUntil spares an ordinary goroutine a sleep. It returns once isReady does so, the workers would stop
+// polling, or pollingTime has passed.
+func PollUntil(isReady func() bool) {
+	startTime := timeutil.ReadMonotonicClock()
+	for now := startTime; !isReady() && now-startTime < pollingTime && sharedPool.shouldPoll(now); now = timeutil.ReadMonotonicClock() {
+		yieldProcessor()
+	}
+}
