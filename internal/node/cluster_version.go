@@ -45,8 +45,12 @@ func (n *Node) stopAtOutdatedPeer(ctx context.Context) error {
 }
 
 // raiseClusterVersion makes the leader use the newest entry format that every member has reported.
+// On every node, it enables the peer messages of the cluster version.
 func (n *Node) raiseClusterVersion(ctx context.Context) {
 	for timeutil.Sleep(ctx, reportInterval) {
+		if n.UsesRelease040() {
+			n.replicator.EnableQuorumReads()
+		}
 		state, commonVersion := n.replicator.State(), uint64(changeset.LatestFormat)
 		for member := range state.LatestView.AllRows {
 			if member.Incarnation != n.self.Incarnation() {

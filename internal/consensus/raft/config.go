@@ -96,10 +96,23 @@ func (c *Config) readLagLimit() time.Duration { return c.HeartbeatInterval / 5 }
 func (c *Config) quorumTimeout() time.Duration { return c.ElectionTimeout * 3 / 2 }
 
 // roundInterval is the longest time between two heartbeat rounds.
-func (c *Config) roundInterval() time.Duration { return c.HeartbeatInterval * 2 / 5 }
+func (c *Config) roundInterval(hasWrites bool) time.Duration {
+	if hasWrites {
+		return c.HeartbeatInterval / 5
+	}
+	return c.HeartbeatInterval * 2 / 5
+}
 
 // minSuspicionTimeout is the shortest silence after which a follower suspects its leader.
-func (c *Config) minSuspicionTimeout() time.Duration { return 4 * c.roundInterval() }
+func (c *Config) minSuspicionTimeout(hasWrites bool) time.Duration {
+	if hasWrites {
+		return c.HeartbeatInterval / 2
+	}
+	return 4 * c.roundInterval(false)
+}
+
+// writeMemory is how long after the last write a follower expects the shorter roundInterval.
+func (c *Config) writeMemory() time.Duration { return 2 * c.ElectionTimeout }
 
 // stallTimeout is how long work may wait without progress before the process reports a stall.
 func (c *Config) stallTimeout() time.Duration { return c.ElectionTimeout * 5 / 4 }
@@ -113,5 +126,6 @@ func (c *Config) contactTimeout() time.Duration { return 2 * c.ElectionTimeout }
 // probeWindow is how long a prober waits for exact voters and vetoes before a cold election.
 func (c *Config) probeWindow() time.Duration { return 2 * c.HeartbeatInterval }
 
-// rankDelay separates the first probes of successive voters after they lose their leader.
-func (c *Config) rankDelay() time.Duration { return c.HeartbeatInterval / 4 }
+// rankDelay separates the first probes of successive voters after they lose their leader. By default
+// it is a little less than a node's tick.
+func (c *Config) rankDelay() time.Duration { return c.HeartbeatInterval / 11 }

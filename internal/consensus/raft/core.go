@@ -57,10 +57,11 @@ type Core struct {
 	// roster is fixed for the term by a cold candidate, and nil once exact quorums suffice.
 	roster membership.Roster
 
-	follower   followerState
-	campaign   campaign
-	leadership leadership
-	contacts   contactList
+	follower      followerState
+	campaign      campaign
+	leadership    leadership
+	contacts      contactList
+	refusedProbes []refusedProbe
 	// Endpoint.Withdraw sets isWithdrawn and isReadOnly.
 	isWithdrawn, isReadOnly bool
 
@@ -128,7 +129,15 @@ func (c *Core) Tick(now time.Time) {
 	case c.err != nil || c.isWithdrawn:
 	case c.role == roleLeader:
 		c.tickLeader()
-	case c.findTrustedLeader() != nil:
+	case c.findTrustedLeader() == nil:
+		c.advanceCampaign(elapsed)
+	}
+}
+
+// advanceCampaign runs on a process without a trusted leader. elapsed is the advance of its clock.
+func (c *Core) advanceCampaign(elapsed time.Duration) {
+	c.answerRefusedProbes()
+	switch {
 	case !c.outbox.isHardStateDurable():
 		// No message leaves, so no answer is overdue.
 		c.electionDeadline += elapsed
@@ -203,6 +212,7 @@ func (c *Core) ReportDisconnect(process *membership.Process) {
 	if c.isFollowing(process) {
 		c.abandonLeader()
 		c.disconnectedLeader = process.Incarnation()
+		c.advanceCampaign(0)
 	}
 	if peer := c.leadership.findPeer(process.Incarnation()); peer != nil && peer != c.leadership.self {
 		peer.disconnectedAt = c.now

@@ -9,6 +9,7 @@ import (
 // A follower suspects its leader after a silence that is long compared with those it has measured.
 // It then probes and grants pre-votes, but it keeps the leader and its readiness, so a wrong suspicion
 // has no effect unless a majority shares it. Only the election timeout ends the contact.
+// Heartbeats and the timeout are shorter while clients write, so that an idle cluster pays nothing.
 
 const (
 	// A delay raises the suspicion timeout for one to two delayWindows. One that deposed a live leader
@@ -41,6 +42,8 @@ type failureDetector struct {
 	mistakes windowedMaximum
 	// measuredTime is the sum of the gaps between messages.
 	measuredTime time.Duration
+	// commandAt is when this process last proposed or received a command.
+	commandAt time.Duration
 	// suspect is the last leader that was suspected for its silence, which began at suspectContactAt.
 	suspect          membership.Incarnation
 	suspectContactAt time.Duration
@@ -52,8 +55,15 @@ func (c *Core) computeSuspicionTimeout() time.Duration {
 	if detector.measuredTime < 2*limit {
 		return limit
 	}
-	longestDelay := max(detector.delays.getMaximum(), detector.mistakes.getMaximum())
-	return min(max(delayMargin*longestDelay, c.config.minSuspicionTimeout()), limit)
+	longestDelay := max(detector.delays.getMaximum()+c.computeIdleAllowance(), detector.mistakes.getMaximum())
+	return min(max(delayMargin*longestDelay, c.config.minSuspicionTimeout(c.hasWritesWithin(c.config.writeMemory()))), limit)
+}
+
+func (c *Core) hasWritesWithin(period time.Duration) bool { return c.now-c.detector.commandAt < period }
+
+// computeIdleAllowance returns the part of a gap that the longer heartbeat interval of an idle leader explains.
+func (c *Core) computeIdleAllowance() time.Duration {
+	return c.config.roundInterval(c.hasWritesWithin(c.config.writeMemory())) - c.config.roundInterval(true)
 }
 
 // observeTick takes the real time since the previous tick, because a host that pauses this process
@@ -85,7 +95,7 @@ func (c *Core) observeSender(sender *membership.Process) {
 func (c *Core) recordLeaderContact() {
 	state := &c.follower
 	if state.contactAt != 0 {
-		c.detector.delays.addSample(c.now - state.contactAt)
+		c.detector.delays.addSample(c.now - state.contactAt - c.computeIdleAllowance())
 		c.detector.measuredTime += c.now - state.contactAt
 	}
 	state.contactAt = c.now
@@ -125,7 +135,7 @@ func (c *Core) suspectLeader() {
 	if c.follower.isSuspected {
 		return
 	}
-	leader, rank := c.follower.leader, 1
+	leader, rank := c.follower.leader, 0
 	for _, member := range c.log.latestView().Members {
 		if member.Role != membership.RoleVoter || member.NodeID == leader.NodeID {
 			continue
@@ -136,7 +146,7 @@ func (c *Core) suspectLeader() {
 		rank++
 	}
 	if c.lag.computeLag(c.now) > c.config.applyLagLimit() || c.isImpaired() {
-		rank += c.log.latestView().Members.CountSlots()
+		rank += 3 * c.log.latestView().Members.CountSlots()
 	}
 	c.follower.isSuspected = true
 	c.addContact(leader.Addresses.Peer, false)

@@ -74,6 +74,9 @@ func (c *Core) handleAppend(message *Message) {
 	if !c.log.mergeEntries(message.Entries) {
 		return
 	}
+	if len(message.Entries) > 0 && message.Entries[0].Kind == EntryCommand {
+		c.detector.commandAt = c.now
+	}
 	lastIndex := message.Previous.Index + Index(len(message.Entries))
 	c.follower.verified = max(c.follower.verified, lastIndex)
 	// ReportDurable acknowledges new entries.

@@ -12,7 +12,8 @@ func (c *Core) flushRound() {
 	c.round++
 	state.isReadRoundDue, state.self.round = false, c.round
 	if isPeriodic {
-		state.heartbeatAt = c.now + c.config.roundInterval()
+		// The shorter interval outlasts the followers' expectation. A tick that is slightly early counts.
+		state.heartbeatAt = c.now + c.config.roundInterval(c.hasWritesWithin(2*c.config.writeMemory()))*9/10
 		c.retainIndex = c.computeRetainIndex()
 	} else {
 		state.recordReadRound(c.round)

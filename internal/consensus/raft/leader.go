@@ -181,6 +181,8 @@ func (c *Core) Propose(commands [][]byte) (Position, error) {
 	}
 	if len(commands) > 0 {
 		c.log.persistFrom(first.Index)
+		c.detector.commandAt = c.now
+		c.leadership.heartbeatAt = min(c.leadership.heartbeatAt, c.now+c.config.roundInterval(true))
 	}
 	return first, nil
 }

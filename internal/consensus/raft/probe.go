@@ -2,6 +2,7 @@ package raft
 
 import (
 	"slices"
+	"time"
 
 	"quorate/internal/consensus/membership"
 	"quorate/internal/platform/mutation"
@@ -45,12 +46,44 @@ func (c *Core) handleProbe(message *Message) {
 	})
 	if c.role == roleLeader {
 		c.registerProber(message.From)
+	} else if hasLeader {
+		c.recordRefusedProbe(message)
 	} else if isGranted && c.shouldYield(message) {
 		c.stopCampaign()
 		c.campaign.hasYielded = true
 		c.electionDeadline = c.now + c.applyBackoff(2*c.config.probeWindow())
-	} else if !hasLeader && !message.CannotLead {
+	} else if !message.CannotLead {
 		c.campaign.recordRival(message.From.Incarnation())
+	}
+}
+
+// refusedProbe arrived while this process still trusted its leader. The voters notice a failure at
+// different times, so it answers again when it does, and the prober need not wait to repeat the probe.
+type refusedProbe struct {
+	message    Message
+	receivedAt time.Duration
+}
+
+func (c *Core) recordRefusedProbe(probe *Message) {
+	c.refusedProbes = slices.DeleteFunc(c.refusedProbes, func(refused refusedProbe) bool {
+		return refused.message.From.NodeID == probe.From.NodeID || !c.isProbeCurrent(&refused)
+	})
+	if c.log.latestView().Members.HasVoter(probe.From.Incarnation()) {
+		c.refusedProbes = append(c.refusedProbes, refusedProbe{*probe, c.now})
+	}
+}
+
+func (c *Core) isProbeCurrent(refused *refusedProbe) bool {
+	return c.now-refused.receivedAt < c.config.HeartbeatInterval && refused.message.Term == c.hardState.Term
+}
+
+func (c *Core) answerRefusedProbes() {
+	probes := c.refusedProbes
+	c.refusedProbes = nil
+	for offset := range probes {
+		if c.isProbeCurrent(&probes[offset]) {
+			c.handleProbe(&probes[offset].message)
+		}
 	}
 }
 

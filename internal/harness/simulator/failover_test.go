@@ -107,20 +107,22 @@ func TestSilentLeaderCostsOneElectionWithLongRoundTrip(t *testing.T) {
 	}}})
 }
 
+var delayPatterns = []struct {
+	name             string
+	maxElectionCount int
+	delayCluster     func(*script)
+}{
+	{"80ms round trip", 0, func(s *script) { s.networkDelay, s.networkJitter = 40*time.Millisecond, 10*time.Millisecond }},
+	{"queues of up to 200ms", 1, func(s *script) { s.networkJitter = 200 * time.Millisecond }},
+	{"frequent pauses of up to 50ms", 0, func(s *script) { s.stealProcessors(20*time.Millisecond, 50*time.Millisecond) }},
+	{"frequent pauses of up to 300ms", 2, func(s *script) { s.stealProcessors(100*time.Millisecond, 300*time.Millisecond) }},
+	{"rare pauses of up to 300ms", 2, func(s *script) { s.stealProcessors(3*time.Second, 300*time.Millisecond) }},
+	{"a pause of each leader after 15s", 1, (*script).pauseLeaders},
+}
+
 func TestDelaysCauseNoRepeatedElections(t *testing.T) {
 	const duration, seedCount = 2 * time.Minute, 5
-	for _, test := range []struct {
-		name             string
-		maxElectionCount int
-		delayCluster     func(*script)
-	}{
-		{"80ms round trip", 0, func(s *script) { s.networkDelay, s.networkJitter = 40*time.Millisecond, 10*time.Millisecond }},
-		{"queues of up to 200ms", 1, func(s *script) { s.networkJitter = 200 * time.Millisecond }},
-		{"frequent pauses of up to 50ms", 0, func(s *script) { s.stealProcessors(20*time.Millisecond, 50*time.Millisecond) }},
-		{"frequent pauses of up to 300ms", 2, func(s *script) { s.stealProcessors(100*time.Millisecond, 300*time.Millisecond) }},
-		{"rare pauses of up to 300ms", 2, func(s *script) { s.stealProcessors(3*time.Second, 300*time.Millisecond) }},
-		{"a pause of each leader after 15s", 1, (*script).pauseLeaders},
-	} {
+	for _, test := range delayPatterns {
 		totalCount := 0
 		countElections := func(s *script, _, _, _ *host) {
 			s.runFor(time.Second)

@@ -120,6 +120,8 @@ func (s *script) expectNoReadWith(reader *host, replayed []packet, peers ...*hos
 	}
 	s.runFor(2 * s.diskDelay) // An answer waits until its term is durable.
 	s.deliverPackets(slices.Concat(*held, replayed), reader)
+	reader.process.pausedUntil = 0
+	s.runFor(2 * s.applyDelay)
 	s.expectTrue(s.statistics.ReadCount == readCount, "%s to execute no read", reader)
 }
 
@@ -196,7 +198,6 @@ func TestMeasureReadConfirmation(t *testing.T) {
 		name            string
 		readerOffset    int
 		usesQuorumReads bool
-		spare, fanOut   int
 	}{
 		{"leader", 0, false},
 		{"follower, confirmed by the leader", 1, false},
