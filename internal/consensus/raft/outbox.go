@@ -78,8 +78,7 @@ func (c *Core) sendToAddress(address string, message *Message) {
 	c.identifySender(message)
 	message.Term = c.hardState.Term
 	switch {
-	// A vote request promises nothing, as long as the log that it describes is durable.
-	case c.outbox.isHardStateDurable(), message.Kind == MessageVote && c.log.writes.durableIndex == c.log.last.Index:
+	case c.outbox.isHardStateDurable():
 		c.outbox.ready = append(c.outbox.ready, Envelope{Address: address, Message: *message})
 	case len(c.outbox.held) < maxHeldMessageCount:
 		c.outbox.held = append(c.outbox.held, heldEnvelope{c.outbox.requiredSequence, Envelope{Address: address, Message: *message}})

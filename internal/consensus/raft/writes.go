@@ -77,8 +77,6 @@ func (c *Core) ReportDurable(sequence uint64) {
 	if c.role == roleLeader {
 		c.leadership.self.match = queue.durableIndex
 		c.advanceCommit()
-	} else if c.role == roleCandidate {
-		c.countVotes()
 	} else if c.follower.leader != nil && queue.durableIndex > previousIndex {
 		c.follower.isAcknowledgementDue = true
 	}

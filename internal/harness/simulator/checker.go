@@ -96,8 +96,7 @@ func (c *checker) checkStart(started *process) *incarnationRecord {
 func (c *checker) checkMessage(sender *process, message *raft.Message) {
 	durable := &sender.record.hardState
 	isVote := message.Kind == raft.MessageVoteReply && message.IsGranted
-	isDurableRequest := message.Kind == raft.MessageVote && sender.record.lastIndexByTerm[message.Last.Term] >= message.Last.Index
-	if message.Term > durable.Term && !isDurableRequest || isVote && message.Term == durable.Term && durable.VotedFor != message.To {
+	if message.Term > durable.Term || isVote && message.Term == durable.Term && durable.VotedFor != message.To {
 		c.reportViolation(ViolationUnsyncedVote, "%s sent message kind %d in term %d with durable state %+v",
 			sender.host, message.Kind, message.Term, *durable)
 	}
