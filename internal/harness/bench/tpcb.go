@@ -130,7 +130,7 @@ func (s *system) loadTPCB(ctx context.Context, scale int64) error {
 	}{
 		{"pgbench_branches", "0, NULL", 1},
 		{"pgbench_tellers", fmt.Sprintf("(i - 1) / %d + 1, 0, NULL", tpcbTellersPerBranch), tpcbTellersPerBranch},
-		{"pgbench_accounts", fmt.Sprintf("(i - 1) / %d + 1, 0, '%84s'", tpcbAccountsPerBranch, ""), tpcbAccountsPerBranch},
+		{"pgbench_accounts", fmt.Sprintf("(i - 1) / %d + 1, 0, '%084d'", tpcbAccountsPerBranch, 0), tpcbAccountsPerBranch}, // Quorate stores no padding.
 	} {
 		formatInsert := func(first, last int64) string {
 			return fmt.Sprintf("INSERT INTO %s WITH RECURSIVE %s SELECT i, %s FROM series",

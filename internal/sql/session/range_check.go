@@ -77,11 +77,18 @@ func (s *Session) startRangeCheck(statement *preparedStatement, sql string) (err
 	return err
 }
 
-// getError returns the error of the statement that has just run, or nil.
-func (c *rangeCheck) getError() error {
-	if c.failure == nil {
+// finishRangeCheck returns the error of statement, whose changes then must not commit. The PostgreSQL
+// protocol ensures that itself. A libSQL client could continue, so its transaction ends here.
+func (s *Session) finishRangeCheck(statement *preparedStatement) error {
+	if s.ranges.failure == nil {
 		return nil
 	}
-	message, code := sqlstate.EncodeFunctionError(c.failure)
+	if statement.typedPlan != nil && s.mode == ModeSpeculative {
+		statement.Reset()
+		if err := s.Rollback(); err != nil {
+			return err
+		}
+	}
+	message, code := sqlstate.EncodeFunctionError(s.ranges.failure)
 	return &query.Error{Class: query.ClassSQL, SQLiteCode: code, Message: message}
 }

@@ -176,7 +176,7 @@ func (r *scriptRun) executeStatement(statement *preparedStatement) error {
 func (r *scriptRun) deliverRows(statement *preparedStatement) error {
 	row, err := statement.Step()
 	if err == nil { // The first step makes all changes.
-		err = r.session.ranges.getError()
+		err = r.session.finishRangeCheck(statement)
 	}
 	if statement.isLast && len(statement.columns) > 0 && err == nil {
 		r.deliveryError = r.lockReturnedRows(statement)

@@ -1,7 +1,6 @@
 package translate
 
 import (
-	"slices"
 	"strings"
 
 	"quorate/internal/sql/sqlstate"
@@ -23,10 +22,16 @@ type commonTable struct {
 
 const commonTablePrefix = "quorate_common_table_"
 
-// hasCommonTable searches s, which may be nil, and the scopes around it.
-func (s *scope) hasCommonTable(name string) bool {
-	return s != nil && (s.outer.hasCommonTable(name) ||
-		slices.ContainsFunc(s.commonTables, func(table *commonTable) bool { return strings.EqualFold(table.Name.Unquote(), name) }))
+// findShadowedTable searches s, which may be nil, and the scopes around it.
+func (s *scope) findShadowedTable(name string) *commonTable {
+	for ; s != nil; s = s.outer {
+		for _, table := range s.commonTables {
+			if strings.EqualFold(table.Name.Unquote(), name) {
+				return table
+			}
+		}
+	}
+	return nil
 }
 
 // lowerWith returns the clause with a trailing space, and the scope in which its tables are visible.
@@ -41,7 +46,9 @@ func (t *translator) lowerWith(with *syntax.With, outer *scope) (string, *scope)
 			&commonTable{CommonTable: tree, scope: s, sqlName: quoteToken(tree.Name), isVisible: with.IsRecursive || !t.isPostgreSQL})
 	}
 	for _, table := range s.commonTables {
-		if t.isPostgreSQL && outer.hasCommonTable(table.Name.Unquote()) { // SQLite could take its use for a recursion of the outer one.
+		if shadowed := outer.findShadowedTable(table.Name.Unquote()); shadowed != nil && t.isPostgreSQL {
+			t.checkDistinctNames(shadowed.Name, table.Name)
+			// SQLite could take its use for a recursion of the outer one.
 			table.sqlName = t.generateName(commonTablePrefix)
 		}
 	}
@@ -99,8 +106,7 @@ func (t *translator) findCommonTable(table *syntax.Source, s *scope) (found *com
 		}
 	}
 	if found != nil && t.isPostgreSQL && foldName(found.Name) != foldName(table.Name) && t.findRelation(name) != nil {
-		panic(sqlstate.NewError(sqlstate.FeatureNotSupported, "the names %.64s and %.64s differ only in case", found.Name.Text, table.Name.Text).
-			WithHint("Rename the table of the WITH clause."))
+		t.checkDistinctNames(found.Name, table.Name)
 	}
 	if found == nil && skipped != nil && t.findRelation(name) == nil {
 		return skipped[0]

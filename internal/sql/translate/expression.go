@@ -46,6 +46,7 @@ func (t *translator) lowerRowOrValue(e *syntax.Expression, s *scope) operand {
 	}
 	if s.volatileCount > volatileCount && t.isPostgreSQL {
 		result = hideFromPlanner(e, result)
+		result.isVolatile = true
 	}
 	s.applyGroupKeys(result.sql, referenceCount)
 	t.addWork(len(result.sql))

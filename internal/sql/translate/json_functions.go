@@ -73,20 +73,37 @@ var memberFunctionKinds = map[string]types.Kind{"json_each": types.JSON, "jsonb_
 // of the given kind. The elements of an array, which PostgreSQL refuses, stay SQLite's values. It returns the argument.
 func (t *translator) adaptMemberFunction(document operand, kind types.Kind, result *source, s *scope) operand {
 	const keyIndex, valueIndex = 0, 1
-	original := result.fields
+	if document.Kind != kind && (document.form != formUntyped || document.constant == nil && !document.isPlaceholder()) {
+		return document // PostgreSQL has no such function.
+	}
+	original, memberType, prefix := result.fields, jsonValueType, result.sqlName+"."
 	result.fields = slices.Clone(original)
-	memberType := jsonValueType
-	if document.constant != nil && bytes.HasPrefix(bytes.TrimSpace(document.constant.Bytes()), []byte("{")) {
+	isObject := document.constant != nil && bytes.HasPrefix(bytes.TrimSpace(document.constant.Bytes()), []byte("{"))
+	if isObject || kind == types.JSONB && (document.Kind == kind || document.isPlaceholder()) {
 		document, memberType, result.fields[keyIndex].valueType = t.convertKind(document, kind), newType(kind), newType(types.Text)
+		document = failWhen("json_type("+document.sql+") <> 'object'", newFailure(sqlstate.InvalidParameterValue, "cannot call jsonb_each on a non-object"), document)
 	}
 	for index := valueIndex + 1; document.Kind.IsJSON() && index < len(original); index++ {
 		result.fields[index].isHidden = true
 	}
 	result.fields[valueIndex].computeValue = func() operand {
-		value, prefix := s.useReference(reference{result, &original[valueIndex]}, true), result.sqlName+"."
+		value, isMember := s.useReference(reference{result, &original[valueIndex]}, true), "typeof("+prefix+"key) = 'text'"
+		// Only the last case parses the document again.
 		member := callScalar(kind.String()+"_get", kind, operand{sql: prefix + "json"}, operand{sql: prefix + "key"})
-		return operand{valueType: memberType, sql: "CASE WHEN typeof(" + prefix + "key) <> 'text' OR " + prefix + "type = 'integer' THEN " + value.sql +
+		return operand{valueType: memberType, memberCondition: isMember, sql: "CASE WHEN NOT " + isMember + " THEN " + value.sql +
+			" WHEN " + prefix + "type IN ('true', 'false', 'null') THEN " + prefix + "type WHEN typeof(" + value.sql + ") = 'integer' THEN " + value.sql +
 			" WHEN " + prefix + "type = 'text' AND NOT instr(" + prefix + "json, '\\') THEN json_quote(" + value.sql + ") ELSE " + member.sql + " END"}
 	}
 	return document
+}
+
+// extractFromMember is extractMember for a document that is of type json only in some rows.
+func (t *translator) extractFromMember(operator string, document, key operand) operand {
+	condition := document.memberCondition
+	document.memberCondition = ""
+	result := t.extractMember(operator, document, key)
+	document.valueType = newType(types.JSON)
+	result.sql = "CASE WHEN " + condition + " THEN " + t.extractMember(operator, document, key).sql + " ELSE " + result.sql + " END"
+	result.memberCondition = condition
+	return result
 }

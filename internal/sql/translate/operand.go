@@ -70,7 +70,9 @@ type operand struct {
 	binding binding
 	// isNotNull is set if the value is known not to be NULL.
 	isNotNull bool
-	sql       string
+	// isVolatile is set if the expression calls a volatile function outside its subqueries.
+	isVolatile bool
+	sql        string
 	// constant is the value, if it is known.
 	constant *query.Value
 	// owner is the scope that has the column, if sql is only a column reference.
@@ -79,6 +81,8 @@ type operand struct {
 	clockKeyword string
 	// asciiSQL is the indexed expression, if this is lower() or upper() of a column with hasASCIIIndex.
 	asciiSQL string
+	// memberCondition is set for a value of json_each. It holds in the rows in which that has type json.
+	memberCondition string
 	// row is set instead of a type for a row value.
 	row *row
 }

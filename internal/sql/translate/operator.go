@@ -188,6 +188,9 @@ func (t *translator) concatenateValues(left, right operand) operand {
 
 // extractMember implements -> and ->>. On text, and with a path such as '$.a', they are SQLite's.
 func (t *translator) extractMember(operator string, document, key operand) operand {
+	if document.memberCondition != "" && !document.Kind.IsJSON() {
+		return t.extractFromMember(operator, document, key)
+	}
 	if isPath := key.constant != nil && bytes.HasPrefix(key.constant.Bytes(), []byte("$")) &&
 		(len(key.constant.Bytes()) == 1 || bytes.ContainsAny(key.constant.Bytes()[1:2], ".[")); isPath || !document.Kind.IsJSON() {
 		result := formatInfix(types.Any, document, operator, key)

@@ -1,6 +1,7 @@
 package translate
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 
@@ -38,6 +39,9 @@ func (t *translator) lowerResultOrder(e *syntax.Expression, q *loweredQuery) (sq
 		}
 	}
 	value := t.lowerValue(e, q.cores[0].scope)
+	if index := slices.IndexFunc(q.cores[0].rows[0], func(result operand) bool { return value.isVolatile && result.sql == value.sql }); index >= 0 && t.isPostgreSQL {
+		return t.lowerResultOrder(&syntax.Expression{Token: syntax.Token{Kind: syntax.KindNumber, Text: strconv.Itoa(index + 1)}}, q)
+	}
 	sql = formatKey(t.prepareKey(value, true))
 	// If a cast has vanished, SQLite would take the remaining name for that of a result column.
 	if name, _, _ := strings.Cut(sql, " COLLATE "); containsName(q.cores[0].names, strings.Trim(name, "`")) {

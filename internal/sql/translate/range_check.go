@@ -7,7 +7,7 @@ import (
 )
 
 // ChecksRangesMarker starts a write that runs a definition with SQLite's unchecked arithmetic. The engine
-// fails it after it has stored a value that is out of range, so its error must abort the transaction.
+// fails it after it has stored a value that is out of range.
 const ChecksRangesMarker = "/* quorate_checks_ranges */ "
 
 // ListRangeTypes returns the type of each column of a table. It is Any for a column that stores no number with a range.

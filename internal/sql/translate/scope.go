@@ -34,9 +34,11 @@ var rowIDField = field{valueType: newType(types.Integer), name: "rowid", sqlName
 // source is a table that a scope makes visible.
 type source struct {
 	name, sqlName string
-	fields        []field
-	hasRowID      bool
-	indexKeys     [][]*field
+	// token is the name as it is written. It is empty for a table that the statement does not name.
+	token     syntax.Token
+	fields    []field
+	hasRowID  bool
+	indexKeys [][]*field
 	// text is the statement from which the definitions of fields were parsed.
 	text string
 	// needsQualifier marks the rows excluded, new and old.

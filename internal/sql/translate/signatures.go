@@ -245,6 +245,7 @@ func lowerConditional(t *translator, c *call) operand {
 func lowerNullIf(t *translator, c *call) operand {
 	first := c.arguments[0]
 	if first.Kind.HasDate() || first.Kind == types.JSONB {
+		t.refuseVolatileCall(first.isVolatile, "nullif of type "+first.Kind.String())
 		isEqual := t.compareValues("=", first, c.arguments[1])
 		return operand{valueType: first.valueType, sql: "CASE WHEN " + isEqual.sql + " THEN NULL ELSE " + first.sql + " END"}
 	}

@@ -43,7 +43,7 @@ func (t *translator) getRelation(name syntax.Token) *Relation {
 }
 
 func newSource(name syntax.Token, fields []field) *source {
-	return &source{name: name.Unquote(), sqlName: quoteToken(name), fields: fields}
+	return &source{name: name.Unquote(), sqlName: quoteToken(name), token: name, fields: fields}
 }
 
 // getVisibleName returns the alias of a table, or its name.
@@ -71,6 +71,9 @@ func (t *translator) addSource(s *scope, table *source) {
 		return strings.EqualFold(strings.Trim(other.sqlName, "`"), strings.Trim(table.sqlName, "`"))
 	}
 	for outer := s.outer; outer != nil && !table.hasUnknownColumns; outer = outer.outer {
+		for _, other := range outer.sources {
+			t.checkDistinctNames(other.token, table.token)
+		}
 		if slices.ContainsFunc(outer.sources, hasSameName) {
 			table.sqlName = t.generateName("quorate_table_")
 		}
@@ -140,6 +143,9 @@ func (t *translator) lowerTableArguments(table *syntax.Source, result *source, s
 		} else {
 			arguments[index] = convertToDynamic(argument)
 		}
+	}
+	if table.Name.Is("generate_series") && len(arguments) == 3 && t.isPostgreSQL { // SQLite would take the step 1.
+		arguments[2] = failWhen(arguments[2].enclose()+" = 0", newFailure(sqlstate.InvalidParameterValue, "step size cannot equal zero"), arguments[2])
 	}
 	return formatRow(arguments)
 }

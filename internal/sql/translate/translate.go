@@ -73,7 +73,7 @@ func Translate(dialect syntax.Dialect, text string, statement syntax.Statement, 
 	err := catchError(func() {
 		var fields []field
 		result.SQL, fields = t.lowerStatement(statement, nil)
-		if t.needsRangeCheck && t.isPostgreSQL {
+		if t.needsRangeCheck {
 			result.SQL = ChecksRangesMarker + result.SQL
 		}
 		t.setPrecondition(&result)

@@ -11,18 +11,27 @@ import (
 
 var volatileNames = indexByName(map[string]bool{"random randomblob gen_random_uuid": true})
 
-// formatBarrier returns a query of tableSQL that SQLite neither flattens nor pushes a condition into.
+// SQLite neither flattens a subquery with these clauses, nor pushes a condition into it.
+const barrierLimit, barrierOffset = " LIMIT 9223372036854775807", " OFFSET 0"
+
+// formatBarrier returns such a subquery of tableSQL.
 func formatBarrier(tableSQL string, fields []field) string {
 	columns := formatList(fields, func(column field) string { return column.sqlName + " AS " + column.sqlName })
-	return "SELECT " + columns + " FROM " + tableSQL + " LIMIT 9223372036854775807 OFFSET 0"
+	return "SELECT " + columns + " FROM " + tableSQL + barrierLimit + barrierOffset
 }
 
 // isolateVolatileCalls adds a barrier, if q needs one, to sql, which is q.formatSQL(true).
 func (q *loweredQuery) isolateVolatileCalls(sql string) string {
-	if q.isVolatile {
+	switch {
+	case !q.isVolatile, q.tree.Offset != nil:
+		return sql
+	case q.tree.Limit != nil:
+		return sql + barrierOffset
+	case q.tree.Cores[len(q.cores)-1].Rows != nil: // VALUES takes no LIMIT.
 		return formatBarrier("("+sql+")", q.fields)
+	default:
+		return sql + barrierLimit + barrierOffset
 	}
-	return sql
 }
 
 // formatSubquery returns the query for use as a table.

@@ -115,3 +115,18 @@ SELECT unknown_function(1)
 SELECT -a FROM t ORDER BY 'x' IS NOT NULL, a
 SELECT (SELECT count(*) FROM t x JOIN t y ON x.a = u.a JOIN u ON true) FROM u ORDER BY b
 WITH y AS (WITH y AS (SELECT 5 a) SELECT 1 a UNION SELECT a FROM y) SELECT sum(a) FROM y
+SELECT count(*) FROM generate_series(1, 3, 0)
+refused SELECT "T".a FROM t "T" WHERE EXISTS (SELECT 1 FROM u t WHERE "T".a = 3)
+refused WITH "C" AS (SELECT 1 a) SELECT (WITH c AS (SELECT 2 a) SELECT a FROM "C")
+
+-- Expressions that SQLite would evaluate twice
+SELECT count(*) FROM (SELECT r, lag(r) OVER () p FROM (SELECT random() r FROM generate_series(1, 50) ORDER BY random()) s) x WHERE p > r
+SELECT count(*) FROM (SELECT r, lag(r) OVER () p FROM (SELECT random()::numeric r FROM generate_series(1, 50) ORDER BY r LIMIT 40) s) x WHERE p > r
+refused SELECT nullif(DATE '2026-01-01' + floor(random() * 2)::int, DATE '2026-01-01')
+
+-- Members of a stored object
+INSERT INTO documents VALUES (41, '{"a":{"x":true,"y":{"z":1.50}},"b":1}')
+SELECT key, value ->> 'x', value -> 'y' ->> 'z' FROM documents, json_each(j) WHERE id = 41
+SELECT e.* FROM documents, jsonb_each(j::jsonb) e WHERE value = '1' OR value ->> 'x' = 'true'
+SELECT * FROM jsonb_each('[1]'::jsonb)
+SELECT * FROM json_each('{"a":true,"a":false}')

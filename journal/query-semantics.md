@@ -1,0 +1,68 @@
+# Giving queries PostgreSQL's meaning
+
+## Problem
+
+Release 0.3.0 [typed every value](typed-sql.md), but passed names, joins, `WITH` and unknown functions to SQLite as written. A model-written review found `DELETE ... WHERE EXISTS (SELECT 0 a WHERE a = 0)` deleting every row, and two uses of one `gen_random_uuid()` column differing. It also showed that the documented differences of `LIKE` and NULL order lose rows. The differential generator had one table and unique names, and wrote `NULLS LAST` itself, so it could find none of this.
+
+Two constraints shaped the fixes. Stored definitions keep their meaning, so the translator has two dialects, and reads every stored text in SQLite's. And a leader of release 0.3.0 must run what an upgraded follower translates, so there is no new SQL function.
+
+## Names
+
+The translator now resolves each column itself, and writes SQL that has only one reading.
+
+| Construct | Written as |
+|---|---|
+| A column | Qualified, unless its query has one table |
+| `USING`, `NATURAL` | `ON`, with the merged column as the left one, the right one or `coalesce` |
+| A right or full join after a comma | In parentheses. For other joins the grouping is irrelevant |
+| A table or common table that shadows another | Under a generated name |
+
+We first renamed nothing but common tables that PostgreSQL hides, and expected qualifiers to suffice. The new generator refuted that within 130 seeds. SQLite shows an `ON` clause the tables to its right, so `r.a` was captured there. It also takes `WITH y AS (WITH y AS (...) SELECT 1 UNION SELECT a FROM y)` for a recursion, and returned 1 for 6. A second test runs the same generated queries in SQLite's dialect with and without translation. It found two kinds of join that the rewrite wrongly refused.
+
+## `LIKE`
+
+| Option | Verdict |
+|---|---|
+| `PRAGMA case_sensitive_like` | Changes stored checks and indexes, and the other protocols |
+| A function of ours | `LIKE $1` would fail in every write until the leader is upgraded, and no index applies |
+| `GLOB`, with the pattern converted by nested `replace()` calls | Chosen. A literal is converted during translation. Bytes that UTF-8 lacks serve as placeholders |
+
+For the same reason, a failure at run time and a lossless conversion are prefixes of the type name in `pg_fit` and `pg_store`. Release 0.3.0 fails on the first, with another message, and ignores the second.
+
+## NULL order
+
+`NULLS LAST` is omitted for a key that cannot be NULL, so the benchmark workloads keep their SQL. We assumed that SQLite handles the rest through the index. It does only for the first sort key, and not after `GROUP BY`. Times in ms for `LIMIT 10` on 200,000 rows, with indexes on `n` and on `(s, at)`, where `s` has three values; two single runs from psql on busy cores:
+
+| Query | 0.3.0 | First attempt | Final |
+|---|---|---|---|
+| `ORDER BY n` | 0.06, 0.18 | 0.17, 2.0 | 0.10, 0.23 |
+| `ORDER BY s, at` | 0.06, 0.13 | 0.12, 0.24 | 0.09, 0.12 |
+| The same after `(s, at) > (...)` | 0.06, 0.18 | 15, 29 | 0.09, 0.15 |
+| The same in a join | 0.06, 0.12 | 162, 271 | 0.12, 0.26 |
+| `GROUP BY n ORDER BY n` | 0.05, 0.12 | 185, 228 | 0.11, 0.25 |
+
+The first attempt searched once for each leading value of `s`, and only in a single table without groups. That lost the start of a row range. The final form takes the union of the leading rows in index order and the leading rows of the kind that moves forward. Without `LIMIT`, in a view, or with `HAVING`, the sort remains.
+
+## Volatile functions
+
+SQLite copies a subquery's expressions into each use. `LIMIT ... OFFSET 0` prevents both flattening and the push-down of conditions. We first put it on a wrapping query; SQLite flattened the inner one into that, and `SELECT random() r ... ORDER BY r` came out unsorted. A volatile key of `GROUP BY` is computed twice, and a volatile condition of a join runs in the outermost loop, so both are refused.
+
+## Stored values
+
+SQLite replaced the column in the guard `pg_check(at) AND at = '...'` by the literal. The guard of an unindexed column is now part of the operand, `CASE WHEN pg_check(at) THEN at END`, which no plan can separate from the comparison.
+
+Making every read of a stored date strict changed the text of expressions, so that indexes of 0.3.0 no longer matched `ON CONFLICT`. Arguments keep the old text, and only assignments are strict.
+
+An untranslated trigger can overflow 64 bits. Refusing its arithmetic would refuse every counter, so the engine checks the rows that such a statement stores. It does not do so for a write through HTTP or libSQL that names only untyped tables.
+
+## Differences that stay
+
+| Difference | Why |
+|---|---|
+| `REAL` has double precision, and `INTEGER` 64 bits | Existing tables hold such values, and `CAST(x AS REAL)` is how SQLite programs divide. Rounding would lose digits, and refusing would reject most schemas. Quorate's value is the more exact one, but `r = 0.1` can select a row that PostgreSQL does not |
+| node-postgres returns `INTEGER` as a string | Reporting `int4` would make stored values above 2^31 unreadable, and change the binary format under running clients |
+| `NUMERIC` without a scale drops trailing zeros | The stored number has no room for the scale. The value is equal |
+| Text sorts by bytes | It is PostgreSQL's order in the `C` locale, and that of every stored index |
+| `CURRENT_TIMESTAMP` in a text column has no `+00` | SQLite's date functions return NULL for that suffix, so existing queries would silently lose the new rows |
+| `CHAR(n)` is read without padding | New columns ignore trailing spaces through `COLLATE RTRIM`. Adding that to old columns would invalidate their indexes |
+| `-> '$.a'` is a path | Release 0.3.0 documents it |
