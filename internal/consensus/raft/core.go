@@ -57,11 +57,11 @@ type Core struct {
 	// roster is fixed for the term by a cold candidate, and nil once exact quorums suffice.
 	roster membership.Roster
 
-	follower      followerState
-	campaign      campaign
-	leadership    leadership
-	contacts      contactList
-	refusedProbes []refusedProbe
+	follower     followerState
+	campaign     campaign
+	leadership   leadership
+	contacts     contactList
+	refusedProbe *refusedProbe
 	// Endpoint.Withdraw sets isWithdrawn and isReadOnly.
 	isWithdrawn, isReadOnly bool
 
@@ -136,7 +136,7 @@ func (c *Core) Tick(now time.Time) {
 
 // advanceCampaign runs on a process without a trusted leader. elapsed is the advance of its clock.
 func (c *Core) advanceCampaign(elapsed time.Duration) {
-	c.answerRefusedProbes()
+	c.answerRefusedProbe()
 	switch {
 	case !c.outbox.isHardStateDurable():
 		// No message leaves, so no answer is overdue.

@@ -64,26 +64,23 @@ type refusedProbe struct {
 	receivedAt time.Duration
 }
 
+// recordRefusedProbe keeps only the best prober, because two simultaneous answers would split the vote.
 func (c *Core) recordRefusedProbe(probe *Message) {
-	c.refusedProbes = slices.DeleteFunc(c.refusedProbes, func(refused refusedProbe) bool {
-		return refused.message.From.NodeID == probe.From.NodeID || !c.isProbeCurrent(&refused)
-	})
-	if c.log.latestView().Members.HasVoter(probe.From.Incarnation()) {
-		c.refusedProbes = append(c.refusedProbes, refusedProbe{*probe, c.now})
+	if !probe.CannotLead && c.log.latestView().Members.HasVoter(probe.From.Incarnation()) &&
+		(!c.hasRefusedProbe() || !c.refusedProbe.message.outranksCandidate(probe.Last, probe.From.NodeID)) {
+		c.refusedProbe = &refusedProbe{*probe, c.now}
 	}
 }
 
-func (c *Core) isProbeCurrent(refused *refusedProbe) bool {
-	return c.now-refused.receivedAt < c.config.HeartbeatInterval && refused.message.Term == c.hardState.Term
+func (c *Core) hasRefusedProbe() bool {
+	refused := c.refusedProbe
+	return refused != nil && c.now-refused.receivedAt < c.config.HeartbeatInterval && refused.message.Term == c.hardState.Term
 }
 
-func (c *Core) answerRefusedProbes() {
-	probes := c.refusedProbes
-	c.refusedProbes = nil
-	for offset := range probes {
-		if c.isProbeCurrent(&probes[offset]) {
-			c.handleProbe(&probes[offset].message)
-		}
+func (c *Core) answerRefusedProbe() {
+	if refused := c.refusedProbe; c.hasRefusedProbe() {
+		c.refusedProbe = nil
+		c.handleProbe(&refused.message)
 	}
 }
 
@@ -106,9 +103,13 @@ func (c *Core) shouldYield(probe *Message) bool {
 	return c.isOutrankedBy(probe)
 }
 
-// isOutrankedBy orders this process and the sender of request: by log first, then by node ID.
 func (c *Core) isOutrankedBy(request *Message) bool {
-	return request.Last.IsNewerThan(c.log.last) || request.Last == c.log.last && request.From.NodeID < c.self.NodeID
+	return request.outranksCandidate(c.log.last, c.self.NodeID)
+}
+
+// outranksCandidate orders the sender of m and another candidate: by log first, then by node ID.
+func (m *Message) outranksCandidate(last Position, nodeID membership.NodeID) bool {
+	return m.Last.IsNewerThan(last) || m.Last == last && m.From.NodeID < nodeID
 }
 
 func (c *Core) handleProbeReply(message *Message) {

@@ -179,3 +179,16 @@ func TestFollowerWithoutContactToLiveLeaderIsNotReady(t *testing.T) {
 		newScenario("leader to follower", func(link connection, follower *host) bool { return link.destination == follower }),
 	})
 }
+
+func TestLateSuspicionDoesNotSplitTheVote(t *testing.T) {
+	runScenarios(t, []scenario{{"two voters have been probing when the third loses the leader", 5, func(s *script, a, b, c *host) {
+		s.runFor(time.Second)
+		s.members[4].cutPower()
+		s.failConnection(connection{source: a, destination: b}, time.Minute)
+		s.failConnection(connection{source: a, destination: c}, time.Minute)
+		s.runFor(400 * time.Millisecond)
+		term := a.process.state.Term
+		a.killProcess()
+		s.expectTrue(s.waitForLeader().state.Term == term+1, "no extra term")
+	}}})
+}

@@ -119,7 +119,8 @@ func (s *script) expectNoReadWith(reader *host, replayed []packet, peers ...*hos
 		s.deliverPackets(requests, peer)
 	}
 	s.runFor(2 * s.diskDelay) // An answer waits until its term is durable.
-	s.deliverPackets(slices.Concat(*held, replayed), reader)
+	answers := slices.DeleteFunc(slices.Clone(*held), func(sent packet) bool { return sent.Message.ReadNumber == 0 })
+	s.deliverPackets(slices.Concat(answers, replayed), reader)
 	reader.process.pausedUntil = 0
 	s.runFor(2 * s.applyDelay)
 	s.expectTrue(s.statistics.ReadCount == readCount, "%s to execute no read", reader)
