@@ -21,7 +21,7 @@ type call struct {
 	buffer []byte
 	// replies has room for a full window of records and the response.
 	replies     chan *reply
-	replySignal scheduler.Signal
+	replySignal *scheduler.Signal
 	connection  *connection
 	batch       uint64 // The batch of connection.writer that holds the request; 0 until it is queued.
 	isAnswered  bool
@@ -32,7 +32,7 @@ type call struct {
 func newCall(pool *sync.Pool, kind frameKind) *call {
 	c, found := pool.Get().(*call)
 	if !found {
-		c = &call{replies: make(chan *reply, windowBytes/chunkBytes+1)}
+		c = &call{replies: make(chan *reply, windowBytes/chunkBytes+1), replySignal: new(scheduler.Signal)}
 	}
 	c.kind, c.pool = kind, pool
 	return c
@@ -44,7 +44,7 @@ func (c *call) release() {
 	switch {
 	case c.isAnswered:
 		pool := c.pool
-		*c = call{buffer: recycleBuffer(c.buffer, ioBufferBytes), replies: c.replies}
+		*c = call{buffer: recycleBuffer(c.buffer, ioBufferBytes), replies: c.replies, replySignal: c.replySignal}
 		pool.Put(c)
 	case c.callID != 0:
 		c.connection.unregisterCall(c.callID)
@@ -87,7 +87,7 @@ func (c *call) roundTrip(ctx context.Context, connection *connection, results qu
 // receiveReplies runs until the response or the first error. It discards records if results is nil.
 func (c *call) receiveReplies(ctx context.Context, results query.ResultWriter) (err error) {
 	for !c.isAnswered && err == nil {
-		next, isOpen, cause := scheduler.Receive(ctx, c.replies, &c.replySignal)
+		next, isOpen, cause := scheduler.Receive(ctx, c.replies, c.replySignal)
 		switch {
 		case cause != nil:
 			return query.NewError(c.kind.classifyFailure(true, true), "no response from the leader: %v", cause)

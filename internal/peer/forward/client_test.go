@@ -55,7 +55,7 @@ func TestErrorsDescriptionsAndJSONArriveUnchanged(t *testing.T) {
 func TestCallsInFlightFailWithExactClasses(t *testing.T) {
 	for name, interrupt := range map[string]func(*fixture){"broken": (*fixture).breakConnections, "closed": (*fixture).Close} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			runWithSimulatedClock(t, func(t *testing.T) {
 				f, ctx := newFixture(t), t.Context()
 				running, committing, idle := f.beginTransaction(t), f.beginTransaction(t), f.beginTransaction(t)
 				read := startCall(func() error { return f.Query(ctx, newRequest(sqlBlock), nil) })
@@ -84,7 +84,7 @@ func TestCallsInFlightFailWithExactClasses(t *testing.T) {
 }
 
 func TestWriteQueuedBehindStalledWriteIsUnavailable(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
 		unreadConn, _ := net.Pipe()
 		client := NewClient(func(context.Context) (net.Conn, error) { return unreadConn, nil }, 1)
 		stalled := startCall(func() error { return executeSQL(t.Context(), client, "first") })
@@ -104,7 +104,7 @@ func TestFailedDialIsUnavailable(t *testing.T) {
 }
 
 func TestDeadlineCancelsTheCallOnTheLeader(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
 		f := newFixture(t)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
@@ -128,7 +128,7 @@ func TestDeadlineCancelsTheCallOnTheLeader(t *testing.T) {
 }
 
 func TestSlowConsumerHoldsOneWindowAndBlocksNobody(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
 		f, resumed, rowCount := newFixture(t), make(chan struct{}), int64(0)
 		slowRead := startCall(func() error {
 			return f.Query(t.Context(), newRequest(sqlStream), rowHandler(func(row []query.Value) error {
@@ -153,7 +153,7 @@ func TestSlowConsumerHoldsOneWindowAndBlocksNobody(t *testing.T) {
 }
 
 func TestResultWriterErrorStopsTheStream(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
 		f := newFixture(t)
 		if err := f.Query(t.Context(), newRequest(sqlStream), rowHandler(failRow)); !errors.Is(err, syscall.EPIPE) {
 			t.Errorf("error %v, expected EPIPE", err)
@@ -166,7 +166,7 @@ func TestResultWriterErrorStopsTheStream(t *testing.T) {
 func failRow([]query.Value) error { return syscall.EPIPE }
 
 func TestRequestsBeyondLimitsAreRefused(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
 		f := newFixture(t)
 		oversized := newRequest("echo", query.NewBlob(make([]byte, query.MaxEncodedRequestBytes)))
 		expectClass(t, "oversized request", f.Query(t.Context(), oversized, nil), query.ClassLimit)

@@ -54,7 +54,7 @@ func (c *connection) run(ctx context.Context, dial DialFunc) {
 	close(c.dialed)
 	go c.writer.run()
 	defer context.AfterFunc(ctx, c.writer.close)()
-	scheduler.Run(scheduler.PriorityPeer, func() { err = c.deliverReplies(newStreamReader(conn)) })
+	runTask(scheduler.PriorityPeer, func() { err = c.deliverReplies(newStreamReader(conn)) })
 	c.writer.close()
 	c.failCalls(err)
 }

@@ -5,7 +5,6 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"quorate/internal/harness/require"
@@ -27,7 +26,7 @@ func (c *lossyConn) Write(data []byte) (int, error) {
 
 func TestStreamThatDropsOneDirectionIsReplaced(t *testing.T) {
 	for droppingIndex := range 2 {
-		synctest.Test(t, func(t *testing.T) {
+		runWithSimulatedClock(t, func(t *testing.T) {
 			var ends [2]*lossyConn
 			client := NewClient(func(context.Context) (net.Conn, error) {
 				clientConn, serverConn := net.Pipe()
@@ -48,7 +47,7 @@ func TestStreamThatDropsOneDirectionIsReplaced(t *testing.T) {
 }
 
 func TestStreamOutlastsALongCallAndAnIdleTransaction(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
 		f := newFixture(t)
 		transaction := f.beginTransaction(t)
 		result := startCall(func() error { return executeSQL(t.Context(), f, sqlHang) })

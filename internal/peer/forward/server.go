@@ -57,7 +57,7 @@ func Serve(ctx context.Context, conn net.Conn, database service.Database, handle
 	context.AfterFunc(serverContext, s.writer.close)
 	s.goroutines.Go(s.writer.run)
 	var err error
-	scheduler.Run(scheduler.PriorityPeer, func() { err = s.dispatchFrames(newStreamReader(conn)) })
+	runTask(scheduler.PriorityPeer, func() { err = s.dispatchFrames(newStreamReader(conn)) })
 	cancel()
 	s.stopWorkers()
 	s.goroutines.Wait()
@@ -154,7 +154,7 @@ func (s *server) assignWorker(header frameHeader, payload []byte) (*worker, *que
 		assigned, s.idleWorkers = s.idleWorkers[last], s.idleWorkers[:last]
 	} else {
 		started := newWorker(s)
-		s.goroutines.Go(func() { scheduler.Run(scheduler.PriorityClient, started.serveCalls) })
+		s.goroutines.Go(func() { runTask(scheduler.PriorityClient, started.serveCalls) })
 		assigned = started
 	}
 	assigned.prepareCall(header, reader.ReadFixed(reader.Len()), transaction)

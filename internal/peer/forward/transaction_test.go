@@ -19,7 +19,7 @@ func runWithTimeout(transaction service.Transaction, sql string) error {
 }
 
 func TestTransactionEndsExactlyOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
 		f := newFixture(t)
 		committed, discarded := f.beginTransaction(t), f.beginTransaction(t)
 		description, err := committed.Describe(t.Context(), "SELECT 1")
@@ -41,7 +41,7 @@ func TestTransactionEndsExactlyOnce(t *testing.T) {
 }
 
 func TestCanceledStatementReportsWhatTheLeaderDid(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
 		transaction := newFixture(t).beginTransaction(t)
 		expectClass(t, "interrupted statement", runWithTimeout(transaction, sqlBlock), query.ClassCanceled)
 		if err := runWithTimeout(transaction, sqlIgnoreCancel); err != nil {
@@ -57,7 +57,7 @@ func TestCanceledStatementReportsWhatTheLeaderDid(t *testing.T) {
 }
 
 func TestUnansweredCancellationRollsBackAfterTheStatementEnds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
 		f := newFixture(t)
 		transaction := f.beginTransaction(t)
 		expectClass(t, "statement", runWithTimeout(transaction, sqlHang), query.ClassCanceled)
@@ -71,7 +71,7 @@ func TestUnansweredCancellationRollsBackAfterTheStatementEnds(t *testing.T) {
 }
 
 func TestCanceledBeginAndCommitLeaveNoTransactionOpen(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
 		f := newFixture(t)
 		transaction := f.beginTransaction(t)
 		f.database.blocksBegin = true

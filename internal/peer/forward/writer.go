@@ -11,6 +11,9 @@ import (
 // maxQueuedBytes is the amount of unwritten frames at which senders wait.
 const maxQueuedBytes = 1 << 20
 
+// runTask is replaced only by tests with a simulated clock, which the workers do not share.
+var runTask = scheduler.Run
+
 // frameWriter coalesces the frames of many goroutines into one write for each batch.
 type frameWriter struct {
 	conn net.Conn
@@ -81,7 +84,7 @@ func (w *frameWriter) dequeueLocked(replacement []byte) []byte {
 
 // run writes until the writer is closed. A failed write closes it. The task has the priority of the
 // senders, so those that are ready add their frames first.
-func (w *frameWriter) run() { scheduler.Run(scheduler.PriorityClient, w.writeBatches) }
+func (w *frameWriter) run() { runTask(scheduler.PriorityClient, w.writeBatches) }
 
 func (w *frameWriter) writeBatches() {
 	defer w.close()

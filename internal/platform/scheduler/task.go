@@ -49,10 +49,7 @@ type task struct {
 	stopWatching func() bool
 }
 
-var (
-	tasksByGoroutineID sync.Map
-	goroutineWaiters   = sync.Pool{New: func() any { return &task{wakeups: make(chan struct{}, 1)} }}
-)
+var tasksByGoroutineID sync.Map
 
 // Run calls function as a task and returns when it has. Neither the caller nor function may be locked to a thread.
 func Run(priority Priority, function func()) {
@@ -109,18 +106,7 @@ func (c releasingContext) Done() <-chan struct{} {
 // WrapContext returns a context with which every select statement and semaphore calls ReleaseWorker.
 func WrapContext(ctx context.Context) context.Context { return releasingContext{ctx} }
 
-func acquireWaiter() *task {
-	if t := getCurrentTask(); t != nil {
-		return t
-	}
-	return goroutineWaiters.Get().(*task)
-}
-
-func (t *task) releaseWaiter() {
-	if t.wakeups != nil {
-		goroutineWaiters.Put(t)
-	}
-}
+func newGoroutineWaiter() *task { return &task{wakeups: make(chan struct{}, 1)} }
 
 // wake ends the current or the next call of suspend.
 func (t *task) wake() {

@@ -8,8 +8,9 @@ import (
 
 // Signal wakes one waiter. Notifications that precede a wait count as one. The zero value is ready for use.
 type Signal struct {
-	isSet  atomic.Bool
-	waiter atomic.Pointer[task]
+	isSet           atomic.Bool
+	waiter          atomic.Pointer[task]
+	goroutineWaiter *task // Reused by every ordinary goroutine that waits.
 }
 
 // Notify ends the current or the next call of Wait.
@@ -27,13 +28,18 @@ func (s *Signal) Wait(ctx context.Context) (err error) {
 	if s.isSet.Swap(false) {
 		return nil
 	}
-	waiter := acquireWaiter()
+	waiter := getCurrentTask()
+	if waiter == nil {
+		if s.goroutineWaiter == nil {
+			s.goroutineWaiter = newGoroutineWaiter()
+		}
+		waiter = s.goroutineWaiter
+	}
 	s.waiter.Store(waiter)
 	for err == nil && !s.isSet.Swap(false) {
 		err = waiter.suspend(ctx)
 	}
 	s.waiter.Store(nil)
-	waiter.releaseWaiter()
 	return err
 }
 
@@ -74,7 +80,10 @@ func (e *Event) Wait(ctx context.Context) (err error) {
 	if e.isSet.Load() {
 		return nil
 	}
-	waiter := acquireWaiter()
+	waiter := getCurrentTask()
+	if waiter == nil {
+		waiter = newGoroutineWaiter()
+	}
 	e.mutex.Lock()
 	if e.waiters == nil {
 		e.waiters = e.storage[:0]
@@ -84,6 +93,5 @@ func (e *Event) Wait(ctx context.Context) (err error) {
 	for err == nil && !e.isSet.Load() {
 		err = waiter.suspend(ctx)
 	}
-	waiter.releaseWaiter()
 	return err
 }

@@ -20,7 +20,6 @@ import (
 )
 
 const (
-	// A node attaches a connection to an event loop after a few requests, if 32 or more are open.
 	sessionCount, warmUpRequestCount = 24, 40
 
 	seriesPrefix  = "WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series) "
@@ -37,8 +36,7 @@ type busySession struct {
 	postgres *pgconn.PgConn
 }
 
-func TestConnectionsOnEventLoops(t *testing.T) {
-	t.Setenv("QUORATE_SMALL_NODE_LOOPS", "1")
+func TestLongAndAbandonedRequestsBesideShortOnes(t *testing.T) {
 	t.Setenv("GOMAXPROCS", "4")
 	for _, isSecure := range []bool{false, true} {
 		t.Run(fmt.Sprint("TLS=", isSecure), func(t *testing.T) {
