@@ -24,7 +24,7 @@ The translator and the loader of relations are shared with `pgwire`. The price i
 
 ## Which tables
 
-0.3.0 left no trace of the protocol: `CREATE TABLE t (id INTEGER PRIMARY KEY, net NUMERIC(12,2))` is stored with the same bytes from both. So old tables need a guess, and `docs/typed-tables.md` lists its evidence and the override. A wrong "typed" changes `LIKE` and NULL order and refuses some statements; a wrong "untyped" keeps wrong sums. A table whose only special types are `TIMESTAMP` and `BOOLEAN` stays untyped, because SQLite schemas are full of those.
+0.3.0 left no trace of the protocol: `CREATE TABLE t (id INTEGER PRIMARY KEY, net NUMERIC(12,2))` is stored with the same bytes from both. So old tables need a guess, and `docs/typed-tables.md` lists its evidence and the override. A wrong "typed" converts new values and refuses some statements; a wrong "untyped" keeps wrong sums. A table whose only special types are `TIMESTAMP` and `BOOLEAN` stays untyped, because SQLite schemas are full of those.
 
 | Marker | Verdict |
 |---|---|
@@ -33,6 +33,16 @@ The translator and the loader of relations are shared with `pgwire`. The price i
 | **A comment before the first column** | Survives `DROP COLUMN` there; after the last column it would be deleted with it |
 
 A table from libSQL or HTTP gets a comment only if the guess could take it for typed, so most definitions, and all of Drizzle, Knex and GORM, are stored as they were sent.
+
+## How much of PostgreSQL
+
+Both extremes were on main for a while.
+
+| Semantics | Harm |
+|---|---|
+| All of PostgreSQL's | Once the translator gave `json_array` its PostgreSQL meaning, it would drop the NULLs from the rows that an ORM packs into it. `LIMIT -1` failed, and NULL for a generated key would too |
+| Only the types | `DELETE ... LIKE 'tmp-%'` deletes `TMP-4711` from `quorate sql`, and keeps it from psql |
+| **PostgreSQL's operators and scopes, SQLite's functions** | Chosen for a table with a marker. A table that is typed by a guess gets only the types, so a wrong guess cannot change a search or an order |
 
 ## Parameters
 

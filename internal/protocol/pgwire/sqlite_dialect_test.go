@@ -10,15 +10,16 @@ import (
 	"quorate/internal/query"
 )
 
-// Translating a query of libSQL or HTTP must not change what its names, joins and sort keys mean in SQLite.
+// On a typed table without a marker, translating a query of libSQL or HTTP must not
+// change what its names, joins and sort keys mean in SQLite.
 func TestGeneratedScopesKeepSQLiteMeaning(t *testing.T) {
 	node := newTestNode(t)
-	_, url := startServer(t, node, Options{})
-	client := connectClient(t, url)
+	f := protocolFixture{T: t, node: node, send: startOtherProtocols(t, node)["HTTP"]}
 	equalCount, refusedCount := 0, 0
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		g := scopeGenerator{&generator{Rand: rand.New(rand.NewPCG(seed, 0))}}
-		executeSQL(t, client, g.generateSchema())
+		f.executeUntranslated(strings.ReplaceAll(g.generateSchema(), " INTEGER);", " INTEGER DEFAULT (pg_bigint_add(0, 0)));"))
+		f.expectResult("error: division by zero", "SELECT count(*) / 0 FROM p")
 		for range scopedStatementsPerSeed / 5 {
 			var collector query.Collector
 			sql := g.generateRead()

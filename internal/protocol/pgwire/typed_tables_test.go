@@ -67,6 +67,19 @@ func TestTypedTableKeepsTheConventionsOfSQLiteClients(t *testing.T) {
 	})
 }
 
+func TestOnlyMarkedTableChangesLikeAndNullOrder(t *testing.T) {
+	runWithEachProtocol(t, func(f protocolFixture) {
+		executeSQL(f, f.postgres, "CREATE TABLE marked "+invoiceColumns)
+		f.executeUntranslated("CREATE TABLE inferred " + invoiceColumns)
+		for table, expected := range map[string]string{"marked": "[[0],[null]]", "inferred": "[[null],[1]]"} {
+			f.expectResult("[[1],[2]]", "INSERT INTO "+table+" (id, code) VALUES (NULL, 'TMP-1'), (?, NULL) RETURNING id", nil)
+			f.expectResult(expected, "SELECT code LIKE 'tmp-%' FROM "+table+" ORDER BY code")
+			f.expectResult(`[["[2,null]","integer"]]`, "SELECT json_array(id, code), typeof(random()) FROM "+table+" ORDER BY id LIMIT ? OFFSET 1", -1)
+			f.expectResult("[[1]]", "SELECT id FROM "+table+" WHERE code IN (SELECT value FROM json_each(?))", `["TMP-1"]`)
+		}
+	})
+}
+
 func TestViewsTriggersAndIndexesOfOtherProtocolsFollowTheTypes(t *testing.T) {
 	runWithEachProtocol(t, func(f protocolFixture) {
 		executeSQL(f, f.postgres, "CREATE TABLE invoices "+invoiceColumns)

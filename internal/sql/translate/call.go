@@ -36,6 +36,9 @@ var aggregateNames = indexByName(map[string]bool{
 		"json_group_array json_group_object jsonb_group_array jsonb_group_object": true,
 })
 
+// sqliteClientFunctionNames lists the elements of postgreSQLSignatures that SQLite documents with another result.
+var sqliteClientFunctionNames = indexByName(map[string]bool{"random format json jsonb json_array json_array_length json_object jsonb_object": true})
+
 func isAggregate(e *syntax.Expression) bool {
 	return e.Call.Over == nil && (aggregateNames[e.Name] || len(e.Operands) == 1 && (e.Name == "min" || e.Name == "max"))
 }
@@ -66,13 +69,13 @@ func (t *translator) lowerCall(e *syntax.Expression, s *scope) operand {
 		t.volatileCount++
 		s.volatileCount++
 	}
-	if lower, found := postgreSQLSignatures[e.Name]; found && t.isPostgreSQL {
+	if lower, found := postgreSQLSignatures[e.Name]; found && t.isPostgreSQL && (!t.isSQLiteClient || !sqliteClientFunctionNames[e.Name]) {
 		return lower(t, c)
 	}
 	if lower, found := signatures[e.Name]; found {
 		return lower(t, c)
 	}
-	if t.isPostgreSQL && !isDynamicFunction(c.name) {
+	if t.isPostgreSQL && !t.isSQLiteClient && !isDynamicFunction(c.name) {
 		panic(c.newError("The functions are SQLite's, and those in the documentation of types."))
 	}
 	c.name = syntax.QuoteWithBackticks(c.name)

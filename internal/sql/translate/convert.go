@@ -172,7 +172,8 @@ func (t *translator) assignValue(value operand, column *field) operand {
 	if column.isPadded {
 		result = removePadding(result)
 	}
-	if column.isNullableKey || column.isRowID && t.isPostgreSQL && !value.isNotNull { // SQLite would generate a rowid for NULL.
+	// SQLite would generate a rowid for NULL. Its clients expect that, but not in a foreign key.
+	if column.isNullableKey || column.isRowID && t.isPostgreSQL && !value.isNotNull && (!t.isSQLiteClient || column.definition.IsInForeignKey) {
 		return requireKey(result, column)
 	}
 	return result
@@ -196,7 +197,7 @@ func (t *translator) mustBePreserved(value operand, target types.Type) bool {
 	case source.Kind == types.Date:
 		return target.Kind.HasDate()
 	case source.Kind != target.Kind: // In SQLite's dialect, Any also hides the declared types of an untyped table.
-		return (source.Kind == types.Any && t.isPostgreSQL || source.Kind == types.Text) && target.Kind != types.Text
+		return (source.Kind == types.Any && t.isPostgreSQL && !t.isSQLiteClient || source.Kind == types.Text) && target.Kind != types.Text
 	case source.Kind == types.Numeric:
 		return source.IsLimited && source.Scale <= target.Scale
 	default:

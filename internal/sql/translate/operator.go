@@ -57,7 +57,7 @@ func (t *translator) lowerBinary(e *syntax.Expression, s *scope) operand {
 		count := callScalar("shift_count", types.Integer, t.convertToInteger(right))
 		return inheritWidth(formatInfix(types.Integer, t.convertToInteger(left), e.Name, count), left)
 	default:
-		if e.Name == "%" && left.Kind == types.Float && t.volatileCount > volatileCount && t.isPostgreSQL { // It was written for SQLite's random().
+		if e.Name == "%" && left.Kind == types.Float && t.volatileCount > volatileCount && t.isPostgreSQL && !t.isSQLiteClient { // It was written for SQLite's random().
 			panic(newOperatorError(left.Kind, e.Name, right.Kind).WithHint("random() is a fraction below 1. For an integer below n, write floor(random() * n)."))
 		}
 		t.audit.inspectOperation(e.Name, left, right)

@@ -47,7 +47,7 @@ func (t *translator) lowerSelect(tree *syntax.Select, outer *scope, table *commo
 	q.isVolatile = t.volatileCount > volatileCount
 	t.restrictToLeadingRows(q, outer)
 	for _, core := range q.cores {
-		if !t.isForeign {
+		if t.isPostgreSQL {
 			core.scope.checkGrouping()
 		}
 	}
@@ -107,7 +107,7 @@ func (t *translator) prepareResultKeys(q *loweredQuery) {
 	comparesRows := len(q.cores) > 1 && len(q.tree.OrderBy) > 0
 	for index, operator := range q.tree.Operators {
 		comparesRows = comparesRows || operator != "UNION ALL"
-		if index > 0 && operator == "INTERSECT" && q.tree.Operators[index-1] != operator && !t.isForeign {
+		if index > 0 && operator == "INTERSECT" && q.tree.Operators[index-1] != operator && t.isPostgreSQL {
 			panic(sqlstate.NewError(sqlstate.FeatureNotSupported, "INTERSECT after %s has another precedence in SQLite than in PostgreSQL",
 				q.tree.Operators[index-1]).WithHint("Put the part that is evaluated first in a subquery."))
 		}
@@ -172,7 +172,7 @@ func (t *translator) lowerRowCount(e *syntax.Expression, functionName string, ou
 		return ""
 	}
 	count := t.convertKind(t.lowerValue(e, &scope{outer: outer}), types.Integer)
-	if t.isForeign { // Its author meant SQLite's LIMIT -1.
+	if t.isForeign || t.isSQLiteClient { // Its author meant SQLite's LIMIT -1.
 		return count.sql
 	}
 	return callScalar(functionName, types.Integer, count).sql

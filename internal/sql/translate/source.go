@@ -134,7 +134,7 @@ func (t *translator) lowerSource(table *syntax.Source, s *scope) string {
 
 func (t *translator) lowerTableArguments(table *syntax.Source, result *source, s *scope) string {
 	arguments := t.lowerValues(table.Arguments, s)
-	if kind, found := memberFunctionKinds[strings.ToLower(table.Name.Unquote())]; found && t.isPostgreSQL && len(arguments) == 1 {
+	if kind, found := memberFunctionKinds[strings.ToLower(table.Name.Unquote())]; found && t.isPostgreSQL && !t.isSQLiteClient && len(arguments) == 1 {
 		arguments[0] = t.adaptMemberFunction(arguments[0], kind, result, s)
 	}
 	for index, argument := range arguments {

@@ -138,9 +138,9 @@ func MarkDefinition(sql string, isTyped bool, catalog Catalog) (string, error) {
 	return sql, nil
 }
 
-// AdaptToSQLiteDialect makes r what a statement through libSQL or HTTP sees, and returns r.IsTyped.
-// It must precede any other use of r.
-func (r *Relation) AdaptToSQLiteDialect() (isTyped bool) {
+// AdaptToSQLiteDialect makes r what a statement through libSQL or HTTP sees, and returns r.IsTyped
+// and whether a marker says so. It must precede any other use of r.
+func (r *Relation) AdaptToSQLiteDialect() (isTyped, hasMarker bool) {
 	isTyped = r.IsTyped()
 	marker, isConstraint := findMarker(r.text)
 	for index := range r.fields {
@@ -152,7 +152,7 @@ func (r *Relation) AdaptToSQLiteDialect() (isTyped bool) {
 			column.origins = nil // The table has always been typed, so a scan for other forms would find none.
 		}
 	}
-	return isTyped
+	return isTyped, marker != ""
 }
 
 // GetViewDefinition returns the CREATE VIEW statement of r, or "" if r is no view.

@@ -62,11 +62,23 @@ type Result struct {
 	ScannedColumns []ColumnName
 }
 
+// Semantics gives the meaning of the constructs that do not depend on types.
+type Semantics uint8
+
+// The semantics.
+const (
+	SemanticsSQLite Semantics = iota
+	// SemanticsMixed has PostgreSQL's names, joins, LIKE and order of NULL. It keeps what SQLite's ORMs
+	// generate: SQLite's functions, NULL for a generated key, and LIMIT -1.
+	SemanticsMixed
+	SemanticsPostgreSQL
+)
+
 // Translate lowers statement, which was parsed from text. parameters has an element for each
-// placeholder number. dialect gives the meaning of the constructs that do not depend on types, such
-// as LIKE and the order of NULL. The error is a *sqlstate.Error or comes from catalog.
-func Translate(dialect syntax.Dialect, text string, statement syntax.Statement, parameters []Parameter, catalog Catalog) (Result, error) {
-	t := translator{translation: &translation{catalog: catalog, parameters: slices.Clone(parameters)}, text: text, isPostgreSQL: dialect == syntax.PostgreSQL}
+// placeholder number. The error is a *sqlstate.Error or comes from catalog.
+func Translate(semantics Semantics, text string, statement syntax.Statement, parameters []Parameter, catalog Catalog) (Result, error) {
+	t := translator{translation: &translation{catalog: catalog, parameters: slices.Clone(parameters)}, text: text}
+	t.isPostgreSQL, t.isSQLiteClient = semantics != SemanticsSQLite, semantics != SemanticsPostgreSQL
 	t.coveredWork = unreservedWork + workPerTextByte*len(text)
 	defer t.expansion.Resize(0)
 	var result Result
@@ -121,6 +133,8 @@ type translator struct {
 	isDefinition bool
 	// isPostgreSQL is set if text has the meaning that PostgreSQL gives it. Otherwise only the types are PostgreSQL's.
 	isPostgreSQL bool
+	// isSQLiteClient makes the exceptions of SemanticsMixed.
+	isSQLiteClient bool
 	// isForeign is set for a stored definition, which only had to satisfy SQLite.
 	isForeign bool
 	// audit is set if the result is discarded, because only differences from SQLite are of interest.

@@ -34,7 +34,7 @@ func translateText(sql string, parameterCount int) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	return Translate(syntax.PostgreSQL, sql, tree, make([]Parameter, parameterCount), catalog)
+	return Translate(SemanticsPostgreSQL, sql, tree, make([]Parameter, parameterCount), catalog)
 }
 
 var inferenceTests = []struct{ sql, parameters, columns string }{

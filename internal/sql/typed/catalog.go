@@ -24,9 +24,19 @@ type Catalog struct {
 	byteCount int
 }
 
+// typing says why a table is typed. A statement has the highest typing of its tables.
+type typing uint8
+
+const (
+	typingNone typing = iota
+	// typingInferred may be a wrong guess, so it changes only what depends on the column types.
+	typingInferred
+	typingMarked
+)
+
 type catalogEntry struct {
 	relation *translate.Relation
-	isTyped  bool
+	typing   typing
 	// failure is set for a relation whose columns SQLite cannot report, such as a table function that needs arguments.
 	failure error
 }
@@ -42,7 +52,14 @@ func (c *Catalog) getEntry(name string) (catalogEntry, error) {
 	if failure, found := errors.AsType[*query.Error](err); err != nil && (!found || failure.SQLiteCode != codeError) {
 		return catalogEntry{}, err
 	}
-	entry := catalogEntry{loaded.Relation, loaded.Relation != nil && loaded.AdaptToSQLiteDialect(), err}
+	entry := catalogEntry{relation: loaded.Relation, failure: err}
+	if entry.relation != nil {
+		if isTyped, hasMarker := entry.relation.AdaptToSQLiteDialect(); isTyped && hasMarker {
+			entry.typing = typingMarked
+		} else if isTyped {
+			entry.typing = typingInferred
+		}
+	}
 	if c.entries == nil || c.byteCount > maxCatalogBytes {
 		c.entries, c.byteCount = map[string]catalogEntry{}, 0
 	}
@@ -60,41 +77,41 @@ func (c *Catalog) GetRelation(name string) (*translate.Relation, error) {
 // IsTyped reports whether name is that of a typed table.
 func (c *Catalog) IsTyped(name string) (bool, error) {
 	entry, err := c.getEntry(name)
-	return entry.isTyped, err
+	return entry.typing != typingNone, err
 }
 
-func (c *Catalog) countTypedTables(names []string) (typedCount int, _ error) {
+func (c *Catalog) getTypingRange(names []string) (lowest, highest typing, _ error) {
+	lowest = typingMarked
 	for _, name := range names {
-		isTyped, err := c.IsTyped(name)
+		entry, err := c.getEntry(name)
 		if err != nil {
-			return 0, err
+			return 0, 0, err
 		}
-		if isTyped {
-			typedCount++
-		}
+		lowest, highest = min(lowest, entry.typing), max(highest, entry.typing)
 	}
-	return typedCount, nil
+	return lowest, highest, nil
 }
 
-// namesTypedTable reports whether tree, which was parsed from s, names a typed table or a view of one.
-func (c *Catalog) namesTypedTable(s *Statement, tree syntax.Statement) (bool, error) {
+// findTyping sets s.typing from the tables that tree, which was parsed from s, names directly or through views.
+func (c *Catalog) findTyping(s *Statement, tree syntax.Statement) error {
 	names, _ := s.dialect.ListSources(s.text) // It has been parsed before, like the views below.
-	names = appendTargets(names, tree)
+	names, s.typing = appendTargets(names, tree), typingNone
 	for isVisited := map[string]bool{}; len(names) > 0; names = names[1:] {
 		if isVisited[names[0]] {
 			continue
 		}
 		isVisited[names[0]] = true
 		entry, err := c.getEntry(names[0])
-		if err != nil || entry.isTyped {
-			return entry.isTyped, err
+		if err != nil {
+			return err
 		}
+		s.typing = max(s.typing, entry.typing)
 		if entry.relation != nil && entry.relation.GetViewDefinition() != "" {
 			sources, _ := syntax.ListSources(entry.relation.GetViewDefinition())
 			names = append(names, sources...)
 		}
 	}
-	return false, nil
+	return nil
 }
 
 // appendTargets appends the relations that tree changes or extends.

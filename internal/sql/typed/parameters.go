@@ -46,7 +46,7 @@ func getLiteralKind(value query.Value) types.Kind {
 
 // CreatePlan returns the plan of s for a result of AppendSignature.
 func (c *Catalog) CreatePlan(s *Statement, signature []byte) (*Plan, error) {
-	search := planSearch{catalog: c, text: s.text, signature: signature, best: s.inferred, parameters: make([]translate.Parameter, len(signature))}
+	search := planSearch{catalog: c, statement: s, signature: signature, best: s.inferred, parameters: make([]translate.Parameter, len(signature))}
 	var indexes []int
 	for index, kind := range signature {
 		if types.Kind(kind) != types.Any {
@@ -63,7 +63,7 @@ func (c *Catalog) CreatePlan(s *Statement, signature []byte) (*Plan, error) {
 // planSearch finds the plan in which as many parameters as possible have the kinds in signature.
 type planSearch struct {
 	catalog         *Catalog
-	text            string
+	statement       *Statement
 	signature       []byte
 	parameters      []translate.Parameter
 	best            *Plan
@@ -75,12 +75,12 @@ func (p *planSearch) declareParameters(tree syntax.Statement, indexes []int) err
 	for _, index := range indexes {
 		p.parameters[index].Kind = types.Kind(p.signature[index])
 	}
-	plan, err := p.catalog.translateTree(p.text, tree, p.parameters)
+	plan, err := p.catalog.translateTree(p.statement, tree, p.parameters)
 	if err == nil {
 		p.best = plan
 		return nil
 	}
-	p.translatedBytes += len(p.text)
+	p.translatedBytes += len(p.statement.text)
 	if p.best == nil || !isRefusal(err) || p.translatedBytes > maxSearchBytes {
 		return err
 	}

@@ -22,6 +22,7 @@ type Statement struct {
 	// text has those numbers in place of the placeholders.
 	text    string
 	dialect syntax.Dialect
+	typing  typing
 	// joinsByName is set by USING and NATURAL, after which a star can have another order than in SQLite.
 	joinsByName bool
 	// inferred is the plan in which every parameter takes its type from its use. It is nil if there is none.
@@ -34,8 +35,8 @@ type Plan struct{ translate.Result }
 // Prepare returns nil if sql, one statement, needs no change. usedTables holds the relations that SQLite
 // reported when it compiled sql, including those of views, triggers and foreign keys.
 func (c *Catalog) Prepare(sql string, usedTables []string, changesSchema bool) (*Statement, error) {
-	typedCount, err := c.countTypedTables(usedTables)
-	if err != nil || typedCount == 0 && !changesSchema || changesSchema && translate.IsTranslated(sql) {
+	lowest, highest, err := c.getTypingRange(usedTables)
+	if err != nil || highest == typingNone && !changesSchema || changesSchema && translate.IsTranslated(sql) {
 		return nil, err
 	}
 	s, isParsed, needsChange := newStatement(sql, syntax.SQLite, true), false, true
@@ -46,13 +47,12 @@ func (c *Catalog) Prepare(sql string, usedTables []string, changesSchema bool) (
 			needsChange = false
 			return nil
 		}
-		isTyped := !changesSchema && typedCount == len(usedTables)
-		if !isTyped {
-			if isTyped, err = c.namesTypedTable(s, tree); err != nil {
+		if s.typing = highest; changesSchema || lowest != highest {
+			if err := c.findTyping(s, tree); err != nil {
 				return err
 			}
 		}
-		if isTyped {
+		if s.typing != typingNone {
 			return c.inferParameters(s, tree)
 		}
 		s = newStatement(sql, syntax.SQLite, false)
@@ -65,7 +65,7 @@ func (c *Catalog) Prepare(sql string, usedTables []string, changesSchema bool) (
 		needsChange = s.inferred.SQL != s.text || s.inferred.Precondition != ""
 		return err
 	})
-	if !isParsed && typedCount == 0 && query.GetClass(err) == query.ClassSQL { // It exceeds only the limits of package syntax.
+	if !isParsed && highest == typingNone && query.GetClass(err) == query.ClassSQL { // It exceeds only the limits of package syntax.
 		return nil, nil
 	}
 	if err != nil || !needsChange {
@@ -78,14 +78,14 @@ func (c *Catalog) Prepare(sql string, usedTables []string, changesSchema bool) (
 // PostgreSQL's casts, literals and functions, as the hints of package translate advise. The result is nil otherwise.
 func (c *Catalog) PrepareUncompiled(sql string) *Statement {
 	for _, dialect := range [...]syntax.Dialect{syntax.PostgreSQL, syntax.SQLite} {
-		s, isTyped := newStatement(sql, dialect, true), false
-		err := s.withTree(func(tree syntax.Statement) (err error) {
-			if isTyped, err = c.namesTypedTable(s, tree); !isTyped {
+		s := newStatement(sql, dialect, true)
+		err := s.withTree(func(tree syntax.Statement) error {
+			if err := c.findTyping(s, tree); err != nil || s.typing == typingNone {
 				return err
 			}
 			return c.inferParameters(s, tree)
 		})
-		if isTyped && err == nil && s.inferred != nil {
+		if err == nil && s.inferred != nil {
 			return s
 		}
 	}
@@ -94,7 +94,7 @@ func (c *Catalog) PrepareUncompiled(sql string) *Statement {
 
 // inferParameters sets s.inferred. It ignores a refusal that the kinds of the parameter values may avoid.
 func (c *Catalog) inferParameters(s *Statement, tree syntax.Statement) (err error) {
-	s.inferred, err = c.translateTree(s.text, tree, make([]translate.Parameter, len(s.ParameterNames)))
+	s.inferred, err = c.translateTree(s, tree, make([]translate.Parameter, len(s.ParameterNames)))
 	if isRefusal(err) && len(s.ParameterNames) > 0 {
 		return nil
 	}
@@ -169,8 +169,12 @@ func (s *Statement) withTree(use func(syntax.Statement) error) error {
 	return convertRefusal(err)
 }
 
-func (c *Catalog) translateTree(text string, tree syntax.Statement, parameters []translate.Parameter) (*Plan, error) {
-	result, err := translate.Translate(syntax.SQLite, text, tree, parameters, c)
+func (c *Catalog) translateTree(s *Statement, tree syntax.Statement, parameters []translate.Parameter) (*Plan, error) {
+	semantics := translate.SemanticsSQLite
+	if s.typing == typingMarked {
+		semantics = translate.SemanticsMixed
+	}
+	result, err := translate.Translate(semantics, s.text, tree, parameters, c)
 	if _, createsTable := tree.(*syntax.CreateTable); createsTable && err == nil {
 		result.SQL, err = translate.MarkDefinition(result.SQL, false, c)
 	}
