@@ -89,6 +89,7 @@ func (f *serveFlags) register(flags *pflag.FlagSet) {
 	flags.DurationVar(&config.Tuning.Writer.IdempotencyRetention, "idempotency-retention", writer.DefaultIdempotencyRetention,
 		"how long an idempotency key is retained at 8,000 keyed writes per second")
 	flags.DurationVar(&config.ElectionTimeout, "election-timeout", 500*time.Millisecond, "longest silence after which a leader is replaced")
+	flags.DurationVar(&f.config.DrainTimeout, "drain-timeout", server.DefaultDrainTimeout, "longest time for which the node serves its clients after SIGTERM")
 	flags.Uint32Var(&f.diskReserveMiB, "disk-reserve-mib", 0,
 		"free space below which the database may not grow (default: a tenth of the volume, from 256 to 2048)")
 	flags.IntVar(&f.config.MaxConnections, "max-connections", 16384, "client connections for each protocol")
@@ -157,6 +158,9 @@ func (f *serveFlags) resolveTuning() error {
 			return fmt.Errorf("%s is %d, expected 1 to %d", size.flagName, size.mebibytes, maxMiB)
 		}
 		*size.bytes = size.mebibytes << 20
+	}
+	if f.config.DrainTimeout < 0 || f.config.DrainTimeout > 24*time.Hour {
+		return fmt.Errorf("--drain-timeout is %s, expected 0 to 24h", f.config.DrainTimeout)
 	}
 	if f.config.MaxConnections < 1 {
 		return fmt.Errorf("--max-connections is %d, expected at least 1", f.config.MaxConnections)

@@ -39,9 +39,9 @@ func (n *Node) buildTransportOptions() transport.Options {
 	}
 }
 
-// verifyPeerAccount keeps the peer port from bypassing the passwords of a cluster without peer TLS.
+// verifyPeerAccount keeps other accounts of the host from the peer port of a cluster without peer TLS.
 func (n *Node) verifyPeerAccount(connection net.Conn) error {
-	if n.config.PeerTLS != nil || n.config.IsInsecure || !n.RequiresAuthentication() {
+	if n.config.PeerTLS != nil || n.config.IsInsecure {
 		return nil
 	}
 	return security.VerifyLocalPeer(connection)

@@ -10,6 +10,7 @@ import (
 	"quorate/internal/node"
 	"quorate/internal/node/access"
 	"quorate/internal/node/activity"
+	"quorate/internal/protocol/drain"
 	"quorate/internal/protocol/httpapi"
 	"quorate/internal/protocol/pgwire"
 	"quorate/internal/security/audit"
@@ -18,6 +19,7 @@ import (
 
 type adapter interface {
 	Serve(listener net.Listener) error
+	Drain(ctx context.Context, plan drain.Plan) error
 	Shutdown(ctx context.Context) error
 }
 

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"log/slog"
 	"net"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,12 +17,8 @@ import (
 	"quorate/internal/platform/timeutil"
 )
 
-const (
-	// drainTimeout bounds the leadership transfer, and then the wait for requests in flight.
-	drainTimeout = 3 * time.Second
-	// reopenDelay keeps a disk that fails again and again from causing a busy loop.
-	reopenDelay = time.Second
-)
+// reopenDelay keeps a disk that fails again and again from causing a busy loop.
+const reopenDelay = time.Second
 
 // Config configures Run.
 type Config struct {
@@ -34,12 +29,14 @@ type Config struct {
 	IsLoopbackOnly     bool
 	MaxConnections     int
 	SlowQueryThreshold time.Duration
+	// DrainTimeout bounds the time for which a stopping node serves its clients.
+	DrainTimeout time.Duration
 	// LogsLiterals keeps the literals of SQL in the slow query log and the audit log.
 	LogsLiterals bool
 	AuditHandler slog.Handler
 }
 
-// Run serves until ctx ends or the node fails. A leader hands over before it stops.
+// Run serves until ctx ends or the node fails. When ctx ends, the node drains its clients first.
 func Run(ctx context.Context, config Config) error {
 	for {
 		err := runIncarnation(ctx, config)
@@ -61,7 +58,7 @@ func runIncarnation(ctx context.Context, config Config) error {
 	if len(config.Node.Join) > 0 {
 		addresses = append(addresses, config.Listen.Peer)
 	}
-	var listeners [3]net.Listener // A standalone node has no peer listener.
+	listeners := make([]*failFastListener, len(addresses))
 	for index, address := range addresses {
 		listener, err := openListener(address)
 		if err != nil {
@@ -70,7 +67,11 @@ func runIncarnation(ctx context.Context, config Config) error {
 		defer listener.Close()
 		listeners[index] = listener
 	}
-	member, err := node.Open(config.Node, listeners[2])
+	var peerListener net.Listener
+	if len(config.Node.Join) > 0 {
+		peerListener = listeners[2]
+	}
+	member, err := node.Open(config.Node, peerListener)
 	if err != nil {
 		return err
 	}
@@ -90,38 +91,21 @@ func runIncarnation(ctx context.Context, config Config) error {
 	group.Go(func() error { return member.Run(nodeContext) })
 	for index, adapter := range adapters {
 		listener := restrictAccounts(listeners[index], member, config.Node, []refusalWriter{writeHTTPRefusal, writePostgresRefusal}[index])
-		group.Go(func() error { return adapter.Serve(listener) })
+		group.Go(func() error {
+			if err := adapter.Serve(listener); !errors.Is(err, net.ErrClosed) {
+				return err
+			}
+			return nil
+		})
 	}
 	select {
 	case <-ctx.Done():
-		resignLeadership(nodeContext, member, config)
+		drainClients(nodeContext, member, adapters, listeners, config)
 	case <-nodeContext.Done():
 	}
-	drainAdapters(adapters, config)
+	shutDownAdapters(adapters, config)
 	member.FlushArchive(nodeContext)
 	member.Depart(nodeContext)
 	stopNode()
 	return errors.Join(group.Wait(), member.Close())
-}
-
-func resignLeadership(ctx context.Context, member *node.Node, config Config) {
-	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
-	defer cancel()
-	if err := member.Resign(ctx); err != nil {
-		config.Node.Logger.Warn("stopping without a leadership transfer", "error", err)
-	}
-}
-
-func drainAdapters(adapters []adapter, config Config) {
-	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
-	defer cancel()
-	var group sync.WaitGroup
-	for _, adapter := range adapters {
-		group.Go(func() {
-			if err := adapter.Shutdown(ctx); err != nil {
-				config.Node.Logger.Warn("stopping with requests in flight", "error", err)
-			}
-		})
-	}
-	group.Wait()
 }

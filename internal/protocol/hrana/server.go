@@ -35,6 +35,7 @@ type Server struct {
 	auditLog        *audit.Log
 	streams         *registry
 	storedSQLBudget *semaphore.Weighted // Bytes of maxNodeStoredSQLBytes.
+	drain           drainState
 }
 
 // NewServer returns a Server, which also answers the calls that other members send through relay.
@@ -61,8 +62,14 @@ func (s *Server) Serve(ctx context.Context, call *Call, buffer []byte, sendChunk
 	if err := e.decoder.decodeBody(call.Body, call.IsCursor); err != nil {
 		return nil, err
 	}
-	if owner := findBatonOwner(e.decoder.baton); owner != "" && owner != s.streams.incarnation {
+	switch owner := findBatonOwner(e.decoder.baton); {
+	case owner == s.streams.incarnation:
+		s.drain.residentCallCount.Add(1)
+		defer s.drain.residentCallCount.Add(-1)
+	case owner != "":
 		return s.relayCall(ctx, owner, call)
+	case s.drain.refusesNewStreams.Load():
+		return nil, errStopping
 	}
 	e.server, e.ctx, e.call = s, ctx, call
 	if err := e.openStream(e.decoder.baton); err != nil {

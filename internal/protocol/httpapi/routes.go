@@ -107,6 +107,7 @@ func (s *Server) handleRequest(request *fasthttp.RequestCtx) {
 }
 
 func (s *Server) dispatchRequest(request *fasthttp.RequestCtx, connection *connection) error {
+	s.updateDrainState(request, connection)
 	if connection.isSurplus {
 		request.SetConnectionClose()
 		if !isAdministrationPath(string(request.Path())) {

@@ -18,6 +18,7 @@ import (
 	"quorate/internal/platform/descriptor"
 	"quorate/internal/platform/memory"
 	"quorate/internal/platform/scheduler"
+	"quorate/internal/protocol/drain"
 	"quorate/internal/protocol/hrana"
 	"quorate/internal/security"
 	"quorate/internal/security/audit"
@@ -61,6 +62,7 @@ type Server struct {
 	leaderHint atomic.Pointer[cachedURL]
 	clusterID  atomic.Pointer[string] // nil until a request has named the ID.
 
+	drain         drain.State
 	acceptContext context.Context // Canceled by Shutdown.
 	stopAccepting context.CancelFunc
 }

@@ -99,6 +99,9 @@ func (s *Server) checkReadiness(ctx context.Context, request *fasthttp.RequestCt
 	if parameters.noLeader {
 		return checkLiveness(ctx, request, parameters)
 	}
+	if s.drain.IsDraining() {
+		return nil, newFailure(kindUnavailable, "the node is not ready: it is shutting down")
+	}
 	if status := s.node.GetStatus(); !status.Ready && !status.IsReadyStandby() {
 		// The endpoint needs no credentials, so it omits Status.Reason, which names members.
 		return nil, newFailure(kindUnavailable, "the node is not ready: its state is %s, and /status gives the reason", status.State)

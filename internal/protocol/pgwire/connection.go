@@ -43,6 +43,7 @@ type connection struct {
 	checkedTransitionCount atomic.Uint64
 	ctx                    context.Context
 	cancel                 atomic.Pointer[context.CancelFunc]
+	drain                  connectionDrain
 
 	reader          wire.Reader
 	hasReadDeadline bool
@@ -179,7 +180,7 @@ func (c *connection) readMessage() (messageType byte, body []byte, err error) {
 	// overwrite that deadline unnoticed.
 	c.updateReadDeadline()
 	isIdle := !c.isBusy()
-	if err = os.ErrDeadlineExceeded; !isIdle || !c.server.isClosing.Load() {
+	if err = os.ErrDeadlineExceeded; !isIdle || c.mayBeginRequest() {
 		messageType, body, err = c.reader.ReadMessage(query.MaxRequestBytes)
 	}
 	if err != nil && !errors.Is(err, wire.ErrMemoryExhausted) {
@@ -195,8 +196,8 @@ func (c *connection) convertReadError(err error) error {
 	switch {
 	case !errors.Is(err, os.ErrDeadlineExceeded):
 		return err
-	case c.server.isClosing.Load():
-		return sqlstate.NewFatal(sqlstate.AdminShutdown, "terminating connection because the node is shutting down")
+	case c.server.isClosing.Load() || c.server.drain.IsDraining():
+		return newShutdownError()
 	case c.transaction.isAbsent():
 		return sqlstate.NewFatal(sqlstate.IdleSessionTimeout, "terminating connection after %v idle", c.getIdleTimeout())
 	default:
@@ -255,6 +256,7 @@ func (c *connection) endRequest() {
 	c.reader.ReleaseMemory()
 	c.isSkipping = false
 	c.settings.ReportChanges(c.output.appendParameterStatus)
+	c.updateDrainState()
 	c.output.buffer = wire.AppendReadyForQuery(c.output.buffer, c.transaction.status.getIndicator())
 	c.flushOutput()
 	c.output.releaseBuffer()

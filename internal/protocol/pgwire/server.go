@@ -20,6 +20,7 @@ import (
 
 	"quorate/internal/platform/descriptor"
 	"quorate/internal/platform/scheduler"
+	"quorate/internal/protocol/drain"
 	"quorate/internal/protocol/pgwire/plan"
 	"quorate/internal/security/audit"
 	"quorate/internal/service"
@@ -49,6 +50,7 @@ type Server struct {
 
 	formIndexes formIndexBuilder
 
+	drain        drain.State
 	sessionCount atomic.Int64
 	goroutines   sync.WaitGroup
 

@@ -31,6 +31,9 @@ func (c *connection) executeSessionCommand(run *execution) (err error) {
 	case command.KindSavepoint, command.KindRelease, command.KindRollbackTo:
 		return c.executeSavepointCommand(run)
 	case command.KindEmpty:
+		if err := c.checkValidationQuery(); err != nil {
+			return err
+		}
 		c.output.appendEncoded(wire.EmptyQueryResponse)
 		return nil
 	case command.KindBegin:

@@ -1,0 +1,49 @@
+package httpapi
+
+import (
+	"context"
+
+	"github.com/valyala/fasthttp"
+
+	"quorate/internal/platform/codec"
+	"quorate/internal/protocol/drain"
+)
+
+// Drain ends each connection with its next response, and waits for the requests in flight and for libSQL's open
+// transactions. Shutdown must follow.
+func (s *Server) Drain(ctx context.Context, plan drain.Plan) error {
+	hasStreams := func() bool { return s.hrana != nil && s.hrana.HasResidentStreams() }
+	return s.drain.WaitUntil(ctx, plan, func() bool {
+		if s.hrana != nil && s.drain.IsEvicting() {
+			s.hrana.RefuseNewStreams()
+		}
+		if hasStreams() { // Their next requests need new connections.
+			return false
+		}
+		plan.CloseListener()
+		return !s.connections.hasActiveClient() && !hasStreams()
+	})
+}
+
+// updateDrainState precedes each request.
+func (s *Server) updateDrainState(request *fasthttp.RequestCtx, c *connection) {
+	if isMonitor := request.IsGet() && isAdministrationPath(codec.AliasString(request.Path())); isMonitor != c.isMonitor.Load() {
+		c.isMonitor.Store(isMonitor)
+	}
+	if s.drain.IsDraining() {
+		request.Request.SetConnectionClose()
+	}
+}
+
+// hasActiveClient reports whether a connection runs a request, or may be about to receive one that is not a monitor's.
+func (s *connectionSet) hasActiveClient() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for c := range s.connections {
+		isStalled := c.stalledTime >= drain.IdleTimeout && c.sweptActivity == c.activity.Load()
+		if !c.isIdle.Load() || !c.isMonitor.Load() && !isStalled {
+			return true
+		}
+	}
+	return false
+}

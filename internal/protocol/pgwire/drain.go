@@ -1,0 +1,72 @@
+package pgwire
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"quorate/internal/protocol/drain"
+	"quorate/internal/sql/sqlstate"
+)
+
+// drainingParameter is reported as "on" to ask a client to close its connection. The protocol has no message for that.
+const drainingParameter = "quorate.draining"
+
+// connectionDrain is the part of a connection that a drain uses.
+type connectionDrain struct {
+	// isBetweenTransactions is valid while the connection is not busy. It is false during the startup.
+	isBetweenTransactions atomic.Bool
+	isReported            bool
+
+	// Only Drain uses these: transitionCount has had the value observedCount since observedTime.
+	observedCount uint64
+	observedTime  time.Time
+}
+
+// Drain serves the open connections until their clients have closed them, they are idle, or they are between
+// transactions after plan.EvictionTime. Shutdown must follow.
+func (s *Server) Drain(ctx context.Context, plan drain.Plan) error {
+	return s.drain.WaitUntil(ctx, plan, func() bool {
+		plan.CloseListener()
+		connections := s.listConnections()
+		for _, c := range connections {
+			if count := c.transitionCount.Load(); count != c.drain.observedCount || c.drain.observedTime.IsZero() {
+				c.drain.observedCount, c.drain.observedTime = count, time.Now()
+			}
+			isUnused := !c.isBusy() && c.drain.isBetweenTransactions.Load()
+			isStarting := c.drain.observedCount == 0
+			if isUnused && time.Since(c.drain.observedTime) >= drain.IdleTimeout || (isUnused || isStarting) && s.drain.IsEvicting() {
+				_ = c.rawSocket.SetReadDeadline(time.Now())
+			}
+		}
+		return len(connections) == 0
+	})
+}
+
+func newShutdownError() error {
+	return sqlstate.NewFatal(sqlstate.AdminShutdown, "terminating connection because the node is shutting down")
+}
+
+// updateDrainState precedes each ReadyForQuery.
+func (c *connection) updateDrainState() {
+	if isAbsent := c.transaction.isAbsent(); isAbsent != c.drain.isBetweenTransactions.Load() {
+		c.drain.isBetweenTransactions.Store(isAbsent)
+	}
+	if c.server.drain.IsDraining() && !c.drain.isReported {
+		c.drain.isReported = true
+		c.output.appendParameterStatus(drainingParameter, "on")
+	}
+}
+
+// mayBeginRequest reports whether the connection may read another request.
+func (c *connection) mayBeginRequest() bool {
+	return !c.server.isClosing.Load() && (!c.server.drain.IsEvicting() || !c.transaction.isAbsent())
+}
+
+// checkValidationQuery fails the empty query with which a pool validates a connection, so that it takes another.
+func (c *connection) checkValidationQuery() error {
+	if c.server.drain.IsDraining() && c.transaction.isAbsent() && c.queue.isEmpty() {
+		return newShutdownError()
+	}
+	return nil
+}
