@@ -18,8 +18,8 @@ The other settings either act, accept only the value in effect, ask for somethin
 (isolation, `synchronous_commit`), or cannot change a result (`jit`, `escape_string_warning`, the field order of `DateStyle`).
 
 A wrong guess: the audit of triggers was expected to see a stored conversion of a `timestamptz`. Stored SQL wraps the
-column in `pg_to_timestamptz`, whose result had no type there. One gap remains: a stored view or trigger that treats a
-`timestamptz` as a `timestamp` may contain no call at all, because both have one representation. It keeps computing in UTC.
+column in `pg_to_timestamptz`, whose result had no type there. A stored view or trigger that treats a
+`timestamptz` as a `timestamp` may contain no call at all, so it [now gets a marker](wrong-answers-review.md).
 
 ## Fixed caveats
 

@@ -103,10 +103,12 @@ func (t *translator) checkStoredDefinitions(relation *Relation, events eventSet)
 func (t *translator) auditView(view *Relation) []field {
 	fields := slices.Clone(view.fields)
 	auditor := translator{translation: t.translation, text: view.text, isDefinition: true, isForeign: true, audit: &audit{}}
+	auditor.recordZonedDefinition(view.view.Name)
 	auditor.runAuditStep(func() {
 		results := auditor.lowerSelect(view.view.Select, nil, nil).fields
 		for index := range min(len(results), len(fields)) {
 			fields[index].origins, fields[index].isNotNull = results[index].origins, results[index].isNotNull
+			fields[index].ignoresCase = results[index].ignoresCase
 		}
 	})
 	t.addWork(len(fields))
@@ -121,6 +123,7 @@ func (t *translator) auditRelation(search *audit, relation *Relation, events eve
 	for _, stored := range relation.triggers {
 		if events&eventsByName[strings.ToUpper(stored.Event.Text)] != 0 {
 			search.object, auditor.text = fmt.Sprintf("trigger %.64q", stored.Name.Unquote()), stored.text
+			auditor.recordZonedDefinition(stored.Name)
 			auditor.runAuditStep(func() { auditor.lowerTrigger(&textEditor{text: stored.text}, stored.CreateTrigger, relation) })
 		}
 	}
@@ -129,6 +132,7 @@ func (t *translator) auditRelation(search *audit, relation *Relation, events eve
 		return
 	}
 	auditor.text = relation.text
+	auditor.recordZonedDefinition(relation.table.Name)
 	s := &scope{sources: []*source{relation.newSource(relation.table.Name)}}
 	auditExpressions := func(description string, generated *field, expressions ...*syntax.Expression) {
 		for _, e := range expressions {

@@ -19,7 +19,7 @@ import (
 func (a *audit) recordFinding(format string, arguments ...any) {
 	if a.finding == nil {
 		a.finding = sqlstate.NewError(sqlstate.FeatureNotSupported, "%s %s, which gives wrong results", a.object, fmt.Sprintf(format, arguments...)).
-			WithHint("Drop it and create it again over the PostgreSQL protocol, or send this write over HTTP.")
+			WithHint("Drop it and create it again over the PostgreSQL protocol.")
 	}
 }
 

@@ -165,6 +165,7 @@ func (t *translator) collateText(value operand, collation syntax.Token) operand 
 	if !isNative(value.Kind) {
 		panic(sqlstate.NewError(sqlstate.DatatypeMismatch, "collations are not supported by type %s", value.Kind).WithHint("Remove the COLLATE clause."))
 	}
+	value.ignoresCase = isNocaseCollation(collation)
 	return applyCollation(value, quoteToken(collation))
 }
 
@@ -188,7 +189,9 @@ func (t *translator) convertToCondition(value operand) operand {
 func (t *translator) lowerMatch(e *syntax.Expression, s *scope) operand {
 	values := t.lowerValues(e.Operands, s)
 	for index := range values {
+		ignoresCase := values[index].ignoresCase
 		values[index] = t.convertToString(values[index])
+		values[index].ignoresCase = ignoresCase
 	}
 	if e.Name == "LIKE" && t.isPostgreSQL || e.Name == "ILIKE" {
 		return lowerLike(e, values)

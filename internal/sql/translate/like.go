@@ -17,12 +17,17 @@ func lowerLike(e *syntax.Expression, values []operand) operand {
 	if len(values) > 2 {
 		escape = values[2]
 	}
+	if e.Name == "LIKE" && (values[0].ignoresCase || values[1].ignoresCase) { // SQLite's operator follows that collation and its indexes.
+		return newOperation(types.Boolean, values[0].enclose()+getNegation(e)+" LIKE "+values[1].enclose()+" ESCAPE "+escape.enclose())
+	}
 	text, pattern := restorePadding(values[0]), convertPattern(values[1], escape)
 	if e.Name == "ILIKE" {
 		text, pattern = callScalar("lower", types.Text, text), callScalar("lower", types.Text, pattern)
 	}
 	return newOperation(types.Boolean, text.enclose()+getNegation(e)+" GLOB "+pattern.enclose())
 }
+
+func isNocaseCollation(name syntax.Token) bool { return strings.EqualFold(name.Unquote(), "NOCASE") }
 
 // newPlaceholder returns a constant that no valid UTF-8 contains. number is at most 7.
 func newPlaceholder(number byte) operand {

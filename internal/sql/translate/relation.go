@@ -134,8 +134,11 @@ func (r *Relation) newSource(name syntax.Token) *source {
 func newTableField(tree *syntax.ColumnDefinition, text string) field {
 	typeName := tree.Type.GetText(text)
 	return field{
-		valueType: valueType{Type: types.ParseDeclared(typeName), form: formStored, isPadded: tree.Collation.Is(paddedCollation) && isPaddedTypeName(typeName)},
-		name:      tree.Name.Unquote(), sqlName: quoteToken(tree.Name), definition: tree,
+		valueType: valueType{
+			Type: types.ParseDeclared(typeName), form: formStored, ignoresCase: isNocaseCollation(tree.Collation),
+			isPadded: tree.Collation.Is(paddedCollation) && isPaddedTypeName(typeName),
+		},
+		name: tree.Name.Unquote(), sqlName: quoteToken(tree.Name), definition: tree,
 	}
 }
 

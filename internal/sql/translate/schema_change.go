@@ -82,7 +82,9 @@ func (t *translator) lowerSchemaChange(statement syntax.Statement) string {
 func (t *translator) replaceConditions(editor *textEditor, s *scope, conditions ...*syntax.Expression) {
 	for _, condition := range conditions {
 		if condition != nil {
-			editor.replaceSpan(condition.Span, t.lowerCondition(condition, s).sql)
+			var sql string
+			marker := t.getTimeZoneMarker(func() { sql = t.lowerCondition(condition, s).sql })
+			editor.replaceSpan(condition.Span, marker+sql)
 		}
 	}
 }
@@ -203,7 +205,8 @@ func (t *translator) lowerIndexKey(e *syntax.Expression, s *scope) operand {
 
 // lowerViewQuery records the column types in a comment, because the lowered query does not show them.
 func (t *translator) lowerViewQuery(tree *syntax.Select) string {
-	lowered := t.lowerSelect(tree, nil, nil)
+	var lowered *loweredQuery
+	marker := t.getTimeZoneMarker(func() { lowered = t.lowerSelect(tree, nil, nil) })
 	for _, core := range lowered.cores {
 		for _, results := range core.rows {
 			for index, result := range results {
@@ -214,7 +217,7 @@ func (t *translator) lowerViewQuery(tree *syntax.Select) string {
 			}
 		}
 	}
-	return formatViewTypes(lowered.fields) + " " + lowered.formatSubquery()
+	return formatViewTypes(lowered.fields) + " " + marker + lowered.formatSubquery()
 }
 
 func (t *translator) lowerTrigger(editor *textEditor, tree *syntax.CreateTrigger, relation *Relation) {
@@ -229,8 +232,9 @@ func (t *translator) lowerTrigger(editor *textEditor, tree *syntax.CreateTrigger
 	t.runAuditStep(func() { t.replaceConditions(editor, s, tree.When) })
 	for _, statement := range tree.Body {
 		t.runAuditStep(func() {
-			sql, _ := t.lowerStatement(statement, s)
-			editor.replaceSpan(statement.GetSpan(), sql)
+			var sql string
+			marker := t.getTimeZoneMarker(func() { sql, _ = t.lowerStatement(statement, s) })
+			editor.replaceSpan(statement.GetSpan(), marker+sql)
 		})
 	}
 }

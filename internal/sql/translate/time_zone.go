@@ -1,6 +1,7 @@
 package translate
 
 import (
+	"cmp"
 	"strings"
 
 	"quorate/internal/sql/syntax"
@@ -10,12 +11,41 @@ import (
 // Every operation computes in UTC. The methods in this file find those for which PostgreSQL would use
 // the time zone of the session, and record one in Result.TimeZoneUse.
 
+// timeZoneMarker precedes stored SQL that depends on the time zone. The SQL itself may not show that,
+// because timestamp and timestamptz have one representation. Schemas contain it, so it cannot change.
+const timeZoneMarker = "/* quorate_time_zone */ "
+
+// zonedLiteralUse concerns only the statement with the literal, not later uses of what it defines.
+const zonedLiteralUse = "a timestamptz literal without a UTC offset"
+
+// getTimeZoneMarker calls lower for a part of a definition. It returns timeZoneMarker if that part needs it.
+func (t *translator) getTimeZoneMarker(lower func()) (marker string) {
+	earlierUse := t.timeZoneUse
+	t.timeZoneUse = ""
+	lower()
+	if t.timeZoneUse != "" && t.timeZoneUse != zonedLiteralUse {
+		marker = timeZoneMarker
+	}
+	t.timeZoneUse = cmp.Or(t.timeZoneUse, earlierUse)
+	return marker
+}
+
+// recordZonedDefinition inspects t.text, which is a stored definition.
+func (t *translator) recordZonedDefinition(name syntax.Token) {
+	if strings.Contains(t.text, timeZoneMarker) {
+		t.timeZoneUse = "the definition of " + syntax.QuoteIdentifier(name.Unquote())
+	}
+}
+
 func (t *translator) recordZonedConversion(value operand, kind types.Kind) {
 	switch {
 	case value.Kind == kind, value.isNull(), kind == types.Any:
 	case value.Kind != types.Timestamptz && kind != types.Timestamptz:
 	case value.form == formUntyped && value.isPlaceholder(): // The caller checks the bound value.
 	case value.Kind == types.Text && value.constant != nil && types.HasUTCOffset(value.constant.Bytes()):
+	case t.audit != nil && (value.Kind == types.Text || value.Kind == types.Any): // Stored SQL has a timestamptz in these forms.
+	case value.form == formUntyped && value.constant != nil:
+		t.timeZoneUse = cmp.Or(t.timeZoneUse, zonedLiteralUse)
 	case value.Kind == types.Text:
 		t.timeZoneUse = "a timestamptz without a UTC offset"
 	default:
