@@ -24,8 +24,9 @@ type blockEncoder struct {
 var blockEncoderPool = sync.Pool{New: func() any { return new(blockEncoder) }}
 
 // encodeBlock sets result to the record of block, whose entry in e.result is previous, and reuses the
-// memory of result.record. Calls may run concurrently while e does not change.
-func (e *editor) encodeBlock(reader *blockReader, previous entry, block []byte, result *encodedBlock) {
+// memory of result.record. A delta must fit in deltas, unless that is nil. Calls may run concurrently while
+// e does not change.
+func (e *editor) encodeBlock(reader *blockReader, deltas *deltaCache, previous entry, block []byte, result *encodedBlock) {
 	encoder := blockEncoderPool.Get().(*blockEncoder)
 	defer blockEncoderPool.Put(encoder)
 	*result = encodedBlock{previous: storedBlock{entry: previous}, hash: hashBlock(block), record: result.record[:0]}
@@ -34,7 +35,7 @@ func (e *editor) encodeBlock(reader *blockReader, previous entry, block []byte, 
 		result.previous.base = reader.header.base
 		header, baseBlock := encoder.getNextHeader(reader, previous)
 		delta := encoder.patches.Append(header.appendTo(result.record), baseBlock, block, header.getMaxLength())
-		if delta != nil && !e.victims[header.base.segmentID()] {
+		if delta != nil && !e.victims[header.base.segmentID()] && deltas.hasRoom(result.hash, len(delta)) {
 			result.record, result.base = delta, header.base
 			return
 		}
@@ -63,6 +64,9 @@ func (e *editor) storeEncodedBlock(level int, key pageKey, encoded *encodedBlock
 	if !encoded.base.isEmpty() {
 		stored.location |= deltaFlag
 	}
+	if level == 0 { // Table nodes are cached whole.
+		e.store.deltas.replaceRecord(encoded.previous.entry, stored, encoded.record)
+	}
 	return stored, e.replaceEntry(level, key, encoded.previous, storedBlock{stored, encoded.base})
 }
 
@@ -71,7 +75,7 @@ func (e *editor) storeBlock(level int, key pageKey, previous entry, block []byte
 	if err := e.store.segments.makeReadable(e.ctx, previous); err != nil {
 		return entry{}, err
 	}
-	e.encodeBlock(&e.reader, previous, block, &e.encoded)
+	e.encodeBlock(&e.reader, nil, previous, block, &e.encoded)
 	return e.storeEncodedBlock(level, key, &e.encoded)
 }
 

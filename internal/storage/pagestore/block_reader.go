@@ -79,6 +79,9 @@ func (r *blockReader) readRecord(source *table, stored entry, buffer []byte) ([]
 	if record := r.batch.findRecord(stored); record != nil {
 		return record, nil
 	}
+	if record, found := source.deltas.appendRecord(buffer[:0], stored); found {
+		return record, nil
+	}
 	usage, found := source.usage[stored.segmentID()]
 	if !found {
 		return nil, fmt.Errorf("%w: entry refers to unlisted segment %d", ErrCorrupt, stored.segmentID())

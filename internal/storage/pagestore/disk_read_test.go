@@ -111,3 +111,21 @@ func TestExportMergesReads(t *testing.T) {
 		})
 	})
 }
+
+func TestRewrittenPageCostsOneRead(t *testing.T) {
+	runOnColdStore(t, func(t *testing.T, s *coldStore) {
+		const stride, roundCount = 16, 3
+		s.disk.ReadLatency = 0
+		for round := range uint64(roundCount) {
+			for number := uint32(2); number < coldPageCount; number += stride {
+				require.NoError(t, s.pages.WritePages(s.Writer(), 0, number, 1, (round+1)<<32|uint64(number+1)))
+			}
+			require.NoError(t, s.Writer().Commit(round+3, nil))
+			require.NoError(t, pagestoretest.CheckpointLatest(t, s.Store))
+		}
+		s.EvictPages()
+		s.version, s.disk.ReadLatency = s.Acquire(), coldReadLatency
+		defer s.version.Release()
+		s.requireCost(coldPageCount/stride, coldPageCount/stride, func() { s.verifyPages(2, coldPageCount, stride) })
+	})
+}

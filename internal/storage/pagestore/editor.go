@@ -31,7 +31,7 @@ type editor struct {
 }
 
 func (s *Store) newEditor(ctx context.Context, origin *table, sequence uint64) *editor {
-	result := &table{sequence: sequence, root: origin.root, usage: map[segmentID]segmentUsage{}}
+	result := &table{sequence: sequence, root: origin.root, usage: map[segmentID]segmentUsage{}, deltas: &s.deltas}
 	maps.Copy(result.usage, origin.usage)
 	return &editor{ctx: ctx, store: s, result: result}
 }

@@ -38,3 +38,8 @@ func addLiveBytes(source *table, stored entry, level int, liveBytes map[segmentI
 	}
 	return err
 }
+
+// EvictPages removes every page from the cache. No page may be dirty.
+func (s *Store) EvictPages() {
+	s.visitFrames(func(candidate *frame) bool { return pageKey(candidate.key.Load()) < endPageKey }, s.cache.freeFrameLocked)
+}

@@ -18,6 +18,7 @@ const (
 
 // flushPages writes pages, which ascend by key, and returns the length of their records.
 func (s *Store) flushPages(tableEditor *editor, version *Version, pages []dirtyPage) (flushedBytes int64, err error) {
+	s.deltas.adaptToSize(version.pageCounts)
 	s.throttle.beginFlush(s.cache)
 	defer s.throttle.endFlush()
 	startTime, workerCount, flushedCount := time.Now(), 1, 0
@@ -73,7 +74,7 @@ func (e *editor) encodePages(version *Version, pages []dirtyPage, results []enco
 	reader := version.base.openBatchReader(previousEntries, cachedGapBytes)
 	defer reader.release()
 	for position, page := range pages {
-		e.encodeBlock(reader, previousEntries[position], e.store.cache.getBuffer(page.index), &results[position])
+		e.encodeBlock(reader, &e.store.deltas, previousEntries[position], e.store.cache.getBuffer(page.index), &results[position])
 	}
 	return nil
 }

@@ -51,7 +51,7 @@ func (s *Store) BeginImport(ctx context.Context, description Description) (*Impo
 		store:       s,
 		description: description,
 		unlock:      unlock,
-		sources:     []*table{staging, latest.base},
+		sources:     []*table{staging.bypassDeltaCache(), latest.base.bypassDeltaCache()},
 		// Cancellation must not prevent Close from keeping the received pages.
 		editor: s.newEditor(context.WithoutCancel(ctx), staging, latest.sequence+1),
 	}, nil

@@ -47,6 +47,7 @@ func openStore(directory string, options Options) (*Store, error) {
 		diskLock:  make(chan struct{}, 1),
 	}
 	s.segments = newSegmentSet(s)
+	s.deltas.store = s
 	if err = s.openSegments(); err == nil {
 		err = s.loadCheckpoint()
 	}

@@ -29,6 +29,10 @@ type extent struct {
 
 func (x extent) prefetch() { x.segment.file.Prefetch(x.start, x.end-x.start) }
 
+func (x extent) contains(stored entry) bool {
+	return stored.segmentID() == x.segment.id && stored.offset() >= x.start && stored.offset()+stored.length() <= x.end
+}
+
 // batchRecord is a record of a recordBatch. content is nil unless it has been read.
 type batchRecord struct {
 	entry
@@ -53,11 +57,16 @@ func (b *recordBatch) addRecord(stored entry) {
 	b.records = append(b.records, batchRecord{entry: stored})
 }
 
-// mergeExtents covers the records with extents of the segments of source.
+// mergeExtents takes the records that the delta cache has, and covers the others with extents of the
+// segments of source.
 func (b *recordBatch) mergeExtents(source *table, maxGapBytes int64) {
 	b.records = slices.DeleteFunc(b.records, func(record batchRecord) bool { return source.usage[record.segmentID()].segment == nil })
 	slices.SortFunc(b.records, func(left, right batchRecord) int { return cmp.Compare(left.position(), right.position()) })
-	for _, record := range b.records {
+	for index, record := range b.records {
+		if contents, found := source.deltas.appendRecord(b.contents, record.entry); found {
+			b.records[index].content, b.contents = slices.Clip(contents[len(b.contents):]), contents
+			continue
+		}
 		start, end := record.offset(), record.offset()+record.length()
 		if count := len(b.extents); count > 0 {
 			last := &b.extents[count-1]
@@ -83,8 +92,8 @@ func (b *recordBatch) readExtents() {
 			isPrefetched = true
 			prefetchExtents(b.extents[position+1:])
 		}
-		for ; len(unread) > 0 && unread[0].segmentID() == next.segment.id && unread[0].offset()+unread[0].length() <= next.end; unread = unread[1:] {
-			if err == nil && unread[0].offset() >= next.start {
+		for ; len(unread) > 0 && (unread[0].content != nil || next.contains(unread[0].entry)); unread = unread[1:] {
+			if err == nil && unread[0].content == nil {
 				contentOffset := len(b.contents)
 				b.contents = append(b.contents, buffer[unread[0].offset()-next.start:][:unread[0].length()]...)
 				unread[0].content = slices.Clip(b.contents[contentOffset:])

@@ -17,7 +17,7 @@ func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64) error {
 			return err
 		}
 		export := s.OpenExport()
-		err := export.source.table.verifyGroup(group)
+		err := export.source.table.bypassDeltaCache().verifyGroup(group)
 		export.Close()
 		if err != nil {
 			return s.reportCorruption(fmt.Errorf("scrub %w", err))

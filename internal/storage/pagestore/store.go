@@ -47,6 +47,7 @@ type Store struct {
 	directory string
 	damage    error
 	cache     *cache
+	deltas    deltaCache
 	writer    *Writer
 	pressure  chan struct{}
 

@@ -24,7 +24,7 @@ const (
 )
 
 // pageKey is a space in the upper half and a page number in the lower half. In the cache, a key with
-// nodeKeyFlag is the position of a table node instead.
+// nodeKeyFlag is the position of a table node instead, and one with deltaBucketFlag a bucket of the delta cache.
 type pageKey uint64
 
 const (
@@ -91,7 +91,13 @@ type table struct {
 	sequence uint64
 	root     entry
 	usage    map[segmentID]segmentUsage
-	pinCount int // Reads and exports in progress. Guarded by Store.mutex.
+	deltas   *deltaCache // It may be nil.
+	pinCount int         // Reads and exports in progress. Guarded by Store.mutex.
+}
+
+// bypassDeltaCache returns a view of t that reads every record from its segment, and so verifies the disk.
+func (t *table) bypassDeltaCache() *table {
+	return &table{sequence: t.sequence, root: t.root, usage: t.usage}
 }
 
 // readNode fills destination from offset in a table node, through the cache.
