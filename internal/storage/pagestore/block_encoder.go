@@ -19,6 +19,11 @@ type blockEncoder struct {
 	previousBlock [PageSize]byte
 	patches       patch.Encoder
 	records       recordEncoder
+
+	// Only encodeFromCache uses these.
+	previousRecord []byte
+	stepBuffer     [PageSize]byte
+	composer       patch.Composer
 }
 
 var blockEncoderPool = sync.Pool{New: func() any { return new(blockEncoder) }}
@@ -30,15 +35,23 @@ func (e *editor) encodeBlock(reader *blockReader, deltas *deltaCache, previous e
 	encoder := blockEncoderPool.Get().(*blockEncoder)
 	defer blockEncoderPool.Put(encoder)
 	*result = encodedBlock{previous: storedBlock{entry: previous}, hash: hashBlock(block), record: result.record[:0]}
+	var header deltaHeader
+	var delta, baseBlock []byte
 	// An unreadable block is no error, so that it can be overwritten: see findRecords.
 	if !previous.isEmpty() && reader.readBlock(e.result, previous, encoder.previousBlock[:]) == nil {
 		result.previous.base = reader.header.base
-		header, baseBlock := encoder.getNextHeader(reader, previous)
-		delta := encoder.patches.Append(header.appendTo(result.record), baseBlock, block, header.getMaxLength())
-		if delta != nil && !e.victims[header.base.segmentID()] && deltas.hasRoom(result.hash, len(delta)) {
-			result.record, result.base = delta, header.base
-			return
-		}
+		header, baseBlock = encoder.getNextHeader(reader, previous)
+		delta = encoder.patches.Append(header.appendTo(result.record), baseBlock, block, header.getMaxLength())
+	}
+	e.chooseRecord(encoder, deltas, header, delta, block, result)
+}
+
+// chooseRecord completes result with delta, which starts with header and may be nil, or else with a full
+// record of block.
+func (e *editor) chooseRecord(encoder *blockEncoder, deltas *deltaCache, header deltaHeader, delta, block []byte, result *encodedBlock) {
+	if delta != nil && len(delta) <= header.getMaxLength() && !e.victims[header.base.segmentID()] && deltas.hasRoom(result.hash, len(delta)) {
+		result.record, result.base = delta, header.base
+		return
 	}
 	encoder.records.useZstd = e.store.options.UseZstd
 	result.record = append(result.record, encoder.records.encodeRecord(block)...)
@@ -50,9 +63,7 @@ func (e *blockEncoder) getNextHeader(reader *blockReader, previous entry) (delta
 	if !previous.isDelta() {
 		return deltaHeader{base: previous}, e.previousBlock[:]
 	}
-	header := reader.header
-	header.precedingBytes += int(previous.length())
-	return header, reader.baseBlock[:]
+	return reader.header.advancePast(previous), reader.baseBlock[:]
 }
 
 // storeEncodedBlock appends encoded and makes it the target of the entry for key in the node of level.

@@ -24,6 +24,11 @@ func decodeDelta(record []byte) (header deltaHeader, patch []byte, err error) {
 	return header, record[len(record)-reader.Len():], reader.Err()
 }
 
+// advancePast returns the header of the delta that replaces stored, whose header is h.
+func (h deltaHeader) advancePast(stored entry) deltaHeader {
+	return deltaHeader{h.base, h.precedingBytes + int(stored.length())}
+}
+
 // getMaxLength returns the length above which a full record is cheaper than a delta with h. Each delta
 // repeats all changes since the base, so the base is replaced before its deltas together cost more than
 // it does, counting this delta and the next (journal/delta-records.md).

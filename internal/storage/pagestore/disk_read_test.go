@@ -129,3 +129,26 @@ func TestRewrittenPageCostsOneRead(t *testing.T) {
 		s.requireCost(coldPageCount/stride, coldPageCount/stride, func() { s.verifyPages(2, coldPageCount, stride) })
 	})
 }
+
+func TestCheckpointOfCachedPagesReadsNoPage(t *testing.T) {
+	runOnColdStore(t, func(t *testing.T, s *coldStore) {
+		const stride, maxNodeRecordCount = 32, 2 * (coldPageCount/pagestore.GroupSize + 4)
+		for round := range uint64(4) {
+			for number := uint32(2); number < coldPageCount; number += stride {
+				require.NoError(t, s.pages.WritePages(s.Writer(), 0, number, 1, (round+1)<<32|uint64(number+1)))
+			}
+			require.NoError(t, s.Writer().Commit(round+3, nil))
+			writeCheckpoint := func() { require.NoError(t, pagestoretest.CheckpointLatest(t, s.Store)) }
+			if round < 3 {
+				s.disk.ReadLatency = 0 // The disk then caches nothing.
+				writeCheckpoint()
+			} else {
+				s.disk.ReadLatency = coldReadLatency
+				s.requireCost(maxNodeRecordCount, maxNodeRecordCount, writeCheckpoint)
+			}
+		}
+		reopened := pagestoretest.OpenStore(t, pagestore.Options{FileSystem: s.disk.FileSystem})
+		require.NoError(t, s.pages.VerifyLatest(reopened))
+		require.NoError(t, reopened.VerifyUsage())
+	})
+}

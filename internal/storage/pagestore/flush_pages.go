@@ -62,19 +62,23 @@ func (e *editor) encodePagesInParallel(version *Version, pages []dirtyPage, resu
 
 // encodePages encodes each of pages against its record in the base of version, from which e derives.
 func (e *editor) encodePages(version *Version, pages []dirtyPage, results []encodedBlock) (err error) {
-	previousEntries := make([]entry, len(pages))
+	var uncachedPositions []int
+	var previousEntries []entry // One for each of uncachedPositions.
 	for position, page := range pages {
+		var previous entry
 		if page.key.isWithin(version.baseLimits) {
-			previousEntries[position], err = e.store.findEntry(version.base, page.key, 0)
+			if previous, err = e.store.findEntry(version.base, page.key, 0); err != nil {
+				return err
+			}
 		}
-		if err != nil {
-			return err
+		if !e.encodeFromCache(version.base, page, previous, &results[position]) {
+			uncachedPositions, previousEntries = append(uncachedPositions, position), append(previousEntries, previous)
 		}
 	}
 	reader := version.base.openBatchReader(previousEntries, cachedGapBytes)
 	defer reader.release()
-	for position, page := range pages {
-		e.encodeBlock(reader, &e.store.deltas, previousEntries[position], e.store.cache.getBuffer(page.index), &results[position])
+	for index, position := range uncachedPositions {
+		e.encodeBlock(reader, &e.store.deltas, previousEntries[index], e.store.cache.getBuffer(pages[position].index), &results[position])
 	}
 	return nil
 }

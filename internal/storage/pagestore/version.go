@@ -120,7 +120,9 @@ func (s *Store) removeVersion(version *Version) {
 				continue
 			}
 		}
-		s.cache.freeFrameLocked(reference)
+		if !s.deltas.isEnabled.Load() || s.cache.isDirty(reference.index) { // See encodeFromCache.
+			s.cache.freeFrameLocked(reference)
+		}
 	}
 	s.writer.spareReferences, version.retiredFrames = version.retiredFrames[:0], nil
 	s.versions[position+1].lowestCounts.limitTo(version.lowestCounts)
