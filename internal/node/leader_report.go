@@ -28,6 +28,9 @@ type leaderReport struct {
 	// WriteCount and WriteSeconds total the writes that the leader has answered and their latencies.
 	WriteCount   uint64
 	WriteSeconds float64
+	// ReadCount and ReadSeconds are the same for reads. They are 0 from release 0.3.0.
+	ReadCount   uint64
+	ReadSeconds float64
 	// MaxClusterVersion is 0 from release 0.3.0.
 	MaxClusterVersion uint64
 
@@ -37,12 +40,20 @@ type leaderReport struct {
 
 func (r *leaderReport) isRecent() bool { return r != nil && time.Since(r.requestedAt) < reportLifetime }
 
-// computeWriteLatency returns the mean latency of the writes since previous, or 0 if it is unknown.
-func (r *leaderReport) computeWriteLatency(previous *leaderReport) time.Duration {
-	if previous == nil || previous.Term != r.Term || r.WriteCount <= previous.WriteCount {
+// computeLatencies returns the mean latencies of the reads and the writes since previous. 0 means unknown.
+func (r *leaderReport) computeLatencies(previous *leaderReport) (readLatency, writeLatency time.Duration) {
+	if previous == nil || previous.Term != r.Term {
+		return 0, 0
+	}
+	return computeMeanLatency(r.ReadSeconds-previous.ReadSeconds, int64(r.ReadCount-previous.ReadCount)),
+		computeMeanLatency(r.WriteSeconds-previous.WriteSeconds, int64(r.WriteCount-previous.WriteCount))
+}
+
+func computeMeanLatency(totalSeconds float64, requestCount int64) time.Duration {
+	if requestCount <= 0 {
 		return 0
 	}
-	return time.Duration((r.WriteSeconds - previous.WriteSeconds) / float64(r.WriteCount-previous.WriteCount) * float64(time.Second))
+	return time.Duration(totalSeconds / float64(requestCount) * float64(time.Second))
 }
 
 func (n *Node) buildReport() leaderReport {
@@ -52,6 +63,8 @@ func (n *Node) buildReport() leaderReport {
 		Archive: status.Archive, MaxClusterVersion: changeset.LatestFormat,
 	}
 	report.WriteCount, report.WriteSeconds = n.machine.Writer.GetLatencyTotals()
+	readCounts, readSeconds := n.traffic.reads.getTotals()
+	report.ReadCount, report.ReadSeconds = readCounts[latencyBucketCount], readSeconds
 	if n.replicator.State().CanExecute {
 		report.UsersDigest = n.users.ComputeDigest()
 	}
@@ -65,7 +78,7 @@ func (n *Node) exchangeReports(ctx context.Context) {
 		requestedAt := time.Now()
 		if report, err := n.fetchReport(ctx); err == nil {
 			report.requestedAt, report.hasSameUsers = requestedAt, report.UsersDigest == n.users.ComputeDigest()
-			n.machine.SnapshotPacer.ObserveLatency(report.computeWriteLatency(n.leaderReport.Load()))
+			n.machine.SnapshotPacer.ObserveLatency(report.computeLatencies(n.leaderReport.Load()))
 			n.leaderReport.Store(&report)
 			n.sampledCommit.Store(report.CommitIndex)
 			n.followArchive(report.Archive)

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"quorate/internal/platform/scheduler"
 	"quorate/internal/storage/filesystem"
 )
 
@@ -40,7 +41,7 @@ func openStore(directory string, options Options) (*Store, error) {
 	}
 	s := &Store{
 		options:   options,
-		mutex:     newSpinningMutex(),
+		mutex:     scheduler.NewMutex(),
 		directory: directory,
 		cache:     pages,
 		pressure:  make(chan struct{}, 1),

@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sys/cpu"
+
+	"quorate/internal/platform/scheduler"
 )
 
 const (
@@ -58,7 +60,7 @@ type Store struct {
 
 	// mutex guards changes to the cache, the fields of this group and the mutable fields of versions.
 	// It is never held during I/O.
-	mutex spinningMutex
+	mutex scheduler.Mutex
 	// versions holds the pinned versions by ascending sequence and, last, the writer's pending one.
 	// Invariant: the sequences of their bases do not decrease.
 	versions []*Version

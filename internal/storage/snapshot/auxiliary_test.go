@@ -58,11 +58,11 @@ func TestTransferSurvivesFailedAuxiliarySources(t *testing.T) {
 func TestPacerSlowsTransfersOnlyWhileLatencyIsAboveItsBaseline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source, pacer := newSource(t, stripedPageCount), new(Pacer)
-		pacer.ObserveLatency(10 * time.Millisecond)
+		pacer.ObserveLatency(0, 10*time.Millisecond)
 		pacer.addTransfers(1)
 		measureTransfer := func(latency time.Duration) float64 {
 			for range 40 {
-				pacer.ObserveLatency(latency)
+				pacer.ObserveLatency(0, latency)
 			}
 			startTime := time.Now()
 			requireCopy(t, source, openReplica(t, memoryfs.New()), transfer{serve: ServeOptions{Pacer: pacer}}, stripedPageCount)
@@ -73,4 +73,18 @@ func TestPacerSlowsTransfersOnlyWhileLatencyIsAboveItsBaseline(t *testing.T) {
 			t.Fatalf("high latency made the transfer %.1f times as long, expected 1.6", ratio)
 		}
 	})
+}
+
+func TestPacerFollowsReadsAndBoundsTheDelayOfATransfer(t *testing.T) {
+	var pacer Pacer
+	pacer.ObserveLatency(time.Millisecond, 10*time.Millisecond)
+	pacer.addTransfers(1)
+	var delaySeconds float64
+	for range 10 * time.Minute / sampleInterval {
+		pacer.ObserveLatency(2*time.Millisecond, 10*time.Millisecond)
+		delaySeconds += (1 - pacer.getRateFraction()) * sampleInterval.Seconds()
+	}
+	if delaySeconds < 6 || delaySeconds > 7 {
+		t.Fatalf("slow reads delayed a long transfer by %.1f s, expected 6 to 7", delaySeconds)
+	}
 }
