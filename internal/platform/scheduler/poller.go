@@ -9,6 +9,7 @@ import (
 	"time"
 	"unsafe"
 
+	"golang.org/x/sys/cpu"
 	"golang.org/x/sys/unix"
 )
 
@@ -19,6 +20,9 @@ type poller struct {
 	connections sync.Map
 	// isInterrupted is set while an event of wakeDescriptor has not been dispatched.
 	isInterrupted atomic.Bool
+	_             cpu.CacheLinePad
+	// isPolling keeps workers from contending for the mutex of the epoll instance, on which they would sleep.
+	isPolling atomic.Bool
 }
 
 func newPoller() *poller {
@@ -51,8 +55,12 @@ func (p *poller) waitForEvents(buffer []unix.EpollEvent, timeout time.Duration) 
 
 // pollSockets dispatches the events that have already occurred.
 func (p *poller) pollSockets(buffer []unix.EpollEvent) {
+	if p.isPolling.Load() || p.isPolling.Swap(true) {
+		return
+	}
 	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epollDescriptor),
 		uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), 0, 0, 0)
+	p.isPolling.Store(false)
 	if errno == 0 {
 		p.dispatchEvents(buffer[:count])
 	}

@@ -60,8 +60,26 @@ var (
 
 // getPool returns the pool of the process, which like the runtime's own poller never stops.
 func getPool() *pool {
-	poolOnce.Do(sharedPool.start)
+	poolOnce.Do(func() {
+		sharedPool.start()
+		groups = append(groups, &sharedPool)
+		for range Knob("GROUPS", 1) - 1 {
+			groups = append(groups, new(pool))
+			groups[len(groups)-1].start()
+		}
+	})
 	return &sharedPool
+}
+
+var (
+	groups      []*pool
+	groupCursor atomic.Uint32
+)
+
+// choosePool gives each socket an owner. With one worker in each pool, no socket is shared.
+func choosePool() *pool {
+	getPool()
+	return groups[groupCursor.Add(1)%uint32(len(groups))]
 }
 
 func (p *pool) start() {
@@ -132,7 +150,7 @@ func (p *pool) monitorWorkers() {
 			w := key.(*worker)
 			stepCount, state := w.stepCount.Load(), w.state.Load()
 			if state == workerRunning || state == workerSearching {
-				if interval = busyMonitorInterval; stepCount == w.monitoredStepCount {
+				if interval = busyMonitorInterval * monitorFactor; stepCount == w.monitoredStepCount {
 					w.leavePool(state)
 				}
 			}
@@ -141,3 +159,5 @@ func (p *pool) monitorWorkers() {
 		time.Sleep(interval)
 	}
 }
+
+var monitorFactor = time.Duration(Knob("MON", 1))

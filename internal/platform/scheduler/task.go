@@ -38,6 +38,7 @@ const (
 type task struct {
 	state    atomic.Int32
 	priority Priority
+	pool     atomic.Pointer[pool]
 	wakeups  chan struct{}
 
 	resume func() (_ struct{}, isAlive bool)
@@ -67,7 +68,8 @@ func Run(priority Priority, function func()) {
 		}()
 		function()
 	})
-	getPool().enqueueTask(t)
+	t.pool.Store(choosePool())
+	t.pool.Load().enqueueTask(t)
 	ReleaseWorker()
 	<-done
 }
@@ -82,6 +84,9 @@ func getCurrentTask() *task {
 // ReleaseWorker announces that the caller is about to block or compute for long. It is only a hint:
 // without it, the pool notices within two monitor intervals.
 func ReleaseWorker() {
+	if !releases {
+		return
+	}
 	if t := getCurrentTask(); t != nil {
 		t.worker.leavePool(workerRunning)
 	}
@@ -116,7 +121,7 @@ func (t *task) wake() {
 		default:
 		}
 	} else if t.state.Swap(taskNotified) == taskSuspended {
-		getPool().enqueueTask(t)
+		t.pool.Load().enqueueTask(t)
 	}
 }
 
@@ -143,3 +148,5 @@ func (t *task) suspend(ctx context.Context) error {
 	t.yield(struct{}{})
 	return nil
 }
+
+var releases = Knob("REL", 1) == 1
