@@ -93,3 +93,21 @@ At saturation (30,007 per second, 1,000 connections, 0.6 cores stolen) the write
 In five alternating runs of the benchmark, none of the last four differed from the baseline (53 to 82 µs) by more than the noise. The last two were experiments of a few lines that ignored failed statements, and neither relieves the writer.
 
 Not built: skipping the confirmation round at `BEGIN`, because a transaction that rolls back would have shown a stale read; and sending `BEGIN` with the first forwarded statement, which saves one of five round trips between nodes but turns an outdated schema, now retried unseen, into a conflict.
+
+## CPU time in release 0.4.0
+
+`BenchmarkInteractiveTransaction` ran with `-shipments 20000 -cpu 1` on a shared machine of two cores with a load average of 6 to 49. Alternating runs varied from 55 to 72 µs and showed no difference between the variants. Running the variants at the same time, so that they share the disturbance, did.
+
+A profile of the baseline (10.3 s, which includes loading) had 47% in the clients' private execution, 27% in the writer's replay and 12% in the encoder. SQLite's allocator took 9.5% of the whole, because each run of a statement allocates its cursors again, and `RETURNING` opens a transient b-tree.
+
+| Change | CPU µs for each transaction, three simultaneous runs | Kept |
+|---|---|---|
+| Baseline | 128.7, 123.4, 109.3 | |
+| Keep up to 48 KiB of freed blocks by size (`blockCache`) | 122.2, 112.8, 103.2: 5 to 9% less. In a profiled pair, the allocator fell to 4.4% and the writer's replay from 2.74 to 2.29 s | Yes |
+| In addition, embed the first log entries and size the parameter slices | 123.5, 114.4, 111.8: no gain from 5 fewer allocations | No |
+
+After these runs the size classes were shifted by the allocator's 4-byte header, because the first version made small blocks up to 16 bytes larger.
+
+Two changes remove round trips between nodes, and were counted but not timed. A `READ ONLY` transaction on a current follower forwards nothing. The `COMMIT` of any other forwarded transaction without writes or locks no longer waits for the leader.
+
+What remains in the private execution: its rollback journal (8% with the rollback) and copying pages into an empty cache (5%). Neither relieves the writer. The cluster's p99 and its ratio to PostgreSQL were not measured with these changes.

@@ -89,3 +89,14 @@ func TestUnconfirmedCommitOfALockHolderIsAConflictIfItsRowChanged(t *testing.T) 
 	holder.runSQL("SELECT content FROM items FOR UPDATE")
 	requireClass(t, holder.commitWithoutKey(), query.ClassConflict)
 }
+
+func TestCommitWithoutWritesOrLocksIsNotForwarded(t *testing.T) {
+	leader, followers := startUpgradedCluster(t)
+	followers[0].interceptForwarding(leader, commitInterceptor{
+		Database:  &router{node: leader.Node, origin: followers[0].self},
+		intercept: func(func() error) { t.Error("the leader received the commit") },
+	})
+	open := followers[0].beginTransaction(service.TransactionOptions{})
+	open.runSQL("SELECT count(*) FROM items")
+	require.NoError(t, open.commitWithoutKey())
+}

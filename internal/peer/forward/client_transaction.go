@@ -85,6 +85,10 @@ func (t *remoteTransaction) Describe(ctx context.Context, sql string) (*query.De
 
 // Commit keeps the log until Rollback or Suspend.
 func (t *remoteTransaction) Commit(ctx context.Context, idempotencyKey string) error {
+	if !t.HasWritten() && t.GetLockContext() == nil { // The leader has nothing to confirm.
+		t.Rollback()
+		return nil
+	}
 	call := t.newCall(frameCommit)
 	defer call.release()
 	call.buffer = append(call.buffer, idempotencyKey...)

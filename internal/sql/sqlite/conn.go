@@ -140,6 +140,7 @@ func (c *Conn) start() (err error) {
 	table := c.getFunctionTable()
 	removeDecimalExtension(table)
 	c.replaceMathFunctions(table)
+	c.installBlockCache(table)
 	if c.config.Observer != nil {
 		c.installObserver(table, c.config.Observer)
 	}

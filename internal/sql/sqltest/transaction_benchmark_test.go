@@ -8,6 +8,7 @@ import (
 	"quorate/internal/harness/require"
 	"quorate/internal/platform/timeutil"
 	"quorate/internal/query"
+	"quorate/internal/service"
 )
 
 // BenchmarkInteractiveTransaction reports the CPU time of the whole process, which includes the writer
@@ -36,7 +37,7 @@ func BenchmarkInteractiveTransaction(b *testing.B) {
 }
 
 func runFreightTransaction(node *testNode, read string, recorder *query.Recorder) error {
-	transaction := node.beginTransaction()
+	transaction := node.beginWithOptions(service.TransactionOptions{IsResumable: true})
 	statement := query.Statement{Parameters: []query.Value{query.NewInteger(testTime.UnixMilli()), drawShipmentID()}}
 	for _, statement.SQL = range []string{
 		read,
