@@ -48,6 +48,8 @@ spec:
     metadata:
       labels: {app: quorate}
     spec:
+      # The preStop hook, --drain-timeout, and 15 s more.
+      terminationGracePeriodSeconds: 35
       automountServiceAccountToken: false
       # The variables for the Service "quorate" would share the prefix of the node's settings.
       enableServiceLinks: false
@@ -117,6 +119,9 @@ spec:
             - {name: https, containerPort: 4001}
             - {name: peer, containerPort: 4002}
             - {name: postgres, containerPort: 4003}
+          # The Service must drop the pod before it refuses connections. This action needs Kubernetes 1.30.
+          lifecycle:
+            preStop: {sleep: {seconds: 5}}
           startupProbe:
             httpGet: {path: /livez, port: https, scheme: HTTPS}
             periodSeconds: 1

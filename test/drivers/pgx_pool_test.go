@@ -54,7 +54,7 @@ func startPgxPool(t *testing.T, connectionURL string) *application {
 	require.NoError(t, err)
 	var group sync.WaitGroup
 	t.Cleanup(func() { group.Wait(); go pool.Close() }) // Closing waits for a paused node.
-	started := &application{name: "pgx"}
+	started := newApplication(t, "pgx")
 	for worker := range workerCount {
 		group.Go(func() {
 			for timeutil.Sleep(t.Context(), 20*time.Millisecond) {

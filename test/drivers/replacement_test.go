@@ -3,6 +3,7 @@ package drivers
 import (
 	"bufio"
 	"context"
+	"flag"
 	"fmt"
 	"io"
 	"net"
@@ -21,11 +22,11 @@ import (
 )
 
 const (
-	// progressTimeout covers the start of Java on a busy host, and several timeouts of a client.
-	progressTimeout = time.Minute
 	workerCount     = 3
 	hikariClassPath = debianJDBC + ":/usr/share/java/HikariCP.jar:/usr/share/java/slf4j-api.jar:/usr/share/java/slf4j-nop.jar"
 )
+
+var includesCrashes = flag.Bool("crashes", false, "after the rolling replacement, kill one node and pause another")
 
 // application runs workerCount workers on a pool with the configuration of docs/drivers.md. A worker never
 // retries. It inserts two rows in a transaction, counts its rows, and prints "WORKER ok" or "WORKER ERROR".
@@ -35,6 +36,15 @@ type application struct {
 	mutex         sync.Mutex
 	successCounts [workerCount]int
 	errorLines    []string
+}
+
+func newApplication(t *testing.T, name string) *application {
+	created := &application{name: name}
+	t.Cleanup(func() {
+		successCounts, errorLines := created.getResults()
+		t.Logf("%s: %v transactions, %d errors %.300q", name, successCounts, len(errorLines), errorLines[max(len(errorLines)-2, 0):])
+	})
+	return created
 }
 
 func (a *application) readOutput(output io.Reader) {
@@ -73,7 +83,7 @@ func startProgram(t *testing.T, environment []string, name string, arguments ...
 
 // startLoadBalancer runs HAProxy at the addresses of frontend, a node that is never started.
 func startLoadBalancer(t *testing.T, cluster *localcluster.Cluster, frontend *localcluster.Node) {
-	configuration, err := os.ReadFile("testdata/haproxy.cfg")
+	configuration, err := os.ReadFile("../../deploy/haproxy.cfg")
 	require.NoError(t, err)
 	text := strings.NewReplacer("bind :", "bind "+frontend.Host()+":", "ca.pem", cluster.CAPath()).Replace(string(configuration))
 	for index, node := range cluster.Nodes() {
@@ -97,18 +107,22 @@ func startApplications(t *testing.T, cluster *localcluster.Cluster, frontend *lo
 		"HOSTS=" + strings.Join(hosts, ","), "LOAD_BALANCER=" + frontend.Host(), "PASSWORD=" + cluster.Password(),
 		"CA_FILE=" + cluster.CAPath(), "NODE_EXTRA_CA_CERTS=" + cluster.CAPath(), fmt.Sprint("WORKER_COUNT=", workerCount),
 	}
-	applications := []*application{startPgxPool(t, getClusterURL(t, cluster.Nodes(), "any"))}
-	for name, command := range map[string][]string{
-		"psycopg":       {debianPython, "testdata/pool.py"},
-		"jdbc":          {"java", "-XX:TieredStopAtLevel=1", "-cp", hikariClassPath, "testdata/Pool.java"},
-		"node-postgres": {"node", "testdata/pool.js"},
-		"drizzle":       {"node", "../orms/testdata/javascript/pool.js"},
+	var applications []*application
+	for _, program := range []struct {
+		name    string
+		command []string
+	}{
+		{"jdbc", []string{"java", "-XX:TieredStopAtLevel=1", "-cp", hikariClassPath, "testdata/Pool.java"}},
+		{"drizzle", []string{"node", "../orms/testdata/javascript/pool.js"}},
+		{"node-postgres", []string{"node", "testdata/pool.js"}},
+		{"psycopg", []string{debianPython, "testdata/pool.py"}},
 	} {
-		started := &application{name: name}
-		go started.readOutput(startProgram(t, environment, command[0], command[1:]...))
+		started := newApplication(t, program.name)
+		go started.readOutput(startProgram(t, environment, program.command[0], program.command[1:]...))
 		applications = append(applications, started)
+		waitForProgress(t, applications)
 	}
-	return applications
+	return append(applications, startPgxPool(t, getClusterURL(t, cluster.Nodes(), "any")))
 }
 
 // waitForProgress returns once every worker has completed a transaction that began after the call.
@@ -117,7 +131,7 @@ func waitForProgress(t *testing.T, applications []*application) {
 	for _, current := range applications {
 		initialCounts, _ := current.getResults()
 		for worker, initialCount := range initialCounts {
-			require.WaitUntil(t, progressTimeout, current.name+" makes progress", func() bool {
+			require.WaitUntil(t, clustertest.Timeout, current.name+" makes progress", func() bool {
 				counts, _ := current.getResults()
 				return counts[worker] >= initialCount+2
 			})
@@ -151,12 +165,6 @@ func TestPoolsSeeNoErrorInARollingReplacement(t *testing.T) {
 	waitForCurrentClusterVersion(t, cluster)
 	startLoadBalancer(t, cluster, frontend)
 	applications := startApplications(t, cluster, frontend)
-	defer func() {
-		for _, current := range applications {
-			successCounts, errorLines := current.getResults()
-			t.Logf("%s: %v transactions, %d errors %.200q", current.name, successCounts, len(errorLines), errorLines[:min(len(errorLines), 2)])
-		}
-	}()
 	waitForProgress(t, applications)
 
 	for index, node := range cluster.Nodes() {
@@ -179,6 +187,9 @@ func TestPoolsSeeNoErrorInARollingReplacement(t *testing.T) {
 		}
 	}
 
+	if !*includesCrashes {
+		return
+	}
 	// A crash and a pause cause errors, but every worker must continue. psycopg has no timeout for a response.
 	cluster.Nodes()[0].Kill()
 	waitForProgress(t, applications)

@@ -43,7 +43,6 @@ public class Pool {
                 System.out.println(worker + " ok");
             } catch (Exception error) {
                 System.out.println(worker + " " + error.toString().replace('\n', ' '));
-                error.printStackTrace();
             }
         }
     }

@@ -25,7 +25,7 @@ async function runTransaction(name) {
 
 async function runWorker(worker) {
   for (;;) {
-    const outcome = await runTransaction(`drizzle${worker}`).then(() => "ok", (error) => JSON.stringify(`${error}: ${error.cause}`));
+    const outcome = await runTransaction(`drizzle${worker}`).then(() => "ok", (error) => JSON.stringify(`${error}: ${error.cause} ${error.cause?.cause}`));
     console.log(`${worker} ${outcome}`);
     await sleep(20);
   }
