@@ -77,6 +77,7 @@ func TestInvalidBodyIsRefusedWithItsCause(t *testing.T) {
 }
 
 func TestBodyBeyondACountOrNestingLimitIsRefused(t *testing.T) {
+	require.LongRun(t)
 	for expected, body := range map[string]string{
 		"more than 250000 statements":        "[" + strings.Repeat(`"",`, maxStatementCount) + `""]`,
 		"more than 2000000 parameter values": `[[""` + strings.Repeat(",0", maxValueCount+1) + "]]",

@@ -136,6 +136,7 @@ func formatDifference(actual, expected outcome) string {
 
 // Each statement must give PostgreSQL's result, or fail with a hint and change nothing.
 func TestGeneratedStatementsMatchPostgreSQL(t *testing.T) {
+	require.LongRun(t)
 	_, url := startServer(t, newTestNode(t), Options{})
 	c := comparison{quorate: connectClient(t, url), reference: connectClient(t, createPostgreSQLSchema(t))}
 	executeSQL(t, c.reference, "SET TIME ZONE 'UTC'; SET jit = off")

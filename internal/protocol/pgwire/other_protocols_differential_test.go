@@ -14,6 +14,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"quorate/internal/harness/require"
 	"quorate/internal/protocol/pgwire/datatype"
 	"quorate/internal/query"
 	"quorate/internal/sql/types"
@@ -117,6 +118,7 @@ func (c *protocolComparison) compareStatement(statement generatedStatement) stri
 
 // On a typed table, each statement must give its result over the PostgreSQL protocol, or fail and change nothing.
 func TestGeneratedStatementsMatchThroughOtherProtocols(t *testing.T) {
+	require.LongRun(t)
 	runWithEachProtocol(t, func(f protocolFixture) {
 		_, url := startServer(f, newTestNode(f), Options{})
 		c := protocolComparison{protocolFixture: f, reference: connectClient(f, url)}

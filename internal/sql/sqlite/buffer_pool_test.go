@@ -48,6 +48,7 @@ func runPoolTestStatements(t *testing.T, seed uint64, cachePageCount int, usesBu
 }
 
 func TestBufferPoolWritesTheSameFileAsSQLitesCache(t *testing.T) {
+	require.LongRun(t)
 	for seed, cachePageCount := range []int{10, probationBufferCount + 1, 300, 2000} {
 		expected := runPoolTestStatements(t, uint64(seed), cachePageCount, false)
 		if actual := runPoolTestStatements(t, uint64(seed), cachePageCount, true); !bytes.Equal(actual, expected) {

@@ -28,6 +28,7 @@ type executionMode struct {
 }
 
 func TestGeneratedWorkloadsEqualPlainSQLite(t *testing.T) {
+	require.LongRun(t)
 	phaseCounts := map[string]int{}
 	for seed := *firstGeneratedSeed; seed < *firstGeneratedSeed+*generatedSeedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {

@@ -108,6 +108,7 @@ func requireSameOutcome(t *testing.T, grouped, individual *testNode, batch []wri
 }
 
 func TestResultsAndPagesDoNotDependOnBatchesOrRestarts(t *testing.T) {
+	require.LongRun(t)
 	for seed := range uint64(*groupSeedCount) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))

@@ -45,6 +45,7 @@ var operations = []struct {
 const unrelatedWriteSQL = "INSERT INTO other (body) VALUES (zeroblob(20000))"
 
 func TestInterruptedJobLeavesNoTraceAndNoLeakedPage(t *testing.T) {
+	require.LongRun(t)
 	for _, operation := range operations {
 		node, serial := newJobNode(t, jobSchema, operation.setup), newSerialNode(t, jobSchema, operation.setup)
 		for _, phase := range operation.earlyPhases {
@@ -84,6 +85,7 @@ func (n *jobNode) pauseCleanup(phase string) (wait, resume func()) {
 }
 
 func TestUnfinishedCleanupIsInvisibleAndSurvivesATermOrARestore(t *testing.T) {
+	require.LongRun(t)
 	const laterWriteSQL = "UPDATE big SET body = 'later' WHERE id IN (1, 50, 3000)"
 	for _, operation := range operations {
 		for _, phase := range operation.followedPhases {
@@ -146,6 +148,7 @@ func TestWritesWaitForALongWriteOnlyAfterAConflictAndWithinItsBlockingTimeout(t 
 }
 
 func TestIndexBuildFollowsWritesToItsTable(t *testing.T) {
+	require.LongRun(t)
 	const createSQL = "CREATE UNIQUE INDEX big_body ON big (json(iif(n < 0, body, '1')), body)"
 	for concurrentSQL, expected := range map[string]string{
 		"UPDATE big SET body = 'same' WHERE id < 3":                               "UNIQUE constraint failed",
@@ -182,6 +185,7 @@ func TestIndexBuildDoesNotOverwritePagesThatWereFreedAfterItsVersion(t *testing.
 }
 
 func TestSchemaChangesEqualThoseOfSQLite(t *testing.T) {
+	require.LongRun(t)
 	const setup = `CREATE TABLE counted (id INTEGER PRIMARY KEY AUTOINCREMENT, body UNIQUE); INSERT INTO counted (body) SELECT body FROM big;
 		CREATE TRIGGER on_counted AFTER DELETE ON COUNTED BEGIN DELETE FROM last; END`
 	node, serial := newJobNode(t, jobSchema, setup), newSerialNode(t, jobSchema, setup)
@@ -241,6 +245,7 @@ func TestRunawayWriteDelaysNoOtherAndEndsWithItsTimeout(t *testing.T) {
 }
 
 func TestRepeatedJobsReuseFreePages(t *testing.T) {
+	require.LongRun(t)
 	node := newJobNode(t, jobSchema)
 	var pageCounts []int
 	for range 5 {
