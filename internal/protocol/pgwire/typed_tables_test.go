@@ -3,6 +3,7 @@ package pgwire
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"quorate/internal/harness/require"
@@ -180,4 +181,26 @@ func BenchmarkEnforcedTypes(b *testing.B) {
 			})
 		}
 	}
+}
+
+func TestRealParameterSearchesIndex(t *testing.T) {
+	runWithEachProtocol(t, func(f protocolFixture) {
+		executeSQL(f, f.postgres, `CREATE TABLE orders (id INTEGER PRIMARY KEY, customer INTEGER);
+			CREATE INDEX orders_by_customer ON orders (customer); INSERT INTO orders VALUES (1, 7), (2, 7)`)
+		f.execute("CREATE TABLE notes (id INTEGER PRIMARY KEY, order_id INTEGER, weight REAL UNIQUE)")
+		f.execute("INSERT INTO notes VALUES (5, 1, 'unknown'), (6, 2, 0.1)")
+		const joinSQL = "SELECT orders.id FROM orders JOIN notes ON order_id = orders.id WHERE "
+		for sql, arguments := range map[string][]any{
+			joinSQL + "notes.id = ?":                              {6.0},
+			joinSQL + "notes.id IN (?, ?)":                        {5.4, 6.0},
+			joinSQL + "? = weight":                                {0.1},
+			joinSQL + "weight = 0.1":                              nil,
+			"SELECT id FROM orders WHERE (customer, id) > (?, ?)": {7.0, 1.6},
+		} {
+			f.expectResult("[[2]]", sql, arguments...)
+			if plan := f.send("EXPLAIN QUERY PLAN "+sql, arguments...).String(); strings.Contains(plan, "SCAN") || !strings.Contains(plan, "SEARCH") {
+				f.Errorf("%s: plan = %s, expected only index searches", sql, plan)
+			}
+		}
+	})
 }

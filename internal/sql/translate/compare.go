@@ -160,9 +160,25 @@ func (s *scope) addGuard(column operand) {
 // storedBounds names the function that turns x into a stored form with the same result of "stored operator x".
 var storedBounds = map[string]string{">": "stored_below", "<=": "stored_below", "<": "stored_above", ">=": "stored_above"}
 
+// convertNumericsToDynamic lets SQLite itself compare values[0], if that is a column of kind, with the reals
+// that a libSQL or HTTP client sent. Converting the column to numeric instead would exclude its index.
+func (t *translator) convertNumericsToDynamic(kind types.Kind, values []operand) {
+	if !t.isSQLiteClient || values[0].Kind != kind || values[0].owner == nil {
+		return
+	}
+	for index, value := range values {
+		// A literal may have more digits than a real, which only a column without a type may ignore.
+		if value.Kind == types.Numeric && (value.isPlaceholder() || value.constant != nil && kind == types.Any) {
+			values[index] = convertToDynamic(value)
+			values[index].sql, values[index].binding = "+"+values[index].enclose(), bindingOperator // A cast has an affinity.
+		}
+	}
+}
+
 // prepareComparison converts, in place, values whose first is compared with each of the others. It
 // changes the first as little as possible.
 func (t *translator) prepareComparison(operator string, values []operand) {
+	t.convertNumericsToDynamic(types.Any, values)
 	common, first := findCommonType("a comparison", values), values[0]
 	t.audit.inspectComparison(operator, common.Kind, values)
 	t.requireFormsOfFilter(values...)
@@ -225,6 +241,8 @@ func (t *translator) prepareRows(operator string, rows []operand) {
 		elements[index] = slices.Clone(rows[index].row.elements)
 	}
 	transformColumns(elements, func(_ int, column []operand) {
+		t.convertNumericsToDynamic(types.Any, column)
+		t.convertNumericsToDynamic(types.Integer, column)
 		// A rounded bound could tie with a stored value, and the next column would then decide.
 		if storedBounds[operator] != "" && findCommonType("a comparison", column).Kind == types.Numeric {
 			column[0] = canonicalize(t.convertKind(column[0], types.Numeric))
