@@ -47,7 +47,11 @@ The first attempt searched once for each leading value of `s`, and only in a sin
 
 SQLite copies a subquery's expressions into each use. `LIMIT ... OFFSET 0` prevents both flattening and the push-down of conditions. We first put it on a wrapping query; SQLite flattened the inner one into that, and `SELECT random() r ... ORDER BY r` came out unsorted. A volatile key of `GROUP BY` is computed twice, and a volatile condition of a join runs in the outermost loop, so both are refused.
 
+Making `random()` a fraction silently turned `BIGINT DEFAULT (random())` into 0 or 1, as a model-written review found. That assignment is refused. With `%` and the bit operators, which PostgreSQL lacks for fractions, it is still SQLite's integer.
+
 ## Stored values
+
+We first refused every NULL for an `INTEGER PRIMARY KEY`, which broke our own JDBC test: `VALUES (NULL, ...)` is how SQLite's dialect asks for a key. The keyword still does. A NULL from a parameter or a query fails.
 
 SQLite replaced the column in the guard `pg_check(at) AND at = '...'` by the literal. The guard of an unindexed column is now part of the operand, `CASE WHEN pg_check(at) THEN at END`, which no plan can separate from the comparison.
 

@@ -161,6 +161,9 @@ func (t *translator) castValue(value operand, target types.Type) operand {
 // assignValue returns the value that column stores for value.
 func (t *translator) assignValue(value operand, column *field) operand {
 	t.audit.inspectAssignment(value, column)
+	if column.Kind == types.Integer && isPlainRandom(value) {
+		panic(errRandomInteger)
+	}
 	result := value
 	switch {
 	case t.isDefinition && value.form == formStored && value.Type == column.Type: // The copy then needs no function.
@@ -173,7 +176,7 @@ func (t *translator) assignValue(value operand, column *field) operand {
 		result = removePadding(result)
 	}
 	// SQLite would generate a rowid for NULL. Its clients expect that, but not in a foreign key.
-	if column.isNullableKey || column.isRowID && t.isPostgreSQL && !value.isNotNull && (!t.isSQLiteClient || column.definition.IsInForeignKey) {
+	if column.isNullableKey || column.isRowID && t.isPostgreSQL && !value.isNotNull && !requestsGeneratedKey(value, column) && (!t.isSQLiteClient || column.definition.IsInForeignKey) {
 		return requireKey(result, column)
 	}
 	return result

@@ -13,3 +13,9 @@ func (r *Relation) GetReusableKey() string {
 	}
 	return ""
 }
+
+// requestsGeneratedKey recognizes the keyword NULL for column, an INTEGER PRIMARY KEY that has no other source.
+// SQLite's dialect has that in place of DEFAULT. A NULL from a parameter or a query is missing data instead.
+func requestsGeneratedKey(value operand, column *field) bool {
+	return value.isNull() && value.form == formUntyped && column.definition.Default == nil && !column.definition.IsInForeignKey
+}

@@ -45,8 +45,8 @@ func (t *translator) lowerBinary(e *syntax.Expression, s *scope) operand {
 	case "=", "<>", "<", "<=", ">", ">=", "IS":
 		return t.lowerComparison(e, s)
 	}
-	volatileCount := t.volatileCount
-	switch left, right := t.lowerValue(e.Operands[0], s), t.lowerValue(e.Operands[1], s); e.Name {
+	left, right := t.lowerValue(e.Operands[0], s), t.lowerValue(e.Operands[1], s)
+	switch left, right = adaptRandom(e.Name, left, right), adaptRandom(e.Name, right, left); e.Name {
 	case "||":
 		return t.concatenateValues(left, right)
 	case "->", "->>":
@@ -57,9 +57,6 @@ func (t *translator) lowerBinary(e *syntax.Expression, s *scope) operand {
 		count := callScalar("shift_count", types.Integer, t.convertToInteger(right))
 		return inheritWidth(formatInfix(types.Integer, t.convertToInteger(left), e.Name, count), left)
 	default:
-		if e.Name == "%" && left.Kind == types.Float && t.volatileCount > volatileCount && t.isPostgreSQL && !t.isSQLiteClient { // It was written for SQLite's random().
-			panic(newOperatorError(left.Kind, e.Name, right.Kind).WithHint("random() is a fraction below 1. For an integer below n, write floor(random() * n)."))
-		}
 		t.audit.inspectOperation(e.Name, left, right)
 		return inheritWidth(t.computeArithmetic(e.Name, left, right), left, right)
 	}

@@ -1,6 +1,10 @@
 package translate
 
 import (
+	"math"
+	"slices"
+	"strings"
+
 	"quorate/internal/sql/sqlstate"
 	"quorate/internal/sql/syntax"
 	"quorate/internal/sql/types"
@@ -52,7 +56,29 @@ func (t *translator) refuseVolatileCall(hasCall bool, clause string) {
 	}
 }
 
-// lowerRandom scales as many random bits as a double precision number holds to the range from 0 up to 1.
-func lowerRandom(*translator, *call) operand {
-	return newOperation(types.Float, "(random() & 9007199254740991) / 9007199254740992.0")
+// randomSQL scales as many random bits as a double precision number holds to the range from 0 up to 1.
+const randomSQL = "(random() & 9007199254740991) / 9007199254740992.0"
+
+var errRandomInteger = sqlstate.NewError(sqlstate.FeatureNotSupported, "random() is a fraction from 0 up to 1, but is used like SQLite's 64-bit integer").
+	WithHint("For an integer below n, write floor(random() * n). For 63 random bits, write random() & 9223372036854775807.")
+
+func lowerRandom(*translator, *call) operand { return newOperation(types.Float, randomSQL) }
+
+// isPlainRandom recognizes random() and abs(random()).
+func isPlainRandom(value operand) bool {
+	return value.sql == randomSQL || value.sql == "abs("+randomSQL+")"
+}
+
+// adaptRandom gives value, an operand of operator, SQLite's meaning if PostgreSQL has that operator only for integers.
+func adaptRandom(operator string, value, other operand) operand {
+	switch {
+	case !isPlainRandom(value):
+	case slices.Contains([]string{"%", "&", "|", "<<", ">>"}, operator):
+		return operand{valueType: newType(types.Integer), sql: strings.Replace(value.sql, randomSQL, "random()", 1)}
+	case operator == "/" && other.constant != nil && other.Kind.IsNumber() && !other.isNull():
+		if math.Abs(requireSuccess(types.Float.ConvertValue(*other.constant)).Real()) >= 1<<62 {
+			panic(errRandomInteger)
+		}
+	}
+	return value
 }

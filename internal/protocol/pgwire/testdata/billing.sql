@@ -180,7 +180,7 @@ quorate SELECT value FROM k, json_each(k.j, '$.tags') WHERE k.id IN (SELECT valu
 quorate INSERT OR REPLACE INTO m (id, a) SELECT value ->> '$.id', value ->> '$.a' FROM json_each('[{"id":9,"a":1.5}]'); INSERT OR IGNORE INTO m (id) VALUES (9)
 quorate INSERT INTO m (id) WITH RECURSIVE c(n) AS (SELECT 20 UNION ALL SELECT n + 1 FROM c LIMIT 3) SELECT n FROM c
 quorate SELECT rowid, [a], `c`, a * 2 AS doubled FROM m WHERE doubled > 1 AND c NOTNULL AND c == 'x' COLLATE NOCASE AND c GLOB 'x*' ORDER BY random() LIMIT NULL OFFSET 1
-quorate SELECT coalesce(c, 'none'), CASE WHEN n THEN 'y' ELSE 'n' END, floor(random() * 100) / 100.0, CAST(cents AS REAL) / 100, round(cents / 100.0, 2), id || '-' || n, id || n, 0x10, 1_000 FROM m WHERE id IN () OR id = '1'
+quorate SELECT coalesce(c, 'none'), CASE WHEN n THEN 'y' ELSE 'n' END, abs(random()) % 100 / 100.0, CAST(cents AS REAL) / 100, round(cents / 100.0, 2), id || '-' || n, id || n, 0x10, 1_000 FROM m WHERE id IN () OR id = '1'
 quorate CREATE TABLE loose (id INTEGER PRIMARY KEY AUTOINCREMENT, v, flag TINYINT(1) DEFAULT 0, at DATETIME DEFAULT (datetime('now')), stamp INTEGER DEFAULT (strftime('%s', 'now')), label TEXT DEFAULT CURRENT_TIMESTAMP); INSERT INTO loose (v, flag, label) VALUES (1, true, 5), ('a', false, 1.5)
 quorate CREATE TRIGGER touch AFTER UPDATE OF v ON loose WHEN new.v IS NOT old.v BEGIN UPDATE loose SET at = CURRENT_TIMESTAMP, stamp = (SELECT max(stamp) FROM loose) + 1 WHERE rowid = new.id; SELECT RAISE(ABORT, 'negative') WHERE new.v < 0; END; UPDATE loose SET v = 2 WHERE flag = true
 quorate UPDATE loose SET stamp = (SELECT max(stamp) FROM loose) WHERE rowid = 1

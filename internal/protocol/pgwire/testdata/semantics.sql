@@ -16,7 +16,9 @@ CREATE VIEW keys AS SELECT gen_random_uuid() id FROM t; SELECT id = id FROM keys
 CREATE TABLE pairs (debit UUID, credit UUID); INSERT INTO pairs SELECT id, id FROM (SELECT gen_random_uuid() id FROM t) s; SELECT debit = credit FROM pairs
 SELECT count(*) FROM t WHERE random() BETWEEN 0 AND 1
 refused SELECT floor(random() * 3), count(*) FROM t GROUP BY 1
-invalid SELECT abs(random()) % 100
+refused INSERT INTO t VALUES (abs(random()))
+refused CREATE TABLE tokens (n BIGINT DEFAULT (random()))
+refused SELECT random() / 18446744073709551616.0 + 0.5
 
 -- Names
 DELETE FROM t WHERE EXISTS (SELECT 0 a WHERE a = 0)
