@@ -77,6 +77,7 @@ func TestSettingsEndWithTheirTransaction(t *testing.T) {
 }
 
 func TestOversizedResultOrSchemaIsRolledBack(t *testing.T) {
+	require.LongRun(t)
 	node := openTestNode(t, Options{})
 	requireContains(t, node.executeAtomic("CREATE TABLE t (a)", "SELECT zeroblob(60000000), zeroblob(60000000)"), "results of a write exceed")
 	requireContains(t, node.executeAtomic("CREATE VIEW v AS SELECT 1 IN (1"+strings.Repeat(",1", 1_200_000)+")"), "the schema needs")
