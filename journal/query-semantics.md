@@ -19,6 +19,8 @@ The translator now resolves each column itself, and writes SQL that has only one
 
 We first renamed nothing but common tables that PostgreSQL hides, and expected qualifiers to suffice. The new generator refuted that within 130 seeds. SQLite shows an `ON` clause the tables to its right, so `r.a` was captured there. It also takes `WITH y AS (WITH y AS (...) SELECT 1 UNION SELECT a FROM y)` for a recursion, and returned 1 for 6. A second test runs the same generated queries in SQLite's dialect with and without translation. It found two kinds of join that the rewrite wrongly refused.
 
+Seed 2008 found a fault of SQLite itself. It drops the `ORDER BY` of a common table for a reader that joins it, and then answers another reader's `min()` from the end of the same, unsorted rows. A sorted common table that may be read twice now gets a `LIMIT`, which keeps the sort.
+
 ## `LIKE`
 
 | Option | Verdict |

@@ -63,11 +63,27 @@ func (t *translator) lowerWith(with *syntax.With, outer *scope) (string, *scope)
 			hint = "MATERIALIZED"
 		}
 		sql := table.query.formatSQL(true)
-		if !table.isRecursive {
-			sql = table.query.isolateVolatileCalls(sql)
+		if !table.isRecursive && (table.query.isVolatile || t.mayShareSortedRows(table)) {
+			sql = table.query.addBarrier(sql)
 		}
 		return table.sqlName + formatNames(table.Columns) + " AS" + formatClause("", hint) + " (" + sql + ")"
 	}) + " ", s
+}
+
+// mayShareSortedRows reports whether table has an ORDER BY and may be read twice. SQLite can omit the
+// sort for one reader, and still rely on it for another. It never omits a sort before LIMIT.
+func (t *translator) mayShareSortedRows(table *commonTable) bool {
+	if table.Select.OrderBy == nil || table.Select.Limit != nil {
+		return false
+	}
+	t.addWork(len(t.text))
+	scanner, nameCount := syntax.PostgreSQL.NewScanner(t.text), 0
+	for token, next := scanner.Next(), scanner.Next(); token.Kind != syntax.KindEnd; token, next = next, scanner.Next() {
+		if token.Is("MATERIALIZED") || !next.Is(".") && strings.EqualFold(token.Unquote(), table.Name.Unquote()) {
+			nameCount++
+		}
+	}
+	return nameCount > 2
 }
 
 func (t *translator) getCommonFields(table *commonTable) []field {

@@ -24,10 +24,10 @@ func formatBarrier(tableSQL string, fields []field) string {
 	return "SELECT " + columns + " FROM " + tableSQL + barrierLimit + barrierOffset
 }
 
-// isolateVolatileCalls adds a barrier, if q needs one, to sql, which is q.formatSQL(true).
-func (q *loweredQuery) isolateVolatileCalls(sql string) string {
+// addBarrier adds these clauses to sql, which is q.formatSQL(true).
+func (q *loweredQuery) addBarrier(sql string) string {
 	switch {
-	case !q.isVolatile, q.tree.Offset != nil:
+	case q.tree.Offset != nil:
 		return sql
 	case q.tree.Limit != nil:
 		return sql + barrierOffset
@@ -39,7 +39,12 @@ func (q *loweredQuery) isolateVolatileCalls(sql string) string {
 }
 
 // formatSubquery returns the query for use as a table.
-func (q *loweredQuery) formatSubquery() string { return q.isolateVolatileCalls(q.formatSQL(true)) }
+func (q *loweredQuery) formatSubquery() string {
+	if q.isVolatile {
+		return q.addBarrier(q.formatSQL(true))
+	}
+	return q.formatSQL(true)
+}
 
 // hideFromPlanner keeps SQLite from evaluating one side of a comparison only once, to search an index.
 func hideFromPlanner(e *syntax.Expression, condition operand) operand {

@@ -132,3 +132,6 @@ SELECT key, value ->> 'x', value -> 'y' ->> 'z' FROM documents, json_each(j) WHE
 SELECT e.* FROM documents, jsonb_each(j::jsonb) e WHERE value = '1' OR value ->> 'x' = 'true'
 SELECT * FROM jsonb_each('[1]'::jsonb)
 SELECT * FROM json_each('{"a":true,"a":false}')
+
+-- SQLite would omit this sort for one reader, and rely on it for the other
+WITH s AS (SELECT DISTINCT a, 0 FROM t ORDER BY a DESC) SELECT s.a, (SELECT min(a) FROM s) FROM s, s y ORDER BY 1
