@@ -36,13 +36,19 @@ type application struct {
 	mutex         sync.Mutex
 	successCounts [workerCount]int
 	errorLines    []string
+	successTimes  [workerCount]time.Time
+	// maxInterval is the longest time between two successes of a worker.
+	maxInterval time.Duration
 }
 
 func newApplication(t *testing.T, name string) *application {
 	created := &application{name: name}
 	t.Cleanup(func() {
-		successCounts, errorLines := created.getResults()
-		t.Logf("%s: %v transactions, %d errors %.300q", name, successCounts, len(errorLines), errorLines[max(len(errorLines)-2, 0):])
+		created.mutex.Lock()
+		defer created.mutex.Unlock()
+		errorCount := len(created.errorLines)
+		t.Logf("%s: %v transactions at most %s apart, %d errors %.300q",
+			name, created.successCounts, created.maxInterval, errorCount, created.errorLines[max(errorCount-2, 0):])
 	})
 	return created
 }
@@ -58,7 +64,10 @@ func (a *application) recordLine(line string) {
 	defer a.mutex.Unlock()
 	var worker int
 	if _, err := fmt.Sscanf(line, "%d ok", &worker); err == nil {
-		a.successCounts[worker]++
+		if a.successCounts[worker]++; a.successCounts[worker] > 1 {
+			a.maxInterval = max(a.maxInterval, time.Since(a.successTimes[worker]))
+		}
+		a.successTimes[worker] = time.Now()
 	} else {
 		a.errorLines = append(a.errorLines, line)
 	}
