@@ -52,3 +52,32 @@ func TestLateResumptionDoesNotReuseADeletedKey(t *testing.T) {
 		requireContains(t, err, "another write may have received a key")
 	})
 }
+
+func TestResumptionDoesNotReuseAKeyThatWasInsertedExplicitly(t *testing.T) {
+	for _, test := range []struct{ earlierTermCount, laterTermCount int }{{0, 1}, {0, 2}, {1, 1}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			node := newTestNode(t, fmt.Sprintf(itemSchema, "AUTOINCREMENT"))
+			var resumptions []service.TransactionOptions
+			for _, expectedKey := range []string{"1", "2", "3"} {
+				open := node.beginWithOptions(service.TransactionOptions{IsResumable: true})
+				requireEqual(t, open.runSQL(insertItemSQL), expectedKey)
+				resumptions = append(resumptions, service.TransactionOptions{IsResumable: true, ResumedLog: open.ExportLog()})
+				open.Suspend()
+			}
+			for range test.earlierTermCount {
+				node.restartWriter()
+			}
+			node.mustExecute("INSERT INTO item (id) VALUES (2); DELETE FROM item")
+			for range test.laterTermCount {
+				node.restartWriter()
+				unrelated := node.beginWithOptions(service.TransactionOptions{IsResumable: true})
+				unrelated.runSQL(insertItemSQL) // It replaces the replicated records.
+				unrelated.Rollback()
+			}
+			require.NoError(t, node.beginWithOptions(resumptions[2]).commitToNode())
+			requireContains(t, node.beginWithOptions(resumptions[1]).commitToNode(), "could not serialize access")
+			require.NoError(t, node.beginWithOptions(resumptions[0]).commitToNode())
+			requireEqual(t, node.querySQL("SELECT id FROM item ORDER BY id"), "1; 3")
+		})
+	}
+}
