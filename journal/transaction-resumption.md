@@ -27,7 +27,9 @@ A statement returns a key only once a committed ceiling covers it. The margin st
 
 A follower also closes its link when it only suspects the leader. The leader therefore keeps the rowids of a transaction whose connection ended. Reserving them again on demand fails when two transactions return in the opposite order, and accepting any logged rowid could reuse an `AUTOINCREMENT` key.
 
-One case remains: if a client inserts a reserved key explicitly and deletes it again, and the leader then changes before the reserving transaction commits, the new leader does not know of that use.
+The first version could still reuse a key: a client inserted a reserved key explicitly and deleted it, and only the old leader knew. Refusing every inherited key below `sqlite_sequence` would fail each overtaken commit, and one flag for the table would fail its other transactions. The used ranges are therefore replicated too, by the last step of the batch that holds the insert. A separate write could be lost alone. Other batches pay one atomic load.
+
+One case remains. A leader notices a replaced table or an edited `sqlite_sequence` only when it next generates a key there. If it stops before that, the next leader accepts the reserved keys.
 
 ## A commit in flight
 

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"strings"
 	"sync"
+	"sync/atomic"
 )
 
 // maxTableCount is the number of sequences at which those without reservations are forgotten.
@@ -15,12 +16,14 @@ const maxTableCount = 4096
 // Allocator holds the sequences of one database. It is safe for concurrent use.
 type Allocator struct {
 	getPublishedSequence func() uint64
+	hasNewRevocations    atomic.Bool
 
 	mutex     sync.Mutex
 	sequences map[string]*sequence
-	// inherited reserves the rowids up to ceilings, in each table from its first use on.
-	ceilings  map[TableID]int64
-	inherited *Reservation
+	// inherited reserves the rowids up to ceilings, except for revocations, in each table from its first use on.
+	ceilings    map[TableID]int64
+	revocations Revocations
+	inherited   *Reservation
 }
 
 // NewAllocator returns an Allocator without reservations. getPublishedSequence returns the sequence of the
@@ -36,7 +39,7 @@ func (a *Allocator) getSequenceLocked(table string) *sequence {
 	if len(a.sequences) >= maxTableCount {
 		maps.DeleteFunc(a.sequences, func(_ string, unused *sequence) bool { return unused.reservationCount == 0 })
 	}
-	created := &sequence{table: strings.Clone(table)}
+	created := &sequence{table: strings.Clone(table), hasNewRevocations: &a.hasNewRevocations}
 	a.sequences[created.table] = created
 	a.inheritCeilingLocked(created)
 	return created

@@ -1,6 +1,10 @@
 package rowid
 
-import "github.com/zeebo/xxh3"
+import (
+	"slices"
+
+	"github.com/zeebo/xxh3"
+)
 
 // TableID is a hash of a table's name. It is persisted and cannot change.
 type TableID uint64
@@ -9,16 +13,16 @@ type TableID uint64
 func GetTableID(table string) TableID { return TableID(xxh3.HashString(table)) }
 
 // StartTerm forgets all reservations, and reserves the rowids up to ceilings for the transactions of earlier
-// terms. The caller releases the result once none of those can resume. It retains ceilings until then.
-func (a *Allocator) StartTerm(ceilings map[TableID]int64) (releaseInherited func()) {
+// terms. The caller releases the result once none of those can resume. It retains its arguments until then.
+func (a *Allocator) StartTerm(ceilings map[TableID]int64, revocations Revocations) (releaseInherited func()) {
 	inherited := a.NewReservation()
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.sequences, a.ceilings, a.inherited = map[string]*sequence{}, ceilings, inherited
+	a.sequences, a.ceilings, a.revocations, a.inherited = map[string]*sequence{}, ceilings, revocations, inherited
 	return func() {
 		a.mutex.Lock()
 		if a.inherited == inherited {
-			a.ceilings = nil
+			a.ceilings, a.revocations = nil, nil
 		}
 		for _, s := range inherited.sequences {
 			s.maxInherited = 0
@@ -29,7 +33,9 @@ func (a *Allocator) StartTerm(ceilings map[TableID]int64) (releaseInherited func
 }
 
 func (a *Allocator) inheritCeilingLocked(created *sequence) {
-	if ceiling := a.ceilings[GetTableID(created.table)]; ceiling > 0 {
+	table := GetTableID(created.table)
+	if ceiling := a.ceilings[table]; ceiling > 0 {
+		created.minReserved, created.explicit = 1, slices.Clone(a.revocations[table])
 		created.maxReserved, created.maxInherited, created.reservationCount, created.maxInserted = ceiling, ceiling, 1, unknownRowid
 		a.inherited.sequences = append(a.inherited.sequences, created)
 	}
@@ -58,6 +64,6 @@ func (r *Reservation) RestoreRowid(table string, candidate, logged int64) bool {
 	defer r.allocator.mutex.Unlock()
 	s := r.joinSequenceLocked(table, candidate)
 	isUnused := logged <= s.maxInherited || logged >= candidate && logged > s.maxReserved
-	s.maxReserved = max(s.maxReserved, logged)
+	s.extendReservedRange(logged)
 	return isUnused
 }

@@ -98,7 +98,7 @@ func (r *Reservation) Release() {
 		s.reservationCount--
 		if s.reservationCount == 0 {
 			s.maxWritten, s.writtenAfterSequence = max(s.maxWritten, s.maxReserved), max(s.writtenAfterSequence, outdatedSequence)
-			s.maxReserved, s.maxRevoked, s.repeated = 0, 0, nil
+			s.minReserved, s.maxReserved, s.maxRevoked, s.repeated = 0, 0, 0, nil
 		}
 	}
 	r.sequences = nil

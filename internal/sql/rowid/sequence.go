@@ -1,6 +1,10 @@
 package rowid
 
-import "math"
+import (
+	"cmp"
+	"math"
+	"sync/atomic"
+)
 
 // maxExplicitRangeCount bounds sequence.explicit. Beyond it the set also covers rowids that were not used.
 const maxExplicitRangeCount = 256
@@ -13,10 +17,11 @@ type WriteID [16]byte
 
 // sequence is the state of one table.
 type sequence struct {
-	table string
-	// maxReserved is the greatest rowid that was reserved since reservationCount was last 0.
-	maxReserved      int64
-	reservationCount int
+	table             string
+	hasNewRevocations *atomic.Bool // It belongs to the Allocator.
+	// minReserved and maxReserved bound the rowids that were reserved since reservationCount was last 0.
+	minReserved, maxReserved int64
+	reservationCount         int
 	// maxInherited is the greatest rowid that is reserved for the transactions of earlier terms.
 	maxInherited int64
 	// maxInserted is the greatest generated rowid that the table can hold, while reservationCount is positive.
@@ -55,9 +60,13 @@ func (s *sequence) addReservation(versionSequence uint64, candidate int64) {
 func (s *sequence) reserveRowid(candidate int64) int64 {
 	if s.maxReserved < math.MaxInt64 {
 		candidate = s.explicit.skipMembers(max(s.maxReserved+1, candidate))
-		s.maxReserved = candidate
+		s.extendReservedRange(candidate)
 	}
 	return candidate
+}
+
+func (s *sequence) extendReservedRange(rowid int64) {
+	s.minReserved, s.maxReserved = min(cmp.Or(s.minReserved, rowid), rowid), max(s.maxReserved, rowid)
 }
 
 // chooseForWrite implements Allocator.ChooseForWriter.
@@ -78,6 +87,7 @@ func (s *sequence) acceptReservedRowid(writeID WriteID, rowid, candidate int64) 
 	// A rename, a restore or an edit of sqlite_sequence advances the table without an insert.
 	if s.maxInserted != unknownRowid && candidate-1 > max(s.maxInserted, s.explicit.getMaxRowid()) {
 		s.maxRevoked = s.maxReserved
+		s.reportRevocation(s.maxRevoked)
 	}
 	if rowid <= s.maxRevoked || rowid > s.maxReserved || s.explicit.containsRowid(rowid) {
 		return false
@@ -89,7 +99,15 @@ func (s *sequence) acceptReservedRowid(writeID WriteID, rowid, candidate int64) 
 	return true
 }
 
+// reportRevocation does nothing unless rowid may be reserved.
+func (s *sequence) reportRevocation(rowid int64) {
+	if s.maxReserved > 0 && s.minReserved <= rowid && rowid <= s.maxReserved {
+		s.hasNewRevocations.Store(true)
+	}
+}
+
 func (s *sequence) addExplicitRowid(rowid int64) {
+	s.reportRevocation(rowid)
 	s.explicit.addRowid(rowid)
 	if len(s.explicit) <= maxExplicitRangeCount {
 		return

@@ -19,6 +19,10 @@ import (
 const (
 	// ceilingsKey names the job record that holds pairs of a rowid.TableID and its ceiling, as varints.
 	ceilingsKey = "rowid-ceilings-v1"
+	// revocationsKey names the job record that holds rowid.Revocations.
+	revocationsKey = "rowid-revocations-v1"
+	// maxCeilingCount keeps the two records below 200 KiB. The transactions of an omitted table may conflict after a leader change.
+	maxCeilingCount = 4096
 	// A ceiling leads its table's reservations by a margin, which doubles while it lasts for less than marginLifetime.
 	minMargin, maxMargin = 32, 1 << 16
 	marginLifetime       = time.Second
@@ -56,12 +60,13 @@ func (m *Manager) startTerm(started *writer.Term) {
 	if previous := m.term.Load(); previous != nil && errors.Is(context.Cause(previous.Context), writer.ErrRestored) {
 		t.leadershipID = previous.leadershipID
 	}
-	encoded, _ := started.JobRecords.FindValue(ceilingsKey)
-	inherited := decodeCeilings(encoded)
+	inherited := decodeCeilings(started.JobRecords)
 	for table, value := range inherited {
 		t.ceilings[table] = &ceiling{committed: value, requested: value}
 	}
-	expiry := time.AfterFunc(m.getResumptionTimeout(), t.allocator.StartTerm(inherited))
+	encoded, _ := started.JobRecords.FindValue(revocationsKey)
+	expiry := time.AfterFunc(m.getResumptionTimeout(), t.allocator.StartTerm(inherited, rowid.DecodeRevocations(encoded)))
+	started.BeforeSeal = t.writeNewRevocations
 	m.term.Store(t)
 	go func() {
 		t.maintainCeilings()
@@ -158,7 +163,7 @@ func (t *term) storeCeilings() {
 			requested[table] = c.requested
 		}
 		t.mutex.Unlock()
-		return head.SetJobRecords(head.JobRecords().WithValue(ceilingsKey, encodeCeilings(requested)))
+		return head.SetJobRecords(t.addRevocations(head.JobRecords().WithValue(ceilingsKey, encodeCeilings(requested))))
 	})
 	if runError != nil || commitError != nil {
 		time.AfterFunc(retryDelay, t.requestStore)
@@ -173,16 +178,31 @@ func (t *term) storeCeilings() {
 	t.stored = make(chan struct{})
 }
 
-// encodeCeilings keeps the record below 80 KiB. The transactions of an omitted table may conflict after a leader change.
+// writeNewRevocations makes the revocation of a reserved rowid commit together with the write that used it.
+func (t *term) writeNewRevocations(head *writer.Head) error {
+	if !t.allocator.HasNewRevocations() {
+		return nil
+	}
+	if records := t.addRevocations(head.JobRecords()); len(records.SelectPrefix(revocationsKey)) > 0 {
+		return head.SetJobRecords(records)
+	}
+	return nil
+}
+
+// addRevocations returns records with the revocations in the tables that have a ceiling there.
+func (t *term) addRevocations(records database.Records) database.Records {
+	return records.WithValue(revocationsKey, t.allocator.TakeRevocations(decodeCeilings(records)).Encode())
+}
+
 func encodeCeilings(ceilings map[rowid.TableID]int64) (encoded []byte) {
-	const maxTableCount = 4096
-	for _, table := range slices.Sorted(maps.Keys(ceilings))[:min(len(ceilings), maxTableCount)] {
+	for _, table := range slices.Sorted(maps.Keys(ceilings))[:min(len(ceilings), maxCeilingCount)] {
 		encoded = codec.AppendInt(codec.AppendUint(encoded, uint64(table)), ceilings[table])
 	}
 	return encoded
 }
 
-func decodeCeilings(encoded []byte) map[rowid.TableID]int64 {
+func decodeCeilings(records database.Records) map[rowid.TableID]int64 {
+	encoded, _ := records.FindValue(ceilingsKey)
 	ceilings := map[rowid.TableID]int64{}
 	for reader := codec.NewReader(encoded); reader.Len() > 0 && reader.Err() == nil; {
 		table := rowid.TableID(reader.ReadUint())

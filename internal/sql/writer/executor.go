@@ -170,6 +170,11 @@ func (e *executor) sealBatch() error {
 	if err := e.commitGroup(); err != nil || len(e.executed) == 0 {
 		return err
 	}
+	if e.term.BeforeSeal != nil {
+		if err := e.term.BeforeSeal(&Head{e}); err != nil {
+			return err
+		}
+	}
 	if e.isSessionOversized() {
 		e.closeSession()
 	}

@@ -21,6 +21,8 @@ type Term struct {
 	JobRecords database.Records
 	// Staging is a claim of the staging space if an earlier term has left pages there, and otherwise nil.
 	Staging *Staging
+	// BeforeSeal may be set by the term observer. It runs as the last step of each batch, and its error ends the executor.
+	BeforeSeal func(*Head) error
 
 	writer *Writer
 	end    context.CancelCauseFunc
