@@ -52,6 +52,7 @@ PostgreSQL's clients send text and let the server infer a type. These clients se
 
 - "A table that the authorizer reports is used by the statement." A foreign key reports its parent, which would have changed `LIKE` on an untyped child. Only named tables and views count. For the rest, the audit of stored triggers runs.
 - "Every reported name can be described." `generate_series` cannot without arguments, and every query on it failed.
+- "Only the types" was harmless on a wrongly guessed table. A model-written review found that `CAST(julianday(a) - julianday(b) AS INTEGER)` rounded, and that a `DATE` column dropped the time of an ISO timestamp. The first truncates again, and the second is refused.
 - "A dump is plain SQL." Replayed through `quorate sql`, its table of 0.3.0 was marked untyped. Its triggers are already translated, and `1.010000000000000009e+00` means 1.01.
 
 ## Primary keys that accept NULL

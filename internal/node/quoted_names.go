@@ -1,12 +1,10 @@
 package node
 
 import (
-	"context"
 	"slices"
 	"strings"
 
 	"quorate/internal/query"
-	"quorate/internal/service"
 	"quorate/internal/sql/syntax"
 )
 
@@ -29,15 +27,13 @@ func requoteNames(request *query.Request, results query.ResultWriter) (*query.Re
 	return &requoted, &requotedResults{ResultWriter: results, remaining: request.Statements}
 }
 
-// requotingTransaction applies requoteNames to the statements of an interactive transaction.
-type requotingTransaction struct{ service.Transaction }
-
-func (t requotingTransaction) Run(ctx context.Context, statement *query.Statement, results query.ResultWriter) error {
+// requoteStatement is requoteNames for a statement of an interactive transaction.
+func requoteStatement(statement *query.Statement, results query.ResultWriter) (*query.Statement, query.ResultWriter) {
 	if syntax.GetAnalysis(statement).RequotedSQL == "" {
-		return t.Transaction.Run(ctx, statement, results)
+		return statement, results
 	}
 	request, results := requoteNames(&query.Request{Statements: []query.Statement{*statement}}, results)
-	return t.Transaction.Run(ctx, &request.Statements[0], results)
+	return &request.Statements[0], results
 }
 
 // requotedResults describes results in terms of the SQL that the client sent.

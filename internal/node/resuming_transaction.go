@@ -54,6 +54,7 @@ func hasWritesOrLocks(open service.ResumableTransaction) bool {
 }
 
 func (t *resumingTransaction) Run(ctx context.Context, statement *query.Statement, results query.ResultWriter) error {
+	statement, results = requoteStatement(statement, results)
 	t.lockForCall(ctx)
 	defer t.unlockAfterCall()
 	t.results.startStatement(results)

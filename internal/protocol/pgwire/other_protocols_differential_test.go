@@ -25,6 +25,9 @@ var protocolSeedCount = flag.Uint64("differential.protocol-seeds", 8, "the numbe
 // shortCastPattern matches a cast of a literal or parameter, which SQLite cannot parse.
 var shortCastPattern = regexp.MustCompile(`('[^']*'|\$\d+)(::\w+(?:\([\d,]+\))?)?`)
 
+// sqliteFunctionPattern matches a call that keeps SQLite's meaning through libSQL and HTTP.
+var sqliteFunctionPattern = regexp.MustCompile(`\b(random|format|jsonb?|jsonb?_(array|array_length|object|each))\(`)
+
 func expandShortCasts(sql string) string {
 	return shortCastPattern.ReplaceAllStringFunc(sql, func(match string) string {
 		if parts := shortCastPattern.FindStringSubmatch(match); parts[2] != "" {
@@ -134,7 +137,17 @@ func TestGeneratedStatementsMatchThroughOtherProtocols(t *testing.T) {
 			for len(statements) < statementsPerSeed {
 				statements = append(statements, g.generateStatement(len(statements)))
 			}
+			scoped := scopeGenerator{&g}
+			schema := scoped.generateSchema()
+			executeSQL(f, c.postgres, schema)
+			executeSQL(f, c.reference, schema)
+			for range scopedStatementsPerSeed / 5 {
+				statements = append(statements, generatedStatement{sql: scoped.generateRead()})
+			}
 			for _, statement := range statements {
+				if sqliteFunctionPattern.MatchString(statement.sql) {
+					continue
+				}
 				statement.sql = expandShortCasts(statement.sql)
 				if difference := c.compareStatement(statement); difference != "" {
 					f.Errorf("seed %d: %s %q\n%s", seed, statement.sql, statement.parameters, difference)

@@ -77,7 +77,10 @@ func TestOnlyMarkedTableChangesLikeAndNullOrder(t *testing.T) {
 			f.expectResult(expected, "SELECT code LIKE 'tmp-%' FROM "+table+" ORDER BY code")
 			f.expectResult(`[["[2,null]","integer"]]`, "SELECT json_array(id, code), typeof(random()) FROM "+table+" ORDER BY id LIMIT ? OFFSET 1", -1)
 			f.expectResult("[[1]]", "SELECT id FROM "+table+" WHERE code IN (SELECT value FROM json_each(?))", `["TMP-1"]`)
+			f.expectResult(`[[1,"-1"]]`, "SELECT CAST(julianday('2026-03-02 15:00') - julianday('2026-03-01') AS INTEGER), substr(code, -2) FROM "+table+" WHERE id = 1")
+			f.execute("UPDATE "+table+" SET due = ?", "2026-03-01")
 		}
+		f.expectResult("error: would change", "UPDATE inferred SET due = ?", "2026-03-01T10:00:00.000Z")
 	})
 }
 
@@ -148,7 +151,7 @@ func TestDefinitionWithoutMarkerDecidesWhetherTableIsTyped(t *testing.T) {
 		const typed, untyped = "error: division by zero", "[[null]]"
 		for columns, expected := range map[string]string{
 			"a NUMERIC(12,2)": typed, "a DATE": typed, "a UUID": typed, "a TIMESTAMP WITH TIME ZONE": typed, "a JSONB": typed,
-			"a TEXT CHECK (pg_lower(a) = a)": typed, "a TEXT, b BOOLEAN, c DECIMAL": untyped, "`a` numeric": untyped,
+			"a TEXT CHECK (pg_lower(a) = a)": typed, `a TEXT, b BOOLEAN, "c" DECIMAL`: untyped, "a DECIMAL": typed, "`a` numeric": untyped,
 			"a DATE, b DATETIME": untyped, "a DATE, b TEXT PRIMARY KEY": untyped, "a UUID UNIQUE": untyped, "a DATE, b MONEY": untyped,
 			"a TIMESTAMPTZ DEFAULT CURRENT_TIMESTAMP": untyped,
 		} {

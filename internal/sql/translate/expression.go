@@ -158,7 +158,13 @@ func (t *translator) lowerCast(e *syntax.Expression, s *scope) operand {
 		t.collationCount++
 		value.isPadded = false
 	}
-	return t.castValue(value, requireSuccess(types.ParseName(e.Name)))
+	target := requireSuccess(types.ParseName(e.Name))
+	// SQLite's cast truncates. A client of SQLite means that one for a value that PostgreSQL could not have computed.
+	if t.isSQLiteClient && target.Kind == types.Integer && !target.IsLimited &&
+		(value.Kind == types.Any || value.Kind == types.Float && (!t.isPostgreSQL || strings.Contains(value.sql, "julianday("))) {
+		return castWithSQLite(value, "INTEGER", types.Integer)
+	}
+	return t.castValue(value, target)
 }
 
 func (t *translator) collateText(value operand, collation syntax.Token) operand {

@@ -182,7 +182,10 @@ func lowerSubstring(t *translator, c *call) operand {
 		if bound := c.arguments[index]; c.name == "substring" && bound.Kind == types.Text && bound.constant != nil && !bound.isNull() {
 			panic(c.newError("Regular expressions are not supported. Pass the start and length as integers."))
 		}
-		c.arguments[index] = callScalar("substr_bound", types.Integer, t.convertToInteger(c.arguments[index]))
+		c.arguments[index] = t.convertToInteger(c.arguments[index])
+		if !t.isSQLiteClient || c.arguments[0].Kind == types.Bytea { // In SQLite a negative bound counts backward.
+			c.arguments[index] = callScalar("substr_bound", types.Integer, c.arguments[index])
+		}
 	}
 	switch c.arguments[0].Kind {
 	case types.Any:

@@ -64,7 +64,7 @@ func suggestsTypes(column *syntax.ColumnDefinition, text string) bool {
 	case types.Date, types.UUID, types.JSONB:
 		return true
 	case types.Numeric:
-		return declared.IsLimited || typeName == "numeric"
+		return declared.IsLimited || typeName == "numeric" || column.Name.Kind == syntax.KindWord // Prisma writes "name" DECIMAL.
 	case types.Timestamptz:
 		return strings.HasPrefix(typeName, "timestamp")
 	default:
