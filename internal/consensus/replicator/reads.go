@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"quorate/internal/consensus/replica"
 	"quorate/internal/platform/scheduler"
@@ -12,6 +13,10 @@ import (
 
 // ErrNotServing means that this node is not the serving leader and did not execute the request.
 var ErrNotServing = query.NewError(query.ClassUnavailable, "not executed: the node is not the serving leader")
+
+// minBatchInterval separates a batch from an unfinished one. Each costs the cluster 16 system calls, which
+// is more than a read. The next result, message or tick starts a batch that had to wait.
+var minBatchInterval = time.Duration(scheduler.Knob("PACE", 500)) * time.Microsecond
 
 // readBatch is the set of reads that one call of raft.Core.RequestRead serves.
 type readBatch struct {
@@ -25,7 +30,8 @@ type readQueue struct {
 	// starts, so that starts after each of its reads arrived.
 	next atomic.Pointer[readBatch]
 	// pending has the batches that await a result from the replica, oldest first.
-	pending []*readBatch
+	pending       []*readBatch
+	lastStartTime time.Time
 }
 
 // ConfirmRead returns nil once the local database has applied every entry that had committed when the
@@ -51,6 +57,11 @@ func (q *readQueue) startBatch(core *replica.Replica, finished []*readBatch) []*
 	if !q.next.Load().hasReaders.Load() || core.IsReadWindowFull() {
 		return finished
 	}
+	now := time.Now()
+	if len(q.pending) > 0 && now.Sub(q.lastStartTime) < minBatchInterval {
+		return finished
+	}
+	q.lastStartTime = now
 	batch := q.next.Swap(new(readBatch))
 	if core.RequestRead() != nil {
 		return append(finished, batch)

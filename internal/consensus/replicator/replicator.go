@@ -136,11 +136,11 @@ func (r *Replicator) update(change func(core *replica.Replica)) {
 	var storage [4]*readBatch
 	finishedReads, hasSent := r.advanceLocked(storage[:0])
 	r.mutex.Unlock()
-	if hasSent { // The next round travels while the readers of the last one are woken.
-		r.network.Flush()
-	}
-	for _, batch := range finishedReads {
+	for _, batch := range finishedReads { // Other workers execute these reads during the flush.
 		batch.done.Set()
+	}
+	if hasSent {
+		r.network.Flush()
 	}
 }
 

@@ -12,6 +12,8 @@ import (
 const (
 	// maxInlineBytes limits what Flush encodes, encrypts and writes for one channel.
 	maxInlineBytes = 64 << 10
+	// maxInlineWriteCount limits the batches that one Flush writes to one channel.
+	maxInlineWriteCount = 8
 	// maxWriteBytes is the amount of encoded messages that ends one write.
 	maxWriteBytes = 1 << 20
 	// redialDelay follows a failed dial, and refusalDelay a refused one, which costs both sides more.
@@ -78,12 +80,16 @@ func (l *channel) renewClaim() bool {
 
 func (l *channel) isConnected() bool { return l.conn != nil && l.conn.cause.Load() == nil }
 
+// flushInline also writes what others queue meanwhile, because they would otherwise wait for a thread to wake.
 func (l *channel) flushInline() {
-	if l.isConnected() && l.batchBytes <= maxInlineBytes {
+	for count := 0; count < maxInlineWriteCount && l.isConnected() && l.batchBytes <= maxInlineBytes; count++ {
 		l.conn.socket.isNonblocking.Store(true)
 		l.writeBatch()
 		l.conn.socket.isNonblocking.Store(false)
-		if !l.conn.socket.hasBacklog() && !l.renewClaim() {
+		if l.conn.socket.hasBacklog() {
+			break
+		}
+		if !l.renewClaim() {
 			return
 		}
 	}

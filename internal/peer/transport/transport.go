@@ -10,12 +10,14 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"quorate/internal/consensus/membership"
 	"quorate/internal/consensus/raft"
+	"quorate/internal/platform/scheduler"
 )
 
 // StreamKind is the purpose of a connection. The constants are part of the wire format.
@@ -74,7 +76,7 @@ type Transport struct {
 	sentBytes, receivedBytes, droppedMessages, refusedConnections, dialFailures atomic.Uint64
 
 	// mutex guards the fields below and the queue of every channel. It is never held during I/O.
-	mutex           sync.Mutex
+	mutex           scheduler.Mutex
 	channels        map[channelKey]*channel
 	memberAddresses []string
 	// unflushed lists, for each kind of channel, those with a Send since their last Flush.
@@ -86,7 +88,7 @@ func New(listener net.Listener, options Options) *Transport {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Transport{
 		outdatedPeerSeen: make(chan struct{}), options: options, listener: listener, idleTimeout: time.Minute, ctx: ctx, cancel: cancel, channels: make(map[channelKey]*channel),
-		resolver: newResolver(ctx),
+		resolver: newResolver(ctx), mutex: scheduler.NewMutex(),
 	}
 }
 
@@ -153,24 +155,27 @@ func (t *Transport) Send(address string, message raft.Message) {
 // goroutine writes small messages itself, which saves a thread wake-up on each round trip. Dialing,
 // large messages and full sockets are left to the channel's goroutine.
 func (t *Transport) Flush() {
-	var storage [16]*channel
-	claimed := storage[:0]
-	t.mutex.Lock()
-	for kind, channels := range t.unflushed {
-		for _, unflushed := range channels {
-			unflushed.isUnflushed = false
-			if !unflushed.isClaimed && len(unflushed.queue) > 0 {
-				unflushed.isClaimed = true
-				unflushed.takeBatchLocked()
-				claimed = append(claimed, unflushed)
-			}
-		}
-		t.unflushed[kind] = channels[:0]
-	}
-	t.mutex.Unlock()
-	for _, next := range claimed {
+	for next := t.claimUnflushedChannel(); next != nil; next = t.claimUnflushedChannel() {
 		next.flushInline()
 	}
+}
+
+// claimUnflushedChannel returns nil if there is none. A caller that loses its processor thus delays only one peer.
+func (t *Transport) claimUnflushedChannel() *channel {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for kind := range t.unflushed {
+		for len(t.unflushed[kind]) > 0 {
+			next := t.unflushed[kind][0]
+			t.unflushed[kind], next.isUnflushed = slices.Delete(t.unflushed[kind], 0, 1), false
+			if !next.isClaimed && len(next.queue) > 0 {
+				next.isClaimed = true
+				next.takeBatchLocked()
+				return next
+			}
+		}
+	}
+	return nil
 }
 
 // GetDialError returns why the latest attempt to open a channel to address failed, or nil.

@@ -26,8 +26,6 @@ var handshakePermits = make(chan struct{}, max(processorCount/Knob("HS", 4), 1))
 
 // Conn is a TCP connection whose socket the workers poll.
 type Conn struct {
-	pool                        *pool
-	readCount                   int
 	localAddress, remoteAddress net.Addr
 	openCount                   *atomic.Int64
 	input, output               direction
@@ -64,8 +62,7 @@ func NewConn(socket *net.TCPConn, openCount *atomic.Int64) (*Conn, error) {
 	}
 	c.openCount.Add(1)
 	c.hasInput.Store(true)
-	c.pool = choosePool()
-	poller := c.pool.poller
+	poller := getPool().poller
 	poller.connections.Store(c.descriptor, c)
 	if err := poller.watchDescriptor(c.descriptor, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP); err != nil {
 		return nil, errors.Join(err, c.Close())
@@ -157,11 +154,6 @@ func (c *Conn) waitForChange(d *direction) {
 func (c *Conn) Read(buffer []byte) (int, error) {
 	c.input.mutex.Lock()
 	defer c.input.mutex.Unlock()
-	if c.readCount++; c.readCount < 30 {
-		if t := getCurrentTask(); t != nil {
-			t.pool.Store(c.pool)
-		}
-	}
 	for ; !c.input.isExpired(); c.waitForChange(&c.input) {
 		if len(buffer) == 0 {
 			return 0, nil
@@ -226,7 +218,7 @@ func (c *Conn) Close() error {
 		return net.ErrClosed
 	}
 	c.openCount.Add(-1)
-	c.pool.poller.connections.Delete(descriptor)
+	getPool().poller.connections.Delete(descriptor)
 	c.handleEvents(unix.EPOLLHUP)
 	return unix.Close(descriptor)
 }

@@ -17,10 +17,11 @@ const (
 	minSpareSlotCount = 4
 	// minPollingProcessorCount is the least number of processors at which some are left for polling.
 	minPollingProcessorCount = 8
-	// A worker that makes no progress during a whole monitor interval leaves the pool. The longer interval
-	// applies while all workers sleep.
-	busyMonitorInterval = time.Millisecond
-	idleMonitorInterval = 5 * time.Millisecond
+	// A worker leaves the pool after maxStalledIntervalCount monitor intervals without progress, or after one
+	// in which no worker made any. The longer interval applies while all workers sleep.
+	maxStalledIntervalCount = 5
+	busyMonitorInterval     = 2 * time.Millisecond
+	idleMonitorInterval     = 5 * time.Millisecond
 )
 
 // processorCount follows the CPU quota, the affinity mask and the GOMAXPROCS variable.
@@ -45,12 +46,15 @@ type pool struct {
 	isWorkerStarting           atomic.Bool
 	// shortSleepCount counts the consecutive sleeps that polling would have avoided or shortened.
 	shortSleepCount atomic.Int32
-	retirementTime  atomic.Int64 // The monotonic time at which the last worker ended for lack of work.
+	resizeTime      atomic.Int64 // The monotonic time at which idleShare last changed the number of workers.
+	idleShare       atomic.Int64 // In hundredths of a percent.
 	_               cpu.CacheLinePad
 	searchingCount  atomic.Int32
 	_               cpu.CacheLinePad
 	// activityTime is the monotonic time at which a task last started, within busyPollInterval.
 	activityTime atomic.Int64
+	// backlogStartTime is when a worker last found the queues empty, or was added for a backlog.
+	backlogStartTime atomic.Int64
 }
 
 var (
@@ -60,26 +64,8 @@ var (
 
 // getPool returns the pool of the process, which like the runtime's own poller never stops.
 func getPool() *pool {
-	poolOnce.Do(func() {
-		sharedPool.start()
-		groups = append(groups, &sharedPool)
-		for range Knob("GROUPS", 1) - 1 {
-			groups = append(groups, new(pool))
-			groups[len(groups)-1].start()
-		}
-	})
+	poolOnce.Do(sharedPool.start)
 	return &sharedPool
-}
-
-var (
-	groups      []*pool
-	groupCursor atomic.Uint32
-)
-
-// choosePool gives each socket an owner. With one worker in each pool, no socket is shared.
-func choosePool() *pool {
-	getPool()
-	return groups[groupCursor.Add(1)%uint32(len(groups))]
 }
 
 func (p *pool) start() {
@@ -144,20 +130,31 @@ func (p *pool) growPool() {
 
 // monitorWorkers replaces the workers that block, compute for long or have lost their processor.
 func (p *pool) monitorWorkers() {
+	var stalled []*worker
 	for {
-		interval := idleMonitorInterval
+		interval, hasHealthyWorker := idleMonitorInterval, false
+		stalled = stalled[:0]
 		for key := range p.workers.Range {
 			w := key.(*worker)
 			stepCount, state := w.stepCount.Load(), w.state.Load()
-			if state == workerRunning || state == workerSearching {
-				if interval = busyMonitorInterval * monitorFactor; stepCount == w.monitoredStepCount {
-					w.leavePool(state)
-				}
+			if state != workerLeft && state != workerSleeping {
+				interval = busyMonitorInterval
 			}
-			w.monitoredStepCount = stepCount
+			switch {
+			case state == workerLeft:
+			case state == workerSleeping || stepCount != w.monitoredStepCount:
+				hasHealthyWorker, w.monitoredStepCount, w.stalledIntervalCount = true, stepCount, 0
+			default:
+				w.stalledIntervalCount++
+				stalled = append(stalled, w)
+			}
+		}
+		for _, w := range stalled {
+			if !hasHealthyWorker || w.stalledIntervalCount >= maxStalledIntervalCount {
+				w.leavePool(workerRunning)
+				w.leavePool(workerSearching)
+			}
 		}
 		time.Sleep(interval)
 	}
 }
-
-var monitorFactor = time.Duration(Knob("MON", 1))

@@ -38,7 +38,6 @@ const (
 type task struct {
 	state    atomic.Int32
 	priority Priority
-	pool     atomic.Pointer[pool]
 	wakeups  chan struct{}
 
 	resume func() (_ struct{}, isAlive bool)
@@ -68,8 +67,7 @@ func Run(priority Priority, function func()) {
 		}()
 		function()
 	})
-	t.pool.Store(choosePool())
-	t.pool.Load().enqueueTask(t)
+	getPool().enqueueTask(t)
 	ReleaseWorker()
 	<-done
 }
@@ -82,11 +80,8 @@ func getCurrentTask() *task {
 }
 
 // ReleaseWorker announces that the caller is about to block or compute for long. It is only a hint:
-// without it, the pool notices within two monitor intervals.
+// without it, the pool notices within a few milliseconds.
 func ReleaseWorker() {
-	if !releases {
-		return
-	}
 	if t := getCurrentTask(); t != nil {
 		t.worker.leavePool(workerRunning)
 	}
@@ -121,7 +116,7 @@ func (t *task) wake() {
 		default:
 		}
 	} else if t.state.Swap(taskNotified) == taskSuspended {
-		t.pool.Load().enqueueTask(t)
+		getPool().enqueueTask(t)
 	}
 }
 
@@ -148,5 +143,3 @@ func (t *task) suspend(ctx context.Context) error {
 	t.yield(struct{}{})
 	return nil
 }
-
-var releases = Knob("REL", 1) == 1

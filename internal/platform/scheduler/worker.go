@@ -24,9 +24,10 @@ const (
 )
 
 var (
-	minIdlePercent         = time.Duration(Knob("MINIDLE", 25))
-	maxIdlePercent         = time.Duration(Knob("MAXIDLE", 62))
+	minIdlePercent         = time.Duration(Knob("MINIDLE", 12))
+	maxIdlePercent         = time.Duration(Knob("MAXIDLE", 25))
 	maxReadyTasksPerWorker = int32(Knob("READY", 6))
+	maxBacklogTime         = time.Duration(Knob("BACKLOG", 2000)) * time.Microsecond
 	yields                 = Knob("YIELD", 1) == 1
 )
 
@@ -40,10 +41,13 @@ const (
 
 // worker is a goroutine that polls the sockets and runs ready tasks.
 type worker struct {
-	pool               *pool
-	state              atomic.Int32
-	stepCount          atomic.Uint64
-	monitoredStepCount uint64 // Belongs to monitorWorkers.
+	pool      *pool
+	state     atomic.Int32
+	stepCount atomic.Uint64
+
+	// These belong to monitorWorkers.
+	monitoredStepCount   uint64
+	stalledIntervalCount int
 
 	windowStartTime, idleTime time.Duration
 	events                    [128]unix.EpollEvent
@@ -66,9 +70,13 @@ func (w *worker) run() {
 			t = w.searchForTask(now)
 		} else if p.recordActivity(now) {
 			p.poller.pollSockets(w.events[:])
+			p.growForBacklog(now)
 		}
 		if t != nil {
 			w.runTask(t)
+			if busyYield && p.shouldPoll(now) {
+				yieldProcessor()
+			}
 		}
 	}
 }
@@ -79,11 +87,17 @@ func (p *pool) recordActivity(now time.Duration) bool {
 	return now-time.Duration(previous) >= busyPollInterval && p.activityTime.CompareAndSwap(previous, int64(now))
 }
 
-func (w *worker) runTask(t *task) {
-	p := w.pool
-	if p.countReadyTasks() > maxReadyTasksPerWorker*(p.workerCount.Load()-p.sleepingCount.Load()) {
+// growForBacklog adds a worker for each maxBacklogTime in which the queues have not been empty. A shorter
+// backlog is over before a thread has woken.
+func (p *pool) growForBacklog(now time.Duration) {
+	if p.countReadyTasks() > maxReadyTasksPerWorker*p.workerCount.Load() && now-time.Duration(p.backlogStartTime.Load()) >= maxBacklogTime {
+		p.backlogStartTime.Store(int64(now))
 		p.growPool()
 	}
+}
+
+func (w *worker) runTask(t *task) {
+	p := w.pool
 	t.worker = w
 	t.state.Swap(taskRunning)
 	if _, isAlive := t.resume(); isAlive && !t.state.CompareAndSwap(taskRunning, taskSuspended) {
@@ -114,18 +128,26 @@ func (w *worker) rejoinPool() bool {
 
 // resizePool ends a sizing window, and reports whether w has left for lack of work.
 func (w *worker) resizePool(now time.Duration) (hasRetired bool) {
-	p, idlePercent := w.pool, 100*w.idleTime/(now-w.windowStartTime)
+	p, count := w.pool, time.Duration(max(w.pool.workerCount.Load(), 1))
+	// One worker's window is a noisy sample, so it moves an average over about two windows of all of them.
+	idlePercent := time.Duration(p.idleShare.Load())
+	idlePercent += (10000*w.idleTime/(now-w.windowStartTime) - idlePercent) / (2 * count)
+	p.idleShare.Store(int64(idlePercent))
+	idlePercent /= 100
 	w.windowStartTime, w.idleTime = now, 0
-	if idlePercent < minIdlePercent {
-		p.growPool()
+	isSurplus := count > 1 && (100-idlePercent)*count < (100-maxIdlePercent)*(count-1)
+	previous := p.resizeTime.Load()
+	if !isSurplus && idlePercent >= minIdlePercent || now-time.Duration(previous) < sizingWindow || !p.resizeTime.CompareAndSwap(previous, int64(now)) {
+		return false
 	}
-	previous := p.retirementTime.Load()
-	hasRetired = idlePercent > maxIdlePercent && p.workerCount.Load() > 1 &&
-		now-time.Duration(previous) >= sizingWindow && p.retirementTime.CompareAndSwap(previous, int64(now))
-	if hasRetired {
+	if isSurplus {
 		w.leavePool(workerRunning)
+		p.idleShare.Store(int64(100 * (100 - (100-idlePercent)*count/(count-1))))
+	} else {
+		p.growPool()
+		p.idleShare.Store(int64(100 * (100 - (100-idlePercent)*count/(count+1))))
 	}
-	return hasRetired
+	return isSurplus
 }
 
 // searchForTask polls and then sleeps once. It returns nil if that yields no task.
@@ -151,8 +173,8 @@ func (w *worker) searchForTask(startTime time.Duration) (t *task) {
 	if w.state.CompareAndSwap(workerSearching, workerRunning) {
 		p.searchingCount.Add(-1)
 	}
-	if w.idleTime += now - startTime; t != nil {
-		p.recordActivity(now)
+	if w.idleTime += now - startTime; t != nil && p.recordActivity(now) {
+		p.backlogStartTime.Store(int64(now))
 	}
 	return t
 }
@@ -204,3 +226,5 @@ func PollUntil(isReady func() bool) {
 		yieldProcessor()
 	}
 }
+
+var busyYield = Knob("BY", 0) == 1

@@ -2,10 +2,15 @@ package pagestore
 
 import (
 	"fmt"
+	"math/bits"
 
 	"quorate/internal/platform/scheduler"
 	"quorate/internal/platform/timeutil"
 )
+
+// minRecentWaitCount is how many of the last 32 misses must have waited for the device before the next one
+// releases its worker. A read from the kernel's cache is shorter than starting another.
+const minRecentWaitCount = 8
 
 // ReadPage copies a page to destination, whose length must be PageSize. A page that was never
 // written, or is beyond PageCount, reads as zeros. A cached page is read without a lock. The error
@@ -51,6 +56,7 @@ func (v *Version) readUncachedPage(key pageKey, batchReader *blockReader, destin
 	base := v.base
 	base.pinCount++
 	reserved, isWriter := s.cache.reserveFrameLocked(), v == s.versions[len(s.versions)-1]
+	mayWait := bits.OnesCount32(s.counters.recentWaits) >= minRecentWaitCount
 	s.mutex.Unlock()
 	if isWriter {
 		s.counters.writerReads.Add(1)
@@ -58,7 +64,9 @@ func (v *Version) readUncachedPage(key pageKey, batchReader *blockReader, destin
 		defer s.counters.writerWaitCount.Add(-1)
 	}
 
-	scheduler.ReleaseWorker()
+	if mayWait {
+		scheduler.ReleaseWorker()
+	}
 	startTime := timeutil.ReadMonotonicClock()
 	err := s.readStoredPage(base, key, batchReader, destination)
 	hasWaited := timeutil.ReadMonotonicClock()-startTime >= minDeviceReadTime
@@ -69,6 +77,9 @@ func (v *Version) readUncachedPage(key pageKey, batchReader *blockReader, destin
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.counters.pageMisses.Add(1)
+	if s.counters.recentWaits <<= 1; hasWaited {
+		s.counters.recentWaits |= 1
+	}
 	if hasWaited && isWriter {
 		s.counters.writerDeviceReads.Add(1)
 	}

@@ -26,6 +26,9 @@ type Statistics struct {
 }
 
 type counters struct {
+	// recentWaits has a set bit for each recent miss that waited for the device. Store.mutex guards it.
+	recentWaits uint32
+
 	diskBytes, liveBytes                       atomic.Int64
 	pageMisses, corruptReads, writerStalls     atomic.Int64
 	flushedPages, writtenBytes, relocatedBytes atomic.Int64
