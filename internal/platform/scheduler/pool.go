@@ -83,7 +83,7 @@ func (p *pool) start() {
 
 func (p *pool) enqueueTask(t *task) {
 	p.queues[t.priority].pushTask(t)
-	if p.sleepingCount.Load() > 0 && p.searchingCount.Load() == 0 {
+	if p.sleepingCount.Load() > 0 && p.searchingCount.Load() <= 0 {
 		p.poller.interruptWait()
 	}
 }

@@ -57,6 +57,7 @@ func (w *worker) run() {
 	p := w.pool
 	p.workers.Store(w, nil)
 	defer p.workers.Delete(w)
+	defer p.wakeWorkerForReadyTasks() // This worker may have taken the wakeup of a sleeping one.
 	p.isWorkerStarting.Store(false)
 	w.windowStartTime = timeutil.ReadMonotonicClock()
 	for w.rejoinPool() {
@@ -116,7 +117,13 @@ func (w *worker) leavePool(expectedState int32) {
 	}
 	if p.workerCount.Add(-1) == 0 {
 		p.startWorker()
-	} else if p.sleepingCount.Load() > 0 && p.countReadyTasks() > 0 {
+	} else {
+		p.wakeWorkerForReadyTasks()
+	}
+}
+
+func (p *pool) wakeWorkerForReadyTasks() {
+	if p.sleepingCount.Load() > 0 && p.countReadyTasks() > 0 {
 		p.poller.interruptWait()
 	}
 }
