@@ -129,7 +129,15 @@ func testBackupAndLoad(t *testing.T, cluster *localcluster.Cluster) {
 		t.Fatalf("loading the script returned %s", body)
 	}
 	expected, dump := readContent(), fetchBody(t, follower.URL()+"/db/backup?fmt=sql", "", "")
-	const expectedTableDump = "PRAGMA foreign_keys=OFF;\nBEGIN TRANSACTION;\nCREATE TABLE tariffs (code TEXT PRIMARY KEY, uses INTEGER) WITHOUT ROWID;\nINSERT INTO \"tariffs\" VALUES('a',11);\nCOMMIT;\n"
+	const expectedTableDump = `PRAGMA foreign_keys=OFF;
+BEGIN TRANSACTION;
+CREATE TABLE tariffs (code TEXT PRIMARY KEY, uses INTEGER) WITHOUT ROWID;
+INSERT INTO "tariffs" VALUES('a',11);
+CREATE TABLE quorate_create_sequence (id INTEGER PRIMARY KEY AUTOINCREMENT);
+DROP TABLE quorate_create_sequence;
+DELETE FROM "sqlite_sequence" WHERE name IN ('tariffs');
+COMMIT;
+`
 	if actual := fetchBody(t, follower.URL()+"/db/backup?fmt=sql&tables=Tariffs", "", ""); actual != expectedTableDump {
 		t.Errorf("the dump of one table is %q, expected %q", actual, expectedTableDump)
 	}
