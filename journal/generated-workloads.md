@@ -36,3 +36,5 @@ The mark is a key that no table has, so the record keeps its format and a 0.3.0 
 `TestGeneratedWorkloadsEqualPlainSQLite` draws a file and 20 transactions from a seed, and runs them in eight ways: writer or jobs, request or interactive, warm or cold. Other transactions commit in the middle of jobs. The reference is SQLite through another binding. `-generated-seeds` and `-first-generated-seed` select larger runs; a seed takes about 10 s of CPU.
 
 Its first seed crashed on the nested suspension in the pre-update hook, which the review had found and which was not yet fixed. It also showed one harmless difference, which the generator avoids: SQLite stores the spaces that follow a `CREATE INDEX`, and a job does not.
+
+After that fix, seeds 0 to 7 passed in all eight ways, but none made `ANALYZE` a job. Each table then got an index, and writes became jobs one poll earlier. With that generator, seed 1 passed in all ways and seeds 10 to 24 in two of the ways with jobs. It found no new fault; a larger run has not been made.
