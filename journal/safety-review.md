@@ -8,8 +8,8 @@ written none of them. Unless a test is named, a result comes from reading only.
 | Finding | State |
 |---|---|
 | A resumed transaction reused an `AUTOINCREMENT` key that another client had inserted and deleted | Fixed. `TestResumptionDoesNotReuseAKeyThatWasInsertedExplicitly` failed first. [One case remains](transaction-resumption.md#generated-keys) |
-| The scheduler's monitor can remove a worker before it has counted itself as searching. The count is then -1, and a new task wakes no sleeper | Reported. It delays a task until the next event or the poller's timeout |
-| A removed worker can take the wake event and exit while tasks are ready | Reported, with the same effect |
+| The scheduler's monitor can remove a worker before it has counted itself as searching. The count is then -1, and a new task wakes no sleeper | Fixed, without a test. It delayed a task until the next event or the poller's timeout |
+| A removed worker can take the wake event and exit while tasks are ready | Fixed, without a test. It had the same effect |
 | A leader that cannot compare the archive's last entry, because every log has compacted it, names that history as its predecessor, and retention later deletes it | Open. It loses data only after a rollback that includes the hosts' memory, followed by a long outage of the archive |
 | The memory limit of the Kubernetes manifest has no test | Open |
 
@@ -32,4 +32,4 @@ every slot and replaces all their incarnations, so that clone elects no leader. 
 
 ## Not examined
 
-The page handling of jobs, the restore of unusual files, the moved escrow code and the drain were checked only for the presence of tests.
+The page handling of jobs, the restore of unusual files and the moved escrow code were checked only for the presence of tests.
