@@ -13,6 +13,7 @@ import (
 	"quorate/internal/consensus/raftlog"
 	"quorate/internal/consensus/replicator"
 	"quorate/internal/node/archiver"
+	"quorate/internal/node/router"
 	"quorate/internal/platform/timeutil"
 	"quorate/internal/storage/archive"
 	"quorate/internal/storage/pagestore"
@@ -20,10 +21,6 @@ import (
 
 // archiveCallTimeout bounds the wait for one member's answer.
 const archiveCallTimeout = 5 * time.Second
-
-var methodReadEntries = registerPeerMethod("read-entries", func(r *router, ctx context.Context, request entryRange) ([]archive.Entry, error) {
-	return r.node.readCommittedEntries(ctx, request)
-})
 
 type entryRange struct {
 	ClusterID   string
@@ -76,8 +73,7 @@ func (s archiveSource) ReadEntries(ctx context.Context, firstIndex, lastIndex ui
 		if member.Incarnation == s.node.self.Incarnation() {
 			continue
 		}
-		var entries []archive.Entry
-		if err := s.callMember(ctx, member, methodReadEntries, request, &entries); err == nil && len(entries) > 0 {
+		if entries, err := callMember(ctx, s.node, member, s.node.methods.readEntries, request); err == nil && len(entries) > 0 {
 			return entries, nil
 		}
 	}
@@ -87,12 +83,14 @@ func (s archiveSource) ReadEntries(ctx context.Context, firstIndex, lastIndex ui
 	return nil, archiver.ErrCompacted
 }
 
-func (s archiveSource) callMember(ctx context.Context, member membership.Member, method string, request, response any) error {
+func callMember[Request, Response any](
+	ctx context.Context, n *Node, member membership.Member, call router.PeerCall[Request, Response], request Request,
+) (Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, archiveCallTimeout)
 	defer cancel()
-	client := s.node.newPeerClient(member.Addresses.Peer, member.Incarnation)
+	client := n.newPeerClient(member.Addresses.Peer, member.Incarnation)
 	defer client.Close()
-	return client.Call(ctx, method, request, response)
+	return call(ctx, client, request)
 }
 
 // fetchStatus lets a voter learn which history is its cluster's, in case it leads before it has received any report.
@@ -102,8 +100,7 @@ func (s archiveSource) fetchStatus(ctx context.Context) {
 		if !member.HasSlot || member.Incarnation == n.self.Incarnation() || n.archiver.GetStatus().History != "" {
 			continue
 		}
-		var report leaderReport
-		if s.callMember(ctx, member, methodReport, buildMemberReport(&status), &report) == nil && report.Archive != nil {
+		if report, err := callMember(ctx, n, member, n.methods.report, buildMemberReport(&status)); err == nil && report.Archive != nil {
 			n.archiver.AdoptStatus(*report.Archive)
 		}
 	}

@@ -14,19 +14,10 @@ import (
 // backupLagTimeout is how long a node may take to apply what the leader had published.
 const backupLagTimeout = 30 * time.Second
 
-var (
-	callGetPublishedIndex = registerLeaderMethod("published-index", idempotent, func(n *Node, _ context.Context, _ none) (uint64, error) {
-		return n.machine.Database.MaxPublishedIndex(), nil
-	})
-	callRestoreStep = registerLeaderMethod("restore-step", atMostOnce, func(n *Node, _ context.Context, step job.RestoreStep) (none, error) {
-		return none{}, n.machine.Jobs.RunRestoreStep(step)
-	})
-)
-
 // waitForLeaderState returns once the local database holds every write that had committed before the
 // call. Unlike a read, a backup is not forwarded, so it waits for a node that lags.
 func (n *Node) waitForLeaderState(ctx context.Context) error {
-	index, err := callGetPublishedIndex(&n.router, ctx, none{})
+	index, err := n.methods.getPublishedIndex(ctx, none{})
 	if err != nil {
 		return err
 	}
@@ -46,7 +37,7 @@ func (n *Node) OpenBackup(ctx context.Context) (backup.Image, error) {
 		return backup.Image{}, err
 	}
 	image, err := n.machine.Database.OpenBackup()
-	return image, n.classifyReadError(err)
+	return image, n.router.ClassifyReadError(err)
 }
 
 // Restore implements service.Backups.
@@ -64,7 +55,7 @@ func (n *Node) Restore(ctx context.Context, source io.Reader, overwrite bool) (w
 		if err := local.CheckCanceled(ctx); err != nil && step.Action != job.RestoreAbort {
 			return err
 		}
-		_, err := callRestoreStep(&n.router, context.WithoutCancel(ctx), step)
+		_, err := n.methods.restoreStep(context.WithoutCancel(ctx), step)
 		return err
 	})
 }

@@ -8,17 +8,11 @@ import (
 	"time"
 
 	"quorate/internal/consensus/membership"
+	"quorate/internal/node/router"
 	"quorate/internal/service"
 )
 
 const broadcastTimeout = 2 * time.Second
-
-var methodBroadcast = registerPeerMethod("broadcast-v1", func(r *router, ctx context.Context, request json.RawMessage) (any, error) {
-	if !r.node.replicator.State().LatestView.HasIncarnation(r.origin.Incarnation()) {
-		return nil, errNotMember
-	}
-	return r.node.broadcastHandler(ctx, request)
-})
 
 // SetBroadcastHandler implements service.Broadcaster.
 func (n *Node) SetBroadcastHandler(handler service.RelayHandler) { n.broadcastHandler = handler }
@@ -34,7 +28,7 @@ func (n *Node) Broadcast(ctx context.Context, request json.RawMessage) []service
 	var group sync.WaitGroup
 	for index, peer := range peers {
 		reply := &replies[index]
-		*reply = service.MemberReply{NodeID: string(peer.NodeID), Err: errNotMember}
+		*reply = service.MemberReply{NodeID: string(peer.NodeID), Err: router.ErrNotMember}
 		if n.HasCurrentUsers() { // Otherwise the client may have logged in against an empty or outdated database.
 			group.Go(func() { reply.Err = n.getRelayClient(peer).Call(ctx, methodBroadcast, request, &reply.Body) })
 		}

@@ -7,10 +7,9 @@ import (
 
 	"quorate/api"
 	"quorate/internal/consensus/replica"
+	"quorate/internal/node/traffic"
 	"quorate/internal/platform/timeutil"
 )
-
-const sampleInterval = time.Second
 
 // catchUpTracker holds this node's replay rates.
 type catchUpTracker struct {
@@ -41,15 +40,12 @@ func findClusterIndex(status *api.Status) uint64 {
 
 // sampleProgress turns counters into the rates of the status.
 func (n *Node) sampleProgress(ctx context.Context) {
-	for previous := n.GetStatus(); timeutil.Sleep(ctx, sampleInterval); {
+	for previous := n.GetStatus(); timeutil.Sleep(ctx, traffic.SampleInterval); {
 		n.memberReports.deleteExpiredReports()
 		current := n.GetStatus()
 		n.catchUp.addSample(&previous, &current)
-		n.traffic.reads.summarize(current.UptimeSeconds - previous.UptimeSeconds)
-		n.traffic.writes.summarize(current.UptimeSeconds - previous.UptimeSeconds)
-		n.clientTraffic.summarize(current.UptimeSeconds - previous.UptimeSeconds)
-		current.ClientTraffic = n.clientTraffic.summary.Load()
-		n.statusHistory.addStatus(&current, time.Now())
+		current.ClientTraffic = n.traffic.Summarize(current.UptimeSeconds - previous.UptimeSeconds).Client
+		n.statusHistory.AddStatus(&current, time.Now())
 		previous = current
 	}
 }

@@ -26,9 +26,7 @@ func (n *Node) supportsStatementOptions(ctx context.Context, leader *forward.Cli
 	if n.UsesRelease040() {
 		return true, nil
 	}
-	var report leaderReport
-	status := n.GetStatus()
-	err := leader.Call(ctx, methodReport, buildMemberReport(&status), &report)
+	report, err := n.sendReport(ctx, leader)
 	return report.MaxClusterVersion >= clusterVersion040, err
 }
 

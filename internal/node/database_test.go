@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"quorate/internal/harness/require"
+	"quorate/internal/node/router"
 	"quorate/internal/query"
 	"quorate/internal/service"
 )
@@ -84,8 +85,8 @@ func TestRepeatedKeyWithoutRetainedResultsIsProposedABoundedNumberOfTimes(t *tes
 	require.NoError(t, err)
 	_, err = n.Execute(t.Context(), request, &query.Collector{})
 	requireClass(t, err, query.ClassOutcomeUnknown)
-	if entryCount := n.GetStatus().LastLogIndex - firstIndex; entryCount > maxUnknownOutcomeCount {
-		t.Errorf("the repeat appended %d entries, expected at most %d", entryCount, maxUnknownOutcomeCount)
+	if entryCount := n.GetStatus().LastLogIndex - firstIndex; entryCount > router.MaxUnknownOutcomeCount {
+		t.Errorf("the repeat appended %d entries, expected at most %d", entryCount, router.MaxUnknownOutcomeCount)
 	}
 	n.expectItemCount(1)
 }
@@ -112,7 +113,7 @@ func TestResultWriterErrorIsReturnedAndKeepsTheTransactionOpen(t *testing.T) {
 func TestStoppedNodeDoesNotHoldRequests(t *testing.T) {
 	n := startStandalone(t)
 	n.stop()
-	if err := n.Query(t.Context(), newRequest("SELECT 1"), &query.Collector{}); !errors.Is(err, errStopped) {
-		t.Fatalf("error = %v, expected %v", err, errStopped)
+	if err := n.Query(t.Context(), newRequest("SELECT 1"), &query.Collector{}); !errors.Is(err, router.ErrStopped) {
+		t.Fatalf("error = %v, expected %v", err, router.ErrStopped)
 	}
 }

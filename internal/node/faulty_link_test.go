@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 
+	"quorate/internal/node/router"
 	"quorate/internal/peer/forward"
 	"quorate/internal/query"
 	"quorate/internal/service"
@@ -13,11 +14,11 @@ var errLostResponse = query.NewError(query.ClassOutcomeUnknown, "the response wa
 
 // interceptForwarding makes n forward its SQL requests to database, and its other calls to leader.
 func (n *testNode) interceptForwarding(leader *testNode, database service.Database) {
-	peerRouter := &router{node: leader.Node, origin: n.self}
+	peerRouter := leader.router.ForPeer(n.self)
 	client := forward.NewClient(func(context.Context) (net.Conn, error) {
 		local, remote := net.Pipe()
-		go func() { _ = forward.Serve(n.t.Context(), remote, database, peerRouter.handleCall) }()
+		go func() { _ = forward.Serve(n.t.Context(), remote, database, peerRouter.HandleCall) }()
 		return local, nil
-	}, forwardConnectionCount)
-	n.replaceLeaderLink(&leaderLink{leader: leader.self, client: client})
+	}, router.ConnectionCount)
+	n.router.SetLeader(leader.self, client)
 }

@@ -35,7 +35,7 @@ func TestIntegrityCheckOnANewLeaderWaitsForThePagesOfADroppedTable(t *testing.T)
 	var results query.Collector
 	checkError := make(chan error, 1)
 	go func() { checkError <- followers[0].Query(t.Context(), newRequest("PRAGMA quick_check"), &results) }()
-	require.WaitUntil(t, testTimeout, "the check is forwarded", func() bool { return followers[0].traffic.forwardedReadCount.Load() > 0 })
+	require.WaitUntil(t, testTimeout, "the check is forwarded", func() bool { return followers[0].traffic.ForwardedReadCount.Load() > 0 })
 	followers[0].takeLeadership()
 	<-isFreeing
 	time.AfterFunc(200*time.Millisecond, resumeCleanup)

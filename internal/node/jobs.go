@@ -6,21 +6,9 @@ import (
 	"quorate/api"
 )
 
-var (
-	callListJobs = registerLeaderMethod("list-jobs", idempotent, func(n *Node, _ context.Context, _ none) ([]api.Job, error) {
-		return n.machine.Jobs.ListJobs()
-	})
-	callListEndedJobs = registerLeaderMethod("list-ended-jobs", idempotent, func(n *Node, _ context.Context, _ none) ([]api.EndedJob, error) {
-		return n.machine.Jobs.ListEndedJobs(), nil
-	})
-	callCancelJob = registerLeaderMethod("cancel-job", idempotent, func(n *Node, ctx context.Context, jobID string) (none, error) {
-		return none{}, n.machine.Jobs.CancelJob(ctx, jobID)
-	})
-)
-
 // ListJobs implements service.Jobs.
 func (n *Node) ListJobs(ctx context.Context) ([]api.Job, error) {
-	return callListJobs(&n.router, ctx, none{})
+	return n.methods.listJobs(ctx, none{})
 }
 
 // ListEndedJobs implements service.Jobs.
@@ -28,12 +16,12 @@ func (n *Node) ListEndedJobs(ctx context.Context) ([]api.EndedJob, error) {
 	if !n.UsesRelease040() {
 		return nil, nil
 	}
-	return callListEndedJobs(&n.router, ctx, none{})
+	return n.methods.listEndedJobs(ctx, none{})
 }
 
 // CancelJob implements service.Jobs.
 func (n *Node) CancelJob(ctx context.Context, jobID string) error {
-	_, err := callCancelJob(&n.router, ctx, jobID)
+	_, err := n.methods.cancelJob(ctx, jobID)
 	return err
 }
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"quorate/internal/harness/require"
+	"quorate/internal/node/router"
 	"quorate/internal/peer/forward"
 	"quorate/internal/query"
 )
@@ -15,9 +16,9 @@ func TestFollowerThatCannotForwardIsNotReadyAndRefusesWrites(t *testing.T) {
 	cluster := startCluster(t)
 	leader, followers := cluster.waitUntilReady()
 	follower := followers[0]
-	follower.replaceLeaderLink(&leaderLink{leader: leader.self, client: forward.NewClient(func(context.Context) (net.Conn, error) {
+	follower.router.SetLeader(leader.self, forward.NewClient(func(context.Context) (net.Conn, error) {
 		return nil, net.ErrClosed
-	}, forwardConnectionCount)})
+	}, router.ConnectionCount))
 	require.WaitUntil(t, testTimeout, "the follower is not ready", func() bool {
 		status := follower.GetStatus()
 		return !status.Ready && strings.Contains(status.Reason, "cannot forward")
@@ -28,7 +29,7 @@ func TestFollowerThatCannotForwardIsNotReadyAndRefusesWrites(t *testing.T) {
 	}
 	follower.expectItemCount(0)
 
-	follower.replaceLeaderLink(&leaderLink{leader: leader.self, client: follower.newPeerClient(leader.self.Addresses.Peer, leader.self.Incarnation())})
+	follower.router.SetLeader(leader.self, follower.newPeerClient(leader.self.Addresses.Peer, leader.self.Incarnation()))
 	cluster.waitUntilReady()
 	follower.executeSQL("DELETE FROM items")
 }

@@ -5,16 +5,13 @@ import (
 	"time"
 
 	"quorate/api"
+	"quorate/internal/consensus/membership"
+	"quorate/internal/peer/forward"
 	"quorate/internal/platform/timeutil"
 	"quorate/internal/storage/changeset"
 )
 
 const reportInterval = 250 * time.Millisecond
-
-var methodReport = registerPeerMethod("report", func(r *router, _ context.Context, report api.MemberReport) (leaderReport, error) {
-	r.node.memberReports.storeReport(r.origin.Incarnation(), report)
-	return r.node.buildReport(), nil
-})
 
 // leaderReport is the part of a status that only the leader knows.
 type leaderReport struct {
@@ -63,8 +60,7 @@ func (n *Node) buildReport() leaderReport {
 		Archive: status.Archive, MaxClusterVersion: changeset.LatestFormat,
 	}
 	report.WriteCount, report.WriteSeconds = n.machine.Writer.GetLatencyTotals()
-	readCounts, readSeconds := n.traffic.reads.getTotals()
-	report.ReadCount, report.ReadSeconds = readCounts[latencyBucketCount], readSeconds
+	report.ReadCount, report.ReadSeconds = n.traffic.GetReadTotals()
 	if n.replicator.State().CanExecute {
 		report.UsersDigest = n.users.ComputeDigest()
 	}
@@ -80,7 +76,7 @@ func (n *Node) exchangeReports(ctx context.Context) {
 			report.requestedAt, report.hasSameUsers = requestedAt, report.UsersDigest == n.users.ComputeDigest()
 			n.machine.SnapshotPacer.ObserveLatency(report.computeLatencies(n.leaderReport.Load()))
 			n.leaderReport.Store(&report)
-			n.sampledCommit.Store(report.CommitIndex)
+			n.router.ObserveCommit(report.CommitIndex)
 			n.followArchive(report.Archive)
 		}
 	}
@@ -90,14 +86,21 @@ func (n *Node) fetchReport(ctx context.Context) (report leaderReport, err error)
 	if n.replicator.State().CanExecute {
 		return n.buildReport(), nil
 	}
-	link := n.leaderLink.Load()
-	if link == nil {
-		return report, errNoLeader
-	}
 	ctx, cancel := context.WithTimeout(ctx, 2*n.config.ElectionTimeout)
 	defer cancel()
-	status, requestedAt := n.GetStatus(), time.Now()
-	err = link.client.Call(ctx, methodReport, buildMemberReport(&status), &report)
-	link.health.observeReport(requestedAt, err != nil && n.replicator.State().IsMember)
+	err = n.router.SendReport(func(leader *forward.Client) (err error) {
+		report, err = n.sendReport(ctx, leader)
+		return err
+	})
 	return report, err
+}
+
+func (n *Node) sendReport(ctx context.Context, leader *forward.Client) (leaderReport, error) {
+	status := n.GetStatus()
+	return n.methods.report(ctx, leader, buildMemberReport(&status))
+}
+
+func (n *Node) answerReport(_ context.Context, origin *membership.Process, report api.MemberReport) (leaderReport, error) {
+	n.memberReports.storeReport(origin.Incarnation(), report)
+	return n.buildReport(), nil
 }

@@ -9,8 +9,6 @@ import (
 	"quorate/internal/query"
 )
 
-var callTransfer = registerLeaderMethod("transfer", idempotent, (*Node).advanceTransfer)
-
 type transferRequest struct {
 	// Target is the requested leader. If it is empty, any node other than Former may lead.
 	Target, Former membership.NodeID
@@ -20,7 +18,7 @@ type transferRequest struct {
 func (n *Node) TransferLeadership(ctx context.Context, nodeID string) error {
 	members, err := n.GetMembers(ctx)
 	if err == nil {
-		_, err = callTransfer(&n.router, ctx, transferRequest{Target: membership.NodeID(nodeID), Former: membership.NodeID(members.Leader)})
+		_, err = n.methods.transfer(ctx, transferRequest{Target: membership.NodeID(nodeID), Former: membership.NodeID(members.Leader)})
 	}
 	return err
 }
@@ -30,7 +28,7 @@ func (n *Node) Resign(ctx context.Context) error {
 	if !n.IsLeader() || len(n.config.Join) == 0 {
 		return nil
 	}
-	_, err := callTransfer(&n.router, ctx, transferRequest{Former: n.self.NodeID})
+	_, err := n.methods.transfer(ctx, transferRequest{Former: n.self.NodeID})
 	return err
 }
 

@@ -20,30 +20,22 @@ const (
 	changeTimeout = 20 * time.Second
 )
 
-var (
-	callGetMembers    = registerLeaderMethod("members", idempotent, (*Node).listMembers)
-	callChangeMembers = registerLeaderMethod("change-members", idempotent, (*Node).applyMemberChange)
-	callGetHistory    = registerLeaderMethod("history", idempotent, func(n *Node, _ context.Context, _ none) ([]api.MembershipEvent, error) {
-		return n.machine.ListHistory()
-	})
-)
-
 // IsLeader implements service.Cluster.
 func (n *Node) IsLeader() bool { return n.replicator.State().IsLeader }
 
 // GetMembers implements service.Cluster.
 func (n *Node) GetMembers(ctx context.Context) (api.Members, error) {
-	return callGetMembers(&n.router, ctx, none{})
+	return n.methods.getMembers(ctx, none{})
 }
 
 // GetHistory implements service.Cluster.
 func (n *Node) GetHistory(ctx context.Context) ([]api.MembershipEvent, error) {
-	return callGetHistory(&n.router, ctx, none{})
+	return n.methods.getHistory(ctx, none{})
 }
 
 // ChangeMembers implements service.Cluster.
 func (n *Node) ChangeMembers(ctx context.Context, change api.MemberChange) error {
-	delayReason, err := callChangeMembers(&n.router, ctx, change)
+	delayReason, err := n.methods.changeMembers(ctx, change)
 	if err == nil && delayReason != nil {
 		return query.NewError(query.ClassOutcomeUnknown, "the change is delayed, and it is safe to request it again: %s", *delayReason)
 	}

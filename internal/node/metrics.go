@@ -54,8 +54,8 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 		{"leader_changes_total", counter, float64(consensus.LeaderChangeCount), "Terms in which this node had a leader."},
 		{"suspicion_timeout_seconds", gauge, consensus.SuspicionTimeout.Seconds(), "Silence after which this node suspects its leader."},
 		{"stalled", gauge, toNumber[c.node.replicator.State().Stall != raft.StallNone], "1 while the node cannot store, commit or apply."},
-		{"follower_reads_total", counter, float64(c.node.traffic.followerReadCount.Load()), "Reads that this node executed as a follower."},
-		{"forwarded_reads_total", counter, float64(c.node.traffic.forwardedReadCount.Load()), "Reads that this node sent to the leader."},
+		{"follower_reads_total", counter, float64(c.node.traffic.FollowerReadCount.Load()), "Reads that this node executed as a follower."},
+		{"forwarded_reads_total", counter, float64(c.node.traffic.ForwardedReadCount.Load()), "Reads that this node sent to the leader."},
 		{"commit_index", gauge, float64(status.CommitIndex), "Last log index known to be committed."},
 		{"applied_index", gauge, float64(status.AppliedIndex), "Last log index applied to the database."},
 		{"checkpoint_index", gauge, float64(status.CheckpointIndex), "Log index of the last durable checkpoint."},
@@ -102,19 +102,5 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 		failing := prometheus.NewDesc("archive_failing", "1 while the log, a checkpoint or the retention of the archive fails.", nil, nil)
 		metrics <- prometheus.MustNewConstMetric(failing, gauge, toNumber[archive.Error != ""])
 	}
-	collectTraffic(metrics, "read", &c.node.traffic.reads)
-	collectTraffic(metrics, "write", &c.node.traffic.writes)
-}
-
-func collectTraffic(metrics chan<- prometheus.Metric, kind string, meter *trafficMeter) {
-	labels := prometheus.Labels{"kind": kind}
-	cumulative, totalSeconds := meter.getTotals()
-	buckets := make(map[float64]uint64, latencyBucketCount)
-	for bucket, bound := range latencyBounds {
-		buckets[bound] = cumulative[bucket]
-	}
-	duration := prometheus.NewDesc("request_duration_seconds", "Latency of requests, forwarded ones included.", nil, labels)
-	metrics <- prometheus.MustNewConstHistogram(duration, cumulative[latencyBucketCount], totalSeconds, buckets)
-	failures := prometheus.NewDesc("request_failures_total", "Requests that were refused or whose outcome is unknown.", nil, labels)
-	metrics <- prometheus.MustNewConstMetric(failures, prometheus.CounterValue, float64(meter.failureCount.Load()))
+	c.node.traffic.CollectMetrics(metrics)
 }

@@ -26,7 +26,9 @@ import (
 	"quorate/internal/consensus/replica"
 	"quorate/internal/consensus/replicator"
 	"quorate/internal/node/archiver"
+	"quorate/internal/node/router"
 	"quorate/internal/node/statemachine"
+	"quorate/internal/node/traffic"
 	"quorate/internal/node/users"
 	"quorate/internal/peer/transport"
 	"quorate/internal/platform/timeutil"
@@ -70,7 +72,7 @@ type Config struct {
 
 // Node is one member of a cluster.
 type Node struct {
-	router // Implements service.Database for local clients.
+	service.Database // It is router.
 
 	config     Config
 	self       *membership.Process
@@ -79,6 +81,8 @@ type Node struct {
 	transport  *transport.Transport
 	replicator *replicator.Replicator
 	machine    *statemachine.Machine
+	router     *router.Router
+	methods    methods
 
 	memberReports    memberReports
 	disk             atomic.Pointer[api.Disk]
@@ -88,19 +92,13 @@ type Node struct {
 	// bootstrapVeto, if set, says why this process takes no part in creating a cluster.
 	bootstrapVeto string
 
-	isStopped    atomic.Bool
-	heldRequests heldRequests
-	leaderLink   atomic.Pointer[leaderLink]
-	leaderReport atomic.Pointer[leaderReport]
-	catchUp      catchUpTracker
-	traffic      trafficMeters
-	users        *users.Store
-	relay        relayState
-	changeMutex  sync.Mutex // Orders operators' membership changes on the leader.
-	// sampledCommit is a committed log index. It follows the leader's by about reportInterval.
-	sampledCommit atomic.Uint64
-	clientTraffic clientTrafficMeter
-	statusHistory statusHistory
+	leaderReport  atomic.Pointer[leaderReport]
+	catchUp       catchUpTracker
+	traffic       traffic.Meter
+	users         *users.Store
+	relay         relayState
+	changeMutex   sync.Mutex // Orders operators' membership changes on the leader.
+	statusHistory traffic.History
 
 	archiver *archiver.Archiver // It is nil without an archive.
 	// archiveVeto is like bootstrapVeto, and ends once the archive permits a bootstrap.
@@ -121,7 +119,6 @@ func (c *Config) buildIdentityConfig() (identity.Config, error) {
 // Open loads the node's state. peerListener is nil for a standalone node.
 func Open(config Config, peerListener net.Listener) (*Node, error) {
 	n := &Node{config: config, startTime: time.Now()}
-	n.router = router{node: n}
 	identityConfig, err := config.buildIdentityConfig()
 	if err != nil {
 		return nil, err
@@ -144,8 +141,9 @@ func Open(config Config, peerListener net.Listener) (*Node, error) {
 	if err := n.connectComponents(peerListener); err != nil {
 		return nil, errors.Join(err, n.identity.Close())
 	}
-	n.sampledCommit.Store(n.machine.Store.LastCheckpoint().Index)
 	n.users, err = users.NewStore(n.machine, config.AdminPassword)
+	n.createRouter()
+	n.router.ObserveCommit(n.machine.Store.LastCheckpoint().Index)
 	if err := errors.Join(err, n.measureDiskSpace(), n.openArchiver()); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
@@ -178,13 +176,22 @@ func (n *Node) connectComponents(peerListener net.Listener) error {
 	return err
 }
 
+func (n *Node) createRouter() {
+	n.router = router.New(router.Config{
+		Self: n.self.Incarnation(), Replicator: n.replicator, Machine: n.machine, Users: n.users, Traffic: &n.traffic,
+		HasCurrentUsers: n.hasCurrentUsers, UsesRelease040: n.UsesRelease040, IsStandalone: len(n.config.Join) == 0,
+		ElectionTimeout: n.config.ElectionTimeout, ReportLifetime: reportLifetime,
+	})
+	n.Database, n.methods = n.router, n.registerMethods()
+}
+
 // Run takes part in the cluster until ctx ends or the node fails.
 func (n *Node) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	n.identity.SetSpaceWaiter(n.newSpaceWaiter(ctx, "log"))
 	n.machine.SetSpaceWaiter(n.newSpaceWaiter(ctx, "database"))
 	group.Go(func() error {
-		defer n.isStopped.Store(true)
+		defer n.router.Stop()
 		return n.replicator.Run(ctx)
 	})
 	group.Go(func() error { return n.machine.Run(ctx) })

@@ -8,23 +8,11 @@ import (
 	"quorate/internal/consensus/membership"
 	"quorate/internal/consensus/raft"
 	"quorate/internal/consensus/replicator"
+	"quorate/internal/node/router"
 	"quorate/internal/peer/forward"
 	"quorate/internal/peer/transport"
 	"quorate/internal/security"
 )
-
-const forwardConnectionCount = 2
-
-// leaderLink forwards requests to one process. It is closed when another process leads.
-type leaderLink struct {
-	leader *membership.Process
-	client *forward.Client
-	health linkHealth
-}
-
-func (l *leaderLink) leadsTo(process *membership.Process) bool {
-	return l != nil && process != nil && l.leader.Incarnation() == process.Incarnation() && l.leader.Addresses == process.Addresses
-}
 
 func (n *Node) buildTransportOptions() transport.Options {
 	return transport.Options{
@@ -48,8 +36,8 @@ func (n *Node) verifyPeerAccount(connection net.Conn) error {
 }
 
 func (n *Node) serveForwardStream(ctx context.Context, connection net.Conn, remote *membership.Process) {
-	peerRouter := &router{node: n, origin: remote}
-	if err := forward.Serve(ctx, connection, peerRouter, peerRouter.handleCall); err != nil {
+	peerRouter := n.router.ForPeer(remote)
+	if err := forward.Serve(ctx, connection, peerRouter, peerRouter.HandleCall); err != nil {
 		n.config.Logger.Debug("forward stream ended", "peer", remote.NodeID, "error", err)
 	}
 }
@@ -74,22 +62,22 @@ func (n *Node) newPeerClient(address string, incarnation membership.Incarnation)
 			return nil, fmt.Errorf("address %s answers as incarnation %s, expected %s", address, remote.Incarnation(), incarnation)
 		}
 		return connection, err
-	}, forwardConnectionCount)
+	}, router.ConnectionCount)
 	client.SetOptionCheck(func(ctx context.Context) (bool, error) { return n.supportsStatementOptions(ctx, client) })
 	return client
 }
 
 // followState logs each change of leader or view and keeps the leader link current.
 func (n *Node) followState(ctx context.Context) {
-	defer n.replaceLeaderLink(nil)
+	defer n.router.SetLeader(nil, nil)
 	for previous := (&replicator.State{}); ; {
 		state := n.replicator.State()
 		if target := state.ForwardingTarget; target == nil || state.IsLeader {
-			n.replaceLeaderLink(nil)
-		} else if !n.leaderLink.Load().leadsTo(target) {
-			n.replaceLeaderLink(&leaderLink{leader: target, client: n.newPeerClient(target.Addresses.Peer, target.Incarnation())})
+			n.router.SetLeader(nil, nil)
+		} else if !n.router.ForwardsTo(target) {
+			n.router.SetLeader(target, n.newPeerClient(target.Addresses.Peer, target.Incarnation()))
 		}
-		n.heldRequests.releaseAll()
+		n.router.RetryHeldRequests()
 		if leaderID := getLeaderID(&state.State); leaderID != getLeaderID(&previous.State) {
 			n.config.Logger.Info("leader changed", "leader", leaderID, "term", state.Term)
 		}
@@ -106,12 +94,6 @@ func (n *Node) followState(ctx context.Context) {
 		case <-state.Changed:
 			previous = state
 		}
-	}
-}
-
-func (n *Node) replaceLeaderLink(link *leaderLink) {
-	if previous := n.leaderLink.Swap(link); previous != nil {
-		previous.client.Close()
 	}
 }
 

@@ -16,7 +16,7 @@ func TestFollowersExecuteReads(t *testing.T) {
 			leader.executeSQL("INSERT INTO items DEFAULT VALUES")
 			itemCount++
 			follower.expectItemCount(itemCount)
-			return follower.traffic.followerReadCount.Load() >= 20
+			return follower.traffic.FollowerReadCount.Load() >= 20
 		})
 	}
 }
@@ -27,7 +27,7 @@ func TestLaggingVoterForwardsReads(t *testing.T) {
 	defer lagging.restartWithStalledApplier()()
 	leader.executeSQL("INSERT INTO items DEFAULT VALUES")
 	lagging.expectItemCount(1)
-	if executed, forwarded := lagging.traffic.followerReadCount.Load(), lagging.traffic.forwardedReadCount.Load(); executed != 0 || forwarded == 0 {
+	if executed, forwarded := lagging.traffic.FollowerReadCount.Load(), lagging.traffic.ForwardedReadCount.Load(); executed != 0 || forwarded == 0 {
 		t.Fatalf("executed %d reads and forwarded %d, expected 0 and at least 1", executed, forwarded)
 	}
 }
@@ -39,15 +39,4 @@ func TestVersionOlderThanAnEarlierPublicationIsNotRead(t *testing.T) {
 	requireClass(t, n.machine.Readers.Query(t.Context(), newRequest("SELECT 1"), &query.Collector{}), query.ClassUnavailable)
 	_, err := local.OpenBackup()
 	requireClass(t, err, query.ClassUnavailable)
-}
-
-func TestIntegrityChecksAreRecognized(t *testing.T) {
-	for sql, expected := range map[string]bool{
-		"PRAGMA Integrity_Check": true, "SELECT a_b FROM pragma_quick_check()": true,
-		"SELECT pg_check_date(a) FROM quick_": false, "_check": false, "": false,
-	} {
-		if actual := checksIntegrity(query.Statement{SQL: sql}); actual != expected {
-			t.Errorf("checksIntegrity(%q) = %t, expected %t", sql, actual, expected)
-		}
-	}
 }

@@ -7,19 +7,10 @@ import (
 	"sync/atomic"
 
 	"quorate/internal/consensus/membership"
+	"quorate/internal/node/router"
 	"quorate/internal/peer/forward"
-	"quorate/internal/query"
 	"quorate/internal/service"
 )
-
-var methodRelay = registerPeerMethod("relay-v1", func(r *router, ctx context.Context, request json.RawMessage) (any, error) {
-	handler := r.node.relay.handler.Load()
-	// The sender has authenticated the client, so it must be a member.
-	if handler == nil || !r.node.replicator.State().LatestView.HasIncarnation(r.origin.Incarnation()) {
-		return nil, errNotMember
-	}
-	return (*handler)(ctx, request)
-})
 
 // relayState implements service.Relay for a Node.
 type relayState struct {
@@ -41,8 +32,8 @@ func (n *Node) SetRelayHandler(handler service.RelayHandler) { n.relay.handler.S
 
 // RelayCall implements service.Relay.
 func (n *Node) RelayCall(ctx context.Context, incarnation string, request, response any) error {
-	if n.isStopped.Load() || !n.HasCurrentUsers() {
-		return errNotMember
+	if n.router.IsStopped() || !n.HasCurrentUsers() {
+		return router.ErrNotMember
 	}
 	for _, member := range n.replicator.State().LatestView.Members {
 		if member.Incarnation.String() == incarnation {
@@ -50,6 +41,15 @@ func (n *Node) RelayCall(ctx context.Context, incarnation string, request, respo
 		}
 	}
 	return service.ErrUnknownIncarnation
+}
+
+// answerMember passes a relayed or broadcast request to handler. Its sender has authenticated the client,
+// so it must be a member.
+func (n *Node) answerMember(ctx context.Context, origin *membership.Process, handler *service.RelayHandler, request json.RawMessage) (any, error) {
+	if handler == nil || !n.replicator.State().LatestView.HasIncarnation(origin.Incarnation()) {
+		return nil, router.ErrNotMember
+	}
+	return (*handler)(ctx, request)
 }
 
 func (n *Node) getRelayClient(member membership.Member) *forward.Client {
@@ -80,8 +80,5 @@ func (n *Node) pruneRelayClients(ctx context.Context) {
 
 // ResolveCommit implements service.CommitResolver.
 func (n *Node) ResolveCommit(ctx context.Context, idempotencyKey string, sinceIndex uint64) (bool, error) {
-	if idempotencyKey == "" || sinceIndex == 0 {
-		return false, query.NewError(query.ClassInvalid, "resolving a commit needs its idempotency key and a log index that precedes it")
-	}
-	return callResolveCommit(&n.router, ctx, unconfirmedCommit{IdempotencyKey: idempotencyKey, SinceIndex: sinceIndex})
+	return n.router.ResolveCommit(ctx, idempotencyKey, sinceIndex)
 }

@@ -102,7 +102,7 @@ func TestLeaderWithACorruptPageResignsAndIsRepaired(t *testing.T) {
 func TestReadErrorOfTheDiskStartsARepair(t *testing.T) {
 	cluster := startCluster(t)
 	leader, _ := cluster.waitUntilReady()
-	_ = leader.classifyReadError(&os.PathError{Op: "read", Path: "00000001.segment", Err: syscall.EIO})
+	_ = leader.router.ClassifyReadError(&os.PathError{Op: "read", Path: "00000001.segment", Err: syscall.EIO})
 	require.WaitUntil(t, testTimeout, "the node is repaired", func() bool { return leader.GetStatus().SnapshotCount > 0 })
 	cluster.expectConsistency()
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/node/router"
 	"quorate/internal/peer/forward"
 	"quorate/internal/query"
 	"quorate/internal/service"
@@ -29,17 +30,17 @@ func (l crashingLeader) Execute(context.Context, *query.Request, query.ResultWri
 }
 
 func (n *testNode) forwardToCrashingLeaders(leader *testNode, crashCount *atomic.Int32) {
-	peerRouter := &router{node: leader.Node, origin: n.self}
+	peerRouter := leader.router.ForPeer(n.self)
 	client := forward.NewClient(func(context.Context) (net.Conn, error) {
 		local, remote := net.Pipe()
 		database := crashingLeader{crash: func() {
 			crashCount.Add(1)
 			n.forwardToCrashingLeaders(leader, crashCount)
 		}}
-		go func() { _ = forward.Serve(n.t.Context(), remote, database, peerRouter.handleCall) }()
+		go func() { _ = forward.Serve(n.t.Context(), remote, database, peerRouter.HandleCall) }()
 		return local, nil
-	}, forwardConnectionCount)
-	n.replaceLeaderLink(&leaderLink{leader: leader.self, client: client})
+	}, router.ConnectionCount)
+	n.router.SetLeader(leader.self, client)
 }
 
 func TestRequestIsResentOnceAfterItsLeaderDied(t *testing.T) {

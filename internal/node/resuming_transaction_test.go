@@ -110,7 +110,7 @@ func TestReadOnlyTransactionKeepsItsVersionAcrossALeaderChange(t *testing.T) {
 	for _, n := range append(followers, leader) {
 		require.WaitUntil(t, testTimeout, "the node is current enough to read", func() bool {
 			open := n.beginTransaction(service.TransactionOptions{ReadOnly: true})
-			_, isLocal := open.Transaction.(*resumingTransaction).current.(*localTransaction)
+			isLocal := open.Transaction.(interface{ IsLocal() bool }).IsLocal()
 			if isLocal {
 				transactions = append(transactions, open)
 			}
@@ -156,7 +156,7 @@ func TestTransactionsSurviveALostConnectionToTheSameLeader(t *testing.T) {
 	leader, followers := startUpgradedCluster(t)
 	first, second := followers[0].beginTransaction(service.TransactionOptions{}), followers[0].beginTransaction(service.TransactionOptions{})
 	idSum := first.runSQL("INSERT INTO items DEFAULT VALUES RETURNING id") + second.runSQL("INSERT INTO items DEFAULT VALUES RETURNING id")
-	followers[0].interceptForwarding(leader, &router{node: leader.Node, origin: followers[0].self})
+	followers[0].interceptForwarding(leader, leader.router.ForPeer(followers[0].self))
 	leader.executeSQL("INSERT INTO items (content) VALUES ('other')")
 	require.NoError(t, second.commitWithoutKey())
 	require.NoError(t, first.commitWithoutKey())

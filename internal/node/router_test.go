@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"quorate/internal/harness/require"
+	"quorate/internal/node/router"
 	"quorate/internal/query"
 )
 
@@ -15,8 +16,8 @@ func (n *testNode) expectImmediateRefusal() {
 	n.t.Helper()
 	ctx, cancel := context.WithCancel(n.t.Context())
 	cancel()
-	if err := n.Query(ctx, newRequest("SELECT 1"), &query.Collector{}); !errors.Is(err, errNotMember) {
-		n.t.Errorf("error = %v, expected %v", err, errNotMember)
+	if err := n.Query(ctx, newRequest("SELECT 1"), &query.Collector{}); !errors.Is(err, router.ErrNotMember) {
+		n.t.Errorf("error = %v, expected %v", err, router.ErrNotMember)
 	}
 }
 

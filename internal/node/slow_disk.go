@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quorate/internal/consensus/membership"
+	"quorate/internal/node/router"
 	"quorate/internal/platform/timeutil"
 	"quorate/internal/storage/diskprobe"
 	"quorate/internal/storage/filesystem"
@@ -25,17 +26,17 @@ const (
 	maxProbeBackoff = 8 * time.Second
 )
 
-// methodProbeDisk reports whether the receiver could lead and finishes a probe within timeout.
-var methodProbeDisk = registerPeerMethod("probe-disk-v1", func(r *router, ctx context.Context, timeout time.Duration) (bool, error) {
-	if !r.node.replicator.State().LatestView.HasIncarnation(r.origin.Incarnation()) {
-		return false, errNotMember
+// answerDiskProbe reports whether this node could lead and finishes a probe within timeout.
+func (n *Node) answerDiskProbe(ctx context.Context, origin *membership.Process, timeout time.Duration) (bool, error) {
+	if !n.replicator.State().LatestView.HasIncarnation(origin.Incarnation()) {
+		return false, router.ErrNotMember
 	}
-	if disk := r.node.disk.Load(); disk.HeadroomBytes < computeSpaceMargin(disk) {
+	if disk := n.disk.Load(); disk.HeadroomBytes < computeSpaceMargin(disk) {
 		return false, nil
 	}
-	finishedCount, err := r.node.probeDisk(ctx, timeout)
+	finishedCount, err := n.probeDisk(ctx, timeout)
 	return err == nil && finishedCount == diskprobe.StepCount, nil
-})
+}
 
 func (n *Node) probeDisk(ctx context.Context, timeout time.Duration) (finishedCount int, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
@@ -83,8 +84,7 @@ func (n *Node) findVoterWithFasterDisk(ctx context.Context) membership.NodeID {
 		}
 		client := n.getRelayClient(member)
 		go func() {
-			var isFast bool
-			if err := client.Call(ctx, methodProbeDisk, timeout, &isFast); err == nil && isFast {
+			if isFast, err := n.methods.probeDisk(ctx, client, timeout); err == nil && isFast {
 				fastVoters <- voterDisk{nodeID: member.NodeID, incarnation: member.Incarnation}
 			}
 		}()

@@ -9,6 +9,7 @@ import (
 	"quorate/api"
 	"quorate/internal/consensus/membership"
 	"quorate/internal/consensus/replica"
+	"quorate/internal/node/traffic"
 )
 
 var statesByPhase = map[string]string{
@@ -27,19 +28,19 @@ var statesByPhase = map[string]string{
 
 // GetStatus implements service.Cluster.
 func (n *Node) GetStatus() api.Status {
-	local := n.replicator.GetStatus()
+	local, summary := n.replicator.GetStatus(), n.traffic.GetSummary()
 	status := api.Status{
 		Version: n.config.Version, ClusterVersion: n.machine.GetClusterVersion(), ClusterName: n.config.ClusterName,
 		NodeID: string(n.self.NodeID), Incarnation: n.self.Incarnation().String(), StartVerdict: n.identity.Reason,
 		State: statesByPhase[local.Phase], Reason: n.explainStatus(&local),
-		Ready:  n.replicator.State().IsReady && n.machine.GetDamage() == nil && !n.machine.IsRewound() && !n.isForwardingFailed(),
+		Ready:  n.replicator.State().IsReady && n.machine.GetDamage() == nil && !n.machine.IsRewound() && !n.router.IsForwardingFailed(),
 		Leader: getLeaderID(&local.State), Term: uint64(local.Term),
 		LastLogTerm: uint64(local.LastTerm), LastLogIndex: uint64(local.LastIndex),
 		CommitIndex: uint64(local.Commit), AppliedIndex: uint64(local.Applied), CheckpointIndex: n.machine.Store.LastCheckpoint().Index,
 		DatabaseBytes: n.machine.Database.GetSizeBytes(), UptimeSeconds: time.Since(n.startTime).Seconds(),
 		SnapshotCount: n.machine.GetSnapshotCount(), FailureTolerance: local.FailureTolerance,
 		TargetVoterCount: local.LatestView.TargetVoterCount, Disk: n.disk.Load(), Archive: n.getArchiveStatus(),
-		Reads: n.traffic.reads.getSummary(), Writes: n.traffic.writes.getSummary(), ClientTraffic: n.clientTraffic.summary.Load(),
+		Reads: summary.Reads, Writes: summary.Writes, ClientTraffic: summary.Client,
 	}
 	if local.ClusterID != (membership.ClusterID{}) {
 		status.ClusterID = local.ClusterID.String()
@@ -90,7 +91,7 @@ func (n *Node) explainStatus(local *replica.Status) string {
 	if damage := n.machine.GetDamage(); damage != nil {
 		explanation += fmt.Sprintf(" Cause: %v.", damage)
 	}
-	if n.isForwardingFailed() && !local.IsLeaderUnreachable {
+	if n.router.IsForwardingFailed() && !local.IsLeaderUnreachable {
 		explanation = "This node cannot forward requests to the leader. Check the network between them. " + explanation
 	}
 	veto := cmp.Or(n.getArchiveVeto(), n.bootstrapVeto)
@@ -102,3 +103,11 @@ func (n *Node) explainStatus(local *replica.Status) string {
 
 // GetLongWrite is writer.Writer.GetLongWrite.
 func (n *Node) GetLongWrite() string { return n.machine.Writer.GetLongWrite() }
+
+// GetStatusHistory implements service.Cluster.
+func (n *Node) GetStatusHistory(sinceUnixMilliseconds int64) api.StatusHistory {
+	return n.statusHistory.CopySince(sinceUnixMilliseconds)
+}
+
+// RecordClientCall counts a call of one of this node's own clients.
+func (n *Node) RecordClientCall(call traffic.Call) { n.traffic.RecordCall(call) }

@@ -35,7 +35,7 @@ func (t interceptedTransaction) Commit(ctx context.Context, idempotencyKey strin
 
 // commitInsertion inserts an item in a transaction whose commit on leader goes through intercept.
 func (n *testNode) commitInsertion(leader *testNode, idempotencyKey string, intercept func(commit func() error)) error {
-	n.interceptForwarding(leader, commitInterceptor{Database: &router{node: leader.Node, origin: n.self}, intercept: intercept})
+	n.interceptForwarding(leader, commitInterceptor{Database: leader.router.ForPeer(n.self), intercept: intercept})
 	opened, err := n.Begin(n.t.Context(), service.TransactionOptions{})
 	require.NoError(n.t, err)
 	require.NoError(n.t, opened.Run(n.t.Context(), &query.Statement{SQL: "INSERT INTO items DEFAULT VALUES"}, &query.Collector{}))
@@ -79,7 +79,7 @@ func TestUnconfirmedCommitOfALockHolderIsAConflictIfItsRowChanged(t *testing.T) 
 	leader, followers := startUpgradedCluster(t)
 	leader.executeSQL("INSERT INTO items VALUES (1, 1)")
 	followers[0].interceptForwarding(leader, commitInterceptor{
-		Database: &router{node: leader.Node, origin: followers[0].self},
+		Database: leader.router.ForPeer(followers[0].self),
 		intercept: func(func() error) {
 			leader.machine.Database.RowLocks.Reset()
 			leader.executeSQL("UPDATE items SET content = 2")
@@ -93,7 +93,7 @@ func TestUnconfirmedCommitOfALockHolderIsAConflictIfItsRowChanged(t *testing.T) 
 func TestCommitWithoutWritesOrLocksIsNotForwarded(t *testing.T) {
 	leader, followers := startUpgradedCluster(t)
 	followers[0].interceptForwarding(leader, commitInterceptor{
-		Database:  &router{node: leader.Node, origin: followers[0].self},
+		Database:  leader.router.ForPeer(followers[0].self),
 		intercept: func(func() error) { t.Error("the leader received the commit") },
 	})
 	open := followers[0].beginTransaction(service.TransactionOptions{})

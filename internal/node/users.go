@@ -12,13 +12,6 @@ import (
 	"quorate/internal/service"
 )
 
-var (
-	callListUsers = registerLeaderMethod("users", idempotent, func(n *Node, _ context.Context, _ none) ([]api.User, error) {
-		return n.users.ListUsers(), nil
-	})
-	callChangeUser = registerLeaderMethod("change-user", atMostOnce, (*Node).applyUserChange)
-)
-
 // hasCurrentUsers reports whether the node may act for the clients that it has authenticated. A
 // voter that is behind may, as long as its users recently equalled the leader's.
 func (n *Node) hasCurrentUsers(state *replicator.State) bool {
@@ -47,21 +40,21 @@ func (n *Node) GetCredential(name string) (service.Credential, bool) {
 
 // ListUsers implements service.Users.
 func (n *Node) ListUsers(ctx context.Context) ([]api.User, error) {
-	return callListUsers(&n.router, ctx, none{})
+	return n.methods.listUsers(ctx, none{})
 }
 
 // PutUser implements service.Users.
 func (n *Node) PutUser(ctx context.Context, user api.User, password string) error {
 	change, err := users.NewChange(user, password)
 	if err == nil {
-		_, err = callChangeUser(&n.router, ctx, change)
+		_, err = n.methods.changeUser(ctx, change)
 	}
 	return err
 }
 
 // DeleteUser implements service.Users.
 func (n *Node) DeleteUser(ctx context.Context, name string) error {
-	_, err := callChangeUser(&n.router, ctx, users.Change{Name: name})
+	_, err := n.methods.changeUser(ctx, users.Change{Name: name})
 	return err
 }
 
@@ -89,7 +82,7 @@ func (n *Node) waitForMembers(ctx context.Context, index uint64) {
 // createInitialUser replicates Config.AdminPassword, so that a wiped node does not need it.
 func (n *Node) createInitialUser(ctx context.Context) {
 	for n.users.NeedsInitialUser() && timeutil.Sleep(ctx, 50*time.Millisecond) {
-		if n.confirmLeadership(ctx, n.replicator.State()) != nil {
+		if n.router.ConfirmLeadership(ctx, n.replicator.State()) != nil {
 			continue
 		}
 		if err := n.users.CreateInitialUser(ctx); err != nil {

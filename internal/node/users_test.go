@@ -10,7 +10,7 @@ import (
 	"quorate/api"
 	"quorate/internal/consensus/replicator"
 	"quorate/internal/harness/require"
-	"quorate/internal/peer/forward"
+	"quorate/internal/node/router"
 	"quorate/internal/query"
 )
 
@@ -66,14 +66,15 @@ func TestHeldRequestIsRefusedIfTheUsersChange(t *testing.T) {
 	n := startStandalone(t)
 	require.NoError(t, n.putUser(administrator, testPassword))
 	attemptCount := 0
-	err := n.route(t.Context(), func(*replicator.State, *forward.Client) (bool, error) {
+	call := router.RegisterLeaderMethod(n.router, "refuse", router.AtMostOnce, func(context.Context, none) (none, error) {
 		if attemptCount++; attemptCount == 2 {
 			require.NoError(t, n.putUser(administrator, "another test password"))
 		}
-		return true, errNoLeader
+		return none{}, replicator.ErrNotServing
 	})
-	if !errors.Is(err, errNeedsLogin) || attemptCount != 2 {
-		t.Fatalf("error = %v after %d attempts, expected %v after 2", err, attemptCount, errNeedsLogin)
+	_, err := call(t.Context(), none{})
+	if !errors.Is(err, router.ErrNeedsLogin) || attemptCount != 2 {
+		t.Fatalf("error = %v after %d attempts, expected %v after 2", err, attemptCount, router.ErrNeedsLogin)
 	}
 }
 

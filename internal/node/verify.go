@@ -9,16 +9,9 @@ import (
 	"quorate/internal/consensus/membership"
 )
 
-var (
-	callVerify   = registerLeaderMethod("verify", idempotent, (*Node).compareReplicas)
-	methodDigest = registerPeerMethod("digest", func(r *router, ctx context.Context, index uint64) (string, error) {
-		return r.node.machine.ComputeDigest(ctx, index)
-	})
-)
-
 // VerifyReplicas implements service.Cluster.
 func (n *Node) VerifyReplicas(ctx context.Context) (api.Verification, error) {
-	return callVerify(&n.router, ctx, none{})
+	return n.methods.verify(ctx, none{})
 }
 
 func (n *Node) compareReplicas(ctx context.Context, _ none) (api.Verification, error) {
@@ -51,6 +44,5 @@ func (n *Node) fetchDigest(ctx context.Context, member membership.Member, index 
 	}
 	client := n.newPeerClient(member.Addresses.Peer, member.Incarnation)
 	defer client.Close()
-	err = client.Call(ctx, methodDigest, index, &digest)
-	return digest, err
+	return n.methods.computeDigest(ctx, client, index)
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"quorate/api"
+	"quorate/internal/node/traffic"
 	"quorate/internal/platform/timeutil"
 	"quorate/internal/query"
 	"quorate/internal/service"
@@ -110,8 +111,10 @@ func (e *entry) endCall(err error) {
 		e.registry.logSlowCall(e, duration, err)
 	}
 	if recordCall := e.registry.options.RecordCall; recordCall != nil {
-		hasFailed := err != nil || slices.ContainsFunc(e.outcomes, func(outcome statementOutcome) bool { return outcome.failure != nil })
-		recordCall(e.waitingFor == api.WaitCommit, duration, hasFailed)
+		recordCall(traffic.Call{
+			Latency: duration, IsWrite: e.waitingFor == api.WaitCommit, IsInTransaction: e.transaction != nil, HasFailed: err != nil,
+			HasFailedStatement: slices.ContainsFunc(e.outcomes, func(outcome statementOutcome) bool { return outcome.failure != nil }),
+		})
 	}
 	if e.ownsContext {
 		e.client.Cancel()

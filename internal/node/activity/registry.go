@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"quorate/api"
+	"quorate/internal/node/traffic"
 	"quorate/internal/query"
 	"quorate/internal/service"
 )
@@ -19,7 +20,7 @@ import (
 type Options struct {
 	NodeID string
 	// RecordCall, if set, is called at the end of each request and of each call of a transaction.
-	RecordCall func(isWrite bool, latency time.Duration, hasFailed bool)
+	RecordCall func(traffic.Call)
 	// SlowThreshold is the duration from which a request is logged. 0 logs none.
 	SlowThreshold time.Duration
 	// LogsLiterals writes SQL to the log as it was received. Parameters are never written.

@@ -1,4 +1,4 @@
-package node
+package router
 
 import (
 	"context"
@@ -15,14 +15,14 @@ const detachedTreePollInterval = 10 * time.Millisecond
 
 // checkIntegrityLocally is queryLocally on the first version that has no pages of a dropped table left,
 // which the check would report as never used.
-func (n *Node) checkIntegrityLocally(ctx context.Context, request *query.Request, results *trackedResults) error {
+func (r *Router) checkIntegrityLocally(ctx context.Context, request *query.Request, results *trackedResults) error {
 	for {
-		err := n.machine.Readers.CheckIntegrity(ctx, request, results)
+		err := r.Machine.Readers.CheckIntegrity(ctx, request, results)
 		switch {
 		case results.hasWriterFailed:
 			return err
-		case !errors.Is(err, database.ErrDetachedTrees) || !n.IsLeader():
-			return n.classifyReadError(err)
+		case !errors.Is(err, database.ErrDetachedTrees) || !r.Replicator.State().IsLeader:
+			return r.ClassifyReadError(err)
 		case !timeutil.Sleep(ctx, detachedTreePollInterval):
 			return database.NewCanceledError(ctx.Err())
 		}

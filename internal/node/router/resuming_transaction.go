@@ -1,4 +1,4 @@
-package node
+package router
 
 import (
 	"context"
@@ -22,7 +22,7 @@ var errTransactionEnded = query.NewError(query.ClassInvalid, "the transaction ha
 // resumingTransaction is the transaction of a client of this node. When the leader or the connection to it is
 // lost, it opens another from the log of the first, which succeeds only if every result is unchanged.
 type resumingTransaction struct {
-	router *router
+	router *Router
 	// cancelRelocking ends a resumption that no call has asked for.
 	cancelRelocking atomic.Pointer[context.CancelFunc]
 
@@ -40,7 +40,7 @@ type resumingTransaction struct {
 	results       resumedResults
 }
 
-func newResumingTransaction(r *router, options service.TransactionOptions, opened service.ResumableTransaction) *resumingTransaction {
+func newResumingTransaction(r *Router, options service.TransactionOptions, opened service.ResumableTransaction) *resumingTransaction {
 	return &resumingTransaction{router: r, options: options, current: opened, lastCallTime: timeutil.ReadMonotonicClock()}
 }
 
@@ -102,7 +102,7 @@ func (t *resumingTransaction) unlockAfterCall() {
 
 // checkIdleTimeoutLocked applies the leader's idle timeout also while no leader has the transaction.
 func (t *resumingTransaction) checkIdleTimeoutLocked() {
-	transactions := t.router.node.machine.Transactions
+	transactions := t.router.Machine.Transactions
 	if t.endReason == nil && timeutil.ReadMonotonicClock()-t.lastCallTime > transactions.GetIdleTimeout() {
 		t.endLocked(transactions.NewIdleError())
 	}

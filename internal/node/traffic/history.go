@@ -1,53 +1,28 @@
-package node
+package traffic
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"quorate/api"
 )
 
 const (
-	maxSampleCount       = int(time.Hour / sampleInterval)
+	// SampleInterval is the period of Meter.Summarize and History.AddStatus.
+	SampleInterval       = time.Second
+	maxSampleCount       = int(time.Hour / SampleInterval)
 	maxLeaderChangeCount = 100
 )
 
-// clientTrafficMeter measures api.ClientTraffic.
-type clientTrafficMeter struct {
-	trafficMeters
-	errorCount atomic.Uint64 // Since the last call of summarize.
-	summary    atomic.Pointer[api.ClientTraffic]
-}
-
-// RecordClientCall counts a request of one of this node's own clients.
-func (n *Node) RecordClientCall(isWrite bool, latency time.Duration, hasFailed bool) {
-	switch {
-	case hasFailed:
-		n.clientTraffic.errorCount.Add(1)
-	case isWrite:
-		n.clientTraffic.writes.record(latency, nil)
-	default:
-		n.clientTraffic.reads.record(latency, nil)
-	}
-}
-
-func (m *clientTrafficMeter) summarize(elapsedSeconds float64) {
-	m.reads.summarize(elapsedSeconds)
-	m.writes.summarize(elapsedSeconds)
-	m.summary.Store(&api.ClientTraffic{
-		Reads: m.reads.getSummary(), Writes: m.writes.getSummary(), ErrorsPerSecond: float64(m.errorCount.Swap(0)) / elapsedSeconds,
-	})
-}
-
-// statusHistory holds the recent past of the cluster. Every node keeps its own, so the history of an
+// History holds the recent past of the cluster. Every node keeps its own, so the history of an
 // incident outlives the node that failed.
-type statusHistory struct {
+type History struct {
 	mutex sync.Mutex
 	api.StatusHistory
 }
 
-func (h *statusHistory) addStatus(status *api.Status, now time.Time) {
+// AddStatus adds the sample of status, and any change of the leader.
+func (h *History) AddStatus(status *api.Status, now time.Time) {
 	sample := api.TrafficSample{UnixMilliseconds: now.UnixMilli()}
 	addClientTraffic(&sample, status.ClientTraffic)
 	for _, member := range status.Members {
@@ -91,9 +66,8 @@ func mergeTraffic(first, second api.Traffic) api.Traffic {
 	}
 }
 
-// GetStatusHistory implements service.Cluster.
-func (n *Node) GetStatusHistory(sinceUnixMilliseconds int64) api.StatusHistory {
-	h := &n.statusHistory
+// CopySince returns the samples after a time, and all changes of the leader.
+func (h *History) CopySince(sinceUnixMilliseconds int64) api.StatusHistory {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	start := len(h.Samples)

@@ -1,57 +1,113 @@
-package node
+// Package router takes SQL requests and administrative calls to the node that executes them, and holds
+// them through an election.
+package router
 
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"quorate/internal/consensus/membership"
 	"quorate/internal/consensus/raft"
 	"quorate/internal/consensus/replicator"
+	"quorate/internal/node/statemachine"
+	"quorate/internal/node/traffic"
+	"quorate/internal/node/users"
 	"quorate/internal/peer/forward"
 	"quorate/internal/query"
 )
 
 const (
+	// ConnectionCount is the number of streams on which a node forwards small requests.
+	ConnectionCount = 2
 	// holdElectionTimeouts is how long a request waits for a serving leader, in election timeouts.
 	holdElectionTimeouts = 6
 	// A held request tries again at each state change, and after a delay that doubles between
 	// these bounds for the changes that only the leader sees.
 	minRetryDelay = time.Millisecond
 	maxRetryDelay = 50 * time.Millisecond
-	// maxUnknownOutcomeCount allows for the failure of every connection to one leader. A request
+	// MaxUnknownOutcomeCount allows for the failure of every connection to one leader. A request
 	// whose own result is an unknown outcome ends after as many attempts.
-	maxUnknownOutcomeCount = forwardConnectionCount + 2
+	MaxUnknownOutcomeCount = ConnectionCount + 2
 	// maxLostLeaderCount bounds the leaders that may leave one request unanswered, because the request
 	// may be what ends their processes.
 	maxLostLeaderCount = 2
 )
 
+// The refusals of a request that was not executed.
 var (
 	errNoLeader  = query.NewError(query.ClassUnavailable, "not executed: the node has no contact with a leader; `quorate status` says why")
-	errNotMember = query.NewError(query.ClassUnavailable,
+	ErrNotMember = query.NewError(query.ClassUnavailable,
 		"not executed: this process is not a caught-up member of the cluster; use another node")
-	errNeedsLogin = query.NewError(query.ClassUnavailable, "not executed: the users changed while the request waited; connect again")
+	ErrNeedsLogin = query.NewError(query.ClassUnavailable, "not executed: the users changed while the request waited; connect again")
 	errTimedOut   = query.NewError(query.ClassCanceled, "statement canceled: its timeout expired while it waited for a leader")
-	errStopped    = query.NewError(query.ClassUnavailable, "not executed: the node has stopped; use another node")
+	ErrStopped    = query.NewError(query.ClassUnavailable, "not executed: the node has stopped; use another node")
 )
 
-// router takes each request to the node that executes it.
-type router struct {
-	node *Node
+// Config holds the parts of a node that a Router uses.
+type Config struct {
+	Self       membership.Incarnation
+	Replicator *replicator.Replicator
+	Machine    *statemachine.Machine
+	Users      *users.Store
+	Traffic    *traffic.Meter
+	// HasCurrentUsers reports whether the node may act for the clients that it has authenticated.
+	HasCurrentUsers func(*replicator.State) bool
+	UsesRelease040  func() bool
+	IsStandalone    bool
+	// ReportLifetime is the time without a report to the leader after which forwarding counts as failed.
+	ElectionTimeout, ReportLifetime time.Duration
+}
+
+// member is the state that the routers of one node share.
+type member struct {
+	Config
+	handlers   map[string]callHandler
+	isStopped  atomic.Bool
+	leaderLink atomic.Pointer[leaderLink]
+	// sampledCommit is a committed log index.
+	sampledCommit atomic.Uint64
+
+	heldRequests heldRequests
+
+	callResolveCommit LeaderCall[unconfirmedCommit, bool]
+	callFindCommit    LeaderCall[unconfirmedCommit, commitStatus]
+}
+
+// Router is the service.Database that takes each request to the node that executes it.
+type Router struct {
+	*member
 	// origin is the peer that forwarded the requests, or nil for this node's own clients. A
 	// forwarded request is never forwarded again.
 	origin *membership.Process
 }
+
+// New returns the Router of a node's own clients.
+func New(config Config) *Router {
+	r := &Router{member: &member{Config: config, handlers: map[string]callHandler{}}}
+	r.callResolveCommit = RegisterLeaderMethod(r, "resolve-commit", Idempotent, r.resolveCommitLocally)
+	r.callFindCommit = RegisterLeaderMethod(r, "find-commit-v1", Idempotent, r.findCommit)
+	return r
+}
+
+// RetryHeldRequests must follow each change of the consensus state, and any SetLeader that it causes.
+func (r *Router) RetryHeldRequests() { r.heldRequests.releaseAll() }
+
+// Stop makes every later request fail with ErrStopped.
+func (r *Router) Stop() { r.isStopped.Store(true) }
+
+// IsStopped reports whether Stop has been called.
+func (r *Router) IsStopped() bool { return r.isStopped.Load() }
 
 // attempt runs a request once: leader is nil if this node leads. It
 // reports whether the request may run again after an error of query.ClassUnavailable.
 type attempt func(state *replicator.State, leader *forward.Client) (isRetryable bool, err error)
 
 // route is retryAttempt for a request that only the leader executes.
-func (r *router) route(ctx context.Context, run attempt) error {
+func (r *Router) route(ctx context.Context, run attempt) error {
 	return r.retryAttempt(ctx, func(state *replicator.State, leader *forward.Client) (bool, error) {
-		if leader != nil && r.node.isForwardingFailed() {
+		if leader != nil && r.IsForwardingFailed() {
 			return false, errLeaderUnreachable
 		}
 		return run(state, leader)
@@ -59,18 +115,18 @@ func (r *router) route(ctx context.Context, run attempt) error {
 }
 
 // retryAttempt repeats run until it has an answer, and thereby holds the request through an election.
-func (r *router) retryAttempt(ctx context.Context, run attempt) error {
+func (r *Router) retryAttempt(ctx context.Context, run attempt) error {
 	var deadline time.Time
 	var heldUsersDigest uint64 // The digest of the users when the first attempt failed.
 	var lostLeader *forward.Client
 	lostLeaderCount := 0
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
-		release, state := r.node.heldRequests.getRelease(), r.node.replicator.State()
+		release, state := r.heldRequests.getRelease(), r.Replicator.State()
 		leader, isRetryable, err := r.findLeader(state)
 		if err == nil {
 			// The client may have authenticated against the users of an empty or outdated database.
-			if !deadline.IsZero() && heldUsersDigest != r.node.users.ComputeDigest() {
-				return errNeedsLogin
+			if !deadline.IsZero() && heldUsersDigest != r.Users.ComputeDigest() {
+				return ErrNeedsLogin
 			}
 			isRetryable, err = run(state, leader)
 		}
@@ -83,17 +139,17 @@ func (r *router) retryAttempt(ctx context.Context, run attempt) error {
 			}
 		}
 		if now := time.Now(); deadline.IsZero() {
-			deadline, heldUsersDigest = now.Add(holdElectionTimeouts*r.node.config.ElectionTimeout), r.node.users.ComputeDigest()
+			deadline, heldUsersDigest = now.Add(holdElectionTimeouts*r.ElectionTimeout), r.Users.ComputeDigest()
 		} else if now.After(deadline) {
 			return err
 		}
-		if cause := r.node.heldRequests.waitForRelease(ctx, release, delay); cause != nil {
+		if cause := r.heldRequests.waitForRelease(ctx, release, delay); cause != nil {
 			if errors.Is(context.Cause(ctx), errTimedOut) {
 				return errTimedOut
 			}
 			return query.NewError(query.ClassUnavailable, "%v (%v)", err, cause)
 		}
-		if r.node.replicator.State() != state {
+		if r.Replicator.State() != state {
 			delay = minRetryDelay / 2 // The new leader's writer follows the state change within moments.
 		}
 	}
@@ -101,7 +157,7 @@ func (r *router) retryAttempt(ctx context.Context, run attempt) error {
 
 // applyStatementTimeout makes the timeout of request's statements also end its waits for a leader, a
 // quorum and the writer. A batched statement has that timeout for each batch instead.
-func (r *router) applyStatementTimeout(ctx context.Context, request *query.Request) (context.Context, context.CancelFunc) {
+func (r *Router) applyStatementTimeout(ctx context.Context, request *query.Request) (context.Context, context.CancelFunc) {
 	timeout := request.StatementTimeout * time.Duration(len(request.Statements))
 	if timeout <= 0 || request.Batched || r.origin != nil {
 		return ctx, func() {}
@@ -111,7 +167,7 @@ func (r *router) applyStatementTimeout(ctx context.Context, request *query.Reque
 
 // routeIdempotent is route for a request that may also run again after an unknown outcome. Unless
 // a later attempt succeeds, the outcome stays unknown.
-func (r *router) routeIdempotent(ctx context.Context, run attempt) error {
+func (r *Router) routeIdempotent(ctx context.Context, run attempt) error {
 	var unknownOutcome error
 	unknownCount := 0
 	err := r.route(ctx, func(state *replicator.State, leader *forward.Client) (bool, error) {
@@ -121,7 +177,7 @@ func (r *router) routeIdempotent(ctx context.Context, run attempt) error {
 		}
 		unknownOutcome = err
 		unknownCount++
-		return r.origin == nil && unknownCount < maxUnknownOutcomeCount, errors.Join(errNoLeader, err)
+		return r.origin == nil && unknownCount < MaxUnknownOutcomeCount, errors.Join(errNoLeader, err)
 	})
 	if err != nil && unknownOutcome != nil {
 		return unknownOutcome
@@ -130,30 +186,30 @@ func (r *router) routeIdempotent(ctx context.Context, run attempt) error {
 }
 
 // findLeader returns the client of a remote leader, or nil if this node leads.
-func (r *router) findLeader(state *replicator.State) (leader *forward.Client, isRetryable bool, err error) {
+func (r *Router) findLeader(state *replicator.State) (leader *forward.Client, isRetryable bool, err error) {
 	switch {
-	case r.node.isStopped.Load():
-		return nil, false, errStopped
+	case r.isStopped.Load():
+		return nil, false, ErrStopped
 	case r.origin != nil && !state.IsLeader:
 		return nil, false, replicator.ErrNotServing
 	case r.origin != nil && !state.LatestView.HasIncarnation(r.origin.Incarnation()):
-		return nil, false, errNotMember
-	case state.IsLeader && r.origin == nil && !r.node.hasCurrentUsers(state):
+		return nil, false, ErrNotMember
+	case state.IsLeader && r.origin == nil && !r.HasCurrentUsers(state):
 		return nil, true, replicator.ErrNotServing
 	case state.IsLeader:
 		return nil, true, nil
 	case state.MemberStatus == raft.MemberStatusDuplicate || state.MemberStatus == raft.MemberStatusRemoved:
-		return nil, false, errNotMember
-	case !r.node.mayHoldRequests(state) && (state.Leader == nil || !state.IsMember || !r.node.hasCurrentUsers(state)):
-		return nil, false, errNotMember
-	case state.IsLeaderUnreachable && (state.ForwardingTarget == nil || r.node.isForwardingFailed()):
+		return nil, false, ErrNotMember
+	case !r.mayHoldRequests(state) && (state.Leader == nil || !state.IsMember || !r.HasCurrentUsers(state)):
+		return nil, false, ErrNotMember
+	case state.IsLeaderUnreachable && (state.ForwardingTarget == nil || r.IsForwardingFailed()):
 		return nil, false, errLeaderUnreachable
 	case state.ForwardingTarget == nil:
 		return nil, true, errNoLeader
-	case !state.IsMember || !r.node.hasCurrentUsers(state):
-		return nil, r.node.machine.GetSnapshotProgress() == nil, errNotMember
+	case !state.IsMember || !r.HasCurrentUsers(state):
+		return nil, r.Machine.GetSnapshotProgress() == nil, ErrNotMember
 	}
-	if link := r.node.leaderLink.Load(); link.leadsTo(state.ForwardingTarget) {
+	if link := r.leaderLink.Load(); link.leadsTo(state.ForwardingTarget) {
 		return link.client, true, nil
 	}
 	return nil, true, errNoLeader
@@ -161,13 +217,13 @@ func (r *router) findLeader(state *replicator.State) (leader *forward.Client, is
 
 // mayHoldRequests reports whether the node can expect to serve once a leader is elected. Any other
 // process refuses at once, or else the connections of a client's pool would accumulate on it.
-func (n *Node) mayHoldRequests(state *replicator.State) bool {
-	return len(n.config.Join) == 0 || state.LatestView.Members.HasVoter(n.self.Incarnation())
+func (r *Router) mayHoldRequests(state *replicator.State) bool {
+	return r.IsStandalone || state.LatestView.Members.HasVoter(r.Self)
 }
 
 // checkTerm returns an error unless the node leads term.
-func (n *Node) checkTerm(term raft.Term) error {
-	if state := n.replicator.State(); !state.IsLeader || state.Term != term {
+func (r *Router) checkTerm(term raft.Term) error {
+	if state := r.Replicator.State(); !state.IsLeader || state.Term != term {
 		return replicator.ErrNotServing
 	}
 	return nil

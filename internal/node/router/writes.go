@@ -1,4 +1,4 @@
-package node
+package router
 
 import (
 	"context"
@@ -12,19 +12,19 @@ import (
 )
 
 // Execute implements service.Database.
-func (r *router) Execute(ctx context.Context, request *query.Request, results query.ResultWriter) (index uint64, err error) {
+func (r *Router) Execute(ctx context.Context, request *query.Request, results query.ResultWriter) (index uint64, err error) {
 	ctx, cancel := r.applyStatementTimeout(ctx, request)
 	defer cancel()
-	n, startTime := r.node, time.Now()
+	startTime := time.Now()
 	request, results = requoteNames(request, results)
 	if request.Batched { // The key finds the job again on the next leader.
 		request = ensureIdempotencyKey(request)
 	}
 	err = r.routeIdempotent(ctx, func(_ *replicator.State, leader *forward.Client) (isRetryable bool, err error) {
-		sinceIndex := n.getMinNextIndex()
+		sinceIndex := r.getMinNextIndex()
 		if leader == nil {
 			var result writer.Result
-			if result, err = n.executeLocally(ctx, request, startTime); err == nil {
+			if result, err = r.executeLocally(ctx, request, startTime); err == nil {
 				index = result.Index
 				return false, query.Replay(result.Records, results)
 			}
@@ -41,7 +41,6 @@ func (r *router) Execute(ctx context.Context, request *query.Request, results qu
 		request = markAsRetry(request, sinceIndex)
 		return request.IdempotencyKey != "", err
 	})
-	n.traffic.writes.record(time.Since(startTime), err)
 	return index, err
 }
 
@@ -55,16 +54,16 @@ func ensureIdempotencyKey(request *query.Request) *query.Request {
 	return &keyed
 }
 
-func (n *Node) executeLocally(ctx context.Context, request *query.Request, now time.Time) (writer.Result, error) {
-	if err := n.checkRetryIndex(request.RetrySinceIndex); err != nil {
+func (r *Router) executeLocally(ctx context.Context, request *query.Request, now time.Time) (writer.Result, error) {
+	if err := r.checkRetryIndex(request.RetrySinceIndex); err != nil {
 		return writer.Result{}, err
 	}
 	command := writer.NewCommand(request, now)
-	if request.Batched && !n.UsesRelease040() { // The next leader must be able to decode the record of the job.
+	if request.Batched && !r.UsesRelease040() { // The next leader must be able to decode the record of the job.
 		var err error
 		if command.Request.Statements, err = query.RemoveOptions(request.Statements); err != nil {
 			return writer.Result{}, err
 		}
 	}
-	return n.machine.Jobs.Execute(ctx, &command)
+	return r.Machine.Jobs.Execute(ctx, &command)
 }

@@ -1,4 +1,4 @@
-package node
+package router
 
 import (
 	"cmp"
@@ -7,8 +7,11 @@ import (
 	"quorate/internal/sql/writer"
 )
 
+// ObserveCommit takes an index that the leader has reported as committed.
+func (r *Router) ObserveCommit(index uint64) { r.sampledCommit.Store(index) }
+
 // getMinNextIndex returns a lower bound of the log index of any write that is sent after the call.
-func (n *Node) getMinNextIndex() uint64 { return n.sampledCommit.Load() + 1 }
+func (r *Router) getMinNextIndex() uint64 { return r.sampledCommit.Load() + 1 }
 
 // markAsRetry returns the request to send after an attempt that may be in the log from sinceIndex on.
 // An existing mark stays, because it also bounds the index of that attempt.
@@ -19,11 +22,11 @@ func markAsRetry(request *query.Request, sinceIndex uint64) *query.Request {
 }
 
 // checkRetryIndex refuses a mark beyond the end of the log, which cannot bound an earlier attempt.
-func (n *Node) checkRetryIndex(sinceIndex uint64) error {
-	if sinceIndex <= n.machine.Writer.GetCommittedIndex()+1 {
+func (r *Router) checkRetryIndex(sinceIndex uint64) error {
+	if sinceIndex <= r.Machine.Writer.GetCommittedIndex()+1 {
 		return nil
 	}
-	if state := n.replicator.GetLogState(); state.IsLeader && sinceIndex > uint64(state.LastIndex)+1 {
+	if state := r.Replicator.GetLogState(); state.IsLeader && sinceIndex > uint64(state.LastIndex)+1 {
 		return writer.NewLateRetryError(sinceIndex)
 	}
 	return nil

@@ -1,4 +1,4 @@
-package node
+package router
 
 import (
 	"context"
@@ -12,9 +12,9 @@ import (
 )
 
 // Begin implements service.Database.
-func (r *router) Begin(ctx context.Context, options service.TransactionOptions) (service.Transaction, error) {
+func (r *Router) Begin(ctx context.Context, options service.TransactionOptions) (service.Transaction, error) {
 	if r.origin == nil {
-		options.IsResumable, options.ResumedLog = len(r.node.config.Join) > 0 && r.node.UsesRelease040(), ""
+		options.IsResumable, options.ResumedLog = !r.IsStandalone && r.UsesRelease040(), ""
 	}
 	opened, err := r.openTransaction(ctx, options)
 	if err != nil {
@@ -27,19 +27,19 @@ func (r *router) Begin(ctx context.Context, options service.TransactionOptions) 
 }
 
 // openTransaction begins a transaction on the leader, or a read-only one wherever a read would run.
-func (r *router) openTransaction(ctx context.Context, options service.TransactionOptions) (opened service.ResumableTransaction, err error) {
-	n, route := r.node, r.route
+func (r *Router) openTransaction(ctx context.Context, options service.TransactionOptions) (opened service.ResumableTransaction, err error) {
+	route := r.route
 	if options.ReadOnly {
 		route = r.retryAttempt
 	}
 	err = route(ctx, func(state *replicator.State, leader *forward.Client) (bool, error) {
-		isLocal, err := n.chooseReadNode(ctx, leader, !options.ReadOnly)
+		isLocal, err := r.chooseReadNode(ctx, leader, !options.ReadOnly)
 		if isLocal {
 			localOptions := options
 			if options.ReadOnly && r.origin == nil { // It never needs a leader again.
 				localOptions.IsResumable = false
 			}
-			opened, err = n.beginLocally(ctx, state.Term, localOptions)
+			opened, err = r.beginLocally(ctx, state.Term, localOptions)
 		} else if err == nil {
 			opened, err = leader.BeginResumable(ctx, options)
 		}
@@ -51,26 +51,26 @@ func (r *router) openTransaction(ctx context.Context, options service.Transactio
 // localTransaction is an interactive transaction on this node, which led term unless it is read-only.
 type localTransaction struct {
 	*transaction.Transaction
-	node *Node
-	term raft.Term
+	router *Router
+	term   raft.Term
 }
 
 // beginLocally follows confirmRead.
-func (n *Node) beginLocally(ctx context.Context, term raft.Term, options service.TransactionOptions) (service.ResumableTransaction, error) {
-	local, err := n.machine.Transactions.Begin(ctx, options)
+func (r *Router) beginLocally(ctx context.Context, term raft.Term, options service.TransactionOptions) (service.ResumableTransaction, error) {
+	local, err := r.Machine.Transactions.Begin(ctx, options)
 	if err != nil {
-		return nil, n.classifyReadError(err)
+		return nil, r.ClassifyReadError(err)
 	}
-	if err := n.checkTerm(term); err != nil && !options.ReadOnly {
+	if err := r.checkTerm(term); err != nil && !options.ReadOnly {
 		local.Suspend()
 		return nil, err
 	}
-	return &localTransaction{Transaction: local, node: n, term: term}, nil
+	return &localTransaction{Transaction: local, router: r, term: term}, nil
 }
 
 // suspendAfterTerm makes later calls fail as not executed. A transaction that has only read keeps its version.
 func (t *localTransaction) suspendAfterTerm() {
-	if t.node.checkTerm(t.term) != nil && hasWritesOrLocks(t) {
+	if t.router.checkTerm(t.term) != nil && hasWritesOrLocks(t) {
 		t.Suspend()
 	}
 }
@@ -82,7 +82,7 @@ func (t *localTransaction) Run(ctx context.Context, statement *query.Statement, 
 	if tracked.hasWriterFailed {
 		return err
 	}
-	return t.node.classifyReadError(err)
+	return t.router.ClassifyReadError(err)
 }
 
 func (t *localTransaction) Commit(ctx context.Context, idempotencyKey string) error {

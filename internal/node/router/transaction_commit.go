@@ -1,4 +1,4 @@
-package node
+package router
 
 import (
 	"context"
@@ -9,11 +9,6 @@ import (
 
 	"quorate/internal/query"
 	"quorate/internal/sql/writer"
-)
-
-var (
-	callResolveCommit = registerLeaderMethod("resolve-commit", idempotent, (*Node).resolveCommit)
-	callFindCommit    = registerLeaderMethod("find-commit-v1", idempotent, (*Node).findCommit)
 )
 
 // unconfirmedCommit identifies a commit that may be in the log from SinceIndex on, or on its way there.
@@ -58,11 +53,17 @@ func (t *resumingTransaction) Commit(ctx context.Context, idempotencyKey string)
 	return err
 }
 
+// IsLocal reports whether the transaction now runs on this node. No other call may be in progress.
+func (t *resumingTransaction) IsLocal() bool {
+	_, isLocal := t.current.(*localTransaction)
+	return isLocal
+}
+
 // attemptCommitLocked commits t.current. status is set if that failed with an outcome that has since been resolved.
 func (t *resumingTransaction) attemptCommitLocked(ctx context.Context, clientKey string) (status *commitStatus, err error) {
-	commit := unconfirmedCommit{IdempotencyKey: clientKey, SinceIndex: t.router.node.getMinNextIndex()}
+	commit := unconfirmedCommit{IdempotencyKey: clientKey, SinceIndex: t.router.getMinNextIndex()}
 	needsLeader := hasWritesOrLocks(t.current)
-	if _, isLocal := t.current.(*localTransaction); clientKey == "" && needsLeader && !isLocal {
+	if clientKey == "" && needsLeader && !t.IsLocal() {
 		commit.IdempotencyKey = rand.Text() // A former leader learns the outcome from its own log.
 	}
 	err = t.current.Commit(ctx, commit.IdempotencyKey)
@@ -81,9 +82,9 @@ func (t *resumingTransaction) attemptCommitLocked(ctx context.Context, clientKey
 func (t *resumingTransaction) resolveCommitLocked(ctx context.Context, commit unconfirmedCommit, isClientKey bool) *commitStatus {
 	status, err := commitStatus{IsFinal: true}, error(nil)
 	if !isClientKey {
-		status.HasCommitted, err = callResolveCommit(t.router, ctx, commit)
+		status.HasCommitted, err = t.router.callResolveCommit(ctx, commit)
 	} else if commit.Log = []byte(t.current.ExportLog()); len(commit.Log) > 0 && utf8.ValidString(commit.IdempotencyKey) { // JSON alters other keys.
-		status, err = callFindCommit(t.router, ctx, commit)
+		status, err = t.router.callFindCommit(ctx, commit)
 	} else {
 		return nil
 	}
@@ -93,17 +94,25 @@ func (t *resumingTransaction) resolveCommitLocked(ctx context.Context, commit un
 	return &status
 }
 
-func (n *Node) findCommit(_ context.Context, commit unconfirmedCommit) (status commitStatus, err error) {
+func (r *Router) findCommit(_ context.Context, commit unconfirmedCommit) (status commitStatus, err error) {
 	request := query.Request{IdempotencyKey: commit.IdempotencyKey, RetrySinceIndex: commit.SinceIndex}
-	status.HasCommitted, status.IsFinal, err = n.machine.Transactions.FindCommit(commit.Log, request)
+	status.HasCommitted, status.IsFinal, err = r.Machine.Transactions.FindCommit(commit.Log, request)
 	return status, err
 }
 
-// resolveCommit executes an empty request under the key of commit. Only the first of the two in the
+// ResolveCommit implements service.CommitResolver.
+func (r *Router) ResolveCommit(ctx context.Context, idempotencyKey string, sinceIndex uint64) (bool, error) {
+	if idempotencyKey == "" || sinceIndex == 0 {
+		return false, query.NewError(query.ClassInvalid, "resolving a commit needs its idempotency key and a log index that precedes it")
+	}
+	return r.callResolveCommit(ctx, unconfirmedCommit{IdempotencyKey: idempotencyKey, SinceIndex: sinceIndex})
+}
+
+// resolveCommitLocally executes an empty request under the key of commit. Only the first of the two in the
 // log takes effect, so if the request succeeds, commit has not taken effect and never will.
-func (n *Node) resolveCommit(ctx context.Context, commit unconfirmedCommit) (hasCommitted bool, err error) {
+func (r *Router) resolveCommitLocally(ctx context.Context, commit unconfirmedCommit) (hasCommitted bool, err error) {
 	request := query.Request{IdempotencyKey: commit.IdempotencyKey, RetrySinceIndex: commit.SinceIndex}
-	_, err = n.executeLocally(ctx, &request, time.Now())
+	_, err = r.executeLocally(ctx, &request, time.Now())
 	if _, isReused := errors.AsType[writer.KeyReuseError](err); isReused {
 		return true, nil
 	}
