@@ -59,6 +59,10 @@ PostgreSQL's clients send text and let the server infer a type. These clients se
 
 A typed table refuses NULL in its key through every protocol. Other tables must keep SQLite's rule: Drizzle's migrator declares `id SERIAL PRIMARY KEY` in `__drizzle_migrations` and stores NULL in it for every migration, and restored files can hold such rows.
 
+## Differential run
+
+A run of 1,000 new seeds was started on two overloaded cores and stopped after 75. Of 21,073 statements that the PostgreSQL protocol accepted, 21,043 gave the same result, none differed, and 30 (0.14%) were refused. Nearly all refusals were `text || n + 1`, which SQLite groups differently. The run also found a false one, now fixed: SQLite copied the constant of `date = timestamp` into the guard of the column.
+
 ## What stays
 
 A leader of 0.3.0 does not know the flag on a statement, so writes are enforced only once the leader is upgraded.

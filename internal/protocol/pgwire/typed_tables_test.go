@@ -37,6 +37,7 @@ func TestTypedTableGivesTypedResultsThroughOtherProtocols(t *testing.T) {
 		f.execute("DELETE FROM invoices WHERE id = 1 AND due + ? < CURRENT_DATE RETURNING id", 90.0)
 		f.expectResult(`[[60.01,"60010000000000000.01","2 days"]]`,
 			"SELECT sum(net), sum(net) * 1000000000000000 + 0.01, count(*) * INTERVAL '1 day' FROM invoices")
+		f.expectResult("[]", "SELECT id FROM invoices WHERE due = CAST('2026-03-01 22:00' AS TIMESTAMP)")
 		f.expectResult("error: too long", "UPDATE invoices SET code = ?", "abcdef")
 		f.expectResult("error: division by zero", "SELECT id / 0 FROM invoices")
 		f.expectResult("error: misspelled", `DELETE FROM invoices WHERE code <> "misspelled"`)

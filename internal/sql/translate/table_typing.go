@@ -149,7 +149,7 @@ func (r *Relation) AdaptToSQLiteDialect() (isTyped, hasMarker bool) {
 		case !isTyped:
 			column.valueType, column.isNullableKey = valueType{form: formStored, hasASCIIIndex: column.hasASCIIIndex}, false
 		case marker != "" && !isConstraint && len(column.origins) > 0 && column.origins[0].formIndexName == "":
-			column.origins = nil // The table has always been typed, so a scan for other forms would find none.
+			column.form, column.origins = formCanonical, nil // The table has always been typed, so it holds no other form.
 		}
 	}
 	return isTyped, marker != ""
