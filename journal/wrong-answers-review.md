@@ -25,6 +25,8 @@ cannot see: SQLite's idioms, tables of 0.3.0, and plans.
 | The same session could not use a view or trigger with `now()` or a literal, which stored SQL has as text | | The audit ignores text. As in PostgreSQL, a literal has the zone of its creator |
 | `LIKE` on text with `COLLATE NOCASE` began to respect case | `ILIKE`, which cannot search that index | SQLite's `LIKE`, with the escape |
 | `untyped.id = ?` in a join with a typed table, and `(a, b) > (?, ?)`, scanned for a real, which is every number from JavaScript | | SQLite compares the real itself |
+| `SET n = coalesce(n, 0)`, or a `CASE` that yields `n`, rounded a stored 0.125 in `NUMERIC(10,2)` | Checking the result, whose other branches may need rounding | In a write, each stored branch must fit its own type |
+| `like('a%', s)` and `json('{a:1}')` were refused | | SQLite's result if only the first argument is a literal pattern, or if the literal is not strict JSON |
 
 The fixes for [`random()` as an integer](query-semantics.md) and for [casts and dates through libSQL](typed-tables.md) are recorded with their designs.
 
@@ -32,7 +34,6 @@ The fixes for [`random()` as an integer](query-semantics.md) and for [casts and 
 
 - The origin of a table of 0.3.0 is a guess, wrong in both directions. One from libSQL with a `DATE` or `NUMERIC` column
   now refuses statements that worked. One from PostgreSQL with `NUMERIC` and `DATETIME` still gives 9 for `50 * 19 / 100`.
-- `SET n = coalesce(n, 0)`, or a `CASE` that yields `n`, rounds a stored 0.125 in `NUMERIC(10,2)`: it counts as computed.
 - `ORDER BY c, d LIMIT 5` through a view, with a nullable `d`, sorts all 200,000 rows: 144 to 169 ms instead of 0.4 to 2.7 ms,
   in three runs on two busy cores.
 - A partial index of 0.3.0 with `LIKE` no longer serves that condition over the PostgreSQL protocol, until it is created again.

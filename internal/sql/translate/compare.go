@@ -71,7 +71,7 @@ func (t *translator) mergeValues(operation string, values []operand) valueType {
 	// Numerics stay in stored form only if that loses no scale.
 	hasUniformForm := true
 	for index := range values {
-		value := t.convertToCommon(values[index], common)
+		value := t.convertToCommon(t.checkAlternative(values[index], common.Kind), common)
 		if value.form == formStored {
 			hasUniformForm = hasUniformForm && (common.form != formStored || common.Scale == value.Scale)
 			common.form, common.Scale = formStored, value.Scale

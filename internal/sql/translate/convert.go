@@ -211,6 +211,21 @@ func (t *translator) mustBePreserved(value operand, target types.Type) bool {
 	}
 }
 
+func (t *translator) startAssignment() (finish func()) {
+	t.isAssigning = !t.isDefinition
+	return func() { t.isAssigning = false }
+}
+
+// checkAlternative examines a value that an expression of the given kind, such as CASE, can yield. A stored
+// value must fit its own type there, because the assignment rounds the expression as a computed value.
+func (t *translator) checkAlternative(value operand, kind types.Kind) operand {
+	if !t.isAssigning || value.form != formStored || kind == types.Integer || kind == types.Text || kind == types.Any ||
+		!value.IsLimited && value.Kind != types.Integer {
+		return value
+	}
+	return operand{valueType: value.valueType, sql: t.storeLosslessly(value, value.Type).sql}
+}
+
 func (t *translator) storeLosslessly(value operand, target types.Type) operand {
 	t.recordZonedConversion(value, target.Kind)
 	checked := target

@@ -2,6 +2,7 @@ package translate
 
 import (
 	"bytes"
+	"encoding/json"
 	"slices"
 
 	"quorate/internal/sql/sqlstate"
@@ -61,6 +62,9 @@ func lowerJSONObject(t *translator, c *call) operand {
 // lowerJSONConstructor is a cast, unless the argument is a blob or comes from one of SQLite's functions.
 func lowerJSONConstructor(t *translator, c *call) operand {
 	argument := c.arguments[0]
+	if argument.form == formUntyped && argument.constant != nil && !argument.isNull() && !json.Valid(argument.constant.Bytes()) { // It may be JSON5.
+		return signatures[c.name](t, c)
+	}
 	if argument.Kind.IsJSON() || argument.Kind == types.Text && (argument.form != formUntyped || argument.constant != nil || argument.isPlaceholder()) {
 		return t.castValue(argument, types.ParseDeclared(c.name))
 	}

@@ -1,6 +1,7 @@
 package translate
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -103,8 +104,12 @@ func convertPattern(pattern, escape operand) operand {
 	return pattern
 }
 
+// lowerLikeFunction is SQLite's like() if only the first argument is evidently a pattern.
 func lowerLikeFunction(t *translator, c *call) operand {
-	if len(c.arguments) == 2 {
+	hasWildcard := func(value operand) bool {
+		return value.constant != nil && bytes.ContainsAny(value.constant.Bytes(), "%_")
+	}
+	if len(c.arguments) == 2 && (!hasWildcard(c.arguments[0]) || hasWildcard(c.arguments[1])) {
 		panic(c.newError("Its arguments have opposite orders in SQLite and PostgreSQL. Use the operator LIKE or ILIKE."))
 	}
 	return signatures[c.name](t, c)

@@ -135,6 +135,8 @@ type translator struct {
 	isPostgreSQL bool
 	// isSQLiteClient makes the exceptions of SemanticsMixed.
 	isSQLiteClient bool
+	// isAssigning is set while the values of a write are lowered.
+	isAssigning bool
 	// isForeign is set for a stored definition, which only had to satisfy SQLite.
 	isForeign bool
 	// audit is set if the result is discarded, because only differences from SQLite are of interest.

@@ -111,6 +111,7 @@ func (t *translator) lowerReturning(write *syntax.Write, target writeTarget) (st
 }
 
 func (t *translator) lowerAssignments(assignments []syntax.Assignment, target writeTarget, s *scope) string {
+	defer t.startAssignment()()
 	table := target.table
 	var allTargets []*field
 	var allValues []operand
@@ -213,6 +214,7 @@ func (t *translator) lowerInsert(insert *syntax.Insert, outer *scope) (string, [
 
 // lowerInsertedRows returns the column list and the query of an INSERT.
 func (t *translator) lowerInsertedRows(insert *syntax.Insert, target writeTarget) string {
+	defer t.startAssignment()()
 	tree, targets := insert.Select, getTargetFields(target.table, insert.Columns)
 	checkDistinctTargets(targets)
 	var omittedFields []*field
