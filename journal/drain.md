@@ -36,3 +36,14 @@ Five nodes with TLS, five drivers with three workers each, on 2 cores with a loa
 | 1 | Stops of 2.6 to 3.6 s. One JDBC error, "connection to the leader ended before its response". The test moves the leadership twice within moments, and a node gives up a request that two leaders left unanswered; that cause is a guess. One driver then made no progress |
 | 2 | Failed before the first stop: Java did not start within a minute, and Drizzle got no answer through HAProxy, whose checks then had 500 ms |
 | 3 | Stops of 1.6 to 3.4 s, and no error. A kill and a pause then caused 2 to 5 errors in each driver |
+| 4 | Stops of 1.4 to 2.5 s, and no error |
+| 5 | At a load average of 77, the test reached its time limit after the five stops, before it counted errors |
+| 6 | Three node-postgres errors as in run 1. The two that were read name nodes that had become leader just before their SIGTERM; one led for 0.2 s. Stops of 0.6 to 10.6 s. Transactions of one worker were at most 1.0 to 3.5 s apart |
+
+Without a drain (`--drain-timeout 0`), the test of open transactions fails. Drizzle completed fewer than half as many
+transactions as the fastest drivers in every run; the cause is unknown.
+
+## Open
+
+The bound on leaders that leave a request unanswered also counts a connection that the node itself closed after a
+handover. Two handovers during one request therefore fail it, although no leader died. It should count only leaders that did.
