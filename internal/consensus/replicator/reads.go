@@ -16,7 +16,7 @@ var ErrNotServing = query.NewError(query.ClassUnavailable, "not executed: the no
 
 // minBatchInterval separates a batch from an unfinished one. Each costs the cluster 16 system calls, which
 // is more than a read. The next result, message or tick starts a batch that had to wait.
-var minBatchInterval = time.Duration(scheduler.Knob("PACE", 500)) * time.Microsecond
+const minBatchInterval = 500 * time.Microsecond
 
 // readBatch is the set of reads that one call of raft.Core.RequestRead serves.
 type readBatch struct {

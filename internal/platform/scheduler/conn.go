@@ -22,10 +22,11 @@ import (
 const maxTransferBytes = 128 << 10
 
 // handshakePermits keeps a reconnection storm from taking the processors of established connections.
-var handshakePermits = make(chan struct{}, max(processorCount/Knob("HS", 4), 1))
+var handshakePermits = make(chan struct{}, max(processorCount/4, 1))
 
 // Conn is a TCP connection whose socket the workers poll.
 type Conn struct {
+	entry                       tableEntry[Conn]
 	localAddress, remoteAddress net.Addr
 	openCount                   *atomic.Int64
 	input, output               direction
@@ -63,7 +64,8 @@ func NewConn(socket *net.TCPConn, openCount *atomic.Int64) (*Conn, error) {
 	c.openCount.Add(1)
 	c.hasInput.Store(true)
 	poller := getPool().poller
-	poller.connections.Store(c.descriptor, c)
+	c.entry = tableEntry[Conn]{uint64(c.descriptor), c}
+	poller.connections.addEntry(&c.entry)
 	if err := poller.watchDescriptor(c.descriptor, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
@@ -218,7 +220,7 @@ func (c *Conn) Close() error {
 		return net.ErrClosed
 	}
 	c.openCount.Add(-1)
-	getPool().poller.connections.Delete(descriptor)
+	getPool().poller.connections.removeEntry(&c.entry)
 	c.handleEvents(unix.EPOLLHUP)
 	return unix.Close(descriptor)
 }

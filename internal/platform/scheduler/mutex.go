@@ -9,7 +9,7 @@ import (
 )
 
 // maxLockSpinTime exceeds nearly every critical section of a Mutex.
-var maxLockSpinTime = time.Duration(Knob("LOCK", 50)) * time.Microsecond
+const maxLockSpinTime = 50 * time.Microsecond
 
 // Mutex is a mutex for short critical sections. A sync.Mutex spins only on an otherwise idle
 // processor and, once a waiter has waited 1 ms, passes ownership to goroutines that are not running. Under

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -16,8 +15,8 @@ import (
 // poller is an edge-triggered epoll instance.
 type poller struct {
 	epollDescriptor, wakeDescriptor int
-	// connections maps descriptors to their *Conn. A late event for a reused descriptor costs one system call.
-	connections sync.Map
+	// connections maps descriptors to connections. A late event for a reused descriptor costs one system call.
+	connections table[Conn]
 	// isInterrupted is set while an event of wakeDescriptor has not been dispatched.
 	isInterrupted atomic.Bool
 	_             cpu.CacheLinePad
@@ -70,8 +69,8 @@ func (p *poller) dispatchEvents(events []unix.EpollEvent) {
 	for _, event := range events {
 		if int(event.Fd) == p.wakeDescriptor {
 			p.isInterrupted.Store(false)
-		} else if conn, found := p.connections.Load(int(event.Fd)); found {
-			conn.(*Conn).handleEvents(event.Events)
+		} else if conn := p.connections.findValue(uint64(event.Fd)); conn != nil {
+			conn.handleEvents(event.Events)
 		}
 	}
 }

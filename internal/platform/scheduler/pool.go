@@ -46,8 +46,8 @@ type pool struct {
 	isWorkerStarting           atomic.Bool
 	// shortSleepCount counts the consecutive sleeps that polling would have avoided or shortened.
 	shortSleepCount atomic.Int32
-	resizeTime      atomic.Int64 // The monotonic time at which idleShare last changed the number of workers.
-	idleShare       atomic.Int64 // In hundredths of a percent.
+	resizeTime      atomic.Int64 // The monotonic time at which busyShare last changed the number of workers.
+	busyShare       atomic.Int64 // Up to fullShare.
 	_               cpu.CacheLinePad
 	searchingCount  atomic.Int32
 	_               cpu.CacheLinePad
@@ -70,9 +70,9 @@ func getPool() *pool {
 
 func (p *pool) start() {
 	p.poller = newPoller()
-	p.maxWorkerCount = int32(Knob("MAX", max(min(processorCount, saturatingWorkerCount), processorCount*5/8)))
+	p.maxWorkerCount = int32(max(min(processorCount, saturatingWorkerCount), processorCount*5/8))
 	// With fewer processors than the machine offers, the process has a quota, which polling would use up.
-	p.hasSpareCPU = processorCount >= minPollingProcessorCount && processorCount == runtime.NumCPU() && Knob("SPIN", 1) == 1
+	p.hasSpareCPU = processorCount >= minPollingProcessorCount && processorCount == runtime.NumCPU()
 	for priority := range p.queues {
 		p.queues[priority].mutex = NewMutex()
 	}

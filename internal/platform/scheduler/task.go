@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"iter"
 	"runtime/debug"
-	"sync"
 	"sync/atomic"
 
 	"github.com/petermattis/goid"
@@ -36,6 +35,7 @@ const (
 
 // task is a function that runs on the workers. If wakeups is set, it stands for an ordinary goroutine.
 type task struct {
+	entry    tableEntry[task]
 	state    atomic.Int32
 	priority Priority
 	wakeups  chan struct{}
@@ -49,19 +49,20 @@ type task struct {
 	stopWatching func() bool
 }
 
-var tasksByGoroutineID sync.Map
+var tasksByGoroutineID table[task]
 
 // Run calls function as a task and returns when it has. Neither the caller nor function may be locked to a thread.
 func Run(priority Priority, function func()) {
 	t, done := &task{priority: priority, stopWatching: func() bool { return false }}, make(chan struct{})
 	t.resume, _ = iter.Pull(func(yield func(struct{}) bool) {
 		t.yield = yield
-		tasksByGoroutineID.Store(goid.Get(), t)
+		t.entry = tableEntry[task]{uint64(goid.Get()), t}
+		tasksByGoroutineID.addEntry(&t.entry)
 		defer func() {
 			if cause := recover(); cause != nil { // The worker would repeat the panic without this stack.
 				panic(fmt.Sprintf("%v\n\n%s", cause, debug.Stack()))
 			}
-			tasksByGoroutineID.Delete(goid.Get())
+			tasksByGoroutineID.removeEntry(&t.entry)
 			t.stopWatching()
 			close(done)
 		}()
@@ -73,11 +74,7 @@ func Run(priority Priority, function func()) {
 }
 
 // getCurrentTask returns nil on an ordinary goroutine.
-func getCurrentTask() *task {
-	found, _ := tasksByGoroutineID.Load(goid.Get())
-	t, _ := found.(*task)
-	return t
-}
+func getCurrentTask() *task { return tasksByGoroutineID.findValue(uint64(goid.Get())) }
 
 // ReleaseWorker announces that the caller is about to block or compute for long. It is only a hint:
 // without it, the pool notices within a few milliseconds.

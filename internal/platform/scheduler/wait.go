@@ -2,7 +2,6 @@ package scheduler
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 )
 
@@ -58,20 +57,27 @@ func Receive[Element any](ctx context.Context, channel <-chan Element, signal *S
 
 // Event is a condition that becomes true once, for any number of waiters. The zero value is ready for use.
 type Event struct {
-	isSet   atomic.Bool
-	mutex   sync.Mutex
-	waiters []*task
-	storage [8]*task // Backs waiters while they are few.
+	isSet      atomic.Bool
+	lastWaiter atomic.Pointer[eventWaiter]
+}
+
+// eventWaiter is an element of a list. It takes no lock, because every worker adds to one batch of reads.
+type eventWaiter struct {
+	task *task
+	link *eventWaiter
 }
 
 // Set wakes the waiters in the order of their arrival.
 func (e *Event) Set() {
 	e.isSet.Store(true)
-	e.mutex.Lock()
-	waiters := e.waiters
-	e.mutex.Unlock()
-	for _, waiter := range waiters {
-		waiter.wake()
+	var first *eventWaiter
+	for waiter := e.lastWaiter.Swap(nil); waiter != nil; {
+		earlier := waiter.link
+		waiter.link = first
+		first, waiter = waiter, earlier
+	}
+	for ; first != nil; first = first.link {
+		first.task.wake()
 	}
 }
 
@@ -84,12 +90,10 @@ func (e *Event) Wait(ctx context.Context) (err error) {
 	if waiter == nil {
 		waiter = newGoroutineWaiter()
 	}
-	e.mutex.Lock()
-	if e.waiters == nil {
-		e.waiters = e.storage[:0]
+	added := &eventWaiter{task: waiter, link: e.lastWaiter.Load()}
+	for !e.lastWaiter.CompareAndSwap(added.link, added) {
+		added.link = e.lastWaiter.Load()
 	}
-	e.waiters = append(e.waiters, waiter)
-	e.mutex.Unlock()
 	for err == nil && !e.isSet.Load() {
 		err = waiter.suspend(ctx)
 	}

@@ -18,17 +18,13 @@ const (
 	shortSleepTime     = time.Millisecond
 	minShortSleepCount = 12
 
-	// The pool grows if a worker is idle for less than minIdlePercent of a sizingWindow, or if
-	// maxReadyTasksPerWorker are ready. It shrinks if one is idle for more than maxIdlePercent.
-	sizingWindow = 20 * time.Millisecond
-)
-
-var (
-	minIdlePercent         = time.Duration(Knob("MINIDLE", 12))
-	maxIdlePercent         = time.Duration(Knob("MAXIDLE", 25))
-	maxReadyTasksPerWorker = int32(Knob("READY", 6))
-	maxBacklogTime         = time.Duration(Knob("BACKLOG", 2000)) * time.Microsecond
-	yields                 = Knob("YIELD", 1) == 1
+	// Once in a sizingWindow, the pool grows if its workers are busy for more than maxBusyShare of the
+	// time, and shrinks if the remaining ones would be busy for less than targetBusyShare.
+	sizingWindow                             = 20 * time.Millisecond
+	targetBusyShare, maxBusyShare, fullShare = 7500, 8800, 10000
+	// It also grows while more than maxReadyTasksPerWorker are ready; see growForBacklog.
+	maxReadyTasksPerWorker = 6
+	maxBacklogTime         = 2 * time.Millisecond
 )
 
 // The states of a worker. One that has left is in no count of its pool.
@@ -75,7 +71,7 @@ func (w *worker) run() {
 		}
 		if t != nil {
 			w.runTask(t)
-			if busyYield && p.shouldPoll(now) {
+			if p.shouldPoll(now) { // Between two tasks, losing the processor delays no request.
 				yieldProcessor()
 			}
 		}
@@ -135,24 +131,21 @@ func (w *worker) rejoinPool() bool {
 
 // resizePool ends a sizing window, and reports whether w has left for lack of work.
 func (w *worker) resizePool(now time.Duration) (hasRetired bool) {
-	p, count := w.pool, time.Duration(max(w.pool.workerCount.Load(), 1))
+	p, count := w.pool, int64(max(w.pool.workerCount.Load(), 1))
 	// One worker's window is a noisy sample, so it moves an average over about two windows of all of them.
-	idlePercent := time.Duration(p.idleShare.Load())
-	idlePercent += (10000*w.idleTime/(now-w.windowStartTime) - idlePercent) / (2 * count)
-	p.idleShare.Store(int64(idlePercent))
-	idlePercent /= 100
+	busyShare := p.busyShare.Add((int64(fullShare-fullShare*w.idleTime/(now-w.windowStartTime)) - p.busyShare.Load()) / (2 * count))
 	w.windowStartTime, w.idleTime = now, 0
-	isSurplus := count > 1 && (100-idlePercent)*count < (100-maxIdlePercent)*(count-1)
+	isSurplus := count > 1 && busyShare*count < targetBusyShare*(count-1)
 	previous := p.resizeTime.Load()
-	if !isSurplus && idlePercent >= minIdlePercent || now-time.Duration(previous) < sizingWindow || !p.resizeTime.CompareAndSwap(previous, int64(now)) {
+	if !isSurplus && busyShare <= maxBusyShare || now-time.Duration(previous) < sizingWindow || !p.resizeTime.CompareAndSwap(previous, int64(now)) {
 		return false
 	}
 	if isSurplus {
 		w.leavePool(workerRunning)
-		p.idleShare.Store(int64(100 * (100 - (100-idlePercent)*count/(count-1))))
+		p.busyShare.Store(busyShare * count / (count - 1))
 	} else {
 		p.growPool()
-		p.idleShare.Store(int64(100 * (100 - (100-idlePercent)*count/(count+1))))
+		p.busyShare.Store(busyShare * count / (count + 1))
 	}
 	return isSurplus
 }
@@ -192,9 +185,7 @@ func (p *pool) shouldPoll(now time.Duration) bool {
 
 // yieldProcessor lets any thread run that the kernel has queued behind the polling one.
 func yieldProcessor() {
-	if yields {
-		unix.RawSyscallNoError(unix.SYS_SCHED_YIELD, 0, 0, 0)
-	}
+	unix.RawSyscallNoError(unix.SYS_SCHED_YIELD, 0, 0, 0)
 }
 
 func (w *worker) sleepUntilEvent(startTime time.Duration) {
@@ -233,5 +224,3 @@ func PollUntil(isReady func() bool) {
 		yieldProcessor()
 	}
 }
-
-var busyYield = Knob("BY", 0) == 1

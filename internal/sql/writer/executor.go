@@ -15,6 +15,7 @@ import (
 const (
 	// maxUnfinishedBatches is the depth of the replication pipeline. Writes that run while it is full
 	// share one entry and one fsync.
+	maxUnfinishedBatches = 2
 	// maxSealDelay is how long a write that has run waits for queued ones, if the pipeline has room.
 	maxSealDelay                = 250 * time.Microsecond
 	queuedWritesPerBatchedWrite = 4
@@ -158,9 +159,7 @@ func (e *executor) waitForWork() {
 	hasUnsealed := e.countUnsealed() > 0
 	e.isWaitingForRoom.Store(hasUnsealed)
 	if !hasUnsealed || !e.hasRoom() {
-		if writerPolls {
-			scheduler.PollUntil(func() bool { return len(e.queue.signal) > 0 })
-		}
+		scheduler.PollUntil(func() bool { return len(e.queue.signal) > 0 })
 		<-e.queue.signal
 	}
 	e.isWaitingForRoom.Store(false)
@@ -226,5 +225,3 @@ func (e *executor) popWrite() *write {
 	e.taken = e.taken[1:]
 	return popped
 }
-
-var maxUnfinishedBatches, writerPolls = int32(scheduler.Knob("BATCHES", 2)), scheduler.Knob("WPOLL", 1) == 1
