@@ -27,9 +27,9 @@ func (r *Replicator) GetStatistics() raft.Statistics {
 	return readReplica(r, (*replica.Replica).Statistics)
 }
 
-// Step handles a message from a peer.
+// Step handles a message from a peer. The caller flushes the network.
 func (r *Replicator) Step(message raft.Message) {
-	r.update(func(core *replica.Replica) { core.Step(&message) })
+	r.updateWithoutFlush(func(core *replica.Replica) { core.Step(&message) })
 }
 
 // ReportDisconnect states that process has closed or reset a connection.

@@ -131,17 +131,21 @@ func (r *Replicator) runDisk(ctx context.Context) error {
 
 // update calls change with exclusive access to the replica and then carries out its output.
 func (r *Replicator) update(change func(core *replica.Replica)) {
+	if r.updateWithoutFlush(change) {
+		r.network.Flush()
+	}
+}
+
+func (r *Replicator) updateWithoutFlush(change func(core *replica.Replica)) (hasSent bool) {
 	r.mutex.Lock()
 	change(r.replica)
 	var storage [4]*readBatch
 	finishedReads, hasSent := r.advanceLocked(storage[:0])
 	r.mutex.Unlock()
-	for _, batch := range finishedReads { // Other workers execute these reads during the flush.
+	for _, batch := range finishedReads {
 		batch.done.Set()
 	}
-	if hasSent {
-		r.network.Flush()
-	}
+	return hasSent
 }
 
 // advanceLocked appends to finishedReads the batches that the caller must wake, outside the lock.

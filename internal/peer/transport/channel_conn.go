@@ -12,6 +12,7 @@ import (
 	"quorate/internal/consensus/raft"
 	"quorate/internal/platform/codec"
 	"quorate/internal/platform/descriptor"
+	"quorate/internal/platform/scheduler"
 )
 
 // errClosedWithNotice ends a connection whose dialer sent the empty frame that announces an idle close.
@@ -42,9 +43,19 @@ func (t *Transport) dialChannel(key channelKey) (*channelConn, error) {
 	return conn, nil
 }
 
+// flushingReader calls Flush before each read, so that the answers to all received messages share their writes.
+type flushingReader struct{ conn *channelConn }
+
+func (r flushingReader) Read(buffer []byte) (int, error) {
+	scheduler.Yield() // Other peers' messages may have arrived too.
+	r.conn.transport.Flush()
+	return r.conn.Read(buffer)
+}
+
 // receiveMessages runs until the connection ends, and returns the cause.
 func (c *channelConn) receiveMessages() error {
-	reader := bufio.NewReaderSize(c, maxInlineBytes)
+	reader := bufio.NewReaderSize(flushingReader{c}, maxInlineBytes)
+	defer c.transport.Flush()
 	var buffer []byte
 	for {
 		frame, err := readFrame(reader, buffer, maxMessageBytes)

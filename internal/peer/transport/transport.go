@@ -46,7 +46,7 @@ type Options struct {
 	Logger *slog.Logger
 	// VerifyPeer is called on both sides once the remote hello has arrived. An error refuses the peer.
 	VerifyPeer func(net.Conn) error
-	// OnMessage runs in the task of the message's connection. It may retain the message.
+	// OnMessage runs in the task of the message's connection. It may retain the message. A Flush follows.
 	OnMessage func(raft.Message)
 	// OnDisconnect reports a channel that the remote process reset or closed without notice, which
 	// usually means that the process has ended. It runs once for each connection, after that

@@ -30,12 +30,17 @@ var processorCount = runtime.GOMAXPROCS(0)
 // GetProcessorCount returns the number of processors that the process should use.
 func GetProcessorCount() int { return processorCount }
 
+// HasSpareProcessors reports whether the process may spend CPU time to save latency. With fewer processors
+// than the machine offers it has a quota, which that would use up.
+func HasSpareProcessors() bool {
+	return processorCount >= minPollingProcessorCount && processorCount == runtime.NumCPU()
+}
+
 // pool is the set of workers. All of them share one poller and the queues, so a worker that loses its
 // processor delays only the task that it runs.
 type pool struct {
 	poller         *poller
 	maxWorkerCount int32
-	hasSpareCPU    bool
 	workers        sync.Map // The keys are all live workers.
 	_              cpu.CacheLinePad
 
@@ -46,7 +51,7 @@ type pool struct {
 	isWorkerStarting           atomic.Bool
 	// shortSleepCount counts the consecutive sleeps that polling would have avoided or shortened.
 	shortSleepCount atomic.Int32
-	resizeTime      atomic.Int64 // The monotonic time at which busyShare last changed the number of workers.
+	growthTime      atomic.Int64 // The monotonic time at which busyShare last added a worker.
 	busyShare       atomic.Int64 // Up to fullShare.
 	_               cpu.CacheLinePad
 	searchingCount  atomic.Int32
@@ -71,8 +76,6 @@ func getPool() *pool {
 func (p *pool) start() {
 	p.poller = newPoller()
 	p.maxWorkerCount = int32(max(min(processorCount, saturatingWorkerCount), processorCount*5/8))
-	// With fewer processors than the machine offers, the process has a quota, which polling would use up.
-	p.hasSpareCPU = processorCount >= minPollingProcessorCount && processorCount == runtime.NumCPU()
 	for priority := range p.queues {
 		p.queues[priority].mutex = NewMutex()
 	}

@@ -12,6 +12,9 @@ import (
 const (
 	// busyPollInterval is how often the sockets are polled while tasks are ready.
 	busyPollInterval = 25 * time.Microsecond
+	// It grows by pollDelayPerReadyTask for each task that is ready for each worker, up to maxPollInterval.
+	pollDelayPerReadyTask = 25 * time.Microsecond
+	maxPollInterval       = time.Millisecond
 	// Workers poll for pollingTime after the last task, once minShortSleepCount sleeps in a row were
 	// shorter than shortSleepTime. The heartbeats of an idle cluster do not reach that count.
 	pollingTime        = 300 * time.Microsecond
@@ -71,23 +74,37 @@ func (w *worker) run() {
 		}
 		if t != nil {
 			w.runTask(t)
-			if p.shouldPoll(now) { // Between two tasks, losing the processor delays no request.
-				yieldProcessor()
-			}
+			w.yieldBetweenTasks(now)
 		}
 	}
 }
 
-// recordActivity reports whether busyPollInterval has passed since it last did so.
+// recordActivity reports whether the next poll is due.
 func (p *pool) recordActivity(now time.Duration) bool {
 	previous := p.activityTime.Load()
-	return now-time.Duration(previous) >= busyPollInterval && p.activityTime.CompareAndSwap(previous, int64(now))
+	// Under a backlog, messages that wait a little share their system calls and rounds.
+	interval := min(busyPollInterval+pollDelayPerReadyTask*time.Duration(p.countReadyTasks()/max(p.workerCount.Load(), 1)), maxPollInterval)
+	return now-time.Duration(previous) >= interval && p.activityTime.CompareAndSwap(previous, int64(now))
+}
+
+// yieldBetweenTasks offers the processor at a moment when losing it delays no request. The time counts as
+// idle, because more workers would only compete for the same processors.
+func (w *worker) yieldBetweenTasks(now time.Duration) {
+	if p := w.pool; p.shouldPoll(now) && !p.hasBacklog() {
+		startTime := timeutil.ReadMonotonicClock()
+		yieldProcessor()
+		w.idleTime += timeutil.ReadMonotonicClock() - startTime
+	}
+}
+
+func (p *pool) hasBacklog() bool {
+	return p.countReadyTasks() > maxReadyTasksPerWorker*p.workerCount.Load()
 }
 
 // growForBacklog adds a worker for each maxBacklogTime in which the queues have not been empty. A shorter
 // backlog is over before a thread has woken.
 func (p *pool) growForBacklog(now time.Duration) {
-	if p.countReadyTasks() > maxReadyTasksPerWorker*p.workerCount.Load() && now-time.Duration(p.backlogStartTime.Load()) >= maxBacklogTime {
+	if p.hasBacklog() && now-time.Duration(p.backlogStartTime.Load()) >= maxBacklogTime {
 		p.backlogStartTime.Store(int64(now))
 		p.growPool()
 	}
@@ -136,14 +153,11 @@ func (w *worker) resizePool(now time.Duration) (hasRetired bool) {
 	busyShare := p.busyShare.Add((int64(fullShare-fullShare*w.idleTime/(now-w.windowStartTime)) - p.busyShare.Load()) / (2 * count))
 	w.windowStartTime, w.idleTime = now, 0
 	isSurplus := count > 1 && busyShare*count < targetBusyShare*(count-1)
-	previous := p.resizeTime.Load()
-	if !isSurplus && busyShare <= maxBusyShare || now-time.Duration(previous) < sizingWindow || !p.resizeTime.CompareAndSwap(previous, int64(now)) {
-		return false
-	}
 	if isSurplus {
 		w.leavePool(workerRunning)
 		p.busyShare.Store(busyShare * count / (count - 1))
-	} else {
+	} else if previous := p.growthTime.Load(); busyShare > maxBusyShare && count < int64(p.maxWorkerCount) &&
+		now-time.Duration(previous) >= sizingWindow && p.growthTime.CompareAndSwap(previous, int64(now)) {
 		p.growPool()
 		p.busyShare.Store(busyShare * count / (count + 1))
 	}
@@ -205,7 +219,7 @@ func (w *worker) sleepUntilEvent(startTime time.Duration) {
 		events = p.poller.waitForEvents(w.events[:], timeout)
 		if timeutil.ReadMonotonicClock()-startTime > shortSleepTime {
 			p.shortSleepCount.Store(0)
-		} else if p.hasSpareCPU && p.shortSleepCount.Load() < minShortSleepCount {
+		} else if HasSpareProcessors() && p.shortSleepCount.Load() < minShortSleepCount {
 			p.shortSleepCount.Add(1)
 		}
 	}
