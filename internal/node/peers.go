@@ -17,9 +17,12 @@ import (
 func (n *Node) buildTransportOptions() transport.Options {
 	return transport.Options{
 		ClusterName: n.config.ClusterName, Process: n.self, TLS: n.config.PeerTLS, Logger: n.config.Logger,
-		VerifyPeer:   n.verifyPeerAccount,
-		OnMessage:    func(message raft.Message) { n.replicator.Step(message) },
-		OnDisconnect: func(process *membership.Process) { n.replicator.ReportDisconnect(process) },
+		VerifyPeer: n.verifyPeerAccount,
+		OnMessage:  func(message raft.Message) { n.replicator.Step(message) },
+		OnDisconnect: func(process *membership.Process) {
+			n.router.ReportDisconnect(process)
+			n.replicator.ReportDisconnect(process)
+		},
 		Handlers: map[transport.StreamKind]transport.StreamHandler{
 			transport.StreamForward:  n.serveForwardStream,
 			transport.StreamSnapshot: n.serveSnapshotStream,

@@ -27,6 +27,13 @@ func (r *Router) ForwardsTo(process *membership.Process) bool {
 	return r.leaderLink.Load().leadsTo(process)
 }
 
+// ReportDisconnect states that process has probably ended.
+func (r *Router) ReportDisconnect(process *membership.Process) {
+	if link := r.leaderLink.Load(); link.leadsTo(process) {
+		link.client.ReportServerEnd()
+	}
+}
+
 // SetLeader makes client carry the requests for leader, and closes the previous client. Both are nil
 // while no other process leads.
 func (r *Router) SetLeader(leader *membership.Process, client *forward.Client) {

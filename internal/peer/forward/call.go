@@ -3,6 +3,8 @@ package forward
 import (
 	"cmp"
 	"context"
+	"errors"
+	"net"
 	"sync"
 	"time"
 
@@ -103,7 +105,8 @@ func (c *call) receiveReplies(ctx context.Context, results query.ResultWriter) (
 	return err
 }
 
-// UnansweredError is the error of a request that may have arrived before its connection ended.
+// UnansweredError is the error of a request that may have arrived before the server's process ended.
+// It excludes a Client that was only closed, as after a handover.
 type UnansweredError struct{ error }
 
 // Unwrap returns the *query.Error.
@@ -113,7 +116,7 @@ func (c *call) newConnectionError() error {
 	mayHaveArrived := c.connection.writer.hasStarted(c.batch)
 	err := query.NewError(c.kind.classifyFailure(mayHaveArrived, false),
 		"connection to the leader ended before its response: %v", *c.connection.failure.Load())
-	if mayHaveArrived {
+	if mayHaveArrived && (!errors.Is(*c.connection.failure.Load(), net.ErrClosed) || c.connection.hasServerEnded.Load()) {
 		return UnansweredError{err}
 	}
 	return err

@@ -26,9 +26,10 @@ type Client struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	// connections[0] carries the large requests, so that they do not delay the others.
-	connections []atomic.Pointer[connection]
-	callPool    sync.Pool
-	options     optionSupport
+	connections    []atomic.Pointer[connection]
+	callPool       sync.Pool
+	hasServerEnded atomic.Bool
+	options        optionSupport
 
 	// mutex orders the start of a connection with Close.
 	mutex      sync.Mutex
@@ -43,6 +44,9 @@ func NewClient(dial DialFunc, connectionCount int) *Client {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Client{dial: dial, ctx: ctx, cancel: cancel, connections: make([]atomic.Pointer[connection], connectionCount+1)}
 }
+
+// ReportServerEnd states that the server's process has ended, which Close may otherwise hide from the calls.
+func (c *Client) ReportServerEnd() { c.hasServerEnded.Store(true) }
 
 // Close fails the calls in flight and all later ones as a broken connection does.
 func (c *Client) Close() {
@@ -62,7 +66,7 @@ func (c *Client) getConnection(index int) *connection {
 	if current := c.connections[index].Load(); current != previous {
 		return current
 	}
-	next := newConnection()
+	next := newConnection(&c.hasServerEnded)
 	if c.ctx.Err() == nil {
 		c.goroutines.Go(func() { next.run(c.ctx, c.dial) })
 	} else {
