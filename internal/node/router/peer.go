@@ -9,6 +9,7 @@ import (
 	"quorate/internal/node/traffic"
 	"quorate/internal/platform/timeutil"
 	"quorate/internal/query"
+	"quorate/internal/sql/syntax"
 )
 
 // Peer serves the requests and calls that one other node forwards.
@@ -31,6 +32,7 @@ func (p Peer) HandleCall(ctx context.Context, method string, request json.RawMes
 // Query implements service.Database.
 func (p Peer) Query(ctx context.Context, request *query.Request, results query.ResultWriter) error {
 	startTime := timeutil.ReadMonotonicClock()
+	analyzeStatements(request.Statements)
 	err := p.Router.Query(ctx, request, results)
 	p.recordRequest(false, startTime, err)
 	return err
@@ -39,9 +41,17 @@ func (p Peer) Query(ctx context.Context, request *query.Request, results query.R
 // Execute implements service.Database.
 func (p Peer) Execute(ctx context.Context, request *query.Request, results query.ResultWriter) (uint64, error) {
 	startTime := timeutil.ReadMonotonicClock()
+	analyzeStatements(request.Statements)
 	index, err := p.Router.Execute(ctx, request, results)
 	p.recordRequest(true, startTime, err)
 	return index, err
+}
+
+// analyzeStatements sets Statement.Analysis, which the encoding of a forwarded request omits.
+func analyzeStatements(statements []query.Statement) {
+	for index := range statements {
+		statements[index].Analysis = syntax.Analyze(statements[index].SQL)
+	}
 }
 
 // recordRequest counts a forwarded request. Package activity counts those of this node's own clients.

@@ -10,7 +10,6 @@ import (
 	"quorate/internal/platform/scheduler"
 	"quorate/internal/query"
 	"quorate/internal/service"
-	"quorate/internal/sql/syntax"
 )
 
 // worker runs one call at a time. It keeps its goroutine, whose stack SQLite has grown, its
@@ -114,9 +113,6 @@ func (w *worker) runCall() error {
 func (w *worker) runRequest() error {
 	if err := query.DecodeRequest(w.arguments, &w.request); err != nil {
 		return newDecodingError(err)
-	}
-	for index := range w.request.Statements {
-		w.request.Statements[index].Analysis = syntax.Analyze(w.request.Statements[index].SQL)
 	}
 	if w.kind == frameQuery {
 		return w.server.database.Query(w.ctx, &w.request, &w.results)
