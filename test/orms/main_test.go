@@ -2,12 +2,17 @@
 package orms
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"os"
 	"os/exec"
+	"regexp"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -43,20 +48,29 @@ func testBillingExample(t *testing.T, balancer *loadBalancer) {
 }
 
 // loadBalancer sends each HTTP request to the next node, so every transaction crosses nodes. A request for
-// /wipe-leader restarts the leader with an empty disk.
+// /wipe-leader restarts the leader with an empty disk. Its parameter holds_stream selects whether that
+// leader owns the stream that was used last, which decides whether its transaction survives.
 type loadBalancer struct {
 	*httptest.Server
 	cluster      *localcluster.Cluster
 	requestCount atomic.Int64
 	wipedNode    atomic.Pointer[localcluster.Node] // It receives no requests, as after a failed health check.
+	streamOwner  atomic.Value                      // The incarnation in the latest resident baton.
 }
+
+var residentBatonPattern = regexp.MustCompile(`"baton":"r1\.(\w+)\.`)
 
 func startBalancer(t *testing.T, cluster *localcluster.Cluster) *loadBalancer {
 	balancer, routes := &loadBalancer{cluster: cluster}, http.NewServeMux()
 	routes.Handle("/", &httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
 		request.Out.URL.Scheme, request.Out.URL.Host = "http", balancer.chooseNode().HTTPAddress()
-	}})
-	routes.HandleFunc("POST /wipe-leader", func(http.ResponseWriter, *http.Request) { balancer.wipeLeader(t) })
+	}, ModifyResponse: balancer.recordStreamOwner})
+	routes.HandleFunc("POST /wipe-leader", func(_ http.ResponseWriter, request *http.Request) {
+		if err := balancer.selectLeader(t, request.URL.Query().Has("holds_stream")); err != nil {
+			t.Errorf("transfer the leadership for %s: %v", request.URL, err)
+		}
+		balancer.wipeLeader(t)
+	})
 	balancer.Server = httptest.NewServer(routes)
 	t.Cleanup(balancer.Close)
 	return balancer
@@ -68,6 +82,45 @@ func (b *loadBalancer) chooseNode() *localcluster.Node {
 			return node
 		}
 	}
+}
+
+func (b *loadBalancer) recordStreamOwner(response *http.Response) error {
+	if !strings.HasSuffix(response.Request.URL.Path, "/pipeline") { // The response of a cursor must not be buffered.
+		return nil
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	response.Body = io.NopCloser(bytes.NewReader(body))
+	if match := residentBatonPattern.FindSubmatch(body); match != nil {
+		b.streamOwner.Store(string(match[1]))
+	}
+	return err
+}
+
+// selectLeader makes streamOwner the leader if holdsStream is true, and another node otherwise.
+func (b *loadBalancer) selectLeader(t *testing.T, holdsStream bool) error {
+	ctx, nodes := clustertest.NewContext(t), b.cluster.Nodes()
+	if err := b.cluster.WaitForFullStrength(ctx); err != nil {
+		return err
+	}
+	var owner *localcluster.Node
+	for _, node := range nodes {
+		status, err := node.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		if b.streamOwner.Load() == status.Incarnation {
+			owner = node
+		}
+	}
+	if owner == nil {
+		return fmt.Errorf("no node has the incarnation %v", b.streamOwner.Load())
+	}
+	isEligible := func(node *localcluster.Node) bool { return (node == owner) == holdsStream }
+	if leader, _, err := b.cluster.FindVoters(ctx); err != nil || isEligible(leader) {
+		return err
+	}
+	return clustertest.NewClient(t, b.cluster).TransferLeadership(ctx, nodes[slices.IndexFunc(nodes, isEligible)].ID)
 }
 
 func (b *loadBalancer) wipeLeader(t *testing.T) {

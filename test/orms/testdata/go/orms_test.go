@@ -43,8 +43,9 @@ func openDatabase(t *testing.T) *sql.DB {
 	return database
 }
 
+// wipeLeader wipes a leader that holds the open stream, so its transaction is lost.
 func wipeLeader(t *testing.T) {
-	response, err := http.Post(os.Getenv("DATABASE_URL")+"/wipe-leader", "", nil)
+	response, err := http.Post(os.Getenv("DATABASE_URL")+"/wipe-leader?holds_stream", "", nil)
 	requireNoError(t, err)
 	response.Body.Close()
 }
@@ -95,7 +96,7 @@ func TestGORM(t *testing.T) {
 	requireError(t, runTransaction(func(transaction *gorm.DB) error {
 		wipeLeader(t)
 		return transaction.Create(&GormAccount{Name: "lost"}).Error
-	}), "") // The message depends on which node held the stream.
+	}), "") // The message depends on whether the node has restarted.
 	requireError(t, runTransaction(func(*gorm.DB) error { return errors.New("application error") }), "application error")
 	requireError(t, runTransaction(createDuplicate), uniqueViolation)
 	requireNoError(t, runTransaction(func(transaction *gorm.DB) error {

@@ -26,5 +26,9 @@ assert.deepEqual(await database("knex_invoices").pluck("account_id"), [1]);
 
 await checkTransactions(
   (body) => database.transaction((transaction) => body(async (name) => (await transaction("knex_accounts").insert({ name }))[0])),
-  () => database("knex_accounts").select());
+  () => database("knex_accounts").select(),
+  async () => { // The driver never reopens a stream.
+    await database.destroy();
+    database.initialize();
+  });
 await database.destroy();

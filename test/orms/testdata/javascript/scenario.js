@@ -15,13 +15,15 @@ function isUniqueViolation(error) {
 
 // runTransaction(body) calls body(insertName) in a transaction. insertName(name) returns the generated ID.
 // listRows() returns the { id, name } of all rows. The column name is unique.
-export async function checkTransactions(runTransaction, listRows) {
+// reconnect() follows the loss of the stream.
+export async function checkTransactions(runTransaction, listRows, reconnect = () => {}) {
   const initialRows = await listRows();
   await assert.rejects(runTransaction(async (insertName) => {
     await insertName("lost before the wipe");
-    assert.ok((await fetch(`${url}/wipe-leader`, { method: "POST" })).ok);
+    assert.ok((await fetch(`${url}/wipe-leader?holds_stream`, { method: "POST" })).ok);
     await insertName("lost after the wipe");
   }), (error) => listCauses(error).some((cause) => RETRYABLE_CODES.includes(cause.code)) || assert.fail(error));
+  await reconnect();
 
   await assert.rejects(runTransaction(async (insertName) => {
     await insertName("rolled back");
@@ -34,7 +36,10 @@ export async function checkTransactions(runTransaction, listRows) {
 
   const insertedRows = [];
   await runTransaction(async (insertName) => {
-    for (const name of ["first", "second"]) insertedRows.push({ id: Number(await insertName(name)), name });
+    const insertRow = async (name) => insertedRows.push({ id: Number(await insertName(name)), name });
+    await insertRow("first");
+    assert.ok((await fetch(`${url}/wipe-leader`, { method: "POST" })).ok); // The transaction resumes on the next leader.
+    await insertRow("second");
   });
   const formatRows = (rows) => rows.map(({ id, name }) => `${id} ${name}`).sort();
   assert.deepEqual(formatRows(await listRows()), formatRows([...initialRows, ...insertedRows]));
