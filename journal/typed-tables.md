@@ -24,7 +24,7 @@ The translator and the loader of relations are shared with `pgwire`. The price i
 
 ## Which tables
 
-0.3.0 left no trace of the protocol: `CREATE TABLE t (id INTEGER PRIMARY KEY, net NUMERIC(12,2))` is stored with the same bytes from both. So old tables need a guess, and `docs/typed-tables.md` lists its evidence and the override. A wrong "typed" converts new values and refuses some statements; a wrong "untyped" keeps wrong sums. A table whose only special types are `TIMESTAMP` and `BOOLEAN` stays untyped, because SQLite schemas are full of those.
+0.3.0 left no trace of the protocol: `CREATE TABLE t (id INTEGER PRIMARY KEY, net NUMERIC(12,2))` is stored with the same bytes from both. So old tables need a guess, and `docs/typed-tables.md` lists its evidence and the override. A wrong "typed" refuses some statements; a wrong "untyped" keeps wrong sums. A table whose only special types are `TIMESTAMP` and `BOOLEAN` stays untyped, because SQLite schemas are full of those.
 
 | Marker | Verdict |
 |---|---|
@@ -33,6 +33,19 @@ The translator and the loader of relations are shared with `pgwire`. The price i
 | **A comment before the first column** | Survives `DROP COLUMN` there; after the last column it would be deleted with it |
 
 A table from libSQL or HTTP gets a comment only if the guess could take it for typed, so most definitions, and all of Drizzle, Knex and GORM, are stored as they were sent.
+
+## A wrong guess must not change a result
+
+On a libSQL table with a `NUMERIC` column, `n / 2` went from 2 to 2.5 with the upgrade, and an ISO timestamp was stored as other text. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| SQLite's result without a marker | Keeps the wrong sums on every PostgreSQL table of 0.3.0 |
+| Refuse each statement that could differ | That is every insert with a date or numeric parameter |
+| Run both statements and compare | Doubles every write, and cannot stream rows |
+| **Compare both results of one operation, for each row** | Equal results stay accepted. The operands are computed twice, so volatile ones are left out, and so are definitions, which would outlive the marking |
+
+`docs/typed-tables.md` lists what is not compared. Forcing the comparison on in the differential test found that formatting NULL for the error message overflowed the stack.
 
 ## How much of PostgreSQL
 

@@ -81,7 +81,62 @@ func TestOnlyMarkedTableChangesLikeAndNullOrder(t *testing.T) {
 			f.expectResult(`[[1,"-1"]]`, "SELECT CAST(julianday('2026-03-02 15:00') - julianday('2026-03-01') AS INTEGER), substr(code, -2) FROM "+table+" WHERE id = 1")
 			f.execute("UPDATE "+table+" SET due = ?", "2026-03-01")
 		}
-		f.expectResult("error: would change", "UPDATE inferred SET due = ?", "2026-03-01T10:00:00.000Z")
+	})
+}
+
+func TestTableWithoutMarkerGivesSQLiteResultOrNamesTheMarker(t *testing.T) {
+	runWithEachProtocol(t, func(f protocolFixture) {
+		for _, table := range []string{"inferred", "untyped", "typed"} {
+			f.executeUntranslated("CREATE TABLE " + table + " (id INTEGER PRIMARY KEY, n NUMERIC(8,2), r REAL, due DATE, at TIMESTAMP, u UUID, b BOOLEAN);" +
+				"INSERT INTO " + table + " VALUES (1, 5, 2.5, '2026-03-01', '2026-03-01 10:00:00', NULL, 1), (2, 2.75, 1, NULL, NULL, NULL, 0)")
+		}
+		f.execute("ALTER TABLE untyped ADD CONSTRAINT quorate_untyped CHECK (1)")
+		f.execute("ALTER TABLE typed ADD CONSTRAINT quorate_typed CHECK (1)")
+		getResult := func(table, sql string, arguments []any) string { // A computed numeric can be 10.0 for SQLite's 10.
+			return strings.NewReplacer(".0,", ",", ".0]", "]").Replace(f.send(strings.ReplaceAll(sql, "@", table), arguments...).String())
+		}
+		for sql, arguments := range map[string][]any{
+			"SELECT n / ?, id / ?, -n / (1 + 1.0), upper('a') FROM @":                                   {2.5, 2.5},
+			"UPDATE @ SET n = n + (SELECT random() % 2) * 0.0 RETURNING n":                              nil,
+			"SELECT n / 2.0, n * 1.0 / 4, n * 2 / 1, id / 2, round(n), n + 1 FROM @":                    nil,
+			"SELECT sum(n) / count(*), round(avg(n), 1), format('%.2f', sum(n)) FROM @":                 nil,
+			"SELECT substr(due, 1, 7), count(*) FROM @ GROUP BY substr(due, 1, 7) ORDER BY 1":           nil,
+			"SELECT CAST(n AS INTEGER), n % 2, 'on ' || due FROM @ WHERE at >= ? AND at < '2026-03-02'": {"2026-03-01"},
+			"UPDATE @ SET n = n + ? - 0.5, due = due WHERE b = ? AND due = ? RETURNING n":               {0.5, 1.0, "2026-03-01"},
+			"UPDATE @ SET u = ?, at = ?, n = ? WHERE id = 1 RETURNING *":                                {lowerCaseUUID, "2026-03-01 10:00:00", "5"},
+			"UPDATE @ SET at = CURRENT_TIMESTAMP, due = ? WHERE id = 2 RETURNING length(at), due":       {nil},
+		} {
+			if actual, expected := getResult("inferred", sql, arguments), getResult("untyped", sql, arguments); actual != expected {
+				f.Errorf("%s = %s, expected %s", sql, actual, expected)
+			}
+		}
+		f.expectResult(`[["5.0"],["2.8"]]`, "SELECT format('%.1f', n) FROM typed ORDER BY id")
+		for sql, arguments := range map[string][]any{
+			"SELECT n / 2 FROM @":                              nil,
+			"SELECT n * 19 / ? FROM @":                         {100},
+			"SELECT m / 2 FROM (SELECT n + 2 AS m FROM @)":     nil,
+			"SELECT a.n / 2 FROM @ a, typed b":                 nil,
+			"SELECT upper(?) FROM @":                           {"é"},
+			"SELECT n % 0.5 FROM @":                            nil,
+			"SELECT n % 2 FROM @":                              nil,
+			"SELECT CAST(n AS INTEGER) FROM @":                 nil,
+			"SELECT round(r) FROM @":                           nil,
+			"SELECT n || ' EUR' FROM @":                        nil,
+			"SELECT group_concat(b) FROM @":                    nil,
+			"SELECT id FROM @ WHERE at > ?":                    {"2026-03-01T09:00:00Z"},
+			"UPDATE @ SET n = n * 1.001":                       nil,
+			"UPDATE @ SET due = ?":                             {"2026-03-01T10:00:00.000Z"},
+			"UPDATE @ SET due = CURRENT_TIMESTAMP":             nil,
+			"UPDATE @ SET at = '2026-03-01T10:00:00Z'":         nil,
+			"INSERT INTO @ (at) VALUES (?)":                    {"2026-03-01T10:00:00.000Z"},
+			"INSERT INTO @ (n) VALUES (1), (?)":                {10.005},
+			"INSERT INTO @ (u) SELECT upper(?) FROM @ LIMIT 1": {lowerCaseUUID},
+		} {
+			f.expectResult(`error: ALTER TABLE "inferred" ADD CONSTRAINT quorate_untyped CHECK (1)`, strings.ReplaceAll(sql, "@", "inferred"), arguments...)
+			if actual := getResult("typed", sql, arguments); strings.HasPrefix(actual, "error") {
+				f.Errorf("%s on a marked table: %s", sql, actual)
+			}
+		}
 	})
 }
 

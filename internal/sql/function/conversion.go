@@ -13,18 +13,19 @@ import (
 
 func newConversionFunctions() map[string]Scalar {
 	functions := map[string]Scalar{
-		"fit":                  newBinary(readValue, readName, fitValue),
-		"store":                newBinary(readValue, readName, storeValue),
-		"not_null":             {ArgumentCount: 2, AcceptsNull: true, Call: requireNotNull},
-		"lower":                newUnary(readText, func(text []byte) (query.Value, error) { return query.NewTextBytes(bytes.ToLower(text)), nil }),
-		"upper":                newUnary(readText, func(text []byte) (query.Value, error) { return query.NewTextBytes(bytes.ToUpper(text)), nil }),
-		"require_definition":   newBinary(readValue, readValue, requireDefinition),
-		"bytea_substr":         {ArgumentCount: 3, Call: sliceBlob},
-		"require_ascii":        newUnary(readText, requireASCII),
-		"limit_count":          newRowCountCheck("LIMIT", sqlstate.InvalidRowCountInLimit, -1),
-		"offset_count":         newRowCountCheck("OFFSET", sqlstate.InvalidRowCountInOffset, 0),
-		"refuse_duplicate_key": newUnary(readValue, refuseDuplicateKey),
-		"uuid_v4":              newUnary(readValue, newRandomUUID),
+		"fit":                   newBinary(readValue, readName, fitValue),
+		"store":                 newBinary(readValue, readName, storeValue),
+		"not_null":              {ArgumentCount: 2, AcceptsNull: true, Call: requireNotNull},
+		"lower":                 newUnary(readText, func(text []byte) (query.Value, error) { return query.NewTextBytes(bytes.ToLower(text)), nil }),
+		"upper":                 newUnary(readText, func(text []byte) (query.Value, error) { return query.NewTextBytes(bytes.ToUpper(text)), nil }),
+		"require_definition":    newBinary(readValue, readValue, requireDefinition),
+		"require_sqlite_result": {ArgumentCount: 3, AcceptsNull: true, Call: requireSQLiteResult},
+		"bytea_substr":          {ArgumentCount: 3, Call: sliceBlob},
+		"require_ascii":         newUnary(readText, requireASCII),
+		"limit_count":           newRowCountCheck("LIMIT", sqlstate.InvalidRowCountInLimit, -1),
+		"offset_count":          newRowCountCheck("OFFSET", sqlstate.InvalidRowCountInOffset, 0),
+		"refuse_duplicate_key":  newUnary(readValue, refuseDuplicateKey),
+		"uuid_v4":               newUnary(readValue, newRandomUUID),
 	}
 	for kind := types.Boolean; kind < types.KindCount; kind++ {
 		functions["to_"+kind.String()] = newUnary(readValue, kind.ConvertValue)

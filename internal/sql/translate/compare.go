@@ -181,6 +181,10 @@ func (t *translator) prepareComparison(operator string, values []operand) {
 	t.convertNumericsToDynamic(types.Any, values)
 	common, first := findCommonType("a comparison", values), values[0]
 	t.audit.inspectComparison(operator, common.Kind, values)
+	if t.comparesWithSQLite() {
+		t.checkUnmarkedComparison(operator, common.Kind, values)
+		first = values[0]
+	}
 	t.requireFormsOfFilter(values...)
 	bound, needsOrder := storedBounds[operator]
 	keepsDate := first.Kind == types.Date && first.owner != nil && isTimestamp(common.Kind)

@@ -167,7 +167,7 @@ func (t *translator) assignValue(value operand, column *field) operand {
 	result := value
 	switch {
 	case t.isDefinition && value.form == formStored && value.Type == column.Type: // The copy then needs no function.
-	case t.isSQLiteClient && !t.isPostgreSQL && column.Kind == types.Date && value.form == formUntyped && !value.isNull():
+	case t.isSQLiteClient && !t.isPostgreSQL && !t.comparesWithSQLite() && column.Kind == types.Date && value.form == formUntyped && !value.isNull():
 		// The table may belong to a client that keeps a time of day in the column.
 		result = t.storeLosslessly(t.convertKind(value, types.Text), column.Type)
 	case t.mustBePreserved(value, column.Type):

@@ -33,11 +33,19 @@ func (t *translator) lowerValues(expressions []*syntax.Expression, s *scope) []o
 func (t *translator) lowerRowOrValue(e *syntax.Expression, s *scope) operand {
 	t.enterLevel()
 	collationCount, referenceCount, volatileCount := t.collationCount, len(s.ungrouped), s.volatileCount
+	totalVolatileCount := t.volatileCount
 	var result operand
 	if t.audit == nil {
 		result = t.lowerByKind(e, s)
 	} else {
 		result = t.auditExpression(e, s)
+	}
+	if t.comparesWithSQLite() && result.row == nil {
+		if t.volatileCount > totalVolatileCount {
+			result.isUnrepeatable = true
+		} else {
+			result = t.checkUnmarkedExpression(e, result)
+		}
 	}
 	// SQLite would apply the collation of a nested numeric comparison to this text too.
 	if t.collationCount != collationCount && e.Kind != syntax.ExpressionCollate && e.Kind != syntax.ExpressionRow && result.row == nil && !result.isPadded &&
@@ -130,16 +138,21 @@ func lowerNumber(text string) operand {
 	return newConstant(newType(types.Numeric), requireSuccess(types.Numeric.ParseText([]byte(digits))))
 }
 
-func (t *translator) lowerParameter(token syntax.Token) operand {
+func (t *translator) getParameterIndex(token syntax.Token) int {
 	number, err := strconv.Atoi(token.Text[1:])
 	if err != nil || number < 1 || number > len(t.parameters) {
 		panic(sqlstate.NewError(sqlstate.UndefinedParameter, "there is no parameter %.64s", token.Text))
 	}
-	result := operand{valueType: newType(t.parameters[number-1].Kind), sql: "$" + token.Text[1:]}
+	return number - 1
+}
+
+func (t *translator) lowerParameter(token syntax.Token) operand {
+	index := t.getParameterIndex(token)
+	result := operand{valueType: newType(t.parameters[index].Kind), sql: "$" + token.Text[1:]}
 	switch result.Kind {
 	case types.Any, types.Text: // JDBC declares every string as varchar, whatever it stands for.
 		result.valueType = untypedType
-		result.parameters = []int{number - 1}
+		result.parameters = []int{index}
 	case types.Integer:
 		result.valueType = narrowIntegerType
 	}

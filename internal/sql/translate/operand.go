@@ -74,7 +74,9 @@ type operand struct {
 	isNotNull bool
 	// isVolatile is set if the expression calls a volatile function outside its subqueries.
 	isVolatile bool
-	sql        string
+	// isUnrepeatable is set, for an unmarkedTable, if the expression or a subquery calls a volatile function.
+	isUnrepeatable bool
+	sql            string
 	// constant is the value, if it is known.
 	constant *query.Value
 	// owner is the scope that has the column, if sql is only a column reference.

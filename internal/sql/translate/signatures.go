@@ -152,16 +152,19 @@ func lowerTextFunction(t *translator, c *call) operand {
 
 // lowerConcat uses the output form of a boolean, t or f, where a cast gives true or false.
 func lowerConcat(t *translator, c *call) operand {
+	if c.name == "format" && (len(c.arguments) == 0 || c.arguments[0].constant == nil ||
+		strings.Contains(strings.NewReplacer("%%", "", "%s", "").Replace(c.arguments[0].sql), "%")) {
+		if t.isSQLiteClient {
+			return newDynamicSignature(untypedType)(t, c)
+		}
+		panic(c.newError("format() needs a constant with only %s and %%. SQLite's function is also named printf()."))
+	}
 	for index, argument := range c.arguments {
 		if argument.Kind == types.Boolean {
 			c.arguments[index] = callScalar("format_boolean", types.Text, argument)
 		} else if t.isPostgreSQL {
 			c.arguments[index] = restorePadding(argument)
 		}
-	}
-	if c.name == "format" && (len(c.arguments) == 0 || c.arguments[0].constant == nil ||
-		strings.Contains(strings.NewReplacer("%%", "", "%s", "").Replace(c.arguments[0].sql), "%")) {
-		panic(c.newError("format() needs a constant with only %s and %%. SQLite's function is also named printf()."))
 	}
 	return lowerTextFunction(t, c)
 }

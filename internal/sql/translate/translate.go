@@ -77,7 +77,11 @@ const (
 // Translate lowers statement, which was parsed from text. parameters has an element for each
 // placeholder number. The error is a *sqlstate.Error or comes from catalog.
 func Translate(semantics Semantics, text string, statement syntax.Statement, parameters []Parameter, catalog Catalog) (Result, error) {
-	t := translator{translation: &translation{catalog: catalog, parameters: slices.Clone(parameters)}, text: text}
+	return translateStatement(nil, semantics, text, statement, parameters, catalog)
+}
+
+func translateStatement(unmarked *unmarkedTable, semantics Semantics, text string, statement syntax.Statement, parameters []Parameter, catalog Catalog) (Result, error) {
+	t := translator{translation: &translation{catalog: catalog, parameters: slices.Clone(parameters), unmarked: unmarked}, text: text}
 	t.isPostgreSQL, t.isSQLiteClient = semantics != SemanticsSQLite, semantics != SemanticsPostgreSQL
 	t.coveredWork = unreservedWork + workPerTextByte*len(text)
 	defer t.expansion.Resize(0)
@@ -105,6 +109,7 @@ func Translate(semantics Semantics, text string, statement syntax.Statement, par
 // translation is the state that a statement shares with the definitions that it uses.
 type translation struct {
 	catalog          Catalog
+	unmarked         *unmarkedTable
 	catalogError     error
 	parameters       []Parameter
 	needsLiterals    bool

@@ -150,7 +150,11 @@ func (t *translator) assignRow(values []operand, targets []*field) []operand {
 		panic(sqlstate.NewError(sqlstate.SyntaxError, "%d values are given for %d columns", len(values), len(targets)))
 	}
 	for index, value := range values {
-		values[index] = t.assignValue(value, targets[index])
+		if t.comparesWithSQLite() {
+			values[index] = t.assignUnmarkedValue(value, targets[index])
+		} else {
+			values[index] = t.assignValue(value, targets[index])
+		}
 	}
 	return values
 }

@@ -29,7 +29,7 @@ type typing uint8
 
 const (
 	typingNone typing = iota
-	// typingInferred may be a wrong guess, so it changes only what depends on the column types.
+	// typingInferred may be a wrong guess, so a statement fails where the column types would change its result.
 	typingInferred
 	typingMarked
 )
@@ -106,6 +106,9 @@ func (c *Catalog) findTyping(s *Statement, tree syntax.Statement) error {
 			return err
 		}
 		s.typing = max(s.typing, entry.typing)
+		if entry.typing == typingInferred {
+			s.unmarkedTable = names[0]
+		}
 		if entry.relation != nil && entry.relation.GetViewDefinition() != "" {
 			sources, _ := syntax.ListSources(entry.relation.GetViewDefinition())
 			names = append(names, sources...)

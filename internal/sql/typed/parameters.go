@@ -24,7 +24,8 @@ func (s *Statement) AppendSignature(signature []byte, values []query.Value) []by
 		kind := getLiteralKind(value)
 		if s.inferred != nil {
 			inferred := s.inferred.Parameters[index].Kind
-			if kind == inferred || inferred != types.Integer && inferred != types.Numeric && inferred != types.Text {
+			keepsReal := kind == types.Numeric && s.unmarkedTable != "" // SQLite divides by 2.0 and by '2' differently.
+			if kind == inferred && !keepsReal || inferred != types.Integer && inferred != types.Numeric && inferred != types.Text {
 				kind = types.Any
 			}
 		}

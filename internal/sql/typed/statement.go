@@ -23,6 +23,8 @@ type Statement struct {
 	text    string
 	dialect syntax.Dialect
 	typing  typing
+	// unmarkedTable names a table with typingInferred, if the statement has one and SQLite accepts it as it is written.
+	unmarkedTable string
 	// joinsByName is set by USING and NATURAL, after which a star can have another order than in SQLite.
 	joinsByName bool
 	// inferred is the plan in which every parameter takes its type from its use. It is nil if there is none.
@@ -47,7 +49,7 @@ func (c *Catalog) Prepare(sql string, usedTables []string, changesSchema bool) (
 			needsChange = false
 			return nil
 		}
-		if s.typing = highest; changesSchema || lowest != highest {
+		if s.typing = highest; changesSchema || lowest != highest || highest == typingInferred {
 			if err := c.findTyping(s, tree); err != nil {
 				return err
 			}
@@ -83,6 +85,7 @@ func (c *Catalog) PrepareUncompiled(sql string) *Statement {
 			if err := c.findTyping(s, tree); err != nil || s.typing == typingNone {
 				return err
 			}
+			s.unmarkedTable = ""
 			return c.inferParameters(s, tree)
 		})
 		if err == nil && s.inferred != nil {
@@ -174,7 +177,13 @@ func (c *Catalog) translateTree(s *Statement, tree syntax.Statement, parameters 
 	if s.typing == typingMarked {
 		semantics = translate.SemanticsMixed
 	}
-	result, err := translate.Translate(semantics, s.text, tree, parameters, c)
+	var result translate.Result
+	var err error
+	if s.unmarkedTable != "" && s.dialect == syntax.SQLite {
+		result, err = translate.TranslateUnmarked(s.unmarkedTable, semantics, s.text, tree, parameters, c)
+	} else {
+		result, err = translate.Translate(semantics, s.text, tree, parameters, c)
+	}
 	if _, createsTable := tree.(*syntax.CreateTable); createsTable && err == nil {
 		result.SQL, err = translate.MarkDefinition(result.SQL, false, c)
 	}

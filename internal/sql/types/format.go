@@ -82,6 +82,9 @@ func appendFloat(buffer []byte, number float64) []byte {
 
 // FormatValue returns value, which is not NULL, as the text of its own storage class.
 func FormatValue(value query.Value) []byte {
+	if value.Kind() == query.KindNull {
+		return []byte("NULL")
+	}
 	text, _ := Type{Kind: GetStorageKind(value.Kind())}.AppendText(nil, value)
 	return text
 }
