@@ -3,6 +3,7 @@ package upgrade_test
 import (
 	"fmt"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -85,6 +86,9 @@ func TestLoadedArchivingClusterUpgradesOneNodeAtATime(t *testing.T) {
 	}), t, clustertest.NewContext(t)}
 	load, nodes := f.startInsertLoad(), f.Nodes()
 	f.post("/db/execute", "", `["CREATE TABLE releases AS SELECT '0.3.0' AS name"]`)
+	if answer := f.post("/db/execute", "", `["ALTER TABLE releases ADD CONSTRAINT quorate_untyped CHECK (1)"]`); strings.Contains(answer, `"error"`) {
+		t.Fatalf("release 0.3.0 refused the typing marker: %s", answer)
+	}
 	before := f.waitForArchivedWrites(load, nodes[0])
 	f.post("/db/execute", "", `["UPDATE releases SET name = 'mixed'"]`)
 	for position, node := range nodes {

@@ -11,12 +11,11 @@ import (
 )
 
 const (
-	// idleConnectionCount exceeds the 32 open connections from which a node uses its event loops.
 	idleConnectionCount = 36
 	redialDelay         = 50 * time.Millisecond
 )
 
-// maintainIdleConnections makes each process of node serve the workers on event loops, until ctx ends.
+// maintainIdleConnections keeps idleConnectionCount connections open to each process of node, until ctx ends.
 func maintainIdleConnections(ctx context.Context, node *localcluster.Node) {
 	for timeutil.Sleep(ctx, redialDelay) {
 		if node.IsRunning() {

@@ -66,7 +66,7 @@ func runTrial(parent context.Context, options Options, seed uint64, totals *coun
 		return err
 	}
 	t.voters = t.cluster.Nodes()
-	if seed%2 == 1 { // With odd seeds, processes without the processor limit serve the workers on event loops.
+	if seed%2 == 1 {
 		for _, node := range t.voters {
 			go maintainIdleConnections(ctx, node)
 		}

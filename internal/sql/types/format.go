@@ -80,7 +80,7 @@ func appendFloat(buffer []byte, number float64) []byte {
 	}
 }
 
-// FormatValue returns value, which is not NULL, as the text of its own storage class.
+// FormatValue returns value as the text of its own storage class, or "NULL".
 func FormatValue(value query.Value) []byte {
 	if value.Kind() == query.KindNull {
 		return []byte("NULL")
