@@ -79,6 +79,7 @@ func TestLeaderWithoutQuorumRefusesReadsAndLeavesWritesUnknown(t *testing.T) {
 
 func TestRepeatedKeyWithoutRetainedResultsIsProposedABoundedNumberOfTimes(t *testing.T) {
 	n := startStandalone(t)
+	require.WaitUntil(t, testTimeout, "the entry that raises the cluster version has committed", n.UsesRelease040)
 	request := newRequest("INSERT INTO items DEFAULT VALUES RETURNING zeroblob(2000000)")
 	request.IdempotencyKey = "key"
 	firstIndex, err := n.Execute(t.Context(), request, &query.Collector{})
