@@ -174,7 +174,8 @@ func (c *cache) hasFrameAfterLocked(key pageKey, sequence uint64) bool {
 }
 
 // allocateFrameLocked returns an unlinked frame. One always exists, because spillSixteenths and
-// reservedSixteenths together leave part of the cache evictable.
+// reservedSixteenths together leave part of the cache evictable, as do deltaEvictionSixteenths,
+// deltaSixteenths and reservedSixteenths.
 func (c *cache) allocateFrameLocked() frameIndex {
 	if last := len(c.freeFrames) - 1; last >= 0 {
 		index := c.freeFrames[last]
@@ -192,6 +193,11 @@ func (c *cache) allocateFrameLocked() frameIndex {
 		c.clockHand = c.clockHand%frameIndex(c.capacity) + 1
 		candidate := &c.frames[c.clockHand]
 		if c.isDirty(c.clockHand) || candidate.generation.Load()&1 == 0 {
+			continue
+		}
+		// A bucket of the delta cache is used less often than the hand passes it, but it saves a read for each of
+		// its many pages. It is evicted only when dirty pages need the room.
+		if pageKey(candidate.key.Load())&deltaBucketFlag != 0 && !c.isDirtyBeyond(deltaEvictionSixteenths) {
 			continue
 		}
 		if secondChanceCount == maxSecondChances || !candidate.referenced.Swap(false) {

@@ -27,8 +27,8 @@ const (
 // however often the page was rewritten. Checkpoints write a full record in place of a delta that does
 // not fit (journal/delta-cache.md).
 //
-// It is a hash table whose buckets are clean frames of the store's cache, which can be evicted like any
-// other. Their content is guarded by Store.mutex. A nil deltaCache is empty.
+// It is a hash table whose buckets are clean frames of the store's cache. Their content
+// is guarded by Store.mutex. A nil deltaCache is empty.
 type deltaCache struct {
 	store     *Store
 	isEnabled atomic.Bool

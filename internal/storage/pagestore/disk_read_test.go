@@ -123,9 +123,17 @@ func TestRewrittenPageCostsOneRead(t *testing.T) {
 			require.NoError(t, s.Writer().Commit(round+3, nil))
 			require.NoError(t, pagestoretest.CheckpointLatest(t, s.Store))
 		}
-		s.EvictPages()
-		s.version, s.disk.ReadLatency = s.Acquire(), coldReadLatency
+		s.version = s.Acquire()
 		defer s.version.Release()
+		// Other pages pass through the whole cache several times.
+		for batch := range uint32(64) {
+			require.NoError(t, new(pagestoretest.Model).WritePages(s.Writer(), 1, batch*64, 64, 1))
+			require.NoError(t, s.Writer().Commit(uint64(batch)+10, nil))
+			require.NoError(t, pagestoretest.CheckpointLatest(t, s.Store))
+		}
+		s.verifyPages(1, coldPageCount, pagestore.GroupSize) // This loads the table nodes again.
+		s.EvictPages()
+		s.disk.ReadLatency = coldReadLatency
 		s.requireCost(coldPageCount/stride, coldPageCount/stride, func() { s.verifyPages(2, coldPageCount, stride) })
 	})
 }

@@ -32,12 +32,11 @@ func (s *Store) flushPages(tableEditor *editor, version *Version, pages []dirtyP
 		if err := tableEditor.encodePagesInParallel(version, batch, encoded, workerCount); err != nil {
 			return 0, err
 		}
-		for position, page := range batch {
-			if _, err := tableEditor.storeEncodedBlock(0, page.key, &encoded[position]); err != nil {
-				return 0, err
-			}
-			flushedBytes += int64(len(encoded[position].record))
+		storedBytes, err := tableEditor.storePages(version.base, batch, encoded)
+		if err != nil {
+			return 0, err
 		}
+		flushedBytes += storedBytes
 		flushedCount += len(batch)
 		if workerCount == 1 && !s.cache.isDirtyBeyond(pressureSixteenths) {
 			dueTime := startTime.Add(s.options.CheckpointSpread / time.Duration(len(pages)) * time.Duration(flushedCount))
@@ -46,6 +45,31 @@ func (s *Store) flushPages(tableEditor *editor, version *Version, pages []dirtyP
 	}
 	s.counters.flushedPages.Add(int64(flushedCount))
 	return flushedBytes, nil
+}
+
+// storePages appends the records of pages and returns their length. It first reads the records of their
+// table leaves in base concurrently, because each new leaf is encoded against its old one.
+func (e *editor) storePages(base *table, pages []dirtyPage, encoded []encodedBlock) (storedBytes int64, err error) {
+	var leaves []entry
+	for position, page := range pages {
+		if position == 0 || page.key>>fanoutBits != pages[position-1].key>>fanoutBits {
+			leaf, _ := e.store.findEntry(base, page.key, 1) // The editor reports an error when it needs the node.
+			leaves = append(leaves, leaf)
+		}
+	}
+	leafReader := base.openBatchReader(leaves, cachedGapBytes)
+	e.reader.batch = leafReader.batch
+	defer func() {
+		e.reader.batch = nil
+		leafReader.release()
+	}()
+	for position, page := range pages {
+		if _, err := e.storeEncodedBlock(0, page.key, &encoded[position]); err != nil {
+			return 0, err
+		}
+		storedBytes += int64(len(encoded[position].record))
+	}
+	return storedBytes, nil
 }
 
 // encodePagesInParallel divides pages among workerCount goroutines, of which the caller's is one.

@@ -18,14 +18,15 @@ const (
 
 // Thresholds, in sixteenths of the cache capacity.
 const (
-	reservedSixteenths  = 1  // At most this much is reserved by page misses in progress.
-	scannedSixteenths   = 1  // A scan that is longer than this evicts no further pages.
-	retainedSixteenths  = 2  // Old versions, or one transaction, with this many dirty pages are flushed.
-	deltaSixteenths     = 4  // At most this much holds the delta cache.
-	pressureSixteenths  = 8  // With this much dirty, Store.Pressure requests a checkpoint.
-	unpacedSixteenths   = 11 // With this much dirty, checkpoints run at the speed of the disk.
-	throttledSixteenths = 13 // Commits are slowed so that at most this much is dirty when a flush ends.
-	spillSixteenths     = 14 // With this much dirty, the writer stalls and flushes.
+	reservedSixteenths      = 1  // At most this much is reserved by page misses in progress.
+	scannedSixteenths       = 1  // A scan that is longer than this evicts no further pages.
+	retainedSixteenths      = 2  // Old versions, or one transaction, with this many dirty pages are flushed.
+	deltaSixteenths         = 4  // At most this much holds the delta cache.
+	pressureSixteenths      = 8  // With this much dirty, Store.Pressure requests a checkpoint.
+	deltaEvictionSixteenths = 10 // With this much dirty, buckets of the delta cache can be evicted.
+	unpacedSixteenths       = 11 // With this much dirty, checkpoints run at the speed of the disk.
+	throttledSixteenths     = 13 // Commits are slowed so that at most this much is dirty when a flush ends.
+	spillSixteenths         = 14 // With this much dirty, the writer stalls and flushes.
 )
 
 // Options configures Open. The zero value of a field selects its default.
