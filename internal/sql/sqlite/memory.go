@@ -18,15 +18,18 @@ const (
 	memoryPageBytes = 64 << 10
 	// initialMemoryPages covers the stack, the static data and the first heap block.
 	initialMemoryPages = 5
+	// accessStepBytes exceeds a reader's cache. Each mprotect call waits for the page faults of other threads.
+	accessStepBytes = 6 << 20
 )
 
 // linearMemory is the linear memory of one instance. Its address never changes, so a slice of it stays
 // valid when it grows.
 type linearMemory struct {
-	// mapping is the reserved address range. Only its prefix bytes is accessible, and counts toward
-	// the kernel's commit limit.
-	mapping, bytes []byte
-	budget         *memory.Budget
+	// mapping is the reserved address range. Its prefix bytes is in use. Only its first accessibleBytes
+	// count toward the kernel's commit limit.
+	mapping, bytes  []byte
+	accessibleBytes int
+	budget          *memory.Budget
 	// refusal is set when growth is refused, until the next SetLimits.
 	refusal *query.Error
 }
@@ -73,7 +76,7 @@ func (m *linearMemory) Grow(pageCount, _ int64) int64 {
 		m.refusal = query.NewError(query.ClassOverloaded, "%v", memory.ErrExhausted)
 		return -1
 	}
-	if err := unix.Mprotect(m.mapping[size:size+growth], unix.PROT_READ|unix.PROT_WRITE); err != nil && growth > 0 {
+	if err := m.makeAccessible(int(size + growth)); err != nil {
 		m.budget.Release(growth)
 		m.refusal = query.NewError(query.ClassOverloaded, "the operating system refused %d more bytes of memory: %v", growth, err)
 		return -1
@@ -81,6 +84,19 @@ func (m *linearMemory) Grow(pageCount, _ int64) int64 {
 	memory.RecordMapping(growth)
 	m.bytes = m.bytes[:size+growth]
 	return size / memoryPageBytes
+}
+
+// makeAccessible permits access to at least byteCount bytes of the mapping.
+func (m *linearMemory) makeAccessible(byteCount int) error {
+	if byteCount <= m.accessibleBytes {
+		return nil
+	}
+	end := min(byteCount+accessStepBytes, len(m.mapping))
+	err := unix.Mprotect(m.mapping[m.accessibleBytes:end], unix.PROT_READ|unix.PROT_WRITE)
+	if err == nil {
+		m.accessibleBytes = end
+	}
+	return err
 }
 
 func (m *linearMemory) slice(address, length int32) []byte {
