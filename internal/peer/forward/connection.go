@@ -88,8 +88,9 @@ func (c *connection) deliverReplies(reader *bufio.Reader) error {
 		case len(pending.replies) == cap(pending.replies):
 			return fmt.Errorf("call %d received more than its window of %d bytes", header.callID, windowBytes)
 		default:
+			signal := pending.replySignal // The caller may reset pending as soon as it has the response.
 			pending.replies <- next
-			pending.replySignal.Notify()
+			signal.Notify()
 		}
 	}
 }
