@@ -9,7 +9,6 @@ import (
 	"quorate/internal/query"
 	"quorate/internal/sql/fileformat"
 	"quorate/internal/sql/session"
-	"quorate/internal/storage/pagestore"
 )
 
 const (
@@ -63,19 +62,4 @@ func (d *Database) WarmInteriorPages(ctx context.Context, maxPageCount int64) er
 		return nil
 	}
 	return err
-}
-
-// WarmAllPages loads the whole database into the store's cache, slowly.
-func (d *Database) WarmAllPages(ctx context.Context) {
-	const pagesPerStep = 64
-	pages := make([]pagestore.PageID, pagesPerStep)
-	for first, pageCount := uint32(0), uint32(1); first < pageCount && timeutil.Sleep(ctx, warmingPause); first += pagesPerStep {
-		space, version := d.Catalog().LiveSpace(), d.Store.Acquire()
-		for offset := range pages {
-			pages[offset] = pagestore.PageID{Space: space, Number: first + uint32(offset)}
-		}
-		version.LoadPages(pages)
-		pageCount = version.PageCount(space)
-		version.Release()
-	}
 }
