@@ -1,5 +1,7 @@
 # Event loops for busy connections
 
+[One pool of workers](request-path.md) replaced this in 0.4.0.
+
 ## Problem
 
 With a goroutine for each connection, read-only throughput was 1.39 times PostgreSQL's, with 10 of 32

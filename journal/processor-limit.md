@@ -1,5 +1,7 @@
 # Fewer processors at moderate load
 
+[One pool of workers](request-path.md) replaced this in 0.4.0.
+
 ## Problem
 
 At the rated load, 18 of 32 cores were busy, and yet requests waited milliseconds for no visible reason.
