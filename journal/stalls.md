@@ -49,6 +49,8 @@ The database rule counts every written byte as progress. With each sync delayed 
 
 When the writer waits in three of six samples, 50 ms apart, the leader writes and syncs 16 steps of 256 KiB. If that takes under 250 ms, nothing else happens. Otherwise the other voters do the same, and a quorum that is four times as fast causes a transfer. The time between probes doubles up to 8 s while the writer keeps waiting. A wait for a page read now counts too, for this rule and for the hung disk. A disk that reads slowly but writes fast is still not detected.
 
+Seeds 5001, 5005 and 5006 then passed twice, for 300 s each. At e18de76, seed 5000 failed on a false integrity report and 5008 on a follower that was cut off from the leader; at 4e7bafc, all of 5000 to 5011 passed. A seed does not fix the timing or the leader.
+
 ## The joint view that cannot commit
 
 Remove C from {A, B, C, D, E} just after D and E have stopped. The joint view needs three of {A, B, D, E}. If D and E are then wiped, no cold start can finish it.
