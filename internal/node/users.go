@@ -15,7 +15,7 @@ import (
 // hasCurrentUsers reports whether the node may act for the clients that it has authenticated. A
 // voter that is behind may, as long as its users recently equalled the leader's.
 func (n *Node) hasCurrentUsers(state *replicator.State) bool {
-	if n.machine.IsRewound() {
+	if n.machine.IsRewound() || !n.machine.Database.Catalog().IsLoaded {
 		return false
 	}
 	if state.IsCaughtUp {

@@ -11,7 +11,11 @@ import (
 	"quorate/internal/consensus/replicator"
 	"quorate/internal/harness/require"
 	"quorate/internal/node/router"
+	"quorate/internal/node/statemachine"
 	"quorate/internal/query"
+	"quorate/internal/sql/database"
+	"quorate/internal/storage/pagestore"
+	"quorate/internal/storage/pagestoretest"
 )
 
 const testPassword = "a long test password"
@@ -60,6 +64,21 @@ func TestLaggingVoterForwardsOnlyWhileItsUsersAreCurrent(t *testing.T) {
 
 	resumeApplier()
 	lagging.expectItemCount(1)
+}
+
+// A corrupt store leaves the records unloaded, which requires authentication even in a cluster without users.
+func TestUsersAreNotCurrentUntilTheRecordsAreLoaded(t *testing.T) {
+	store := pagestoretest.OpenStore(t, pagestore.Options{CacheBytes: 1 << 20})
+	n := &Node{machine: &statemachine.Machine{Database: database.New(store, database.Options{})}}
+	state := &replicator.State{}
+	state.IsCaughtUp = true
+	if n.hasCurrentUsers(state) {
+		t.Error("hasCurrentUsers = true before RefreshCatalog, expected false")
+	}
+	require.NoError(t, n.machine.Database.RefreshCatalog())
+	if !n.hasCurrentUsers(state) {
+		t.Error("hasCurrentUsers = false after RefreshCatalog, expected true")
+	}
 }
 
 func TestHeldRequestIsRefusedIfTheUsersChange(t *testing.T) {
