@@ -263,3 +263,17 @@ func TestRealParameterSearchesIndex(t *testing.T) {
 		}
 	})
 }
+
+func TestIntegerCastsThroughOtherProtocols(t *testing.T) {
+	runWithEachProtocol(t, func(f protocolFixture) {
+		executeSQL(f, f.postgres, "CREATE TABLE parcels (weight FLOAT8, is_paid BOOLEAN); INSERT INTO parcels VALUES (2.75, true)")
+		f.execute("CREATE VIEW rounded AS SELECT CAST(weight AS BIGINT) AS weight FROM parcels")
+		f.expectResult("[[3]]", "SELECT weight FROM rounded")
+		f.expectResult("[[1]]", "SELECT is_paid::integer FROM parcels")
+
+		f.execute("CREATE TABLE samples (weight REAL)")
+		f.execute("INSERT INTO samples VALUES (2.75)")
+		f.execute("CREATE VIEW truncated AS SELECT CAST(weight AS INTEGER) AS whole FROM samples")
+		f.expectResult("[[3,2]]", "SELECT weight, whole FROM rounded, truncated")
+	})
+}

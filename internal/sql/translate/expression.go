@@ -174,7 +174,7 @@ func (t *translator) lowerCast(e *syntax.Expression, s *scope) operand {
 	target := requireSuccess(types.ParseName(e.Name))
 	// SQLite's cast truncates. A client of SQLite means that one for a value that PostgreSQL could not have computed.
 	if t.isSQLiteClient && target.Kind == types.Integer && !target.IsLimited &&
-		(value.Kind == types.Any || value.Kind == types.Float && (!t.isPostgreSQL || strings.Contains(value.sql, "julianday("))) {
+		(value.Kind == types.Any || value.Kind == types.Float && (!t.isPostgreSQL && !t.hasOnlyMarkedTables || strings.Contains(value.sql, "julianday("))) {
 		return castWithSQLite(value, "INTEGER", types.Integer)
 	}
 	return t.castValue(value, target)

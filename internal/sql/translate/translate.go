@@ -83,6 +83,7 @@ func Translate(semantics Semantics, text string, statement syntax.Statement, par
 func translateStatement(unmarked *unmarkedTable, semantics Semantics, text string, statement syntax.Statement, parameters []Parameter, catalog Catalog) (Result, error) {
 	t := translator{translation: &translation{catalog: catalog, parameters: slices.Clone(parameters), unmarked: unmarked}, text: text}
 	t.isPostgreSQL, t.isSQLiteClient = semantics != SemanticsSQLite, semantics != SemanticsPostgreSQL
+	t.hasOnlyMarkedTables = semantics == SemanticsMixed && unmarked == nil
 	t.coveredWork = unreservedWork + workPerTextByte*len(text)
 	defer t.expansion.Resize(0)
 	var result Result
@@ -140,6 +141,8 @@ type translator struct {
 	isPostgreSQL bool
 	// isSQLiteClient makes the exceptions of SemanticsMixed.
 	isSQLiteClient bool
+	// hasOnlyMarkedTables is set for such a client if each typed table has a marker. Unlike isPostgreSQL, it stays set in a view.
+	hasOnlyMarkedTables bool
 	// isAssigning is set while the values of a write are lowered.
 	isAssigning bool
 	// isForeign is set for a stored definition, which only had to satisfy SQLite.

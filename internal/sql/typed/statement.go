@@ -12,6 +12,7 @@ import (
 	"quorate/internal/sql/sqlstate"
 	"quorate/internal/sql/syntax"
 	"quorate/internal/sql/translate"
+	"quorate/internal/sql/types"
 )
 
 // Statement is one statement in SQLite's dialect that cannot run as it is written. It is valid until the
@@ -218,6 +219,10 @@ func (s *Statement) NameColumns(plan *Plan, written, translated []query.Column) 
 	}
 	for index := range min(len(translated), len(plan.Columns)) {
 		translated[index].Name = plan.Columns[index].Name
+		// A cast of a boolean to an integer leaves the bare column, which the HTTP API would encode as true or false.
+		if translated[index].DeclaredType == "boolean" && plan.Columns[index].Type.Kind == types.Integer {
+			translated[index].DeclaredType = ""
+		}
 	}
 	return translated
 }
