@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"time"
 
@@ -29,7 +30,21 @@ func TestIntegrityCheckOnANewLeaderWaitsForThePagesOfADroppedTable(t *testing.T)
 	for range 12 {
 		leader.executeSQL("INSERT INTO items (content) SELECT zeroblob(3000) FROM generate_series(1, 400)")
 	}
+	// On a fast machine, the statement becomes a job only if another write waits for it.
+	leader.executeSQL("CREATE TABLE events (id INTEGER PRIMARY KEY)")
+	writing, stopWrites := context.WithCancel(t.Context())
+	var writers sync.WaitGroup
+	for range 8 {
+		writers.Go(func() {
+			for writing.Err() == nil {
+				_, _ = leader.Execute(writing, newRequest("INSERT INTO events DEFAULT VALUES"), &query.Collector{})
+			}
+		})
+	}
 	leader.executeSQL("DROP TABLE items")
+	stopWrites()
+	writers.Wait()
+	require.WaitUntil(t, testTimeout, "a job frees the pages", func() bool { return len(isFreeing) > 0 })
 	<-isFreeing
 
 	var results query.Collector
