@@ -277,3 +277,17 @@ func TestIntegerCastsThroughOtherProtocols(t *testing.T) {
 		f.expectResult("[[3,2]]", "SELECT weight, whole FROM rounded, truncated")
 	})
 }
+
+func TestIndexedDateEqualsOnlyTheTimestampOfItsMidnight(t *testing.T) {
+	_, url := startServer(t, newTestNode(t), Options{})
+	client := connectClient(t, url)
+	executeSQL(t, client, "CREATE TABLE t (id INTEGER PRIMARY KEY, due DATE); CREATE INDEX by_due ON t (due); INSERT INTO t VALUES (1, '2026-03-01')")
+	for _, condition := range []string{"due = $1::timestamp", "$1::timestamp = due"} {
+		for timestamp, expectedCount := range map[string]int{"2026-03-01 00:00": 1, "2026-03-01 22:00": 0} {
+			var count int
+			if err := client.QueryRow(t.Context(), "SELECT count(*) FROM t WHERE "+condition, timestamp).Scan(&count); err != nil || count != expectedCount {
+				t.Errorf("%s with %s: count = %d, error = %v, expected %d", condition, timestamp, count, err, expectedCount)
+			}
+		}
+	}
+}

@@ -198,6 +198,9 @@ func (t *translator) prepareComparison(operator string, values []operand) {
 		switch other := t.convertForComparison(values[index], common); {
 		case keepsDate: // A date sorts before every timestamp of its day, and must equal only midnight.
 			values[index] = callBuiltin("replace", common, t.prepareKey(other, needsOrder), newTextConstant(" 00:00:00"), newTextConstant(""))
+			if !needsOrder && !t.isDefinition { // SQLite would copy a constant without an affinity into the guard.
+				values[index].sql = "CAST(" + values[index].sql + " AS TEXT)"
+			}
 		case common.Kind != types.Numeric || first.form == other.form:
 			values[index] = t.prepareKey(other, needsOrder)
 		case first.form == formStored:
