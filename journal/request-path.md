@@ -34,9 +34,11 @@ Commit b8aca01 has both, and the other variants below behind environment variabl
 | Four groups of five workers | | 289,000 (1.6) |
 
 An owner that is unlucky in its share of the peer sockets, or loses its processor, delays all of its connections. We
-chose sharing for the p99. **It costs about a third of the peak throughput:** on a quiet host 313,000 reads/s and
-206,000 mixed requests/s, against 485,000 and 305,000 for 0.3.0. The queue and its lock are only 3% of the profile. We
-suspect cache misses, as each connection moves between processors. Groups at saturation are the next thing to try.
+chose sharing for the p99. **It costs a quarter of the peak reads.** In three alternating runs of 2 s on a quiet host, the
+final code served 339,000 to 374,000 reads/s and 307,000 to 324,000 mixed requests/s. Two runs of 0.3.0 gave 458,000 to
+483,000 and 328,000 to 352,000. The queue and its lock are only 3% of the profile. We suspect cache misses, as each
+connection moves between processors. A first attempt at returning a backlog's tasks to their last worker hung the
+nodes, probably because its queues' mutexes were never initialized, and was not committed. That idea is still untested.
 The two designs were not compared beside a long report.
 
 ## The first version was slower than 0.3.0

@@ -31,15 +31,15 @@ func (s *Server) handleCancelRequest(processID int32, secretKey []byte) {
 }
 
 // cancelDisconnectedRequests ends long requests whose client has gone. A connection does not read
-// while it waits for the node, so it cannot notice that itself.
+// while it waits for the node, so it cannot notice that itself. It continues after ctx
+// has ended until the last connection has drained.
 func (s *Server) cancelDisconnectedRequests(ctx context.Context) {
-	for ticks := time.Tick(disconnectCheckInterval); ; {
-		select {
-		case <-ctx.Done():
+	for range time.Tick(disconnectCheckInterval) {
+		connections := s.listConnections()
+		if ctx.Err() != nil && len(connections) == 0 {
 			return
-		case <-ticks:
 		}
-		for _, c := range s.listConnections() {
+		for _, c := range connections {
 			count := c.transitionCount.Load()
 			if c.checkedTransitionCount.Swap(count) == count && c.isBusy() && c.rawSocket.HasPeerClosed() {
 				c.cancelRequest()

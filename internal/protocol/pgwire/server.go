@@ -80,8 +80,8 @@ func (s *Server) Serve(listener net.Listener) error {
 	s.mutex.Lock()
 	s.listeners = append(s.listeners, listener)
 	s.mutex.Unlock()
-	ctx, cancel := context.WithCancel(context.Background())
-	defer cancel()
+	ctx, stopAccepting := context.WithCancel(context.Background())
+	defer stopAccepting()
 	go s.cancelDisconnectedRequests(ctx)
 
 	for !s.isClosing.Load() {
