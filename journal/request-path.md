@@ -78,7 +78,8 @@ messages share a write, and the sockets are polled less often the longer the que
 - **Four write batches in flight** instead of two: write p99 4.35 (0.4) against 4.42 (0.6).
 - **Loading the whole database into each voter's cache** (e1dfa83). Over 30 s with a leader kill on 0.6 GB, the p99 was
   4.7 / 10.1 with it and 3.5 / 8.3 without. A miss that the kernel's cache serves is cheap; touching new memory is not.
-- **A smaller heap** (`GOGC=15`): 7.8 / 15.0 (4.2) against 7.7 / 14.2 (3.9).
+- **Pre-execution on its own goroutine** when data exceeds the cache: 9,900 writes/s against 10,600 on a worker.
+- **On a busy host, a smaller heap** (`GOGC=15`): 7.8 / 15.0 (4.2) against 7.7 / 14.2 (3.9).
 
 ## What limits it now
 
@@ -86,9 +87,15 @@ The leader needs about 95 µs of CPU time for a request, so six workers cannot c
 46%, half of which is the write of the answer, which on one machine includes waking the generator. SQLite is 14%.
 
 With TLS and spread clients the five nodes use 20 cores, against 16 in 0.3.0. The median falls to a third or a half, but
-**the p99 does not improve**: 3 to 44 ms for reads in runs that stole under two cores, against 5.2 for 0.3.0. Workers
+**the p99 is often worse**: 3 to 44 ms for reads in runs that stole under two cores, against 5.2 for 0.3.0. Workers
 stall for 4 to 10 ms, often on several nodes at once. Most samples found the thread runnable, and the rest waiting for
-`mprotect` or `Store.mutex`. A scheduler trace showed 14 run-queue waits over 3 ms in a second. First touches of memory
-that the host has yet to provide may explain why this comes in phases of seconds. That is not confirmed.
+`mprotect` or `Store.mutex`. A scheduler trace showed 14 run-queue waits over 3 ms in a second. The stalls come in phases: one run had a p99 of 0.9 ms for three
+seconds, and then 26 to 47 ms for twelve. They also occur without TLS, without polling and without Go's preemption signals.
+
+The best guess is the first touch of memory that the host has yet to provide. The cache's index of about 480 MB counts
+as live heap, so the heap grows to 2.1 GB before its first collection under load. With `GOGC=37` the read p99 was 15.7 in
+two runs of 15 s, against 37.4 and 37.9. With `GOGC=10` one run had no long stall, but a steady p99 of 3.7, probably from the
+collections. We changed nothing, because the cost for the main job is not measured. Next: move the index off the heap,
+allocate less for each request, and fault the rest in ahead of its use.
 
 A successor's readers and statements are still opened on demand, and a first Parse still joins a read round.
