@@ -154,3 +154,69 @@ At 5afe431, and not independent. The power loss was not repeated.
 ### Not covered
 
 These runs do not cover TLS and users, backup, restore and the archive, upgrades, the memory limit, latency targets, data larger than memory, or libSQL's cursors and streams that another node relays. The power loss tore no 4 KiB block. Only 24 jobs were interrupted.
+
+## Check of release 0.4.0
+
+This check is model-written, by a model that wrote none of the product's code up to the checked commit, 877314b. It wrote the fixes below, so the repeats are not independent for those. No run lost or duplicated a write or served a stale read. **At the final commit, 6863d90, one harness seed missed the target of no stall over 2 s, and nine statements differ from PostgreSQL.**
+
+The question for separate machines is that of 0.3.0, with this release's log, page store and worker pool.
+
+### Promises and their evidence
+
+The [first table](#promises) still applies. These promises are new, or were missed in 0.3.0:
+
+| Promise | Checked by | Gap |
+|---|---|---|
+| A follower's read is linearizable | Clients read on every process, and a run without follower reads fails. The simulator checks each read's index | The harness does not count which confirmation a read used |
+| An independent open transaction survives a leader change | Receipts under all faults. At the end, ten open transactions must commit across a transfer | After a kill or silence, an abort passes too |
+| A learner votes only after it has caught up | The simulator, which now also requires a database | Real processes show it only through its effects |
+| No stall over 2 s with two faulty nodes | Progress checks during disk and connection faults | Not timed during the other faults |
+| A statement gives PostgreSQL's result or fails, through each protocol | The two differential tests | One node, no faults |
+
+The changes to `faults` and `simulator` since 3b1e6ec loosen no check, limit or timing. They add receipts, the promotion check, scripts and mutations. The largest `GOMAXPROCS` is now the machine's, which was 8 here. New random draws changed every simulator schedule, so the old failing seeds [prove little](former-hosts.md). No defect was compiled in to test the new checks.
+
+### Method
+
+| Run | Machines | Command |
+|---|---|---|
+| Harness | Three clusters on each 8 cores | `quorate-faults --seed S --duration 400s`; odd seeds with `--checkpoint-interval 1s --max-log-mib 1` |
+| Simulator | Two of 8 cores, 3 minutes | `quorate-simulate --first-seed S --seeds 50000` |
+| Power loss | Five servers and a client, 2 cores each | As for 0.3.0. Each run has three losses of all servers: two delete the tokens, and two hit checkpoints every 200 ms |
+| Differential tests | One of 8 cores | Seeds 2000 to 2999 against PostgreSQL 15, and 5000 to 5999 through libSQL and HTTP, each in four parts |
+
+### Results
+
+| | 877314b | 976b843 | 6863d90 |
+|---|---|---|---|
+| Harness seeds | 5000 to 5011 | 5000 to 5014 | 5000 to 5014 |
+| Failed seeds | 5010: finding 1 | None | 5009: finding 7 |
+| Rounds; replacements | 923; 972 | 1,216; 1,334 | 1,190; 1,273 |
+| Acknowledged calls: HTTP | 449,597 | 581,334 | 629,034 |
+| PostgreSQL | 671,492 | 866,629 | 941,360 |
+| libSQL | 535,634 | 691,146 | 754,118 |
+| Reads executed by followers | 441,338 | 571,824 | 609,835 |
+| Receipts; transactions that survived the transfer | 32,912; 110 | 43,124; 150 | 42,651; 140 |
+| Passed progress checks; their longest stall | 134; 1.40 s | 173; 1.23 s | 176; 1.40 s |
+| Simulator | 100,000 from 60000001 passed | Not run | 100,000 from 60100001 passed |
+| Power losses; acknowledged writes, none lost | 6; 622,535 | 3; 231,055 | 3; 315,702 |
+| Failed requests in those runs, none of unknown outcome | 289,857 | 234,442 | 140,014 |
+| Against PostgreSQL: equal; refused; failed | 286,690; 4,407; 9 | The same | 286,691; 4,406; 9 |
+| Through libSQL and HTTP: equal; refused; failed | 279,191; 389; 6 | 280,234; 393; 1 | 280,293; 393; 0 |
+
+Twelve seeds gave under 1,000 replacements, so the repeats have three more. The power-loss servers were saturated. Their replicas were equal afterwards, and each node that kept its token kept its incarnation. Three of the first six losses used `--protocol http --routing spread`.
+
+### Findings
+
+1. **A damaged voter rejected a valid client with 28P01** (harness seed 5010, round 39). It started on an outdated segment, could not load the user records, and so assumed that users exist. Nothing kept those unloaded records from counting as current. This is the symptom of finding 2 in 0.1.0; no data was affected. Fixed in 8d8a641. A seed does not fix the timing, so the evidence is the unit test, not the later pass. By reading, a login can still fail in this way if the repair completes between its two checks.
+2. **A view from libSQL or HTTP truncated a real** in a cast to an integer on a typed table, where the PostgreSQL protocol rounds (seeds 5106, 5294, 5348, 5380). Fixed in 976b843.
+3. **HTTP returned a boolean cast to an integer as `true`** (seed 5166), in a statement with PostgreSQL's syntax. Fixed in 976b843.
+4. **An indexed `date = timestamp` was refused with 42804** unless the time was midnight (seed 5346). SQLite copied the constant into the column's guard. Fixed for `=`. A list of one element, `date IN (timestamp)`, is still refused, because SQLite drops the cast's affinity there.
+5. **Nine statements differ from PostgreSQL.** Not fixed. Three differ in the last digits of a floating-point sum (2071, 2489, 2631). In five, only one system refuses a constant expression although no row matches (2045, 2165, 2366, 2694, 2897). `ORDER BY (false AND true)` is refused as a column number (2386).
+6. **A test of `node` waited forever on a fast machine**, in six of six runs, and passed on a contended core. Its `DROP TABLE` ended before it became a job. It now has concurrent writers and a timeout.
+7. **A follower acknowledged no write for over 2 s** (seed 5009 at 6863d90, round 16; 1 of 484 progress checks in all). The leader n2 had a slow disk, and after 0.7 s it transferred the leadership to n5, which led 0.5 s later. Both connections from n5 to n3 were blocked, so n3 never learned of the new leader, and the check wrote through n3. The other nodes followed n5; writes through them were not timed. Not fixed: a follower would have to learn its forwarding target from the other voters. The seed was not run again.
+
+A view on an untyped table follows the statement that uses it: joined with a typed table, `CAST(weight * 1.0 AS INTEGER)` gave 3 for 2.75, where SQLite gives 2. This was not changed. At 877314b, seed 5009 needed about 45 s from its last round to its pass, on a machine with 13% stolen time; the cause is unknown.
+
+The first power-loss run acknowledged 30% fewer writes than that of 0.3.0. A regression was the wrong guess. In alternating closed-loop runs on those machines, 0.3.0 served 9,673, 8,625 and 6,499 writes/s, and 976b843 served 9,638, 8,287 and 7,954.
+
+The gaps listed for 0.3.0 remain.
