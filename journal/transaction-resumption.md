@@ -29,7 +29,14 @@ A follower also closes its link when it only suspects the leader. The leader the
 
 The first version could still reuse a key: a client inserted a reserved key explicitly and deleted it, and only the old leader knew. Refusing every inherited key below `sqlite_sequence` would fail each overtaken commit, and one flag for the table would fail its other transactions. The used ranges are therefore replicated too, by the last step of the batch that holds the insert. A separate write could be lost alone. Other batches pay one atomic load.
 
-One case remains. A leader notices a replaced table or an edited `sqlite_sequence` only when it next generates a key there. If it stops before that, the next leader accepts the reserved keys.
+Four more ways used a key without an insert, and the leader noticed them only when it next generated a key in the table. If it stopped before that, its successor accepted the reserved key.
+
+| Way | Remedy |
+|---|---|
+| An edit of `sqlite_sequence`; an `UPDATE` of the key | The statement reports the range that it skipped, like an explicit insert |
+| A renamed table; a restore | The log names the schema version on which the transaction began. Under another one, an inherited key is accepted only if the table has not passed it |
+
+Revoking at the rename would miss a transaction that reserves its key afterwards, on its older version. The price of the schema version is one needless conflict: a transaction that spans a schema change and a leader change, and was also overtaken.
 
 ## A commit in flight
 

@@ -107,7 +107,7 @@ func (w *workspace) openSession(poll func() *query.Error, hasJournal bool) (*ses
 	if err != nil {
 		return nil, err
 	}
-	connection.ObserveExplicitRowids(w.rowids.RecordExplicitRowid)
+	connection.ObserveExplicitRowids(w.rowids.RecordExplicitRowids)
 	// Whole pages are erased after the merge, so that they need not pass through the temporary file.
 	// The cache size bounds the memory of a sort.
 	err = connection.ExecuteTrusted("PRAGMA secure_delete=FAST; PRAGMA cache_size=-16384")

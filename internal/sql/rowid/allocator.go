@@ -56,16 +56,16 @@ func (a *Allocator) ChooseForWriter(writeID WriteID, table string, candidate, lo
 	return chosen
 }
 
-// RecordExplicitRowid follows the insertion of a rowid that the statement supplied. The other parameters
-// are those of ChooseForWriter.
-func (a *Allocator) RecordExplicitRowid(writeID WriteID, table string, rowid int64, versionSequence uint64) {
-	if rowid <= 0 {
+// RecordExplicitRowids follows a statement that has used the rowids from first to last without generating
+// them. The other parameters are those of ChooseForWriter.
+func (a *Allocator) RecordExplicitRowids(writeID WriteID, table string, first, last int64, versionSequence uint64) {
+	if last <= 0 {
 		return
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if s := a.getSequenceLocked(table); s.repeaterID != writeID || !s.repeated.containsRowid(rowid) {
-		s.addExplicitRowid(rowid)
+	if s := a.getSequenceLocked(table); first != last || s.repeaterID != writeID || !s.repeated.containsRowid(last) {
+		s.addExplicitRowids(rowidRange{max(first, 1), last})
 		s.writtenAfterSequence = max(s.writtenAfterSequence, versionSequence)
 	}
 }

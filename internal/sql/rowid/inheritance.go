@@ -58,12 +58,13 @@ func (a *Allocator) ListReservedTables() map[TableID]bool {
 }
 
 // RestoreRowid reserves logged again for a resumed transaction, and reports whether it is certain that no other
-// write has received that rowid. The other parameters are those of Allocator.ChooseForWriter.
-func (r *Reservation) RestoreRowid(table string, candidate, logged int64) bool {
+// write has received that rowid. Unless isSameSchema is set, table may no longer be the one in which logged was
+// reserved. The other parameters are those of Allocator.ChooseForWriter.
+func (r *Reservation) RestoreRowid(table string, candidate, logged int64, isSameSchema bool) bool {
 	r.allocator.mutex.Lock()
 	defer r.allocator.mutex.Unlock()
 	s := r.joinSequenceLocked(table, candidate)
-	isUnused := logged <= s.maxInherited || logged >= candidate && logged > s.maxReserved
+	isUnused := logged <= s.maxInherited && (isSameSchema || logged >= candidate) || logged >= candidate && logged > s.maxReserved
 	s.extendReservedRange(logged)
 	return isUnused
 }

@@ -37,17 +37,13 @@ func (s rangeSet) getMaxRowid() int64 {
 	return s[len(s)-1].last
 }
 
-func (s *rangeSet) addRowid(rowid int64) {
-	ranges := *s
-	index := ranges.findRange(rowid - 1)
-	if index == len(ranges) || ranges[index].first-1 > rowid {
-		*s = slices.Insert(ranges, index, rowidRange{rowid, rowid})
-		return
+func (s *rangeSet) addRange(added rowidRange) {
+	start := s.findRange(added.first - 1)
+	end := start
+	for ; end < len(*s) && (*s)[end].first-1 <= added.last; end++ {
+		added = rowidRange{min(added.first, (*s)[end].first), max(added.last, (*s)[end].last)}
 	}
-	ranges[index] = rowidRange{min(ranges[index].first, rowid), max(ranges[index].last, rowid)}
-	if index+1 < len(ranges) && ranges[index+1].first-1 == rowid {
-		s.fillGapAfter(index)
-	}
+	*s = slices.Replace(*s, start, end, added)
 }
 
 // fillGapAfter merges the range at index with the next one.

@@ -57,13 +57,13 @@ func (r *Reservation) ChooseRowid(table string, candidate, logged int64) int64 {
 	return r.joinSequenceLocked(table, candidate).chooseForWrite(r.jobID, candidate, logged)
 }
 
-// RecordExplicitRowid is Allocator.RecordExplicitRowid for a job.
-func (r *Reservation) RecordExplicitRowid(table string, rowid int64) {
-	r.allocator.RecordExplicitRowid(r.jobID, table, rowid, r.versionSequence)
-	if rowid > 0 {
+// RecordExplicitRowids is Allocator.RecordExplicitRowids for a job.
+func (r *Reservation) RecordExplicitRowids(table string, first, last int64) {
+	r.allocator.RecordExplicitRowids(r.jobID, table, first, last, r.versionSequence)
+	if last > 0 {
 		r.allocator.mutex.Lock()
 		defer r.allocator.mutex.Unlock()
-		r.joinSequenceLocked(table, rowid) // The sequence must not forget the rowid before the merge.
+		r.joinSequenceLocked(table, last) // The sequence must not forget the rowids before the merge.
 	}
 }
 

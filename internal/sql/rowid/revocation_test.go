@@ -27,7 +27,7 @@ func TestNextTermRefusesEveryExplicitRowidBeyondTheRangeLimit(t *testing.T) {
 	const rowCount = 4 * maxRevokedRangeCount
 	allocator := reserveRowids(rowCount)
 	for rowid := int64(1); rowid < rowCount; rowid += 2 {
-		allocator.RecordExplicitRowid(WriteID{1}, table, rowid, 1)
+		allocator.RecordExplicitRowids(WriteID{1}, table, rowid, rowid, 1)
 	}
 	startNextTerm(t, allocator)
 	for rowid := int64(1); rowid < rowCount; rowid += 2 {

@@ -84,10 +84,10 @@ func (s *sequence) chooseForWrite(writeID WriteID, candidate, logged int64) int6
 // acceptReservedRowid reports whether the write writeID may insert rowid, which it has reserved. Otherwise
 // another row may have had that key, which AUTOINCREMENT forbids. candidate is SQLite's choice.
 func (s *sequence) acceptReservedRowid(writeID WriteID, rowid, candidate int64) bool {
-	// A rename, a restore or an edit of sqlite_sequence advances the table without an insert.
+	// A rename advances the table without an insert.
 	if s.maxInserted != unknownRowid && candidate-1 > max(s.maxInserted, s.explicit.getMaxRowid()) {
 		s.maxRevoked = s.maxReserved
-		s.reportRevocation(s.maxRevoked)
+		s.reportRevocation(rowidRange{1, s.maxRevoked})
 	}
 	if rowid <= s.maxRevoked || rowid > s.maxReserved || s.explicit.containsRowid(rowid) {
 		return false
@@ -95,20 +95,20 @@ func (s *sequence) acceptReservedRowid(writeID WriteID, rowid, candidate int64) 
 	if s.repeaterID != writeID {
 		s.repeaterID, s.repeated = writeID, s.repeated[:0]
 	}
-	s.repeated.addRowid(rowid)
+	s.repeated.addRange(rowidRange{rowid, rowid})
 	return true
 }
 
-// reportRevocation does nothing unless rowid may be reserved.
-func (s *sequence) reportRevocation(rowid int64) {
-	if s.maxReserved > 0 && s.minReserved <= rowid && rowid <= s.maxReserved {
+// reportRevocation does nothing unless one of used may be reserved.
+func (s *sequence) reportRevocation(used rowidRange) {
+	if s.maxReserved > 0 && s.minReserved <= used.last && used.first <= s.maxReserved {
 		s.hasNewRevocations.Store(true)
 	}
 }
 
-func (s *sequence) addExplicitRowid(rowid int64) {
-	s.reportRevocation(rowid)
-	s.explicit.addRowid(rowid)
+func (s *sequence) addExplicitRowids(used rowidRange) {
+	s.reportRevocation(used)
+	s.explicit.addRange(used)
 	if len(s.explicit) <= maxExplicitRangeCount {
 		return
 	}

@@ -175,7 +175,7 @@ func (s *Session) prepareKeys(statement *preparedStatement, sql string) (highest
 	if !use.isAnalyzed {
 		*use, err = s.analyzeKeyUse(statement.writes, sql)
 	}
-	if use.generatesKeys && !s.retired.isLoaded {
+	if (use.generatesKeys || use.writesSequenceTable) && !s.retired.isLoaded {
 		err = s.loadRetiredKeys()
 	}
 	if err != nil {
@@ -189,11 +189,17 @@ func (s *Session) retireKeys(statement *preparedStatement, oldKeys []int64) erro
 	if statement.traits&TraitChangesSchema != 0 && s.choosesRowids {
 		return s.updateSequenceTable(statement)
 	}
-	s.retired.isLoaded = s.retired.isLoaded && !statement.keyUse.writesSequenceTable
+	if statement.keyUse.writesSequenceTable {
+		if err := s.reloadEditedKeys(); err != nil {
+			return err
+		}
+	}
 	newKeys, err := s.readHighestKeys(statement.keyUse.retiringTables)
 	for index := 0; index < len(newKeys) && err == nil; index++ {
 		if oldKeys[index] > max(newKeys[index], 0) {
 			err = s.retireKey(statement.keyUse.retiringTables[index], oldKeys[index])
+		} else if !statement.keyUse.generatesKeys {
+			s.reportAdvancedKey(statement.keyUse.retiringTables[index], oldKeys[index], newKeys[index])
 		}
 	}
 	return err

@@ -98,8 +98,9 @@ type Session struct {
 	catalog typed.Catalog
 	ranges  rangeCheck
 	// retired is used only if choosesRowids is set.
-	retired       retiredKeys
-	choosesRowids bool
+	retired               retiredKeys
+	observeExplicitRowids func(table string, first, last int64)
+	choosesRowids         bool
 	// typedSource and signature describe the parameters of the running translation.
 	typedSource query.Statement
 	signature   []byte

@@ -45,6 +45,9 @@ func (i *imports) Xgo_preupdate_hook(_, _, operation, _, table int32, oldRowid, 
 	for _, observe := range i.observers.functions {
 		observe(change)
 	}
+	if change.Operation == ActionUpdate && newRowid != oldRowid && i.observers.observeExplicitRowid != nil {
+		i.observers.observeExplicitRowid(change.Table, newRowid)
+	}
 	i.revocation.resume()
 }
 

@@ -81,3 +81,44 @@ func TestResumptionDoesNotReuseAKeyThatWasInsertedExplicitly(t *testing.T) {
 		})
 	}
 }
+
+func TestResumptionDoesNotReuseAKeyThatWasUsedWithoutAnInsert(t *testing.T) {
+	const schema = "CREATE TABLE item (id INTEGER PRIMARY KEY AUTOINCREMENT); CREATE TABLE other (id INTEGER PRIMARY KEY AUTOINCREMENT)"
+	execute := func(sql string) func(*testNode) { return func(node *testNode) { node.mustExecute(sql) } }
+	for name, test := range map[string]struct {
+		change  func(*testNode)
+		usesKey bool
+	}{
+		"edited sequence":       {execute("INSERT INTO sqlite_sequence VALUES ('item', 5)"), true},
+		"edited other sequence": {execute("INSERT INTO sqlite_sequence VALUES ('other', 5); INSERT INTO item VALUES (7)"), false},
+		"updated key":           {execute("INSERT INTO item VALUES (9); UPDATE item SET id = 1; DELETE FROM item"), true},
+		"renamed table":         {execute("INSERT INTO other VALUES (1); DELETE FROM other; DROP TABLE item; ALTER TABLE other RENAME TO item"), true},
+		"dropped other table":   {execute("DROP TABLE other"), false},
+		"restore": {func(node *testNode) {
+			source := newTestNode(node.t, schema+"; INSERT INTO item VALUES (1); DELETE FROM item")
+			require.NoError(node.t, node.restoreFrom(source.readBackup(), true))
+			later := node.beginWithOptions(service.TransactionOptions{IsResumable: true})
+			later.runSQL(insertItemSQL) // It stores a ceiling in the restored database.
+			later.Rollback()
+		}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node := newTestNode(t, schema)
+			open := node.beginWithOptions(service.TransactionOptions{IsResumable: true})
+			requireEqual(t, open.runSQL(insertItemSQL), "1")
+			options := service.TransactionOptions{IsResumable: true, ResumedLog: open.ExportLog()}
+			open.Suspend()
+			test.change(node)
+			node.restartWriter()
+			resumed, err := node.Begin(t.Context(), options)
+			if err == nil {
+				err = testTransaction{resumed, node}.commitToNode()
+			}
+			if test.usesKey {
+				requireContains(t, err, "could not serialize access")
+			} else {
+				require.NoError(t, err)
+			}
+		})
+	}
+}

@@ -35,6 +35,8 @@ type claims struct {
 	hasExclusiveLocks bool
 	// restoresRowids is set while a resumed transaction reserves its rowids again, and hasLostRowid if that failed.
 	restoresRowids, hasLostRowid bool
+	// These are database.State.DefinitionVersion of the first version and of the present one.
+	firstDefinitionVersion, definitionVersion uint64
 
 	rowids  *rowid.Reservation
 	owner   rowlock.Owner
@@ -48,7 +50,7 @@ type trackedQuery struct {
 
 // chooseRowid implements session.Config.ChooseRowid.
 func (c *claims) chooseRowid(table string, candidate, logged int64) int64 {
-	if c.restoresRowids && logged != 0 && !c.rowids.RestoreRowid(table, candidate, logged) {
+	if c.restoresRowids && logged != 0 && !c.rowids.RestoreRowid(table, candidate, logged, c.definitionVersion == c.firstDefinitionVersion) {
 		c.hasLostRowid = true
 	}
 	return c.rowids.ChooseForTransaction(table, candidate, logged)

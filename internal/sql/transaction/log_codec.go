@@ -10,12 +10,20 @@ import (
 	"quorate/internal/sql/writer"
 )
 
-// logFormat starts an exported log. The leadership ID, the start time and the seed follow, and then each
+// logFormat starts an exported log. The logOrigin, the start time and the seed follow, and then each
 // statement with its observation.
 const logFormat = 1
 
-func encodeLog(log *writer.Command, leadershipID uint64) []byte {
-	buffer := codec.AppendUint(codec.AppendUint(make([]byte, 0, 64), logFormat), leadershipID)
+// logOrigin says where a log was exported.
+type logOrigin struct {
+	leadershipID uint64
+	// definitionVersion is database.State.DefinitionVersion of the transaction's first version.
+	definitionVersion uint64
+}
+
+func encodeLog(log *writer.Command, origin logOrigin) []byte {
+	buffer := codec.AppendUint(codec.AppendUint(make([]byte, 0, 64), logFormat), origin.leadershipID)
+	buffer = codec.AppendUint(buffer, origin.definitionVersion)
 	buffer = append(codec.AppendInt(buffer, log.Environment.UnixMilliseconds), log.Environment.Seed[:]...)
 	for index := range log.Observations {
 		buffer = appendObservation(query.AppendStatement(buffer, &log.Request.Statements[index]), &log.Observations[index])
@@ -30,12 +38,12 @@ func appendObservation(buffer []byte, observed *writer.Observation) []byte {
 }
 
 // decodeLog sets the environment of log, and appends the statements and observations.
-func decodeLog(encoded []byte, log *writer.Command) (leadershipID uint64, err error) {
+func decodeLog(encoded []byte, log *writer.Command) (origin logOrigin, err error) {
 	reader := codec.NewReader(encoded)
 	if format := reader.ReadUint(); format != logFormat {
 		reader.Fail("format %d, expected %d", format, logFormat)
 	}
-	leadershipID = reader.ReadUint()
+	origin = logOrigin{leadershipID: reader.ReadUint(), definitionVersion: reader.ReadUint()}
 	log.Environment = session.NewEnvironment(time.UnixMilli(reader.ReadInt()))
 	copy(log.Environment.Seed[:], reader.ReadFixed(len(log.Environment.Seed)))
 	for reader.Len() > 0 && reader.Err() == nil {
@@ -48,7 +56,7 @@ func decodeLog(encoded []byte, log *writer.Command) (leadershipID uint64, err er
 		})
 	}
 	if err := reader.Err(); err != nil {
-		return 0, query.NewError(query.ClassInvalid, "decode the log of a transaction: %v", err)
+		return logOrigin{}, query.NewError(query.ClassInvalid, "decode the log of a transaction: %v", err)
 	}
-	return leadershipID, nil
+	return origin, nil
 }

@@ -27,23 +27,23 @@ func newTestLog() *writer.Command {
 
 func TestDecodedLogEqualsTheOriginal(t *testing.T) {
 	expected, actual := newTestLog(), &writer.Command{}
-	leadershipID, err := decodeLog(encodeLog(expected, 9), actual)
-	if err != nil || leadershipID != 9 || !reflect.DeepEqual(actual, expected) {
-		t.Fatalf("decoded %+v with leadershipID %d and error %v, expected %+v", actual, leadershipID, err, expected)
+	origin, err := decodeLog(encodeLog(expected, logOrigin{9, 8}), actual)
+	if err != nil || origin != (logOrigin{9, 8}) || !reflect.DeepEqual(actual, expected) {
+		t.Fatalf("decoded %+v with origin %v and error %v, expected %+v", actual, origin, err, expected)
 	}
 }
 
 func FuzzDecodeLog(f *testing.F) {
-	f.Add(encodeLog(newTestLog(), 9))
+	f.Add(encodeLog(newTestLog(), logOrigin{9, 8}))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		var first, second writer.Command
 		if _, err := decodeLog(input, &first); err != nil {
 			return
 		}
-		encoded := encodeLog(&first, 0)
+		encoded := encodeLog(&first, logOrigin{})
 		_, err := decodeLog(encoded, &second)
 		require.NoError(t, err)
-		if !bytes.Equal(encodeLog(&second, 0), encoded) {
+		if !bytes.Equal(encodeLog(&second, logOrigin{}), encoded) {
 			t.Fatalf("log %+v changed to %+v in a round trip", first, second)
 		}
 	})

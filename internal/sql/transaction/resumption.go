@@ -33,7 +33,7 @@ func (t *Transaction) ExportLog() string {
 	if !t.options.IsResumable {
 		return ""
 	}
-	return codec.AliasString(encodeLog(&t.log, t.claims.term.leadershipID))
+	return codec.AliasString(encodeLog(&t.log, logOrigin{t.claims.term.leadershipID, t.claims.firstDefinitionVersion}))
 }
 
 // AppendObservation implements service.LoggedTransaction.
@@ -110,9 +110,11 @@ func (m *Manager) takeOver(id rowid.WriteID, current *term) *rowid.Reservation {
 
 // importLog precedes the registration of a resumed transaction.
 func (t *Transaction) importLog(encoded string) error {
-	if _, err := decodeLog([]byte(encoded), &t.log); err != nil {
+	origin, err := decodeLog([]byte(encoded), &t.log)
+	if err != nil {
 		return err
 	}
+	t.claims.firstDefinitionVersion = origin.definitionVersion
 	reserved := t.manager.takeOver(t.log.Environment.Seed, t.claims.term)
 	if t.claims.restoresRowids = reserved == nil; reserved != nil {
 		t.claims.rowids = reserved
@@ -147,7 +149,7 @@ func (m *Manager) FindCommit(log []byte, request query.Request) (hasCommitted, i
 		return false, false, writer.ErrStopped
 	}
 	command.Request.Atomic = true
-	leadershipID, err := decodeLog(log, &command)
+	origin, err := decodeLog(log, &command)
 	if err != nil {
 		return false, false, err
 	}
@@ -156,5 +158,5 @@ func (m *Manager) FindCommit(log []byte, request query.Request) (hasCommitted, i
 		_, hasCommitted, err = answer.Find(head)
 		return err
 	})
-	return hasCommitted, leadershipID != current.leadershipID, cmp.Or(commitError, runError)
+	return hasCommitted, origin.leadershipID != current.leadershipID, cmp.Or(commitError, runError)
 }

@@ -1,6 +1,8 @@
 package transaction
 
 import (
+	"cmp"
+
 	"quorate/internal/query"
 	"quorate/internal/sql/session"
 	"quorate/internal/storage/pagestore"
@@ -17,7 +19,8 @@ func (t *Transaction) attachLocked(version *pagestore.Version, replayLocker sess
 	if err := connection.State.CheckSchemaVersion(t.options.SchemaVersion); err != nil {
 		return err
 	}
-	t.claims.versionSequence = version.Sequence()
+	t.claims.versionSequence, t.claims.definitionVersion = version.Sequence(), connection.State.DefinitionVersion()
+	t.claims.firstDefinitionVersion = cmp.Or(t.claims.firstDefinitionVersion, t.claims.definitionVersion)
 	t.claims.rowids.SetVersion(version.Sequence())
 	connection.Session.ReadOnly, connection.Session.Locker = t.options.ReadOnly, replayLocker
 	connection.Session.SetLimits(connection.GetLimits())

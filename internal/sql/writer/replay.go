@@ -104,8 +104,8 @@ func (e *executor) chooseRowid(table string, candidate, logged int64) int64 {
 	return e.database.Rowids.ChooseForWriter(e.getWriteID(), table, candidate, logged, e.sealedSequence)
 }
 
-func (e *executor) recordExplicitRowid(table string, inserted int64) {
-	e.database.Rowids.RecordExplicitRowid(e.getWriteID(), table, inserted, e.sealedSequence)
+func (e *executor) recordExplicitRowids(table string, first, last int64) {
+	e.database.Rowids.RecordExplicitRowids(e.getWriteID(), table, first, last, e.sealedSequence)
 }
 
 // getWriteID returns the zero value during the commit of a group, when virtual tables flush their rows.

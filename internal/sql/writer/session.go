@@ -58,7 +58,7 @@ func (e *executor) openSession() (err error) {
 	if err != nil {
 		return err
 	}
-	e.session.ObserveExplicitRowids(e.recordExplicitRowid)
+	e.session.ObserveExplicitRowids(e.recordExplicitRowids)
 	if e.observer.isActive() {
 		e.session.AddRowObserver(e.observer.observeRow)
 		e.session.SetActionObserver(e.observer.observeAction)
