@@ -22,6 +22,11 @@ func (c *Client) CheckReady(ctx context.Context) error {
 	return c.send(ctx, &call{method: http.MethodGet, path: "/readyz", isLocal: true, readResponse: discardBody})
 }
 
+// CreateCluster forms a cluster from running, empty nodes. It changes nothing if the cluster exists.
+func (c *Client) CreateCluster(ctx context.Context) error {
+	return c.sendChange(ctx, http.MethodPost, "/cluster/init", struct{}{})
+}
+
 // GetMembers returns the committed membership view, linearizably.
 func (c *Client) GetMembers(ctx context.Context) (api.Members, error) {
 	return fetchDocument[api.Members](ctx, c, &call{method: http.MethodGet, path: "/cluster/members"})

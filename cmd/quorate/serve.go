@@ -22,10 +22,10 @@ func newServeCommand() *cobra.Command {
 		Use:   "serve",
 		Short: "Run one node",
 		Long: "Run one node. The same command line is right for the first start and after a restart, a wipe or a\n" +
-			"restore. Without --join the node is a standalone database.",
+			"restore. `quorate init` creates the cluster once. Without --join the node is a standalone database.",
 		Example: "  quorate serve\n" +
 			"  quorate serve --cluster-name freight --node-id n1 --data-dir n1 --http-addr 127.0.0.11:4001 \\\n" +
-			"    --join 127.0.0.11:4002,127.0.0.12:4002,127.0.0.13:4002 --bootstrap-expect 3",
+			"    --join 127.0.0.11:4002,127.0.0.12:4002,127.0.0.13:4002",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			config, err := flags.buildConfig()

@@ -61,7 +61,8 @@ func (f *serveFlags) register(flags *pflag.FlagSet) {
 	flags.StringVar(&config.Addresses.Peer, "advertise-peer-addr", "", "address at which peers reach --peer-addr")
 	flags.StringVar(&config.Addresses.Postgres, "advertise-postgres-addr", "", "address at which clients reach --postgres-addr")
 	flags.StringSliceVar(&config.Join, "join", nil, "comma-separated peer addresses of the cluster")
-	flags.IntVar(&config.BootstrapExpect, "bootstrap-expect", 0, "create the cluster once this many empty nodes, all of --join, answer")
+	flags.IntVar(&config.BootstrapExpect, "bootstrap-expect", 0,
+		"for disposable clusters: create one whenever this many nodes, all of --join, are empty")
 	flags.StringSliceVar(&config.DiscardedClusterIDs, "discard-cluster", nil, "`IDS` of lost clusters that an empty one of the same name may replace")
 	flags.BoolVar(&config.AcceptDataLoss, "accept-data-loss", false, "start a standalone node whose log is damaged or was rolled back")
 

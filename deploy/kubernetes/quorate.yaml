@@ -111,7 +111,6 @@ spec:
             - --advertise-http-addr=$(POD).$(DOMAIN):4001
             - --advertise-peer-addr=$(POD).$(DOMAIN):4002
             - --join=quorate-0.$(DOMAIN):4002,quorate-1.$(DOMAIN):4002,quorate-2.$(DOMAIN):4002,quorate-3.$(DOMAIN):4002,quorate-4.$(DOMAIN):4002
-            - --bootstrap-expect=5
             - --cluster-secret-file=/etc/quorate/cluster-secret
             - --admin-password-file=/etc/quorate/admin-password
             - --tls-host=quorate,quorate.$(NAMESPACE),quorate.$(NAMESPACE).svc,quorate.$(NAMESPACE).svc.cluster.local

@@ -135,7 +135,6 @@ func Open(config Config, peerListener net.Listener) (*Node, error) {
 	}
 	n.bootstrapVeto = n.findBootstrapVeto()
 	if n.bootstrapVeto != "" {
-		n.config.BootstrapExpect = 0
 		config.Logger.Info("this node is empty and waits for its cluster", "detail", n.bootstrapVeto)
 	}
 	if err := n.connectComponents(peerListener); err != nil {
@@ -147,6 +146,7 @@ func Open(config Config, peerListener net.Listener) (*Node, error) {
 	if err := errors.Join(err, n.measureDiskSpace(), n.openArchiver()); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
+	n.warnAboutAutomaticBootstrap()
 	return n, nil
 }
 
@@ -155,7 +155,7 @@ func (n *Node) connectComponents(peerListener net.Listener) error {
 	_, _ = cryptorand.Read(seed[:]) // Documented never to fail.
 	log := replicator.NewReadAheadLog(n.identity)
 	core, err := replica.New(replica.Config{Config: raft.Config{
-		Self: n.self, Join: n.config.Join, BootstrapExpect: n.config.BootstrapExpect,
+		Self: n.self, Join: n.config.Join, BootstrapExpect: n.config.BootstrapExpect, IsBootstrapVetoed: n.bootstrapVeto != "",
 		Restored: n.identity.Restored, Log: log, PrefetchEntries: log.PrefetchEntries,
 		Random: rand.New(rand.NewChaCha8(seed)), Now: time.Now(),
 		ElectionTimeout: n.config.ElectionTimeout, HeartbeatInterval: n.config.ElectionTimeout / 10,

@@ -36,5 +36,5 @@ func (n *Node) findBootstrapVeto() string {
 		return ""
 	}
 	return fmt.Sprintf("Its runtime directory shows that cluster %[1]s had this name, so it objects to the bootstrap of an empty one. "+
-		"If every disk is lost, or to start anew, restart the nodes with --discard-cluster %[1]s; then `quorate restore` a backup.", previousID)
+		"If every disk is lost, or to start anew, restart the nodes with --discard-cluster %[1]s; then run `quorate init` and `quorate restore`.", previousID)
 }

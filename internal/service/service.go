@@ -64,6 +64,8 @@ type Cluster interface {
 	GetStatusHistory(sinceUnixMilliseconds int64) api.StatusHistory
 	// IsLeader is a cheap local hint for routing.
 	IsLeader() bool
+	// CreateCluster forms a cluster from the empty nodes of this node's join list, unless it has one.
+	CreateCluster(ctx context.Context) error
 	GetMembers(ctx context.Context) (api.Members, error)
 	GetHistory(ctx context.Context) ([]api.MembershipEvent, error)
 	ChangeMembers(ctx context.Context, change api.MemberChange) error

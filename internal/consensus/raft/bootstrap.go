@@ -4,27 +4,57 @@ import (
 	"encoding/binary"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"quorate/internal/consensus/membership"
+	"quorate/internal/platform/mutation"
 )
 
 // canBootstrap reports whether this process may take part in creating a cluster.
 func (c *Core) canBootstrap() bool {
-	return c.log.last.Index == 0 && !c.isClusterCommitted() && !c.isBootstrapSuspended &&
-		(c.config.BootstrapExpect > 0 || c.config.isStandalone())
+	return c.log.last.Index == 0 && !c.isClusterCommitted() && !c.isBootstrapSuspended && !c.config.IsBootstrapVetoed &&
+		len(c.config.Join) != 1 && len(c.config.Join) <= membership.MaxSlotCount
+}
+
+// canInitiateBootstrap reports whether this process may campaign with an empty log. Empty processes cannot
+// tell their first start from the loss of every disk, so by default that takes an operator's request.
+func (c *Core) canInitiateBootstrap() bool {
+	return c.canBootstrap() && (c.isBootstrapRequested() || c.config.BootstrapExpect > 0 || c.config.isStandalone())
+}
+
+// RequestBootstrap lets this process create a cluster within the returned duration, if the processes at
+// all join addresses are empty.
+func (c *Core) RequestBootstrap() time.Duration {
+	c.bootstrapDeadline = c.now + c.config.contactTimeout()
+	return c.config.contactTimeout()
+}
+
+func (c *Core) isBootstrapRequested() bool {
+	return c.now < c.bootstrapDeadline || mutation.IsEnabled(mutation.BootstrapWithoutRequest)
 }
 
 // SuspendBootstrap keeps this process from taking part in creating a cluster, or ends that.
 func (c *Core) SuspendBootstrap(isSuspended bool) { c.isBootstrapSuspended = isSuspended }
 
-// computeBootstrapDigest returns a nonzero digest of the join list, or 0 if c cannot bootstrap.
-func (c *Core) computeBootstrapDigest() uint64 {
+// computeBootstrapDigest returns a nonzero digest of the join list, or 0 if c cannot bootstrap. It differs
+// for a process that consents only to a bootstrap that an operator requested.
+func (c *Core) computeBootstrapDigest(needsRequest bool) uint64 {
 	if !c.canBootstrap() {
 		return 0
 	}
-	return xxh3.HashString(strings.Join(c.config.Join, ",")) | 1
+	text := strings.Join(c.config.Join, ",")
+	if needsRequest {
+		text += " on request"
+	}
+	return xxh3.HashString(text) | 1
+}
+
+// acceptsBootstrapDigest reports whether the sender of digest consents to any bootstrap that c may now initiate.
+func (c *Core) acceptsBootstrapDigest(digest uint64) bool {
+	isAutomatic := c.config.BootstrapExpect > 0 && !c.isBootstrapRequested()
+	return digest != 0 && (digest == c.computeBootstrapDigest(false) || !isAutomatic && digest == c.computeBootstrapDigest(true))
 }
 
 // recordJoinProcess notes that process, which can bootstrap with the same list, listens at address.

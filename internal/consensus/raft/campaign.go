@@ -76,7 +76,7 @@ func (c *Core) canCampaign() bool {
 		return false
 	}
 	if view.Index == 0 {
-		return c.canBootstrap()
+		return c.canInitiateBootstrap()
 	}
 	// A member may be the only holder of the entry that takes its slot, so it campaigns until it
 	// knows that the entry has committed.

@@ -19,10 +19,13 @@ type Config struct {
 	Self *membership.Process
 	// Join lists peer addresses of the cluster. It is empty only on a standalone node.
 	Join []string
-	// BootstrapExpect, if it is not 0, lets the processes at the Join addresses create a cluster.
+	// BootstrapExpect, if it is not 0, lets the processes at the Join addresses create a cluster without
+	// RequestBootstrap. All of them must have it.
 	BootstrapExpect int
-	Restored        Restored
-	Log             LogReader
+	// IsBootstrapVetoed keeps this process, and so its whole join list, from creating a cluster.
+	IsBootstrapVetoed bool
+	Restored          Restored
+	Log               LogReader
 	// PrefetchEntries, if set, starts a read of Log in the background and reports whether the same
 	// call of ReadEntries would now return without waiting. The leader skips a peer until it does.
 	PrefetchEntries func(first, last Index, maxBytes int) (isReady bool)

@@ -84,6 +84,8 @@ type Core struct {
 	foreignProcess *membership.Process
 
 	isBootstrapSuspended bool
+	// bootstrapDeadline is when the last RequestBootstrap expires.
+	bootstrapDeadline time.Duration
 }
 
 // NewCore returns the Core of a process that has just started.

@@ -42,7 +42,8 @@ func (c *Core) handleProbe(message *Message) {
 	isGranted := !hasLeader && !hasJustVoted && c.isLogAcceptable(message.Last)
 	c.sendTo(message.From, Message{
 		Kind: MessageProbeReply, Round: message.Round, Route: message.Route, Last: c.log.last, IsGranted: isGranted, HasLeader: hasLeader,
-		CannotLead: !hasLeader && !c.canCampaign(), Referrals: c.listReferrals(), BootstrapDigest: c.computeBootstrapDigest(),
+		CannotLead: !hasLeader && !c.canCampaign(), Referrals: c.listReferrals(),
+		BootstrapDigest: c.computeBootstrapDigest(c.config.BootstrapExpect == 0),
 	})
 	if c.role == roleLeader {
 		c.registerProber(message.From)
@@ -129,7 +130,7 @@ func (c *Core) handleProbeReply(message *Message) {
 		Process: message.From, IsGranted: message.IsGranted,
 		IsAdoptable: mayAdopt && message.CannotLead && message.Last.IsNewerThan(c.log.last),
 	})
-	if message.BootstrapDigest != 0 && message.BootstrapDigest == c.computeBootstrapDigest() {
+	if c.acceptsBootstrapDigest(message.BootstrapDigest) {
 		c.recordJoinProcess(message.Route, message.From)
 	}
 	c.evaluateProbe()

@@ -137,7 +137,7 @@ func (c *Core) isSlotHolderFallingBehind() bool {
 
 // Diagnosis holds what a process knows about why it has no leader or cannot serve.
 type Diagnosis struct {
-	IsDatabaseUsable, CanBootstrap bool
+	IsDatabaseUsable, CanBootstrap, CanInitiateBootstrap bool
 	// Answers are the replies to a recent probe, the process's own first. There are none until the
 	// peers have had time to reply.
 	Answers []Answer
@@ -150,7 +150,8 @@ type Diagnosis struct {
 // Diagnosis returns the current diagnosis of c.
 func (c *Core) Diagnosis() Diagnosis {
 	return Diagnosis{
-		IsDatabaseUsable: c.isDatabaseUsable, CanBootstrap: c.canBootstrap(), Answers: slices.Clone(c.settledAnswers),
+		IsDatabaseUsable: c.isDatabaseUsable, CanBootstrap: c.canBootstrap(), CanInitiateBootstrap: c.canInitiateBootstrap(),
+		Answers: slices.Clone(c.settledAnswers),
 		MissingJoinAddresses: slices.DeleteFunc(slices.Clone(c.config.Join), func(address string) bool {
 			return c.findJoinProcess(address) != nil
 		}),

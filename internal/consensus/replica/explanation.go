@@ -116,15 +116,18 @@ func explainLeaderless(view *membership.View, diagnosis raft.Diagnosis, silentID
 	switch {
 	case !diagnosis.CanBootstrap:
 		return PhaseJoining, "This node is empty and no member answers at the --join addresses. " +
-			"Check them and the cluster name; a new cluster needs --bootstrap-expect."
+			"Check them and the cluster name; the --join list of a new cluster names all of its nodes."
 	case len(diagnosis.Answers) <= 1:
 		return PhaseBootstrapping, fmt.Sprintf("This node is empty and no peer answers at %s. Start those nodes or repair the network.",
 			strings.Join(diagnosis.MissingJoinAddresses, ", "))
 	case len(diagnosis.MissingJoinAddresses) > 0:
 		return PhaseBootstrapping,
 			fmt.Sprintf("This node is empty and waits for the nodes at %s. Start them with their data, or read their status. "+
-				"A new cluster needs the same --cluster-name, --join and --bootstrap-expect on every node.",
+				"A new cluster needs the same --cluster-name and --join on every node, and then `quorate init`.",
 				strings.Join(diagnosis.MissingJoinAddresses, ", "))
+	case !diagnosis.CanInitiateBootstrap:
+		return PhaseBootstrapping, "The nodes at all --join addresses are empty. If the cluster had data, check that its volumes are mounted. " +
+			"To create an empty cluster, run `quorate init`."
 	}
 	return PhaseBootstrapping, "Every --join address answers. The cluster is created if their node IDs all differ."
 }

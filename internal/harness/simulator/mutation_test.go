@@ -22,7 +22,7 @@ func findViolation(t *testing.T, detector string) *Violation {
 		}
 	}
 	for _, scripted := range slices.Concat(counterexamples, publicReports, interruptedChanges, escrowScenarios, readScenarios,
-		missingDatabaseScenarios, formerHostScenarios, quorumReadScenarios) {
+		missingDatabaseScenarios, formerHostScenarios, quorumReadScenarios, bootstrapScenarios) {
 		if scripted.name == detector {
 			return runScenario(scripted, 0)
 		}
@@ -84,6 +84,7 @@ func TestEveryMutationIsCaught(t *testing.T) {
 		{mutation.ColdWithoutIntactMajority, "superseded process", ViolationLostCommit},
 		{mutation.ColdCommitOnMajority, "bootstrap on a majority", violationExpectation},
 		{mutation.ColdWithOneSlot, "image of a recovered node", ViolationTwoLeaders},
+		{mutation.BootstrapWithoutRequest, "every host reimaged", violationExpectation},
 		{mutation.IgnoreVetoes, "retired view with an objecting join address", ViolationLostCommit},
 		{mutation.UnpinnedRoster, "votes collected over time", ViolationLostCommit},
 		{mutation.MismatchedCampaigns, "newest log on a rolled-back disk", ViolationIdentity},

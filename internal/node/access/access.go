@@ -47,6 +47,11 @@ func (n *Node) DeleteUser(ctx context.Context, name string) error {
 	return n.recordOutcome(service.GetClient(ctx), audit.EventUser, n.Node.DeleteUser(ctx, name), "operation", "delete", "name", name)
 }
 
+// CreateCluster implements service.Cluster.
+func (n *Node) CreateCluster(ctx context.Context) error {
+	return n.recordOutcome(service.GetClient(ctx), audit.EventMembership, n.Node.CreateCluster(ctx), "operation", "init")
+}
+
 // ChangeMembers implements service.Cluster.
 func (n *Node) ChangeMembers(ctx context.Context, change api.MemberChange) error {
 	return n.recordOutcome(service.GetClient(ctx), audit.EventMembership, n.Node.ChangeMembers(ctx, change),

@@ -75,6 +75,7 @@ func describeLostClusters(histories []*archive.History) string {
 		selection = "NAME` with the history of the right cluster"
 	}
 	return fmt.Sprintf("Its archive holds %s, so it objects to the bootstrap of an empty cluster. If every disk is lost, restart the "+
-		"nodes with --discard-cluster %s; then run `quorate restore --archive-url URL --history %s. A copy needs its own --archive-url.",
+		"nodes with --discard-cluster %s; then run `quorate init` and `quorate restore --archive-url URL --history %s. "+
+		"A copy needs its own --archive-url.",
 		strings.Join(periods, " and "), strings.Join(clusterIDs, ","), selection)
 }

@@ -28,6 +28,7 @@ const (
 	ColdWithoutIntactMajority  Mutation = "cold-without-intact-majority"
 	ColdCommitOnMajority       Mutation = "cold-commit-on-majority"
 	ColdWithOneSlot            Mutation = "cold-with-one-slot"
+	BootstrapWithoutRequest    Mutation = "bootstrap-without-request"
 	IgnoreVetoes               Mutation = "ignore-vetoes"
 	UnpinnedRoster             Mutation = "unpinned-roster"
 	MismatchedCampaigns        Mutation = "mismatched-campaigns"

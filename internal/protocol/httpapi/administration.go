@@ -57,6 +57,10 @@ func newChangeHandler[Change any](apply func(context.Context, Change) error) han
 	})
 }
 
+func (s *Server) createCluster(ctx context.Context, _ struct{}) error {
+	return s.node.CreateCluster(ctx)
+}
+
 type memberRemoval struct {
 	NodeID string `json:"id"`
 }

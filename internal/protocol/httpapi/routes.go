@@ -51,6 +51,7 @@ func (s *Server) buildRoutes() map[string][]route {
 		{http.MethodGet, "/status/history", api.RoleMonitor, newDocumentHandler(s.getStatusHistory)},
 		{http.MethodGet, "/nodes", api.RoleMonitor, newDocumentHandler(s.getNodes)},
 
+		{http.MethodPost, "/cluster/init", api.RoleAdmin, newChangeHandler(s.createCluster)},
 		{http.MethodGet, "/cluster/members", api.RoleMonitor, newReportHandler(s.node.GetMembers)},
 		{http.MethodPost, "/cluster/members", api.RoleAdmin, newChangeHandler(s.node.ChangeMembers)},
 		{http.MethodDelete, "/remove", api.RoleAdmin, newChangeHandler(s.removeMember)},
