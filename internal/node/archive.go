@@ -54,7 +54,7 @@ func (n *Node) getArchiveVeto() string {
 func (n *Node) reviewArchiveVeto(ctx context.Context) {
 	for delay := time.Duration(0); n.getArchiveVeto() != "" && timeutil.Sleep(ctx, delay); delay = time.Second {
 		veto := n.findArchiveVeto(ctx)
-		if n.getLogState().LastIndex > 0 || ctx.Err() != nil {
+		if n.replicator.GetLogState().LastIndex > 0 || ctx.Err() != nil {
 			return
 		}
 		if veto.Reason != "" && delay == 0 {

@@ -29,7 +29,7 @@ func (n *Node) fillArchiveBacklog(ctx context.Context) error {
 	backlog := &n.archiver.Backlog
 	for {
 		// A new leader compares the last archived entry, so that one is needed too.
-		archivedIndex, baseIndex := n.archiver.GetStatus().ArchivedIndex, uint64(n.getLogState().BaseIndex)
+		archivedIndex, baseIndex := n.archiver.GetStatus().ArchivedIndex, uint64(n.replicator.GetLogState().BaseIndex)
 		headroomBytes := n.disk.Load().HeadroomBytes
 		if archivedIndex == 0 || archivedIndex > baseIndex || headroomBytes <= 0 {
 			backlog.Clear()

@@ -35,7 +35,7 @@ func (s archiveSource) ConfirmCommit(ctx context.Context, term uint64) (uint64, 
 	if err := s.node.replicator.ConfirmRead(ctx); err != nil {
 		return 0, err
 	}
-	state := s.node.getLogState()
+	state := s.node.replicator.GetLogState()
 	if !state.IsLeader || state.Term != raft.Term(term) {
 		return 0, replicator.ErrNotServing
 	}
@@ -106,16 +106,14 @@ func (s archiveSource) fetchStatus(ctx context.Context) {
 	}
 }
 
-func (n *Node) getLogState() raft.State { return n.replicator.GetLogState() }
-
 // readCommittedEntries returns nothing unless this node stores request.First and knows that it has committed.
 func (n *Node) readCommittedEntries(ctx context.Context, request entryRange) ([]archive.Entry, error) {
-	state := n.getLogState()
+	state := n.replicator.GetLogState()
 	for state.DurableIndex < request.First && request.First <= state.Commit { // A commit need not wait for the leader's disk.
 		if !timeutil.Sleep(ctx, 5*time.Millisecond) {
 			return nil, ctx.Err()
 		}
-		state = n.getLogState()
+		state = n.replicator.GetLogState()
 	}
 	last := min(request.Last, state.Commit, state.DurableIndex)
 	if request.ClusterID != state.ClusterID.String() || request.First > last || request.First <= state.BaseIndex && n.archiver == nil {

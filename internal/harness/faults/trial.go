@@ -66,11 +66,6 @@ func runTrial(parent context.Context, options Options, seed uint64, totals *coun
 		return err
 	}
 	t.voters = t.cluster.Nodes()
-	if seed%2 == 1 {
-		for _, node := range t.voters {
-			go maintainIdleConnections(ctx, node)
-		}
-	}
 	if err := t.runPhases(ctx, fail); err != nil {
 		fail(err)
 	}

@@ -110,7 +110,7 @@ func Open(source *replicator.Replicator, options Options) (*Machine, error) {
 	m.replicator = source
 	if m.local.position.Index > 0 {
 		err = m.reportSnapshot()
-	} else if baseIndex := m.getReplicaState().BaseIndex; baseIndex > 0 {
+	} else if baseIndex := m.replicator.GetLogState().BaseIndex; baseIndex > 0 {
 		err = errors.Join(fmt.Errorf("the database is missing and the log starts after index %d", baseIndex), m.Store.Damage())
 	}
 	if errors.Is(err, raft.ErrForeignSnapshot) {
@@ -234,8 +234,6 @@ func (m *Machine) Close() error {
 	m.Readers.Close()
 	return errors.Join(m.Writer.Close(), m.Store.Close())
 }
-
-func (m *Machine) getReplicaState() raft.State { return m.replicator.GetLogState() }
 
 // AcquireVersion waits until the latest version has at least minimumIndex and pins it.
 func (m *Machine) AcquireVersion(ctx context.Context, minimumIndex uint64) (*pagestore.Version, error) {

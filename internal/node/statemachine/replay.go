@@ -29,7 +29,7 @@ func (m *Machine) takeCommitted() (batch []raft.Entry, reservedBytes int64) {
 		entries, _ = m.takeEntries()
 		batch = append(batch, entries...)
 	}
-	m.isReplaying = !m.getReplicaState().IsCaughtUp
+	m.isReplaying = !m.replicator.GetLogState().IsCaughtUp
 	return batch, reservedBytes
 }
 

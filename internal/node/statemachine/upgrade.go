@@ -60,7 +60,7 @@ func (m *Machine) checkLegacyLog() (err error) {
 		err = errors.Join(err, m.Store.Writer().DiscardUnpublished())
 	}()
 	isChangeset := func(entry raft.Entry) bool { return entry.Kind == raft.EntryCommand && !upgrade.IsLegacyEntry(entry) }
-	lastIndex := m.getReplicaState().LastIndex
+	lastIndex := m.replicator.GetLogState().LastIndex
 	for next := m.local.position.Index + 1; next <= lastIndex && m.local.position.version == 0; {
 		entries, err := m.options.Log.ReadEntries(next, lastIndex, maxBatchBytes)
 		if err != nil || slices.ContainsFunc(entries, isChangeset) {

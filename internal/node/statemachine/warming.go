@@ -23,7 +23,7 @@ func (m *Machine) runWarming(ctx context.Context) {
 		return statistics.PageMisses + statistics.FlushedPages + m.snapshotCount.Load()*maxPageCount
 	}
 	for timeutil.Sleep(ctx, warmingInterval) {
-		if state := m.getReplicaState(); state.IsLeader || !state.IsCaughtUp || countNewPages() < dueCount {
+		if state := m.replicator.GetLogState(); state.IsLeader || !state.IsCaughtUp || countNewPages() < dueCount {
 			continue
 		}
 		m.ReportFailure(m.Database.WarmInteriorPages(ctx, maxPageCount))
