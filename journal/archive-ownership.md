@@ -39,6 +39,18 @@ the clone's entries stay unnoticed; the clone then cannot be told from a restart
   status by then. A voter now asks at its start, and none adopts a status without a history.
 - The first clone test hung: without another secret, the copies found the original and waited as duplicates.
 
+## Histories that cannot be compared
+
+A leader that could not compare the archive's last entry named that history as its predecessor all the same. After a rollback
+that includes the hosts' memory, `restore` then chose the fork by itself, and retention would delete the only copy of the lost
+writes. The review had found this for a compacted log. A damaged last segment did the same, and by reading, so did a history with a
+checkpoint and no segment. `TestHistoryThatCannotBeComparedAfterARollbackIsNotContinued` failed for the first two.
+
+Never naming such a predecessor is safe, but every long outage would then end in a week of alarms and an ambiguous `restore`.
+The leader therefore accepts one other proof: its process, or a leader that it followed, uploaded that very entry. A rollback to
+before the upload also rolls back that knowledge. Without it, the leader begins a branch and raises the alarm. That is a false
+alarm if every process restarted during an outage longer than the log.
+
 ## Damage
 
 Listing all page objects would take up to 1,000 requests for 50 GB (6,400 chunks, 168 checkpoints), and one request for

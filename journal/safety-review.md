@@ -10,7 +10,7 @@ written none of them. Unless a test is named, a result comes from reading only.
 | A resumed transaction reused an `AUTOINCREMENT` key that another client had inserted and deleted | Fixed. `TestResumptionDoesNotReuseAKeyThatWasInsertedExplicitly` failed first. [One case remains](transaction-resumption.md#generated-keys) |
 | The scheduler's monitor can remove a worker before it has counted itself as searching. The count is then -1, and a new task wakes no sleeper | Fixed, without a test. It delayed a task until the next event or the poller's timeout |
 | A removed worker can take the wake event and exit while tasks are ready | Fixed, without a test. It had the same effect |
-| A leader that cannot compare the archive's last entry, because every log has compacted it, names that history as its predecessor, and retention later deletes it | Open. It loses data only after a rollback that includes the hosts' memory, followed by a long outage of the archive |
+| A leader that cannot compare the archive's last entry, because every log has compacted it, names that history as its predecessor, and retention later deletes it | [Fixed](archive-ownership.md#histories-that-cannot-be-compared) |
 | The memory limit of the Kubernetes manifest has no test | Open |
 
 ## Examined without a finding

@@ -103,25 +103,77 @@ func TestNeighbourAndEmptyNodeCannotUseAnArchive(t *testing.T) {
 	owner.expectRestoredText(selectNotes, "first")
 }
 
+// compactLog writes until the log no longer holds any earlier entry.
+func (f *fixture) compactLog() {
+	f.executeSQL("CREATE TABLE scans (content)")
+	for range 6 {
+		f.executeSQL("INSERT INTO scans VALUES (randomblob(4000000))")
+		f.waitForStatus(func(status api.Status) bool { return status.CheckpointIndex == status.LastLogIndex })
+	}
+}
+
 func TestOutageLongerThanTheLogLeavesAVisibleGap(t *testing.T) {
 	directory := createArchiveDirectory(t)
 	f := startFixture(t, 1, selectDirectory(directory), "QUORATE_MAX_LOG_MIB=1", "QUORATE_CHECKPOINT_INTERVAL=100ms")
-	f.executeSQL(createNotes + "; CREATE TABLE scans (content)")
+	f.executeSQL(createNotes)
 	beforeOutage := formatNow()
 	f.waitForArchive()
 	unblock := f.blockDirectory(directory)
 	f.executeSQL("INSERT INTO notes VALUES ('during the outage')")
 	duringOutage := formatNow()
-	for range 6 {
-		f.executeSQL("INSERT INTO scans VALUES (randomblob(4000000))")
-		f.waitForStatus(func(status api.Status) bool { return status.CheckpointIndex == status.LastLogIndex })
-	}
+	f.compactLog()
 	unblock()
 	f.waitForArchive()
 	f.expectIntactHistories(2)
 	f.runCommand(false, "does not cover", "restore", "--overwrite", "--time", duringOutage)
 	f.expectRestoredText(selectNotes, "first", "--time", beforeOutage)
 	f.expectRestoredText(selectNotes, "first,during the outage")
+}
+
+func TestHistoryThatCannotBeComparedAfterARollbackIsNotContinued(t *testing.T) {
+	t.Parallel()
+	for _, cause := range []string{"compaction", "damage"} {
+		t.Run(cause, func(t *testing.T) {
+			t.Parallel()
+			directory, memory := t.TempDir(), t.TempDir()
+			f := startFixture(t, 1, selectDirectory(directory), "QUORATE_MAX_LOG_MIB=1", "QUORATE_CHECKPOINT_INTERVAL=100ms")
+			f.executeSQL(createNotes)
+			f.waitForArchive()
+			f.KillNodes()
+			node, environment := f.Nodes()[0], f.environment
+			image, err := node.TakeImage()
+			require.NoError(t, err)
+			require.NoError(t, os.CopyFS(memory, os.DirFS(node.RuntimeDirectory())))
+			f.startCluster()
+			f.executeSQL("INSERT INTO notes VALUES ('original')")
+			original := f.waitForArchive().Archive
+			f.executeSQL("INSERT INTO notes VALUES ('last')")
+			f.waitForArchive()
+			f.KillNodes()
+			require.NoError(t, node.PowerOff())
+			require.NoError(t, node.RestoreImage(image))
+			require.NoError(t, os.CopyFS(node.RuntimeDirectory(), os.DirFS(memory)))
+
+			f.environment = environment[1:]
+			f.startCluster()
+			for range 10 {
+				f.executeSQL("UPDATE notes SET note = note || '.'")
+			}
+			if cause == "compaction" {
+				f.compactLog()
+			} else {
+				segments, err := filepath.Glob(filepath.Join(directory, original.History, "log/*"))
+				require.NoError(t, err)
+				require.NoError(t, os.Truncate(segments[len(segments)-1], 1))
+			}
+			f.KillNodes()
+			f.environment = environment
+			f.startCluster()
+			f.waitForArchive()
+			f.expectAmbiguousRestore() // Retention deletes exactly the histories that a restore ignores.
+			f.expectRestoredText(selectNotes, "first,original", "--history", original.History, "--index", fmt.Sprint(original.ArchivedIndex))
+		})
+	}
 }
 
 func TestReplacementOfADiscardedClusterAcceptsNoWriteBeforeTheRestore(t *testing.T) {

@@ -75,6 +75,9 @@ type Archiver struct {
 	logger  *slog.Logger
 	// abandonedHistory has entries of another cluster. Only the session in progress uses it.
 	abandonedHistory archive.HistoryID
+	// lastSentEntry, which has no data, ends the last upload. A store can complete an upload that it reported as
+	// failed. Only the session in progress uses it.
+	lastSentEntry archive.Entry
 
 	mutex  sync.Mutex
 	status api.Archive

@@ -20,6 +20,9 @@ const continuationTimeout = 30 * time.Second
 // every disk was rolled back.
 var errDiverged = errors.New("the archived log is not a prefix of the cluster's log")
 
+// errIncomparable is wrapped by the error for a history whose last entry is lost in the archive or compacted in the log.
+var errIncomparable = errors.New("the end of the archived log cannot be compared with the cluster's log")
+
 func checkOwner(histories []*archive.History, clusterName string) error {
 	for _, history := range histories {
 		if history.HeadError == nil && history.Head.ClusterName != clusterName {
@@ -49,10 +52,10 @@ func (s *session) openHistory(ctx context.Context) (err error) {
 	if own == nil {
 		return s.beginBranch(ctx, related)
 	}
-	lastIndex, err := s.verifyPrefix(ctx, own)
+	last, err := s.verifyPrefix(ctx, own)
 	if err == nil {
 		s.history, s.head = own, own.Head
-		s.head.LastIndex = lastIndex
+		s.head.LastIndex = last.Index
 		s.updateStatus(s.describeHead)
 		return nil
 	}
@@ -60,7 +63,7 @@ func (s *session) openHistory(ctx context.Context) (err error) {
 		return err
 	}
 	s.logger.Warn("the archived history cannot be continued, so a new one begins", "history", own.ID.String(), "reason", err)
-	if errors.Is(err, errDiverged) {
+	if errors.Is(err, errDiverged) || !s.hasUploadedEntry(own, last) {
 		return s.beginBranch(ctx, nil)
 	}
 	next := own.ID
@@ -72,7 +75,15 @@ func (s *session) openHistory(ctx context.Context) (err error) {
 
 // isDiscontinuity reports whether err, from verifyPrefix, would recur in every attempt.
 func isDiscontinuity(err error) bool {
-	return errors.Is(err, errDiverged) || errors.Is(err, ErrCompacted) || errors.Is(err, archive.ErrDamaged)
+	return errors.Is(err, errDiverged) || errors.Is(err, errIncomparable)
+}
+
+// hasUploadedEntry reports whether this process, or a leader that it followed, stored last in history. The
+// evidence is in process memory, so a rollback to before the upload removes it.
+func (s *session) hasUploadedEntry(history *archive.History, last archive.Entry) bool {
+	status := s.GetStatus()
+	return history.HeadError == nil && status.History == history.ID.String() &&
+		(last.Index <= status.ArchivedIndex || last.Index == s.lastSentEntry.Index && last.Matches(s.lastSentEntry))
 }
 
 // findOwnHistory returns the newest of histories that this very cluster wrote, or nil. An equal log does not
@@ -113,15 +124,21 @@ func (s *session) beginBranch(ctx context.Context, candidates []*archive.History
 	return s.beginHistory(ctx, id, "")
 }
 
-// verifyPrefix returns the last index of history if the committed log has the same entry there.
-func (s *session) verifyPrefix(ctx context.Context, history *archive.History) (uint64, error) {
+// verifyPrefix returns the result of readLastEntry, and an error unless the committed log has the same entry.
+func (s *session) verifyPrefix(ctx context.Context, history *archive.History) (archive.Entry, error) {
 	ctx, cancel := context.WithTimeout(ctx, continuationTimeout)
 	defer cancel()
 	last, err := readLastEntry(ctx, history)
-	if err != nil {
-		return 0, err
+	if err == nil {
+		err = s.compareEntry(ctx, last)
 	}
-	return last.Index, s.compareEntry(ctx, last)
+	switch {
+	case errors.Is(err, ErrCompacted) || errors.Is(err, archive.ErrDamaged):
+		return last, fmt.Errorf("%w: %w", errIncomparable, err)
+	case err == nil && last.Term == 0 && last.Index > 0 && history.Head.LastCheckpoint > 0 && !s.hasUploadedEntry(history, last):
+		return last, fmt.Errorf("%w: history %s has a checkpoint and no entry", errIncomparable, history.ID)
+	}
+	return last, err
 }
 
 // compareEntry returns an error that wraps errDiverged unless the cluster has committed archived.
@@ -146,7 +163,7 @@ func (s *session) compareEntry(ctx context.Context, archived archive.Entry) erro
 	return nil
 }
 
-// readLastEntry returns an entry without a term if the history has no segment yet.
+// readLastEntry returns an entry without a term if the history has no segment yet, or its last one is damaged.
 func readLastEntry(ctx context.Context, history *archive.History) (archive.Entry, error) {
 	if history.HeadError != nil {
 		return archive.Entry{}, history.HeadError
@@ -156,13 +173,14 @@ func readLastEntry(ctx context.Context, history *archive.History) (archive.Entry
 	case err != nil:
 		return archive.Entry{}, err
 	case len(segments) == 0 && history.Head.LastIndex > history.Head.StartIndex:
-		return archive.Entry{}, fmt.Errorf("%w: entry %d is missing", archive.ErrDamaged, history.Head.LastIndex)
+		return archive.Entry{Index: history.Head.LastIndex}, fmt.Errorf("%w: entry %d is missing", archive.ErrDamaged, history.Head.LastIndex)
 	case len(segments) == 0:
 		return archive.Entry{Index: history.Head.LastIndex}, nil
 	}
-	entries, err := history.ReadSegment(ctx, segments[len(segments)-1])
+	lastSegment := segments[len(segments)-1]
+	entries, err := history.ReadSegment(ctx, lastSegment)
 	if err != nil {
-		return archive.Entry{}, err
+		return archive.Entry{Index: lastSegment.LastIndex}, err
 	}
 	return entries[len(entries)-1], nil
 }

@@ -70,7 +70,7 @@ func (s *session) findConflict(histories []*archive.History) (conflict error) {
 			return fmt.Errorf("another cluster writes history %s to this archive, and this cluster writes %s; give each its own --archive-url",
 				other.ID, s.history.ID)
 		case other.ID.ClusterID == s.leadership.ClusterID && other.Head.LastCheckpoint > 0 && time.Since(other.Head.EndTime) < s.options.Retention:
-			conflict = fmt.Errorf("history %s may hold writes that this cluster lacks, because disks were rolled back or cloned; "+
+			conflict = fmt.Errorf("history %s may hold writes that this cluster lacks, if disks were rolled back or cloned; "+
 				"restore what you need from it, then move its directory out of the archive", other.ID)
 		}
 	}

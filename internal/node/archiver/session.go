@@ -45,6 +45,12 @@ type session struct {
 
 // run always returns an error.
 func (s *session) run(ctx context.Context) error {
+	commitIndex, err := s.source.ConfirmCommit(ctx, s.leadership.Term)
+	if err != nil {
+		return err
+	}
+	// A member that was not rolled back with the others can have reported entries that the cluster has lost.
+	s.updateStatus(func(status *api.Archive) { status.ArchivedIndex = min(status.ArchivedIndex, commitIndex) })
 	if err := s.openHistory(ctx); err != nil {
 		return err
 	}
@@ -87,6 +93,8 @@ func (s *session) shipLog(ctx context.Context, startTime time.Time) error {
 		if err != nil {
 			return fmt.Errorf("read entry %d: %w", lastIndex+1, err)
 		}
+		s.lastSentEntry = entries[len(entries)-1]
+		s.lastSentEntry.Data = nil
 		if err := s.history.PutSegment(ctx, entries, &s.meter, hasJob); err != nil {
 			return err
 		}
