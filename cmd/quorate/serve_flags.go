@@ -33,7 +33,6 @@ type serveFlags struct {
 	peerTLS                      security.PeerTLSOptions
 	clientTLS                    security.ServerTLSOptions
 	adminPasswordFile            string
-	auditLogFile                 string
 	logLevel, logFormat          string
 	memoryPlan                   memory.Plan
 	memoryMiB                    int64
@@ -96,7 +95,8 @@ func (f *serveFlags) register(flags *pflag.FlagSet) {
 	flags.IntVar(&f.config.MaxConnections, "max-connections", 16384, "client connections for each protocol")
 	flags.DurationVar(&f.config.SlowQueryThreshold, "slow-query-threshold", time.Second, "log requests that take this long; 0 logs none")
 	flags.BoolVar(&f.config.LogsLiterals, "log-literals", false, "keep the literals of SQL in the slow query log and the audit log")
-	flags.StringVar(&f.auditLogFile, "audit-log-file", "", "file to which audit records are appended as JSON (default: the node's log)")
+	flags.StringVar(&f.config.AuditLogFile, "audit-log-file", "",
+		"file to which audit records are appended as JSON (default: the node's log and DATA_DIR/audit.log)")
 	flags.StringVar(&f.logLevel, "log-level", "info", "debug, info, warn or error")
 	flags.StringVar(&f.logFormat, "log-format", "text", "text or json")
 }
@@ -106,7 +106,7 @@ func (f *serveFlags) buildConfig() (server.Config, error) {
 	f.config.Node.Version = version
 	for _, step := range []func() error{
 		f.resolveIdentity, f.resolveAddresses, f.resolveTuning, f.resolveWriter, f.resolveMemory,
-		f.resolveSecurity, f.resolveArchive, f.resolveLogger, f.resolveAuditLog,
+		f.resolveSecurity, f.resolveArchive, f.resolveLogger,
 	} {
 		if err := step(); err != nil {
 			return server.Config{}, err

@@ -2,9 +2,7 @@ package main
 
 import (
 	"fmt"
-	"log/slog"
 	"net"
-	"os"
 	"slices"
 
 	"quorate/internal/security"
@@ -42,17 +40,4 @@ func (f *serveFlags) resolveSecurity() (err error) {
 func isLoopbackAddress(address string) bool {
 	resolved, err := net.ResolveTCPAddr("tcp", address)
 	return err == nil && resolved.IP.IsLoopback()
-}
-
-func (f *serveFlags) resolveAuditLog() error {
-	f.config.AuditHandler = f.config.Node.Logger.Handler()
-	if f.auditLogFile == "" {
-		return nil
-	}
-	file, err := os.OpenFile(f.auditLogFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600) // It stays open until the process exits.
-	if err != nil {
-		return fmt.Errorf("--audit-log-file: %w", err)
-	}
-	f.config.AuditHandler = slog.NewJSONHandler(file, nil).WithAttrs([]slog.Attr{slog.String("node", f.nodeID)})
-	return nil
 }

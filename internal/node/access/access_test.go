@@ -54,9 +54,12 @@ type fixture struct {
 	log   bytes.Buffer
 }
 
-func newFixture() *fixture {
+func newFixture(t *testing.T) *fixture {
 	f := &fixture{inner: &fakeNode{}}
-	f.Node = &Node{Node: f.inner, Audit: audit.NewLog(slog.NewJSONHandler(&f.log, nil))}
+	auditLog, err := audit.Open(audit.Options{DataDirectory: t.TempDir(), Handler: slog.NewJSONHandler(&f.log, nil)})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, auditLog.Close()) })
+	f.Node = &Node{Node: f.inner, Audit: auditLog}
 	return f
 }
 
@@ -80,7 +83,9 @@ func (f *fixture) expectRecords(t *testing.T, expected ...string) {
 	for decoder := json.NewDecoder(&f.log); decoder.More(); {
 		var record struct{ Event, Outcome, SQL string }
 		require.NoError(t, decoder.Decode(&record))
-		actual = append(actual, fmt.Sprintf("%s %s: %s", record.Event, record.Outcome, record.SQL))
+		if record.Outcome != "" {
+			actual = append(actual, fmt.Sprintf("%s %s: %s", record.Event, record.Outcome, record.SQL))
+		}
 	}
 	if !slices.Equal(actual, expected) {
 		t.Errorf("audit records = %q, expected %q", actual, expected)
@@ -89,7 +94,7 @@ func (f *fixture) expectRecords(t *testing.T, expected ...string) {
 
 func TestRoleDecidesWhetherSchemaChangesAreDenied(t *testing.T) {
 	for role, expectedEvent := range map[api.Role]string{api.RoleRead: "denied", api.RoleDML: "denied", api.RoleWrite: "schema", "": "schema"} {
-		f := newFixture()
+		f := newFixture(t)
 		f.executeStatements(t, role, false, "ANALYZE", "DROP TABLE t")
 		opened, err := f.Begin(t.Context(), service.TransactionOptions{})
 		require.NoError(t, err)
@@ -104,7 +109,7 @@ func TestRoleDecidesWhetherSchemaChangesAreDenied(t *testing.T) {
 }
 
 func TestEachSchemaChangeOfRequestIsRecordedWithItsOutcome(t *testing.T) {
-	f := newFixture()
+	f := newFixture(t)
 	texts := []string{"SELECT 'DROP TABLE a'; /* ; */ CREATE VIEW v AS SELECT 'confidential';", "DROP TABLE duplicate"}
 	f.executeStatements(t, api.RoleWrite, false, texts...)
 	f.expectRecords(t, "schema ok: CREATE VIEW v AS SELECT ?", "schema sql: DROP TABLE duplicate")
@@ -115,7 +120,7 @@ func TestEachSchemaChangeOfRequestIsRecordedWithItsOutcome(t *testing.T) {
 
 func TestSchemaChangeOfTransactionIsRecordedWhenItsOutcomeIsKnown(t *testing.T) {
 	for outcome, commitError := range map[string]error{"ok": nil, "rolled_back": nil, "conflict": query.ErrSchemaChanged} {
-		f, ctx := newFixture(), newClientContext(t, api.RoleWrite)
+		f, ctx := newFixture(t), newClientContext(t, api.RoleWrite)
 		f.inner.commitError = commitError
 		opened, err := f.Begin(ctx, service.TransactionOptions{})
 		require.NoError(t, err)
@@ -132,10 +137,50 @@ func TestSchemaChangeOfTransactionIsRecordedWhenItsOutcomeIsKnown(t *testing.T) 
 }
 
 func TestUserChangeIsRecordedWithoutPasswordOrErrorText(t *testing.T) {
-	f := newFixture()
+	f := newFixture(t)
 	require.ErrorIs(t, f.PutUser(t.Context(), api.User{Name: "clerk"}, "confidential"), errDuplicate)
 	if strings.Contains(f.log.String(), "confidential") {
 		t.Errorf("the audit log holds a password or an error text: %s", &f.log)
 	}
 	f.expectRecords(t, "user sql: ")
+}
+
+// crashingTransaction panics in Commit, because the embedded interface is nil.
+type crashingTransaction struct{ service.Transaction }
+
+func (crashingTransaction) Run(context.Context, *query.Statement, query.ResultWriter) error {
+	return nil
+}
+
+func TestOperationIsRecordedEvenIfTheNodeCrashesDuringIt(t *testing.T) {
+	ctx, drop := newClientContext(t, api.RoleAdmin), query.Statement{SQL: "DROP TABLE t"}
+	for index, operation := range []func(*Node) error{
+		func(n *Node) error { return n.PutUser(ctx, api.User{}, "") },
+		func(n *Node) error { return n.DeleteUser(ctx, "") },
+		func(n *Node) error { return n.ChangeMembers(ctx, api.MemberChange{}) },
+		func(n *Node) error { return n.TransferLeadership(ctx, "") },
+		func(n *Node) error { return n.CancelJob(ctx, "") },
+		func(n *Node) error { return n.CancelQuery(ctx, "") },
+		func(n *Node) error { _, err := n.OpenBackup(ctx); return err },
+		func(n *Node) error { _, err := n.Restore(ctx, nil, true); return err },
+		func(n *Node) error {
+			_, err := n.Execute(ctx, &query.Request{Statements: []query.Statement{drop}}, nil)
+			return err
+		},
+		func(n *Node) error {
+			opened := &transaction{Transaction: crashingTransaction{}, node: n}
+			require.NoError(t, opened.Run(ctx, &drop, nil))
+			return opened.Commit(ctx, "")
+		},
+	} {
+		f := newFixture(t)
+		f.Node.Node = nil // Every call of the node panics.
+		func() {
+			defer func() { _ = recover() }()
+			t.Errorf("operation %d returned %v, expected a panic", index, operation(f.Node))
+		}()
+		if !strings.Contains(f.log.String(), `"user":"clerk"`) {
+			t.Errorf("operation %d left no audit record", index)
+		}
+	}
 }

@@ -40,6 +40,20 @@ func (n *Node) inspectStatement(changes []schemaChange, client service.Client, s
 	return changes
 }
 
+// recordStarts precedes the commit of changes.
+func (n *Node) recordStarts(changes []schemaChange) {
+	needsSync := false
+	for _, change := range changes {
+		if mayChangeSchema(change.client.Role) {
+			n.Audit.RecordStart(audit.EventSchema, change.client, "sql", change.sql)
+			needsSync = true
+		}
+	}
+	if needsSync {
+		n.Audit.Sync()
+	}
+}
+
 func (n *Node) recordSchemaChange(change schemaChange, outcome string) {
 	event := audit.EventSchema
 	if !mayChangeSchema(change.client.Role) {
@@ -73,6 +87,7 @@ func (n *Node) Execute(ctx context.Context, request *query.Request, results quer
 	if len(changes) == 0 {
 		return n.Node.Execute(ctx, request, results)
 	}
+	n.recordStarts(changes)
 	recorder := &failureRecorder{ResultWriter: results}
 	logIndex, err := n.Node.Execute(ctx, request, recorder)
 	requestFailure := err
@@ -120,6 +135,7 @@ func (t *transaction) Run(ctx context.Context, statement *query.Statement, resul
 }
 
 func (t *transaction) Commit(ctx context.Context, idempotencyKey string) error {
+	t.node.recordStarts(t.changes)
 	err := t.Transaction.Commit(ctx, idempotencyKey)
 	t.recordChanges(0, describeOutcome(err))
 	return err

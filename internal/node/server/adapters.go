@@ -25,8 +25,8 @@ type adapter interface {
 
 // newAdapters returns the HTTP and the PostgreSQL server. Their requests pass the access rules and
 // the statement registry before they reach member.
-func newAdapters(member *node.Node, config Config) []adapter {
-	logger, auditLog := config.Node.Logger, audit.NewLog(config.AuditHandler)
+func newAdapters(member *node.Node, auditLog *audit.Log, config Config) []adapter {
+	logger := config.Node.Logger
 	var served service.Node = member
 	if len(config.Node.DiscardedClusterIDs) > 0 {
 		served = restoreGuard{member, member.GetLocalSchemaVersion}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"log/slog"
 	"net"
 	"time"
 
@@ -15,6 +14,7 @@ import (
 	"quorate/internal/node"
 	"quorate/internal/platform/descriptor"
 	"quorate/internal/platform/timeutil"
+	"quorate/internal/security/audit"
 )
 
 // reopenDelay keeps a disk that fails again and again from causing a busy loop.
@@ -33,7 +33,8 @@ type Config struct {
 	DrainTimeout time.Duration
 	// LogsLiterals keeps the literals of SQL in the slow query log and the audit log.
 	LogsLiterals bool
-	AuditHandler slog.Handler
+	// AuditLogFile is audit.Options.Path.
+	AuditLogFile string
 }
 
 // Run serves until ctx ends or the node fails. When ctx ends, the node drains its clients first.
@@ -71,6 +72,13 @@ func runIncarnation(ctx context.Context, config Config) error {
 	if len(config.Node.Join) > 0 {
 		peerListener = listeners[2]
 	}
+	auditLog, err := audit.Open(audit.Options{
+		NodeID: string(config.Node.NodeID), Path: config.AuditLogFile, DataDirectory: config.Node.DataDirectory, Handler: config.Node.Logger.Handler(),
+	})
+	if err != nil {
+		return err
+	}
+	defer auditLog.Close()
 	member, err := node.Open(config.Node, peerListener)
 	if err != nil {
 		return err
@@ -83,7 +91,7 @@ func runIncarnation(ctx context.Context, config Config) error {
 		logger.Warn("the limit on open files lowers the number of client connections; raise it with ulimit -n or LimitNOFILE",
 			"open_files", descriptor.GetLimit(), "client_connections", limit)
 	}
-	adapters := newAdapters(member, config)
+	adapters := newAdapters(member, auditLog, config)
 	logger.Info("listening", "http_addr", config.Listen.HTTP, "postgres_addr", config.Listen.Postgres, "tls", config.ClientTLS != nil)
 
 	nodeContext, stopNode := context.WithCancel(context.WithoutCancel(ctx))

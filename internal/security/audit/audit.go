@@ -5,12 +5,14 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"quorate/internal/platform/scheduler"
 	"quorate/internal/service"
 )
 
@@ -33,6 +35,22 @@ const (
 
 const recordsPerSecond, recordBurst = 20, 4096
 
+// A stalled disk must not lock out the operator who repairs it, so the wait for a sync has a timeout.
+const (
+	loginSyncTimeout = 100 * time.Millisecond
+	startSyncTimeout = 2 * time.Second
+)
+
+// Options says where records go.
+type Options struct {
+	NodeID string
+	// Path names the file to which records are appended. If it is empty, they go to Handler and to
+	// a file of bounded size in DataDirectory.
+	Path, DataDirectory string
+	// Handler, whose level is ignored, also receives each record that cannot be written to Path.
+	Handler slog.Handler
+}
+
 type rateLimit struct {
 	*rate.Limiter
 	suppressedCount atomic.Int64
@@ -40,19 +58,37 @@ type rateLimit struct {
 
 // Log is safe for concurrent use. A nil Log records nothing.
 type Log struct {
-	handler  slog.Handler
-	limits   map[Event]*rateLimit // Immutable.
-	events   *prometheus.CounterVec
-	failures prometheus.Counter
+	options     Options
+	file        *syncedFile
+	fileHandler slog.Handler
+	limits      map[Event]*rateLimit // Immutable.
+	events      *prometheus.CounterVec
+	failures    prometheus.Counter
 }
 
-// NewLog returns a Log that writes to handler, whatever the handler's level.
-func NewLog(handler slog.Handler) *Log {
+// Open returns a Log that the caller must close.
+func Open(options Options) (_ *Log, err error) {
+	var target syncWriter
+	if options.Path != "" {
+		target, err = openForAppend(options.Path)
+	} else {
+		target = &rotatingFile{path: filepath.Join(options.DataDirectory, rotatingFileName), maxBytes: rotatingFileBytes}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("--audit-log-file: %w", err)
+	}
+	return newLog(options, target), nil
+}
+
+func newLog(options Options, target syncWriter) *Log {
+	file := &syncedFile{syncWriter: target, limiter: rate.NewLimiter(syncsPerSecond, syncBurst)}
 	log := &Log{
-		handler: handler, limits: map[Event]*rateLimit{},
+		options: options, file: file, fileHandler: slog.NewJSONHandler(file, nil).WithAttrs([]slog.Attr{slog.String("node", options.NodeID)}),
+		limits: map[Event]*rateLimit{},
 		events: prometheus.NewCounterVec(
 			prometheus.CounterOpts{Name: "audit_events_total", Help: "Audit events, suppressed ones included."}, []string{"event"}),
-		failures: prometheus.NewCounter(prometheus.CounterOpts{Name: "audit_write_failures_total", Help: "Audit records that were lost."}),
+		failures: prometheus.NewCounter(
+			prometheus.CounterOpts{Name: "audit_write_failures_total", Help: "Audit records that were not written and synced."}),
 	}
 	for _, event := range []Event{EventLogin, EventLoginFailed, EventDenied} {
 		log.limits[event] = &rateLimit{Limiter: rate.NewLimiter(recordsPerSecond, recordBurst)}
@@ -61,12 +97,30 @@ func NewLog(handler slog.Handler) *Log {
 	return log
 }
 
+// Close syncs and closes the file.
+func (l *Log) Close() error {
+	l.Sync()
+	return l.file.Close()
+}
+
 // Collectors returns the Prometheus collectors of l.
 func (l *Log) Collectors() []prometheus.Collector {
 	return []prometheus.Collector{l.events, l.failures}
 }
 
-// RecordEvent writes one record. details are alternating keys and values.
+// RecordStart announces an operation. The caller calls Sync before the operation takes effect, so that no crash hides it.
+func (l *Log) RecordStart(event Event, client service.Client, details ...any) {
+	l.RecordEvent(event+"_started", client, details...)
+}
+
+// Sync waits until the records so far are durable.
+func (l *Log) Sync() {
+	if l != nil {
+		l.waitForSync(startSyncTimeout)
+	}
+}
+
+// RecordEvent writes one record, and waits for its sync if it is a login. details are alternating keys and values.
 func (l *Log) RecordEvent(event Event, client service.Client, details ...any) {
 	if l == nil {
 		return
@@ -84,7 +138,29 @@ func (l *Log) RecordEvent(event Event, client service.Client, details ...any) {
 	record := slog.NewRecord(time.Now(), slog.LevelInfo, "audit", 0)
 	record.Add("event", string(event), "user", fmt.Sprintf("%.100s", client.User), "client", client.Address, "protocol", client.Protocol)
 	record.Add(details...)
-	if l.handler.Handle(context.Background(), record) != nil {
+	err := l.fileHandler.Handle(context.Background(), record)
+	if err != nil {
 		l.failures.Inc()
 	}
+	if err != nil || l.options.Path == "" {
+		_ = l.options.Handler.Handle(context.Background(), record) // The file has the record, or its loss is counted.
+	}
+	if event == EventLogin {
+		l.waitForSync(loginSyncTimeout)
+	} else {
+		l.file.requestSync()
+	}
+}
+
+func (l *Log) waitForSync(timeout time.Duration) {
+	round := l.file.requestSync()
+	scheduler.ReleaseWorker()
+	select {
+	case <-round.done:
+		if round.err == nil {
+			return
+		}
+	case <-time.After(timeout):
+	}
+	l.failures.Inc()
 }

@@ -1,0 +1,107 @@
+package audit
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"quorate/internal/harness/require"
+	"quorate/internal/service"
+)
+
+// simulatedFile keeps, in a power loss, only what was written before the start of a completed sync.
+type simulatedFile struct {
+	syncDuration     time.Duration
+	writeError       error
+	mutex            sync.Mutex
+	written, durable []byte
+}
+
+func (f *simulatedFile) Write(record []byte) (int, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.written = append(f.written, record...)
+	return len(record), f.writeError
+}
+
+func (f *simulatedFile) Sync() error {
+	f.mutex.Lock()
+	written := f.written
+	f.mutex.Unlock()
+	time.Sleep(f.syncDuration)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.durable = written
+	return nil
+}
+
+func (*simulatedFile) Close() error { return nil }
+
+func (f *simulatedFile) expectDurable(t *testing.T, text string) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if !bytes.Contains(f.durable, []byte(text)) {
+		t.Errorf("a power loss would lose the record with %s", text)
+	}
+}
+
+func TestLoginsAndStartsSurviveAPowerLossAndShareSyncs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute)
+		file := &simulatedFile{syncDuration: 5 * time.Millisecond}
+		log, startTime := newLog(Options{Path: "audit"}, file), time.Now()
+		var clients sync.WaitGroup
+		for index := range 500 {
+			clients.Go(func() {
+				client := service.Client{User: fmt.Sprint("user", index)}
+				log.RecordEvent(EventLogin, client)
+				file.expectDurable(t, fmt.Sprintf(`"login","user":%q`, client.User))
+				log.RecordStart(EventBackup, client)
+				log.Sync()
+				file.expectDurable(t, fmt.Sprintf(`"backup_started","user":%q`, client.User))
+			})
+		}
+		clients.Wait()
+		if syncCount := time.Since(startTime) / file.syncDuration; syncCount > 4 {
+			t.Errorf("the clients waited for %d syncs, expected at most 4", syncCount)
+		}
+	})
+}
+
+func TestFaultyFileBlocksNoOperationAndLosesNoRecord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(3 * time.Hour)
+		var fallback bytes.Buffer
+		file := &simulatedFile{syncDuration: time.Hour, writeError: os.ErrPermission}
+		log, startTime := newLog(Options{Path: "audit", Handler: slog.NewTextHandler(&fallback, nil)}, file), time.Now()
+		log.RecordStart(EventLeadership, service.Client{})
+		log.Sync()
+		if delay := time.Since(startTime); delay != startSyncTimeout || !strings.Contains(fallback.String(), "leadership_started") {
+			t.Errorf("delay = %v, expected %v; the node's log has %q", delay, startSyncTimeout, &fallback)
+		}
+	})
+}
+
+func TestRotationKeepsTheNewestRecordsAcrossRestarts(t *testing.T) {
+	path := filepath.Join(t.TempDir(), rotatingFileName)
+	for _, records := range []string{"abcd", "efgh"} {
+		file := &rotatingFile{path: path, maxBytes: 3}
+		for _, record := range []byte(records) {
+			_, err := file.Write([]byte{record})
+			require.NoError(t, err)
+		}
+		require.NoError(t, file.Close())
+	}
+	for suffix, expected := range map[string]string{".1": "def", "": "gh"} {
+		if actual, err := os.ReadFile(path + suffix); string(actual) != expected {
+			t.Errorf("%s = %q with error %v, expected %q", path+suffix, actual, err, expected)
+		}
+	}
+}
