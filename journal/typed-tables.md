@@ -24,7 +24,7 @@ The translator and the loader of relations are shared with `pgwire`. The price i
 
 ## Which tables
 
-0.3.0 left no trace of the protocol: `CREATE TABLE t (id INTEGER PRIMARY KEY, net NUMERIC(12,2))` is stored with the same bytes from both. So old tables need a guess, and `docs/typed-tables.md` lists its evidence and the override. A wrong "typed" refuses some statements; a wrong "untyped" keeps wrong sums. A table whose only special types are `TIMESTAMP` and `BOOLEAN` stays untyped, because SQLite schemas are full of those.
+0.3.0 left no trace of the protocol: `CREATE TABLE t (id INTEGER PRIMARY KEY, net NUMERIC(12,2))` is stored with the same bytes from both. So old tables need a guess, and `docs/typed-tables.md` lists its evidence and the override. A wrong "typed" refuses some statements; a wrong "untyped" keeps wrong sums.
 
 | Marker | Verdict |
 |---|---|
@@ -46,6 +46,27 @@ On a libSQL table with a `NUMERIC` column, `n / 2` went from 2 to 2.5 with the u
 | **Compare both results of one operation, for each row** | Equal results stay accepted. The operands are computed twice, so volatile ones are left out, and so are definitions, which would outlive the marking |
 
 `docs/typed-tables.md` lists what is not compared. Forcing the comparison on in the differential test found that formatting NULL for the error message overflowed the stack.
+
+## Ambiguous counts as typed
+
+The first guess took `DATETIME`, a quoted `DECIMAL`, or any column in backticks as proof of a SQLite application, and `TIMESTAMP` as no evidence. None is proof: 0.3.0 accepted `DATETIME` over the PostgreSQL protocol, and `ADD COLUMN` through libSQL can append anything. Such a table still gave 9 for `50 * 19 / 100`. Since a wrong "typed" now costs an error that names the remedy, and a wrong "untyped" a wrong sum, only these count as proof:
+
+| Proof | Reason |
+|---|---|
+| A nullable key, a key without its form index, an untranslated `DEFAULT CURRENT_TIMESTAMP` | The translator of 0.3.0 never left them |
+| Backticks or an unsupported type up to the first suggestive column | They cannot have been appended after it |
+| `DATETIME` after a quoted name or with SQLAlchemy's separator; `"name" DECIMAL` with the key or indentation of Prisma and Django | These ORMs write other types for PostgreSQL |
+
+Counting every table as typed was rejected: with only `INTEGER`, `TEXT` and `BOOLEAN`, nearly every handwritten SQLite table would refuse `upper('é')` or text in an integer column. The price of counting `TIMESTAMP` is that the Go client's `time.Time` with nanoseconds is refused there until the table is marked.
+
+| Silent difference | Now |
+|---|---|
+| `'true'` for a boolean; the real 42.0 for text, which missed a stored `'42.0'`; a default that is rounded | Compared |
+| A new trigger or generated column | Refused if it needs a comparison, which it would keep after the marking |
+| A marked table gave its `LIKE`, NULL order and rounding cast to the other tables of a join | Each expression records the typings of its columns |
+| A view of untyped tables was translated with the statement that joined it | It is not expanded, so SQLite evaluates it |
+
+Exact `numeric` sums and a date's midnight stay uncompared: SQLite's result is the erroneous one, and the comparison would exclude indexes.
 
 ## How much of PostgreSQL
 

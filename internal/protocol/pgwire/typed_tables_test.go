@@ -207,12 +207,17 @@ func TestDefinitionWithoutMarkerDecidesWhetherTableIsTyped(t *testing.T) {
 		const typed, untyped = "error: division by zero", "[[null]]"
 		for columns, expected := range map[string]string{
 			"a NUMERIC(12,2)": typed, "a DATE": typed, "a UUID": typed, "a TIMESTAMP WITH TIME ZONE": typed, "a JSONB": typed,
-			"a TEXT CHECK (pg_lower(a) = a)": typed, `a TEXT, b BOOLEAN, "c" DECIMAL`: untyped, "a DECIMAL": typed, "`a` numeric": untyped,
-			"a DATE, b DATETIME": untyped, "a DATE, b TEXT PRIMARY KEY": untyped, "a UUID UNIQUE": untyped, "a DATE, b MONEY": untyped,
-			"a TIMESTAMPTZ DEFAULT CURRENT_TIMESTAMP": untyped,
+			"a TEXT CHECK (pg_lower(a) = a)": typed, "a TEXT, b BOOLEAN, c DATETIME": untyped, "a DECIMAL": typed, "`a` numeric": untyped,
+			"a DATE, b TEXT PRIMARY KEY": untyped, "a UUID UNIQUE": untyped, "a TIMESTAMPTZ DEFAULT CURRENT_TIMESTAMP": untyped,
+			"a NUMERIC, b DATETIME": typed, `"a" DECIMAL`: typed, "a TIMESTAMP": typed, "a FLOAT8": typed,
+			// Another protocol can have appended a column.
+			"a DATE, b MONEY": typed, "a DATE, `b` TEXT": typed, "b MONEY, a DATE": untyped,
+			// Prisma, TypeORM and SQLAlchemy write these for SQLite.
+			`"id" INTEGER NOT NULL PRIMARY KEY, "a" DECIMAL`: untyped, `"a" decimal(10,2), "b" datetime`: untyped,
+			"\n\ta NUMERIC(12, 2), \n\tb DATETIME": untyped,
 		} {
 			f.executeUntranslated("DROP TABLE IF EXISTS t; CREATE TABLE t (n INTEGER, " + columns + "); INSERT INTO t (n) VALUES (1)")
-			f.expectResult(expected, "SELECT n / 0 FROM t -- "+columns)
+			f.expectResult(expected, "SELECT n / 0 FROM t /* "+columns+" */")
 		}
 	})
 }
@@ -282,7 +287,7 @@ func TestIndexedDateEqualsOnlyTheTimestampOfItsMidnight(t *testing.T) {
 	_, url := startServer(t, newTestNode(t), Options{})
 	client := connectClient(t, url)
 	executeSQL(t, client, "CREATE TABLE t (id INTEGER PRIMARY KEY, due DATE); CREATE INDEX by_due ON t (due); INSERT INTO t VALUES (1, '2026-03-01')")
-	for _, condition := range []string{"due = $1::timestamp", "$1::timestamp = due"} {
+	for _, condition := range []string{"due = $1::timestamp", "$1::timestamp = due", "due IN ($1::timestamp)", "NOT due NOT IN ($1::timestamp)", "(due, id) IN (($1::timestamp, 1))"} {
 		for timestamp, expectedCount := range map[string]int{"2026-03-01 00:00": 1, "2026-03-01 22:00": 0} {
 			var count int
 			if err := client.QueryRow(t.Context(), "SELECT count(*) FROM t WHERE "+condition, timestamp).Scan(&count); err != nil || count != expectedCount {

@@ -19,8 +19,13 @@ func requireSQLiteResult(arguments []query.Value) (query.Value, error) {
 	table := syntax.QuoteIdentifier(string(arguments[2].Bytes()))
 	return query.Value{}, sqlstate.NewError(sqlstate.FeatureNotSupported, "table %s has no typing marker, and PostgreSQL's types give %.64q where SQLite gives %.64q",
 		table, types.FormatValue(arguments[0]), types.FormatValue(arguments[1])).
-		WithHint("Run once: ALTER TABLE " + table + " ADD CONSTRAINT quorate_typed CHECK (1) for PostgreSQL's results, or ALTER TABLE " +
-			table + " ADD CONSTRAINT quorate_untyped CHECK (1) for SQLite's.")
+		WithHint(FormatMarkerHint(table))
+}
+
+// FormatMarkerHint returns the advice for an error on a table without a typing marker.
+func FormatMarkerHint(quotedTable string) string {
+	return "Run once: ALTER TABLE " + quotedTable + " ADD CONSTRAINT quorate_typed CHECK (1) for PostgreSQL's results, or ALTER TABLE " +
+		quotedTable + " ADD CONSTRAINT quorate_untyped CHECK (1) for SQLite's."
 }
 
 // isSameResult ignores floating-point error. A number equals its text, which is the exact form of a numeric.

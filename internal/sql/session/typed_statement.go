@@ -95,14 +95,14 @@ func (r *scriptRun) runWithTypes(statement *preparedStatement, sql string) (err 
 	variant, values, err := s.selectVariant(statement, &r.binder, s.typedSource.Parameters[:0])
 	defer clear(values)
 	if err != nil {
-		return err
+		return statement.typing.statement.AddMarkerHint(err)
 	}
 	written := r.binder
 	s.typedSource = query.Statement{Parameters: values, DeniesSchemaChange: written.source.DeniesSchemaChange}
 	r.binder = binder{source: &s.typedSource, hasNumbers: true}
 	err = r.runVariant(variant, statement.isLast)
 	r.binder = written
-	return err
+	return statement.typing.statement.AddMarkerHint(err)
 }
 
 func (s *Session) analyzeTyping(statement *preparedStatement, sql string) error {

@@ -33,6 +33,9 @@ func EncodeFunctionError(err error) (message string, resultCode int) {
 	return message, (firstExtension+max(0, slices.Index(functionCodes, converted.Code)))<<8 | primaryCode
 }
 
+// IsFunctionError reports whether err comes from EncodeFunctionError.
+func IsFunctionError(err *query.Error) bool { return decodeFunctionError(err) != nil }
+
 // decodeFunctionError returns nil unless err comes from EncodeFunctionError.
 func decodeFunctionError(err *query.Error) *Error {
 	index := err.SQLiteCode>>8 - firstExtension

@@ -333,6 +333,9 @@ func (t *translator) lowerIn(e *syntax.Expression, s *scope) operand {
 		t.prepareRows("=", values)
 		return newOperation(types.Boolean, values[0].sql+getNegation(e)+" IN "+values[1].sql)
 	}
+	if len(values) == 2 && values[0].Kind == types.Date { // SQLite's own rewrite to = drops the affinity that the guard needs.
+		return newOperation(types.Boolean, getNegation(e)+t.compareValues("=", values[0], values[1]).enclose())
+	}
 	if values[0].row != nil {
 		t.prepareRows("=", values)
 	} else {

@@ -34,6 +34,8 @@ func (t *translator) lowerRowOrValue(e *syntax.Expression, s *scope) operand {
 	t.enterLevel()
 	collationCount, referenceCount, volatileCount := t.collationCount, len(s.ungrouped), s.volatileCount
 	totalVolatileCount := t.volatileCount
+	outerTypings := t.typings
+	t.typings = 0
 	var result operand
 	if t.audit == nil {
 		result = t.lowerByKind(e, s)
@@ -56,6 +58,8 @@ func (t *translator) lowerRowOrValue(e *syntax.Expression, s *scope) operand {
 		result = hideFromPlanner(e, result)
 		result.isVolatile = true
 	}
+	result.typings |= t.typings
+	t.typings = outerTypings | result.typings
 	s.applyGroupKeys(result.sql, referenceCount)
 	t.addWork(len(result.sql))
 	t.leaveLevel()
@@ -174,7 +178,7 @@ func (t *translator) lowerCast(e *syntax.Expression, s *scope) operand {
 	target := requireSuccess(types.ParseName(e.Name))
 	// SQLite's cast truncates. A client of SQLite means that one for a value that PostgreSQL could not have computed.
 	if t.isSQLiteClient && target.Kind == types.Integer && !target.IsLimited &&
-		(value.Kind == types.Any || value.Kind == types.Float && (!t.isPostgreSQL && !t.hasOnlyMarkedTables || strings.Contains(value.sql, "julianday("))) {
+		(value.Kind == types.Any || value.typings == fromUntypedTable || value.Kind == types.Float && (!t.isPostgreSQL && !t.hasOnlyMarkedTables || strings.Contains(value.sql, "julianday("))) {
 		return castWithSQLite(value, "INTEGER", types.Integer)
 	}
 	return t.castValue(value, target)
@@ -212,7 +216,7 @@ func (t *translator) lowerMatch(e *syntax.Expression, s *scope) operand {
 		values[index] = t.convertToString(values[index])
 		values[index].ignoresCase = ignoresCase
 	}
-	if e.Name == "LIKE" && t.isPostgreSQL || e.Name == "ILIKE" {
+	if e.Name == "LIKE" && t.isPostgreSQL && !t.typings.keepsSQLiteRules() || e.Name == "ILIKE" {
 		return lowerLike(e, values)
 	}
 	result := newOperation(types.Boolean, values[0].enclose()+getNegation(e)+" "+e.Name+" "+values[1].enclose())

@@ -64,7 +64,7 @@ func (t *translator) findSortColumns(terms []syntax.OrderTerm, core *loweredCore
 		if column.field == nil || table != nil && column.source != table {
 			return nil, nil
 		}
-		direction := strings.ToUpper(t.formatDirection(term, column.field.isNotNull))
+		direction := strings.ToUpper(t.formatDirection(term, column.field.isNotNull || column.field.typings.keepsSQLiteRules()))
 		table, keys = column.source, append(keys, sortColumn{
 			field: column.field, sql: column.source.sqlName + "." + column.field.sqlName, direction: direction, isDescending: term.IsDescending,
 			movesNull: strings.HasSuffix(direction, "FIRST") && term.IsDescending || strings.HasSuffix(direction, "LAST") && !term.IsDescending,

@@ -41,6 +41,7 @@ type valueType struct {
 	isPadded bool
 	// ignoresCase marks text with the collation NOCASE, which only SQLite has.
 	ignoresCase bool
+	typings     typingSet
 	// origins holds the columns of tables from which a stored value can come, if their kind has other forms.
 	origins []*formColumn
 	// parameters holds the indexes of the placeholders that take the type of an untyped value.

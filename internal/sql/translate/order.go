@@ -8,11 +8,11 @@ import (
 	"quorate/internal/sql/syntax"
 )
 
-// formatDirection makes NULL the greatest value, as in PostgreSQL. It omits that for a key that is never
-// NULL, because SQLite can read only one column of an index in that order.
-func (t *translator) formatDirection(term syntax.OrderTerm, isNotNull bool) string {
+// formatDirection makes NULL the greatest value, as in PostgreSQL. keepsNullOrder should be set for a key
+// that is never NULL, because SQLite can read only one column of an index in that order.
+func (t *translator) formatDirection(term syntax.OrderTerm, keepsNullOrder bool) string {
 	switch direction := formatClause("", term.Direction.GetText(t.text)); {
-	case isNotNull, term.HasNullOrder, !t.isPostgreSQL:
+	case keepsNullOrder, term.HasNullOrder, !t.isPostgreSQL:
 		return direction
 	case term.IsDescending:
 		return direction + " NULLS FIRST"
@@ -24,18 +24,18 @@ func (t *translator) formatDirection(term syntax.OrderTerm, isNotNull bool) stri
 func (t *translator) lowerSortKeys(terms []syntax.OrderTerm, s *scope) string {
 	return formatList(terms, func(term syntax.OrderTerm) string {
 		key := t.lowerValue(term.Expression, s)
-		return t.prepareKey(key, true).sql + t.formatDirection(term, key.isNotNull)
+		return t.prepareKey(key, true).sql + t.formatDirection(term, key.isNotNull || key.typings.keepsSQLiteRules())
 	})
 }
 
-func (t *translator) lowerResultOrder(e *syntax.Expression, q *loweredQuery) (sql string, isNotNull bool) {
+func (t *translator) lowerResultOrder(e *syntax.Expression, q *loweredQuery) (sql string, keepsNullOrder bool) {
 	key, collation := splitCollation(e)
 	for _, core := range q.cores {
 		if index := findResultIndex(key, core.names); index >= 0 {
 			if key.Kind == syntax.ExpressionColumn && t.isPostgreSQL {
 				core.checkResultName(index)
 			}
-			return t.formatResultKey(q, core.rows[0][index], index, collation), q.fields[index].isNotNull
+			return t.formatResultKey(q, core.rows[0][index], index, collation), q.fields[index].isNotNull || q.fields[index].typings.keepsSQLiteRules()
 		}
 	}
 	value := t.lowerValue(e, q.cores[0].scope)
@@ -47,7 +47,7 @@ func (t *translator) lowerResultOrder(e *syntax.Expression, q *loweredQuery) (sq
 	if name, _, _ := strings.Cut(sql, " COLLATE "); containsName(q.cores[0].names, strings.Trim(name, "`")) {
 		sql = "+" + sql
 	}
-	return sql, value.isNotNull && len(q.cores) == 1
+	return sql, value.isNotNull && len(q.cores) == 1 || value.typings.keepsSQLiteRules()
 }
 
 // checkResultName refuses the name of the result column at index if another expression has it too.

@@ -129,7 +129,7 @@ func (t *translator) lowerColumnDefinition(editor *textEditor, column *field, s 
 		editor.replaceSpan(tree.Default.Span, value.sql)
 	}
 	if tree.Generated != nil {
-		generatedSQL = t.assignValue(t.lowerValue(tree.Generated, s), column).sql
+		generatedSQL = t.assignCheckedValue(t.lowerValue(tree.Generated, s), column).sql
 		editor.replaceSpan(tree.Generated.Span, generatedSQL)
 	}
 	return generatedSQL
@@ -144,13 +144,13 @@ func checkColumnKind(name string, kind types.Kind) {
 
 func (t *translator) lowerDefault(tree *syntax.Expression, column *field) operand {
 	if tree.Kind != syntax.ExpressionColumn {
-		return t.assignValue(t.lowerValue(tree, &scope{}), column)
+		return t.assignCheckedValue(t.lowerValue(tree, &scope{}), column)
 	}
 	if !t.isForeign && tree.Token.Kind == syntax.KindWord { // SQLite would store the text "localtimestamp".
 		panic(sqlstate.NewError(sqlstate.FeatureNotSupported, "the name %.64s cannot be a default value", tree.Token.Text).
 			WithHint("Write text in single quotes, and the time as now()."))
 	}
-	return t.assignValue(newTextConstant(tree.Token.Unquote()), column)
+	return t.assignCheckedValue(newTextConstant(tree.Token.Unquote()), column)
 }
 
 // lowerCreateTableAs returns two statements, because SQLite would give the columns only an affinity.

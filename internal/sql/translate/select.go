@@ -40,8 +40,8 @@ func (t *translator) lowerSelect(tree *syntax.Select, outer *scope, table *commo
 	}
 	t.prepareResultKeys(q)
 	orderBy := formatList(tree.OrderBy, func(term syntax.OrderTerm) string {
-		sql, isNotNull := t.lowerResultOrder(term.Expression, q)
-		return sql + t.formatDirection(term, isNotNull)
+		sql, keepsNullOrder := t.lowerResultOrder(term.Expression, q)
+		return sql + t.formatDirection(term, keepsNullOrder)
 	})
 	q.suffix = formatClause("ORDER BY ", orderBy) + t.lowerLimit(&tree.Ordering, outer)
 	q.isVolatile = t.volatileCount > volatileCount
@@ -73,6 +73,9 @@ func (t *translator) mergeCores(q *loweredQuery, convert func(operand) operand) 
 		}
 		if convert != nil {
 			result.valueType = convert(operand{valueType: result.valueType}).valueType
+		}
+		for _, values := range rows {
+			result.typings |= values[index].typings
 		}
 	})
 	assignSQLNames(q.fields)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"quorate/internal/query"
 	"quorate/internal/sql/function"
 	"quorate/internal/sql/syntax"
 	"quorate/internal/sql/types"
@@ -44,31 +45,46 @@ func (r *Relation) IsTyped() bool {
 	if marker, _ := findMarker(r.text); marker != "" {
 		return marker == typedMarker
 	}
-	return r.mayAppearTyped() && !slices.ContainsFunc(r.fields, r.contradictsTranslation)
+	// Another protocol can have appended the columns after the first that suggests types.
+	return r.mayAppearTyped() && !slices.ContainsFunc(r.fields, r.contradictsTranslation) &&
+		!slices.ContainsFunc(r.fields[:r.findSuggestiveColumn()], r.hasSQLiteSpelling)
 }
 
 // mayAppearTyped reports whether table r could count as typed without a marker, now or after DROP COLUMN.
-// Release 0.3.0 wrote no markers, but it added NOT NULL to every key that it translated. Drizzle, Knex and
-// GORM quote names with backticks, which PostgreSQL does not have.
+// Release 0.3.0 wrote no markers, but it added NOT NULL to every key that it translated.
 func (r *Relation) mayAppearTyped() bool {
-	return slices.ContainsFunc(r.table.Columns, func(column *syntax.ColumnDefinition) bool { return suggestsTypes(column, r.text) }) &&
-		!slices.ContainsFunc(r.fields, func(column field) bool {
-			return column.isNullableKey || strings.ContainsAny(column.definition.Name.Text[:1], "`[")
-		})
+	return r.findSuggestiveColumn() >= 0 && !slices.ContainsFunc(r.fields, func(column field) bool { return column.isNullableKey })
 }
+
+func (r *Relation) findSuggestiveColumn() int {
+	return slices.IndexFunc(r.table.Columns, func(column *syntax.ColumnDefinition) bool { return suggestsTypes(column, r.text) })
+}
+
+// hasSQLiteQuotes recognizes the names of Drizzle, Knex, Sequelize and GORM.
+func hasSQLiteQuotes(name syntax.Token) bool { return strings.ContainsAny(name.Text[:1], "`[") }
+
+// hasSQLiteSpelling reports whether the name or type of column cannot come from a PostgreSQL client.
+func (r *Relation) hasSQLiteSpelling(column field) bool {
+	typeName := column.definition.Type.GetText(r.text)
+	return hasSQLiteQuotes(column.definition.Name) || column.Kind == types.Any && typeName != "" && !strings.EqualFold(typeName, "any")
+}
+
+var postgreSQLTypeName = regexp.MustCompile(`^(bytea|int[248]|float[48]|double precision)$|^(timestamp|character varying)|time zone$`)
 
 // suggestsTypes reports whether column, which was parsed from text, is unusual in a schema written for SQLite.
 func suggestsTypes(column *syntax.ColumnDefinition, text string) bool {
-	typeName, definition := strings.ToLower(column.Type.GetText(text)), column.GetText(text)
-	switch declared := types.ParseDeclared(typeName); declared.Kind {
+	if hasSQLiteQuotes(column.Name) {
+		return false
+	}
+	typeName := strings.ToLower(column.Type.GetText(text))
+	switch types.ParseDeclared(typeName).Kind {
 	case types.Date, types.UUID, types.JSONB:
 		return true
-	case types.Numeric:
-		return declared.IsLimited || typeName == "numeric" || column.Name.Kind == syntax.KindWord // Prisma writes "name" DECIMAL.
-	case types.Timestamptz:
-		return strings.HasPrefix(typeName, "timestamp")
+	case types.Numeric: // For SQLite, Prisma and Django write "name" DECIMAL, with such a key or indentation.
+		return typeName != "decimal" || column.Name.Kind == syntax.KindWord ||
+			!strings.Contains(text, "NOT NULL PRIMARY KEY") && !strings.Contains(text, "\" (\n    \"")
 	default:
-		return typeName == "bytea" || IsTranslated(definition)
+		return postgreSQLTypeName.MatchString(typeName) || IsTranslated(column.GetText(text))
 	}
 }
 
@@ -89,7 +105,8 @@ var laterFormIndexName = regexp.MustCompile(`_[0-9a-f]{8}$`)
 // contradictsTranslation reports whether column shows that CREATE TABLE did not come from a PostgreSQL client.
 func (r *Relation) contradictsTranslation(column field) bool {
 	tree := column.definition
-	if typeName := strings.ToLower(tree.Type.GetText(r.text)); typeName == "datetime" || column.Kind == types.Any && typeName != "" && typeName != "any" {
+	// An ORM writes DATETIME only for SQLite. It quotes the name, or else is SQLAlchemy with its separator.
+	if strings.HasPrefix(strings.ToLower(tree.Type.GetText(r.text)), "datetime") && (tree.Name.Kind != syntax.KindWord || strings.Contains(r.text, ", \n\t")) {
 		return true
 	}
 	if isTimestamp(column.Kind) && tree.Default != nil && removeParentheses(tree.Default).Token.Is("CURRENT_TIMESTAMP") {
@@ -127,7 +144,7 @@ func MarkDefinition(sql string, isTyped bool, catalog Catalog) (string, error) {
 			break
 		}
 		table, err := catalog.GetRelation(tree.Table.Unquote())
-		if table == nil || table.table == nil || table.IsTyped() || strings.ContainsAny(tree.Column.Name.Text[:1], "`[") {
+		if table == nil || table.table == nil || table.IsTyped() {
 			return sql, err
 		}
 		if marker, _ := findMarker(table.text); marker == "" {
@@ -143,6 +160,12 @@ func MarkDefinition(sql string, isTyped bool, catalog Catalog) (string, error) {
 func (r *Relation) AdaptToSQLiteDialect() (isTyped, hasMarker bool) {
 	isTyped = r.IsTyped()
 	marker, isConstraint := findMarker(r.text)
+	typings := fromUntypedTable
+	if r.view != nil || isTyped && marker != "" {
+		typings = fromMarkedTable
+	} else if isTyped {
+		typings = fromUnmarkedTable
+	}
 	for index := range r.fields {
 		switch column := &r.fields[index]; {
 		case r.view != nil:
@@ -151,8 +174,30 @@ func (r *Relation) AdaptToSQLiteDialect() (isTyped, hasMarker bool) {
 		case marker != "" && !isConstraint && len(column.origins) > 0 && column.origins[0].formIndexName == "":
 			column.form, column.origins = formCanonical, nil // The table has always been typed, so it holds no other form.
 		}
+		r.fields[index].typings = typings
 	}
 	return isTyped, marker != ""
+}
+
+// typingSet says from which tables the columns in an expression come. It is empty for a PostgreSQL client.
+type typingSet uint8
+
+const (
+	fromUntypedTable typingSet = 1 << iota
+	fromUnmarkedTable
+	fromMarkedTable
+)
+
+// keepsSQLiteRules reports whether a value has SQLite's LIKE and NULL order even next to a marked table.
+func (s typingSet) keepsSQLiteRules() bool { return s != 0 && s&fromMarkedTable == 0 }
+
+// IsExpandedView reports whether r is a view whose query is translated with each statement that uses it.
+func (r *Relation) IsExpandedView() bool { return r.foreignView != nil }
+
+// DisableExpansion makes such a view an untyped relation with the given columns, which SQLite evaluates.
+func (r *Relation) DisableExpansion(columns []query.Column) {
+	r.foreignView, r.fields = nil, NewRelation(columns).fields
+	r.AdaptToSQLiteDialect()
 }
 
 // GetViewDefinition returns the CREATE VIEW statement of r, or "" if r is no view.

@@ -129,6 +129,8 @@ type translation struct {
 	aliasCount, collationCount int
 	// volatileCount counts the calls of functions that return another value each time.
 	volatileCount int
+	// typings covers the operands so far of the expression that is being lowered.
+	typings typingSet
 }
 
 // translator lowers the trees of one text. Its methods report an error by panicking with a *sqlstate.Error.

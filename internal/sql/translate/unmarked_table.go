@@ -2,7 +2,9 @@ package translate
 
 import (
 	"slices"
+	"strings"
 
+	"quorate/internal/sql/sqlstate"
 	"quorate/internal/sql/syntax"
 	"quorate/internal/sql/types"
 )
@@ -11,6 +13,9 @@ import (
 // statement on it also computes SQLite's result of the operations below, and fails if the two differ.
 type unmarkedTable struct {
 	name string
+	// isStored is set for a new trigger or column. It would keep a comparison after the table is marked,
+	// so it is refused if it needs one.
+	isStored bool
 	// declaredParameters has the kinds from before inference, in which Numeric stands for a real.
 	declaredParameters []Parameter
 	// sqliteOperands has, for each lowered expression, its typed kind and the SQL of SQLite's result.
@@ -20,11 +25,25 @@ type unmarkedTable struct {
 // TranslateUnmarked is Translate for a statement that SQLite accepts, and that names tableName, a typed
 // table without a marker.
 func TranslateUnmarked(tableName string, semantics Semantics, text string, statement syntax.Statement, parameters []Parameter, catalog Catalog) (Result, error) {
-	return translateStatement(&unmarkedTable{tableName, parameters, map[*syntax.Expression]operand{}}, semantics, text, statement, parameters, catalog)
+	unmarked := &unmarkedTable{name: tableName, declaredParameters: parameters, sqliteOperands: map[*syntax.Expression]operand{}}
+	switch statement := statement.(type) {
+	case *syntax.AddColumn:
+		unmarked.isStored = true
+	case *syntax.CreateTrigger:
+		table, err := catalog.GetRelation(statement.Table.Unquote())
+		if err != nil {
+			return Result{}, err
+		}
+		unmarked.isStored = table == nil || !slices.ContainsFunc(table.triggers, func(existing trigger) bool {
+			return strings.EqualFold(existing.Name.Unquote(), statement.Name.Unquote())
+		})
+	}
+	return translateStatement(unmarked, semantics, text, statement, parameters, catalog)
 }
 
-// comparesWithSQLite is false in a definition, which would keep the comparison after the table is marked.
-func (t *translator) comparesWithSQLite() bool { return t.unmarked != nil && !t.isDefinition }
+func (t *translator) comparesWithSQLite() bool {
+	return t.unmarked != nil && (!t.isDefinition || t.unmarked.isStored && t.audit == nil)
+}
 
 // requireSQLiteResult makes value fail unless it equals sqliteValue. Neither may be volatile.
 func (t *translator) requireSQLiteResult(value, sqliteValue operand) operand {
@@ -34,6 +53,9 @@ func (t *translator) requireSQLiteResult(value, sqliteValue operand) operand {
 	checked := callScalar("require_sqlite_result", value.Kind, value, sqliteValue, newTextConstant(t.unmarked.name))
 	if checked.constant != nil {
 		return value
+	}
+	if t.isDefinition {
+		panic(sqlstate.NewError(sqlstate.FeatureNotSupported, "PostgreSQL's types can give another result than SQLite for %.64s", sqliteValue.sql))
 	}
 	return operand{valueType: value.valueType, sql: checked.sql, isNotNull: value.isNotNull}
 }
@@ -78,11 +100,14 @@ func (t *translator) checkUnmarkedExpression(e *syntax.Expression, result operan
 // hasTextInput reports whether a conversion of text to kind can give another value than SQLite stores.
 func hasTextInput(kind types.Kind) bool { return kind > types.Text }
 
-// assignUnmarkedValue is assignValue that fails instead of rounding or rewriting value.
-func (t *translator) assignUnmarkedValue(value operand, column *field) operand {
+// assignCheckedValue is assignValue that, for an unmarkedTable, fails instead of rounding or rewriting value.
+func (t *translator) assignCheckedValue(value operand, column *field) operand {
 	switch {
-	case value.isNull(), column.Kind == types.Any, column.Kind == types.Text, column.Kind == types.Float, value.Kind == types.Integer && column.Kind.IsNumber():
+	case !t.comparesWithSQLite(), value.isNull(), column.Kind == types.Any, column.Kind == types.Float, value.Kind == types.Integer && column.Kind.IsNumber(),
+		column.Kind == types.Text && (isNative(value.Kind) && value.Kind != types.Float || value.clockKeyword != ""):
 		return t.assignValue(value, column)
+	case value.clockKeyword != "" && (value.Kind == column.Kind || isTimestamp(value.Kind) && isTimestamp(column.Kind)):
+		return operand{valueType: newType(column.Kind), sql: value.clockKeyword}
 	case value.clockKeyword != "" && hasTextInput(column.Kind):
 		value = operand{valueType: untypedType, sql: value.clockKeyword}
 	case value.form == formUntyped && hasTextInput(column.Kind): // A parameter must arrive as it was sent.
@@ -92,14 +117,23 @@ func (t *translator) assignUnmarkedValue(value operand, column *field) operand {
 	if value.isUnrepeatable {
 		return result
 	}
-	return t.requireSQLiteResult(result, convertToDynamic(value))
+	sqliteValue := convertToDynamic(value)
+	switch {
+	case column.Kind == types.Text && value.Kind == types.Numeric && value.isPlaceholder():
+		sqliteValue = castWithSQLite(castWithSQLite(value, "REAL", types.Any), "TEXT", types.Text)
+	case column.Kind == types.Text:
+		sqliteValue = castWithSQLite(sqliteValue, "TEXT", types.Text)
+	case value.constant != nil:
+		sqliteValue = value
+	}
+	return t.requireSQLiteResult(result, sqliteValue)
 }
 
 // checkUnmarkedComparison converts, in place, the literals and parameters among values, which SQLite
 // would compare as they are written.
 func (t *translator) checkUnmarkedComparison(operator string, kind types.Kind, values []operand) {
 	for index, value := range values {
-		if value.form != formUntyped || value.isNull() || value.isUnrepeatable || !hasTextInput(kind) {
+		if value.form != formUntyped || value.isNull() || value.isUnrepeatable || !hasTextInput(kind) && (kind != types.Boolean || value.constant == nil) {
 			continue
 		}
 		written := t.convertKind(value, types.Text)

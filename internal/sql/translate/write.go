@@ -150,11 +150,7 @@ func (t *translator) assignRow(values []operand, targets []*field) []operand {
 		panic(sqlstate.NewError(sqlstate.SyntaxError, "%d values are given for %d columns", len(values), len(targets)))
 	}
 	for index, value := range values {
-		if t.comparesWithSQLite() {
-			values[index] = t.assignUnmarkedValue(value, targets[index])
-		} else {
-			values[index] = t.assignValue(value, targets[index])
-		}
+		values[index] = t.assignCheckedValue(value, targets[index])
 	}
 	return values
 }

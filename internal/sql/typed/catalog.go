@@ -68,10 +68,20 @@ func (c *Catalog) getEntry(name string) (catalogEntry, error) {
 	return entry, nil
 }
 
-// GetRelation implements translate.Catalog.
+// GetRelation implements translate.Catalog. A view without a typed table keeps SQLite's results.
 func (c *Catalog) GetRelation(name string) (*translate.Relation, error) {
 	entry, err := c.getEntry(name)
-	return entry.relation, cmp.Or(err, entry.failure)
+	if entry.relation == nil || !entry.relation.IsExpandedView() {
+		return entry.relation, cmp.Or(err, entry.failure)
+	}
+	if highest, _, err := c.findHighestTyping([]string{name}); err != nil || highest != typingNone {
+		return entry.relation, err
+	}
+	columns, err := c.Schema.DescribeColumns("SELECT * FROM " + syntax.QuoteWithBackticks(name))
+	if err == nil {
+		entry.relation.DisableExpansion(columns)
+	}
+	return entry.relation, err
 }
 
 // IsTyped reports whether name is that of a typed table.
@@ -93,9 +103,14 @@ func (c *Catalog) getTypingRange(names []string) (lowest, highest typing, _ erro
 }
 
 // findTyping sets s.typing from the tables that tree, which was parsed from s, names directly or through views.
-func (c *Catalog) findTyping(s *Statement, tree syntax.Statement) error {
+func (c *Catalog) findTyping(s *Statement, tree syntax.Statement) (err error) {
 	names, _ := s.dialect.ListSources(s.text) // It has been parsed before, like the views below.
-	names, s.typing = appendTargets(names, tree), typingNone
+	s.typing, s.unmarkedTable, err = c.findHighestTyping(appendTargets(names, tree))
+	return err
+}
+
+// findHighestTyping examines the named relations and the sources of their views.
+func (c *Catalog) findHighestTyping(names []string) (highest typing, unmarkedTable string, _ error) {
 	for isVisited := map[string]bool{}; len(names) > 0; names = names[1:] {
 		if isVisited[names[0]] {
 			continue
@@ -103,18 +118,18 @@ func (c *Catalog) findTyping(s *Statement, tree syntax.Statement) error {
 		isVisited[names[0]] = true
 		entry, err := c.getEntry(names[0])
 		if err != nil {
-			return err
+			return 0, "", err
 		}
-		s.typing = max(s.typing, entry.typing)
+		highest = max(highest, entry.typing)
 		if entry.typing == typingInferred {
-			s.unmarkedTable = names[0]
+			unmarkedTable = names[0]
 		}
 		if entry.relation != nil && entry.relation.GetViewDefinition() != "" {
 			sources, _ := syntax.ListSources(entry.relation.GetViewDefinition())
 			names = append(names, sources...)
 		}
 	}
-	return nil
+	return highest, unmarkedTable, nil
 }
 
 // appendTargets appends the relations that tree changes or extends.

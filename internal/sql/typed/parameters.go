@@ -102,6 +102,8 @@ func (p *Plan) ConvertParameters(values []query.Value) (err error) {
 	for index, value := range values {
 		switch kind, class := p.Parameters[index].Kind, value.Kind(); {
 		case class == query.KindNull, kind == types.Any:
+		case p.comparesWithSQLite && differsFromAffinity(kind, value):
+			err = sqlstate.NewError(sqlstate.FeatureNotSupported, "PostgreSQL and SQLite convert %.64q to type %s differently", types.FormatValue(value), kind)
 		case class == query.KindText:
 			values[index], err = kind.ParseText(value.Bytes())
 		case kind == types.Integer && class == query.KindReal && value.Real() != math.Trunc(value.Real()):
@@ -114,4 +116,12 @@ func (p *Plan) ConvertParameters(values []query.Value) (err error) {
 		}
 	}
 	return nil
+}
+
+// differsFromAffinity recognizes 'true' for a boolean, which SQLite keeps as text, and 42.0 for text, which it writes as '42.0'.
+func differsFromAffinity(kind types.Kind, value query.Value) bool {
+	if value.Kind() == query.KindText {
+		return kind == types.Boolean && string(value.Bytes()) != "0" && string(value.Bytes()) != "1"
+	}
+	return kind == types.Text && value.Kind() == query.KindReal && value.Real() == math.Trunc(value.Real())
 }

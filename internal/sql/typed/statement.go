@@ -9,6 +9,7 @@ import (
 
 	"quorate/internal/platform/memory"
 	"quorate/internal/query"
+	"quorate/internal/sql/function"
 	"quorate/internal/sql/sqlstate"
 	"quorate/internal/sql/syntax"
 	"quorate/internal/sql/translate"
@@ -33,7 +34,11 @@ type Statement struct {
 }
 
 // Plan is the SQL that runs in place of a Statement. For a schema change it can hold several statements.
-type Plan struct{ translate.Result }
+type Plan struct {
+	translate.Result
+	// comparesWithSQLite is set if the statement must fail where SQLite would give another result.
+	comparesWithSQLite bool
+}
 
 // Prepare returns nil if sql, one statement, needs no change. usedTables holds the relations that SQLite
 // reported when it compiled sql, including those of views, triggers and foreign keys.
@@ -59,7 +64,7 @@ func (c *Catalog) Prepare(sql string, usedTables []string, changesSchema bool) (
 			return c.inferParameters(s, tree)
 		}
 		s = newStatement(sql, syntax.SQLite, false)
-		s.inferred = &Plan{translate.Result{SQL: s.text, Parameters: make([]translate.Parameter, len(s.ParameterNames))}}
+		s.inferred = &Plan{Result: translate.Result{SQL: s.text, Parameters: make([]translate.Parameter, len(s.ParameterNames))}}
 		if changesSchema {
 			s.inferred.SQL, err = translate.MarkDefinition(s.text, false, c)
 		} else {
@@ -72,7 +77,7 @@ func (c *Catalog) Prepare(sql string, usedTables []string, changesSchema bool) (
 		return nil, nil
 	}
 	if err != nil || !needsChange {
-		return nil, err
+		return nil, s.AddMarkerHint(err)
 	}
 	return s, nil
 }
@@ -180,7 +185,8 @@ func (c *Catalog) translateTree(s *Statement, tree syntax.Statement, parameters 
 	}
 	var result translate.Result
 	var err error
-	if s.unmarkedTable != "" && s.dialect == syntax.SQLite {
+	comparesWithSQLite := s.unmarkedTable != "" && s.dialect == syntax.SQLite
+	if comparesWithSQLite {
 		result, err = translate.TranslateUnmarked(s.unmarkedTable, semantics, s.text, tree, parameters, c)
 	} else {
 		result, err = translate.Translate(semantics, s.text, tree, parameters, c)
@@ -191,7 +197,7 @@ func (c *Catalog) translateTree(s *Statement, tree syntax.Statement, parameters 
 	if err != nil {
 		return nil, err
 	}
-	return &Plan{result}, nil
+	return &Plan{result, comparesWithSQLite}, nil
 }
 
 // isRefusal distinguishes an error in a statement from a failure to read the schema.
@@ -206,6 +212,22 @@ func convertRefusal(err error) error {
 	}
 	message, code := sqlstate.EncodeFunctionError(err)
 	return &query.Error{Class: query.ClassSQL, SQLiteCode: code, Message: message}
+}
+
+// AddMarkerHint names the markers in err, if it is an error that the types of a table without one may have caused.
+func (s *Statement) AddMarkerHint(err error) error {
+	if err == nil || s.unmarkedTable == "" {
+		return err
+	}
+	table := syntax.QuoteIdentifier(s.unmarkedTable)
+	hint := function.FormatMarkerHint(table)
+	failure, found := errors.AsType[*query.Error](err)
+	if !found || !sqlstate.IsFunctionError(failure) || strings.HasSuffix(failure.Message, hint) {
+		return err
+	}
+	explained := *failure
+	explained.Message += "\nTable " + table + " has no typing marker. " + hint
+	return &explained
 }
 
 // NameColumns returns the result columns of plan. written and translated are those that SQLite reports for
