@@ -1,12 +1,16 @@
 package node
 
 import (
+	"bytes"
 	"context"
+	"errors"
+	"io"
 	"net"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"quorate/internal/harness/require"
 	"quorate/internal/node/router"
 	"quorate/internal/peer/forward"
 	"quorate/internal/query"
@@ -72,4 +76,34 @@ func TestStatementTimeoutEndsTheWaitForALeader(t *testing.T) {
 	requireClass(t, survivor.Query(t.Context(), request, &query.Collector{}), query.ClassCanceled)
 	_, err := survivor.Execute(t.Context(), request, &query.Collector{})
 	requireClass(t, err, query.ClassCanceled)
+}
+
+// breakingConn closes its connection in place of sending statement, while remainingCount is positive.
+type breakingConn struct {
+	net.Conn
+	statement      string
+	remainingCount *atomic.Int32
+}
+
+func (c breakingConn) Write(content []byte) (int, error) {
+	if bytes.Contains(content, []byte(c.statement)) && c.remainingCount.Add(-1) >= 0 {
+		return 0, errors.Join(io.ErrClosedPipe, c.Close())
+	}
+	return c.Conn.Write(content)
+}
+
+func TestTransactionSurvivesTwoBrokenConnectionsToOneLeader(t *testing.T) {
+	const insert = "INSERT INTO items DEFAULT VALUES"
+	leader, followers := startUpgradedCluster(t)
+	var remainingCount atomic.Int32
+	remainingCount.Store(2)
+	followers[0].router.SetLeader(leader.self, forward.NewClient(func(context.Context) (net.Conn, error) {
+		local, remote := net.Pipe()
+		go leader.serveForwardStream(t.Context(), remote, followers[0].self)
+		return breakingConn{local, insert, &remainingCount}, nil
+	}, router.ConnectionCount))
+	open := followers[0].beginTransaction(service.TransactionOptions{})
+	open.runSQL(insert)
+	require.NoError(t, open.commitWithoutKey())
+	leader.expectItemCount(1)
 }

@@ -2,12 +2,10 @@ package router
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"quorate/internal/peer/forward"
 	"quorate/internal/platform/timeutil"
 	"quorate/internal/query"
 	"quorate/internal/service"
@@ -44,10 +42,6 @@ func newResumingTransaction(r *Router, options service.TransactionOptions, opene
 	return &resumingTransaction{router: r, options: options, current: opened, lastCallTime: timeutil.ReadMonotonicClock()}
 }
 
-func isUnavailable(err error) bool {
-	return err != nil && query.GetClass(err) == query.ClassUnavailable
-}
-
 // hasWritesOrLocks reports whether only a leader can confirm the commit of open.
 func hasWritesOrLocks(open service.ResumableTransaction) bool {
 	return open.HasWritten() || open.GetLockContext() != nil
@@ -58,10 +52,11 @@ func (t *resumingTransaction) Run(ctx context.Context, statement *query.Statemen
 	t.lockForCall(ctx)
 	defer t.unlockAfterCall()
 	t.results.startStatement(results)
-	err := t.retryCallLocked(ctx, func() error {
+	err := t.retryCallLocked(ctx, func() (bool, error) {
 		_, isLocal := t.current.(*localTransaction)
 		t.results.startAttempt(!isLocal)
-		return t.results.finishAttempt(t.current.Run(ctx, statement, &t.results))
+		err := t.results.finishAttempt(t.current.Run(ctx, statement, &t.results))
+		return isUnavailable(err), err
 	})
 	if t.results.hasUnloggedRows() && t.endReason == nil {
 		return t.abortLocked(err)
@@ -72,9 +67,9 @@ func (t *resumingTransaction) Run(ctx context.Context, statement *query.Statemen
 func (t *resumingTransaction) Describe(ctx context.Context, sql string) (description *query.Description, err error) {
 	t.lockForCall(ctx)
 	defer t.unlockAfterCall()
-	err = t.retryCallLocked(ctx, func() (err error) {
+	err = t.retryCallLocked(ctx, func() (_ bool, err error) {
 		description, err = t.current.Describe(ctx, sql)
-		return err
+		return isUnavailable(err), err
 	})
 	return description, err
 }
@@ -108,24 +103,23 @@ func (t *resumingTransaction) checkIdleTimeoutLocked() {
 	}
 }
 
-// retryCallLocked runs call on t.current, and again after a resumption for as long as it is not executed.
-func (t *resumingTransaction) retryCallLocked(ctx context.Context, call func() error) error {
-	for resumptionCount, unansweredCount := 0, 0; ; resumptionCount++ {
+// retryCallLocked runs call on t.current, and again after a resumption for as long as it reports needsResumption.
+func (t *resumingTransaction) retryCallLocked(ctx context.Context, call func() (needsResumption bool, err error)) error {
+	var schedule retrySchedule
+	for resumptionCount, held := 0, &t.router.heldRequests; ; resumptionCount++ {
 		if err := t.resumeLocked(ctx); err != nil {
 			return err
 		}
-		err := call()
-		if !isUnavailable(err) {
+		release := held.getRelease()
+		needsResumption, err := call()
+		if !needsResumption {
 			return err
 		}
-		if _, isUnanswered := errors.AsType[forward.UnansweredError](err); isUnanswered {
-			unansweredCount++
-		}
-		if !t.suspendLocked() || resumptionCount == maxResumptionCount || unansweredCount == maxLostLeaderCount {
+		if !t.suspendLocked() || resumptionCount == maxResumptionCount || !schedule.recordFailure(err) {
 			return t.abortLocked(err)
 		}
 		if resumptionCount > 0 {
-			timeutil.Sleep(ctx, min(minRetryDelay<<resumptionCount, maxRetryDelay))
+			_ = schedule.waitForRetry(ctx, held, release) // resumeLocked reports the end of ctx.
 		}
 	}
 }

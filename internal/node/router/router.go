@@ -23,16 +23,9 @@ const (
 	ConnectionCount = 2
 	// holdElectionTimeouts is how long a request waits for a serving leader, in election timeouts.
 	holdElectionTimeouts = 6
-	// A held request tries again at each state change, and after a delay that doubles between
-	// these bounds for the changes that only the leader sees.
-	minRetryDelay = time.Millisecond
-	maxRetryDelay = 50 * time.Millisecond
 	// MaxUnknownOutcomeCount allows for the failure of every connection to one leader. A request
 	// whose own result is an unknown outcome ends after as many attempts.
 	MaxUnknownOutcomeCount = ConnectionCount + 2
-	// maxLostLeaderCount bounds the leaders that may leave one request unanswered, because the request
-	// may be what ends their processes.
-	maxLostLeaderCount = 2
 )
 
 // The refusals of a request that was not executed.
@@ -100,13 +93,17 @@ func (r *Router) Stop() { r.isStopped.Store(true) }
 // IsStopped reports whether Stop has been called.
 func (r *Router) IsStopped() bool { return r.isStopped.Load() }
 
-// attempt runs a request once: leader is nil if this node leads. It
-// reports whether the request may run again after an error of query.ClassUnavailable.
+// attempt runs a request once: leader is nil if this node leads. It reports whether the request may run
+// again after an error that says that it was not executed.
 type attempt func(state *replicator.State, leader *forward.Client) (isRetryable bool, err error)
 
 // route is retryAttempt for a request that only the leader executes.
 func (r *Router) route(ctx context.Context, run attempt) error {
-	return r.retryAttempt(ctx, func(state *replicator.State, leader *forward.Client) (bool, error) {
+	return r.routeWhile(ctx, isUnavailable, run)
+}
+
+func (r *Router) routeWhile(ctx context.Context, shouldRetry func(error) bool, run attempt) error {
+	return r.retryWhile(ctx, shouldRetry, func(state *replicator.State, leader *forward.Client) (bool, error) {
 		if leader != nil && r.IsForwardingFailed() {
 			return false, errLeaderUnreachable
 		}
@@ -116,11 +113,14 @@ func (r *Router) route(ctx context.Context, run attempt) error {
 
 // retryAttempt repeats run until it has an answer, and thereby holds the request through an election.
 func (r *Router) retryAttempt(ctx context.Context, run attempt) error {
+	return r.retryWhile(ctx, isUnavailable, run)
+}
+
+func (r *Router) retryWhile(ctx context.Context, shouldRetry func(error) bool, run attempt) error {
 	var deadline time.Time
 	var heldUsersDigest uint64 // The digest of the users when the first attempt failed.
-	var lostLeader *forward.Client
-	lostLeaderCount := 0
-	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+	var schedule retrySchedule
+	for {
 		release, state := r.heldRequests.getRelease(), r.Replicator.State()
 		leader, isRetryable, err := r.findLeader(state)
 		if err == nil {
@@ -130,27 +130,22 @@ func (r *Router) retryAttempt(ctx context.Context, run attempt) error {
 			}
 			isRetryable, err = run(state, leader)
 		}
-		if err == nil || !isRetryable || query.GetClass(err) != query.ClassUnavailable {
+		if err == nil || !isRetryable || !shouldRetry(err) || !schedule.recordFailure(err) {
 			return err
-		}
-		if _, isUnanswered := errors.AsType[forward.UnansweredError](err); isUnanswered && leader != lostLeader {
-			if lostLeader, lostLeaderCount = leader, lostLeaderCount+1; lostLeaderCount == maxLostLeaderCount {
-				return err
-			}
 		}
 		if now := time.Now(); deadline.IsZero() {
 			deadline, heldUsersDigest = now.Add(holdElectionTimeouts*r.ElectionTimeout), r.Users.ComputeDigest()
 		} else if now.After(deadline) {
 			return err
 		}
-		if cause := r.heldRequests.waitForRelease(ctx, release, delay); cause != nil {
+		if cause := schedule.waitForRetry(ctx, &r.heldRequests, release); cause != nil {
 			if errors.Is(context.Cause(ctx), errTimedOut) {
 				return errTimedOut
 			}
 			return query.NewError(query.ClassUnavailable, "%v (%v)", err, cause)
 		}
 		if r.Replicator.State() != state {
-			delay = minRetryDelay / 2 // The new leader's writer follows the state change within moments.
+			schedule.delay = 0 // The new leader's writer follows the state change within moments.
 		}
 	}
 }
@@ -170,14 +165,16 @@ func (r *Router) applyStatementTimeout(ctx context.Context, request *query.Reque
 func (r *Router) routeIdempotent(ctx context.Context, run attempt) error {
 	var unknownOutcome error
 	unknownCount := 0
-	err := r.route(ctx, func(state *replicator.State, leader *forward.Client) (bool, error) {
+	shouldRetry := func(err error) bool {
+		return isUnavailable(err) || query.GetClass(err) == query.ClassOutcomeUnknown && r.origin == nil && unknownCount < MaxUnknownOutcomeCount
+	}
+	err := r.routeWhile(ctx, shouldRetry, func(state *replicator.State, leader *forward.Client) (bool, error) {
 		isRetryable, err := run(state, leader)
-		if err == nil || !isRetryable || query.GetClass(err) != query.ClassOutcomeUnknown {
-			return isRetryable, err
+		if err != nil && isRetryable && query.GetClass(err) == query.ClassOutcomeUnknown {
+			unknownOutcome = err
+			unknownCount++
 		}
-		unknownOutcome = err
-		unknownCount++
-		return r.origin == nil && unknownCount < MaxUnknownOutcomeCount, errors.Join(errNoLeader, err)
+		return isRetryable, err
 	})
 	if err != nil && unknownOutcome != nil {
 		return unknownOutcome

@@ -35,17 +35,17 @@ func (t *resumingTransaction) Commit(ctx context.Context, idempotencyKey string)
 		return nil
 	}
 	var pendingError error // The error of an attempt under idempotencyKey that may still take effect.
-	err := t.retryCallLocked(ctx, func() error {
+	err := t.retryCallLocked(ctx, func() (bool, error) {
 		status, err := t.attemptCommitLocked(ctx, idempotencyKey)
 		switch {
 		case status == nil:
-			return err
+			return isUnavailable(err), err
 		case status.HasCommitted:
-			return nil
+			return false, nil
 		case !status.IsFinal:
 			pendingError = err
 		}
-		return errors.Join(errNoLeader, err)
+		return true, err
 	})
 	if err != nil && pendingError != nil {
 		return pendingError

@@ -107,7 +107,11 @@ func (c *call) receiveReplies(ctx context.Context, results query.ResultWriter) (
 
 // UnansweredError is the error of a request that may have arrived before the server's process ended.
 // It excludes a Client that was only closed, as after a handover.
-type UnansweredError struct{ error }
+type UnansweredError struct {
+	error
+	// Client sent the request.
+	Client *Client
+}
 
 // Unwrap returns the *query.Error.
 func (e UnansweredError) Unwrap() error { return e.error }
@@ -116,8 +120,8 @@ func (c *call) newConnectionError() error {
 	mayHaveArrived := c.connection.writer.hasStarted(c.batch)
 	err := query.NewError(c.kind.classifyFailure(mayHaveArrived, false),
 		"connection to the leader ended before its response: %v", *c.connection.failure.Load())
-	if mayHaveArrived && (!errors.Is(*c.connection.failure.Load(), net.ErrClosed) || c.connection.hasServerEnded.Load()) {
-		return UnansweredError{err}
+	if mayHaveArrived && (!errors.Is(*c.connection.failure.Load(), net.ErrClosed) || c.connection.client.hasServerEnded.Load()) {
+		return UnansweredError{err, c.connection.client}
 	}
 	return err
 }

@@ -66,7 +66,7 @@ func (c *Client) getConnection(index int) *connection {
 	if current := c.connections[index].Load(); current != previous {
 		return current
 	}
-	next := newConnection(&c.hasServerEnded)
+	next := newConnection(c)
 	if c.ctx.Err() == nil {
 		c.goroutines.Go(func() { next.run(c.ctx, c.dial) })
 	} else {

@@ -30,8 +30,8 @@ type connection struct {
 	dialed chan struct{}
 	writer *frameWriter
 	// failure is set once, under mutex, after writer has been closed.
-	failure        atomic.Pointer[error]
-	hasServerEnded *atomic.Bool // That of the Client.
+	failure atomic.Pointer[error]
+	client  *Client
 
 	mutex      sync.Mutex
 	lastCallID uint64
@@ -39,8 +39,8 @@ type connection struct {
 	calls map[uint64]*call
 }
 
-func newConnection(hasServerEnded *atomic.Bool) *connection {
-	return &connection{hasServerEnded: hasServerEnded, dialed: make(chan struct{}), calls: make(map[uint64]*call)}
+func newConnection(client *Client) *connection {
+	return &connection{client: client, dialed: make(chan struct{}), calls: make(map[uint64]*call)}
 }
 
 // run dials and then delivers replies, until the stream breaks or ctx ends.
