@@ -21,9 +21,6 @@ import (
 // maxTransferBytes bounds the time of one system call, during which the runtime cannot stop the thread.
 const maxTransferBytes = 128 << 10
 
-// handshakePermits keeps a reconnection storm from taking the processors of established connections.
-var handshakePermits = make(chan struct{}, max(processorCount/4, 1))
-
 // Conn is a TCP connection whose socket the workers poll.
 type Conn struct {
 	entry                       tableEntry[Conn]
@@ -32,7 +29,7 @@ type Conn struct {
 	input, output               direction
 	// hasInput is false only if a read would certainly block, which saves that system call.
 	hasInput, hasEnded atomic.Bool
-	isInHandshake      atomic.Bool
+	hasHandshakePermit atomic.Bool
 
 	mutex      sync.RWMutex // Its read lock keeps the descriptor open.
 	descriptor int          // It is -1 after Close.
@@ -94,17 +91,6 @@ func (c *Conn) handleEvents(events uint32) {
 	}
 }
 
-// RunHandshake calls handshake, which must not wait for anything but c. Only a few handshakes compute at once.
-func (c *Conn) RunHandshake(handshake func() error) error {
-	handshakePermits <- struct{}{}
-	c.isInHandshake.Store(true)
-	defer func() {
-		c.isInHandshake.Store(false)
-		<-handshakePermits
-	}()
-	return handshake()
-}
-
 // useDescriptor returns the result of use, or net.ErrClosed.
 func (c *Conn) useDescriptor(use func(descriptor int) error) error {
 	c.mutex.RLock()
@@ -145,9 +131,8 @@ func (c *Conn) waitForChange(d *direction) {
 			d.timerDeadline = deadline
 		}
 	}
-	if c.isInHandshake.Load() {
-		<-handshakePermits
-		defer func() { handshakePermits <- struct{}{} }()
+	if c.releaseHandshakePermit() {
+		defer c.acquireHandshakePermit(d) // If that fails, the caller finds that d has expired.
 	}
 	_ = d.signal.Wait(context.Background()) // The context never ends.
 }

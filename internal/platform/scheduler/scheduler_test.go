@@ -213,3 +213,13 @@ func BenchmarkSuspension(b *testing.B) {
 		}
 	})
 }
+
+func TestWaitForAHandshakePermitEndsAtTheDeadline(t *testing.T) {
+	for range cap(handshakePermits) {
+		handshakePermits <- struct{}{}
+		t.Cleanup(func() { <-handshakePermits })
+	}
+	server, _ := connectPair(t)
+	require.NoError(t, server.SetDeadline(time.Now().Add(10*time.Millisecond)))
+	expectResult(t, startGoroutine(func() error { return server.RunHandshake(func() error { return nil }) }), os.ErrDeadlineExceeded)
+}
