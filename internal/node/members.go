@@ -23,6 +23,9 @@ const (
 // IsLeader implements service.Cluster.
 func (n *Node) IsLeader() bool { return n.replicator.State().IsLeader }
 
+// IsMember implements service.Cluster.
+func (n *Node) IsMember() bool { return n.replicator.State().IsMember }
+
 // GetMembers implements service.Cluster.
 func (n *Node) GetMembers(ctx context.Context) (api.Members, error) {
 	return n.methods.getMembers(ctx, none{})

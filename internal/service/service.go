@@ -66,6 +66,8 @@ type Cluster interface {
 	IsLeader() bool
 	// CreateCluster forms a cluster from the empty nodes of this node's join list, unless it has one.
 	CreateCluster(ctx context.Context) error
+	// IsMember reports, without a lock, whether the latest local view names this process and no leader has refused it.
+	IsMember() bool
 	GetMembers(ctx context.Context) (api.Members, error)
 	GetHistory(ctx context.Context) ([]api.MembershipEvent, error)
 	ChangeMembers(ctx context.Context, change api.MemberChange) error

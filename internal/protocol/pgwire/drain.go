@@ -26,8 +26,9 @@ type connectionDrain struct {
 // Drain serves the open connections until their clients have closed them, they are idle, or they are between
 // transactions after plan.EvictionTime. Shutdown must follow.
 func (s *Server) Drain(ctx context.Context, plan drain.Plan) error {
+	// A client that is asked to leave connects again at once, and would lose a second if its SYN were dropped.
+	plan.CloseListener()
 	return s.drain.WaitUntil(ctx, plan, func() bool {
-		plan.CloseListener()
 		connections := s.listConnections()
 		for _, c := range connections {
 			if count := c.transitionCount.Load(); count != c.drain.observedCount || c.drain.observedTime.IsZero() {

@@ -111,6 +111,8 @@ func (n *testNode) Begin(ctx context.Context, options service.TransactionOptions
 
 func (n *testNode) IsLeader() bool { return !n.isFollower.Load() && !n.isRemoved.Load() }
 
+func (n *testNode) IsMember() bool { return !n.isRemoved.Load() }
+
 func (n *testNode) HasCurrentUsers() bool { return !n.hasOutdatedUsers.Load() }
 
 func (n *testNode) RequiresAuthentication() bool { return n.credentials != nil }

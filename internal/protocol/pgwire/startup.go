@@ -63,7 +63,7 @@ func (c *connection) startSession() error {
 
 // checkMembership ends the connection to a node outside the cluster, so that a driver tries its next host.
 func (c *connection) checkMembership() error {
-	if c.server.node.IsLeader() { // GetStatus takes the lock that every confirmation round needs.
+	if c.server.node.IsMember() { // GetStatus takes the lock that every confirmation round needs.
 		return nil
 	}
 	if state := c.server.node.GetStatus().State; state == api.StateRemoved || state == api.StateJoining {
