@@ -97,6 +97,7 @@ Scenarios:
 	addFreightFlags(flags, options)
 	scenarioNames := flags.StringSlice("scenarios", bench.ListScenarios(), "scenarios to run")
 	trialCount := flags.Int("trials", 20, "number of trials of each scenario")
+	flags.BoolVar(&options.RecordsTimelines, "timeline", false, "print the steps of the nodes and the clients after each fault, in milliseconds")
 	return defineBenchCommand(command, options, func(ctx context.Context) (benchOutcome, error) {
 		options.Cases = listCases()
 		return bench.MeasureFailover(ctx, *options, *scenarioNames, *trialCount)

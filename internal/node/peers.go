@@ -81,9 +81,7 @@ func (n *Node) followState(ctx context.Context) {
 			n.router.SetLeader(target, n.newPeerClient(target.Addresses.Peer, target.Incarnation()))
 		}
 		n.router.RetryHeldRequests()
-		if leaderID := getLeaderID(&state.State); leaderID != getLeaderID(&previous.State) {
-			n.config.Logger.Info("leader changed", "leader", leaderID, "term", state.Term)
-		}
+		n.logElectionSteps(previous, state)
 		n.logStallChange(&previous.State, &state.State)
 		if state.LatestView != previous.LatestView {
 			n.transport.SetMembers(n.listPeerAddresses(state.LatestView))
@@ -97,6 +95,22 @@ func (n *Node) followState(ctx context.Context) {
 		case <-state.Changed:
 			previous = state
 		}
+	}
+}
+
+func (n *Node) logElectionSteps(previous, state *replicator.State) {
+	logger := n.config.Logger
+	if state.IsLeaderSuspected && !previous.IsLeaderSuspected {
+		logger.Debug("leader suspected", "timeout", n.replicator.GetStatistics().SuspicionTimeout)
+	}
+	if state.Term != previous.Term {
+		logger.Debug("term started", "term", state.Term)
+	}
+	if leaderID := getLeaderID(&state.State); leaderID != getLeaderID(&previous.State) {
+		logger.Info("leader changed", "leader", leaderID, "term", state.Term)
+	}
+	if state.TermCommitIndex > previous.TermCommitIndex {
+		logger.Debug("first entry of the term committed")
 	}
 }
 

@@ -15,6 +15,8 @@ type State struct {
 	// Leader is nil without leader contact, and the process itself if IsLeader.
 	Leader   *membership.Process
 	IsLeader bool
+	// IsLeaderSuspected says that the process would help to replace Leader.
+	IsLeaderSuspected bool
 	// ForwardingTarget is Leader or, without leader contact, the leader that peers have just reported.
 	ForwardingTarget *membership.Process
 	// IsServing says that the process leads and accepts writes and reads.
@@ -60,6 +62,7 @@ func (c *Core) State() State {
 		Stall: c.findStall(), ResignedFor: c.stalls.resignedFor, Commit: c.log.commit, Applied: c.log.applied,
 		BaseIndex: c.log.base.Index, DurableIndex: c.log.writes.durableIndex, LastIndex: c.log.last.Index, LastTerm: c.log.last.Term,
 		CommittedView: c.log.committedView(), LatestView: c.log.latestView(), IsLeaderUnreachable: c.isLeaderUnreachable(),
+		IsLeaderSuspected: c.follower.isSuspected,
 	}
 	isRefused := c.memberStatus == MemberStatusDuplicate || c.memberStatus == MemberStatusRemoved || c.memberStatus == MemberStatusJoining && c.follower.round > 0
 	state.IsMember = c.err == nil && !isRefused && state.LatestView.Members.FindIncarnation(c.incarnation) != nil

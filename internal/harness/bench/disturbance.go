@@ -5,6 +5,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"time"
 
 	"quorate/internal/harness/localcluster"
 	"quorate/internal/harness/workload/generator"
@@ -15,7 +16,10 @@ type Impact struct {
 	// Stall is the longest time between two acknowledged writes.
 	Stall       float64               `json:"write_stall_ms"`
 	Disturbance generator.Disturbance `json:"disturbance"`
-	fault       *generator.Fault
+	// Timeline is set if Options.RecordsTimelines is.
+	Timeline  []generator.Event `json:"timeline,omitempty"`
+	startTime time.Time
+	fault     *generator.Fault
 }
 
 // beginFault must directly precede a fault of targets.
@@ -25,7 +29,7 @@ func (s *session) beginFault(targets ...*localcluster.Node) Impact {
 		addresses = append(addresses, target.HTTPAddress(), target.PostgresAddress())
 	}
 	s.load.TakeLongestStall()
-	return Impact{fault: s.load.BeginFault(addresses...)}
+	return Impact{startTime: time.Now(), fault: s.load.BeginFault(addresses...)}
 }
 
 // groupImpacts returns the impacts of m by the kind of their fault.
@@ -42,9 +46,12 @@ func (m Measurement) groupImpacts() map[string][]*Impact {
 }
 
 // completeImpacts requires that the load has stopped.
-func (m Measurement) completeImpacts() {
-	for _, impacts := range m.groupImpacts() {
+func (s *session) completeImpacts() {
+	for _, impacts := range s.measurement.groupImpacts() {
 		for _, impact := range impacts {
+			if s.options.RecordsTimelines {
+				impact.Timeline = s.buildTimeline(impact)
+			}
 			impact.Disturbance, impact.fault = impact.fault.GetDisturbance(), nil
 		}
 	}
@@ -55,6 +62,7 @@ func (m Measurement) writeImpacts(output io.Writer) {
 	if len(groups) == 0 {
 		return
 	}
+	writeTimelines(output, m.Trials)
 	fmt.Fprintln(output, "  median/worst stall, last delay of the target's and of other clients, reconnection:")
 	for _, label := range slices.Sorted(maps.Keys(groups)) {
 		var columns [4][]float64

@@ -41,6 +41,9 @@ func MeasureFailover(ctx context.Context, options Options, scenarioNames []strin
 	if options.KeepsData && slices.Contains(scenarioNames, standbyScenario) {
 		return Result{}, fmt.Errorf("scenario %q adds a member, so it cannot run on kept data", standbyScenario)
 	}
+	if options.RecordsTimelines {
+		options.Cluster.ServeArguments = slices.Concat(options.Cluster.ServeArguments, []string{"--log-level=debug", "--log-format=text"})
+	}
 	random := rand.New(rand.NewPCG(options.Seed, 2))
 	return runBenchmark(ctx, options, func(ctx context.Context, s *session) error {
 		for _, scenario := range scenarios {

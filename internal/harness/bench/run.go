@@ -72,6 +72,8 @@ type Options struct {
 	ReportSeconds int
 	// CaptureProfiles writes CPU profiles of the leader and of this process to OutputDirectory.
 	CaptureProfiles bool
+	// RecordsTimelines lists the steps of the nodes and the clients after each fault of MeasureFailover.
+	RecordsTimelines bool
 }
 
 func (o Options) validate() error {
@@ -262,7 +264,7 @@ func (s *session) measureLoad(ctx context.Context, runScript script) (err error)
 	stopObservers()
 	s.measurement.Report, err = s.load.Stop()
 	observers.Wait()
-	s.measurement.completeImpacts()
+	s.completeImpacts()
 	s.measurement.Phases = s.summarizePhases(append(s.measurement.Phases, voterPhase))
 	return errors.Join(scriptError, err, profileError)
 }

@@ -28,6 +28,7 @@ func (d *localDatabase) StartExecution(term raft.Term) error {
 	if err != nil {
 		return err
 	}
+	d.machine.options.Logger.Debug("writer started")
 	ctx, cancel := context.WithCancel(context.Background())
 	d.proposer = proposer{batches: batches, cancel: cancel, done: make(chan struct{})}
 	go scheduler.Run(scheduler.PriorityPeer, func() {
@@ -54,10 +55,13 @@ func (d *localDatabase) StopExecution() error {
 func (m *Machine) proposeBatches(ctx context.Context, term raft.Term, batches <-chan *writer.Batch) error {
 	encoder := new(changeset.Encoder)
 	propose := func(entry []byte) error { return m.replicator.Propose(ctx, term, entry) }
-	for {
+	for isFirst := true; ; isFirst = false {
 		batch, isOpen, _ := scheduler.Receive(context.Background(), batches, &m.Writer.BatchSealed) // The context never ends.
 		if !isOpen {
 			return nil
+		}
+		if isFirst {
+			m.options.Logger.Debug("first batch sealed")
 		}
 		header := m.pipeline.Seal(batch)
 		header.Format, header.IsVerification, header.UnixMilliseconds = m.chooseEntryFormat(term), batch.IsVerification, time.Now().UnixMilli()

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -15,9 +14,6 @@ const (
 	dialTimeout = 30 * time.Second
 	// moveConcurrency limits the handshakes of first connections and of those that replace a working one.
 	moveConcurrency = 32
-	// repairSpacing is the longest time for which the handshake that replaces a broken connection delays the
-	// next one on its processor. It bounds the CPU time of a reconnection storm whatever the servers' speed.
-	repairSpacing = time.Millisecond
 	// The bound on the random delay after a round of dials that reached no server doubles within these limits.
 	minimumRedialDelay, maximumRedialDelay = 10 * time.Millisecond, 500 * time.Millisecond
 )
@@ -34,7 +30,6 @@ type dial struct {
 	cancel   context.CancelFunc
 
 	connection *connection
-	lag        time.Duration
 	err        error
 }
 
@@ -115,18 +110,13 @@ func (w *worker) dialFirstAddress(slot *slot, addresses []string, isRepair bool)
 }
 
 func (r *Run) runDial(ctx context.Context, d *dial) (err error) {
-	limit, timeout, start := r.moveLimit, dialTimeout, time.Now()
-	if d.isRepair {
-		limit, timeout = r.repairLimit, cmp.Or(r.options.DriverTimeout, dialTimeout)
-	}
-	if err := limit.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	d.lag = time.Since(start)
-	release := sync.OnceFunc(func() { limit.Release(1) })
-	defer release()
-	if d.isRepair {
-		defer time.AfterFunc(repairSpacing, release).Stop()
+	timeout := cmp.Or(r.options.DriverTimeout, dialTimeout)
+	if !d.isRepair {
+		if err := r.moveLimit.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer r.moveLimit.Release(1)
+		timeout = dialTimeout
 	}
 	defer time.AfterFunc(timeout, d.cancel).Stop()
 	d.connection, err = openConnection(ctx, r.options.Protocol, d.addresses[0])
@@ -152,10 +142,10 @@ func (w *worker) finishDial(d *dial) error {
 	}
 	if d.isRepair && slot.awaitsReconnection {
 		slot.fault.reconnection.raiseTo(w.run.GetElapsed() - slot.fault.start)
-		slot.fault.dialLag.raiseTo(slot.dialLag + d.lag)
+		slot.fault.dialLag.raiseTo(d.connection.dialLag)
 	}
 	w.closeConnection(slot, errConnectionMoved)
-	slot.connection, slot.redialDelay, slot.dialLag, slot.awaitsReconnection = d.connection, 0, 0, false
+	slot.connection, slot.redialDelay, slot.awaitsReconnection = d.connection, 0, false
 	slot.connection.lastResponseAt = w.getLastResponseTime(slot.connection.address)
 	w.markIdle(slot)
 	return nil
@@ -164,9 +154,6 @@ func (w *worker) finishDial(d *dial) error {
 // retryDial continues after a failed dial. It returns the error if no other address is left.
 func (w *worker) retryDial(d *dial) error {
 	slot := d.slot
-	if d.isRepair {
-		slot.dialLag += d.lag
-	}
 	if isRunning := !w.run.origin.IsZero(); isRunning && !d.isRepair && slot.connection == nil {
 		w.startDial(slot, true)
 	} else {

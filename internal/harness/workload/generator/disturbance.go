@@ -2,6 +2,7 @@ package generator
 
 import (
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -37,10 +38,13 @@ type Delays struct {
 
 // Fault collects the delays from its start until that of the next fault. It is safe for concurrent use.
 type Fault struct {
-	start                 time.Duration
-	addresses             []string
-	buckets               [delayBucketCount]struct{ target, other delayBucket }
-	reconnection, dialLag atomicMaximum
+	start                                time.Duration
+	addresses                            []string
+	buckets                              [delayBucketCount]struct{ target, other delayBucket }
+	disconnection, reconnection, dialLag atomicMaximum
+
+	mutex  sync.Mutex
+	stalls []Event
 }
 
 type delayBucket struct {

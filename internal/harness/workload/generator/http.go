@@ -112,6 +112,7 @@ func (p *httpProtocol) parseResponse(data []byte, response *response) (bool, err
 	if len(body) < length {
 		return false, nil
 	}
+	response.isDraining = bytes.Contains(header, []byte("\r\nConnection: close"))
 	if status != http.StatusOK || bytes.Contains(body, []byte(`"error":`)) {
 		response.outcome = classifyHTTPFailure(status, body)
 		response.failure = fmt.Errorf("HTTP status %d: %s", status, bytes.TrimSpace(body))

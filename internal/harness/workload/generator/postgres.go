@@ -187,6 +187,8 @@ func (p *postgresProtocol) parseResponse(data []byte, response *response) (isCom
 			err = message.Decode(body)
 			response.outcome, response.failure = classifySQLState(message.Code),
 				fmt.Errorf("SQLSTATE %s: %s", message.Code, message.Message)
+		case 'S':
+			response.isDraining = response.isDraining || string(body) == "quorate.draining\x00on\x00"
 		case 'Z':
 			isComplete = true
 			response.isInTransaction = string(body) != "I"

@@ -46,6 +46,8 @@ type response struct {
 	changeCount int
 	// isInTransaction means that the connection has an open or a failed transaction.
 	isInTransaction bool
+	// isDraining means that the server asks the client to close the connection.
+	isDraining bool
 }
 
 func (r *response) reset() { *r = response{rows: r.rows[:0], values: r.values[:0]} }

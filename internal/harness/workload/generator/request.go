@@ -110,7 +110,11 @@ func (w *worker) receiveResponse(slot *slot) {
 		return
 	}
 	if err := w.readResponse(slot); err == nil {
-		w.handleResponse(slot, w.readClock())
+		used := slot.connection
+		used.isDraining = used.isDraining || w.response.isDraining
+		if w.handleResponse(slot, w.readClock()); used.isDraining && !slot.isBusy { // A pool closes it on release.
+			w.replaceConnection(slot, errServerIsDraining)
+		}
 	} else if !errors.Is(err, unix.EAGAIN) {
 		w.replaceConnection(slot, err)
 	}
@@ -171,7 +175,9 @@ func (w *worker) completeRequest(slot *slot, now time.Duration) {
 	if operation.Kind.IsWrite() {
 		operation.RecordAcknowledgement()
 		w.measured.acknowledgedWriteCount++
-		w.measured.writeStall = max(w.measured.writeStall, w.run.stalls.recordWrite(now))
+		stall := w.run.stalls.recordWrite(now)
+		w.measured.writeStall = max(w.measured.writeStall, stall)
+		w.run.fault.Load().recordStall(stall, now)
 	}
 }
 

@@ -56,3 +56,14 @@ func TestOnlyConnectionsOfUnavailableServerMoveAndTheySpreadEvenly(t *testing.T)
 		t.Errorf("addresses = %q, expected %q and no later move", actual, expected)
 	}
 }
+
+func TestConnectionIsReplacedWithoutARetryWhenTheServerAsks(t *testing.T) {
+	server := newTestServer(t)
+	server.startListener(func(number int64, writer http.ResponseWriter, request *http.Request, execute func() string) {
+		writer.Header().Set("Connection", "close")
+		answerCorrectly(number, writer, request, execute)
+	})
+	if report := server.expectCleanRun(server.startLoad(), 50); report.RetryCount != 0 {
+		t.Errorf("retry count = %d, expected 0", report.RetryCount)
+	}
+}

@@ -86,10 +86,10 @@ func (o Options) Validate() error {
 
 // Run is a running load. All times in a run are relative to the end of its warm-up.
 type Run struct {
-	options                Options
-	ctx                    context.Context
-	cancel                 context.CancelFunc
-	moveLimit, repairLimit *semaphore.Weighted
+	options   Options
+	ctx       context.Context
+	cancel    context.CancelFunc
+	moveLimit *semaphore.Weighted
 	// origin is zero until all connections are open.
 	origin time.Time
 	fault  atomic.Pointer[Fault]
@@ -107,9 +107,8 @@ func Start(ctx context.Context, options Options) (*Run, error) {
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}
-	processorCount := countProcessors()
-	options.chooseThreads(processorCount)
-	run := &Run{options: options, moveLimit: semaphore.NewWeighted(moveConcurrency), repairLimit: semaphore.NewWeighted(int64(processorCount))}
+	options.chooseThreads(countProcessors())
+	run := &Run{options: options, moveLimit: semaphore.NewWeighted(moveConcurrency)}
 	run.ctx, run.cancel = context.WithCancel(ctx)
 	run.endTime.Store(int64(never))
 	if err := run.connectWorkers(); err != nil {

@@ -11,8 +11,9 @@ import (
 const MinimumSilenceTimeout = 60 * time.Millisecond
 
 var (
-	errConnectionMoved = errors.New("connection moved to another server")
-	errServerIsSilent  = errors.New("server answers neither requests nor the liveness probe")
+	errConnectionMoved  = errors.New("connection moved to another server")
+	errServerIsDraining = errors.New("server asked to close the connection")
+	errServerIsSilent   = errors.New("server answers neither requests nor the liveness probe")
 )
 
 // pool is a worker's connections that follow one router.
@@ -31,8 +32,8 @@ type slot struct {
 	connection    *connection // Nil after a failure, until a dial succeeds.
 	dial          *dial       // The dial in progress, or nil.
 	nextDial      time.Duration
-	// redialDelay and dialLag accumulate over the dials since the connection broke.
-	redialDelay, dialLag time.Duration
+	// redialDelay grows with the dials since the connection broke.
+	redialDelay time.Duration
 	// fault is the last fault whose target lost this slot's connection.
 	fault              *Fault
 	awaitsReconnection bool
@@ -50,6 +51,7 @@ func (w *worker) closeConnection(slot *slot, cause error) {
 	if slot.connection != nil {
 		if fault := w.run.fault.Load(); slot.fault != fault && fault.affects(slot) {
 			slot.fault, slot.awaitsReconnection = fault, true
+			fault.disconnection.raiseTo(w.run.GetElapsed() - fault.start)
 		}
 		slot.connection.close()
 	}

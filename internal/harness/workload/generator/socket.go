@@ -18,6 +18,7 @@ import (
 type socket struct {
 	net.Conn   // Nil after detach.
 	descriptor int
+	permit     handshakePermit
 }
 
 func dialSocket(ctx context.Context, network, address string) (net.Conn, error) {
@@ -25,7 +26,15 @@ func dialSocket(ctx context.Context, network, address string) (net.Conn, error) 
 	if err != nil {
 		return nil, err
 	}
-	return &socket{Conn: connection}, nil
+	dialed := &socket{Conn: connection}
+	dialed.permit.acquire()
+	return dialed, nil
+}
+
+// Close requires that s is not detached.
+func (s *socket) Close() error {
+	s.permit.release(true)
+	return s.Conn.Close()
 }
 
 // detach moves the socket out of the Go runtime's poller.
@@ -41,6 +50,8 @@ func (s *socket) detach() error {
 
 func (s *socket) Read(buffer []byte) (int, error) {
 	if s.Conn != nil {
+		s.permit.release(false)
+		defer s.permit.acquire()
 		return s.Conn.Read(buffer)
 	}
 	byteCount, err := s.transferBytes(unix.SYS_RECVFROM, buffer)
@@ -79,6 +90,10 @@ type connection struct {
 	address    string
 	// lastResponseAt is shared by the connections of one worker to address.
 	lastResponseAt *time.Duration
+	// dialLag is the time for which the handshake waited for a processor.
+	dialLag time.Duration
+	// isDraining is set once the server has asked the client to close the connection.
+	isDraining bool
 }
 
 func (c *connection) close() { unix.Close(c.descriptor) }
@@ -97,5 +112,5 @@ func openConnection(ctx context.Context, protocol Protocol, address string) (*co
 	if err := socket.detach(); err != nil {
 		return nil, err
 	}
-	return &connection{stream: stream, descriptor: socket.descriptor, address: address}, nil
+	return &connection{stream: stream, descriptor: socket.descriptor, address: address, dialLag: socket.permit.release(true)}, nil
 }
