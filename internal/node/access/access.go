@@ -54,7 +54,7 @@ func (n *Node) DeleteUser(ctx context.Context, name string) error {
 
 // CreateCluster implements service.Cluster.
 func (n *Node) CreateCluster(ctx context.Context) error {
-	return n.recordOutcome(service.GetClient(ctx), audit.EventMembership, n.Node.CreateCluster(ctx), "operation", "init")
+	return n.runAudited(ctx, audit.EventMembership, func() error { return n.Node.CreateCluster(ctx) }, "operation", "init")
 }
 
 // ChangeMembers implements service.Cluster.
