@@ -16,7 +16,7 @@ import (
 //	untranslated SQL   Quorate runs it with SQLite's typing, as over HTTP
 //	quorate SQL        only Quorate runs it, and "postgres SQL" only PostgreSQL
 func TestScriptsMatchPostgreSQL(t *testing.T) {
-	for _, name := range []string{"billing", "semantics"} {
+	for _, name := range []string{"billing", "semantics", "names"} {
 		t.Run(name, func(t *testing.T) { compareScript(t, "testdata/"+name+".sql") })
 	}
 }

@@ -14,7 +14,7 @@ func TestStoredTimestampConversionDependsOnClientTimeZone(t *testing.T) {
 		CREATE VIEW overdue AS SELECT plain FROM t WHERE plain < now();
 		CREATE VIEW recent AS SELECT at FROM t WHERE at >= '2026-03-01';
 		CREATE VIEW nested AS SELECT count(*) FROM overdue;
-		CREATE VIEW independent AS SELECT at, plain FROM t WHERE at < now() AND at >= '2026-03-01 00:00+01';
+		CREATE VIEW independent AS SELECT at::timestamptz, plain::timestamp FROM t WHERE at < now() AND at >= '2026-03-01 00:00+01';
 		CREATE TABLE checked (at TIMESTAMPTZ, plain TIMESTAMP CHECK (at::timestamp > '2026-03-01'));
 		CREATE TABLE stamped (id INTEGER);
 		CREATE TRIGGER stamp AFTER INSERT ON stamped BEGIN INSERT INTO t (plain) VALUES (now()); END;
@@ -57,5 +57,57 @@ func TestLikeIgnoresCaseWithNocaseCollation(t *testing.T) {
 		if err := client.QueryRow(t.Context(), "SELECT count(*) FROM "+source).Scan(&rowCount); err != nil || rowCount != expectedCount {
 			t.Errorf("%s: row count = %d, error = %v, expected %d", source, rowCount, err, expectedCount)
 		}
+	}
+}
+
+func TestDefinitionOfRelease030DependsOnClientTimeZone(t *testing.T) {
+	const now = "rtrim(rtrim(strftime('%Y-%m-%d %H:%M:%f', 'now'), '0'), '.')"
+	node := newTestNode(t)
+	_, url := startServer(t, node, Options{})
+	client := connectClient(t, url+jdbcParameters)
+	formatView := func(columnType, result string) string {
+		return "CREATE VIEW v AS /* quorate column types 1: canonical " + columnType + " */ SELECT " + result + " AS `a` FROM t"
+	}
+	formatTrigger := func(assignment string) string {
+		return "CREATE TRIGGER g AFTER INSERT ON t BEGIN UPDATE t SET " + assignment + "; END"
+	}
+	for definition, dependsOnZone := range map[string]bool{
+		formatView("timestamp", "pg_to_timestamptz(at)"):                                     true,
+		formatView("timestamp", now):                                                         true,
+		formatView("timestamp", "pg_timestamp_add(at, '01:00:00')"):                          true,
+		formatView("date", "pg_to_date("+now+")"):                                            true,
+		formatView("date", "pg_to_date(pg_timestamp_add(at, '01:00:00'))"):                   true,
+		formatView("boolean", "plain < "+now):                                                true,
+		formatView("boolean", "at < pg_date_add(d, 30)"):                                     true,
+		formatView("boolean", "pg_to_timestamptz(at) > '2026-03-01 00:00:00'"):               true,
+		formatView("timestamptz", "pg_to_timestamptz(s)"):                                    true,
+		formatView("timestamptz", "pg_timestamp_trunc('day', "+now+")"):                      true,
+		formatTrigger("plain = " + now):                                                      true,
+		formatTrigger("at = pg_to_timestamptz(new.plain)"):                                   true,
+		"ALTER TABLE t ADD e TIMESTAMPTZ DEFAULT (pg_timestamp_add(" + now + ", '30 days'))": true,
+		formatView("boolean", "at < pg_timestamp_add("+now+", '01:00:00')"):                  false,
+		formatView("text", "strftime('%Y', pg_to_timestamptz(at))"):                          false,
+		formatView("date", "pg_to_date(pg_to_timestamptz(plain))"):                           false,
+		formatView("timestamp", "pg_timestamp_trunc('day', plain)"):                          false,
+		formatTrigger("at = " + now):                                                         false,
+		formatTrigger("at = pg_store(pg_to_timestamptz(new.at), 'timestamptz(3)')"):          false,
+		"ALTER TABLE t ADD e TIMESTAMPTZ DEFAULT (" + now + ")":                              false,
+	} {
+		executeUntranslated(t, node, "DROP VIEW IF EXISTS v; DROP TABLE IF EXISTS t; CREATE TABLE t (at TIMESTAMPTZ, plain TIMESTAMP, d DATE, s TEXT); "+definition)
+		sql := "INSERT INTO t (s) VALUES (NULL)"
+		if strings.HasPrefix(definition, "CREATE VIEW") {
+			sql = "SELECT * FROM v"
+		}
+		if actual := runGenerated(t, client, sql, nil); (actual.failure != nil) != dependsOnZone || dependsOnZone && !strings.Contains(actual.text, "Europe/Berlin") {
+			t.Errorf("%s: result %q, expected a refusal that names the time zone: %t", definition, actual.text, dependsOnZone)
+		}
+	}
+}
+
+func TestColumnsOfSQLiteDoNotShadowOuterColumnsInJSONEach(t *testing.T) {
+	_, url := startServer(t, newTestNode(t), Options{})
+	const sql = "SELECT id FROM (SELECT 70 id) s WHERE EXISTS (SELECT 1 FROM json_each($1) WHERE key = id::text)"
+	if actual := runGenerated(t, connectClient(t, url), sql, [][]byte{[]byte(`{"70": 1}`)}); !strings.HasPrefix(actual.text, "SELECT 1") {
+		t.Errorf("result %q, expected one row", actual.text)
 	}
 }

@@ -12,8 +12,10 @@ import (
 const (
 	primaryCode    = 1
 	firstExtension = 128
-	hintSeparator  = "\nHint: "
 )
+
+// HintSeparator precedes the hint in such a message.
+const HintSeparator = "\nHint: "
 
 // functionCodes can only be appended to, because idempotency records persist result codes.
 var functionCodes = []Code{
@@ -28,7 +30,7 @@ func EncodeFunctionError(err error) (message string, resultCode int) {
 	converted := ConvertError(err)
 	message = converted.Message
 	if converted.Hint != "" {
-		message += hintSeparator + converted.Hint
+		message += HintSeparator + converted.Hint
 	}
 	return message, (firstExtension+max(0, slices.Index(functionCodes, converted.Code)))<<8 | primaryCode
 }
@@ -42,6 +44,6 @@ func decodeFunctionError(err *query.Error) *Error {
 	if err.SQLiteCode&0xff != primaryCode || index < 0 || index >= len(functionCodes) {
 		return nil
 	}
-	message, hint, _ := strings.Cut(err.Message, hintSeparator)
+	message, hint, _ := strings.Cut(err.Message, HintSeparator)
 	return &Error{Code: functionCodes[index], Message: message, Hint: hint}
 }

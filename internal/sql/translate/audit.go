@@ -109,6 +109,7 @@ func (t *translator) auditView(view *Relation) []field {
 		for index := range min(len(results), len(fields)) {
 			fields[index].origins, fields[index].isNotNull = results[index].origins, results[index].isNotNull
 			fields[index].ignoresCase = results[index].ignoresCase
+			auditor.recordZonedConversion(operand{valueType: results[index].valueType, sql: results[index].sqlName}, fields[index].Kind)
 		}
 	})
 	t.addWork(len(fields))

@@ -45,7 +45,7 @@ func isAggregate(e *syntax.Expression) bool {
 
 func (t *translator) lowerCall(e *syntax.Expression, s *scope) operand {
 	referenceCount, outerCount := len(s.ungrouped), s.outer.countReferences()
-	c := &call{name: e.Name, arguments: t.lowerValues(e.Operands, s), isDistinct: e.Call.IsDistinct}
+	c := &call{name: e.Name, arguments: t.lowerValues(t.skipCanonicalization(e), s), isDistinct: e.Call.IsDistinct}
 	c.innerClauses = formatClause("ORDER BY ", t.lowerSortKeys(e.Call.OrderBy, s))
 	if e.Call.HasStar {
 		c.innerClauses = "*"
@@ -61,10 +61,10 @@ func (t *translator) lowerCall(e *syntax.Expression, s *scope) operand {
 	if isAggregate(e) && (len(s.ungrouped) > referenceCount || s.outer.countReferences() == outerCount) {
 		s.isAggregated, s.ungrouped = true, s.ungrouped[:referenceCount]
 	}
-	if t.audit != nil && e.Name == function.Prefix+"to_timestamptz" && len(c.arguments) == 1 && c.arguments[0].Kind == types.Timestamptz {
-		return canonicalize(c.arguments[0])
-	}
 	t.recordZonedCall(strings.TrimPrefix(e.Name, function.Prefix), c.arguments...) // For stored definitions.
+	if kind := t.auditTimeCall(e, c); kind != types.Any {
+		return operand{valueType: newType(kind), sql: e.GetText(t.text)}
+	}
 	if volatileNames[e.Name] {
 		t.volatileCount++
 		s.volatileCount++

@@ -101,7 +101,7 @@ func (t *translator) getCommonFields(table *commonTable) []field {
 			table.query.fields[index].isNotNull = false // The recursive part is still unknown.
 		}
 	}
-	return renameFields(table.query.fields, table.Columns)
+	return t.renameFields(table.query.fields, table.Columns)
 }
 
 // findCommonTable returns the common table that table names, or nil. As in SQLite, that can be one

@@ -62,6 +62,8 @@ func (t *translator) convertKind(value operand, kind types.Kind) operand {
 		return t.resolveUntyped(value, kind)
 	case source == kind:
 		return value
+	case kind == types.Text && value.clockKeyword != "" && t.hasPostgreSQLClock():
+		return formatClock(value)
 	case kind == types.Text:
 		return convertToText(value)
 	case source == types.Integer && kind == types.Numeric && value.constant == nil:
@@ -140,7 +142,9 @@ func convertToText(value operand) operand {
 
 // castValue implements CAST and ::. Unlike convertKind it also converts a stored value of the same kind.
 func (t *translator) castValue(value operand, target types.Type) operand {
-	value.clockKeyword = ""
+	if target.Kind != types.Text || !t.hasPostgreSQLClock() {
+		value.clockKeyword = ""
+	}
 	if value.form == formStored && value.Kind == target.Kind && (isNative(target.Kind) || target.Kind == types.Date || target.Kind == types.Time) {
 		value.valueType = valueType{}
 	}
@@ -164,6 +168,7 @@ func (t *translator) assignValue(value operand, column *field) operand {
 	if column.Kind == types.Integer && isPlainRandom(value) {
 		panic(errRandomInteger)
 	}
+	t.checkAssignedClock(value, column)
 	result := value
 	switch {
 	case t.isDefinition && value.form == formStored && value.Type == column.Type: // The copy then needs no function.

@@ -57,6 +57,10 @@ func (t *translator) lowerCore(tree *syntax.Core, outer *scope) *loweredCore {
 		core.rows[0][index].isNotNull = false // An empty table yields one row.
 	}
 	windows := formatList(tree.Windows, func(window *syntax.Window) string {
+		for _, other := range tree.Windows {
+			t.addWork(len(other.Name.Text))
+			t.checkDistinctNames(window.Name, other.Name)
+		}
 		return quoteWindowName(window.Name) + " AS " + t.lowerWindow(window, s)
 	})
 	core.grouping = formatClause("GROUP BY ", groupBy) + formatClause("HAVING ", having.sql) + formatClause("WINDOW ", windows)
@@ -210,7 +214,8 @@ func (t *translator) lowerGroupKey(e *syntax.Expression, s *scope, columns []res
 	s.ungrouped = s.ungrouped[:0]
 	inner, collation := splitCollation(e)
 	var key operand
-	isInputColumn, volatileCount := t.findReference(s.sources, "", foldName(inner.Token)).match > matchHidden, t.volatileCount
+	match, volatileCount := t.findReference(s.sources, "", foldName(inner.Token)).match, t.volatileCount
+	isInputColumn := match == matchExact || match == matchIgnoringCase && (!t.isPostgreSQL || !slices.Contains(names, foldName(inner.Token)))
 	if index := findResultIndex(inner, names); index >= 0 && (inner.Kind != syntax.ExpressionColumn || !isInputColumn) {
 		key = t.lowerResults(columns[index:index+1], s)[0]
 	} else {

@@ -122,6 +122,9 @@ func (t *translator) lowerLiteral(token syntax.Token) operand {
 		return operand{valueType: newType(types.Date), sql: token.Text, clockKeyword: token.Text}
 	case token.Is("CURRENT_TIME"):
 		t.timeZoneUse = "CURRENT_TIME"
+		if t.hasPostgreSQLClock() {
+			return operand{valueType: newType(types.Time), sql: "substr(" + nowSQL + ", 12)", clockKeyword: token.Text}
+		}
 		return operand{valueType: newType(types.Time), sql: token.Text, clockKeyword: token.Text}
 	default:
 		return operand{valueType: newType(types.Timestamptz), sql: nowSQL, clockKeyword: token.Text}
@@ -189,7 +192,7 @@ func (t *translator) collateText(value operand, collation syntax.Token) operand 
 		panic(sqlstate.NewError(sqlstate.DatatypeMismatch, "collations are not supported by type %s", value.Kind).WithHint("Remove the COLLATE clause."))
 	}
 	value.ignoresCase = isNocaseCollation(collation)
-	return applyCollation(value, quoteToken(collation))
+	return applyCollation(value, lowerCollation(collation))
 }
 
 // lowerCondition returns an empty operand if e is nil.

@@ -154,7 +154,11 @@ func isConversion(update *syntax.Update) bool {
 
 func (t *translator) setPrecondition(result *Result) {
 	if len(t.formColumns) > 0 {
-		result.Precondition = "SELECT " + formatList(t.formColumns, (*formColumn).formatCheck)
+		checks := formatList(t.formColumns, (*formColumn).formatCheck)
+		if result.Precondition != "" {
+			checks += ", (" + result.Precondition + ")"
+		}
+		result.Precondition = "SELECT " + checks
 	}
 	for _, column := range t.formColumns {
 		if column.formIndexName == "" {

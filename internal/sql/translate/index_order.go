@@ -55,7 +55,7 @@ func (k sortColumn) withIndexOrder() sortColumn {
 func (t *translator) findSortColumns(terms []syntax.OrderTerm, core *loweredCore) (table *source, keys []sortColumn) {
 	for _, term := range terms {
 		column := resultColumn{expression: term.Expression}
-		if index := findResultIndex(term.Expression, core.names); index >= 0 {
+		if index := t.findSortedResult(term.Expression, core); index >= 0 {
 			column = core.columns[index]
 		}
 		if column.expression != nil {

@@ -100,6 +100,7 @@ func (t *translator) listJoinedNames(join *syntax.Source, leftSources, rightSour
 	}
 	for _, column := range appendStarColumns(nil, &scope{sources: leftSources}, "") {
 		if t.findReference(rightSources, "", column.field.name).match > matchHidden && !containsName(names, column.field.name) {
+			t.checkJoinedName(rightSources, column.field)
 			names = append(names, column.field.name)
 		}
 	}
@@ -115,6 +116,7 @@ func (t *translator) takeJoinedColumn(sources []*source, name string) reference 
 	if column.isAmbiguous && t.isPostgreSQL {
 		panic(newAmbiguityError(name))
 	}
+	t.checkJoinedName(sources, column.field)
 	column.source.joinedNames = append(column.source.joinedNames, name)
 	return column.reference
 }

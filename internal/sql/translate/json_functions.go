@@ -87,7 +87,7 @@ func (t *translator) adaptMemberFunction(document operand, kind types.Kind, resu
 		document, memberType, result.fields[keyIndex].valueType = t.convertKind(document, kind), newType(kind), newType(types.Text)
 		document = failWhen("json_type("+document.sql+") <> 'object'", newFailure(sqlstate.InvalidParameterValue, "cannot call jsonb_each on a non-object"), document)
 	}
-	for index := valueIndex + 1; document.Kind.IsJSON() && index < len(original); index++ {
+	for index := valueIndex + 1; (document.Kind.IsJSON() || document.isPlaceholder()) && index < len(original); index++ {
 		result.fields[index].isHidden = true
 	}
 	result.fields[valueIndex].computeValue = func() operand {

@@ -37,6 +37,9 @@ type valueType struct {
 	isFromJSON bool
 	// hasASCIIIndex marks a column that has an index on SQLite's lower() or upper(), which map only ASCII.
 	hasASCIIIndex bool
+	// hasSQLiteReaders marks a text column of a table that was not created with the marker of a typed table.
+	// Its indexes, views and clients may expect SQLite's text of a timestamp.
+	hasSQLiteReaders bool
 	// isPadded marks text of type CHAR(n).
 	isPadded bool
 	// ignoresCase marks text with the collation NOCASE, which only SQLite has.
@@ -82,7 +85,7 @@ type operand struct {
 	constant *query.Value
 	// owner is the scope that has the column, if sql is only a column reference.
 	owner *scope
-	// clockKeyword is CURRENT_DATE or its like, if that is the expression. Next to text it means SQLite's text.
+	// clockKeyword is CURRENT_DATE or its like, if that is the expression. Next to a value without a type it means SQLite's text.
 	clockKeyword string
 	// asciiSQL is the indexed expression, if this is lower() or upper() of a column with hasASCIIIndex.
 	asciiSQL string

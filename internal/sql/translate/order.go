@@ -31,7 +31,7 @@ func (t *translator) lowerSortKeys(terms []syntax.OrderTerm, s *scope) string {
 func (t *translator) lowerResultOrder(e *syntax.Expression, q *loweredQuery) (sql string, keepsNullOrder bool) {
 	key, collation := splitCollation(e)
 	for _, core := range q.cores {
-		if index := findResultIndex(key, core.names); index >= 0 {
+		if index := t.findSortedResult(key, core); index >= 0 {
 			if key.Kind == syntax.ExpressionColumn && t.isPostgreSQL {
 				core.checkResultName(index)
 			}
@@ -48,6 +48,19 @@ func (t *translator) lowerResultOrder(e *syntax.Expression, q *loweredQuery) (sq
 		sql = "+" + sql
 	}
 	return sql, value.isNotNull && len(q.cores) == 1 || value.typings.keepsSQLiteRules()
+}
+
+// findSortedResult is findResultIndex, but prefers an input column to a result column in another case.
+func (t *translator) findSortedResult(key *syntax.Expression, core *loweredCore) int {
+	index, name := findResultIndex(key, core.names), foldName(key.Token)
+	if index < 0 || key.Kind != syntax.ExpressionColumn || !t.isPostgreSQL || core.names[index] == name {
+		return index
+	}
+	input := t.findReference(core.scope.sources, "", name)
+	if input.match != matchExact || input.field.name == core.names[index] && core.rows[0][index].owner != nil {
+		return index
+	}
+	return -1
 }
 
 // checkResultName refuses the name of the result column at index if another expression has it too.

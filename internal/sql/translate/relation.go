@@ -144,9 +144,11 @@ func newTableField(tree *syntax.ColumnDefinition, text string) field {
 
 func newTable(tree *syntax.CreateTable, text string) *Relation {
 	table := &Relation{hasRowID: !tree.WithoutRowid, text: text, table: tree}
+	wasCreatedTyped := strings.Contains(text, formatMarkerComment(typedMarker))
 	keyColumns := slices.DeleteFunc(slices.Clone(tree.Columns), func(column *syntax.ColumnDefinition) bool { return !column.IsPrimaryKey })
 	for _, definition := range tree.Columns {
 		column := newTableField(definition, text)
+		column.hasSQLiteReaders = column.Kind == types.Text && !wasCreatedTyped
 		switch {
 		case !definition.IsPrimaryKey || tree.WithoutRowid:
 		case len(keyColumns) == 1 && !definition.IsDescending && strings.EqualFold(strings.Trim(definition.Type.GetText(text), "\"'`[]"), "INTEGER"):

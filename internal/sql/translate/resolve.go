@@ -176,11 +176,3 @@ func isSessionKeyword(e *syntax.Expression, column *field) bool {
 	return e.Name == "" && column.definition != nil && column.definition.Name.Text[0] == '"' &&
 		e.Token.IsAny("user", "current_user", "session_user", "current_role", "current_schema", "current_catalog", "localtime", "localtimestamp")
 }
-
-// checkDistinctNames refuses two table names that only PostgreSQL distinguishes.
-func (t *translator) checkDistinctNames(left, right syntax.Token) {
-	if t.isPostgreSQL && strings.EqualFold(left.Unquote(), right.Unquote()) && foldName(left) != foldName(right) {
-		panic(sqlstate.NewError(sqlstate.FeatureNotSupported, "the table names %.64s and %.64s differ only in case", left.Text, right.Text).
-			WithHint("Rename one of them."))
-	}
-}

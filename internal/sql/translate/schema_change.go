@@ -82,9 +82,7 @@ func (t *translator) lowerSchemaChange(statement syntax.Statement) string {
 func (t *translator) replaceConditions(editor *textEditor, s *scope, conditions ...*syntax.Expression) {
 	for _, condition := range conditions {
 		if condition != nil {
-			var sql string
-			marker := t.getTimeZoneMarker(func() { sql = t.lowerCondition(condition, s).sql })
-			editor.replaceSpan(condition.Span, marker+sql)
+			editor.replaceSpan(condition.Span, t.markTimeZoneUse(func() string { return t.lowerCondition(condition, s).sql }))
 		}
 	}
 }
@@ -92,6 +90,9 @@ func (t *translator) replaceConditions(editor *textEditor, s *scope, conditions 
 func (t *translator) lowerCreateTable(editor *textEditor, tree *syntax.CreateTable) {
 	table := newTable(tree, t.text).newSource(tree.Name)
 	s := &scope{sources: []*source{table}}
+	for index := range table.fields {
+		table.fields[index].hasSQLiteReaders = false // The marker is added later.
+	}
 	for index := range table.fields {
 		column := &table.fields[index]
 		needsConstraint := column.isNullableKey
@@ -120,6 +121,7 @@ func (t *translator) lowerColumnDefinition(editor *textEditor, column *field, s 
 		column.isPadded = true
 		editor.replaceSpan(tree.Type, tree.Type.GetText(t.text)+" COLLATE "+paddedCollation)
 	}
+	editor.replaceCollation(tree.Collation)
 	t.replaceConditions(editor, s, tree.Checks...)
 	if tree.Default != nil {
 		value := t.lowerDefault(tree.Default, column)
@@ -180,10 +182,10 @@ func (t *translator) lowerCreateIndex(editor *textEditor, tree *syntax.CreateInd
 		return
 	}
 	editor.replaceSpan(tree.Concurrently, "")
-	if tree.Where == nil && !slices.ContainsFunc(tree.Columns, func(term syntax.OrderTerm) bool { return !isColumnKey(term.Expression) }) {
-		return
+	var s *scope
+	if tree.Where != nil || slices.ContainsFunc(tree.Columns, func(term syntax.OrderTerm) bool { return !isColumnKey(term.Expression) }) {
+		s = &scope{sources: []*source{t.getRelation(tree.Table).newSource(tree.Table)}}
 	}
-	s := &scope{sources: []*source{t.getRelation(tree.Table).newSource(tree.Table)}}
 	for _, term := range tree.Columns {
 		editor.replaceSpan(term.Expression.Span, t.lowerIndexKey(term.Expression, s).sql)
 	}
@@ -198,7 +200,10 @@ func isColumnKey(e *syntax.Expression) bool {
 
 func (t *translator) lowerIndexKey(e *syntax.Expression, s *scope) operand {
 	if isColumnKey(e) {
-		return operand{sql: e.GetText(t.text)}
+		editor := textEditor{text: t.text, span: e.Span}
+		_, collation := splitCollation(e)
+		editor.replaceCollation(collation)
+		return operand{sql: editor.getResult()}
 	}
 	return t.prepareKey(t.lowerValue(e, s), false)
 }
@@ -206,7 +211,14 @@ func (t *translator) lowerIndexKey(e *syntax.Expression, s *scope) operand {
 // lowerViewQuery records the column types in a comment, because the lowered query does not show them.
 func (t *translator) lowerViewQuery(tree *syntax.Select) string {
 	var lowered *loweredQuery
-	marker := t.getTimeZoneMarker(func() { lowered = t.lowerSelect(tree, nil, nil) })
+	sql := t.markTimeZoneUse(func() string {
+		lowered = t.lowerSelect(tree, nil, nil)
+		return t.formatViewQuery(lowered)
+	})
+	return formatViewTypes(lowered.fields) + " " + sql
+}
+
+func (t *translator) formatViewQuery(lowered *loweredQuery) string {
 	for _, core := range lowered.cores {
 		for _, results := range core.rows {
 			for index, result := range results {
@@ -217,7 +229,7 @@ func (t *translator) lowerViewQuery(tree *syntax.Select) string {
 			}
 		}
 	}
-	return formatViewTypes(lowered.fields) + " " + marker + lowered.formatSubquery()
+	return lowered.formatSubquery()
 }
 
 func (t *translator) lowerTrigger(editor *textEditor, tree *syntax.CreateTrigger, relation *Relation) {
@@ -232,9 +244,10 @@ func (t *translator) lowerTrigger(editor *textEditor, tree *syntax.CreateTrigger
 	t.runAuditStep(func() { t.replaceConditions(editor, s, tree.When) })
 	for _, statement := range tree.Body {
 		t.runAuditStep(func() {
-			var sql string
-			marker := t.getTimeZoneMarker(func() { sql, _ = t.lowerStatement(statement, s) })
-			editor.replaceSpan(statement.GetSpan(), marker+sql)
+			editor.replaceSpan(statement.GetSpan(), t.markTimeZoneUse(func() string {
+				sql, _ := t.lowerStatement(statement, s)
+				return sql
+			}))
 		})
 	}
 }

@@ -56,15 +56,18 @@ func containsName(names []string, name string) bool {
 }
 
 func (s *source) findField(name string) *field {
-	for index := range s.fields {
-		if candidate := &s.fields[index]; len(candidate.name) == len(name) && strings.EqualFold(candidate.name, name) {
+	var found *field
+	for index := range s.fields { // SQLite distinguishes the cases of letters outside ASCII.
+		if candidate := &s.fields[index]; candidate.name == name {
 			return candidate
+		} else if found == nil && len(candidate.name) == len(name) && strings.EqualFold(candidate.name, name) {
+			found = candidate
 		}
 	}
-	if s.hasRowID && containsName([]string{"rowid", "oid", "_rowid_"}, name) {
+	if found == nil && s.hasRowID && containsName([]string{"rowid", "oid", "_rowid_"}, name) {
 		return &rowIDField
 	}
-	return nil
+	return found
 }
 
 // reference is a column of a source.

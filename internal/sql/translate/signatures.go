@@ -11,13 +11,13 @@ import (
 
 // signatures covers SQLite's functions and those that Quorate adds, except for dynamicFunctionNames.
 var signatures = indexByName(map[string]signature{
-	"count random changes total_changes last_insert_rowid unixepoch row_number rank dense_rank": newDynamicSignature(newType(types.Integer)),
+	"count random changes total_changes last_insert_rowid row_number rank dense_rank": newDynamicSignature(newType(types.Integer)),
 
 	"unicode json_array_length json_valid json_error_position": newDynamicSignature(narrowIntegerType),
 
-	"julianday percent_rank cume_dist total median percentile percentile_cont percentile_disc bm25": newDynamicSignature(newType(types.Float)),
+	"percent_rank cume_dist total median percentile percentile_cont percentile_disc bm25": newDynamicSignature(newType(types.Float)),
 
-	"printf quote typeof soundex unistr sqlite_version time datetime strftime timediff json json_pretty json_type": newDynamicSignature(untypedType),
+	"printf quote typeof soundex unistr sqlite_version json json_pretty json_type": newDynamicSignature(untypedType),
 
 	"json_array json_object json_insert json_replace json_set json_remove json_patch json_quote json_group_array " +
 		"json_group_object": newJSONSignature(untypedType),
@@ -56,6 +56,9 @@ var signatures = indexByName(map[string]signature{
 	"sqrt exp ln log log10":           requireArguments(1, 1, lowerFloatFunction),
 	"acos asin acosh atanh":           requireArguments(1, 1, lowerFloatFunction),
 	"pow power":                       requireArguments(2, 2, lowerFloatFunction),
+	"time datetime strftime timediff": newCalendarSignature(untypedType),
+	"unixepoch":                       newCalendarSignature(newType(types.Integer)),
+	"julianday":                       newCalendarSignature(newType(types.Float)),
 	"date":                            lowerDate,
 	"date_trunc":                      requireArguments(2, 2, lowerDateTrunc),
 	"extract date_part":               requireArguments(2, 2, lowerExtract),

@@ -10,7 +10,7 @@ import (
 	"quorate/internal/sql/syntax"
 )
 
-func renameFields(fields []field, names []syntax.Token) []field {
+func (t *translator) renameFields(fields []field, names []syntax.Token) []field {
 	if len(names) == 0 {
 		return fields
 	}
@@ -20,6 +20,12 @@ func renameFields(fields []field, names []syntax.Token) []field {
 	renamed := slices.Clone(fields)
 	for index, name := range names {
 		renamed[index].name, renamed[index].sqlName = name.Unquote(), quoteToken(name)
+		if t.isPostgreSQL && !t.isSQLiteClient {
+			renamed[index].name = foldName(name)
+		}
+		for _, other := range names[:index] {
+			t.checkDistinctNames(other, name)
+		}
 	}
 	return renamed
 }
@@ -69,6 +75,9 @@ func (t *translator) formatAliasAndHint(tree *syntax.Source, table *source) stri
 func (t *translator) addSource(s *scope, table *source) {
 	hasSameName := func(other *source) bool {
 		return strings.EqualFold(strings.Trim(other.sqlName, "`"), strings.Trim(table.sqlName, "`"))
+	}
+	for _, other := range s.sources {
+		t.checkDistinctNames(other.token, table.token)
 	}
 	for outer := s.outer; outer != nil && !table.hasUnknownColumns; outer = outer.outer {
 		for _, other := range outer.sources {
@@ -132,24 +141,6 @@ func (t *translator) lowerSource(table *syntax.Source, s *scope) string {
 	return sql + t.formatAliasAndHint(table, added)
 }
 
-func (t *translator) lowerTableArguments(table *syntax.Source, result *source, s *scope) string {
-	arguments := t.lowerValues(table.Arguments, s)
-	if kind, found := memberFunctionKinds[strings.ToLower(table.Name.Unquote())]; found && t.isPostgreSQL && !t.isSQLiteClient && len(arguments) == 1 {
-		arguments[0] = t.adaptMemberFunction(arguments[0], kind, result, s)
-	}
-	for index, argument := range arguments {
-		if table.Name.Is("generate_series") {
-			arguments[index] = t.convertToInteger(argument)
-		} else {
-			arguments[index] = convertToDynamic(argument)
-		}
-	}
-	if table.Name.Is("generate_series") && len(arguments) == 3 && t.isPostgreSQL { // SQLite would take the step 1.
-		arguments[2] = failWhen(arguments[2].enclose()+" = 0", newFailure(sqlstate.InvalidParameterValue, "step size cannot equal zero"), arguments[2])
-	}
-	return formatRow(arguments)
-}
-
 func (t *translator) generateName(prefix string) string {
 	t.aliasCount++
 	return prefix + strconv.Itoa(t.aliasCount)
@@ -170,7 +161,7 @@ func (t *translator) expandView(view *Relation) (string, []field) {
 	nested := *t
 	nested.text, nested.isForeign, nested.isPostgreSQL = view.text, true, false
 	lowered := nested.lowerSelect(view.foreignView.Select, nil, nil)
-	fields := renameFields(lowered.fields, view.foreignView.Columns)
+	fields := nested.renameFields(lowered.fields, view.foreignView.Columns)
 	for index := range fields {
 		fields[index].sqlName = lowered.fields[index].sqlName
 	}

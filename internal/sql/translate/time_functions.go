@@ -3,11 +3,43 @@ package translate
 import (
 	"strings"
 
+	"quorate/internal/sql/sqlstate"
 	"quorate/internal/sql/types"
 )
 
 func lowerNow(*translator, *call) operand {
 	return operand{valueType: newType(types.Timestamptz), sql: nowSQL}
+}
+
+// hasPostgreSQLClock reports whether CURRENT_TIMESTAMP and CURRENT_TIME have PostgreSQL's text.
+func (t *translator) hasPostgreSQLClock() bool { return t.isPostgreSQL && t.unmarked == nil }
+
+// checkAssignedClock refuses to choose between the two dialects' text for a column that may hold either.
+func (t *translator) checkAssignedClock(value operand, column *field) {
+	if value.clockKeyword != "" && value.Kind != types.Date && column.hasSQLiteReaders && t.hasPostgreSQLClock() {
+		panic(sqlstate.NewError(sqlstate.DatatypeMismatch, "%s has another text in SQLite than in PostgreSQL, and text column %.64q may hold either", value.clockKeyword, column.name).
+			WithHint("Write datetime('now') or time('now') for SQLite's text, and now()::text for PostgreSQL's."))
+	}
+}
+
+func formatClock(clock operand) operand {
+	if clock.Kind == types.Date {
+		return convertToText(clock)
+	}
+	return formatInfix(types.Text, clock, "||", newTextConstant("+00"))
+}
+
+// newCalendarSignature is for SQLite's date and time functions. They yield NULL for the offset +00, with
+// which a timestamptz is stored in a text column.
+func newCalendarSignature(resultType valueType) signature {
+	return func(t *translator, c *call) operand {
+		for index, argument := range c.arguments {
+			if t.isPostgreSQL && argument.Kind == types.Text && argument.form != formUntyped && argument.constant == nil && !argument.isVolatile && !argument.hasSQLiteReaders {
+				c.arguments[index] = operand{sql: "iif(" + argument.enclose() + " GLOB '*:*+00', " + argument.enclose() + " || ':00', " + argument.sql + ")"}
+			}
+		}
+		return newDynamicSignature(resultType)(t, c)
+	}
 }
 
 // lowerDate is a cast, as in PostgreSQL. With modifiers, a number or 'now' it is SQLite's function.
@@ -17,7 +49,7 @@ func lowerDate(t *translator, c *call) operand {
 			return t.castValue(argument, types.Type{Kind: types.Date})
 		}
 	}
-	return newDynamicSignature(untypedType)(t, c)
+	return newCalendarSignature(untypedType)(t, c)
 }
 
 func lowerDateTrunc(t *translator, c *call) operand {

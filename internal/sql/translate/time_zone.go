@@ -18,16 +18,18 @@ const timeZoneMarker = "/* quorate_time_zone */ "
 // zonedLiteralUse concerns only the statement with the literal, not later uses of what it defines.
 const zonedLiteralUse = "a timestamptz literal without a UTC offset"
 
-// getTimeZoneMarker calls lower for a part of a definition. It returns timeZoneMarker if that part needs it.
-func (t *translator) getTimeZoneMarker(lower func()) (marker string) {
+// markTimeZoneUse returns the result of lower, which is a part of a definition, after the marker that it needs.
+func (t *translator) markTimeZoneUse(lower func() string) string {
 	earlierUse := t.timeZoneUse
 	t.timeZoneUse = ""
-	lower()
+	sql := lower()
 	if t.timeZoneUse != "" && t.timeZoneUse != zonedLiteralUse {
-		marker = timeZoneMarker
+		sql = timeZoneMarker + sql
+	} else if strings.Contains(sql, timestampConversionName) && !strings.Contains(t.text, timestampConversionName) {
+		sql = anyTimeZoneMarker + sql
 	}
 	t.timeZoneUse = cmp.Or(t.timeZoneUse, earlierUse)
-	return marker
+	return sql
 }
 
 // recordZonedDefinition inspects t.text, which is a stored definition.
@@ -96,11 +98,15 @@ func (t *translator) callZonedScalar(name string, resultKind types.Kind, argumen
 	return callScalar(name, resultKind, arguments...)
 }
 
-// recordZonedDefault inspects the default of a column that an INSERT omits. A stored default of these
-// kinds is a string constant unless it reads the clock.
-func (t *translator) recordZonedDefault(column *field) {
+// recordZonedDefault inspects the default of a column that an INSERT omits. A stored default of a date,
+// time or timestamp is a string constant unless it reads the clock.
+func (t *translator) recordZonedDefault(column *field, tableText string) {
 	tree := column.definition.Default
-	if tree == nil || column.Kind != types.Date && column.Kind != types.Time && column.Kind != types.Timestamp {
+	if tree == nil {
+		return
+	}
+	if column.Kind != types.Date && column.Kind != types.Time && column.Kind != types.Timestamp {
+		t.auditZonedDefault(column, tableText)
 		return
 	}
 	if tree = removeParentheses(tree); tree.Kind != syntax.ExpressionLiteral || tree.Token.Kind == syntax.KindWord && !tree.Token.Is("NULL") {

@@ -93,6 +93,7 @@ func translateStatement(unmarked *unmarkedTable, semantics Semantics, text strin
 		if t.needsRangeCheck {
 			result.SQL = ChecksRangesMarker + result.SQL
 		}
+		result.Precondition = t.formatNameCheck(statement)
 		t.setPrecondition(&result)
 		result.Columns = slices.Grow(result.Columns, len(fields))
 		for index := range fields {

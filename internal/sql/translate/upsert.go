@@ -26,7 +26,7 @@ func (t *translator) requireDistinctKeys(rowsSQL string, columns []*field, upser
 		key := definition.lowerIndexKey(term.Expression, s).sql
 		if name, collation := splitCollation(term.Expression); isColumnKey(name) {
 			if column := target.table.findField(name.Token.Unquote()); column != nil && column.definition != nil {
-				key = s.useReference(reference{target.table, column}, false).sql + formatClause("COLLATE ", quoteToken(cmp.Or(collation, column.definition.Collation)))
+				key = s.useReference(reference{target.table, column}, false).sql + formatClause("COLLATE ", lowerCollation(cmp.Or(collation, column.definition.Collation)))
 			}
 		}
 		keys, conditions = append(keys, key), append(conditions, "("+key+") IS NOT NULL")

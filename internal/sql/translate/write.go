@@ -44,6 +44,8 @@ func (t *translator) newRowSource(relation *Relation, name syntax.Token) *source
 			table.fields[index].form = formStored
 		}
 		assignSQLNames(table.fields)
+	} else if relation.view != nil && !t.isDefinition {
+		t.auditView(relation)
 	}
 	return table
 }
@@ -225,7 +227,7 @@ func (t *translator) lowerInsertedRows(insert *syntax.Insert, target writeTarget
 		case insert.Columns == nil && tree != nil:
 			targets = append(targets, column)
 		case column.definition != nil && !slices.Contains(targets, column):
-			t.recordZonedDefault(column)
+			t.recordZonedDefault(column, target.table.text)
 			if value, isNeeded := t.lowerOmittedValue(column, target.table.text); isNeeded {
 				omittedFields, omittedValues = append(omittedFields, column), append(omittedValues, value)
 			}

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"encoding/hex"
 	"strings"
 
 	"quorate/internal/protocol/pgwire/settings"
@@ -68,9 +69,12 @@ func (p *parser) parseDiscard() Command {
 
 func (p *parser) parseSavepoint(kind Kind, tag, sqlPrefix string) Command {
 	p.acceptToken("SAVEPOINT")
-	// SQLite compares even quoted savepoint names without regard to case.
-	name := strings.ToLower(p.parseIdentifier())
-	return Command{Kind: kind, Tag: tag, Name: name, SQL: sqlPrefix + syntax.QuoteIdentifier(name)}
+	name := p.parseIdentifier()
+	sqlName := name
+	if name != strings.ToLower(name) { // SQLite compares even quoted savepoint names without regard to case.
+		sqlName = "quorate " + hex.EncodeToString([]byte(name))
+	}
+	return Command{Kind: kind, Tag: tag, Name: name, SQL: sqlPrefix + syntax.QuoteIdentifier(sqlName)}
 }
 
 // parseTransactionModes records an access mode as a value of the named setting. It discards the

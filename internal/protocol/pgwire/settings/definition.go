@@ -59,6 +59,8 @@ var definitions = map[string]definition{
 	"integer_datetimes":     {"integer_datetimes", "on", nil},
 	"is_superuser":          {"is_superuser", "off", nil},
 	"max_identifier_length": {"", "63", nil},
+	"lc_collate":            {"", "C", nil},
+	"lc_ctype":              {"", "C.UTF-8", nil},
 
 	// Other values of these would change the meaning of data, so they are refused.
 	"client_encoding":             {"client_encoding", "UTF8", requireValue("UTF8", "utf-8", "'utf-8'", "unicode", "sql_ascii")},
