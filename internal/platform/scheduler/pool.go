@@ -30,9 +30,9 @@ var processorCount = runtime.GOMAXPROCS(0)
 // GetProcessorCount returns the number of processors that the process should use.
 func GetProcessorCount() int { return processorCount }
 
-// HasSpareProcessors reports whether the process may spend CPU time to save latency. With fewer processors
+// hasSpareProcessors reports whether the process may spend CPU time to save latency. With fewer processors
 // than the machine offers it has a quota, which that would use up.
-func HasSpareProcessors() bool {
+func hasSpareProcessors() bool {
 	return processorCount >= minPollingProcessorCount && processorCount == runtime.NumCPU()
 }
 

@@ -219,7 +219,7 @@ func (w *worker) sleepUntilEvent(startTime time.Duration) {
 		events = p.poller.waitForEvents(w.events[:], timeout)
 		if timeutil.ReadMonotonicClock()-startTime > shortSleepTime {
 			p.shortSleepCount.Store(0)
-		} else if HasSpareProcessors() && p.shortSleepCount.Load() < minShortSleepCount {
+		} else if hasSpareProcessors() && p.shortSleepCount.Load() < minShortSleepCount {
 			p.shortSleepCount.Add(1)
 		}
 	}
