@@ -14,6 +14,7 @@ import (
 
 	"quorate/internal/harness/require"
 	"quorate/internal/protocol/pgwire/datatype"
+	"quorate/internal/sql/types"
 )
 
 var (
@@ -61,7 +62,9 @@ func formatComparable(column pgconn.FieldDescription, value []byte) string {
 	switch number, _ := strconv.ParseFloat(string(value), 64); {
 	case value == nil:
 		return "NULL"
-	case datatype.OID(column.DataTypeOID) == datatype.Float8 && (column.Name == "sum" || column.Name == "avg"):
+	case datatype.OID(column.DataTypeOID) == datatype.Bpchar: // Quorate returns it as text without the padding.
+		return strings.TrimRight(string(value), " ")
+	case datatype.OID(column.DataTypeOID).GetKind() == types.Float && (column.Name == "sum" || column.Name == "avg"):
 		return fmt.Sprintf("%.12g", number)
 	default:
 		return string(value)

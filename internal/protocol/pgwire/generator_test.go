@@ -27,14 +27,14 @@ var families = map[string]family{
 		"{bigint} + {bigint} ; {bigint} - {bigint} ; {bigint} * 3 ; {bigint} / nullif({bigint}, 0) ; {bigint} % nullif({bigint}, 0) ; - {bigint} ; " +
 			"abs({bigint}) ; CAST({numeric} % 1000 AS BIGINT) ; CAST(least({float8}, 1000) AS BIGINT) % 1000 ; ({date} - {date}) % 1000 ; " +
 			"length({text}) ; length({bytea}) ; {bigint} & {bigint} ; CAST({boolean} AS INTEGER)",
-		"{bigint} / {bigint} ; {bigint} * 4611686018427387904 ; {bigint} + 9223372036854775807 ; CAST({text} AS BIGINT) ; CAST({bigint} * 40 AS SMALLINT)",
+		"{bigint} / {bigint} ; {bigint} * 4611686018427387904 ; {bigint} + 9223372036854775807 ; CAST({text} AS BIGINT) ; {bigint}::int << 24 ; CAST({bigint} * 40 AS SMALLINT)",
 	},
 	"numeric": {
 		"NUMERIC(12,2) ; NUMERIC(15,4) ; DECIMAL(9,0) ; NUMERIC(8,3)", "0 ; 0.10 ; 0.2 ; 1.10 ; 2.675 ; -2.5 ; 19.00 ; 19.99 ; 50.00 ; 10.005 ; 1e3 ; -0.004 ; 9999.995",
 		"{numeric} + {numeric} ; {numeric} - {numeric} ; {numeric} * {numeric} ; {numeric} / nullif({numeric}, 0) ; {numeric} / 100 ; " +
 			"{numeric} % nullif({numeric}, 0) ; {bigint} * {numeric} ; {bigint} / 3.0 ; - {numeric} ; round({numeric}, 2) ; round({numeric}) ; " +
 			"round({numeric}, -1) ; trunc({numeric}, 1) ; abs({numeric}) ; ceil({numeric}) ; floor({numeric}) ; sign({numeric}) ; " +
-			"CAST({bigint} AS NUMERIC) ; CAST({float8} AS NUMERIC) ; {numeric}::numeric(60,1) ; coalesce({bigint}, {numeric}) ; " +
+			"CAST({bigint} AS NUMERIC) ; CAST({float8} AS NUMERIC) ; {float4}::numeric ; trim_scale({numeric}) ; {numeric}::numeric(60,1) ; coalesce({bigint}, {numeric}) ; " +
 			"extract(epoch FROM {timestamptz}) ; extract(second FROM {timestamp}) ; extract(week FROM {date}) ; extract(dow FROM {timestamp}) ; " +
 			"extract(epoch FROM {interval}) ; extract(hour FROM {interval})",
 		"{numeric} / {numeric} ; CAST({numeric} AS NUMERIC(3,1)) ; CAST({text} AS NUMERIC)",
@@ -42,22 +42,36 @@ var families = map[string]family{
 	"float8": {
 		"DOUBLE PRECISION", "0.5 ; 2.5 ; -1.5 ; 0.1 ; 3 ; 1e-7 ; 123.456",
 		"{float8} + {float8} ; {float8} - {numeric} ; {float8} * {bigint} + 1 ; {float8} / nullif({float8}, 0) + 1 ; round({float8}) + 1 ; " +
+			"{float4} * {bigint} + 1 ; {float4} - {numeric} ; coalesce({float4}, {float8}) ; floor({float4}) + 1 ; " +
 			"abs({float8}) ; floor({float8}) ; CAST({numeric} AS DOUBLE PRECISION) ; sqrt(abs({float8})) ; ceil({bigint}) ; date_part('month', {date})",
 		"{float8} / ({float8} - 3) ; {float8} * 1e308 ; sqrt({float8})",
+	},
+	"float4": {
+		"REAL ; FLOAT4 ; FLOAT(20)", "0.5 ; 0.1 ; -2.675 ; 19.99 ; 3 ; 1e-7 ; 3.14159265358979 ; 1234567",
+		"{float4} + {float4} ; {float4} - '0.1' ; {float4} * {float4} + '1' ; {float4} / nullif({float4}, 0) + '1' ; abs(- {float4}) ; {float8}::float4 ; " +
+			"CAST({numeric} % 1000 AS FLOAT4) ; coalesce({float4}, {numeric}) ; least({bigint}, {float4})",
+		"{float4} * '1e38' ; CAST({text} AS FLOAT4)",
+	},
+	"bpchar": {
+		"CHAR(5) ; CHARACTER(7)", "a ; a  ; B ; EUR ; EUR   ; 9 € ; b",
+		"{text}::char(3) ; CAST({bpchar} AS CHAR(2)) ; coalesce({bpchar}, 'a ') ; coalesce({bpchar}, {text}) ; CASE WHEN {boolean} THEN {text} ELSE {bpchar} END",
+		"",
 	},
 	"boolean": {
 		"BOOLEAN", "t ; false ; yes ; 0",
 		"{?} {cmp} {?} ; {?} {cmp} {?} ; {?} = {?} ; {numeric} {cmp} {numeric} ; {numeric} {cmp} {bigint} ; {float8} {cmp} {numeric} ; " +
 			"{date} {cmp} {timestamp} ; {timestamptz} {cmp} {date} ; {timestamp} {cmp} {timestamptz} ; {?} BETWEEN {?} AND {?} ; " +
 			"{bigint} NOT BETWEEN {numeric} AND {bigint} ; {?} IN ({?}, {?}) ; {date} IN ({timestamp}, {date}) ; {?} IS DISTINCT FROM {?} ; {?} IS NULL ; " +
+			"{float4} {cmp} {numeric} ; {float8} {cmp} {float4} ; {float4} {cmp} 0.1 ; {float4} IN (0.1, {numeric}) ; {bpchar} {cmp} 'a ' ; {text} {cmp} {bpchar} ; " +
+			"{bpchar} IN ({text}, 'EUR ') ; {text} IN ({bpchar}, {text}) ; {bpchar} LIKE '%  ' ; " +
 			"NOT {boolean} ; {boolean} AND {boolean} ; {boolean} OR {boolean} ; {boolean} IS NOT TRUE ; ({numeric}, {?}) {cmp} ({numeric}, {?})",
 		"",
 	},
 	"text": {
-		"TEXT ; VARCHAR(5)", "a ; B ; EUR ; 42 ; 1.0 ; 1.00 ; 9 € ; b",
+		"TEXT ; VARCHAR(5)", "a ; a  ; B ; EUR ; 42 ; 1.0 ; 1.00 ; 9 € ; b",
 		"CAST({?} AS TEXT) ; {text} || {text} ; {text} || {numeric} ; {text} || {bigint} + 1 ; {date} || {text} ; {text} || {boolean} ; " +
 			"concat({?}, {text}) ; upper({text}) ; substr({text}, 2, 3) ; right({text}, 2) ; {text}::varchar(2) ; {jsonb} ->> 'a' ; " +
-			"{jsonb} ->> 0 ; {json} ->> 'b' ; replace({text}, '0', 'x')",
+			"{bpchar} || {text} ; coalesce({text}, {bpchar}) ; {jsonb} ->> 0 ; {json} ->> 'b' ; replace({text}, '0', 'x')",
 		"",
 	},
 	"bytea": {"BYTEA", `\xcafe ; \x ; abc ; \x00ff`, "{bytea} || {bytea} ; substr({bytea}, 2)", ""},
@@ -260,6 +274,8 @@ const queryTemplates = "SELECT id, {?} FROM t ORDER BY id ; SELECT {?}, {numeric
 	"SELECT id FROM t ORDER BY {?} NULLS FIRST, id LIMIT 4 ; SELECT sum({numeric}), avg({numeric}), sum({bigint}) / 7, avg({bigint}), count({?}) FROM t ; " +
 	"SELECT round(min({numeric}), 9), max({date}), min({timestamptz}), max({text}), count(DISTINCT {?}), sum({interval}) FROM t ; " +
 	"SELECT min(id), count(*), sum({numeric}) FROM t GROUP BY {?} HAVING sum({numeric}) {cmp} 20 ORDER BY 1 ; " +
+	"SELECT sum({float8} ORDER BY id) AS a, avg({float8} ORDER BY id) AS b, sum({float4} ORDER BY id) AS c, avg(DISTINCT {float4}) AS d FROM t ; " +
+	"SELECT id, sum({float4}) OVER w AS a, avg({float8}) OVER w AS b FROM t WINDOW w AS (ORDER BY id ROWS 2 PRECEDING) ORDER BY id ; " +
 	"SELECT count(*) FROM (SELECT DISTINCT {?} FROM t) AS s ; SELECT count(*) FROM (SELECT {?} FROM t UNION SELECT {?} FROM t) AS s ; " +
 	"SELECT id, {numeric} AS k FROM t UNION ALL SELECT -id - 1, {bigint} FROM t ORDER BY k NULLS FIRST, id ; " +
 	"SELECT id FROM t WHERE {?} IN (SELECT {?} FROM t) ORDER BY id ; SELECT id FROM t WHERE {numeric} {cmp} (SELECT avg({numeric}) FROM t) ORDER BY id ; " +

@@ -34,6 +34,8 @@ type decimalSum struct {
 	integerTotal int64
 	// rowCountByScale gives the scale of the result, which can shrink when a row leaves a window.
 	rowCountByScale []int64
+	// floatTotal replaces the totals above if the values are addends.
+	floatTotal *floatSum
 }
 
 func (s *decimalSum) AddValue(value query.Value, direction int64) error {
@@ -41,6 +43,13 @@ func (s *decimalSum) AddValue(value query.Value, direction int64) error {
 		return nil
 	}
 	s.rowCount += direction
+	if isAddend(value) {
+		if s.floatTotal == nil {
+			s.floatTotal = &floatSum{}
+		}
+		s.floatTotal.updateFrame(value.Bytes(), direction)
+		return nil
+	}
 	isSmall := func(integer int64) bool { return -1<<62 < integer && integer < 1<<62 }
 	if value.Kind() == query.KindInteger && isSmall(value.Integer()) && isSmall(s.integerTotal) {
 		s.integerTotal += direction * value.Integer()
@@ -61,8 +70,13 @@ func (s *decimalSum) AddValue(value query.Value, direction int64) error {
 }
 
 func (s *decimalSum) GetResult() (query.Value, error) {
-	if s.rowCount == 0 {
+	switch {
+	case s.rowCount == 0:
 		return query.Value{}, nil
+	case s.floatTotal != nil && s.isAverage:
+		return s.floatTotal.getTotal(s.rowCount)
+	case s.floatTotal != nil:
+		return s.floatTotal.getTotal(1)
 	}
 	scale := max(0, len(s.rowCountByScale)-1)
 	for scale > 0 && s.rowCountByScale[scale] == 0 {

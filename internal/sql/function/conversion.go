@@ -54,6 +54,9 @@ func fitValue(value query.Value, typeName string) (query.Value, error) {
 	if code, isError := strings.CutPrefix(typeName, ErrorPrefix); isError {
 		return query.Value{}, sqlstate.NewError(sqlstate.Code(strings.Clone(code)), "%.400s", value.Bytes())
 	}
+	if convert, found := conversions[Conversion(typeName)]; found {
+		return convert(value)
+	}
 	target, err := types.ParseName(typeName)
 	if err != nil {
 		return query.Value{}, err

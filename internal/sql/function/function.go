@@ -39,13 +39,8 @@ type reader[T any] func(query.Value) (T, error)
 func readValue(value query.Value) (query.Value, error) { return value, nil }
 
 func newUnary[T any](read reader[T], compute func(T) (query.Value, error)) Scalar {
-	return Scalar{ArgumentCount: 1, Call: func(arguments []query.Value) (query.Value, error) {
-		operand, err := read(arguments[0])
-		if err != nil {
-			return query.Value{}, err
-		}
-		return compute(operand)
-	}}
+	convert := newConversion(read, compute)
+	return Scalar{ArgumentCount: 1, Call: func(arguments []query.Value) (query.Value, error) { return convert(arguments[0]) }}
 }
 
 func newBinary[L, R any](readLeft reader[L], readRight reader[R], compute func(L, R) (query.Value, error)) Scalar {

@@ -2,7 +2,6 @@ package function
 
 import (
 	"math"
-	"strconv"
 
 	"github.com/shopspring/decimal"
 
@@ -33,10 +32,7 @@ var numericFunctions = map[string]Scalar{
 	"numeric_pad": newBinary(readValue, readScale, func(value query.Value, scale int32) (query.Value, error) {
 		return formatValue(value, types.Type{Kind: types.Numeric, Scale: int16(scale)})
 	}),
-	"numeric_from_float8": newUnary(readFloat, func(number float64) (query.Value, error) {
-		const reliableDigitCount = 15
-		return types.Numeric.ParseText(strconv.AppendFloat(nil, number, 'g', reliableDigitCount, 64))
-	}),
+	"numeric_from_float8": newUnary(readFloat, newDecimalRounding(15)),
 
 	// These let an index on stored values answer a comparison with any number.
 	"stored_below": newUnary(types.ReadDecimal, func(number decimal.Decimal) (query.Value, error) { return types.RoundToStored(number, -1), nil }),

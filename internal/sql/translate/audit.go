@@ -110,6 +110,9 @@ func (t *translator) auditView(view *Relation) []field {
 			fields[index].origins, fields[index].isNotNull = results[index].origins, results[index].isNotNull
 			fields[index].ignoresCase = results[index].ignoresCase
 			auditor.recordZonedConversion(operand{valueType: results[index].valueType, sql: results[index].sqlName}, fields[index].Kind)
+			// Release 0.3.0 did not record these.
+			fields[index].isSQLiteReal = fields[index].isSQLiteReal || results[index].isSQLiteReal && results[index].form == formStored
+			fields[index].hasUnknownScale = fields[index].hasUnknownScale || results[index].hasUnknownScale
 		}
 	})
 	t.addWork(len(fields))

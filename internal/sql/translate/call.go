@@ -11,9 +11,10 @@ import (
 
 // call is a function call whose arguments and clauses are lowered.
 type call struct {
-	name       string
-	arguments  []operand
-	isDistinct bool
+	name         string
+	arguments    []operand
+	isDistinct   bool
+	isWindowCall bool
 	// innerClauses follow the arguments, and outerClauses follow the closing parenthesis.
 	innerClauses, outerClauses string
 }
@@ -54,7 +55,7 @@ func (t *translator) lowerCall(e *syntax.Expression, s *scope) operand {
 		c.outerClauses = " FILTER (WHERE " + t.lowerCondition(e.Call.Filter, s).sql + ")"
 	}
 	if e.Call.Over != nil {
-		s.hasWindowCall = true
+		s.hasWindowCall, c.isWindowCall = true, true
 		c.outerClauses += " OVER " + t.lowerWindow(e.Call.Over, s)
 	}
 	// An aggregate of only outer columns belongs to the outer query.

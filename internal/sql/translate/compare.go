@@ -64,14 +64,24 @@ func combineKinds(operation string, left, right types.Kind) types.Kind {
 
 // mergeValues converts, in place, values of which an expression yields one, and returns its type.
 func (t *translator) mergeValues(operation string, values []operand) valueType {
+	matchSQLiteReals(values)
+	if mergesToFloat4(values) {
+		return t.roundAllToFloat4(values)
+	}
+	if mergesToPaddedText(values) {
+		return t.mergePaddedText(values)
+	}
 	common := findCommonType(operation, values)
 	if common.form == formUntyped {
 		return common
 	}
+	common.hasUnknownScale = common.Kind == types.Numeric && slices.ContainsFunc(values, func(value operand) bool { return value.hasUnknownScale })
+	common.isVarchar = common.Kind == types.Text && ignoresPadding(findFirstTyped(values))
+	common.isSQLiteReal = slices.ContainsFunc(values, isSQLiteReal)
 	// Numerics stay in stored form only if that loses no scale.
 	hasUniformForm := true
 	for index := range values {
-		value := t.convertToCommon(t.checkAlternative(values[index], common.Kind), common)
+		value := t.convertToCommon(t.checkAlternative(removePaddedCollation(values[index]), common.Kind), common)
 		if value.form == formStored {
 			hasUniformForm = hasUniformForm && (common.form != formStored || common.Scale == value.Scale)
 			common.form, common.Scale = formStored, value.Scale
@@ -86,7 +96,7 @@ func (t *translator) mergeValues(operation string, values []operand) valueType {
 	for index := range values {
 		values[index] = canonicalize(values[index])
 	}
-	return newType(types.Numeric)
+	return valueType{Type: types.Type{Kind: types.Numeric}, hasUnknownScale: common.hasUnknownScale}
 }
 
 func (t *translator) convertToCommon(value operand, common valueType) operand {
@@ -178,6 +188,9 @@ func (t *translator) convertNumericsToDynamic(kind types.Kind, values []operand)
 // prepareComparison converts, in place, values whose first is compared with each of the others. It
 // changes the first as little as possible.
 func (t *translator) prepareComparison(operator string, values []operand) {
+	matchSQLiteReals(values)
+	t.replaceFloat4Comparison(values)
+	replacePaddedComparison(values)
 	t.convertNumericsToDynamic(types.Any, values)
 	common, first := findCommonType("a comparison", values), values[0]
 	t.audit.inspectComparison(operator, common.Kind, values)
@@ -227,7 +240,6 @@ func (t *translator) preparePair(operator string, left, right operand) (operand,
 		t.prepareRows(operator, rows)
 		return rows[0], rows[1]
 	}
-	left, right = keepTrailingSpaces(right, left), keepTrailingSpaces(left, right)
 	if left.form != formStored && left.owner == nil && right.constant == nil {
 		pair := []operand{right, left}
 		t.prepareComparison(mirroredOperators[operator], pair)
@@ -323,11 +335,32 @@ func (t *translator) lowerBetween(e *syntax.Expression, s *scope) operand {
 	return newOperation(types.Boolean, getNegation(e)+"("+bounds+")")
 }
 
+// mergeListConstants handles "values[0] IN (values[1:])". If several elements name no column, PostgreSQL converts
+// them to the type that they have in common with values[0]. constantIndexes lists those elements.
+func (t *translator) mergeListConstants(values []operand, constantIndexes []int) {
+	if len(constantIndexes) < 2 || !slices.ContainsFunc(values, isFloat4) && !slices.ContainsFunc(values, isPadded) {
+		return // The conversion changes no comparison of other types.
+	}
+	merged := []operand{values[0]}
+	for _, index := range constantIndexes {
+		merged = append(merged, values[index])
+	}
+	t.mergeValues("IN", merged)
+	for position, index := range constantIndexes {
+		values[index] = merged[position+1]
+	}
+}
+
 func (t *translator) lowerIn(e *syntax.Expression, s *scope) operand {
 	values := make([]operand, len(e.Operands), len(e.Operands)+1)
+	var constantIndexes []int
 	for index, element := range e.Operands {
-		values[index] = t.lowerRowOrValue(element, s)
+		referenceCount := len(s.ungrouped)
+		if values[index] = t.lowerRowOrValue(element, s); index > 0 && len(s.ungrouped) == referenceCount {
+			constantIndexes = append(constantIndexes, index)
+		}
 	}
+	t.mergeListConstants(values, constantIndexes)
 	if e.Select != nil {
 		values = append(values, operand{row: t.lowerSelect(e.Select, s, nil).getRow()})
 		t.prepareRows("=", values)

@@ -55,11 +55,18 @@ func castWithSQLite(value operand, typeName string, kind types.Kind) operand {
 // convertKind converts value as a cast does. It fails if there is no such cast.
 func (t *translator) convertKind(value operand, kind types.Kind) operand {
 	t.recordZonedConversion(value, kind)
+	t.scale.isConvertedToText = t.scale.isConvertedToText || value.hasUnknownScale && kind == types.Text
 	switch source := value.Kind; {
 	case kind == types.Any:
 		return convertToDynamic(value)
 	case value.form == formUntyped:
 		return t.resolveUntyped(value, kind)
+	case isFloat4(value) && kind == types.Text:
+		return applyConversion(function.Float4ToText, kind, value)
+	case isFloat4(value) && kind == types.Numeric:
+		return applyConversion(function.Float4ToNumeric, kind, value)
+	case isFloat4(value):
+		return t.convertKind(widenFloat4(value), kind)
 	case source == kind:
 		return value
 	case kind == types.Text && value.clockKeyword != "" && t.hasPostgreSQLClock():
@@ -145,7 +152,7 @@ func (t *translator) castValue(value operand, target types.Type) operand {
 	if target.Kind != types.Text || !t.hasPostgreSQLClock() {
 		value.clockKeyword = ""
 	}
-	if value.form == formStored && value.Kind == target.Kind && (isNative(target.Kind) || target.Kind == types.Date || target.Kind == types.Time) {
+	if value.form == formStored && value.Kind == target.Kind && !isFloat4(value) && (isNative(target.Kind) || target.Kind == types.Date || target.Kind == types.Time) {
 		value.valueType = valueType{}
 	}
 	if value.Kind == types.Integer && target.Kind == types.Boolean {
@@ -169,12 +176,20 @@ func (t *translator) assignValue(value operand, column *field) operand {
 		panic(errRandomInteger)
 	}
 	t.checkAssignedClock(value, column)
+	if column.Kind == types.Text && value.hasUnknownScale && t.isPostgreSQL {
+		panic(errUnknownScale)
+	}
+	if expectsSQLiteReal(operand{valueType: column.valueType}) {
+		value = convertToSQLiteReal(value)
+	}
 	result := value
 	switch {
 	case t.isDefinition && value.form == formStored && value.Type == column.Type: // The copy then needs no function.
 	case t.isSQLiteClient && !t.isPostgreSQL && !t.comparesWithSQLite() && column.Kind == types.Date && value.form == formUntyped && !value.isNull():
 		// The table may belong to a client that keeps a time of day in the column.
 		result = t.storeLosslessly(t.convertKind(value, types.Text), column.Type)
+	case column.Type == types.Float4:
+		result = t.assignFloat4(value)
 	case t.mustBePreserved(value, column.Type):
 		result = t.storeLosslessly(value, column.Type)
 	default:
@@ -201,7 +216,7 @@ func requireKey(value operand, column *field) operand {
 // mustBePreserved reports whether value is stored, and its declared type gives no reason to round it to target.
 func (t *translator) mustBePreserved(value operand, target types.Type) bool {
 	switch source := value.Type; {
-	case value.form != formStored, target.Kind == types.Any, target.Kind == types.Text && !target.IsLimited:
+	case value.form != formStored, isFloat4(value), target.Kind == types.Any, target.Kind == types.Text && !target.IsLimited:
 		return false
 	case source.Kind == types.Integer:
 		return target.Kind == types.Integer || target.Kind == types.Numeric

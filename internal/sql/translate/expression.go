@@ -1,6 +1,7 @@
 package translate
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 
@@ -36,12 +37,15 @@ func (t *translator) lowerRowOrValue(e *syntax.Expression, s *scope) operand {
 	totalVolatileCount := t.volatileCount
 	outerTypings := t.typings
 	t.typings = 0
+	outerScaleUse := t.scale.scaleUse
+	t.scale.scaleUse = scaleUse{}
 	var result operand
 	if t.audit == nil {
 		result = t.lowerByKind(e, s)
 	} else {
 		result = t.auditExpression(e, s)
 	}
+	t.trackScale(e, &result, outerScaleUse)
 	if t.comparesWithSQLite() && result.row == nil {
 		if t.volatileCount > totalVolatileCount {
 			result.isUnrepeatable = true
@@ -50,7 +54,7 @@ func (t *translator) lowerRowOrValue(e *syntax.Expression, s *scope) operand {
 		}
 	}
 	// SQLite would apply the collation of a nested numeric comparison to this text too.
-	if t.collationCount != collationCount && e.Kind != syntax.ExpressionCollate && e.Kind != syntax.ExpressionRow && result.row == nil && !result.isPadded &&
+	if t.collationCount != collationCount && e.Kind != syntax.ExpressionCollate && e.Kind != syntax.ExpressionRow && result.row == nil &&
 		result.Kind != types.Boolean && result.Kind != types.Interval && !result.Kind.IsNumber() {
 		result = applyCollation(result, "BINARY")
 	}
@@ -163,6 +167,9 @@ func (t *translator) lowerParameter(token syntax.Token) operand {
 	case types.Integer:
 		result.valueType = narrowIntegerType
 	}
+	if t.parameters[index].IsFloat4 {
+		return operand{valueType: valueType{Type: types.Float4}, sql: t.roundToFloat4(result).sql, unroundedSQL: result.sql}
+	}
 	return result
 }
 
@@ -174,17 +181,18 @@ func (t *translator) lowerCast(e *syntax.Expression, s *scope) operand {
 	if t.isPostgreSQL && isPaddedTypeName(e.Name) {
 		return t.castToPaddedText(value, e.Name)
 	}
-	if value.isPadded { // SQLite's cast would keep the collation.
-		t.collationCount++
-		value.isPadded = false
-	}
 	target := requireSuccess(types.ParseName(e.Name))
+	if target.Kind == types.Float {
+		return t.castToFloat(value, e.Name)
+	}
 	// SQLite's cast truncates. A client of SQLite means that one for a value that PostgreSQL could not have computed.
 	if t.isSQLiteClient && target.Kind == types.Integer && !target.IsLimited &&
 		(value.Kind == types.Any || value.typings == fromUntypedTable || value.Kind == types.Float && (!t.isPostgreSQL && !t.hasOnlyMarkedTables || strings.Contains(value.sql, "julianday("))) {
 		return castWithSQLite(value, "INTEGER", types.Integer)
 	}
-	return t.castValue(value, target)
+	result := t.castValue(removePaddedCollation(value), target)
+	result.isVarchar = target.Kind == types.Text && isVarcharName(e.Name)
+	return result
 }
 
 func (t *translator) collateText(value operand, collation syntax.Token) operand {
@@ -254,17 +262,17 @@ func (t *translator) lowerCase(e *syntax.Expression, s *scope) operand {
 	if base != nil {
 		t.prepareComparison("=", tests)
 	}
-	if defaultResult != nil {
-		results = append(results, t.lowerValue(defaultResult, s))
+	if defaultResult != nil { // PostgreSQL considers its type first.
+		results = slices.Insert(results, 0, t.lowerValue(defaultResult, s))
 	}
-	resultType := t.mergeValues("CASE", results)
-	parts := []string{"CASE" + formatClause("", tests[0].sql)}
-	for index, result := range results {
-		if index+1 < len(tests) {
+	return t.formatChoice("CASE", results, func(resultType valueType) operand {
+		parts := []string{"CASE" + formatClause("", tests[0].sql)}
+		for index, result := range results[len(results)+1-len(tests):] {
 			parts = append(parts, "WHEN", tests[index+1].sql, "THEN", result.sql)
-		} else {
-			parts = append(parts, "ELSE", result.sql)
 		}
-	}
-	return operand{valueType: resultType, sql: strings.Join(append(parts, "END"), " ")}
+		if defaultResult != nil {
+			parts = append(parts, "ELSE", results[0].sql)
+		}
+		return operand{valueType: resultType, sql: strings.Join(append(parts, "END"), " ")}
+	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"quorate/internal/sql/sqlstate"
 	"quorate/internal/sql/syntax"
+	"quorate/internal/sql/types"
 )
 
 // lowerSources adds the tables of a FROM clause to s, and returns the clause without its keyword.
@@ -75,13 +76,16 @@ func (t *translator) joinByName(join *syntax.Source, s *scope, start, middle int
 		left, right := t.takeJoinedColumn(leftSources, name), t.takeJoinedColumn(rightSources, name)
 		sides := []operand{s.useReference(left, true), s.useReference(right, true)}
 		conditions = append(conditions, t.compareValues("=", sides[0], sides[1]).sql)
-		kind := findCommonType("USING", sides).Kind
+		common := findCommonType("USING", sides).Type
+		if mergesToFloat4(sides) {
+			common = types.Float4
+		}
 		merged.fields = append(merged.fields, field{name: left.field.name, computeValue: func() operand {
 			switch {
 			case !keepsRightRows(join):
-				return t.convertKind(s.useReference(left, true), kind)
+				return t.convertToMergedType(s.useReference(left, true), common)
 			case !keepsLeftRows(join):
-				return t.convertKind(s.useReference(right, true), kind)
+				return t.convertToMergedType(s.useReference(right, true), common)
 			default:
 				return lowerChoice(t, &call{name: "coalesce", arguments: []operand{s.useReference(left, true), s.useReference(right, true)}})
 			}

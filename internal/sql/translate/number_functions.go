@@ -27,6 +27,8 @@ func lowerSum(t *translator, c *call) operand {
 	switch argument := t.prepareNumberArgument(c); {
 	case argument.Kind == types.Any:
 		return t.formatCall(c, c.name, valueType{likelyKind: types.Numeric})
+	case argument.Kind == types.Float && (t.isPostgreSQL || isFloat4(argument)):
+		return t.lowerFloatAggregate(c)
 	case argument.Kind == types.Float:
 		c.arguments[0] = t.prepareKey(argument, true)
 		return t.formatCall(c, c.name, newType(types.Float))
@@ -47,6 +49,9 @@ func lowerSum(t *translator, c *call) operand {
 func lowerAverage(t *translator, c *call) operand {
 	t.audit.inspectOperation(c.name, c.arguments...)
 	argument := t.prepareNumberArgument(c)
+	if argument.Kind == types.Float && (t.isPostgreSQL || isFloat4(argument)) {
+		return t.lowerFloatAggregate(c)
+	}
 	if argument.Kind == types.Any || argument.Kind == types.Float {
 		c.arguments[0] = t.prepareKey(argument, true)
 		return t.formatCall(c, c.name, newType(types.Float))
@@ -65,7 +70,7 @@ func lowerNumberFunction(t *translator, c *call) operand {
 		c.arguments[0] = t.prepareKey(argument, true)
 		return t.formatCall(c, c.name, argument.valueType)
 	default: // PostgreSQL converts an integer to double precision.
-		c.arguments[0] = t.prepareKey(argument, true)
+		c.arguments[0] = t.prepareKey(widenFloat4(argument), true)
 		return castWithSQLite(t.formatCall(c, c.name, valueType{}), "REAL", types.Float)
 	}
 }
@@ -84,7 +89,7 @@ func lowerRounding(t *translator, c *call) operand {
 	case argument.Kind == types.Any, hasScale: // PostgreSQL has no such function.
 		return t.formatCall(c, c.name, newType(types.Float))
 	case c.name == "round":
-		return callScalar("float8_round", types.Float, argument)
+		return callScalar("float8_round", types.Float, widenFloat4(argument))
 	default:
 		return lowerNumberFunction(t, c)
 	}

@@ -42,6 +42,12 @@ type valueType struct {
 	hasSQLiteReaders bool
 	// isPadded marks text of type CHAR(n).
 	isPadded bool
+	// isVarchar marks text of type VARCHAR, which differs from text only next to a CHAR(n).
+	isVarchar bool
+	// isSQLiteReal marks a column that is declared as REAL but has double precision.
+	isSQLiteReal bool
+	// hasUnknownScale marks a numeric whose trailing zeros a column has dropped.
+	hasUnknownScale bool
 	// ignoresCase marks text with the collation NOCASE, which only SQLite has.
 	ignoresCase bool
 	typings     typingSet
@@ -89,6 +95,10 @@ type operand struct {
 	clockKeyword string
 	// asciiSQL is the indexed expression, if this is lower() or upper() of a column with hasASCIIIndex.
 	asciiSQL string
+	// unroundedSQL is the value with double precision, if this is a cast to REAL or a parameter of that type.
+	unroundedSQL string
+	// paddedSQL is the text with its trailing spaces, if this is a CHAR without a length and they are known.
+	paddedSQL string
 	// memberCondition is set for a value of json_each. It holds in the rows in which that has type json.
 	memberCondition string
 	// row is set instead of a type for a row value.

@@ -25,6 +25,8 @@ func (t *translator) lowerUnary(e *syntax.Expression, s *scope) operand {
 		return lowerNumber("-" + argument.Token.Text)
 	}
 	switch value := t.lowerValue(argument, s); {
+	case e.Name == "-" && isFloat4(value):
+		return t.computeArithmetic("*", value, newTextConstant("-1"))
 	case e.Name == "-":
 		return inheritWidth(t.computeArithmetic("*", value, newIntegerConstant(-1)), value)
 	case e.Name == "~":
@@ -54,8 +56,7 @@ func (t *translator) lowerBinary(e *syntax.Expression, s *scope) operand {
 	case "&", "|":
 		return inheritWidth(formatInfix(types.Integer, t.convertToInteger(left), e.Name, t.convertToInteger(right)), left, right)
 	case "<<", ">>":
-		count := callScalar("shift_count", types.Integer, t.convertToInteger(right))
-		return inheritWidth(formatInfix(types.Integer, t.convertToInteger(left), e.Name, count), left)
+		return t.computeShift(e.Name, left, right)
 	default:
 		t.audit.inspectOperation(e.Name, left, right)
 		return inheritWidth(t.computeArithmetic(e.Name, left, right), left, right)
@@ -110,6 +111,12 @@ func chooseOperandKind(operator string, other operand) types.Kind {
 }
 
 func (t *translator) computeArithmetic(operator string, left, right operand) operand {
+	if expectsSQLiteReal(left) || expectsSQLiteReal(right) {
+		left, right = convertToSQLiteReal(left), convertToSQLiteReal(right)
+	}
+	if usesFloat4Operator(left, right) { // Double precision has enough bits that rounding twice is exact.
+		return t.roundToFloat4(t.computeArithmetic(operator, widenFloat4(t.roundToFloat4(left)), widenFloat4(t.roundToFloat4(right))))
+	}
 	left, right = t.convertToNumber(left, chooseOperandKind(operator, right)), t.convertToNumber(right, chooseOperandKind(operator, left))
 	kind := max(left.Kind, right.Kind)
 	switch {

@@ -132,14 +132,7 @@ func (r *Relation) newSource(name syntax.Token) *source {
 }
 
 func newTableField(tree *syntax.ColumnDefinition, text string) field {
-	typeName := tree.Type.GetText(text)
-	return field{
-		valueType: valueType{
-			Type: types.ParseDeclared(typeName), form: formStored, ignoresCase: isNocaseCollation(tree.Collation),
-			isPadded: tree.Collation.Is(paddedCollation) && isPaddedTypeName(typeName),
-		},
-		name: tree.Name.Unquote(), sqlName: quoteToken(tree.Name), definition: tree,
-	}
+	return field{valueType: parseColumnType(tree, text), name: tree.Name.Unquote(), sqlName: quoteToken(tree.Name), definition: tree}
 }
 
 func newTable(tree *syntax.CreateTable, text string) *Relation {
@@ -185,9 +178,9 @@ func formatViewTypes(fields []field) string {
 			column.IsLimited, column.Precision = true, maxPrecision
 		}
 		if column.form == formStored {
-			return storedPrefix + column.String()
+			return storedPrefix + formatTypeName(column.valueType)
 		}
-		return canonicalPrefix + column.String()
+		return canonicalPrefix + formatTypeName(column.valueType)
 	}) + viewTypesSuffix
 }
 
@@ -200,12 +193,11 @@ func newView(tree *syntax.CreateView, text string) *Relation {
 	}
 	view := &Relation{text: text, view: tree}
 	for index, typeName := range typeNames {
-		var columnType valueType
+		_, name, _ := strings.Cut(typeName, " ")
+		columnType := parseTypeName(name)
 		if strings.HasPrefix(typeName, storedPrefix) {
 			columnType.form = formStored
 		}
-		_, typeName, _ = strings.Cut(typeName, " ")
-		columnType.Type, _ = types.ParseName(typeName)
 		view.fields = append(view.fields, newField(names[index], columnType))
 	}
 	return view

@@ -117,11 +117,9 @@ func (t *translator) lowerColumnDefinition(editor *textEditor, column *field, s 
 			editor.replaceSpan(tree.Type, column.String())
 		}
 	}
-	if t.needsPaddedCollation(column) {
-		column.isPadded = true
-		editor.replaceSpan(tree.Type, tree.Type.GetText(t.text)+" COLLATE "+paddedCollation)
-	}
 	editor.replaceCollation(tree.Collation)
+	t.markFloat4Column(editor, column)
+	t.markPaddedColumn(editor, column)
 	t.replaceConditions(editor, s, tree.Checks...)
 	if tree.Default != nil {
 		value := t.lowerDefault(tree.Default, column)
@@ -161,13 +159,13 @@ func (t *translator) lowerCreateTableAs(tree *syntax.CreateTable) string {
 	targets := make([]*field, len(rows.fields))
 	for index, result := range rows.fields {
 		checkColumnKind(result.name, result.Kind)
-		targets[index] = &field{valueType: valueType{Type: result.Type}, sqlName: result.sqlName}
+		targets[index] = &field{valueType: valueType{Type: result.Type, isPadded: result.isPadded, isVarchar: result.isVarchar, isSQLiteReal: result.isSQLiteReal}, sqlName: result.sqlName}
 	}
 	sql := t.text[tree.Start:tree.Name.EndOffset()] + " (" + formatList(targets, func(column *field) string {
 		if column.Kind == types.Any {
 			return column.sqlName
 		}
-		return column.sqlName + " " + column.String()
+		return column.sqlName + " " + formatColumnType(column.valueType)
 	}) + ")"
 	values := t.assignRow(rows.getColumns(), targets)
 	if tree.IfNotExists && t.findRelation(tree.Name.Unquote()) != nil {

@@ -52,6 +52,7 @@ var signatures = indexByName(map[string]signature{
 	"avg":                             requireArguments(1, 1, lowerAverage),
 	"abs sign ceil ceiling floor":     requireArguments(1, 1, lowerNumberFunction),
 	"round trunc":                     requireArguments(1, 2, lowerRounding),
+	"trim_scale":                      requireArguments(1, 1, lowerTrimScale),
 	"mod":                             requireArguments(2, 2, lowerModulo),
 	"sqrt exp ln log log10":           requireArguments(1, 1, lowerFloatFunction),
 	"acos asin acosh atanh":           requireArguments(1, 1, lowerFloatFunction),
@@ -209,8 +210,7 @@ func lowerRight(t *translator, c *call) operand {
 }
 
 func lowerChoice(t *translator, c *call) operand {
-	resultType := t.mergeValues(c.name, c.arguments)
-	return t.formatCall(c, c.name, resultType)
+	return t.formatChoice(c.name, c.arguments, func(resultType valueType) operand { return t.formatCall(c, c.name, resultType) })
 }
 
 // mergeArguments is mergeValues for the arguments that convertOther leaves, by returning false.
@@ -253,10 +253,14 @@ func lowerConditional(t *translator, c *call) operand {
 // lowerNullIf keeps the type of the first argument if PostgreSQL compares the two without converting it.
 func lowerNullIf(t *translator, c *call) operand {
 	first := c.arguments[0]
-	if first.Kind.HasDate() || first.Kind == types.JSONB {
+	if first.Kind.HasDate() || first.Kind == types.JSONB || isFloat4(first) || slices.ContainsFunc(c.arguments, isPadded) {
 		t.refuseVolatileCall(first.isVolatile, "nullif of type "+first.Kind.String())
 		isEqual := t.compareValues("=", first, c.arguments[1])
+		first = t.convertNullIfResult(first, c.arguments[1])
 		return operand{valueType: first.valueType, sql: "CASE WHEN " + isEqual.sql + " THEN NULL ELSE " + first.sql + " END"}
+	}
+	if !usesFloat4Operator(c.arguments...) {
+		c.arguments[1] = widenFloat4(c.arguments[1])
 	}
 	result := lowerExtremum(t, c)
 	if result.Kind == types.Integer && first.Kind == types.Integer {
@@ -269,7 +273,7 @@ func lowerNullIf(t *translator, c *call) operand {
 func (t *translator) prepareAlternatives(c *call) valueType {
 	resultType := t.mergeValues(c.name, c.arguments)
 	for index, argument := range c.arguments {
-		c.arguments[index] = t.prepareKey(t.convertKind(argument, resultType.Kind), true)
+		c.arguments[index] = t.prepareKey(t.convertToMergedType(argument, resultType.Type), true)
 	}
 	if resultType.Kind != types.Numeric {
 		resultType.form, resultType.parameters = formCanonical, nil

@@ -32,6 +32,8 @@ type Catalog interface {
 type Parameter struct {
 	// Kind is Any until the client or the statement determines it.
 	Kind types.Kind
+	// IsFloat4 marks a Float that the client declared with single precision.
+	IsFloat4 bool
 	// IsAmbiguous marks text that is compared with a value from SQLite's JSON functions. It would
 	// not match a JSON number or boolean that is spelled alike.
 	IsAmbiguous bool
@@ -84,6 +86,7 @@ func translateStatement(unmarked *unmarkedTable, semantics Semantics, text strin
 	t := translator{translation: &translation{catalog: catalog, parameters: slices.Clone(parameters), unmarked: unmarked}, text: text}
 	t.isPostgreSQL, t.isSQLiteClient = semantics != SemanticsSQLite, semantics != SemanticsPostgreSQL
 	t.hasOnlyMarkedTables = semantics == SemanticsMixed && unmarked == nil
+	t.scale.statement = statement
 	t.coveredWork = unreservedWork + workPerTextByte*len(text)
 	defer t.expansion.Resize(0)
 	var result Result
@@ -132,6 +135,7 @@ type translation struct {
 	volatileCount int
 	// typings covers the operands so far of the expression that is being lowered.
 	typings typingSet
+	scale   scaleTracker
 }
 
 // translator lowers the trees of one text. Its methods report an error by panicking with a *sqlstate.Error.

@@ -46,6 +46,8 @@ func (t Type) FitValue(value query.Value) (query.Value, error) {
 		return value, err
 	case t.Kind == Text:
 		return t.fitText(value.Bytes())
+	case t == Float4:
+		return NewFloat4(value.Real())
 	case t.Kind != Integer:
 		return t.roundTime(value)
 	case value.Integer() < -1<<(t.Precision-1) || value.Integer() >= 1<<(t.Precision-1):

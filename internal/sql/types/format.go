@@ -25,7 +25,7 @@ func (t Type) AppendText(buffer []byte, value query.Value) (_ []byte, fits bool)
 		return append(buffer, value.Bytes()...), value.Kind() == query.KindText && IsValidText(value.Bytes())
 	case Float:
 		number, fits := GetFloat(value)
-		return appendFloat(buffer, number), fits
+		return t.appendFloat(buffer, number), fits
 	case Boolean:
 		return append(buffer, "ft"[value.Integer()&1]), value.Kind() == query.KindInteger && uint64(value.Integer()) <= 1
 	case Bytea:
@@ -67,13 +67,13 @@ func GetFloat(value query.Value) (number float64, isExact bool) {
 }
 
 // appendFloat appends the shortest exact form, with an exponent where PostgreSQL uses one.
-func appendFloat(buffer []byte, number float64) []byte {
+func (t Type) appendFloat(buffer []byte, number float64) []byte {
 	switch magnitude := math.Abs(number); {
 	case math.IsInf(number, 1):
 		return append(buffer, "Infinity"...)
 	case math.IsInf(number, -1):
 		return append(buffer, "-Infinity"...)
-	case magnitude != 0 && (magnitude < 1e-4 || magnitude >= 1e15):
+	case magnitude != 0 && (magnitude < 1e-4 || magnitude >= 1e15 || magnitude >= 1e6 && t == Float4):
 		return strconv.AppendFloat(buffer, number, 'e', -1, 64)
 	default:
 		return strconv.AppendFloat(buffer, number, 'f', -1, 64)

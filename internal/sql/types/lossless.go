@@ -29,7 +29,8 @@ func (k Kind) isPreserved(original, stored query.Value) bool {
 		return original.Kind() != query.KindText
 	case Float:
 		_, isExact := GetFloat(original)
-		return isExact || original.Kind() == query.KindText
+		unrounded, _ := k.ConvertValue(original)
+		return (isExact || original.Kind() == query.KindText) && unrounded.Real() == stored.Real()
 	case Integer:
 		_, isExact := GetInteger(original)
 		return isExact || original.Kind() == query.KindText

@@ -61,12 +61,12 @@ type Type struct {
 	IsLimited bool
 	// Scale is the number of fractional digits with which a Numeric is shown.
 	Scale int16
-	// Precision counts the bits of an Integer, the digits of a Numeric, the characters of Text, or
+	// Precision counts the bits of an Integer or Float, the digits of a Numeric, the characters of Text, or
 	// the fractional digits of seconds. INTEGER has 32 bits that are not enforced.
 	Precision int32
 }
 
-// String returns a name from which ParseDeclared restores t.
+// String returns a name from which ParseName restores t.
 func (t Type) String() string {
 	precision := strconv.Itoa(int(t.Precision))
 	switch {
@@ -76,6 +76,8 @@ func (t Type) String() string {
 		return "int"
 	case !t.IsLimited:
 		return t.Kind.String()
+	case t == Float4:
+		return "float4"
 	case t.Kind == Numeric:
 		return "numeric(" + precision + "," + strconv.Itoa(int(t.Scale)) + ")"
 	case t.Kind == Text:
@@ -105,12 +107,16 @@ var integerTypes = map[string]Type{
 }
 
 // ParseDeclared returns the type of an existing column. It is Any if Quorate has no such type, and
-// has no modifiers if they are invalid.
+// has no modifiers if they are invalid. The name alone does not make a column a Float4.
 func ParseDeclared(name string) Type {
-	if parsed, _ := parseName(name); parsed.Kind != Interval {
+	switch parsed, _ := parseName(name); parsed.Kind {
+	case Interval:
+		return Type{}
+	case Float:
+		return Type{Kind: Float}
+	default:
 		return parsed
 	}
-	return Type{}
 }
 
 // ParseName returns the type of a cast or of a new column. It refuses one that Quorate cannot honour.
@@ -135,6 +141,9 @@ func parseName(name string) (parsed Type, hasValidModifiers bool) {
 	}
 	if integer, found := integerTypes[name]; found {
 		return integer, true
+	}
+	if isFloat4Name(name, modifiers) {
+		return Float4, true
 	}
 	for _, rule := range nameRules {
 		if strings.Contains(name, rule.fragment) {

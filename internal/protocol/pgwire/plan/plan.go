@@ -44,7 +44,7 @@ func newPlan(result translate.Result, declaredTypes []datatype.OID) *Plan {
 func convertDeclaredTypes(declaredTypes []datatype.OID) []translate.Parameter {
 	parameters := make([]translate.Parameter, len(declaredTypes))
 	for index, oid := range declaredTypes {
-		parameters[index].Kind = oid.GetKind()
+		parameters[index] = translate.Parameter{Kind: oid.GetKind(), IsFloat4: oid == datatype.Float4}
 	}
 	return parameters
 }

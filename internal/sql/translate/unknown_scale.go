@@ -1,0 +1,73 @@
+package translate
+
+import (
+	"slices"
+
+	"quorate/internal/sql/function"
+	"quorate/internal/sql/sqlstate"
+	"quorate/internal/sql/syntax"
+	"quorate/internal/sql/types"
+)
+
+// A NUMERIC column without a scale stores 1.50 as 1.5. The number is the same, but its text is not
+// PostgreSQL's. A statement may return that text, but must not store it or select rows by it.
+
+var errUnknownScale = sqlstate.NewError(sqlstate.FeatureNotSupported,
+	"a NUMERIC column without a scale does not keep trailing zeros, so its text cannot be stored, compared or sorted").
+	WithHint("Choose the digits with round(value, 2), or drop the zeros with trim_scale(value).")
+
+// scaleTracker follows such values through the expressions of a statement.
+type scaleTracker struct {
+	// statement is the client's, whose result columns may have the text.
+	statement syntax.Statement
+	scaleUse
+}
+
+// scaleUse describes the direct operands of the expression that is being lowered.
+type scaleUse struct{ hasUnknownScale, isConvertedToText bool }
+
+var scaleSettingNames = indexByName(map[string]bool{"round trunc ceil ceiling floor sign trim_scale": true})
+
+func setsScale(e *syntax.Expression, result operand) bool {
+	return result.IsLimited || e.Kind == syntax.ExpressionCall && scaleSettingNames[e.Name]
+}
+
+// trackScale completes result, which was lowered from e. outerUse is the state from before that.
+func (t *translator) trackScale(e *syntax.Expression, result *operand, outerUse scaleUse) {
+	if t.scale.isConvertedToText && t.isPostgreSQL && !t.scale.isInResultColumn(e) {
+		panic(errUnknownScale)
+	}
+	result.hasUnknownScale = result.Kind == types.Numeric && (result.hasUnknownScale || t.scale.hasUnknownScale) && !setsScale(e, *result)
+	t.scale.scaleUse = outerUse
+	t.scale.hasUnknownScale = outerUse.hasUnknownScale || result.hasUnknownScale
+}
+
+// isInResultColumn excludes the subqueries of a result column.
+func (s *scaleTracker) isInResultColumn(e *syntax.Expression) bool {
+	var columns []syntax.ResultColumn
+	switch statement := s.statement.(type) {
+	case *syntax.Select:
+		isDistinct := slices.ContainsFunc(statement.Operators, func(operator string) bool { return operator != "UNION ALL" })
+		for _, core := range statement.Cores {
+			if !isDistinct && !core.IsDistinct {
+				columns = append(columns, core.Columns...)
+			}
+		}
+	case *syntax.Insert:
+		columns = statement.Returning
+	case *syntax.Update:
+		columns = statement.Returning
+	case *syntax.Delete:
+		columns = statement.Returning
+	}
+	return slices.ContainsFunc(columns, func(column syntax.ResultColumn) bool { return containsExpression(column.Expression, e) })
+}
+
+func containsExpression(outer, inner *syntax.Expression) bool {
+	return outer == inner || outer != nil && outer.Start <= inner.Start && inner.End <= outer.End &&
+		slices.ContainsFunc(outer.Operands, func(operand *syntax.Expression) bool { return containsExpression(operand, inner) })
+}
+
+func lowerTrimScale(t *translator, c *call) operand {
+	return applyConversion(function.TrimmedNumeric, types.Numeric, t.convertKind(t.prepareNumberArgument(c), types.Numeric))
+}
