@@ -1,6 +1,9 @@
 package pgwire
 
 import (
+	"fmt"
+	"math"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -48,5 +51,21 @@ func TestFloat4ParameterHasSinglePrecision(t *testing.T) {
 		if actual, expected := string(result.Rows[0][0]), "t 0.010000001 0.10000000149011612"; actual != expected {
 			t.Errorf("format %d: result %q, expected %q", format, actual, expected)
 		}
+	}
+}
+
+func TestFloat4DigitsMatchPostgreSQL(t *testing.T) {
+	require.LongRun(t)
+	_, url := startServer(t, newTestNode(t), Options{})
+	random := rand.New(rand.NewPCG(1, 0))
+	var rows []string
+	for range 5000 {
+		const infinityBits = 0x7f800000
+		rows = append(rows, fmt.Sprintf("('%.9g')", math.Float32frombits(random.Uint32N(infinityBits))))
+	}
+	sql := "SELECT column1::float4, column1::float4::float8 FROM (VALUES " + strings.Join(rows, ", ") + ") AS v"
+	actual, expected := runGenerated(t, connectClient(t, url), sql, nil), runGenerated(t, connectClient(t, createPostgreSQLSchema(t)), sql, nil)
+	if actual.text != expected.text {
+		t.Error(formatDifference(actual, expected))
 	}
 }

@@ -47,12 +47,19 @@ func formatPaddedType(padded types.Type) string {
 	}
 }
 
-// markPaddedColumn handles a column that the statement defines.
-func (t *translator) markPaddedColumn(editor *textEditor, column *field) {
-	if tree := column.definition; t.isPostgreSQL && tree.Collation.Kind == syntax.KindEnd && isPaddedTypeName(tree.Type.GetText(t.text)) {
-		column.Type, column.isPadded = parsePaddedType(tree.Type.GetText(t.text)), true
-		editor.replaceSpan(tree.Type, tree.Type.GetText(t.text)+" COLLATE "+paddedCollation)
+// lowerColumnCollation handles a column that the statement defines.
+func (t *translator) lowerColumnCollation(editor *textEditor, column *field) {
+	typeName, collation := column.definition.Type.GetText(t.text), column.definition.Collation
+	switch {
+	case !t.isPostgreSQL, !isPaddedTypeName(typeName), collation.Kind != syntax.KindEnd && !slices.Contains(bytewiseCollations, foldName(collation)):
+		editor.replaceCollation(collation)
+		return
+	case collation.Kind == syntax.KindEnd:
+		editor.replaceSpan(column.definition.Type, typeName+" COLLATE "+paddedCollation)
+	default:
+		editor.replaceSpan(syntax.Span{Start: collation.Offset, End: collation.EndOffset()}, paddedCollation)
 	}
+	column.Type, column.isPadded = parsePaddedType(typeName), true
 }
 
 func isPadded(value operand) bool { return value.isPadded }

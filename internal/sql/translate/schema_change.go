@@ -117,9 +117,8 @@ func (t *translator) lowerColumnDefinition(editor *textEditor, column *field, s 
 			editor.replaceSpan(tree.Type, column.String())
 		}
 	}
-	editor.replaceCollation(tree.Collation)
 	t.markFloat4Column(editor, column)
-	t.markPaddedColumn(editor, column)
+	t.lowerColumnCollation(editor, column)
 	t.replaceConditions(editor, s, tree.Checks...)
 	if tree.Default != nil {
 		value := t.lowerDefault(tree.Default, column)

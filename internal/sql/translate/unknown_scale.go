@@ -53,6 +53,8 @@ func (s *scaleTracker) isInResultColumn(e *syntax.Expression) bool {
 				columns = append(columns, core.Columns...)
 			}
 		}
+	case *syntax.Explain:
+		return true
 	case *syntax.Insert:
 		columns = statement.Returning
 	case *syntax.Update:

@@ -24,8 +24,7 @@ func isFloat4Name(name, modifiers string) bool {
 
 // NewFloat4 rounds number, which is not NaN, to the canonical form of Float4.
 func NewFloat4(number float64) (query.Value, error) {
-	single := float32(number)
-	exact := float64(single)
+	exact := float64(float32(number))
 	if exact == 0 || math.IsInf(exact, 0) {
 		if exact != number {
 			return query.Value{}, sqlstate.NewError(sqlstate.NumericValueOutOfRange, "value %v is out of range for type real", number).
@@ -34,13 +33,6 @@ func NewFloat4(number float64) (query.Value, error) {
 		return query.NewReal(exact), nil
 	}
 	var buffer [32]byte
-	text := strconv.AppendFloat(buffer[:0], exact, 'e', -1, 32)
-	// Unlike strconv, PostgreSQL does not print a decimal that is halfway between two values.
-	for fractionDigitCount := 6; ; fractionDigitCount++ {
-		canonical, _ := strconv.ParseFloat(string(text), 64)
-		if float32(math.Nextafter(canonical, 0)) == float32(math.Nextafter(canonical, 2*canonical)) && float32(canonical) == single {
-			return query.NewReal(canonical), nil
-		}
-		text = strconv.AppendFloat(buffer[:0], exact, 'e', fractionDigitCount, 64)
-	}
+	canonical, _ := strconv.ParseFloat(string(appendScientific(buffer[:0], exact, 32)), 64)
+	return query.NewReal(canonical), nil
 }

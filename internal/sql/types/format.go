@@ -5,6 +5,8 @@ import (
 	"math"
 	"strconv"
 
+	"github.com/shopspring/decimal"
+
 	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
 )
@@ -73,11 +75,31 @@ func (t Type) appendFloat(buffer []byte, number float64) []byte {
 		return append(buffer, "Infinity"...)
 	case math.IsInf(number, -1):
 		return append(buffer, "-Infinity"...)
-	case magnitude != 0 && (magnitude < 1e-4 || magnitude >= 1e15 || magnitude >= 1e6 && t == Float4):
+	case magnitude >= 1e6 && t == Float4: // The canonical form already has the digits.
 		return strconv.AppendFloat(buffer, number, 'e', -1, 64)
+	case magnitude != 0 && (magnitude < 1e-4 || magnitude >= 1e15):
+		return appendScientific(buffer, number, 64)
 	default:
 		return strconv.AppendFloat(buffer, number, 'f', -1, 64)
 	}
+}
+
+// appendScientific appends the shortest digits that identify number, which is finite, among the floats of
+// bitSize bits. Unlike strconv, PostgreSQL never prints a decimal that is halfway between two of them.
+func appendScientific(buffer []byte, number float64, bitSize int) []byte {
+	significandBits, fractionDigitCount := 53, 15
+	if bitSize == 32 {
+		significandBits, fractionDigitCount = 24, 6
+	}
+	extended := strconv.AppendFloat(buffer, number, 'e', -1, bitSize)
+	for ; math.Abs(number) >= math.Ldexp(1, significandBits); fractionDigitCount++ {
+		printed := decimal.RequireFromString(string(extended[len(buffer):])).BigInt()
+		if printed.BitLen()-int(printed.TrailingZeroBits()) != significandBits+1 {
+			break
+		}
+		extended = strconv.AppendFloat(buffer, number, 'e', fractionDigitCount, bitSize)
+	}
+	return extended
 }
 
 // FormatValue returns value as the text of its own storage class, or "NULL".

@@ -72,6 +72,7 @@ refused SELECT id FROM (SELECT id, n::text AS s FROM (SELECT * FROM prices) AS p
 refused SELECT (SELECT count(*) FROM prices WHERE n::text = '1.50')
 SELECT n || ' EUR' FROM prices WHERE n > 2 AND id::text = '2'
 UPDATE prices SET label = round(n, 2) || ' ' || trim_scale(n * 10) || ' ' || n::numeric(5,1) || ' ' || n::int || (n > 2); SELECT label FROM prices ORDER BY id
+quorate EXPLAIN SELECT n::text FROM prices
 SELECT trim_scale(100.00), trim_scale(0.0), trim_scale(-1.10), trim_scale(7)
 
 -- CHAR(n) ignores trailing spaces after any expression
@@ -92,6 +93,7 @@ SELECT lag(c) OVER (ORDER BY id) = 'ab ' FROM codes ORDER BY id
 SELECT coalesce(c, v) = 'ab ', coalesce(v, c) = 'ab', coalesce(c, s) = 'ab ', coalesce(s, c) = 'ab' FROM codes ORDER BY id
 SELECT one = 'a ', one = '', length(one) FROM codes ORDER BY id
 SELECT string_agg(c, ','), max(upper(c)) = 'AB ', 'ab' LIKE max(c) FROM codes
+CREATE TABLE collated (c CHAR(3) COLLATE "C"); INSERT INTO collated VALUES ('a'); SELECT c = 'a ', c COLLATE "C" = 'a ' FROM collated
 CREATE TABLE code_copy AS SELECT id, c FROM codes; SELECT c = 'ab ', c LIKE 'ab' FROM code_copy ORDER BY id
 SELECT coalesce(c, e) LIKE 'ab', concat(coalesce(c, 'x  '), '|'), concat(one, '|'), s::bpchar LIKE 'ab_', c = s::varchar FROM codes ORDER BY id
 refused SELECT merged LIKE 'ab' FROM code_view
