@@ -9,6 +9,9 @@ import (
 // handshakes wait only for a processor and never delay another client's loop.
 var handshakePermits = make(chan struct{}, max(countProcessors()-GetDefaultThreadCount(), 1))
 
+// handshakePermitKey is the context key by which openConnection passes its permit to dialSocket.
+type handshakePermitKey struct{}
+
 // handshakePermit is held by a handshake while it computes. It is safe for concurrent use.
 type handshakePermit struct {
 	mutex              sync.Mutex

@@ -18,7 +18,7 @@ import (
 type socket struct {
 	net.Conn   // Nil after detach.
 	descriptor int
-	permit     handshakePermit
+	permit     *handshakePermit
 }
 
 func dialSocket(ctx context.Context, network, address string) (net.Conn, error) {
@@ -26,15 +26,12 @@ func dialSocket(ctx context.Context, network, address string) (net.Conn, error) 
 	if err != nil {
 		return nil, err
 	}
-	dialed := &socket{Conn: connection}
-	dialed.permit.acquire()
-	return dialed, nil
-}
-
-// Close requires that s is not detached.
-func (s *socket) Close() error {
-	s.permit.release(true)
-	return s.Conn.Close()
+	permit, found := ctx.Value(handshakePermitKey{}).(*handshakePermit)
+	if !found { // pgconn sends a cancel request after a failure.
+		permit = &handshakePermit{isFinished: true}
+	}
+	permit.acquire()
+	return &socket{Conn: connection, permit: permit}, nil
 }
 
 // detach moves the socket out of the Go runtime's poller.
@@ -100,7 +97,9 @@ func (c *connection) close() { unix.Close(c.descriptor) }
 
 // openConnection completes the handshake with the server at address.
 func openConnection(ctx context.Context, protocol Protocol, address string) (*connection, error) {
-	stream, err := protocol.connect(ctx, address)
+	permit := new(handshakePermit)
+	stream, err := protocol.connect(context.WithValue(ctx, handshakePermitKey{}, permit), address)
+	dialLag := permit.release(true)
 	if err != nil {
 		return nil, err
 	}
@@ -112,5 +111,5 @@ func openConnection(ctx context.Context, protocol Protocol, address string) (*co
 	if err := socket.detach(); err != nil {
 		return nil, err
 	}
-	return &connection{stream: stream, descriptor: socket.descriptor, address: address, dialLag: socket.permit.release(true)}, nil
+	return &connection{stream: stream, descriptor: socket.descriptor, address: address, dialLag: dialLag}, nil
 }
