@@ -65,10 +65,7 @@ An untranslated trigger can overflow 64 bits. Refusing its arithmetic would refu
 
 | Difference | Why |
 |---|---|
-| `REAL` has double precision, and `INTEGER` 64 bits | Existing tables hold such values, and `CAST(x AS REAL)` is how SQLite programs divide. Rounding would lose digits, and refusing would reject most schemas. Quorate's value is the more exact one, but `r = 0.1` can select a row that PostgreSQL does not |
-| node-postgres returns `INTEGER` as a string | Reporting `int4` would make stored values above 2^31 unreadable, and change the binary format under running clients |
-| `NUMERIC` without a scale drops trailing zeros | The stored number has no room for the scale. The value is equal |
+| Those of `INTEGER`, `NUMERIC`, `CHAR(n)` and booleans | See [the listed differences of types](type-differences.md) |
 | Text sorts by bytes | It is PostgreSQL's order in the `C` locale, and that of every stored index |
 | `CURRENT_TIMESTAMP` in a text column has no `+00` | SQLite's date functions return NULL for that suffix, so existing queries would silently lose the new rows |
-| `CHAR(n)` is read without padding | New columns ignore trailing spaces through `COLLATE RTRIM`. Adding that to old columns would invalidate their indexes |
 | `-> '$.a'` is a path | Release 0.3.0 documents it |

@@ -71,7 +71,7 @@ The hand-written cases had none of these.
 | SQLite cannot parse `TIMESTAMP(3) WITH TIME ZONE` | Stored as `timestamptz(3)` |
 | A lowered JSON default of `5` was lowered again at each insert, and refused | Recognized |
 | PostgreSQL refuses an unfit constant even if no row matches | Copied |
-| The last digits of a floating-point sum differ, because SQLite compensates | Kept; the test compares 12 digits of such sums |
+| The last digits of a floating-point sum differ, because SQLite compensates | Kept at first, and [fixed in 0.4.0](type-differences.md) |
 
 The current counts are in [docs/types.md](../docs/types.md#verification). The share refused depends on the generator, which sorts `jsonb` far more often than applications do.
 

@@ -66,6 +66,8 @@ func lowerNumberFunction(t *translator, c *call) operand {
 		return callScalar("numeric_"+strings.TrimSuffix(c.name, "ing"), types.Numeric, t.prepareNumber(argument, types.Numeric))
 	case argument.Kind == types.Any:
 		return t.formatCall(c, c.name, valueType{likelyKind: types.Numeric})
+	case c.name == "abs" && isFloat4(argument): // SQLite's function keeps the sign of -0, and the addition removes it.
+		return operand{valueType: valueType{Type: types.Float4}, sql: t.formatCall(c, c.name, valueType{}).sql + " + 0.0", binding: bindingOperator}
 	case c.name == "abs":
 		c.arguments[0] = t.prepareKey(argument, true)
 		return t.formatCall(c, c.name, argument.valueType)

@@ -6,7 +6,7 @@ INSERT INTO m (id) VALUES (4); SELECT * FROM m ORDER BY id
 SELECT r = 0.1, r = '0.1', '0.1' = r, r = 0.1::real, r > 0.1, 0.1 < r, r <= 0.5, r = 0.5, r = d, d < r, r = n, n < r, r + f = p, r < 1e300, r > 1e-300 FROM m ORDER BY id
 SELECT r IN (0.1), r IN (0.1, 7), r IN (0.1, n), r IN (0.1, 7::float8), n IN (0.1, 7::real), r BETWEEN 0.05 AND 0.1, (r, id) > (0.1, 5) FROM m ORDER BY id
 SELECT r IN (SELECT d FROM m), d IN (SELECT r FROM m), r IN (SELECT r FROM m), CASE r WHEN 0.1 THEN 1 WHEN '0.1' THEN 2 END FROM m ORDER BY id
-SELECT r + f, r * 3, r * '3', r / f, r - 0.1, r + d, -r, abs(r), round(r), floor(p), sqrt(r), r::float8, r::numeric, r::numeric(9,8), r::int, p::text, p || '' FROM m ORDER BY id
+SELECT r + f, r * 3, r * '3', r / f, r - 0.1, r + d, -r, abs(r), abs(-(r - r)), round(r), floor(p), sqrt(r), r::float8, r::numeric, r::numeric(9,8), r::int, p::text, p || '' FROM m ORDER BY id
 SELECT coalesce(r, 1) * 1, coalesce(r, d), greatest(r, n) * 1, nullif(r, 0.1) * 1, nullif(r, '0.1'), nullif(n, r), nullif(id, r), nullif(r, d) FROM m ORDER BY id
 SELECT sum(r) AS a, sum(f) AS b, sum(r) * 1, avg(r) AS c, min(r) * 1, max(p), sum(DISTINCT f) AS d, count(DISTINCT r) FROM (SELECT * FROM m ORDER BY id LIMIT 9) AS s
 SELECT r FROM m UNION SELECT d FROM m ORDER BY 1
