@@ -49,8 +49,9 @@ func isLoopbackHost(host string) bool {
 	return err == nil && address.IsLoopback()
 }
 
-// authenticate returns the role of the request's credentials, and sets connection.client.
-func (s *Server) authenticate(request *fasthttp.RequestCtx) (api.Role, error) {
+// authenticate returns the role of the request's credentials, and sets connection.client. hadCurrentUsers
+// is HasCurrentUsers from before the call: a refusal is final only if the users were current throughout.
+func (s *Server) authenticate(request *fasthttp.RequestCtx, hadCurrentUsers bool) (api.Role, error) {
 	connection := getRoundTrip(request).connection
 	if !s.node.RequiresAuthentication() {
 		return api.RoleAdmin, nil
@@ -59,7 +60,7 @@ func (s *Server) authenticate(request *fasthttp.RequestCtx) (api.Role, error) {
 	isBearer := strings.EqualFold(scheme, "Bearer")
 	if !isBearer && !strings.EqualFold(scheme, "Basic") {
 		// A browser needs the challenge of /status to ask for a password when the quorum is lost.
-		if codec.AliasString(request.Path()) != "/status" && !s.node.HasCurrentUsers() {
+		if codec.AliasString(request.Path()) != "/status" && (!hadCurrentUsers || !s.node.HasCurrentUsers()) {
 			return "", errUsersOutdated
 		}
 		return "", newFailure(kindUnauthenticated, "a user name and password are required")
@@ -74,7 +75,7 @@ func (s *Server) authenticate(request *fasthttp.RequestCtx) (api.Role, error) {
 		}
 		failedClient.User = name
 	}
-	if !s.node.HasCurrentUsers() {
+	if !hadCurrentUsers || !s.node.HasCurrentUsers() {
 		return "", errUsersOutdated
 	}
 	s.options.Audit.RecordEvent(audit.EventLoginFailed, failedClient)
@@ -113,7 +114,7 @@ func appendCredentials(buffer []byte, token string, isBearer bool) ([]byte, erro
 // newRoleCheck returns a function that fails if request no longer authenticates as expectedRole.
 func (s *Server) newRoleCheck(request *fasthttp.RequestCtx, expectedRole api.Role) func() error {
 	return func() error {
-		if role, err := s.authenticate(request); err != nil || role != expectedRole {
+		if role, err := s.authenticate(request, true); err != nil || role != expectedRole {
 			return errUsersOutdated
 		}
 		return nil

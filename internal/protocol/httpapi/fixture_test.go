@@ -34,6 +34,8 @@ type fakeNode struct {
 	readCount, writeCount atomic.Int64
 	// hidesUsersOnce imitates an empty node that receives the users after one authentication.
 	hidesUsersOnce atomic.Bool
+	// hasOutdatedUsersOnce imitates a repair that ends after one call of HasCurrentUsers.
+	hasOutdatedUsersOnce atomic.Bool
 }
 
 func newFakeNode() *fakeNode {
@@ -77,7 +79,9 @@ func (n *fakeNode) Execute(ctx context.Context, request *query.Request, results 
 
 func (n *fakeNode) GetStatus() api.Status { return n.status }
 func (n *fakeNode) IsLeader() bool        { return n.status.Leader == n.status.NodeID }
-func (n *fakeNode) HasCurrentUsers() bool { return n.status.Ready }
+func (n *fakeNode) HasCurrentUsers() bool {
+	return n.status.Ready && !n.hasOutdatedUsersOnce.Swap(false)
+}
 
 func (n *fakeNode) RequiresAuthentication() bool {
 	return n.credentials != nil && !n.hidesUsersOnce.Swap(false)

@@ -134,7 +134,7 @@ func (s *Server) dispatchRequest(request *fasthttp.RequestCtx, connection *conne
 		return err
 	}
 	hasCurrentUsers := s.node.HasCurrentUsers()
-	role, err := s.authenticate(request)
+	role, err := s.authenticate(request, hasCurrentUsers)
 	if err != nil {
 		return err
 	}

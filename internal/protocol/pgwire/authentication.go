@@ -51,6 +51,9 @@ func (c *connection) authenticateUser() error {
 	}
 	serverFinal, err := conversation.Step(string(body))
 	if err != nil || !conversation.Valid() {
+		if !c.confirmVerifier(c.verifier) {
+			return newOutdatedUsersError()
+		}
 		c.server.options.Audit.RecordEvent(audit.EventLoginFailed, c.client)
 		return sqlstate.NewFatal(sqlstate.InvalidPassword, "password authentication failed for user %q", c.user)
 	}
@@ -61,6 +64,17 @@ func (c *connection) authenticateUser() error {
 	c.server.options.Audit.RecordEvent(audit.EventLogin, c.client, "role", c.client.Role)
 	c.output.appendMessage(&pgproto3.AuthenticationSASLFinal{Data: []byte(serverFinal)})
 	return c.output.flushBuffer()
+}
+
+// confirmVerifier reports whether a refusal that rests on verifier, which is empty for an unknown user, is
+// final. The node may have read it during a repair, which hides the users and requires authentication.
+func (c *connection) confirmVerifier(verifier string) bool {
+	node := c.server.node
+	if !node.HasCurrentUsers() || !node.RequiresAuthentication() {
+		return false
+	}
+	credential, _ := node.GetCredential(c.user)
+	return credential.Verifier == verifier
 }
 
 // getStoredCredentials gives an unknown user a key that no proof matches, so that the exchange does
@@ -97,7 +111,7 @@ func (c *connection) authorizeUser(isWrite bool) error {
 		}
 		credential, found := c.server.node.GetCredential(c.user)
 		if !found || credential.Verifier != c.verifier {
-			if !c.server.node.HasCurrentUsers() {
+			if !c.confirmVerifier(credential.Verifier) {
 				return newOutdatedUsersError()
 			}
 			return sqlstate.NewFatal(sqlstate.InvalidAuthorization,
