@@ -79,7 +79,7 @@ func (n *Node) limitGrowth(own *api.Disk) {
 		if quorumDisk.HeadroomBytes < own.HeadroomBytes {
 			limiting = quorumDisk
 		} else if own.HeadroomBytes < marginBytes && quorumDisk.HeadroomBytes > own.HeadroomBytes+marginBytes {
-			n.transferForDisk(disks[0].nodeID, "the data volume is nearly full")
+			n.transferForDisk(n.replicator.TransferLeadership, disks[0].nodeID, "the data volume is nearly full")
 		}
 	}
 	n.growthBudget.Reset(string(limiting.nodeID), limiting.HeadroomBytes, limiting.ReserveBytes)
@@ -110,8 +110,8 @@ func findQuorumDisk(view *membership.View, disks []voterDisk) (_ voterDisk, foun
 }
 
 // transferForDisk starts a leadership transfer to target. The caller repeats it while reason holds.
-func (n *Node) transferForDisk(target membership.NodeID, reason string) {
-	if n.replicator.TransferLeadership(target) == nil {
+func (n *Node) transferForDisk(startTransfer func(membership.NodeID) error, target membership.NodeID, reason string) {
+	if startTransfer(target) == nil {
 		n.config.Logger.Warn("transferring the leadership", "target", target, "reason", reason)
 	}
 }

@@ -31,11 +31,25 @@ type leaderReport struct {
 	// MaxClusterVersion is 0 from release 0.3.0.
 	MaxClusterVersion uint64
 
-	requestedAt  time.Time
-	hasSameUsers bool // UsersDigest equalled the local digest when the report arrived.
+	requestedAt time.Time
+	// usersMatchedAt is the requestedAt of the last report with a UsersDigest, or zero if that was not the local digest.
+	usersMatchedAt time.Time
 }
 
 func (r *leaderReport) isRecent() bool { return r != nil && time.Since(r.requestedAt) < reportLifetime }
+
+// compareUsers keeps the result of previous while a new leader does not know its users yet.
+func (r *leaderReport) compareUsers(localDigest uint64, previous *leaderReport) {
+	if r.UsersDigest == localDigest {
+		r.usersMatchedAt = r.requestedAt
+	} else if r.UsersDigest == 0 && previous != nil {
+		r.usersMatchedAt = previous.usersMatchedAt
+	}
+}
+
+func (r *leaderReport) hasSameUsers() bool {
+	return r != nil && time.Since(r.usersMatchedAt) < reportLifetime
+}
 
 // computeLatencies returns the mean latencies of the reads and the writes since previous. 0 means unknown.
 func (r *leaderReport) computeLatencies(previous *leaderReport) (readLatency, writeLatency time.Duration) {
@@ -73,7 +87,8 @@ func (n *Node) exchangeReports(ctx context.Context) {
 	for timeutil.Sleep(ctx, reportInterval) {
 		requestedAt := time.Now()
 		if report, err := n.fetchReport(ctx); err == nil {
-			report.requestedAt, report.hasSameUsers = requestedAt, report.UsersDigest == n.users.ComputeDigest()
+			report.requestedAt = requestedAt
+			report.compareUsers(n.users.ComputeDigest(), n.leaderReport.Load())
 			n.machine.SnapshotPacer.ObserveLatency(report.computeLatencies(n.leaderReport.Load()))
 			n.leaderReport.Store(&report)
 			n.router.ObserveCommit(report.CommitIndex)

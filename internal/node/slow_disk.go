@@ -59,7 +59,7 @@ func (n *Node) monitorDiskSpeed(ctx context.Context) {
 			backoff = 0
 		} else if bits.OnesCount(waitSamples) >= waitSampleCount/2 && time.Since(comparedAt) >= backoff {
 			if target := n.findVoterWithFasterDisk(ctx); target != "" {
-				n.transferForDisk(target, "the disk is slower than those of a quorum and delays writes")
+				n.transferForDisk(n.replicator.TransferImpairedLeadership, target, "the disk is slower than those of a quorum and delays writes")
 			}
 			comparedAt, backoff = time.Now(), min(max(2*backoff, writerPollInterval), maxProbeBackoff)
 		}

@@ -21,8 +21,7 @@ func (n *Node) hasCurrentUsers(state *replicator.State) bool {
 	if state.IsCaughtUp {
 		return true
 	}
-	report := n.leaderReport.Load()
-	return report.isRecent() && report.hasSameUsers && state.LatestView.Members.HasVoter(n.self.Incarnation())
+	return n.leaderReport.Load().hasSameUsers() && state.LatestView.Members.HasVoter(n.self.Incarnation())
 }
 
 // HasCurrentUsers implements service.Users.

@@ -53,7 +53,7 @@ func TestLaggingVoterForwardsOnlyWhileItsUsersAreCurrent(t *testing.T) {
 	lagging.expectItemCount(1)
 
 	require.NoError(t, leader.putUser(administrator, testPassword))
-	require.WaitUntil(t, testTimeout, "a report follows the change", func() bool { return !lagging.leaderReport.Load().hasSameUsers })
+	require.WaitUntil(t, testTimeout, "a report follows the change", func() bool { return !lagging.leaderReport.Load().hasSameUsers() })
 	if lagging.RequiresAuthentication() || lagging.HasCurrentUsers() {
 		t.Fatal("expected the stalled node to lack the user and to report that")
 	}

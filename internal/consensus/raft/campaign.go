@@ -114,7 +114,8 @@ func (c *Core) flushCampaign() {
 func (c *Core) sendCampaignRequest(address string) {
 	message := Message{Kind: MessageVote, Last: c.log.last}
 	if c.role == roleProber {
-		message.Kind, message.Round, message.Route, message.CannotLead = MessageProbe, c.round, address, !c.canCampaign() || c.isImpaired()
+		message.Kind, message.Round, message.Route = MessageProbe, c.round, address
+		message.CannotLead = !c.canCampaign() || c.isImpaired() || c.follower.chosenAt != 0
 	}
 	c.sendToAddress(address, &message)
 }

@@ -16,6 +16,8 @@ type followerState struct {
 	// except before invitedUntil.
 	isSuspected  bool
 	invitedUntil time.Duration
+	// chosenAt is when an impaired leader made this process its successor. It is 0 unless isSuspected.
+	chosenAt time.Duration
 	// verified is the last index at which the log is known to equal the leader's.
 	verified             Index
 	isAcknowledgementDue bool
@@ -46,10 +48,12 @@ func (c *Core) handleLeaderMessage(message *Message) {
 		c.adoptClusterID(message.ClusterID)
 	}
 	if message.IsInvitation {
-		c.follower.invitedUntil = c.now + c.config.lagLimit()
-		c.suspectLeader()
+		c.acceptInvitation()
 	}
 	c.recordLeaderContact()
+	if !c.follower.isSuspected {
+		c.follower.chosenAt = 0
+	}
 	switch message.Kind {
 	case MessageAppend:
 		c.handleAppend(message)

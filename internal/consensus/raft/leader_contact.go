@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quorate/internal/consensus/membership"
+	"quorate/internal/platform/mutation"
 )
 
 // contactFailure is a period in which this process is repeatedly told that a leader exists with which
@@ -57,7 +58,8 @@ func (c *Core) recordReportedLeader(reply *Message) {
 
 func (c *Core) findForwardingTarget() *membership.Process {
 	leader, reported := c.findLeader(), &c.reportedLeader
-	if leader == nil && reported.term == c.hardState.Term && c.now-reported.reportedAt <= c.config.lagLimit() {
+	if leader == nil && reported.term == c.hardState.Term && c.now-reported.reportedAt <= c.config.lagLimit() &&
+		!mutation.IsEnabled(mutation.IgnoreReportedLeader) {
 		return reported.process
 	}
 	return leader

@@ -145,6 +145,9 @@ type Message struct {
 	// IsInvitation, in an append or a transfer, invites the recipient to probe, so that the leader is
 	// replaced only if a quorum can do without it.
 	IsInvitation bool
+	// IsLeaderImpaired, in a transfer, asks the recipient to check first that it reaches a quorum without
+	// the sender. Release 0.3.0 ignores it.
+	IsLeaderImpaired bool
 	// IsEstablished says that the sender leads, and that an exact quorum holds a commit of its term.
 	IsEstablished bool
 	// HasResolvedStalls, in a heartbeat, says that the leader has committed at normal speed after

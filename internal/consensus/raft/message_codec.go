@@ -33,7 +33,7 @@ func (m *Message) selectWireFields() wireFields {
 	case MessageReject:
 		last = &m.Retry
 	case MessageTransfer:
-		number, flags[2], addresses = &m.ResignationCount, &m.IsInvitation, &m.StalledLeaders
+		number, flags[1], flags[2], addresses = &m.ResignationCount, &m.IsLeaderImpaired, &m.IsInvitation, &m.StalledLeaders
 	case MessageReadRequest, MessageReadReply, MessageTermRequest, MessageTermReply:
 		number, applied, trailer = (*uint64)(&m.ReadNumber), &m.ReadIndex, (*uint64)(&m.QuorumViewIndex)
 	}

@@ -68,6 +68,7 @@ func TestMessageEncodingKeepsEveryFieldButFrom(t *testing.T) {
 	examples := append(slices.Collect(maps.Values(release030Messages)), newExampleMessage(),
 		Message{Kind: MessageProbeReply, HasLeader: true}, Message{Kind: MessageHeartbeat, SilenceMilliseconds: 1},
 		Message{Kind: MessageReadRequest, QuorumViewIndex: 1}, Message{Kind: MessageTermReply, ReadNumber: 1},
+		Message{Kind: MessageTransfer, IsLeaderImpaired: true},
 	)
 	for _, expected := range examples {
 		actual, err := DecodeMessage(AppendMessage(nil, &expected))

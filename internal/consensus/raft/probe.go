@@ -147,6 +147,8 @@ func (c *Core) evaluateProbe() {
 	hasExactQuorum := view.HasQuorum(nil, c.campaign.hasGranted)
 	c.campaign.electable.observeProgress(c.now, 0, hasExactQuorum)
 	switch {
+	case c.canSucceedLeader():
+		c.startElection(nil)
 	case hasExactQuorum && c.isImpaired() && c.campaign.electable.elapsed < 2*c.config.probeWindow():
 	case isWindowOpen && (!view.Members.HasVoter(c.incarnation) || c.campaign.hasActiveRival()) || !c.canCampaign():
 	case hasExactQuorum:

@@ -202,7 +202,7 @@ func (c *Core) resignIfStalled() {
 	}
 	isCommitting := state.stalls.commit.elapsed < c.config.lagLimit()
 	if successor := c.selectSuccessor(""); successor != nil && isFirstAttempt && isCommitting {
-		c.startTransfer(successor)
+		c.startTransfer(successor, true)
 	} else if isFirstAttempt || c.now >= state.heartbeatAt {
 		c.inviteProbes()
 	}
@@ -211,7 +211,7 @@ func (c *Core) resignIfStalled() {
 // buildTransfer returns a MessageTransfer with the successor's stalledLeaders and unresolvedCount.
 func (c *Core) buildTransfer(isInvitation bool) Message {
 	message := Message{
-		Kind: MessageTransfer, IsInvitation: isInvitation, Commit: c.log.commit,
+		Kind: MessageTransfer, IsInvitation: isInvitation, Commit: c.log.commit, IsLeaderImpaired: c.leadership.transfer.isLeaderImpaired,
 		StalledLeaders: c.stalls.stalledLeaders, ResignationCount: uint64(min(c.stalls.unresolvedCount, len(c.stalls.stalledLeaders))),
 	}
 	if c.stalls.resignedFor != StallNone {

@@ -1,12 +1,14 @@
 package raft
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"quorate/internal/consensus/membership"
+	"quorate/internal/platform/mutation"
 )
 
 // ErrNoTransferTarget is wrapped when no suitable voter can take over the leadership.
@@ -16,11 +18,25 @@ var ErrNoTransferTarget = errors.New("cannot transfer leadership")
 type transfer struct {
 	target             *progress
 	deadline, resendAt time.Duration
+	// isLeaderImpaired says that the next leader should have a quorum without this one.
+	isLeaderImpaired bool
+	// signaledAt is when the target was first told to take over, or 0.
+	signaledAt time.Duration
 }
 
 // TransferLeadership starts to hand the leadership to target, or to the most advanced voter if
 // target is empty. The attempt ends after one election timeout.
 func (c *Core) TransferLeadership(target membership.NodeID) error {
+	return c.requestTransfer(target, false)
+}
+
+// TransferImpairedLeadership is TransferLeadership for a leader that would delay any quorum that needs it.
+// Another voter takes over if target reaches no quorum without this process.
+func (c *Core) TransferImpairedLeadership(target membership.NodeID) error {
+	return c.requestTransfer(target, true)
+}
+
+func (c *Core) requestTransfer(target membership.NodeID, isLeaderImpaired bool) error {
 	if running := c.leadership.transfer.target; running != nil && (target == "" || target == running.process.NodeID) {
 		return nil
 	}
@@ -34,12 +50,13 @@ func (c *Core) TransferLeadership(target membership.NodeID) error {
 	if peer == nil {
 		return fmt.Errorf("%w: %s", ErrNoTransferTarget, c.explainMissingSuccessor(target))
 	}
-	c.startTransfer(peer)
+	c.startTransfer(peer, isLeaderImpaired)
 	return nil
 }
 
-func (c *Core) startTransfer(target *progress) {
-	c.leadership.transfer = transfer{target: target, deadline: c.now + c.config.ElectionTimeout}
+func (c *Core) startTransfer(target *progress, isLeaderImpaired bool) {
+	isLeaderImpaired = isLeaderImpaired && !mutation.IsEnabled(mutation.SkipSuccessorProbe)
+	c.leadership.transfer = transfer{target: target, deadline: c.now + c.config.ElectionTimeout, isLeaderImpaired: isLeaderImpaired}
 	c.leadership.change.next = nil
 }
 
@@ -89,6 +106,10 @@ func (c *Core) flushTransfer() {
 	if state.target != nil && min(state.target.match, c.log.commit) == c.log.last.Index && c.now >= state.resendAt {
 		state.resendAt = c.now + c.config.HeartbeatInterval
 		c.sendTransfer(state.target)
+		state.signaledAt = cmp.Or(state.signaledAt, c.now)
+		if state.isLeaderImpaired && c.now-state.signaledAt >= c.config.probeWindow() {
+			c.inviteProbes()
+		}
 	}
 }
 
@@ -113,9 +134,40 @@ func (c *Core) isInvitingProbes() bool {
 func (c *Core) handleTransfer(message *Message) {
 	c.stalls.stalledLeaders = message.StalledLeaders[max(0, len(message.StalledLeaders)-maxStalledLeaderCount):]
 	c.stalls.unresolvedCount = int(min(message.ResignationCount, maxStalledLeaderCount))
-	if !message.IsInvitation && c.canCampaign() {
+	switch {
+	case message.IsInvitation || !c.canCampaign():
+	case message.IsLeaderImpaired:
+		c.probeAsSuccessor()
+	default:
 		c.startElection(nil)
 	}
+}
+
+// probeAsSuccessor finds out which voters the target of an impaired leader's transfer reaches.
+func (c *Core) probeAsSuccessor() {
+	c.acceptInvitation()
+	if c.follower.chosenAt == 0 {
+		c.follower.chosenAt = c.now
+		c.startProbe()
+	}
+}
+
+// canSucceedLeader reports whether the probing target of a transfer should start its election. Refusals count
+// as answers, because the voters still trust the leader. If no other voter has used the leader's
+// invitation after two more probe windows, every quorum probably needs that leader.
+func (c *Core) canSucceedLeader() bool {
+	state := &c.follower
+	if state.chosenAt == 0 || !c.canCampaign() {
+		return false
+	}
+	return c.now-state.chosenAt >= 3*c.config.probeWindow() || c.log.latestView().HasQuorum(nil, func(incarnation membership.Incarnation) bool {
+		return incarnation != state.leader.Incarnation() && c.campaign.findAnswer(incarnation) != nil
+	})
+}
+
+func (c *Core) acceptInvitation() {
+	c.follower.invitedUntil = c.now + c.config.lagLimit()
+	c.suspectLeader()
 }
 
 // resignLeadership steps down at once and spares the best successor the election timeout.

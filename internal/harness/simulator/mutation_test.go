@@ -22,7 +22,7 @@ func findViolation(t *testing.T, detector string) *Violation {
 		}
 	}
 	for _, scripted := range slices.Concat(counterexamples, publicReports, interruptedChanges, escrowScenarios, readScenarios,
-		missingDatabaseScenarios, formerHostScenarios, quorumReadScenarios, bootstrapScenarios) {
+		missingDatabaseScenarios, formerHostScenarios, quorumReadScenarios, bootstrapScenarios, successionScenarios) {
 		if scripted.name == detector {
 			return runScenario(scripted, 0)
 		}
@@ -98,6 +98,9 @@ func TestEveryMutationIsCaught(t *testing.T) {
 		{mutation.CountVotersWithoutDatabase, "two voters with damaged databases", violationExpectation},
 		{mutation.RevertInheritedView, "inherited joint view", ViolationViewChange},
 		{mutation.LeadWhileStalled, randomSeeds, ViolationNoProgress},
+		{mutation.SkipSuccessorProbe, "successor depends on the slow disk", violationExpectation},
+		{mutation.SkipSuccessorProbe, "successor depends on the hung disk", violationExpectation},
+		{mutation.IgnoreReportedLeader, "follower never hears the new leader", violationExpectation},
 		{mutation.SkipViewConfirmation, "resize after two voters stopped", violationExpectation},
 		{mutation.KeepJointView, "two voters stop during a resize", violationExpectation},
 		{mutation.TrustEscrowedToken, "later image on the former host", ViolationIdentity},

@@ -12,6 +12,8 @@ const (
 	// maxWriteStall is the longest time without an acknowledged write while a minority is faulty.
 	maxWriteStall      = 2 * time.Second
 	maxFaultyNodeCount = 2
+	// maxDiscoveryDelay is the longest time for which a healthy voter may not know the serving leader.
+	maxDiscoveryDelay = time.Second
 	// slowDiskDelay is added to each write of a slow disk.
 	slowDiskDelay = 300 * time.Millisecond
 )
@@ -102,7 +104,9 @@ func (r *randomRun) runDegradedPhase() {
 	// Latent damage or a pending I/O failure would be a further fault.
 	exitCount := r.exitCount
 	target := drawElement(r.simulation, leader.host, leader.host, drawElement(r.simulation, voters...))
+	healthyVoters := slices.Clone(voters)
 	for range min(maxFaultyNodeCount, len(voters)-members.QuorumSize()) {
+		healthyVoters = slices.DeleteFunc(healthyVoters, func(voter *host) bool { return voter == target })
 		if r.drawChance(0.15) {
 			target.haltProcess()
 		} else {
@@ -110,9 +114,33 @@ func (r *randomRun) runDegradedPhase() {
 		}
 		target = drawElement(r.simulation, voters...)
 	}
+	if r.now < leader.host.diskSlowUntil && r.drawChance(0.5) { // A node does this once writes wait for its disk.
+		r.scheduleEvent(r.drawDuration(time.Second), leader, func() {
+			err := leader.replica.TransferImpairedLeadership(drawElement(r.simulation, voters...).nodeID)
+			r.traceEvent(leader.host, "transfer from a slow disk: %v", err)
+		})
+	}
+	for _, voter := range healthyVoters {
+		r.checkForwardingTarget(voter.process, r.now)
+	}
 	if stall := r.measureWriteStall(degradedPhaseDuration); stall > maxWriteStall && r.exitCount == exitCount {
 		r.reportViolation(ViolationNoProgress, "no write was acknowledged for %s with a faulty minority:%s", stall, r.describeMembers())
 	}
+}
+
+// checkForwardingTarget requires voter to learn of each serving leader within maxDiscoveryDelay, even if
+// no message of that leader reaches it. It repeats itself for the rest of the run.
+func (r *randomRun) checkForwardingTarget(voter *process, passedAt time.Duration) {
+	if leader := r.findLeader(); leader == nil || leader.state.Term < voter.state.Term || voter.forwardsTo(leader) {
+		passedAt = r.now
+	} else if r.now-passedAt > maxDiscoveryDelay {
+		r.reportViolation(ViolationNoProgress, "%s did not forward to the leader for %s:%s", voter.host, r.now-passedAt, r.describeMembers())
+	}
+	r.scheduleEvent(pollInterval, voter, func() { r.checkForwardingTarget(voter, passedAt) })
+}
+
+func (p *process) forwardsTo(leader *process) bool {
+	return p.state.ForwardingTarget != nil && p.state.ForwardingTarget.Incarnation() == leader.self.Incarnation()
 }
 
 // measureWriteStall submits writes for duration and returns the longest time in which no leader

@@ -78,6 +78,8 @@ const (
 	LeadWithoutQuorum    Mutation = "lead-without-quorum"
 	LeadAsDuplicate      Mutation = "lead-as-duplicate"
 	EvictLiveIncumbent   Mutation = "evict-live-incumbent"
+	SkipSuccessorProbe   Mutation = "skip-successor-probe"
+	IgnoreReportedLeader Mutation = "ignore-reported-leader"
 	LeadWhileStalled     Mutation = "lead-while-stalled"
 	SkipViewConfirmation Mutation = "skip-view-confirmation"
 	KeepJointView        Mutation = "keep-joint-view"

@@ -1,0 +1,69 @@
+package simulator
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"quorate/internal/consensus/raft"
+)
+
+func (s *script) transferFromSlowDisk(leader, target *host) {
+	leader.slowDisk(faultDuration)
+	err := leader.process.replica.TransferImpairedLeadership(target.nodeID)
+	s.expectTrue(err == nil, "a transfer to start, but: %v", err)
+	leader.process.collectOutputs()
+}
+
+// dropRepliesOfTwoVoters leaves successor a quorum of five only together with n1.
+func (s *script) dropRepliesOfTwoVoters(successor *host) {
+	others := slices.DeleteFunc(slices.Clone(s.members[1:]), func(member *host) bool { return member == successor })
+	for _, other := range others[:2] {
+		s.failConnection(connection{source: other, destination: successor}, faultDuration)
+	}
+}
+
+var successionScenarios = []scenario{
+	{"successor depends on the slow disk", 5, func(s *script, a, b, _ *host) {
+		s.dropRepliesOfTwoVoters(b)
+		s.transferFromSlowDisk(a, b)
+		s.expectWriteStall(slowDiskDelay)
+	}},
+	{"successor of a slow disk loses one voter in each direction", 5, func(s *script, a, b, c *host) {
+		s.failConnection(connection{source: s.members[3], destination: b}, faultDuration)
+		s.failConnection(connection{source: b, destination: c}, faultDuration)
+		s.failConnection(connection{source: b, destination: c, isBulk: true}, faultDuration)
+		s.transferFromSlowDisk(a, b)
+		s.expectWriteStall(slowDiskDelay)
+	}},
+	{"successor depends on the hung disk", 5, func(s *script, a, _, _ *host) {
+		s.interceptPacket = func(sent *packet) bool {
+			if sent.Message.Kind == raft.MessageTransfer {
+				s.dropRepliesOfTwoVoters(s.findHost(sent.Address))
+				s.interceptPacket = nil
+			}
+			return false
+		}
+		a.hangDisk(faultDuration)
+		s.expectWriteStall(300 * time.Millisecond)
+	}},
+	{"connected successor of a slow disk", 5, func(s *script, a, _, c *host) {
+		s.transferFromSlowDisk(a, c)
+		s.expectWriteStall(100 * time.Millisecond)
+		s.expectTrue(c.process.state.IsServing, "the target to lead")
+	}},
+	{"every quorum needs the slow disk", 3, func(s *script, a, b, c *host) {
+		c.cutPower()
+		s.transferFromSlowDisk(a, b)
+		s.waitUntil("the target to lead", func() bool { return b.process.state.IsServing })
+	}},
+	{"follower never hears the new leader", 5, func(s *script, _, b, c *host) {
+		s.failConnection(connection{source: b, destination: c}, faultDuration)
+		s.failConnection(connection{source: b, destination: c, isBulk: true}, faultDuration)
+		s.makeLeader(b)
+		s.runFor(400 * time.Millisecond)
+		s.expectTrue(!s.runUntil(2*time.Second, func() bool { return !c.process.forwardsTo(b.process) }), "n3 to forward to n2")
+	}},
+}
+
+func TestSuccession(t *testing.T) { runScenarios(t, successionScenarios) }
