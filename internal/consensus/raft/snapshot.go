@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"quorate/internal/consensus/membership"
+	"quorate/internal/platform/mutation"
 )
 
 // maxApplyLag is the lag at which a follower that is not gaining skips entries. It exceeds the usual
@@ -118,7 +119,7 @@ func (c *Core) InstallSnapshot(base Base) error {
 		return err
 	}
 	// The snapshot discards the uncommitted changes on which this term's next ones would have to build.
-	if c.role == roleLeader && c.log.getPosition(c.log.applied).Term == c.hardState.Term {
+	if c.role == roleLeader && c.log.getPosition(c.log.applied).Term == c.hardState.Term && !mutation.IsEnabled(mutation.ExecuteAfterSnapshot) {
 		c.resignLeadership()
 	}
 	position := Position{Index: base.Index, Term: base.Term}

@@ -96,6 +96,7 @@ func TestEveryMutationIsCaught(t *testing.T) {
 		{mutation.BindWithoutDatabase, "cold start during two snapshots", ViolationEarlyPromotion},
 		{mutation.BindWithoutDatabase, randomSeeds, ViolationEarlyPromotion},
 		{mutation.CountVotersWithoutDatabase, "two voters with damaged databases", violationExpectation},
+		{mutation.ExecuteAfterSnapshot, "snapshot arrives on an executing leader", ViolationDirtyRead},
 		{mutation.RevertInheritedView, "inherited joint view", ViolationViewChange},
 		{mutation.LeadWhileStalled, randomSeeds, ViolationNoProgress},
 		{mutation.SkipSuccessorProbe, "successor depends on the slow disk", violationExpectation},

@@ -37,6 +37,7 @@ const (
 	SkipRollbackCheck          Mutation = "skip-rollback-check"
 	RevertInheritedView        Mutation = "revert-inherited-view"
 	PromoteWithoutCatchUp      Mutation = "promote-without-catch-up"
+	ExecuteAfterSnapshot       Mutation = "execute-after-snapshot"
 	BindWithoutDatabase        Mutation = "bind-without-database"
 	CountVotersWithoutDatabase Mutation = "count-voters-without-database"
 )
