@@ -92,3 +92,30 @@ Readiness came from received messages only, so a follower whose own messages wer
 Requiring a recent report, as first proposed, would have made every node unready after its own pause or a leader change. Each signal must therefore repeat for at least a second.
 
 Refusing every request was too strict. In fault seed 5008 only the leader's connections to a follower were blocked, and forwarding still worked. A follower now forwards to the leader that its peers report. That is safe, because the recipient checks that it leads and that the sender is in its view.
+
+## A successor that needs the slow disk
+
+In fault seed 5009, a leader with a slow disk transferred to n5, which had blocked connections to two other voters. A write through one of them, n3, waited for over 2 s. Our guess was that n3 never learned of n5, because its log named no leader. That was wrong: the log does not show the forwarding target, and a script shows that n3 finds it. The logs of the other nodes had the cause.
+
+1. **n5's only quorum included the slow disk.** Its election took 0.5 s and each commit 0.3 s, so every node stalled for at least 1.4 s. No rule would ever have replaced n5.
+2. **n3 then forwarded late.** A follower without the log may forward only while its users equal the leader's. A new leader reports no digest of them until it executes, and that counted as a difference until the next report, up to 250 ms later. This is by reading. The last comparison now stays valid for its usual 2 s.
+
+| Option for the first cause | Assessment |
+|---|---|
+| The leader chooses better | Not built. It cannot see the connections between followers |
+| Always invite probes instead of transferring | Not built. It loses the choice of the fastest disk and the avoidance of stalled leaders |
+| A leader resigns if its commits are slow while a voter is silent | Not built. It comes after the stall |
+| **The target probes first** | One more round trip, and only when the leader is impaired |
+
+The target starts its election once a quorum without the leader has answered. After 100 ms the leader invites the other voters. After 300 ms the target campaigns anyway, because every quorum may need the leader. A probe does not test the append connections.
+
+The first version reused the flag `CannotLead`, which a transfer does not encode. Nine of ten scripted seeds passed; the tenth happened to send that message through the wire format.
+
+A throwaway harness repeated the seed's faults in every round, with a 1 MiB cache, for 240 s on eight cores. The leader does not always choose the impaired successor. We did not measure the two changes separately on real processes; in the script, the probe alone cuts the stall from 950 ms to under 300 ms.
+
+| | Rounds | Stalls over 1.8 s | Over 2 s | Longest |
+|---|---|---|---|---|
+| Before | 70 | 9 | 4 | 2.70 s |
+| After | 71 | 0 | 0 | 0.59 s |
+
+Random simulator runs now transfer from slow disks too, and require every healthy voter to forward to the serving leader within 1 s.
