@@ -94,7 +94,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 
 func (c *connection) serveClient() {
 	defer c.reader.ReleaseMemory()
-	err := c.rawSocket.RunHandshake(c.startSession)
+	err := c.startSession()
 	if err == nil {
 		scheduler.Run(scheduler.PriorityClient, func() { err = c.serveMessages() })
 		c.endTransaction(false)

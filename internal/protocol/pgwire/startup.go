@@ -34,7 +34,11 @@ func (c *connection) startSession() error {
 	if c.server.isClosing.Load() {
 		return io.EOF
 	}
-	parameters, err := c.readStartupParameters()
+	var parameters map[string]string
+	err := c.rawSocket.RunHandshake(func() (err error) { // The login computes little, and waits for the audit log.
+		parameters, err = c.readStartupParameters()
+		return err
+	})
 	if err != nil {
 		return err
 	}
