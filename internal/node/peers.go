@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"time"
 
 	"quorate/internal/consensus/membership"
 	"quorate/internal/consensus/raft"
@@ -73,12 +74,14 @@ func (n *Node) newPeerClient(address string, incarnation membership.Incarnation)
 // followState logs each change of leader or view and keeps the leader link current.
 func (n *Node) followState(ctx context.Context) {
 	defer n.router.SetLeader(nil, nil)
+	spares, dialTicks := &spareClients{node: n}, time.Tick(spareDialInterval)
+	defer spares.closeClients()
 	for previous := (&replicator.State{}); ; {
 		state := n.replicator.State()
 		if target := state.ForwardingTarget; target == nil || state.IsLeader {
 			n.router.SetLeader(nil, nil)
 		} else if !n.router.ForwardsTo(target) {
-			n.router.SetLeader(target, n.newPeerClient(target.Addresses.Peer, target.Incarnation()))
+			n.router.SetLeader(target, spares.takeClient(target))
 		}
 		n.router.RetryHeldRequests()
 		n.logElectionSteps(previous, state)
@@ -93,8 +96,10 @@ func (n *Node) followState(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-state.Changed:
-			previous = state
+		case <-dialTicks:
+			spares.connectVoters(state)
 		}
+		previous = state
 	}
 }
 

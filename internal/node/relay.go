@@ -15,11 +15,11 @@ import (
 // relayState implements service.Relay for a Node.
 type relayState struct {
 	handler atomic.Pointer[service.RelayHandler]
-	clients sync.Map // relayTarget to *forward.Client.
+	clients sync.Map // peerTarget to *forward.Client.
 }
 
-// relayTarget includes the address, because a process can restart at another one and keep its incarnation.
-type relayTarget struct {
+// peerTarget includes the address, because a process can restart at another one and keep its incarnation.
+type peerTarget struct {
 	incarnation membership.Incarnation
 	address     string
 }
@@ -53,7 +53,7 @@ func (n *Node) answerMember(ctx context.Context, origin *membership.Process, han
 }
 
 func (n *Node) getRelayClient(member membership.Member) *forward.Client {
-	target := relayTarget{member.Incarnation, member.Addresses.Peer}
+	target := peerTarget{member.Incarnation, member.Addresses.Peer}
 	client, found := n.relay.clients.Load(target)
 	if !found { // A client dials on demand, so one that loses this race holds nothing.
 		client, _ = n.relay.clients.LoadOrStore(target, n.newPeerClient(target.address, target.incarnation))
@@ -70,7 +70,7 @@ func (n *Node) pruneRelayClients(ctx context.Context) {
 		case <-n.replicator.State().Changed:
 		}
 		for target, client := range n.relay.clients.Range {
-			if !isRunning || !n.replicator.State().LatestView.HasIncarnation(target.(relayTarget).incarnation) {
+			if !isRunning || !n.replicator.State().LatestView.HasIncarnation(target.(peerTarget).incarnation) {
 				n.relay.clients.Delete(target)
 				client.(*forward.Client).Close()
 			}

@@ -29,6 +29,7 @@ type Client struct {
 	connections    []atomic.Pointer[connection]
 	callPool       sync.Pool
 	hasServerEnded atomic.Bool
+	dialCount      atomic.Int32
 	options        optionSupport
 
 	// mutex orders the start of a connection with Close.
@@ -56,6 +57,16 @@ func (c *Client) Close() {
 	c.goroutines.Wait()
 }
 
+// Connect starts to dial each stream for small requests that is not open, so that no call has to.
+func (c *Client) Connect() {
+	for index := 1; index < len(c.connections); index++ {
+		c.getConnection(index)
+	}
+}
+
+// IsDialing reports whether a call could have to wait for a dial that has already begun.
+func (c *Client) IsDialing() bool { return c.dialCount.Load() > 0 }
+
 func (c *Client) getConnection(index int) *connection {
 	previous := c.connections[index].Load()
 	if previous != nil && previous.failure.Load() == nil {
@@ -71,7 +82,7 @@ func (c *Client) getConnection(index int) *connection {
 		c.goroutines.Go(func() { next.run(c.ctx, c.dial) })
 	} else {
 		next.failCalls(net.ErrClosed)
-		close(next.dialed)
+		next.dialed.Set()
 	}
 	c.connections[index].Store(next)
 	return next

@@ -26,8 +26,8 @@ func (r *reply) release() {
 
 // connection is the client's end of one stream. It is never reused after a failure.
 type connection struct {
-	// dialed is closed once either writer or failure is set.
-	dialed chan struct{}
+	// dialed is set once either writer or failure is set.
+	dialed scheduler.Event
 	writer *frameWriter
 	// failure is set once, under mutex, after writer has been closed.
 	failure atomic.Pointer[error]
@@ -40,19 +40,21 @@ type connection struct {
 }
 
 func newConnection(client *Client) *connection {
-	return &connection{client: client, dialed: make(chan struct{}), calls: make(map[uint64]*call)}
+	return &connection{client: client, calls: make(map[uint64]*call)}
 }
 
 // run dials and then delivers replies, until the stream breaks or ctx ends.
 func (c *connection) run(ctx context.Context, dial DialFunc) {
+	c.client.dialCount.Add(1)
 	conn, err := dial(ctx)
+	c.client.dialCount.Add(-1)
 	if err != nil {
 		c.failCalls(err)
-		close(c.dialed)
+		c.dialed.Set()
 		return
 	}
 	c.writer = newFrameWriter(conn)
-	close(c.dialed)
+	c.dialed.Set()
 	go c.writer.run()
 	defer context.AfterFunc(ctx, c.writer.close)()
 	runTask(scheduler.PriorityPeer, func() { err = c.deliverReplies(newStreamReader(conn)) })
@@ -108,14 +110,7 @@ func (c *connection) failCalls(err error) {
 
 // registerCall waits for the dial and returns the ID of a new call.
 func (c *connection) registerCall(ctx context.Context, pending *call) (uint64, error) {
-	select {
-	case <-c.dialed:
-	default:
-		select {
-		case <-c.dialed:
-		case <-ctx.Done():
-		}
-	}
+	_ = c.dialed.Wait(ctx) // Its error is that of ctx.
 	if err := ctx.Err(); err != nil {
 		return 0, err
 	}
