@@ -56,6 +56,7 @@ func castWithSQLite(value operand, typeName string, kind types.Kind) operand {
 func (t *translator) convertKind(value operand, kind types.Kind) operand {
 	t.recordZonedConversion(value, kind)
 	t.scale.isConvertedToText = t.scale.isConvertedToText || value.hasUnknownScale && kind == types.Text
+	t.recordConversion(value, kind)
 	switch source := value.Kind; {
 	case kind == types.Any:
 		return convertToDynamic(value)

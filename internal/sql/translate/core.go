@@ -52,7 +52,9 @@ func (t *translator) lowerCore(tree *syntax.Core, outer *scope) *loweredCore {
 	groupBy := formatList(tree.GroupBy, func(e *syntax.Expression) string { return t.lowerGroupKey(e, s, columns, names) })
 	s.ungrouped, s.isAggregated = s.ungrouped[:0], len(tree.GroupBy) > 0
 	having := t.lowerCondition(tree.Having, s)
+	earlier := t.constantTracker
 	core.rows = [][]operand{t.lowerResults(columns, s)}
+	t.addConstantGuards(s, earlier)
 	for index := 0; s.isAggregated && tree.GroupBy == nil && index < len(columns); index++ {
 		core.rows[0][index].isNotNull = false // An empty table yields one row.
 	}

@@ -34,7 +34,7 @@ func (t *translator) lowerValues(expressions []*syntax.Expression, s *scope) []o
 func (t *translator) lowerRowOrValue(e *syntax.Expression, s *scope) operand {
 	t.enterLevel()
 	collationCount, referenceCount, volatileCount := t.collationCount, len(s.ungrouped), s.volatileCount
-	totalVolatileCount := t.volatileCount
+	totalVolatileCount, earlier := t.volatileCount, t.constantTracker
 	outerTypings := t.typings
 	t.typings = 0
 	outerScaleUse := t.scale.scaleUse
@@ -64,6 +64,7 @@ func (t *translator) lowerRowOrValue(e *syntax.Expression, s *scope) operand {
 	}
 	result.typings |= t.typings
 	t.typings = outerTypings | result.typings
+	t.recordExpression(e, result, earlier)
 	s.applyGroupKeys(result.sql, referenceCount)
 	t.addWork(len(result.sql))
 	t.leaveLevel()

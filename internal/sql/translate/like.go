@@ -90,7 +90,7 @@ func convertPattern(pattern, escape operand) operand {
 
 	pattern = replaceText(pattern, prependEscape(escape, escape), literalEscape)
 	if pattern.constant == nil || strings.HasSuffix(getPatternText(pattern), getPatternText(escape)) {
-		failure := newFailure(sqlstate.InvalidEscapeSequence, "LIKE pattern must not end with escape character")
+		failure := newFailure(sqlstate.InvalidEscapeSequence, "LIKE pattern must not end with escape character"+sqlstate.HintSeparator+"Write it twice to match it.")
 		pattern = failWhen("substr(CAST("+pattern.sql+" AS TEXT), -1) = "+escape.enclose(), failure, pattern)
 	}
 	for _, step := range [][2]operand{

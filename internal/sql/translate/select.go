@@ -1,6 +1,7 @@
 package translate
 
 import (
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -125,10 +126,16 @@ func (t *translator) prepareResultKeys(q *loweredQuery) {
 	}
 }
 
+// falseConjunction matches what SQLite's parser folds to 0.
+var falseConjunction = regexp.MustCompile(`(^|\()0 AND | AND 0($|\)| AND )`)
+
 // formatKey keeps SQLite from taking a computed constant for the number of a result column.
 func formatKey(key operand) string {
 	if key.constant != nil {
 		return "NULL"
+	}
+	if key.Kind <= types.Integer && key.binding != bindingAtom && falseConjunction.MatchString(key.sql) {
+		return "coalesce(" + key.sql + ", NULL)"
 	}
 	return key.sql
 }

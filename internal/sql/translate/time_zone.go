@@ -66,6 +66,9 @@ func (t *translator) recordZonedCall(name string, arguments ...operand) {
 	if zonedCount != 1 {
 		return
 	}
+	if strings.HasPrefix(name, "timestamp_") {
+		t.mutableCount++
+	}
 	switch name {
 	case "to_date", "to_time", "to_timestamp", "format_timestamptz":
 		t.timeZoneUse = "a conversion of timestamptz"

@@ -113,6 +113,7 @@ func translateStatement(unmarked *unmarkedTable, semantics Semantics, text strin
 
 // translation is the state that a statement shares with the definitions that it uses.
 type translation struct {
+	constantTracker
 	catalog          Catalog
 	unmarked         *unmarkedTable
 	catalogError     error

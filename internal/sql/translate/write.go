@@ -119,13 +119,15 @@ func (t *translator) lowerAssignments(assignments []syntax.Assignment, target wr
 	var allValues []operand
 	rows := make([]*row, len(assignments))
 	for index, assignment := range assignments {
+		earlier := t.constantTracker
 		targets, value := getTargetFields(table, assignment.Columns), t.lowerRowOrValue(assignment.Value, s)
 		values := []operand{value}
 		if rows[index] = value.row; value.row != nil {
 			values = value.row.elements
 			target.refuseRowAssignment(targets)
 		}
-		allTargets, allValues = append(allTargets, targets...), append(allValues, t.assignRow(values, targets)...)
+		allTargets, allValues = append(allTargets, targets...), append(allValues, t.assignTracked(values, targets, earlier)...)
+		t.addConstantGuards(s, earlier)
 	}
 	t.requireFullMatches(target, allTargets, allValues, func(column *field) operand { return s.useReference(reference{table, column}, true) })
 	parts, start := make([]string, len(assignments)), 0

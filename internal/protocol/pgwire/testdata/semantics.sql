@@ -135,3 +135,14 @@ SELECT * FROM json_each('{"a":true,"a":false}')
 
 -- SQLite would omit this sort for one reader, and rely on it for the other
 WITH s AS (SELECT DISTINCT a, 0 FROM t ORDER BY a DESC) SELECT s.a, (SELECT min(a) FROM s) FROM s, s y ORDER BY 1
+
+-- Constant expressions fail without a row, unless PostgreSQL's planner does not evaluate them
+CREATE TABLE unused (s VARCHAR(5), n INTEGER)
+UPDATE unused SET s = upper('a'::text || 3.533)
+UPDATE unused SET n = n + 1 / 0
+UPDATE unused SET s = CAST('2024-02-29 23:59:59Z'::timestamptz AS TEXT)
+UPDATE unused SET s = concat('abc', 'def'), n = CASE WHEN false THEN 1 / 0 ELSE n END
+SELECT json_array_length('{"b":2}'::json) FROM unused
+SELECT a FROM (SELECT a, 1 / 0 b FROM t) s ORDER BY a
+SELECT a FROM t ORDER BY (false AND true), (a > 1 AND false)::integer, a
+SELECT count(*) FROM t GROUP BY a > 1 AND false AND a < 3
