@@ -37,6 +37,8 @@ type TransactionOptions struct {
 	BlockingTimeout time.Duration
 	// SchemaVersion applies to Begin and to the commit. See query.Request.
 	SchemaVersion uint64
+	// Age is the time since the client's BEGIN, which is the time of now(). It is forwarded only with IsResumable.
+	Age time.Duration
 	// IsResumable asks the leader for a ResumableTransaction. It continues the one that exported ResumedLog, if
 	// that is set. Only nodes set these two.
 	IsResumable bool

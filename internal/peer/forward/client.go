@@ -144,7 +144,7 @@ func (c *Client) BeginResumable(ctx context.Context, options service.Transaction
 	call.buffer = codec.AppendBool(codec.AppendBool(call.buffer, options.ReadOnly), options.ReportsLastInsertID)
 	call.buffer = codec.AppendUint(codec.AppendInt(call.buffer, int64(options.BlockingTimeout)), options.SchemaVersion)
 	if options.IsResumable {
-		call.buffer = codec.AppendString(call.buffer, options.ResumedLog)
+		call.buffer = codec.AppendInt(codec.AppendString(call.buffer, options.ResumedLog), int64(options.Age))
 	}
 	err := c.roundTrip(ctx, call, nil)
 	transaction := &remoteTransaction{client: c, connection: call.connection, transactionID: call.callID}

@@ -136,7 +136,7 @@ func (w *worker) beginTransaction() error {
 		BlockingTimeout: time.Duration(reader.ReadInt()), SchemaVersion: reader.ReadUint(),
 	}
 	if options.IsResumable = reader.Len() > 0; options.IsResumable {
-		options.ResumedLog = reader.ReadString()
+		options.ResumedLog, options.Age = reader.ReadString(), time.Duration(reader.ReadInt())
 	}
 	if err := reader.Finish(); err != nil {
 		return newDecodingError(err)

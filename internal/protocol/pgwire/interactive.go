@@ -63,6 +63,9 @@ func (c *connection) acquireTransaction() error {
 			schema = plan.NewPrivateSchema()
 		}
 		options.SchemaVersion = schema.Version
+		if c.transaction.status != statusIdle {
+			options.Age = time.Since(c.transaction.beginTime)
+		}
 		interactive, beginErr := c.server.node.Begin(c.ctx, options)
 		if beginErr == nil {
 			c.transaction.interactive, c.transaction.schema, c.counters.current = interactive, schema, counterSet{}

@@ -1,6 +1,8 @@
 package pgwire
 
 import (
+	"time"
+
 	"quorate/internal/platform/codec"
 	"quorate/internal/protocol/pgwire/command"
 	"quorate/internal/protocol/pgwire/settings"
@@ -68,6 +70,8 @@ func (c *connection) appendWarning(code sqlstate.Code, message string) {
 func (c *connection) beginBlock(begin *command.Command) error {
 	if c.transaction.status == statusInBlock {
 		c.appendWarning(sqlstate.ActiveTransaction, "there is already a transaction in progress")
+	} else {
+		c.transaction.beginTime = time.Now()
 	}
 	if c.transaction.status = statusInBlock; begin.Name == "" {
 		return nil

@@ -2,6 +2,7 @@ package pgwire
 
 import (
 	"cmp"
+	"time"
 
 	"quorate/internal/platform/codec"
 	"quorate/internal/protocol/pgwire/command"
@@ -28,6 +29,8 @@ func (s transactionStatus) getIndicator() byte { return "ITE"[s] }
 // transaction is the state of the client's current transaction, implicit or explicit.
 type transaction struct {
 	status transactionStatus
+	// beginTime is the time of BEGIN, unless status is statusIdle.
+	beginTime time.Time
 	// hasStatements, hasWrite and changesSchema cover the SQL statements that ran or are queued.
 	hasStatements, hasWrite, changesSchema bool
 

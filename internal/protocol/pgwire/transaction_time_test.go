@@ -18,3 +18,16 @@ func TestNowIsConstantWithinTransaction(t *testing.T) {
 		t.Errorf("result %q, expected %q", actual.text, expected)
 	}
 }
+
+func TestNowIsTheTimeOfBegin(t *testing.T) {
+	_, url := startServer(t, newTestNode(t), Options{})
+	client := connectClient(t, url)
+	const idleTime = 400 * time.Millisecond
+	executeSQL(t, client, "BEGIN")
+	limit := time.Now().Add(idleTime - time.Millisecond)
+	time.Sleep(idleTime)
+	var actual time.Time
+	if err := client.QueryRow(t.Context(), "SELECT now()").Scan(&actual); err != nil || !actual.Before(limit) {
+		t.Errorf("now() = %v with error %v, expected a time before %v", actual, err, limit)
+	}
+}
