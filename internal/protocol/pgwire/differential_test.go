@@ -5,7 +5,6 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"strconv"
 	"strings"
 	"testing"
 
@@ -14,7 +13,6 @@ import (
 
 	"quorate/internal/harness/require"
 	"quorate/internal/protocol/pgwire/datatype"
-	"quorate/internal/sql/types"
 )
 
 var (
@@ -57,15 +55,12 @@ func runGenerated(t *testing.T, client *pgx.Conn, sql string, parameters [][]byt
 	return outcome{text: text}
 }
 
-// formatComparable rounds a floating-point sum, whose last digits depend on the order of addition.
 func formatComparable(column pgconn.FieldDescription, value []byte) string {
-	switch number, _ := strconv.ParseFloat(string(value), 64); {
+	switch {
 	case value == nil:
 		return "NULL"
 	case datatype.OID(column.DataTypeOID) == datatype.Bpchar: // Quorate returns it as text without the padding.
 		return strings.TrimRight(string(value), " ")
-	case datatype.OID(column.DataTypeOID).GetKind() == types.Float && (column.Name == "sum" || column.Name == "avg"):
-		return fmt.Sprintf("%.12g", number)
 	default:
 		return string(value)
 	}

@@ -179,10 +179,13 @@ func (t *translator) lowerCast(e *syntax.Expression, s *scope) operand {
 	if strings.EqualFold(e.Name, "BLOB") && len(value.parameters) == 0 { // SQLite's cast reinterprets text and never fails.
 		return castWithSQLite(value, "BLOB", types.Bytea)
 	}
-	if t.isPostgreSQL && isPaddedTypeName(e.Name) {
+	if isPaddedTypeName(e.Name) && (t.isPostgreSQL || strings.Contains(e.Name, "(") && t.isViewOfMarkedTable(s)) {
 		return t.castToPaddedText(value, e.Name)
 	}
 	target := requireSuccess(types.ParseName(e.Name))
+	if target == types.Float4 && t.isViewOfMarkedTable(s) {
+		return t.roundToFloat4(value)
+	}
 	if target.Kind == types.Float {
 		return t.castToFloat(value, e.Name)
 	}
@@ -194,6 +197,15 @@ func (t *translator) lowerCast(e *syntax.Expression, s *scope) operand {
 	result := t.castValue(removePaddedCollation(value), target)
 	result.isVarchar = target.Kind == types.Text && isVarcharName(e.Name)
 	return result
+}
+
+// isViewOfMarkedTable reports whether s is in an untranslated view, and has a table that was created with
+// typedMarker. Such a view is newer than release 0.3.0, so its casts have no earlier meaning to keep.
+func (t *translator) isViewOfMarkedTable(s *scope) bool {
+	return s != nil && t.isForeign && t.audit == nil && (t.isViewOfMarkedTable(s.outer) || slices.ContainsFunc(s.sources, func(table *source) bool {
+		marker, isConstraint := findMarker(table.text)
+		return marker == typedMarker && !isConstraint
+	}))
 }
 
 func (t *translator) collateText(value operand, collation syntax.Token) operand {

@@ -94,6 +94,8 @@ SELECT coalesce(c, v) = 'ab ', coalesce(v, c) = 'ab', coalesce(c, s) = 'ab ', co
 SELECT one = 'a ', one = '', length(one) FROM codes ORDER BY id
 SELECT string_agg(c, ','), max(upper(c)) = 'AB ', 'ab' LIKE max(c) FROM codes
 CREATE TABLE collated (c CHAR(3) COLLATE "C"); INSERT INTO collated VALUES ('a'); SELECT c = 'a ', c COLLATE "C" = 'a ' FROM collated
+untranslated CREATE VIEW casts AS SELECT id, CAST(id / 10.0 AS FLOAT4) AS r, CAST(s AS CHAR(4)) AS c FROM codes
+SELECT r * 1, c = 'ab' FROM casts ORDER BY id
 CREATE TABLE code_copy AS SELECT id, c FROM codes; SELECT c = 'ab ', c LIKE 'ab' FROM code_copy ORDER BY id
 SELECT coalesce(c, e) LIKE 'ab', concat(coalesce(c, 'x  '), '|'), concat(one, '|'), s::bpchar LIKE 'ab_', c = s::varchar FROM codes ORDER BY id
 refused SELECT merged LIKE 'ab' FROM code_view
