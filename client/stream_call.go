@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -46,15 +45,6 @@ type valueDocument struct {
 	Value        json.RawMessage
 }
 
-// endsTransaction reports whether sql has a COMMIT or ROLLBACK, after which statements would commit one by one.
-func endsTransaction(sql string) bool {
-	return slices.ContainsFunc(syntax.Split(sql), func(statement string) bool {
-		scanner := syntax.NewScanner(statement)
-		return scanner.Next().IsAny("COMMIT", "END", "ROLLBACK") &&
-			!slices.ContainsFunc(syntax.Tokenize(statement), func(token syntax.Token) bool { return token.Is("TO") })
-	})
-}
-
 func (t *Transaction) buildCall(statement Statement) (*streamCall, error) {
 	request, err := encodeStreamRequest(statement)
 	if err != nil {
@@ -86,7 +76,7 @@ func (t *Transaction) buildCall(statement Statement) (*streamCall, error) {
 
 func encodeStreamRequest(statement Statement) (object, error) {
 	values, namedValues, err := encodeParameters(statement, encodeStreamValue)
-	if len(values)+len(namedValues) == 0 && len(syntax.Split(statement.SQL)) > 1 {
+	if len(values)+len(namedValues) == 0 && syntax.Analyze(statement.SQL).HasManyStatements {
 		return object{"type": "sequence", "sql": statement.SQL}, err
 	}
 	var namedArguments []object

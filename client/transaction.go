@@ -6,6 +6,8 @@ import (
 	"errors"
 	"net/http"
 	"time"
+
+	"quorate/internal/sql/syntax"
 )
 
 // TransactionOptions are the parameters of Client.Begin. The zero value is valid.
@@ -53,7 +55,7 @@ func (t *Transaction) Run(ctx context.Context, statement Statement) (Result, err
 	if t.endReason != nil {
 		return Result{}, t.endReason
 	}
-	if endsTransaction(statement.SQL) {
+	if syntax.Analyze(statement.SQL).EndsTransaction { // Later statements would commit one by one.
 		return Result{}, newError(ClassInvalid, "COMMIT and ROLLBACK are methods of the transaction, not statements")
 	}
 	call, err := t.buildCall(statement)

@@ -5,6 +5,7 @@ import (
 	"database/sql/driver"
 
 	"quorate/client"
+	"quorate/internal/query"
 	"quorate/internal/sql/syntax"
 )
 
@@ -67,7 +68,7 @@ func (c *connection) runStatement(ctx context.Context, sql string, arguments []d
 		result, err := c.transaction.Run(ctx, statement)
 		return &resultSet{result: result}, err
 	}
-	if scanner := syntax.NewScanner(sql); scanner.Next().Is("SAVEPOINT") && len(syntax.Split(sql)) == 1 {
+	if analysis := syntax.Analyze(sql); analysis.Verb == query.VerbSavepoint && !analysis.HasManyStatements {
 		return nil, errNeedsTransaction
 	}
 	response, err := c.cluster.Run(ctx, client.Request{Statements: []client.Statement{statement}})

@@ -24,6 +24,8 @@ type inputItem struct {
 	lineNumber int
 	// err, if set, is a defect of the item or of the comments before it.
 	err error
+	// summary describes text from runStatement on.
+	summary *syntax.Summary
 }
 
 func (i inputItem) isCommand() bool { return strings.HasPrefix(i.text, ".") }
@@ -48,7 +50,7 @@ func (b *inputBuffer) addText(text string, isLast bool) []inputItem {
 	}
 	var items []inputItem
 	remaining := b.pending.String()
-	for start := findItemStart(remaining); start >= 0; start = findItemStart(remaining) {
+	for start := syntax.FindStatementStart(remaining); start >= 0; start = syntax.FindStatementStart(remaining) {
 		item, rest, isTerminated := cutItem(remaining[start:])
 		if !isTerminated && !isLast {
 			break
@@ -84,24 +86,13 @@ func (b *inputBuffer) newItem(text, consumed string, start int) inputItem {
 // findPendingDefect returns an item for a defective comment that follows the last complete item.
 func (b *inputBuffer) findPendingDefect(isLast bool) []inputItem {
 	pending := b.pending.String()
-	if b.nextScanBytes > 0 && !isLast || findItemStart(pending) >= 0 {
+	if b.nextScanBytes > 0 && !isLast || syntax.FindStatementStart(pending) >= 0 {
 		return nil
 	}
 	if item := b.newItem("", pending, 0); errors.Is(item.err, syntax.ErrCarriageReturn) || isLast && item.err != nil {
 		return []inputItem{item}
 	}
 	return nil
-}
-
-// findItemStart skips white space, comments and empty statements. It returns -1 if nothing follows.
-func findItemStart(text string) int {
-	scanner := syntax.NewScanner(text)
-	for token := scanner.Next(); token.Kind != syntax.KindEnd; token = scanner.Next() {
-		if !token.Is(";") {
-			return token.Offset
-		}
-	}
-	return -1
 }
 
 func cutItem(text string) (item, rest string, isTerminated bool) {

@@ -31,8 +31,7 @@ type Jobs interface {
 
 // isBatched reports whether the option Batched applies to sql.
 func (s *Shell) isBatched(sql string) bool {
-	scanner := syntax.NewScanner(sql)
-	return s.options.Batched && scanner.NextVerb().IsAny("UPDATE", "DELETE")
+	return s.options.Batched && syntax.SQLite.Summarize(sql).Keyword.IsAny("UPDATE", "DELETE")
 }
 
 // runRequest runs request, and follows the job that it may become.

@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
+	"quorate/internal/query"
 	"quorate/internal/sql/syntax"
 )
 
@@ -14,10 +16,10 @@ const maxGroupedStatements = 200_000
 // scopedPragmaDefaults holds the settings that SQLite keeps for a connection and a node for one transaction.
 var scopedPragmaDefaults = map[string]bool{"foreign_keys": true, "defer_foreign_keys": false, "legacy_alter_table": false}
 
-// rebuildPatterns holds the first two keywords of each statement, for both ways to rebuild a table.
+// rebuildPatterns holds the keyword and object of each statement, for both ways to rebuild a table.
 var rebuildPatterns = [][rebuildLength][2]string{
-	{{"CREATE", "TABLE"}, {"INSERT", "INTO"}, {"DROP", "TABLE"}, {"ALTER", "TABLE"}},
-	{{"ALTER", "TABLE"}, {"CREATE", "TABLE"}, {"INSERT", "INTO"}, {"DROP", "TABLE"}},
+	{{"CREATE", "TABLE"}, {"INSERT", ""}, {"DROP", "TABLE"}, {"ALTER", "TABLE"}},
+	{{"ALTER", "TABLE"}, {"CREATE", "TABLE"}, {"INSERT", ""}, {"DROP", "TABLE"}},
 }
 
 const rebuildLength = 4
@@ -52,9 +54,10 @@ func (g *statementGroup) listPragmas() []inputItem {
 
 // recordPragma reports whether statement sets one of scopedPragmaDefaults.
 func (g *statementGroup) recordPragma(statement inputItem) bool {
-	name, value := syntax.ParsePragmaSetting(statement.text)
+	summary := statement.summary
+	name, value := strings.ToLower(summary.Operands.Name), summary.Operands.Value
 	defaultValue, found := scopedPragmaDefaults[name]
-	if !found {
+	if !found || summary.Verb != query.VerbPragma || summary.Operands.IsMalformed || value == "" {
 		return false
 	}
 	g.pragmas = slices.DeleteFunc(g.pragmas, func(pragma scopedPragma) bool { return pragma.name == name })
@@ -80,15 +83,10 @@ func (g *statementGroup) addStatement(statement inputItem) {
 func startsRebuild(statements []inputItem) bool {
 	return slices.ContainsFunc(rebuildPatterns, func(pattern [rebuildLength][2]string) bool {
 		return slices.EqualFunc(statements, pattern[:len(statements)], func(statement inputItem, keywords [2]string) bool {
-			scanner := syntax.NewScanner(statement.text)
-			return scanner.Next().Is(keywords[0]) && scanner.Next().Is(keywords[1]) && (keywords[0] != "ALTER" || renamesTable(statement))
+			summary := statement.summary
+			return summary.Keyword.Is(keywords[0]) && summary.Object.Is(keywords[1]) && (summary.Verb != query.VerbAlter || summary.RenamesTable)
 		})
 	})
-}
-
-func renamesTable(alter inputItem) bool {
-	tokens := syntax.Tokenize(alter.text)
-	return len(tokens) > 3 && tokens[len(tokens)-3].Is("RENAME")
 }
 
 // runOutsideTransaction sends statement, or holds it in s.group until its transaction is complete.
@@ -104,7 +102,7 @@ func (s *Shell) runOutsideTransaction(ctx context.Context, statement inputItem) 
 		return nil
 	case isPragma:
 		return s.flushGroup(ctx)
-	case len(group.statements) == 0 && syntax.IsReadOnly(statement.text):
+	case len(group.statements) == 0 && !statement.summary.MayWrite:
 		return s.sendStatements(ctx, statement)
 	case s.isBatched(statement.text): // It cannot be part of a transaction.
 		if err := s.flushGroup(ctx); err != nil {
@@ -153,7 +151,7 @@ func (s *Shell) extendRebuild(ctx context.Context, statement inputItem) error {
 }
 
 func (s *Shell) sendWithPragmas(ctx context.Context, pragmas []inputItem, statement inputItem) error {
-	if syntax.IsReadOnly(statement.text) {
+	if !statement.summary.MayWrite {
 		return s.sendStatements(ctx, statement)
 	}
 	return s.sendStatements(ctx, append(slices.Clone(pragmas), statement)...)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"quorate/internal/query"
 	"quorate/internal/sql/syntax"
 )
 
@@ -24,23 +25,11 @@ func (t *queuedTransaction) checkSize(maxBytes int) error {
 	return nil
 }
 
-// isTransactionBoundary reports whether the statement is a well-formed BEGIN, COMMIT, END or
-// ROLLBACK without a savepoint. scanner stands after verb.
-func isTransactionBoundary(verb syntax.Token, scanner *syntax.Scanner) bool {
-	next := scanner.Next()
-	if verb.Is("BEGIN") && next.IsAny("DEFERRED", "IMMEDIATE", "EXCLUSIVE") {
-		next = scanner.Next()
-	}
-	if next.Is("TRANSACTION") {
-		next = scanner.Next()
-	}
-	return verb.IsAny("BEGIN", "COMMIT", "END", "ROLLBACK") && next.Kind == syntax.KindEnd
-}
-
 func (s *Shell) runStatement(ctx context.Context, statement inputItem) error {
-	scanner := syntax.NewScanner(statement.text)
-	verb := scanner.Next()
-	switch isBoundary := isTransactionBoundary(verb, &scanner); {
+	summary := syntax.SQLite.Summarize(statement.text)
+	statement.summary = &summary
+	verb, isWellFormed := summary.Keyword, !summary.Operands.IsMalformed && !summary.Operands.IsReadOnly
+	switch isBoundary := isWellFormed && (summary.Verb == query.VerbBegin || summary.EndsTransaction); {
 	case isBoundary && verb.Is("BEGIN"):
 		if err := s.flushGroup(ctx); err != nil {
 			return err

@@ -32,9 +32,9 @@ func (n *Node) inspectStatement(changes []schemaChange, client service.Client, s
 	if n.LogsLiterals {
 		appendSQL = syntax.AppendTruncated
 	}
-	for sql, rest := syntax.CutStatement(statement.SQL); sql != ""; sql, rest = syntax.CutStatement(rest) {
-		if syntax.Analyze(sql).ChangesSchema {
-			changes = append(changes, schemaChange{index, string(appendSQL(nil, sql)), client})
+	for part := range syntax.SQLite.SummarizeAll(statement.SQL) {
+		if part.ChangesSchema {
+			changes = append(changes, schemaChange{index, string(appendSQL(nil, part.Text)), client})
 		}
 	}
 	return changes

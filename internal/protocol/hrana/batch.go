@@ -88,7 +88,7 @@ func (e *exchange) runSequence(source *sqlSource) *query.Error {
 func skipOrdinaryStatements(script string) string {
 	for {
 		text, rest := syntax.CutStatement(script)
-		if kind := classifyStatement(text, syntax.Analyze(text)).kind; text == "" || kind != kindRead && kind != kindWrite {
+		if kind := classifyStatement(syntax.Analyze(text)).kind; text == "" || kind != kindRead && kind != kindWrite {
 			return script
 		}
 		script = rest

@@ -1,9 +1,6 @@
 package hrana
 
-import (
-	"quorate/internal/query"
-	"quorate/internal/sql/syntax"
-)
+import "quorate/internal/query"
 
 // statementKind says what a statement means for its stream.
 type statementKind uint8
@@ -37,106 +34,34 @@ func (e *exchange) classifyStep(current *step) classification {
 	if failure := e.resolveSQL(&current.source); failure != nil {
 		return classification{failure: failure}
 	}
-	text, analysis := current.source.text, current.getAnalysis()
+	analysis := current.getAnalysis()
 	if analysis.HasManyStatements {
 		return classification{failure: errManyStatements}
 	}
-	if analysis.MayControlSession {
-		text, _ = syntax.CutStatement(text)
-	}
-	return classifyStatement(text, analysis)
+	return classifyStatement(analysis)
 }
 
-// classifyStatement takes one statement with its analysis. One that may control the session has no semicolon.
-func classifyStatement(text string, analysis query.Analysis) classification {
-	ordinary := classification{kind: kindRead}
-	if analysis.MayWrite {
-		ordinary.kind = kindWrite
+var controlKinds = [...]statementKind{
+	query.VerbPragma: kindPragma, query.VerbBegin: kindBegin, query.VerbCommit: kindCommit, query.VerbRollback: kindRollback,
+	query.VerbSavepoint: kindSavepoint, query.VerbRelease: kindRelease, query.VerbRollbackTo: kindRollbackTo,
+}
+
+// classifyStatement takes the analysis of one statement.
+func classifyStatement(analysis query.Analysis) classification {
+	control, pragmaIndex := analysis.Control, 0
+	if analysis.Verb == query.VerbPragma {
+		pragmaIndex = findStreamPragma(control.Name)
 	}
-	if !analysis.MayControlSession {
-		return ordinary
-	}
-	parser := controlParser{scanner: syntax.NewScanner(text)}
-	parser.consumeToken()
-	var parsed classification
-	switch {
-	case parser.acceptToken("BEGIN"):
-		parsed = parser.parseBegin()
-	case parser.acceptToken("COMMIT", "END"):
-		parser.acceptToken("TRANSACTION")
-		parsed.kind = kindCommit
-	case parser.acceptToken("ROLLBACK"):
-		parser.acceptToken("TRANSACTION")
-		parsed.kind = kindRollback
-		if parser.acceptToken("TO") {
-			parsed = parser.parseSavepoint(kindRollbackTo)
-		}
-	case parser.acceptToken("RELEASE"):
-		parsed = parser.parseSavepoint(kindRelease)
-	case parser.token.Is("SAVEPOINT"):
-		parsed = parser.parseSavepoint(kindSavepoint)
-	case parser.acceptToken("PRAGMA") && parser.parsePragma(&parsed):
+	switch isOrdinary := control == nil || pragmaIndex < 0; {
+	case isOrdinary && analysis.MayWrite:
+		return classification{kind: kindWrite}
+	case isOrdinary:
+		return classification{kind: kindRead}
+	case control.IsMalformed:
+		return classification{failure: newSQLError(`near "` + control.UnexpectedToken + `": syntax error`)}
+	case analysis.Verb == query.VerbPragma:
+		return classification{kind: kindPragma, operand: control.Value, pragmaIndex: pragmaIndex}
 	default:
-		return ordinary
+		return classification{kind: controlKinds[analysis.Verb], operand: control.Name, isReadOnly: control.IsReadOnly}
 	}
-	if parser.token.Kind != syntax.KindEnd || parsed.kind == kindInvalid {
-		return classification{failure: newSQLError(`near "` + parser.token.Text + `": syntax error`)}
-	}
-	return parsed
-}
-
-// controlParser parses the statements that act on the stream.
-type controlParser struct {
-	scanner syntax.Scanner
-	token   syntax.Token // The next token.
-}
-
-func (p *controlParser) consumeToken() syntax.Token {
-	consumed := p.token
-	p.token = p.scanner.Next()
-	return consumed
-}
-
-func (p *controlParser) acceptToken(keywordsOrSymbols ...string) bool {
-	isMatch := p.token.IsAny(keywordsOrSymbols...)
-	if isMatch {
-		p.consumeToken()
-	}
-	return isMatch
-}
-
-// parseBegin ignores the locking mode, because a transaction takes no lock on the database.
-func (p *controlParser) parseBegin() classification {
-	isReadOnly := !p.acceptToken("DEFERRED", "IMMEDIATE", "EXCLUSIVE") && p.acceptToken("READONLY")
-	p.acceptToken("TRANSACTION")
-	return classification{kind: kindBegin, isReadOnly: isReadOnly || p.acceptToken("READONLY")}
-}
-
-func (p *controlParser) parseSavepoint(kind statementKind) classification {
-	p.acceptToken("SAVEPOINT")
-	if !p.token.IsName() && p.token.Kind != syntax.KindString {
-		return classification{}
-	}
-	return classification{kind: kind, operand: p.consumeToken().Unquote()}
-}
-
-// parsePragma reports whether the PRAGMA is an element of streamPragmas.
-func (p *controlParser) parsePragma(parsed *classification) bool {
-	name := p.consumeToken()
-	if p.acceptToken(".") {
-		name = p.consumeToken()
-	}
-	*parsed = classification{kind: kindPragma, pragmaIndex: findStreamPragma(name.Unquote())}
-	if hasParenthesis := p.acceptToken("("); hasParenthesis || p.acceptToken("=") {
-		if p.acceptToken("-") {
-			parsed.operand = "-"
-		} else {
-			p.acceptToken("+")
-		}
-		parsed.operand += p.consumeToken().Unquote()
-		if parsed.operand == "" || hasParenthesis && !p.acceptToken(")") {
-			parsed.kind = kindInvalid
-		}
-	}
-	return parsed.pragmaIndex >= 0
 }

@@ -40,17 +40,16 @@ func (e *exchange) describeStatement(source *sqlSource) *query.Error {
 		}
 	}
 	buffer = appendColumns(append(buffer, "],"...), description.Columns)
-	e.output.buffer = fmt.Appendf(buffer, `,"is_explain":%t,"is_readonly":%t}}}`, syntax.GetVerb(sql).Is("EXPLAIN"), parsed.kind != kindWrite)
+	e.output.buffer = fmt.Appendf(buffer, `,"is_explain":%t,"is_readonly":%t}}}`, described.analysis.Verb == query.VerbExplain, parsed.kind != kindWrite)
 	return nil
 }
 
 // listParameterNames returns what sqlite3_bind_parameter_name returns for a valid statement, with "" for NULL.
 func listParameterNames(sql string) (names []string) {
 	isListed := make(map[string]bool)
-	scanner := syntax.NewScanner(sql)
-	for token := scanner.Next(); token.Kind != syntax.KindEnd; token = scanner.Next() {
+	for token := range syntax.ListPlaceholders(sql) {
 		switch {
-		case token.Kind != syntax.KindParameter || isListed[token.Text]:
+		case isListed[token.Text]:
 		case token.Text == "?":
 			names = append(names, "")
 		case token.Text[0] != '?':

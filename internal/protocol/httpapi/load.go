@@ -10,6 +10,7 @@ import (
 
 	"quorate/api"
 	"quorate/internal/platform/codec"
+	"quorate/internal/query"
 	"quorate/internal/sql/syntax"
 )
 
@@ -62,6 +63,6 @@ func (e *exchange) readLoadRequest(request *fasthttp.RequestCtx) (io.Reader, err
 // isDump reports whether script starts with PRAGMA or BEGIN, as the output of SQLite's .dump does.
 // Such a script needs a connection of its own, so it cannot run as a write request.
 func isDump(script string) bool {
-	scanner := syntax.NewScanner(script)
-	return scanner.Next().IsAny("PRAGMA", "BEGIN")
+	verb := syntax.SQLite.Summarize(script).Verb
+	return verb == query.VerbPragma || verb == query.VerbBegin
 }

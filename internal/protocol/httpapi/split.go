@@ -1,8 +1,6 @@
 package httpapi
 
 import (
-	"slices"
-
 	"quorate/internal/query"
 	"quorate/internal/sql/syntax"
 )
@@ -15,16 +13,16 @@ func (e *exchange) splitScript() error {
 	}
 	var statements []query.Statement
 	isInsideBegin := false
-	for sql, rest := syntax.CutStatement(e.request.Statements[0].SQL); sql != ""; sql, rest = syntax.CutStatement(rest) {
-		scanner := syntax.NewScanner(sql)
-		if verb := scanner.Next(); !isInsideBegin && verb.Is("BEGIN") || isInsideBegin && verb.IsAny("COMMIT", "END") {
+	for part := range syntax.SQLite.SummarizeAll(e.request.Statements[0].SQL) {
+		sql := part.Text
+		if !isInsideBegin && part.Verb == query.VerbBegin || isInsideBegin && part.Verb == query.VerbCommit {
 			isInsideBegin = !isInsideBegin
-			if verb.Is("BEGIN") { // The engine accepts only a pair, and checks its syntax.
+			if isInsideBegin { // The engine accepts only a pair, and checks its syntax.
 				sql += "; COMMIT"
 			} else {
 				sql = "BEGIN; " + sql
 			}
-		} else if verb.Is("ROLLBACK") && !slices.ContainsFunc(syntax.Tokenize(sql), func(token syntax.Token) bool { return token.Is("TO") }) {
+		} else if part.Verb == query.VerbRollback {
 			return query.NewError(query.ClassInvalid,
 				"nothing was run: a script cannot ROLLBACK its transaction; for a dry run, write SAVEPOINT s; ...; ROLLBACK TO s")
 		}

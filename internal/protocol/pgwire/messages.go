@@ -24,7 +24,7 @@ func (c *connection) handleSimpleQuery(body []byte) error {
 	}
 	c.replaceStatement("", nil)
 	c.closePortal("")
-	if hasInnerTransactionEnd(text, rest) {
+	if syntax.FindStatementStart(rest) >= 0 && hasInnerTransactionEnd(script) {
 		if err := c.checkScriptSyntax(script); err != nil {
 			return err
 		}

@@ -9,15 +9,15 @@ import (
 	"quorate/internal/sql/translate"
 )
 
-// hasInnerTransactionEnd reports whether a transaction ends before the last statement of the simple query that
-// consists of the statement text and the script rest. A later syntax error could not undo that.
-func hasInnerTransactionEnd(text, rest string) bool {
-	for rest != "" {
-		scanner := syntax.PostgreSQL.NewScanner(text)
-		text, rest = syntax.PostgreSQL.CutStatement(rest)
-		if text != "" && scanner.Next().IsAny("COMMIT", "END", "ROLLBACK", "ABORT") {
+// hasInnerTransactionEnd reports whether a transaction ends before the last statement of script, a simple
+// query. A later syntax error could not undo that.
+func hasInnerTransactionEnd(script string) bool {
+	hasEnded := false
+	for statement := range syntax.PostgreSQL.SummarizeAll(script) {
+		if hasEnded {
 			return true
 		}
+		hasEnded = statement.Keyword.IsAny("COMMIT", "END", "ROLLBACK", "ABORT")
 	}
 	return false
 }

@@ -39,7 +39,9 @@ type schemaObject struct {
 func (o schemaObject) isVirtualTable() bool { return o.kind == "table" && o.columnList == "" }
 
 func (o schemaObject) usesSequence() bool {
-	return slices.ContainsFunc(syntax.Tokenize(o.sql), func(token syntax.Token) bool { return token.Is("AUTOINCREMENT") })
+	tree, _ := syntax.SQLite.Parse(o.sql)
+	table, isTable := tree.(*syntax.CreateTable)
+	return isTable && table.HasAutoincrement
 }
 
 func selectObjects(schema []schemaObject, tableNames []string) ([]schemaObject, error) {
@@ -77,8 +79,8 @@ func (o schemaObject) formatStatement() string {
 			"PRAGMA writable_schema=OFF;\n", syntax.QuoteString(o.tableName), syntax.QuoteString(o.sql))
 	}
 	// A comment that ends the stored text of a view or index would hide the semicolon.
-	tokens := syntax.Tokenize(o.sql)
-	return syntax.JoinCommentLines(o.sql[:tokens[len(tokens)-1].EndOffset()]) + ";\n"
+	statement, _ := syntax.CutStatement(o.sql)
+	return syntax.JoinCommentLines(statement) + ";\n"
 }
 
 // planSections returns one section per table, and the statements that must follow all rows.

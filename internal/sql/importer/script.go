@@ -55,9 +55,9 @@ func (j *importJob) runScript(conn *sqlite.Conn, source io.Reader) error {
 	}
 }
 
+// isRollback skips the pass over a dump's long INSERT statements.
 func isRollback(statement string) bool {
-	scanner := syntax.NewScanner(statement)
-	return scanner.Next().Is("ROLLBACK") && !scanner.Next().Is("TO") && !scanner.Next().Is("TO")
+	return !strings.HasPrefix(statement, "INSERT") && syntax.SQLite.Summarize(statement).Verb == query.VerbRollback
 }
 
 // dumpHeader holds the statements with which SQLite and Quorate start a dump.

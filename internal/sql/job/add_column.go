@@ -3,6 +3,7 @@ package job
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"quorate/internal/sql/session"
@@ -27,7 +28,7 @@ func addColumn(connection *session.Session, sql string, added *syntax.AddColumn)
 	// SQLite would compile "IS NULL" on a NOT NULL column to false.
 	violations := []string{fmt.Sprintf(`typeof(%s) = 'null' AND (SELECT "notnull" FROM pragma_table_xinfo(%s) ORDER BY cid DESC)`, name, syntax.QuoteString(target.name))}
 	for _, check := range definition.Checks {
-		if target.isReferencedBy(check.GetText(sql)) {
+		if target.isReferencedBy(check) {
 			return false, nil
 		}
 		violations = append(violations, "NOT ("+check.GetText(sql)+")")
@@ -46,14 +47,7 @@ func addColumn(connection *session.Session, sql string, added *syntax.AddColumn)
 	return true, err
 }
 
-// isReferencedBy reports whether expression may name a column of t. SQLite takes a string after a dot as a name.
-func (t *table) isReferencedBy(expression string) bool {
-	tokens := syntax.Tokenize(expression)
-	for index, token := range tokens {
-		isName := token.IsName() || index > 0 && tokens[index-1].Is(".")
-		if name := token.Unquote(); isName && (containsName(rowidNames, name) || t.hasColumn(name)) {
-			return true
-		}
-	}
-	return false
+// isReferencedBy reports whether expression may name a column of t.
+func (t *table) isReferencedBy(expression *syntax.Expression) bool {
+	return slices.ContainsFunc(expression.AppendColumnNames(nil), func(name string) bool { return containsName(rowidNames, name) || t.hasColumn(name) })
 }

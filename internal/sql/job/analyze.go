@@ -82,8 +82,12 @@ func (c *schemaChange) trackAnalysis(connection *database.Connection, sql string
 	if err != nil {
 		return err
 	}
-	tokens := syntax.Tokenize(sql)
-	roots, err := queryRoots(connection.Session, syntax.QuoteString(tokens[len(tokens)-1].Unquote())+` COLLATE NOCASE IN ('analyze', 'main', name, tbl_name)
+	name := ""
+	tree, _ := syntax.SQLite.Parse(sql)
+	if statement, isValid := tree.(*syntax.Maintenance); isValid { // SQLite reports a syntax error.
+		name = statement.Name.Unquote()
+	}
+	roots, err := queryRoots(connection.Session, syntax.QuoteString(name)+` COLLATE NOCASE IN ('', 'main', name, tbl_name)
 		AND (type = 'index' OR name NOT IN (SELECT tbl_name FROM sqlite_schema WHERE type = 'index'))`)
 	readCount, estimatedCount := 0, estimateLeafCount(file, roots)
 	connection.ObserveReads(func() {

@@ -19,7 +19,7 @@ func (s *batchedStatement) checkSources(connection *session.Session) error {
 	if err != nil {
 		return err
 	}
-	names, err := syntax.ListSources(s.source.SQL)
+	names, err := syntax.SQLite.ListSources(s.source.SQL)
 	if err != nil {
 		return newBatchingError("%v", err)
 	}
@@ -49,15 +49,18 @@ func listUnderlyingSources(connection *session.Session, name string) (names []st
 	sql := "SELECT type, sql FROM sqlite_schema WHERE type <> 'trigger' AND rootpage = 0 AND name COLLATE NOCASE = " + syntax.QuoteString(name)
 	err = connection.ForEachRow(sql, func(row []query.Value) (err error) {
 		if getText(row[0]) == "view" {
-			if names, err = syntax.ListSources(getText(row[1])); err != nil {
+			if names, err = syntax.SQLite.ListSources(getText(row[1])); err != nil {
 				return newBatchingError("%v", err)
 			}
 			return nil
 		}
-		tokens := syntax.Tokenize(getText(row[1]))
-		for index, token := range tokens[1:] {
-			if tokens[index].Is("=") {
-				names = append(names, token.Unquote())
+		tree, err := syntax.SQLite.Parse(getText(row[1]))
+		if err != nil {
+			return newBatchingError("%v", err)
+		}
+		if table, isVirtual := tree.(*syntax.CreateVirtualTable); isVirtual {
+			for _, option := range table.Options {
+				names = append(names, option.Value.Unquote())
 			}
 		}
 		return nil

@@ -43,22 +43,22 @@ func (c *schemaChange) buildIndexes(sql string) error {
 }
 
 func (c *schemaChange) findIndexTargets(sql string) (targets []indexTarget, err error) {
-	if !syntax.GetVerb(sql).Is("REINDEX") {
-		parsed, _ := syntax.SQLite.Parse(sql) // SQLite reports a syntax error.
-		if created, isIndex := parsed.(*syntax.CreateIndex); isIndex {
-			targets = append(targets, indexTarget{tableName: created.Table.Unquote(), createSQL: sql})
-		}
-		return targets, nil
+	tree, _ := syntax.SQLite.Parse(sql) // SQLite reports a syntax error.
+	if created, isIndex := tree.(*syntax.CreateIndex); isIndex {
+		return []indexTarget{{tableName: created.Table.Unquote(), createSQL: sql}}, nil
 	}
-	tokens := syntax.Tokenize(sql)
+	reindex, isMaintenance := tree.(*syntax.Maintenance)
+	if !isMaintenance || !reindex.Keyword.Is("REINDEX") {
+		return nil, nil
+	}
 	selection := "SELECT DISTINCT tbl_name, '' FROM sqlite_schema WHERE type = 'index'"
-	name := tokens[len(tokens)-1].Unquote()
-	if len(tokens) > 1 {
+	name := reindex.Name.Unquote()
+	if reindex.Name.Kind != syntax.KindEnd {
 		selection = fmt.Sprintf(`SELECT DISTINCT tbl_name, iif(name = %[1]s, name, '') FROM sqlite_schema
 			WHERE type = 'index' AND %[1]s IN (name, tbl_name)`, syntax.QuoteString(name)+" COLLATE NOCASE")
 	}
 	err = c.inspectHead(session.ModeRead, func(connection *database.Connection) error {
-		if len(tokens) == 2 && connection.Session.Execute("SELECT '' < '' COLLATE "+syntax.QuoteIdentifier(name)) == nil {
+		if name != "" && reindex.Schema.Kind == syntax.KindEnd && connection.Session.Execute("SELECT '' < '' COLLATE "+syntax.QuoteIdentifier(name)) == nil {
 			return nil // The name of a collation takes precedence.
 		}
 		return connection.Session.ForEachRow(selection, func(row []query.Value) error {

@@ -174,8 +174,14 @@ func formatRootUpdate(name string, root uint32) string {
 
 // prepareIndex finds the columns of index, and gives it its two b-trees.
 func (b *indexBuild) prepareIndex(index *builtIndex) (err error) {
-	for _, token := range syntax.Tokenize(index.sql) {
-		b.indexedColumns = append(b.indexedColumns, token.Unquote())
+	tree, err := syntax.SQLite.Parse(index.sql)
+	if definition, isIndex := tree.(*syntax.CreateIndex); isIndex {
+		b.indexedColumns = definition.Where.AppendColumnNames(b.indexedColumns)
+		for _, key := range definition.Columns {
+			b.indexedColumns = key.Expression.AppendColumnNames(b.indexedColumns)
+		}
+	} else if index.sql != "" { // The index of a constraint has no definition.
+		return query.NewError(query.ClassLimit, "parse the definition of index %.64q: %v", index.name, err)
 	}
 	err = b.scratch.ForEachRow("SELECT name FROM pragma_index_info("+syntax.QuoteString(index.name)+")", func(row []query.Value) error {
 		b.indexedColumns = append(b.indexedColumns, getText(row[0]))

@@ -47,14 +47,13 @@ func findSchemaChanges(command *writer.Command) (found []query.Statement) {
 		return nil
 	}
 	for index := range command.Request.Statements {
-		for sql, rest := syntax.CutStatement(command.Request.Statements[index].SQL); sql != ""; sql, rest = syntax.CutStatement(rest) {
-			scanner := syntax.NewScanner(sql)
-			verb, object := scanner.Next(), scanner.Next()
-			if verb.IsAny("SAVEPOINT", "RELEASE", "ROLLBACK") || command.Request.Statements[index].DeniesSchemaChange {
+		source := &command.Request.Statements[index]
+		for part := range syntax.SQLite.SummarizeAll(source.SQL) {
+			if part.Keyword.IsAny("SAVEPOINT", "RELEASE", "ROLLBACK") || source.DeniesSchemaChange {
 				return nil
 			}
-			if verb.IsAny("DROP", "ALTER", "ANALYZE", "REINDEX") || verb.Is("CREATE") && object.IsAny("INDEX", "UNIQUE") {
-				found = append(found, query.Statement{SQL: sql, EnforcesTypes: command.Request.Statements[index].EnforcesTypes})
+			if part.Keyword.IsAny("DROP", "ALTER", "ANALYZE", "REINDEX") || part.Object.Is("INDEX") {
+				found = append(found, query.Statement{SQL: part.Text, Analysis: part.Analysis, EnforcesTypes: source.EnforcesTypes})
 			}
 		}
 	}
@@ -86,10 +85,10 @@ func (c *schemaChange) close() {
 
 // prepareStatement does the slow part of statement, under the text that its substitute will receive.
 func (c *schemaChange) prepareStatement(statement query.Statement) error {
-	switch verb := syntax.GetVerb(statement.SQL); {
-	case verb.Is("ANALYZE"):
+	switch verb := statement.Analysis.Verb; {
+	case verb == query.VerbAnalyze:
 		return c.computeStatistics(statement.SQL)
-	case verb.Is("CREATE") && statement.EnforcesTypes:
+	case verb == query.VerbCreate && statement.EnforcesTypes:
 		err := c.inspectHead(session.ModeRead, func(connection *database.Connection) error {
 			// The statement may depend on an earlier one of the command. Otherwise the command reports the error.
 			if translated, err := connection.Session.Translate(&statement); err == nil {
@@ -233,14 +232,15 @@ func (c *schemaChange) runCommand(head *writer.Head) (writer.Outcome, error) {
 
 // substituteStatement implements session.Substitute.
 func (c *schemaChange) substituteStatement(connection *session.Session, text string) (isDone bool, err error) {
-	sql, _ := syntax.CutStatement(text)
+	summary := syntax.SQLite.Summarize(text)
+	sql := summary.Text
 	if len(c.detachedRoots) > maxDetachedRootCount {
 		return false, nil
 	}
 	if builds := c.buildsBySQL[sql]; len(builds) > 0 {
-		return c.adoptIndexes(connection, builds, syntax.GetVerb(sql).Is("CREATE"))
+		return c.adoptIndexes(connection, builds, summary.Verb == query.VerbCreate)
 	}
-	if syntax.GetVerb(sql).Is("ANALYZE") {
+	if summary.Verb == query.VerbAnalyze {
 		return c.storeStatistics(connection, sql)
 	}
 	parsed, _ := syntax.SQLite.Parse(sql) // SQLite runs a statement that has no tree.

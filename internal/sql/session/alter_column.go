@@ -3,6 +3,7 @@ package session
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	"quorate/internal/query"
@@ -93,7 +94,7 @@ func (a *columnAlteration) buildDefinition(oldDefinition string) (definition str
 	}
 	changesType := !strings.EqualFold(oldColumn.Type.GetText(oldDefinition), newColumn.Type.GetText(definition))
 	if oldColumn.Generated != nil || newColumn.Generated != nil || changesType && oldColumn.IsPrimaryKey ||
-		listKeyClauses(oldColumn.GetText(oldDefinition)) != listKeyClauses(newColumn.GetText(definition)) {
+		!hasSameKeyClauses(oldColumn, newColumn) {
 		return "", false, a.newError("a key, collation or generated column cannot change in place; " + rebuildAdvice)
 	}
 	changesDefault = changesType || getDefaultText(oldColumn, oldDefinition) != getDefaultText(newColumn, definition)
@@ -123,16 +124,10 @@ func getDefaultText(column *syntax.ColumnDefinition, definition string) string {
 	return column.Default.GetText(definition)
 }
 
-// listKeyClauses returns the words of a column definition on which the b-trees of its table depend.
-func listKeyClauses(column string) (words string) {
-	var previous syntax.Token
-	for _, token := range syntax.Tokenize(column) {
-		if token.IsAny("PRIMARY", "DESC", "AUTOINCREMENT", "UNIQUE") || previous.Is("COLLATE") {
-			words += " " + strings.ToUpper(token.Unquote())
-		}
-		previous = token
-	}
-	return words
+// hasSameKeyClauses compares the parts of two column definitions on which the b-trees of a table depend.
+func hasSameKeyClauses(left, right *syntax.ColumnDefinition) bool {
+	return slices.Equal(left.KeyKeywords, right.KeyKeywords) && left.IsDescending == right.IsDescending &&
+		strings.EqualFold(left.Collation.Unquote(), right.Collation.Unquote())
 }
 
 // checkDefinition lets SQLite compile definition, since no connection could load a schema with an invalid one.
@@ -141,7 +136,10 @@ func (a *columnAlteration) checkDefinition(definition string) error {
 	s.host.isTrusted = true
 	defer func() { s.host.isTrusted = false }()
 	_, err := s.describeColumns("CREATE TEMP" + syntax.RequoteDefinition(definition)[len("CREATE"):])
-	return cmp.Or(err, checkTypeNames("ALTER TABLE t ADD "+a.column+" "+a.Clauses))
+	if failure := syntax.SQLite.Summarize("ALTER TABLE t ADD " + a.column + " " + a.Clauses).TypeNameError; err == nil && failure != nil {
+		return failure
+	}
+	return err
 }
 
 // storeDefaults rewrites the rows, because one that is older than its column reads the default from the schema.

@@ -6,9 +6,6 @@ import "quorate/internal/sql/syntax"
 // double-quoted name as a string. SQLite's own setting for that also makes every ALTER TABLE fail
 // once any restored definition holds a double-quoted string.
 func (s *Session) checkDefinitionNames(statement string) error {
-	if !syntax.GetVerb(statement).Is("CREATE") {
-		return nil
-	}
 	statement, _ = syntax.CutStatement(statement)
 	strict := syntax.RequoteDefinition(statement)
 	if strict == statement {

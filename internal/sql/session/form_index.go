@@ -12,7 +12,7 @@ import (
 func (s *Session) checkPrecondition(sql string) error {
 	script := s.NewScript(sql)
 	defer script.Close()
-	statement, err := s.prepare(&script, sql, 0)
+	statement, err := s.prepare(&script, &query.Statement{SQL: sql}, 0)
 	if statement == nil {
 		return err
 	}
@@ -27,9 +27,6 @@ func (s *Session) checkPrecondition(sql string) error {
 // buildFormIndexDrops returns the statements that must precede sql if it drops a column. SQLite refuses
 // to drop an indexed column, and the client did not create its form index.
 func (s *Session) buildFormIndexDrops(sql string) (drops string, _ error) {
-	if !syntax.GetVerb(sql).Is("ALTER") {
-		return "", nil
-	}
 	sql, _ = syntax.CutStatement(sql)
 	tree, _ := syntax.SQLite.Parse(sql)
 	drop, isDrop := tree.(*syntax.DropColumn)

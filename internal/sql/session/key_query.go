@@ -42,19 +42,14 @@ func (s *Session) prepareKeyQuery(locking *lockingState, text string) error {
 	if keyColumns == "" || err != nil {
 		return err
 	}
-	fromOffset, scanner := 0, syntax.NewScanner(sql[:sources[0].Start])
-	for token := scanner.Next(); token.Kind != syntax.KindEnd; token = scanner.Next() {
-		if token.Is("FROM") {
-			fromOffset = token.Offset
-		}
-	}
 	if locking.clause.isPresent {
 		sql = sql[:tree.Lock.Start] + sql[tree.Lock.End:]
 	}
-	sql = sql[:fromOffset] + keyColumns + " " + sql[fromOffset:]
+	columnsEnd := tree.Cores[0].ColumnsEnd
+	sql = sql[:columnsEnd] + keyColumns + " " + sql[columnsEnd:]
 	script := s.NewScript(sql)
 	defer script.Close()
-	replacement, names, _ := anonymizeParameters(sql) // The statement itself has passed the limit.
+	replacement, names, _ := anonymizeParameters(sql, syntax.SQLite.Summarize(sql).HasManyPlaceholders) // The statement itself has passed the limit.
 	compiled, _, err := script.Prepare(0, replacement, true)
 	if err != nil {
 		return err

@@ -27,18 +27,13 @@ var modesByStrength = map[string]rowlock.Mode{
 // parseQuery parses the first statement of text, and also returns its offset and text. The tree is nil
 // unless it is a valid query.
 func parseQuery(text string) (_ *syntax.Select, offset int, sql string) {
-	scanner := syntax.NewScanner(text)
-	first := scanner.Next()
-	for first.Is(";") {
-		first = scanner.Next()
-	}
-	if !first.IsAny("SELECT", "WITH") {
+	summary := syntax.SQLite.Summarize(text)
+	if summary.Verb != query.VerbSelect {
 		return nil, 0, ""
 	}
-	sql, _ = syntax.CutStatement(text)
-	parsed, _ := syntax.SQLite.Parse(sql) // SQLite reports syntax errors.
+	parsed, _ := syntax.SQLite.Parse(summary.Text) // SQLite reports syntax errors.
 	tree, _ := parsed.(*syntax.Select)
-	return tree, first.Offset, sql
+	return tree, summary.Offset, summary.Text
 }
 
 // selectsTableRows is false if a row of the result can stand for several rows of a table.
@@ -53,11 +48,11 @@ func compileStatement(script *sqlite.Script, offset int, text, replacement strin
 	if err == nil || query.GetClass(err) != query.ClassSQL {
 		return compiled, length, lockingClause{}, err
 	}
-	tree, start, sql := parseQuery(text)
+	tree, start, _ := parseQuery(text)
 	if tree == nil {
 		return nil, length, lockingClause{}, err
 	}
-	clause := parseLockingClause(tree.Lock.GetText(sql))
+	clause := parseLockingClause(tree.LockTokens)
 	if !clause.isPresent {
 		return nil, length, clause, err
 	}
@@ -69,9 +64,9 @@ func compileStatement(script *sqlite.Script, offset int, text, replacement strin
 	return compiled, length, clause, err
 }
 
-// parseLockingClause returns the zero value unless text is a valid clause.
-func parseLockingClause(text string) (clause lockingClause) {
-	tokens, exclusiveMode := syntax.Tokenize(text), rowlock.ModeExclusive
+// parseLockingClause returns the zero value unless tokens are a valid clause.
+func parseLockingClause(tokens []syntax.Token) (clause lockingClause) {
+	exclusiveMode := rowlock.ModeExclusive
 	switch count := len(tokens); {
 	case count > 1 && tokens[count-1].Is("NOWAIT"):
 		tokens, exclusiveMode = tokens[:count-1], rowlock.ModeNoWait

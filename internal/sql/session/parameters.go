@@ -53,17 +53,14 @@ func newParameterList(names []string) parameterList {
 	return list
 }
 
-const (
-	minAnonymizedParameters = 256
-	maxParameters           = 32766 // SQLITE_MAX_VARIABLE_NUMBER
-)
+const maxParameters = 32766 // SQLITE_MAX_VARIABLE_NUMBER
 
 // anonymizeParameters returns the first statement of text with each placeholder replaced by a
 // padded "?", and the names of the placeholders. SQLite's time to compile a statement grows with the
 // number of placeholders times the number of distinct names, even if it then refuses the statement.
 // The results are empty for a statement that has few distinct names.
-func anonymizeParameters(text string) (replacement string, names []string, err error) {
-	if len(text) < 3*minAnonymizedParameters {
+func anonymizeParameters(text string, hasManyPlaceholders bool) (replacement string, names []string, err error) {
+	if !hasManyPlaceholders {
 		return "", nil, nil
 	}
 	_, rest := syntax.CutStatement(text)
@@ -78,11 +75,10 @@ func anonymizeParameters(text string) (replacement string, names []string, err e
 			placeholderCount, maxParameters)
 	}
 	var rewritten strings.Builder
-	scanner := syntax.NewScanner(text)
-	for token := scanner.Next(); token.Kind != syntax.KindEnd; token = scanner.Next() {
+	for token := range syntax.ListPlaceholders(text) {
 		if token.Text == "?" {
 			names = append(names, "")
-		} else if token.Kind == syntax.KindParameter {
+		} else {
 			names = append(names, strings.Clone(token.Text))
 			rewritten.WriteString(text[rewritten.Len():token.Offset] + "?" + strings.Repeat(" ", len(token.Text)-1))
 		}
@@ -90,20 +86,16 @@ func anonymizeParameters(text string) (replacement string, names []string, err e
 	return rewritten.String(), names, nil
 }
 
-// countPlaceholders also reports whether statement has minAnonymizedParameters distinct names.
+// countPlaceholders also reports whether statement has syntax.ManyPlaceholders distinct names.
 func countPlaceholders(statement string) (placeholderCount int, hasManyNames bool) {
 	distinctNames := map[string]bool{}
-	scanner := syntax.NewScanner(statement)
-	for token := scanner.Next(); token.Kind != syntax.KindEnd; token = scanner.Next() {
-		if token.Kind != syntax.KindParameter {
-			continue
-		}
+	for token := range syntax.ListPlaceholders(statement) {
 		placeholderCount++
-		if len(distinctNames) < minAnonymizedParameters {
+		if len(distinctNames) < syntax.ManyPlaceholders {
 			distinctNames[token.Text] = true
 		}
 	}
-	return placeholderCount, len(distinctNames) == minAnonymizedParameters
+	return placeholderCount, len(distinctNames) == syntax.ManyPlaceholders
 }
 
 // maxScannedNames is the number of named values above which a map replaces a linear search.

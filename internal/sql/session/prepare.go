@@ -1,8 +1,6 @@
 package session
 
 import (
-	"cmp"
-
 	"quorate/internal/query"
 	"quorate/internal/sql/sqlite"
 	"quorate/internal/sql/syntax"
@@ -30,25 +28,29 @@ type preparedStatement struct {
 	action func() error
 }
 
-// prepare returns the statement at offset in sql, the text of script, or nil if none remains. The
+// prepare returns the statement at offset in source.SQL, the text of script, or nil if none remains. The
 // caller must release it.
-func (s *Session) prepare(script *sqlite.Script, sql string, offset int) (*preparedStatement, error) {
-	text := sql[offset:]
+func (s *Session) prepare(script *sqlite.Script, source *query.Statement, offset int) (*preparedStatement, error) {
+	text := source.SQL[offset:]
 	statement, shouldCache := s.cache.find(text)
 	if statement != nil {
 		return statement, nil
 	}
-	statement, err := s.compile(script, text, offset, shouldCache)
+	statement, err := s.compile(script, source, offset, shouldCache)
 	if statement != nil && shouldCache && statement.traits&TraitStateful == 0 {
 		s.cache.add(text, statement)
 	}
 	return statement, err
 }
 
-// compile is prepare without the cache. text is the script from offset on.
-func (s *Session) compile(script *sqlite.Script, text string, offset int, isPersistent bool) (*preparedStatement, error) {
+// compile is prepare without the cache.
+func (s *Session) compile(script *sqlite.Script, source *query.Statement, offset int, isPersistent bool) (*preparedStatement, error) {
+	text, analysis := source.SQL[offset:], source.Analysis
+	if offset > 0 || !analysis.IsKnown {
+		analysis = syntax.SQLite.Summarize(text).Analysis
+	}
 	s.host.findings = findings{}
-	replacement, names, err := anonymizeParameters(text)
+	replacement, names, err := anonymizeParameters(text, analysis.HasManyPlaceholders)
 	if err != nil {
 		return nil, err
 	}
@@ -61,10 +63,9 @@ func (s *Session) compile(script *sqlite.Script, text string, offset int, isPers
 		if parsed, isAlterColumn := syntax.ParseAlterColumn(sql); isAlterColumn && query.GetClass(err) == query.ClassSQL {
 			return s.prepareColumnAlteration(parsed, text, len(text)-len(rest))
 		}
-		return s.prepareVirtualTableDrop(text, err)
-	}
-	if err := cmp.Or(checkTypeNames(text[:length]), s.checkDefinitionNames(text[:length])); err != nil {
-		compiled.Close()
+		if analysis.Verb == query.VerbDrop {
+			return s.prepareVirtualTableDrop(text, err)
+		}
 		return nil, err
 	}
 	if names == nil {
@@ -72,20 +73,33 @@ func (s *Session) compile(script *sqlite.Script, text string, offset int, isPers
 	}
 	statement := newPreparedStatement(compiled, s.host.findings, text, length)
 	statement.parameters, statement.locking.clause = newParameterList(names), clause
-	if statement.traits&traitReadsDataVersion != 0 && syntax.GetVerb(text).Is("PRAGMA") {
-		compiled.Close()
-		s.host.denyPragma("data_version")
-		return nil, s.host.refusal
-	}
-	drops, err := s.buildFormIndexDrops(text[:length])
-	if err != nil {
+	if err := s.applyAnalysis(statement, &analysis, text[:length]); err != nil {
 		compiled.Close()
 		return nil, err
 	}
-	if drops != "" {
-		statement.action = func() error { return s.ExecuteTrusted(drops) }
-	}
 	return statement, nil
+}
+
+// applyAnalysis applies the rules that SQLite's authorizer cannot decide to statement, which was compiled from sql.
+func (s *Session) applyAnalysis(statement *preparedStatement, analysis *query.Analysis, sql string) error {
+	switch {
+	case analysis.TypeNameError != nil:
+		return analysis.TypeNameError
+	case analysis.Verb == query.VerbExplain:
+		statement.findings = findings{traits: statement.traits & TraitStateful, usedTables: statement.usedTables}
+	case analysis.Verb == query.VerbCreate:
+		return s.checkDefinitionNames(sql)
+	case analysis.Verb == query.VerbPragma && statement.traits&traitReadsDataVersion != 0:
+		s.host.denyPragma("data_version")
+		return s.host.refusal
+	case analysis.Verb == query.VerbAlter:
+		drops, err := s.buildFormIndexDrops(sql)
+		if drops != "" {
+			statement.action = func() error { return s.ExecuteTrusted(drops) }
+		}
+		return err
+	}
+	return nil
 }
 
 // prepareAction returns an empty statement with the current findings that runs action. It stands for the
@@ -102,14 +116,10 @@ func (s *Session) prepareAction(text string, length int, action func() error) (*
 
 func newPreparedStatement(compiled *sqlite.Statement, found findings, text string, length int) *preparedStatement {
 	statement := &preparedStatement{
-		Statement: compiled, findings: found, textLength: length, isLast: syntax.GetVerb(text[length:]).Kind == syntax.KindEnd,
+		Statement: compiled, findings: found, textLength: length, isLast: syntax.FindStatementStart(text[length:]) < 0,
 		columns: compiled.GetColumns(),
 	}
-	verb := syntax.GetVerb(text[:length])
-	switch {
-	case verb.Is("EXPLAIN"):
-		statement.findings = findings{traits: found.traits & TraitStateful, usedTables: found.usedTables}
-	case !compiled.IsReadOnly():
+	if !compiled.IsReadOnly() {
 		statement.traits |= TraitWrites
 	}
 	return statement
@@ -127,7 +137,7 @@ func (s *Session) Describe(sql string) ([]query.Column, Traits, error) {
 	s.host.appliesSettings, s.host.refusal = false, nil
 	script := s.NewScript(sql)
 	defer script.Close()
-	statement, err := s.prepare(&script, sql, 0)
+	statement, err := s.prepare(&script, &query.Statement{SQL: sql}, 0)
 	if statement == nil {
 		return nil, 0, s.explainError(err)
 	}

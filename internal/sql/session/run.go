@@ -61,7 +61,7 @@ func (r *scriptRun) runStatements() error {
 		}
 	}
 	for offset := 0; ; {
-		statement, err := s.prepare(&r.script, r.binder.source.SQL, offset)
+		statement, err := s.prepare(&r.script, r.binder.source, offset)
 		if err != nil && r.binder.source.EnforcesTypes {
 			statement, err = s.prepareTranslatable(r.binder.source.SQL[offset:], err)
 		}

@@ -24,6 +24,7 @@ func (s *Session) Translate(source *query.Statement) (query.Statement, error) {
 	variant, values, err := s.selectVariant(statement, &binder{source: source}, nil)
 	if err == nil {
 		result.SQL, result.Precondition, result.Parameters, result.Names = variant.plan.SQL, variant.plan.Precondition, values, nil
+		result.Analysis = query.Analysis{}
 	}
 	return result, err
 }

@@ -162,7 +162,7 @@ func (r *scriptRun) runVariant(variant *typedVariant, isLast bool) error {
 func (s *Session) compileUncached(sql string) (*preparedStatement, error) {
 	script := s.NewScript(sql)
 	defer script.Close()
-	return s.compile(&script, sql, 0, false)
+	return s.compile(&script, &query.Statement{SQL: sql}, 0, false)
 }
 
 func (s *Session) getVariant(statement *preparedStatement, values []query.Value) (*typedVariant, error) {

@@ -13,7 +13,7 @@ import (
 // cannot drop a virtual table without its module, and a restored database can hold one, such as an
 // FTS4 table. For that DROP TABLE, the result edits the schema itself.
 func (s *Session) prepareVirtualTableDrop(text string, compileError error) (*preparedStatement, error) {
-	if compileError == nil || query.GetClass(compileError) != query.ClassSQL || !syntax.GetVerb(text).Is("DROP") {
+	if compileError == nil || query.GetClass(compileError) != query.ClassSQL {
 		return nil, compileError
 	}
 	statement, rest := syntax.CutStatement(text)

@@ -9,7 +9,8 @@ import (
 	"quorate/internal/query"
 )
 
-const maxCachedAnalysisBytes = 1 << 10
+// A text above maxShortTextBytes can take only one of the first longTextSlotCount slots, which bounds the memory.
+const maxShortTextBytes, maxCachedAnalysisBytes, longTextSlotCount = 1 << 10, 16 << 10, 128
 
 type cachedAnalysis struct {
 	sql      string
@@ -38,6 +39,9 @@ func Analyze(sql string) query.Analysis {
 	}
 	hash := xxh3.HashString(sql)
 	slot := hash % uint64(len(analysisCache))
+	if len(sql) > maxShortTextBytes {
+		slot %= longTextSlotCount
+	}
 	if cached := analysisCache[slot].Load(); cached != nil && cached.sql == sql {
 		return cached.analysis
 	}
@@ -48,58 +52,41 @@ func Analyze(sql string) query.Analysis {
 	return analysis
 }
 
+// IsReadOnly reports whether sql lacks query.Analysis.MayWrite.
+func IsReadOnly(sql string) bool { return !Analyze(sql).MayWrite }
+
 func analyzeScript(sql string) query.Analysis {
-	analysis := query.Analysis{IsKnown: true}
+	var a query.Analysis
+	for statement := range SQLite.SummarizeAll(sql) {
+		if a.IsKnown {
+			mergeAnalysis(&a, &statement.Analysis)
+		} else if a = statement.Analysis; a.Verb >= query.VerbPragma {
+			a.Control = cloneControl(statement.Operands)
+		}
+	}
+	a.IsKnown = true
 	if requoted := RequoteNames(sql); requoted != sql {
-		analysis.RequotedSQL = requoted
+		a.RequotedSQL = requoted
 	}
-	if !strings.Contains(sql, ";") {
-		analyzeStatement(&analysis, sql)
-		return analysis
-	}
-	statementCount := 0
-	for statement, rest := CutStatement(sql); statement != ""; statement, rest = CutStatement(rest) {
-		analyzeStatement(&analysis, statement)
-		statementCount++
-	}
-	if statementCount > 1 {
-		analysis.HasManyStatements, analysis.IsVacuum, analysis.OpensTransaction = true, false, false
-	}
-	return analysis
+	return a
 }
 
-// analyzeStatement adds one statement, without its semicolon, to the analysis of those before it.
-func analyzeStatement(a *query.Analysis, statement string) {
-	scanner := NewScanner(statement)
-	verb := scanner.NextVerb()
-	isInsert, isDefinition := verb.IsAny("INSERT", "REPLACE"), verb.IsAny("CREATE", "ALTER", "DROP")
-	if verb.Is("VACUUM") {
-		schema := scanner.Next()
-		a.IsVacuum = schema.Kind == KindEnd || strings.EqualFold(schema.Unquote(), "main") && scanner.Next().Kind == KindEnd
-	}
-	evaluatesCalls := !isDefinition && !verb.Is("EXPLAIN")
-	scanner = NewScanner(statement)
-	for token := scanner.Next(); token.Kind != KindEnd; token = scanner.Next() {
-		if token.Kind == KindQuotedIdentifier || token.Kind == KindString && verb.Is("PRAGMA") {
-			token.Text = token.Text[1 : len(token.Text)-1]
-		} else if token.Kind != KindWord {
-			continue
-		}
-		switch lookahead := scanner; {
-		case isInsert && token.Is("RETURNING"):
-			a.InsertsRows = true
-		case token.Is("last_insert_rowid") && evaluatesCalls && !a.InsertsRows && lookahead.Next().Is("("):
-			a.NeedsLastInsertID = true
-		case token.Is("changes") && evaluatesCalls && !a.ChangesRows && lookahead.Next().Is("(") && lookahead.Next().Is(")"):
-			a.NeedsChangeCount = true
-		case token.IsAny("pragma_integrity_check", "pragma_quick_check"), verb.Is("PRAGMA") && token.IsAny("integrity_check", "quick_check"):
-			a.ChecksIntegrity = true
-		}
-	}
-	a.MayWrite = a.MayWrite || !SQLite.IsReadOnlyStatement(statement)
-	a.InsertsRows = a.InsertsRows || isInsert
-	a.ChangesRows = a.ChangesRows || isInsert || verb.IsAny("UPDATE", "DELETE")
-	a.ChangesSchema = a.ChangesSchema || isDefinition
-	a.OpensTransaction = verb.IsAny("BEGIN", "SAVEPOINT")
-	a.MayControlSession = a.MayControlSession || a.OpensTransaction || verb.IsAny("COMMIT", "END", "ROLLBACK", "RELEASE", "PRAGMA")
+// mergeAnalysis adds next, one statement, to a, the analysis of those before it.
+func mergeAnalysis(a, next *query.Analysis) {
+	a.HasManyStatements, a.IsVacuum, a.OpensTransaction = true, false, false
+	a.NeedsLastInsertID = a.NeedsLastInsertID || next.NeedsLastInsertID && !a.InsertsRows
+	a.NeedsChangeCount = a.NeedsChangeCount || next.NeedsChangeCount && !a.ChangesRows
+	a.MayWrite = a.MayWrite || next.MayWrite
+	a.InsertsRows = a.InsertsRows || next.InsertsRows
+	a.ChangesRows = a.ChangesRows || next.ChangesRows
+	a.ChangesSchema = a.ChangesSchema || next.ChangesSchema
+	a.EndsTransaction = a.EndsTransaction || next.EndsTransaction
+	a.ChecksIntegrity = a.ChecksIntegrity || next.ChecksIntegrity
+	a.HasManyPlaceholders = a.HasManyPlaceholders || next.HasManyPlaceholders
+}
+
+// cloneControl returns a copy of control that aliases no script.
+func cloneControl(control query.Control) *query.Control {
+	control.Name, control.Value, control.UnexpectedToken = strings.Clone(control.Name), strings.Clone(control.Value), strings.Clone(control.UnexpectedToken)
+	return &control
 }

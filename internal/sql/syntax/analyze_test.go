@@ -1,6 +1,8 @@
 package syntax
 
 import (
+	"reflect"
+	"strings"
 	"testing"
 
 	"quorate/internal/platform/codec"
@@ -8,17 +10,23 @@ import (
 )
 
 var analysesBySQL = map[string]query.Analysis{
-	"; SELECT changes, 'last_insert_rowid()' FROM quick_check;":      {},
-	"WITH a AS (SELECT 1) DELETE FROM t WHERE changes ( ) = 0":       {MayWrite: true, ChangesRows: true, NeedsChangeCount: true},
-	"REPLACE INTO t VALUES (`last_insert_rowid`())":                  {MayWrite: true, ChangesRows: true, InsertsRows: true, NeedsLastInsertID: true},
-	"INSERT INTO changes (a) VALUES (1); SELECT last_insert_rowid()": {MayWrite: true, ChangesRows: true, InsertsRows: true, HasManyStatements: true},
-	"CREATE TRIGGER r AFTER INSERT ON t BEGIN SELECT changes(); END": {MayWrite: true, ChangesSchema: true},
-	"SELECT 1; /* ; */ drop table t":                                 {MayWrite: true, ChangesSchema: true, HasManyStatements: true},
-	"VACUUM [main];;":                                                {MayWrite: true, IsVacuum: true},
-	"VACUUM INTO 'copy'":                                             {MayWrite: true},
-	"SAVEPOINT a":                                                    {MayWrite: true, OpensTransaction: true, MayControlSession: true},
-	"PRAGMA main.'Integrity_Check'":                                  {ChecksIntegrity: true, MayControlSession: true},
-	`SELECT "a" FROM "t"`:                                            {RequotedSQL: "SELECT `a` FROM \"t\""},
+	" ; ": {},
+	"; SELECT changes, 'last_insert_rowid()' FROM quick_check;":      {Verb: query.VerbSelect},
+	"WITH a(b) AS (SELECT 1) DELETE FROM t WHERE changes ( ) = 0":    {Verb: query.VerbDelete, MayWrite: true, ChangesRows: true, NeedsChangeCount: true},
+	"REPLACE INTO t VALUES (`last_insert_rowid`())":                  {Verb: query.VerbInsert, MayWrite: true, ChangesRows: true, InsertsRows: true, NeedsLastInsertID: true},
+	"INSERT INTO changes (a) VALUES (1); SELECT last_insert_rowid()": {Verb: query.VerbInsert, MayWrite: true, ChangesRows: true, InsertsRows: true, HasManyStatements: true},
+	"CREATE TRIGGER r AFTER INSERT ON t BEGIN SELECT changes(); END": {Verb: query.VerbCreate, MayWrite: true, ChangesSchema: true},
+	"SELECT 1; /* ; */ drop table t; END":                            {Verb: query.VerbSelect, MayWrite: true, ChangesSchema: true, HasManyStatements: true, EndsTransaction: true},
+	"VACUUM [main];;":                                                {Verb: query.VerbVacuum, MayWrite: true, IsVacuum: true},
+	"VACUUM INTO 'copy'":                                             {Verb: query.VerbVacuum, MayWrite: true},
+	"SAVEPOINT [a b]":                                                {Verb: query.VerbSavepoint, MayWrite: true, OpensTransaction: true, Control: &query.Control{Name: "a b"}},
+	"rollback transaction to savepoint a;":                           {Verb: query.VerbRollbackTo, MayWrite: true, Control: &query.Control{Name: "a"}},
+	"ROLLBACK TRANSACTION t TO a":                                    {Verb: query.VerbRollbackTo, MayWrite: true, Control: &query.Control{Name: "t", IsMalformed: true, UnexpectedToken: "TO"}},
+	"BEGIN TRANSACTION READONLY":                                     {Verb: query.VerbBegin, MayWrite: true, OpensTransaction: true, Control: &query.Control{IsReadOnly: true}},
+	"PRAGMA main.'Integrity_Check'":                                  {Verb: query.VerbPragma, ChecksIntegrity: true, Control: &query.Control{Name: "Integrity_Check"}},
+	"PRAGMA user_version(-1)":                                        {Verb: query.VerbPragma, MayWrite: true, Control: &query.Control{Name: "user_version", Value: "-1"}},
+	`SELECT "a" FROM "t"`:                                            {Verb: query.VerbSelect, RequotedSQL: "SELECT `a` FROM \"t\""},
+	"VALUES (1)" + strings.Repeat(", (:a)", ManyPlaceholders):        {Verb: query.VerbSelect, HasManyPlaceholders: true},
 }
 
 func TestAnalysisIsTheSameWithAndWithoutTheCache(t *testing.T) {
@@ -26,7 +34,7 @@ func TestAnalysisIsTheSameWithAndWithoutTheCache(t *testing.T) {
 		expected.IsKnown = true
 		for range 3 {
 			buffer := []byte(sql)
-			if actual := Analyze(codec.AliasString(buffer)); actual != expected {
+			if actual := Analyze(codec.AliasString(buffer)); !reflect.DeepEqual(actual, expected) {
 				t.Errorf("Analyze(%q) = %+v, expected %+v", sql, actual, expected)
 			}
 			clear(buffer)
@@ -44,6 +52,18 @@ func FuzzAnalyze(f *testing.F) {
 	f.Fuzz(func(t *testing.T, sql string) {
 		if actual := Analyze(sql); actual.HasManyStatements != (len(Split(sql)) > 1) || actual.ChangesRows && !actual.MayWrite {
 			t.Errorf("Analyze(%q) = %+v", sql, actual)
+		}
+		for _, dialect := range []Dialect{SQLite, PostgreSQL} {
+			expected, rest := dialect.CutStatement(sql)
+			for summary := range dialect.SummarizeAll(sql) {
+				if summary.Text != expected || !strings.HasPrefix(sql[summary.Offset:], expected) {
+					t.Fatalf("SummarizeAll(%q) yields %q at offset %d, expected %q", sql, summary.Text, summary.Offset, expected)
+				}
+				expected, rest = dialect.CutStatement(rest)
+			}
+			if expected != "" {
+				t.Fatalf("SummarizeAll(%q) omits %q", sql, expected)
+			}
 		}
 	})
 }

@@ -23,8 +23,7 @@ func (p *parser) parseCreate(start int) Statement {
 	case p.acceptToken("TRIGGER"):
 		return p.parseCreateTrigger(start)
 	default:
-		p.expectToken("VIRTUAL")
-		return p.skipStatement(start)
+		return p.parseCreateVirtualTable(start)
 	}
 }
 
@@ -208,6 +207,9 @@ func (p *parser) parseColumnDefinition() *ColumnDefinition {
 
 func (p *parser) parseColumnConstraints(column *ColumnDefinition) {
 	for {
+		if p.token.IsAny("PRIMARY", "UNIQUE", "AUTOINCREMENT") {
+			column.KeyKeywords = append(column.KeyKeywords, strings.ToUpper(p.token.Text))
+		}
 		switch {
 		case p.acceptToken("CONSTRAINT"):
 			p.parseName()

@@ -52,7 +52,7 @@ func (p *parser) parseSelectBody(start int, with With) *Select {
 	lockStart := p.token.Offset
 	if p.isAtLock() {
 		for p.token.IsName() && !p.token.IsAny("LIMIT", "OFFSET") || p.token.Is(",") {
-			p.takeToken()
+			query.LockTokens = append(query.LockTokens, p.takeToken())
 		}
 	}
 	query.Lock = p.getSpanFrom(lockStart)
@@ -103,6 +103,7 @@ func (p *parser) parseCore() *Core {
 	p.expectToken("SELECT")
 	core := &Core{IsDistinct: !p.acceptToken("ALL") && p.acceptToken("DISTINCT")}
 	core.Columns = parseList(p, (*parser).parseResultColumn)
+	core.ColumnsEnd = p.previousEnd
 	if p.acceptToken("FROM") {
 		core.From = p.parseSources()
 	}

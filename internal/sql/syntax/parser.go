@@ -22,9 +22,9 @@ func (d Dialect) Parse(statement string) (Statement, error) {
 
 // ListSources returns the names of the tables, views, common tables and table functions that statement
 // reads through FROM, JOIN or IN, at any depth. The target of a write is not a source.
-func ListSources(statement string) ([]string, error) {
+func (d Dialect) ListSources(statement string) ([]string, error) {
 	var names []string
-	p := parser{scanner: NewScanner(statement), observeSource: func(name Token) { names = append(names, name.Unquote()) }}
+	p := parser{scanner: d.NewScanner(statement), observeSource: func(name Token) { names = append(names, name.Unquote()) }}
 	_, err := p.parseInput()
 	return names, err
 }
@@ -224,7 +224,9 @@ func (p *parser) parseStatement() Statement {
 		return p.parseAlterTable(start)
 	case p.acceptToken("DROP"):
 		return p.parseDrop(start)
-	case p.token.IsAny("PRAGMA", "ANALYZE", "REINDEX", "VACUUM", "ATTACH", "DETACH", "BEGIN", "COMMIT", "END", "ROLLBACK", "SAVEPOINT", "RELEASE"):
+	case p.token.IsAny("ANALYZE", "REINDEX"):
+		return p.parseMaintenance(start)
+	case p.token.IsAny("PRAGMA", "VACUUM", "ATTACH", "DETACH", "BEGIN", "COMMIT", "END", "ROLLBACK", "SAVEPOINT", "RELEASE"):
 		return p.skipStatement(start)
 	default:
 		return p.parseDataStatement()

@@ -17,8 +17,26 @@ func CutStatement(script string) (statement, rest string) { return SQLite.CutSta
 // CutStatement is the function CutStatement with the lexical rules of d.
 func (d Dialect) CutStatement(script string) (statement, rest string) {
 	scanner := d.NewScanner(script)
-	statement, _ = scanner.scanStatement()
+	statement, _ = scanner.scanStatement(nil)
 	return statement, script[scanner.offset:]
+}
+
+// FindStatementStart skips white space, comments and empty statements. It returns -1 if nothing follows.
+func FindStatementStart(text string) int {
+	scanner := NewScanner(text)
+	if first := scanner.skipEmptyStatements(); first.Kind != KindEnd {
+		return first.Offset
+	}
+	return -1
+}
+
+// skipEmptyStatements returns the next token that is no semicolon.
+func (s *Scanner) skipEmptyStatements() Token {
+	for {
+		if token := s.Next(); token.Text != ";" {
+			return token
+		}
+	}
 }
 
 // IsComplete reports whether text holds a semicolon and ends outside any statement, quoted token
@@ -29,7 +47,7 @@ func IsComplete(text string) bool {
 		return false
 	}
 	for {
-		statement, isTerminated := scanner.scanStatement()
+		statement, isTerminated := scanner.scanStatement(nil)
 		if !isTerminated {
 			return statement == "" && !scanner.isInComment
 		}
@@ -37,14 +55,15 @@ func IsComplete(text string) bool {
 }
 
 // scanStatement consumes the next statement that is not empty, with its semicolon if it has one.
-func (s *Scanner) scanStatement() (statement string, isTerminated bool) {
-	first := s.Next()
-	for first.Text == ";" {
-		first = s.Next()
-	}
+// observer, unless it is nil, receives the other tokens.
+func (s *Scanner) scanStatement(observer *summarizer) (statement string, isTerminated bool) {
+	first := s.skipEmptyStatements()
 	isTrigger := startsTrigger(first, *s)
 	var secondLast Token
 	for last := first; ; {
+		if observer != nil {
+			observer.consumeToken(last)
+		}
 		token := s.Next()
 		isTerminated = token.Text == ";" && (!isTrigger || secondLast.Text == ";" && last.Is("END"))
 		if isTerminated || token.Kind == KindEnd {

@@ -56,7 +56,7 @@ func TestIsReadOnlyClassifiesWithoutAllocation(t *testing.T) {
 		"PRAGMA user_version;":                                                              true, "PRAGMA user_version = 1": false,
 		"PRAGMA user_version(1)": false, `PRAGMA "optimize"`: false, "BEGIN": false, "SELECT '; DROP TABLE t'": true,
 	} {
-		var actual bool
+		actual := IsReadOnly(sql) // The next call fills the cache.
 		allocationCount := testing.AllocsPerRun(1, func() { actual = IsReadOnly(sql) })
 		if actual != expected || allocationCount != 0 {
 			t.Errorf("IsReadOnly(%q) = %t with %v allocations, expected %t with none", sql, actual, allocationCount, expected)

@@ -1,6 +1,9 @@
 package syntax
 
-import "strings"
+import (
+	"iter"
+	"strings"
+)
 
 // Kind is the lexical class of a token.
 type Kind uint8
@@ -86,6 +89,18 @@ func Tokenize(text string) []Token {
 		tokens = append(tokens, token)
 	}
 	return tokens
+}
+
+// ListPlaceholders returns the parameter tokens of text.
+func ListPlaceholders(text string) iter.Seq[Token] {
+	return func(yield func(Token) bool) {
+		scanner := NewScanner(text)
+		for token := scanner.Next(); token.Kind != KindEnd; token = scanner.Next() {
+			if token.Kind == KindParameter && !yield(token) {
+				return
+			}
+		}
+	}
 }
 
 // QuoteIdentifier returns name as a quoted identifier.

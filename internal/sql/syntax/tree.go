@@ -10,7 +10,7 @@ func (s Span) GetText(statement string) string { return statement[s.Start:s.End]
 func (s Span) GetSpan() Span { return s }
 
 // Statement is *Select, *Insert, *Update, *Delete, *CreateTable, *AddColumn, *DropColumn,
-// *CreateIndex, *CreateView, *CreateTrigger, *Drop, *Explain or *Other.
+// *CreateIndex, *CreateView, *CreateTrigger, *CreateVirtualTable, *Drop, *Maintenance, *Explain or *Other.
 type Statement interface {
 	// GetText returns the text of the statement, given the text that was parsed.
 	GetText(parsed string) string
@@ -80,6 +80,21 @@ type Expression struct {
 	Call      *Call
 }
 
+// AppendColumnNames appends each name in e that can be a column, outside subqueries and the clauses in
+// Call. e may be nil.
+func (e *Expression) AppendColumnNames(names []string) []string {
+	if e == nil {
+		return names
+	}
+	if e.Kind == ExpressionColumn || e.Kind == ExpressionLiteral && e.Token.IsAny("TRUE", "FALSE") {
+		names = append(names, e.Token.Unquote())
+	}
+	for _, operand := range e.Operands {
+		names = operand.AppendColumnNames(names)
+	}
+	return names
+}
+
 // Call holds the clauses of a function call besides its arguments.
 type Call struct {
 	IsDistinct bool
@@ -130,8 +145,9 @@ type Select struct {
 	Cores     []*Core
 	Operators []string
 	Ordering
-	// Lock covers FOR UPDATE or FOR SHARE with its options.
-	Lock Span
+	// Lock covers FOR UPDATE or FOR SHARE with its options, and consists of LockTokens.
+	Lock       Span
+	LockTokens []Token
 }
 
 // Ordering holds the clauses ORDER BY, LIMIT and OFFSET.
@@ -150,6 +166,8 @@ type Core struct {
 	GroupBy    []*Expression
 	Having     *Expression
 	Windows    []*Window
+	// ColumnsEnd is the offset that follows Columns.
+	ColumnsEnd int
 }
 
 // ResultColumn is an expression with an optional alias. Without Expression it is * or Table.*.
@@ -237,6 +255,8 @@ type ColumnDefinition struct {
 	// Storage covers STORED or VIRTUAL. If neither follows Generated, it is empty at that position.
 	Storage Span
 	Checks  []*Expression
+	// KeyKeywords holds PRIMARY, UNIQUE and AUTOINCREMENT as they occur in the constraints of the column itself.
+	KeyKeywords []string
 }
 
 // CreateTable has either Columns or Select.

@@ -1,9 +1,6 @@
 package syntax
 
-import (
-	"slices"
-	"strings"
-)
+import "strings"
 
 // shadowSuffixes lists, for the modules that SQLite distributes, the tables that hold a virtual table's data.
 var shadowSuffixes = map[string][]string{
@@ -18,19 +15,19 @@ var shadowSuffixes = map[string][]string{
 // ListShadowTables returns the names that the shadow tables of a virtual table can have. definition
 // is its CREATE VIRTUAL TABLE statement. The module need not be available.
 func ListShadowTables(tableName, definition string) []string {
-	tokens := Tokenize(definition)
-	usingIndex := slices.IndexFunc(tokens, func(token Token) bool { return token.Is("USING") })
-	if usingIndex < 0 || usingIndex == len(tokens)-1 {
+	tree, _ := SQLite.Parse(definition)
+	table, isVirtual := tree.(*CreateVirtualTable)
+	if !isVirtual {
 		return nil
 	}
 	externalContentTable := ""
-	for index := usingIndex; index+2 < len(tokens); index++ {
-		if tokens[index].Is("content") && tokens[index+1].Is("=") {
-			externalContentTable = tokens[index+2].Unquote()
+	for _, option := range table.Options {
+		if option.Name.Is("content") {
+			externalContentTable = option.Value.Unquote()
 		}
 	}
 	var names []string
-	for _, suffix := range shadowSuffixes[strings.ToLower(tokens[usingIndex+1].Unquote())] {
+	for _, suffix := range shadowSuffixes[strings.ToLower(table.Module.Unquote())] {
 		if name := tableName + "_" + suffix; !strings.EqualFold(name, externalContentTable) {
 			names = append(names, name)
 		}

@@ -125,7 +125,7 @@ func (c *Catalog) findHighestTyping(names []string) (highest typing, unmarkedTab
 			unmarkedTable = names[0]
 		}
 		if entry.relation != nil && entry.relation.GetViewDefinition() != "" {
-			sources, _ := syntax.ListSources(entry.relation.GetViewDefinition())
+			sources, _ := syntax.SQLite.ListSources(entry.relation.GetViewDefinition())
 			names = append(names, sources...)
 		}
 	}

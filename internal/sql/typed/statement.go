@@ -51,8 +51,8 @@ func (c *Catalog) Prepare(sql string, usedTables []string, changesSchema bool) (
 	err = s.withTree(func(tree syntax.Statement) error {
 		isParsed = true
 		switch tree.(type) {
-		case *syntax.CreateView, *syntax.Drop, *syntax.DropColumn, *syntax.Other: // A view is translated where it is used.
-			needsChange = false
+		case *syntax.CreateView, *syntax.CreateVirtualTable, *syntax.Drop, *syntax.DropColumn, *syntax.Maintenance, *syntax.Other:
+			needsChange = false // A view is translated where it is used.
 			return nil
 		}
 		if s.typing = highest; changesSchema || lowest != highest || highest == typingInferred {

@@ -3,6 +3,7 @@
 package command
 
 import (
+	"cmp"
 	"math"
 	"strconv"
 	"strings"
@@ -99,31 +100,21 @@ func Parse(statement string) (Command, error) {
 }
 
 func classifySQL(statement string) (Command, error) {
-	command := Command{SQL: statement, IsWrite: !syntax.PostgreSQL.IsReadOnlyStatement(statement)}
-	command.setTag()
-	command.ReturnsRows = !command.IsWrite || command.Tag == "PRAGMA"
-	scanner, isTrigger := syntax.PostgreSQL.NewScanner(statement), command.Tag == "CREATE TRIGGER"
-	for previous, token := scanner.Next(), scanner.Next(); token.Kind != syntax.KindEnd; previous, token = token, scanner.Next() {
-		switch {
-		case token.Kind == syntax.KindParameter:
-			number, err := parseParameterNumber(token)
-			if err != nil {
-				return Command{}, err
-			}
-			command.ParameterCount = max(command.ParameterCount, number)
-		case token.Is(".") && previous.IsAny("pg_catalog", "information_schema"):
-			return Command{}, sqlstate.NewError(sqlstate.FeatureNotSupported, "%s is not supported: the catalog is SQLite's",
-				previous.Text).
-				WithHint("Use SELECT * FROM sqlite_schema and SELECT * FROM pragma_table_info('name').")
-		case command.Tag == "CREATE TABLE" && token.IsAny("SELECT", "VALUES"):
-			command.Tag, command.HasRowCount = "SELECT", true
-		case token.Is("RETURNING"):
-			command.ReturnsRows = true
-		case isTrigger && (token.Is("BEGIN") || token.Is("END") && previous.Is(";")):
-			command.IsPartialTrigger = token.Is("BEGIN")
-		}
+	summary := syntax.PostgreSQL.Summarize(statement)
+	if summary.CatalogSchema != "" {
+		return Command{}, sqlstate.NewError(sqlstate.FeatureNotSupported, "%s is not supported: the catalog is SQLite's", summary.CatalogSchema).
+			WithHint("Use SELECT * FROM sqlite_schema and SELECT * FROM pragma_table_info('name').")
 	}
-	return command, nil
+	command := Command{
+		SQL: statement, IsWrite: summary.MayWrite, ChangesSchema: summary.ChangesSchema,
+		ReturnsRows: !summary.MayWrite || summary.HasReturning || summary.Verb == query.VerbPragma, IsPartialTrigger: summary.IsPartialTrigger,
+	}
+	command.Tag, command.HasRowCount = formatTag(&summary)
+	var err error
+	if placeholder := cmp.Or(summary.UnnumberedPlaceholder, summary.HighestPlaceholder); placeholder.Kind != syntax.KindEnd {
+		command.ParameterCount, err = parseParameterNumber(placeholder)
+	}
+	return command, err
 }
 
 // GetColumns returns the result columns of a command that is not of KindSQL.
@@ -140,21 +131,16 @@ func (c *Command) GetColumns() (columns []query.Column) {
 // IsUpdateOrDelete reports whether the setting quorate.batched applies to c.
 func (c *Command) IsUpdateOrDelete() bool { return c.Tag == "UPDATE" || c.Tag == "DELETE" }
 
-func (c *Command) setTag() {
-	scanner := syntax.PostgreSQL.NewScanner(c.SQL)
-	switch verb := scanner.NextVerb(); {
-	case !c.IsWrite && !verb.Is("EXPLAIN"):
-		c.Tag, c.HasRowCount = "SELECT", true
-	case verb.IsAny("INSERT", "REPLACE"):
-		c.Tag, c.HasRowCount = "INSERT 0", true
-	case verb.IsAny("CREATE", "DROP", "ALTER"):
-		object := scanner.Next()
-		if object.IsAny("UNIQUE", "VIRTUAL", "TEMP", "TEMPORARY") {
-			object = scanner.Next()
-		}
-		c.Tag, c.ChangesSchema = strings.ToUpper(verb.Text+" "+object.Text), true
+func formatTag(summary *syntax.Summary) (tag string, hasRowCount bool) {
+	switch {
+	case !summary.MayWrite && summary.Verb != query.VerbExplain, summary.Verb == query.VerbCreate && summary.Object.Is("TABLE") && summary.HasQuery:
+		return "SELECT", true
+	case summary.InsertsRows:
+		return "INSERT 0", true
+	case summary.ChangesSchema:
+		return strings.ToUpper(summary.Keyword.Text + " " + summary.Object.Text), false
 	default:
-		c.Tag, c.HasRowCount = strings.ToUpper(verb.Text), verb.IsAny("UPDATE", "DELETE")
+		return strings.ToUpper(summary.Keyword.Text), summary.ChangesRows
 	}
 }
 
