@@ -210,12 +210,12 @@ Twelve seeds gave under 1,000 replacements, so the repeats have three more. The 
 1. **A damaged voter rejected a valid client with 28P01** (harness seed 5010, round 39). It started on an outdated segment, could not load the user records, and so assumed that users exist. Nothing kept those unloaded records from counting as current. This is the symptom of finding 2 in 0.1.0; no data was affected. Fixed in 8d8a641. A seed does not fix the timing, so the evidence is the unit test, not the later pass. By reading, a login can still fail in this way if the repair completes between its two checks. That was fixed later, for HTTP too: a refusal is final only if current users confirm it.
 2. **A view from libSQL or HTTP truncated a real** in a cast to an integer on a typed table, where the PostgreSQL protocol rounds (seeds 5106, 5294, 5348, 5380). Fixed in 976b843.
 3. **HTTP returned a boolean cast to an integer as `true`** (seed 5166), in a statement with PostgreSQL's syntax. Fixed in 976b843.
-4. **An indexed `date = timestamp` was refused with 42804** unless the time was midnight (seed 5346). SQLite copied the constant into the column's guard. Fixed for `=`. A list of one element, `date IN (timestamp)`, is still refused, because SQLite drops the cast's affinity there.
+4. **An indexed `date = timestamp` was refused with 42804** unless the time was midnight (seed 5346). SQLite copied the constant into the column's guard. Fixed. A list of one element, `date IN (timestamp)`, becomes `=`, because SQLite drops the cast's affinity there.
 5. **Nine statements differ from PostgreSQL.** Not fixed. Three differ in the last digits of a floating-point sum (2071, 2489, 2631). In five, only one system refuses a constant expression although no row matches (2045, 2165, 2366, 2694, 2897). `ORDER BY (false AND true)` is refused as a column number (2386).
 6. **A test of `node` waited forever on a fast machine**, in six of six runs, and passed on a contended core. Its `DROP TABLE` ended before it became a job. It now has concurrent writers and a timeout.
 7. **A follower acknowledged no write for over 2 s** (seed 5009 at 6863d90, round 16; 1 of 484 progress checks in all). The leader n2 had a slow disk, and after 0.7 s it transferred the leadership to n5, which led 0.5 s later. Both connections from n5 to n3 were blocked, so n3 never learned of the new leader, and the check wrote through n3. The other nodes followed n5; writes through them were not timed. Not fixed: a follower would have to learn its forwarding target from the other voters. The seed was not run again. That diagnosis proved wrong, and [the real cause is fixed](stalls.md#a-successor-that-needs-the-slow-disk).
 
-A view on an untyped table follows the statement that uses it: joined with a typed table, `CAST(weight * 1.0 AS INTEGER)` gave 3 for 2.75, where SQLite gives 2. This was not changed. At 877314b, seed 5009 needed about 45 s from its last round to its pass, on a machine with 13% stolen time; the cause is unknown.
+A view on an untyped table followed the statement that used it: joined with a typed table, `CAST(weight * 1.0 AS INTEGER)` gave 3 for 2.75, where SQLite gives 2. This was [fixed later](typed-tables.md#ambiguous-counts-as-typed). At 877314b, seed 5009 needed about 45 s from its last round to its pass, on a machine with 13% stolen time; the cause is unknown.
 
 The first power-loss run acknowledged 30% fewer writes than that of 0.3.0. A regression was the wrong guess. In alternating closed-loop runs on those machines, 0.3.0 served 9,673, 8,625 and 6,499 writes/s, and 976b843 served 9,638, 8,287 and 7,954.
 

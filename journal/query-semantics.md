@@ -43,7 +43,9 @@ For the same reason, a failure at run time and a lossless conversion are prefixe
 | The same in a join | 0.06, 0.12 | 162, 271 | 0.12, 0.26 |
 | `GROUP BY n ORDER BY n` | 0.05, 0.12 | 185, 228 | 0.11, 0.25 |
 
-The first attempt searched once for each leading value of `s`, and only in a single table without groups. That lost the start of a row range. The final form takes the union of the leading rows in index order and the leading rows of the kind that moves forward. Without `LIMIT`, in a view, or with `HAVING`, the sort remains.
+The first attempt searched once for each leading value of `s`, and only in a single table without groups. That lost the start of a row range. The final form takes the union of the leading rows in index order and the leading rows of the kind that moves forward. Without `LIMIT`, with `HAVING`, or in a join with a view, the sort remains.
+
+A view has no rowid. Restricting the leading values of `s` instead would still sort a third of the rows. So a view or subquery that only filters, joins and renames is repeated as a subquery with the rowid as an extra column, which SQLite flattens. A stored view keeps its text, because lowering it again would translate it twice.
 
 ## Volatile functions
 

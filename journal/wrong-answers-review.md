@@ -34,8 +34,5 @@ The fixes for [`random()` as an integer](query-semantics.md) and for [casts and 
 
 - The origin of a table of 0.3.0 is [a guess](typed-tables.md#ambiguous-counts-as-typed). One from libSQL with a `DATE` or `NUMERIC` column
   now refuses statements [whose result would change](typed-tables.md#a-wrong-guess-must-not-change-a-result) until it is marked.
-- `ORDER BY c, d LIMIT 5` through a view, with a nullable `d`, sorts all 200,000 rows: 144 to 169 ms instead of 0.4 to 2.7 ms,
-  in three runs on two busy cores.
 - A partial index of 0.3.0 with `LIKE` no longer serves that condition over the PostgreSQL protocol, until it is created again.
 - Definitions of 0.3.0 have no time zone comment, and can keep converting in UTC.
-- 51 files outside tests call the scanner or tokenizer, against 50 in 0.3.0.

@@ -100,12 +100,14 @@ func (t *translator) checkStoredDefinitions(relation *Relation, events eventSet)
 }
 
 // auditView requires the columns that a translated view compares, and returns its fields with their origins.
-func (t *translator) auditView(view *Relation) []field {
-	fields := slices.Clone(view.fields)
+// lowered is nil if the audit has failed.
+func (t *translator) auditView(view *Relation) (fields []field, lowered *loweredQuery) {
+	fields = slices.Clone(view.fields)
 	auditor := translator{translation: t.translation, text: view.text, isDefinition: true, isForeign: true, audit: &audit{}}
 	auditor.recordZonedDefinition(view.view.Name)
 	auditor.runAuditStep(func() {
-		results := auditor.lowerSelect(view.view.Select, nil, nil).fields
+		lowered = auditor.lowerSelect(view.view.Select, nil, nil)
+		results := lowered.fields
 		for index := range min(len(results), len(fields)) {
 			fields[index].origins, fields[index].isNotNull = results[index].origins, results[index].isNotNull
 			fields[index].ignoresCase = results[index].ignoresCase
@@ -116,7 +118,7 @@ func (t *translator) auditView(view *Relation) []field {
 		}
 	})
 	t.addWork(len(fields))
-	return fields
+	return fields, lowered
 }
 
 func (t *translator) auditRelation(search *audit, relation *Relation, events eventSet) {

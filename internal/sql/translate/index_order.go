@@ -115,7 +115,8 @@ func (q *loweredQuery) isRepeatable() bool {
 	core := q.cores[0]
 	return len(q.cores) == 1 && !q.isVolatile && core.from != "" && !core.scope.hasWindowCall && !core.tree.IsDistinct && core.tree.Having == nil &&
 		!slices.ContainsFunc(core.tree.From, func(table *syntax.Source) bool { return keepsRightRows(table) || table.Nested != nil }) &&
-		!slices.ContainsFunc(core.scope.sources, func(table *source) bool { return table.name != "" && table.fields[0].definition == nil })
+		(len(core.scope.sources) == 1 && core.scope.sources[0].query != nil ||
+			!slices.ContainsFunc(core.scope.sources, func(table *source) bool { return table.name != "" && table.fields[0].definition == nil }))
 }
 
 // restrictToLeadingRows changes only the speed of q.
@@ -125,7 +126,13 @@ func (t *translator) restrictToLeadingRows(q *loweredQuery, outer *scope) {
 		return
 	}
 	table, keys := t.findSortColumns(q.tree.OrderBy, core)
-	if keys == nil || table.isNullable || table.findField("_rowid_") != &rowIDField {
+	if !slices.ContainsFunc(keys, func(key sortColumn) bool { return key.movesNull }) || table.query != nil && s.hidesRelation(t.sourceNames) {
+		return
+	}
+	var tableSQL string
+	var hasRowID bool
+	// A stored view can have a name that only SQLite resolves.
+	if _ = catchError(func() { tableSQL, hasRowID = t.findRowID(table, keys[0].field) }); !hasRowID {
 		return
 	}
 	isFixed := func(column *field) bool { return t.isFixedBy(core.tree.Where, reference{table, column}, s) }
@@ -139,6 +146,9 @@ func (t *translator) restrictToLeadingRows(q *loweredQuery, outer *scope) {
 		}
 		if lastMoved < 0 || lastMoved == 0 && !s.isAggregated || t.prefersOtherIndex(core.tree.Where, table, indexKeys, s) {
 			continue
+		}
+		if tableSQL != "" {
+			core.from, core.keepsStar = tableSQL+" AS "+table.sqlName, false
 		}
 		search := leadingSearch{
 			translator: t, from: core.from, condition: cmp.Or(core.where.encloseAbove(bindingAnd), "1"), rowID: table.sqlName + "._rowid_",

@@ -74,10 +74,8 @@ func (r *Relation) recordIndex(index *syntax.CreateIndex, text string) {
 	if index.IsUnique {
 		r.uniqueIndexTexts = append(r.uniqueIndexTexts, text)
 	}
-	if index.Where != nil {
-		for _, token := range syntax.Tokenize(index.Where.GetText(text)) {
-			r.recordKey(token.Unquote(), index.IsUnique)
-		}
+	for _, name := range index.Where.AppendColumnNames(nil) {
+		r.recordKey(name, index.IsUnique)
 	}
 	for _, key := range index.Columns {
 		r.hasIndexExpression = r.hasIndexExpression || index.Where != nil || !isColumnKey(key.Expression)

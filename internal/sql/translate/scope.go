@@ -39,6 +39,8 @@ type source struct {
 	fields    []field
 	hasRowID  bool
 	indexKeys [][]*field
+	// query is set for a view or subquery.
+	query *loweredQuery
 	// text is the statement from which the definitions of fields were parsed.
 	text string
 	// needsQualifier marks the rows excluded, new and old.

@@ -19,6 +19,8 @@ type loweredQuery struct {
 	cores        []*loweredCore
 	fields       []field
 	isVolatile   bool
+	// storedText is set in an audit, after which SQLite runs this text of tree instead of the lowered query.
+	storedText string
 }
 
 // lowerSelect lowers a query. table is set if the query is that of a WITH clause.
@@ -28,6 +30,9 @@ func (t *translator) lowerSelect(tree *syntax.Select, outer *scope, table *commo
 	q, volatileCount := &loweredQuery{tree: tree}, t.volatileCount
 	if table != nil {
 		table.query = q
+	}
+	if t.audit != nil {
+		q.storedText = t.text
 	}
 	q.with, outer = t.lowerWith(&tree.With, outer)
 	for _, core := range tree.Cores {

@@ -94,7 +94,7 @@ func (t *translator) lowerSource(table *syntax.Source, s *scope) string {
 	switch {
 	case table.Select != nil:
 		subquery := t.lowerSelect(table.Select, s.outer, nil)
-		return t.addSubquery(s, table.Alias, subquery.formatSubquery(), subquery.fields)
+		return t.addSubquery(s, table.Alias, subquery, subquery.fields)
 	case table.Nested != nil && table.Alias.Kind == syntax.KindEnd:
 		return "(" + t.lowerSources(table.Nested, s) + ")"
 	case table.Nested != nil:
@@ -117,8 +117,8 @@ func (t *translator) lowerSource(table *syntax.Source, s *scope) string {
 		relation = t.getRelation(table.Name)
 	}
 	if relation.foreignView != nil {
-		sql, fields := t.expandView(relation)
-		return t.addSubquery(s, getVisibleName(table), sql, fields)
+		lowered, fields := t.expandView(relation)
+		return t.addSubquery(s, getVisibleName(table), lowered, fields)
 	}
 	sql := t.formatTableName(table)
 	if t.isForeign && table.Schema.Kind == syntax.KindEnd && !table.IsCall { // No WITH clause around a view may hide its tables.
@@ -129,7 +129,7 @@ func (t *translator) lowerSource(table *syntax.Source, s *scope) string {
 		sql += t.lowerTableArguments(table, added, s)
 	}
 	if relation.view != nil && (!t.isDefinition || t.audit != nil) {
-		added.fields = t.auditView(relation)
+		added.fields, added.query = t.auditView(relation)
 	} else if relation.view != nil {
 		t.sourceNames = append(t.sourceNames, "")
 	}
@@ -146,18 +146,19 @@ func (t *translator) generateName(prefix string) string {
 	return prefix + strconv.Itoa(t.aliasCount)
 }
 
-func (t *translator) addSubquery(s *scope, alias syntax.Token, sql string, fields []field) string {
+func (t *translator) addSubquery(s *scope, alias syntax.Token, lowered *loweredQuery, fields []field) string {
 	if alias.Kind == syntax.KindEnd {
 		alias = syntax.Token{Kind: syntax.KindWord, Text: t.generateName("unnamed_subquery_")}
 	}
+	added, sql := newSource(alias, fields), lowered.formatSubquery()
+	added.query = lowered
 	t.addWork(len(sql))
-	added := newSource(alias, fields)
 	t.addSource(s, added)
 	return "(" + sql + ") AS " + added.sqlName
 }
 
 // expandView lowers the query of a view that was stored without translation.
-func (t *translator) expandView(view *Relation) (string, []field) {
+func (t *translator) expandView(view *Relation) (*loweredQuery, []field) {
 	nested := *t
 	nested.text, nested.isForeign, nested.isPostgreSQL = view.text, true, false
 	lowered := nested.lowerSelect(view.foreignView.Select, nil, nil)
@@ -165,5 +166,5 @@ func (t *translator) expandView(view *Relation) (string, []field) {
 	for index := range fields {
 		fields[index].sqlName = lowered.fields[index].sqlName
 	}
-	return lowered.formatSubquery(), fields
+	return lowered, fields
 }
