@@ -115,7 +115,7 @@ A throwaway harness repeated the seed's faults in every round, with a 1 MiB cach
 
 | | Rounds | Stalls over 1.8 s | Over 2 s | Longest |
 |---|---|---|---|---|
-| Before | 70 | 9 | 4 | 2.70 s |
-| After | 71 | 0 | 0 | 0.59 s |
+| Before | 72 | 10 | 4 | 2.70 s |
+| After | 72 | 0 | 0 | 0.59 s |
 
 Random simulator runs now transfer from slow disks too, and require every healthy voter to forward to the serving leader within 1 s.

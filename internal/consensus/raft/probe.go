@@ -149,7 +149,8 @@ func (c *Core) evaluateProbe() {
 	switch {
 	case c.canSucceedLeader():
 		c.startElection(nil)
-	case hasExactQuorum && c.isImpaired() && c.campaign.electable.elapsed < 2*c.config.probeWindow():
+	case hasExactQuorum && c.isImpaired() && c.campaign.electable.elapsed < 2*c.config.probeWindow() &&
+		!mutation.IsEnabled(mutation.ElectImpairedAtOnce):
 	case isWindowOpen && (!view.Members.HasVoter(c.incarnation) || c.campaign.hasActiveRival()) || !c.canCampaign():
 	case hasExactQuorum:
 		c.startElection(nil)

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"quorate/internal/consensus/membership"
-	"quorate/internal/platform/mutation"
 )
 
 // maxApplyLag is the lag at which a follower that is not gaining skips entries. It exceeds the usual
@@ -119,7 +118,7 @@ func (c *Core) InstallSnapshot(base Base) error {
 		return err
 	}
 	// The snapshot discards the uncommitted changes on which this term's next ones would have to build.
-	if c.role == roleLeader && c.log.getPosition(c.log.applied).Term == c.hardState.Term && !mutation.IsEnabled(mutation.ExecuteAfterSnapshot) {
+	if c.role == roleLeader && c.log.getPosition(c.log.applied).Term == c.hardState.Term {
 		c.resignLeadership()
 	}
 	position := Position{Index: base.Index, Term: base.Term}

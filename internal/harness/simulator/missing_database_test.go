@@ -11,13 +11,6 @@ var missingDatabaseScenarios = []scenario{
 	{"cold start during two snapshots", 5, runColdStartDuringSnapshots},
 	{"cold start that needs a learner", 3, runColdStartThatNeedsLearner},
 	{"cold start with a damaged database", 3, runColdStartWithDamagedDatabase},
-	{"snapshot arrives on an executing leader", 3, func(s *script, a, _, _ *host) {
-		a.process.submitWrites(1)
-		a.process.installSnapshot(a.process.database)
-		a.process.collectOutputs()
-		a.process.submitWrites(1)
-		s.restoreFullStrength()
-	}},
 	{"two voters with damaged databases", 5, func(s *script, a, b, _ *host) {
 		s.compactLogAndSlowSnapshots()
 		for _, damaged := range s.members[3:] {

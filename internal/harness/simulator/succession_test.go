@@ -57,6 +57,24 @@ var successionScenarios = []scenario{
 		s.transferFromSlowDisk(a, b)
 		s.waitUntil("the target to lead", func() bool { return b.process.state.IsServing })
 	}},
+	{"resigned leader has the first pre-votes", 5, func(s *script, a, _, _ *host) {
+		a.dropAppends(faultDuration)
+		s.measureWriteStall(time.Second)
+		successor := s.waitForLeader().host
+		s.interceptPacket = func(sent *packet) bool {
+			isDelayed := sent.source != a && s.findHost(sent.Address) != a
+			if isDelayed {
+				s.schedulePacket(40*time.Millisecond, sent.source, &sent.Envelope)
+			}
+			return isDelayed
+		}
+		s.runFor(200 * time.Millisecond)
+		s.failConnection(connection{source: successor, destination: a}, faultDuration)
+		s.runFor(700 * time.Millisecond)
+		successor.killProcess()
+		s.expectTrue(!s.runUntil(time.Second, func() bool { return a.process.state.IsLeader }), "n1 not to lead again")
+		s.waitForLeader()
+	}},
 	{"follower never hears the new leader", 5, func(s *script, _, b, c *host) {
 		s.failConnection(connection{source: b, destination: c}, faultDuration)
 		s.failConnection(connection{source: b, destination: c, isBulk: true}, faultDuration)

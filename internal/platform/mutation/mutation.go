@@ -37,7 +37,6 @@ const (
 	SkipRollbackCheck          Mutation = "skip-rollback-check"
 	RevertInheritedView        Mutation = "revert-inherited-view"
 	PromoteWithoutCatchUp      Mutation = "promote-without-catch-up"
-	ExecuteAfterSnapshot       Mutation = "execute-after-snapshot"
 	BindWithoutDatabase        Mutation = "bind-without-database"
 	CountVotersWithoutDatabase Mutation = "count-voters-without-database"
 )
@@ -81,6 +80,7 @@ const (
 	EvictLiveIncumbent   Mutation = "evict-live-incumbent"
 	SkipSuccessorProbe   Mutation = "skip-successor-probe"
 	IgnoreReportedLeader Mutation = "ignore-reported-leader"
+	ElectImpairedAtOnce  Mutation = "elect-impaired-at-once"
 	LeadWhileStalled     Mutation = "lead-while-stalled"
 	SkipViewConfirmation Mutation = "skip-view-confirmation"
 	KeepJointView        Mutation = "keep-joint-view"
