@@ -64,7 +64,7 @@ func (c *constantTracker) recordConversion(value operand, kind types.Kind) {
 func (t *translator) addConstantGuards(s *scope, earlier constantTracker) {
 	for _, sql := range t.constantParts[len(earlier.constantParts):] {
 		if t.depth <= 1 && t.isPostgreSQL && !t.isDefinition && s.acceptsGuards && len(s.sources) > 0 && len(s.guards) < maxConstantGuardCount {
-			s.guards = append(s.guards, "typeof("+sql+") <> ''")
+			s.guards = append(s.guards, "length(typeof("+sql+"))") // A comparison would take the collation of sql.
 		}
 	}
 	t.constantParts = earlier.constantParts

@@ -146,3 +146,4 @@ SELECT json_array_length('{"b":2}'::json) FROM unused
 SELECT a FROM (SELECT a, 1 / 0 b FROM t) s ORDER BY a
 SELECT a FROM t ORDER BY (false AND true), (a > 1 AND false)::integer, a
 SELECT count(*) FROM t GROUP BY a > 1 AND false AND a < 3
+SELECT a, greatest('1 day'::interval, '2 hours') FROM t ORDER BY a
