@@ -51,6 +51,7 @@ func TestPowerFailureAtEveryOperationKeepsAcknowledgedGroups(t *testing.T) {
 
 // TestRepeatedCrashesKeepAcknowledgedGroups continues on the crashed disk, so torn writes accumulate.
 func TestRepeatedCrashesKeepAcknowledgedGroups(t *testing.T) {
+	require.LongRun(t)
 	for seed := range uint64(100) {
 		random, disk := rand.New(rand.NewPCG(seed, 0)), memoryfs.New()
 		config, maxDataSize, groupCount := newTestConfig(disk), 300, 150

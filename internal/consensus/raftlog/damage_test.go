@@ -48,6 +48,7 @@ func (f fixture) verifyRepair(t testing.TB, disk *memoryfs.FileSystem, verifyAll
 }
 
 func TestEveryFlippedByteBeforeTheLastGroupIsDamage(t *testing.T) {
+	require.LongRun(t)
 	original := newFixture(t)
 	for _, target := range original.log.state.segments {
 		for offset := range target.end {

@@ -116,6 +116,7 @@ func TestReadsRacingWithRecyclingNeverReportCorruption(t *testing.T) {
 }
 
 func TestEntrySizeLimit(t *testing.T) {
+	require.LongRun(t)
 	config := newTestConfig(memoryfs.New())
 	write := raft.Write{Entries: []raft.Entry{{Index: 1, Term: 1, Data: bytes.Repeat([]byte("freight "), 12<<20)}}}
 	require.NoError(t, openIntactLog(t, config).Persist([]raft.Write{write}))

@@ -136,7 +136,7 @@ func TestRandomSessionsMatchPostgreSQL(t *testing.T) {
 	executeSQL(t, connectClient(t, url), "CREATE TABLE t (id BIGINT)")
 	conn := connectClient(t, url).PgConn().Conn()
 	frontend := pgproto3.NewFrontend(conn, conn)
-	compareRandomSessions(t, 3000, func(_ *Server, lines []string) (responses []string) {
+	compareRandomSessions(t, require.ScaleSeedCount(3000), func(_ *Server, lines []string) (responses []string) {
 		require.NoError(t, conn.SetDeadline(time.Now().Add(testTimeout)))
 		for _, line := range lines {
 			if sendLine(frontend, line); line == "Sync" || strings.HasPrefix(line, "Query") {

@@ -13,9 +13,7 @@ import (
 )
 
 func TestEveryRetainedStateIsRestoredFromFuzzyCheckpoints(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it rebuilds hundreds of stores")
-	}
+	require.LongRun(t)
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			f := newFixture(t, seed, strings.Repeat("k", int(seed%2)))

@@ -53,7 +53,7 @@ func TestFollowerEqualsThePublishedVersionsOfItsLeader(t *testing.T) {
 		change *pagestore.Change
 		model  pagestoretest.Model
 	}
-	for seed := range uint64(12) {
+	for seed := range require.ScaleSeedCount(12) {
 		random, leader, follower := rand.New(rand.NewPCG(seed, 0)), openSmallStore(t), openSmallStore(t)
 		writer, applier := leader.Writer(), NewApplier(follower)
 		var pending, saved, published pagestoretest.Model

@@ -116,6 +116,7 @@ func (c *crashScenario) verifyRecovery(disk *memoryfs.FileSystem, operationNumbe
 }
 
 func TestCrashAtEveryOperationRecoversWholeCheckpoint(t *testing.T) {
+	require.LongRun(t)
 	scenario, disk := newCrashScenario(t), memoryfs.New()
 	disk.SetHook(func(operation memoryfs.Operation, _ string) error {
 		if operation == memoryfs.OperationRead {
