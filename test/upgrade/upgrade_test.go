@@ -13,6 +13,7 @@ import (
 	"quorate/api"
 	"quorate/internal/harness/localcluster/clustertest"
 	"quorate/internal/harness/require"
+	"quorate/internal/storage/changeset"
 )
 
 const (
@@ -160,8 +161,6 @@ func TestRollingUpgradeRaisesTheClusterVersionAfterTheLastNode(t *testing.T) {
 	currentBinary, nextBinary := clustertest.BuildBinary(t), filepath.Join(t.TempDir(), "quorate")
 	runCommand(t, "go", "build", "-tags", "nextformat", "-o", nextBinary, "quorate/cmd/quorate")
 	f := startFixture(t, 3, currentBinary, new("n1"))
-	initial, err := f.GetNode("n1").GetStatus(f.ctx)
-	require.NoError(t, err)
 	nodes := f.Nodes()
 	for position, node := range nodes[:2] {
 		f.restartAndWait(nextBinary, node)
@@ -177,7 +176,7 @@ func TestRollingUpgradeRaisesTheClusterVersionAfterTheLastNode(t *testing.T) {
 	}
 	f.restartAndWait(nextBinary, nodes[2])
 	for _, node := range nodes {
-		_, err := node.WaitForStatus(f.ctx, func(status api.Status) bool { return status.ClusterVersion == initial.ClusterVersion+1 })
+		_, err := node.WaitForStatus(f.ctx, func(status api.Status) bool { return status.ClusterVersion == changeset.LatestFormat+1 })
 		require.NoError(t, err)
 	}
 	f.expectConsistency()
