@@ -87,17 +87,17 @@ func (t Type) appendFloat(buffer []byte, number float64) []byte {
 // appendScientific appends the shortest digits that identify number, which is finite, among the floats of
 // bitSize bits. Unlike strconv, PostgreSQL never prints a decimal that is halfway between two of them.
 func appendScientific(buffer []byte, number float64, bitSize int) []byte {
-	significandBits, fractionDigitCount := 53, 15
+	significandBits := 53
 	if bitSize == 32 {
-		significandBits, fractionDigitCount = 24, 6
+		significandBits = 24
 	}
 	extended := strconv.AppendFloat(buffer, number, 'e', -1, bitSize)
-	for ; math.Abs(number) >= math.Ldexp(1, significandBits); fractionDigitCount++ {
-		printed := decimal.RequireFromString(string(extended[len(buffer):])).BigInt()
-		if printed.BitLen()-int(printed.TrailingZeroBits()) != significandBits+1 {
+	for math.Abs(number) >= math.Ldexp(1, significandBits) {
+		printed := decimal.RequireFromString(string(extended[len(buffer):]))
+		if integer := printed.BigInt(); integer.BitLen()-int(integer.TrailingZeroBits()) != significandBits+1 {
 			break
 		}
-		extended = strconv.AppendFloat(buffer, number, 'e', fractionDigitCount, bitSize)
+		extended = strconv.AppendFloat(buffer, number, 'e', len(printed.Abs().Coefficient().String()), bitSize) // One more digit.
 	}
 	return extended
 }

@@ -12,7 +12,7 @@ SELECT sum(r) AS a, sum(f) AS b, sum(r) * 1, avg(r) AS c, min(r) * 1, max(p), su
 SELECT r FROM m UNION SELECT d FROM m ORDER BY 1
 SELECT r FROM m UNION SELECT n FROM m ORDER BY 1
 SELECT r, r * 1 FROM m JOIN (SELECT r FROM m) AS s USING (r) ORDER BY 1
-SELECT 16777217::float4, 33554448::float4, 9e9::float4, 0.1::float(10) * 1, 'Infinity'::real, 1e-45::real, 3.4028235e38::real
+SELECT 16777217::float4, 33554448::float4, 1004359168::float4, -1004359168::float4, 9e9::float4, 0.1::float(10) * 1, 'Infinity'::real, 1e-45::real, 3.4028235e38::real
 SELECT 1e39::real
 SELECT 1e-46::real
 SELECT p * p FROM m
