@@ -30,6 +30,7 @@ const (
 	operandDynamic, operandTable, operandContext = 0xf9, 0xfb, 0xf2
 	flagUseSeekResult                            = 0x10
 
+	programCounterOffset = 32 // Vdbe.pc.
 	// Vdbe.aOp and Vdbe.nOp, which describe a trigger's program while that runs.
 	programOffset, instructionCountOffset = 104, 108
 	// VdbeOp starts with its opcode.
@@ -91,6 +92,9 @@ func (c *Conn) findInstruction(start, end int32, opcode byte) int32 {
 
 // Xgo_trace patches the program that statement is starting, unless it has done so before.
 func (i *imports) Xgo_trace(_, _, statement, _ int32) int32 {
+	// If the program proves outdated, sqlite3_step traces its replacement only if Vdbe.pc is negative. SQLite
+	// stores that field again before it suspends the program.
+	i.memory.writeInt32(statement+programCounterOffset, -1)
 	program, end := i.getProgram(statement)
 	if i.memory.bytes[program+p5Offset] == patchedMarker {
 		return codeOK
@@ -112,16 +116,13 @@ func (c *Conn) patchNewRowid(program, end, newRowid int32) {
 	if insert == end || m.bytes[insert+p4TypeOffset] != operandTable { // The table is transient.
 		return
 	}
-	tableName := m.aliasString(m.readInt32(m.readInt32(insert + p4Offset)))
-	if strings.HasPrefix(tableName, "sqlite_") {
-		return
-	}
 	m.bytes[insert+p5Offset] &^= flagUseSeekResult
 
-	// The block holds the context, the table's name and the instructions, which a jump addresses by their index.
-	const addedInstructionCount = 4
-	block := c.copyString(c.rowidContext + tableName + string(make([]byte, (addedInstructionCount+1)*instructionBytes)))
-	start := block + contextBytes + int32(len(tableName)) + 1
+	// The block holds the context, the table's address and the instructions, which a jump addresses by their index.
+	// The table may have been freed, because the program has not yet checked that its schema is current.
+	const addedInstructionCount, addressBytes = 4, 4
+	block := c.copyString(c.rowidContext + string(m.slice(insert+p4Offset, addressBytes)) + string(make([]byte, (addedInstructionCount+1)*instructionBytes)))
+	start := block + contextBytes + addressBytes
 	start += (instructionBytes - (start-program)%instructionBytes) % instructionBytes
 	startIndex, returnIndex := (start-program)/instructionBytes, (newRowid-program)/instructionBytes+1
 	copy(m.slice(start, instructionBytes), m.slice(newRowid, instructionBytes))
@@ -145,8 +146,12 @@ func (c *Conn) writeInstruction(address int32, opcode byte, operands ...int32) {
 // whose type SQLite has already set to NULL.
 func (c *Conn) chooseRowid(context, arguments int32) {
 	candidate := c.memory.readInt64(c.getArgument(arguments, 0))
+	table := c.memory.aliasString(c.memory.readInt32(c.memory.readInt32(context + contextBytes)))
+	if strings.HasPrefix(table, "sqlite_") {
+		c.module.Xsqlite3_result_int64(context, candidate)
+		return
+	}
 	c.revocation.suspend() // A trap inside ChooseRowid would leave its mutex locked.
-	table := c.memory.aliasString(context + contextBytes)
 	c.observers.generatedRowid, c.observers.generatedTable = c.config.ChooseRowid(table, candidate), append(c.observers.generatedTable[:0], table...)
 	c.revocation.resume()
 	c.module.Xsqlite3_result_int64(context, c.observers.generatedRowid)

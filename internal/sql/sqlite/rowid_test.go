@@ -1,6 +1,7 @@
 package sqlite
 
 import (
+	"strings"
 	"testing"
 
 	"quorate/internal/harness/require"
@@ -35,5 +36,26 @@ func TestProgramLayoutMatchesExplain(t *testing.T) {
 	}
 	if len(unseen) > 0 {
 		t.Errorf("the program lacks the instructions %v", unseen)
+	}
+}
+
+func TestStatementStartsAfterItsSchemaWasFreed(t *testing.T) {
+	conn, _ := openTestConn(t)
+	conn.config.ChooseRowid = func(table string, candidate int64) int64 { return candidate + int64(len(table)) }
+	require.NoError(t, conn.interceptRowids())
+	require.NoError(t, conn.Execute("CREATE TABLE item (id INTEGER PRIMARY KEY); INSERT INTO item VALUES (1); BEGIN"))
+	statement, err := conn.Prepare("INSERT INTO item VALUES (NULL)")
+	require.NoError(t, err)
+	if conn.Execute("ALTER TABLE item ADD COLUMN added CHECK (id < 0)") == nil {
+		t.Fatal("ALTER TABLE succeeded, expected a failure that resets the schema")
+	}
+	for sizeBytes := 1000; sizeBytes > 0; sizeBytes-- { // This overwrites the freed blocks.
+		for range 10 {
+			conn.copyString(strings.Repeat("\x7f", sizeBytes))
+		}
+	}
+	require.NoError(t, statement.Execute())
+	if actual, err := conn.QueryInteger("SELECT max(id) FROM item"); actual != 6 {
+		t.Errorf("rowid = %d with error %v, expected 6", actual, err)
 	}
 }

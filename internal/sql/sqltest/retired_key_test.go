@@ -33,3 +33,11 @@ func TestLongInsertIgnoresKeyThatAnotherTableRetires(t *testing.T) {
 	requireEqual(t, node.executeAtomic("INSERT INTO queue DEFAULT VALUES RETURNING id"), "2")
 	node.requireIntegrity()
 }
+
+func TestInsertAfterAFailedSchemaChangeSkipsRetiredKeys(t *testing.T) {
+	transaction := newTestNode(t, retiringSchema, "INSERT INTO queue DEFAULT VALUES").beginTransaction()
+	transaction.runSQL(nextKeySQL, "DELETE FROM bulk")
+	requireContains(t, transaction.runSQL("ALTER TABLE queue ADD COLUMN added INTEGER CHECK (id < 0)"), "CHECK")
+	requireEqual(t, transaction.runSQL(nextKeySQL), "2")
+	require.NoError(t, transaction.commitToNode())
+}
