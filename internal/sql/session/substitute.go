@@ -15,26 +15,28 @@ const flushVirtualTablesSQL = "SAVEPOINT flush; RELEASE flush"
 type Substitute func(connection *Session, sql string) (isDone bool, err error)
 
 // executeOrSubstitute runs statement, whose text is sql.
-func (r *scriptRun) executeOrSubstitute(statement *preparedStatement, sql string) error {
+func (r *scriptRun) executeOrSubstitute(statement *preparedStatement, sql string) (err error) {
 	s := r.session
 	if statement.droppedTable != "" {
 		if err := s.recordDroppedTable(statement.droppedTable); err != nil {
 			return err
 		}
 	}
-	if s.Substitute == nil || statement.traits&TraitChangesSchema == 0 {
+	if statement.traits&TraitChangesSchema == 0 {
 		return r.executeStatement(statement)
 	}
-	counters := s.Counters()
-	isDone, err := s.Substitute(s, sql)
-	if err != nil {
-		return err
+	counters, isDone := s.Counters(), false
+	if s.Substitute != nil {
+		isDone, err = s.Substitute(s, sql)
 	}
-	s.SetCounters(counters)
-	if isDone {
-		return nil
+	if err == nil && !isDone {
+		s.SetCounters(counters)
+		err = r.executeStatement(statement)
 	}
-	return r.executeStatement(statement)
+	if err == nil { // SQLite and a substitute flush virtual tables at different times, and each flush changes the counters.
+		s.SetCounters(counters)
+	}
+	return err
 }
 
 func (s *Session) recordDroppedTable(name string) error {

@@ -101,3 +101,13 @@ func TestTranslatedIndexIsBuiltOnline(t *testing.T) {
 	requireSameContent(t, node.testNode, serial)
 	node.requireIntegrity()
 }
+
+func TestLongMigrationAfterAFullTextWriteHasNoConflict(t *testing.T) {
+	for _, sql := range []string{"CREATE INDEX big_body ON big (body)", "CREATE UNIQUE INDEX big_body ON big (body, id)"} {
+		node := newJobNode(t, jobSchema, "CREATE VIRTUAL TABLE f USING fts5(t)")
+		transaction := node.beginTransaction()
+		transaction.runSQL("INSERT INTO f VALUES ('apple'), ('pear')", sql)
+		require.NoError(t, transaction.commitToNode())
+		requireEqual(t, node.countPhase("catching up"), 1)
+	}
+}
