@@ -26,6 +26,9 @@ func (r *Router) checkIntegrityLocally(ctx context.Context, request *query.Reque
 		case !timeutil.Sleep(ctx, detachedTreePollInterval):
 			return database.NewCanceledError(ctx.Err())
 		}
+		if err := r.Machine.Jobs.CheckCleanup(); err != nil {
+			return err
+		}
 	}
 }
 

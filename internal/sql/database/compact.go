@@ -1,6 +1,8 @@
 package database
 
 import (
+	"errors"
+	"math"
 	"math/bits"
 	"sort"
 
@@ -37,6 +39,9 @@ func (d *Database) openCompactPages(version *pagestore.Version) (session.Pages, 
 		return nil, err
 	}
 	unused, hasDetachedTrees, err := collectUnusedPages(p.file, version)
+	if errors.Is(err, fileformat.ErrMalformed) { // The freelist is damaged.
+		return original, nil
+	}
 	if err != nil || unused.None() {
 		return original, err
 	}
@@ -107,6 +112,9 @@ func skipLockBytePage(rank uint32) uint32 {
 func (p *compactPages) PageCount() uint32 { return skipLockBytePage(p.ranks[len(p.ranks)-1]-1) + 1 }
 
 func (p *compactPages) renumberPage(original uint32) uint32 {
+	if !p.used.Test(uint(original)) { // A damaged pointer must not become a valid one.
+		return max(original, math.MaxInt32)
+	}
 	index, lowerBits := original/bitsPerWord, uint64(1)<<(original%bitsPerWord)-1
 	return skipLockBytePage(p.ranks[index] + uint32(bits.OnesCount64(p.used.Words()[index]&lowerBits)))
 }
@@ -139,7 +147,9 @@ func (p *compactPages) ReadPage(number uint32, destination []byte) error {
 		}
 	}
 	source := fileformat.Reference{Number: original, IsOverflow: page.IsOverflow()}
-	return p.file.VisitPointers(source, page, func(offset int, target fileformat.Reference) {
+	// A malformed page is copied too, because the backup may be the only way to save the others.
+	_ = p.file.VisitPointers(source, page, func(offset int, target fileformat.Reference) {
 		page.SetPointer(offset, p.renumberPage(target.Number))
 	})
+	return nil
 }

@@ -2,8 +2,10 @@ package fileformat
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/bits-and-blooms/bitset"
 )
@@ -74,7 +76,8 @@ func (f *File) parseCell(page *Page, pageType byte, offset int) (parsed cell) {
 }
 
 // visitCells also visits the right-most pointer of an interior page, as a cell that has only a child.
-func (f *File) visitCells(number uint32, page *Page, visit func(cell)) error {
+// It continues after a malformed cell.
+func (f *File) visitCells(number uint32, page *Page, visit func(cell)) (err error) {
 	const cellCountOffset, leafHeaderBytes, interiorHeaderBytes = 3, 8, 12
 	start := 0
 	if number == 0 {
@@ -91,14 +94,15 @@ func (f *File) visitCells(number uint32, page *Page, visit func(cell)) error {
 	for index := range cellCount {
 		parsed := f.parseCell(page, pageType, int(binary.BigEndian.Uint16(page[arrayOffset+2*index:])))
 		if max(parsed.childOffset+4, parsed.payloadEnd, parsed.overflowOffset+4) > len(page) {
-			return fmt.Errorf("%w: cell %d ends after page %d", ErrMalformed, index, number)
+			err = fmt.Errorf("%w: cell %d ends after page %d", ErrMalformed, index, number)
+			continue
 		}
 		visit(parsed)
 	}
 	if isInterior {
 		visit(cell{childOffset: start + leafHeaderBytes})
 	}
-	return nil
+	return err
 }
 
 // VisitPointers passes to visit each pointer in page, the content of source, with its offset.
@@ -129,20 +133,34 @@ func (f *File) AppendChildren(children []Reference, parent Reference, buffer *Pa
 }
 
 // WalkTrees visits up to maxPageCount pages of the trees at roots, depth first, and returns the roots of
-// the subtrees that hold the other pages. It reuses the array of roots.
-func (f *File) WalkTrees(roots []Reference, maxPageCount int, visit func(number uint32)) (remaining []Reference, err error) {
+// the subtrees that hold the other pages. It reuses the array of roots. In a damaged tree, it skips each page
+// that is outside the file, is malformed or was visited before, because such a page may have another owner.
+func (f *File) WalkTrees(roots []Reference, maxPageCount int, visit func(number uint32) (wasVisited bool)) (remaining []Reference, err error) {
+	var children []Reference
 	buffer := new(Page)
-	for ; maxPageCount > 0 && len(roots) > 0 && err == nil; maxPageCount-- {
-		last := len(roots) - 1
-		visit(roots[last].Number)
-		roots, err = f.AppendChildren(roots[:last], roots[last], buffer)
+	for ; maxPageCount > 0 && len(roots) > 0; maxPageCount-- {
+		parent := roots[len(roots)-1]
+		if roots = roots[:len(roots)-1]; parent.Number >= f.Header.GetPageCount(math.MaxUint32) {
+			continue
+		}
+		children, err = f.AppendChildren(children[:0], parent, buffer)
+		if err != nil && !errors.Is(err, ErrMalformed) {
+			return nil, err
+		}
+		if err == nil && !visit(parent.Number) {
+			roots = append(roots, slices.DeleteFunc(children, func(child Reference) bool { return child.Number == 0 })...)
+		}
 	}
-	return roots, err
+	return roots, nil
 }
 
 // AddTreesTo adds every page of the trees at roots to pages.
 func (f *File) AddTreesTo(pages *bitset.BitSet, roots []Reference) error {
-	_, err := f.WalkTrees(roots, math.MaxInt, func(number uint32) { pages.Set(uint(number)) })
+	_, err := f.WalkTrees(roots, math.MaxInt, func(number uint32) bool {
+		wasVisited := pages.Test(uint(number))
+		pages.Set(uint(number))
+		return wasVisited
+	})
 	return err
 }
 
@@ -154,7 +172,7 @@ func (f *File) EstimateTreeSize(root uint32) (total TreeSize, err error) {
 	const pathCount = 8
 	buffer := new(Page)
 	for path := range pathCount {
-		for number, pageCount := root, 1; ; {
+		for number, pageCount, level := root, 1, 0; level < maxTreeHeight; level++ {
 			if err := f.ReadPage(number, buffer[:]); err != nil {
 				return TreeSize{}, err
 			}

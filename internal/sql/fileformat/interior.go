@@ -1,6 +1,9 @@
 package fileformat
 
-import "slices"
+import (
+	"fmt"
+	"slices"
+)
 
 // maxTreeHeight is SQLite's limit on the levels of a b-tree.
 const maxTreeHeight = 20
@@ -19,11 +22,11 @@ func (f *File) ReadInteriorPages(root uint32) error {
 			return err
 		}
 		if len(subtrees) == 0 {
-			break
+			return f.readLevels(root, levelCount, buffer)
 		}
 		number = subtrees[0].Number
 	}
-	return f.readLevels(root, levelCount, buffer)
+	return fmt.Errorf("%w: the b-tree at page %d has over %d levels", ErrMalformed, root, maxTreeHeight)
 }
 
 // readLevels reads the highest levelCount levels of the subtree at number.

@@ -21,9 +21,6 @@ var errIntegrity = errors.New("the database fails its integrity check")
 // checkDatabase verifies the structure of the database. Like SQLite, it accepts existing rows that
 // violate a CHECK constraint or a foreign key.
 func (j *importJob) checkDatabase(conn *sqlite.Conn) error {
-	if err := conn.Execute("PRAGMA ignore_check_constraints=ON"); err != nil {
-		return err
-	}
 	if err := conn.CheckSchemaSize(); err != nil {
 		return err
 	}
@@ -43,8 +40,16 @@ func (j *importJob) checkDatabase(conn *sqlite.Conn) error {
 	return j.reportTypeMismatches(conn)
 }
 
-func checkIntegrity(conn *sqlite.Conn) error {
-	return conn.ForEachRow("PRAGMA integrity_check(1)", func(row []query.Value) error {
+func checkIntegrity(conn *sqlite.Conn) error { return runCheck(conn, "PRAGMA integrity_check(1)") }
+
+// checkBeforeConversion finds damage that a conversion would turn into a valid file with missing rows.
+func checkBeforeConversion(conn *sqlite.Conn) error { return runCheck(conn, "PRAGMA quick_check(1)") }
+
+func runCheck(conn *sqlite.Conn, sql string) error {
+	if err := conn.Execute("PRAGMA ignore_check_constraints=ON"); err != nil {
+		return err
+	}
+	return conn.ForEachRow(sql, func(row []query.Value) error {
 		if report := string(row[0].Bytes()); report != "ok" {
 			return fmt.Errorf("%w: %s", errIntegrity, report)
 		}

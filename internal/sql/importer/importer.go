@@ -30,6 +30,7 @@ const (
 	pageCountOffset     = 28
 	autoVacuumOffset    = 52
 	encodingOffset      = 56
+	validForOffset      = 92
 	formatVersionWAL    = 2
 	encodingUTF8        = 1
 )
@@ -91,7 +92,7 @@ func (j *importJob) addWarning(format string, arguments ...any) {
 var permittedPragmas = []string{
 	"user_version", "application_id", "writable_schema", "legacy_alter_table", "foreign_keys", "defer_foreign_keys",
 	"recursive_triggers", "ignore_check_constraints", "integrity_check", "table_xinfo", "index_list", "index_xinfo",
-	"foreign_key_check", "case_sensitive_like",
+	"foreign_key_check", "case_sensitive_like", "quick_check",
 }
 
 // Authorize implements sqlite.Host. It ignores the PRAGMAs that would change the file format.
@@ -162,15 +163,17 @@ func (j *importJob) importFile(source io.Reader) error {
 	}
 	// The two bytes are big-endian, except that 1 stands for 65,536.
 	pageSize := int64(header[pageSizeOffset])<<8 | int64(header[pageSizeOffset+1])<<16
+	hasDeclaredPages := bytes.Equal(header[changeCounterOffset:][:4], header[validForOffset:][:4]) &&
+		j.file.Size() >= pageSize*int64(binary.BigEndian.Uint32(header[pageCountOffset:]))
 	switch {
 	case formatVersion > formatVersionWAL:
 		return fmt.Errorf("the file has format version %d, expected at most %d", formatVersion, formatVersionWAL)
-	case pageSize == 0 || j.file.Size()%pageSize != 0:
+	case pageSize == 0 || j.file.Size()%pageSize != 0 && !hasDeclaredPages:
 		return fmt.Errorf("the file is truncated: its %d bytes are not a multiple of the page size %d", j.file.Size(), pageSize)
 	case binary.BigEndian.Uint32(header[encodingOffset:]) > encodingUTF8:
 		return j.convertEncoding()
 	case pageSize != pagestore.PageSize || binary.BigEndian.Uint32(header[autoVacuumOffset:]) != 0:
-		return j.useDatabase(j.file, rebuildFile)
+		return j.convertFile(j.file, rebuildFile)
 	}
 	return j.useDatabase(j.file, j.storePageCount)
 }
@@ -186,11 +189,18 @@ func (j *importJob) storePageCount(conn *sqlite.Conn) error {
 	return errors.Join(err, j.file.Truncate(pageCount*pagestore.PageSize))
 }
 
+func (j *importJob) convertFile(file sqlite.File, convert func(*sqlite.Conn) error) error {
+	if err := j.useDatabase(file, checkBeforeConversion); err != nil {
+		return err
+	}
+	return j.useDatabase(file, convert)
+}
+
 func (j *importJob) convertEncoding() error {
 	original := j.file
 	defer original.Reset()
 	j.file = sqlite.NewTemporaryFile(j.directory)
-	return j.useDatabase(original, func(source *sqlite.Conn) error {
+	return j.convertFile(original, func(source *sqlite.Conn) error {
 		return j.useDatabase(j.file, func(destination *sqlite.Conn) error { return copyDatabase(source, destination) })
 	})
 }

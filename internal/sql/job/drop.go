@@ -2,6 +2,7 @@ package job
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"quorate/internal/query"
@@ -63,16 +64,11 @@ func (m *Manager) detachTrees(t *term, head *writer.Head, roots []fileformat.Ref
 	if err := head.SetJobRecords(head.JobRecords().WithDetachedTrees(slices.Concat(roots, recorded))); err != nil {
 		return err
 	}
-	m.startReclaiming(t, head.JobRecords())
-	return nil
-}
-
-// startReclaiming must run in a step, or before the first one.
-func (m *Manager) startReclaiming(t *term, records database.Records) {
-	if roots, _ := records.GetDetachedTrees(); len(roots) > 0 && !t.isReclaiming {
+	if !t.isReclaiming {
 		t.isReclaiming = true
-		m.startCleanup(t, func(j *job) error { return (&reclaimer{job: j}).freeTrees() })
+		m.startCleanup(t, freeDetachedTrees)
 	}
+	return nil
 }
 
 // reclaimer frees the detached trees. Each step frees some pages and replaces them, in the record, by the
@@ -86,7 +82,8 @@ type reclaimer struct {
 	freedCount, estimatedCount int
 }
 
-func (r *reclaimer) freeTrees() error {
+func freeDetachedTrees(j *job) error {
+	r := &reclaimer{job: j}
 	for {
 		err := r.runPacedStep(r.freePages)
 		if err == nil && len(r.roots) > 0 {
@@ -116,6 +113,11 @@ func (r *reclaimer) freePages(head *writer.Head) error {
 	if err := head.FreePages(r.numbers); err != nil {
 		return err
 	}
+	if len(r.numbers) > 0 || len(r.roots) == 0 { // No later term repeats these pages.
+		if err := writeCleanupRecord(head, reclaimingKey, cleanupRecord{}); err != nil {
+			return err
+		}
+	}
 	r.version, r.term.isReclaiming = head.AcquireVersion(), len(r.roots) > 0
 	return head.SetJobRecords(head.JobRecords().WithDetachedTrees(r.roots))
 }
@@ -128,9 +130,13 @@ func (r *reclaimer) walkTrees() error {
 	if r.estimatedCount <= r.freedCount {
 		r.estimatedCount = r.freedCount + r.freedCount/8 + estimateLeafCount(file, r.roots)
 	}
-	r.numbers = nil
-	r.remaining, err = file.WalkTrees(slices.Clone(r.roots), r.pacer.getStepPageCount(), func(number uint32) { r.numbers = append(r.numbers, number) })
-	slices.Sort(r.numbers)
+	isVisited := map[uint32]bool{}
+	r.remaining, err = file.WalkTrees(slices.Clone(r.roots), r.pacer.getStepPageCount(), func(number uint32) (wasVisited bool) {
+		wasVisited, isVisited[number] = isVisited[number], true
+		return wasVisited
+	})
+	r.numbers = slices.Sorted(maps.Keys(isVisited))
+	r.remaining = slices.DeleteFunc(r.remaining, func(root fileformat.Reference) bool { return isVisited[root.Number] })
 	return err
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"quorate/api"
@@ -41,6 +42,8 @@ type job struct {
 	result         writer.Result
 	err            error
 	done           chan struct{}
+	// isSuspended is set while a cleanup waits for a VACUUM. Any goroutine may use it.
+	isSuspended atomic.Bool
 
 	mutex  sync.Mutex // Guards the fields below.
 	status api.Job

@@ -68,9 +68,12 @@ func (m *Manager) Start() (<-chan *writer.Batch, error) {
 func (m *Manager) startTerm(started *writer.Term) {
 	t := &term{Term: started}
 	m.resumeBatchedJobs(t)
-	m.startReclaiming(t, t.JobRecords)
+	if roots, _ := t.JobRecords.GetDetachedTrees(); len(roots) > 0 {
+		t.isReclaiming = true
+		m.resumeCleanup(t, reclaimingKey, freeDetachedTrees)
+	}
 	if t.Staging != nil {
-		m.startCleanup(t, func(j *job) error { return j.drainStaging(t.Staging) })
+		m.resumeCleanup(t, mergingKey, func(j *job) error { return j.drainStaging(t.Staging) })
 	}
 	m.term.Store(t)
 }
@@ -166,33 +169,6 @@ func (m *Manager) findJobs(matches func(*job) bool) []*job {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return slices.DeleteFunc(slices.Clone(m.jobs), func(j *job) bool { return !matches(j) })
-}
-
-// startCleanup repeats run on a new goroutine until it succeeds or the term ends.
-func (m *Manager) startCleanup(t *term, run func(*job) error) *job {
-	const retryDelay = time.Second
-	j := m.addJob(context.Background(), t, newStatus(api.JobCleanup, &query.Request{}))
-	go func() {
-		defer m.removeJob(j)
-		for run(j) != nil {
-			if j.sleep(retryDelay) != nil {
-				return
-			}
-		}
-	}()
-	return j
-}
-
-// WaitForCleanup returns once the pages that finished jobs have left are free, or with the error of ctx.
-func (m *Manager) WaitForCleanup(ctx context.Context) error {
-	for _, j := range m.findJobs(func(j *job) bool { return j.kind == api.JobCleanup }) {
-		select {
-		case <-j.done:
-		case <-ctx.Done():
-			return getCancellation(ctx)
-		}
-	}
-	return nil
 }
 
 // ListJobs returns the jobs in the order of their start.

@@ -128,17 +128,20 @@ func (j *job) runStagingStep(staging *writer.Staging, run func(*writer.Head) err
 	})
 }
 
-// claimEmptyStaging waits for the job that uses the staging space, but not for a restore.
+// claimEmptyStaging waits for the job that uses the staging space, but not for a restore or a suspended cleanup.
 func (j *job) claimEmptyStaging() (staging *writer.Staging, err error) {
 	for staging == nil && err == nil {
 		err = j.runStep(func(head *writer.Head) error {
 			if _, restoreID := head.FindRestore(); restoreID != 0 {
 				return errUnsupported
 			}
-			staging = head.ClaimStaging()
+			if staging = head.ClaimStaging(); staging == nil && j.manager.CheckCleanup() != nil {
+				return errUnsupported
+			}
 			return nil
 		})
 		if staging == nil && err == nil {
+			j.reportProgress(phaseWaiting, 0, 0)
 			err = j.sleep(pollInterval)
 		}
 	}
@@ -156,17 +159,25 @@ func (j *job) drainStaging(staging *writer.Staging) error {
 		return nil
 	})
 	if err == nil && redirection != nil {
+		var copiedCount int64
 		err = j.forEachChunk(phaseMerging, listPages(redirection.Pages), func(chunk []uint32) error {
 			if err := j.manager.database.PrefetchPages(chunk); err != nil {
 				return err
 			}
-			return j.runStagingStep(staging, func(*writer.Head) error { return staging.CopyPages(chunk) })
+			copiedCount += int64(len(chunk))
+			return j.runStagingStep(staging, func(head *writer.Head) error {
+				record := readCleanupRecord(head.JobRecords(), mergingKey)
+				record.position = copiedCount
+				return errors.Join(staging.CopyPages(chunk), writeCleanupRecord(head, mergingKey, record))
+			})
 		})
 	}
 	for isEmpty := false; !isEmpty && err == nil; {
-		err = j.runStagingStep(staging, func(*writer.Head) (err error) {
-			isEmpty, err = staging.Shrink(shrinkPageCount)
-			return err
+		err = j.runStagingStep(staging, func(head *writer.Head) (err error) {
+			if isEmpty, err = staging.Shrink(shrinkPageCount); err != nil || !isEmpty {
+				return err
+			}
+			return writeCleanupRecord(head, mergingKey, cleanupRecord{})
 		})
 	}
 	if errors.Is(err, errConflict) { // The restore has done the work.

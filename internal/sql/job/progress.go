@@ -29,11 +29,13 @@ var (
 	phaseBuilding   = phase{"building", 0, 0.75}
 	phaseAnalyzing  = phase{"analyzing", 0, 1}
 	phaseStoring    = phase{"storing", 0.75, 0.95}
+	phaseWaiting    = phase{"waiting for another job", 0.6, 0.6}
 	phaseStaging    = phase{"staging", 0.6, 1}
 	phaseCatchingUp = phase{"catching up", 0.95, 1}
 	phaseChanging   = phase{"changing rows", 0, 1}
 	phaseMoving     = phase{"moving pages", 0, 1}
 	phaseMerging    = phase{"merging", 0, 1}
+	phaseSuspended  = phase{"suspended until VACUUM", 0, 0}
 	phaseFreeing    = phase{"freeing pages", 0, 1}
 )
 

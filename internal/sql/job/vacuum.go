@@ -1,6 +1,7 @@
 package job
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/bits-and-blooms/bitset"
@@ -39,8 +40,11 @@ func (j *job) runVacuum(command *writer.Command) (writer.Result, error) {
 }
 
 func (v *vacuum) runPasses() error {
-	if err := v.manager.WaitForCleanup(v.ctx); err != nil {
-		return err
+	for err := v.manager.WaitForCleanup(v.ctx); err != nil; err = v.manager.WaitForCleanup(v.ctx) {
+		if !errors.Is(err, errCleanupSuspended) {
+			return err
+		}
+		v.manager.resumeSuspendedCleanups()
 	}
 	if err := v.runStep((*writer.Head).RemoveTrailingPages); err != nil {
 		return err

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/bits-and-blooms/bitset"
+
 	"quorate/internal/sql/database"
 	"quorate/internal/sql/fileformat"
 	"quorate/internal/sql/session"
@@ -102,13 +104,17 @@ func (m *pageMover) walkTrees(connection *database.Connection) error {
 		stack = append(stack, &treeNode{Reference: root})
 	}
 	var children []fileformat.Reference
-	buffer := new(fileformat.Page)
+	buffer, visited := new(fileformat.Page), new(bitset.BitSet)
 	for visitedCount := 0; len(stack) > 0 && err == nil; visitedCount++ {
 		node := stack[len(stack)-1]
 		stack = stack[:len(stack)-1]
 		if children, err = file.AppendChildren(children[:0], node.Reference, buffer); err != nil {
 			return err
 		}
+		if visited.Test(uint(node.Number)) {
+			return fmt.Errorf("%w: page %d has two parents", fileformat.ErrMalformed, node.Number)
+		}
+		visited.Set(uint(node.Number))
 		for _, child := range slices.Backward(children) {
 			stack = append(stack, &treeNode{Reference: child, parent: node})
 		}

@@ -54,6 +54,16 @@ func TestBatchedStatementVisitsEachRowOnceForAllDirectionsOfAKey(t *testing.T) {
 	}
 }
 
+// A scan of the whole table in each batch exceeds the timeout.
+func TestBatchesSeekInAKeyWithMixedDirections(t *testing.T) {
+	require.LongRun(t)
+	node := newTestNode(t, `CREATE TABLE t (a, b, n, PRIMARY KEY (a, b DESC)) WITHOUT ROWID;
+		INSERT INTO t SELECT 1, -value, 0 FROM generate_series(1, 200000)`)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	requireEqual(t, node.submitCommand(ctx, newCommand(newBatchedRequest("UPDATE t SET n = 1")))(), "changed 200000, id 0")
+}
+
 // Rows from a restored file can have keys that a typed statement would convert or refuse.
 func TestTypedBatchedStatementComparesKeysAsStored(t *testing.T) {
 	for key, value := range map[string]string{

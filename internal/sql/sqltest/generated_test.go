@@ -1,12 +1,14 @@
 package sqltest
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"quorate/api"
 	"quorate/internal/harness/require"
@@ -89,7 +91,7 @@ func (c *comparison) compareStep(step generatedStep) {
 	for _, phase := range step.concurrentPhases {
 		c.node.runAtPhase(phase, func(api.Job) {
 			c.node.removeHooks()
-			concurrentResults = c.executeRequest(newRequest(true, step.concurrentStatements...))
+			concurrentResults = c.executeBesidePausedJob(phase, step.concurrentStatements)
 		})
 	}
 	isInteractive := c.isInteractive && step.statements[0] != "VACUUM"
@@ -99,7 +101,7 @@ func (c *comparison) compareStep(step generatedStep) {
 	} else {
 		request := newRequest(true, step.statements...)
 		request.Batched = step.isBatchable && c.usesJobs
-		results = c.executeRequest(request)
+		results = c.executeRequest(c.t.Context(), request)
 	}
 	c.node.removeHooks()
 	if concurrentResults != nil {
@@ -111,9 +113,29 @@ func (c *comparison) compareStep(step generatedStep) {
 	c.compareQuery(c.node.testNode, step.query)
 }
 
-func (c *comparison) executeRequest(request *query.Request) (results []string) {
+// executeBesidePausedJob returns nil if statements had no effect because they would wait for the paused job,
+// which keeps its row locks and the staging space.
+func (c *comparison) executeBesidePausedJob(phase string, statements []string) []string {
+	ctx, cancel := context.WithCancel(c.t.Context())
+	defer cancel()
+	if phase == "staging" {
+		c.node.runAtPhase("waiting for another job", func(api.Job) { cancel() })
+		defer c.node.removeHooks()
+	}
+	request := newRequest(true, statements...)
+	if c.isInteractive {
+		request.Statements[0].LockTimeout = 100 * time.Millisecond
+	}
+	results := c.executeRequest(ctx, request)
+	if ctx.Err() != nil || c.isInteractive && strings.Contains(results[0], lockFailure) {
+		return nil
+	}
+	return results
+}
+
+func (c *comparison) executeRequest(ctx context.Context, request *query.Request) (results []string) {
 	command := newCommand(request)
-	executed, err := c.node.Jobs.Execute(c.t.Context(), &command)
+	executed, err := c.node.Jobs.Execute(ctx, &command)
 	if err != nil {
 		return []string{"refused: " + err.Error()}
 	}
@@ -180,17 +202,19 @@ func (c *comparison) compareQuery(node *testNode, sql string) {
 	}
 }
 
-// compareFinalState omits shadow tables, whose content depends on the times at which their buffers were flushed.
+// compareFinalState omits shadow tables, whose content depends on the times at which their buffers were flushed,
+// and the retired keys in sqlite_sequence, which SQLite does not keep.
 func (c *comparison) compareFinalState() {
 	const listQueriesSQL = `SELECT format('SELECT %s* FROM %s ORDER BY %s', iif(type = 'virtual', 'rowid, ', ''), name,
 			iif(EXISTS (SELECT 1 FROM pragma_table_info(list.name) WHERE name = 'k'), 'k', 1))
-		FROM pragma_table_list AS list WHERE type IN ('table', 'virtual') AND (name NOT GLOB 'sqlite_*' OR name = 'sqlite_sequence')`
+		FROM pragma_table_list AS list WHERE type IN ('table', 'virtual') AND name NOT GLOB 'sqlite_*'
+		UNION ALL SELECT format('SELECT seq FROM sqlite_sequence WHERE name = %Q', name) FROM sqlite_schema WHERE sql LIKE '%AUTOINCREMENT%'`
 	backup, restored := c.node.readBackup(), newSerialNode(c.t) // A cleanup job may still be running.
 	requireEqual(c.t, openPlainFile(c.t, backup).runSQL("PRAGMA integrity_check"), "ok")
 	require.NoError(c.t, restored.restoreFrom(backup, false))
 	for _, node := range []*testNode{c.node.testNode, restored} {
 		node.requireIntegrity()
-		c.compareQuery(node, "SELECT type, name, tbl_name, sql FROM sqlite_schema WHERE name NOT GLOB 'sqlite_stat*' ORDER BY name")
+		c.compareQuery(node, "SELECT type, name, tbl_name, sql FROM sqlite_schema WHERE name NOT GLOB 'sqlite_*' ORDER BY name")
 		for sql := range strings.SplitSeq(c.reference.runSQL(listQueriesSQL), "; ") {
 			c.compareQuery(node, sql)
 		}

@@ -56,6 +56,9 @@ var (
 		"DELETE FROM {notes|areas} WHERE rowid = #20",
 		"INSERT INTO notes (notes) VALUES ('{optimize|rebuild|integrity-check}')",
 		"INSERT INTO notes (notes, rank) VALUES ({'automerge', #8|'secure-delete', #2})",
+		"UPDATE OR {IGNORE|ABORT} $t SET k = #2000 WHERE k = #50 * 37",
+		"DROP {TABLE IF EXISTS temp.$t|INDEX IF EXISTS temp.$t_index#3|TABLE IF EXISTS missing.$t|INDEX IF EXISTS main.$t_INDEX#3}",
+		"PRAGMA user_version = #100",
 		"INSERT INTO $t (k, g, n) VALUES (-1 - #100, '', 1), (-200, '', -1)",
 	}
 	batchableTemplates = []string{
@@ -76,9 +79,17 @@ var (
 		"ALTER TABLE $t DROP COLUMN {added#3|padding|size}",
 		"ALTER TABLE $t RENAME TO renamed\nALTER TABLE renamed RENAME TO $t",
 		"DROP TABLE IF EXISTS copy\nCREATE TABLE copy AS SELECT k, n, body FROM $t",
+		"CREATE TABLE IF NOT EXISTS $t_pairs (k INT PRIMARY KEY, body TEXT) {|WITHOUT ROWID}\nREPLACE INTO $t_pairs SELECT k, body FROM $t WHERE k % 2 = #2",
+		"DELETE FROM $t_pairs\nINSERT INTO $t_pairs SELECT * FROM $s_pairs",
+		"DROP TABLE IF EXISTS {$t_child|$t_pairs|'COPY'}",
+		"ALTER TABLE $t RENAME n TO renamed\n" + indexTemplate + "\nALTER TABLE $t RENAME renamed TO n",
 		"REPLACE INTO notes (rowid, body) SELECT k, body FROM $t WHERE k % 3 = #3",
 		"REPLACE INTO areas SELECT k, n, n + k * k FROM $t WHERE k % 3 = #3",
 	}, batchableTemplates...)
+	fileTemplates = []string{
+		"", "", "PRAGMA auto_vacuum = {FULL|INCREMENTAL};",
+		"PRAGMA page_size = {1024|4096|8192|65536}; PRAGMA encoding = '{UTF-8|UTF-8|UTF-16le|UTF-16be}';",
+	}
 	queryTemplates = []string{
 		"SELECT count(*), sum(n), sum(length(body)), max(k) FROM $s {|WHERE n > #100|WHERE g = 'b'}",
 		"SELECT count(*), sum(rowid) FROM {notes|notes|$s_text|$s_external}('w#9')",
@@ -153,12 +164,12 @@ func (g generator) drawTable(table string) []string {
 
 // drawFile returns a database that plain SQLite has written.
 func (g generator) drawFile(t testing.TB) []byte {
-	setup := drawElement(g, "", "", "", "", "PRAGMA page_size = 1024;", "PRAGMA auto_vacuum = FULL;", "PRAGMA encoding = 'UTF-16';") +
+	setup := g.drawStatements("", fileTemplates)[0] +
 		"CREATE TABLE freed AS SELECT zeroblob(4096 * " + strconv.Itoa(drawElement(g, 0, 30, 1100)) + ");" + sharedSchema
 	for _, table := range generatedTables {
 		setup += strings.Join(g.drawTable(table), ";") + ";"
 	}
-	file := openPlainDatabase(t, drawElement(g, 0, 0, 12, 33, 255), setup+"DROP TABLE freed").readFile()
+	file := openPlainDatabase(t, drawElement(g, 0, 0, 12, 33, 255), setup+"DROP TABLE freed;"+drawElement(g, "", "ANALYZE", "PRAGMA journal_mode = WAL")).readFile()
 	return drawElement(g, file, appendUnusedPages(file, 1+g.IntN(100)), invalidatePageCount(file))
 }
 

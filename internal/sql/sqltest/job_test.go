@@ -3,8 +3,6 @@ package sqltest
 import (
 	"bytes"
 	"context"
-	"errors"
-	"flag"
 	"fmt"
 	"strings"
 	"testing"
@@ -14,8 +12,6 @@ import (
 	"quorate/internal/harness/require"
 	"quorate/internal/query"
 	"quorate/internal/service"
-	"quorate/internal/sql/fileformat"
-	"quorate/internal/sql/importer"
 	"quorate/internal/sql/job"
 	"quorate/internal/sql/writer"
 )
@@ -299,29 +295,4 @@ func TestTransactionsAndPreparedStatementsSurviveAVacuumThatMovesRoots(t *testin
 	node.mustExecute("ALTER TABLE last ADD COLUMN added")
 	requireContains(t, node.queryRequest(request), query.ErrSchemaChanged.Message)
 	node.requireIntegrity()
-}
-
-var testsLargeFile = flag.Bool("large-file", false, "run the test that needs a database of over 1 GiB")
-
-// The reserved pages, the backup and the truncation each cross the page at 1 GiB, which SQLite skips.
-func TestJobsAndBackupsSkipTheLockBytePage(t *testing.T) {
-	if !*testsLargeFile {
-		t.Skip("needs -large-file")
-	}
-	node := openTestNodeWithCache(t, 64<<20, Options{Writer: writer.Options{LongWriteThreshold: time.Nanosecond}})
-	node.mustExecute("CREATE TABLE t (id INTEGER PRIMARY KEY, body)")
-	for range 11 {
-		node.mustExecute("INSERT INTO t (body) SELECT zeroblob(1 << 20) FROM generate_series(1, 96)")
-	}
-	node.mustExecute("DELETE FROM t WHERE id <= 8")
-	node.requireIntegrity()
-	backup, err := node.Database.OpenBackup()
-	require.NoError(t, err)
-	file, err := importer.Import(backup, t.TempDir(), func() *query.Error { return nil }) // It runs integrity_check.
-	require.NoError(t, errors.Join(err, backup.Close()))
-	file.Reset()
-	node.mustExecute("DELETE FROM t WHERE id <= 48")
-	node.mustExecute("VACUUM")
-	node.requireIntegrity()
-	requireEqual(t, node.queryInteger("PRAGMA page_count") < fileformat.LockBytePage, true)
 }

@@ -1,0 +1,134 @@
+package job
+
+import (
+	"context"
+	"time"
+
+	"quorate/api"
+	"quorate/internal/platform/codec"
+	"quorate/internal/query"
+	"quorate/internal/sql/database"
+	"quorate/internal/sql/writer"
+)
+
+// The keys of the cleanupRecord of each cleanup that a later term resumes. Release 0.3.0 ignores them.
+const (
+	reclaimingKey = "cleanup/reclaiming"
+	mergingKey    = "cleanup/merging"
+)
+
+const cleanupFormatVersion = 1
+
+var errCleanupSuspended = query.NewError(query.ClassLimit,
+	"a cleanup job is suspended, because %d leaders in turn stopped at the same pages; VACUUM resumes it", maxResumptionCount+1)
+
+// cleanupRecord counts the consecutive terms that have ended at the same pages of a cleanup.
+type cleanupRecord struct {
+	stopCount int64
+	// A merge starts again in each term. It has copied position pages in the last term, and stopPosition in the one before.
+	position, stopPosition int64
+}
+
+// readCleanupRecord returns the zero value for an absent record, and for one of an unknown format.
+func readCleanupRecord(records database.Records, key string) cleanupRecord {
+	encoded, _ := records.FindValue(key)
+	reader := codec.NewReader(encoded)
+	if reader.ReadUint() != cleanupFormatVersion {
+		return cleanupRecord{}
+	}
+	return cleanupRecord{stopCount: reader.ReadInt(), position: reader.ReadInt(), stopPosition: reader.ReadInt()}
+}
+
+// writeCleanupRecord removes key if record is the zero value.
+func writeCleanupRecord(head *writer.Head, key string, record cleanupRecord) error {
+	var encoded []byte
+	if record != (cleanupRecord{}) {
+		encoded = codec.AppendUint(nil, cleanupFormatVersion)
+		encoded = codec.AppendInt(codec.AppendInt(codec.AppendInt(encoded, record.stopCount), record.position), record.stopPosition)
+	}
+	return head.SetJobRecords(head.JobRecords().WithValue(key, encoded))
+}
+
+// startCleanup repeats run on a new goroutine until it succeeds or the term ends.
+func (m *Manager) startCleanup(t *term, run func(*job) error) {
+	const retryDelay = time.Second
+	j := m.addJob(context.Background(), t, newStatus(api.JobCleanup, &query.Request{}))
+	go func() {
+		defer m.removeJob(j)
+		for run(j) != nil {
+			if j.sleep(retryDelay) != nil {
+				return
+			}
+		}
+	}()
+}
+
+// resumeCleanup is startCleanup for the work that an earlier term has left.
+func (m *Manager) resumeCleanup(t *term, key string, run func(*job) error) {
+	isCounted := false
+	m.startCleanup(t, func(j *job) error {
+		if !isCounted {
+			if err := j.countCleanupStop(key); err != nil {
+				return err
+			}
+			isCounted = true
+		}
+		return run(j)
+	})
+}
+
+// countCleanupStop commits the attempt of this term before any of the cleanup runs. If the cleanup may be what
+// ends the terms, it first waits for resumeSuspendedCleanups. Abandoning the cleanup instead would leak pages.
+func (j *job) countCleanupStop(key string) error {
+	record := readCleanupRecord(j.term.JobRecords, key)
+	if distance := record.position - record.stopPosition; max(distance, -distance) >= int64(maxStepTime/pageTime) {
+		record.stopCount = 0
+	}
+	err := j.sleep(time.Duration(min(record.stopCount, 1)) * resumptionDelay)
+	if record.stopCount >= maxResumptionCount {
+		j.reportProgress(phaseSuspended, 0, 0)
+		j.isSuspended.Store(true)
+	}
+	for err == nil && j.isSuspended.Load() {
+		err = j.sleep(pollInterval)
+	}
+	if err != nil {
+		return err
+	}
+	return j.runStep(func(head *writer.Head) error {
+		return writeCleanupRecord(head, key, cleanupRecord{stopCount: record.stopCount + 1, stopPosition: record.position})
+	})
+}
+
+func (j *job) isSuspendedInCurrentTerm() bool { return j.isSuspended.Load() && j.isInCurrentTerm() }
+
+func (m *Manager) resumeSuspendedCleanups() {
+	for _, j := range m.findJobs((*job).isSuspendedInCurrentTerm) {
+		j.isSuspended.Store(false)
+	}
+}
+
+// CheckCleanup returns an error if a cleanup is suspended, so that a wait for it would not end.
+func (m *Manager) CheckCleanup() error {
+	if len(m.findJobs((*job).isSuspendedInCurrentTerm)) > 0 {
+		return errCleanupSuspended
+	}
+	return nil
+}
+
+// WaitForCleanup returns once the pages that finished jobs have left are free, or with the error of ctx or CheckCleanup.
+func (m *Manager) WaitForCleanup(ctx context.Context) error {
+	for pending := m.findJobs(func(j *job) bool { return j.kind == api.JobCleanup }); len(pending) > 0; {
+		if err := m.CheckCleanup(); err != nil {
+			return err
+		}
+		select {
+		case <-pending[0].done:
+			pending = pending[1:]
+		case <-time.After(pollInterval):
+		case <-ctx.Done():
+			return getCancellation(ctx)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,43 @@
+package sqltest
+
+import (
+	"testing"
+	"time"
+
+	"quorate/api"
+	"quorate/internal/harness/require"
+)
+
+// stopWriterAtPhase calls trigger, and ends the term when a job enters phase, as if that job killed the leader.
+func (n *jobNode) stopWriterAtPhase(phase string, trigger func()) {
+	isStopped, previousCount := make(chan struct{}), n.countPhase(phase)
+	n.runAtPhase(phase, func(api.Job) { <-isStopped })
+	defer close(isStopped)
+	trigger()
+	require.WaitUntil(n.t, time.Minute, "the phase "+phase, func() bool { return n.countPhase(phase) > previousCount })
+	n.StopWriter()
+	require.NoError(n.t, n.Writer.LoadKeys(true))
+}
+
+func TestCleanupIsSuspendedOnceThreeLeadersHaveStoppedAtTheSamePages(t *testing.T) {
+	for phase, sql := range map[string]string{"freeing pages": "DROP TABLE t", "merging": "UPDATE t SET id = -id"} {
+		t.Run(phase, func(t *testing.T) {
+			t.Parallel()
+			setup := []string{
+				"CREATE TABLE t AS SELECT value AS id, zeroblob(3000) AS body FROM generate_series(1, 1500)", "CREATE TABLE other AS SELECT * FROM t",
+			}
+			node, serial := newJobNode(t, setup...), newSerialNode(t, append(setup, sql, "UPDATE other SET id = -id")...)
+			node.stopWriterAtPhase(phase, func() { node.mustExecute(sql) })
+			for range 2 {
+				node.stopWriterAtPhase(phase, node.StartWriter)
+			}
+			node.StartWriter()
+			requireContains(t, node.Jobs.WaitForCleanup(t.Context()), "VACUUM resumes it")
+			requireEqual(t, node.countPhase(phase), 3)
+			node.mustExecute("UPDATE other SET id = -id")
+			node.mustExecute("VACUUM")
+			node.requireIntegrity()
+			requireSameContent(t, node.testNode, serial)
+		})
+	}
+}
