@@ -37,6 +37,9 @@ func (n *Node) GetCredential(name string) (service.Credential, bool) {
 	return n.users.GetCredential(name)
 }
 
+// HasStrongPassword is users.Store.HasStrongPassword.
+func (n *Node) HasStrongPassword(name string) bool { return n.users.HasStrongPassword(name) }
+
 // ListUsers implements service.Users.
 func (n *Node) ListUsers(ctx context.Context) ([]api.User, error) {
 	return n.methods.listUsers(ctx, none{})

@@ -18,18 +18,18 @@ import (
 	"quorate/internal/harness/require"
 )
 
-// account is a user, with the administrator's password, who connects to one node.
+// account is a user who connects to one node.
 type account struct {
 	commandRunner
-	ctx  context.Context
-	name string
-	node *localcluster.Node
+	ctx            context.Context
+	name, password string
+	node           *localcluster.Node
 }
 
 // addAccount creates a user who is named after role.
 func (r commandRunner) addAccount(role api.Role, node *localcluster.Node) account {
 	r.expectSuccess("", "user", "add", string(role), "--role", string(role), "--new-password-file", r.cluster.PasswordPath())
-	added := account{r, clustertest.NewContext(r.t), string(role), node}
+	added := account{r, clustertest.NewContext(r.t), string(role), r.cluster.Password(), node}
 	require.WaitUntil(r.t, clustertest.Timeout, "the node knows the user", func() bool {
 		_, err := added.sendRequest(http.MethodGet, "/status", "")
 		return err == nil
@@ -43,7 +43,7 @@ func (a account) sendRequest(method, path, body string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	request.SetBasicAuth(a.name, a.cluster.Password())
+	request.SetBasicAuth(a.name, a.password)
 	response, err := (&http.Transport{TLSClientConfig: a.cluster.TLSConfig(), DisableKeepAlives: true}).RoundTrip(request)
 	if err != nil {
 		return "", err
@@ -63,6 +63,7 @@ func (a account) connectProtocols() map[string]func(sql string) error {
 
 func (a account) connectHTTP() func(string) error {
 	options := a.cluster.GetClientOptions()
+	options.Password = a.password
 	options.URLs, options.User, options.DisableLeaderTracking, options.RetryTimeout = []string{a.node.URL()}, a.name, true, clustertest.Timeout
 	connection, err := client.New(options)
 	require.NoError(a.t, err)
@@ -76,7 +77,7 @@ func (a account) connectHTTP() func(string) error {
 func (a account) connectPostgres() func(string) error {
 	config, err := pgx.ParseConfig(a.node.PostgresURL())
 	require.NoError(a.t, err)
-	config.User = a.name
+	config.User, config.Password = a.name, a.password
 	connection, err := pgx.ConnectConfig(a.ctx, config)
 	if err != nil {
 		return func(string) error { return err }

@@ -13,6 +13,7 @@ import (
 	"quorate/internal/protocol/drain"
 	"quorate/internal/protocol/httpapi"
 	"quorate/internal/protocol/pgwire"
+	"quorate/internal/security"
 	"quorate/internal/security/audit"
 	"quorate/internal/service"
 )
@@ -40,13 +41,14 @@ func newAdapters(member *node.Node, auditLog *audit.Log, config Config) []adapte
 	if config.ClientTLS != nil {
 		collectors = append(collectors, newExpiryGauge(config.ClientTLS))
 	}
+	logins := security.NewLoginLimiter(member.HasStrongPassword)
 	return []adapter{
 		httpapi.NewServer(guarded, httpapi.Options{
-			TLSConfig: config.ClientTLS, MetricsHandler: member.NewMetricsHandler(collectors...), Logger: logger, Audit: auditLog,
+			TLSConfig: config.ClientTLS, MetricsHandler: member.NewMetricsHandler(collectors...), Logger: logger, Audit: auditLog, Logins: logins,
 			MaxConnections: config.MaxConnections, LoopbackOnly: config.IsLoopbackOnly, Streams: member, Queries: guarded, Jobs: guarded,
 		}),
 		pgwire.NewServer(guarded, pgwire.Options{
-			TLSConfig: config.ClientTLS, Logger: logger, Audit: auditLog, MaxConnections: config.MaxConnections,
+			TLSConfig: config.ClientTLS, Logger: logger, Audit: auditLog, Logins: logins, MaxConnections: config.MaxConnections,
 		}),
 	}
 }

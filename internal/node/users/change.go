@@ -20,10 +20,16 @@ const maxUserCount = 1000
 type Change struct {
 	Name string
 	// Credential is nil for a deletion. An empty verifier keeps the current one.
-	Credential *service.Credential
+	Credential        *service.Credential
+	HasStrongPassword bool
 }
 
 func (c Change) applyTo(records database.Records) database.Records {
+	var strongVerifier []byte
+	if c.Credential != nil && c.HasStrongPassword {
+		strongVerifier = []byte(c.Credential.Verifier)
+	}
+	records = records.WithValue(strongVerifierPrefix+c.Name, strongVerifier)
 	if c.Credential == nil {
 		return records.WithValue(recordPrefix+c.Name, nil)
 	}
@@ -44,7 +50,7 @@ func NewChange(user api.User, password string) (_ Change, err error) {
 			return Change{}, query.NewError(query.ClassInvalid, "%v", err)
 		}
 	}
-	return Change{Name: user.Name, Credential: credential}, nil
+	return Change{Name: user.Name, Credential: credential, HasStrongPassword: security.IsStrongPassword(password)}, nil
 }
 
 // ApplyChange runs on the leader, and returns the log index of change.
@@ -63,6 +69,7 @@ func (s *Store) ApplyChange(ctx context.Context, change Change) (uint64, error) 
 				return 0, query.NewError(query.ClassInvalid, "new user %q needs a password", change.Name)
 			}
 			change.Credential = &service.Credential{Role: credential.Role, Verifier: current.Verifier}
+			change.HasStrongPassword = s.HasStrongPassword(change.Name)
 		}
 	}
 	hasAdministrator := slices.ContainsFunc(remaining, func(user api.User) bool { return user.Role == api.RoleAdmin })
@@ -84,6 +91,7 @@ func (s *Store) CreateInitialUser(ctx context.Context) error {
 	if !found || s.HasUsers() {
 		return nil
 	}
-	_, err := s.machine.Writer.UpdateRecords(ctx, Change{Name: api.DefaultUser, Credential: &credential}.applyTo)
+	change := Change{Name: api.DefaultUser, Credential: &credential, HasStrongPassword: s.hasStrongInitialPassword}
+	_, err := s.machine.Writer.UpdateRecords(ctx, change.applyTo)
 	return err
 }

@@ -18,16 +18,21 @@ import (
 // A user's record has the key recordPrefix + name, and holds the role, a space and the verifier.
 const recordPrefix = "user/"
 
+// The record with the key strongVerifierPrefix + name repeats the verifier if the password is strong. Release
+// 0.3.0 ignores that record, and outdates it by changing the password.
+const strongVerifierPrefix = "strong-verifier/"
+
 // Store reads the users from the local database, and changes them on the leader.
 type Store struct {
-	machine         *statemachine.Machine
-	initialVerifier string     // It is empty without an initial password.
-	changeMutex     sync.Mutex // Orders changes.
+	machine                  *statemachine.Machine
+	initialVerifier          string // It is empty without an initial password.
+	hasStrongInitialPassword bool
+	changeMutex              sync.Mutex // Orders changes.
 }
 
 // NewStore returns the Store of machine. initialPassword, if set, is that of api.DefaultUser while no user exists.
 func NewStore(machine *statemachine.Machine, initialPassword string) (s *Store, err error) {
-	s = &Store{machine: machine}
+	s = &Store{machine: machine, hasStrongInitialPassword: security.IsStrongPassword(initialPassword)}
 	if initialPassword != "" {
 		s.initialVerifier, err = security.NewVerifier(initialPassword)
 	}
@@ -78,4 +83,11 @@ func (s *Store) GetCredential(name string) (service.Credential, bool) {
 		return service.Credential{}, false
 	}
 	return service.Credential{Role: api.RoleAdmin, Verifier: s.initialVerifier}, true
+}
+
+// HasStrongPassword reports whether the user's password is known to satisfy security.IsStrongPassword.
+func (s *Store) HasStrongPassword(name string) bool {
+	credential, found := s.GetCredential(name)
+	strongVerifier, _ := s.machine.Database.Catalog().Records.FindValue(strongVerifierPrefix + name)
+	return found && (credential.Verifier == string(strongVerifier) || credential.Verifier == s.initialVerifier && s.hasStrongInitialPassword)
 }

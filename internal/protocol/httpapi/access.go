@@ -11,6 +11,7 @@ import (
 	"quorate/api"
 	"quorate/internal/platform/codec"
 	"quorate/internal/query"
+	"quorate/internal/security"
 	"quorate/internal/security/audit"
 	"quorate/internal/service"
 )
@@ -68,10 +69,10 @@ func (s *Server) authenticate(request *fasthttp.RequestCtx, hadCurrentUsers bool
 	decoded, err := appendCredentials(connection.credentialBuffer[:0], token, isBearer)
 	connection.credentialBuffer = decoded
 	failedClient := service.Client{Protocol: connection.client.Protocol, Address: connection.client.Address}
+	loginError := security.ErrWrongPassword
 	if name, password, found := strings.Cut(codec.AliasString(decoded), ":"); found && err == nil {
-		if role, isValid := s.authenticator.Authenticate(name, password); isValid {
-			s.recordLogin(&connection.client, name, role)
-			return role, nil
+		if loginError = s.logInUser(&connection.client, name, password, hadCurrentUsers); loginError == nil {
+			return connection.client.Role, nil
 		}
 		failedClient.User = name
 	}
@@ -79,16 +80,32 @@ func (s *Server) authenticate(request *fasthttp.RequestCtx, hadCurrentUsers bool
 		return "", errUsersOutdated
 	}
 	s.options.Audit.RecordEvent(audit.EventLoginFailed, failedClient)
-	return "", newFailure(kindUnauthenticated, "the user name or password is wrong")
+	return "", newFailure(kindUnauthenticated, "%v", loginError)
 }
 
-// recordLogin counts the first request of each user on a connection as a login.
-func (s *Server) recordLogin(client *service.Client, name string, role api.Role) {
-	client.Role = role
-	if client.User != name {
-		client.User = strings.Clone(name)
-		s.options.Audit.RecordEvent(audit.EventLogin, *client, "role", role)
+// logInUser sets the user and role of client. A request counts as a login unless the one before it had the
+// same user's right password.
+func (s *Server) logInUser(client *service.Client, name, password string, hadCurrentUsers bool) error {
+	limiter, isLogin := s.options.Logins, client.User != name
+	if !isLogin {
+		limiter = nil
+	} else if _, isKnown := s.node.GetCredential(name); !isKnown && !hadCurrentUsers { // Valid clients retry until the node has their users.
+		return security.ErrWrongPassword
 	}
+	var role api.Role
+	err := limiter.CheckLogin(client.Address, name, func() (isValid bool) {
+		role, isValid = s.authenticator.Authenticate(name, password)
+		return isValid
+	})
+	if err != nil {
+		client.User = ""
+		return err
+	}
+	if client.Role = role; isLogin {
+		client.User = strings.Clone(name)
+		s.options.Audit.RecordEvent(audit.EventLogin, *client, "role", client.Role)
+	}
+	return nil
 }
 
 // recordRefusal audits a request that lacks a role or has no credentials.

@@ -35,6 +35,7 @@ type Options struct {
 	MetricsHandler http.Handler
 	Logger         *slog.Logger
 	Audit          *audit.Log
+	Logins         *security.LoginLimiter
 	// Queries, if set, serves /cluster/queries.
 	Queries service.Queries
 	// Jobs, if set, serves /cluster/jobs.

@@ -3,6 +3,7 @@ package pgwire
 import (
 	"crypto/rand"
 	"crypto/sha256"
+	"errors"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/xdg-go/scram"
@@ -49,12 +50,19 @@ func (c *connection) authenticateUser() error {
 	if body, err = c.exchangeSASL(&pgproto3.AuthenticationSASLContinue{Data: []byte(serverFirst)}); err != nil {
 		return err
 	}
-	serverFinal, err := conversation.Step(string(body))
-	if err != nil || !conversation.Valid() {
+	var serverFinal string
+	err = c.server.options.Logins.CheckLogin(c.client.Address, c.user, func() bool {
+		serverFinal, err = conversation.Step(string(body))
+		return err == nil && conversation.Valid()
+	})
+	if err != nil {
 		if !c.confirmVerifier(c.verifier) {
 			return newOutdatedUsersError()
 		}
 		c.server.options.Audit.RecordEvent(audit.EventLoginFailed, c.client)
+		if errors.Is(err, security.ErrTooManyFailures) {
+			return sqlstate.NewFatal(sqlstate.InvalidPassword, "password authentication failed for user %q: %v", c.user, err)
+		}
 		return sqlstate.NewFatal(sqlstate.InvalidPassword, "password authentication failed for user %q", c.user)
 	}
 	// A role that cannot read gets no session, in which it could describe the schema.

@@ -22,6 +22,7 @@ import (
 	"quorate/internal/platform/scheduler"
 	"quorate/internal/protocol/drain"
 	"quorate/internal/protocol/pgwire/plan"
+	"quorate/internal/security"
 	"quorate/internal/security/audit"
 	"quorate/internal/service"
 )
@@ -38,6 +39,7 @@ type Options struct {
 	TLSConfig *tls.Config
 	Logger    *slog.Logger
 	Audit     *audit.Log
+	Logins    *security.LoginLimiter
 	// MaxConnections limits the number of authenticated connections.
 	MaxConnections int
 }

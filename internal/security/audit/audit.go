@@ -62,8 +62,10 @@ type Log struct {
 	file        *syncedFile
 	fileHandler slog.Handler
 	limits      map[Event]*rateLimit // Immutable.
-	events      *prometheus.CounterVec
-	failures    prometheus.Counter
+	// excessLogins keeps a flood of logins from hiding those of another user or host.
+	excessLogins clientSet
+	events       *prometheus.CounterVec
+	failures     prometheus.Counter
 }
 
 // Open returns a Log that the caller must close.
@@ -127,7 +129,7 @@ func (l *Log) RecordEvent(event Event, client service.Client, details ...any) {
 	}
 	l.events.WithLabelValues(string(event)).Inc()
 	if limit := l.limits[event]; limit != nil {
-		if !limit.Allow() {
+		if !limit.Allow() && (event != EventLogin || !l.excessLogins.addClient(client)) {
 			limit.suppressedCount.Add(1)
 			return
 		}

@@ -105,3 +105,19 @@ func TestRotationKeepsTheNewestRecordsAcrossRestarts(t *testing.T) {
 		}
 	}
 }
+
+func TestFloodOfLoginsHidesNoOtherClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute)
+		file := &simulatedFile{}
+		log := newLog(Options{Path: "audit"}, file)
+		log.limits[EventLogin].AllowN(time.Now(), recordBurst)
+		for _, address := range []string{"192.0.2.1:1", "192.0.2.1:2", "192.0.2.2:1"} {
+			log.RecordEvent(EventLogin, service.Client{User: "clerk", Address: address})
+		}
+		file.expectDurable(t, "192.0.2.2:1")
+		if bytes.Contains(file.written, []byte("192.0.2.1:2")) {
+			t.Error("a repeated login beyond the rate limit was recorded")
+		}
+	})
+}

@@ -1,0 +1,71 @@
+package security
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"quorate/internal/harness/require"
+)
+
+func acceptPassword() bool { return true }
+func rejectPassword() bool { return false }
+
+func newTestLimiter() *LoginLimiter {
+	return NewLoginLimiter(func(user string) bool { return user == "strong" })
+}
+
+func exhaustLimit(t *testing.T, limiter *LoginLimiter, address, user string) {
+	for range failureBurst {
+		require.ErrorIs(t, limiter.CheckLogin(address, user, rejectPassword), ErrWrongPassword)
+	}
+}
+
+func TestFailuresLimitOnlyTheirOwnSource(t *testing.T) {
+	for _, addresses := range [][3]string{ // The first two are one source.
+		{"192.0.2.1:1", "[::ffff:192.0.2.1]:2", "192.0.2.2:1"},
+		{"[2001:db8::1]:1", "[2001:db8::2]:1", "[2001:db8:0:1::1]:1"},
+		{"127.0.0.2:1", "127.9.9.9:1", "127.0.0.1:1"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			limiter := newTestLimiter()
+			exhaustLimit(t, limiter, addresses[0], "clerk")
+			require.ErrorIs(t, limiter.CheckLogin(addresses[1], "clerk", acceptPassword), ErrTooManyFailures)
+			require.NoError(t, limiter.CheckLogin(addresses[2], "clerk", acceptPassword))
+			time.Sleep(failureInterval)
+			for range 2000 {
+				require.NoError(t, limiter.CheckLogin(addresses[1], "clerk", acceptPassword))
+			}
+			require.ErrorIs(t, limiter.CheckLogin(addresses[0], "clerk", rejectPassword), ErrWrongPassword)
+			require.ErrorIs(t, limiter.CheckLogin(addresses[0], "clerk", rejectPassword), ErrTooManyFailures)
+		})
+	}
+}
+
+func TestConcurrentFailuresLimitAWeakPasswordButNotAStrongOne(t *testing.T) {
+	for user, expected := range map[string]error{"clerk": ErrTooManyFailures, "strong": nil} {
+		synctest.Test(t, func(t *testing.T) {
+			limiter := newTestLimiter()
+			require.ErrorIs(t, limiter.CheckLogin("192.0.2.1:1", user, func() bool {
+				exhaustLimit(t, limiter, "192.0.2.1:2", user)
+				return true
+			}), expected)
+		})
+	}
+}
+
+func TestFloodOfSourcesAndNamesKeepsTheTableBoundedAndResetsNoLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := newTestLimiter()
+		exhaustLimit(t, limiter, "192.0.2.1:1", "clerk")
+		for index := range maxLimiterCount + 1 {
+			address := fmt.Sprintf("[2001:db8:%x:%x::]:1", index>>16, index&0xffff)
+			require.ErrorIs(t, limiter.CheckLogin(address, address, rejectPassword), ErrWrongPassword)
+		}
+		if err := limiter.CheckLogin("192.0.2.1:1", "clerk", acceptPassword); !errors.Is(err, ErrTooManyFailures) || len(limiter.limiters) > maxLimiterCount {
+			t.Errorf("error = %v with %d entries, expected ErrTooManyFailures and at most %d", err, len(limiter.limiters), maxLimiterCount)
+		}
+	})
+}
