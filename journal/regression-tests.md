@@ -7,7 +7,7 @@ their fixes. Each kind of failure needs a test that does not depend on a seed.
 
 ## Method
 
-A throwaway build switched off one fix at a time, and ran the tests. With no fix off, they passed.
+A throwaway build switched off one fix at a time, and ran the tests. With no fix off, they passed, except as noted below.
 
 | Fix that was off | Seeds of 0.3.0 | Tests that failed |
 |---|---|---|
@@ -28,3 +28,7 @@ A throwaway build switched off one fix at a time, and ran the tests. With no fix
 
 The script for the delayed election passed without that delay: the later rule against yielding also fixes its schedule. The
 new script gives the resigned leader the shortest round trip, and has a mutation of its own.
+
+With no fix off, `TestInsertsContinueWithOneFullVoter` failed once. It expected the full node to fall behind after eight rows, but that
+node stayed caught up, presumably in log segments that it had allocated earlier. The test now inserts until the node is not ready, and every
+insert must succeed. It then passed 32 of 32 runs.

@@ -168,7 +168,7 @@ func TestInsertsContinueWithOneFullVoter(t *testing.T) {
 	for name, isLeaderFull := range map[string]bool{"follower": false, "leader": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			const rowCount = 8
+			const minRowCount = 8
 			f := startOnSmallVolumes(t, "--cache-mib", "2")
 			leader, followers, err := f.FindVoters(f.ctx)
 			require.NoError(t, err)
@@ -186,13 +186,16 @@ func TestInsertsContinueWithOneFullVoter(t *testing.T) {
 				require.NoError(t, err)
 			}
 			time.Sleep(500 * time.Millisecond) // The leader renews its growth budget every 250 ms.
-			for row := range rowCount {
+			// The full node keeps up until it has used the log segments that it allocated earlier.
+			var rowCount int64
+			for ; rowCount < minRowCount || f.getStatus(fullNode).Ready; rowCount++ {
 				if !f.tryWrite(insertBlob) {
-					t.Fatalf("insert %d was refused although a quorum has space", row)
+					t.Fatalf("insert %d was refused although a quorum has space", rowCount)
+				}
+				if rowCount >= minRowCount {
+					time.Sleep(250 * time.Millisecond) // Otherwise the other volumes fill before the stall is reported.
 				}
 			}
-			_, err = fullNode.WaitForStatus(f.ctx, func(status api.Status) bool { return !status.Ready })
-			require.NoError(t, err)
 
 			require.NoError(t, os.Remove(filepath.Join(fullNode.DataDirectory, "filler")))
 			require.NoError(t, f.WaitForFullStrength(f.ctx))
