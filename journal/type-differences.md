@@ -64,6 +64,16 @@ The freight schema has only integers and `TEXT`, and none of this applies to it.
 
 The first fix relied on `COLLATE RTRIM`. SQLite drops a column's collation in every function, `CASE` and scalar subquery, and prefers that of the left column, so 17 of our 18 probes failed. The type now follows expressions and views, and each comparison trims the other side itself. The first typed operand decides between `CHAR`, `VARCHAR` and `text`, starting with the `ELSE` of a `CASE`.
 
+## Generated statements
+
+The generator now has `real` and `CHAR(n)` columns, text with trailing spaces, ordered and moving sums, and shifts. A `NUMERIC` column without a scale is only in the script. Seeds 30000 to 30999 found three faults in these changes:
+
+- `abs` of a `real` kept the sign of -0.
+- A view from libSQL or HTTP ignored casts to `FLOAT4` and `CHAR(n)`. It now follows them if its table was created with a marker, and so after 0.3.0.
+- After a halfway decimal, the search for digits restarted at seven, which gave another float for 1004359168. The 5,000 random floats had missed that.
+
+After the fixes these seeds gave 287,145 equal results, 3,776 refusals (1.3%) and no difference.
+
 ## What stays, and why
 
 | Difference | Why it changes no stored value or selected row, or must not change |
