@@ -23,6 +23,8 @@ func measurePostgreSQLToken(text string) (Kind, int) {
 	switch prefix := text[:min(2, len(text))]; {
 	case prefix == "::":
 		return KindSymbol, 2
+	case prefix == "--", prefix == "/*": // The scanner has skipped every comment that is not ambiguous.
+		return KindUnterminated, len(text)
 	case prefix == "E'", prefix == "e'":
 		return measureEscapeString(text)
 	case getByte(text, 0) == '$' && isDigit(getByte(text, 1)):
@@ -30,6 +32,19 @@ func measurePostgreSQLToken(text string) (Kind, int) {
 	default:
 		return measureToken(text)
 	}
+}
+
+// startsAmbiguousComment reports whether text starts with a comment that ends elsewhere in PostgreSQL than in SQLite.
+func startsAmbiguousComment(text string) bool {
+	if rest, isBlock := strings.CutPrefix(text, "/*"); isBlock {
+		end := strings.Index(rest, "*/")
+		return end < 0 || strings.Contains(rest[:end+1], "/*")
+	}
+	if !strings.HasPrefix(text, "--") {
+		return false
+	}
+	comment, _, _ := strings.Cut(text, "\n")
+	return hidesFollowingLine(comment)
 }
 
 func measureEscapeString(text string) (Kind, int) {

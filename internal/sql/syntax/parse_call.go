@@ -19,6 +19,8 @@ func (p *parser) parseCall(name Token) *Expression {
 		field := &Expression{Token: Token{Kind: KindString, Text: QuoteString(p.parseName().Unquote())}}
 		p.expectToken("FROM")
 		e.Operands = []*Expression{field, p.parseExpression()}
+	case name.Text == `"time"` && p.isPostgreSQL(): // In quotes it is a cast there.
+		p.failSyntax()
 	case p.acceptToken("*"):
 		e.Call.HasStar = true
 	default:

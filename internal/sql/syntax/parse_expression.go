@@ -230,10 +230,15 @@ func (p *parser) parseTypedLiteral(name Token) *Expression {
 	p.skipTimeZone()
 	e := &Expression{Kind: ExpressionCast, Name: p.getSpanFrom(name.Offset).GetText(p.scanner.text)}
 	e.Operands = []*Expression{p.parseOperators(precedenceCast)}
-	if p.token.IsAny("YEAR", "MONTH", "DAY", "HOUR", "MINUTE", "SECOND") { // It would pass for an alias.
+	p.refuseIntervalField()
+	return e
+}
+
+// refuseIntervalField keeps the DAY of INTERVAL '1' DAY from passing for an alias.
+func (p *parser) refuseIntervalField() {
+	if p.token.IsAny("YEAR", "MONTH", "DAY", "HOUR", "MINUTE", "SECOND") {
 		p.failSyntax()
 	}
-	return e
 }
 
 func (p *parser) parseCase() *Expression {
@@ -267,8 +272,10 @@ func (p *parser) parseTypeName() Span {
 // parseShortTypeName parses the type after ::, which an alias may follow.
 func (p *parser) parseShortTypeName() string {
 	name := p.parseName()
-	if name.IsAny("DOUBLE", "CHARACTER") {
+	if name.IsAny("DOUBLE", "CHARACTER", "CHAR", "NCHAR") {
 		p.acceptToken("PRECISION", "VARYING")
+	} else if name.Is("INTERVAL") {
+		p.refuseIntervalField()
 	}
 	p.skipTypeModifiers()
 	return p.getSpanFrom(name.Offset).GetText(p.scanner.text)

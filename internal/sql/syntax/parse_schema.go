@@ -125,6 +125,9 @@ func (p *parser) parseTableElements(table *CreateTable) {
 	isAtConstraint := func() bool { return p.token.IsAny("CONSTRAINT", "PRIMARY", "UNIQUE", "CHECK", "FOREIGN") }
 	p.expectToken("(")
 	for hasNext := true; hasNext; hasNext = p.acceptToken(",") {
+		if p.token.Is("LIKE") && p.isPostgreSQL() { // SQLite would take it for a column.
+			p.failSyntax()
+		}
 		if !isAtConstraint() {
 			table.Columns = append(table.Columns, p.parseColumnDefinition())
 		}
@@ -162,7 +165,7 @@ func (p *parser) parseTableConstraint(table *CreateTable) {
 			column.IsInForeignKey = true
 		}
 		p.expectToken("REFERENCES")
-		if isFullMatch := p.parseReference(); isFullMatch {
+		if isFullMatch := p.parseReference(columns); isFullMatch {
 			table.FullMatchKeys = append(table.FullMatchKeys, columns)
 		}
 		p.acceptDeferrable()
@@ -230,7 +233,7 @@ func (p *parser) parseColumnConstraints(column *ColumnDefinition) {
 			p.parseDefault(column)
 		case p.acceptToken("REFERENCES"):
 			column.IsInForeignKey = true
-			p.parseReference()
+			p.parseReference([]*ColumnDefinition{column})
 		case p.acceptToken("AS"):
 			column.Generated = p.parseEnclosedExpression()
 			column.Storage = p.acceptSpan("STORED", "VIRTUAL")
@@ -255,16 +258,17 @@ func (p *parser) skipConflictClause() {
 	}
 }
 
-func (p *parser) parseReference() (isFullMatch bool) {
+func (p *parser) parseReference(columns []*ColumnDefinition) (isFullMatch bool) {
 	parent := p.parseName()
+	var parentColumns []string
 	if p.token.Is("(") {
-		parseGroup(p, (*parser).parseOrderTerm)
+		parentColumns = parseGroup(p, (*parser).parseKeyColumn)
 	}
 	for p.token.IsAny("ON", "MATCH") {
 		if p.takeToken().Is("ON") {
 			event := p.expectToken("DELETE", "UPDATE", "INSERT")
 			if !event.Is("INSERT") && p.token.IsAny("CASCADE", "SET") {
-				p.foreignKeyActions = append(p.foreignKeyActions, ForeignKeyAction{parent, event.Is("DELETE"), p.token.Is("CASCADE")})
+				p.foreignKeyActions = append(p.foreignKeyActions, ForeignKeyAction{parent, columns, parentColumns, event.Is("DELETE"), p.token.Is("CASCADE")})
 			}
 			p.acceptToken("SET", "NO")
 		}

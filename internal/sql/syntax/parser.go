@@ -68,6 +68,10 @@ func (p *parser) takeToken() Token {
 	if p.tokenCount > maxTokenCount {
 		panic(sqlstate.NewError(sqlstate.StatementTooComplex, "the statement exceeds the limit of %d tokens", maxTokenCount))
 	}
+	if p.token.Kind == KindUnterminated && startsAmbiguousComment(p.token.Text) {
+		panic(sqlstate.NewError(sqlstate.SyntaxError, "the comment %.64q is nested, is not closed, or ends with CR alone", p.token.Text).
+			WithHint("End each comment with */ before the next /*, or with LF."))
+	}
 	if p.token.Kind == KindQuotedIdentifier && p.isPostgreSQL() && isSubscript(token, p.token) {
 		panic(sqlstate.NewError(sqlstate.FeatureNotSupported, "arrays and subscripts are not supported: %.64s%.64s", token.Text, p.token.Text).
 			WithHint("Use a JSON array: value ->> 0 reads an element, and id IN (SELECT value FROM json_each($1)) tests membership."))

@@ -43,6 +43,8 @@ func (s *Scanner) skipSpace() {
 			s.offset++
 		case strings.HasPrefix(rest, byteOrderMark):
 			s.offset += len(byteOrderMark)
+		case rest[0] != '-' && rest[0] != '/', s.dialect == PostgreSQL && startsAmbiguousComment(rest):
+			return
 		case strings.HasPrefix(rest, "--"):
 			_, after, _ := strings.Cut(rest, "\n")
 			s.offset = len(s.text) - len(after)

@@ -74,10 +74,10 @@ func (d Dialect) SummarizeAll(script string) iter.Seq[Summary] {
 type summarizer struct {
 	Summary
 	// previous holds the tokens before the current one, the latest first.
-	previous                [2]Token
+	previous                               [2]Token
 	depth, placeholderCount, highestNumber int
-	hasNamedPlaceholder     bool
-	typeNames               typeNameCheck
+	hasNamedPlaceholder                    bool
+	typeNames                              typeNameCheck
 }
 
 func (s *Scanner) summarizeStatement() Summary {

@@ -280,7 +280,10 @@ type CreateTable struct {
 
 // ForeignKeyAction is ON DELETE or ON UPDATE with CASCADE, or else with SET NULL or SET DEFAULT.
 type ForeignKeyAction struct {
-	Parent                Token
+	Parent  Token
+	Columns []*ColumnDefinition
+	// ParentColumns is nil for the primary key.
+	ParentColumns         []string
 	IsOnDelete, IsCascade bool
 }
 

@@ -37,15 +37,18 @@ type audit struct {
 	maxScale int
 	// mayOverflow is set if SQLite computes an integer, or stores a numeric, without checking its range.
 	mayOverflow bool
+	// cascadedNames holds the tables that foreign key actions change.
+	cascadedNames []string
 	// finding is the first such operation, or nil.
 	finding *sqlstate.Error
 }
 
 // auditResult is what the definitions that a write runs add to its translation.
 type auditResult struct {
-	formColumns []*formColumn
-	timeZoneUse string
-	mayOverflow bool
+	formColumns   []*formColumn
+	timeZoneUse   string
+	mayOverflow   bool
+	cascadedNames []string
 }
 
 // runAuditStep runs step. An audit ignores its errors, which SQLite either accepts or reports itself.
@@ -88,13 +91,14 @@ func (t *translator) checkStoredDefinitions(relation *Relation, events eventSet)
 			panic(search.finding)
 		}
 		t.addWork(0) // The audit has ignored any excess.
-		required = &auditResult{t.formColumns, t.timeZoneUse, search.mayOverflow}
+		required = &auditResult{t.formColumns, t.timeZoneUse, search.mayOverflow, search.cascadedNames}
 		t.formColumns, t.timeZoneUse, t.aliasCount = ownColumns, ownZoneUse, aliasCount
 		if t.catalogError == nil {
 			relation.auditResults[events].Store(required)
 		}
 	}
 	t.requireStoredForms(required.formColumns...)
+	t.cascadedNames = append(t.cascadedNames, required.cascadedNames...)
 	t.needsRangeCheck = t.needsRangeCheck || required.mayOverflow
 	t.timeZoneUse = cmp.Or(t.timeZoneUse, required.timeZoneUse)
 }

@@ -1,9 +1,11 @@
 package translate
 
 import (
+	"slices"
 	"strings"
 
 	"quorate/internal/sql/syntax"
+	"quorate/internal/sql/types"
 )
 
 // cascade is a foreign key action, by which parentEvent on a table causes childEvent on the table child.
@@ -27,6 +29,8 @@ func (r *Relation) RecordCascades(definition string) {
 		added := cascade{child: child.Name, parentEvent: eventKeyUpdate, childEvent: eventUpdate | eventKeyUpdate}
 		if action.IsOnDelete {
 			added.parentEvent = eventDelete
+		} else if action.IsCascade {
+			r.recordCascadedTypes(action, definition)
 		}
 		if action.IsOnDelete && action.IsCascade {
 			added.childEvent = eventDelete
@@ -35,9 +39,49 @@ func (r *Relation) RecordCascades(definition string) {
 	}
 }
 
+// recordCascadedTypes handles action, an ON UPDATE CASCADE in childText, which SQLite runs without a conversion.
+func (r *Relation) recordCascadedTypes(action syntax.ForeignKeyAction, childText string) {
+	names := action.ParentColumns
+	if names == nil {
+		names = r.listPrimaryKeyNames()
+	}
+	for index, name := range names[:min(len(names), len(action.Columns))] {
+		parent, child := r.findField(name), newTableField(action.Columns[index], childText)
+		if parent != nil && parent.Type != child.Type && (parent.Kind == child.Kind && child.IsLimited || parent.Kind == types.Numeric && child.Kind == types.Integer) {
+			parent.cascadedTypes = append(parent.cascadedTypes, child.Type)
+		}
+	}
+}
+
+func (r *Relation) listPrimaryKeyNames() (names []string) {
+	isOtherColumn := func(column *syntax.ColumnDefinition) bool { return !column.IsPrimaryKey }
+	key := slices.DeleteFunc(slices.Clone(r.table.Columns), isOtherColumn)
+	for _, columns := range r.table.UniqueKeys { // A table constraint can have another order.
+		if len(columns) == len(key) && !slices.ContainsFunc(columns, isOtherColumn) {
+			key = columns
+		}
+	}
+	for _, column := range key {
+		names = append(names, column.Name.Unquote())
+	}
+	return names
+}
+
+// requireCascadedTypes changes values, which UPDATE assigns to columns, to fail unless they fit the referring columns too.
+func (t *translator) requireCascadedTypes(columns []*field, values []operand) {
+	for index, column := range columns {
+		for _, childType := range column.cascadedTypes {
+			if t.isPostgreSQL && column.Kind != types.Any {
+				values[index] = t.storeLosslessly(values[index], childType)
+			}
+		}
+	}
+}
+
 func (t *translator) auditCascades(parent *Relation, events eventSet) {
 	for _, action := range parent.cascades {
 		if events&action.parentEvent != 0 {
+			t.audit.cascadedNames = append(t.audit.cascadedNames, action.child.Unquote())
 			t.runAuditStep(func() { t.auditRelation(t.audit, t.getRelation(action.child), action.childEvent) })
 		}
 	}

@@ -1,6 +1,7 @@
 package translate
 
 import (
+	"slices"
 	"strings"
 
 	"quorate/internal/sql/sqlstate"
@@ -16,6 +17,8 @@ type commonTable struct {
 	// query is incomplete while it is being lowered.
 	query                   *loweredQuery
 	isComplete, isRecursive bool
+	// sourceNames holds the distinct elements of translation.sourceNames that query has added.
+	sourceNames []string
 	// isVisible is set once the table shadows others of its name. Without RECURSIVE that is after its definition.
 	isVisible bool
 }
@@ -89,8 +92,10 @@ func (t *translator) mayShareSortedRows(table *commonTable) bool {
 func (t *translator) getCommonFields(table *commonTable) []field {
 	switch {
 	case table.query == nil:
+		sourceCount := len(t.sourceNames)
 		t.lowerSelect(table.Select, table.scope, table)
-		table.isComplete = true
+		t.addWork(len(t.sourceNames) - sourceCount)
+		table.isComplete, table.sourceNames = true, slices.Compact(slices.Sorted(slices.Values(t.sourceNames[sourceCount:])))
 	case len(table.query.cores) == 0:
 		panic(sqlstate.NewError(sqlstate.SyntaxOrAccessRuleViolation, "circular reference: %.64s", table.Name.Text).
 			WithHint("To read the table of the same name, write main.name."))

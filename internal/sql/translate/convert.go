@@ -15,6 +15,14 @@ func requireSuccess[T any](result T, err error) T {
 	return result
 }
 
+// parseTypeName also refuses the types of PostgreSQL whose names only contain that of a supported type.
+func (t *translator) parseTypeName(name string) types.Type {
+	if !t.isSQLiteClient && !t.isForeign && (name != "" && name[0] == '_' || containsName([]string{"citext", `"char"`, "jsonpath", "int2vector"}, name)) {
+		panic(sqlstate.NewError(sqlstate.FeatureNotSupported, "type %.64s is not supported", name).WithHint("Use TEXT. To ignore case, compare and index lower(column)."))
+	}
+	return requireSuccess(types.ParseName(name))
+}
+
 // isNative reports whether kind is one of SQLite's own storage classes, or its dynamic typing.
 func isNative(kind types.Kind) bool {
 	return kind == types.Any || kind == types.Integer || kind == types.Float || kind == types.Text || kind == types.Bytea

@@ -100,7 +100,7 @@ func (t *translator) lowerByKind(e *syntax.Expression, s *scope) operand {
 	case syntax.ExpressionSubquery:
 		return t.lowerScalarSubquery(e.Select, s)
 	case syntax.ExpressionExists:
-		return operand{valueType: newType(types.Boolean), sql: "EXISTS (" + t.lowerSelect(e.Select, s, nil).formatSQL(false) + ")"}
+		return t.lowerExists(e.Select, s)
 	case syntax.ExpressionRaise:
 		return callBuiltin("RAISE", untypedType, append([]operand{{sql: e.Token.Text}}, t.lowerValues(e.Operands, s)...)...)
 	}
@@ -182,7 +182,7 @@ func (t *translator) lowerCast(e *syntax.Expression, s *scope) operand {
 	if isPaddedTypeName(e.Name) && (t.isPostgreSQL || strings.Contains(e.Name, "(") && t.isViewOfMarkedTable(s)) {
 		return t.castToPaddedText(value, e.Name)
 	}
-	target := requireSuccess(types.ParseName(e.Name))
+	target := t.parseTypeName(e.Name)
 	if target == types.Float4 && t.isViewOfMarkedTable(s) {
 		return t.roundToFloat4(value)
 	}

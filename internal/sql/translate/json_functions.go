@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"encoding/json"
 	"slices"
+	"strings"
 
 	"quorate/internal/sql/sqlstate"
+	"quorate/internal/sql/syntax"
 	"quorate/internal/sql/types"
 )
 
@@ -110,4 +112,15 @@ func (t *translator) extractFromMember(operator string, document, key operand) o
 	result.sql = "CASE WHEN " + condition + " THEN " + t.extractMember(operator, document, key).sql + " ELSE " + result.sql + " END"
 	result.memberCondition = condition
 	return result
+}
+
+// checkRemovalPrecedence refuses a subtraction e from jsonb that PostgreSQL would evaluate before an adjacent ->.
+func (t *translator) checkRemovalPrecedence(e *syntax.Expression, left, right operand) {
+	if e.Name != "-" || left.Kind != types.JSONB || !t.isPostgreSQL || t.isSQLiteClient {
+		return
+	}
+	if e.Operands[0].Kind == syntax.ExpressionBinary && e.Operands[0].Name == "->" && e.Operands[0].Operands[1].Token.Kind != syntax.KindString && right.Kind == types.Integer ||
+		strings.HasPrefix(e.Operands[1].Name, "->") && (right.form == formUntyped || right.isFromJSON) {
+		panic(sqlstate.NewError(sqlstate.FeatureNotSupported, "- and -> have another precedence in SQLite than in PostgreSQL").WithHint("Add parentheses."))
+	}
 }

@@ -58,6 +58,7 @@ func (t *translator) lowerBinary(e *syntax.Expression, s *scope) operand {
 	case "<<", ">>":
 		return t.computeShift(e.Name, left, right)
 	default:
+		t.checkRemovalPrecedence(e, left, right)
 		t.audit.inspectOperation(e.Name, left, right)
 		return inheritWidth(t.computeArithmetic(e.Name, left, right), left, right)
 	}

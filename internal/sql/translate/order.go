@@ -31,7 +31,9 @@ func (t *translator) lowerSortKeys(terms []syntax.OrderTerm, s *scope) string {
 func (t *translator) lowerResultOrder(e *syntax.Expression, q *loweredQuery) (sql string, keepsNullOrder bool) {
 	key, collation := splitCollation(e)
 	for _, core := range q.cores {
-		if index := t.findSortedResult(key, core); index >= 0 {
+		// With a collation, PostgreSQL sees an expression of the input columns.
+		isInput := slices.Contains(bytewiseCollations, foldName(collation)) && len(q.cores) == 1 && t.findReference(core.scope.sources, "", foldName(key.Token)).match == matchExact
+		if index := t.findSortedResult(key, core); index >= 0 && !isInput {
 			if key.Kind == syntax.ExpressionColumn && t.isPostgreSQL {
 				core.checkResultName(index)
 			}

@@ -112,7 +112,7 @@ func (t *translator) lowerCreateTable(editor *textEditor, tree *syntax.CreateTab
 func (t *translator) lowerColumnDefinition(editor *textEditor, column *field, s *scope) (generatedSQL string) {
 	tree := column.definition
 	if name := tree.Type.GetText(t.text); name != "" && !strings.EqualFold(name, "ANY") {
-		checkColumnKind(column.name, requireSuccess(types.ParseName(name)).Kind)
+		checkColumnKind(column.name, t.parseTypeName(name).Kind)
 		if _, suffix, _ := strings.Cut(name, ")"); suffix != "" { // SQLite cannot parse TIMESTAMP(3) WITH TIME ZONE.
 			editor.replaceSpan(tree.Type, column.String())
 		}

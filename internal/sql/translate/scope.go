@@ -25,6 +25,8 @@ type field struct {
 	isNotNull bool
 	// isHidden marks a column that PostgreSQL lacks. A star omits it, and it shadows no other column.
 	isHidden bool
+	// cascadedTypes holds the narrower types of the columns to which ON UPDATE CASCADE copies the value.
+	cascadedTypes []types.Type
 	// computeValue is set for a column that SQLite does not have, such as the result of USING.
 	computeValue func() operand
 }

@@ -255,3 +255,11 @@ func (t *translator) lowerScalarSubquery(tree *syntax.Select, s *scope) operand 
 	}
 	return operand{valueType: result.elements[0].valueType, sql: result.formatSQL(result.elements)}
 }
+
+func (t *translator) lowerExists(tree *syntax.Select, s *scope) operand {
+	sql := t.lowerSelect(tree, s, nil).formatSQL(false)
+	if tree.Offset != nil { // SQLite would ignore DISTINCT.
+		sql = "SELECT 1 FROM (" + sql + ")"
+	}
+	return operand{valueType: newType(types.Boolean), sql: "EXISTS (" + sql + ")"}
+}

@@ -69,16 +69,19 @@ var signatures = indexByName(map[string]signature{
 
 // postgreSQLSignatures replaces signatures for the names that mean something else in PostgreSQL.
 var postgreSQLSignatures = indexByName(map[string]signature{
-	"random":                   requireArguments(0, 0, lowerRandom),
-	"like":                     lowerLikeFunction,
-	"octet_length":             requireArguments(1, 1, lowerOctetLength),
-	"lag lead":                 requireArguments(1, 3, lowerNeighbor),
-	"replace":                  requireArguments(3, 3, lowerReplace),
-	"format":                   lowerFormat,
-	"json_array":               lowerJSONArray,
-	"json_array_length":        lowerArrayLength,
-	"json_object jsonb_object": lowerJSONObject,
-	"json jsonb":               requireArguments(1, 1, lowerJSONConstructor),
+	"random":                            requireArguments(0, 0, lowerRandom),
+	"like":                              lowerLikeFunction,
+	"string_agg":                        requireArguments(2, 2, lowerStringAggregate),
+	"substring":                         requireArguments(2, 3, lowerStandardSubstring),
+	"abs sign ceil ceiling floor round": lowerUntypedAsFloat,
+	"octet_length":                      requireArguments(1, 1, lowerOctetLength),
+	"lag lead":                          requireArguments(1, 3, lowerNeighbor),
+	"replace":                           requireArguments(3, 3, lowerReplace),
+	"format":                            lowerFormat,
+	"json_array":                        lowerJSONArray,
+	"json_array_length":                 lowerArrayLength,
+	"json_object jsonb_object":          lowerJSONObject,
+	"json jsonb":                        requireArguments(1, 1, lowerJSONConstructor),
 })
 
 // dynamicFunctionNames lists the functions that PostgreSQL lacks, and whose results have SQLite's typing.
@@ -288,6 +291,11 @@ func lowerExtremum(t *translator, c *call) operand {
 
 // lowerLeastOrGreatest replaces each NULL by another argument, because min() and max() do not skip it.
 func lowerLeastOrGreatest(t *translator, c *call) operand {
+	mayBeNull := func(argument operand) bool {
+		return !argument.isVolatile && !argument.isNotNull && (argument.constant == nil || argument.isNull())
+	}
+	t.refuseVolatileCall(slices.ContainsFunc(c.arguments, func(argument operand) bool { return argument.isVolatile }) && slices.ContainsFunc(c.arguments, mayBeNull),
+		c.name+" with a value that can be NULL")
 	resultType := t.prepareAlternatives(c)
 	if len(c.arguments) == 1 {
 		return c.arguments[0]

@@ -104,6 +104,8 @@ func (t *translator) lowerSource(table *syntax.Source, s *scope) string {
 	if common := t.findCommonTable(table, s); common != nil {
 		t.sourceNames = append(t.sourceNames, "")
 		added := newSource(getVisibleName(table), t.getCommonFields(common))
+		t.sourceNames = append(t.sourceNames, common.sourceNames...)
+		t.addWork(16 * len(common.sourceNames))
 		if t.addSource(s, added); common.sqlName == added.sqlName {
 			return common.sqlName
 		}

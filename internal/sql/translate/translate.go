@@ -128,6 +128,8 @@ type translation struct {
 	coveredWork int
 	// sourceNames holds the tables and views of the FROM clauses so far. "" stands for unknown tables.
 	sourceNames []string
+	// cascadedNames holds the tables that the foreign key actions of the statement change.
+	cascadedNames []string
 	// formColumns must hold only stored forms when the statement starts.
 	formColumns []*formColumn
 	// aliasCount and collationCount count the generated table aliases and COLLATE operators.

@@ -124,6 +124,9 @@ func FuzzTranslate(f *testing.F) {
 		if err != nil && sqlstate.ConvertError(err).Code == sqlstate.InternalError {
 			t.Fatal(err)
 		}
+		if _, err := MarkDefinition(result.SQL, true, catalog); err != nil {
+			t.Fatal(err)
+		}
 		if err == nil && result.Columns != nil && len(syntax.Split(result.SQL)) != 1 {
 			t.Fatalf("%q became %q", sql, result.SQL)
 		}

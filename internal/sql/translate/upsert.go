@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"quorate/internal/sql/function"
+	"quorate/internal/sql/sqlstate"
 	"quorate/internal/sql/syntax"
 )
 
@@ -38,6 +39,22 @@ func (t *translator) requireDistinctKeys(rowsSQL string, columns []*field, upser
 	return "WITH " + proposedRowsName + " " + formatFields(columns) + " AS MATERIALIZED (" + rowsSQL + ") SELECT * FROM " + proposedRowsName +
 		" WHERE (SELECT " + function.Prefix + "refuse_duplicate_key(count(*)) FROM " + table + " AS " + target.table.sqlName +
 		" WHERE " + strings.Join(conditions, " AND ") + " GROUP BY " + strings.Join(keys, ", ") + " HAVING count(*) > 1) IS NULL"
+}
+
+// refuseChangedConflictKeys examines an INSERT of several rows. A later one could conflict with the new key of an updated row.
+func (t *translator) refuseChangedConflictKeys(upserts []syntax.Upsert) {
+	if !t.isPostgreSQL || len(upserts) != 1 {
+		return
+	}
+	for _, assignment := range upserts[0].Assignments {
+		hasAssignedName := func(e *syntax.Expression) bool {
+			return e.Kind == syntax.ExpressionColumn && strings.EqualFold(e.Token.Unquote(), assignment.Columns[0].Unquote())
+		}
+		if !hasAssignedName(assignment.Value) && slices.ContainsFunc(upserts[0].Target, func(term syntax.OrderTerm) bool { return hasAssignedName(term.Expression) }) {
+			panic(sqlstate.NewError(sqlstate.FeatureNotSupported, "an INSERT of several rows cannot change column %.64s of its conflict target", assignment.Columns[0].Text).
+				WithHint("Insert one row with each statement."))
+		}
+	}
 }
 
 // completeProposedRows returns a subquery that adds the defaults and generated columns of table to columns.

@@ -80,14 +80,27 @@ func formatFields(fields []*field) string {
 	return "(" + formatList(fields, func(column *field) string { return column.sqlName }) + ")"
 }
 
+// findChangedSource returns a source after the first sourceCount that the statement changes, or "".
+func (t *translator) findChangedSource(target writeTarget, sourceCount int) string {
+	for _, name := range t.sourceNames[sourceCount:] {
+		if strings.EqualFold(name, target.name) || containsName(t.cascadedNames, name) {
+			return name
+		}
+	}
+	return ""
+}
+
 // checkTargetIsNotRead examines the sources after the first sourceCount. They would see the changes of
 // the statement, which in PostgreSQL they do not.
 func (t *translator) checkTargetIsNotRead(target writeTarget, sourceCount int, clause string) {
-	if t.audit == nil && containsName(t.sourceNames[sourceCount:], target.name) {
-		panic(sqlstate.NewError(sqlstate.FeatureNotSupported, "a subquery in %s cannot read table %.64q, which the statement changes", clause, target.name).
+	if name := t.findChangedSource(target, sourceCount); name != "" && t.audit == nil {
+		panic(sqlstate.NewError(sqlstate.FeatureNotSupported, "a subquery in %s cannot read table %.64q, which the statement changes", clause, name).
 			WithHint("Read the table in a separate statement of the same transaction."))
 	}
 }
+
+var errReturningFromSource = sqlstate.NewError(sqlstate.FeatureNotSupported, "RETURNING cannot return the columns of the tables after FROM").
+	WithHint("Return only columns of the updated table, as in RETURNING t.*.")
 
 func (t *translator) lowerReturning(write *syntax.Write, target writeTarget) (string, []field) {
 	if write.Returning == nil {
@@ -96,7 +109,13 @@ func (t *translator) lowerReturning(write *syntax.Write, target writeTarget) (st
 	table := *target.table
 	table.sqlName = quoteToken(write.Table.Name) // SQLite does not know the alias here.
 	underOwnName := table
-	underOwnName.name = write.Table.Name.Unquote()
+	underOwnName.name = target.name
+	if slices.ContainsFunc(target.scope.sources[1:], func(other *source) bool { return other.matchesQualifier(target.name) }) {
+		underOwnName.fields = slices.Clone(table.fields)
+		for index := range underOwnName.fields {
+			underOwnName.fields[index].computeValue = func() operand { panic(errReturningFromSource) }
+		}
+	}
 	s := &scope{outer: &scope{outer: target.scope.outer, sources: []*source{&underOwnName}}, sources: []*source{&table}}
 	columns, names := t.expandColumns(write.Returning, s)
 	sourceCount := len(t.sourceNames)
@@ -129,6 +148,7 @@ func (t *translator) lowerAssignments(assignments []syntax.Assignment, target wr
 		allTargets, allValues = append(allTargets, targets...), append(allValues, t.assignTracked(values, targets, earlier)...)
 		t.addConstantGuards(s, earlier)
 	}
+	t.requireCascadedTypes(allTargets, allValues)
 	t.requireFullMatches(target, allTargets, allValues, func(column *field) operand { return s.useReference(reference{table, column}, true) })
 	parts, start := make([]string, len(assignments)), 0
 	for index, assignment := range assignments {
@@ -171,14 +191,13 @@ func (t *translator) lowerUpdate(update *syntax.Update, outer *scope) (string, [
 	target := t.lowerTarget(&update.Write, outer, eventUpdate)
 	isStar := func(column syntax.ResultColumn) bool { return column == syntax.ResultColumn{} }
 	if update.From != nil && t.isPostgreSQL && slices.ContainsFunc(update.Returning, isStar) {
-		panic(sqlstate.NewError(sqlstate.FeatureNotSupported, "RETURNING * cannot return the columns of the tables after FROM").
-			WithHint("Write RETURNING " + target.table.name + ".*."))
+		panic(errReturningFromSource)
 	}
 	from := formatClause("FROM ", t.lowerSources(update.From, target.scope))
 	sourceCount := len(t.sourceNames)
 	assignments := t.lowerAssignments(update.Assignments, target, target.scope)
 	// Only with a FROM clause does SQLite compute all new values before it changes a row.
-	if names := t.sourceNames[sourceCount:]; from == "" && (containsName(names, target.name) || slices.Contains(names, "")) {
+	if from == "" && (t.findChangedSource(target, sourceCount) != "" || slices.Contains(t.sourceNames[sourceCount:], "")) {
 		from = " FROM (SELECT 1 AS `quorate single row`)"
 	}
 	if t.audit == nil && isConversion(update) {
@@ -211,6 +230,7 @@ func (t *translator) lowerInsert(insert *syntax.Insert, outer *scope) (string, [
 	}
 	if rows := insert.Select; rows != nil && (len(rows.Cores) > 1 || len(rows.Cores[0].Rows) != 1) {
 		t.checkTargetIsNotRead(target, sourceCount, "the ON CONFLICT clause of an INSERT of several rows")
+		t.refuseChangedConflictKeys(insert.Upserts)
 	}
 	returning, fields := t.lowerReturning(&insert.Write, target)
 	return strings.Join(append(parts, returning), ""), fields

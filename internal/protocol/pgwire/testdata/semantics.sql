@@ -103,7 +103,7 @@ INSERT INTO events VALUES (1), (0)
 CREATE TABLE ports (code CHAR(5) PRIMARY KEY); INSERT INTO ports VALUES ('ab '), ('KRPUS'), ('é')
 SELECT code || '|', length(code), code = 'ab', code IN ('ab  ', 'x'), code LIKE 'ab', code LIKE '_____', concat(code, '|'), octet_length(code) FROM ports ORDER BY code
 INSERT INTO ports VALUES ('ab')
-INSERT INTO ports VALUES ('x'), ('x ') ON CONFLICT (code) DO UPDATE SET code = 'y'
+INSERT INTO ports VALUES ('x'), ('x ') ON CONFLICT (code) DO UPDATE SET code = excluded.code
 SELECT 'a '::char(3) = 'a', 'a'::char(3) = 'a  ', 'a '::char(3) || '|', 'abc'::char, code::text = 'ab ', code = 'ab '::text FROM ports ORDER BY code
 
 -- Other constructs that the dialects read differently
@@ -147,3 +147,39 @@ SELECT a FROM (SELECT a, 1 / 0 b FROM t) s ORDER BY a
 SELECT a FROM t ORDER BY (false AND true), (a > 1 AND false)::integer, a
 SELECT count(*) FROM t GROUP BY a > 1 AND false AND a < 3
 SELECT a, greatest('1 day'::interval, '2 hours') FROM t ORDER BY a
+
+-- Text that the dialects parse differently
+refused DELETE FROM t /* a /* b */ WHERE a = 1 -- */ WHERE a = 9
+invalid DELETE FROM t /* WHERE a = 9
+refused SELECT '[[1,2],[3,4]]'::jsonb -> a - 1 FROM t
+refused SELECT '{"1":1,"a":2}'::jsonb - a::text -> 'a' FROM t
+refused SELECT '1 day 2 hours'::interval day
+refused SELECT "time"(now())
+SELECT 'abc'::char varying AS s
+refused CREATE TABLE copied (LIKE t INCLUDING CONSTRAINTS)
+refused SELECT 'abc'::"char"
+invalid CREATE TABLE emails (address CITEXT)
+SELECT (-a)::text b FROM u ORDER BY b COLLATE "C" DESC, 1 LIMIT 2 OFFSET 1
+SELECT (9 - a)::text b FROM u ORDER BY b COLLATE "C"
+
+-- A statement does not see its own changes
+CREATE TABLE customers (id INTEGER PRIMARY KEY, code TEXT UNIQUE, n INTEGER); INSERT INTO customers VALUES (1, 'a', 1), (2, 'b', 2)
+CREATE TABLE orders (id INTEGER REFERENCES customers ON UPDATE CASCADE ON DELETE CASCADE, code VARCHAR(2), FOREIGN KEY (code) REFERENCES customers (code) ON UPDATE CASCADE ON DELETE CASCADE)
+INSERT INTO orders VALUES (1, 'a'), (2, 'b')
+UPDATE customers SET id = id + 10, n = (SELECT sum(o.id) FROM orders o WHERE o.id > customers.n * 0) RETURNING n
+refused DELETE FROM customers RETURNING (SELECT count(*) FROM orders o WHERE o.id = customers.id)
+UPDATE customers SET n = 4 RETURNING (SELECT count(*) FROM orders o WHERE o.id = customers.id)
+refused WITH c AS (SELECT sum(n) s FROM customers) UPDATE customers SET n = 5 RETURNING (SELECT s FROM c)
+refused UPDATE customers c SET n = 7 FROM customers WHERE customers.id = c.id RETURNING customers.n
+invalid INSERT INTO customers (id) VALUES (11), (5) ON CONFLICT (id) DO UPDATE SET id = 5, n = customers.n + 1
+INSERT INTO customers (id) VALUES (11), (6) ON CONFLICT (id) DO UPDATE SET id = excluded.id
+invalid UPDATE customers SET code = code || 'long'
+UPDATE customers SET code = code || 'x'; SELECT * FROM orders ORDER BY id
+
+-- Functions and subqueries
+SELECT EXISTS (SELECT DISTINCT a > 0 FROM t LIMIT 1 OFFSET 1)
+SELECT string_agg(substr('a', g), ',') OVER (ORDER BY g ROWS 1 PRECEDING) FROM generate_series(1, 4) g
+refused SELECT string_agg(substr('a', g), '') OVER (ORDER BY g ROWS 1 PRECEDING) FROM generate_series(1, 4) g
+SELECT round('2.5'), abs('5') / 3, round('2.25', 1)
+refused SELECT greatest(a, random()) FROM u
+SELECT greatest(1, random())
