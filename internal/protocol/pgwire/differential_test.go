@@ -20,7 +20,7 @@ var (
 	seedCount = flag.Uint64("differential.seeds", 30, "the number of its seeds, each with its own schema")
 )
 
-const statementsPerSeed, scopedStatementsPerSeed = 300, 100
+const statementsPerSeed, scopedStatementsPerSeed = 300, 120
 
 // outcome is the names, kinds and values of a result as text, or the error.
 type outcome struct {
@@ -72,8 +72,18 @@ type comparison struct {
 	equalCount, refusedCount, invalidCount, extendedCount int
 }
 
+// tryOnReference runs sql on PostgreSQL and rolls it back.
+func (c *comparison) tryOnReference(t *testing.T, sql string, parameters [][]byte) outcome {
+	executeSQL(t, c.reference, "BEGIN")
+	defer executeSQL(t, c.reference, "ROLLBACK")
+	return runGenerated(t, c.reference, sql, parameters)
+}
+
 // compareStatement reports whether the two databases still have the same content.
 func (c *comparison) compareStatement(t *testing.T, seed uint64, statement generatedStatement) bool {
+	if statement.isIllTyped && !statement.isRolledBack { // A write that only Quorate accepts must not end the seed.
+		statement.isRolledBack = c.tryOnReference(t, statement.sql, statement.parameters).failure != nil
+	}
 	if statement.isRolledBack {
 		for _, client := range []*pgx.Conn{c.quorate, c.reference} {
 			executeSQL(t, client, "BEGIN")
@@ -85,12 +95,11 @@ func (c *comparison) compareStatement(t *testing.T, seed uint64, statement gener
 	if statement.referenceSQL != "" {
 		referenceSQL = statement.referenceSQL
 	}
+	var expected outcome
 	if actual.failure != nil {
-		executeSQL(t, c.reference, "BEGIN")
-	}
-	expected := runGenerated(t, c.reference, referenceSQL, statement.parameters)
-	if actual.failure != nil {
-		executeSQL(t, c.reference, "ROLLBACK")
+		expected = c.tryOnReference(t, referenceSQL, statement.parameters)
+	} else {
+		expected = runGenerated(t, c.reference, referenceSQL, statement.parameters)
 	}
 	switch {
 	case actual.failure != nil && expected.failure != nil:
@@ -101,7 +110,7 @@ func (c *comparison) compareStatement(t *testing.T, seed uint64, statement gener
 			t.Errorf("seed %d: %s %q\nwas refused without a hint: %s", seed, statement.sql, statement.parameters, actual.text)
 		}
 		t.Logf("refused: %s", actual.text)
-	case expected.failure != nil && (strings.HasPrefix(expected.failure.Code, "42") || statement.isIllTyped ||
+	case expected.failure != nil && (strings.HasPrefix(expected.failure.Code, "42") ||
 		expected.failure.Code == "22023" && strings.Contains(statement.sql, "_each(")): // SQLite's json_each also reads arrays.
 		c.extendedCount++ // SQLite's dialect has a form that PostgreSQL lacks, such as a boolean used as a number.
 		t.Logf("accepted: %s %q: %s", statement.sql, statement.parameters, expected.text)

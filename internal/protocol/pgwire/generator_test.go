@@ -10,8 +10,8 @@ import (
 )
 
 // family is the column types, values and expressions of one kind. In a template, {name} stands for an
-// expression of that family, {?} for one of a random family that is the same throughout, and {cmp}
-// for a comparison operator. Lists are separated by " ; ".
+// expression of that family, {?} for one of a random family that is the same throughout, {cmp}
+// for a comparison operator, and {order} for a sort direction. Lists are separated by " ; ".
 type family struct {
 	columnTypes, values string
 	// operations never fail. failingOperations can fail, depending on the values.
@@ -207,6 +207,8 @@ func (g *generator) expandTemplate(template string, depth int) string {
 		switch name := strings.Trim(placeholder, "{}"); name {
 		case "cmp":
 			return g.chooseElement("= ; <> ; < ; <= ; > ; >=")
+		case "order":
+			return g.chooseElement(" ;  ; DESC ; DESC ; NULLS FIRST ; DESC NULLS LAST")
 		case "pattern":
 			return g.generatePattern()
 		case "?":
@@ -275,18 +277,18 @@ func (g *generator) generateInsert(id int) string {
 
 // queryTemplates avoid results that depend on which of several equal values represents a group.
 const queryTemplates = "SELECT id, {?} FROM t ORDER BY id ; SELECT {?}, {numeric} FROM t ORDER BY id ; SELECT id FROM t WHERE {boolean} ORDER BY id ; " +
-	"SELECT id FROM t WHERE {boolean} ORDER BY id ; SELECT id, {?} AS k FROM t ORDER BY k DESC NULLS LAST, id ; " +
-	"SELECT id FROM t ORDER BY {?} NULLS FIRST, id LIMIT 4 ; SELECT sum({numeric}@order), avg({numeric}@order), sum({bigint}@order) / 7, avg({bigint}@order), count({?}) FROM t ; " +
+	"SELECT id FROM t WHERE {boolean} ORDER BY id ; SELECT id, {?} AS k FROM t ORDER BY k {order}, id ; " +
+	"SELECT id FROM t ORDER BY {?} {order}, id LIMIT 4 ; SELECT sum({numeric}@order), avg({numeric}@order), sum({bigint}@order) / 7, avg({bigint}@order), count({?}) FROM t ; " +
 	"SELECT round(min({numeric}), 9), max({date}), min({timestamptz}), max({text}), count(DISTINCT {?}), sum({interval}@order) FROM t ; " +
 	"SELECT min(id), count(*), sum({numeric}@order) FROM t GROUP BY {?} HAVING sum({numeric}@order) {cmp} 20 ORDER BY 1 ; " +
 	"SELECT sum({float8} ORDER BY id) AS a, avg({float8} ORDER BY id) AS b, sum({float4} ORDER BY id) AS c, avg(DISTINCT {float4}) AS d FROM t ; " +
 	"SELECT id, sum({float4}) OVER w AS a, avg({float8}) OVER w AS b FROM t WINDOW w AS (ORDER BY id ROWS 2 PRECEDING) ORDER BY id ; " +
 	"SELECT count(*) FROM (SELECT DISTINCT {?} FROM t) AS s ; SELECT count(*) FROM (SELECT {?} FROM t UNION SELECT {?} FROM t) AS s ; " +
-	"SELECT id, {numeric} AS k FROM t UNION ALL SELECT -id - 1, {bigint} FROM t ORDER BY k NULLS FIRST, id ; " +
+	"SELECT id, {numeric} AS k FROM t UNION ALL SELECT -id - 1, {bigint} FROM t ORDER BY k {order}, id ; " +
 	"SELECT id FROM t WHERE {?} IN (SELECT {?} FROM t) ORDER BY id ; SELECT id FROM t WHERE {numeric} {cmp} (SELECT avg({numeric}@order) FROM t) ORDER BY id ; " +
 	"WITH c AS (SELECT id, {numeric} AS a, {?} AS b FROM t) SELECT x.id, y.id, x.a * y.a FROM c x JOIN c y ON x.b {cmp} y.b ORDER BY 1, 2 ; " +
-	"SELECT id, sum({numeric}) OVER (ORDER BY id ROWS 2 PRECEDING), rank() OVER (ORDER BY {?} NULLS LAST), lag({?}) OVER (ORDER BY id) FROM t ORDER BY id ; " +
-	"SELECT id, amount / 3, due + 1, other FROM v WHERE amount {cmp} 19.99 OR due {cmp} '2026-03-01' ORDER BY amount NULLS LAST, id ; " +
+	"SELECT id, sum({numeric}) OVER (ORDER BY id ROWS 2 PRECEDING), rank() OVER (ORDER BY {?} {order}), lag({?}) OVER (ORDER BY id) FROM t ORDER BY id ; " +
+	"SELECT id, amount / 3, due + 1, other FROM v WHERE amount {cmp} 19.99 OR due {cmp} '2026-03-01' ORDER BY amount {order}, id ; " +
 	"SELECT id, amount + {numeric} FROM v JOIN t USING (id) WHERE amount {cmp} {numeric} ORDER BY id"
 
 func (g *generator) generateStatement(index int) generatedStatement {

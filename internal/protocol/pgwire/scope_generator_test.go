@@ -46,7 +46,7 @@ func (g scopeGenerator) generateSchema() (sql string) {
 			sql += ");"
 		}
 	}
-	return sql
+	return sql + g.generateKeySchema()
 }
 
 func (g scopeGenerator) chooseName(names []string) string { return names[g.IntN(len(names))] }
@@ -228,12 +228,18 @@ const dialectTemplates = "SELECT id FROM t ORDER BY {?}, id LIMIT 3 ; SELECT id,
 	"SELECT id FROM t WHERE {pattern} || {text} LIKE {pattern} || {text} || '%' ESCAPE '_' OR {text} LIKE {pattern} ESCAPE '' ORDER BY id ; " +
 	"WITH c AS (SELECT id, gen_random_uuid() u, random() r FROM t WHERE {boolean}) SELECT x.id, x.r = y.r, x.r < 1 FROM c x JOIN c y USING (u) ORDER BY 1 ; " +
 	"SELECT id, u = u FROM (SELECT id, coalesce({uuid}, gen_random_uuid()) u, random() r FROM t) s WHERE r = r AND r >= 0 ORDER BY id ; " +
+	"SELECT id, string_agg({text}, ',') OVER (ORDER BY id ROWS 1 PRECEDING), EXISTS (SELECT DISTINCT {bigint} FROM t LIMIT 1 OFFSET 2) FROM t ORDER BY id ; " +
+	"SELECT id, {text} AS k, -id AS \"ID\" FROM t ORDER BY {text} COLLATE \"C\" {order}, id ; " +
+	"SELECT id, value, n FROM (SELECT id, id % 3 AS value FROM t WHERE {boolean}) s, generate_series(1, value) n WHERE n {cmp} value ORDER BY id, n ; " +
+	"UPDATE audit SET due = now(); SELECT count(*), CURRENT_TIMESTAMP || {text} = now() || {text} FROM t WHERE {timestamptz} < now() GROUP BY 2 ORDER BY 2 ; " +
 	"SELECT json_array_length({json}), json({jsonb}), jsonb({json}) FROM t WHERE id = 1 ; " +
 	"SELECT key::text, value::text FROM t, json_each({json}) WHERE t.id = 2 ORDER BY 1 ; SELECT key::text, value::text FROM t, jsonb_each({jsonb}) WHERE t.id = 3 ORDER BY 1"
 
 func (g scopeGenerator) generateStatement() generatedStatement {
 	g.statement.isRolledBack = true
-	switch g.IntN(6) {
+	switch g.IntN(7) {
+	case 3:
+		return g.takeStatement(g.generateKeyWrite())
 	case 0:
 		return g.takeStatement(g.generateWrite())
 	case 1, 2:
@@ -243,10 +249,10 @@ func (g scopeGenerator) generateStatement() generatedStatement {
 	}
 }
 
-// generatePattern returns a pattern of LIKE that does not end with its escape.
+// generatePattern returns a pattern of LIKE.
 func (g *generator) generatePattern() (pattern string) {
 	for range g.IntN(4) {
-		pattern += g.chooseElement(`% ; % ; _ ; _ ; a ; b ; B ; € ; 1 ; * ; ? ; [ ; ] ; \% ; \_ ; \\ ; \a`)
+		pattern += g.chooseElement(`% ; % ; _ ; _ ; a ; b ; B ; € ; 1 ; * ; ? ; [ ; ] ; \% ; \_ ; \\ ; \a ; \`)
 	}
 	return g.formatValue(pattern) + "::text"
 }

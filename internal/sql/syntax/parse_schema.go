@@ -268,7 +268,7 @@ func (p *parser) parseReference(columns []*ColumnDefinition) (isFullMatch bool) 
 		if p.takeToken().Is("ON") {
 			event := p.expectToken("DELETE", "UPDATE", "INSERT")
 			if !event.Is("INSERT") && p.token.IsAny("CASCADE", "SET") {
-				p.foreignKeyActions = append(p.foreignKeyActions, ForeignKeyAction{parent, columns, parentColumns, event.Is("DELETE"), p.token.Is("CASCADE")})
+				p.foreignKeyActions = append(p.foreignKeyActions, ForeignKeyAction{parent, columns, parentColumns, event.Is("DELETE"), p.token.Is("CASCADE"), isFullMatch})
 			}
 			p.acceptToken("SET", "NO")
 		}

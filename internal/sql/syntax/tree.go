@@ -283,8 +283,8 @@ type ForeignKeyAction struct {
 	Parent  Token
 	Columns []*ColumnDefinition
 	// ParentColumns is nil for the primary key.
-	ParentColumns         []string
-	IsOnDelete, IsCascade bool
+	ParentColumns                      []string
+	IsOnDelete, IsCascade, IsFullMatch bool
 }
 
 // AddColumn is ALTER TABLE ... ADD with a column, or with only a CHECK constraint if Column has no name.

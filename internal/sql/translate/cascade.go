@@ -45,11 +45,20 @@ func (r *Relation) recordCascadedTypes(action syntax.ForeignKeyAction, childText
 	if names == nil {
 		names = r.listPrimaryKeyNames()
 	}
+	var key []*syntax.ColumnDefinition
+	isNullable := false
 	for index, name := range names[:min(len(names), len(action.Columns))] {
 		parent, child := r.findField(name), newTableField(action.Columns[index], childText)
-		if parent != nil && parent.Type != child.Type && (parent.Kind == child.Kind && child.IsLimited || parent.Kind == types.Numeric && child.Kind == types.Integer) {
+		if parent == nil {
+			return
+		}
+		key, isNullable = append(key, parent.definition), isNullable || !parent.isNotNull
+		if parent.Type != child.Type && (parent.Kind == child.Kind && child.IsLimited || parent.Kind == types.Numeric && child.Kind == types.Integer) {
 			parent.cascadedTypes = append(parent.cascadedTypes, child.Type)
 		}
+	}
+	if action.IsFullMatch && isNullable && len(key) > 1 {
+		r.cascadedFullMatchKeys = append(r.cascadedFullMatchKeys, key)
 	}
 }
 

@@ -75,7 +75,7 @@ const maxConstantGuardCount = 100
 
 // assignTracked is assignRow for values that were lowered since earlier.
 func (t *translator) assignTracked(values []operand, targets []*field, earlier constantTracker) []operand {
-	isConstant, isPlaceholder := t.mutableCount == earlier.mutableCount, values[0].isPlaceholder()
+	isConstant, isPlaceholder := t.mutableCount == earlier.mutableCount, values[0].isPlaceholder() && (values[0].Kind == targets[0].Kind || isNative(values[0].Kind))
 	if !isConstant && len(values) == 1 && !values[0].isNull() { // It fails only if a row is written.
 		values[0].constant = nil
 	}

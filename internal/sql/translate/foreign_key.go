@@ -14,6 +14,9 @@ func (w writeTarget) getFullMatchKeys() [][]*syntax.ColumnDefinition {
 	if w.relation.table == nil {
 		return nil
 	}
+	if w.isUpdated {
+		return slices.Concat(w.relation.table.FullMatchKeys, w.relation.cascadedFullMatchKeys)
+	}
 	return w.relation.table.FullMatchKeys
 }
 
@@ -34,7 +37,8 @@ func (t *translator) requireFullMatches(target writeTarget, columns []*field, va
 			t.addWork(len(value.sql))
 		}
 		if checkedIndex >= 0 {
-			failure := newFailure(sqlstate.ForeignKeyViolation, "a MATCH FULL foreign key of table "+target.name+" cannot mix NULL and other values")
+			failure := newFailure(sqlstate.ForeignKeyViolation, "a MATCH FULL foreign key from or to table "+target.name+" cannot mix NULL and other values"+
+				sqlstate.HintSeparator+"Set all of its columns to NULL, or none.")
 			values[checkedIndex] = failWhen("("+strings.Join(nullTests, " + ")+") % "+strconv.Itoa(len(key)), failure, values[checkedIndex])
 		}
 	}

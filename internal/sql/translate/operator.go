@@ -198,6 +198,9 @@ func (t *translator) extractMember(operator string, document, key operand) opera
 	}
 	if isPath := key.constant != nil && bytes.HasPrefix(key.constant.Bytes(), []byte("$")) &&
 		(len(key.constant.Bytes()) == 1 || bytes.ContainsAny(key.constant.Bytes()[1:2], ".[")); isPath || !document.Kind.IsJSON() {
+		if t.isPostgreSQL && !document.Kind.IsJSON() && (!isNative(document.Kind) || document.Kind.IsNumber()) { // SQLite would yield NULL.
+			panic(newOperatorError(document.Kind, operator, key.Kind))
+		}
 		result := formatInfix(types.Any, document, operator, key)
 		result.valueType = untypedType
 		if operator == "->>" {

@@ -22,6 +22,8 @@ type Relation struct {
 	foreignView *syntax.CreateView
 	triggers    []trigger
 	cascades    []cascade
+	// cascadedFullMatchKeys holds the nullable keys that ON UPDATE CASCADE copies to a foreign key with MATCH FULL.
+	cascadedFullMatchKeys [][]*syntax.ColumnDefinition
 	// uniqueIndexTexts holds the statements that create the unique indexes.
 	uniqueIndexTexts []string
 	// indexKeys holds the leading plain columns of each index that is not partial.

@@ -128,7 +128,7 @@ func (t *translator) lowerColumn(e *syntax.Expression, innermost *scope) operand
 	case column.match != matchNone && t.isPostgreSQL && isSessionKeyword(e, column.field):
 		panic(sqlstate.NewError(sqlstate.FeatureNotSupported, "the keyword %s is not supported here", e.Token.Text).WithHint("To read the column, quote its name."))
 	case column.match != matchNone:
-		return owner.useReference(column.reference, e.Name != "" || owner != innermost || len(owner.sources) > 1)
+		return owner.useReference(column.reference, e.Name != "" || owner != innermost || len(owner.sources) > 1 || owner.isInTableArguments)
 	case owner != nil:
 		return t.lowerAlias(t.findAlias(e, owner), owner, owner != innermost)
 	case t.isForeign && e.Name == "" && e.Token.Text[0] == '"':

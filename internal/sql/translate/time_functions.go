@@ -45,7 +45,8 @@ func newCalendarSignature(resultType valueType) signature {
 // lowerDate is a cast, as in PostgreSQL. With modifiers, a number or 'now' it is SQLite's function.
 func lowerDate(t *translator, c *call) operand {
 	if len(c.arguments) == 1 {
-		if argument := c.arguments[0]; argument.Kind.HasDate() || argument.Kind == types.Text && !strings.EqualFold(argument.sql, "'now'") {
+		if argument := c.arguments[0]; argument.Kind.HasDate() || t.isPostgreSQL && !isNative(argument.Kind) && argument.Kind != types.Numeric ||
+			argument.Kind == types.Text && !strings.EqualFold(argument.sql, "'now'") {
 			return t.castValue(argument, types.Type{Kind: types.Date})
 		}
 	}

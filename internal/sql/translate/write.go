@@ -21,6 +21,8 @@ type writeTarget struct {
 	table    *source
 	// scope has table as its first source.
 	scope *scope
+	// isUpdated is set within a SET clause.
+	isUpdated bool
 }
 
 func (t *translator) lowerTarget(write *syntax.Write, outer *scope, events eventSet) writeTarget {
@@ -133,6 +135,7 @@ func (t *translator) lowerReturning(write *syntax.Write, target writeTarget) (st
 
 func (t *translator) lowerAssignments(assignments []syntax.Assignment, target writeTarget, s *scope) string {
 	defer t.startAssignment()()
+	target.isUpdated = true
 	table := target.table
 	var allTargets []*field
 	var allValues []operand

@@ -183,3 +183,5 @@ refused SELECT string_agg(substr('a', g), '') OVER (ORDER BY g ROWS 1 PRECEDING)
 SELECT round('2.5'), abs('5') / 3, round('2.25', 1)
 refused SELECT greatest(a, random()) FROM u
 SELECT greatest(1, random())
+invalid UPDATE u SET b = a ->> 'x'
+invalid SELECT date(TIME '10:00')
