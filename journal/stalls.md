@@ -119,3 +119,5 @@ A throwaway harness repeated the seed's faults in every round, with a 1 MiB cach
 | After | 72 | 0 | 0 | 0.59 s |
 
 Random simulator runs now transfer from slow disks too, and require every healthy voter to forward to the serving leader within 1 s.
+
+The first guess was right in one other case. A follower looked the reported leader's address up in its own view, so it dialed the wrong incarnation if it had missed that node's replacement. Probe replies now name the incarnation, in two fields that 0.3.0 ignores there.

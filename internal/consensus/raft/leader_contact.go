@@ -1,7 +1,7 @@
 package raft
 
 import (
-	"slices"
+	"encoding/binary"
 	"time"
 
 	"quorate/internal/consensus/membership"
@@ -42,18 +42,34 @@ type reportedLeader struct {
 	reportedAt time.Duration
 }
 
-// recordReportedLeader takes a probe reply with HasLeader, whose referral is the leader's address.
-func (c *Core) recordReportedLeader(reply *Message) {
-	reported := &c.reportedLeader
-	for _, member := range c.log.latestView().Members {
-		if !slices.Contains(reply.Referrals, member.Addresses.Peer) || member.NodeID == c.self.NodeID || reply.Term != c.hardState.Term {
-			continue
-		}
-		if known := reported.process; known == nil || known.Incarnation() != member.Incarnation || known.Addresses != member.Addresses {
-			reported.process = newRowProcess(&member)
-		}
-		reported.term, reported.reportedAt = reply.Term, c.now
+// encodeTrustedLeader returns the value of Message.LeaderIncarnation.
+func (c *Core) encodeTrustedLeader() [2]uint64 {
+	leader := c.findTrustedLeader()
+	if leader == nil {
+		return [2]uint64{}
 	}
+	incarnation := leader.Incarnation()
+	return [2]uint64{binary.BigEndian.Uint64(incarnation[:8]), binary.BigEndian.Uint64(incarnation[8:])}
+}
+
+// recordReportedLeader takes a probe reply with HasLeader, whose referral is the leader's address. The
+// local view may be too old to name that leader.
+func (c *Core) recordReportedLeader(reply *Message) {
+	var incarnation membership.Incarnation
+	binary.BigEndian.PutUint64(incarnation[:8], reply.LeaderIncarnation[0])
+	binary.BigEndian.PutUint64(incarnation[8:], reply.LeaderIncarnation[1])
+	if len(reply.Referrals) != 1 || reply.Term != c.hardState.Term || reply.Referrals[0] == c.self.Addresses.Peer {
+		return
+	}
+	row := c.log.latestView().Members.FindIncarnation(incarnation)
+	if row == nil || row.Addresses.Peer != reply.Referrals[0] {
+		row = &membership.Member{Incarnation: incarnation, Addresses: membership.Addresses{Peer: reply.Referrals[0]}}
+	}
+	reported := &c.reportedLeader
+	if known := reported.process; known == nil || known.Incarnation() != incarnation || known.Addresses != row.Addresses {
+		reported.process = newRowProcess(row)
+	}
+	reported.term, reported.reportedAt = reply.Term, c.now
 }
 
 func (c *Core) findForwardingTarget() *membership.Process {

@@ -123,6 +123,8 @@ type Message struct {
 	ResignationCount uint64
 	// Referrals are further peer addresses that the recipient of a reply should ask.
 	Referrals []string
+	// LeaderIncarnation, in a probe reply with HasLeader, is that leader's incarnation as two big-endian halves.
+	LeaderIncarnation [2]uint64
 	// Route is the address to which a probe was sent. The reply echoes it.
 	Route string
 	// BootstrapDigest, in a probe reply, identifies the bootstrap list of an empty process.

@@ -20,10 +20,10 @@ type wireFields struct {
 func (m *Message) selectWireFields() wireFields {
 	number, previous, last, snapshot, applied := (*uint64)(&m.Round), &m.Previous, &m.Last, &m.MinSnapshotIndex, &m.Applied
 	flags, addresses := [...]*bool{&m.IsClusterCommitted, &m.IsGranted, &m.CannotLead, &m.IsEstablished}, &m.Referrals
-	trailer := &m.BootstrapDigest
+	received, match, trailer := (*uint64)(&m.Received), (*uint64)(&m.Match), &m.BootstrapDigest
 	switch m.Kind {
 	case MessageProbeReply:
-		flags[3] = &m.HasLeader
+		received, match, flags[3] = &m.LeaderIncarnation[0], &m.LeaderIncarnation[1], &m.HasLeader
 	case MessageAppend:
 		flags[2] = &m.IsInvitation
 	case MessageHeartbeat:
@@ -40,7 +40,7 @@ func (m *Message) selectWireFields() wireFields {
 	return wireFields{flags: flags, addresses: addresses, integers: [...]*uint64{
 		(*uint64)(&m.Term), number, (*uint64)(&previous.Index), (*uint64)(&previous.Term),
 		(*uint64)(&last.Index), (*uint64)(&last.Term), (*uint64)(&m.Commit), (*uint64)(&m.Retain),
-		(*uint64)(snapshot), (*uint64)(&m.Received), (*uint64)(&m.Match), (*uint64)(applied), trailer,
+		(*uint64)(snapshot), received, match, (*uint64)(applied), trailer,
 	}}
 }
 

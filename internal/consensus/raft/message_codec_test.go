@@ -66,7 +66,8 @@ func TestMessageEncodingEqualsThatOfRelease030(t *testing.T) {
 
 func TestMessageEncodingKeepsEveryFieldButFrom(t *testing.T) {
 	examples := append(slices.Collect(maps.Values(release030Messages)), newExampleMessage(),
-		Message{Kind: MessageProbeReply, HasLeader: true}, Message{Kind: MessageHeartbeat, SilenceMilliseconds: 1},
+		Message{Kind: MessageProbeReply, HasLeader: true, LeaderIncarnation: [2]uint64{1 << 63, 2}},
+		Message{Kind: MessageHeartbeat, SilenceMilliseconds: 1},
 		Message{Kind: MessageReadRequest, QuorumViewIndex: 1}, Message{Kind: MessageTermReply, ReadNumber: 1},
 		Message{Kind: MessageTransfer, IsLeaderImpaired: true},
 	)

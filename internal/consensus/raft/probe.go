@@ -43,7 +43,7 @@ func (c *Core) handleProbe(message *Message) {
 	c.sendTo(message.From, Message{
 		Kind: MessageProbeReply, Round: message.Round, Route: message.Route, Last: c.log.last, IsGranted: isGranted, HasLeader: hasLeader,
 		CannotLead: !hasLeader && !c.canCampaign(), Referrals: c.listReferrals(),
-		BootstrapDigest: c.computeBootstrapDigest(c.config.BootstrapExpect == 0),
+		BootstrapDigest: c.computeBootstrapDigest(c.config.BootstrapExpect == 0), LeaderIncarnation: c.encodeTrustedLeader(),
 	})
 	if c.role == roleLeader {
 		c.registerProber(message.From)

@@ -18,6 +18,7 @@ type State struct {
 	// IsLeaderSuspected says that the process would help to replace Leader.
 	IsLeaderSuspected bool
 	// ForwardingTarget is Leader or, without leader contact, the leader that peers have just reported.
+	// If LatestView lacks that process, it has only its incarnation and its peer address.
 	ForwardingTarget *membership.Process
 	// IsServing says that the process leads and accepts writes and reads.
 	IsServing bool

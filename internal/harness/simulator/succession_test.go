@@ -75,6 +75,16 @@ var successionScenarios = []scenario{
 		s.expectTrue(!s.runUntil(time.Second, func() bool { return a.process.state.IsLeader }), "n1 not to lead again")
 		s.waitForLeader()
 	}},
+	{"follower's view lacks the new leader", 5, func(s *script, a, b, c *host) {
+		for _, source := range []*host{a, b} {
+			s.failConnection(connection{source: source, destination: c}, scriptTimeout)
+			s.failConnection(connection{source: source, destination: c, isBulk: true}, scriptTimeout)
+		}
+		b.rebootHost()
+		s.waitUntilReady(b)
+		s.makeLeader(b)
+		s.expectTrue(c.process.forwardsTo(b.process), "n3 to forward to the new incarnation of n2")
+	}},
 	{"follower never hears the new leader", 5, func(s *script, _, b, c *host) {
 		s.failConnection(connection{source: b, destination: c}, faultDuration)
 		s.failConnection(connection{source: b, destination: c, isBulk: true}, faultDuration)
