@@ -88,17 +88,27 @@ func testDataAPI(t *testing.T, cluster *localcluster.Cluster) {
 		{"/db/query?q=PRAGMA+table_info(lines)", "", "", `"values":[[0,"bill","",0,null,0]]`},
 		{"/db/query?qualify_columns&q=SELECT+*+FROM+lines", "", "", `[{"columns":["lines.bill"],"types":[""]}]`},
 		{"/db/query", `[["SELECT ?, ?", 1]]`, "", `[{"error":`},
-		{
-			"/db/query?db_timeout=50ms&q=" +
-				url.QueryEscape("WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i FROM n) SELECT max(i) FROM n"),
-			"",
-			"",
-			`"class":"canceled"`,
-		},
 	} {
 		if actual := fetchBody(t, follower.URL()+step.path, step.body, step.idempotencyKey); !strings.Contains(actual, step.expected) {
 			t.Errorf("%s %s:\nactual   %s\nexpected %s", step.path, step.body, actual, step.expected)
 		}
+	}
+}
+
+// db_timeout includes the waits for a quorum and for a forwarded result, which end with status 503.
+// Only a timeout during local execution is a statement's error with status 200.
+func testStatementTimeout(t *testing.T, cluster *localcluster.Cluster) {
+	const expected = `"class":"canceled"`
+	leader, follower := findLeaderAndFollower(t, cluster)
+	path := "/db/query?q=" + url.QueryEscape("WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i FROM n) SELECT max(i) FROM n")
+	if actual := fetchBody(t, leader.URL()+path+"&db_timeout=1s", "", ""); !strings.Contains(actual, expected) {
+		t.Errorf("the leader returned %s, expected %s", actual, expected)
+	}
+	response, err := (&http.Client{Timeout: clustertest.Timeout}).Get(follower.URL() + path + "&db_timeout=50ms")
+	require.NoError(t, err)
+	defer response.Body.Close()
+	if actual, err := io.ReadAll(response.Body); err != nil || !strings.Contains(string(actual), expected) {
+		t.Errorf("the follower returned %s with error %v, expected %s", actual, err, expected)
 	}
 }
 

@@ -22,6 +22,7 @@ func TestFiveNodeCluster(t *testing.T) {
 		t.Run(name, func(t *testing.T) { test(t, cluster) })
 	}
 	runSubtest("DataAPI", testDataAPI)
+	runSubtest("StatementTimeout", testStatementTimeout)
 	runSubtest("ExactValues", testExactValues)
 	runSubtest("LargeResult", testLargeResult)
 	runSubtest("BackupAndLoad", testBackupAndLoad)

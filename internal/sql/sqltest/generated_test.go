@@ -31,7 +31,6 @@ type executionMode struct {
 
 func TestGeneratedWorkloadsEqualPlainSQLite(t *testing.T) {
 	require.LongRun(t)
-	phaseCounts := map[string]int{}
 	for seed := *firstGeneratedSeed; seed < *firstGeneratedSeed+*generatedSeedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			source := generator{rand.New(rand.NewPCG(seed, 0))}
@@ -42,19 +41,17 @@ func TestGeneratedWorkloadsEqualPlainSQLite(t *testing.T) {
 			for bits := range 8 {
 				mode := executionMode{usesJobs: bits&1 != 0, isInteractive: bits&2 != 0, isCold: bits&4 != 0}
 				t.Run(fmt.Sprintf("jobs=%t,interactive=%t,cold=%t", mode.usesJobs, mode.isInteractive, mode.isCold), func(t *testing.T) {
+					t.Parallel() // A batched statement mostly sleeps, because each of its larger batches counts as long.
 					run := startComparison(t, mode, file)
 					for _, step := range steps {
 						run.compareStep(step)
 					}
 					run.compareFinalState()
-					for phase, count := range run.node.phaseCounts {
-						phaseCounts[phase] += count
-					}
+					t.Log(run.node.phaseCounts)
 				})
 			}
 		})
 	}
-	t.Log(phaseCounts)
 }
 
 // comparison applies the same transactions to a node and to plain SQLite.
