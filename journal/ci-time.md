@@ -1,0 +1,41 @@
+# The duration of CI, and intermittent tests
+
+CI has 30 minutes on 2 cores from a cold cache. At 37869e2 it took 28 minutes from a warm one.
+
+## Where the time went
+
+Measured once, stage by stage, on cold 2-core virtual machines. Their speed varies: the same build took 82 to 140 s.
+
+| Stage | Wall, s | CPU, s |
+|---|---|---|
+| Build the server | 100 | 190 |
+| `go vet` and the linter | 100 | 195 |
+| Compile and link the tests | 70 | 135 |
+| Unit tests, one package at a time, with their compilation | 346 | 315 |
+| Cluster tests | about 690 | about 990 |
+| Compile with the race detector | 130 | 240 |
+| Race run, one package at a time | 790 | 830 |
+
+## Changes
+
+| Change | Result | Kept |
+|---|---|---|
+| Do not instrument SQLite in the race run | `sqltest` from 284 s to 125 to 150 s | Yes |
+| A tenth of the seeds, and no single-threaded crash enumeration, under `-short` | With the first change, `pgwire` from 125 to 35 s. The ordinary run keeps every seed | Yes |
+| Compile, lint and simulate at the lowest priority beside the cluster tests | The linter ended in 108 to 153 s, inside that stage | Yes |
+| Run the modes of the generated workloads in parallel | Two modes slept for 30 s each: the test's threshold makes every larger batch a long write, which is followed by a pause of 10 ms | Yes |
+| `GOGC=400` for the linter | From 69 to 53 s | Yes |
+| `GOGC=400` for the compiler | 93 s against 91 s | No |
+| `-dwarf=false` | 82 s against 93 s, but CI would share no cache with a developer's builds | No |
+| Two cluster packages at a time | Not tried: they use 1.4 of the 2 cores already, and fault tests have deadlines | No |
+
+SQLite's heap is an anonymous mapping, and the detector ignores addresses outside Go's heap and data. So nearly all of
+its calls in SQLite checked nothing. A temporary test that used one connection from two goroutines was still reported,
+in our allocator.
+
+## Intermittent tests
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestRollingUpgradeRaisesTheClusterVersionAfterTheLastNode` | It read the initial cluster version before the new cluster had raised it, and so waited for a version that was too low | It expects the constant |
+| `TestFiveNodeCluster/DataAPI` | A follower that lags forwards a read, and `db_timeout` then ends its wait with status 503 | The leader must answer with 200, and both nodes with the class `canceled` |
