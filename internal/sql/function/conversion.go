@@ -57,7 +57,7 @@ func fitValue(value query.Value, typeName string) (query.Value, error) {
 	if convert, found := conversions[Conversion(typeName)]; found {
 		return convert(value)
 	}
-	target, err := types.ParseName(typeName)
+	target, err := parseTypeName(typeName)
 	if err != nil {
 		return query.Value{}, err
 	}
@@ -66,7 +66,7 @@ func fitValue(value query.Value, typeName string) (query.Value, error) {
 
 func storeValue(value query.Value, typeName string) (query.Value, error) {
 	typeName, isLossless := strings.CutPrefix(typeName, LosslessPrefix)
-	switch target, err := types.ParseName(typeName); {
+	switch target, err := parseTypeName(typeName); {
 	case err != nil:
 		return query.Value{}, err
 	case isLossless:

@@ -98,7 +98,7 @@ func (r *scriptRun) runWithTypes(statement *preparedStatement, sql string) (err 
 		return statement.typing.statement.AddMarkerHint(err)
 	}
 	written := r.binder
-	s.typedSource = query.Statement{Parameters: values, DeniesSchemaChange: written.source.DeniesSchemaChange}
+	s.typedSource.Parameters, s.typedSource.DeniesSchemaChange = values, written.source.DeniesSchemaChange
 	r.binder = binder{source: &s.typedSource, hasNumbers: true}
 	err = r.runVariant(variant, statement.isLast)
 	r.binder = written

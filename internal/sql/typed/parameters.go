@@ -97,11 +97,14 @@ func (p *planSearch) declareParameters(tree syntax.Statement, indexes []int) err
 	return p.declareParameters(tree, indexes[len(indexes)/2:])
 }
 
-// ConvertParameters replaces each of values by the canonical form of its parameter.
+// ConvertParameters replaces each of values by the canonical form of its parameter, which is valid
+// until the next call.
 func (p *Plan) ConvertParameters(values []query.Value) (err error) {
+	p.exactForms = p.exactForms[:0]
 	for index, value := range values {
 		switch kind, class := p.Parameters[index].Kind, value.Kind(); {
-		case class == query.KindNull, kind == types.Any:
+		case class == query.KindNull, kind == types.Any, class == query.KindInteger && kind == types.Integer:
+		case kind == types.Numeric && class == query.KindReal && p.convertReal(&values[index]):
 		case p.comparesWithSQLite && differsFromAffinity(kind, value):
 			err = sqlstate.NewError(sqlstate.FeatureNotSupported, "PostgreSQL and SQLite convert %.64q to type %s differently", types.FormatValue(value), kind)
 		case class == query.KindText:
@@ -116,6 +119,15 @@ func (p *Plan) ConvertParameters(values []query.Value) (err error) {
 		}
 	}
 	return nil
+}
+
+// convertReal is types.Numeric.ConvertValue without an allocation.
+func (p *Plan) convertReal(value *query.Value) (isConverted bool) {
+	start := len(p.exactForms)
+	if p.exactForms, isConverted = types.AppendExactForm(p.exactForms, value.Real()); isConverted {
+		*value = query.NewTextBytes(p.exactForms[start:])
+	}
+	return isConverted
 }
 
 // differsFromAffinity recognizes 'true' for a boolean, which SQLite keeps as text, and 42.0 for text, which it writes as '42.0'.

@@ -38,6 +38,8 @@ type Plan struct {
 	translate.Result
 	// comparesWithSQLite is set if the statement must fail where SQLite would give another result.
 	comparesWithSQLite bool
+	// exactForms holds the text of the reals that ConvertParameters has converted.
+	exactForms []byte
 }
 
 // Prepare returns nil if sql, one statement, needs no change. usedTables holds the relations that SQLite
@@ -197,7 +199,7 @@ func (c *Catalog) translateTree(s *Statement, tree syntax.Statement, parameters 
 	if err != nil {
 		return nil, err
 	}
-	return &Plan{result, comparesWithSQLite}, nil
+	return &Plan{Result: result, comparesWithSQLite: comparesWithSQLite}, nil
 }
 
 // isRefusal distinguishes an error in a statement from a failure to read the schema.

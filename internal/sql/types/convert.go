@@ -60,6 +60,11 @@ func (t Type) FitValue(value query.Value) (query.Value, error) {
 // StoreValue returns what a column of type t stores for value, which is not NULL. It accepts
 // PostgreSQL's text input as a TEXT value. The result may alias value.
 func (t Type) StoreValue(value query.Value) (query.Value, error) {
+	if t.Kind == Numeric {
+		if stored, isStored := t.storePlainDecimal(value); isStored {
+			return stored, nil
+		}
+	}
 	value, err := t.FitValue(value)
 	switch {
 	case err != nil:
@@ -75,6 +80,9 @@ func (t Type) StoreValue(value query.Value) (query.Value, error) {
 
 // fitText drops excess spaces and refuses other excess characters, as the SQL standard requires.
 func (t Type) fitText(text []byte) (query.Value, error) {
+	if len(text) <= int(t.Precision) {
+		return query.NewTextBytes(text), nil
+	}
 	length := 0
 	for count := int32(0); count < t.Precision && length < len(text); count++ {
 		_, size := utf8.DecodeRune(text[length:])

@@ -27,6 +27,9 @@ func (k Kind) ParseText(text []byte) (query.Value, error) {
 		}
 		return NewFloat(number)
 	case Numeric:
+		if _, isPlain := parsePlainDecimal(text); isPlain {
+			return query.NewText(codec.AliasString(text)), nil
+		}
 		number, err := parseDecimal(text)
 		if err != nil {
 			return query.Value{}, err
