@@ -296,3 +296,17 @@ func TestIndexedDateEqualsOnlyTheTimestampOfItsMidnight(t *testing.T) {
 		}
 	}
 }
+
+func TestParameterIsConvertedForEachOfItsUses(t *testing.T) {
+	runWithEachProtocol(t, func(f protocolFixture) {
+		executeSQL(f, f.postgres, "CREATE TABLE t (id INTEGER PRIMARY KEY, a NUMERIC(6,2), b NUMERIC(3,1), c NUMERIC); INSERT INTO t (id) VALUES (1)")
+		const sql = "UPDATE t SET a = ?1, b = ?1, c = ?2 WHERE id = ?3 RETURNING a, b, c = ?2 + 0"
+		for range 3 { // The second run enters the statement cache.
+			f.expectResult("[[1.01,1,1]]", sql, 1.005, 0.1, 1.0)
+			f.expectResult("[[2.25,2.3,1]]", sql, 2.25, 7, 1)
+			f.expectResult("[[null,null,null]]", sql, nil, nil, "1")
+			f.expectResult("[]", sql, 1, 1, 1.5)
+			f.expectResult("error: overflow", sql, 99.95, 1, 1)
+		}
+	})
+}

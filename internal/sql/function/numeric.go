@@ -37,11 +37,12 @@ var numericFunctions = map[string]Scalar{
 	// These let an index on stored values answer a comparison with any number.
 	"stored_below": newUnary(types.ReadDecimal, func(number decimal.Decimal) (query.Value, error) { return types.RoundToStored(number, -1), nil }),
 	"stored_above": newUnary(types.ReadDecimal, func(number decimal.Decimal) (query.Value, error) { return types.RoundToStored(number, 1), nil }),
-	"stored_equal": newUnary(types.Numeric.ConvertValue, func(exact query.Value) (query.Value, error) {
-		if stored, err := (types.Type{Kind: types.Numeric}).StoreValue(exact); err == nil {
+	"stored_equal": newUnary(readValue, func(number query.Value) (query.Value, error) {
+		if stored, err := (types.Type{Kind: types.Numeric}).StoreValue(number); err == nil {
 			return stored, nil
 		}
-		return query.NewReal(math.Inf(1)), nil // It equals no stored numeric.
+		_, err := types.Numeric.ConvertValue(number)
+		return query.NewReal(math.Inf(1)), err // It equals no stored numeric.
 	}),
 }
 

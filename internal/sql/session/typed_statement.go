@@ -127,7 +127,7 @@ func (s *Session) selectVariant(statement *preparedStatement, source *binder, va
 	}
 	variant, err := s.getVariant(statement, values)
 	if err == nil {
-		err = variant.plan.ConvertParameters(values)
+		values, err = variant.plan.ConvertParameters(values)
 	}
 	return variant, values, err
 }

@@ -217,7 +217,7 @@ func (t *translator) prepareComparison(operator string, values []operand) {
 		case common.Kind != types.Numeric || first.form == other.form:
 			values[index] = t.prepareKey(other, needsOrder)
 		case first.form == formStored:
-			values[index] = callScalar(cmp.Or(bound, "stored_equal"), types.Any, other)
+			values[index] = t.callEagerly(cmp.Or(bound, "stored_equal"), types.Any, other)
 		default:
 			values[index] = canonicalize(other)
 		}

@@ -280,7 +280,7 @@ func (t *translator) storeValue(value operand, target types.Type) operand {
 	}
 	value = canonicalize(value)
 	if target.IsLimited || target.Kind == types.Numeric || target.Kind.IsJSON() || value.form == formStored && target.Kind != types.Text && !t.isDefinition {
-		return callScalar("store", target.Kind, value, newTextConstant(target.String()))
+		return t.callEagerly("store", target.Kind, value, newTextConstant(target.String()))
 	}
 	return value
 }

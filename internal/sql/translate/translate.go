@@ -51,6 +51,8 @@ type Column struct {
 type Result struct {
 	SQL        string
 	Parameters []Parameter
+	// DerivedParameters follow Parameters. There are none under SemanticsPostgreSQL.
+	DerivedParameters []DerivedParameter
 	// Columns is nil if the statement returns no rows or if only SQLite knows its columns.
 	Columns []Column
 	// NeedsLiterals is set if a parameter in place of a literal could keep SQLite from using an index.
@@ -107,7 +109,7 @@ func translateStatement(unmarked *unmarkedTable, semantics Semantics, text strin
 		t.parameters[index].Kind = cmp.Or(t.parameters[index].Kind, types.Text)
 	}
 	result.Parameters, result.NeedsLiterals, result.HasReturningStar = t.parameters, t.needsLiterals, t.hasReturningStar
-	result.TimeZoneUse = t.timeZoneUse
+	result.TimeZoneUse, result.DerivedParameters = t.timeZoneUse, t.derivedParameters
 	return result, cmp.Or(t.catalogError, err)
 }
 
@@ -136,6 +138,9 @@ type translation struct {
 	aliasCount, collationCount int
 	// volatileCount counts the calls of functions that return another value each time.
 	volatileCount int
+	// derivedNumbers maps the SQL of the call of each of derivedParameters to its placeholder number.
+	derivedParameters []DerivedParameter
+	derivedNumbers    map[string]int
 	// typings covers the operands so far of the expression that is being lowered.
 	typings typingSet
 	scale   scaleTracker

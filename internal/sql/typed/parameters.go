@@ -20,8 +20,8 @@ const maxSearchBytes = 256 << 10
 // AppendSignature appends, for each of values, the kind that its parameter must be declared with, or
 // types.Any. Values with one signature share a Plan.
 func (s *Statement) AppendSignature(signature []byte, values []query.Value) []byte {
-	for index, value := range values {
-		kind := getLiteralKind(value)
+	for index := range values {
+		kind := getLiteralKind(&values[index])
 		if s.inferred != nil {
 			inferred := s.inferred.Parameters[index].Kind
 			keepsReal := kind == types.Numeric && s.unmarkedTable != "" // SQLite divides by 2.0 and by '2' differently.
@@ -34,7 +34,7 @@ func (s *Statement) AppendSignature(signature []byte, values []query.Value) []by
 	return signature
 }
 
-func getLiteralKind(value query.Value) types.Kind {
+func getLiteralKind(value *query.Value) types.Kind {
 	switch class := value.Kind(); {
 	case class == query.KindNull, class == query.KindText:
 		return types.Any
@@ -97,14 +97,14 @@ func (p *planSearch) declareParameters(tree syntax.Statement, indexes []int) err
 	return p.declareParameters(tree, indexes[len(indexes)/2:])
 }
 
-// ConvertParameters replaces each of values by the canonical form of its parameter, which is valid
-// until the next call.
-func (p *Plan) ConvertParameters(values []query.Value) (err error) {
+// ConvertParameters replaces each of values by the canonical form of its parameter, and appends the derived
+// parameters. The result is valid until the next call.
+func (p *Plan) ConvertParameters(values []query.Value) (_ []query.Value, err error) {
 	p.exactForms = p.exactForms[:0]
 	for index, value := range values {
 		switch kind, class := p.Parameters[index].Kind, value.Kind(); {
 		case class == query.KindNull, kind == types.Any, class == query.KindInteger && kind == types.Integer:
-		case kind == types.Numeric && class == query.KindReal && p.convertReal(&values[index]):
+		case kind == types.Numeric && class == query.KindReal && p.convertReal(index, &values[index]):
 		case p.comparesWithSQLite && differsFromAffinity(kind, value):
 			err = sqlstate.NewError(sqlstate.FeatureNotSupported, "PostgreSQL and SQLite convert %.64q to type %s differently", types.FormatValue(value), kind)
 		case class == query.KindText:
@@ -115,14 +115,30 @@ func (p *Plan) ConvertParameters(values []query.Value) (err error) {
 			values[index], err = kind.ConvertValue(value)
 		}
 		if err != nil {
-			return convertRefusal(sqlstate.AddContext(err, "parameter %d", index+1))
+			return values, convertRefusal(sqlstate.AddContext(err, "parameter %d", index+1))
 		}
 	}
-	return nil
+	for index := range p.DerivedParameters {
+		derived := &p.DerivedParameters[index]
+		value := values[derived.SourceIndex]
+		if value.Kind() != query.KindNull {
+			derived.Arguments[0] = value
+			value, err = derived.Call(derived.Arguments)
+			derived.Arguments[0] = query.Value{} // It aliases the request.
+		}
+		if err != nil {
+			return values, convertRefusal(err)
+		}
+		values = append(values, value)
+	}
+	return values, nil
 }
 
-// convertReal is types.Numeric.ConvertValue without an allocation.
-func (p *Plan) convertReal(value *query.Value) (isConverted bool) {
+// convertReal is types.Numeric.ConvertValue without an allocation, for the parameter at index.
+func (p *Plan) convertReal(index int, value *query.Value) (isConverted bool) {
+	if !p.occursInSQL[index] && math.Abs(value.Real()) < 1<<53 { // A derived parameter reads the same digits from the real.
+		return true
+	}
 	start := len(p.exactForms)
 	if p.exactForms, isConverted = types.AppendExactForm(p.exactForms, value.Real()); isConverted {
 		*value = query.NewTextBytes(p.exactForms[start:])

@@ -40,6 +40,8 @@ type Plan struct {
 	comparesWithSQLite bool
 	// exactForms holds the text of the reals that ConvertParameters has converted.
 	exactForms []byte
+	// occursInSQL is false for a parameter that only derived parameters use.
+	occursInSQL []bool
 }
 
 // Prepare returns nil if sql, one statement, needs no change. usedTables holds the relations that SQLite
@@ -199,7 +201,13 @@ func (c *Catalog) translateTree(s *Statement, tree syntax.Statement, parameters 
 	if err != nil {
 		return nil, err
 	}
-	return &Plan{Result: result, comparesWithSQLite: comparesWithSQLite}, nil
+	plan := &Plan{Result: result, comparesWithSQLite: comparesWithSQLite, occursInSQL: make([]bool, len(parameters))}
+	for token := range syntax.ListPlaceholders(result.SQL) {
+		if number, _ := strconv.Atoi(token.Text[1:]); 0 < number && number <= len(parameters) {
+			plan.occursInSQL[number-1] = true
+		}
+	}
+	return plan, nil
 }
 
 // isRefusal distinguishes an error in a statement from a failure to read the schema.

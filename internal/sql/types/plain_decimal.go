@@ -44,15 +44,24 @@ func parsePlainDecimal(text []byte) (number plainDecimal, isPlain bool) {
 
 // storePlainDecimal is StoreValue for a Numeric that certainly needs neither rounding nor an error.
 func (t Type) storePlainDecimal(value query.Value) (_ query.Value, isStored bool) {
-	number, isPlain := parsePlainDecimal(value.Bytes())
-	if !isPlain || value.Kind() != query.KindText || t.IsLimited && (number.scale > int(t.Scale) || number.integerDigits > int(t.Precision)-int(t.Scale)) {
-		return query.Value{}, false
+	nearest := value.Real()
+	switch value.Kind() {
+	case query.KindText:
+		number, isPlain := parsePlainDecimal(value.Bytes())
+		isStored = isPlain && (!t.IsLimited || number.scale <= int(t.Scale) && number.integerDigits <= int(t.Precision)-int(t.Scale))
+		nearest = float64(number.coefficient) / math.Pow10(number.scale) // Both are exact, so the quotient is rounded correctly.
+	case query.KindReal:
+		divisor, maxDigits := math.Pow10(int(t.Scale)), maxPlainDigits
+		if t.IsLimited {
+			maxDigits = min(maxDigits, int(t.Precision))
+		}
+		coefficient := math.RoundToEven(nearest * divisor)
+		isStored = t.Scale <= maxPlainDigits && math.Abs(coefficient) < math.Pow10(maxDigits) && coefficient/divisor == nearest
 	}
-	nearest := float64(number.coefficient) / math.Pow10(number.scale) // Both are exact, so the quotient is rounded correctly.
 	if integer := int64(nearest); float64(integer) == nearest {
-		return query.NewInteger(integer), true
+		return query.NewInteger(integer), isStored
 	}
-	return query.NewReal(nearest), true
+	return query.NewReal(nearest), isStored
 }
 
 // AppendExactForm appends the text to which Numeric.ConvertValue converts number. It fails from 2^53 on.

@@ -22,6 +22,11 @@ func checkPlainDecimal(t *testing.T, text string, precision, scale uint8) {
 	}
 	number, _ := strconv.ParseFloat(text, 64)
 	expected, err := Numeric.ConvertValue(query.NewReal(number))
+	if actual, isStored := target.storePlainDecimal(query.NewReal(number)); isStored {
+		if stored, err := target.StoreValue(query.NewText(" " + string(expected.Bytes()))); err != nil || !reflect.DeepEqual(actual, stored) {
+			t.Fatalf("storePlainDecimal(%v) for %s = %v, expected %v, %v", number, target, actual, stored, err)
+		}
+	}
 	if actual, isAppended := AppendExactForm(nil, number); isAppended && string(actual) != string(expected.Bytes()) {
 		t.Fatalf("AppendExactForm(%v) = %s, %t, expected %s, %v", number, actual, isAppended, expected.Bytes(), err)
 	}
