@@ -53,3 +53,12 @@ func TestUntypedTableKeepsSQLiteResultsNextToTypedTable(t *testing.T) {
 		}
 	})
 }
+
+func TestAddedCheckIsNoEvidenceOfTyping(t *testing.T) {
+	runWithEachProtocol(t, func(f protocolFixture) {
+		f.execute("CREATE TABLE t (n INTEGER)")
+		f.execute("ALTER TABLE t ADD CHECK (n > 1)")
+		executeSQL(f, f.postgres, "ALTER TABLE t ADD CHECK (n < 9)")
+		f.expectResult("[[null]]", "INSERT INTO t VALUES (2) RETURNING n / 0")
+	})
+}

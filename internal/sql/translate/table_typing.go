@@ -60,8 +60,10 @@ func (r *Relation) findSuggestiveColumn() int {
 	return slices.IndexFunc(r.table.Columns, func(column *syntax.ColumnDefinition) bool { return suggestsTypes(column, r.text) })
 }
 
-// hasSQLiteQuotes recognizes the names of Drizzle, Knex, Sequelize and GORM.
-func hasSQLiteQuotes(name syntax.Token) bool { return strings.ContainsAny(name.Text[:1], "`[") }
+// hasSQLiteQuotes recognizes the names of Drizzle, Knex, Sequelize and GORM. name may be absent.
+func hasSQLiteQuotes(name syntax.Token) bool {
+	return name.Kind == syntax.KindQuotedIdentifier && name.Text[0] != '"'
+}
 
 // hasSQLiteSpelling reports whether the name or type of column cannot come from a PostgreSQL client.
 func (r *Relation) hasSQLiteSpelling(column field) bool {
