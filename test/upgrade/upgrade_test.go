@@ -52,6 +52,9 @@ func (f fixture) runTransactions() {
 		require.NoError(f.t, err)
 		transactions = append(transactions, transaction)
 	}
+	// The digest of the second statement has the row count of a shadow table.
+	_, err := transactions[0].Exec(f.ctx, "DELETE FROM accounts WHERE balance < 0; CREATE VIRTUAL TABLE notes USING fts5(body)")
+	require.NoError(f.t, err)
 	require.NoError(f.t, transactions[0].Commit(f.ctx))
 	if transactions[1].Commit(f.ctx) == nil {
 		f.t.Fatal("the second transaction committed, expected a conflict")

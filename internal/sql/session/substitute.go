@@ -33,7 +33,9 @@ func (r *scriptRun) executeOrSubstitute(statement *preparedStatement, sql string
 		s.SetCounters(counters)
 		err = r.executeStatement(statement)
 	}
-	if err == nil { // SQLite and a substitute flush virtual tables at different times, and each flush changes the counters.
+	// SQLite and a substitute flush virtual tables at different times, and each flush changes the counters. Only the
+	// replay of a 0.2.0 log, which chooses no rowids, needs them as SQLite leaves them.
+	if err == nil && s.choosesRowids {
 		s.SetCounters(counters)
 	}
 	return err
