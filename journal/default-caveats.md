@@ -23,8 +23,31 @@ A model-written review listed the places where the manual of 0.3.0 excused harm 
   backups. The operator must keep a key, so the operator must supply it.
 - **Histories of other cluster IDs never expire.** Nothing shows whether one was restored in full. Deleting it by default would be the data loss.
 
-## Left by choice
+## Password guessing
 
-- **No lockout.** It would let anyone who knows a user name stop an application.
-- **A crash can lose an audit record.** Writing a record of intent first and syncing it would fix that for a file, but not for
-  the default, standard error. It was not built.
+This was first left, because a lockout lets anyone who knows a user name stop an application.
+
+| Option | Objection |
+|---|---|
+| Lock the user | That one |
+| Delay the answer to a wrong password | A guesser need not wait, because silence is the answer |
+| Limit all logins | 2,000 valid reconnects would wait |
+| Limit failures for each address and user | Behind a proxy or NAT, a stranger has the application's address |
+| Refuse weak passwords | It breaks scripts, and protects no existing user |
+| **Limit failures for each address and user, but always accept a strong password** | Chosen |
+
+One case remains, and no design can remove it: a weak password, and a guesser at the same address. The node can tell the two apart
+only by checking the password, so it either checks without bound or sometimes refuses the valid client. The limit is not
+shared between addresses, because a stranger with several could then lock out every new host. SCRAM never shows the password, so
+its strength is recorded when it is set. That record repeats the verifier, so a change by a 0.3.0 leader invalidates it.
+
+## Audit records
+
+A record followed its operation and was not synced. Each operation now has a synced record before it starts, and a login waits
+for its own. Standard error cannot be synced, so by default there is also a bounded file in the data directory. Replicating
+the records would make each login a write. Concurrent records share a sync: 500 simulated clients, with two records each,
+waited for at most four.
+
+Refusing an operation whose record cannot be synced was rejected: the operator could not log in to move the leadership off a stalled
+disk. The wait ends after 100 ms for a login and 2 s otherwise, and raises an alert. Only a power loss during such a stall loses that
+record. Failed logins and refusals do not wait, because they have no effect.

@@ -21,7 +21,7 @@ A model-written stress review of 0.3.0 found six ways in which jobs corrupted a 
 
 The mark is a key that no table has, so the record keeps its format and a 0.3.0 leader fails the statement too.
 
-**A statement that crashes leaders.** Each resumption is counted in the log before the statement runs. The first idea, to reset the count at each committed batch, does not bound it well: batches start at 16 rows in each term, so several commit before the fatal row. The count is reset only beyond the batch that was in flight. One resumption would spare a five-node majority, but two quick handovers could then fail a healthy `UPDATE` that cannot simply be repeated. The limit is two, with one second before the second. Cleanup jobs are not bounded: they run no SQL, and abandoning one leaks pages.
+**A statement that crashes leaders.** Each resumption is counted in the log before the statement runs. The first idea, to reset the count at each committed batch, does not bound it well: batches start at 16 rows in each term, so several commit before the fatal row. The count is reset only beyond the batch that was in flight. One resumption would spare a five-node majority, but two quick handovers could then fail a healthy `UPDATE` that cannot simply be repeated. The limit is two, with one second before the second. Cleanup jobs are [suspended instead](job-review.md#cleanups-that-end-leaders).
 
 **Restoring a damaged database.** Fixing causes cannot make every backup pass `integrity_check`. Databases that 0.3.0 damaged exist, and plain SQLite accepts `ADD COLUMN x NOT NULL DEFAULT (CAST(NULL AS INT))` on an ordinary table. A valid checksum shows that the file is what a cluster served, so damage is then a warning. Other files are still refused, because there it usually means a bad copy. Only leaked pages are repaired: an FTS5 rebuild is impossible without content, and changes results if external content differs.
 
@@ -37,4 +37,4 @@ The mark is a key that no table has, so the record keeps its format and a 0.3.0 
 
 Its first seed crashed on the nested suspension in the pre-update hook, which the review had found and which was not yet fixed. It also showed one harmless difference, which the generator avoids: SQLite stores the spaces that follow a `CREATE INDEX`, and a job does not.
 
-After that fix, seeds 0 to 7 passed in all eight ways, but none made `ANALYZE` a job. Each table then got an index, and writes became jobs one poll earlier. With that generator, seed 1 passed in all ways and seeds 10 to 24 in two of the ways with jobs. It found no new fault; a larger run has not been made.
+After that fix, seeds 0 to 7 passed in all eight ways, but none made `ANALYZE` a job. Each table then got an index, and writes became jobs one poll earlier. With that generator, seed 1 passed in all ways and seeds 10 to 24 in two of the ways with jobs. It found no new fault; [a larger run](job-review.md) found two.

@@ -17,7 +17,7 @@ SQLite generates a rowid in one instruction, `NewRowid`, which has no hook.
 | Patch each program after compilation | A prototype gained over 20 times. It had to find trigger programs recursively, and to refuse and redo the recompilation in `sqlite3_step`, which drops the patch |
 | **Patch each program when it starts** | Chosen |
 
-SQLite calls the statement trace callback at the first instruction of every program: a recompiled one, a trigger's, and those that FTS5 and R*Tree run on their own tables. One byte marks a patched program. That needs no recursion and no guard, and it reserves the rowids of virtual tables, which the prototype could not.
+SQLite calls the statement trace callback at the first instruction of every program: a recompiled one, a trigger's, and those that FTS5 and R*Tree run on their own tables. One byte marks a patched program. That needs no recursion and no guard, and it reserves the rowids of virtual tables, which the prototype could not. "Every program" was [wrong in one case](job-review.md#generated-seeds).
 
 `sqlite/rowid.go` holds all knowledge of the layout. A connection refuses to open on another release of SQLite, and a test compares the constants with `EXPLAIN`. A program that escaped the patch could cause a conflict, but no wrong result.
 

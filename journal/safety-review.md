@@ -11,7 +11,7 @@ written none of them. Unless a test is named, a result comes from reading only.
 | The scheduler's monitor can remove a worker before it has counted itself as searching. The count is then -1, and a new task wakes no sleeper | Fixed, without a test. It delayed a task until the next event or the poller's timeout |
 | A removed worker can take the wake event and exit while tasks are ready | Fixed, without a test. It had the same effect |
 | A leader that cannot compare the archive's last entry, because every log has compacted it, names that history as its predecessor, and retention later deletes it | [Fixed](archive-ownership.md#histories-that-cannot-be-compared) |
-| The memory limit of the Kubernetes manifest has no test | Open |
+| The memory limit of the Kubernetes manifest has no test | It [has one](regression-tests.md) now |
 
 ## Examined without a finding
 
@@ -33,3 +33,4 @@ every slot and replaces all their incarnations, so that clone elects no leader. 
 ## Not examined
 
 The page handling of jobs, the restore of unusual files and the moved escrow code were checked only for the presence of tests.
+The first two had [a later review](job-review.md).

@@ -45,7 +45,7 @@ so callers wait. Each user holds one position in that queue, and 2,000 connectio
 one derivation.
 
 The limit bounds CPU, not guessing: any cache that accepts the right password quickly also tells a
-guesser quickly. The manual therefore recommends generated passwords.
+guesser quickly. Guessing has [a limit of its own](default-caveats.md#password-guessing).
 
 ## Faults found in the command line
 
