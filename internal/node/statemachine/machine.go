@@ -20,6 +20,7 @@ import (
 	"quorate/internal/consensus/replicator"
 	"quorate/internal/node/pipeline"
 	"quorate/internal/node/upgrade"
+	"quorate/internal/platform/memory"
 	"quorate/internal/platform/timeutil"
 	"quorate/internal/sql/database"
 	"quorate/internal/sql/job"
@@ -152,7 +153,7 @@ func openDatabase(options Options) (m *Machine, err error) {
 	m.Store, err = pagestore.Open(getDatabaseDirectory(options), pagestore.Options{
 		SegmentBytes: pagestore.ChooseSegmentBytes(usage.ReserveBytes),
 		CacheBytes:   options.CacheBytes, CheckpointBytesPerSecond: options.CheckpointBytesPerSecond, OnCorrupt: m.reportDamage,
-		CheckpointSpread: options.CheckpointInterval * 3 / 4,
+		CheckpointSpread: options.CheckpointInterval * 3 / 4, GetKernelCacheBytes: memory.EstimateKernelCacheBytes,
 	})
 	if err != nil {
 		return nil, err

@@ -51,6 +51,10 @@ func (c *Connection) LivePages() *LivePages { return &c.pages.LivePages }
 // ObserveReads calls onRead whenever the session reads a page that it has not cached.
 func (c *Connection) ObserveReads(onRead func()) { c.pages.onRead = onRead }
 
+// InterceptMisses calls onMiss, unless it is nil, before the session reads a page from the disk. A
+// *query.Error from it fails the statement instead, and may roll back the transaction.
+func (c *Connection) InterceptMisses(onMiss func(pagestore.PageID) error) { c.pages.onMiss = onMiss }
+
 // Attach takes over the caller's pin of version, and begins a transaction.
 // The caller must call Detach even after an error.
 func (c *Connection) Attach(version *pagestore.Version) error {

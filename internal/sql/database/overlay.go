@@ -74,6 +74,8 @@ type overlayPages struct {
 	changed   *PrivatePages
 	// onRead, if set, is called for each page of the version that is read.
 	onRead func()
+	// onMiss, if set, is called for each such page that the store has not cached. Its error fails the read.
+	onMiss func(pagestore.PageID) error
 }
 
 func (p *overlayPages) PageCount() uint32 { return p.pageCount }
@@ -84,6 +86,15 @@ func (p *overlayPages) ReadPage(number uint32, destination []byte) error {
 	}
 	if p.onRead != nil {
 		p.onRead()
+	}
+	if p.onMiss != nil {
+		stored := p.locatePage(number)
+		if p.version.ReadCachedPage(stored, destination) {
+			return nil
+		}
+		if err := p.onMiss(stored); err != nil {
+			return err
+		}
 	}
 	return p.LivePages.ReadPage(number, destination)
 }

@@ -119,8 +119,13 @@ func (p *LivePages) PageCount() uint32 { return p.version.PageCount(p.space) }
 
 // ReadPage implements fileformat.Reader.
 func (p *LivePages) ReadPage(number uint32, destination []byte) error {
+	stored := p.locatePage(number)
+	return p.version.ReadPage(stored.Space, stored.Number, destination)
+}
+
+func (p *LivePages) locatePage(number uint32) pagestore.PageID {
 	if stagedNumber, isRedirected := p.redirection.FindStagedPage(number); isRedirected {
-		return p.version.ReadPage(p.stagingSpace, stagedNumber, destination)
+		return pagestore.PageID{Space: p.stagingSpace, Number: stagedNumber}
 	}
-	return p.version.ReadPage(p.space, number, destination)
+	return pagestore.PageID{Space: p.space, Number: number}
 }

@@ -15,11 +15,15 @@ import (
 const coldRowCount = 16384
 
 // openColdNode returns a node with an empty cache and a slow disk, whose table t has one row on each page.
-func openColdNode(t *testing.T) *testNode {
+// setupStatements run after t is loaded.
+func openColdNode(t *testing.T, setupStatements ...string) *testNode {
 	disk := &pagestoretest.SlowDisk{FileSystem: memoryfs.New()}
 	options := pagestore.Options{FileSystem: disk, CacheBytes: 32 << 20, CheckpointBytesPerSecond: pagestoretest.Unpaced}
 	loader := &testNode{OpenLeader(t, pagestoretest.OpenStore(t, options), Options{})}
 	loader.mustExecute(fmt.Sprintf("CREATE TABLE t AS SELECT 0 AS counter, zeroblob(3000) FROM generate_series(1, %d)", coldRowCount))
+	for _, statement := range setupStatements {
+		loader.mustExecute(statement)
+	}
 	require.NoError(t, pagestoretest.CheckpointLatest(t, loader.Store))
 
 	disk.ReadLatency = time.Millisecond
@@ -48,9 +52,27 @@ func TestPreexecutionTakesDiskReadsOffTheWriterAndChangesNothing(t *testing.T) {
 		commands[index] = newCommand(newRequest(true, fmt.Sprintf("UPDATE t SET counter = counter + 1 WHERE rowid = %d", 1+index*7919%coldRowCount)))
 	}
 	node.executeConcurrently(commands)
-	if readCount := node.Store.Writer().CountDeviceReads(); readCount > writeCount/2 {
+	if readCount := node.Store.Writer().GetDeviceReads().Count; readCount > writeCount/2 {
 		t.Fatalf("the writer waited for %d reads, expected fewer than half of %d", readCount, writeCount)
 	}
 	node.mustExecute("CREATE TABLE u (a)", "INSERT INTO u SELECT value FROM generate_series(1, 100000)")
 	requireEqual(t, node.querySQL("SELECT sum(counter) + (SELECT count(*) FROM u) FROM t"), fmt.Sprint(writeCount+100000))
+}
+
+func TestProbesOfTriggersIndexesAndVirtualTablesChangeNothing(t *testing.T) {
+	const writeCount = 256
+	node := openColdNode(t, "CREATE INDEX by_counter ON t (counter)", "CREATE VIRTUAL TABLE words USING fts5 (word)",
+		"CREATE TABLE history (id INTEGER PRIMARY KEY, content)",
+		fmt.Sprintf("INSERT INTO history SELECT value, zeroblob(9000) FROM generate_series(1, %d)", 2*writeCount),
+		"CREATE TRIGGER add_word AFTER UPDATE ON t BEGIN INSERT INTO words VALUES ('row ' || new.rowid); END")
+	for round := range 2 { // The first round starts the probes.
+		commands := make([]writer.Command, writeCount)
+		for index := range commands {
+			id := 1 + round*writeCount + index
+			commands[index] = newCommand(newRequest(index%2 == 0,
+				fmt.Sprint("UPDATE t SET counter = counter + 1 WHERE rowid = ", 1+id*7919%coldRowCount), fmt.Sprint("DELETE FROM history WHERE id = ", id)))
+		}
+		node.executeConcurrently(commands)
+	}
+	requireEqual(t, node.querySQL("SELECT sum(counter) + (SELECT count(*) FROM words('row')) + (SELECT count(*) FROM history) FROM t"), fmt.Sprint(4*writeCount))
 }

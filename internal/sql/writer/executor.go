@@ -213,7 +213,7 @@ func (e *executor) runNextWrite(now time.Duration) error {
 	if isAnswered, err := e.answerWithoutRunning(next); isAnswered || err != nil {
 		return err
 	}
-	e.queue.preexecutor.policy.recordWrite(now, e.pages.CountDeviceReads())
+	e.queue.preexecutor.policy.recordWrite(now, next.isProbed, e.pages.GetDeviceReads())
 	e.running = runningWrite{startTime: now}
 	defer e.clearLongWrite()
 	e.commandCount++

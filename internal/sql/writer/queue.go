@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"quorate/internal/platform/cpucache"
 	"quorate/internal/platform/scheduler"
 	"quorate/internal/platform/timeutil"
@@ -49,6 +47,8 @@ type write struct {
 	needsIsolation, isLong bool
 	// isStep marks the work of a job, which is never refused.
 	isStep bool
+	// isProbed says that the write went through the preexecutor.
+	isProbed bool
 
 	phase        atomic.Int32
 	cancellation atomic.Pointer[query.Error]
@@ -68,7 +68,7 @@ type writeQueue struct {
 	// waitingCount counts the commands in phaseQueued. It has been positive since the monotonic time waitingSince.
 	waitingCount, waitingSince atomic.Int64
 
-	preexecutor preexecutor
+	preexecutor *preexecutor
 	// answeredCount and answeredNanoseconds total the writes that have a result and their latencies.
 	answeredCount, answeredNanoseconds atomic.Int64
 
@@ -81,7 +81,7 @@ type writeQueue struct {
 func newWriteQueue(target *database.Database) writeQueue {
 	return writeQueue{
 		signal:      make(chan struct{}, 1),
-		preexecutor: preexecutor{database: target, permits: semaphore.NewWeighted(maxPreexecutionCount)},
+		preexecutor: newPreexecutor(target),
 	}
 }
 
@@ -95,7 +95,7 @@ func (q *writeQueue) submit(ctx context.Context, submitted *write) (Result, erro
 		}
 		return Result{}, err
 	}
-	if q.preexecutor.shouldRun(submitted, startTime) {
+	if submitted.isProbed = q.preexecutor.shouldRun(submitted, startTime); submitted.isProbed {
 		q.preexecutor.loadPages(ctx, &submitted.command)
 	}
 	if err := q.enqueue(submitted); err != nil {

@@ -60,8 +60,7 @@ type File interface {
 	// WriteBack sends a range's dirty pages to the device and waits for them, without a journal commit
 	// or a cache flush. It shortens a later SyncData and guarantees no durability.
 	WriteBack(offset, length int64) error
-	// AdviseRandomReads keeps a read from loading more of the file into the kernel's cache than it needs, and
-	// lets other goroutines run during a small one. It must precede any concurrent use.
+	// AdviseRandomReads keeps a read from loading more of the file into the kernel's cache than it needs.
 	AdviseRandomReads()
 	// Prefetch starts to load a range into the kernel's cache, and does not wait for it.
 	Prefetch(offset, length int64)

@@ -1,14 +1,11 @@
 package filesystem
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -34,8 +31,7 @@ func (OS) Open(path string, mode OpenMode) (File, error) {
 	if err != nil {
 		return nil, errors.Join(wrapError("statx", path, err), file.Close())
 	}
-	raw, _ := file.SyscallConn() // It fails only for a nil file.
-	return &osFile{File: file, raw: raw, descriptor: descriptor, inode: inode}, nil
+	return &osFile{File: file, descriptor: descriptor, inode: inode}, nil
 }
 
 // Rename implements FileSystem.
@@ -117,36 +113,14 @@ func getInodeID(descriptor int, path string, flags int) (inodeID, error) {
 
 type osFile struct {
 	*os.File
-	raw            syscall.RawConn
-	descriptor     int
-	inode          inodeID
-	hasRandomReads bool
+	descriptor int
+	inode      inodeID
+	direct     directHandle
 }
 
-// ReadAt starts a small random read without waiting and yields until its data is likely to have arrived.
-// A goroutine that blocks in a system call keeps its processor idle until the runtime notices, which can
-// take longer than the read (journal/disk-reads.md).
-func (f *osFile) ReadAt(destination []byte, offset int64) (int, error) {
-	const maxYieldCount, maxSmallBytes = 3, 4096
-	for yieldCount := 0; f.hasRandomReads && len(destination) <= maxSmallBytes && yieldCount < maxYieldCount; yieldCount++ {
-		readCount, err := f.readWithoutWaiting(destination, offset)
-		if readCount == len(destination) {
-			return readCount, nil
-		}
-		if err != nil && !errors.Is(err, unix.EAGAIN) {
-			break
-		}
-		runtime.Gosched()
-	}
-	return f.File.ReadAt(destination, offset)
-}
-
-func (f *osFile) readWithoutWaiting(destination []byte, offset int64) (readCount int, err error) {
-	// Control keeps a concurrent Close from releasing the descriptor.
-	controlError := f.raw.Control(func(descriptor uintptr) {
-		readCount, err = unix.Preadv2(int(descriptor), [][]byte{destination}, offset, unix.RWF_NOWAIT)
-	})
-	return readCount, cmp.Or(controlError, err)
+func (f *osFile) Close() error {
+	f.direct.close()
+	return f.File.Close()
 }
 
 func (f *osFile) Size() (int64, error) {
@@ -169,7 +143,6 @@ func (f *osFile) WriteBack(offset, length int64) error {
 // Advice affects only speed, so its errors are ignored.
 
 func (f *osFile) AdviseRandomReads() {
-	f.hasRandomReads = true
 	_ = unix.Fadvise(f.descriptor, 0, 0, unix.FADV_RANDOM)
 }
 

@@ -75,18 +75,20 @@ func (e *editor) storeEncodedBlock(level int, key pageKey, encoded *encodedBlock
 	if !encoded.base.isEmpty() {
 		stored.location |= deltaFlag
 	}
-	if level == 0 { // Table nodes are cached whole.
-		e.store.deltas.replaceRecord(encoded.previous.entry, stored, encoded.record)
-	}
+	e.store.deltas.removeRecord(encoded.previous.entry)
+	e.store.deltas.addRecord(stored, encoded.record)
 	return stored, e.replaceEntry(level, key, encoded.previous, storedBlock{stored, encoded.base})
 }
 
 // storeBlock encodes and stores block, which replaces previous.
 func (e *editor) storeBlock(level int, key pageKey, previous entry, block []byte) (entry, error) {
-	if err := e.store.segments.makeReadable(e.ctx, previous); err != nil {
-		return entry{}, err
+	copyNode := func(node []byte) bool { return level > 0 && e.store.cache.copyBlock(previous.nodeKey(), 0, 0, node) }
+	if !e.encodeFromCache(copyNode, nil, previous, block, &e.encoded) {
+		if err := e.store.segments.makeReadable(e.ctx, previous); err != nil {
+			return entry{}, err
+		}
+		e.encodeBlock(&e.reader, nil, previous, block, &e.encoded)
 	}
-	e.encodeBlock(&e.reader, nil, previous, block, &e.encoded)
 	return e.storeEncodedBlock(level, key, &e.encoded)
 }
 
@@ -97,8 +99,7 @@ func (e *editor) findRecords(stored entry) (storedBlock, error) {
 	if !stored.isDelta() {
 		return records, nil
 	}
-	reader, block := openBlockReader(), blockPool.Get().(*[PageSize]byte)
-	defer reader.release()
+	reader, block := &e.reader, blockPool.Get().(*[PageSize]byte)
 	defer blockPool.Put(block)
 	err := e.store.segments.makeReadable(e.ctx, stored)
 	if err == nil && reader.readBlock(e.result, stored, block[:]) == nil {

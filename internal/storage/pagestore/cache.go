@@ -60,12 +60,13 @@ type cache struct {
 	// older than begin. A dirty frame is never evicted. It is read without a lock and written under Store.mutex.
 	dirtyBits []atomic.Uint64
 
-	_             cpu.CacheLinePad
-	touchedCount  atomic.Uint32 // Frames 1 to touchedCount have been allocated at least once.
-	dirtyCount    atomic.Int64
-	reservedCount int
-	freeFrames    []frameIndex // A stack, so that a recycled buffer is still in the processor's cache.
-	clockHand     frameIndex
+	_                cpu.CacheLinePad
+	touchedCount     atomic.Uint32 // Frames 1 to touchedCount have been allocated at least once.
+	dirtyCount       atomic.Int64
+	deltaBucketCount atomic.Int64 // Frames that the delta cache has taken. They stay unlinked.
+	reservedCount    int
+	freeFrames       []frameIndex // A stack, so that a recycled buffer is still in the processor's cache.
+	clockHand        frameIndex
 }
 
 func newCache(cacheBytes int64) (*cache, error) {
@@ -112,8 +113,10 @@ func (c *cache) getBucket(key pageKey) *atomic.Uint32 {
 	return &c.buckets[(runStart+uint64(key)%keysPerRun)&uint64(len(c.buckets)-1)]
 }
 
-// getFrameLimit converts sixteenths of the capacity to a frame count.
-func (c *cache) getFrameLimit(sixteenths int) int { return c.capacity * sixteenths / 16 }
+// getFrameLimit converts sixteenths of the capacity outside the delta cache to a frame count.
+func (c *cache) getFrameLimit(sixteenths int) int {
+	return (c.capacity - int(c.deltaBucketCount.Load())) * sixteenths / 16
+}
 
 // isFull reports whether every frame has been used, so that a new page usually evicts another.
 func (c *cache) isFull() bool { return int(c.touchedCount.Load()) == c.capacity }
@@ -174,8 +177,7 @@ func (c *cache) hasFrameAfterLocked(key pageKey, sequence uint64) bool {
 }
 
 // allocateFrameLocked returns an unlinked frame. One always exists, because spillSixteenths and
-// reservedSixteenths together leave part of the cache evictable, as do deltaEvictionSixteenths,
-// deltaSixteenths and reservedSixteenths.
+// reservedSixteenths together leave part of the cache evictable.
 func (c *cache) allocateFrameLocked() frameIndex {
 	if last := len(c.freeFrames) - 1; last >= 0 {
 		index := c.freeFrames[last]
@@ -193,11 +195,6 @@ func (c *cache) allocateFrameLocked() frameIndex {
 		c.clockHand = c.clockHand%frameIndex(c.capacity) + 1
 		candidate := &c.frames[c.clockHand]
 		if c.isDirty(c.clockHand) || candidate.generation.Load()&1 == 0 {
-			continue
-		}
-		// A bucket of the delta cache is used less often than the hand passes it, but it saves a read for each of
-		// its many pages. It is evicted only when dirty pages need the room.
-		if pageKey(candidate.key.Load())&deltaBucketFlag != 0 && !c.isDirtyBeyond(deltaEvictionSixteenths) {
 			continue
 		}
 		if secondChanceCount == maxSecondChances || !candidate.referenced.Swap(false) {

@@ -2,38 +2,40 @@ package pagestore
 
 // While the delta cache is enabled, a clean frame stays cached after a write has superseded it. The next
 // flush compares the page with that frame, and composes the difference with the page's cached delta.
-// It therefore reads nothing from the disk (journal/delta-cache.md).
+// It does the same with the cached table nodes, and therefore reads nothing from the disk (journal/delta-cache.md).
 
-// encodeFromCache is encodeBlock for a page whose entry in base is previous. It returns false if the
-// caches lack the previous content or its delta.
-func (e *editor) encodeFromCache(base *table, page dirtyPage, previous entry, result *encodedBlock) bool {
-	deltas := &e.store.deltas
-	if previous.isEmpty() || !deltas.isEnabled.Load() {
+// encodeFromCache is encodeBlock without a read. copyPrevious supplies the cached content of previous, and
+// limit is the parameter deltas. It returns false if the delta cache is disabled or lacks previous.
+//
+// Without the previous content it chooses a full record. A flush that read it instead would be slower the
+// later it is, and would never catch up.
+func (e *editor) encodeFromCache(copyPrevious func([]byte) bool, limit *deltaCache, previous entry, block []byte, result *encodedBlock) bool {
+	if !e.store.deltas.isEnabled.Load() {
 		return false
 	}
 	encoder := blockEncoderPool.Get().(*blockEncoder)
 	defer blockEncoderPool.Put(encoder)
-	previousBlock, block := encoder.previousBlock[:], e.store.cache.getBuffer(page.index)
-	if !e.store.takeSupersededPage(page.key, base.sequence, previousBlock) || hashBlock(previousBlock) != previous.hash {
-		return false
-	}
 	*result = encodedBlock{previous: storedBlock{entry: previous}, hash: hashBlock(block), record: result.record[:0]}
-	var delta []byte
-	header := deltaHeader{base: previous}
+	var delta, previousSteps []byte
+	header, previousBlock := deltaHeader{base: previous}, encoder.previousBlock[:]
 	if previous.isDelta() {
-		encoder.previousRecord, _ = deltas.appendRecord(encoder.previousRecord[:0], previous)
-		previousHeader, previousSteps, err := decodeDelta(encoder.previousRecord)
+		encoder.previousRecord, _ = e.store.deltas.appendRecord(encoder.previousRecord[:0], previous)
+		previousHeader, steps, err := decodeDelta(encoder.previousRecord)
 		if err != nil { // The delta cache lacks the record.
 			return false
 		}
-		header, result.previous.base = previousHeader.advancePast(previous), previousHeader.base
+		header, previousSteps, result.previous.base = previousHeader.advancePast(previous), steps, previousHeader.base
+	}
+	switch {
+	case previous.isEmpty() || !copyPrevious(previousBlock) || hashBlock(previousBlock) != previous.hash:
+	case !previous.isDelta():
+		delta = encoder.patches.Append(header.appendTo(result.record), previousBlock, block, header.getMaxLength())
+	default:
 		if steps := encoder.patches.Append(encoder.stepBuffer[:0], previousBlock, block, header.getMaxLength()); steps != nil {
 			delta = encoder.composer.Append(header.appendTo(result.record), previousSteps, steps)
 		}
-	} else {
-		delta = encoder.patches.Append(header.appendTo(result.record), previousBlock, block, header.getMaxLength())
 	}
-	e.chooseRecord(encoder, deltas, header, delta, block, result)
+	e.chooseRecord(encoder, limit, header, delta, block, result)
 	return true
 }
 

@@ -9,9 +9,13 @@ import (
 )
 
 const (
-	// targetAmplification is the ratio of segment bytes to live bytes above which cleaning runs. A
-	// segment with a higher ratio is a victim.
+	// The amplification of a table or a segment is the ratio of its size to its live bytes. Above
+	// targetAmplification, every segment above that ratio is a victim.
 	targetAmplification = 2
+	// Cleaning starts at earlyAmplification, with the segments above earlyVictimAmplification.
+	earlyAmplification, earlyVictimAmplification = 1.5, 3
+	// Below urgentAmplification, a flush copies no more than it has flushed (journal/segment-cleaning.md).
+	urgentAmplification = 2.25
 	// sweptBytesPerFlushedByte makes a sweep of the whole table end before flushes have written a
 	// quarter of the live bytes, and bounds the cleaning that one flush does.
 	sweptBytesPerFlushedByte = 4
@@ -30,12 +34,18 @@ func (t *table) getSizes() (totalBytes, liveBytes int64) {
 
 // selectVictims returns the segments that are mostly garbage, if source as a whole is.
 func (s *Store) selectVictims(source *table) map[segmentID]bool {
-	if totalBytes, liveBytes := source.getSizes(); totalBytes <= targetAmplification*liveBytes+s.options.SegmentBytes {
+	totalBytes, liveBytes := source.getSizes()
+	totalBytes -= s.options.SegmentBytes
+	if float64(totalBytes) <= earlyAmplification*float64(liveBytes) {
 		return nil
+	}
+	victimAmplification := int64(earlyVictimAmplification)
+	if totalBytes > targetAmplification*liveBytes {
+		victimAmplification = targetAmplification
 	}
 	victims := map[segmentID]bool{}
 	for id, usage := range source.usage {
-		if usage.segment != s.segments.active && usage.segment.size > targetAmplification*usage.liveBytes {
+		if usage.segment != s.segments.active && usage.segment.size > victimAmplification*usage.liveBytes {
 			victims[id] = true
 		}
 	}
@@ -54,6 +64,17 @@ func (s *Store) cleanSegments(tableEditor *editor, flushedBytes int64) error {
 	if len(tableEditor.victims) == 0 {
 		return nil
 	}
+	if err := s.segments.writeBuffer(tableEditor.ctx); err != nil {
+		return err
+	}
+	totalBytes, liveBytes := tableEditor.result.getSizes()
+	canPostpone := !s.isSpaceLow.Load() && float64(totalBytes) < urgentAmplification*float64(liveBytes)
+	maxRelocatedBytes := s.counters.relocatedBytes.Load() + flushedBytes
+	batch, batchedLeaf := blockBatchPool.Get().(*blockBatch), endPageKey
+	defer func() {
+		tableEditor.reader.batch = nil
+		blockBatchPool.Put(batch)
+	}()
 	for sweptCount, sweptBytes := 0, int64(0); sweptCount < minSweptPages || sweptBytes < maxSweptBytes; sweptCount++ {
 		key, stored, err := tableEditor.findNextPage(s.sweepCursor, endPageKey)
 		if err != nil {
@@ -64,16 +85,66 @@ func (s *Store) cleanSegments(tableEditor *editor, flushedBytes int64) error {
 			return nil
 		}
 		s.sweepCursor = key + 1
-		records, err := tableEditor.findRecords(stored)
-		if err == nil && tableEditor.isInVictim(records) {
-			err = tableEditor.relocatePage(key, stored)
+		if leaf := key >> fanoutBits; leaf != batchedLeaf {
+			tableEditor.readSweptRecords(batch, key)
+			batchedLeaf = leaf
 		}
+		pageBytes, err := tableEditor.sweepPage(key, stored)
 		if err != nil {
 			return fmt.Errorf("relocate %v: %w", key, err)
 		}
-		sweptBytes += records.length() + records.base.length()
+		sweptBytes += pageBytes
+		// No frame becomes clean before the sweep ends.
+		if canPostpone && (s.counters.relocatedBytes.Load() > maxRelocatedBytes || s.cache.isDirtyBeyond(unpacedSixteenths)) {
+			maxSweptBytes = 0
+		}
 	}
 	return nil
+}
+
+// readSweptRecords gives e.reader a batch with the records that the sweep needs from key to the end of its
+// table leaf, which must be loaded.
+func (e *editor) readSweptRecords(batch *blockBatch, key pageKey) {
+	batch.listRecords(e.result, decodeEntries(e.path[0].block[:], fanout)[key%fanout:], uncachedGapBytes)
+	full := &batch.fullRecords
+	full.records = slices.DeleteFunc(full.records, func(record batchRecord) bool { return !e.victims[record.segmentID()] })
+	full.mergeExtents(e.result, uncachedGapBytes)
+	full.readExtents()
+	e.reader.batch = batch
+}
+
+// sweepPage moves the records of the page key out of the victim segments, and returns their former length.
+// It reads a base only to move it. A damaged delta is copied as it is, and still fails its next read.
+func (e *editor) sweepPage(key pageKey, stored entry) (pageBytes int64, err error) {
+	records, delta := storedBlock{entry: stored}, []byte(nil)
+	if stored.isDelta() {
+		if delta, err = e.reader.readRecord(e.result, stored, e.reader.recordBuffer[:]); err != nil {
+			return 0, err
+		}
+		header, _, _ := decodeDelta(delta)
+		records.base = header.base
+	}
+	_, isBaseListed := e.result.usage[records.base.segmentID()]
+	switch {
+	case !e.isInVictim(records):
+	case isBaseListed && !e.victims[records.base.segmentID()]:
+		err = e.relocateDelta(key, stored, delta)
+	default:
+		err = e.relocatePage(key, stored)
+	}
+	return records.length() + records.base.length(), err
+}
+
+// relocateDelta appends record, the unverified content of stored, and leaves its base and that one's usage alone.
+func (e *editor) relocateDelta(key pageKey, stored entry, record []byte) error {
+	moved, err := e.store.segments.appendRecord(e.ctx, stored.hash, record)
+	if err != nil {
+		return err
+	}
+	moved.location |= deltaFlag
+	e.store.deltas.moveRecord(stored, moved)
+	e.store.counters.relocatedBytes.Add(moved.length())
+	return e.replaceEntry(0, key, storedBlock{entry: stored}, storedBlock{entry: moved})
 }
 
 // relocatePage writes the page key again, so that it needs no record in a victim segment.

@@ -2,15 +2,17 @@ package pagestore
 
 import (
 	"encoding/binary"
+	"runtime"
+	"sync"
 	"sync/atomic"
-
-	"quorate/internal/platform/cpucache"
 )
 
 const (
 	// The delta cache starts once the store has minPagesPerFrame pages for each frame. With less data,
 	// the kernel's cache holds most segments, and a second read costs little.
 	minPagesPerFrame = 4
+	// It takes up to one in framesPerBucket frames.
+	framesPerBucket = 4
 	// A new delta may take one part in freeSpaceDivisor of its bucket's free space, so that the pages with
 	// the longest deltas get a full record first.
 	freeSpaceDivisor = 4
@@ -18,7 +20,6 @@ const (
 	// the share of full records when the cache is too small for one delta of each page.
 	minDeltaAllowance = 128
 
-	deltaBucketFlag = pageKey(1) << 62
 	bucketCountSize = 2
 	locationSize    = 8
 )
@@ -27,11 +28,18 @@ const (
 // however often the page was rewritten. Checkpoints write a full record in place of a delta that does
 // not fit (journal/delta-cache.md).
 //
-// It is a hash table whose buckets are clean frames of the store's cache. Their content
-// is guarded by Store.mutex. A nil deltaCache is empty.
+// It is a hash table whose buckets are frames that it takes from the store's cache and never returns.
+// A nil deltaCache is empty.
 type deltaCache struct {
 	store     *Store
 	isEnabled atomic.Bool
+	headers   []bucketHeader
+}
+
+// bucketHeader is the frame of one bucket, or 0, and the mutex of its content, which precedes Store.mutex.
+type bucketHeader struct {
+	sync.Mutex
+	frame frameIndex
 }
 
 // adaptToSize enables or disables the cache for a store with pageCounts.
@@ -43,64 +51,78 @@ func (d *deltaCache) adaptToSize(pageCounts PageCounts) {
 	d.isEnabled.Store(totalCount >= minPagesPerFrame*d.store.cache.capacity)
 }
 
-// lockBucket takes Store.mutex and returns the bucket of the block with hash, or nil if it has no frame.
-func (d *deltaCache) lockBucket(hash Hash, shouldCreate bool) deltaBucket {
+// allocateBucket returns the frame of an empty bucket, or 0 if dirty pages need the room.
+func (d *deltaCache) allocateBucket() frameIndex {
 	pages := d.store.cache
-	key := deltaBucketFlag | pageKey(uint64(hash)%uint64(pages.getFrameLimit(deltaSixteenths)))
-	if index := pages.findFrame(key, 0).index; index != 0 { // Wait for main memory before taking the mutex.
-		cpucache.PrefetchBytes(pages.getBuffer(index))
-	}
 	d.store.mutex.Lock()
-	index := pages.findFrame(key, 0).index
-	if index == 0 && !shouldCreate {
-		return nil
+	defer d.store.mutex.Unlock()
+	if pages.isDirtyBeyond(spillSixteenths) {
+		return 0
 	}
-	if index == 0 {
-		index = pages.allocateFrameLocked()
-		deltaBucket(pages.getBuffer(index)).setRecordCount(0)
-		pages.linkFrameLocked(index, key, 0, unbounded)
+	index := pages.allocateFrameLocked()
+	pages.deltaBucketCount.Add(1)
+	deltaBucket(pages.getBuffer(index)).setRecordCount(0)
+	return index
+}
+
+// useBucket calls use with the locked bucket of stored, if that is a delta and has one.
+func (d *deltaCache) useBucket(stored entry, shouldCreate bool, use func(deltaBucket)) {
+	if d == nil || !stored.isDelta() || !d.isEnabled.Load() {
+		return
 	}
-	pages.frames[index].referenced.Store(true)
-	return pages.getBuffer(index)
+	header := &d.headers[uint64(stored.hash)%uint64(len(d.headers))]
+	header.Lock()
+	defer header.Unlock()
+	if header.frame == 0 && shouldCreate {
+		header.frame = d.allocateBucket()
+	}
+	if header.frame != 0 {
+		use(d.store.cache.getBuffer(header.frame))
+	}
+	runtime.KeepAlive(d.store.cache) // Its arena holds the bucket.
 }
 
 // appendRecord appends the record of stored to buffer, if the cache has it.
 func (d *deltaCache) appendRecord(buffer []byte, stored entry) (_ []byte, found bool) {
-	if d == nil || !stored.isDelta() || !d.isEnabled.Load() {
-		return buffer, false
-	}
-	bucket := d.lockBucket(stored.hash, false)
-	defer d.store.mutex.Unlock()
-	_, start, found := bucket.findRecord(stored)
-	if !found {
-		return buffer, false
-	}
-	return append(buffer, bucket[start:][:stored.length()]...), true
+	d.useBucket(stored, false, func(bucket deltaBucket) {
+		var start int
+		if _, start, found = bucket.findRecord(stored); found {
+			buffer = append(buffer, bucket[start:][:stored.length()]...)
+		}
+	})
+	return buffer, found
 }
 
 // hasRoom reports whether the page with hash should be stored as a delta of length bytes.
 func (d *deltaCache) hasRoom(hash Hash, length int) bool {
-	if d == nil || length <= minDeltaAllowance || !d.isEnabled.Load() {
-		return true
+	hasRoom := true
+	if length > minDeltaAllowance {
+		d.useBucket(entry{hash, deltaFlag}, false, func(bucket deltaBucket) { hasRoom = length <= bucket.countFreeBytes()/freeSpaceDivisor })
 	}
-	bucket := d.lockBucket(hash, true)
-	defer d.store.mutex.Unlock()
-	return length <= bucket.countFreeBytes()/freeSpaceDivisor
+	return hasRoom
 }
 
-// replaceRecord notes that stored, whose content is record, has replaced previous.
-func (d *deltaCache) replaceRecord(previous, stored entry, record []byte) {
-	if !d.isEnabled.Load() {
-		return
-	}
-	if previous.isDelta() {
-		d.lockBucket(previous.hash, false).removeRecord(previous)
-		d.store.mutex.Unlock()
-	}
-	if stored.isDelta() {
-		d.lockBucket(stored.hash, true).addRecord(stored, record)
-		d.store.mutex.Unlock()
-	}
+// addRecord caches record, the verified content of stored, if that is a delta.
+func (d *deltaCache) addRecord(stored entry, record []byte) {
+	d.useBucket(stored, true, func(bucket deltaBucket) {
+		if _, _, found := bucket.findRecord(stored); !found {
+			bucket.addRecord(stored, record)
+		}
+	})
+}
+
+// removeRecord notes that stored has been replaced.
+func (d *deltaCache) removeRecord(stored entry) {
+	d.useBucket(stored, false, func(bucket deltaBucket) { bucket.removeRecord(stored) })
+}
+
+// moveRecord notes that moved is a copy of stored, and has replaced it.
+func (d *deltaCache) moveRecord(stored, moved entry) {
+	d.useBucket(stored, false, func(bucket deltaBucket) {
+		if slot, _, found := bucket.findRecord(stored); found {
+			binary.LittleEndian.PutUint64(bucket[getLocationOffset(slot):], moved.location)
+		}
+	})
 }
 
 // deltaBucket holds a record count and then each record's location, oldest first. The records are packed

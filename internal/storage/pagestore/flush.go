@@ -140,6 +140,8 @@ func (s *Store) markCleanIfFlushed(candidates []frameIndex) {
 		// The oldest version that can read the frame has the oldest base.
 		if begin := s.cache.frames[index].begin.Load(); s.versions[s.findVersionLocked(begin)].base.sequence >= begin {
 			s.cache.markCleanLocked(index)
+			// Encoding the log entry has read the frame once, which predicts no further use.
+			s.cache.frames[index].referenced.Store(false)
 		}
 	}
 }

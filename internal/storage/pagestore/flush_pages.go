@@ -32,7 +32,7 @@ func (s *Store) flushPages(tableEditor *editor, version *Version, pages []dirtyP
 		if err := tableEditor.encodePagesInParallel(version, batch, encoded, workerCount); err != nil {
 			return 0, err
 		}
-		storedBytes, err := tableEditor.storePages(version.base, batch, encoded)
+		storedBytes, err := tableEditor.storePages(batch, encoded)
 		if err != nil {
 			return 0, err
 		}
@@ -47,22 +47,8 @@ func (s *Store) flushPages(tableEditor *editor, version *Version, pages []dirtyP
 	return flushedBytes, nil
 }
 
-// storePages appends the records of pages and returns their length. It first reads the records of their
-// table leaves in base concurrently, because each new leaf is encoded against its old one.
-func (e *editor) storePages(base *table, pages []dirtyPage, encoded []encodedBlock) (storedBytes int64, err error) {
-	var leaves []entry
-	for position, page := range pages {
-		if position == 0 || page.key>>fanoutBits != pages[position-1].key>>fanoutBits {
-			leaf, _ := e.store.findEntry(base, page.key, 1) // The editor reports an error when it needs the node.
-			leaves = append(leaves, leaf)
-		}
-	}
-	leafReader := base.openBatchReader(leaves, cachedGapBytes)
-	e.reader.batch = leafReader.batch
-	defer func() {
-		e.reader.batch = nil
-		leafReader.release()
-	}()
+// storePages appends the records of pages and returns their length.
+func (e *editor) storePages(pages []dirtyPage, encoded []encodedBlock) (storedBytes int64, err error) {
 	for position, page := range pages {
 		if _, err := e.storeEncodedBlock(0, page.key, &encoded[position]); err != nil {
 			return 0, err
@@ -95,7 +81,8 @@ func (e *editor) encodePages(version *Version, pages []dirtyPage, results []enco
 				return err
 			}
 		}
-		if !e.encodeFromCache(version.base, page, previous, &results[position]) {
+		takeSuperseded := func(block []byte) bool { return e.store.takeSupersededPage(page.key, version.base.sequence, block) }
+		if !e.encodeFromCache(takeSuperseded, &e.store.deltas, previous, e.store.cache.getBuffer(page.index), &results[position]) {
 			uncachedPositions, previousEntries = append(uncachedPositions, position), append(previousEntries, previous)
 		}
 	}

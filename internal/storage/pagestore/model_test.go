@@ -1,11 +1,13 @@
 package pagestore_test
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 	"testing"
 
 	"quorate/internal/harness/require"
@@ -150,6 +152,41 @@ func (m *modelStore) checkpointPinned() {
 	}
 }
 
+// repeatWhileDiskIsFull runs operation until it succeeds, while writes randomly fail for lack of space.
+func (m *modelStore) repeatWhileDiskIsFull(operation func() error) {
+	remainingFailureCount := 3
+	m.disk.SetHook(func(kind memoryfs.Operation, _ string) error {
+		if (kind == memoryfs.OperationWrite || kind == memoryfs.OperationCreate) && remainingFailureCount > 0 && m.random.IntN(3) == 0 {
+			remainingFailureCount--
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	defer m.disk.SetHook(nil)
+	err := operation()
+	for errors.Is(err, pagestore.ErrNoSpace) {
+		m.verifyPinnedPage()
+		err = operation()
+	}
+	require.NoError(m.t, err)
+}
+
+// rewritePagesOnFullDisk reads and slightly changes pages, so that a flush encodes them from the cache.
+func (m *modelStore) rewritePagesOnFullDisk() {
+	space, firstNumber := m.choosePage()
+	for number := firstNumber; int(number) < len(m.pending[space]) && m.random.IntN(40) > 0; number++ {
+		require.NoError(m.t, m.pending.VerifyPage(m.store.Writer(), space, number))
+		seed := m.random.Uint64()<<32 | uint64(number)
+		m.repeatWhileDiskIsFull(func() error { return m.store.Writer().WritePage(space, number, pagestoretest.MakePage(seed)) })
+		m.pending[space][number] = seed
+	}
+}
+
+func (m *modelStore) checkpointOnFullDisk() {
+	m.repeatWhileDiskIsFull(func() error { return pagestoretest.CheckpointLatest(m.t, m.store) })
+	m.durable, m.durableSequence = m.latest, m.store.Sequence()
+}
+
 func (m *modelStore) verifyPendingPage() {
 	space, number := m.choosePage()
 	require.NoError(m.t, m.pending.VerifyPage(m.store.Writer(), space, number))
@@ -206,6 +243,8 @@ var modelOperations = []struct {
 	{15, (*modelStore).pinLatest},
 	{15, (*modelStore).releasePinned},
 	{8, (*modelStore).checkpointPinned},
+	{6, (*modelStore).rewritePagesOnFullDisk},
+	{4, (*modelStore).checkpointOnFullDisk},
 	{80, (*modelStore).verifyPendingPage},
 	{120, (*modelStore).verifyPinnedPage},
 	{1, (*modelStore).verifyPinnedVersion},
@@ -214,7 +253,7 @@ var modelOperations = []struct {
 }
 
 func TestRandomOperationsMatchModel(t *testing.T) {
-	for seed := range *modelSeedCount {
+	for seed := range require.ScaleSeedCount(*modelSeedCount) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, math.MaxUint64))
 			var operations []func(*modelStore) // Each seed has its own mix.

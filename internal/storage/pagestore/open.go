@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"quorate/internal/platform/combiner"
 	"quorate/internal/platform/scheduler"
 	"quorate/internal/storage/filesystem"
 )
@@ -48,7 +49,8 @@ func openStore(directory string, options Options) (*Store, error) {
 		diskLock:  make(chan struct{}, 1),
 	}
 	s.segments = newSegmentSet(s)
-	s.deltas.store = s
+	s.deltas.store, s.deltas.headers = s, make([]bucketHeader, pages.capacity/framesPerBucket)
+	s.loader = combiner.New(s.LoadPages)
 	if err = s.openSegments(); err == nil {
 		err = s.loadCheckpoint()
 	}
@@ -85,7 +87,7 @@ func (s *Store) openSegments() error {
 // loadCheckpoint sets s.durable from the manifest. A new store gets a manifest at once, so that
 // segments without one are always damage.
 func (s *Store) loadCheckpoint() error {
-	loaded := &table{sequence: firstSequence, usage: map[segmentID]segmentUsage{}}
+	loaded := &table{sequence: firstSequence, usage: map[segmentID]segmentUsage{}, deltas: &s.deltas}
 	content, err := filesystem.ReadFile(s.options.FileSystem, filepath.Join(s.directory, manifestName))
 	if errors.Is(err, fs.ErrNotExist) {
 		if segmentCount := len(s.segments.byID); segmentCount > 0 {

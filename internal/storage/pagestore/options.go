@@ -16,17 +16,15 @@ const (
 	DefaultCheckpointBytesPerSecond = 40 << 20
 )
 
-// Thresholds, in sixteenths of the cache capacity.
+// Thresholds, in sixteenths of the cache capacity outside the delta cache.
 const (
-	reservedSixteenths      = 1  // At most this much is reserved by page misses in progress.
-	scannedSixteenths       = 1  // A scan that is longer than this evicts no further pages.
-	retainedSixteenths      = 2  // Old versions, or one transaction, with this many dirty pages are flushed.
-	deltaSixteenths         = 4  // At most this much holds the delta cache.
-	pressureSixteenths      = 8  // With this much dirty, Store.Pressure requests a checkpoint.
-	deltaEvictionSixteenths = 10 // With this much dirty, buckets of the delta cache can be evicted.
-	unpacedSixteenths       = 11 // With this much dirty, checkpoints run at the speed of the disk.
-	throttledSixteenths     = 13 // Commits are slowed so that at most this much is dirty when a flush ends.
-	spillSixteenths         = 14 // With this much dirty, the writer stalls and flushes.
+	reservedSixteenths  = 1  // At most this much is reserved by page misses in progress.
+	scannedSixteenths   = 1  // A scan that is longer than this evicts no further pages.
+	retainedSixteenths  = 2  // Old versions, or one transaction, with this many dirty pages are flushed.
+	pressureSixteenths  = 8  // With this much dirty, Store.Pressure requests a checkpoint.
+	unpacedSixteenths   = 11 // With this much dirty, checkpoints run at the speed of the disk.
+	throttledSixteenths = 13 // Commits are slowed so that at most this much is dirty when a flush ends.
+	spillSixteenths     = 14 // With this much dirty, the writer stalls and flushes.
 )
 
 // Options configures Open. The zero value of a field selects its default.
@@ -46,6 +44,9 @@ type Options struct {
 	// take four to five times the CPU. Turn it on where the disk or network limits them and cores are
 	// idle (journal/page-compression.md).
 	UseZstd bool
+	// GetKernelCacheBytes returns the memory in which the kernel can cache segments. The store bypasses a cache
+	// that holds less than half of them. By default it never does.
+	GetKernelCacheBytes func() int64
 	// OnCorrupt is called when stored data fails verification. It must not block or call the store.
 	OnCorrupt func(err error)
 	// FileSystem defaults to that of the operating system.

@@ -9,7 +9,7 @@ import (
 )
 
 // minRecentWaitCount is how many of the last 32 misses must have waited for the device before the next one
-// releases its worker. A read from the kernel's cache is shorter than starting another.
+// gives up its worker. A read from the kernel's cache is shorter than that takes.
 const minRecentWaitCount = 8
 
 // ReadPage copies a page to destination, whose length must be PageSize. A page that was never
@@ -32,11 +32,44 @@ func (v *Version) ReadPagePrefix(space Space, number uint32, destination []byte,
 	if v.store.cache.copyBlock(key, v.sequence, 0, destination[:prefixBytes]) {
 		return nil
 	}
+	if v.joinCombinedLoad(key) && v.store.cache.copyBlock(key, v.sequence, 0, destination[:prefixBytes]) {
+		return nil
+	}
 	if err := v.readUncachedPage(key, nil, destination); err != nil {
 		clear(destination)
 		return v.store.reportCorruption(fmt.Errorf("read %v: %w", key, err))
 	}
 	return nil
+}
+
+// ReadCachedPage copies the start of a page to destination, and returns false if that may need the disk.
+func (v *Version) ReadCachedPage(page PageID, destination []byte) bool {
+	if page.Number >= v.PageCount(page.Space) {
+		clear(destination)
+		return true
+	}
+	return v.store.cache.copyBlock(makePageKey(page.Space, page.Number), v.sequence, 0, destination)
+}
+
+// joinCombinedLoad waits for the page key and returns true, if the caller is a short request whose miss is
+// likely to reach the device and is no part of a scan.
+func (v *Version) joinCombinedLoad(key pageKey) bool {
+	s := v.store
+	if !s.AreMissesSlow() || !scheduler.IsShortClientTask() {
+		return false
+	}
+	s.mutex.Lock()
+	isIsolated := v.base == s.versions[len(s.versions)-1].base && s.scans.recordIsolatedMiss(key)
+	s.mutex.Unlock()
+	if isIsolated {
+		s.loader.ProcessRequest(PageID{Space(key >> 32), uint32(key)})
+	}
+	return isIsolated
+}
+
+// AreMissesSlow reports whether recent misses have often waited for the device.
+func (s *Store) AreMissesSlow() bool {
+	return bits.OnesCount32(s.counters.recentWaits.Load()) >= minRecentWaitCount
 }
 
 // readUncachedPage repeats the cache lookup under the mutex, where a miss is definite, and then
@@ -56,7 +89,6 @@ func (v *Version) readUncachedPage(key pageKey, batchReader *blockReader, destin
 	base := v.base
 	base.pinCount++
 	reserved, isWriter := s.cache.reserveFrameLocked(), v == s.versions[len(s.versions)-1]
-	mayWait := bits.OnesCount32(s.counters.recentWaits) >= minRecentWaitCount
 	s.mutex.Unlock()
 	if isWriter {
 		s.counters.writerReads.Add(1)
@@ -64,12 +96,13 @@ func (v *Version) readUncachedPage(key pageKey, batchReader *blockReader, destin
 		defer s.counters.writerWaitCount.Add(-1)
 	}
 
-	if mayWait {
+	if batchReader == nil && s.AreMissesSlow() {
 		scheduler.ReleaseWorker()
 	}
 	startTime := timeutil.ReadMonotonicClock()
 	err := s.readStoredPage(base, key, batchReader, destination)
-	hasWaited := timeutil.ReadMonotonicClock()-startTime >= minDeviceReadTime
+	readTime := timeutil.ReadMonotonicClock() - startTime
+	hasWaited := readTime >= minDeviceReadTime || batchReader != nil && batchReader.batch.fullRecords.hasWaited
 	if reserved != 0 {
 		copy(s.cache.getBuffer(reserved), destination)
 	}
@@ -77,11 +110,14 @@ func (v *Version) readUncachedPage(key pageKey, batchReader *blockReader, destin
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.counters.pageMisses.Add(1)
-	if s.counters.recentWaits <<= 1; hasWaited {
-		s.counters.recentWaits |= 1
+	recentWaits := s.counters.recentWaits.Load() << 1
+	if hasWaited {
+		recentWaits |= 1
 	}
+	s.counters.recentWaits.Store(recentWaits)
 	if hasWaited && isWriter {
 		s.counters.writerDeviceReads.Add(1)
+		s.counters.writerReadTime.Add(int64(readTime))
 	}
 	scannedPageCount, shouldReadAhead := 0, false
 	if batchReader == nil {
@@ -109,6 +145,13 @@ type PageID struct {
 	Number uint32
 }
 
+// LoadPages is Version.LoadPages for the latest version.
+func (s *Store) LoadPages(pages []PageID) {
+	version := s.Acquire()
+	defer version.Release()
+	version.LoadPages(pages)
+}
+
 // LoadPages brings pages into the cache with concurrent and merged disk reads. It leaves errors to the
 // read that needs the page.
 func (v *Version) LoadPages(pages []PageID) {
@@ -128,6 +171,9 @@ func (v *Version) LoadPages(pages []PageID) {
 	s.mutex.Unlock()
 	defer s.unpinTable(base)
 
+	if s.AreMissesSlow() {
+		scheduler.ReleaseWorker()
+	}
 	entries := make([]entry, len(keys))
 	for position, key := range keys {
 		entries[position], _ = s.findEntry(base, key, 0)
@@ -167,8 +213,20 @@ func (s *Store) readStoredPage(source *table, key pageKey, batchReader *blockRea
 	if err != nil {
 		return err
 	}
-	if batchReader != nil {
-		return batchReader.readBlock(source, page, destination)
+	reader := batchReader
+	if reader == nil {
+		reader = openBlockReader()
+		defer reader.release()
 	}
-	return source.readBlock(page, destination)
+	return s.readBlockAndCacheDelta(reader, source, page, destination)
+}
+
+// readBlockAndCacheDelta is blockReader.readBlock for a block that enters the cache. If the block changes
+// there, its flush then needs no read.
+func (s *Store) readBlockAndCacheDelta(reader *blockReader, source *table, stored entry, destination []byte) error {
+	err := reader.readBlock(source, stored, destination)
+	if err == nil {
+		s.deltas.addRecord(stored, reader.record)
+	}
+	return err
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quorate/internal/platform/timeutil"
+	"quorate/internal/storage/filesystem"
 )
 
 const (
@@ -16,9 +17,11 @@ const (
 	// cachedGapBytes replaces it for records that the kernel probably has. It spans no further kernel page.
 	cachedGapBytes = 4<<10 - 1
 	// maxExtentBytes bounds the time for which one read occupies the device.
-	maxExtentBytes = 256 << 10
+	maxExtentBytes = filesystem.MaxRangeBytes
 	// minDeviceReadTime separates a read of one record from the kernel's cache and from the device.
 	minDeviceReadTime = 30 * time.Microsecond
+	// maxCachedExtentTime does the same for each extent of a batch.
+	maxCachedExtentTime = 8 * time.Microsecond
 )
 
 // extent is a range of one segment that covers one or more records.
@@ -44,7 +47,10 @@ type batchRecord struct {
 type recordBatch struct {
 	records  []batchRecord // In the order of their positions, after mergeExtents.
 	extents  []extent
+	ranges   []filesystem.Range
 	contents []byte
+	// hasWaited says that readExtents probably reached the device.
+	hasWaited bool
 }
 
 var extentBufferPool = sync.Pool{New: func() any { return new([maxExtentBytes]byte) }}
@@ -79,27 +85,49 @@ func (b *recordBatch) mergeExtents(source *table, maxGapBytes int64) {
 	}
 }
 
-// readExtents reads the records. Prefetching costs a system call for each extent, so it starts only
-// once a read has waited for the device.
+// readExtents reads the records. It submits many extents before it waits for any.
 func (b *recordBatch) readExtents() {
+	startTime, remaining := timeutil.ReadMonotonicClock(), b.extents
+	if len(remaining) > 0 && remaining[0].segment.usesDirectReads.Load() {
+		b.ranges = b.ranges[:0]
+		for _, next := range b.extents {
+			b.ranges = append(b.ranges, filesystem.Range{File: next.segment.file, Start: next.start, End: next.end})
+		}
+		remaining = remaining[filesystem.ReadDirect(b.ranges, func(index int, content []byte) { b.copyRecords(b.extents[index], content) }):]
+	}
+	if len(remaining) > 1 {
+		prefetchExtents(remaining)
+	}
+	for _, next := range remaining {
+		b.readExtent(next)
+	}
+	b.hasWaited = timeutil.ReadMonotonicClock()-startTime >= minDeviceReadTime+time.Duration(len(b.extents))*maxCachedExtentTime
+}
+
+func (b *recordBatch) readExtent(source extent) {
 	buffer := extentBufferPool.Get().(*[maxExtentBytes]byte)
 	defer extentBufferPool.Put(buffer)
-	unread, isPrefetched := b.records, false
-	for position, next := range b.extents {
-		startTime := timeutil.ReadMonotonicClock()
-		_, err := next.segment.file.ReadAt(buffer[:next.end-next.start], next.start)
-		if !isPrefetched && timeutil.ReadMonotonicClock()-startTime >= minDeviceReadTime {
-			isPrefetched = true
-			prefetchExtents(b.extents[position+1:])
-		}
-		for ; len(unread) > 0 && (unread[0].content != nil || next.contains(unread[0].entry)); unread = unread[1:] {
-			if err == nil && unread[0].content == nil {
-				contentOffset := len(b.contents)
-				b.contents = append(b.contents, buffer[unread[0].offset()-next.start:][:unread[0].length()]...)
-				unread[0].content = slices.Clip(b.contents[contentOffset:])
-			}
+	if _, err := source.segment.file.ReadAt(buffer[:source.end-source.start], source.start); err == nil {
+		b.copyRecords(source, buffer[:])
+	}
+}
+
+// copyRecords takes the records in source from content.
+func (b *recordBatch) copyRecords(source extent, content []byte) {
+	index, _ := b.findPosition(makeEntry(0, source.segment.id, source.start, 1).position())
+	for ; index < len(b.records) && source.contains(b.records[index].entry); index++ {
+		if record := &b.records[index]; record.content == nil {
+			contentOffset := len(b.contents)
+			b.contents = append(b.contents, content[record.offset()-source.start:][:record.length()]...)
+			record.content = slices.Clip(b.contents[contentOffset:])
 		}
 	}
+}
+
+func (b *recordBatch) findPosition(position uint64) (index int, found bool) {
+	return slices.BinarySearchFunc(b.records, position, func(record batchRecord, position uint64) int {
+		return cmp.Compare(record.position(), position)
+	})
 }
 
 func prefetchExtents(extents []extent) {
@@ -110,9 +138,7 @@ func prefetchExtents(extents []extent) {
 
 // findRecord returns the unverified record of stored, or nil.
 func (b *recordBatch) findRecord(stored entry) []byte {
-	index, found := slices.BinarySearchFunc(b.records, stored.position(), func(record batchRecord, position uint64) int {
-		return cmp.Compare(record.position(), position)
-	})
+	index, found := b.findPosition(stored.position())
 	if !found || b.records[index].entry != stored {
 		return nil
 	}
@@ -126,6 +152,12 @@ var blockBatchPool = sync.Pool{New: func() any { return new(blockBatch) }}
 
 // planReads reads the deltas among blocks, and lists the extents of the full records that blocks need.
 func (b *blockBatch) planReads(source *table, blocks []entry, maxGapBytes int64) {
+	b.listRecords(source, blocks, maxGapBytes)
+	b.fullRecords.mergeExtents(source, maxGapBytes)
+}
+
+// listRecords reads the deltas among blocks, and adds the full records that blocks need to b.fullRecords.
+func (b *blockBatch) listRecords(source *table, blocks []entry, maxGapBytes int64) {
 	b.deltas.reset()
 	b.fullRecords.reset()
 	for _, stored := range blocks {
@@ -142,7 +174,6 @@ func (b *blockBatch) planReads(source *table, blocks []entry, maxGapBytes int64)
 			b.fullRecords.addRecord(header.base)
 		}
 	}
-	b.fullRecords.mergeExtents(source, maxGapBytes)
 }
 
 // findRecord returns the unverified record of stored, or nil. b may be nil.

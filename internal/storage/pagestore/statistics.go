@@ -26,15 +26,15 @@ type Statistics struct {
 }
 
 type counters struct {
-	// recentWaits has a set bit for each recent miss that waited for the device. Store.mutex guards it.
-	recentWaits uint32
+	// recentWaits has a set bit for each recent miss that waited for the device. It changes under Store.mutex.
+	recentWaits atomic.Uint32
 
-	diskBytes, liveBytes                       atomic.Int64
-	pageMisses, corruptReads, writerStalls     atomic.Int64
-	flushedPages, writtenBytes, relocatedBytes atomic.Int64
-	checkpoints, lastCheckpointDuration        atomic.Int64
-	writerReads, writerDeviceReads             atomic.Int64
-	writerWaitCount                            atomic.Int32 // Goroutines of the writer that wait for the disk.
+	diskBytes, liveBytes                           atomic.Int64
+	pageMisses, corruptReads, writerStalls         atomic.Int64
+	flushedPages, writtenBytes, relocatedBytes     atomic.Int64
+	checkpoints, lastCheckpointDuration            atomic.Int64
+	writerReads, writerDeviceReads, writerReadTime atomic.Int64
+	writerWaitCount                                atomic.Int32 // Goroutines of the writer that wait for the disk.
 }
 
 // Statistics returns the current statistics.

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sys/cpu"
 
+	"quorate/internal/platform/combiner"
 	"quorate/internal/platform/scheduler"
 )
 
@@ -50,6 +51,7 @@ type Store struct {
 	damage    error
 	cache     *cache
 	deltas    deltaCache
+	loader    *combiner.Combiner[PageID]
 	writer    *Writer
 	pressure  chan struct{}
 
@@ -80,6 +82,7 @@ type Store struct {
 	encodedPages [flushBatchPages]encodedBlock
 
 	urgentWaiterCount atomic.Int32 // Callers that wait for or hold diskLock and suspend pacing.
+	usesDirectReads   atomic.Bool  // Whether batches of reads bypass the kernel's cache.
 	isSpaceLow        atomic.Bool
 	throttle          flushThrottle
 	counters          counters

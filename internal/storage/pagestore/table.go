@@ -24,7 +24,7 @@ const (
 )
 
 // pageKey is a space in the upper half and a page number in the lower half. In the cache, a key with
-// nodeKeyFlag is the position of a table node instead, and one with deltaBucketFlag a bucket of the delta cache.
+// nodeKeyFlag is the position of a table node instead.
 type pageKey uint64
 
 const (
@@ -109,9 +109,10 @@ func (s *Store) readNode(source *table, node entry, offset int, destination []by
 	if s.cache.copyBlock(node.nodeKey(), 0, offset, destination) {
 		return nil
 	}
-	block := blockPool.Get().(*[PageSize]byte)
+	reader, block := openBlockReader(), blockPool.Get().(*[PageSize]byte)
+	defer reader.release()
 	defer blockPool.Put(block)
-	if err := source.readBlock(node, block[:]); err != nil {
+	if err := s.readBlockAndCacheDelta(reader, source, node, block[:]); err != nil {
 		return fmt.Errorf("read page table node: %w", err)
 	}
 	copy(destination, block[offset:])

@@ -3,6 +3,7 @@ package pagestore
 import (
 	"context"
 	"fmt"
+	"time"
 )
 
 // Writer builds the next version and sees its own uncommitted changes. It is not safe for concurrent
@@ -31,8 +32,16 @@ func (w *Writer) ReadPage(space Space, number uint32, destination []byte) error 
 // LoadPages is like Version.LoadPages.
 func (w *Writer) LoadPages(pages []PageID) { w.pending.LoadPages(pages) }
 
-// CountDeviceReads returns the number of calls of ReadPage that have waited for the disk.
-func (w *Writer) CountDeviceReads() int64 { return w.store.counters.writerDeviceReads.Load() }
+// DeviceReads totals the calls of Writer.ReadPage that have waited for the disk.
+type DeviceReads struct {
+	Count    int64
+	Duration time.Duration
+}
+
+// GetDeviceReads returns the totals since Open.
+func (w *Writer) GetDeviceReads() DeviceReads {
+	return DeviceReads{w.store.counters.writerDeviceReads.Load(), time.Duration(w.store.counters.writerReadTime.Load())}
+}
 
 // PageCount returns the number of pages in space.
 func (w *Writer) PageCount(space Space) uint32 { return w.pending.PageCount(space) }
