@@ -19,7 +19,6 @@ import (
 	"quorate/internal/security"
 	"quorate/internal/sql/writer"
 	"quorate/internal/storage/pagestore"
-	"quorate/internal/storage/snapshot"
 )
 
 const defaultDataDirectory = "quorate-data"
@@ -81,8 +80,8 @@ func (f *serveFlags) register(flags *pflag.FlagSet) {
 	flags.Int64Var(&f.maxLogMiB, "max-log-mib", 1024, "log retained for absent or slow members")
 	flags.Int64Var(&f.checkpointRate, "checkpoint-mib-per-second",
 		pagestore.DefaultCheckpointBytesPerSecond>>20, "disk write rate of checkpoints")
-	flags.Int64Var(&f.snapshotRate, "snapshot-mib-per-second", snapshot.DefaultBytesPerSecond>>20,
-		"rate of one snapshot transfer, after compression")
+	flags.Int64Var(&f.snapshotRate, "snapshot-mib-per-second", 0,
+		"rate of one snapshot transfer, after compression (default: 128, or 192 for a database of 4 GiB or more)")
 	flags.DurationVar(&config.Tuning.CheckpointInterval, "checkpoint-interval", 2*time.Second, "mean time between checkpoints")
 	flags.DurationVar(&config.Tuning.Writer.BlockingTimeout, "blocking-timeout", writer.DefaultBlockingTimeout,
 		"how long a write may keep other writes waiting before it is rolled back; 0 is unlimited")
@@ -147,16 +146,16 @@ func (f *serveFlags) resolveTuning() error {
 	const minInterval, maxMiB = 100 * time.Millisecond, pagestore.MaxCacheBytes >> 20
 	config := &f.config.Node
 	for _, size := range []struct {
-		flagName  string
-		mebibytes int64
-		bytes     *int64
+		flagName           string
+		mebibytes, minimum int64
+		bytes              *int64
 	}{
-		{"--max-log-mib", f.maxLogMiB, &config.Tuning.MaxLogBytes},
-		{"--checkpoint-mib-per-second", f.checkpointRate, &config.Tuning.CheckpointBytesPerSecond},
-		{"--snapshot-mib-per-second", f.snapshotRate, &config.Tuning.SnapshotBytesPerSecond},
+		{"--max-log-mib", f.maxLogMiB, 1, &config.Tuning.MaxLogBytes},
+		{"--checkpoint-mib-per-second", f.checkpointRate, 1, &config.Tuning.CheckpointBytesPerSecond},
+		{"--snapshot-mib-per-second", f.snapshotRate, 0, &config.Tuning.SnapshotBytesPerSecond},
 	} {
-		if size.mebibytes < 1 || size.mebibytes > maxMiB {
-			return fmt.Errorf("%s is %d, expected 1 to %d", size.flagName, size.mebibytes, maxMiB)
+		if size.mebibytes < size.minimum || size.mebibytes > maxMiB {
+			return fmt.Errorf("%s is %d, expected %d to %d", size.flagName, size.mebibytes, size.minimum, maxMiB)
 		}
 		*size.bytes = size.mebibytes << 20
 	}

@@ -16,8 +16,8 @@ import (
 	"quorate/internal/storage/diskspace"
 )
 
-// bytesPerStorageFile is half the size of a page store segment, each of which stays open.
-const bytesPerStorageFile = 32 << 20
+// bytesPerStorageFile is a quarter of the size of a page store segment, each of which can be open twice.
+const bytesPerStorageFile = 16 << 20
 
 var fullDiskWarnings = rate.Sometimes{Interval: time.Minute}
 

@@ -14,9 +14,8 @@ import (
 const (
 	// batchInterval is the time between the starts of two batches while callers are concurrent.
 	batchInterval = time.Millisecond
-	// shortBatchInterval replaces it in a process that can spend CPU time to save latency.
-	shortBatchInterval             = 100 * time.Microsecond
-	minShortIntervalProcessorCount = 8
+	// With more than maxDelayingProcessorCount processors, latency matters more, and batches start at once.
+	maxDelayingProcessorCount = 7
 	// maxRunningCount keeps one slow batch from delaying the later ones.
 	maxRunningCount = 4
 	// batchTimeout releases the callers of a batch that a disk has blocked.
@@ -84,11 +83,7 @@ func (c *Combiner[Request]) closeBatch(started *batch[Request]) {
 	if c.open == started {
 		c.open = nil
 	}
-	interval := batchInterval
-	if len(started.requests) == 1 && len(c.permits) == 1 {
-		interval = 0
-	} else if scheduler.GetProcessorCount() >= minShortIntervalProcessorCount {
-		interval = shortBatchInterval
+	if isConcurrent := len(started.requests) > 1 || len(c.permits) > 1; isConcurrent && scheduler.GetProcessorCount() <= maxDelayingProcessorCount {
+		c.nextStartTime = time.Now().Add(batchInterval)
 	}
-	c.nextStartTime = time.Now().Add(interval)
 }

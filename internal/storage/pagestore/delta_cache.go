@@ -44,11 +44,7 @@ type bucketHeader struct {
 
 // adaptToSize enables or disables the cache for a store with pageCounts.
 func (d *deltaCache) adaptToSize(pageCounts PageCounts) {
-	totalCount := 0
-	for _, pageCount := range pageCounts {
-		totalCount += int(pageCount)
-	}
-	d.isEnabled.Store(totalCount >= minPagesPerFrame*d.store.cache.capacity)
+	d.isEnabled.Store(pageCounts.Sum() >= minPagesPerFrame*int64(d.store.cache.capacity))
 }
 
 // allocateBucket returns the frame of an empty bucket, or 0 if dirty pages need the room.

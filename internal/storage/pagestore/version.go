@@ -13,6 +13,14 @@ import (
 // PageCounts holds a number of pages for each space.
 type PageCounts [SpaceCount]uint32
 
+// Sum returns the number of pages in all spaces.
+func (p PageCounts) Sum() (totalCount int64) {
+	for _, pageCount := range p {
+		totalCount += int64(pageCount)
+	}
+	return totalCount
+}
+
 // limitTo lowers each count to at most that in limits.
 func (p *PageCounts) limitTo(limits PageCounts) {
 	for space := range p {

@@ -19,9 +19,12 @@ import (
 const (
 	// DefaultIdleTimeout is the default time without progress after which a transfer fails.
 	DefaultIdleTimeout = 10 * time.Second
-	// DefaultBytesPerSecond is the default rate limit of one transfer. A higher one raises the
+	// defaultBytesPerSecond is the default rate limit of one transfer. A higher one raises the
 	// latency of nodes that share a disk (journal/catch-up.md).
-	DefaultBytesPerSecond = 128 << 20
+	defaultBytesPerSecond = 128 << 20
+	// largeStoreBytesPerSecond replaces it from minLargeStoreBytes on, where a voter is missing for minutes.
+	largeStoreBytesPerSecond = 192 << 20
+	minLargeStoreBytes       = 4 << 30
 
 	// A request for a whole checkpoint has wholeVersion, and one for a stripe has stripeVersion.
 	wholeVersion   = 1

@@ -52,7 +52,7 @@ type groupReply struct {
 // run at once, and none blocks the store's writer or checkpoints.
 func Serve(ctx context.Context, connection net.Conn, store *pagestore.Store, options ServeOptions) error {
 	defer connection.Close()
-	bytesPerSecond := rate.Limit(cmp.Or(options.BytesPerSecond, DefaultBytesPerSecond))
+	bytesPerSecond := rate.Limit(cmp.Or(options.BytesPerSecond, chooseDefaultRate(store)))
 	if bytesPerSecond < 0 {
 		return fmt.Errorf("serve snapshot: BytesPerSecond %d is negative", options.BytesPerSecond)
 	}
@@ -74,6 +74,13 @@ func Serve(ctx context.Context, connection net.Conn, store *pagestore.Store, opt
 		return fmt.Errorf("serve snapshot: %w", cmp.Or(ctx.Err(), s.refusal, err))
 	}
 	return nil
+}
+
+func chooseDefaultRate(store *pagestore.Store) (bytesPerSecond int64) {
+	if store.LastCheckpoint().PageCounts.Sum()*pagestore.PageSize >= minLargeStoreBytes {
+		return largeStoreBytesPerSecond
+	}
+	return defaultBytesPerSecond
 }
 
 func (s *sender) answerRequest() error {
