@@ -211,7 +211,7 @@ func TestDefinitionWithoutMarkerDecidesWhetherTableIsTyped(t *testing.T) {
 			"a DATE, b TEXT PRIMARY KEY": untyped, "a UUID UNIQUE": untyped, "a TIMESTAMPTZ DEFAULT CURRENT_TIMESTAMP": untyped,
 			"a NUMERIC, b DATETIME": typed, `"a" DECIMAL`: typed, "a TIMESTAMP": typed, "a FLOAT8": typed,
 			// Another protocol can have appended a column.
-			"a DATE, b MONEY": typed, "a DATE, `b` TEXT": typed, "b MONEY, a DATE": untyped,
+			"a DATE, b MONEY": typed, "a DATE, `b` TEXT": typed, `a DATE, "b" DATETIME`: typed, "b MONEY, a DATE": untyped,
 			// Prisma, TypeORM and SQLAlchemy write these for SQLite.
 			`"id" INTEGER NOT NULL PRIMARY KEY, "a" DECIMAL`: untyped, `"a" decimal(10,2), "b" datetime`: untyped,
 			"\n\ta NUMERIC(12, 2), \n\tb DATETIME": untyped,

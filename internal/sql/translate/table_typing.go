@@ -105,10 +105,12 @@ func IsTranslated(definition string) bool {
 var laterFormIndexName = regexp.MustCompile(`_[0-9a-f]{8}$`)
 
 // contradictsTranslation reports whether column shows that CREATE TABLE did not come from a PostgreSQL client.
+// r.mayAppearTyped must hold.
 func (r *Relation) contradictsTranslation(column field) bool {
 	tree := column.definition
-	// An ORM writes DATETIME only for SQLite. It quotes the name, or else is SQLAlchemy with its separator.
-	if strings.HasPrefix(strings.ToLower(tree.Type.GetText(r.text)), "datetime") && (tree.Name.Kind != syntax.KindWord || strings.Contains(r.text, ", \n\t")) {
+	// An ORM writes DATETIME only for SQLite. It quotes every name, or else is SQLAlchemy with its separator.
+	if strings.HasPrefix(strings.ToLower(tree.Type.GetText(r.text)), "datetime") &&
+		(tree.Name.Kind != syntax.KindWord && r.table.Columns[r.findSuggestiveColumn()].Name.Kind != syntax.KindWord || strings.Contains(r.text, ", \n\t")) {
 		return true
 	}
 	if isTimestamp(column.Kind) && tree.Default != nil && removeParentheses(tree.Default).Token.Is("CURRENT_TIMESTAMP") {
