@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"quorate/internal/platform/handshake"
 	"quorate/internal/platform/timeutil"
 )
 
@@ -29,7 +30,7 @@ type Conn struct {
 	input, output               direction
 	// hasInput is false only if a read would certainly block, which saves that system call.
 	hasInput, hasEnded atomic.Bool
-	hasHandshakePermit atomic.Bool
+	handshakePermit    atomic.Pointer[handshake.Permit]
 
 	mutex      sync.RWMutex // Its read lock keeps the descriptor open.
 	descriptor int          // It is -1 after Close.
@@ -131,8 +132,9 @@ func (c *Conn) waitForChange(d *direction) {
 			d.timerDeadline = deadline
 		}
 	}
-	if c.releaseHandshakePermit() {
-		defer c.acquireHandshakePermit(d) // If that fails, the caller finds that d has expired.
+	if permit := c.handshakePermit.Load(); permit != nil {
+		permit.Release()
+		defer d.acquirePermit(permit) // If that fails, the caller finds that d has expired.
 	}
 	_ = d.signal.Wait(context.Background()) // The context never ends.
 }

@@ -4,45 +4,33 @@ import (
 	"os"
 	"time"
 
+	"quorate/internal/platform/handshake"
 	"quorate/internal/platform/timeutil"
 )
 
-// handshakePermits keeps a reconnection storm from taking the processors of established connections.
-var handshakePermits = make(chan struct{}, max(processorCount/4, 1))
+var handshakeLimiter = handshake.Limiter{MaxCount: processorCount / 4}
 
-// RunHandshake calls handshake, which must not wait for anything but c. Only a few handshakes compute at once.
+// RunHandshake calls run, which must not wait for anything but c. Only a few handshakes compute at once.
 // The deadlines of c also end the waits for that.
-func (c *Conn) RunHandshake(handshake func() error) error {
-	if !c.acquireHandshakePermit(&c.input) {
+func (c *Conn) RunHandshake(run func() error) error {
+	permit := handshakeLimiter.StartHandshake(int(c.openCount.Load()))
+	defer permit.Finish()
+	if !c.input.acquirePermit(permit) {
 		return c.wrapError("handshake", os.ErrDeadlineExceeded)
 	}
-	defer c.releaseHandshakePermit()
-	return handshake()
+	c.handshakePermit.Store(permit)
+	defer c.handshakePermit.Store(nil)
+	return run()
 }
 
-// acquireHandshakePermit returns false if d expires first.
-func (c *Conn) acquireHandshakePermit(d *direction) bool {
-	for !d.isExpired() {
+// acquirePermit returns false if d expires first.
+func (d *direction) acquirePermit(permit *handshake.Permit) (isHeld bool) {
+	for !isHeld && !d.isExpired() {
 		var expiry <-chan time.Time
 		if deadline := time.Duration(d.deadline.Load()); deadline != 0 {
 			expiry = time.After(deadline - timeutil.ReadMonotonicClock())
 		}
-		select {
-		case handshakePermits <- struct{}{}:
-			c.hasHandshakePermit.Store(true)
-			return true
-		case <-expiry:
-		}
+		isHeld = permit.Acquire(expiry)
 	}
-	return false
-}
-
-// releaseHandshakePermit reports whether c held a permit.
-func (c *Conn) releaseHandshakePermit() bool {
-	if !c.hasHandshakePermit.Load() {
-		return false
-	}
-	c.hasHandshakePermit.Store(false)
-	<-handshakePermits
-	return true
+	return isHeld
 }

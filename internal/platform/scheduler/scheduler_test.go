@@ -177,7 +177,7 @@ func TestTasksThatBlockOrComputeDoNotStopTheOthers(t *testing.T) {
 
 func TestSilentClientsHoldNoHandshakePermit(t *testing.T) {
 	var startedCount atomic.Int32
-	for range cap(handshakePermits) + 1 {
+	for range processorCount + 1 {
 		server, _ := connectPair(t)
 		startGoroutine(func() error {
 			return server.RunHandshake(func() error {
@@ -187,7 +187,7 @@ func TestSilentClientsHoldNoHandshakePermit(t *testing.T) {
 			})
 		})
 	}
-	require.WaitUntil(t, testTimeout, "every handshake has started", func() bool { return int(startedCount.Load()) > cap(handshakePermits) })
+	require.WaitUntil(t, testTimeout, "every handshake has started", func() bool { return int(startedCount.Load()) > processorCount })
 }
 
 func TestIdlePoolShrinksToOneSleepingWorker(t *testing.T) {
@@ -215,9 +215,10 @@ func BenchmarkSuspension(b *testing.B) {
 }
 
 func TestWaitForAHandshakePermitEndsAtTheDeadline(t *testing.T) {
-	for range cap(handshakePermits) {
-		handshakePermits <- struct{}{}
-		t.Cleanup(func() { <-handshakePermits })
+	for range processorCount {
+		permit := handshakeLimiter.StartHandshake(0)
+		t.Cleanup(permit.Finish)
+		permit.Acquire(time.After(0))
 	}
 	server, _ := connectPair(t)
 	require.NoError(t, server.SetDeadline(time.Now().Add(10*time.Millisecond)))

@@ -119,7 +119,7 @@ func (r *Run) runDial(ctx context.Context, d *dial) (err error) {
 		timeout = dialTimeout
 	}
 	defer time.AfterFunc(timeout, d.cancel).Stop()
-	d.connection, err = openConnection(ctx, r.options.Protocol, d.addresses[0])
+	d.connection, err = r.openConnection(ctx, d.addresses[0])
 	return err
 }
 

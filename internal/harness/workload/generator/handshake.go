@@ -1,40 +1,37 @@
 package generator
 
 import (
-	"sync"
+	"sync/atomic"
 	"time"
+
+	"quorate/internal/platform/handshake"
 )
 
-// handshakePermits leaves the event loops their processors. Real clients are separate processes, whose
-// handshakes wait only for a processor and never delay another client's loop.
-var handshakePermits = make(chan struct{}, max(countProcessors()-GetDefaultThreadCount(), 1))
+// newHandshakeLimiter leaves the event loops and the servers their processors. Real clients are separate
+// processes on other machines, whose handshakes delay neither.
+func newHandshakeLimiter(processorCount int) *handshake.Limiter {
+	return &handshake.Limiter{MinCount: processorCount / 8, MaxCount: processorCount - getThreadLimit(processorCount)}
+}
 
 // handshakePermitKey is the context key by which openConnection passes its permit to dialSocket.
 type handshakePermitKey struct{}
 
-// handshakePermit is held by a handshake while it computes. It is safe for concurrent use.
+// handshakePermit measures the waits for a handshake.Permit. Its methods do nothing if it is nil.
 type handshakePermit struct {
-	mutex              sync.Mutex
-	isHeld, isFinished bool
-	waitTime           time.Duration
+	permit          *handshake.Permit
+	waitNanoseconds atomic.Int64
 }
 
 func (p *handshakePermit) acquire() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if start := time.Now(); !p.isHeld && !p.isFinished {
-		handshakePermits <- struct{}{}
-		p.isHeld, p.waitTime = true, p.waitTime+time.Since(start)
+	if p != nil {
+		start := time.Now()
+		p.permit.Acquire(nil)
+		p.waitNanoseconds.Add(int64(time.Since(start)))
 	}
 }
 
-// release returns the total time that acquire has waited. If isFinal is set, later calls of acquire do nothing.
-func (p *handshakePermit) release(isFinal bool) time.Duration {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.isHeld {
-		<-handshakePermits
+func (p *handshakePermit) release() {
+	if p != nil {
+		p.permit.Release()
 	}
-	p.isHeld, p.isFinished = false, p.isFinished || isFinal
-	return p.waitTime
 }

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"quorate/internal/harness/workload"
+	"quorate/internal/platform/handshake"
 	"quorate/internal/platform/timeutil"
 )
 
@@ -86,10 +87,11 @@ func (o Options) Validate() error {
 
 // Run is a running load. All times in a run are relative to the end of its warm-up.
 type Run struct {
-	options   Options
-	ctx       context.Context
-	cancel    context.CancelFunc
-	moveLimit *semaphore.Weighted
+	options    Options
+	ctx        context.Context
+	cancel     context.CancelFunc
+	moveLimit  *semaphore.Weighted
+	handshakes *handshake.Limiter
 	// origin is zero until all connections are open.
 	origin time.Time
 	fault  atomic.Pointer[Fault]
@@ -108,7 +110,7 @@ func Start(ctx context.Context, options Options) (*Run, error) {
 		return nil, err
 	}
 	options.chooseThreads(countProcessors())
-	run := &Run{options: options, moveLimit: semaphore.NewWeighted(moveConcurrency)}
+	run := &Run{options: options, moveLimit: semaphore.NewWeighted(moveConcurrency), handshakes: newHandshakeLimiter(countProcessors())}
 	run.ctx, run.cancel = context.WithCancel(ctx)
 	run.endTime.Store(int64(never))
 	if err := run.connectWorkers(); err != nil {

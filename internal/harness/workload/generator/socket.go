@@ -22,13 +22,10 @@ type socket struct {
 }
 
 func dialSocket(ctx context.Context, network, address string) (net.Conn, error) {
+	permit, _ := ctx.Value(handshakePermitKey{}).(*handshakePermit) // The cancel request that pgconn sends after a failure has none.
 	connection, err := new(net.Dialer).DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
-	}
-	permit, found := ctx.Value(handshakePermitKey{}).(*handshakePermit)
-	if !found { // pgconn sends a cancel request after a failure.
-		permit = &handshakePermit{isFinished: true}
 	}
 	permit.acquire()
 	return &socket{Conn: connection, permit: permit}, nil
@@ -47,7 +44,7 @@ func (s *socket) detach() error {
 
 func (s *socket) Read(buffer []byte) (int, error) {
 	if s.Conn != nil {
-		s.permit.release(false)
+		s.permit.release()
 		defer s.permit.acquire()
 		return s.Conn.Read(buffer)
 	}
@@ -96,10 +93,10 @@ type connection struct {
 func (c *connection) close() { unix.Close(c.descriptor) }
 
 // openConnection completes the handshake with the server at address.
-func openConnection(ctx context.Context, protocol Protocol, address string) (*connection, error) {
-	permit := new(handshakePermit)
-	stream, err := protocol.connect(context.WithValue(ctx, handshakePermitKey{}, permit), address)
-	dialLag := permit.release(true)
+func (r *Run) openConnection(ctx context.Context, address string) (*connection, error) {
+	permit := &handshakePermit{permit: r.handshakes.StartHandshake(r.options.ConnectionCount)}
+	stream, err := r.options.Protocol.connect(context.WithValue(ctx, handshakePermitKey{}, permit), address)
+	permit.permit.Finish()
 	if err != nil {
 		return nil, err
 	}
@@ -111,5 +108,5 @@ func openConnection(ctx context.Context, protocol Protocol, address string) (*co
 	if err := socket.detach(); err != nil {
 		return nil, err
 	}
-	return &connection{stream: stream, descriptor: socket.descriptor, address: address, dialLag: dialLag}, nil
+	return &connection{stream: stream, descriptor: socket.descriptor, address: address, dialLag: time.Duration(permit.waitNanoseconds.Load())}, nil
 }
