@@ -95,3 +95,11 @@ func (s *system) waitForQuorateReplicas(ctx context.Context) error {
 	}
 	return s.waitForEachNode(ctx, func(status api.Status) bool { return status.Ready && status.AppliedIndex >= leaderStatus.CommitIndex })
 }
+
+// getTerm returns 0 for PostgreSQL.
+func (s *system) getTerm() uint64 {
+	if s.tracker == nil {
+		return 0
+	}
+	return s.tracker.getLeaderStatus().Term
+}

@@ -17,6 +17,8 @@ type Measurement struct {
 	Resources    Resources     `json:"resources"`
 	Replacements []Replacement `json:"replacements,omitempty"`
 	Trials       []Trial       `json:"trials,omitempty"`
+	// ElectionCount is the number of terms that began under the load.
+	ElectionCount uint64 `json:"elections"`
 	// Phases is set if a voter was missing or a maintenance operation ran. The first is the baseline.
 	Phases []Phase `json:"phases,omitempty"`
 	// PgbenchThroughput is set if pgbench repeated the case.

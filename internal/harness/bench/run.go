@@ -252,6 +252,7 @@ func (s *session) measureLoad(ctx context.Context, runScript script) (err error)
 	if err := s.startLoad(ctx); err != nil {
 		return err
 	}
+	firstTerm := s.getTerm()
 	var profileError error
 	var voterPhase Phase
 	observers.Go(func() { voterPhase = s.watchVoters(observerContext) })
@@ -264,6 +265,7 @@ func (s *session) measureLoad(ctx context.Context, runScript script) (err error)
 	stopObservers()
 	s.measurement.Report, err = s.load.Stop()
 	observers.Wait()
+	s.measurement.ElectionCount = s.getTerm() - firstTerm
 	s.completeImpacts()
 	s.measurement.Phases = s.summarizePhases(append(s.measurement.Phases, voterPhase))
 	return errors.Join(scriptError, err, profileError)

@@ -51,8 +51,8 @@ func (m Measurement) writeLatencies(output io.Writer) {
 	writeRow("reads", m.Reads, m.WorstReadP99)
 	writeRow("writes", m.Writes, m.WorstWriteP99)
 	table.Flush()
-	fmt.Fprintf(output, "  throughput %.0f requests/s; %d failed (%.4f%%); %d retries; longest write stall %.0f ms\n",
-		m.Throughput, m.FailureCount, 100*float64(m.FailureCount)/float64(max(m.Reads.Count+m.Writes.Count, 1)), m.RetryCount, m.WriteStall)
+	fmt.Fprintf(output, "  throughput %.0f requests/s; %d failed (%.4f%%); %d retries; longest write stall %.0f ms; %d elections\n",
+		m.Throughput, m.FailureCount, 100*float64(m.FailureCount)/float64(max(m.Reads.Count+m.Writes.Count, 1)), m.RetryCount, m.WriteStall, m.ElectionCount)
 	m.writeConflicts(output)
 	writeReplacements(output, m.Replacements)
 	m.writeImpacts(output)

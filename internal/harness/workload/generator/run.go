@@ -9,6 +9,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"runtime/debug"
 	"sync/atomic"
 	"time"
 
@@ -87,11 +88,12 @@ func (o Options) Validate() error {
 
 // Run is a running load. All times in a run are relative to the end of its warm-up.
 type Run struct {
-	options    Options
-	ctx        context.Context
-	cancel     context.CancelFunc
-	moveLimit  *semaphore.Weighted
-	handshakes *handshake.Limiter
+	options           Options
+	ctx               context.Context
+	cancel            context.CancelFunc
+	moveLimit         *semaphore.Weighted
+	handshakes        *handshake.Limiter
+	previousGCPercent int
 	// origin is zero until all connections are open.
 	origin time.Time
 	fault  atomic.Pointer[Fault]
@@ -117,6 +119,7 @@ func Start(ctx context.Context, options Options) (*Run, error) {
 		run.closeWorkers()
 		return nil, err
 	}
+	run.previousGCPercent = postponeCollections()
 	run.origin = time.Now().Add(options.Warmup)
 	for _, worker := range run.workers {
 		run.threads.Go(worker.runThread)
@@ -182,6 +185,7 @@ func (r *Run) TakeLongestStall() time.Duration {
 // Stop schedules no more requests, waits until the scheduled ones have ended and closes the
 // connections.
 func (r *Run) Stop() (Report, error) {
+	defer debug.SetGCPercent(r.previousGCPercent)
 	defer r.closeWorkers()
 	r.endTime.Store(int64(r.GetElapsed()))
 	if err := r.threads.Wait(); err != nil {
