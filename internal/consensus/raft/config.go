@@ -109,7 +109,7 @@ func (c *Config) roundInterval(hasWrites bool) time.Duration {
 // minSuspicionTimeout is the shortest silence after which a follower suspects its leader.
 func (c *Config) minSuspicionTimeout(hasWrites bool) time.Duration {
 	if hasWrites {
-		return c.HeartbeatInterval / 2
+		return c.HeartbeatInterval / 2 * 9 / 10 // A tick that is slightly early counts.
 	}
 	return 4 * c.roundInterval(false)
 }

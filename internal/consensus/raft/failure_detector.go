@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"slices"
 	"time"
 
 	"quorate/internal/consensus/membership"
@@ -9,7 +10,8 @@ import (
 // A follower suspects its leader after a silence that is long compared with those it has measured.
 // It then probes and grants pre-votes, but it keeps the leader and its readiness, so a wrong suspicion
 // has no effect unless a majority shares it. Only the election timeout ends the contact.
-// Heartbeats and the timeout are shorter while clients write, so that an idle cluster pays nothing.
+// Heartbeats and the timeout are shorter while clients write, so that an idle cluster pays nothing. Only
+// delays and mistakes that recur count then, because one election costs less than one long pause.
 
 const (
 	// A delay raises the suspicion timeout for one to two delayWindows. One that deposed a live leader
@@ -18,6 +20,9 @@ const (
 	mistakeWindow = 5 * time.Minute
 	// delayMargin is the ratio of the suspicion timeout to the longest remembered delay.
 	delayMargin = 2
+	// A delay recurs if it was reached in recurrenceCount of the last recentPeriodCount periods.
+	recentPeriod                       = 250 * time.Millisecond
+	recurrenceCount, recentPeriodCount = 4, 12
 )
 
 // windowedMaximum is the largest sample of the current and the previous window.
@@ -34,12 +39,31 @@ func (m *windowedMaximum) advanceWindow(now, window time.Duration) {
 	}
 }
 
+// recurringMaximum is the largest value that samples have reached repeatedly.
+type recurringMaximum struct {
+	// maxima has an element for each period, and starts with the current one.
+	maxima           [recentPeriodCount]time.Duration
+	value, startedAt time.Duration
+}
+
+func (m *recurringMaximum) addSample(now, sample time.Duration) {
+	if now-m.startedAt >= recentPeriod {
+		sorted := m.maxima
+		slices.Sort(sorted[:])
+		copy(m.maxima[1:], m.maxima[:])
+		m.maxima[0], m.value, m.startedAt = 0, sorted[recentPeriodCount-recurrenceCount], now
+	}
+	m.maxima[0] = max(m.maxima[0], sample)
+}
+
 // failureDetector outlives a leader change.
 type failureDetector struct {
 	// delays are the gaps between a leader's messages, and the pauses of this process.
-	delays windowedMaximum
+	delays          windowedMaximum
+	recurringDelays recurringMaximum
 	// mistakes are the silences of leaders that were replaced and then proved to be running.
-	mistakes windowedMaximum
+	// repeatedMistakes omits those that followed no other.
+	mistakes, repeatedMistakes windowedMaximum
 	// measuredTime is the sum of the gaps between messages.
 	measuredTime time.Duration
 	// commandAt is when this process last proposed or received a command.
@@ -49,6 +73,11 @@ type failureDetector struct {
 	suspectContactAt time.Duration
 }
 
+func (d *failureDetector) addDelay(now, delay time.Duration) {
+	d.delays.addSample(delay)
+	d.recurringDelays.addSample(now, delay)
+}
+
 // computeSuspicionTimeout returns the election timeout until the delays have been measured for twice as long.
 func (c *Core) computeSuspicionTimeout() time.Duration {
 	detector, limit := &c.detector, c.config.ElectionTimeout
@@ -56,7 +85,11 @@ func (c *Core) computeSuspicionTimeout() time.Duration {
 		return limit
 	}
 	longestDelay := max(detector.delays.getMaximum()+c.computeIdleAllowance(), detector.mistakes.getMaximum())
-	return min(max(delayMargin*longestDelay, c.config.minSuspicionTimeout(c.hasWritesWithin(c.config.writeMemory()))), limit)
+	hasWrites := c.hasWritesWithin(c.config.writeMemory())
+	if hasWrites {
+		longestDelay = max(detector.recurringDelays.value, detector.repeatedMistakes.getMaximum())
+	}
+	return min(max(delayMargin*longestDelay, c.config.minSuspicionTimeout(hasWrites)), limit)
 }
 
 func (c *Core) hasWritesWithin(period time.Duration) bool { return c.now-c.detector.commandAt < period }
@@ -72,10 +105,11 @@ func (c *Core) observeTick(interval time.Duration) {
 	detector := &c.detector
 	detector.delays.advanceWindow(c.now, delayWindow)
 	detector.mistakes.advanceWindow(c.now, mistakeWindow)
+	detector.repeatedMistakes.advanceWindow(c.now, mistakeWindow)
 	if interval >= c.config.ElectionTimeout {
 		detector.measuredTime = 0
 	} else if detector.measuredTime > 0 {
-		detector.delays.addSample(interval)
+		detector.addDelay(c.now, interval)
 	}
 }
 
@@ -88,6 +122,9 @@ func (c *Core) observeSender(sender *membership.Process) {
 	}
 	detector.suspect = membership.Incarnation{}
 	if silence := c.now - detector.suspectContactAt; silence < c.config.ElectionTimeout && !c.isFollowing(sender) {
+		if detector.mistakes.getMaximum() > 0 {
+			detector.repeatedMistakes.addSample(silence)
+		}
 		detector.mistakes.addSample(silence)
 	}
 }
@@ -95,7 +132,7 @@ func (c *Core) observeSender(sender *membership.Process) {
 func (c *Core) recordLeaderContact() {
 	state := &c.follower
 	if state.contactAt != 0 {
-		c.detector.delays.addSample(c.now - state.contactAt - c.computeIdleAllowance())
+		c.detector.addDelay(c.now, c.now-state.contactAt-c.computeIdleAllowance())
 		c.detector.measuredTime += c.now - state.contactAt
 	}
 	state.contactAt = c.now

@@ -73,6 +73,20 @@ func TestLeaderChangeUnderLoadMeetsStallTargets(t *testing.T) {
 	}
 }
 
+func TestOneEarlierDelayDoesNotPostponeTheSuspicionUnderLoad(t *testing.T) {
+	runScenarios(t, []scenario{{"silent leader after a pause of the host", 5, func(s *script, _, _, _ *host) {
+		s.useLocalNetwork()
+		s.measureAcknowledgements(time.Second, 10*time.Millisecond)
+		for _, member := range s.members {
+			member.process.pausedUntil = s.now + 40*time.Millisecond
+		}
+		s.measureAcknowledgements(time.Second, 10*time.Millisecond)
+		s.findLeader().pausedUntil = s.now + time.Second
+		stall, _ := s.measureAcknowledgements(160*time.Millisecond, 500*time.Microsecond)
+		s.expectTrue(stall <= 50*time.Millisecond, "a stall of at most 50ms, not %s", stall)
+	}}})
+}
+
 func TestMeasureNeedlessElectionsUnderLoad(t *testing.T) {
 	if !*isMeasuring {
 		t.Skip("needs -measure")
