@@ -149,7 +149,7 @@ func (c *Core) evaluateProbe() {
 	switch {
 	case c.canSucceedLeader():
 		c.startElection(nil)
-	case hasExactQuorum && c.isImpaired() && c.campaign.electable.elapsed < 2*c.config.probeWindow() &&
+	case hasExactQuorum && c.isImpaired() && c.campaign.electable.elapsed < c.computeImpairedDelay() &&
 		!mutation.IsEnabled(mutation.ElectImpairedAtOnce):
 	case isWindowOpen && (!view.Members.HasVoter(c.incarnation) || c.campaign.hasActiveRival()) || !c.canCampaign():
 	case hasExactQuorum:
@@ -164,6 +164,14 @@ func (c *Core) evaluateProbe() {
 			c.startElection(roster)
 		}
 	}
+}
+
+// computeImpairedDelay allows for rivals, which may first yield to each other and then wait out their own window.
+func (c *Core) computeImpairedDelay() time.Duration {
+	if len(c.campaign.rivals) > 1 {
+		return 4 * c.config.probeWindow()
+	}
+	return 2 * c.config.probeWindow()
 }
 
 // selectRoster picks, for each node ID with a slot, the answering process that is intact for the
