@@ -10,7 +10,7 @@ A model-written review listed the places where the manual of 0.3.0 excused harm 
 | After `--discard-cluster`, the empty database serves before the restore | A node with the flag refuses writes while the schema has its initial version. An application can no longer run its migrations and issue invoice 1 again | A replicated "awaits restore" record would race with the first client. Reads find no table, and `restore` needs them |
 | Every local account administers a loopback node, also after a restore that lost the users | Without users, the listeners accept only the node's account and root | A generated password would end the start without setup. Finding a socket's owner took 8.3 ms from `/proc/net/tcp` and 17 µs by netlink (50 calls each, busy host), so the file is only the fallback |
 | A rollback that the archive detects merely starts another history | The status, the metric and the log name the history with the missing writes | Refusing to serve would help only if every cold start waited for the store, and would block a deliberate rollback or clone |
-| An idle cluster's deleted rows never expire | A checkpoint with deltas is rewritten after one retention period. The last log segment stays | |
+| An idle cluster's deleted rows never expire | A checkpoint with deltas is rewritten after one retention period. The last log segment is reduced to a fingerprint | |
 
 ## No design can fix these
 

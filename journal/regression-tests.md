@@ -36,7 +36,7 @@ fix disabled. The items are those of the reviews of 0.3.0 on stress (S), operati
 | I3, table rebuild | `DocumentedRebuildLosesNoAcknowledgedWrite` | 08e712c^ | `OR IGNORE` succeeded with a row that the new table refuses |
 | I4, lost object | `ArchiveRepairsTheLossOfAnObjectThatTheLatestStateNeeds` | 0.3.0 | No report and no checkpoint |
 | Writes before a restore | `ReplacementOfADiscardedClusterAcceptsNoWriteBeforeTheRestore` | 0.3.0 | Accepted |
-| Expiry when idle | `OverwrittenPagesOfAnIdleClusterExpire` | 0.3.0 | The pages stayed |
+| Expiry when idle | `OverwrittenPagesOfAnIdleClusterExpire` | 0.3.0 | The pages stayed. Until ada74c5, the last log segment did too |
 | Rollback | `RolledBackDisksBeginAnotherHistory` | 0.3.0 | No alarm |
 | Owner of a socket | `NodeWithoutUsersRefusesOtherAccounts` | 0.3.0 | Another account ran SQL |
 | Audit records | `OperationIsRecordedEvenIfTheNodeCrashesDuringIt` | Disabled | No record for 10 of 10 operations |

@@ -201,8 +201,23 @@ func TestOverwrittenPagesOfAnIdleClusterExpire(t *testing.T) {
 	f.executeSQL(createNotes + "; INSERT INTO notes SELECT hex(randomblob(500)) FROM generate_series(1, 100)")
 	require.WaitUntil(t, clustertest.Timeout, "a checkpoint has the row", func() bool { return len(listBases()) > 0 })
 	firstBase := listBases()[0]
-	f.executeSQL("UPDATE notes SET note = 'other' WHERE note = 'first'")
+	f.executeSQL("UPDATE notes SET note = hex(randomblob(400)) WHERE rowid = 2")
 	require.WaitUntil(t, clustertest.Timeout, "the pages have expired", func() bool { return !slices.Contains(listBases(), firstBase) })
+	require.WaitUntil(t, 30*time.Second, "the log holds no row", func() bool {
+		paths, err := filepath.Glob(filepath.Join(directory, "*/log/*"))
+		require.NoError(t, err)
+		return !slices.ContainsFunc(paths, func(path string) bool {
+			info, err := os.Stat(path)
+			return err != nil || info.Size() > 400
+		})
+	})
+	f.KillNodes()
+	f.environment = f.environment[:1]
+	f.startCluster()
+	f.executeSQL("DELETE FROM notes WHERE rowid > 1")
+	f.waitForArchive()
+	f.expectIntactHistories(1)
+	f.expectRestoredText(selectNotes, "first")
 }
 
 func TestListPointsBeforeAnOperationThatRunsInSmallSteps(t *testing.T) {

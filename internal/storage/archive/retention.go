@@ -68,7 +68,38 @@ func (h *History) DeleteBefore(ctx context.Context, kept []CheckpointName) error
 	if err := h.deleteObjectsExcept(ctx, pageDirectory, func(name string) bool { return name > firstIndex || isReferenced[name] }); err != nil {
 		return err
 	}
-	return h.deleteObjectsExcept(ctx, logDirectory, func(name string) bool { return name > firstIndex })
+	if err := h.deleteObjectsExcept(ctx, logDirectory, func(name string) bool { return name > firstIndex }); err != nil {
+		return err
+	}
+	return h.eraseSegmentsEndingAt(ctx, oldest.StartIndex)
+}
+
+// eraseSegmentsEndingAt keeps only the fingerprint of the entry at index, which the next leader of an idle cluster compares.
+func (h *History) eraseSegmentsEndingAt(ctx context.Context, index uint64) error {
+	segments, err := h.ListSegments(ctx, index)
+	if err != nil {
+		return err
+	}
+	for _, segment := range segments {
+		if segment.LastIndex != index || segment.Largest.Index == 0 { // The latter has no change.
+			continue
+		}
+		entries, err := h.ReadSegment(ctx, segment)
+		if errors.Is(err, ErrDamaged) { // It expires after the next write.
+			continue
+		} else if err != nil {
+			return err
+		}
+		last := entries[len(entries)-1]
+		last.Data = nil
+		if err := h.PutSegment(ctx, []Entry{last}, new(ChangeMeter), false); err != nil {
+			return err
+		}
+		if err := h.deleteObjects(ctx, logDirectory, []string{segment.formatName()}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Delete deletes the whole history.
