@@ -9,12 +9,17 @@ import (
 	"time"
 
 	"quorate/internal/platform/scheduler"
+	"quorate/internal/platform/timeutil"
 )
 
 const (
-	// batchInterval is the time between the starts of two batches while callers are concurrent.
+	// batchInterval is the time between the starts of two batches while callers are concurrent and the process is busy.
 	batchInterval = time.Millisecond
-	// With more than maxDelayingProcessorCount processors, latency matters more, and batches start at once.
+	// It is busy if it used one in busyDivisor of its processors during the last usageWindow. Otherwise the CPU
+	// time that larger batches save is worth no delay.
+	busyDivisor = 3
+	usageWindow = 100 * time.Millisecond
+	// With more than maxDelayingProcessorCount processors, it never is.
 	maxDelayingProcessorCount = 7
 	// maxRunningCount keeps one slow batch from delaying the later ones.
 	maxRunningCount = 4
@@ -38,6 +43,7 @@ type Combiner[Request any] struct {
 	mutex         sync.Mutex
 	open          *batch[Request] // The batch that accepts requests, or nil.
 	nextStartTime time.Time
+	usage         processorUsage
 }
 
 // New returns a Combiner whose calls of processBatch may be concurrent.
@@ -83,7 +89,23 @@ func (c *Combiner[Request]) closeBatch(started *batch[Request]) {
 	if c.open == started {
 		c.open = nil
 	}
-	if isConcurrent := len(started.requests) > 1 || len(c.permits) > 1; isConcurrent && scheduler.GetProcessorCount() <= maxDelayingProcessorCount {
+	if isConcurrent := len(started.requests) > 1 || len(c.permits) > 1; isConcurrent && c.usage.isProcessBusy() {
 		c.nextStartTime = time.Now().Add(batchInterval)
 	}
+}
+
+// processorUsage measures the CPU time of the process in consecutive windows.
+type processorUsage struct {
+	windowStartTime time.Time
+	initialCPUTime  time.Duration
+	wasBusy         bool
+}
+
+func (u *processorUsage) isProcessBusy() bool {
+	processorCount := scheduler.GetProcessorCount()
+	if elapsed := time.Since(u.windowStartTime); elapsed >= usageWindow && processorCount <= maxDelayingProcessorCount {
+		cpuTime := timeutil.GetProcessCPUTime()
+		*u = processorUsage{time.Now(), cpuTime, (cpuTime-u.initialCPUTime)*busyDivisor/time.Duration(processorCount) >= elapsed}
+	}
+	return u.wasBusy
 }
