@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -55,12 +56,19 @@ func runGenerated(t *testing.T, client *pgx.Conn, sql string, parameters [][]byt
 	return outcome{text: text}
 }
 
+const timestamptzLayout = "2006-01-02 15:04:05.999999-07"
+
 func formatComparable(column pgconn.FieldDescription, value []byte) string {
 	switch {
 	case value == nil:
 		return "NULL"
 	case datatype.OID(column.DataTypeOID) == datatype.Bpchar: // Quorate returns it as text without the padding.
 		return strings.TrimRight(string(value), " ")
+	case datatype.OID(column.DataTypeOID) == datatype.Timestamptz && !strings.HasSuffix(string(value), "+00"): // Drivers read the same instant from any offset.
+		if instant, err := time.Parse(timestamptzLayout, string(value)); err == nil {
+			return instant.UTC().Format(timestamptzLayout)
+		}
+		return string(value)
 	default:
 		return string(value)
 	}
@@ -142,20 +150,17 @@ func formatDifference(actual, expected outcome) string {
 	return fmt.Sprintf("line %d:  %s\nexpected %s", index, actualLines[index], expectedLines[index])
 }
 
-// Each statement must give PostgreSQL's result, or fail with a hint and change nothing.
-func TestGeneratedStatementsMatchPostgreSQL(t *testing.T) {
+// compareSeeds creates each schema in UTC, and runs its statements as JDBC would in a JVM with the given time zone.
+func compareSeeds(t *testing.T, count uint64, zone string) comparison {
 	require.LongRun(t)
 	_, url := startServer(t, newTestNode(t), Options{})
-	c := comparison{quorate: connectClient(t, url), reference: connectClient(t, createPostgreSQLSchema(t))}
-	executeSQL(t, c.reference, "SET TIME ZONE 'UTC'; SET jit = off")
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		for _, client := range []*pgx.Conn{c.quorate, c.reference} {
-			executeSQL(t, client, "DROP VIEW IF EXISTS v; DROP TABLE IF EXISTS t; DROP TABLE IF EXISTS audit")
-		}
+	c := comparison{quorate: connectClient(t, url+"?DateStyle=ISO&TimeZone="+zone), reference: connectClient(t, createPostgreSQLSchema(t))}
+	executeSQL(t, c.reference, "SET jit = off")
+	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
 		g := generator{Rand: rand.New(rand.NewPCG(seed, 0))}
 		statements := g.generateSchema()
 		scoped, firstIndex := scopeGenerator{&g}, len(statements)
-		schema := scoped.generateSchema()
+		schema := "SET TIME ZONE 'UTC'; DROP VIEW IF EXISTS v; DROP TABLE IF EXISTS t; DROP TABLE IF EXISTS audit; " + scoped.generateSchema()
 		executeSQL(t, c.quorate, schema)
 		executeSQL(t, c.reference, schema)
 		for range scopedStatementsPerSeed {
@@ -164,15 +169,30 @@ func TestGeneratedStatementsMatchPostgreSQL(t *testing.T) {
 		for index := firstIndex; index < statementsPerSeed; index++ {
 			statements = append(statements, g.generateStatement(index))
 		}
-		for _, statement := range statements {
+		for index, statement := range statements {
+			if index == firstIndex {
+				executeSQL(t, c.quorate, "RESET timezone")
+				executeSQL(t, c.reference, "SET TIME ZONE '"+zone+"'")
+			}
 			if !c.compareStatement(t, seed, statement) {
 				break
 			}
 		}
 	}
-	t.Logf("%d equal, %d refused only by Quorate, %d refused by both, %d refused only by PostgreSQL",
-		c.equalCount, c.refusedCount, c.invalidCount, c.extendedCount)
-	if c.refusedCount*10 > c.equalCount {
+	t.Logf("%s: %d equal, %d refused only by Quorate, %d refused by both, %d refused only by PostgreSQL",
+		zone, c.equalCount, c.refusedCount, c.invalidCount, c.extendedCount)
+	return c
+}
+
+// Each statement must give PostgreSQL's result, or fail with a hint and change nothing.
+func TestGeneratedStatementsMatchPostgreSQL(t *testing.T) {
+	if c := compareSeeds(t, *seedCount, "UTC"); c.refusedCount*10 > c.equalCount {
 		t.Error("more than a tenth of the valid statements were refused")
+	}
+}
+
+func TestGeneratedStatementsMatchPostgreSQLInClientTimeZone(t *testing.T) {
+	if c := compareSeeds(t, (*seedCount+9)/10, "America/New_York"); c.refusedCount > c.equalCount {
+		t.Error("more than half of the valid statements were refused")
 	}
 }
