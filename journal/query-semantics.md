@@ -63,11 +63,47 @@ Making every read of a stored date strict changed the text of expressions, so th
 
 An untranslated trigger can overflow 64 bits. Refusing its arithmetic would refuse every counter, so the engine checks the rows that such a statement stores. It does not do so for a write through HTTP or libSQL that names only untyped tables.
 
+## The listed differences
+
+Each row of "Remaining differences" was tested for a statement that PostgreSQL accepts with another result. We expected names that differ in case, and the name of a table function's column, to be cosmetic. Both lost data: `DROP TABLE IF EXISTS "Words"` dropped `words`, `ROLLBACK TO "A"` stopped at `a`, and the `value` of `generate_series` captured an outer column.
+
+| Subject | Rejected | Choice |
+|---|---|---|
+| `CURRENT_TIMESTAMP` in a text column | PostgreSQL's text everywhere: SQLite's date functions yield NULL for `+00`, so stored views and indexes would silently lose the new rows. Refusing everywhere: `TEXT DEFAULT CURRENT_TIMESTAMP` is common | PostgreSQL's text in a table that was created typed, whose date functions accept `+00`. A refusal in other tables |
+| `IF EXISTS` with another case | A lookup during translation: the catalog has no indexes by name, and `DROP` would begin to depend on the schema | A precondition on `sqlite_schema` |
+| `now()` after an idle `BEGIN` | Beginning on the leader at once costs a round trip | The transaction carries its age, so the nodes' clocks need not agree |
+| Time zone in definitions of 0.3.0 | Refusing all that name a `timestamptz` | The audit recovers the types of the stored calls. One function served both as a cast and as the canonical form, so it counts as a cast unless its caller or a new marker says otherwise |
+
+## Constant expressions
+
+PostgreSQL's planner evaluates immutable constants, so `UPDATE t SET code = upper('toolong')` fails without a row, and the same with a `timestamptz` cast to text does not. Five of 300,000 statements differed for this reason. Folding in the translator would need a second implementation of SQLite's functions. The largest constant parts of the results and assignments become guards instead, which SQLite evaluates once.
+
+The first guard was `typeof(x) <> ''`. It passed the fixed scripts, and the sweep refuted it at once: the comparison took the collation of an interval inside `x`, and no row matched. Constants under `CASE`, `coalesce`, `AND` and `OR` next to a column, or in `WHERE`, still fail only when a row reaches them.
+
+## What the generator could not see
+
+With 1,000 clean seeds, about 400 model-written statements still found about 20 silent differences. A clean sweep says little about constructs that the generator lacks.
+
+| Kind | Examples |
+|---|---|
+| The same text, another parse | Nested comments; `j -> 1 - 1`; `::interval day`; `a LEFT JOIN b CROSS JOIN c ON x`; `CITEXT`, which contains `TEXT` |
+| A statement sees its own changes | A common table in `RETURNING`; a subquery on a table that a cascade changes |
+| A cascade skips the conversion | `ON UPDATE CASCADE` stored 1.25 in `NUMERIC(5,1)` |
+| SQLite's own shortcuts | `EXISTS (SELECT DISTINCT ... OFFSET 1)`; `string_agg` of empty strings in a moving frame |
+| Our own rewrites | `greatest(NULL, random())` drew twice; `round($1)` chose `numeric` |
+
+The generator had four gaps. It wrote the order of NULL itself in five templates, had no nullable unique or foreign key, and ran only in UTC. And a write that only Quorate accepted ended its seed, which cut 484 of 1,000 seeds short. The new templates found a cascade that broke `MATCH FULL`, and a captured name in a table function's argument.
+
+Of 2,707 statements that only Quorate accepted, 912 applied `json_each` to an array or scalar, and all others but one were ill-typed. Most of the 484 writes used a number as a condition or a boolean as a number, as SQLite allows. Two kinds could store a meaningless value, and are now refused: `->` on a number or date gave NULL, and `date()` took a time or an interval.
+
 ## Differences that stay
 
 | Difference | Why |
 |---|---|
 | Those of `INTEGER`, `NUMERIC`, `CHAR(n)` and booleans | See [the listed differences of types](type-differences.md) |
 | Text sorts by bytes | It is PostgreSQL's order in the `C` locale, and that of every stored index |
-| `CURRENT_TIMESTAMP` in a text column has no `+00` | SQLite's date functions return NULL for that suffix, so existing queries would silently lose the new rows |
+| `now()` has milliseconds | SQLite's clock has no more, and a default must work in any SQLite. Microseconds would also silently break `WHERE updated_at = $1` in programs of 0.3.0 that pass the value through a JavaScript `Date` |
+| `BEGIN` alone, and later all statements with `COMMIT`, has the time of the latter | Only an interactive transaction carries its age, and making this one interactive would let it conflict |
+| `DELETE` counts fewer rows under a cascade on its own table | The same rows are deleted. Refusing would forbid deleting a subtree |
+| A compound query converts all parts to their common type first | It shows only if a later part is a floating-point number, and earlier ones differ after the fifteenth digit |
 | `-> '$.a'` is a path | Release 0.3.0 documents it |

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"quorate/internal/sql/sqlstate"
 	"quorate/internal/sql/syntax"
 	"quorate/internal/sql/types"
 )
@@ -94,4 +95,28 @@ func (t *translator) auditCascades(parent *Relation, events eventSet) {
 			t.runAuditStep(func() { t.auditRelation(t.audit, t.getRelation(action.child), action.childEvent) })
 		}
 	}
+}
+
+// checkReturnedRows refuses RETURNING if the foreign key action of one selected row could change or delete another first.
+func (t *translator) checkReturnedRows(target writeTarget, where *syntax.Expression) {
+	if t.isPostgreSQL && containsName(t.cascadedNames, target.name) && !t.selectsByKey(target, where) {
+		panic(sqlstate.NewError(sqlstate.FeatureNotSupported, "RETURNING cannot return several rows of table %.64q, which a foreign key action also changes", target.name).
+			WithHint("Select the rows in a separate statement of the same transaction."))
+	}
+}
+
+// selectsByKey reports whether where fixes each column of a PRIMARY KEY or UNIQUE constraint of target, which is a table.
+func (t *translator) selectsByKey(target writeTarget, where *syntax.Expression) bool {
+	table := target.relation.table
+	keys := slices.Clip(table.UniqueKeys)
+	for _, column := range table.Columns {
+		isInKey := func(key []*syntax.ColumnDefinition) bool { return slices.Contains(key, column) }
+		if column.IsPrimaryKey && len(target.relation.listPrimaryKeyNames()) == 1 || column.IsInUniqueKey && !slices.ContainsFunc(table.UniqueKeys, isInKey) {
+			keys = append(keys, []*syntax.ColumnDefinition{column})
+		}
+	}
+	isFree := func(column *syntax.ColumnDefinition) bool {
+		return !t.isFixedBy(where, reference{target.table, target.table.findField(column.Name.Unquote())}, target.scope)
+	}
+	return slices.ContainsFunc(keys, func(key []*syntax.ColumnDefinition) bool { return !slices.ContainsFunc(key, isFree) })
 }

@@ -227,7 +227,7 @@ func (t *translator) lowerGroupKey(e *syntax.Expression, s *scope, columns []res
 	if key.owner == s {
 		s.groupColumns = append(s.groupColumns, s.ungrouped...)
 	} else {
-		s.groupExpressions = append(s.groupExpressions, normalizeSQL(key.sql))
+		s.groupExpressions = append(s.groupExpressions, s.normalizeSQL(key.sql))
 	}
 	if collation.Kind != syntax.KindEnd {
 		return t.collateText(key, collation).sql

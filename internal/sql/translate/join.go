@@ -41,6 +41,7 @@ func (t *translator) lowerJoins(tables []*syntax.Source, s *scope) string {
 	parts[0] = t.lowerSource(tables[0], s)
 	for index := 1; index < len(tables); index++ {
 		join, middle := tables[index], len(s.sources)
+		t.checkJoinNesting(tables[1:index], join)
 		parts[index] = strings.Replace(join.Operator, "NATURAL ", "", 1) + " " + t.lowerSource(join, s)
 		for offset, table := range s.sources[start:] {
 			isLeft := start+offset < middle
@@ -57,6 +58,18 @@ func (t *translator) lowerJoins(tables []*syntax.Source, s *scope) string {
 		parts[index] += t.lowerJoinCondition(tables[index], s, start)
 	}
 	return strings.Join(parts, " ")
+}
+
+// checkJoinNesting refuses a LEFT JOIN b CROSS JOIN c ON x, whose condition belongs to the first join in PostgreSQL.
+func (t *translator) checkJoinNesting(earlierJoins []*syntax.Source, join *syntax.Source) {
+	isOpen := func(earlier *syntax.Source) bool {
+		return earlier.On == nil && earlier.Using == nil && !strings.HasPrefix(earlier.Operator, "NATURAL") &&
+			(keepsLeftRows(earlier) || keepsRightRows(earlier) || join.Using != nil && earlier.Operator != join.Operator)
+	}
+	if t.isPostgreSQL && join.Operator == "CROSS JOIN" && (join.On != nil || join.Using != nil) && slices.ContainsFunc(earlierJoins, isOpen) {
+		panic(sqlstate.NewError(sqlstate.FeatureNotSupported, "a condition after CROSS JOIN belongs to another join in SQLite than in PostgreSQL").
+			WithHint("Put the CROSS JOIN in parentheses."))
+	}
 }
 
 func (t *translator) lowerJoinCondition(join *syntax.Source, s *scope, start int) string {

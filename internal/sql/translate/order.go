@@ -69,7 +69,7 @@ func (t *translator) findSortedResult(key *syntax.Expression, core *loweredCore)
 func (c *loweredCore) checkResultName(index int) {
 	for other, name := range c.names {
 		left, right := c.rows[0][index].sql, c.rows[0][other].sql
-		if name == c.names[index] && left != right && (len(c.scope.sources) > 1 || normalizeSQL(left) != normalizeSQL(right)) {
+		if name == c.names[index] && left != right && c.scope.normalizeSQL(left) != c.scope.normalizeSQL(right) {
 			panic(newAmbiguityError(name))
 		}
 	}

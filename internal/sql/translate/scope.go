@@ -114,8 +114,11 @@ func (s *scope) formatWhere(condition operand) string {
 	return " WHERE " + strings.Join(s.guards, " AND ") + formatClause("AND ", condition.encloseAbove(bindingAnd))
 }
 
-// normalizeSQL removes the qualifiers from the column references in lowered SQL.
-func normalizeSQL(sql string) string {
+// normalizeSQL removes the qualifiers from the column references in lowered SQL, if they are optional.
+func (s *scope) normalizeSQL(sql string) string {
+	if len(s.sources) > 1 {
+		return sql
+	}
 	var parts []string
 	for _, token := range syntax.Tokenize(sql) {
 		if token.Text == "." {
@@ -129,7 +132,7 @@ func normalizeSQL(sql string) string {
 
 // applyGroupKeys forgets the references after the first referenceCount if sql, which has them, is a group key.
 func (s *scope) applyGroupKeys(sql string, referenceCount int) {
-	if len(s.groupExpressions) > 0 && len(s.ungrouped) > referenceCount && slices.Contains(s.groupExpressions, normalizeSQL(sql)) {
+	if len(s.groupExpressions) > 0 && len(s.ungrouped) > referenceCount && slices.Contains(s.groupExpressions, s.normalizeSQL(sql)) {
 		s.ungrouped = s.ungrouped[:referenceCount]
 	}
 }

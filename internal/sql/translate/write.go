@@ -185,6 +185,9 @@ func (t *translator) assignRow(values []operand, targets []*field) []operand {
 // lowerFilter returns the clauses from WHERE to the end of UPDATE or DELETE.
 func (t *translator) lowerFilter(write *syntax.Write, target writeTarget, where *syntax.Expression, ordering *syntax.Ordering) (string, []field) {
 	condition := t.lowerCondition(where, target.scope)
+	if write.Returning != nil {
+		t.checkReturnedRows(target, where)
+	}
 	returning, fields := t.lowerReturning(write, target)
 	orderBy := formatClause("ORDER BY ", t.lowerSortKeys(ordering.OrderBy, target.scope))
 	return target.scope.formatWhere(condition) + returning + orderBy + t.lowerLimit(ordering, target.scope.outer), fields
@@ -200,7 +203,8 @@ func (t *translator) lowerUpdate(update *syntax.Update, outer *scope) (string, [
 	sourceCount := len(t.sourceNames)
 	assignments := t.lowerAssignments(update.Assignments, target, target.scope)
 	// Only with a FROM clause does SQLite compute all new values before it changes a row.
-	if from == "" && (t.findChangedSource(target, sourceCount) != "" || slices.Contains(t.sourceNames[sourceCount:], "")) {
+	if from == "" && (t.isPostgreSQL && containsName(t.cascadedNames, target.name) && !t.selectsByKey(target, update.Where) ||
+		t.findChangedSource(target, sourceCount) != "" || slices.Contains(t.sourceNames[sourceCount:], "")) {
 		from = " FROM (SELECT 1 AS `quorate single row`)"
 	}
 	if t.audit == nil && isConversion(update) {

@@ -185,3 +185,11 @@ refused SELECT greatest(a, random()) FROM u
 SELECT greatest(1, random())
 invalid UPDATE u SET b = a ->> 'x'
 invalid SELECT date(TIME '10:00')
+invalid SELECT t.a + 1 FROM t, u GROUP BY u.a + 1
+refused SELECT count(*) FROM u LEFT JOIN t CROSS JOIN t x ON t.a = u.a
+
+-- A foreign key action on the same table
+CREATE TABLE tree (id INTEGER PRIMARY KEY, up INTEGER REFERENCES tree ON UPDATE CASCADE ON DELETE CASCADE, n INTEGER)
+INSERT INTO tree VALUES (1, NULL, 0), (2, 1, 0); UPDATE tree SET id = id + 10, n = up; SELECT * FROM tree ORDER BY id
+refused DELETE FROM tree RETURNING id
+DELETE FROM tree WHERE id = 11 RETURNING id
