@@ -160,7 +160,7 @@ func compareSeeds(t *testing.T, count uint64, zone string) comparison {
 		g := generator{Rand: rand.New(rand.NewPCG(seed, 0))}
 		statements := g.generateSchema()
 		scoped, firstIndex := scopeGenerator{&g}, len(statements)
-		schema := "SET TIME ZONE 'UTC'; DROP VIEW IF EXISTS v; DROP TABLE IF EXISTS t; DROP TABLE IF EXISTS audit; " + scoped.generateSchema()
+		schema := "SET TIME ZONE 'UTC'; DROP VIEW IF EXISTS v; DROP TABLE IF EXISTS t; DROP TABLE IF EXISTS audit; " + scoped.generateSchema() + scoped.generateKeySchema()
 		executeSQL(t, c.quorate, schema)
 		executeSQL(t, c.reference, schema)
 		for range scopedStatementsPerSeed {

@@ -46,7 +46,7 @@ func (g scopeGenerator) generateSchema() (sql string) {
 			sql += ");"
 		}
 	}
-	return sql + g.generateKeySchema()
+	return sql
 }
 
 func (g scopeGenerator) chooseName(names []string) string { return names[g.IntN(len(names))] }
