@@ -128,7 +128,7 @@ func (t *translator) lowerColumn(e *syntax.Expression, innermost *scope) operand
 	case column.match != matchNone && t.isPostgreSQL && isSessionKeyword(e, column.field):
 		panic(sqlstate.NewError(sqlstate.FeatureNotSupported, "the keyword %s is not supported here", e.Token.Text).WithHint("To read the column, quote its name."))
 	case column.match != matchNone:
-		return owner.useReference(column.reference, e.Name != "" || owner != innermost || len(owner.sources) > 1 || owner.isInTableArguments)
+		return owner.useReference(column.reference, e.Name != "" || owner != innermost || len(owner.sources) > 1 || owner.qualifiesNames)
 	case owner != nil:
 		return t.lowerAlias(t.findAlias(e, owner), owner, owner != innermost)
 	case t.isForeign && e.Name == "" && e.Token.Text[0] == '"':
@@ -158,16 +158,20 @@ func (t *translator) findAlias(e *syntax.Expression, s *scope) int {
 // lowerAlias repeats the expression of a result column of s.
 func (t *translator) lowerAlias(index int, s *scope, isInSubquery bool) operand {
 	aliases := s.aliases
-	if isInSubquery { // The tables of the subquery could capture the names in the expression.
+	if isInSubquery && containsAggregate(aliases[index].Expression) { // It would aggregate the rows of the subquery.
 		panic(sqlstate.NewError(sqlstate.UndefinedColumn, "a subquery cannot use the result column %.64s", aliases[index].Alias.Text).
-			WithHint("Repeat its expression with qualified column names."))
+			WithHint("Compute it as a column of an inner query."))
 	}
-	s.aliases = nil
-	volatileCount := t.volatileCount
+	volatileCount, qualifiesNames := t.volatileCount, s.qualifiesNames
+	s.aliases, s.qualifiesNames = nil, qualifiesNames || isInSubquery
 	result := t.lowerValue(aliases[index].Expression, s)
 	t.refuseVolatileCall(t.volatileCount > volatileCount, "a result column that another clause names")
-	s.aliases = aliases
+	s.aliases, s.qualifiesNames = aliases, qualifiesNames
 	return result
+}
+
+func containsAggregate(e *syntax.Expression) bool {
+	return e != nil && (e.Call != nil && (e.Call.Over != nil || isAggregate(e)) || slices.ContainsFunc(e.Operands, containsAggregate))
 }
 
 // isSessionKeyword reports whether PostgreSQL reads e as a function instead of column. It could not

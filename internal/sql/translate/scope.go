@@ -87,8 +87,8 @@ type scope struct {
 	commonTables []*commonTable
 	// joinStart is the index of the first source that PostgreSQL shows to the current ON clause.
 	joinStart int
-	// isInTableArguments is set for the arguments of a table function, to which SQLite shows the later tables too.
-	isInTableArguments bool
+	// qualifiesNames is set where SQLite shows further tables to an expression, as in the arguments of a table function.
+	qualifiesNames bool
 	// volatileCount is the part of translation.volatileCount that is in no subquery of this scope.
 	volatileCount int
 	// aliases holds the result columns that the current clause can name, as SQLite allows.

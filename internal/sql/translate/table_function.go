@@ -10,9 +10,9 @@ import (
 
 // lowerTableArguments returns the arguments of a table function, and gives result the columns that it has in PostgreSQL.
 func (t *translator) lowerTableArguments(table *syntax.Source, result *source, s *scope) string {
-	s.isInTableArguments = true
+	s.qualifiesNames = true
 	name, arguments := strings.ToLower(table.Name.Unquote()), t.lowerValues(table.Arguments, s)
-	s.isInTableArguments = false
+	s.qualifiesNames = false
 	if name == "generate_series" {
 		return t.lowerSeries(arguments, result, s)
 	}
