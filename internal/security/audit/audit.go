@@ -35,10 +35,11 @@ const (
 
 const recordsPerSecond, recordBurst = 20, 4096
 
-// A stalled disk must not lock out the operator who repairs it, so the wait for a sync has a timeout.
+// A stalled disk must not lock out the operator who repairs it, so every wait for the file has a timeout.
 const (
 	loginSyncTimeout = 100 * time.Millisecond
-	startSyncTimeout = 2 * time.Second
+	// stallTimeout is also the duration after which a write or a sync counts as failed.
+	stallTimeout = 2 * time.Second
 )
 
 // Options says where records go.
@@ -90,8 +91,9 @@ func newLog(options Options, target syncWriter) *Log {
 		events: prometheus.NewCounterVec(
 			prometheus.CounterOpts{Name: "audit_events_total", Help: "Audit events, suppressed ones included."}, []string{"event"}),
 		failures: prometheus.NewCounter(
-			prometheus.CounterOpts{Name: "audit_write_failures_total", Help: "Audit records that were not written and synced."}),
+			prometheus.CounterOpts{Name: "audit_write_failures_total", Help: "Writes and syncs of the audit log that failed or stalled."}),
 	}
+	file.reportFailedSync = log.failures.Inc
 	for _, event := range []Event{EventLogin, EventLoginFailed, EventDenied} {
 		log.limits[event] = &rateLimit{Limiter: rate.NewLimiter(recordsPerSecond, recordBurst)}
 		log.events.WithLabelValues(string(event)) // A series that starts at 0 shows its first increase.
@@ -118,7 +120,7 @@ func (l *Log) RecordStart(event Event, client service.Client, details ...any) {
 // Sync waits until the records so far are durable.
 func (l *Log) Sync() {
 	if l != nil {
-		l.waitForSync(startSyncTimeout)
+		l.waitForSync(stallTimeout)
 	}
 }
 
@@ -140,6 +142,7 @@ func (l *Log) RecordEvent(event Event, client service.Client, details ...any) {
 	record := slog.NewRecord(time.Now(), slog.LevelInfo, "audit", 0)
 	record.Add("event", string(event), "user", fmt.Sprintf("%.100s", client.User), "client", client.Address, "protocol", client.Protocol)
 	record.Add(details...)
+	scheduler.ReleaseWorker()
 	err := l.fileHandler.Handle(context.Background(), record)
 	if err != nil {
 		l.failures.Inc()
@@ -155,14 +158,9 @@ func (l *Log) RecordEvent(event Event, client service.Client, details ...any) {
 }
 
 func (l *Log) waitForSync(timeout time.Duration) {
-	round := l.file.requestSync()
 	scheduler.ReleaseWorker()
 	select {
-	case <-round.done:
-		if round.err == nil {
-			return
-		}
+	case <-l.file.requestSync():
 	case <-time.After(timeout):
 	}
-	l.failures.Inc()
 }

@@ -12,19 +12,22 @@ import (
 	"testing/synctest"
 	"time"
 
+	dto "github.com/prometheus/client_model/go"
+
 	"quorate/internal/harness/require"
 	"quorate/internal/service"
 )
 
 // simulatedFile keeps, in a power loss, only what was written before the start of a completed sync.
 type simulatedFile struct {
-	syncDuration     time.Duration
-	writeError       error
-	mutex            sync.Mutex
-	written, durable []byte
+	writeDuration, syncDuration time.Duration
+	writeError                  error
+	mutex                       sync.Mutex
+	written, durable            []byte
 }
 
 func (f *simulatedFile) Write(record []byte) (int, error) {
+	time.Sleep(f.writeDuration)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.written = append(f.written, record...)
@@ -83,10 +86,50 @@ func TestFaultyFileBlocksNoOperationAndLosesNoRecord(t *testing.T) {
 		log, startTime := newLog(Options{Path: "audit", Handler: slog.NewTextHandler(&fallback, nil)}, file), time.Now()
 		log.RecordStart(EventLeadership, service.Client{})
 		log.Sync()
-		if delay := time.Since(startTime); delay != startSyncTimeout || !strings.Contains(fallback.String(), "leadership_started") {
-			t.Errorf("delay = %v, expected %v; the node's log has %q", delay, startSyncTimeout, &fallback)
+		if delay := time.Since(startTime); delay != stallTimeout || !strings.Contains(fallback.String(), "leadership_started") {
+			t.Errorf("delay = %v, expected %v; the node's log has %q", delay, stallTimeout, &fallback)
 		}
 	})
+}
+
+func TestStalledWriteDelaysOnlyTheFirstLogin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(3 * time.Hour)
+		var fallback bytes.Buffer
+		file := &simulatedFile{writeDuration: time.Hour}
+		log, startTime := newLog(Options{Path: "audit", Handler: slog.NewTextHandler(&fallback, nil)}, file), time.Now()
+		log.RecordEvent(EventLogin, service.Client{User: "first"})
+		log.RecordEvent(EventLogin, service.Client{User: "second"})
+		if delay := time.Since(startTime); delay != stallTimeout || !strings.Contains(fallback.String(), "second") || countFailures(t, log) != 2 {
+			t.Errorf("delay = %v with %v failures, expected %v with 2; the node's log has %q", delay, countFailures(t, log), stallTimeout, &fallback)
+		}
+		time.Sleep(time.Hour)
+		file.mutex.Lock()
+		file.writeDuration = 0
+		file.mutex.Unlock()
+		log.RecordEvent(EventLogin, service.Client{User: "third"})
+		file.expectDurable(t, "third")
+	})
+}
+
+func countFailures(t *testing.T, log *Log) float64 {
+	var metric dto.Metric
+	require.NoError(t, log.failures.Write(&metric))
+	return metric.GetCounter().GetValue()
+}
+
+func TestStalledSyncIsAFailureButASlowOneIsNot(t *testing.T) {
+	for syncDuration, expectedCount := range map[time.Duration]float64{300 * time.Millisecond: 0, time.Minute: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			defer time.Sleep(time.Hour)
+			log := newLog(Options{Path: "audit"}, &simulatedFile{syncDuration: syncDuration})
+			log.RecordEvent(EventLogin, service.Client{})
+			time.Sleep(10 * time.Second)
+			if actualCount := countFailures(t, log); actualCount != expectedCount {
+				t.Errorf("a sync of %v counted as %v failures, expected %v", syncDuration, actualCount, expectedCount)
+			}
+		})
+	}
 }
 
 func TestRotationKeepsTheNewestRecordsAcrossRestarts(t *testing.T) {

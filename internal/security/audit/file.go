@@ -1,11 +1,13 @@
 package audit
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -27,52 +29,70 @@ type syncWriter interface {
 	Sync() error
 }
 
-// syncedFile lets concurrent writers share one sync.
+var errWriteStalled = errors.New("a write to the audit log has stalled")
+
+// syncedFile lets concurrent writers share one sync, and bounds the duration of a write.
 type syncedFile struct {
 	syncWriter
-	limiter *rate.Limiter
+	limiter          *rate.Limiter
+	reportFailedSync func()
+	isWriting        atomic.Bool
 
 	mutex     sync.Mutex
-	nextRound *syncRound // Nil unless a sync was requested and has not started.
+	nextSync  chan struct{} // Nil unless a sync was requested and has not started.
 	isSyncing bool
 }
 
-// syncRound is one sync. err is valid once done is closed.
-type syncRound struct {
-	done chan struct{}
-	err  error
+// Write fails after stallTimeout, and then at once until that write has ended. Calls must not overlap.
+func (f *syncedFile) Write(record []byte) (int, error) {
+	if f.isWriting.Swap(true) {
+		return 0, errWriteStalled
+	}
+	result := make(chan error, 1)
+	go func(record []byte) {
+		_, err := f.syncWriter.Write(record)
+		f.isWriting.Store(false)
+		result <- err
+	}(bytes.Clone(record))
+	select {
+	case err := <-result:
+		return len(record), err
+	case <-time.After(stallTimeout):
+		return 0, errWriteStalled
+	}
 }
 
-// requestSync returns a sync that starts after the call.
-func (f *syncedFile) requestSync() *syncRound {
+// requestSync returns a channel that is closed at the end of a sync that starts after the call.
+func (f *syncedFile) requestSync() <-chan struct{} {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.nextRound == nil {
-		f.nextRound = &syncRound{done: make(chan struct{})}
+	if f.nextSync == nil {
+		f.nextSync = make(chan struct{})
 	}
 	if !f.isSyncing {
 		f.isSyncing = true
 		go f.runSyncs()
 	}
-	return f.nextRound
+	return f.nextSync
 }
 
 func (f *syncedFile) runSyncs() {
-	for round := f.takeRound(); round != nil; round = f.takeRound() {
-		if err := f.Sync(); !errors.Is(err, syscall.EINVAL) { // A pipe has nothing to sync.
-			round.err = err
+	for done := f.takeNextSync(); done != nil; done = f.takeNextSync() {
+		stallTimer := time.AfterFunc(stallTimeout, f.reportFailedSync)
+		if err := f.Sync(); stallTimer.Stop() && err != nil && !errors.Is(err, syscall.EINVAL) { // A pipe has nothing to sync.
+			f.reportFailedSync()
 		}
-		close(round.done)
+		close(done)
 		time.Sleep(f.limiter.Reserve().Delay())
 	}
 }
 
-func (f *syncedFile) takeRound() *syncRound {
+func (f *syncedFile) takeNextSync() chan struct{} {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	round := f.nextRound
-	f.nextRound, f.isSyncing = nil, round != nil
-	return round
+	done := f.nextSync
+	f.nextSync, f.isSyncing = nil, done != nil
+	return done
 }
 
 func openForAppend(path string) (*os.File, error) {
