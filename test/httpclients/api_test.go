@@ -107,8 +107,9 @@ func testStatementTimeout(t *testing.T, cluster *localcluster.Cluster) {
 	response, err := (&http.Client{Timeout: clustertest.Timeout}).Get(follower.URL() + path + "&db_timeout=50ms")
 	require.NoError(t, err)
 	defer response.Body.Close()
-	if actual, err := io.ReadAll(response.Body); err != nil || !strings.Contains(string(actual), expected) {
-		t.Errorf("the follower returned %s with error %v, expected %s", actual, err, expected)
+	hasExpectedStatus := response.StatusCode == http.StatusOK || response.StatusCode == http.StatusServiceUnavailable
+	if actual, err := io.ReadAll(response.Body); err != nil || !hasExpectedStatus || !strings.Contains(string(actual), expected) {
+		t.Errorf("the follower returned %s and %s with error %v, expected 200 or 503 and %s", response.Status, actual, err, expected)
 	}
 }
 
