@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"quorate/internal/service"
 )
 
 const (
@@ -29,30 +31,41 @@ var (
 
 // IsStrongPassword reports whether password has the length and variety of a generated one.
 func IsStrongPassword(password string) bool {
+	password = normalizePassword(password)
 	distinctBytes := slices.Compact(slices.Sorted(slices.Values([]byte(password))))
 	return len(password) >= minStrongPasswordBytes && len(distinctBytes) >= minStrongDistinctBytes
+}
+
+// UserDirectory describes the users to a LoginLimiter.
+type UserDirectory interface {
+	GetCredential(name string) (service.Credential, bool)
+	HasStrongPassword(name string) bool
 }
 
 // LoginLimiter bounds the rate at which one source can guess a user's password. It is safe for concurrent
 // use. A nil LoginLimiter has no limit.
 type LoginLimiter struct {
-	hasStrongPassword func(user string) bool
-	seed              maphash.Seed
+	users UserDirectory
+	seed  maphash.Seed
 
-	mutex    sync.Mutex
-	limiters map[loginKey]*rate.Limiter // Only a failure adds an entry.
+	mutex sync.Mutex
+	// Unknown names have the same limit, so that it does not reveal which users exist. Their table is separate,
+	// so that they evict no entry of a user.
+	knownUsers, unknownUsers limiterTable
 }
+
+// limiterTable gets an entry only after a failure.
+type limiterTable map[loginKey]*rate.Limiter
 
 type loginKey struct {
-	source netip.Prefix
-	// userHash is short, so that one source cannot fill the table with invented names.
-	userHash uint8
+	source   netip.Prefix
+	userHash uint64
 }
 
-// NewLoginLimiter returns a LoginLimiter that never refuses the right password of a user for whom
-// hasStrongPassword is true. No achievable rate of guesses finds such a password.
-func NewLoginLimiter(hasStrongPassword func(user string) bool) *LoginLimiter {
-	return &LoginLimiter{hasStrongPassword: hasStrongPassword, seed: maphash.MakeSeed(), limiters: map[loginKey]*rate.Limiter{}}
+// NewLoginLimiter returns a LoginLimiter that never refuses a right password that is known to be strong. No
+// achievable rate of guesses finds such a password.
+func NewLoginLimiter(users UserDirectory) *LoginLimiter {
+	return &LoginLimiter{users: users, seed: maphash.MakeSeed(), knownUsers: limiterTable{}, unknownUsers: limiterTable{}}
 }
 
 // getSource returns the addresses that the host with the TCP address can choose from freely.
@@ -72,9 +85,13 @@ func (l *LoginLimiter) CheckLogin(address, user string, verifyPassword func() bo
 	if l == nil {
 		return getLoginError(verifyPassword())
 	}
-	key, isStrong := loginKey{getSource(address), uint8(maphash.String(l.seed, user))}, l.hasStrongPassword(user)
+	key, isStrong := loginKey{getSource(address), maphash.String(l.seed, user)}, l.users.HasStrongPassword(user)
+	table := l.unknownUsers
+	if _, isKnown := l.users.GetCredential(user); isKnown {
+		table = l.knownUsers
+	}
 	l.mutex.Lock()
-	wasExhausted := l.isExhaustedLocked(key)
+	wasExhausted := table.isExhausted(key)
 	l.mutex.Unlock()
 	if wasExhausted && !isStrong {
 		return ErrTooManyFailures
@@ -82,11 +99,11 @@ func (l *LoginLimiter) CheckLogin(address, user string, verifyPassword func() bo
 	isValid := verifyPassword()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.isExhaustedLocked(key) && (!isValid || !isStrong) { // Concurrent guesses have all passed the first check.
+	if table.isExhausted(key) && (!isValid || !isStrong) { // Concurrent guesses have all passed the first check.
 		return ErrTooManyFailures
 	}
 	if !isValid {
-		l.recordFailureLocked(key)
+		table.recordFailure(key)
 	}
 	return getLoginError(isValid)
 }
@@ -98,26 +115,26 @@ func getLoginError(isValid bool) error {
 	return ErrWrongPassword
 }
 
-func (l *LoginLimiter) isExhaustedLocked(key loginKey) bool {
-	limiter := l.limiters[key]
+func (t limiterTable) isExhausted(key loginKey) bool {
+	limiter := t[key]
 	return limiter != nil && limiter.Tokens() < 1
 }
 
-func (l *LoginLimiter) recordFailureLocked(key loginKey) {
-	if l.limiters[key] == nil {
-		if len(l.limiters) >= maxLimiterCount {
-			l.evictLimitersLocked()
+func (t limiterTable) recordFailure(key loginKey) {
+	if t[key] == nil {
+		if len(t) >= maxLimiterCount {
+			t.evictLimiters()
 		}
-		l.limiters[key] = rate.NewLimiter(rate.Every(failureInterval), failureBurst)
+		t[key] = rate.NewLimiter(rate.Every(failureInterval), failureBurst)
 	}
-	l.limiters[key].Allow()
+	t[key].Allow()
 }
 
-// evictLimitersLocked removes the half with the fewest recent failures.
-func (l *LoginLimiter) evictLimitersLocked() {
-	for minTokenCount, now := failureBurst, time.Now(); len(l.limiters) > maxLimiterCount/2; minTokenCount /= 2 {
-		maps.DeleteFunc(l.limiters, func(_ loginKey, limiter *rate.Limiter) bool {
-			return len(l.limiters) > maxLimiterCount/2 && int(limiter.TokensAt(now)) >= minTokenCount
+// evictLimiters removes the half with the fewest recent failures.
+func (t limiterTable) evictLimiters() {
+	for minTokenCount, now := failureBurst, time.Now(); len(t) > maxLimiterCount/2; minTokenCount /= 2 {
+		maps.DeleteFunc(t, func(_ loginKey, limiter *rate.Limiter) bool {
+			return len(t) > maxLimiterCount/2 && int(limiter.TokensAt(now)) >= minTokenCount
 		})
 	}
 }

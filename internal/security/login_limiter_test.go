@@ -3,19 +3,27 @@ package security
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"quorate/internal/harness/require"
+	"quorate/internal/service"
 )
 
 func acceptPassword() bool { return true }
 func rejectPassword() bool { return false }
 
-func newTestLimiter() *LoginLimiter {
-	return NewLoginLimiter(func(user string) bool { return user == "strong" })
+type testDirectory struct{}
+
+func (testDirectory) HasStrongPassword(name string) bool { return name == "strong" }
+
+func (testDirectory) GetCredential(name string) (service.Credential, bool) {
+	return service.Credential{}, !strings.HasPrefix(name, "unknown")
 }
+
+func newTestLimiter() *LoginLimiter { return NewLoginLimiter(testDirectory{}) }
 
 func exhaustLimit(t *testing.T, limiter *LoginLimiter, address, user string) {
 	for range failureBurst {
@@ -44,6 +52,22 @@ func TestFailuresLimitOnlyTheirOwnSource(t *testing.T) {
 	}
 }
 
+func TestFailuresLimitNoOtherUserAtTheSameSource(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := newTestLimiter()
+		exhaustLimit(t, limiter, "192.0.2.1:1", "clerk")
+		for index := range 5000 {
+			require.NoError(t, limiter.CheckLogin("192.0.2.1:1", fmt.Sprint("clerk", index), acceptPassword))
+		}
+	})
+}
+
+func TestCharactersThatNormalizationRemovesAddNoStrength(t *testing.T) {
+	if password := "invoices" + strings.Repeat("\u00ad\ufe00\ufe01", 3); IsStrongPassword(password) {
+		t.Errorf("%q is strong, although it equals %q", password, normalizePassword(password))
+	}
+}
+
 func TestConcurrentFailuresLimitAWeakPasswordButNotAStrongOne(t *testing.T) {
 	for user, expected := range map[string]error{"clerk": ErrTooManyFailures, "strong": nil} {
 		synctest.Test(t, func(t *testing.T) {
@@ -63,9 +87,12 @@ func TestFloodOfSourcesAndNamesKeepsTheTableBoundedAndResetsNoLimit(t *testing.T
 		for index := range maxLimiterCount + 1 {
 			address := fmt.Sprintf("[2001:db8:%x:%x::]:1", index>>16, index&0xffff)
 			require.ErrorIs(t, limiter.CheckLogin(address, address, rejectPassword), ErrWrongPassword)
+			require.ErrorIs(t, limiter.CheckLogin("192.0.2.1:1", fmt.Sprint("unknown", index), rejectPassword), ErrWrongPassword)
 		}
-		if err := limiter.CheckLogin("192.0.2.1:1", "clerk", acceptPassword); !errors.Is(err, ErrTooManyFailures) || len(limiter.limiters) > maxLimiterCount {
-			t.Errorf("error = %v with %d entries, expected ErrTooManyFailures and at most %d", err, len(limiter.limiters), maxLimiterCount)
+		require.NoError(t, limiter.CheckLogin("192.0.2.1:1", "driver", acceptPassword))
+		entryCount := max(len(limiter.knownUsers), len(limiter.unknownUsers))
+		if err := limiter.CheckLogin("192.0.2.1:1", "clerk", acceptPassword); !errors.Is(err, ErrTooManyFailures) || entryCount > maxLimiterCount {
+			t.Errorf("error = %v with %d entries, expected ErrTooManyFailures and at most %d", err, entryCount, maxLimiterCount)
 		}
 	})
 }

@@ -21,11 +21,8 @@ func TestGuessesAreLimitedInEveryProtocolAndLockOutNoStrongPasswordOrOpenSession
 			user := account{runner, ctx, fmt.Sprint(protocol, isStrong), password, node}
 			require.NoError(t, admin.PutUser(ctx, api.User{Name: user.name, Role: api.RoleDML}, password))
 			require.NoError(t, admin.PutUser(ctx, api.User{Name: user.name, Role: api.RoleRead}, ""))
-			var runInSession func(string) error
-			require.WaitUntil(t, clustertest.Timeout, "a login", func() bool { // Two names can share a limit.
-				runInSession = user.connectHTTP()
-				return runInSession("SELECT 1") == nil
-			})
+			runInSession := user.connectHTTP()
+			require.NoError(t, runInSession("SELECT 1"))
 			guesser := user
 			guesser.password = "wrong"
 			isLimited := func(client account) bool {

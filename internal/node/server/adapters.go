@@ -41,7 +41,7 @@ func newAdapters(member *node.Node, auditLog *audit.Log, config Config) []adapte
 	if config.ClientTLS != nil {
 		collectors = append(collectors, newExpiryGauge(config.ClientTLS))
 	}
-	logins := security.NewLoginLimiter(member.HasStrongPassword)
+	logins := security.NewLoginLimiter(member)
 	return []adapter{
 		httpapi.NewServer(guarded, httpapi.Options{
 			TLSConfig: config.ClientTLS, MetricsHandler: member.NewMetricsHandler(collectors...), Logger: logger, Audit: auditLog, Logins: logins,
