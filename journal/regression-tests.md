@@ -3,6 +3,7 @@
 Several fixes of 0.4.0 were committed together with tests that nobody had seen fail. This model-written check ran each
 test without its fix: on the binary or files of 0.3.0, on the parent of the test's commit (`^`), or with one condition of the
 fix disabled. The items are those of the reviews of 0.3.0 on stress (S), operations (O), inputs (I) and promises (P).
+Identity and the faults of a minority have [their own entry](consensus-regression-tests.md).
 
 | Item | Test | Without the fix | Failure |
 |---|---|---|---|

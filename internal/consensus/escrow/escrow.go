@@ -16,7 +16,7 @@ import (
 type Witness interface {
 	// GetWitnessID returns the zero ID if the host cannot keep a record.
 	GetWitnessID() (raft.WitnessID, error)
-	// GrantShutdownRecord returns the record's ID if shutdown record names it and redeemer was the first to ask for shutdown record.
+	// GrantShutdownRecord returns the witness's ID if shutdown names it and redeemer was the first to ask for shutdown.
 	// Otherwise it returns the zero ID.
 	GrantShutdownRecord(shutdown *raft.ShutdownRecord, redeemer membership.Incarnation) (raft.WitnessID, error)
 }

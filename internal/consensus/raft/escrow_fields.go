@@ -30,7 +30,7 @@ type EscrowFields struct {
 	SlotHolders []membership.NodeID
 }
 
-// AppendShutdownRecord appends the encoding of shutdown record, which is the same on the wire and in files.
+// AppendShutdownRecord appends the encoding of a shutdown record, which is the same on the wire and in files.
 func AppendShutdownRecord(buffer []byte, shutdown *ShutdownRecord) []byte {
 	buffer = codec.AppendUint(append(append(buffer, shutdown.ID[:]...), shutdown.Incarnation[:]...), uint64(len(shutdown.Witnesses)))
 	for _, witness := range shutdown.Witnesses {

@@ -127,7 +127,7 @@ func explainLeaderless(view *membership.View, diagnosis raft.Diagnosis, silentID
 				strings.Join(diagnosis.MissingJoinAddresses, ", "))
 	case !diagnosis.CanInitiateBootstrap:
 		return PhaseBootstrapping, "The nodes at all --join addresses are empty. If the cluster had data, check that its volumes are mounted. " +
-			"To create an empty cluster, run `quorate init`."
+			"To create an empty cluster, run `quorate init` with the --url of one of those nodes."
 	}
 	return PhaseBootstrapping, "Every --join address answers. The cluster is created if their node IDs all differ."
 }

@@ -6,14 +6,14 @@ import (
 )
 
 const (
-	// retainedChangeSetCount is the number of recent versions whose written pages are known.
-	retainedChangeSetCount = 1024
-	// maxChangedPages limits one change set, and the pages that one call of VisitChangedPages examines.
+	// trackedVersionCount is the number of recent versions whose written pages are known.
+	trackedVersionCount = 1024
+	// maxChangedPages limits the pages of one version, and the pages that one call of VisitChangedPages examines.
 	maxChangedPages = 4096
 )
 
-// changeSet lists the pages in which the version with sequence may differ from its predecessor. It is immutable.
-type changeSet struct {
+// changedPages lists the pages in which the version with sequence may differ from its predecessor. It is immutable.
+type changedPages struct {
 	sequence uint64
 	keys     []pageKey
 }
@@ -21,7 +21,7 @@ type changeSet struct {
 // changeLog lets readers keep their copies of unchanged pages (journal/processor-cache.md).
 type changeLog struct {
 	// sets is indexed by sequence. A version that was spilled or had untracked changes has no set.
-	sets [retainedChangeSetCount]atomic.Pointer[changeSet]
+	sets [trackedVersionCount]atomic.Pointer[changedPages]
 
 	// hasUntrackedChanges reports a truncation in the pending version. Only the writer uses it.
 	hasUntrackedChanges bool
@@ -29,7 +29,7 @@ type changeLog struct {
 
 func (l *changeLog) addSet(sequence uint64, keys []pageKey) {
 	if !l.hasUntrackedChanges && len(keys) <= maxChangedPages {
-		l.sets[sequence%retainedChangeSetCount].Store(&changeSet{sequence: sequence, keys: slices.Clone(keys)})
+		l.sets[sequence%trackedVersionCount].Store(&changedPages{sequence: sequence, keys: slices.Clone(keys)})
 	}
 	l.hasUntrackedChanges = false
 }
@@ -39,7 +39,7 @@ func (l *changeLog) addSet(sequence uint64, keys []pageKey) {
 func (v *Version) VisitChangedPages(space Space, oldSequence uint64, visit func(number uint32)) bool {
 	keyCount := 0
 	for sequence := oldSequence + 1; sequence <= v.sequence; sequence++ {
-		set := v.store.writer.changes.sets[sequence%retainedChangeSetCount].Load()
+		set := v.store.writer.changes.sets[sequence%trackedVersionCount].Load()
 		if set == nil || set.sequence != sequence {
 			return false
 		}
