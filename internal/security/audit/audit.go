@@ -120,7 +120,7 @@ func (l *Log) RecordStart(event Event, client service.Client, details ...any) {
 // Sync waits until the records so far are durable.
 func (l *Log) Sync() {
 	if l != nil {
-		l.waitForSync(stallTimeout)
+		l.file.waitForSync(stallTimeout)
 	}
 }
 
@@ -151,16 +151,8 @@ func (l *Log) RecordEvent(event Event, client service.Client, details ...any) {
 		_ = l.options.Handler.Handle(context.Background(), record) // The file has the record, or its loss is counted.
 	}
 	if event == EventLogin {
-		l.waitForSync(loginSyncTimeout)
+		l.file.waitForSync(loginSyncTimeout)
 	} else {
 		l.file.requestSync()
-	}
-}
-
-func (l *Log) waitForSync(timeout time.Duration) {
-	scheduler.ReleaseWorker()
-	select {
-	case <-l.file.requestSync():
-	case <-time.After(timeout):
 	}
 }

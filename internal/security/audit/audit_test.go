@@ -78,6 +78,21 @@ func TestLoginsAndStartsSurviveAPowerLossAndShareSyncs(t *testing.T) {
 	})
 }
 
+func TestSingleClientWaitsOnlyForItsOwnSyncs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute)
+		const loginCount = 500
+		file := &simulatedFile{syncDuration: 200 * time.Microsecond}
+		log, startTime := newLog(Options{Path: "audit"}, file), time.Now()
+		for range loginCount {
+			log.RecordEvent(EventLogin, service.Client{})
+		}
+		if actual, expected := time.Since(startTime), loginCount*file.syncDuration; actual != expected {
+			t.Errorf("%d logins took %v, expected %v", loginCount, actual, expected)
+		}
+	})
+}
+
 func TestFaultyFileBlocksNoOperationAndLosesNoRecord(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		defer time.Sleep(3 * time.Hour)

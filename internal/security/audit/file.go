@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"quorate/internal/platform/scheduler"
 	"quorate/internal/storage/filesystem"
 )
 
@@ -37,6 +38,7 @@ type syncedFile struct {
 	limiter          *rate.Limiter
 	reportFailedSync func()
 	isWriting        atomic.Bool
+	waiterCount      atomic.Int64
 
 	mutex     sync.Mutex
 	nextSync  chan struct{} // Nil unless a sync was requested and has not started.
@@ -76,14 +78,27 @@ func (f *syncedFile) requestSync() <-chan struct{} {
 	return f.nextSync
 }
 
+func (f *syncedFile) waitForSync(timeout time.Duration) {
+	f.waiterCount.Add(1)
+	defer f.waiterCount.Add(-1)
+	scheduler.ReleaseWorker()
+	select {
+	case <-f.requestSync():
+	case <-time.After(timeout):
+	}
+}
+
 func (f *syncedFile) runSyncs() {
 	for done := f.takeNextSync(); done != nil; done = f.takeNextSync() {
 		stallTimer := time.AfterFunc(stallTimeout, f.reportFailedSync)
 		if err := f.Sync(); stallTimer.Stop() && err != nil && !errors.Is(err, syscall.EINVAL) { // A pipe has nothing to sync.
 			f.reportFailedSync()
 		}
+		isShared := f.waiterCount.Load() > 1 // A delay saves a single client no sync.
 		close(done)
-		time.Sleep(f.limiter.Reserve().Delay())
+		if isShared {
+			time.Sleep(f.limiter.Reserve().Delay())
+		}
 	}
 }
 
