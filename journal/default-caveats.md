@@ -49,5 +49,5 @@ the records would make each login a write. Concurrent records share a sync: 500 
 waited for at most four.
 
 Refusing an operation whose record cannot be synced was rejected: the operator could not log in to move the leadership off a stalled
-disk. The wait ends after 100 ms for a login and 2 s otherwise, and raises an alert. Only a power loss during such a stall loses that
+disk. The wait ends after 100 ms for a login and 2 s otherwise, and a stall of 2 s raises an alert. Only a power loss during such a stall loses that
 record. Failed logins and refusals do not wait, because they have no effect.
