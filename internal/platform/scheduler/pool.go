@@ -77,7 +77,7 @@ func (p *pool) start() {
 	p.poller = newPoller()
 	p.maxWorkerCount = int32(max(min(processorCount, saturatingWorkerCount), processorCount*5/8))
 	for priority := range p.queues {
-		p.queues[priority].mutex = NewMutex()
+		p.queues[priority].initialize()
 	}
 	runtime.GOMAXPROCS(max(processorCount, int(p.maxWorkerCount)+minSpareSlotCount))
 	p.startWorker()
@@ -99,7 +99,7 @@ func (p *pool) dequeueTask() *task {
 }
 
 func (p *pool) countReadyTasks() int32 {
-	return p.queues[PriorityPeer].length.Load() + p.queues[PriorityClient].length.Load()
+	return p.queues[PriorityPeer].countTasks() + p.queues[PriorityClient].countTasks()
 }
 
 // changeWorkerCount reports whether adding delta left the count between 1 and its maximum.
