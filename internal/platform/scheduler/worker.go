@@ -48,6 +48,7 @@ type worker struct {
 	monitoredStepCount   uint64
 	stalledIntervalCount int
 
+	timeSliceStartTime        time.Duration
 	windowStartTime, idleTime time.Duration
 	events                    [128]unix.EpollEvent
 }
@@ -64,6 +65,10 @@ func (w *worker) run() {
 		now := timeutil.ReadMonotonicClock()
 		if now-w.windowStartTime >= sizingWindow && w.resizePool(now) {
 			return
+		}
+		if now-w.timeSliceStartTime >= timeSliceRenewalInterval {
+			w.timeSliceStartTime = now
+			renewTimeSlice()
 		}
 		t := p.dequeueTask()
 		if t == nil {
