@@ -40,7 +40,7 @@ func NewStore(machine *statemachine.Machine, initialPassword string) (s *Store, 
 }
 
 func decodeCredential(record []byte) service.Credential {
-	role, verifier, _ := strings.Cut(string(record), " ")
+	role, verifier, _ := strings.Cut(codec.AliasString(record), " ") // A catalog is immutable.
 	return service.Credential{Role: api.Role(role), Verifier: verifier}
 }
 
