@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"quorate/internal/platform/cpucache"
+	"quorate/internal/platform/memory"
 )
 
 const (
@@ -29,6 +30,8 @@ type hashIndex struct {
 	mapping  []byte
 	buckets  []bucket
 	overflow map[Key]uint64 // The keys whose buckets were both full.
+	// populated is nil before the first insert, and is closed once every page of mapping has been touched.
+	populated chan struct{}
 }
 
 func countIndexBytes(keyCount uint64) int {
@@ -36,18 +39,37 @@ func countIndexBytes(keyCount uint64) int {
 }
 
 func newHashIndex(keyCount uint64) (hashIndex, error) {
-	mapping, err := unix.Mmap(-1, 0, countIndexBytes(keyCount), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	mapping, err := memory.MapHugePages(countIndexBytes(keyCount))
 	if err != nil {
 		return hashIndex{}, fmt.Errorf("map the index of %d idempotency keys: %w", keyCount, err)
 	}
-	cpucache.UseHugePages(mapping)
 	buckets := unsafe.Slice((*bucket)(unsafe.Pointer(&mapping[0])), len(mapping)/int(unsafe.Sizeof(bucket{})))
 	return hashIndex{mapping: mapping, buckets: buckets, overflow: map[Key]uint64{}}, nil
 }
 
-func (h *hashIndex) removeAll() error {
+// startPopulation spares later inserts their page faults. A few hundred keys would touch every huge page anyway.
+func (h *hashIndex) startPopulation() {
+	populated := make(chan struct{})
+	h.populated = populated
+	go func() {
+		memory.PopulatePages(h.mapping)
+		close(populated)
+	}()
+}
+
+func (h *hashIndex) unmap() error {
+	if h.populated != nil {
+		<-h.populated
+	}
+	return unix.Munmap(h.mapping)
+}
+
+func (h *hashIndex) removeAll() {
 	clear(h.overflow)
-	return unix.Madvise(h.mapping, unix.MADV_DONTNEED)
+	if h.populated != nil {
+		<-h.populated
+		clear(h.buckets)
+	}
 }
 
 func (h *hashIndex) getBuckets(key Key) [2]*bucket {
@@ -82,6 +104,9 @@ func (h *hashIndex) getCandidates(key Key, tail uint64) iter.Seq[uint64] {
 
 // insert adds the record at head. Every other live record is in [tail, head).
 func (h *hashIndex) insert(key Key, tail, head uint64) {
+	if h.populated == nil {
+		h.startPopulation()
+	}
 	var chosen *uint64
 	maxVacantCount := 0
 	for _, candidate := range h.getBuckets(key) {

@@ -7,7 +7,6 @@ import (
 	"errors"
 
 	"github.com/zeebo/xxh3"
-	"golang.org/x/sys/unix"
 
 	"quorate/internal/storage/pagestore"
 )
@@ -84,12 +83,12 @@ func NewTable(pages *pagestore.Writer, layout Layout) (*Table, error) {
 }
 
 // Close releases the index.
-func (t *Table) Close() error { return unix.Munmap(t.index.mapping) }
+func (t *Table) Close() error { return t.index.unmap() }
 
 // Unload empties the index. It must precede the Load of a version from another store.
-func (t *Table) Unload() error {
+func (t *Table) Unload() {
 	t.indexedHead = 0
-	return t.index.removeAll()
+	t.index.removeAll()
 }
 
 // Load makes the table describe version, and indexes only the records that it has not seen. Of the
@@ -103,9 +102,7 @@ func (t *Table) Load(version pageReader) error {
 	}
 	tail, head := t.keys.getTail(), t.keys.getHead()
 	if tail < previousTail { // Slots of evicted records may have been reused.
-		if err := t.Unload(); err != nil {
-			return err
-		}
+		t.Unload()
 	} else if tail > previousTail {
 		t.index.pruneOverflow(tail)
 	}

@@ -107,7 +107,7 @@ func BenchmarkFullTable(b *testing.B) {
 	store.Writer().Seal()
 	b.Run("LoadAfterRestart", func(b *testing.B) {
 		for b.Loop() {
-			require.NoError(b, table.Unload())
+			table.Unload()
 			require.NoError(b, table.Load(store.Writer().Head()))
 		}
 	})

@@ -154,9 +154,6 @@ func Open(config Config) (*Session, error) {
 		s.Close()
 		return nil, fmt.Errorf("configure a SQLite connection: %w", err)
 	}
-	if s.mode == ModeWrite {
-		s.UseHugePages()
-	}
 	if s.mode == ModeRead {
 		s.RetainPages()
 	}

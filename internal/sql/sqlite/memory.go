@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"quorate/internal/platform/cpucache"
 	"quorate/internal/platform/memory"
 	"quorate/internal/query"
 )
@@ -54,12 +53,6 @@ func (m *linearMemory) release() {
 	}
 	memory.RecordMapping(-int64(len(m.bytes)))
 	m.bytes = nil
-}
-
-// UseHugePages asks the kernel for transparent huge pages, which cut the TLB misses of a large cache.
-func (c *Conn) UseHugePages() {
-	// The start stays in small pages, so that a short-lived connection does not clear 2 MiB.
-	cpucache.UseHugePages(c.memory.bytes[cpucache.HugePageBytes:cap(c.memory.bytes)])
 }
 
 // Slice implements the module's Memory.

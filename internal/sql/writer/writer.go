@@ -97,9 +97,7 @@ func (w *Writer) GetCommittedIndex() uint64 { return w.committedIndex.Load() }
 // need not. isReplaced says that a snapshot was installed meanwhile. The Writer must be stopped.
 func (w *Writer) LoadKeys(isReplaced bool) error {
 	if isReplaced {
-		if err := w.keys.Unload(); err != nil {
-			return err
-		}
+		w.keys.Unload()
 	}
 	if w.database.Catalog().IsLegacy {
 		return nil

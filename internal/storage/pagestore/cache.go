@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"quorate/internal/platform/cpucache"
+	"quorate/internal/platform/memory"
 )
 
 const (
@@ -18,9 +19,6 @@ const (
 	unbounded = math.MaxUint64
 	// maxSecondChances bounds the referenced frames that one eviction skips while it holds the mutex.
 	maxSecondChances = 64
-	// The arena is populated in steps, populateLeadBytes ahead of its first use.
-	populateStepBytes = 2 << 20
-	populateLeadBytes = 4 * populateStepBytes
 )
 
 // frameIndex identifies a frame. Index 0 means "none".
@@ -67,17 +65,15 @@ type cache struct {
 	reservedCount    int
 	freeFrames       []frameIndex // A stack, so that a recycled buffer is still in the processor's cache.
 	clockHand        frameIndex
+	population       arenaPopulation
 }
 
 func newCache(cacheBytes int64) (*cache, error) {
 	capacity := int(cacheBytes / PageSize)
-	arena, err := unix.Mmap(-1, 0, capacity*PageSize, unix.PROT_READ|unix.PROT_WRITE,
-		unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
+	arena, err := memory.MapHugePages(capacity * PageSize)
 	if err != nil {
 		return nil, fmt.Errorf("map page cache of %d bytes: %w", cacheBytes, err)
 	}
-	// Huge pages also shorten a failover: Linux unmaps a killed process before it resets its sockets.
-	_ = unix.Madvise(arena, unix.MADV_HUGEPAGE) // It is only advice.
 	bucketBits := bits.Len(uint(capacity))
 	c := &cache{
 		arena:       arena,
@@ -87,19 +83,10 @@ func newCache(cacheBytes int64) (*cache, error) {
 		capacity:    capacity,
 		dirtyBits:   make([]atomic.Uint64, capacity/64+1),
 	}
-	cpucache.UseHugePages(c.frames)
-	cpucache.UseHugePages(c.buckets)
 	// A frame header is accessed after every access to the arena. The mapping therefore outlives
 	// any read, even one that races with Store.Close.
 	runtime.AddCleanup(&c.frames[0], func(mapping []byte) { _ = unix.Munmap(mapping) }, arena)
 	return c, nil
-}
-
-// populateArena takes the page faults of one step of the arena, which would otherwise delay the writer
-// (journal/page-cache.md). The call changes no content, so its error does not matter.
-func (c *cache) populateArena(offset int) {
-	_ = unix.Madvise(c.arena[offset:min(offset+populateStepBytes, len(c.arena))], unix.MADV_POPULATE_WRITE)
-	runtime.KeepAlive(c)
 }
 
 func (c *cache) getBuffer(index frameIndex) []byte {
@@ -185,11 +172,8 @@ func (c *cache) allocateFrameLocked() frameIndex {
 		return index
 	}
 	if int(c.touchedCount.Load()) < c.capacity {
-		index := c.touchedCount.Add(1)
-		if offset := int(index)*PageSize + populateLeadBytes; offset%populateStepBytes == 0 && offset < len(c.arena) {
-			go c.populateArena(offset)
-		}
-		return index
+		c.populateAheadLocked()
+		return c.touchedCount.Add(1)
 	}
 	for secondChanceCount := 0; ; {
 		c.clockHand = c.clockHand%frameIndex(c.capacity) + 1
@@ -214,9 +198,9 @@ func (c *cache) prefetchFreeFrameLocked() {
 }
 
 // reserveFrameLocked allocates a frame that the caller fills without the mutex and then passes to
-// endReservationLocked. It returns 0 if too many frames are reserved.
+// endReservationLocked. It returns 0 if too many frames are reserved, or too few are populated.
 func (c *cache) reserveFrameLocked() frameIndex {
-	if c.reservedCount >= c.getFrameLimit(reservedSixteenths) {
+	if c.reservedCount >= c.getFrameLimit(reservedSixteenths) || len(c.freeFrames) == 0 && c.isPopulationBehind() {
 		return 0
 	}
 	c.reservedCount++

@@ -1,0 +1,45 @@
+package pagestore
+
+import (
+	"runtime"
+	"sync/atomic"
+
+	"quorate/internal/platform/memory"
+)
+
+// The arena is populated in steps, ahead of its use.
+const (
+	populateStepFrames = memory.HugePageBytes / PageSize
+	populateLeadSteps  = 8
+	// Readers cache no page while maxPendingStepCount steps are unfinished, which leaves the rest of the lead to the writer.
+	maxPendingStepCount = populateLeadSteps / 2
+)
+
+// arenaPopulation counts steps from the start of the arena. One goroutine runs while pendingCount is positive.
+type arenaPopulation struct {
+	requestedCount int // Guarded by Store.mutex.
+	pendingCount   atomic.Int32
+}
+
+func (c *cache) isPopulationBehind() bool {
+	return c.population.requestedCount > populateLeadSteps && c.population.pendingCount.Load() >= maxPendingStepCount
+}
+
+// populateAheadLocked precedes the first use of each frame.
+func (c *cache) populateAheadLocked() {
+	p := &c.population
+	for limit := min(int(c.touchedCount.Load())+(populateLeadSteps-1)*populateStepFrames, c.capacity); p.requestedCount*populateStepFrames < limit; p.requestedCount++ {
+		if p.pendingCount.Add(1) == 1 {
+			go c.populateSteps(p.requestedCount)
+		}
+	}
+}
+
+func (c *cache) populateSteps(step int) {
+	for isPending := true; isPending; step++ {
+		end := min((step+1)*populateStepFrames, c.capacity) * PageSize
+		memory.PopulatePages(c.arena[step*memory.HugePageBytes : end])
+		isPending = c.population.pendingCount.Add(-1) > 0
+	}
+	runtime.KeepAlive(c)
+}
