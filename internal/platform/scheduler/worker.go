@@ -48,7 +48,7 @@ type worker struct {
 	monitoredStepCount   uint64
 	stalledIntervalCount int
 
-	timeSliceStartTime        time.Duration
+	PollingLoop
 	windowStartTime, idleTime time.Duration
 	events                    [128]unix.EpollEvent
 }
@@ -66,10 +66,7 @@ func (w *worker) run() {
 		if now-w.windowStartTime >= sizingWindow && w.resizePool(now) {
 			return
 		}
-		if now-w.timeSliceStartTime >= timeSliceRenewalInterval {
-			w.timeSliceStartTime = now
-			renewTimeSlice()
-		}
+		w.renewTimeSlice(now)
 		t := p.dequeueTask()
 		if t == nil {
 			t = w.searchForTask(now)
@@ -202,11 +199,6 @@ func (p *pool) shouldPoll(now time.Duration) bool {
 	return p.shortSleepCount.Load() >= minShortSleepCount && now-time.Duration(p.activityTime.Load()) < pollingTime
 }
 
-// yieldProcessor lets any thread run that the kernel has queued behind the polling one.
-func yieldProcessor() {
-	unix.RawSyscallNoError(unix.SYS_SCHED_YIELD, 0, 0, 0)
-}
-
 func (w *worker) sleepUntilEvent(startTime time.Duration) {
 	p := w.pool
 	if !w.state.CompareAndSwap(workerSearching, workerSleeping) {
@@ -233,13 +225,4 @@ func (w *worker) sleepUntilEvent(startTime time.Duration) {
 	w.stepCount.Add(1)
 	w.state.Store(workerSearching)
 	p.poller.dispatchEvents(events)
-}
-
-// PollUntil spares an ordinary goroutine a sleep. It returns once isReady does so, the workers would stop
-// polling, or pollingTime has passed.
-func PollUntil(isReady func() bool) {
-	startTime := timeutil.ReadMonotonicClock()
-	for now := startTime; !isReady() && now-startTime < pollingTime && sharedPool.shouldPoll(now); now = timeutil.ReadMonotonicClock() {
-		yieldProcessor()
-	}
 }

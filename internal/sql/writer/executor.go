@@ -60,6 +60,7 @@ type executor struct {
 	batches chan *Batch
 	done    chan struct{}
 	failure error
+	polling scheduler.PollingLoop
 
 	isStopping, isWaitingForRoom atomic.Bool
 	unfinishedCount              atomic.Int32
@@ -159,7 +160,7 @@ func (e *executor) waitForWork() {
 	hasUnsealed := e.countUnsealed() > 0
 	e.isWaitingForRoom.Store(hasUnsealed)
 	if !hasUnsealed || !e.hasRoom() {
-		scheduler.PollUntil(func() bool { return len(e.queue.signal) > 0 })
+		e.polling.PollUntil(func() bool { return len(e.queue.signal) > 0 })
 		<-e.queue.signal
 	}
 	e.isWaitingForRoom.Store(false)
