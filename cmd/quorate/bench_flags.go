@@ -99,7 +99,7 @@ func addFreightFlags(flags *pflag.FlagSet, options *bench.Options) {
 	flags.DurationVar(&options.Warmup, "warmup", options.Warmup, "unmeasured time before each case")
 	flags.DurationVar(&options.RequestTimeout, "request-timeout", options.RequestTimeout, "time after which a request counts as failed")
 	flags.IntVar(&options.ThreadCount, "threads", 0, "number of generator threads (default: by the rate, at most a third of the cores)")
-	flags.StringVar(&options.Pacing, "pacing", "sleep", "how generator threads wait: sleep or poll")
+	flags.StringVar(&options.Pacing, "pacing", "", "how generator threads wait: sleep or poll (default: poll at a fixed rate, if processors are spare)")
 	flags.DurationVar(&options.DriverTimeout, "driver-timeout", 0,
 		"wait this long for a silent node, as an ordinary driver does (default: leave it like the Go client)")
 	flags.TextVar(&options.Schema, "schema", options.Schema, "`name` of the schema: freight or application")

@@ -12,16 +12,18 @@ import (
 
 // The values of Options.Pacing.
 const (
-	// PacingSleep, the default, lets a thread sleep until a request is due.
+	// PacingSleep lets a thread sleep until a request is due or an answer arrives.
 	PacingSleep = "sleep"
-	// PacingPoll takes 0.1 ms off the median latency, but adds milliseconds to the p99 of servers on the
-	// same machine (journal/generator-pacing.md). Use it to measure medians.
+	// PacingPoll keeps the threads awake, so that their wakeups are no part of the latency. It is the default of an
+	// open loop that needs at most one in processorsPerPollingThread processors (journal/generator-pacing.md).
 	PacingPoll = "poll"
 )
 
-// threadRate is the default number of requests per second for each thread. More threads sleep for longer and
-// wake up later; fewer are slow to send the backlog of a fault.
-const threadRate = 12_000
+const (
+	// The default numbers of round trips per second for each thread.
+	sleepingThreadRate, pollingThreadRate = 12_000, 17_000
+	processorsPerPollingThread            = 4
+)
 
 func countProcessors() int {
 	var allowed unix.CPUSet
@@ -42,7 +44,15 @@ func getThreadLimit(processorCount int) int {
 func (o *Options) chooseThreads(processorCount int) {
 	threadCount := getThreadLimit(processorCount)
 	if o.Rate > 0 {
-		threadCount = min(threadCount, int(math.Ceil(o.Rate*o.countRoundTrips()/threadRate)))
+		roundTripRate := o.Rate * o.countRoundTrips()
+		neededCount := int(math.Ceil(roundTripRate / pollingThreadRate))
+		if o.Pacing == "" && neededCount*processorsPerPollingThread <= processorCount {
+			o.Pacing = PacingPoll
+		}
+		if o.Pacing != PacingPoll {
+			neededCount = int(math.Ceil(roundTripRate / sleepingThreadRate))
+		}
+		threadCount = min(threadCount, neededCount)
 	}
 	o.Pacing = cmp.Or(o.Pacing, PacingSleep)
 	o.ThreadCount = min(cmp.Or(o.ThreadCount, threadCount), o.ConnectionCount/len(o.listRouters()))

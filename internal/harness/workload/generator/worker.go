@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"quorate/internal/harness/workload"
+	"quorate/internal/platform/scheduler"
 	"quorate/internal/platform/timeutil"
 )
 
@@ -53,6 +54,7 @@ type worker struct {
 	utilization                 float64
 	// idleTime is the time spent in polls that found nothing.
 	idleTime time.Duration
+	polling  scheduler.PollingLoop
 }
 
 func newWorker(run *Run, index int) (*worker, error) {
@@ -87,7 +89,7 @@ func newWorker(run *Run, index int) (*worker, error) {
 // runThread runs the loop and measures its utilization.
 func (w *worker) runThread() error {
 	start := time.Now()
-	// A polling loop is preempted every 10 ms. If it were locked to its thread, that would cost two thread wakeups.
+	// A polling loop yields to other goroutines. If it were locked to its thread, that would cost two thread wakeups.
 	if w.run.options.Pacing == PacingPoll {
 		defer func() { w.utilization = 1 - float64(w.idleTime)/float64(time.Since(start)) }()
 		return w.runLoop()
@@ -138,6 +140,7 @@ func (w *worker) pollUntil(deadline, now time.Duration) ([]unix.EpollEvent, erro
 			return events, err
 		}
 		pollStart := now
+		w.polling.Yield(now)
 		now = w.run.GetElapsed()
 		if w.idleTime += now - pollStart; now >= deadline || len(w.dialResults) > 0 {
 			return nil, nil
