@@ -54,7 +54,7 @@ func (i *injector) stopTracers(ctx context.Context) (err error) {
 
 func (i *injector) blockAppends(_ context.Context, target *localcluster.Node) error {
 	for _, other := range i.voters {
-		i.network.blockConnection(connection{link{target.Host(), other.Host()}, transport.StreamBulkChannel})
+		i.network.blockConnection(connection{link{target.Host(), other.Host()}, transport.StreamBulk})
 	}
 	return nil
 }
@@ -66,7 +66,7 @@ func (i *injector) blockRandomConnections(_ context.Context, target *localcluste
 		other := chooseElement(i.random, others)
 		blocked := connection{
 			chooseElement(i.random, []link{{target.Host(), other.Host()}, {other.Host(), target.Host()}}),
-			chooseElement(i.random, []transport.StreamKind{transport.StreamControlChannel, transport.StreamBulkChannel}),
+			chooseElement(i.random, []transport.StreamKind{transport.StreamControl, transport.StreamBulk}),
 		}
 		i.events.Info("block connection", "connection", blocked)
 		i.network.blockConnection(blocked)

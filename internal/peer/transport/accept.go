@@ -60,8 +60,8 @@ func (a *acceptor) serveConnection(accepted *net.TCPConn) {
 	}
 	defer conn.Close()
 	defer context.AfterFunc(a.ctx, func() { conn.Close() })()
-	if kind.isChannel() {
-		incoming := &channelConn{peerConn: conn, transport: a.Transport}
+	if kind.carriesMessages() {
+		incoming := &messageConn{peerConn: conn, transport: a.Transport}
 		scheduler.Run(scheduler.PriorityPeer, func() { incoming.reportEnd(incoming.receiveMessages()) })
 	} else {
 		a.options.Handlers[kind](a.ctx, conn, conn.remote)
@@ -73,7 +73,7 @@ func (a *acceptor) answerHandshake(conn *peerConn) (StreamKind, error) {
 		conn.Conn = tls.Server(conn.socket, a.options.TLS)
 	}
 	remote, err := a.receiveHello(conn)
-	if err == nil && !remote.kind.isChannel() && a.options.Handlers[remote.kind] == nil {
+	if err == nil && !remote.kind.carriesMessages() && a.options.Handlers[remote.kind] == nil {
 		err = newRefusal("stream kind %d is not served", remote.kind)
 	}
 	if err == nil {

@@ -96,7 +96,7 @@ func TestUnknownFormatVersionIsRefused(t *testing.T) {
 	}
 }
 
-func TestMalformedFrameClosesTheChannelWithoutDisconnectReport(t *testing.T) {
+func TestMalformedFrameClosesTheConnectionWithoutDisconnectReport(t *testing.T) {
 	peer := startPeer(t, anyAddress, 1)
 	for _, frame := range [][]byte{{255, 255, 255, 255}, {1, 0, 0, 0, 99}} {
 		if _, err := io.ReadAll(dialAndWrite(t, peer, append(encodeSampleHello(t), frame...))); err != nil {

@@ -94,7 +94,7 @@ func (c lineChannel) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
-func TestDialFailureOfBulkChannelIsReportedUntilItConnects(t *testing.T) {
+func TestDialFailureOfBulkOutboxIsReportedUntilItConnects(t *testing.T) {
 	sender, recipient, address := startNamedPeers(t, func(_ context.Context, n int64) ([]netip.Addr, error) {
 		if n == 1 {
 			return nil, errLookup

@@ -18,7 +18,7 @@ import (
 // The kernel ends a connection whose data or keepalive probes stay unacknowledged, or whose
 // receive window stays closed, for this long. A stream may wait for a slow consumer.
 const (
-	channelStallTimeout = 3 * time.Second
+	messageStallTimeout = 3 * time.Second
 	streamStallTimeout  = time.Minute
 )
 
@@ -50,7 +50,7 @@ type socket struct {
 	raw           syscall.RawConn
 	isNonblocking atomic.Bool
 
-	// mutex orders the writes of a channel with the alerts that TLS sends from the reading goroutine.
+	// mutex orders the writes of an outbox with the alerts that TLS sends from the reading goroutine.
 	mutex   sync.Mutex
 	backlog []byte
 	// attempt is the state of writeOnce, which allocates nothing because it runs for every read round.
@@ -72,8 +72,8 @@ func newPeerConn(conn *net.TCPConn) (*peerConn, error) {
 
 func (s *socket) setStallTimeout(kind StreamKind) error {
 	timeout := streamStallTimeout
-	if kind.isChannel() {
-		timeout = channelStallTimeout
+	if kind.carriesMessages() {
+		timeout = messageStallTimeout
 	}
 	var optionErr error
 	err := s.raw.Control(func(descriptor uintptr) {

@@ -1,8 +1,8 @@
 // Package transport connects peers. Every connection starts with a handshake that names the
 // process at each end, so a message is credited to the process that sent it, never to an address.
 //
-// Consensus messages travel one way, on connections that their sender dials: a control channel and a
-// bulk channel for each address. A channel keeps the order of its messages and may lose any of them.
+// Consensus messages travel one way, on connections that their sender dials: a control outbox and a
+// bulk outbox for each address. An outbox keeps the order of its messages and may lose any of them.
 package transport
 
 import (
@@ -25,13 +25,13 @@ type StreamKind uint64
 
 // The stream kinds.
 const (
-	StreamControlChannel StreamKind = iota
-	StreamBulkChannel
+	StreamControl StreamKind = iota
+	StreamBulk
 	StreamForward
 	StreamSnapshot
 )
 
-func (k StreamKind) isChannel() bool { return k <= StreamBulkChannel }
+func (k StreamKind) carriesMessages() bool { return k <= StreamBulk }
 
 // StreamHandler serves one accepted stream, which is closed when it returns. Transport.Close ends
 // ctx and closes conn.
@@ -48,7 +48,7 @@ type Options struct {
 	VerifyPeer func(net.Conn) error
 	// OnMessage runs in the task of the message's connection. It may retain the message. A Flush follows.
 	OnMessage func(raft.Message)
-	// OnDisconnect reports a channel that the remote process reset or closed without notice, which
+	// OnDisconnect reports a connection that the remote process reset or closed without notice, which
 	// usually means that the process has ended. It runs once for each connection, after that
 	// connection's last message.
 	OnDisconnect func(*membership.Process)
@@ -67,7 +67,7 @@ type Transport struct {
 
 	options     Options
 	listener    net.Listener
-	idleTimeout time.Duration // A channel that is unused for this long is closed, unless it leads to a member.
+	idleTimeout time.Duration // An outbox that is unused for this long is closed, unless it leads to a member.
 	ctx         context.Context
 	cancel      context.CancelFunc
 	goroutines  sync.WaitGroup
@@ -75,19 +75,19 @@ type Transport struct {
 
 	sentBytes, receivedBytes, droppedMessages, refusedConnections, dialFailures atomic.Uint64
 
-	// mutex guards the fields below and the queue of every channel. It is never held during I/O.
+	// mutex guards the fields below and the queue of every outbox. It is never held during I/O.
 	mutex           scheduler.Mutex
-	channels        map[channelKey]*channel
+	outboxes        map[outboxKey]*outbox
 	memberAddresses []string
-	// unflushed lists, for each kind of channel, those with a Send since their last Flush.
-	unflushed [StreamBulkChannel + 1][]*channel
+	// unflushed lists, for each kind of outbox, those with a Send since their last Flush.
+	unflushed [StreamBulk + 1][]*outbox
 }
 
 // New returns a Transport that owns listener. It accepts no connection before Start.
 func New(listener net.Listener, options Options) *Transport {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Transport{
-		outdatedPeerSeen: make(chan struct{}), options: options, listener: listener, idleTimeout: time.Minute, ctx: ctx, cancel: cancel, channels: make(map[channelKey]*channel),
+		outdatedPeerSeen: make(chan struct{}), options: options, listener: listener, idleTimeout: time.Minute, ctx: ctx, cancel: cancel, outboxes: make(map[outboxKey]*outbox),
 		resolver: newResolver(ctx), mutex: scheduler.NewMutex(),
 	}
 }
@@ -95,7 +95,7 @@ func New(listener net.Listener, options Options) *Transport {
 // Start begins to accept connections.
 func (t *Transport) Start() { t.goroutines.Go(t.acceptConnections) }
 
-// Close closes the listener, the channels and the accepted streams, and waits for the callbacks and
+// Close closes the listener, the outboxes and the accepted streams, and waits for the callbacks and
 // handlers. Peers see it as the end of the process.
 func (t *Transport) Close() {
 	t.mutex.Lock()
@@ -105,24 +105,24 @@ func (t *Transport) Close() {
 	t.goroutines.Wait()
 }
 
-// SetMembers keeps both channels to each of addresses open, even without messages, so that neither a write
+// SetMembers keeps both outboxes to each of addresses open, even without messages, so that neither a write
 // after an idle period nor an election needs a name server or a valid certificate.
 func (t *Transport) SetMembers(addresses []string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.memberAddresses = addresses
 	for _, address := range addresses {
-		t.getChannelLocked(channelKey{address, StreamControlChannel})
-		t.getChannelLocked(channelKey{address, StreamBulkChannel})
+		t.getOutboxLocked(outboxKey{address, StreamControl})
+		t.getOutboxLocked(outboxKey{address, StreamBulk})
 	}
 }
 
-// getChannelLocked creates a missing channel, or returns nil if t is closed.
-func (t *Transport) getChannelLocked(key channelKey) *channel {
-	found := t.channels[key]
+// getOutboxLocked creates a missing outbox, or returns nil if t is closed.
+func (t *Transport) getOutboxLocked(key outboxKey) *outbox {
+	found := t.outboxes[key]
 	if found == nil && t.ctx.Err() == nil {
-		found = &channel{channelKey: key, transport: t, wake: make(chan struct{}, 1)}
-		t.channels[key] = found
+		found = &outbox{outboxKey: key, transport: t, wake: make(chan struct{}, 1)}
+		t.outboxes[key] = found
 		t.goroutines.Go(found.run)
 	}
 	return found
@@ -130,14 +130,14 @@ func (t *Transport) getChannelLocked(key channelKey) *channel {
 
 // Send queues message for address until the next Flush. It drops the message if the queue is full.
 func (t *Transport) Send(address string, message raft.Message) {
-	key := channelKey{address, StreamControlChannel}
+	key := outboxKey{address, StreamControl}
 	if message.IsBulk() {
-		key.kind = StreamBulkChannel
+		key.kind = StreamBulk
 	}
 	messageBytes := estimateMessageBytes(&message)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	target := t.getChannelLocked(key)
+	target := t.getOutboxLocked(key)
 	if target == nil || target.queuedBytes >= maxQueuedBytes[key.kind] {
 		t.droppedMessages.Add(1)
 		return
@@ -151,17 +151,17 @@ func (t *Transport) Send(address string, message raft.Message) {
 	}
 }
 
-// Flush sends the queued messages, control channels first, and never waits for a peer. The calling
+// Flush sends the queued messages, control outboxes first, and never waits for a peer. The calling
 // goroutine writes small messages itself, which saves a thread wake-up on each round trip. Dialing,
-// large messages and full sockets are left to the channel's goroutine.
+// large messages and full sockets are left to the outbox's goroutine.
 func (t *Transport) Flush() {
-	for next := t.claimUnflushedChannel(); next != nil; next = t.claimUnflushedChannel() {
+	for next := t.claimUnflushedOutbox(); next != nil; next = t.claimUnflushedOutbox() {
 		next.flushInline()
 	}
 }
 
-// claimUnflushedChannel returns nil if there is none. A caller that loses its processor thus delays only one peer.
-func (t *Transport) claimUnflushedChannel() *channel {
+// claimUnflushedOutbox returns nil if there is none. A caller that loses its processor thus delays only one peer.
+func (t *Transport) claimUnflushedOutbox() *outbox {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for kind := range t.unflushed {
@@ -178,12 +178,12 @@ func (t *Transport) claimUnflushedChannel() *channel {
 	return nil
 }
 
-// GetDialError returns why the latest attempt to open a channel to address failed, or nil.
+// GetDialError returns why the latest attempt to connect to address failed, or nil.
 func (t *Transport) GetDialError(address string) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for kind := range StreamBulkChannel + 1 {
-		if found := t.channels[channelKey{address, kind}]; found != nil && found.dialErr != nil {
+	for kind := range StreamBulk + 1 {
+		if found := t.outboxes[outboxKey{address, kind}]; found != nil && found.dialErr != nil {
 			return found.dialErr
 		}
 	}

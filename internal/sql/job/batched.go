@@ -17,7 +17,7 @@ import (
 // Otherwise a statement with a high fixed cost, such as a subquery, would run once for each row.
 const minBatchRowCount = 16
 
-// batchedRun runs a batched statement for one term.
+// batchedRun runs a batched statement for one epoch.
 type batchedRun struct {
 	*job
 	record     batchedRecord
@@ -46,7 +46,7 @@ func (r *batchedRun) runToEnd() (writer.Result, error) {
 	command := writer.Command{Request: r.record.request}
 	command.Request.SchemaVersion, command.Request.RetrySinceIndex = 0, 0 // They were checked at the start.
 	answer, result := writer.NewAnswer(&command), newOutcome(outcome)
-	report, runError, commitError := r.term.RunStep(func(head *writer.Head) error {
+	report, runError, commitError := r.epoch.RunStep(func(head *writer.Head) error {
 		if err := head.SetJobRecords(head.JobRecords().WithValue(batchedKeyPrefix+r.id, nil).WithValue(resumptionKeyPrefix+r.id, nil)); err != nil {
 			return err
 		}
@@ -59,7 +59,7 @@ func (r *batchedRun) runToEnd() (writer.Result, error) {
 		}
 		return err
 	})
-	if commitError != nil && !errors.Is(context.Cause(r.term.Context), writer.ErrRestored) {
+	if commitError != nil && !errors.Is(context.Cause(r.epoch.Context), writer.ErrRestored) {
 		commitError = newContinuingError(r.id, errors.New("the leader changed"))
 	}
 	return writer.Result{Index: report.Index, Records: result.Records}, cmp.Or(commitError, runError)

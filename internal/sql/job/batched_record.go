@@ -84,7 +84,7 @@ func markDroppedTargets(head *writer.Head, schemaRowids []int64) error {
 
 // executeBatched starts the job for command, or finds it by its idempotency key, and waits for it.
 // The job continues if ctx ends.
-func (m *Manager) executeBatched(ctx context.Context, t *term, command *writer.Command) (writer.Result, error) {
+func (m *Manager) executeBatched(ctx context.Context, e *epoch, command *writer.Command) (writer.Result, error) {
 	encoded := (&batchedRecord{request: command.Request, startedAt: time.UnixMilli(command.Environment.UnixMilliseconds)}).encode()
 	if len(encoded) > maxBatchedRequestBytes {
 		return writer.Result{}, query.NewError(query.ClassLimit, "batched statement has %d bytes, the limit is %d", len(encoded), maxBatchedRequestBytes)
@@ -95,15 +95,15 @@ func (m *Manager) executeBatched(ctx context.Context, t *term, command *writer.C
 	var j *job
 	var records []byte
 	answer := writer.NewAnswer(command)
-	report, runError, commitError := t.RunStep(func(head *writer.Head) (err error) {
-		if j, err = m.findBatchedJob(t, &command.Request); j != nil || err != nil {
+	report, runError, commitError := e.RunStep(func(head *writer.Head) (err error) {
+		if j, err = m.findBatchedJob(e, &command.Request); j != nil || err != nil {
 			return err
 		}
 		var isAnswered bool
 		if records, isAnswered, err = answer.Find(head); isAnswered || err != nil {
 			return err
 		}
-		j, err = m.createBatchedJob(t, head, encoded)
+		j, err = m.createBatchedJob(e, head, encoded)
 		return err
 	})
 	if err := cmp.Or(commitError, runError); err != nil || j == nil {
@@ -123,9 +123,9 @@ func newContinuingError(id string, cause error) error {
 }
 
 // findBatchedJob must run in a step.
-func (m *Manager) findBatchedJob(t *term, request *query.Request) (*job, error) {
+func (m *Manager) findBatchedJob(e *epoch, request *query.Request) (*job, error) {
 	found := m.findJobs(func(j *job) bool {
-		return j.term == t && j.batchedRequest != nil && j.batchedRequest.IdempotencyKey == request.IdempotencyKey
+		return j.epoch == e && j.batchedRequest != nil && j.batchedRequest.IdempotencyKey == request.IdempotencyKey
 	})
 	if len(found) == 0 || request.IdempotencyKey == "" {
 		return nil, nil
@@ -137,7 +137,7 @@ func (m *Manager) findBatchedJob(t *term, request *query.Request) (*job, error) 
 	return found[0], nil
 }
 
-func (m *Manager) createBatchedJob(t *term, head *writer.Head, encoded []byte) (*job, error) {
+func (m *Manager) createBatchedJob(e *epoch, head *writer.Head, encoded []byte) (*job, error) {
 	if count := len(head.JobRecords().SelectPrefix(batchedKeyPrefix)); count >= maxBatchedCount {
 		return nil, query.NewError(query.ClassOverloaded, "not executed: %d batched statements are in progress; retry after a delay", count)
 	}
@@ -152,22 +152,22 @@ func (m *Manager) createBatchedJob(t *term, head *writer.Head, encoded []byte) (
 	if err := head.SetJobRecords(removeOrphanedResumptions(head.JobRecords()).WithValue(batchedKeyPrefix+id, encoded)); err != nil {
 		return nil, err
 	}
-	return m.startBatchedJob(t, id, &batchedRun{record: record}), nil
+	return m.startBatchedJob(e, id, &batchedRun{record: record}), nil
 }
 
 // resumeBatchedJobs leaves a record of an unknown format to a leader that can read it.
-func (m *Manager) resumeBatchedJobs(t *term) {
-	for _, stored := range t.JobRecords.SelectPrefix(batchedKeyPrefix) {
+func (m *Manager) resumeBatchedJobs(e *epoch) {
+	for _, stored := range e.JobRecords.SelectPrefix(batchedKeyPrefix) {
 		if record, err := decodeBatchedRecord(stored.Value); err == nil {
-			m.startBatchedJob(t, stored.Key[len(batchedKeyPrefix):], &batchedRun{record: record, isResumed: true})
+			m.startBatchedJob(e, stored.Key[len(batchedKeyPrefix):], &batchedRun{record: record, isResumed: true})
 		}
 	}
 }
 
-func (m *Manager) startBatchedJob(t *term, id string, run *batchedRun) *job {
+func (m *Manager) startBatchedJob(e *epoch, id string, run *batchedRun) *job {
 	status := newStatus(api.JobBatched, &run.record.request)
 	status.ID, status.StartedAt = id, run.record.startedAt
-	j := m.addJob(context.Background(), t, status)
+	j := m.addJob(context.Background(), e, status)
 	run.job, j.batchedRequest = j, new(run.record.request)
 	go func() {
 		defer m.removeJob(j)

@@ -16,12 +16,12 @@ const (
 	resumptionFormatVersion = 1
 	// maxResumptionCount bounds the leaders that one row can crash, after the first.
 	maxResumptionCount = 2
-	// resumptionDelay precedes each resumption after the first, so that a series of short terms counts once.
+	// resumptionDelay precedes each resumption after the first, so that a series of short epochs counts once.
 	resumptionDelay = time.Second
 )
 
-// resumptionRecord counts the terms that have resumed a batched statement without getting past the batch in
-// which an earlier term ended. Batches start small in each term, so a committed one does not show that.
+// resumptionRecord counts the epochs that have resumed a batched statement without getting past the batch in
+// which an earlier epoch ended. Batches start small in each epoch, so a committed one does not show that.
 type resumptionRecord struct {
 	count int64
 	// visitedRowLimit is at least what batchedRecord.visitedRowCount would have been after that batch.
@@ -49,9 +49,9 @@ func (r resumptionRecord) advanceTo(visitedRowCount int64, nextRowCount int) res
 	return resumptionRecord{visitedRowLimit: visitedRowCount + int64(nextRowCount)}
 }
 
-// countResumption commits the attempt of this term before any of the statement runs.
+// countResumption commits the attempt of this epoch before any of the statement runs.
 func (r *batchedRun) countResumption() error {
-	encoded, _ := r.term.JobRecords.FindValue(resumptionKeyPrefix + r.id)
+	encoded, _ := r.epoch.JobRecords.FindValue(resumptionKeyPrefix + r.id)
 	r.resumption = decodeResumptionRecord(encoded).advanceTo(r.record.visitedRowCount, minBatchRowCount)
 	if r.resumption.count >= maxResumptionCount {
 		return query.NewError(query.ClassLimit, "the batched statement was not resumed, because %d leaders in turn stopped at the same rows", r.resumption.count+1)

@@ -11,7 +11,7 @@ import (
 	"quorate/internal/sql/writer"
 )
 
-// The keys of the cleanupRecord of each cleanup that a later term resumes. Release 0.3.0 ignores them.
+// The keys of the cleanupRecord of each cleanup that a later epoch resumes. Release 0.3.0 ignores them.
 const (
 	reclaimingKey = "cleanup/reclaiming"
 	mergingKey    = "cleanup/merging"
@@ -22,10 +22,10 @@ const cleanupFormatVersion = 1
 var errCleanupSuspended = query.NewError(query.ClassLimit,
 	"a cleanup job is suspended, because %d leaders in turn stopped at the same pages; VACUUM resumes it", maxResumptionCount+1)
 
-// cleanupRecord counts the consecutive terms that have ended at the same pages of a cleanup.
+// cleanupRecord counts the consecutive epochs that have ended at the same pages of a cleanup.
 type cleanupRecord struct {
 	stopCount int64
-	// A merge starts again in each term. It has copied position pages in the last term, and stopPosition in the one before.
+	// A merge starts again in each epoch. It has copied position pages in the last epoch, and stopPosition in the one before.
 	position, stopPosition int64
 }
 
@@ -49,10 +49,10 @@ func writeCleanupRecord(head *writer.Head, key string, record cleanupRecord) err
 	return head.SetJobRecords(head.JobRecords().WithValue(key, encoded))
 }
 
-// startCleanup repeats run on a new goroutine until it succeeds or the term ends.
-func (m *Manager) startCleanup(t *term, run func(*job) error) {
+// startCleanup repeats run on a new goroutine until it succeeds or the epoch ends.
+func (m *Manager) startCleanup(e *epoch, run func(*job) error) {
 	const retryDelay = time.Second
-	j := m.addJob(context.Background(), t, newStatus(api.JobCleanup, &query.Request{}))
+	j := m.addJob(context.Background(), e, newStatus(api.JobCleanup, &query.Request{}))
 	go func() {
 		defer m.removeJob(j)
 		for run(j) != nil {
@@ -63,10 +63,10 @@ func (m *Manager) startCleanup(t *term, run func(*job) error) {
 	}()
 }
 
-// resumeCleanup is startCleanup for the work that an earlier term has left.
-func (m *Manager) resumeCleanup(t *term, key string, run func(*job) error) {
+// resumeCleanup is startCleanup for the work that an earlier epoch has left.
+func (m *Manager) resumeCleanup(e *epoch, key string, run func(*job) error) {
 	isCounted := false
-	m.startCleanup(t, func(j *job) error {
+	m.startCleanup(e, func(j *job) error {
 		if !isCounted {
 			if err := j.countCleanupStop(key); err != nil {
 				return err
@@ -77,10 +77,10 @@ func (m *Manager) resumeCleanup(t *term, key string, run func(*job) error) {
 	})
 }
 
-// countCleanupStop commits the attempt of this term before any of the cleanup runs. If the cleanup may be what
-// ends the terms, it first waits for resumeSuspendedCleanups. Abandoning the cleanup instead would leak pages.
+// countCleanupStop commits the attempt of this epoch before any of the cleanup runs. If the cleanup may be what
+// ends the epochs, it first waits for resumeSuspendedCleanups. Abandoning the cleanup instead would leak pages.
 func (j *job) countCleanupStop(key string) error {
-	record := readCleanupRecord(j.term.JobRecords, key)
+	record := readCleanupRecord(j.epoch.JobRecords, key)
 	if distance := record.position - record.stopPosition; max(distance, -distance) >= int64(maxStepTime/pageTime) {
 		record.stopCount = 0
 	}
@@ -100,17 +100,17 @@ func (j *job) countCleanupStop(key string) error {
 	})
 }
 
-func (j *job) isSuspendedInCurrentTerm() bool { return j.isSuspended.Load() && j.isInCurrentTerm() }
+func (j *job) isSuspendedInCurrentEpoch() bool { return j.isSuspended.Load() && j.isInCurrentEpoch() }
 
 func (m *Manager) resumeSuspendedCleanups() {
-	for _, j := range m.findJobs((*job).isSuspendedInCurrentTerm) {
+	for _, j := range m.findJobs((*job).isSuspendedInCurrentEpoch) {
 		j.isSuspended.Store(false)
 	}
 }
 
 // CheckCleanup returns an error if a cleanup is suspended, so that a wait for it would not end.
 func (m *Manager) CheckCleanup() error {
-	if len(m.findJobs((*job).isSuspendedInCurrentTerm)) > 0 {
+	if len(m.findJobs((*job).isSuspendedInCurrentEpoch)) > 0 {
 		return errCleanupSuspended
 	}
 	return nil

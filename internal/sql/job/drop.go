@@ -56,7 +56,7 @@ func (c *schemaChange) dropObject(connection *session.Session, drop *syntax.Drop
 
 // detachTrees records b-trees to which the schema no longer refers, and frees them in the background.
 // They go before the recorded ones, because the job that frees those works from the end.
-func (m *Manager) detachTrees(t *term, head *writer.Head, roots []fileformat.Reference) error {
+func (m *Manager) detachTrees(e *epoch, head *writer.Head, roots []fileformat.Reference) error {
 	if len(roots) == 0 {
 		return nil
 	}
@@ -64,9 +64,9 @@ func (m *Manager) detachTrees(t *term, head *writer.Head, roots []fileformat.Ref
 	if err := head.SetJobRecords(head.JobRecords().WithDetachedTrees(slices.Concat(roots, recorded))); err != nil {
 		return err
 	}
-	if !t.isReclaiming {
-		t.isReclaiming = true
-		m.startCleanup(t, freeDetachedTrees)
+	if !e.isReclaiming {
+		e.isReclaiming = true
+		m.startCleanup(e, freeDetachedTrees)
 	}
 	return nil
 }
@@ -113,12 +113,12 @@ func (r *reclaimer) freePages(head *writer.Head) error {
 	if err := head.FreePages(r.numbers); err != nil {
 		return err
 	}
-	if len(r.numbers) > 0 || len(r.roots) == 0 { // No later term repeats these pages.
+	if len(r.numbers) > 0 || len(r.roots) == 0 { // No later epoch repeats these pages.
 		if err := writeCleanupRecord(head, reclaimingKey, cleanupRecord{}); err != nil {
 			return err
 		}
 	}
-	r.version, r.term.isReclaiming = head.AcquireVersion(), len(r.roots) > 0
+	r.version, r.epoch.isReclaiming = head.AcquireVersion(), len(r.roots) > 0
 	return head.SetJobRecords(head.JobRecords().WithDetachedTrees(r.roots))
 }
 

@@ -26,7 +26,7 @@ func (failureFinder) EndStatement(outcome query.Outcome) error {
 
 // recordEnd keeps the outcome of j, without the text of its error, which can quote values.
 func (m *Manager) recordEnd(j *job) {
-	if j.kind == api.JobCleanup || !j.isInCurrentTerm() { // After a leader change, the outcome is unknown here.
+	if j.kind == api.JobCleanup || !j.isInCurrentEpoch() { // After a leader change, the outcome is unknown here.
 		return
 	}
 	ended := api.EndedJob{Job: j.getStatus(), EndedAt: time.Now()}

@@ -25,14 +25,14 @@ var (
 // job is one long operation. Except where noted, only its own goroutine and its steps use it.
 type job struct {
 	manager *Manager
-	term    *term
+	epoch   *epoch
 	id      string
 	kind    api.JobKind
 
-	ctx               context.Context
-	cancel            context.CancelCauseFunc
-	stopFollowingTerm func() bool
-	pacer             pacer
+	ctx                context.Context
+	cancel             context.CancelCauseFunc
+	stopFollowingEpoch func() bool
+	pacer              pacer
 	// lock is the job's lock while it is in effect, and lockRequest holds its blocking timeout.
 	lock        *writer.TableLock
 	lockRequest *query.Request
@@ -52,7 +52,7 @@ type job struct {
 	initialProgress float64
 }
 
-func (j *job) isInCurrentTerm() bool { return j.term.Context.Err() == nil }
+func (j *job) isInCurrentEpoch() bool { return j.epoch.Context.Err() == nil }
 
 // getCancellation returns the error for a statement whose ctx has ended.
 func getCancellation(ctx context.Context) *query.Error {
@@ -68,7 +68,7 @@ func (j *job) checkCanceled() *query.Error {
 		return getCancellation(j.ctx)
 	}
 	if j.lock != nil {
-		return j.term.CheckBlockingTimeout(j.lock, j.lockRequest)
+		return j.epoch.CheckBlockingTimeout(j.lock, j.lockRequest)
 	}
 	return nil
 }
@@ -86,16 +86,16 @@ func (j *job) sleep(duration time.Duration) error {
 // runStep runs a step whose outcome no client can observe, even if the job is canceled.
 func (j *job) runStep(run func(*writer.Head) error) error {
 	startTime := time.Now()
-	report, runError, commitError := j.term.RunStep(run)
+	report, runError, commitError := j.epoch.RunStep(run)
 	if commitError != nil {
-		return getTermEnd(commitError)
+		return getEpochEnd(commitError)
 	}
 	j.pacer.recordStep(report, time.Since(startTime))
 	return runError
 }
 
-// getTermEnd returns the error for a step that has failed to commit, and had no effect that a client can observe.
-func getTermEnd(commitError error) error {
+// getEpochEnd returns the error for a step that has failed to commit, and had no effect that a client can observe.
+func getEpochEnd(commitError error) error {
 	if query.GetClass(commitError) == query.ClassOutcomeUnknown {
 		return writer.ErrStopped
 	}
@@ -120,7 +120,7 @@ func (j *job) runFinalStep(command *writer.Command, apply func(*writer.Head) (wr
 	var records []byte
 	var hasFailed bool
 	answer := writer.NewAnswer(command)
-	report, runError, commitError := j.term.RunStep(func(head *writer.Head) (err error) {
+	report, runError, commitError := j.epoch.RunStep(func(head *writer.Head) (err error) {
 		var isAnswered bool
 		if records, isAnswered, err = answer.Find(head); isAnswered || err != nil {
 			return err
@@ -135,7 +135,7 @@ func (j *job) runFinalStep(command *writer.Command, apply func(*writer.Head) (wr
 	case commitError == nil:
 		return writer.Result{Index: report.Index, Records: records}, runError
 	case hasFailed:
-		return writer.Result{}, getTermEnd(commitError)
+		return writer.Result{}, getEpochEnd(commitError)
 	}
 	return writer.Result{}, commitError
 }
@@ -157,9 +157,9 @@ func (j *job) unlockTables(head *writer.Head) {
 	}
 }
 
-// undoInStep runs undo, which removes something that would also end with the term.
+// undoInStep runs undo, which removes something that would also end with the epoch.
 func (j *job) undoInStep(undo func(*writer.Head)) {
-	_ = j.runStep(func(head *writer.Head) error { // It fails only if the term has ended.
+	_ = j.runStep(func(head *writer.Head) error { // It fails only if the epoch has ended.
 		undo(head)
 		return nil
 	})

@@ -184,7 +184,7 @@ func (a *writeAttempt) executeCommand() (writer.Outcome, error) {
 	}
 	connection.AddRowObserver(a.observeRow)
 	connection.SetActionObserver(a.observeAction)
-	outcome, err := a.term.RunPrivately(connection, a.command, w.limits)
+	outcome, err := a.epoch.RunPrivately(connection, a.command, w.limits)
 	if slices.ContainsFunc(retiredKeyPages, w.changed.Contains) {
 		for _, number := range retiredKeyPages {
 			w.onBasePage(number)

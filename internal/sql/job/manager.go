@@ -33,7 +33,7 @@ type Manager struct {
 
 	database                 *database.Database
 	writer                   *writer.Writer
-	term                     atomic.Pointer[term]
+	epoch                    atomic.Pointer[epoch]
 	runningSlots             chan struct{}
 	vacuumSlot               chan struct{}
 	startedCount, endedCount atomic.Uint64
@@ -43,9 +43,9 @@ type Manager struct {
 	endedJobs []api.EndedJob
 }
 
-// term is a writer.Term with the state that its jobs share.
-type term struct {
-	*writer.Term
+// epoch is a writer.Epoch with the state that its jobs share.
+type epoch struct {
+	*writer.Epoch
 	// isReclaiming says that a job frees the detached trees. Only steps access it.
 	isReclaiming bool
 }
@@ -59,28 +59,28 @@ func NewManager(source *database.Database, target *writer.Writer) *Manager {
 func (m *Manager) Start() (<-chan *writer.Batch, error) {
 	started, batches, err := m.writer.Start(markDroppedTargets)
 	if err == nil {
-		m.startTerm(started)
+		m.startEpoch(started)
 	}
 	return batches, err
 }
 
-// startTerm resumes the jobs that have replicated state. It does not wait for a step.
-func (m *Manager) startTerm(started *writer.Term) {
-	t := &term{Term: started}
-	m.resumeBatchedJobs(t)
-	if roots, _ := t.JobRecords.GetDetachedTrees(); len(roots) > 0 {
-		t.isReclaiming = true
-		m.resumeCleanup(t, reclaimingKey, freeDetachedTrees)
+// startEpoch resumes the jobs that have replicated state. It does not wait for a step.
+func (m *Manager) startEpoch(started *writer.Epoch) {
+	e := &epoch{Epoch: started}
+	m.resumeBatchedJobs(e)
+	if roots, _ := e.JobRecords.GetDetachedTrees(); len(roots) > 0 {
+		e.isReclaiming = true
+		m.resumeCleanup(e, reclaimingKey, freeDetachedTrees)
 	}
-	if t.Staging != nil {
-		m.resumeCleanup(t, mergingKey, func(j *job) error { return j.drainStaging(t.Staging) })
+	if e.Staging != nil {
+		m.resumeCleanup(e, mergingKey, func(j *job) error { return j.drainStaging(e.Staging) })
 	}
-	m.term.Store(t)
+	m.epoch.Store(e)
 }
 
-func (m *Manager) getTerm() (*term, error) {
-	if t := m.term.Load(); t != nil && t.Context.Err() == nil {
-		return t, nil
+func (m *Manager) getEpoch() (*epoch, error) {
+	if e := m.epoch.Load(); e != nil && e.Context.Err() == nil {
+		return e, nil
 	}
 	return nil, writer.ErrStopped
 }
@@ -94,13 +94,13 @@ func (m *Manager) Execute(ctx context.Context, command *writer.Command) (writer.
 }
 
 func (m *Manager) runJob(ctx context.Context, command *writer.Command) (result writer.Result, err error) {
-	t, err := m.getTerm()
+	e, err := m.getEpoch()
 	if err != nil {
 		return writer.Result{}, err
 	}
 	request := &command.Request
 	if request.Batched {
-		return m.executeBatched(ctx, t, command)
+		return m.executeBatched(ctx, e, command)
 	}
 	if startedCount, endedCount := m.CountJobs(); startedCount-endedCount >= maxJobCount {
 		return writer.Result{}, query.NewError(query.ClassOverloaded, "not executed: %d long operations are in progress; retry after a delay", startedCount-endedCount)
@@ -119,7 +119,7 @@ func (m *Manager) runJob(ctx context.Context, command *writer.Command) (result w
 	} else if len(findSchemaChanges(command)) > 0 {
 		kind, run = api.JobSchemaChange, (*job).runSchemaChange
 	}
-	j := m.addJob(ctx, t, newStatus(kind, request))
+	j := m.addJob(ctx, e, newStatus(kind, request))
 	defer func() {
 		j.result, j.err = result, err
 		m.removeJob(j)
@@ -137,10 +137,10 @@ func (m *Manager) runJob(ctx context.Context, command *writer.Command) (result w
 	}
 }
 
-func (m *Manager) addJob(ctx context.Context, t *term, status api.Job) *job {
-	j := &job{manager: m, term: t, id: status.ID, kind: status.Kind, status: status, done: make(chan struct{})}
+func (m *Manager) addJob(ctx context.Context, e *epoch, status api.Job) *job {
+	j := &job{manager: m, epoch: e, id: status.ID, kind: status.Kind, status: status, done: make(chan struct{})}
 	j.ctx, j.cancel = context.WithCancelCause(ctx)
-	j.stopFollowingTerm = context.AfterFunc(t.Context, func() { j.cancel(context.Cause(t.Context)) })
+	j.stopFollowingEpoch = context.AfterFunc(e.Context, func() { j.cancel(context.Cause(e.Context)) })
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.jobs = append(m.jobs, j)
@@ -150,7 +150,7 @@ func (m *Manager) addJob(ctx context.Context, t *term, status api.Job) *job {
 
 func (m *Manager) removeJob(removed *job) {
 	m.recordEnd(removed)
-	removed.stopFollowingTerm()
+	removed.stopFollowingEpoch()
 	removed.cancel(nil)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -173,10 +173,10 @@ func (m *Manager) findJobs(matches func(*job) bool) []*job {
 
 // ListJobs returns the jobs in the order of their start.
 func (m *Manager) ListJobs() (statuses []api.Job, err error) {
-	if _, err := m.getTerm(); err != nil {
+	if _, err := m.getEpoch(); err != nil {
 		return nil, err
 	}
-	for _, j := range m.findJobs((*job).isInCurrentTerm) {
+	for _, j := range m.findJobs((*job).isInCurrentEpoch) {
 		statuses = append(statuses, j.getStatus())
 	}
 	return statuses, nil
@@ -184,10 +184,10 @@ func (m *Manager) ListJobs() (statuses []api.Job, err error) {
 
 // CancelJob returns once the job with id has ended. A job that was about to commit may still do so.
 func (m *Manager) CancelJob(ctx context.Context, id string) error {
-	if _, err := m.getTerm(); err != nil {
+	if _, err := m.getEpoch(); err != nil {
 		return err
 	}
-	found := m.findJobs(func(j *job) bool { return j.id == id && j.isInCurrentTerm() })
+	found := m.findJobs(func(j *job) bool { return j.id == id && j.isInCurrentEpoch() })
 	if len(found) == 0 {
 		return query.NewError(query.ClassInvalid, "no running job has the ID %q", id)
 	}

@@ -64,7 +64,7 @@ func (w *workspace) prepareMerge(hasConflict func() bool) (*merge, error) {
 
 func (m *merge) stageBitmap(pages *bitset.BitSet) (err error) {
 	w := m.workspace
-	if w.job.term.Options.GrowthBudget.AdmitGrowth(int64(pages.Count())*pagestore.PageSize) != nil {
+	if w.job.epoch.Options.GrowthBudget.AdmitGrowth(int64(pages.Count())*pagestore.PageSize) != nil {
 		return errUnsupported // The writer needs no second copy of the pages.
 	}
 	if w.staging, err = w.job.claimEmptyStaging(); err != nil {

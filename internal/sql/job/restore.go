@@ -43,7 +43,7 @@ type RestoreStep struct {
 
 // RunRestoreStep returns once step has committed.
 func (m *Manager) RunRestoreStep(step RestoreStep) error {
-	t, err := m.getTerm()
+	e, err := m.getEpoch()
 	if err != nil {
 		return err
 	}
@@ -56,11 +56,11 @@ func (m *Manager) RunRestoreStep(step RestoreStep) error {
 			return query.NewError(query.ClassInvalid, "decode a restore step: %v", err)
 		}
 	}
-	_, runError, commitError := t.RunStep(func(head *writer.Head) error { return m.applyRestoreStep(t, head, step, pages) })
+	_, runError, commitError := e.RunStep(func(head *writer.Head) error { return m.applyRestoreStep(e, head, step, pages) })
 	return cmp.Or(commitError, runError)
 }
 
-func (m *Manager) applyRestoreStep(t *term, head *writer.Head, step RestoreStep, pages []byte) error {
+func (m *Manager) applyRestoreStep(e *epoch, head *writer.Head, step RestoreStep, pages []byte) error {
 	if step.Action == RestoreBegin {
 		if err := checkOverwrite(head, step); err != nil {
 			return err
@@ -83,11 +83,11 @@ func (m *Manager) applyRestoreStep(t *term, head *writer.Head, step RestoreStep,
 		}
 		next, err := restore.Finish()
 		if err == nil {
-			m.startTerm(next)
+			m.startEpoch(next)
 		}
 		return err
 	}
-	if refusal := t.Options.GrowthBudget.AdmitGrowth(int64(len(pages))); refusal != nil {
+	if refusal := e.Options.GrowthBudget.AdmitGrowth(int64(len(pages))); refusal != nil {
 		return refusal
 	}
 	return restore.AppendPages(pages, time.Now().Add(restoreIdleTimeout))

@@ -227,7 +227,7 @@ func (c *schemaChange) runCommand(head *writer.Head) (writer.Outcome, error) {
 			return outcome, err
 		}
 	}
-	return outcome, c.manager.detachTrees(c.term, head, c.detachedRoots)
+	return outcome, c.manager.detachTrees(c.epoch, head, c.detachedRoots)
 }
 
 // substituteStatement implements session.Substitute.

@@ -43,7 +43,7 @@ func (w *workspace) loadPages(numbers []uint32) ([]fileformat.Page, error) {
 			addedCount++
 		}
 	}
-	if refusal := w.job.term.Options.GrowthBudget.AdmitGrowth(addedCount * pagestore.PageSize); refusal != nil {
+	if refusal := w.job.epoch.Options.GrowthBudget.AdmitGrowth(addedCount * pagestore.PageSize); refusal != nil {
 		return nil, refusal
 	}
 	return pages, nil

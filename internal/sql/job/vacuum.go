@@ -31,7 +31,7 @@ func (j *job) runVacuum(command *writer.Command) (writer.Result, error) {
 	v := &vacuum{job: j}
 	err := v.runPasses()
 	for _, group := range v.groups {
-		_ = j.runStep(func(head *writer.Head) error { return head.ReleasePages(group) }) // The end of the term releases them too.
+		_ = j.runStep(func(head *writer.Head) error { return head.ReleasePages(group) }) // The end of the epoch releases them too.
 	}
 	if err != nil {
 		return writer.Result{}, err

@@ -254,7 +254,7 @@ func (w *workspace) close() {
 	w.rowids.Release()
 	w.changed.Reset()
 	w.journal.Reset()
-	w.job.manager.startCleanup(w.job.term, func(cleanup *job) error {
+	w.job.manager.startCleanup(w.job.epoch, func(cleanup *job) error {
 		if err := cleanup.drainStaging(w.staging); err != nil {
 			return err
 		}

@@ -12,9 +12,9 @@ type TableID uint64
 // GetTableID returns the TableID of table.
 func GetTableID(table string) TableID { return TableID(xxh3.HashString(table)) }
 
-// StartTerm forgets all reservations, and reserves the rowids up to ceilings for the transactions of earlier
-// terms. The caller releases the result once none of those can resume. It retains its arguments until then.
-func (a *Allocator) StartTerm(ceilings map[TableID]int64, revocations Revocations) (releaseInherited func()) {
+// StartEpoch forgets all reservations, and reserves the rowids up to ceilings for the transactions of earlier
+// epochs. The caller releases the result once none of those can resume. It retains its arguments until then.
+func (a *Allocator) StartEpoch(ceilings map[TableID]int64, revocations Revocations) (releaseInherited func()) {
 	inherited := a.NewReservation()
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

@@ -16,7 +16,7 @@ type Revocations map[TableID]rangeSet
 // HasNewRevocations reports whether a reserved rowid was revoked since the last call of TakeRevocations.
 func (a *Allocator) HasNewRevocations() bool { return a.hasNewRevocations.Load() }
 
-// TakeRevocations returns all revocations in the tables that have one of ceilings, including those of earlier terms.
+// TakeRevocations returns all revocations in the tables that have one of ceilings, including those of earlier epochs.
 func (a *Allocator) TakeRevocations(ceilings map[TableID]int64) Revocations {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

@@ -14,22 +14,22 @@ func reserveRowids(rowCount int) *Allocator {
 	return allocator
 }
 
-func startNextTerm(t *testing.T, allocator *Allocator) {
+func startNextEpoch(t *testing.T, allocator *Allocator) {
 	t.Helper()
 	if !allocator.HasNewRevocations() {
 		t.Fatal("HasNewRevocations = false, expected true")
 	}
 	ceilings := map[TableID]int64{GetTableID(table): 10000}
-	allocator.StartTerm(ceilings, DecodeRevocations(allocator.TakeRevocations(ceilings).Encode()))
+	allocator.StartEpoch(ceilings, DecodeRevocations(allocator.TakeRevocations(ceilings).Encode()))
 }
 
-func TestNextTermRefusesEveryExplicitRowidBeyondTheRangeLimit(t *testing.T) {
+func TestNextEpochRefusesEveryExplicitRowidBeyondTheRangeLimit(t *testing.T) {
 	const rowCount = 4 * maxRevokedRangeCount
 	allocator := reserveRowids(rowCount)
 	for rowid := int64(1); rowid < rowCount; rowid += 2 {
 		allocator.RecordExplicitRowids(WriteID{1}, table, rowid, rowid, 1)
 	}
-	startNextTerm(t, allocator)
+	startNextEpoch(t, allocator)
 	for rowid := int64(1); rowid < rowCount; rowid += 2 {
 		if allocator.ChooseForWriter(WriteID{2}, table, rowCount, rowid, 2) == rowid {
 			t.Fatalf("rowid %d was generated again", rowid)
@@ -40,10 +40,10 @@ func TestNextTermRefusesEveryExplicitRowidBeyondTheRangeLimit(t *testing.T) {
 	}
 }
 
-func TestNextTermRefusesRowidsThatAnAdvancedSequenceRevoked(t *testing.T) {
+func TestNextEpochRefusesRowidsThatAnAdvancedSequenceRevoked(t *testing.T) {
 	allocator := reserveRowids(1)
 	allocator.ChooseForWriter(WriteID{1}, table, 100, 0, 1)
-	startNextTerm(t, allocator)
+	startNextEpoch(t, allocator)
 	if allocator.ChooseForWriter(WriteID{2}, table, 101, 1, 2) == 1 {
 		t.Fatal("rowid 1 was generated again")
 	}

@@ -9,7 +9,7 @@ import (
 // maxExplicitRangeCount bounds sequence.explicit. Beyond it the set also covers rowids that were not used.
 const maxExplicitRangeCount = 256
 
-// unknownRowid is sequence.maxInserted until SQLite has generated a rowid in the term.
+// unknownRowid is sequence.maxInserted until SQLite has generated a rowid in the epoch.
 const unknownRowid = math.MinInt64
 
 // WriteID identifies a write in all its runs.
@@ -22,7 +22,7 @@ type sequence struct {
 	// minReserved and maxReserved bound the rowids that were reserved since reservationCount was last 0.
 	minReserved, maxReserved int64
 	reservationCount         int
-	// maxInherited is the greatest rowid that is reserved for the transactions of earlier terms.
+	// maxInherited is the greatest rowid that is reserved for the transactions of earlier epochs.
 	maxInherited int64
 	// maxInserted is the greatest generated rowid that the table can hold, while reservationCount is positive.
 	maxInserted int64

@@ -27,7 +27,7 @@ const (
 	changeSlotCount = 1 << 15
 )
 
-var errTermEnded = query.NewError(query.ClassUnavailable, "not executed: the leader changed during the wait for a row lock")
+var errEpochEnded = query.NewError(query.ClassUnavailable, "not executed: the leader changed during the wait for a row lock")
 
 // Key is a hash of a table's name and a row's rowid or primary key.
 type Key uint64
@@ -127,7 +127,7 @@ func (t *Table) Reset() {
 	for _, held := range t.locks {
 		for _, failed := range held.waiters {
 			failed.owner.awaited = nil
-			failed.result <- errTermEnded
+			failed.result <- errEpochEnded
 		}
 	}
 	t.budget.Release(lockBytes * int64(len(t.locks)))

@@ -7,7 +7,7 @@ import (
 	"quorate/internal/harness/require"
 )
 
-// The batch with the row 600 never ends, so each term ends in it, as if that row killed the leader.
+// The batch with the row 600 never ends, so each epoch ends in it, as if that row killed the leader.
 func TestBatchedStatementFailsOnceThreeLeadersHaveStoppedAtTheSameRows(t *testing.T) {
 	node := newJobNode(t, batchedSchema)
 	request := newBatchedRequest("UPDATE t SET n = (SELECT count(*) FROM generate_series(1, iif(id < 600, 1, 1e18)))")

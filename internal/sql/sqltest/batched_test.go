@@ -136,7 +136,7 @@ func (n *jobNode) waitForChangedRows(count int) {
 	require.WaitUntil(n.t, time.Minute, "a batch", func() bool { return n.queryInteger("SELECT sum(n) FROM t") >= count })
 }
 
-func TestBatchedStatementResumesInEachTermAndChangesEachRowOnce(t *testing.T) {
+func TestBatchedStatementResumesInEachEpochAndChangesEachRowOnce(t *testing.T) {
 	node := newJobNode(t, batchedSchema)
 	request := newBatchedRequest(slowUpdateSQL)
 	request.IdempotencyKey = "key"

@@ -8,7 +8,7 @@ import (
 	"quorate/internal/harness/require"
 )
 
-// stopWriterAtPhase calls trigger, and ends the term when a job enters phase, as if that job killed the leader.
+// stopWriterAtPhase calls trigger, and ends the epoch when a job enters phase, as if that job killed the leader.
 func (n *jobNode) stopWriterAtPhase(phase string, trigger func()) {
 	isStopped, previousCount := make(chan struct{}), n.countPhase(phase)
 	n.runAtPhase(phase, func(api.Job) { <-isStopped })

@@ -80,12 +80,12 @@ func (n *jobNode) pauseCleanup(phase string) (wait, resume func()) {
 	return func() { <-isPaused }, resume
 }
 
-func TestUnfinishedCleanupIsInvisibleAndSurvivesATermOrARestore(t *testing.T) {
+func TestUnfinishedCleanupIsInvisibleAndSurvivesAnEpochOrARestore(t *testing.T) {
 	require.LongRun(t)
 	const laterWriteSQL = "UPDATE big SET body = 'later' WHERE id IN (1, 50, 3000)"
 	for _, operation := range operations {
 		for _, phase := range operation.followedPhases {
-			for _, interruption := range []string{"term", "aborted restore", "restore"} {
+			for _, interruption := range []string{"epoch", "aborted restore", "restore"} {
 				node, serial := newJobNode(t, jobSchema), newSerialNode(t, jobSchema)
 				requireSameContent(t, node.testNode, serial) // It fills the cache of a reader.
 				wait, resume := node.pauseCleanup(phase)
@@ -94,7 +94,7 @@ func TestUnfinishedCleanupIsInvisibleAndSurvivesATermOrARestore(t *testing.T) {
 				requireEqual(t, node.executeAtomic(laterWriteSQL), serial.executeAtomic(laterWriteSQL))
 				requireSameContent(t, node.testNode, serial)
 				switch steps := node.listRestoreSteps(node.readBackup(), true); interruption {
-				case "term":
+				case "epoch":
 					node.restartWriter()
 				case "restore":
 					require.NoError(t, node.runRestoreSteps(steps...))

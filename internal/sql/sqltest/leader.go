@@ -69,7 +69,7 @@ func OpenLeader(t testing.TB, store *pagestore.Store, options Options) *Leader {
 	return l
 }
 
-// StartWriter starts a term.
+// StartWriter starts an epoch.
 func (l *Leader) StartWriter() {
 	batches, err := l.Jobs.Start()
 	require.NoError(l.t, err)
@@ -86,7 +86,7 @@ func (l *Leader) StartWriter() {
 	})
 }
 
-// StopWriter ends the term.
+// StopWriter ends the epoch.
 func (l *Leader) StopWriter() {
 	err := l.Writer.Stop()
 	l.publisher.Wait()

@@ -41,11 +41,11 @@ func TestJobsAndBackupsSkipTheLockBytePage(t *testing.T) {
 	const selectSQL = "SELECT count(*), sum(body = format('%9000d', id)) FROM t"
 	node := openTestNodeWithCache(t, 16<<20, newUnopenedJobNode().getOptions())
 	node.mustExecute("CREATE TABLE t (id INTEGER PRIMARY KEY, body)")
-	var term *writer.Term
-	node.Writer.SetTermObserver(func(started *writer.Term) { term = started })
+	var epoch *writer.Epoch
+	node.Writer.SetEpochObserver(func(started *writer.Epoch) { epoch = started })
 	node.restartWriter()
 	runStep := func(run func(*writer.Head) error) {
-		_, runError, commitError := term.RunStep(run)
+		_, runError, commitError := epoch.RunStep(run)
 		require.NoError(t, errors.Join(runError, commitError))
 	}
 	var padding []uint32

@@ -12,7 +12,7 @@ import (
 
 const insertItemSQL = "INSERT INTO item DEFAULT VALUES; SELECT last_insert_rowid()"
 
-// exportInsertion ends the term while a transaction that has generated the key 1 is open.
+// exportInsertion ends the epoch while a transaction that has generated the key 1 is open.
 func (n *testNode) exportInsertion(openDuration time.Duration) service.TransactionOptions {
 	open := n.beginWithOptions(service.TransactionOptions{IsResumable: true})
 	requireEqual(n.t, open.runSQL(insertItemSQL), "1")
@@ -23,7 +23,7 @@ func (n *testNode) exportInsertion(openDuration time.Duration) service.Transacti
 	return service.TransactionOptions{IsResumable: true, ResumedLog: open.ExportLog()}
 }
 
-func TestKeysStayReservedAcrossSeveralTerms(t *testing.T) {
+func TestKeysStayReservedAcrossSeveralEpochs(t *testing.T) {
 	newTestNode(t, accountSchema) // The supervisor of SQLite must start outside the bubble.
 	synctest.Test(t, func(t *testing.T) {
 		node := newTestNode(t, fmt.Sprintf(itemSchema, "AUTOINCREMENT"))
@@ -54,7 +54,7 @@ func TestLateResumptionDoesNotReuseADeletedKey(t *testing.T) {
 }
 
 func TestResumptionDoesNotReuseAKeyThatWasInsertedExplicitly(t *testing.T) {
-	for _, test := range []struct{ earlierTermCount, laterTermCount int }{{0, 1}, {0, 2}, {1, 1}} {
+	for _, test := range []struct{ earlierEpochCount, laterEpochCount int }{{0, 1}, {0, 2}, {1, 1}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			node := newTestNode(t, fmt.Sprintf(itemSchema, "AUTOINCREMENT"))
 			var resumptions []service.TransactionOptions
@@ -64,11 +64,11 @@ func TestResumptionDoesNotReuseAKeyThatWasInsertedExplicitly(t *testing.T) {
 				resumptions = append(resumptions, service.TransactionOptions{IsResumable: true, ResumedLog: open.ExportLog()})
 				open.Suspend()
 			}
-			for range test.earlierTermCount {
+			for range test.earlierEpochCount {
 				node.restartWriter()
 			}
 			node.mustExecute("INSERT INTO item (id) VALUES (2); DELETE FROM item")
-			for range test.laterTermCount {
+			for range test.laterEpochCount {
 				node.restartWriter()
 				unrelated := node.beginWithOptions(service.TransactionOptions{IsResumable: true})
 				unrelated.runSQL(insertItemSQL) // It replaces the replicated records.

@@ -129,7 +129,7 @@ func TestDeadlockRollsBackOneTransaction(t *testing.T) {
 	requireEqual(t, node.querySQL("SELECT count(*) FROM account"), "1")
 }
 
-func TestLocksEndWithTheTerm(t *testing.T) {
+func TestLocksEndWithTheEpoch(t *testing.T) {
 	node := newNodeWithShortLockTimeout(t, accountSchema)
 	holder := node.beginTransaction()
 	holder.runSQL("UPDATE account SET balance = balance + 1 RETURNING balance")

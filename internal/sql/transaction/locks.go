@@ -30,8 +30,8 @@ type claims struct {
 	// isMoveOptional says that the last errOutdated was for an advisory lock.
 	isMoveOptional bool
 
-	// term is nil unless the transaction began as resumable.
-	term              *term
+	// epoch is nil unless the transaction began as resumable.
+	epoch             *epoch
 	hasExclusiveLocks bool
 	// restoresRowids is set while a resumed transaction reserves its rowids again, and hasLostRowid if that failed.
 	restoresRowids, hasLostRowid bool
@@ -58,10 +58,10 @@ func (c *claims) chooseRowid(table string, candidate, logged int64) int64 {
 
 // protectRowids returns once the rowids of the running statement would stay reserved under another leader.
 func (c *claims) protectRowids() error {
-	if c.term == nil {
+	if c.epoch == nil {
 		return nil
 	}
-	return c.term.protectRowids(c.ctx, c.rowids)
+	return c.epoch.protectRowids(c.ctx, c.rowids)
 }
 
 func (c *claims) findQuery(fingerprint uint64) int {
@@ -93,7 +93,7 @@ func (c *claims) LockRows(request session.LockRequest) error {
 			return nil
 		}
 	}
-	if c.term != nil && c.term.hasEnded() {
+	if c.epoch != nil && c.epoch.hasEnded() {
 		if request.Mode == rowlock.ModeAdvisory {
 			return nil
 		}

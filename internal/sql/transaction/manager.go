@@ -41,7 +41,7 @@ type Manager struct {
 	jobs      *job.Manager
 	options   Options
 	predictor lockPredictor
-	term      atomic.Pointer[term]
+	epoch     atomic.Pointer[epoch]
 	// openPermits is a semaphore that bounds the connections that are being opened.
 	openPermits chan struct{}
 	// releasedConnections is unbuffered. It serves the transactions that wait for openPermits.
@@ -71,7 +71,7 @@ func NewManager(source *database.Database, destination *writer.Writer, jobs *job
 		open: map[rowid.WriteID]*Transaction{}, suspended: map[rowid.WriteID]*suspendedRowids{},
 		openPermits: make(chan struct{}, max(scheduler.GetProcessorCount()/4, 1)), releasedConnections: make(chan *pooledConnection),
 	}
-	m.writer.SetTermObserver(m.startTerm)
+	m.writer.SetEpochObserver(m.startEpoch)
 	return m
 }
 

@@ -33,7 +33,7 @@ func (t *Transaction) ExportLog() string {
 	if !t.options.IsResumable {
 		return ""
 	}
-	return codec.AliasString(encodeLog(&t.log, logOrigin{t.claims.term.leadershipID, t.claims.firstDefinitionVersion}))
+	return codec.AliasString(encodeLog(&t.log, logOrigin{t.claims.epoch.leadershipID, t.claims.firstDefinitionVersion}))
 }
 
 // AppendObservation implements service.LoggedTransaction.
@@ -53,7 +53,7 @@ func (t *Transaction) GetLockContext() context.Context {
 	if !t.options.IsResumable || !t.claims.hasExclusiveLocks {
 		return nil
 	}
-	return t.claims.term.Context
+	return t.claims.epoch.Context
 }
 
 // Suspend implements service.ResumableTransaction. It may be called concurrently with another method.
@@ -63,17 +63,17 @@ func (t *Transaction) Suspend() {
 	if t.endReason != nil {
 		return
 	}
-	if m, reserved := t.manager, t.claims.rowids; !t.claims.term.hasEnded() && !reserved.IsEmpty() {
+	if m, reserved := t.manager, t.claims.rowids; !t.claims.epoch.hasEnded() && !reserved.IsEmpty() {
 		t.claims.rowids = m.database.Rowids.NewReservation()
-		m.keepRowids(t.id, &suspendedRowids{Reservation: reserved, term: t.claims.term})
+		m.keepRowids(t.id, &suspendedRowids{Reservation: reserved, epoch: t.claims.epoch})
 	}
 	_ = t.endLocked(errSuspended)
 }
 
-// suspendedRowids belongs to a transaction whose forwarding connection has ended within term.
+// suspendedRowids belongs to a transaction whose forwarding connection has ended within epoch.
 type suspendedRowids struct {
 	*rowid.Reservation
-	term   *term
+	epoch  *epoch
 	expiry *time.Timer
 }
 
@@ -92,7 +92,7 @@ func (m *Manager) keepRowids(id rowid.WriteID, kept *suspendedRowids) {
 }
 
 // takeOver ends the earlier instance of the transaction id, and returns its reservation if that is valid in current.
-func (m *Manager) takeOver(id rowid.WriteID, current *term) *rowid.Reservation {
+func (m *Manager) takeOver(id rowid.WriteID, current *epoch) *rowid.Reservation {
 	m.mutex.Lock()
 	earlier := m.open[id]
 	m.mutex.Unlock()
@@ -101,7 +101,7 @@ func (m *Manager) takeOver(id rowid.WriteID, current *term) *rowid.Reservation {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if kept := m.suspended[id]; kept != nil && kept.term == current && kept.expiry.Stop() {
+	if kept := m.suspended[id]; kept != nil && kept.epoch == current && kept.expiry.Stop() {
 		delete(m.suspended, id)
 		return kept.Reservation
 	}
@@ -115,7 +115,7 @@ func (t *Transaction) importLog(encoded string) error {
 		return err
 	}
 	t.claims.firstDefinitionVersion = origin.definitionVersion
-	reserved := t.manager.takeOver(t.log.Environment.Seed, t.claims.term)
+	reserved := t.manager.takeOver(t.log.Environment.Seed, t.claims.epoch)
 	if t.claims.restoresRowids = reserved == nil; reserved != nil {
 		t.claims.rowids = reserved
 	}
@@ -144,7 +144,7 @@ func (t *Transaction) resumeLocked(encodedBytes int) error {
 // FindCommit reports whether the transaction with the exported log has committed under the idempotency key of
 // request. If it has not and isFinal is set, no commit that was sent before the call will take effect.
 func (m *Manager) FindCommit(log []byte, request query.Request) (hasCommitted, isFinal bool, err error) {
-	current, command := m.term.Load(), writer.Command{Request: request}
+	current, command := m.epoch.Load(), writer.Command{Request: request}
 	if current.hasEnded() {
 		return false, false, writer.ErrStopped
 	}

@@ -51,7 +51,7 @@ func (m *Manager) Begin(ctx context.Context, options service.TransactionOptions)
 	t.log.Request.Statements = make([]query.Statement, 0, typicalStatementCount)
 	t.log.Observations = make([]writer.Observation, 0, typicalStatementCount)
 	if options.IsResumable {
-		if t.claims.term = m.term.Load(); t.claims.term.hasEnded() {
+		if t.claims.epoch = m.epoch.Load(); t.claims.epoch.hasEnded() {
 			return nil, writer.ErrStopped
 		}
 	}

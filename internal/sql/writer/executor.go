@@ -72,7 +72,7 @@ type executor struct {
 	sealedSequence uint64
 	live           livePages
 
-	term         *Term
+	epoch        *Epoch
 	jobRecords   database.Records
 	observer     rowObserver
 	stagingOwner *Staging
@@ -109,7 +109,7 @@ func newExecutor(w *Writer) (e *executor, err error) {
 
 func (e *executor) run() {
 	e.failure = e.runWrites()
-	e.term.end(ErrStopped)
+	e.epoch.end(ErrStopped)
 	e.closeSession()
 	for _, unsealed := range slices.Concat(e.executed, e.group, e.taken, e.blocked, e.queue.close()) {
 		e.queue.reject(unsealed, ErrStopped)
@@ -170,8 +170,8 @@ func (e *executor) sealBatch() error {
 	if err := e.commitGroup(); err != nil || len(e.executed) == 0 {
 		return err
 	}
-	if e.term.BeforeSeal != nil {
-		if err := e.term.BeforeSeal(&Head{e}); err != nil {
+	if e.epoch.BeforeSeal != nil {
+		if err := e.epoch.BeforeSeal(&Head{e}); err != nil {
 			return err
 		}
 	}

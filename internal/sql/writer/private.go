@@ -11,7 +11,7 @@ import (
 // RunPrivately runs command as one transaction of connection, a session in session.ModeWrite on pages
 // that only the caller uses. Unless the transaction commits, the caller must discard those pages. The
 // error can be session.ErrNeedsJournal.
-func (t *Term) RunPrivately(connection *session.Session, command *Command, limits sqlite.Limits) (Outcome, error) {
+func (e *Epoch) RunPrivately(connection *session.Session, command *Command, limits sqlite.Limits) (Outcome, error) {
 	runner := statementRunner{session: connection, running: runningWrite{write: &write{command: *command}}}
 	unit := writeUnit{command: command, end: len(command.Request.Statements)}
 	if command.HasFailedStatement() && !connection.HasJournal() {

@@ -9,7 +9,7 @@ import (
 // Reservation owns free pages that the executor's SQLite cannot allocate, so that a job may fill them.
 //
 // Their trunks stay at the start of the stored freelist, and livePages hides them. Every version is
-// therefore a valid SQLite file, and the pages are simply free again when the Term ends for any reason.
+// therefore a valid SQLite file, and the pages are simply free again when the Epoch ends for any reason.
 type Reservation struct {
 	// Trunks lists the pages. Only the leaves may be written.
 	Trunks []fileformat.Trunk

@@ -39,8 +39,8 @@ func (r Restore) AppendPages(content []byte, deadline time.Time) error {
 // Abort empties and releases the staging space.
 func (r Restore) Abort() error { return wrapStoreError(r.executor.discardStagedPages()) }
 
-// Finish replaces the database, ends the Term, and returns the next one.
-func (r Restore) Finish() (*Term, error) {
+// Finish replaces the database, ends the Epoch, and returns the next one.
+func (r Restore) Finish() (*Epoch, error) {
 	e := r.executor
 	e.closeSession()
 	if err := errors.Join(e.revokeStaging(), (&Head{e}).SetJobRecords(nil)); err != nil {
@@ -51,7 +51,7 @@ func (r Restore) Finish() (*Term, error) {
 	if err := r.Abort(); err != nil {
 		return nil, err
 	}
-	return e.startTerm(), nil
+	return e.startEpoch(), nil
 }
 
 // CountObjects returns the result of database.CountObjectsSQL.

@@ -41,12 +41,12 @@ func (h *Head) RemoveTableLock(lock *TableLock) {
 }
 
 // CheckBlockingTimeout fails once lock has kept a write waiting for the blocking timeout of request.
-func (t *Term) CheckBlockingTimeout(lock *TableLock, request *query.Request) *query.Error {
+func (e *Epoch) CheckBlockingTimeout(lock *TableLock, request *query.Request) *query.Error {
 	since := time.Duration(lock.waitingSince.Load())
 	if since == 0 {
 		return nil
 	}
-	return t.Options.checkBlockingTimeout(request, timeutil.ReadMonotonicClock()-since)
+	return e.Options.checkBlockingTimeout(request, timeutil.ReadMonotonicClock()-since)
 }
 
 // checkTableLocks returns ErrTableLocked if the running transaction must wait.

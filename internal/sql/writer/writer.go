@@ -66,12 +66,12 @@ type Writer struct {
 	// BatchSealed is notified after each change of the channel that Start returns.
 	BatchSealed scheduler.Signal
 
-	database    *database.Database
-	options     Options
-	keys        *idempotency.Table
-	queue       writeQueue
-	onDrop      func(head *Head, schemaRowids []int64) error
-	observeTerm func(*Term)
+	database     *database.Database
+	options      Options
+	keys         *idempotency.Table
+	queue        writeQueue
+	onDrop       func(head *Head, schemaRowids []int64) error
+	observeEpoch func(*Epoch)
 	// committedIndex is the log index of the last finished batch, or of the version at Start.
 	committedIndex atomic.Uint64
 	longWrite      atomic.Pointer[string]
@@ -110,7 +110,7 @@ func (w *Writer) LoadKeys(isReplaced bool) error {
 // Start executes writes on top of the latest version, and returns the sealed batches in order. The
 // channel is closed after Stop, or after a local failure, which Stop then returns.
 // onDrop receives session.Session.DroppedSchemaRowids after each schema change, and commits together with it.
-func (w *Writer) Start(onDrop func(head *Head, schemaRowids []int64) error) (*Term, <-chan *Batch, error) {
+func (w *Writer) Start(onDrop func(head *Head, schemaRowids []int64) error) (*Epoch, <-chan *Batch, error) {
 	if err := w.LoadKeys(false); err != nil {
 		return nil, nil, err
 	}
@@ -121,9 +121,9 @@ func (w *Writer) Start(onDrop func(head *Head, schemaRowids []int64) error) (*Te
 	}
 	w.executor, w.onDrop = started, onDrop
 	w.queue.open()
-	term := started.startTerm()
+	epoch := started.startEpoch()
 	go started.run()
-	return term, started.batches, nil
+	return epoch, started.batches, nil
 }
 
 // Stop interrupts the running write and fails those that are in no batch. The caller must finish the

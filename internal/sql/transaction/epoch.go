@@ -30,10 +30,10 @@ const (
 	ceilingRetention = 10 * time.Second
 )
 
-// term replicates a ceiling of the rowids that the resumable transactions of one writer.Term have reserved in
+// epoch replicates a ceiling of the rowids that the resumable transactions of one writer.Epoch have reserved in
 // each table. The next leader generates rowids above it, so those transactions can keep theirs.
-type term struct {
-	*writer.Term
+type epoch struct {
+	*writer.Epoch
 	// leadershipID is random, and stays the same across a restore.
 	leadershipID uint64
 	allocator    *rowid.Allocator
@@ -51,43 +51,43 @@ type ceiling struct {
 	raiseTime, useTime           time.Time
 }
 
-// startTerm must precede the first write of started.
-func (m *Manager) startTerm(started *writer.Term) {
-	t := &term{
-		Term: started, leadershipID: rand.Uint64(), allocator: m.database.Rowids,
+// startEpoch must precede the first write of started.
+func (m *Manager) startEpoch(started *writer.Epoch) {
+	e := &epoch{
+		Epoch: started, leadershipID: rand.Uint64(), allocator: m.database.Rowids,
 		wake: make(chan struct{}, 1), ceilings: map[rowid.TableID]*ceiling{}, stored: make(chan struct{}),
 	}
-	if previous := m.term.Load(); previous != nil && errors.Is(context.Cause(previous.Context), writer.ErrRestored) {
-		t.leadershipID = previous.leadershipID
+	if previous := m.epoch.Load(); previous != nil && errors.Is(context.Cause(previous.Context), writer.ErrRestored) {
+		e.leadershipID = previous.leadershipID
 	}
 	inherited := decodeCeilings(started.JobRecords)
 	for table, value := range inherited {
-		t.ceilings[table] = &ceiling{committed: value, requested: value}
+		e.ceilings[table] = &ceiling{committed: value, requested: value}
 	}
 	encoded, _ := started.JobRecords.FindValue(revocationsKey)
-	expiry := time.AfterFunc(m.getResumptionTimeout(), t.allocator.StartTerm(inherited, rowid.DecodeRevocations(encoded)))
-	started.BeforeSeal = t.writeNewRevocations
-	m.term.Store(t)
+	expiry := time.AfterFunc(m.getResumptionTimeout(), e.allocator.StartEpoch(inherited, rowid.DecodeRevocations(encoded)))
+	started.BeforeSeal = e.writeNewRevocations
+	m.epoch.Store(e)
 	go func() {
-		t.maintainCeilings()
+		e.maintainCeilings()
 		expiry.Stop()
 	}()
 }
 
-func (t *term) hasEnded() bool { return t == nil || t.Context.Err() != nil }
+func (e *epoch) hasEnded() bool { return e == nil || e.Context.Err() != nil }
 
 // protectRowids returns once a committed ceiling covers the rowids that reservation has logged.
-func (t *term) protectRowids(ctx context.Context, reservation *rowid.Reservation) error {
+func (e *epoch) protectRowids(ctx context.Context, reservation *rowid.Reservation) error {
 	for table, maxRowid := range reservation.MaxLoggedRowids {
 		for isCovered := false; !isCovered; {
-			if t.hasEnded() {
+			if e.hasEnded() {
 				return writer.ErrStopped
 			}
 			var stored <-chan struct{}
-			if isCovered, stored = t.requestCeiling(table, maxRowid); !isCovered {
+			if isCovered, stored = e.requestCeiling(table, maxRowid); !isCovered {
 				select {
 				case <-stored:
-				case <-t.Context.Done():
+				case <-e.Context.Done():
 				case <-ctx.Done():
 					return database.NewCanceledError(ctx.Err())
 				}
@@ -98,14 +98,14 @@ func (t *term) protectRowids(ctx context.Context, reservation *rowid.Reservation
 }
 
 // requestCeiling raises the ceiling once half of its margin is used, so a busy table rarely waits.
-func (t *term) requestCeiling(table rowid.TableID, reserved int64) (isCovered bool, stored <-chan struct{}) {
+func (e *epoch) requestCeiling(table rowid.TableID, reserved int64) (isCovered bool, stored <-chan struct{}) {
 	now := time.Now()
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	c := t.ceilings[table]
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	c := e.ceilings[table]
 	if c == nil {
 		c = &ceiling{}
-		t.ceilings[table] = c
+		e.ceilings[table] = c
 	}
 	c.useTime = now
 	if reserved > c.requested-c.margin/2 && c.requested < math.MaxInt64 {
@@ -115,83 +115,83 @@ func (t *term) requestCeiling(table rowid.TableID, reserved int64) (isCovered bo
 			c.margin = max(c.margin/2, minMargin)
 		}
 		c.requested, c.raiseTime = max(c.requested, min(reserved, math.MaxInt64-c.margin)+c.margin), now
-		t.requestStore()
+		e.requestStore()
 	}
-	return reserved <= c.committed, t.stored
+	return reserved <= c.committed, e.stored
 }
 
-func (t *term) requestStore() {
+func (e *epoch) requestStore() {
 	select {
-	case t.wake <- struct{}{}:
+	case e.wake <- struct{}{}:
 	default:
 	}
 }
 
-func (t *term) maintainCeilings() {
+func (e *epoch) maintainCeilings() {
 	ticker := time.NewTicker(ceilingRetention)
 	defer ticker.Stop()
 	for {
 		select {
-		case <-t.Context.Done():
+		case <-e.Context.Done():
 			return
-		case <-t.wake:
-			t.storeCeilings()
+		case <-e.wake:
+			e.storeCeilings()
 		case <-ticker.C:
-			t.removeUnusedCeilings()
+			e.removeUnusedCeilings()
 		}
 	}
 }
 
-func (t *term) removeUnusedCeilings() {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	reservedTables := t.allocator.ListReservedTables()
-	for table, c := range t.ceilings {
+func (e *epoch) removeUnusedCeilings() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	reservedTables := e.allocator.ListReservedTables()
+	for table, c := range e.ceilings {
 		if !reservedTables[table] && time.Since(c.useTime) >= ceilingRetention {
-			delete(t.ceilings, table)
-			t.requestStore()
+			delete(e.ceilings, table)
+			e.requestStore()
 		}
 	}
 }
 
-func (t *term) storeCeilings() {
+func (e *epoch) storeCeilings() {
 	const retryDelay = 10 * time.Millisecond
 	requested := map[rowid.TableID]int64{}
-	_, runError, commitError := t.RunStep(func(head *writer.Head) error {
-		t.mutex.Lock()
-		for table, c := range t.ceilings {
+	_, runError, commitError := e.RunStep(func(head *writer.Head) error {
+		e.mutex.Lock()
+		for table, c := range e.ceilings {
 			requested[table] = c.requested
 		}
-		t.mutex.Unlock()
-		return head.SetJobRecords(t.addRevocations(head.JobRecords().WithValue(ceilingsKey, encodeCeilings(requested))))
+		e.mutex.Unlock()
+		return head.SetJobRecords(e.addRevocations(head.JobRecords().WithValue(ceilingsKey, encodeCeilings(requested))))
 	})
 	if runError != nil || commitError != nil {
-		time.AfterFunc(retryDelay, t.requestStore)
+		time.AfterFunc(retryDelay, e.requestStore)
 		return
 	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
 	for table, value := range requested {
-		t.ceilings[table].committed = value
+		e.ceilings[table].committed = value
 	}
-	close(t.stored)
-	t.stored = make(chan struct{})
+	close(e.stored)
+	e.stored = make(chan struct{})
 }
 
 // writeNewRevocations makes the revocation of a reserved rowid commit together with the write that used it.
-func (t *term) writeNewRevocations(head *writer.Head) error {
-	if !t.allocator.HasNewRevocations() {
+func (e *epoch) writeNewRevocations(head *writer.Head) error {
+	if !e.allocator.HasNewRevocations() {
 		return nil
 	}
-	if records := t.addRevocations(head.JobRecords()); len(records.SelectPrefix(revocationsKey)) > 0 {
+	if records := e.addRevocations(head.JobRecords()); len(records.SelectPrefix(revocationsKey)) > 0 {
 		return head.SetJobRecords(records)
 	}
 	return nil
 }
 
 // addRevocations returns records with the revocations in the tables that have a ceiling there.
-func (t *term) addRevocations(records database.Records) database.Records {
-	return records.WithValue(revocationsKey, t.allocator.TakeRevocations(decodeCeilings(records)).Encode())
+func (e *epoch) addRevocations(records database.Records) database.Records {
+	return records.WithValue(revocationsKey, e.allocator.TakeRevocations(decodeCeilings(records)).Encode())
 }
 
 func encodeCeilings(ceilings map[rowid.TableID]int64) (encoded []byte) {

@@ -18,21 +18,21 @@ import (
 // errClosedWithNotice ends a connection whose dialer sent the empty frame that announces an idle close.
 var errClosedWithNotice = errors.New("idle connection closed")
 
-// channelConn is either end of a channel's connection.
-type channelConn struct {
+// messageConn is either end of an outbox's connection.
+type messageConn struct {
 	*peerConn
 	transport *Transport
 	// cause is the first error, which closed the connection.
 	cause atomic.Pointer[error]
 }
 
-// dialChannel also watches the connection. The acceptor writes nothing, so a read returns when it ends.
-func (t *Transport) dialChannel(key channelKey) (*channelConn, error) {
+// dialMessageConn also watches the connection. The acceptor writes nothing, so a read returns when it ends.
+func (t *Transport) dialMessageConn(key outboxKey) (*messageConn, error) {
 	dialed, err := t.dialPeer(t.ctx, key.address, key.kind)
 	if err != nil {
 		return nil, err
 	}
-	conn := &channelConn{peerConn: dialed, transport: t}
+	conn := &messageConn{peerConn: dialed, transport: t}
 	t.goroutines.Go(func() {
 		// The peer learns of this process's death from the reset of this connection.
 		defer descriptor.CloseFirstOnExit(conn.socket.Conn.(syscall.Conn))()
@@ -44,7 +44,7 @@ func (t *Transport) dialChannel(key channelKey) (*channelConn, error) {
 }
 
 // flushingReader calls Flush before each read, so that the answers to all received messages share their writes.
-type flushingReader struct{ conn *channelConn }
+type flushingReader struct{ conn *messageConn }
 
 func (r flushingReader) Read(buffer []byte) (int, error) {
 	scheduler.Yield() // Other peers' messages may have arrived too.
@@ -53,7 +53,7 @@ func (r flushingReader) Read(buffer []byte) (int, error) {
 }
 
 // receiveMessages runs until the connection ends, and returns the cause.
-func (c *channelConn) receiveMessages() error {
+func (c *messageConn) receiveMessages() error {
 	reader := bufio.NewReaderSize(flushingReader{c}, maxInlineBytes)
 	defer c.transport.Flush()
 	var buffer []byte
@@ -78,7 +78,7 @@ func (c *channelConn) receiveMessages() error {
 	}
 }
 
-func (c *channelConn) closeOnError(err error) {
+func (c *messageConn) closeOnError(err error) {
 	if err != nil && c.cause.CompareAndSwap(nil, new(err)) {
 		c.Close()
 	}
@@ -86,7 +86,7 @@ func (c *channelConn) closeOnError(err error) {
 
 // reportEnd runs on the reading goroutine, so that no callback runs within Flush. It reports only
 // what the remote host did: a timeout says nothing about its process.
-func (c *channelConn) reportEnd(readErr error) {
+func (c *messageConn) reportEnd(readErr error) {
 	c.closeOnError(readErr)
 	switch cause := *c.cause.Load(); {
 	case c.transport.ctx.Err() != nil:
@@ -98,7 +98,7 @@ func (c *channelConn) reportEnd(readErr error) {
 	}
 }
 
-func (c *channelConn) closeWithNotice() {
+func (c *messageConn) closeWithNotice() {
 	c.cause.Store(&errClosedWithNotice)
 	defer c.Close()
 	c.socket.isNonblocking.Store(true)

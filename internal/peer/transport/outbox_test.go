@@ -37,7 +37,7 @@ func TestSuccessorAtReusedAddressIsReachedAndNamed(t *testing.T) {
 }
 
 // The socket fills during the non-blocking writes of Flush, so one of them is cut within a message.
-func TestStalledBulkChannelDropsExcessKeepsOrderAndDelaysNoHeartbeat(t *testing.T) {
+func TestStalledBulkOutboxDropsExcessKeepsOrderAndDelaysNoHeartbeat(t *testing.T) {
 	runWithAndWithoutTLS(t, func(t *testing.T, secure func(*Transport)) {
 		heartbeats := make(chan raft.Message, 1)
 		sender := startPeer(t, anyAddress, 1, secure)
@@ -53,10 +53,10 @@ func TestStalledBulkChannelDropsExcessKeepsOrderAndDelaysNoHeartbeat(t *testing.
 		})
 		data := bytes.Repeat([]byte("0123456"), 7001)
 		sender.sendTo(recipient, newAppend(0, data))
-		require.WaitUntil(t, testTimeout, "an unclaimed channel", func() bool {
+		require.WaitUntil(t, testTimeout, "an unclaimed outbox", func() bool {
 			sender.mutex.Lock()
 			defer sender.mutex.Unlock()
-			bulk := sender.channels[channelKey{recipient.address, StreamBulkChannel}]
+			bulk := sender.outboxes[outboxKey{recipient.address, StreamBulk}]
 			return !bulk.isClaimed && bulk.conn.socket.setStallTimeout(StreamSnapshot) == nil
 		})
 		round := 0
@@ -86,17 +86,17 @@ func TestLargestEntryArrivesAndIsNotOverwritten(t *testing.T) {
 	}
 }
 
-func TestIdleChannelIsForgottenWithoutDisconnectReport(t *testing.T) {
+func TestIdleOutboxIsForgottenWithoutDisconnectReport(t *testing.T) {
 	runWithAndWithoutTLS(t, func(t *testing.T, secure func(*Transport)) {
 		sender := startPeer(t, anyAddress, 1, secure, func(transport *Transport) { transport.idleTimeout = 10 * time.Millisecond })
 		recipient := startPeer(t, anyAddress, 2, secure)
 		for round := range 3 {
 			sender.sendTo(recipient, newHeartbeat(round))
 			receiveFrom(t, recipient.messages)
-			require.WaitUntil(t, testTimeout, "no channel", func() bool {
+			require.WaitUntil(t, testTimeout, "no outbox", func() bool {
 				sender.mutex.Lock()
 				defer sender.mutex.Unlock()
-				return len(sender.channels) == 0
+				return len(sender.outboxes) == 0
 			})
 		}
 		if reportCount := len(sender.disconnects) + len(recipient.disconnects); reportCount != 0 {
@@ -150,27 +150,27 @@ func measureRoundTrips(b *testing.B, secure func(*Transport)) {
 	b.ReportMetric(float64(durations[len(durations)/2]), "p50-ns")
 }
 
-func TestChannelsToMembersAreOpenedWithoutMessagesAndAreKept(t *testing.T) {
+func TestOutboxesToMembersAreOpenedWithoutMessagesAndAreKept(t *testing.T) {
 	sender := startPeer(t, anyAddress, 1, func(transport *Transport) { transport.idleTimeout = time.Millisecond })
 	recipient, other := startPeer(t, anyAddress, 2), startPeer(t, anyAddress, 3)
-	waitForOpenChannels := func(expectedCount int) {
-		require.WaitUntil(t, testTimeout, "the expected channels", func() bool {
+	waitForOpenOutboxes := func(expectedCount int) {
+		require.WaitUntil(t, testTimeout, "the expected outboxes", func() bool {
 			sender.mutex.Lock()
 			defer sender.mutex.Unlock()
-			for _, listed := range sender.channels {
+			for _, listed := range sender.outboxes {
 				if listed.isClaimed || !listed.isConnected() {
 					return false
 				}
 			}
-			return len(sender.channels) == expectedCount
+			return len(sender.outboxes) == expectedCount
 		})
 	}
 	sender.SetMembers([]string{recipient.address})
 	sender.sendTo(other, newHeartbeat(1))
-	waitForOpenChannels(2)
+	waitForOpenOutboxes(2)
 	require.NoError(t, recipient.listener.Close())
 	sender.sendTo(recipient, newAppend(1, nil))
 	receiveFrom(t, recipient.messages)
 	sender.SetMembers(nil)
-	waitForOpenChannels(0)
+	waitForOpenOutboxes(0)
 }
