@@ -1,7 +1,7 @@
 // Package transport connects peers. Every connection starts with a handshake that names the
 // process at each end, so a message is credited to the process that sent it, never to an address.
 //
-// Consensus messages travel one way, on connections that their sender dials: a control outbox and a
+// Consensus messages travel one way, on connections that their sender dials. It has a control and a
 // bulk outbox for each address. An outbox keeps the order of its messages and may lose any of them.
 package transport
 
