@@ -172,7 +172,8 @@ func hasSupportedYear(instant time.Time) bool {
 }
 
 // ErrYearOutOfRange is the result of an operation on dates that leaves the supported range.
-var ErrYearOutOfRange = sqlstate.NewError(sqlstate.DatetimeFieldOverflow, "the year is outside the range 1 to 9999")
+var ErrYearOutOfRange = sqlstate.NewError(sqlstate.DatetimeFieldOverflow, "the year is outside the range 1 to 9999").
+	WithHint("For an open end, use NULL or 9999-12-31.")
 
 // NewTime returns the canonical form of instant, which is in UTC, as kind k.
 func (k Kind) NewTime(instant time.Time) (query.Value, error) {
