@@ -220,3 +220,10 @@ A view on an untyped table followed the statement that used it: joined with a ty
 The first power-loss run acknowledged 30% fewer writes than that of 0.3.0. A regression was the wrong guess. In alternating closed-loop runs on those machines, 0.3.0 served 9,673, 8,625 and 6,499 writes/s, and 976b843 served 9,638, 8,287 and 7,954.
 
 The gaps listed for 0.3.0 remain.
+
+### Repeat after the fix of finding 7
+
+At 08935ab, by the same method, and not independent: the model that ran it wrote that fix. The question for separate machines was whether all twelve seeds pass without competing for processors. The power loss was not repeated.
+
+- Harness seeds 5000 to 5011 passed: 986 rounds, 1,035 replacements and 1,991,083 acknowledged calls. The longest stall of 142 progress checks was 1.09 s.
+- 100,000 simulator seeds from 70100001 passed, and so did the ten that failed for 0.3.0. [Other tests](regression-tests.md) pin those ten's faults. Every mutation was detected.
