@@ -82,11 +82,41 @@ Both extremes were on main for a while.
 
 PostgreSQL's clients send text and let the server infer a type. These clients send a storage class, and `@libsql/client` sends every number as a real. Inference alone makes `quantity / ?` with 2.0 an integer division, and `SELECT ?` text. Declaring alone refuses `day + ?` and `substr(s, ?)` from JavaScript. So a parameter has the type of its literal where the statement accepts that, and the inferred type elsewhere. A bisection finds the split once for each combination of classes.
 
+## The cost of a cached statement
+
+The point query above was the wrong benchmark. Its surcharge, now about 0.25 µs, is less than the request path has saved. A batch of writes cost up to 88% more than in 0.3.0: each value became a `big.Int` twice, and `pg_store` parsed its type name for every row.
+
+Server CPU time in µs for each statement: a standalone node on 4 AMD EPYC cores, 8 connections, medians of nine alternating runs of 0.4 s, with ranges. The write is `UPDATE invoices SET net = ?, code = ? WHERE id = ?`. libSQL sends every number as a real, like JavaScript.
+
+| Statements in a request | Protocol | 0.3.0 | Before | After |
+|---|---|---|---|---|
+| 1 read | PostgreSQL | 55 (39 to 62) | 22 | 22 (19 to 30) |
+| | HTTP | 54 (38 to 68) | 26 | 24 (22 to 35) |
+| | libSQL | 55 (43 to 75) | 33 | 28 (23 to 34) |
+| 1 write | PostgreSQL | 106 (90 to 162) | 84 | 74 (67 to 106) |
+| | HTTP | 147 (112 to 225) | 87 | 80 (66 to 145) |
+| | libSQL | 171 (117 to 241) | 94 | 87 (62 to 151) |
+| 50 reads | PostgreSQL | 7.3 (5.1 to 10.5) | 6.1 | 6.8 (5.1 to 8.7) |
+| | HTTP | 4.8 (4.2 to 5.6) | 4.4 | 4.2 (3.3 to 4.8) |
+| | libSQL | 6.7 (4.8 to 9.5) | 9.2 | 6.6 (4.7 to 8.3) |
+| 50 writes | PostgreSQL | 14.6 (10.9 to 17.2) | 12.9 | 9.7 (6.0 to 20.2) |
+| | HTTP | 7.1 (5.7 to 8.8) | 13.3 | 7.8 (5.2 to 9.3) |
+| | libSQL | 10.3 (6.4 to 12.1) | 17.0 | 9.1 (7.9 to 11.8) |
+
+The last two rows are within the noise of 0.3.0: a series before the last change below had 7.4 against 7.9 for HTTP, and 10.0 against 9.1 for libSQL. Each change by itself, for 50 writes, in a series of its own:
+
+| Change | HTTP | libSQL |
+|---|---|---|
+| Decimals of up to 15 digits convert with machine integers, and type names are cached | 15.9 to 11.1 | 19.3 to 12.9 |
+| The conversion of a parameter becomes a further parameter, computed before the statement runs. Like a literal, it then fails even if no row matches | 8.4 to 7.4 | 10.7 to 10.0 |
+| A real that only such conversions use is not formatted as text | Not measured alone | |
+
 ## Wrong guesses
 
 - "A table that the authorizer reports is used by the statement." A foreign key reports its parent, which would have changed `LIKE` on an untyped child. Only named tables and views count. For the rest, the audit of stored triggers runs.
 - "Every reported name can be described." `generate_series` cannot without arguments, and every query on it failed.
 - "Only the types" was harmless on a wrongly guessed table. A model-written review found that `CAST(julianday(a) - julianday(b) AS INTEGER)` rounded, and that a `DATE` column dropped the time of an ISO timestamp. The first truncates again, and the second is refused.
+- "Every `ADD` has a column name." `ADD CHECK` has none, and the test for backticks panicked on it.
 - "A dump is plain SQL." Replayed through `quorate sql`, its table of 0.3.0 was marked untyped. Its triggers are already translated, and `1.010000000000000009e+00` means 1.01.
 
 ## Primary keys that accept NULL
