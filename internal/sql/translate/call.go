@@ -66,6 +66,7 @@ func (t *translator) lowerCall(e *syntax.Expression, s *scope) operand {
 	if kind := t.auditTimeCall(e, c); kind != types.Any {
 		return operand{valueType: newType(kind), sql: e.GetText(t.text)}
 	}
+	t.restorePaddingInView(c, s)
 	if volatileNames[e.Name] {
 		t.volatileCount++
 		s.volatileCount++

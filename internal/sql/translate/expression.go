@@ -179,7 +179,7 @@ func (t *translator) lowerCast(e *syntax.Expression, s *scope) operand {
 	if strings.EqualFold(e.Name, "BLOB") && len(value.parameters) == 0 { // SQLite's cast reinterprets text and never fails.
 		return castWithSQLite(value, "BLOB", types.Bytea)
 	}
-	if isPaddedTypeName(e.Name) && (t.isPostgreSQL || strings.Contains(e.Name, "(") && t.isViewOfMarkedTable(s)) {
+	if isPaddedTypeName(e.Name) && (t.isPostgreSQL || (strings.Contains(e.Name, "(") || strings.EqualFold(e.Name, "bpchar")) && t.isViewOfMarkedTable(s)) {
 		return t.castToPaddedText(value, e.Name)
 	}
 	target := t.parseTypeName(e.Name)
@@ -242,6 +242,9 @@ func (t *translator) lowerMatch(e *syntax.Expression, s *scope) operand {
 	}
 	if e.Name == "LIKE" && t.isPostgreSQL && !t.typings.keepsSQLiteRules() || e.Name == "ILIKE" {
 		return lowerLike(e, values)
+	}
+	if e.Name == "LIKE" && t.isViewOfMarkedTable(s) {
+		values[0] = restorePadding(values[0])
 	}
 	result := newOperation(types.Boolean, values[0].enclose()+getNegation(e)+" "+e.Name+" "+values[1].enclose())
 	if len(values) > 2 {

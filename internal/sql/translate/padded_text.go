@@ -117,6 +117,17 @@ func restorePadding(value operand) operand {
 	return callBuiltin("substr", newType(types.Text), formatInfix(types.Text, value, "||", spaces), newIntegerConstant(1), length)
 }
 
+var paddingReaderNames = indexByName(map[string]bool{"concat concat_ws format octet_length": true})
+
+// restorePaddingInView is restorePadding for the arguments of c, if that is in a view that was stored without translation.
+func (t *translator) restorePaddingInView(c *call, s *scope) {
+	if paddingReaderNames[c.name] && t.isViewOfMarkedTable(s) {
+		for index, argument := range c.arguments {
+			c.arguments[index] = restorePadding(argument)
+		}
+	}
+}
+
 func (t *translator) castToPaddedText(value operand, typeName string) operand {
 	requireSuccess(types.ParseName(typeName))
 	target := parsePaddedType(typeName)

@@ -193,3 +193,7 @@ CREATE TABLE tree (id INTEGER PRIMARY KEY, up INTEGER REFERENCES tree ON UPDATE 
 INSERT INTO tree VALUES (1, NULL, 0), (2, 1, 0); UPDATE tree SET id = id + 10, n = up; SELECT * FROM tree ORDER BY id
 refused DELETE FROM tree RETURNING id
 DELETE FROM tree WHERE id = 11 RETURNING id
+
+-- A view from another protocol follows the padding of CHAR(n)
+untranslated CREATE VIEW padded AS SELECT code LIKE '% ' AS a, concat(code, '|') AS b, CAST('x ' AS bpchar) || '|' AS c FROM ports
+SELECT * FROM padded ORDER BY b
