@@ -14,8 +14,9 @@ const (
 	targetAmplification = 2
 	// Cleaning starts at earlyAmplification, with the segments above earlyVictimAmplification.
 	earlyAmplification, earlyVictimAmplification = 1.5, 3
-	// Below urgentAmplification, a flush copies no more than it has flushed (journal/segment-cleaning.md).
-	urgentAmplification = 2.25
+	// A flush copies no more than it has flushed, times 2 for each doublingStep by which the amplification
+	// exceeds urgentAmplification (journal/segment-cleaning.md).
+	urgentAmplification, doublingStep = 2.2, 0.1
 	// sweptBytesPerFlushedByte makes a sweep of the whole table end before flushes have written a
 	// quarter of the live bytes, and bounds the cleaning that one flush does.
 	sweptBytesPerFlushedByte = 4
@@ -58,7 +59,8 @@ func (s *Store) selectVictims(source *table) map[segmentID]bool {
 func (s *Store) cleanSegments(tableEditor *editor, flushedBytes int64) error {
 	tableEditor.victims = s.selectVictims(tableEditor.result)
 	maxSweptBytes := sweptBytesPerFlushedByte * flushedBytes
-	if s.isSpaceLow.Load() {
+	isSpaceLow := s.isSpaceLow.Load()
+	if isSpaceLow {
 		tableEditor.victims, s.sweepCursor, maxSweptBytes = s.selectSegmentsWithMostGarbage(tableEditor.result), 0, math.MaxInt64
 	}
 	if len(tableEditor.victims) == 0 {
@@ -68,8 +70,8 @@ func (s *Store) cleanSegments(tableEditor *editor, flushedBytes int64) error {
 		return err
 	}
 	totalBytes, liveBytes := tableEditor.result.getSizes()
-	canPostpone := !s.isSpaceLow.Load() && float64(totalBytes) < urgentAmplification*float64(liveBytes)
-	maxRelocatedBytes := s.counters.relocatedBytes.Load() + flushedBytes
+	urgency := max(float64(totalBytes)/float64(liveBytes)-urgentAmplification, 0) / doublingStep
+	initialRelocatedBytes, maxCopiedBytes := s.counters.relocatedBytes.Load(), float64(flushedBytes+PageSize)*math.Exp2(urgency)
 	batch, batchedLeaf := blockBatchPool.Get().(*blockBatch), endPageKey
 	defer func() {
 		tableEditor.reader.batch = nil
@@ -94,8 +96,8 @@ func (s *Store) cleanSegments(tableEditor *editor, flushedBytes int64) error {
 			return fmt.Errorf("relocate %v: %w", key, err)
 		}
 		sweptBytes += pageBytes
-		// No frame becomes clean before the sweep ends.
-		if canPostpone && (s.counters.relocatedBytes.Load() > maxRelocatedBytes || s.cache.isDirtyBeyond(unpacedSixteenths)) {
+		isWriterWaiting := urgency < 1 && s.cache.isDirtyBeyond(unpacedSixteenths) // No frame becomes clean before the sweep ends.
+		if !isSpaceLow && (isWriterWaiting || float64(s.counters.relocatedBytes.Load()-initialRelocatedBytes) > maxCopiedBytes) {
 			maxSweptBytes = 0
 		}
 	}

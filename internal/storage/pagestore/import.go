@@ -46,6 +46,9 @@ func (s *Store) BeginImport(ctx context.Context, description Description) (*Impo
 		staging = &table{}
 	}
 	s.staging = nil
+	if description.PageCounts.IsLarge() {
+		s.segments.stepBytes = largeImportStepBytes
+	}
 	latest := s.latest.Load()
 	return &Import{
 		store:       s,
@@ -174,6 +177,7 @@ func (i *Import) finishStaging() (err error) {
 // until the store is closed or checkpoints a later commit.
 func (i *Import) Close() error {
 	defer i.unlock()
+	i.store.segments.stepBytes = writeStepBytes
 	if i.editor == nil {
 		return nil
 	}

@@ -21,6 +21,7 @@ const (
 	reservedSixteenths  = 1  // At most this much is reserved by page misses in progress.
 	scannedSixteenths   = 1  // A scan that is longer than this evicts no further pages.
 	retainedSixteenths  = 2  // Old versions, or one transaction, with this many dirty pages are flushed.
+	lateSixteenths      = 6  // With this much dirty beside the delta cache, checkpoints have no rate limit.
 	pressureSixteenths  = 8  // With this much dirty, Store.Pressure requests a checkpoint.
 	unpacedSixteenths   = 11 // With this much dirty, checkpoints run at the speed of the disk.
 	throttledSixteenths = 13 // Commits are slowed so that at most this much is dirty when a flush ends.

@@ -20,6 +20,8 @@ const (
 	// writeStepBytes is the most data that the store has in the device's queue, and therefore the most
 	// that an fdatasync of another file waits for.
 	writeStepBytes = 256 << 10
+	// largeImportStepBytes replaces it during the import of a large store.
+	largeImportStepBytes = 1 << 20
 	// removalStepBytes is the most space that one call frees. Freeing a whole segment at once stalls the
 	// log's syncs for several milliseconds (journal/background-work.md).
 	removalStepBytes = 2 << 20
@@ -46,12 +48,13 @@ type segment struct {
 // segmentSet owns the segment files and appends records in small, paced steps. Its user holds
 // Store.diskLock.
 type segmentSet struct {
-	store   *Store
-	byID    map[segmentID]*segment
-	lastID  segmentID
-	active  *segment // The segment being appended to, or nil. Every other segment is synced.
-	buffer  []byte   // Records that follow the end of the active segment's file.
-	limiter *rate.Limiter
+	store     *Store
+	byID      map[segmentID]*segment
+	lastID    segmentID
+	active    *segment // The segment being appended to, or nil. Every other segment is synced.
+	buffer    []byte   // Records that follow the end of the active segment's file.
+	stepBytes int64
+	limiter   *rate.Limiter
 	// failure is the first write error. It is permanent, because the kernel may have dropped data
 	// that an earlier write had accepted.
 	failure error
@@ -59,9 +62,10 @@ type segmentSet struct {
 
 func newSegmentSet(store *Store) *segmentSet {
 	return &segmentSet{
-		store:   store,
-		byID:    map[segmentID]*segment{},
-		limiter: rate.NewLimiter(rate.Limit(store.options.CheckpointBytesPerSecond), writeStepBytes),
+		store:     store,
+		byID:      map[segmentID]*segment{},
+		stepBytes: writeStepBytes,
+		limiter:   rate.NewLimiter(rate.Limit(store.options.CheckpointBytesPerSecond), writeStepBytes),
 	}
 }
 
@@ -109,10 +113,10 @@ func (s *segmentSet) runAllocation(allocate func() error) error {
 
 // waitForBudget waits until the rate limit allows byteCount more bytes.
 func (s *segmentSet) waitForBudget(ctx context.Context, byteCount int) error {
-	if s.store.isUrgent() {
+	if s.store.isUrgent() || s.store.isFlushLate() {
 		return ctx.Err()
 	}
-	return s.limiter.WaitN(ctx, byteCount)
+	return s.limiter.WaitN(ctx, min(byteCount, writeStepBytes)) // A failed import can leave a longer buffer.
 }
 
 // appendRecord buffers record. It can be read after the next writeBuffer.
@@ -121,7 +125,7 @@ func (s *segmentSet) appendRecord(ctx context.Context, hash Hash, record []byte)
 	var err error
 	if s.active == nil || s.active.size+bufferedBytes > s.store.options.SegmentBytes {
 		err = s.startSegment(ctx)
-	} else if bufferedBytes > writeStepBytes {
+	} else if bufferedBytes > s.stepBytes {
 		err = s.writeBuffer(ctx)
 	}
 	if err != nil {

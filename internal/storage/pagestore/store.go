@@ -150,6 +150,12 @@ func (s *Store) isUrgent() bool {
 	return s.urgentWaiterCount.Load() > 0 || s.cache.isDirtyBeyond(unpacedSixteenths)
 }
 
+// isFlushLate reports whether dirty pages displace their previous contents, so that any delay turns deltas
+// into full records. See encodeFromCache.
+func (s *Store) isFlushLate() bool {
+	return s.deltas.isEnabled.Load() && s.cache.isDirtyBeyond(lateSixteenths)
+}
+
 // reportCorruption passes err to Options.OnCorrupt if it wraps ErrCorrupt, and returns it.
 func (s *Store) reportCorruption(err error) error {
 	if errors.Is(err, ErrCorrupt) {

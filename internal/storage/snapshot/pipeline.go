@@ -14,6 +14,8 @@ const (
 	receiverWorkerCount = 4
 	// Each worker of the source may have a group's reads in the device's queue, ahead of the log's writes.
 	sourceWorkerCount = 3
+	// sourceLookaheadCount keeps those workers busy although most of a primary source's groups need no read.
+	sourceLookaheadCount = 12
 )
 
 // pipeline runs stages that are connected by bounded channels. The first error stops all of them.

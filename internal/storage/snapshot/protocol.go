@@ -22,9 +22,8 @@ const (
 	// defaultBytesPerSecond is the default rate limit of one transfer. A higher one raises the
 	// latency of nodes that share a disk (journal/catch-up.md).
 	defaultBytesPerSecond = 128 << 20
-	// largeStoreBytesPerSecond replaces it from minLargeStoreBytes on, where a voter is missing for minutes.
+	// largeStoreBytesPerSecond replaces it if pagestore.PageCounts.IsLarge.
 	largeStoreBytesPerSecond = 192 << 20
-	minLargeStoreBytes       = 4 << 30
 
 	// A request for a whole checkpoint has wholeVersion, and one for a stripe has stripeVersion.
 	wholeVersion   = 1

@@ -29,11 +29,12 @@ type ServeOptions struct {
 // sender is the source's side of one transfer.
 type sender struct {
 	pipeline
-	stream  *stream
-	store   *pagestore.Store
-	options ServeOptions
-	export  *pagestore.Export
-	refusal error // It takes precedence over the connection errors that follow from it.
+	stream      *stream
+	store       *pagestore.Store
+	options     ServeOptions
+	export      *pagestore.Export
+	readPermits chan struct{} // It holds one element for each running readGroup.
+	refusal     error         // It takes precedence over the connection errors that follow from it.
 }
 
 // groupRequest is a group and the receiver's hashes of its pages.
@@ -60,10 +61,11 @@ func Serve(ctx context.Context, connection net.Conn, store *pagestore.Store, opt
 	options.Pacer.addTransfers(1)
 	defer options.Pacer.addTransfers(-1)
 	s := &sender{
-		pipeline: newPipeline(ctx, connection),
-		stream:   newStream(connection, cmp.Or(options.IdleTimeout, DefaultIdleTimeout), bytesPerSecond),
-		store:    store,
-		options:  options,
+		pipeline:    newPipeline(ctx, connection),
+		stream:      newStream(connection, cmp.Or(options.IdleTimeout, DefaultIdleTimeout), bytesPerSecond),
+		store:       store,
+		options:     options,
+		readPermits: make(chan struct{}, sourceWorkerCount),
 	}
 	s.Go(s.answerRequest)
 	err := s.Wait()
@@ -77,7 +79,7 @@ func Serve(ctx context.Context, connection net.Conn, store *pagestore.Store, opt
 }
 
 func chooseDefaultRate(store *pagestore.Store) (bytesPerSecond int64) {
-	if store.LastCheckpoint().PageCounts.Sum()*pagestore.PageSize >= minLargeStoreBytes {
+	if store.LastCheckpoint().PageCounts.IsLarge() {
 		return largeStoreBytesPerSecond
 	}
 	return defaultBytesPerSecond
@@ -156,7 +158,7 @@ func (s *sender) sendRefusal(reason error) error {
 func (s *sender) sendGroups(selected stripe) error {
 	maxRate := s.stream.limiter.Limit() / rate.Limit(selected.count)
 	requests := startSerialStage(s.pipeline, startGroupStage(s.pipeline, selected), windowGroupCount, s.receiveHashes)
-	for reply := range startParallelStage(s.pipeline, requests, sourceWorkerCount, s.readGroup) {
+	for reply := range startParallelStage(s.pipeline, requests, sourceLookaheadCount, s.readGroup) {
 		if reply.err != nil {
 			return s.sendRefusal(reply.err)
 		}
@@ -176,6 +178,8 @@ func (s *sender) receiveHashes(group pagestore.Group) (groupRequest, error) {
 }
 
 func (s *sender) readGroup(request groupRequest) (groupReply, error) {
+	s.readPermits <- struct{}{}
+	defer func() { <-s.readPermits }()
 	reply := newMessage(kindPages)
 	reply.content = appendGroup(reply.content, request.group)
 	err := s.export.ReadGroup(request.group, request.hashes, func(page pagestore.StoredPage) {
