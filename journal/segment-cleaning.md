@@ -16,11 +16,12 @@ Uniform writes age all segments together, so most of them became victims at once
 ## Changes
 
 - The sweep takes the base's location from the delta, usually in the delta cache. It copies a delta without reading its base, and reads the bases that it must move in one batch for each table leaf.
-- A checkpoint copies no more than it wrote, and stops copying before the writer would be throttled, unless the amplification has reached 2.25.
+- A checkpoint copies no more than it wrote. That limit doubles for each 0.1 of amplification above 2.2. A first version lifted it at 2.25, and a saturated leader then stalled for 1.2 s.
+- The flushed frames become clean before the sweep, which gets a table editor of its own. Without that, the same leader still stalled for up to 1.0 s, though no write failed.
 - Cleaning starts at an amplification of 1.5, with the segments that are less than a third live. That pays for the slower sweep in disk space.
 
-A cleaner with its own goroutine was not built. It would need the same lock and the same table editor as checkpoints, and write the table's leaves a second time.
+A cleaner with its own goroutine was not built. It would need the same lock as checkpoints.
 
 ## Measurements
 
-`TestCleaningUnderUniformWritesHasNoBursts`, extended to 90 checkpoints: the amplification peaked at 2.10, and no checkpoint copied more than 1.27 times its own bytes. The former cleaner fails the test with 2.2 times. The three changes were not measured separately.
+`TestCleaningUnderUniformWritesHasNoBursts`, extended to 90 checkpoints: the amplification peaked at 2.10, and no checkpoint copied more than 1.27 times its own bytes. The former cleaner fails the test with 2.2 times. The changes were not measured separately, and the second editor came after these runs.

@@ -9,18 +9,9 @@ import (
 	"time"
 
 	"quorate/internal/platform/scheduler"
-	"quorate/internal/platform/timeutil"
 )
 
 const (
-	// batchInterval is the time between the starts of two batches while callers are concurrent and the process is busy.
-	batchInterval = time.Millisecond
-	// It is busy if it used one in busyDivisor of its processors during the last usageWindow. Otherwise the CPU
-	// time that larger batches save is worth no delay.
-	busyDivisor = 3
-	usageWindow = 100 * time.Millisecond
-	// With more than maxDelayingProcessorCount processors, it never is.
-	maxDelayingProcessorCount = 7
 	// maxRunningCount keeps one slow batch from delaying the later ones.
 	maxRunningCount = 4
 	// batchTimeout releases the callers of a batch that a disk has blocked.
@@ -40,10 +31,8 @@ type Combiner[Request any] struct {
 	processBatch func([]Request)
 	permits      chan struct{} // It holds one element for each running batch.
 
-	mutex         sync.Mutex
-	open          *batch[Request] // The batch that accepts requests, or nil.
-	nextStartTime time.Time
-	usage         processorUsage
+	mutex sync.Mutex
+	open  *batch[Request] // The batch that accepts requests, or nil.
 }
 
 // New returns a Combiner whose calls of processBatch may be concurrent.
@@ -52,7 +41,8 @@ func New[Request any](processBatch func([]Request)) *Combiner[Request] {
 }
 
 // ProcessRequest returns once a batch with request has been processed or, possibly before or during that, after
-// batchTimeout. A task waits without occupying its worker. The batches of a single caller start without delay.
+// batchTimeout. A task waits without occupying its worker. A batch accepts requests until it starts, so
+// batches grow with the load.
 func (c *Combiner[Request]) ProcessRequest(request Request) {
 	c.mutex.Lock()
 	if c.open == nil || len(c.open.requests) == maxBatchLength {
@@ -67,11 +57,7 @@ func (c *Combiner[Request]) ProcessRequest(request Request) {
 func (c *Combiner[Request]) openBatchLocked() {
 	opened := new(batch[Request])
 	c.open, opened.timeout = opened, time.AfterFunc(batchTimeout, opened.done.Set)
-	if delay := time.Until(c.nextStartTime); delay > 0 {
-		time.AfterFunc(delay, func() { c.runBatch(opened) })
-	} else {
-		go c.runBatch(opened)
-	}
+	go c.runBatch(opened)
 }
 
 func (c *Combiner[Request]) runBatch(started *batch[Request]) {
@@ -89,23 +75,4 @@ func (c *Combiner[Request]) closeBatch(started *batch[Request]) {
 	if c.open == started {
 		c.open = nil
 	}
-	if isConcurrent := len(started.requests) > 1 || len(c.permits) > 1; isConcurrent && c.usage.isProcessBusy() {
-		c.nextStartTime = time.Now().Add(batchInterval)
-	}
-}
-
-// processorUsage measures the CPU time of the process in consecutive windows.
-type processorUsage struct {
-	windowStartTime time.Time
-	initialCPUTime  time.Duration
-	wasBusy         bool
-}
-
-func (u *processorUsage) isProcessBusy() bool {
-	processorCount := scheduler.GetProcessorCount()
-	if elapsed := time.Since(u.windowStartTime); elapsed >= usageWindow && processorCount <= maxDelayingProcessorCount {
-		cpuTime := timeutil.GetProcessCPUTime()
-		*u = processorUsage{time.Now(), cpuTime, (cpuTime-u.initialCPUTime)*busyDivisor/time.Duration(processorCount) >= elapsed}
-	}
-	return u.wasBusy
 }

@@ -41,18 +41,6 @@ func TestConcurrentRequestsShareBatchesAndAreProcessedOnce(t *testing.T) {
 	})
 }
 
-func TestSingleCallerIsNotDelayed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		combiner, startTime := New(func([]int) {}), time.Now()
-		for request := range 10 {
-			combiner.ProcessRequest(request)
-		}
-		if elapsed := time.Since(startTime); elapsed > 0 {
-			t.Errorf("the requests waited for %v, expected no wait", elapsed)
-		}
-	})
-}
-
 func TestBlockedBatchesReleaseTheirCallers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		combiner, startTime := New(func([]int) { <-t.Context().Done() }), time.Now()

@@ -53,31 +53,47 @@ func (s *Store) selectVictims(source *table) map[segmentID]bool {
 	return victims
 }
 
-// cleanSegments continues a cyclic sweep over the pages in key order, and copies those that are in
-// victim segments. Sweeping by key, not by segment, writes each table node once per cycle and needs
-// no reverse index.
-func (s *Store) cleanSegments(tableEditor *editor, flushedBytes int64) error {
-	tableEditor.victims = s.selectVictims(tableEditor.result)
-	maxSweptBytes := sweptBytesPerFlushedByte * flushedBytes
-	isSpaceLow := s.isSpaceLow.Load()
-	if isSpaceLow {
-		tableEditor.victims, s.sweepCursor, maxSweptBytes = s.selectSegmentsWithMostGarbage(tableEditor.result), 0, math.MaxInt64
+// cleanSegments moves part of the base of version, which a flush of flushedBytes has just written, out of
+// the victim segments.
+func (s *Store) cleanSegments(ctx context.Context, version *Version, flushedBytes int64) error {
+	victims, shouldContinue := s.selectVictims(version.base), s.newSweepLimit(version.base, flushedBytes)
+	if s.isSpaceLow.Load() {
+		victims, s.sweepCursor, shouldContinue = s.selectSegmentsWithMostGarbage(version.base), 0, func(int64) bool { return true }
 	}
-	if len(tableEditor.victims) == 0 {
+	if len(victims) == 0 {
 		return nil
 	}
-	if err := s.segments.writeBuffer(tableEditor.ctx); err != nil {
+	s.markFlushedFramesClean() // The writer can use them during the sweep.
+	tableEditor := s.newEditor(ctx, version.base, version.sequence)
+	tableEditor.victims = victims
+	if err := s.sweepPages(tableEditor, shouldContinue); err != nil {
 		return err
 	}
-	totalBytes, liveBytes := tableEditor.result.getSizes()
-	urgency := max(float64(totalBytes)/float64(liveBytes)-urgentAmplification, 0) / doublingStep
-	initialRelocatedBytes, maxCopiedBytes := s.counters.relocatedBytes.Load(), float64(flushedBytes+PageSize)*math.Exp2(urgency)
+	return s.adoptTable(version, tableEditor)
+}
+
+// newSweepLimit returns the condition under which the sweep after a flush of flushedBytes continues.
+func (s *Store) newSweepLimit(source *table, flushedBytes int64) func(sweptBytes int64) bool {
+	totalBytes, liveBytes := source.getSizes()
+	urgency := max(float64(totalBytes)/float64(max(liveBytes, 1))-urgentAmplification, 0) / doublingStep
+	initialRelocatedBytes, maxCopiedBytes := s.counters.relocatedBytes.Load(), float64(flushedBytes)*math.Exp2(urgency)
+	return func(sweptBytes int64) bool {
+		return sweptBytes < sweptBytesPerFlushedByte*flushedBytes &&
+			float64(s.counters.relocatedBytes.Load()-initialRelocatedBytes) < maxCopiedBytes &&
+			(urgency >= 1 || !s.cache.isDirtyBeyond(pressureSixteenths))
+	}
+}
+
+// sweepPages continues a cyclic sweep over the pages in key order, and copies those that are in
+// victim segments. Sweeping by key, not by segment, writes each table node once per cycle and needs
+// no reverse index.
+func (s *Store) sweepPages(tableEditor *editor, shouldContinue func(sweptBytes int64) bool) error {
 	batch, batchedLeaf := blockBatchPool.Get().(*blockBatch), endPageKey
 	defer func() {
 		tableEditor.reader.batch = nil
 		blockBatchPool.Put(batch)
 	}()
-	for sweptCount, sweptBytes := 0, int64(0); sweptCount < minSweptPages || sweptBytes < maxSweptBytes; sweptCount++ {
+	for sweptCount, sweptBytes := 0, int64(0); sweptCount < minSweptPages || shouldContinue(sweptBytes); sweptCount++ {
 		key, stored, err := tableEditor.findNextPage(s.sweepCursor, endPageKey)
 		if err != nil {
 			return err
@@ -96,10 +112,6 @@ func (s *Store) cleanSegments(tableEditor *editor, flushedBytes int64) error {
 			return fmt.Errorf("relocate %v: %w", key, err)
 		}
 		sweptBytes += pageBytes
-		isWriterWaiting := urgency < 1 && s.cache.isDirtyBeyond(unpacedSixteenths) // No frame becomes clean before the sweep ends.
-		if !isSpaceLow && (isWriterWaiting || float64(s.counters.relocatedBytes.Load()-initialRelocatedBytes) > maxCopiedBytes) {
-			maxSweptBytes = 0
-		}
 	}
 	return nil
 }

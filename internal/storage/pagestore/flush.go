@@ -87,15 +87,19 @@ func (s *Store) flushVersion(ctx context.Context, version *Version, candidates [
 	if err != nil {
 		return err
 	}
-	if err := s.cleanSegments(tableEditor, flushedBytes); err != nil {
+	if err := s.adoptTable(version, tableEditor); err != nil {
 		return err
 	}
+	return s.cleanSegments(ctx, version, flushedBytes)
+}
+
+// adoptTable finishes the table of tableEditor and makes it the base of version.
+func (s *Store) adoptTable(version *Version, tableEditor *editor) error {
 	flushed, err := tableEditor.finishTable()
-	if err != nil {
-		return err
+	if err == nil {
+		s.rebaseVersions(version, flushed)
 	}
-	s.rebaseVersions(version, flushed)
-	return nil
+	return err
 }
 
 // rebaseVersions makes flushed the base of version and of the later versions that have an older base.
