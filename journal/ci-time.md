@@ -39,3 +39,4 @@ in our allocator.
 |---|---|---|
 | `TestRollingUpgradeRaisesTheClusterVersionAfterTheLastNode` | It read the initial cluster version before the new cluster had raised it, and so waited for a version that was too low | It expects the constant |
 | `TestFiveNodeCluster/DataAPI` | A follower that lags forwards a read, and `db_timeout` then ends its wait with status 503 | The leader must answer with 200, and both nodes with the class `canceled` |
+| `TestPoolsSeeNoErrorInARollingReplacement`, twice in two runs on the fastest machine | A defect of the product. A node drained in 0.3 s and restarted empty, while HAProxy needs two checks, 4 s, to mark it as down. The new process then refused its clients | The check asks for `lease=6s`, and a drain outlasts that. One failed check cannot suffice, because an election fails it on every node. A lease for every check would also delay a node that a client has probed. The test is unchanged |

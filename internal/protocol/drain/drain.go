@@ -6,6 +6,7 @@ package drain
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -28,7 +29,28 @@ type Plan struct {
 }
 
 // State is the progress of an adapter's drain. The zero State is that of normal service.
-type State struct{ isDraining, isEvicting atomic.Bool }
+type State struct {
+	isDraining, isEvicting atomic.Bool
+
+	leaseMutex   sync.Mutex
+	leaseEndTime time.Time
+}
+
+// ExtendLease keeps a drain from finishing for duration. A load balancer needs that time to notice the drain.
+// Until then, it would send clients to the next process at this address, ready or not.
+func (s *State) ExtendLease(duration time.Duration) {
+	s.leaseMutex.Lock()
+	defer s.leaseMutex.Unlock()
+	if endTime := time.Now().Add(duration); endTime.After(s.leaseEndTime) {
+		s.leaseEndTime = endTime
+	}
+}
+
+func (s *State) hasLease() bool {
+	s.leaseMutex.Lock()
+	defer s.leaseMutex.Unlock()
+	return time.Now().Before(s.leaseEndTime)
+}
 
 // IsDraining reports whether clients should leave.
 func (s *State) IsDraining() bool { return s.isDraining.Load() }
@@ -36,12 +58,12 @@ func (s *State) IsDraining() bool { return s.isDraining.Load() }
 // IsEvicting reports whether Plan.EvictionTime has passed.
 func (s *State) IsEvicting() bool { return s.isEvicting.Load() }
 
-// WaitUntil begins the drain, and polls isDrained until it is true or ctx ends.
+// WaitUntil begins the drain, and polls isDrained until it is true and the lease has expired, or ctx ends.
 func (s *State) WaitUntil(ctx context.Context, plan Plan, isDrained func() bool) error {
 	s.isDraining.Store(true)
 	for {
 		s.isEvicting.Store(time.Now().After(plan.EvictionTime))
-		if isDrained() {
+		if isDrained() && !s.hasLease() {
 			return nil
 		}
 		if !timeutil.Sleep(ctx, pollInterval) {

@@ -20,7 +20,7 @@ type urlParameters struct {
 	qualifyColumns, raftIndex, exact               bool
 	omitsErrorV1, omitsErrorV2                     bool
 	overwrite, compress, nonVoters, noLeader, sync bool
-	timeout, statementTimeout                      time.Duration
+	timeout, statementTimeout, lease               time.Duration
 	// blockingTimeout is query.Request.BlockingTimeout.
 	blockingTimeout time.Duration
 	// unknownKey is a parameter that may be a misspelling of transaction, or "".
@@ -44,6 +44,8 @@ func (p *urlParameters) setParameter(key, value string) (expected string) {
 		return parseDuration(value, &p.timeout)
 	case "db_timeout":
 		return parseDuration(value, &p.statementTimeout)
+	case "lease":
+		return parseDuration(value, &p.lease)
 	case "blocking_timeout":
 		expected = parseDuration(value, &p.blockingTimeout)
 		p.blockingTimeout = cmp.Or(p.blockingTimeout, query.NoTimeout)

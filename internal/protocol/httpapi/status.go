@@ -116,6 +116,7 @@ func (s *Server) checkReadiness(ctx context.Context, request *fasthttp.RequestCt
 			return nil, newFailure(kindUnavailable, "the node has not applied the commit index within %v", parameters.timeout)
 		}
 	}
+	s.drain.ExtendLease(parameters.lease)
 	return object{"ready": true}, nil
 }
 
