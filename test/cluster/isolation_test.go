@@ -78,7 +78,7 @@ func (f fixture) sendUnreadQuery(node *localcluster.Node, sql string) {
 
 func (s busySession) countQueriesInDeviceRead() (queryCount int) {
 	for stack := range strings.SplitSeq(s.fetchBody(http.MethodGet, "/debug/pprof/goroutine?debug=2", ""), "\n\n") {
-		if strings.Contains(stack, "filesystem.(*osFile)") && strings.Contains(stack, "reader.(*Pool).Query") {
+		if strings.Contains(stack, ".Pread") && strings.Contains(stack, "reader.(*Pool).Query") {
 			queryCount++
 		}
 	}
