@@ -26,7 +26,8 @@ Measured once, stage by stage, on cold 2-core virtual machines. Their speed vari
 | Run the modes of the generated workloads in parallel | Two modes slept for 30 s each: the test's threshold makes every larger batch a long write, which is followed by a pause of 10 ms | Yes |
 | `GOGC=400` for the linter | From 69 to 53 s | Yes |
 | `GOGC=400` for the compiler | 93 s against 91 s | No |
-| `-dwarf=false` | 82 s against 93 s, but CI would share no cache with a developer's builds | No |
+| `-dwarf=false` | From 93 to 82 s. Only `.ci/run` sets it, so `.ci/check` shares the cache of a developer's builds | Yes |
+| No separate `go vet` | 60 s of CPU; the linter runs the same analyzers | Yes |
 | Two cluster packages at a time | Not tried: they use 1.4 of the 2 cores already, and fault tests have deadlines | No |
 
 SQLite's heap is an anonymous mapping, and the detector ignores addresses outside Go's heap and data. So nearly all of
@@ -40,3 +41,5 @@ in our allocator.
 | `TestRollingUpgradeRaisesTheClusterVersionAfterTheLastNode` | It read the initial cluster version before the new cluster had raised it, and so waited for a version that was too low | It expects the constant |
 | `TestFiveNodeCluster/DataAPI` | A follower that lags forwards a read, and `db_timeout` then ends its wait with status 503 | The leader must answer with 200, and both nodes with the class `canceled` |
 | `TestPoolsSeeNoErrorInARollingReplacement`, twice in two runs on the fastest machine | A defect of the product. A node drained in 0.3 s and restarted empty, while HAProxy needs two checks, 4 s, to mark it as down. The new process then refused its clients | The check asks for `lease=6s`, and a drain outlasts that. One failed check cannot suffice, because an election fails it on every node. A lease for every check would also delay a node that a client has probed. The test is unchanged |
+| `TestBlockedRequestsStopNeitherOtherConnectionsNorHeartbeats`, every run | It looked for a function in stack traces that a blocked read no longer passed through, and added queries until no reader was left | It looks for the system call |
+| `sqltest` under the race detector, once in four runs | Unknown. It had not ended after 11 minutes, and the machine was released before anyone took its stacks | None. It passed 36 times in 36 at a later commit |

@@ -13,6 +13,7 @@ import (
 // On a typed table without a marker, translating a query of libSQL or HTTP must not
 // change what its names, joins and sort keys mean in SQLite.
 func TestGeneratedScopesKeepSQLiteMeaning(t *testing.T) {
+	require.LongRun(t)
 	node := newTestNode(t)
 	f := protocolFixture{T: t, node: node, send: startOtherProtocols(t, node)["HTTP"]}
 	equalCount, refusedCount := 0, 0

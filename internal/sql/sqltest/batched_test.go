@@ -22,6 +22,7 @@ const batchedSchema = `CREATE TABLE t (id INTEGER PRIMARY KEY, n INT, code TEXT)
 	CREATE VIEW v AS SELECT * FROM t`
 
 func TestBatchedStatementHasTheEffectOfTheAtomicOne(t *testing.T) {
+	require.LongRun(t)
 	node, serial := newJobNode(t, batchedSchema), newSerialNode(t, batchedSchema)
 	two, five := query.NewInteger(2), query.NewInteger(5)
 	for _, statement := range []query.Statement{

@@ -19,6 +19,7 @@ import (
 const cellCountOffset, rightChildOffset = 3, 8
 
 func TestDamagedTableCanBeBackedUpAndDroppedWithoutHarmToOthers(t *testing.T) {
+	require.LongRun(t)
 	intact := openPlainDatabase(t, 0, `CREATE TABLE t AS SELECT value AS id, zeroblob(3000) AS body FROM generate_series(1, 1500);
 		CREATE TABLE other AS SELECT 'kept' AS note; CREATE TABLE freed (a); DROP TABLE freed`).readFile()
 	setLastChild := func(number uint32) func([]byte) {

@@ -39,6 +39,7 @@ func (n *testNode) installFile(content []byte) {
 }
 
 func TestJobsAndBackupsKeepUnusualFilesValid(t *testing.T) {
+	require.LongRun(t)
 	ordinary := openPlainDatabase(t, 0, restoredSchema).readFile()
 	for name, test := range map[string]struct {
 		file        []byte

@@ -151,6 +151,7 @@ func TestTransactionLargerThanItsCache(t *testing.T) {
 }
 
 func TestTransactionEndsWhenSQLiteRollsBack(t *testing.T) {
+	require.LongRun(t)
 	node := newTestNode(t, accountSchema)
 	for _, sql := range []string{
 		"INSERT OR ROLLBACK INTO account VALUES (2, 0)",

@@ -138,6 +138,7 @@ func TestCrashAtEveryOperationRecoversWholeCheckpoint(t *testing.T) {
 }
 
 func TestErrorAtEveryOperationIsReportedAndLosesNoCheckpoint(t *testing.T) {
+	require.LongRun(t)
 	scenario, referenceDisk := newCrashScenario(t), memoryfs.New()
 	require.NoError(t, scenario.runOperations(referenceDisk))
 	for number := 1; number <= referenceDisk.OperationCount(); number++ {

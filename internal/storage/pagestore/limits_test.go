@@ -55,6 +55,7 @@ func TestCheckpointFlushesPagesThatOnlyOldVersionNeeds(t *testing.T) {
 }
 
 func TestCleaningBoundsSpaceAmplification(t *testing.T) {
+	require.LongRun(t)
 	const pageCount = 3000
 	f, random := newFixture(t), rand.New(rand.NewPCG(1, 1))
 	f.checkpointPages(0, pageCount)
