@@ -69,7 +69,7 @@ Each row of "Remaining differences" was tested for a statement that PostgreSQL a
 
 | Subject | Rejected | Choice |
 |---|---|---|
-| `CURRENT_TIMESTAMP` in a text column | PostgreSQL's text everywhere: SQLite's date functions yield NULL for `+00`, so stored views and indexes would silently lose the new rows. Refusing everywhere: `TEXT DEFAULT CURRENT_TIMESTAMP` is common | PostgreSQL's text in a table that was created typed, whose date functions accept `+00`. A refusal in other tables |
+| `CURRENT_TIMESTAMP` in a text column | PostgreSQL's text everywhere: SQLite's date functions yield NULL for `+00`, so stored views and indexes would silently lose the new rows. Refusing everywhere: `TEXT DEFAULT CURRENT_TIMESTAMP` is common | PostgreSQL's text in a table that was created typed, whose date functions accept `+00`. SQLite's text in other tables, where a refusal [broke programs of 0.3.0](wrong-answers-review.md#second-review) |
 | `IF EXISTS` with another case | A lookup during translation: the catalog has no indexes by name, and `DROP` would begin to depend on the schema | A precondition on `sqlite_schema` |
 | `now()` after an idle `BEGIN` | Beginning on the leader at once costs a round trip | The transaction carries its age, so the nodes' clocks need not agree |
 | Time zone in definitions of 0.3.0 | Refusing all that name a `timestamptz` | The audit recovers the types of the stored calls. One function served both as a cast and as the canonical form, so it counts as a cast unless its caller or a new marker says otherwise |

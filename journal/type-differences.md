@@ -6,7 +6,7 @@ Release 0.3.0 listed six differences of types from PostgreSQL, and the [first wo
 
 | Difference | Example | PostgreSQL | Before | Outcome |
 |---|---|---|---|---|
-| `REAL` | `r + f = p` for 0.1, 0.2 and 0.3 | True | False | Fixed |
+| `REAL` | `r + f = p` for 0.1, 0.2 and 0.3 | True | False | Fixed for `FLOAT4` |
 | Floating-point sum | `sum(d) = 0.6` for 0.1, 0.2 and 0.3 | False | True | Fixed |
 | `CHAR(n)` | `coalesce(c, e) = 'ab '` | True | False | Fixed |
 | `NUMERIC` without a scale | `DELETE ... WHERE n::text = '1.5'` for 1.50 | Kept | Deleted | Refused |
@@ -16,6 +16,8 @@ Release 0.3.0 listed six differences of types from PostgreSQL, and the [first wo
 We had expected `INTEGER` and `NUMERIC` to be harmless, and `CHAR(n)` to be fixed already. All three guesses were wrong.
 
 ## `REAL`
+
+The design below is commit 641b2dd. It now applies only to the names `FLOAT4` and `FLOAT(1)` to `FLOAT(24)`: [the second review](wrong-answers-review.md#second-review) gave `REAL` double precision again, and narrowed the refusal of a `NUMERIC`'s text.
 
 The two requirements conflict. The manual of 0.3.0 promises double precision, and a PostgreSQL program expects single.
 

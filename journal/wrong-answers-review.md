@@ -36,3 +36,5 @@ The fixes for [`random()` as an integer](query-semantics.md) and for [casts and 
   now refuses statements [whose result would change](typed-tables.md#a-wrong-guess-must-not-change-a-result) until it is marked.
 - A partial index of 0.3.0 with `LIKE` no longer serves that condition over the PostgreSQL protocol, until it is created again.
 - Definitions of 0.3.0 have no time zone comment, and can keep converting in UTC.
+
+## Second review

@@ -47,7 +47,7 @@ var families = map[string]family{
 		"{float8} / ({float8} - 3) ; {float8} * 1e308 ; sqrt({float8})",
 	},
 	"float4": {
-		"REAL ; FLOAT4 ; FLOAT(20)", "0.5 ; 0.1 ; -2.675 ; 19.99 ; 3 ; 1e-7 ; 3.14159265358979 ; 1234567",
+		"FLOAT4 ; FLOAT(20)", "0.5 ; 0.1 ; -2.675 ; 19.99 ; 3 ; 1e-7 ; 3.14159265358979 ; 1234567",
 		"{float4} + {float4} ; {float4} - '0.1' ; {float4} * {float4} + '1' ; {float4} / nullif({float4}, 0) + '1' ; abs(- {float4}) ; {float8}::float4 ; " +
 			"CAST({numeric} % 1000 AS FLOAT4) ; coalesce({float4}, {numeric}) ; least({bigint}, {float4})",
 		"{float4} * '1e38' ; CAST({text} AS FLOAT4)",

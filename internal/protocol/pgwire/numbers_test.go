@@ -16,8 +16,8 @@ func TestNumberScriptMatchesPostgreSQL(t *testing.T) { compareScript(t, "testdat
 func TestFloat4ComparisonsUseIndexes(t *testing.T) {
 	_, url := startServer(t, newTestNode(t), Options{})
 	client := connectClient(t, url)
-	executeSQL(t, client, "CREATE TABLE t (r REAL UNIQUE, d DOUBLE PRECISION UNIQUE, c CHAR(3) UNIQUE)")
-	for _, condition := range []string{"r = '0.1'", "r > 0.1", "0.1 > r", "r BETWEEN 1 AND 2.5", "r IN (0.1, 0.2)", "d = 0.1::real", "c = 'a '", "c IN ('a ', 'b')"} {
+	executeSQL(t, client, "CREATE TABLE t (r FLOAT4 UNIQUE, d DOUBLE PRECISION UNIQUE, c CHAR(3) UNIQUE)")
+	for _, condition := range []string{"r = '0.1'", "r > 0.1", "0.1 > r", "r BETWEEN 1 AND 2.5", "r IN (0.1, 0.2)", "d = 0.1::float4", "c = 'a '", "c IN ('a ', 'b')"} {
 		if steps := runGenerated(t, client, "EXPLAIN QUERY PLAN SELECT * FROM t WHERE "+condition, nil).text; !strings.Contains(steps, "SEARCH") {
 			t.Errorf("%s: plan %s, expected an index search", condition, steps)
 		}
@@ -43,7 +43,7 @@ func TestExistingRealColumnKeepsDoublePrecision(t *testing.T) {
 func TestFloat4ParameterHasSinglePrecision(t *testing.T) {
 	_, url := startServer(t, newTestNode(t), Options{})
 	client := connectClient(t, url)
-	executeSQL(t, client, "CREATE TABLE t (r REAL); INSERT INTO t VALUES (0.1)")
+	executeSQL(t, client, "CREATE TABLE t (r FLOAT4); INSERT INTO t VALUES (0.1)")
 	for format, parameter := range [][]byte{[]byte("0.1"), {0x3d, 0xcc, 0xcc, 0xcd}} {
 		result := client.PgConn().ExecParams(t.Context(), "SELECT concat(r = $1, ' ', r * $1, ' ', $1 * 1) FROM t",
 			[][]byte{parameter}, []uint32{uint32(datatype.Float4)}, []int16{int16(format)}, nil).Read()

@@ -14,13 +14,12 @@ func readFloat4(value query.Value) (float64, error) {
 	return float64(float32(number)), err
 }
 
-// roundCheckedFloat4 refuses to change an amount of money, a count or a Unix time, which a program that
-// expects SQLite's REAL would lose.
+// roundCheckedFloat4 refuses to change an amount of money, a count or a Unix time, which FLOAT4 kept in release 0.3.0.
 func roundCheckedFloat4(number float64) (query.Value, error) {
 	const maxRoundingError = 0.005
 	rounded, err := types.NewFloat4(number)
 	if err == nil && min(math.Abs(rounded.Real()-number), math.Abs(float64(float32(number))-number)) > maxRoundingError {
-		return query.Value{}, sqlstate.NewError(sqlstate.NumericValueOutOfRange, "type real has single precision, and would change %s to %s",
+		return query.Value{}, sqlstate.NewError(sqlstate.NumericValueOutOfRange, "type float4 has single precision, and would change %s to %s",
 			types.FormatValue(query.NewReal(number)), types.FormatValue(rounded)).
 			WithHint("Use DOUBLE PRECISION to keep the digits, or CAST(value AS FLOAT4) to round.")
 	}

@@ -64,7 +64,15 @@ func combineKinds(operation string, left, right types.Kind) types.Kind {
 
 // mergeValues converts, in place, values of which an expression yields one, and returns its type.
 func (t *translator) mergeValues(operation string, values []operand) valueType {
+	hasUnknownScale := slices.ContainsFunc(values, func(value operand) bool { return value.hasUnknownScale })
+	merged := t.convertAlternatives(operation, values)
+	merged.hasUnknownScale = hasUnknownScale && showsScale(merged.Kind)
+	return merged
+}
+
+func (t *translator) convertAlternatives(operation string, values []operand) valueType {
 	matchSQLiteReals(values)
+	matchSQLiteClocks(values)
 	if mergesToFloat4(values) {
 		return t.roundAllToFloat4(values)
 	}
@@ -75,7 +83,6 @@ func (t *translator) mergeValues(operation string, values []operand) valueType {
 	if common.form == formUntyped {
 		return common
 	}
-	common.hasUnknownScale = common.Kind == types.Numeric && slices.ContainsFunc(values, func(value operand) bool { return value.hasUnknownScale })
 	common.isVarchar = common.Kind == types.Text && ignoresPadding(findFirstTyped(values))
 	common.isSQLiteReal = slices.ContainsFunc(values, isSQLiteReal)
 	// Numerics stay in stored form only if that loses no scale.
@@ -96,7 +103,7 @@ func (t *translator) mergeValues(operation string, values []operand) valueType {
 	for index := range values {
 		values[index] = canonicalize(values[index])
 	}
-	return valueType{Type: types.Type{Kind: types.Numeric}, hasUnknownScale: common.hasUnknownScale}
+	return newType(types.Numeric)
 }
 
 func (t *translator) convertToCommon(value operand, common valueType) operand {
@@ -122,6 +129,8 @@ func (t *translator) prepareKey(value operand, needsOrder bool) operand {
 	case value.Kind == types.JSON, value.Kind == types.JSONB && needsOrder:
 		panic(sqlstate.NewError(sqlstate.UndefinedFunction, "values of type %s cannot be sorted, grouped or compared in this way", value.Kind).
 			WithHint("Use a member, as in value ->> 'key', or CAST(value AS TEXT)."))
+	case value.Kind == types.Text && value.hasUnknownScale && t.isPostgreSQL && !t.scale.isInResultColumn():
+		panic(errUnknownScale)
 	case value.Kind == types.JSONB:
 		return callScalar("jsonb_key", types.Text, value)
 	case value.Kind == types.Interval, value.Kind == types.Numeric && value.form == formCanonical:
@@ -189,6 +198,7 @@ func (t *translator) convertNumericsToDynamic(kind types.Kind, values []operand)
 // changes the first as little as possible.
 func (t *translator) prepareComparison(operator string, values []operand) {
 	matchSQLiteReals(values)
+	matchSQLiteClocks(values)
 	t.replaceFloat4Comparison(values)
 	replacePaddedComparison(values)
 	t.convertNumericsToDynamic(types.Any, values)

@@ -63,7 +63,7 @@ func castWithSQLite(value operand, typeName string, kind types.Kind) operand {
 // convertKind converts value as a cast does. It fails if there is no such cast.
 func (t *translator) convertKind(value operand, kind types.Kind) operand {
 	t.recordZonedConversion(value, kind)
-	t.scale.isConvertedToText = t.scale.isConvertedToText || value.hasUnknownScale && kind == types.Text
+	t.scale.isText = t.scale.isText || value.hasUnknownScale && kind == types.Text
 	t.recordConversion(value, kind)
 	switch source := value.Kind; {
 	case kind == types.Any:
@@ -184,8 +184,10 @@ func (t *translator) assignValue(value operand, column *field) operand {
 	if column.Kind == types.Integer && isPlainRandom(value) {
 		panic(errRandomInteger)
 	}
-	t.checkAssignedClock(value, column)
-	if column.Kind == types.Text && value.hasUnknownScale && t.isPostgreSQL {
+	if column.hasSQLiteReaders {
+		value = convertToSQLiteClock(value)
+	}
+	if value.hasUnknownScale && (column.Kind == types.Text || value.Kind == types.Text) && t.isPostgreSQL {
 		panic(errUnknownScale)
 	}
 	if expectsSQLiteReal(operand{valueType: column.valueType}) {

@@ -38,14 +38,14 @@ func (t *translator) lowerRowOrValue(e *syntax.Expression, s *scope) operand {
 	outerTypings := t.typings
 	t.typings = 0
 	outerScaleUse := t.scale.scaleUse
-	t.scale.scaleUse = scaleUse{}
+	t.scale.scaleUse = scaleUse{expression: e}
 	var result operand
 	if t.audit == nil {
 		result = t.lowerByKind(e, s)
 	} else {
 		result = t.auditExpression(e, s)
 	}
-	t.trackScale(e, &result, outerScaleUse)
+	t.trackScale(&result, outerScaleUse)
 	if t.comparesWithSQLite() && result.row == nil {
 		if t.volatileCount > totalVolatileCount {
 			result.isUnrepeatable = true

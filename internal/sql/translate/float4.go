@@ -19,9 +19,10 @@ func hasFloat4Marker(column *syntax.ColumnDefinition, text string) bool {
 	return strings.HasSuffix(text[:column.Type.Start], float4Marker)
 }
 
-// isFloat4Name reports whether typeName means types.Float4 in t.text.
+// isFloat4Name reports whether typeName means types.Float4 in t.text. REAL does not: it is SQLite's name for
+// double precision, and rounding would lose digits of dumps and of programs that were written for release 0.3.0.
 func (t *translator) isFloat4Name(typeName string) bool {
-	return t.isPostgreSQL && isRealName(typeName) && (!t.isSQLiteClient || !strings.EqualFold(typeName, "real"))
+	return t.isPostgreSQL && isRealName(typeName) && !strings.EqualFold(typeName, "real")
 }
 
 // isRealName reports whether typeName has single precision in PostgreSQL.
@@ -46,7 +47,7 @@ func convertToSQLiteReal(value operand) operand {
 	}
 }
 
-// matchSQLiteReals converts values in place if one is such a column, so that its 0.1 equals CAST(0.1 AS REAL).
+// matchSQLiteReals converts values in place if one is such a column, so that its 0.1 equals CAST(0.1 AS FLOAT4).
 func matchSQLiteReals(values []operand) {
 	if slices.ContainsFunc(values, expectsSQLiteReal) {
 		for index, value := range values {
@@ -93,19 +94,16 @@ func (t *translator) convertToFloat4(value operand, rounding function.Conversion
 }
 
 func (t *translator) castToFloat(value operand, typeName string) operand {
-	switch isReal := strings.EqualFold(typeName, "real"); {
-	case !t.isFloat4Name(typeName), isReal && expectsSQLiteReal(value):
-		result := t.castValue(value, types.Type{Kind: types.Float})
-		result.isSQLiteReal = isReal
-		return result
-	case isReal && !isFloat4(value):
-		value = t.convertKind(value, types.Float)
-		result := t.convertToFloat4(value, function.CheckedFloat4)
-		result.unroundedSQL = value.enclose()
-		return result
-	default:
+	if t.isFloat4Name(typeName) {
 		return t.roundToFloat4(value)
 	}
+	isReal := strings.EqualFold(typeName, "real")
+	if isReal && isFloat4(value) {
+		return value
+	}
+	result := t.castValue(value, types.Type{Kind: types.Float})
+	result.isSQLiteReal = isReal
+	return result
 }
 
 // assignFloat4 keeps a copy of a column with double precision from losing digits.

@@ -46,7 +46,7 @@ type valueType struct {
 	isVarchar bool
 	// isSQLiteReal marks a column that is declared as REAL but has double precision.
 	isSQLiteReal bool
-	// hasUnknownScale marks a numeric whose trailing zeros a column has dropped.
+	// hasUnknownScale marks a numeric whose trailing zeros a column has dropped, or text that is derived from one.
 	hasUnknownScale bool
 	// ignoresCase marks text with the collation NOCASE, which only SQLite has.
 	ignoresCase bool
@@ -95,7 +95,7 @@ type operand struct {
 	clockKeyword string
 	// asciiSQL is the indexed expression, if this is lower() or upper() of a column with hasASCIIIndex.
 	asciiSQL string
-	// unroundedSQL is the value with double precision, if this is a cast to REAL or a parameter of that type.
+	// unroundedSQL is the value with double precision, if this is a parameter of type float4.
 	unroundedSQL string
 	// paddedSQL is the text with its trailing spaces, if this is a CHAR without a length and they are known.
 	paddedSQL string

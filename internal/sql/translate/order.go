@@ -24,7 +24,7 @@ func (t *translator) formatDirection(term syntax.OrderTerm, keepsNullOrder bool)
 func (t *translator) lowerSortKeys(terms []syntax.OrderTerm, s *scope) string {
 	return formatList(terms, func(term syntax.OrderTerm) string {
 		key := t.lowerValue(term.Expression, s)
-		return t.prepareKey(key, true).sql + t.formatDirection(term, key.isNotNull || key.typings.keepsSQLiteRules())
+		return t.prepareSortKey(key).sql + t.formatDirection(term, key.isNotNull || key.typings.keepsSQLiteRules())
 	})
 }
 
@@ -44,7 +44,7 @@ func (t *translator) lowerResultOrder(e *syntax.Expression, q *loweredQuery) (sq
 	if index := slices.IndexFunc(q.cores[0].rows[0], func(result operand) bool { return value.isVolatile && result.sql == value.sql }); index >= 0 && t.isPostgreSQL {
 		return t.lowerResultOrder(&syntax.Expression{Token: syntax.Token{Kind: syntax.KindNumber, Text: strconv.Itoa(index + 1)}}, q)
 	}
-	sql = formatKey(t.prepareKey(value, true))
+	sql = formatKey(t.prepareSortKey(value))
 	// If a cast has vanished, SQLite would take the remaining name for that of a result column.
 	if name, _, _ := strings.Cut(sql, " COLLATE "); containsName(q.cores[0].names, strings.Trim(name, "`")) {
 		sql = "+" + sql
@@ -84,10 +84,16 @@ func (t *translator) formatResultKey(q *loweredQuery, result operand, index int,
 	case len(q.cores) > 1:
 		return ordinal.sql
 	case result.form != formStored:
-		return t.prepareKey(ordinal, true).sql
+		return t.prepareSortKey(ordinal).sql
 	}
-	if prepared := t.prepareKey(result, true); prepared.sql != result.sql {
+	if prepared := t.prepareSortKey(result); prepared.sql != result.sql {
 		return prepared.sql
 	}
 	return ordinal.sql
+}
+
+// prepareSortKey is prepareKey for ORDER BY. Trailing zeros do not change the order of two different numbers as text.
+func (t *translator) prepareSortKey(value operand) operand {
+	value.hasUnknownScale = false
+	return t.prepareKey(value, true)
 }

@@ -135,13 +135,19 @@ func newTableField(tree *syntax.ColumnDefinition, text string) field {
 	return field{valueType: parseColumnType(tree, text), name: tree.Name.Unquote(), sqlName: quoteToken(tree.Name), definition: tree}
 }
 
+// recordOrigin sets the properties that depend on whether the table of f was created with typedMarker.
+func (f *field) recordOrigin(wasCreatedTyped bool) {
+	f.hasSQLiteReaders = f.Kind == types.Text && !wasCreatedTyped
+	f.hasUnknownScale = f.Kind == types.Numeric && !f.IsLimited && wasCreatedTyped
+}
+
 func newTable(tree *syntax.CreateTable, text string) *Relation {
 	table := &Relation{hasRowID: !tree.WithoutRowid, text: text, table: tree}
 	wasCreatedTyped := strings.Contains(text, formatMarkerComment(typedMarker))
 	keyColumns := slices.DeleteFunc(slices.Clone(tree.Columns), func(column *syntax.ColumnDefinition) bool { return !column.IsPrimaryKey })
 	for _, definition := range tree.Columns {
 		column := newTableField(definition, text)
-		column.hasSQLiteReaders = column.Kind == types.Text && !wasCreatedTyped
+		column.recordOrigin(wasCreatedTyped)
 		switch {
 		case !definition.IsPrimaryKey || tree.WithoutRowid:
 		case len(keyColumns) == 1 && !definition.IsDescending && strings.EqualFold(strings.Trim(definition.Type.GetText(text), "\"'`[]"), "INTEGER"):

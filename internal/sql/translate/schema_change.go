@@ -91,7 +91,7 @@ func (t *translator) lowerCreateTable(editor *textEditor, tree *syntax.CreateTab
 	table := newTable(tree, t.text).newSource(tree.Name)
 	s := &scope{sources: []*source{table}}
 	for index := range table.fields {
-		table.fields[index].hasSQLiteReaders = false // The marker is added later.
+		table.fields[index].recordOrigin(true) // The marker is added later.
 	}
 	for index := range table.fields {
 		column := &table.fields[index]

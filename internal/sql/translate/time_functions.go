@@ -1,9 +1,9 @@
 package translate
 
 import (
+	"slices"
 	"strings"
 
-	"quorate/internal/sql/sqlstate"
 	"quorate/internal/sql/types"
 )
 
@@ -14,11 +14,20 @@ func lowerNow(*translator, *call) operand {
 // hasPostgreSQLClock reports whether CURRENT_TIMESTAMP and CURRENT_TIME have PostgreSQL's text.
 func (t *translator) hasPostgreSQLClock() bool { return t.isPostgreSQL && t.unmarked == nil }
 
-// checkAssignedClock refuses to choose between the two dialects' text for a column that may hold either.
-func (t *translator) checkAssignedClock(value operand, column *field) {
-	if value.clockKeyword != "" && value.Kind != types.Date && column.hasSQLiteReaders && t.hasPostgreSQLClock() {
-		panic(sqlstate.NewError(sqlstate.DatatypeMismatch, "%s has another text in SQLite than in PostgreSQL, and text column %.64q may hold either", value.clockKeyword, column.name).
-			WithHint("Write datetime('now') or time('now') for SQLite's text, and now()::text for PostgreSQL's."))
+// convertToSQLiteClock gives CURRENT_TIMESTAMP and its like SQLite's text, and leaves any other value.
+func convertToSQLiteClock(value operand) operand {
+	if value.clockKeyword == "" {
+		return value
+	}
+	return convertToText(value)
+}
+
+// matchSQLiteClocks converts values in place if one is a column with hasSQLiteReaders.
+func matchSQLiteClocks(values []operand) {
+	if slices.ContainsFunc(values, func(value operand) bool { return value.hasSQLiteReaders }) {
+		for index, value := range values {
+			values[index] = convertToSQLiteClock(value)
+		}
 	}
 }
 

@@ -1,35 +1,39 @@
 package translate
 
 import (
+	"strings"
+
 	"quorate/internal/sql/syntax"
 	"quorate/internal/sql/types"
 )
 
-// unknownScaleName is a name of types.Numeric for every release. Views contain it, so it cannot change.
-const unknownScaleName = "numeric unscaled"
+// unknownScaleSuffix follows the type name of a column with hasUnknownScale. Views contain it, so it cannot change.
+const unknownScaleSuffix = " unscaled"
 
 // formatTypeName returns a name from which parseTypeName restores the type of a view's column.
 func formatTypeName(columnType valueType) string {
 	switch {
+	case columnType.hasUnknownScale:
+		columnType.hasUnknownScale = false
+		return formatTypeName(columnType) + unknownScaleSuffix
 	case columnType.isPadded:
 		return formatPaddedType(columnType.Type)
 	case columnType.isVarchar && !columnType.IsLimited:
 		return "varchar"
 	case columnType.isSQLiteReal:
 		return "real"
-	case columnType.hasUnknownScale:
-		return unknownScaleName
 	default:
 		return columnType.String()
 	}
 }
 
 func parseTypeName(name string) valueType {
+	name, hasUnknownScale := strings.CutSuffix(name, unknownScaleSuffix)
 	if isPaddedTypeName(name) {
-		return valueType{Type: parsePaddedType(name), isPadded: true}
+		return valueType{Type: parsePaddedType(name), isPadded: true, hasUnknownScale: hasUnknownScale}
 	}
 	parsed, _ := types.ParseName(name)
-	return valueType{Type: parsed, isVarchar: isVarcharName(name), hasUnknownScale: name == unknownScaleName, isSQLiteReal: name == "real"}
+	return valueType{Type: parsed, isVarchar: isVarcharName(name), hasUnknownScale: hasUnknownScale, isSQLiteReal: name == "real"}
 }
 
 // formatColumnType returns a declaration from which parseColumnType restores the type of a table's column.
@@ -52,8 +56,6 @@ func parseColumnType(column *syntax.ColumnDefinition, text string) valueType {
 		parsed.Type = types.Float4
 	case parsed.Kind == types.Float:
 		parsed.isSQLiteReal = isRealName(name)
-	case parsed.Kind == types.Numeric:
-		parsed.hasUnknownScale = !parsed.IsLimited
 	case column.Collation.Is(paddedCollation) && isPaddedTypeName(name):
 		parsed.Type, parsed.isPadded = parsePaddedType(name), true
 	case parsed.Kind == types.Text:

@@ -10,10 +10,11 @@ import (
 )
 
 // A NUMERIC column without a scale stores 1.50 as 1.5. The number is the same, but its text is not
-// PostgreSQL's. A statement may return that text, but must not store it or select rows by it.
+// PostgreSQL's. A statement may return that text, but must not store it or select rows by it. In a table
+// that was not created with typedMarker, the text without zeros is the documented one, and has no such limit.
 
 var errUnknownScale = sqlstate.NewError(sqlstate.FeatureNotSupported,
-	"a NUMERIC column without a scale does not keep trailing zeros, so its text cannot be stored, compared or sorted").
+	"a NUMERIC column without a scale does not keep trailing zeros, so its text cannot be stored or compared").
 	WithHint("Choose the digits with round(value, 2), or drop the zeros with trim_scale(value).")
 
 // scaleTracker follows such values through the expressions of a statement.
@@ -24,26 +25,38 @@ type scaleTracker struct {
 }
 
 // scaleUse describes the direct operands of the expression that is being lowered.
-type scaleUse struct{ hasUnknownScale, isConvertedToText bool }
+type scaleUse struct {
+	expression      *syntax.Expression
+	hasUnknownScale bool
+	// isText is set if such an operand is text, or is converted to it.
+	isText bool
+}
 
 var scaleSettingNames = indexByName(map[string]bool{"round trunc ceil ceiling floor sign trim_scale": true})
+
+func showsScale(kind types.Kind) bool { return kind == types.Numeric || kind == types.Text }
 
 func setsScale(e *syntax.Expression, result operand) bool {
 	return result.IsLimited || e.Kind == syntax.ExpressionCall && scaleSettingNames[e.Name]
 }
 
-// trackScale completes result, which was lowered from e. outerUse is the state from before that.
-func (t *translator) trackScale(e *syntax.Expression, result *operand, outerUse scaleUse) {
-	if t.scale.isConvertedToText && t.isPostgreSQL && !t.scale.isInResultColumn(e) {
+// trackScale completes result, which was lowered from t.scale.expression. outerUse is the state from before that.
+func (t *translator) trackScale(result *operand, outerUse scaleUse) {
+	if t.scale.isText && result.Kind != types.Text && t.isPostgreSQL && !t.scale.isInResultColumn() {
 		panic(errUnknownScale)
 	}
-	result.hasUnknownScale = result.Kind == types.Numeric && (result.hasUnknownScale || t.scale.hasUnknownScale) && !setsScale(e, *result)
+	if result.Kind == types.Numeric {
+		result.hasUnknownScale = (result.hasUnknownScale || t.scale.hasUnknownScale) && !setsScale(t.scale.expression, *result)
+	} else {
+		result.hasUnknownScale = result.Kind == types.Text && (result.hasUnknownScale || t.scale.isText)
+	}
 	t.scale.scaleUse = outerUse
 	t.scale.hasUnknownScale = outerUse.hasUnknownScale || result.hasUnknownScale
+	t.scale.isText = outerUse.isText || result.hasUnknownScale && result.Kind == types.Text
 }
 
-// isInResultColumn excludes the subqueries of a result column.
-func (s *scaleTracker) isInResultColumn(e *syntax.Expression) bool {
+// isInResultColumn reports whether s.expression is in a result column, outside its subqueries.
+func (s *scaleTracker) isInResultColumn() bool {
 	var columns []syntax.ResultColumn
 	switch statement := s.statement.(type) {
 	case *syntax.Select:
@@ -62,7 +75,8 @@ func (s *scaleTracker) isInResultColumn(e *syntax.Expression) bool {
 	case *syntax.Delete:
 		columns = statement.Returning
 	}
-	return slices.ContainsFunc(columns, func(column syntax.ResultColumn) bool { return containsExpression(column.Expression, e) })
+	return s.expression != nil &&
+		slices.ContainsFunc(columns, func(column syntax.ResultColumn) bool { return containsExpression(column.Expression, s.expression) })
 }
 
 func containsExpression(outer, inner *syntax.Expression) bool {

@@ -47,14 +47,26 @@ func (t *translator) refuseChangedConflictKeys(upserts []syntax.Upsert) {
 		return
 	}
 	for _, assignment := range upserts[0].Assignments {
-		hasAssignedName := func(e *syntax.Expression) bool {
-			return e.Kind == syntax.ExpressionColumn && strings.EqualFold(e.Token.Unquote(), assignment.Columns[0].Unquote())
-		}
-		if !hasAssignedName(assignment.Value) && slices.ContainsFunc(upserts[0].Target, func(term syntax.OrderTerm) bool { return hasAssignedName(term.Expression) }) {
-			panic(sqlstate.NewError(sqlstate.FeatureNotSupported, "an INSERT of several rows cannot change column %.64s of its conflict target", assignment.Columns[0].Text).
-				WithHint("Insert one row with each statement."))
+		for index, column := range assignment.Columns {
+			value := assignment.Value
+			if value.Kind == syntax.ExpressionRow && len(value.Operands) == len(assignment.Columns) {
+				value = value.Operands[index]
+			}
+			isInTarget := slices.ContainsFunc(upserts[0].Target, func(term syntax.OrderTerm) bool { return containsColumn(term.Expression, column) })
+			if isInTarget && !isSameColumn(value, column) {
+				panic(sqlstate.NewError(sqlstate.FeatureNotSupported, "an INSERT of several rows cannot change column %.64s of its conflict target", column.Text).
+					WithHint("Insert one row with each statement."))
+			}
 		}
 	}
+}
+
+func isSameColumn(e *syntax.Expression, name syntax.Token) bool {
+	return e.Kind == syntax.ExpressionColumn && strings.EqualFold(e.Token.Unquote(), name.Unquote())
+}
+
+func containsColumn(e *syntax.Expression, name syntax.Token) bool {
+	return e != nil && (isSameColumn(e, name) || slices.ContainsFunc(e.Operands, func(operand *syntax.Expression) bool { return containsColumn(operand, name) }))
 }
 
 // completeProposedRows returns a subquery that adds the defaults and generated columns of table to columns.

@@ -39,4 +39,13 @@ INSERT INTO notes (changed, clock) VALUES (CURRENT_TIMESTAMP, CURRENT_TIME) RETU
 SELECT 'at ' || CURRENT_TIMESTAMP = 'at ' || now(), concat(CURRENT_TIMESTAMP) LIKE '%+00', CURRENT_TIME::text = now()::time || '+00'
 quorate SELECT 1 / count(*) FROM notes WHERE datetime(created) <= datetime('now') AND strftime('%Y', changed) > '2000' AND created <= CURRENT_TIMESTAMP
 untranslated CREATE TABLE imported (changed TEXT)
-refused INSERT INTO imported VALUES (CURRENT_TIMESTAMP)
+quorate INSERT INTO imported VALUES (CURRENT_TIMESTAMP); INSERT INTO imported VALUES (NULL), (NULL); UPDATE imported SET changed = CURRENT_TIME WHERE rowid = 2; UPDATE imported SET changed = coalesce(changed, CURRENT_TIMESTAMP)
+quorate SELECT 1 / (count(*) / 3) FROM imported WHERE changed IN (datetime(changed), time(changed))
+quorate UPDATE imported SET changed = datetime('now'); SELECT 1 / count(*) FROM imported WHERE changed >= CURRENT_TIMESTAMP
+
+-- An upsert of several rows cannot change its conflict target through a row value or an expression
+CREATE TABLE pairs (id INTEGER PRIMARY KEY, v TEXT); INSERT INTO pairs VALUES (1, 'a')
+INSERT INTO pairs VALUES (1, 'b'), (2, 'c') ON CONFLICT (id) DO UPDATE SET (id, v) = (excluded.id, excluded.v) RETURNING *
+invalid INSERT INTO pairs VALUES (1, 'd'), (3, 'e') ON CONFLICT (id) DO UPDATE SET (v, id) = (excluded.v, 3)
+CREATE UNIQUE INDEX pairs_by_v ON pairs (lower(v)); INSERT INTO pairs VALUES (3, 'B'), (4, 'y') ON CONFLICT (lower(v)) DO UPDATE SET v = excluded.v RETURNING *
+invalid INSERT INTO pairs VALUES (5, 'b'), (6, 'z') ON CONFLICT (lower(v)) DO UPDATE SET v = 'z'

@@ -1,10 +1,10 @@
--- REAL has single precision
-CREATE TABLE m (id INTEGER PRIMARY KEY, r REAL DEFAULT 0.123456789, f FLOAT4, p FLOAT(24), d FLOAT(25), n NUMERIC(9,2))
+-- FLOAT4 has single precision
+CREATE TABLE m (id INTEGER PRIMARY KEY, r FLOAT4 DEFAULT 0.123456789, f FLOAT4, p FLOAT(24), d FLOAT(25), n NUMERIC(9,2))
 CREATE INDEX by_r ON m (r)
 INSERT INTO m VALUES (1, 0.1, 0.2, 0.3, 0.1, 0.1), (2, 3.141592653589793, '19.99', 1e20, 0.5, 19.99), (3, 0.5, 16777216, 1234567, 3.141592653589793, 0.5)
 INSERT INTO m (id) VALUES (4); SELECT * FROM m ORDER BY id
-SELECT r = 0.1, r = '0.1', '0.1' = r, r = 0.1::real, r > 0.1, 0.1 < r, r <= 0.5, r = 0.5, r = d, d < r, r = n, n < r, r + f = p, r < 1e300, r > 1e-300 FROM m ORDER BY id
-SELECT r IN (0.1), r IN (0.1, 7), r IN (0.1, n), r IN (0.1, 7::float8), n IN (0.1, 7::real), r BETWEEN 0.05 AND 0.1, (r, id) > (0.1, 5) FROM m ORDER BY id
+SELECT r = 0.1, r = '0.1', '0.1' = r, r = 0.1::float4, r > 0.1, 0.1 < r, r <= 0.5, r = 0.5, r = d, d < r, r = n, n < r, r + f = p, r < 1e300, r > 1e-300 FROM m ORDER BY id
+SELECT r IN (0.1), r IN (0.1, 7), r IN (0.1, n), r IN (0.1, 7::float8), n IN (0.1, 7::float4), r BETWEEN 0.05 AND 0.1, (r, id) > (0.1, 5) FROM m ORDER BY id
 SELECT r IN (SELECT d FROM m), d IN (SELECT r FROM m), r IN (SELECT r FROM m), CASE r WHEN 0.1 THEN 1 WHEN '0.1' THEN 2 END FROM m ORDER BY id
 SELECT r + f, r * 3, r * '3', r / f, r - 0.1, r + d, -r, abs(r), abs(-(r - r)), round(r), floor(p), sqrt(r), r::float8, r::numeric, r::numeric(9,8), r::int, p::text, p || '' FROM m ORDER BY id
 SELECT coalesce(r, 1) * 1, coalesce(r, d), greatest(r, n) * 1, nullif(r, 0.1) * 1, nullif(r, '0.1'), nullif(n, r), nullif(id, r), nullif(r, d) FROM m ORDER BY id
@@ -12,32 +12,37 @@ SELECT sum(r) AS a, sum(f) AS b, sum(r) * 1, avg(r) AS c, min(r) * 1, max(p), su
 SELECT r FROM m UNION SELECT d FROM m ORDER BY 1
 SELECT r FROM m UNION SELECT n FROM m ORDER BY 1
 SELECT r, r * 1 FROM m JOIN (SELECT r FROM m) AS s USING (r) ORDER BY 1
-SELECT 16777217::float4, 33554448::float4, 1004359168::float4, -1004359168::float4, 9e9::float4, 0.1::float(10) * 1, 'Infinity'::real, 1e-45::real, 3.4028235e38::real
-SELECT 1e39::real
-SELECT 1e-46::real
+SELECT 16777217::float4, 33554448::float4, 1004359168::float4, -1004359168::float4, 9e9::float4, 0.1::float(10) * 1, 'Infinity'::float4, 1e-45::float4, 3.4028235e38::float4
+SELECT 1e39::float4
+SELECT 1e-46::float4
 SELECT p * p FROM m
 CREATE VIEW mv AS SELECT id, r, r + f AS s FROM m; SELECT r * 1, s * 1, s = '0.3' FROM mv ORDER BY id
 CREATE TABLE copied AS SELECT id, r, r + f AS s FROM m; SELECT r * 1, s * 1 FROM copied ORDER BY id
-ALTER TABLE copied ADD COLUMN added REAL DEFAULT 0.123456789
+ALTER TABLE copied ADD COLUMN added FLOAT4 DEFAULT 0.123456789
 ALTER TABLE copied DROP COLUMN r
 ALTER TABLE copied RENAME COLUMN s TO renamed
 SELECT renamed * 1, added, added * 1 FROM copied ORDER BY id
 UPDATE m SET d = r, f = r * 1.1, p = r WHERE id = 1 RETURNING *
-CREATE TABLE keyed (r REAL UNIQUE CHECK (r > 0.1)); INSERT INTO keyed VALUES (0.1)
+CREATE TABLE keyed (r FLOAT4 UNIQUE CHECK (r > 0.1)); INSERT INTO keyed VALUES (0.1)
 INSERT INTO keyed VALUES (0.1000000001)
 refused INSERT INTO m (id, r) VALUES (9, 1712345678.5)
 refused INSERT INTO m (id, r) VALUES (9, 1234567.89)
-refused SELECT CAST(16777216 + id AS REAL) / 100 FROM m
 refused UPDATE m SET r = d
-UPDATE m SET r = d::real, f = 1234567.89::float4 WHERE id = 3 RETURNING r, f
+UPDATE m SET r = d::float4, f = 1234567.89::float4 WHERE id = 3 RETURNING r, f
 
--- A REAL column of another protocol or release keeps double precision
+-- REAL has double precision, as in SQLite
+postgres CREATE TABLE sites (latitude FLOAT8, amount FLOAT8)
+quorate CREATE TABLE sites (latitude REAL); ALTER TABLE sites ADD COLUMN amount REAL
+INSERT INTO sites VALUES (52.520008123, 12345.67), (0.1, 1234567.89); SELECT *, amount = 12345.67, round(amount::numeric, 2) FROM sites ORDER BY 1
+quorate SELECT 1 / count(*) WHERE CAST(123456789 AS REAL) / CAST(100 AS REAL) = 1234567.89
+
+-- So does a FLOAT4 column of another protocol or release
 postgres CREATE TABLE dumped (r FLOAT8)
-quorate CREATE TABLE dumped (/* quorate_typed */ r REAL)
+quorate CREATE TABLE dumped (/* quorate_typed */ r FLOAT4)
 INSERT INTO dumped VALUES (0.1), (1712345678.123); SELECT r, r = 0.1, r * 1 FROM dumped ORDER BY r
 untranslated CREATE TABLE old (id INTEGER PRIMARY KEY, r REAL); INSERT INTO old VALUES (1, 0.1)
 INSERT INTO old VALUES (2, CAST(0.1 AS REAL)); INSERT INTO old SELECT 3, r FROM m WHERE id = 1; CREATE VIEW old_view AS SELECT * FROM old
-SELECT o.r, o.r = 0.1::real, 0.1::real = o.r, o.r - 0.1::real, coalesce(o.r, 1) = m.r, o.r IN (0.1::real, 2) FROM old_view o, m WHERE m.id = 1 ORDER BY o.id
+SELECT o.r, o.r = 0.1::real, 0.1::float4 = o.r, o.r - 0.1::real, coalesce(o.r, 1) = m.r, o.r IN (0.1::real, 2) FROM old_view o, m WHERE m.id = 1 ORDER BY o.id
 
 -- A floating-point sum rounds after each addition
 CREATE TABLE addends (id INTEGER PRIMARY KEY, d DOUBLE PRECISION); INSERT INTO addends VALUES (1, 0.1), (2, 0.2), (3, 0.3), (4, NULL), (5, 1e16), (6, 1), (7, -1e16), (8, 0.1)
@@ -70,10 +75,26 @@ refused DELETE FROM prices WHERE n::text = '1.5'
 refused SELECT id FROM doubled WHERE length(n::text) = 4
 refused SELECT id FROM (SELECT id, n::text AS s FROM (SELECT * FROM prices) AS p) AS q WHERE s LIKE '%0'
 refused SELECT (SELECT count(*) FROM prices WHERE n::text = '1.50')
+SELECT (SELECT n::text FROM prices WHERE id = 2), (SELECT string_agg(n || ' EUR', ', ') FROM prices WHERE id = 2)
+WITH labels AS (SELECT id, n || ' EUR' AS s FROM prices) SELECT upper(s) FROM labels WHERE id = 2
+CREATE VIEW labels AS SELECT id, n || ' EUR' AS s FROM prices; SELECT * FROM labels WHERE id = 2
+refused SELECT id FROM labels WHERE s LIKE '1.50%'
+refused SELECT DISTINCT * FROM labels
+refused SELECT count(*) FROM labels GROUP BY s
+refused SELECT * FROM labels EXCEPT SELECT 1, '1.50 EUR'
+refused SELECT id FROM labels JOIN (SELECT '1.50 EUR' AS s) AS other USING (s)
+refused SELECT 1 WHERE (1, '1.50 EUR') IN (SELECT * FROM labels)
+refused SELECT * FROM (SELECT 'none' AS s UNION ALL SELECT n::char(4) FROM prices) AS u WHERE length(s) = 4
+refused INSERT INTO prices (id, label) SELECT id + 2, s FROM labels
+refused CREATE TABLE label_copy AS SELECT * FROM labels
+SELECT n::text AS s FROM prices WHERE id = 2 ORDER BY s
+SELECT max(n::text), min(n::text) = '2.25' FROM prices WHERE id = 2
 SELECT n || ' EUR' FROM prices WHERE n > 2 AND id::text = '2'
 UPDATE prices SET label = round(n, 2) || ' ' || trim_scale(n * 10) || ' ' || n::numeric(5,1) || ' ' || n::int || (n > 2); SELECT label FROM prices ORDER BY id
 quorate EXPLAIN SELECT n::text FROM prices
 SELECT trim_scale(100.00), trim_scale(0.0), trim_scale(-1.10), trim_scale(7)
+untranslated CREATE TABLE accounts (number NUMERIC, label TEXT); INSERT INTO accounts VALUES (4711, NULL)
+UPDATE accounts SET label = 'no. ' || number WHERE number::text LIKE '47%' RETURNING label
 
 -- CHAR(n) ignores trailing spaces after any expression
 CREATE TABLE codes (id INTEGER PRIMARY KEY, c CHAR(4), e CHAR(2), one CHAR, v VARCHAR(5), s TEXT); INSERT INTO codes VALUES (1, 'ab', 'ab', 'a', 'ab ', 'ab '), (2, NULL, 'x', ' ', 'x', 'x')
