@@ -52,7 +52,7 @@ Notifying the device costs about 25 µs, and sleeping until its interrupt about 
 
 | Change | Its own gain |
 |---|---|
-| **A checkpoint never reads a page.** Without the previous content it writes a full record. The delta cache is never evicted, is filled by reads too, and holds the table nodes' deltas | Decisive. The runs with all the changes below but this one still collapsed within 60 s. With it the reads stayed at 13,000/s. That run also had a cache of 380 MiB, with which the previous binary had collapsed too. In a test, a late checkpoint made 370 reads and now makes at most 40 |
+| **A checkpoint never reads a page.** Without the previous content it writes a full record. The delta cache is never evicted, is filled by reads too, and holds the table nodes' deltas | Decisive. Runs with probes and direct reads but without it still collapsed within 60 s. With it the reads stayed at 13,000/s. That run also had a cache of 380 MiB, with which the previous binary had collapsed too. In a test, a late checkpoint made 370 reads and now makes at most 40 |
 | **Probes.** A statement ends at its first uncached page, and the next statement continues, so one short run finds all independent leaves. A complete run follows for an interior page or a full leaf: 0.3 to 11% of the writes | 6,000 writes/s, 10 s each: 1.76 leader cores with complete runs only, against 1.47 to 1.69 |
 | **Direct reads** with `io_submit`, if the kernel can cache less than half of the data | In alternating periods, two followers used 0.99 to 1.05 and 1.27 to 1.33 cores without it, and 0.80 to 0.88 and 1.10 to 1.20 with it. No difference was visible on the leader |
 | **Probes continue while they miss.** Pre-execution used to stop after 1, 3, 7, 15, 31 and 63 s, to see whether it was needed | The periods with the last two stops had a p99 of 74 and 92 ms, and their neighbours 32 to 52 |
