@@ -100,13 +100,14 @@ func (w *worker) dialFirstAddress(slot *slot, addresses []string, isRepair bool)
 	d := &dial{slot: slot, addresses: addresses, isRepair: isRepair, cancel: cancel}
 	slot.dial = d
 	w.dialCount++
-	go func() {
+	connect := func() {
 		defer cancel()
 		if err := w.run.runDial(ctx, d); err != nil {
 			d.err = fmt.Errorf("connect to %s: %w", addresses[0], err)
 		}
 		w.dialResults <- d
-	}()
+	}
+	w.backgroundCalls <- func() { go connect() }
 }
 
 func (r *Run) runDial(ctx context.Context, d *dial) (err error) {

@@ -38,6 +38,10 @@ func (p *poller) addDescriptor(descriptor, token int, flags uint32) error {
 		&unix.EpollEvent{Events: unix.EPOLLIN | flags, Fd: int32(token)})
 }
 
+func (p *poller) removeDescriptor(descriptor int) {
+	_ = unix.EpollCtl(p.epollDescriptor, unix.EPOLL_CTL_DEL, descriptor, nil) // It fails only if descriptor is not watched.
+}
+
 // setTimer makes waitForEvents return at deadline.
 func (p *poller) setTimer(deadline, now time.Duration) error {
 	if deadline == p.timerDeadline || deadline == never {

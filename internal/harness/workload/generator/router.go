@@ -1,6 +1,7 @@
 package generator
 
 import (
+	"reflect"
 	"slices"
 	"sync/atomic"
 )
@@ -23,7 +24,11 @@ type Route struct {
 }
 
 // SetRoute replaces the route. The generator may be running.
-func (r *Router) SetRoute(route Route) { r.current.Store(&route) }
+func (r *Router) SetRoute(route Route) {
+	if !reflect.DeepEqual(r.current.Load(), &route) {
+		r.current.Store(&route)
+	}
+}
 
 func (r *Route) isSilent(address string) bool { return slices.Contains(r.Silent, address) }
 

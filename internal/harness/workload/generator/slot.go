@@ -19,6 +19,8 @@ var (
 // pool is a worker's connections that follow one router.
 type pool struct {
 	router *Router
+	// route is the last one that takeRouteChange has seen.
+	route *Route
 	// idleSlots is used in rotation, so that every connection carries traffic. It may also hold
 	// slots that have lost their connection.
 	idleSlots queue[*slot]
@@ -53,7 +55,8 @@ func (w *worker) closeConnection(slot *slot, cause error) {
 			slot.fault, slot.awaitsReconnection = fault, true
 			fault.disconnection.raiseTo(w.run.GetElapsed() - fault.start)
 		}
-		slot.connection.close()
+		w.poller.removeDescriptor(slot.connection.descriptor)
+		w.backgroundCalls <- slot.connection.close
 	}
 	slot.connection, slot.partialResponse = nil, slot.partialResponse[:0]
 	if slot.isBusy {
@@ -73,6 +76,16 @@ func (w *worker) markIdle(slot *slot) {
 		slot.isQueued = true
 		slot.pool.idleSlots.pushBack(slot)
 	}
+}
+
+// takeRouteChange reports whether a route has changed since its last call.
+func (w *worker) takeRouteChange() (hasChanged bool) {
+	for _, p := range w.pools {
+		if route := p.router.current.Load(); route != p.route {
+			p.route, hasChanged = route, true
+		}
+	}
+	return hasChanged
 }
 
 // getPool returns the pool that carries requests of the given kind.
@@ -103,5 +116,6 @@ func (w *worker) close() {
 			slot.connection.close()
 		}
 	}
+	close(w.backgroundCalls)
 	w.poller.close()
 }

@@ -13,6 +13,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// maxDialComputeTime is the time after which a dial is taken to be waiting for the network.
+const maxDialComputeTime = time.Millisecond
+
 // socket is an ordinary connection during the handshake. After detach, it belongs to an event loop:
 // it never blocks, and Read returns EAGAIN, which crypto/tls treats as temporary.
 type socket struct {
@@ -23,7 +26,10 @@ type socket struct {
 
 func dialSocket(ctx context.Context, network, address string) (net.Conn, error) {
 	permit, _ := ctx.Value(handshakePermitKey{}).(*handshakePermit) // The cancel request that pgconn sends after a failure has none.
+	permit.acquire()
+	waiting := time.AfterFunc(maxDialComputeTime, permit.release)
 	connection, err := new(net.Dialer).DialContext(ctx, network, address)
+	waiting.Stop()
 	if err != nil {
 		return nil, err
 	}

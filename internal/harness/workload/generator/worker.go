@@ -15,7 +15,7 @@ import (
 // sweepInterval is the period of the checks for timeouts and misplaced connections.
 const sweepInterval = 10 * time.Millisecond
 
-// worker is the event loop of one thread. Nothing in it is shared, except dialResults.
+// worker is the event loop of one thread. Nothing in it is shared, except its channels.
 type worker struct {
 	run    *Run
 	index  int
@@ -29,6 +29,8 @@ type worker struct {
 	lastResponseTimes map[string]*time.Duration
 	dialResults       chan *dial
 	dialCount         int
+	// backgroundCalls keeps slow calls off the loop, and new goroutines out of its slot in Go's scheduler.
+	backgroundCalls chan func()
 
 	// nextArrival is the scheduled time of the first request that has not been issued.
 	nextArrival time.Duration
@@ -83,6 +85,12 @@ func newWorker(run *Run, index int) (*worker, error) {
 		w.statements[kind] = w.variant.GetStatements(kind)
 	}
 	w.scheduleNextArrival()
+	w.backgroundCalls = make(chan func(), 2*slotCount)
+	go func() {
+		for call := range w.backgroundCalls {
+			call()
+		}
+	}()
 	return w, nil
 }
 
@@ -103,7 +111,7 @@ func (w *worker) runThread() error {
 
 func (w *worker) runLoop() error {
 	for nextSweep := -never; w.outstandingCount > 0 || w.hasUnissuedRequests(); {
-		if now := w.readClock(); now >= nextSweep {
+		if now := w.readClock(); w.takeRouteChange() || now >= nextSweep {
 			if err := w.run.ctx.Err(); err != nil {
 				return err
 			}
