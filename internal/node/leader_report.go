@@ -60,6 +60,15 @@ func (r *leaderReport) computeLatencies(previous *leaderReport) (readLatency, wr
 		computeMeanLatency(r.WriteSeconds-previous.WriteSeconds, int64(r.WriteCount-previous.WriteCount))
 }
 
+// computeRates returns the leader's reads and writes per second since previous. 0 means unknown.
+func (r *leaderReport) computeRates(previous *leaderReport) (readRate, writeRate int64) {
+	if previous == nil || previous.Term != r.Term {
+		return 0, 0
+	}
+	seconds := r.requestedAt.Sub(previous.requestedAt).Seconds()
+	return int64(float64(r.ReadCount-min(r.ReadCount, previous.ReadCount)) / seconds), int64(float64(r.WriteCount-previous.WriteCount) / seconds)
+}
+
 func computeMeanLatency(totalSeconds float64, requestCount int64) time.Duration {
 	if requestCount <= 0 {
 		return 0
@@ -90,6 +99,7 @@ func (n *Node) exchangeReports(ctx context.Context) {
 			report.requestedAt = requestedAt
 			report.compareUsers(n.users.ComputeDigest(), n.leaderReport.Load())
 			n.machine.SnapshotPacer.ObserveLatency(report.computeLatencies(n.leaderReport.Load()))
+			n.machine.ObserveLeaderLoad(report.computeRates(n.leaderReport.Load()))
 			n.leaderReport.Store(&report)
 			n.router.ObserveCommit(report.CommitIndex)
 			n.followArchive(report.Archive)

@@ -66,7 +66,8 @@ type Options struct {
 
 // Machine is the replicated state machine of one node.
 type Machine struct {
-	availableLogBytes atomic.Int64 // 0 until LimitLog.
+	availableLogBytes               atomic.Int64 // 0 until LimitLog.
+	leaderReadRate, leaderWriteRate atomic.Int64
 
 	// Store is for reading. Only the machine writes to it.
 	Store        *pagestore.Store
@@ -220,6 +221,7 @@ func (m *Machine) Run(ctx context.Context) error {
 	group.Go(func() error { return m.runApply(ctx) })
 	group.Go(func() error { return m.runCheckpoints(ctx) })
 	group.Go(func() error { m.runScrubbing(ctx); return nil })
+	group.Go(func() error { m.runSessionWarming(ctx); return nil })
 	group.Go(func() error { m.runWarming(ctx); return nil })
 	group.Go(func() error { m.runHistoryRecorder(ctx); return nil })
 	return group.Wait()

@@ -67,6 +67,8 @@ type Config struct {
 	Journal            sqlite.File
 	TemporaryDirectory string
 	MemoryBudget       *memory.Budget
+	// SpareMemory is nil or a result of Mode.NewSpareMemory.
+	SpareMemory *sqlite.SpareMemory
 }
 
 // Session is a connection for clients' SQL. It is not safe for concurrent use.
@@ -130,6 +132,11 @@ func (h *host) Poll() *query.Error {
 	return h.poll()
 }
 
+// NewSpareMemory returns memory for a later session of mode m.
+func (m Mode) NewSpareMemory(populatedBytes int) (*sqlite.SpareMemory, error) {
+	return sqlite.NewSpareMemory(modeSettings[m].maxMemoryBytes, populatedBytes)
+}
+
 // Open opens a connection to config.Pages. It first rolls back any transaction in config.Journal.
 func Open(config Config) (*Session, error) {
 	s := &Session{mode: config.Mode, ReadOnly: config.Mode == ModeRead, file: DatabaseFile{Pages: config.Pages}}
@@ -145,7 +152,7 @@ func Open(config Config) (*Session, error) {
 		Host: &s.host, Database: &s.file, Journal: config.Journal, TemporaryDirectory: config.TemporaryDirectory,
 		MaxMemoryBytes: modeSettings[s.mode].maxMemoryBytes, MemoryBudget: config.MemoryBudget, UsesBufferPool: true,
 		CheckCanceled: config.CheckCanceled, Observer: config.Observer, ChooseRowid: chooseRowid,
-		FailsReadsWhenInterrupted: config.Mode == ModeWrite,
+		FailsReadsWhenInterrupted: config.Mode == ModeWrite, SpareMemory: config.SpareMemory,
 	})
 	if err != nil {
 		return nil, err

@@ -68,6 +68,8 @@ type Config struct {
 	// MemoryBudget limits the linear memory of all connections that share it, and that of each to seven
 	// eighths of it. The default is memory.Requests.
 	MemoryBudget *memory.Budget
+	// SpareMemory may be nil. Open takes it over, also if it fails.
+	SpareMemory *SpareMemory
 	// CheckCanceled, if set, is called on another goroutine while a statement runs for long without
 	// calling Host.Poll. An error ends the statement and breaks the Conn. It must not block.
 	CheckCanceled func() *query.Error
@@ -115,7 +117,7 @@ const (
 
 // Open starts an instance of SQLite and opens config.Database.
 func Open(config Config) (*Conn, error) {
-	c := &Conn{config: config}
+	c := &Conn{config: config, memory: config.SpareMemory.takeMemory()}
 	c.revocation.mutex.Lock()
 	c.SetLimits(NoLimits)
 	if err := c.memory.reserve(config.MaxMemoryBytes, cmp.Or(config.MemoryBudget, memory.Requests)); err != nil {

@@ -33,12 +33,22 @@ type linearMemory struct {
 	refusal *query.Error
 }
 
-func (m *linearMemory) reserve(maxBytes int, budget *memory.Budget) error {
-	mapping, err := unix.Mmap(-1, 0, maxBytes, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
-	if err != nil {
+// reserveAddresses does nothing if m already has a mapping.
+func (m *linearMemory) reserveAddresses(maxBytes int) (err error) {
+	if m.mapping != nil {
+		return nil
+	}
+	if m.mapping, err = unix.Mmap(-1, 0, maxBytes, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE); err != nil {
 		return fmt.Errorf("reserve %d bytes for SQLite: %w", maxBytes, err)
 	}
-	m.mapping, m.bytes, m.budget = mapping, mapping[:0], budget
+	return nil
+}
+
+func (m *linearMemory) reserve(maxBytes int, budget *memory.Budget) error {
+	if err := m.reserveAddresses(maxBytes); err != nil {
+		return err
+	}
+	m.bytes, m.budget = m.mapping[:0], budget
 	if m.Grow(initialMemoryPages, 0) < 0 {
 		m.release()
 		return m.refusal

@@ -11,6 +11,8 @@ const (
 	runsAfterFailure = 4096
 	// maxIdleSessionBytes is the memory that the session may keep between commands.
 	maxIdleSessionBytes = 96 << 20
+	// spareMemoryBytes holds a session with a full page cache.
+	spareMemoryBytes = 10 << 20
 
 	schemaCookieSQL = "PRAGMA schema_version"
 	// countUngroupableObjectsSQL finds the objects that act at commit: a virtual table flushes its
@@ -50,10 +52,18 @@ func (e *executor) prepareSession(command *Command) error {
 	return e.session.SetJournal(policy.journaledRunCount > 0 || command.HasFailedStatement())
 }
 
+// PrepareMemory takes the page faults of the next session in advance. It must not run concurrently with Close.
+func (w *Writer) PrepareMemory() {
+	if w.spareMemory.Load() == nil {
+		spare, _ := session.ModeWrite.NewSpareMemory(spareMemoryBytes) // After a failure the session maps its own.
+		w.spareMemory.Swap(spare).Release()
+	}
+}
+
 func (e *executor) openSession() (err error) {
 	e.session, err = session.Open(session.Config{
 		Mode: session.ModeWrite, Pages: &e.live, Poll: e.poll, CheckCanceled: e.checkCanceled, ChooseRowid: e.chooseRowid, RecordsChangedRows: true,
-		Journal: e.journal, TemporaryDirectory: e.database.TemporaryDirectory, MemoryBudget: memory.Writer,
+		Journal: e.journal, TemporaryDirectory: e.database.TemporaryDirectory, MemoryBudget: memory.Writer, SpareMemory: e.spareMemory.Swap(nil),
 	})
 	if err != nil {
 		return err

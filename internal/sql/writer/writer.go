@@ -11,6 +11,7 @@ import (
 	"quorate/internal/query"
 	"quorate/internal/sql/database"
 	"quorate/internal/sql/idempotency"
+	"quorate/internal/sql/sqlite"
 	"quorate/internal/storage/diskspace"
 	"quorate/internal/storage/pagestore"
 )
@@ -74,6 +75,7 @@ type Writer struct {
 	observeEpoch func(*Epoch)
 	// committedIndex is the log index of the last finished batch, or of the version at Start.
 	committedIndex atomic.Uint64
+	spareMemory    atomic.Pointer[sqlite.SpareMemory]
 	longWrite      atomic.Pointer[string]
 	executor       *executor // It is nil unless the Writer has started.
 }
@@ -154,6 +156,7 @@ func (w *Writer) Discard() error {
 
 // Close releases the memory of a stopped Writer.
 func (w *Writer) Close() error {
+	w.spareMemory.Swap(nil).Release()
 	w.queue.preexecutor.close()
 	return w.keys.Close()
 }
