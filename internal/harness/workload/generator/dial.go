@@ -30,6 +30,7 @@ type dial struct {
 	cancel   context.CancelFunc
 
 	connection *connection
+	lag        time.Duration // The time for which it waited for a processor.
 	err        error
 }
 
@@ -111,6 +112,8 @@ func (w *worker) dialFirstAddress(slot *slot, addresses []string, isRepair bool)
 }
 
 func (r *Run) runDial(ctx context.Context, d *dial) (err error) {
+	permit := &handshakePermit{permit: r.handshakes.StartHandshake(r.options.ConnectionCount)}
+	defer permit.permit.Finish()
 	timeout := cmp.Or(r.options.DriverTimeout, dialTimeout)
 	if !d.isRepair {
 		if err := r.moveLimit.Acquire(ctx, 1); err != nil {
@@ -120,7 +123,8 @@ func (r *Run) runDial(ctx context.Context, d *dial) (err error) {
 		timeout = dialTimeout
 	}
 	defer time.AfterFunc(timeout, d.cancel).Stop()
-	d.connection, err = r.openConnection(ctx, d.addresses[0])
+	d.connection, err = openConnection(context.WithValue(ctx, handshakePermitKey{}, permit), r.options.Protocol, d.addresses[0])
+	d.lag = time.Duration(permit.waitNanoseconds.Load())
 	return err
 }
 
@@ -143,7 +147,7 @@ func (w *worker) finishDial(d *dial) error {
 	}
 	if d.isRepair && slot.awaitsReconnection {
 		slot.fault.reconnection.raiseTo(w.run.GetElapsed() - slot.fault.start)
-		slot.fault.dialLag.raiseTo(d.connection.dialLag)
+		slot.fault.dialLag.raiseTo(d.lag)
 	}
 	w.closeConnection(slot, errConnectionMoved)
 	slot.connection, slot.redialDelay, slot.awaitsReconnection = d.connection, 0, false

@@ -13,7 +13,7 @@ func newHandshakeLimiter(processorCount int) *handshake.Limiter {
 	return &handshake.Limiter{MinCount: processorCount / 8, MaxCount: processorCount - getThreadLimit(processorCount)}
 }
 
-// handshakePermitKey is the context key by which openConnection passes its permit to dialSocket.
+// handshakePermitKey is the context key by which runDial passes its permit to dialSocket.
 type handshakePermitKey struct{}
 
 // handshakePermit measures the waits for a handshake.Permit. Its methods do nothing if it is nil.

@@ -90,8 +90,6 @@ type connection struct {
 	address    string
 	// lastResponseAt is shared by the connections of one worker to address.
 	lastResponseAt *time.Duration
-	// dialLag is the time for which the handshake waited for a processor.
-	dialLag time.Duration
 	// isDraining is set once the server has asked the client to close the connection.
 	isDraining bool
 }
@@ -99,10 +97,8 @@ type connection struct {
 func (c *connection) close() { unix.Close(c.descriptor) }
 
 // openConnection completes the handshake with the server at address.
-func (r *Run) openConnection(ctx context.Context, address string) (*connection, error) {
-	permit := &handshakePermit{permit: r.handshakes.StartHandshake(r.options.ConnectionCount)}
-	stream, err := r.options.Protocol.connect(context.WithValue(ctx, handshakePermitKey{}, permit), address)
-	permit.permit.Finish()
+func openConnection(ctx context.Context, protocol Protocol, address string) (*connection, error) {
+	stream, err := protocol.connect(ctx, address)
 	if err != nil {
 		return nil, err
 	}
@@ -114,5 +110,5 @@ func (r *Run) openConnection(ctx context.Context, address string) (*connection, 
 	if err := socket.detach(); err != nil {
 		return nil, err
 	}
-	return &connection{stream: stream, descriptor: socket.descriptor, address: address, dialLag: time.Duration(permit.waitNanoseconds.Load())}, nil
+	return &connection{stream: stream, descriptor: socket.descriptor, address: address}, nil
 }
