@@ -34,11 +34,7 @@ func (c *connection) startSession() error {
 	if c.server.isClosing.Load() {
 		return io.EOF
 	}
-	var parameters map[string]string
-	err := c.rawSocket.RunHandshake(func() (err error) { // The login computes little, and waits for the audit log.
-		parameters, err = c.readStartupParameters()
-		return err
-	})
+	parameters, err := c.runHandshake()
 	if err != nil {
 		return err
 	}
@@ -63,6 +59,19 @@ func (c *connection) startSession() error {
 	c.output.appendMessage(&pgproto3.BackendKeyData{ProcessID: uint32(c.processID), SecretKey: c.secretKey[:]})
 	c.endRequest()
 	return nil
+}
+
+// runHandshake is readStartupParameters, and limits its cost if that includes a key exchange. The login that
+// follows computes little, and waits for the audit log.
+func (c *connection) runHandshake() (parameters map[string]string, err error) {
+	if c.server.options.TLSConfig == nil {
+		return c.readStartupParameters()
+	}
+	err = c.rawSocket.RunHandshake(func() (err error) {
+		parameters, err = c.readStartupParameters()
+		return err
+	})
+	return parameters, err
 }
 
 // checkMembership ends the connection to a node outside the cluster, so that a driver tries its next host.
