@@ -92,7 +92,7 @@ func (c *call) receiveReplies(ctx context.Context, results query.ResultWriter) (
 		next, isOpen, cause := scheduler.Receive(ctx, c.replies, c.replySignal)
 		switch {
 		case cause != nil:
-			return query.NewError(c.kind.classifyFailure(true, true), "no response from the leader: %v", cause)
+			return query.NewError(c.kind.classifyFailure(true, true), "no response from the leader: %v", context.Cause(ctx))
 		case !isOpen:
 			return c.newConnectionError()
 		case next.kind == frameRecords:
