@@ -24,6 +24,13 @@ The volumes now take 13 to 16 rows and survive 120 MiB of updates with a member 
 - A full follower now receives writes for which it has no space. When its cache fills, it waits and repeats the flush, where it used to exit.
 - A voter that has not yet reported to a new leader counts as equal to the leader. Leaving it out would let the full voter complete the first quorum of reports.
 
+**A full voter can win an election.** On a loaded machine, `TestInsertsContinueWithOneFullVoter` failed twice: the full node led again and refused an insert before it had the reports for a transfer, which takes up to half a second. A resignation for a stall was the wrong guess: that is logged, and no such line appeared. The old leader learned of the new term 150 ms after the others, which points to an ordinary election while it was not scheduled. The line "leader changed" now says whether the previous leader was suspected.
+
+- Rejected: keep a full voter from campaigning, or from being chosen as a successor. It may have the only complete log, and a leader's volume can fill at any time, so the window would remain.
+- Chosen: the refusal is `unavailable`, which the router holds and repeats, whenever another leader may have the space. That is so while a quorum has clearly more, and for up to 2 s while a new leader lacks a voter's report. Such a refusal also starts a transfer, which covers a large write on a leader that is not yet nearly full. A batched statement waits and resumes on the successor.
+
+The successor must have room for twice what the transaction has written. Otherwise a write that exceeds every volume would fill each leader in turn and never get a final error. In a request of several transactions, one after the first reports `unavailable` to the client, because the earlier ones have committed.
+
 Temporary files share half of the space above the reserve. Half is what a restore needs: the upload, and then its pages.
 
 Not measured: the time of a full table sweep in each checkpoint of a nearly full 50 GB volume.

@@ -19,6 +19,9 @@ import (
 // bytesPerStorageFile is a quarter of the size of a page store segment, each of which can be open twice.
 const bytesPerStorageFile = 16 << 20
 
+// unknownSurplusBytes exceeds any volume, so that every refusal for lack of space is retryable.
+const unknownSurplusBytes = 1 << 60
+
 var fullDiskWarnings = rate.Sometimes{Interval: time.Minute}
 
 // monitorDiskSpace keeps the disk status and the growth budget current.
@@ -69,20 +72,29 @@ type voterDisk struct {
 	*api.Disk
 }
 
-// limitGrowth sets the growth budget to the headroom that both this node and a quorum have. A nearly
-// full leader transfers the leadership if a quorum has clearly more.
+// limitGrowth sets the growth budget to the headroom that both this node and a quorum have. If a quorum
+// has clearly more, a leader that is nearly full or has had to refuse a write transfers the leadership,
+// and the router holds the refused writes for its successor.
 func (n *Node) limitGrowth(own *api.Disk) {
-	status := n.replicator.GetStatus()
+	status, marginBytes := n.replicator.GetStatus(), computeSpaceMargin(own)
+	// This precedes listVoterDisks, which then sees every report that it has seen.
+	isAwaitingVoters := n.memberReports.isAwaitingVoters(&status, n.self.Incarnation())
 	limiting, disks := voterDisk{nodeID: n.self.NodeID, Disk: own}, n.listVoterDisks(&status, own)
-	if quorumDisk, found := findQuorumDisk(status.LatestView, disks); found {
-		marginBytes := computeSpaceMargin(own)
-		if quorumDisk.HeadroomBytes < own.HeadroomBytes {
-			limiting = quorumDisk
-		} else if own.HeadroomBytes < marginBytes && quorumDisk.HeadroomBytes > own.HeadroomBytes+marginBytes {
-			n.transferForDisk(n.replicator.TransferLeadership, disks[0].nodeID, "the data volume is nearly full")
-		}
+	quorumDisk, hasQuorum := findQuorumDisk(status.LatestView, disks)
+	hasSuccessor := hasQuorum && quorumDisk.HeadroomBytes > own.HeadroomBytes+marginBytes
+	if hasQuorum && quorumDisk.HeadroomBytes < own.HeadroomBytes {
+		limiting = quorumDisk
 	}
-	n.growthBudget.Reset(string(limiting.nodeID), limiting.HeadroomBytes, limiting.ReserveBytes)
+	var surplusBytes int64
+	if isAwaitingVoters {
+		surplusBytes = unknownSurplusBytes
+	} else if hasSuccessor {
+		surplusBytes = quorumDisk.HeadroomBytes - own.HeadroomBytes
+	}
+	needsTransfer := n.growthBudget.Reset(string(limiting.nodeID), limiting.HeadroomBytes, limiting.ReserveBytes, surplusBytes)
+	if hasSuccessor && (needsTransfer || own.HeadroomBytes < marginBytes) {
+		n.transferForDisk(n.replicator.TransferLeadership, disks[0].nodeID, "the data volume is nearly full")
+	}
 }
 
 // listVoterDisks returns the volumes of the voters that this leader reaches, by descending headroom.

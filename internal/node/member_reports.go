@@ -7,6 +7,7 @@ import (
 
 	"quorate/api"
 	"quorate/internal/consensus/membership"
+	"quorate/internal/consensus/replica"
 	"quorate/internal/storage/changeset"
 )
 
@@ -21,6 +22,8 @@ type receivedReport struct {
 type memberReports struct {
 	mutex   sync.Mutex
 	reports map[membership.Incarnation]receivedReport
+	// followedAt is the last time at which isAwaitingVoters found that this node does not lead.
+	followedAt time.Time
 }
 
 func (r *memberReports) storeReport(incarnation membership.Incarnation, report api.MemberReport) {
@@ -37,6 +40,23 @@ func (r *memberReports) getReport(incarnation membership.Incarnation) api.Member
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.reports[incarnation].MemberReport
+}
+
+// isAwaitingVoters reports whether this node does not lead, or has led for less than reportLifetime and
+// lacks the report of another voter.
+func (r *memberReports) isAwaitingVoters(status *replica.Status, self membership.Incarnation) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !status.IsLeader {
+		r.followedAt = time.Now()
+		return true
+	}
+	for _, member := range status.Members {
+		if _, hasReport := r.reports[member.Incarnation]; !hasReport && member.Role == membership.RoleVoter && member.Incarnation != self {
+			return time.Since(r.followedAt) < reportLifetime
+		}
+	}
+	return false
 }
 
 func (r *memberReports) deleteExpiredReports() {

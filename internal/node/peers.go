@@ -112,7 +112,7 @@ func (n *Node) logElectionSteps(previous, state *replicator.State) {
 		logger.Debug("term started", "term", state.Term)
 	}
 	if leaderID := getLeaderID(&state.State); leaderID != getLeaderID(&previous.State) {
-		logger.Info("leader changed", "leader", leaderID, "term", state.Term)
+		logger.Info("leader changed", "leader", leaderID, "term", state.Term, "previous_leader_suspected", previous.IsLeaderSuspected)
 	}
 	if state.TermCommitIndex > previous.TermCommitIndex {
 		logger.Debug("first entry of the term committed")

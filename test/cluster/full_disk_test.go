@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"quorate/api"
+	"quorate/client"
 	"quorate/internal/harness/localcluster"
 	"quorate/internal/harness/localcluster/clustertest"
 	"quorate/internal/harness/require"
@@ -203,4 +204,37 @@ func TestInsertsContinueWithOneFullVoter(t *testing.T) {
 			f.runAdministration("verify")
 		})
 	}
+}
+
+func TestFullLeaderHoldsWritesForItsSuccessor(t *testing.T) {
+	t.Parallel()
+	f := startOnSmallVolumes(t)
+	leader, followers, err := f.FindVoters(f.ctx)
+	require.NoError(t, err)
+	fullNode := followers[0]
+	options := f.GetClientOptions()
+	options.DisableRetries = true
+	singleAttemptClient, err := client.New(options)
+	require.NoError(t, err)
+	defer singleAttemptClient.Close()
+	insertOnFullLeader := func(sizeBytes int) {
+		require.NoError(t, f.client.TransferLeadership(f.ctx, fullNode.ID))
+		_, err := singleAttemptClient.Execute(f.ctx, fmt.Sprintf("INSERT INTO writes (content) VALUES (randomblob(%d))", sizeBytes))
+		// An unrelated election may cause any other error, because the client does not retry.
+		if err != nil && strings.Contains(err.Error(), "disk is full") {
+			t.Errorf("insert of %d bytes: error = %v, although a quorum has space", sizeBytes, err)
+		}
+	}
+
+	for _, node := range []*localcluster.Node{leader, followers[1]} {
+		require.NoError(t, unix.Mount("", node.DataDirectory, "", unix.MS_REMOUNT, "size=1g"))
+	}
+	f.fillVolume(fullNode)
+	insertOnFullLeader(64 << 10)
+
+	// This much headroom causes no transfer by itself, but is too little for two copies of the write.
+	require.NoError(t, os.Truncate(filepath.Join(fullNode.DataDirectory, "filler"), 10<<20))
+	status, err := fullNode.WaitForStatus(f.ctx, func(status api.Status) bool { return status.Disk.HeadroomBytes > status.Disk.ReserveBytes/4 })
+	require.NoError(t, err)
+	insertOnFullLeader(int(status.Disk.HeadroomBytes) * 2 / 3)
 }

@@ -11,6 +11,7 @@ import (
 	"quorate/internal/sql/fileformat"
 	"quorate/internal/sql/session"
 	"quorate/internal/sql/writer"
+	"quorate/internal/storage/diskspace"
 )
 
 // A batch has at least minBatchRowCount rows unless that takes longer than writer.Options.LongWriteThreshold.
@@ -94,7 +95,7 @@ func (r *batchedRun) runBatches() (err error) {
 		if errors.Is(err, writer.ErrNeedsJob) {
 			r.rowCount = max(r.rowCount/4, 1)
 		}
-		if errors.Is(err, errConflict) || query.GetClass(err) == query.ClassOverloaded {
+		if errors.Is(err, errConflict) || errors.Is(err, diskspace.ErrNeedsTransfer) || query.GetClass(err) == query.ClassOverloaded {
 			err = r.sleep(pollInterval)
 		}
 	}

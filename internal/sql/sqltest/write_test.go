@@ -62,12 +62,12 @@ func TestFullDiskRefusesOnlyGrowth(t *testing.T) {
 	node := openTestNode(t, Options{Writer: writer.Options{GrowthBudget: &budget}})
 	node.mustExecute("CREATE TABLE t (a)", insert)
 	node.restartWriter()
-	budget.Reset("n1", 0, 1<<30)
+	budget.Reset("n1", 0, 1<<30, 0)
 	results := node.executeBatch(newCommand(newRequest(true, "UPDATE t SET a = zeroblob(3000)")), newCommand(newRequest(true, insert)))
 	requireContains(t, results, "[changed 50, id 0 refused: disk is full")
 	requireEqual(t, node.executeAtomic("DELETE FROM t"), "changed 50, id 0")
 	requireContains(t, node.executeAtomic(insert), "refused: disk is full")
-	budget.Reset("n1", 1<<20, 1<<30)
+	budget.Reset("n1", 1<<20, 1<<30, 0)
 	requireEqual(t, node.executeAtomic(insert, "PRAGMA integrity_check"), "changed 50, id 50 | ok")
 }
 

@@ -14,6 +14,9 @@ const (
 	codeFull = 13
 )
 
+// ErrNeedsTransfer refuses a write for which the leader lacks space that another leader may have.
+var ErrNeedsTransfer = query.NewError(query.ClassUnavailable, "not executed: the leader's disk is full; retry once a voter with more space leads")
+
 func newFullError(format string, arguments ...any) *query.Error {
 	return &query.Error{Class: query.ClassLimit, SQLiteCode: codeFull, Message: fmt.Sprintf(format, arguments...)}
 }
@@ -29,18 +32,23 @@ type GrowthBudget struct {
 	mutex                       sync.Mutex
 	nodeID                      string // The voter whose headroom is the limit. Empty before the first Reset.
 	headroomBytes, reserveBytes int64
+	surplusBytes                int64
 	chargedBytes                int64 // Since the last Reset.
+	needsTransfer               bool  // Since the last Reset.
 }
 
-// Reset replaces the budget by a new measurement of the volume of nodeID.
-func (b *GrowthBudget) Reset(nodeID string, headroomBytes, reserveBytes int64) {
+// Reset replaces the budget by a new measurement of the volume of nodeID. surplusBytes is the further
+// headroom that another leader may have. It reports whether the old budget returned ErrNeedsTransfer.
+func (b *GrowthBudget) Reset(nodeID string, headroomBytes, reserveBytes, surplusBytes int64) (needsTransfer bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.nodeID, b.headroomBytes, b.reserveBytes, b.chargedBytes = nodeID, headroomBytes, reserveBytes, 0
+	b.nodeID, b.headroomBytes, b.reserveBytes, b.surplusBytes = nodeID, headroomBytes, reserveBytes, surplusBytes
+	needsTransfer, b.needsTransfer, b.chargedBytes = b.needsTransfer, false, 0
+	return needsTransfer
 }
 
 // AdmitGrowth charges a transaction that enlarges the database by growthBytes, or refuses it with
-// query.ClassLimit. It makes no system call, and admits any growthBytes that is not positive.
+// query.ClassLimit or ErrNeedsTransfer. It makes no system call, and admits any growthBytes that is not positive.
 func (b *GrowthBudget) AdmitGrowth(growthBytes int64) *query.Error {
 	return b.AdmitWrite(growthBytes, 0, true)
 }
@@ -65,6 +73,11 @@ func (b *GrowthBudget) AdmitWrite(writtenBytes, earlierBytes int64, isGrowth boo
 		return nil
 	}
 	b.chargedBytes = max(0, b.chargedBytes-copiesPerByte*earlierBytes)
+	// The factor 2 excludes a surplus that the transaction's own pages have caused, as they would on any leader.
+	if b.surplusBytes > 0 && 2*copiesPerByte*(earlierBytes+writtenBytes) <= availableBytes+b.surplusBytes {
+		b.needsTransfer = true
+		return ErrNeedsTransfer
+	}
 	return newFullError("disk is full: node %s has room for %d KiB of this kind of write; delete rows in small transactions or grow the volume",
 		b.nodeID, max(availableBytes, 0)/copiesPerByte>>10)
 }
