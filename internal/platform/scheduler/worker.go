@@ -195,8 +195,10 @@ func (w *worker) searchForTask(startTime time.Duration) (t *task) {
 	return t
 }
 
+func (p *pool) isPolling() bool { return p.shortSleepCount.Load() >= minShortSleepCount }
+
 func (p *pool) shouldPoll(now time.Duration) bool {
-	return p.shortSleepCount.Load() >= minShortSleepCount && now-time.Duration(p.activityTime.Load()) < pollingTime
+	return p.isPolling() && now-time.Duration(p.activityTime.Load()) < pollingTime
 }
 
 func (w *worker) sleepUntilEvent(startTime time.Duration) {
