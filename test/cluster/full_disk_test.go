@@ -217,24 +217,26 @@ func TestFullLeaderHoldsWritesForItsSuccessor(t *testing.T) {
 	singleAttemptClient, err := client.New(options)
 	require.NoError(t, err)
 	defer singleAttemptClient.Close()
-	insertOnFullLeader := func(sizeBytes int) {
+	writeOnFullLeader := func(sql string, isBatched bool) {
 		require.NoError(t, f.client.TransferLeadership(f.ctx, fullNode.ID))
-		_, err := singleAttemptClient.Execute(f.ctx, fmt.Sprintf("INSERT INTO writes (content) VALUES (randomblob(%d))", sizeBytes))
-		// An unrelated election may cause any other error, because the client does not retry.
-		if err != nil && strings.Contains(err.Error(), "disk is full") {
-			t.Errorf("insert of %d bytes: error = %v, although a quorum has space", sizeBytes, err)
+		_, err := singleAttemptClient.Run(f.ctx, client.Request{Statements: []client.Statement{{SQL: sql}}, Batched: isBatched})
+		// Without an idempotency key, an unrelated election can leave the outcome unknown.
+		if err != nil && !client.IsOutcomeUnknown(err) {
+			t.Errorf("%s: error = %v, although a quorum has space", sql, err)
 		}
 	}
 
+	f.retryWrite("INSERT INTO writes (content) VALUES (NULL)")
 	for _, node := range []*localcluster.Node{leader, followers[1]} {
 		require.NoError(t, unix.Mount("", node.DataDirectory, "", unix.MS_REMOUNT, "size=1g"))
 	}
 	f.fillVolume(fullNode)
-	insertOnFullLeader(64 << 10)
+	writeOnFullLeader("INSERT INTO writes (content) VALUES (randomblob(50000))", false)
+	writeOnFullLeader("UPDATE writes SET content = randomblob(100000)", true)
 
 	// This much headroom causes no transfer by itself, but is too little for two copies of the write.
 	require.NoError(t, os.Truncate(filepath.Join(fullNode.DataDirectory, "filler"), 10<<20))
 	status, err := fullNode.WaitForStatus(f.ctx, func(status api.Status) bool { return status.Disk.HeadroomBytes > status.Disk.ReserveBytes/4 })
 	require.NoError(t, err)
-	insertOnFullLeader(int(status.Disk.HeadroomBytes) * 2 / 3)
+	writeOnFullLeader(fmt.Sprintf("INSERT INTO writes (content) VALUES (randomblob(%d))", status.Disk.HeadroomBytes*2/3), false)
 }
