@@ -109,7 +109,7 @@ var families = map[string]family{
 
 // choiceOperations apply to every family, which {=} stands for. They do not evaluate all of their operands.
 const choiceOperations = "coalesce({=}, {=}) ; CASE WHEN {boolean} THEN {=} ELSE {=} END ; CASE {?} WHEN {?} THEN {=} END ; " +
-	"nullif({=}, {=}) ; greatest({=}, {=}) ; (SELECT {=})"
+	"nullif({=}, {=}) ; greatest({=}, {=}) ; least({=}, {=}) ; (SELECT {=})"
 
 var (
 	familyNames        = slices.Sorted(maps.Keys(families))

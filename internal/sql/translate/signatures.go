@@ -306,6 +306,10 @@ func lowerLeastOrGreatest(t *translator, c *call) operand {
 		t.addWork(len(c.arguments[index].sql))
 	}
 	if c.name == "least" {
+		// min() yields the last of equal values, such as 2 and 2.0. Other types keep the SQL that indexes contain.
+		if resultType.Kind == types.Interval || resultType.Kind == types.Numeric && resultType.form != formStored {
+			slices.Reverse(c.arguments)
+		}
 		return t.formatCall(c, "min", resultType)
 	}
 	return t.formatCall(c, "max", resultType)

@@ -129,3 +129,6 @@ invalid INSERT INTO flags (b) VALUES (2)
 invalid UPDATE flags SET b = i
 invalid SELECT * FROM flags WHERE b = 2
 quorate INSERT INTO flags VALUES (1, true); SELECT sum(b) FROM flags WHERE b = 1
+
+-- least and greatest yield the first of equal values
+SELECT least(i, 2.00), least(2.0, i, NULL), least(NULL, 2.0, 2.00), greatest(i, 2.00), least(INTERVAL '1 month', INTERVAL '30 days') + DATE '2026-01-01' FROM flags WHERE i = 2
