@@ -43,7 +43,9 @@ Five nodes with TLS, five drivers with three workers each, on 2 cores with a loa
 Without a drain (`--drain-timeout 0`), the test of open transactions fails. Drizzle completed fewer than half as many
 transactions as the fastest drivers in every run; the cause is unknown.
 
-## Open
+## Later corrections
 
-The bound on leaders that leave a request unanswered also counts a connection that the node itself closed after a
-handover. Two handovers during one request therefore fail it, although no leader died. It should count only leaders that did.
+A connection that the node itself closed after a handover counted as a lost
+leader, which probably explains runs 1 and 6. It no longer does.
+
+The listener now closes before clients are asked to leave. They connect again at once, which was exactly when it dropped SYNs.

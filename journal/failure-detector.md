@@ -74,3 +74,5 @@ The three extra elections added no stalled time, but the simulator has no cold c
 Our first version answered every refused probe. Two voters that had been probing for a while then got their last pre-vote at the same instant and split the vote, which cost 140 ms. None of the 600 failover seeds showed it; we saw it in the trace of an unrelated script. Only the best prober is answered now.
 
 A check on five real processes gave no usable timing: at a load average of 20 to 50 on two cores, release 0.3.0 timed out requests too. In two runs, 24 leader faults caused 24 elections and no wrong answer.
+
+[The timeline of real failovers](leader-change.md) later showed that one delay should not count while clients write.
