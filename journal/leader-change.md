@@ -29,10 +29,23 @@ Both guesses were wrong: the election takes about 5 ms. A killed process closed 
 | While clients write, only delays that recur raise the suspicion timeout | Silent: stall of 95 to 114 ms. Killed: 56 to 79 | 38 to 48. Killed: 41 to 56 |
 | Handshakes get processors in proportion to their share of the connections | 1,100 to 4,500 delayed requests of other clients after SIGTERM; reconnected after 115 to 150 ms | 200 to 450, measured with the equivalent fixed limits; 175 to 185 ms |
 | Forwarding streams stay open to every voter, and the wait for a dial keeps its worker | 19 to 25 ms from seal to answer | 8 to 42: no measurable gain on loopback. It saves a TCP, a TLS and a peer handshake on a real network |
+| Followers keep readers open, and the memory of their caches and of the writer resident | About 4,900 delayed requests after SIGTERM, with all clients on the leader and no TLS | 200 to 1,500. Both are the quiet trials of runs with 2 to 6 stolen cores |
+| The generator dials and closes outside its event loops | One loop was seen to stop for 42 ms | Its largest lag was 3 to 5 ms in six runs. The disturbance did not measurably change |
 
 The earlier detector doubled the longest delay of the last 10 to 20 s. The disturbance of one fault thus slowed the detection of the next, and so would each replacement of the main job. A delay now counts once four of the last twelve quarter seconds had it. A leader that was deposed by mistake counts from the second time. An idle cluster keeps the old rule, because there a pause costs nothing.
 
 That change exposed a race in one of ten seeds of an existing script: a leader that had resigned won again while two healthy voters yielded to each other. It now waits twice as long if it has heard two rivals. Failures in 200 seeds fell from 19 to 0.
+
+The price, in five simulated runs of two minutes with 100 writes/s (`go test ./internal/harness/simulator -v -run UnderLoad -measure`), is more elections but no more stalled time:
+
+| Delay | Elections and stalls before | After |
+|---|---|---|
+| 80 ms round trip | 0; 0.47 s | 0; 0.47 s |
+| Queues of up to 200 ms | 0; 516 s | 0; 515 s |
+| Frequent pauses of up to 50 ms | 1; 52.3 s | 7; 50.8 s |
+| Frequent pauses of up to 300 ms | 3; 46.6 s | 12; 46.1 s |
+| Rare pauses of up to 300 ms | 5; 4.8 s | 11; 3.8 s |
+| Each leader pauses for 200 ms every 15 s | 5; 6.5 s | 10; 5.7 s |
 
 The handshake limit serves the oldest first. In arrival order of their steps, all handshakes advance together and none finishes early.
 
@@ -52,6 +65,14 @@ A handshake costs about 1.1 ms in the generator, and the steady load already kee
 A key exchange without ML-KEM would be cheaper, but weaker, so we did not try it.
 
 A connection's first `Parse` still joins a batch of reads to confirm the schema. It starts no round of its own under load, and without it a client could get a stale description.
+
+## All clients on a killed leader
+
+Without TLS, the writer starts after 28 ms and the first client arrives after about 55 ms, because the generator polls for the leader every 20 ms. The last arrives after about 220 ms, and the backlog ends after 160 to 300 ms, with one to two stolen cores.
+
+The successor takes about 40,000 page faults meanwhile. It had 20 workers and up to 1,500 ready tasks, but used only 5 to 14 processors. In 100 ms, page faults took 142 ms of processor time, growing stacks 78 ms and opening further readers 43 ms. Four accept loops, 256 concurrent moves, seven generator threads and no garbage collection each gained nothing. A resident heap on followers and a limit on concurrent openings of readers are untried.
+
+The writer's session is not opened in advance. It reads the pages that the applier is writing, and never rereads the file's size. That leaves 2 to 3 ms between its start and its first batch.
 
 ## Failures on the way
 
