@@ -35,10 +35,11 @@ const (
 
 // task is a function that runs on the workers. If wakeups is set, it stands for an ordinary goroutine.
 type task struct {
-	entry    tableEntry[task]
-	state    atomic.Int32
-	priority Priority
-	wakeups  chan struct{}
+	entry       tableEntry[task]
+	state       atomic.Int32
+	priority    Priority
+	wakeups     chan struct{}
+	eventWaiter *eventWaiter // That of the last Event.Wait.
 
 	resume func() (_ struct{}, isAlive bool)
 	yield  func(struct{}) bool

@@ -65,6 +65,8 @@ type Event struct {
 type eventWaiter struct {
 	task *task
 	link *eventWaiter
+	// isListed is set until Event.Set no longer uses link, which can be after the wait has ended.
+	isListed atomic.Bool
 }
 
 // Set wakes the waiters in the order of their arrival.
@@ -76,8 +78,11 @@ func (e *Event) Set() {
 		waiter.link = first
 		first, waiter = waiter, earlier
 	}
-	for ; first != nil; first = first.link {
-		first.task.wake()
+	for first != nil {
+		woken := first
+		first = woken.link
+		woken.isListed.Store(false)
+		woken.task.wake()
 	}
 }
 
@@ -90,7 +95,13 @@ func (e *Event) Wait(ctx context.Context) (err error) {
 	if waiter == nil {
 		waiter = newGoroutineWaiter()
 	}
-	added := &eventWaiter{task: waiter, link: e.lastWaiter.Load()}
+	// A task that allocates during a garbage collection must assist it.
+	if waiter.eventWaiter == nil || waiter.eventWaiter.isListed.Load() {
+		waiter.eventWaiter = &eventWaiter{task: waiter}
+	}
+	added := waiter.eventWaiter
+	added.isListed.Store(true)
+	added.link = e.lastWaiter.Load()
 	for !e.lastWaiter.CompareAndSwap(added.link, added) {
 		added.link = e.lastWaiter.Load()
 	}
