@@ -15,6 +15,7 @@ import (
 	"quorate/internal/node/traffic"
 	"quorate/internal/node/users"
 	"quorate/internal/peer/forward"
+	"quorate/internal/platform/scheduler"
 	"quorate/internal/query"
 )
 
@@ -157,7 +158,7 @@ func (r *Router) applyStatementTimeout(ctx context.Context, request *query.Reque
 	if timeout <= 0 || request.Batched || r.origin != nil {
 		return ctx, func() {}
 	}
-	return context.WithTimeoutCause(ctx, timeout, errTimedOut)
+	return scheduler.WithTimeoutCause(ctx, timeout, errTimedOut)
 }
 
 // routeIdempotent is route for a request that may also run again after an unknown outcome. Unless

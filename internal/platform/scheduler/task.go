@@ -13,6 +13,7 @@ import (
 	"iter"
 	"runtime/debug"
 	"sync/atomic"
+	"time"
 
 	"github.com/petermattis/goid"
 )
@@ -104,6 +105,19 @@ func (c releasingContext) Done() <-chan struct{} {
 // WrapContext returns a context with which every select statement and semaphore calls ReleaseWorker.
 func WrapContext(ctx context.Context) context.Context { return releasingContext{ctx} }
 
+func unwrapContext(ctx context.Context) context.Context {
+	if wrapper, isWrapped := ctx.(releasingContext); isWrapped {
+		return wrapper.Context
+	}
+	return ctx
+}
+
+// WithTimeoutCause is context.WithTimeoutCause for a task. That function would release the worker at once.
+func WithTimeoutCause(ctx context.Context, timeout time.Duration, cause error) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithTimeoutCause(unwrapContext(ctx), timeout, cause)
+	return WrapContext(ctx), cancel
+}
+
 func newGoroutineWaiter() *task { return &task{wakeups: make(chan struct{}, 1)} }
 
 // wake ends the current or the next call of suspend.
@@ -120,9 +134,7 @@ func (t *task) wake() {
 
 // suspend returns after a call of wake, which may concern an earlier wait, or with the error of ctx.
 func (t *task) suspend(ctx context.Context) error {
-	if wrapper, isWrapped := ctx.(releasingContext); isWrapped {
-		ctx = wrapper.Context
-	}
+	ctx = unwrapContext(ctx)
 	if err := ctx.Err(); err != nil {
 		return err
 	}
