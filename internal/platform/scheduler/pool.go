@@ -15,8 +15,6 @@ const (
 	// A worker keeps its slot in Go's scheduler even while it sleeps, so the process gets this many more
 	// slots than workers.
 	minSpareSlotCount = 4
-	// minPollingProcessorCount is the least number of processors at which some are left for polling.
-	minPollingProcessorCount = 8
 	// A worker leaves the pool after maxStalledIntervalCount monitor intervals without progress, or after one
 	// in which no worker made any. The longer interval applies while all workers sleep.
 	maxStalledIntervalCount = 5
@@ -29,12 +27,6 @@ var processorCount = runtime.GOMAXPROCS(0)
 
 // GetProcessorCount returns the number of processors that the process should use.
 func GetProcessorCount() int { return processorCount }
-
-// hasSpareProcessors reports whether the process may spend CPU time to save latency. With fewer processors
-// than the machine offers it has a quota, which that would use up.
-func hasSpareProcessors() bool {
-	return processorCount >= minPollingProcessorCount && processorCount == runtime.NumCPU()
-}
 
 // pool is the set of workers. All of them share one poller and the queues, so a worker that loses its
 // processor delays only the task that it runs.
@@ -49,13 +41,12 @@ type pool struct {
 	// workerCount counts the workers that have not left. Whoever lowers it to 0 starts another.
 	workerCount, sleepingCount atomic.Int32
 	isWorkerStarting           atomic.Bool
-	// shortSleepCount counts the consecutive sleeps that polling would have avoided or shortened.
-	shortSleepCount atomic.Int32
-	growthTime      atomic.Int64 // The monotonic time at which busyShare last added a worker.
-	busyShare       atomic.Int64 // Up to fullShare.
-	_               cpu.CacheLinePad
-	searchingCount  atomic.Int32
-	_               cpu.CacheLinePad
+	pollingPolicy
+	growthTime     atomic.Int64 // The monotonic time at which busyShare last added a worker.
+	busyShare      atomic.Int64 // Up to fullShare.
+	_              cpu.CacheLinePad
+	searchingCount atomic.Int32
+	_              cpu.CacheLinePad
 	// activityTime is the monotonic time at which a task last started, within busyPollInterval.
 	activityTime atomic.Int64
 	// backlogStartTime is when a worker last found the queues empty, or was added for a backlog.

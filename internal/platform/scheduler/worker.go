@@ -15,11 +15,8 @@ const (
 	// It grows by pollDelayPerReadyTask for each task that is ready for each worker, up to maxPollInterval.
 	pollDelayPerReadyTask = 25 * time.Microsecond
 	maxPollInterval       = time.Millisecond
-	// Workers poll for pollingTime after the last task, once minShortSleepCount sleeps in a row were
-	// shorter than shortSleepTime. The heartbeats of an idle cluster do not reach that count.
-	pollingTime        = 300 * time.Microsecond
-	shortSleepTime     = time.Millisecond
-	minShortSleepCount = 12
+	// pollingTime is how long workers poll after the last task, if their pollingPolicy allows it.
+	pollingTime = 300 * time.Microsecond
 
 	// Once in a sizingWindow, the pool grows if its workers are busy for more than maxBusyShare of the
 	// time, and shrinks if the remaining ones would be busy for less than targetBusyShare.
@@ -94,8 +91,7 @@ func (p *pool) recordActivity(now time.Duration) bool {
 func (w *worker) yieldBetweenTasks(now time.Duration) {
 	if p := w.pool; p.shouldPoll(now) && !p.hasBacklog() {
 		startTime := timeutil.ReadMonotonicClock()
-		yieldProcessor()
-		w.idleTime += timeutil.ReadMonotonicClock() - startTime
+		w.idleTime += p.yieldProcessor(startTime) - startTime
 	}
 }
 
@@ -180,7 +176,7 @@ func (w *worker) searchForTask(startTime time.Duration) (t *task) {
 		case t != nil:
 			isPolling = false
 		case p.shouldPoll(now):
-			yieldProcessor()
+			p.yieldProcessor(now)
 		default:
 			w.sleepUntilEvent(now)
 			t, isPolling = p.dequeueTask(), false
@@ -195,7 +191,15 @@ func (w *worker) searchForTask(startTime time.Duration) (t *task) {
 	return t
 }
 
-func (p *pool) isPolling() bool { return p.shortSleepCount.Load() >= minShortSleepCount }
+// yieldProcessor returns the time at which the caller continues.
+func (p *pool) yieldProcessor(startTime time.Duration) time.Duration {
+	yieldProcessor()
+	endTime := timeutil.ReadMonotonicClock()
+	if endTime-startTime > minLongYieldTime {
+		p.recordLongYield(startTime, endTime, max(p.workerCount.Load(), 1))
+	}
+	return endTime
+}
 
 func (p *pool) shouldPoll(now time.Duration) bool {
 	return p.isPolling() && now-time.Duration(p.activityTime.Load()) < pollingTime
@@ -216,10 +220,8 @@ func (w *worker) sleepUntilEvent(startTime time.Duration) {
 			timeout = time.Second
 		}
 		events = p.poller.waitForEvents(w.events[:], timeout)
-		if timeutil.ReadMonotonicClock()-startTime > shortSleepTime {
-			p.shortSleepCount.Store(0)
-		} else if hasSpareProcessors() && p.shortSleepCount.Load() < minShortSleepCount {
-			p.shortSleepCount.Add(1)
+		if hasSpareProcessors() {
+			p.recordSleep(startTime, timeutil.ReadMonotonicClock())
 		}
 	}
 	p.searchingCount.Add(1)
