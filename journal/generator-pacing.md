@@ -32,10 +32,27 @@ off the median and adds a tail of about one kernel time slice.
 The first guess was that Linux wakes the receiver of a loopback message on the sender's processor, behind the poller.
 Commit 026b49d kept the nodes off the pollers' processors and moved each poller to its own every 10 ms. That was much
 worse, and was removed. The remaining guess is Go's preemption every 10 ms: these pollers are not locked to threads, so
-they can resume on a thread that is queued behind another poller. The prototype's are locked. That is not tested.
+they can resume on a thread that is queued behind another poller. The prototype's are locked.
 
-Six sleeping threads halve the lag and free 0.7 cores. Four have less lag, but a long p99.9 in all three runs, whose
-cause is unknown. The lag is thus smaller but not negligible: a quarter of the read target. `--pacing poll` stays for medians.
+Six sleeping threads halve the lag and free 0.7 cores. The lag was thus smaller but not negligible: a quarter of the read target.
+
+## Polling without preemption
+
+With two changes together, polling wins: each loop renews its time slice before Go preempts it, and calls `sched_yield` after
+an empty poll. Against 0.4.0 on a quiet host, two alternating runs of 3 s:
+
+| Generator | Lag p99 | Read p50 | Read p99 | Write p99 | Read p99 with TLS and spread clients |
+|---|---|---|---|---|---|
+| 6 sleeping threads | 0.27–0.29 | 0.29–0.30 | 0.81 | 3.0–3.3 | 33 in the quiet run |
+| 4 sleeping threads with a 100 µs kernel time slice | 0.18–0.19 | 0.30–0.31 | 0.70–0.73 | 2.2–2.4 | 7.7, 43 |
+| **4 polling threads** | 0.05 | 0.18–0.19 | 0.50–0.52 | 1.95 | 1.0–1.2 |
+
+It is now the default where processors are spare. It also saves the server about 18 µs for each answer, which woke a
+thread of the generator; a client on another machine does not cost that either.
+
+The last column is unexplained. In such runs no step of a node took over 7 ms, and requests left on time. Our guess is that
+a sleeping thread, which needs over half a processor with TLS, shares one with a polling worker and reads its answers late.
+An application on the same machine as a node could see that too.
 
 ## The floor
 

@@ -34,12 +34,20 @@ Commit b8aca01 has both, and the other variants below behind environment variabl
 | Four groups of five workers | | 289,000 (1.6) |
 
 An owner that is unlucky in its share of the peer sockets, or loses its processor, delays all of its connections. We
-chose sharing for the p99. **It costs a quarter of the peak reads.** In three alternating runs of 2 s on a quiet host, the
-final code served 339,000 to 374,000 reads/s and 307,000 to 324,000 mixed requests/s. Two runs of 0.3.0 gave 458,000 to
-483,000 and 328,000 to 352,000. The queue and its lock are only 3% of the profile. We suspect cache misses, as each
-connection moves between processors. A first attempt at returning a backlog's tasks to their last worker hung the
-nodes, probably because its queues' mutexes were never initialized, and was not committed. That idea is still untested.
-The two designs were not compared beside a long report.
+chose sharing for the p99. The two designs were not compared beside a long report.
+
+Sharing first cost a quarter of the peak reads. We suspected cache misses, as each connection moves between processors,
+and believed the queue's lock to be 3% of the profile. A kernel profile showed 16%. Runs of 2 s on quiet hosts:
+
+| Queue | Reads/s |
+|---|---|
+| 0.3.0 | 458,000 to 483,000 |
+| One queue with a lock | 339,000 to 374,000 |
+| **One queue, from which workers take without a lock** | 431,000; 481,000 |
+| The same with 24 workers instead of 20 | 437,000 |
+| A home queue for each connection, with stealing: 5, 20 and 24 queues | 437,000; 446,000; 481,000 |
+
+So affinity gains nothing. That experiment lacked the handling of workers that leave, and was not committed.
 
 ## The first version was slower than 0.3.0
 
@@ -81,21 +89,39 @@ messages share a write, and the sockets are polled less often the longer the que
 - **Pre-execution on its own goroutine** when data exceeds the cache: 9,900 writes/s against 10,600 on a worker.
 - **On a busy host, a smaller heap** (`GOGC=15`): 7.8 / 15.0 (4.2) against 7.7 / 14.2 (3.9).
 
+## Attributing slow requests
+
+A throwaway build logged every slow task, yield, socket call, sync and collection in all six processes, and every read
+over 1 ms and write over 4 ms. A script gave each request the first cause that overlapped it. In order of size:
+
+| Cause | Change | Its own gain, in read p99 / write p99 |
+|---|---|---|
+| Huge page faults | [Populate in the background](first-touch.md) | See there |
+| The generator's wakeups and collections | [It polls](generator-pacing.md#polling-without-preemption) | 0.81 / 3.0–3.3 to 0.50–0.52 / 1.95. This is the instrument, not the product |
+| Go preempts a goroutine after 10 ms. A worker stopped within a task, and often continued on a thread that had to wake | A polling loop renews its time slice between tasks, with `runtime.goyield` | 1.2–2.1 / 3.2–5.1 (0.3–0.8) to 0.90 / 2.9–3.1 (0.0). The stolen time rose in both runs without it, so part of the gain may be the host |
+| Each read allocated 16 bytes to wait, and so had to assist every collection | A task reuses that element | With a collection forced each second: 3.3–6.9 / 6.1–10.4 to 1.1–1.8 / 3.1–3.6 |
+| A lock's owner lost its processor, and the waiters slept | They poll for 1 ms | With TLS, three runs: 1.14–1.57 / 3.1–3.3 to 0.92–1.61 / 2.7–3.2, which is barely above the noise |
+| Other programs on the machine: a yield gives them a whole time slice | Polling pauses once yields lose a fifth of the time | Beside 12 busy loops: 7.5 / 13.8 to 2.3 / 6.5, where 0.3.0 has 4.0 / 6.0. Everything on 8 cores at 20,000/s: 53 / 63 to 2.4 / 4.1 |
+
+The pause has a cost once the machine is saturated. Beside 32 busy loops the cluster served 53,000 requests/s with it,
+62,000 without, and 0.3.0 43,000. On 8 cores those were 59,000, 69,000 and 61,000.
+
+Checking a password's verifier allocated for each request, and a `statement_timeout` made each request give up its
+worker. Both are fixed without a measurement. `crypto/tls` still allocates for each read.
+
+These gained nothing above the noise, in two or three runs each: delayed TCP acknowledgements on peer connections, a
+100 µs kernel time slice, 150 µs between read rounds, a polling log writer, and for collections fewer slots in Go's
+scheduler or no stack shrinking. Two gained a little and were left out. `SCHED_BATCH` took the write p99 with TLS from 3.1 to 2.6 ms, but a
+thread with it can preempt no other program. Workers that are 63 to 76% busy took 0.08 ms off the read p99, for 1.6 cores.
+
 ## What limits it now
 
-The leader needs about 95 µs of CPU time for a request, so six workers cannot carry the rated load. System calls are
-46%, half of which is the write of the answer, which on one machine includes waking the generator. SQLite is 14%.
+Without a fault, on a quiet host, the p99 is 0.5 / 2.1 ms, and 1.1 / 2.7 with TLS and spread clients. The prototype without
+a database has 0.3 / 1.4. Under churn, the [leader changes](failover.md) and the learner's writes to the shared disk use
+most of the remaining 1%.
 
-With TLS and spread clients the five nodes use 20 cores, against 16 in 0.3.0. The median falls to a third or a half, but
-**the p99 is often worse**: 3 to 44 ms for reads in runs that stole under two cores, against 5.2 for 0.3.0. Workers
-stall for 4 to 10 ms, often on several nodes at once. Most samples found the thread runnable, and the rest waiting for
-`mprotect` or `Store.mutex`. A scheduler trace showed 14 run-queue waits over 3 ms in a second. The stalls come in phases: one run had a p99 of 0.9 ms for three
-seconds, and then 26 to 47 ms for twelve. They also occur without TLS, without polling and without Go's preemption signals.
+With over half a core stolen, the slow requests overlap socket calls and syncs that take milliseconds. We infer that
+the host runs the woken virtual processor in place of the waker.
 
-The best guess is the first touch of memory that the host has yet to provide. The cache's index of about 480 MB counts
-as live heap, so the heap grows to 2.1 GB before its first collection under load. With `GOGC=37` the read p99 was 15.7 in
-two runs of 15 s, against 37.4 and 37.9. With `GOGC=10` one run had no long stall, but a steady p99 of 3.7, probably from the
-collections. We changed nothing, because the cost for the main job is not measured. Next: move the index off the heap,
-allocate less for each request, and fault the rest in ahead of its use.
-
-A successor's readers and statements are still opened on demand, and a first Parse still joins a read round.
+At saturation a read takes the leader 41 µs: 12 for its two socket calls, and 5 in SQLite. The generator takes 14 more, and
+the machine is 88% busy.
