@@ -30,7 +30,7 @@ Single runs of 4 to 6 s with TLS and spread clients, on a host that stole 0.5 to
 The host hides the gain in these figures. The evidence is in the timed steps: indexing keys then took at most 1 ms, and
 on a quiet host the phases were gone. The p99 there is in [the request path](request-path.md#attributing-slow-requests).
 
-The cache is now populated 14 MiB ahead, and readers cache nothing while that lags. It uses ordinary faults, because
+The cache is now populated 14 MiB ahead, and while that lags, single pages from the kernel's cache are not kept. It uses ordinary faults, because
 `MADV_POPULATE_WRITE` holds the lock that every `mmap` and `mprotect` needs. Those two changes and the small pages for the
 headers and the writer have no measured gain of their own. Saturated writes were 78,000/s afterwards and 80,000 before, on
 different hosts.

@@ -198,9 +198,9 @@ func (c *cache) prefetchFreeFrameLocked() {
 }
 
 // reserveFrameLocked allocates a frame that the caller fills without the mutex and then passes to
-// endReservationLocked. It returns 0 if too many frames are reserved, or too few are populated.
+// endReservationLocked. It returns 0 if too many frames are reserved.
 func (c *cache) reserveFrameLocked() frameIndex {
-	if c.reservedCount >= c.getFrameLimit(reservedSixteenths) || len(c.freeFrames) == 0 && c.isPopulationBehind() {
+	if c.reservedCount >= c.getFrameLimit(reservedSixteenths) {
 		return 0
 	}
 	c.reservedCount++

@@ -21,8 +21,8 @@ type arenaPopulation struct {
 	pendingCount   atomic.Int32
 }
 
-func (c *cache) isPopulationBehind() bool {
-	return c.population.requestedCount > populateLeadSteps && c.population.pendingCount.Load() >= maxPendingStepCount
+func (c *cache) isPopulationBehindLocked() bool {
+	return len(c.freeFrames) == 0 && c.population.requestedCount > populateLeadSteps && c.population.pendingCount.Load() >= maxPendingStepCount
 }
 
 // populateAheadLocked precedes the first use of each frame.

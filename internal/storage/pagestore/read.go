@@ -88,7 +88,12 @@ func (v *Version) readUncachedPage(key pageKey, batchReader *blockReader, destin
 	}
 	base := v.base
 	base.pinCount++
-	reserved, isWriter := s.cache.reserveFrameLocked(), v == s.versions[len(s.versions)-1]
+	var reserved frameIndex
+	// Only a read from the kernel's cache is cheaper to repeat than a huge page fault.
+	if batchReader != nil || !s.cache.isPopulationBehindLocked() || s.AreMissesSlow() {
+		reserved = s.cache.reserveFrameLocked()
+	}
+	isWriter := v == s.versions[len(s.versions)-1]
 	s.mutex.Unlock()
 	if isWriter {
 		s.counters.writerReads.Add(1)
