@@ -119,6 +119,7 @@ func (c *comparison) compareStatement(t *testing.T, seed uint64, statement gener
 		}
 		t.Logf("refused: %s", actual.text)
 	case expected.failure != nil && (strings.HasPrefix(expected.failure.Code, "42") ||
+		statement.isIllTyped && strings.HasPrefix(actual.text, "SELECT 0") || // The plan decides whether an invalid cast runs for no result.
 		expected.failure.Code == "22023" && strings.Contains(statement.sql, "_each(")): // SQLite's json_each also reads arrays.
 		c.extendedCount++ // SQLite's dialect has a form that PostgreSQL lacks, such as a boolean used as a number.
 		t.Logf("accepted: %s %q: %s", statement.sql, statement.parameters, expected.text)

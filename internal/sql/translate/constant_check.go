@@ -18,6 +18,8 @@ type constantTracker struct {
 	mutableCount int
 	// constantParts holds the SQL of the largest constant expressions that can fail.
 	constantParts []string
+	// isConstant, unless it is nil, receives the constant expressions.
+	isConstant map[*syntax.Expression]bool
 }
 
 var (
@@ -38,6 +40,9 @@ func (c *constantTracker) recordExpression(e *syntax.Expression, result operand,
 	}
 	if c.mutableCount == earlier.mutableCount {
 		c.recordConstant(result, earlier)
+		if c.isConstant != nil && e.Kind != syntax.ExpressionParameter {
+			c.isConstant[e] = true
+		}
 	} else if e.Kind == syntax.ExpressionCase || e.Select != nil || conditionalNames[e.Name] {
 		c.constantParts = earlier.constantParts
 	}
@@ -84,4 +89,36 @@ func (t *translator) assignTracked(values []operand, targets []*field, earlier c
 		t.recordConstant(values[0], earlier)
 	}
 	return values
+}
+
+var nullExpression = &syntax.Expression{Token: syntax.Token{Kind: syntax.KindWord, Text: "NULL"}}
+
+// pruneChoice returns an expression with the value of e if constants alone select a constant branch, and otherwise NULL.
+func (c *constantTracker) pruneChoice(e *syntax.Expression) *syntax.Expression {
+	if e == nil || c.isConstant[e] {
+		return e
+	}
+	pruned := *removeParentheses(e)
+	operands := pruned.Operands
+	switch {
+	case pruned.Kind == syntax.ExpressionCall && pruned.Name == "coalesce" && len(operands) > 0 && c.isConstant[operands[0]]:
+		return operands[0]
+	case pruned.Kind == syntax.ExpressionCase && (operands[0] == nil || c.isConstant[operands[0]]) && c.isConstant[operands[1]]:
+		pruned.Operands = []*syntax.Expression{operands[0], operands[1], c.pruneChoice(operands[2]), nil}
+		if len(operands) == len(pruned.Operands) {
+			pruned.Operands[3] = c.pruneChoice(operands[3])
+		}
+		return &pruned
+	default:
+		return nullExpression
+	}
+}
+
+// recordAssignedChoice handles e, which is assigned to column, if it is not constant but may reduce to a constant.
+func (t *translator) recordAssignedChoice(e *syntax.Expression, column *field, s *scope) {
+	if pruned := t.pruneChoice(e); pruned != e && pruned != nullExpression && column.IsLimited && t.isPostgreSQL {
+		earlier := t.constantTracker
+		value := t.lowerValue(pruned, s)
+		t.recordConstant(t.assignValue(value, column), earlier)
+	}
 }

@@ -135,7 +135,7 @@ func (t *translator) lowerReturning(write *syntax.Write, target writeTarget) (st
 
 func (t *translator) lowerAssignments(assignments []syntax.Assignment, target writeTarget, s *scope) string {
 	defer t.startAssignment()()
-	target.isUpdated = true
+	target.isUpdated, t.isConstant = true, map[*syntax.Expression]bool{}
 	table := target.table
 	var allTargets []*field
 	var allValues []operand
@@ -149,6 +149,9 @@ func (t *translator) lowerAssignments(assignments []syntax.Assignment, target wr
 			target.refuseRowAssignment(targets)
 		}
 		allTargets, allValues = append(allTargets, targets...), append(allValues, t.assignTracked(values, targets, earlier)...)
+		if value.row == nil {
+			t.recordAssignedChoice(assignment.Value, targets[0], s)
+		}
 		t.addConstantGuards(s, earlier)
 	}
 	t.requireCascadedTypes(allTargets, allValues)

@@ -197,3 +197,9 @@ DELETE FROM tree WHERE id = 11 RETURNING id
 -- A view from another protocol follows the padding of CHAR(n)
 untranslated CREATE VIEW padded AS SELECT code LIKE '% ' AS a, concat(code, '|') AS b, CAST('x ' AS bpchar) || '|' AS c FROM ports
 SELECT * FROM padded ORDER BY b
+
+-- Constants can select a constant branch
+UPDATE unused SET s = CASE WHEN 1 < 2 THEN 'abcdef' ELSE s END
+UPDATE unused SET s = CASE WHEN 1 > 2 THEN 'abcdef' ELSE s END
+UPDATE unused SET s = CASE WHEN n > 2 THEN s ELSE 'abcdef' END
+UPDATE unused SET s = coalesce('abc' || 'def', s)
