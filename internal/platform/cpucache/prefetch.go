@@ -17,3 +17,8 @@ func PrefetchValue[Value any](value *Value) {
 func PrefetchBytesForWriting(content []byte) {
 	prefetchRangeForWriting(unsafe.Pointer(unsafe.SliceData(content)), uintptr(len(content)))
 }
+
+// PrefetchValueForWriting is like PrefetchBytesForWriting for the memory of *value.
+func PrefetchValueForWriting[Value any](value *Value) {
+	prefetchRangeForWriting(unsafe.Pointer(value), unsafe.Sizeof(*value))
+}

@@ -27,7 +27,8 @@ func yieldProcessor() {
 // its work, and it would often continue on a thread that has to wake first. The zero value is ready for use.
 type PollingLoop struct{ timeSliceStartTime time.Duration }
 
-func (l *PollingLoop) renewTimeSlice(now time.Duration) {
+// RenewTimeSlice keeps a busy goroutine on its thread. now is from any monotonic clock.
+func (l *PollingLoop) RenewTimeSlice(now time.Duration) {
 	if now-l.timeSliceStartTime >= timeSliceRenewalInterval {
 		l.timeSliceStartTime = now
 		yieldSlot()
@@ -36,7 +37,7 @@ func (l *PollingLoop) renewTimeSlice(now time.Duration) {
 
 // Yield follows a poll that found nothing. now is from any monotonic clock.
 func (l *PollingLoop) Yield(now time.Duration) {
-	l.renewTimeSlice(now)
+	l.RenewTimeSlice(now)
 	yieldProcessor()
 }
 

@@ -63,7 +63,7 @@ func (w *worker) run() {
 		if now-w.windowStartTime >= sizingWindow && w.resizePool(now) {
 			return
 		}
-		w.renewTimeSlice(now)
+		w.RenewTimeSlice(now)
 		t := p.dequeueTask()
 		if t == nil {
 			t = w.searchForTask(now)

@@ -160,6 +160,10 @@ func (c *Conn) start() (err error) {
 	if err := c.checkCode(code); err != nil {
 		return err
 	}
+	// Function definitions last as long as the connection, and would occupy every lookaside slot.
+	if err := c.resizeLookaside(0); err != nil {
+		return err
+	}
 	c.module.Xsqlite3_limit(c.handle, limitLength, query.MaxValueBytes+recordOverheadBytes)
 	c.module.Xsqlite3_progress_handler_go(c.handle, stepsPerProgressCall)
 	c.module.Xsqlite3_set_authorizer_go(c.handle, 1)
@@ -172,10 +176,28 @@ func (c *Conn) start() (err error) {
 	if err := c.registerFunctions(); err != nil {
 		return err
 	}
-	if err := c.loadExtensions(); err != nil || c.config.ChooseRowid == nil {
+	if err := c.loadExtensions(); err != nil {
+		return err
+	}
+	if err := c.resizeLookaside(lookasideSlotCount); err != nil || c.config.ChooseRowid == nil {
 		return err
 	}
 	return c.interceptRowids()
+}
+
+// These are SQLite's defaults for the lookaside allocator, which serves the cursors and records of a running statement.
+const lookasideSlotBytes, lookasideSlotCount = 1200, 40
+
+// resizeLookaside fails if a slot is in use.
+func (c *Conn) resizeLookaside(slotCount int32) error {
+	const settingLookaside = 1001
+	if c.config.Observer != nil { // It would miss the allocations that the slots serve.
+		return nil
+	}
+	for index, argument := range [...]int32{0, lookasideSlotBytes, slotCount} {
+		c.memory.writeInt32(c.scratch+4*int32(index), argument)
+	}
+	return c.checkCode(c.module.Xsqlite3_db_config(c.handle, settingLookaside, c.scratch))
 }
 
 // recordOverheadBytes lets a row hold one value of the maximum size beside small ones: SQLite has

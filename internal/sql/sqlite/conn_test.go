@@ -86,3 +86,14 @@ func TestReadErrorIsNeverAStatementError(t *testing.T) {
 		t.Fatalf("error = %v, expected the injected failure", err)
 	}
 }
+
+func TestLookasideServesRunningStatements(t *testing.T) {
+	const statusLookasideFull = 6
+	conn, _ := openTestConn(t)
+	_, err := conn.QueryInteger("SELECT count(name) FROM sqlite_schema")
+	require.NoError(t, err)
+	conn.module.Xsqlite3_db_status(conn.handle, statusLookasideFull, conn.scratch, conn.scratch+4, 0)
+	if missCount := conn.memory.readInt32(conn.scratch + 4); missCount != 0 {
+		t.Fatalf("%d allocations found no free lookaside slot, expected 0", missCount)
+	}
+}

@@ -78,3 +78,16 @@ func (c *Conn) DiscardAllPages() { c.getDatabasePool().truncatePages(0) }
 func (c *Conn) HasManyDirtyPages() bool {
 	return slices.ContainsFunc(c.pools, func(pool *bufferPool) bool { return pool.pinnedCount > probationBufferCount*3/4 })
 }
+
+// AppendDirtyPages appends, between statements, the zero-based numbers of the pages that a commit may write.
+// It requires Config.UsesBufferPool.
+func (c *Conn) AppendDirtyPages(numbers []uint32) []uint32 {
+	pool := c.getDatabasePool()
+	for index, remainingCount := 0, pool.pinnedCount; remainingCount > 0; index++ {
+		if buffer := &pool.buffers[index]; buffer.isPinned {
+			numbers = append(numbers, buffer.number-1)
+			remainingCount--
+		}
+	}
+	return numbers
+}

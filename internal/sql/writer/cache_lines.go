@@ -29,3 +29,13 @@ func (e *executor) prefetchQueuedWrites() {
 		}
 	}
 }
+
+// prefetchFrameHeaders precedes the commit of a group. A small group skips the search for dirty pages, which
+// may visit the whole buffer pool.
+func (e *executor) prefetchFrameHeaders() {
+	const minGroupWrites = 8
+	if len(e.group) >= minGroupWrites {
+		var numbers [128]uint32
+		e.pages.PrefetchHeaders(e.state.LiveSpace(), e.session.AppendDirtyPages(numbers[:0]))
+	}
+}

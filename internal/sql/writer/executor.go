@@ -134,6 +134,7 @@ func (e *executor) runWrites() (err error) {
 		case e.shouldSeal(now):
 			err = e.sealBatch()
 		case len(e.taken) > 0:
+			e.polling.RenewTimeSlice(now)
 			err = e.runNextWrite(now)
 		default:
 			e.waitForWork()

@@ -98,6 +98,7 @@ func (e *executor) commitGroup() error {
 	if len(e.group) == 0 {
 		return nil
 	}
+	e.prefetchFrameHeaders()
 	if failure, err := splitError(e.session.Commit()); err != nil {
 		return err
 	} else if failure != nil {

@@ -192,7 +192,8 @@ func (c *cache) allocateFrameLocked() frameIndex {
 // prefetchFreeFrameLocked starts to load the frame that the next allocation returns.
 func (c *cache) prefetchFreeFrameLocked() {
 	if last := len(c.freeFrames) - 1; last >= 0 {
-		cpucache.PrefetchValue(&c.frames[c.freeFrames[last]])
+		cpucache.PrefetchValueForWriting(&c.frames[c.freeFrames[last]])
+		cpucache.PrefetchValueForWriting(&c.dirtyBits[c.freeFrames[last]/64])
 		cpucache.PrefetchBytesForWriting(c.getBuffer(c.freeFrames[last]))
 	}
 }
@@ -237,6 +238,20 @@ func (c *cache) unlinkFrameLocked(index frameIndex) {
 	link.Store(unlinked.next.Load())
 	unlinked.generation.Add(1)
 	c.markCleanLocked(index)
+}
+
+// prefetchForUnlinking overlaps the processor cache misses that unlinkFrameLocked would take one after another.
+func (c *cache) prefetchForUnlinking(references []frameReference) {
+	for _, reference := range references {
+		cpucache.PrefetchValueForWriting(&c.frames[reference.index])
+		cpucache.PrefetchValueForWriting(&c.dirtyBits[reference.index/64])
+	}
+	for _, reference := range references {
+		cpucache.PrefetchValue(c.getBucket(pageKey(c.frames[reference.index].key.Load())))
+	}
+	for _, reference := range references {
+		cpucache.PrefetchValueForWriting(&c.frames[c.getBucket(pageKey(c.frames[reference.index].key.Load())).Load()])
+	}
 }
 
 // freeFrameLocked recycles the frame, unless reference is empty or outdated.

@@ -121,9 +121,11 @@ func (v *Version) Release() {
 
 // removeVersion recycles the frames that only version could read.
 func (s *Store) removeVersion(version *Version) {
+	const maxPrefetchedFrames = 2048 // Their cache lines fit in a second-level cache.
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	position := s.findVersionLocked(version.sequence)
+	s.cache.prefetchForUnlinking(version.retiredFrames[:min(len(version.retiredFrames), maxPrefetchedFrames)])
 	for _, reference := range version.retiredFrames {
 		if position > 0 && s.cache.isCurrent(reference) {
 			if previous := s.versions[position-1]; s.cache.frames[reference.index].begin.Load() <= previous.sequence {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"time"
+
+	"quorate/internal/platform/cpucache"
 )
 
 // Writer builds the next version and sees its own uncommitted changes. It is not safe for concurrent
@@ -64,6 +66,18 @@ func (w *Writer) WritePage(space Space, number uint32, source []byte) error {
 	copy(w.store.cache.getBuffer(w.getPendingFrame(key)), source)
 	w.pending.pageCounts[space] = pageCount
 	return nil
+}
+
+// PrefetchHeaders loads the buckets and frame headers that WritePage will change for the pages of space with
+// numbers, so that their processor cache misses overlap.
+func (w *Writer) PrefetchHeaders(space Space, numbers []uint32) {
+	pages := w.store.cache
+	for _, number := range numbers {
+		cpucache.PrefetchValueForWriting(pages.getBucket(makePageKey(space, number)))
+	}
+	for _, number := range numbers {
+		cpucache.PrefetchValueForWriting(&pages.frames[pages.getBucket(makePageKey(space, number)).Load()])
+	}
 }
 
 // getPendingFrame returns the frame of key that only the writer can read, creating it if necessary.
