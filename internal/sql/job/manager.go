@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"quorate/api"
+	"quorate/internal/platform/scheduler"
 	"quorate/internal/query"
 	"quorate/internal/sql/database"
 	"quorate/internal/sql/session"
@@ -90,7 +91,18 @@ func (m *Manager) Execute(ctx context.Context, command *writer.Command) (writer.
 	if result, err := m.writer.Execute(ctx, command); !errors.Is(err, writer.ErrNeedsJob) {
 		return result, err
 	}
-	return m.runJob(ctx, new(*command)) // The copy keeps short commands off the heap.
+	return m.runJobOnGoroutine(ctx, new(*command)) // The copy keeps short commands off the heap.
+}
+
+// runJobOnGoroutine keeps the job off the scheduler's workers. As a task it would occupy one after each step.
+func (m *Manager) runJobOnGoroutine(ctx context.Context, command *writer.Command) (result writer.Result, err error) {
+	var ended scheduler.Event
+	go func() {
+		result, err = m.runJob(ctx, command)
+		ended.Set()
+	}()
+	_ = ended.Wait(context.Background()) // It cannot fail. The job itself observes ctx.
+	return result, err
 }
 
 func (m *Manager) runJob(ctx context.Context, command *writer.Command) (result writer.Result, err error) {
