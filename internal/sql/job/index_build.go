@@ -15,7 +15,6 @@ import (
 	"quorate/internal/sql/sqlite"
 	"quorate/internal/sql/syntax"
 	"quorate/internal/sql/writer"
-	"quorate/internal/storage/pagestore"
 )
 
 // builtIndex is a b-tree for an index that is new or is being rebuilt. Its page numbers are zero-based.
@@ -209,15 +208,7 @@ func (b *indexBuild) fillIndexes() error {
 	if err != nil {
 		return err
 	}
-	size, err := b.workspace.base.EstimateTreeSize(b.table.root)
-	if err != nil {
-		return err
-	}
-	b.trackProgress(size.LeafCount)
-	const minEntryBytes = 10 // The cell pointer, the headers, a rowid and one byte of the key.
-	expectedBytes := min(int64(size.RowCount)*int64(len(b.indexes))*minEntryBytes, b.workspace.limits.GrowthBytes)
-	b.workspace.expectedPageCount = int(expectedBytes / pagestore.PageSize)
-	if err := b.scratch.EditSchema(formatRootUpdate(b.table.name, b.table.root)); err != nil {
+	if err := errors.Join(b.trackProgress(), b.scratch.EditSchema(formatRootUpdate(b.table.name, b.table.root))); err != nil {
 		return err
 	}
 	for _, index := range b.indexes {
@@ -231,17 +222,19 @@ func (b *indexBuild) fillIndexes() error {
 }
 
 // trackProgress assumes that an index has a tenth of the table's pages, and that writing them takes as long as the scan.
-func (b *indexBuild) trackProgress(leafCount int) {
+func (b *indexBuild) trackProgress() error {
 	const tablePagesPerIndexPage = 10
+	size, err := b.workspace.base.EstimateTreeSize(b.table.root)
 	doneCount := 0
 	addProgress := func(count int) {
 		doneCount += count
 		if doneCount%progressInterval < count {
-			b.job.reportProgress(phaseBuilding, doneCount, 2*leafCount*len(b.indexes))
+			b.job.reportProgress(phaseBuilding, doneCount, 2*size.LeafCount*len(b.indexes))
 		}
 	}
 	b.job.reportProgress(phaseBuilding, 0, 0)
 	b.workspace.onBasePage, b.workspace.onNewPage = func(uint32) { addProgress(1) }, func() { addProgress(tablePagesPerIndexPage) }
+	return err
 }
 
 // entryError is the failure to add an index entry for a row, such as a duplicate key or malformed JSON.

@@ -45,9 +45,6 @@ type workspace struct {
 	onNewPage  func()
 
 	reservation *writer.Reservation
-	// expectedPageCount, if set, is a low estimate of the new pages. One reservation covers them, because
-	// each one that extends the file makes the writer reopen its session.
-	expectedPageCount int
 	// The pages of reservation.Trunks[:sortedTrunkCount] are divided into usable and unusable.
 	sortedTrunkCount int
 	usable, unusable bitset.BitSet
@@ -178,12 +175,11 @@ func (w *workspace) generateTrunk() error {
 // ensureUnlistedPages makes w.unlisted hold at least a trunk and its successor.
 func (w *workspace) ensureUnlistedPages() error {
 	for w.sortReservedPages(); len(w.unlisted) < 2; w.sortReservedPages() {
-		usableCount := int(w.usable.Count())
+		usableCount := w.usable.Count()
 		if int64(usableCount)*pagestore.PageSize > w.limits.GrowthBytes {
 			return w.limits.NewGrowthError()
 		}
-		reservedCount := usableCount + int(w.unusable.Count())
-		pageCount := uint32(min(max(reservedCount/4, w.expectedPageCount-reservedCount, minReservedPageCount), maxReservedPageCount))
+		pageCount := uint32(min(max((usableCount+w.unusable.Count())/4, minReservedPageCount), maxReservedPageCount))
 		if err := w.runStep(func(head *writer.Head) error { return w.reservePages(head, pageCount) }); err != nil {
 			return err
 		}
