@@ -32,3 +32,7 @@ new script gives the resigned leader the shortest round trip, and has a mutation
 With no fix off, `TestInsertsContinueWithOneFullVoter` failed once. It expected the full node to fall behind after eight rows, but that
 node stayed caught up, presumably in log segments that it had allocated earlier. The test now inserts until the node is not ready, and every
 insert must succeed. It then passed 32 of 32 runs.
+
+An independent model-written review found the new test as strict as the old one. With growth limited by the fullest voter, its
+follower case fails at the first insert. On a loaded machine, its leader case failed twice on unchanged code, at an insert that the
+old test also made: the full node became the leader again and refused the write.
