@@ -47,6 +47,13 @@ The price, in five simulated runs of two minutes with 100 writes/s (`go test ./i
 | Rare pauses of up to 300 ms | 5; 4.8 s | 11; 3.8 s |
 | Each leader pauses for 200 ms every 15 s | 5; 6.5 s | 10; 5.7 s |
 
+Real processes held no needless election: 30 s at saturation with 10 stolen cores, and three runs of 40 s each before and after the change, at the rated load beside twelve spinning processes. Those runs say nothing about the p99, which followed the stolen cores:
+
+| Detector | Stolen cores | Read p99, ms | Failed requests |
+|---|---|---|---|
+| Before | 1.1, 1.0, 6.1 | 53, 119, 3,408 | None |
+| After | 3.3, 7.3, 11.0 | 795, 5,177, 5,177 | None, 9%, 16% |
+
 The handshake limit serves the oldest first. In arrival order of their steps, all handshakes advance together and none finishes early.
 
 ## The remaining tail
