@@ -43,17 +43,18 @@ func runGenerated(t *testing.T, client *pgx.Conn, sql string, parameters [][]byt
 	}
 	require.NoError(t, err)
 	result := results[len(results)-1]
-	text := result.CommandTag.String()
+	var text strings.Builder
+	text.WriteString(result.CommandTag.String())
 	for _, column := range result.FieldDescriptions {
-		text += fmt.Sprintf(" %s:%s", column.Name, datatype.OID(column.DataTypeOID).GetKind())
+		fmt.Fprintf(&text, " %s:%s", column.Name, datatype.OID(column.DataTypeOID).GetKind())
 	}
 	for _, row := range result.Rows {
-		text += "\n"
+		text.WriteString("\n")
 		for index, value := range row {
-			text += formatComparable(result.FieldDescriptions[index], value) + " | "
+			text.WriteString(formatComparable(result.FieldDescriptions[index], value) + " | ")
 		}
 	}
-	return outcome{text: text}
+	return outcome{text: text.String()}
 }
 
 const timestamptzLayout = "2006-01-02 15:04:05.999999-07"

@@ -286,6 +286,7 @@ func (t *translator) prepareAlternatives(c *call) valueType {
 
 func lowerExtremum(t *translator, c *call) operand {
 	resultType := t.prepareAlternatives(c)
+	resultType.isVarchar = false // PostgreSQL has min, max and the = of nullif only for text.
 	return t.formatCall(c, c.name, resultType)
 }
 

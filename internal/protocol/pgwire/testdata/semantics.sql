@@ -203,3 +203,6 @@ UPDATE unused SET s = CASE WHEN 1 < 2 THEN 'abcdef' ELSE s END
 UPDATE unused SET s = CASE WHEN 1 > 2 THEN 'abcdef' ELSE s END
 UPDATE unused SET s = CASE WHEN n > 2 THEN s ELSE 'abcdef' END
 UPDATE unused SET s = coalesce('abc' || 'def', s)
+
+-- These functions turn a VARCHAR into text, whose trailing spaces count
+SELECT nullif('a '::varchar, 'x') = 'a'::char(3), max('a '::varchar) = 'a'::char(3)
