@@ -96,6 +96,20 @@ The generator had four gaps. It wrote the order of NULL itself in five templates
 
 Of 2,707 statements that only Quorate accepted, 912 applied `json_each` to an array or scalar, and all others but one were ill-typed. Most of the 484 writes used a number as a condition or a boolean as a number, as SQLite allows. Two kinds could store a meaningless value, and are now refused: `->` on a number or date gave NULL, and `date()` took a time or an interval.
 
+## Sweeps
+
+The generator changed between these runs, so only the last four rows have today's statements.
+
+| Seeds | Result |
+|---|---|
+| 2000 to 2999 | Passed after the constant guards: 287,090 equal, 4,412 refused |
+| 11000 to 12999 | Passed |
+| 13000 to 13999 | A refusal without a hint, and an invalid cast in an empty join. An ill-typed query may now succeed with an empty result; at first it could succeed with any |
+| 21000 to 22999, other protocols, not all finished | Five views from libSQL or HTTP ignored the padding of `CHAR`. Fixed |
+| 30000 to 30999 | 999 passed. Seed 30302 passed once the test formatted large results in linear time |
+| 32000 to 32999, stopped after three quarters | `nullif` of a `VARCHAR` stayed one, and so selected another row next to a `CHAR` (32311). Fixed. Not fixed: constants that no row needs (32251, 32867), a tie in `min` (32388), and a sum of -0 (32767) |
+| 40000 to 40999, other protocols | Passed |
+
 ## Differences that stay
 
 | Difference | Why |
