@@ -61,10 +61,15 @@ func (e *exchange) openStream(baton string) (err error) {
 	return err
 }
 
+// isClientGone also asks the socket, because e.ctx ends up to 2 s after the client has closed it.
+func (e *exchange) isClientGone() bool {
+	return e.output.sendError != nil || errors.Is(e.ctx.Err(), context.Canceled) || e.call.Socket != nil && e.call.Socket.HasPeerClosed()
+}
+
 // suspendStream ends the use of e.stream. It returns the baton that continues it, or "" if it is closed.
 func (e *exchange) suspendStream() string {
 	// A client that is gone cannot receive the baton, so its transaction need not wait for the timeout.
-	if !e.stream.isPortable() && e.reservedEntry == nil && (e.output.sendError != nil || errors.Is(e.ctx.Err(), context.Canceled)) {
+	if !e.stream.isPortable() && e.reservedEntry == nil && e.isClientGone() {
 		e.stream.close()
 	}
 	switch {

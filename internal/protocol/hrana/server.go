@@ -26,6 +26,8 @@ type Call struct {
 	ClientAddress string
 	// Options supplies the timeouts of every statement, and the idempotency key of the only commit.
 	Options query.Request
+	// Socket is the client's connection. It is nil in a relayed call.
+	Socket interface{ HasPeerClosed() bool } `json:"-"`
 }
 
 // Server holds the streams of one node. A stream is Hrana's equivalent of a SQLite connection.

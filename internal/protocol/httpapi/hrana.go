@@ -52,7 +52,7 @@ func (s *Server) newHranaHandler(isCursor bool) handler {
 		s.addLeaderHint(request, false)
 		request.SetContentType(contentTypeJSON)
 		e.hranaCall = hrana.Call{
-			IsCursor: isCursor, Body: e.body, Options: e.request,
+			IsCursor: isCursor, Body: e.body, Options: e.request, Socket: e.roundTrip.socket,
 			User: api.User{Name: e.roundTrip.client.User, Role: role}, ClientAddress: e.roundTrip.client.Address,
 		}
 		body, err := s.hrana.Serve(ctx, &e.hranaCall, e.encoder.buffer[:0], e.roundTrip.sendChunk)
