@@ -44,6 +44,10 @@ A cleanup that an earlier term has left counts its attempt in the log first. Aft
 | Back off exponentially | Leaders still die, only less often |
 | **Suspend it until a `VACUUM`** | Nothing is lost. Meanwhile `integrity_check` may fail with the reason, and a large write may run on the writer |
 
+Three unlucky failovers did occur, in [the promise check](promise-check.md#check-of-release-040), and left a healthy cluster waiting for
+an operator. The first suspension therefore ends after 10 s. That costs a fourth leader if the cleanup is at fault. Counting only
+the leaders whose process ended would be more exact, but their successor does not know that, and unrelated kills would still count.
+
 Freeing resets the count with each committed step. A merge starts again in each term, so it compares the positions at which
 two terms ended. Resuming at the stored position would be simpler, but a leader of 0.3.0 can leave that record outdated, and
 skipping pages would corrupt the database.

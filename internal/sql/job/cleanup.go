@@ -19,6 +19,10 @@ const (
 
 const cleanupFormatVersion = 1
 
+// firstSuspensionDuration precedes the last automatic attempt of a cleanup, so that a burst of unrelated
+// leader changes has ended by then.
+const firstSuspensionDuration = 10 * time.Second
+
 var errCleanupSuspended = query.NewError(query.ClassLimit,
 	"a cleanup job is suspended, because %d leaders in turn stopped at the same pages; VACUUM resumes it", maxResumptionCount+1)
 
@@ -78,19 +82,15 @@ func (m *Manager) resumeCleanup(e *epoch, key string, run func(*job) error) {
 }
 
 // countCleanupStop commits the attempt of this epoch before any of the cleanup runs. If the cleanup may be what
-// ends the epochs, it first waits for resumeSuspendedCleanups. Abandoning the cleanup instead would leak pages.
+// ends the epochs, it is first suspended. Abandoning the cleanup instead would leak pages.
 func (j *job) countCleanupStop(key string) error {
 	record := readCleanupRecord(j.epoch.JobRecords, key)
 	if distance := record.position - record.stopPosition; max(distance, -distance) >= int64(maxStepTime/pageTime) {
 		record.stopCount = 0
 	}
 	err := j.sleep(time.Duration(min(record.stopCount, 1)) * resumptionDelay)
-	if record.stopCount >= maxResumptionCount {
-		j.reportProgress(phaseSuspended, 0, 0)
-		j.isSuspended.Store(true)
-	}
-	for err == nil && j.isSuspended.Load() {
-		err = j.sleep(pollInterval)
+	if err == nil && record.stopCount >= maxResumptionCount {
+		err = j.suspendCleanup(record.stopCount > maxResumptionCount)
 	}
 	if err != nil {
 		return err
@@ -98,6 +98,21 @@ func (j *job) countCleanupStop(key string) error {
 	return j.runStep(func(head *writer.Head) error {
 		return writeCleanupRecord(head, key, cleanupRecord{stopCount: record.stopCount + 1, stopPosition: record.position})
 	})
+}
+
+// suspendCleanup waits for resumeSuspendedCleanups or, unless needsVacuum is set, for firstSuspensionDuration.
+func (j *job) suspendCleanup(needsVacuum bool) (err error) {
+	reportedPhase, deadline := phaseSuspendedBriefly, time.Now().Add(firstSuspensionDuration)
+	if needsVacuum {
+		reportedPhase = phaseSuspended
+	}
+	j.reportProgress(reportedPhase, 0, 0)
+	j.isSuspended.Store(true)
+	defer j.isSuspended.Store(false)
+	for err == nil && j.isSuspended.Load() && (needsVacuum || time.Now().Before(deadline)) {
+		err = j.sleep(pollInterval)
+	}
+	return err
 }
 
 func (j *job) isSuspendedInCurrentEpoch() bool { return j.isSuspended.Load() && j.isInCurrentEpoch() }

@@ -41,3 +41,18 @@ func TestCleanupIsSuspendedOnceThreeLeadersHaveStoppedAtTheSamePages(t *testing.
 		})
 	}
 }
+
+func TestSuspendedCleanupResumesOnceWithoutVacuum(t *testing.T) {
+	t.Parallel()
+	node := newJobNode(t, "CREATE TABLE t AS SELECT value AS id, zeroblob(3000) AS body FROM generate_series(1, 1500)")
+	node.stopWriterAtPhase("merging", func() { node.mustExecute("UPDATE t SET id = -id") })
+	for range 3 {
+		node.stopWriterAtPhase("merging", node.StartWriter)
+	}
+	requireEqual(t, node.countPhase("suspended for 10s"), 1)
+	node.StartWriter()
+	requireContains(t, node.Jobs.WaitForCleanup(t.Context()), "VACUUM resumes it")
+	requireEqual(t, node.countPhase("suspended until VACUUM"), 1)
+	node.mustExecute("VACUUM")
+	node.requireIntegrity()
+}
