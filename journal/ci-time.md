@@ -43,3 +43,4 @@ in our allocator.
 | `TestPoolsSeeNoErrorInARollingReplacement`, twice in two runs on the fastest machine | A defect of the product. A node drained in 0.3 s and restarted empty, while HAProxy needs two checks, 4 s, to mark it as down. The new process then refused its clients | The check asks for `lease=6s`, and a drain outlasts that. One failed check cannot suffice, because an election fails it on every node. A lease for every check would also delay a node that a client has probed. The test is unchanged |
 | `TestBlockedRequestsStopNeitherOtherConnectionsNorHeartbeats`, every run | It looked for a function in stack traces that a blocked read no longer passed through, and added queries until no reader was left | It looks for the system call |
 | `sqltest` under the race detector, once in four runs | Unknown. It had not ended after 11 minutes, and the machine was released before anyone took its stacks | None. It passed 36 times in 36 at a later commit |
+| `TestRecoveryIsRefusedWhileAQuorumMayExist` | The entry that raises the version of a new cluster reached one survivor only, so `recover` refused for another valid reason | `clustertest.Start` waits for that entry on every node |

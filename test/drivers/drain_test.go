@@ -14,21 +14,11 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"quorate/api"
 	"quorate/internal/harness/localcluster"
 	"quorate/internal/harness/localcluster/clustertest"
 	"quorate/internal/harness/require"
 	"quorate/internal/protocol/drain"
-	"quorate/internal/storage/changeset"
 )
-
-// waitForCurrentClusterVersion waits out the first second of a new cluster, in which transactions cannot resume.
-func waitForCurrentClusterVersion(t *testing.T, cluster *localcluster.Cluster) {
-	for _, node := range cluster.Nodes() {
-		_, err := node.WaitForStatus(clustertest.NewContext(t), func(status api.Status) bool { return status.ClusterVersion == changeset.LatestFormat })
-		require.NoError(t, err)
-	}
-}
 
 // startDrain sends SIGTERM, and returns once node refuses PostgreSQL clients.
 func startDrain(ctx context.Context, t *testing.T, node *localcluster.Node) (exit chan error) {
@@ -61,7 +51,6 @@ func TestOpenTransactionsCommitOnAStoppingLeader(t *testing.T) {
 	ctx, database := clustertest.NewContext(t), clustertest.NewClient(t, cluster)
 	_, err := database.Execute(ctx, "CREATE TABLE notes (note TEXT)")
 	require.NoError(t, err)
-	waitForCurrentClusterVersion(t, cluster)
 	leader, err := cluster.FindLeader(ctx)
 	require.NoError(t, err)
 	connection, err := pgx.Connect(ctx, leader.PostgresURL())

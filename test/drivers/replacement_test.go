@@ -171,7 +171,6 @@ func TestPoolsSeeNoErrorInARollingReplacement(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Options{NodeCount: 5, Secure: true, ServeArguments: []string{"--tls-host", frontend.Host()}})
 	_, err := clustertest.NewClient(t, cluster).Execute(t.Context(), "CREATE TABLE entries (worker TEXT); CREATE INDEX by_worker ON entries (worker)")
 	require.NoError(t, err)
-	waitForCurrentClusterVersion(t, cluster)
 	startLoadBalancer(t, cluster, frontend)
 	applications := startApplications(t, cluster, frontend)
 	waitForProgress(t, applications)
