@@ -152,10 +152,10 @@ func TestRecoveryIsRefusedWhileAQuorumMayExist(t *testing.T) {
 	t.Parallel()
 	f := startEmptyFixture(t, localcluster.Options{NodeCount: 5})
 	nodes := f.Nodes()
-	nodes[0].Kill()
 	for _, node := range nodes[2:] { // To the others, a paused majority looks like one behind a partition.
 		require.NoError(t, node.Pause())
 	}
+	nodes[0].Kill() // Before the pause, this could start an election and make the log of nodes[1] newer.
 	f.waitForReason(nodes[1], "Start or reconnect")
 	f.recoverNode(nodes[0], false, "may still serve")
 
