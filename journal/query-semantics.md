@@ -108,6 +108,7 @@ The generator changed between these runs, so only the last four rows have today'
 | 21000 to 22999, other protocols, not all finished | Five views from libSQL or HTTP ignored the padding of `CHAR`. Fixed |
 | 30000 to 30999 | 999 passed. Seed 30302 passed once the test formatted large results in linear time |
 | 32000 to 32999, stopped after three quarters | `nullif` of a `VARCHAR` stayed one, and so selected another row next to a `CHAR` (32311). Fixed. Not fixed: constants that no row needs (32251, 32867), a tie in `min` (32388), and a sum of -0 (32767) |
+| 33000 to 33999, stopped after seven eighths | Only 33163 failed, on an invalid constant in a `coalesce` that no row reaches |
 | 40000 to 40999, other protocols | Passed |
 
 ## Differences that stay
