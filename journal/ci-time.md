@@ -44,3 +44,4 @@ in our allocator.
 | `TestBlockedRequestsStopNeitherOtherConnectionsNorHeartbeats`, every run | It looked for a function in stack traces that a blocked read no longer passed through, and added queries until no reader was left | It looks for the system call |
 | `sqltest` under the race detector, once in four runs | Unknown. It had not ended after 11 minutes, and the machine was released before anyone took its stacks | None. It passed 36 times in 36 at a later commit |
 | `TestRecoveryIsRefusedWhileAQuorumMayExist` | The entry that raises the version of a new cluster reached one survivor only, so `recover` refused for another valid reason | `clustertest.Start` waits for that entry on every node |
+| `TestFullLeaderHoldsWritesForItsSuccessor` | It asked for a transfer 7 ms after an election, before the target had answered the new leader | It repeats the transfer. The write still has one attempt |
