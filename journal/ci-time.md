@@ -34,6 +34,9 @@ SQLite's heap is an anonymous mapping, and the detector ignores addresses outsid
 its calls in SQLite checked nothing. A temporary test that used one connection from two goroutines was still reported,
 in our allocator.
 
+One cold run of `.ci/check` at cce4204 then took 1,189 s: 95 to compile the server, 735 for the cluster tests, 152 for the
+unit tests and 207 for the race run. It used 2,058 s of CPU, so more overlap would gain little. The installation is extra.
+
 ## Intermittent tests
 
 | Test | Cause | Change |
@@ -42,6 +45,6 @@ in our allocator.
 | `TestFiveNodeCluster/DataAPI` | A follower that lags forwards a read, and `db_timeout` then ends its wait with status 503 | The leader must answer with 200, and both nodes with the class `canceled` |
 | `TestPoolsSeeNoErrorInARollingReplacement`, twice in two runs on the fastest machine | A defect of the product. A node drained in 0.3 s and restarted empty, while HAProxy needs two checks, 4 s, to mark it as down. The new process then refused its clients | The check asks for `lease=6s`, and a drain outlasts that. One failed check cannot suffice, because an election fails it on every node. A lease for every check would also delay a node that a client has probed. The test is unchanged |
 | `TestBlockedRequestsStopNeitherOtherConnectionsNorHeartbeats`, every run | It looked for a function in stack traces that a blocked read no longer passed through, and added queries until no reader was left | It looks for the system call |
-| `sqltest` under the race detector, once in four runs | Unknown. It had not ended after 11 minutes, and the machine was released before anyone took its stacks | None. It passed 36 times in 36 at a later commit |
+| `sqltest` under the race detector, once in four runs | Unknown. It had not ended after 11 minutes, and the machine was released before anyone took its stacks | None. It passed in all of more than 50 runs at later commits |
 | `TestRecoveryIsRefusedWhileAQuorumMayExist` | The entry that raises the version of a new cluster reached one survivor only, so `recover` refused for another valid reason | `clustertest.Start` waits for that entry on every node |
 | `TestFullLeaderHoldsWritesForItsSuccessor` | It asked for a transfer 7 ms after an election, before the target had answered the new leader | It repeats the transfer. The write still has one attempt |
