@@ -49,3 +49,9 @@ expand a short text without bound, so the translator reserves that part as it go
 Connections share the template and plan of a prepared statement. Charging each connection would refuse a large pool
 for memory that it does not use, so they are counted once while any connection holds them. Portals, their unfetched
 rows and libSQL's stored SQL are counted by their owners. The plan cache is not counted; each of its maps has 16 MiB.
+
+## The runtime's limit is soft
+
+The test of a 1,024 MiB node passed only because it used few idempotency keys, which left most of their 96 MiB index
+untouched. Once that index was [populated at the first key](first-touch.md), one run peaked at 1,032 MiB. The Go runtime's
+limit is now a tenth of the total below the plan. A node that uses all of its connections and request memory at once collects more often.

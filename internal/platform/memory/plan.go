@@ -17,6 +17,9 @@ const (
 	minRequestBytes    = 2 * writerReserveBytes
 	// By default, requests get two thirds of the remaining memory up to this size, and a tenth of the rest.
 	ampleRequestBytes = 1 << 30
+	// The Go runtime's limit is soft: large allocations pass it until a collection has ended. It is therefore
+	// lower than the plan by a tenth of the total, up to maxOvershootBytes.
+	overshootShare, maxOvershootBytes = 10, 1 << 30
 )
 
 // GetDefaultLimit returns the memory limit of the process's cgroup, or else half of the host's memory.
@@ -53,7 +56,7 @@ func NewPlan(totalBytes, fixedBytes, cacheBytes int64) (Plan, error) {
 // Apply sets the budgets and the Go runtime's memory limit. It must precede every reservation.
 func (p Plan) Apply() {
 	Requests.limitBytes, Writer.limitBytes = p.RequestBytes-writerReserveBytes, p.RequestBytes
-	mapped.sharedBytes = p.RequestBytes + p.heapBytes
+	mapped.sharedBytes = p.RequestBytes + p.heapBytes - min(p.TotalBytes/overshootShare, maxOvershootBytes)
 	mapped.allowedBytes.Store(-1)
 	RecordMapping(0)
 }
