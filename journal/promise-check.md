@@ -157,7 +157,7 @@ These runs do not cover TLS and users, backup, restore and the archive, upgrades
 
 ## Check of release 0.4.0
 
-This check is model-written, by a model that wrote none of the product's code up to the checked commit, 877314b. It wrote the fixes below, so the repeats are not independent for those. No run lost or duplicated a write or served a stale read. **At the final commit, 6863d90, one harness seed missed the target of no stall over 2 s, and nine statements differ from PostgreSQL.**
+Both checks of this release are model-written. No run lost or duplicated a write or served a stale read. The [final check](#final-check) found two defects of availability, and every run passed after their fixes.
 
 The question for separate machines is that of 0.3.0, with this release's log, page store and worker pool.
 
@@ -171,6 +171,8 @@ The [first table](#promises) still applies. These promises are new, or were miss
 | An independent open transaction survives a leader change | Receipts under all faults. At the end, ten open transactions must commit across a transfer | After a kill or silence, an abort passes too |
 | A learner votes only after it has caught up | The simulator, which now also requires a database | Real processes show it only through its effects |
 | No stall over 2 s with two faulty nodes | Progress checks during disk and connection faults | Not timed during the other faults |
+| A long operation that loses its leader takes effect once, and leaks no page | The fault `interrupt-job`, then a retry and `integrity_check` | A few dozen interruptions in a run |
+| One full voter fails no insert | `test/cluster` | Not part of the fault schedules' checks |
 | A statement gives PostgreSQL's result or fails, through each protocol | The two differential tests | One node, no faults |
 
 The changes to `faults` and `simulator` since 3b1e6ec loosen no check, limit or timing. They add receipts, the promotion check, scripts and mutations. The largest `GOMAXPROCS` is now the machine's, which was 8 here. New random draws changed every simulator schedule, so the old failing seeds [prove little](former-hosts.md). No defect was compiled in to test the new checks.
@@ -184,7 +186,34 @@ The changes to `faults` and `simulator` since 3b1e6ec loosen no check, limit or 
 | Power loss | Five servers and a client, 2 cores each | As for 0.3.0. Each run has three losses of all servers: two delete the tokens, and two hit checkpoints every 200 ms |
 | Differential tests | One of 8 cores | Seeds 2000 to 2999 against PostgreSQL 15, and 5000 to 5999 through libSQL and HTTP, each in four parts |
 
-### Results
+### Final check
+
+The model that ran it wrote none of the product's code up to 16599de, except the [holding of writes on a full leader](exhaustion.md) (0738b32). It then wrote the two fixes, so the repeat is not independent for those. Since 08935ab, the harness and the simulator have changed only in two names. The differential tests were not part of it.
+
+| | 16599de | 16599de with a239326 and 4ad2455 |
+|---|---|---|
+| Harness seeds 5000 to 5014 | **5003 failed** | All passed |
+| Rounds; replacements | 1,226; 1,302 | 1,473; 1,558 |
+| Acknowledged calls: HTTP | 708,260 | 730,598 |
+| PostgreSQL | 1,060,872 | 1,102,579 |
+| libSQL | 844,932 | 894,493 |
+| Reads executed by followers | 688,547 | 708,356 |
+| Receipts; transactions that survived the transfer | 43,494; 140 | 45,400; 150 |
+| Interrupted jobs | 26 | 39 |
+| Progress checks; their longest stall | 182; 1.26 s | 221; 1.11 s |
+| Simulator | 100,000 from 80000001 passed | 100,000 from 80100001 passed |
+| Power losses; acknowledged writes, none lost | 6; 840,681 | 3; 298,029 |
+| Failed requests in those runs, none of unknown outcome | 189,366 | 231,216 |
+
+At 16599de, seeds 6000 to 6014 also passed in 120 s each, with 396 replacements. The power-loss runs lasted 60 s, and one used `--protocol http --routing spread`. Their servers were saturated even without a fault, so requests timed out in the backlog. The replicas were equal afterwards, and each node that kept its token kept its incarnation.
+
+**A healthy cluster waited for a `VACUUM`** (seed 5003, round 33). Four terms began within 4.2 s, around two restores, a reboot and a hung disk. A cleanup job counted them as leaders that it had stopped, and suspended itself for good. No data was affected, but the cluster did not repair itself. The first suspension now [ends after 10 s](job-review.md#cleanups-that-end-leaders) (4ad2455). A seed does not fix the timing, so the evidence is `TestSuspendedCleanupResumesOnceWithoutVacuum`, not the later pass. One more unrelated leader change at the same pages would still need an operator.
+
+**A client that timed out kept its row locks for a minute** (seed 6008, which passed 50 s late). Its last write failed at the lock timeout again and again. A lock that a leader change had leaked was the wrong guess: the run ended 60.7 s after a slow `SELECT ... FOR UPDATE` through libSQL, which is the idle timeout. The server noticed a closed connection only after 1 to 2 s. A statement that ended before that stored its stream under a baton that nobody received, and the Go client's `ROLLBACK` carried the old one. The server now asks the socket before it stores a stream (a239326). That costs one system call for each request of a transaction, which we did not measure. A relayed call, and a client that leaves while the answer is in transit, can still wait for the idle timeout. Seed 5006 ended about as late, as did 5009 at 877314b; we traced neither. No run of the repeat did.
+
+### Earlier check
+
+Its model wrote none of the product's code up to 877314b, and then the fixes below.
 
 | | 877314b | 976b843 | 6863d90 |
 |---|---|---|---|
@@ -205,7 +234,7 @@ The changes to `faults` and `simulator` since 3b1e6ec loosen no check, limit or 
 
 Twelve seeds gave under 1,000 replacements, so the repeats have three more. The power-loss servers were saturated. Their replicas were equal afterwards, and each node that kept its token kept its incarnation. Three of the first six losses used `--protocol http --routing spread`.
 
-### Findings
+### Findings of the earlier check
 
 1. **A damaged voter rejected a valid client with 28P01** (harness seed 5010, round 39). It started on an outdated segment, could not load the user records, and so assumed that users exist. Nothing kept those unloaded records from counting as current. This is the symptom of finding 2 in 0.1.0; no data was affected. Fixed in 8d8a641. A seed does not fix the timing, so the evidence is the unit test, not the later pass. By reading, a login can still fail in this way if the repair completes between its two checks. That was fixed later, for HTTP too: a refusal is final only if current users confirm it.
 2. **A view from libSQL or HTTP truncated a real** in a cast to an integer on a typed table, where the PostgreSQL protocol rounds (seeds 5106, 5294, 5348, 5380). Fixed in 976b843.
