@@ -39,6 +39,29 @@ the clone's entries stay unnoticed; the clone then cannot be told from a restart
   status by then. A voter now asks at its start, and none adopts a status without a history.
 - The first clone test hung: without another secret, the copies found the original and waited as duplicates.
 
+## A foreign segment below the head
+
+The clone test failed once in CI for a clone with the hosts' memory. Both clusters had stored entry 5. The original left the
+history, but the clone stayed in it, and `restore` refused its latest state. Each check listed only the segments after the head
+of the previous check, so the cluster with the longer log could miss the other's segment for good. The test usually passed
+because the first check starts at the index that the inspection goroutine reads at its start, normally 4. If the first upload
+finishes before that read, the index is above 5. A temporary delay of 700 ms before the read reproduced the failure in 2 of 2
+runs, and in 0 of 2 after the change.
+
+| Option | Objection |
+|---|---|
+| Read the index before the goroutines start | It fixes that order only. A segment that arrives after the first check is still missed |
+| List each index in several consecutive checks | A leader change or a failed request resets the range |
+| List the whole log | Up to 1,200 requests for a week, computed |
+| List from the start of the latest checkpoint (built) | Up to 8 more listing requests every 25 s, computed, and one more read of the checkpoint |
+
+That range is what a restore of the latest state reads. The leader compares it in its first check, in every fifth, and before it
+reports a new conflict. `TestInspectionFindsForeignSegmentBelowTheHead` failed for all three before the change.
+
+A clone with the hosts' memory can still add segments to the shared history, whose states from the first contradiction on
+`restore` refuses. Preventing that takes a conditional write of each segment under a name that both writers would choose, which
+is another format. The leader also cannot compare an entry that every member has compacted.
+
 ## Histories that cannot be compared
 
 A leader that could not compare the archive's last entry named that history as its predecessor all the same. After a rollback

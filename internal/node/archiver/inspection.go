@@ -31,11 +31,28 @@ func (s *session) runInspections(ctx context.Context) error {
 	comparedIndex := s.getHead().LastIndex
 	for round := 0; timeutil.Sleep(ctx, writerCheckIntervals*s.options.LogInterval); round++ {
 		lastIndex := s.getHead().LastIndex
-		if err := errors.Join(s.checkOtherHistories(ctx), s.compareForeignSegments(ctx, comparedIndex)); err != nil {
+		histories, err := s.options.Archive.ListHistories(ctx)
+		if err != nil {
+			return err
+		}
+		conflict, previous := s.findConflict(histories), s.conflictError.Load()
+		s.listedHistories = histories
+		isNewConflict := conflict != nil && (previous == nil || (*previous).Error() != conflict.Error())
+		isInspectionDue := round%writerChecksPerInspection == 0
+		// A writer with a shorter log stores its segments below comparedIndex, where a restore still reads them.
+		if isInspectionDue || isNewConflict {
+			if _, latest, err := s.readLatestCheckpoint(ctx); err == nil {
+				comparedIndex = min(comparedIndex, latest.StartIndex)
+			} else if !errors.Is(err, archive.ErrDamaged) {
+				return err
+			}
+		}
+		if err := s.compareForeignSegments(ctx, comparedIndex); err != nil {
 			return err
 		}
 		comparedIndex = lastIndex
-		if round%writerChecksPerInspection == 0 || s.damage.Load() != nil {
+		s.reportConflict(conflict)
+		if isInspectionDue || s.damage.Load() != nil {
 			if err := s.inspectLatestState(ctx); err != nil {
 				return err
 			}
@@ -44,20 +61,13 @@ func (s *session) runInspections(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// checkOtherHistories updates conflictError.
-func (s *session) checkOtherHistories(ctx context.Context) error {
-	histories, err := s.options.Archive.ListHistories(ctx)
-	if err != nil {
-		return err
-	}
-	conflict := s.findConflict(histories)
-	s.listedHistories = histories
+// reportConflict updates conflictError. conflict is a result of findConflict.
+func (s *session) reportConflict(conflict error) {
 	if conflict == nil {
 		s.conflictError.Store(nil)
 	} else if s.conflictError.Swap(&conflict) == nil {
 		s.logger.Error("the archive holds conflicting histories", "error", conflict)
 	}
-	return nil
 }
 
 // findConflict describes another history that advances, or a recent one of the same cluster ID that this one does not continue.
