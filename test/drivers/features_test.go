@@ -193,9 +193,19 @@ func getPeakMemoryKiB(t *testing.T, cluster *localcluster.Cluster) (totalKiB int
 	return totalKiB
 }
 
+// waitForStablePeakMemoryKiB waits for the memory that each node populates in the background after its first writes.
+func waitForStablePeakMemoryKiB(t *testing.T, cluster *localcluster.Cluster) (totalKiB int) {
+	require.WaitUntil(t, clustertest.Timeout, "the peak memory grows by less than 1 MiB in 500 ms", func() bool {
+		totalKiB = getPeakMemoryKiB(t, cluster)
+		time.Sleep(500 * time.Millisecond)
+		return getPeakMemoryKiB(t, cluster)-totalKiB < 1024
+	})
+	return totalKiB
+}
+
 func checkMillionRows(t *testing.T, cluster *localcluster.Cluster, connectionURL string, rowLimit uint32) {
 	const expectedRowCount, rowBytes = 1_000_000, 256
-	frontend, initialKiB := connectPgx(t, connectionURL).PgConn().Frontend(), getPeakMemoryKiB(t, cluster)
+	frontend, initialKiB := connectPgx(t, connectionURL).PgConn().Frontend(), waitForStablePeakMemoryKiB(t, cluster)
 	if rowLimit > 0 {
 		runWithRowLimit(t, frontend, "BEGIN", 0)
 	}
