@@ -28,8 +28,11 @@ type Pool struct {
 	computingQueries *semaphore.Weighted
 }
 
-// NewPool returns a Pool that runs up to readerCount queries at once; more wait.
+// NewPool returns a Pool that runs up to readerCount queries at once; more wait. A small memory budget
+// lowers that count, so that idle readers leave half of it to requests.
 func NewPool(source *database.Database, readerCount int) *Pool {
+	const budgetBytesPerReader, minReaderCount = 4 << 20, 8
+	readerCount = min(readerCount, int(max(source.SessionMemory.LimitBytes()/budgetBytesPerReader, minReaderCount)))
 	pool := &Pool{
 		database:         source,
 		released:         make(chan struct{}, readerCount),

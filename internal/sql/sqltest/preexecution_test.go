@@ -2,10 +2,13 @@ package sqltest
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
 	"quorate/internal/harness/require"
+	"quorate/internal/platform/memory"
+	"quorate/internal/sql/database"
 	"quorate/internal/sql/writer"
 	"quorate/internal/storage/filesystem/memoryfs"
 	"quorate/internal/storage/pagestore"
@@ -75,4 +78,20 @@ func TestProbesOfTriggersIndexesAndVirtualTablesChangeNothing(t *testing.T) {
 		node.executeConcurrently(commands)
 	}
 	requireEqual(t, node.querySQL("SELECT sum(counter) + (SELECT count(*) FROM words('row')) + (SELECT count(*) FROM history) FROM t"), fmt.Sprint(4*writeCount))
+}
+
+func TestQueriesThatWaitForTheDiskDoNotExhaustTheMemory(t *testing.T) {
+	const queryCount = 256
+	cold := openColdNode(t)
+	cold.Close()
+	node := &testNode{OpenLeader(t, cold.Store, Options{Database: database.Options{SessionMemory: memory.NewBudget(16 << 20)}})}
+	var queries sync.WaitGroup
+	for index := range queryCount {
+		queries.Go(func() {
+			if actual := node.querySQL(fmt.Sprintf("SELECT sum(counter) FROM t WHERE rowid IN (SELECT %d + 1024 * value FROM generate_series(0, 15))", 1+4*index)); actual != "0" {
+				t.Errorf("query %d returned %q, expected 0", index, actual)
+			}
+		})
+	}
+	queries.Wait()
 }

@@ -2,12 +2,9 @@ package pagestore_test
 
 import (
 	"math/rand/v2"
-	"sync"
 	"testing"
-	"time"
 
 	"quorate/internal/harness/require"
-	"quorate/internal/platform/scheduler"
 	"quorate/internal/storage/filesystem/memoryfs"
 	"quorate/internal/storage/pagestore"
 	"quorate/internal/storage/pagestoretest"
@@ -19,7 +16,7 @@ func rewriteRandomPages(t *testing.T, store *pagestore.Store, pages *pagestorete
 	for index := range selected {
 		selected[index].Number = random.Uint32N(uint32(len(pages[0])))
 	}
-	store.LoadPages(selected)
+	store.Writer().LoadPages(selected)
 	for _, page := range selected {
 		require.NoError(t, pages.VerifyPage(store.Writer(), 0, page.Number))
 		require.NoError(t, pages.WritePages(store.Writer(), 0, page.Number, 1, random.Uint64()<<32|uint64(page.Number)))
@@ -81,30 +78,4 @@ func TestLateCheckpointReadsNoPage(t *testing.T) {
 		}
 		require.NoError(t, s.pages.VerifyLatest(pagestoretest.OpenStore(t, pagestore.Options{FileSystem: s.disk.FileSystem})))
 	})
-}
-
-func TestCombinedLoadsServeEachTaskItsOwnVersion(t *testing.T) {
-	const pageCount, taskCount = 1024, 8
-	disk, random := &pagestoretest.SlowDisk{FileSystem: memoryfs.New()}, rand.New(rand.NewPCG(1, 0))
-	store, pages := pagestoretest.OpenStore(t, pagestoretest.MakeOptions(disk)), new(pagestoretest.Model)
-	require.NoError(t, pages.WritePages(store.Writer(), 0, 0, pageCount, 0))
-	rewriteRandomPages(t, store, pages, random, 20)
-	disk.ReadLatency = 100 * time.Microsecond
-	var tasks sync.WaitGroup
-	for index := range uint32(taskCount) {
-		require.NoError(t, pages.WritePages(store.Writer(), 0, index*100, 1, random.Uint64()))
-		require.NoError(t, store.Writer().Commit(store.Sequence(), nil))
-		version, expected := store.Acquire(), pages.Clone()
-		tasks.Go(func() {
-			defer version.Release()
-			scheduler.Run(scheduler.PriorityClient, func() {
-				for step := range uint32(50) {
-					if err := expected.VerifyPage(version, 0, (index+step)*20%1000); err != nil {
-						t.Error(err)
-					}
-				}
-			})
-		})
-	}
-	tasks.Wait()
 }

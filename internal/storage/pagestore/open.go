@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"quorate/internal/platform/combiner"
 	"quorate/internal/platform/scheduler"
 	"quorate/internal/storage/filesystem"
 )
@@ -50,7 +49,6 @@ func openStore(directory string, options Options) (*Store, error) {
 	}
 	s.segments = newSegmentSet(s)
 	s.deltas.store, s.deltas.headers = s, make([]bucketHeader, pages.capacity/framesPerBucket)
-	s.loader = combiner.New(s.LoadPages)
 	if err = s.openSegments(); err == nil {
 		err = s.loadCheckpoint()
 	}

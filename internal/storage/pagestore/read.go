@@ -32,9 +32,6 @@ func (v *Version) ReadPagePrefix(space Space, number uint32, destination []byte,
 	if v.store.cache.copyBlock(key, v.sequence, 0, destination[:prefixBytes]) {
 		return nil
 	}
-	if v.joinCombinedLoad(key) && v.store.cache.copyBlock(key, v.sequence, 0, destination[:prefixBytes]) {
-		return nil
-	}
 	if err := v.readUncachedPage(key, nil, destination); err != nil {
 		clear(destination)
 		return v.store.reportCorruption(fmt.Errorf("read %v: %w", key, err))
@@ -49,22 +46,6 @@ func (v *Version) ReadCachedPage(page PageID, destination []byte) bool {
 		return true
 	}
 	return v.store.cache.copyBlock(makePageKey(page.Space, page.Number), v.sequence, 0, destination)
-}
-
-// joinCombinedLoad waits for the page key and returns true, if the caller is a short request whose miss is
-// likely to reach the device and is no part of a scan.
-func (v *Version) joinCombinedLoad(key pageKey) bool {
-	s := v.store
-	if !s.AreMissesSlow() || !scheduler.IsShortClientTask() {
-		return false
-	}
-	s.mutex.Lock()
-	isIsolated := v.base == s.versions[len(s.versions)-1].base && s.scans.recordIsolatedMiss(key)
-	s.mutex.Unlock()
-	if isIsolated {
-		s.loader.ProcessRequest(PageID{Space(key >> 32), uint32(key)})
-	}
-	return isIsolated
 }
 
 // AreMissesSlow reports whether recent misses have often waited for the device.
@@ -148,13 +129,6 @@ func (v *Version) readUncachedPage(key pageKey, batchReader *blockReader, destin
 type PageID struct {
 	Space  Space
 	Number uint32
-}
-
-// LoadPages is Version.LoadPages for the latest version.
-func (s *Store) LoadPages(pages []PageID) {
-	version := s.Acquire()
-	defer version.Release()
-	version.LoadPages(pages)
 }
 
 // LoadPages brings pages into the cache with concurrent and merged disk reads. It leaves errors to the

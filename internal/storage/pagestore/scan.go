@@ -31,16 +31,6 @@ func (d *scanDetector) trackRegion(key pageKey) *trackedRegion {
 	return region
 }
 
-// recordIsolatedMiss counts a miss and returns true, unless its region shows signs of a scan.
-func (d *scanDetector) recordIsolatedMiss(key pageKey) bool {
-	region := d.trackRegion(key)
-	if region.precedingPageCount > 0 || region.missCount >= missesPerScannedRegion/2 {
-		return false
-	}
-	region.missCount++
-	return true
-}
-
 // recordMiss returns the length of the scan to which key belongs, and whether to read ahead now.
 func (d *scanDetector) recordMiss(key pageKey, hasWaited bool) (scannedPageCount int, shouldReadAhead bool) {
 	region := d.trackRegion(key)

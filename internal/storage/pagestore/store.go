@@ -15,7 +15,6 @@ import (
 
 	"golang.org/x/sys/cpu"
 
-	"quorate/internal/platform/combiner"
 	"quorate/internal/platform/scheduler"
 )
 
@@ -51,7 +50,6 @@ type Store struct {
 	damage    error
 	cache     *cache
 	deltas    deltaCache
-	loader    *combiner.Combiner[PageID]
 	writer    *Writer
 	pressure  chan struct{}
 
