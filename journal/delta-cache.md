@@ -2,7 +2,7 @@
 
 ## Problem
 
-With data four times the memory, the write p99 of 0.3.0 rose from 33 ms to over 700 ms in 460 s, and the leader's device reads rose with it. We found two causes and removed them. **A third remains, and the p99 still degrades.**
+With data four times the memory, the write p99 of 0.3.0 rose from 33 ms to over 700 ms in 460 s, and the leader's device reads rose with it. We found two causes and removed them. A third remained; [batched reads](batched-reads.md) has its diagnosis and removal.
 
 ## A rewritten page took two reads
 

@@ -23,4 +23,16 @@ We expected a quick refusal to be the cheap one. But a pooled client sends its n
 
 For a client that retries, waiting is still better than any refusal. The target is therefore 500 ms, which acts only below 33,000 writes/s, where the queue would approach clients' timeouts. That value is tested in a simulated queue and was not measured on a cluster.
 
-A slow follower, a slow disk on the leader and a long report were not measured.
+## Separate machines
+
+Commit c177833 on five machines of 4 cores, with 1.2 GB in memory and uniform writes; one run each. Every audit passed and no write failed.
+
+| Condition | Result |
+|---|---|
+| 8,000 writes/s, undisturbed | p99 of each 10 s: 14 to 23 ms |
+| `GROUP BY` over all shipments on the leader, repeated for 20 s | 19 to 24 ms |
+| One follower with 200 ms of delay and 100 disk operations a second, for 20 s | 15 to 18 ms |
+| Closed loop, 2,000 connections | 22,300 writes/s, p99 139 ms |
+| Closed loop, 10,000 connections | 25,900 writes/s, p99 508 ms |
+
+An earlier run of the first three rows is no evidence either way: its leader lost 15 to 28% to stolen time, and had 51 to 71 ms undisturbed and 79 to 176 ms beside the slow follower. [Stalls](stalls.md) covers a slow disk on the leader.
