@@ -75,16 +75,18 @@ The leader has little headroom: it is 72% busy with data in memory, and 75% now.
 
 ## Result at full size
 
-Commit c177833, one run. Five servers and a client with 4 cores each; 40 million shipments, which grew to 15.9 GB. Each server had default settings in a cgroup of 3,720 MiB. A throwaway build without jobs loaded the data in 12 minutes, two statements at a time. We then restarted the nodes with cold caches and ran `quorate bench --url URLS --shipments 40000000 --mix uniform-writes --rate 8000 --duration 905s`, with 2,000 connections and no reads. A wipe is SIGKILL, 3 s for deleting the data directory, and a restart.
+Commit c177833, one run. Five servers and a client with 4 cores each; 40 million shipments, which grew to 15.8 GB. Each server had default settings in a cgroup of 3,720 MiB. A throwaway build without jobs loaded the data in 12 minutes, two statements at a time. We then restarted the nodes with cold caches and ran `quorate bench --url URLS --shipments 40000000 --mix uniform-writes --rate 8000 --duration 905s`, with 2,000 connections and no reads. A wipe is SIGKILL, 3 s for deleting the data directory, and a restart.
 
 | Phase | Write p99, ms | Of each 10 s | Kill to voter | Stolen from the leader, sampled |
 |---|---|---|---|---|
 | 0.16 GB for comparison, 30 s, another leader | 25 | 21 to 27 | | 11% |
 | The first 600 s | **61** (p50 17) | 19 to 110, without a trend | | 0.3 to 3.5% |
 | A follower is wiped | | 22 to 35, and once 123 | **79 s, 5.0 s for each GB**; the transfer took 57 | 0.7 to 1.4% |
-| The leader is wiped | | 178 with a stall of 100 ms, then 16 to 37 | **83 s, 5.2 s for each GB**; the transfer took 60 | 0.2 to 2.7% |
+| The leader is wiped | | 178 with a stall of 100 ms, then 16 to 37 | **83 s, 5.3 s for each GB**; the transfer took 60 | 0.2 to 2.7% |
 | A scan of all shipments on the leader, 20 s | | 39 and 40, against 25 to 46 before | | 2.4% |
 
 **The target of 1.5 times the in-memory p99 is missed: the ratio is 2.5,** and about 3 to 4 against the 14 to 20 ms of quieter leaders with data in memory. The limit is the leader's CPU, at 72 to 85% with the tunnel: 2.1 cores against 1.2 to 1.4 in memory. The p99 followed the stolen time, and was 19 to 22 ms when that fell to 0.3%. We did not search for the largest load at which the target holds. The leader's reads rose only from 10,000 to 12,400 a second, and its checkpoints stayed on time.
 
-The wipes meet their time limit. Each had one period of 10 s far above 1.5 times the usual p99; for the follower it came at the end of the transfer and is not diagnosed.
+No write failed. The audit found all 7,262,937 acknowledged writes and five identical replicas. The peak RSS was 3,653 MB.
+
+The wipes meet their targets: over both, the p99 was 69 ms with a voter missing and 58 without. The host was quieter then, which favours that ratio. Each had one period of 10 s far above 1.5 times the usual p99; for the follower it came at the end of the transfer and is not diagnosed.

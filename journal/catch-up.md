@@ -47,4 +47,4 @@ The changes ran together, so their separate gains on real disks are not measured
 
 A wipe of 15.6 GB took 6.9 to 7.8 s for each GB. Goroutine dumps during a transfer of 130 MB/s showed three limits at once: the auxiliary sources waited for the rate limit, the receiver for its write steps in two thirds of the samples, and the primary source for its reads. Its three workers covered three consecutive groups, of which two needed no read.
 
-From 4 GiB on, the default rate is now 192 MiB/s and the receiver writes in steps of 1 MiB. Every source looks 12 groups ahead. Together with [direct reads](batched-reads.md#result-at-full-size), the transfer fell from 84 and 87 s to 57 and 60, and the wipe to 5.0 and 5.2 s for each GB. The machines differed, and the changes were not measured separately. Stripes still have equal sizes, so the slowest source sets the pace.
+From 4 GiB on, the default rate is now 192 MiB/s and the receiver writes in steps of 1 MiB. Every source looks 12 groups ahead. Together with [direct reads](batched-reads.md#result-at-full-size), the transfer fell from 84 and 87 s to 57 and 60, and the wipe to 5.0 and 5.3 s for each GB. The machines differed, and the changes were not measured separately. Stripes still have equal sizes, so the slowest source sets the pace.
