@@ -117,8 +117,9 @@ thread with it can preempt no other program. Workers that are 63 to 76% busy too
 ## What limits it now
 
 Without a fault, on a quiet host, the p99 is 0.5 / 2.1 ms, and 1.1 / 2.7 with TLS and spread clients. The prototype without
-a database has 0.3 / 1.4. Under churn, the [leader changes](failover.md) and the learner's writes to the shared disk use
-most of the remaining 1%.
+a database has 0.3 / 1.4. On 2 GB under churn it is 1.25 / 6.1, and 0.7 / 4.0 while no voter is missing.
+The [leader changes](leader-change.md) set the p99.9. About one second in each replacement has a write p99 of 10 to 20 ms
+while reads are fast. We suspect the shared disk, when files are deleted, but have not attributed it.
 
 With over half a core stolen, the slow requests overlap socket calls and syncs that take milliseconds. We infer that
 the host runs the woken virtual processor in place of the waker.
