@@ -20,6 +20,12 @@ const clusterVersion040 = 3
 // UsesRelease040 reports whether every member supports the messages and records that release 0.4.0 added.
 func (n *Node) UsesRelease040() bool { return n.machine.GetClusterVersion() >= clusterVersion040 }
 
+// clusterVersion050 is the cluster version of release 0.5.0.
+const clusterVersion050 = 4
+
+// UsesRelease050 reports whether every member supports the messages and records that release 0.5.0 added.
+func (n *Node) UsesRelease050() bool { return n.machine.GetClusterVersion() >= clusterVersion050 }
+
 // supportsStatementOptions reports whether leader runs release 0.4.0 or later. The cluster version alone
 // would leave column types unenforced in the first second of a new cluster.
 func (n *Node) supportsStatementOptions(ctx context.Context, leader *forward.Client) (bool, error) {
