@@ -161,10 +161,11 @@ func (q *writeQueue) countWaitingWrite() {
 // cancel returns nil if canceled has finished.
 func (q *writeQueue) cancel(ctx context.Context, canceled *write, cause error) error {
 	cancellation := database.NewCanceledError(cause)
+	// blockWrite accesses these two fields in the opposite order, so at least one side sees the other's store.
+	canceled.cancellation.Store(cancellation)
 	if q.leaveQueuedPhase(canceled, phaseAbandoned) {
 		return cancellation
 	}
-	canceled.cancellation.Store(cancellation)
 	ctx = context.WithoutCancel(ctx)
 	for isSealed := false; !isSealed; {
 		isSealed = canceled.phase.Load() == phaseSealed

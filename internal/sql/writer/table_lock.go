@@ -66,14 +66,19 @@ func (e *executor) checkTableLocks() *query.Error {
 
 // blockWrite sets e.taken[0] aside after ErrTableLocked. Its caller can cancel it like a queued write.
 func (e *executor) blockWrite() {
-	e.observer.violatedLock.waitingSince.CompareAndSwap(0, int64(timeutil.ReadMonotonicClock()))
 	blocked := e.popWrite()
-	e.blocked = append(e.blocked, blocked)
-	if timeout := blocked.command.Request.GetLockTimeout(); timeout > 0 && blocked.locks.cancelWait != nil {
-		blocked.locks.timer = time.AfterFunc(timeout, blocked.locks.cancelWait)
-	}
+	timeout := blocked.command.Request.GetLockTimeout() // The caller may reuse the request once the phase is phaseQueued.
 	e.queue.countWaitingWrite()
 	blocked.phase.Store(phaseQueued)
+	if cancellation := blocked.cancellation.Load(); cancellation != nil {
+		e.queue.reject(blocked, cancellation)
+		return
+	}
+	e.observer.violatedLock.waitingSince.CompareAndSwap(0, int64(timeutil.ReadMonotonicClock()))
+	e.blocked = append(e.blocked, blocked)
+	if timeout > 0 && blocked.locks.cancelWait != nil {
+		blocked.locks.timer = time.AfterFunc(timeout, blocked.locks.cancelWait)
+	}
 }
 
 func (e *executor) resumeBlockedWrites() {
