@@ -2,9 +2,8 @@ package sqlite
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
-	"os"
+	"io"
 
 	"quorate/internal/storage/diskspace"
 )
@@ -17,8 +16,8 @@ const maxBufferedFileBytes = 256 << 10
 type TemporaryFile struct {
 	directory  string
 	size       int64
-	buffer     []byte   // The content while disk is nil.
-	disk       *os.File // Invariant: its size equals size.
+	buffer     []byte        // The content while disk is nil.
+	disk       *verifiedFile // Invariant: its size equals size.
 	allocation diskspace.TemporaryAllocation
 }
 
@@ -27,10 +26,20 @@ func NewTemporaryFile(directory string) *TemporaryFile { return &TemporaryFile{d
 
 // ReadAt implements File.
 func (f *TemporaryFile) ReadAt(destination []byte, offset int64) (int, error) {
-	if f.disk != nil {
-		return f.disk.ReadAt(destination, offset)
+	if f.disk == nil {
+		return bytes.NewReader(f.buffer).ReadAt(destination, offset)
 	}
-	return bytes.NewReader(f.buffer).ReadAt(destination, offset)
+	if offset >= f.size {
+		return 0, io.EOF
+	}
+	length := int(min(int64(len(destination)), f.size-offset))
+	if err := f.disk.readRange(destination[:length], offset); err != nil {
+		return 0, err
+	}
+	if length < len(destination) {
+		return length, io.EOF
+	}
+	return length, nil
 }
 
 // WriteAt implements File.
@@ -47,8 +56,11 @@ func (f *TemporaryFile) WriteAt(source []byte, offset int64) (int, error) {
 	if err := f.allocation.Grow(f.directory, size); err != nil {
 		return 0, err
 	}
+	if err := f.disk.writeRange(source, offset); err != nil {
+		return 0, err
+	}
 	f.size = size
-	return f.disk.WriteAt(source, offset)
+	return len(source), nil
 }
 
 // Truncate implements File. It can also extend the file with zeros.
@@ -62,28 +74,20 @@ func (f *TemporaryFile) Truncate(size int64) error {
 		}
 	}
 	if f.disk == nil && size > maxBufferedFileBytes {
-		if err := f.moveToDisk(); err != nil {
+		disk, err := createVerifiedFile(f.directory, f.buffer)
+		if err != nil {
 			return fmt.Errorf("create a temporary file in %s: %w", f.directory, err)
 		}
+		f.disk, f.buffer = disk, nil
 	}
-	keptSize := min(f.size, size)
-	f.size = size
-	if f.disk != nil {
-		return f.disk.Truncate(size)
-	}
-	f.buffer = append(f.buffer[:keptSize], make([]byte, size-keptSize)...)
-	return nil
-}
-
-func (f *TemporaryFile) moveToDisk() error {
-	disk, err := os.CreateTemp(f.directory, "sqlite-")
-	if err != nil {
+	if f.disk == nil {
+		keptSize := min(f.size, size)
+		f.buffer = append(f.buffer[:keptSize], make([]byte, size-keptSize)...)
+	} else if err := f.disk.setSize(size); err != nil {
 		return err
 	}
-	removeError := os.Remove(disk.Name())
-	_, writeError := disk.Write(f.buffer)
-	f.disk, f.buffer = disk, nil
-	return errors.Join(removeError, writeError)
+	f.size = size
+	return nil
 }
 
 // Size implements File.
@@ -92,7 +96,7 @@ func (f *TemporaryFile) Size() int64 { return f.size }
 // Reset empties the file and releases its resources. The file can be used again.
 func (f *TemporaryFile) Reset() {
 	if f.disk != nil {
-		_ = f.disk.Close() // The content is being discarded.
+		_ = f.disk.file.Close() // The content is being discarded.
 	}
 	f.allocation.Release()
 	*f = TemporaryFile{directory: f.directory}
