@@ -84,7 +84,7 @@ func (c *Connection) refresh(version *pagestore.Version) (err error) {
 	}
 	c.pages.pageCount = version.PageCount(c.pages.space)
 	if c.Session != nil && c.State.SchemaVersion() == oldSchemaVersion {
-		return c.invalidatePages(version, oldSequence, oldRedirectionID)
+		return c.invalidatePages(oldSequence, oldRedirectionID)
 	}
 	if c.Session != nil && c.ReloadsSchema && c.reloadSchema() == nil {
 		return nil
@@ -106,11 +106,11 @@ func (c *Connection) reloadSchema() error {
 }
 
 // invalidatePages removes from the session's cache at least the pages that changed after oldSequence.
-func (c *Connection) invalidatePages(version *pagestore.Version, oldSequence, oldRedirectionID uint64) error {
+func (c *Connection) invalidatePages(oldSequence, oldRedirectionID uint64) error {
 	if err := c.Session.ReportFileChange(); err != nil || c.Config.Mode != session.ModeRead {
 		return err
 	}
-	if c.State.redirectionID != oldRedirectionID || !version.VisitChangedPages(c.pages.space, oldSequence, c.Session.DiscardPage) {
+	if c.State.redirectionID != oldRedirectionID || !c.pages.visitChangedPages(oldSequence, c.Session.DiscardPage) {
 		c.Session.DiscardAllPages()
 	}
 	return nil

@@ -129,3 +129,17 @@ func (p *LivePages) locatePage(number uint32) pagestore.PageID {
 	}
 	return pagestore.PageID{Space: p.space, Number: number}
 }
+
+// visitChangedPages is pagestore.Version.VisitChangedPages for the file. The version with oldSequence must
+// have the same Redirection. A write to a redirected page can leave its live copy unchanged, and the log
+// entry then holds only the staged copy.
+func (p *LivePages) visitChangedPages(oldSequence uint64, visit func(number uint32)) bool {
+	if !p.version.VisitChangedPages(p.space, oldSequence, visit) {
+		return false
+	}
+	return p.redirection == nil || p.version.VisitChangedPages(p.stagingSpace, oldSequence, func(stagedNumber uint32) {
+		if stagedNumber >= p.redirection.bitmapPageCount {
+			visit(stagedNumber - p.redirection.bitmapPageCount)
+		}
+	})
+}
