@@ -96,7 +96,11 @@ func readHello(source io.Reader, clusterName string) (hello, error) {
 }
 
 func (t *Transport) sendHello(conn *peerConn, kind StreamKind) error {
-	if err := conn.socket.setStallTimeout(kind); err != nil {
+	timeout := streamStallTimeout
+	if kind.carriesMessages() {
+		timeout = t.messageStallTimeout
+	}
+	if err := conn.socket.setStallTimeout(timeout); err != nil {
 		return err
 	}
 	return writeHello(conn, hello{clusterName: t.options.ClusterName, kind: kind, process: t.options.Process})

@@ -19,7 +19,8 @@ const (
 	// redialDelay follows a failed dial, and refusalDelay a refused one, which costs both sides more.
 	redialDelay  = 10 * time.Millisecond
 	refusalDelay = 100 * time.Millisecond
-	// reconnectInterval separates the dials of an outbox to a member while it has no message.
+	// reconnectInterval separates the dials of an outbox to a member while it has no message, and the
+	// checks that a connection leads to the right process.
 	reconnectInterval = 500 * time.Millisecond
 	// dialWarningInterval separates the warnings about one outbox while its dials fail.
 	dialWarningInterval = time.Minute
@@ -52,6 +53,7 @@ type outbox struct {
 	batchBytes int
 	encoded    []byte
 	conn       *messageConn
+	recipients recipientTracker
 	warnedAt   time.Time // The time of the last warning, or zero after a successful dial.
 }
 
@@ -108,6 +110,9 @@ func (o *outbox) run() {
 			o.sendBatches()
 		case <-reconnections.C:
 			if o.claimForReconnection() {
+				if o.isConnected() {
+					o.conn.closeWithNotice()
+				}
 				o.connect()
 				o.sendBatches()
 			}
@@ -128,15 +133,21 @@ func (o *outbox) leadsToMemberLocked() bool {
 	return slices.Contains(o.transport.memberAddresses, o.address)
 }
 
-// claimForReconnection claims an unclaimed outbox that leads to a member and has no connection.
+// claimForReconnection claims an unclaimed outbox whose connection is misdirected, or that leads to a
+// member and has none.
 func (o *outbox) claimForReconnection() bool {
 	o.transport.mutex.Lock()
 	defer o.transport.mutex.Unlock()
-	if o.isClaimed || o.isConnected() || !o.leadsToMemberLocked() {
+	switch {
+	case o.isClaimed:
 		return false
+	case o.isConnected():
+		o.isClaimed = o.isMisdirectedLocked()
+	default:
+		o.isClaimed = o.leadsToMemberLocked()
 	}
-	o.isClaimed = true
-	return true
+	o.recipients.clearMismatches()
+	return o.isClaimed
 }
 
 func (o *outbox) removeIfIdle() bool {
@@ -167,10 +178,13 @@ func (o *outbox) connect() {
 	t := o.transport
 	var err error
 	o.conn, err = t.dialMessageConn(o.outboxKey)
-	o.recordDialResult(err)
 	if err == nil {
+		o.recipients.addIncarnation(o.conn.remote.Incarnation())
+		o.recipients.clearMismatches()
+		o.recordDialResult(o.verifyMemberAddress())
 		return
 	}
+	o.recordDialResult(err)
 	t.droppedMessages.Add(uint64(len(o.batch)))
 	o.clearBatch()
 	delay := redialDelay
@@ -203,6 +217,7 @@ func (o *outbox) recordDialResult(err error) {
 // writeBatch loses the rest of the batch if the connection fails.
 func (o *outbox) writeBatch() {
 	for index := 0; index < len(o.batch) && o.isConnected(); index++ {
+		o.recipients.observeRecipient(o.batch[index].To, o.conn.remote)
 		o.encoded = appendMessageFrame(o.encoded, &o.batch[index])
 		if len(o.encoded) >= maxWriteBytes || index == len(o.batch)-1 {
 			byteCount, err := o.conn.Write(o.encoded)

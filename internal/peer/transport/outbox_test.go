@@ -57,7 +57,7 @@ func TestStalledBulkOutboxDropsExcessKeepsOrderAndDelaysNoHeartbeat(t *testing.T
 			sender.mutex.Lock()
 			defer sender.mutex.Unlock()
 			bulk := sender.outboxes[outboxKey{recipient.address, StreamBulk}]
-			return !bulk.isClaimed && bulk.conn.socket.setStallTimeout(StreamSnapshot) == nil
+			return !bulk.isClaimed && bulk.conn.socket.setStallTimeout(streamStallTimeout) == nil
 		})
 		round := 0
 		for sender.GetStatistics().DroppedMessages == 0 {
@@ -75,7 +75,9 @@ func TestStalledBulkOutboxDropsExcessKeepsOrderAndDelaysNoHeartbeat(t *testing.T
 }
 
 func TestLargestEntryArrivesAndIsNotOverwritten(t *testing.T) {
-	sender, recipient := startPeer(t, anyAddress, 1), startPeer(t, anyAddress, 2)
+	// An outbox drops its batch after the stall timeout, and this test, unlike Raft, sends only once.
+	raiseStallTimeout := func(transport *Transport) { transport.messageStallTimeout = testTimeout }
+	sender, recipient := startPeer(t, anyAddress, 1, raiseStallTimeout), startPeer(t, anyAddress, 2, raiseStallTimeout)
 	expected := bytes.Repeat([]byte{7}, query.MaxRequestBytes+1024)
 	sender.sendTo(recipient, newAppend(1, expected))
 	sender.sendTo(recipient, newAppend(2, make([]byte, 1000)))

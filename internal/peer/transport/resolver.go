@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 )
@@ -22,7 +23,7 @@ const (
 )
 
 // resolver looks up host names independently of the dials that need them, and keeps the last answer
-// for each. An outdated address is harmless, because the handshake identifies the process there.
+// for each. The handshake identifies the process at an outdated address, and the outbox then dials again.
 type resolver struct {
 	ctx        context.Context // Its end cancels the lookups.
 	lookupHost func(ctx context.Context, network, host string) ([]netip.Addr, error)
@@ -66,6 +67,15 @@ func (r *resolver) resolveHost(ctx context.Context, host string) ([]netip.Addr, 
 		record.err = fmt.Errorf("look up %s: no name server has answered: %w", host, ctx.Err())
 	}
 	return record.addresses, record.err
+}
+
+// hasMoved reports whether the last answer for host lacks ipAddress. It starts a lookup, but does not wait for it.
+func (r *resolver) hasMoved(host string, ipAddress netip.Addr) bool {
+	if _, err := netip.ParseAddr(host); err == nil {
+		return false
+	}
+	addresses := r.refreshRecord(host).addresses
+	return len(addresses) > 0 && !slices.ContainsFunc(addresses, func(listed netip.Addr) bool { return listed.Unmap() == ipAddress.Unmap() })
 }
 
 // refreshRecord starts a lookup of host if one is due, and returns a copy of its record.

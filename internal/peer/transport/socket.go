@@ -70,11 +70,7 @@ func newPeerConn(conn *net.TCPConn) (*peerConn, error) {
 	return &peerConn{Conn: connected, socket: connected}, err
 }
 
-func (s *socket) setStallTimeout(kind StreamKind) error {
-	timeout := streamStallTimeout
-	if kind.carriesMessages() {
-		timeout = messageStallTimeout
-	}
+func (s *socket) setStallTimeout(timeout time.Duration) error {
 	var optionErr error
 	err := s.raw.Control(func(descriptor uintptr) {
 		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))

@@ -73,6 +73,8 @@ type Transport struct {
 	goroutines  sync.WaitGroup
 	resolver    *resolver
 
+	messageStallTimeout time.Duration
+
 	sentBytes, receivedBytes, droppedMessages, refusedConnections, dialFailures atomic.Uint64
 
 	// mutex guards the fields below and the queue of every outbox. It is never held during I/O.
@@ -88,7 +90,7 @@ func New(listener net.Listener, options Options) *Transport {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Transport{
 		outdatedPeerSeen: make(chan struct{}), options: options, listener: listener, idleTimeout: time.Minute, ctx: ctx, cancel: cancel, outboxes: make(map[outboxKey]*outbox),
-		resolver: newResolver(ctx), mutex: scheduler.NewMutex(),
+		resolver: newResolver(ctx), mutex: scheduler.NewMutex(), messageStallTimeout: messageStallTimeout,
 	}
 }
 
