@@ -59,6 +59,9 @@ func (d diskState) evaluateDisk() decision {
 	case sequence < d.record.logSequence:
 		return newDecision(ContinuityErased, "the log is older than the identity file: it ends at group %d, expected at least %d",
 			sequence, d.record.logSequence)
+	case d.positionFile.incarnation == d.record.lineage[0] && sequence < d.positionFile.position.Sequence:
+		return newDecision(ContinuityErased, "the log lost its tail: it ends at group %d, but group %d was durable",
+			sequence, d.positionFile.position.Sequence)
 	}
 	return decision{}
 }
@@ -79,16 +82,16 @@ func (d diskState) evaluateToken(token *tokenFile, isEvicted bool, bootHash uint
 	case !slices.Contains(lineage, token.state.incarnation):
 		return newDecision(ContinuityErased, "the disk is an outdated copy: its lineage lacks the continuity token's incarnation %s",
 			token.state.incarnation)
-	case token.state.incarnation != lineage[len(lineage)-1]:
-		return newDecision(ContinuityExtended, "the disk ran elsewhere after incarnation %s ran on this host", token.state.incarnation)
 	case expected.Sequence > d.log.Position.Sequence:
 		return newDecision(ContinuityErased,
 			"the disk was rolled back or lost its tail: the log ends at group %d, the continuity token is at group %d",
 			d.log.Position.Sequence, expected.Sequence)
+	case expected.Sequence > d.findEndSequence(slices.Index(lineage, token.state.incarnation)), isFound && hash != expected.Hash:
+		return newDecision(ContinuityErased, "the disk has another history than the continuity token at group %d", expected.Sequence)
+	case token.state.incarnation != lineage[len(lineage)-1]:
+		return newDecision(ContinuityExtended, "the disk ran elsewhere after incarnation %s ran on this host", token.state.incarnation)
 	case !isFound:
 		return newDecision(ContinuityExtended, "the continuity token is at group %d, before the newest log segment", expected.Sequence)
-	case hash != expected.Hash:
-		return newDecision(ContinuityErased, "the disk has another history than the continuity token at group %d", expected.Sequence)
 	case token.state.isEscrowed && !mutation.IsEnabled(mutation.TrustEscrowedToken):
 		return decision{ContinuityExtended, "the continuity token is escrowed, and the witnesses did not confirm this disk"}
 	}

@@ -12,7 +12,7 @@ import (
 	"quorate/internal/storage/filesystem"
 )
 
-// A token whose incarnation is not in the disk's lineage belongs to another history of that disk. It
+// A token whose incarnation or position the disk lacks belongs to another history of that disk. It
 // proves a loss for the incarnations that both histories share. About the disk's later incarnations
 // this host knows as little as a new one, so the disk keeps those.
 
@@ -103,6 +103,12 @@ func (s *Store) checkEveryToken(disk *diskState) (decision, error) {
 // s.token may have had too.
 func (s *Store) countSharedIncarnations(disk *diskState) (int, error) {
 	lineage := disk.record.lineage
+	if s.token.state == (tokenState{}) || mutation.IsEnabled(mutation.EraseDivergedLineage) {
+		return len(lineage), nil
+	}
+	if offset := slices.Index(lineage, s.token.state.incarnation); offset >= 0 {
+		return offset + 1, nil
+	}
 	content, err := filesystem.ReadFile(s.config.Runtime, newTokenDirectory(s.config).getLineagePath(getTokenName(lineage)))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return 0, err
@@ -113,9 +119,9 @@ func (s *Store) countSharedIncarnations(disk *diskState) (int, error) {
 	}
 	// pruneLineage may have removed the disk's later incarnations from a full lineage.
 	mayBePruned := len(other) >= MaxLineageLength && (sharedCount == 1 || disk.isIncarnationUnused())
-	if s.token.state == (tokenState{}) || !slices.Contains(other, s.token.state.incarnation) || mayBePruned ||
-		mutation.IsEnabled(mutation.EraseDivergedLineage) {
-		return len(lineage), nil
+	if !slices.Contains(other, s.token.state.incarnation) || mayBePruned {
+		// Every incarnation of the token's history started at or before the token's position.
+		return disk.countIncarnationsThrough(s.token.state.position.Sequence), nil
 	}
 	return sharedCount, nil
 }

@@ -18,7 +18,10 @@ type diskState struct {
 	isRecordCorrupt bool
 	// isLineageShortened says that record lacks incarnations that the identity file still has.
 	isLineageShortened bool
-	log                *raftlog.Recovery
+	starts             startSequences
+	// positionFile is the content of a standalone node's position file, or zero.
+	positionFile tokenState
+	log          *raftlog.Recovery
 }
 
 func loadDisk(config Config, verifyAll bool) (diskState, error) {
@@ -36,6 +39,12 @@ func loadDisk(config Config, verifyAll bool) (diskState, error) {
 		state.isRecordCorrupt = true
 	case !errors.Is(err, fs.ErrNotExist):
 		return state, fmt.Errorf("read %s: %w", path, err)
+	}
+	if state.starts, err = readStartSequences(config, decoded); err != nil {
+		return state, err
+	}
+	if state.positionFile, err = readPositionFile(config); err != nil {
+		return state, err
 	}
 	state.log, err = raftlog.Load(raftlog.Config{
 		FileSystem:  config.Disk,

@@ -100,7 +100,10 @@ func (s *Store) recoverState(forced decision) error {
 	if err := s.writeMarkerLocked(); err != nil {
 		return err
 	}
-	if err := s.establishLineage(disk); err != nil || !s.HasToken {
+	if err := s.establishLineage(disk); err != nil {
+		return err
+	}
+	if err := s.openPositionFile(); err != nil || !s.HasToken {
 		return err
 	}
 	return s.issueToken()
@@ -153,6 +156,9 @@ func (s *Store) establishLineage(disk diskState) error {
 		return nil
 	case ContinuityExtended:
 		s.Lineage = disk.pruneLineage()
+		if err := s.writeStartSequences(disk.starts); err != nil {
+			return err
+		}
 	}
 	var incarnation membership.Incarnation
 	if _, err := io.ReadFull(s.config.Random, incarnation[:]); err != nil {

@@ -68,6 +68,7 @@ type Store struct {
 	config                Config
 	lock                  filesystem.File
 	log                   *raftlog.Log
+	positionFile          *tokenFile            // nil unless the node is standalone.
 	pendingShutdownRecord *storedShutdownRecord // nil unless ContinuityResult is ContinuityEscrowed.
 
 	mutex     sync.Mutex // Guards the fields below.
@@ -93,6 +94,9 @@ func (s *Store) Persist(writes []raft.Write) error {
 	}
 	if err := s.log.Persist(writes); err != nil {
 		return err
+	}
+	if err := s.updatePositionFile(); err != nil {
+		return fmt.Errorf("record the log's position: %w", err)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -180,6 +184,9 @@ func (s *Store) Close() error {
 	}
 	if s.token != nil {
 		err = errors.Join(err, s.token.file.Close())
+	}
+	if s.positionFile != nil {
+		err = errors.Join(err, s.positionFile.file.Close())
 	}
 	return errors.Join(err, s.lock.Close())
 }
