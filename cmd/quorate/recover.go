@@ -47,7 +47,7 @@ func (f *recoverFlags) runRecovery(command *cobra.Command) error {
 		if err != nil {
 			return err
 		}
-		newest, err := reportSurvivors(command, statuses)
+		newest, err := reportSurvivors(command, statuses, "")
 		return printSuccess(command, err,
 			"To continue, stop %s and run `quorate recover` on its host with its --data-dir and --runtime-dir.", newest.NodeID)
 	}
@@ -66,7 +66,7 @@ func (f *recoverFlags) runRecovery(command *cobra.Command) error {
 	others = slices.DeleteFunc(others, func(other survivor) bool {
 		return other.NodeID != "" && other.ClusterName != local.ClusterName
 	})
-	newest, err := reportSurvivors(command, append([]survivor{{Status: local}}, others...))
+	newest, err := reportSurvivors(command, append([]survivor{{Status: local}}, others...), local.ClusterID)
 	if err != nil {
 		return err
 	}

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -24,8 +23,6 @@ const statusTimeout = 3 * time.Second
 type survivor struct {
 	api.Status
 	url string
-	// isStopped says that the host refused the connection, which shows that no node runs at url.
-	isStopped bool
 }
 
 // addMemberURLs appends the address of each other member that local knows and urls lacks.
@@ -43,33 +40,57 @@ func isMemberURL(url string, member api.MemberStatus) bool {
 	return url == member.HTTPAddress || strings.HasSuffix(url, "://"+member.HTTPAddress)
 }
 
+// isIncarnationOf reports whether s is the process that the row member names.
+func (s survivor) isIncarnationOf(member api.MemberStatus) bool {
+	return s.NodeID == member.NodeID && s.Incarnation == member.Incarnation
+}
+
+// isSuccessorOf reports whether s has both the node ID and the address of the row member.
+func (s survivor) isSuccessorOf(member api.MemberStatus) bool {
+	return s.NodeID == member.NodeID && isMemberURL(s.url, member)
+}
+
 // verifyQuorumIsLost returns an error if the cluster of local may be serving, or could serve again
 // without a recovery. A recovery would then create a second writable history.
+//
+// Only the answer of a recorded incarnation shows that it does not serve elsewhere: a member may have left
+// an address that refuses connections, and any process can have its node ID. A majority without such
+// answers counts as lost only if each of its members has a successor at its own address.
 func verifyQuorumIsLost(local api.Status, others []survivor) error {
-	if !slices.ContainsFunc(others, func(other survivor) bool { return other.NodeID != "" && other.NodeID != local.NodeID }) {
-		return errors.New("no other member answers, so the cluster may still serve; list the running nodes in --url, " +
-			"or make sure that all stay off and pass --force")
-	}
 	var uncheckedIDs []string
-	slotCount, intactCount := 0, 0
+	slotCount, intactCount, successorCount, hasAnswer := 0, 0, 0, false
 	for _, member := range local.Members {
+		isLocal := member.NodeID == local.NodeID
+		isChecked, hasSuccessor, hasData := isLocal && local.Incarnation == member.Incarnation, isLocal, isLocal
+		for _, other := range others {
+			isChecked = isChecked || other.isIncarnationOf(member)
+			hasSuccessor = hasSuccessor || other.isSuccessorOf(member)
+			hasData = hasData || other.NodeID == member.NodeID && other.ClusterID == local.ClusterID && other.LastLogIndex > 0
+		}
+		hasAnswer = hasAnswer || !isLocal && (isChecked || hasSuccessor || hasData)
 		if !member.HasSlot {
 			continue
 		}
 		slotCount++
-		switch index := slices.IndexFunc(others, func(other survivor) bool { return other.NodeID == member.NodeID }); {
-		case member.NodeID == local.NodeID || index >= 0 && others[index].ClusterID == local.ClusterID && others[index].LastLogIndex > 0:
+		if hasData {
 			intactCount++
-		case index < 0 && !slices.ContainsFunc(others, func(other survivor) bool { return other.isStopped && isMemberURL(other.url, member) }):
+		}
+		if !isChecked {
 			uncheckedIDs = append(uncheckedIDs, member.NodeID)
+		}
+		if !isChecked && hasSuccessor {
+			successorCount++
 		}
 	}
 	switch {
-	case len(uncheckedIDs) > slotCount/2:
-		return fmt.Errorf("the majority %s cannot be reached and may still serve; make sure that it stays off and pass --force",
-			strings.Join(uncheckedIDs, ", "))
+	case !hasAnswer:
+		return errors.New("no other member answers, so the cluster may still serve; list the running nodes in --url, " +
+			"or make sure that all stay off and pass --force")
 	case slotCount > 1 && intactCount > slotCount/2:
 		return fmt.Errorf("a majority still has its data, so start %s and read its status; if that asks for a recovery, pass --force", local.NodeID)
+	case len(uncheckedIDs) > slotCount/2 && successorCount < len(uncheckedIDs):
+		return fmt.Errorf("the majority %s cannot be reached and may still serve, also at other addresses; "+
+			"make sure that it stays off and pass --force", strings.Join(uncheckedIDs, ", "))
 	}
 	return nil
 }
@@ -90,11 +111,9 @@ func (f *recoverFlags) fetchStatuses(ctx context.Context, options client.Options
 				defer connection.Close()
 				statuses[index].Status, err = connection.GetStatus(ctx)
 			}
+			statuses[index].url = url
 			if err != nil {
-				statuses[index] = survivor{
-					Status: api.Status{Reason: fmt.Sprintf("No status from %s: %v", url, addConnectionHint(err))},
-					url:    url, isStopped: errors.Is(err, syscall.ECONNREFUSED),
-				}
+				statuses[index].Status = api.Status{Reason: fmt.Sprintf("No status from %s: %v", url, addConnectionHint(err))}
 			}
 			if err != nil && !isUnreachable(err) && !f.isForced {
 				refusals[index] = fmt.Errorf("cannot read the status of %s: %w; correct that, stop the node, or pass --force",
@@ -116,7 +135,8 @@ func compareLogs(a, b api.Status) int {
 }
 
 // reportSurvivors prints the survivors and returns the newest. It fails if the cluster still works.
-func reportSurvivors(command *cobra.Command, statuses []survivor) (api.Status, error) {
+// Logs are comparable only within one cluster: that of clusterID or, if it is empty, the only one that answers.
+func reportSurvivors(command *cobra.Command, statuses []survivor, clusterID string) (api.Status, error) {
 	output := command.OutOrStdout()
 	var survivors []api.Status
 	for _, status := range statuses {
@@ -128,6 +148,11 @@ func reportSurvivors(command *cobra.Command, statuses []survivor) (api.Status, e
 				status.NodeID, status.Leader, status.ClusterID)
 		case status.LastLogIndex == 0:
 			fmt.Fprintf(output, "%s holds no data.\n", status.NodeID)
+		case clusterID != "" && status.ClusterID != clusterID, status.ClusterID == "":
+			fmt.Fprintf(output, "%s holds no data of this cluster: its cluster ID is %q.\n", status.NodeID, status.ClusterID)
+		case len(survivors) > 0 && status.ClusterID != survivors[0].ClusterID:
+			return api.Status{}, fmt.Errorf("%s belongs to cluster %s and %s to cluster %s; list the nodes of only one cluster in --url",
+				survivors[0].NodeID, survivors[0].ClusterID, status.NodeID, status.ClusterID)
 		default:
 			survivors = append(survivors, status.Status)
 		}
@@ -140,7 +165,7 @@ func reportSurvivors(command *cobra.Command, statuses []survivor) (api.Status, e
 	})
 	newest := slices.MaxFunc(survivors, compareLogs)
 	fmt.Fprintf(output, "The newest survivor is %s. Recovery from it keeps its log up to index %d, of which %d entries are not known to have "+
-		"committed.\nAny write acknowledged after that index exists only on the missing nodes and will be lost.\n",
+		"committed.\nAny write acknowledged after that index will be missing; only the lost nodes or an archive can have it.\n",
 		newest.NodeID, newest.LastLogIndex, newest.LastLogIndex-newest.CommitIndex)
 	return newest, nil
 }

@@ -43,6 +43,9 @@ func DescribeSurvivor(dataDirectory string) (api.Status, error) {
 		ClusterName: inspection.ClusterName, ClusterID: view.ClusterID.String(), NodeID: string(inspection.NodeID),
 		LastLogTerm: uint64(lastTerm), LastLogIndex: uint64(log.LastIndex), CommitIndex: uint64(log.Commit),
 	}
+	if count := len(inspection.Lineage); count > 0 {
+		status.Incarnation = inspection.Lineage[count-1].String()
+	}
 	for _, member := range view.Members {
 		status.Members = append(status.Members, api.MemberStatus{Member: describeMember(member)})
 	}

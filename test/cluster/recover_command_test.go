@@ -160,6 +160,8 @@ func TestRecoveryIsRefusedWhileAQuorumMayExist(t *testing.T) {
 	f.recoverNode(nodes[0], false, "may still serve")
 
 	f.KillNodes()
-	f.startNodes(nodes[1], nodes[2])
+	f.startNodes(nodes[1]) // The other addresses refuse connections, as after a move of their nodes.
+	f.recoverNode(nodes[0], false, "may still serve")
+	f.startNodes(nodes[2])
 	f.recoverNode(nodes[0], false, "a majority still has its data")
 }
