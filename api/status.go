@@ -72,7 +72,14 @@ type MemberStatus struct {
 	Reachable    bool   `json:"reachable"`
 	MatchIndex   uint64 `json:"match_index"`
 	AppliedIndex uint64 `json:"applied_index"`
+	// Stalled says that the member answers the leader but stores no log entries, as on a full or hung disk.
+	Stalled bool `json:"stalled,omitempty"`
 	MemberReport
+}
+
+// IsWorkingVoter reports whether the member is a voter that answers the leader and stores its entries.
+func (m *MemberStatus) IsWorkingVoter() bool {
+	return m.Role == MemberVoter && m.Reachable && !m.Stalled
 }
 
 // MemberReport is what a member tells the leader about itself. It is empty for a silent member.
@@ -128,7 +135,7 @@ type Traffic struct {
 func (s *Status) IsReadyStandby() bool {
 	voterCount := 0
 	for _, member := range s.Members {
-		if member.Role == MemberVoter && member.Reachable {
+		if member.IsWorkingVoter() {
 			voterCount++
 		}
 	}

@@ -68,7 +68,13 @@ func removeMember(command *cobra.Command, cluster *client.Client, arguments []st
 	if slices.Contains(view.RemovedNodeIDs, change.NodeID) {
 		return printSuccess(command, nil, "Nothing changed: node %s was already removed.", change.NodeID)
 	}
-	if err := checkMembership(view, change.NodeID); err != nil {
+	history, err := cluster.GetHistory(command.Context())
+	if err != nil {
+		return err
+	}
+	// A node whose row has expired can join again until it is removed.
+	wasMember := slices.ContainsFunc(history, func(event api.MembershipEvent) bool { return event.NodeID == change.NodeID })
+	if err := checkMembership(view, change.NodeID); err != nil && (!wasMember || change.Incarnation != "") {
 		if ifExists, _ := command.Flags().GetBool("if-exists"); ifExists {
 			return printSuccess(command, nil, "Nothing changed: %v.", err)
 		}

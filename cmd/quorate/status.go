@@ -49,7 +49,8 @@ func printStatus(output io.Writer, status api.Status) {
 	printTable(output, "NODE\tINCARNATION\tROLE\tPEER ADDRESS\tCONTACT\tSTORED\tAPPLIED\tVERSION\tFREE DISK\tCATCH-UP", status.Members, func(member api.MemberStatus) []any {
 		return []any{
 			member.NodeID, abbreviateID(member.Incarnation), describeRole(member.Member, status.Leader), member.PeerAddress,
-			selectText(member.Reachable, "ok", "MISSING"), formatIndex(member.MatchIndex), formatIndex(member.AppliedIndex),
+			selectText(member.Reachable, selectText(member.Stalled, "STALLED", "ok"), "MISSING"),
+			formatIndex(member.MatchIndex), formatIndex(member.AppliedIndex),
 			cmp.Or(member.Version, "-"), describeFreeSpace(member.Disk), describeCatchUp(member.CatchUp),
 		}
 	})
@@ -61,7 +62,7 @@ func describeTolerance(status api.Status) string {
 	}
 	voterCount := 0
 	for _, member := range status.Members {
-		if member.Role == api.MemberVoter && member.Reachable {
+		if member.IsWorkingVoter() {
 			voterCount++
 		}
 	}

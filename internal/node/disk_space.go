@@ -93,7 +93,13 @@ func (n *Node) limitGrowth(own *api.Disk) {
 	}
 	needsTransfer := n.growthBudget.Reset(string(limiting.nodeID), limiting.HeadroomBytes, limiting.ReserveBytes, surplusBytes)
 	if hasSuccessor && (needsTransfer || own.HeadroomBytes < marginBytes) {
-		n.transferForDisk(n.replicator.TransferLeadership, disks[0].nodeID, "the data volume is nearly full")
+		var targets []membership.NodeID
+		for _, disk := range disks {
+			if disk.HeadroomBytes > own.HeadroomBytes+marginBytes {
+				targets = append(targets, disk.nodeID)
+			}
+		}
+		n.transferForDisk(n.replicator.TransferLeadership, targets, "the data volume is nearly full")
 	}
 }
 
@@ -121,10 +127,14 @@ func findQuorumDisk(view *membership.View, disks []voterDisk) (_ voterDisk, foun
 	return voterDisk{}, false
 }
 
-// transferForDisk starts a leadership transfer to target. The caller repeats it while reason holds.
-func (n *Node) transferForDisk(startTransfer func(membership.NodeID) error, target membership.NodeID, reason string) {
-	if startTransfer(target) == nil {
-		n.config.Logger.Warn("transferring the leadership", "target", target, "reason", reason)
+// transferForDisk starts a leadership transfer to the first of targets that can take over. The caller
+// repeats it while reason holds.
+func (n *Node) transferForDisk(startTransfer func(membership.NodeID) error, targets []membership.NodeID, reason string) {
+	for _, target := range targets {
+		if startTransfer(target) == nil {
+			n.config.Logger.Warn("transferring the leadership", "target", target, "reason", reason)
+			return
+		}
 	}
 }
 

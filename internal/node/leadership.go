@@ -42,5 +42,8 @@ func (n *Node) advanceTransfer(_ context.Context, request transferRequest) (_ no
 	if errors.Is(err, raft.ErrNoTransferTarget) {
 		return none{}, query.NewError(query.ClassInvalid, "%v", err)
 	}
+	if errors.Is(err, raft.ErrTransferTargetBehind) {
+		return none{}, query.NewError(query.ClassUnavailable, "%v", err)
+	}
 	return none{}, query.NewError(query.ClassUnavailable, "the leadership transfer has not completed")
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"encoding/hex"
+	"slices"
 	"time"
 
 	"quorate/api"
@@ -102,8 +103,13 @@ func (n *Node) applyMemberChange(ctx context.Context, change api.MemberChange) (
 	if err != nil {
 		return nil, err
 	}
+	formerNodeID, err := n.findFormerNodeID(change.NodeID)
+	if err != nil {
+		return nil, err
+	}
 	mayHaveProposed := false
 	trackStep := func(core *replica.Replica) autopilot.Result {
+		core.SetFormerNodeID(formerNodeID)
 		result := step(core)
 		mayHaveProposed = mayHaveProposed || result.Outcome == autopilot.OutcomePending
 		return result
@@ -127,13 +133,27 @@ func (n *Node) applyMemberChange(ctx context.Context, change api.MemberChange) (
 	}
 }
 
+// findFormerNodeID returns nodeID if the view or the retained history has it, and otherwise "".
+func (n *Node) findFormerNodeID(nodeID string) (membership.NodeID, error) {
+	if n.replicator.State().CommittedView.Members.FindMember(membership.NodeID(nodeID)) == nil {
+		history, err := n.machine.ListHistory()
+		if !slices.ContainsFunc(history, func(event api.MembershipEvent) bool { return event.NodeID == nodeID }) {
+			return "", err
+		}
+	}
+	return membership.NodeID(nodeID), nil
+}
+
 // classifyInterruptedChange returns the result of a change during which this node stopped leading.
 func (n *Node) classifyInterruptedChange(change api.MemberChange, mayHaveProposed bool) error {
 	view := n.replicator.State().CommittedView
+	successor := view.Members.FindMember(membership.NodeID(change.NewNodeID))
+	endsWithRemoval := change.Operation == api.OperationRemove ||
+		change.Operation == api.OperationReplace && successor != nil && successor.Role == membership.RoleVoter
 	switch {
 	case !mayHaveProposed:
 		return replicator.ErrNotServing
-	case change.Operation == api.OperationRemove && !view.IsJoint() && view.IsRemoved(membership.NodeID(change.NodeID)):
+	case endsWithRemoval && !view.IsJoint() && view.IsRemoved(membership.NodeID(change.NodeID)):
 		return nil // A leader steps down when its own removal commits.
 	}
 	return query.NewError(query.ClassOutcomeUnknown,

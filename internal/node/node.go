@@ -33,6 +33,7 @@ import (
 	"quorate/internal/peer/transport"
 	"quorate/internal/platform/timeutil"
 	"quorate/internal/service"
+	"quorate/internal/storage/changeset"
 	"quorate/internal/storage/diskprobe"
 	"quorate/internal/storage/diskspace"
 	"quorate/internal/storage/filesystem"
@@ -157,7 +158,7 @@ func (n *Node) connectComponents(peerListener net.Listener) error {
 	core, err := replica.New(replica.Config{Config: raft.Config{
 		Self: n.self, Join: n.config.Join, BootstrapExpect: n.config.BootstrapExpect, IsBootstrapVetoed: n.bootstrapVeto != "",
 		Restored: n.identity.Restored, Log: log, PrefetchEntries: log.PrefetchEntries,
-		Random: rand.New(rand.NewChaCha8(seed)), Now: time.Now(),
+		Random: rand.New(rand.NewChaCha8(seed)), Now: time.Now(), MaxClusterVersion: changeset.LatestFormat,
 		ElectionTimeout: n.config.ElectionTimeout, HeartbeatInterval: n.config.ElectionTimeout / 10,
 	}, Escrow: escrow.Config{Witness: n.identity, ShutdownRecord: n.identity.PendingShutdownRecord()}})
 	if err != nil {

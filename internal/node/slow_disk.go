@@ -58,20 +58,19 @@ func (n *Node) monitorDiskSpeed(ctx context.Context) {
 		if waitSamples == 0 || !n.IsLeader() || len(n.config.Join) == 0 || !n.UsesRelease040() {
 			backoff = 0
 		} else if bits.OnesCount(waitSamples) >= waitSampleCount/2 && time.Since(comparedAt) >= backoff {
-			if target := n.findVoterWithFasterDisk(ctx); target != "" {
-				n.transferForDisk(n.replicator.TransferImpairedLeadership, target, "the disk is slower than those of a quorum and delays writes")
-			}
+			n.transferForDisk(n.replicator.TransferImpairedLeadership, n.listVotersWithFasterDisks(ctx),
+				"the disk is slower than those of a quorum and delays writes")
 			comparedAt, backoff = time.Now(), min(max(2*backoff, writerPollInterval), maxProbeBackoff)
 		}
 	}
 }
 
-// findVoterWithFasterDisk returns the voter with the fastest disk, or "" unless a quorum is minSpeedRatio
+// listVotersWithFasterDisks returns a quorum, the fastest disk first, or nil unless one is minSpeedRatio
 // times as fast as this node.
-func (n *Node) findVoterWithFasterDisk(ctx context.Context) membership.NodeID {
+func (n *Node) listVotersWithFasterDisks(ctx context.Context) []membership.NodeID {
 	finishedCount, err := n.probeDisk(ctx, ownProbeTimeout)
 	if err != nil || finishedCount == diskprobe.StepCount {
-		return ""
+		return nil
 	}
 	timeout := ownProbeTimeout * diskprobe.StepCount / time.Duration(finishedCount+1) / minSpeedRatio
 	ctx, cancel := context.WithTimeout(ctx, timeout+n.config.ElectionTimeout)
@@ -89,15 +88,16 @@ func (n *Node) findVoterWithFasterDisk(ctx context.Context) membership.NodeID {
 			}
 		}()
 	}
+	var nodeIDs []membership.NodeID
 	for answered := []voterDisk(nil); ; {
 		select {
 		case <-ctx.Done():
-			return ""
+			return nil
 		case voter := <-fastVoters:
-			answered = append(answered, voter)
+			answered, nodeIDs = append(answered, voter), append(nodeIDs, voter.nodeID)
 		}
 		if _, found := findQuorumDisk(view, answered); found {
-			return answered[0].nodeID
+			return nodeIDs
 		}
 	}
 }

@@ -15,7 +15,7 @@ func describeZones(members []api.MemberStatus) *api.Zones {
 			continue
 		}
 		increment := 0
-		if member.Role == api.MemberVoter && member.Reachable && (member.CatchUp == nil || member.CatchUp.Phase != api.PhaseSnapshot) {
+		if member.IsWorkingVoter() && (member.CatchUp == nil || member.CatchUp.Phase != api.PhaseSnapshot) {
 			increment = 1
 		}
 		slotCount++

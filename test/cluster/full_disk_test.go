@@ -218,8 +218,7 @@ func TestFullLeaderHoldsWritesForItsSuccessor(t *testing.T) {
 	require.NoError(t, err)
 	defer singleAttemptClient.Close()
 	writeOnFullLeader := func(sql string, isBatched bool) {
-		// A new leader refuses the transfer until fullNode has answered it.
-		require.NoError(t, localcluster.WaitUntil(f.ctx, f.Nodes(), func() error { return f.client.TransferLeadership(f.ctx, fullNode.ID) }))
+		require.NoError(t, f.client.TransferLeadership(f.ctx, fullNode.ID))
 		_, err := singleAttemptClient.Run(f.ctx, client.Request{Statements: []client.Statement{{SQL: sql}}, Batched: isBatched})
 		// Without an idempotency key, an unrelated election can leave the outcome unknown.
 		if err != nil && !client.IsOutcomeUnknown(err) {

@@ -43,6 +43,9 @@ type Cluster struct {
 	View *membership.View
 	// Peers covers every incarnation in View and every claimant. The leader is first.
 	Peers []raft.Peer
+	// FormerNodeID, unless it is empty, is known to have had a row. An operator may remove or replace it
+	// after that row has expired.
+	FormerNodeID membership.NodeID
 }
 
 // PlanChange returns the view that the next automatic change leads to, or nil.
@@ -87,13 +90,14 @@ func (c *Cluster) countSpareVoters(members membership.Members) int {
 
 // ComputeFailureTolerance returns the number of responsive voters with a database in members beyond a
 // quorum. A voter without one can acknowledge entries, but the data does not survive on it alone.
+// A stalled voter does not count either.
 func (c *Cluster) ComputeFailureTolerance(members membership.Members) int {
 	return c.countDatabases(members) - members.QuorumSize()
 }
 
 func (c *Cluster) countDatabases(members membership.Members) (databaseCount int) {
 	for offset := range members {
-		if member := &members[offset]; c.isResponsiveVoter(member) &&
+		if member := &members[offset]; c.isResponsiveVoter(member) && !c.FindPeer(member).IsStalled &&
 			(c.FindPeer(member).HasDatabase || mutation.IsEnabled(mutation.CountVotersWithoutDatabase)) {
 			databaseCount++
 		}
@@ -195,7 +199,8 @@ func (c *Cluster) planAddressChange(member *membership.Member) *membership.View 
 	return c.deriveView(membership.Members{moved}, "%s changed its addresses or its zone", member.NodeID)
 }
 
-// planExpiry deletes a silent standby, sooner if another member now answers at its address.
+// planExpiry deletes a silent standby, sooner if another member now answers at its address, or if
+// a process waits for a row of a full view.
 func (c *Cluster) planExpiry(member *membership.Member) *membership.View {
 	if member.HasSlot {
 		return nil
@@ -203,10 +208,11 @@ func (c *Cluster) planExpiry(member *membership.Member) *membership.View {
 	timeout := c.Policy.StandbyExpiry
 	if slices.ContainsFunc(c.Peers, func(peer raft.Peer) bool {
 		return peer.IsResponsive && peer.Process.Addresses.Peer == member.Addresses.Peer
-	}) {
+	}) || len(c.View.Members) >= membership.MaxMemberCount && c.findJoiningPeer() != nil {
 		timeout = c.Policy.StandbyTimeout
 	}
-	if c.FindPeer(member).Silence < timeout {
+	// The reports of earlier leaders may be outdated, so this one also waits for an answer.
+	if peer := c.FindPeer(member); max(peer.Silence, peer.Absence) < timeout || peer.Silence < min(timeout, c.Policy.ReplaceTimeout) {
 		return nil
 	}
 	next := c.deriveView(nil, "standby %s was silent for %s", member.NodeID, timeout)
@@ -216,11 +222,18 @@ func (c *Cluster) planExpiry(member *membership.Member) *membership.View {
 
 // planAdmission adds a responsive process with a new node ID as a learner without a slot.
 func (c *Cluster) planAdmission() *membership.View {
-	for _, peer := range c.Peers {
-		nodeID := peer.Process.NodeID
-		if peer.IsResponsive && c.View.Members.FindMember(nodeID) == nil && !c.View.IsRemoved(nodeID) &&
-			len(c.View.Members) < membership.MaxMemberCount {
-			return c.deriveView(membership.Members{membership.NewLearner(peer.Process, false)}, "%s joined", nodeID)
+	peer := c.findJoiningPeer()
+	if peer == nil || len(c.View.Members) >= membership.MaxMemberCount {
+		return nil
+	}
+	return c.deriveView(membership.Members{membership.NewLearner(peer.Process, false)}, "%s joined", peer.Process.NodeID)
+}
+
+func (c *Cluster) findJoiningPeer() *raft.Peer {
+	for offset := range c.Peers {
+		peer := &c.Peers[offset]
+		if nodeID := peer.Process.NodeID; peer.IsResponsive && c.View.Members.FindMember(nodeID) == nil && !c.View.IsRemoved(nodeID) {
+			return peer
 		}
 	}
 	return nil

@@ -58,7 +58,7 @@ func (c *Cluster) decideChange(next *membership.View) Decision {
 	if databaseCount := c.countDatabases(next.Members); databaseCount < min(next.Members.QuorumSize(), c.countDatabases(c.View.Members)) {
 		return newDecision(OutcomeRefused,
 			"the change would lose the quorum: %d of %d slots would have a reachable voter with a database, and %d are required; "+
-				"wait until the snapshots are installed", databaseCount, slotCount, next.Members.QuorumSize())
+				"wait until the snapshots are installed and no voter is stalled", databaseCount, slotCount, next.Members.QuorumSize())
 	}
 	return Decision{Result: Result{Outcome: OutcomePending, Reason: "the change is committing"}, Next: next}
 }
@@ -69,13 +69,20 @@ func (c *Cluster) decideRemoval(next *membership.View, nodeID membership.NodeID)
 	return c.decideChange(next)
 }
 
+// isExpired reports whether nodeID has lost its row without a removal, so that it could join again.
+func (c *Cluster) isExpired(nodeID membership.NodeID) bool {
+	return nodeID != "" && nodeID == c.FormerNodeID && c.View.Members.FindMember(nodeID) == nil && !c.View.IsRemoved(nodeID)
+}
+
 // DecideRemove removes nodeID until it is readmitted. A nonzero incarnation must be the one in its row.
 func (c *Cluster) DecideRemove(nodeID membership.NodeID, incarnation membership.Incarnation) Decision {
 	switch member := c.View.Members.FindMember(nodeID); {
 	case c.View.IsRemoved(nodeID):
 		return newDecision(OutcomeDone, "")
 	case member == nil:
-		return newDecision(OutcomeDone, "node %q is not a member", nodeID)
+		if !c.isExpired(nodeID) || incarnation != (membership.Incarnation{}) {
+			return newDecision(OutcomeDone, "node %q is not a member", nodeID)
+		}
 	case incarnation != membership.Incarnation{} && incarnation != member.Incarnation:
 		return newDecision(OutcomeRefused, "node %q has incarnation %s, not %s", nodeID, member.Incarnation, incarnation)
 	}
@@ -100,11 +107,11 @@ func (c *Cluster) DecideReplace(oldID, newID membership.NodeID) Decision {
 		return newDecision(OutcomeRefused, "node %q cannot replace itself; a wiped node rejoins without a command", oldID)
 	case c.View.IsRemoved(newID):
 		return newDecision(OutcomeRefused, "node %q was removed; run `quorate member readmit %s` first", newID, newID)
-	case oldMember == nil && !c.View.IsRemoved(oldID):
+	case oldMember == nil && !c.View.IsRemoved(oldID) && !c.isExpired(oldID):
 		return newDecision(OutcomeRefused, "node %q is not a member", oldID)
 	case newMember == nil:
 		return newDecision(OutcomePending, "node %q has not joined; start it with --join", newID)
-	case oldMember == nil && newMember.Role == membership.RoleVoter:
+	case c.View.IsRemoved(oldID) && newMember.Role == membership.RoleVoter:
 		return newDecision(OutcomeDone, "")
 	case newMember.HasSlot && c.View.HasSlot(oldID):
 		return newDecision(OutcomeRefused,
@@ -117,7 +124,7 @@ func (c *Cluster) DecideReplace(oldID, newID membership.NodeID) Decision {
 		return c.reportCatchUp(peer)
 	}
 	next := c.deriveView(membership.Members{membership.NewVoter(peer.Process)}, "operator replaced %s with %s", oldID, newID)
-	if oldMember == nil {
+	if c.View.IsRemoved(oldID) {
 		return c.decideChange(next)
 	}
 	return c.decideRemoval(next, oldID)

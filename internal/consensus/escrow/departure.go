@@ -99,10 +99,12 @@ func (m *Machine) getWitnessID() raft.WitnessID {
 }
 
 func (m *Machine) handleDeparture(message *raft.Message) {
-	if m.getView().HasSlot(message.From.NodeID) {
+	row := m.getView().Members.FindMember(message.From.NodeID)
+	isClone := row != nil && row.Incarnation != message.From.Incarnation() && row.Addresses.Peer != message.From.Addresses.Peer
+	if m.getView().HasSlot(message.From.NodeID) && !isClone {
 		m.announcedAt[message.From.NodeID] = m.endpoint.Now()
 	}
-	if m.departure != nil {
+	if m.departure != nil && !isClone {
 		m.departure.answers[message.From.NodeID] = raft.WitnessID{}
 	}
 	fields := &raft.EscrowFields{}

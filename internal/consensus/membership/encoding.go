@@ -8,7 +8,8 @@ import (
 )
 
 // viewFormatVersion is the first varint of an encoded view. The rows of version 1 have no zone.
-const viewFormatVersion = 2
+// Version 3 adds View.InitialClusterVersion. A view without one keeps version 2, which release 0.4.0 reads.
+const viewFormatVersion, release040ViewFormatVersion = 3, 2
 
 // ReadIdentifier reads the 16 bytes of a ClusterID or an Incarnation.
 func ReadIdentifier(reader *codec.Reader) (identifier [16]byte) {
@@ -41,7 +42,12 @@ func ReadProcess(reader *codec.Reader) *Process {
 
 // EncodeView returns the encoding of view, as stored in a log entry.
 func EncodeView(view *View) []byte {
-	buffer := codec.AppendUint(make([]byte, 0, 512), viewFormatVersion)
+	buffer := make([]byte, 0, 512)
+	if view.InitialClusterVersion == 0 {
+		buffer = codec.AppendUint(buffer, release040ViewFormatVersion)
+	} else {
+		buffer = codec.AppendUint(codec.AppendUint(buffer, viewFormatVersion), view.InitialClusterVersion)
+	}
 	buffer = append(buffer, view.ClusterID[:]...)
 	buffer = codec.AppendUint(buffer, view.Index)
 	buffer = appendMembers(buffer, view.Members)
@@ -63,7 +69,13 @@ func DecodeView(data []byte) (*View, error) {
 	if version < 1 || version > viewFormatVersion {
 		reader.Fail("view format version is %d, expected 1 to %d", version, viewFormatVersion)
 	}
+	var initialClusterVersion uint64
+	if version > release040ViewFormatVersion {
+		initialClusterVersion = reader.ReadUint()
+	}
 	view := &View{
+		InitialClusterVersion: initialClusterVersion,
+
 		ClusterID:        ReadIdentifier(&reader),
 		Index:            reader.ReadUint(),
 		Members:          readMembers(&reader, version),

@@ -33,23 +33,34 @@ func (v *View) ComputeQuorumValue(roster Roster, getAnswer AnswerFunc) uint64 {
 
 // HasQuorum reports whether the incarnations that satisfy hasAnswered form a quorum.
 func (v *View) HasQuorum(roster Roster, hasAnswered func(Incarnation) bool) bool {
-	return v.ComputeQuorumValue(roster, func(incarnation Incarnation) (uint64, bool) {
-		if hasAnswered(incarnation) {
-			return 1, true
-		}
-		return 0, false
-	}) > 0
+	return v.ComputeQuorumValue(roster, func(incarnation Incarnation) (uint64, bool) { return encodeAnswer(hasAnswered(incarnation)) }) > 0
+}
+
+func encodeAnswer(hasAnswered bool) (uint64, bool) {
+	if hasAnswered {
+		return 1, true
+	}
+	return 0, false
+}
+
+// HasReversalQuorum reports whether v is joint, and the incarnations that satisfy hasAnswered include an
+// exact quorum of the old half and an exact voter of every majority of the new half. With an even number of
+// new slots, that is one voter fewer than a quorum.
+func (v *View) HasReversalQuorum(hasAnswered func(Incarnation) bool) bool {
+	getAnswer := func(incarnation Incarnation) (uint64, bool) { return encodeAnswer(hasAnswered(incarnation)) }
+	return v.IsJoint() && v.OldMembers.computeExactValue(v.OldMembers.QuorumSize(), getAnswer) > 0 &&
+		v.Members.computeExactValue(v.Members.CountSlots()-v.Members.QuorumSize()+1, getAnswer) > 0
 }
 
 func (m Members) computeQuorumValue(roster Roster, getAnswer AnswerFunc) uint64 {
-	value := m.computeExactValue(getAnswer)
+	value := m.computeExactValue(m.QuorumSize(), getAnswer)
 	if roster != nil {
 		value = max(value, m.computeColdValue(roster, getAnswer))
 	}
 	return value
 }
 
-func (m Members) computeExactValue(getAnswer AnswerFunc) uint64 {
+func (m Members) computeExactValue(quorumSize int, getAnswer AnswerFunc) uint64 {
 	values := make([]uint64, 0, MaxSlotCount)
 	for index := range m {
 		if member := &m[index]; member.Role == RoleVoter || mutation.IsEnabled(mutation.CountLearners) {
@@ -57,7 +68,6 @@ func (m Members) computeExactValue(getAnswer AnswerFunc) uint64 {
 			values = append(values, value)
 		}
 	}
-	quorumSize := m.QuorumSize()
 	if len(values) < quorumSize {
 		return 0
 	}

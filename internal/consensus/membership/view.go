@@ -58,6 +58,9 @@ type View struct {
 	TargetVoterCount int
 	// Removed lists the node IDs that cannot join until they are readmitted.
 	Removed []NodeID
+	// InitialClusterVersion is the newest cluster version that all founding members supported. It is 0 if
+	// one of them ran a release before 0.5.0.
+	InitialClusterVersion uint64
 	// ChangedAt is the leader's wall time at the change, and Reason its cause.
 	ChangedAt time.Time
 	Reason    string

@@ -108,12 +108,17 @@ func buildBootstrapView(roster membership.Roster) *membership.View {
 }
 
 // appendFirstView appends entry 1, which draws the cluster ID and binds the rows to the roster.
-func (c *Core) appendFirstView() {
+// votes has an answer of each of its processes, and starts with the leader's own.
+func (c *Core) appendFirstView(votes []Answer) {
 	unbound := buildBootstrapView(c.roster)
 	first := unbound.CloneFinal()
 	first.OldMembers, first.Reason = unbound.Members, "bootstrap"
 	for _, process := range c.roster {
 		first.SetMember(membership.NewVoter(process))
+	}
+	first.InitialClusterVersion = c.config.MaxClusterVersion
+	for _, vote := range votes[1:] {
+		first.InitialClusterVersion = min(first.InitialClusterVersion, vote.maxClusterVersion)
 	}
 	binary.BigEndian.PutUint64(first.ClusterID[:8], c.config.Random.Uint64())
 	binary.BigEndian.PutUint64(first.ClusterID[8:], c.config.Random.Uint64())

@@ -14,6 +14,8 @@ type Answer struct {
 	IsGranted bool
 	// IsAdoptable says that the process objects with a newer log but cannot lead itself.
 	IsAdoptable bool
+	// maxClusterVersion is Message.MaxClusterVersion of a vote.
+	maxClusterVersion uint64
 }
 
 // campaign is the state of a process that is looking for a leader or trying to become one.

@@ -22,6 +22,8 @@ type Config struct {
 	// BootstrapExpect, if it is not 0, lets the processes at the Join addresses create a cluster without
 	// RequestBootstrap. All of them must have it.
 	BootstrapExpect int
+	// MaxClusterVersion is the newest cluster version that this process supports.
+	MaxClusterVersion uint64
 	// IsBootstrapVetoed keeps this process, and so its whole join list, from creating a cluster.
 	IsBootstrapVetoed bool
 	Restored          Restored

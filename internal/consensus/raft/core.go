@@ -71,6 +71,7 @@ type Core struct {
 	reads          readState
 	stalls         stallState
 	detector       failureDetector
+	absences       absenceState
 	statistics     Statistics
 	contactFailure contactFailure
 	reportedLeader reportedLeader
@@ -104,7 +105,7 @@ func NewCore(config Config) (*Core, error) {
 	return &Core{
 		config: config, self: config.Self, incarnation: config.Self.Incarnation(), now: time.Hour, wallTime: config.Now,
 		hardState: config.Restored.HardState, log: log, isDatabaseUsable: true, round: Round(config.Random.Uint32()),
-		reads: newReadState(&config),
+		reads: newReadState(&config), absences: absenceState{startedAt: map[membership.Incarnation]time.Duration{}},
 	}, nil
 }
 

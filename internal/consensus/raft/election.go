@@ -47,12 +47,12 @@ func (c *Core) handleVote(message *Message) {
 		// The vote may split. The better candidate retries early, and the other waits out its timeout.
 		c.electionDeadline = min(c.electionDeadline, c.now+c.config.probeWindow())
 	}
-	c.sendTo(message.From, Message{Kind: MessageVoteReply, IsGranted: isGranted})
+	c.sendTo(message.From, Message{Kind: MessageVoteReply, IsGranted: isGranted, MaxClusterVersion: c.config.MaxClusterVersion})
 }
 
 func (c *Core) handleVoteReply(message *Message) {
 	if c.role == roleCandidate && message.Term == c.hardState.Term && message.IsGranted {
-		c.campaign.recordAnswer(Answer{Process: message.From, IsGranted: true})
+		c.campaign.recordAnswer(Answer{Process: message.From, IsGranted: true, maxClusterVersion: message.MaxClusterVersion})
 		if mutation.IsEnabled(mutation.UnpinnedRoster) && c.log.last.Index > 0 {
 			c.roster = c.selectRoster()
 		}
@@ -65,7 +65,7 @@ func (c *Core) countVotes() {
 	if view.Index == 0 {
 		view = buildBootstrapView(c.roster)
 	}
-	if view.HasQuorum(c.roster, c.campaign.hasGranted) {
+	if view.HasQuorum(c.roster, c.campaign.hasGranted) || c.hasReversalQuorum(c.campaign.hasGranted) {
 		c.becomeLeader()
 	}
 }

@@ -105,6 +105,7 @@ func (c *Core) handleHeartbeat(message *Message) {
 		state.round, state.sentAt, state.isLeaderEstablished = message.Round, message.SentAt, message.IsEstablished
 		state.snapshotNeed = SnapshotNeed{MinIndex: message.MinSnapshotIndex, Sources: message.SnapshotSources}
 		c.memberStatus, c.retainIndex = message.MemberStatus, message.Retain
+		c.recordStandbyReport(message.Standby)
 		c.observeOwnSilence(time.Duration(message.SilenceMilliseconds) * time.Millisecond)
 		state.applyTrend.observeProgress(c.now, c.log.applied, message.Commit)
 	}

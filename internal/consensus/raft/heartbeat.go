@@ -15,6 +15,7 @@ func (c *Core) flushRound() {
 		// The shorter interval outlasts the followers' expectation. A tick that is slightly early counts.
 		state.heartbeatAt = c.now + c.config.roundInterval(c.hasWritesWithin(2*c.config.writeMemory()))*9/10
 		c.retainIndex = c.computeRetainIndex()
+		c.advanceStandbyReport()
 	} else {
 		state.recordReadRound(c.round)
 	}
@@ -33,7 +34,7 @@ func (c *Core) flushRound() {
 func (c *Core) sendHeartbeat(peer *progress) {
 	message := Message{
 		Kind: MessageHeartbeat, Round: c.round, SentAt: c.now, Acknowledged: c.log.getPosition(peer.match), Commit: c.log.commit,
-		Retain: c.retainIndex, MemberStatus: c.classifyPeer(peer), IsEstablished: c.isEstablished(),
+		Retain: c.retainIndex, MemberStatus: c.classifyPeer(peer), IsEstablished: c.isEstablished(), Standby: c.absences.report,
 		HasResolvedStalls: c.leadership.stalls.hasResolvedStalls, SilenceMilliseconds: uint64((c.now - peer.answeredAt).Milliseconds()),
 	}
 	if peer.match < c.log.base.Index {

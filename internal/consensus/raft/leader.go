@@ -50,7 +50,7 @@ func (c *Core) becomeLeader() {
 	self.hasAnswered, self.match, self.applied = true, c.log.writes.durableIndex, c.log.applied
 	c.leadership.self = self
 	if c.log.last.Index == 0 {
-		c.appendFirstView()
+		c.appendFirstView(answers)
 	} else {
 		c.appendEntry(EntryNoOp, nil)
 		c.trackRows()

@@ -48,16 +48,23 @@ func (c *Core) encodeTrustedLeader() [2]uint64 {
 	if leader == nil {
 		return [2]uint64{}
 	}
-	incarnation := leader.Incarnation()
+	return encodeIncarnation(leader.Incarnation())
+}
+
+func decodeIncarnation(halves [2]uint64) (incarnation membership.Incarnation) {
+	binary.BigEndian.PutUint64(incarnation[:8], halves[0])
+	binary.BigEndian.PutUint64(incarnation[8:], halves[1])
+	return incarnation
+}
+
+func encodeIncarnation(incarnation membership.Incarnation) [2]uint64 {
 	return [2]uint64{binary.BigEndian.Uint64(incarnation[:8]), binary.BigEndian.Uint64(incarnation[8:])}
 }
 
 // recordReportedLeader takes a probe reply with HasLeader, whose referral is the leader's address. The
 // local view may be too old to name that leader.
 func (c *Core) recordReportedLeader(reply *Message) {
-	var incarnation membership.Incarnation
-	binary.BigEndian.PutUint64(incarnation[:8], reply.LeaderIncarnation[0])
-	binary.BigEndian.PutUint64(incarnation[8:], reply.LeaderIncarnation[1])
+	incarnation := decodeIncarnation(reply.LeaderIncarnation)
 	if len(reply.Referrals) != 1 || reply.Term != c.hardState.Term || reply.Referrals[0] == c.self.Addresses.Peer {
 		return
 	}

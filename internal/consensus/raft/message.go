@@ -131,7 +131,11 @@ type Message struct {
 	BootstrapDigest uint64
 	// SilenceMilliseconds, in a heartbeat, is the age of the newest heartbeat that the recipient answered.
 	SilenceMilliseconds uint64
-	Escrow              *EscrowFields
+	// Standby, in a heartbeat, describes one standby. Releases before 0.5.0 ignore it and send zero.
+	Standby StandbyReport
+	// MaxClusterVersion, in a vote reply, is Config.MaxClusterVersion. Releases before 0.5.0 ignore it and send 0.
+	MaxClusterVersion uint64
+	Escrow            *EscrowFields
 
 	Kind               MessageKind
 	MemberStatus       MemberStatus

@@ -18,29 +18,33 @@ type wireFields struct {
 }
 
 func (m *Message) selectWireFields() wireFields {
-	number, previous, last, snapshot, applied := (*uint64)(&m.Round), &m.Previous, &m.Last, &m.MinSnapshotIndex, &m.Applied
+	number, previous, snapshot, applied := (*uint64)(&m.Round), &m.Previous, &m.MinSnapshotIndex, (*uint64)(&m.Applied)
 	flags, addresses := [...]*bool{&m.IsClusterCommitted, &m.IsGranted, &m.CannotLead, &m.IsEstablished}, &m.Referrals
 	received, match, trailer := (*uint64)(&m.Received), (*uint64)(&m.Match), &m.BootstrapDigest
+	lastIndex, lastTerm := (*uint64)(&m.Last.Index), (*uint64)(&m.Last.Term)
 	switch m.Kind {
+	case MessageVoteReply:
+		trailer = &m.MaxClusterVersion
 	case MessageProbeReply:
 		received, match, flags[3] = &m.LeaderIncarnation[0], &m.LeaderIncarnation[1], &m.HasLeader
 	case MessageAppend:
 		flags[2] = &m.IsInvitation
 	case MessageHeartbeat:
 		previous, trailer, flags[1], addresses = &m.Acknowledged, &m.SilenceMilliseconds, &m.HasResolvedStalls, &m.SnapshotSources
+		lastIndex, lastTerm, applied = &m.Standby.Incarnation[0], &m.Standby.Incarnation[1], &m.Standby.AbsenceMilliseconds
 	case MessageAcknowledge:
 		snapshot, flags[2] = &m.Checkpoint, &m.IsDatabaseUnusable
 	case MessageReject:
-		last = &m.Retry
+		lastIndex, lastTerm = (*uint64)(&m.Retry.Index), (*uint64)(&m.Retry.Term)
 	case MessageTransfer:
 		number, flags[1], flags[2], addresses = &m.ResignationCount, &m.IsLeaderImpaired, &m.IsInvitation, &m.StalledLeaders
 	case MessageReadRequest, MessageReadReply, MessageTermRequest, MessageTermReply:
-		number, applied, trailer = (*uint64)(&m.ReadNumber), &m.ReadIndex, (*uint64)(&m.QuorumViewIndex)
+		number, applied, trailer = (*uint64)(&m.ReadNumber), (*uint64)(&m.ReadIndex), (*uint64)(&m.QuorumViewIndex)
 	}
 	return wireFields{flags: flags, addresses: addresses, integers: [...]*uint64{
 		(*uint64)(&m.Term), number, (*uint64)(&previous.Index), (*uint64)(&previous.Term),
-		(*uint64)(&last.Index), (*uint64)(&last.Term), (*uint64)(&m.Commit), (*uint64)(&m.Retain),
-		(*uint64)(snapshot), received, match, (*uint64)(applied), trailer,
+		lastIndex, lastTerm, (*uint64)(&m.Commit), (*uint64)(&m.Retain),
+		(*uint64)(snapshot), received, match, applied, trailer,
 	}}
 }
 

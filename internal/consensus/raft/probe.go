@@ -154,16 +154,25 @@ func (c *Core) evaluateProbe() {
 	case isWindowOpen && (!view.Members.HasVoter(c.incarnation) || c.campaign.hasActiveRival()) || !c.canCampaign():
 	case hasExactQuorum:
 		c.startElection(nil)
-	case isWindowOpen || c.campaign.hasVeto() && !mutation.IsEnabled(mutation.IgnoreVetoes):
-	case view.Index == 0:
-		if roster := c.buildBootstrapRoster(); roster != nil {
-			c.startElection(roster)
-		}
-	case view.AllowsColdStart() && len(c.campaign.answers) >= view.Members.QuorumSize():
-		if roster := c.selectRoster(); view.HasQuorum(roster, c.campaign.hasGranted) {
+	case !isWindowOpen:
+		if roster := c.findColdRoster(); roster != nil || c.hasReversalQuorum(c.campaign.hasGranted) {
 			c.startElection(roster)
 		}
 	}
+}
+
+// findColdRoster returns the roster with which the pre-votes permit a bootstrap or a cold start, or nil.
+func (c *Core) findColdRoster() membership.Roster {
+	switch view := c.log.latestView(); {
+	case c.campaign.hasVeto() && !mutation.IsEnabled(mutation.IgnoreVetoes):
+	case view.Index == 0:
+		return c.buildBootstrapRoster()
+	case view.AllowsColdStart() && len(c.campaign.answers) >= view.Members.QuorumSize():
+		if roster := c.selectRoster(); view.HasQuorum(roster, c.campaign.hasGranted) {
+			return roster
+		}
+	}
+	return nil
 }
 
 // computeImpairedDelay allows for rivals, which may first yield to each other and then wait out their own window.

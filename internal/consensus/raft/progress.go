@@ -56,6 +56,8 @@ type progress struct {
 	trend trendTracker
 	// delivery runs while the peer answers heartbeats but receives none of the entries that it lacks.
 	delivery stallTimer
+	// storage runs while the peer answers heartbeats but stores none of the entries that it lacks.
+	storage stallTimer
 	// behindAt is the last time at which the peer was not caught up.
 	behindAt time.Duration
 }
@@ -94,6 +96,10 @@ type Peer struct {
 	NeedsSnapshot, IsFallingBehind bool
 	Match, Applied                 Index
 	Silence, Lag, CaughtUpFor      time.Duration
+	// Absence is Silence, but for a standby it includes the silence toward earlier leaders.
+	Absence time.Duration
+	// IsStalled says that it answers, but has stored none of its missing entries for the stall timeout.
+	IsStalled bool
 }
 
 // AppendPeers appends the leader's observations to buffer, its own first. A follower has none.
@@ -104,6 +110,7 @@ func (c *Core) AppendPeers(buffer []Peer) []Peer {
 			IsCaughtUp: c.isCaughtUp(peer), NeedsSnapshot: peer.mode == modeSnapshot, IsFallingBehind: peer.trend.isFallingBehind,
 			HasDatabase: !peer.isDatabaseUnusable && peer.mode != modeSnapshot, Match: peer.match, Applied: peer.applied,
 			Silence: c.now - peer.answeredAt, Lag: peer.lag.computeLag(c.now), CaughtUpFor: c.now - peer.behindAt,
+			Absence: c.computeAbsence(peer), IsStalled: peer.storage.elapsed > c.config.stallTimeout(),
 		})
 	}
 	return buffer

@@ -108,6 +108,8 @@ func (c *Core) observeLeaderStalls() {
 		// A peer that has stored all that it received is not held back by flow control.
 		isWaiting := peer.match == peer.received && peer.received < log.last.Index && peer.mode != modeSnapshot
 		peer.delivery.observeProgress(c.now, uint64(peer.received), isWaiting && peer.isVoter && c.isResponsive(peer))
+		lacksEntries := peer.isReplicated && peer.match < log.last.Index && peer.mode != modeSnapshot
+		peer.storage.observeProgress(c.now, uint64(peer.match), lacksEntries && c.isResponsive(peer))
 	}
 }
 

@@ -14,6 +14,9 @@ import (
 // ErrNoTransferTarget is wrapped when no suitable voter can take over the leadership.
 var ErrNoTransferTarget = errors.New("cannot transfer leadership")
 
+// ErrTransferTargetBehind is wrapped when the voters that could take over have yet to answer or catch up.
+var ErrTransferTargetBehind = errors.New("cannot transfer leadership yet")
+
 // transfer is a leadership transfer in progress. The leader accepts no request meanwhile.
 type transfer struct {
 	target             *progress
@@ -46,11 +49,38 @@ func (c *Core) requestTransfer(target membership.NodeID, isLeaderImpaired bool) 
 	if target == c.self.NodeID {
 		return nil
 	}
-	peer := c.selectSuccessor(target)
-	if peer == nil {
-		return fmt.Errorf("%w: %s", ErrNoTransferTarget, c.explainMissingSuccessor(target))
+	// Service stops during a transfer, so a named target must be able to finish within one attempt. Without
+	// one, the caller is about to stop or wants any other leader, and an election would not find a better one.
+	maxLag := c.config.ElectionTimeout
+	if target == "" {
+		maxLag = c.config.applyLagLimit()
 	}
-	c.startTransfer(peer, isLeaderImpaired)
+	switch peer := cmp.Or(c.selectSuccessor(target), c.findAwaitedVoter(target)); {
+	case peer == nil:
+		return fmt.Errorf("%w: %s", ErrNoTransferTarget, c.explainMissingSuccessor(target))
+	case !c.canTakeOver(peer, maxLag):
+		return fmt.Errorf("%w: node %q has not caught up: it has stored index %d and applied index %d of %d",
+			ErrTransferTargetBehind, peer.process.NodeID, peer.match, peer.applied, c.log.last.Index)
+	default:
+		c.startTransfer(peer, isLeaderImpaired)
+		return nil
+	}
+}
+
+// canTakeOver reports whether peer is storing this term's entries, and applies them within maxLag.
+func (c *Core) canTakeOver(peer *progress, maxLag time.Duration) bool {
+	return peer.mode == modeStream && peer.match >= c.leadership.termStart && peer.storage.elapsed <= c.config.lagLimit() &&
+		peer.lag.computeLag(c.now) <= maxLag
+}
+
+// findAwaitedVoter returns a voter whose first answer to this leader is not overdue, limited to nodeID unless that is empty.
+func (c *Core) findAwaitedVoter(nodeID membership.NodeID) *progress {
+	for _, peer := range c.leadership.peers[1:] {
+		isAwaited := !peer.hasAnswered && peer.disconnectedAt == 0 && c.now-peer.answeredAt <= c.config.contactTimeout()
+		if isAwaited && peer.isVoter && (nodeID == "" || nodeID == peer.process.NodeID) {
+			return peer
+		}
+	}
 	return nil
 }
 
@@ -85,9 +115,12 @@ func (c *Core) selectSuccessor(nodeID membership.NodeID) *progress {
 	return best
 }
 
-// isBetterSuccessor prefers the voter that stalled as a leader less recently, then one that is caught
-// up, then the longer log.
+// isBetterSuccessor prefers the voter that can take over, then one that stalled as a leader less
+// recently, then one that is caught up, then the longer log.
 func (c *Core) isBetterSuccessor(peer, other *progress) bool {
+	if maxLag := c.config.applyLagLimit(); c.canTakeOver(peer, maxLag) != c.canTakeOver(other, maxLag) {
+		return c.canTakeOver(peer, maxLag)
+	}
 	for _, address := range slices.Backward(c.stalls.stalledLeaders) {
 		if address == peer.process.Addresses.Peer || address == other.process.Addresses.Peer {
 			return address == other.process.Addresses.Peer

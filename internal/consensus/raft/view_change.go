@@ -72,19 +72,30 @@ func (c *Core) isJointViewOverdue() bool {
 	return c.leadership.change.delay.elapsed > c.config.ElectionTimeout
 }
 
-// revertJointView ends a joint view that this leader appended and has not committed, by appending the
-// view before it again. Every quorum of that view intersects those of the joint view, but not those of
-// its final view. Only the leader that appended the joint view knows that no final view exists, so an
-// inherited one is never reverted (journal/stalls.md).
+// revertJointView ends an uncommitted joint view by appending the view before it again. Every quorum of
+// that view intersects those of the joint view, but not those of its final view. The leader that appended
+// the joint view knows that no final view exists. A later one waits until a reversal quorum has stored an
+// entry of its term, after which no holder of a final view can win an election (journal/bug-suspects-3.md).
 func (c *Core) revertJointView() {
 	joint := c.log.latestView()
-	isOwn := Index(joint.Index) > c.leadership.termStart || mutation.IsEnabled(mutation.RevertInheritedView)
-	if !joint.IsJoint() || !isOwn || Index(joint.Index) <= c.log.commit || mutation.IsEnabled(mutation.KeepJointView) {
+	hasStoredTerm := func(incarnation membership.Incarnation) bool {
+		peer := c.leadership.findPeer(incarnation)
+		return peer != nil && peer.match >= c.leadership.termStart
+	}
+	isFinalViewExcluded := Index(joint.Index) > c.leadership.termStart || c.hasReversalQuorum(hasStoredTerm) ||
+		mutation.IsEnabled(mutation.RevertInheritedView)
+	if !joint.IsJoint() || !isFinalViewExcluded || Index(joint.Index) <= c.log.commit || mutation.IsEnabled(mutation.KeepJointView) {
 		return
 	}
 	previous := c.log.views[len(c.log.views)-2].CloneFinal()
 	previous.Reason = fmt.Sprintf("reverted %q, which no quorum of the new view stored", joint.Reason)
 	c.appendView(previous)
+}
+
+// hasReversalQuorum is View.HasReversalQuorum for an uncommitted latest view, outside a cold start.
+func (c *Core) hasReversalQuorum(hasAnswered func(membership.Incarnation) bool) bool {
+	view := c.log.latestView()
+	return c.roster == nil && Index(view.Index) > c.log.commit && view.HasReversalQuorum(hasAnswered)
 }
 
 func (c *Core) appendJointView(next *membership.View) {

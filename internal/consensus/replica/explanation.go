@@ -76,8 +76,8 @@ func explainFollower(self *membership.Process, state raft.State) (phase, explana
 	leaderID := state.Leader.NodeID
 	switch member := state.LatestView.Members.FindIncarnation(self.Incarnation()); {
 	case state.MemberStatus == raft.MemberStatusJoining:
-		return PhaseJoining, fmt.Sprintf("Leader %s will add this process as a learner once any earlier process of node %s is silent.",
-			leaderID, self.NodeID)
+		return PhaseJoining, fmt.Sprintf("Leader %s will add this process as a learner once any earlier process of node %s is silent. "+
+			"A new node ID also needs fewer than %d other members.", leaderID, self.NodeID, membership.MaxMemberCount)
 	case state.IsReady:
 		return PhaseFollower, fmt.Sprintf("This node is a caught-up voter under leader %s.", leaderID)
 	case member != nil && member.Role == membership.RoleVoter:

@@ -26,9 +26,9 @@ func BuildRecovery(
 	}
 	checkpoint.View = membership.EncodeView(&membership.View{
 		ClusterID: clusterID, Index: uint64(checkpoint.Index), Members: membership.Members{membership.NewVoter(self)},
-		TargetVoterCount: previous.TargetVoterCount,
-		Removed:          slices.DeleteFunc(previous.Removed, func(nodeID membership.NodeID) bool { return nodeID == self.NodeID }),
-		ChangedAt:        now, Reason: fmt.Sprintf("operator recovered cluster %s from %s", previous.ClusterID, self.NodeID),
+		TargetVoterCount: previous.TargetVoterCount, InitialClusterVersion: previous.InitialClusterVersion,
+		Removed:   slices.DeleteFunc(previous.Removed, func(nodeID membership.NodeID) bool { return nodeID == self.NodeID }),
+		ChangedAt: now, Reason: fmt.Sprintf("operator recovered cluster %s from %s", previous.ClusterID, self.NodeID),
 	})
 	hardState := &raft.HardState{Term: max(term, checkpoint.Term), ClusterID: clusterID}
 	return raft.Write{HardState: hardState, Reset: &checkpoint, Commit: checkpoint.Index}, nil

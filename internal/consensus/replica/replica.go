@@ -72,6 +72,9 @@ func (r *Replica) observeCluster() *autopilot.Cluster {
 	return &r.cluster
 }
 
+// SetFormerNodeID sets autopilot.Cluster.FormerNodeID for the following requests.
+func (r *Replica) SetFormerNodeID(nodeID membership.NodeID) { r.cluster.FormerNodeID = nodeID }
+
 // RemoveMember removes nodeID until it is readmitted. A nonzero incarnation must be the one in its
 // row. Like the other operator requests it is idempotent, and the caller repeats it while it is pending.
 func (r *Replica) RemoveMember(nodeID membership.NodeID, incarnation membership.Incarnation) autopilot.Result {

@@ -23,9 +23,9 @@ type Status struct {
 // MemberStatus is a row of the latest view and what this process has observed of its incarnation.
 type MemberStatus struct {
 	membership.Member
-	IsReachable, IsCaughtUp, NeedsSnapshot, IsFallingBehind bool
-	Match, Applied                                          raft.Index
-	Lag, Silence                                            time.Duration
+	IsReachable, IsCaughtUp, NeedsSnapshot, IsFallingBehind, IsStalled bool
+	Match, Applied                                                     raft.Index
+	Lag, Silence                                                       time.Duration
 }
 
 // Status returns the current status. It needs no quorum.
@@ -49,7 +49,7 @@ func (r *Replica) Status() Status {
 		case status.IsLeader:
 			peer := cluster.FindPeer(&member)
 			row = MemberStatus{
-				Member: member, IsReachable: peer.IsResponsive, IsCaughtUp: peer.IsCaughtUp, NeedsSnapshot: peer.NeedsSnapshot,
+				Member: member, IsReachable: peer.IsResponsive, IsCaughtUp: peer.IsCaughtUp, NeedsSnapshot: peer.NeedsSnapshot, IsStalled: peer.IsStalled,
 				IsFallingBehind: peer.IsFallingBehind, Match: peer.Match, Applied: peer.Applied, Lag: peer.Lag, Silence: peer.Silence,
 			}
 		case member.Incarnation == r.self.Incarnation():

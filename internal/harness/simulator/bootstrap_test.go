@@ -41,6 +41,17 @@ var bootstrapScenarios = []scenario{
 		}
 		s.restoreFullStrength()
 	}},
+	{"initial cluster version is that of the oldest release", 3, func(s *script, _, _, c *host) {
+		for _, expected := range []uint64{0, 4, 5} {
+			s.config.MaxClusterVersion = 5
+			s.reimageHosts(0)
+			s.config.MaxClusterVersion = expected
+			c.wipeDisk()
+			s.members[0].process.replica.RequestBootstrap()
+			s.restoreFullStrength()
+			s.expectTrue(s.checker.view.InitialClusterVersion == expected, "version %d, not %d", expected, s.checker.view.InitialClusterVersion)
+		}
+	}},
 	{"bootstrap request expires", 3, func(s *script, a, b, _ *host) {
 		s.reimageHosts(0)
 		s.connectOnly(a, b)

@@ -114,7 +114,7 @@ func (c *checker) checkState(changed *process, previous *raft.State) {
 		c.checkElection(changed)
 		return
 	}
-	if state.LatestView != previous.LatestView && state.TermCommitIndex == 0 {
+	if state.LatestView != previous.LatestView && state.TermCommitIndex == 0 && !c.isInheritedReversal(previous.LatestView, state.LatestView, state.Term) {
 		c.reportViolation(ViolationViewChange, "%s appended %s before a commit in term %d",
 			changed.host, formatView(state.LatestView), state.Term)
 	}
@@ -159,18 +159,30 @@ func (c *checker) checkCommitQuorum(leader *process, previous *raft.State) {
 		return
 	}
 	for _, members := range [...]membership.Members{previous.LatestView.Members, previous.LatestView.OldMembers} {
-		holderCount := 0
-		for offset := range members {
-			if record := c.incarnations[members[offset].Incarnation]; record != nil &&
-				members[offset].Role == membership.RoleVoter && record.lastIndexByTerm[term] >= index {
-				holderCount++
-			}
-		}
-		if len(members) > 0 && 2*holderCount <= members.CountSlots() {
+		if holderCount := c.countHolders(members, term, index); len(members) > 0 && 2*holderCount <= members.CountSlots() {
 			c.reportViolation(ViolationFalseQuorum, "%s committed index %d, which %d voters of %s stored",
 				leader.host, index, holderCount, formatView(previous.LatestView))
 		}
 	}
+}
+
+// countHolders returns the number of voters in members that have stored an entry of term at or after index.
+func (c *checker) countHolders(members membership.Members, term raft.Term, index raft.Index) (holderCount int) {
+	for offset := range members {
+		if record := c.incarnations[members[offset].Incarnation]; record != nil &&
+			members[offset].Role == membership.RoleVoter && record.lastIndexByTerm[term] >= index {
+			holderCount++
+		}
+	}
+	return holderCount
+}
+
+// isInheritedReversal reports whether next returns to the old half of joint, after more than half of the
+// old slots and at least half of the new ones stored an entry of term.
+func (c *checker) isInheritedReversal(joint, next *membership.View, term raft.Term) bool {
+	return !next.IsJoint() && slices.Equal(next.Members, joint.OldMembers) &&
+		2*c.countHolders(joint.OldMembers, term, 1) > joint.OldMembers.CountSlots() &&
+		2*c.countHolders(joint.Members, term, 1) >= joint.Members.CountSlots()
 }
 
 // checkCommittedEntry verifies that entry extends or repeats the one committed history.
@@ -204,7 +216,8 @@ func (c *checker) checkCommittedView(entry raft.Entry) {
 		return
 	}
 	previous, continued := c.view, view.Members
-	isReversal := previous != nil && entry.Term == c.viewTerm && slices.Equal(view.Members, previous.OldMembers)
+	isReversal := previous != nil &&
+		(entry.Term == c.viewTerm && slices.Equal(view.Members, previous.OldMembers) || c.isInheritedReversal(previous, view, entry.Term))
 	c.view, c.viewTerm = view, entry.Term
 	if view.IsJoint() {
 		continued = view.OldMembers
@@ -212,7 +225,7 @@ func (c *checker) checkCommittedView(entry raft.Entry) {
 	} else if view.Reason == raft.ReasonColdStart {
 		c.statistics.ColdStartCount++
 	}
-	// A final view completes the joint view before it, or reverts it in the same term.
+	// A final view completes the joint view before it, or reverts it.
 	if previous != nil && (view.IsJoint() == previous.IsJoint() || view.ClusterID != previous.ClusterID ||
 		!slices.Equal(continued, previous.Members) && !isReversal) {
 		c.reportViolation(ViolationViewChange, "%s follows %s", formatView(view), formatView(previous))

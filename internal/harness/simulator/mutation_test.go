@@ -22,7 +22,7 @@ func findViolation(t *testing.T, detector string) *Violation {
 		}
 	}
 	for _, scripted := range slices.Concat(counterexamples, publicReports, interruptedChanges, escrowScenarios, readScenarios,
-		missingDatabaseScenarios, formerHostScenarios, quorumReadScenarios, bootstrapScenarios, successionScenarios) {
+		missingDatabaseScenarios, formerHostScenarios, quorumReadScenarios, bootstrapScenarios, successionScenarios, inheritedViewScenarios) {
 		if scripted.name == detector {
 			return runScenario(scripted, 0)
 		}
@@ -97,6 +97,7 @@ func TestEveryMutationIsCaught(t *testing.T) {
 		{mutation.BindWithoutDatabase, randomSeeds, ViolationEarlyPromotion},
 		{mutation.CountVotersWithoutDatabase, "two voters with damaged databases", violationExpectation},
 		{mutation.RevertInheritedView, "inherited joint view", ViolationViewChange},
+		{mutation.RevertInheritedView, "voter of a reversal quorum stores nothing", ViolationViewChange},
 		{mutation.LeadWhileStalled, randomSeeds, ViolationNoProgress},
 		{mutation.SkipSuccessorProbe, "successor depends on the slow disk", violationExpectation},
 		{mutation.SkipSuccessorProbe, "successor depends on the hung disk", violationExpectation},

@@ -89,7 +89,7 @@ func runRebindToStoppedClone(s *script, a, b, c *host) {
 	s.restoreFullStrength()
 }
 
-// runInheritedJointView shows why only the leader that appended a joint view may revert it. The final
+// runInheritedJointView shows why a quorum of the old view cannot revert an inherited joint view. The final
 // view {n1, n2, n3} is on n1 alone when n4 wins a term. If n4 returned to the five voters, then
 // {n3, n4, n5} and {n1, n2} would both be quorums.
 func runInheritedJointView(s *script, a, b, c *host) {

@@ -11,9 +11,17 @@ type versionPermit struct {
 	version uint64
 }
 
-// GetClusterVersion returns the newest entry format that has committed. It never decreases.
+// GetClusterVersion returns the newest entry format that has committed, or at which the cluster was created.
+// It never decreases.
 func (m *Machine) GetClusterVersion() uint64 {
 	return max(m.clusterVersion.Load(), changeset.FirstFormat)
+}
+
+func (d *localDatabase) raiseClusterVersion(version uint64) {
+	if version > d.position.clusterVersion {
+		d.position.clusterVersion = version
+		d.machine.clusterVersion.Store(version)
+	}
 }
 
 // PermitClusterVersion lets the leader of term use the entry format version.

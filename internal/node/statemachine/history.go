@@ -40,6 +40,7 @@ func (d *localDatabase) recordView(encoded []byte) error {
 		key := fmt.Sprintf("%s%020d", historyPrefix, view.Index)
 		current.history = current.history.WithValue(key, value).WithNewest(historyPrefix, maxHistoryCount/4)
 	}
+	d.raiseClusterVersion(view.InitialClusterVersion)
 	current.view, current.View = view, bytes.Clone(encoded)
 	return nil
 }

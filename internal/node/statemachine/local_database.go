@@ -38,10 +38,7 @@ func (d *localDatabase) DropParts() {
 
 func (d *localDatabase) RecordEntry(entry raft.Entry, header changeset.Header, version uint64) error {
 	d.position.Index, d.position.Term, d.position.version = entry.Index, entry.Term, version
-	if header.Format > d.position.clusterVersion {
-		d.position.clusterVersion = header.Format
-		d.machine.clusterVersion.Store(header.Format)
-	}
+	d.raiseClusterVersion(header.Format)
 	switch {
 	case entry.Kind == raft.EntryView:
 		return d.recordView(entry.Data)

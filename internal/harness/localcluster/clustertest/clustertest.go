@@ -11,11 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"quorate/api"
 	"quorate/client"
 	"quorate/internal/harness/localcluster"
 	"quorate/internal/harness/require"
-	"quorate/internal/storage/changeset"
 )
 
 // Timeout bounds a test's waits. It is long, so that tests pass on an overloaded machine.
@@ -93,20 +91,7 @@ func Start(t testing.TB, options localcluster.Options) *localcluster.Cluster {
 	cluster := New(t, options)
 	require.NoError(t, cluster.StartNodes())
 	require.NoError(t, cluster.WaitForFullStrength(NewContext(t)))
-	if options.BinaryPath == "" {
-		waitForCurrentClusterVersion(t, cluster)
-	}
 	return cluster
-}
-
-// waitForCurrentClusterVersion waits for the entry with which a new cluster raises its version. It would race
-// with a test's first fault.
-func waitForCurrentClusterVersion(t testing.TB, cluster *localcluster.Cluster) {
-	t.Helper()
-	for _, node := range cluster.Nodes() {
-		_, err := node.WaitForStatus(NewContext(t), func(status api.Status) bool { return status.ClusterVersion == changeset.LatestFormat })
-		require.NoError(t, err)
-	}
 }
 
 // NewClient returns a client of cluster that retries for Timeout and is closed when the test ends.
