@@ -11,6 +11,7 @@ package sqlite
 import (
 	"cmp"
 	"runtime/debug"
+	"strings"
 	"time"
 
 	wasm "github.com/ncruces/go-sqlite3-wasm/v6"
@@ -215,6 +216,9 @@ func (c *Conn) Close() {
 
 // Configure changes a setting. Unlike a PRAGMA, it also works inside a transaction.
 func (c *Conn) Configure(setting Setting, enabled bool) {
+	if c.IsBroken() { // Its memory may be inaccessible.
+		return
+	}
 	c.memory.writeInt64(c.scratch, int64(toInt32(enabled)))
 	c.module.Xsqlite3_db_config(c.handle, int32(setting), c.scratch)
 }
@@ -257,7 +261,19 @@ func (c *Conn) QueryInteger(sql string) (int64, error) {
 }
 
 // InTransaction reports whether an explicit transaction is open.
-func (c *Conn) InTransaction() bool { return c.module.Xsqlite3_get_autocommit(c.handle) == 0 }
+func (c *Conn) InTransaction() bool {
+	return !c.IsBroken() && c.module.Xsqlite3_get_autocommit(c.handle) == 0
+}
+
+// HasDeferredViolations reports whether a deferred foreign key would make a commit fail now.
+func (c *Conn) HasDeferredViolations() bool {
+	const statusDeferredForeignKeys = 10
+	c.module.Xsqlite3_db_status(c.handle, statusDeferredForeignKeys, c.scratch, c.scratch+4, 0)
+	return c.memory.readInt32(c.scratch) != 0
+}
+
+// MarkBroken makes every later statement fail with cause.
+func (c *Conn) MarkBroken(cause error) { c.failure = cause }
 
 // IsBroken reports whether a local failure or a trap has made the Conn unusable.
 func (c *Conn) IsBroken() bool { return c.failure != nil }
@@ -288,6 +304,9 @@ type Counters struct {
 
 // Counters returns the current counters.
 func (c *Conn) Counters() Counters {
+	if c.IsBroken() {
+		return Counters{}
+	}
 	return Counters{
 		LastInsertID: c.module.Xsqlite3_last_insert_rowid(c.handle),
 		Changes:      c.module.Xsqlite3_changes64(c.handle),
@@ -299,6 +318,9 @@ func (c *Conn) Counters() Counters {
 // fields of struct sqlite3. TestSetCountersIsVisibleToSQL checks the offsets.
 func (c *Conn) SetCounters(counters Counters) {
 	const changesOffset, totalChangesOffset = 104, 112
+	if c.IsBroken() {
+		return
+	}
 	c.module.Xsqlite3_set_last_insert_rowid(c.handle, counters.LastInsertID)
 	c.memory.writeInt64(c.handle+changesOffset, counters.Changes)
 	c.memory.writeInt64(c.handle+totalChangesOffset, counters.TotalChanges)
@@ -317,9 +339,15 @@ func (c *Conn) checkCode(code int32) error {
 	case code == codeOK || code == codeRow || code == codeDone:
 		return nil
 	}
-	message := c.memory.readString(c.module.Xsqlite3_errmsg(c.handle))
-	return &query.Error{Class: query.ClassSQL, SQLiteCode: int(code), Message: message}
+	message := c.memory.aliasString(c.module.Xsqlite3_errmsg(c.handle))
+	if len(message) > maxMessageBytes {
+		message = strings.ToValidUTF8(message[:maxMessageBytes], "") + "..."
+	}
+	return &query.Error{Class: query.ClassSQL, SQLiteCode: int(code), Message: strings.Clone(message)}
 }
+
+// maxMessageBytes bounds an error message, which can quote a value and is outside every memory budget.
+const maxMessageBytes = 16 << 10
 
 func (c *Conn) getArgument(arguments, index int32) int32 {
 	return c.memory.readInt32(arguments + 4*index)

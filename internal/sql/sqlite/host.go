@@ -18,6 +18,7 @@ const (
 	ActionCreateTable       Action = 2
 	ActionCreateTempTrigger Action = 5
 	ActionDelete            Action = 9
+	ActionDropIndex         Action = 10
 	ActionDropTable         Action = 11
 	ActionInsert            Action = 18
 	ActionPragma            Action = 19

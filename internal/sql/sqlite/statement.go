@@ -56,6 +56,7 @@ func (s *Script) Prepare(offset int, replacement string, persistent bool) (_ *St
 // Close frees the copy of the text. Prepared statements stay valid.
 func (s *Script) Close() {
 	if s.address != 0 && !s.conn.IsBroken() {
+		defer s.conn.recoverTrap(new(error), debug.SetPanicOnFault(true))
 		s.conn.module.Xsqlite3_free(s.address)
 	}
 }
@@ -103,7 +104,8 @@ func (s *Statement) GetParameterNames() []string {
 }
 
 // Bind copies value to the parameter with the given zero-based index, until Reset.
-func (s *Statement) Bind(index int, value *query.Value) error {
+func (s *Statement) Bind(index int, value *query.Value) (err error) {
+	defer s.conn.recoverTrap(&err, debug.SetPanicOnFault(true))
 	module, position := s.conn.module, int32(index+1)
 	var code int32
 	switch value.Kind() {
@@ -152,6 +154,9 @@ func (s *Statement) bindBytes(position int32, value *query.Value) int32 {
 // until the next call of Step or Reset.
 func (s *Statement) Step() (_ []query.Value, err error) {
 	c := s.conn
+	if c.IsBroken() { // Reset and Close cannot report a trap.
+		return nil, c.failure
+	}
 	defer c.recoverTrap(&err, debug.SetPanicOnFault(true))
 	c.recordProgress(stepsPerCall)
 	if interruption := c.meter.interruption; interruption != nil { // Starting a statement would clear SQLite's flag.
@@ -191,6 +196,7 @@ func (s *Statement) Reset() {
 	if s.conn.IsBroken() {
 		return
 	}
+	defer s.conn.recoverTrap(new(error), debug.SetPanicOnFault(true)) // SQLite finalizes the open aggregates.
 	s.conn.module.Xsqlite3_reset(s.handle)
 	s.conn.arenaUsed = 0
 	if s.hasHeapBindings {
@@ -209,6 +215,7 @@ func (s *Statement) Execute() error {
 // Close frees the statement.
 func (s *Statement) Close() {
 	if !s.conn.IsBroken() {
+		defer s.conn.recoverTrap(new(error), debug.SetPanicOnFault(true))
 		s.conn.module.Xsqlite3_finalize(s.handle)
 	}
 }
