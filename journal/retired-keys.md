@@ -33,5 +33,4 @@ The 0.5 µs is paid once for each SQLite transaction, which under load holds a g
 ## Limits
 
 - A long write that itself retires a key still conflicts with retirements in other tables. A batched `DELETE` does not.
-- `REPLACE` that removes the highest row for a lower explicit key, and a trigger that deletes a row of its own statement, retire nothing.
 - A leader of release 0.3.0 neither records nor reads retired keys.

@@ -34,6 +34,8 @@ const (
 	traitDisablesForeignKeys
 	traitEnablesForeignKeys
 	traitChangesHeader
+	traitRollsBackToSavepoint
+	traitDropsIndex
 )
 
 // TraitsWithEffects marks the statements that can affect later ones.
@@ -104,6 +106,9 @@ func (a *authorizer) Authorize(action sqlite.Action, first, second, database str
 		a.findings.traits |= TraitStateful | TraitChangesSchema | TraitChangesStatistics
 	case sqlite.ActionSavepoint:
 		a.findings.traits |= traitSavepoint
+		if first == "ROLLBACK" {
+			a.findings.traits |= traitRollsBackToSavepoint
+		}
 	case sqlite.ActionTransaction:
 		return a.authorizeTransaction(first)
 	case sqlite.ActionPragma:
@@ -136,6 +141,9 @@ func (a *authorizer) authorizeSchemaChange(action sqlite.Action, name, database 
 	a.findings.traits |= TraitStateful | TraitChangesSchema
 	if action == sqlite.ActionCreateTable {
 		a.findings.createdTable = strings.Clone(name)
+	}
+	if action == sqlite.ActionDropIndex {
+		a.findings.traits |= traitDropsIndex
 	}
 	if action == sqlite.ActionDropTable {
 		a.findings.droppedTable = strings.Clone(name)

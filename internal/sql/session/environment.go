@@ -16,6 +16,10 @@ type Environment struct {
 	Ordinal int
 	// Rowids holds what an earlier run of the statement generated.
 	Rowids rowid.Log
+	// UndoesFailures makes a statement that fails without an interruption leave no change, if its Ordinal is
+	// at least FirstFailureOrdinal. The session must have a journal.
+	UndoesFailures      bool
+	FirstFailureOrdinal int
 }
 
 // NewEnvironment returns an Environment with the given time and an unpredictable seed.

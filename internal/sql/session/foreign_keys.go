@@ -2,6 +2,7 @@ package session
 
 import (
 	"fmt"
+	"maps"
 
 	"quorate/internal/query"
 	"quorate/internal/sql/sqlite"
@@ -15,6 +16,8 @@ type foreignKeyState struct {
 	isDisabledByPragma bool
 	// initial is nil until foreign keys are suspended. Only a restored database starts with violations.
 	initial *foreignKeyReport
+	// beforeIndexDrop has the mismatches before the first DROP INDEX, if that preceded the suspension.
+	beforeIndexDrop *foreignKeyReport
 }
 
 // foreignKeyReport is the result of checking each table that has a foreign key.
@@ -29,7 +32,17 @@ type foreignKeyReport struct {
 const listChildTablesSQL = `SELECT name FROM sqlite_schema AS child
 	WHERE type = 'table' AND sql LIKE '%REFERENCES%' AND EXISTS (SELECT 1 FROM pragma_foreign_key_list(child.name))`
 
-func (s *Session) checkForeignKeys() (*foreignKeyReport, error) {
+func (s *Session) countViolations(table string) (int64, error) {
+	return s.QueryInteger("SELECT count(*) FROM pragma_foreign_key_check(" + syntax.QuoteString(table) + ")")
+}
+
+// findMismatch fails like countViolations, but reads no row.
+func (s *Session) findMismatch(table string) (int64, error) {
+	_, err := s.describeColumns("PRAGMA foreign_key_check(" + syntax.QuoteString(table) + ")")
+	return 0, err
+}
+
+func (s *Session) checkForeignKeys(checkTable func(name string) (violationCount int64, err error)) (*foreignKeyReport, error) {
 	report := &foreignKeyReport{violationCounts: map[string]int64{}, mismatches: map[string]error{}}
 	err := s.ForEachRow(listChildTablesSQL, func(row []query.Value) error {
 		report.tableNames = append(report.tableNames, string(row[0].Bytes()))
@@ -39,7 +52,7 @@ func (s *Session) checkForeignKeys() (*foreignKeyReport, error) {
 		return nil, err
 	}
 	for _, name := range report.tableNames {
-		violationCount, err := s.QueryInteger("SELECT count(*) FROM pragma_foreign_key_check(" + syntax.QuoteString(name) + ")")
+		violationCount, err := checkTable(name)
 		switch {
 		case err == nil:
 			report.violationCounts[name] = violationCount
@@ -63,14 +76,45 @@ func (s *Session) adjustForeignKeys(statement *preparedStatement) (err error) {
 	if !isSuspended && statement.droppedTable != "" {
 		isSuspended, err = s.isReferenced(statement.droppedTable)
 	}
-	if err == nil && isSuspended && state.initial == nil {
-		state.initial, err = s.checkForeignKeys()
+	switch {
+	case err != nil:
+	case isSuspended && state.initial == nil:
+		state.initial, err = s.computeInitialReport()
+	case isSuspended || s.keepsLegacyBehavior():
+	case statement.droppedTable != "": // The actions would fire the table's triggers. No violation can remain.
+		isSuspended, err = s.hasDeleteActionOnItself(statement.droppedTable)
+	case statement.traits&traitDropsIndex != 0 && state.initial == nil && state.beforeIndexDrop == nil:
+		state.beforeIndexDrop, err = s.checkForeignKeys(s.findMismatch)
 	}
 	if err != nil {
 		return err
 	}
 	s.Configure(sqlite.SettingForeignKeys, !isSuspended)
 	return nil
+}
+
+// restoreForeignKeys ends the suspension for one DROP TABLE, before the next statement is compiled.
+func (s *Session) restoreForeignKeys() {
+	s.Configure(sqlite.SettingForeignKeys, !s.transaction.foreignKeys.isDisabledByPragma)
+}
+
+// computeInitialReport returns the violations and mismatches that certainly precede the transaction.
+func (s *Session) computeInitialReport() (*foreignKeyReport, error) {
+	checkTable := s.countViolations
+	if s.HasDeferredViolations() && !s.keepsLegacyBehavior() { // They cannot be distinguished from older ones.
+		checkTable = s.findMismatch
+	}
+	report, err := s.checkForeignKeys(checkTable)
+	if earlier := s.transaction.foreignKeys.beforeIndexDrop; err == nil && earlier != nil {
+		maps.DeleteFunc(report.mismatches, func(name string, _ error) bool { return earlier.mismatches[name] == nil })
+	}
+	return report, err
+}
+
+func (s *Session) hasDeleteActionOnItself(table string) (bool, error) {
+	actionCount, err := s.QueryInteger(fmt.Sprintf(
+		`SELECT count(*) FROM pragma_foreign_key_list(%[1]s) WHERE "table" = %[1]s COLLATE NOCASE AND on_delete <> 'NO ACTION'`, syntax.QuoteString(table)))
+	return actionCount > 0, err
 }
 
 // HasUncheckedForeignKeys reports whether the last transaction suspended foreign keys while one had a mismatch.
@@ -93,7 +137,7 @@ func (s *Session) checkSuspendedForeignKeys() error {
 	if initial == nil {
 		return nil
 	}
-	final, err := s.checkForeignKeys()
+	final, err := s.checkForeignKeys(s.countViolations)
 	if err != nil {
 		return err
 	}

@@ -77,6 +77,9 @@ func (s *Session) compile(script *sqlite.Script, source *query.Statement, offset
 		compiled.Close()
 		return nil, err
 	}
+	if statement.traits&TraitChangesSchema != 0 && analysis.Verb == query.VerbAlter {
+		statement.columns = nil // SQLite reports those of the query with which it checks the existing rows.
+	}
 	return statement, nil
 }
 

@@ -33,7 +33,9 @@ func (f *findings) recordWrite(action sqlite.Action, table, column string) {
 // keyUse is what a statement that leaves the schema unchanged can do with reusable keys.
 type keyUse struct {
 	isAnalyzed, generatesKeys, writesSequenceTable bool
-	retiringTables                                 []string
+	// retiringTables can lose a key to a DELETE or to an UPDATE of the key. observedTables are inserted
+	// into or updated, so they can lose a key to REPLACE, or one that the statement itself has added.
+	retiringTables, observedTables []string
 }
 
 // retiredKeys caches rowid.SequenceTable until the transaction ends, and its queries until the schema changes.
@@ -43,17 +45,34 @@ type retiredKeys struct {
 	queries             map[string]*sqlite.Statement
 	// hasTable is valid if isTableKnown is set.
 	isTableKnown, hasTable bool
+
+	// removedKeys has the highest key that the running statement has removed from each of observedTables.
+	observedTables []string
+	removedKeys    []int64
+	isObserving    bool
+}
+
+func (k *retiredKeys) observeRow(change *sqlite.RowChange) {
+	if change.Operation == sqlite.ActionInsert || change.Operation == sqlite.ActionUpdate && change.OldRowid == change.NewRowid {
+		return
+	}
+	if index := slices.Index(k.observedTables, change.Table); index >= 0 {
+		k.removedKeys[index] = max(k.removedKeys[index], change.OldRowid)
+	}
 }
 
 func (k *retiredKeys) forgetSchema() {
 	for _, statement := range k.queries {
 		statement.Close()
 	}
-	*k = retiredKeys{}
+	*k = retiredKeys{isObserving: k.isObserving}
 }
 
 // raiseCandidate returns the least rowid from candidate on that table has not retired.
 func (k *retiredKeys) raiseCandidate(table string, candidate int64) int64 {
+	if index := slices.Index(k.observedTables, table); index >= 0 && k.removedKeys[index] > 0 && k.removedKeys[index] < math.MaxInt64 {
+		candidate = max(candidate, k.removedKeys[index]+1)
+	}
 	if key, found := k.keyByTable[table]; found && k.isLoaded && key < math.MaxInt64 {
 		return max(candidate, key+1)
 	}
@@ -138,13 +157,19 @@ func (s *Session) analyzeKeyUse(writes []tableWrite, sql string) (keyUse, error)
 	use := keyUse{isAnalyzed: true}
 	for _, write := range writes {
 		use.writesSequenceTable = use.writesSequenceTable || write.table == rowid.SequenceTable
-		switch key, isTyped, err := s.findReusableKey(write.table); {
-		case err != nil:
+		key, isTyped, err := s.findReusableKey(write.table)
+		if err != nil {
 			return keyUse{}, err
-		case key == "", write.action == sqlite.ActionUpdate && write.column != key && write.column != "ROWID":
-		case write.action == sqlite.ActionInsert:
-			use.generatesKeys = true
-		case (isTyped || strings.Contains(sql, translate.RetiresKeysMarker)) && !slices.Contains(use.retiringTables, write.table):
+		}
+		use.generatesKeys = use.generatesKeys || key != "" && write.action == sqlite.ActionInsert
+		if key == "" || !isTyped && !strings.Contains(sql, translate.RetiresKeysMarker) {
+			continue
+		}
+		if write.action != sqlite.ActionDelete && !slices.Contains(use.observedTables, write.table) {
+			use.observedTables = append(use.observedTables, write.table)
+		}
+		removesKey := write.action == sqlite.ActionDelete || write.action == sqlite.ActionUpdate && (write.column == key || write.column == "ROWID")
+		if removesKey && !slices.Contains(use.retiringTables, write.table) {
 			use.retiringTables = append(use.retiringTables, write.table)
 		}
 	}
@@ -166,9 +191,7 @@ func (s *Session) readHighestKeys(tables []string) (keys []int64, err error) {
 // prepareKeys precedes a write, whose text is sql. It returns the argument of retireKeys.
 func (s *Session) prepareKeys(statement *preparedStatement, sql string) (highestKeys []int64, err error) {
 	use := &statement.keyUse
-	if statement.traits&traitSavepoint != 0 {
-		s.retired.isLoaded = false
-	}
+	s.retired.observedTables = nil
 	if statement.traits&(TraitWrites|TraitChangesSchema) != TraitWrites || !s.choosesRowids {
 		return nil, nil
 	}
@@ -181,7 +204,35 @@ func (s *Session) prepareKeys(statement *preparedStatement, sql string) (highest
 	if err != nil {
 		return nil, err
 	}
+	s.observeRemovedKeys(use.observedTables)
 	return s.readHighestKeys(use.retiringTables)
+}
+
+// observeRemovedKeys adds its observer only on demand, because that makes DELETE without WHERE visit each row.
+func (s *Session) observeRemovedKeys(tables []string) {
+	k := &s.retired
+	k.observedTables, k.removedKeys = tables, append(k.removedKeys[:0], make([]int64, len(tables))...)
+	if len(tables) > 0 && !k.isObserving {
+		s.AddRowObserver(k.observeRow)
+		k.isObserving = true
+	}
+}
+
+func (s *Session) retireObservedKeys() error {
+	for index, table := range s.retired.observedTables {
+		removedKey := s.retired.removedKeys[index]
+		if removedKey == 0 {
+			continue
+		}
+		highestKeys, err := s.readHighestKeys([]string{table})
+		if err == nil && removedKey > highestKeys[0] {
+			err = s.retireKey(table, removedKey)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // retireKeys follows a successful write, before which its tables had the highest keys oldKeys.
@@ -193,6 +244,9 @@ func (s *Session) retireKeys(statement *preparedStatement, oldKeys []int64) erro
 		if err := s.reloadEditedKeys(); err != nil {
 			return err
 		}
+	}
+	if err := s.retireObservedKeys(); err != nil {
+		return err
 	}
 	newKeys, err := s.readHighestKeys(statement.keyUse.retiringTables)
 	for index := 0; index < len(newKeys) && err == nil; index++ {

@@ -29,7 +29,12 @@ func (s *Session) Run(source *query.Statement, environment *Environment, results
 		s.SetCounters(counters)
 	}
 	run := scriptRun{session: s, script: s.NewScript(source.SQL), binder: binder{source: source}, results: results, reportsCounters: source.HasCounters}
+	run.undoesFailure = environment != nil && environment.UndoesFailures && environment.Ordinal >= environment.FirstFailureOrdinal
 	err := s.explainError(run.runStatements())
+	if savepointError := run.endSavepoint(err != nil); savepointError != nil {
+		s.MarkBroken(savepointError) // The changes of the statement must not commit.
+		err = savepointError
+	}
 	run.script.Close()
 	if err == nil {
 		return run.outcome, run.deliveryError
@@ -51,6 +56,8 @@ type scriptRun struct {
 	reportsCounters bool
 	outcome         query.Outcome
 	deliveryError   error
+	// undoesFailure asks for statementSavepoint, and hasSavepoint says that it is open.
+	undoesFailure, hasSavepoint bool
 }
 
 func (r *scriptRun) runStatements() error {
@@ -74,8 +81,11 @@ func (r *scriptRun) runStatements() error {
 			err = r.runStatement(statement, sql)
 		}
 		statement.release()
-		if s.transaction.traits&TraitStateful != 0 && statement.traits&(TraitStateful|traitSavepoint) != 0 {
+		if s.transaction.traits&TraitStateful != 0 && statement.traits&(TraitStateful|traitSavepoint|traitEnablesForeignKeys) != 0 {
 			s.forgetSchema()
+		}
+		if err == nil && statement.traits&traitRollsBackToSavepoint != 0 {
+			err = s.discardUndoneState()
 		}
 		if err != nil || r.deliveryError != nil || statement.isLast {
 			return err
@@ -98,7 +108,11 @@ func (r *scriptRun) runStatement(statement *preparedStatement, sql string) error
 	if statement.readsRootPages && statement.traits&TraitChangesSchema == 0 && s.transaction.traits&TraitChangesSchema != 0 {
 		s.transaction.hasReadNewRootPages = true
 	}
+	if err := r.adjustSavepoint(statement); err != nil {
+		return err
+	}
 	if s.transaction.traits&TraitStateful != 0 {
+		defer s.restoreForeignKeys()
 		if err := s.adjustForeignKeys(statement); err != nil {
 			return err
 		}

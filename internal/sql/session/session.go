@@ -245,8 +245,14 @@ func (s *Session) ReloadSchema() error {
 	poll := s.host.poll
 	s.host.poll = nil
 	defer func() { s.host.poll = poll }()
-	return s.ExecuteTrusted("PRAGMA writable_schema=RESET; SELECT 1 FROM sqlite_schema LIMIT 0")
+	return s.ExecuteTrusted(reloadSchemaSQL)
 }
+
+const reloadSchemaSQL = "PRAGMA writable_schema=RESET; SELECT 1 FROM sqlite_schema LIMIT 0"
+
+// keepsLegacyBehavior reports whether s may be replaying a log of release 0.2.0, whose statements must
+// have their original effect. Every other session that commits clients' statements chooses rowids.
+func (s *Session) keepsLegacyBehavior() bool { return !s.choosesRowids }
 
 // forgetSchema discards what the session has derived from the schema. No statement may be in use.
 func (s *Session) forgetSchema() {
@@ -261,7 +267,7 @@ func (s *Session) Begin() error {
 	if s.transaction.traits&TraitStateful != 0 { // These settings last for one transaction.
 		s.Configure(sqlite.SettingForeignKeys, true)
 		s.Configure(sqlite.SettingLegacyAlterTable, false)
-		s.retired.forgetSchema()
+		s.forgetSchema() // A statement that was compiled under a setting keeps its effect.
 	}
 	s.retired.isLoaded = false
 	s.transaction, s.ChangedRows = transactionState{}, resetKeys(s.ChangedRows)

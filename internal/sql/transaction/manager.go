@@ -60,6 +60,8 @@ type pooledConnection struct {
 	claims    *claims // They belong to the present transaction.
 	digester  writer.Digester
 	idleSince time.Time
+	// hasPartialChanges says that the session's state is not the result of the transaction's log.
+	hasPartialChanges bool
 }
 
 // NewManager returns a Manager whose transactions read source and commit through destination.
@@ -142,6 +144,7 @@ func (m *Manager) newConnection() *pooledConnection {
 func (m *Manager) remove(t *Transaction) {
 	connection := t.connection
 	t.connection, connection.claims, connection.idleSince = nil, nil, time.Now()
+	connection.hasPartialChanges = false
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	delete(m.open, t.id)

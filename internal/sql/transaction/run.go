@@ -30,13 +30,16 @@ func (p *protectedResults) BeginRows(columns []query.Column) error {
 	return p.ResultWriter.BeginRows(columns)
 }
 
-// Run runs one statement. The transaction survives an ordinary failure of the statement, and the
-// cancellation of a read. It ends at a conflict, if a write is interrupted, or if SQLite rolls back.
+// Run runs one statement. The transaction survives a failure or cancellation of the statement, which then
+// has no effect. It ends at a conflict, at OR ROLLBACK, and if a write exceeds a limit or is abandoned after its first row.
 func (t *Transaction) Run(ctx context.Context, statement *query.Statement, results query.ResultWriter) error {
 	if err := t.lockForCall(ctx); err != nil {
 		return err
 	}
 	defer t.unlockAfterCall()
+	if err := t.undoPartialChangesLocked(); err != nil {
+		return err
+	}
 	t.claims.owner.Timeout = statement.LockTimeout
 	outcome, err := t.runLocked(statement, results)
 	for errors.Is(err, errOutdated) { // Each repetition has locked a further row.
@@ -66,6 +69,7 @@ func (t *Transaction) runLocked(statement *query.Statement, results query.Result
 	t.connection.digester.StartStatement(&t.results, 0)
 	outcome, err := connection.Run(statement, &environment, &t.connection.digester)
 	t.schemaVersion = 0
+	hadWritten := t.hasWritten
 	t.recordWritesLocked()
 	if err == nil && !t.results.isProtected && !connection.WasInterrupted() {
 		err = t.claims.protectRowids()
@@ -76,6 +80,7 @@ func (t *Transaction) runLocked(statement *query.Statement, results query.Result
 	}
 	observed := writer.Observation{UnixMilliseconds: environment.UnixMilliseconds, LastInsertID: outcome.LastInsertID, Rowids: t.claims.rowids.TakeLog()}
 	isAbandoned := err != nil || connection.WasInterrupted()
+	isCanceled := err != nil && !connection.WasInterrupted() || outcome.Error != nil && outcome.Error.Class == query.ClassCanceled
 	hasEffects := connection.StatementTraits()&session.TraitsWithEffects != 0
 	switch {
 	case errors.Is(err, errOutdated):
@@ -84,6 +89,9 @@ func (t *Transaction) runLocked(statement *query.Statement, results query.Result
 		return outcome, t.endLocked(err)
 	case outcome.Error != nil && outcome.Error.Class == query.ClassUnavailable:
 		return outcome, t.endLocked(outcome.Error)
+	case isCanceled && hasEffects && t.connection.digester.RowCount() == 0:
+		t.connection.hasPartialChanges, t.hasWritten = true, hadWritten
+		return outcome, err
 	case connection.IsBroken() || !connection.InTransaction() || isAbandoned && hasEffects:
 		_ = t.endLocked(query.NewError(query.ClassInvalid, "the transaction was rolled back when a statement failed"))
 		return outcome, err
@@ -97,6 +105,10 @@ func (t *Transaction) runLocked(statement *query.Statement, results query.Result
 	observed.Digest, observed.HasFailed = t.connection.digester.Digest(), outcome.Error != nil
 	if err := t.appendToLog(statement, observed); err != nil {
 		return outcome, t.endLocked(err)
+	}
+	if observed.HasFailed && !environment.UndoesFailures {
+		t.enableSavepointsLocked()
+		t.connection.hasPartialChanges = hasEffects
 	}
 	return outcome, err
 }

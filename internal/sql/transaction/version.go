@@ -23,6 +23,7 @@ func (t *Transaction) attachLocked(version *pagestore.Version, replayLocker sess
 	t.claims.firstDefinitionVersion = cmp.Or(t.claims.firstDefinitionVersion, t.claims.definitionVersion)
 	t.claims.rowids.SetVersion(version.Sequence())
 	connection.Session.ReadOnly, connection.Session.Locker = t.options.ReadOnly, replayLocker
+	t.enableSavepointsLocked()
 	connection.Session.SetLimits(connection.GetLimits())
 	if err := t.connection.digester.ReplayTransaction(connection.Session, &t.log); err != nil {
 		return err
