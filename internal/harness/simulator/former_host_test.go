@@ -11,6 +11,8 @@ var formerHostScenarios = []scenario{
 	{"repaired disk returns with a shutdown record", 3, runReturnWithShutdownRecord},
 	{"unrepaired images return to their former hosts", 3, runReturnOfUnrepairedImages},
 	{"images restored in place after the return", 3, runRestoreAfterReturn},
+	{"image that started elsewhere is restored in place", 3, runRestoreOfStartedImage},
+	{"complete disk returns to its former host", 3, runReturnOfCompleteDisk},
 }
 
 func TestFormerHosts(t *testing.T) { runScenarios(t, formerHostScenarios) }
@@ -88,4 +90,29 @@ func runRestoreAfterReturn(s *script, a, b, _ *host) {
 	}
 	s.healNetwork()
 	s.expectNoService(s.members...)
+}
+
+func runRestoreOfStartedImage(s *script, a, b, _ *host) {
+	image, former := b.takeImage(), b.tmpfs
+	s.connectOnly(a, b)
+	s.commitWrites(1)
+	s.connectOnly()
+	b.killProcess()
+	b.changeTmpfs(memoryfs.NewTmpfs())
+	b.restoreImage(image)
+	b.restartWithTmpfs(former)
+	a.wipeDisk()
+	s.healNetwork()
+	s.expectNoService(s.members...)
+}
+
+func runReturnOfCompleteDisk(s *script, a, b, _ *host) {
+	former := b.tmpfs
+	s.connectOnly(a, b)
+	s.commitWrites(1)
+	s.connectOnly()
+	b.restartWithTmpfs(memoryfs.NewTmpfs())
+	b.restartWithTmpfs(former)
+	a.wipeDisk()
+	s.restoreFullStrength()
 }

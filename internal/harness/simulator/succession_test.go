@@ -23,6 +23,14 @@ func (s *script) dropRepliesOfTwoVoters(successor *host) {
 	}
 }
 
+// dropAppendsToTwoVoters is like dropRepliesOfTwoVoters, but no probe of successor can notice it.
+func (s *script) dropAppendsToTwoVoters(successor *host) {
+	others := slices.DeleteFunc(slices.Clone(s.members[1:]), func(member *host) bool { return member == successor })
+	for _, other := range others[:2] {
+		s.failConnection(connection{source: successor, destination: other, isBulk: true}, faultDuration)
+	}
+}
+
 var successionScenarios = []scenario{
 	{"successor depends on the slow disk", 5, func(s *script, a, b, _ *host) {
 		s.dropRepliesOfTwoVoters(b)
@@ -46,6 +54,22 @@ var successionScenarios = []scenario{
 		}
 		a.hangDisk(faultDuration)
 		s.expectWriteStall(300 * time.Millisecond)
+	}},
+	{"appends of a slow disk's successor are blocked", 5, func(s *script, a, b, _ *host) {
+		s.dropAppendsToTwoVoters(b)
+		s.transferFromSlowDisk(a, b)
+		s.expectWriteStall(2 * time.Second)
+	}},
+	{"appends of a hung disk's successor are blocked", 5, func(s *script, a, _, _ *host) {
+		s.interceptPacket = func(sent *packet) bool {
+			if sent.Message.Kind == raft.MessageTransfer {
+				s.dropAppendsToTwoVoters(s.findHost(sent.Address))
+				s.interceptPacket = nil
+			}
+			return false
+		}
+		a.hangDisk(faultDuration)
+		s.expectWriteStall(2 * time.Second)
 	}},
 	{"connected successor of a slow disk", 5, func(s *script, a, _, c *host) {
 		s.transferFromSlowDisk(a, c)
