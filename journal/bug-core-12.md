@@ -1,0 +1,7 @@
+# core-12: `recover` took a refused connection as proof
+
+- **Finder:** a model's review of the journal, the docs and the tests.
+- **Symptom:** a majority that had moved to other addresses counted as dead.
+- **Cause:** a refused connection says only that nothing listens at the old address.
+- **Fix:** it counts as unreachable. See [identity-2](bug-identity-2.md), also for the cost.
+- **Test:** `TestRecoveryIsRefusedWhileAQuorumMayExist` has a step with refused connections.
