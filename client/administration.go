@@ -13,7 +13,11 @@ import (
 // GetStatus returns the local status of the first node that answers. It needs no quorum. To ask a
 // particular node, use a Client with that one URL and DisableLeaderTracking.
 func (c *Client) GetStatus(ctx context.Context) (api.Status, error) {
-	return fetchDocument[api.Status](ctx, c, &call{method: http.MethodGet, path: "/status", isLocal: true})
+	var status api.Status
+	if err := c.send(ctx, c.newStatusCall(&status)); err != nil {
+		return api.Status{}, err
+	}
+	return status, nil
 }
 
 // CheckReady returns nil if one of the client's nodes is a committed, caught-up voter in contact
@@ -24,7 +28,9 @@ func (c *Client) CheckReady(ctx context.Context) error {
 
 // CreateCluster forms a cluster from running, empty nodes. It changes nothing if the cluster exists.
 func (c *Client) CreateCluster(ctx context.Context) error {
-	return c.sendChange(ctx, http.MethodPost, "/cluster/init", struct{}{})
+	return c.send(ctx, &call{
+		method: http.MethodPost, path: "/cluster/init", body: []byte("{}"), changesState: true, omitsClusterID: true, readResponse: discardBody,
+	})
 }
 
 // GetMembers returns the committed membership view, linearizably.

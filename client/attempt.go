@@ -35,6 +35,8 @@ type call struct {
 	changesState bool
 	// isLocal marks a call that any live node answers, so that waiting for a leader is pointless.
 	isLocal bool
+	// omitsClusterID lets a listed node answer although it is empty or has another cluster ID.
+	omitsClusterID bool
 	// isSpread marks a read that goes to the nodes in turn.
 	isSpread bool
 	// prefersFollower makes a spread call skip the turn of the leader.
@@ -53,8 +55,8 @@ type call struct {
 	readResponse func(*http.Response) error
 }
 
-// sendAttempt sends call once to node.
-func (c *Client) sendAttempt(ctx context.Context, node *endpoint, call *call) *Error {
+// sendWatchedRequest sends call once to node, and cancels it if node becomes silent.
+func (c *Client) sendWatchedRequest(ctx context.Context, node *endpoint, call *call) *Error {
 	attemptContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	if !c.options.DisableRetries {
@@ -107,8 +109,8 @@ func (c *Client) exchangeMessages(ctx context.Context, node *endpoint, call *cal
 	if c.options.Password != "" {
 		request.SetBasicAuth(c.options.User, c.options.Password)
 	}
-	if clusterID := c.clusterID.Load(); clusterID != nil && !node.isListed {
-		request.Header.Set(api.ClusterIDHeader, *clusterID)
+	if known := c.cluster.Load(); known != nil && (!node.isListed || !call.omitsClusterID) {
+		request.Header.Set(api.ClusterIDHeader, known.id)
 	}
 	startTime := time.Now()
 	response, err := c.transport.RoundTrip(request)
@@ -123,6 +125,11 @@ func (c *Client) exchangeMessages(ctx context.Context, node *endpoint, call *cal
 	}
 	if response.StatusCode != http.StatusOK {
 		return readErrorResponse(response)
+	}
+	if !call.omitsClusterID {
+		if err := c.recordClusterHeaders(response.Header); err != nil {
+			return err
+		}
 	}
 	if hint := response.Header.Get(leaderHeader); hint != "" && !c.options.DisableLeaderTracking {
 		c.router.followLeader(node, hint)

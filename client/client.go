@@ -34,6 +34,9 @@ type Options struct {
 	// URLs are the HTTP addresses of one or more nodes, such as https://db1.example.com:4001. An
 	// address without a scheme uses https if TLSConfig is set and http otherwise.
 	URLs []string
+	// ClusterName, if set, is the --cluster-name that a node must have. Otherwise the client keeps to
+	// the cluster that answers its first request.
+	ClusterName string
 	// User defaults to api.DefaultUser. Credentials are sent only if Password is set.
 	User     string
 	Password string
@@ -59,7 +62,7 @@ type Client struct {
 	livenessProbes singleflight.Group // Keyed by node URL.
 	lastCommit     atomic.Pointer[observedCommit]
 	discovery      backgroundTask
-	clusterID      atomic.Pointer[string] // nil until discovery has succeeded.
+	cluster        atomic.Pointer[clusterIdentity] // nil until a node has named its cluster.
 }
 
 // New validates options and returns a Client. It opens no connection.

@@ -54,6 +54,11 @@ func (c *Client) refreshCommit(ctx context.Context, node *endpoint) *Error {
 	}
 	var status api.Status
 	failure := c.sendAttempt(ctx, node, &call{method: http.MethodGet, path: "/status", readResponse: newDocumentReader(&status)})
+	if failure == nil { // A node of release 0.4.0 names its cluster only here.
+		if err := c.recordCluster(clusterIdentity{id: status.ClusterID, name: status.ClusterName}); err != nil {
+			return newError(ClassUnavailable, "%s: %w", node.url, err)
+		}
+	}
 	switch {
 	case failure == nil && status.Ready:
 		c.recordCommit(status.CommitIndex)

@@ -36,8 +36,9 @@ func (c *Client) startDiscoveryIfDue(source *endpoint) {
 				addresses = append(addresses, member.HTTPAddress)
 			}
 		}
-		c.clusterID.Store(&status.ClusterID)
-		c.router.setVoters(source, addresses)
+		if c.recordCluster(clusterIdentity{id: status.ClusterID, name: status.ClusterName}) == nil {
+			c.router.setVoters(source, addresses)
+		}
 	}()
 }
 

@@ -45,7 +45,8 @@ type Request struct {
 	Statements []Statement
 	Mode       Mode
 	// ContinueOnError makes each statement succeed or fail alone. Run then reports a failed
-	// statement only in its Result.Error.
+	// statement only in its Result.Error. It has no effect if a statement leaves a savepoint open, which
+	// makes the request one transaction.
 	ContinueOnError bool
 	// IdempotencyKey makes a repeated write return its first results without running again. It is
 	// printable ASCII without spaces. If it is empty and retries are enabled, a random key is used.
@@ -118,6 +119,7 @@ func (c *Client) runStatement(ctx context.Context, mode Mode, statement Statemen
 // Run sends request. If a statement fails and rolls the request back, Run returns that statement's
 // error together with the results, of which the failed statement's is the last.
 func (c *Client) Run(ctx context.Context, request Request) (Response, error) {
+	request.ContinueOnError = request.ContinueOnError && !slices.ContainsFunc(request.Statements, Statement.opensTransaction)
 	call, err := c.buildDataCall(&request)
 	if err != nil {
 		return Response{}, err
@@ -180,6 +182,8 @@ func (c *Client) buildDataCall(request *Request) (*call, error) {
 }
 
 func (s Statement) mayWrite() bool { return !syntax.IsReadOnly(s.SQL) }
+
+func (s Statement) opensTransaction() bool { return syntax.Analyze(s.SQL).OpensTransaction }
 
 // formatBlockingTimeout returns the URL parameter for timeout with a leading &, or "" for the default.
 func formatBlockingTimeout(timeout time.Duration) string {

@@ -62,6 +62,12 @@ func (r *router) findNextCandidateLocked(lastIndex int) int {
 	return (lastIndex + 1) % len(r.listed)
 }
 
+func (r *router) getCandidates() []*endpoint {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Clone(r.candidates)
+}
+
 // hasAlternative reports whether an attempt that leaves current can go to another endpoint.
 func (r *router) hasAlternative(current *endpoint) bool {
 	r.mutex.Lock()

@@ -66,7 +66,7 @@ func TestReadsReachADiscoveredVoterOnceItIsReady(t *testing.T) {
 	client := openClient(t, Options{}, listed.URL)
 	require.WaitUntil(t, testTimeout, "discovery has run", func() bool {
 		runRead(t, client)
-		return client.clusterID.Load() != nil && len(listed.getKeys()) > 10
+		return client.cluster.Load() != nil && len(listed.getKeys()) > 10
 	})
 	if count := len(voter.getKeys()); count > 0 {
 		t.Fatalf("a voter that is not ready received %d reads", count)

@@ -9,8 +9,6 @@ import (
 	"strconv"
 	"strings"
 	"unicode/utf8"
-
-	"quorate/internal/sql/syntax"
 )
 
 type object = map[string]any
@@ -21,6 +19,8 @@ type streamCall struct {
 	// wasAnswered is set once the node has returned the statement's result or error, and the next baton.
 	wasAnswered bool
 	result      Result
+	// isPartial is set if a script has failed and its earlier statements have not been undone.
+	isPartial bool
 }
 
 // pipelineDocument is the response to a pipeline of one request.
@@ -28,7 +28,12 @@ type pipelineDocument struct {
 	Baton   string
 	Results []struct {
 		Error    *errorDocument
-		Response struct{ Result statementDocument }
+		Response struct {
+			Result struct {
+				statementDocument
+				batchDocument
+			}
+		}
 	}
 }
 
@@ -46,7 +51,8 @@ type valueDocument struct {
 }
 
 func (t *Transaction) buildCall(statement Statement) (*streamCall, error) {
-	request, err := encodeStreamRequest(statement)
+	script := newStreamScript(statement)
+	request, err := encodeStreamRequest(statement, script)
 	if err != nil {
 		return nil, newError(ClassInvalid, "%w", err)
 	}
@@ -63,21 +69,28 @@ func (t *Transaction) buildCall(statement Statement) (*streamCall, error) {
 		if len(document.Results) != 1 || document.Baton == "" {
 			return errors.New("read response: expected one result and a baton")
 		}
-		if failure := document.Results[0].Error; failure != nil {
+		received := &document.Results[0]
+		result, failure := &received.Response.Result.statementDocument, received.Error
+		if script != nil && failure == nil {
+			if result, failure, built.isPartial, err = script.selectOutcome(&received.Response.Result.batchDocument); err != nil {
+				return err
+			}
+		}
+		if failure != nil {
 			t.baton, built.wasAnswered = document.Baton, true
 			return failure.convertToError()
 		}
-		built.result, err = document.Results[0].Response.Result.convertToResult()
+		built.result, err = result.convertToResult()
 		t.baton, built.wasAnswered = document.Baton, err == nil
 		return err
 	}
 	return built, nil
 }
 
-func encodeStreamRequest(statement Statement) (object, error) {
+func encodeStreamRequest(statement Statement, script *streamScript) (object, error) {
 	values, namedValues, err := encodeParameters(statement, encodeStreamValue)
-	if len(values)+len(namedValues) == 0 && syntax.Analyze(statement.SQL).HasManyStatements {
-		return object{"type": "sequence", "sql": statement.SQL}, err
+	if script != nil {
+		return object{"type": "batch", "batch": object{"steps": script.steps}}, err
 	}
 	var namedArguments []object
 	for name, value := range namedValues {

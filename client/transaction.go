@@ -50,7 +50,8 @@ func (c *Client) Begin(ctx context.Context, options TransactionOptions) (*Transa
 }
 
 // Run runs statement, or a script of several without parameters. The transaction survives an ordinary
-// failure of the statement, such as a constraint violation.
+// failure of the statement, such as a constraint violation. A failed script changes nothing; if it uses
+// savepoints, the transaction is rolled back.
 func (t *Transaction) Run(ctx context.Context, statement Statement) (Result, error) {
 	if t.endReason != nil {
 		return Result{}, t.endReason
@@ -66,6 +67,10 @@ func (t *Transaction) Run(ctx context.Context, statement Statement) (Result, err
 	switch {
 	case failure == nil:
 		return call.result, nil
+	case call.isPartial:
+		t.sendRollback()
+		t.endReason = failure
+		return Result{}, failure
 	case call.wasAnswered:
 		return Result{}, failure
 	default:

@@ -68,7 +68,7 @@ func (c *connection) runStatement(ctx context.Context, sql string, arguments []d
 		result, err := c.transaction.Run(ctx, statement)
 		return &resultSet{result: result}, err
 	}
-	if analysis := syntax.Analyze(sql); analysis.Verb == query.VerbSavepoint && !analysis.HasManyStatements {
+	if needsTransaction(sql) {
 		return nil, errNeedsTransaction
 	}
 	response, err := c.cluster.Run(ctx, client.Request{Statements: []client.Statement{statement}})
@@ -76,6 +76,21 @@ func (c *connection) runStatement(ctx context.Context, sql string, arguments []d
 		return nil, err
 	}
 	return &resultSet{result: response.Results[0]}, nil
+}
+
+// needsTransaction reports whether sql leaves a savepoint open for later statements. A dry run, which ends
+// with ROLLBACK TO, needs none, and the node refuses an open BEGIN.
+func needsTransaction(sql string) bool {
+	if analysis := syntax.Analyze(sql); !analysis.OpensTransaction || analysis.Verb == query.VerbBegin {
+		return false
+	}
+	var lastVerb query.Verb
+	for statement := range syntax.SQLite.SummarizeAll(sql) {
+		if statement.MayWrite {
+			lastVerb = statement.Verb
+		}
+	}
+	return lastVerb != query.VerbRollbackTo
 }
 
 func newStatement(sql string, arguments []driver.NamedValue) client.Statement {

@@ -89,6 +89,8 @@ func setParameter(options *client.Options, name, value string) (err error) {
 	switch name {
 	case "ca_file":
 		options.TLSConfig, err = loadAuthority(value)
+	case "cluster_name":
+		options.ClusterName = value
 	case "retry_timeout":
 		options.RetryTimeout, err = time.ParseDuration(value)
 	case "disable_leader_tracking":
@@ -96,7 +98,7 @@ func setParameter(options *client.Options, name, value string) (err error) {
 	case "disable_read_spreading":
 		options.DisableReadSpreading, err = strconv.ParseBool(value)
 	default:
-		err = errors.New("expected ca_file, retry_timeout, disable_leader_tracking or disable_read_spreading")
+		err = errors.New("expected ca_file, cluster_name, retry_timeout, disable_leader_tracking or disable_read_spreading")
 	}
 	return err
 }

@@ -57,7 +57,7 @@ type Analysis struct {
 	ChangesSchema bool
 	// IsVacuum says that the only statement is a VACUUM of the main database.
 	IsVacuum bool
-	// OpensTransaction says that the only statement is BEGIN or SAVEPOINT.
+	// OpensTransaction says that the text leaves a BEGIN or a savepoint open at its end.
 	OpensTransaction bool
 	// EndsTransaction marks VerbCommit and VerbRollback.
 	EndsTransaction bool

@@ -1,10 +1,5 @@
 package hrana
 
-import (
-	"quorate/internal/query"
-	"quorate/internal/sql/syntax"
-)
-
 func (e *exchange) runBatch(steps []step) {
 	for index := 0; index < len(steps); index++ {
 		if c := steps[index].condition; c != nil && !c.evaluate(steps, e.stream.transaction == nil) {
@@ -57,40 +52,5 @@ func (e *exchange) runTransactionGroup(group []step) {
 	} else {
 		e.output.skipStep(commit)
 		e.writeEmptyResult(rollback, nil)
-	}
-}
-
-// runSequence runs the statements of source until one fails.
-func (e *exchange) runSequence(source *sqlSource) *query.Error {
-	failure := e.resolveSQL(source)
-	e.output.format = formatNone
-	steps := make([]step, 1)
-	for script := source.text; failure == nil; failure = steps[0].failure {
-		text, rest := syntax.CutStatement(script)
-		if text == "" {
-			break
-		}
-		steps[0] = step{source: sqlSource{text: text, hasText: true}}
-		// A table rebuild violates foreign keys until its last statement, so it must be one transaction.
-		if e.stream.transaction == nil && e.stream.hasForeignKeysOff() && e.classifyStep(&steps[0]).kind == kindWrite {
-			rest = skipOrdinaryStatements(rest)
-			steps[0] = step{source: sqlSource{text: script[:len(script)-len(rest)], hasText: true}}
-			e.runAutocommit(steps, true)
-		} else {
-			e.runStep(steps)
-		}
-		script = rest
-	}
-	return failure
-}
-
-// skipOrdinaryStatements returns script from its first statement that depends on the stream.
-func skipOrdinaryStatements(script string) string {
-	for {
-		text, rest := syntax.CutStatement(script)
-		if kind := classifyStatement(syntax.Analyze(text)).kind; text == "" || kind != kindRead && kind != kindWrite {
-			return script
-		}
-		script = rest
 	}
 }

@@ -13,6 +13,7 @@ import (
 // SQLite's result codes for the errors that arise outside SQLite.
 const (
 	codeError        = 1
+	codeBusy         = 5
 	codeInterrupt    = 9
 	codeTooBig       = 18
 	codeConstraint   = 19
@@ -48,6 +49,16 @@ var (
 
 func newSQLError(message string) *query.Error {
 	return &query.Error{Class: query.ClassSQL, SQLiteCode: codeError, Message: message}
+}
+
+// isBusy reports whether the client receives failure as SQLITE_BUSY: a conflict, or a lock that was not granted.
+func isBusy(failure *query.Error) bool {
+	return failure.Class == query.ClassConflict || failure.SQLiteCode&0xff == codeBusy
+}
+
+// isRetryable reports whether the code of failure tells the client to send its request again.
+func isRetryable(failure *query.Error) bool {
+	return isBusy(failure) || failure.Class == query.ClassUnavailable || failure.Class == query.ClassOverloaded || failure.Class == query.ClassCanceled
 }
 
 // convertError returns nil if err is nil.

@@ -22,6 +22,8 @@ type exchange struct {
 	// reservedEntry is set if a cursor has sent its baton.
 	reservedEntry *registryEntry
 	hasUsedKey    bool
+	// commitCount is the number of writes and transactions that the call has committed.
+	commitCount int
 	// beginFailure is set from a failed BEGIN to its COMMIT or ROLLBACK. The client has sent the statements
 	// between them without seeing the failure, and they must not commit one by one.
 	beginFailure *query.Error

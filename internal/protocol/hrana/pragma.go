@@ -36,6 +36,14 @@ func (s *portableState) isPragmaChanged(index int) bool { return s.changedPragma
 
 func (s *portableState) hasForeignKeysOff() bool { return s.isPragmaChanged(pragmaForeignKeys) }
 
+// setPragma takes a statement of kindPragma with an operand.
+func (s *portableState) setPragma(parsed classification) {
+	s.changedPragmas &^= 1 << parsed.pragmaIndex
+	if syntax.IsPragmaEnabled(parsed.operand) != streamPragmas[parsed.pragmaIndex].defaultValue {
+		s.changedPragmas |= 1 << parsed.pragmaIndex
+	}
+}
+
 // takePragmaScript returns the statements that start a transaction that may write. As in SQLite,
 // defer_foreign_keys applies to that transaction only.
 func (s *portableState) takePragmaScript() (script string) {
@@ -59,15 +67,13 @@ func (e *exchange) rewritePragma(current *step, parsed classification, isInTrans
 	case parsed.operand == "" && e.stream.isPragmaChanged(index):
 		current.replaceText("SELECT " + strconv.FormatBool(!pragma.defaultValue) + " AS " + pragma.name)
 	case parsed.operand == "":
-	case isInTransaction && index == pragmaForeignKeys: // SQLite ignores it too, and Drizzle relies on that.
+	case isInTransaction && index == pragmaForeignKeys && e.stream.hasForeignKeysOff():
+		// Drizzle turns them on between the table rebuilds of a migration, and relies on SQLite to ignore that.
 		current.replaceText("")
 	case isInTransaction:
 		return kindWrite
 	default:
-		e.stream.changedPragmas &^= 1 << index
-		if syntax.IsPragmaEnabled(parsed.operand) != pragma.defaultValue {
-			e.stream.changedPragmas |= 1 << index
-		}
+		e.stream.setPragma(parsed)
 		current.replaceText("")
 	}
 	return kindRead

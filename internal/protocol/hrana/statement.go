@@ -119,6 +119,9 @@ func (e *exchange) sendRequest(steps []step, isWrite bool) *query.Error {
 	if err != nil && e.results.hasStarted { // Whatever stopped the results did not undo the write.
 		return query.NewError(query.ClassOutcomeUnknown, "outcome unknown: %v", err)
 	}
+	if err == nil && !e.results.hasFailed {
+		e.commitCount++
+	}
 	return convertError(err)
 }
 

@@ -48,7 +48,9 @@ func (e *exchange) beginTransaction(isReadOnly bool) *query.Error {
 		ReadOnly: isReadOnly || !e.canWrite(), BlockingTimeout: e.call.Options.BlockingTimeout,
 		ReportsLastInsertID: true,
 	}
-	transaction, err := e.server.database.Begin(e.ctx, options)
+	ctx, cancel := e.applyStatementTimeout()
+	defer cancel()
+	transaction, err := e.server.database.Begin(ctx, options)
 	e.beginFailure = convertError(err)
 	if err != nil {
 		return e.beginFailure
@@ -65,10 +67,14 @@ func (e *exchange) commitTransaction() *query.Error {
 	s := &e.stream
 	failure := cmp.Or(s.abortReason, e.checkCanceled(), e.useIdempotencyKey())
 	if failure == nil {
-		failure = s.abortTransaction(convertError(s.transaction.Commit(e.ctx, e.call.Options.IdempotencyKey)))
+		ctx, cancel := e.applyStatementTimeout()
+		defer cancel()
+		failure = s.abortTransaction(convertError(s.transaction.Commit(ctx, e.call.Options.IdempotencyKey)))
 	}
 	s.endTransaction()
-	s.hasFailedCommit = failure != nil
+	if s.hasFailedCommit = failure != nil; failure == nil {
+		e.commitCount++
+	}
 	return failure
 }
 
@@ -143,20 +149,24 @@ func (e *exchange) sendStatement(statement query.Statement, rows query.ResultWri
 	if failure := cmp.Or(e.stream.abortReason, e.checkCanceled()); failure != nil {
 		return query.Outcome{Error: failure}
 	}
-	ctx := e.ctx
-	if timeout := e.call.Options.StatementTimeout; timeout > 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, timeout)
-		defer cancel()
-	}
+	ctx, cancel := e.applyStatementTimeout()
+	defer cancel()
 	recorder := outcomeRecorder{ResultWriter: rows}
 	failure := convertError(e.stream.transaction.Run(ctx, &statement, &recorder))
 	outcome := recorder.outcome
 	outcome.Error = cmp.Or(failure, outcome.Error)
-	if failure != nil && isWrite || outcome.Error != nil && outcome.Error.Class == query.ClassConflict {
+	if failure != nil && isWrite || outcome.Error != nil && isBusy(outcome.Error) {
 		return query.Outcome{Error: e.stream.abortTransaction(outcome.Error)}
 	}
 	return outcome
+}
+
+// applyStatementTimeout returns the context of one statement of a transaction, including BEGIN and COMMIT.
+func (e *exchange) applyStatementTimeout() (context.Context, context.CancelFunc) {
+	if timeout := e.call.Options.StatementTimeout; timeout > 0 {
+		return context.WithTimeout(e.ctx, timeout)
+	}
+	return e.ctx, func() {}
 }
 
 // runInternalStatement runs a statement whose result the client does not receive.

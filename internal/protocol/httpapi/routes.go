@@ -147,6 +147,7 @@ func (s *Server) dispatchRequest(request *fasthttp.RequestCtx, connection *conne
 	if connection.isSurplus {
 		connection.isAdministering.Store(true)
 	}
+	s.addClusterHeaders(request)
 	return route.handle(request, role)
 }
 

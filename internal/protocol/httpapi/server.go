@@ -61,7 +61,7 @@ type Server struct {
 	headerBudget  *semaphore.Weighted // Bytes of maxLargeHeadersBytes.
 	// leaderHint is never nil. It spares requests the cost of GetStatus.
 	leaderHint atomic.Pointer[cachedURL]
-	clusterID  atomic.Pointer[string] // nil until a request has named the ID.
+	cluster    atomic.Pointer[clusterIdentity] // Set by loadClusterIdentity.
 
 	drain         drain.State
 	acceptContext context.Context // Canceled by Shutdown.

@@ -57,14 +57,16 @@ func IsReadOnly(sql string) bool { return !Analyze(sql).MayWrite }
 
 func analyzeScript(sql string) query.Analysis {
 	var a query.Analysis
+	var nesting transactionNesting
 	for statement := range SQLite.SummarizeAll(sql) {
+		nesting.addStatement(statement.Verb, statement.Operands.Name)
 		if a.IsKnown {
 			mergeAnalysis(&a, &statement.Analysis)
 		} else if a = statement.Analysis; a.Verb >= query.VerbPragma {
 			a.Control = cloneControl(statement.Operands)
 		}
 	}
-	a.IsKnown = true
+	a.IsKnown, a.OpensTransaction = true, nesting.isOpen()
 	if requoted := RequoteNames(sql); requoted != sql {
 		a.RequotedSQL = requoted
 	}
@@ -73,7 +75,7 @@ func analyzeScript(sql string) query.Analysis {
 
 // mergeAnalysis adds next, one statement, to a, the analysis of those before it.
 func mergeAnalysis(a, next *query.Analysis) {
-	a.HasManyStatements, a.IsVacuum, a.OpensTransaction = true, false, false
+	a.HasManyStatements, a.IsVacuum = true, false
 	a.NeedsLastInsertID = a.NeedsLastInsertID || next.NeedsLastInsertID && !a.InsertsRows
 	a.NeedsChangeCount = a.NeedsChangeCount || next.NeedsChangeCount && !a.ChangesRows
 	a.MayWrite = a.MayWrite || next.MayWrite

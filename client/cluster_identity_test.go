@@ -1,0 +1,78 @@
+package client
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"quorate/api"
+	"quorate/internal/harness/require"
+)
+
+// reusedAddress is a node whose cluster can change.
+type reusedAddress struct {
+	*httptest.Server
+	status         atomic.Pointer[api.Status]
+	statementCount atomic.Int64
+}
+
+func (a *reusedAddress) setCluster(name, id string) {
+	a.status.Store(&api.Status{Ready: true, ClusterName: name, ClusterID: id})
+	a.statementCount.Store(0)
+}
+
+func startReusedAddress(t *testing.T) *reusedAddress {
+	address := &reusedAddress{}
+	address.setCluster("billing", "1")
+	address.Server = httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		switch status, id := address.status.Load(), request.Header.Get(api.ClusterIDHeader); {
+		case id != "" && id != status.ClusterID:
+			answerWith(503, `{"error_v2":{"message":"not executed: this node is not a member of the cluster 1","class":"unavailable"}}`)(response, request)
+		case request.Method == http.MethodGet:
+			_ = json.NewEncoder(response).Encode(status)
+		default:
+			address.statementCount.Add(1)
+			answerSuccess(response, request)
+		}
+	}))
+	t.Cleanup(address.Close)
+	return address
+}
+
+func TestClientSkipsAListedAddressOfAnotherCluster(t *testing.T) {
+	for _, otherName := range []string{"staging", "billing"} {
+		reused := startReusedAddress(t)
+		client := openClient(t, Options{}, reused.URL, startReusedAddress(t).URL)
+		require.NoError(t, executeWrite(t.Context(), client))
+		reused.setCluster(otherName, "2")
+		for range 4 {
+			require.NoError(t, executeWrite(t.Context(), client))
+			runRead(t, client)
+		}
+		if count := reused.statementCount.Load(); count != 0 {
+			t.Errorf("the other cluster %q received %d statements", otherName, count)
+		}
+	}
+}
+
+func TestClientAdoptsANewClusterIDOnlyUnderTheSameName(t *testing.T) {
+	reused := startReusedAddress(t)
+	client := openClient(t, Options{RetryTimeout: time.Nanosecond, DisableLeaderTracking: true}, reused.URL)
+	require.NoError(t, executeWrite(t.Context(), client))
+	reused.setCluster("staging", "2")
+	for range 2 {
+		expectClass(t, executeWrite(t.Context(), client), ClassUnavailable)
+	}
+	reused.setCluster("billing", "3")
+	runRead(t, client)
+	require.NoError(t, executeWrite(t.Context(), client))
+}
+
+func TestClusterNameGuardsTheFirstRequest(t *testing.T) {
+	url := startReusedAddress(t).URL
+	expectClass(t, executeWrite(t.Context(), openClient(t, Options{ClusterName: "staging", DisableRetries: true}, url)), ClassUnavailable)
+	require.NoError(t, executeWrite(t.Context(), openClient(t, Options{ClusterName: "billing", DisableRetries: true}, url)))
+}
