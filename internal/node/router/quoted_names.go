@@ -29,11 +29,16 @@ func requoteNames(request *query.Request, results query.ResultWriter) (*query.Re
 
 // requoteStatement is requoteNames for a statement of an interactive transaction.
 func requoteStatement(statement *query.Statement, results query.ResultWriter) (*query.Statement, query.ResultWriter) {
-	if syntax.GetAnalysis(statement).RequotedSQL == "" {
+	sql := syntax.GetAnalysis(statement).RequotedSQL
+	if statement.EnforcesTypes {
+		sql = syntax.RequoteAllNames(statement.SQL)
+	}
+	if sql == "" || sql == statement.SQL {
 		return statement, results
 	}
-	request, results := requoteNames(&query.Request{Statements: []query.Statement{*statement}}, results)
-	return &request.Statements[0], results
+	requoted := *statement
+	requoted.SQL, requoted.Analysis.RequotedSQL = sql, ""
+	return &requoted, &requotedResults{ResultWriter: results, remaining: []query.Statement{*statement}}
 }
 
 // requotedResults describes results in terms of the SQL that the client sent.

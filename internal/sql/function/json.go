@@ -3,8 +3,6 @@ package function
 import (
 	"bytes"
 	"encoding/json"
-	"maps"
-	"slices"
 
 	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
@@ -15,36 +13,48 @@ var jsonFunctions = map[string]Scalar{
 	"json_get":     newBinary(types.JSON.ConvertValue, readValue, getMember),
 	"jsonb_get":    newBinary(types.JSON.ConvertValue, readValue, getCanonicalMember),
 	"json_unquote": newUnary(readValue, unquoteMember),
-	"jsonb_remove": newBinary(types.ReadDocument, readValue, removeMember),
-	"jsonb_concat": newBinary(types.ReadDocument, types.ReadDocument, concatenateDocuments),
+	"jsonb_remove": newBinary(readCanonicalDocument, readValue, removeMember),
+	"jsonb_concat": newBinary(readCanonicalDocument, readCanonicalDocument, concatenateDocuments),
 	// The results of jsonb_key are equal if and only if the documents are.
-	"jsonb_key": newUnary(types.ReadDocument, func(document any) (query.Value, error) { return types.NewJSONB(normalizeNumbers(document)) }),
+	"jsonb_key": newUnary(readValue, func(document query.Value) (query.Value, error) {
+		return types.NewJSONB(types.FormatValue(document), normalizeNumber)
+	}),
 }
 
-// resolveIndex returns the index that key selects in an array, where a negative key counts from the end.
-func resolveIndex(key query.Value, length int) (index int, found bool) {
-	index = int(key.Integer())
+func readCanonicalDocument(value query.Value) ([]byte, error) {
+	document, err := types.NewJSONB(types.FormatValue(value), types.Numeric.ParseText)
+	return document.Bytes(), err
+}
+
+// resolveIndex returns the index that key selects in array, where a negative key counts from the end.
+func resolveIndex(key query.Value, array []byte) int {
+	index := int(key.Integer())
 	if index < 0 {
-		index += length
+		for range types.ListJSONMembers(array) {
+			index++
+		}
 	}
-	return index, 0 <= index && index < length
+	return index
 }
 
 // getMember returns the text of a field or element as the document has it, or NULL.
-func getMember(document, key query.Value) (query.Value, error) {
-	var elements []json.RawMessage
-	var fields map[string]json.RawMessage
-	switch first := bytes.TrimSpace(document.Bytes())[0]; {
-	case first == '[' && key.Kind() == query.KindInteger && json.Unmarshal(document.Bytes(), &elements) == nil:
-		if index, found := resolveIndex(key, len(elements)); found {
-			return query.NewTextBytes(elements[index]), nil
+func getMember(document, key query.Value) (result query.Value, _ error) {
+	switch text := bytes.TrimSpace(document.Bytes()); {
+	case text[0] == '[' && key.Kind() == query.KindInteger:
+		selectedIndex := resolveIndex(key, text)
+		for index, element := range types.ListJSONMembers(text) {
+			if index == selectedIndex {
+				return query.NewTextBytes(element.Value), nil
+			}
 		}
-	case first == '{' && key.Kind() == query.KindText && json.Unmarshal(document.Bytes(), &fields) == nil:
-		if field, found := fields[string(key.Bytes())]; found {
-			return query.NewTextBytes(field), nil
+	case text[0] == '{' && key.Kind() == query.KindText:
+		for _, member := range types.ListJSONMembers(text) {
+			if member.HasName(key.Bytes()) {
+				result = query.NewTextBytes(member.Value)
+			}
 		}
 	}
-	return query.Value{}, nil
+	return result, nil
 }
 
 // getCanonicalMember is getMember for jsonb, in which PostgreSQL treats a scalar as an array of one element.
@@ -72,55 +82,52 @@ func unquoteMember(member query.Value) (query.Value, error) {
 	}
 }
 
-func removeMember(document any, key query.Value) (query.Value, error) {
-	elements, isArray := document.([]any)
-	fields, isObject := document.(map[string]any)
-	switch name := string(key.Bytes()); {
-	case isObject && key.Kind() == query.KindText:
-		delete(fields, name)
-	case isArray && key.Kind() == query.KindText:
-		document = slices.DeleteFunc(elements, func(element any) bool { return element == name })
-	case isArray:
-		if index, found := resolveIndex(key, len(elements)); found {
-			document = slices.Delete(elements, index, index+1)
-		}
-	default:
+func removeMember(document []byte, key query.Value) (query.Value, error) {
+	isName := key.Kind() == query.KindText
+	if document[0] != '[' && (document[0] != '{' || !isName) {
 		return query.Value{}, sqlstate.NewError(sqlstate.InvalidParameterValue, "cannot delete from a JSON scalar, or by an index from an object")
 	}
-	return types.NewJSONB(document)
+	result, removedIndex := append(make([]byte, 0, len(document)), document[0]), -1
+	if !isName {
+		removedIndex = resolveIndex(key, document)
+	}
+	for index, member := range types.ListJSONMembers(document) {
+		if index == removedIndex || isName && member.HasName(key.Bytes()) {
+			continue
+		}
+		if len(result) > 1 {
+			result = append(result, ", "...)
+		}
+		if member.Key != nil {
+			result = append(append(result, member.Key...), ": "...)
+		}
+		result = append(result, member.Value...)
+	}
+	return query.NewTextBytes(append(result, document[len(document)-1])), nil
 }
 
-func wrapInArray(document any) []any {
-	if elements, isArray := document.([]any); isArray {
-		return elements
+func concatenateDocuments(left, right []byte) (query.Value, error) {
+	brackets := []byte("[]")
+	if left[0] == '{' && right[0] == '{' {
+		brackets = []byte("{}")
 	}
-	return []any{document}
+	result := append(make([]byte, 0, len(left)+len(right)+len("[,]")), brackets[0])
+	for _, content := range [...][]byte{left, right} {
+		if content[0] == brackets[0] {
+			content = content[1 : len(content)-1]
+		}
+		if len(result) > 1 && len(content) > 0 {
+			result = append(result, ',')
+		}
+		result = append(result, content...)
+	}
+	return types.NewJSONB(append(result, brackets[1]), types.Numeric.ParseText)
 }
 
-func concatenateDocuments(left, right any) (query.Value, error) {
-	leftFields, isLeftObject := left.(map[string]any)
-	if rightFields, isRightObject := right.(map[string]any); isLeftObject && isRightObject {
-		maps.Copy(leftFields, rightFields)
-		return types.NewJSONB(leftFields)
+// normalizeNumber removes trailing zeros from the fraction of a JSON number.
+func normalizeNumber(text []byte) (query.Value, error) {
+	if number, err := types.ReadDecimal(query.NewTextBytes(text)); err == nil {
+		text = []byte(number.String())
 	}
-	return types.NewJSONB(append(wrapInArray(left), wrapInArray(right)...))
-}
-
-// normalizeNumbers removes trailing zeros from the fractions in document, in place.
-func normalizeNumbers(document any) any {
-	switch document := document.(type) {
-	case json.Number:
-		if number, err := types.ReadDecimal(query.NewText(string(document))); err == nil {
-			return json.Number(number.String())
-		}
-	case []any:
-		for index, element := range document {
-			document[index] = normalizeNumbers(element)
-		}
-	case map[string]any:
-		for name, field := range document {
-			document[name] = normalizeNumbers(field)
-		}
-	}
-	return document
+	return types.Numeric.ParseText(text)
 }

@@ -26,26 +26,38 @@ type nameContext struct {
 	isAlteration bool
 	// hasColumns is set from the first clause of a statement whose expressions can name columns.
 	hasColumns bool
+	// isStrict permits a double-quoted string only in a schema change, which isSchemaChange marks.
+	isStrict, isSchemaChange bool
 	// expectsValue is set if the next token starts a right operand or an element of a value list.
 	expectsValue bool
 }
 
 // needsName reports whether the double-quoted token could become a string, and must not.
 func (c *nameContext) needsName(token, next Token) bool {
+	isStrict := c.isStrict && !c.isSchemaChange
 	switch {
-	case token.Kind != KindQuotedIdentifier, !c.hasColumns, c.group.isInValues:
+	case token.Kind != KindQuotedIdentifier:
 		return false
+	case !c.hasColumns, c.group.isInValues:
+		return isStrict && c.group.isInValues
 	case next.Text == ".", c.previous.IsAny(".", "AS", "FROM", "JOIN"), c.isWindowName(next):
 		return false
 	case strings.HasSuffix(c.previous.Text, "`"): // An alias, which would merge with the name before it.
 		return false
-	case c.expectsValue && !next.IsAny("+", "-", "*", "/", "%", "||"):
+	case isStrict:
+		return true
+	case c.expectsValue && !continuesOperand(next):
 		return false
 	}
 	// A format, a JSON path, a separator or a modifier of a date function is meant as a string.
 	first := token.Text[1]
 	return isIdentifierByte(first) && first != '$' && !strings.HasPrefix(token.Text, `"start of `) &&
 		!token.IsAny(`"now"`, `"utc"`, `"localtime"`, `"unixepoch"`)
+}
+
+// continuesOperand reports whether next is an operator that binds more tightly than AND.
+func continuesOperand(next Token) bool {
+	return next.Kind == KindSymbol && !next.IsAny(",", ")", ";") || isPredicate(next) || next.IsAny("IS", "ISNULL", "NOTNULL", "NOT")
 }
 
 // isWindowName reports whether the token before next names a window. SQLite compares such names with
@@ -59,7 +71,7 @@ func (c *nameContext) isWindowName(next Token) bool {
 func (c *nameContext) consumeToken(token Token, outerGroups []tokenGroup) []tokenGroup {
 	switch last := len(outerGroups) - 1; {
 	case token.Text == ";":
-		*c = nameContext{}
+		*c = nameContext{isStrict: c.isStrict}
 	case token.Text == "(":
 		isTableFunction := c.previous.IsName() && c.secondPrevious.IsAny("FROM", "JOIN")
 		outerGroups = append(outerGroups, c.group)
@@ -80,6 +92,8 @@ func (c *nameContext) consumeToken(token Token, outerGroups []tokenGroup) []toke
 
 func (c *nameContext) enterClause(keyword Token) {
 	switch {
+	case keyword.IsAny("CREATE", "ALTER"):
+		c.isSchemaChange = true
 	case keyword.Is("SELECT"):
 		c.group, c.isDefinition, c.hasColumns = tokenGroup{}, false, true
 	case keyword.Is("VALUES"):

@@ -176,6 +176,15 @@ func (p *parser) parseMembers(e *Expression) {
 		e.Operands = append(e.Operands, parseList(p, (*parser).parseExpression)...)
 	}
 	p.expectToken(")")
+	if len(e.Operands) == 2 { // Further parentheses do not make a lone subquery a scalar.
+		member := e.Operands[1]
+		for member.Kind == ExpressionRow && len(member.Operands) == 1 {
+			member = member.Operands[0]
+		}
+		if member.Kind == ExpressionSubquery {
+			e.Operands, e.Select = e.Operands[:1], member.Select
+		}
+	}
 }
 
 func (p *parser) parseOperand() *Expression {

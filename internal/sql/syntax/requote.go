@@ -6,23 +6,27 @@ import "strings"
 // name that matches no column as a string, but reports one in backticks as an error. Double quotes
 // stay where rqlite clients write strings in them; docs/sql.md lists those positions. It does not
 // allocate if it changes nothing and at most 15 parentheses are open at once.
-func RequoteNames(sql string) string {
+func RequoteNames(sql string) string { return requoteScript(sql, nameContext{}) }
+
+// RequoteAllNames is RequoteNames with the exceptions for rqlite clients only in a schema change.
+func RequoteAllNames(sql string) string { return requoteScript(sql, nameContext{isStrict: true}) }
+
+func requoteScript(sql string, context nameContext) string {
 	if !strings.Contains(sql, `"`) {
 		return sql
 	}
-	requoted := requoteNamesOutside(sql, nil)
+	requoted := requoteNamesOutside(sql, context, nil)
 	if requoted == sql {
 		return sql
 	}
 	if expressions := findNamingExpressions(sql); len(expressions) > 0 {
-		return requoteNamesOutside(sql, expressions)
+		return requoteNamesOutside(sql, context, expressions)
 	}
 	return requoted
 }
 
 // requoteNamesOutside is RequoteNames for the text outside excludedRanges, which ascend.
-func requoteNamesOutside(sql string, excludedRanges []textRange) string {
-	var context nameContext
+func requoteNamesOutside(sql string, context nameContext, excludedRanges []textRange) string {
 	outerGroups := make([]tokenGroup, 0, 15)
 	return replaceTokens(sql, func(token, next Token) string {
 		for len(excludedRanges) > 0 && excludedRanges[0].end <= token.Offset {

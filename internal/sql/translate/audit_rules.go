@@ -35,13 +35,17 @@ func (a *audit) inspectOperation(name string, operands ...operand) {
 	}
 	for _, value := range operands {
 		switch {
-		case value.form != formStored, isNative(value.Kind), value.Kind == types.Boolean:
+		case value.form != formStored && !value.hasStoredSource, isNative(value.Kind), value.Kind == types.Boolean:
 		case a.isCheck && value.Kind == types.Numeric && !isDivision:
 			a.inexactCount++
 		default:
 			a.recordFinding("applies SQLite's %q to a value of type %s", name, value.Kind)
 		}
 	}
+}
+
+func isStoredNumeric(value operand) bool {
+	return value.Kind == types.Numeric && (value.form == formStored || value.hasStoredSource)
 }
 
 // getScaleBound returns an upper bound on the number of fractional digits of value.

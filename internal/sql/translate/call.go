@@ -66,6 +66,9 @@ func (t *translator) lowerCall(e *syntax.Expression, s *scope) operand {
 	if kind := t.auditTimeCall(e, c); kind != types.Any {
 		return operand{valueType: newType(kind), sql: e.GetText(t.text)}
 	}
+	if t.audit != nil && e.Name == "replace" && len(c.arguments) == 3 && c.arguments[1].sql == syntax.QuoteString(midnightSuffix) {
+		t.requireFormsOfKey(c.arguments[0]) // prepareComparison has written the call.
+	}
 	t.restorePaddingInView(c, s)
 	if volatileNames[e.Name] {
 		t.volatileCount++

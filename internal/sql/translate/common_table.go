@@ -26,8 +26,9 @@ type commonTable struct {
 const commonTablePrefix = "quorate_common_table_"
 
 // findShadowedTable searches s, which may be nil, and the scopes around it.
-func (s *scope) findShadowedTable(name string) *commonTable {
+func (t *translator) findShadowedTable(s *scope, name string) *commonTable {
 	for ; s != nil; s = s.outer {
+		t.addWork(nameComparisonWork * len(s.commonTables))
 		for _, table := range s.commonTables {
 			if strings.EqualFold(table.Name.Unquote(), name) {
 				return table
@@ -49,7 +50,7 @@ func (t *translator) lowerWith(with *syntax.With, outer *scope) (string, *scope)
 			&commonTable{CommonTable: tree, scope: s, sqlName: quoteToken(tree.Name), isVisible: with.IsRecursive || !t.isPostgreSQL})
 	}
 	for _, table := range s.commonTables {
-		if shadowed := outer.findShadowedTable(table.Name.Unquote()); shadowed != nil && t.isPostgreSQL {
+		if shadowed := t.findShadowedTable(outer, table.Name.Unquote()); shadowed != nil && t.isPostgreSQL {
 			t.checkDistinctNames(shadowed.Name, table.Name)
 			// SQLite could take its use for a recursion of the outer one.
 			table.sqlName = t.generateName(commonTablePrefix)
@@ -115,7 +116,7 @@ func (t *translator) findCommonTable(table *syntax.Source, s *scope) (found *com
 	var skipped []*commonTable
 	name := table.Name.Unquote()
 	for ; s != nil && found == nil && table.Schema.Kind == syntax.KindEnd && !table.IsCall; s = s.outer {
-		t.addWork(len(s.commonTables))
+		t.addWork(nameComparisonWork * len(s.commonTables))
 		for _, candidate := range s.commonTables {
 			switch {
 			case !strings.EqualFold(candidate.Name.Unquote(), name):

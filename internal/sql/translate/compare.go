@@ -65,7 +65,9 @@ func combineKinds(operation string, left, right types.Kind) types.Kind {
 // mergeValues converts, in place, values of which an expression yields one, and returns its type.
 func (t *translator) mergeValues(operation string, values []operand) valueType {
 	hasUnknownScale := slices.ContainsFunc(values, func(value operand) bool { return value.hasUnknownScale })
+	hasStoredSource := slices.ContainsFunc(values, isStoredNumeric)
 	merged := t.convertAlternatives(operation, values)
+	merged.hasStoredSource = hasStoredSource
 	merged.hasUnknownScale = hasUnknownScale && showsScale(merged.Kind)
 	return merged
 }
@@ -73,6 +75,7 @@ func (t *translator) mergeValues(operation string, values []operand) valueType {
 func (t *translator) convertAlternatives(operation string, values []operand) valueType {
 	matchSQLiteReals(values)
 	matchSQLiteClocks(values)
+	t.matchAssignedClocks(values)
 	if mergesToFloat4(values) {
 		return t.roundAllToFloat4(values)
 	}
@@ -88,6 +91,9 @@ func (t *translator) convertAlternatives(operation string, values []operand) val
 	// Numerics stay in stored form only if that loses no scale.
 	hasUniformForm := true
 	for index := range values {
+		if common.Kind == types.Date && t.mayHaveTimeOfDay(values[index]) {
+			values[index] = t.storeLosslessly(values[index], common.Type)
+		}
 		value := t.convertToCommon(t.checkAlternative(removePaddedCollation(values[index]), common.Kind), common)
 		if value.form == formStored {
 			hasUniformForm = hasUniformForm && (common.form != formStored || common.Scale == value.Scale)
@@ -194,6 +200,15 @@ func (t *translator) convertNumericsToDynamic(kind types.Kind, values []operand)
 	}
 }
 
+// midnightSuffix is what the canonical form of a timestamp adds to that of the equal date.
+const midnightSuffix = " 00:00:00"
+
+// mayHaveTimeOfDay recognizes a value without a type that is neither a literal nor a parameter. For an
+// unmarkedTable, the comparison with SQLite's result covers computed text.
+func (t *translator) mayHaveTimeOfDay(value operand) bool {
+	return t.audit == nil && (value.Kind == types.Any || value.form == formUntyped && value.constant == nil && len(value.parameters) == 0 && !t.comparesWithSQLite())
+}
+
 // prepareComparison converts, in place, values whose first is compared with each of the others. It
 // changes the first as little as possible.
 func (t *translator) prepareComparison(operator string, values []operand) {
@@ -203,6 +218,9 @@ func (t *translator) prepareComparison(operator string, values []operand) {
 	replacePaddedComparison(values)
 	t.convertNumericsToDynamic(types.Any, values)
 	common, first := findCommonType("a comparison", values), values[0]
+	if common.Kind == types.Date && slices.ContainsFunc(values, t.mayHaveTimeOfDay) {
+		common.Kind = types.Timestamp
+	}
 	t.audit.inspectComparison(operator, common.Kind, values)
 	if t.comparesWithSQLite() {
 		t.checkUnmarkedComparison(operator, common.Kind, values)
@@ -220,7 +238,7 @@ func (t *translator) prepareComparison(operator string, values []operand) {
 	for index := 1; index < len(values); index++ {
 		switch other := t.convertForComparison(values[index], common); {
 		case keepsDate: // A date sorts before every timestamp of its day, and must equal only midnight.
-			values[index] = callBuiltin("replace", common, t.prepareKey(other, needsOrder), newTextConstant(" 00:00:00"), newTextConstant(""))
+			values[index] = callBuiltin("replace", common, t.prepareKey(other, needsOrder), newTextConstant(midnightSuffix), newTextConstant(""))
 			if !needsOrder && !t.isDefinition { // SQLite would copy a constant without an affinity into the guard.
 				values[index].sql = "CAST(" + values[index].sql + " AS TEXT)"
 			}

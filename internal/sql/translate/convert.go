@@ -62,6 +62,9 @@ func castWithSQLite(value operand, typeName string, kind types.Kind) operand {
 
 // convertKind converts value as a cast does. It fails if there is no such cast.
 func (t *translator) convertKind(value operand, kind types.Kind) operand {
+	if value.isReusedParameter {
+		checkTimeConversion(value.sql, value.Kind, kind)
+	}
 	t.recordZonedConversion(value, kind)
 	t.scale.isText = t.scale.isText || value.hasUnknownScale && kind == types.Text
 	t.recordConversion(value, kind)
@@ -117,8 +120,9 @@ func (t *translator) resolveUntyped(value operand, kind types.Kind) operand {
 	isCanonical := kind == types.Text || value.isPlaceholder()
 	for _, index := range value.parameters {
 		if t.parameters[index].Kind == types.Any {
-			t.parameters[index].Kind = kind
+			t.parameters[index].Kind, t.parameters[index].isInferred = kind, true
 		}
+		checkTimeConversion(value.sql, t.parameters[index].Kind, kind)
 		isCanonical = isCanonical && t.parameters[index].Kind == kind
 	}
 	if !isCanonical {
@@ -174,7 +178,7 @@ func (t *translator) castValue(value operand, target types.Type) operand {
 	case target.IsLimited:
 		result = callScalar("fit", target.Kind, result, newTextConstant(target.String()))
 	}
-	result.Type = target
+	result.Type, result.isReusedParameter = target, false
 	return result
 }
 
@@ -195,6 +199,8 @@ func (t *translator) assignValue(value operand, column *field) operand {
 	}
 	result := value
 	switch {
+	case column.isExactViewColumn: // Its INSTEAD OF trigger expects the canonical form.
+		result = t.castValue(value, column.Type)
 	case t.isDefinition && value.form == formStored && value.Type == column.Type: // The copy then needs no function.
 	case t.isSQLiteClient && !t.isPostgreSQL && !t.comparesWithSQLite() && column.Kind == types.Date && value.form == formUntyped && !value.isNull():
 		// The table may belong to a client that keeps a time of day in the column.
@@ -234,7 +240,7 @@ func (t *translator) mustBePreserved(value operand, target types.Type) bool {
 	case source.Kind == types.Date:
 		return target.Kind.HasDate()
 	case source.Kind != target.Kind: // In SQLite's dialect, Any also hides the declared types of an untyped table.
-		return (source.Kind == types.Any && t.isPostgreSQL && !t.isSQLiteClient || source.Kind == types.Text) && target.Kind != types.Text
+		return (source.Kind == types.Any && t.isPostgreSQL || source.Kind == types.Text) && target.Kind != types.Text
 	case source.Kind == types.Numeric:
 		return source.IsLimited && source.Scale <= target.Scale
 	default:

@@ -100,13 +100,17 @@ func (t *translator) expandColumns(trees []syntax.ResultColumn, s *scope) (colum
 func appendStarColumns(columns []resultColumn, s *scope, qualifier string) []resultColumn {
 	start := len(columns)
 	for _, table := range s.sources {
-		if !table.matchesQualifier(qualifier) || len(columns) > maxColumnCount {
+		if !table.matchesQualifier(qualifier) || table.isListedInPlace || len(columns) > maxColumnCount {
 			continue
 		}
 		columns = slices.Grow(columns, len(table.fields))
 		for index := range table.fields {
-			if column := &table.fields[index]; !column.isHidden && (qualifier != "" || !containsName(table.joinedNames, column.name)) {
-				columns = append(columns, resultColumn{reference: reference{table, column}})
+			column := reference{table, &table.fields[index]}
+			for qualifier == "" && column.source.mergedColumns[column.field].field != nil {
+				column = column.source.mergedColumns[column.field]
+			}
+			if !column.field.isHidden && (qualifier != "" || !containsName(column.source.joinedNames, column.field.name)) {
+				columns = append(columns, resultColumn{reference: column})
 			}
 		}
 	}

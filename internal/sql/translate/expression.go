@@ -37,6 +37,8 @@ func (t *translator) lowerRowOrValue(e *syntax.Expression, s *scope) operand {
 	totalVolatileCount, earlier := t.volatileCount, t.constantTracker
 	outerTypings := t.typings
 	t.typings = 0
+	hadDayCountOperand := t.hasDayCountOperand
+	t.hasDayCountOperand = false
 	outerScaleUse := t.scale.scaleUse
 	t.scale.scaleUse = scaleUse{expression: e}
 	var result operand
@@ -45,6 +47,8 @@ func (t *translator) lowerRowOrValue(e *syntax.Expression, s *scope) operand {
 	} else {
 		result = t.auditExpression(e, s)
 	}
+	result.isDayCount = result.Kind == types.Float && (result.isDayCount || t.hasDayCountOperand || e.Call != nil && e.Name == "julianday")
+	t.hasDayCountOperand = hadDayCountOperand || result.isDayCount
 	t.trackScale(&result, outerScaleUse)
 	if t.comparesWithSQLite() && result.row == nil {
 		if t.volatileCount > totalVolatileCount {
@@ -166,8 +170,11 @@ func (t *translator) lowerParameter(token syntax.Token) operand {
 		result.valueType = untypedType
 		result.parameters = []int{index}
 	case types.Integer:
-		result.valueType = narrowIntegerType
+		if !t.parameters[index].IsBigint {
+			result.valueType = narrowIntegerType
+		}
 	}
+	result.isReusedParameter = t.parameters[index].isInferred && result.form != formUntyped
 	if t.parameters[index].IsFloat4 {
 		return operand{valueType: valueType{Type: types.Float4}, sql: t.roundToFloat4(result).sql, unroundedSQL: result.sql}
 	}
@@ -190,11 +197,12 @@ func (t *translator) lowerCast(e *syntax.Expression, s *scope) operand {
 		return t.castToFloat(value, e.Name)
 	}
 	// SQLite's cast truncates. A client of SQLite means that one for a value that PostgreSQL could not have computed.
-	if t.isSQLiteClient && target.Kind == types.Integer && !target.IsLimited &&
-		(value.Kind == types.Any || value.typings == fromUntypedTable || value.Kind == types.Float && (!t.isPostgreSQL && !t.hasOnlyMarkedTables || strings.Contains(value.sql, "julianday("))) {
+	isSQLiteValue := value.Kind == types.Any || value.typings == fromUntypedTable || value.Kind == types.Float && !t.isPostgreSQL && !t.hasOnlyMarkedTables
+	if target.Kind == types.Integer && !target.IsLimited && (t.isSQLiteClient && isSQLiteValue || value.isDayCount && (t.isSQLiteClient || t.isForeign)) {
 		return castWithSQLite(value, "INTEGER", types.Integer)
 	}
 	result := t.castValue(removePaddedCollation(value), target)
+	result.hasStoredSource = isStoredNumeric(value)
 	result.isVarchar = target.Kind == types.Text && isVarcharName(e.Name)
 	return result
 }

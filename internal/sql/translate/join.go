@@ -10,8 +10,14 @@ import (
 	"quorate/internal/sql/types"
 )
 
+// maxSourceCount is SQLite's limit on the terms of a FROM clause.
+const maxSourceCount = 200
+
 // lowerSources adds the tables of a FROM clause to s, and returns the clause without its keyword.
 func (t *translator) lowerSources(tables []*syntax.Source, s *scope) string {
+	if len(tables) > maxSourceCount {
+		panic(sqlstate.NewError(sqlstate.StatementTooComplex, "a FROM clause exceeds the limit of %d tables", maxSourceCount))
+	}
 	var parts []string
 	for start, end := 0, 1; end <= len(tables); end++ {
 		// In PostgreSQL a comma binds more loosely than JOIN, and in SQLite equally.
@@ -83,9 +89,10 @@ func (t *translator) lowerJoinCondition(join *syntax.Source, s *scope, start int
 // of s.sources. It inserts the merged columns before both, where a star lists them in PostgreSQL.
 func (t *translator) joinByName(join *syntax.Source, s *scope, start, middle int) string {
 	leftSources, rightSources := s.sources[start:middle], s.sources[middle:]
-	merged := &source{}
+	names := t.listJoinedNames(join, leftSources, rightSources)
+	merged := &source{fields: make([]field, 0, min(len(names), maxColumnCount)), isListedInPlace: !t.isPostgreSQL}
 	var conditions []string
-	for _, name := range t.listJoinedNames(join, leftSources, rightSources) {
+	for index, name := range names {
 		left, right := t.takeJoinedColumn(leftSources, name), t.takeJoinedColumn(rightSources, name)
 		sides := []operand{s.useReference(left, true), s.useReference(right, true)}
 		conditions = append(conditions, t.compareValues("=", sides[0], sides[1]).sql)
@@ -100,9 +107,17 @@ func (t *translator) joinByName(join *syntax.Source, s *scope, start, middle int
 			case !keepsLeftRows(join):
 				return t.convertToMergedType(s.useReference(right, true), common)
 			default:
-				return lowerChoice(t, &call{name: "coalesce", arguments: []operand{s.useReference(left, true), s.useReference(right, true)}})
+				value := lowerChoice(t, &call{name: "coalesce", arguments: []operand{s.useReference(left, true), s.useReference(right, true)}})
+				t.addWork(len(value.sql))
+				return value
 			}
 		}})
+		if merged.isListedInPlace {
+			if left.source.mergedColumns == nil {
+				left.source.mergedColumns = map[*field]reference{}
+			}
+			left.source.mergedColumns[left.field] = reference{merged, &merged.fields[index]}
+		}
 	}
 	s.sources = slices.Insert(s.sources, start, merged)
 	return cmp.Or(strings.Join(conditions, " AND "), "1")

@@ -11,6 +11,7 @@ import (
 // two of PostgreSQL's names for one.
 
 func (t *translator) checkDistinctNames(left, right syntax.Token) {
+	t.addWork(nameComparisonWork)
 	if t.isPostgreSQL && strings.EqualFold(left.Unquote(), right.Unquote()) && foldName(left) != foldName(right) {
 		panic(newCaseError(left.Text, right.Text))
 	}

@@ -40,6 +40,10 @@ type valueType struct {
 	// hasSQLiteReaders marks a text column of a table that was not created with the marker of a typed table.
 	// Its indexes, views and clients may expect SQLite's text of a timestamp.
 	hasSQLiteReaders bool
+	// hasStoredSource marks a numeric that is the value of a column unless the expression is translated.
+	hasStoredSource bool
+	// isDayCount marks a floating-point number that is computed from julianday().
+	isDayCount bool
 	// isPadded marks text of type CHAR(n).
 	isPadded bool
 	// isVarchar marks text of type VARCHAR, which differs from text only next to a CHAR(n).
@@ -82,6 +86,8 @@ type operand struct {
 	binding binding
 	// isNotNull is set if the value is known not to be NULL.
 	isNotNull bool
+	// isReusedParameter marks a placeholder whose kind was inferred from another use.
+	isReusedParameter bool
 	// isVolatile is set if the expression calls a volatile function outside its subqueries.
 	isVolatile bool
 	// isUnrepeatable is set, for an unmarkedTable, if the expression or a subquery calls a volatile function.

@@ -112,6 +112,11 @@ func chooseOperandKind(operator string, other operand) types.Kind {
 }
 
 func (t *translator) computeArithmetic(operator string, left, right operand) operand {
+	checkReusedOperand(operator, left, right)
+	checkReusedOperand(operator, right, left)
+	if operator == "*" {
+		left, right = t.convertIntervalFactor(left, right), t.convertIntervalFactor(right, left)
+	}
 	if expectsSQLiteReal(left) || expectsSQLiteReal(right) {
 		left, right = convertToSQLiteReal(left), convertToSQLiteReal(right)
 	}

@@ -40,7 +40,10 @@ func (t *translator) lowerResultOrder(e *syntax.Expression, q *loweredQuery) (sq
 			return t.formatResultKey(q, core.rows[0][index], index, collation), q.fields[index].isNotNull || q.fields[index].typings.keepsSQLiteRules()
 		}
 	}
-	value := t.lowerValue(e, q.cores[0].scope)
+	s := q.cores[0].scope
+	s.qualifiesNames = t.isDefinition && key.Kind == syntax.ExpressionColumn // RENAME COLUMN could give it the name of a result column.
+	value := t.lowerValue(e, s)
+	s.qualifiesNames = false
 	if index := slices.IndexFunc(q.cores[0].rows[0], func(result operand) bool { return value.isVolatile && result.sql == value.sql }); index >= 0 && t.isPostgreSQL {
 		return t.lowerResultOrder(&syntax.Expression{Token: syntax.Token{Kind: syntax.KindNumber, Text: strconv.Itoa(index + 1)}}, q)
 	}
@@ -55,6 +58,14 @@ func (t *translator) lowerResultOrder(e *syntax.Expression, q *loweredQuery) (sq
 // findSortedResult is findResultIndex, but prefers an input column to a result column in another case.
 func (t *translator) findSortedResult(key *syntax.Expression, core *loweredCore) int {
 	index, name := findResultIndex(key, core.names), foldName(key.Token)
+	if index >= 0 && key.Kind == syntax.ExpressionColumn && !t.isPostgreSQL && core.columns != nil { // SQLite derives no name from an expression.
+		if aliasIndex := t.findAlias(key, core.scope); aliasIndex >= 0 {
+			return slices.Index(core.columns, resultColumn{expression: core.scope.aliases[aliasIndex].Expression})
+		}
+		if e := core.columns[index].expression; e != nil && removeParentheses(e).Kind != syntax.ExpressionColumn && t.findReference(core.scope.sources, "", name).match != matchNone {
+			return -1
+		}
+	}
 	if index < 0 || key.Kind != syntax.ExpressionColumn || !t.isPostgreSQL || core.names[index] == name {
 		return index
 	}

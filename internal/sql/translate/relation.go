@@ -205,6 +205,7 @@ func newView(tree *syntax.CreateView, text string) *Relation {
 			columnType.form = formStored
 		}
 		view.fields = append(view.fields, newField(names[index], columnType))
+		view.fields[index].isExactViewColumn = columnType.Kind == types.Numeric && columnType.form == formCanonical
 	}
 	return view
 }

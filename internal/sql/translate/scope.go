@@ -23,6 +23,8 @@ type field struct {
 	// isRowID marks an INTEGER PRIMARY KEY.
 	isRowID   bool
 	isNotNull bool
+	// isExactViewColumn marks a numeric in canonical form in a translated view.
+	isExactViewColumn bool
 	// isHidden marks a column that PostgreSQL lacks. A star omits it, and it shadows no other column.
 	isHidden bool
 	// cascadedTypes holds the narrower types of the columns to which ON UPDATE CASCADE copies the value.
@@ -53,6 +55,10 @@ type source struct {
 	hasUnknownColumns bool
 	// joinedNames lists the columns that need a qualifier, because USING has merged them.
 	joinedNames []string
+	// mergedColumns maps a column to the result of USING that a star lists at its position, as in SQLite.
+	mergedColumns map[*field]reference
+	// isListedInPlace marks the source that has those results.
+	isListedInPlace bool
 }
 
 func containsName(names []string, name string) bool {

@@ -72,6 +72,7 @@ func (t *translator) mergeCores(q *loweredQuery, convert func(operand) operand) 
 		result.name, result.valueType = q.cores[0].names[index], column[0].valueType
 		result.isNotNull = !slices.ContainsFunc(column, func(value operand) bool { return !value.isNotNull })
 		if len(column) > 1 {
+			t.checkEarlyComparison(q, index)
 			result.valueType = t.mergeValues("UNION or VALUES", column)
 		}
 		for rowIndex := 0; convert != nil && rowIndex < len(column); rowIndex++ {
@@ -87,12 +88,30 @@ func (t *translator) mergeCores(q *loweredQuery, convert func(operand) operand) 
 	assignSQLNames(q.fields)
 }
 
+// checkEarlyComparison refuses a compound query that compares exact numbers in the column at columnIndex
+// before a later part makes it floating-point. mergeCores would round them before that comparison.
+func (t *translator) checkEarlyComparison(q *loweredQuery, columnIndex int) {
+	hasExactNumber, comparesExactNumbers := false, false
+	for index, core := range q.cores {
+		kind := core.rows[0][columnIndex].Kind
+		if kind == types.Float && comparesExactNumbers && t.isPostgreSQL {
+			panic(sqlstate.NewError(sqlstate.FeatureNotSupported, "column %d of a compound query becomes floating-point after its exact values are compared", columnIndex+1).
+				WithHint("Put the parts before the floating-point one in a subquery."))
+		}
+		if kind == types.Float {
+			return
+		}
+		hasExactNumber = hasExactNumber || kind.IsNumber()
+		comparesExactNumbers = comparesExactNumbers || hasExactNumber && index > 0 && q.tree.Operators[index-1] != "UNION ALL"
+	}
+}
+
 // mergeRecursiveCores requires that the recursive part keeps the types with which it read the table.
 func (t *translator) mergeRecursiveCores(q *loweredQuery) {
 	initial := q.fields
 	t.mergeCores(q, canonicalize)
 	for index, result := range q.fields {
-		if kind := initial[index].Kind; kind != result.Kind && kind != types.Any && result.Kind != types.Any && initial[index].form != formUntyped {
+		if kind := initial[index].Kind; kind != result.Kind && (kind != types.Any || result.Kind == types.Numeric && t.audit == nil) && result.Kind != types.Any && initial[index].form != formUntyped {
 			panic(sqlstate.NewError(sqlstate.DatatypeMismatch, "column %d of a recursive query has type %s in the first term but type %s overall",
 				index+1, kind, result.Kind).WithHint("Write CAST(value AS " + result.Kind.String() + ") in the first term."))
 		}

@@ -58,7 +58,7 @@ var signatures = indexByName(map[string]signature{
 	"acos asin acosh atanh":           requireArguments(1, 1, lowerFloatFunction),
 	"pow power":                       requireArguments(2, 2, lowerFloatFunction),
 	"time datetime strftime timediff": newCalendarSignature(untypedType),
-	"unixepoch":                       newCalendarSignature(newType(types.Integer)),
+	"unixepoch":                       lowerUnixEpoch,
 	"julianday":                       newCalendarSignature(newType(types.Float)),
 	"date":                            lowerDate,
 	"date_trunc":                      requireArguments(2, 2, lowerDateTrunc),
@@ -100,7 +100,7 @@ func newDynamicSignature(resultType valueType) signature {
 	return func(t *translator, c *call) operand {
 		for index, argument := range c.arguments {
 			switch {
-			case c.isDistinct:
+			case c.isDistinct && (argument.Kind != types.Numeric || !strings.HasPrefix(c.name, "json")):
 			case argument.Kind.HasDate() && c.name != "quote" && c.name != "typeof" && c.name != "count":
 				c.arguments[index] = canonicalizeArgument(argument) // SQLite's date functions yield NULL for the offset +00.
 			default:

@@ -159,6 +159,21 @@ func MarkDefinition(sql string, isTyped bool, catalog Catalog) (string, error) {
 	return sql, nil
 }
 
+// FormatReplacementMarker returns the statement that must precede DROP COLUMN if the column has the only marker
+// of r and the table could otherwise become typed. It returns "" in every other case.
+func (r *Relation) FormatReplacementMarker(columnName string) string {
+	column := r.findField(columnName)
+	if marker, _ := findMarker(r.text); marker != untypedMarker || column == nil || column.definition == nil {
+		return ""
+	}
+	remainingText := r.text[:column.definition.Name.EndOffset()] + r.text[column.definition.End:]
+	remaining := ParseRelation([]string{remainingText})
+	if marker, _ := findMarker(remainingText); marker != "" || remaining == nil || !remaining.mayAppearTyped() {
+		return ""
+	}
+	return "ALTER TABLE " + quoteToken(r.table.Name) + " ADD CONSTRAINT " + untypedMarker + " CHECK (1);"
+}
+
 // AdaptToSQLiteDialect makes r what a statement through libSQL or HTTP sees, and returns r.IsTyped
 // and whether a marker says so. It must precede any other use of r.
 func (r *Relation) AdaptToSQLiteDialect() (isTyped, hasMarker bool) {
@@ -194,6 +209,11 @@ const (
 
 // keepsSQLiteRules reports whether a value has SQLite's LIKE and NULL order even next to a marked table.
 func (s typingSet) keepsSQLiteRules() bool { return s != 0 && s&fromMarkedTable == 0 }
+
+// HasExactNumbers reports whether r is a translated view with a computed numeric, which SQLite sees as text.
+func (r *Relation) HasExactNumbers() bool {
+	return slices.ContainsFunc(r.fields, func(column field) bool { return column.isExactViewColumn })
+}
 
 // IsExpandedView reports whether r is a view whose query is translated with each statement that uses it.
 func (r *Relation) IsExpandedView() bool { return r.foreignView != nil }

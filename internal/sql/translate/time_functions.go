@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"quorate/internal/sql/syntax"
 	"quorate/internal/sql/types"
 )
 
@@ -31,6 +32,35 @@ func matchSQLiteClocks(values []operand) {
 	}
 }
 
+// lowerAssignedValue lowers e, which is assigned to the first of targets, if there is one.
+func (t *translator) lowerAssignedValue(e *syntax.Expression, targets []*field, s *scope) operand {
+	inner := removeParentheses(e)
+	t.assignsSQLiteText = len(targets) > 0 && targets[0].hasSQLiteReaders && (inner.Kind == syntax.ExpressionCase || inner.Call != nil && conditionalNames[inner.Name])
+	defer func() { t.assignsSQLiteText = false }()
+	return t.lowerRowOrValue(e, s)
+}
+
+// matchAssignedClocks converts alternatives in place if only a clock keyword would keep them from being text.
+func (t *translator) matchAssignedClocks(values []operand) {
+	if t.assignsSQLiteText && !slices.ContainsFunc(values, func(value operand) bool { return value.Kind != types.Text && value.clockKeyword == "" }) {
+		for index, value := range values {
+			if value.clockKeyword != "" {
+				values[index] = operand{valueType: untypedType, sql: value.clockKeyword}
+			}
+		}
+	}
+}
+
+// lowerUnixEpoch has a dynamic result if an argument can be the modifier 'subsec'.
+func lowerUnixEpoch(t *translator, c *call) operand {
+	for index, argument := range c.arguments {
+		if argument.constant == nil && index > 0 || argument.constant != nil && strings.Contains(strings.ToLower(argument.sql), "subsec") {
+			return newCalendarSignature(valueType{likelyKind: types.Numeric})(t, c)
+		}
+	}
+	return newCalendarSignature(newType(types.Integer))(t, c)
+}
+
 func formatClock(clock operand) operand {
 	if clock.Kind == types.Date {
 		return convertToText(clock)
@@ -43,7 +73,7 @@ func formatClock(clock operand) operand {
 func newCalendarSignature(resultType valueType) signature {
 	return func(t *translator, c *call) operand {
 		for index, argument := range c.arguments {
-			if t.isPostgreSQL && argument.Kind == types.Text && argument.form != formUntyped && argument.constant == nil && !argument.isVolatile && !argument.hasSQLiteReaders {
+			if (t.isPostgreSQL || t.isForeign && t.audit == nil) && argument.Kind == types.Text && argument.form != formUntyped && argument.constant == nil && !argument.isVolatile && !argument.hasSQLiteReaders {
 				c.arguments[index] = operand{sql: "iif(" + argument.enclose() + " GLOB '*:*+00', " + argument.enclose() + " || ':00', " + argument.sql + ")"}
 			}
 		}
@@ -54,6 +84,12 @@ func newCalendarSignature(resultType valueType) signature {
 // lowerDate is a cast, as in PostgreSQL. With modifiers, a number or 'now' it is SQLite's function.
 func lowerDate(t *translator, c *call) operand {
 	if len(c.arguments) == 1 {
+		if argument := c.arguments[0]; argument.form == formUntyped && argument.isPlaceholder() {
+			if t.isSQLiteClient { // Each other use then converts the original text.
+				argument = t.convertKind(argument, types.Text)
+			}
+			c.arguments[0] = t.convertKind(argument, types.Timestamptz)
+		}
 		if argument := c.arguments[0]; argument.Kind.HasDate() || t.isPostgreSQL && !isNative(argument.Kind) && argument.Kind != types.Numeric ||
 			argument.Kind == types.Text && !strings.EqualFold(argument.sql, "'now'") {
 			return t.castValue(argument, types.Type{Kind: types.Date})

@@ -20,6 +20,8 @@ const (
 	// maxWork counts the bytes of SQL produced and the names examined.
 	maxWork  = 1 << 29
 	maxDepth = 4000
+	// nameComparisonWork is the work of comparing two names without regard to case.
+	nameComparisonWork = 16
 )
 
 // Catalog gives access to the schema.
@@ -34,6 +36,10 @@ type Parameter struct {
 	Kind types.Kind
 	// IsFloat4 marks a Float that the client declared with single precision.
 	IsFloat4 bool
+	// IsBigint marks an Integer that the client declared with 64 bits.
+	IsBigint bool
+	// isInferred is set if the statement has determined Kind.
+	isInferred bool
 	// IsAmbiguous marks text that is compared with a value from SQLite's JSON functions. It would
 	// not match a JSON number or boolean that is spelled alike.
 	IsAmbiguous bool
@@ -141,6 +147,8 @@ type translation struct {
 	// derivedNumbers maps the SQL of the call of each of derivedParameters to its placeholder number.
 	derivedParameters []DerivedParameter
 	derivedNumbers    map[string]int
+	// hasDayCountOperand is set if an operand so far of the expression that is being lowered has isDayCount.
+	hasDayCountOperand bool
 	// typings covers the operands so far of the expression that is being lowered.
 	typings typingSet
 	scale   scaleTracker
@@ -160,6 +168,8 @@ type translator struct {
 	hasOnlyMarkedTables bool
 	// isAssigning is set while the values of a write are lowered.
 	isAssigning bool
+	// assignsSQLiteText is set while a conditional value for a column with hasSQLiteReaders is lowered.
+	assignsSQLiteText bool
 	// isForeign is set for a stored definition, which only had to satisfy SQLite.
 	isForeign bool
 	// audit is set if the result is discarded, because only differences from SQLite are of interest.

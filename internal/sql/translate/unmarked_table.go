@@ -94,6 +94,9 @@ func (t *translator) checkUnmarkedExpression(e *syntax.Expression, result operan
 	if !mayDiffer {
 		return result
 	}
+	if e.Name == "->>" && result.Kind == types.Text { // The text of a number compares and sorts differently.
+		sqliteValue = operand{sql: "iif(typeof(" + sqliteValue.sql + ") = 'text', '', 'the number ') || " + sqliteValue.enclose()}
+	}
 	return t.requireSQLiteResult(result, sqliteValue)
 }
 

@@ -43,8 +43,12 @@ func (t *translator) requireDistinctKeys(rowsSQL string, columns []*field, upser
 
 // refuseChangedConflictKeys examines an INSERT of several rows. A later one could conflict with the new key of an updated row.
 func (t *translator) refuseChangedConflictKeys(upserts []syntax.Upsert) {
-	if !t.isPostgreSQL || len(upserts) != 1 {
+	if !t.isPostgreSQL || !slices.ContainsFunc(upserts, func(upsert syntax.Upsert) bool { return upsert.Assignments != nil }) {
 		return
+	}
+	if len(upserts) > 1 || upserts[0].Target == nil { // requireDistinctKeys checks one named key.
+		panic(sqlstate.NewError(sqlstate.FeatureNotSupported, "an INSERT of several rows with DO UPDATE needs exactly one ON CONFLICT clause with a conflict target").
+			WithHint("Write ON CONFLICT (columns), or insert one row with each statement."))
 	}
 	for _, assignment := range upserts[0].Assignments {
 		for index, column := range assignment.Columns {

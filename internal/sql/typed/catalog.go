@@ -54,7 +54,7 @@ func (c *Catalog) getEntry(name string) (catalogEntry, error) {
 	}
 	entry := catalogEntry{relation: loaded.Relation, failure: err}
 	if entry.relation != nil {
-		if isTyped, hasMarker := entry.relation.AdaptToSQLiteDialect(); isTyped && hasMarker {
+		if isTyped, hasMarker := entry.relation.AdaptToSQLiteDialect(); isTyped && hasMarker || entry.relation.HasExactNumbers() {
 			entry.typing = typingMarked
 		} else if isTyped {
 			entry.typing = typingInferred

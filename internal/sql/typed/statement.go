@@ -89,6 +89,9 @@ func (c *Catalog) Prepare(sql string, usedTables []string, changesSchema bool) (
 // PrepareUncompiled is Prepare for a statement that SQLite has refused. On a typed table it may use
 // PostgreSQL's casts, literals and functions, as the hints of package translate advise. The result is nil otherwise.
 func (c *Catalog) PrepareUncompiled(sql string) *Statement {
+	if hasExcessivePlaceholders(sql) {
+		return nil
+	}
 	for _, dialect := range [...]syntax.Dialect{syntax.PostgreSQL, syntax.SQLite} {
 		s := newStatement(sql, dialect, true)
 		err := s.withTree(func(tree syntax.Statement) error {
@@ -103,6 +106,21 @@ func (c *Catalog) PrepareUncompiled(sql string) *Statement {
 		}
 	}
 	return nil
+}
+
+// hasExcessivePlaceholders reports whether sql has more anonymous placeholders than SQLite accepts.
+func hasExcessivePlaceholders(sql string) bool {
+	const maxPlaceholderCount = 32766
+	count := 0
+	for token := range syntax.ListPlaceholders(sql) {
+		if token.Text == "?" {
+			count++
+		}
+		if count > maxPlaceholderCount {
+			return true
+		}
+	}
+	return false
 }
 
 // inferParameters sets s.inferred. It ignores a refusal that the kinds of the parameter values may avoid.
@@ -244,7 +262,8 @@ func (s *Statement) AddMarkerHint(err error) error {
 // the client's text and for plan.SQL. Clients expect the former.
 func (s *Statement) NameColumns(plan *Plan, written, translated []query.Column) []query.Column {
 	isReordered := s.joinsByName && plan.Columns != nil && !slices.EqualFunc(written, plan.Columns, func(left query.Column, right translate.Column) bool {
-		return left.Table == "" || strings.EqualFold(left.Name, right.Name)
+		hasName := func(column query.Column) bool { return strings.EqualFold(column.Name, right.Name) }
+		return hasName(left) || left.Table == "" && !slices.ContainsFunc(written, hasName)
 	})
 	if len(written) == len(translated) && !isReordered {
 		return written

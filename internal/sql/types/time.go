@@ -147,6 +147,9 @@ func (k Kind) parseTime(text []byte) (query.Value, error) {
 	switch {
 	case err != nil:
 		return query.Value{}, err
+	case k == Date: // A time of day that rounds to 24:00 does not advance a date.
+		p := timeParser{rest: codec.AliasString(bytes.TrimSpace(text))}
+		return k.NewTime(p.readDate())
 	case k == Timestamptz:
 		return k.NewTime(local.Add(-offset))
 	default: // As in PostgreSQL, the kinds without a time zone ignore the offset.
@@ -220,5 +223,10 @@ func (t Type) roundTime(value query.Value) (query.Value, error) {
 	if t.Kind != Time && instant.UnixMicro() < EpochMicroseconds {
 		instant = instant.Add(-time.Nanosecond)
 	}
-	return t.Kind.NewTime(instant.Round(time.Second / time.Duration(math.Pow10(int(t.Precision)))))
+	rounded := instant.Round(time.Second / time.Duration(math.Pow10(int(t.Precision))))
+	if t.Kind == Time && rounded.Day() != instant.Day() {
+		return query.Value{}, sqlstate.NewError(sqlstate.DatetimeFieldOverflow, "time %.64q rounds to 24:00:00 in type %s", value.Bytes(), t).
+			WithHint("Use a higher precision, or 23:59:59.")
+	}
+	return t.Kind.NewTime(rounded)
 }

@@ -127,7 +127,7 @@ func (p *Planner) translateTemplate(template *Template, declaredTypes []datatype
 		return nil, err
 	}
 	catalog := &plannerCatalog{Planner: p, isForDefinition: template.ChangesSchema}
-	translated, err := translate.Translate(translate.SemanticsPostgreSQL, template.SQL, tree, convertDeclaredTypes(declaredTypes), catalog)
+	translated, err := translate.Translate(translate.SemanticsPostgreSQL, template.SQL, tree, template.describeParameters(declaredTypes), catalog)
 	if err == nil && template.ChangesSchema {
 		translated.SQL, err = translate.MarkDefinition(translated.SQL, true, catalog)
 	}

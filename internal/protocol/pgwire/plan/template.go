@@ -23,6 +23,8 @@ type Template struct {
 	textBytes     int
 	declaredTypes []datatype.OID
 	lastPlan      atomic.Pointer[Plan]
+	// hasClientTypes is set if declaredTypes come from a Parse message, not from the literals of a simple query.
+	hasClientTypes bool
 	// Holders counts the prepared statements that keep the template in memory.
 	Holders memory.SharedReservation
 }
@@ -60,7 +62,20 @@ func newPreparedTemplate(sql string, declaredTypes []datatype.OID) (*Template, e
 	if second, _ := syntax.PostgreSQL.CutStatement(rest); second != "" {
 		return nil, sqlstate.NewError(sqlstate.SyntaxError, "cannot insert multiple commands into a prepared statement")
 	}
-	return newTemplate(strings.Clone(statement), declaredTypes)
+	template, err := newTemplate(strings.Clone(statement), declaredTypes)
+	if err == nil {
+		template.hasClientTypes = true
+	}
+	return template, err
+}
+
+// describeParameters converts parameterTypes, which may add inferred types to t.declaredTypes.
+func (t *Template) describeParameters(parameterTypes []datatype.OID) []translate.Parameter {
+	parameters := convertDeclaredTypes(parameterTypes)
+	for index, oid := range t.declaredTypes {
+		parameters[index].IsBigint = t.hasClientTypes && oid == datatype.Int8
+	}
+	return parameters
 }
 
 // GetValueCount returns the number of values that a Bind message must supply.

@@ -1,0 +1,43 @@
+package translate
+
+import (
+	"quorate/internal/sql/sqlstate"
+	"quorate/internal/sql/types"
+)
+
+// A parameter is converted once, to the kind of the use that is lowered first. This file refuses the
+// uses that need a part of the value which that conversion, or the client's, would drop.
+
+const codeAmbiguousParameter sqlstate.Code = "42P08"
+
+func newParameterConflict(placeholder string, first, second types.Kind) *sqlstate.Error {
+	return sqlstate.NewError(codeAmbiguousParameter, "parameter %.64s is used with the types %s and %s", placeholder, first, second).
+		WithHint("Use a separate parameter for each type, or cast it to the same type at every use.")
+}
+
+// checkTimeConversion refuses to add a time of day or an offset to a parameter that was inferred without it.
+func checkTimeConversion(placeholder string, inferred, required types.Kind) {
+	if inferred.HasDate() && required.HasDate() && inferred < required {
+		panic(newParameterConflict(placeholder, inferred, required))
+	}
+}
+
+// checkReusedOperand refuses value if the kind of an earlier use changes its arithmetic with other.
+func checkReusedOperand(operator string, value, other operand) {
+	if value.isReusedParameter && other.constant == nil && value.Kind.IsNumber() && value.Kind > other.Kind &&
+		(other.Kind == types.Numeric || other.Kind == types.Integer && operator == "/") {
+		panic(newParameterConflict(value.sql, value.Kind, other.Kind))
+	}
+}
+
+// convertIntervalFactor gives a parameter that multiplies other, if that is an interval, PostgreSQL's type
+// double precision. A driver would truncate a fraction for an integer parameter.
+func (t *translator) convertIntervalFactor(factor, other operand) operand {
+	if t.isSQLiteClient || other.Kind != types.Interval || !factor.isPlaceholder() || factor.form != formUntyped && factor.Kind != types.Float {
+		return factor
+	}
+	factor = t.convertKind(factor, types.Float)
+	failure := newFailure(sqlstate.FeatureNotSupported, "the factor of an interval must be a whole number"+
+		sqlstate.HintSeparator+"Multiply a smaller unit, such as INTERVAL '1 second'.")
+	return failWhen(factor.sql+" <> round("+factor.sql+")", failure, t.convertKind(factor, types.Integer))
+}
