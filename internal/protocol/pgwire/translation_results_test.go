@@ -74,6 +74,27 @@ var translationScripts = map[string]string{
 		libsql: CREATE VIEW v AS SELECT * FROM a JOIN b USING (k) NATURAL JOIN (SELECT 5 AS extra, 7 AS k)
 		libsql: SELECT * FROM v => 1001|250|7|x|5
 		pg: SELECT * FROM v => 1001|250.00|7|x|5`,
+	"ReplacedViewInTrigger": `
+		pg: CREATE TABLE t (net NUMERIC(12,2))
+		pg: CREATE TABLE ledger (gross NUMERIC(12,2))
+		libsql: CREATE VIEW v AS SELECT net * 1.19 AS gross FROM t
+		libsql: CREATE TRIGGER r AFTER INSERT ON t BEGIN INSERT INTO ledger SELECT gross FROM v; END
+		pg: DROP VIEW v
+		libsql: CREATE VIEW v AS SELECT net * 1.21 AS gross FROM t
+		pg: INSERT INTO t VALUES (100) => error: earlier definition
+		libsql: INSERT INTO t VALUES (100) => error: earlier definition
+		pg: DROP TRIGGER r
+		libsql: CREATE TRIGGER r AFTER INSERT ON t BEGIN INSERT INTO ledger SELECT gross FROM v; END
+		libsql: INSERT INTO t VALUES (100)
+		pg: SELECT * FROM ledger => 121.00`,
+	"ReplacedInnerView": `
+		pg: CREATE TABLE t (net NUMERIC(12,2))
+		pg: CREATE VIEW v AS SELECT net + 1 AS total FROM t
+		pg: CREATE VIEW w AS SELECT count(*) AS n FROM v WHERE coalesce(total, 0) > 100
+		pg: SELECT * FROM w => 0
+		pg: DROP VIEW v
+		pg: CREATE VIEW v AS SELECT net AS total FROM t
+		pg: SELECT * FROM w => error: earlier definition`,
 	"IntervalFactor": `
 		pg: SELECT TIMESTAMP '2026-03-01' + $1 * INTERVAL '1 hour' @@ 2 => 2026-03-01 02:00:00
 		pg: SELECT INTERVAL '1 hour' * $1 @@ 1.5 => error: whole number`,
@@ -194,5 +215,43 @@ func TestDeclaredParameterKeepsIntegerWidth(t *testing.T) {
 		if require.NoError(t, result.Err); string(result.Rows[0][0]) != expected {
 			t.Errorf("OID %d: result %s, expected %s", oid, result.Rows[0][0], expected)
 		}
+	}
+}
+
+func TestKnownTranslationBugs(t *testing.T) {
+	for _, test := range []struct{ name, bugName, script string }{
+		{"RebuiltTriggerTarget", "sql-1", `
+			pg: CREATE TABLE a (n NUMERIC(12,4))
+			pg: CREATE TABLE b (n NUMERIC(12,2))
+			pg: CREATE TRIGGER r AFTER INSERT ON a BEGIN INSERT INTO b VALUES (new.n); END
+			pg: DROP TABLE b
+			pg: CREATE TABLE b (n NUMERIC(12,4))
+			pg: INSERT INTO a VALUES (0.0049)
+			pg: SELECT n FROM b => 0.0049`},
+		{"DumpOfOtherForms", "sql-4", `
+			libsql: CREATE TABLE t (n INTEGER, CONSTRAINT quorate_typed CHECK (1))
+			libsql: INSERT INTO t VALUES (19.99) RETURNING n => 19.99`},
+		{"OldDumpThroughPostgreSQL", "query-9", `
+			pg: CREATE TABLE t (r FLOAT4)
+			pg: INSERT INTO t VALUES (1.23456789012) RETURNING r => 1.23456789012`},
+		{"CastInUntranslatedDefinition", "sql-5", `
+			raw: CREATE TABLE t (n NUMERIC(9,3), whole INTEGER AS (CAST(n AS INTEGER)) STORED)
+			pg: INSERT INTO t (n) VALUES (2.675) RETURNING whole => error: 0A000`},
+		{"WholeNumericInUntypedTable", "sql-19", `
+			pg: CREATE TABLE t (n INTEGER)
+			pg: INSERT INTO t VALUES (8), (10)
+			libsql: CREATE TABLE u AS SELECT avg(n) AS mean FROM t
+			libsql: SELECT mean / 2 FROM u => 4.5`},
+		{"DroppedFormIndex", "sql-20", `
+			pg: CREATE TABLE t (id UUID PRIMARY KEY, n NUMERIC(8,2), CONSTRAINT quorate_typed CHECK (true))
+			pg: ALTER TABLE t DROP CONSTRAINT quorate_typed
+			pg: INSERT INTO t VALUES (gen_random_uuid(), 0.1)
+			pg: DROP INDEX quorate_form_t_id
+			libsql: SELECT n + 0.2 > 0.3 FROM t => 0`},
+		{"EqualJSONBKeys", "inputs-12", `
+			pg: CREATE TABLE t (j JSONB UNIQUE)
+			pg: INSERT INTO t VALUES ('[1.0]'), ('[1.00]') => error: 23505`},
+	} {
+		t.Run(test.name, func(t *testing.T) { require.KnownBug(t, test.bugName, runSteps(t, test.script)) })
 	}
 }

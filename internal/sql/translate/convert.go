@@ -120,7 +120,7 @@ func (t *translator) resolveUntyped(value operand, kind types.Kind) operand {
 	isCanonical := kind == types.Text || value.isPlaceholder()
 	for _, index := range value.parameters {
 		if t.parameters[index].Kind == types.Any {
-			t.parameters[index].Kind, t.parameters[index].isInferred = kind, true
+			t.parameters[index] = Parameter{Kind: kind, isInferred: true, clauseNumber: t.clauseNumber}
 		}
 		checkTimeConversion(value.sql, t.parameters[index].Kind, kind)
 		isCanonical = isCanonical && t.parameters[index].Kind == kind
@@ -239,8 +239,8 @@ func (t *translator) mustBePreserved(value operand, target types.Type) bool {
 		return target.Kind == types.Integer || target.Kind == types.Numeric
 	case source.Kind == types.Date:
 		return target.Kind.HasDate()
-	case source.Kind != target.Kind: // In SQLite's dialect, Any also hides the declared types of an untyped table.
-		return (source.Kind == types.Any && t.isPostgreSQL || source.Kind == types.Text) && target.Kind != types.Text
+	case source.Kind != target.Kind: // A SQLite client's trigger rounds the values of an untyped table as new input.
+		return (source.Kind == types.Any && t.isPostgreSQL && (!t.isSQLiteClient || !t.isDefinition) || source.Kind == types.Text) && target.Kind != types.Text
 	case source.Kind == types.Numeric:
 		return source.IsLimited && source.Scale <= target.Scale
 	default:
@@ -250,7 +250,7 @@ func (t *translator) mustBePreserved(value operand, target types.Type) bool {
 
 func (t *translator) startAssignment() (finish func()) {
 	t.isAssigning = !t.isDefinition
-	return func() { t.isAssigning = false }
+	return func() { t.isAssigning, t.clauseNumber = false, t.clauseNumber+1 }
 }
 
 // checkAlternative examines a value that an expression of the given kind, such as CASE, can yield. A stored

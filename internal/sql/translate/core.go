@@ -53,6 +53,7 @@ func (t *translator) lowerCore(tree *syntax.Core, outer *scope) *loweredCore {
 	s.ungrouped, s.isAggregated = s.ungrouped[:0], len(tree.GroupBy) > 0
 	having := t.lowerCondition(tree.Having, s)
 	earlier := t.constantTracker
+	t.clauseNumber++
 	core.rows = [][]operand{t.lowerResults(columns, s)}
 	t.addConstantGuards(s, earlier)
 	for index := 0; s.isAggregated && tree.GroupBy == nil && index < len(columns); index++ {

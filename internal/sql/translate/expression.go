@@ -174,7 +174,7 @@ func (t *translator) lowerParameter(token syntax.Token) operand {
 			result.valueType = narrowIntegerType
 		}
 	}
-	result.isReusedParameter = t.parameters[index].isInferred && result.form != formUntyped
+	result.isReusedParameter = t.parameters[index].isInferred && t.parameters[index].clauseNumber != t.clauseNumber && result.form != formUntyped
 	if t.parameters[index].IsFloat4 {
 		return operand{valueType: valueType{Type: types.Float4}, sql: t.roundToFloat4(result).sql, unroundedSQL: result.sql}
 	}

@@ -86,7 +86,7 @@ type operand struct {
 	binding binding
 	// isNotNull is set if the value is known not to be NULL.
 	isNotNull bool
-	// isReusedParameter marks a placeholder whose kind was inferred from another use.
+	// isReusedParameter marks a placeholder whose kind was inferred in another clause.
 	isReusedParameter bool
 	// isVolatile is set if the expression calls a volatile function outside its subqueries.
 	isVolatile bool

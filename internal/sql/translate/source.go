@@ -120,7 +120,7 @@ func (t *translator) lowerSource(table *syntax.Source, s *scope) string {
 	}
 	if relation.foreignView != nil {
 		lowered, fields := t.expandView(relation)
-		return t.addSubquery(s, getVisibleName(table), lowered, fields)
+		return t.formatViewDependency(table.Name, relation) + t.addSubquery(s, getVisibleName(table), lowered, fields)
 	}
 	sql := t.formatTableName(table)
 	if t.isForeign && table.Schema.Kind == syntax.KindEnd && !table.IsCall { // No WITH clause around a view may hide its tables.
@@ -140,7 +140,7 @@ func (t *translator) lowerSource(table *syntax.Source, s *scope) string {
 	if relation.view != nil && t.volatileCount > volatileCount { // Release 0.3.0 stored views without a barrier.
 		return "(" + formatBarrier(sql, added.fields) + ") AS " + added.sqlName
 	}
-	return sql + t.formatAliasAndHint(table, added)
+	return t.formatViewDependency(table.Name, relation) + sql + t.formatAliasAndHint(table, added)
 }
 
 func (t *translator) generateName(prefix string) string {

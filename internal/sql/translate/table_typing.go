@@ -50,6 +50,14 @@ func (r *Relation) IsTyped() bool {
 		!slices.ContainsFunc(r.fields[:r.findSuggestiveColumn()], r.hasSQLiteSpelling)
 }
 
+// GetColumnType returns the type of the named column of r. Its kind is Any if there is no such column.
+func (r *Relation) GetColumnType(name string) types.Type {
+	if column := r.findField(name); column != nil {
+		return column.Type
+	}
+	return types.Type{}
+}
+
 // mayAppearTyped reports whether table r could count as typed without a marker, now or after DROP COLUMN.
 // Release 0.3.0 wrote no markers, but it added NOT NULL to every key that it translated.
 func (r *Relation) mayAppearTyped() bool {

@@ -38,8 +38,9 @@ type Parameter struct {
 	IsFloat4 bool
 	// IsBigint marks an Integer that the client declared with 64 bits.
 	IsBigint bool
-	// isInferred is set if the statement has determined Kind.
-	isInferred bool
+	// isInferred is set if the statement has determined Kind, while translation.clauseNumber was clauseNumber.
+	isInferred   bool
+	clauseNumber int
 	// IsAmbiguous marks text that is compared with a value from SQLite's JSON functions. It would
 	// not match a JSON number or boolean that is spelled alike.
 	IsAmbiguous bool
@@ -142,6 +143,8 @@ type translation struct {
 	formColumns []*formColumn
 	// aliasCount and collationCount count the generated table aliases and COLLATE operators.
 	aliasCount, collationCount int
+	// clauseNumber increases between the clauses that PostgreSQL analyzes in another order.
+	clauseNumber int
 	// volatileCount counts the calls of functions that return another value each time.
 	volatileCount int
 	// derivedNumbers maps the SQL of the call of each of derivedParameters to its placeholder number.
