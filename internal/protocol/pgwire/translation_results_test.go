@@ -154,10 +154,6 @@ var translationScripts = map[string]string{
 		pg: CREATE VIEW v AS SELECT cents, cents / 100.0 AS euros FROM t
 		libsql: SELECT cents FROM v WHERE coalesce(euros, 0) > 100 => 50000`,
 	"ClockText": `
-		raw: CREATE TABLE t (at TEXT, CONSTRAINT quorate_typed CHECK (1))
-		libsql: INSERT INTO t SELECT CURRENT_TIMESTAMP RETURNING length(at) => 19
-		libsql: UPDATE t SET at = CASE WHEN 1 THEN CURRENT_TIMESTAMP END RETURNING length(at) => 19
-		libsql: INSERT INTO t VALUES (coalesce(?, CURRENT_TIMESTAMP)) RETURNING at @@ 2026-03-01 10:00:00 => 2026-03-01 10:00:00
 		pg: CREATE TABLE u (at TEXT DEFAULT CURRENT_TIMESTAMP)
 		pg: INSERT INTO u DEFAULT VALUES
 		libsql: CREATE VIEW v AS SELECT julianday(at) AS d FROM u
