@@ -25,10 +25,14 @@ func (s *Shell) runCopy(ctx context.Context, line string) error {
 		return errors.New(".copy commits its own transaction and cannot run after BEGIN")
 	}
 	path, loader := match[1]+match[2], &rowLoader{table: match[3] + match[4], positionUnit: "row"}
-	return s.loadRows(ctx, path, loader, func() error { return copyRows(ctx, path, match[5], loader) })
+	target, err := s.loadTypedTable(ctx, loader.table)
+	if err != nil {
+		return err
+	}
+	return s.loadRows(ctx, path, loader, func() error { return copyRows(ctx, path, match[5], loader, target) })
 }
 
-func copyRows(ctx context.Context, path, whereClause string, loader *rowLoader) error {
+func copyRows(ctx context.Context, path, whereClause string, loader *rowLoader, target typedTable) error {
 	source, err := sqlite3.OpenFlags(path, sqlite3.OPEN_READONLY)
 	if err != nil {
 		return err
@@ -48,6 +52,9 @@ func copyRows(ctx context.Context, path, whereClause string, loader *rowLoader) 
 	}
 	loader.setColumns(names)
 	return forEachLocalRow(source, "SELECT "+loader.columnList+" FROM "+syntax.QuoteIdentifier(loader.table)+whereClause, func(row []any) error {
+		if err := target.checkRowIsUnchanged(names, row); err != nil {
+			return fmt.Errorf("row %d: %w", loader.rowCount+1, err)
+		}
 		return loader.addRow(ctx, row, loader.rowCount+1)
 	})
 }
