@@ -65,7 +65,11 @@ func readConsistentCopy(ctx context.Context, path, journalPath string, upload Up
 	}
 	defer os.RemoveAll(directory)
 	copyPath := filepath.Join(directory, "copy.db")
-	if err := copyDatabase(ctx, path, copyPath); err != nil {
+	err = copyDatabase(ctx, path, copyPath)
+	if errors.Is(err, sqlite3.READONLY_ROLLBACK) {
+		err = rollBackCopy(path, copyPath)
+	}
+	if err != nil {
 		return fmt.Errorf("copy %s together with %s: %w; make a single file with sqlite3's .backup command and restore that",
 			path, journalPath, err)
 	}
