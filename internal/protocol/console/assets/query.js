@@ -9,15 +9,20 @@ const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.e+-]*/g;
 const parseWithoutRounding = (text) =>
   JSON.parse(text.replace(STRING_OR_NUMBER, (token) => (token.startsWith('"') ? token : `["number","${token}"]`)));
 
-// A script without these keywords only reads. A match may also be a name or part of a string.
-const WRITE_KEYWORD = /\b(insert|update|delete|replace|create|drop|alter|pragma|vacuum|analyze|reindex)\b/i;
+// A script without these keywords only reads. A match may also be a name.
+const WRITE_KEYWORD = /^(insert|update|delete|replace|create|drop|alter|pragma|vacuum|analyze|reindex)$/;
+const SQL_TOKEN = /--.*|\/\*[^]*?\*\/|(?:'[^']*')+|(?:"[^"]*")+|`[^`]*`|\[[^\]]*\]|\w+|\S/g;
 // The class "canceled" also covers timeouts, whose messages matter.
 const CANCELLATION = /(context|was) canceled$/;
 
 // runningQuery is the AbortController of the request in flight, or null.
 let runningQuery = null;
-// unconfirmedWrite is the { sql, key } of the last write if its outcome is unknown, or null.
-let unconfirmedWrite = null;
+// unconfirmedWrites maps the tokens of each write whose outcome is unknown to its { sql, key }.
+const unconfirmedWrites = new Map();
+
+// Returns the tokens of sql with words in lower case, without comments and semicolons.
+const listTokens = (sql) => (sql.match(SQL_TOKEN) ?? [])
+  .filter((token) => !/^(--|\/\*|;)/.test(token)).map((token) => (/^\w/.test(token) ? token.toLowerCase() : token));
 
 export const cancelQuery = () => runningQuery?.abort(new Error("Canceled"));
 
@@ -40,17 +45,19 @@ export async function runQuery(sql, summaryPrefix = "") {
   setRunningQuery(new AbortController());
   getElement("query-result").replaceChildren();
   showSummary("muted", "Running…");
-  const mayWrite = summaryPrefix === "" && WRITE_KEYWORD.test(sql);
-  const isRetry = unconfirmedWrite?.sql === sql;
-  const key = isRetry ? unconfirmedWrite.key : crypto.getRandomValues(new Uint32Array(4)).join("-");
-  if (mayWrite) unconfirmedWrite = null;
+  const tokens = listTokens(sql);
+  const mayWrite = tokens.some((token, index) => WRITE_KEYWORD.test(token) && tokens[index + 1] !== "(");
+  const normalizedSQL = tokens.join(" ");
+  // A retry sends the original text, because a key is valid only for the same request.
+  const request = unconfirmedWrites.get(normalizedSQL) ?? { sql, key: crypto.getRandomValues(new Uint32Array(4)).join("-") };
+  const isRetry = unconfirmedWrites.delete(normalizedSQL);
   try {
-    await sendScript(sql, key, summaryPrefix);
+    await sendScript(request.sql, request.key, summaryPrefix);
     if (mayWrite) markTablesOutdated();
   } catch ({ message, errorClass = "outcome_unknown" }) {
-    if (mayWrite && (errorClass === "outcome_unknown" || (isRetry && errorClass !== "sql"))) unconfirmedWrite = { sql, key };
+    if (mayWrite && (errorClass === "outcome_unknown" || (isRetry && errorClass !== "sql"))) unconfirmedWrites.set(normalizedSQL, request);
     const reason = errorClass !== "sql" && CANCELLATION.test(message) ? "Canceled" : message;
-    showSummary("red", unconfirmedWrite ? `${reason}. The write may have committed.` : reason);
+    showSummary("red", unconfirmedWrites.has(normalizedSQL) ? `${reason}. The write may have committed.` : reason);
   }
   setRunningQuery(null);
 }

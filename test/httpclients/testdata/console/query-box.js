@@ -49,6 +49,12 @@ async function checkWriteRunsOnce(page) {
   assert.match((await runQuery(page, sql)).summary, /may have committed/);
   assert.match((await runQuery(page, sql)).summary, /^1 row changed/);
   await expectNoteCount(page, 4);
+
+  await page.route("**/db/request?*", (route) => route.fetch().then(() => route.abort()), { times: 1 });
+  assert.match((await runQuery(page, "INSERT INTO notes VALUES ('edited')")).summary, /may have committed/);
+  await runQuery(page, "DELETE FROM notes WHERE body = 'update'");
+  await runQuery(page, "insert into notes values ('edited');\n");
+  assert.match((await runQuery(page, "DELETE FROM notes WHERE body = 'edited'")).summary, /^1 row changed/);
 }
 
 async function checkCancellation(page) {
