@@ -33,7 +33,10 @@ const (
 
 func (s *Shell) runCommand(ctx context.Context, line string) error {
 	if strings.Fields(line)[0] == ".copy" { // Its condition is SQL, which has other rules for quotes.
-		return s.runCopy(ctx, line)
+		if err := s.checkCopyCondition(ctx, line); err != nil {
+			return err
+		}
+		return s.bindPragmas().runCopy(ctx, line)
 	}
 	reader := csv.NewReader(strings.NewReader(line))
 	reader.Comma, reader.TrimLeadingSpace = ' ', true
@@ -55,7 +58,7 @@ func (s *Shell) runCommand(ctx context.Context, line string) error {
 	case ".timer":
 		return s.setTiming(argument)
 	case ".import":
-		return s.runImport(ctx, words[1:])
+		return s.bindPragmas().runImport(ctx, words[1:])
 	case ".read":
 		return s.runFile(ctx, argument)
 	case ".help":

@@ -8,6 +8,10 @@ import (
 	"strconv"
 	"strings"
 	"unicode"
+
+	"quorate/client"
+	"quorate/internal/query"
+	"quorate/internal/sql/syntax"
 )
 
 // FormatNames lists the output formats.
@@ -43,6 +47,7 @@ type resultPrinter struct {
 	formatter      rowFormatter // Prints the result of statementIndex; nil before the first row.
 	statementIndex int
 	rowCount       int
+	statements     []inputItem
 }
 
 func (p *resultPrinter) printRow(statementIndex int, columns []string, row []any) error {
@@ -52,7 +57,12 @@ func (p *resultPrinter) printRow(statementIndex int, columns []string, row []any
 		}
 	}
 	if p.formatter == nil || statementIndex != p.statementIndex {
-		p.endResult()
+		// The columns of an empty result are unknown until the response ends. Only json does not need them.
+		for index := p.getNextIndex(); p.format == "json" && index < statementIndex; index++ {
+			if hasResultColumns(p.statements[index].summary) {
+				p.beginResult(index, nil)
+			}
+		}
 		p.beginResult(statementIndex, columns)
 	}
 	p.formatter.writeRow(row)
@@ -62,9 +72,32 @@ func (p *resultPrinter) printRow(statementIndex int, columns []string, row []any
 }
 
 func (p *resultPrinter) beginResult(statementIndex int, columns []string) {
-	if len(columns) > 0 {
-		p.statementIndex, p.formatter = statementIndex, formatterConstructors[p.format](p.output, columns)
+	p.endResult()
+	p.statementIndex, p.formatter = statementIndex, formatterConstructors[p.format](p.output, columns)
+}
+
+// getNextIndex returns the index of the statement after the last one that was printed.
+func (p *resultPrinter) getNextIndex() int {
+	if p.formatter == nil {
+		return 0
 	}
+	return p.statementIndex + 1
+}
+
+// printEmptyResults prints the results that have columns and follow the last row.
+func (p *resultPrinter) printEmptyResults(results []client.Result) {
+	for index := p.getNextIndex(); index < len(results); index++ {
+		if columns := results[index].Columns; len(columns) > 0 && (p.format == "json" || len(results) == 1) {
+			p.beginResult(index, columns)
+		}
+	}
+}
+
+func hasResultColumns(summary *syntax.Summary) bool {
+	if summary.Verb == query.VerbPragma {
+		return syntax.IsReportPragma(strings.ToLower(summary.Operands.Name))
+	}
+	return summary.Verb == query.VerbSelect || summary.Verb == query.VerbExplain || summary.HasReturning
 }
 
 func (p *resultPrinter) endResult() {

@@ -48,13 +48,13 @@ func newCSVConstructor(escapeText func(string) string) formatterConstructor {
 	}
 }
 
-// quoteText quotes more than encoding/csv does: the empty string, to distinguish it from NULL, and
+// quoteText quotes more than encoding/csv does: blank text, to distinguish it from NULL, and
 // text with a semicolon or tab, at which a spreadsheet could start a new cell.
 func (f csvFormatter) quoteText(text string) string {
 	if f.escapeText != nil {
 		text = f.escapeText(text)
 	}
-	if text == "" || strings.ContainsAny(text, csvSpecialCharacters) {
+	if isBlank(text) || strings.ContainsAny(text, csvSpecialCharacters) {
 		return `"` + strings.ReplaceAll(text, `"`, `""`) + `"`
 	}
 	return text

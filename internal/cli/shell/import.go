@@ -8,8 +8,6 @@ import (
 	"os"
 
 	"github.com/spf13/pflag"
-
-	"quorate/internal/sql/types"
 )
 
 // importer inserts the rows of one CSV file.
@@ -44,10 +42,12 @@ func (s *Shell) runImport(ctx context.Context, arguments []string) error {
 	if len(rows) == 0 {
 		return fmt.Errorf("no such table: %s; create it first, so that the column types are known", job.table)
 	}
+	typedTable, err := s.findTypedTable(ctx, job.table)
+	if err != nil {
+		return err
+	}
 	for _, row := range rows {
-		job.columns = append(job.columns, importColumn{
-			name: row[0], kind: classifyType(row[1]), declaredType: types.ParseDeclared(row[1]), isNotNull: row[2] != "0",
-		})
+		job.columns = append(job.columns, newImportColumn(row[0], row[1], row[2] != "0", typedTable))
 	}
 	return s.loadRows(ctx, path, &job.rowLoader, func() error { return job.importFile(ctx, path) })
 }

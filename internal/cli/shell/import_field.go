@@ -3,11 +3,11 @@ package shell
 import (
 	"encoding/hex"
 	"errors"
-	"math/big"
 	"regexp"
 	"strconv"
 	"strings"
 
+	"quorate/internal/sql/translate"
 	"quorate/internal/sql/types"
 )
 
@@ -29,6 +29,8 @@ type importColumn struct {
 	isNotNull    bool
 	// isSkipped marks a name in the header whose fields are not imported.
 	isSkipped bool
+	// coercesText marks an unknown type, whose NUMERIC affinity converts text that resembles a number.
+	coercesText bool
 }
 
 // typeKeywords starts with SQLite's affinity rules, in their order.
@@ -42,13 +44,21 @@ var typeKeywords = []struct {
 	{"BOOL", columnBoolean}, {"DATE", columnDate}, {"TIMESTAMP", columnDate}, {"BYTEA", columnBlob},
 }
 
-func classifyType(declaredType string) columnKind {
-	for _, rule := range typeKeywords {
-		if strings.Contains(strings.ToUpper(declaredType), rule.keyword) {
-			return rule.kind
+func newImportColumn(name, declaredType string, isNotNull bool, typedTable *translate.Relation) importColumn {
+	column := importColumn{name: name, declaredType: types.ParseDeclared(declaredType), isNotNull: isNotNull}
+	if typedTable != nil {
+		if columnType, _ := typedTable.FindColumnType(name); columnType == types.Float4 {
+			column.declaredType = columnType
 		}
 	}
-	return columnText
+	for _, rule := range typeKeywords {
+		if strings.Contains(strings.ToUpper(declaredType), rule.keyword) {
+			column.kind = rule.kind
+			return column
+		}
+	}
+	column.coercesText = declaredType != "" && column.declaredType.Kind == types.Any
+	return column
 }
 
 // numberStyle matches one spelling of numbers and rewrites it in Go's syntax.
@@ -92,6 +102,9 @@ type fieldConverter struct {
 
 // convertField takes an empty field of a text column for NULL, unless isEmptyText is set or the column is NOT NULL.
 func (c fieldConverter) convertField(field string, isEmptyText bool, column *importColumn) (any, error) {
+	if column.coercesText && !c.allowsRounding && isChangedByAffinity(field) {
+		return nil, errors.New("would be stored as a number with another spelling; declare the column as TEXT, or pass --round to store the number")
+	}
 	keepsSpaces := column.kind == columnText && (column.declaredType.Kind == types.Any || column.declaredType.Kind == types.Text)
 	if keepsSpaces && (field != "" || isEmptyText || column.isNotNull) {
 		return c.storeTypedField(field, column.declaredType)
@@ -132,21 +145,55 @@ func (c fieldConverter) parseNumber(field string, column *importColumn) (any, er
 	if column.declaredType.Kind == types.Numeric {
 		return c.storeTypedField(normalized, column.declaredType)
 	}
+	if column.declaredType.Kind == types.Float {
+		return c.parseFloat(normalized, column.declaredType)
+	}
 	whole, fraction, _ := strings.Cut(normalized, ".")
 	if integer, err := strconv.ParseInt(whole, 10, 64); err == nil && strings.Trim(fraction, "0") == "" {
 		if column.declaredType.IsLimited {
 			return c.storeTypedField(whole, column.declaredType)
-		}
-		if _, accuracy := new(big.Float).SetInt64(integer).Float64(); column.declaredType.Kind == types.Float && accuracy != big.Exact && !c.allowsRounding {
-			return nil, newRoundingError(column.declaredType)
 		}
 		return integer, nil
 	}
 	if needsInteger {
 		return nil, errors.New("is not a 64-bit integer written in full")
 	}
-	if number, err := strconv.ParseFloat(normalized, 64); err == nil {
-		return number, nil
+	return c.parseFloat(normalized, types.Type{Kind: types.Float})
+}
+
+// parseFloat refuses a field with significant digits that the precision of columnType does not reproduce.
+func (c fieldConverter) parseFloat(field string, columnType types.Type) (any, error) {
+	bitCount := 64
+	if columnType == types.Float4 {
+		bitCount = 32
 	}
-	return nil, errNotNumber
+	number, err := strconv.ParseFloat(field, 64)
+	if err != nil {
+		return nil, errNotNumber
+	}
+	digits := getSignificantDigits(field)
+	for _, precision := range []int{-1, len(digits) - 1} {
+		if c.allowsRounding || getSignificantDigits(strconv.FormatFloat(number, 'e', precision, bitCount)) == digits {
+			return number, nil
+		}
+	}
+	return nil, newRoundingError(columnType)
+}
+
+func getSignificantDigits(number string) string {
+	mantissa, _, _ := strings.Cut(strings.ToLower(number), "e")
+	return strings.Trim(strings.Replace(mantissa, ".", "", 1), "+-0")
+}
+
+// isChangedByAffinity reports whether field reads back differently from a column with NUMERIC affinity.
+func isChangedByAffinity(field string) bool {
+	trimmed := strings.TrimSpace(field)
+	if integer, err := strconv.ParseInt(trimmed, 10, 64); err == nil {
+		return strconv.FormatInt(integer, 10) != field
+	}
+	number, err := strconv.ParseFloat(trimmed, 64)
+	if errors.Is(err, strconv.ErrSyntax) || !numberStyles[""].pattern.MatchString(trimmed) {
+		return false
+	}
+	return formatReal(number) != field || strings.HasSuffix(field, ".0")
 }

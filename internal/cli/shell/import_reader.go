@@ -40,9 +40,14 @@ func newRowReader(source io.Reader, columns []importColumn, converter fieldConve
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
+	// A record with fewer values than an earlier one is a data row below a header that did not match.
+	maxValueCounts := make(map[rune]int)
 	for titleCount := range maxTitleRecords + 1 {
 		for _, delimiter := range ",;\t|" {
-			if header := matchHeader(readHeader(csv.NewReader(bytes.NewReader(start)), delimiter, titleCount), columns); header != nil {
+			record := readHeader(csv.NewReader(bytes.NewReader(start)), delimiter, titleCount)
+			valueCount := len(slices.DeleteFunc(slices.Clone(record), func(field string) bool { return isBlank(field) }))
+			maxValueCounts[delimiter] = max(maxValueCounts[delimiter], valueCount)
+			if header := matchHeader(record, columns); header != nil && valueCount == maxValueCounts[delimiter] {
 				limited := &io.LimitedReader{R: text, N: query.MaxRequestBytes}
 				converter.delimiter = delimiter
 				reader := &rowReader{limited: limited, header: header, converter: converter}
@@ -126,7 +131,7 @@ func (r *rowReader) readRow() ([]any, error) {
 			return nil, nil
 		case err != nil:
 			return nil, err
-		case !isBlank(record...) || len(r.header) == 1:
+		case !isBlank(record...) || len(r.header) == 1 || !r.quotesAllFields && bytes.ContainsRune(r.source.record, '"'):
 			r.lineNumber, _ = r.records.FieldPos(0)
 			return r.convertRecord(record)
 		}

@@ -40,7 +40,7 @@ type statementGroup struct {
 	prefix     []inputItem
 	statements []inputItem
 	byteCount  int
-	// isAtomic is false while statements is only a possible start of a table rebuild.
+	// isAtomic is false if statements is a table rebuild or a possible start of one.
 	isAtomic bool
 }
 
@@ -134,6 +134,15 @@ func (s *Shell) extendAtomicGroup(ctx context.Context, statement inputItem) erro
 // extendRebuild sends, each by itself, the statements that cannot be part of a table rebuild.
 func (s *Shell) extendRebuild(ctx context.Context, statement inputItem) error {
 	group := &s.group
+	if len(group.statements) == rebuildLength {
+		if statement.summary.RenamesTable && haveSameTable(statement, group.statements[1]) {
+			group.addStatement(statement)
+			return s.flushGroup(ctx)
+		}
+		if err := s.flushGroup(ctx); err != nil {
+			return err
+		}
+	}
 	group.addStatement(statement)
 	for !startsRebuild(group.statements) {
 		first := group.statements[0]
@@ -146,8 +155,23 @@ func (s *Shell) extendRebuild(ctx context.Context, statement inputItem) error {
 	if len(group.statements) < rebuildLength {
 		return nil
 	}
-	group.isAtomic = true
+	if first := group.statements[0]; first.summary.RenamesTable && !haveSameTable(first, group.statements[1]) {
+		return nil // The next statement may rename the created table.
+	}
 	return s.flushGroup(ctx)
+}
+
+// haveSameTable reports whether two CREATE TABLE or ALTER TABLE ... RENAME statements have the same subject.
+func haveSameTable(first, second inputItem) bool {
+	return strings.EqualFold(findTableName(first.text), findTableName(second.text))
+}
+
+func findTableName(statement string) string {
+	tokens := syntax.Tokenize(statement)
+	if index := slices.IndexFunc(tokens, func(token syntax.Token) bool { return token.IsAny("(", "AS", "RENAME") }); index > 0 {
+		return tokens[index-1].Unquote()
+	}
+	return ""
 }
 
 func (s *Shell) sendWithPragmas(ctx context.Context, pragmas []inputItem, statement inputItem) error {
@@ -161,7 +185,7 @@ func (s *Shell) sendWithPragmas(ctx context.Context, pragmas []inputItem, statem
 func (s *Shell) flushGroup(ctx context.Context) error {
 	group := s.group
 	s.group = statementGroup{pragmas: group.pragmas}
-	if group.isAtomic {
+	if group.isAtomic || len(group.statements) >= rebuildLength {
 		return s.sendAtomicGroup(ctx, group.prefix, group.statements)
 	}
 	for _, statement := range group.statements {

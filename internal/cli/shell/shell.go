@@ -130,7 +130,7 @@ func (s *Shell) locateError(item inputItem, err error) error {
 // sendStatements runs statements as one transaction and prints their rows as they arrive.
 func (s *Shell) sendStatements(ctx context.Context, statements ...inputItem) error {
 	output := bufio.NewWriter(s.options.Output)
-	printer := resultPrinter{output: output, format: s.options.Format}
+	printer := resultPrinter{output: output, format: s.options.Format, statements: statements}
 	request := client.Request{Mode: client.ModeRead, HandleRow: printer.printRow}
 	for _, statement := range statements {
 		request.Statements = append(request.Statements, client.Statement{SQL: statement.text})
@@ -140,8 +140,8 @@ func (s *Shell) sendStatements(ctx context.Context, statements ...inputItem) err
 	}
 	start := time.Now()
 	response, err := s.runRequest(ctx, request)
-	if err == nil && printer.rowCount == 0 && len(response.Results) == 1 {
-		printer.beginResult(0, response.Results[0].Columns)
+	if err == nil {
+		printer.printEmptyResults(response.Results)
 	}
 	printer.endResult()
 	if err = cmp.Or(explainOutcome(err), output.Flush()); err != nil {

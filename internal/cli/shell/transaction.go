@@ -36,6 +36,9 @@ func (s *Shell) runStatement(ctx context.Context, statement inputItem) error {
 		}
 		return s.locateError(statement, s.beginTransaction())
 	case s.transaction == nil && (isBoundary || verb.IsAny("SAVEPOINT", "RELEASE", "ROLLBACK")):
+		if err := s.flushGroup(ctx); err != nil {
+			return err
+		}
 		return s.locateError(statement, fmt.Errorf("%s needs a transaction that BEGIN has opened", verb.Text))
 	case s.transaction == nil:
 		return s.runOutsideTransaction(ctx, statement)
