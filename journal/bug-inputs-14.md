@@ -6,3 +6,4 @@
 - Fix: The query is refused with a hint.
 - Test: `TestTranslationKeepsValuesOrRefuses/LateFloatInCompound`.
 - Costs and limits: It is refused for small numbers too.
+- Reproducer: obsolete, because it does not expect the refusal and stops at it.
