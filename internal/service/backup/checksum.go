@@ -18,6 +18,9 @@ const TrailerBytes = pagestore.PageSize
 
 const trailerMagic = "Quorate backup checksum 1\x00"
 
+// headerPrefix is SQLite's signature and the page size of a backup.
+const headerPrefix = "SQLite format 3\x00\x10\x00"
+
 // Offsets in the header of a SQLite database.
 const (
 	changeCounterOffset   = 24
@@ -63,7 +66,7 @@ func buildTrailer(hasher *xxh3.Hasher) []byte {
 	return trailer
 }
 
-// VerifyChecksum returns the size of a SQLite file without its trailer. A file that has no trailer, or
+// VerifyChecksum returns the size of a SQLite file without its trailer. A file that never had a trailer, or
 // that SQLite has changed since the backup, passes without verification.
 func VerifyChecksum(file io.ReaderAt, sizeBytes int64) (databaseBytes int64, err error) {
 	databaseBytes = sizeBytes - TrailerBytes
@@ -77,13 +80,16 @@ func VerifyChecksum(file io.ReaderAt, sizeBytes int64) (databaseBytes int64, err
 	if _, err := file.ReadAt(trailer, databaseBytes); err != nil {
 		return 0, err
 	}
-	if !bytes.HasPrefix(trailer, []byte(trailerMagic)) {
+	changeCounter := binary.BigEndian.Uint32(header[changeCounterOffset:])
+	declaredBytes := int64(binary.BigEndian.Uint32(header[pageCountOffset:])) * pagestore.PageSize
+	// SQLite never leaves the counter at 0, so the bytes after the pages of such a file can only be a trailer.
+	needsTrailer := bytes.HasPrefix(header, []byte(headerPrefix)) && changeCounter == 0 && declaredBytes > 0 && sizeBytes > declaredBytes
+	if !needsTrailer && !bytes.HasPrefix(trailer, []byte(trailerMagic)) {
 		return sizeBytes, nil
 	}
 	// SQLite writes the same positive value to both fields at each commit.
-	changeCounter := binary.BigEndian.Uint32(header[changeCounterOffset:])
 	if changeCounter > 0 && changeCounter == binary.BigEndian.Uint32(header[versionValidForOffset:]) {
-		return min(sizeBytes, max(databaseBytes, int64(binary.BigEndian.Uint32(header[pageCountOffset:]))*pagestore.PageSize)), nil
+		return min(sizeBytes, max(databaseBytes, declaredBytes)), nil
 	}
 	hasher := xxh3.New()
 	if _, err := io.Copy(hasher, io.NewSectionReader(file, 0, databaseBytes)); err != nil {

@@ -1,0 +1,43 @@
+package backup
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io"
+	"slices"
+	"testing"
+
+	"quorate/internal/harness/require"
+	"quorate/internal/storage/pagestore"
+)
+
+func TestBackupWithADamagedTrailerIsRefused(t *testing.T) {
+	const pageCount = 3
+	database := bytes.Repeat([]byte{'x'}, pageCount*pagestore.PageSize)
+	clear(database[:headerBytes])
+	copy(database, "SQLite format 3\x00\x10\x00")
+	binary.BigEndian.PutUint32(database[pageCountOffset:], pageCount)
+	intact, err := io.ReadAll(AppendChecksum(bytes.NewReader(database)))
+	require.NoError(t, err)
+	zeroed := slices.Clone(intact)
+	clear(zeroed[len(zeroed)-2*pagestore.PageSize:])
+	preallocated := slices.Clone(zeroed)
+	binary.BigEndian.PutUint32(preallocated[changeCounterOffset:], 1)
+	binary.BigEndian.PutUint32(preallocated[versionValidForOffset:], 1)
+	for name, test := range map[string]struct {
+		file          []byte
+		expectedError error
+	}{
+		"intact":                       {intact, nil},
+		"backup without a trailer":     {database, nil},
+		"SQLite file with spare pages": {preallocated, nil},
+		"zeros at the end":             {zeroed, ErrChecksumMismatch},
+		"one byte less":                {intact[:len(intact)-1], ErrChecksumMismatch},
+		"one byte more":                {append(slices.Clone(intact), '\n'), ErrChecksumMismatch},
+	} {
+		if _, err := VerifyChecksum(bytes.NewReader(test.file), int64(len(test.file))); !errors.Is(err, test.expectedError) {
+			t.Errorf("%s: error = %v, expected %v", name, err, test.expectedError)
+		}
+	}
+}
