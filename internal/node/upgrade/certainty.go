@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
+	"strings"
 
 	"quorate/internal/query"
 	"quorate/internal/sql/sqlite"
@@ -17,6 +19,7 @@ var (
 	errNearLimit           = fmt.Errorf("%w, because it may have exceeded a limit of the release that logged it", ErrUncertain)
 	errChangedMessage      = fmt.Errorf("%w, because it depends on the text of an error message", ErrUncertain)
 	errChangedPlaceholders = fmt.Errorf("%w, because it has hundreds of repeated or numbered placeholders", ErrUncertain)
+	errPrefixedName        = fmt.Errorf("%w, because the name of a parameter has a prefix", ErrUncertain)
 	errForeignKeyMismatch  = fmt.Errorf("%w, because it suspends a foreign key that has no parent key", ErrUncertain)
 )
 
@@ -63,6 +66,9 @@ func hasChangedPlaceholders(statement string) bool {
 
 func (r *Replayer) checkUnchangedBehavior(statements []query.Statement) error {
 	for _, statement := range statements {
+		if slices.ContainsFunc(statement.Names, func(name string) bool { return strings.IndexAny(name, ":@$?") == 0 }) {
+			return errPrefixedName
+		}
 		for sql, rest := syntax.CutStatement(statement.SQL); sql != ""; sql, rest = syntax.CutStatement(rest) {
 			if hasChangedPlaceholders(sql) {
 				return errChangedPlaceholders
@@ -72,7 +78,8 @@ func (r *Replayer) checkUnchangedBehavior(statements []query.Statement) error {
 		var previous syntax.Token
 		for token := scanner.Next(); token.Kind != syntax.KindEnd; previous, token = token, scanner.Next() {
 			isRowLock := previous.Is("FOR") && !token.Is("EACH")
-			if token.Kind != syntax.KindString && changedBehavior.MatchString(token.Unquote()) || isRowLock ||
+			altersColumn := token.Is("ALTER") && previous.Text != "" && previous.Text != ";"
+			if token.Kind != syntax.KindString && changedBehavior.MatchString(token.Unquote()) || isRowLock || altersColumn ||
 				isChangedSetting(token, scanner) || token.Is("DROP") && r.hasUnavailableModules() {
 				return fmt.Errorf("%w, because it uses %.40q", ErrUncertain, token.Text)
 			}

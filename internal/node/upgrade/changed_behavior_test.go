@@ -36,6 +36,8 @@ func TestReplayRefusesStatementsWhoseBehaviorHasChanged(t *testing.T) {
 		"usual pragma values":           {"PRAGMA foreign_keys = 'OFF'; PRAGMA foreign_keys(1); PRAGMA user_version = 2", false},
 		"pragma value that was false":   {"PRAGMA foreign_keys = 2", true},
 		"signed pragma value":           {"PRAGMA defer_foreign_keys(+2)", true},
+		"altered column":                {"CREATE TABLE t (a); ALTER TABLE t ALTER COLUMN a TO a NOT NULL", true},
+		"renamed column":                {"CREATE TABLE t (a); ALTER TABLE t RENAME COLUMN a TO b", false},
 		"new foreign key":               {fmt.Sprintf(dropParentFormat, "UNIQUE"), false},
 		"new foreign key with mismatch": {fmt.Sprintf(dropParentFormat, ""), true},
 	} {
@@ -50,5 +52,14 @@ func TestReplayRefusesStatementsWhoseBehaviorHasChanged(t *testing.T) {
 				t.Fatalf("error = %v with isUncertain = %t", err, test.isUncertain)
 			}
 		})
+	}
+}
+
+func TestReplayRefusesParameterNamesWithAPrefix(t *testing.T) {
+	for name, isUncertain := range map[string]bool{"a": false, ":a": true, "@a": true, "$a": true} {
+		err := new(Replayer).checkUnchangedBehavior([]query.Statement{{SQL: "SELECT :a", Names: []string{name}}})
+		if errors.Is(err, ErrUncertain) != isUncertain {
+			t.Errorf("name %q: error = %v, expected isUncertain = %t", name, err, isUncertain)
+		}
 	}
 }
