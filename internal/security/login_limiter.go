@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -31,7 +32,7 @@ var (
 
 // IsStrongPassword reports whether password has the length and variety of a generated one.
 func IsStrongPassword(password string) bool {
-	password = normalizePassword(password)
+	password = strings.TrimRight(normalizePassword(password), "\x00") // HMAC pads its key with zeros.
 	distinctBytes := slices.Compact(slices.Sorted(slices.Values([]byte(password))))
 	return len(password) >= minStrongPasswordBytes && len(distinctBytes) >= minStrongDistinctBytes
 }
