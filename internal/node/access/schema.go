@@ -3,11 +3,13 @@ package access
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"quorate/api"
 	"quorate/internal/query"
 	"quorate/internal/security/audit"
 	"quorate/internal/service"
+	"quorate/internal/sql/session"
 	"quorate/internal/sql/syntax"
 )
 
@@ -28,16 +30,27 @@ func (n *Node) inspectStatement(changes []schemaChange, client service.Client, s
 	if !syntax.GetAnalysis(statement).ChangesSchema {
 		return changes
 	}
-	appendSQL := syntax.AppendNormalized
-	if n.LogsLiterals {
-		appendSQL = syntax.AppendTruncated
-	}
 	for part := range syntax.SQLite.SummarizeAll(statement.SQL) {
 		if part.ChangesSchema {
-			changes = append(changes, schemaChange{index, string(appendSQL(nil, part.Text)), client})
+			changes = append(changes, schemaChange{index, n.formatSQL(part.Text), client})
 		}
 	}
 	return changes
+}
+
+func (n *Node) formatSQL(sql string) string {
+	if n.LogsLiterals {
+		return string(syntax.AppendTruncated(nil, sql))
+	}
+	return string(syntax.AppendNormalized(nil, sql))
+}
+
+// recordDenial audits statement, which has no schemaChange, if failure is the authorizer's refusal of the role.
+func (n *Node) recordDenial(client service.Client, statement *query.Statement, failure error) {
+	refusal, isRefusal := errors.AsType[*query.Error](failure)
+	if isRefusal && statement.DeniesSchemaChange && refusal.SQLiteCode == session.ErrSchemaChangeDenied.SQLiteCode {
+		n.recordSchemaChange(schemaChange{sql: n.formatSQL(statement.SQL), client: client}, describeOutcome(failure))
+	}
 }
 
 // recordStarts precedes the commit of changes.
@@ -84,7 +97,7 @@ func (n *Node) Execute(ctx context.Context, request *query.Request, results quer
 	for index := range request.Statements {
 		changes = n.inspectStatement(changes, client, &request.Statements[index], index)
 	}
-	if len(changes) == 0 {
+	if len(changes) == 0 && mayChangeSchema(client.Role) {
 		return n.Node.Execute(ctx, request, results)
 	}
 	n.recordStarts(changes)
@@ -101,6 +114,11 @@ func (n *Node) Execute(ctx context.Context, request *query.Request, results quer
 		}
 		n.recordSchemaChange(change, describeOutcome(failure))
 	}
+	for index, failure := range recorder.failures {
+		if failure != nil && !syntax.GetAnalysis(&request.Statements[index]).ChangesSchema {
+			n.recordDenial(client, &request.Statements[index], failure)
+		}
+	}
 	return logIndex, err
 }
 
@@ -109,6 +127,8 @@ type transaction struct {
 	service.Transaction
 	node    *Node
 	changes []schemaChange
+	// hasChangedRows is set once a statement that changes rows has run.
+	hasChangedRows bool
 }
 
 // Begin implements service.Database.
@@ -122,23 +142,48 @@ func (n *Node) Begin(ctx context.Context, options service.TransactionOptions) (s
 
 func (t *transaction) Run(ctx context.Context, statement *query.Statement, results query.ResultWriter) error {
 	previousCount := len(t.changes)
+	t.hasChangedRows = t.hasChangedRows || syntax.GetAnalysis(statement).ChangesRows
 	t.changes = t.node.inspectStatement(t.changes, service.GetClient(ctx), statement, 0)
-	if len(t.changes) == previousCount {
+	if len(t.changes) == previousCount && !statement.DeniesSchemaChange {
 		return t.Transaction.Run(ctx, statement, results)
 	}
 	recorder := &failureRecorder{ResultWriter: results}
 	err := t.Transaction.Run(ctx, statement, recorder)
 	if failure := cmp.Or(err, cmp.Or(recorder.failures...)); failure != nil {
+		if len(t.changes) == previousCount {
+			t.node.recordDenial(service.GetClient(ctx), statement, failure)
+		}
 		t.recordChanges(previousCount, describeOutcome(failure))
 	}
 	return err
 }
 
 func (t *transaction) Commit(ctx context.Context, idempotencyKey string) error {
+	if err := t.checkRole(service.GetClient(ctx)); err != nil {
+		t.Rollback()
+		return err
+	}
 	t.node.recordStarts(t.changes)
 	err := t.Transaction.Commit(ctx, idempotencyKey)
 	t.recordChanges(0, describeOutcome(err))
 	return err
+}
+
+// checkRole returns an error if client has lost the role that the statements of t needed.
+func (t *transaction) checkRole(client service.Client) error {
+	requiredRole := api.RoleRead
+	if len(t.changes) > 0 {
+		requiredRole = api.RoleWrite
+	} else if t.hasChangedRows {
+		requiredRole = api.RoleDML
+	}
+	if client.Role == "" || client.Role.Includes(requiredRole) {
+		return nil
+	}
+	t.node.Audit.RecordEvent(audit.EventDenied, client, "required_role", requiredRole)
+	denial := query.NewError(query.ClassSQL, "not authorized: user %q has role %q, the transaction requires %q", client.User, client.Role, requiredRole)
+	denial.SQLiteCode = session.ErrSchemaChangeDenied.SQLiteCode
+	return denial
 }
 
 func (t *transaction) Rollback() {
