@@ -3,8 +3,12 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
+	"path/filepath"
 	"sync"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"quorate/api"
 	"quorate/internal/consensus/raft"
@@ -26,6 +30,8 @@ func (n *Node) openArchiver() error {
 		return nil
 	}
 	n.archiver = archiver.New(n.config.Archive, archiveSource{n}, n.config.Logger)
+	progressName := fmt.Sprintf("%016x.archive-progress-1", xxh3.HashString(n.config.ClusterName+"/"+string(n.self.NodeID)))
+	n.archiver.Progress.Open(filepath.Join(n.config.RuntimeDirectory, progressName), n.Incarnation())
 	n.machine.RetainLogFrom(1)
 	if n.identity.Restored.LastIndex > 0 {
 		return nil
@@ -145,4 +151,8 @@ func (n *Node) followArchive(reported *api.Archive) {
 		n.archiver.AdoptStatus(*reported)
 	}
 	n.machine.RetainLogFrom(reported.ArchivedIndex)
+	n.backlogProgress.hasReport.Store(true)
+	if err := n.archiver.Progress.StoreStatus(n.archiver.GetStatus()); err != nil {
+		n.config.Logger.Warn("storing the progress of the archive failed", "error", err)
+	}
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"quorate/internal/node/archiver"
@@ -14,12 +15,35 @@ const (
 	backlogRetryDelay = time.Second
 )
 
+// backlogProgress describes the first copy of the backlog after a start.
+type backlogProgress struct {
+	// hasReport is set once the node knows how far the leader has archived.
+	hasReport atomic.Bool
+	// isFinished is set once a caught-up node with a report has copied what it can.
+	isFinished atomic.Bool
+}
+
+// awaitsArchiveBacklog reports whether entries that the archive lacks could be lost if the operator
+// restarted or replaced the next node now.
+func (n *Node) awaitsArchiveBacklog() bool {
+	if n.archiver == nil || len(n.config.Join) == 0 || n.backlogProgress.isFinished.Load() {
+		return false
+	}
+	archivedIndex, baseIndex := n.archiver.GetStatus().ArchivedIndex, uint64(n.replicator.GetLogState().BaseIndex)
+	return baseIndex > 0 && (!n.backlogProgress.hasReport.Load() || archivedIndex > 0 && archivedIndex <= baseIndex)
+}
+
 // maintainArchiveBacklog copies from other members the entries that the archive lacks and that this node
 // skipped with a snapshot. Otherwise, replacing every node during an outage of the archive would lose them.
 func (n *Node) maintainArchiveBacklog(ctx context.Context) {
 	defer n.archiver.Backlog.Clear()
 	for timeutil.Sleep(ctx, reportInterval) {
-		if err := n.fillArchiveBacklog(ctx); err != nil && timeutil.Sleep(ctx, backlogRetryDelay) && !errors.Is(err, archiver.ErrCompacted) {
+		isBacklogKnown := n.backlogProgress.hasReport.Load() && n.replicator.State().IsCaughtUp
+		err := n.fillArchiveBacklog(ctx)
+		if isBacklogKnown {
+			n.backlogProgress.isFinished.Store(true)
+		}
+		if err != nil && timeutil.Sleep(ctx, backlogRetryDelay) && !errors.Is(err, archiver.ErrCompacted) {
 			n.config.Logger.Warn("copying the entries that the archive lacks failed", "error", err)
 		}
 	}

@@ -69,18 +69,21 @@ func (s archiveSource) ReadEntries(ctx context.Context, firstIndex, lastIndex ui
 	if entries, err := s.node.readCommittedEntries(ctx, request); err != nil || len(entries) > 0 {
 		return entries, err
 	}
+	failure := archiver.ErrCompacted
 	for _, member := range state.CommittedView.Members {
 		if member.Incarnation == s.node.self.Incarnation() {
 			continue
 		}
 		if entries, err := callMember(ctx, s.node, member, s.node.methods.readEntries, request); err == nil && len(entries) > 0 {
 			return entries, nil
+		} else if err != nil {
+			failure = fmt.Errorf("%w, and %w: node %s: %w", archiver.ErrCompacted, archiver.ErrMemberSilent, member.NodeID, err)
 		}
 	}
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
-	return nil, archiver.ErrCompacted
+	return nil, failure
 }
 
 func callMember[Request, Response any](

@@ -101,7 +101,8 @@ type Node struct {
 	changeMutex   sync.Mutex // Orders operators' membership changes on the leader.
 	statusHistory traffic.History
 
-	archiver *archiver.Archiver // It is nil without an archive.
+	archiver        *archiver.Archiver // It is nil without an archive.
+	backlogProgress backlogProgress
 	// archiveVeto is like bootstrapVeto, and ends once the archive permits a bootstrap.
 	archiveVeto atomic.Pointer[string]
 }

@@ -41,6 +41,9 @@ type Options struct {
 // ErrCompacted means that no member has an entry any more.
 var ErrCompacted = errors.New("the log entry was compacted")
 
+// ErrMemberSilent accompanies ErrCompacted if a member, which may have the entry, did not answer.
+var ErrMemberSilent = errors.New("a member did not answer")
+
 // Source is the node whose state is archived.
 type Source interface {
 	// ConfirmCommit returns an index that includes every write acknowledged before the call. It fails
@@ -68,7 +71,8 @@ type Leadership struct {
 
 // Archiver is safe for concurrent use.
 type Archiver struct {
-	Backlog Backlog
+	Backlog  Backlog
+	Progress ProgressFile
 
 	options Options
 	source  Source
@@ -78,6 +82,9 @@ type Archiver struct {
 	// lastSentEntry, which has no data, ends the last upload. A store can complete an upload that it reported as
 	// failed. Only the session in progress uses it.
 	lastSentEntry archive.Entry
+	// silentSince is the time of the first of the consecutive attempts that ended with ErrMemberSilent, or
+	// zero. Only the session in progress uses it.
+	silentSince time.Time
 
 	mutex  sync.Mutex
 	status api.Archive
@@ -124,6 +131,7 @@ func isControlPage(space pagestore.Space, number uint32) bool {
 
 // Lead archives until ctx ends. After any failure it starts again from what the archive holds.
 func (a *Archiver) Lead(ctx context.Context, leadership Leadership) {
+	a.silentSince = time.Time{}
 	failures := rate.Sometimes{Interval: time.Minute}
 	for isLeading := true; isLeading; isLeading = timeutil.Sleep(ctx, a.options.LogInterval) {
 		current := &session{Archiver: a, leadership: leadership, meter: archive.ChangeMeter{IsControlPage: isControlPage}}

@@ -16,6 +16,9 @@ import (
 // continuationTimeout bounds the requests that find the end of a history.
 const continuationTimeout = 30 * time.Second
 
+// A history ends at a compacted entry only after silent members have had silentMemberIntervals log intervals to supply it.
+const silentMemberIntervals = 20
+
 // errDiverged is wrapped by the error for a history whose entries the cluster does not have, as after
 // every disk was rolled back.
 var errDiverged = errors.New("the archived log is not a prefix of the cluster's log")
@@ -53,17 +56,18 @@ func (s *session) openHistory(ctx context.Context) (err error) {
 		return s.beginBranch(ctx, related)
 	}
 	last, err := s.verifyPrefix(ctx, own)
+	isPrefix := err == nil
+	if isPrefix {
+		err = s.checkNextEntry(ctx, last.Index+1)
+	}
 	if err == nil {
-		s.history, s.head = own, own.Head
-		s.head.LastIndex = last.Index
-		s.updateStatus(s.describeHead)
-		return nil
+		return s.continueHistory(ctx, own, last.Index)
 	}
 	if !isDiscontinuity(err) {
 		return err
 	}
 	s.logger.Warn("the archived history cannot be continued, so a new one begins", "history", own.ID.String(), "reason", err)
-	if errors.Is(err, errDiverged) || !s.hasUploadedEntry(own, last) {
+	if errors.Is(err, errDiverged) || !isPrefix && !s.hasUploadedEntry(own, last) {
 		return s.beginBranch(ctx, nil)
 	}
 	next := own.ID
@@ -73,17 +77,57 @@ func (s *session) openHistory(ctx context.Context) (err error) {
 	return s.beginHistory(ctx, next, own.ID.String())
 }
 
+// continueHistory makes the session extend history, which ends at lastIndex, and repair its known damage.
+func (s *session) continueHistory(ctx context.Context, history *archive.History, lastIndex uint64) error {
+	s.history, s.head = history, history.Head
+	s.head.LastIndex = lastIndex
+	_, isDamaged, err := history.ReadDamageRecord(ctx)
+	if isDamaged {
+		s.hasDamageRecord = true
+		err = s.inspectLatestState(ctx, 0)
+	}
+	if err == nil {
+		s.updateStatus(s.describeHead)
+	}
+	return err
+}
+
+// checkNextEntry returns an error if the entry at index has committed and cannot be read. A backlog can hold
+// the last archived entry and end there.
+func (s *session) checkNextEntry(ctx context.Context, index uint64) error {
+	commitIndex, err := s.source.ConfirmCommit(ctx, s.leadership.Term)
+	if err != nil || index > commitIndex {
+		return err
+	}
+	if _, err = s.source.ReadEntries(ctx, index, index, maxSegmentBytes); s.isEntryLost(err) {
+		return fmt.Errorf("%w: read entry %d: %w", errIncomparable, index, err)
+	}
+	return err
+}
+
+// isEntryLost reports whether err, from Source.ReadEntries, is final.
+func (s *session) isEntryLost(err error) bool {
+	if !errors.Is(err, ErrMemberSilent) {
+		return errors.Is(err, ErrCompacted)
+	}
+	if s.silentSince.IsZero() {
+		s.silentSince = time.Now()
+	}
+	return time.Since(s.silentSince) >= silentMemberIntervals*s.options.LogInterval
+}
+
 // isDiscontinuity reports whether err, from verifyPrefix, would recur in every attempt.
 func isDiscontinuity(err error) bool {
 	return errors.Is(err, errDiverged) || errors.Is(err, errIncomparable)
 }
 
-// hasUploadedEntry reports whether this process, or a leader that it followed, stored last in history. The
-// evidence is in process memory, so a rollback to before the upload removes it.
+// hasUploadedEntry reports whether this incarnation, or a leader that it followed, stored last in history. The
+// evidence is in the host's memory, so a rollback to before the upload removes it.
 func (s *session) hasUploadedEntry(history *archive.History, last archive.Entry) bool {
 	status := s.GetStatus()
-	return history.HeadError == nil && status.History == history.ID.String() &&
-		(last.Index <= status.ArchivedIndex || last.Index == s.lastSentEntry.Index && last.Matches(s.lastSentEntry))
+	isLastSent := last.Index == s.lastSentEntry.Index && last.Matches(s.lastSentEntry)
+	return history.HeadError == nil && (s.Progress.covers(history.ID.String(), last.Index) ||
+		status.History == history.ID.String() && (last.Index <= status.ArchivedIndex || isLastSent))
 }
 
 // findOwnHistory returns the newest of histories that this very cluster wrote, or nil. An equal log does not
@@ -133,7 +177,7 @@ func (s *session) verifyPrefix(ctx context.Context, history *archive.History) (a
 		err = s.compareEntry(ctx, last)
 	}
 	switch {
-	case errors.Is(err, ErrCompacted) || errors.Is(err, archive.ErrDamaged):
+	case s.isEntryLost(err) || errors.Is(err, archive.ErrDamaged):
 		return last, fmt.Errorf("%w: %w", errIncomparable, err)
 	case err == nil && last.Term == 0 && last.Index > 0 && history.Head.LastCheckpoint > 0 && !s.hasUploadedEntry(history, last):
 		return last, fmt.Errorf("%w: history %s has a checkpoint and no entry", errIncomparable, history.ID)

@@ -53,7 +53,7 @@ func (s *session) runInspections(ctx context.Context) error {
 		comparedIndex = lastIndex
 		s.reportConflict(conflict)
 		if isInspectionDue || s.damage.Load() != nil {
-			if err := s.inspectLatestState(ctx); err != nil {
+			if err := s.inspectLatestState(ctx, inspectionSampleBytes); err != nil {
 				return err
 			}
 		}
@@ -115,7 +115,7 @@ func (s *session) compareForeignSegments(ctx context.Context, comparedIndex uint
 }
 
 // inspectLatestState updates damage, which makes a checkpoint due.
-func (s *session) inspectLatestState(ctx context.Context) error {
+func (s *session) inspectLatestState(ctx context.Context, sampleBytes int) error {
 	head := s.getHead()
 	if head.LastCheckpoint == 0 {
 		return nil
@@ -124,7 +124,7 @@ func (s *session) inspectLatestState(ctx context.Context) error {
 	_, latest, err := s.readLatestCheckpoint(ctx)
 	if err == nil {
 		report.checkpointNumber = max(report.checkpointNumber, latest.Number)
-		report.Inspection, err = s.history.Inspect(ctx, latest, head.LastIndex, inspectionSampleBytes)
+		report.Inspection, err = s.history.Inspect(ctx, latest, head.LastIndex, sampleBytes)
 	}
 	if errors.Is(err, archive.ErrDamaged) {
 		report.Damage = err
@@ -135,6 +135,18 @@ func (s *session) inspectLatestState(ctx context.Context) error {
 		s.damage.Store(nil)
 	} else if s.damage.Swap(report) == nil {
 		s.logger.Error("the archive cannot restore the latest state, so a new checkpoint follows", "error", report.Damage)
+	}
+	return s.updateDamageRecord(ctx, report.Inspection)
+}
+
+// updateDamageRecord keeps a finding for later inspections and leaders, whose samples may miss the objects.
+func (s *session) updateDamageRecord(ctx context.Context, inspection archive.Inspection) error {
+	hadRecord := s.hasDamageRecord
+	if s.hasDamageRecord = inspection.Damage != nil; s.hasDamageRecord {
+		return s.history.PutDamageRecord(ctx, inspection.CorruptNames)
+	}
+	if hadRecord {
+		return s.history.DeleteDamageRecord(ctx)
 	}
 	return nil
 }

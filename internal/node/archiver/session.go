@@ -34,6 +34,8 @@ type session struct {
 	conflictError atomic.Pointer[error]
 	// damage is set while the latest state cannot be restored.
 	damage atomic.Pointer[damageReport]
+	// hasDamageRecord is set while the history may hold the object of archive.History.PutDamageRecord.
+	hasDamageRecord bool
 	// listedHistories is the result of the previous search for other writers.
 	listedHistories []*archive.History
 	// storedMembers holds the incarnations that this session last stored in the history.
@@ -54,6 +56,7 @@ func (s *session) run(ctx context.Context) error {
 	if err := s.openHistory(ctx); err != nil {
 		return err
 	}
+	s.silentSince = time.Time{}
 	_, s.endedJobCount = s.source.CountJobs()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.runMaintenance(ctx) })

@@ -22,7 +22,8 @@ type Inspection struct {
 }
 
 // Inspect checks that every object exists that a restore from checkpoint up to lastIndex reads. It also
-// verifies the checksums of a random sample of about sampleBytes. The error is a failure to reach the store.
+// verifies the checksums of the objects in the damage record, and of a random sample of about sampleBytes.
+// The error is a failure to reach the store.
 func (h *History) Inspect(ctx context.Context, checkpoint *Checkpoint, lastIndex uint64, sampleBytes int) (Inspection, error) {
 	pageNames := checkpoint.listObjectNames()
 	missingNames, err := h.findMissingPageObjects(ctx, pageNames)
@@ -41,12 +42,16 @@ func (h *History) Inspect(ctx context.Context, checkpoint *Checkpoint, lastIndex
 	for _, segment := range removeContainedSegments(segments) {
 		segmentNames = append(segmentNames, segment.formatName())
 	}
+	recordedNames, _, err := h.ReadDamageRecord(ctx)
+	if err != nil {
+		return Inspection{}, err
+	}
 	var inspection Inspection
 	for directory, names := range map[string][]string{pageDirectory: pageNames, logDirectory: segmentNames} {
 		remainingBytes := sampleBytes / 2
-		for _, position := range rand.Perm(len(names))[:min(len(names), maxSampledObjects)] {
-			if remainingBytes <= 0 {
-				break
+		for sampledCount, position := range rand.Perm(len(names)) {
+			if (remainingBytes <= 0 || sampledCount >= maxSampledObjects) && !slices.Contains(recordedNames, names[position]) {
+				continue
 			}
 			name := h.joinName(directory, names[position])
 			err := h.archive.readObject(ctx, name, func(reader *codec.Reader) { remainingBytes -= len(reader.ReadFixed(reader.Len())) })

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-
-	"quorate/internal/platform/codec"
 )
 
 const membersName = "members"
@@ -13,26 +11,12 @@ const membersName = "members"
 // PutMembers records the incarnations of the cluster that writes the history. A copy of a disk runs under
 // another incarnation, so the list distinguishes that cluster from its clones.
 func (h *History) PutMembers(ctx context.Context, incarnations []string) error {
-	var content []byte
-	for _, incarnation := range incarnations {
-		content = codec.AppendString(content, incarnation)
-	}
-	return h.archive.putObject(ctx, h.joinName(membersName), content)
+	return h.putStrings(ctx, membersName, incarnations)
 }
 
 // HasMember reports whether PutMembers has recorded incarnation. It is false if the list is missing or damaged.
 func (h *History) HasMember(ctx context.Context, incarnation string) (bool, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	var incarnations []string
-	err := h.archive.readObject(ctx, h.joinName(membersName), func(reader *codec.Reader) {
-		for reader.Len() > 0 && reader.Err() == nil {
-			incarnations = append(incarnations, reader.ReadString())
-		}
-	})
-	if errors.Is(err, ErrDamaged) {
-		return false, nil
-	}
+	incarnations, _, err := h.readStrings(ctx, membersName)
 	return slices.Contains(incarnations, incarnation), err
 }
 

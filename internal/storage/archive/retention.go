@@ -104,7 +104,7 @@ func (h *History) eraseSegmentsEndingAt(ctx context.Context, index uint64) error
 
 // Delete deletes the whole history.
 func (h *History) Delete(ctx context.Context) error {
-	if err := h.deleteObjects(ctx, "", []string{unfinishedCheckpointName, membersName}); err != nil {
+	if err := h.deleteObjects(ctx, "", []string{unfinishedCheckpointName, membersName, damageRecordName}); err != nil {
 		return err
 	}
 	for _, directory := range []string{checkpointDirectory, pageDirectory, logDirectory, headDirectory} {
