@@ -67,6 +67,7 @@ func (n *Node) newPeerClient(address string, incarnation membership.Incarnation)
 		}
 		return connection, err
 	}, router.ConnectionCount)
+	client.SetLoginCheck(n.UsesRelease050)
 	client.SetOptionCheck(func(ctx context.Context) (bool, error) { return n.supportsStatementOptions(ctx, client) })
 	return client
 }

@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"quorate/api"
 	"quorate/internal/service"
 )
 
@@ -50,13 +49,13 @@ func NewAuthenticator(users service.Users) *Authenticator {
 	return authenticator
 }
 
-// Authenticate returns the role of the user if password is correct. A change of the user takes
+// Authenticate returns the credential of the user if password is correct. A change of the user takes
 // effect on the next call. Until a user's password has been accepted once, a call may wait for the
 // rate limit on key derivations. It retains neither argument.
-func (a *Authenticator) Authenticate(name, password string) (api.Role, bool) {
+func (a *Authenticator) Authenticate(name, password string) (service.Credential, bool) {
 	credential, found := a.users.GetCredential(name)
 	if !found || len(password) > MaxPasswordBytes {
-		return "", false
+		return service.Credential{}, false
 	}
 	entry := a.getEntry(name)
 	accepted := entry.getAccepted(credential.Verifier)
@@ -64,9 +63,9 @@ func (a *Authenticator) Authenticate(name, password string) (api.Role, bool) {
 		accepted = a.verifyPassword(entry, normalizePassword(password), credential.Verifier)
 	}
 	if accepted != nil && (a.matchesDigest(password, accepted) || a.matchesDigest(normalizePassword(password), accepted)) {
-		return credential.Role, true
+		return credential, true
 	}
-	return "", false
+	return service.Credential{}, false
 }
 
 func (a *Authenticator) getEntry(name string) *cacheEntry {

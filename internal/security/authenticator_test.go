@@ -34,8 +34,8 @@ func newCredential(t testing.TB, role api.Role, password string) service.Credent
 }
 
 func expectRole(t testing.TB, authenticator *Authenticator, name, password string, expected api.Role) {
-	if actual, isAccepted := authenticator.Authenticate(name, password); actual != expected || isAccepted != (expected != "") {
-		t.Errorf("user %q with password %q: role %q, accepted %t, expected role %q", name, password, actual, isAccepted, expected)
+	if actual, isAccepted := authenticator.Authenticate(name, password); actual.Role != expected || isAccepted != (expected != "") {
+		t.Errorf("user %q with password %q: role %q, accepted %t, expected role %q", name, password, actual.Role, isAccepted, expected)
 	}
 }
 

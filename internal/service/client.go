@@ -3,6 +3,8 @@ package service
 import (
 	"context"
 
+	"github.com/zeebo/xxh3"
+
 	"quorate/api"
 )
 
@@ -20,8 +22,19 @@ type Client struct {
 	// User is empty if the protocol named none. Role is empty if the node needs no credentials.
 	User string
 	Role api.Role
+	// VerifierDigest is ComputeVerifierDigest of the verifier that authenticated User, or AnonymousDigest.
+	// It is 0 for the node's own requests, and for those that release 0.4.0 has forwarded.
+	VerifierDigest uint64
 	// Cancel, if set, ends the context of the current call. It spares each call a context of its own.
 	Cancel context.CancelFunc
+}
+
+// AnonymousDigest is the Client.VerifierDigest of a client that needed no credentials.
+const AnonymousDigest = 1
+
+// ComputeVerifierDigest returns a hash of verifier that exceeds AnonymousDigest.
+func ComputeVerifierDigest(verifier string) uint64 {
+	return max(xxh3.HashString(verifier), AnonymousDigest+1)
 }
 
 type clientKey struct{}

@@ -76,12 +76,16 @@ func (r *Router) queryLocally(ctx context.Context, request *query.Request, resul
 }
 
 // confirmRead returns nil once the latest version of the local database is linearizable for a read
-// that arrived before the call.
+// that arrived before the call, and its users admit the client of ctx.
 func (r *Router) confirmRead(ctx context.Context) error {
 	if r.Machine.GetDamage() != nil {
 		return replicator.ErrNotServing
 	}
-	return r.Replicator.ConfirmRead(ctx)
+	err := r.Replicator.ConfirmRead(ctx)
+	if err == nil && !r.isLoginCurrent(ctx) {
+		return ErrNeedsLogin
+	}
+	return err
 }
 
 // ConfirmLeadership is confirmRead for a request that only the leader of state.Term may execute.

@@ -17,6 +17,7 @@ import (
 	"quorate/internal/peer/forward"
 	"quorate/internal/platform/scheduler"
 	"quorate/internal/query"
+	"quorate/internal/service"
 )
 
 const (
@@ -126,7 +127,7 @@ func (r *Router) retryWhile(ctx context.Context, shouldRetry func(error) bool, r
 		leader, isRetryable, err := r.findLeader(state)
 		if err == nil {
 			// The client may have authenticated against the users of an empty or outdated database.
-			if !deadline.IsZero() && heldUsersDigest != r.Users.ComputeDigest() {
+			if !deadline.IsZero() && heldUsersDigest != r.Users.ComputeDigest() || !r.isLoginCurrent(ctx) {
 				return ErrNeedsLogin
 			}
 			isRetryable, err = run(state, leader)
@@ -190,13 +191,13 @@ func (r *Router) findLeader(state *replicator.State) (leader *forward.Client, is
 		return nil, false, ErrStopped
 	case r.origin != nil && !state.IsLeader:
 		return nil, false, replicator.ErrNotServing
-	case r.origin != nil && !state.LatestView.HasIncarnation(r.origin.Incarnation()):
+	case r.origin != nil && r.isOriginExcluded(state):
 		return nil, false, ErrNotMember
 	case state.IsLeader && r.origin == nil && !r.HasCurrentUsers(state):
 		return nil, true, replicator.ErrNotServing
 	case state.IsLeader:
 		return nil, true, nil
-	case state.MemberStatus == raft.MemberStatusDuplicate || state.MemberStatus == raft.MemberStatusRemoved:
+	case r.isOriginExcluded(state):
 		return nil, false, ErrNotMember
 	case !r.mayHoldRequests(state) && (state.Leader == nil || !state.IsMember || !r.HasCurrentUsers(state)):
 		return nil, false, ErrNotMember
@@ -211,6 +212,20 @@ func (r *Router) findLeader(state *replicator.State) (leader *forward.Client, is
 		return link.client, true, nil
 	}
 	return nil, true, errNoLeader
+}
+
+// isOriginExcluded reports whether the process that received the client's request has left the view.
+func (r *Router) isOriginExcluded(state *replicator.State) bool {
+	if r.origin != nil {
+		return !state.LatestView.HasIncarnation(r.origin.Incarnation())
+	}
+	return state.MemberStatus == raft.MemberStatusDuplicate || state.MemberStatus == raft.MemberStatusRemoved
+}
+
+// isLoginCurrent compares the client of ctx with the local users. Those include every acknowledged change only
+// on a leader that executes, and after confirmRead.
+func (r *Router) isLoginCurrent(ctx context.Context) bool {
+	return r.Users.IsLoginCurrent(service.GetClient(ctx))
 }
 
 // mayHoldRequests reports whether the node can expect to serve once a leader is elected. Any other

@@ -68,15 +68,17 @@ func (r *Router) beginLocally(ctx context.Context, term raft.Term, options servi
 	return &localTransaction{Transaction: local, router: r, term: term}, nil
 }
 
-// suspendAfterTerm makes later calls fail as not executed. A transaction that has only read keeps its version.
-func (t *localTransaction) suspendAfterTerm() {
-	if t.router.checkTerm(t.term) != nil && hasWritesOrLocks(t) {
+// suspendIfOutdated makes later calls fail as not executed once the term, the membership of the client's node or
+// the client's login has ended. A transaction that has only read keeps its version after the term.
+func (t *localTransaction) suspendIfOutdated(ctx context.Context) {
+	r := t.router
+	if r.checkTerm(t.term) != nil && hasWritesOrLocks(t) || r.isOriginExcluded(r.Replicator.State()) || !r.isLoginCurrent(ctx) {
 		t.Suspend()
 	}
 }
 
 func (t *localTransaction) Run(ctx context.Context, statement *query.Statement, results query.ResultWriter) error {
-	t.suspendAfterTerm()
+	t.suspendIfOutdated(ctx)
 	tracked := &trackedResults{ResultWriter: results}
 	err := t.Transaction.Run(ctx, statement, tracked)
 	if tracked.hasWriterFailed {
@@ -86,6 +88,6 @@ func (t *localTransaction) Run(ctx context.Context, statement *query.Statement, 
 }
 
 func (t *localTransaction) Commit(ctx context.Context, idempotencyKey string) error {
-	t.suspendAfterTerm()
+	t.suspendIfOutdated(ctx)
 	return t.Transaction.Commit(ctx, idempotencyKey)
 }

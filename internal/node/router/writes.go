@@ -20,7 +20,10 @@ func (r *Router) Execute(ctx context.Context, request *query.Request, results qu
 	if request.Batched { // The key finds the job again on the next leader.
 		request = ensureIdempotencyKey(request)
 	}
-	err = r.routeIdempotent(ctx, func(_ *replicator.State, leader *forward.Client) (isRetryable bool, err error) {
+	err = r.routeIdempotent(ctx, func(state *replicator.State, leader *forward.Client) (isRetryable bool, err error) {
+		if leader == nil && !state.CanExecute { // The login was compared with users that may be outdated.
+			return true, replicator.ErrNotServing
+		}
 		sinceIndex := r.getMinNextIndex()
 		if leader == nil {
 			var result writer.Result

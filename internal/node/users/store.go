@@ -91,3 +91,12 @@ func (s *Store) HasStrongPassword(name string) bool {
 	strongVerifier, _ := s.machine.Database.Catalog().Records.FindValue(strongVerifierPrefix + name)
 	return found && (credential.Verifier == string(strongVerifier) || credential.Verifier == s.initialVerifier && s.hasStrongInitialPassword)
 }
+
+// IsLoginCurrent reports whether the local users still grant client what it had when it was authenticated.
+func (s *Store) IsLoginCurrent(client service.Client) bool {
+	if client.VerifierDigest == 0 || len(s.getRecords()) == 0 { // The verifier of the initial password differs between nodes.
+		return true
+	}
+	credential, found := s.GetCredential(client.User)
+	return found && credential.Role.Includes(client.Role) && service.ComputeVerifierDigest(credential.Verifier) == client.VerifierDigest
+}

@@ -70,7 +70,8 @@ func (c *call) roundTrip(ctx context.Context, connection *connection, results qu
 	}
 	c.connection = connection
 	if c.callID, err = connection.registerCall(ctx, c); err == nil {
-		c.batch, err = connection.writer.sendFrame(ctx, c.frameHeader, c.buffer)
+		header := c.appendLogin(ctx)
+		c.batch, err = connection.writer.sendFrame(ctx, header, c.buffer)
 	}
 	if err != nil {
 		return query.NewError(c.kind.classifyFailure(false, ctx.Err() != nil), "request was not sent to the leader: %v", err)

@@ -31,6 +31,7 @@ type Client struct {
 	hasServerEnded atomic.Bool
 	dialCount      atomic.Int32
 	options        optionSupport
+	supportsLogins func() bool
 
 	// mutex orders the start of a connection with Close.
 	mutex      sync.Mutex

@@ -86,12 +86,14 @@ func (s *server) dispatchFrames(reader *bufio.Reader) (err error) {
 	var buffer []byte
 	for err == nil {
 		header, buffer, err = readFrameWith(reader, recycleBuffer(buffer, ioBufferBytes), memory.GrowBuffer)
+		hasLogin := header.kind&flagLogin != 0
+		header.kind &^= flagLogin
 		switch {
 		case errors.Is(err, memory.ErrExhausted):
 			err = s.refuseCall(header, query.NewError(query.ClassOverloaded, "on the leader, %v", err))
 		case err != nil, header.kind == frameHeartbeat:
 		case header.kind >= frameQuery && header.kind <= frameCommit:
-			buffer, err = s.startCall(header, buffer)
+			buffer, err = s.startCall(header, buffer, hasLogin)
 		default:
 			err = s.handleControlFrame(header, buffer)
 		}
@@ -127,13 +129,13 @@ func (s *server) refuseCall(header frameHeader, refusal *query.Error) error {
 }
 
 // startCall hands payload to a worker, or refuses the call. It returns a buffer for the next frame.
-func (s *server) startCall(header frameHeader, payload []byte) ([]byte, error) {
+func (s *server) startCall(header frameHeader, payload []byte, hasLogin bool) ([]byte, error) {
 	assigned, refusal := s.assignWorker(header, payload)
 	if refusal != nil {
 		return payload, s.refuseCall(header, refusal)
 	}
 	spare := assigned.buffer
-	assigned.buffer = payload
+	assigned.buffer, assigned.hasLogin = payload, hasLogin
 	assigned.wake.Notify()
 	return spare, nil
 }

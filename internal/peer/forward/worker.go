@@ -21,6 +21,7 @@ type worker struct {
 	// The dispatcher sets these fields while the worker is idle.
 	frameHeader
 	isStopped   bool
+	hasLogin    bool
 	ctx         context.Context
 	cancel      context.CancelFunc
 	buffer      []byte // The request payload, and then the response payload.
@@ -28,7 +29,8 @@ type worker struct {
 	transaction *servedTransaction
 	results     resultStream
 
-	request     query.Request // Aliases buffer.
+	client      service.Client // ctx carries it.
+	request     query.Request  // Aliases buffer.
 	returnValue []byte
 }
 
@@ -38,7 +40,7 @@ func newWorker(s *server) *worker {
 
 func (w *worker) prepareCall(header frameHeader, arguments []byte, transaction *servedTransaction) {
 	if w.ctx == nil || w.ctx.Err() != nil {
-		w.ctx, w.cancel = context.WithCancel(w.server.ctx)
+		w.ctx, w.cancel = context.WithCancel(service.WithClient(w.server.ctx, &w.client))
 		w.ctx = scheduler.WrapContext(w.ctx)
 	}
 	w.frameHeader, w.arguments, w.transaction = header, arguments, transaction
@@ -90,6 +92,9 @@ func (w *worker) convertError(err error) *query.Error {
 }
 
 func (w *worker) runCall() error {
+	if err := w.decodeLogin(); err != nil {
+		return newDecodingError(err)
+	}
 	switch w.kind {
 	case frameQuery, frameExecute:
 		return w.runRequest()

@@ -24,6 +24,8 @@ type Call struct {
 	Body          []byte
 	User          api.User
 	ClientAddress string
+	// VerifierDigest is that of the service.Client. Only a relayed call has it.
+	VerifierDigest uint64
 	// Options supplies the timeouts of every statement, and the idempotency key of the only commit.
 	Options query.Request
 	// Socket is the client's connection. It is nil in a relayed call.
@@ -94,6 +96,7 @@ type relayedResponse struct {
 // relayCall runs call on the member that holds its stream, so that a load balancer needs no affinity.
 func (s *Server) relayCall(ctx context.Context, owner string, call *Call) ([]byte, error) {
 	var response relayedResponse
+	call.VerifierDigest = service.GetClient(ctx).VerifierDigest
 	err := s.relay.RelayCall(ctx, owner, call, &response)
 	if errors.Is(err, service.ErrUnknownIncarnation) || err == nil && len(response.Body) == 0 {
 		return nil, errStreamExpired
@@ -106,7 +109,9 @@ func (s *Server) serveRelayedCall(ctx context.Context, request json.RawMessage) 
 	if err := json.Unmarshal(request, &call); err != nil {
 		return nil, query.NewError(query.ClassInvalid, "decode a relayed Hrana call: %v", err)
 	}
-	client := &service.Client{Protocol: service.ProtocolHrana, Address: call.ClientAddress, User: call.User.Name, Role: call.User.Role}
+	client := &service.Client{
+		Protocol: service.ProtocolHrana, Address: call.ClientAddress, User: call.User.Name, Role: call.User.Role, VerifierDigest: call.VerifierDigest,
+	}
 	body, err := s.Serve(service.WithClient(ctx, client), &call, nil, nil)
 	if errors.Is(err, errStreamExpired) {
 		return relayedResponse{}, nil

@@ -55,6 +55,7 @@ func isLoopbackHost(host string) bool {
 func (s *Server) authenticate(request *fasthttp.RequestCtx, hadCurrentUsers bool) (api.Role, error) {
 	connection := getRoundTrip(request).connection
 	if !s.node.RequiresAuthentication() {
+		connection.client.VerifierDigest = service.AnonymousDigest
 		return api.RoleAdmin, nil
 	}
 	scheme, token, _ := strings.Cut(codec.AliasString(request.Request.Header.Peek("Authorization")), " ")
@@ -92,16 +93,17 @@ func (s *Server) logInUser(client *service.Client, name, password string, hadCur
 	} else if _, isKnown := s.node.GetCredential(name); !isKnown && !hadCurrentUsers { // Valid clients retry until the node has their users.
 		return security.ErrWrongPassword
 	}
-	var role api.Role
+	var credential service.Credential
 	err := limiter.CheckLogin(client.Address, name, func() (isValid bool) {
-		role, isValid = s.authenticator.Authenticate(name, password)
+		credential, isValid = s.authenticator.Authenticate(name, password)
 		return isValid
 	})
 	if err != nil {
 		client.User = ""
 		return err
 	}
-	if client.Role = role; isLogin {
+	client.Role, client.VerifierDigest = credential.Role, service.ComputeVerifierDigest(credential.Verifier)
+	if isLogin {
 		client.User = strings.Clone(name)
 		s.options.Audit.RecordEvent(audit.EventLogin, *client, "role", client.Role)
 	}

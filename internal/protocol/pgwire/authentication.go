@@ -112,6 +112,7 @@ func (c *connection) exchangeSASL(challenge pgproto3.BackendMessage) ([]byte, er
 // authorizeUser reads the user's role anew, so that a change applies to open connections. A client
 // controls the time between Execute and Sync, so it is called again when queued statements run.
 func (c *connection) authorizeUser(isWrite bool) error {
+	c.client.VerifierDigest = service.AnonymousDigest
 	if c.server.node.RequiresAuthentication() {
 		requiredRole := api.RoleRead
 		if isWrite {
@@ -125,7 +126,7 @@ func (c *connection) authorizeUser(isWrite bool) error {
 			return sqlstate.NewFatal(sqlstate.InvalidAuthorization,
 				"the credential of user %q was changed or deleted: connect again", c.user)
 		}
-		c.client.Role = credential.Role
+		c.client.Role, c.client.VerifierDigest = credential.Role, service.ComputeVerifierDigest(c.verifier)
 		if !credential.Role.Includes(requiredRole) {
 			c.server.options.Audit.RecordEvent(audit.EventDenied, c.client, "required_role", requiredRole)
 			return sqlstate.NewError(sqlstate.InsufficientPrivilege,

@@ -1,0 +1,55 @@
+package forward
+
+import (
+	"context"
+	"encoding/binary"
+
+	"quorate/api"
+	"quorate/internal/platform/codec"
+	"quorate/internal/service"
+)
+
+// flagLogin, in the kind of a request frame, says that the payload ends with the login of the client: the
+// verifier digest, user and role, and then their size in loginSizeBytes. It needs cluster version 4.
+const (
+	flagLogin      frameKind = 0x80
+	loginSizeBytes           = 2
+)
+
+// SetLoginCheck must precede any call. While isSupported returns true, the server's context of each call
+// has the user, role and verifier digest of the caller's service.Client.
+func (c *Client) SetLoginCheck(isSupported func() bool) { c.supportsLogins = isSupported }
+
+// appendLogin completes the payload in c.buffer, and returns the header of its frame.
+func (c *call) appendLogin(ctx context.Context) frameHeader {
+	client, isSupported := service.GetClient(ctx), c.connection.client.supportsLogins
+	if client.VerifierDigest == 0 || isSupported == nil || !isSupported() {
+		return c.frameHeader
+	}
+	if client.VerifierDigest == service.AnonymousDigest { // Its name is unverified, and has any length.
+		client.User = ""
+	}
+	start := len(c.buffer)
+	c.buffer = codec.AppendString(codec.AppendString(codec.AppendUint(c.buffer, client.VerifierDigest), client.User), string(client.Role))
+	c.buffer = binary.LittleEndian.AppendUint16(c.buffer, uint16(len(c.buffer)-start))
+	return frameHeader{c.kind | flagLogin, c.callID}
+}
+
+// decodeLogin moves the login, if the call has one, from w.arguments to w.client.
+func (w *worker) decodeLogin() error {
+	if !w.hasLogin {
+		w.client = service.Client{}
+		return nil
+	}
+	end := len(w.arguments) - loginSizeBytes
+	if end < 0 || int(binary.LittleEndian.Uint16(w.arguments[end:])) > end {
+		return codec.ErrMalformed
+	}
+	start := end - int(binary.LittleEndian.Uint16(w.arguments[end:]))
+	reader := codec.NewReader(w.arguments[start:end])
+	w.arguments, w.client.VerifierDigest = w.arguments[:start], reader.ReadUint()
+	if user, role := reader.ReadBytes(), reader.ReadBytes(); string(user) != w.client.User || string(role) != string(w.client.Role) {
+		w.client.User, w.client.Role = string(user), api.Role(role)
+	}
+	return reader.Finish()
+}
