@@ -53,8 +53,15 @@ func (n *Node) serveSnapshotStream(ctx context.Context, connection net.Conn, rem
 }
 
 func (n *Node) dialSnapshotSource(ctx context.Context, address string) (net.Conn, error) {
-	connection, _, err := n.transport.Dial(ctx, address, transport.StreamSnapshot)
-	return connection, err
+	connection, remote, err := n.transport.Dial(ctx, address, transport.StreamSnapshot)
+	if err != nil {
+		return nil, err
+	}
+	if err := transport.VerifyAddress(remote, address); err != nil {
+		connection.Close()
+		return nil, err
+	}
+	return connection, nil
 }
 
 // newPeerClient returns a client that reaches only the given incarnation, whoever has its address.

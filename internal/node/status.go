@@ -54,7 +54,7 @@ func (n *Node) GetStatus() api.Status {
 			report = buildMemberReport(&status)
 		}
 		status.Members = append(status.Members, api.MemberStatus{
-			Member: describeMember(member.Member), Reachable: member.IsReachable,
+			Member: describeMember(member.Member), Reachable: member.IsReachable, Stalled: member.IsStalled,
 			MatchIndex: uint64(member.Match), AppliedIndex: uint64(member.Applied), MemberReport: report,
 		})
 	}
