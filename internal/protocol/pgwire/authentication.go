@@ -12,6 +12,7 @@ import (
 	"quorate/internal/protocol/pgwire/wire"
 	"quorate/internal/security"
 	"quorate/internal/security/audit"
+	"quorate/internal/service"
 	"quorate/internal/sql/sqlstate"
 )
 
