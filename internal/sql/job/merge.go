@@ -88,6 +88,15 @@ func (m *merge) transferPages(numbers []uint32) error {
 	if err != nil {
 		return err
 	}
+	stagedCount := 0 // The budget forgets the charge of stageBitmap at its next measurement.
+	for _, number := range numbers {
+		if _, isStaged := m.redirection.FindStagedPage(number); isStaged {
+			stagedCount++
+		}
+	}
+	if err := w.job.waitForSpace(stagedCount); err != nil {
+		return err
+	}
 	return w.job.runStagingStep(w.staging, func(head *writer.Head) (err error) {
 		for index := 0; index < len(numbers) && err == nil; index++ {
 			if stagedNumber, isStaged := m.redirection.FindStagedPage(numbers[index]); isStaged {
@@ -161,6 +170,9 @@ func (j *job) drainStaging(staging *writer.Staging) error {
 	if err == nil && redirection != nil {
 		var copiedCount int64
 		err = j.forEachChunk(phaseMerging, listPages(redirection.Pages), func(chunk []uint32) error {
+			if err := j.waitForSpace(len(chunk)); err != nil {
+				return err
+			}
 			if err := j.manager.database.PrefetchPages(chunk); err != nil {
 				return err
 			}

@@ -62,7 +62,7 @@ func (m *pageMover) moveRoots(connection *database.Connection) error {
 	}
 	m.reportProgress(phaseMoving, 0, 0)
 	for chunk := range slices.Chunk(roots, m.pacer.getStepPageCount()) {
-		if err := m.runMovingStep(func() error { return m.moveRootPages(chunk) }); err != nil {
+		if err := m.runMovingStep(len(chunk), func() error { return m.moveRootPages(chunk) }); err != nil {
 			return err
 		}
 	}
@@ -126,13 +126,16 @@ func (m *pageMover) walkTrees(connection *database.Connection) error {
 			err = m.sleep(0)
 		}
 		if err == nil && (len(m.pending) >= m.pacer.getStepPageCount() || len(stack) == 0) {
-			err = m.runMovingStep(m.movePendingPages)
+			err = m.runMovingStep(len(m.pending), m.movePendingPages)
 		}
 	}
 	return err
 }
 
-func (m *pageMover) runMovingStep(move func() error) error {
+func (m *pageMover) runMovingStep(pageCount int, move func() error) error {
+	if err := m.waitForSpace(pageCount); err != nil {
+		return err
+	}
 	return m.runPacedStep(func(head *writer.Head) (err error) {
 		if head.SchemaVersion() != m.schemaVersion {
 			return errConflict

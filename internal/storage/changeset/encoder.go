@@ -76,7 +76,9 @@ func (e *Encoder) appendPage(change *pagestore.Change, space pagestore.Space, nu
 		return err
 	}
 	encoded := operation{kind: operationPatch, space: space, number: number, hash: xxh3.Hash(e.page[:])}
-	encoded.content = e.patches.Append(e.content[:0], e.base[:], e.page[:], maxPatchBytes)
+	if e.page != [pagestore.PageSize]byte{} { // The image of an erased page is shorter than its patch.
+		encoded.content = e.patches.Append(e.content[:0], e.base[:], e.page[:], maxPatchBytes)
+	}
 	if encoded.content == nil {
 		encoded.kind, encoded.content = operationImage, s2.Encode(e.content[:], e.page[:])
 	}

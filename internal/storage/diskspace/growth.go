@@ -57,15 +57,25 @@ func (b *GrowthBudget) AdmitGrowth(growthBytes int64) *query.Error {
 // leave the reserve free. Other writes, whose old copies are reclaimed later, may use three quarters
 // of it. After a refusal the transaction must roll back, and its charges are refunded.
 func (b *GrowthBudget) AdmitWrite(writtenBytes, earlierBytes int64, isGrowth bool) *query.Error {
+	if isGrowth {
+		return b.chargeBytes(writtenBytes, earlierBytes, 0)
+	}
+	return b.chargeBytes(writtenBytes, earlierBytes, 3)
+}
+
+// AdmitCopy charges copiedBytes to a job that moves pages. Such jobs may use a quarter of the reserve, so that
+// they never cause the refusal of an update or a delete.
+func (b *GrowthBudget) AdmitCopy(copiedBytes int64) *query.Error {
+	return b.chargeBytes(copiedBytes, 0, 1)
+}
+
+func (b *GrowthBudget) chargeBytes(writtenBytes, earlierBytes, reserveQuarters int64) *query.Error {
 	if b == nil || writtenBytes <= 0 {
 		return nil
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	availableBytes := b.headroomBytes
-	if !isGrowth {
-		availableBytes += b.reserveBytes * 3 / 4
-	}
+	availableBytes := b.headroomBytes + b.reserveBytes*reserveQuarters/4
 	// A measurement during a long transaction includes its pages, but not yet its log entries.
 	requiredBytes := max(b.chargedBytes, earlierBytes) + copiesPerByte*writtenBytes
 	if b.nodeID == "" || requiredBytes <= availableBytes {

@@ -1,6 +1,7 @@
 package pagestore
 
 import (
+	"bytes"
 	"sync"
 
 	"quorate/internal/storage/patch"
@@ -49,12 +50,18 @@ func (e *editor) encodeBlock(reader *blockReader, deltas *deltaCache, previous e
 // chooseRecord completes result with delta, which starts with header and may be nil, or else with a full
 // record of block.
 func (e *editor) chooseRecord(encoder *blockEncoder, deltas *deltaCache, header deltaHeader, delta, block []byte, result *encodedBlock) {
-	if delta != nil && len(delta) <= header.getMaxLength() && !e.victims[header.base.segmentID()] && deltas.hasRoom(result.hash, len(delta)) {
+	if delta != nil && len(delta) <= header.getMaxLength() && !e.victims[header.base.segmentID()] &&
+		!isMostlyErased(block, header.base) && deltas.hasRoom(result.hash, len(delta)) {
 		result.record, result.base = delta, header.base
 		return
 	}
 	encoder.records.useZstd = e.store.options.UseZstd
 	result.record = append(result.record, encoder.records.encodeRecord(block)...)
+}
+
+// isMostlyErased reports whether block holds so much less than base that a delta would keep deleted content live.
+func isMostlyErased(block []byte, base entry) bool {
+	return 2*int64(len(block)-bytes.Count(block, []byte{0})) < base.length()
 }
 
 // getNextHeader returns the header and the base block for a delta that replaces previous, which

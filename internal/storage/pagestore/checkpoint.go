@@ -31,8 +31,8 @@ func (s *Store) Checkpoint(ctx context.Context, version *Version) error {
 	}
 	defer s.unlockDisk()
 	err := s.writeCheckpoint(ctx, version)
-	if err == nil {
-		err = s.removeUnusedSegments(ctx)
+	if err == nil || errors.Is(err, ErrNoSpace) { // Cleaning may make room for the next attempt.
+		err = errors.Join(err, s.cleanAfterCheckpoint(ctx))
 	}
 	if err != nil {
 		return s.reportCorruption(fmt.Errorf("checkpoint index %d: %w", version.Index(), err))

@@ -54,19 +54,16 @@ func (s *Store) selectVictims(source *table) map[segmentID]bool {
 }
 
 // cleanSegments moves part of the base of version, which a flush of flushedBytes has just written, out of
-// the victim segments.
+// the victim segments. While space is low, cleanCheckpoint replaces it.
 func (s *Store) cleanSegments(ctx context.Context, version *Version, flushedBytes int64) error {
-	victims, shouldContinue := s.selectVictims(version.base), s.newSweepLimit(version.base, flushedBytes)
-	if s.isSpaceLow.Load() {
-		victims, s.sweepCursor, shouldContinue = s.selectSegmentsWithMostGarbage(version.base), 0, func(int64) bool { return true }
-	}
-	if len(victims) == 0 {
+	victims := s.selectVictims(version.base)
+	if len(victims) == 0 || s.isSpaceLow.Load() {
 		return nil
 	}
 	s.markFlushedFramesClean() // The writer can use them during the sweep.
 	tableEditor := s.newEditor(ctx, version.base, version.sequence)
 	tableEditor.victims = victims
-	if err := s.sweepPages(tableEditor, shouldContinue); err != nil {
+	if err := s.sweepPages(tableEditor, s.newSweepLimit(version.base, flushedBytes)); err != nil {
 		return err
 	}
 	return s.adoptTable(version, tableEditor)
@@ -140,6 +137,8 @@ func (e *editor) sweepPage(key pageKey, stored entry) (pageBytes int64, err erro
 	}
 	_, isBaseListed := e.result.usage[records.base.segmentID()]
 	switch {
+	case stored.isErasedDelta():
+		err = e.relocatePage(key, stored)
 	case !e.isInVictim(records):
 	case isBaseListed && !e.victims[records.base.segmentID()]:
 		err = e.relocateDelta(key, stored, delta)

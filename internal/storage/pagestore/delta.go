@@ -33,3 +33,9 @@ func (h deltaHeader) advancePast(stored entry) deltaHeader {
 // repeats all changes since the base, so the base is replaced before its deltas together cost more than
 // it does, counting this delta and the next (journal/delta-records.md).
 func (h deltaHeader) getMaxLength() int { return (int(h.base.length()) - h.precedingBytes) / 2 }
+
+var zeroBlockHash = hashBlock(make([]byte, PageSize))
+
+// isErasedDelta reports whether e is a block of zeros whose base is its deleted content. Only releases before
+// 0.5.0 wrote such records.
+func (e entry) isErasedDelta() bool { return e.hash == zeroBlockHash && e.isDelta() }

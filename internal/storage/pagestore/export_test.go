@@ -1,6 +1,8 @@
 package pagestore
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"maps"
 )
@@ -42,4 +44,17 @@ func addLiveBytes(source *table, stored entry, level int, liveBytes map[segmentI
 // EvictPages removes every page from the cache. No page may be dirty.
 func (s *Store) EvictPages() {
 	s.visitFrames(func(candidate *frame) bool { return pageKey(candidate.key.Load()) < endPageKey }, s.cache.freeFrameLocked)
+}
+
+// WriteErasedDelta replaces page 0 of the last checkpoint by zeros in the form of release 0.4.0.
+func (s *Store) WriteErasedDelta(ctx context.Context) error {
+	tableEditor, zeros, base := s.newEditor(ctx, s.durable.table, s.durable.table.sequence), make([]byte, PageSize), make([]byte, PageSize)
+	previous, err := tableEditor.getEntry(0, 0)
+	if err := errors.Join(err, s.durable.table.readBlock(previous, base)); err != nil {
+		return err
+	}
+	record := new(blockEncoder).patches.Append(deltaHeader{base: previous}.appendTo(nil), base, zeros, PageSize)
+	_, storeError := tableEditor.storeEncodedBlock(0, 0, &encodedBlock{storedBlock{entry: previous}, hashBlock(zeros), record, previous})
+	edited, err := tableEditor.finishTable()
+	return errors.Join(storeError, err, s.commitCheckpoint(ctx, checkpoint{s.durable.description, edited}))
 }

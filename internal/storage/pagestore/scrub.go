@@ -17,7 +17,7 @@ func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64) error {
 			return err
 		}
 		export := s.OpenExport()
-		err := export.source.table.bypassDeltaCache().verifyGroup(group)
+		err := s.verifyGroup(export.source.table.bypassDeltaCache(), group)
 		export.Close()
 		if err != nil {
 			return s.reportCorruption(fmt.Errorf("scrub %w", err))
@@ -26,8 +26,8 @@ func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64) error {
 	return nil
 }
 
-// verifyGroup reads the pages of group and the table nodes above them.
-func (t *table) verifyGroup(group Group) error {
+// verifyGroup reads the pages of group in t and the table nodes above them.
+func (s *Store) verifyGroup(t *table, group Group) error {
 	node, page := make([]byte, PageSize), make([]byte, PageSize)
 	for level, stored := rootLevel, t.root; level >= 0; level-- {
 		if err := t.readBlock(stored, node); err != nil {
@@ -41,6 +41,9 @@ func (t *table) verifyGroup(group Group) error {
 	for position, stored := range entries {
 		if err := reader.readBlock(t, stored, page); err != nil {
 			return fmt.Errorf("%v: %w", group.getKey(position), err)
+		}
+		if stored.isErasedDelta() {
+			s.hasErasedDeltas.Store(true)
 		}
 	}
 	return nil

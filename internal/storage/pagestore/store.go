@@ -75,6 +75,8 @@ type Store struct {
 	tables      []*table // Every table that may still be in use.
 	staging     *table   // The pages that unfinished imports received, or nil.
 	sweepCursor pageKey  // The key at which cleaning continues.
+	// pinnedVictims holds the segments that cleaning has evacuated for lack of space, until they are deleted.
+	pinnedVictims []segmentID
 	// Flushes reuse the memory of these.
 	dirtyPages   []dirtyPage
 	encodedPages [flushBatchPages]encodedBlock
@@ -82,6 +84,7 @@ type Store struct {
 	urgentWaiterCount atomic.Int32 // Callers that wait for or hold diskLock and suspend pacing.
 	usesDirectReads   atomic.Bool  // Whether batches of reads bypass the kernel's cache.
 	isSpaceLow        atomic.Bool
+	hasErasedDeltas   atomic.Bool // Whether Scrub has found one that the next checkpoint should replace.
 	throttle          flushThrottle
 	counters          counters
 }

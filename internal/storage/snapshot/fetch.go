@@ -79,6 +79,9 @@ func Fetch(ctx context.Context, connection net.Conn, store *pagestore.Store, opt
 	if r.importer != nil {
 		err = errors.Join(err, r.importer.Close())
 	}
+	if errors.Is(err, pagestore.ErrNoSpace) { // The next attempt can use the space of the old checkpoint's garbage.
+		err = errors.Join(err, r.store.ReclaimSpace(ctx))
+	}
 	if err != nil {
 		return r.progress, fmt.Errorf("fetch snapshot: %w", err)
 	}
