@@ -25,6 +25,7 @@ type loweredQuery struct {
 
 // lowerSelect lowers a query. table is set if the query is that of a WITH clause.
 func (t *translator) lowerSelect(tree *syntax.Select, outer *scope, table *commonTable) *loweredQuery {
+	t.refuseNestedLock(tree)
 	t.enterLevel()
 	defer t.leaveLevel()
 	q, volatileCount := &loweredQuery{tree: tree}, t.volatileCount

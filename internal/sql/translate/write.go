@@ -142,7 +142,8 @@ func (t *translator) lowerAssignments(assignments []syntax.Assignment, target wr
 	rows := make([]*row, len(assignments))
 	for index, assignment := range assignments {
 		earlier := t.constantTracker
-		targets, value := getTargetFields(table, assignment.Columns), t.lowerRowOrValue(assignment.Value, s)
+		targets := getTargetFields(table, assignment.Columns)
+		value := t.lowerAssignedValue(assignment.Value, targets, s)
 		values := []operand{value}
 		if rows[index] = value.row; value.row != nil {
 			values = value.row.elements
@@ -220,7 +221,7 @@ func (t *translator) lowerUpdate(update *syntax.Update, outer *scope) (string, [
 func (t *translator) lowerDelete(deletion *syntax.Delete, outer *scope) (string, []field) {
 	target := t.lowerTarget(&deletion.Write, outer, eventDelete)
 	filter, fields := t.lowerFilter(&deletion.Write, target, deletion.Where, &deletion.Ordering)
-	if t.isPostgreSQL && !t.isDefinition && target.relation.GetReusableKey() != "" && !target.relation.IsTyped() {
+	if t.isPostgreSQL && !t.isDefinition { // A cascade, trigger or view can delete from any table.
 		target.sql = RetiresKeysMarker + target.sql
 	}
 	return target.sql + filter, fields
@@ -283,7 +284,13 @@ func (t *translator) lowerInsertedRows(insert *syntax.Insert, target writeTarget
 	case len(tree.Cores) == 1 && tree.Cores[0].Rows != nil && tree.With.Tables == nil && tree.OrderBy == nil && tree.Limit == nil:
 		s := &scope{outer: target.scope.outer}
 		sql := "VALUES " + formatList(tree.Cores[0].Rows, func(expressions []*syntax.Expression) string {
-			return formatRow(completeRow(t.lowerValues(expressions, s)))
+			values := make([]operand, len(expressions))
+			for index, e := range expressions {
+				if values[index] = t.lowerAssignedValue(e, targets[min(index, len(targets)):], s); values[index].row != nil {
+					panic(errRowMisused)
+				}
+			}
+			return formatRow(completeRow(values))
 		})
 		if len(tree.Cores[0].Rows) > 1 {
 			sql = t.requireDistinctKeys(sql, allTargets, insert.Upserts, target)
@@ -291,7 +298,11 @@ func (t *translator) lowerInsertedRows(insert *syntax.Insert, target writeTarget
 		return columns + " " + sql
 	default: // Without a WHERE clause, SQLite would take ON CONFLICT for a join condition.
 		rows := t.lowerSelect(tree, target.scope.outer, nil)
-		sql := rows.formatProjection(completeRow(rows.getColumns())) + " WHERE 1"
+		values := rows.getColumns()
+		for index := 0; index < len(values) && len(rows.cores) == 1 && len(rows.cores[0].rows) == 1; index++ {
+			values[index].clockKeyword = rows.cores[0].rows[0][index].clockKeyword
+		}
+		sql := rows.formatProjection(completeRow(values)) + " WHERE 1"
 		return columns + " " + t.requireDistinctKeys(sql, allTargets, insert.Upserts, target)
 	}
 }
