@@ -33,8 +33,10 @@ type shard struct {
 }
 
 type statementOutcome struct {
-	rowCount int64
-	failure  *query.Error
+	rowCount  int64
+	hasFailed bool
+	// errorClass replaces the error, whose message is outside every memory budget.
+	errorClass query.Class
 }
 
 // entry is one request, or one interactive transaction with its successive calls.
@@ -113,7 +115,7 @@ func (e *entry) endCall(err error) {
 	if recordCall := e.registry.options.RecordCall; recordCall != nil {
 		recordCall(traffic.Call{
 			Latency: duration, IsWrite: e.waitingFor == api.WaitCommit, IsInTransaction: e.transaction != nil, HasFailed: err != nil,
-			HasFailedStatement: slices.ContainsFunc(e.outcomes, func(outcome statementOutcome) bool { return outcome.failure != nil }),
+			HasFailedStatement: slices.ContainsFunc(e.outcomes, func(outcome statementOutcome) bool { return outcome.hasFailed }),
 		})
 	}
 	if e.ownsContext {
@@ -122,7 +124,7 @@ func (e *entry) endCall(err error) {
 	for index := range e.statements {
 		rowCount, hasFailed := e.rowCount, true
 		if index < len(e.outcomes) {
-			rowCount, hasFailed = e.outcomes[index].rowCount, e.outcomes[index].failure != nil
+			rowCount, hasFailed = e.outcomes[index].rowCount, e.outcomes[index].hasFailed
 		} else if err == nil {
 			break // An atomic request ends at its first failure.
 		}
@@ -152,7 +154,11 @@ func (e *entry) WriteRow(row []query.Value) error {
 
 // EndStatement implements query.ResultWriter.
 func (e *entry) EndStatement(outcome query.Outcome) error {
-	e.outcomes = append(e.outcomes, statementOutcome{max(e.rowCount, outcome.RowsAffected), outcome.Error})
+	ended := statementOutcome{rowCount: max(e.rowCount, outcome.RowsAffected)}
+	if outcome.Error != nil {
+		ended.hasFailed, ended.errorClass = true, outcome.Error.Class
+	}
+	e.outcomes = append(e.outcomes, ended)
 	e.rowCount = 0
 	return e.ResultWriter.EndStatement(outcome)
 }

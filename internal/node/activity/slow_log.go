@@ -43,8 +43,8 @@ func (r *Registry) logSlowCall(e *entry, duration time.Duration, err error) {
 	slow.RowCount = e.rowCount
 	for _, outcome := range e.outcomes {
 		slow.RowCount += outcome.rowCount
-		if err == nil && outcome.failure != nil {
-			err = outcome.failure
+		if slow.ErrorClass == "" && outcome.hasFailed {
+			slow.ErrorClass = outcome.errorClass.Name()
 		}
 	}
 	if err != nil {
