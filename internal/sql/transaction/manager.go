@@ -155,13 +155,26 @@ func (m *Manager) remove(t *Transaction) {
 	select {
 	case m.releasedConnections <- connection:
 	default:
+		if m.database.SessionMemory.IsScarce() {
+			connection.Close()
+			return
+		}
 		m.idleConnections = append(m.idleConnections, connection)
 		m.scheduleTrimLocked()
 	}
 }
 
+// getMinIdleCount returns the number of connections that may stay idle indefinitely. A small budget lowers it.
+func (m *Manager) getMinIdleCount() int {
+	const budgetBytesPerConnection = 32 << 20
+	if m.database.SessionMemory.IsScarce() {
+		return 0
+	}
+	return int(min(minIdleConnections, m.database.SessionMemory.LimitBytes()/budgetBytesPerConnection))
+}
+
 func (m *Manager) scheduleTrimLocked() {
-	if !m.isTrimScheduled && len(m.idleConnections) > minIdleConnections {
+	if !m.isTrimScheduled && len(m.idleConnections) > m.getMinIdleCount() {
 		m.isTrimScheduled = true
 		time.AfterFunc(trimInterval, m.trimIdleConnections)
 	}
@@ -170,7 +183,7 @@ func (m *Manager) scheduleTrimLocked() {
 func (m *Manager) trimIdleConnections() {
 	m.mutex.Lock()
 	count, isScarce := 0, m.database.SessionMemory.IsScarce()
-	for count < len(m.idleConnections)-minIdleConnections && (isScarce || time.Since(m.idleConnections[count].idleSince) > idleConnectionTimeout) {
+	for count < len(m.idleConnections)-m.getMinIdleCount() && (isScarce || time.Since(m.idleConnections[count].idleSince) > idleConnectionTimeout) {
 		count++
 	}
 	expired := slices.Clone(m.idleConnections[:count])
