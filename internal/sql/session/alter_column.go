@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"quorate/internal/query"
+	"quorate/internal/sql/sqlite"
 	"quorate/internal/sql/syntax"
 	"quorate/internal/sql/translate"
 )
@@ -18,11 +19,16 @@ type columnAlteration struct {
 	syntax.AlterColumn
 	// table and column are quoted.
 	table, column string
+	// oldType and newType are the declared types in upper case. buildDefinition sets them.
+	oldType, newType string
 }
 
 // prepareColumnAlteration returns the statement for parsed, which has the first length bytes of text.
 func (s *Session) prepareColumnAlteration(parsed syntax.AlterColumn, text string, length int) (*preparedStatement, error) {
-	a := &columnAlteration{s, parsed, syntax.QuoteWithBackticks(parsed.Table.Unquote()), syntax.QuoteWithBackticks(parsed.Column.Unquote())}
+	a := &columnAlteration{
+		session: s, AlterColumn: parsed,
+		table: syntax.QuoteWithBackticks(parsed.Table.Unquote()), column: syntax.QuoteWithBackticks(parsed.Column.Unquote()),
+	}
 	// Compiling this checks both names, and shows the authorizer and its observer that the table changes.
 	if _, err := s.describeColumns("ALTER TABLE " + a.table + " RENAME COLUMN " + a.column + " TO " + a.column); err != nil {
 		return nil, err
@@ -53,6 +59,9 @@ func (a *columnAlteration) run() error {
 		return err
 	}
 	newDefinition, changesDefault, err := a.buildDefinition(oldDefinition)
+	if err == nil {
+		err = a.checkConversion()
+	}
 	if err == nil && changesDefault {
 		err = a.storeDefaults()
 	}
@@ -64,6 +73,12 @@ func (a *columnAlteration) run() error {
 	}
 	if err = setDefinition(newDefinition); err == nil {
 		err = a.checkRows()
+	}
+	if err == nil && hasRealAffinity(a.oldType) != hasRealAffinity(a.newType) { // Stored generated columns now have other inputs.
+		err = a.storeDefaults()
+	}
+	if err == nil {
+		err = a.checkReferences()
 	}
 	if err != nil && !s.IsBroken() && !s.WasInterrupted() { // An interactive transaction continues.
 		return cmp.Or(setDefinition(oldDefinition), err)
@@ -92,7 +107,8 @@ func (a *columnAlteration) buildDefinition(oldDefinition string) (definition str
 	if newColumn == nil || strings.TrimSpace(definition[newColumn.End:]) != strings.TrimSpace(oldDefinition[oldColumn.End:]) {
 		return "", false, a.newError("syntax error in %.200q", a.Clauses)
 	}
-	changesType := !strings.EqualFold(oldColumn.Type.GetText(oldDefinition), newColumn.Type.GetText(definition))
+	a.oldType, a.newType = strings.ToUpper(oldColumn.Type.GetText(oldDefinition)), strings.ToUpper(newColumn.Type.GetText(definition))
+	changesType := a.oldType != a.newType
 	if oldColumn.Generated != nil || newColumn.Generated != nil || changesType && oldColumn.IsPrimaryKey ||
 		!hasSameKeyClauses(oldColumn, newColumn) {
 		return "", false, a.newError("a key, collation or generated column cannot change in place; " + rebuildAdvice)
@@ -146,6 +162,10 @@ func (a *columnAlteration) checkDefinition(definition string) error {
 func (a *columnAlteration) storeDefaults() error {
 	const settingTriggers = 1003 // SQLITE_DBCONFIG_ENABLE_TRIGGER
 	a.session.Configure(settingTriggers, false)
+	if a.oldType == a.newType { // No value changes, and a migration may have dropped the index of a parent key.
+		a.session.Configure(sqlite.SettingForeignKeys, false)
+		defer a.session.restoreForeignKeys()
+	}
 	err := a.session.Execute("UPDATE OR ABORT " + a.table + " SET " + a.column + " = " + a.column)
 	if !a.session.IsBroken() {
 		a.session.Configure(settingTriggers, true)
@@ -155,9 +175,49 @@ func (a *columnAlteration) storeDefaults() error {
 
 // checkRows finds a violated constraint, and a value that the affinity of its column would have converted.
 func (a *columnAlteration) checkRows() error {
-	name := syntax.QuoteString(a.Table.Unquote())
-	return a.session.ForEachRow("SELECT integrity_check FROM pragma_integrity_check("+name+") WHERE integrity_check <> 'ok' "+
-		"UNION ALL SELECT 'a foreign key has no row in ' || parent FROM pragma_foreign_key_check("+name+")", func(row []query.Value) error {
+	return a.refuseViolations("SELECT integrity_check FROM pragma_integrity_check(" + syntax.QuoteString(a.Table.Unquote()) + ") WHERE integrity_check <> 'ok'")
+}
+
+// refuseViolations fails if sql returns a row, which describes a violation.
+func (a *columnAlteration) refuseViolations(sql string) error {
+	return a.session.ForEachRow(sql, func(row []query.Value) error {
 		return a.newError("an existing row does not fit the new definition: %s", row[0].Bytes())
 	})
+}
+
+func containsAny(text string, substrings ...string) bool {
+	return slices.ContainsFunc(substrings, func(substring string) bool { return strings.Contains(text, substring) })
+}
+
+func hasRealAffinity(typeName string) bool {
+	return containsAny(typeName, "REAL", "FLOA", "DOUB") && !containsAny(typeName, "INT", "CHAR", "CLOB", "TEXT", "BLOB")
+}
+
+// checkConversion finds a value that the new type would read differently. integrity_check cannot, because
+// SQLite stores the whole numbers of a REAL column as integers.
+func (a *columnAlteration) checkConversion() error {
+	var condition string
+	switch wasReal := hasRealAffinity(a.oldType); {
+	case !wasReal && hasRealAffinity(a.newType):
+		condition = "typeof(%[1]s) = 'integer' AND +%[1]s <> %[1]s + 0.0"
+	case wasReal && (a.newType == "" || a.newType == "ANY" || strings.Contains(a.newType, "BLOB")):
+		condition = "typeof(%[1]s) = 'real' AND %[1]s = CAST(%[1]s AS INTEGER)"
+	default:
+		return nil
+	}
+	return a.refuseViolations(fmt.Sprintf("SELECT 'the value ' || %[1]s || ' would change' FROM %[2]s WHERE "+condition, a.column, a.table))
+}
+
+// checkReferences checks the tables with a foreign key that the new definition can have added or affected.
+func (a *columnAlteration) checkReferences() error {
+	changesType := a.oldType != a.newType
+	if !changesType && !strings.Contains(strings.ToUpper(a.Clauses), "REFERENCES") {
+		return nil
+	}
+	return a.refuseViolations(fmt.Sprintf(`WITH affected AS MATERIALIZED (
+			SELECT DISTINCT child.name, reference.id FROM sqlite_schema AS child, pragma_foreign_key_list(child.name) AS reference
+			WHERE child.type = 'table' AND (child.name = %[1]s COLLATE NOCASE AND reference."from" = %[2]s COLLATE NOCASE
+				OR %[3]t AND reference."table" = %[1]s COLLATE NOCASE AND reference."to" = %[2]s COLLATE NOCASE))
+		SELECT 'a foreign key has no row in ' || parent FROM affected, pragma_foreign_key_check(affected.name) WHERE fkid = affected.id`,
+		syntax.QuoteString(a.Table.Unquote()), syntax.QuoteString(a.Column.Unquote()), changesType))
 }

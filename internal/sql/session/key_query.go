@@ -46,6 +46,9 @@ func (s *Session) prepareKeyQuery(locking *lockingState, text string) error {
 		sql = sql[:tree.Lock.Start] + sql[tree.Lock.End:]
 	}
 	columnsEnd := tree.Cores[0].ColumnsEnd
+	if locking.clause.isPresent && s.isAggregateQuery(tree, sql) {
+		return query.NewError(query.ClassInvalid, "FOR UPDATE is not allowed with aggregate functions: lock the rows with a separate query")
+	}
 	sql = sql[:columnsEnd] + keyColumns + " " + sql[columnsEnd:]
 	script := s.NewScript(sql)
 	defer script.Close()
@@ -59,6 +62,29 @@ func (s *Session) prepareKeyQuery(locking *lockingState, text string) error {
 	}
 	locking.keyQuery = &preparedStatement{Statement: compiled, columns: compiled.GetColumns(), parameters: newParameterList(names)}
 	return nil
+}
+
+// isAggregateQuery relies on SQLite accepting HAVING only in an aggregate query. sql is the text of tree,
+// which has one core and no GROUP BY, without its locking clause.
+func (s *Session) isAggregateQuery(tree *syntax.Select, sql string) bool {
+	core := tree.Cores[0]
+	if core.Having != nil {
+		return true
+	}
+	end, depth := len(sql), 0
+	scanner := syntax.NewScanner(sql)
+	for token := scanner.Next(); token.Kind != syntax.KindEnd; token = scanner.Next() {
+		switch {
+		case token.Is("("):
+			depth++
+		case token.Is(")"):
+			depth--
+		case depth == 0 && (token.IsAny("ORDER", "LIMIT", ";") || token.Is("WINDOW") && len(core.Windows) > 0):
+			end = min(end, token.Offset)
+		}
+	}
+	_, err := s.describeColumns(sql[:end] + "\nHAVING 1 " + sql[end:])
+	return err == nil
 }
 
 // formatKeyColumns returns the key columns of the tables in sources, each after a comma, and counts them in locking.
@@ -114,6 +140,9 @@ func (r *scriptRun) selectKeys(locking *lockingState, sql string, maxKeyCount in
 	s := r.session
 	if !locking.isAnalyzed {
 		if err := s.prepareKeyQuery(locking, sql); err != nil {
+			if locking.clause.isPresent { // The statement would succeed without its locks.
+				r.deliveryError = err
+			}
 			return err
 		}
 		locking.isAnalyzed = true

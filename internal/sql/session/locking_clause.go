@@ -53,6 +53,9 @@ func compileStatement(script *sqlite.Script, offset int, text, replacement strin
 		return nil, length, lockingClause{}, err
 	}
 	clause := parseLockingClause(tree.LockTokens)
+	if len(tree.LockTokens) > 0 && slices.ContainsFunc(tree.LockTokens[1:], func(token syntax.Token) bool { return token.Is("FOR") }) {
+		return nil, length, clause, query.NewError(query.ClassInvalid, "a second locking clause is not allowed: list all tables in one FOR UPDATE OF")
+	}
 	if !clause.isPresent {
 		return nil, length, clause, err
 	}

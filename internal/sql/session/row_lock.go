@@ -6,6 +6,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"quorate/internal/query"
+	"quorate/internal/sql/rowid"
 	"quorate/internal/sql/rowlock"
 	"quorate/internal/sql/sqlite"
 	"quorate/internal/sql/syntax"
@@ -58,9 +59,10 @@ func hashKeyValue(key rowlock.Key, value query.Value) rowlock.Key {
 
 func hashTableName(table string) rowlock.Key { return rowlock.Key(xxh3.HashString(table)) }
 
-// recordChangedRow ignores an inserted row, which no other transaction can have locked.
+// recordChangedRow ignores an inserted row, which no other transaction can have locked, and the internal
+// rows that unrelated writes share.
 func (s *Session) recordChangedRow(change *sqlite.RowChange) {
-	if change.Operation == sqlite.ActionInsert {
+	if change.Operation == sqlite.ActionInsert || s.shadowTables[change.Table] || change.Table == rowid.SequenceTable {
 		return
 	}
 	key, columns := hashTableName(change.Table), change.GetKeyColumns()

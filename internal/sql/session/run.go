@@ -122,6 +122,11 @@ func (r *scriptRun) runStatement(statement *preparedStatement, sql string) error
 			return err
 		}
 	}
+	if s.recordsChangedRows && statement.traits&(TraitWrites|TraitChangesSchema) == TraitWrites {
+		if err := s.loadShadowTables(); err != nil {
+			return err
+		}
+	}
 	if err := s.startRangeCheck(statement, sql); err != nil {
 		return err
 	}

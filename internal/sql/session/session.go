@@ -96,6 +96,9 @@ type Session struct {
 	lastRunTraits Traits
 	// statementRows holds the rows that the running statement must lock.
 	statementRows []rowlock.Key
+	// shadowTables is nil until loadShadowTables.
+	shadowTables       map[string]bool
+	recordsChangedRows bool
 
 	catalog typed.Catalog
 	ranges  rangeCheck
@@ -164,7 +167,7 @@ func Open(config Config) (*Session, error) {
 	if s.mode == ModeRead {
 		s.RetainPages()
 	}
-	if config.RecordsChangedRows {
+	if s.recordsChangedRows = config.RecordsChangedRows; s.recordsChangedRows {
 		s.AddRowObserver(s.recordChangedRow)
 	}
 	s.host.poll = config.Poll
@@ -260,6 +263,7 @@ func (s *Session) forgetSchema() {
 	s.catalog.Clear()
 	s.retired.forgetSchema()
 	s.ForgetKeyColumns()
+	s.shadowTables = nil
 }
 
 // Begin starts a transaction.
