@@ -5,3 +5,4 @@
 - **Cause:** a refused connection says only that nothing listens at the old address.
 - **Fix:** it counts as unreachable. See [identity-2](bug-identity-2.md), also for the cost.
 - **Test:** `TestRecoveryIsRefusedWhileAQuorumMayExist` has a step with refused connections.
+- **Mistake:** the stricter guard at first told a running survivor to pass `--force`, which failed `TestRecoveryAfterALostMajority`. The command now checks the lock first.

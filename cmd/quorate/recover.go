@@ -55,6 +55,10 @@ func (f *recoverFlags) runRecovery(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
+	// This precedes the refusals that recommend --force, which cannot help with a running node.
+	if err := node.VerifyStopped(f.dataDirectory); err != nil {
+		return err
+	}
 	if !command.Flags().Changed("url") {
 		options.URLs = nil
 	}

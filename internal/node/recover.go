@@ -52,6 +52,14 @@ func DescribeSurvivor(dataDirectory string) (api.Status, error) {
 	return status, nil
 }
 
+// VerifyStopped returns an error if a node runs in dataDirectory.
+func VerifyStopped(dataDirectory string) error {
+	if err := identity.VerifyUnlocked(filesystem.OS{}, dataDirectory); err != nil {
+		return fmt.Errorf("stop the node before recovery: %w", err)
+	}
+	return nil
+}
+
 // Recover makes the stopped node in dataDirectory the only voter of a new cluster that holds its
 // whole log. Members of the old cluster cannot affect the new one, because its ID differs.
 func Recover(ctx context.Context, dataDirectory, runtimeDirectory string, logger *slog.Logger) (clusterID membership.ClusterID, err error) {

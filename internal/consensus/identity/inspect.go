@@ -68,6 +68,15 @@ type Inspection struct {
 	Damage string
 }
 
+// VerifyUnlocked returns filesystem.ErrLocked if a process has dataDirectory open.
+func VerifyUnlocked(disk filesystem.FileSystem, dataDirectory string) error {
+	lock, err := lockFile(disk, filepath.Join(dataDirectory, lockName))
+	if err != nil {
+		return err
+	}
+	return lock.Close()
+}
+
 // Inspect verifies the whole Raft state in dataDirectory without changing or locking it.
 func Inspect(disk filesystem.FileSystem, dataDirectory string) (Inspection, error) {
 	state, err := loadDisk(Config{Disk: disk, DataDirectory: dataDirectory}, true)
