@@ -73,6 +73,7 @@ func (c *Client) RestoreWithWarnings(ctx context.Context, source io.Reader, over
 		return json.Unmarshal(body.Bytes(), &document)
 	}
 	err := c.send(ctx, call)
+	c.lastCommit.Store(&observedCommit{}) // A write with a mark from before the restore would be refused.
 	return document.Warnings, err
 }
 

@@ -4,14 +4,16 @@ import (
 	"cmp"
 
 	"quorate/internal/query"
-	"quorate/internal/sql/writer"
 )
 
 // ObserveCommit takes an index that the leader has reported as committed.
 func (r *Router) ObserveCommit(index uint64) { r.sampledCommit.Store(index) }
 
-// getMinNextIndex returns a lower bound of the log index of any write that is sent after the call.
-func (r *Router) getMinNextIndex() uint64 { return r.sampledCommit.Load() + 1 }
+// getMinNextIndex returns a lower bound of the log index of any write that is sent after the call. The
+// bound has committed, so a restore that follows the write makes it late.
+func (r *Router) getMinNextIndex() uint64 {
+	return max(r.sampledCommit.Load(), 1)
+}
 
 // markAsRetry returns the request to send after an attempt that may be in the log from sinceIndex on.
 // An existing mark stays, because it also bounds the index of that attempt.
@@ -27,7 +29,7 @@ func (r *Router) checkRetryIndex(sinceIndex uint64) error {
 		return nil
 	}
 	if state := r.Replicator.GetLogState(); state.IsLeader && sinceIndex > uint64(state.LastIndex)+1 {
-		return writer.NewLateRetryError(sinceIndex)
+		return query.NewLateRetryError(sinceIndex)
 	}
 	return nil
 }

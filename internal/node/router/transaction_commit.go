@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -8,8 +9,12 @@ import (
 	"unicode/utf8"
 
 	"quorate/internal/query"
+	"quorate/internal/service"
 	"quorate/internal/sql/writer"
 )
+
+// markedCommitClusterVersion is the first cluster version whose leaders decode the RetrySinceIndex of a commit.
+const markedCommitClusterVersion = 4
 
 // unconfirmedCommit identifies a commit that may be in the log from SinceIndex on, or on its way there.
 type unconfirmedCommit struct {
@@ -66,10 +71,22 @@ func (t *resumingTransaction) attemptCommitLocked(ctx context.Context, clientKey
 	if clientKey == "" && needsLeader && !t.IsLocal() {
 		commit.IdempotencyKey = rand.Text() // A former leader learns the outcome from its own log.
 	}
-	err = t.current.Commit(ctx, commit.IdempotencyKey)
+	clientIndex, sinceIndex := service.GetRetrySinceIndex(ctx), uint64(0)
+	switch {
+	case t.IsLocal():
+		sinceIndex = clientIndex
+	case commit.IdempotencyKey != "" && t.router.Machine.GetClusterVersion() >= markedCommitClusterVersion:
+		sinceIndex = cmp.Or(clientIndex, commit.SinceIndex)
+	}
+	err = t.current.Commit(service.WithRetrySinceIndex(ctx, sinceIndex), commit.IdempotencyKey)
 	switch isUnknown := err != nil && query.GetClass(err) == query.ClassOutcomeUnknown; {
 	case !needsLeader && (isUnknown || isUnavailable(err)): // Its reads were valid when they ran.
 		return &commitStatus{HasCommitted: true}, err
+	case query.IsLateRetry(err) && clientIndex > 0: // The client may have resolved the commit and run it again.
+		return nil, err
+	case query.IsLateRetry(err): // A restore has outdated the sampled commit index.
+		t.router.ObserveCommit(uint64(t.router.Replicator.GetLogState().Commit))
+		return &commitStatus{IsFinal: true}, err
 	case isUnknown && commit.IdempotencyKey != "":
 		return t.resolveCommitLocked(ctx, commit, clientKey != ""), err
 	default:

@@ -6,6 +6,7 @@ import (
 
 	"quorate/internal/platform/codec"
 	"quorate/internal/query"
+	"quorate/internal/service"
 )
 
 // cancelTimeout is how long a transaction waits for the leader to stop a canceled statement.
@@ -37,10 +38,15 @@ func (t *remoteTransaction) roundTrip(ctx context.Context, call *call, results q
 	}
 	err := call.roundTrip(ctx, t.connection, results)
 	isConnectionLost := query.GetClass(err) == query.ClassUnavailable && !call.hasDeliveryFailed
-	if isConnectionLost || !call.isPending() || call.kind == frameCommit {
+	if isConnectionLost || !call.isPending() {
 		return err
 	}
 	call.sendCancel()
+	if call.kind == frameCommit {
+		answerContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), cancellationTimeout)
+		defer cancel()
+		return call.receiveReplies(answerContext, nil)
+	}
 	cancelContext, cancel := context.WithTimeout(context.Background(), cancelTimeout)
 	defer cancel()
 	if !call.hasDeliveryFailed {
@@ -89,9 +95,12 @@ func (t *remoteTransaction) Commit(ctx context.Context, idempotencyKey string) e
 		t.Rollback()
 		return nil
 	}
-	call := t.newCall(frameCommit)
+	call := newCall(&t.client.callPool, frameCommit)
 	defer call.release()
-	call.buffer = append(call.buffer, idempotencyKey...)
+	if index := service.GetRetrySinceIndex(ctx); index > 0 {
+		call.buffer = codec.AppendUint(codec.AppendUint(call.buffer, retrySinceMarker), index)
+	}
+	call.buffer = append(codec.AppendUint(call.buffer, t.transactionID), idempotencyKey...)
 	err := t.roundTrip(ctx, call, nil)
 	if err != nil {
 		t.sendRollback(t.log.isResumable()) // The commit may not have reached the transaction.

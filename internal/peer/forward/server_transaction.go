@@ -1,10 +1,26 @@
 package forward
 
 import (
+	"context"
+
 	"quorate/internal/platform/codec"
 	"quorate/internal/query"
 	"quorate/internal/service"
 )
+
+// retrySinceMarker is no transaction ID. From cluster version 4 on, it and a query.Request.RetrySinceIndex may
+// precede the payload of frameCommit.
+const retrySinceMarker = 0
+
+// markedTransaction is a transaction whose frameCommit has a retrySinceMarker.
+type markedTransaction struct {
+	service.Transaction
+	retrySinceIndex uint64
+}
+
+func (t markedTransaction) Commit(ctx context.Context, idempotencyKey string) error {
+	return t.Transaction.Commit(service.WithRetrySinceIndex(ctx, t.retrySinceIndex), idempotencyKey)
+}
 
 // servedTransaction gives one worker at a time the use of a transaction.
 type servedTransaction struct {
@@ -29,10 +45,16 @@ func (s *server) acquireTransactionLocked(header frameHeader, payload *codec.Rea
 	if !header.kind.needsTransaction() {
 		return nil, nil
 	}
-	transactionID := payload.ReadUint()
+	transactionID, retrySinceIndex := payload.ReadUint(), uint64(0)
+	if header.kind == frameCommit && transactionID == retrySinceMarker {
+		retrySinceIndex, transactionID = payload.ReadUint(), payload.ReadUint()
+	}
 	transaction := s.transactions[transactionID]
 	if transaction == nil || transaction.isBusy {
 		return nil, query.NewError(query.ClassInvalid, "transaction %d is not open or is running another statement", transactionID)
+	}
+	if retrySinceIndex > 0 {
+		transaction.open = markedTransaction{transaction.open, retrySinceIndex}
 	}
 	transaction.isBusy = true
 	return transaction, nil

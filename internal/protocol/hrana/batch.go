@@ -21,9 +21,10 @@ func (e *exchange) findTransactionGroup(steps []step) []step {
 	if len(steps) < minGroupLength || e.stream.transaction != nil || e.classifyStep(&steps[0]).kind != kindBegin {
 		return nil
 	}
+	allowsSavepoints := e.canWrite() && !e.classifyStep(&steps[0]).isReadOnly
 	for index := 1; index+1 < len(steps) && steps[index].followsPreviousStep(); index++ {
 		kind := e.classifyStep(&steps[index]).kind
-		if kind == kindRead || kind == kindWrite && e.canWrite() || kind == kindPragma {
+		if kind == kindRead || kind == kindWrite && e.canWrite() || kind == kindPragma || kind.usesSavepoint() && allowsSavepoints {
 			continue
 		}
 		rollback := &steps[index+1]
@@ -43,7 +44,8 @@ func (e *exchange) runTransactionGroup(group []step) {
 	e.writeEmptyResult(begin, nil)
 	isWrite := false
 	for index := range body {
-		isWrite = e.rewritePragma(&body[index], e.classifyStep(&body[index]), true) == kindWrite || isWrite
+		kind := e.rewritePragma(&body[index], e.classifyStep(&body[index]), true)
+		isWrite = isWrite || kind == kindWrite || kind.usesSavepoint()
 	}
 	e.runAutocommit(body, isWrite && !e.classifyStep(begin).isReadOnly)
 	if body[len(body)-1].hasSucceeded {

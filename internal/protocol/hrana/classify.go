@@ -19,6 +19,10 @@ const (
 	kindPragma
 )
 
+func (k statementKind) usesSavepoint() bool {
+	return k == kindSavepoint || k == kindRelease || k == kindRollbackTo
+}
+
 type classification struct {
 	kind statementKind
 	// failure explains kindInvalid.

@@ -58,7 +58,7 @@ func isBusy(failure *query.Error) bool {
 
 // isRetryable reports whether the code of failure tells the client to send its request again.
 func isRetryable(failure *query.Error) bool {
-	return isBusy(failure) || failure.Class == query.ClassUnavailable || failure.Class == query.ClassOverloaded || failure.Class == query.ClassCanceled
+	return isBusy(failure) || failure.Class.IsRetryable()
 }
 
 // convertError returns nil if err is nil.

@@ -22,6 +22,8 @@ type exchange struct {
 	// reservedEntry is set if a cursor has sent its baton.
 	reservedEntry *registryEntry
 	hasUsedKey    bool
+	// hasBegun is set once the call has tried to open a transaction. It then counts as a resident call.
+	hasBegun bool
 	// commitCount is the number of writes and transactions that the call has committed.
 	commitCount int
 	// beginFailure is set from a failed BEGIN to its COMMIT or ROLLBACK. The client has sent the statements
@@ -36,6 +38,9 @@ type exchange struct {
 
 // release returns e to exchangePool, unless it holds the buffers of a large body.
 func (e *exchange) release() {
+	if e.hasBegun {
+		e.server.drain.residentCallCount.Add(-1)
+	}
 	if e.output.reservedBytes > 0 {
 		memory.Requests.Release(e.output.reservedBytes)
 	}
@@ -71,7 +76,7 @@ func (e *exchange) isClientGone() bool {
 // suspendStream ends the use of e.stream. It returns the baton that continues it, or "" if it is closed.
 func (e *exchange) suspendStream() string {
 	// A client that is gone cannot receive the baton, so its transaction need not wait for the timeout.
-	if !e.stream.isPortable() && e.reservedEntry == nil && e.isClientGone() {
+	if !e.stream.isPortable() && e.reservedEntry == nil && (e.isClientGone() || e.server.drain.isUnreachable.Load()) {
 		e.stream.close()
 	}
 	switch {

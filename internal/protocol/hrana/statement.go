@@ -146,12 +146,3 @@ func (e *exchange) checkCanceled() *query.Error {
 	}
 	return nil
 }
-
-// useIdempotencyKey precedes each commit.
-func (e *exchange) useIdempotencyKey() *query.Error {
-	if e.hasUsedKey {
-		return errKeyAlreadyUsed
-	}
-	e.hasUsedKey = e.call.Options.IdempotencyKey != ""
-	return nil
-}

@@ -44,6 +44,9 @@ func (e *exchange) runControl(sql string, parsed classification) *query.Error {
 
 func (e *exchange) beginTransaction(isReadOnly bool) *query.Error {
 	s := &e.stream
+	if e.beginFailure = e.admitTransaction(); e.beginFailure != nil {
+		return e.beginFailure
+	}
 	options := service.TransactionOptions{
 		ReadOnly: isReadOnly || !e.canWrite(), BlockingTimeout: e.call.Options.BlockingTimeout,
 		ReportsLastInsertID: true,
@@ -69,7 +72,8 @@ func (e *exchange) commitTransaction() *query.Error {
 	if failure == nil {
 		ctx, cancel := e.applyStatementTimeout()
 		defer cancel()
-		failure = s.abortTransaction(convertError(s.transaction.Commit(ctx, e.call.Options.IdempotencyKey)))
+		ctx = service.WithRetrySinceIndex(ctx, e.call.Options.RetrySinceIndex)
+		failure = s.abortTransaction(e.convertKeyError(s.transaction.Commit(ctx, e.call.Options.IdempotencyKey)))
 	}
 	s.endTransaction()
 	if s.hasFailedCommit = failure != nil; failure == nil {
@@ -154,7 +158,9 @@ func (e *exchange) sendStatement(statement query.Statement, rows query.ResultWri
 	recorder := outcomeRecorder{ResultWriter: rows}
 	failure := convertError(e.stream.transaction.Run(ctx, &statement, &recorder))
 	outcome := recorder.outcome
-	outcome.Error = cmp.Or(failure, outcome.Error)
+	if outcome.Error = cmp.Or(failure, outcome.Error); outcome.Error != nil {
+		outcome.Error = e.checkEarlierRun(outcome.Error)
+	}
 	if failure != nil && isWrite || outcome.Error != nil && isBusy(outcome.Error) {
 		return query.Outcome{Error: e.stream.abortTransaction(outcome.Error)}
 	}

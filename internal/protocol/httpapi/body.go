@@ -81,6 +81,11 @@ func (e *exchange) readBody(request *fasthttp.RequestCtx) error {
 	if err != nil {
 		return err
 	}
+	return e.bufferBody(&reader)
+}
+
+// bufferBody appends the rest of reader to e.body. It fails once that exceeds maxBodyBytes.
+func (e *exchange) bufferBody(reader *bodyReader) error {
 	var deadline time.Time
 	for {
 		if len(e.body) > maxBodyBytes {

@@ -12,16 +12,15 @@ import (
 // Drain ends each connection with its next response, and waits for the requests in flight and for libSQL's open
 // transactions. Shutdown must follow.
 func (s *Server) Drain(ctx context.Context, plan drain.Plan) error {
-	hasStreams := func() bool { return s.hrana != nil && s.hrana.HasResidentStreams() }
 	return s.drain.WaitUntil(ctx, plan, func() bool {
 		if s.hrana != nil && s.drain.IsEvicting() {
 			s.hrana.RefuseNewStreams()
 		}
-		if hasStreams() { // Their next requests need new connections.
+		if s.hrana != nil && !s.hrana.RefuseResidentStreams() { // Their next requests need new connections.
 			return false
 		}
 		plan.CloseListener()
-		return !s.connections.hasActiveClient() && !hasStreams()
+		return !s.connections.hasActiveClient()
 	})
 }
 

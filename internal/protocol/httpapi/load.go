@@ -49,12 +49,20 @@ func (e *exchange) readLoadRequest(request *fasthttp.RequestCtx) (io.Reader, err
 		body, err := openBody(request, math.MaxInt)
 		return &body, err
 	}
-	if err := e.readBody(request); err != nil {
-		return nil, err
+	body, err := openBody(request, maxBodyBytes)
+	if err == nil {
+		err = e.bufferBody(&body)
 	}
 	script := strings.TrimPrefix(codec.AliasString(e.body), byteOrderMark)
-	if strings.HasPrefix(script, "SQLite format 3\x00") || isDump(script) {
+	switch isDatabase := strings.HasPrefix(script, "SQLite format 3\x00") || isDump(script); {
+	case err == nil && isDatabase:
 		return bytes.NewReader(e.body), nil
+	case err == nil:
+	case isDatabase && (query.GetClass(err) == query.ClassLimit || query.GetClass(err) == query.ClassOverloaded || query.GetClass(err) == query.ClassCanceled):
+		// The limits of size, memory and time are those of buffering, which a restore does not need.
+		return io.MultiReader(bytes.NewReader(e.body), &body), nil
+	default:
+		return nil, err
 	}
 	e.isWrite, e.request.Atomic = true, true
 	return nil, e.decodeStatements(true)

@@ -55,6 +55,7 @@ func (c *connection) runQueue() error {
 			err = b.sendRequest()
 		}
 		if isSent && !query.IsSchemaChanged(err) {
+			c.transaction.hasCheckedKey = b.request.IdempotencyKey != ""
 			return b.finishQueue(err)
 		}
 		shouldRetry, err := c.isCausedByOutdatedSchema(&c.planner, err)
@@ -130,11 +131,8 @@ func (b *batch) appendStatement(run *execution) (err error) {
 	if b.request.IdempotencyKey != "" {
 		run.setSource(&translated, true)
 	}
+	err = c.counters.addStatement(&translated, &run.currentPlan.Analysis)
 	b.request.Statements = append(b.request.Statements, translated)
-	readsCounters, err := c.counters.addStatement(&run.currentPlan.Analysis)
-	if first := &b.request.Statements[0]; readsCounters {
-		first.HasCounters, first.Counters = true, c.counters.Counters
-	}
 	return err
 }
 

@@ -27,25 +27,25 @@ type sessionCounters struct {
 	current counterSet
 }
 
-// addStatement fails if the next statement of the current request or transaction reads an unknown counter.
-// Otherwise it reports whether the statement reads one of s.Counters.
-func (s *sessionCounters) addStatement(analysis *query.Analysis) (readsCounters bool, _ error) {
+// addStatement takes the next statement of the current request or transaction, and fails if it reads an unknown
+// counter. The statement gets s.Counters while neither has been set, because it would overwrite both. It needs
+// them even if it names neither: a view can read them, and an INSERT may leave the rowid unchanged.
+func (s *sessionCounters) addStatement(statement *query.Statement, analysis *query.Analysis) error {
 	readsLastInsertID := analysis.NeedsLastInsertID && !s.current.hasLastInsertID
 	readsChangeCount := analysis.NeedsChangeCount && !s.current.hasChangeCount
 	if readsLastInsertID && s.unknown.hasLastInsertID || readsChangeCount && s.unknown.hasChangeCount {
-		return false, errUnknownCounter
+		return errUnknownCounter
 	}
-	s.current.addChanged(analysis)
-	return readsLastInsertID || readsChangeCount, nil
-}
-
-// addInteractiveStatement is addStatement for an interactive transaction. The statement gets s.Counters
-// while the transaction has set neither, because it would overwrite both.
-func (s *sessionCounters) addInteractiveStatement(statement *query.Statement) error {
 	if s.current == (counterSet{}) {
 		statement.HasCounters, statement.Counters = true, s.Counters
 	}
-	_, err := s.addStatement(&statement.Analysis)
+	s.current.addChanged(analysis)
+	return nil
+}
+
+// addInteractiveStatement is addStatement for an interactive transaction.
+func (s *sessionCounters) addInteractiveStatement(statement *query.Statement) error {
+	err := s.addStatement(statement, &statement.Analysis)
 	if err == nil {
 		s.unknown.addChanged(&statement.Analysis)
 	}
@@ -58,7 +58,7 @@ func (s *sessionCounters) addInteractiveStatement(statement *query.Statement) er
 // recordOutcome takes the outcome of a statement of a request.
 func (s *sessionCounters) recordOutcome(analysis *query.Analysis, outcome query.Outcome) {
 	if analysis.ChangesRows {
-		s.RecordOutcome(outcome, false)
+		s.RecordOutcome(outcome, analysis.InsertsRows)
 		s.unknown = counterSet{hasLastInsertID: s.unknown.hasLastInsertID && (!analysis.InsertsRows || outcome.LastInsertID == 0)}
 	}
 }

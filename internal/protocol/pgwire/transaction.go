@@ -47,6 +47,8 @@ type transaction struct {
 	// idempotencyKey ends with the transaction, because a pooler may then give the connection to another client.
 	idempotencyKey []byte
 	isKeyLocal     bool
+	// hasCheckedKey says that the leader has answered a request under idempotencyKey, which ends the transaction.
+	hasCheckedKey bool
 }
 
 func (t *transaction) isAbsent() bool { return t.interactive == nil && t.status == statusIdle }
@@ -124,6 +126,9 @@ func (c *connection) commitTransaction() error {
 		if err = c.authorizeUser(c.transaction.hasWrite); err == nil {
 			err = interactive.Commit(c.ctx, codec.AliasString(c.transaction.idempotencyKey))
 		}
+		if err == nil && !c.transaction.hasWrite { // A retry may have skipped its writes because it saw them.
+			err = c.checkKeyUnused()
+		}
 	}
 	c.endTransaction(err == nil)
 	return err
@@ -145,7 +150,7 @@ func (c *connection) endTransaction(isCommitted bool) {
 	if isCommitted && t.changesSchema {
 		c.server.plans.ForgetSchema()
 	}
-	t.idempotencyKey = t.idempotencyKey[:0]
+	t.idempotencyKey, t.hasCheckedKey = t.idempotencyKey[:0], false
 	t.status, t.savepoints, t.unsentSavepoints = statusIdle, nil, nil
 	t.hasStatements, t.hasWrite, t.changesSchema = false, false, false
 	c.encoder.run = execution{}
@@ -164,11 +169,30 @@ func (c *connection) releaseTransaction(isCommitted bool) {
 	c.settings.EndTransaction(isCommitted)
 }
 
+// isFinalRefusal reports whether err tells the client that its transaction has had no effect and that a retry
+// is useless. The effects of an earlier run under the same key can cause such an error.
+func isFinalRefusal(err error) bool {
+	failure := sqlstate.ConvertError(err)
+	return !failure.IsFatal && !query.GetClass(err).IsRetryable() && failure.Code != sqlstate.OutcomeUnknown && failure.Code != sqlstate.IdempotencyKeyUsed
+}
+
+// checkKeyUnused fails if an earlier transaction has, or may have, run under the key of the current one.
+func (c *connection) checkKeyUnused() error {
+	t := &c.transaction
+	if len(t.idempotencyKey) == 0 || t.hasCheckedKey || c.authorizeStatement(true) != nil {
+		return nil
+	}
+	defer c.startStatementTimer()()
+	return service.CheckKeyUnused(c.ctx, c.server.node, string(t.idempotencyKey), 0)
+}
+
 // reportError aborts the transaction and sends err, after the results of the queued statements. If
 // one of those fails, its error is the earlier one and replaces err. A fatal error is returned instead.
 func (c *connection) reportError(err error) error {
 	if !sqlstate.ConvertError(err).IsFatal {
-		err = cmp.Or(c.runQueueBeforeRollback(), err)
+		if err = cmp.Or(c.runQueueBeforeRollback(), err); isFinalRefusal(err) {
+			err = cmp.Or(c.checkKeyUnused(), err)
+		}
 	}
 	failure := sqlstate.ConvertError(err)
 	if failure.IsFatal {

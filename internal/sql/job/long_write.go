@@ -54,6 +54,7 @@ func (j *job) runLongWrite(command *writer.Command) (result writer.Result, err e
 
 // writeAttempt is one run of a longWrite.
 type writeAttempt struct {
+	statementTimer writer.StatementTimer
 	*longWrite
 	workspace     *workspace
 	watch         writer.PageWatch
@@ -100,7 +101,7 @@ func (a *writeAttempt) pollAttempt() *query.Error {
 	if err := a.checkAttempt(); err != nil {
 		return writer.ClassifyFailure(err)
 	}
-	return nil
+	return a.statementTimer.CheckDeadline()
 }
 
 func (a *writeAttempt) run() (_ writer.Result, err error) {
@@ -184,7 +185,7 @@ func (a *writeAttempt) executeCommand() (writer.Outcome, error) {
 	}
 	connection.AddRowObserver(a.observeRow)
 	connection.SetActionObserver(a.observeAction)
-	outcome, err := a.epoch.RunPrivately(connection, a.command, w.limits)
+	outcome, err := a.epoch.RunPrivately(connection, a.command, w.limits, &a.statementTimer)
 	if slices.ContainsFunc(retiredKeyPages, w.changed.Contains) {
 		for _, number := range retiredKeyPages {
 			w.onBasePage(number)

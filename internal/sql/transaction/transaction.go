@@ -48,6 +48,7 @@ func (m *Manager) Begin(ctx context.Context, options service.TransactionOptions)
 	t := &Transaction{manager: m, options: options, claims: claims{manager: m, ctx: ctx, rowids: m.database.Rowids.NewReservation()}}
 	t.log.Environment = session.NewEnvironment(time.Now().Add(-options.Age))
 	t.log.Request = query.Request{Atomic: true, BlockingTimeout: options.BlockingTimeout, SchemaVersion: options.SchemaVersion}
+	t.log.ReportsLastInsertID = options.ReportsLastInsertID
 	t.log.Request.Statements = make([]query.Statement, 0, typicalStatementCount)
 	t.log.Observations = make([]writer.Observation, 0, typicalStatementCount)
 	if options.IsResumable {
@@ -171,6 +172,9 @@ func (t *Transaction) Describe(ctx context.Context, sql string) (*query.Descript
 }
 
 func (t *Transaction) describeLocked(sql string) ([]query.Column, session.Traits, error) {
+	if err := t.undoPartialChangesLocked(); err != nil {
+		return nil, 0, err
+	}
 	t.connection.Session.SetLimits(t.connection.GetLimits())
 	columns, traits, err := t.connection.Session.Describe(sql)
 	if t.connection.Session.IsBroken() {
@@ -206,6 +210,7 @@ func (t *Transaction) Commit(ctx context.Context, idempotencyKey string) error {
 	t.closeLocked(errTransactionEnded)
 	t.unlockAfterCall()
 	log.Request.IdempotencyKey, log.LockOwner = idempotencyKey, &t.claims.owner
+	log.Request.RetrySinceIndex = service.GetRetrySinceIndex(ctx)
 	_, err := t.manager.jobs.Execute(ctx, &log)
 	t.claims.release(err)
 	return err

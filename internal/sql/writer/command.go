@@ -34,6 +34,8 @@ type Command struct {
 	Environment session.Environment
 	// Observations is empty for a request, and has one element per statement for a transaction.
 	Observations []Observation
+	// ReportsLastInsertID says that the client has received each Observation.LastInsertID, also a value of 0.
+	ReportsLastInsertID bool
 	// LockOwner holds the row locks of a transaction, whose commit may add to them. It is nil for a request.
 	LockOwner *rowlock.Owner
 	// DependsOnPageNumbers keeps a transaction on the executor. A job allocates other pages, so it would always conflict.

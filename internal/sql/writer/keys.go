@@ -41,7 +41,7 @@ func (e *executor) findAnswer(next *write) (isAnswered bool, err error) {
 	}
 	switch {
 	case previous == nil && request.RetrySinceIndex > 0 && !e.keys.HoldsKeysSince(request.RetrySinceIndex):
-		next.err = NewLateRetryError(request.RetrySinceIndex)
+		next.err = query.NewLateRetryError(request.RetrySinceIndex)
 	case previous == nil:
 		next.err = e.state.CheckSchemaVersion(request.SchemaVersion)
 		if next.err == nil {
@@ -56,12 +56,6 @@ func (e *executor) findAnswer(next *write) (isAnswered bool, err error) {
 		next.result.Records = previous.Results
 	}
 	return true, nil
-}
-
-// NewLateRetryError returns the refusal of a request whose RetrySinceIndex is outside the retained keys.
-func NewLateRetryError(sinceIndex uint64) error {
-	return query.NewError(query.ClassOutcomeUnknown,
-		"outcome unknown: the retry was not run, because its idempotency key may have been evicted since log index %d", sinceIndex)
 }
 
 // storeKey follows the commit of the last transaction of executed.

@@ -90,7 +90,8 @@ func (d *Digester) ReplayTransaction(connection *session.Session, command *Comma
 		if outcome.Error != nil && (isRestartRequest(outcome.Error) || connection.WasInterrupted()) {
 			return outcome.Error
 		}
-		hasOtherRowid := observed.LastInsertID != 0 && outcome.LastInsertID != observed.LastInsertID
+		hasSeenRowid := observed.LastInsertID != 0 || command.ReportsLastInsertID && command.Request.Statements[index].HasCounters && observed.RowLimit == 0
+		hasOtherRowid := hasSeenRowid && outcome.LastInsertID != observed.LastInsertID
 		if d.digest != observed.Digest || hasOtherRowid || !connection.InTransaction() {
 			return query.NewError(query.ClassConflict,
 				"could not serialize access: a concurrent write changed the result of statement %d of the transaction", index+1)

@@ -48,6 +48,9 @@ func (r Restore) Finish() (*Epoch, error) {
 	}
 	e.state.SwapSpaces()
 	e.keys.RemoveAll() // They vouch for writes that the restored database may lack.
+	// The bound precedes the entry of the restore, so a write that is marked with that entry runs.
+	unfinishedCount := uint64(e.unfinishedCount.Load())
+	e.keys.RecordEviction(e.committedIndex.Load() + unfinishedCount)
 	if err := r.Abort(); err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"quorate/internal/query"
 	"quorate/internal/sql/session"
 	"quorate/internal/sql/sqlite"
+	"quorate/internal/sql/syntax"
 )
 
 // writeUnit iterates over the transactions of a command: all its statements if it is atomic, and
@@ -58,6 +59,9 @@ func (e *executor) runAlone(next *write, unit *writeUnit) error {
 			return nil
 		case failure != nil:
 			unit.outcome = query.Outcome{Error: failure}
+			if syntax.GetAnalysis(&unit.command.Request.Statements[unit.start]).ChangesRows {
+				unit.counters.Changes = 0
+			}
 		}
 		e.recorder.recordOutcome(unit.outcome)
 		e.running.hasCommitted = true
