@@ -1,0 +1,8 @@
+# clients-19
+
+- Finder: a model tester (clients).
+- Symptom: `/db/load` refused a chunked `text/plain` dump above 96 MiB.
+- Cause: It was buffered whole.
+- Fix: `/db/load` restores a chunked `text/plain` dump of any size.
+- Test: None yet.
+- Cost: None known.

@@ -1,0 +1,8 @@
+# clients-7
+
+- Finder: a model tester (clients).
+- Symptom: A draining node opened a libSQL transaction after closing its port.
+- Cause: Streams were refused only later.
+- Fix: A draining node refuses a libSQL `BEGIN` once it has closed its port.
+- Test: None yet.
+- Cost: None known.
