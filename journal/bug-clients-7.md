@@ -6,3 +6,4 @@
 - Fix: A draining node refuses a libSQL `BEGIN` once it has closed its port.
 - Test: None yet.
 - Cost: None known.
+- Failed attempt: the refusal first returned a baton, which the client tried to continue.

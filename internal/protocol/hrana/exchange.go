@@ -79,6 +79,9 @@ func (e *exchange) suspendStream() string {
 	if !e.stream.isPortable() && e.reservedEntry == nil && (e.isClientGone() || e.server.drain.isUnreachable.Load()) {
 		e.stream.close()
 	}
+	if e.beginFailure == errStopping { // The client must open a new stream on another node.
+		e.stream.close()
+	}
 	switch {
 	case e.reservedEntry != nil:
 	case e.stream.isClosed:

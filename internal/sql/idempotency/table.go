@@ -253,6 +253,9 @@ func (t *Table) startKeyBlock(committedIndex uint64) {
 	log.startBlock()
 }
 
+// IsEmpty reports whether the table holds no key.
+func (t *Table) IsEmpty() bool { return len(t.keys.blocks) == 0 }
+
 // RemoveAll forgets every key.
 func (t *Table) RemoveAll() {
 	t.keys.evictBlocks(len(t.keys.blocks))

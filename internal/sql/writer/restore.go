@@ -47,10 +47,12 @@ func (r Restore) Finish() (*Epoch, error) {
 		return nil, storeError{err}
 	}
 	e.state.SwapSpaces()
+	if !e.keys.IsEmpty() {
+		// The bound precedes the entry of the restore, so a write that is marked with that entry runs.
+		unfinishedCount := uint64(e.unfinishedCount.Load())
+		e.keys.RecordEviction(e.committedIndex.Load() + unfinishedCount)
+	}
 	e.keys.RemoveAll() // They vouch for writes that the restored database may lack.
-	// The bound precedes the entry of the restore, so a write that is marked with that entry runs.
-	unfinishedCount := uint64(e.unfinishedCount.Load())
-	e.keys.RecordEviction(e.committedIndex.Load() + unfinishedCount)
 	if err := r.Abort(); err != nil {
 		return nil, err
 	}
