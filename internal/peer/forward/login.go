@@ -11,10 +11,9 @@ import (
 
 // flagLogin, in the kind of a request frame, says that the payload ends with the login of the client: the
 // verifier digest, user and role, and then their size in loginSizeBytes. It needs cluster version 4.
-const (
-	flagLogin      frameKind = 0x80
-	loginSizeBytes           = 2
-)
+const flagLogin frameKind = 0x80
+
+const loginSizeBytes = 2
 
 // SetLoginCheck must precede any call. While isSupported returns true, the server's context of each call
 // has the user, role and verifier digest of the caller's service.Client.

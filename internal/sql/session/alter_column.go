@@ -190,7 +190,7 @@ func containsAny(text string, substrings ...string) bool {
 }
 
 func hasRealAffinity(typeName string) bool {
-	return containsAny(typeName, "REAL", "FLOA", "DOUB") && !containsAny(typeName, "INT", "CHAR", "CLOB", "TEXT", "BLOB")
+	return containsAny(typeName, "REAL", "FLOA", "DOUB") && !containsAny(typeName, "INT", "CHAR", "CLOB", "TEXT", "BLOB") //nolint:misspell // SQLite matches this prefix.
 }
 
 // checkConversion finds a value that the new type would read differently. integrity_check cannot, because
