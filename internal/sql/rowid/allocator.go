@@ -52,7 +52,7 @@ func (a *Allocator) ChooseForWriter(writeID WriteID, table string, candidate, lo
 	defer a.mutex.Unlock()
 	s := a.getSequenceLocked(table)
 	chosen := s.chooseForWrite(writeID, candidate, logged)
-	s.maxWritten, s.writtenAfterSequence = max(chosen, candidate-1), versionSequence
+	s.recordWrite(max(chosen, candidate), versionSequence) // AUTOINCREMENT counts a candidate that was replaced.
 	return chosen
 }
 

@@ -28,9 +28,7 @@ func (r *Reservation) joinSequenceLocked(table string, candidate int64) *sequenc
 		r.sequences = append(r.sequences, s)
 		s.addReservation(r.versionSequence, candidate)
 	}
-	if r.versionSequence <= s.writtenAfterSequence {
-		s.maxReserved = max(s.maxReserved, s.maxWritten)
-	}
+	s.maxReserved = max(s.maxReserved, s.getMaxWrittenAfter(r.versionSequence))
 	return s
 }
 
@@ -86,6 +84,20 @@ func (r *Reservation) TakeLog() Log {
 	return log
 }
 
+// TakeFrom moves the rowids of source to r.
+func (r *Reservation) TakeFrom(source *Reservation) {
+	r.allocator.mutex.Lock()
+	defer r.allocator.mutex.Unlock()
+	for _, s := range source.sequences {
+		if slices.Contains(r.sequences, s) {
+			s.reservationCount--
+		} else {
+			r.sequences = append(r.sequences, s)
+		}
+	}
+	source.sequences = nil
+}
+
 // Release empties the reservation, after its rows have been published or discarded.
 func (r *Reservation) Release() {
 	if len(r.sequences) == 0 {
@@ -97,7 +109,7 @@ func (r *Reservation) Release() {
 	for _, s := range r.sequences {
 		s.reservationCount--
 		if s.reservationCount == 0 {
-			s.maxWritten, s.writtenAfterSequence = max(s.maxWritten, s.maxReserved), max(s.writtenAfterSequence, outdatedSequence)
+			s.maxWritten, s.writtenAfterSequence = max(s.maxWritten, s.maxReserved, s.maxInserted), max(s.writtenAfterSequence, outdatedSequence)
 			s.minReserved, s.maxReserved, s.maxRevoked, s.repeated = 0, 0, 0, nil
 		}
 	}

@@ -34,6 +34,9 @@ type sequence struct {
 	maxWritten           int64
 	explicit             rangeSet
 	writtenAfterSequence uint64
+	// These are maxWritten and writtenAfterSequence before a write lowered the former. That write may have been rolled back.
+	previousMaxWritten           int64
+	previousWrittenAfterSequence uint64
 
 	// repeated holds the reserved rowids that the write repeaterID has inserted.
 	repeaterID WriteID
@@ -48,12 +51,29 @@ func (s *sequence) addReservation(versionSequence uint64, candidate int64) {
 		s.maxWritten, s.explicit = max(s.maxWritten, min(s.explicit.getMaxRowid(), candidate-1)), nil
 	}
 	if s.reservationCount == 0 || s.maxInserted == unknownRowid {
-		s.maxInserted = candidate - 1
-		if versionSequence <= s.writtenAfterSequence {
-			s.maxInserted = max(s.maxInserted, s.maxWritten)
-		}
+		s.maxInserted = max(candidate-1, s.getMaxWrittenAfter(versionSequence))
 	}
 	s.reservationCount++
+}
+
+// recordWrite takes the greatest rowid of the table after a write to the version with versionSequence.
+func (s *sequence) recordWrite(maxRowid int64, versionSequence uint64) {
+	if maxRowid < s.maxWritten {
+		s.previousMaxWritten, s.previousWrittenAfterSequence = s.maxWritten, s.writtenAfterSequence
+	}
+	s.maxWritten, s.writtenAfterSequence = maxRowid, versionSequence
+}
+
+// getMaxWrittenAfter returns the greatest written rowid that the version with versionSequence may lack, or unknownRowid.
+func (s *sequence) getMaxWrittenAfter(versionSequence uint64) int64 {
+	switch {
+	case versionSequence <= s.previousWrittenAfterSequence:
+		return max(s.maxWritten, s.previousMaxWritten)
+	case versionSequence <= s.writtenAfterSequence:
+		return s.maxWritten
+	default:
+		return unknownRowid
+	}
 }
 
 // reserveRowid returns the least rowid from candidate on that no other write has reserved or used.

@@ -61,7 +61,7 @@ func newBusyError(format string, arguments ...any) error {
 	return err
 }
 
-// Grant describes the locks that one request added to its owner.
+// Grant describes the locks of one request, including those that its owner already held.
 type Grant struct {
 	HasWaited bool
 	// OutdatedSequence is the last version that may lack a change to those rows, or 0. A later one may
@@ -78,29 +78,43 @@ func (t *Table) Acquire(ctx context.Context, owner *Owner, keys []Key, mode Mode
 	slices.Sort(keys)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.requestCount++
+	owner.requestNumber, owner.firstRequestedIndex = t.requestCount, int32(len(owner.keys))
 	var grant Grant
+	for {
+		owner.hasYieldedLock = false
+		if err := t.acquireKeysLocked(ctx, owner, keys, mode, &grant); err != nil || !owner.hasYieldedLock {
+			return grant, err
+		}
+	}
+}
+
+func (t *Table) acquireKeysLocked(ctx context.Context, owner *Owner, keys []Key, mode Mode, grant *Grant) error {
 	for index, key := range keys {
 		t.yieldLocked(index)
 		held := t.locks[key]
 		switch {
 		case held != nil && held.holder == owner:
 			held.isRevocable = held.isRevocable && mode.isRevocable()
+			grant.OutdatedSequence = max(grant.OutdatedSequence, held.outdatedSequence)
 			continue
 		case held != nil:
 			grant.HasWaited = true
 			if err := t.waitLocked(ctx, owner, held, mode); errors.Is(err, errSkipped) {
 				continue
 			} else if err != nil {
-				return grant, err
+				return err
 			}
 		default:
 			if err := t.addLockLocked(owner, key, mode); err != nil && !mode.isRevocable() {
-				return grant, err
+				return err
 			}
 		}
-		grant.OutdatedSequence = max(grant.OutdatedSequence, t.outdatedSequences[key%changeSlotCount])
+		if grant.OutdatedSequence = max(grant.OutdatedSequence, t.outdatedSequences[key%changeSlotCount]); owner.hasYieldedLock {
+			return nil // Another pass takes the locks in order again.
+		}
 	}
-	return grant, nil
+	return nil
 }
 
 func (t *Table) addLockLocked(owner *Owner, key Key, mode Mode) error {
@@ -111,7 +125,7 @@ func (t *Table) addLockLocked(owner *Owner, key Key, mode Mode) error {
 		return errMemoryExhausted
 	}
 	added := &lock{key: key}
-	added.grant(owner, mode)
+	t.grantLocked(added, owner, mode)
 	t.locks[key] = added
 	t.peakLockCount = max(t.peakLockCount, len(t.locks))
 	return nil
@@ -119,12 +133,12 @@ func (t *Table) addLockLocked(owner *Owner, key Key, mode Mode) error {
 
 // waitLocked returns nil once owner has received held. It unlocks t.mutex while it waits.
 func (t *Table) waitLocked(ctx context.Context, owner *Owner, held *lock, mode Mode) error {
-	if mode == ModeNoWait {
-		return newBusyError("another transaction holds it, and the statement has NOWAIT")
-	}
 	queued, startTime := &waiter{owner: owner, mode: mode, result: make(chan error, 1)}, time.Now()
 	held.waiters, owner.awaited = append(held.waiters, queued), held
-	err := t.resolveDeadlockLocked(owner)
+	var err error
+	if mode != ModeNoWait {
+		err = t.resolveDeadlockLocked(owner)
+	}
 	for err == nil && len(queued.result) == 0 {
 		deadline, isLease := t.computeDeadline(owner, held, mode, startTime)
 		switch remaining := time.Until(deadline); {
@@ -134,8 +148,10 @@ func (t *Table) waitLocked(ctx context.Context, owner *Owner, held *lock, mode M
 				return result
 			}
 			err = ctx.Err()
-		case held.isRevocable && isLease:
+		case held.isRevocable && (isLease || mode != ModeAdvisory): // A revocable lock causes no failure.
 			t.transferLocked(held)
+		case mode == ModeNoWait:
+			err = newBusyError("another transaction holds it, and the statement has NOWAIT")
 		default:
 			err = NewTimeoutError(cmp.Or(owner.Timeout, t.timeout), mode)
 		}
@@ -156,6 +172,8 @@ func (t *Table) waitLocked(ctx context.Context, owner *Owner, held *lock, mode M
 func (t *Table) computeDeadline(owner *Owner, held *lock, mode Mode, startTime time.Time) (_ time.Time, isLease bool) {
 	leaseEnd, ownerDeadline := held.grantTime.Add(LeaseDuration), startTime.Add(owner.Timeout)
 	switch {
+	case mode == ModeNoWait:
+		return startTime, false
 	case (held.isRevocable || mode == ModeAdvisory) && (owner.Timeout <= 0 || leaseEnd.Before(ownerDeadline)):
 		return leaseEnd, true
 	case owner.Timeout > 0:
@@ -180,21 +198,29 @@ func (t *Table) receiveLocked(ctx context.Context, queued *waiter, timeout time.
 }
 
 // resolveDeadlockLocked follows the waits from requester, which has just started to wait. Only such a
-// request can close a cycle, because a new holder is not waiting. It breaks a cycle at a revocable lock,
-// or else returns ErrDeadlock.
+// request can close a cycle, because a new holder is not waiting. It breaks a cycle at a revocable lock, or at a
+// lock of an unfinished request, whose row no client has seen. The latest request yields, so the earliest one
+// finishes. Without either lock it returns ErrDeadlock.
 func (t *Table) resolveDeadlockLocked(requester *Owner) error {
-	var revocable *lock
+	var revocable, unreported *lock
 	for held := requester.awaited; held != nil; held = held.holder.awaited {
 		if held.isRevocable {
 			revocable = held
+		} else if held.keyIndex >= held.holder.firstRequestedIndex && (unreported == nil || held.holder.requestNumber > unreported.holder.requestNumber) {
+			unreported = held
 		}
 		if held.holder != requester {
 			continue
 		}
-		if revocable == nil {
+		switch {
+		case revocable != nil:
+			t.transferLocked(revocable)
+		case unreported != nil:
+			unreported.holder.hasYieldedLock = true
+			t.transferLocked(unreported)
+		default:
 			return ErrDeadlock
 		}
-		t.transferLocked(revocable)
 		break
 	}
 	return nil

@@ -39,6 +39,11 @@ type Owner struct {
 	// keys lists the locks that were granted, including revoked ones.
 	keys    []Key
 	awaited *lock
+	// requestNumber orders the latest requests of all owners. That request has added the keys from firstRequestedIndex on.
+	requestNumber       uint64
+	firstRequestedIndex int32
+	// hasYieldedLock says that the running request has lost one of its locks at a deadlock.
+	hasYieldedLock bool
 }
 
 // lock is a held lock. Invariant: holder is not nil.
@@ -46,8 +51,12 @@ type lock struct {
 	key         Key
 	holder      *Owner
 	isRevocable bool
-	grantTime   time.Time
-	waiters     []*waiter // In order of arrival.
+	// keyIndex is the index of this grant in holder.keys.
+	keyIndex int32
+	// outdatedSequence is Grant.OutdatedSequence at grantTime.
+	outdatedSequence uint64
+	grantTime        time.Time
+	waiters          []*waiter // In order of arrival.
 }
 
 type waiter struct {
@@ -66,6 +75,7 @@ type Table struct {
 	locks map[Key]*lock
 	// peakLockCount is the greatest size that locks has had. A map never shrinks.
 	peakLockCount int
+	requestCount  uint64
 	// outdatedSequences holds, for the keys that share a slot, the last version that may lack a change.
 	outdatedSequences [changeSlotCount]uint64
 }
@@ -84,7 +94,8 @@ func (t *Table) yieldLocked(keyIndex int) {
 	}
 }
 
-func (l *lock) grant(owner *Owner, mode Mode) {
+func (t *Table) grantLocked(l *lock, owner *Owner, mode Mode) {
+	l.keyIndex, l.outdatedSequence = int32(len(owner.keys)), t.outdatedSequences[l.key%changeSlotCount]
 	l.holder, l.isRevocable, l.grantTime = owner, mode.isRevocable(), time.Now()
 	owner.keys, owner.awaited = append(owner.keys, l.key), nil
 }
@@ -98,7 +109,7 @@ func (t *Table) transferLocked(held *lock) {
 	}
 	next := held.waiters[0]
 	held.waiters = held.waiters[1:]
-	held.grant(next.owner, next.mode)
+	t.grantLocked(held, next.owner, next.mode)
 	next.result <- nil
 }
 

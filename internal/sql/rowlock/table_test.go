@@ -76,7 +76,8 @@ func TestDeadlockRevokesALockIfItCanAndOtherwiseFailsTheRequest(t *testing.T) {
 			table, owners, startTime := NewTable(DefaultTimeout, memory.Requests), make([]Owner, 3), time.Now()
 			startAcquire(t.Context(), table, &owners[0], mode, 0)
 			startAcquire(t.Context(), table, &owners[2], ModeExclusive, 2)
-			startAcquire(t.Context(), table, &owners[1], ModeExclusive, 1, 2)
+			startAcquire(t.Context(), table, &owners[1], ModeExclusive, 1)
+			startAcquire(t.Context(), table, &owners[1], ModeExclusive, 2)
 			startAcquire(t.Context(), table, &owners[0], ModeExclusive, 1)
 			if err := <-startAcquire(t.Context(), table, &owners[2], ModeExclusive, 0); !errors.Is(err, expected) || time.Since(startTime) > 0 {
 				t.Errorf("mode %d: error = %v after %v, expected %v at once", mode, err, time.Since(startTime), expected)
@@ -132,5 +133,40 @@ func TestRandomRequestsNeverTimeOutAndLeaveNoLock(t *testing.T) {
 		if len(table.locks) > 0 {
 			t.Errorf("%d locks remain", len(table.locks))
 		}
+	})
+}
+
+func TestRequestsThatLockInOneOrderOrAtOnceNeverDeadlock(t *testing.T) {
+	const keyCount = 6
+	synctest.Test(t, func(t *testing.T) {
+		table := NewTable(DefaultTimeout, memory.Requests)
+		var clients sync.WaitGroup
+		for seed := range uint64(8) {
+			clients.Go(func() {
+				random := rand.New(rand.NewPCG(seed, 0))
+				for range 500 {
+					var owner Owner
+					var keys []Key
+					for key := Key(keyCount); key > 0; key-- { // Acquire sorts in the opposite order.
+						if random.IntN(2) == 0 {
+							keys = append(keys, key)
+						}
+					}
+					for chunk := range slices.Chunk(keys, []int{1, keyCount}[seed%2]) {
+						if _, err := table.Acquire(t.Context(), &owner, chunk, ModeExclusive); err != nil {
+							t.Errorf("seed %d: %v", seed, err)
+						}
+						time.Sleep(time.Duration(random.IntN(100)) * time.Microsecond)
+					}
+					table.mutex.Lock()
+					if slices.ContainsFunc(keys, func(key Key) bool { return table.locks[key] == nil || table.locks[key].holder != &owner }) {
+						t.Errorf("seed %d: the owner lacks one of the locks %v", seed, keys)
+					}
+					table.mutex.Unlock()
+					table.Release(&owner, 0)
+				}
+			})
+		}
+		clients.Wait()
 	})
 }

@@ -65,7 +65,7 @@ func (m *Manager) startEpoch(started *writer.Epoch) {
 		e.ceilings[table] = &ceiling{committed: value, requested: value}
 	}
 	encoded, _ := started.JobRecords.FindValue(revocationsKey)
-	expiry := time.AfterFunc(m.getResumptionTimeout(), e.allocator.StartEpoch(inherited, rowid.DecodeRevocations(encoded)))
+	expiry := time.AfterFunc(m.GetResumptionTimeout(), e.allocator.StartEpoch(inherited, rowid.DecodeRevocations(encoded)))
 	started.BeforeSeal = e.writeNewRevocations
 	m.epoch.Store(e)
 	go func() {

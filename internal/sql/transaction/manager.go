@@ -3,6 +3,7 @@ package transaction
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"slices"
 	"sync"
@@ -49,7 +50,7 @@ type Manager struct {
 
 	mutex           sync.Mutex
 	open            map[rowid.WriteID]*Transaction
-	suspended       map[rowid.WriteID]*suspendedRowids
+	kept            map[rowid.WriteID]*keptRowids
 	idleConnections []*pooledConnection // The longest idle comes first.
 	isTrimScheduled bool
 }
@@ -70,7 +71,7 @@ func NewManager(source *database.Database, destination *writer.Writer, jobs *job
 	options.IdleTimeout = cmp.Or(options.IdleTimeout, time.Minute)
 	m := &Manager{
 		database: source, writer: destination, jobs: jobs, options: options,
-		open: map[rowid.WriteID]*Transaction{}, suspended: map[rowid.WriteID]*suspendedRowids{},
+		open: map[rowid.WriteID]*Transaction{}, kept: map[rowid.WriteID]*keptRowids{},
 		openPermits: make(chan struct{}, max(scheduler.GetProcessorCount()/4, 1)), releasedConnections: make(chan *pooledConnection),
 	}
 	m.writer.SetEpochObserver(m.startEpoch)
@@ -109,9 +110,11 @@ func (m *Manager) popIdleConnectionLocked() (connection *pooledConnection) {
 
 // waitForConnection returns a released connection, or a new one if a permit becomes available first. A burst
 // of transactions thus opens few connections. The wait does not depend on the end of any transaction.
-// If isNew is set, the caller must call releaseOpenPermit after the first Attach.
-func (m *Manager) waitForConnection() (connection *pooledConnection, isNew bool) {
+// If isNew is set, the caller must call releaseOpenPermit after the first Attach. connection is nil if ctx ends first.
+func (m *Manager) waitForConnection(ctx context.Context) (connection *pooledConnection, isNew bool) {
 	select {
+	case <-ctx.Done():
+		return nil, false
 	case connection = <-m.releasedConnections:
 		return connection, false
 	case m.openPermits <- struct{}{}:
@@ -140,14 +143,17 @@ func (m *Manager) newConnection() *pooledConnection {
 	return connection
 }
 
-// remove takes back the detached connection of t.
+// remove takes back the detached connection of t, if it has one.
 func (m *Manager) remove(t *Transaction) {
-	connection := t.connection
-	t.connection, connection.claims, connection.idleSince = nil, nil, time.Now()
-	connection.hasPartialChanges = false
+	connection, now := t.connection, time.Now()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	delete(m.open, t.id)
+	if connection == nil {
+		return
+	}
+	t.connection, connection.claims, connection.idleSince = nil, nil, now
+	connection.hasPartialChanges = false
 	if m.database.IsClosed() {
 		connection.Close()
 		return

@@ -8,7 +8,6 @@ import (
 
 	"quorate/internal/platform/codec"
 	"quorate/internal/query"
-	"quorate/internal/sql/rowid"
 	"quorate/internal/sql/writer"
 )
 
@@ -23,8 +22,8 @@ var (
 // GetIdleTimeout returns Options.IdleTimeout. A transaction that has been idle for longer must not resume.
 func (m *Manager) GetIdleTimeout() time.Duration { return m.options.IdleTimeout }
 
-// getResumptionTimeout is how long the rowids of a transaction stay reserved without it.
-func (m *Manager) getResumptionTimeout() time.Duration { return m.options.IdleTimeout * 5 / 4 }
+// GetResumptionTimeout is how long the rowids of a transaction stay reserved without it.
+func (m *Manager) GetResumptionTimeout() time.Duration { return m.options.IdleTimeout * 5 / 4 }
 
 // ExportLog implements service.ResumableTransaction.
 func (t *Transaction) ExportLog() string {
@@ -60,52 +59,9 @@ func (t *Transaction) GetLockContext() context.Context {
 func (t *Transaction) Suspend() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.endReason != nil {
-		return
+	if t.endReason == nil {
+		_ = t.endLocked(errSuspended)
 	}
-	if m, reserved := t.manager, t.claims.rowids; !t.claims.epoch.hasEnded() && !reserved.IsEmpty() {
-		t.claims.rowids = m.database.Rowids.NewReservation()
-		m.keepRowids(t.id, &suspendedRowids{Reservation: reserved, epoch: t.claims.epoch})
-	}
-	_ = t.endLocked(errSuspended)
-}
-
-// suspendedRowids belongs to a transaction whose forwarding connection has ended within epoch.
-type suspendedRowids struct {
-	*rowid.Reservation
-	epoch  *epoch
-	expiry *time.Timer
-}
-
-func (m *Manager) keepRowids(id rowid.WriteID, kept *suspendedRowids) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.suspended[id] = kept
-	kept.expiry = time.AfterFunc(m.getResumptionTimeout(), func() {
-		m.mutex.Lock()
-		if m.suspended[id] == kept {
-			delete(m.suspended, id)
-		}
-		m.mutex.Unlock()
-		kept.Release()
-	})
-}
-
-// takeOver ends the earlier instance of the transaction id, and returns its reservation if that is valid in current.
-func (m *Manager) takeOver(id rowid.WriteID, current *epoch) *rowid.Reservation {
-	m.mutex.Lock()
-	earlier := m.open[id]
-	m.mutex.Unlock()
-	if earlier != nil {
-		earlier.Suspend()
-	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if kept := m.suspended[id]; kept != nil && kept.epoch == current && kept.expiry.Stop() {
-		delete(m.suspended, id)
-		return kept.Reservation
-	}
-	return nil
 }
 
 // importLog precedes the registration of a resumed transaction.
@@ -115,7 +71,10 @@ func (t *Transaction) importLog(encoded string) error {
 		return err
 	}
 	t.claims.firstDefinitionVersion = origin.definitionVersion
-	reserved := t.manager.takeOver(t.log.Environment.Seed, t.claims.epoch)
+	reserved, err := t.manager.takeOver(t.claims.ctx, t.log.Environment.Seed, t.claims.epoch)
+	if err != nil {
+		return err
+	}
 	if t.claims.restoresRowids = reserved == nil; reserved != nil {
 		t.claims.rowids = reserved
 	}

@@ -8,6 +8,7 @@ import (
 
 	"quorate/internal/query"
 	"quorate/internal/service"
+	"quorate/internal/sql/database"
 	"quorate/internal/sql/rowid"
 	"quorate/internal/sql/session"
 	"quorate/internal/sql/writer"
@@ -34,7 +35,11 @@ type Transaction struct {
 	idleTimer  *time.Timer
 
 	claims claims
-	log    writer.Command
+	// kept holds the rowids after a failure, unless isEndedByOrigin says that no resumption can follow.
+	kept            *keptRowids
+	isEndedByOrigin bool
+
+	log writer.Command
 	// logBytes estimates the size of log. It is reserved in Database.SessionMemory.
 	logBytes                     int64
 	hasWritten, hasLoggedLastRun bool
@@ -65,7 +70,7 @@ func (m *Manager) Begin(ctx context.Context, options service.TransactionOptions)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if err := m.add(t); err != nil {
-		t.claims.rowids.Release()
+		t.releaseClaimsLocked(err)
 		return nil, err
 	}
 	t.idleTimer = time.AfterFunc(m.options.IdleTimeout, func() { t.abort(m.NewIdleError()) })
@@ -79,17 +84,26 @@ func (m *Manager) Begin(ctx context.Context, options service.TransactionOptions)
 	return t, nil
 }
 
-// connectLocked gives t a connection to the latest version, also if it fails.
+// connectLocked gives t a connection to the latest version, and repeats the log on it.
 func (t *Transaction) connectLocked() error {
+	isNew := false
 	if t.connection == nil {
-		connection, isNew := t.manager.waitForConnection()
-		if isNew {
-			defer t.manager.releaseOpenPermit()
+		if t.connection, isNew = t.manager.waitForConnection(t.claims.ctx); t.connection == nil {
+			return database.NewCanceledError(t.claims.ctx.Err())
 		}
-		t.connection = connection
 	}
 	t.connection.claims = &t.claims
-	return t.attachLatestLocked(nil)
+	version, err := t.manager.database.AcquireLatest()
+	if err == nil {
+		err = t.connection.Attach(version)
+	}
+	if isNew { // The replay may take any time.
+		t.manager.releaseOpenPermit()
+	}
+	if err != nil {
+		return err
+	}
+	return t.replayLogLocked(nil)
 }
 
 // lockForCall starts a method. After success the caller must call unlockAfterCall.
@@ -115,7 +129,7 @@ func (t *Transaction) unlockAfterCall() {
 // endLocked releases the resources of an open transaction and returns reason.
 func (t *Transaction) endLocked(reason error) error {
 	t.closeLocked(reason)
-	t.claims.release(reason)
+	t.releaseClaimsLocked(reason)
 	if query.GetClass(reason) != query.ClassUnavailable {
 		t.discardLogLocked()
 	}
@@ -126,11 +140,13 @@ func (t *Transaction) endLocked(reason error) error {
 func (t *Transaction) closeLocked(reason error) {
 	t.endReason = reason
 	t.idleTimer.Stop()
-	if connection := t.connection.Session; connection != nil {
-		t.claims.recordChangedRows(connection.ChangedRows)
-		connection.Locker = nil
+	if t.connection != nil {
+		if connection := t.connection.Session; connection != nil {
+			t.claims.recordChangedRows(connection.ChangedRows)
+			connection.Locker = nil
+		}
+		t.connection.Detach()
 	}
-	t.connection.Detach()
 	t.manager.remove(t)
 	t.manager.database.SessionMemory.Release(t.logBytes)
 	t.logBytes = 0
@@ -148,8 +164,16 @@ func (t *Transaction) abort(reason error) {
 	}
 }
 
-// Rollback discards the transaction. It does nothing if the transaction has ended.
-func (t *Transaction) Rollback() { t.abort(errTransactionEnded) }
+// Rollback discards the transaction, which must not resume afterwards. It has no effect on a commit.
+func (t *Transaction) Rollback() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.isEndedByOrigin = true; t.endReason == nil {
+		_ = t.endLocked(errTransactionEnded)
+	} else if t.kept != nil {
+		t.manager.releaseKeptRowids(t.kept)
+	}
+}
 
 // Describe compiles the first statement of sql against the schema that the transaction sees.
 func (t *Transaction) Describe(ctx context.Context, sql string) (*query.Description, error) {
@@ -201,6 +225,7 @@ func (t *Transaction) Commit(ctx context.Context, idempotencyKey string) error {
 		return err
 	}
 	if !t.hasWritten {
+		t.isEndedByOrigin = true
 		_ = t.endLocked(errTransactionEnded)
 		t.unlockAfterCall()
 		return nil
@@ -212,6 +237,8 @@ func (t *Transaction) Commit(ctx context.Context, idempotencyKey string) error {
 	log.Request.IdempotencyKey, log.LockOwner = idempotencyKey, &t.claims.owner
 	log.Request.RetrySinceIndex = service.GetRetrySinceIndex(ctx)
 	_, err := t.manager.jobs.Execute(ctx, &log)
-	t.claims.release(err)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.releaseClaimsLocked(err)
 	return err
 }

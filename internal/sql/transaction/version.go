@@ -11,11 +11,16 @@ import (
 // attachLocked takes over the pin of version, and repeats the logged statements on it. They lock
 // their rows again unless replayLocker is nil.
 func (t *Transaction) attachLocked(version *pagestore.Version, replayLocker session.RowLocker) error {
-	connection := t.connection
-	connection.Detach()
-	if err := connection.Attach(version); err != nil {
+	t.connection.Detach()
+	if err := t.connection.Attach(version); err != nil {
 		return err
 	}
+	return t.replayLogLocked(replayLocker)
+}
+
+// replayLogLocked is the part of attachLocked that follows Attach.
+func (t *Transaction) replayLogLocked(replayLocker session.RowLocker) error {
+	connection, version := t.connection, t.connection.Version()
 	if err := connection.State.CheckSchemaVersion(t.options.SchemaVersion); err != nil {
 		return err
 	}
