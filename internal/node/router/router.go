@@ -173,7 +173,9 @@ func (r *Router) routeIdempotent(ctx context.Context, run attempt) error {
 	err := r.routeWhile(ctx, shouldRetry, func(state *replicator.State, leader *forward.Client) (bool, error) {
 		isRetryable, err := run(state, leader)
 		if err != nil && isRetryable && query.GetClass(err) == query.ClassOutcomeUnknown {
-			unknownOutcome = err
+			if unknownOutcome == nil || !query.IsLateRetry(err) { // That refusal would say that no attempt has run.
+				unknownOutcome = err
+			}
 			unknownCount++
 		}
 		return isRetryable, err

@@ -8,6 +8,7 @@ import (
 	"quorate/internal/peer/forward"
 	"quorate/internal/query"
 	"quorate/internal/service"
+	"quorate/internal/sql/database"
 	"quorate/internal/sql/transaction"
 )
 
@@ -77,7 +78,23 @@ func (t *localTransaction) suspendIfOutdated(ctx context.Context) {
 	}
 }
 
+// confirmLogin checks an authenticated client against the current users, which only an executing leader has.
+func (t *localTransaction) confirmLogin(ctx context.Context) error {
+	digest := service.GetClient(ctx).VerifierDigest
+	if digest == 0 || digest == service.AnonymousDigest || t.router.Replicator.State().CanExecute || hasWritesOrLocks(t) {
+		return nil
+	}
+	_, err := t.router.Describe(ctx, "SELECT 1") // Like any read, it waits for an election and may be forwarded.
+	if err != nil && ctx.Err() != nil {
+		return database.NewCanceledError(ctx.Err())
+	}
+	return err
+}
+
 func (t *localTransaction) Run(ctx context.Context, statement *query.Statement, results query.ResultWriter) error {
+	if err := t.confirmLogin(ctx); err != nil {
+		return err
+	}
 	t.suspendIfOutdated(ctx)
 	tracked := &trackedResults{ResultWriter: results}
 	err := t.Transaction.Run(ctx, statement, tracked)

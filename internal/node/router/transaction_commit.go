@@ -41,14 +41,15 @@ func (t *resumingTransaction) Commit(ctx context.Context, idempotencyKey string)
 	}
 	var pendingError error // The error of an attempt under idempotencyKey that may still take effect.
 	err := t.retryCallLocked(ctx, func() (bool, error) {
+		sinceIndex := cmp.Or(service.GetRetrySinceIndex(ctx), t.router.getMinNextIndex())
 		status, err := t.attemptCommitLocked(ctx, idempotencyKey)
 		switch {
 		case status == nil:
 			return isUnavailable(err), err
 		case status.HasCommitted:
 			return false, nil
-		case !status.IsFinal:
-			pendingError = err
+		case !status.IsFinal: // Later attempts must be refused once the key of this one may be forgotten.
+			pendingError, ctx = err, service.WithRetrySinceIndex(ctx, sinceIndex)
 		}
 		return true, err
 	})
