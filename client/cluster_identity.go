@@ -71,7 +71,7 @@ func (c *Client) sendAttempt(ctx context.Context, node *endpoint, call *call) *E
 		return failure
 	}
 	// quorate recover and a new bootstrap change the ID and keep the name.
-	if c.cluster.Load() == known && !c.reachesKnownCluster(ctx) {
+	if c.cluster.Load() == known {
 		_ = c.adoptCluster(ctx, node, known) // After an error c.cluster is unchanged, and failure stands.
 	}
 	// A retrySinceIndex is an index of the former cluster, so Client.send must choose it again.
@@ -81,22 +81,35 @@ func (c *Client) sendAttempt(ctx context.Context, node *endpoint, call *call) *E
 	return c.sendWatchedRequest(ctx, node, call)
 }
 
-// adoptCluster replaces previous by the cluster of node, if that has the expected name.
+// adoptCluster replaces previous by the cluster of node, if that has the expected name and previous has ended.
 func (c *Client) adoptCluster(ctx context.Context, node *endpoint, previous *clusterIdentity) *Error {
 	var status api.Status
 	failure := c.sendWatchedRequest(ctx, node, c.newStatusCall(&status))
-	if failure == nil && status.ClusterID != "" && c.cluster.CompareAndSwap(previous, &clusterIdentity{id: status.ClusterID, name: status.ClusterName}) {
+	if failure != nil || status.ClusterID == "" {
+		return failure
+	}
+	if previous != nil {
+		// After a recovery, members of the previous cluster may still run, but they cannot serve.
+		probePath := "/livez"
+		if api.IsRecoveredFrom(status.ClusterID, previous.id) {
+			probePath = "/readyz"
+		}
+		if c.reachesKnownCluster(ctx, probePath) {
+			return nil
+		}
+	}
+	if c.cluster.CompareAndSwap(previous, &clusterIdentity{id: status.ClusterID, name: status.ClusterName}) {
 		c.lastCommit.Store(&observedCommit{})
 	}
-	return failure
+	return nil
 }
 
-// reachesKnownCluster reports whether any known address still accepts the cluster ID. It returns true if ctx ends.
-func (c *Client) reachesKnownCluster(ctx context.Context) bool {
+// reachesKnownCluster reports whether probePath succeeds with the cluster ID at any known address. It returns true if ctx ends.
+func (c *Client) reachesKnownCluster(ctx context.Context, probePath string) bool {
 	candidates := c.router.getCandidates()
 	probeErrors := make(chan error, len(candidates))
 	for _, candidate := range candidates {
-		go func() { probeErrors <- c.sendProbe(candidate, "/livez", discardBody) }()
+		go func() { probeErrors <- c.sendProbe(candidate, probePath, discardBody) }()
 	}
 	for range candidates {
 		select {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"encoding/hex"
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
@@ -31,6 +32,8 @@ func startReusedAddress(t *testing.T) *reusedAddress {
 		switch status, id := address.status.Load(), request.Header.Get(api.ClusterIDHeader); {
 		case id != "" && id != status.ClusterID:
 			answerWith(503, `{"error_v2":{"message":"not executed: this node is not a member of the cluster 1","class":"unavailable"}}`)(response, request)
+		case !status.Ready && request.URL.Path != "/livez":
+			answerWith(503, `{"error_v2":{"message":"not executed: no leader","class":"unavailable"}}`)(response, request)
 		case request.Method == http.MethodGet:
 			_ = json.NewEncoder(response).Encode(status)
 		default:
@@ -75,4 +78,29 @@ func TestClusterNameGuardsTheFirstRequest(t *testing.T) {
 	url := startReusedAddress(t).URL
 	expectClass(t, executeWrite(t.Context(), openClient(t, Options{ClusterName: "staging", DisableRetries: true}, url)), ClassUnavailable)
 	require.NoError(t, executeWrite(t.Context(), openClient(t, Options{ClusterName: "billing", DisableRetries: true}, url)))
+}
+
+func TestClientLeavesRunningMembersOnlyForTheirRecoveredSuccessor(t *testing.T) {
+	recoveredID := api.NewRecoveredClusterID("1")
+	successorID := hex.EncodeToString(recoveredID[:])
+	for _, test := range []struct {
+		name, otherID            string
+		isMemberReady, isAdopted bool
+	}{
+		{"recovery", successorID, false, true},
+		{"forced recovery beside a serving cluster", successorID, true, false},
+		{"unrelated cluster during an election", "2", false, false},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			reused, member := startReusedAddress(t), startReusedAddress(t)
+			client := openClient(t, Options{RetryTimeout: time.Second, DisableLeaderTracking: true}, reused.URL, member.URL)
+			require.NoError(t, executeWrite(t.Context(), client))
+			reused.setCluster("billing", test.otherID)
+			member.status.Store(&api.Status{Ready: test.isMemberReady, ClusterName: "billing", ClusterID: "1"})
+			err := executeWrite(t.Context(), client)
+			if count := reused.statementCount.Load(); (count > 0) != test.isAdopted {
+				t.Errorf("the other cluster received %d statements (error %v), expected adoption: %v", count, err, test.isAdopted)
+			}
+		})
+	}
 }

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -95,7 +94,7 @@ func Recover(ctx context.Context, dataDirectory, runtimeDirectory string, logger
 		return clusterID, err
 	}
 	defer func() { err = errors.Join(err, store.Close()) }()
-	_, _ = rand.Read(clusterID[:]) // Documented never to fail.
+	clusterID = api.NewRecoveredClusterID(survivor.ClusterID)
 	var write raft.Write
 	err = statemachine.Recover(ctx, options, store, store.Restored, func(last raft.Base) ([]byte, error) {
 		self := &membership.Process{NodeID: config.NodeID, Lineage: store.Lineage}
