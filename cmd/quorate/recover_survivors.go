@@ -63,6 +63,11 @@ func verifyQuorumIsLost(local api.Status, others []survivor) error {
 		isLocal := member.NodeID == local.NodeID
 		isChecked, hasSuccessor, hasData := isLocal && local.Incarnation == member.Incarnation, isLocal, isLocal
 		for _, other := range others {
+			if other.NodeID == member.NodeID && other.ClusterName == local.ClusterName && other.LastLogIndex > 0 &&
+				other.ClusterID != local.ClusterID && other.ClusterID != "" {
+				return fmt.Errorf("%s holds data of cluster %s, which has the same name and may have succeeded cluster %s of this disk; "+
+					"wipe the nodes of the outdated cluster, or pass --force", other.NodeID, other.ClusterID, local.ClusterID)
+			}
 			isChecked = isChecked || other.isIncarnationOf(member)
 			hasSuccessor = hasSuccessor || other.isSuccessorOf(member)
 			hasData = hasData || other.NodeID == member.NodeID && other.ClusterID == local.ClusterID && other.LastLogIndex > 0

@@ -31,6 +31,7 @@ func TestRecoveryTrustsNeitherNodeIDsNorAddressesAlone(t *testing.T) {
 		"one name has moved":          {[]survivor{exact, newEmpty("n3", "n3:4001")}, "n1, n2, n3 cannot be reached"},
 		"only an empty process":       {[]survivor{newEmpty("n3", "n9:4001")}, "no other member answers"},
 		"empty majority elsewhere":    {[]survivor{exact, newEmpty("n1", "n7:4001"), newEmpty("n2", "n8:4001"), newEmpty("n3", "n9:4001")}, "cannot be reached"},
+		"disk of a former cluster ID": {[]survivor{exact, newEmpty("n1", "n1:4001"), newEmpty("n2", "n2:4001"), newSurvivor("n3", "n3-second", "n3:4001", "recovered", 20)}, "n3 holds data of cluster recovered"},
 		"majority was wiped in place": {[]survivor{exact, newEmpty("n1", "n1:4001"), newEmpty("n2", "n2:4001"), newEmpty("n3", "n3:4001")}, "<nil>"},
 	} {
 		if err := verifyQuorumIsLost(local, test.others); !strings.Contains(fmt.Sprint(err), test.expected) {
