@@ -6,7 +6,9 @@ import (
 	"testing"
 
 	"quorate/api"
+	"quorate/internal/harness/require"
 	"quorate/internal/query"
+	"quorate/internal/service"
 	"quorate/internal/sql/session"
 )
 
@@ -26,4 +28,26 @@ func TestEachDeniedStatementHasOneAuditRecord(t *testing.T) {
 			t.Errorf("%s has %d records of its denial, expected 1", sql, recordCount)
 		}
 	}
+}
+
+func TestChangeThatRollbackToUndoesIsRecordedAsRolledBack(t *testing.T) {
+	statements := []string{
+		"DROP TABLE a", "SAVEPOINT s", "DROP TABLE b", "SAVEPOINT t", "DROP TABLE c", "RELEASE t", `ROLLBACK TO "S"`,
+		"DROP TABLE d", "SAVEPOINT s", "DROP TABLE e", "ROLLBACK TO s", "RELEASE s",
+	}
+	expected := []string{
+		"schema ok: DROP TABLE a", "schema rolled_back: DROP TABLE b", "schema rolled_back: DROP TABLE c",
+		"schema ok: DROP TABLE d", "schema rolled_back: DROP TABLE e",
+	}
+	f, ctx := newFixture(t), newClientContext(t, api.RoleWrite)
+	f.executeStatements(t, api.RoleWrite, true, statements...)
+	f.expectRecords(t, expected...)
+
+	open, err := f.Begin(ctx, service.TransactionOptions{})
+	require.NoError(t, err)
+	for _, sql := range statements {
+		require.NoError(t, open.Run(ctx, &query.Statement{SQL: sql}, &query.Collector{}))
+	}
+	require.NoError(t, open.Commit(ctx, ""))
+	f.expectRecords(t, expected...)
 }

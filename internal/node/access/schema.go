@@ -18,7 +18,11 @@ type schemaChange struct {
 	statementIndex int
 	sql            string
 	client         service.Client
+	// isRolledBack is set if ROLLBACK TO has undone the change.
+	isRolledBack bool
 }
+
+const outcomeRolledBack = "rolled_back"
 
 func mayChangeSchema(role api.Role) bool { return role == "" || role.Includes(api.RoleWrite) }
 
@@ -32,7 +36,7 @@ func (n *Node) inspectStatement(changes []schemaChange, client service.Client, s
 	}
 	for part := range syntax.SQLite.SummarizeAll(statement.SQL) {
 		if part.ChangesSchema {
-			changes = append(changes, schemaChange{index, n.formatSQL(part.Text), client})
+			changes = append(changes, schemaChange{statementIndex: index, sql: n.formatSQL(part.Text), client: client})
 		}
 	}
 	return changes
@@ -72,6 +76,9 @@ func (n *Node) recordSchemaChange(change schemaChange, outcome string) {
 	if !mayChangeSchema(change.client.Role) {
 		event = audit.EventDenied
 	}
+	if change.isRolledBack && outcome == describeOutcome(nil) {
+		outcome = outcomeRolledBack
+	}
 	n.Audit.RecordEvent(event, change.client, "sql", change.sql, "outcome", outcome)
 }
 
@@ -100,6 +107,7 @@ func (n *Node) Execute(ctx context.Context, request *query.Request, results quer
 	if len(changes) == 0 && mayChangeSchema(client.Role) {
 		return n.Node.Execute(ctx, request, results)
 	}
+	markRolledBackChanges(request.Statements, changes)
 	n.recordStarts(changes)
 	recorder := &failureRecorder{ResultWriter: results}
 	logIndex, err := n.Node.Execute(ctx, request, recorder)
@@ -125,8 +133,9 @@ func (n *Node) Execute(ctx context.Context, request *query.Request, results quer
 // transaction records its schema changes when their outcome is known.
 type transaction struct {
 	service.Transaction
-	node    *Node
-	changes []schemaChange
+	node       *Node
+	changes    []schemaChange
+	savepoints savepointStack
 	// hasChangedRows is set once a statement that changes rows has run.
 	hasChangedRows bool
 }
@@ -144,7 +153,9 @@ func (t *transaction) Run(ctx context.Context, statement *query.Statement, resul
 	previousCount := len(t.changes)
 	t.hasChangedRows = t.hasChangedRows || syntax.GetAnalysis(statement).ChangesRows
 	t.changes = t.node.inspectStatement(t.changes, service.GetClient(ctx), statement, 0)
-	if len(t.changes) == previousCount && !statement.DeniesSchemaChange {
+	verb := syntax.GetAnalysis(statement).Verb
+	namesSavepoint := verb == query.VerbSavepoint || verb == query.VerbRelease || verb == query.VerbRollbackTo
+	if len(t.changes) == previousCount && !statement.DeniesSchemaChange && !namesSavepoint {
 		return t.Transaction.Run(ctx, statement, results)
 	}
 	recorder := &failureRecorder{ResultWriter: results}
@@ -154,6 +165,10 @@ func (t *transaction) Run(ctx context.Context, statement *query.Statement, resul
 			t.node.recordDenial(service.GetClient(ctx), statement, failure)
 		}
 		t.recordChanges(previousCount, describeOutcome(failure))
+	} else if namesSavepoint {
+		for part := range syntax.SQLite.SummarizeAll(statement.SQL) {
+			t.savepoints.applyStatement(part, t.changes)
+		}
 	}
 	return err
 }
@@ -188,7 +203,7 @@ func (t *transaction) checkRole(client service.Client) error {
 
 func (t *transaction) Rollback() {
 	t.Transaction.Rollback()
-	t.recordChanges(0, "rolled_back")
+	t.recordChanges(0, outcomeRolledBack)
 }
 
 // recordChanges records and forgets the changes from firstIndex on.

@@ -89,7 +89,7 @@ func (e *exchange) suspendStream() string {
 	case e.stream.isPortable():
 		return encodePortableBaton(e.stream.portableState, e.call.User.Name)
 	default:
-		e.reservedEntry = e.server.streams.reserveBaton(e.call.User.Name)
+		e.reservedEntry = e.server.streams.reserveBaton(e.ctx, e.call.User.Name)
 	}
 	e.server.streams.storeStream(e.reservedEntry, &e.stream)
 	return e.reservedEntry.baton
@@ -188,7 +188,7 @@ func (e *exchange) runCursor() {
 	if sendChunk := e.output.sendChunk; sendChunk != nil {
 		e.output.sendChunk = func(chunk []byte) error {
 			e.output.sendChunk = sendChunk
-			e.reservedEntry = e.server.streams.reserveBaton(e.call.User.Name)
+			e.reservedEntry = e.server.streams.reserveBaton(e.ctx, e.call.User.Name)
 			return sendChunk(prependBaton(chunk, e.reservedEntry.baton))
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"quorate/internal/query"
+	"quorate/internal/service"
 )
 
 // registry holds the resident streams between HTTP requests.
@@ -22,10 +23,16 @@ type registry struct {
 
 type registryEntry struct {
 	baton, userName string
+	// verifierDigest distinguishes a user from a later one of the same name. It is 0 if release 0.4.0 relayed the call.
+	verifierDigest uint64
 	// stored is closed once stream and idleTimer are set. A cursor sends its baton before that.
 	stored    chan struct{}
 	stream    stream
 	idleTimer *time.Timer
+}
+
+func (e *registryEntry) isOwnedBy(userName string, verifierDigest uint64) bool {
+	return e.userName == userName && (e.verifierDigest == verifierDigest || e.verifierDigest == 0 || verifierDigest == 0)
 }
 
 func newRegistry(incarnation string) *registry {
@@ -33,8 +40,11 @@ func newRegistry(incarnation string) *registry {
 }
 
 // reserveBaton returns an entry with a new baton. The caller must call storeStream.
-func (r *registry) reserveBaton(userName string) *registryEntry {
-	entry := &registryEntry{baton: newResidentBaton(r.incarnation), userName: strings.Clone(userName), stored: make(chan struct{})}
+func (r *registry) reserveBaton(ctx context.Context, userName string) *registryEntry {
+	entry := &registryEntry{
+		baton: newResidentBaton(r.incarnation), userName: strings.Clone(userName),
+		verifierDigest: service.GetClient(ctx).VerifierDigest, stored: make(chan struct{}),
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.entries[entry.baton] = entry
@@ -53,7 +63,7 @@ func (r *registry) takeStream(ctx context.Context, baton, userName string) (stre
 	r.mutex.Lock()
 	entry := r.entries[baton]
 	r.mutex.Unlock()
-	if entry == nil || entry.userName != userName {
+	if entry == nil || !entry.isOwnedBy(userName, service.GetClient(ctx).VerifierDigest) {
 		return stream{}, errStreamExpired
 	}
 	select {
