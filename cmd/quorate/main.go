@@ -15,7 +15,7 @@ import (
 )
 
 // version is the release number. A package build overrides it with the linker's -X flag.
-var version = "0.4.0"
+var version = "0.5.0"
 
 var commandConstructors []func() *cobra.Command
 
