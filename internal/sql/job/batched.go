@@ -61,7 +61,7 @@ func (r *batchedRun) runToEnd() (writer.Result, error) {
 		return err
 	})
 	if commitError != nil && !errors.Is(context.Cause(r.epoch.Context), writer.ErrRestored) {
-		commitError = newContinuingError(r.id, errors.New("the leader changed"))
+		commitError = newContinuingError(r.id, errLeaderChanged)
 	}
 	return writer.Result{Index: report.Index, Records: result.Records}, cmp.Or(commitError, runError)
 }

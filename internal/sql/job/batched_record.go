@@ -4,12 +4,16 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"quorate/api"
 	"quorate/internal/platform/codec"
+	"quorate/internal/platform/timeutil"
 	"quorate/internal/query"
+	"quorate/internal/sql/database"
+	"quorate/internal/sql/session"
 	"quorate/internal/sql/writer"
 )
 
@@ -23,6 +27,8 @@ const (
 	maxBatchedRequestBytes = 64 << 10
 	maxBatchedKeyBytes     = 8 << 10
 )
+
+var errLeaderChanged = errors.New("the leader changed")
 
 // batchedRecord is the replicated state of a batched statement. Each batch commits together with it.
 type batchedRecord struct {
@@ -109,12 +115,63 @@ func (m *Manager) executeBatched(ctx context.Context, e *epoch, command *writer.
 	if err := cmp.Or(commitError, runError); err != nil || j == nil {
 		return writer.Result{Index: report.Index, Records: records}, err
 	}
+	return j.waitForBatchedResult(ctx)
+}
+
+func (j *job) waitForBatchedResult(ctx context.Context) (writer.Result, error) {
 	select {
 	case <-j.done:
 		return j.result, j.err
 	case <-ctx.Done():
 		return writer.Result{}, newContinuingError(j.id, ctx.Err())
 	}
+}
+
+// waitForBatchedKey returns the result of the batched statement that holds key. Without such a job, which
+// may have ended or not have resumed yet, it returns the zero values after a delay.
+func (m *Manager) waitForBatchedKey(ctx context.Context, key string) (writer.Result, error) {
+	id := api.GetJobID(key)
+	if found := m.findJobs(func(j *job) bool { return j.kind == api.JobBatched && j.id == id && j.isInCurrentEpoch() }); len(found) > 0 {
+		return found[0].waitForBatchedResult(ctx)
+	}
+	timeutil.Sleep(ctx, pollInterval)
+	if _, err := m.getEpoch(); err != nil || ctx.Err() != nil {
+		return writer.Result{}, newContinuingError(id, cmp.Or(ctx.Err(), errLeaderChanged))
+	}
+	return writer.Result{}, nil
+}
+
+func listBatchedRequests(records database.Records) (requests []query.Request) {
+	for _, stored := range records.SelectPrefix(batchedKeyPrefix) {
+		if record, err := decodeBatchedRecord(stored.Value); err == nil {
+			requests = append(requests, record.request)
+		}
+	}
+	return requests
+}
+
+// RemoveBatchedOptions returns the statements of request, which is batched, in the form that release 0.3.0 can
+// resume. That form has no translation, so a statement that needs one is refused.
+func (m *Manager) RemoveBatchedOptions(request *query.Request) ([]query.Statement, error) {
+	if _, err := parseBatchedStatement(request); err != nil {
+		return nil, err
+	}
+	connection := m.database.NewConnection(session.ModeRead, nil, nil)
+	defer closeConnection(connection)
+	if err := connection.Attach(m.database.Store.Acquire()); err != nil {
+		return nil, err
+	}
+	source := &request.Statements[0]
+	translated, err := connection.Session.Translate(source)
+	if err != nil {
+		return nil, err
+	}
+	if translated.SQL != source.SQL || translated.Precondition != source.Precondition ||
+		!bytes.Equal(query.AppendValues(nil, translated.Parameters), query.AppendValues(nil, source.Parameters)) {
+		return nil, newBatchingError("the statement uses a typed table, and a member may still run release 0.3.0; " +
+			"finish the upgrade, or send it over the PostgreSQL protocol or without batches")
+	}
+	return query.RemoveOptions(request.Statements)
 }
 
 func newContinuingError(id string, cause error) error {

@@ -3,6 +3,7 @@ package job
 import (
 	"slices"
 	"strconv"
+	"strings"
 
 	"quorate/internal/query"
 	"quorate/internal/sql/syntax"
@@ -26,7 +27,12 @@ func parseBatchedStatement(request *query.Request) (*batchedStatement, error) {
 		return nil, newBatchingError("the request must have exactly one statement")
 	}
 	s := &batchedStatement{source: request.Statements[0]}
-	s.source.SQL, _ = syntax.CutStatement(s.source.SQL)
+	// The leading comments stay, because the markers of a translation are among them.
+	sql, _ := syntax.CutStatement(s.source.SQL)
+	if prefix := s.source.SQL[:syntax.FindStatementStart(s.source.SQL)]; !hasToken(prefix) {
+		sql = prefix + sql
+	}
+	s.source.SQL = sql
 	parsed, err := syntax.SQLite.Parse(s.source.SQL)
 	if err != nil {
 		return nil, newBatchingError("%v", err)
@@ -45,6 +51,11 @@ func parseBatchedStatement(request *query.Request) (*batchedStatement, error) {
 		return nil, newBatchingError("the statement may not have RETURNING, ORDER BY or LIMIT")
 	}
 	return s, nil
+}
+
+func hasToken(text string) bool {
+	scanner := syntax.NewScanner(text)
+	return scanner.Next().Kind != syntax.KindEnd
 }
 
 // checkAssignments refuses an UPDATE that could move a row into a later batch.
@@ -85,14 +96,19 @@ func (s *batchedStatement) getQualifier() syntax.Token {
 
 // restrictToRange returns the statement for the rows in keys.
 func (s *batchedStatement) restrictToRange(keys keyRange) query.Statement {
-	condition, parameters := keys.formatCondition(s.getQualifier().Unquote(), s.source.Parameters)
-	restricted := s.addCondition(condition)
-	restricted.Parameters = parameters
-	if len(restricted.Names) > 0 {
-		restricted.Names = slices.Clone(restricted.Names)
-		for index := len(s.source.Parameters); index < len(restricted.Parameters); index++ {
-			restricted.Names = append(restricted.Names, strconv.Itoa(index+1))
+	values, names := s.source.Parameters, slices.Clone(s.source.Names)
+	for {
+		condition, parameters := keys.formatCondition(s.getQualifier().Unquote(), values)
+		var boundNames []string
+		for index := len(values); index < len(parameters) && len(names) > 0; index++ {
+			boundNames = append(boundNames, strconv.Itoa(index+1))
 		}
+		if !slices.ContainsFunc(names, func(name string) bool { return slices.Contains(boundNames, strings.TrimLeft(name, ":@$?")) }) {
+			restricted := s.addCondition(condition)
+			restricted.Parameters, restricted.Names = parameters, append(names, boundNames...)
+			return restricted
+		}
+		// A client's parameter is named like a bound. Repeating the first one shifts the numbers of the bounds.
+		values, names = slices.Concat(values, values[:1]), append(names, names[0])
 	}
-	return restricted
 }

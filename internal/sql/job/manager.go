@@ -53,6 +53,7 @@ type epoch struct {
 
 // NewManager returns the Manager of target, which only Start may start.
 func NewManager(source *database.Database, target *writer.Writer) *Manager {
+	target.SetPendingRequestSource(listBatchedRequests)
 	return &Manager{database: source, writer: target, runningSlots: make(chan struct{}, maxRunningCount), vacuumSlot: make(chan struct{}, 1)}
 }
 
@@ -88,10 +89,18 @@ func (m *Manager) getEpoch() (*epoch, error) {
 
 // Execute is writer.Writer.Execute, but runs command as a job instead of returning writer.ErrNeedsJob.
 func (m *Manager) Execute(ctx context.Context, command *writer.Command) (writer.Result, error) {
-	if result, err := m.writer.Execute(ctx, command); !errors.Is(err, writer.ErrNeedsJob) {
-		return result, err
+	for {
+		result, err := m.writer.Execute(ctx, command)
+		if errors.Is(err, writer.ErrNeedsJob) {
+			result, err = m.runJobOnGoroutine(ctx, new(*command)) // The copy keeps short commands off the heap.
+		}
+		if !errors.Is(err, writer.ErrKeyPending) {
+			return result, err
+		}
+		if result, err := m.waitForBatchedKey(ctx, command.Request.IdempotencyKey); err != nil || result.Records != nil {
+			return result, err
+		}
 	}
-	return m.runJobOnGoroutine(ctx, new(*command)) // The copy keeps short commands off the heap.
 }
 
 // runJobOnGoroutine keeps the job off the scheduler's workers. As a task it would occupy one after each step.

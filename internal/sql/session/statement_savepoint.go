@@ -8,7 +8,10 @@ const statementSavepoint = "quorate_statement"
 // adjustSavepoint precedes statement. A client's own savepoint command keeps the changes so far.
 func (r *scriptRun) adjustSavepoint(statement *preparedStatement) error {
 	if statement.traits&traitSavepoint != 0 {
-		return r.endSavepoint(false)
+		if err := r.endSavepoint(false); err != nil || statement.traits&traitRollsBackToSavepoint == 0 {
+			return err
+		}
+		return r.session.prepareRollbackToSavepoint()
 	}
 	if !r.undoesFailure || r.hasSavepoint || statement.traits&(TraitWrites|TraitChangesSchema) == 0 {
 		return nil
@@ -26,6 +29,9 @@ func (r *scriptRun) endSavepoint(hasFailed bool) error {
 	}
 	r.hasSavepoint = false
 	if hasFailed {
+		if err := s.prepareRollbackToSavepoint(); err != nil {
+			return err
+		}
 		if err := s.executeKeepingCounters("ROLLBACK TO " + statementSavepoint); err != nil {
 			return err
 		}
@@ -44,6 +50,15 @@ func (s *Session) executeKeepingCounters(sql string) error {
 	s.host.isTrusted = false
 	s.SetCounters(counters)
 	return err
+}
+
+// prepareRollbackToSavepoint precedes ROLLBACK TO. SQLite does not report it to a virtual table that was created
+// after the last savepoint. That table would later flush its buffers to the restored shadow tables of the same name.
+func (s *Session) prepareRollbackToSavepoint() error {
+	if s.transaction.traits&TraitChangesSchema == 0 || s.keepsLegacyBehavior() {
+		return nil
+	}
+	return s.executeKeepingCounters(flushVirtualTablesSQL)
 }
 
 // discardUndoneState follows ROLLBACK TO. SQLite does not reload the schema by itself once EditSchema has

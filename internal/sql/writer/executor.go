@@ -77,6 +77,8 @@ type executor struct {
 	observer     rowObserver
 	stagingOwner *Staging
 	commandCount uint64
+	// pendingHashes caches the request hash of each idempotency key in jobRecords. It is nil after they change.
+	pendingHashes map[string]uint64
 
 	// taken holds the writes that have left the queue and have not run.
 	taken []*write

@@ -78,7 +78,7 @@ func (h *Head) JobRecords() database.Records { return h.executor.jobRecords }
 func (h *Head) SetJobRecords(records database.Records) error {
 	e := h.executor
 	previous := e.jobRecords
-	e.jobRecords = records
+	e.jobRecords, e.pendingHashes = records, nil
 	return wrapStoreError(database.WriteJobRecords(e.pages, previous, records))
 }
 

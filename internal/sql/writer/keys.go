@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"quorate/internal/query"
+	"quorate/internal/sql/database"
 	"quorate/internal/sql/idempotency"
 )
 
@@ -16,6 +17,33 @@ func (k KeyReuseError) Error() string { return k.Unwrap().Error() }
 // Unwrap returns the error for the client.
 func (k KeyReuseError) Unwrap() error {
 	return query.NewKeyReuseError(k.Key)
+}
+
+// ErrKeyPending is the refusal of a command that a job is still running under the same key.
+var ErrKeyPending = query.NewError(query.ClassOutcomeUnknown, "outcome unknown: a batched statement with the same idempotency key is still running")
+
+// SetPendingRequestSource must precede Start. list returns the requests of the job records that have partly
+// taken effect. Their idempotency keys count as used, although they have no result yet.
+func (w *Writer) SetPendingRequestSource(list func(database.Records) []query.Request) {
+	w.listPendingRequests = list
+}
+
+// checkPendingKeys returns an error if a job holds the key of next.
+func (e *executor) checkPendingKeys(next *write) error {
+	if e.pendingHashes == nil && e.listPendingRequests != nil {
+		e.pendingHashes = map[string]uint64{}
+		for _, request := range e.listPendingRequests(e.jobRecords) {
+			e.pendingHashes[request.IdempotencyKey] = (&Command{Request: request}).ComputeHash()
+		}
+	}
+	key := next.command.Request.IdempotencyKey
+	switch hash, isPending := e.pendingHashes[key]; {
+	case !isPending:
+		return nil
+	case hash != next.requestHash:
+		return KeyReuseError{Key: strings.Clone(key)}
+	}
+	return ErrKeyPending
 }
 
 // answerWithoutRunning handles a repeated write, and one for another schema. Such an answer depends on
@@ -37,6 +65,11 @@ func (e *executor) findAnswer(next *write) (isAnswered bool, err error) {
 	if next.hasKey() {
 		if previous, err = e.keys.Find(next.key); err != nil {
 			return false, err
+		}
+	}
+	if next.hasKey() && previous == nil {
+		if next.err = e.checkPendingKeys(next); next.err != nil {
+			return true, nil
 		}
 	}
 	switch {

@@ -73,6 +73,8 @@ type Writer struct {
 	queue        writeQueue
 	onDrop       func(head *Head, schemaRowids []int64) error
 	observeEpoch func(*Epoch)
+	// listPendingRequests is nil without SetPendingRequestSource.
+	listPendingRequests func(database.Records) []query.Request
 	// committedIndex is the log index of the last finished batch, or of the version at Start.
 	committedIndex atomic.Uint64
 	spareMemory    atomic.Pointer[sqlite.SpareMemory]
