@@ -1,8 +1,9 @@
-# jobs-6: a long write blocks unrelated tables through `sqlite_sequence` (open)
+# jobs-6: a long write blocked unrelated tables through `sqlite_sequence`
 
 - **Finder:** a model tester (jobs).
-- **Symptom:** Beside a long write that changes `sqlite_sequence`, writes that change it for other tables wait, and the blocking timeout cancels the long write.
-- **Cause:** All tables share one page of `sqlite_sequence`, and a job is validated and merged by pages.
-- **Fix:** None was attempted. The final step must merge that table by rows. That also needs a fallback for a job that reads the table itself or splits its page, and an error there would corrupt the file.
-- **Test:** `TestLongDeleteIgnoresInsertIntoAutoincrementTable` (internal/sql/sqltest). It is an expected failure.
-- **Cost:** None.
+- **Symptom:** Beside a long write that changed `sqlite_sequence`, writes that changed it for other tables waited, and the blocking timeout canceled the long write.
+- **Cause:** All tables share one page of `sqlite_sequence`, and a job was validated and merged by pages.
+- **Fix:** A long write leaves that table's pages out of its merge. Its final step checks that the rows of the tables that it wrote are unchanged, and applies its own row changes with SQL.
+- **Test:** `TestLongDeleteIgnoresInsertIntoAutoincrementTable`, `TestLongInsertIntoAutoincrementTableIgnoresOtherSequences`, `TestLongWriteConflictsOnItsOwnSequence` and `TestLongWriteThatSplitsSequenceTableKeepsOtherRows` (internal/sql/sqltest).
+- **Cost:** The final step of a long write reads `sqlite_sequence` on the writer.
+- **Notes:** The merge by pages remains for a write that names the table, or changes which pages it has, and for a table of more than 64 pages. Only that merge keeps the freelist right after a split.

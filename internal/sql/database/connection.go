@@ -1,6 +1,8 @@
 package database
 
 import (
+	"errors"
+
 	"quorate/internal/query"
 	"quorate/internal/sql/session"
 	"quorate/internal/sql/sqlite"
@@ -37,9 +39,20 @@ func (d *Database) NewConnection(mode session.Mode, poll, checkCanceled func() *
 	}
 	c.Config = session.Config{
 		Mode: mode, Pages: &c.pages, Poll: poll, CheckCanceled: checkCanceled, Journal: c.journal,
-		TemporaryDirectory: d.TemporaryDirectory, MemoryBudget: d.SessionMemory,
+		TemporaryDirectory: d.TemporaryDirectory, MemoryBudget: d.SessionMemory, CheckPageUse: c.checkPageUse,
 	}
 	return c
+}
+
+// checkPageUse implements session.Config.CheckPageUse. In a version, reserved pages are free.
+func (c *Connection) checkPageUse() *query.Error {
+	switch err := RefuseDetachedTrees(c.pages.version); {
+	case errors.Is(err, ErrDetachedTrees):
+		return ErrPagesOfJob
+	case err != nil:
+		return query.NewError(query.ClassUnavailable, "not executed: read the job records: %v", err)
+	}
+	return nil
 }
 
 // Version returns the attached version.

@@ -67,10 +67,20 @@ var ErrDetachedTrees = query.NewError(query.ClassUnavailable, "not executed: the
 // RefuseDetachedTrees returns ErrDetachedTrees if source has any.
 func RefuseDetachedTrees(source PageReader) error {
 	records, err := ReadJobRecords(source)
-	if encoded, _ := records.FindValue(detachedTreesKey); len(encoded) > 0 {
+	if records.HasDetachedTrees() {
 		return ErrDetachedTrees
 	}
 	return err
+}
+
+// ErrPagesOfJob is the error of an integrity check that cannot wait until each page is either used or free.
+var ErrPagesOfJob = query.NewError(query.ClassOverloaded,
+	"not executed: the integrity check would report the pages of a running job as never used; run it as a read outside a transaction")
+
+// HasDetachedTrees reports whether GetDetachedTrees would return any.
+func (r Records) HasDetachedTrees() bool {
+	encoded, _ := r.FindValue(detachedTreesKey)
+	return len(encoded) > 0
 }
 
 // WithDetachedTrees returns a copy for which GetDetachedTrees returns roots.

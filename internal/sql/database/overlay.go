@@ -1,8 +1,10 @@
 package database
 
 import (
+	"bytes"
 	"iter"
 	"maps"
+	"math"
 
 	"quorate/internal/platform/memory"
 	"quorate/internal/sql/sqlite"
@@ -12,9 +14,15 @@ import (
 // Each group of slotGroupCount pages after the first takes about slotGroupBytes from the memory budget.
 const slotGroupCount, slotGroupBytes = 4096, 96 << 10
 
-// PrivatePages holds changed pages in a temporary file.
+// zeroSlot is the slot of a page of zeros that has never had other content.
+const zeroSlot = math.MaxUint32
+
+var zeroPage [pagestore.PageSize]byte
+
+// PrivatePages holds changed pages in a temporary file. The pages that a DELETE erases take no space there.
 type PrivatePages struct {
 	slots         map[uint32]uint32 // The index of each page in file.
+	slotCount     uint32
 	file          *sqlite.TemporaryFile
 	budget        *memory.Budget
 	acquiredBytes int64
@@ -36,6 +44,10 @@ func (p *PrivatePages) Numbers() iter.Seq[uint32] { return maps.Keys(p.slots) }
 
 // ReadPage reads a page that p contains.
 func (p *PrivatePages) ReadPage(number uint32, destination []byte) error {
+	if p.slots[number] == zeroSlot {
+		clear(destination)
+		return nil
+	}
 	_, err := p.file.ReadAt(destination, int64(p.slots[number])*pagestore.PageSize)
 	return err
 }
@@ -43,26 +55,30 @@ func (p *PrivatePages) ReadPage(number uint32, destination []byte) error {
 // WritePage adds or replaces a page.
 func (p *PrivatePages) WritePage(number uint32, source []byte) error {
 	slot, found := p.slots[number]
-	if !found {
-		slot = uint32(len(p.slots))
-	}
-	if int64(slot/slotGroupCount)*slotGroupBytes > p.acquiredBytes {
+	if !found && int64(len(p.slots)/slotGroupCount)*slotGroupBytes > p.acquiredBytes {
 		if !p.budget.TryAcquire(slotGroupBytes) {
 			return ErrMemoryExhausted
 		}
 		p.acquiredBytes += slotGroupBytes
 	}
+	if !found || slot == zeroSlot {
+		if bytes.Equal(source, zeroPage[:]) {
+			p.slots[number] = zeroSlot
+			return nil
+		}
+		slot = p.slotCount
+	}
 	if _, err := p.file.WriteAt(source, int64(slot)*pagestore.PageSize); err != nil {
 		return err
 	}
-	p.slots[number] = slot
+	p.slots[number], p.slotCount = slot, max(p.slotCount, slot+1)
 	return nil
 }
 
 // Reset removes all pages.
 func (p *PrivatePages) Reset() {
 	p.budget.Release(p.acquiredBytes)
-	p.slots, p.acquiredBytes = map[uint32]uint32{}, 0
+	p.slots, p.slotCount, p.acquiredBytes = map[uint32]uint32{}, 0, 0
 	p.file.Reset()
 }
 

@@ -35,7 +35,7 @@ type batchedRun struct {
 
 func (r *batchedRun) runToEnd() (writer.Result, error) {
 	var outcome query.Outcome
-	if err := r.runBatches(); err != nil {
+	if err := r.runRecovering(r.runBatches); err != nil {
 		outcome.Error = query.NewError(query.ClassLimit, "%v", err)
 		if failure, found := errors.AsType[*query.Error](err); found {
 			*outcome.Error = *failure
@@ -88,10 +88,18 @@ func (r *batchedRun) runBatches() (err error) {
 	}
 	r.connection, r.rowCount = r.newConnection(session.ModeRead), minBatchRowCount
 	defer r.connection.Close()
+	r.rows = r.epoch.NewRowClaim(&writer.Command{Request: r.record.request})
+	defer r.rows.Release()
 	for isLast := false; !isLast && err == nil; {
 		r.reportRowCount(r.record.changedRowCount)
 		r.reportProgress(phaseChanging, int(r.record.visitedRowCount), int(r.record.estimatedCount))
 		isLast, err = r.runBatch()
+		if writer.IsRowLocked(err) {
+			// Only the client's own lock timeout is worth leaving the statement half done.
+			if err = r.waitForRows(); query.GetClass(err) == query.ClassSQL && r.record.request.GetLockTimeout() == 0 {
+				err = nil
+			}
+		}
 		if errors.Is(err, writer.ErrNeedsJob) {
 			r.rowCount = max(r.rowCount/4, 1)
 		}
@@ -119,6 +127,7 @@ func (r *batchedRun) runBatch() (isLast bool, err error) {
 	if err := r.runPacedStep(func(head *writer.Head) error { return r.commitBatch(head, &command, next) }); err != nil {
 		return false, err
 	}
+	r.rows.Release()
 	minRowCount := r.rowCount
 	if r.pacer.report.ExecutionTime < maxStepTime {
 		minRowCount *= 2
@@ -135,7 +144,7 @@ func (r *batchedRun) commitBatch(head *writer.Head, command *writer.Command, nex
 	if stored, _ := decodeBatchedRecord(encoded); stored.keyColumns == droppedKeyColumns {
 		return newReplacedTableError(r.target.name)
 	}
-	outcome, err := head.Run(command, writer.RunOptions{IsUnlimited: r.rowCount == 1, CheckCanceled: r.checkCanceled})
+	outcome, err := head.Run(command, writer.RunOptions{IsUnlimited: r.rowCount == 1, CheckCanceled: r.checkCanceled, Rows: r.rows})
 	if outcome.Failure != nil {
 		return outcome.Failure
 	}
@@ -235,7 +244,7 @@ func (r *batchedRun) refreshTarget() (err error) {
 		return err
 	}
 	r.schemaVersion = r.connection.State.SchemaVersion()
-	return r.statement.checkAssignments(r.target)
+	return r.statement.checkAssignments(r.connection.Session, r.target)
 }
 
 func (r *batchedRun) measureTable(next *batchedRecord) error {

@@ -1,11 +1,14 @@
 package job
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
 
 	"quorate/internal/query"
+	"quorate/internal/sql/session"
+	"quorate/internal/sql/sqlite"
 	"quorate/internal/sql/syntax"
 )
 
@@ -58,16 +61,26 @@ func hasToken(text string) bool {
 	return scanner.Next().Kind != syntax.KindEnd
 }
 
-// checkAssignments refuses an UPDATE that could move a row into a later batch.
-func (s *batchedStatement) checkAssignments(target *table) error {
-	for _, assignment := range s.assignments {
-		for _, name := range assignment.Columns {
-			if containsName(target.keyNames, name.Unquote()) {
-				return newBatchingError("the statement changes column %q, by which the rows are divided into batches", name.Unquote())
-			}
+// checkAssignments refuses a statement that could move a row into another batch, also through a trigger or foreign key.
+func (s *batchedStatement) checkAssignments(connection *session.Session, target *table) (refusal error) {
+	checkColumn := func(name string) {
+		if refusal == nil && containsName(target.keyNames, name) {
+			refusal = newBatchingError("the statement or one of its triggers changes column %q, by which the rows are divided into batches", name)
 		}
 	}
-	return nil
+	for _, assignment := range s.assignments {
+		for _, name := range assignment.Columns {
+			checkColumn(name.Unquote())
+		}
+	}
+	connection.SetActionObserver(func(action sqlite.Action, table, column string) {
+		if action == sqlite.ActionUpdate && table == target.name {
+			checkColumn(column)
+		}
+	})
+	defer connection.SetActionObserver(nil)
+	_, _, err := connection.Describe(s.source.SQL)
+	return cmp.Or(refusal, err)
 }
 
 // addCondition returns the statement for only the rows that satisfy condition. SQLite must find the

@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -19,12 +20,14 @@ const (
 
 const cleanupFormatVersion = 1
 
-// firstSuspensionDuration precedes the last automatic attempt of a cleanup, so that a burst of unrelated
-// leader changes has ended by then.
-const firstSuspensionDuration = 10 * time.Second
+// Suspensions let a burst of unrelated leader changes end, and limit the rate at which a cleanup can end leaders.
+const (
+	firstSuspensionDuration    = 10 * time.Second
+	maxSuspensionDoublingCount = 6
+)
 
 var errCleanupSuspended = query.NewError(query.ClassLimit,
-	"a cleanup job is suspended, because %d leaders in turn stopped at the same pages; VACUUM resumes it", maxResumptionCount+1)
+	"a cleanup job is suspended, because %d leaders in turn stopped at the same pages; VACUUM resumes it at once", maxResumptionCount+1)
 
 // cleanupRecord counts the consecutive epochs that have ended at the same pages of a cleanup.
 type cleanupRecord struct {
@@ -59,7 +62,7 @@ func (m *Manager) startCleanup(e *epoch, run func(*job) error) {
 	j := m.addJob(context.Background(), e, newStatus(api.JobCleanup, &query.Request{}))
 	go func() {
 		defer m.removeJob(j)
-		for run(j) != nil {
+		for j.runRecovering(func() error { return run(j) }) != nil {
 			if j.sleep(retryDelay) != nil {
 				return
 			}
@@ -90,7 +93,7 @@ func (j *job) countCleanupStop(key string) error {
 	}
 	err := j.sleep(time.Duration(min(record.stopCount, 1)) * resumptionDelay)
 	if err == nil && record.stopCount >= maxResumptionCount {
-		err = j.suspendCleanup(record.stopCount > maxResumptionCount)
+		err = j.suspendCleanup(record.stopCount - maxResumptionCount)
 	}
 	if err != nil {
 		return err
@@ -100,16 +103,14 @@ func (j *job) countCleanupStop(key string) error {
 	})
 }
 
-// suspendCleanup waits for resumeSuspendedCleanups or, unless needsVacuum is set, for firstSuspensionDuration.
-func (j *job) suspendCleanup(needsVacuum bool) (err error) {
-	reportedPhase, deadline := phaseSuspendedBriefly, time.Now().Add(firstSuspensionDuration)
-	if needsVacuum {
-		reportedPhase = phaseSuspended
-	}
-	j.reportProgress(reportedPhase, 0, 0)
+// suspendCleanup waits for resumeSuspendedCleanups, or for a time that doubles with each earlier suspension.
+func (j *job) suspendCleanup(earlierCount int64) (err error) {
+	duration := cmp.Or(j.manager.FirstSuspensionDuration, firstSuspensionDuration) << min(earlierCount, maxSuspensionDoublingCount)
+	deadline := time.Now().Add(duration)
+	j.reportProgress(phase{name: "suspended for " + duration.String()}, 0, 0)
 	j.isSuspended.Store(true)
 	defer j.isSuspended.Store(false)
-	for err == nil && j.isSuspended.Load() && (needsVacuum || time.Now().Before(deadline)) {
+	for err == nil && j.isSuspended.Load() && time.Now().Before(deadline) {
 		err = j.sleep(pollInterval)
 	}
 	return err
@@ -123,7 +124,7 @@ func (m *Manager) resumeSuspendedCleanups() {
 	}
 }
 
-// CheckCleanup returns an error if a cleanup is suspended, so that a wait for it would not end.
+// CheckCleanup returns an error if a cleanup is suspended, so that a wait for it would take long.
 func (m *Manager) CheckCleanup() error {
 	if len(m.findJobs((*job).isSuspendedInCurrentEpoch)) > 0 {
 		return errCleanupSuspended

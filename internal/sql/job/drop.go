@@ -84,19 +84,24 @@ type reclaimer struct {
 
 func freeDetachedTrees(j *job) error {
 	r := &reclaimer{job: j}
+	defer r.releaseVersion()
 	for {
 		err := r.runPacedStep(r.freePages)
 		if err == nil && len(r.roots) > 0 {
 			err = r.walkTrees()
 		}
-		if r.version != nil {
-			r.version.Release()
-			r.version = nil
-		}
+		r.releaseVersion()
 		if err != nil || len(r.roots) == 0 {
 			return err
 		}
 		r.reportProgress(phaseFreeing, r.freedCount, r.estimatedCount)
+	}
+}
+
+func (r *reclaimer) releaseVersion() {
+	if r.version != nil {
+		r.version.Release()
+		r.version = nil
 	}
 }
 

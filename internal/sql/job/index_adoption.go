@@ -24,17 +24,18 @@ func (c *schemaChange) buildIndexes(sql string) error {
 		return err
 	}
 	var builds []*indexBuild
+	defer func() {
+		for _, build := range builds {
+			build.close()
+		}
+	}()
 	for index := 0; index < len(targets) && err == nil; index++ {
 		build := &indexBuild{job: c.job, current: c.newConnection(session.ModeRead), next: c.newConnection(session.ModeRead)}
 		builds = append(builds, build)
 		err = build.run(targets[index])
 	}
 	if err == nil {
-		c.builds, c.buildsBySQL[sql] = append(c.builds, builds...), builds
-		return nil
-	}
-	for _, build := range builds {
-		build.close()
+		c.builds, c.buildsBySQL[sql], builds = append(c.builds, builds...), builds, nil
 	}
 	if errors.Is(err, errUnsupported) {
 		return nil
@@ -85,6 +86,8 @@ func (c *schemaChange) adoptIndexes(connection *session.Session, builds []*index
 				return false, err
 			case isNew != (len(existing) == 0) || !isNew && existing[0].sql != index.sql:
 				continue // The statement has IF NOT EXISTS, or the index was dropped after its REINDEX started.
+			case build.isFailureOutdated && !c.hasOneStatement():
+				return false, errUnsupported // The other statements see a later version, in which the build may succeed.
 			case build.failure != nil:
 				return false, build.failure
 			}
@@ -102,6 +105,11 @@ func (c *schemaChange) adoptIndexes(connection *session.Session, builds []*index
 		}
 	}
 	return true, nil
+}
+
+func (c *schemaChange) hasOneStatement() bool {
+	statements := c.command.Request.Statements
+	return len(statements) == 1 && len(syntax.Split(statements[0].SQL)) == 1
 }
 
 func (b *indexBuild) hasAdoptedIndex() bool {

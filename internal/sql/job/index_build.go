@@ -44,6 +44,8 @@ type indexBuild struct {
 	indexedColumns []string
 	// failure is the error that the statement had on the version of current.
 	failure *query.Error
+	// isFailureOutdated says that rows have changed after that version.
+	isFailureOutdated bool
 	// unused holds the reserved pages that are in no built index, as of the last call of storeIndexPages.
 	unused *bitset.BitSet
 }
@@ -124,7 +126,7 @@ func (b *indexBuild) openScratch() (err error) {
 	if b.scratch != nil {
 		b.scratch.Close()
 	}
-	if b.scratch, err = b.workspace.openSession(b.job.checkCanceled, false); err != nil {
+	if b.scratch, err = b.workspace.openSession(session.Config{Poll: b.job.checkCanceled}, false); err != nil {
 		return err
 	}
 	return b.scratch.ExecuteTrusted("PRAGMA ignore_check_constraints=ON; PRAGMA foreign_keys=OFF")

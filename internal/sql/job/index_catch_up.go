@@ -51,6 +51,7 @@ func removeDuplicateKeys(keys [][]byte) [][]byte {
 // catchUp makes the indexes match version, given the captured keys of the rows that changed before it.
 func (b *indexBuild) catchUp(version *pagestore.Version, capturedKeys []byte) error {
 	if b.failure != nil || len(capturedKeys) == 0 {
+		b.isFailureOutdated = b.isFailureOutdated || len(capturedKeys) > 0
 		return nil
 	}
 	version.Retain()

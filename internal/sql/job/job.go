@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -36,13 +37,15 @@ type job struct {
 	// lock is the job's lock while it is in effect, and lockRequest holds its blocking timeout.
 	lock        *writer.TableLock
 	lockRequest *query.Request
+	// rows is set if the job runs a client's statements.
+	rows *writer.RowClaim
 
 	// batchedRequest is set for a batched statement, whose result others may read once done is closed.
 	batchedRequest *query.Request
 	result         writer.Result
 	err            error
 	done           chan struct{}
-	// isSuspended is set while a cleanup waits for a VACUUM. Any goroutine may use it.
+	// isSuspended is set while a cleanup waits for the end of its suspension. Any goroutine may use it.
 	isSuspended atomic.Bool
 
 	mutex  sync.Mutex // Guards the fields below.
@@ -138,6 +141,30 @@ func (j *job) runFinalStep(command *writer.Command, apply func(*writer.Head) (wr
 		return writer.Result{}, getEpochEnd(commitError)
 	}
 	return writer.Result{}, commitError
+}
+
+// runFinalStepWithRowLocks is runFinalStep, but repeats apply after each wait for row locks.
+func (j *job) runFinalStepWithRowLocks(command *writer.Command, apply func(*writer.Head) (writer.Outcome, error)) (writer.Result, error) {
+	for {
+		result, err := j.runFinalStep(command, apply)
+		if !writer.IsRowLocked(err) {
+			return result, err
+		}
+		if err := j.waitForRows(); err != nil {
+			return writer.Result{}, err
+		}
+	}
+}
+
+// waitForRows follows an error for which writer.IsRowLocked is true.
+func (j *job) waitForRows() error {
+	if j.lock != nil { // The holder of the row may be waiting for it.
+		j.undoInStep(j.unlockTables)
+	}
+	progress := j.getStatus().Progress
+	j.reportProgress(phase{"waiting for a row lock", progress, progress}, 0, 0)
+	err := j.rows.Wait(j.ctx)
+	return cmp.Or(j.sleep(0), err)
 }
 
 // lockTables makes writes to tables wait, for at most the blocking timeout of request.

@@ -3,10 +3,10 @@ package job
 import (
 	"errors"
 	"maps"
-	"slices"
 	"strings"
 
 	"quorate/internal/query"
+	"quorate/internal/sql/rowlock"
 	"quorate/internal/sql/session"
 	"quorate/internal/sql/sqlite"
 	"quorate/internal/sql/writer"
@@ -47,8 +47,8 @@ func (j *job) runLongWrite(command *writer.Command) (result writer.Result, err e
 		}
 	}
 	j.reportProgress(phase{name: "executing on the writer"}, 0, 0)
-	return j.runFinalStep(command, func(head *writer.Head) (writer.Outcome, error) {
-		return head.Run(command, writer.RunOptions{IsUnlimited: true, CheckCanceled: j.checkCanceled})
+	return j.runFinalStepWithRowLocks(command, func(head *writer.Head) (writer.Outcome, error) {
+		return head.Run(command, writer.RunOptions{IsUnlimited: true, CheckCanceled: j.checkCanceled, Rows: j.rows})
 	})
 }
 
@@ -64,14 +64,13 @@ type writeAttempt struct {
 	writtenTables       map[string]bool
 	traits              session.Traits
 	droppedSchemaRowids []int64
+	changedRows         []rowlock.Key
+	// sequences is nil if sqlite_sequence is validated and merged by pages, like any other table.
+	sequences *sequenceMerge
 }
 
 func (a *writeAttempt) observeAction(action sqlite.Action, name, argument string) {
-	if action != sqlite.ActionPragma {
-		return
-	}
-	isForOneTable := argument != "" && !strings.ContainsAny(argument[:1], "+-0123456789")
-	if containsName([]string{"page_count", "freelist_count", "integrity_check", "quick_check"}, name) && !isForOneTable {
+	if action == sqlite.ActionPragma && session.ReadsFileLayout(name, argument) {
 		a.readsFileLayout = true
 	}
 }
@@ -125,7 +124,7 @@ func (a *writeAttempt) run() (_ writer.Result, err error) {
 	if err != nil {
 		return writer.Result{}, err
 	}
-	return a.runFinalStep(a.command, func(head *writer.Head) (writer.Outcome, error) { return outcome, a.commit(head, changes) })
+	return a.runFinalStepWithRowLocks(a.command, func(head *writer.Head) (writer.Outcome, error) { return outcome, a.commit(head, changes) })
 }
 
 func (a *writeAttempt) startWatching(head *writer.Head) {
@@ -147,12 +146,8 @@ const listTreesSQL = `SELECT rootpage - 1, tbl_name FROM sqlite_schema WHERE roo
 func (a *writeAttempt) executeCommand() (writer.Outcome, error) {
 	w := a.workspace
 	tablesByRoot, accessCount, estimatedCount := map[uint32][]string{}, 0, 0
-	var connection *session.Session
-	var retiredKeyPages []uint32
 	w.onBasePage = func(number uint32) {
-		// A write that retires a key also changes its table, so reading these pages need not conflict with other tables.
-		if connection != nil && connection.IsLoadingRetiredKeys() {
-			retiredKeyPages = append(retiredKeyPages, number)
+		if w.unmerged.Test(uint(number)) {
 			return
 		}
 		a.watch.RecordUse(number)
@@ -170,7 +165,7 @@ func (a *writeAttempt) executeCommand() (writer.Outcome, error) {
 		}
 	}
 	a.reportProgress(phaseExecuting, 0, 0)
-	connection, err := w.openSession(a.pollAttempt, a.usesJournal)
+	connection, err := w.openSession(session.Config{Poll: a.pollAttempt, RecordsChangedRows: true}, a.usesJournal)
 	if err != nil {
 		return writer.Outcome{}, err
 	}
@@ -180,28 +175,68 @@ func (a *writeAttempt) executeCommand() (writer.Outcome, error) {
 		tablesByRoot[root] = append(tablesByRoot[root], getText(row[1]))
 		return nil
 	})
+	if err == nil {
+		err = a.startSequenceMerge(connection)
+	}
 	if err != nil {
 		return writer.Outcome{}, err
 	}
 	connection.AddRowObserver(a.observeRow)
 	connection.SetActionObserver(a.observeAction)
 	outcome, err := a.epoch.RunPrivately(connection, a.command, w.limits, &a.statementTimer)
-	if slices.ContainsFunc(retiredKeyPages, w.changed.Contains) {
-		for _, number := range retiredKeyPages {
-			w.onBasePage(number)
-		}
+	a.traits, a.droppedSchemaRowids, a.changedRows = connection.TransactionTraits(), connection.DroppedSchemaRowids(), connection.ChangedRows
+	if err == nil && outcome.Failure == nil {
+		err = a.finishSequenceMerge(connection)
 	}
-	a.traits, a.droppedSchemaRowids = connection.TransactionTraits(), connection.DroppedSchemaRowids()
 	if w.isOutOfSpace {
 		return outcome, errUnsupported
 	}
 	return outcome, err
 }
 
+func (a *writeAttempt) startSequenceMerge(connection *session.Session) (err error) {
+	if a.sequences, err = newSequenceMerge(a.workspace, connection, a.command); a.sequences == nil {
+		return err
+	}
+	a.workspace.unmerged.InPlaceUnion(&a.sequences.pages)
+	a.sequences.baseRows, err = readSequenceRows(connection)
+	a.sequences.finalRows = a.sequences.baseRows
+	return err
+}
+
+func (a *writeAttempt) finishSequenceMerge(connection *session.Session) error {
+	if a.sequences == nil {
+		return nil
+	}
+	w := a.workspace
+	if isMergeable, err := a.sequences.readChanges(w, connection); isMergeable || err != nil {
+		return err
+	}
+	w.unmerged.ClearAll()
+	for number := range a.sequences.pages.EachSet() {
+		w.onBasePage(uint32(number))
+	}
+	a.sequences = nil
+	return nil
+}
+
 // commit validates the attempt, and applies changes unless the command has failed.
 func (a *writeAttempt) commit(head *writer.Head, changes *merge) error {
 	if a.watch.HasConflict() || head.SchemaVersion() != a.schemaVersion {
 		return errConflict
+	}
+	if changes != nil {
+		if err := changes.validate(head); err != nil {
+			return err
+		}
+		if err := head.AdmitChanges(a.rows, a.changedRows); err != nil {
+			return err
+		}
+	}
+	if a.sequences != nil { // It is the last part that can fail without an effect.
+		if err := a.sequences.apply(head, a.writtenTables); err != nil {
+			return err
+		}
 	}
 	if changes == nil {
 		return nil

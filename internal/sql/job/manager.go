@@ -31,6 +31,8 @@ const (
 type Manager struct {
 	// OnPhase, if set before the writer starts, is called when a job enters a phase. Only tests set it.
 	OnPhase func(api.Job)
+	// FirstSuspensionDuration replaces its default if it is positive. Only tests set it.
+	FirstSuspensionDuration time.Duration
 
 	database                 *database.Database
 	writer                   *writer.Writer
@@ -49,6 +51,7 @@ type epoch struct {
 	*writer.Epoch
 	// isReclaiming says that a job frees the detached trees. Only steps access it.
 	isReclaiming bool
+	erasure      erasureState
 }
 
 // NewManager returns the Manager of target, which only Start may start.
@@ -69,6 +72,7 @@ func (m *Manager) Start() (<-chan *writer.Batch, error) {
 // startEpoch resumes the jobs that have replicated state. It does not wait for a step.
 func (m *Manager) startEpoch(started *writer.Epoch) {
 	e := &epoch{Epoch: started}
+	m.resumeErasure(e)
 	m.resumeBatchedJobs(e)
 	if roots, _ := e.JobRecords.GetDetachedTrees(); len(roots) > 0 {
 		e.isReclaiming = true
@@ -141,14 +145,19 @@ func (m *Manager) runJob(ctx context.Context, command *writer.Command) (result w
 		kind, run = api.JobSchemaChange, (*job).runSchemaChange
 	}
 	j := m.addJob(ctx, e, newStatus(kind, request))
+	j.rows = e.NewRowClaim(command)
 	defer func() {
+		j.rows.Release()
 		j.result, j.err = result, err
 		m.removeJob(j)
 	}()
 	select {
 	case slots <- struct{}{}:
 		defer func() { <-slots }()
-		result, err := run(j, command)
+		err := j.runRecovering(func() (err error) {
+			result, err = run(j, command)
+			return err
+		})
 		if _, isReuse := errors.AsType[writer.KeyReuseError](err); err != nil && !isReuse {
 			err = writer.ClassifyFailure(err) // A local failure precedes the final step.
 		}

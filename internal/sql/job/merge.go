@@ -41,7 +41,7 @@ func (w *workspace) prepareMerge(hasConflict func() bool) (*merge, error) {
 	m := &merge{workspace: w, header: &file.Header, unused: unused}
 	transferred := new(bitset.BitSet)
 	for number := range w.changed.Numbers() {
-		transferred.SetTo(uint(number), number != 0 && !unused.Test(uint(number)))
+		transferred.SetTo(uint(number), number != 0 && !unused.Test(uint(number)) && !w.unmerged.Test(uint(number)))
 	}
 	existing := transferred.Difference(&w.usable)
 	if existing.Count() > maxDirectPageCount {
@@ -109,15 +109,22 @@ func (m *merge) transferPages(numbers []uint32) error {
 	})
 }
 
-// apply makes the changes take effect. No page that the workspace has used may have changed in head.
+// validate returns errConflict if head has another schema than the base, or lacks the staged pages.
+func (m *merge) validate(head *writer.Head) error {
+	w := m.workspace
+	file, err := fileformat.Open(head)
+	if err == nil && (!file.Header.HasSchemaOf(&w.base.Header) || w.staging != nil && !head.HoldsStaging(w.staging)) {
+		return errConflict
+	}
+	return err
+}
+
+// apply follows validate, and makes the changes take effect. No page that the workspace has used may have changed in head.
 func (m *merge) apply(head *writer.Head) error {
 	w := m.workspace
 	file, err := fileformat.Open(head)
 	if err != nil {
 		return err
-	}
-	if !file.Header.HasSchemaOf(&w.base.Header) || w.staging != nil && !head.HoldsStaging(w.staging) {
-		return errConflict
 	}
 	if m.redirection != nil {
 		err = w.staging.Redirect(m.redirection)

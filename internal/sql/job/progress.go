@@ -36,9 +36,7 @@ var (
 	phaseMoving     = phase{"moving pages", 0, 1}
 	phaseMerging    = phase{"merging", 0, 1}
 
-	phaseSuspendedBriefly = phase{"suspended for " + firstSuspensionDuration.String(), 0, 0}
-	phaseSuspended        = phase{"suspended until VACUUM", 0, 0}
-	phaseFreeing          = phase{"freeing pages", 0, 1}
+	phaseFreeing = phase{"freeing pages", 0, 1}
 )
 
 func newStatus(kind api.JobKind, request *query.Request) api.Job {

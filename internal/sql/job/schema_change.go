@@ -65,7 +65,6 @@ func (j *job) runSchemaChange(command *writer.Command) (result writer.Result, er
 	for count := 0; count < maxSchemaChangeAttemptCount && errors.Is(err, errConflict); count++ {
 		change := &schemaChange{job: j, command: command, buildsBySQL: map[string][]*indexBuild{}, statisticsBySQL: map[string]string{}}
 		result, err = change.run()
-		change.close()
 	}
 	if errors.Is(err, errConflict) || errors.Is(err, errUnsupported) || errors.Is(err, writer.ErrNeedsJob) {
 		return j.runLongWrite(command)
@@ -104,6 +103,7 @@ func (c *schemaChange) prepareStatement(statement query.Statement) error {
 }
 
 func (c *schemaChange) run() (writer.Result, error) {
+	defer c.close()
 	for _, statement := range findSchemaChanges(c.command) {
 		if err := c.prepareStatement(statement); err != nil {
 			return writer.Result{}, err
@@ -115,6 +115,8 @@ func (c *schemaChange) run() (writer.Result, error) {
 		result, err := round.run()
 		if errors.Is(err, writer.ErrTableLocked) {
 			err = c.sleep(pollInterval)
+		} else if writer.IsRowLocked(err) {
+			err = c.waitForRows()
 		} else if !errors.Is(err, errNotCaughtUp) {
 			return result, err
 		} else if round.rowCount > previousCount-previousCount/4 {
@@ -210,7 +212,7 @@ func (c *schemaChange) runCommand(head *writer.Head) (writer.Outcome, error) {
 		}
 	}
 	var isUnsupported bool
-	outcome, err := head.Run(c.command, writer.RunOptions{CheckCanceled: c.checkCanceled, Substitute: func(connection *session.Session, sql string) (bool, error) {
+	outcome, err := head.Run(c.command, writer.RunOptions{CheckCanceled: c.checkCanceled, Rows: c.rows, Substitute: func(connection *session.Session, sql string) (bool, error) {
 		isDone, err := c.substituteStatement(connection, sql)
 		isUnsupported = errors.Is(err, errUnsupported) // Any error rolls the command back.
 		return isDone, err

@@ -29,7 +29,7 @@ type vacuum struct {
 
 func (j *job) runVacuum(command *writer.Command) (writer.Result, error) {
 	v := &vacuum{job: j}
-	err := v.runPasses()
+	err := j.runRecovering(v.runPasses)
 	for _, group := range v.groups {
 		_ = j.runStep(func(head *writer.Head) error { return head.ReleasePages(group) }) // The end of the epoch releases them too.
 	}

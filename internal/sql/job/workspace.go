@@ -6,7 +6,6 @@ import (
 
 	"github.com/bits-and-blooms/bitset"
 
-	"quorate/internal/query"
 	"quorate/internal/sql/database"
 	"quorate/internal/sql/fileformat"
 	"quorate/internal/sql/rowid"
@@ -52,6 +51,10 @@ type workspace struct {
 	unlisted []uint32
 	// unstored holds the usable pages that have changed since they were last stored in the newest version.
 	unstored, stored bitset.BitSet
+	// unmerged holds the pages of base whose changes a merge omits.
+	unmerged bitset.BitSet
+	// needsErasure says that the workspace counts in erasureState.pendingCount.
+	needsErasure bool
 	// head is set while the workspace is used inside a step.
 	head *writer.Head
 	// staging is set once the workspace has claimed the staging space.
@@ -74,6 +77,10 @@ func (j *job) openWorkspace(prepare func(*writer.Head)) (*workspace, error) {
 			return err
 		}
 		prepare(head)
+		w.needsErasure = true
+		if err := j.epoch.erasure.addPending(head); err != nil {
+			return err
+		}
 		err := w.reservePages(head, minReservedPageCount)
 		w.version, w.basePageCount = head.AcquireVersion(), head.PageCount()
 		return err
@@ -98,9 +105,10 @@ func (j *job) openWorkspace(prepare func(*writer.Head)) (*workspace, error) {
 	return w, w.changed.WritePage(0, header[:])
 }
 
-func (w *workspace) openSession(poll func() *query.Error, hasJournal bool) (*session.Session, error) {
+// openSession uses the fields Poll and RecordsChangedRows of config.
+func (w *workspace) openSession(config session.Config, hasJournal bool) (*session.Session, error) {
 	connection, err := session.Open(session.Config{
-		Mode: session.ModeWrite, Pages: w, Poll: poll, CheckCanceled: poll, Journal: w.journal,
+		Mode: session.ModeWrite, Pages: w, Poll: config.Poll, CheckCanceled: config.Poll, RecordsChangedRows: config.RecordsChangedRows, Journal: w.journal,
 		TemporaryDirectory: w.job.manager.database.TemporaryDirectory,
 		MemoryBudget:       w.job.manager.database.SessionMemory, ChooseRowid: w.rowids.ChooseRowid,
 	})
@@ -108,9 +116,8 @@ func (w *workspace) openSession(poll func() *query.Error, hasJournal bool) (*ses
 		return nil, err
 	}
 	connection.ObserveExplicitRowids(w.rowids.RecordExplicitRowids)
-	// Whole pages are erased after the merge, so that they need not pass through the temporary file.
 	// The cache size bounds the memory of a sort.
-	err = connection.ExecuteTrusted("PRAGMA secure_delete=FAST; PRAGMA cache_size=-16384")
+	err = connection.ExecuteTrusted("PRAGMA cache_size=-16384")
 	if err == nil {
 		err = connection.SetJournal(hasJournal)
 	}
@@ -258,6 +265,9 @@ func (w *workspace) close() {
 		if err := cleanup.drainStaging(w.staging); err != nil {
 			return err
 		}
-		return cleanup.releaseReservation(w.reservation, &w.stored)
+		if err := cleanup.releaseReservation(w.reservation, &w.stored); err != nil || !w.needsErasure {
+			return err
+		}
+		return cleanup.runStep(cleanup.epoch.erasure.removePending)
 	})
 }

@@ -47,6 +47,8 @@ type findings struct {
 	createdTable   string
 	droppedTable   string
 	readsRootPages bool
+	// readsPageCounts marks the PRAGMAs page_count and freelist_count.
+	readsPageCounts bool
 	// scopedPragma names a PRAGMA whose effect ends with the transaction.
 	scopedPragma string
 	// settingsTables lists the written tables that are named like those in which FTS5 stores settings.
@@ -70,7 +72,9 @@ type authorizer struct {
 	appliesSettings bool
 	// skipsRowCheck is set by Session.ExecuteWithoutRowCheck.
 	skipsRowCheck bool
-	findings      findings
+	// checkPageUse is Config.CheckPageUse during Session.Run, and otherwise nil.
+	checkPageUse func() *query.Error
+	findings     findings
 	// refusal explains the last Deny. SQLite itself reports only "not authorized".
 	refusal *query.Error
 }

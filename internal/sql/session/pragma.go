@@ -1,6 +1,7 @@
 package session
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 
@@ -21,10 +22,34 @@ func (a *authorizer) denyPragma(name string) sqlite.Decision {
 	return a.deny("PRAGMA %s is not supported in this form: it reads or changes the state of one node", name)
 }
 
+func isIntegrityCheck(name string) bool { return name == "integrity_check" || name == "quick_check" }
+
+func isPageCount(name string) bool { return name == "page_count" || name == "freelist_count" }
+
+// isWholeFileCheck reports whether the PRAGMA looks for unused pages. Its argument is a table or a limit on the errors.
+func isWholeFileCheck(name, argument string) bool {
+	return isIntegrityCheck(name) && (argument == "" || numberPattern.MatchString(argument))
+}
+
+var numberPattern = regexp.MustCompile(`(?i)^[-+]?(0x[0-9a-f]+|[0-9][0-9_]*(\.[0-9]*)?(e[-+]?[0-9]+)?)$`)
+
+// ReadsFileLayout reports whether a PRAGMA reads the size of the file or its freelist.
+func ReadsFileLayout(name, argument string) bool {
+	name = strings.ToLower(name)
+	isSchemaTable := strings.EqualFold(argument, "sqlite_schema") || strings.EqualFold(argument, "sqlite_master")
+	return isPageCount(name) || isWholeFileCheck(name, argument) || isIntegrityCheck(name) && isSchemaTable
+}
+
 func (a *authorizer) authorizePragma(name, argument, database string) sqlite.Decision {
+	a.findings.readsPageCounts = a.findings.readsPageCounts || isPageCount(name)
 	switch {
 	case a.skipsRowCheck && name == "quick_check":
 		return sqlite.Ignore
+	case a.checkPageUse != nil && isWholeFileCheck(name, argument):
+		if refusal := a.checkPageUse(); refusal != nil {
+			a.refusal = refusal
+			return sqlite.Deny
+		}
 	case syntax.IsReportPragma(name):
 	case argument != "" && !strings.EqualFold(database, "temp"):
 		return a.authorizeSetting(name, argument)

@@ -40,9 +40,9 @@ type keyUse struct {
 
 // retiredKeys caches rowid.SequenceTable until the transaction ends, and its queries until the schema changes.
 type retiredKeys struct {
-	isLoaded, isLoading bool
-	keyByTable          map[string]int64
-	queries             map[string]*sqlite.Statement
+	isLoaded   bool
+	keyByTable map[string]int64
+	queries    map[string]*sqlite.Statement
 	// hasTable is valid if isTableKnown is set.
 	isTableKnown, hasTable bool
 
@@ -121,11 +121,7 @@ func (s *Session) createSequenceTable() error {
 	return s.ExecuteTrusted(rowid.CreateSequenceTableSQL)
 }
 
-// IsLoadingRetiredKeys reports whether the pages that s reads now only supply the retired keys.
-func (s *Session) IsLoadingRetiredKeys() bool { return s.retired.isLoading }
-
 func (s *Session) loadRetiredKeys() error {
-	s.retired.isLoading = true
 	exists, err := s.hasSequenceTable()
 	clear(s.retired.keyByTable)
 	if exists {
@@ -138,7 +134,7 @@ func (s *Session) loadRetiredKeys() error {
 			}
 		})
 	}
-	s.retired.isLoaded, s.retired.isLoading = err == nil, false
+	s.retired.isLoaded = err == nil
 	return err
 }
 

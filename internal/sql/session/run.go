@@ -21,6 +21,8 @@ var (
 func (s *Session) Run(source *query.Statement, environment *Environment, results query.ResultWriter) (query.Outcome, error) {
 	s.host.setEnvironment(environment)
 	s.host.appliesSettings, s.host.refusal = !s.IsShared && !s.ReadOnly, nil
+	s.host.checkPageUse = s.checkPageUse
+	defer func() { s.host.checkPageUse = nil }()
 	s.ResetRandomness()
 	s.lastRunTraits = 0
 	if source.HasCounters {
@@ -182,6 +184,7 @@ func (r *scriptRun) executeStatement(statement *preparedStatement) error {
 	s := r.session
 	s.host.findings = statement.findings
 	err := r.deliverRows(statement)
+	s.transaction.hasReadNewRootPages = s.transaction.hasReadNewRootPages || s.host.findings.readsPageCounts
 	// FTS5 keeps a changed setting in memory even after a rollback.
 	if len(s.host.findings.settingsTables) > len(statement.settingsTables) {
 		s.transaction.traits |= TraitStateful | TraitConfiguresVirtualTable

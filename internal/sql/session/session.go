@@ -60,6 +60,9 @@ type Config struct {
 	ChooseRowid func(table string, candidate, logged int64) int64
 	// RecordsChangedRows fills Session.ChangedRows.
 	RecordsChangedRows bool
+	// CheckPageUse, if set, precedes an integrity check of the whole file. It fails the statement if a page may
+	// be neither used nor free without being damaged.
+	CheckPageUse func() *query.Error
 	// Poll, if set, is called regularly while a statement runs. An error interrupts it.
 	Poll               func() *query.Error
 	CheckCanceled      func() *query.Error
@@ -99,6 +102,7 @@ type Session struct {
 	// shadowTables is nil until loadShadowTables.
 	shadowTables       map[string]bool
 	recordsChangedRows bool
+	checkPageUse       func() *query.Error
 
 	catalog typed.Catalog
 	ranges  rangeCheck
@@ -170,7 +174,7 @@ func Open(config Config) (*Session, error) {
 	if s.recordsChangedRows = config.RecordsChangedRows; s.recordsChangedRows {
 		s.AddRowObserver(s.recordChangedRow)
 	}
-	s.host.poll = config.Poll
+	s.host.poll, s.checkPageUse = config.Poll, config.CheckPageUse
 	s.catalog.Schema = translate.SchemaReader{ForEachRow: s.ForEachRow, DescribeColumns: s.describeColumns}
 	return s, nil
 }
@@ -310,5 +314,8 @@ func (s *Session) StatementTraits() Traits { return s.lastRunTraits }
 // TransactionTraits returns the union of the traits of the statements since Begin.
 func (s *Session) TransactionTraits() Traits { return s.transaction.traits }
 
-// HasReadNewRootPages reports whether the transaction has read sqlite_schema.rootpage after a schema change.
-func (s *Session) HasReadNewRootPages() bool { return s.transaction.hasReadNewRootPages }
+// HasReadNewRootPages reports whether the transaction has read sqlite_schema.rootpage after a schema change,
+// or a count of pages. Both depend on which pages its writes have allocated.
+func (s *Session) HasReadNewRootPages() bool {
+	return s.transaction.hasReadNewRootPages
+}

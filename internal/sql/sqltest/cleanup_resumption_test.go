@@ -42,17 +42,18 @@ func TestCleanupIsSuspendedOnceThreeLeadersHaveStoppedAtTheSamePages(t *testing.
 	}
 }
 
-func TestSuspendedCleanupResumesOnceWithoutVacuum(t *testing.T) {
+func TestSuspendedCleanupResumesWithoutVacuumAfterGrowingDelays(t *testing.T) {
 	t.Parallel()
 	node := newJobNode(t, "CREATE TABLE t AS SELECT value AS id, zeroblob(3000) AS body FROM generate_series(1, 1500)")
+	node.Jobs.FirstSuspensionDuration = 50 * time.Millisecond
 	node.stopWriterAtPhase("merging", func() { node.mustExecute("UPDATE t SET id = -id") })
-	for range 3 {
+	for range 4 {
 		node.stopWriterAtPhase("merging", node.StartWriter)
 	}
-	requireEqual(t, node.countPhase("suspended for 10s"), 1)
 	node.StartWriter()
-	requireContains(t, node.Jobs.WaitForCleanup(t.Context()), "VACUUM resumes it")
-	requireEqual(t, node.countPhase("suspended until VACUUM"), 1)
-	node.mustExecute("VACUUM")
+	require.WaitUntil(t, time.Minute, "the end of the cleanup", func() bool { return len(node.listJobs()) == 0 })
+	for _, duration := range []string{"50ms", "100ms", "200ms"} {
+		requireEqual(t, node.countPhase("suspended for "+duration), 1)
+	}
 	node.requireIntegrity()
 }

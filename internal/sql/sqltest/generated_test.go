@@ -93,8 +93,9 @@ func (c *comparison) compareStep(step generatedStep) {
 	}
 	isInteractive := c.isInteractive && step.statements[0] != "VACUUM"
 	var results []string
+	var hasConflict bool
 	if isInteractive {
-		results = c.executeInteractively(step.statements)
+		results, hasConflict = c.executeInteractively(step.statements)
 	} else {
 		request := newRequest(true, step.statements...)
 		request.Batched = step.isBatchable && c.usesJobs
@@ -104,8 +105,10 @@ func (c *comparison) compareStep(step generatedStep) {
 	if concurrentResults != nil {
 		c.compareTransaction(step.concurrentStatements, concurrentResults, false)
 	}
-	if isConflict := results == nil && concurrentResults != nil; !isConflict {
+	if !hasConflict {
 		c.compareTransaction(step.statements, results, isInteractive)
+	} else if concurrentResults == nil || slices.Equal(results, c.previewResults(step.statements)) {
+		c.t.Fatalf("%q had a conflict, although the concurrent write %q changed none of its results", step.statements, concurrentResults)
 	}
 	c.compareQuery(c.node.testNode, step.query)
 }
@@ -144,8 +147,17 @@ func (c *comparison) executeRequest(ctx context.Context, request *query.Request)
 	return results
 }
 
-// executeInteractively returns nil if the commit has a conflict.
-func (c *comparison) executeInteractively(statements []string) (results []string) {
+// previewResults returns what statements would give on the reference in an interactive transaction.
+func (c *comparison) previewResults(statements []string) (results []string) {
+	require.NoError(c.t, c.reference.Exec("BEGIN"))
+	for _, sql := range statements {
+		results = append(results, c.reference.runSQL(sql))
+	}
+	require.NoError(c.t, c.reference.Exec("ROLLBACK"))
+	return results
+}
+
+func (c *comparison) executeInteractively(statements []string) (results []string, hasConflict bool) {
 	transaction := c.node.beginTransaction()
 	for _, sql := range statements {
 		var collector query.Collector
@@ -155,9 +167,9 @@ func (c *comparison) executeInteractively(statements []string) (results []string
 	if err := transaction.commitToNode(); err != nil {
 		c.t.Logf("commit of %q: %v", statements, err)
 		requireEqual(c.t, query.GetClass(err), query.ClassConflict)
-		return nil
+		return results, true
 	}
-	return results
+	return results, false
 }
 
 // compareTransaction runs statements on the reference. Only an interactive transaction survives a failed statement.

@@ -89,6 +89,8 @@ type RunOptions struct {
 	IsUnlimited bool
 	// CheckCanceled returns the reason to stop, if there is one. It must be safe for concurrent use.
 	CheckCanceled func() *query.Error
+	// Rows, if set, makes the transaction respect row locks.
+	Rows *RowClaim
 }
 
 // Run runs command as one transaction, regardless of its idempotency key. After an error, such as
@@ -97,7 +99,11 @@ func (h *Head) Run(command *Command, options RunOptions) (Outcome, error) {
 	e, unit := h.executor, writeUnit{command: command, end: len(command.Request.Statements)}
 	e.running = runningWrite{startTime: timeutil.ReadMonotonicClock(), options: options}
 	e.recorder.reset()
-	failure, _, err := e.runTransaction(&write{command: *command, isStep: true}, &unit)
+	running := &write{command: *command, isStep: true, locks: lockAttempt{owner: options.Rows.getOwner()}}
+	failure, _, err := e.runTransaction(running, &unit)
+	if failure == errRowLocked {
+		options.Rows.blocked.locks.keys = running.locks.keys
+	}
 	e.running = runningWrite{}
 	e.clearLongWrite()
 	if err != nil {
@@ -106,8 +112,8 @@ func (h *Head) Run(command *Command, options RunOptions) (Outcome, error) {
 	return e.takeOutcome(&unit, failure)
 }
 
-// UpdateRoots commits sql, which changes only the column rootpage of sqlite_schema, or changes nothing.
-func (h *Head) UpdateRoots(sql string) error {
+// RunInternalTransaction commits what run does on the executor's session, or changes nothing. It ignores all locks.
+func (h *Head) RunInternalTransaction(run func(*session.Session) error) error {
 	e := h.executor
 	defer e.closeSession()
 	if err := e.prepareSession(&Command{}); err != nil {
@@ -115,13 +121,21 @@ func (h *Head) UpdateRoots(sql string) error {
 	}
 	err := e.beginTransaction(false)
 	if err == nil {
-		err = e.session.EditSchema(sql)
+		err = run(e.session)
 	}
 	if err == nil {
 		err = e.session.Commit()
 	}
 	if err != nil {
 		e.pages.Rollback()
+	}
+	return err
+}
+
+// UpdateRoots commits sql, which changes only the column rootpage of sqlite_schema, or changes nothing.
+func (h *Head) UpdateRoots(sql string) error {
+	e := h.executor
+	if err := h.RunInternalTransaction(func(connection *session.Session) error { return connection.EditSchema(sql) }); err != nil {
 		return err
 	}
 	if e.options.HasOutdatedMember != nil && e.options.HasOutdatedMember() {

@@ -50,6 +50,10 @@ func (r *runningWrite) startStatement() {
 	}
 }
 
+func (r *runningWrite) canBecomeJob() bool {
+	return !r.options.IsUnlimited && r.write.command.isAtomic() && !r.write.command.DependsOnPageNumbers
+}
+
 func (e *executor) poll() *query.Error {
 	e.running.pollCount++
 	if e.running.write == nil || e.running.pollCount <= e.options.ShortPollCount {
@@ -69,7 +73,7 @@ func (e *executor) poll() *query.Error {
 func (e *executor) shouldBecomeJob() bool {
 	const schemaChangeDivisor, idleFactor, bytesPerThreshold, maxSizeFactor = 10, 50, 128 << 10, 10
 	running, threshold := &e.running, e.options.LongWriteThreshold
-	if running.options.IsUnlimited || !running.write.command.isAtomic() || running.write.command.DependsOnPageNumbers || threshold < 0 {
+	if !running.canBecomeJob() || threshold < 0 {
 		return false
 	}
 	if e.queue.waitingCount.Load() == 0 {

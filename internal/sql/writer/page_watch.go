@@ -34,6 +34,13 @@ func removeElement[T comparable](elements []T, removed T) []T {
 // HasConflict reports whether a page has been both used and written.
 func (w *PageWatch) HasConflict() bool { return w.hasConflict.Load() }
 
+// HasWritten reports whether the executor has written the page number.
+func (w *PageWatch) HasWritten(number uint32) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.written.Test(uint(number))
+}
+
 // RecordUse adds a page that the job has read or written.
 func (w *PageWatch) RecordUse(number uint32) { w.addPage(&w.used, &w.written, number) }
 

@@ -50,6 +50,8 @@ type livePages struct {
 	chargedBytes int64
 	redirection  *database.Redirection
 	watches      []*PageWatch
+	// undo is set while a command that is not atomic runs.
+	undo *commandUndo
 	// reserved is in reverse order: the stored header points to the last element, and the first element
 	// points to the visible freelist. reservedCount is the sum of their page counts.
 	reserved      []reservedTrunk
@@ -127,6 +129,9 @@ func (p *livePages) linkTrunk(number, next uint32) error {
 }
 
 func (p *livePages) writeStoredPage(number uint32, source *fileformat.Page) error {
+	if p.undo != nil {
+		p.undo.pageNumbers = append(p.undo.pageNumbers, number)
+	}
 	for _, watch := range p.watches {
 		watch.addPage(&watch.written, &watch.used, number)
 	}
@@ -139,6 +144,9 @@ func (p *livePages) writeStoredPage(number uint32, source *fileformat.Page) erro
 }
 
 func (p *livePages) Truncate(pageCount uint32) error {
+	for number := pageCount; p.undo != nil && number < p.PageCount(); number++ {
+		p.undo.pageNumbers = append(p.undo.pageNumbers, number)
+	}
 	return wrapStoreError(p.writer.Truncate(p.state.LiveSpace(), pageCount))
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"quorate/internal/query"
+	"quorate/internal/sql/database"
 	"quorate/internal/sql/rowid"
 	"quorate/internal/sql/session"
 )
@@ -87,7 +88,7 @@ func (d *Digester) ReplayTransaction(connection *session.Session, command *Comma
 		} else if !errors.Is(err, errRowLimit) {
 			return err
 		}
-		if outcome.Error != nil && (isRestartRequest(outcome.Error) || connection.WasInterrupted()) {
+		if outcome.Error != nil && (isRestartRequest(outcome.Error) || outcome.Error == database.ErrPagesOfJob && !observed.HasFailed || connection.WasInterrupted()) {
 			return outcome.Error
 		}
 		hasSeenRowid := observed.LastInsertID != 0 || command.ReportsLastInsertID && command.Request.Statements[index].HasCounters && observed.RowLimit == 0

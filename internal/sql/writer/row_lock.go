@@ -93,9 +93,6 @@ func (e *executor) runUnlessRowLocked(unit *writeUnit) error {
 		return err
 	}
 	attempt := &e.running.write.locks
-	if unit.start > 0 { // Part of the request has committed, so it cannot start again.
-		attempt.owner = nil
-	}
 	if e.database.RowLocks.AdmitChanges(attempt.owner, e.session.ChangedRows, e.sealedSequence) {
 		return nil
 	}

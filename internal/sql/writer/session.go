@@ -2,6 +2,8 @@ package writer
 
 import (
 	"quorate/internal/platform/memory"
+	"quorate/internal/query"
+	"quorate/internal/sql/database"
 	"quorate/internal/sql/session"
 )
 
@@ -64,6 +66,7 @@ func (e *executor) openSession() (err error) {
 	e.session, err = session.Open(session.Config{
 		Mode: session.ModeWrite, Pages: &e.live, Poll: e.poll, CheckCanceled: e.checkCanceled, ChooseRowid: e.chooseRowid, RecordsChangedRows: true,
 		Journal: e.journal, TemporaryDirectory: e.database.TemporaryDirectory, MemoryBudget: memory.Writer, SpareMemory: e.spareMemory.Swap(nil),
+		CheckPageUse: e.checkPageUse,
 	})
 	if err != nil {
 		return err
@@ -80,6 +83,19 @@ func (e *executor) openSession() (err error) {
 	e.policy.isGroupable, e.policy.hasChangedSchema = objectCount == 0, false
 	e.policy.schemaCookie, err = e.session.QueryInteger(schemaCookieSQL)
 	return err
+}
+
+// checkPageUse implements session.Config.CheckPageUse. A job waits for the cleanups, and runs the command again
+// without substitutes, whose pages are not accounted for before the commit.
+func (e *executor) checkPageUse() *query.Error {
+	running := &e.running
+	if len(e.live.reserved) == 0 && !e.jobRecords.HasDetachedTrees() && running.options.Substitute == nil {
+		return nil
+	}
+	if running.write != nil && running.canBecomeJob() {
+		return ErrNeedsJob
+	}
+	return database.ErrPagesOfJob
 }
 
 func (e *executor) isSessionOversized() bool {

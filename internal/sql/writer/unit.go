@@ -32,9 +32,13 @@ func (u *writeUnit) selectNextTransaction() bool {
 
 // runAlone runs each transaction of next in its own transaction of SQLite.
 func (e *executor) runAlone(next *write, unit *writeUnit) error {
-	// A command cannot start again once part of it has committed, nor be sealed before its end.
+	// A command cannot be sealed before its end, and only undoCommand reverts the part that has committed.
 	if !next.command.isAtomic() && e.countUnsealed() > 0 {
 		return e.sealBatch()
+	}
+	if !next.command.isAtomic() {
+		e.startUndo()
+		defer e.discardUndo()
 	}
 	e.recorder.reset()
 	var failure *query.Error
@@ -53,6 +57,12 @@ func (e *executor) runAlone(next *write, unit *writeUnit) error {
 			next.isLong = true
 			return nil
 		case failure == ErrStopped: // The earlier transactions of the command will be discarded.
+			return nil
+		case failure == errRowLocked && unit.start > 0:
+			if err := e.undoCommand(); err != nil {
+				return err
+			}
+			e.queue.reject(e.popWrite(), failure)
 			return nil
 		case failure != nil && unit.start == 0 && isTransient(failure):
 			e.queue.reject(e.popWrite(), failure)

@@ -1,0 +1,125 @@
+package job
+
+import (
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"quorate/internal/query"
+	"quorate/internal/sql/fileformat"
+	"quorate/internal/sql/rowid"
+	"quorate/internal/sql/session"
+	"quorate/internal/sql/syntax"
+	"quorate/internal/sql/writer"
+)
+
+// maxSequencePageCount limits what the final step reads to merge rowid.SequenceTable by rows.
+const maxSequencePageCount = 64
+
+// sequenceNamePattern finds every use by a client's SQL. The authorizer does not report "INSERT ... SELECT *".
+var sequenceNamePattern = regexp.MustCompile("(?i)" + rowid.SequenceTable)
+
+// sequenceRow is a row of rowid.SequenceTable, with its values as SQL literals.
+type sequenceRow struct {
+	rowid     int64
+	name, seq string
+}
+
+// sequenceMerge validates and merges rowid.SequenceTable by rows, because unrelated tables share its pages.
+type sequenceMerge struct {
+	root uint32
+	// pages holds the b-tree in the base of the workspace.
+	pages               bitset.BitSet
+	baseRows, finalRows []sequenceRow
+}
+
+func readSequenceRows(connection *session.Session) (rows []sequenceRow, err error) {
+	err = connection.ForEachRow("SELECT rowid, quote(name), quote(seq) FROM "+rowid.SequenceTable, func(row []query.Value) error {
+		rows = append(rows, sequenceRow{row[0].Integer(), getText(row[1]), getText(row[2])})
+		return nil
+	})
+	return rows, err
+}
+
+// newSequenceMerge returns nil if the table does not exist, is large, or command may use the rows of other
+// tables than it writes. It reads no page of the table through connection.
+func newSequenceMerge(w *workspace, connection *session.Session, command *writer.Command) (*sequenceMerge, error) {
+	if slices.ContainsFunc(command.Request.Statements, func(statement query.Statement) bool { return sequenceNamePattern.MatchString(statement.SQL) }) {
+		return nil, nil
+	}
+	root, err := connection.QueryInteger(fmt.Sprintf(`SELECT rootpage - 1 FROM sqlite_schema WHERE name = '%[1]s' AND NOT EXISTS
+		(SELECT 1 FROM sqlite_schema WHERE name <> '%[1]s' AND instr(lower(sql), '%[1]s'))`, rowid.SequenceTable))
+	if root == 0 || err != nil {
+		return nil, err
+	}
+	m := &sequenceMerge{root: uint32(root)}
+	if err := w.base.AddTreesTo(&m.pages, []fileformat.Reference{{Number: m.root}}); err != nil || m.pages.Count() > maxSequencePageCount {
+		return nil, err
+	}
+	return m, nil
+}
+
+// readChanges follows the commit on w. It returns false if the b-tree has gained or lost a page, so that only
+// a merge by pages keeps the freelist right.
+func (m *sequenceMerge) readChanges(w *workspace, connection *session.Session) (isMergeable bool, err error) {
+	file, err := fileformat.Open(w)
+	if err != nil {
+		return false, err
+	}
+	var pages bitset.BitSet
+	if err := file.AddTreesTo(&pages, []fileformat.Reference{{Number: m.root}}); err != nil || pages.SymmetricDifferenceCardinality(&m.pages) > 0 {
+		return false, err
+	}
+	m.finalRows, err = readSequenceRows(connection)
+	return true, err
+}
+
+// listEdits returns the statements that turn baseRows into finalRows, and the names in the rows that they change.
+func (m *sequenceMerge) listEdits() (edits []string, names map[string]bool) {
+	names = map[string]bool{}
+	remaining := map[int64]sequenceRow{}
+	for _, row := range m.baseRows {
+		remaining[row.rowid] = row
+	}
+	for _, row := range m.finalRows {
+		base, found := remaining[row.rowid]
+		delete(remaining, row.rowid)
+		if !found { // Another write may have taken the rowid.
+			edits, names[row.name] = append(edits, fmt.Sprintf("INSERT INTO %s VALUES (%s, %s)", rowid.SequenceTable, row.name, row.seq)), true
+		} else if base != row {
+			edits = append(edits, fmt.Sprintf("UPDATE %s SET name = %s, seq = %s WHERE rowid = %d", rowid.SequenceTable, row.name, row.seq, row.rowid))
+			names[base.name], names[row.name] = true, true
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(remaining)) {
+		edits, names[remaining[key].name] = append(edits, fmt.Sprintf("DELETE FROM %s WHERE rowid = %d", rowid.SequenceTable, key)), true
+	}
+	return edits, names
+}
+
+// apply stores the changed rows in head. It returns errConflict, and changes nothing, if another write has
+// changed one of them, or the row of one of writtenTables.
+func (m *sequenceMerge) apply(head *writer.Head, writtenTables map[string]bool) error {
+	edits, names := m.listEdits()
+	for table := range writtenTables {
+		names[syntax.QuoteString(table)] = true
+	}
+	isUnrelated := func(row sequenceRow) bool { return !names[row.name] }
+	return head.RunInternalTransaction(func(connection *session.Session) error {
+		rows, err := readSequenceRows(connection)
+		if err != nil {
+			return err
+		}
+		if !slices.Equal(slices.DeleteFunc(rows, isUnrelated), slices.DeleteFunc(slices.Clone(m.baseRows), isUnrelated)) {
+			return errConflict
+		}
+		if len(edits) == 0 {
+			return nil
+		}
+		return connection.Execute(strings.Join(edits, "; "))
+	})
+}
