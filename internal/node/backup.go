@@ -45,6 +45,12 @@ func (n *Node) Restore(ctx context.Context, source io.Reader, overwrite bool) (w
 	if err := n.waitForLeaderState(ctx); err != nil {
 		return nil, err
 	}
+	var ticket uint64
+	if n.UsesRelease050() { // The ticket precedes the upload, which can take any time.
+		if ticket, err = n.methods.issueRestoreTicket(ctx, none{}); err != nil {
+			return nil, err
+		}
+	}
 	local := n.machine.Database
 	file, err := importer.Import(source, local.TemporaryDirectory, func() *query.Error { return local.CheckCanceled(ctx) })
 	if err != nil {
@@ -55,6 +61,7 @@ func (n *Node) Restore(ctx context.Context, source io.Reader, overwrite bool) (w
 		if err := local.CheckCanceled(ctx); err != nil && step.Action != job.RestoreAbort {
 			return err
 		}
+		step.Ticket = ticket
 		_, err := n.methods.restoreStep(context.WithoutCancel(ctx), step)
 		return err
 	})

@@ -24,18 +24,19 @@ const (
 
 // methods holds the calls that this node makes and answers.
 type methods struct {
-	getPublishedIndex router.LeaderCall[none, uint64]
-	restoreStep       router.LeaderCall[job.RestoreStep, none]
-	listJobs          router.LeaderCall[none, []api.Job]
-	listEndedJobs     router.LeaderCall[none, []api.EndedJob]
-	cancelJob         router.LeaderCall[string, none]
-	transfer          router.LeaderCall[transferRequest, none]
-	getMembers        router.LeaderCall[none, api.Members]
-	changeMembers     router.LeaderCall[api.MemberChange, *string]
-	getHistory        router.LeaderCall[none, []api.MembershipEvent]
-	listUsers         router.LeaderCall[none, []api.User]
-	changeUser        router.LeaderCall[users.Change, none]
-	verify            router.LeaderCall[none, api.Verification]
+	getPublishedIndex  router.LeaderCall[none, uint64]
+	issueRestoreTicket router.LeaderCall[none, uint64]
+	restoreStep        router.LeaderCall[job.RestoreStep, none]
+	listJobs           router.LeaderCall[none, []api.Job]
+	listEndedJobs      router.LeaderCall[none, []api.EndedJob]
+	cancelJob          router.LeaderCall[string, none]
+	transfer           router.LeaderCall[transferRequest, none]
+	getMembers         router.LeaderCall[none, api.Members]
+	changeMembers      router.LeaderCall[api.MemberChange, *string]
+	getHistory         router.LeaderCall[none, []api.MembershipEvent]
+	listUsers          router.LeaderCall[none, []api.User]
+	changeUser         router.LeaderCall[users.Change, none]
+	verify             router.LeaderCall[none, api.Verification]
 
 	report        router.PeerCall[api.MemberReport, leaderReport]
 	computeDigest router.PeerCall[uint64, string]
@@ -56,7 +57,11 @@ func (n *Node) registerMethods() methods {
 		getPublishedIndex: router.RegisterLeaderMethod(r, "published-index", router.Idempotent, func(context.Context, none) (uint64, error) {
 			return n.machine.Database.MaxPublishedIndex(), nil
 		}),
-		restoreStep: router.RegisterLeaderMethod(r, "restore-step", router.AtMostOnce, func(_ context.Context, step job.RestoreStep) (none, error) {
+		issueRestoreTicket: router.RegisterLeaderMethod(r, "restore-ticket-v1", router.Idempotent, func(context.Context, none) (uint64, error) {
+			return n.machine.Jobs.IssueRestoreTicket()
+		}),
+		// A leader of release 0.4.0 refuses a repeated step that has run, so its outcome stays unknown.
+		restoreStep: router.RegisterLeaderMethod(r, "restore-step", router.Idempotent, func(_ context.Context, step job.RestoreStep) (none, error) {
 			return none{}, n.machine.Jobs.RunRestoreStep(step)
 		}),
 		listJobs: router.RegisterLeaderMethod(r, "list-jobs", router.Idempotent, func(context.Context, none) ([]api.Job, error) {

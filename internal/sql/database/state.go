@@ -48,12 +48,18 @@ type State struct {
 	// definitionVersion is 0, or the SchemaVersion before the moves of root pages that alone have changed it
 	// since. Release 0.3.0 does not read this field, and writes 0.
 	definitionVersion uint64
+	// Release 0.4.0 does not read the next three fields, and writes 0. IssuedRestoreTicket counts the restore
+	// requests that have arrived, and BegunRestoreTicket is the highest count whose restore has begun.
+	IssuedRestoreTicket, BegunRestoreTicket uint64
+	// FinishedRestoreID is the RestoreID of the last restore that replaced the database.
+	FinishedRestoreID uint64
 }
 
-func (s *State) getFields() [9]*uint64 {
+func (s *State) getFields() [12]*uint64 {
 	return [...]*uint64{
 		&s.liveSpace, &s.schemaEpoch, &s.recordBytes, &s.recordsEpoch, &s.RestoreID, &s.RestoreDeadline,
 		&s.redirectionID, &s.bitmapPageCount, &s.definitionVersion,
+		&s.IssuedRestoreTicket, &s.BegunRestoreTicket, &s.FinishedRestoreID,
 	}
 }
 
@@ -114,6 +120,7 @@ func (s *State) Read(version *pagestore.Version, page *[pagestore.PageSize]byte)
 	s.IsLegacy = format == 1
 	if s.IsLegacy {
 		s.recordsEpoch, s.RestoreID, s.RestoreDeadline, s.definitionVersion = 0, 0, 0, 0
+		s.IssuedRestoreTicket, s.BegunRestoreTicket, s.FinishedRestoreID = 0, 0, 0
 		s.SetRedirection(nil)
 	}
 	return nil

@@ -36,12 +36,27 @@ type RestoreStep struct {
 	Action    RestoreAction
 	RestoreID uint64
 	Overwrite bool
+	// Ticket is a result of IssueRestoreTicket, or 0 below cluster version 4.
+	Ticket uint64
 	// Offset is the size in bytes of the pages that the earlier steps carried.
 	Offset          int64
 	CompressedPages []byte
 }
 
-// RunRestoreStep returns once step has committed.
+// IssueRestoreTicket orders a restore among the others before its input has arrived. It disturbs none of them.
+func (m *Manager) IssueRestoreTicket() (ticket uint64, _ error) {
+	e, err := m.getEpoch()
+	if err != nil {
+		return 0, err
+	}
+	_, runError, commitError := e.RunStep(func(head *writer.Head) (err error) {
+		ticket, err = head.IssueRestoreTicket()
+		return err
+	})
+	return ticket, cmp.Or(commitError, runError)
+}
+
+// RunRestoreStep returns once step has committed. A repeated step succeeds without a change.
 func (m *Manager) RunRestoreStep(step RestoreStep) error {
 	e, err := m.getEpoch()
 	if err != nil {
@@ -61,11 +76,17 @@ func (m *Manager) RunRestoreStep(step RestoreStep) error {
 }
 
 func (m *Manager) applyRestoreStep(e *epoch, head *writer.Head, step RestoreStep, pages []byte) error {
-	if step.Action == RestoreBegin {
+	if head.IsRestoreFinished(step.RestoreID) {
+		return nil
+	}
+	if _, id := head.FindRestore(); step.Action == RestoreBegin && id != step.RestoreID {
+		if head.IsRestoreSuperseded(step.Ticket) {
+			return ErrRestoreSuperseded
+		}
 		if err := checkOverwrite(head, step); err != nil {
 			return err
 		}
-		if err := head.BeginRestore(step.RestoreID); err != nil {
+		if err := head.BeginRestore(step.RestoreID, step.Ticket); err != nil {
 			return err
 		}
 	}
@@ -75,6 +96,8 @@ func (m *Manager) applyRestoreStep(e *epoch, head *writer.Head, step RestoreStep
 		return ErrRestoreSuperseded
 	case step.Action == RestoreAbort:
 		return restore.Abort()
+	case step.Action != RestoreFinish && step.Offset < restore.GetSizeBytes() && step.Offset+int64(len(pages)) <= restore.GetSizeBytes():
+		return nil
 	case step.Offset != restore.GetSizeBytes():
 		return query.NewError(query.ClassInvalid, "restore step has offset %d, expected %d", step.Offset, restore.GetSizeBytes())
 	case step.Action == RestoreFinish:

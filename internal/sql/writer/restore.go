@@ -11,10 +11,26 @@ import (
 // Restore is the use of the staging space for a database that replaces the live one. It is valid during one step.
 type Restore struct{ executor *executor }
 
+// IssueRestoreTicket returns a number that is higher than that of every earlier call.
+func (h *Head) IssueRestoreTicket() (uint64, error) {
+	h.executor.state.IssuedRestoreTicket++
+	return h.executor.state.IssuedRestoreTicket, wrapStoreError(h.executor.state.Write(h.executor.pages))
+}
+
+// IsRestoreSuperseded reports whether a restore with a higher ticket has begun.
+func (h *Head) IsRestoreSuperseded(ticket uint64) bool {
+	return ticket < h.executor.state.BegunRestoreTicket
+}
+
+// IsRestoreFinished reports whether the restore with id was the last to replace the database.
+func (h *Head) IsRestoreFinished(id uint64) bool {
+	return id != 0 && id == h.executor.state.FinishedRestoreID
+}
+
 // BeginRestore takes the staging space away from any job or other restore, and empties it.
-func (h *Head) BeginRestore(id uint64) error {
+func (h *Head) BeginRestore(id, ticket uint64) error {
 	err := h.executor.discardStagedPages()
-	h.executor.state.RestoreID = id
+	h.executor.state.RestoreID, h.executor.state.BegunRestoreTicket = id, ticket
 	return wrapStoreError(errors.Join(err, h.executor.state.Write(h.executor.pages)))
 }
 
@@ -47,6 +63,7 @@ func (r Restore) Finish() (*Epoch, error) {
 		return nil, storeError{err}
 	}
 	e.state.SwapSpaces()
+	e.state.FinishedRestoreID = e.state.RestoreID
 	if !e.keys.IsEmpty() {
 		// The bound precedes the entry of the restore, so a write that is marked with that entry runs.
 		unfinishedCount := uint64(e.unfinishedCount.Load())
