@@ -117,8 +117,8 @@ func buildHistoryReport(coverage archive.Coverage) historyReport {
 		History: coverage.ID.String(), ClusterName: coverage.Head.ClusterName, ClusterID: coverage.ID.ClusterID,
 		CheckpointCount: len(coverage.Checkpoints), LastIndex: coverage.LastIndex, LastTime: coverage.Head.EndTime,
 	}
-	if len(coverage.Checkpoints) > 0 {
-		report.FirstIndex, report.FirstTime = coverage.Checkpoints[0].EndIndex, coverage.Checkpoints[0].EndTime.Add(time.Millisecond)
+	if start, found := coverage.FindStart(); found {
+		report.FirstIndex, report.FirstTime = start.EndIndex, start.EndTime.Add(time.Millisecond)
 	}
 	if coverage.HeadError != nil {
 		report.Error = coverage.HeadError.Error()
@@ -134,7 +134,7 @@ func printHistoryReport(output io.Writer, report historyReport) {
 	}
 	switch {
 	case report.LastTime.IsZero():
-	case report.CheckpointCount == 0:
+	case report.FirstTime.IsZero():
 		fmt.Fprintln(output, "Restores:     nothing, because it has no complete checkpoint")
 	default:
 		fmt.Fprintf(output, "Restores:     %s to %s, indexes %d to %d\n",
@@ -182,10 +182,10 @@ func (f *readArchiveFlags) runVerify(command *cobra.Command, _ []string) error {
 		fmt.Fprintf(command.OutOrStdout(), "%s: %s\n", selectText(len(problems) == 0, "Intact", "DAMAGED"), coverage)
 		problemCount += len(problems)
 	}
-	switch {
+	switch _, isRestorable := coverages[len(coverages)-1].FindStart(); {
 	case problemCount > 0:
 		return fmt.Errorf("%w (problems: %d)", archive.ErrDamaged, problemCount)
-	case len(coverages[len(coverages)-1].Checkpoints) == 0:
+	case !isRestorable:
 		return errors.New("the newest history cannot be restored until its first checkpoint is complete")
 	}
 	for position, coverage := range coverages {

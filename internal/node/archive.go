@@ -12,9 +12,11 @@ import (
 
 	"quorate/api"
 	"quorate/internal/consensus/raft"
+	"quorate/internal/consensus/replica"
 	"quorate/internal/consensus/replicator"
 	"quorate/internal/node/archiver"
 	"quorate/internal/platform/timeutil"
+	"quorate/internal/storage/archive"
 )
 
 // archiveFlushTimeout is how long a stopping leader waits for its archive.
@@ -34,7 +36,7 @@ func (n *Node) openArchiver() error {
 	n.archiver.Progress.Open(filepath.Join(n.config.RuntimeDirectory, progressName), n.Incarnation())
 	n.machine.RetainLogFrom(1)
 	if n.identity.Restored.LastIndex > 0 {
-		return nil
+		return n.openRollbackCheck()
 	}
 	if len(n.config.Join) > 0 {
 		n.setArchiveVeto("It has not yet read its archive, so it objects to the bootstrap of an empty cluster.")
@@ -102,6 +104,7 @@ func (n *Node) runArchiver(ctx context.Context) {
 func (n *Node) archiveTerm(ctx context.Context, state *replicator.State) {
 	leadership := archiver.Leadership{
 		ClusterName: n.config.ClusterName, ClusterID: state.ClusterID.String(), Incarnation: n.self.Incarnation().String(), Term: uint64(state.Term),
+		Recoveries: n.listRecoveries(),
 	}
 	if n.identity.Restored.LastIndex == 0 && n.machine.HasAppliedOnlyChangesets() {
 		leadership.EmptyAt = n.startTime
@@ -117,6 +120,21 @@ func (n *Node) archiveTerm(ctx context.Context, state *replicator.State) {
 		}
 	}()
 	n.archiver.Lead(ctx, leadership)
+}
+
+// listRecoveries returns archiver.Leadership.Recoveries, from the retained membership events.
+func (n *Node) listRecoveries() map[string]archive.Entry {
+	recoveries := map[string]archive.Entry{}
+	events, err := n.machine.ListHistory()
+	if err != nil {
+		n.config.Logger.Warn("reading the membership history failed", "error", err)
+	}
+	for _, event := range events {
+		if clusterID, lastTerm, isRecovery := replica.ParseRecoveryReason(event.Reason); isRecovery {
+			recoveries[clusterID] = archive.Entry{Index: event.Index, Term: uint64(lastTerm)}
+		}
+	}
+	return recoveries
 }
 
 // FlushArchive lets a leader that is about to stop archive its last writes.

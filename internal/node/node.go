@@ -58,7 +58,7 @@ type Config struct {
 	Tuning          statemachine.Tuning
 	Archive         archiver.Options
 	PeerTLS         *tls.Config
-	// AcceptDataLoss lets a standalone node start although its log is known to have lost entries.
+	// AcceptDataLoss lets a node serve although its log is known to have lost entries that no peer can supply.
 	AcceptDataLoss bool
 	// DiscardedClusterIDs names lost clusters of the same name that a bootstrap may replace.
 	DiscardedClusterIDs []string
@@ -105,6 +105,9 @@ type Node struct {
 	backlogProgress backlogProgress
 	// archiveVeto is like bootstrapVeto, and ends once the archive permits a bootstrap.
 	archiveVeto atomic.Pointer[string]
+	// rollbackCheck is nil if the disk needs no comparison with the archive. rollbackVeto says what the log lacks.
+	rollbackCheck *archiver.RollbackCheck
+	rollbackVeto  atomic.Pointer[string]
 }
 
 var _ service.Node = (*Node)(nil)
@@ -201,6 +204,7 @@ func (n *Node) Run(ctx context.Context) error {
 	for _, task := range []func(context.Context){
 		n.followState, n.maintainLog, n.sampleProgress, n.exchangeReports, n.createInitialUser, n.monitorDiskSpace, n.maintainToken,
 		n.monitorDatabaseWrites, n.monitorDiskSpeed, n.monitorPeerCertificate, n.runArchiver, n.reviewArchiveVeto, n.raiseClusterVersion,
+		n.runRollbackCheck,
 	} {
 		group.Go(func() error { task(ctx); return nil })
 	}

@@ -101,6 +101,9 @@ func (n *Node) explainStatus(local *replica.Status) string {
 	if local.Leader == nil && veto != "" && local.LastIndex == 0 && local.Phase != replica.PhaseRemoved {
 		explanation += " " + veto
 	}
+	if veto := n.rollbackVeto.Load(); veto != nil && local.Leader == nil {
+		explanation += " " + *veto
+	}
 	return n.addDialErrors(explanation, &local.State)
 }
 

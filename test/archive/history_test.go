@@ -65,7 +65,11 @@ func TestRolledBackDisksBeginAnotherHistory(t *testing.T) {
 				require.NoError(t, node.PowerOff())
 				require.NoError(t, node.RestoreImage(image))
 			}
+			f.expectRollbackRefusal(original)
+			environment := f.environment
+			f.environment = append(environment, "QUORATE_ACCEPT_DATA_LOSS=true")
 			f.startCluster()
+			f.environment = environment
 			f.executeSQL("INSERT INTO notes VALUES ('fork')")
 			fork := f.waitForArchive().Archive.History
 

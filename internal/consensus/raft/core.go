@@ -85,6 +85,7 @@ type Core struct {
 	foreignProcess *membership.Process
 
 	isBootstrapSuspended bool
+	requiredCommit       Position
 	// bootstrapDeadline is when the last RequestBootstrap expires.
 	bootstrapDeadline time.Duration
 }

@@ -24,7 +24,8 @@ func (c *Core) startProbe() {
 
 // isLogAcceptable reports whether a candidate whose log ends at last may have this process's vote.
 func (c *Core) isLogAcceptable(last Position) bool {
-	return !c.log.last.IsNewerThan(last) && (last.Index > 0 || !c.isClusterCommitted()) || mutation.IsEnabled(mutation.VoteForOlderLog)
+	return !c.log.last.IsNewerThan(last) && (last.Index > 0 || !c.isClusterCommitted()) && c.hasRequiredCommit(last) ||
+		mutation.IsEnabled(mutation.VoteForOlderLog)
 }
 
 func (c *Core) handleProbe(message *Message) {
@@ -164,7 +165,7 @@ func (c *Core) evaluateProbe() {
 // findColdRoster returns the roster with which the pre-votes permit a bootstrap or a cold start, or nil.
 func (c *Core) findColdRoster() membership.Roster {
 	switch view := c.log.latestView(); {
-	case c.campaign.hasVeto() && !mutation.IsEnabled(mutation.IgnoreVetoes):
+	case c.campaign.hasVeto() && !mutation.IsEnabled(mutation.IgnoreVetoes), !c.hasRequiredCommit(c.log.last):
 	case view.Index == 0:
 		return c.buildBootstrapRoster()
 	case view.AllowsColdStart() && len(c.campaign.answers) >= view.Members.QuorumSize():

@@ -10,6 +10,16 @@ import (
 	"quorate/internal/consensus/raft"
 )
 
+// Release 0.4.0 and earlier omit the term.
+const recoveryReasonFormat = "operator recovered cluster %s from %s in term %d"
+
+// ParseRecoveryReason returns the former cluster's ID and the term of the survivor's last entry, or 0, if
+// reason is that of a view from BuildRecovery.
+func ParseRecoveryReason(reason string) (formerClusterID string, lastTerm raft.Term, isRecovery bool) {
+	fieldCount, _ := fmt.Sscanf(reason, recoveryReasonFormat, &formerClusterID, new(string), &lastTerm)
+	return formerClusterID, lastTerm, fieldCount >= 2
+}
+
 // BuildRecovery returns the write that makes self the only voter of the new cluster clusterID, with
 // the data at checkpoint. term is the survivor's current term. The database must record the
 // write's Reset as its checkpoint. The cluster grows back to its target size as empty nodes join.
@@ -28,7 +38,7 @@ func BuildRecovery(
 		ClusterID: clusterID, Index: uint64(checkpoint.Index), Members: membership.Members{membership.NewVoter(self)},
 		TargetVoterCount: previous.TargetVoterCount, InitialClusterVersion: previous.InitialClusterVersion,
 		Removed:   slices.DeleteFunc(previous.Removed, func(nodeID membership.NodeID) bool { return nodeID == self.NodeID }),
-		ChangedAt: now, Reason: fmt.Sprintf("operator recovered cluster %s from %s", previous.ClusterID, self.NodeID),
+		ChangedAt: now, Reason: fmt.Sprintf(recoveryReasonFormat, previous.ClusterID, self.NodeID, checkpoint.Term),
 	})
 	hardState := &raft.HardState{Term: max(term, checkpoint.Term), ClusterID: clusterID}
 	return raft.Write{HardState: hardState, Reset: &checkpoint, Commit: checkpoint.Index}, nil

@@ -103,6 +103,11 @@ func (r *Replicator) InstallSnapshot(base raft.Base) (err error) {
 	return err
 }
 
+// RequireCommit is raft.Core.RequireCommit.
+func (r *Replicator) RequireCommit(position raft.Position) {
+	r.update(func(core *replica.Replica) { core.RequireCommit(position) })
+}
+
 // SuspendBootstrap keeps the process from creating a cluster, or lets it again.
 func (r *Replicator) SuspendBootstrap(isSuspended bool) {
 	r.update(func(core *replica.Replica) { core.SuspendBootstrap(isSuspended) })

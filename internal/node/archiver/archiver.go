@@ -7,6 +7,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -67,6 +68,9 @@ type Leadership struct {
 	Term        uint64
 	// EmptyAt, if not zero, is a time at which the node had no log. Its entry 1 then follows an empty database.
 	EmptyAt time.Time
+	// Recoveries holds, by the ID of each cluster that `quorate recover` replaced, the survivor's last entry without
+	// its data. The term is 0 if an earlier release ran the command.
+	Recoveries map[string]archive.Entry
 }
 
 // Archiver is safe for concurrent use.
@@ -77,8 +81,8 @@ type Archiver struct {
 	options Options
 	source  Source
 	logger  *slog.Logger
-	// abandonedHistory has entries of another cluster. Only the session in progress uses it.
-	abandonedHistory archive.HistoryID
+	// abandonedHistory has entries of another cluster.
+	abandonedHistory atomic.Pointer[archive.HistoryID]
 	// lastSentEntry, which has no data, ends the last upload. A store can complete an upload that it reported as
 	// failed. Only the session in progress uses it.
 	lastSentEntry archive.Entry

@@ -67,15 +67,23 @@ func (s *session) finishCheckpoint(ctx context.Context, checkpoint, previous *ar
 			return err
 		}
 	}
-	for s.getHead().LastIndex < checkpoint.EndIndex {
-		if !timeutil.Sleep(ctx, s.options.LogInterval/4) {
-			return ctx.Err()
-		}
+	if err := s.waitForLog(ctx, checkpoint.EndIndex); err != nil {
+		return err
 	}
 	if _, err := s.source.ConfirmCommit(ctx, s.leadership.Term); err != nil {
 		return err
 	}
 	return s.history.PutCheckpoint(ctx, checkpoint)
+}
+
+// waitForLog returns once the history holds the entries up to index.
+func (s *session) waitForLog(ctx context.Context, index uint64) error {
+	for s.getHead().LastIndex < index {
+		if !timeutil.Sleep(ctx, s.options.LogInterval/4) {
+			return ctx.Err()
+		}
+	}
+	return nil
 }
 
 // copyChunks copies from one version for exportLifetime, and then saves the progress.
@@ -85,6 +93,10 @@ func (s *session) copyChunks(ctx context.Context, checkpoint, previous *archive.
 		return err
 	}
 	defer export.Close()
+	// The claims of the log then prove that no other cluster stores different pages for this index.
+	if err := s.waitForLog(ctx, export.Description().Index); err != nil {
+		return err
+	}
 	for exportTime := time.Now(); time.Since(exportTime) < exportLifetime; {
 		startTime := time.Now()
 		byteCount, err := s.history.CopyChunk(ctx, checkpoint, previous, export, exportTime)

@@ -81,6 +81,9 @@ func (s *session) openHistory(ctx context.Context) (err error) {
 func (s *session) continueHistory(ctx context.Context, history *archive.History, lastIndex uint64) error {
 	s.history, s.head = history, history.Head
 	s.head.LastIndex = lastIndex
+	if err := s.putBridge(ctx); err != nil {
+		return err
+	}
 	_, isDamaged, err := history.ReadDamageRecord(ctx)
 	if isDamaged {
 		s.hasDamageRecord = true
@@ -140,7 +143,7 @@ func (s *session) findOwnHistory(ctx context.Context, histories []*archive.Histo
 		if reported >= 0 && history.ID.Branch != histories[reported].ID.Branch { // A clone with the hosts' memory has the same members.
 			continue
 		}
-		if history.ID == s.abandonedHistory {
+		if s.isAbandoned(history) {
 			return nil, nil
 		}
 		// Release 0.3.0 used the incarnation of a standalone node as its branch.
@@ -159,7 +162,7 @@ func (s *session) findOwnHistory(ctx context.Context, histories []*archive.Histo
 func (s *session) beginBranch(ctx context.Context, candidates []*archive.History) error {
 	id := archive.HistoryID{ClusterID: s.leadership.ClusterID, Branch: fmt.Sprintf("%016x", rand.Uint64()), Generation: 1}
 	for _, candidate := range slices.Backward(candidates) {
-		if _, err := s.verifyPrefix(ctx, candidate); err == nil && candidate.ID != s.abandonedHistory {
+		if _, err := s.verifyPrefix(ctx, candidate); err == nil && !s.isAbandoned(candidate) {
 			return s.beginHistory(ctx, id, candidate.ID.String())
 		} else if err != nil && !isDiscontinuity(err) {
 			return err
@@ -243,9 +246,16 @@ func (s *session) beginHistory(ctx context.Context, id archive.HistoryID, predec
 	if err != nil {
 		return err
 	}
-	s.updateStatus(s.describeHead)
 	s.logger.Info("began a history in the archive", "history", id.String(), "index", s.head.StartIndex)
-	return s.putStartEntry(ctx)
+	if err := s.putStartEntry(ctx); err != nil {
+		s.updateStatus(s.describeHead) // Otherwise findOwnHistory keeps to the previous branch.
+		return err
+	}
+	if err := s.putBridge(ctx); err != nil {
+		return err
+	}
+	s.updateStatus(s.describeHead) // The members now compact the entries of the bridge.
+	return nil
 }
 
 // putStartEntry stores the fingerprint of the entry at StartIndex, so that even an idle history has one to compare.

@@ -29,13 +29,14 @@ type damageReport struct {
 // runInspections watches for what successful uploads do not reveal. It always returns an error.
 func (s *session) runInspections(ctx context.Context) error {
 	comparedIndex := s.getHead().LastIndex
+	s.lastEntries = map[archive.HistoryID]archive.Entry{}
 	for round := 0; timeutil.Sleep(ctx, writerCheckIntervals*s.options.LogInterval); round++ {
 		lastIndex := s.getHead().LastIndex
 		histories, err := s.options.Archive.ListHistories(ctx)
 		if err != nil {
 			return err
 		}
-		conflict, previous := s.findConflict(histories), s.conflictError.Load()
+		conflict, previous := s.findConflict(ctx, histories), s.conflictError.Load()
 		s.listedHistories = histories
 		isNewConflict := conflict != nil && (previous == nil || (*previous).Error() != conflict.Error())
 		isInspectionDue := round%writerChecksPerInspection == 0
@@ -70,8 +71,8 @@ func (s *session) reportConflict(conflict error) {
 	}
 }
 
-// findConflict describes another history that advances, or a recent one of the same cluster ID that this one does not continue.
-func (s *session) findConflict(histories []*archive.History) (conflict error) {
+// findConflict describes another history that advances, or a recent one with entries that this cluster may have lost.
+func (s *session) findConflict(ctx context.Context, histories []*archive.History) (conflict error) {
 	predecessors := s.history.ListPredecessors(histories)
 	for _, other := range histories {
 		switch {
@@ -79,7 +80,11 @@ func (s *session) findConflict(histories []*archive.History) (conflict error) {
 		case other.HasAdvancedSince(s.listedHistories):
 			return fmt.Errorf("another cluster writes history %s to this archive, and this cluster writes %s; give each its own --archive-url",
 				other.ID, s.history.ID)
-		case other.ID.ClusterID == s.leadership.ClusterID && other.Head.LastCheckpoint > 0 && time.Since(other.Head.EndTime) < s.options.Retention:
+		case other.Head.LastCheckpoint == 0 || time.Since(other.Head.EndTime) >= s.options.Retention:
+		case s.isAheadOfRecovery(ctx, other):
+			conflict = fmt.Errorf("history %s may hold writes that this cluster lacks, because it is newer than the survivor of "+
+				"`quorate recover`; restore what you need from it, then move its directory out of the archive", other.ID)
+		case other.ID.ClusterID == s.leadership.ClusterID:
 			conflict = fmt.Errorf("history %s may hold writes that this cluster lacks, if disks were rolled back or cloned; "+
 				"restore what you need from it, then move its directory out of the archive", other.ID)
 		}
@@ -87,8 +92,25 @@ func (s *session) findConflict(histories []*archive.History) (conflict error) {
 	return conflict
 }
 
+// isAheadOfRecovery reports whether history belongs to a recovered cluster and has an entry that the survivor lacked.
+func (s *session) isAheadOfRecovery(ctx context.Context, history *archive.History) bool {
+	survivor, isRecovered := s.leadership.Recoveries[history.ID.ClusterID]
+	if !isRecovered {
+		return false
+	}
+	last, isCached := s.lastEntries[history.ID]
+	if !isCached {
+		var err error
+		if last, err = readLastEntry(ctx, history); err == nil { // Otherwise the head's index decides until the next check.
+			s.lastEntries[history.ID] = last
+		}
+	}
+	return max(last.Index, history.Head.LastIndex) > survivor.Index || survivor.Term > 0 && last.Term > survivor.Term
+}
+
 // compareForeignSegments abandons the history if a segment after comparedIndex contradicts the cluster's log.
-// Only a clone that includes the memory of the hosts can write one, because it has the same incarnations.
+// Only a clone that includes the memory of the hosts can write one, because it has the same incarnations, and only
+// if the store has no conditional writes or this cluster is idle.
 func (s *session) compareForeignSegments(ctx context.Context, comparedIndex uint64) error {
 	segments, err := s.history.ListSegments(ctx, comparedIndex+1)
 	if err != nil {
@@ -107,8 +129,7 @@ func (s *session) compareForeignSegments(ctx context.Context, comparedIndex uint
 			err = s.compareEntry(ctx, entries[len(entries)-1])
 		}
 		if errors.Is(err, errDiverged) {
-			s.abandonedHistory = s.history.ID
-			return fmt.Errorf("another cluster wrote to history %s: %w", s.history.ID, err)
+			return s.abandonHistory(err)
 		}
 	}
 	return nil

@@ -94,7 +94,7 @@ func TestInspectionFindsForeignSegmentBelowTheHead(t *testing.T) {
 			if !errors.Is(err, test.expectedError) {
 				t.Fatalf("runInspections returned %v by round %d, expected %v", err, test.lastRound, test.expectedError)
 			}
-			if isAbandoned := current.abandonedHistory == history.ID; isAbandoned != errors.Is(err, errDiverged) {
+			if isAbandoned := current.isAbandoned(history); isAbandoned != errors.Is(err, errDiverged) {
 				t.Errorf("isAbandoned = %t after error %v", isAbandoned, err)
 			}
 			if conflict := current.conflictError.Load(); conflict != nil {

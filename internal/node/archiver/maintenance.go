@@ -162,5 +162,8 @@ func (m *maintenance) deleteExpiredHistories(ctx context.Context, cutoff time.Ti
 			return err
 		}
 	}
-	return nil
+	if m.getHead().Predecessor == "" {
+		return nil
+	}
+	return m.history.DeleteBridge(ctx)
 }

@@ -3,7 +3,6 @@ package archiver
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -38,6 +37,8 @@ type session struct {
 	hasDamageRecord bool
 	// listedHistories is the result of the previous search for other writers.
 	listedHistories []*archive.History
+	// lastEntries caches the results of readLastEntry for the histories of recovered clusters.
+	lastEntries map[archive.HistoryID]archive.Entry
 	// storedMembers holds the incarnations that this session last stored in the history.
 	storedMembers []string
 
@@ -91,10 +92,11 @@ func (s *session) shipLog(ctx context.Context, startTime time.Time) error {
 	hasJob := startedJobCount > s.endedJobCount
 	s.endedJobCount = endedJobCount
 	var logBytes uint64
-	for lastIndex := s.getHead().LastIndex; lastIndex < commitIndex; {
-		entries, err := s.source.ReadEntries(ctx, lastIndex+1, commitIndex, maxSegmentBytes)
+	lastIndex := s.getHead().LastIndex
+	for lastIndex < commitIndex {
+		entries, err := s.claimEntries(ctx, lastIndex+1, commitIndex)
 		if err != nil {
-			return fmt.Errorf("read entry %d: %w", lastIndex+1, err)
+			return err
 		}
 		s.lastSentEntry = entries[len(entries)-1]
 		s.lastSentEntry.Data = nil
@@ -108,7 +110,7 @@ func (s *session) shipLog(ctx context.Context, startTime time.Time) error {
 		s.updateStatus(func(status *api.Archive) { status.ArchivedIndex = lastIndex })
 	}
 	return s.updateHead(ctx, func(head *archive.Head) {
-		head.LastIndex, head.EndTime = max(head.LastIndex, commitIndex), startTime
+		head.LastIndex, head.EndTime = lastIndex, startTime
 		head.RecentLogBytes += logBytes
 	})
 }

@@ -41,9 +41,14 @@ type Archive struct {
 func New(store objectstore.Store, key []byte) *Archive { return &Archive{store: store, key: key} }
 
 func (a *Archive) putObject(ctx context.Context, name string, content []byte) error {
+	return a.writeObject(ctx, name, content, a.store.Put)
+}
+
+// writeObject passes the sealed content to write, a method of the store.
+func (a *Archive) writeObject(ctx context.Context, name string, content []byte, write func(context.Context, string, []byte) error) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout+time.Duration(len(content)/minBytesPerSecond)*time.Second)
 	defer cancel()
-	if err := a.store.Put(ctx, name, sealObject(a.key, name, content)); err != nil {
+	if err := write(ctx, name, sealObject(a.key, name, content)); err != nil {
 		return fmt.Errorf("write %s: %w", name, err)
 	}
 	return nil

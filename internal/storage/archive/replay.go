@@ -16,7 +16,9 @@ var errTargetReached = errors.New("the target is reached")
 
 // logReplay applies the log to a store that holds the chunks of a checkpoint.
 type logReplay struct {
-	coverage   Coverage
+	coverage Coverage
+	// source is the history of checkpoint.
+	source     *History
 	checkpoint *Checkpoint
 	target     Target
 	store      *pagestore.Store
@@ -35,7 +37,7 @@ func (r *logReplay) run(ctx context.Context, progress Progress) error {
 	if r.target.Index > 0 && r.target.Index == r.position.Index {
 		return nil
 	}
-	segments, err := r.coverage.ListSegments(ctx, r.position.Index+1)
+	segments, err := r.coverage.listSegmentsSince(ctx, r.source, r.position.Index+1)
 	if err != nil {
 		return err
 	}
@@ -192,7 +194,7 @@ func (r *logReplay) writeChunk(ctx context.Context, stored chunk) error {
 	if err := r.applier.Flush(); err != nil {
 		return err
 	}
-	return r.coverage.decodeChunk(ctx, stored, func(number uint32, page []byte) error {
+	return r.source.decodeChunk(ctx, stored, func(number uint32, page []byte) error {
 		return r.store.Writer().WritePage(stored.space, number, page)
 	})
 }

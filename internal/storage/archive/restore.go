@@ -33,10 +33,11 @@ func (c Coverage) Restore(ctx context.Context, target Target, destination *pages
 	if c.HeadError != nil && target.isLatest() {
 		return Position{}, fmt.Errorf("%w, so the end of the history is unknown; --index %d restores what remains", c.HeadError, c.LastIndex)
 	}
-	candidates := slices.DeleteFunc(slices.Clone(c.Checkpoints), func(name CheckpointName) bool { return !target.canStartFrom(name) })
+	source := c.findCheckpointSource(target)
+	candidates := slices.DeleteFunc(slices.Clone(source.Checkpoints), func(name CheckpointName) bool { return !target.canStartFrom(name) })
 	var damage error
 	for _, name := range slices.Backward(candidates[max(len(candidates)-maxCheckpointAttempts, 0):]) {
-		checkpoint, err := c.importCheckpoint(ctx, name, destination, progress)
+		checkpoint, err := source.importCheckpoint(ctx, name, destination, progress)
 		if errors.Is(err, ErrDamaged) {
 			damage = cmp.Or(damage, err)
 			continue
@@ -45,7 +46,7 @@ func (c Coverage) Restore(ctx context.Context, target Target, destination *pages
 			return Position{}, err
 		}
 		replay := logReplay{
-			coverage: c, checkpoint: checkpoint, target: target, store: destination, applier: changeset.NewApplier(destination),
+			coverage: c, source: source.History, checkpoint: checkpoint, target: target, store: destination, applier: changeset.NewApplier(destination),
 			lowestCounts: checkpoint.pageCounts, pendingChunks: checkpoint.chunks,
 			position: Position{Index: checkpoint.StartIndex, SkippedDamage: damage},
 		}

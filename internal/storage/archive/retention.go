@@ -68,8 +68,10 @@ func (h *History) DeleteBefore(ctx context.Context, kept []CheckpointName) error
 	if err := h.deleteObjectsExcept(ctx, pageDirectory, func(name string) bool { return name > firstIndex || isReferenced[name] }); err != nil {
 		return err
 	}
-	if err := h.deleteObjectsExcept(ctx, logDirectory, func(name string) bool { return name > firstIndex }); err != nil {
-		return err
+	for _, directory := range []string{logDirectory, claimDirectory} {
+		if err := h.deleteObjectsExcept(ctx, directory, func(name string) bool { return name > firstIndex }); err != nil {
+			return err
+		}
 	}
 	return h.eraseSegmentsEndingAt(ctx, oldest.StartIndex)
 }
@@ -107,7 +109,7 @@ func (h *History) Delete(ctx context.Context) error {
 	if err := h.deleteObjects(ctx, "", []string{unfinishedCheckpointName, membersName, damageRecordName}); err != nil {
 		return err
 	}
-	for _, directory := range []string{checkpointDirectory, pageDirectory, logDirectory, headDirectory} {
+	for _, directory := range []string{bridgeDirectory, claimDirectory, checkpointDirectory, pageDirectory, logDirectory, headDirectory} {
 		if err := h.deleteObjectsExcept(ctx, directory, func(string) bool { return false }); err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"fmt"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -43,6 +44,8 @@ type Segment struct {
 	Largest    Change
 	// FirstOperation is the first change that may belong to an Operation, without its size. Its Index is 0 without one.
 	FirstOperation Change
+	// directory is the full name of the one in which a listing found the segment.
+	directory string
 }
 
 func formatIndex(index uint64) string { return fmt.Sprintf("%016d", index) }
@@ -72,7 +75,12 @@ func (s Segment) formatName() string {
 // ListSegments returns the segments that end at minimumIndex or later, in the order of LastIndex.
 // Segments of different leaders can overlap.
 func (h *History) ListSegments(ctx context.Context, minimumIndex uint64) ([]Segment, error) {
-	names, err := h.archive.listObjects(ctx, h.joinName(logDirectory), formatIndex(minimumIndex))
+	return h.listSegmentsIn(ctx, logDirectory, minimumIndex)
+}
+
+func (h *History) listSegmentsIn(ctx context.Context, directory string, minimumIndex uint64) ([]Segment, error) {
+	directory = h.joinName(directory)
+	names, err := h.archive.listObjects(ctx, directory, formatIndex(minimumIndex))
 	var segments []Segment
 	for _, name := range names {
 		if fields := parseNumbers(name, 8); fields != nil && 0 < fields[1] && fields[1] <= fields[0] {
@@ -80,6 +88,7 @@ func (h *History) ListSegments(ctx context.Context, minimumIndex uint64) ([]Segm
 				LastIndex: fields[0], FirstIndex: fields[1], LatestTime: time.UnixMilli(int64(fields[2])),
 				Largest:        Change{Index: fields[3], Time: time.UnixMilli(int64(fields[4])), PageCount: fields[5]},
 				FirstOperation: Change{Index: fields[6], Time: time.UnixMilli(int64(fields[7]))},
+				directory:      directory,
 			})
 		}
 	}
@@ -101,6 +110,10 @@ func removeContainedSegments(segments []Segment) []Segment {
 // PutSegment stores entries, which are consecutive and not empty. meter has seen the entries before them.
 // hasJob says that a long operation ran while they were logged.
 func (h *History) PutSegment(ctx context.Context, entries []Entry, meter *ChangeMeter, hasJob bool) error {
+	return h.putSegmentIn(ctx, logDirectory, entries, meter, hasJob)
+}
+
+func (h *History) putSegmentIn(ctx context.Context, directory string, entries []Entry, meter *ChangeMeter, hasJob bool) error {
 	segment := Segment{FirstIndex: entries[0].Index, LastIndex: entries[len(entries)-1].Index}
 	changes, err := meter.measureChanges(entries)
 	if err != nil {
@@ -121,13 +134,13 @@ func (h *History) PutSegment(ctx context.Context, entries []Entry, meter *Change
 	for _, entry := range entries {
 		content = codec.AppendBytes(appendUints(content, entry.Term, entry.Fingerprint), entry.Data)
 	}
-	return h.archive.putObject(ctx, h.joinName(logDirectory, segment.formatName()), zstdEncoder.EncodeAll(content, nil))
+	return h.archive.putObject(ctx, h.joinName(directory, segment.formatName()), zstdEncoder.EncodeAll(content, nil))
 }
 
 // ReadSegment returns the entries of segment.
 func (h *History) ReadSegment(ctx context.Context, segment Segment) ([]Entry, error) {
 	var entries []Entry
-	err := h.archive.readObject(ctx, h.joinName(logDirectory, segment.formatName()), func(reader *codec.Reader) {
+	err := h.archive.readObject(ctx, path.Join(segment.directory, segment.formatName()), func(reader *codec.Reader) {
 		content, err := zstdDecoder.DecodeAll(reader.ReadFixed(reader.Len()), nil)
 		if err != nil {
 			reader.Fail("%v", err)

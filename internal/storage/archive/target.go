@@ -37,17 +37,22 @@ func (t Target) canStartFrom(checkpoint CheckpointName) bool {
 // Coverage is the range of states that a history can restore.
 type Coverage struct {
 	*History
-	// Checkpoints is empty until the first one is complete. No state can be restored then.
+	// Checkpoints is empty until the first one is complete. Without a predecessor, no state can be restored then.
 	Checkpoints []CheckpointName
 	LastIndex   uint64
+
+	// predecessor, if set, holds the states before this history, and bridge the entries between the two.
+	predecessor *Coverage
+	bridge      []Segment
 }
 
 // String describes the range for a message.
 func (c Coverage) String() string {
-	if len(c.Checkpoints) == 0 {
+	first, found := c.FindStart()
+	if !found {
 		return fmt.Sprintf("history %s has no complete checkpoint", c.ID)
 	}
-	first, endTime := c.Checkpoints[0], FormatTime(c.Head.EndTime)
+	endTime := FormatTime(c.Head.EndTime)
 	if c.HeadError != nil {
 		endTime = "an unknown time"
 	}
@@ -55,13 +60,24 @@ func (c Coverage) String() string {
 		c.ID, FormatTime(first.EndTime.Add(time.Millisecond)), endTime, first.EndIndex, c.LastIndex)
 }
 
+// FindStart returns the index of the first state that can be restored, and the time just before it.
+func (c Coverage) FindStart() (start CheckpointName, found bool) {
+	switch {
+	case c.predecessor != nil:
+		return CheckpointName{EndIndex: min(c.predecessor.LastIndex+1, c.Head.StartIndex), EndTime: c.predecessor.Head.EndTime}, true
+	case len(c.Checkpoints) > 0:
+		return c.Checkpoints[0], true
+	}
+	return start, false
+}
+
 // mayCover is also true if damage leaves it open.
 func (c Coverage) mayCover(target Target) bool {
-	if c.HeadError == nil && (target.Index > c.LastIndex || target.Time.Truncate(time.Millisecond).After(c.Head.EndTime)) {
+	if c.HeadError == nil && c.endsBefore(target) {
 		return false
 	}
 	hasLostFirst := c.Head.FirstCheckpoint > 0 && (len(c.Checkpoints) == 0 || c.Checkpoints[0].Number > c.Head.FirstCheckpoint)
-	return target.isLatest() || hasLostFirst || slices.ContainsFunc(c.Checkpoints, target.canStartFrom)
+	return target.isLatest() || hasLostFirst || c.isBridged(target) || slices.ContainsFunc(c.Checkpoints, target.canStartFrom)
 }
 
 // ListCoverage describes the histories whose names start with prefix, oldest first. There is at least one.
@@ -74,32 +90,37 @@ func (a *Archive) ListCoverage(ctx context.Context, prefix string) ([]Coverage, 
 	if len(histories) == 0 {
 		return nil, errors.New("the archive holds no history; check --archive-url")
 	}
-	if position := slices.IndexFunc(histories, func(history *History) bool { return history.ID.String() == prefix }); position >= 0 {
-		histories = histories[position : position+1]
-	}
+	isCompleteName := slices.ContainsFunc(histories, func(history *History) bool { return history.ID.String() == prefix })
 	var coverages []Coverage
 	for _, history := range histories {
-		if !strings.HasPrefix(history.ID.String(), prefix) {
-			continue
-		}
-		coverage := Coverage{History: history, LastIndex: history.Head.LastIndex}
-		coverage.Checkpoints, err = history.ListCheckpoints(ctx)
+		coverage, err := history.readCoverage(ctx)
 		if err != nil {
 			return nil, err
 		}
-		segments, err := history.ListSegments(ctx, history.Head.LastIndex)
-		if err != nil {
+		if err := coverage.linkPredecessor(ctx, coverages); err != nil {
 			return nil, err
-		}
-		if len(segments) > 0 {
-			coverage.LastIndex = segments[len(segments)-1].LastIndex
 		}
 		coverages = append(coverages, coverage)
 	}
+	coverages = slices.DeleteFunc(coverages, func(coverage Coverage) bool {
+		return !strings.HasPrefix(coverage.ID.String(), prefix) || isCompleteName && coverage.ID.String() != prefix
+	})
 	if len(coverages) == 0 {
 		return nil, fmt.Errorf("no history's name starts with %q; `quorate archive list` shows them", prefix)
 	}
 	return coverages, nil
+}
+
+func (h *History) readCoverage(ctx context.Context) (coverage Coverage, err error) {
+	coverage = Coverage{History: h, LastIndex: h.Head.LastIndex}
+	if coverage.Checkpoints, err = h.ListCheckpoints(ctx); err != nil {
+		return coverage, err
+	}
+	segments, err := h.ListSegments(ctx, h.Head.LastIndex)
+	if len(segments) > 0 {
+		coverage.LastIndex = segments[len(segments)-1].LastIndex
+	}
+	return coverage, err
 }
 
 // SelectHistory returns the one of coverages, a result of ListCoverage, that holds target. It does not

@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"quorate/internal/storage/pagestore"
 )
@@ -49,38 +50,65 @@ type verification struct {
 	Coverage
 	progress Progress
 	problems []error
+	// isIntact holds the chunks and segments that any pass has read without a problem.
+	isIntact map[any]bool
+	// contradictions holds the problems between two segments, which a later pass does not read again.
+	contradictions []error
 }
 
 // Verify reads every object that a restore can need, and returns the damage that it finds. The error is
-// a failure to reach the store, or a wrong key.
+// a failure to reach the store, or a wrong key. Objects that expire meanwhile are no damage.
 func (c Coverage) Verify(ctx context.Context, progress Progress) (problems []error, err error) {
-	v := &verification{Coverage: c, progress: progress, problems: c.findMissingCheckpoints()}
+	v := &verification{Coverage: c, progress: progress, isIntact: map[any]bool{}}
+	for {
+		err := v.runPass(ctx)
+		if problems = slices.Concat(v.problems, v.contradictions); err != nil || len(v.problems) == 0 {
+			return problems, err
+		}
+		current, err := c.archive.loadHistory(ctx, c.ID.String())
+		if err == nil && current == nil {
+			return v.contradictions, nil
+		}
+		if err != nil || current.Head.FirstCheckpoint <= v.Head.FirstCheckpoint {
+			return problems, err
+		}
+		if v.Coverage, err = current.readCoverage(ctx); err != nil {
+			return problems, err
+		}
+	}
+}
+
+// runPass replaces v.problems by those of v.Coverage.
+func (v *verification) runPass(ctx context.Context) error {
+	c := v.Coverage
+	v.problems = c.findMissingCheckpoints()
 	if c.HeadError != nil {
 		v.problems = append(v.problems, c.HeadError)
 	}
 	var chunks []chunk
 	isListed := map[chunk]bool{}
 	startIndex, endIndex := c.LastIndex, c.LastIndex
-	err = checkEach(ctx, v, "Checkpoints", c.Checkpoints, c.ReadCheckpoint, func(_ CheckpointName, checkpoint *Checkpoint) {
-		if checkpoint.Number < c.Head.FirstCheckpoint { // It has expired.
-			return
-		}
+	retained := slices.DeleteFunc(slices.Clone(c.Checkpoints), func(name CheckpointName) bool { return name.Number < c.Head.FirstCheckpoint })
+	err := checkEach(ctx, v, "Checkpoints", retained, c.ReadCheckpoint, func(_ CheckpointName, checkpoint *Checkpoint) {
 		startIndex, endIndex = min(startIndex, checkpoint.StartIndex), max(endIndex, checkpoint.EndIndex)
 		for _, stored := range checkpoint.chunks {
 			stored.index = 0
-			if !isListed[stored] {
+			if !isListed[stored] && !v.isIntact[stored] {
 				isListed[stored] = true
 				chunks = append(chunks, stored)
 			}
 		}
 	})
 	if err == nil {
-		err = checkEach(ctx, v, "Chunks", chunks, c.verifyChunk, func(chunk, []pagestore.StoredPage) {})
+		err = checkEach(ctx, v, "Chunks", chunks, c.verifyChunk, func(stored chunk, _ []pagestore.StoredPage) { v.isIntact[stored] = true })
 	}
 	if err == nil {
 		err = v.verifyLog(ctx, startIndex, endIndex)
 	}
-	return v.problems, err
+	if err == nil && len(c.bridge) > 0 {
+		err = checkEach(ctx, v, "Bridge segments", c.bridge, c.ReadSegment, func(Segment, []Entry) {})
+	}
+	return err
 }
 
 // checkEach records the damage that read reports for any of items, and passes the other results to visit.
@@ -115,10 +143,12 @@ func (v *verification) verifyLog(ctx context.Context, startIndex, endIndex uint6
 		return err
 	}
 	v.problems = append(v.problems, v.findGaps(segments, startIndex, endIndex)...)
+	segments = slices.DeleteFunc(segments, func(segment Segment) bool { return v.isIntact[segment] })
 	overlaps := v.newOverlapChecker(segments)
 	return checkEach(ctx, v, "Log segments", segments, v.ReadSegment, func(segment Segment, entries []Entry) {
+		v.isIntact[segment] = true
 		if err := overlaps.checkSegment(segment, entries); err != nil {
-			v.problems = append(v.problems, err)
+			v.contradictions = append(v.contradictions, err)
 		}
 	})
 }

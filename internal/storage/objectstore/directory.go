@@ -57,11 +57,26 @@ func runCancelable[T any](ctx context.Context, s *directoryStore, operation func
 }
 
 func (s *directoryStore) Put(ctx context.Context, name string, content []byte) error {
-	_, err := runCancelable(ctx, s, func() (any, error) { return nil, s.writeFile(filepath.Join(s.root, name), content) })
+	_, err := runCancelable(ctx, s, func() (any, error) { return nil, s.writeFile(filepath.Join(s.root, name), content, os.Rename) })
 	return err
 }
 
-func (s *directoryStore) writeFile(path string, content []byte) error {
+func (s *directoryStore) Create(ctx context.Context, name string, content []byte) error {
+	_, err := runCancelable(ctx, s, func() (any, error) { return nil, s.writeFile(filepath.Join(s.root, name), content, linkFile) })
+	return err
+}
+
+// linkFile renames the file instead if the file system has no hard links.
+func linkFile(oldPath, newPath string) error {
+	err := os.Link(oldPath, newPath)
+	if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, fs.ErrPermission) {
+		return os.Rename(oldPath, newPath)
+	}
+	return err
+}
+
+// writeFile calls publish to give a synced temporary file the name path.
+func (s *directoryStore) writeFile(path string, content []byte, publish func(temporaryPath, path string) error) error {
 	if err := s.createDirectory(filepath.Dir(path)); err != nil {
 		return err
 	}
@@ -74,7 +89,7 @@ func (s *directoryStore) writeFile(path string, content []byte) error {
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	if err := os.Rename(file.Name(), path); err != nil {
+	if err := publish(file.Name(), path); err != nil {
 		return err
 	}
 	return syncParent(path)

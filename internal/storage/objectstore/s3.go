@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"net/url"
 	"os"
 	"path"
@@ -66,8 +67,25 @@ func selectCredentials(source string) (*credentials.Credentials, error) {
 }
 
 func (s *s3Store) Put(ctx context.Context, name string, content []byte) error {
-	_, err := s.client.PutObject(ctx, s.bucket, path.Join(s.prefix, name), bytes.NewReader(content), int64(len(content)),
-		minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true}) // A bucket with Object Lock requires a checksum.
+	return s.putObject(ctx, name, content, minio.PutObjectOptions{})
+}
+
+func (s *s3Store) Create(ctx context.Context, name string, content []byte) error {
+	var options minio.PutObjectOptions
+	options.SetMatchETagExcept("*")
+	err := s.putObject(ctx, name, content, options)
+	switch minio.ToErrorResponse(err).StatusCode {
+	case http.StatusPreconditionFailed:
+		return fmt.Errorf("%s: %w", name, fs.ErrExist)
+	case http.StatusNotImplemented, http.StatusBadRequest: // Servers refuse an unknown header with either.
+		return s.Put(ctx, name, content)
+	}
+	return err
+}
+
+func (s *s3Store) putObject(ctx context.Context, name string, content []byte, options minio.PutObjectOptions) error {
+	options.DisableMultipart, options.SendContentMd5 = true, true // A bucket with Object Lock requires a checksum.
+	_, err := s.client.PutObject(ctx, s.bucket, path.Join(s.prefix, name), bytes.NewReader(content), int64(len(content)), options)
 	return err
 }
 
