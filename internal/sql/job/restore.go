@@ -95,7 +95,12 @@ func (m *Manager) applyRestoreStep(e *epoch, head *writer.Head, step RestoreStep
 	case id == 0 || id != step.RestoreID:
 		return ErrRestoreSuperseded
 	case step.Action == RestoreAbort:
-		return restore.Abort()
+		err := restore.Abort()
+		if err == nil && restore.GetSizeBytes() > 0 {
+			staging := head.ClaimStaging()
+			m.startCleanup(e, func(j *job) error { return j.drainStaging(staging) })
+		}
+		return err
 	case step.Action != RestoreFinish && step.Offset < restore.GetSizeBytes() && step.Offset+int64(len(pages)) <= restore.GetSizeBytes():
 		return nil
 	case step.Offset != restore.GetSizeBytes():

@@ -52,8 +52,18 @@ func (r Restore) AppendPages(content []byte, deadline time.Time) error {
 	return wrapStoreError(errors.Join(database.WritePages(e.pages, space, e.pages.PageCount(space), content), e.state.Write(e.pages)))
 }
 
-// Abort empties and releases the staging space.
-func (r Restore) Abort() error { return wrapStoreError(r.executor.discardStagedPages()) }
+// maxTruncatedPageCount bounds the pages that a leader copies back if it discards the last step of a restore.
+const maxTruncatedPageCount = 16384
+
+// Abort releases the staging space. It leaves more than maxTruncatedPageCount pages there, for a cleanup to remove.
+func (r Restore) Abort() error {
+	e := r.executor
+	if e.pages.PageCount(e.state.StagingSpace()) <= maxTruncatedPageCount {
+		return wrapStoreError(e.discardStagedPages())
+	}
+	e.state.RestoreID, e.state.RestoreDeadline = 0, 0
+	return wrapStoreError(e.state.Write(e.pages))
+}
 
 // Finish replaces the database, ends the Epoch, and returns the next one.
 func (r Restore) Finish() (*Epoch, error) {

@@ -1,4 +1,4 @@
-// Package diskprobe runs a fixed sequence of writes and syncs, so that the disks of different nodes
+// Package diskprobe runs a fixed sequence of writes, syncs and reads, so that the disks of different nodes
 // can be compared under the same work.
 package diskprobe
 
@@ -12,9 +12,11 @@ import (
 )
 
 const (
-	// StepCount is the number of steps of a complete probe. Each writes stepBytes and waits for the device.
-	StepCount = 16
-	stepBytes = 256 << 10
+	// StepCount is the number of steps of a complete probe. Each writes stepBytes, waits for the device, and reads
+	// readBytes from it at each multiple of readStrideBytes.
+	StepCount                  = 16
+	stepBytes                  = 256 << 10
+	readBytes, readStrideBytes = 4 << 10, stepBytes / 2
 )
 
 // ErrBusy is returned while a step of an earlier probe still waits for the device.
@@ -49,6 +51,7 @@ func writeSteps(ctx context.Context, disk filesystem.FileSystem, path string, pr
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close(), disk.Remove(path)) }()
+	file.AdviseRandomReads()
 	content := make([]byte, stepBytes)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(content) // It never fails. A file system cannot compress these bytes.
 	for step := int64(0); step < StepCount && ctx.Err() == nil; step++ {
@@ -62,6 +65,12 @@ func writeSteps(ctx context.Context, disk filesystem.FileSystem, path string, pr
 		}
 		if err != nil {
 			return err
+		}
+		filesystem.EvictFromCache(file)
+		for offset := int64(0); offset < stepBytes; offset += readStrideBytes {
+			if _, err := file.ReadAt(content[offset:][:readBytes], step*stepBytes+offset); err != nil {
+				return err
+			}
 		}
 		progress.Add(1)
 	}

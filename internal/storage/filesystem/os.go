@@ -150,6 +150,13 @@ func (f *osFile) Prefetch(offset, length int64) {
 	_ = unix.Fadvise(f.descriptor, offset, length, unix.FADV_WILLNEED)
 }
 
+// EvictFromCache makes the next read of file's clean pages go to the device. It ignores a file that OS did not open.
+func EvictFromCache(file File) {
+	if f, isOS := file.(*osFile); isOS {
+		_ = unix.Fadvise(f.descriptor, 0, 0, unix.FADV_DONTNEED)
+	}
+}
+
 func (f *osFile) Lock() error {
 	err := unix.Flock(f.descriptor, unix.LOCK_EX|unix.LOCK_NB)
 	if errors.Is(err, unix.EWOULDBLOCK) {
