@@ -1,11 +1,13 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
 	"time"
 
+	"quorate/internal/consensus/membership"
 	"quorate/internal/node/archiver"
 	"quorate/internal/platform/timeutil"
 )
@@ -30,7 +32,7 @@ func (n *Node) awaitsArchiveBacklog() bool {
 		return false
 	}
 	archivedIndex, baseIndex := n.archiver.GetStatus().ArchivedIndex, uint64(n.replicator.GetLogState().BaseIndex)
-	return baseIndex > 0 && (!n.backlogProgress.hasReport.Load() || archivedIndex > 0 && archivedIndex <= baseIndex)
+	return baseIndex > 0 && (!n.backlogProgress.hasReport.Load() || archivedIndex <= baseIndex)
 }
 
 // maintainArchiveBacklog copies from other members the entries that the archive lacks and that this node
@@ -49,13 +51,37 @@ func (n *Node) maintainArchiveBacklog(ctx context.Context) {
 	}
 }
 
+// getFirstRetainedIndex returns the lowest index in this node's backlog or log.
+func (n *Node) getFirstRetainedIndex() uint64 {
+	firstIndex := uint64(n.replicator.GetLogState().BaseIndex) + 1
+	if n.archiver == nil {
+		return firstIndex
+	}
+	return min(firstIndex, cmp.Or(n.archiver.Backlog.GetFirstIndex(), firstIndex))
+}
+
+// findFirstRetainedIndex returns the lowest getFirstRetainedIndex of the members that answer.
+func (n *Node) findFirstRetainedIndex(ctx context.Context) uint64 {
+	lowestIndex := n.getFirstRetainedIndex()
+	for _, member := range n.replicator.State().CommittedView.Members {
+		// A learner that waits for its snapshot has an empty log, which starts at index 1.
+		if member.Role != membership.RoleVoter || member.Incarnation == n.self.Incarnation() {
+			continue
+		}
+		if firstIndex, err := callMember(ctx, n, member, n.methods.getFirstRetainedIndex, none{}); err == nil {
+			lowestIndex = min(lowestIndex, firstIndex)
+		}
+	}
+	return lowestIndex
+}
+
 func (n *Node) fillArchiveBacklog(ctx context.Context) error {
 	backlog := &n.archiver.Backlog
 	for {
 		// A new leader compares the last archived entry, so that one is needed too.
 		archivedIndex, baseIndex := n.archiver.GetStatus().ArchivedIndex, uint64(n.replicator.GetLogState().BaseIndex)
 		headroomBytes := n.disk.Load().HeadroomBytes
-		if archivedIndex == 0 || archivedIndex > baseIndex || headroomBytes <= 0 {
+		if !n.backlogProgress.hasReport.Load() || archivedIndex > baseIndex || headroomBytes <= 0 {
 			backlog.Clear()
 			return nil
 		}
@@ -63,7 +89,13 @@ func (n *Node) fillArchiveBacklog(ctx context.Context) error {
 		if lastIndex >= baseIndex || sizeBytes >= min(n.config.Tuning.MaxLogBytes, headroomBytes) {
 			return nil
 		}
-		entries, err := archiveSource{n}.ReadEntries(ctx, max(archivedIndex, lastIndex+1), baseIndex, backlogBatchBytes)
+		firstIndex := max(archivedIndex, lastIndex+1)
+		if archivedIndex == 0 && lastIndex == 0 { // Every process started during the outage, so the archive may lack any entry.
+			if firstIndex = n.findFirstRetainedIndex(ctx); firstIndex > baseIndex {
+				return archiver.ErrCompacted
+			}
+		}
+		entries, err := archiveSource{n}.ReadEntries(ctx, firstIndex, baseIndex, backlogBatchBytes)
 		if err != nil {
 			return err
 		}

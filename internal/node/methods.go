@@ -38,10 +38,11 @@ type methods struct {
 	changeUser         router.LeaderCall[users.Change, none]
 	verify             router.LeaderCall[none, api.Verification]
 
-	report        router.PeerCall[api.MemberReport, leaderReport]
-	computeDigest router.PeerCall[uint64, string]
-	readEntries   router.PeerCall[entryRange, []archive.Entry]
-	probeDisk     router.PeerCall[time.Duration, bool]
+	report                router.PeerCall[api.MemberReport, leaderReport]
+	computeDigest         router.PeerCall[uint64, string]
+	readEntries           router.PeerCall[entryRange, []archive.Entry]
+	getFirstRetainedIndex router.PeerCall[none, uint64]
+	probeDisk             router.PeerCall[time.Duration, bool]
 }
 
 // registerMethods returns the methods of n. Their names are part of the peer protocol and cannot change.
@@ -91,6 +92,9 @@ func (n *Node) registerMethods() methods {
 		}),
 		readEntries: router.RegisterPeerMethod(r, "read-entries", func(ctx context.Context, _ *membership.Process, request entryRange) ([]archive.Entry, error) {
 			return n.readCommittedEntries(ctx, request)
+		}),
+		getFirstRetainedIndex: router.RegisterPeerMethod(r, "first-retained-index-v1", func(context.Context, *membership.Process, none) (uint64, error) {
+			return n.getFirstRetainedIndex(), nil
 		}),
 		probeDisk: router.RegisterPeerMethod(r, "probe-disk-v1", n.answerDiskProbe),
 	}

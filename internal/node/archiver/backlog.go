@@ -40,6 +40,16 @@ func (b *Backlog) GetExtent() (lastIndex uint64, sizeBytes int64) {
 	return b.batches[len(b.batches)-1].lastIndex, b.sizeBytes
 }
 
+// GetFirstIndex returns the index of the first entry, or 0.
+func (b *Backlog) GetFirstIndex() uint64 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if len(b.batches) == 0 {
+		return 0
+	}
+	return b.batches[0].firstIndex
+}
+
 // AppendEntries stores entries, which are consecutive and not empty, in a file in directory.
 func (b *Backlog) AppendEntries(directory string, entries []archive.Entry) error {
 	var content bytes.Buffer

@@ -37,6 +37,7 @@ func (n *testNode) countTruncationsBy(run func() error) (entryCount int) {
 
 // A leader that loses its term copies back every page that its unpublished steps have truncated.
 func TestRestoreFreesALargeSpaceInSeveralSteps(t *testing.T) {
+	require.LongRun(t)
 	const mebibyteCount = 70
 	node := newTestNode(t, "CREATE TABLE large (content)", "INSERT INTO large SELECT zeroblob(1 << 20) FROM generate_series(1, 70)")
 	steps := node.listRestoreSteps([]byte("CREATE TABLE small (content)"), true)

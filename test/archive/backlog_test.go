@@ -1,0 +1,39 @@
+package archive_test
+
+import (
+	"testing"
+
+	"quorate/api"
+	"quorate/internal/harness/require"
+)
+
+func TestReplacingEveryNodeAfterAPowerFailureDuringAnOutageLeavesNoGap(t *testing.T) {
+	directory := createArchiveDirectory(t)
+	f := startFixture(t, 3, selectDirectory(directory), "QUORATE_CHECKPOINT_INTERVAL=200ms")
+	f.executeSQL(createNotes + "; CREATE TABLE scans (content)")
+	for range 10 {
+		f.executeSQL("INSERT INTO scans VALUES (randomblob(5000000))")
+	}
+	f.waitForArchive()
+	unblock := f.blockDirectory(directory)
+	f.executeSQL("INSERT INTO notes VALUES ('during the outage')")
+	duringOutage := formatNow()
+	f.executeSQL("DELETE FROM notes")
+	f.powerOffNodes()
+	f.startCluster()
+	f.executeSQL("INSERT INTO notes VALUES ('last')")
+	for _, node := range f.Nodes() {
+		_, err := node.WaitForStatus(f.newContext(), func(status api.Status) bool { return status.CheckpointIndex == status.LastLogIndex })
+		require.NoError(t, err)
+	}
+	for _, node := range f.Nodes() {
+		f.replaceNode(node)
+		if status, err := node.GetStatus(f.newContext()); err != nil || status.SnapshotCount == 0 {
+			t.Fatalf("node %s installed %d snapshots (error %v), expected at least one", node.ID, status.SnapshotCount, err)
+		}
+	}
+	unblock()
+	f.waitForArchive()
+	f.expectRestoredText(selectNotes, "first,during the outage", "--time", duringOutage)
+	f.expectRestoredText(selectNotes, "last")
+}
