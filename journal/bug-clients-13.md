@@ -6,4 +6,5 @@
 - Fix: PostgreSQL requests start with the counters of their connection, and a failed write of an HTTP request sets `changes()` to 0. Look for stored references of 0.
 - Test: `TestCountersSurviveAnInsertThatStoresNoRow`
 - Cost: None known.
-- Open: After an interactive transaction, an `INSERT` that stores no row and `last_insert_rowid()` in one request give 0 instead of 55000. Use `RETURNING`. No fix was tried; the engine must know the unknown state. `TestCountersSurviveAnInsertThatStoresNoRow` shows it.
+- Second fix: While the value is unknown, in an HTTP request or after an interactive transaction, a statement that names the function first checks that an earlier `INSERT` has stored a rowid, and otherwise fails (55000). An explicit rowid of 0 also fails that check.
+- Open: An unknown value is still 0 in a view, trigger or default, and after an `INSERT` without a row in the same SQL string of an HTTP request. That needs an unknown state in SQLite's own function, which was not attempted. `TestViewCannotReadAnUnknownLastInsertRowid` shows it.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"slices"
 	"time"
 	"unicode/utf8"
 
@@ -131,8 +132,20 @@ func (r *Router) ResolveCommit(ctx context.Context, idempotencyKey string, since
 func (r *Router) resolveCommitLocally(ctx context.Context, commit unconfirmedCommit) (hasCommitted bool, err error) {
 	request := query.Request{IdempotencyKey: commit.IdempotencyKey, RetrySinceIndex: commit.SinceIndex}
 	_, err = r.executeLocally(ctx, &request, time.Now())
-	if _, isReused := errors.AsType[writer.KeyReuseError](err); isReused {
-		return true, nil
+	if _, isReused := errors.AsType[writer.KeyReuseError](err); !isReused {
+		return false, err
 	}
-	return false, err
+	record, err := r.Machine.Transactions.FindKeyRecord(commit.IdempotencyKey)
+	if err != nil {
+		return false, err
+	}
+	// A transaction uses its key only if it commits. A request also stores its errors.
+	var stored query.Collector
+	if record == nil || record.LacksResults || query.Replay(record.Results, &stored) != nil ||
+		slices.ContainsFunc(stored.Results, func(result query.Result) bool { return result.Error != nil }) {
+		return false, query.NewError(query.ClassInvalid,
+			"idempotency key %q belongs to a request that may have failed, not to the COMMIT of a transaction: send that request again to get its result",
+			commit.IdempotencyKey)
+	}
+	return true, nil
 }

@@ -2,6 +2,7 @@ package pgwire
 
 import (
 	"quorate/internal/query"
+	"quorate/internal/sql/function"
 	"quorate/internal/sql/sqlstate"
 )
 
@@ -25,6 +26,8 @@ type sessionCounters struct {
 	unknown counterSet
 	// current holds those that the current request or transaction sets in the engine.
 	current counterSet
+	// startsWithoutRowid is unknown.hasLastInsertID at the start of the current request or transaction.
+	startsWithoutRowid bool
 }
 
 // addStatement takes the next statement of the current request or transaction, and fails if it reads an unknown
@@ -38,6 +41,10 @@ func (s *sessionCounters) addStatement(statement *query.Statement, analysis *que
 	}
 	if s.current == (counterSet{}) {
 		statement.HasCounters, statement.Counters = true, s.Counters
+		s.startsWithoutRowid = s.unknown.hasLastInsertID
+	}
+	if analysis.NeedsLastInsertID && s.startsWithoutRowid {
+		function.RequireInsertedRowid(statement)
 	}
 	s.current.addChanged(analysis)
 	return nil

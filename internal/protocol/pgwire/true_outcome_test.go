@@ -125,7 +125,7 @@ func TestKeyedRetryThatFailsReportsItsEarlierRun(t *testing.T) {
 	f := newOutcomeFixture(t)
 	for _, statements := range [][]string{
 		{"BEGIN", "SET LOCAL quorate.idempotency_key = 'x'", "INSERT INTO a VALUES (2)", "COMMIT"},
-		{"SET quorate.idempotency_key = 'y'; INSERT INTO a SELECT id FROM c; DROP TABLE c"},
+		{"SET quorate.idempotency_key = 'y'; INSERT INTO a SELECT id FROM c RETURNING id > 0; DROP TABLE c"},
 	} {
 		for _, isRetry := range []bool{false, true} {
 			connection, err := connectClient(t, f.postgresURL), error(nil)
@@ -163,9 +163,21 @@ func TestCountersSurviveAnInsertThatStoresNoRow(t *testing.T) {
 
 	executeSQL(t, connection, "BEGIN; INSERT INTO a VALUES (80)")
 	executeSQL(t, connection, "COMMIT")
+	if _, err := connection.Exec(t.Context(), sql); err == nil || !strings.Contains(err.Error(), "55000") {
+		t.Errorf("an unknown last_insert_rowid() gave %v, expected 55000", err)
+	}
+	_ = f.runSeparately("INSERT INTO a VALUES (1)", "INSERT INTO c VALUES (last_insert_rowid())")
+	f.expectInteger("SELECT count(*) FROM c", 1)
+	executeSQL(t, connection, "INSERT INTO a VALUES (90); INSERT INTO c VALUES (last_insert_rowid())")
+	f.expectInteger("SELECT max(id) FROM c", 90)
+}
+
+func TestViewCannotReadAnUnknownLastInsertRowid(t *testing.T) {
+	f := newOutcomeFixture(t)
+	require.NoError(t, f.runSeparately("CREATE VIEW latest AS SELECT last_insert_rowid() AS id"))
 	var violation error
-	if _, err := connection.Exec(t.Context(), sql); err == nil {
-		violation = errors.New("an unknown last_insert_rowid() was stored as 0")
+	if _, err := f.database.Query(t.Context(), "SELECT id FROM latest"); err == nil {
+		violation = errors.New("a view returned 0 for an unknown last_insert_rowid()")
 	}
 	require.KnownBug(t, "clients-13", violation)
 }

@@ -22,7 +22,7 @@ var functionCodes = []Code{
 	InvalidParameterValue, FeatureNotSupported, CardinalityViolation, StringTooLong, NumericValueOutOfRange,
 	InvalidDatetimeFormat, DatetimeFieldOverflow, DivisionByZero, CharacterNotInRepertoire, InvalidTextRepresentation,
 	NotNullViolation, DatatypeMismatch, SerializationFailure, InvalidRowCountInLimit, InvalidRowCountInOffset,
-	InvalidEscapeSequence, ForeignKeyViolation,
+	InvalidEscapeSequence, ForeignKeyViolation, ObjectNotInPrerequisiteState,
 }
 
 // EncodeFunctionError returns the message and SQLite result code from which ConvertError restores err.

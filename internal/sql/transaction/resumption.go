@@ -8,6 +8,7 @@ import (
 
 	"quorate/internal/platform/codec"
 	"quorate/internal/query"
+	"quorate/internal/sql/idempotency"
 	"quorate/internal/sql/writer"
 )
 
@@ -118,4 +119,17 @@ func (m *Manager) FindCommit(log []byte, request query.Request) (hasCommitted, i
 		return err
 	})
 	return hasCommitted, origin.leadershipID != current.leadershipID, cmp.Or(commitError, runError)
+}
+
+// FindKeyRecord returns what has committed under idempotencyKey, or nil.
+func (m *Manager) FindKeyRecord(idempotencyKey string) (record *idempotency.Record, err error) {
+	current := m.epoch.Load()
+	if current.hasEnded() {
+		return nil, writer.ErrStopped
+	}
+	_, runError, commitError := current.RunStep(func(head *writer.Head) (err error) {
+		record, err = head.FindKeyRecord(idempotencyKey)
+		return err
+	})
+	return record, cmp.Or(commitError, runError)
 }
