@@ -7,7 +7,10 @@ import (
 )
 
 // ObserveCommit takes an index that the leader has reported as committed.
-func (r *Router) ObserveCommit(index uint64) { r.sampledCommit.Store(index) }
+func (r *Router) ObserveCommit(index uint64) {
+	r.sampledCommit.Store(index)
+	r.contacts.recordContact()
+}
 
 // getMinNextIndex returns a lower bound of the log index of any write that is sent after the call. The
 // bound has committed, so a restore that follows the write makes it late.

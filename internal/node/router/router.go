@@ -63,6 +63,7 @@ type member struct {
 	leaderLink atomic.Pointer[leaderLink]
 	// sampledCommit is a committed log index.
 	sampledCommit atomic.Uint64
+	contacts      contactHistory
 
 	heldRequests heldRequests
 
