@@ -4,14 +4,17 @@
 package hrana
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"quorate/api"
+	"quorate/internal/protocol/jsontext"
 	"quorate/internal/query"
 	"quorate/internal/security/audit"
 	"quorate/internal/service"
@@ -101,7 +104,26 @@ func (s *Server) relayCall(ctx context.Context, owner string, call *Call) ([]byt
 	if errors.Is(err, service.ErrUnknownIncarnation) || err == nil && len(response.Body) == 0 {
 		return nil, errStreamExpired
 	}
+	if err == nil && (errors.Is(ctx.Err(), context.Canceled) || call.Socket != nil && call.Socket.HasPeerClosed()) {
+		s.closeRelayedStream(ctx, *call, response.Body)
+	}
 	return response.Body, err
+}
+
+// closeRelayedStream ends the stream whose baton is in responseBody, because the client of call cannot receive it.
+func (s *Server) closeRelayedStream(ctx context.Context, call Call, responseBody []byte) {
+	const closeTimeout = 5 * time.Second
+	var response struct{ Baton string }
+	_ = json.NewDecoder(bytes.NewReader(responseBody)).Decode(&response) // A cursor's first value has the baton too.
+	owner := findBatonOwner(response.Baton)
+	if owner == "" {
+		return
+	}
+	call.IsCursor, call.Options = false, query.Request{}
+	call.Body = append(jsontext.AppendValidString([]byte(`{"requests":[{"type":"close"}],"baton":`), response.Baton), '}')
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), closeTimeout)
+	defer cancel()
+	_ = s.relay.RelayCall(ctx, owner, &call, &relayedResponse{}) // After a failure the idle timeout ends the stream.
 }
 
 func (s *Server) serveRelayedCall(ctx context.Context, request json.RawMessage) (any, error) {

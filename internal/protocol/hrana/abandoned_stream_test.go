@@ -1,0 +1,73 @@
+package hrana
+
+import (
+	"context"
+	"encoding/json"
+	"strings"
+	"testing"
+
+	"quorate/internal/harness/require"
+)
+
+func TestBeginIsRefusedOnceTheListenerMayClose(t *testing.T) {
+	server, node := newTestServer()
+	if !server.RefuseResidentStreams() {
+		t.Fatal("RefuseResidentStreams = false without a stream")
+	}
+	response, baton := sendPipeline(t, server, "", formatStatement("BEGIN"), formatStatement("DELETE FROM t"))
+	if !strings.Contains(response, "shutting down") || baton != "" || node.writeCount > 0 {
+		t.Errorf("response %s after %d writes, expected a refusal without a baton", response, node.writeCount)
+	}
+	expectNoResources(t, server, node)
+}
+
+// relayingNode passes each relayed call to owner, and then calls afterCall.
+type relayingNode struct {
+	fakeNode
+	owner     *Server
+	afterCall func()
+}
+
+func (*relayingNode) Incarnation() string { return "other" }
+
+func (n *relayingNode) RelayCall(ctx context.Context, _ string, request, response any) error {
+	encoded, err := json.Marshal(request)
+	if err != nil || ctx.Err() != nil {
+		return context.Canceled
+	}
+	answer, err := n.owner.serveRelayedCall(ctx, encoded)
+	*response.(*relayedResponse) = answer.(relayedResponse)
+	n.afterCall()
+	return err
+}
+
+type fakeSocket struct{ isClosed bool }
+
+func (s *fakeSocket) HasPeerClosed() bool { return s.isClosed }
+
+func TestRelayClosesTheStreamOfAClientThatHasLeft(t *testing.T) {
+	for _, trigger := range []string{"none", "socket", "context"} {
+		for _, isCursor := range []bool{false, true} {
+			owner, node := newTestServer()
+			_, baton := sendPipeline(t, owner, "", formatStatement("BEGIN"))
+			ctx, cancel := context.WithCancel(t.Context())
+			socket := &fakeSocket{}
+			relay := &relayingNode{owner: owner, afterCall: func() {
+				if socket.isClosed = trigger == "socket"; trigger == "context" {
+					cancel()
+				}
+			}}
+			call := newCall(formatPipeline(baton, formatStatement("SELECT 1")))
+			if call.IsCursor, call.Socket = isCursor, socket; isCursor {
+				call.Body = []byte(`{"baton":"` + baton + `","batch":{"steps":[{"stmt":{"sql":"SELECT 1"}}]}}`)
+			}
+			_, err := NewServer(relay, relay, nil).Serve(ctx, call, nil, nil)
+			require.NoError(t, err)
+			if isOpen := node.openCount.Load() > 0; isOpen != (trigger == "none") {
+				t.Errorf("trigger %s, isCursor %t: isOpen = %t", trigger, isCursor, isOpen)
+			}
+			cancel()
+			owner.Close()
+		}
+	}
+}
