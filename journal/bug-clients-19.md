@@ -4,5 +4,5 @@
 - Symptom: `/db/load` refused a chunked `text/plain` dump above 96 MiB.
 - Cause: It was buffered whole.
 - Fix: `/db/load` restores a chunked `text/plain` dump of any size.
-- Test: None yet.
+- Test: `TestChunkedDumpBeyondTheBodyLimitIsRestored` (internal/protocol/httpapi), which failed with the fix reverted.
 - Cost: None known.

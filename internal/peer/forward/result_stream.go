@@ -17,10 +17,13 @@ type resultStream struct {
 	// unconsumedBytes counts the records that were sent and that the client has not credited.
 	unconsumedBytes atomic.Int64
 	credited        chan struct{}
+	// keepsOutcome leaves the outcome for the response. A statement of a transaction has taken effect by then, so
+	// a cancellation must not make it fail.
+	keepsOutcome bool
 }
 
-func (r *resultStream) reset(ctx context.Context, callID uint64) {
-	r.ctx, r.callID = ctx, callID
+func (r *resultStream) reset(ctx context.Context, header frameHeader) {
+	r.ctx, r.callID, r.keepsOutcome = ctx, header.callID, header.kind == frameTransactionRun
 	r.unconsumedBytes.Store(0)
 }
 
@@ -38,7 +41,11 @@ func (r *resultStream) WriteRow(row []query.Value) error {
 }
 
 func (r *resultStream) EndStatement(outcome query.Outcome) error {
-	return r.sendFullChunk(r.recorder.EndStatement(outcome))
+	err := r.recorder.EndStatement(outcome)
+	if r.keepsOutcome {
+		return err
+	}
+	return r.sendFullChunk(err)
 }
 
 func (r *resultStream) sendFullChunk(recordingErr error) error {

@@ -44,7 +44,7 @@ func (w *worker) prepareCall(header frameHeader, arguments []byte, transaction *
 		w.ctx = scheduler.WrapContext(w.ctx)
 	}
 	w.frameHeader, w.arguments, w.transaction = header, arguments, transaction
-	w.results.reset(w.ctx, header.callID)
+	w.results.reset(w.ctx, header)
 }
 
 func (w *worker) serveCalls() {
