@@ -71,9 +71,8 @@ type connection struct {
 	// isSchemaFresh is set if the schema of the server was refreshed after all buffered input had
 	// arrived and after the last statement had run.
 	isSchemaFresh bool
-	// isInSplitTrigger is set from an incomplete CREATE TRIGGER to the end of its body.
-	isInSplitTrigger bool
-	counters         sessionCounters
+	splitTrigger  splitTrigger
+	counters      sessionCounters
 	// deferredFormColumns may need a form index once the transaction has ended.
 	deferredFormColumns map[translate.ColumnName]bool
 }
@@ -98,6 +97,7 @@ func (c *connection) serveClient() {
 	if err == nil {
 		scheduler.Run(scheduler.PriorityClient, func() { err = c.serveMessages() })
 		c.endTransaction(false)
+		c.splitTrigger.discardParts()
 		c.statements.removeAllStatements()
 		c.server.sessionCount.Add(-1)
 	}
@@ -257,7 +257,7 @@ func (c *connection) endRequest() {
 	c.isSkipping = false
 	c.settings.ReportChanges(c.output.appendParameterStatus)
 	c.updateDrainState()
-	c.output.buffer = wire.AppendReadyForQuery(c.output.buffer, c.transaction.status.getIndicator())
+	c.output.buffer = wire.AppendReadyForQuery(c.output.buffer, c.getStatusIndicator())
 	c.flushOutput()
 	c.output.releaseBuffer()
 	c.transitionCount.Add(1)

@@ -18,10 +18,18 @@ const syncTimeout = 2 * time.Millisecond
 func (c *connection) handleSimpleQuery(body []byte) error {
 	fields := wire.NewFields(body)
 	script := fields.ReadString()
-	text, rest := syntax.PostgreSQL.CutStatement(script)
 	if err := fields.Finish("Query"); err != nil {
 		return err
 	}
+	err := c.executeScript(script)
+	if err != nil {
+		c.splitTrigger.recordFailedScript(script)
+	}
+	return err
+}
+
+func (c *connection) executeScript(script string) error {
+	text, rest := syntax.PostgreSQL.CutStatement(script)
 	c.replaceStatement("", nil)
 	c.closePortal("")
 	if syntax.FindStatementStart(rest) >= 0 && hasInnerTransactionEnd(script) {
@@ -68,7 +76,7 @@ func (c *connection) handleParse(body []byte) error {
 	if name == "" {
 		c.replaceStatement("", nil)
 	}
-	template, err := c.server.plans.GetTemplate(fields.Rest())
+	template, err := c.getTemplate(fields.Rest())
 	if err == nil {
 		err = c.transaction.checkCommand(template.Kind)
 	}

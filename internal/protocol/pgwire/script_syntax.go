@@ -31,7 +31,7 @@ func (c *connection) checkScriptSyntax(script string) error {
 		switch {
 		case err != nil, template.Kind != command.KindSQL:
 		case template.IsPartialTrigger:
-			return c.checkSplitTrigger(&execution{binding: binding{statement: &statement{Template: template}}})
+			return errPartialTrigger
 		case !reservation.RaiseTo(translate.EstimateBytes(template.SQL)):
 			return wire.ErrMemoryExhausted
 		case template.SQL == text: // Otherwise it is a recognized catalog query.

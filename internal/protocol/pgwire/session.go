@@ -28,6 +28,8 @@ func (c *connection) executeSessionCommand(run *execution) (err error) {
 	switch run.Kind {
 	case command.KindCall:
 		return c.executeCalls(run)
+	case command.KindTriggerPart:
+		return c.executeTriggerPart(run)
 	case command.KindShowAll:
 		return c.executeShowAll(run)
 	case command.KindSavepoint, command.KindRelease, command.KindRollbackTo:

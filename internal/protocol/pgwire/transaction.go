@@ -64,7 +64,7 @@ func (t *transaction) checkCommand(kind command.Kind) error {
 
 // executeCommand queues a SQL statement if possible, and runs anything else at once.
 func (c *connection) executeCommand(run *execution) error {
-	if err := c.checkSplitTrigger(run); err != nil {
+	if err := c.splitTrigger.checkCommand(&run.Command); err != nil {
 		return err
 	}
 	if err := c.transaction.checkCommand(run.Kind); err != nil {
@@ -105,6 +105,9 @@ func (c *connection) separateTimeouts(run *execution) error {
 
 // completeStatements handles Sync and the end of a simple query.
 func (c *connection) completeStatements() error {
+	if err := c.splitTrigger.checkTriggerComplete(); err != nil {
+		return err
+	}
 	if c.transaction.status == statusIdle {
 		return c.commitTransaction()
 	}
@@ -211,6 +214,7 @@ func (c *connection) reportError(err error) error {
 	default:
 		t.status, c.settings.Current = statusFailed, t.savepoints[len(t.savepoints)-1].settings
 	}
+	c.splitTrigger.discardParts()
 	c.isSkipping, c.portals.undescribed = true, nil
 	c.output.buffer = wire.AppendError(c.output.buffer, failure)
 	// A client may wait for this after a Flush, which is now skipped.

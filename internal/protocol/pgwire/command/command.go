@@ -41,12 +41,14 @@ const (
 	KindCloseAll
 	// KindIgnored is a command that has nothing to act on, such as UNLISTEN.
 	KindIgnored
+	// KindTriggerPart is the text between two semicolons of a CREATE TRIGGER. Parse never returns it.
+	KindTriggerPart
 )
 
 // Command is one classified statement.
 type Command struct {
 	Kind Kind
-	// SQL is the text for SQLite, for KindSQL and the savepoint commands.
+	// SQL is the text for SQLite, for KindSQL, KindTriggerPart and the savepoint commands.
 	SQL string
 	// Tag is the CommandComplete tag. A row count follows it if HasRowCount is set.
 	Tag         string

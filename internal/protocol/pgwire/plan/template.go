@@ -57,12 +57,32 @@ func newTemplate(statement string, declaredTypes []datatype.OID) (*Template, err
 	return template, nil
 }
 
-func newPreparedTemplate(sql string, declaredTypes []datatype.OID) (*Template, error) {
+// cloneOnlyStatement returns a copy of the statement in sql, and fails if there are several.
+func cloneOnlyStatement(sql string) (string, error) {
 	statement, rest := syntax.PostgreSQL.CutStatement(sql)
 	if second, _ := syntax.PostgreSQL.CutStatement(rest); second != "" {
-		return nil, sqlstate.NewError(sqlstate.SyntaxError, "cannot insert multiple commands into a prepared statement")
+		return "", sqlstate.NewError(sqlstate.SyntaxError, "cannot insert multiple commands into a prepared statement")
 	}
-	template, err := newTemplate(strings.Clone(statement), declaredTypes)
+	return strings.Clone(statement), nil
+}
+
+// NewTriggerPart returns a template of command.KindTriggerPart. It does not retain sql.
+func NewTriggerPart(sql string) (*Template, error) {
+	part, err := cloneOnlyStatement(sql)
+	if err != nil {
+		return nil, err
+	}
+	template := &Template{Command: command.Command{Kind: command.KindTriggerPart, SQL: part, Tag: "CREATE TRIGGER"}, textBytes: len(part)}
+	template.lastPlan.Store(newPlan(translate.Result{}, nil))
+	return template, nil
+}
+
+func newPreparedTemplate(sql string, declaredTypes []datatype.OID) (*Template, error) {
+	statement, err := cloneOnlyStatement(sql)
+	if err != nil {
+		return nil, err
+	}
+	template, err := newTemplate(statement, declaredTypes)
 	if err == nil {
 		template.hasClientTypes = true
 	}
