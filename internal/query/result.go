@@ -15,6 +15,8 @@ type Outcome struct {
 	LastInsertID int64
 	// Error is set if the statement failed, which can happen after it has produced rows.
 	Error *Error
+	// IsCommitFailure says that Error comes from the commit that followed the statement, such as a deferred foreign key's.
+	IsCommitFailure bool
 }
 
 // ResultWriter receives the results of a request. For each executed statement the calls are

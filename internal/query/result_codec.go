@@ -27,8 +27,14 @@ func (r *Recorder) WriteRow(row []Value) error {
 	return nil
 }
 
+// commitFailureMarker encodes Outcome.IsCommitFailure as the row count, which no release uses after an error.
+const commitFailureMarker = -1
+
 // EndStatement implements ResultWriter.
 func (r *Recorder) EndStatement(outcome Outcome) error {
+	if outcome.IsCommitFailure {
+		outcome.RowsAffected = commitFailureMarker
+	}
 	r.Buffer = codec.AppendInt(append(r.Buffer, recordOutcome), outcome.RowsAffected)
 	r.Buffer = codec.AppendInt(r.Buffer, outcome.LastInsertID)
 	r.Buffer = AppendError(r.Buffer, outcome.Error)
@@ -53,6 +59,9 @@ func Replay(records []byte, results ResultWriter) error {
 			}
 		case recordOutcome:
 			outcome := Outcome{RowsAffected: reader.ReadInt(), LastInsertID: reader.ReadInt(), Error: ReadError(&reader)}
+			if outcome.Error != nil && outcome.RowsAffected == commitFailureMarker {
+				outcome = Outcome{Error: outcome.Error, IsCommitFailure: true}
+			}
 			if reader.Err() == nil {
 				err = results.EndStatement(outcome)
 			}

@@ -16,6 +16,8 @@ type resumedResults struct {
 	client query.ResultWriter
 	// deliveredDigest is the hash of the first deliveredCount records.
 	deliveredCount, deliveredDigest uint64
+	// clientError is the error with which client has stopped the statement at the last delivered record.
+	clientError error
 
 	// The other fields describe the running attempt.
 	digester      writer.Digester
@@ -26,7 +28,7 @@ type resumedResults struct {
 }
 
 func (r *resumedResults) startStatement(client query.ResultWriter) {
-	r.client, r.deliveredCount = client, 0
+	r.client, r.deliveredCount, r.clientError = client, 0, nil
 	r.startAttempt(false)
 }
 
@@ -64,20 +66,28 @@ func (r *resumedResults) BeginRows(columns []query.Column) error {
 	if r.hashesRecords {
 		_ = r.digester.BeginRows(columns) // It fails only with a row limit.
 	}
-	if !r.countRecord() {
-		return r.failure
+	if r.countRecord() {
+		r.clientError = r.client.BeginRows(columns)
 	}
-	return r.client.BeginRows(columns)
+	return r.getStopReason()
 }
 
 func (r *resumedResults) WriteRow(row []query.Value) error {
 	if r.hashesRecords {
 		_ = r.digester.WriteRow(row)
 	}
-	if !r.countRecord() {
+	if r.countRecord() {
+		r.clientError = r.client.WriteRow(row)
+	}
+	return r.getStopReason()
+}
+
+// getStopReason stops a later attempt at the record at which the client has stopped an earlier one.
+func (r *resumedResults) getStopReason() error {
+	if r.failure != nil || r.hasUnloggedRows() {
 		return r.failure
 	}
-	return r.client.WriteRow(row)
+	return r.clientError
 }
 
 func (r *resumedResults) EndStatement(outcome query.Outcome) error {

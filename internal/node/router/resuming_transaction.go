@@ -55,6 +55,11 @@ func (t *resumingTransaction) Run(ctx context.Context, statement *query.Statemen
 	err := t.retryCallLocked(ctx, func() (bool, error) {
 		_, isLocal := t.current.(*localTransaction)
 		t.results.startAttempt(!isLocal)
+		if requestCompletion := service.GetCompletionRequest(ctx); requestCompletion != nil {
+			if lockContext := t.current.GetLockContext(); lockContext != nil {
+				defer context.AfterFunc(lockContext, requestCompletion)()
+			}
+		}
 		err := t.results.finishAttempt(t.current.Run(ctx, statement, &t.results))
 		return isUnavailable(err), err
 	})

@@ -12,6 +12,9 @@ import (
 // cancelTimeout is how long a transaction waits for the leader to stop a canceled statement.
 const cancelTimeout = 2 * time.Second
 
+// errStatementNotLogged makes the caller resume the transaction and repeat the statement.
+var errStatementNotLogged = query.NewError(query.ClassUnavailable, "the leader did not confirm the end of a stopped statement")
+
 // remoteTransaction is the client's handle of a transaction on the leader.
 type remoteTransaction struct {
 	client        *Client
@@ -31,7 +34,7 @@ func (t *remoteTransaction) newCall(kind frameKind) *call {
 
 // roundTrip leaves no call running in an open transaction. After a cancellation it reports what
 // the leader did, because the statement may have completed and would then be committed. If the
-// leader does not answer within cancelTimeout, it rolls back.
+// leader does not answer within cancelTimeout, it suspends the transaction if that can resume, and else rolls back.
 func (t *remoteTransaction) roundTrip(ctx context.Context, call *call, results query.ResultWriter) error {
 	if t.hasEnded {
 		return query.NewError(query.ClassConflict, "transaction has already ended")
@@ -55,7 +58,12 @@ func (t *remoteTransaction) roundTrip(ctx context.Context, call *call, results q
 	if call.hasDeliveryFailed {
 		_ = call.receiveReplies(cancelContext, nil) // The error of results takes precedence.
 	}
-	if call.isPending() {
+	switch {
+	case !call.isPending():
+	case t.log.isResumable():
+		t.sendRollback(true)
+		return errStatementNotLogged
+	default:
 		t.Rollback()
 	}
 	return err
@@ -74,6 +82,9 @@ func (t *remoteTransaction) Run(ctx context.Context, statement *query.Statement,
 	t.statement = append(t.statement, call.buffer[start:]...)
 	if err = t.roundTrip(ctx, call, results); call.isAnswered {
 		t.log.addEntry(t.statement, call.buffer)
+		if call.hasDeliveryFailed && t.log.isResumable() && !hasObservation(call.buffer) {
+			err = errStatementNotLogged // The leader stopped after the rows that results has received.
+		}
 	}
 	t.statement = recycleBuffer(t.statement, ioBufferBytes)
 	return err

@@ -32,6 +32,9 @@ type connection struct {
 	// failure is set once, under mutex, after writer has been closed.
 	failure atomic.Pointer[error]
 	client  *Client
+	// ctx ends with the connection or its client.
+	ctx    context.Context
+	cancel context.CancelFunc
 
 	mutex      sync.Mutex
 	lastCallID uint64
@@ -40,7 +43,8 @@ type connection struct {
 }
 
 func newConnection(client *Client) *connection {
-	return &connection{client: client, calls: make(map[uint64]*call)}
+	ctx, cancel := context.WithCancel(client.ctx)
+	return &connection{client: client, ctx: ctx, cancel: cancel, calls: make(map[uint64]*call)}
 }
 
 // run dials and then delivers replies, until the stream breaks or ctx ends.
@@ -106,6 +110,7 @@ func (c *connection) failCalls(err error) {
 		pending.replySignal.Notify()
 	}
 	c.calls = nil
+	c.cancel()
 }
 
 // registerCall waits for the dial and returns the ID of a new call.

@@ -65,6 +65,9 @@ func (l *logCopy) addEntry(statement, returnValue []byte) {
 	}
 }
 
+// hasObservation reports whether the return value of frameTransactionRun adds its statement to the log.
+func hasObservation(returnValue []byte) bool { return len(returnValue) > 1 }
+
 func (l *logCopy) isResumable() bool { return l.flags&flagResumable != 0 }
 
 func (l *logCopy) discardEntries() {
@@ -85,5 +88,5 @@ func (t *remoteTransaction) GetLockContext() context.Context {
 	if t.log.flags&flagHoldsLocks == 0 {
 		return nil
 	}
-	return t.client.ctx
+	return t.connection.ctx
 }

@@ -49,6 +49,10 @@ type splitResults struct {
 
 // EndStatement implements query.ResultWriter.
 func (r *splitResults) EndStatement(outcome query.Outcome) error {
+	if outcome.IsCommitFailure { // The last statement has not failed.
+		failure := *outcome.Error
+		failure.Message, outcome.Error = "COMMIT failed: "+failure.Message, &failure
+	}
 	if !r.remaining[0].Analysis.ChangesRows {
 		outcome = query.Outcome{Error: outcome.Error}
 	}

@@ -29,6 +29,8 @@ type batch struct {
 	failure error
 	// isRolledBack is set if a statement failed in the database rather than in the encoder.
 	isRolledBack bool
+	// isCommitFailure is that of query.Outcome.
+	isCommitFailure bool
 }
 
 // runQueue runs the queue as the whole of a transaction. If that is not possible in one request, it
@@ -61,7 +63,7 @@ func (c *connection) runQueue() error {
 		shouldRetry, err := c.isCausedByOutdatedSchema(&c.planner, err)
 		switch {
 		case shouldRetry:
-		case b.index > 0: // The client must receive the results of the earlier statements before this error.
+		case b.index > 0, errors.Is(err, errColumnsChanged): // The client must receive the results of the earlier statements before the error.
 			return c.runQueueInteractively()
 		default:
 			c.discardQueue(0)
@@ -73,7 +75,7 @@ func (c *connection) runQueue() error {
 func (b *batch) clearRequest() {
 	b.request = query.Request{Statements: resetSlice(b.request.Statements, maxRetainedCount)}
 	b.values = resetSlice(b.values, maxRetainedCount)
-	b.failure, b.isRolledBack = nil, false
+	b.failure, b.isRolledBack, b.isCommitFailure = nil, false, false
 	b.connection.planner = plan.Planner{}
 }
 
@@ -119,6 +121,10 @@ func (b *batch) appendStatement(run *execution) (err error) {
 	if err := run.checkTimeZone(); err != nil {
 		return err
 	}
+	// The encoder would notice only after the commit. The stored result of a used key has the earlier columns.
+	if c.queue.hasWrite && run.hasOutdatedColumns() && !b.isKeyUsed() {
+		return errColumnsChanged
+	}
 	c.planner.RecordChange(run.currentPlan)
 	c.deferFormIndexes(run.currentPlan.GetIndexedColumns())
 	start := len(b.values)
@@ -135,6 +141,9 @@ func (b *batch) appendStatement(run *execution) (err error) {
 	b.request.Statements = append(b.request.Statements, translated)
 	return err
 }
+
+// isKeyUsed reports whether an earlier transaction may have run under the key of the request.
+func (b *batch) isKeyUsed() bool { return b.connection.checkKeyUnused() != nil }
 
 func (b *batch) sendRequest() error {
 	c := b.connection
@@ -164,6 +173,9 @@ func (b *batch) finishQueue(err error) error {
 	c.discardQueue(min(b.index, len(c.queue.executions)-1))
 	switch {
 	case b.failure != nil && !isWriteUndecided:
+		if b.isCommitFailure { // COMMIT ends the block even if it fails.
+			c.transaction.status = statusIdle
+		}
 		return b.failure
 	case err != nil:
 		if isWriteUndecided && query.GetClass(err) == query.ClassOutcomeUnknown {
@@ -230,7 +242,7 @@ func (b *batch) EndStatement(outcome query.Outcome) error {
 	c := b.connection
 	switch {
 	case outcome.Error != nil:
-		b.failure, b.isRolledBack = outcome.Error, true
+		b.failure, b.isRolledBack, b.isCommitFailure = outcome.Error, true, outcome.IsCommitFailure
 	case b.isEncoding():
 		c.counters.recordOutcome(&c.queue.executions[b.index].currentPlan.Analysis, outcome)
 		c.encoder.appendCompletion(outcome)

@@ -21,7 +21,7 @@ import (
 )
 
 // maxIdleTransactionTime limits how long a client holds a service.Transaction without sending a
-// message. The node has its own timeout, but to the node a suspended portal is a running statement.
+// message. The node has its own timeout, which does not run while a portal is suspended.
 const maxIdleTransactionTime = 5 * time.Minute
 
 // clientSocket is the part of scheduler.Conn that a connection uses.
@@ -176,6 +176,11 @@ func (c *connection) handleMessage(messageType byte, body []byte) error {
 }
 
 func (c *connection) readMessage() (messageType byte, body []byte, err error) {
+	if c.portals.cursorCount > 0 && c.transaction.interactive != nil {
+		if err := c.waitWithSuspendedPortals(); err != nil {
+			return 0, nil, c.convertReadError(err)
+		}
+	}
 	// Shutdown sets isClosing before it interrupts the read with a deadline, so this order cannot
 	// overwrite that deadline unnoticed.
 	c.updateReadDeadline()

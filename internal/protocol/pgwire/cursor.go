@@ -1,11 +1,15 @@
 package pgwire
 
 import (
+	"context"
 	"encoding/binary"
 	"iter"
+	"math"
+	"sync"
 
 	"quorate/internal/protocol/pgwire/wire"
 	"quorate/internal/query"
+	"quorate/internal/service"
 	"quorate/internal/sql/sqlstate"
 )
 
@@ -25,6 +29,12 @@ type cursor struct {
 	bufferedBytes int
 	// err is reported after the rows that precede it.
 	err error
+
+	socket clientSocket
+	// mutex guards isCompletionRequested and isClientAwaited, which is set while the connection waits for the
+	// start of a message.
+	mutex                                  sync.Mutex
+	isCompletionRequested, isClientAwaited bool
 }
 
 // BeginRows implements query.ResultWriter.
@@ -48,18 +58,22 @@ func (r *cursor) EndStatement(outcome query.Outcome) error {
 
 // openCursor starts the statement of an execution with a row limit and fetches the first rows.
 func (c *connection) openCursor(run *execution, sql *query.Statement) error {
-	opened := &cursor{}
+	opened := &cursor{socket: c.rawSocket}
+	c.portals.addCursor()
 	opened.encoder.startStatement(&c.output, run)
+	ctx := service.WithCompletionRequest(c.ctx, opened.requestCompletion)
 	opened.nextRow, opened.stop = iter.Pull(func(yield func([]query.Value) bool) {
 		opened.yield = yield
-		opened.err = c.transaction.interactive.Run(c.ctx, sql, opened)
+		defer context.AfterFunc(ctx, opened.requestCompletion)()
+		opened.err = c.transaction.interactive.Run(ctx, sql, opened)
 	})
 	// A later message may have closed the portal while the execution was queued.
 	isClosed := run.portal.state == portalClosed
 	run.portal.cursor, run.portal.state, c.transaction.activeCursor = opened, portalSuspended, opened
 	err := c.fetchRows(run.portal, run.rowLimit)
-	if err == nil && run.IsWrite {
-		// A write runs to completion whether or not the client fetches all of its rows.
+	if err == nil && (run.IsWrite || run.LocksRows) {
+		// A write runs to completion whether or not the client fetches all of its rows. The node restores
+		// lost row locks only once their statement has ended.
 		c.bufferActiveCursor()
 		err = opened.err
 	}
@@ -103,12 +117,21 @@ func (r *cursor) sendRow() (hasRow bool, err error) {
 }
 
 // bufferActiveCursor runs the statement of the active cursor, if any, to its end.
-func (c *connection) bufferActiveCursor() {
+func (c *connection) bufferActiveCursor() { c.bufferRows(math.MaxInt) }
+
+// bufferRows moves rows of the active cursor, if any, to memory until it has targetBytes there or its statement ends.
+func (c *connection) bufferRows(targetBytes int) {
 	active := c.transaction.activeCursor
 	if active == nil {
 		return
 	}
-	for row, hasRow := active.nextRow(); hasRow; row, hasRow = active.nextRow() {
+	c.portals.byteCount -= active.bufferedBytes
+	for len(active.bufferedRows) < targetBytes {
+		row, hasRow := active.nextRow()
+		if !hasRow {
+			c.transaction.activeCursor = nil
+			break
+		}
 		var err error
 		active.bufferedRows, err = active.encoder.appendRow(active.bufferedRows, row)
 		if c.portals.byteCount+len(active.bufferedRows) > query.MaxRequestBytes {
@@ -123,7 +146,7 @@ func (c *connection) bufferActiveCursor() {
 			active.err = err
 		}
 	}
-	active.bufferedBytes, c.transaction.activeCursor = len(active.bufferedRows), nil
+	active.bufferedBytes = len(active.bufferedRows)
 	c.portals.byteCount += active.bufferedBytes
 }
 
@@ -138,5 +161,6 @@ func (c *connection) closeCursor(owner *portal) {
 		c.transaction.activeCursor = nil
 	}
 	c.portals.byteCount -= closed.bufferedBytes
+	c.portals.cursorCount--
 	owner.cursor, owner.state = nil, portalDone
 }

@@ -13,6 +13,11 @@ import (
 	"quorate/internal/sql/types"
 )
 
+// errColumnsChanged makes a driver prepare its statement again.
+var errColumnsChanged = &sqlstate.Error{
+	Code: sqlstate.FeatureNotSupported, Message: "cached plan must not change result type", Routine: "RevalidateCachedQuery",
+}
+
 // field is the encoding of one result column.
 type field struct {
 	types.Type
@@ -53,15 +58,25 @@ func (e *resultEncoder) BeginRows(columns []query.Column) error {
 	return e.beginColumns(e.run.currentPlan.GetColumns(columns))
 }
 
+// hasFinalColumns reports whether the client relies on the columns that it was told before.
+func (run *execution) hasFinalColumns() bool {
+	return run.isDescribed || run.hasColumns && run.description == describeNothing
+}
+
+// hasOutdatedColumns predicts from currentPlan whether beginColumns will fail.
+func (run *execution) hasOutdatedColumns() bool {
+	planned := run.currentPlan.Columns
+	return len(planned) > 0 && !run.ChangesSchema &&
+		(run.hasFinalColumns() && !slices.Equal(planned, run.columns) || !run.resultFormats.CanDescribe(len(planned)))
+}
+
 func (e *resultEncoder) beginColumns(columns []translate.Column) error {
 	s := e.run.statement
-	isFinal := s.isDescribed || s.hasColumns && e.run.description == describeNothing
+	isFinal := e.run.hasFinalColumns()
 	if !isFinal {
 		s.setColumns(columns)
 	} else if !slices.Equal(columns, s.columns) {
-		return &sqlstate.Error{
-			Code: sqlstate.FeatureNotSupported, Message: "cached plan must not change result type", Routine: "RevalidateCachedQuery",
-		}
+		return errColumnsChanged
 	}
 	if !e.run.resultFormats.CanDescribe(len(columns)) {
 		return sqlstate.NewError(sqlstate.ProtocolViolation, "Bind message has %d result formats, but the query has %d columns",
@@ -196,7 +211,10 @@ func (e *resultEncoder) appendCompletion(outcome query.Outcome) {
 	}
 	rowCount := e.rowCount
 	if e.columns == nil {
-		if rowCount = outcome.RowsAffected; e.run.description == describeAlways {
+		if !e.run.ChangesSchema || e.run.currentPlan.Analysis.ChangesRows { // A skipped CREATE TABLE ... AS leaves SQLite's count unchanged.
+			rowCount = outcome.RowsAffected
+		}
+		if e.run.description == describeAlways {
 			e.output.appendEncoded(wire.NoData)
 		}
 	}

@@ -134,7 +134,9 @@ func TestQueueDoesNotChangeResponses(t *testing.T) {
 func TestRandomSessionsMatchPostgreSQL(t *testing.T) {
 	url := createPostgreSQLSchema(t)
 	executeSQL(t, connectClient(t, url), "CREATE TABLE t (id BIGINT)")
-	conn := connectClient(t, url).PgConn().Conn()
+	client := connectClient(t, url).PgConn()
+	require.NoError(t, client.SyncConn(t.Context()))
+	conn := client.Conn()
 	frontend := pgproto3.NewFrontend(conn, conn)
 	compareRandomSessions(t, require.ScaleSeedCount(3000), func(_ *Server, lines []string) (responses []string) {
 		require.NoError(t, conn.SetDeadline(time.Now().Add(testTimeout)))

@@ -2,6 +2,7 @@ package pgwire
 
 import (
 	"strings"
+	"time"
 
 	"quorate/internal/platform/memory"
 	"quorate/internal/protocol/pgwire/plan"
@@ -72,6 +73,9 @@ type portalTable struct {
 	reservation  memory.Reservation
 	// undescribed is the portal of a Describe message that the next message, an Execute, answers.
 	undescribed *portal
+	// cursorCount is the number of suspended portals. keepAliveTime is when their transaction was last kept from the idle timeout.
+	cursorCount   int
+	keepAliveTime time.Time
 }
 
 // getRetainedBytes returns the memory that the portals keep between requests.

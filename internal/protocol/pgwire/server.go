@@ -35,6 +35,8 @@ const (
 
 // Options configure a Server. The zero value is valid.
 type Options struct {
+	// keepAliveInterval replaces defaultKeepAliveInterval unless it is 0.
+	keepAliveInterval time.Duration
 	// TLSConfig, if set, makes TLS mandatory.
 	TLSConfig *tls.Config
 	Logger    *slog.Logger

@@ -64,6 +64,7 @@ func createPostgreSQLSchema(t *testing.T) string {
 
 func connectFrontend(t testing.TB, url string) *pgproto3.Frontend {
 	client := connectClient(t, url).PgConn()
+	require.NoError(t, client.SyncConn(t.Context())) // After a slow write, pgx's background reader would take the first response.
 	require.NoError(t, client.Conn().SetDeadline(time.Now().Add(testTimeout)))
 	return pgproto3.NewFrontend(client.Conn(), client.Conn())
 }

@@ -22,6 +22,8 @@ type Summary struct {
 	Operands        query.Control
 	// HasQuery marks SELECT or VALUES after the first token.
 	HasQuery, HasReturning bool
+	// LocksRows marks FOR UPDATE and FOR NO KEY UPDATE.
+	LocksRows bool
 	// RenamesTable marks RENAME TO.
 	RenamesTable bool
 	// IsPartialTrigger marks a CREATE TRIGGER that ends inside its body.
@@ -120,6 +122,7 @@ func (z *summarizer) consumeToken(token Token) {
 	case KindWord:
 		z.HasQuery = z.HasQuery || previous.Kind != KindEnd && (token.Is("SELECT") || token.Is("VALUES"))
 		z.HasReturning = z.HasReturning || token.Is("RETURNING")
+		z.LocksRows = z.LocksRows || previous.Is("FOR") && token.IsAny("UPDATE", "NO")
 		z.checkCastType(token)
 		z.consumeName(token)
 	case KindQuotedIdentifier, KindString:

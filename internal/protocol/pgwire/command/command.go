@@ -56,10 +56,11 @@ type Command struct {
 	// ParameterCount is the highest placeholder number.
 	ParameterCount int
 
-	// IsWrite, ChangesSchema, ReturnsRows and IsPartialTrigger describe a command of KindSQL.
+	// IsWrite, ChangesSchema, ReturnsRows, LocksRows and IsPartialTrigger describe a command of KindSQL.
 	IsWrite       bool
 	ChangesSchema bool
 	ReturnsRows   bool
+	LocksRows     bool
 	// IsPartialTrigger marks a CREATE TRIGGER that ends inside its body.
 	IsPartialTrigger bool
 
@@ -108,7 +109,7 @@ func classifySQL(statement string) (Command, error) {
 			WithHint("Use SELECT * FROM sqlite_schema and SELECT * FROM pragma_table_info('name').")
 	}
 	command := Command{
-		SQL: statement, IsWrite: summary.MayWrite, ChangesSchema: summary.ChangesSchema,
+		SQL: statement, IsWrite: summary.MayWrite, ChangesSchema: summary.ChangesSchema, LocksRows: summary.LocksRows,
 		ReturnsRows: !summary.MayWrite || summary.HasReturning || summary.Verb == query.VerbPragma, IsPartialTrigger: summary.IsPartialTrigger,
 	}
 	command.Tag, command.HasRowCount = formatTag(&summary)
