@@ -2,7 +2,7 @@
 
 - Finder: a model tester (inputs).
 - Symptom: `.import` took a data row for the header and dropped the rows before it.
-- Cause: Any ten records could be titles.
-- Fix: `.import` refuses a header that has fewer values than a row before it.
-- Test: `TestImportRefusesDataRowAsHeader`.
-- Limit: a data row that is as wide as the earlier ones and holds only column names still counts as the header.
+- Cause: any ten records could be titles.
+- Fix: the header needs more values than each row before it, and the skipped lines are reported. A first fix still accepted an equally wide row.
+- Test: `TestImportRefusesDataRowAsHeader`, `TestImportRefusesHeaderBelowAnEquallyWideRow`.
+- Cost: a file of one column cannot have a title.

@@ -3,6 +3,7 @@ package shell
 import (
 	"context"
 	"encoding/csv"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -17,6 +18,7 @@ const CommandHelp = `.tables [PATTERN]    List the tables and views whose names 
 .import FILE TABLE   Insert the rows of a CSV file whose header names columns of TABLE;
                      --decimal=point or --decimal=comma also accepts grouped digits,
                      --round accepts excess digits, --skip=NAME ignores a column,
+                     --empty-rows=skip or --empty-rows=null decides rows without values,
                      and --batched commits in parts
 .copy FILE TABLE [WHERE CONDITION]
                      Insert the rows that TABLE has in a SQLite file, such as a backup
@@ -72,7 +74,15 @@ func (s *Shell) runCommand(ctx context.Context, line string) error {
 }
 
 // runFile runs the script at path within the session, so a transaction may span files.
-func (s *Shell) runFile(ctx context.Context, path string) error {
+func (s *Shell) runFile(ctx context.Context, path string) (err error) {
+	defer func(outer *queuedTransaction) {
+		if err == nil || errors.Is(err, errQuit) {
+			return
+		}
+		if s.transaction.recordSkippedInput(); s.transaction != outer && s.transaction != nil {
+			s.transaction, err = nil, fmt.Errorf("%w (its open transaction was not run)", err)
+		}
+	}(s.transaction)
 	const maxFileDepth = 16
 	if s.fileDepth == maxFileDepth {
 		return fmt.Errorf(".read is nested more than %d levels deep", maxFileDepth)

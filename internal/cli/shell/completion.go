@@ -29,8 +29,8 @@ var (
 func (s *Shell) completeWord(line string, cursorRuneIndex int) (head string, completions []string, tail string) {
 	head = string([]rune(line)[:cursorRuneIndex])
 	prefix, tail := lastWordPattern.FindString(head), line[len(head):]
-	if prefix == "" {
-		return head, []string{" "}, tail // The tab is the indentation of pasted text.
+	if prefix == "" || endsInString(s.unfinishedText+head) {
+		return head, []string{tabPlaceholder}, tail
 	}
 	hasPrefix := func(word string) bool { return strings.HasPrefix(strings.ToLower(word), strings.ToLower(prefix)) }
 	for _, word := range slices.Concat(commandNames, keywords) {
@@ -47,6 +47,11 @@ func (s *Shell) completeWord(line string, cursorRuneIndex int) (head string, com
 		}
 	}
 	return strings.TrimSuffix(head, prefix), completions, tail
+}
+
+func endsInString(sql string) bool {
+	tokens := syntax.Tokenize(sql)
+	return len(tokens) > 0 && tokens[len(tokens)-1].Kind != syntax.KindString && strings.HasPrefix(tokens[len(tokens)-1].Text, "'")
 }
 
 func quoteUnlessWord(name string) string {

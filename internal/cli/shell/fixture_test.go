@@ -39,7 +39,11 @@ func (d memoryDatabase) Run(_ context.Context, request client.Request) (response
 	}
 	for index := range request.Statements {
 		columns, err := runInTransaction(transaction, request, index)
-		if response.Results = append(response.Results, client.Result{Columns: columns}); err != nil {
+		result := client.Result{Columns: columns}
+		if err == nil && strings.HasPrefix(request.Statements[index].SQL, "INSERT") {
+			err = transaction.QueryRow("SELECT changes()").Scan(&result.RowsAffected)
+		}
+		if response.Results = append(response.Results, result); err != nil {
 			return response, errors.Join(err, transaction.Rollback())
 		}
 	}

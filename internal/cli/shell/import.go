@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/spf13/pflag"
 )
@@ -15,6 +16,10 @@ type importer struct {
 	rowLoader
 	columns   []importColumn
 	converter fieldConverter
+	// emptyRowMode is one of emptyRowModes.
+	emptyRowMode string
+	// titleLineCount is the number of lines before the header.
+	titleLineCount int
 }
 
 func (s *Shell) runImport(ctx context.Context, arguments []string) error {
@@ -23,9 +28,11 @@ func (s *Shell) runImport(ctx context.Context, arguments []string) error {
 	flags.StringVar(&job.converter.decimalStyle, "decimal", "", "")
 	flags.BoolVar(&job.converter.allowsRounding, "round", false, "")
 	flags.BoolVar(&job.isBatched, "batched", false, "")
+	flags.StringVar(&job.emptyRowMode, "empty-rows", "", "")
 	skippedNames := flags.StringArray("skip", nil, "")
-	if err := flags.Parse(arguments); err != nil || flags.NArg() != 2 || numberStyles[job.converter.decimalStyle] == nil {
-		return fmt.Errorf(".import received %q, expected [--decimal=point|comma] [--round] [--batched] [--skip=NAME] FILE TABLE", arguments)
+	if err := flags.Parse(arguments); err != nil || flags.NArg() != 2 || numberStyles[job.converter.decimalStyle] == nil ||
+		!slices.Contains(emptyRowModes, job.emptyRowMode) {
+		return fmt.Errorf(".import received %q, expected [--decimal=point|comma] [--round] [--batched] [--skip=NAME] [--empty-rows=skip|null] FILE TABLE", arguments)
 	}
 	if s.transaction != nil {
 		return errors.New(".import commits its own transaction and cannot run after BEGIN")
@@ -49,7 +56,11 @@ func (s *Shell) runImport(ctx context.Context, arguments []string) error {
 	for _, row := range rows {
 		job.columns = append(job.columns, newImportColumn(row[0], row[1], row[2] != "0", typedTable))
 	}
-	return s.loadRows(ctx, path, &job.rowLoader, func() error { return job.importFile(ctx, path) })
+	err = s.loadRows(ctx, path, &job.rowLoader, func() error { return job.importFile(ctx, path) })
+	if job.titleLineCount > 0 {
+		s.printMessage("Title lines skipped before the header: %d", job.titleLineCount)
+	}
+	return err
 }
 
 // importFile checks the whole of a regular file before it writes. A pipe can be read only once.
@@ -75,6 +86,7 @@ func (i *importer) readRows(source io.Reader, handleRow func(row []any, lineNumb
 	if err != nil {
 		return err
 	}
+	reader.emptyRowMode, i.titleLineCount = i.emptyRowMode, reader.headerLineNumber-1
 	var names []string
 	for _, column := range reader.header {
 		if column != nil && !column.isSkipped {
@@ -85,13 +97,5 @@ func (i *importer) readRows(source io.Reader, handleRow func(row []any, lineNumb
 		return errors.New("--skip names every field of the header")
 	}
 	i.setColumns(names)
-	for {
-		row, err := reader.readRow()
-		if err != nil || row == nil {
-			return err
-		}
-		if err := handleRow(row, reader.lineNumber); err != nil {
-			return err
-		}
-	}
+	return reader.forEachRow(handleRow)
 }

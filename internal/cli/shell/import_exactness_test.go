@@ -40,12 +40,33 @@ func TestImportKeepsRowOfEmptyText(t *testing.T) {
 }
 
 func TestStagedImportNamesViolatingLine(t *testing.T) {
-	_, err := newMemoryDatabase(t, ratesSchema).runScript(buildImport(t, formatLargeRows(9)+"1,duplicate", "rates"))
-	if err == nil {
-		t.Fatal("the import of a duplicate id succeeded")
+	database := newMemoryDatabase(t, ratesSchema)
+	database.expectError(t, buildImport(t, formatLargeRows(9)+"1,duplicate", "rates"), "line 11: ")
+	database.expectError(t, buildImport(t, formatLargeRows(9)+strings.Repeat("\n", 5000)+"20,a\n1,duplicate\n21,b", "rates"), "line 5012: ")
+	database.expectOutput(t, "SELECT count(*) AS n FROM rates", "n\n0\n")
+}
+
+func TestImportRefusesHeaderBelowAnEquallyWideRow(t *testing.T) {
+	database := newMemoryDatabase(t, "CREATE TABLE t(code TEXT, note TEXT)")
+	database.expectError(t, buildImport(t, "Port\nAAA\nNote\nCCC\n", "t"), "found no header")
+	database.expectError(t, buildImport(t, "Port,Remark\nAAA,x\nNote,Code\nCCC,y\n", "t"), "found no header")
+}
+
+func TestImportDropsNoExportedRowOfNulls(t *testing.T) {
+	for content, columns := range map[string]string{"a,b\nx,\n,\ny,\n,\n": "a, b", "a\nx\n\n\"y,\"\n\n": "a"} {
+		database := newMemoryDatabase(t, "CREATE TABLE t(a TEXT, b TEXT)")
+		database.expectError(t, buildImport(t, content, "t"), "line 3 has no values")
+		database.expectOutput(t, buildImport(t, content, "t --empty-rows=null")+"SELECT "+columns+" FROM t", content)
+		database.expectOutput(t, "DELETE FROM t;\n"+buildImport(t, content, "t --empty-rows=skip")+"SELECT count(*) AS n FROM t", "n\n2\n")
 	}
-	if strings.Contains(err.Error(), "line 11") {
-		err = nil
+}
+
+func TestImportDoesNotCountIgnoredRows(t *testing.T) {
+	var messages strings.Builder
+	session, err := New(newMemoryDatabase(t, "CREATE TABLE t(a INTEGER UNIQUE ON CONFLICT IGNORE)"), Options{Format: "csv", Messages: &messages})
+	require.NoError(t, err)
+	require.NoError(t, session.RunScript(t.Context(), strings.NewReader(buildImport(t, "a\n1\n1\n2\n", "t"))))
+	if !strings.Contains(messages.String(), "Rows imported into t: 2\n") {
+		t.Errorf("messages %q, expected 2 imported rows", messages.String())
 	}
-	require.KnownBug(t, "inputs-15", err)
 }

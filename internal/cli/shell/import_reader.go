@@ -19,15 +19,20 @@ const (
 	maxTitleRecords = 10
 )
 
+// emptyRowModes says what becomes of a row of only empty fields. With "", it is an error if it may be an exported row of NULLs.
+var emptyRowModes = []string{"", "skip", "null"}
+
 // rowReader converts the records of a CSV file to the values of a table's columns.
 type rowReader struct {
 	records *csv.Reader
 	// limited bounds one record, which after an unclosed quote would be the rest of the file.
 	limited *io.LimitedReader
 	// header holds the column of each field, or nil for a field without a name.
-	header     []*importColumn
-	converter  fieldConverter
-	lineNumber int // Of the last row.
+	header           []*importColumn
+	converter        fieldConverter
+	lineNumber       int // Of the last row.
+	headerLineNumber int
+	emptyRowMode     string
 	// source restores what records discards: whether an empty field was quoted, and CR before a quoted LF.
 	source sourceText
 	// quotesAllFields and endsLinesWithCRLF describe the header. In such a file, quotes and CR say nothing about a value.
@@ -40,19 +45,21 @@ func newRowReader(source io.Reader, columns []importColumn, converter fieldConve
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
-	// A record with fewer values than an earlier one is a data row below a header that did not match.
+	// A record without more values than every earlier one may be a data row below a header that did not match.
 	maxValueCounts := make(map[rune]int)
 	for titleCount := range maxTitleRecords + 1 {
 		for _, delimiter := range ",;\t|" {
 			record := readHeader(csv.NewReader(bytes.NewReader(start)), delimiter, titleCount)
 			valueCount := len(slices.DeleteFunc(slices.Clone(record), func(field string) bool { return isBlank(field) }))
+			isWidest := valueCount > maxValueCounts[delimiter]
 			maxValueCounts[delimiter] = max(maxValueCounts[delimiter], valueCount)
-			if header := matchHeader(record, columns); header != nil && valueCount == maxValueCounts[delimiter] {
+			if header := matchHeader(record, columns); header != nil && isWidest {
 				limited := &io.LimitedReader{R: text, N: query.MaxRequestBytes}
 				converter.delimiter = delimiter
 				reader := &rowReader{limited: limited, header: header, converter: converter}
 				reader.records = csv.NewReader(io.TeeReader(limited, &reader.source.unparsed))
 				names := readHeader(reader.records, delimiter, titleCount)
+				reader.headerLineNumber, _ = reader.records.FieldPos(0)
 				reader.detectStyle(names)
 				// A space after each delimiter of the header is part of the delimiter.
 				reader.records.TrimLeadingSpace = delimiter != '\t' && len(names) > 1 &&
@@ -69,7 +76,8 @@ func newRowReader(source io.Reader, columns []importColumn, converter fieldConve
 	if bytes.ContainsRune(bytes.TrimSpace(firstLine), '\r') {
 		return nil, errors.New("lines end with CR alone; save the file with LF or CRLF")
 	}
-	return nil, fmt.Errorf("found no header whose fields are all distinct columns of the table (%s) or named by --skip; line 1 is %.200q",
+	return nil, fmt.Errorf("found no header whose fields are all distinct columns of the table (%s) or named by --skip, "+
+		"with more values than each title before it; line 1 is %.200q",
 		strings.Join(names, ", "), firstLine)
 }
 
@@ -118,34 +126,71 @@ func isBlank(fields ...string) bool {
 	return !slices.ContainsFunc(fields, func(field string) bool { return strings.TrimSpace(field) != "" })
 }
 
-// readRow skips blank records. It returns nil at the end of the file.
-func (r *rowReader) readRow() ([]any, error) {
+// keepsEmptyRow decides whether the record at lineNumber, whose fields are all empty and unquoted, is a row of NULLs.
+func (r *rowReader) keepsEmptyRow(lineNumber int) (bool, error) {
+	if r.emptyRowMode == "" && !r.endsLinesWithCRLF && !r.quotesAllFields { // The shell's own formats write neither.
+		return false, fmt.Errorf("line %d has no values; pass --empty-rows=null to insert a row of NULLs, or --empty-rows=skip", lineNumber)
+	}
+	return r.emptyRowMode == "null", nil
+}
+
+// forEachRow skips blank records.
+func (r *rowReader) forEachRow(handleRow func(row []any, lineNumber int) error) error {
+	handleEmptyRow := func(lineNumber int) error {
+		if isKept, err := r.keepsEmptyRow(lineNumber); !isKept {
+			return err
+		}
+		r.lineNumber = lineNumber
+		row, err := r.convertRecord(make([]string, len(r.header)), r.convertEmptyField)
+		if err != nil {
+			return err
+		}
+		return handleRow(row, lineNumber)
+	}
 	for {
 		r.limited.N = query.MaxRequestBytes
 		record, err := r.records.Read()
 		r.source.advanceTo(r.records.InputOffset())
+		for index, lineCount := 0, r.source.countLeadingEmptyLines(); len(r.header) == 1 && index < lineCount; index++ { // csv.Reader skips them.
+			if err := handleEmptyRow(r.source.lineCount + index + 1); err != nil {
+				return err
+			}
+		}
 		switch {
 		case r.limited.N == 0:
-			return nil, fmt.Errorf("record after line %d exceeds the limit of %d bytes", r.lineNumber, query.MaxRequestBytes)
+			return fmt.Errorf("record after line %d exceeds the limit of %d bytes", r.lineNumber, query.MaxRequestBytes)
 		case errors.Is(err, io.EOF):
-			return nil, nil
+			return nil
 		case err != nil:
-			return nil, err
+			return err
 		case !isBlank(record...) || len(r.header) == 1 || !r.quotesAllFields && bytes.ContainsRune(r.source.record, '"'):
 			r.lineNumber, _ = r.records.FieldPos(0)
-			return r.convertRecord(record)
+			var row []any
+			if row, err = r.convertRecord(record, r.convertField); err == nil {
+				err = handleRow(row, r.lineNumber)
+			}
+		case len(record) == len(r.header) && strings.Join(record, "") == "":
+			lineNumber, _ := r.records.FieldPos(0)
+			err = handleEmptyRow(lineNumber)
+		}
+		if err != nil {
+			return err
 		}
 	}
 }
 
-func (r *rowReader) convertRecord(record []string) ([]any, error) {
+func (r *rowReader) convertEmptyField(field string, index int) (any, error) {
+	return r.converter.convertField(field, false, r.header[index])
+}
+
+func (r *rowReader) convertRecord(record []string, convertField func(field string, index int) (any, error)) ([]any, error) {
 	row := make([]any, 0, len(r.header))
 	for index := range max(len(record), len(r.header)) {
 		hasColumn, hasField := index < len(r.header) && r.header[index] != nil, index < len(record)
 		switch {
 		case hasColumn && hasField && r.header[index].isSkipped:
 		case hasColumn && hasField:
-			value, err := r.convertField(record[index], index)
+			value, err := convertField(record[index], index)
 			if err != nil {
 				return nil, fmt.Errorf("line %d, column %s: %.100q %w", r.lineNumber, r.header[index].name, record[index], err)
 			}

@@ -21,6 +21,11 @@ func (s *sourceText) advanceTo(endOffset int64) {
 	s.record, s.endOffset = bytes.Clone(s.unparsed.Next(int(endOffset-s.endOffset))), endOffset
 }
 
+// countLeadingEmptyLines must precede findQuotedField.
+func (s *sourceText) countLeadingEmptyLines() int {
+	return bytes.Count(s.record[:len(s.record)-len(bytes.TrimLeft(s.record, "\r\n"))], []byte("\n"))
+}
+
 // findQuotedField takes a result of FieldPos. The calls for one record must be in the order of its fields.
 func (s *sourceText) findQuotedField(line, column int) (content string, isQuoted bool) {
 	for ; s.lineCount < line-1; s.lineCount++ {

@@ -144,8 +144,8 @@ func FuzzRowsMatchTheHeader(f *testing.F) {
 			columns:   []importColumn{{name: "a", kind: columnNumber}, {name: "b", kind: columnBlob}, {name: "c", kind: columnDate}},
 		}
 		_ = job.readRows(strings.NewReader(content), func(row []any, _ int) error {
-			if len(row) != strings.Count(job.insertSuffix, "?") {
-				t.Fatalf("parameters %v do not match %s", row, job.insertSuffix)
+			if len(row) != strings.Count(job.placeholders, "?") {
+				t.Fatalf("parameters %v do not match %s", row, job.placeholders)
 			}
 			return nil
 		})

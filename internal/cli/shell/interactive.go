@@ -22,7 +22,10 @@ func (s *Shell) RunInteractive(historyPath string) error {
 	s.isInteractive = true
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	defer stop()
-	editor := liner.NewLiner()
+	editor, err := newEditor()
+	if err != nil {
+		return err
+	}
 	defer editor.Close()
 	editor.SetCtrlCAborts(true)
 	editor.SetMultiLineMode(true)
@@ -81,10 +84,12 @@ func (s *Shell) readEntry(editor *liner.State) (string, error) {
 		prompt = "quorate*> "
 	}
 	for ; entry.Len() == 0 || input.isIncomplete(); prompt = "    ...> " {
+		s.unfinishedText = input.pending.String()
 		line, err := editor.Prompt(prompt)
 		if err != nil {
 			return "", err
 		}
+		line = strings.ReplaceAll(line, tabPlaceholder, "\t")
 		entry.WriteString(line + "\n")
 		input.addText(line+"\n", false)
 	}

@@ -60,11 +60,15 @@ func (g *statementGroup) recordPragma(statement inputItem) bool {
 	if !found || summary.Verb != query.VerbPragma || summary.Operands.IsMalformed || value == "" {
 		return false
 	}
-	g.pragmas = slices.DeleteFunc(g.pragmas, func(pragma scopedPragma) bool { return pragma.name == name })
+	g.resetPragma(name)
 	if syntax.IsPragmaEnabled(value) != defaultValue {
 		g.pragmas = append(g.pragmas, scopedPragma{name, statement})
 	}
 	return true
+}
+
+func (g *statementGroup) resetPragma(name string) {
+	g.pragmas = slices.DeleteFunc(g.pragmas, func(pragma scopedPragma) bool { return pragma.name == name })
 }
 
 func (g *statementGroup) areForeignKeysSuspended() bool {
@@ -103,7 +107,7 @@ func (s *Shell) runOutsideTransaction(ctx context.Context, statement inputItem) 
 	case isPragma:
 		return s.flushGroup(ctx)
 	case len(group.statements) == 0 && !statement.summary.MayWrite:
-		return s.sendStatements(ctx, statement)
+		return s.sendWithPragmas(ctx, group.listPragmas(), statement)
 	case s.isBatched(statement.text): // It cannot be part of a transaction.
 		if err := s.flushGroup(ctx); err != nil {
 			return err
@@ -175,7 +179,8 @@ func findTableName(statement string) string {
 }
 
 func (s *Shell) sendWithPragmas(ctx context.Context, pragmas []inputItem, statement inputItem) error {
-	if !statement.summary.MayWrite {
+	_, isScoped := scopedPragmaDefaults[strings.ToLower(statement.summary.Operands.Name)]
+	if !statement.summary.MayWrite && !isScoped {
 		return s.sendStatements(ctx, statement)
 	}
 	return s.sendStatements(ctx, append(slices.Clone(pragmas), statement)...)

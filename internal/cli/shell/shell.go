@@ -46,6 +46,8 @@ type Shell struct {
 	group       statementGroup
 	// fileDepth counts the running .read commands.
 	fileDepth int
+	// unfinishedText is the part of a statement that precedes the line in the editor.
+	unfinishedText string
 }
 
 // errQuit ends the session successfully.
@@ -92,10 +94,14 @@ func (s *Shell) runSource(ctx context.Context, source io.Reader) error {
 
 func (s *Shell) runItems(ctx context.Context, items []inputItem) error {
 	if index := slices.IndexFunc(items, func(item inputItem) bool { return item.err != nil }); index >= 0 {
+		s.transaction.recordSkippedInput()
 		return s.locateError(items[index], fmt.Errorf("%w%s", items[index].err, describeUnsent(slices.Concat(s.group.statements, items))))
 	}
-	for _, item := range items {
+	for index, item := range items {
 		if err := s.runItem(ctx, item); err != nil {
+			if index < len(items)-1 {
+				s.transaction.recordSkippedInput()
+			}
 			return err
 		}
 	}

@@ -15,6 +15,15 @@ import (
 type queuedTransaction struct {
 	statements []inputItem
 	byteCount  int
+	// isIncomplete is set once an error has kept statements of the input from being queued.
+	isIncomplete bool
+}
+
+// recordSkippedInput keeps COMMIT from sending a part of its statements. t may be nil.
+func (t *queuedTransaction) recordSkippedInput() {
+	if t != nil {
+		t.isIncomplete = true
+	}
 }
 
 // checkSize keeps failing once a statement has been refused, so COMMIT cannot send the others.
@@ -65,9 +74,13 @@ func (s *Shell) beginTransaction() error {
 func (s *Shell) endTransaction(ctx context.Context, isCommit bool) error {
 	ended := s.transaction
 	s.transaction = nil
+	s.group.resetPragma("defer_foreign_keys") // As in SQLite, it ends with the transaction.
 	if !isCommit {
 		s.printMessage("Rolled back. Queued statements that were not run: %d", len(ended.statements))
 		return nil
+	}
+	if ended.isIncomplete {
+		return errors.New("the transaction was not run: an earlier error skipped a part of its input")
 	}
 	if err := ended.checkSize(s.maxRequestBytes); err != nil || len(ended.statements) == 0 {
 		return err
