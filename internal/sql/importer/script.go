@@ -1,15 +1,18 @@
 package importer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"quorate/internal/platform/memory"
 	"quorate/internal/query"
 	"quorate/internal/sql/sqlite"
 	"quorate/internal/sql/syntax"
@@ -28,13 +31,14 @@ const (
 // runScript runs the statements in source, and holds only about one of them in memory.
 func (j *importJob) runScript(conn *sqlite.Conn, source io.Reader) error {
 	script := scriptReader{source: transform.NewReader(source, unicode.BOMOverride(transform.Nop))}
+	defer script.reservation.Resize(0)
 	runner := statementRunner{job: j, conn: conn}
 	for number := 1; ; number++ {
 		statement, err := script.readStatement()
 		switch {
 		case err != nil:
 			return err
-		case statement != "":
+		case statement.sql != "":
 		case number == 1:
 			return errors.New("the input is empty")
 		case conn.InTransaction():
@@ -45,12 +49,12 @@ func (j *importJob) runScript(conn *sqlite.Conn, source io.Reader) error {
 		if failure := j.poll(); failure != nil {
 			return failure
 		}
-		if isRollback(statement) {
+		if isRollback(statement.sql) {
 			return fmt.Errorf("statement %d is ROLLBACK, which marks a dump that had errors", number)
 		}
 		conn.SetLimits(sqlite.Limits{GrowthBytes: baseGrowthBytes + growthPerScriptByte*script.byteCount})
 		if err := runner.runStatement(number, statement); err != nil {
-			return fmt.Errorf("statement %d (%.60q): %w", number, statement, err)
+			return fmt.Errorf("statement %d (%.60q): %w", number, statement.sql, err)
 		}
 	}
 }
@@ -71,16 +75,17 @@ type statementRunner struct {
 	hasInvalidText, hasCheckViolation bool
 }
 
-func (r *statementRunner) runStatement(number int, statement string) error {
+func (r *statementRunner) runStatement(number int, source scriptStatement) error {
+	statement := source.sql
 	if number <= len(dumpHeader) && statement == dumpHeader[number-1] {
 		r.headerMatchCount++
 	}
-	if !r.hasInvalidText && !utf8.ValidString(statement) {
+	if !r.hasInvalidText && (!utf8.ValidString(statement) || slices.ContainsFunc(source.values, isInvalidText)) {
 		r.hasInvalidText = true
 		r.job.addWarning("statement %d (%.60q) is the first that is not valid UTF-8. Its bytes are stored unchanged, and clients "+
 			"cannot read them as text. If the script has another encoding, convert it with iconv and restore it again", number, statement)
 	}
-	err := r.conn.Execute(statement)
+	err := executeStatement(r.conn, source)
 	isDumpedRow := r.headerMatchCount == len(dumpHeader) && strings.HasPrefix(statement, "INSERT INTO ")
 	failure, found := errors.AsType[*query.Error](err)
 	if !found || failure.SQLiteCode != codeConstraintCheck || !isDumpedRow {
@@ -91,7 +96,12 @@ func (r *statementRunner) runStatement(number int, statement string) error {
 		r.hasCheckViolation = true
 		r.job.addWarning("statement %d (%.60q) is the first whose row is kept despite a violation: %v", number, statement, err)
 	}
-	return r.conn.Execute("PRAGMA ignore_check_constraints=ON;" + statement + ";PRAGMA ignore_check_constraints=OFF")
+	return cmp.Or(r.conn.Execute("PRAGMA ignore_check_constraints=ON"), executeStatement(r.conn, source),
+		r.conn.Execute("PRAGMA ignore_check_constraints=OFF"))
+}
+
+func isInvalidText(value query.Value) bool {
+	return value.Kind() == query.KindText && !utf8.Valid(value.Bytes())
 }
 
 // checkScriptResult refuses a script that would only erase the database. sqlite3 prints such a dump,
@@ -127,19 +137,30 @@ type scriptReader struct {
 	byteCount int64
 	pending   string
 	isAtEnd   bool
+	// reservation covers the buffer of pending and the values of the last statement.
+	reservation memory.Reservation
 }
 
-// readStatement returns the next statement, or "" at the end.
-func (r *scriptReader) readStatement() (string, error) {
+// readStatement returns the next statement, whose sql is "" at the end.
+func (r *scriptReader) readStatement() (scriptStatement, error) {
 	for {
 		// A statement is known to be whole only if text follows its semicolon.
 		if statement, rest := syntax.CutStatement(r.pending); r.isAtEnd || statement != "" && rest != "" {
 			consumed := r.pending[:len(r.pending)-len(rest)]
 			r.pending = rest
-			return statement, syntax.CheckComments(consumed)
+			extracted := extractLargeLiterals(statement)
+			if extracted.values != nil { // The literals' text is freed before SQLite needs memory for their values.
+				r.pending = strings.Clone(rest)
+				retainedBytes := len(rest) + len(extracted.sql)
+				for _, value := range extracted.values {
+					retainedBytes += len(value.Bytes())
+				}
+				r.reservation.Resize(int64(retainedBytes))
+			}
+			return extracted, syntax.CheckComments(consumed)
 		}
 		if err := r.readChunk(); err != nil {
-			return "", err
+			return scriptStatement{}, err
 		}
 	}
 }
@@ -149,9 +170,14 @@ func (r *scriptReader) readChunk() error {
 	if len(r.pending) > maxStatementBytes {
 		return query.NewError(query.ClassLimit, "a statement exceeds the limit of %d bytes", maxStatementBytes)
 	}
+	chunkBytes := max(scriptChunkBytes, min(len(r.pending), maxStatementBytes-len(r.pending)))
+	if r.reservation.Resize(0); !r.reservation.RaiseTo(int64(len(r.pending) + chunkBytes)) {
+		return query.NewError(query.ClassLimit, "a statement of more than %d bytes would exceed the node's memory", len(r.pending))
+	}
 	var text strings.Builder
+	text.Grow(len(r.pending) + chunkBytes)
 	text.WriteString(r.pending)
-	readCount, err := io.CopyN(&text, r.source, int64(max(scriptChunkBytes, min(len(r.pending), maxStatementBytes-len(r.pending)))))
+	readCount, err := io.CopyN(&text, r.source, int64(chunkBytes))
 	r.isAtEnd = errors.Is(err, io.EOF)
 	if err != nil && !r.isAtEnd {
 		return err
