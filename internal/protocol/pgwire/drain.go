@@ -16,7 +16,6 @@ const drainingParameter = "quorate.draining"
 type connectionDrain struct {
 	// isBetweenTransactions is valid while the connection is not busy. It is false during the startup.
 	isBetweenTransactions atomic.Bool
-	isReported            bool
 
 	// Only Drain uses these: transitionCount has had the value observedCount since observedTime.
 	observedCount uint64
@@ -53,8 +52,7 @@ func (c *connection) updateDrainState() {
 	if isAbsent := c.transaction.isAbsent(); isAbsent != c.drain.isBetweenTransactions.Load() {
 		c.drain.isBetweenTransactions.Store(isAbsent)
 	}
-	if c.server.drain.IsDraining() && !c.drain.isReported {
-		c.drain.isReported = true
+	if c.server.drain.IsDraining() { // A pool may start to listen only after the startup.
 		c.output.appendParameterStatus(drainingParameter, "on")
 	}
 }

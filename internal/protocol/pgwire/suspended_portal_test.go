@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"quorate/internal/sql/sqltest"
-	"quorate/internal/sql/transaction"
 	"quorate/internal/storage/pagestore"
 	"quorate/internal/storage/pagestoretest"
 )
@@ -14,7 +13,9 @@ import (
 func fetchAfterIdleTimeout(t *testing.T, keepAliveInterval time.Duration, expected string) {
 	const idleTimeout = 2 * time.Second
 	store := pagestoretest.OpenStore(t, pagestore.Options{CacheBytes: 32 << 20})
-	node := &testNode{leader: sqltest.OpenLeader(t, store, sqltest.Options{Transactions: transaction.Options{IdleTimeout: idleTimeout}})}
+	var options sqltest.Options
+	options.Transactions.IdleTimeout = idleTimeout
+	node := &testNode{leader: sqltest.OpenLeader(t, store, options)}
 	_, url := startServer(t, node, Options{keepAliveInterval: keepAliveInterval})
 	executeUntranslated(t, node, "CREATE TABLE t (id INTEGER); INSERT INTO t VALUES (1), (2), (3)")
 	frontend := connectFrontend(t, url)
