@@ -6,4 +6,3 @@
 - Fix: A keyed transaction that fails looks up its key, and gives 23Q01 (libSQL: `OUTCOME_UNKNOWN`) after an earlier run. A libSQL `batch()` with savepoints is one atomic request. Check writes that were issued again after a failed retry.
 - Test: `TestKeyedRetryThatFailsReportsItsEarlierRun`
 - Cost: One log round trip for each final error of a keyed transaction.
-- Open: A PostgreSQL retry that cannot be planned after a schema change gets 23Q01 instead of its first result. Treat 23Q01 as an earlier run.

@@ -1,4 +1,4 @@
-# transactions-6
+# transactions-6: the retry of a keyed request got an error that means no effect
 
-- Finder: a model tester (transactions).
-- [history-1](bug-history-1.md) has the symptom, cause, state and test.
+- **Finder:** a model tester (transactions).
+- **Fix:** [history-4](bug-history-4.md) has the symptom, cause, fix and test.

@@ -63,6 +63,8 @@ func (c *connection) runQueue() error {
 		shouldRetry, err := c.isCausedByOutdatedSchema(&c.planner, err)
 		switch {
 		case shouldRetry:
+		case !isSent && b.prepareStoredResult():
+			return b.finishQueue(b.sendRequest())
 		case b.index > 0, errors.Is(err, errColumnsChanged): // The client must receive the results of the earlier statements before the error.
 			return c.runQueueInteractively()
 		default:
