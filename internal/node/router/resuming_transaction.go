@@ -32,14 +32,18 @@ type resumingTransaction struct {
 	endReason error
 	// needsLeader is hasWritesOrLocks for options.ResumedLog.
 	needsLeader bool
-	// lastCallTime is on the monotonic clock.
-	lastCallTime  time.Duration
+	// lastCallTime is the end of the last call, and answeredCallTime the start of the last one that a leader has
+	// answered, on the monotonic clock.
+	lastCallTime, answeredCallTime time.Duration
+
+	idleTimer     *time.Timer
 	stopLockWatch func() bool
 	results       resumedResults
 }
 
 func newResumingTransaction(r *Router, options service.TransactionOptions, opened service.ResumableTransaction) *resumingTransaction {
-	return &resumingTransaction{router: r, options: options, current: opened, lastCallTime: timeutil.ReadMonotonicClock()}
+	now := timeutil.ReadMonotonicClock()
+	return &resumingTransaction{router: r, options: options, current: opened, lastCallTime: now, answeredCallTime: now}
 }
 
 // hasWritesOrLocks reports whether only a leader can confirm the commit of open.
@@ -115,9 +119,10 @@ func (t *resumingTransaction) retryCallLocked(ctx context.Context, call func() (
 		if err := t.resumeLocked(ctx); err != nil {
 			return err
 		}
-		release := held.getRelease()
+		release, startTime := held.getRelease(), timeutil.ReadMonotonicClock()
 		needsResumption, err := call()
 		if !needsResumption {
+			t.answeredCallTime = startTime
 			return err
 		}
 		if !t.suspendLocked() || resumptionCount == maxResumptionCount || !schedule.recordFailure(err) {
@@ -141,6 +146,9 @@ func (t *resumingTransaction) suspendLocked() bool {
 func (t *resumingTransaction) resumeLocked(ctx context.Context) error {
 	if t.current != nil || t.endReason != nil {
 		return t.endReason
+	}
+	if t.needsLeader && t.mayHaveLostRowidsLocked() {
+		return t.abortLocked(errResumedTooLate)
 	}
 	resumed, err := t.router.openTransaction(ctx, t.options)
 	switch {
@@ -174,6 +182,7 @@ func (t *resumingTransaction) endLocked(reason error) {
 func (t *resumingTransaction) forgetCurrentLocked() {
 	if t.stopLockWatch != nil {
 		t.stopLockWatch()
+		t.idleTimer.Stop()
 	}
 	t.current, t.stopLockWatch = nil, nil
 }
@@ -191,6 +200,7 @@ func (t *resumingTransaction) watchLocksLocked() {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	t.cancelRelocking.Store(&cancel)
+	t.scheduleIdleCheckLocked()
 	t.stopLockWatch = context.AfterFunc(lockContext, func() {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
