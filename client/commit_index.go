@@ -35,7 +35,7 @@ func (c *Client) sendTrackedAttempt(ctx context.Context, node *endpoint, call *c
 	}
 	commit, retrySinceIndex := c.lastCommit.Load(), call.retrySinceIndex
 	sinceIndex := max(commit.index, 1)
-	if !c.options.DisableRetries && time.Since(commit.observedAt) < 2*commitLifetime {
+	if !c.options.DisableRetries && commit.index > 0 {
 		// The commit index decreases if the cluster has been created again.
 		call.retrySinceIndex = min(cmp.Or(retrySinceIndex, sinceIndex), sinceIndex)
 	}
@@ -53,8 +53,7 @@ func (c *Client) sendTrackedAttempt(ctx context.Context, node *endpoint, call *c
 	return failure
 }
 
-// refreshCommit reads the commit index from node unless a recent one is known. It
-// ignores a permanent failure, such as that of a proxy that does not expose /status.
+// refreshCommit reads the commit index from node unless a recent one is known.
 func (c *Client) refreshCommit(ctx context.Context, node *endpoint) *Error {
 	if c.options.DisableRetries || time.Since(c.lastCommit.Load().observedAt) < commitLifetime {
 		return nil
@@ -73,6 +72,27 @@ func (c *Client) refreshCommit(ctx context.Context, node *endpoint) *Error {
 		c.lastCommit.Store(&observedCommit{index: status.CommitIndex})
 	case failure.isTransient():
 		return failure
+	default: // A proxy does not expose /status.
+		return c.refreshCommitByWrite(ctx, node)
+	}
+	return nil
+}
+
+// refreshCommitByWrite takes the commit index from a write that changes nothing. It ignores a permanent
+// failure, which the caller's own write reports.
+func (c *Client) refreshCommitByWrite(ctx context.Context, node *endpoint) *Error {
+	var response struct {
+		Index uint64 `json:"raft_index"`
+	}
+	failure := c.sendAttempt(ctx, node, &call{
+		method: http.MethodPost, path: pathsByMode[ModeWrite] + "?raft_index&errors=v2", body: []byte(`["SELECT 1"]`),
+		readResponse: newDocumentReader(&response),
+	})
+	switch {
+	case failure == nil && response.Index > 0:
+		c.recordCommit(response.Index)
+	case failure != nil && failure.isTransient():
+		return newError(ClassUnavailable, "not executed: get the commit index from %s: %v", node.url, failure)
 	}
 	return nil
 }
