@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -75,6 +76,9 @@ func formatComparable(column pgconn.FieldDescription, value []byte) string {
 	}
 }
 
+// extensionPattern matches PostgreSQL's errors for the well-typed statements that only SQLite's dialect has.
+var extensionPattern = regexp.MustCompile(`^non-integer constant in (ORDER|GROUP) BY$`)
+
 // comparison runs statements on both servers and counts the outcomes.
 type comparison struct {
 	quorate, reference                                    *pgx.Conn
@@ -113,13 +117,17 @@ func (c *comparison) compareStatement(t *testing.T, seed uint64, statement gener
 	switch {
 	case actual.failure != nil && expected.failure != nil:
 		c.invalidCount++
+		// Either system may find another of several invalid values first, but no error may be internal.
+		if strings.HasPrefix(actual.failure.Code, "XX") {
+			t.Errorf("seed %d: %s %q\n%s", seed, statement.sql, statement.parameters, formatDifference(actual, expected))
+		}
 	case actual.failure != nil:
 		c.refusedCount++
 		if actual.failure.Hint == "" && !statement.isIllTyped {
 			t.Errorf("seed %d: %s %q\nwas refused without a hint: %s", seed, statement.sql, statement.parameters, actual.text)
 		}
 		t.Logf("refused: %s", actual.text)
-	case expected.failure != nil && (strings.HasPrefix(expected.failure.Code, "42") ||
+	case expected.failure != nil && (strings.HasPrefix(expected.failure.Code, "42") && (statement.isIllTyped || extensionPattern.MatchString(expected.failure.Message)) ||
 		statement.isIllTyped && strings.HasPrefix(actual.text, "SELECT 0") || // The plan decides whether an invalid cast runs for no result.
 		expected.failure.Code == "22023" && strings.Contains(statement.sql, "_each(")): // SQLite's json_each also reads arrays.
 		c.extendedCount++ // SQLite's dialect has a form that PostgreSQL lacks, such as a boolean used as a number.
@@ -188,13 +196,13 @@ func compareSeeds(t *testing.T, count uint64, zone string) comparison {
 
 // Each statement must give PostgreSQL's result, or fail with a hint and change nothing.
 func TestGeneratedStatementsMatchPostgreSQL(t *testing.T) {
-	if c := compareSeeds(t, *seedCount, "UTC"); c.refusedCount*10 > c.equalCount {
-		t.Error("more than a tenth of the valid statements were refused")
+	if c := compareSeeds(t, *seedCount, "UTC"); c.refusedCount*30 > c.equalCount {
+		t.Error("more than a thirtieth of the valid statements were refused")
 	}
 }
 
 func TestGeneratedStatementsMatchPostgreSQLInClientTimeZone(t *testing.T) {
-	if c := compareSeeds(t, (*seedCount+9)/10, "America/New_York"); c.refusedCount > c.equalCount {
-		t.Error("more than half of the valid statements were refused")
+	if c := compareSeeds(t, (*seedCount+9)/10, "America/New_York"); c.refusedCount*3 > c.equalCount {
+		t.Error("more than a quarter of the valid statements were refused")
 	}
 }

@@ -73,10 +73,8 @@ func (s *decimalSum) GetResult() (query.Value, error) {
 	switch {
 	case s.rowCount == 0:
 		return query.Value{}, nil
-	case s.floatTotal != nil && s.isAverage:
-		return s.floatTotal.getTotal(s.rowCount)
 	case s.floatTotal != nil:
-		return s.floatTotal.getTotal(1)
+		return s.floatTotal.getTotal(s.isAverage, s.rowCount)
 	}
 	scale := max(0, len(s.rowCountByScale)-1)
 	for scale > 0 && s.rowCountByScale[scale] == 0 {

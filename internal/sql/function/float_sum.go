@@ -38,6 +38,8 @@ type floatSum struct {
 	flags       byte
 	total       float64
 	hasOverflow bool
+	// hasOtherAddend is set by any number but -0. PostgreSQL's sum, unlike its average, starts with the first number.
+	hasOtherAddend bool
 	// frame holds the numbers in a window. A subtraction would not undo the rounding, so a removal
 	// sets isStale, and getTotal then adds them again.
 	frame   []float64
@@ -58,6 +60,7 @@ func (s *floatSum) updateFrame(addend []byte, direction int64) {
 }
 
 func (s *floatSum) addNumber(number float64) {
+	s.hasOtherAddend = s.hasOtherAddend || number != 0 || !math.Signbit(number)
 	total := s.total + number
 	if s.flags&addendIsFloat4 != 0 {
 		total = float64(float32(total))
@@ -65,10 +68,10 @@ func (s *floatSum) addNumber(number float64) {
 	s.total, s.hasOverflow = total, s.hasOverflow || math.IsInf(total, 0) && !math.IsInf(s.total, 0) && !math.IsInf(number, 0)
 }
 
-// getTotal returns the sum divided by divisor.
-func (s *floatSum) getTotal(divisor int64) (query.Value, error) {
+// getTotal returns the sum, or with isAverage the sum divided by rowCount.
+func (s *floatSum) getTotal(isAverage bool, rowCount int64) (query.Value, error) {
 	if s.isStale {
-		s.total, s.hasOverflow, s.isStale = 0, false, false
+		s.total, s.hasOverflow, s.hasOtherAddend, s.isStale = 0, false, false, false
 		for _, number := range s.frame {
 			s.addNumber(number)
 		}
@@ -76,5 +79,12 @@ func (s *floatSum) getTotal(divisor int64) (query.Value, error) {
 	if s.hasOverflow {
 		return query.Value{}, sqlstate.NewError(sqlstate.NumericValueOutOfRange, "a floating-point sum is out of range")
 	}
-	return types.NewFloat(s.total / float64(divisor))
+	switch {
+	case isAverage:
+		return types.NewFloat(s.total / float64(rowCount))
+	case s.hasOtherAddend:
+		return types.NewFloat(s.total)
+	default:
+		return types.NewFloat(math.Copysign(0, -1))
+	}
 }

@@ -131,3 +131,13 @@ func normalizeNumber(text []byte) (query.Value, error) {
 	}
 	return types.Numeric.ParseText(text)
 }
+
+// requireNormalizedNumbers examines a document for a unique key, in which SQLite compares the text.
+func requireNormalizedNumbers(document []byte) (query.Value, error) {
+	key, err := types.NewJSONB(document, normalizeNumber)
+	if err == nil && !bytes.Equal(key.Bytes(), document) {
+		return query.Value{}, sqlstate.NewError(sqlstate.FeatureNotSupported, "a unique jsonb column cannot hold %.64s, in which a number has trailing zeros", document).
+			WithHint("Write 1.5 instead of 1.50, or use a unique index on CAST(column AS JSONB) instead of the column.")
+	}
+	return key, err
+}

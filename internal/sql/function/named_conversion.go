@@ -22,6 +22,8 @@ const (
 	Float4ToNumeric Conversion = "numeric from single"
 	Float4ToText    Conversion = "text from single"
 	TrimmedNumeric  Conversion = "numeric trimmed"
+	// UniqueJSONB refuses a document that equals one with another text.
+	UniqueJSONB Conversion = "jsonb unique"
 	// RefusedShift always fails.
 	RefusedShift Conversion = "bigint shifted"
 
@@ -41,6 +43,7 @@ var conversions = map[Conversion]func(query.Value) (query.Value, error){
 	TrimmedNumeric: newConversion(types.ReadDecimal, func(number decimal.Decimal) (query.Value, error) {
 		return query.NewText(number.String()), nil
 	}),
+	UniqueJSONB: newConversion(readCanonicalDocument, requireNormalizedNumbers),
 	RefusedShift: func(result query.Value) (query.Value, error) {
 		return query.Value{}, sqlstate.NewError(sqlstate.NumericValueOutOfRange, "a shift with the result %d exceeds the width of its left operand", result.Integer()).
 			WithHint("Shift CAST(value AS BIGINT).")

@@ -25,7 +25,7 @@ func (s *Session) checkPrecondition(sql string) error {
 }
 
 // buildFormIndexDrops returns the statements that must precede sql if it drops a column. SQLite refuses
-// to drop an indexed column, and the client did not create its form index. A marker in the column must stay.
+// to drop an indexed column, and the client did not create its form index.
 func (s *Session) buildFormIndexDrops(sql string) (drops string, _ error) {
 	sql, _ = syntax.CutStatement(sql)
 	tree, _ := syntax.SQLite.Parse(sql)
@@ -33,12 +33,7 @@ func (s *Session) buildFormIndexDrops(sql string) (drops string, _ error) {
 	if !isDrop {
 		return "", nil
 	}
-	table, err := s.catalog.GetRelation(drop.Table.Unquote())
-	if table == nil || err != nil {
-		return "", err
-	}
-	drops = table.FormatReplacementMarker(drop.Column.Unquote())
-	err = s.ForEachRow("SELECT sql FROM sqlite_schema WHERE name GLOB '"+types.FormIndexPrefix+"*' AND tbl_name = "+
+	err := s.ForEachRow("SELECT sql FROM sqlite_schema WHERE name GLOB '"+types.FormIndexPrefix+"*' AND tbl_name = "+
 		syntax.QuoteString(drop.Table.Unquote())+" COLLATE NOCASE", func(row []query.Value) error {
 		definition, _ := syntax.SQLite.Parse(string(row[0].Bytes()))
 		index, isIndex := definition.(*syntax.CreateIndex)

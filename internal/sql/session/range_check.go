@@ -47,7 +47,7 @@ func keepsValue(change *sqlite.RowChange, index int, number query.Value) bool {
 }
 
 // loadRangeTypes bypasses the catalog's cache, which hides the types of untyped tables.
-func (s *Session) loadRangeTypes(writes []tableWrite) (map[string][]types.Type, error) {
+func (s *Session) loadRangeTypes(writes []tableWrite, skipsUntypedTables bool) (map[string][]types.Type, error) {
 	typesByTable := map[string][]types.Type{}
 	for _, write := range writes {
 		if typesByTable[write.table] != nil {
@@ -57,7 +57,7 @@ func (s *Session) loadRangeTypes(writes []tableWrite) (map[string][]types.Type, 
 		if err != nil {
 			return nil, err
 		}
-		if loaded.Relation != nil {
+		if loaded.Relation != nil && (!skipsUntypedTables || loaded.IsTyped()) {
 			typesByTable[write.table] = loaded.ListRangeTypes()
 		}
 	}
@@ -71,7 +71,7 @@ func (s *Session) startRangeCheck(statement *preparedStatement, sql string) (err
 			s.AddRowObserver(s.ranges.observeRow)
 			s.ranges.isInstalled = true
 		}
-		statement.rangeTypes, err = s.loadRangeTypes(statement.writes)
+		statement.rangeTypes, err = s.loadRangeTypes(statement.writes, strings.HasPrefix(sql, translate.ChecksTypedRangesMarker))
 	}
 	s.ranges.typesByTable, s.ranges.failure = statement.rangeTypes, nil
 	return err

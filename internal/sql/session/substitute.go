@@ -26,12 +26,19 @@ func (r *scriptRun) executeOrSubstitute(statement *preparedStatement, sql string
 		return r.executeStatement(statement)
 	}
 	counters, isDone := s.Counters(), false
+	typing, err := s.readTableTyping(sql)
+	if err != nil {
+		return err
+	}
 	if s.Substitute != nil {
 		isDone, err = s.Substitute(s, sql)
 	}
 	if err == nil && !isDone {
 		s.SetCounters(counters)
 		err = r.executeStatement(statement)
+	}
+	if err == nil {
+		err = s.restoreTableTyping(typing)
 	}
 	// SQLite and a substitute flush virtual tables at different times, and each flush changes the counters. Only the
 	// replay of a 0.2.0 log, which chooses no rowids, needs them as SQLite leaves them.

@@ -40,7 +40,7 @@ func (c *nameContext) needsName(token, next Token) bool {
 		return false
 	case !c.hasColumns, c.group.isInValues:
 		return isStrict && c.group.isInValues
-	case next.Text == ".", c.previous.IsAny(".", "AS", "FROM", "JOIN"), c.isWindowName(next):
+	case next.Text == ".", c.previous.IsAny(".", "AS", "JOIN"), c.previous.Is("FROM") && !c.secondPrevious.Is("DISTINCT"), c.isWindowName(next):
 		return false
 	case strings.HasSuffix(c.previous.Text, "`"): // An alias, which would merge with the name before it.
 		return false
@@ -118,5 +118,5 @@ func (c *nameContext) precedesValue(token Token) bool {
 		return c.group.isValueList
 	}
 	return token.IsAny("IS", "IN", "LIKE", "GLOB", "MATCH", "REGEXP", "ESCAPE", "BETWEEN", "RAISE") ||
-		token.Is("NOT") && c.previous.Is("IS") || token.Is("AND") && c.group.isInBetween
+		token.Is("NOT") && c.previous.Is("IS") || token.Is("FROM") && c.previous.Is("DISTINCT") || token.Is("AND") && c.group.isInBetween
 }

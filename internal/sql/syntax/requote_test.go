@@ -20,6 +20,7 @@ var requotedSamples = []string{
 	`SELECT ~a~ FROM (SELECT ~a~, max("b") FROM t) WHERE a = "max(""b"")"`,
 	`CREATE TRIGGER "g" AFTER UPDATE OF "a" ON "t" WHEN ~a~ BEGIN SELECT RAISE(ABORT, "refused") WHERE ~b~ = new."a"; END`,
 	`SELECT sum(~a~) OVER "v", rank() OVER ("w" ORDER BY ~b~) FROM t WINDOW "v" AS (), "w" AS ("v") UNION SELECT ~a~ AS b, 1`,
+	`DELETE FROM t WHERE a IS DISTINCT FROM "x" AND b IS NOT DISTINCT FROM ~c~ || ''`,
 	`SELECT '"a"' /* "b" */ ), "unterminated`,
 }
 
@@ -28,6 +29,12 @@ func TestRequoteNamesKeepsDoubleQuotesOnlyWhereAStringIsExpected(t *testing.T) {
 		if actual, expected := RequoteNames(strings.ReplaceAll(sample, "~", `"`)), strings.ReplaceAll(sample, "~", "`"); actual != expected {
 			t.Errorf("actual   %s\nexpected %s", actual, expected)
 		}
+	}
+}
+
+func TestRequoteAllNamesChecksOperandOfDistinctFrom(t *testing.T) {
+	if actual := RequoteAllNames(`DELETE FROM "t" WHERE a IS DISTINCT FROM "b"`); actual != "DELETE FROM \"t\" WHERE a IS DISTINCT FROM `b`" {
+		t.Errorf("result %s, expected b in backticks", actual)
 	}
 }
 

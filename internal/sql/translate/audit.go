@@ -108,7 +108,7 @@ func (t *translator) checkStoredDefinitions(relation *Relation, events eventSet)
 func (t *translator) auditView(view *Relation) (fields []field, lowered *loweredQuery) {
 	fields = slices.Clone(view.fields)
 	auditor := translator{translation: t.translation, text: view.text, isDefinition: true, isForeign: true, audit: &audit{}}
-	auditor.checkViewDependencies(view.view.Name)
+	auditor.checkDependencies(view.view.Name)
 	auditor.recordZonedDefinition(view.view.Name)
 	auditor.runAuditStep(func() {
 		lowered = auditor.lowerSelect(view.view.Select, nil, nil)
@@ -134,7 +134,7 @@ func (t *translator) auditRelation(search *audit, relation *Relation, events eve
 	for _, stored := range relation.triggers {
 		if events&eventsByName[strings.ToUpper(stored.Event.Text)] != 0 {
 			search.object, auditor.text = fmt.Sprintf("trigger %.64q", stored.Name.Unquote()), stored.text
-			auditor.checkViewDependencies(stored.Name)
+			auditor.checkDependencies(stored.Name)
 			auditor.recordZonedDefinition(stored.Name)
 			auditor.runAuditStep(func() { auditor.lowerTrigger(&textEditor{text: stored.text}, stored.CreateTrigger, relation) })
 		}

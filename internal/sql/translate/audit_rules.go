@@ -141,6 +141,7 @@ func (a *audit) inspectComparison(operator string, kind types.Kind, values []ope
 // definition has a call of package function there, whose kind an audit takes for Any.
 func (a *audit) inspectAssignment(value operand, column *field) {
 	a.inspectLimit(value, column)
+	a.inspectStoredType(value, column)
 	if a == nil || value.constant != nil || column.Kind != types.Integer && (column.Kind != types.Numeric || !column.IsLimited) {
 		return
 	}
@@ -155,3 +156,38 @@ func (a *audit) inspectAssignment(value operand, column *field) {
 
 // numericArithmetic matches the calls that the audit has produced. Those in the definition itself are quoted.
 var numericArithmetic = regexp.MustCompile(function.Prefix + `numeric_(add|subtract|multiply|divide|avg)\(`)
+
+// storeCallPattern matches the call with which a translated definition rounds a value to the type of a column.
+var storeCallPattern = regexp.MustCompile("^`" + function.Prefix + "store`" + `\(.*, '([a-z0-9]+\([0-9,]+\))'\)$`)
+
+// inspectStoredType finds a definition of release 0.3.0 or 0.4.0, which has no dependency comment, whose
+// target column has received another type.
+func (a *audit) inspectStoredType(value operand, column *field) {
+	if a == nil || column.definition == nil || column.Kind == types.Any {
+		return
+	}
+	if match := storeCallPattern.FindStringSubmatch(value.sql); match != nil && types.ParseDeclared(match[1]) != column.Type {
+		a.recordFinding("converts a value to %s, an earlier type of column %.64q", match[1], column.name)
+	}
+}
+
+// inspectText finds a column whose text in SQLite lacks the zeros of its scale, or is 1 instead of true.
+func (a *audit) inspectText(operation string, values ...operand) {
+	for _, value := range values {
+		if a != nil && (value.form == formStored && (value.Kind == types.Boolean || value.Kind == types.Numeric && value.Scale > 0) || value.Kind == types.Numeric && value.hasStoredSource) {
+			a.recordFinding("applies SQLite's %q to a value of type %s", operation, value.Kind)
+		}
+	}
+}
+
+// inspectCast finds a cast of a numeric that SQLite truncates or ignores, where PostgreSQL rounds.
+func (a *audit) inspectCast(value operand, target types.Type) {
+	switch {
+	case a == nil:
+	case target.Kind == types.Text:
+		a.inspectText("CAST", value)
+	case isStoredNumeric(value) && (target.Kind == types.Integer || target.Kind == types.Numeric && target.IsLimited) &&
+		(value.form != formStored || a.getScaleBound(value) > int(target.Scale)):
+		a.recordFinding("applies SQLite's \"CAST\", which does not round, to a value of type numeric")
+	}
+}

@@ -66,7 +66,9 @@ func combineKinds(operation string, left, right types.Kind) types.Kind {
 func (t *translator) mergeValues(operation string, values []operand) valueType {
 	hasUnknownScale := slices.ContainsFunc(values, func(value operand) bool { return value.hasUnknownScale })
 	hasStoredSource := slices.ContainsFunc(values, isStoredNumeric)
+	isDayCount := slices.ContainsFunc(values, func(value operand) bool { return value.isDayCount })
 	merged := t.convertAlternatives(operation, values)
+	merged.isDayCount = isDayCount && merged.Kind == types.Float
 	merged.hasStoredSource = hasStoredSource
 	merged.hasUnknownScale = hasUnknownScale && showsScale(merged.Kind)
 	return merged

@@ -4,6 +4,7 @@ import (
 	"quorate/internal/query"
 	"quorate/internal/sql/function"
 	"quorate/internal/sql/sqlstate"
+	"quorate/internal/sql/syntax"
 	"quorate/internal/sql/types"
 )
 
@@ -146,6 +147,15 @@ func convertToDynamic(value operand) operand {
 	}
 }
 
+// convertToSQLiteNumber is convertToDynamic for a value that SQLite may divide, or keeps without an affinity.
+// A numeric with fractional digits becomes a real even if they are zeros.
+func convertToSQLiteNumber(value operand) operand {
+	if value.Kind != types.Numeric || value.form == formStored || value.constant != nil {
+		return convertToDynamic(value)
+	}
+	return newOperation(types.Any, value.enclose()+" + 0")
+}
+
 func convertToText(value operand) operand {
 	switch {
 	case value.clockKeyword != "":
@@ -201,6 +211,12 @@ func (t *translator) assignValue(value operand, column *field) operand {
 	switch {
 	case column.isExactViewColumn: // Its INSTEAD OF trigger expects the canonical form.
 		result = t.castValue(value, column.Type)
+	case column.Kind == types.Any && value.Kind == types.Numeric && !column.hasAffinity():
+		if result = convertToSQLiteNumber(value); t.isSQLiteClient && value.isPlaceholder() && !t.parameters[t.getParameterIndex(syntax.Token{Text: value.sql})].isInferred {
+			result = castWithSQLite(value, "REAL", types.Any) // The client sent a real.
+		}
+	case column.isInPlainUniqueKey && column.Kind == types.JSONB:
+		result = t.storeValue(applyConversion(function.UniqueJSONB, types.JSONB, t.convertKind(value, types.JSONB)), column.Type)
 	case t.isDefinition && value.form == formStored && value.Type == column.Type: // The copy then needs no function.
 	case t.isSQLiteClient && !t.isPostgreSQL && !t.comparesWithSQLite() && column.Kind == types.Date && value.form == formUntyped && !value.isNull():
 		// The table may belong to a client that keeps a time of day in the column.
@@ -239,8 +255,8 @@ func (t *translator) mustBePreserved(value operand, target types.Type) bool {
 		return target.Kind == types.Integer || target.Kind == types.Numeric
 	case source.Kind == types.Date:
 		return target.Kind.HasDate()
-	case source.Kind != target.Kind: // A SQLite client's trigger rounds the values of an untyped table as new input.
-		return (source.Kind == types.Any && t.isPostgreSQL && (!t.isSQLiteClient || !t.isDefinition) || source.Kind == types.Text) && target.Kind != types.Text
+	case source.Kind != target.Kind:
+		return (source.Kind == types.Any && t.isPostgreSQL || source.Kind == types.Text) && target.Kind != types.Text
 	case source.Kind == types.Numeric:
 		return source.IsLimited && source.Scale <= target.Scale
 	default:

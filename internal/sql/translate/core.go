@@ -47,6 +47,7 @@ func (t *translator) lowerCore(tree *syntax.Core, outer *scope) *loweredCore {
 	core.from = t.lowerSources(tree.From, s)
 	columns, names := t.expandColumns(tree.Columns, s)
 	core.names, core.columns, s.aliases = names, columns, tree.Columns
+	t.inferParameters(func() { t.lowerResults(columns, s) })
 	core.where = t.lowerCondition(tree.Where, s)
 	t.refuseVolatileCall(s.volatileCount > 0 && len(s.sources) > 1, "the conditions of a join")
 	groupBy := formatList(tree.GroupBy, func(e *syntax.Expression) string { return t.lowerGroupKey(e, s, columns, names) })
@@ -210,6 +211,7 @@ func (t *translator) lowerResults(columns []resultColumn, s *scope) []operand {
 			results[index] = t.lowerValue(column.expression, s)
 		} else {
 			t.addWork(referenceWork)
+			t.recordDependency(column.field, propertyType, false)
 			results[index] = s.useReference(column.reference, len(s.sources) > 1)
 		}
 	}

@@ -78,7 +78,11 @@ func (t *translator) lowerRowOrValue(e *syntax.Expression, s *scope) operand {
 func (t *translator) lowerByKind(e *syntax.Expression, s *scope) operand {
 	switch e.Kind {
 	case syntax.ExpressionLiteral:
-		return t.lowerLiteral(e.Token)
+		value := t.lowerLiteral(e.Token)
+		if value.clockKeyword != "" && t.isSQLiteText[e] {
+			return operand{valueType: untypedType, sql: value.clockKeyword, clockKeyword: value.clockKeyword}
+		}
+		return value
 	case syntax.ExpressionParameter:
 		return t.lowerParameter(e.Token)
 	case syntax.ExpressionColumn:
@@ -174,6 +178,7 @@ func (t *translator) lowerParameter(token syntax.Token) operand {
 			result.valueType = narrowIntegerType
 		}
 	}
+	t.reusesParameter = t.reusesParameter || t.parameters[index].isInferred
 	result.isReusedParameter = t.parameters[index].isInferred && t.parameters[index].clauseNumber != t.clauseNumber && result.form != formUntyped
 	if t.parameters[index].IsFloat4 {
 		return operand{valueType: valueType{Type: types.Float4}, sql: t.roundToFloat4(result).sql, unroundedSQL: result.sql}
@@ -190,6 +195,7 @@ func (t *translator) lowerCast(e *syntax.Expression, s *scope) operand {
 		return t.castToPaddedText(value, e.Name)
 	}
 	target := t.parseTypeName(e.Name)
+	t.audit.inspectCast(value, target)
 	if target == types.Float4 && t.isViewOfMarkedTable(s) {
 		return t.roundToFloat4(value)
 	}

@@ -94,6 +94,8 @@ func (t *translator) joinByName(join *syntax.Source, s *scope, start, middle int
 	var conditions []string
 	for index, name := range names {
 		left, right := t.takeJoinedColumn(leftSources, name), t.takeJoinedColumn(rightSources, name)
+		t.recordDependency(left.field, propertyType, false)
+		t.recordDependency(right.field, propertyType, false)
 		sides := []operand{s.useReference(left, true), s.useReference(right, true)}
 		conditions = append(conditions, t.compareValues("=", sides[0], sides[1]).sql)
 		common := findCommonType("USING", sides).Type

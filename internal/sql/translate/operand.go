@@ -95,8 +95,9 @@ type operand struct {
 	sql            string
 	// constant is the value, if it is known.
 	constant *query.Value
-	// owner is the scope that has the column, if sql is only a column reference.
-	owner *scope
+	// owner is the scope that has column, if sql is only a column reference.
+	owner  *scope
+	column *field
 	// clockKeyword is CURRENT_DATE or its like, if that is the expression. Next to a value without a type it means SQLite's text.
 	clockKeyword string
 	// asciiSQL is the indexed expression, if this is lower() or upper() of a column with hasASCIIIndex.

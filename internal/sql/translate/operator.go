@@ -3,6 +3,7 @@ package translate
 import (
 	"bytes"
 	"slices"
+	"strings"
 
 	"quorate/internal/sql/sqlstate"
 	"quorate/internal/sql/syntax"
@@ -89,7 +90,10 @@ func (t *translator) convertToNumber(value operand, untypedKind types.Kind) oper
 	case value.form != formUntyped:
 		return value
 	case value.constant == nil && len(value.parameters) == 0 && untypedKind.IsNumber(): // As in strftime('%s') / 60.
-		return convertToDynamic(t.convertKind(value, types.Numeric))
+		if strings.HasPrefix(value.sql, "strftime(") && !strings.Contains(value.sql, "%f") && !strings.Contains(value.sql, "%J") {
+			return convertToDynamic(t.convertKind(value, types.Numeric)) // It has no fraction, and indexes contain this SQL.
+		}
+		return convertToSQLiteNumber(t.convertKind(value, types.Numeric))
 	default:
 		return t.convertKind(value, untypedKind)
 	}
@@ -192,6 +196,7 @@ func (t *translator) concatenateValues(left, right operand) operand {
 	case hasKind(types.JSON), !isNative(left.Kind) && !isNative(right.Kind):
 		panic(newOperatorError(left.Kind, "||", right.Kind))
 	default:
+		t.audit.inspectText("||", left, right)
 		return formatInfix(types.Text, t.convertToString(left), "||", t.convertToString(right))
 	}
 }

@@ -24,7 +24,7 @@ func (t *translator) formatDirection(term syntax.OrderTerm, keepsNullOrder bool)
 func (t *translator) lowerSortKeys(terms []syntax.OrderTerm, s *scope) string {
 	return formatList(terms, func(term syntax.OrderTerm) string {
 		key := t.lowerValue(term.Expression, s)
-		return t.prepareSortKey(key).sql + t.formatDirection(term, key.isNotNull || key.typings.keepsSQLiteRules())
+		return t.prepareSortKey(key).sql + t.formatDirection(term, t.reliesOnNotNull(key) || key.typings.keepsSQLiteRules())
 	})
 }
 
@@ -37,7 +37,11 @@ func (t *translator) lowerResultOrder(e *syntax.Expression, q *loweredQuery) (sq
 			if key.Kind == syntax.ExpressionColumn && t.isPostgreSQL {
 				core.checkResultName(index)
 			}
-			return t.formatResultKey(q, core.rows[0][index], index, collation), q.fields[index].isNotNull || q.fields[index].typings.keepsSQLiteRules()
+			sorted := operand{isNotNull: q.fields[index].isNotNull}
+			if len(q.cores) == 1 {
+				sorted.column = core.rows[0][index].column
+			}
+			return t.formatResultKey(q, core.rows[0][index], index, collation), t.reliesOnNotNull(sorted) || q.fields[index].typings.keepsSQLiteRules()
 		}
 	}
 	s := q.cores[0].scope
@@ -52,7 +56,7 @@ func (t *translator) lowerResultOrder(e *syntax.Expression, q *loweredQuery) (sq
 	if name, _, _ := strings.Cut(sql, " COLLATE "); containsName(q.cores[0].names, strings.Trim(name, "`")) {
 		sql = "+" + sql
 	}
-	return sql, value.isNotNull && len(q.cores) == 1 || value.typings.keepsSQLiteRules()
+	return sql, len(q.cores) == 1 && t.reliesOnNotNull(value) || value.typings.keepsSQLiteRules()
 }
 
 // findSortedResult is findResultIndex, but prefers an input column to a result column in another case.

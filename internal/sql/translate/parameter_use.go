@@ -1,7 +1,10 @@
 package translate
 
 import (
+	"slices"
+
 	"quorate/internal/sql/sqlstate"
+	"quorate/internal/sql/syntax"
 	"quorate/internal/sql/types"
 )
 
@@ -13,6 +16,31 @@ const codeAmbiguousParameter sqlstate.Code = "42P08"
 func newParameterConflict(placeholder string, first, second types.Kind) *sqlstate.Error {
 	return sqlstate.NewError(codeAmbiguousParameter, "parameter %.64s is used with the types %s and %s", placeholder, first, second).
 		WithHint("Use a separate parameter for each type, or cast it to the same type at every use.")
+}
+
+// inferInClauseOrder returns declared with the kinds that PostgreSQL infers, or nil if they equal those in
+// inferred. PostgreSQL analyzes result columns before WHERE, and WHERE before SET, but they are lowered the other way around.
+func inferInClauseOrder(text string, statement syntax.Statement, declared, inferred []Parameter, catalog Catalog) (result []Parameter) {
+	// An error after the first use of a parameter is irrelevant here.
+	ordered, _ := translateStatement(&translation{catalog: catalog, followsClauseOrder: true}, SemanticsPostgreSQL, text, statement, declared)
+	for index, parameter := range ordered.Parameters {
+		if parameter.isInferred && parameter.Kind != inferred[index].Kind {
+			if result == nil {
+				result = slices.Clone(declared)
+			}
+			result[index].Kind = parameter.Kind
+		}
+	}
+	return result
+}
+
+// inferParameters calls lower, which lowers a later clause early, if t.followsClauseOrder is set.
+func (t *translator) inferParameters(lower func()) {
+	if t.followsClauseOrder {
+		t.followsClauseOrder = false // Otherwise the work would double with each level of subqueries.
+		lower()
+		t.followsClauseOrder = true
+	}
 }
 
 // checkTimeConversion refuses to add a time of day or an offset to a parameter that was inferred without it.

@@ -82,6 +82,9 @@ func (r *Relation) recordIndex(index *syntax.CreateIndex, text string) {
 	for _, key := range index.Columns {
 		r.hasIndexExpression = r.hasIndexExpression || index.Where != nil || !isColumnKey(key.Expression)
 		e, _ := splitCollation(key.Expression)
+		if column := r.findField(e.Token.Unquote()); column != nil && index.IsUnique && isColumnKey(e) {
+			column.isInPlainUniqueKey = true
+		}
 		if e.Call == nil || e.Name != "lower" && e.Name != "upper" || len(e.Operands) != 1 {
 			r.recordKey(e.Token.Unquote(), index.IsUnique)
 		} else if column := r.findField(e.Operands[0].Token.Unquote()); column != nil {
@@ -147,6 +150,7 @@ func newTable(tree *syntax.CreateTable, text string) *Relation {
 	keyColumns := slices.DeleteFunc(slices.Clone(tree.Columns), func(column *syntax.ColumnDefinition) bool { return !column.IsPrimaryKey })
 	for _, definition := range tree.Columns {
 		column := newTableField(definition, text)
+		column.table, column.isInPlainUniqueKey = table, definition.IsPrimaryKey || definition.IsInUniqueKey
 		column.recordOrigin(wasCreatedTyped)
 		switch {
 		case !definition.IsPrimaryKey || tree.WithoutRowid:

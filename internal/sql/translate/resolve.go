@@ -114,7 +114,7 @@ func (s *scope) useReference(column reference, isQualified bool) operand {
 		return result
 	}
 	s.ungrouped = append(s.ungrouped, column)
-	result := operand{valueType: column.field.valueType, sql: column.field.sqlName, owner: s}
+	result := operand{valueType: column.field.valueType, sql: column.field.sqlName, owner: s, column: column.field}
 	result.isNotNull = column.field.isNotNull && !column.source.isNullable && !column.source.needsQualifier
 	if isQualified {
 		result.sql = column.source.sqlName + "." + result.sql
@@ -128,6 +128,7 @@ func (t *translator) lowerColumn(e *syntax.Expression, innermost *scope) operand
 	case column.match != matchNone && t.isPostgreSQL && isSessionKeyword(e, column.field):
 		panic(sqlstate.NewError(sqlstate.FeatureNotSupported, "the keyword %s is not supported here", e.Token.Text).WithHint("To read the column, quote its name."))
 	case column.match != matchNone:
+		t.recordDependency(column.field, propertyType, false)
 		return owner.useReference(column.reference, e.Name != "" || owner != innermost || len(owner.sources) > 1 || owner.qualifiesNames)
 	case owner != nil:
 		return t.lowerAlias(t.findAlias(e, owner), owner, owner != innermost)

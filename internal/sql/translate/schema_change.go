@@ -69,8 +69,10 @@ func (t *translator) lowerSchemaChange(statement syntax.Statement) string {
 		t.lowerCreateIndex(editor, statement)
 	case *syntax.CreateView:
 		editor.replaceSpan(statement.Select.Span, t.lowerViewQuery(statement.Select))
+		return t.addDependencyComment(editor.getResult(), statement.Name.EndOffset()-statement.Start)
 	case *syntax.CreateTrigger:
 		t.lowerTrigger(editor, statement, t.getRelation(statement.Table))
+		return t.addDependencyComment(editor.getResult(), statement.Name.EndOffset()-statement.Start)
 	case *syntax.Drop:
 		editor.replaceSpan(statement.Concurrently, "")
 	default:
@@ -158,6 +160,9 @@ func (t *translator) lowerCreateTableAs(tree *syntax.CreateTable) string {
 	targets := make([]*field, len(rows.fields))
 	for index, result := range rows.fields {
 		checkColumnKind(result.name, result.Kind)
+		if t.isSQLiteClient && result.Kind == types.Numeric && result.form != formStored { // The table is untyped, so 9.0 must stay a real.
+			result.Type = types.Type{}
+		}
 		targets[index] = &field{valueType: valueType{Type: result.Type, isPadded: result.isPadded, isVarchar: result.isVarchar, isSQLiteReal: result.isSQLiteReal}, sqlName: result.sqlName}
 	}
 	sql := t.text[tree.Start:tree.Name.EndOffset()] + " (" + formatList(targets, func(column *field) string {

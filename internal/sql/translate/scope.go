@@ -15,11 +15,14 @@ type field struct {
 	name string
 	// sqlName is the quoted name under which SQLite knows the column. It is unique in its table.
 	sqlName string
-	// definition is set for a column of an ordinary table.
+	// definition and table are set for a column of an ordinary table.
 	definition *syntax.ColumnDefinition
+	table      *Relation
 	// isNullableKey marks a column of a primary key in which SQLite would accept NULL.
 	isNullableKey bool
 	isInUniqueKey bool
+	// isInPlainUniqueKey marks a column whose stored value itself is a part of a unique key.
+	isInPlainUniqueKey bool
 	// isRowID marks an INTEGER PRIMARY KEY.
 	isRowID   bool
 	isNotNull bool
@@ -31,6 +34,11 @@ type field struct {
 	cascadedTypes []types.Type
 	// computeValue is set for a column that SQLite does not have, such as the result of USING.
 	computeValue func() operand
+}
+
+// hasAffinity reports whether SQLite converts the numbers that the column stores.
+func (f *field) hasAffinity() bool {
+	return f.definition != nil && f.definition.Type.End > f.definition.Type.Start
 }
 
 var rowIDField = field{valueType: newType(types.Integer), name: "rowid", sqlName: "rowid", isNotNull: true, isHidden: true}

@@ -270,6 +270,9 @@ func (t *translator) lowerScalarSubquery(tree *syntax.Select, s *scope) operand 
 			result.elements[index] = callBuiltin(function.Prefix+"only_row", column.valueType, column)
 		}
 	}
+	if core := subquery.cores[0]; t.isDefinition && core.selectsByPrimaryKey() {
+		t.recordDependency(core.scope.sources[0].findField(core.tree.Where.Operands[0].Token.Unquote()), propertyPrimaryKey, false)
+	}
 	if len(result.elements) > 1 {
 		return operand{row: result}
 	}

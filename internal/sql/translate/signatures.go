@@ -166,6 +166,7 @@ func lowerConcat(t *translator, c *call) operand {
 		}
 		panic(c.newError("format() needs a constant with only %s and %%. SQLite's function is also named printf()."))
 	}
+	t.audit.inspectText(c.name, c.arguments...)
 	for index, argument := range c.arguments {
 		if argument.Kind == types.Boolean {
 			c.arguments[index] = callScalar("format_boolean", types.Text, argument)

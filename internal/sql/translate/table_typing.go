@@ -17,15 +17,21 @@ import (
 const (
 	typedMarker   = "quorate_typed"
 	untypedMarker = "quorate_untyped"
+	// inferredMarker replaces evidence of types that a schema change has removed. The table still counts as unmarked.
+	inferredMarker = "quorate_inferred"
 )
 
 func formatMarkerComment(marker string) string { return "/* " + marker + " */" }
 
-// findMarker returns the last marker in definition, or "".
+// findMarker returns the last typedMarker or untypedMarker in definition, or "".
 func findMarker(definition string) (marker string, isConstraint bool) {
+	return findLastMarker(definition, typedMarker, untypedMarker)
+}
+
+func findLastMarker(definition string, candidates ...string) (marker string, isConstraint bool) {
 	scanner := syntax.NewScanner(definition)
 	for previous, token := scanner.Next(), scanner.Next(); token.Kind != syntax.KindEnd; previous, token = token, scanner.Next() {
-		for _, candidate := range [...]string{typedMarker, untypedMarker} {
+		for _, candidate := range candidates {
 			if strings.Contains(definition[previous.EndOffset():token.Offset], formatMarkerComment(candidate)) {
 				marker, isConstraint = candidate, false
 			}
@@ -44,6 +50,9 @@ func (r *Relation) IsTyped() bool {
 	}
 	if marker, _ := findMarker(r.text); marker != "" {
 		return marker == typedMarker
+	}
+	if marker, _ := findLastMarker(r.text, inferredMarker); marker != "" {
+		return true
 	}
 	// Another protocol can have appended the columns after the first that suggests types.
 	return r.mayAppearTyped() && !slices.ContainsFunc(r.fields, r.contradictsTranslation) &&
@@ -167,19 +176,25 @@ func MarkDefinition(sql string, isTyped bool, catalog Catalog) (string, error) {
 	return sql, nil
 }
 
-// FormatReplacementMarker returns the statement that must precede DROP COLUMN if the column has the only marker
-// of r and the table could otherwise become typed. It returns "" in every other case.
-func (r *Relation) FormatReplacementMarker(columnName string) string {
-	column := r.findField(columnName)
-	if marker, _ := findMarker(r.text); marker != untypedMarker || column == nil || column.definition == nil {
+// GetTypingMarker returns the marker that would preserve the typing of r, or "" if r is no table.
+// It must precede AdaptToSQLiteDialect.
+func (r *Relation) GetTypingMarker() string {
+	switch marker, _ := findMarker(r.text); {
+	case r.table == nil:
 		return ""
+	case marker != "":
+		return marker
+	case r.IsTyped():
+		return inferredMarker
+	default:
+		return untypedMarker
 	}
-	remainingText := r.text[:column.definition.Name.EndOffset()] + r.text[column.definition.End:]
-	remaining := ParseRelation([]string{remainingText})
-	if marker, _ := findMarker(remainingText); marker != "" || remaining == nil || !remaining.mayAppearTyped() {
-		return ""
-	}
-	return "ALTER TABLE " + quoteToken(r.table.Name) + " ADD CONSTRAINT " + untypedMarker + " CHECK (1);"
+}
+
+// NamesTypingMarker reports whether sql, an ALTER TABLE statement, adds or drops a marker.
+func NamesTypingMarker(sql string) bool {
+	marker, _ := findLastMarker(sql, typedMarker, untypedMarker, inferredMarker)
+	return marker != ""
 }
 
 // AdaptToSQLiteDialect makes r what a statement through libSQL or HTTP sees, and returns r.IsTyped
@@ -223,6 +238,16 @@ func (r *Relation) HasExactNumbers() bool {
 	return slices.ContainsFunc(r.fields, func(column field) bool { return column.isExactViewColumn })
 }
 
+// RemoveStoredTypes gives r, a translated view of only untyped tables, their typing. A computed column keeps its type.
+func (r *Relation) RemoveStoredTypes() {
+	for index := range r.fields {
+		if r.fields[index].form == formStored {
+			r.fields[index].valueType = valueType{form: formStored}
+		}
+		r.fields[index].typings = fromUntypedTable
+	}
+}
+
 // IsExpandedView reports whether r is a view whose query is translated with each statement that uses it.
 func (r *Relation) IsExpandedView() bool { return r.foreignView != nil }
 
@@ -241,8 +266,8 @@ func (r *Relation) GetViewDefinition() string {
 }
 
 // CheckSideEffects examines a write that runs without translation. It fails if a trigger or foreign key
-// action would not follow the types of a table, and otherwise returns the precondition of the write.
-func CheckSideEffects(statement syntax.Statement, catalog Catalog) (precondition string, err error) {
+// action would not follow the types of a table, and otherwise returns text with its marker, and its precondition.
+func CheckSideEffects(text string, statement syntax.Statement, catalog Catalog) (sql, precondition string, err error) {
 	var target *syntax.Source
 	var events eventSet
 	switch statement := statement.(type) {
@@ -256,9 +281,9 @@ func CheckSideEffects(statement syntax.Statement, catalog Catalog) (precondition
 	case *syntax.Delete:
 		target, events = statement.Table, eventDelete
 	default:
-		return "", nil
+		return text, "", nil
 	}
-	t := translator{translation: &translation{catalog: catalog, coveredWork: unreservedWork}}
+	t := translator{translation: &translation{catalog: catalog, coveredWork: unreservedWork}, isSQLiteClient: true}
 	defer t.expansion.Resize(0)
 	var result Result
 	err = catchError(func() {
@@ -266,7 +291,7 @@ func CheckSideEffects(statement syntax.Statement, catalog Catalog) (precondition
 		t.setPrecondition(&result)
 	})
 	if t.catalogError != nil {
-		return "", t.catalogError
+		return "", "", t.catalogError
 	}
-	return result.Precondition, err
+	return t.addRangeMarker(text), result.Precondition, err
 }

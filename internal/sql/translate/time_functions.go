@@ -34,15 +34,60 @@ func matchSQLiteClocks(values []operand) {
 
 // lowerAssignedValue lowers e, which is assigned to the first of targets, if there is one.
 func (t *translator) lowerAssignedValue(e *syntax.Expression, targets []*field, s *scope) operand {
-	inner := removeParentheses(e)
-	t.assignsSQLiteText = len(targets) > 0 && targets[0].hasSQLiteReaders && (inner.Kind == syntax.ExpressionCase || inner.Call != nil && conditionalNames[inner.Name])
-	defer func() { t.assignsSQLiteText = false }()
+	if inner := removeParentheses(e); inner.Kind == syntax.ExpressionSubquery {
+		t.recordSQLiteTextResults(inner.Select, targets)
+	} else if len(targets) > 0 && targets[0].hasSQLiteReaders {
+		t.recordSQLiteTextChoices(e)
+	}
 	return t.lowerRowOrValue(e, s)
+}
+
+// recordSQLiteTextResults records the result columns of tree that a write assigns to a column with hasSQLiteReaders.
+func (t *translator) recordSQLiteTextResults(tree *syntax.Select, targets []*field) {
+	for _, core := range tree.Cores {
+		var results []*syntax.Expression
+		for _, column := range core.Columns {
+			results = append(results, column.Expression)
+		}
+		for _, row := range append([][]*syntax.Expression{results}, core.Rows...) {
+			for index := 0; index < min(len(row), len(targets)) && row[index] != nil; index++ { // A star hides the later positions.
+				if e := removeParentheses(row[index]); targets[index].hasSQLiteReaders && e.Kind == syntax.ExpressionLiteral {
+					t.recordSQLiteText(e)
+				} else if targets[index].hasSQLiteReaders {
+					t.recordSQLiteTextChoices(e)
+				}
+			}
+		}
+	}
+}
+
+// recordSQLiteTextChoices records e, which is assigned to such a column, and its alternatives if they are conditional.
+func (t *translator) recordSQLiteTextChoices(e *syntax.Expression) {
+	e = removeParentheses(e)
+	isCase := e.Kind == syntax.ExpressionCase
+	if !isCase && (e.Call == nil || !conditionalNames[e.Name]) {
+		return
+	}
+	t.recordSQLiteText(e)
+	for index, alternative := range e.Operands {
+		isLast := index == len(e.Operands)-1
+		isCondition := isCase && (index == 0 || index%2 == 1) || (e.Name == "iif" || e.Name == "if") && index%2 == 0
+		if alternative != nil && (isLast || !isCondition) {
+			t.recordSQLiteTextChoices(alternative)
+		}
+	}
+}
+
+func (t *translator) recordSQLiteText(e *syntax.Expression) {
+	if t.isSQLiteText == nil {
+		t.isSQLiteText = map[*syntax.Expression]bool{}
+	}
+	t.isSQLiteText[e] = true
 }
 
 // matchAssignedClocks converts alternatives in place if only a clock keyword would keep them from being text.
 func (t *translator) matchAssignedClocks(values []operand) {
-	if t.assignsSQLiteText && !slices.ContainsFunc(values, func(value operand) bool { return value.Kind != types.Text && value.clockKeyword == "" }) {
+	if t.isSQLiteText[t.scale.expression] && !slices.ContainsFunc(values, func(value operand) bool { return value.Kind != types.Text && value.clockKeyword == "" }) {
 		for index, value := range values {
 			if value.clockKeyword != "" {
 				values[index] = operand{valueType: untypedType, sql: value.clockKeyword}

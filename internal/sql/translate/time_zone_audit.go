@@ -75,7 +75,7 @@ func (t *translator) auditTimeCall(e *syntax.Expression, c *call) types.Kind {
 // auditZonedDefault inspects a computed default of column, whose definition is in tableText.
 func (t *translator) auditZonedDefault(column *field, tableText string) {
 	tree := removeParentheses(column.definition.Default)
-	if tree.Operands != nil {
+	if tree.Operands != nil || tree.Token.IsAny("CURRENT_DATE", "CURRENT_TIME") {
 		auditor := translator{translation: t.translation, text: tableText, isDefinition: true, isForeign: true, audit: &audit{}}
 		volatileCount := t.volatileCount
 		auditor.runAuditStep(func() { auditor.lowerValue(tree, &scope{}) })

@@ -88,13 +88,23 @@ const (
 // Translate lowers statement, which was parsed from text. parameters has an element for each
 // placeholder number. The error is a *sqlstate.Error or comes from catalog.
 func Translate(semantics Semantics, text string, statement syntax.Statement, parameters []Parameter, catalog Catalog) (Result, error) {
-	return translateStatement(nil, semantics, text, statement, parameters, catalog)
+	state := &translation{catalog: catalog}
+	result, err := translateStatement(state, semantics, text, statement, parameters)
+	if err != nil || !state.reusesParameter || semantics != SemanticsPostgreSQL {
+		return result, err
+	}
+	if declared := inferInClauseOrder(text, statement, parameters, result.Parameters, catalog); declared != nil {
+		return translateStatement(&translation{catalog: catalog}, semantics, text, statement, declared)
+	}
+	return result, nil
 }
 
-func translateStatement(unmarked *unmarkedTable, semantics Semantics, text string, statement syntax.Statement, parameters []Parameter, catalog Catalog) (Result, error) {
-	t := translator{translation: &translation{catalog: catalog, parameters: slices.Clone(parameters), unmarked: unmarked}, text: text}
+// translateStatement uses state, which has only its settings.
+func translateStatement(state *translation, semantics Semantics, text string, statement syntax.Statement, parameters []Parameter) (Result, error) {
+	t := translator{translation: state, text: text}
+	t.parameters = slices.Clone(parameters)
 	t.isPostgreSQL, t.isSQLiteClient = semantics != SemanticsSQLite, semantics != SemanticsPostgreSQL
-	t.hasOnlyMarkedTables = semantics == SemanticsMixed && unmarked == nil
+	t.hasOnlyMarkedTables = semantics == SemanticsMixed && t.unmarked == nil
 	t.scale.statement = statement
 	t.coveredWork = unreservedWork + workPerTextByte*len(text)
 	defer t.expansion.Resize(0)
@@ -102,9 +112,7 @@ func translateStatement(unmarked *unmarkedTable, semantics Semantics, text strin
 	err := catchError(func() {
 		var fields []field
 		result.SQL, fields = t.lowerStatement(statement, nil)
-		if t.needsRangeCheck {
-			result.SQL = ChecksRangesMarker + result.SQL
-		}
+		result.SQL = t.addRangeMarker(result.SQL)
 		result.Precondition = t.formatNameCheck(statement)
 		t.setPrecondition(&result)
 		result.Columns = slices.Grow(result.Columns, len(fields))
@@ -139,12 +147,18 @@ type translation struct {
 	sourceNames []string
 	// cascadedNames holds the tables that the foreign key actions of the statement change.
 	cascadedNames []string
+	// dependencies holds the facts about tables on which a new definition relies.
+	dependencies []columnDependency
 	// formColumns must hold only stored forms when the statement starts.
 	formColumns []*formColumn
 	// aliasCount and collationCount count the generated table aliases and COLLATE operators.
 	aliasCount, collationCount int
 	// clauseNumber increases between the clauses that PostgreSQL analyzes in another order.
 	clauseNumber int
+	// reusesParameter is set if a parameter occurs again after its kind was inferred.
+	reusesParameter bool
+	// followsClauseOrder is set if only the kinds of the parameters are of interest. See inferInClauseOrder.
+	followsClauseOrder bool
 	// volatileCount counts the calls of functions that return another value each time.
 	volatileCount int
 	// derivedNumbers maps the SQL of the call of each of derivedParameters to its placeholder number.
@@ -171,8 +185,8 @@ type translator struct {
 	hasOnlyMarkedTables bool
 	// isAssigning is set while the values of a write are lowered.
 	isAssigning bool
-	// assignsSQLiteText is set while a conditional value for a column with hasSQLiteReaders is lowered.
-	assignsSQLiteText bool
+	// isSQLiteText holds the conditional expressions and literals whose value a column with hasSQLiteReaders receives.
+	isSQLiteText map[*syntax.Expression]bool
 	// isForeign is set for a stored definition, which only had to satisfy SQLite.
 	isForeign bool
 	// audit is set if the result is discarded, because only differences from SQLite are of interest.

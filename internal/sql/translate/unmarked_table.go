@@ -38,7 +38,7 @@ func TranslateUnmarked(tableName string, semantics Semantics, text string, state
 			return strings.EqualFold(existing.Name.Unquote(), statement.Name.Unquote())
 		})
 	}
-	return translateStatement(unmarked, semantics, text, statement, parameters, catalog)
+	return translateStatement(&translation{catalog: catalog, unmarked: unmarked}, semantics, text, statement, parameters)
 }
 
 func (t *translator) comparesWithSQLite() bool {

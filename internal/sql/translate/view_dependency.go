@@ -1,14 +1,12 @@
 package translate
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
 	"regexp"
 	"strings"
 
-	"quorate/internal/sql/sqlstate"
 	"quorate/internal/sql/syntax"
 )
 
@@ -26,7 +24,7 @@ func (r *Relation) computeViewDigest() string {
 	}
 	var facts []byte
 	if r.view != nil {
-		facts = []byte(formatViewTypes(r.fields))
+		facts = []byte(formatViewTypes(newView(r.view, r.text).fields)) // r.fields may be adapted to a SQLite client.
 	} else {
 		for _, token := range syntax.Tokenize(r.text) {
 			if token.IsName() {
@@ -48,15 +46,14 @@ func (t *translator) formatViewDependency(name syntax.Token, relation *Relation)
 	return fmt.Sprintf("%s%x %s */ ", viewDependencyPrefix, name.Unquote(), relation.computeViewDigest())
 }
 
-// checkViewDependencies fails the statement if t.text, the stored definition of name, depends on a view
-// that has changed. It sets t.catalogError, because an audit ignores every other error.
-func (t *translator) checkViewDependencies(name syntax.Token) {
+// checkDependencies fails the statement if t.text, the stored definition of name, depends on a view or
+// column that has changed.
+func (t *translator) checkDependencies(name syntax.Token) {
+	t.checkColumnDependencies(name)
 	for _, match := range viewDependencyPattern.FindAllStringSubmatch(t.text, -1) {
 		viewName := string(requireSuccess(hex.DecodeString(match[1])))
 		if t.findRelation(viewName).computeViewDigest() != match[2] {
-			t.catalogError = cmp.Or[error](t.catalogError, sqlstate.NewError(sqlstate.FeatureNotSupported,
-				"trigger or view %.64q was created for an earlier definition of view %.64q", name.Unquote(), viewName).
-				WithHint("Drop "+syntax.QuoteIdentifier(name.Unquote())+" and create it again from its original statement."))
+			t.refuseOutdatedDefinition(name, fmt.Sprintf("view %.64q", viewName))
 		}
 	}
 }

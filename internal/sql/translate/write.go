@@ -143,6 +143,9 @@ func (t *translator) lowerAssignments(assignments []syntax.Assignment, target wr
 	for index, assignment := range assignments {
 		earlier := t.constantTracker
 		targets := getTargetFields(table, assignment.Columns)
+		for _, column := range targets {
+			t.recordDependency(column, propertyType, false)
+		}
 		value := t.lowerAssignedValue(assignment.Value, targets, s)
 		values := []operand{value}
 		if rows[index] = value.row; value.row != nil {
@@ -204,6 +207,7 @@ func (t *translator) lowerUpdate(update *syntax.Update, outer *scope) (string, [
 		panic(errReturningFromSource)
 	}
 	from := formatClause("FROM ", t.lowerSources(update.From, target.scope))
+	t.inferParameters(func() { t.lowerFilter(&update.Write, target, update.Where, &update.Ordering) })
 	sourceCount := len(t.sourceNames)
 	assignments := t.lowerAssignments(update.Assignments, target, target.scope)
 	// Only with a FROM clause does SQLite compute all new values before it changes a row.
@@ -270,6 +274,10 @@ func (t *translator) lowerInsertedRows(insert *syntax.Insert, target writeTarget
 	columns := " " + formatFields(allTargets)
 	if insert.Columns == nil && tree != nil {
 		columns = ""
+		t.recordDependency(&target.table.fields[0], propertyCount, true)
+	}
+	for _, column := range allTargets {
+		t.recordDependency(column, propertyType, columns == "")
 	}
 	completeRow := func(values []operand) []operand {
 		values = append(t.assignRow(values, targets), omittedValues...)
@@ -282,6 +290,7 @@ func (t *translator) lowerInsertedRows(insert *syntax.Insert, target writeTarget
 	case tree == nil:
 		return columns + " VALUES " + formatRow(omittedValues)
 	case len(tree.Cores) == 1 && tree.Cores[0].Rows != nil && tree.With.Tables == nil && tree.OrderBy == nil && tree.Limit == nil:
+		t.checkDumpedRow(insert, targets)
 		s := &scope{outer: target.scope.outer}
 		sql := "VALUES " + formatList(tree.Cores[0].Rows, func(expressions []*syntax.Expression) string {
 			values := make([]operand, len(expressions))
@@ -297,10 +306,14 @@ func (t *translator) lowerInsertedRows(insert *syntax.Insert, target writeTarget
 		}
 		return columns + " " + sql
 	default: // Without a WHERE clause, SQLite would take ON CONFLICT for a join condition.
+		t.recordSQLiteTextResults(tree, targets)
 		rows := t.lowerSelect(tree, target.scope.outer, nil)
 		values := rows.getColumns()
 		for index := 0; index < len(values) && len(rows.cores) == 1 && len(rows.cores[0].rows) == 1; index++ {
 			values[index].clockKeyword = rows.cores[0].rows[0][index].clockKeyword
+			if index < len(targets) {
+				t.audit.inspectStoredType(rows.cores[0].rows[0][index], targets[index])
+			}
 		}
 		sql := rows.formatProjection(completeRow(values)) + " WHERE 1"
 		return columns + " " + t.requireDistinctKeys(sql, allTargets, insert.Upserts, target)

@@ -29,6 +29,8 @@ type typing uint8
 
 const (
 	typingNone typing = iota
+	// typingExactView is a translated view with a computed numeric. Only that column needs its type.
+	typingExactView
 	// typingInferred may be a wrong guess, so a statement fails where the column types would change its result.
 	typingInferred
 	typingMarked
@@ -54,10 +56,12 @@ func (c *Catalog) getEntry(name string) (catalogEntry, error) {
 	}
 	entry := catalogEntry{relation: loaded.Relation, failure: err}
 	if entry.relation != nil {
-		if isTyped, hasMarker := entry.relation.AdaptToSQLiteDialect(); isTyped && hasMarker || entry.relation.HasExactNumbers() {
+		if isTyped, hasMarker := entry.relation.AdaptToSQLiteDialect(); isTyped && hasMarker {
 			entry.typing = typingMarked
 		} else if isTyped {
 			entry.typing = typingInferred
+		} else if entry.relation.HasExactNumbers() {
+			entry.typing = typingExactView
 		}
 	}
 	if c.entries == nil || c.byteCount > maxCatalogBytes {
@@ -71,11 +75,16 @@ func (c *Catalog) getEntry(name string) (catalogEntry, error) {
 // GetRelation implements translate.Catalog. A view without a typed table keeps SQLite's results.
 func (c *Catalog) GetRelation(name string) (*translate.Relation, error) {
 	entry, err := c.getEntry(name)
-	if entry.relation == nil || !entry.relation.IsExpandedView() {
+	if entry.relation == nil || entry.relation.GetViewDefinition() == "" {
 		return entry.relation, cmp.Or(err, entry.failure)
 	}
-	if highest, _, err := c.findHighestTyping([]string{name}); err != nil || highest != typingNone {
+	highest, _, err := c.findHighestTyping([]string{name})
+	if err != nil || highest > typingExactView || highest == typingExactView && entry.relation.IsExpandedView() {
 		return entry.relation, err
+	}
+	if !entry.relation.IsExpandedView() {
+		entry.relation.RemoveStoredTypes()
+		return entry.relation, nil
 	}
 	columns, err := c.Schema.DescribeColumns("SELECT * FROM " + syntax.QuoteWithBackticks(name))
 	if err == nil {

@@ -72,7 +72,7 @@ func (c *Catalog) Prepare(sql string, usedTables []string, changesSchema bool) (
 		if changesSchema {
 			s.inferred.SQL, err = translate.MarkDefinition(s.text, false, c)
 		} else {
-			s.inferred.Precondition, err = translate.CheckSideEffects(tree, c)
+			s.inferred.SQL, s.inferred.Precondition, err = translate.CheckSideEffects(s.text, tree, c)
 		}
 		needsChange = s.inferred.SQL != s.text || s.inferred.Precondition != ""
 		return err
