@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"quorate/internal/harness/require"
+	"quorate/internal/protocol/pgwire/datatype"
 )
 
 // dependencyScripts change a table under a view or trigger.
@@ -147,6 +148,12 @@ var storedValueScripts = map[string]string{
 		libsql: SELECT id FROM v ORDER BY name => 2|1
 		libsql: SELECT id, max(price), price / 4 FROM v => 1|10|2
 		libsql: SELECT id FROM v WHERE coalesce(total, 0) > 20 => 1`,
+	"MisspelledNameInResultExpression": `
+		libsql: CREATE TABLE t (a INTEGER)
+		libsql: CREATE VIEW v AS SELECT max("misspelled") FROM t => error: no such column
+		libsql: CREATE TABLE u AS SELECT "misspelled" + 1 FROM t => error: no such column
+		libsql: CREATE VIEW v AS SELECT max("a") FROM t
+		libsql: CREATE VIEW w AS SELECT max("a") FROM later`,
 	"ClockInAssignedCondition": `
 		raw: CREATE TABLE t (state TEXT, deadline TIMESTAMP); INSERT INTO t VALUES ('open', '2026-03-01 10:00:00')
 		pg: UPDATE t SET state = CASE WHEN coalesce($1, CURRENT_TIMESTAMP) > deadline THEN 'late' ELSE 'on time' END RETURNING state @@ 2026-03-01 11:00:00+02 => on time`,
@@ -157,6 +164,10 @@ var storedValueScripts = map[string]string{
 		pg: INSERT INTO t SELECT CASE WHEN at IS NOT NULL THEN CURRENT_TIMESTAMP END FROM t
 		pg: INSERT INTO t SELECT CURRENT_TIMESTAMP UNION ALL VALUES (CURRENT_TIMESTAMP)
 		libsql: SELECT count(datetime(at)) FROM t => 4`,
+	"LateFloatInValues": `
+		pg: SELECT 9007199254740993 EXCEPT SELECT 9007199254740992 UNION ALL VALUES (1), (0.5::float8) => error: 0A000
+		pg: SELECT 0.1::float4 EXCEPT SELECT 0.1 UNION ALL SELECT 0.5::float8 => error: 0A000
+		pg: SELECT 0.1::float4 EXCEPT SELECT 0.1 UNION ALL SELECT 0.5::float4 => 0.5`,
 	"DayCountInCompound": `
 		pg: CREATE TABLE t (a TIMESTAMP, b TIMESTAMP)
 		pg: INSERT INTO t VALUES ('2026-03-01', '2026-03-03 18:00')
@@ -191,4 +202,15 @@ func TestClockDefaultDependsOnClientTimeZone(t *testing.T) {
 			t.Errorf("%s: result %q, expected 0A000", column, actual.text)
 		}
 	}
+}
+
+func TestDateOfParameterInClientTimeZone(t *testing.T) {
+	_, url := startServer(t, newTestNode(t), Options{})
+	client := connectClient(t, url+jdbcParameters).PgConn()
+	result := client.ExecParams(t.Context(), "SELECT date($1)", [][]byte{[]byte("2026-03-01")}, []uint32{uint32(datatype.Varchar)}, nil, nil).Read()
+	if require.NoError(t, result.Err); string(result.Rows[0][0]) != "2026-03-01" {
+		t.Errorf("result %s, expected 2026-03-01", result.Rows[0][0])
+	}
+	// JDBC's setDate declares no type, and appends the offset of the JVM.
+	require.KnownBug(t, "clients2-6", client.ExecParams(t.Context(), "SELECT date($1)", [][]byte{[]byte("2026-03-01 +01")}, nil, nil, nil).Read().Err)
 }

@@ -43,6 +43,11 @@ func (t *translator) inferParameters(lower func()) {
 	}
 }
 
+// isDeclaredText reports whether a PostgreSQL client has declared placeholder as text, as JDBC's setString does.
+func (t *translator) isDeclaredText(placeholder operand) bool {
+	return !t.isSQLiteClient && len(placeholder.parameters) == 1 && t.parameters[placeholder.parameters[0]] == Parameter{Kind: types.Text}
+}
+
 // checkTimeConversion refuses to add a time of day or an offset to a parameter that was inferred without it.
 func checkTimeConversion(placeholder string, inferred, required types.Kind) {
 	if inferred.HasDate() && required.HasDate() && inferred < required {

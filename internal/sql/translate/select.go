@@ -89,21 +89,27 @@ func (t *translator) mergeCores(q *loweredQuery, convert func(operand) operand) 
 	assignSQLNames(q.fields)
 }
 
-// checkEarlyComparison refuses a compound query that compares exact numbers in the column at columnIndex
-// before a later part makes it floating-point. mergeCores would round them before that comparison.
+// checkEarlyComparison refuses a compound query that compares numbers in the column at columnIndex
+// before a later part makes it float4 or float8. mergeCores would convert them before that comparison.
 func (t *translator) checkEarlyComparison(q *loweredQuery, columnIndex int) {
-	hasExactNumber, comparesExactNumbers := false, false
+	hasNumber, comparesNumbers, hasFloat4 := false, false, false
 	for index, core := range q.cores {
-		kind := core.rows[0][columnIndex].Kind
-		if kind == types.Float && comparesExactNumbers && t.isPostgreSQL {
-			panic(sqlstate.NewError(sqlstate.FeatureNotSupported, "column %d of a compound query becomes floating-point after its exact values are compared", columnIndex+1).
+		values := make([]operand, len(core.rows))
+		for rowIndex, results := range core.rows {
+			values[rowIndex] = results[columnIndex]
+		}
+		hasFloat8 := slices.ContainsFunc(values, func(value operand) bool { return value.Kind == types.Float && !isFloat4(value) })
+		isWidened := hasFloat8 || !hasFloat4 && slices.ContainsFunc(values, isFloat4)
+		if isWidened && comparesNumbers && t.isPostgreSQL {
+			panic(sqlstate.NewError(sqlstate.FeatureNotSupported, "column %d of a compound query gets another floating-point type after its values are compared", columnIndex+1).
 				WithHint("Put the parts before the floating-point one in a subquery."))
 		}
-		if kind == types.Float {
+		if hasFloat8 {
 			return
 		}
-		hasExactNumber = hasExactNumber || kind.IsNumber()
-		comparesExactNumbers = comparesExactNumbers || hasExactNumber && index > 0 && q.tree.Operators[index-1] != "UNION ALL"
+		hasFloat4 = hasFloat4 || isWidened
+		hasNumber = hasNumber || slices.ContainsFunc(values, func(value operand) bool { return value.Kind.IsNumber() })
+		comparesNumbers = comparesNumbers || hasNumber && index > 0 && q.tree.Operators[index-1] != "UNION ALL"
 	}
 }
 

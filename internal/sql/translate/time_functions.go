@@ -129,7 +129,7 @@ func newCalendarSignature(resultType valueType) signature {
 // lowerDate is a cast, as in PostgreSQL. With modifiers, a number or 'now' it is SQLite's function.
 func lowerDate(t *translator, c *call) operand {
 	if len(c.arguments) == 1 {
-		if argument := c.arguments[0]; argument.form == formUntyped && argument.isPlaceholder() {
+		if argument := c.arguments[0]; argument.form == formUntyped && argument.isPlaceholder() && !t.isDeclaredText(argument) {
 			if t.isSQLiteClient { // Each other use then converts the original text.
 				argument = t.convertKind(argument, types.Text)
 			}
