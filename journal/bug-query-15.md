@@ -1,8 +1,8 @@
 # query-15
 
-- Finder: a model review of the known defects.
+- Finder: a model-written review of the known defects.
 - Symptom: An upsert without a conflict target, or with two clauses, updated a row twice.
 - Cause: The duplicate check covers one named key.
 - Fix: These forms are refused for several rows.
 - Test: `TestTranslationKeepsValuesOrRefuses/UpsertWithoutSingleTarget`.
-- Costs and limits: Stored triggers, and unmarked tables through libSQL and HTTP, keep SQLite's result.
+- Costs and limits: PostgreSQL has neither form, so on an unmarked table they keep SQLite's result. Open: a trigger from 0.3.0 or from SQLite still applies both rows (`TestKnownTranslationBugs/UpsertInOldTrigger`). Stored definitions are promised to keep their meaning, and existing totals depend on it.

@@ -1,8 +1,8 @@
 # sql-4
 
 - Finder: a model tester (sql).
-- Symptom: `.copy`, and `INSERT ... SELECT` from an untyped table through libSQL or HTTP, rounded values for a typed table.
+- Symptom: `.copy`, a dump in `quorate sql`, and a copy from an untyped table through libSQL or HTTP rounded values for a typed table.
 - Cause: Stored values were converted as new input.
-- Fix: Both fail instead. Compare copied rows with their source.
-- Test: `TestTranslationKeepsValuesOrRefuses/CopyFromUntypedTable`, `TestCopyRefusesValuesThatATypedTableWouldChange`.
-- Costs and limits: The same rule in triggers broke an existing test, so they still round. Still open: the literals of a dump in `quorate sql` look like new input (`TestKnownTranslationBugs/DumpOfOtherForms`).
+- Fix: Each fails instead, also in a new trigger. A row of a dump is recognized by its layout, which is the same in all releases.
+- Test: `TestTranslationKeepsValuesOrRefuses/CopyFromUntypedTable`, `TestCopyRefusesValuesThatATypedTableWouldChange`, `TestDefinitionsAndValuesSurviveChanges/DumpOfOtherForms`, `CopyInTrigger`.
+- Costs and limits: A written `INSERT INTO "t" VALUES(...)` without any space is refused instead of rounded. An existing test expected the rounding in a trigger; it now expects the refusal, and then writes the cast. Open: outside `quorate restore`, `LIKE` in a dumped index of a marked table gets PostgreSQL's meaning, since nothing distinguishes it from a new index (`TestKnownTranslationBugs/DumpedPartialIndex`).

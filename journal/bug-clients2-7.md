@@ -1,0 +1,7 @@
+# clients2-7
+
+- Finder: a model tester (clients).
+- Symptom: A compound query still lost or gained a row before a floating-point part.
+- Cause: The check read only the first row of `VALUES`, and ignored the step from `float4` to `float8`.
+- Fix: Both are refused.
+- Test: `TestDefinitionsAndValuesSurviveChanges/LateFloatInValues`.

@@ -1,0 +1,7 @@
+# query-13
+
+- Finder: a model-written review of the known defects.
+- Symptom: node-postgres returns an `INTEGER` as a string, and the column accepts 64 bits.
+- Cause: It is reported as `bigint`.
+- Fix: None; the difference stays. Existing columns and generated keys hold 64-bit values, which a 32-bit type would make unreadable. `INT4` has PostgreSQL's range.
+- Test: expected failure `TestKnownTranslationBugs/WideInteger`.

@@ -1,0 +1,7 @@
+# query-8
+
+- Finder: a model-written review of the known defects.
+- Symptom: Old tables keep the former meaning of `CHAR(n)`, `FLOAT4` and `CURRENT_TIMESTAMP`.
+- Cause: Their rows were stored with it.
+- Fix: None; the difference stays. A unique index can hold both `'a'` and `'a '`, a `FLOAT4` column holds digits that rounding would lose, and a text column would mix two forms of a time.
+- Test: expected failure `TestKnownTranslationBugs/OldPaddedColumn`.
