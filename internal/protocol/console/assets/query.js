@@ -12,6 +12,8 @@ const parseWithoutRounding = (text) =>
 // A script without these keywords only reads. A match may also be a name.
 const WRITE_KEYWORD = /^(insert|update|delete|replace|create|drop|alter|pragma|vacuum|analyze|reindex)$/;
 const SQL_TOKEN = /--.*|\/\*[^]*?\*\/|(?:'[^']*')+|(?:"[^"]*")+|`[^`]*`|\[[^\]]*\]|\w+|\S/g;
+// Text of this form is shown in quotes, to distinguish it from NULL, a blob and other quoted text.
+const NON_TEXT_LITERAL = /^(NULL|(x|CAST\(x)?'[^]*'( AS TEXT\))?)$/;
 // The class "canceled" also covers timeouts, whose messages matter.
 const CANCELLATION = /(context|was) canceled$/;
 
@@ -68,7 +70,8 @@ async function sendScript(sql, key, summaryPrefix) {
   const { results } = parseWithoutRounding(await fetchText("/db/request?exact&split", options));
   const failure = results.at(-1).error_v2;
   if (failure) {
-    const prefix = results.length > 1 && failure.class !== "outcome_unknown" ? `Statement ${results.length} failed, so nothing was changed: ` : "";
+    const prefix = results.length > 1 && failure.class !== "outcome_unknown" && !failure.message.startsWith("COMMIT failed")
+      ? `Statement ${results.length} failed, so nothing was changed: ` : "";
     throw Object.assign(new Error(prefix + failure.message), { errorClass: failure.class });
   }
   showSummary("muted", `${summaryPrefix}${results.map(describeResult).join("; ")} in ${formatCount(performance.now() - startTime)} ms`);
@@ -93,7 +96,7 @@ function createResultTable({ columns, values: rows = [] }) {
 
 function createValueCell(value) {
   if (value === null) return createElement("td", "muted", "NULL");
-  if (!Array.isArray(value)) return createElement("td", "", value);
+  if (!Array.isArray(value)) return createElement("td", "", NON_TEXT_LITERAL.test(value) ? `'${value.replaceAll("'", "''")}'` : value);
   const [tag, text] = value;
   if (tag === "number") return createElement("td", "number", text);
   const hexDigits = Array.from(atob(text), (byte) => byte.charCodeAt(0).toString(16).padStart(2, "0")).join("");

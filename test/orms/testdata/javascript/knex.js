@@ -3,7 +3,9 @@ import LibsqlClient from "@libsql/knex-libsql";
 import knex from "knex";
 import { checkTransactions, url } from "./scenario.js";
 
-const database = knex({ client: LibsqlClient, connection: { filename: url }, useNullAsDefault: true });
+const validate = (connection) => new Promise((resolve) => connection.get("SELECT 1", (error) => resolve(!error)));
+const database = knex({ client: LibsqlClient, connection: { filename: url }, useNullAsDefault: true, pool: { validate } });
+assert.equal((await database.raw("SELECT value FROM generate_series(1, 5000)")).length, 5000);
 const migrations = {
   async "1_create"(transaction) {
     await transaction.schema.createTable("knex_accounts", (table) => [table.increments(), table.string("name").unique()]);
@@ -26,9 +28,5 @@ assert.deepEqual(await database("knex_invoices").pluck("account_id"), [1]);
 
 await checkTransactions(
   (body) => database.transaction((transaction) => body(async (name) => (await transaction("knex_accounts").insert({ name }))[0])),
-  () => database("knex_accounts").select(),
-  async () => { // The driver never reopens a stream.
-    await database.destroy();
-    database.initialize();
-  });
+  () => database("knex_accounts").select());
 await database.destroy();

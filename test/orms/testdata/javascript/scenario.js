@@ -15,15 +15,13 @@ function isUniqueViolation(error) {
 
 // runTransaction(body) calls body(insertName) in a transaction. insertName(name) returns the generated ID.
 // listRows() returns the { id, name } of all rows. The column name is unique.
-// reconnect() follows the loss of the stream.
-export async function checkTransactions(runTransaction, listRows, reconnect = () => {}) {
+export async function checkTransactions(runTransaction, listRows) {
   const initialRows = await listRows();
   await assert.rejects(runTransaction(async (insertName) => {
     await insertName("lost before the wipe");
     assert.ok((await fetch(`${url}/wipe-leader?holds_stream`, { method: "POST" })).ok);
     await insertName("lost after the wipe");
   }), (error) => listCauses(error).some((cause) => RETRYABLE_CODES.includes(cause.code)) || assert.fail(error));
-  await reconnect();
 
   await assert.rejects(runTransaction(async (insertName) => {
     await insertName("rolled back");
