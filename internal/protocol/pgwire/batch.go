@@ -54,7 +54,9 @@ func (c *connection) runQueue() error {
 		}
 		isSent := err == nil
 		if isSent {
-			err = b.sendRequest()
+			if err = b.sendRequest(); attempt < maxCheckedAttempts && b.hasFailedDefinitionCheck() {
+				continue
+			}
 		}
 		if isSent && !query.IsSchemaChanged(err) {
 			c.transaction.hasCheckedKey = b.request.IdempotencyKey != ""
