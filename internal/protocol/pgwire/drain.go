@@ -16,6 +16,8 @@ const drainingParameter = "quorate.draining"
 type connectionDrain struct {
 	// isBetweenTransactions is valid while the connection is not busy. It is false during the startup.
 	isBetweenTransactions atomic.Bool
+	// hasExecuted is set from the first command of a request other than an empty one until its ReadyForQuery.
+	hasExecuted bool
 
 	// Only Drain uses these: transitionCount has had the value observedCount since observedTime.
 	observedCount uint64
@@ -49,6 +51,7 @@ func newShutdownError() error {
 
 // updateDrainState precedes each ReadyForQuery.
 func (c *connection) updateDrainState() {
+	c.drain.hasExecuted = false
 	if isAbsent := c.transaction.isAbsent(); isAbsent != c.drain.isBetweenTransactions.Load() {
 		c.drain.isBetweenTransactions.Store(isAbsent)
 	}
@@ -63,8 +66,9 @@ func (c *connection) mayBeginRequest() bool {
 }
 
 // checkValidationQuery fails the empty query with which a pool validates a connection, so that it takes another.
+// The error means "not executed", so it never follows another command of the request.
 func (c *connection) checkValidationQuery() error {
-	if c.server.drain.IsDraining() && c.transaction.isAbsent() && c.queue.isEmpty() {
+	if c.server.drain.IsDraining() && c.transaction.isAbsent() && !c.drain.hasExecuted {
 		return newShutdownError()
 	}
 	return nil

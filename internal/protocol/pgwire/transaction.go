@@ -71,6 +71,7 @@ func (c *connection) executeCommand(run *execution) error {
 		return err
 	}
 	run.settings = c.settings.Current
+	c.drain.hasExecuted = c.drain.hasExecuted || run.Kind != command.KindEmpty
 	if run.Kind != command.KindSQL {
 		return c.executeSessionCommand(run)
 	}
