@@ -138,7 +138,7 @@ func (c *Cluster) reportCatchUp(peer *raft.Peer) Decision {
 		peer.Process.NodeID, c.Policy.StabilizationPeriod, peer.Applied, c.Peers[0].Applied)
 }
 
-// DecideResize sets the target voter count. Surplus voters become standbys, and reachable standbys
+// DecideResize sets the target voter count. Surplus voters become standbys one by one, and reachable standbys
 // fill new slots once they have caught up. Nodes that join later fill the remaining slots.
 func (c *Cluster) DecideResize(voterCount int) Decision {
 	if voterCount < MinTargetVoterCount || voterCount > membership.MaxSlotCount {
@@ -160,6 +160,12 @@ func (c *Cluster) DecideResize(voterCount int) Decision {
 	switch vacantCount := voterCount - next.Members.CountSlots(); {
 	case vacantCount > 0 && len(laggingStandbys) > 0:
 		return c.reportCatchUp(laggingStandbys[0])
+	case voterCount < c.View.Members.CountSlots()-1:
+		// A reversal survives f losses only if the change takes one slot, so the request repeats for each.
+		if decision := c.decideChange(next); decision.Next == nil {
+			return decision
+		}
+		return c.DecideResize(c.View.Members.CountSlots() - 1)
 	case voterCount != c.View.TargetVoterCount || !slices.Equal(next.Members, c.View.Members):
 		return c.decideChange(next)
 	case vacantCount > 0:

@@ -20,12 +20,6 @@ func expectKnownBug(t *testing.T, expected ViolationKind, scripted scenario) {
 	require.KnownBug(t, scripted.name, err)
 }
 
-func TestResizeSurvivesTwoWipesAndALeaderRestart(t *testing.T) {
-	expectKnownBug(t, violationExpectation, scenario{"core-11", 5, func(s *script, a, _, _ *host) {
-		runRestartDuringChange(s, requestResize(3), a, s.members[1:3])
-	}})
-}
-
 func TestCommitSurvivesAMemorySnapshotAndALeaderFailure(t *testing.T) {
 	expectKnownBug(t, ViolationLostCommit, scenario{"core-3", 3, func(s *script, a, b, c *host) {
 		image, memory, before := c.takeImage(), c.tmpfs.Clone(), c.process
