@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -69,12 +70,23 @@ func (s archiveSource) ReadEntries(ctx context.Context, firstIndex, lastIndex ui
 	if entries, err := s.node.readCommittedEntries(ctx, request); err != nil || len(entries) > 0 {
 		return entries, err
 	}
+	return s.fetchEntries(ctx, request)
+}
+
+// fetchEntries first asks the member that last supplied entries, so that a silent one delays a single batch.
+func (s archiveSource) fetchEntries(ctx context.Context, request entryRange) ([]archive.Entry, error) {
+	members := s.node.replicator.State().CommittedView.Members
+	if supplier := s.node.entrySupplier.Load(); supplier != nil {
+		offset := max(slices.IndexFunc(members, func(member membership.Member) bool { return member.Incarnation == *supplier }), 0)
+		members = slices.Concat(members[offset:], members[:offset])
+	}
 	failure := archiver.ErrCompacted
-	for _, member := range state.CommittedView.Members {
+	for _, member := range members {
 		if member.Incarnation == s.node.self.Incarnation() {
 			continue
 		}
 		if entries, err := callMember(ctx, s.node, member, s.node.methods.readEntries, request); err == nil && len(entries) > 0 {
+			s.node.entrySupplier.Store(&member.Incarnation)
 			return entries, nil
 		} else if err != nil {
 			failure = fmt.Errorf("%w, and %w: node %s: %w", archiver.ErrCompacted, archiver.ErrMemberSilent, member.NodeID, err)

@@ -103,6 +103,8 @@ type Node struct {
 
 	archiver        *archiver.Archiver // It is nil without an archive.
 	backlogProgress backlogProgress
+	// entrySupplier is the member that last answered archiveSource.fetchEntries, or nil.
+	entrySupplier atomic.Pointer[membership.Incarnation]
 	// archiveVeto is like bootstrapVeto, and ends once the archive permits a bootstrap.
 	archiveVeto atomic.Pointer[string]
 	// rollbackCheck is nil if the disk needs no comparison with the archive. rollbackVeto says what the log lacks.

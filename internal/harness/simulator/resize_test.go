@@ -1,6 +1,28 @@
 package simulator
 
-import "testing"
+import (
+	"testing"
+
+	"quorate/internal/consensus/autopilot"
+	"quorate/internal/consensus/membership"
+	"quorate/internal/consensus/replica"
+)
+
+// requestThreeVotersAtOnce takes the slots of the last two of five voters in one change, as a leader of release 0.4.0 does.
+func requestThreeVotersAtOnce(leader *replica.Replica) autopilot.Result {
+	view := leader.State().LatestView
+	if !leader.CanProposeView() || view.Members.CountSlots() != 5 {
+		return leader.ResizeCluster(3)
+	}
+	next := view.CloneFinal()
+	next.TargetVoterCount = 3
+	for _, surplus := range view.Members[3:] {
+		surplus.Role, surplus.HasSlot = membership.RoleLearner, false
+		next.SetMember(surplus)
+	}
+	leader.ProposeView(next)
+	return autopilot.Result{Outcome: autopilot.OutcomePending}
+}
 
 func TestResizeSurvivesFLossesAndALeaderRestart(t *testing.T) {
 	runScenarios(t, []scenario{

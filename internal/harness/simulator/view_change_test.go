@@ -13,7 +13,7 @@ var interruptedChanges = []scenario{
 	{"removal after two voters stopped", 5, func(s *script, _, _, _ *host) { runChangeAfterStop(s, requestRemoval(s.members[4])) }},
 	{"resize after two voters stopped", 5, func(s *script, _, _, _ *host) { runChangeAfterStop(s, requestResize(3)) }},
 	{"two voters stop during a removal", 5, func(s *script, _, _, _ *host) { runStopDuringChange(s, requestRemoval(s.members[4])) }},
-	{"two voters stop during a resize", 5, func(s *script, _, _, _ *host) { runStopDuringChange(s, requestResize(3)) }},
+	{"two voters stop during a resize", 5, func(s *script, _, _, _ *host) { runStopDuringChange(s, requestThreeVotersAtOnce) }},
 	{"resize after two disks hung", 5, runResizeAfterDisksHung},
 	{"two disks hang during a resize", 5, runDisksHangDuringResize},
 	{"cold start binds a stopped clone", 3, runRebindToStoppedClone},
@@ -67,7 +67,7 @@ func runResizeAfterDisksHung(s *script, _, b, c *host) {
 }
 
 func runDisksHangDuringResize(s *script, _, b, c *host) {
-	s.waitForJointView(s.startRequest(requestResize(3)))
+	s.waitForJointView(s.startRequest(requestThreeVotersAtOnce))
 	b.hangDisk(faultDuration)
 	c.hangDisk(faultDuration)
 	s.expectWriteStall(time.Second)
@@ -94,7 +94,7 @@ func runRebindToStoppedClone(s *script, a, b, c *host) {
 // {n3, n4, n5} and {n1, n2} would both be quorums.
 func runInheritedJointView(s *script, a, b, c *host) {
 	d, e := s.members[3], s.members[4]
-	s.waitForJointView(s.startRequest(requestResize(3)))
+	s.waitForJointView(s.startRequest(requestThreeVotersAtOnce))
 	s.holdPackets(func(sent *packet) bool {
 		isRival := sent.Message.Kind == raft.MessageProbe && sent.source != d
 		return sent.source == a || isRival || s.isAppendTo(sent, b)
