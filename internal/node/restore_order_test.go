@@ -12,6 +12,7 @@ import (
 	"quorate/internal/harness/require"
 	"quorate/internal/query"
 	"quorate/internal/sql/job"
+	"quorate/internal/storage/pagestore"
 )
 
 // startUpload returns once a restore reads its input. finishUpload supplies script and returns the restore's result.
@@ -84,6 +85,12 @@ func TestRepeatedRestoreStepsChangeNothing(t *testing.T) {
 	leader.expectItemCount(2)
 }
 
+func (n *testNode) getStagedBytes() int64 {
+	version := n.machine.Store.Acquire()
+	defer version.Release()
+	return int64(version.PageCount(n.machine.Database.Catalog().StagingSpace())) * pagestore.PageSize
+}
+
 func TestRestoreSurvivesLeadershipTransfers(t *testing.T) {
 	cluster := startCluster(t)
 	leader, followers := cluster.waitUntilReady()
@@ -99,10 +106,10 @@ func TestRestoreSurvivesLeadershipTransfers(t *testing.T) {
 		result <- err
 	}()
 	for transferCount := 1; len(result) == 0; transferCount++ {
-		// The restore commits several entries in each term, so no single step meets two transfers.
+		// Like any request, a step fails if it meets two transfers. Two steps of 1 MiB therefore commit in each term.
 		current, others := cluster.waitUntilReady()
-		startIndex := current.GetStatus().CommitIndex
-		require.WaitUntil(t, testTimeout, "the restore advances", func() bool { return len(result) > 0 || current.GetStatus().CommitIndex > startIndex+2 })
+		expectedBytes := current.getStagedBytes() + 2<<20
+		require.WaitUntil(t, testTimeout, "the restore advances", func() bool { return len(result) > 0 || current.getStagedBytes() >= expectedBytes })
 		others[transferCount%2].takeLeadership()
 	}
 	require.NoError(t, <-result)

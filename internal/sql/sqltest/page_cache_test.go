@@ -12,7 +12,6 @@ import (
 )
 
 func TestReaderWithCachedPagesSeesWhatTheWriterSees(t *testing.T) {
-	require.LongRun(t)
 	const seed = 1
 	const summarySQL = `SELECT count(*), sum(id * counter), sum(length(body)), (SELECT count(*) FROM documents('word')),
 		(SELECT sum(length(content)) FROM large) FROM t`
