@@ -41,6 +41,7 @@ func (d *decoder) decodeBody(body []byte, isCursor bool) error {
 	if !utf8.Valid(body) {
 		return query.NewError(query.ClassInvalid, "the request is not valid UTF-8")
 	}
+	replaceUnpairedSurrogates(body)
 	d.json.ResetBytes(body)
 	d.strings = slices.Grow(d.strings, len(body))
 	err := d.decodeDocument(isCursor)
