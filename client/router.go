@@ -23,6 +23,8 @@ type router struct {
 	candidates []*endpoint
 	// preferred receives every call but spread reads: the leader, or a candidate until a node names one.
 	preferred *endpoint
+	// namedLeader is the leader of the last valid hint, or nil. It keeps its state even if it is no candidate.
+	namedLeader *endpoint
 	// The indexes in candidates of the last failover and of the last spread read.
 	failoverIndex, readIndex int
 }
@@ -94,11 +96,13 @@ func (r *router) reportFailure(failed *endpoint) {
 func (r *router) followLeader(source *endpoint, hint string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	switch leader, _ := r.getNamedEndpointLocked(source, hint); {
-	case leader == nil:
-	case leader.isSuspect.Load():
+	leader, _ := r.getNamedEndpointLocked(source, hint)
+	if leader == nil {
+		return
+	}
+	if r.namedLeader = leader; leader.isSuspect.Load() {
 		r.checkReadiness(leader)
-	default:
+	} else {
 		r.preferred = leader
 	}
 }
@@ -120,7 +124,7 @@ func (r *router) setVoters(source *endpoint, addresses []string) {
 		}
 	}
 	maps.DeleteFunc(r.endpointsByURL, func(_ string, known *endpoint) bool {
-		return known != r.preferred && !slices.Contains(r.candidates, known)
+		return known != r.preferred && known != r.namedLeader && !slices.Contains(r.candidates, known)
 	})
 }
 
