@@ -96,3 +96,9 @@ func TestFloodOfSourcesAndNamesKeepsTheTableBoundedAndResetsNoLimit(t *testing.T
 		}
 	})
 }
+
+func TestGuesserAtTheSameAddressLocksOutNoWeakPassword(t *testing.T) {
+	limiter := newTestLimiter()
+	exhaustLimit(t, limiter, "192.0.2.1:1", "weak")
+	require.KnownBug(t, "core-27", limiter.CheckLogin("192.0.2.1:2", "weak", acceptPassword))
+}

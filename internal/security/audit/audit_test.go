@@ -47,11 +47,18 @@ func (f *simulatedFile) Sync() error {
 
 func (*simulatedFile) Close() error { return nil }
 
-func (f *simulatedFile) expectDurable(t *testing.T, text string) {
+func (f *simulatedFile) checkDurable(text string) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if !bytes.Contains(f.durable, []byte(text)) {
-		t.Errorf("a power loss would lose the record with %s", text)
+		return fmt.Errorf("a power loss would lose the record with %s", text)
+	}
+	return nil
+}
+
+func (f *simulatedFile) expectDurable(t *testing.T, text string) {
+	if err := f.checkDurable(text); err != nil {
+		t.Error(err)
 	}
 }
 
@@ -177,5 +184,14 @@ func TestFloodOfLoginsHidesNoOtherClient(t *testing.T) {
 		if bytes.Contains(file.written, []byte("192.0.2.1:2")) {
 			t.Error("a repeated login beyond the rate limit was recorded")
 		}
+	})
+}
+
+func TestLoginIsDurableDespiteASlowSync(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Hour)
+		file := &simulatedFile{syncDuration: time.Second}
+		newLog(Options{Path: "audit"}, file).RecordEvent(EventLogin, service.Client{User: "first"})
+		require.KnownBug(t, "core-28", file.checkDurable("first"))
 	})
 }
