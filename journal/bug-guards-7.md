@@ -6,3 +6,4 @@
 - **Fix:** Each refusal by the authorizer is recorded as `denied`. A stack of savepoints marks undone changes as `rolled_back`, in transactions and in atomic requests.
 - **Test:** `TestEachDeniedStatementHasOneAuditRecord`, `TestChangeThatRollbackToUndoesIsRecordedAsRolledBack`.
 - **Cost:** None.
+- **Mistake:** The first fix looked only at the outcomes of statements, and so missed `VACUUM`, whose whole request is refused (`TestDeniedVacuumHasAnAuditRecord`).

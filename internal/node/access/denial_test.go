@@ -51,3 +51,19 @@ func TestChangeThatRollbackToUndoesIsRecordedAsRolledBack(t *testing.T) {
 	require.NoError(t, open.Commit(ctx, ""))
 	f.expectRecords(t, expected...)
 }
+
+// vacuumDenyingNode refuses the whole request, as the manager of jobs does with VACUUM.
+type vacuumDenyingNode struct{ fakeNode }
+
+func (*vacuumDenyingNode) Execute(context.Context, *query.Request, query.ResultWriter) (uint64, error) {
+	return 0, session.ErrSchemaChangeDenied
+}
+
+func TestDeniedVacuumHasAnAuditRecord(t *testing.T) {
+	f := newFixture(t)
+	f.Node.Node = &vacuumDenyingNode{}
+	request := &query.Request{Statements: []query.Statement{{SQL: "VACUUM"}}}
+	_, err := f.Execute(newClientContext(t, api.RoleDML), request, &query.Collector{})
+	require.ErrorIs(t, err, session.ErrSchemaChangeDenied)
+	f.expectRecords(t, "denied sql: VACUUM")
+}

@@ -122,6 +122,9 @@ func (n *Node) Execute(ctx context.Context, request *query.Request, results quer
 		}
 		n.recordSchemaChange(change, describeOutcome(failure))
 	}
+	if err != nil && len(changes) == 0 && len(request.Statements) == 1 { // The refusal of VACUUM is that of its request.
+		n.recordDenial(client, &request.Statements[0], err)
+	}
 	for index, failure := range recorder.failures {
 		if failure != nil && !syntax.GetAnalysis(&request.Statements[index]).ChangesSchema {
 			n.recordDenial(client, &request.Statements[index], failure)
