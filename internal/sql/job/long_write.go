@@ -71,7 +71,7 @@ type writeAttempt struct {
 
 func (a *writeAttempt) observeAction(action sqlite.Action, name, argument string) {
 	if action == sqlite.ActionPragma && session.ReadsFileLayout(name, argument) {
-		a.readsFileLayout = true
+		a.readsFileLayout, a.workspace.hasFixedSize = true, true
 	}
 }
 

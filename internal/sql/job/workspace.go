@@ -37,6 +37,8 @@ type workspace struct {
 	changed       *database.PrivatePages
 	rowids        *rowid.Reservation
 	journal       *sqlite.TemporaryFile
+	// hasFixedSize refuses further trunks. A check of the freelist would reserve pages until its next poll.
+	hasFixedSize bool
 	// isOutOfSpace says that changed could not grow. The writer can still run a DELETE, which needs no such file.
 	isOutOfSpace bool
 	// onBasePage is called for each access to a page of base, and onNewPage for each write of another.
@@ -170,6 +172,9 @@ func (w *workspace) WritePage(number uint32, source []byte) error {
 func (w *workspace) Truncate(uint32) error { return nil }
 
 func (w *workspace) generateTrunk() error {
+	if w.hasFixedSize {
+		return errUnsupported
+	}
 	if err := w.ensureUnlistedPages(); err != nil {
 		return err
 	}
