@@ -93,6 +93,20 @@ func (m *Manager) getEpoch() (*epoch, error) {
 
 // Execute is writer.Writer.Execute, but runs command as a job instead of returning writer.ErrNeedsJob.
 func (m *Manager) Execute(ctx context.Context, command *writer.Command) (writer.Result, error) {
+	key := command.Request.IdempotencyKey
+	hasEarlierAttempt := m.hasAtomicJob(key)
+	result, err := m.executeAttempt(ctx, command)
+	if err == nil || !hasEarlierAttempt {
+		return result, err
+	}
+	if _, isReuse := errors.AsType[writer.KeyReuseError](err); isReuse || query.GetClass(err) == query.ClassOutcomeUnknown {
+		return result, err
+	}
+	return result, query.NewError(query.ClassOutcomeUnknown,
+		"outcome unknown: job %s was running under the same idempotency key, and this attempt failed (%v)", api.GetJobID(key), err)
+}
+
+func (m *Manager) executeAttempt(ctx context.Context, command *writer.Command) (writer.Result, error) {
 	for {
 		result, err := m.writer.Execute(ctx, command)
 		if errors.Is(err, writer.ErrNeedsJob) {
@@ -105,6 +119,18 @@ func (m *Manager) Execute(ctx context.Context, command *writer.Command) (writer.
 			return result, err
 		}
 	}
+}
+
+// hasAtomicJob reports whether a job that is not batched runs under key.
+func (m *Manager) hasAtomicJob(key string) bool {
+	if key == "" {
+		return false
+	}
+	if startedCount, endedCount := m.CountJobs(); startedCount == endedCount {
+		return false
+	}
+	id := api.GetJobID(key)
+	return len(m.findJobs(func(j *job) bool { return j.id == id && j.kind != api.JobBatched && j.isInCurrentEpoch() })) > 0
 }
 
 // runJobOnGoroutine keeps the job off the scheduler's workers. As a task it would occupy one after each step.

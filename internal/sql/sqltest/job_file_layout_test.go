@@ -15,7 +15,7 @@ func TestSchemaCheckInLongWriteDoesNotGrowTheFile(t *testing.T) {
 	for _, name := range []string{"sqlite_schema", "SQLITE_MASTER"} {
 		requireEqual(t, node.executeAtomic(longUpdateSQL+"; PRAGMA integrity_check("+name+")"), "ok")
 	}
-	requireEqual(t, node.executeAtomic(longUpdateSQL+"; PRAGMA integrity_check"), "ok")
+	requireEqual(t, node.executeAtomic("CREATE INDEX by_n ON big (n); PRAGMA integrity_check"), "ok")
 	if actual := node.queryInteger("PRAGMA page_count"); actual > 2*pageCount {
 		t.Errorf("page_count grew from %d to %d", pageCount, actual)
 	}
