@@ -11,6 +11,10 @@ import (
 	"github.com/spf13/pflag"
 )
 
+// columnsQuery gives no type for an ANY column of a STRICT table, which converts nothing.
+const columnsQuery = `SELECT name, iif(type = 'ANY' AND (SELECT max(strict) FROM pragma_table_list(?1)), '', type), "notnull"
+	FROM pragma_table_info(?1)`
+
 // importer inserts the rows of one CSV file.
 type importer struct {
 	rowLoader
@@ -42,7 +46,7 @@ func (s *Shell) runImport(ctx context.Context, arguments []string) error {
 	}
 	path := flags.Arg(0)
 	job.table = flags.Arg(1)
-	rows, err := s.queryTexts(ctx, `SELECT name, type, "notnull" FROM pragma_table_info(?)`, job.table)
+	rows, err := s.queryTexts(ctx, columnsQuery, job.table)
 	if err != nil {
 		return err
 	}

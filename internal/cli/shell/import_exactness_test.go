@@ -70,3 +70,9 @@ func TestImportDoesNotCountIgnoredRows(t *testing.T) {
 		t.Errorf("messages %q, expected 2 imported rows", messages.String())
 	}
 }
+
+func TestImportKeepsDigitsInAnAnyColumnOnlyOfAStrictTable(t *testing.T) {
+	database := newMemoryDatabase(t, "CREATE TABLE exact(zip any) STRICT; CREATE TABLE loose(zip ANY)")
+	database.expectOutput(t, buildImport(t, "zip\n00601\n", "EXACT")+"SELECT zip FROM exact", "zip\n00601\n")
+	database.expectError(t, buildImport(t, "zip\n00601\n", "loose"), "another spelling")
+}

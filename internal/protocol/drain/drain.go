@@ -46,7 +46,8 @@ func (s *State) ExtendLease(duration time.Duration) {
 	}
 }
 
-func (s *State) hasLease() bool {
+// HasLease reports whether a load balancer may still send clients to this node.
+func (s *State) HasLease() bool {
 	s.leaseMutex.Lock()
 	defer s.leaseMutex.Unlock()
 	return time.Now().Before(s.leaseEndTime)
@@ -63,7 +64,7 @@ func (s *State) WaitUntil(ctx context.Context, plan Plan, isDrained func() bool)
 	s.isDraining.Store(true)
 	for {
 		s.isEvicting.Store(time.Now().After(plan.EvictionTime))
-		if isDrained() && !s.hasLease() {
+		if isDrained() && !s.HasLease() {
 			return nil
 		}
 		if !timeutil.Sleep(ctx, pollInterval) {

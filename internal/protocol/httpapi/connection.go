@@ -33,6 +33,8 @@ type connection struct {
 	isSurplus bool
 	// isAdministering is set once the request of a surplus connection is authorized.
 	isAdministering atomic.Bool
+	// usesStreams is set from the first libSQL request on.
+	usesStreams atomic.Bool
 	// isMonitor says that the last request read the state of the node, so that a drain need not wait for another.
 	isMonitor atomic.Bool
 	// context ends when the connection closes or its client goes away.

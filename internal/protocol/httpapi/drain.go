@@ -16,11 +16,15 @@ func (s *Server) Drain(ctx context.Context, plan drain.Plan) error {
 		if s.hrana != nil && s.drain.IsEvicting() {
 			s.hrana.RefuseNewStreams()
 		}
+		// Closing the listener makes BEGIN fail, so it waits for the clients that may be about to send one.
+		if s.hrana != nil && !s.drain.IsEvicting() && (s.drain.HasLease() || s.connections.hasActiveClient(true)) {
+			return false
+		}
 		if s.hrana != nil && !s.hrana.RefuseResidentStreams() { // Their next requests need new connections.
 			return false
 		}
 		plan.CloseListener()
-		return !s.connections.hasActiveClient()
+		return !s.connections.hasActiveClient(false)
 	})
 }
 
@@ -29,16 +33,23 @@ func (s *Server) updateDrainState(request *fasthttp.RequestCtx, c *connection) {
 	if isMonitor := request.IsGet() && isAdministrationPath(codec.AliasString(request.Path())); isMonitor != c.isMonitor.Load() {
 		c.isMonitor.Store(isMonitor)
 	}
+	if !c.usesStreams.Load() && isHranaRequest(request) {
+		c.usesStreams.Store(true)
+	}
 	if s.drain.IsDraining() {
 		request.Request.SetConnectionClose()
 	}
 }
 
 // hasActiveClient reports whether a connection runs a request, or may be about to receive one that is not a monitor's.
-func (s *connectionSet) hasActiveClient() bool {
+// With isLimitedToStreams, only the connections of libSQL clients count.
+func (s *connectionSet) hasActiveClient(isLimitedToStreams bool) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for c := range s.connections {
+		if isLimitedToStreams && !c.usesStreams.Load() {
+			continue
+		}
 		isStalled := c.stalledTime >= drain.IdleTimeout && c.sweptActivity == c.activity.Load()
 		if !c.isIdle.Load() || !c.isMonitor.Load() && !isStalled {
 			return true

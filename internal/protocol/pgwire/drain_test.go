@@ -1,6 +1,7 @@
 package pgwire
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -45,4 +46,17 @@ func TestDrainingIsReportedAfterEveryRequest(t *testing.T) {
 			t.Errorf("responses %q, expected %q", actual, expected)
 		}
 	}
+}
+
+func TestDrainSparesAConnectionThatTheApplicationHolds(t *testing.T) {
+	frontend := connectToDrainingServer(t)
+	sendLine(frontend, "Query COMMIT")
+	exchangeMessages(t, frontend, "Ready")
+	time.Sleep(drain.IdleTimeout + 2*time.Second)
+	sendLine(frontend, "Query BEGIN")
+	var violation error
+	if actual := exchangeMessages(t, frontend, "BEGIN"); actual != "BEGIN" {
+		violation = errors.New(actual)
+	}
+	require.KnownBug(t, "core-19", violation)
 }

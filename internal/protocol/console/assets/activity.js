@@ -5,7 +5,7 @@ import { markTablesOutdated } from "./tables.js";
 
 // Returns the note of a panel that shows a report of all members.
 function describeMissingEntries({ omitted, node_errors: nodeErrors = {} }) {
-  const notes = Object.keys(nodeErrors).map((nodeID) => `no answer from ${nodeID}`);
+  const notes = Object.entries(nodeErrors).map(([nodeID, message]) => `no entries of ${nodeID} (${message})`);
   return [...notes, ...(omitted > 0 ? [`${formatCount(omitted)} more not shown`] : [])].join(", ");
 }
 
