@@ -55,6 +55,12 @@ func TestKnownTranslationBugs(t *testing.T) {
 			pg: INSERT INTO t VALUES (1, NULL), (2, 1)
 			pg: DELETE FROM t
 			pg: SELECT changes() => 2`},
+		{"ForeignKeyCheckedAfterCascades", "query-18", `
+			pg: CREATE TABLE parent (id INTEGER PRIMARY KEY)
+			pg: CREATE TABLE child (owner INTEGER REFERENCES parent ON DELETE CASCADE, other INTEGER REFERENCES parent)
+			pg: INSERT INTO parent VALUES (1), (2)
+			pg: INSERT INTO child VALUES (2, 1)
+			pg: DELETE FROM parent => error: 23503`},
 		{"RefusedShift", "query-31", `
 			pg: SELECT 1 << 40 => 256`},
 	} {

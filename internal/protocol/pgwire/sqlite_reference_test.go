@@ -16,9 +16,10 @@ import (
 
 // sqliteValues holds the alternatives for each [name] in a template. The table u is untyped, m is typed only
 // by inference, and one is a typed table with one row. The operations whose documented result is not
-// SQLite's are absent: exact +, - and * on m, and its dates beside timestamps.
+// SQLite's are absent: arithmetic on m whose exact result differs in the last digit, and its dates beside timestamps.
 var sqliteValues = map[string]string{
 	"number":  "0 ; 2 ; 5 ; 50 ; 2.75 ; 10.005 ; -19.99",
+	"divisor": "0 ; 2 ; -4 ; 0.5 ; 8.0",
 	"text":    "'TMP-1' ; 'tmp-é' ; 'Keep' ; '42' ; NULL",
 	"day":     "'2026-03-01' ; '2026-03-31' ; '2026-03-01T10:00:00Z' ; NULL",
 	"json":    `'{"n": 4}' ; '{"n": 10}' ; '{"n": 300}' ; '{"n":"7"}'`,
@@ -26,7 +27,7 @@ var sqliteValues = map[string]string{
 	"table":   "u ; m ; v",
 	"target":  "u ; m",
 	"integer": "k ; id ; length(name) ; CAST(net AS INTEGER) ; CAST(julianday(due) - julianday('2026-02-27 06:00') AS INTEGER)",
-	"value": "net ; name ; due ; [integer] ; net / [number] ; [integer] / 2 ; [integer] % 3 ; round(net, 1) ; upper(name) ; name || net ; coalesce(net, 0) / 4 ; " +
+	"value": "net ; name ; due ; [integer] ; net / [divisor] ; [integer] / 2 ; [integer] % 3 ; round(net, 1) ; upper(name) ; name || net ; coalesce(net, 0) / 4 ; " +
 		"doc ->> 'n' ; json_extract(doc, '$.n') ; json_array(k, name) ; json_object('k', k) ; format('%05d', k) ; printf('%.2f', net) / 4 ; substr(name, -2) ; " +
 		"strftime('%m', due) ; typeof(random()) ; CAST(id AS TEXT)",
 	"condition": "net [cmp] [number] ; name LIKE 'tmp%' ; name [cmp] [text] ; due [cmp] [day] ; doc ->> 'n' [cmp] 5 ; [integer] [cmp] 2 ; " +

@@ -168,6 +168,9 @@ var storedValueScripts = map[string]string{
 		pg: SELECT 9007199254740993 EXCEPT SELECT 9007199254740992 UNION ALL VALUES (1), (0.5::float8) => error: 0A000
 		pg: SELECT 0.1::float4 EXCEPT SELECT 0.1 UNION ALL SELECT 0.5::float8 => error: 0A000
 		pg: SELECT 0.1::float4 EXCEPT SELECT 0.1 UNION ALL SELECT 0.5::float4 => 0.5`,
+	"DistinctJSON": `
+		pg: SELECT '1'::json IS DISTINCT FROM ('1'::json -> 'a') => error: 42883
+		pg: SELECT '1'::json IS DISTINCT FROM NULL => t`,
 	"DayCountInCompound": `
 		pg: CREATE TABLE t (a TIMESTAMP, b TIMESTAMP)
 		pg: INSERT INTO t VALUES ('2026-03-01', '2026-03-03 18:00')
@@ -213,4 +216,13 @@ func TestDateOfParameterInClientTimeZone(t *testing.T) {
 	}
 	// JDBC's setDate declares no type, and appends the offset of the JVM.
 	require.KnownBug(t, "clients2-6", client.ExecParams(t.Context(), "SELECT date($1)", [][]byte{[]byte("2026-03-01 +01")}, nil, nil, nil).Read().Err)
+}
+
+func TestLiteralInTriggerDependsOnClientTimeZone(t *testing.T) {
+	_, url := startServer(t, newTestNode(t), Options{})
+	executeSQL(t, connectClient(t, url), `CREATE TABLE t (at TIMESTAMPTZ);
+		CREATE TRIGGER r AFTER INSERT ON t BEGIN UPDATE t SET at = '2026-03-01'; END; INSERT INTO t VALUES (NULL)`)
+	if actual := runGenerated(t, connectClient(t, url+jdbcParameters), "INSERT INTO t VALUES (NULL)", nil); actual.failure == nil || actual.failure.Code != "0A000" {
+		t.Errorf("result %q, expected 0A000", actual.text)
+	}
 }

@@ -338,7 +338,7 @@ func getNegation(e *syntax.Expression) string {
 
 func (t *translator) lowerComparison(e *syntax.Expression, s *scope) operand {
 	left, right := t.lowerRowOrValue(e.Operands[0], s), t.lowerRowOrValue(e.Operands[1], s)
-	if e.Name == "IS" && right.isNull() && left.row == nil {
+	if e.Name == "IS" && right.isNull() && right.Kind != types.JSON && left.row == nil {
 		if left.constant != nil { // SQLite would fold it, and then take it for a column number in GROUP BY.
 			return newConstant(newType(types.Boolean), types.NewBoolean(left.isNull() != e.IsNegated))
 		}

@@ -248,6 +248,9 @@ func (t *translator) lowerTrigger(editor *textEditor, tree *syntax.CreateTrigger
 		t.runAuditStep(func() {
 			editor.replaceSpan(statement.GetSpan(), t.markTimeZoneUse(func() string {
 				sql, _ := t.lowerStatement(statement, s)
+				if t.timeZoneUse == zonedLiteralUse && t.audit == nil { // PostgreSQL reads it in the session that fires the trigger.
+					t.timeZoneUse += " in a trigger"
+				}
 				return sql
 			}))
 		})
