@@ -61,7 +61,17 @@ var dependencyScripts = map[string]string{
 		libsql: CREATE TRIGGER r AFTER INSERT ON a BEGIN INSERT INTO history SELECT * FROM a; END
 		pg: ALTER TABLE a ADD COLUMN note TEXT
 		pg: ALTER TABLE history ADD COLUMN note TEXT
-		pg: INSERT INTO a VALUES (1, 'x') => error: earlier definition of table "history"`,
+		libsql: INSERT INTO a VALUES (1, 'x')
+		pg: SELECT * FROM history => 1|x
+		pg: ALTER TABLE a ADD COLUMN fee NUMERIC(9,4)
+		pg: ALTER TABLE history ADD COLUMN fee NUMERIC(9,2)
+		pg: INSERT INTO a VALUES (2, 'y', 0.0049) => error: without rounding`,
+	"ConvertedStarInTrigger": `
+		pg: CREATE TABLE a (n NUMERIC(9,4))
+		pg: CREATE TABLE history (n NUMERIC(9,2))
+		libsql: CREATE TRIGGER r AFTER INSERT ON a BEGIN INSERT INTO history SELECT * FROM a; END
+		pg: ALTER TABLE history ADD COLUMN note TEXT
+		pg: INSERT INTO a VALUES (1) => error: earlier definition of table "history"`,
 	"RebuiltTargetOfOldTrigger": `
 		pg: CREATE TABLE a (n NUMERIC(12,4))
 		pg: CREATE TABLE b (n NUMERIC(12,2))
