@@ -39,6 +39,7 @@ func (e *Epoch) RunPrivately(connection *session.Session, command *Command, limi
 		err = runner.runSelectedStatements(&unit)
 	}
 	if err == nil {
+		unit.isCommitting = true
 		err = connection.Commit()
 	}
 	failure, isFailure := errors.AsType[*query.Error](err)
@@ -54,7 +55,7 @@ func (r *statementRunner) takeOutcome(unit *writeUnit, failure *query.Error) (Ou
 		if isRestartRequest(failure) || isTransient(failure) {
 			return Outcome{}, failure
 		}
-		unit.outcome = query.Outcome{Error: failure}
+		unit.outcome = query.Outcome{Error: failure, IsCommitFailure: unit.isCommitting}
 	}
 	r.recorder.recordOutcome(unit.outcome)
 	return Outcome{Records: r.recorder.cloneRecords(), Failure: failure}, nil

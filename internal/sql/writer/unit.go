@@ -19,11 +19,13 @@ type writeUnit struct {
 	// outcome belongs to the last statement that ran. It is not yet recorded, because a failure of
 	// the commit replaces it.
 	outcome query.Outcome
+	// isCommitting is set once the statements of the selected transaction have succeeded.
+	isCommitting bool
 }
 
 func (u *writeUnit) selectNextTransaction() bool {
 	statementCount := len(u.command.Request.Statements)
-	u.start, u.end = u.end, u.end+1
+	u.start, u.end, u.isCommitting = u.end, u.end+1, false
 	if u.command.Request.Atomic {
 		u.end = statementCount
 	}
@@ -68,7 +70,7 @@ func (e *executor) runAlone(next *write, unit *writeUnit) error {
 			e.queue.reject(e.popWrite(), failure)
 			return nil
 		case failure != nil:
-			unit.outcome = query.Outcome{Error: failure}
+			unit.outcome = query.Outcome{Error: failure, IsCommitFailure: unit.isCommitting}
 			if syntax.GetAnalysis(&unit.command.Request.Statements[unit.start]).ChangesRows {
 				unit.counters.Changes = 0
 			}
@@ -132,6 +134,7 @@ func (e *executor) runAndCommit(unit *writeUnit) error {
 		return err
 	}
 	counters := e.session.Counters()
+	unit.isCommitting = true
 	if err := e.session.Commit(); err != nil {
 		return err
 	}
