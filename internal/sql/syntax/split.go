@@ -62,6 +62,7 @@ func (s *Scanner) scanStatement(observer *summarizer) (statement string, isTermi
 	var secondLast Token
 	for last := first; ; {
 		if observer != nil {
+			observer.isTrigger = isTrigger
 			observer.consumeToken(last)
 		}
 		token := s.Next()
@@ -81,7 +82,8 @@ func startsTrigger(token Token, rest Scanner) bool {
 	if !token.Is("CREATE") {
 		return false
 	}
-	if token = rest.Next(); token.IsAny("TEMP", "TEMPORARY") {
+	token = rest.Next()
+	for token.IsAny("TEMP", "TEMPORARY", "OR", "REPLACE", "CONSTRAINT") { // SQLite refuses the others, but their body must not run.
 		token = rest.Next()
 	}
 	return token.Is("TRIGGER")

@@ -78,7 +78,7 @@ type summarizer struct {
 	// previous holds the tokens before the current one, the latest first.
 	previous                               [2]Token
 	depth, placeholderCount, highestNumber int
-	hasNamedPlaceholder                    bool
+	hasNamedPlaceholder, isTrigger         bool
 	typeNames                              typeNameCheck
 }
 
@@ -113,6 +113,9 @@ func (z *summarizer) consumeToken(token Token) {
 		z.Keyword = token
 	case z.ChangesSchema:
 		z.consumeDefinitionToken(token)
+	}
+	if z.isTrigger && (token.Is("BEGIN") || token.Is("END") && previous.Text == ";") {
+		z.IsPartialTrigger = token.Is("BEGIN")
 	}
 	switch token.Kind {
 	case KindSymbol:
@@ -151,8 +154,6 @@ func (z *summarizer) consumeDefinitionToken(token Token) {
 	case z.Object.Is("TABLE"):
 		z.RenamesTable = z.RenamesTable || token.Is("TO") && z.previous[0].Is("RENAME")
 		z.checkColumnType(token)
-	case z.Object.Is("TRIGGER") && z.Keyword.Is("CREATE") && (token.Is("BEGIN") || token.Is("END") && z.previous[0].Text == ";"):
-		z.IsPartialTrigger = token.Is("BEGIN")
 	}
 }
 
