@@ -68,6 +68,9 @@ func (r Restore) Abort() error {
 // Finish replaces the database, ends the Epoch, and returns the next one.
 func (r Restore) Finish() (*Epoch, error) {
 	e := r.executor
+	if err := e.sealBatch(); err != nil { // The state before the entry of the restore must hold every earlier write.
+		return nil, storeError{err}
+	}
 	e.closeSession()
 	if err := errors.Join(e.revokeStaging(), (&Head{e}).SetJobRecords(nil)); err != nil {
 		return nil, storeError{err}
