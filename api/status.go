@@ -49,6 +49,8 @@ type Status struct {
 	Zones *Zones `json:"zones,omitempty"`
 	// Archive is nil without --archive-url.
 	Archive *Archive `json:"archive,omitempty"`
+	// AwaitsArchiveBacklog says that the node is not ready because it still copies the entries that the archive lacks.
+	AwaitsArchiveBacklog bool `json:"awaits_archive_backlog,omitempty"`
 	// CatchUp is set while this node catches up.
 	CatchUp *CatchUp `json:"catch_up,omitempty"`
 	Reads   Traffic  `json:"reads"`
@@ -139,5 +141,5 @@ func (s *Status) IsReadyStandby() bool {
 			voterCount++
 		}
 	}
-	return s.CatchUp != nil && s.CatchUp.Phase == PhaseStandby && voterCount >= s.TargetVoterCount
+	return s.CatchUp != nil && s.CatchUp.Phase == PhaseStandby && voterCount >= s.TargetVoterCount && !s.AwaitsArchiveBacklog
 }

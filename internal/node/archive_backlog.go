@@ -15,6 +15,8 @@ import (
 const (
 	backlogBatchBytes = 4 << 20
 	backlogRetryDelay = time.Second
+	// maxBacklogFailureCount bounds the failed copies for which readiness waits, because a silent member may be dead.
+	maxBacklogFailureCount = 3
 )
 
 // backlogProgress describes the first copy of the backlog after a start.
@@ -22,7 +24,19 @@ type backlogProgress struct {
 	// hasReport is set once the node knows how far the leader has archived.
 	hasReport atomic.Bool
 	// isFinished is set once a caught-up node with a report has copied what it can.
-	isFinished atomic.Bool
+	isFinished   atomic.Bool
+	failureCount int
+}
+
+// recordCopy takes the result of fillArchiveBacklog on a caught-up node with a report. Only one goroutine may call it.
+func (p *backlogProgress) recordCopy(err error) {
+	isTransient := err != nil && (!errors.Is(err, archiver.ErrCompacted) || errors.Is(err, archiver.ErrMemberSilent))
+	if isTransient {
+		p.failureCount++
+	}
+	if !isTransient || p.failureCount >= maxBacklogFailureCount {
+		p.isFinished.Store(true)
+	}
 }
 
 // awaitsArchiveBacklog reports whether entries that the archive lacks could be lost if the operator
@@ -43,7 +57,7 @@ func (n *Node) maintainArchiveBacklog(ctx context.Context) {
 		isBacklogKnown := n.backlogProgress.hasReport.Load() && n.replicator.State().IsCaughtUp
 		err := n.fillArchiveBacklog(ctx)
 		if isBacklogKnown {
-			n.backlogProgress.isFinished.Store(true)
+			n.backlogProgress.recordCopy(err)
 		}
 		if err != nil && timeutil.Sleep(ctx, backlogRetryDelay) && !errors.Is(err, archiver.ErrCompacted) {
 			n.config.Logger.Warn("copying the entries that the archive lacks failed", "error", err)

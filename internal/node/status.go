@@ -42,7 +42,8 @@ func (n *Node) GetStatus() api.Status {
 		TargetVoterCount: local.LatestView.TargetVoterCount, Disk: n.disk.Load(), Archive: n.getArchiveStatus(),
 		Reads: summary.Reads, Writes: summary.Writes, ClientTraffic: summary.Client,
 	}
-	if status.Ready && n.awaitsArchiveBacklog() {
+	status.AwaitsArchiveBacklog = (status.Ready || local.Phase == replica.PhaseStandby) && n.awaitsArchiveBacklog()
+	if status.AwaitsArchiveBacklog {
 		status.Ready, status.Reason = false, "This node is copying the log entries that the archive lacks. "+status.Reason
 	}
 	if local.ClusterID != (membership.ClusterID{}) {

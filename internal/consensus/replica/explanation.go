@@ -47,7 +47,8 @@ func explainState(self *membership.Process, state raft.State, diagnosis raft.Dia
 	}
 	if foreign := diagnosis.ForeignProcess; foreign != nil {
 		explanation += fmt.Sprintf(" Node %s at %s has the same cluster name but another cluster ID. "+
-			"If `quorate recover` created that cluster, this node can join it with an empty data directory.",
+			"If `quorate recover` created that cluster from this one, this node can join it with an empty data directory. "+
+			"If the recovery created this cluster instead, keep this disk and empty the data directory of that node.",
 			foreign.NodeID, foreign.Addresses.Peer)
 	}
 	return phase, explanation

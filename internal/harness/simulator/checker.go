@@ -118,6 +118,10 @@ func (c *checker) checkState(changed *process, previous *raft.State) {
 		c.reportViolation(ViolationViewChange, "%s appended %s before a commit in term %d",
 			changed.host, formatView(state.LatestView), state.Term)
 	}
+	if joint, next := previous.LatestView, state.LatestView; joint.IsJoint() && raft.Index(joint.Index) <= previous.Commit &&
+		!next.IsJoint() && !slices.Equal(next.Members, joint.Members) {
+		c.reportViolation(ViolationViewChange, "%s reverted %s, which it knew to be committed", changed.host, formatView(joint))
+	}
 	if state.Commit > previous.Commit {
 		c.commitByTerm[state.Term] = state.Commit
 		c.checkCommitQuorum(changed, previous)
