@@ -70,6 +70,11 @@ type writeAttempt struct {
 }
 
 func (a *writeAttempt) observeAction(action sqlite.Action, name, argument string) {
+	// A rename moves the table's row of sqlite_sequence, which may not exist yet, and reads no page of the table.
+	if action == sqlite.ActionAlterTable {
+		table := strings.Clone(argument)
+		a.writtenTables[table], a.usedTables[table] = true, true
+	}
 	if action == sqlite.ActionPragma && session.ReadsFileLayout(name, argument) {
 		a.readsFileLayout, a.workspace.hasFixedSize = true, true
 	}

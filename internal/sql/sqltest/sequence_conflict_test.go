@@ -61,3 +61,7 @@ func TestLongWriteThatSplitsSequenceTableKeepsOtherRows(t *testing.T) {
 	}
 	requireEqual(t, compareWithSerialOrder(t, setupSQL.String(), longSQL.String()+insertEntriesSQL, insertEventSQL), true)
 }
+
+func TestLongWriteThatRenamesATableTakesItsNewSequenceRow(t *testing.T) {
+	requireEqual(t, compareWithSerialOrder(t, "", insertEntriesSQL+"; ALTER TABLE event RENAME TO renamed; SAVEPOINT s", insertEventSQL), true)
+}
