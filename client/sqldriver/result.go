@@ -4,6 +4,7 @@ import (
 	"database/sql/driver"
 	"io"
 	"strings"
+	"time"
 
 	"quorate/client"
 	"quorate/internal/sql/timestamp"
@@ -24,6 +25,21 @@ func (r *resultSet) ColumnTypeDatabaseTypeName(index int) string {
 	return strings.ToUpper(r.result.Types[index])
 }
 
+// isTimeType also accepts a precision and a time zone, as in timestamptz(3).
+func isTimeType(declaredType string) bool {
+	name, _, _ := strings.Cut(declaredType, "(")
+	name, _, _ = strings.Cut(name, " ")
+	return name == "timestamptz" || timestamp.IsTimeType(name)
+}
+
+// parseTime also accepts the offset +00 of a timestamptz.
+func parseTime(text string) (time.Time, bool) {
+	if utcText, found := strings.CutSuffix(text, "+00"); found {
+		text = utcText + "Z"
+	}
+	return timestamp.Parse(text)
+}
+
 // Next returns the text of a date or time column as a time.Time, as the drivers of SQLite do.
 func (r *resultSet) Next(destination []driver.Value) error {
 	if len(r.result.Rows) == 0 {
@@ -31,8 +47,8 @@ func (r *resultSet) Next(destination []driver.Value) error {
 	}
 	for index, value := range r.result.Rows[0] {
 		destination[index] = value
-		if text, isText := value.(string); isText && timestamp.IsTimeType(r.result.Types[index]) {
-			if instant, isValid := timestamp.Parse(text); isValid {
+		if text, isText := value.(string); isText && isTimeType(r.result.Types[index]) {
+			if instant, isValid := parseTime(text); isValid {
 				destination[index] = instant
 			}
 		}
