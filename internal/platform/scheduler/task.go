@@ -21,7 +21,7 @@ import (
 // Priority orders the tasks that are ready.
 type Priority int
 
-// Tasks of PriorityPeer run before those of PriorityClient.
+// Tasks of PriorityPeer run before those of PriorityClient, up to maxConsecutivePeerTasks at a time.
 const (
 	PriorityPeer Priority = iota
 	PriorityClient

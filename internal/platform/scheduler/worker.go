@@ -25,6 +25,9 @@ const (
 	// It also grows while more than maxReadyTasksPerWorker are ready; see growForBacklog.
 	maxReadyTasksPerWorker = 6
 	maxBacklogTime         = 2 * time.Millisecond
+
+	// maxConsecutivePeerTasks keeps a backlog of peer tasks from starving the others, which include forwarded calls.
+	maxConsecutivePeerTasks = 8
 )
 
 // The states of a worker. One that has left is in no count of its pool.
@@ -46,6 +49,7 @@ type worker struct {
 	stalledIntervalCount int
 
 	PollingLoop
+	consecutivePeerTaskCount  int
 	windowStartTime, idleTime time.Duration
 	events                    [128]unix.EpollEvent
 }
@@ -64,7 +68,7 @@ func (w *worker) run() {
 			return
 		}
 		w.RenewTimeSlice(now)
-		t := p.dequeueTask()
+		t := w.dequeueTask()
 		if t == nil {
 			t = w.searchForTask(now)
 		} else if p.recordActivity(now) {
@@ -76,6 +80,22 @@ func (w *worker) run() {
 			w.yieldBetweenTasks(now)
 		}
 	}
+}
+
+// dequeueTask is pool.dequeueTask, except that it prefers a client task after maxConsecutivePeerTasks.
+func (w *worker) dequeueTask() (t *task) {
+	if w.consecutivePeerTaskCount >= maxConsecutivePeerTasks {
+		t, w.consecutivePeerTaskCount = w.pool.queues[PriorityClient].popTask(), 0
+	}
+	if t == nil {
+		t = w.pool.dequeueTask()
+	}
+	if t != nil && t.priority == PriorityPeer {
+		w.consecutivePeerTaskCount++
+	} else {
+		w.consecutivePeerTaskCount = 0
+	}
+	return t
 }
 
 // recordActivity reports whether the next poll is due.
