@@ -50,6 +50,7 @@ func newCommand() *cobra.Command {
 	flags.StringVar(&options.BinaryPath, "binary", "quorate", "the quorate executable")
 	flags.StringVar(&options.OutputDirectory, "output-dir", os.TempDir(),
 		"existing parent of the clusters' directories; that of a failed cluster is kept")
+	flags.BoolVar(&options.IsProduction, "production", false, "run with TLS, users, an encrypted archive and a memory limit")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the first cluster's fault schedule")
 	flags.IntVar(&options.ClusterCount, "clusters", 1, "clusters that run in parallel")
 	flags.IntVar(&options.NodeCount, "nodes", 5, "voters per cluster, 3 to 7")

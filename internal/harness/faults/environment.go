@@ -13,11 +13,17 @@ var (
 	processorCounts = []int{2, 4, 8, runtime.NumCPU()}
 	// cacheSizesMiB are below and above the database size. With the first, a node reads its checkpoints back.
 	cacheSizesMiB = []int{1, 1024}
+	// productionCacheSizesMiB fit into productionMemoryMiB. With 0, the node chooses the size.
+	productionCacheSizesMiB = []int{1, 0}
 )
 
 // newEnvironmentChooser returns a function that chooses the resources of each new process and logs them
 // to events, so that the code paths of a run do not depend on the machine's size.
-func newEnvironmentChooser(seed uint64, events *slog.Logger) func(nodeID string) []string {
+func newEnvironmentChooser(seed uint64, isProduction bool, events *slog.Logger) func(nodeID string) []string {
+	cacheSizesMiB := cacheSizesMiB
+	if isProduction {
+		cacheSizesMiB = productionCacheSizesMiB
+	}
 	var startCount atomic.Uint64
 	return func(nodeID string) []string {
 		random := rand.New(rand.NewPCG(^seed, startCount.Add(1)))

@@ -121,7 +121,7 @@ func (i *injector) runAndInterrupt(ctx context.Context, chosen jobInterruption, 
 	if err != nil {
 		return err
 	}
-	target, err := newSession(leader)
+	target, err := newSession(leader, i.cluster.GetClientOptions())
 	if err != nil {
 		return err
 	}

@@ -80,7 +80,7 @@ func (i *injector) checkProgress(ctx context.Context, plan []plannedFault, leade
 	healthyNodes := slices.DeleteFunc(slices.Clone(i.voters), func(node *localcluster.Node) bool {
 		return slices.ContainsFunc(plan, func(planned plannedFault) bool { return planned.target == node })
 	})
-	stall, err := measureWriteStall(ctx, chooseElement(i.random, healthyNodes), cmp.Or(i.options.MaxStall, i.options.RecoveryTimeout))
+	stall, err := i.measureWriteStall(ctx, chooseElement(i.random, healthyNodes), cmp.Or(i.options.MaxStall, i.options.RecoveryTimeout))
 	if err != nil {
 		return err
 	}
@@ -101,8 +101,8 @@ func (i *injector) checkProgress(ctx context.Context, plan []plannedFault, leade
 
 // measureWriteStall returns the longest time between two acknowledged writes through node, or an error
 // once that time exceeds maxStall.
-func measureWriteStall(ctx context.Context, node *localcluster.Node, maxStall time.Duration) (longest time.Duration, err error) {
-	target, err := newSession(node)
+func (t *trial) measureWriteStall(ctx context.Context, node *localcluster.Node, maxStall time.Duration) (longest time.Duration, err error) {
+	target, err := newSession(node, t.getApplicationOptions())
 	if err != nil {
 		return 0, err
 	}

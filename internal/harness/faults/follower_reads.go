@@ -22,7 +22,7 @@ func (t *trial) countFollowerReads(ctx context.Context) error {
 	previousCounts := map[*localcluster.Node]int{}
 	for ; ctx.Err() == nil && !t.isStopping.Load(); time.Sleep(metricSampleInterval) {
 		for _, node := range t.listRunningNodes() {
-			if count, err := fetchFollowerReadCount(ctx, node); err == nil {
+			if count, err := t.fetchFollowerReadCount(ctx, node); err == nil {
 				t.counters.addCount(followerReadCounter, max(count-previousCounts[node], 0))
 				previousCounts[node] = count
 			}
@@ -31,14 +31,19 @@ func (t *trial) countFollowerReads(ctx context.Context) error {
 	return nil
 }
 
-func fetchFollowerReadCount(ctx context.Context, node *localcluster.Node) (int, error) {
+func (t *trial) fetchFollowerReadCount(ctx context.Context, node *localcluster.Node) (int, error) {
 	ctx, cancel := context.WithTimeout(ctx, metricSampleInterval)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, node.URL()+"/metrics", nil)
 	if err != nil {
 		return 0, err
 	}
-	response, err := http.DefaultClient.Do(request)
+	target, err := newSession(node, t.cluster.GetClientOptions())
+	if err != nil {
+		return 0, err
+	}
+	defer target.closeConnections()
+	response, err := target.sendHTTPRequest(request)
 	if err != nil {
 		return 0, err
 	}

@@ -25,6 +25,8 @@ const ReplacementCounter = "replacements"
 type Options struct {
 	BinaryPath     string
 	ServeArguments []string
+	// IsProduction adds TLS, users, an encrypted archive and a memory limit, and their checks.
+	IsProduction bool
 	// OutputDirectory receives one directory per cluster. That of a failed cluster is kept.
 	OutputDirectory string
 	// Cluster number i uses Seed + i, which fixes its choice of faults but not their timing.

@@ -183,7 +183,7 @@ func (i *injector) runRound(ctx context.Context, round int) (replacementCount in
 			replacementCount++
 		}
 	}
-	return replacementCount, i.verifyReplicas(ctx)
+	return replacementCount, errors.Join(i.verifyReplicas(ctx), i.checkPeakMemory())
 }
 
 // injectFault sometimes restarts the stopped nodes, so that the next fault strikes during their recovery.

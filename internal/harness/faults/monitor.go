@@ -20,7 +20,7 @@ const (
 // callAnyNode calls action with a client, which does not retry, of a random running process.
 func (t *trial) callAnyNode(ctx context.Context, action func(context.Context, *client.Client) error) error {
 	nodes := t.listRunningNodes()
-	target, err := newSession(nodes[rand.IntN(len(nodes))])
+	target, err := newSession(nodes[rand.IntN(len(nodes))], t.cluster.GetClientOptions())
 	if err != nil {
 		return err
 	}

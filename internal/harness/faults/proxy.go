@@ -3,6 +3,7 @@ package faults
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"io"
 	"net"
 	"sync"
@@ -29,6 +30,9 @@ type connection struct {
 type network struct {
 	ctx  context.Context // Its end closes all proxies.
 	fail func(error)
+	// peerTLS, if set before the first proxy starts, terminates TLS on both sides, so that a proxy can
+	// read the peer handshake.
+	peerTLS *tls.Config
 
 	mutex               sync.Mutex
 	isProxied           map[string]bool
@@ -102,9 +106,13 @@ func (n *network) waitUntilOpen(direction connection) {
 	}
 }
 
-func (n *network) relayConnection(accepted net.Conn, host, listenAddress string) {
-	defer accepted.Close()
-	defer context.AfterFunc(n.ctx, func() { accepted.Close() })()
+func (n *network) relayConnection(socket net.Conn, host, listenAddress string) {
+	defer socket.Close()
+	defer context.AfterFunc(n.ctx, func() { socket.Close() })()
+	accepted := socket
+	if n.peerTLS != nil {
+		accepted = tls.Server(socket, n.peerTLS)
+	}
 	// The source address of a loopback connection does not identify the process, but its handshake does.
 	var handshake bytes.Buffer
 	dialer, kind, err := transport.IdentifyDialer(io.TeeReader(accepted, &handshake), clusterName)
@@ -117,6 +125,9 @@ func (n *network) relayConnection(accepted net.Conn, host, listenAddress string)
 	dialed, err := new(net.Dialer).DialContext(n.ctx, "tcp", listenAddress)
 	if err != nil {
 		return
+	}
+	if n.peerTLS != nil {
+		dialed = tls.Client(dialed, n.peerTLS)
 	}
 	go n.copyBytes(accepted, dialed, nil, backward)
 	n.copyBytes(dialed, accepted, handshake.Bytes(), forward)

@@ -106,7 +106,7 @@ func (i *injector) checkOpenTransactionsSurvive(ctx context.Context) error {
 		transactions.Go(func() error {
 			reportOpen := sync.OnceFunc(opening.Done)
 			defer reportOpen()
-			target, err := newSession(node)
+			target, err := newSession(node, i.getApplicationOptions())
 			if err != nil {
 				return err
 			}

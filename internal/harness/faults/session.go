@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"quorate/api"
 	"quorate/client"
 	"quorate/internal/harness/faults/history"
 	"quorate/internal/harness/localcluster"
@@ -39,11 +41,26 @@ type session struct {
 	http                 *client.Client
 	postgres             *pgx.Conn
 	libSQLTransport      http.Transport
+	user, password       string
 }
 
-func newSession(node *localcluster.Node) (*session, error) {
-	httpClient, err := client.New(client.Options{URLs: []string{node.URL()}, DisableRetries: true, DisableLeaderTracking: true})
-	return &session{httpURL: node.URL(), postgresURL: node.PostgresURL(), http: httpClient}, err
+// newSession uses the credentials and the TLS configuration of options.
+func newSession(node *localcluster.Node, options client.Options) (*session, error) {
+	options.URLs, options.DisableRetries, options.DisableLeaderTracking = []string{node.URL()}, true, true
+	httpClient, err := client.New(options)
+	return &session{
+		httpURL: node.URL(), postgresURL: node.PostgresURL(), http: httpClient,
+		libSQLTransport: http.Transport{TLSClientConfig: options.TLSConfig.Clone()},
+		user:            cmp.Or(options.User, api.DefaultUser), password: options.Password,
+	}, err
+}
+
+// sendHTTPRequest adds the session's credentials to request.
+func (s *session) sendHTTPRequest(request *http.Request) (*http.Response, error) {
+	if s.password != "" {
+		request.SetBasicAuth(s.user, s.password)
+	}
+	return s.libSQLTransport.RoundTrip(request)
 }
 
 func (s *session) closeConnections() {
@@ -54,11 +71,17 @@ func (s *session) closeConnections() {
 	}
 }
 
-func (s *session) connectPostgres(ctx context.Context) (err error) {
-	if s.postgres == nil || s.postgres.IsClosed() {
-		if s.postgres, err = pgx.Connect(ctx, s.postgresURL); err != nil {
-			return errors.Join(errNotCommitted, err)
-		}
+func (s *session) connectPostgres(ctx context.Context) error {
+	if s.postgres != nil && !s.postgres.IsClosed() {
+		return nil
+	}
+	config, err := pgx.ParseConfig(s.postgresURL)
+	if err == nil {
+		config.User, config.Password = s.user, s.password
+		s.postgres, err = pgx.ConnectConfig(ctx, config)
+	}
+	if err != nil {
+		return errors.Join(errNotCommitted, err)
 	}
 	return nil
 }

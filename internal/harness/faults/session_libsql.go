@@ -83,7 +83,7 @@ func (s *session) runLibSQLBatch(ctx context.Context, idempotencyKey string, sta
 	if idempotencyKey != "" {
 		request.Header.Set("Idempotency-Key", idempotencyKey)
 	}
-	response, err := s.libSQLTransport.RoundTrip(request)
+	response, err := s.sendHTTPRequest(request)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,6 +30,8 @@ type trial struct {
 	network *network
 	// voters are the initial nodes. They are exactly the members between two rounds.
 	voters []*localcluster.Node
+	// applicationPassword is that of applicationUser. It is empty unless options.IsProduction is set.
+	applicationPassword string
 
 	epochs       epochQueue
 	ledger       history.Ledger
@@ -40,7 +43,11 @@ type trial struct {
 func (t *trial) readClock() int64 { return int64(time.Since(t.startTime)) }
 
 func runTrial(parent context.Context, options Options, seed uint64, totals *counters) error {
-	directory, err := os.MkdirTemp(options.OutputDirectory, fmt.Sprintf("quorate-faults-%d-", seed))
+	outputDirectory, err := filepath.Abs(cmp.Or(options.OutputDirectory, os.TempDir()))
+	if err != nil {
+		return err
+	}
+	directory, err := os.MkdirTemp(outputDirectory, fmt.Sprintf("quorate-faults-%d-", seed))
 	if err != nil {
 		return err
 	}
@@ -57,10 +64,14 @@ func runTrial(parent context.Context, options Options, seed uint64, totals *coun
 		epochs: epochQueue{current: &epoch{}, sealed: make(chan *epoch, maxWaitingEpochCount)},
 	}
 	t.events.Info("history clock starts", "seed", seed)
+	serveArguments := options.ServeArguments
+	if options.IsProduction {
+		serveArguments = slices.Concat(buildProductionArguments(directory), serveArguments)
+	}
 	t.cluster, err = localcluster.New(localcluster.Options{
 		BinaryPath: options.BinaryPath, NodeCount: options.NodeCount, Directory: directory, Persistent: true,
-		ServeArguments: options.ServeArguments, AdvertisePeerAddress: t.network.getProxyAddress,
-		ClusterName: clusterName, ChooseEnvironment: newEnvironmentChooser(seed, t.events),
+		ServeArguments: serveArguments, Secure: options.IsProduction, AdvertisePeerAddress: t.network.getProxyAddress,
+		ClusterName: clusterName, ChooseEnvironment: newEnvironmentChooser(seed, options.IsProduction, t.events),
 	})
 	if err != nil {
 		return err
@@ -119,11 +130,19 @@ func (t *trial) runPhases(ctx context.Context, fail func(error)) error {
 	t.epochs.sealEpoch(ctx)
 	close(t.epochs.sealed)
 	checkers.Wait()
-	return errors.Join(t.checkReceipts(ctx), t.checkFinalBalances(ctx))
+	err := errors.Join(t.checkReceipts(ctx), t.checkFinalBalances(ctx))
+	if err == nil && t.options.IsProduction {
+		return t.checkArchive(ctx)
+	}
+	return err
 }
 
 func (t *trial) startCluster(ctx context.Context) error {
-	if err := t.cluster.StartNodes(); err != nil {
+	start := t.cluster.StartNodes
+	if t.options.IsProduction {
+		start = func() error { return t.startProductionNodes(ctx) }
+	}
+	if err := start(); err != nil {
 		return err
 	}
 	return t.retryAdministration(ctx, func(ctx context.Context, nodeClient *client.Client) error {

@@ -59,7 +59,9 @@ func (t *trial) accessWideRows(ctx context.Context, owner int) (err error) {
 
 // runIncrements reads each row before and after its increment, so that a reader has the old page cached.
 func (w *wideRowWorker) runIncrements(ctx context.Context) error {
-	clusterClient, err := client.New(client.Options{URLs: w.cluster.URLs(), RetryTimeout: clientRetryTimeout})
+	options := w.getApplicationOptions()
+	options.RetryTimeout = clientRetryTimeout
+	clusterClient, err := client.New(options)
 	if err != nil {
 		return err
 	}

@@ -78,7 +78,7 @@ func (w *worker) getSession(selector int) (*localcluster.Node, *session, error) 
 	} else if existing != nil {
 		existing.closeConnections()
 	}
-	created, err := newSession(node)
+	created, err := newSession(node, w.getApplicationOptions())
 	if err == nil {
 		w.sessions[node] = created
 	}
