@@ -25,13 +25,15 @@ const (
 
 // epoch is the history of a range of keys that no other epoch uses, so it can be checked and discarded.
 type epoch struct {
-	FirstKey     int64
-	Registers    []history.RegisterOperation
-	Transactions []history.Transaction
-	FinalLists   map[int64]string
-	Entries      entryHistory
+	FirstKey        int64
+	Registers       []history.RegisterOperation
+	Transactions    []history.Transaction
+	FinalLists      map[int64]string
+	Entries         entryHistory
+	Claims          []history.Claim
+	FinalInvoiceIDs []string
 
-	mutex    sync.Mutex // Guards Registers, Transactions and Entries until calls is done.
+	mutex    sync.Mutex // Guards Registers, Transactions, Entries and Claims until calls is done.
 	calls    sync.WaitGroup
 	sealTime time.Time
 }
@@ -93,11 +95,11 @@ func (t *trial) checkEpoch(ctx context.Context, sealed *epoch) error {
 		sealed.Registers = append(sealed.Registers, history.RegisterOperation{Call: finalRead, Key: key, Observed: &values[offset]})
 		sealed.FinalLists[key] = values[keysPerEpoch+offset]
 	}
-	if err := t.readFinalEntries(ctx, sealed); err != nil {
+	if err := errors.Join(t.readFinalEntries(ctx, sealed), t.readFinalInvoices(ctx, sealed)); err != nil {
 		return err
 	}
 	if violation := errors.Join(history.CheckRegisters(sealed.Registers), t.checkEntries(&sealed.Entries), t.checkIntegrity(ctx),
-		history.CheckTransactions(sealed.Transactions, sealed.FinalLists)); violation != nil {
+		history.CheckTransactions(sealed.Transactions, sealed.FinalLists), history.CheckClaims(sealed.Claims, sealed.FinalInvoiceIDs)); violation != nil {
 		evidence, err := json.MarshalIndent(sealed, "", " ")
 		return errors.Join(violation, err, os.WriteFile(filepath.Join(t.cluster.Directory(), "history.json"), evidence, 0o600))
 	}

@@ -2,12 +2,15 @@ package faults
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
+	"time"
 
 	"quorate/client"
 	"quorate/internal/harness/faults/history"
@@ -36,6 +39,7 @@ func (e *libSQLError) classifyCode() (outcome history.Outcome, isExpected bool) 
 
 type libSQLResponse struct {
 	libSQLError // Set unless the HTTP status is 200.
+	Baton       string
 	Results     []struct {
 		Error    *libSQLError
 		Response struct{ Result libSQLBatchResult }
@@ -75,30 +79,65 @@ func (s *session) runLibSQLBatch(ctx context.Context, idempotencyKey string, sta
 	if err != nil {
 		return nil, err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.httpURL+"/v2/pipeline", bytes.NewReader(body))
-	if err != nil {
-		return nil, err
-	}
-	request.Header.Set("Content-Type", "application/json")
+	header := http.Header{}
 	if idempotencyKey != "" {
-		request.Header.Set("Idempotency-Key", idempotencyKey)
+		header.Set("Idempotency-Key", idempotencyKey)
 	}
-	response, err := s.sendHTTPRequest(request)
+	document, err := s.sendPipeline(ctx, header, body)
 	if err != nil {
 		return nil, err
-	}
-	defer response.Body.Close()
-	var document libSQLResponse
-	if err := json.NewDecoder(response.Body).Decode(&document); err != nil {
-		return nil, err
-	}
-	if len(document.Results) == 0 {
-		return nil, &document.libSQLError
-	}
-	if failure := document.Results[0].Error; failure != nil {
-		return nil, failure
 	}
 	return document.Results[0].Response.Result.getFirstValues(len(statements))
+}
+
+// sendPipeline returns an error unless the first request of the pipeline in body has succeeded.
+func (s *session) sendPipeline(ctx context.Context, header http.Header, body []byte) (document libSQLResponse, err error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.httpURL+"/v2/pipeline", bytes.NewReader(body))
+	if err != nil {
+		return document, err
+	}
+	maps.Copy(request.Header, header)
+	request.Header.Set("Content-Type", "application/json")
+	response, err := s.sendHTTPRequest(request)
+	if err != nil {
+		return document, err
+	}
+	defer response.Body.Close()
+	if err := json.NewDecoder(response.Body).Decode(&document); err != nil {
+		return document, err
+	}
+	if len(document.Results) == 0 {
+		return document, &document.libSQLError
+	}
+	if failure := document.Results[0].Error; failure != nil {
+		return document, failure
+	}
+	return document, nil
+}
+
+// sendStreamRequest continues the stream of baton, or opens one if baton is empty. Without an answer, it
+// returns baton again.
+func (s *session) sendStreamRequest(ctx context.Context, baton string, header http.Header, request object) (nextBaton string, err error) {
+	pipeline := object{"requests": []object{request}}
+	if baton != "" {
+		pipeline["baton"] = baton
+	}
+	body, err := json.Marshal(pipeline)
+	if err != nil {
+		return baton, err
+	}
+	document, err := s.sendPipeline(ctx, header, body)
+	return cmp.Or(document.Baton, baton), err
+}
+
+func (s *session) executeOnStream(ctx context.Context, baton string, header http.Header, sql string) (nextBaton string, err error) {
+	return s.sendStreamRequest(ctx, baton, header, object{"type": "execute", "stmt": object{"sql": sql}})
+}
+
+func (s *session) closeStream(baton string) {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	_, _ = s.sendStreamRequest(ctx, baton, nil, object{"type": "close"}) // The idle timeout covers a failure.
 }
 
 func (r libSQLBatchResult) getFirstValues(statementCount int) ([]string, error) {

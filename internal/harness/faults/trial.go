@@ -112,6 +112,7 @@ func (t *trial) runPhases(ctx context.Context, fail func(error)) error {
 	for clientID := range receiptClientCount {
 		startTask(&workers, func(ctx context.Context) error { return t.generateReceipts(ctx, clientID) })
 	}
+	startTask(&workers, t.generateInvoices)
 	startTask(&workers, t.rewritePadding)
 	startTask(&checkers, t.sampleViews)
 	startTask(&checkers, t.countFollowerReads)
@@ -131,6 +132,9 @@ func (t *trial) runPhases(ctx context.Context, fail func(error)) error {
 	close(t.epochs.sealed)
 	checkers.Wait()
 	err := errors.Join(t.checkReceipts(ctx), t.checkFinalBalances(ctx))
+	if err == nil {
+		err = t.checkResolutionAfterRestore(ctx)
+	}
 	if err == nil && t.options.IsProduction {
 		return t.checkArchive(ctx)
 	}
@@ -146,7 +150,8 @@ func (t *trial) startCluster(ctx context.Context) error {
 		return err
 	}
 	return t.retryAdministration(ctx, func(ctx context.Context, nodeClient *client.Client) error {
-		_, err := runHTTPTransaction(ctx, nodeClient, "schema", slices.Concat(buildSchema(t.options.ClientCount), buildWideRows(), buildEntrySchema(), buildReceiptSchema()))
+		_, err := runHTTPTransaction(ctx, nodeClient, "schema", slices.Concat(
+			buildSchema(t.options.ClientCount), buildWideRows(), buildEntrySchema(), buildReceiptSchema(), buildInvoiceSchema()))
 		return err
 	})
 }
