@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"errors"
+	"os"
 	"strings"
 	"time"
 
@@ -38,6 +40,12 @@ freight tables in the given database and leaves them there. Lists in --protocol,
 	flags.StringVar(&options.PostgresURL, "postgres-url", "", "connection string of a running PostgreSQL server to measure")
 	connection, urlFlag := addConnectionFlags(flags), flags.Lookup("url")
 	urlFlag.Usage, urlFlag.DefValue = "HTTP `URL` of a running cluster to measure, or several separated by commas", "[]"
+	command.PersistentPreRunE = func(invoked *cobra.Command, _ []string) error {
+		if invoked == command && !urlFlag.Changed && os.Getenv("QUORATE_URL") != "" {
+			return errors.New("QUORATE_URL is set, and bench would create and load its tables in that cluster; pass --url to do so, or unset QUORATE_URL")
+		}
+		return applyEnvironment(invoked.Flags())
+	}
 	command.AddCommand(newCompareCommand(), newFailoverCommand(), newMaintenanceCommand(), newTPCBCommand(), newWideCommand())
 	defineBenchCommand(command, options, func(ctx context.Context) (_ benchOutcome, err error) {
 		options.Cases = listCases()

@@ -36,7 +36,8 @@ type Options struct {
 	Subnet string
 	// ServeArguments are appended to each node's command line.
 	ServeArguments []string
-	// Environment holds NAME=value pairs that are added to each node's environment.
+	// Environment holds NAME=value pairs that are added to each node's environment, which inherits
+	// no QUORATE_ variable.
 	Environment []string
 	// ChooseEnvironment, if set, returns further pairs at each start of a node.
 	ChooseEnvironment func(nodeID string) []string

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
+	"strings"
 	"syscall"
 )
 
@@ -20,7 +22,7 @@ func (n *Node) Start() error {
 		return fmt.Errorf("start node %s: %w", n.ID, err)
 	}
 	command := n.BuildCommand(context.Background(), cmp.Or(n.BinaryPath, n.cluster.options.BinaryPath), n.buildArguments()...)
-	command.Env = append(os.Environ(), n.cluster.options.Environment...)
+	command.Env = append(listInheritedEnvironment(), n.cluster.options.Environment...)
 	if chooseEnvironment := n.cluster.options.ChooseEnvironment; chooseEnvironment != nil {
 		command.Env = append(command.Env, chooseEnvironment(n.ID)...)
 	}
@@ -30,6 +32,12 @@ func (n *Node) Start() error {
 	}
 	n.process.Store(process)
 	return nil
+}
+
+// listInheritedEnvironment omits the QUORATE_ variables. They set the flags of `quorate serve`, and
+// would give a local node the archive, peers or files of another cluster.
+func listInheritedEnvironment() []string {
+	return slices.DeleteFunc(os.Environ(), func(pair string) bool { return strings.HasPrefix(pair, "QUORATE_") })
 }
 
 // BuildCommand returns a command that runs on the node's processors.
