@@ -88,7 +88,10 @@ func New(config Config) *Router {
 }
 
 // RetryHeldRequests must follow each change of the consensus state, and any SetLeader that it causes.
-func (r *Router) RetryHeldRequests() { r.heldRequests.releaseAll() }
+func (r *Router) RetryHeldRequests() {
+	r.contacts.recordTerm(r.Replicator.State().Term)
+	r.heldRequests.releaseAll()
+}
 
 // Stop makes every later request fail with ErrStopped.
 func (r *Router) Stop() { r.isStopped.Store(true) }

@@ -95,7 +95,10 @@ func (t *Table) acquireKeysLocked(ctx context.Context, owner *Owner, keys []Key,
 		held := t.locks[key]
 		switch {
 		case held != nil && held.holder == owner:
-			held.isRevocable = held.isRevocable && mode.isRevocable()
+			if held.isRevocable && !mode.isRevocable() { // The exclusive lock belongs to this request.
+				held.isRevocable, held.keyIndex = false, owner.firstRequestedIndex
+				owner.keys = append(owner.keys, key)
+			}
 			grant.OutdatedSequence = max(grant.OutdatedSequence, held.outdatedSequence)
 			continue
 		case held != nil:

@@ -75,3 +75,16 @@ func TestAutomaticLockCausesNoLockError(t *testing.T) {
 		reader.Rollback()
 	}
 }
+
+func TestStatementThatUpgradesAnAutomaticLockCausesNoDeadlock(t *testing.T) {
+	runForBothRowOrders(t, func(t *testing.T, node *testNode, firstID, secondID int) {
+		stepwise, atOnce, result := node.beginTransaction(), node.beginTransaction(), make(chan string, 1)
+		atOnce.runSQL(fmt.Sprintf("SELECT balance FROM account WHERE id = %d FOR SHARE", secondID))
+		stepwise.runSQL(formatLockQuery(firstID))
+		go func() { result <- atOnce.runSQL("SELECT balance FROM account FOR UPDATE") }()
+		synctest.Wait()
+		actual := stepwise.runSQL(formatLockQuery(secondID))
+		stepwise.Rollback()
+		requireEqual(t, actual+" | "+<-result, "10 | 10; 10")
+	})
+}

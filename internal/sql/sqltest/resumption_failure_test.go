@@ -103,3 +103,13 @@ func TestReplayOfAResumedTransactionDoesNotDelayOthers(t *testing.T) {
 		}
 	}
 }
+
+// A call can be refused before it reaches the transaction, and must then add nothing to the origin's log.
+func TestObservationIsExportedOnce(t *testing.T) {
+	open := newTestNode(t, accountSchema).beginWithOptions(service.TransactionOptions{IsResumable: true})
+	open.runSQL("SELECT 1")
+	first, _ := open.AppendObservation(nil)
+	if second, isResumable := open.AppendObservation(nil); len(first) == 0 || len(second) > 0 || !isResumable {
+		t.Errorf("observations = %x and %x, isResumable = %t; expected only the first", first, second, isResumable)
+	}
+}

@@ -43,6 +43,7 @@ func (t *Transaction) AppendObservation(buffer []byte) (_ []byte, isResumable bo
 	if t.options.IsResumable && t.hasLoggedLastRun {
 		buffer = appendObservation(buffer, &t.log.Observations[len(t.log.Observations)-1])
 	}
+	t.hasLoggedLastRun = false // The next call may be refused before it reaches t.
 	return buffer, t.options.IsResumable
 }
 
