@@ -60,7 +60,11 @@ func (n *Node) compareWithArchive(ctx context.Context) {
 		n.rollbackVeto.Store(nil)
 		return
 	}
-	n.rollbackVeto.Store(new(fmt.Sprintf("The archive's history %s has index %d of term %d, and this node's log ends at index %d of term %d. "+
-		"Nothing is served without a disk that has those entries. If every disk was rolled back, bring back the newer ones, restore the "+
-		"archive into an empty cluster, or start every node once with --accept-data-loss.", end.History, end.Index, end.Term, last.Index, last.Term)))
+	evidence := fmt.Sprintf("has index %d of term %d, and this node's log ends at index %d of term %d", end.Index, end.Term, last.Index, last.Term)
+	if end.IsSuccessor {
+		evidence = "belongs to a cluster that replaced the one on this disk"
+	}
+	n.rollbackVeto.Store(new(fmt.Sprintf("The archive's history %s %s. Nothing is served without a disk that has those entries. If every disk "+
+		"was rolled back, bring back the newer ones, restore the archive into an empty cluster, or start every node once with --accept-data-loss.",
+		end.History, evidence)))
 }

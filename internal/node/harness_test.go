@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -68,13 +69,16 @@ func newTestNode(t *testing.T, nodeID membership.NodeID) *testNode {
 	return n
 }
 
+var clusterCount atomic.Int32
+
 // startCluster marks the test as parallel and returns three ready voters with an empty table items.
 func startCluster(t *testing.T) (cluster testCluster) {
 	t.Parallel()
 	var join []string
+	clusterNumber := clusterCount.Add(1)
 	for number := 1; number <= 3; number++ {
-		// Outgoing connections take their ports on 127.0.0.1, so these stay free across a restart.
-		listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.%d:0", 1+number))
+		// No other cluster of the process, and no outgoing connection, takes a port on this host while the node is stopped.
+		listener, err := net.Listen("tcp", fmt.Sprintf("127.0.%d.%d:0", 1+clusterNumber%250, 1+number))
 		require.NoError(t, err)
 		require.NoError(t, listener.Close())
 		join, cluster = append(join, listener.Addr().String()), append(cluster, newTestNode(t, membership.NodeID(fmt.Sprint("n", number))))

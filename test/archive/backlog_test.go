@@ -1,15 +1,20 @@
 package archive_test
 
 import (
+	"os/exec"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"quorate/api"
+	"quorate/internal/harness/localcluster/clustertest"
 	"quorate/internal/harness/require"
 )
 
-func TestReplacingEveryNodeAfterAPowerFailureDuringAnOutageLeavesNoGap(t *testing.T) {
+// replaceNodesDuringOutage returns after the outage. duringOutage is a time in it, before the power failure and the replacements.
+func replaceNodesDuringOutage(t *testing.T, isPowerFailureFirst bool) (f *fixture, duringOutage string) {
 	directory := createArchiveDirectory(t)
-	f := startFixture(t, 3, selectDirectory(directory), "QUORATE_CHECKPOINT_INTERVAL=200ms")
+	f = startFixture(t, 3, selectDirectory(directory), "QUORATE_CHECKPOINT_INTERVAL=200ms")
 	f.executeSQL(createNotes + "; CREATE TABLE scans (content)")
 	for range 10 {
 		f.executeSQL("INSERT INTO scans VALUES (randomblob(5000000))")
@@ -17,10 +22,12 @@ func TestReplacingEveryNodeAfterAPowerFailureDuringAnOutageLeavesNoGap(t *testin
 	f.waitForArchive()
 	unblock := f.blockDirectory(directory)
 	f.executeSQL("INSERT INTO notes VALUES ('during the outage')")
-	duringOutage := formatNow()
+	duringOutage = formatNow()
 	f.executeSQL("DELETE FROM notes")
-	f.powerOffNodes()
-	f.startCluster()
+	if isPowerFailureFirst {
+		f.powerOffNodes()
+		f.startCluster()
+	}
 	f.executeSQL("INSERT INTO notes VALUES ('last')")
 	for _, node := range f.Nodes() {
 		_, err := node.WaitForStatus(f.newContext(), func(status api.Status) bool { return status.CheckpointIndex == status.LastLogIndex })
@@ -32,8 +39,28 @@ func TestReplacingEveryNodeAfterAPowerFailureDuringAnOutageLeavesNoGap(t *testin
 			t.Fatalf("node %s installed %d snapshots (error %v), expected at least one", node.ID, status.SnapshotCount, err)
 		}
 	}
+	if !isPowerFailureFirst {
+		f.powerOffNodes()
+		f.startCluster()
+	}
 	unblock()
 	f.waitForArchive()
+	return f, duringOutage
+}
+
+func TestPowerFailureAfterReplacingEveryNodeDuringAnOutageLeavesNoGap(t *testing.T) {
+	f, duringOutage := replaceNodesDuringOutage(t, false)
+	command := exec.CommandContext(f.newContext(), clustertest.BuildBinary(t), "restore", "--time", duringOutage, "--output", filepath.Join(t.TempDir(), "x.db"))
+	command.Env = f.environment
+	output, err := command.CombinedOutput()
+	if err != nil && !strings.Contains(string(output), "does not cover") {
+		t.Fatalf("restore failed with %v: %s", err, output)
+	}
+	require.KnownBug(t, "archive3-3", err)
+}
+
+func TestReplacingEveryNodeAfterAPowerFailureDuringAnOutageLeavesNoGap(t *testing.T) {
+	f, duringOutage := replaceNodesDuringOutage(t, true)
 	f.expectRestoredText(selectNotes, "first,during the outage", "--time", duringOutage)
 	f.expectRestoredText(selectNotes, "last")
 }

@@ -3,6 +3,7 @@ package archiver
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -17,6 +18,8 @@ type ArchivedEnd struct {
 	History string
 	// Term is 0 if the entry's segment is missing or damaged.
 	Index, Term uint64
+	// IsSuccessor says that History belongs to a cluster that replaced this one, so no log holds its entries.
+	IsSuccessor bool
 }
 
 // RollbackCheck finds the entry that a cluster must hold unless its disks were rolled back.
@@ -36,11 +39,11 @@ func (c *RollbackCheck) GetInterval() time.Duration { return livenessIntervals *
 func (c *RollbackCheck) ReadEnd(ctx context.Context) (end ArchivedEnd, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, rollbackCheckTimeout)
 	defer cancel()
-	histories, err := c.Options.Archive.ListHistories(ctx)
+	all, err := c.Options.Archive.ListHistories(ctx)
 	if err != nil {
 		return end, err
 	}
-	histories = slices.DeleteFunc(histories, func(history *archive.History) bool { return history.ID.ClusterID != c.ClusterID })
+	histories := slices.DeleteFunc(slices.Clone(all), func(history *archive.History) bool { return history.ID.ClusterID != c.ClusterID })
 	previous := c.previous
 	c.previous = histories
 	for position, history := range findLastWritten(histories) {
@@ -52,9 +55,17 @@ func (c *RollbackCheck) ReadEnd(ctx context.Context) (end ArchivedEnd, _ error) 
 			return ArchivedEnd{}, err
 		}
 		if position == 0 {
-			end = ArchivedEnd{history.ID.String(), last.Index, last.Term}
+			end = ArchivedEnd{History: history.ID.String(), Index: last.Index, Term: last.Term}
 		}
 		end.Index, end.Term = min(end.Index, last.Index), min(end.Term, last.Term)
+	}
+	// The last history began after all of this cluster's had ended, as after `quorate recover` or --discard-cluster.
+	if len(histories) > 0 && !slices.ContainsFunc(histories, func(own *archive.History) bool {
+		return own.HeadError != nil || !own.Head.EndTime.Before(all[len(all)-1].Head.StartTime)
+	}) {
+		if last := all[len(all)-1]; last.ID.ClusterID != c.ClusterID && last.Head.LastCheckpoint > 0 {
+			return ArchivedEnd{History: last.ID.String(), Index: math.MaxUint64, Term: math.MaxUint64, IsSuccessor: true}, nil
+		}
 	}
 	return end, nil
 }
