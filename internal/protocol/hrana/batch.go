@@ -44,7 +44,9 @@ func (e *exchange) runTransactionGroup(group []step) {
 	e.writeEmptyResult(begin, nil)
 	isWrite := false
 	for index := range body {
-		kind := e.rewritePragma(&body[index], e.classifyStep(&body[index]), true)
+		parsed := e.classifyStep(&body[index])
+		e.hasReleaseSpecificHash = e.hasReleaseSpecificHash || parsed.kind == kindPragma || parsed.kind.usesSavepoint()
+		kind := e.rewritePragma(&body[index], parsed, true)
 		isWrite = isWrite || kind == kindWrite || kind.usesSavepoint()
 	}
 	e.runAutocommit(body, isWrite && !e.classifyStep(begin).isReadOnly)

@@ -24,6 +24,8 @@ type exchange struct {
 	hasUsedKey    bool
 	// hasBegun is set once the call has tried to open a transaction. It then counts as a resident call.
 	hasBegun bool
+	// hasReleaseSpecificHash is set by a batch with a savepoint or PRAGMA, which release 0.4.0 sent as another request.
+	hasReleaseSpecificHash bool
 	// commitCount is the number of writes and transactions that the call has committed.
 	commitCount int
 	// beginFailure is set from a failed BEGIN to its COMMIT or ROLLBACK. The client has sent the statements

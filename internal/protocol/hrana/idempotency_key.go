@@ -32,7 +32,7 @@ func (e *exchange) checkEarlierRun(failure *query.Error) *query.Error {
 // convertKeyError is convertError for a use of the key by a transaction. If the call holds the whole
 // transaction, its own first run may have used the key, which only OUTCOME_UNKNOWN allows for.
 func (e *exchange) convertKeyError(err error) *query.Error {
-	if e.hasBegun && query.IsKeyReuse(err) {
+	if (e.hasBegun || e.hasReleaseSpecificHash) && query.IsKeyReuse(err) {
 		return query.NewError(query.ClassOutcomeUnknown,
 			"a request with idempotency key %q has already run with other results; this attempt changed nothing", e.call.Options.IdempotencyKey)
 	}

@@ -122,6 +122,9 @@ func (e *exchange) sendRequest(steps []step, isWrite bool) *query.Error {
 	if err == nil && !e.results.hasFailed {
 		e.commitCount++
 	}
+	if e.hasReleaseSpecificHash {
+		return e.convertKeyError(err)
+	}
 	return convertError(err)
 }
 
