@@ -1,0 +1,20 @@
+# What the fixes of 0.5.0 cost the main job
+
+The fixes added work to the request path: a login in each forwarded request, checks of row locks, and guards in the SQL engine.
+`quorate bench --shipments 2000000 --churn --duration 72s` (780 MB, 68,000 requests/s, four replacements) ran three times on each
+commit, alternating, on one 32-core virtual machine. Nothing was tuned. Latencies are read / write, in milliseconds.
+
+| Commit | Run | p50 | p99 | p99.9 | Leader's µs per request |
+|---|---|---|---|---|---|
+| 8d44a47 (0.4.0) | 1, with 0.3 stolen cores | 0.25 / 1.65 | 2.43 / 8.06 | 150 / 164 | 135.0 |
+| | 2 | 0.18 / 1.10 | 0.81 / 4.03 | 94 / 97 | 112.0 |
+| | 3 | 0.19 / 1.18 | 0.81 / 6.72 | 104 / 108 | 114.9 |
+| f0b1cc6 | 1 | 0.20 / 1.20 | 0.90 / 4.80 | 111 / 120 | 121.7 |
+| | 2 | 0.18 / 1.15 | 0.85 / 4.42 | 97 / 100 | 116.5 |
+| | 3 | 0.19 / 1.20 | 0.85 / 4.22 | 94 / 98 | 116.2 |
+
+No request failed, and every run passed its checks of 4.9 million answers. Without the disturbed run, the leader needs about 4% more
+processor time for each request, and the read p99 is about 0.05 ms higher. The other differences are within the spread.
+
+These runs are shorter and smaller than those of [Performance](../docs/performance.md), whose figures are of 0.4.0. They precede the
+scheduler's fix of [locks-4](bug-locks-4.md).
