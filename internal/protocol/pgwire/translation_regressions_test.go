@@ -61,17 +61,14 @@ var dependencyScripts = map[string]string{
 		libsql: CREATE TRIGGER r AFTER INSERT ON a BEGIN INSERT INTO history SELECT * FROM a; END
 		pg: ALTER TABLE a ADD COLUMN note TEXT
 		pg: ALTER TABLE history ADD COLUMN note TEXT
-		libsql: INSERT INTO a VALUES (1, 'x')
-		pg: SELECT * FROM history => 1|x
-		pg: ALTER TABLE a ADD COLUMN fee NUMERIC(9,4)
-		pg: ALTER TABLE history ADD COLUMN fee NUMERIC(9,2)
-		pg: INSERT INTO a VALUES (2, 'y', 0.0049) => error: without rounding`,
-	"ConvertedStarInTrigger": `
-		pg: CREATE TABLE a (n NUMERIC(9,4))
-		pg: CREATE TABLE history (n NUMERIC(9,2))
-		libsql: CREATE TRIGGER r AFTER INSERT ON a BEGIN INSERT INTO history SELECT * FROM a; END
-		pg: ALTER TABLE history ADD COLUMN note TEXT
-		pg: INSERT INTO a VALUES (1) => error: earlier definition of table "history"`,
+		pg: INSERT INTO a VALUES (1, 'x') => error: earlier definition of table "history"`,
+	"StarInTriggerWithOtherTypes": `
+		pg: CREATE TABLE a (id INTEGER)
+		pg: CREATE TABLE history (id INTEGER)
+		pg: CREATE TRIGGER r AFTER INSERT ON a BEGIN INSERT INTO history SELECT * FROM a; END
+		pg: ALTER TABLE a ADD COLUMN is_paid BOOLEAN
+		pg: ALTER TABLE history ADD COLUMN is_paid TEXT
+		pg: INSERT INTO a VALUES (1, true) => error: earlier definition of table "history"`,
 	"RebuiltTargetOfOldTrigger": `
 		pg: CREATE TABLE a (n NUMERIC(12,4))
 		pg: CREATE TABLE b (n NUMERIC(12,2))

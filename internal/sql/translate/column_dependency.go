@@ -28,7 +28,7 @@ const (
 	propertyType       columnProperty = "type"
 	propertyNotNull    columnProperty = "notnull"
 	propertyPrimaryKey columnProperty = "key"
-	// propertyCount is the number of columns of the table, for an INSERT of a query without a column list.
+	// propertyCount is the number of columns of the table, for an INSERT without a column list.
 	propertyCount columnProperty = "count"
 )
 
@@ -74,20 +74,6 @@ func (t *translator) reliesOnNotNull(key operand) bool {
 		return key.column != nil && key.column.table != nil
 	}
 	return key.isNotNull
-}
-
-// keepsCopiedStar reports whether a trigger may store rows, a SELECT * whose values need no conversion, with its
-// star. It then also copies the columns that both tables get later, and an audit inspects those.
-func (t *translator) keepsCopiedStar(rows *loweredQuery, values []operand) bool {
-	core := rows.cores[0]
-	isUnconverted := func(value operand, result field) bool { return value.sql == result.sqlName }
-	if !t.isDefinition || t.audit != nil || !core.keepsStar || core.scope.sources[0].fields[0].table == nil || !slices.EqualFunc(values, rows.fields, isUnconverted) {
-		return false
-	}
-	for _, result := range core.columns {
-		t.recordDependency(result.field, propertyType, true)
-	}
-	return true
 }
 
 // addDependencyComment returns sql, a lowered view or trigger, with the comment at offset, the end of its name.

@@ -274,6 +274,7 @@ func (t *translator) lowerInsertedRows(insert *syntax.Insert, target writeTarget
 	columns := " " + formatFields(allTargets)
 	if insert.Columns == nil && tree != nil {
 		columns = ""
+		t.recordDependency(&target.table.fields[0], propertyCount, true)
 	}
 	for _, column := range allTargets {
 		t.recordDependency(column, propertyType, columns == "")
@@ -314,14 +315,7 @@ func (t *translator) lowerInsertedRows(insert *syntax.Insert, target writeTarget
 				t.audit.inspectStoredType(rows.cores[0].rows[0][index], targets[index])
 			}
 		}
-		values = completeRow(values)
-		if columns == "" && insert.Upserts == nil && t.keepsCopiedStar(rows, values) {
-			return " " + rows.formatSQL(false)
-		}
-		if columns == "" {
-			t.recordDependency(&target.table.fields[0], propertyCount, true)
-		}
-		sql := rows.formatProjection(values) + " WHERE 1"
+		sql := rows.formatProjection(completeRow(values)) + " WHERE 1"
 		return columns + " " + t.requireDistinctKeys(sql, allTargets, insert.Upserts, target)
 	}
 }
