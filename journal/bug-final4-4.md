@@ -5,3 +5,4 @@
 - **Cause:** By reading, the second failure interrupts the upload of the bridge. `beginBranch` then takes that unlinked history as its predecessor.
 - **Not attempted:** It should bridge from the last linked history.
 - **Test:** None yet. The finder's script is a race, which showed the gap in two of three runs.
+- **Related lead:** Two testers each saw `restore --time` once omit a write that was acknowledged 1 to 2 ms before the target, when a history ended just after its checkpoint. Neither could repeat it. Both guess that the history's end time is taken after its last index is chosen.
