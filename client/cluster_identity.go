@@ -91,7 +91,7 @@ func (c *Client) adoptCluster(ctx context.Context, node *endpoint, previous *clu
 	if previous != nil {
 		// After a recovery, members of the previous cluster may still run, but they cannot serve.
 		probePath := "/livez"
-		if api.IsRecoveredFrom(status.ClusterID, previous.id) {
+		if api.IsLaterGeneration(status.ClusterID, previous.id) {
 			probePath = "/readyz"
 		}
 		if c.reachesKnownCluster(ctx, probePath) {

@@ -80,15 +80,36 @@ func TestClusterNameGuardsTheFirstRequest(t *testing.T) {
 	require.NoError(t, executeWrite(t.Context(), openClient(t, Options{ClusterName: "billing", DisableRetries: true}, url)))
 }
 
+func newRecoveredID(previousID string) string {
+	id := api.NewRecoveredClusterID(previousID)
+	return hex.EncodeToString(id[:])
+}
+
+func TestAncestorsAndSiblingsAreNoLaterGeneration(t *testing.T) {
+	const firstID = "0123456789abffffffff456789abcdef" // Its generation overflows.
+	secondID := newRecoveredID(firstID)
+	thirdID := newRecoveredID(secondID)
+	if !api.IsLaterGeneration(thirdID, firstID) {
+		t.Errorf("%s does not count as a later generation than %s", thirdID, firstID)
+	}
+	for _, id := range []string{firstID, secondID, thirdID, newRecoveredID(secondID)} {
+		if api.IsLaterGeneration(id, thirdID) {
+			t.Errorf("%s counts as a later generation than %s", id, thirdID)
+		}
+	}
+}
+
 func TestClientLeavesRunningMembersOnlyForTheirRecoveredSuccessor(t *testing.T) {
-	recoveredID := api.NewRecoveredClusterID("1")
-	successorID := hex.EncodeToString(recoveredID[:])
+	successorID := newRecoveredID("1")
 	for _, test := range []struct {
 		name, otherID            string
 		isMemberReady, isAdopted bool
 	}{
 		{"recovery", successorID, false, true},
 		{"forced recovery beside a serving cluster", successorID, true, false},
+		{"two recoveries", newRecoveredID(successorID), false, true},
+		{"two forced recoveries beside a serving cluster", newRecoveredID(successorID), true, false},
+		{"recovered unrelated cluster during an election", newRecoveredID("0123456789abcdef0123456789abcdef"), false, false},
 		{"unrelated cluster during an election", "2", false, false},
 	} {
 		t.Run(test.name, func(t *testing.T) {
