@@ -64,7 +64,10 @@ func (s *Session) prepareTranslatable(text string, compileError error) (*prepare
 		return nil, compileError
 	}
 	sql, rest := syntax.CutStatement(text)
-	translatable := s.catalog.PrepareUncompiled(sql)
+	translatable, err := s.catalog.PrepareUncompiled(sql)
+	if err != nil {
+		compileError = err
+	}
 	compiled, err := s.Prepare("SELECT 1") // It also reports an interruption or a failure of the catalog's queries.
 	if err != nil {
 		return nil, err

@@ -71,7 +71,7 @@ func (c *nameContext) isWindowName(next Token) bool {
 func (c *nameContext) consumeToken(token Token, outerGroups []tokenGroup) []tokenGroup {
 	switch last := len(outerGroups) - 1; {
 	case token.Text == ";":
-		*c = nameContext{isStrict: c.isStrict}
+		*c, outerGroups = nameContext{isStrict: c.isStrict}, outerGroups[:0]
 	case token.Text == "(":
 		isTableFunction := c.previous.IsName() && c.secondPrevious.IsAny("FROM", "JOIN")
 		outerGroups = append(outerGroups, c.group)

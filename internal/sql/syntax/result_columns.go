@@ -18,11 +18,12 @@ type namingExpressionFinder struct {
 	outerColumns             []resultColumn // One for each open parenthesis.
 	expressions              []textRange    // Invariant: they ascend and do not overlap.
 	usesColumnNames          bool
+	lastQuoteOffset          int // That of the last double-quoted token.
 }
 
-// findNamingExpressions returns, in ascending order, the result expressions without AS whose text must
-// not change. SQLite names such a column after its text, and a statement uses that name if it creates a
-// table or view, or has an identifier that contains a double quote.
+// findNamingExpressions returns, in ascending order, the result expressions with a double quote and without AS,
+// whose text must not change. SQLite names such a column after its text, and a statement uses that name if it
+// creates a table or view, or has an identifier that contains a double quote.
 func findNamingExpressions(sql string) (expressions []textRange) {
 	var finder namingExpressionFinder
 	for scanner := NewScanner(sql); ; {
@@ -37,7 +38,7 @@ func findNamingExpressions(sql string) (expressions []textRange) {
 		if token.Kind == KindEnd {
 			return expressions
 		}
-		finder = namingExpressionFinder{}
+		finder = namingExpressionFinder{outerColumns: finder.outerColumns[:0]}
 	}
 }
 
@@ -58,11 +59,14 @@ func (f *namingExpressionFinder) consumeToken(token Token) {
 		token.Kind == KindQuotedIdentifier && strings.Contains(token.Text[1:len(token.Text)-1], `"`):
 		f.usesColumnNames = true
 	}
+	if getByte(token.Text, 0) == '"' {
+		f.lastQuoteOffset = token.Offset
+	}
 	f.previous, f.secondPrevious = token, f.previous
 }
 
 func (f *namingExpressionFinder) endColumn() {
-	if f.column.start > 0 && f.column.isExpression && !f.secondPrevious.Is("AS") {
+	if f.column.start > 0 && f.column.isExpression && f.lastQuoteOffset >= f.column.start && !f.secondPrevious.Is("AS") {
 		count := len(f.expressions)
 		for count > 0 && f.expressions[count-1].start > f.column.start { // It belongs to a subquery.
 			count--

@@ -4,6 +4,10 @@ package syntax
 
 import "strings"
 
+// maxOpenParentheses exceeds the depth of SQLite's parser stack (2,500) and maxDepth, so no statement that
+// reaches it can run. The Scanner ends there, which bounds the stacks and the time of every pass over its tokens.
+const maxOpenParentheses = 4096
+
 // Scanner returns the tokens of SQL text. It skips white space and comments and does not allocate.
 type Scanner struct {
 	text    string
@@ -11,6 +15,8 @@ type Scanner struct {
 	dialect Dialect
 	// isInComment is set if text ends inside a block comment, which SQLite accepts.
 	isInComment bool
+	// openParenthesisCount counts those since the last semicolon.
+	openParenthesisCount int32
 }
 
 // NewScanner returns a Scanner at the start of text.
@@ -30,9 +36,25 @@ func (s *Scanner) Next() Token {
 	} else {
 		kind, length = measureToken(rest)
 	}
+	if kind == KindSymbol && s.countOpenParentheses(rest[0]) > maxOpenParentheses {
+		kind, length = KindUnterminated, len(rest)
+	}
 	token := Token{Kind: kind, Text: rest[:length], Offset: s.offset}
 	s.offset += length
 	return token
+}
+
+// countOpenParentheses returns the number of parentheses that are open after symbol, the next token.
+func (s *Scanner) countOpenParentheses(symbol byte) int32 {
+	switch symbol {
+	case '(':
+		s.openParenthesisCount++
+	case ')':
+		s.openParenthesisCount = max(s.openParenthesisCount-1, 0)
+	case ';':
+		s.openParenthesisCount = 0
+	}
+	return s.openParenthesisCount
 }
 
 func (s *Scanner) skipSpace() {

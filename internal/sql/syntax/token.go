@@ -26,7 +26,7 @@ const (
 	KindParameter
 	// KindSymbol is an operator, a punctuation mark or a byte that starts no other token.
 	KindSymbol
-	// KindUnterminated is a quoted token that the text ends in.
+	// KindUnterminated is a quoted token that the text ends in, or the rest of a text that exceeds maxOpenParentheses.
 	KindUnterminated
 	// KindEscapeString is E'text', in the dialect PostgreSQL.
 	KindEscapeString

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"quorate/internal/sql/function"
+	"quorate/internal/sql/sqlstate"
 	"quorate/internal/sql/types"
 )
 
@@ -302,9 +303,14 @@ func lowerLeastOrGreatest(t *translator, c *call) operand {
 	if len(c.arguments) == 1 {
 		return c.arguments[0]
 	}
+	const maxRepeatedBytes = 16 << 20
 	values := slices.Clone(c.arguments)
 	for index := range values {
 		c.arguments[index] = callBuiltin("coalesce", resultType, slices.Concat(values[index:], values[:index])...)
+		if len(values)*(len(c.arguments[index].sql)-len(t.text)) > maxRepeatedBytes {
+			panic(sqlstate.NewError(sqlstate.StatementTooComplex, "calls of greatest and least are nested too deeply").
+				WithHint("Pass all values to one call, as in greatest(a, b, c), or compute the inner call in a subquery."))
+		}
 		t.addWork(len(c.arguments[index].sql))
 	}
 	if c.name == "least" {

@@ -88,24 +88,36 @@ func (c *Catalog) Prepare(sql string, usedTables []string, changesSchema bool) (
 
 // PrepareUncompiled is Prepare for a statement that SQLite has refused. On a typed table it may use
 // PostgreSQL's casts, literals and functions, as the hints of package translate advise. The result is nil otherwise.
-func (c *Catalog) PrepareUncompiled(sql string) *Statement {
+// The error is that of a translation that has exceeded a limit.
+func (c *Catalog) PrepareUncompiled(sql string) (*Statement, error) {
 	if hasExcessivePlaceholders(sql) {
-		return nil
+		return nil, nil
 	}
 	for _, dialect := range [...]syntax.Dialect{syntax.PostgreSQL, syntax.SQLite} {
-		s := newStatement(sql, dialect, true)
+		s, exceedsLimit := newStatement(sql, dialect, true), false
 		err := s.withTree(func(tree syntax.Statement) error {
 			if err := c.findTyping(s, tree); err != nil || s.typing == typingNone {
 				return err
 			}
 			s.unmarkedTable = ""
-			return c.inferParameters(s, tree)
+			err := c.inferParameters(s, tree)
+			exceedsLimit = isLimitRefusal(err)
+			return err
 		})
+		if exceedsLimit {
+			return nil, err
+		}
 		if err == nil && s.inferred != nil {
-			return s
+			return s, nil
 		}
 	}
-	return nil
+	return nil, nil
+}
+
+// isLimitRefusal reports whether err has the SQLSTATE class 53 (insufficient resources) or 54 (program limit exceeded).
+func isLimitRefusal(err error) bool {
+	refusal, found := errors.AsType[*sqlstate.Error](err)
+	return found && (refusal.Code[:2] == "53" || refusal.Code[:2] == "54")
 }
 
 // hasExcessivePlaceholders reports whether sql has more anonymous placeholders than SQLite accepts.
