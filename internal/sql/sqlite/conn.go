@@ -300,6 +300,8 @@ func (c *Conn) CheckSchemaSize() error {
 // Counters is the connection state behind last_insert_rowid(), changes() and total_changes().
 type Counters struct {
 	LastInsertID, Changes, TotalChanges int64
+	// HasLastInsertID and HasChanges distinguish the value 0 from an unknown one.
+	HasLastInsertID, HasChanges bool
 }
 
 // Counters returns the current counters.
