@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"quorate/internal/query"
 	"quorate/internal/sql/database"
@@ -17,6 +18,9 @@ import (
 // A batch has at least minBatchRowCount rows unless that takes longer than writer.Options.LongWriteThreshold.
 // Otherwise a statement with a high fixed cost, such as a subquery, would run once for each row.
 const minBatchRowCount = 16
+
+// maxBatchMoveCount limits the moved rows that a batch skips, and those that it visits outside its ranges.
+const maxBatchMoveCount = 64
 
 // batchedRun runs a batched statement for one epoch.
 type batchedRun struct {
@@ -31,6 +35,9 @@ type batchedRun struct {
 	schemaVersion uint64
 	ranges        []keyRange // The keys of the next batch.
 	rowCount      int        // The size of the next batch.
+	// moved is the moveRecord as of the last step. It has no key until startTracking.
+	moved           moveRecord
+	isImpliedByMove bool
 }
 
 func (r *batchedRun) runToEnd() (writer.Result, error) {
@@ -48,7 +55,7 @@ func (r *batchedRun) runToEnd() (writer.Result, error) {
 	command.Request.SchemaVersion, command.Request.RetrySinceIndex = 0, 0 // They were checked at the start.
 	answer, result := writer.NewAnswer(&command), newOutcome(outcome)
 	report, runError, commitError := r.epoch.RunStep(func(head *writer.Head) error {
-		if err := head.SetJobRecords(head.JobRecords().WithValue(batchedKeyPrefix+r.id, nil).WithValue(resumptionKeyPrefix+r.id, nil)); err != nil {
+		if err := head.SetJobRecords(removeOrphanedResumptions(head.JobRecords().WithValue(batchedKeyPrefix+r.id, nil))); err != nil {
 			return err
 		}
 		_, isKeyUsed, err := answer.Find(head)
@@ -116,15 +123,10 @@ func (r *batchedRun) runBatch() (isLast bool, err error) {
 	if isLast, err = r.planBatch(&next); err != nil {
 		return false, err
 	}
-	request := query.Request{Atomic: true, StatementTimeout: next.request.StatementTimeout, BlockingTimeout: next.request.BlockingTimeout}
-	if len(r.record.cursor) == 0 { // The bounds must not hide a missing or surplus parameter.
-		request.Statements = append(request.Statements, r.statement.addCondition("0"))
+	if r.moved.key == nil {
+		return false, r.runStep(func(head *writer.Head) error { return r.startTracking(head, next) })
 	}
-	for _, keys := range r.ranges {
-		request.Statements = append(request.Statements, r.statement.restrictToRange(keys))
-	}
-	command := writer.NewCommand(&request, next.startedAt)
-	if err := r.runPacedStep(func(head *writer.Head) error { return r.commitBatch(head, &command, next) }); err != nil {
+	if err := r.runPacedStep(func(head *writer.Head) error { return r.commitBatch(head, next) }); err != nil {
 		return false, err
 	}
 	r.rows.Release()
@@ -133,10 +135,75 @@ func (r *batchedRun) runBatch() (isLast bool, err error) {
 		minRowCount *= 2
 	}
 	r.rowCount = max(r.pacer.scaleRowCount(r.rowCount), min(minRowCount, minBatchRowCount))
-	return isLast, nil
+	return isLast && !slices.ContainsFunc(r.moved.rows, func(row movedRow) bool { return row.isPending }), nil
 }
 
-func (r *batchedRun) commitBatch(head *writer.Head, command *writer.Command, next batchedRecord) error {
+// startTracking loads or creates the moveRecord. A new statement reads its last key again in the same step,
+// because a row may have moved since planned was.
+func (r *batchedRun) startTracking(head *writer.Head, planned batchedRecord) error {
+	if head.SchemaVersion() != r.schemaVersion {
+		return errConflict
+	}
+	records := head.JobRecords()
+	if r.record.keyColumns == "" {
+		results, err := r.runInStep(head, []query.Statement{r.newLastKeyQuery()})
+		if err != nil {
+			return err
+		}
+		if planned.lastKey, err = r.getFirstKey(results[0].Rows); err != nil {
+			return err
+		}
+		planned.cursor, planned.visitedRowCount = nil, 0
+		r.record, records = planned, records.WithValue(batchedKeyPrefix+r.id, planned.encode())
+	}
+	var isStored bool
+	if r.moved, isStored = findMoveRecord(records, r.id); !isStored {
+		r.moved = moveRecord{table: r.target.name, key: r.target.key, isDeletion: len(r.statement.assignments) == 0}
+	}
+	r.moved.isImpliedByMove = r.isImpliedByMove
+	return head.SetJobRecords(records.WithValue(movesKeyPrefix+r.id, r.moved.encode()))
+}
+
+// listStatements returns the batch that ends at upperKey, and the elements of r.moved.rows that remain after it.
+func (r *batchedRun) listStatements(upperKey []query.Value) (statements []query.Statement, remainingRows []movedRow, _ error) {
+	var exclusions keyRange
+	order := r.target.key.newOrder()
+	for _, row := range r.moved.rows {
+		switch {
+		case row.isPending && len(statements) < min(r.rowCount, maxBatchMoveCount):
+			statements = append(statements, r.statement.restrictToRange(keyRange{{r.target.key, "=", row.key}}))
+		case order.isBetween(row.key, r.record.cursor, upperKey):
+			exclusions = append(exclusions, keyBound{r.target.key, "<>", row.key})
+		default:
+			remainingRows = append(remainingRows, row)
+		}
+	}
+	if len(exclusions) > maxBatchMoveCount {
+		return nil, nil, errConflict
+	}
+	if len(r.record.cursor) == 0 { // The bounds must not hide a missing or surplus parameter.
+		statements = slices.Insert(statements, 0, r.statement.addCondition("0"))
+	}
+	for _, keys := range r.ranges {
+		statements = append(statements, r.statement.restrictToRange(slices.Concat(keys, exclusions)))
+	}
+	return statements, remainingRows, nil
+}
+
+// runInStep commits statements as one transaction.
+func (r *batchedRun) runInStep(head *writer.Head, statements []query.Statement) ([]query.Result, error) {
+	request := query.Request{Statements: statements, Atomic: true, StatementTimeout: r.record.request.StatementTimeout, BlockingTimeout: r.record.request.BlockingTimeout}
+	outcome, err := head.Run(new(writer.NewCommand(&request, r.record.startedAt)),
+		writer.RunOptions{IsUnlimited: r.rowCount == 1, CheckCanceled: r.checkCanceled, Rows: r.rows})
+	if outcome.Failure != nil {
+		return nil, outcome.Failure
+	}
+	var collector query.Collector
+	_ = query.Replay(outcome.Records, &collector) // The writer has just encoded them.
+	return collector.Results, err
+}
+
+func (r *batchedRun) commitBatch(head *writer.Head, next batchedRecord) error {
 	if head.SchemaVersion() != r.schemaVersion {
 		return errConflict
 	}
@@ -144,20 +211,21 @@ func (r *batchedRun) commitBatch(head *writer.Head, command *writer.Command, nex
 	if stored, _ := decodeBatchedRecord(encoded); stored.keyColumns == droppedKeyColumns {
 		return newReplacedTableError(r.target.name)
 	}
-	outcome, err := head.Run(command, writer.RunOptions{IsUnlimited: r.rowCount == 1, CheckCanceled: r.checkCanceled, Rows: r.rows})
-	if outcome.Failure != nil {
-		return outcome.Failure
-	}
+	r.moved, _ = findMoveRecord(head.JobRecords(), r.id)
+	statements, remainingRows, err := r.listStatements(next.cursor)
 	if err != nil {
 		return err
 	}
-	var collector query.Collector
-	_ = query.Replay(outcome.Records, &collector) // The writer has just encoded them.
-	for _, result := range collector.Results {
+	results, err := r.runInStep(head, statements)
+	if err != nil {
+		return err
+	}
+	for _, result := range results {
 		next.changedRowCount += result.RowsAffected
 	}
 	r.record, r.resumption = next, r.resumption.advanceTo(next.visitedRowCount, maxGrowthFactor*r.rowCount)
-	return head.SetJobRecords(r.addResumption(head.JobRecords()).WithValue(batchedKeyPrefix+r.id, next.encode()))
+	r.moved.rows, r.moved.isImpliedByMove = remainingRows, r.isImpliedByMove
+	return head.SetJobRecords(r.addResumption(head.JobRecords()).WithValue(batchedKeyPrefix+r.id, next.encode()).WithValue(movesKeyPrefix+r.id, r.moved.encode()))
 }
 
 func newReplacedTableError(name string) error {
@@ -189,6 +257,11 @@ func (r *batchedRun) planBatch(next *batchedRecord) (isLast bool, err error) {
 	if isLast = upperKey == nil; isLast {
 		upperKey = next.lastKey
 	}
+	if skippedKey := r.moved.findKeyBetween(next.cursor, upperKey, maxBatchMoveCount/2); skippedKey != nil {
+		isLast, upperKey, r.rowCount = false, skippedKey, min(r.rowCount, maxBatchMoveCount)
+	} else if isLast && len(r.moved.rows) > 0 { // The batches that remain for moved rows must not double it each.
+		r.rowCount = min(r.rowCount, maxBatchMoveCount)
+	}
 	r.ranges, err = r.target.key.listRanges(r.connection.Session, next.cursor, upperKey)
 	next.cursor, next.visitedRowCount = upperKey, next.visitedRowCount+int64(r.rowCount)
 	return isLast, err
@@ -200,8 +273,8 @@ func (r *batchedRun) findUpperKey(next *batchedRecord) ([]query.Value, error) {
 	offset := int64(r.rowCount - 1)
 	for _, keys := range ranges {
 		condition, parameters := keys.formatCondition(r.target.name, nil)
-		upperKey, err := r.selectKey(fmt.Sprintf("WHERE %s ORDER BY %s LIMIT 1 OFFSET $%d", condition, next.keyColumns, len(parameters)+1),
-			append(parameters, query.NewInteger(offset)))
+		upperKey, err := r.selectKey(r.newKeyQuery(fmt.Sprintf("WHERE %s ORDER BY %s LIMIT 1 OFFSET $%d", condition, next.keyColumns, len(parameters)+1),
+			append(parameters, query.NewInteger(offset))))
 		if upperKey != nil || err != nil {
 			return upperKey, err
 		}
@@ -243,6 +316,9 @@ func (r *batchedRun) refreshTarget() (err error) {
 	if err := r.statement.checkSources(r.connection.Session); err != nil {
 		return err
 	}
+	if r.isImpliedByMove, err = checkImpliedByMove(r.connection.Session, &r.record.request, r.target); err != nil {
+		return err
+	}
 	r.schemaVersion = r.connection.State.SchemaVersion()
 	return r.statement.checkAssignments(r.connection.Session, r.target)
 }
@@ -258,21 +334,34 @@ func (r *batchedRun) measureTable(next *batchedRecord) error {
 		return err
 	}
 	next.estimatedCount = int64(size.RowCount)
-	next.lastKey, err = r.selectKey("ORDER BY "+r.target.key.formatReverseOrder()+" LIMIT 1", nil)
+	next.lastKey, err = r.selectKey(r.newLastKeyQuery())
 	return err
 }
 
-// selectKey returns the key of the first row that clauses select, or nil.
-func (r *batchedRun) selectKey(clauses string, parameters []query.Value) ([]query.Value, error) {
+func (r *batchedRun) newKeyQuery(clauses string, parameters []query.Value) query.Statement {
 	columns := r.target.key.formatColumns("%[1]s", 0)
-	rows, err := runStatement(r.connection.Session, query.Statement{
-		SQL: fmt.Sprintf("SELECT %s FROM %s %s", columns, r.target.quoteName(), clauses), Parameters: parameters,
-	})
-	if len(rows) == 0 {
+	return query.Statement{SQL: fmt.Sprintf("SELECT %s FROM %s %s", columns, r.target.quoteName(), clauses), Parameters: parameters}
+}
+
+func (r *batchedRun) newLastKeyQuery() query.Statement {
+	return r.newKeyQuery("ORDER BY "+r.target.key.formatReverseOrder()+" LIMIT 1", nil)
+}
+
+// selectKey returns the first key that keyQuery selects, or nil.
+func (r *batchedRun) selectKey(keyQuery query.Statement) ([]query.Value, error) {
+	rows, err := runStatement(r.connection.Session, keyQuery)
+	if err != nil {
 		return nil, err
+	}
+	return r.getFirstKey(rows)
+}
+
+func (r *batchedRun) getFirstKey(rows [][]query.Value) ([]query.Value, error) {
+	if len(rows) == 0 {
+		return nil, nil
 	}
 	if size := len(r.target.key.formatOrder()) + len(query.AppendValues(nil, rows[0])); size > maxBatchedKeyBytes {
 		return nil, newBatchingError("a key of table %q has %d bytes, the limit is %d", r.target.name, size, maxBatchedKeyBytes)
 	}
-	return rows[0], err
+	return rows[0], nil
 }

@@ -1,6 +1,7 @@
 package job
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -67,10 +68,11 @@ func (r *batchedRun) addResumption(records database.Records) database.Records {
 	return records.WithValue(resumptionKeyPrefix+r.id, r.resumption.encode())
 }
 
-// removeOrphanedResumptions removes the records of statements that a leader of release 0.3.0 has finished.
+// removeOrphanedResumptions removes the records of statements that a leader of an earlier release has finished.
 func removeOrphanedResumptions(records database.Records) database.Records {
-	for _, stored := range records.SelectPrefix(resumptionKeyPrefix) {
-		if _, isRunning := records.FindValue(batchedKeyPrefix + strings.TrimPrefix(stored.Key, resumptionKeyPrefix)); !isRunning {
+	for _, stored := range slices.Concat(records.SelectPrefix(resumptionKeyPrefix), records.SelectPrefix(movesKeyPrefix)) {
+		_, id, _ := strings.Cut(stored.Key, "/")
+		if _, isRunning := records.FindValue(batchedKeyPrefix + id); !isRunning {
 			records = records.WithValue(stored.Key, nil)
 		}
 	}

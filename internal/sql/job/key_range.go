@@ -7,6 +7,7 @@ import (
 
 	"quorate/internal/query"
 	"quorate/internal/sql/session"
+	"quorate/internal/sql/sqlite"
 	"quorate/internal/sql/syntax"
 )
 
@@ -43,6 +44,29 @@ func (k tableKey) formatReverseOrder() string { return k.formatColumns("%[1]s CO
 func (k tableKey) formatComparison(qualifier, operator string, firstNumber int) string {
 	columns := k.formatColumns(strings.ReplaceAll(syntax.QuoteIdentifier(qualifier), "%", "%%")+".%[1]s", 0)
 	return fmt.Sprintf("(%s) %s (%s)", columns, operator, k.formatColumns("$%[3]d COLLATE %[2]s", firstNumber))
+}
+
+// keyOrder compares two keys in the order of tableKey.formatOrder.
+type keyOrder func(left, right []query.Value) int
+
+func (k tableKey) newOrder() keyOrder {
+	collations := make([]sqlite.Collation, len(k))
+	for index, part := range k {
+		collations[index] = sqlite.FindCollation(part.collation)
+	}
+	return func(left, right []query.Value) (order int) {
+		for index := 0; index < len(k) && order == 0; index++ {
+			if order = sqlite.CompareValues(left[index], right[index], collations[index]); k[index].isReversed {
+				order = -order
+			}
+		}
+		return order
+	}
+}
+
+// isBetween reports whether key is in the ranges of tableKey.listRanges. None is if upper is empty.
+func (order keyOrder) isBetween(key, lower, upper []query.Value) bool {
+	return len(upper) > 0 && order(key, upper) <= 0 && (len(lower) == 0 || order(key, lower) > 0)
 }
 
 // keyRange is a conjunction of bounds whose rows SQLite finds with one seek.

@@ -3,9 +3,11 @@ package job
 import (
 	"errors"
 	"maps"
+	"slices"
 	"strings"
 
 	"quorate/internal/query"
+	"quorate/internal/sql/database"
 	"quorate/internal/sql/rowlock"
 	"quorate/internal/sql/session"
 	"quorate/internal/sql/sqlite"
@@ -65,6 +67,7 @@ type writeAttempt struct {
 	traits              session.Traits
 	droppedSchemaRowids []int64
 	changedRows         []rowlock.Key
+	moves               session.RowMoves
 	// sequences is nil if sqlite_sequence is validated and merged by pages, like any other table.
 	sequences *sequenceMerge
 }
@@ -138,6 +141,7 @@ func (a *writeAttempt) startWatching(head *writer.Head) {
 		a.lockTables(head, maps.Clone(a.usedTables), &a.command.Request)
 	}
 	a.schemaVersion, a.captures = head.SchemaVersion(), map[*writer.RowCapture]*writer.RowCapture{}
+	a.moves.Tables = head.ListTrackedTables()
 	for _, capture := range head.RowCaptures() {
 		a.captures[capture] = &writer.RowCapture{Table: capture.Table, KeyColumns: capture.KeyColumns}
 	}
@@ -188,7 +192,9 @@ func (a *writeAttempt) executeCommand() (writer.Outcome, error) {
 	}
 	connection.AddRowObserver(a.observeRow)
 	connection.SetActionObserver(a.observeAction)
+	connection.Moves = a.moves
 	outcome, err := a.epoch.RunPrivately(connection, a.command, w.limits, &a.statementTimer)
+	a.moves = connection.Moves
 	a.traits, a.droppedSchemaRowids, a.changedRows = connection.TransactionTraits(), connection.DroppedSchemaRowids(), connection.ChangedRows
 	if err == nil && outcome.Failure == nil {
 		err = a.finishSequenceMerge(connection)
@@ -225,13 +231,27 @@ func (a *writeAttempt) finishSequenceMerge(connection *session.Session) error {
 	return nil
 }
 
+// applyMoves is writer.MoveTracker.ApplyMoves for the attempt.
+func (a *writeAttempt) applyMoves(head *writer.Head) (database.Records, error) {
+	for _, table := range head.ListTrackedTables() {
+		if a.writtenTables[table] && !slices.Contains(a.moves.Tables, table) { // Its batched statement started after the attempt.
+			return nil, errConflict
+		}
+	}
+	return moveTracker{}.ApplyMoves(head.JobRecords(), &a.moves)
+}
+
 // commit validates the attempt, and applies changes unless the command has failed.
-func (a *writeAttempt) commit(head *writer.Head, changes *merge) error {
+func (a *writeAttempt) commit(head *writer.Head, changes *merge) (err error) {
 	if a.watch.HasConflict() || head.SchemaVersion() != a.schemaVersion {
 		return errConflict
 	}
+	var records database.Records
 	if changes != nil {
 		if err := changes.validate(head); err != nil {
+			return err
+		}
+		if records, err = a.applyMoves(head); err != nil {
 			return err
 		}
 		if err := head.AdmitChanges(a.rows, a.changedRows); err != nil {
@@ -248,6 +268,11 @@ func (a *writeAttempt) commit(head *writer.Head, changes *merge) error {
 	}
 	if err := changes.apply(head); err != nil {
 		return err
+	}
+	if records != nil {
+		if err := head.SetJobRecords(records); err != nil {
+			return err
+		}
 	}
 	a.unlockTables(head)
 	changesSchema := a.traits&(session.TraitChangesSchema|session.TraitChangesStatistics|session.TraitConfiguresVirtualTable) != 0

@@ -57,6 +57,7 @@ type epoch struct {
 // NewManager returns the Manager of target, which only Start may start.
 func NewManager(source *database.Database, target *writer.Writer) *Manager {
 	target.SetPendingRequestSource(listBatchedRequests)
+	target.SetMoveTracker(moveTracker{})
 	return &Manager{database: source, writer: target, runningSlots: make(chan struct{}, maxRunningCount), vacuumSlot: make(chan struct{}, 1)}
 }
 

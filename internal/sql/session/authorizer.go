@@ -56,6 +56,7 @@ type findings struct {
 	// usedTables lists the clients' tables and views that are read or written, also by triggers and foreign keys.
 	usedTables []string
 	writes     []tableWrite
+	savepoint  savepointCommand
 }
 
 func (f *findings) recordUsedTable(name string) {
@@ -110,6 +111,7 @@ func (a *authorizer) Authorize(action sqlite.Action, first, second, database str
 		a.findings.traits |= TraitStateful | TraitChangesSchema | TraitChangesStatistics
 	case sqlite.ActionSavepoint:
 		a.findings.traits |= traitSavepoint
+		a.findings.savepoint = savepointCommand{strings.Clone(first), strings.Clone(second)}
 		if first == "ROLLBACK" {
 			a.findings.traits |= traitRollsBackToSavepoint
 		}

@@ -65,6 +65,7 @@ func (s *Session) recordChangedRow(change *sqlite.RowChange) {
 	if change.Operation == sqlite.ActionInsert || s.shadowTables[change.Table] || change.Table == rowid.SequenceTable {
 		return
 	}
+	s.Moves.observeRow(change)
 	key, columns := hashTableName(change.Table), change.GetKeyColumns()
 	if columns == nil {
 		key = hashKeyValue(key, query.NewInteger(change.OldRowid))

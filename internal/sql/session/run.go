@@ -60,6 +60,8 @@ type scriptRun struct {
 	deliveryError   error
 	// undoesFailure asks for statementSavepoint, and hasSavepoint says that it is open.
 	undoesFailure, hasSavepoint bool
+	// savedMoveLength is the length of RowMoves.encoded at that savepoint.
+	savedMoveLength int
 }
 
 func (r *scriptRun) runStatements() error {
@@ -85,6 +87,9 @@ func (r *scriptRun) runStatements() error {
 		statement.release()
 		if s.transaction.traits&TraitStateful != 0 && statement.traits&(TraitStateful|traitSavepoint|traitEnablesForeignKeys) != 0 {
 			s.forgetSchema()
+		}
+		if err == nil && statement.traits&traitSavepoint != 0 {
+			s.Moves.applySavepointCommand(statement.savepoint)
 		}
 		if err == nil && statement.traits&traitRollsBackToSavepoint != 0 {
 			err = s.discardUndoneState()

@@ -85,6 +85,8 @@ type Session struct {
 	Locker RowLocker
 	// ChangedRows holds the first rowlock.MaxOwnerLockCount rows that were updated or deleted since Begin.
 	ChangedRows []rowlock.Key
+	// Moves holds the moves since Begin, before which the caller may set Moves.Tables.
+	Moves RowMoves
 	// Substitute, if set, is offered each statement that changes the schema.
 	Substitute Substitute
 
@@ -278,7 +280,7 @@ func (s *Session) Begin() error {
 		s.forgetSchema() // A statement that was compiled under a setting keeps its effect.
 	}
 	s.retired.isLoaded = false
-	s.transaction, s.ChangedRows = transactionState{}, resetKeys(s.ChangedRows)
+	s.transaction, s.ChangedRows, s.Moves = transactionState{}, resetKeys(s.ChangedRows), RowMoves{Tables: s.Moves.Tables}
 	return s.executeControl(s.begin)
 }
 

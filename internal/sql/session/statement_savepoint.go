@@ -17,7 +17,7 @@ func (r *scriptRun) adjustSavepoint(statement *preparedStatement) error {
 		return nil
 	}
 	err := r.session.executeKeepingCounters("SAVEPOINT " + statementSavepoint)
-	r.hasSavepoint = err == nil
+	r.hasSavepoint, r.savedMoveLength = err == nil, len(r.session.Moves.encoded)
 	return err
 }
 
@@ -29,6 +29,7 @@ func (r *scriptRun) endSavepoint(hasFailed bool) error {
 	}
 	r.hasSavepoint = false
 	if hasFailed {
+		s.Moves.encoded = s.Moves.encoded[:r.savedMoveLength]
 		if err := s.prepareRollbackToSavepoint(); err != nil {
 			return err
 		}

@@ -2,6 +2,8 @@ package sqltest
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"quorate/api"
@@ -16,17 +18,82 @@ func TestBatchedStatementRefusesTriggerThatChangesTheKey(t *testing.T) {
 }
 
 func TestBatchedStatementChangesARowOnceWhoseKeyAnotherWriteChanges(t *testing.T) {
-	node := newJobNode(t, "CREATE TABLE t (id INTEGER PRIMARY KEY, n); INSERT INTO t SELECT value * 2, 0 FROM generate_series(1, 200)")
-	holder := node.beginTransaction()
-	holder.runSQL("SELECT n FROM t WHERE id = 300 FOR UPDATE")
-	node.runAtPhase("waiting for a row lock", func(api.Job) {
-		node.executeAtomic("UPDATE t SET id = 399 WHERE id = 2")
-		holder.Rollback()
-	})
-	requireContains(t, node.executeRequest(newBatchedRequest("UPDATE t SET n = n + 1")), "changed")
-	var violation error
-	if changeCount := node.queryInteger("SELECT n FROM t WHERE id = 399"); changeCount != 1 {
-		violation = fmt.Errorf("the moved row was changed %d times", changeCount)
+	const rowCount = 600
+	// In a key, V stands for an integer. Different integers give different keys.
+	for name, test := range map[string]struct{ definition, key string }{
+		"rowid":          {"a INTEGER PRIMARY KEY, b)", "V, 0"},
+		"two directions": {"a INT, b INT, PRIMARY KEY (a, b DESC)) WITHOUT ROWID", "V % 3, V"},
+		"descending":     {"a INT, b INT, PRIMARY KEY (b DESC, a)) WITHOUT ROWID", "V, V % 3"},
+		"collations": {"a TEXT COLLATE NOCASE, b TEXT, PRIMARY KEY (a, b COLLATE RTRIM)) WITHOUT ROWID",
+			"substr('aB_', abs(V) % 3 + 1, 1), V || iif(V % 2, ' ', char(9))"},
+		"storage classes": {"a PRIMARY KEY, b) WITHOUT ROWID",
+			"CASE abs(V) % 7 WHEN 0 THEN V + 0.5 WHEN 1 THEN V || '' WHEN 2 THEN CAST(V AS BLOB) ELSE V END, 0"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			formatKey := func(value string) string { return strings.ReplaceAll(test.key, "V", "("+value+")") }
+			node := newJobNode(t, "CREATE TABLE t (number INT UNIQUE, n, "+test.definition,
+				fmt.Sprintf("INSERT INTO t SELECT value, 0, %s FROM generate_series(1, %d)", formatKey("value * 1000"), rowCount))
+			random, moveCount := rand.New(rand.NewPCG(17, 0)), 0
+			newMove := func(movedCount int) string {
+				moveCount++
+				first := random.IntN(rowCount - movedCount)
+				key := formatKey(fmt.Sprintf("((number * 7 + %d) %% 1000 - 200) * 1000 + %d", random.IntN(1000), moveCount))
+				return fmt.Sprintf("UPDATE t SET (a, b) = (%s) WHERE number > %d AND number <= %d AND number <> 301", key, first, first+movedCount)
+			}
+			holder := node.beginTransaction()
+			holder.runSQL("SELECT n FROM t WHERE number = 301 FOR UPDATE")
+			request := newBatchedRequest("UPDATE t SET n = n + 1")
+			request.IdempotencyKey = "key"
+			_, finish := node.pauseAtPhase("waiting for a row lock", request)
+			for range 8 {
+				node.mustExecute(newMove(1), newMove(3))
+				requireContains(t, node.executeAtomic(newMove(200), "SELECT count(*) FROM generate_series(1, 20000)"), "20000")
+				mover := node.beginTransaction()
+				mover.runSQL(newMove(4), "SAVEPOINT outer_one", newMove(4), "SAVEPOINT inner_one", newMove(4), "RELEASE inner_one", "ROLLBACK TO OUTER_ONE")
+				requireContains(t, mover.runSQL(strings.Replace(newMove(4), "UPDATE t SET", "UPDATE OR FAIL t SET number = 0,", 1)), "UNIQUE")
+				mover.runSQL(newMove(4))
+				require.NoError(t, mover.commitToNode())
+			}
+			node.restartWriter()
+			holder.Rollback()
+			finish()
+			for range 100 {
+				node.mustExecute(newMove(2))
+			}
+			requireContains(t, node.executeRequest(request), fmt.Sprintf("changed %d,", rowCount))
+			requireEqual(t, node.querySQL("SELECT count(*) FROM t WHERE n <> 1"), "0")
+			requireEqual(t, node.countPhase("executing") > 0, true)
+		})
 	}
-	require.KnownBug(t, "query-17", violation)
+}
+
+const movedRowSchema = "CREATE TABLE t (id INTEGER PRIMARY KEY, n); INSERT INTO t SELECT value * 1000, 0 FROM generate_series(1, 600)"
+
+func TestBatchedStatementFollowsManyAdjacentMovedRows(t *testing.T) {
+	for sql, expected := range map[string]string{"UPDATE t SET n = n + 1": "600,0", "DELETE FROM t": "0,0"} {
+		node := newJobNode(t, movedRowSchema)
+		holder := node.beginTransaction()
+		holder.runSQL("SELECT n FROM t WHERE id = 400000 FOR UPDATE")
+		node.runAtPhase("waiting for a row lock", func(api.Job) {
+			node.mustExecute("UPDATE t SET id = -id WHERE id > 400000", "UPDATE t SET id = 500000 + id / 1000 WHERE id BETWEEN 0 AND 399999")
+			holder.Rollback()
+		})
+		requireContains(t, node.executeRequest(newBatchedRequest(sql)), "changed 600,")
+		requireEqual(t, node.querySQL("SELECT count(*), count(nullif(n, 1)) FROM t"), expected)
+	}
+}
+
+func TestWriteThatMovesTooManyRowsOfABatchedStatementIsRefused(t *testing.T) {
+	for sql, expected := range map[string]string{"UPDATE t SET n = n + 1": "cannot follow so many changed keys", "UPDATE t SET n = n": "changed 199,"} {
+		node := newJobNode(t, `CREATE TABLE t (id PRIMARY KEY, n, number) WITHOUT ROWID;
+			INSERT INTO t SELECT printf('%01000d', value), 0, value FROM generate_series(1, 200)`)
+		holder := node.beginTransaction()
+		holder.runSQL("SELECT n FROM t WHERE number = 1 FOR UPDATE")
+		_, finish := node.pauseAtPhase("waiting for a row lock", newBatchedRequest(sql))
+		requireContains(t, node.executeAtomic("UPDATE t SET id = id || '.' WHERE number BETWEEN 2 AND 199"), "changed 198,")
+		requireContains(t, node.executeAtomic("UPDATE t SET id = 'x' || id WHERE number > 1"), expected)
+		holder.Rollback()
+		requireContains(t, finish(), "changed")
+		requireEqual(t, node.querySQL("SELECT count(DISTINCT n) FROM t"), "1")
+	}
 }

@@ -79,6 +79,8 @@ type executor struct {
 	commandCount uint64
 	// pendingHashes caches the request hash of each idempotency key in jobRecords. It is nil after they change.
 	pendingHashes map[string]uint64
+	// trackedTables caches Head.ListTrackedTables in the same way.
+	trackedTables []string
 
 	// taken holds the writes that have left the queue and have not run.
 	taken []*write

@@ -78,7 +78,7 @@ func (h *Head) JobRecords() database.Records { return h.executor.jobRecords }
 func (h *Head) SetJobRecords(records database.Records) error {
 	e := h.executor
 	previous := e.jobRecords
-	e.jobRecords, e.pendingHashes = records, nil
+	e.jobRecords, e.pendingHashes, e.trackedTables = records, nil, nil
 	return wrapStoreError(database.WriteJobRecords(e.pages, previous, records))
 }
 

@@ -113,6 +113,7 @@ func (e *executor) closeSession() {
 func (e *executor) beginTransaction(isShared bool) error {
 	e.pages.SetSavepoint()
 	e.session.IsShared = isShared
+	e.session.Moves.Tables = (&Head{e}).ListTrackedTables()
 	return e.session.Begin()
 }
 

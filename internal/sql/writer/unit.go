@@ -135,7 +135,7 @@ func (e *executor) runAndCommit(unit *writeUnit) error {
 	}
 	counters := e.session.Counters()
 	unit.isCommitting = true
-	if err := e.session.Commit(); err != nil {
+	if err := e.commitWithMoves(); err != nil {
 		return err
 	}
 	unit.counters = counters
@@ -176,6 +176,9 @@ func (e *executor) runStatements(unit *writeUnit) error {
 	}
 	if failure := e.checkTableLocks(); failure != nil {
 		return failure
+	}
+	if e.session.IsShared && !e.session.Moves.IsEmpty() { // Only commitWithMoves applies them.
+		return session.ErrNeedsIsolation
 	}
 	return nil
 }

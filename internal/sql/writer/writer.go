@@ -73,6 +73,7 @@ type Writer struct {
 	queue        writeQueue
 	onDrop       func(head *Head, schemaRowids []int64) error
 	observeEpoch func(*Epoch)
+	moveTracker  MoveTracker
 	// listPendingRequests is nil without SetPendingRequestSource.
 	listPendingRequests func(database.Records) []query.Request
 	// committedIndex is the log index of the last finished batch, or of the version at Start.
