@@ -6,4 +6,4 @@
 - **Fix:** Such a request is never replicated before its end, so the writer now restores the pages that it has written from a pinned version. The request then waits and starts again.
 - **Test:** `TestLaterStatementOfARequestThatIsNotAtomicWaitsForRowLocks` and `TestJobsWaitForRowLocks` (internal/sql/sqltest).
 - **Cost:** Such a request pins one version and lists the pages that it writes. A lock timeout fails all of it.
-- **Notes:** As for every write, the eighth attempt ignores the locks, and only the first 1,048,576 changed rows are checked. The lease of `FOR SHARE` and the wait of `SKIP LOCKED` are the documented behavior, and are unchanged.
+- **Notes:** Two further gaps are in [locks-5](bug-locks-5.md). The lease of `FOR SHARE` and the wait of `SKIP LOCKED` are the documented behavior, and are unchanged.

@@ -66,7 +66,7 @@ type writeAttempt struct {
 	writtenTables       map[string]bool
 	traits              session.Traits
 	droppedSchemaRowids []int64
-	changedRows         []rowlock.Key
+	changedRows         rowlock.ChangeSet
 	moves               session.RowMoves
 	// sequences is nil if sqlite_sequence is validated and merged by pages, like any other table.
 	sequences *sequenceMerge

@@ -1,7 +1,6 @@
 package rowlock
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -156,7 +155,7 @@ func (t *Table) waitLocked(ctx context.Context, owner *Owner, held *lock, mode M
 		case mode == ModeNoWait:
 			err = newBusyError("another transaction holds it, and the statement has NOWAIT")
 		default:
-			err = NewTimeoutError(cmp.Or(owner.Timeout, t.timeout), mode)
+			err = NewTimeoutError(t.GetTimeout(owner), mode)
 		}
 	}
 	if len(queued.result) > 0 {

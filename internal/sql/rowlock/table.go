@@ -3,6 +3,7 @@
 package rowlock
 
 import (
+	"cmp"
 	"maps"
 	"runtime"
 	"sync"
@@ -36,6 +37,8 @@ type Key uint64
 type Owner struct {
 	// Timeout, if positive, limits the whole wait for each lock, in place of the timeout of the Table.
 	Timeout time.Duration
+	// IgnoresRevocableLocks affects only Table.AdmitChanges.
+	IgnoresRevocableLocks bool
 	// keys lists the locks that were granted, including revoked ones.
 	keys    []Key
 	awaited *lock
@@ -84,6 +87,9 @@ type Table struct {
 func NewTable(timeout time.Duration, budget *memory.Budget) *Table {
 	return &Table{timeout: timeout, budget: budget, locks: map[Key]*lock{}}
 }
+
+// GetTimeout returns how long a request of owner waits for one holder.
+func (t *Table) GetTimeout(owner *Owner) time.Duration { return cmp.Or(owner.Timeout, t.timeout) }
 
 // yieldLocked lets others use the table during a loop over many keys.
 func (t *Table) yieldLocked(keyIndex int) {
@@ -152,16 +158,30 @@ func (t *Table) recordChangesLocked(keys []Key, outdatedSequence uint64) {
 	}
 }
 
-// AdmitChanges reports whether no other owner holds one of keys, and if so records that they change
+// AdmitChanges reports whether no other owner holds one of changes, and if so records that they change
 // after the version with outdatedSequence. A nil owner is always admitted.
-func (t *Table) AdmitChanges(owner *Owner, keys []Key, outdatedSequence uint64) bool {
+func (t *Table) AdmitChanges(owner *Owner, changes *ChangeSet, outdatedSequence uint64) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, key := range keys {
-		if held := t.locks[key]; held != nil && owner != nil && held.holder != owner {
+	if changes.filter != nil {
+		for key, held := range t.locks {
+			if held.excludesOwner(owner) && changes.matchesFilter(key) {
+				changes.Keys = append(changes.Keys, key)
+			}
+		}
+	}
+	for _, key := range changes.Keys {
+		if held := t.locks[key]; held != nil && held.excludesOwner(owner) {
 			return false
 		}
 	}
-	t.recordChangesLocked(keys, outdatedSequence)
+	t.recordChangesLocked(changes.Keys, outdatedSequence)
+	for slot := 0; changes.filter != nil && slot < changeSlotCount; slot++ {
+		t.outdatedSequences[slot] = max(t.outdatedSequences[slot], outdatedSequence)
+	}
 	return true
+}
+
+func (l *lock) excludesOwner(owner *Owner) bool {
+	return owner != nil && l.holder != owner && (!l.isRevocable || !owner.IgnoresRevocableLocks)
 }

@@ -62,7 +62,7 @@ func TestWaitForIdleHolderEnds(t *testing.T) {
 			var holder, requester Owner
 			require.NoError(t, <-startAcquire(t.Context(), table, &holder, test.held, 1))
 			err := <-startAcquire(t.Context(), table, &requester, test.requested, 1)
-			isTransferred := table.AdmitChanges(&requester, []Key{1}, 0)
+			isTransferred := table.AdmitChanges(&requester, &ChangeSet{Keys: []Key{1}}, 0)
 			if wait := time.Since(startTime); wait != test.expectedWait || (err != nil) != test.expectsFailure || isTransferred != test.expectsTransfer {
 				t.Errorf("%+v: wait = %v, error = %v, isTransferred = %t", test, wait, err, isTransferred)
 			}

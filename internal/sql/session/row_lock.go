@@ -42,6 +42,11 @@ func resetKeys(keys []rowlock.Key) []rowlock.Key {
 	return keys[:0]
 }
 
+// ClearChangedRows empties ChangedRows.
+func (s *Session) ClearChangedRows() {
+	s.ChangedRows = rowlock.ChangeSet{Keys: resetKeys(s.ChangedRows.Keys)}
+}
+
 func hashKeyValue(key rowlock.Key, value query.Value) rowlock.Key {
 	const oddMultiplier = 0x9e3779b97f4a7c15
 	var bits uint64
@@ -73,9 +78,7 @@ func (s *Session) recordChangedRow(change *sqlite.RowChange) {
 	for _, column := range columns {
 		key = hashKeyValue(key, change.GetOldValue(column.Index))
 	}
-	if len(s.ChangedRows) < rowlock.MaxOwnerLockCount {
-		s.ChangedRows = append(s.ChangedRows, key)
-	}
+	s.ChangedRows.AddKey(key)
 	if s.Locker != nil && change.GetDepth() == 0 && len(s.statementRows) <= rowlock.MaxOwnerLockCount {
 		s.statementRows = append(s.statementRows, key)
 	}

@@ -83,8 +83,8 @@ type Session struct {
 	IsShared bool
 	// Locker may be nil. It needs Config.RecordsChangedRows.
 	Locker RowLocker
-	// ChangedRows holds the first rowlock.MaxOwnerLockCount rows that were updated or deleted since Begin.
-	ChangedRows []rowlock.Key
+	// ChangedRows holds the rows that were updated or deleted since Begin.
+	ChangedRows rowlock.ChangeSet
 	// Moves holds the moves since Begin, before which the caller may set Moves.Tables.
 	Moves RowMoves
 	// Substitute, if set, is offered each statement that changes the schema.
@@ -280,7 +280,8 @@ func (s *Session) Begin() error {
 		s.forgetSchema() // A statement that was compiled under a setting keeps its effect.
 	}
 	s.retired.isLoaded = false
-	s.transaction, s.ChangedRows, s.Moves = transactionState{}, resetKeys(s.ChangedRows), RowMoves{Tables: s.Moves.Tables}
+	s.ClearChangedRows()
+	s.transaction, s.Moves = transactionState{}, RowMoves{Tables: s.Moves.Tables}
 	return s.executeControl(s.begin)
 }
 

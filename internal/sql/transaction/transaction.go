@@ -142,7 +142,7 @@ func (t *Transaction) closeLocked(reason error) {
 	t.idleTimer.Stop()
 	if t.connection != nil {
 		if connection := t.connection.Session; connection != nil {
-			t.claims.recordChangedRows(connection.ChangedRows)
+			t.claims.recordChangedRows(connection.ChangedRows.Keys)
 			connection.Locker = nil
 		}
 		t.connection.Detach()

@@ -3,22 +3,29 @@ package writer
 import (
 	"context"
 	"errors"
+	"time"
 
 	"quorate/internal/sql/rowlock"
 )
 
-// RowClaim gives a command that runs in steps the row locking of Writer.Execute.
+// minLockedAttemptCount is the number of attempts that a write gets however long its waits take together.
+const minLockedAttemptCount = 8
+
+// RowClaim holds the row locks of a command between its attempts.
 type RowClaim struct {
 	writer *Writer
 	// blocked holds the command, the owner of its locks, and the rows that its last attempt has changed.
-	blocked   write
-	ownLocks  rowlock.Owner
-	waitCount int
+	blocked       write
+	ownLocks      rowlock.Owner
+	waitCount     int
+	firstWaitTime time.Time
 }
 
 // NewRowClaim returns a claim without locks of its own. The caller must call Release.
-func (e *Epoch) NewRowClaim(command *Command) *RowClaim {
-	claim := &RowClaim{writer: e.writer, blocked: write{command: *command}}
+func (e *Epoch) NewRowClaim(command *Command) *RowClaim { return e.writer.newRowClaim(command) }
+
+func (w *Writer) newRowClaim(command *Command) *RowClaim {
+	claim := &RowClaim{writer: w, blocked: write{command: *command}}
 	if claim.blocked.locks.owner = command.LockOwner; command.LockOwner == nil {
 		claim.blocked.locks.owner = &claim.ownLocks
 	}
@@ -28,34 +35,50 @@ func (e *Epoch) NewRowClaim(command *Command) *RowClaim {
 // IsRowLocked reports whether err says that a step has had no effect, and may be repeated after RowClaim.Wait.
 func IsRowLocked(err error) bool { return errors.Is(err, errRowLocked) }
 
-// getOwner returns nil if the next attempt ignores the locks.
+// getOwner returns nil, which ignores the locks, if c is nil.
 func (c *RowClaim) getOwner() *rowlock.Owner {
-	if c == nil || c.waitCount+1 >= maxLockedAttempts {
+	if c == nil {
 		return nil
 	}
 	return c.blocked.locks.owner
 }
 
 // Wait locks the rows that the last attempt has changed. It must not run in a step.
+//
+// A write can need other locked rows at each attempt. Once its waits together have lasted for the lock timeout,
+// one last attempt ignores the revocable locks, which must cause no failure.
 func (c *RowClaim) Wait(ctx context.Context) error {
-	err := c.writer.waitForRows(ctx, c.blocked.locks.owner, &c.blocked)
-	if err == nil {
-		c.waitCount++
+	database, request, owner := c.writer.database, &c.blocked.command.Request, c.blocked.locks.owner
+	owner.Timeout = request.GetLockTimeout()
+	lockTimeout := database.RowLocks.GetTimeout(owner)
+	if owner.IgnoresRevocableLocks {
+		owner.IgnoresRevocableLocks, c.waitCount = false, 0
+		return rowlock.NewTimeoutError(lockTimeout, rowlock.ModeWrite)
 	}
+	if c.waitCount++; c.waitCount == 1 {
+		c.firstWaitTime = time.Now()
+	}
+	if request.StatementTimeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, request.StatementTimeout)
+		defer cancel()
+	}
+	_, err := database.LockRows(ctx, owner, c.blocked.locks.keys, rowlock.ModeWrite)
+	owner.IgnoresRevocableLocks = c.waitCount+1 >= minLockedAttemptCount && time.Since(c.firstWaitTime) >= lockTimeout
 	return err
 }
 
 // Release frees the locks, unless a transaction owns them. The claim can then serve another attempt at its command.
 func (c *RowClaim) Release() {
 	c.writer.database.RowLocks.Release(&c.ownLocks, 0)
-	c.blocked.locks.keys, c.waitCount = nil, 0
+	c.blocked.locks.keys, c.waitCount, c.ownLocks.IgnoresRevocableLocks = nil, 0, false
 }
 
-// AdmitChanges precedes a change of the rows with keys through WritePage. It retains keys. See IsRowLocked for its error.
-func (h *Head) AdmitChanges(claim *RowClaim, keys []rowlock.Key) error {
-	if h.executor.database.RowLocks.AdmitChanges(claim.getOwner(), keys, h.executor.sealedSequence) {
+// AdmitChanges precedes a change of rows through WritePage. It retains changes. See IsRowLocked for its error.
+func (h *Head) AdmitChanges(claim *RowClaim, changes rowlock.ChangeSet) error {
+	if h.executor.database.RowLocks.AdmitChanges(claim.getOwner(), &changes, h.executor.sealedSequence) {
 		return nil
 	}
-	claim.blocked.locks.keys = keys
+	claim.blocked.locks.keys = changes.Keys
 	return errRowLocked
 }

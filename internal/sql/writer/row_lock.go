@@ -10,10 +10,6 @@ import (
 	"quorate/internal/sql/rowlock"
 )
 
-// maxLockedAttempts bounds the attempts of a write that needs other locked rows each time. The last
-// one ignores the locks, so their holders may fail to commit.
-const maxLockedAttempts = 8
-
 // errRowLocked rolls back a write. Its class makes the executor reject the write without using up its key.
 var errRowLocked = query.NewError(query.ClassOverloaded, "not executed: another transaction has locked a row")
 
@@ -42,18 +38,15 @@ func (w *Writer) submitWithRowLocks(ctx context.Context, submitted *write, comma
 	if !errors.Is(err, errRowLocked) {
 		return result, err
 	}
-	if command.LockOwner == nil {
-		owner = new(rowlock.Owner)
-		defer w.database.RowLocks.Release(owner, 0)
-	}
-	for attempt := 2; errors.Is(err, errRowLocked); attempt++ {
-		if err := w.waitForRows(ctx, owner, submitted); err != nil {
+	claim := w.newRowClaim(command)
+	defer claim.Release()
+	for errors.Is(err, errRowLocked) {
+		claim.blocked.locks.keys = submitted.locks.keys
+		if err := claim.Wait(ctx); err != nil {
 			return Result{}, err
 		}
 		submitted = &write{command: *command, key: submitted.key, requestHash: submitted.requestHash, sizeBytes: submitted.sizeBytes}
-		if attempt < maxLockedAttempts {
-			submitted.locks.owner = owner
-		}
+		submitted.locks.owner = claim.getOwner()
 		result, err = w.submitWithLockTimeout(ctx, submitted)
 	}
 	return result, err
@@ -75,28 +68,17 @@ func (w *Writer) submitWithLockTimeout(ctx context.Context, submitted *write) (R
 	return result, err
 }
 
-func (w *Writer) waitForRows(ctx context.Context, owner *rowlock.Owner, blocked *write) error {
-	if timeout := blocked.command.Request.StatementTimeout; timeout > 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, timeout)
-		defer cancel()
-	}
-	owner.Timeout = blocked.command.Request.GetLockTimeout()
-	_, err := w.database.LockRows(ctx, owner, blocked.locks.keys, rowlock.ModeWrite)
-	return err
-}
-
 // runUnlessRowLocked is runStatements, followed by the check of the rows that the statements changed.
 func (e *executor) runUnlessRowLocked(unit *writeUnit) error {
-	e.session.ChangedRows = e.session.ChangedRows[:0]
-	if err := e.runStatements(unit); err != nil || len(e.session.ChangedRows) == 0 {
+	e.session.ClearChangedRows()
+	if err := e.runStatements(unit); err != nil || len(e.session.ChangedRows.Keys) == 0 {
 		return err
 	}
 	attempt := &e.running.write.locks
-	if e.database.RowLocks.AdmitChanges(attempt.owner, e.session.ChangedRows, e.sealedSequence) {
+	if e.database.RowLocks.AdmitChanges(attempt.owner, &e.session.ChangedRows, e.sealedSequence) {
 		return nil
 	}
-	attempt.keys = slices.Clone(e.session.ChangedRows)
+	attempt.keys = slices.Clone(e.session.ChangedRows.Keys)
 	return errRowLocked
 }
 

@@ -1,0 +1,58 @@
+package sqltest
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"quorate/internal/harness/require"
+	"quorate/internal/sql/rowlock"
+)
+
+func TestWriteOfManyRowsWaitsForTheLockOfItsLastRow(t *testing.T) {
+	const rowCount = 1 << 16
+	schema := fmt.Sprintf("CREATE TABLE t (id INTEGER PRIMARY KEY, n); INSERT INTO t SELECT value, 0 FROM generate_series(-1, %d)", rowCount)
+	for name, node := range map[string]*testNode{"job": newJobNode(t, schema).testNode, "writer": newSerialNode(t, schema)} {
+		holder := node.beginTransaction()
+		holder.runSQL("SELECT n FROM t WHERE id = 0 FOR UPDATE", "UPDATE t SET n = 7 WHERE id = 0")
+		for lastID, expected := range map[int]string{0: lockFailure, -1: "changed 1,"} {
+			statements := slices.Repeat([]string{"UPDATE t SET n = 1 WHERE id > 0"}, rowlock.MaxOwnerLockCount/rowCount)
+			request := newRequest(true, append(statements, fmt.Sprintf("UPDATE t SET n = 1 WHERE id = %d", lastID))...)
+			request.Statements[0].LockTimeout = time.Millisecond
+			t.Log(name, lastID)
+			requireContains(t, node.executeRequest(request), expected)
+		}
+		require.NoError(t, holder.commitToNode())
+	}
+}
+
+func TestWriteThatFindsAnotherLockedRowAtEachAttemptChangesNone(t *testing.T) {
+	const (
+		schema = `CREATE TABLE t (id INTEGER PRIMARY KEY, state); INSERT INTO t SELECT value, 'ready' FROM generate_series(1, 21)`
+		// attemptDelay lets the write reach the next holder. A write that is slower merely makes fewer attempts.
+		attemptDelay = 20 * time.Millisecond
+	)
+	for _, lockTimeout := range []time.Duration{0, 10 * attemptDelay} {
+		for _, node := range []*testNode{newJobNode(t, schema).testNode, newSerialNode(t, schema)} {
+			holders := make([]testTransaction, 20)
+			for index := range holders {
+				holders[index] = node.beginTransaction()
+				holders[index].runSQL(fmt.Sprintf("UPDATE t SET state = 'done' WHERE id = %d AND state = 'ready' RETURNING id", index+1))
+			}
+			request := newRequest(true, "SELECT count(*) FROM generate_series(1, 20000)", "PRAGMA page_count",
+				"UPDATE t SET state = 'claimed' WHERE id = (SELECT min(id) FROM t WHERE state = 'ready')")
+			request.Statements[0].LockTimeout = lockTimeout
+			getResult := node.submitCommand(t.Context(), newCommand(request))
+			for _, holder := range holders {
+				time.Sleep(attemptDelay)
+				require.NoError(t, holder.commitToNode())
+			}
+			if result := getResult(); lockTimeout == 0 || node.querySQL("SELECT state FROM t WHERE id = 21") == "claimed" {
+				requireContains(t, result, "changed 1,")
+			} else {
+				requireContains(t, result, lockFailure)
+			}
+		}
+	}
+}
