@@ -28,6 +28,7 @@ func (s *Session) Run(source *query.Statement, environment *Environment, results
 	if source.HasCounters {
 		counters := s.Counters()
 		counters.LastInsertID, counters.Changes = source.Counters.LastInsertID, source.Counters.ChangeCount
+		counters.HasLastInsertID, counters.HasChanges = true, true
 		s.SetCounters(counters)
 	}
 	run := scriptRun{session: s, script: s.NewScript(source.SQL), binder: binder{source: source}, results: results, reportsCounters: source.HasCounters}

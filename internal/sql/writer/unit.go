@@ -72,7 +72,7 @@ func (e *executor) runAlone(next *write, unit *writeUnit) error {
 		case failure != nil:
 			unit.outcome = query.Outcome{Error: failure, IsCommitFailure: unit.isCommitting}
 			if syntax.GetAnalysis(&unit.command.Request.Statements[unit.start]).ChangesRows {
-				unit.counters.Changes = 0
+				unit.counters.Changes, unit.counters.HasChanges = 0, true
 			}
 		}
 		e.recorder.recordOutcome(unit.outcome)
