@@ -3,6 +3,7 @@ package pgwire
 import (
 	"cmp"
 	"errors"
+	"time"
 
 	"quorate/internal/platform/codec"
 	"quorate/internal/protocol/pgwire/plan"
@@ -23,6 +24,8 @@ type batch struct {
 	connection *connection
 	request    query.Request
 	values     []query.Value
+	// statementTimeout is that of each attempt's request.
+	statementTimeout time.Duration
 	// index is the queued execution that the next result belongs to.
 	index int
 	// failure is the error of the execution at index, after which no more output is produced.
@@ -36,12 +39,23 @@ type batch struct {
 // runQueue runs the queue as the whole of a transaction. If that is not possible in one request, it
 // leaves an interactive transaction open.
 func (c *connection) runQueue() error {
-	if c.queue.isEmpty() {
+	switch {
+	case c.queue.isEmpty():
 		return nil
+	case c.queue.hasMixedTimeouts && c.queue.hasWrite:
+		return c.commitWithMixedTimeouts()
+	case c.queue.hasMixedTimeouts:
+		return c.runQueueInteractively()
 	}
-	b := &c.batch
-	defer b.clearRequest()
 	c.queue.detachResponses(&c.output)
+	return c.runQueueAsRequest(c.queue.settings.StatementTimeout)
+}
+
+// runQueueAsRequest is the part of runQueue that follows queue.detachResponses.
+func (c *connection) runQueueAsRequest(statementTimeout time.Duration) error {
+	b := &c.batch
+	b.statementTimeout = statementTimeout
+	defer b.clearRequest()
 	if err := c.authorizeUser(c.queue.hasWrite); err != nil {
 		c.discardQueue(0)
 		return err
@@ -88,7 +102,7 @@ func (b *batch) buildRequest(attempt int) error {
 	c := b.connection
 	b.clearRequest()
 	c.planner, c.counters.current = c.newPlanner(), counterSet{}
-	b.request.Atomic, b.request.StatementTimeout = true, c.queue.settings.StatementTimeout
+	b.request.Atomic, b.request.StatementTimeout = true, b.statementTimeout
 	if c.queue.hasWrite {
 		b.request.IdempotencyKey = codec.AliasString(c.transaction.idempotencyKey)
 		b.request.BlockingTimeout, b.request.Batched = c.queue.settings.BlockingTimeout, c.queue.executions[0].isBatched

@@ -3,11 +3,9 @@ package pgwire
 import (
 	"context"
 	"fmt"
-	"strings"
 	"sync/atomic"
 	"testing"
 
-	"quorate/internal/harness/require"
 	"quorate/internal/query"
 )
 
@@ -37,18 +35,4 @@ func TestAtomicRequestDoesNotConflictWithRepeatedSchemaChanges(t *testing.T) {
 	if err := connection.QueryRow(t.Context(), "UPDATE t SET n = n + 1 RETURNING n").Scan(&actual); err != nil || actual != 1 {
 		t.Errorf("n = %d, %v; expected 1", actual, err)
 	}
-}
-
-func TestQueryThatChangesItsTimeoutIsOneAtomicRequest(t *testing.T) {
-	node := newTestNode(t)
-	_, url := startServer(t, node, Options{})
-	connection := connectClient(t, url)
-	executeSQL(t, connection, "CREATE TABLE t (n BIGINT)")
-	node.takeCalls()
-	executeSQL(t, connection, "SELECT n FROM t; SET LOCAL statement_timeout = '30s'; UPDATE t SET n = n + 1")
-	var violation error
-	if calls := node.takeCalls(); strings.Contains(calls, "Begin") {
-		violation = fmt.Errorf("the query ran as an interactive transaction, which can conflict: %s", calls)
-	}
-	require.KnownBug(t, "transactions-20", violation)
 }

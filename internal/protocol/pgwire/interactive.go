@@ -29,18 +29,26 @@ type savepoint struct {
 // runQueueInteractively runs the queue, if it is not empty, in a transaction that stays open.
 func (c *connection) runQueueInteractively() error {
 	c.queue.detachResponses(&c.output)
+	if failedIndex, err := c.runExecutionsInteractively(); err != nil {
+		c.discardQueue(failedIndex)
+		return err
+	}
+	c.queue.clearExecutions()
+	return nil
+}
+
+// runExecutionsInteractively follows queue.detachResponses, and does not empty the queue.
+func (c *connection) runExecutionsInteractively() (failedIndex int, _ error) {
 	defer func(latest *settings.Snapshot) { c.settings.Current = latest }(c.settings.Current)
 	for index := range c.queue.executions {
 		c.settings.Current = c.queue.executions[index].settings
 		if err := c.runInteractively(&c.queue.executions[index]); err != nil {
-			c.discardQueue(index)
-			return err
+			return index, err
 		}
 		c.queue.restoreResponses(&c.output, index)
 		_ = c.output.flushIfFull()
 	}
-	c.queue.clearExecutions()
-	return nil
+	return 0, nil
 }
 
 // acquireTransaction begins the interactive transaction, or makes the open one free for a call.

@@ -7,13 +7,16 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"quorate/internal/platform/memory"
 	"quorate/internal/protocol/pgwire/wire"
+	"quorate/internal/query"
 )
 
 const (
 	initialBufferBytes  = 1 << 10
 	flushThresholdBytes = 64 << 10
 	maxPooledBytes      = 256 << 10
+	maxHeldBytes        = query.MaxWriteResultBytes
 	// writeTimeout limits how long a client that does not read can hold a running statement.
 	writeTimeout = time.Minute
 	// closeTimeout limits the write of a fatal error.
@@ -30,6 +33,8 @@ type output struct {
 	pooled *[]byte
 	// flushCount changes whenever offsets into buffer become invalid.
 	flushCount uint64
+	// heldMemory, if set, raises the threshold of flushIfFull to maxHeldBytes while it can grow with buffer.
+	heldMemory *memory.Reservation
 	// err is the first write error. It ends the connection.
 	err error
 }
@@ -75,7 +80,8 @@ func (o *output) flushWithTimeout(timeout time.Duration) error {
 }
 
 func (o *output) flushIfFull() error {
-	if len(o.buffer) < flushThresholdBytes {
+	length := len(o.buffer)
+	if length < flushThresholdBytes || o.heldMemory != nil && length < maxHeldBytes && o.heldMemory.RaiseTo(int64(cap(o.buffer))) {
 		return nil
 	}
 	return o.flushWithTimeout(writeTimeout)

@@ -66,6 +66,8 @@ type statementChange struct {
 type queue struct {
 	executions []execution
 	hasWrite   bool
+	// hasMixedTimeouts says that the executions differ in their statement timeouts.
+	hasMixedTimeouts bool
 	// settings are those under which the last execution was queued.
 	settings  *settings.Snapshot
 	byteCount int
@@ -78,6 +80,9 @@ func (q *queue) isEmpty() bool { return len(q.executions) == 0 }
 
 func (c *connection) enqueueExecution(run *execution) {
 	run.status, run.outputOffset = c.transaction.status, len(c.output.buffer)
+	if !c.queue.isEmpty() && c.queue.settings.StatementTimeout != c.settings.Current.StatementTimeout {
+		c.queue.hasMixedTimeouts = true
+	}
 	c.queue.executions = append(c.queue.executions, *run)
 	c.queue.settings = c.settings.Current
 	c.queue.hasWrite = c.queue.hasWrite || run.IsWrite
@@ -152,5 +157,5 @@ func (q *queue) clearExecutions() {
 	q.executions = resetSlice(q.executions, maxRetainedCount)
 	q.changes = resetSlice(q.changes, maxRetainedCount)
 	q.responses = resetSlice(q.responses, maxRetainedArenaBytes)
-	q.hasWrite, q.byteCount = false, 0
+	q.hasWrite, q.hasMixedTimeouts, q.byteCount = false, false, 0
 }

@@ -78,8 +78,8 @@ func (c *connection) executeCommand(run *execution) error {
 	if err := c.authorizeStatement(run.IsWrite); err != nil {
 		return err
 	}
-	if err := c.separateTimeouts(run); err != nil {
-		return err
+	if c.queue.hasWrite && c.queue.settings.BlockingTimeout != run.settings.BlockingTimeout {
+		return errLateBlockingTimeout
 	}
 	run.isBatched = c.settings.Current.IsBatched && run.IsUpdateOrDelete()
 	c.transaction.hasStatements = true
@@ -89,18 +89,6 @@ func (c *connection) executeCommand(run *execution) error {
 		return c.runInteractively(run)
 	}
 	c.enqueueExecution(run)
-	return nil
-}
-
-// separateTimeouts keeps run from replacing the timeouts of the queued statements, which share one request.
-func (c *connection) separateTimeouts(run *execution) error {
-	switch queued := c.queue.settings; {
-	case c.queue.isEmpty():
-	case c.queue.hasWrite && queued.BlockingTimeout != run.settings.BlockingTimeout:
-		return errLateBlockingTimeout
-	case queued.StatementTimeout != run.settings.StatementTimeout:
-		return c.runQueueInteractively()
-	}
 	return nil
 }
 
@@ -124,17 +112,23 @@ func (c *connection) commitTransaction() error {
 	if err != nil {
 		return err
 	}
-	if interactive := c.transaction.interactive; interactive != nil {
-		c.closeAllPortals()
-		defer c.startStatementTimer()()
-		if err = c.authorizeUser(c.transaction.hasWrite); err == nil {
-			err = interactive.Commit(c.ctx, codec.AliasString(c.transaction.idempotencyKey))
-		}
-		if err == nil && !c.transaction.hasWrite { // A retry may have skipped its writes because it saw them.
-			err = c.checkKeyUnused()
-		}
+	if c.transaction.interactive != nil {
+		err = c.commitInteractiveTransaction()
 	}
 	c.endTransaction(err == nil)
+	return err
+}
+
+func (c *connection) commitInteractiveTransaction() error {
+	c.closeAllPortals()
+	defer c.startStatementTimer()()
+	err := c.authorizeUser(c.transaction.hasWrite)
+	if err == nil {
+		err = c.transaction.interactive.Commit(c.ctx, codec.AliasString(c.transaction.idempotencyKey))
+	}
+	if err == nil && !c.transaction.hasWrite { // A retry may have skipped its writes because it saw them.
+		err = c.checkKeyUnused()
+	}
 	return err
 }
 
@@ -162,6 +156,11 @@ func (c *connection) endTransaction(isCommitted bool) {
 
 // releaseTransaction ends the transaction in the node and in the settings, but not for the client.
 func (c *connection) releaseTransaction(isCommitted bool) {
+	c.releaseInteractiveTransaction()
+	c.settings.EndTransaction(isCommitted)
+}
+
+func (c *connection) releaseInteractiveTransaction() {
 	t := &c.transaction
 	if t.activeCursor != nil {
 		t.activeCursor.stop()
@@ -170,7 +169,6 @@ func (c *connection) releaseTransaction(isCommitted bool) {
 		t.interactive.Rollback()
 	}
 	t.interactive, t.schema, t.activeCursor = nil, nil, nil
-	c.settings.EndTransaction(isCommitted)
 }
 
 // isFinalRefusal reports whether err tells the client that its transaction has had no effect and that a retry

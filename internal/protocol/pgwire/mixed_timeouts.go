@@ -1,0 +1,46 @@
+package pgwire
+
+import (
+	"time"
+
+	"quorate/internal/platform/memory"
+	"quorate/internal/sql/sqlstate"
+)
+
+// commitWithMixedTimeouts is runQueue for a write whose statements have different timeouts. Only an
+// interactive transaction enforces each of them. If it conflicts before the client has received a result,
+// the queue runs again as one request, which cannot conflict.
+func (c *connection) commitWithMixedTimeouts() error {
+	c.queue.detachResponses(&c.output)
+	outputLength, flushCount, counters := len(c.output.buffer), c.output.flushCount, c.counters
+	c.output.heldMemory = new(memory.Reservation)
+	defer c.output.heldMemory.Resize(0)
+	failedIndex, err := c.runExecutionsInteractively()
+	c.output.heldMemory = nil
+	hasFailedStatement := err != nil
+	if !hasFailedStatement {
+		err = c.commitInteractiveTransaction()
+	}
+	switch {
+	case err != nil && sqlstate.ConvertError(err).Code == sqlstate.SerializationFailure && c.output.flushCount == flushCount:
+		c.releaseInteractiveTransaction()
+		c.output.buffer, c.counters = c.output.buffer[:outputLength], counters
+		return c.runQueueAsRequest(c.getRepetitionTimeout())
+	case hasFailedStatement:
+		c.discardQueue(failedIndex)
+	default:
+		c.queue.clearExecutions()
+		c.endTransaction(err == nil)
+	}
+	return err
+}
+
+// getRepetitionTimeout returns the statement timeout of a request that replaces the commit of the queue.
+// It is unlimited if the commit is, and otherwise the longest timeout that was set.
+func (c *connection) getRepetitionTimeout() time.Duration {
+	timeout := c.settings.Current.StatementTimeout
+	for index := 0; timeout > 0 && index < len(c.queue.executions); index++ {
+		timeout = max(timeout, c.queue.executions[index].settings.StatementTimeout)
+	}
+	return timeout
+}
