@@ -49,7 +49,7 @@ func (c *connection) createFormIndexes(columns []translate.ColumnName) {
 	}
 }
 
-// createDeferredFormIndexes waits for the end of the transaction, which a change of the schema would abort.
+// createDeferredFormIndexes waits for the end of the transaction, whose version would not have the index.
 func (c *connection) createDeferredFormIndexes() {
 	if c.deferredFormColumns != nil && c.transaction.isAbsent() {
 		c.createFormIndexes(slices.Collect(maps.Keys(c.deferredFormColumns)))

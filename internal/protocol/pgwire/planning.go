@@ -49,6 +49,7 @@ func (c *connection) getCurrentPlan(s *statement) (*plan.Plan, error) {
 	}
 	c.planner.Schema = plan.NewPrivateSchema()
 	if c.transaction.interactive != nil {
+		c.planner.Schema.HidesLaterFormIndexes = true
 		c.transaction.schema = c.planner.Schema
 	}
 	return s.getPlan(&c.planner)

@@ -45,8 +45,8 @@ type State struct {
 	IsLegacy bool
 	// The next two fields describe the Redirection that is in effect, and are 0 without one.
 	redirectionID, bitmapPageCount uint64
-	// definitionVersion is 0, or the SchemaVersion before the moves of root pages that alone have changed it
-	// since. Release 0.3.0 does not read this field, and writes 0.
+	// definitionVersion is 0 unless RecordMovedRoots or RecordCompatibleChange made the last change of SchemaVersion.
+	// Release 0.3.0 does not read this field, and writes 0.
 	definitionVersion uint64
 	// Release 0.4.0 does not read the next three fields, and writes 0. IssuedRestoreTicket counts the restore
 	// requests that have arrived, and BegunRestoreTicket is the highest count whose restore has begun.
@@ -89,6 +89,27 @@ func (s *State) RecordMovedRoots() {
 	kept := s.DefinitionVersion()
 	s.ChangeSchemaVersion()
 	s.definitionVersion = kept
+}
+
+// compatibleVersionMask has the bits of DefinitionVersion that RecordCompatibleChange draws anew.
+const compatibleVersionMask = 1<<20 - 1
+
+// RecordCompatibleChange is ChangeSchemaVersion for a change after which every earlier translation stays correct.
+func (s *State) RecordCompatibleChange() {
+	previous := s.DefinitionVersion()
+	s.ChangeSchemaVersion()
+	s.definitionVersion = previous ^ (1 + rand.Uint64N(compatibleVersionMask))
+}
+
+// AreCompatibleVersions reports whether only RecordCompatibleChange separates two results of DefinitionVersion.
+func AreCompatibleVersions(first, second uint64) bool { return first^second <= compatibleVersionMask }
+
+// CheckCompatibleVersion is CheckSchemaVersion for a transaction that has begun under expected.
+func (s *State) CheckCompatibleVersion(expected uint64) error {
+	if expected != 0 && !AreCompatibleVersions(expected, s.DefinitionVersion()) {
+		return query.ErrSchemaChanged
+	}
+	return nil
 }
 
 // CheckSchemaVersion implements query.Request.SchemaVersion.

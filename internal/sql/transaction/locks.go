@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"quorate/internal/query"
+	"quorate/internal/sql/database"
 	"quorate/internal/sql/rowid"
 	"quorate/internal/sql/rowlock"
 	"quorate/internal/sql/session"
@@ -50,7 +51,7 @@ type trackedQuery struct {
 
 // chooseRowid implements session.Config.ChooseRowid.
 func (c *claims) chooseRowid(table string, candidate, logged int64) int64 {
-	if c.restoresRowids && logged != 0 && !c.rowids.RestoreRowid(table, candidate, logged, c.definitionVersion == c.firstDefinitionVersion) {
+	if c.restoresRowids && logged != 0 && !c.rowids.RestoreRowid(table, candidate, logged, database.AreCompatibleVersions(c.definitionVersion, c.firstDefinitionVersion)) {
 		c.hasLostRowid = true
 	}
 	return c.rowids.ChooseForTransaction(table, candidate, logged)

@@ -21,7 +21,11 @@ func (t *Transaction) attachLocked(version *pagestore.Version, replayLocker sess
 // replayLogLocked is the part of attachLocked that follows Attach.
 func (t *Transaction) replayLogLocked(replayLocker session.RowLocker) error {
 	connection, version := t.connection, t.connection.Version()
-	if err := connection.State.CheckSchemaVersion(t.options.SchemaVersion); err != nil {
+	checkVersion := connection.State.CheckCompatibleVersion
+	if t.claims.firstDefinitionVersion == 0 { // The client's plans may name any form index of their version.
+		checkVersion = connection.State.CheckSchemaVersion
+	}
+	if err := checkVersion(t.options.SchemaVersion); err != nil {
 		return err
 	}
 	t.claims.versionSequence, t.claims.definitionVersion = version.Sequence(), connection.State.DefinitionVersion()

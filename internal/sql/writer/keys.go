@@ -76,7 +76,7 @@ func (e *executor) findAnswer(next *write) (isAnswered bool, err error) {
 	case previous == nil && request.RetrySinceIndex > 0 && !e.keys.HoldsKeysSince(request.RetrySinceIndex):
 		next.err = query.NewLateRetryError(request.RetrySinceIndex)
 	case previous == nil:
-		next.err = e.state.CheckSchemaVersion(request.SchemaVersion)
+		next.err = e.checkSchemaVersion(&next.command)
 		if next.err == nil {
 			return false, nil
 		}

@@ -9,6 +9,7 @@ import (
 	"quorate/internal/sql/function"
 	"quorate/internal/sql/syntax"
 	"quorate/internal/sql/translate"
+	"quorate/internal/sql/types"
 )
 
 // Database is the node or the transaction whose schema is read.
@@ -21,10 +22,17 @@ type Database interface {
 // Schema caches the definitions that were read from one schema. It is safe for concurrent use.
 type Schema struct {
 	// Version is 0 for a private schema, whose definitions are read without a check.
-	Version   uint64
+	Version uint64
+	// HidesLaterFormIndexes omits the form indexes that a node has added, so that the commit of a
+	// transaction reads the same definitions after such a build.
+	HidesLaterFormIndexes bool
+
 	id        uint64
 	relations boundedMap[translate.Relation]
 }
+
+// laterFormIndexPattern is an SQL literal that matches the stored result of FormatMissingFormIndex.
+var laterFormIndexPattern = syntax.QuoteString("CREATE INDEX `" + types.FormIndexPrefix + "*_" + strings.Repeat("[0-9a-f]", 8) + "` ON *")
 
 var lastSchemaID atomic.Uint64
 
@@ -69,6 +77,9 @@ func (s *Schema) loadRelation(database Database, name string) (_ *translate.Rela
 }
 
 func (s *Schema) forEachRow(database Database, sql string, visit func(row []query.Value) error) error {
+	if s.HidesLaterFormIndexes {
+		sql = "SELECT * FROM (" + sql + ") WHERE sql NOT GLOB " + laterFormIndexPattern
+	}
 	var collector query.Collector
 	if err := database.Query(query.Statement{SQL: sql}, s.Version, &collector); err != nil {
 		return err
