@@ -13,7 +13,8 @@ import (
 	"quorate/internal/platform/mutation"
 )
 
-// Policy holds the timeouts of automatic changes.
+// Policy holds the timeouts of automatic changes. They can be shorter than the heartbeat interval, so a process that is
+// still responsive loses its row or slot only after a reset, or to a claimant at its address.
 type Policy struct {
 	// StabilizationPeriod is how long a learner must stay caught up before its promotion.
 	StabilizationPeriod time.Duration
@@ -136,12 +137,12 @@ func (c *Cluster) planReplacement(member *membership.Member) *membership.View {
 		if claimant == incumbent || !claimant.IsResponsive || claimant.Process.NodeID != member.NodeID {
 			continue
 		}
-		timeout := c.Policy.ReplaceTimeout
+		timeout, isAlive := c.Policy.ReplaceTimeout, incumbent.IsResponsive
 		if incumbent.IsDisconnected || claimant.Process.Addresses.Peer == incumbent.Process.Addresses.Peer {
-			timeout /= 8
+			timeout, isAlive = timeout/8, false
 		}
 		// Subtracting the claimant's silence cancels a delay that affects every peer.
-		if incumbent.Silence-claimant.Silence < timeout && !mutation.IsEnabled(mutation.EvictLiveIncumbent) {
+		if (isAlive || incumbent.Silence-claimant.Silence < timeout) && !mutation.IsEnabled(mutation.EvictLiveIncumbent) {
 			continue
 		}
 		cause := "an empty or rolled-back disk"
@@ -168,7 +169,7 @@ func (c *Cluster) planPromotion(member *membership.Member) *membership.View {
 // planTakeover swaps a silent slot holder with a caught-up standby.
 func (c *Cluster) planTakeover(member *membership.Member) *membership.View {
 	holder := c.FindPeer(member)
-	if !member.HasSlot || holder.Silence < c.Policy.StandbyTimeout {
+	if !member.HasSlot || holder.IsResponsive || holder.Silence < c.Policy.StandbyTimeout {
 		return nil
 	}
 	if standby := c.selectStandby(c.View.Members); standby != nil {
@@ -202,7 +203,7 @@ func (c *Cluster) planAddressChange(member *membership.Member) *membership.View 
 // planExpiry deletes a silent standby, sooner if another member now answers at its address, or if
 // a process waits for a row of a full view.
 func (c *Cluster) planExpiry(member *membership.Member) *membership.View {
-	if member.HasSlot {
+	if member.HasSlot || c.FindPeer(member).IsResponsive {
 		return nil
 	}
 	timeout := c.Policy.StandbyExpiry

@@ -1,12 +1,14 @@
 package autopilot
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"quorate/internal/consensus/membership"
 	"quorate/internal/consensus/raft"
+	"quorate/internal/storage/pagestore"
 )
 
 // addPeer adds a caught-up process without a row.
@@ -135,5 +137,43 @@ func TestResizeDemotesUnreachableVotersFirst(t *testing.T) {
 	silencePeer(&cluster.Peers[1], time.Second)
 	if next := cluster.DecideResize(3).Next; next == nil || next.HasSlot("b") || next.Members.CountSlots() != 3 {
 		t.Fatalf("next view = %+v, expected slots for a, c and d", next)
+	}
+}
+
+// With --election-timeout 1m, a healthy process is silent for the 6 s between two heartbeats.
+func TestSilenceBetweenSlowHeartbeatsChangesNothing(t *testing.T) {
+	for name, prepareCluster := range map[string]func(*Cluster){
+		"clone":   func(c *Cluster) { c.addPeer("c", "x") },
+		"standby": func(c *Cluster) { c.addStandby() },
+		"expiry":  func(c *Cluster) { c.Peers[2].Silence = 0; c.addStandby().Silence = 6 * time.Second },
+	} {
+		cluster := newThreeVoters()
+		cluster.Peers[2].Silence = 6 * time.Second
+		prepareCluster(cluster)
+		if next := cluster.PlanChange(); next != nil {
+			t.Errorf("%s: change = %q, expected none", name, next.Reason)
+		}
+	}
+}
+
+func TestRemovedNodeIDsNeverOutgrowAVersionsMetadata(t *testing.T) {
+	const nodeIDBytes = 63
+	for _, test := range []struct {
+		removedCount int
+		expected     Outcome
+	}{{10_000, OutcomePending}, {pagestore.MaxMetadataBytes / (nodeIDBytes + 1) * 7 / 8, OutcomeRefused}} {
+		cluster := newThreeVoters()
+		cluster.addStandby()
+		for index := range test.removedCount {
+			cluster.View.Removed = append(cluster.View.Removed, membership.NodeID(fmt.Sprintf("%0*d", nodeIDBytes, index)))
+		}
+		for _, actual := range []Decision{cluster.DecideRemove("d", membership.Incarnation{}), cluster.DecideReplace("c", "d")} {
+			if actual.Outcome != test.expected || (actual.Next == nil) != strings.Contains(actual.Reason, "readmit") {
+				t.Errorf("%d removed node IDs: result = %+v, expected outcome %v", test.removedCount, actual.Result, test.expected)
+			}
+		}
+		if actual := cluster.DecideReadmit(cluster.View.Removed[0]); actual.Next == nil {
+			t.Errorf("%d removed node IDs: readmission = %+v, expected a change", test.removedCount, actual.Result)
+		}
 	}
 }

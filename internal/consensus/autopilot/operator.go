@@ -63,9 +63,17 @@ func (c *Cluster) decideChange(next *membership.View) Decision {
 	return Decision{Result: Result{Outcome: OutcomePending, Reason: "the change is committing"}, Next: next}
 }
 
+// maxViewBytes leaves room for more rows in the 1 MiB of metadata in which each database version stores the view.
+const maxViewBytes = 768 << 10
+
 func (c *Cluster) decideRemoval(next *membership.View, nodeID membership.NodeID) Decision {
 	next.DeleteMember(nodeID)
 	next.Removed = append(next.Removed, nodeID)
+	if byteCount := len(membership.EncodeView(next)); byteCount > maxViewBytes {
+		return newDecision(OutcomeRefused, "with %d removed node IDs the view would have %d bytes, and the limit is %d; "+
+			"run `quorate member readmit` for node IDs whose machines no longer exist, such as the oldest, %q",
+			len(next.Removed), byteCount, maxViewBytes, next.Removed[0])
+	}
 	return c.decideChange(next)
 }
 
