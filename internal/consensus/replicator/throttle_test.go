@@ -32,3 +32,20 @@ func TestThrottleAdmitsWritesAfterAnIdlePeriod(t *testing.T) {
 		t.Fatalf("allowance = %d, expected at least 1", limiter.getAllowance())
 	}
 }
+
+func TestThrottleKeepsAQuarterOfAPeriodicLoad(t *testing.T) {
+	const periodTicks, burstBytes = 800, 8 << 20
+	var limiter throttle
+	for range 5 {
+		limiter.admittedBytes = burstBytes
+		for range periodTicks {
+			limiter.tick(false)
+		}
+	}
+	for range 10_000 {
+		limiter.tick(true)
+	}
+	if actual, expected := limiter.getAllowance(), burstBytes/1000/4; actual < expected {
+		t.Fatalf("allowance = %d bytes per tick, expected at least %d", actual, expected)
+	}
+}
