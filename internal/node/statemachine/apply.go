@@ -11,6 +11,7 @@ import (
 	"quorate/internal/consensus/raft"
 	"quorate/internal/platform/memory"
 	"quorate/internal/platform/scheduler"
+	"quorate/internal/storage/pagestore"
 )
 
 const (
@@ -167,7 +168,7 @@ func (m *Machine) handleApplyFailure(err error) error {
 // handleLocalFailure starts a repair if err is damage and returns any other error.
 func (m *Machine) handleLocalFailure(err error) error {
 	switch {
-	case !isDamage(err):
+	case !pagestore.IsDamage(err):
 		return err
 	case m.options.DialSource == nil:
 		return newUnrepairableError(err)

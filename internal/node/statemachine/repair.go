@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"syscall"
 	"time"
 
 	"quorate/api"
@@ -24,14 +23,9 @@ func newUnrepairableError(cause error) error {
 	return fmt.Errorf("a standalone node has no peer to repair from; restore a backup into an empty data directory: %w", cause)
 }
 
-// isDamage reports whether err means that stored data is corrupt or unreadable.
-func isDamage(err error) bool {
-	return errors.Is(err, pagestore.ErrCorrupt) || errors.Is(err, syscall.EIO) && !errors.Is(err, pagestore.ErrWriteFailed)
-}
-
 // ReportFailure schedules a repair if err, the local failure of a read, is damage.
 func (m *Machine) ReportFailure(err error) {
-	if isDamage(err) {
+	if pagestore.IsDamage(err) {
 		m.reportDamage(err)
 	}
 }

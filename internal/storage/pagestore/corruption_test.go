@@ -125,3 +125,13 @@ func TestImportRejectsInvalidPagesAndIncompleteTransfer(t *testing.T) {
 	}
 	require.ErrorIs(t, importer.Install(t.Context()), pagestore.ErrInvalidTransfer)
 }
+
+func TestUnreadableSegmentIsReportedAsDamage(t *testing.T) {
+	f := newFixture(t)
+	f.checkpointPages(0, 50)
+	f.reopenStore()
+	f.disk.SetHook(func(memoryfs.Operation, string) error { return syscall.EIO })
+	require.ErrorIs(t, f.pages.VerifyLatest(f.Store), syscall.EIO)
+	f.disk.SetHook(nil)
+	require.ErrorIs(t, errors.Join(f.corruptionErrors...), syscall.EIO)
+}

@@ -48,7 +48,7 @@ type Options struct {
 	// GetKernelCacheBytes returns the memory in which the kernel can cache segments. The store bypasses a cache
 	// that holds less than half of them. By default it never does.
 	GetKernelCacheBytes func() int64
-	// OnCorrupt is called when stored data fails verification. It must not block or call the store.
+	// OnCorrupt is called when stored data is unreadable or fails verification. It must not block or call the store.
 	OnCorrupt func(err error)
 	// FileSystem defaults to that of the operating system.
 	FileSystem filesystem.FileSystem

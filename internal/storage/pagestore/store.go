@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"syscall"
 
 	"golang.org/x/sys/cpu"
 
@@ -157,10 +158,17 @@ func (s *Store) isFlushLate() bool {
 	return s.deltas.isEnabled.Load() && s.cache.isDirtyBeyond(lateSixteenths)
 }
 
-// reportCorruption passes err to Options.OnCorrupt if it wraps ErrCorrupt, and returns it.
+// IsDamage reports whether err means that stored data is corrupt or unreadable.
+func IsDamage(err error) bool {
+	return errors.Is(err, ErrCorrupt) || errors.Is(err, syscall.EIO) && !errors.Is(err, ErrWriteFailed)
+}
+
+// reportCorruption passes err to Options.OnCorrupt if it is damage, and returns it.
 func (s *Store) reportCorruption(err error) error {
 	if errors.Is(err, ErrCorrupt) {
 		s.counters.corruptReads.Add(1)
+	}
+	if IsDamage(err) {
 		s.options.OnCorrupt(err)
 	}
 	return err
