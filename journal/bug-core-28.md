@@ -1,7 +1,9 @@
-# core-28: a power loss during a disk stall can lose audit records (open)
+# core-28: a power loss during a disk stall could hide audit records
 
 - **Finder:** a model-written review.
-- **Symptom:** A login proceeds after 100 ms without its sync, and an operation after 2 s.
-- **Cause:** The wait is bounded on purpose.
-- **Why it stays:** Without the bound, a node with a stuck disk refuses every login, also that of the operator who would remove it. `TestFaultyFileBlocksNoOperationAndLosesNoRecord` requires the opposite. No fix was attempted.
-- **Test:** `TestLoginIsDurableDespiteASlowSync`, expected to fail.
+- **Symptom:** A login proceeded after 100 ms without its sync, and an operation behind two slow syncs after 2 s, without an alert. With `--audit-log-file`, the records of a failed or stalled sync did not reach the node's log.
+- **Cause:** Each waiter had a timeout of its own, apart from the detection of a stall.
+- **Fix:** A wait ends only when its sync succeeds, fails or has stalled for 2 s. In the last two cases the node first logs the records and counts the failure. Until a stalled sync returns, further records go to the node's log at once, so the operator can still log in.
+- **Test:** `TestLoginIsDurableDespiteASlowSync`, `TestOperationBehindASlowSyncWaitsForItsOwn`, `TestUnsyncedRecordsReachTheLogOfTheNode` (internal/security/audit).
+- **Cost:** On a slow disk a login waits for up to two syncs instead of 100 ms. On a stuck one, the logins of the first 2 s wait.
+- **Wrong guess:** That a longer wait must lock the operator out.

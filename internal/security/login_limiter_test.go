@@ -97,8 +97,9 @@ func TestFloodOfSourcesAndNamesKeepsTheTableBoundedAndResetsNoLimit(t *testing.T
 	})
 }
 
-func TestGuesserAtTheSameAddressLocksOutNoWeakPassword(t *testing.T) {
+// Releases before 0.4.0 recorded no strength, and a SCRAM proof does not reveal it.
+func TestGuesserLocksOutNoStrongPasswordOfAnEarlierRelease(t *testing.T) {
 	limiter := newTestLimiter()
-	exhaustLimit(t, limiter, "192.0.2.1:1", "weak")
-	require.KnownBug(t, "core-27", limiter.CheckLogin("192.0.2.1:2", "weak", acceptPassword))
+	exhaustLimit(t, limiter, "192.0.2.1:1", "unrecorded")
+	require.KnownBug(t, "core-27", limiter.CheckLogin("192.0.2.1:2", "unrecorded", acceptPassword))
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -35,12 +37,9 @@ const (
 
 const recordsPerSecond, recordBurst = 20, 4096
 
-// A stalled disk must not lock out the operator who repairs it, so every wait for the file has a timeout.
-const (
-	loginSyncTimeout = 100 * time.Millisecond
-	// stallTimeout is also the duration after which a write or a sync counts as failed.
-	stallTimeout = 2 * time.Second
-)
+// stallTimeout is the duration after which a write or a sync counts as failed. A stalled disk must not lock
+// out the operator who repairs it.
+const stallTimeout = 2 * time.Second
 
 // Options says where records go.
 type Options struct {
@@ -48,7 +47,7 @@ type Options struct {
 	// Path names the file to which records are appended. If it is empty, they go to Handler and to
 	// a file of bounded size in DataDirectory.
 	Path, DataDirectory string
-	// Handler, whose level is ignored, also receives each record that cannot be written to Path.
+	// Handler, whose level is ignored, also receives each record that cannot be written to Path or synced.
 	Handler slog.Handler
 }
 
@@ -93,7 +92,7 @@ func newLog(options Options, target syncWriter) *Log {
 		failures: prometheus.NewCounter(
 			prometheus.CounterOpts{Name: "audit_write_failures_total", Help: "Writes and syncs of the audit log that failed or stalled."}),
 	}
-	file.reportFailedSync = log.failures.Inc
+	file.reportFailedSync = log.reportFailedSync
 	for _, event := range []Event{EventLogin, EventLoginFailed, EventDenied} {
 		log.limits[event] = &rateLimit{Limiter: rate.NewLimiter(recordsPerSecond, recordBurst)}
 		log.events.WithLabelValues(string(event)) // A series that starts at 0 shows its first increase.
@@ -117,10 +116,10 @@ func (l *Log) RecordStart(event Event, client service.Client, details ...any) {
 	l.RecordEvent(event+"_started", client, details...)
 }
 
-// Sync waits until the records so far are durable.
+// Sync waits until the records so far are durable, or their loss has been reported.
 func (l *Log) Sync() {
 	if l != nil {
-		l.file.waitForSync(stallTimeout)
+		l.file.waitForSync()
 	}
 }
 
@@ -141,7 +140,7 @@ func (l *Log) RecordEvent(event Event, client service.Client, details ...any) {
 	}
 	record := slog.NewRecord(time.Now(), slog.LevelInfo, "audit", 0)
 	record.Add("event", string(event), "user", fmt.Sprintf("%.100s", client.User), "client", client.Address, "protocol", client.Protocol)
-	record.Add(details...)
+	record.Add(cloneStrings(details)...)
 	scheduler.ReleaseWorker()
 	err := l.fileHandler.Handle(context.Background(), record)
 	if err != nil {
@@ -150,9 +149,32 @@ func (l *Log) RecordEvent(event Event, client service.Client, details ...any) {
 	if err != nil || l.options.Path == "" {
 		_ = l.options.Handler.Handle(context.Background(), record) // The file has the record, or its loss is counted.
 	}
-	if event == EventLogin {
-		l.file.waitForSync(loginSyncTimeout)
-	} else {
-		l.file.requestSync()
+	switch {
+	case err != nil:
+	case event == EventLogin:
+		l.file.waitForSync(record)
+	default:
+		l.file.requestSync(record)
 	}
+}
+
+func (l *Log) reportFailedSync(unsynced []slog.Record) {
+	l.failures.Inc()
+	if l.options.Path == "" { // Handler has received every record.
+		return
+	}
+	for _, record := range unsynced {
+		_ = l.options.Handler.Handle(context.Background(), record) // The loss is counted.
+	}
+}
+
+// cloneStrings lets a record outlive the request whose buffer the strings in details may alias.
+func cloneStrings(details []any) []any {
+	details = slices.Clone(details)
+	for index, detail := range details {
+		if text, isString := detail.(string); isString {
+			details[index] = strings.Clone(text)
+		}
+	}
+	return details
 }

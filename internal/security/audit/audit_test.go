@@ -21,7 +21,7 @@ import (
 // simulatedFile keeps, in a power loss, only what was written before the start of a completed sync.
 type simulatedFile struct {
 	writeDuration, syncDuration time.Duration
-	writeError                  error
+	writeError, syncError       error
 	mutex                       sync.Mutex
 	written, durable            []byte
 }
@@ -41,8 +41,10 @@ func (f *simulatedFile) Sync() error {
 	time.Sleep(f.syncDuration)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.durable = written
-	return nil
+	if f.syncError == nil {
+		f.durable = written
+	}
+	return f.syncError
 }
 
 func (*simulatedFile) Close() error { return nil }
@@ -144,7 +146,7 @@ func TestStalledSyncIsAFailureButASlowOneIsNot(t *testing.T) {
 	for syncDuration, expectedCount := range map[time.Duration]float64{300 * time.Millisecond: 0, time.Minute: 1} {
 		synctest.Test(t, func(t *testing.T) {
 			defer time.Sleep(time.Hour)
-			log := newLog(Options{Path: "audit"}, &simulatedFile{syncDuration: syncDuration})
+			log := newLog(Options{Path: "audit", Handler: slog.DiscardHandler}, &simulatedFile{syncDuration: syncDuration})
 			log.RecordEvent(EventLogin, service.Client{})
 			time.Sleep(10 * time.Second)
 			if actualCount := countFailures(t, log); actualCount != expectedCount {
@@ -192,6 +194,44 @@ func TestLoginIsDurableDespiteASlowSync(t *testing.T) {
 		defer time.Sleep(time.Hour)
 		file := &simulatedFile{syncDuration: time.Second}
 		newLog(Options{Path: "audit"}, file).RecordEvent(EventLogin, service.Client{User: "first"})
-		require.KnownBug(t, "core-28", file.checkDurable("first"))
+		file.expectDurable(t, "first")
 	})
+}
+
+func TestOperationBehindASlowSyncWaitsForItsOwn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Hour)
+		file := &simulatedFile{syncDuration: stallTimeout - time.Millisecond}
+		log := newLog(Options{Path: "audit"}, file)
+		log.RecordEvent(EventDenied, service.Client{})
+		synctest.Wait()
+		log.RecordStart(EventBackup, service.Client{})
+		log.Sync()
+		file.expectDurable(t, "backup_started")
+	})
+}
+
+func TestUnsyncedRecordsReachTheLogOfTheNode(t *testing.T) {
+	for expectedDelay, file := range map[time.Duration]*simulatedFile{stallTimeout: {syncDuration: time.Minute}, 0: {syncError: os.ErrPermission}} {
+		synctest.Test(t, func(t *testing.T) {
+			defer time.Sleep(time.Hour)
+			var fallback bytes.Buffer
+			log, startTime := newLog(Options{Path: "audit", Handler: slog.NewTextHandler(&fallback, nil)}, file), time.Now()
+			for _, user := range []string{"first", "second", "third"} {
+				log.RecordEvent(EventLogin, service.Client{User: user})
+				if strings.Count(fallback.String(), user) != 1 {
+					t.Errorf("the node's log has %q, expected one login of %s", &fallback, user)
+				}
+			}
+			if delay := time.Since(startTime); delay != expectedDelay || countFailures(t, log) != 3 {
+				t.Errorf("delay = %v with %v failures, expected %v with 3", delay, countFailures(t, log), expectedDelay)
+			}
+			time.Sleep(time.Hour)
+			file.mutex.Lock()
+			file.syncDuration, file.syncError = time.Second, nil
+			file.mutex.Unlock()
+			log.RecordEvent(EventLogin, service.Client{User: "fourth"})
+			file.expectDurable(t, "fourth")
+		})
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"sync"
@@ -36,13 +37,14 @@ var errWriteStalled = errors.New("a write to the audit log has stalled")
 type syncedFile struct {
 	syncWriter
 	limiter          *rate.Limiter
-	reportFailedSync func()
+	reportFailedSync func(unsynced []slog.Record)
 	isWriting        atomic.Bool
 	waiterCount      atomic.Int64
 
 	mutex     sync.Mutex
-	nextSync  chan struct{} // Nil unless a sync was requested and has not started.
+	nextSync  *syncRound // Nil unless a sync was requested and has not started.
 	isSyncing bool
+	isStalled bool // The running sync has exceeded stallTimeout.
 }
 
 // Write fails after stallTimeout, and then at once until that write has ended. Calls must not overlap.
@@ -64,50 +66,89 @@ func (f *syncedFile) Write(record []byte) (int, error) {
 	}
 }
 
-// requestSync returns a channel that is closed at the end of a sync that starts after the call.
-func (f *syncedFile) requestSync() <-chan struct{} {
+// syncRound is one sync of a syncedFile, whose mutex guards records.
+type syncRound struct {
+	// done is closed when the sync has ended or counts as failed.
+	done       chan struct{}
+	records    []slog.Record
+	isFinished bool
+}
+
+// requestSync returns a channel that is closed once all earlier writes are durable, or reportFailedSync
+// has received records.
+func (f *syncedFile) requestSync(records ...slog.Record) <-chan struct{} {
 	f.mutex.Lock()
-	defer f.mutex.Unlock()
 	if f.nextSync == nil {
-		f.nextSync = make(chan struct{})
+		f.nextSync = &syncRound{done: make(chan struct{})}
 	}
 	if !f.isSyncing {
 		f.isSyncing = true
 		go f.runSyncs()
 	}
-	return f.nextSync
+	round, isStalled := f.nextSync, f.isStalled || f.nextSync.isFinished
+	round.records = append(round.records, records...)
+	f.mutex.Unlock()
+	if isStalled {
+		f.finishRound(round, true)
+	}
+	return round.done
 }
 
-func (f *syncedFile) waitForSync(timeout time.Duration) {
-	f.waiterCount.Add(1)
-	defer f.waiterCount.Add(-1)
-	scheduler.ReleaseWorker()
-	select {
-	case <-f.requestSync():
-	case <-time.After(timeout):
+// finishRound releases the waiters of round. It may be called again.
+func (f *syncedFile) finishRound(round *syncRound, hasFailed bool) {
+	f.mutex.Lock()
+	records, wasFinished := round.records, round.isFinished
+	round.records, round.isFinished = nil, true
+	f.mutex.Unlock()
+	if hasFailed && len(records) > 0 {
+		f.reportFailedSync(records)
+	}
+	if !wasFinished {
+		close(round.done)
 	}
 }
 
+func (f *syncedFile) waitForSync(records ...slog.Record) {
+	f.waiterCount.Add(1)
+	defer f.waiterCount.Add(-1)
+	scheduler.ReleaseWorker()
+	<-f.requestSync(records...)
+}
+
 func (f *syncedFile) runSyncs() {
-	for done := f.takeNextSync(); done != nil; done = f.takeNextSync() {
-		stallTimer := time.AfterFunc(stallTimeout, f.reportFailedSync)
-		if err := f.Sync(); stallTimer.Stop() && err != nil && !errors.Is(err, syscall.EINVAL) { // A pipe has nothing to sync.
-			f.reportFailedSync()
+	for round := f.takeNextSync(); round != nil; round = f.takeNextSync() {
+		result := make(chan error, 1)
+		go func() { result <- f.Sync() }()
+		var err error
+		select {
+		case err = <-result:
+		case <-time.After(stallTimeout):
+			f.reportStall(round)
+			<-result
 		}
-		isShared := f.waiterCount.Load() > 1 // A delay saves a single client no sync.
-		close(done)
+		isShared := f.waiterCount.Load() > 1                                // A delay saves a single client no sync.
+		f.finishRound(round, err != nil && !errors.Is(err, syscall.EINVAL)) // A pipe has nothing to sync.
 		if isShared {
 			time.Sleep(f.limiter.Reserve().Delay())
 		}
 	}
 }
 
-func (f *syncedFile) takeNextSync() chan struct{} {
+// reportStall fails running, and every request until its sync has ended.
+func (f *syncedFile) reportStall(running *syncRound) {
+	f.mutex.Lock()
+	f.isStalled = true
+	f.mutex.Unlock()
+	f.finishRound(running, true)
+	f.requestSync()
+}
+
+func (f *syncedFile) takeNextSync() *syncRound {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	done := f.nextSync
-	f.nextSync, f.isSyncing = nil, done != nil
-	return done
+	round := f.nextSync
+	f.nextSync, f.isSyncing, f.isStalled = nil, round != nil, false
+	return round
 }
 
 func openForAppend(path string) (*os.File, error) {
