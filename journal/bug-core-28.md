@@ -7,3 +7,4 @@
 - **Test:** `TestLoginIsDurableDespiteASlowSync`, `TestOperationBehindASlowSyncWaitsForItsOwn`, `TestUnsyncedRecordsReachTheLogOfTheNode` (internal/security/audit).
 - **Cost:** On a slow disk a login waits for up to two syncs instead of 100 ms. On a stuck one, the logins of the first 2 s wait.
 - **Wrong guess:** That a longer wait must lock the operator out.
+- **Failed attempt:** The first version released the next waiters by requesting a sync, so a stuck disk was synced without end. It was committed although a test showed that.

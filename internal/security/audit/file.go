@@ -138,9 +138,12 @@ func (f *syncedFile) runSyncs() {
 func (f *syncedFile) reportStall(running *syncRound) {
 	f.mutex.Lock()
 	f.isStalled = true
+	next := f.nextSync
 	f.mutex.Unlock()
 	f.finishRound(running, true)
-	f.requestSync()
+	if next != nil {
+		f.finishRound(next, true)
+	}
 }
 
 func (f *syncedFile) takeNextSync() *syncRound {
