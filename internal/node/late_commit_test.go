@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"fmt"
 	"strings"
 	"testing"
 
@@ -39,7 +38,6 @@ func TestKeyedRetryReportsTheIndexOfItsWrite(t *testing.T) {
 	actual, err := n.Execute(t.Context(), request, &query.Collector{})
 	require.NoError(t, err)
 	if actual != expected {
-		err = fmt.Errorf("index of the retry = %d, expected %d", actual, expected)
+		t.Errorf("index of the retry = %d, expected %d", actual, expected)
 	}
-	require.KnownBug(t, "suspects-7", err)
 }

@@ -39,6 +39,9 @@ func (d *localDatabase) DropParts() {
 func (d *localDatabase) RecordEntry(entry raft.Entry, header changeset.Header, version uint64) error {
 	d.position.Index, d.position.Term, d.position.version = entry.Index, entry.Term, version
 	d.raiseClusterVersion(header.Format)
+	if header.IsFinal && d.position.clusterVersion >= indexRunsClusterVersion {
+		d.position.indexRuns.recordChangeset(version, uint64(entry.Index))
+	}
 	switch {
 	case entry.Kind == raft.EntryView:
 		return d.recordView(entry.Data)

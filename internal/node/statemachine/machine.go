@@ -171,7 +171,7 @@ func openDatabase(options Options) (m *Machine, err error) {
 // openComponents succeeds on a corrupt store, so that a snapshot can repair it.
 func (m *Machine) openComponents(temporaryDirectory string) (err error) {
 	m.Database = database.New(m.Store, database.Options{TemporaryDirectory: temporaryDirectory})
-	m.options.Writer.Migrate = upgrade.Convert
+	m.options.Writer.Migrate, m.options.Writer.Changesets = upgrade.Convert, &m.local
 	m.options.Writer.HasOutdatedMember = func() bool { return m.GetClusterVersion() == changeset.FirstFormat }
 	if m.Writer, err = writer.New(m.Database, m.options.Writer); err != nil {
 		return err

@@ -3,6 +3,7 @@ package statemachine
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"quorate/internal/consensus/membership"
 	"quorate/internal/consensus/raft"
@@ -14,8 +15,9 @@ import (
 
 // The metadata of a database version is this number, the term of the last applied entry, the view in
 // effect there, which carries the cluster ID, the number of changesets, the cluster version and the
-// recent history. Format 1 ends after the view.
-const metadataFormatVersion = 2
+// recent history. Format 1 ends after the view. Format 3 has the indexRuns before the history, and is
+// written only if there are any, because release 0.4.0 cannot read it.
+const metadataFormatWithoutRuns, metadataFormatVersion = 2, 3
 
 // position is the state of the log at which a version of the database is current.
 type position struct {
@@ -24,13 +26,22 @@ type position struct {
 	version        uint64           // The number of changesets that have taken effect.
 	clusterVersion uint64           // The newest format of those changesets.
 	history        database.Records // The membership changes that the records may lack.
+	indexRuns      indexRuns
 }
 
 func (p *position) appendMetadata(buffer []byte) []byte {
-	buffer = codec.AppendUint(buffer, metadataFormatVersion)
+	format := uint64(metadataFormatVersion)
+	if len(p.indexRuns.encoded) == 0 {
+		format = metadataFormatWithoutRuns
+	}
+	buffer = codec.AppendUint(buffer, format)
 	buffer = codec.AppendUint(buffer, uint64(p.Term))
 	buffer = codec.AppendBytes(buffer, p.View)
-	return p.history.AppendTo(codec.AppendUint(codec.AppendUint(buffer, p.version), p.clusterVersion))
+	buffer = codec.AppendUint(codec.AppendUint(buffer, p.version), p.clusterVersion)
+	if format > metadataFormatWithoutRuns {
+		buffer = codec.AppendBytes(buffer, p.indexRuns.encoded)
+	}
+	return p.history.AppendTo(buffer)
 }
 
 func decodePosition(description pagestore.Description) (decoded position, err error) {
@@ -45,6 +56,9 @@ func decodePosition(description pagestore.Description) (decoded position, err er
 	decoded.Base = raft.Base{Index: raft.Index(description.Index), Term: raft.Term(reader.ReadUint()), View: reader.ReadBytes()}
 	if format > 1 {
 		decoded.version, decoded.clusterVersion = reader.ReadUint(), reader.ReadUint()
+	}
+	if format > metadataFormatWithoutRuns {
+		decoded.indexRuns.encoded = slices.Clip(reader.ReadBytes())
 	}
 	if err := errors.Join(reader.Err(), changeset.CheckFormat(max(decoded.clusterVersion, changeset.FirstFormat))); err != nil {
 		return decoded, err

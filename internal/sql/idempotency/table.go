@@ -12,13 +12,17 @@ import (
 )
 
 // A record of the key log is the key, the request's hash, a length byte, and then that many bytes of
-// results. The length referenceMarker announces an offset and a length in the result log instead.
+// results. The length referenceMarker announces an offset and a length in the result log instead. A length
+// from numberedLength to numberedReferenceMarker also announces a changeset number after those bytes.
 const (
-	headerBytes          = 25
-	maxRecordBytes       = 128
-	maxInlineResultBytes = maxRecordBytes - headerBytes
-	referenceMarker      = 255
-	referenceBytes       = 12
+	headerBytes             = 25
+	maxInlineResultBytes    = 103
+	maxRecordBytes          = headerBytes + maxInlineResultBytes + numberBytes
+	numberBytes             = 6
+	numberedLength          = 128
+	numberedReferenceMarker = 254
+	referenceMarker         = 255
+	referenceBytes          = 12
 )
 
 const (
@@ -44,6 +48,8 @@ type Record struct {
 	Results     []byte
 	// LacksResults says that the results were too large or have been evicted.
 	LacksResults bool
+	// ChangesetNumber identifies the batch that stored the record, unless it is 0. Release 0.4.0 reads only 0.
+	ChangesetNumber uint64
 }
 
 // Layout locates and bounds a Table.
@@ -147,9 +153,18 @@ type recordHeader struct {
 	length      byte
 }
 
+func (h recordHeader) hasNumber() bool {
+	return h.length >= numberedLength && h.length != referenceMarker
+}
+
 func (h recordHeader) countBodyBytes() int {
-	if h.length == referenceMarker {
+	switch {
+	case h.length == referenceMarker:
 		return referenceBytes
+	case h.length == numberedReferenceMarker:
+		return referenceBytes + numberBytes
+	case h.hasNumber():
+		return int(h.length) - numberedLength + numberBytes
 	}
 	return int(h.length)
 }
@@ -178,15 +193,22 @@ func (t *Table) Find(key Key) (*Record, error) {
 func (t *Table) readRecord(header recordHeader, offset uint64) (*Record, error) {
 	body := make([]byte, header.countBodyBytes())
 	_, err := t.keys.read(body, offset+headerBytes)
-	if err != nil || header.length != referenceMarker {
-		return &Record{RequestHash: header.requestHash, Results: body}, err
+	record := &Record{RequestHash: header.requestHash, Results: body}
+	if header.hasNumber() {
+		var number [8]byte
+		record.Results = body[:len(body)-numberBytes]
+		copy(number[:], body[len(record.Results):])
+		record.ChangesetNumber = binary.LittleEndian.Uint64(number[:])
+	}
+	if err != nil || header.length < numberedReferenceMarker {
+		return record, err
 	}
 	results := make([]byte, binary.LittleEndian.Uint32(body[8:]))
 	found, err := t.results.read(results, binary.LittleEndian.Uint64(body))
-	if !found || len(results) == 0 {
-		return &Record{RequestHash: header.requestHash, LacksResults: true}, err
+	if record.Results = results; !found || len(results) == 0 {
+		record.Results, record.LacksResults = nil, true
 	}
-	return &Record{RequestHash: header.requestHash, Results: results}, nil
+	return record, err
 }
 
 // HoldsKeysSince reports whether no key of the log entries from index on has been evicted.
@@ -210,6 +232,11 @@ func (t *Table) Add(key Key, record Record, committedIndex uint64) error {
 			return err
 		}
 		encoded = order.AppendUint32(order.AppendUint64(append(encoded, referenceMarker), offset), uint32(length))
+	}
+	if record.ChangesetNumber != 0 {
+		length := &encoded[headerBytes-1]
+		*length = byte(min(int(*length)+numberedLength, numberedReferenceMarker))
+		encoded = order.AppendUint16(order.AppendUint32(encoded, uint32(record.ChangesetNumber)), uint16(record.ChangesetNumber>>32))
 	}
 	if !t.keys.hasRoom(len(encoded)) {
 		t.startKeyBlock(committedIndex)

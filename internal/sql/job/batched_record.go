@@ -113,7 +113,7 @@ func (m *Manager) executeBatched(ctx context.Context, e *epoch, command *writer.
 		return err
 	})
 	if err := cmp.Or(commitError, runError); err != nil || j == nil {
-		return writer.Result{Index: report.Index, Records: records}, err
+		return e.NewResult(answer, report, records), err
 	}
 	return j.waitForBatchedResult(ctx)
 }

@@ -136,7 +136,7 @@ func (j *job) runFinalStep(command *writer.Command, apply func(*writer.Head) (wr
 	})
 	switch {
 	case commitError == nil:
-		return writer.Result{Index: report.Index, Records: records}, runError
+		return j.epoch.NewResult(answer, report, records), runError
 	case hasFailed:
 		return writer.Result{}, getEpochEnd(commitError)
 	}

@@ -30,3 +30,8 @@ func (a *Answer) Store(head *Head, outcome Outcome) (records []byte, err error) 
 	}
 	return a.write.result.Records, a.write.err
 }
+
+// NewResult follows the commit of the step of report, in which answer has returned records.
+func (e *Epoch) NewResult(answer *Answer, report StepReport, records []byte) Result {
+	return e.writer.resolveIndex(Result{Index: report.Index, Records: records, firstChangesetNumber: answer.write.result.firstChangesetNumber})
+}

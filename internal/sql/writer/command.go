@@ -49,9 +49,12 @@ func NewCommand(request *query.Request, now time.Time) Command {
 
 // Result is the result of a write that has committed.
 type Result struct {
-	Index uint64 // The log index at which the write took effect.
+	// Index is the log index at which the write took effect. For a repeated write it is 0 if that is no longer known.
+	Index uint64
 	// Records is the input of query.Replay. It is empty for an interactive transaction.
 	Records []byte
+	// firstChangesetNumber is idempotency.Record.ChangesetNumber for a repeated write.
+	firstChangesetNumber uint64
 }
 
 // Execute runs command and returns once the state that it read and wrote has committed. If ctx ends
@@ -73,7 +76,8 @@ func (w *Writer) Execute(ctx context.Context, command *Command) (Result, error) 
 		return Result{}, ErrNeedsJob
 	}
 	submitted.computeHashes()
-	return w.submitWithRowLocks(ctx, submitted, command)
+	result, err := w.submitWithRowLocks(ctx, submitted, command)
+	return w.resolveIndex(result), err
 }
 
 func (w *write) computeHashes() {

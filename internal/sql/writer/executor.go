@@ -70,6 +70,8 @@ type executor struct {
 	records database.Records
 	// sealedSequence identifies the last version that lacks the unsealed writes.
 	sealedSequence uint64
+	// changesetCount counts the changesets up to that version.
+	changesetCount uint64
 	live           livePages
 
 	epoch        *Epoch
@@ -106,6 +108,9 @@ func newExecutor(w *Writer) (e *executor, err error) {
 	e.live = livePages{writer: e.pages, state: &e.state, budget: w.options.GrowthBudget}
 	if e.live.redirection, err = w.database.LoadRedirection(e.pages, &e.state); err != nil {
 		return nil, err
+	}
+	if changesets := w.options.Changesets; changesets != nil {
+		e.changesetCount = changesets.GetChangesetCount()
 	}
 	e.jobRecords, err = database.ReadJobRecords(e.pages)
 	return e, err
@@ -188,6 +193,7 @@ func (e *executor) sealBatch() error {
 	}
 	batch := &Batch{Change: e.pages.Seal(), IsVerification: e.isVerification, executor: e, writes: e.executed}
 	e.sealedSequence = batch.Change.Result.Sequence()
+	e.changesetCount++
 	for _, sealed := range batch.writes {
 		sealed.command, sealed.update = Command{}, nil
 		sealed.phase.Store(phaseSealed)

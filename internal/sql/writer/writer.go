@@ -44,6 +44,8 @@ type Options struct {
 	Migrate Migration
 	// HasOutdatedMember, if set, reports whether a member may not know database.State.DefinitionVersion.
 	HasOutdatedMember func() bool
+	// Changesets, if set, gives a repeated command the log index of its first run.
+	Changesets ChangesetIndex
 	// GrowthBudget, if set, refuses the writes for which a voter lacks disk space.
 	GrowthBudget *diskspace.GrowthBudget
 }
