@@ -286,7 +286,7 @@ func (a *writeAttempt) commit(head *writer.Head, changes *merge) (err error) {
 		}
 	}
 	if changesSchema {
-		return errors.Join(markDroppedTargets(head, a.droppedSchemaRowids), head.ChangeSchemaVersion())
+		return errors.Join(markDroppedTargets(head, a.droppedSchemaRowids), head.RecordSchemaChange(a.command))
 	}
 	head.DiscardSession() // A virtual table can hold the content of its pages.
 	return nil

@@ -140,13 +140,13 @@ func (e *executor) runAndCommit(unit *writeUnit) error {
 	}
 	unit.counters = counters
 	if e.session.TransactionTraits()&session.TraitStateful != 0 {
-		return e.recordSchemaChange()
+		return e.recordSchemaChange(unit.command)
 	}
 	return nil
 }
 
 // recordSchemaChange follows the commit of a transaction that may have changed the schema.
-func (e *executor) recordSchemaChange() error {
+func (e *executor) recordSchemaChange(command *Command) error {
 	policy, traits := &e.policy, e.session.TransactionTraits()
 	policy.isGroupable, policy.hasChangedSchema, policy.ungroupedRunCount = false, true, runsAfterFailure
 	cookie, err := e.session.QueryInteger(schemaCookieSQL)
@@ -163,7 +163,7 @@ func (e *executor) recordSchemaChange() error {
 		return nil
 	}
 	policy.schemaCookie = cookie
-	e.state.ChangeSchemaVersion()
+	e.changeSchemaVersion(command)
 	return wrapStoreError(e.state.Write(e.pages))
 }
 
