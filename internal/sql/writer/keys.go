@@ -86,7 +86,7 @@ func (e *executor) findAnswer(next *write) (isAnswered bool, err error) {
 		next.err = query.NewError(query.ClassOutcomeUnknown,
 			"the request with idempotency key %q has already run, but its results are no longer retained", request.IdempotencyKey)
 	default:
-		next.result.Records = previous.Results
+		next.result.Records, next.result.firstChangesetNumber = previous.Results, previous.ChangesetNumber
 	}
 	return true, nil
 }
@@ -96,5 +96,5 @@ func (e *executor) storeKey(executed *write) error {
 	if !executed.hasKey() || executed.err != nil {
 		return nil
 	}
-	return e.keys.Add(executed.key, idempotency.Record{RequestHash: executed.requestHash, Results: executed.result.Records}, e.committedIndex.Load())
+	return e.keys.Add(executed.key, idempotency.Record{RequestHash: executed.requestHash, Results: executed.result.Records, ChangesetNumber: e.getChangesetNumber()}, e.committedIndex.Load())
 }
