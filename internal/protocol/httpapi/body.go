@@ -18,6 +18,9 @@ import (
 // chunkedLength is fasthttp's content length of a chunked body.
 const chunkedLength = -1
 
+// minGrowthBytes is how much of a Content-Length is allocated before the bytes arrive.
+const minGrowthBytes = 128 << 10
+
 // bodyReader reads a request body. fasthttp's stream reports io.EOF for a body that ends before its
 // Content-Length, which would let "DELETE FROM t" run without its WHERE clause.
 type bodyReader struct {
@@ -87,13 +90,15 @@ func (e *exchange) readBody(request *fasthttp.RequestCtx) error {
 // bufferBody appends the rest of reader to e.body. It fails once that exceeds maxBodyBytes.
 func (e *exchange) bufferBody(reader *bodyReader) error {
 	var deadline time.Time
+	var targetLength int
 	for {
 		if len(e.body) > maxBodyBytes {
 			return newBodyLimitError(maxBodyBytes)
 		}
-		targetLength := len(e.body) + reader.remainingBytes
 		if reader.remainingBytes < 0 {
 			targetLength = len(e.body) + max(len(e.body)/4, unbudgetedBytes/2)
+		} else if len(e.body) >= targetLength { // A Content-Length alone must not take the memory of other requests.
+			targetLength = len(e.body) + min(reader.remainingBytes, max(3*len(e.body), minGrowthBytes))
 		}
 		if err := e.reserveBytes(bodyCopyCount * targetLength); err != nil {
 			return err

@@ -63,25 +63,41 @@ func (r Reader) ReadBody(maxBodyBytes int) ([]byte, error) {
 	case length-lengthBytes > maxBodyBytes:
 		return nil, sqlstate.NewFatal(sqlstate.ProgramLimitExceeded, "message of %d bytes exceeds the limit of %d bytes",
 			length-lengthBytes, maxBodyBytes)
+	case length-lengthBytes > bufferBytes:
+		return r.readLargeBody(length - lengthBytes)
 	case !r.reservation.addMessage(length - lengthBytes):
-		_, err := r.input.Discard(length - lengthBytes)
-		return nil, cmp.Or[error](err, ErrMemoryExhausted)
+		return nil, r.refuseBody(length - lengthBytes)
 	default:
 		return r.readBytes(length - lengthBytes)
 	}
 }
 
+func (r Reader) refuseBody(remainingBytes int) error {
+	_, err := r.input.Discard(remainingBytes)
+	return cmp.Or[error](err, ErrMemoryExhausted)
+}
+
+// readBytes requires that length is at most bufferBytes.
 func (r Reader) readBytes(length int) ([]byte, error) {
-	if length <= bufferBytes {
-		data, err := r.input.Peek(length)
-		if err == nil {
-			_, err = r.input.Discard(length)
-		}
-		return data, err
+	data, err := r.input.Peek(length)
+	if err == nil {
+		_, err = r.input.Discard(length)
 	}
+	return data, err
+}
+
+// readLargeBody reserves and allocates memory as the bytes arrive.
+func (r Reader) readLargeBody(length int) ([]byte, error) {
 	var data []byte
+	earlierBytes := r.reservation.messageBytes
 	for start := 0; start < length; start = len(data) {
 		count := min(length-start, max(start, minGrowthBytes))
+		if !r.reservation.addMessage(count) {
+			if start > 0 {
+				r.reservation.Resize(max(earlierBytes-unbudgetedBytes, 0))
+			}
+			return nil, r.refuseBody(length - start)
+		}
 		data = slices.Grow(data, count)[:start+count]
 		if _, err := io.ReadFull(r.input, data[start:]); err != nil {
 			return nil, err
