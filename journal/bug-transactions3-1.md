@@ -5,4 +5,4 @@
 - Cause: the check of an unknown value is a precondition of the whole statement.
 - Fix: a statement that tests `changes()` has no such check.
 - Test: `TestUnknownRowidIsAllowedBehindATestOfChanges`.
-- Cost: if such a statement evaluates the call anyway, it gets 0, as in 0.4.0.
+- Later: that exemption caused [final4-1](bug-final4-1.md). The function itself now fails, so only when it is evaluated.

@@ -1,5 +1,9 @@
 package query
 
+// UnknownCounter is the value of a counter whose function must fail. It is arbitrary, and negative so that it is no
+// row count and no generated rowid. Release 0.4.0 would take it for a number.
+const UnknownCounter int64 = -0x7a3c_91e5_d84b_26f1
+
 // Counters holds the results of last_insert_rowid() and changes() in a client's session.
 type Counters struct{ LastInsertID, ChangeCount int64 }
 

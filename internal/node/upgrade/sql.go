@@ -45,7 +45,7 @@ type commandRun struct {
 }
 
 func (r *Replayer) replaySQL(body *codec.Reader) error {
-	run := commandRun{Command: decodeCommand(body)}
+	run := commandRun{Command: decodeCommand(body), counters: sqlite.Counters{HasLastInsertID: true, HasChanges: true}}
 	if err := body.Finish(); err != nil {
 		return err
 	}

@@ -10,7 +10,6 @@ import (
 	"quorate/api"
 	"quorate/internal/platform/codec"
 	"quorate/internal/query"
-	"quorate/internal/sql/function"
 	"quorate/internal/sql/syntax"
 )
 
@@ -118,9 +117,6 @@ func analyzeStatements(statements []query.Statement) error {
 		}
 		if analysis.NeedsChangeCount && !hasChangedRows {
 			return query.NewError(query.ClassInvalid, format, index+1, "changes()", "INSERT, UPDATE or DELETE", "rows_affected")
-		}
-		if analysis.NeedsLastInsertID {
-			function.RequireInsertedRowid(&statements[index])
 		}
 		hasInserted, hasChangedRows = hasInserted || analysis.InsertsRows, hasChangedRows || analysis.ChangesRows
 	}

@@ -2,7 +2,6 @@ package pgwire
 
 import (
 	"quorate/internal/query"
-	"quorate/internal/sql/function"
 	"quorate/internal/sql/sqlstate"
 )
 
@@ -26,8 +25,8 @@ type sessionCounters struct {
 	unknown counterSet
 	// current holds those that the current request or transaction sets in the engine.
 	current counterSet
-	// startsWithoutRowid is unknown.hasLastInsertID at the start of the current request or transaction.
-	startsWithoutRowid bool
+	// hasOlderMembers is Options.HasOlderMembers.
+	hasOlderMembers func() bool
 }
 
 // addStatement takes the next statement of the current request or transaction, and fails if it reads an unknown
@@ -40,14 +39,25 @@ func (s *sessionCounters) addStatement(statement *query.Statement, analysis *que
 		return errUnknownCounter
 	}
 	if s.current == (counterSet{}) {
-		statement.HasCounters, statement.Counters = true, s.Counters
-		s.startsWithoutRowid = s.unknown.hasLastInsertID
-	}
-	if analysis.NeedsLastInsertID && s.startsWithoutRowid {
-		function.RequireInsertedRowid(statement)
+		statement.HasCounters, statement.Counters = true, s.getInitialCounters()
 	}
 	s.current.addChanged(analysis)
 	return nil
+}
+
+// getInitialCounters returns s.Counters with query.UnknownCounter for each unknown one, if every member supports that.
+func (s *sessionCounters) getInitialCounters() query.Counters {
+	counters := s.Counters
+	if s.unknown == (counterSet{}) || s.hasOlderMembers != nil && s.hasOlderMembers() {
+		return counters
+	}
+	if s.unknown.hasLastInsertID {
+		counters.LastInsertID = query.UnknownCounter
+	}
+	if s.unknown.hasChangeCount {
+		counters.ChangeCount = query.UnknownCounter
+	}
+	return counters
 }
 
 // addInteractiveStatement is addStatement for an interactive transaction.

@@ -44,7 +44,7 @@ func TestCountersBelongToTheConnection(t *testing.T) {
 func TestHTTPRequestCannotReadCountersThatItHasNotSet(t *testing.T) {
 	f := protocolFixture{T: t, send: startOtherProtocols(t, newTestNode(t))["HTTP"]}
 	f.execute("CREATE TABLE t (id INTEGER PRIMARY KEY, changes DEFAULT (last_insert_rowid()))")
-	f.expectResult("[[7,1]]", "INSERT INTO t (id) VALUES (7); SELECT last_insert_rowid(), changes()")
+	f.expectResult("[[7,1]]", "INSERT INTO t VALUES (7, 0); SELECT last_insert_rowid(), changes()")
 	f.expectResult("[[8]]", "INSERT INTO t (changes) VALUES (0) RETURNING last_insert_rowid()")
 	f.expectResult("error: last_insert_id of the earlier response", "INSERT INTO t (changes) VALUES (last_insert_rowid())")
 	f.expectResult("error: rows_affected of the earlier response", "SELECT changes()")

@@ -44,6 +44,8 @@ type Options struct {
 	Logins    *security.LoginLimiter
 	// MaxConnections limits the number of authenticated connections.
 	MaxConnections int
+	// HasOlderMembers, if set, reports whether a member may still run a release before 0.5.0.
+	HasOlderMembers func() bool
 }
 
 // Server accepts PostgreSQL clients for one node.

@@ -155,6 +155,6 @@ func (c *connection) discardSession() error {
 	if err := c.deallocateStatements(""); err != nil {
 		return err
 	}
-	c.counters = sessionCounters{}
+	c.counters = sessionCounters{hasOlderMembers: c.counters.hasOlderMembers}
 	return c.resetSetting("", false)
 }

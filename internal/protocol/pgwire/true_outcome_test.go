@@ -2,7 +2,6 @@ package pgwire
 
 import (
 	"context"
-	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -175,9 +174,7 @@ func TestCountersSurviveAnInsertThatStoresNoRow(t *testing.T) {
 func TestViewCannotReadAnUnknownLastInsertRowid(t *testing.T) {
 	f := newOutcomeFixture(t)
 	require.NoError(t, f.runSeparately("CREATE VIEW latest AS SELECT last_insert_rowid() AS id"))
-	var violation error
 	if _, err := f.database.Query(t.Context(), "SELECT id FROM latest"); err == nil {
-		violation = errors.New("a view returned 0 for an unknown last_insert_rowid()")
+		t.Error("a view returned 0 for an unknown last_insert_rowid()")
 	}
-	require.KnownBug(t, "clients-13", violation)
 }

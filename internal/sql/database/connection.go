@@ -79,10 +79,10 @@ func (c *Connection) Attach(version *pagestore.Version) error {
 		}
 	}
 	c.Session.SetLimits(sqlite.NoLimits)
+	c.Session.SetCounters(sqlite.Counters{})
 	if c.Session.InTransaction() { // A reader keeps its transaction for as long as its version.
 		return nil
 	}
-	c.Session.SetCounters(sqlite.Counters{})
 	return c.Session.Begin()
 }
 

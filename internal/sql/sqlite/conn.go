@@ -171,6 +171,9 @@ func (c *Conn) start() (err error) {
 	c.Configure(SettingQuotedStringsDML, true)
 	c.Configure(SettingQuotedStringsDDL, true)
 	c.Configure(SettingTrustedSchema, true)
+	if err := c.replaceCounterFunctions(); err != nil {
+		return err
+	}
 	if err := c.replaceRandomFunctions(); err != nil {
 		return err
 	}
@@ -295,37 +298,6 @@ func (c *Conn) CheckSchemaSize() error {
 		return query.NewError(query.ClassLimit, "the schema needs %d bytes of memory, the limit is %d", size, maxSchemaBytes)
 	}
 	return nil
-}
-
-// Counters is the connection state behind last_insert_rowid(), changes() and total_changes().
-type Counters struct {
-	LastInsertID, Changes, TotalChanges int64
-	// HasLastInsertID and HasChanges distinguish the value 0 from an unknown one.
-	HasLastInsertID, HasChanges bool
-}
-
-// Counters returns the current counters.
-func (c *Conn) Counters() Counters {
-	if c.IsBroken() {
-		return Counters{}
-	}
-	return Counters{
-		LastInsertID: c.module.Xsqlite3_last_insert_rowid(c.handle),
-		Changes:      c.module.Xsqlite3_changes64(c.handle),
-		TotalChanges: c.module.Xsqlite3_total_changes64(c.handle),
-	}
-}
-
-// SetCounters overwrites the counters. SQLite has no setter for two of them, so it writes the
-// fields of struct sqlite3. TestSetCountersIsVisibleToSQL checks the offsets.
-func (c *Conn) SetCounters(counters Counters) {
-	const changesOffset, totalChangesOffset = 104, 112
-	if c.IsBroken() {
-		return
-	}
-	c.module.Xsqlite3_set_last_insert_rowid(c.handle, counters.LastInsertID)
-	c.memory.writeInt64(c.handle+changesOffset, counters.Changes)
-	c.memory.writeInt64(c.handle+totalChangesOffset, counters.TotalChanges)
 }
 
 // checkCode converts a result code. A failure or an exceeded limit takes precedence even over

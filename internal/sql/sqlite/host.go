@@ -121,6 +121,11 @@ func (i *imports) Xgo_func(context, userData, argumentCount, arguments int32) {
 		i.chooseRowid(context, arguments)
 		return
 	}
+	if userData == lastInsertIDUserData || userData == changesUserData {
+		value, err := i.readCounter(userData)
+		i.setResult(context, value, err)
+		return
+	}
 	if argumentCount == 0 {
 		bits := i.memory.slice(i.scratch+8, 8)
 		i.config.Host.FillRandom(bits)

@@ -42,7 +42,7 @@ func TestTriggersDefaultsAndGeneratedKeys(t *testing.T) {
 		newStep("1,20,2025-03-09 08:30:00 | changed 1, id 1 | 1,3",
 			"INSERT INTO orders (code, cents) VALUES ('a', 100) RETURNING id, tax, created",
 			"INSERT INTO lines VALUES (last_insert_rowid(), randomblob(300000))", "SELECT changes(), total_changes()"),
-		newStep("error: UNIQUE constraint failed: orders.code | 0 | error: CHECK constraint failed: cents > 0 | changed 1, id 2",
+		newStep("error: UNIQUE constraint failed: orders.code | "+unknownRowidResult+" | error: CHECK constraint failed: cents > 0 | changed 1, id 2",
 			"INSERT INTO orders (code, cents) VALUES ('b', 1), ('A', 1)", "SELECT last_insert_rowid()",
 			"UPDATE orders SET cents = 0", "INSERT INTO orders (code, cents) VALUES ('b', 1)"),
 		newStep("changed 1, id 0 | changed 0, id 0 | 3", "DELETE FROM orders WHERE id = 2",

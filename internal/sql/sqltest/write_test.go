@@ -38,12 +38,18 @@ func TestFailedRequestDisturbsNoOtherInItsBatch(t *testing.T) {
 	}
 }
 
+const unknownRowidResult = "error: last_insert_rowid() is not known, because no earlier INSERT of this request or transaction " +
+	"has stored a rowid\nHint: Use INSERT ... RETURNING."
+
 func TestCountersBelongToOneRequest(t *testing.T) {
 	const counters = "SELECT last_insert_rowid(), changes(), total_changes()"
 	node := newTestNode(t, "CREATE TABLE t (a)")
 	request := newRequest(false, "INSERT INTO t VALUES (1)", "INSERT INTO t VALUES (2), (3)", "CREATE TABLE u (a)", counters)
 	requireEqual(t, node.executeRequest(request), "changed 1, id 1 | changed 2, id 3 | changed 2, id 3 | 3,2,3")
-	requireEqual(t, node.executeAtomic(counters), "0,0,0")
+	requireEqual(t, node.executeAtomic("SELECT last_insert_rowid()"), unknownRowidResult)
+	requireEqual(t, node.executeAtomic("SELECT changes()"), "error: changes() is not known, because no INSERT, UPDATE or DELETE of this "+
+		"request or transaction has ended\nHint: Use the row count in the result of the write.")
+	requireEqual(t, node.executeAtomic("SELECT total_changes()"), "0")
 }
 
 func TestRandomValuesDifferBetweenCallsStatementsAndRequests(t *testing.T) {
