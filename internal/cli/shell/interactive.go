@@ -22,7 +22,7 @@ func (s *Shell) RunInteractive(historyPath string) error {
 	s.isInteractive = true
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	defer stop()
-	editor, err := newEditor()
+	editor, unreadInput, err := newEditor()
 	if err != nil {
 		return err
 	}
@@ -39,7 +39,7 @@ func (s *Shell) RunInteractive(historyPath string) error {
 	}
 	s.printMessage("End each statement with a semicolon. Enter .help for the commands.")
 	ended := make(chan error, 1)
-	go func() { ended <- s.endSession(s.runEntries(ctx, editor)) }()
+	go func() { ended <- s.endSession(s.runEntries(ctx, editor, unreadInput)) }()
 	select {
 	case err := <-ended:
 		return err
@@ -48,7 +48,7 @@ func (s *Shell) RunInteractive(historyPath string) error {
 	}
 }
 
-func (s *Shell) runEntries(ctx context.Context, editor *liner.State) error {
+func (s *Shell) runEntries(ctx context.Context, editor *liner.State, unreadInput *os.File) error {
 	for {
 		entry, err := s.readEntry(editor)
 		switch {
@@ -65,6 +65,9 @@ func (s *Shell) runEntries(ctx context.Context, editor *liner.State) error {
 		}
 		entryContext, stop := signal.NotifyContext(ctx, os.Interrupt)
 		err = s.runItems(entryContext, new(inputBuffer).addText(entry, true))
+		if entryContext.Err() != nil { // Input from before Ctrl-C may depend on the canceled statement.
+			discardInput(unreadInput)
+		}
 		stop()
 		if errors.Is(err, errQuit) {
 			return nil
