@@ -61,34 +61,6 @@ func TestKnownTranslationBugs(t *testing.T) {
 			pg: INSERT INTO parent VALUES (1), (2)
 			pg: INSERT INTO child VALUES (2, 1)
 			pg: DELETE FROM parent => error: 23503`},
-		{"RenamedColumnOfAJoinedTable", "translation4-1", `
-			pg: CREATE TABLE customers (id INTEGER PRIMARY KEY, name TEXT)
-			pg: CREATE TABLE invoices (id INTEGER PRIMARY KEY, customer_id BIGINT)
-			pg: CREATE VIEW billing AS SELECT i.id, c.name FROM invoices i JOIN customers c ON i.customer_id = c.id
-			pg: ALTER TABLE customers RENAME COLUMN id TO customer_id
-			pg: SELECT count(*) FROM billing => 0`},
-		{"RebuildAfterARenameElsewhere", "translation4-1", `
-			pg: CREATE TABLE invoices (id INTEGER PRIMARY KEY, amount INTEGER)
-			pg: CREATE TABLE payments (id INTEGER PRIMARY KEY, amount INTEGER)
-			pg: CREATE VIEW halves AS SELECT i.amount / 2 AS half, p.amount AS paid FROM invoices i JOIN payments p ON p.id = i.id
-			pg: ALTER TABLE payments RENAME COLUMN amount TO paid_amount
-			pg: DROP TABLE invoices
-			pg: CREATE TABLE invoices (id INTEGER PRIMARY KEY, amount NUMERIC(10,2))
-			pg: SELECT half FROM halves => error: 0A000`},
-		{"PaddedColumnInTrigger", "translation4-5", `
-			pg: CREATE TABLE orders (currency VARCHAR(20))
-			pg: CREATE TABLE ledger (currency CHAR(3))
-			pg: CREATE TRIGGER post AFTER INSERT ON orders BEGIN INSERT INTO ledger (currency) VALUES (new.currency); END
-			pg: INSERT INTO orders VALUES ('EUR') RETURNING currency => EUR`},
-		{"ParameterBesideDateAndTimestamp", "translation4-6", `
-			pg: CREATE TABLE orders (id INTEGER PRIMARY KEY, created_at TIMESTAMP, billed_on DATE)
-			pg: INSERT INTO orders VALUES (1, '2026-01-01 10:00', '2026-04-01')
-			pg: UPDATE orders SET billed_on = $1 WHERE created_at <= $1 RETURNING id @@ 2026-03-01 => 1`},
-		{"BooleanCastInTrigger", "translation4-7", `
-			pg: CREATE TABLE invoices (id INTEGER PRIMARY KEY, is_paid BOOLEAN)
-			pg: CREATE TABLE changes (new_value TEXT)
-			pg: CREATE TRIGGER record AFTER INSERT ON invoices BEGIN INSERT INTO changes VALUES (CAST(new.is_paid AS INTEGER)); END
-			pg: INSERT INTO invoices VALUES (1, true) RETURNING id => 1`},
 		{"RefusedShift", "query-31", `
 			pg: SELECT 1 << 40 => 256`},
 	} {

@@ -61,7 +61,11 @@ var dependencyScripts = map[string]string{
 		libsql: CREATE TRIGGER r AFTER INSERT ON a BEGIN INSERT INTO history SELECT * FROM a; END
 		pg: ALTER TABLE a ADD COLUMN note TEXT
 		pg: ALTER TABLE history ADD COLUMN note TEXT
-		pg: INSERT INTO a VALUES (1, 'x') => error: earlier definition of table "history"`,
+		pg: INSERT INTO a VALUES (1, 'x')
+		pg: ALTER TABLE a DROP COLUMN n
+		pg: ALTER TABLE history DROP COLUMN n
+		libsql: INSERT INTO a VALUES ('y')
+		pg: SELECT * FROM history => x|x|y`,
 	"StarInTriggerWithOtherTypes": `
 		pg: CREATE TABLE a (id INTEGER)
 		pg: CREATE TABLE history (id INTEGER)

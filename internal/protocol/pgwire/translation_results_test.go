@@ -102,9 +102,10 @@ var translationScripts = map[string]string{
 		pg: CREATE TABLE t (d DATE, s TIMESTAMP, z TIMESTAMPTZ, n NUMERIC(9,2), r FLOAT8)
 		pg: INSERT INTO t (d, z) VALUES (date($1), $1) RETURNING d, z @@ 2026-03-31 22:30-05 => 2026-04-01|2026-04-01 03:30:00+00
 		libsql: INSERT INTO t (s, d) VALUES (:now, date(:now)) RETURNING s, d @@ 2026-03-31 10:30:00 => 2026-03-31 10:30:00|2026-03-31
-		pg: UPDATE t SET d = $1 WHERE z <= $1 @@ 2026-03-31 23:30 => error: 42P08
+		pg: UPDATE t SET d = $1 WHERE z <= $1 RETURNING d @@ 2026-04-01 23:30 => 2026-04-01
 		pg: INSERT INTO t (s, z) VALUES ($1, $1) @@ 2026-03-31 10:30+02 => error: 42P08
-		pg: SELECT floor(n * $1) FROM t WHERE r >= $1 @@ 100 => error: 42P08
+		pg: UPDATE t SET n = 0.29, r = 100
+		pg: SELECT floor(n * $1) FROM t WHERE r >= $1 @@ 100 => 29|29
 		pg: SELECT count(*) FROM t WHERE d = $1::date AND z >= $1::date @@ 2026-04-01 => 1`,
 	"CopyFromUntypedTable": `
 		libsql: CREATE TABLE a (n NUMERIC(9,2))

@@ -31,6 +31,8 @@ type audit struct {
 	// object describes the definition that is being searched.
 	object  string
 	isCheck bool
+	// isTranslated is set if that definition is known to have been translated.
+	isTranslated bool
 	// inexactCount counts the floating-point operations on numeric columns in checks.
 	inexactCount int
 	// maxScale bounds the number of fractional digits in the exact results of the current check.
@@ -58,7 +60,9 @@ func (t *translator) runAuditStep(step func()) {
 		return
 	}
 	depth := t.depth
-	_ = catchError(step)
+	if catchError(step) != nil && t.definitionIndex != nil {
+		t.definitionIndex.isIncomplete = true
+	}
 	t.depth = depth
 }
 
@@ -74,7 +78,7 @@ func (t *translator) auditExpression(e *syntax.Expression, s *scope) operand {
 
 // checkStoredDefinitions refuses a write whose side effects would not follow the types of their columns.
 func (t *translator) checkStoredDefinitions(relation *Relation, events eventSet) {
-	if t.audit != nil {
+	if t.audit != nil && t.definitionIndex == nil {
 		t.auditRelation(t.audit, relation, events)
 		return
 	}
@@ -129,11 +133,14 @@ func (t *translator) auditView(view *Relation) (fields []field, lowered *lowered
 func (t *translator) auditRelation(search *audit, relation *Relation, events eventSet) {
 	events &^= search.visitedEvents[relation]
 	search.visitedEvents[relation] |= events
-	defer func(object string) { search.object, search.isCheck = object, false }(search.object)
+	defer func(object string, isTranslated bool) {
+		search.object, search.isTranslated, search.isCheck = object, isTranslated, false
+	}(search.object, search.isTranslated)
 	auditor := translator{translation: t.translation, isDefinition: true, isForeign: true, audit: search}
 	for _, stored := range relation.triggers {
 		if events&eventsByName[strings.ToUpper(stored.Event.Text)] != 0 {
 			search.object, auditor.text = fmt.Sprintf("trigger %.64q", stored.Name.Unquote()), stored.text
+			search.isTranslated = relation.wasCreatedTyped() || strings.Contains(stored.text, columnDependencyPrefix) || IsTranslated(stored.text)
 			auditor.checkDependencies(stored.Name)
 			auditor.recordZonedDefinition(stored.Name)
 			auditor.runAuditStep(func() { auditor.lowerTrigger(&textEditor{text: stored.text}, stored.CreateTrigger, relation) })
@@ -143,7 +150,7 @@ func (t *translator) auditRelation(search *audit, relation *Relation, events eve
 	if relation.table == nil || events&(eventInsert|eventUpdate) == 0 {
 		return
 	}
-	auditor.text = relation.text
+	auditor.text, search.isTranslated = relation.text, relation.wasCreatedTyped()
 	auditor.recordZonedDefinition(relation.table.Name)
 	s := &scope{sources: []*source{relation.newSource(relation.table.Name)}}
 	auditExpressions := func(description string, generated *field, expressions ...*syntax.Expression) {

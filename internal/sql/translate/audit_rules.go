@@ -90,7 +90,8 @@ func (a *audit) inspectRounding(name string, value, scale operand) {
 
 // inspectLimit finds a value that may exceed the length or the integer width of column, which SQLite ignores.
 func (a *audit) inspectLimit(value operand, column *field) {
-	if a == nil || !column.IsLimited || column.Kind != types.Text && column.Kind != types.Integer || value.Kind == types.Any || value.isNull() {
+	if a == nil || !column.IsLimited || column.Kind != types.Text && column.Kind != types.Integer || value.Kind == types.Any || value.isNull() ||
+		storeCallPattern.MatchString(value.sql) { // inspectStoredType compares its type.
 		return
 	}
 	const maxFormattedLength = 36 // That of a UUID, which no integer, date or timestamp exceeds.
@@ -158,7 +159,8 @@ func (a *audit) inspectAssignment(value operand, column *field) {
 var numericArithmetic = regexp.MustCompile(function.Prefix + `numeric_(add|subtract|multiply|divide|avg)\(`)
 
 // storeCallPattern matches the call with which a translated definition rounds a value to the type of a column.
-var storeCallPattern = regexp.MustCompile("^`" + function.Prefix + "store`" + `\(.*, '([a-z0-9]+\([0-9,]+\))'\)$`)
+// For a CHAR(n), removePadding encloses it.
+var storeCallPattern = regexp.MustCompile("^(?:rtrim[(])?`" + function.Prefix + "store`" + `\(.*, '([a-z0-9]+\([0-9,]+\))'\)\)?$`)
 
 // inspectStoredType finds a definition of release 0.3.0 or 0.4.0, which has no dependency comment, whose
 // target column has received another type.
@@ -184,6 +186,7 @@ func (a *audit) inspectText(operation string, values ...operand) {
 func (a *audit) inspectCast(value operand, target types.Type) {
 	switch {
 	case a == nil:
+	case a.isTranslated && value.Kind == types.Boolean: // The translation of a cast to integer is the bare column.
 	case target.Kind == types.Text:
 		a.inspectText("CAST", value)
 	case isStoredNumeric(value) && (target.Kind == types.Integer || target.Kind == types.Numeric && target.IsLimited) &&

@@ -82,29 +82,88 @@ func (t *translator) addDependencyComment(sql string, offset int) string {
 	if match := findDependencyComment(body); match != nil { // The definition comes from a dump.
 		body = body[match[1]:]
 	}
-	tokenNumbers := map[string]int{}
-	tokens := syntax.Tokenize(body)
-	for number, token := range tokens {
-		if token.IsName() && (number == 0 || !tokens[number-1].Is("AS")) { // RENAME leaves an alias.
-			tokenNumbers[strings.ToLower(token.Unquote())] = number
-		}
-	}
-	var list strings.Builder
+	index := requireSuccess(indexDefinition(sql[:offset]+body, t.catalog))
+	comment := newDependencyComment(index, offset)
 	for _, used := range t.dependencies {
-		tableNumber, hasTable := tokenNumbers[strings.ToLower(used.table.table.Name.Unquote())]
-		columnNumber, hasColumn := tokenNumbers[strings.ToLower(used.column.Name.Unquote())]
-		selector := strconv.Itoa(columnNumber)
-		if used.isPositional {
-			selector = "#" + strconv.Itoa(slices.Index(used.table.table.Columns, used.column))
-		}
-		if hasTable && (hasColumn || used.isPositional) {
-			fmt.Fprintf(&list, " %d:%s:%s:%s", tableNumber, selector, used.property, used.computeValue())
+		t.addWork(len(index.references) + len(comment.tokens))
+		comment.addDependency(used)
+	}
+	return comment.formatDefinition()
+}
+
+// dependencyComment collects the entries of the comment at offset in the text of a definition.
+type dependencyComment struct {
+	*definitionIndex
+	offset int
+	// tokens holds those after offset, and tokenNumbers maps an offset in text to an index in tokens.
+	tokens       []syntax.Token
+	tokenNumbers map[int]int
+	// isResolved has the numbers of the names in references.
+	isResolved map[int]bool
+	entries    []string
+}
+
+func newDependencyComment(index *definitionIndex, offset int) *dependencyComment {
+	c := &dependencyComment{definitionIndex: index, offset: offset, tokens: syntax.Tokenize(index.text[offset:]), tokenNumbers: map[int]int{}, isResolved: map[int]bool{}}
+	for number, token := range c.tokens {
+		c.tokenNumbers[offset+token.Offset] = number
+	}
+	for _, use := range index.references {
+		if !use.isPositional() {
+			c.isResolved[c.tokenNumbers[use.name.Offset]] = true
 		}
 	}
-	if list.Len() == 0 {
-		return sql[:offset] + body
+	return c
+}
+
+func (c *dependencyComment) addEntry(tableNumber int, selector string, property columnProperty, value string) {
+	c.entries = append(c.entries, fmt.Sprintf(" %d:%s:%s:%s", tableNumber, selector, property, value))
+}
+
+// addReference adds an entry for use, whose source must be a stored table or view.
+func (c *dependencyComment) addReference(use columnReference, property columnProperty, value string) {
+	selector := strconv.Itoa(c.tokenNumbers[use.name.Offset])
+	if use.isPositional() {
+		selector = "#" + strconv.Itoa(slices.IndexFunc(use.source.fields, func(column field) bool { return column.name == use.field.name }))
 	}
-	return sql[:offset] + " " + columnDependencyPrefix + list.String() + " */" + body
+	c.addEntry(c.tokenNumbers[use.source.relationName.Offset], selector, property, value)
+}
+
+// addDependency adds an entry for each occurrence of the table through which the column is used. With
+// PRAGMA legacy_alter_table, RENAME TO rewrites only the occurrence after a trigger's ON.
+func (c *dependencyComment) addDependency(used columnDependency) {
+	tableName, columnName := used.table.table.Name.Unquote(), used.column.Name.Unquote()
+	var tableOffsets []int
+	for _, use := range c.references {
+		if use.field.table != nil && use.field.name == columnName && use.field.table.table.Name.Unquote() == tableName &&
+			use.isPositional() == used.isPositional && !slices.Contains(tableOffsets, use.source.relationName.Offset) {
+			tableOffsets = append(tableOffsets, use.source.relationName.Offset)
+			c.addReference(use, used.property, used.computeValue())
+		}
+	}
+	if tableOffsets != nil || !c.isIncomplete || used.isPositional {
+		return
+	}
+	if tableNumber, columnNumber := c.findUnresolvedName(tableName), c.findUnresolvedName(columnName); tableNumber >= 0 && columnNumber >= 0 {
+		c.addEntry(tableNumber, strconv.Itoa(columnNumber), used.property, used.computeValue())
+	}
+}
+
+// findUnresolvedName returns the number of the first token with name that is neither an alias nor a known column, or -1.
+func (c *dependencyComment) findUnresolvedName(name string) int {
+	for number, token := range c.tokens {
+		if number > 0 && token.IsName() && !c.isResolved[number] && !c.tokens[number-1].Is("AS") && strings.EqualFold(token.Unquote(), name) {
+			return number
+		}
+	}
+	return -1
+}
+
+func (c *dependencyComment) formatDefinition() string {
+	if len(c.entries) == 0 {
+		return c.text
+	}
+	return c.text[:c.offset] + " " + columnDependencyPrefix + strings.Join(c.entries, "") + " */" + c.text[c.offset:]
 }
 
 // findDependencyComment returns the submatch indexes of a comment at the start of body, or nil.
@@ -144,7 +203,7 @@ func (t *translator) checkColumnDependencies(name syntax.Token) {
 			continue
 		}
 		current := columnDependency{table: table, column: column.definition, property: columnProperty(parts[2])}
-		if current.computeValue() == parts[3] {
+		if current.computeValue() == parts[3] || current.property == propertyCount && table.hasOnlyGeneratedColumnsAfter(parts[3]) {
 			continue
 		}
 		object := fmt.Sprintf("table %.64q", table.table.Name.Unquote())
@@ -153,6 +212,13 @@ func (t *translator) checkColumnDependencies(name syntax.Token) {
 		}
 		t.refuseOutdatedDefinition(name, object)
 	}
+}
+
+// hasOnlyGeneratedColumnsAfter reports whether table r has further columns after the first countText, which an INSERT skips.
+func (r *Relation) hasOnlyGeneratedColumnsAfter(countText string) bool {
+	count, err := strconv.Atoi(countText)
+	return err == nil && count < len(r.table.Columns) &&
+		!slices.ContainsFunc(r.table.Columns[count:], func(column *syntax.ColumnDefinition) bool { return column.Generated == nil })
 }
 
 // refuseOutdatedDefinition sets t.catalogError, because an audit ignores every other error.

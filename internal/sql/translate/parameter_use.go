@@ -18,13 +18,20 @@ func newParameterConflict(placeholder string, first, second types.Kind) *sqlstat
 		WithHint("Use a separate parameter for each type, or cast it to the same type at every use.")
 }
 
+func isParameterConflict(err error) bool {
+	return sqlstate.ConvertError(err).Code == codeAmbiguousParameter
+}
+
 // inferInClauseOrder returns declared with the kinds that PostgreSQL infers, or nil if they equal those in
 // inferred. PostgreSQL analyzes result columns before WHERE, and WHERE before SET, but they are lowered the other way around.
-func inferInClauseOrder(text string, statement syntax.Statement, declared, inferred []Parameter, catalog Catalog) (result []Parameter) {
-	// An error after the first use of a parameter is irrelevant here.
-	ordered, _ := translateStatement(&translation{catalog: catalog, followsClauseOrder: true}, SemanticsPostgreSQL, text, statement, declared)
+// With hasConflict, that order has led to a conflict, which a declared kind avoids unless PostgreSQL has it too.
+func inferInClauseOrder(text string, statement syntax.Statement, declared, inferred []Parameter, hasConflict bool, catalog Catalog) (result []Parameter) {
+	ordered, err := translateStatement(&translation{catalog: catalog, followsClauseOrder: true}, SemanticsPostgreSQL, text, statement, declared)
+	if hasConflict && err != nil { // Otherwise an error after the first use of a parameter is irrelevant here.
+		return nil
+	}
 	for index, parameter := range ordered.Parameters {
-		if parameter.isInferred && parameter.Kind != inferred[index].Kind {
+		if parameter.isInferred && (parameter.Kind != inferred[index].Kind || hasConflict && parameter.Kind != types.Text) {
 			if result == nil {
 				result = slices.Clone(declared)
 			}

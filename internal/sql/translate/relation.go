@@ -144,9 +144,14 @@ func (f *field) recordOrigin(wasCreatedTyped bool) {
 	f.hasUnknownScale = f.Kind == types.Numeric && !f.IsLimited && wasCreatedTyped
 }
 
+// wasCreatedTyped reports whether r is a table whose columns, checks and triggers every protocol has translated.
+func (r *Relation) wasCreatedTyped() bool {
+	return strings.Contains(r.text, formatMarkerComment(typedMarker))
+}
+
 func newTable(tree *syntax.CreateTable, text string) *Relation {
 	table := &Relation{hasRowID: !tree.WithoutRowid, text: text, table: tree}
-	wasCreatedTyped := strings.Contains(text, formatMarkerComment(typedMarker))
+	wasCreatedTyped := table.wasCreatedTyped()
 	keyColumns := slices.DeleteFunc(slices.Clone(tree.Columns), func(column *syntax.ColumnDefinition) bool { return !column.IsPrimaryKey })
 	for _, definition := range tree.Columns {
 		column := newTableField(definition, text)

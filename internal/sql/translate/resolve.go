@@ -129,6 +129,7 @@ func (t *translator) lowerColumn(e *syntax.Expression, innermost *scope) operand
 		panic(sqlstate.NewError(sqlstate.FeatureNotSupported, "the keyword %s is not supported here", e.Token.Text).WithHint("To read the column, quote its name."))
 	case column.match != matchNone:
 		t.recordDependency(column.field, propertyType, false)
+		t.recordReference(column.reference, e.Token)
 		return owner.useReference(column.reference, e.Name != "" || owner != innermost || len(owner.sources) > 1 || owner.qualifiesNames)
 	case owner != nil:
 		return t.lowerAlias(t.findAlias(e, owner), owner, owner != innermost)

@@ -51,6 +51,9 @@ type source struct {
 	fields    []field
 	hasRowID  bool
 	indexKeys [][]*field
+	// relation and relationName are set for a stored table or view. RENAME TO rewrites that token.
+	relation     *Relation
+	relationName syntax.Token
 	// query is set for a view or subquery.
 	query *loweredQuery
 	// text is the statement from which the definitions of fields were parsed.

@@ -127,10 +127,11 @@ func (t *translator) lowerSource(table *syntax.Source, s *scope) string {
 		sql = "main." + sql
 	}
 	added, volatileCount := relation.newSource(getVisibleName(table)), t.volatileCount
+	added.relation, added.relationName = relation, table.Name
 	if table.IsCall {
 		sql += t.lowerTableArguments(table, added, s)
 	}
-	if relation.view != nil && (!t.isDefinition || t.audit != nil) {
+	if relation.view != nil && (!t.isDefinition || t.audit != nil) && t.definitionIndex == nil {
 		added.fields, added.query = t.auditView(relation)
 	} else if relation.view != nil {
 		t.sourceNames = append(t.sourceNames, "")

@@ -90,13 +90,13 @@ const (
 func Translate(semantics Semantics, text string, statement syntax.Statement, parameters []Parameter, catalog Catalog) (Result, error) {
 	state := &translation{catalog: catalog}
 	result, err := translateStatement(state, semantics, text, statement, parameters)
-	if err != nil || !state.reusesParameter || semantics != SemanticsPostgreSQL {
+	if err != nil && !isParameterConflict(err) || !state.reusesParameter || semantics != SemanticsPostgreSQL {
 		return result, err
 	}
-	if declared := inferInClauseOrder(text, statement, parameters, result.Parameters, catalog); declared != nil {
+	if declared := inferInClauseOrder(text, statement, parameters, result.Parameters, err != nil, catalog); declared != nil {
 		return translateStatement(&translation{catalog: catalog}, semantics, text, statement, declared)
 	}
-	return result, nil
+	return result, err
 }
 
 // translateStatement uses state, which has only its settings.
@@ -149,6 +149,8 @@ type translation struct {
 	cascadedNames []string
 	// dependencies holds the facts about tables on which a new definition relies.
 	dependencies []columnDependency
+	// definitionIndex is set if only the names in one stored definition are of interest.
+	definitionIndex *definitionIndex
 	// formColumns must hold only stored forms when the statement starts.
 	formColumns []*formColumn
 	// aliasCount and collationCount count the generated table aliases and COLLATE operators.

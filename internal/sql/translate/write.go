@@ -30,6 +30,7 @@ func (t *translator) lowerTarget(write *syntax.Write, outer *scope, events event
 	relation := t.getRelation(write.Table.Name)
 	t.checkStoredDefinitions(relation, events)
 	table := t.newRowSource(relation, getVisibleName(write.Table))
+	table.relationName = write.Table.Name
 	return writeTarget{
 		sql:  with + write.Verb.GetText(t.text) + " " + t.formatTableName(write.Table) + t.formatAliasAndHint(write.Table, table),
 		name: write.Table.Name.Unquote(), relation: relation,
@@ -40,6 +41,7 @@ func (t *translator) lowerTarget(write *syntax.Write, outer *scope, events event
 // newRowSource returns the rows of a relation as SQLite itself sees them, which for a view is without expansion.
 func (t *translator) newRowSource(relation *Relation, name syntax.Token) *source {
 	table := relation.newSource(name)
+	table.relation, table.relationName = relation, name
 	if relation.foreignView != nil {
 		_, table.fields = t.expandView(relation)
 		for index := range table.fields {
@@ -54,7 +56,8 @@ func (t *translator) newRowSource(relation *Relation, name syntax.Token) *source
 
 // newPseudoTable returns the row excluded, new or old of table.
 func newPseudoTable(name string, table *source) *source {
-	return &source{name: name, sqlName: name, fields: table.fields, hasRowID: table.hasRowID, needsQualifier: true}
+	return &source{name: name, sqlName: name, fields: table.fields, hasRowID: table.hasRowID, needsQualifier: true,
+		relation: table.relation, relationName: table.relationName}
 }
 
 // getTargetFields leaves an unknown name to SQLite, because it can be a hidden column.
@@ -143,9 +146,7 @@ func (t *translator) lowerAssignments(assignments []syntax.Assignment, target wr
 	for index, assignment := range assignments {
 		earlier := t.constantTracker
 		targets := getTargetFields(table, assignment.Columns)
-		for _, column := range targets {
-			t.recordDependency(column, propertyType, false)
-		}
+		t.recordTargets(table, targets, assignment.Columns)
 		value := t.lowerAssignedValue(assignment.Value, targets, s)
 		values := []operand{value}
 		if rows[index] = value.row; value.row != nil {
@@ -274,10 +275,15 @@ func (t *translator) lowerInsertedRows(insert *syntax.Insert, target writeTarget
 	columns := " " + formatFields(allTargets)
 	if insert.Columns == nil && tree != nil {
 		columns = ""
-		t.recordDependency(&target.table.fields[0], propertyCount, true)
 	}
-	for _, column := range allTargets {
-		t.recordDependency(column, propertyType, columns == "")
+	recordColumns := func() {
+		if columns == "" && len(targets) > 0 {
+			t.recordDependency(targets[0], propertyCount, true)
+		}
+		t.recordTargets(target.table, targets, insert.Columns)
+		for _, column := range omittedFields {
+			t.recordDependency(column, propertyType, false)
+		}
 	}
 	completeRow := func(values []operand) []operand {
 		values = append(t.assignRow(values, targets), omittedValues...)
@@ -291,6 +297,7 @@ func (t *translator) lowerInsertedRows(insert *syntax.Insert, target writeTarget
 		return columns + " VALUES " + formatRow(omittedValues)
 	case len(tree.Cores) == 1 && tree.Cores[0].Rows != nil && tree.With.Tables == nil && tree.OrderBy == nil && tree.Limit == nil:
 		t.checkDumpedRow(insert, targets)
+		recordColumns()
 		s := &scope{outer: target.scope.outer}
 		sql := "VALUES " + formatList(tree.Cores[0].Rows, func(expressions []*syntax.Expression) string {
 			values := make([]operand, len(expressions))
@@ -308,6 +315,11 @@ func (t *translator) lowerInsertedRows(insert *syntax.Insert, target writeTarget
 	default: // Without a WHERE clause, SQLite would take ON CONFLICT for a join condition.
 		t.recordSQLiteTextResults(tree, targets)
 		rows := t.lowerSelect(tree, target.scope.outer, nil)
+		if t.keepsCopiedStar(insert, rows, targets) {
+			return " " + plainCopyMarker + rows.formatSQL(false)
+		}
+		t.audit.inspectCopiedStar(t.text, rows, targets, target.name)
+		recordColumns()
 		values := rows.getColumns()
 		for index := 0; index < len(values) && len(rows.cores) == 1 && len(rows.cores[0].rows) == 1; index++ {
 			values[index].clockKeyword = rows.cores[0].rows[0][index].clockKeyword

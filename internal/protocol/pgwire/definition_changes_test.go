@@ -1,0 +1,78 @@
+package pgwire
+
+import (
+	"testing"
+
+	"quorate/internal/harness/require"
+)
+
+var definitionChangeScripts = map[string]string{
+	"RenamedColumnOfAJoinedTable": `
+		pg: CREATE TABLE customers (id INTEGER PRIMARY KEY, name TEXT)
+		pg: CREATE TABLE invoices (id INTEGER PRIMARY KEY, customer_id BIGINT)
+		pg: CREATE VIEW billing AS SELECT i.id, c.name FROM invoices i JOIN customers c ON i.customer_id = c.id
+		pg: ALTER TABLE customers RENAME COLUMN id TO customer_id
+		pg: SELECT count(*) FROM billing => 0`,
+	"RebuildAfterARenameElsewhere": `
+		pg: CREATE TABLE invoices (id INTEGER PRIMARY KEY, amount INTEGER)
+		pg: CREATE TABLE payments (id INTEGER PRIMARY KEY, amount INTEGER)
+		pg: CREATE VIEW halves AS SELECT i.amount / 2 AS half, p.amount AS paid FROM invoices i JOIN payments p ON p.id = i.id
+		pg: ALTER TABLE payments RENAME COLUMN amount TO paid_amount
+		pg: DROP TABLE invoices
+		pg: CREATE TABLE invoices (id INTEGER PRIMARY KEY, amount NUMERIC(10,2))
+		pg: SELECT half FROM halves => error: 0A000`,
+	"PaddedColumnInTrigger": `
+		pg: CREATE TABLE orders (currency VARCHAR(20))
+		pg: CREATE TABLE ledger (currency CHAR(3))
+		pg: CREATE TRIGGER post AFTER INSERT ON orders BEGIN INSERT INTO ledger (currency) VALUES (new.currency); END
+		pg: INSERT INTO orders VALUES ('EUR') RETURNING currency => EUR`,
+	"ParameterBesideDateAndTimestamp": `
+		pg: CREATE TABLE orders (id INTEGER PRIMARY KEY, created_at TIMESTAMP, billed_on DATE)
+		pg: INSERT INTO orders VALUES (1, '2026-01-01 10:00', '2026-04-01')
+		pg: UPDATE orders SET billed_on = $1 WHERE created_at <= $1 RETURNING id @@ 2026-03-01 => 1`,
+	"BooleanCastInTrigger": `
+		pg: CREATE TABLE invoices (id INTEGER PRIMARY KEY, is_paid BOOLEAN)
+		pg: CREATE TABLE changes (new_value TEXT)
+		pg: CREATE TRIGGER record AFTER INSERT ON invoices BEGIN INSERT INTO changes VALUES (CAST(new.is_paid AS INTEGER)); END
+		pg: INSERT INTO invoices VALUES (1, true) RETURNING id => 1`,
+	"RenamedColumnOfTriggerTarget": `
+		pg: CREATE TABLE a (id INTEGER PRIMARY KEY, amount NUMERIC(12,2))
+		pg: CREATE TABLE b (id INTEGER PRIMARY KEY, a_id BIGINT, amount NUMERIC(12,2))
+		pg: CREATE TRIGGER r AFTER INSERT ON a BEGIN INSERT INTO b (id, a_id, amount) VALUES (new.id + 1000, new.id, new.amount * 2); END
+		pg: ALTER TABLE a RENAME COLUMN id TO a_id
+		pg: ALTER TABLE b RENAME COLUMN amount TO old_amount
+		pg: ALTER TABLE b ADD COLUMN amount NUMERIC(14,4)
+		pg: INSERT INTO a VALUES (1, 1.25)
+		pg: SELECT id, old_amount FROM b => 1001|2.50`,
+	"TableWithNameOfColumn": `
+		pg: CREATE TABLE rate (n INTEGER)
+		pg: CREATE TABLE b (rate INTEGER)
+		pg: CREATE VIEW v AS SELECT r.n / 2 AS half FROM rate r, b WHERE b.rate > 0
+		pg: ALTER TABLE rate RENAME TO rates
+		pg: CREATE TABLE rate (n DATE)
+		pg: SELECT count(*) FROM v => 0
+		pg: DROP TABLE rates
+		pg: CREATE TABLE rates (n NUMERIC(9,2))
+		pg: SELECT count(*) FROM v => error: column "n" of table "rates"`,
+	"GeneratedColumnInTriggerTarget": `
+		pg: CREATE TABLE a (n INTEGER)
+		pg: CREATE TABLE b (n INTEGER)
+		pg: CREATE TRIGGER r AFTER INSERT ON a BEGIN INSERT INTO b VALUES (new.n); END
+		pg: ALTER TABLE b ADD COLUMN is_large BOOLEAN AS (n > 9)
+		pg: INSERT INTO a VALUES (10)
+		pg: SELECT * FROM b => 10|t`,
+	"ParameterInClauseOrder": `
+		pg: CREATE TABLE t (d DATE, s TIMESTAMP, z TIMESTAMPTZ, n NUMERIC(9,2), r FLOAT8)
+		pg: INSERT INTO t VALUES ('2026-03-02', '2026-03-01 09:00', '2026-03-01 09:00Z', 0.29, 200)
+		pg: SELECT count(*) FILTER (WHERE s < $1) FROM t WHERE d >= $1 @@ 2026-03-01 10:00 => 1
+		pg: SELECT 1 FROM t WHERE d >= $1 UNION ALL SELECT 2 FROM t WHERE s >= $1 @@ 2026-03-01 10:00 => 1|2
+		pg: SELECT floor(n * $1) FROM t WHERE r >= $1 @@ 100 => 29
+		pg: UPDATE t SET s = $1 WHERE z <= $1 RETURNING s @@ 2026-03-01 12:00+02 => 2026-03-01 10:00:00
+		pg: SELECT (SELECT floor(n * $1) FROM t WHERE r >= $1) @@ 100 => error: 42P08`,
+}
+
+func TestDefinitionsAndParametersStayUsable(t *testing.T) {
+	for name, script := range definitionChangeScripts {
+		t.Run(name, func(t *testing.T) { require.NoError(t, runSteps(t, script)) })
+	}
+}
