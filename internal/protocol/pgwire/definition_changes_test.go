@@ -61,6 +61,73 @@ var definitionChangeScripts = map[string]string{
 		pg: ALTER TABLE b ADD COLUMN is_large BOOLEAN AS (n > 9)
 		pg: INSERT INTO a VALUES (10)
 		pg: SELECT * FROM b => 10|t`,
+	"ViewInOldTrigger": `
+		pg: CREATE TABLE t (n INTEGER)
+		pg: CREATE TABLE ledger (n INTEGER)
+		libsql: CREATE VIEW v AS SELECT 121 AS n FROM t
+		raw: CREATE TRIGGER r AFTER INSERT ON t BEGIN INSERT INTO ledger SELECT n FROM (SELECT 119 AS n FROM main.t) AS v; END
+		pg: INSERT INTO t VALUES (1) => error: 0A000`,
+	"ReplacedViewInOldTrigger": `
+		pg: CREATE TABLE t (n INTEGER)
+		pg: CREATE TABLE ledger (n INTEGER)
+		libsql: CREATE VIEW v AS SELECT n FROM t
+		libsql: CREATE VIEW similar AS SELECT n FROM t WHERE n > 0
+		raw: ` + "CREATE TRIGGER r AFTER INSERT ON t BEGIN INSERT INTO ledger SELECT n FROM (SELECT n AS `n` FROM main.t) AS p; END" + `
+		libsql: DROP VIEW similar
+		libsql: DROP VIEW v
+		libsql: CREATE VIEW v AS SELECT n FROM t
+		pg: INSERT INTO t VALUES (1)
+		libsql: DROP VIEW v
+		libsql: CREATE VIEW v AS SELECT n FROM t WHERE n > 5
+		libsql: INSERT INTO t VALUES (1) => error: earlier definition of view "v"`,
+	"RenameUnderCopiedView": `
+		pg: CREATE TABLE t (n INTEGER)
+		pg: CREATE TABLE ledger (n INTEGER)
+		libsql: CREATE VIEW v AS SELECT n * 2 AS gross FROM t
+		pg: CREATE TRIGGER r AFTER INSERT ON t BEGIN INSERT INTO ledger SELECT gross FROM v; END
+		libsql: ALTER TABLE t RENAME TO u
+		pg: ALTER TABLE u RENAME COLUMN n TO net
+		pg: INSERT INTO u VALUES (4)
+		pg: SELECT n FROM ledger => 8
+		libsql: DROP VIEW v
+		libsql: CREATE VIEW v AS SELECT net * 3 AS gross FROM u
+		pg: ALTER TABLE u RENAME TO t
+		pg: INSERT INTO t VALUES (4) => error: earlier definition of view "v"`,
+	"DroppedNotNullUnderOldView": `
+		pg: CREATE TABLE t (id INTEGER, eta INTEGER NOT NULL)
+		raw: CREATE VIEW v AS /* quorate column types 1: stored integer */ SELECT id AS id FROM t ORDER BY eta LIMIT 1
+		pg: ALTER TABLE t ALTER COLUMN eta DROP NOT NULL
+		pg: SELECT * FROM v => error: earlier definition of column "eta"`,
+	"ReplacedViewUnderOldView": `
+		pg: CREATE TABLE t (n NUMERIC(9,2))
+		pg: CREATE VIEW v AS SELECT n + 1 AS total FROM t
+		raw: CREATE VIEW w AS /* quorate column types 1: canonical boolean */ SELECT coalesce(total, '0') > '100' AS is_large FROM v
+		pg: DROP VIEW v
+		pg: CREATE VIEW v AS SELECT n + 2 AS total, n FROM t
+		pg: SELECT count(*) FROM w => 0
+		pg: DROP VIEW v
+		pg: CREATE VIEW v AS SELECT n AS total FROM t
+		pg: SELECT count(*) FROM w => error: earlier definition of view "v"`,
+	"RebuildUnderOldTrigger": `
+		pg: CREATE TABLE a (id INTEGER, at TIMESTAMP)
+		pg: CREATE TABLE b (id INTEGER, at DATE)
+		raw: CREATE TRIGGER r AFTER INSERT ON a BEGIN INSERT INTO b VALUES (new.id, pg_to_date(new.at)); END
+		pg: DROP TABLE b
+		pg: CREATE TABLE b (id NUMERIC(20), at DATE)
+		pg: INSERT INTO a VALUES (1, '2026-03-01 10:00')
+		pg: DROP TABLE b
+		pg: CREATE TABLE b (id INTEGER, at TIMESTAMP)
+		pg: INSERT INTO a VALUES (1, '2026-03-01 10:00') => error: earlier definition of column "at"`,
+	"LongerVarchar": `
+		pg: CREATE TABLE a (name VARCHAR(2))
+		pg: CREATE TABLE b (name VARCHAR(2))
+		pg: CREATE VIEW v AS SELECT name FROM a
+		pg: CREATE TRIGGER r AFTER DELETE ON b BEGIN INSERT INTO b (name) SELECT name FROM v; END
+		pg: DROP TABLE a
+		pg: CREATE TABLE a (name VARCHAR(9))
+		pg: INSERT INTO a VALUES ('Acme')
+		pg: SELECT name FROM v => Acme
+		pg: DELETE FROM b => error: 0A000`,
 	"ParameterInClauseOrder": `
 		pg: CREATE TABLE t (d DATE, s TIMESTAMP, z TIMESTAMPTZ, n NUMERIC(9,2), r FLOAT8)
 		pg: INSERT INTO t VALUES ('2026-03-02', '2026-03-01 09:00', '2026-03-01 09:00Z', 0.29, 200)

@@ -10,12 +10,6 @@ import (
 // Each script expects PostgreSQL's result in its last step. A refusal of that step would be a fix too.
 func TestKnownTranslationBugs(t *testing.T) {
 	for _, test := range []struct{ name, bugName, script string }{
-		{"ViewInOldTrigger", "sql-1", `
-			pg: CREATE TABLE t (n INTEGER)
-			pg: CREATE TABLE ledger (n INTEGER)
-			libsql: CREATE VIEW v AS SELECT 121 AS n FROM t
-			raw: CREATE TRIGGER r AFTER INSERT ON t BEGIN INSERT INTO ledger SELECT n FROM (SELECT 119 AS n FROM main.t) AS v; END
-			pg: INSERT INTO t VALUES (1) => error: 0A000`},
 		{"DumpedPartialIndex", "sql-4", `
 			libsql: CREATE TABLE t (code TEXT, CONSTRAINT quorate_typed CHECK (1))
 			libsql: CREATE UNIQUE INDEX k ON t (code) WHERE code LIKE 'INV%'

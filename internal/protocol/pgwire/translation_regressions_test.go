@@ -80,6 +80,8 @@ var dependencyScripts = map[string]string{
 		pg: INSERT INTO a VALUES (0.0049)
 		pg: DROP TABLE b
 		pg: CREATE TABLE b (n NUMERIC(12,4))
+		pg: INSERT INTO a VALUES (0.0049) => error: earlier definition of column "n"
+		raw: DROP TRIGGER r; CREATE TRIGGER r AFTER INSERT ON a BEGIN INSERT INTO b (n) VALUES (pg_store(pg_numeric_pad(new.n, 4), 'numeric(12,2)')); END
 		pg: INSERT INTO a VALUES (0.0049) => error: an earlier type of column "n"`,
 	"DroppedFormIndex": `
 		pg: CREATE TABLE t (id UUID PRIMARY KEY, n NUMERIC(8,2), CONSTRAINT quorate_typed CHECK (true))

@@ -30,6 +30,10 @@ func (r *scriptRun) executeOrSubstitute(statement *preparedStatement, sql string
 	if err != nil {
 		return err
 	}
+	dependencies, err := s.prepareDependencyUpdate(sql)
+	if err != nil {
+		return err
+	}
 	if s.Substitute != nil {
 		isDone, err = s.Substitute(s, sql)
 	}
@@ -39,6 +43,9 @@ func (r *scriptRun) executeOrSubstitute(statement *preparedStatement, sql string
 	}
 	if err == nil {
 		err = s.restoreTableTyping(typing)
+	}
+	if err == nil {
+		err = s.updateDependencies(dependencies)
 	}
 	// SQLite and a substitute flush virtual tables at different times, and each flush changes the counters. Only the
 	// replay of a 0.2.0 log, which chooses no rowids, needs them as SQLite leaves them.

@@ -70,6 +70,7 @@ func (t *translator) runAuditStep(step func()) {
 func (t *translator) auditExpression(e *syntax.Expression, s *scope) operand {
 	result, inexactCount := operand{sql: "NULL"}, t.audit.inexactCount
 	t.runAuditStep(func() { result = t.lowerByKind(e, s) })
+	t.recordConvertedOperands(e)
 	if t.audit.inexactCount > inexactCount {
 		t.audit.inspectInexactUse(e)
 	}
@@ -119,6 +120,9 @@ func (t *translator) auditView(view *Relation) (fields []field, lowered *lowered
 		results := lowered.fields
 		for index := range min(len(results), len(fields)) {
 			fields[index].origins, fields[index].isNotNull = results[index].origins, results[index].isNotNull
+			if isLongerVarchar(results[index].valueType, fields[index].valueType) {
+				fields[index].Type = results[index].Type
+			}
 			fields[index].ignoresCase = results[index].ignoresCase
 			auditor.recordZonedConversion(operand{valueType: results[index].valueType, sql: results[index].sqlName}, fields[index].Kind)
 			// Release 0.3.0 did not record these.

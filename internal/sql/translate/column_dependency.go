@@ -28,6 +28,8 @@ const (
 	propertyType       columnProperty = "type"
 	propertyNotNull    columnProperty = "notnull"
 	propertyPrimaryKey columnProperty = "key"
+	// propertyRepresentation is the type without its length, width or precision. A column of a view can have it too.
+	propertyRepresentation columnProperty = "representation"
 	// propertyCount is the number of columns of the table, for an INSERT without a column list.
 	propertyCount columnProperty = "count"
 )
@@ -57,7 +59,7 @@ func (d columnDependency) computeValue() string {
 
 // recordDependency does nothing unless t lowers a definition and column belongs to a table.
 func (t *translator) recordDependency(column *field, property columnProperty, isPositional bool) {
-	if !t.isDefinition || t.audit != nil || column == nil || column.table == nil || property == propertyType && column.Kind == types.Any {
+	if !t.isDefinition || t.audit != nil && t.getDefinitionIndex() == nil || column == nil || column.table == nil || property == propertyType && column.Kind == types.Any {
 		return
 	}
 	added := columnDependency{column.table, column.definition, property, isPositional}
@@ -69,7 +71,7 @@ func (t *translator) recordDependency(column *field, property columnProperty, is
 
 // reliesOnNotNull reports whether a sort by key may omit the order of NULL.
 func (t *translator) reliesOnNotNull(key operand) bool {
-	if key.isNotNull && t.isDefinition && t.audit == nil && t.isPostgreSQL && key.column != &rowIDField {
+	if key.isNotNull && t.isDefinition && (t.audit == nil && t.isPostgreSQL || t.definitionIndex != nil) && key.column != &rowIDField {
 		t.recordDependency(key.column, propertyNotNull, false)
 		return key.column != nil && key.column.table != nil
 	}
@@ -79,16 +81,18 @@ func (t *translator) reliesOnNotNull(key operand) bool {
 // addDependencyComment returns sql, a lowered view or trigger, with the comment at offset, the end of its name.
 func (t *translator) addDependencyComment(sql string, offset int) string {
 	body := sql[offset:]
-	if match := findDependencyComment(body); match != nil { // The definition comes from a dump.
+	if match := findDependencyComment(body); match != nil { // The definition comes from a dump or from sqlite_schema.
 		body = body[match[1]:]
+		t.checkStoredConversions()
 	}
-	index := requireSuccess(indexDefinition(sql[:offset]+body, t.catalog))
+	index, err := indexDefinition(sql[:offset]+body, t.catalog)
+	t.abortOnCatalogError(err)
 	comment := newDependencyComment(index, offset)
 	for _, used := range t.dependencies {
 		t.addWork(len(index.references) + len(comment.tokens))
 		comment.addDependency(used)
 	}
-	return comment.formatDefinition()
+	return sql[:offset] + formatClause("", comment.formatText()) + body
 }
 
 // dependencyComment collects the entries of the comment at offset in the text of a definition.
@@ -159,11 +163,12 @@ func (c *dependencyComment) findUnresolvedName(name string) int {
 	return -1
 }
 
-func (c *dependencyComment) formatDefinition() string {
+// formatText returns "" if there is no entry.
+func (c *dependencyComment) formatText() string {
 	if len(c.entries) == 0 {
-		return c.text
+		return ""
 	}
-	return c.text[:c.offset] + " " + columnDependencyPrefix + strings.Join(c.entries, "") + " */" + c.text[c.offset:]
+	return columnDependencyPrefix + strings.Join(c.entries, "") + " */"
 }
 
 // findDependencyComment returns the submatch indexes of a comment at the start of body, or nil.
@@ -174,9 +179,24 @@ func findDependencyComment(body string) []int {
 	return nil
 }
 
+// checkStoredConversions examines t.text, a translated definition that is created again. A second translation
+// keeps its calls of package function, so their columns must still have the recorded representation.
+func (t *translator) checkStoredConversions() {
+	index, err := indexDefinition(t.text, t.catalog)
+	t.abortOnCatalogError(err)
+	t.checkColumnDependencies(index.name, func(table *Relation, column *field, property columnProperty, value string) bool {
+		if property == propertyType {
+			recorded := parseTypeName(value)
+			recorded.form = formStored
+			property, value = propertyRepresentation, formatRepresentation(recorded)
+		}
+		return property != propertyRepresentation || !index.isConverted[column.definition] || table.hasProperty(column, property, value)
+	})
+}
+
 // checkColumnDependencies fails the statement if a recorded column of t.text, the stored definition of name, has
 // changed. SQLite itself reports a missing table or column.
-func (t *translator) checkColumnDependencies(name syntax.Token) {
+func (t *translator) checkColumnDependencies(name syntax.Token, isValid func(*Relation, *field, columnProperty, string) bool) {
 	body := t.text[name.EndOffset():]
 	match := findDependencyComment(body)
 	if match == nil {
@@ -192,26 +212,39 @@ func (t *translator) checkColumnDependencies(name syntax.Token) {
 	for entry := range strings.FieldsSeq(body[match[2]:match[3]]) {
 		parts := strings.Split(entry, ":")
 		table := t.findRelation(getName(parts[0]))
-		if table == nil || table.table == nil {
+		if table == nil || table.table == nil && columnProperty(parts[2]) != propertyRepresentation {
 			continue
 		}
 		column := table.findField(getName(parts[1]))
 		if index, err := strconv.Atoi(parts[1][1:]); parts[1][0] == '#' && err == nil && index < len(table.fields) {
 			column = &table.fields[index]
 		}
-		if column == nil || column.definition == nil {
-			continue
+		switch property := columnProperty(parts[2]); {
+		case table.foreignView == nil && (column == nil || isValid(table, column, property, parts[3])):
+		case table.table == nil:
+			t.refuseOutdatedDefinition(name, fmt.Sprintf("view %.64q", getName(parts[0])))
+		case property == propertyCount:
+			t.refuseOutdatedDefinition(name, fmt.Sprintf("table %.64q", table.table.Name.Unquote()))
+		default:
+			t.refuseOutdatedDefinition(name, fmt.Sprintf("column %.64q of table %.64q", column.name, table.table.Name.Unquote()))
 		}
-		current := columnDependency{table: table, column: column.definition, property: columnProperty(parts[2])}
-		if current.computeValue() == parts[3] || current.property == propertyCount && table.hasOnlyGeneratedColumnsAfter(parts[3]) {
-			continue
-		}
-		object := fmt.Sprintf("table %.64q", table.table.Name.Unquote())
-		if current.property != propertyCount {
-			object = fmt.Sprintf("column %.64q of %s", column.name, object)
-		}
-		t.refuseOutdatedDefinition(name, object)
 	}
+}
+
+// hasProperty reports whether a definition that has recorded value can still use column, which belongs to r.
+func (r *Relation) hasProperty(column *field, property columnProperty, value string) bool {
+	if property == propertyRepresentation {
+		return r.formatRepresentation(column) == value
+	}
+	return column.definition == nil || columnDependency{table: r, column: column.definition, property: property}.computeValue() == value ||
+		property == propertyCount && r.hasOnlyGeneratedColumnsAfter(value) ||
+		property == propertyType && isLongerVarchar(parseColumnType(column.definition, r.text), parseTypeName(value))
+}
+
+// isLongerVarchar recognizes a change after which only the limit of an assignment can be outdated, which an audit finds.
+func isLongerVarchar(current, recorded valueType) bool {
+	return current.Kind == types.Text && recorded.Kind == types.Text && !current.isPadded && !recorded.isPadded &&
+		current.IsLimited && recorded.IsLimited && current.Precision > recorded.Precision
 }
 
 // hasOnlyGeneratedColumnsAfter reports whether table r has further columns after the first countText, which an INSERT skips.

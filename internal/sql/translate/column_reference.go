@@ -1,8 +1,10 @@
 package translate
 
 import (
-	"cmp"
+	"slices"
+	"strings"
 
+	"quorate/internal/sql/function"
 	"quorate/internal/sql/syntax"
 )
 
@@ -19,8 +21,13 @@ func (r columnReference) isPositional() bool { return r.name.Kind == syntax.Kind
 type definitionIndex struct {
 	text string
 	// name is that of the view or trigger.
-	name       syntax.Token
-	references []columnReference
+	name         syntax.Token
+	references   []columnReference
+	dependencies []columnDependency
+	// subqueries holds those with an alias in a FROM clause.
+	subqueries []viewCopy
+	// isConverted has the columns whose values a call of package function reads or computes.
+	isConverted map[*syntax.ColumnDefinition]bool
 	// isIncomplete is set if a part of text could not be resolved.
 	isIncomplete bool
 }
@@ -54,12 +61,14 @@ func (t *translator) recordTargets(table *source, columns []*field, names []synt
 // indexDefinition resolves the names in text, a view or trigger in the form that SQLite stores. Like any audit, it
 // skips the parts that it cannot lower.
 func indexDefinition(text string, catalog Catalog) (*definitionIndex, error) {
-	index := &definitionIndex{text: text}
+	index := &definitionIndex{text: text, isConverted: map[*syntax.ColumnDefinition]bool{}}
 	t := translator{translation: &translation{catalog: catalog, definitionIndex: index, coveredWork: unreservedWork},
 		text: text, isDefinition: true, isForeign: true, audit: &audit{}}
 	defer t.expansion.Resize(0)
+	if !t.expansion.RaiseTo(EstimateBytes(text)) {
+		return nil, newMemoryError()
+	}
 	err := catchError(func() {
-		t.addWork(int(EstimateBytes(text) / bytesPerWork))
 		switch tree, _ := syntax.SQLite.Parse(text); tree := tree.(type) {
 		case *syntax.CreateView:
 			index.name = tree.Name
@@ -72,5 +81,29 @@ func indexDefinition(text string, catalog Catalog) (*definitionIndex, error) {
 		}
 		t.addWork(0) // The audit has ignored any excess.
 	})
-	return index, cmp.Or(t.catalogError, err)
+	if err != nil && t.work <= maxWork { // A definition that is too complex for any audit must not prevent a schema change.
+		return nil, newMemoryError()
+	}
+	index.dependencies = t.dependencies
+	return index, t.catalogError
+}
+
+// recordConvertedOperands follows the audit of e, whose references are the last that were recorded.
+func (t *translator) recordConvertedOperands(e *syntax.Expression) {
+	index := t.getDefinitionIndex()
+	if index == nil || e.Call == nil || !strings.HasPrefix(e.Name, function.Prefix) {
+		return
+	}
+	for _, use := range slices.Backward(index.references) {
+		if use.name.Offset < e.Start || use.name.Offset >= e.End {
+			break
+		}
+		index.isConverted[use.field.definition] = true
+	}
+}
+
+func (t *translator) recordConvertedTarget(value operand, column *field) {
+	if index := t.getDefinitionIndex(); index != nil && strings.Contains(value.sql, function.Prefix) {
+		index.isConverted[column.definition] = true
+	}
 }

@@ -14,7 +14,6 @@ const (
 	// A token of an inserted row stays in memory as a node of the tree, and any other also as an operand.
 	insertedTokenBytes, tokenBytes = 200, 600
 	textCopyCount                  = 4
-	bytesPerWork                   = 3
 	// unreservedWork and workPerTextByte are the work that EstimateBytes covers.
 	unreservedWork, workPerTextByte = 1 << 20, 64
 )
@@ -42,7 +41,9 @@ func EstimateBytes(text string) int64 {
 
 // reserveExpansion covers the SQL that was produced beyond t.coveredWork, and the next copy of it.
 func (t *translation) reserveExpansion() {
-	if !t.expansion.RaiseTo(bytesPerWork * int64(t.work-t.coveredWork)) {
-		panic(sqlstate.ConvertError(query.NewError(query.ClassOverloaded, "%v", memory.ErrExhausted)))
+	if !t.expansion.RaiseTo(3 * int64(t.work-t.coveredWork)) {
+		panic(sqlstate.ConvertError(newMemoryError()))
 	}
 }
+
+func newMemoryError() error { return query.NewError(query.ClassOverloaded, "%v", memory.ErrExhausted) }

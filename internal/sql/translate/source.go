@@ -30,12 +30,16 @@ func (t *translator) renameFields(fields []field, names []syntax.Token) []field 
 	return renamed
 }
 
-func (t *translator) findRelation(name string) *Relation {
-	relation, err := t.catalog.GetRelation(name)
+func (t *translator) abortOnCatalogError(err error) {
 	if err != nil {
 		t.catalogError = cmp.Or(t.catalogError, err)
 		panic(sqlstate.ConvertError(err))
 	}
+}
+
+func (t *translator) findRelation(name string) *Relation {
+	relation, err := t.catalog.GetRelation(name)
+	t.abortOnCatalogError(err)
 	t.needsLiterals = t.needsLiterals || t.audit == nil && relation != nil && (relation.table == nil || relation.hasIndexExpression)
 	return relation
 }
@@ -93,8 +97,10 @@ func (t *translator) addSource(s *scope, table *source) {
 func (t *translator) lowerSource(table *syntax.Source, s *scope) string {
 	switch {
 	case table.Select != nil:
+		sourceCount := len(t.sourceNames)
 		subquery := t.lowerSelect(table.Select, s.outer, nil)
-		return t.addSubquery(s, table.Alias, subquery, subquery.fields)
+		t.auditViewCopy(table, subquery, t.sourceNames[sourceCount:])
+		return t.findViewComments(table) + t.addSubquery(s, table.Alias, subquery, subquery.fields)
 	case table.Nested != nil && table.Alias.Kind == syntax.KindEnd:
 		return "(" + t.lowerSources(table.Nested, s) + ")"
 	case table.Nested != nil:
@@ -163,7 +169,7 @@ func (t *translator) addSubquery(s *scope, alias syntax.Token, lowered *loweredQ
 // expandView lowers the query of a view that was stored without translation.
 func (t *translator) expandView(view *Relation) (*loweredQuery, []field) {
 	nested := *t
-	nested.text, nested.isForeign, nested.isPostgreSQL = view.text, true, false
+	nested.text, nested.isForeign, nested.isPostgreSQL, nested.definitionName = view.text, true, false, syntax.Token{}
 	lowered := nested.lowerSelect(view.foreignView.Select, nil, nil)
 	fields := nested.renameFields(lowered.fields, view.foreignView.Columns)
 	for index := range fields {

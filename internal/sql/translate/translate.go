@@ -193,6 +193,8 @@ type translator struct {
 	isForeign bool
 	// audit is set if the result is discarded, because only differences from SQLite are of interest.
 	audit *audit
+	// definitionName is that of the view or trigger that is being audited.
+	definitionName syntax.Token
 }
 
 func catchError(run func()) (err error) {

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"iter"
 	"regexp"
 	"strings"
 
@@ -43,16 +44,44 @@ func (t *translator) formatViewDependency(name syntax.Token, relation *Relation)
 		return ""
 	}
 	t.addWork(len(relation.text))
-	return fmt.Sprintf("%s%x %s */ ", viewDependencyPrefix, name.Unquote(), relation.computeViewDigest())
+	return formatViewComment(name.Unquote(), relation) + " "
+}
+
+func formatViewComment(name string, view *Relation) string {
+	return fmt.Sprintf("%s%x %s */", viewDependencyPrefix, name, view.computeViewDigest())
+}
+
+// findViewComments returns the comments right before table, a subquery of a stored or dumped definition.
+func (t *translator) findViewComments(table *syntax.Source) string {
+	start := table.Start
+	for t.isDefinition && strings.HasSuffix(t.text[:start], " */ ") {
+		offset := strings.LastIndex(t.text[:start], "/*")
+		if offset < 0 || viewDependencyPattern.FindString(t.text[offset:start]) != t.text[offset:start-1] {
+			break
+		}
+		start = offset
+	}
+	return t.text[start:table.Start]
+}
+
+// listViewDependencies yields the name and digest in each such comment of text.
+func listViewDependencies(text string) iter.Seq2[string, string] {
+	return func(yield func(name, digest string) bool) {
+		for _, match := range viewDependencyPattern.FindAllStringSubmatch(text, -1) {
+			if !yield(string(requireSuccess(hex.DecodeString(match[1]))), match[2]) {
+				return
+			}
+		}
+	}
 }
 
 // checkDependencies fails the statement if t.text, the stored definition of name, depends on a view or
 // column that has changed.
 func (t *translator) checkDependencies(name syntax.Token) {
-	t.checkColumnDependencies(name)
-	for _, match := range viewDependencyPattern.FindAllStringSubmatch(t.text, -1) {
-		viewName := string(requireSuccess(hex.DecodeString(match[1])))
-		if t.findRelation(viewName).computeViewDigest() != match[2] {
+	t.definitionName = name
+	t.checkColumnDependencies(name, (*Relation).hasProperty)
+	for viewName, digest := range listViewDependencies(t.text) {
+		if t.findRelation(viewName).computeViewDigest() != digest {
 			t.refuseOutdatedDefinition(name, fmt.Sprintf("view %.64q", viewName))
 		}
 	}

@@ -185,6 +185,7 @@ func (t *translator) assignRow(values []operand, targets []*field) []operand {
 		panic(sqlstate.NewError(sqlstate.SyntaxError, "%d values are given for %d columns", len(values), len(targets)))
 	}
 	for index, value := range values {
+		t.recordConvertedTarget(value, targets[index])
 		values[index] = t.assignCheckedValue(value, targets[index])
 	}
 	return values
