@@ -87,7 +87,7 @@ var plainStatements = []string{
 	"UPDATE u SET other = $1 WHERE I = 5",
 	"CREATE TABLE v (id INTEGER PRIMARY KEY, -- key\n n NUMERIC(9, 2) DEFAULT 0.5 CHECK (n >= 0.01), d DATE DEFAULT CURRENT_DATE CHECK (d > '2020-01-01'))",
 	"CREATE UNIQUE INDEX w ON t (z DESC, s COLLATE nocase) WHERE b",
-	"CREATE TRIGGER w /* quorate columns 1: 17:27:type:numeric(9,2) 17:31:type:timestamptz */ " +
+	"CREATE TRIGGER w /* quorate columns 1: 5:9:type:numeric(9,2) 17:19:type:numeric(9,2) 17:21:type:timestamptz 5:31:type:timestamptz */ " +
 		"AFTER UPDATE OF n ON t WHEN new.n > old.n BEGIN INSERT INTO t (n, z) VALUES (old.n, old.z); END",
 }
 
