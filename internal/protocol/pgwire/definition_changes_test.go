@@ -25,7 +25,10 @@ var definitionChangeScripts = map[string]string{
 		pg: CREATE TABLE orders (currency VARCHAR(20))
 		pg: CREATE TABLE ledger (currency CHAR(3))
 		pg: CREATE TRIGGER post AFTER INSERT ON orders BEGIN INSERT INTO ledger (currency) VALUES (new.currency); END
-		pg: INSERT INTO orders VALUES ('EUR') RETURNING currency => EUR`,
+		pg: INSERT INTO orders VALUES ('EUR') RETURNING currency => EUR
+		pg: CREATE TRIGGER copy AFTER INSERT ON orders BEGIN INSERT INTO ledger SELECT currency FROM orders; END
+		pg: INSERT INTO orders VALUES ('USD')
+		pg: INSERT INTO orders VALUES ('EURO') => error: 22001`,
 	"ParameterBesideDateAndTimestamp": `
 		pg: CREATE TABLE orders (id INTEGER PRIMARY KEY, created_at TIMESTAMP, billed_on DATE)
 		pg: INSERT INTO orders VALUES (1, '2026-01-01 10:00', '2026-04-01')
@@ -128,6 +131,18 @@ var definitionChangeScripts = map[string]string{
 		pg: INSERT INTO a VALUES ('Acme')
 		pg: SELECT name FROM v => Acme
 		pg: DELETE FROM b => error: 0A000`,
+	"PrefixOfMixedPaddedText": `
+		pg: CREATE TABLE t (a CHAR(3), b CHAR(5))
+		pg: INSERT INTO t VALUES ('a', 'b')
+		pg: SELECT greatest(a, b) LIKE 'b%', least(a, b) ILIKE '%B%' FROM t => t|f
+		pg: SELECT greatest(a, b) LIKE 'b_%' FROM t => error: 0A000
+		pg: SELECT greatest(a, b) LIKE 'b\%' FROM t => error: 0A000`,
+	"ReturningWithOwnSetNull": `
+		pg: CREATE TABLE t (id INTEGER PRIMARY KEY, manager INTEGER REFERENCES t ON DELETE SET NULL ON UPDATE CASCADE)
+		pg: INSERT INTO t VALUES (1, NULL), (2, 1), (3, 2), (4, 3)
+		pg: DELETE FROM t WHERE manager > 0 RETURNING manager => error: 0A000
+		pg: UPDATE t SET id = id + 10 RETURNING id => error: 0A000
+		pg: DELETE FROM t WHERE manager > 0 RETURNING id => 2|3|4`,
 	"ParameterInClauseOrder": `
 		pg: CREATE TABLE t (d DATE, s TIMESTAMP, z TIMESTAMPTZ, n NUMERIC(9,2), r FLOAT8)
 		pg: INSERT INTO t VALUES ('2026-03-02', '2026-03-01 09:00', '2026-03-01 09:00Z', 0.29, 200)

@@ -57,6 +57,9 @@ func TestKnownTranslationBugs(t *testing.T) {
 			pg: DELETE FROM parent => error: 23503`},
 		{"RefusedShift", "query-31", `
 			pg: SELECT 1 << 40 => 256`},
+		{"RefusedChangeOfConflictTarget", "query-31", `
+			pg: CREATE TABLE t (k INTEGER UNIQUE)
+			pg: INSERT INTO t VALUES (1), (2) ON CONFLICT (k) DO UPDATE SET k = t.k + 10 RETURNING k => 1|2`},
 	} {
 		t.Run(test.name, func(t *testing.T) { require.KnownBug(t, test.bugName, runSteps(t, test.script)) })
 	}

@@ -9,6 +9,7 @@ import (
 	"quorate/internal/protocol/pgwire/wire"
 	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
+	"quorate/internal/sql/types"
 )
 
 const (
@@ -24,13 +25,17 @@ type binding struct {
 }
 
 // appendParameters decodes the parameters that the statement uses, with the types of current.
-func (b *binding) appendParameters(values []query.Value, current *plan.Plan) ([]query.Value, error) {
-	fields := wire.NewFields(b.parameterData)
-	for index := range b.ParameterCount {
+func (run *execution) appendParameters(values []query.Value, current *plan.Plan) ([]query.Value, error) {
+	fields := wire.NewFields(run.parameterData)
+	for index := range run.ParameterCount {
 		var value query.Value
 		if data, isNull := fields.ReadParameter(); !isNull {
 			var err error
-			value, err = current.DecodeParameter(index, data, b.parameterFormats.IsBinary(index))
+			isBinary := run.parameterFormats.IsBinary(index)
+			value, err = current.DecodeParameter(index, data, isBinary)
+			if err == nil && current.Parameters[index].IsLocalTime && (isBinary || types.HasUTCOffset(data)) {
+				value, err = convertToLocalTime(value, run.settings.ClientTimeZone)
+			}
 			if err != nil {
 				return values, sqlstate.AddContext(err, "parameter $%d", index+1)
 			}

@@ -1,8 +1,12 @@
 package pgwire
 
 import (
+	"time"
+	_ "time/tzdata" // A container may have no time zone database.
+
 	"quorate/internal/protocol/pgwire/datatype"
 	"quorate/internal/protocol/pgwire/wire"
+	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
 	"quorate/internal/sql/types"
 )
@@ -16,13 +20,35 @@ func (run *execution) checkTimeZone() error {
 	fields := wire.NewFields(run.parameterData)
 	for index := range run.ParameterCount {
 		data, isNull := fields.ReadParameter()
-		if !isNull && run.currentPlan.ParameterTypes[index] == datatype.Timestamptz && !run.parameterFormats.IsBinary(index) && !types.HasUTCOffset(data) {
+		if !isNull && run.currentPlan.ParameterTypes[index] == datatype.Timestamptz && !run.parameterFormats.IsBinary(index) && !types.HasUTCOffset(data) &&
+			!run.currentPlan.Parameters[index].IsLocalTime {
 			use = "a timestamptz parameter without a UTC offset"
 		}
 	}
 	if use == "" {
 		return nil
 	}
+	return newTimeZoneError(use, zone)
+}
+
+// convertToLocalTime returns the date and time of value, a timestamptz, in the named zone. "" stands for UTC.
+func convertToLocalTime(value query.Value, zone string) (query.Value, error) {
+	if zone == "" {
+		return value, nil
+	}
+	location, err := time.LoadLocation(zone)
+	if err != nil || location == time.Local {
+		return value, newTimeZoneError("the conversion of timestamptz to date", zone)
+	}
+	instant, err := types.Timestamptz.ReadTime(value)
+	if err != nil {
+		return value, err
+	}
+	_, offsetSeconds := instant.In(location).Zone()
+	return types.Timestamp.NewTime(instant.Add(time.Duration(offsetSeconds) * time.Second))
+}
+
+func newTimeZoneError(use, zone string) error {
 	return sqlstate.NewError(sqlstate.FeatureNotSupported, "%s depends on the time zone, and only UTC is supported: the driver asked for %.64q", use, zone).
 		WithHint("To compute in UTC, add options=-c%20timezone=UTC to the JDBC URL, or run SET TIME ZONE 'UTC'.")
 }

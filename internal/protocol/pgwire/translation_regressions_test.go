@@ -178,8 +178,10 @@ var storedValueScripts = map[string]string{
 		pg: INSERT INTO t SELECT CURRENT_TIMESTAMP UNION ALL VALUES (CURRENT_TIMESTAMP)
 		libsql: SELECT count(datetime(at)) FROM t => 4`,
 	"LateFloatInValues": `
-		pg: SELECT 9007199254740993 EXCEPT SELECT 9007199254740992 UNION ALL VALUES (1), (0.5::float8) => error: 0A000
-		pg: SELECT 0.1::float4 EXCEPT SELECT 0.1 UNION ALL SELECT 0.5::float8 => error: 0A000
+		pg: SELECT 9007199254740993 EXCEPT SELECT 9007199254740992 UNION ALL VALUES (1), (0.5::float8) => 9.007199254740992e+15|1|0.5
+		pg: SELECT 0.1::float4 EXCEPT SELECT 0.1 UNION ALL SELECT 0.5::float8 => 0.5
+		pg: SELECT 1.5 AS n UNION SELECT 2 UNION SELECT 0.5::float8 ORDER BY n => 0.5|1.5|2
+		pg: SELECT 1 UNION SELECT 2 INTERSECT SELECT 2::float8 => error: 0A000
 		pg: SELECT 0.1::float4 EXCEPT SELECT 0.1 UNION ALL SELECT 0.5::float4 => 0.5`,
 	"DistinctJSON": `
 		pg: SELECT '1'::json IS DISTINCT FROM ('1'::json -> 'a') => error: 42883
@@ -228,7 +230,19 @@ func TestDateOfParameterInClientTimeZone(t *testing.T) {
 		t.Errorf("result %s, expected 2026-03-01", result.Rows[0][0])
 	}
 	// JDBC's setDate declares no type, and appends the offset of the JVM.
-	require.KnownBug(t, "clients2-6", client.ExecParams(t.Context(), "SELECT date($1)", [][]byte{[]byte("2026-03-01 +01")}, nil, nil, nil).Read().Err)
+	for text, expected := range map[string]string{
+		"2026-03-01 +01": "2026-03-01", "2026-03-01 23:30": "2026-03-01", "2026-03-01 22:30Z": "2026-03-01", "2026-07-01 22:30Z": "2026-07-02",
+	} {
+		for _, declaredTypes := range [][]uint32{nil, {uint32(datatype.Timestamptz)}} {
+			result = client.ExecParams(t.Context(), "SELECT date($1)", [][]byte{[]byte(text)}, declaredTypes, nil, nil).Read()
+			if require.NoError(t, result.Err); string(result.Rows[0][0]) != expected {
+				t.Errorf("date(%q) is %s, expected %s", text, result.Rows[0][0], expected)
+			}
+		}
+	}
+	if client.ExecParams(t.Context(), "SELECT date($1), $1", [][]byte{[]byte("2026-03-01 +01")}, nil, nil, nil).Read().Err == nil {
+		t.Error("a parameter that is both a local date and an instant was accepted")
+	}
 }
 
 func TestLiteralInTriggerDependsOnClientTimeZone(t *testing.T) {

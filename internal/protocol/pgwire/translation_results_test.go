@@ -184,7 +184,7 @@ var translationScripts = map[string]string{
 	"DistinctJSONNumbers": `
 		pg: SELECT json_group_array(DISTINCT column1 * 2) FROM (VALUES (1.25), (1.25)) v => [2.5]`,
 	"LateFloatInCompound": `
-		pg: SELECT 9007199254740993 EXCEPT SELECT 9007199254740992 UNION ALL SELECT 0.5::float8 => error: 0A000`,
+		pg: SELECT 9007199254740993 EXCEPT SELECT 9007199254740992 UNION ALL SELECT 0.5::float8 => 9.007199254740992e+15|0.5`,
 	"LongSourceList": "pg: CREATE TABLE t (n INTEGER)\npg: SELECT 1 FROM t" + strings.Repeat(", t", 200) + " => error: limit of 200 tables",
 }
 

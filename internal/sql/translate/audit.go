@@ -69,7 +69,7 @@ func (t *translator) runAuditStep(step func()) {
 // auditExpression takes an expression that cannot be lowered for a dynamic value, so that the audit continues.
 func (t *translator) auditExpression(e *syntax.Expression, s *scope) operand {
 	result, inexactCount := operand{sql: "NULL"}, t.audit.inexactCount
-	t.runAuditStep(func() { result = t.lowerByKind(e, s) })
+	t.runAuditStep(func() { result = t.lowerByKind(skipPaddingRemoval(e), s) })
 	t.recordConvertedOperands(e)
 	if t.audit.inexactCount > inexactCount {
 		t.audit.inspectInexactUse(e)

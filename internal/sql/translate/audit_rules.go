@@ -90,8 +90,7 @@ func (a *audit) inspectRounding(name string, value, scale operand) {
 
 // inspectLimit finds a value that may exceed the length or the integer width of column, which SQLite ignores.
 func (a *audit) inspectLimit(value operand, column *field) {
-	if a == nil || !column.IsLimited || column.Kind != types.Text && column.Kind != types.Integer || value.Kind == types.Any || value.isNull() ||
-		storeCallPattern.MatchString(value.sql) { // inspectStoredType compares its type.
+	if a == nil || !column.IsLimited || column.Kind != types.Text && column.Kind != types.Integer || value.Kind == types.Any || value.isNull() {
 		return
 	}
 	const maxFormattedLength = 36 // That of a UUID, which no integer, date or timestamp exceeds.
@@ -159,8 +158,15 @@ func (a *audit) inspectAssignment(value operand, column *field) {
 var numericArithmetic = regexp.MustCompile(function.Prefix + `numeric_(add|subtract|multiply|divide|avg)\(`)
 
 // storeCallPattern matches the call with which a translated definition rounds a value to the type of a column.
-// For a CHAR(n), removePadding encloses it.
-var storeCallPattern = regexp.MustCompile("^(?:rtrim[(])?`" + function.Prefix + "store`" + `\(.*, '([a-z0-9]+\([0-9,]+\))'\)\)?$`)
+var storeCallPattern = regexp.MustCompile("^`" + function.Prefix + "store`" + `\(.*, '([a-z0-9]+\([0-9,]+\))'\)$`)
+
+// skipPaddingRemoval returns the operand of e if e is the call with which removePadding encloses such a call.
+func skipPaddingRemoval(e *syntax.Expression) *syntax.Expression {
+	if e.Call != nil && e.Name == "rtrim" && len(e.Operands) == 1 && e.Operands[0].Call != nil && e.Operands[0].Name == function.Prefix+"store" {
+		return e.Operands[0]
+	}
+	return e
+}
 
 // inspectStoredType finds a definition of release 0.3.0 or 0.4.0, which has no dependency comment, whose
 // target column has received another type.

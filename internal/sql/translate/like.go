@@ -2,6 +2,7 @@ package translate
 
 import (
 	"bytes"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -12,6 +13,9 @@ import (
 	"quorate/internal/sql/types"
 )
 
+// prefixPatternEnd matches a pattern of LIKE whose result no trailing space can change.
+var prefixPatternEnd = regexp.MustCompile(`[^ %_\\]%$`)
+
 // lowerLike uses GLOB, which respects case and can search an index. values are the operands of e as text.
 func lowerLike(e *syntax.Expression, values []operand) operand {
 	escape := newTextConstant(`\`)
@@ -20,6 +24,9 @@ func lowerLike(e *syntax.Expression, values []operand) operand {
 	}
 	if e.Name == "LIKE" && (values[0].ignoresCase || values[1].ignoresCase) { // SQLite's operator follows that collation and its indexes.
 		return newOperation(types.Boolean, values[0].enclose()+getNegation(e)+" LIKE "+values[1].enclose()+" ESCAPE "+escape.enclose())
+	}
+	if hasUnknownPadding(values[0]) && len(values) == 2 && values[1].constant != nil && prefixPatternEnd.Match(values[1].constant.Bytes()) {
+		values[0] = removePaddedCollation(values[0])
 	}
 	text, pattern := restorePadding(values[0]), convertPattern(values[1], escape)
 	if e.Name == "ILIKE" {

@@ -43,6 +43,7 @@ func (t *translator) lowerSelect(tree *syntax.Select, outer *scope, table *commo
 	if table != nil && table.isRecursive {
 		t.mergeRecursiveCores(q)
 	} else {
+		t.encloseEarlyComparisons(q, outer)
 		t.mergeCores(q, nil)
 	}
 	t.prepareResultKeys(q)
@@ -89,28 +90,54 @@ func (t *translator) mergeCores(q *loweredQuery, convert func(operand) operand) 
 	assignSQLNames(q.fields)
 }
 
-// checkEarlyComparison refuses a compound query that compares numbers in the column at columnIndex
-// before a later part makes it float4 or float8. mergeCores would convert them before that comparison.
+// encloseEarlyComparisons moves the cores before each result of findLateWidening into a subquery.
+func (t *translator) encloseEarlyComparisons(q *loweredQuery, outer *scope) {
+	for columnIndex := 0; len(q.cores) > 2 && columnIndex < len(q.cores[0].names); {
+		index := t.findLateWidening(q, columnIndex)
+		if index < 0 || q.tree.Operators[index-1] == "INTERSECT" { // That binds more tightly in PostgreSQL.
+			columnIndex++
+			continue
+		}
+		tree, earlier := *q.tree, &syntax.Select{Cores: q.tree.Cores[:index], Operators: q.tree.Operators[:index-1]}
+		first := &syntax.Core{Columns: []syntax.ResultColumn{{}}, From: []*syntax.Source{{Select: earlier}}}
+		tree.Cores, tree.Operators = append([]*syntax.Core{first}, tree.Cores[index:]...), tree.Operators[index-1:]
+		q.tree, q.cores = &tree, append([]*loweredCore{t.lowerCore(first, outer)}, q.cores[index:]...)
+	}
+}
+
+// checkEarlyComparison refuses a result of findLateWidening, which remains only in a recursive query or after INTERSECT.
 func (t *translator) checkEarlyComparison(q *loweredQuery, columnIndex int) {
+	if t.findLateWidening(q, columnIndex) >= 0 {
+		panic(sqlstate.NewError(sqlstate.FeatureNotSupported, "column %d of a compound query gets another floating-point type after its values are compared", columnIndex+1).
+			WithHint("Put the parts before the floating-point one in a subquery."))
+	}
+}
+
+// findLateWidening returns the index of a core that makes the column at columnIndex float4 or float8 after its
+// numbers were compared, or -1. mergeCores would convert them before that comparison.
+func (t *translator) findLateWidening(q *loweredQuery, columnIndex int) int {
 	hasNumber, comparesNumbers, hasFloat4 := false, false, false
 	for index, core := range q.cores {
 		values := make([]operand, len(core.rows))
 		for rowIndex, results := range core.rows {
+			if columnIndex >= len(results) { // mergeCores reports that.
+				return -1
+			}
 			values[rowIndex] = results[columnIndex]
 		}
 		hasFloat8 := slices.ContainsFunc(values, func(value operand) bool { return value.Kind == types.Float && !isFloat4(value) })
 		isWidened := hasFloat8 || !hasFloat4 && slices.ContainsFunc(values, isFloat4)
 		if isWidened && comparesNumbers && t.isPostgreSQL {
-			panic(sqlstate.NewError(sqlstate.FeatureNotSupported, "column %d of a compound query gets another floating-point type after its values are compared", columnIndex+1).
-				WithHint("Put the parts before the floating-point one in a subquery."))
+			return index
 		}
 		if hasFloat8 {
-			return
+			break
 		}
 		hasFloat4 = hasFloat4 || isWidened
 		hasNumber = hasNumber || slices.ContainsFunc(values, func(value operand) bool { return value.Kind.IsNumber() })
 		comparesNumbers = comparesNumbers || hasNumber && index > 0 && q.tree.Operators[index-1] != "UNION ALL"
 	}
+	return -1
 }
 
 // mergeRecursiveCores requires that the recursive part keeps the types with which it read the table.

@@ -135,6 +135,7 @@ func lowerDate(t *translator, c *call) operand {
 			}
 			c.arguments[0] = t.convertKind(argument, types.Timestamptz)
 		}
+		c.arguments[0] = t.bindAsLocalTime(c.arguments[0])
 		if argument := c.arguments[0]; argument.Kind.HasDate() || t.isPostgreSQL && !isNative(argument.Kind) && argument.Kind != types.Numeric ||
 			argument.Kind == types.Text && !strings.EqualFold(argument.sql, "'now'") {
 			return t.castValue(argument, types.Type{Kind: types.Date})

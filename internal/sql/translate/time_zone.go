@@ -55,6 +55,29 @@ func (t *translator) recordZonedConversion(value operand, kind types.Kind) {
 	}
 }
 
+// bindAsLocalTime returns value, the argument of date(), as a timestamp if it is the only use of a timestamptz parameter.
+func (t *translator) bindAsLocalTime(value operand) operand {
+	e := t.scale.expression.Operands[0]
+	if t.isSQLiteClient || value.Kind != types.Timestamptz || e.Kind != syntax.ExpressionParameter {
+		return value
+	}
+	index := t.getParameterIndex(e.Token)
+	if t.parameterUseCounts == nil {
+		t.parameterUseCounts = make([]int, len(t.parameters))
+		scanner := syntax.PostgreSQL.NewScanner(t.text)
+		for token := scanner.Next(); token.Kind != syntax.KindEnd; token = scanner.Next() {
+			if token.Kind == syntax.KindParameter {
+				t.parameterUseCounts[t.getParameterIndex(token)]++
+			}
+		}
+	}
+	if t.parameterUseCounts[index] > 1 {
+		return value
+	}
+	t.parameters[index].IsLocalTime = true
+	return value.withKind(types.Timestamp)
+}
+
 // recordZonedCall inspects a call of the element of function.Scalars with the given name.
 func (t *translator) recordZonedCall(name string, arguments ...operand) {
 	zonedCount := 0

@@ -44,6 +44,9 @@ type Parameter struct {
 	// IsAmbiguous marks text that is compared with a value from SQLite's JSON functions. It would
 	// not match a JSON number or boolean that is spelled alike.
 	IsAmbiguous bool
+	// IsLocalTime marks a Timestamptz whose only use is date(). The caller must bind the date and time that it has in
+	// the time zone of the session.
+	IsLocalTime bool
 }
 
 // Column is one result column.
@@ -68,6 +71,8 @@ type Result struct {
 	HasReturningStar bool
 	// TimeZoneUse describes an operation whose result depends on the time zone of the session, if there is one.
 	TimeZoneUse string
+	// OmittedLockError is set if SQL lacks a locking clause of the statement. An interactive transaction must fail with it.
+	OmittedLockError error
 	// Precondition is that of query.Statement. It scans the tables of ScannedColumns, which lack a form index.
 	Precondition   string
 	ScannedColumns []ColumnName
@@ -159,6 +164,8 @@ type translation struct {
 	clauseNumber int
 	// reusesParameter is set if a parameter occurs again after its kind was inferred.
 	reusesParameter bool
+	// parameterUseCounts is nil until bindAsLocalTime needs it.
+	parameterUseCounts []int
 	// followsClauseOrder is set if only the kinds of the parameters are of interest. See inferInClauseOrder.
 	followsClauseOrder bool
 	// volatileCount counts the calls of functions that return another value each time.

@@ -195,7 +195,7 @@ func (t *translator) assignRow(values []operand, targets []*field) []operand {
 func (t *translator) lowerFilter(write *syntax.Write, target writeTarget, where *syntax.Expression, ordering *syntax.Ordering) (string, []field) {
 	condition := t.lowerCondition(where, target.scope)
 	if write.Returning != nil {
-		t.checkReturnedRows(target, where)
+		t.checkReturnedRows(target, where, write.Returning)
 	}
 	returning, fields := t.lowerReturning(write, target)
 	orderBy := formatClause("ORDER BY ", t.lowerSortKeys(ordering.OrderBy, target.scope))
