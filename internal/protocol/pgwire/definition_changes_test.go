@@ -143,6 +143,25 @@ var definitionChangeScripts = map[string]string{
 		pg: DELETE FROM t WHERE manager > 0 RETURNING manager => error: 0A000
 		pg: UPDATE t SET id = id + 10 RETURNING id => error: 0A000
 		pg: DELETE FROM t WHERE manager > 0 RETURNING id => 2|3|4`,
+	"NestedLockOutsideTransaction": `
+		pg: CREATE TABLE t (n INTEGER)
+		pg: INSERT INTO t SELECT n FROM t FOR SHARE
+		pg: SELECT EXISTS (SELECT 1 FROM t FOR UPDATE) => f
+		pg: SELECT EXISTS (SELECT 1 FROM t FOR UPDATE SKIP LOCKED) => error: 0A000
+		pg: BEGIN
+		pg: SELECT EXISTS (SELECT 1 FROM t FOR UPDATE) => error: 0A000
+		pg: ROLLBACK
+		pg: BEGIN
+		pg: INSERT INTO t SELECT n FROM t FOR SHARE => error: 0A000`,
+	"RenamedTargetOfUpsertInTrigger": `
+		libsql: CREATE TABLE sales (n INTEGER)
+		libsql: CREATE TABLE totals (k INTEGER UNIQUE, n INTEGER)
+		libsql: CREATE TRIGGER r AFTER INSERT ON sales BEGIN INSERT INTO totals VALUES (1, new.n) ON CONFLICT (k) DO UPDATE SET n = totals.n + excluded.n WHERE "EXCLUDED".n > 0; END
+		libsql: ALTER TABLE totals RENAME TO sums
+		pg: ALTER TABLE main.sums RENAME COLUMN n TO amount
+		pg: ALTER TABLE main.sums RENAME TO balances
+		libsql: INSERT INTO sales VALUES (100), (5), (-1)
+		pg: SELECT amount FROM balances => 105`,
 	"ParameterInClauseOrder": `
 		pg: CREATE TABLE t (d DATE, s TIMESTAMP, z TIMESTAMPTZ, n NUMERIC(9,2), r FLOAT8)
 		pg: INSERT INTO t VALUES ('2026-03-02', '2026-03-01 09:00', '2026-03-01 09:00Z', 0.29, 200)

@@ -108,6 +108,9 @@ func (c *connection) runInteractively(run *execution) (err error) {
 	if run.currentPlan, err = c.getCurrentPlan(run.statement); err != nil {
 		return err
 	}
+	if err := run.currentPlan.OmittedLockError; err != nil {
+		return err
+	}
 	if err := run.checkTimeZone(); err != nil {
 		return err
 	}

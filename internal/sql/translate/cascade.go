@@ -98,36 +98,11 @@ func (t *translator) auditCascades(parent *Relation, events eventSet) {
 }
 
 // checkReturnedRows refuses RETURNING if the foreign key action of one selected row could change or delete another first.
-func (t *translator) checkReturnedRows(target writeTarget, where *syntax.Expression, results []syntax.ResultColumn) {
-	if t.isPostgreSQL && containsName(t.cascadedNames, target.name) && !t.selectsByKey(target, where) && !t.areUnaffectedByActions(target, results) {
+func (t *translator) checkReturnedRows(target writeTarget, where *syntax.Expression) {
+	if t.isPostgreSQL && containsName(t.cascadedNames, target.name) && !t.selectsByKey(target, where) {
 		panic(sqlstate.NewError(sqlstate.FeatureNotSupported, "RETURNING cannot return several rows of table %.64q, which a foreign key action also changes", target.name).
 			WithHint("Select the rows in a separate statement of the same transaction."))
 	}
-}
-
-// areUnaffectedByActions reports whether the actions on target only assign its own foreign keys, as ON DELETE SET NULL
-// does, and results are other plain columns.
-func (t *translator) areUnaffectedByActions(target writeTarget, results []syntax.ResultColumn) bool {
-	isAffected := func(result syntax.ResultColumn) bool {
-		if result.Expression == nil || result.Expression.Kind != syntax.ExpressionColumn {
-			return true
-		}
-		column := target.table.findField(result.Expression.Token.Unquote())
-		return column == nil || column.definition == nil || column.definition.IsInForeignKey || column.definition.Generated != nil
-	}
-	indirectCount := 0
-	for _, name := range t.cascadedNames {
-		if strings.EqualFold(name, target.name) {
-			indirectCount++
-		}
-	}
-	for _, action := range target.relation.cascades {
-		if action.parentEvent == eventDelete && action.childEvent&eventDelete == 0 && strings.EqualFold(action.child.Unquote(), target.name) {
-			indirectCount--
-		}
-	}
-	_, isDelete := t.scale.statement.(*syntax.Delete)
-	return isDelete && indirectCount == 0 && len(target.relation.triggers) == 0 && !slices.ContainsFunc(results, isAffected)
 }
 
 // selectsByKey reports whether where fixes each column of a PRIMARY KEY or UNIQUE constraint of target, which is a table.

@@ -30,7 +30,7 @@ func (d storedDefinition) lacksDependencies() bool {
 		d.objectType == "trigger" && (strings.Contains(d.text, function.Prefix) || strings.Contains(d.text, " AS `"))
 }
 
-func (i *dependencyInference) inferComments(definition storedDefinition) (insertions []commentInsertion) {
+func (i *dependencyInference) inferComments(definition storedDefinition) (edits []tokenEdit) {
 	if !definition.lacksDependencies() {
 		return nil
 	}
@@ -41,7 +41,9 @@ func (i *dependencyInference) inferComments(definition storedDefinition) (insert
 	tokens := syntax.Tokenize(definition.text)
 	insertComment := func(offset int, text string) {
 		next, _ := slices.BinarySearchFunc(tokens, offset, func(token syntax.Token, offset int) int { return cmp.Compare(token.Offset, offset) })
-		insertions = append(insertions, commentInsertion{next - 1, text})
+		if edit := (tokenEdit{tokenNumber: next - 1, text: text}); !slices.Contains(edits, edit) {
+			edits = append(edits, edit)
+		}
 	}
 	if comment := inferColumnComment(index, definition.objectType == "view"); comment != "" {
 		insertComment(index.name.EndOffset(), comment)
@@ -51,8 +53,7 @@ func (i *dependencyInference) inferComments(definition storedDefinition) (insert
 			insertComment(subquery.offset, formatViewComment(view.name, i.findRelation(view.name)))
 		}
 	}
-	slices.SortStableFunc(insertions, func(left, right commentInsertion) int { return cmp.Compare(left.tokenNumber, right.tokenNumber) })
-	return slices.Compact(insertions)
+	return edits
 }
 
 func (i *dependencyInference) getViewCopies() []viewCopy {

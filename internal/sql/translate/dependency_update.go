@@ -2,6 +2,7 @@ package translate
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	"quorate/internal/query"
@@ -10,21 +11,22 @@ import (
 
 // DependencyUpdate maintains the dependency comments of views and triggers across one schema change. A definition
 // from before release 0.5.0 receives them, as they were before the change. RENAME rewrites both a view and its
-// copies, so their digests follow it.
+// copies, so their digests follow it. The update also undoes the rewriting of the name excluded; see listExcludedQualifiers.
 type DependencyUpdate struct {
 	schema SchemaReader
-	// insertions holds the new comments of each definition.
-	insertions map[definitionKey][]commentInsertion
+	// edits holds the changes to each definition.
+	edits map[definitionKey][]tokenEdit
 	// viewComments maps the name of a view to its valid comment before a RENAME.
 	viewComments map[string]string
 }
 
 type definitionKey struct{ objectType, name string }
 
-// commentInsertion is text that follows a token, whose number RENAME does not change.
-type commentInsertion struct {
-	tokenNumber int
-	text        string
+// tokenEdit is text that follows or replaces a token, whose number RENAME does not change.
+type tokenEdit struct {
+	isReplacement bool
+	tokenNumber   int
+	text          string
 }
 
 // schemaCatalog is a Catalog of the relations as they are stored. It is valid until the schema changes.
@@ -61,24 +63,43 @@ func (s SchemaReader) listDefinitions() (definitions []storedDefinition, _ error
 	return definitions, err
 }
 
-// classifyChange reports whether sql drops a table, a view or a part of a table, and whether it renames one.
-func classifyChange(sql string) (isDrop, isRename bool) {
+// classifyChange reports whether sql drops a table, a view or a part of a table. renamedTable is set by RENAME
+// of that table or of one of its columns.
+func classifyChange(sql string) (isDrop bool, renamedTable syntax.Token) {
 	scanner := syntax.NewScanner(sql)
 	if verb, object := scanner.Next(), scanner.Next(); !verb.Is("ALTER") {
-		return verb.Is("DROP") && object.IsAny("TABLE", "VIEW"), false
+		return verb.Is("DROP") && object.IsAny("TABLE", "VIEW"), syntax.Token{}
 	}
-	scanner.Next()
-	action := scanner.Next()
+	name, action := scanner.Next(), scanner.Next()
 	if action.Is(".") {
-		scanner.Next()
-		action = scanner.Next()
+		name, action = scanner.Next(), scanner.Next()
 	}
-	return action.IsAny("DROP", "ALTER"), action.Is("RENAME")
+	if action.Is("RENAME") {
+		return false, name
+	}
+	return action.IsAny("DROP", "ALTER"), syntax.Token{}
+}
+
+// listExcludedQualifiers returns the edits that restore each "excluded." in text. When the target of a trigger's
+// upsert is renamed, SQLite replaces that qualifier too, so the upsert would read the existing row instead.
+func listExcludedQualifiers(text string, renamedTable syntax.Token) (edits []tokenEdit) {
+	const name = "excluded"
+	if strings.EqualFold(renamedTable.Unquote(), name) || !strings.Contains(strings.ToLower(text), name) {
+		return nil
+	}
+	tokens := syntax.Tokenize(text)
+	for number, token := range tokens[:len(tokens)-1] {
+		if strings.EqualFold(token.Unquote(), name) && tokens[number+1].Is(".") {
+			edits = append(edits, tokenEdit{isReplacement: true, tokenNumber: number, text: token.Text})
+		}
+	}
+	return edits
 }
 
 // PrepareDependencyUpdate must precede sql, one schema change.
 func (s SchemaReader) PrepareDependencyUpdate(sql string) (DependencyUpdate, error) {
-	isDrop, isRename := classifyChange(sql)
+	isDrop, renamedTable := classifyChange(sql)
+	isRename := renamedTable.Kind != syntax.KindEnd
 	if !isDrop && !isRename {
 		return DependencyUpdate{}, nil
 	}
@@ -86,19 +107,23 @@ func (s SchemaReader) PrepareDependencyUpdate(sql string) (DependencyUpdate, err
 	if err != nil {
 		return DependencyUpdate{}, err
 	}
-	update := DependencyUpdate{s, map[definitionKey][]commentInsertion{}, map[string]string{}}
+	update := DependencyUpdate{s, map[definitionKey][]tokenEdit{}, map[string]string{}}
 	inference := dependencyInference{translator: translator{translation: &translation{catalog: s.newCatalog()}}, definitions: definitions}
 	err = catchError(func() {
 		for _, definition := range definitions {
 			comments := definition.text
-			for _, insertion := range inference.inferComments(definition) {
-				update.insertions[definition.definitionKey] = append(update.insertions[definition.definitionKey], insertion)
-				comments += insertion.text
+			for _, edit := range inference.inferComments(definition) {
+				update.edits[definition.definitionKey] = append(update.edits[definition.definitionKey], edit)
+				comments += edit.text
+			}
+			if !isRename {
+				continue
+			}
+			if edits := listExcludedQualifiers(definition.text, renamedTable); edits != nil {
+				update.edits[definition.definitionKey] = append(update.edits[definition.definitionKey], edits...)
 			}
 			for name := range listViewDependencies(comments) {
-				if isRename {
-					update.viewComments[name] = formatViewComment(name, inference.findRelation(name))
-				}
+				update.viewComments[name] = formatViewComment(name, inference.findRelation(name))
 			}
 		}
 	})
@@ -107,7 +132,7 @@ func (s SchemaReader) PrepareDependencyUpdate(sql string) (DependencyUpdate, err
 
 // FormatStatements must follow the schema change. It returns the updates of sqlite_schema, or "" if there are none.
 func (u DependencyUpdate) FormatStatements() (string, error) {
-	if len(u.insertions) == 0 && len(u.viewComments) == 0 {
+	if len(u.edits) == 0 && len(u.viewComments) == 0 {
 		return "", nil
 	}
 	catalog := u.schema.newCatalog()
@@ -122,7 +147,7 @@ func (u DependencyUpdate) FormatStatements() (string, error) {
 	replacer := strings.NewReplacer(replacements...)
 	definitions, err := u.schema.listDefinitions()
 	for _, definition := range definitions {
-		if text := replacer.Replace(insertComments(definition.text, u.insertions[definition.definitionKey])); text != definition.text {
+		if text := replacer.Replace(applyTokenEdits(definition.text, u.edits[definition.definitionKey])); text != definition.text {
 			statements = append(statements, "UPDATE main.sqlite_schema SET sql = "+syntax.QuoteString(text)+
 				" WHERE type = "+syntax.QuoteString(definition.objectType)+" AND name = "+syntax.QuoteString(definition.name))
 		}
@@ -130,17 +155,21 @@ func (u DependencyUpdate) FormatStatements() (string, error) {
 	return strings.Join(statements, "; "), err
 }
 
-// insertComments requires insertions in the order of their tokens.
-func insertComments(text string, insertions []commentInsertion) string {
-	if insertions == nil {
+func applyTokenEdits(text string, edits []tokenEdit) string {
+	if edits == nil {
 		return text
 	}
+	slices.SortStableFunc(edits, func(left, right tokenEdit) int { return cmp.Compare(left.tokenNumber, right.tokenNumber) })
 	var result strings.Builder
 	tokens, copiedEnd := syntax.Tokenize(text), 0
-	for _, insertion := range insertions {
-		end := tokens[min(insertion.tokenNumber, len(tokens)-1)].EndOffset()
-		result.WriteString(text[copiedEnd:end] + " " + insertion.text)
-		copiedEnd = end
+	for _, edit := range edits {
+		token := tokens[edit.tokenNumber]
+		if edit.isReplacement {
+			result.WriteString(text[copiedEnd:token.Offset] + edit.text)
+		} else {
+			result.WriteString(text[copiedEnd:token.EndOffset()] + " " + edit.text)
+		}
+		copiedEnd = token.EndOffset()
 	}
 	return result.String() + text[copiedEnd:]
 }

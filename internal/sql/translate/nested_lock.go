@@ -29,6 +29,11 @@ func (t *translator) refuseNestedLock(tree *syntax.Select) {
 	if sources := tree.Cores[0].From; write != nil && len(sources) == 1 && strings.EqualFold(sources[0].Name.Unquote(), write.Table.Name.Unquote()) {
 		return
 	}
-	panic(sqlstate.NewError(sqlstate.FeatureNotSupported, "FOR UPDATE and FOR SHARE are supported only at the end of a SELECT statement").
-		WithHint("Lock the rows with a separate query. Outside an interactive transaction, remove the clause."))
+	refusal := sqlstate.NewError(sqlstate.FeatureNotSupported, "FOR UPDATE and FOR SHARE are supported only at the end of a SELECT statement").
+		WithHint("Lock the rows with a separate query. Outside an interactive transaction, remove the clause.")
+	// One request is atomic without the lock, unless it asks for the rows that others have locked.
+	if t.isSQLiteClient || t.isDefinition || tree.LockTokens[len(tree.LockTokens)-1].IsAny("NOWAIT", "LOCKED") {
+		panic(refusal)
+	}
+	t.omittedLockError = refusal
 }

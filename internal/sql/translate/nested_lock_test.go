@@ -10,8 +10,8 @@ func TestNestedLockingClauseIsRefused(t *testing.T) {
 		"DELETE FROM u WHERE other IN (SELECT s FROM t FOR UPDATE)":                                   true,
 		"UPDATE t SET s = 'a' WHERE i = (SELECT i FROM t LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING i": false,
 	} {
-		if _, err := translateText(sql, 0); (err != nil) != isRefused {
-			t.Errorf("%s: error %v, expected a refusal: %t", sql, err, isRefused)
+		if result, err := translateText(sql, 0); err != nil || (result.OmittedLockError != nil) != isRefused {
+			t.Errorf("%s: error %v, expected a refusal in an interactive transaction: %t", sql, err, isRefused)
 		}
 	}
 }

@@ -130,6 +130,7 @@ func translateStatement(state *translation, semantics Semantics, text string, st
 	}
 	result.Parameters, result.NeedsLiterals, result.HasReturningStar = t.parameters, t.needsLiterals, t.hasReturningStar
 	result.TimeZoneUse, result.DerivedParameters = t.timeZoneUse, t.derivedParameters
+	result.OmittedLockError = t.omittedLockError
 	return result, cmp.Or(t.catalogError, err)
 }
 
@@ -154,6 +155,8 @@ type translation struct {
 	cascadedNames []string
 	// dependencies holds the facts about tables on which a new definition relies.
 	dependencies []columnDependency
+	// omittedLockError is Result.OmittedLockError.
+	omittedLockError error
 	// definitionIndex is set if only the names in one stored definition are of interest.
 	definitionIndex *definitionIndex
 	// formColumns must hold only stored forms when the statement starts.

@@ -194,8 +194,8 @@ func (t *translator) assignRow(values []operand, targets []*field) []operand {
 // lowerFilter returns the clauses from WHERE to the end of UPDATE or DELETE.
 func (t *translator) lowerFilter(write *syntax.Write, target writeTarget, where *syntax.Expression, ordering *syntax.Ordering) (string, []field) {
 	condition := t.lowerCondition(where, target.scope)
-	if write.Returning != nil {
-		t.checkReturnedRows(target, where, write.Returning)
+	if write.Returning != nil && !t.areUnaffectedByActions(target, write.Returning) {
+		t.checkReturnedRows(target, where)
 	}
 	returning, fields := t.lowerReturning(write, target)
 	orderBy := formatClause("ORDER BY ", t.lowerSortKeys(ordering.OrderBy, target.scope))
