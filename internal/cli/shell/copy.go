@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"github.com/ncruces/go-sqlite3"
+	"github.com/ncruces/go-sqlite3/ext/fts5"
+	"github.com/ncruces/go-sqlite3/ext/rtree"
 
 	"quorate/internal/sql/syntax"
 )
@@ -39,6 +41,9 @@ func copyRows(ctx context.Context, path, whereClause string, loader *rowLoader, 
 	}
 	defer source.Close()
 	source.SetInterrupt(ctx)
+	if err := errors.Join(fts5.Register(source), rtree.Register(source)); err != nil {
+		return err
+	}
 	var names []string
 	err = forEachLocalRow(source, "SELECT name FROM pragma_table_info("+syntax.QuoteString(loader.table)+")", func(row []any) error {
 		names = append(names, fmt.Sprint(row[0]))
@@ -50,6 +55,18 @@ func copyRows(ctx context.Context, path, whereClause string, loader *rowLoader, 
 	if len(names) == 0 {
 		return fmt.Errorf("no such table in the file: %s", loader.table)
 	}
+	traits, err := readSourceTraits(source, loader.table)
+	switch {
+	case err != nil:
+		return err
+	case traits.isFullText && !traits.hasContentTable:
+		return fmt.Errorf("the FTS5 table %s does not store its text: copy the table that does, and rebuild the index", loader.table)
+	case traits.isFullText: // Other tables refer to its rows by rowid.
+		names = append(names, "rowid")
+	case traits.referencesItself: // A row can refer to a later one.
+		loader.database = pragmaDatabase{loader.database, []inputItem{{text: "PRAGMA defer_foreign_keys=ON"}}}
+		loader.defersForeignKeys = true
+	}
 	loader.setColumns(names)
 	return forEachLocalRow(source, "SELECT "+loader.columnList+" FROM "+syntax.QuoteIdentifier(loader.table)+whereClause, func(row []any) error {
 		if err := target.checkRowIsUnchanged(names, row); err != nil {
@@ -57,6 +74,21 @@ func copyRows(ctx context.Context, path, whereClause string, loader *rowLoader, 
 		}
 		return loader.addRow(ctx, row, loader.rowCount+1)
 	})
+}
+
+// sourceTraits describes the table that .copy reads.
+type sourceTraits struct{ isFullText, hasContentTable, referencesItself bool }
+
+func readSourceTraits(source *sqlite3.Conn, table string) (traits sourceTraits, err error) {
+	sql := fmt.Sprintf(`SELECT EXISTS (SELECT 1 FROM pragma_table_list(%[1]s || '_idx') WHERE type = 'shadow'),
+		EXISTS (SELECT 1 FROM pragma_table_list(%[1]s || '_content') WHERE type = 'shadow'
+			AND ncol > (SELECT count(*) FROM pragma_table_info(%[1]s))),
+		EXISTS (SELECT 1 FROM pragma_foreign_key_list(%[1]s) WHERE "table" = %[1]s COLLATE NOCASE)`, syntax.QuoteString(table))
+	err = forEachLocalRow(source, sql, func(row []any) error {
+		traits = sourceTraits{row[0] == int64(1), row[1] == int64(1), row[2] == int64(1)}
+		return nil
+	})
+	return traits, err
 }
 
 func forEachLocalRow(source *sqlite3.Conn, sql string, handleRow func([]any) error) error {

@@ -5,9 +5,31 @@ import (
 	"testing"
 
 	"github.com/ncruces/go-sqlite3"
+	"github.com/ncruces/go-sqlite3/driver"
+	"github.com/ncruces/go-sqlite3/ext/fts5"
 
 	"quorate/internal/harness/require"
 )
+
+func TestCopyOfFullTextAndSelfReferencingTables(t *testing.T) {
+	const schema = `CREATE VIRTUAL TABLE notes USING fts5(body); CREATE VIRTUAL TABLE terms USING fts5(body, content='');
+		CREATE TABLE legs (id INTEGER PRIMARY KEY, next_id REFERENCES legs);`
+	path := filepath.Join(t.TempDir(), "before.db")
+	openDatabase := func(path, script string) memoryDatabase {
+		pool, err := driver.Open(path, fts5.Register)
+		require.NoError(t, err)
+		t.Cleanup(func() { pool.Close() })
+		_, err = pool.Exec(script)
+		require.NoError(t, err)
+		return memoryDatabase{pool}
+	}
+	openDatabase(path, schema+"INSERT INTO notes (rowid, body) VALUES (7, 'late'); INSERT INTO legs VALUES (1, 2), (2, NULL)")
+	database, command := openDatabase(path+".target", schema), ".copy "+path
+	database.expectOutput(t, command+" notes\nSELECT rowid FROM notes('late')", "rowid\n7\n")
+	database.expectError(t, command+" terms", "does not store its text")
+	database.expectOutput(t, command+" legs\nSELECT id FROM legs; DELETE FROM legs", "id\n1\n2\n")
+	database.expectError(t, command+" legs WHERE id = 1", "FOREIGN KEY")
+}
 
 func TestCopyKeepsEveryValueAndSkipsGeneratedColumns(t *testing.T) {
 	const schema = `CREATE TABLE "old invoices" (id INTEGER PRIMARY KEY, doubled AS (2 * id) STORED, value);`

@@ -32,6 +32,8 @@ type rowLoader struct {
 	isBatched bool
 	// positionUnit is what the positions of addRow count, such as "line".
 	positionUnit string
+	// defersForeignKeys is set if a violation of a foreign key arises at the commit, and so has no position.
+	defersForeignKeys bool
 
 	columnList, placeholders string
 	// stagingTable is the name of a table that may exist, or "".
@@ -123,6 +125,9 @@ func (l *rowLoader) sendRows(ctx context.Context) error {
 		}
 	}
 	response, err := l.database.Run(ctx, client.Request{Statements: l.statements, Mode: client.ModeWrite})
+	if err != nil && l.defersForeignKeys && strings.Contains(err.Error(), "FOREIGN KEY") {
+		return err
+	}
 	if err != nil {
 		return fmt.Errorf("%s %d: %w", l.positionUnit, l.positions[max(len(response.Results)-1, 0)], explainOutcome(err))
 	}

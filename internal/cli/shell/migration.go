@@ -201,11 +201,16 @@ func (s *Shell) flushGroup(ctx context.Context) error {
 	return nil
 }
 
-func (s *Shell) sendAtomicGroup(ctx context.Context, pragmas, statements []inputItem) error {
-	// A node refuses a scoped PRAGMA that no statement follows.
-	for new(statementGroup).recordPragma(statements[len(statements)-1]) {
+// trimScopedPragmas removes the scoped PRAGMAs that no other statement follows, which a node would refuse.
+func trimScopedPragmas(statements []inputItem) []inputItem {
+	for len(statements) > 0 && new(statementGroup).recordPragma(statements[len(statements)-1]) {
 		statements = statements[:len(statements)-1]
 	}
+	return statements
+}
+
+func (s *Shell) sendAtomicGroup(ctx context.Context, pragmas, statements []inputItem) error {
+	statements = trimScopedPragmas(statements)
 	if err := s.sendStatements(ctx, slices.Concat(pragmas, statements)...); err != nil {
 		return fmt.Errorf("%w (lines %d to %d were one transaction)", err, statements[0].lineNumber, statements[len(statements)-1].lineNumber)
 	}

@@ -36,6 +36,7 @@ func TestScriptStatementsAreGroupedIntoTransactions(t *testing.T) {
 			"PRAGMA defer_foreign_keys=ON; " + off + rebuild + " | DELETE FROM c",
 		off + "DROP TABLE t; PRAGMA legacy_alter_table=ON; ALTER TABLE n RENAME TO t; PRAGMA legacy_alter_table=OFF; DELETE FROM a": off +
 			"DROP TABLE t; PRAGMA legacy_alter_table=ON; ALTER TABLE n RENAME TO t; PRAGMA legacy_alter_table=OFF; DELETE FROM a",
+		off + "BEGIN; COMMIT; DELETE FROM a":                  off + "DELETE FROM a",
 		off + "DELETE FROM a; BEGIN; DELETE FROM b; ROLLBACK": off + "DELETE FROM a",
 		off + "DELETE FROM a;\n.quit\nDELETE FROM b":          off + "DELETE FROM a",
 		off + long + ";" + long:                               off + long + " | " + off + long,

@@ -82,7 +82,7 @@ func (s *Shell) endTransaction(ctx context.Context, isCommit bool) error {
 	if ended.isIncomplete {
 		return errors.New("the transaction was not run: an earlier error skipped a part of its input")
 	}
-	if err := ended.checkSize(s.maxRequestBytes); err != nil || len(ended.statements) == 0 {
+	if err := ended.checkSize(s.maxRequestBytes); err != nil || len(trimScopedPragmas(ended.statements)) == 0 {
 		return err
 	}
 	if slices.ContainsFunc(ended.statements, func(statement inputItem) bool { return s.isBatched(statement.text) }) {
