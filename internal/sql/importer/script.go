@@ -14,6 +14,7 @@ import (
 
 	"quorate/internal/platform/memory"
 	"quorate/internal/query"
+	"quorate/internal/sql/rowid"
 	"quorate/internal/sql/sqlite"
 	"quorate/internal/sql/syntax"
 )
@@ -88,6 +89,10 @@ func (r *statementRunner) runStatement(number int, source scriptStatement) error
 	err := executeStatement(r.conn, source)
 	isDumpedRow := r.headerMatchCount == len(dumpHeader) && strings.HasPrefix(statement, "INSERT INTO ")
 	failure, found := errors.AsType[*query.Error](err)
+	// A backup can have this table without AUTOINCREMENT, and sqlite3's dump of it does not create the table.
+	if found && failure.Message == "no such table: "+rowid.SequenceTable {
+		return cmp.Or(r.conn.Execute(rowid.CreateSequenceTableSQL), executeStatement(r.conn, source))
+	}
 	if !found || failure.SQLiteCode != codeConstraintCheck || !isDumpedRow {
 		return err
 	}
