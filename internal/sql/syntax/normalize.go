@@ -22,8 +22,8 @@ var collapsedSuffixes = [...]struct{ suffix, replacement string }{
 // literal and parameter. The result holds no data, so it is safe to log.
 func AppendNormalized(buffer []byte, sql string) []byte {
 	start, scanner := len(buffer), NewScanner(RequoteNames(sql[:min(len(sql), MaxNormalizedInputBytes)]))
-	var previous, next Token
-	for token := scanner.Next(); token.Kind != KindEnd; previous, token = token, next {
+	var secondPrevious, previous, next Token
+	for token := scanner.Next(); token.Kind != KindEnd; secondPrevious, previous, token = previous, token, next {
 		next = scanner.Next()
 		if token.Is(";") && next.Kind == KindEnd {
 			break
@@ -32,7 +32,7 @@ func AppendNormalized(buffer []byte, sql string) []byte {
 			buffer = append(buffer, ' ')
 		}
 		text := token.Text
-		if isValue(previous, token, next) {
+		if isValue(secondPrevious, previous, token, next) {
 			text = "?"
 		}
 		if len(buffer)-start+len(text) > MaxNormalizedBytes {
@@ -65,10 +65,10 @@ func needsSpace(previous, token Token) bool {
 }
 
 // isValue also holds for a double-quoted token that RequoteNames has left where SQLite may read a string.
-func isValue(previous, token, next Token) bool {
+func isValue(secondPrevious, previous, token, next Token) bool {
 	if token.Kind == KindQuotedIdentifier {
-		return token.Text[0] == '"' && !next.Is(".") &&
-			!previous.IsAny(".", "FROM", "JOIN", "INTO", "UPDATE", "TABLE", "INDEX", "VIEW", "TRIGGER", "EXISTS", "ON", "AS", "COLUMN", "TO")
+		return token.Text[0] == '"' && !next.Is(".") && (previous.Is("FROM") && secondPrevious.Is("DISTINCT") ||
+			!previous.IsAny(".", "FROM", "JOIN", "INTO", "UPDATE", "TABLE", "INDEX", "VIEW", "TRIGGER", "EXISTS", "ON", "AS", "COLUMN", "TO"))
 	}
 	return token.Kind != KindWord && token.Kind != KindSymbol
 }

@@ -31,3 +31,10 @@ func FuzzNormalizationHidesAnyString(f *testing.F) {
 		}
 	})
 }
+
+func TestNormalizationHidesAStringAfterDistinctFrom(t *testing.T) {
+	const expected = `SELECT a FROM "t" WHERE a IS DISTINCT FROM ?`
+	if actual := AppendNormalized(nil, `SELECT a FROM "t" WHERE a IS DISTINCT FROM "secret"`); string(actual) != expected {
+		t.Errorf("normalized text = %s, expected %s", actual, expected)
+	}
+}

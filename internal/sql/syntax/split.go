@@ -76,7 +76,7 @@ func (s *Scanner) scanStatement(observer *summarizer) (statement string, isTermi
 
 // startsTrigger reports whether token, followed by the tokens of rest, starts CREATE TRIGGER.
 func startsTrigger(token Token, rest Scanner) bool {
-	for token.IsAny("EXPLAIN", "QUERY", "PLAN") {
+	for isExplained := token.Is("EXPLAIN"); isExplained && !token.IsAny("CREATE", ";", ""); { // It can have PostgreSQL's options.
 		token = rest.Next()
 	}
 	if !token.Is("CREATE") {
