@@ -5,3 +5,4 @@
 - Cause: It is reported as `bigint`.
 - Fix: None; the difference stays. Existing columns and generated keys hold 64-bit values, which a 32-bit type would make unreadable. `INT4` has PostgreSQL's range.
 - Test: expected failure `TestKnownTranslationBugs/WideInteger`.
+- New tables: The manual of 0.4.0 lists `INTEGER` with 64 bits. With 32, a rebuild or a loaded dump would refuse existing values, and a new table could not refer to a large existing key.

@@ -3,5 +3,15 @@
 - Finder: a model-written review of the known defects.
 - Symptom: The smaller listed differences from PostgreSQL.
 - Cause: SQLite's storage and syntax.
-- Fix: None; the difference stays. Byte order, -0 as 0, case-insensitive names and booleans as integers are properties of stored rows, indexes and schemas. `x'1F'`, `'$.a'` and `like()` occur with SQLite's meaning in dumps and stored definitions. The row count under a table's own cascade, the precision of `now()`, the sign of `abs(-0)` and two reported types have no such reason; they were not attempted, for lack of time.
-- Test: expected failure `TestKnownTranslationBugs/RowCountOfCascade`.
+- Fix: `abs(-0)` is 0. A `DELETE` on a table with its own cascade first counts the selected rows, and reports that number.
+- Tests: `TestValuesFollowPostgreSQLOrAreRefused/AbsoluteValueOfNegativeZero` and `RowCountOfCascade`.
+- Costs: Such a `DELETE` evaluates its condition twice. An index on `abs` of a computed float serves queries only after it is created again.
+- Open: A second evaluation could count other rows if the statement calls a volatile function or a trigger has `RAISE(IGNORE)`. Those keep SQLite's count (expected failure `TestKnownTranslationBugs/RowCountOfCascade`), and a batch cannot count what an earlier batch has deleted.
+
+| Difference that stays | Reason |
+|---|---|
+| Byte order, -0 stored as 0, names without case, booleans as integers | They are properties of stored rows, indexes and schemas |
+| `x'1F'`, `'$.a'`, `like()` | Dumps and stored definitions use them with SQLite's meaning |
+| Milliseconds of `now()` | Stored defaults and triggers read SQLite's clock, which has milliseconds. With a finer `now()`, `created >= now()` would miss the rows of its own transaction |
+| `now()` of a transaction that runs as one request | Not attempted. It is one time between `BEGIN` and `COMMIT`; the leader's time at `BEGIN` would take a round trip |
+| The reported types of `CURRENT_TIME` and `json_each` | Not attempted, and no stored data prevents it. The first needs the new type `timetz`. The second depends on whether a value is an object or an array, which is unknown when the statement is described. A refusal would stop documented queries |

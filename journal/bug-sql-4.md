@@ -5,4 +5,6 @@
 - Cause: Stored values were converted as new input.
 - Fix: Each fails instead, also in a new trigger. A row of a dump is recognized by its layout, which is the same in all releases.
 - Test: `TestTranslationKeepsValuesOrRefuses/CopyFromUntypedTable`, `TestCopyRefusesValuesThatATypedTableWouldChange`, `TestDefinitionsAndValuesSurviveChanges/DumpOfOtherForms`, `CopyInTrigger`.
-- Costs and limits: A written `INSERT INTO "t" VALUES(...)` without any space is refused instead of rounded. An existing test expected the rounding in a trigger; it now expects the refusal, and then writes the cast. Open: outside `quorate restore`, `LIKE` in a dumped index of a marked table gets PostgreSQL's meaning, since nothing distinguishes it from a new index (`TestKnownTranslationBugs/DumpedPartialIndex`).
+- Costs and limits: A written `INSERT INTO "t" VALUES(...)` without any space is refused instead of rounded. An existing test expected the rounding in a trigger; it now expects the refusal, and then writes the cast.
+- Second fix: A dump starts each definition that has `LIKE` with `CREATE /* quorate_sqlite_like */`. The translator then keeps its meaning, and SQLite does not store the comment (`TestDumpThatRunsAsStatementsGivesTheSameDump`).
+- Open: A dump of an earlier release or of `sqlite3` has no such mark, and its statement equals that of a new index (`TestKnownTranslationBugs/DumpedPartialIndex`).

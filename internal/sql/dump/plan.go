@@ -80,7 +80,7 @@ func (o schemaObject) formatStatement() string {
 	}
 	// A comment that ends the stored text of a view or index would hide the semicolon.
 	statement, _ := syntax.CutStatement(o.sql)
-	return syntax.JoinCommentLines(statement) + ";\n"
+	return syntax.MarkSQLiteLike(syntax.JoinCommentLines(statement)) + ";\n"
 }
 
 // planSections returns one section per table, and the statements that must follow all rows.

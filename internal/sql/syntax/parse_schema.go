@@ -1,6 +1,10 @@
 package syntax
 
-import "strings"
+import (
+	"strings"
+
+	"quorate/internal/sql/sqlstate"
+)
 
 // maxColumnCount is SQLite's limit on the columns of a table or index.
 const maxColumnCount = 2000
@@ -168,7 +172,7 @@ func (p *parser) parseTableConstraint(table *CreateTable) {
 		if isFullMatch := p.parseReference(columns); isFullMatch {
 			table.FullMatchKeys = append(table.FullMatchKeys, columns)
 		}
-		p.acceptDeferrable()
+		p.acceptDeferrable(true)
 	}
 	p.skipConflictClause()
 }
@@ -209,9 +213,9 @@ func (p *parser) parseColumnDefinition() *ColumnDefinition {
 }
 
 func (p *parser) parseColumnConstraints(column *ColumnDefinition) {
-	for {
+	for followsReference := false; ; {
 		if p.token.IsAny("PRIMARY", "UNIQUE", "AUTOINCREMENT") {
-			column.KeyKeywords = append(column.KeyKeywords, strings.ToUpper(p.token.Text))
+			column.KeyKeywords, followsReference = append(column.KeyKeywords, strings.ToUpper(p.token.Text)), false
 		}
 		switch {
 		case p.acceptToken("CONSTRAINT"):
@@ -226,13 +230,13 @@ func (p *parser) parseColumnConstraints(column *ColumnDefinition) {
 			column.IsInUniqueKey = true
 		case p.acceptToken("AUTOINCREMENT"):
 			p.hasAutoincrement = true
-		case p.acceptToken("NULL"), p.acceptPair("GENERATED", "ALWAYS"), p.acceptDeferrable():
+		case p.acceptToken("NULL"), p.acceptPair("GENERATED", "ALWAYS"), p.acceptDeferrable(followsReference):
 		case p.acceptToken("CHECK"):
 			column.Checks = append(column.Checks, p.parseEnclosedExpression())
 		case p.acceptToken("DEFAULT"):
 			p.parseDefault(column)
 		case p.acceptToken("REFERENCES"):
-			column.IsInForeignKey = true
+			column.IsInForeignKey, followsReference = true, true
 			p.parseReference([]*ColumnDefinition{column})
 		case p.acceptToken("AS"):
 			column.Generated = p.parseEnclosedExpression()
@@ -260,9 +264,13 @@ func (p *parser) skipConflictClause() {
 
 func (p *parser) parseReference(columns []*ColumnDefinition) (isFullMatch bool) {
 	parent := p.parseName()
+	p.isLastReferenceDeferred = false
 	var parentColumns []string
 	if p.token.Is("(") {
 		parentColumns = parseGroup(p, (*parser).parseKeyColumn)
+	}
+	for index, column := range columns {
+		column.References = append(column.References, ColumnReference{parent, parentColumns, index})
 	}
 	for p.token.IsAny("ON", "MATCH") {
 		if p.takeToken().Is("ON") {
@@ -277,12 +285,17 @@ func (p *parser) parseReference(columns []*ColumnDefinition) (isFullMatch bool) 
 	return isFullMatch
 }
 
-func (p *parser) acceptDeferrable() bool {
+// acceptDeferrable refuses, in the dialect PostgreSQL, a clause that does not follow REFERENCES unless it
+// changes nothing. SQLite applies it to the preceding foreign key, even that of another column.
+func (p *parser) acceptDeferrable(followsReference bool) bool {
+	isDeferrable := p.token.Is("DEFERRABLE")
 	if !p.acceptToken("DEFERRABLE") && !p.acceptPair("NOT", "DEFERRABLE") {
 		return false
 	}
-	if p.acceptToken("INITIALLY") {
-		p.expectToken("DEFERRED", "IMMEDIATE")
+	if p.isPostgreSQL() && !followsReference && (isDeferrable || p.isLastReferenceDeferred) {
+		panic(sqlstate.NewError(sqlstate.FeatureNotSupported, "DEFERRABLE is supported only for a foreign key").
+			WithHint("Remove the clause. To swap unique values, first move one to an unused value."))
 	}
+	p.isLastReferenceDeferred = p.acceptToken("INITIALLY") && p.expectToken("DEFERRED", "IMMEDIATE").Is("DEFERRED")
 	return true
 }

@@ -50,6 +50,8 @@ type parser struct {
 	observeSource     func(name Token)
 	foreignKeyActions []ForeignKeyAction
 	hasAutoincrement  bool
+	// isLastReferenceDeferred is set if the latest foreign key is INITIALLY DEFERRED.
+	isLastReferenceDeferred bool
 }
 
 func (p *parser) isPostgreSQL() bool { return p.scanner.dialect == PostgreSQL }

@@ -257,6 +257,15 @@ type ColumnDefinition struct {
 	Checks  []*Expression
 	// KeyKeywords holds PRIMARY, UNIQUE and AUTOINCREMENT as they occur in the constraints of the column itself.
 	KeyKeywords []string
+	References  []ColumnReference
+}
+
+// ColumnReference is the part of a foreign key that one column forms.
+type ColumnReference struct {
+	Table Token
+	// Columns is nil for the primary key of Table. Index is that of the referenced column in the key.
+	Columns []string
+	Index   int
 }
 
 // CreateTable has either Columns or Select.

@@ -7,6 +7,7 @@ import (
 	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
 	"quorate/internal/sql/syntax"
+	"quorate/internal/sql/types"
 )
 
 // A dump writes stored values as literals, which an INSERT would round as new input. Dumps of every release
@@ -37,13 +38,31 @@ func readDumpedValue(e *syntax.Expression, text string) (_ query.Value, isFound 
 	return query.NewReal(number), err == nil && strings.Contains(e.GetText(text), "e")
 }
 
+// formatDumpedNumber returns the text of the document, or of the numeric without a scale, that a dump writes as literal.
+func formatDumpedNumber(literal string, columnType types.Type) (_ string, isNumber bool) {
+	if _, err := strconv.ParseInt(literal, 10, 64); err == nil {
+		return literal, columnType.Kind.IsJSON()
+	}
+	if !columnType.Kind.IsJSON() && (columnType.Kind != types.Numeric || columnType.IsLimited) {
+		return "", false
+	}
+	number, err := strconv.ParseFloat(literal, 64)
+	// Package typed has already shortened the reals of its statements.
+	isDumped := literal == strconv.FormatFloat(number, 'e', 18, 64) || literal == strconv.FormatFloat(number, 'e', -1, 64)
+	return strconv.FormatFloat(number, 'f', -1, 64), err == nil && isDumped
+}
+
 // checkDumpedRow refuses a row of a dump if the types of targets would round or truncate one of its values.
+// It replaces the numbers that stand for a numeric or a document by their text.
 func (t *translator) checkDumpedRow(insert *syntax.Insert, targets []*field) {
 	if !t.isPostgreSQL || t.isDefinition || !t.isDumpedRow(insert) {
 		return
 	}
 	row := insert.Select.Cores[0].Rows[0]
 	for index, e := range row[:min(len(row), len(targets))] {
+		if text, isNumber := formatDumpedNumber(e.GetText(t.text), targets[index].Type); isNumber {
+			row[index] = &syntax.Expression{Span: e.Span, Token: syntax.Token{Kind: syntax.KindString, Text: syntax.QuoteString(text), Offset: e.Start}}
+		}
 		value, isFound := readDumpedValue(e, t.text)
 		if !isFound {
 			continue

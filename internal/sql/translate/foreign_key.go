@@ -9,6 +9,31 @@ import (
 	"quorate/internal/sql/syntax"
 )
 
+// checkReferencedTypes refuses a foreign key of the new column between a date and a timestamp. SQLite
+// compares their text, which is never equal.
+func (t *translator) checkReferencedTypes(column *field) {
+	for _, key := range column.definition.References {
+		if !t.isPostgreSQL || !column.Kind.HasDate() {
+			return
+		}
+		parent := t.findRelation(key.Table.Unquote())
+		if parent == nil || parent.table == nil {
+			continue
+		}
+		names := key.Columns
+		if names == nil {
+			names = parent.listPrimaryKeyNames()
+		}
+		if key.Index >= len(names) {
+			continue
+		}
+		if kind := parent.GetColumnType(names[key.Index]).Kind; kind.HasDate() && isTimestamp(kind) != isTimestamp(column.Kind) {
+			panic(sqlstate.NewError(sqlstate.FeatureNotSupported, "column %.64q of type %s cannot refer to a key of type %s", column.name, column.Kind, kind).
+				WithHint("Give both columns the same type."))
+		}
+	}
+}
+
 // getFullMatchKeys returns the foreign keys with MATCH FULL, which SQLite parses and ignores.
 func (w writeTarget) getFullMatchKeys() [][]*syntax.ColumnDefinition {
 	if w.relation.table == nil {
