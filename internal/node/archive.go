@@ -104,7 +104,7 @@ func (n *Node) runArchiver(ctx context.Context) {
 func (n *Node) archiveTerm(ctx context.Context, state *replicator.State) {
 	leadership := archiver.Leadership{
 		ClusterName: n.config.ClusterName, ClusterID: state.ClusterID.String(), Incarnation: n.self.Incarnation().String(), Term: uint64(state.Term),
-		Recoveries: n.listRecoveries(),
+		Recoveries: n.listRecoveries(), DiscardedClusterIDs: n.config.DiscardedClusterIDs,
 	}
 	if n.identity.Restored.LastIndex == 0 && n.machine.HasAppliedOnlyChangesets() {
 		leadership.EmptyAt = n.startTime

@@ -2,6 +2,8 @@ package archive_test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -15,9 +17,13 @@ import (
 // expectRollbackRefusal starts the nodes, expects that they name history and elect no leader, and kills them.
 func (f *fixture) expectRollbackRefusal(history string) {
 	f.t.Helper()
+	f.expectRefusal("The archive's history " + history + " has index")
+}
+
+func (f *fixture) expectRefusal(expectedText string) {
+	f.t.Helper()
 	defer f.KillNodes()
 	require.NoError(f.t, f.StartNodes())
-	expectedText := "The archive's history " + history + " has index"
 	if node := f.Nodes()[0]; len(f.Nodes()) == 1 {
 		require.WaitUntil(f.t, clustertest.Timeout, "the standalone node exits", func() bool { return !node.IsRunning() })
 		if log := node.ReadLogTail(5); !strings.Contains(log, expectedText) {
@@ -144,4 +150,42 @@ func TestRecoveredClusterReportsANewerHistory(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestDiscardedDiskIsRefusedOnlyOnceItsSuccessorHasData(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	f := startFixture(t, 1, selectDirectory(directory))
+	node := f.Nodes()[0]
+	f.executeSQL(createNotes)
+	clusterID := f.waitForArchive().ClusterID
+	f.powerOffNodes()
+	otherDisk, err := node.TakeImage()
+	require.NoError(t, err)
+	swapDisks := func() {
+		f.waitForArchive()
+		f.powerOffNodes()
+		otherDisk, err = node.SwapDisk(otherDisk)
+		require.NoError(t, err)
+	}
+	f.environment = append(f.environment, "QUORATE_DISCARD_CLUSTER="+clusterID)
+	f.destroyNodes()
+	f.startCluster()
+	swapDisks()
+	f.startCluster()
+	f.expectNotes("<first>")
+
+	swapDisks()
+	f.startCluster()
+	f.runCommand(true, "Restored history", "restore", "--history", clusterID)
+	swapDisks()
+	const refusal = "belongs to a cluster that replaced the one on this disk"
+	f.expectRefusal(refusal)
+	paths, err := filepath.Glob(filepath.Join(directory, clusterID+"*"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		require.NoError(t, os.RemoveAll(path))
+	}
+	f.powerOffNodes()
+	f.expectRefusal(refusal)
 }

@@ -42,9 +42,7 @@ func (s *session) openHistory(ctx context.Context) (err error) {
 	if err := cmp.Or(err, checkOwner(s.listedHistories, s.leadership.ClusterName)); err != nil {
 		return err
 	}
-	related := slices.DeleteFunc(slices.Clone(s.listedHistories), func(history *archive.History) bool {
-		return history.ID.ClusterID != s.leadership.ClusterID
-	})
+	related := selectCluster(s.listedHistories, s.leadership.ClusterID)
 	if len(related) == 0 {
 		return s.beginHistory(ctx, archive.HistoryID{ClusterID: s.leadership.ClusterID, Generation: 1}, "")
 	}
@@ -240,6 +238,9 @@ func (s *session) beginHistory(ctx context.Context, id archive.HistoryID, predec
 	s.head = archive.Head{
 		ClusterName: s.leadership.ClusterName, Predecessor: predecessor, StartTime: s.initial.EndTime, StartIndex: s.initial.StartIndex,
 		EndTime: s.initial.EndTime, LastIndex: s.initial.StartIndex,
+	}
+	if err := s.putReplacedClusters(ctx, id); err != nil {
+		return err
 	}
 	s.storedMembers = s.source.ListIncarnations()
 	s.history, err = s.options.Archive.CreateHistory(ctx, id, s.head, s.storedMembers)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"slices"
 	"time"
 
 	"quorate/internal/storage/archive"
@@ -43,7 +42,7 @@ func (c *RollbackCheck) ReadEnd(ctx context.Context) (end ArchivedEnd, _ error) 
 	if err != nil {
 		return end, err
 	}
-	histories := slices.DeleteFunc(slices.Clone(all), func(history *archive.History) bool { return history.ID.ClusterID != c.ClusterID })
+	histories := selectCluster(all, c.ClusterID)
 	previous := c.previous
 	c.previous = histories
 	for position, history := range findLastWritten(histories) {
@@ -59,13 +58,9 @@ func (c *RollbackCheck) ReadEnd(ctx context.Context) (end ArchivedEnd, _ error) 
 		}
 		end.Index, end.Term = min(end.Index, last.Index), min(end.Term, last.Term)
 	}
-	// The last history began after all of this cluster's had ended, as after `quorate recover` or --discard-cluster.
-	if len(histories) > 0 && !slices.ContainsFunc(histories, func(own *archive.History) bool {
-		return own.HeadError != nil || !own.Head.EndTime.Before(all[len(all)-1].Head.StartTime)
-	}) {
-		if last := all[len(all)-1]; last.ID.ClusterID != c.ClusterID && last.Head.LastCheckpoint > 0 {
-			return ArchivedEnd{History: last.ID.String(), Index: math.MaxUint64, Term: math.MaxUint64, IsSuccessor: true}, nil
-		}
+	successor, err := findSuccessor(ctx, all, c.ClusterID)
+	if successor != nil {
+		end = ArchivedEnd{History: successor.ID.String(), Index: math.MaxUint64, Term: math.MaxUint64, IsSuccessor: true}
 	}
-	return end, nil
+	return end, err
 }

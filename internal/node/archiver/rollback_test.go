@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"quorate/api"
 	"quorate/internal/harness/require"
 	"quorate/internal/storage/archive"
 )
@@ -45,9 +46,29 @@ func checkSuccessor(t *testing.T, firstStartOffset time.Duration, secondCheckpoi
 
 func TestSuccessorCountsBeforeItsLastHistoryHasACheckpoint(t *testing.T) {
 	require.NoError(t, checkSuccessor(t, time.Second, 1, true))
-	require.KnownBug(t, "final4-2", checkSuccessor(t, time.Second, 0, true))
+	require.NoError(t, checkSuccessor(t, time.Second, 0, true))
 }
 
 func TestCopyThatRanBesideTheClusterIsNoSuccessor(t *testing.T) {
-	require.KnownBug(t, "final4-3", checkSuccessor(t, -time.Hour, 1, false))
+	require.NoError(t, checkSuccessor(t, -time.Hour, 1, false))
+}
+
+func TestSuccessorCountsAfterTheReplacedHistoryWasMoved(t *testing.T) {
+	f := newHistoryFixture(t)
+	require.NoError(t, f.history.Delete(t.Context()))
+	clusterID := fmt.Sprintf("%x", api.NewRecoveredClusterID("a1"))
+	first := f.newSession(testIncarnation)
+	first.leadership = Leadership{ClusterID: clusterID, Recoveries: map[string]archive.Entry{"a2": {}}, DiscardedClusterIDs: []string{"a3"}}
+	require.NoError(t, first.openHistory(t.Context()))
+	second := f.newSession("4567")
+	second.leadership.ClusterID = clusterID
+	require.NoError(t, second.openHistory(t.Context()))
+	require.NoError(t, second.updateHead(t.Context(), func(head *archive.Head) { head.LastCheckpoint = 1 }))
+	require.NoError(t, first.history.Delete(t.Context()))
+	for diskClusterID, isReplaced := range map[string]bool{"a1": true, "a2": true, "a3": true, "a4": false, clusterID: false} {
+		check := RollbackCheck{Options: f.options, ClusterID: diskClusterID}
+		if end, err := check.ReadEnd(t.Context()); err != nil || end.IsSuccessor != isReplaced {
+			t.Errorf("cluster %s: end = %+v with error %v, expected IsSuccessor = %t", diskClusterID, end, err, isReplaced)
+		}
+	}
 }
