@@ -8,14 +8,33 @@ import (
 	"quorate/internal/storage/archive"
 )
 
-// putBridge stores the entries between the predecessor and the start of a history that has no checkpoint yet, or
-// those that an interrupted call left. It gives up at an entry that no member supplies.
-func (s *session) putBridge(ctx context.Context) error {
-	position := slices.IndexFunc(s.listedHistories, func(history *archive.History) bool { return history.ID.String() == s.head.Predecessor })
-	if position < 0 || s.head.LastCheckpoint > 0 {
-		return nil
+// putBridges completes the bridge of the session's history, and those of the predecessors that ended before their
+// first checkpoint.
+func (s *session) putBridges(ctx context.Context) error {
+	history, head := s.history, s.head
+	for _, predecessor := range slices.Backward(s.listedHistories) {
+		if head.LastCheckpoint > 0 || predecessor.ID.String() != head.Predecessor {
+			continue
+		}
+		if history != s.history { // A history without an entry does not prove that this log extends its predecessor.
+			if _, err := s.verifyPrefix(ctx, predecessor); isDiscontinuity(err) {
+				return nil
+			} else if err != nil {
+				return err
+			}
+		}
+		if err := s.putBridge(ctx, predecessor, history, head.StartIndex); err != nil {
+			return err
+		}
+		history, head = predecessor, predecessor.Head
 	}
-	last, err := readLastEntry(ctx, s.listedHistories[position])
+	return nil
+}
+
+// putBridge stores in history the entries from the end of predecessor to startIndex, or those that an interrupted
+// call left. It gives up at an entry that no member supplies.
+func (s *session) putBridge(ctx context.Context, predecessor, history *archive.History, startIndex uint64) error {
+	last, err := readLastEntry(ctx, predecessor)
 	if errors.Is(err, archive.ErrDamaged) { // No restore reaches the end of the predecessor.
 		return nil
 	}
@@ -23,22 +42,22 @@ func (s *session) putBridge(ctx context.Context) error {
 		return err
 	}
 	lastIndex := last.Index
-	stored, err := s.history.ListBridge(ctx)
+	stored, err := history.ListBridge(ctx)
 	if err != nil {
 		return err
 	}
 	if len(stored) > 0 {
 		lastIndex = stored[len(stored)-1].LastIndex
 	}
-	for meter := (archive.ChangeMeter{IsControlPage: isControlPage}); lastIndex < s.head.StartIndex; {
-		entries, err := s.source.ReadEntries(ctx, lastIndex+1, s.head.StartIndex, maxSegmentBytes)
-		if errors.Is(err, ErrCompacted) {
+	for meter := (archive.ChangeMeter{IsControlPage: isControlPage}); lastIndex < startIndex; {
+		entries, err := s.source.ReadEntries(ctx, lastIndex+1, startIndex, maxSegmentBytes)
+		if s.isEntryLost(err) {
 			return nil
 		}
 		if err != nil {
 			return err
 		}
-		if err := s.history.PutBridgeSegment(ctx, entries, &meter); err != nil {
+		if err := history.PutBridgeSegment(ctx, entries, &meter); err != nil {
 			return err
 		}
 		lastIndex = entries[len(entries)-1].Index

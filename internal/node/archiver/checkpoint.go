@@ -67,7 +67,8 @@ func (s *session) finishCheckpoint(ctx context.Context, checkpoint, previous *ar
 			return err
 		}
 	}
-	if err := s.waitForLog(ctx, checkpoint.EndIndex); err != nil {
+	// The first head of a history that starts at Leadership.EmptyAt can lack earlier writes, so it must restore nothing.
+	if err := s.waitForLog(ctx, max(checkpoint.EndIndex, 1)); err != nil {
 		return err
 	}
 	if _, err := s.source.ConfirmCommit(ctx, s.leadership.Term); err != nil {

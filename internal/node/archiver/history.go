@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"quorate/api"
 	"quorate/internal/storage/archive"
 	"quorate/internal/storage/pagestore"
 )
@@ -79,7 +80,7 @@ func (s *session) openHistory(ctx context.Context) (err error) {
 func (s *session) continueHistory(ctx context.Context, history *archive.History, lastIndex uint64) error {
 	s.history, s.head = history, history.Head
 	s.head.LastIndex = lastIndex
-	if err := s.putBridge(ctx); err != nil {
+	if err := s.putBridges(ctx); err != nil {
 		return err
 	}
 	_, isDamaged, err := history.ReadDamageRecord(ctx)
@@ -231,13 +232,17 @@ func readLastEntry(ctx context.Context, history *archive.History) (archive.Entry
 }
 
 func (s *session) beginHistory(ctx context.Context, id archive.HistoryID, predecessor string) (err error) {
+	endTime := time.Now() // It precedes the choice of StartIndex, which therefore covers every write acknowledged before it.
 	s.initial, err = s.planInitialCheckpoint(ctx, id)
 	if err != nil {
 		return err
 	}
+	if s.initial.StartIndex == 0 {
+		endTime = s.initial.EndTime
+	}
 	s.head = archive.Head{
-		ClusterName: s.leadership.ClusterName, Predecessor: predecessor, StartTime: s.initial.EndTime, StartIndex: s.initial.StartIndex,
-		EndTime: s.initial.EndTime, LastIndex: s.initial.StartIndex,
+		ClusterName: s.leadership.ClusterName, Predecessor: predecessor, StartTime: s.chooseStartTime(endTime, predecessor),
+		StartIndex: s.initial.StartIndex, EndTime: endTime, LastIndex: s.initial.StartIndex,
 	}
 	if err := s.putReplacedClusters(ctx, id); err != nil {
 		return err
@@ -248,15 +253,26 @@ func (s *session) beginHistory(ctx context.Context, id archive.HistoryID, predec
 		return err
 	}
 	s.logger.Info("began a history in the archive", "history", id.String(), "index", s.head.StartIndex)
+	s.updateStatus(func(status *api.Archive) { status.History = id.String() }) // Otherwise findOwnHistory keeps to the previous branch.
 	if err := s.putStartEntry(ctx); err != nil {
-		s.updateStatus(s.describeHead) // Otherwise findOwnHistory keeps to the previous branch.
 		return err
 	}
-	if err := s.putBridge(ctx); err != nil {
+	if err := s.putBridges(ctx); err != nil {
 		return err
 	}
 	s.updateStatus(s.describeHead) // The members now compact the entries of the bridge.
 	return nil
+}
+
+// chooseStartTime returns now, or a time just after predecessor if the clock of its writer was ahead.
+func (s *session) chooseStartTime(now time.Time, predecessor string) time.Time {
+	times := []time.Time{now}
+	for _, history := range s.listedHistories {
+		if history.ID.String() == predecessor {
+			times = append(times, history.Head.StartTime.Add(time.Millisecond), history.Head.EndTime)
+		}
+	}
+	return slices.MaxFunc(times, time.Time.Compare)
 }
 
 // putStartEntry stores the fingerprint of the entry at StartIndex, so that even an idle history has one to compare.

@@ -160,7 +160,7 @@ func (h *History) PutHead(ctx context.Context, head Head) error {
 	content := codec.AppendString(codec.AppendString(nil, head.ClusterName), head.Predecessor)
 	content = codec.AppendInt(codec.AppendInt(content, head.StartTime.UnixMilli()), head.EndTime.UnixMilli())
 	content = appendUints(content, head.StartIndex, head.LastIndex, head.FirstCheckpoint, head.LastCheckpoint, head.RecentLogBytes)
-	sequence := uint64(time.Now().UnixMicro())
+	sequence := uint64(max(head.EndTime.UnixMicro(), 0)) // With the present time, a paused leader would outrank its successor.
 	if count := len(h.headNames); count > 0 {
 		sequence = max(sequence, parseNumbers(h.headNames[count-1], 1)[0]+1)
 	}
