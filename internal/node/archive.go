@@ -29,9 +29,14 @@ func (n *Node) findArchiveVeto(ctx context.Context) archiver.Veto {
 // openArchiver precedes Run. An empty member may join its cluster at once, but creates none before it has read the archive.
 func (n *Node) openArchiver() error {
 	if n.config.Archive.Archive == nil {
+		new(archiver.Backlog).Open(n.config.DataDirectory, archiver.LogBase{}) // This deletes the file of an earlier process.
 		return nil
 	}
 	n.archiver = archiver.New(n.config.Archive, archiveSource{n}, n.config.Logger)
+	restored := n.identity.Restored
+	n.archiver.Backlog.Open(n.config.DataDirectory, archiver.LogBase{
+		ClusterID: restored.HardState.ClusterID.String(), Index: uint64(restored.Base.Index), Term: uint64(restored.Base.Term),
+	})
 	progressName := fmt.Sprintf("%016x.archive-progress-1", xxh3.HashString(n.config.ClusterName+"/"+string(n.self.NodeID)))
 	n.archiver.Progress.Open(filepath.Join(n.config.RuntimeDirectory, progressName), n.Incarnation())
 	n.machine.RetainLogFrom(1)

@@ -52,7 +52,6 @@ func (n *Node) awaitsArchiveBacklog() bool {
 // maintainArchiveBacklog copies from other members the entries that the archive lacks and that this node
 // skipped with a snapshot. Otherwise, replacing every node during an outage of the archive would lose them.
 func (n *Node) maintainArchiveBacklog(ctx context.Context) {
-	defer n.archiver.Backlog.Clear()
 	for timeutil.Sleep(ctx, reportInterval) {
 		isBacklogKnown := n.backlogProgress.hasReport.Load() && n.replicator.State().IsCaughtUp
 		err := n.fillArchiveBacklog(ctx)
@@ -92,10 +91,15 @@ func (n *Node) findFirstRetainedIndex(ctx context.Context) uint64 {
 func (n *Node) fillArchiveBacklog(ctx context.Context) error {
 	backlog := &n.archiver.Backlog
 	for {
-		// A new leader compares the last archived entry, so that one is needed too.
-		archivedIndex, baseIndex := n.archiver.GetStatus().ArchivedIndex, uint64(n.replicator.GetLogState().BaseIndex)
+		state := n.replicator.GetLogState()
+		archivedIndex, baseIndex := n.archiver.GetStatus().ArchivedIndex, uint64(state.BaseIndex)
 		headroomBytes := n.disk.Load().HeadroomBytes
-		if !n.backlogProgress.hasReport.Load() || archivedIndex > baseIndex || headroomBytes <= 0 {
+		if !n.backlogProgress.hasReport.Load() && headroomBytes > 0 {
+			return nil
+		}
+		backlog.ClearIfStale(state.ClusterID.String(), baseIndex)
+		// A new leader compares the last archived entry, so that one is needed too.
+		if archivedIndex > baseIndex || headroomBytes <= 0 {
 			backlog.Clear()
 			return nil
 		}
@@ -113,7 +117,7 @@ func (n *Node) fillArchiveBacklog(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if err := backlog.AppendEntries(n.config.DataDirectory, entries); err != nil {
+		if err := backlog.AppendEntries(state.ClusterID.String(), entries); err != nil {
 			return err
 		}
 	}

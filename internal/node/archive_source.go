@@ -135,6 +135,7 @@ func (n *Node) readCommittedEntries(ctx context.Context, request entryRange) ([]
 		return nil, nil
 	}
 	if request.First <= state.BaseIndex {
+		n.archiver.Backlog.ClearIfStale(request.ClusterID, uint64(state.BaseIndex))
 		return n.archiver.Backlog.ReadEntries(uint64(request.First), uint64(last))
 	}
 	stored, err := n.identity.ReadEntries(request.First, last, request.MaxBytes)

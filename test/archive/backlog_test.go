@@ -1,13 +1,9 @@
 package archive_test
 
 import (
-	"os/exec"
-	"path/filepath"
-	"strings"
 	"testing"
 
 	"quorate/api"
-	"quorate/internal/harness/localcluster/clustertest"
 	"quorate/internal/harness/require"
 )
 
@@ -50,13 +46,8 @@ func replaceNodesDuringOutage(t *testing.T, isPowerFailureFirst bool) (f *fixtur
 
 func TestPowerFailureAfterReplacingEveryNodeDuringAnOutageLeavesNoGap(t *testing.T) {
 	f, duringOutage := replaceNodesDuringOutage(t, false)
-	command := exec.CommandContext(f.newContext(), clustertest.BuildBinary(t), "restore", "--time", duringOutage, "--output", filepath.Join(t.TempDir(), "x.db"))
-	command.Env = f.environment
-	output, err := command.CombinedOutput()
-	if err != nil && !strings.Contains(string(output), "does not cover") {
-		t.Fatalf("restore failed with %v: %s", err, output)
-	}
-	require.KnownBug(t, "archive3-3", err)
+	f.expectRestoredText(selectNotes, "first,during the outage", "--time", duringOutage)
+	f.expectRestoredText(selectNotes, "last")
 }
 
 func TestReplacingEveryNodeAfterAPowerFailureDuringAnOutageLeavesNoGap(t *testing.T) {

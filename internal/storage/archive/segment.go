@@ -130,11 +130,23 @@ func (h *History) putSegmentIn(ctx context.Context, directory string, entries []
 			segment.Largest = change
 		}
 	}
-	var content []byte
+	return h.archive.putObject(ctx, h.joinName(directory, segment.formatName()), zstdEncoder.EncodeAll(EncodeEntries(entries), nil))
+}
+
+// EncodeEntries omits the indexes of entries, which are consecutive.
+func EncodeEntries(entries []Entry) (content []byte) {
 	for _, entry := range entries {
 		content = codec.AppendBytes(appendUints(content, entry.Term, entry.Fingerprint), entry.Data)
 	}
-	return h.archive.putObject(ctx, h.joinName(directory, segment.formatName()), zstdEncoder.EncodeAll(content, nil))
+	return content
+}
+
+// DecodeEntries reads a result of EncodeEntries.
+func DecodeEntries(reader *codec.Reader, firstIndex, lastIndex uint64) (entries []Entry) {
+	for index := firstIndex; index <= lastIndex && reader.Err() == nil; index++ {
+		entries = append(entries, Entry{Index: index, Term: reader.ReadUint(), Fingerprint: reader.ReadUint(), Data: reader.ReadBytes()})
+	}
+	return entries
 }
 
 // ReadSegment returns the entries of segment.
@@ -147,9 +159,7 @@ func (h *History) ReadSegment(ctx context.Context, segment Segment) ([]Entry, er
 			return
 		}
 		*reader = codec.NewReader(content)
-		for index := segment.FirstIndex; index <= segment.LastIndex && reader.Err() == nil; index++ {
-			entries = append(entries, Entry{Index: index, Term: reader.ReadUint(), Fingerprint: reader.ReadUint(), Data: reader.ReadBytes()})
-		}
+		entries = DecodeEntries(reader, segment.FirstIndex, segment.LastIndex)
 	})
 	return entries, err
 }
