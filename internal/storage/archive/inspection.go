@@ -3,15 +3,8 @@ package archive
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
-	"path"
 	"slices"
-
-	"quorate/internal/platform/codec"
 )
-
-// maxSampledObjects bounds the requests with which Inspect samples each of the pages and the log.
-const maxSampledObjects = 128
 
 // Inspection is the result of Inspect.
 type Inspection struct {
@@ -22,7 +15,7 @@ type Inspection struct {
 }
 
 // Inspect checks that every object exists that a restore from checkpoint up to lastIndex reads. It also
-// verifies the checksums of the objects in the damage record, and of a random sample of about sampleBytes.
+// verifies the checksums of the objects in the damage record, and of about sampleBytes after those of the previous call.
 // The error is a failure to reach the store.
 func (h *History) Inspect(ctx context.Context, checkpoint *Checkpoint, lastIndex uint64, sampleBytes int) (Inspection, error) {
 	pageNames := checkpoint.listObjectNames()
@@ -46,26 +39,11 @@ func (h *History) Inspect(ctx context.Context, checkpoint *Checkpoint, lastIndex
 	if err != nil {
 		return Inspection{}, err
 	}
-	var inspection Inspection
-	for directory, names := range map[string][]string{pageDirectory: pageNames, logDirectory: segmentNames} {
-		remainingBytes := sampleBytes / 2
-		for sampledCount, position := range rand.Perm(len(names)) {
-			if (remainingBytes <= 0 || sampledCount >= maxSampledObjects) && !slices.Contains(recordedNames, names[position]) {
-				continue
-			}
-			name := h.joinName(directory, names[position])
-			err := h.archive.readObject(ctx, name, func(reader *codec.Reader) { remainingBytes -= len(reader.ReadFixed(reader.Len())) })
-			if errors.Is(err, ErrDamaged) {
-				problems, inspection.CorruptNames = append(problems, err), append(inspection.CorruptNames, path.Base(name))
-			} else if err != nil {
-				return Inspection{}, err
-			}
-		}
+	current := sweep{history: h, recordedNames: recordedNames, problems: problems}
+	if err := current.verifySample(ctx, segmentNames, pageNames, sampleBytes); err != nil || len(current.problems) == 0 {
+		return Inspection{}, err
 	}
-	if len(problems) > 0 {
-		inspection.Damage = problems[0]
-	}
-	return inspection, nil
+	return Inspection{Damage: current.problems[0], CorruptNames: current.corruptNames}, nil
 }
 
 // listObjectNames returns the sorted names of the objects that hold the pages of c.

@@ -9,13 +9,18 @@ import (
 	"quorate/internal/harness/require"
 )
 
-// A sampleBytes of 2 stands for an archive that is much larger than the sample: each inspection reads one segment.
-func TestOneInspectionFindsAChangedByteInALargeArchive(t *testing.T) {
-	const segmentCount, inspectionCount = 8, 30
+const (
+	sweptSegmentCount = 8
+	// tinySampleBytes stands for an archive that is much larger than the sample: each inspection reads one segment.
+	tinySampleBytes = 2
+)
+
+// corruptLastSegment returns a function that inspects the archive as a new leader, and reports whether it found damage.
+func corruptLastSegment(t *testing.T) (findsDamage func() bool) {
 	f := newFixture(t, 1, "")
 	f.fillSpace(1)
 	f.writeCheckpoint(func() {})
-	for range segmentCount {
+	for range sweptSegmentCount {
 		f.changePage(0, 0)
 		f.logChange(false)
 		f.shipLog(false)
@@ -36,11 +41,29 @@ func TestOneInspectionFindsAChangedByteInALargeArchive(t *testing.T) {
 	inspection, err := f.history.Inspect(t.Context(), checkpoint, f.getLastIndex(), 1<<30)
 	require.NoError(t, err)
 	require.ErrorIs(t, inspection.Damage, ErrDamaged)
+	return func() bool {
+		inspection, err := f.getCoverage().Inspect(t.Context(), checkpoint, f.getLastIndex(), tinySampleBytes)
+		require.NoError(t, err)
+		return inspection.Damage != nil
+	}
+}
 
+func TestEachSweepFindsAChangedByteAcrossLeaderChanges(t *testing.T) {
+	findsDamage := corruptLastSegment(t)
+	for range 10 {
+		for inspectionCount := 1; !findsDamage(); inspectionCount++ {
+			if inspectionCount == sweptSegmentCount {
+				t.Fatalf("%d inspections of as many segments missed the changed byte", inspectionCount)
+			}
+		}
+	}
+}
+
+func TestOneInspectionFindsAChangedByteInALargeArchive(t *testing.T) {
+	findsDamage := corruptLastSegment(t)
 	var violation error
-	for range inspectionCount {
-		inspection, err := f.history.Inspect(t.Context(), checkpoint, f.getLastIndex(), 2)
-		if require.NoError(t, err); inspection.Damage == nil {
+	for range 30 {
+		if !findsDamage() {
 			violation = errors.New("an inspection missed the changed byte")
 		}
 	}

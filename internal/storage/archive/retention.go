@@ -106,7 +106,7 @@ func (h *History) eraseSegmentsEndingAt(ctx context.Context, index uint64) error
 
 // Delete deletes the whole history.
 func (h *History) Delete(ctx context.Context) error {
-	if err := h.deleteObjects(ctx, "", []string{unfinishedCheckpointName, membersName, damageRecordName, replacedClustersName}); err != nil {
+	if err := h.deleteObjects(ctx, "", []string{unfinishedCheckpointName, membersName, damageRecordName, replacedClustersName, sweepCursorName}); err != nil {
 		return err
 	}
 	for _, directory := range []string{bridgeDirectory, claimDirectory, checkpointDirectory, pageDirectory, logDirectory, headDirectory} {
