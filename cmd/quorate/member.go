@@ -66,7 +66,8 @@ func removeMember(command *cobra.Command, cluster *client.Client, arguments []st
 		return err
 	}
 	if slices.Contains(view.RemovedNodeIDs, change.NodeID) {
-		return printSuccess(command, nil, "Nothing changed: node %s was already removed.", change.NodeID)
+		err := cluster.ChangeMembers(command.Context(), change) // The list does not show a change in progress.
+		return printSuccess(command, err, "Nothing changed: node %s was already removed.", change.NodeID)
 	}
 	history, err := cluster.GetHistory(command.Context())
 	if err != nil {
@@ -101,11 +102,12 @@ func readmitMember(command *cobra.Command, cluster *client.Client, arguments []s
 	if err != nil {
 		return err
 	}
+	// The request is sent in any case, because the list does not show a removal in progress.
+	err = cluster.ChangeMembers(command.Context(), api.MemberChange{Operation: api.OperationReadmit, NodeID: arguments[0]})
 	if !slices.Contains(view.RemovedNodeIDs, arguments[0]) {
-		return printSuccess(command, nil, "Nothing changed: node %q is not removed, so it may join. Removed nodes: %s.",
+		return printSuccess(command, err, "Nothing changed: node %q is not removed, so it may join. Removed nodes: %s.",
 			arguments[0], cmp.Or(strings.Join(view.RemovedNodeIDs, ", "), "none"))
 	}
-	err = cluster.ChangeMembers(command.Context(), api.MemberChange{Operation: api.OperationReadmit, NodeID: arguments[0]})
 	return printSuccess(command, err, "Node %s may join.", arguments[0])
 }
 

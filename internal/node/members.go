@@ -51,17 +51,27 @@ func (n *Node) listMembers(context.Context, none) (api.Members, error) {
 	if !state.IsLeader {
 		return api.Members{}, replicator.ErrNotServing
 	}
-	view := state.CommittedView
+	return describeView(state.CommittedView, n.self.NodeID), nil
+}
+
+// describeView lists the members before the change of a joint view, because even a committed one can be reverted.
+func describeView(view *membership.View, leader membership.NodeID) api.Members {
 	members := api.Members{
-		ClusterID: view.ClusterID.String(), Index: view.Index, Leader: string(n.self.NodeID), TargetVoterCount: view.TargetVoterCount,
+		ClusterID: view.ClusterID.String(), Index: view.Index, Leader: string(leader), TargetVoterCount: view.TargetVoterCount,
 	}
-	for _, member := range view.Members {
+	rows := view.Members
+	if view.IsJoint() {
+		rows = view.OldMembers
+	}
+	for _, member := range rows {
 		members.Members = append(members.Members, describeMember(member))
 	}
 	for _, nodeID := range view.Removed {
-		members.RemovedNodeIDs = append(members.RemovedNodeIDs, string(nodeID))
+		if rows.FindMember(nodeID) == nil {
+			members.RemovedNodeIDs = append(members.RemovedNodeIDs, string(nodeID))
+		}
 	}
-	return members, nil
+	return members
 }
 
 func describeMember(member membership.Member) api.Member {
