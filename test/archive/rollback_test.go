@@ -176,6 +176,7 @@ func TestDiscardedDiskIsRefusedOnlyOnceItsSuccessorHasData(t *testing.T) {
 	f.expectNotes("<first>")
 
 	swapDisks()
+	f.destroyNodes()
 	f.startCluster()
 	f.runCommand(true, "Restored history", "restore", "--history", clusterID)
 	swapDisks()

@@ -16,6 +16,7 @@ import (
 	"quorate/internal/consensus/membership"
 	"quorate/internal/consensus/raft"
 	"quorate/internal/consensus/raftlog"
+	"quorate/internal/platform/vmgeneration"
 	"quorate/internal/storage/filesystem"
 )
 
@@ -45,10 +46,10 @@ type Config struct {
 	SegmentSize int64
 }
 
-// ReadBootID returns the value of Config.BootID for this host.
+// ReadBootID returns the value of Config.BootID for this host. A detected restore of its memory counts as a reboot.
 func ReadBootID() (string, error) {
 	content, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	return strings.TrimSpace(string(content)), err
+	return vmgeneration.GetInitial().QualifyBootID(strings.TrimSpace(string(content))), err
 }
 
 // Store is the durable Raft state of one process. One goroutine at a time may call Persist and Close.

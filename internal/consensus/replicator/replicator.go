@@ -15,6 +15,7 @@ import (
 	"quorate/internal/consensus/raft"
 	"quorate/internal/consensus/replica"
 	"quorate/internal/platform/scheduler"
+	"quorate/internal/platform/vmgeneration"
 )
 
 const tickInterval = 5 * time.Millisecond
@@ -49,6 +50,8 @@ type writeBatch struct {
 type Replicator struct {
 	network Network
 	disk    Disk
+	// generation is that of the virtual machine in which replica's state is valid.
+	generation vmgeneration.Generation
 
 	state        atomic.Pointer[State]
 	writeBatches chan writeBatch // Holds at most the one batch that isPersisting accounts for.
@@ -66,7 +69,7 @@ type Replicator struct {
 // New returns a Replicator that owns core. It makes no progress until Run is called.
 func New(core *replica.Replica, network Network, disk Disk) *Replicator {
 	r := &Replicator{
-		network: network, disk: disk, replica: core,
+		network: network, disk: disk, replica: core, generation: vmgeneration.GetInitial(),
 		writeBatches: make(chan writeBatch, 1), mutex: scheduler.NewMutex(),
 	}
 	r.reads.next.Store(new(readBatch))
@@ -99,6 +102,9 @@ func (r *Replicator) runClock(ctx context.Context) (err error) {
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
+		}
+		if r.generation.HasChanged() {
+			return vmgeneration.ErrChanged
 		}
 		r.update(func(core *replica.Replica) {
 			now := time.Now()
@@ -138,6 +144,8 @@ func (r *Replicator) update(change func(core *replica.Replica)) {
 
 func (r *Replicator) updateWithoutFlush(change func(core *replica.Replica)) (hasSent bool) {
 	r.mutex.Lock()
+	// The input of change precedes this check, so no message answers one that arrived after a restore.
+	r.isStopped = r.isStopped || r.generation.HasChanged()
 	change(r.replica)
 	var storage [4]*readBatch
 	finishedReads, hasSent := r.advanceLocked(storage[:0])
