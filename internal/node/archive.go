@@ -39,6 +39,7 @@ func (n *Node) openArchiver() error {
 	})
 	progressName := fmt.Sprintf("%016x.archive-progress-1", xxh3.HashString(n.config.ClusterName+"/"+string(n.self.NodeID)))
 	n.archiver.Progress.Open(filepath.Join(n.config.RuntimeDirectory, progressName), n.Incarnation())
+	n.loadUsedArchiveRoot()
 	n.machine.RetainLogFrom(1)
 	if n.identity.Restored.LastIndex > 0 {
 		return n.openRollbackCheck()

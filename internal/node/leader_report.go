@@ -30,6 +30,8 @@ type leaderReport struct {
 	ReadSeconds float64
 	// MaxClusterVersion is 0 from release 0.3.0.
 	MaxClusterVersion uint64
+	// UsedArchiveRoot is the path of a file:// archive that has held a history. It is empty before release 0.5.0.
+	UsedArchiveRoot string
 
 	requestedAt time.Time
 	// usersMatchedAt is the requestedAt of the last report with a UsersDigest, or zero if that was not the local digest.
@@ -80,7 +82,7 @@ func (n *Node) buildReport() leaderReport {
 	status := n.GetStatus()
 	report := leaderReport{
 		Term: status.Term, CommitIndex: status.CommitIndex, FailureTolerance: status.FailureTolerance, Members: status.Members,
-		Archive: status.Archive, MaxClusterVersion: changeset.LatestFormat,
+		Archive: status.Archive, MaxClusterVersion: changeset.LatestFormat, UsedArchiveRoot: n.getArchiveMountCheck().GetUsedRoot(),
 	}
 	report.WriteCount, report.WriteSeconds = n.machine.Writer.GetLatencyTotals()
 	report.ReadCount, report.ReadSeconds = n.traffic.GetReadTotals()
@@ -102,6 +104,7 @@ func (n *Node) exchangeReports(ctx context.Context) {
 			n.machine.ObserveLeaderLoad(report.computeRates(n.leaderReport.Load()))
 			n.leaderReport.Store(&report)
 			n.router.ObserveCommit(report.CommitIndex)
+			n.recordUsedArchiveRoot(report.UsedArchiveRoot)
 			n.followArchive(report.Archive)
 		}
 	}

@@ -40,6 +40,9 @@ type Archive struct {
 // New returns the archive in store. Its objects are encrypted unless key, which must be random, is empty.
 func New(store objectstore.Store, key []byte) *Archive { return &Archive{store: store, key: key} }
 
+// GetMountCheck returns nil unless the archive is a directory.
+func (a *Archive) GetMountCheck() *objectstore.MountCheck { return objectstore.GetMountCheck(a.store) }
+
 func (a *Archive) putObject(ctx context.Context, name string, content []byte) error {
 	return a.writeObject(ctx, name, content, a.store.Put)
 }

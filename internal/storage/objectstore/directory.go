@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -23,12 +22,12 @@ const (
 )
 
 type directoryStore struct {
-	root  string
+	MountCheck
 	slots chan struct{}
 }
 
 func newDirectoryStore(root string) *directoryStore {
-	return &directoryStore{root: root, slots: make(chan struct{}, maxDirectoryOperations)}
+	return &directoryStore{MountCheck: MountCheck{root: root}, slots: make(chan struct{}, maxDirectoryOperations)}
 }
 
 // runCancelable abandons operation when ctx ends, because a system call cannot be interrupted.
@@ -92,16 +91,8 @@ func (s *directoryStore) writeFile(path string, content []byte, publish func(tem
 	if err := publish(file.Name(), path); err != nil {
 		return err
 	}
+	s.hasWritten.Store(true)
 	return syncParent(path)
-}
-
-// checkRoot fails if the root is missing. Creating it would put the archive of an unmounted share on the local disk.
-func (s *directoryStore) checkRoot() error {
-	_, err := os.Stat(s.root)
-	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("the archive directory %s does not exist; mount its file system, or create it for a new archive", s.root)
-	}
-	return err
 }
 
 // createDirectory is a durable os.MkdirAll for a path below the root.
@@ -150,6 +141,11 @@ func (s *directoryStore) List(ctx context.Context, directory, startAfter string)
 
 // listDirectory filters before it sorts, because a directory can have a million files.
 func (s *directoryStore) listDirectory(path, startAfter string) (names []string, _ error) {
+	if path == s.root {
+		if err := s.checkRoot(); err != nil {
+			return nil, err
+		}
+	}
 	directory, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, s.checkRoot()
