@@ -62,7 +62,7 @@ func (f *serveFlags) register(flags *pflag.FlagSet) {
 	flags.IntVar(&config.BootstrapExpect, "bootstrap-expect", 0,
 		"for disposable clusters: create one whenever this many nodes, all of --join, are empty")
 	flags.StringSliceVar(&config.DiscardedClusterIDs, "discard-cluster", nil, "`IDS` of lost clusters that an empty one of the same name may replace")
-	flags.BoolVar(&config.AcceptDataLoss, "accept-data-loss", false, "start a standalone node whose log is damaged, or nodes whose disks were rolled back")
+	flags.BoolVar(&config.AcceptDataLoss, "accept-data-loss", false, "start a standalone node whose log is damaged or was rolled back")
 
 	flags.StringVar(&f.peerTLS.SecretFile, "cluster-secret-file", "", "file with the cluster's secret, from which TLS certificates derive")
 	flags.StringVar(&f.peerTLS.PreviousSecretFile, "previous-secret-file", "", "file with the secret that peers may still use during a rotation")
@@ -121,8 +121,9 @@ func (f *serveFlags) resolveIdentity() error {
 		return errors.New("--cluster-name and --bootstrap-expect need --join; omit all three for a standalone node")
 	case len(config.Join) == 0:
 		f.nodeID = cmp.Or(f.nodeID, "n1")
-	case config.AcceptDataLoss && f.archive.url == "":
-		return errors.New("--accept-data-loss is for a standalone node, or for disks older than --archive-url; a member repairs itself from its peers")
+	case config.AcceptDataLoss:
+		return errors.New("--accept-data-loss is for a standalone node; a member repairs itself from its peers. " +
+			"If every disk was rolled back, run `quorate recover --force` on one of them")
 	case !namePattern.MatchString(config.ClusterName):
 		return fmt.Errorf("--join needs a --cluster-name that matches %s, got %q", namePattern, config.ClusterName)
 	}

@@ -64,7 +64,10 @@ func (n *Node) compareWithArchive(ctx context.Context) {
 	if end.IsSuccessor {
 		evidence = "belongs to a cluster that replaced the one on this disk"
 	}
+	remedy := "stop the nodes and run `quorate recover --force` on the newest of these disks"
+	if len(n.config.Join) == 0 {
+		remedy = "start once with --accept-data-loss"
+	}
 	n.rollbackVeto.Store(new(fmt.Sprintf("The archive's history %s %s. Nothing is served without a disk that has those entries. If every disk "+
-		"was rolled back, bring back the newer ones, restore the archive into an empty cluster, or start every node once with --accept-data-loss.",
-		end.History, evidence)))
+		"was rolled back, bring back the newer ones, restore the archive into an empty cluster, or %s.", end.History, evidence, remedy)))
 }

@@ -67,7 +67,14 @@ func TestRolledBackDisksBeginAnotherHistory(t *testing.T) {
 			}
 			f.expectRollbackRefusal(original)
 			environment := f.environment
-			f.environment = append(environment, "QUORATE_ACCEPT_DATA_LOSS=true")
+			if survivor := f.Nodes()[0]; nodeCount == 1 {
+				f.environment = append(environment, "QUORATE_ACCEPT_DATA_LOSS=true")
+			} else {
+				f.runCommand(true, "", "recover", "--force", "--data-dir", survivor.DataDirectory, "--runtime-dir", survivor.RuntimeDirectory())
+				for _, node := range f.Nodes()[1:] {
+					require.NoError(t, node.Wipe())
+				}
+			}
 			f.startCluster()
 			f.environment = environment
 			f.executeSQL("INSERT INTO notes VALUES ('fork')")
@@ -79,6 +86,9 @@ func TestRolledBackDisksBeginAnotherHistory(t *testing.T) {
 			f.expectRestoredText(selectNotes, "first,original", "--history", original)
 			f.expectRestoredText(selectNotes, "first,fork", "--history", fork)
 			f.waitForArchiveError("history " + original + " may hold writes that this cluster lacks")
+			f.powerOffNodes()
+			f.startCluster()
+			f.expectNotes("<first,fork>")
 		})
 	}
 }
