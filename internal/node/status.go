@@ -19,6 +19,7 @@ var statesByPhase = map[string]string{
 	replica.PhaseStandby:       api.StateLearner,
 	replica.PhaseJoining:       api.StateJoining,
 	replica.PhaseDuplicate:     api.StateJoining,
+	replica.PhaseDiverged:      api.StateJoining,
 	replica.PhaseBootstrapping: api.StateJoining,
 	replica.PhaseRemoved:       api.StateRemoved,
 	replica.PhaseRepairing:     api.StateRepairing,

@@ -36,6 +36,7 @@ func (c *Core) handleFetch(message *Message) {
 	if entries := c.readEntries(index+1, c.log.last.Index, c.config.MaxAppendBytes); entries != nil {
 		c.sendTo(message.From, Message{
 			Kind: MessageFetchReply, Round: message.Round, Previous: c.log.getPosition(index), Last: c.log.last, Entries: entries,
+			ViewDigest: c.log.computeViewDigest(index),
 		})
 	}
 }
@@ -47,6 +48,9 @@ func (c *Core) handleFetchReply(message *Message) {
 	}
 	if !c.log.containsPosition(message.Previous) {
 		c.sendTo(message.From, Message{Kind: MessageFetch, Round: c.round, Previous: c.log.findRetryPosition(message.Previous)})
+		return
+	}
+	if c.log.contradictsView(message.Previous.Index, message.ViewDigest) {
 		return
 	}
 	if c.log.mergeEntries(message.Entries) && !c.log.containsPosition(last) {

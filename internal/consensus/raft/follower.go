@@ -123,7 +123,7 @@ func (c *Core) flushAcknowledgement() {
 	}
 	c.sendTo(state.leader, Message{
 		Kind: MessageAcknowledge, Round: state.round, SentAt: state.sentAt, Commit: c.log.commit,
-		Received: state.verified, Match: match, Applied: c.log.applied,
+		Received: state.verified, Match: match, Applied: c.log.applied, ViewDigest: c.log.computeViewDigest(max(state.verified, c.log.commit)),
 		Checkpoint: c.checkpointIndex, IsDatabaseUnusable: !c.isDatabaseUsable,
 	})
 }

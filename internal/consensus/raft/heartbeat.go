@@ -48,6 +48,9 @@ func (c *Core) sendHeartbeat(peer *progress) {
 }
 
 func (c *Core) classifyPeer(peer *progress) MemberStatus {
+	if peer.isDiverged && c.isEstablished() { // Until then, the leader may be the one that diverged.
+		return MemberStatusDiverged
+	}
 	if peer.isReplicated {
 		return MemberStatusListed
 	}

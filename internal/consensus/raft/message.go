@@ -61,7 +61,11 @@ const (
 	MemberStatusListed                        // A row names the process.
 	MemberStatusDuplicate                     // Another live process holds the row of its node ID.
 	MemberStatusRemoved                       // Its node ID was removed.
+	MemberStatusDiverged                      // Its log belongs to a diverged copy of the cluster. Only a sender of ViewDigest gets it.
 )
+
+// IsExcluded reports whether the process can neither vote nor serve until an operator acts.
+func (s MemberStatus) IsExcluded() bool { return s >= MemberStatusDuplicate }
 
 // Round numbers the heartbeats and probes of one process.
 type Round uint64
@@ -135,7 +139,10 @@ type Message struct {
 	Standby StandbyReport
 	// MaxClusterVersion, in a vote reply, is Config.MaxClusterVersion. Releases before 0.5.0 ignore it and send 0.
 	MaxClusterVersion uint64
-	Escrow            *EscrowFields
+	// ViewDigest identifies the sender's view: at the higher of Received and Commit in an acknowledgement, and at
+	// Previous in a fetch reply. Releases before 0.5.0 ignore it and send 0.
+	ViewDigest uint64
+	Escrow     *EscrowFields
 
 	Kind               MessageKind
 	MemberStatus       MemberStatus

@@ -33,7 +33,9 @@ func (m *Message) selectWireFields() wireFields {
 		previous, trailer, flags[1], addresses = &m.Acknowledged, &m.SilenceMilliseconds, &m.HasResolvedStalls, &m.SnapshotSources
 		lastIndex, lastTerm, applied = &m.Standby.Incarnation[0], &m.Standby.Incarnation[1], &m.Standby.AbsenceMilliseconds
 	case MessageAcknowledge:
-		snapshot, flags[2] = &m.Checkpoint, &m.IsDatabaseUnusable
+		snapshot, flags[2], trailer = &m.Checkpoint, &m.IsDatabaseUnusable, &m.ViewDigest
+	case MessageFetchReply:
+		trailer = &m.ViewDigest
 	case MessageReject:
 		lastIndex, lastTerm = (*uint64)(&m.Retry.Index), (*uint64)(&m.Retry.Term)
 	case MessageTransfer:
@@ -86,7 +88,7 @@ func AppendMessage(buffer []byte, message *Message) []byte {
 func DecodeMessage(data []byte) (Message, error) {
 	reader := codec.NewReader(data)
 	kind, memberStatus := reader.ReadUint(), reader.ReadUint()
-	if kind >= uint64(messageKindCount) || memberStatus > uint64(MemberStatusRemoved) {
+	if kind >= uint64(messageKindCount) || memberStatus > uint64(MemberStatusDiverged) {
 		reader.Fail("unknown message kind %d or member status %d", kind, memberStatus)
 	}
 	message := Message{

@@ -68,7 +68,8 @@ func TestMessageEncodingKeepsEveryFieldButFrom(t *testing.T) {
 	examples := append(slices.Collect(maps.Values(release030Messages)), newExampleMessage(),
 		Message{Kind: MessageProbeReply, HasLeader: true, LeaderIncarnation: [2]uint64{1 << 63, 2}},
 		Message{Kind: MessageHeartbeat, SilenceMilliseconds: 1, Standby: StandbyReport{[2]uint64{2, 3}, 4}},
-		Message{Kind: MessageVoteReply, MaxClusterVersion: 4},
+		Message{Kind: MessageVoteReply, MaxClusterVersion: 4}, Message{Kind: MessageAcknowledge, ViewDigest: 5},
+		Message{Kind: MessageFetchReply, ViewDigest: 6}, Message{Kind: MessageHeartbeat, MemberStatus: MemberStatusDiverged},
 		Message{Kind: MessageReadRequest, QuorumViewIndex: 1}, Message{Kind: MessageTermReply, ReadNumber: 1},
 		Message{Kind: MessageTransfer, IsLeaderImpaired: true},
 	)

@@ -34,6 +34,8 @@ type progress struct {
 	// since then. The probe and any other reply may be late messages of a stopped process.
 	isUnconfirmed bool
 	hasAnswered   bool
+	// isDiverged says that the last acknowledgement described a log that differs from the leader's, and was ignored.
+	isDiverged bool
 	// answeredAt is when the newest answered heartbeat was sent, so a late reply proves nothing
 	// about the present. Until hasAnswered it is when the leader began to track the peer.
 	answeredAt, disconnectedAt time.Duration

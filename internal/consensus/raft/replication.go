@@ -7,7 +7,10 @@ func (c *Core) handleFollowerMessage(message *Message) {
 	}
 	if message.Kind == MessageReject {
 		c.handleReject(peer, message)
-	} else if message.Match <= message.Received && message.Received <= c.log.last.Index && message.Round <= c.round {
+		return
+	}
+	peer.isDiverged = c.log.contradictsView(max(message.Received, message.Commit), message.ViewDigest)
+	if !peer.isDiverged && message.Match <= message.Received && message.Received <= c.log.last.Index && message.Round <= c.round {
 		c.handleAcknowledgement(peer, message)
 	}
 }

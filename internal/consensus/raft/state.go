@@ -65,7 +65,7 @@ func (c *Core) State() State {
 		CommittedView: c.log.committedView(), LatestView: c.log.latestView(), IsLeaderUnreachable: c.isLeaderUnreachable(),
 		IsLeaderSuspected: c.follower.isSuspected,
 	}
-	isRefused := c.memberStatus == MemberStatusDuplicate || c.memberStatus == MemberStatusRemoved || c.memberStatus == MemberStatusJoining && c.follower.round > 0
+	isRefused := c.memberStatus.IsExcluded() || c.memberStatus == MemberStatusJoining && c.follower.round > 0
 	state.IsMember = c.err == nil && !isRefused && state.LatestView.Members.FindIncarnation(c.incarnation) != nil
 	if c.hasCommittedInTerm() {
 		state.TermCommitIndex = c.leadership.termStart

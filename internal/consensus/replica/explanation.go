@@ -16,6 +16,7 @@ const (
 	PhaseStandby       = "standby"
 	PhaseJoining       = "joining"
 	PhaseDuplicate     = "duplicate"
+	PhaseDiverged      = "diverged"
 	PhaseRemoved       = "removed"
 	PhaseRepairing     = "repairing"
 	PhaseBootstrapping = "bootstrapping"
@@ -30,6 +31,9 @@ func explainState(self *membership.Process, state raft.State, diagnosis raft.Dia
 	case state.MemberStatus == raft.MemberStatusDuplicate && state.Leader != nil:
 		return PhaseDuplicate, fmt.Sprintf("Another running process holds node ID %s, so this one neither votes nor serves. "+
 			"Stop one of them, or wipe this one and give it another --node-id.", self.NodeID)
+	case state.MemberStatus == raft.MemberStatusDiverged && state.Leader != nil:
+		return PhaseDiverged, "This disk belongs to a diverged copy of the cluster, such as a clone or the state before a rollback, so this process " +
+			"neither votes nor serves. Stop it, move its data directory aside, and start it again."
 	case !diagnosis.IsDatabaseUsable:
 		return PhaseRepairing,
 			"The database is damaged or older than the log. This node does not serve or lead until it has a snapshot from a peer."
