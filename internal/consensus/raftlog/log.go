@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -31,7 +32,7 @@ type Log struct {
 
 	// mutex guards the fields below and the segments that they point to. It is never held during I/O.
 	mutex sync.Mutex
-	// durable has the Base.Index, LastIndex and segments of the last group that was synced.
+	// durable has the Base.Index, LastIndex, Views and segments of the last group that was synced.
 	durable summary
 	// spares have consecutive numbers that follow the active segment's.
 	spares   []*segmentFile
@@ -200,7 +201,7 @@ func (l *Log) publishGroup(isRotated bool) {
 	l.tail.file, l.tail.offset = l.active, active.lastOffset
 	copy(l.tail.header[:], l.encoder.output[active.lastOffset-groupOffset:])
 	l.durable.LastIndex = l.state.LastIndex
-	if isRotated || l.state.Base.Index != l.durable.Base.Index {
+	if isRotated || l.state.Base.Index != l.durable.Base.Index || len(l.state.Views) != len(l.durable.Views) {
 		l.publishSegmentsLocked()
 	}
 }
@@ -209,6 +210,7 @@ func (l *Log) publishSegmentsLocked() {
 	l.obsolete = append(l.obsolete, l.state.dropObsoleteSegments()...)
 	l.durable.Base.Index, l.durable.LastIndex = l.state.Base.Index, l.state.LastIndex
 	l.durable.segments = append(l.durable.segments[:0], l.state.segments...)
+	l.durable.Views = slices.Clone(l.state.Views)
 }
 
 // Close closes the files. Every persisted group is already durable.

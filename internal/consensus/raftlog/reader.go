@@ -143,10 +143,15 @@ func (l *Log) RetainedBytes() int64 {
 }
 
 // FindCompactionIndex returns an index such that compacting up to it keeps at least retainBytes on
-// disk. It returns the base index if the log is smaller than that.
+// disk. It returns the base index if the log is smaller than that. Less is kept if the views would
+// exceed an eighth of retainBytes or a quarter of a record, because each summary repeats them.
 func (l *Log) FindCompactionIndex(retainBytes int64) raft.Index {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	return max(l.findIndexByDiskBytes(retainBytes), l.durable.findExcessView(min(retainBytes/8, maxPayloadSize/4)))
+}
+
+func (l *Log) findIndexByDiskBytes(retainBytes int64) raft.Index {
 	if retainBytes <= 0 {
 		return l.durable.LastIndex
 	}

@@ -29,6 +29,16 @@ func (s *summary) addView(entry raft.Entry) {
 	s.Views = append(s.Views, entry)
 }
 
+// findExcessView returns the index of the newest view that, with the later ones, exceeds maxBytes, or 0.
+func (s *summary) findExcessView(maxBytes int64) raft.Index {
+	for _, view := range slices.Backward(s.Views) {
+		if maxBytes -= int64(len(view.Data)); maxBytes < 0 {
+			return view.Index
+		}
+	}
+	return 0
+}
+
 // applyWrite updates Restored. After an error its content is undefined.
 func (s *summary) applyWrite(write raft.Write) error {
 	if write.HardState != nil {

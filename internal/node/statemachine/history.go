@@ -113,8 +113,9 @@ func listEvents(previous, next *membership.View) (events []api.MembershipEvent) 
 			addEvent("removed", before.NodeID, &before, nil)
 		}
 	}
+	stillRemoved := slices.Sorted(slices.Values(next.Removed))
 	for _, nodeID := range previous.Removed {
-		if !next.IsRemoved(nodeID) {
+		if _, found := slices.BinarySearch(stillRemoved, nodeID); !found {
 			addEvent("readmitted", nodeID, nil, nil)
 		}
 	}
