@@ -212,6 +212,17 @@ func (c *Conn) Close() error {
 	return unix.Close(descriptor)
 }
 
+// SetResetOnClose sets whether Close, or the end of the process, discards unsent data and resets the connection.
+func (c *Conn) SetResetOnClose(shouldReset bool) error {
+	var linger unix.Linger
+	if shouldReset {
+		linger.Onoff = 1
+	}
+	return c.useDescriptor(func(descriptor int) error {
+		return unix.SetsockoptLinger(descriptor, unix.SOL_SOCKET, unix.SO_LINGER, &linger)
+	})
+}
+
 // CloseWrite shuts down the sending side.
 func (c *Conn) CloseWrite() error {
 	return c.useDescriptor(func(descriptor int) error { return unix.Shutdown(descriptor, unix.SHUT_WR) })

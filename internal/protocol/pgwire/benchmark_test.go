@@ -209,6 +209,7 @@ func TestPreparedRequestTakesOneReadOneWriteAndNoAllocation(t *testing.T) {
 }
 
 func (*scriptedSocket) RunHandshake(handshake func() error) error { return handshake() }
+func (*scriptedSocket) SetResetOnClose(bool) error                { return nil }
 func (*scriptedSocket) HasPeerClosed() bool                       { return false }
 
 func (*scriptedSocket) RemoteAddr() net.Addr { return &net.TCPAddr{} }

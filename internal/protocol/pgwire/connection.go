@@ -29,6 +29,7 @@ type clientSocket interface {
 	net.Conn
 	RunHandshake(handshake func() error) error
 	HasPeerClosed() bool
+	SetResetOnClose(shouldReset bool) error
 }
 
 // connection is one client. Only the atomic and immutable fields may be used by other goroutines.
@@ -96,6 +97,10 @@ func (c *connection) serveClient() {
 	defer c.reader.ReleaseMemory()
 	err := c.startSession()
 	if err == nil {
+		// lib/pq takes an orderly end without an answer for "not executed", and database/sql then repeats the statement.
+		err = c.rawSocket.SetResetOnClose(true)
+	}
+	if err == nil {
 		scheduler.Run(scheduler.PriorityClient, func() { err = c.serveMessages() })
 		c.endTransaction(false)
 		c.splitTrigger.discardParts()
@@ -110,6 +115,7 @@ func (c *connection) serveClient() {
 		c.output.buffer = wire.AppendError(c.output.buffer[:c.queue.getReadyLength(&c.output)], fatal)
 		_ = c.output.flushWithTimeout(closeTimeout)
 	}
+	_ = c.rawSocket.SetResetOnClose(false) // It fails only if Shutdown has reset the connection.
 	c.output.socket.Close()
 }
 
