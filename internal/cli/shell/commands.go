@@ -35,7 +35,8 @@ const (
 
 func (s *Shell) runCommand(ctx context.Context, line string) error {
 	if strings.Fields(line)[0] == ".copy" { // Its condition is SQL, which has other rules for quotes.
-		if err := s.checkCopyCondition(ctx, line); err != nil {
+		line, err := s.checkCopyCondition(ctx, line)
+		if err != nil {
 			return err
 		}
 		return s.bindPragmas().runCopy(ctx, line)

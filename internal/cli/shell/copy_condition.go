@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"quorate/internal/query"
 	"quorate/internal/sql/syntax"
@@ -21,19 +22,19 @@ func (s *Shell) findTypedTable(ctx context.Context, name string) (*translate.Rel
 }
 
 // checkCopyCondition refuses a .copy command whose condition, which plain SQLite evaluates, could select
-// other rows in a typed table.
-func (s *Shell) checkCopyCondition(ctx context.Context, line string) error {
+// other rows in a typed table. It returns line without the offset +00 that psql prints after a timestamptz.
+func (s *Shell) checkCopyCondition(ctx context.Context, line string) (string, error) {
 	match := copyPattern.FindStringSubmatch(line)
 	if match == nil || match[5] == "" {
-		return nil
+		return line, nil
 	}
 	table, err := s.findTypedTable(ctx, match[3]+match[4])
 	if table == nil || err != nil {
-		return err
+		return line, err
 	}
 	var columnType types.Type
 	var hasColumn bool
-	tokens := syntax.Tokenize(match[5])
+	tokens, condition := syntax.Tokenize(match[5]), []byte(match[5])
 	for index, token := range tokens[1:] {
 		previous, isValid := tokens[index], true
 		switch {
@@ -45,14 +46,18 @@ func (s *Shell) checkCopyCondition(ctx context.Context, line string) error {
 			isCall := index+2 < len(tokens) && tokens[index+2].Is("(")
 			isValid = hasColumn && !isCall && previous.IsAny("WHERE", "AND", "OR", "NOT", "(")
 		default:
+			if prefix, hasOffset := strings.CutSuffix(token.Text, "+00'"); hasOffset && columnType.Kind == types.Timestamptz {
+				token.Text = prefix + "'"
+				copy(condition[token.Offset:], token.Text+"   ")
+			}
 			isValid = hasColumn && isStoredLiteral(token, columnType)
 		}
 		if !isValid {
-			return fmt.Errorf("cannot evaluate %.64s in the condition of .copy: for a typed table, compare columns with literals in "+
+			return "", fmt.Errorf("cannot evaluate %.64s in the condition of .copy: for a typed table, compare columns with literals in "+
 				"their stored form, as SELECT prints them, such as issued_at >= '2027-03-09 08:00:00'", token.Text)
 		}
 	}
-	return nil
+	return strings.TrimSuffix(line, match[5]) + string(condition), nil
 }
 
 // isStoredLiteral reports whether token is a literal that needs no conversion for a comparison with columnType.

@@ -20,6 +20,7 @@ func TestCopyRefusesTypeDependentCondition(t *testing.T) {
 	for _, condition := range []string{"at >= '2027-03-09T08:00:00Z'", "paid = 'true'", "amount / 100 > 1", "amount - 0.1 > 1", "code LIKE 'A'"} {
 		database.expectError(t, command+condition, "stored form")
 	}
+	database.expectOutput(t, command+"at >= '2027-03-09 09:00:00+00' AND id = 7\nDELETE FROM t RETURNING id", "id\n7\n")
 	database.expectOutput(t, command+"id IN (-1, 7) AND at >= '2027-03-09 08:00:00' AND (paid = true OR code IS NOT NULL) "+
 		"AND amount BETWEEN 1.50 AND 200\nSELECT id FROM t", "id\n7\n")
 }

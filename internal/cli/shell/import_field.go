@@ -3,6 +3,7 @@ package shell
 import (
 	"encoding/hex"
 	"errors"
+	"math"
 	"regexp"
 	"strconv"
 	"strings"
@@ -168,6 +169,9 @@ func (c fieldConverter) parseFloat(field string, columnType types.Type) (any, er
 		bitCount = 32
 	}
 	number, err := strconv.ParseFloat(field, 64)
+	if math.IsInf(number, 0) && field == formatReal(number) { // The shell's own output.
+		return number, nil
+	}
 	if err != nil {
 		return nil, errNotNumber
 	}
