@@ -162,6 +162,11 @@ var definitionChangeScripts = map[string]string{
 		pg: ALTER TABLE main.sums RENAME TO balances
 		libsql: INSERT INTO sales VALUES (100), (5), (-1)
 		pg: SELECT amount FROM balances => 105`,
+	"DumpedViewWithSum": `
+		pg: CREATE TABLE t (k INTEGER, n NUMERIC(9,2))
+		pg: INSERT INTO t VALUES (1, 2.5), (1, 0.25)
+		pg: CREATE VIEW v AS /* quorate column types 1: canonical numeric */ SELECT CAST(pg_numeric_sum(n) AS TEXT) COLLATE pg_numeric AS total FROM t GROUP BY k
+		pg: SELECT total + 1 FROM v => 3.75`,
 	"ParameterInClauseOrder": `
 		pg: CREATE TABLE t (d DATE, s TIMESTAMP, z TIMESTAMPTZ, n NUMERIC(9,2), r FLOAT8)
 		pg: INSERT INTO t VALUES ('2026-03-02', '2026-03-01 09:00', '2026-03-01 09:00Z', 0.29, 200)

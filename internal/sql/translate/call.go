@@ -41,7 +41,9 @@ var aggregateNames = indexByName(map[string]bool{
 var sqliteClientFunctionNames = indexByName(map[string]bool{"random format json jsonb json_array json_array_length json_object jsonb_object": true})
 
 func isAggregate(e *syntax.Expression) bool {
-	return e.Call.Over == nil && (aggregateNames[e.Name] || len(e.Operands) == 1 && (e.Name == "min" || e.Name == "max"))
+	name, isTranslated := strings.CutPrefix(e.Name, function.Prefix) // As in a stored or dumped definition.
+	return e.Call.Over == nil && (aggregateNames[e.Name] || isTranslated && function.Aggregates[name] != nil ||
+		len(e.Operands) == 1 && (e.Name == "min" || e.Name == "max"))
 }
 
 func (t *translator) lowerCall(e *syntax.Expression, s *scope) operand {
