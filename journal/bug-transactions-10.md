@@ -5,4 +5,4 @@
 - **Cause:** The translation kept only the outermost clause. The session did not detect aggregates, merged two clauses, and ignored a key query that failed to compile.
 - **Fix:** These forms are refused. SQLite itself decides what is an aggregate query: it accepts `HAVING` only in one. A subquery on the target of its `UPDATE` or `DELETE` stays accepted, because job queues depend on it; it adds no lock to those of the write.
 - **Test:** `TestLockingClauseThatCannotLockEveryRowIsRefused` (internal/sql/sqltest) and `TestNestedLockingClauseIsRefused` (internal/sql/translate).
-- **Cost:** A nested clause is also refused outside a transaction, where it was harmless.
+- **Cost:** Outside an interactive transaction, where it is harmless, a nested clause is accepted only over the PostgreSQL protocol and without `NOWAIT` or `SKIP LOCKED`.

@@ -1,7 +1,8 @@
-# translation4-1: `RENAME COLUMN` confuses the dependencies of a view or trigger (open)
+# translation4-1: `RENAME COLUMN` confused the dependencies of a view or trigger
 
 - **Finder:** a model tester (translation).
-- **Symptom:** After `customers.id` is renamed to a name that a joined table has, the view or trigger gives 0A000. Release 0.4.0 answered. After a rename in one table, a view can also miss the rebuild of another, and then divides 5.00 by 2 as integers, as 0.4.0 did (translation4-2).
-- **Cause:** The fix of [sql-1](bug-sql-1.md) records each dependency by a token number, and `addDependencyComment` finds that token by its bare name. Columns of one name in several tables share the last such token.
-- **Not attempted:** It must record the token of the reference itself, which needs no new format. The fix of sql-1 stays, because its bug stored wrong values silently.
-- **Test:** `TestKnownTranslationBugs/RenamedColumnOfAJoinedTable` and `RebuildAfterARenameElsewhere`, expected to fail.
+- **Symptom:** After `customers.id` was renamed to a name that a joined table has, the view or trigger gave 0A000. Release 0.4.0 answered.
+- **Cause:** The fix of [sql-1](bug-sql-1.md) records each dependency by token numbers, and found those tokens by their bare names. Columns and tables of one name shared the last such token.
+- **Fix:** `indexDefinition` resolves the names in the translated text, and each dependency records the tokens of its own reference. The format is unchanged. A longer `VARCHAR`, and a new generated column in a trigger's target, no longer outdate a definition.
+- **Test:** `TestDefinitionsAndParametersStayUsable/RenamedColumnOfAJoinedTable`, `RenamedColumnOfTriggerTarget`, `TableWithNameOfColumn`, and `TestSchemaChangeSequencesMatchPostgreSQL`.
+- **Cost:** Creating a view or trigger takes a second pass. One that a development build up to 046bd49 stored keeps its token numbers until it is created again.

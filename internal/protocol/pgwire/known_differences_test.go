@@ -55,6 +55,12 @@ func TestKnownTranslationBugs(t *testing.T) {
 			pg: INSERT INTO parent VALUES (1), (2)
 			pg: INSERT INTO child VALUES (2, 1)
 			pg: DELETE FROM parent => error: 23503`},
+		{"ViewReplacedBeforeUpgrade", "sql-1", `
+			pg: CREATE TABLE t (n INTEGER)
+			pg: CREATE TABLE ledger (n INTEGER)
+			libsql: CREATE VIEW v AS SELECT n FROM t WHERE n > 5
+			raw: CREATE TRIGGER r AFTER INSERT ON t BEGIN INSERT INTO ledger SELECT n FROM (SELECT n AS n FROM main.t) AS v; END
+			pg: INSERT INTO t VALUES (1) => error: 0A000`},
 		{"RefusedShift", "query-31", `
 			pg: SELECT 1 << 40 => 256`},
 		{"RefusedChangeOfConflictTarget", "query-31", `
