@@ -167,6 +167,12 @@ var definitionChangeScripts = map[string]string{
 		pg: INSERT INTO t VALUES (1, 2.5), (1, 0.25)
 		pg: CREATE VIEW v AS /* quorate column types 1: canonical numeric */ SELECT CAST(pg_numeric_sum(n) AS TEXT) COLLATE pg_numeric AS total FROM t GROUP BY k
 		pg: SELECT total + 1 FROM v => 3.75`,
+	"WiderIntegerUnderOldSum": `
+		pg: CREATE TABLE t (n INTEGER)
+		raw: CREATE VIEW v AS /* quorate column types 1: canonical bigint */ SELECT sum(n) / 2 AS half FROM t
+		pg: DROP TABLE t
+		pg: CREATE TABLE t (n BIGINT)
+		pg: SELECT half FROM v => error: earlier definition of column "n"`,
 	"ParameterInClauseOrder": `
 		pg: CREATE TABLE t (d DATE, s TIMESTAMP, z TIMESTAMPTZ, n NUMERIC(9,2), r FLOAT8)
 		pg: INSERT INTO t VALUES ('2026-03-02', '2026-03-01 09:00', '2026-03-01 09:00Z', 0.29, 200)

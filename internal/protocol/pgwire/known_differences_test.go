@@ -61,6 +61,9 @@ func TestKnownTranslationBugs(t *testing.T) {
 			libsql: CREATE VIEW v AS SELECT n FROM t WHERE n > 5
 			raw: CREATE TRIGGER r AFTER INSERT ON t BEGIN INSERT INTO ledger SELECT n FROM (SELECT n AS n FROM main.t) AS v; END
 			pg: INSERT INTO t VALUES (1) => error: 0A000`},
+		{"DumpedViewIsTranslatedAgain", "sequences-3", `
+			pg: CREATE VIEW v AS /* quorate column types 1: canonical text */ SELECT substr('abc', -2, 2) AS x
+			pg: SELECT x FROM v => bc`},
 		{"RefusedShift", "query-31", `
 			pg: SELECT 1 << 40 => 256`},
 		{"RefusedChangeOfConflictTarget", "query-31", `

@@ -187,6 +187,9 @@ func (t *translator) checkStoredConversions() {
 	t.checkColumnDependencies(index.name, func(table *Relation, column *field, property columnProperty, value string) bool {
 		if property == propertyType {
 			recorded := parseTypeName(value)
+			if recorded.Kind == types.Integer && index.isSummed[column.definition] {
+				return table.hasProperty(column, property, value)
+			}
 			recorded.form = formStored
 			property, value = propertyRepresentation, formatRepresentation(recorded)
 		}

@@ -28,6 +28,8 @@ type definitionIndex struct {
 	subqueries []viewCopy
 	// isConverted has the columns whose values a call of package function reads or computes.
 	isConverted map[*syntax.ColumnDefinition]bool
+	// isSummed has the columns within sum(), whose result type depends on the width of an integer.
+	isSummed map[*syntax.ColumnDefinition]bool
 	// isIncomplete is set if a part of text could not be resolved.
 	isIncomplete bool
 }
@@ -61,7 +63,7 @@ func (t *translator) recordTargets(table *source, columns []*field, names []synt
 // indexDefinition resolves the names in text, a view or trigger in the form that SQLite stores. Like any audit, it
 // skips the parts that it cannot lower.
 func indexDefinition(text string, catalog Catalog) (*definitionIndex, error) {
-	index := &definitionIndex{text: text, isConverted: map[*syntax.ColumnDefinition]bool{}}
+	index := &definitionIndex{text: text, isConverted: map[*syntax.ColumnDefinition]bool{}, isSummed: map[*syntax.ColumnDefinition]bool{}}
 	t := translator{translation: &translation{catalog: catalog, definitionIndex: index, coveredWork: unreservedWork},
 		text: text, isDefinition: true, isForeign: true, audit: &audit{}}
 	defer t.expansion.Resize(0)
@@ -91,14 +93,18 @@ func indexDefinition(text string, catalog Catalog) (*definitionIndex, error) {
 // recordConvertedOperands follows the audit of e, whose references are the last that were recorded.
 func (t *translator) recordConvertedOperands(e *syntax.Expression) {
 	index := t.getDefinitionIndex()
-	if index == nil || e.Call == nil || !strings.HasPrefix(e.Name, function.Prefix) {
+	if index == nil || e.Call == nil || !strings.HasPrefix(e.Name, function.Prefix) && e.Name != "sum" {
 		return
+	}
+	columns := index.isConverted
+	if e.Name == "sum" {
+		columns = index.isSummed
 	}
 	for _, use := range slices.Backward(index.references) {
 		if use.name.Offset < e.Start || use.name.Offset >= e.End {
 			break
 		}
-		index.isConverted[use.field.definition] = true
+		columns[use.field.definition] = true
 	}
 }
 

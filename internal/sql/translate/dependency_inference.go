@@ -84,7 +84,9 @@ func inferColumnComment(index *definitionIndex, isView bool) string {
 		}
 	}
 	for _, used := range index.dependencies {
-		if used.property == propertyNotNull || used.property == propertyPrimaryKey {
+		if used.property == propertyNotNull || used.property == propertyPrimaryKey ||
+			used.property == propertyType && index.isSummed[used.column] && (isView || index.isConverted[used.column]) &&
+				parseColumnType(used.column, used.table.text).Kind == types.Integer {
 			comment.addDependency(used)
 		}
 	}
