@@ -32,10 +32,11 @@ func (p *preparedStatement) Close() {
 }
 
 func (s *Session) prepareKeyQuery(locking *lockingState, text string) error {
-	tree, _, sql := parseQuery(text)
+	tree, summary, err := parseQuery(text)
 	if tree == nil || !selectsTableRows(tree) {
-		return nil
+		return err
 	}
+	sql := summary.Text
 	locking.keyLengths, locking.keyColumnCount = nil, 0
 	sources := tree.Cores[0].From
 	keyColumns, err := s.formatKeyColumns(locking, tree, sources)

@@ -5,10 +5,12 @@ import (
 	"slices"
 	"strings"
 
+	"quorate/internal/platform/memory"
 	"quorate/internal/query"
 	"quorate/internal/sql/rowlock"
 	"quorate/internal/sql/sqlite"
 	"quorate/internal/sql/syntax"
+	"quorate/internal/sql/translate"
 )
 
 // lockingClause is FOR UPDATE or one of its variants, which SQLite does not have.
@@ -24,16 +26,22 @@ var modesByStrength = map[string]rowlock.Mode{
 	"FOR SHARE": rowlock.ModeAdvisory, "FOR KEY SHARE": rowlock.ModeAdvisory,
 }
 
-// parseQuery parses the first statement of text, and also returns its offset and text. The tree is nil
-// unless it is a valid query.
-func parseQuery(text string) (_ *syntax.Select, offset int, sql string) {
+// parseQuery parses the first statement of text, and also returns its summary. The tree is nil
+// unless it is a valid query. It fails only if request memory has no room for the tree.
+func parseQuery(text string) (*syntax.Select, syntax.Summary, error) {
+	const translationBytesPerTreeByte = 3
 	summary := syntax.SQLite.Summarize(text)
 	if summary.Verb != query.VerbSelect {
-		return nil, 0, ""
+		return nil, summary, nil
+	}
+	var reservation memory.Reservation
+	defer reservation.Resize(0)
+	if !reservation.RaiseTo(translate.EstimateBytes(summary.Text) / translationBytesPerTreeByte) {
+		return nil, summary, query.NewError(query.ClassOverloaded, "%v", memory.ErrExhausted)
 	}
 	parsed, _ := syntax.SQLite.Parse(summary.Text) // SQLite reports syntax errors.
 	tree, _ := parsed.(*syntax.Select)
-	return tree, summary.Offset, summary.Text
+	return tree, summary, nil
 }
 
 // selectsTableRows is false if a row of the result can stand for several rows of a table.
@@ -48,9 +56,9 @@ func compileStatement(script *sqlite.Script, offset int, text, replacement strin
 	if err == nil || query.GetClass(err) != query.ClassSQL {
 		return compiled, length, lockingClause{}, err
 	}
-	tree, start, _ := parseQuery(text)
+	tree, summary, parseError := parseQuery(text)
 	if tree == nil {
-		return nil, length, lockingClause{}, err
+		return nil, length, lockingClause{}, cmp.Or(parseError, err)
 	}
 	clause := parseLockingClause(tree.LockTokens)
 	if len(tree.LockTokens) > 0 && slices.ContainsFunc(tree.LockTokens[1:], func(token syntax.Token) bool { return token.Is("FOR") }) {
@@ -62,7 +70,7 @@ func compileStatement(script *sqlite.Script, offset int, text, replacement strin
 	if !selectsTableRows(tree) {
 		return nil, length, clause, query.NewError(query.ClassInvalid, "FOR UPDATE is not allowed with DISTINCT, GROUP BY, UNION, INTERSECT or EXCEPT")
 	}
-	replacement = cmp.Or(replacement, text)[:start+tree.Lock.Start] + strings.Repeat(" ", tree.Lock.End-tree.Lock.Start)
+	replacement = cmp.Or(replacement, text)[:summary.Offset+tree.Lock.Start] + strings.Repeat(" ", tree.Lock.End-tree.Lock.Start)
 	compiled, length, err = script.Prepare(offset, replacement, isPersistent)
 	return compiled, length, clause, err
 }
