@@ -24,6 +24,8 @@ type messageConn struct {
 	transport *Transport
 	// cause is the first error, which closed the connection.
 	cause atomic.Pointer[error]
+	// hasOutdatedRoute says that a later dial of the same address has reached another process.
+	hasOutdatedRoute atomic.Bool
 }
 
 // dialMessageConn also watches the connection. The acceptor writes nothing, so a read returns when it ends.

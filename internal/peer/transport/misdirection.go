@@ -4,12 +4,16 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"time"
 
 	"quorate/internal/consensus/membership"
 )
 
 // A connection outlives the name lookup or the proxy's route that chose its remote process. That process
 // drops the messages for other incarnations without closing the connection, so the outbox must notice.
+
+// routeCheckInterval separates the additional dials of an outbox while its messages name another incarnation.
+const routeCheckInterval = time.Second
 
 // recipientTracker compares the recipients of an outbox's messages with the process that it reaches.
 type recipientTracker struct {
@@ -18,6 +22,7 @@ type recipientTracker struct {
 	// hasMismatch says that a message was for another incarnation than the remote one, and hasNewMismatch
 	// that known lacked that incarnation.
 	hasMismatch, hasNewMismatch bool
+	routeCheckTime              time.Time
 }
 
 func (r *recipientTracker) observeRecipient(recipient membership.Incarnation, remote *membership.Process) {
@@ -37,17 +42,33 @@ func (r *recipientTracker) addIncarnation(incarnation membership.Incarnation) (i
 func (r *recipientTracker) clearMismatches() { r.hasMismatch, r.hasNewMismatch = false, false }
 
 // isMisdirectedLocked reports whether a new dial may reach a more suitable process than o.conn does. Messages
-// for a predecessor at the same address cause at most one dial, because the remote process needs the connection too.
+// for a predecessor at the same address close it at most once, because the remote process needs the connection too.
 func (o *outbox) isMisdirectedLocked() bool {
 	isAdvertised := o.conn.remote.Addresses.Peer == o.address
 	switch {
 	case isAdvertised && !o.recipients.hasMismatch:
 		return false
-	case o.recipients.hasNewMismatch, !isAdvertised && (o.recipients.hasMismatch || o.leadsToMemberLocked()):
+	case o.recipients.hasNewMismatch, o.conn.hasOutdatedRoute.Load(), !isAdvertised && (o.recipients.hasMismatch || o.leadsToMemberLocked()):
 		return true
 	}
+	o.startRouteCheckIfDue()
 	host, _, _ := net.SplitHostPort(o.address) // The dial has validated the address.
 	return o.transport.resolver.hasMoved(host, o.conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr())
+}
+
+// startRouteCheckIfDue finds out with a second connection whether a proxy now leads to another process than o.conn does.
+func (o *outbox) startRouteCheckIfDue() {
+	if time.Since(o.recipients.routeCheckTime) < routeCheckInterval {
+		return
+	}
+	o.recipients.routeCheckTime = time.Now()
+	current := o.conn
+	o.transport.goroutines.Go(func() {
+		if dialed, err := o.transport.dialMessageConn(o.outboxKey); err == nil {
+			current.hasOutdatedRoute.Store(dialed.remote.Incarnation() != current.remote.Incarnation())
+			dialed.closeWithNotice()
+		}
+	})
 }
 
 // verifyMemberAddress is VerifyAddress for the outbox of a member. A join address may be an alias.

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"io"
 	"net"
 	"net/netip"
 	"strings"
@@ -65,4 +66,52 @@ func TestMemberAddressThatLeadsToAnotherNodeIsReported(t *testing.T) {
 		err := sender.GetDialError(address)
 		return err != nil && strings.Contains(err.Error(), "leads to node n1")
 	})
+}
+
+// startProxy passes each new connection to the address in route.
+func startProxy(t *testing.T, route *atomic.Pointer[string]) (address string) {
+	listener, err := net.Listen("tcp", anyAddress)
+	require.NoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	copyStream := func(destination, source net.Conn) {
+		_, _ = io.Copy(destination, source)
+		destination.Close()
+	}
+	go func() {
+		for accepted, err := listener.Accept(); err == nil; accepted, err = listener.Accept() {
+			if dialed, err := net.Dial("tcp", *route.Load()); err == nil {
+				go copyStream(accepted, dialed)
+				go copyStream(dialed, accepted)
+			}
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func TestOutboxFollowsAProxyWhoseRouteMovesLate(t *testing.T) {
+	t.Parallel()
+	var route atomic.Pointer[string]
+	var hasReachedCurrent atomic.Bool
+	address := startProxy(t, &route)
+	configurePeer := func(isCurrent bool) func(*Transport) {
+		return func(transport *Transport) {
+			transport.options.Process.Addresses.Peer = address
+			transport.options.OnMessage = func(raft.Message) { hasReachedCurrent.Store(isCurrent) }
+		}
+	}
+	sender := startPeer(t, anyAddress, 1)
+	route.Store(&startPeer(t, anyAddress, 2, configurePeer(false)).address)
+	connections := map[*messageConn]bool{}
+	sendProbe := func() {
+		sender.mutex.Lock()
+		if control := sender.outboxes[outboxKey{address, StreamControl}]; control != nil && !control.isClaimed && control.isConnected() {
+			connections[control.conn] = true
+		}
+		sender.mutex.Unlock()
+		sender.Send(address, raft.Message{Kind: raft.MessageProbe, To: membership.Incarnation{3}})
+		sender.Flush()
+	}
+	require.WaitUntil(t, testTimeout, "a second connection to the predecessor", func() bool { sendProbe(); return len(connections) > 1 })
+	route.Store(&startPeer(t, anyAddress, 3, configurePeer(true)).address)
+	require.WaitUntil(t, testTimeout, "a message on the new route", func() bool { sendProbe(); return hasReachedCurrent.Load() })
 }
