@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"net/http"
 	"time"
@@ -134,14 +135,16 @@ func (t *Transaction) Rollback() {
 
 func newTransactionEndedError() *Error { return newError(ClassInvalid, "the transaction has ended") }
 
+// sendRollback closes the stream. Unlike ROLLBACK, that also works if the answer with the next baton was lost.
 func (t *Transaction) sendRollback() {
-	call, err := t.buildCall(Statement{SQL: "ROLLBACK"})
+	body, err := json.Marshal(object{"baton": t.baton, "requests": []object{{"type": "close"}}})
 	if err != nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), maxSilenceTimeout)
 	defer cancel()
-	_ = t.client.sendAttempt(ctx, t.node, &call.call) // The idle timeout covers a failure.
+	closeCall := &call{method: http.MethodPost, path: "/v3/pipeline", body: body, readResponse: discardBody}
+	_ = t.client.sendAttempt(ctx, t.node, closeCall) // The idle timeout covers a failure.
 }
 
 // ResolveCommit decides the outcome of a Transaction.Commit that returned an unknown outcome, from the

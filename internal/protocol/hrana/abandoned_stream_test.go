@@ -3,6 +3,7 @@ package hrana
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"strings"
 	"testing"
 
@@ -70,4 +71,40 @@ func TestRelayClosesTheStreamOfAClientThatHasLeft(t *testing.T) {
 			owner.Close()
 		}
 	}
+}
+
+func TestClientThatLostAnAnswerClosesItsStreamWithTheUsedBaton(t *testing.T) {
+	const closeRequest = `{"type":"close"}`
+	owner, node := newTestServer()
+	relay := &relayingNode{owner: owner, afterCall: func() {}}
+	for _, server := range []*Server{owner, NewServer(relay, relay, nil)} {
+		_, usedBaton := sendPipeline(t, owner, "", formatStatement("BEGIN"))
+		sendPipeline(t, owner, usedBaton, formatStatement("SELECT 1"))
+		foreignCall := newCall(formatPipeline(usedBaton, closeRequest))
+		foreignCall.User.Name = "other"
+		calls := []*Call{foreignCall, newCall(formatPipeline(usedBaton, formatStatement("COMMIT"), closeRequest)), newCall(formatPipeline(usedBaton, closeRequest))}
+		for index, call := range calls {
+			_, err := server.Serve(t.Context(), call, nil, nil)
+			require.ErrorIs(t, err, errStreamExpired)
+			if isOpen := node.openCount.Load() > 0; isOpen != (index < len(calls)-1) {
+				t.Errorf("isOpen = %t after %s", isOpen, call.Body)
+			}
+		}
+	}
+	expectNoResources(t, owner, node)
+}
+
+func TestClientThatLeavesWithoutReadingItsAnswerEndsItsTransaction(t *testing.T) {
+	server, node := newTestServer()
+	defer server.Close()
+	_, baton := sendPipeline(t, server, "", formatStatement("BEGIN"))
+	call, socket := newCall(formatPipeline(baton, formatStatement("SELECT 1"))), &fakeSocket{}
+	call.Socket = socket
+	_, err := server.Serve(t.Context(), call, nil, nil)
+	require.NoError(t, err)
+	var violation error
+	if socket.isClosed = true; node.openCount.Load() > 0 {
+		violation = errors.New("the transaction stays open until its idle timeout")
+	}
+	require.KnownBug(t, "core-20", violation)
 }

@@ -66,6 +66,9 @@ func (e *exchange) openStream(baton string) (err error) {
 		e.stream.portableState, err = decodePortableBaton(baton, e.call.User.Name)
 	default:
 		e.stream, err = e.server.streams.takeStream(e.ctx, baton, e.call.User.Name)
+		if requests := e.decoder.requests; err != nil && len(requests) == 1 && requests[0].kind == "close" {
+			e.server.streams.closeAbandonedStream(e.ctx, baton, e.call.User.Name)
+		}
 	}
 	return err
 }
@@ -91,7 +94,7 @@ func (e *exchange) suspendStream() string {
 	case e.stream.isPortable():
 		return encodePortableBaton(e.stream.portableState, e.call.User.Name)
 	default:
-		e.reservedEntry = e.server.streams.reserveBaton(e.ctx, e.call.User.Name)
+		e.reservedEntry = e.server.streams.reserveBaton(e.ctx, e.decoder.baton, e.call.User.Name)
 	}
 	e.server.streams.storeStream(e.reservedEntry, &e.stream)
 	return e.reservedEntry.baton
@@ -190,7 +193,7 @@ func (e *exchange) runCursor() {
 	if sendChunk := e.output.sendChunk; sendChunk != nil {
 		e.output.sendChunk = func(chunk []byte) error {
 			e.output.sendChunk = sendChunk
-			e.reservedEntry = e.server.streams.reserveBaton(e.ctx, e.call.User.Name)
+			e.reservedEntry = e.server.streams.reserveBaton(e.ctx, e.decoder.baton, e.call.User.Name)
 			return sendChunk(prependBaton(chunk, e.reservedEntry.baton))
 		}
 	}

@@ -19,10 +19,14 @@ type registry struct {
 
 	mutex   sync.Mutex
 	entries map[string]*registryEntry // Keyed by baton. Whoever deletes an entry owns its stream.
+	// entriesByUsedBaton has the elements of entries whose usedBaton is set.
+	entriesByUsedBaton map[string]*registryEntry
 }
 
 type registryEntry struct {
 	baton, userName string
+	// usedBaton is the resident baton that baton replaces, or "".
+	usedBaton string
 	// verifierDigest distinguishes a user from a later one of the same name. It is 0 if release 0.4.0 relayed the call.
 	verifierDigest uint64
 	// stored is closed once stream and idleTimer are set. A cursor sends its baton before that.
@@ -36,11 +40,14 @@ func (e *registryEntry) isOwnedBy(userName string, verifierDigest uint64) bool {
 }
 
 func newRegistry(incarnation string) *registry {
-	return &registry{incarnation: incarnation, idleTimeout: streamIdleTimeout, entries: make(map[string]*registryEntry)}
+	return &registry{
+		incarnation: incarnation, idleTimeout: streamIdleTimeout,
+		entries: make(map[string]*registryEntry), entriesByUsedBaton: make(map[string]*registryEntry),
+	}
 }
 
 // reserveBaton returns an entry with a new baton. The caller must call storeStream.
-func (r *registry) reserveBaton(ctx context.Context, userName string) *registryEntry {
+func (r *registry) reserveBaton(ctx context.Context, usedBaton, userName string) *registryEntry {
 	entry := &registryEntry{
 		baton: newResidentBaton(r.incarnation), userName: strings.Clone(userName),
 		verifierDigest: service.GetClient(ctx).VerifierDigest, stored: make(chan struct{}),
@@ -48,6 +55,10 @@ func (r *registry) reserveBaton(ctx context.Context, userName string) *registryE
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.entries[entry.baton] = entry
+	if findBatonOwner(usedBaton) != "" {
+		entry.usedBaton = strings.Clone(usedBaton)
+		r.entriesByUsedBaton[entry.usedBaton] = entry
+	}
 	return entry
 }
 
@@ -78,11 +89,25 @@ func (r *registry) takeStream(ctx context.Context, baton, userName string) (stre
 	return entry.stream, nil
 }
 
+// closeAbandonedStream ends the stream of a client that has not received the successor of usedBaton.
+func (r *registry) closeAbandonedStream(ctx context.Context, usedBaton, userName string) {
+	r.mutex.Lock()
+	entry := r.entriesByUsedBaton[usedBaton]
+	r.mutex.Unlock()
+	if entry == nil {
+		return
+	}
+	if abandoned, err := r.takeStream(ctx, entry.baton, userName); err == nil {
+		abandoned.close()
+	}
+}
+
 func (r *registry) deleteEntry(entry *registryEntry) (wasPresent bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	_, wasPresent = r.entries[entry.baton]
 	delete(r.entries, entry.baton)
+	delete(r.entriesByUsedBaton, entry.usedBaton)
 	return wasPresent
 }
 
