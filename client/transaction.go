@@ -84,6 +84,7 @@ func (t *Transaction) Run(ctx context.Context, statement Statement) (Result, err
 func (t *Transaction) reportLostStream(failure *Error) *Error {
 	if failure.isNodeFailure() {
 		t.client.router.reportFailure(t.node)
+		go t.sendRollback() // Only the connection may have failed, and the retry must not wait for a silent node.
 	} else {
 		t.sendRollback()
 	}

@@ -38,7 +38,7 @@ func TestGoClientReleasesItsLocksAfterALostAnswer(t *testing.T) {
 		transaction, err := database.Begin(f.ctx, client.TransactionOptions{})
 		require.NoError(t, err)
 		losesAnswer.Store(isLost)
-		if _, err := transaction.Run(f.ctx, client.NewStatement("SELECT id FROM writes FOR UPDATE NOWAIT")); (err != nil) != isLost {
+		if _, err := transaction.Run(f.ctx, client.NewStatement("SELECT id FROM writes FOR UPDATE")); (err != nil) != isLost {
 			t.Fatalf("error = %v with isLost = %t", err, isLost)
 		}
 		transaction.Rollback()
