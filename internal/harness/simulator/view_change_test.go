@@ -15,7 +15,7 @@ var interruptedChanges = []scenario{
 	{"two voters stop during a removal", 5, func(s *script, _, _, _ *host) { runStopDuringChange(s, requestRemoval(s.members[4])) }},
 	{"two voters stop during a resize", 5, func(s *script, _, _, _ *host) { runStopDuringChange(s, requestThreeVotersAtOnce) }},
 	{"resize after two disks hung", 5, runResizeAfterDisksHung},
-	{"two disks hang during a resize", 5, runDisksHangDuringResize},
+	{"two disks hang during a resize", 5, func(s *script, _, _, _ *host) { runDisksHangDuringResize(s, requestThreeVotersAtOnce) }},
 	{"cold start binds a stopped clone", 3, runRebindToStoppedClone},
 	{"inherited joint view", 5, runInheritedJointView},
 }
@@ -66,10 +66,10 @@ func runResizeAfterDisksHung(s *script, _, b, c *host) {
 	s.completeRequest(requestResize(3))
 }
 
-func runDisksHangDuringResize(s *script, _, b, c *host) {
-	s.waitForJointView(s.startRequest(requestThreeVotersAtOnce))
-	b.hangDisk(faultDuration)
-	c.hangDisk(faultDuration)
+func runDisksHangDuringResize(s *script, request operatorRequest) {
+	s.waitForJointView(s.startRequest(request))
+	s.members[1].hangDisk(faultDuration)
+	s.members[2].hangDisk(faultDuration)
 	s.expectWriteStall(time.Second)
 	s.completeRequest(requestResize(3))
 }
