@@ -49,6 +49,7 @@ export function refreshJobs() {
     renderRows("jobs", [...jobsByKey], ([key, job]) => createRow(key,
       job.kind === "cleanup" || job.ended_at ? createCell("") : createCancelCell("/cluster/jobs", job),
       createCell(formatTime(job.started_at), "muted"), createCell(job.sql, "sql"), createProgressCell(job)));
+    return "running, or ended under the current leader";
   });
 }
 

@@ -8,7 +8,7 @@ const PLOT = { left: 46, top: 8, bottom: 128 };
 const formatRate = (value) => value.toLocaleString("en-US", { notation: "compact", maximumSignificantDigits: 3 });
 // A latency is the upper bound of a histogram bucket, except that the last bucket, from 19 s, has no bound.
 const isOffScale = (latency) => latency > 29_000;
-const formatLatency = (value) => isOffScale(latency) ? "> 19,000" : `≤ ${value.toLocaleString("en-US", { maximumSignificantDigits: 2, roundingMode: "ceil" })}`;
+export const formatLatency = (value) => isOffScale(value) ? "> 19,000" : `≤ ${value.toLocaleString("en-US", { maximumSignificantDigits: 2, roundingMode: "ceil" })}`;
 
 // getValue returns null if the sample has no value. A second without requests has no latency.
 const CHARTS = [
