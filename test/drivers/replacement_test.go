@@ -198,9 +198,9 @@ func TestPoolsSeeNoErrorInARollingReplacement(t *testing.T) {
 	if !*includesCrashes {
 		return
 	}
-	// A crash and a pause cause errors, but every worker must continue. psycopg has no timeout for a response.
+	// A crash and a pause cause errors, but every worker must continue.
 	cluster.Nodes()[0].Kill()
 	waitForProgress(t, applications)
 	require.NoError(t, cluster.Nodes()[1].Pause())
-	waitForProgress(t, slices.DeleteFunc(slices.Clone(applications), func(current *application) bool { return current.name == "psycopg" }))
+	waitForProgress(t, applications)
 }

@@ -1,6 +1,7 @@
 """Runs transactions on the pool of docs/drivers.md. See replacement_test.go."""
 import os
 import random
+import socket
 import threading
 import time
 
@@ -10,7 +11,20 @@ from psycopg_pool import ConnectionPool
 HOSTS = os.environ["HOSTS"].split(",")
 
 
-class SpreadConnection(psycopg.Connection):
+class TimedConnection(psycopg.Connection):
+    """Closes the socket of an operation that exceeds the response timeout of 10 s."""
+
+    def wait(self, *arguments, **options):
+        with socket.socket(fileno=os.dup(self.fileno())) as duplicate:
+            timer = threading.Timer(10, duplicate.shutdown, [socket.SHUT_RDWR])
+            timer.start()
+            try:
+                return super().wait(*arguments, **options)
+            finally:
+                timer.cancel()
+
+
+class SpreadConnection(TimedConnection):
     """From libpq 16, load_balance_hosts="random" replaces this class."""
 
     @classmethod
