@@ -1,6 +1,8 @@
 package sqlite
 
 import (
+	"errors"
+
 	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
 )
@@ -62,9 +64,34 @@ func encodeCounter(value int64, isKnown bool) int64 {
 // replaceCounterFunctions makes SQLite call readCounter for last_insert_rowid() and changes().
 func (c *Conn) replaceCounterFunctions() error {
 	const flagInnocuous = 0x200000
-	return c.checkCode(max(
+	err := c.checkCode(max(
 		c.module.Xsqlite3_create_function_go(c.handle, c.copyString("last_insert_rowid"), 0, flagInnocuous, lastInsertIDUserData),
 		c.module.Xsqlite3_create_function_go(c.handle, c.copyString("changes"), 0, flagInnocuous, changesUserData)))
+	if err != nil {
+		return err
+	}
+	return c.markChangesConstant()
+}
+
+// markChangesConstant declares changes() constant during a statement, for which SQLite has no public flag. SQLite then
+// tests a term such as changes() = 1 before it computes the key of a lookup, which may be an unknown last_insert_rowid().
+func (c *Conn) markChangesConstant() error {
+	const definitionOffset, flagsOffset, userDataOffset = 4, 4, 8 // sqlite3_context.pFunc; FuncDef.funcFlags and pUserData.
+	const flagSlowChange = 0x2000                                 // Unlike SQLITE_DETERMINISTIC, it permits no use in an index.
+	template, err := c.Prepare("SELECT changes()")
+	if err != nil {
+		return err
+	}
+	defer template.Close()
+	program, end := c.getProgram(template.handle)
+	if call := c.findInstruction(program, end, opcodeFunction); call != end && c.memory.bytes[call+p4TypeOffset] == operandContext {
+		definition := c.memory.readInt32(c.memory.readInt32(call+p4Offset) + definitionOffset)
+		if c.memory.readInt32(definition+userDataOffset) == changesUserData {
+			c.memory.writeInt32(definition+flagsOffset, c.memory.readInt32(definition+flagsOffset)|flagSlowChange)
+			return nil
+		}
+	}
+	return errors.New("the definition of changes() does not have the expected layout")
 }
 
 func (c *Conn) readCounter(userData int32) (query.Value, error) {
