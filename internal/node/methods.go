@@ -7,6 +7,7 @@ import (
 
 	"quorate/api"
 	"quorate/internal/consensus/membership"
+	"quorate/internal/consensus/raft"
 	"quorate/internal/node/router"
 	"quorate/internal/node/users"
 	"quorate/internal/sql/job"
@@ -43,6 +44,7 @@ type methods struct {
 	readEntries           router.PeerCall[entryRange, []archive.Entry]
 	getFirstRetainedIndex router.PeerCall[none, uint64]
 	probeDisk             router.PeerCall[time.Duration, bool]
+	relockRows            router.PeerCall[raft.Term, none]
 }
 
 // registerMethods returns the methods of n. Their names are part of the peer protocol and cannot change.
@@ -97,5 +99,8 @@ func (n *Node) registerMethods() methods {
 			return n.getFirstRetainedIndex(), nil
 		}),
 		probeDisk: router.RegisterPeerMethod(r, "probe-disk-v1", n.answerDiskProbe),
+		relockRows: router.RegisterPeerMethod(r, "relock-rows-v1", func(ctx context.Context, _ *membership.Process, term raft.Term) (none, error) {
+			return none{}, r.RelockRows(ctx, term)
+		}),
 	}
 }

@@ -100,6 +100,8 @@ type Node struct {
 	relay         relayState
 	changeMutex   sync.Mutex // Orders operators' membership changes on the leader.
 	statusHistory traffic.History
+	// suspectedLeader is the last other leader if this node suspected it, and otherwise nil.
+	suspectedLeader atomic.Pointer[membership.Process]
 
 	archiver        *archiver.Archiver // It is nil without an archive.
 	backlogProgress backlogProgress
@@ -190,6 +192,7 @@ func (n *Node) createRouter() {
 		ElectionTimeout: n.config.ElectionTimeout, ReportLifetime: reportLifetime,
 	})
 	n.Database, n.methods = n.router, n.registerMethods()
+	n.machine.Transactions.WaitForOrigins = n.waitForLockOrigins
 }
 
 // Run takes part in the cluster until ctx ends or the node fails.

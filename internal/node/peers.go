@@ -91,6 +91,7 @@ func (n *Node) followState(ctx context.Context) {
 		} else if !n.router.ForwardsTo(target) {
 			n.router.SetLeader(target, spares.takeClient(target))
 		}
+		n.recordSuspicion(state)
 		n.router.RetryHeldRequests()
 		n.logElectionSteps(previous, state)
 		n.logStallChange(&previous.State, &state.State)

@@ -43,6 +43,8 @@ type TransactionOptions struct {
 	// that is set. Only nodes set these two.
 	IsResumable bool
 	ResumedLog  string
+	// Origin identifies the process that would resume the transaction. The leader sets it.
+	Origin string
 }
 
 // Transaction is an open interactive transaction. It is not safe for concurrent use.

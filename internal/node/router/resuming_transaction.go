@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quorate/internal/consensus/raft"
 	"quorate/internal/platform/timeutil"
 	"quorate/internal/query"
 	"quorate/internal/service"
@@ -30,6 +31,9 @@ type resumingTransaction struct {
 	current   service.ResumableTransaction
 	options   service.TransactionOptions
 	endReason error
+	// term is at most the term in which current was opened.
+	term  raft.Term
+	locks *heldLocks
 	// needsLeader is hasWritesOrLocks for options.ResumedLog.
 	needsLeader bool
 	// lastCallTime is the end of the last call, and answeredCallTime the start of the last one that a leader has
@@ -150,10 +154,12 @@ func (t *resumingTransaction) resumeLocked(ctx context.Context) error {
 	if t.needsLeader && t.mayHaveLostRowidsLocked() {
 		return t.abortLocked(errResumedTooLate)
 	}
-	resumed, err := t.router.openTransaction(ctx, t.options)
+	resumed, term, err := t.router.openTransaction(ctx, t.options)
 	switch {
 	case err == nil:
-		t.current, t.options.ResumedLog = resumed, ""
+		t.current, t.term, t.options.ResumedLog = resumed, term, ""
+		t.router.heldLocks.removeLocks(t.locks)
+		t.watchLocksLocked()
 		return nil
 	case ctx.Err() != nil:
 		return database.NewCanceledError(ctx.Err())
@@ -177,11 +183,13 @@ func (t *resumingTransaction) endLocked(reason error) {
 		t.forgetCurrentLocked()
 	}
 	t.endReason, t.options.ResumedLog = reason, ""
+	t.router.heldLocks.removeLocks(t.locks)
 }
 
 func (t *resumingTransaction) forgetCurrentLocked() {
 	if t.stopLockWatch != nil {
 		t.stopLockWatch()
+		t.locks.startRelocking() // It only releases the context now.
 		t.idleTimer.Stop()
 	}
 	t.current, t.stopLockWatch = nil, nil
@@ -201,6 +209,8 @@ func (t *resumingTransaction) watchLocksLocked() {
 	ctx, cancel := context.WithCancel(context.Background())
 	t.cancelRelocking.Store(&cancel)
 	t.scheduleIdleCheckLocked()
+	lockContext, startRelocking := context.WithCancel(lockContext)
+	t.locks = t.router.heldLocks.addLocks(t.term, startRelocking)
 	t.stopLockWatch = context.AfterFunc(lockContext, func() {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
@@ -211,7 +221,6 @@ func (t *resumingTransaction) watchLocksLocked() {
 			_ = t.abortLocked(errNoLeader)
 		}
 		_ = t.resumeLocked(ctx) // The next call returns t.endReason.
-		t.watchLocksLocked()
 	})
 }
 

@@ -66,6 +66,7 @@ type member struct {
 	contacts      contactHistory
 
 	heldRequests heldRequests
+	heldLocks    heldLockSet
 
 	callResolveCommit LeaderCall[unconfirmedCommit, bool]
 	callFindCommit    LeaderCall[unconfirmedCommit, commitStatus]

@@ -17,18 +17,20 @@ func (r *Router) Begin(ctx context.Context, options service.TransactionOptions) 
 	if r.origin == nil {
 		options.IsResumable, options.ResumedLog = !r.IsStandalone && r.UsesRelease040(), ""
 	}
-	opened, err := r.openTransaction(ctx, options)
+	opened, term, err := r.openTransaction(ctx, options)
 	if err != nil {
 		return nil, err
 	}
 	if r.origin != nil && options.IsResumable { // The origin resumes it.
 		return opened, nil
 	}
-	return newResumingTransaction(r, options, opened), nil
+	resuming := newResumingTransaction(r, options, opened)
+	resuming.term = term
+	return resuming, nil
 }
 
 // openTransaction begins a transaction on the leader, or a read-only one wherever a read would run.
-func (r *Router) openTransaction(ctx context.Context, options service.TransactionOptions) (opened service.ResumableTransaction, err error) {
+func (r *Router) openTransaction(ctx context.Context, options service.TransactionOptions) (opened service.ResumableTransaction, term raft.Term, err error) {
 	route := r.route
 	if options.ReadOnly {
 		route = r.retryAttempt
@@ -44,9 +46,10 @@ func (r *Router) openTransaction(ctx context.Context, options service.Transactio
 		} else if err == nil {
 			opened, err = leader.BeginResumable(ctx, options)
 		}
+		term = state.Term
 		return true, err
 	})
-	return opened, err
+	return opened, term, err
 }
 
 // localTransaction is an interactive transaction on this node, which led term unless it is read-only.
@@ -58,6 +61,9 @@ type localTransaction struct {
 
 // beginLocally follows confirmRead.
 func (r *Router) beginLocally(ctx context.Context, term raft.Term, options service.TransactionOptions) (service.ResumableTransaction, error) {
+	if options.Origin = r.Self.String(); r.origin != nil {
+		options.Origin = r.origin.Incarnation().String()
+	}
 	local, err := r.Machine.Transactions.Begin(ctx, options)
 	if err != nil {
 		return nil, r.ClassifyReadError(err)

@@ -77,6 +77,9 @@ func (t *Table) Acquire(ctx context.Context, owner *Owner, keys []Key, mode Mode
 	slices.Sort(keys)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if err := t.waitForPauseLocked(ctx, owner); err != nil {
+		return Grant{}, err
+	}
 	t.requestCount++
 	owner.requestNumber, owner.firstRequestedIndex = t.requestCount, int32(len(owner.keys))
 	var grant Grant

@@ -4,6 +4,7 @@ package rowlock
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"runtime"
 	"sync"
@@ -39,6 +40,8 @@ type Owner struct {
 	Timeout time.Duration
 	// IgnoresRevocableLocks affects only Table.AdmitChanges.
 	IgnoresRevocableLocks bool
+	// IsRelocking is set while a transaction takes the locks that it had under an earlier leader.
+	IsRelocking bool
 	// keys lists the locks that were granted, including revoked ones.
 	keys    []Key
 	awaited *lock
@@ -76,6 +79,7 @@ type Table struct {
 
 	mutex sync.Mutex
 	locks map[Key]*lock
+	pause context.Context // See PauseGrants. It may be nil.
 	// peakLockCount is the greatest size that locks has had. A map never shrinks.
 	peakLockCount int
 	requestCount  uint64
@@ -163,6 +167,7 @@ func (t *Table) recordChangesLocked(keys []Key, outdatedSequence uint64) {
 func (t *Table) AdmitChanges(owner *Owner, changes *ChangeSet, outdatedSequence uint64) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	isPaused := t.isPausedLocked(owner)
 	if changes.filter != nil {
 		for key, held := range t.locks {
 			if held.excludesOwner(owner) && changes.matchesFilter(key) {
@@ -171,7 +176,7 @@ func (t *Table) AdmitChanges(owner *Owner, changes *ChangeSet, outdatedSequence 
 		}
 	}
 	for _, key := range changes.Keys {
-		if held := t.locks[key]; held != nil && held.excludesOwner(owner) {
+		if held := t.locks[key]; held == nil && isPaused || held != nil && held.excludesOwner(owner) {
 			return false
 		}
 	}

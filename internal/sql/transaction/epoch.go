@@ -39,8 +39,9 @@ type epoch struct {
 	allocator    *rowid.Allocator
 	wake         chan struct{}
 
-	mutex    sync.Mutex
-	ceilings map[rowid.TableID]*ceiling
+	mutex       sync.Mutex
+	ceilings    map[rowid.TableID]*ceiling
+	lockOrigins map[string]lockOrigin
 	// stored is closed and replaced when ceilings have committed.
 	stored chan struct{}
 }
@@ -54,12 +55,15 @@ type ceiling struct {
 // startEpoch must precede the first write of started.
 func (m *Manager) startEpoch(started *writer.Epoch) {
 	e := &epoch{
-		Epoch: started, leadershipID: rand.Uint64(), allocator: m.database.Rowids,
+		Epoch: started, leadershipID: rand.Uint64(), allocator: m.database.Rowids, lockOrigins: map[string]lockOrigin{},
 		wake: make(chan struct{}, 1), ceilings: map[rowid.TableID]*ceiling{}, stored: make(chan struct{}),
 	}
-	if previous := m.epoch.Load(); previous != nil && errors.Is(context.Cause(previous.Context), writer.ErrRestored) {
+	previous := m.epoch.Load()
+	isRestored := previous != nil && errors.Is(context.Cause(previous.Context), writer.ErrRestored)
+	if isRestored {
 		e.leadershipID = previous.leadershipID
 	}
+	m.pauseForHolders(e, !isRestored)
 	inherited := decodeCeilings(started.JobRecords)
 	for table, value := range inherited {
 		e.ceilings[table] = &ceiling{committed: value, requested: value}
@@ -138,6 +142,7 @@ func (e *epoch) maintainCeilings() {
 			e.storeCeilings()
 		case <-ticker.C:
 			e.removeUnusedCeilings()
+			e.removeUnusedLockOrigins()
 		}
 	}
 }
@@ -162,8 +167,9 @@ func (e *epoch) storeCeilings() {
 		for table, c := range e.ceilings {
 			requested[table] = c.requested
 		}
+		records := head.JobRecords().WithValue(lockOriginsKey, e.encodeLockOriginsLocked())
 		e.mutex.Unlock()
-		return head.SetJobRecords(e.addRevocations(head.JobRecords().WithValue(ceilingsKey, encodeCeilings(requested))))
+		return head.SetJobRecords(e.addRevocations(records.WithValue(ceilingsKey, encodeCeilings(requested))))
 	})
 	if runError != nil || commitError != nil {
 		time.AfterFunc(retryDelay, e.requestStore)

@@ -35,6 +35,7 @@ func (t *Transaction) releaseClaimsLocked(outcome error) {
 		}
 		t.kept = t.manager.keepRowids(id, c.epoch, c.rowids)
 	}
+	t.releaseLocksLocked(outcome)
 	c.release(outcome)
 }
 
@@ -87,6 +88,7 @@ func (m *Manager) takeOver(ctx context.Context, id rowid.WriteID, current *epoch
 			return nil, database.NewCanceledError(ctx.Err())
 		}
 	}
+	m.releaseKeptLocks(id)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	kept := m.kept[id]

@@ -33,6 +33,7 @@ type claims struct {
 
 	// epoch is nil unless the transaction began as resumable.
 	epoch             *epoch
+	origin            string
 	hasExclusiveLocks bool
 	// restoresRowids is set while a resumed transaction reserves its rowids again, and hasLostRowid if that failed.
 	restoresRowids, hasLostRowid bool
@@ -100,9 +101,15 @@ func (c *claims) LockRows(request session.LockRequest) error {
 		}
 		return writer.ErrStopped
 	}
-	c.hasExclusiveLocks = c.hasExclusiveLocks || request.Mode != rowlock.ModeAdvisory
+	if !c.hasExclusiveLocks && request.Mode != rowlock.ModeAdvisory {
+		c.hasExclusiveLocks = true
+		c.epoch.addLockHolders(c.origin, 1)
+	}
 	ctx := c.ctx
 	grant, err := m.database.LockRows(ctx, &c.owner, request.Keys, request.Mode)
+	if err == nil && request.Mode != rowlock.ModeAdvisory && c.epoch != nil && c.epoch.hasEnded() { // The table may have been reset.
+		return writer.ErrStopped
+	}
 	tracked.hasWaited = tracked.hasWaited || grant.HasWaited
 	c.isMoveOptional = request.Mode == rowlock.ModeAdvisory
 	if err != nil || c.versionSequence > grant.OutdatedSequence || c.keepsVersion && c.isMoveOptional {
@@ -127,16 +134,14 @@ func (c *claims) recordChangedRows(changedRows []rowlock.Key) {
 	}
 }
 
-// release follows the end of the transaction. outcome is nil if it has written and committed.
+// release follows Transaction.releaseLocksLocked.
 func (c *claims) release(outcome error) {
-	m, outdatedSequence := c.manager, uint64(0)
-	if outcome == nil {
-		outdatedSequence = m.database.Store.Sequence() - 1
+	if c.hasExclusiveLocks {
+		c.epoch.addLockHolders(c.origin, -1)
 	}
-	m.database.RowLocks.Release(&c.owner, outdatedSequence)
 	c.rowids.Release()
 	hasConflicted := outcome != nil && query.GetClass(outcome) == query.ClassConflict
 	for _, tracked := range c.queries {
-		m.predictor.recordUse(tracked.queryUse, hasConflicted)
+		c.manager.predictor.recordUse(tracked.queryUse, hasConflicted)
 	}
 }

@@ -37,12 +37,18 @@ type Options struct {
 
 // Manager tracks the open transactions and recycles their connections. It is safe for concurrent use.
 type Manager struct {
+	// WaitForOrigins, if set before the writer starts, returns once the transactions from origins have resumed
+	// on this node, or after a timeout. Until then no other transaction or write can lock or change a row.
+	WaitForOrigins func(ctx context.Context, origins []string)
+
 	database  *database.Database
 	writer    *writer.Writer
 	jobs      *job.Manager
 	options   Options
 	predictor lockPredictor
 	epoch     atomic.Pointer[epoch]
+	// keptLocks maps the rowid.WriteID of an ended transaction to its *rowlock.Owner. See keptLockDuration.
+	keptLocks sync.Map
 	// openPermits is a semaphore that bounds the connections that are being opened.
 	openPermits chan struct{}
 	// releasedConnections is unbuffered. It serves the transactions that wait for openPermits.

@@ -95,6 +95,8 @@ func (t *Transaction) resumeLocked(encodedBytes int) error {
 	if t.options.ReadOnly {
 		return nil
 	}
+	t.claims.owner.IsRelocking = true
+	defer func() { t.claims.owner.IsRelocking = false }()
 	err := errOutdated
 	for errors.Is(err, errOutdated) { // Each repetition has locked a further row.
 		err = t.attachLatestLocked(&t.claims)

@@ -50,7 +50,7 @@ type Transaction struct {
 
 // Begin opens a transaction on the latest version. The transaction outlives ctx.
 func (m *Manager) Begin(ctx context.Context, options service.TransactionOptions) (*Transaction, error) {
-	t := &Transaction{manager: m, options: options, claims: claims{manager: m, ctx: ctx, rowids: m.database.Rowids.NewReservation()}}
+	t := &Transaction{manager: m, options: options, claims: claims{manager: m, ctx: ctx, origin: options.Origin, rowids: m.database.Rowids.NewReservation()}}
 	t.log.Environment = session.NewEnvironment(time.Now().Add(-options.Age))
 	t.log.Request = query.Request{Atomic: true, BlockingTimeout: options.BlockingTimeout, SchemaVersion: options.SchemaVersion}
 	t.log.ReportsLastInsertID = options.ReportsLastInsertID
