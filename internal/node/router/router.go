@@ -226,7 +226,7 @@ func (r *Router) isOriginExcluded(state *replicator.State) bool {
 	if r.origin != nil {
 		return !state.LatestView.HasIncarnation(r.origin.Incarnation())
 	}
-	return state.MemberStatus == raft.MemberStatusDuplicate || state.MemberStatus == raft.MemberStatusRemoved
+	return state.MemberStatus.IsExcluded()
 }
 
 // isLoginCurrent compares the client of ctx with the local users. Those include every acknowledged change only
