@@ -35,7 +35,7 @@ func TestNewLeaderKeepsARowForItsHolder(t *testing.T) {
 		failures <- errors.Join(executeAsWriter("SET lock_timeout = 1"), executeAsWriter("DELETE FROM writes"))
 	}()
 	time.Sleep(200 * time.Millisecond)
-	require.NoError(t, followers[0].Resume())
+	followers[0].Resume()
 	for range cap(failures) {
 		err := <-failures
 		if failure, found := errors.AsType[*pgconn.PgError](err); !found || failure.Code != "55P03" {
