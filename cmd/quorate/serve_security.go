@@ -10,6 +10,7 @@ import (
 
 func (f *serveFlags) resolveSecurity() (err error) {
 	config, listen := &f.config.Node, f.config.Listen
+	config.PeerCAFile = f.peerTLS.CAFile
 	if config.PeerTLS, err = security.NewPeerTLS(f.peerTLS); err != nil {
 		return err
 	}

@@ -58,6 +58,7 @@ type Config struct {
 	Tuning          statemachine.Tuning
 	Archive         archiver.Options
 	PeerTLS         *tls.Config
+	PeerCAFile      string // It is empty unless PeerTLS uses an operator's CA.
 	// AcceptDataLoss lets a node serve although its log is known to have lost entries that no peer can supply.
 	AcceptDataLoss bool
 	// DiscardedClusterIDs names lost clusters of the same name that a bootstrap may replace.

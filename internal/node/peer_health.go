@@ -12,6 +12,7 @@ import (
 	"quorate/internal/consensus/raft"
 	"quorate/internal/peer/transport"
 	"quorate/internal/platform/timeutil"
+	"quorate/internal/security"
 )
 
 const (
@@ -50,11 +51,12 @@ func (n *Node) addDialErrors(explanation string, state *raft.State) string {
 	return explanation
 }
 
-// getPeerCertificateValidity returns zero times if peers do not use TLS.
+// getPeerCertificateValidity covers the CAs of the certificate too. It returns zero times if peers do not use TLS.
 func (n *Node) getPeerCertificateValidity() (notBefore, notAfter time.Time) {
 	if n.config.PeerTLS != nil {
 		if certificate, err := n.config.PeerTLS.GetCertificate(nil); err == nil {
-			return certificate.Leaf.NotBefore, certificate.Leaf.NotAfter
+			expiring := security.FindExpiringCertificate(certificate, n.config.PeerCAFile)
+			return expiring.NotBefore, expiring.NotAfter
 		}
 	}
 	return time.Time{}, time.Time{}
@@ -66,7 +68,7 @@ func (n *Node) monitorPeerCertificate(ctx context.Context) {
 	for isRunning := n.config.PeerTLS != nil; isRunning; isRunning = timeutil.Sleep(ctx, certificateCheckInterval) {
 		notBefore, notAfter := n.getPeerCertificateValidity()
 		if time.Until(notAfter) < min(certificateWarningPeriod, notAfter.Sub(notBefore)/4) {
-			n.config.Logger.Warn("renew --peer-cert-file: no peer connection can be opened after it expires", "expires_at", notAfter)
+			n.config.Logger.Warn("renew --peer-cert-file or its CA: no peer connection can be opened after it expires", "expires_at", notAfter)
 		}
 	}
 }

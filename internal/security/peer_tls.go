@@ -89,17 +89,21 @@ func newMutualTLS(current, previous *peerCredential) *tls.Config {
 	return config
 }
 
-// verifyPeer checks a chain, which is never empty. The organizational unit separates the clusters
-// and other services that share one CA.
-func verifyPeer(chain []*x509.Certificate, local *x509.Certificate, roots *x509.CertPool) error {
+func newPeerVerifyOptions(chain []*x509.Certificate, roots *x509.CertPool) x509.VerifyOptions {
 	options := x509.VerifyOptions{
 		Roots: roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
 	for _, intermediate := range chain[1:] {
 		options.Intermediates.AddCert(intermediate)
 	}
+	return options
+}
+
+// verifyPeer checks a chain, which is never empty. The organizational unit separates the clusters
+// and other services that share one CA.
+func verifyPeer(chain []*x509.Certificate, local *x509.Certificate, roots *x509.CertPool) error {
 	remote := chain[0]
-	if _, err := remote.Verify(options); err != nil {
+	if _, err := remote.Verify(newPeerVerifyOptions(chain, roots)); err != nil {
 		return fmt.Errorf("peer certificate is not valid under this cluster's secret or CA: %w", err)
 	}
 	if actual, expected := remote.Subject.OrganizationalUnit, local.Subject.OrganizationalUnit; !slices.Equal(actual, expected) {
