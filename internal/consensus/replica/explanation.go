@@ -36,7 +36,7 @@ func explainState(self *membership.Process, state raft.State, diagnosis raft.Dia
 			"neither votes nor serves. Stop it, move its data directory aside, and start it again."
 	case !diagnosis.IsDatabaseUsable:
 		return PhaseRepairing,
-			"The database is damaged or older than the log. This node does not serve or lead until it has a snapshot from a peer."
+			"This node needs a snapshot of the database from a peer, and does not serve or lead until it has one."
 	case state.IsServing:
 		return PhaseLeader, fmt.Sprintf("This node leads term %d.", state.Term)
 	case state.IsLeader:
