@@ -17,7 +17,7 @@ func TestKnownTranslationBugs(t *testing.T) {
 		{"EqualJSONBKeysInEarlierRows", "inputs-12", `
 			pg: CREATE TABLE t (j JSONB)
 			pg: INSERT INTO t VALUES ('[1.0]')
-			pg: CREATE UNIQUE INDEX k ON t (j)
+			raw: CREATE UNIQUE INDEX k ON t (j)
 			pg: INSERT INTO t VALUES ('[1]') => error: 23505`},
 		{"RealHasDoublePrecision", "query-2", `
 			pg: CREATE TABLE t (r REAL)
@@ -47,7 +47,7 @@ func TestKnownTranslationBugs(t *testing.T) {
 		{"RowCountOfCascade", "query-20", `
 			pg: CREATE TABLE t (id INTEGER PRIMARY KEY, parent INTEGER REFERENCES t ON DELETE CASCADE)
 			pg: INSERT INTO t VALUES (1, NULL), (2, 1)
-			pg: DELETE FROM t
+			pg: DELETE FROM t WHERE random() < 2
 			pg: SELECT changes() => 2`},
 		{"ForeignKeyCheckedAfterCascades", "query-18", `
 			pg: CREATE TABLE parent (id INTEGER PRIMARY KEY)

@@ -23,7 +23,7 @@ func (r *scriptRun) executeOrSubstitute(statement *preparedStatement, sql string
 		}
 	}
 	if statement.traits&TraitChangesSchema == 0 {
-		return r.executeStatement(statement)
+		return r.executeRowChange(statement, sql)
 	}
 	counters, isDone := s.Counters(), false
 	typing, err := s.readTableTyping(sql)

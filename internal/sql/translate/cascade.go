@@ -120,7 +120,8 @@ func (t *translator) formatRowCountMarker(target writeTarget, deletion *syntax.D
 		}
 		return false
 	}
-	if !containsName(t.cascadedNames, target.name) || t.volatileCount > 0 || t.selectsByKey(target, deletion.Where) ||
+	// RETURNING is accepted only if no cascade can delete a selected row.
+	if deletion.Returning != nil || !containsName(t.cascadedNames, target.name) || t.volatileCount > 0 || t.selectsByKey(target, deletion.Where) ||
 		slices.ContainsFunc(target.relation.triggers, skipsRows) {
 		return ""
 	}

@@ -254,7 +254,7 @@ func (t *translator) lowerMatch(e *syntax.Expression, s *scope) operand {
 		values[index] = t.convertToString(values[index])
 		values[index].ignoresCase = ignoresCase
 	}
-	if e.Name == "LIKE" && t.isPostgreSQL && !t.typings.keepsSQLiteRules() || e.Name == "ILIKE" {
+	if e.Name == "LIKE" && t.isPostgreSQL && !t.typings.keepsSQLiteRules() && !syntax.HasSQLiteLike(t.text) || e.Name == "ILIKE" {
 		return lowerLike(e, values)
 	}
 	if e.Name == "LIKE" && t.isViewOfMarkedTable(s) {

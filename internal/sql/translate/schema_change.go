@@ -119,6 +119,7 @@ func (t *translator) lowerColumnDefinition(editor *textEditor, column *field, s 
 			editor.replaceSpan(tree.Type, column.String())
 		}
 	}
+	t.checkReferencedTypes(column)
 	t.markFloat4Column(editor, column)
 	t.lowerColumnCollation(editor, column)
 	t.replaceConditions(editor, s, tree.Checks...)

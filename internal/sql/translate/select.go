@@ -44,6 +44,7 @@ func (t *translator) lowerSelect(tree *syntax.Select, outer *scope, table *commo
 		t.mergeRecursiveCores(q)
 	} else {
 		t.encloseEarlyComparisons(q, outer)
+		t.isolateDistinctCores(q)
 		t.mergeCores(q, nil)
 	}
 	t.prepareResultKeys(q)

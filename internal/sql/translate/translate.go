@@ -118,7 +118,7 @@ func translateStatement(state *translation, semantics Semantics, text string, st
 		var fields []field
 		result.SQL, fields = t.lowerStatement(statement, nil)
 		result.SQL = t.addRangeMarker(result.SQL)
-		result.Precondition = t.formatNameCheck(statement)
+		result.Precondition = t.addDocumentCheck(t.formatNameCheck(statement), statement)
 		t.setPrecondition(&result)
 		result.Columns = slices.Grow(result.Columns, len(fields))
 		for index := range fields {

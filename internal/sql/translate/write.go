@@ -228,7 +228,7 @@ func (t *translator) lowerDelete(deletion *syntax.Delete, outer *scope) (string,
 	target := t.lowerTarget(&deletion.Write, outer, eventDelete)
 	filter, fields := t.lowerFilter(&deletion.Write, target, deletion.Where, &deletion.Ordering)
 	if t.isPostgreSQL && !t.isDefinition { // A cascade, trigger or view can delete from any table.
-		target.sql = RetiresKeysMarker + target.sql
+		target.sql = t.formatRowCountMarker(target, deletion) + RetiresKeysMarker + target.sql
 	}
 	return target.sql + filter, fields
 }

@@ -1,0 +1,93 @@
+package pgwire
+
+import (
+	"strings"
+	"testing"
+
+	"quorate/internal/harness/require"
+	"quorate/internal/sql/dump"
+	"quorate/internal/sql/syntax"
+)
+
+var valueScripts = map[string]string{
+	"DistinctBeforeConversion": `
+		pg: CREATE TABLE t (c CHAR(3), s TEXT, n BIGINT)
+		pg: INSERT INTO t VALUES ('x', 'a', 9007199254740992), ('y', 'a ', 9007199254740993), ('z', 'a', 9007199254740993)
+		pg: SELECT c FROM t UNION ALL SELECT DISTINCT s FROM t ORDER BY 1 => a|a|x|y|z
+		libsql: SELECT c FROM t UNION ALL SELECT DISTINCT s FROM t ORDER BY c => a|a|x|y|z
+		pg: SELECT c FROM t UNION SELECT DISTINCT s FROM t ORDER BY 1 => a|x|y|z
+		pg: CREATE VIEW v AS SELECT DISTINCT n, 'a' AS part FROM t UNION ALL SELECT 1::float8, 'b'
+		pg: SELECT count(*) FROM v => 3`,
+	"DeferredUniqueKey": `
+		pg: CREATE TABLE p (id INTEGER PRIMARY KEY NOT DEFERRABLE)
+		pg: CREATE TABLE c (p INTEGER REFERENCES p, n INTEGER UNIQUE DEFERRABLE INITIALLY DEFERRED) => error: only for a foreign key
+		pg: CREATE TABLE c (p INTEGER REFERENCES p DEFERRABLE INITIALLY DEFERRED, n INTEGER UNIQUE NOT DEFERRABLE) => error: only for a foreign key
+		pg: CREATE TABLE c (p INTEGER UNIQUE REFERENCES p NOT NULL DEFERRABLE INITIALLY DEFERRED)`,
+	"DateReferencesTimestamp": `
+		pg: CREATE TABLE p (at TIMESTAMP PRIMARY KEY, day DATE, UNIQUE (at, day))
+		pg: CREATE TABLE c (day DATE REFERENCES p) => error: cannot refer to a key of type timestamp
+		pg: CREATE TABLE c (a TIMESTAMP, b TIMESTAMP, FOREIGN KEY (a, b) REFERENCES p (at, day)) => error: cannot refer to a key of type date
+		pg: CREATE TABLE c (day DATE, at TIMESTAMPTZ REFERENCES p, FOREIGN KEY (at, day) REFERENCES p (at, day))`,
+	"UniqueIndexOnExistingDocuments": `
+		pg: CREATE TABLE t (n INTEGER, j JSONB)
+		pg: INSERT INTO t VALUES (1, '[1.0]'), (2, '1.5'), (3, '10'), (4, NULL)
+		pg: CREATE UNIQUE INDEX k ON t (j) => error: trailing zeros
+		libsql: CREATE UNIQUE INDEX k ON t (n, j) => error: trailing zeros
+		pg: UPDATE t SET j = '[1]' WHERE n = 1
+		pg: CREATE UNIQUE INDEX k ON t (j)
+		pg: INSERT INTO t VALUES (5, '[1]') => error: 23505`,
+	"RowCountOfCascade": `
+		pg: CREATE TABLE t (id INTEGER PRIMARY KEY, parent INTEGER REFERENCES t ON DELETE CASCADE)
+		pg: INSERT INTO t VALUES (1, NULL), (2, 1), (3, 2), (4, NULL), (5, 4), (6, 5), (7, NULL), (8, 7), (9, 7)
+		pg: WITH bound AS (SELECT $1::bigint AS id) DELETE FROM t AS d WHERE d.id <= (SELECT id FROM bound) @@ 2
+		pg: SELECT changes(), count(*) FROM t => 2|6
+		libsql: DELETE FROM t WHERE id <= ? @@ 5
+		pg: DELETE FROM t
+		pg: SELECT changes() => 3`,
+	"AbsoluteValueOfNegativeZero": `
+		pg: CREATE TABLE t (r FLOAT8)
+		pg: INSERT INTO t VALUES (0)
+		pg: SELECT abs('-0'::float8), abs(r * -1), abs(r), abs(r - 2) * 2 FROM t => 0|0|0|4`,
+}
+
+func TestValuesFollowPostgreSQLOrAreRefused(t *testing.T) {
+	for name, script := range valueScripts {
+		t.Run(name, func(t *testing.T) { require.NoError(t, runSteps(t, script)) })
+	}
+}
+
+func TestDumpThatRunsAsStatementsGivesTheSameDump(t *testing.T) {
+	node := newTestNode(t)
+	_, url := startServer(t, node, Options{})
+	f := protocolFixture{t, node, connectClient(t, url), startOtherProtocols(t, node)["HTTP"]}
+	executeSQL(t, f.postgres, "CREATE TABLE t (code TEXT, n NUMERIC, j JSONB, k JSON)")
+	executeSQL(t, f.postgres, "INSERT INTO t VALUES ('inv-1', 0.1, '1.5', '0.1'), ('b', -19.99, '-10', '7'), ('c', 1e-7, '-0.1', '[1]')")
+	f.executeUntranslated("CREATE UNIQUE INDEX k ON t (code) WHERE code LIKE 'INV%'")
+	var expected strings.Builder
+	require.NoError(t, dump.Write(t.Context(), node, nil, &expected))
+	statements := syntax.Split(expected.String())
+	for _, client := range []string{"pg", "http"} {
+		for _, sql := range append([]string{"DROP TABLE t"}, statements[2:len(statements)-1]...) {
+			if result := f.runStep(client + ": " + sql); result != "" {
+				t.Fatalf("%s: %s: %s", client, sql, result)
+			}
+		}
+		var actual strings.Builder
+		require.NoError(t, dump.Write(t.Context(), node, nil, &actual))
+		if actual.String() != expected.String() {
+			t.Errorf("%s: dump\n%s\nexpected\n%s", client, &actual, &expected)
+		}
+		requireCode(t, getStatementError(t, f.postgres, "INSERT INTO t (code) VALUES ('inv-1')"), "23505")
+	}
+}
+
+func TestBodyOfAnExplainedSplitTriggerDoesNotRun(t *testing.T) {
+	for _, prefix := range []string{"EXPLAIN", "EXPLAIN ANALYZE", "EXPLAIN (COSTS OFF)"} {
+		f := newOutcomeFixture(t)
+		connection := connectClient(t, f.postgresURL)
+		for _, sql := range []string{prefix + " CREATE TRIGGER r AFTER INSERT ON a BEGIN SELECT 1;", "DELETE FROM a;", "END;"} {
+			requireCode(t, getStatementError(t, connection, sql), "42601")
+		}
+		f.expectInteger("SELECT count(*) FROM a", 1)
+	}
+}
