@@ -135,7 +135,12 @@ func isUnreachable(err error) bool {
 	return found && networkError.Op == "dial" || errors.Is(err, context.DeadlineExceeded)
 }
 
+// compareLogs orders logs as an election does, except that one that ends before the other's commit index is older.
+// Such a log can have the higher term if it belongs to a diverged copy of the cluster.
 func compareLogs(a, b api.Status) int {
+	if a.LastLogIndex < b.CommitIndex || b.LastLogIndex < a.CommitIndex {
+		return cmp.Compare(a.LastLogIndex, b.LastLogIndex)
+	}
 	return cmp.Or(cmp.Compare(a.LastLogTerm, b.LastLogTerm), cmp.Compare(a.LastLogIndex, b.LastLogIndex))
 }
 

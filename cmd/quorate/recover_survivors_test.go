@@ -51,3 +51,16 @@ func TestRecoveryComparesOnlyLogsOfOneCluster(t *testing.T) {
 		t.Errorf("newest survivor = %q, expected an error for two cluster IDs", newest.NodeID)
 	}
 }
+
+func TestRecoveryRecommendsNoLogThatLacksCommittedEntries(t *testing.T) {
+	command := &cobra.Command{}
+	command.SetOut(io.Discard)
+	statuses := []survivor{newSurvivor("n1", "", "", "current", 27), newSurvivor("n3", "", "", "current", 12)}
+	statuses[1].LastLogTerm = statuses[0].LastLogTerm + 1
+	for commitIndex, expected := range map[uint64]string{12: "n3", 26: "n1"} {
+		statuses[0].CommitIndex = commitIndex
+		if newest, err := reportSurvivors(command, statuses, ""); err != nil || newest.NodeID != expected {
+			t.Errorf("commit index %d: newest survivor = %q with error %v, expected %s", commitIndex, newest.NodeID, err, expected)
+		}
+	}
+}

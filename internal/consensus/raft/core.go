@@ -67,6 +67,7 @@ type Core struct {
 
 	// The following fields outlive a leader change.
 	memberStatus   MemberStatus
+	divergedNodeID membership.NodeID
 	lag            lagTracker
 	reads          readState
 	stalls         stallState

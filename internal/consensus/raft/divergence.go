@@ -19,3 +19,12 @@ func (l *entryLog) computeViewDigest(index Index) (digest uint64) {
 func (l *entryLog) contradictsView(index Index, viewDigest uint64) bool {
 	return viewDigest != 0 && index >= l.base.Index && (index > l.last.Index || l.computeViewDigest(index) != viewDigest)
 }
+
+func (c *Core) observeDivergence(peer *progress, acknowledgement *Message) {
+	peer.isDiverged = c.log.contradictsView(max(acknowledgement.Received, acknowledgement.Commit), acknowledgement.ViewDigest)
+	if c.isEstablished() {
+		c.divergedNodeID = ""
+	} else if peer.isDiverged {
+		c.divergedNodeID = peer.process.NodeID
+	}
+}

@@ -98,6 +98,9 @@ func (c *Core) handleHeartbeat(message *Message) {
 	}
 	state := &c.follower
 	state.verified, state.isAcknowledgementDue = max(state.verified, acknowledged.Index), true
+	if message.IsEstablished {
+		c.divergedNodeID = ""
+	}
 	if message.HasResolvedStalls && state.invitedUntil == 0 {
 		c.stalls.unresolvedCount = 0
 	}

@@ -9,7 +9,7 @@ func (c *Core) handleFollowerMessage(message *Message) {
 		c.handleReject(peer, message)
 		return
 	}
-	peer.isDiverged = c.log.contradictsView(max(message.Received, message.Commit), message.ViewDigest)
+	c.observeDivergence(peer, message)
 	if !peer.isDiverged && message.Match <= message.Received && message.Received <= c.log.last.Index && message.Round <= c.round {
 		c.handleAcknowledgement(peer, message)
 	}

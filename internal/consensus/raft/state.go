@@ -149,6 +149,8 @@ type Diagnosis struct {
 	MissingJoinAddresses []string
 	// ForeignProcess is the last peer that had the same cluster name but another cluster ID, or nil.
 	ForeignProcess *membership.Process
+	// DivergedNodeID is that of the last peer whose log contradicted this one since a leader was established.
+	DivergedNodeID membership.NodeID
 }
 
 // Diagnosis returns the current diagnosis of c.
@@ -159,6 +161,6 @@ func (c *Core) Diagnosis() Diagnosis {
 		MissingJoinAddresses: slices.DeleteFunc(slices.Clone(c.config.Join), func(address string) bool {
 			return c.findJoinProcess(address) != nil
 		}),
-		ForeignProcess: c.foreignProcess,
+		ForeignProcess: c.foreignProcess, DivergedNodeID: c.divergedNodeID,
 	}
 }

@@ -39,6 +39,10 @@ func (r *Replica) Status() Status {
 		status.Explanation = "The cluster has a leader, but this node cannot exchange messages with it. Check the network between them. " +
 			status.Explanation
 	}
+	if diagnosis.DivergedNodeID != "" {
+		status.Explanation = "This disk and that of node " + string(diagnosis.DivergedNodeID) + " belong to diverged copies of the cluster. " +
+			"Start the nodes of the abandoned copy with empty data directories. " + status.Explanation
+	}
 	cluster := r.observeCluster()
 	if status.IsLeader {
 		status.FailureTolerance = max(0, cluster.ComputeFailureTolerance(status.LatestView.Members))
