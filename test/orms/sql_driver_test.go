@@ -105,6 +105,7 @@ func testLostCommit(t *testing.T, balancer *loadBalancer) {
 		request = request.Clone(t.Context())
 		request.Body = io.NopCloser(bytes.NewReader(body))
 		switch {
+		case bytes.Contains(body, []byte(`"close"`)): // It is lost too, so that only the key can stop the late COMMIT.
 		case !bytes.Contains(body, []byte("COMMIT")):
 			balancer.Config.Handler.ServeHTTP(response, request)
 			return
