@@ -108,3 +108,21 @@ func TestClientThatLeavesWithoutReadingItsAnswerEndsItsTransaction(t *testing.T)
 	}
 	require.KnownBug(t, "core-20", violation)
 }
+
+// callbackSocket runs within a call, before its stream is stored.
+type callbackSocket func()
+
+func (s callbackSocket) HasPeerClosed() bool { s(); return false }
+
+func TestCloseDuringACallEndsTheStreamAfterIt(t *testing.T) {
+	server, node := newTestServer()
+	_, baton := sendPipeline(t, server, "", formatStatement("BEGIN"))
+	call := newCall(formatPipeline(baton, formatStatement("SELECT 1")))
+	call.Socket = callbackSocket(func() {
+		_, err := server.Serve(t.Context(), newCall(formatPipeline(baton, `{"type":"close"}`)), nil, nil)
+		require.ErrorIs(t, err, errStreamExpired)
+	})
+	_, err := server.Serve(t.Context(), call, nil, nil)
+	require.NoError(t, err)
+	expectNoResources(t, server, node)
+}

@@ -21,27 +21,39 @@ type registry struct {
 	entries map[string]*registryEntry // Keyed by baton. Whoever deletes an entry owns its stream.
 	// entriesByUsedBaton has the elements of entries whose usedBaton is set.
 	entriesByUsedBaton map[string]*registryEntry
+	// runningCalls has the owner of each baton whose call is running.
+	runningCalls map[string]*runningCall
 }
 
 type registryEntry struct {
-	baton, userName string
+	streamOwner
+	baton string
 	// usedBaton is the resident baton that baton replaces, or "".
 	usedBaton string
-	// verifierDigest distinguishes a user from a later one of the same name. It is 0 if release 0.4.0 relayed the call.
-	verifierDigest uint64
 	// stored is closed once stream and idleTimer are set. A cursor sends its baton before that.
 	stored    chan struct{}
 	stream    stream
 	idleTimer *time.Timer
 }
 
-func (e *registryEntry) isOwnedBy(userName string, verifierDigest uint64) bool {
+type runningCall struct {
+	streamOwner
+	isAbandoned bool
+}
+
+type streamOwner struct {
+	userName string
+	// verifierDigest distinguishes a user from a later one of the same name. It is 0 if release 0.4.0 relayed the call.
+	verifierDigest uint64
+}
+
+func (e *streamOwner) isOwnedBy(userName string, verifierDigest uint64) bool {
 	return e.userName == userName && (e.verifierDigest == verifierDigest || e.verifierDigest == 0 || verifierDigest == 0)
 }
 
 func newRegistry(incarnation string) *registry {
 	return &registry{
-		incarnation: incarnation, idleTimeout: streamIdleTimeout,
+		incarnation: incarnation, idleTimeout: streamIdleTimeout, runningCalls: make(map[string]*runningCall),
 		entries: make(map[string]*registryEntry), entriesByUsedBaton: make(map[string]*registryEntry),
 	}
 }
@@ -49,8 +61,8 @@ func newRegistry(incarnation string) *registry {
 // reserveBaton returns an entry with a new baton. The caller must call storeStream.
 func (r *registry) reserveBaton(ctx context.Context, usedBaton, userName string) *registryEntry {
 	entry := &registryEntry{
-		baton: newResidentBaton(r.incarnation), userName: strings.Clone(userName),
-		verifierDigest: service.GetClient(ctx).VerifierDigest, stored: make(chan struct{}),
+		baton:       newResidentBaton(r.incarnation),
+		streamOwner: streamOwner{strings.Clone(userName), service.GetClient(ctx).VerifierDigest}, stored: make(chan struct{}),
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -89,10 +101,30 @@ func (r *registry) takeStream(ctx context.Context, baton, userName string) (stre
 	return entry.stream, nil
 }
 
+// trackCall follows takeStream. finishCall ends the stream if its client has meanwhile closed it under baton.
+func (r *registry) trackCall(ctx context.Context, baton, userName string) (finishCall func()) {
+	baton = strings.Clone(baton)
+	call := &runningCall{streamOwner: streamOwner{userName, service.GetClient(ctx).VerifierDigest}}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.runningCalls[baton] = call
+	return func() {
+		r.mutex.Lock()
+		delete(r.runningCalls, baton)
+		r.mutex.Unlock()
+		if call.isAbandoned {
+			r.closeAbandonedStream(context.WithoutCancel(ctx), baton, userName)
+		}
+	}
+}
+
 // closeAbandonedStream ends the stream of a client that has not received the successor of usedBaton.
 func (r *registry) closeAbandonedStream(ctx context.Context, usedBaton, userName string) {
 	r.mutex.Lock()
 	entry := r.entriesByUsedBaton[usedBaton]
+	if call := r.runningCalls[usedBaton]; call != nil && call.isOwnedBy(userName, service.GetClient(ctx).VerifierDigest) {
+		call.isAbandoned = true
+	}
 	r.mutex.Unlock()
 	if entry == nil {
 		return

@@ -82,6 +82,9 @@ func (s *Server) Serve(ctx context.Context, call *Call, buffer []byte, sendChunk
 	if err := e.openStream(e.decoder.baton); err != nil {
 		return nil, err
 	}
+	if findBatonOwner(e.decoder.baton) != "" {
+		defer s.streams.trackCall(ctx, e.decoder.baton, call.User.Name)()
+	}
 	e.output = output{buffer: buffer, sendChunk: sendChunk}
 	if call.IsCursor {
 		e.runCursor()
