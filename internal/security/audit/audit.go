@@ -41,6 +41,10 @@ const recordsPerSecond, recordBurst = 20, 4096
 // out the operator who repairs it.
 const stallTimeout = 2 * time.Second
 
+// loginSyncTimeout is the wait of a login after which its sync counts as failed. libpq rounds the documented
+// connection timeout of 2 s down to as little as 1 s.
+const loginSyncTimeout = 750 * time.Millisecond
+
 // Options says where records go.
 type Options struct {
 	NodeID string
@@ -119,7 +123,7 @@ func (l *Log) RecordStart(event Event, client service.Client, details ...any) {
 // Sync waits until the records so far are durable, or their loss has been reported.
 func (l *Log) Sync() {
 	if l != nil {
-		l.file.waitForSync()
+		l.file.waitForSync(nil)
 	}
 }
 
@@ -152,7 +156,7 @@ func (l *Log) RecordEvent(event Event, client service.Client, details ...any) {
 	switch {
 	case err != nil:
 	case event == EventLogin:
-		l.file.waitForSync(record)
+		l.file.waitForSync(time.After(loginSyncTimeout), record)
 	default:
 		l.file.requestSync(record)
 	}

@@ -74,9 +74,9 @@ type syncRound struct {
 	isFinished bool
 }
 
-// requestSync returns a channel that is closed once all earlier writes are durable, or reportFailedSync
+// requestSync returns a round that is done once all earlier writes are durable, or reportFailedSync
 // has received records.
-func (f *syncedFile) requestSync(records ...slog.Record) <-chan struct{} {
+func (f *syncedFile) requestSync(records ...slog.Record) *syncRound {
 	f.mutex.Lock()
 	if f.nextSync == nil {
 		f.nextSync = &syncRound{done: make(chan struct{})}
@@ -91,7 +91,7 @@ func (f *syncedFile) requestSync(records ...slog.Record) <-chan struct{} {
 	if isStalled {
 		f.finishRound(round, true)
 	}
-	return round.done
+	return round
 }
 
 // finishRound releases the waiters of round. It may be called again.
@@ -108,11 +108,17 @@ func (f *syncedFile) finishRound(round *syncRound, hasFailed bool) {
 	}
 }
 
-func (f *syncedFile) waitForSync(records ...slog.Record) {
+// waitForSync fails its round when expired delivers. expired may be nil.
+func (f *syncedFile) waitForSync(expired <-chan time.Time, records ...slog.Record) {
 	f.waiterCount.Add(1)
 	defer f.waiterCount.Add(-1)
 	scheduler.ReleaseWorker()
-	<-f.requestSync(records...)
+	round := f.requestSync(records...)
+	select {
+	case <-round.done:
+	case <-expired:
+		f.finishRound(round, true)
+	}
 }
 
 func (f *syncedFile) runSyncs() {
