@@ -72,12 +72,13 @@ func (r Restore) Finish() (*Epoch, error) {
 		return nil, storeError{err}
 	}
 	e.closeSession()
+	hasPendingKeys := e.listPendingRequests != nil && len(e.listPendingRequests(e.jobRecords)) > 0
 	if err := errors.Join(e.revokeStaging(), (&Head{e}).SetJobRecords(nil)); err != nil {
 		return nil, storeError{err}
 	}
 	e.state.SwapSpaces()
 	e.state.FinishedRestoreID = e.state.RestoreID
-	if !e.keys.IsEmpty() {
+	if hasPendingKeys || !e.keys.IsEmpty() {
 		// The bound precedes the entry of the restore, so a write that is marked with that entry runs.
 		unfinishedCount := uint64(e.unfinishedCount.Load())
 		e.keys.RecordEviction(e.committedIndex.Load() + unfinishedCount)
