@@ -67,7 +67,11 @@ func hashTableName(table string) rowlock.Key { return rowlock.Key(xxh3.HashStrin
 // recordChangedRow ignores an inserted row, which no other transaction can have locked, and the internal
 // rows that unrelated writes share.
 func (s *Session) recordChangedRow(change *sqlite.RowChange) {
-	if change.Operation == sqlite.ActionInsert || s.shadowTables[change.Table] || change.Table == rowid.SequenceTable {
+	if change.Operation == sqlite.ActionInsert || change.Table == rowid.SequenceTable {
+		return
+	}
+	if shadow, isShadow := s.shadowTables[change.Table]; isShadow {
+		s.recordChangedVirtualRow(shadow, change.OldRowid)
 		return
 	}
 	s.Moves.observeRow(change)

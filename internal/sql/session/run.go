@@ -65,8 +65,9 @@ type scriptRun struct {
 	savedMoveLength int
 }
 
-func (r *scriptRun) runStatements() error {
+func (r *scriptRun) runStatements() (failure error) {
 	s := r.session
+	defer s.RecoverPanic(&failure)
 	if precondition := r.binder.source.Precondition; precondition != "" {
 		if err := s.checkPrecondition(precondition); err != nil {
 			return err

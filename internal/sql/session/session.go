@@ -102,7 +102,7 @@ type Session struct {
 	// statementRows holds the rows that the running statement must lock.
 	statementRows []rowlock.Key
 	// shadowTables is nil until loadShadowTables.
-	shadowTables       map[string]bool
+	shadowTables       map[string]shadowTable
 	recordsChangedRows bool
 	checkPageUse       func() *query.Error
 
@@ -286,7 +286,8 @@ func (s *Session) Begin() error {
 }
 
 // Commit checks the deferred conditions and commits. After an error the caller must call Rollback.
-func (s *Session) Commit() error {
+func (s *Session) Commit() (failure error) {
+	defer s.RecoverPanic(&failure)
 	if name := s.transaction.unusedPragma; name != "" {
 		return query.NewError(query.ClassInvalid,
 			"PRAGMA %s lasts for one transaction: send it in the same transaction as the statements that need it", name)

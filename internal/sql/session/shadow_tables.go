@@ -1,9 +1,26 @@
 package session
 
 import (
+	"slices"
+
 	"quorate/internal/query"
+	"quorate/internal/sql/sqlite"
 	"quorate/internal/sql/syntax"
 )
+
+// shadowTable is named after its virtual table, followed by suffix.
+type shadowTable struct{ virtualTable, suffix string }
+
+// recordChangedVirtualRow follows the deletion of rowid from shadow, or its update. Some shadow tables have one row
+// for each row of their virtual table. An R-Tree also replaces such rows when an insertion splits a node.
+func (s *Session) recordChangedVirtualRow(shadow shadowTable, rowid int64) {
+	changesRows := func(write tableWrite) bool {
+		return write.table == shadow.virtualTable && write.action != sqlite.ActionInsert
+	}
+	if shadow.suffix == "_content" || shadow.suffix == "_docsize" || shadow.suffix == "_rowid" && slices.ContainsFunc(s.host.findings.writes, changesRows) {
+		s.ChangedRows.AddKey(hashKeyValue(hashTableName(shadow.virtualTable), query.NewInteger(rowid)))
+	}
+}
 
 // loadShadowTables lists the tables in which virtual tables store their data, until the schema changes.
 // Unrelated rows of a virtual table share their rows, so those are never locked.
@@ -11,10 +28,10 @@ func (s *Session) loadShadowTables() error {
 	if s.shadowTables != nil {
 		return nil
 	}
-	names := map[string]bool{}
+	names := map[string]shadowTable{}
 	err := s.ForEachRow("SELECT name, sql FROM sqlite_schema WHERE type = 'table' AND rootpage = 0", func(row []query.Value) error {
 		for _, name := range syntax.ListShadowTables(string(row[0].Bytes()), string(row[1].Bytes())) {
-			names[name] = true
+			names[name] = shadowTable{name[:len(row[0].Bytes())], name[len(row[0].Bytes()):]}
 		}
 		return nil
 	})

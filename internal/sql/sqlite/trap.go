@@ -51,6 +51,21 @@ func (c *Conn) recoverTrap(err *error, wasPanicOnFault bool) {
 	*err = c.failure
 }
 
+// RecoverPanic, when deferred, converts a panic of the Go code around a statement to a statement error, because
+// the next leader would repeat it. As after a trap, the Conn is broken and its transaction cannot commit.
+func (c *Conn) RecoverPanic(err *error) {
+	cause := recover()
+	if cause == nil {
+		return
+	}
+	if c.isInsideFile {
+		panic(cause)
+	}
+	slog.Error("a statement panicked", "cause", cause, "stack", string(debug.Stack()))
+	c.failure = query.NewError(query.ClassLimit, "the statement was rolled back after an internal error: %v", cause)
+	*err = c.failure
+}
+
 // requireAddress traps if an allocation failed.
 func requireAddress(address int32) int32 {
 	if address == 0 {

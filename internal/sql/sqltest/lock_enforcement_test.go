@@ -1,11 +1,14 @@
 package sqltest
 
 import (
+	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"quorate/api"
 	"quorate/internal/harness/require"
 	"quorate/internal/sql/rowlock"
 )
@@ -55,4 +58,42 @@ func TestWriteThatFindsAnotherLockedRowAtEachAttemptChangesNone(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestLockOnARowOfAVirtualTableDelaysOnlyItsWriters(t *testing.T) {
+	for _, module := range []string{"fts5(a, b)", "fts5(a, b, columnsize=0)", "rtree(id, a, b)"} {
+		node := newTestNode(t, "CREATE VIRTUAL TABLE Items USING "+module, "INSERT INTO items (a, b) VALUES (1, 5), (2, 5)")
+		holder := node.beginTransaction()
+		requireEqual(t, holder.runSQL("SELECT rowid FROM items WHERE rowid = 1 FOR UPDATE"), "1")
+		for sql, expected := range map[string]string{
+			"UPDATE items SET a = 3 WHERE rowid = 1":                                 lockFailure,
+			"DELETE FROM items WHERE rowid = 1":                                      lockFailure,
+			"UPDATE items SET a = 3 WHERE rowid = 2":                                 "changed 1,",
+			"INSERT INTO items (a, b) SELECT -value, 0 FROM generate_series(1, 300)": "changed 300,",
+		} {
+			request := newRequest(true, sql)
+			request.Statements[0].LockTimeout = time.Millisecond
+			requireContains(t, node.executeRequest(request), expected)
+		}
+	}
+}
+
+func TestWriteThatHasStoppedWaitingDoesNotEndALongWrite(t *testing.T) {
+	const blockingTimeout = 300 * time.Millisecond
+	node := newJobNode(t, jobSchema)
+	request := newRequest(true, "UPDATE big SET n = n + 1")
+	request.BlockingTimeout = blockingTimeout
+	waiter := newRequest(true, "UPDATE big SET n = 0 WHERE id = 1")
+	waiter.Statements[0].LockTimeout = time.Millisecond
+	node.runAtPhase("executing", func(api.Job) {
+		requireContains(t, node.executeRequest(waiter), "changed 1,") // The next attempt locks the table.
+	})
+	request.Statements = append(request.Statements, newRequest(true, "SELECT count(*) FROM generate_series(1, 1e15)").Statements...)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	getResult := node.submitCommand(ctx, newCommand(request))
+	require.WaitUntil(t, time.Minute, "the table lock", func() bool { return strings.Contains(node.executeRequest(waiter), lockFailure) })
+	time.Sleep(2 * blockingTimeout)
+	cancel()
+	requireContains(t, getResult(), context.Canceled.Error())
 }

@@ -1,7 +1,7 @@
 package writer
 
 import (
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"quorate/internal/platform/timeutil"
@@ -15,16 +15,49 @@ var ErrTableLocked = query.NewError(query.ClassOverloaded, "not executed: a long
 // TableLock makes schema changes and the writes to some tables wait, so that a long write can finish.
 // It only ensures progress: a request that has already committed one of its transactions ignores it.
 type TableLock struct {
-	tables map[string]bool
-	// waitingSince is the monotonic time at which the first write started to wait, or 0.
-	waitingSince atomic.Int64
+	tables  map[string]bool
+	waiters *lockWaiters
+}
+
+// lockWaiters holds the writes that have waited for a TableLock or for one that it replaced.
+type lockWaiters struct {
+	mutex  sync.Mutex
+	writes []*write
+	// startTime is the monotonic time since which one of writes has always been waiting.
+	startTime time.Duration
+}
+
+func (w *lockWaiters) removeCanceledLocked() {
+	for len(w.writes) > 0 && w.writes[0].cancellation.Load() != nil {
+		w.writes = w.writes[1:]
+	}
+	if len(w.writes) == 0 {
+		w.writes, w.startTime = nil, timeutil.ReadMonotonicClock()
+	}
+}
+
+func (w *lockWaiters) addWrite(blocked *write) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.removeCanceledLocked()
+	w.writes = append(w.writes, blocked)
+}
+
+// getWaitTime returns 0 if no write waits.
+func (w *lockWaiters) getWaitTime() time.Duration {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.removeCanceledLocked(); len(w.writes) == 0 {
+		return 0
+	}
+	return timeutil.ReadMonotonicClock() - w.startTime
 }
 
 // NewTableLock returns a lock that retains tables. It continues the blocking timeout of replaced, if that is set.
 func NewTableLock(tables map[string]bool, replaced *TableLock) *TableLock {
-	lock := &TableLock{tables: tables}
+	lock := &TableLock{tables: tables, waiters: new(lockWaiters)}
 	if replaced != nil {
-		lock.waitingSince.Store(replaced.waitingSince.Load())
+		lock.waiters = replaced.waiters
 	}
 	return lock
 }
@@ -42,11 +75,7 @@ func (h *Head) RemoveTableLock(lock *TableLock) {
 
 // CheckBlockingTimeout fails once lock has kept a write waiting for the blocking timeout of request.
 func (e *Epoch) CheckBlockingTimeout(lock *TableLock, request *query.Request) *query.Error {
-	since := time.Duration(lock.waitingSince.Load())
-	if since == 0 {
-		return nil
-	}
-	return e.Options.checkBlockingTimeout(request, timeutil.ReadMonotonicClock()-since)
+	return e.Options.checkBlockingTimeout(request, lock.waiters.getWaitTime())
 }
 
 // checkTableLocks returns ErrTableLocked if the running transaction must wait.
@@ -74,7 +103,7 @@ func (e *executor) blockWrite() {
 		e.queue.reject(blocked, cancellation)
 		return
 	}
-	e.observer.violatedLock.waitingSince.CompareAndSwap(0, int64(timeutil.ReadMonotonicClock()))
+	e.observer.violatedLock.waiters.addWrite(blocked)
 	e.blocked = append(e.blocked, blocked)
 	if timeout > 0 && blocked.locks.cancelWait != nil {
 		blocked.locks.timer = time.AfterFunc(timeout, blocked.locks.cancelWait)
