@@ -92,7 +92,10 @@ func (n *Node) limitGrowth(own *api.Disk) {
 		surplusBytes = quorumDisk.HeadroomBytes - own.HeadroomBytes
 	}
 	needsTransfer := n.growthBudget.Reset(string(limiting.nodeID), limiting.HeadroomBytes, limiting.ReserveBytes, surplusBytes)
-	if hasSuccessor && (needsTransfer || own.HeadroomBytes < marginBytes) {
+	// The temporary files and the pages of a running write would fill the successor's volume in the same way.
+	isNearlyFull := own.HeadroomBytes+own.TemporaryBytes < marginBytes && n.machine.Writer.GetLongWrite() == "" &&
+		hasQuorum && quorumDisk.HeadroomBytes > own.HeadroomBytes+own.TemporaryBytes+marginBytes
+	if hasSuccessor && (needsTransfer || isNearlyFull) {
 		var targets []membership.NodeID
 		for _, disk := range disks {
 			if disk.HeadroomBytes > own.HeadroomBytes+marginBytes {
