@@ -5,4 +5,4 @@
 - **Cause:** Only a write's first 1,048,576 changed rows were compared with the locks. A write that had waited seven times, each time for other rows, ignored all locks so that it would not starve.
 - **Fix:** Further rows go into a Bloom filter, which is compared with every lock. No attempt ignores an exclusive lock. After eight attempts whose waits together have lasted for the lock timeout, the write fails with 55P03. That last attempt ignores automatic locks, which must cause no error.
 - **Test:** `TestWriteOfManyRowsWaitsForTheLockOfItsLastRow` and `TestWriteThatFindsAnotherLockedRowAtEachAttemptChangesNone` (internal/sql/sqltest).
-- **Cost:** Such a large write takes 16 MiB more, and can wait for a row that it does not change: by calculation, for 2% of the locks at 10 million rows. A write that always loses to lockers now fails after 10 s instead of succeeding.
+- **Cost:** Such a large write takes 16 MiB more, and can wait for a row that it does not change: by calculation, for 2% of the locks at 10 million rows. The first version starved writes to a busy queue: see [jobs7-4](bug-jobs7-4.md).

@@ -36,8 +36,8 @@ type batchedRun struct {
 	ranges        []keyRange // The keys of the next batch.
 	rowCount      int        // The size of the next batch.
 	// moved is the moveRecord as of the last step. It has no key until startTracking.
-	moved           moveRecord
-	isImpliedByMove bool
+	moved     moveRecord
+	tolerance moveTolerance
 }
 
 func (r *batchedRun) runToEnd() (writer.Result, error) {
@@ -160,7 +160,7 @@ func (r *batchedRun) startTracking(head *writer.Head, planned batchedRecord) err
 	if r.moved, isStored = findMoveRecord(records, r.id); !isStored {
 		r.moved = moveRecord{table: r.target.name, key: r.target.key, isDeletion: len(r.statement.assignments) == 0}
 	}
-	r.moved.isImpliedByMove = r.isImpliedByMove
+	r.moved.tolerance = r.tolerance
 	return head.SetJobRecords(records.WithValue(movesKeyPrefix+r.id, r.moved.encode()))
 }
 
@@ -224,7 +224,7 @@ func (r *batchedRun) commitBatch(head *writer.Head, next batchedRecord) error {
 		next.changedRowCount += result.RowsAffected
 	}
 	r.record, r.resumption = next, r.resumption.advanceTo(next.visitedRowCount, maxGrowthFactor*r.rowCount)
-	r.moved.rows, r.moved.isImpliedByMove = remainingRows, r.isImpliedByMove
+	r.moved.rows, r.moved.tolerance = remainingRows, r.tolerance
 	return head.SetJobRecords(r.addResumption(head.JobRecords()).WithValue(batchedKeyPrefix+r.id, next.encode()).WithValue(movesKeyPrefix+r.id, r.moved.encode()))
 }
 
@@ -316,7 +316,7 @@ func (r *batchedRun) refreshTarget() (err error) {
 	if err := r.statement.checkSources(r.connection.Session); err != nil {
 		return err
 	}
-	if r.isImpliedByMove, err = checkImpliedByMove(r.connection.Session, &r.record.request, r.target); err != nil {
+	if r.tolerance, err = findMoveTolerance(r.connection.Session, &r.record.request, r.target); err != nil {
 		return err
 	}
 	r.schemaVersion = r.connection.State.SchemaVersion()

@@ -8,8 +8,6 @@ import (
 	"quorate/internal/query"
 	"quorate/internal/sql/database"
 	"quorate/internal/sql/session"
-	"quorate/internal/sql/sqlite"
-	"quorate/internal/sql/syntax"
 )
 
 const (
@@ -28,9 +26,8 @@ type moveRecord struct {
 	key   tableKey // Only the collations and the directions are stored.
 	// isDeletion says that no remaining row has been changed by the statement, so none need be skipped.
 	isDeletion bool
-	// isImpliedByMove says that any update of a row has the statement's whole effect. See checkImpliedByMove.
-	isImpliedByMove bool
-	rows            []movedRow // Sorted by key.
+	tolerance  moveTolerance
+	rows       []movedRow // Sorted by key.
 }
 
 type movedRow struct {
@@ -52,7 +49,7 @@ func readMovedRow(reader *codec.Reader, columnCount int) movedRow {
 
 func (m *moveRecord) encode() []byte {
 	encoded := codec.AppendString(codec.AppendUint(nil, movesFormatVersion), m.table)
-	encoded = codec.AppendUint(codec.AppendBool(codec.AppendBool(encoded, m.isDeletion), m.isImpliedByMove), uint64(len(m.key)))
+	encoded = codec.AppendUint(codec.AppendUint(codec.AppendBool(encoded, m.isDeletion), uint64(m.tolerance)), uint64(len(m.key)))
 	for _, part := range m.key {
 		encoded = codec.AppendBool(codec.AppendString(encoded, part.collation), part.isReversed)
 	}
@@ -67,7 +64,7 @@ func decodeMoveHeader(reader *codec.Reader) (m moveRecord, isValid bool) {
 	if reader.ReadUint() != movesFormatVersion {
 		return m, false
 	}
-	m.table, m.isDeletion, m.isImpliedByMove = reader.ReadString(), reader.ReadBool(), reader.ReadBool()
+	m.table, m.isDeletion, m.tolerance = reader.ReadString(), reader.ReadBool(), moveTolerance(reader.ReadUint())
 	for range reader.ReadCount() {
 		m.key = append(m.key, keyColumn{collation: reader.ReadString(), isReversed: reader.ReadBool()})
 	}
@@ -101,8 +98,9 @@ func (m *moveRecord) applyMoves(progress *batchedRecord, moves *session.RowMoves
 	}
 	for oldKey, newKey := range moves.SelectTable(m.table) {
 		isPending := removeRow(oldKey)
-		removeRow(newKey) // It belongs to a deleted row.
-		if isPending == order.isBetween(newKey, progress.cursor, progress.lastKey) || !isPending && m.isDeletion {
+		removeRow(newKey)                                                                                 // It belongs to a deleted row.
+		mayRepeat := m.isDeletion || m.tolerance == toleratesRepetition && freeBytes < maxMovedKeyBytes/2 // The rest is for pending rows.
+		if isPending == order.isBetween(newKey, progress.cursor, progress.lastKey) || !isPending && mayRepeat {
 			continue
 		}
 		reader := codec.NewReader(movedRow{newKey, isPending}.appendTo(nil)) // The copy outlives newKey.
@@ -123,28 +121,6 @@ func (m *moveRecord) findKeyBetween(lower, upper []query.Value, offset int) []qu
 		return nil
 	}
 	return m.rows[first+offset].key
-}
-
-// checkImpliedByMove reports whether request only assigns columns to themselves, and the triggers of target fire
-// at every update. A write that moves a row has then done the statement's work, as in the copy of a table rebuild.
-func checkImpliedByMove(connection *session.Session, request *query.Request, target *table) (isImplied bool, _ error) {
-	statement, err := parseBatchedStatement(request)
-	if err != nil {
-		return false, err
-	}
-	isImplied = len(statement.assignments) > 0 && !statement.isJoin
-	for _, assignment := range statement.assignments {
-		value := assignment.Value
-		isImplied = isImplied && value.Kind == syntax.ExpressionColumn && sqlite.IsSameName(value.Token.Unquote(), assignment.Columns[0].Unquote())
-	}
-	sql := "SELECT sql FROM sqlite_schema WHERE type = 'trigger' AND tbl_name COLLATE NOCASE = " + syntax.QuoteString(target.name)
-	err = connection.ForEachRow(sql, func(row []query.Value) error {
-		tree, _ := syntax.SQLite.Parse(getText(row[0]))
-		trigger, isParsed := tree.(*syntax.CreateTrigger)
-		isImplied = isImplied && isParsed && (!trigger.Event.Is("UPDATE") || len(trigger.Columns) == 0 && trigger.When == nil)
-		return nil
-	})
-	return isImplied, err
 }
 
 // moveTracker implements writer.MoveTracker.
@@ -168,7 +144,7 @@ func (moveTracker) ApplyMoves(records database.Records, moves *session.RowMoves)
 			continue
 		}
 		isChanged, isComplete := moved.applyMoves(&progress, moves, countFreeMoveBytes(records))
-		if !isComplete && !moved.isImpliedByMove {
+		if !isComplete && moved.tolerance != toleratesAnyMove {
 			return nil, query.NewError(query.ClassOverloaded, "not executed: a batched statement on table %[1]q cannot follow so many changed keys; "+
 				"change fewer keys, or retry after job %[2]s has ended (`quorate job cancel %[2]s` stops it)", moved.table, id)
 		}

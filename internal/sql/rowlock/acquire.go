@@ -54,6 +54,11 @@ func NewTimeoutError(timeout time.Duration, mode Mode) error {
 	return newBusyError("another transaction held it for the lock timeout of %v%s", timeout, hint)
 }
 
+// NewStarvationError returns the failure of a write whose attempts have each needed other locked rows.
+func NewStarvationError(timeout time.Duration) error {
+	return newBusyError("other transactions kept locking rows that the write changes, for the lock timeout of %v", timeout)
+}
+
 func newBusyError(format string, arguments ...any) error {
 	err := query.NewError(query.ClassSQL, "could not lock a row: "+format, arguments...)
 	err.SQLiteCode = codeBusy
@@ -78,6 +83,9 @@ func (t *Table) Acquire(ctx context.Context, owner *Owner, keys []Key, mode Mode
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if err := t.waitForPauseLocked(ctx, owner); err != nil {
+		return Grant{}, err
+	}
+	if err := t.waitForPriorityLocked(ctx, owner, keys); err != nil {
 		return Grant{}, err
 	}
 	t.requestCount++

@@ -22,9 +22,9 @@ func (c *ChangeSet) AddKey(key Key) {
 	if c.filter == nil {
 		c.filter = bitset.New(filterBitCount)
 	}
-	c.filter.Set(uint(key % filterBitCount)).Set(uint(key >> 32 % filterBitCount))
+	c.filter.Set(uint(key % filterBitCount)).Set(uint(key / filterBitCount % filterBitCount))
 }
 
 func (c *ChangeSet) matchesFilter(key Key) bool {
-	return c.filter.Test(uint(key%filterBitCount)) && c.filter.Test(uint(key>>32%filterBitCount))
+	return c.filter.Test(uint(key%filterBitCount)) && c.filter.Test(uint(key/filterBitCount%filterBitCount))
 }

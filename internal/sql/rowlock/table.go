@@ -34,6 +34,9 @@ var errEpochEnded = query.NewError(query.ClassUnavailable, "not executed: the le
 // Key is a hash of a table's name and a row's rowid or primary key.
 type Key uint64
 
+// TableMask selects the bits of a Key that depend only on the table.
+const TableMask Key = 0x3ff << 54
+
 // Owner is a transaction or a request. The zero value holds nothing. Table.mutex guards the unexported fields.
 type Owner struct {
 	// Timeout, if positive, limits the whole wait for each lock, in place of the timeout of the Table.
@@ -77,9 +80,10 @@ type Table struct {
 	timeout time.Duration
 	budget  *memory.Budget
 
-	mutex sync.Mutex
-	locks map[Key]*lock
-	pause context.Context // See PauseGrants. It may be nil.
+	mutex      sync.Mutex
+	locks      map[Key]*lock
+	priorities []*priority
+	pause      context.Context // See PauseGrants. It may be nil.
 	// peakLockCount is the greatest size that locks has had. A map never shrinks.
 	peakLockCount int
 	requestCount  uint64

@@ -58,8 +58,8 @@ func hashKeyValue(key rowlock.Key, value query.Value) rowlock.Key {
 	default:
 		bits = xxh3.Hash(value.Bytes())
 	}
-	key = (key ^ rowlock.Key(bits)) * oddMultiplier
-	return key ^ key>>32
+	mixed := (key ^ rowlock.Key(bits)) * oddMultiplier
+	return key&rowlock.TableMask | (mixed^mixed>>32)&^rowlock.TableMask
 }
 
 func hashTableName(table string) rowlock.Key { return rowlock.Key(xxh3.HashString(table)) }

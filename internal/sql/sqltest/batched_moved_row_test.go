@@ -86,7 +86,8 @@ func TestBatchedStatementFollowsManyAdjacentMovedRows(t *testing.T) {
 func TestWriteThatMovesTooManyRowsOfABatchedStatementIsRefused(t *testing.T) {
 	for sql, expected := range map[string]string{"UPDATE t SET n = n + 1": "cannot follow so many changed keys", "UPDATE t SET n = n": "changed 199,"} {
 		node := newJobNode(t, `CREATE TABLE t (id PRIMARY KEY, n, number) WITHOUT ROWID;
-			INSERT INTO t SELECT printf('%01000d', value), 0, value FROM generate_series(1, 200)`)
+			INSERT INTO t SELECT printf('%01000d', value), 0, value FROM generate_series(1, 200);
+			CREATE TRIGGER copy AFTER UPDATE ON t BEGIN SELECT 1; END; CREATE TRIGGER own AFTER UPDATE OF number ON t BEGIN SELECT 1; END`)
 		holder := node.beginTransaction()
 		holder.runSQL("SELECT n FROM t WHERE number = 1 FOR UPDATE")
 		_, finish := node.pauseAtPhase("waiting for a row lock", newBatchedRequest(sql))
@@ -96,4 +97,37 @@ func TestWriteThatMovesTooManyRowsOfABatchedStatementIsRefused(t *testing.T) {
 		requireContains(t, finish(), "changed")
 		requireEqual(t, node.querySQL("SELECT count(DISTINCT n) FROM t"), "1")
 	}
+}
+
+func TestWritesThatMoveManyVisitedRowsContinueDuringABatchedStatement(t *testing.T) {
+	moveRowsDuring := func(sql string) (violation error) {
+		node := newJobNode(t, `CREATE TABLE t (status, id, n, number, PRIMARY KEY (status, id)) WITHOUT ROWID;
+			INSERT INTO t SELECT iif(value < 600, 1, 3), printf('%0900d', value), 0, value FROM generate_series(1, 600)`)
+		holder := node.beginTransaction()
+		holder.runSQL("SELECT n FROM t WHERE number = 599 FOR UPDATE")
+		_, finish := node.pauseAtPhase("waiting for a row lock", newBatchedRequest(sql))
+		if result := node.executeAtomic("UPDATE t SET status = 2 WHERE number <= 200"); !strings.Contains(result, "changed 200,") {
+			violation = fmt.Errorf("the write gave %s", result)
+		}
+		holder.Rollback()
+		requireContains(t, finish(), "changed")
+		requireEqual(t, node.querySQL("SELECT count(*) FROM t WHERE n <> 1"), "0")
+		return violation
+	}
+	require.NoError(t, moveRowsDuring("UPDATE t SET n = 1 WHERE n = 0"))
+	require.KnownBug(t, "jobs7-3", moveRowsDuring("UPDATE t SET n = n + 1"))
+}
+
+func TestBatchedStatementVisitsAReplacedRow(t *testing.T) {
+	node := newJobNode(t, "CREATE TABLE t (name TEXT PRIMARY KEY, n); INSERT INTO t VALUES ('a', 0), ('b', 0), ('c', 0)")
+	holder := node.beginTransaction()
+	holder.runSQL("SELECT n FROM t WHERE name = 'a' FOR UPDATE")
+	_, finish := node.pauseAtPhase("waiting for a row lock", newBatchedRequest("UPDATE t SET n = n + 1"))
+	node.mustExecute("INSERT OR REPLACE INTO t VALUES ('b', 0)")
+	holder.Rollback()
+	var violation error
+	if result := finish(); !strings.Contains(result, "changed 3,") {
+		violation = fmt.Errorf("the statement gave %s, expected 3 rows", result)
+	}
+	require.KnownBug(t, "jobs7-2", violation)
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -96,4 +98,29 @@ func TestWriteThatHasStoppedWaitingDoesNotEndALongWrite(t *testing.T) {
 	time.Sleep(2 * blockingTimeout)
 	cancel()
 	requireContains(t, getResult(), context.Canceled.Error())
+}
+
+func TestWriteOfAWholeQueueIsNotStarvedByItsWorkers(t *testing.T) {
+	node := newTestNode(t, "CREATE TABLE tasks (id INTEGER PRIMARY KEY, priority)")
+	ctx, stopWorkers := context.WithCancel(t.Context())
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	defer stopWorkers()
+	var lastID atomic.Int64
+	for index := range 24 {
+		workers.Go(func() {
+			for ctx.Err() == nil {
+				id := lastID.Add(1)
+				node.mustExecute(fmt.Sprintf("INSERT INTO tasks VALUES (%d, 0)", id))
+				worker := node.beginTransaction()
+				worker.runSQL(fmt.Sprintf("DELETE FROM tasks WHERE id = %d RETURNING id", id))
+				time.Sleep(time.Duration(10+2*index) * time.Millisecond)
+				if err := worker.commitToNode(); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	require.WaitUntil(t, time.Minute, "the workers", func() bool { return lastID.Load() > 50 })
+	requireContains(t, node.executeAtomic("UPDATE tasks SET priority = priority + 1"), "changed ")
 }

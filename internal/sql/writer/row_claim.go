@@ -19,6 +19,7 @@ type RowClaim struct {
 	ownLocks      rowlock.Owner
 	waitCount     int
 	firstWaitTime time.Time
+	endPriority   func() // It is nil unless the claim has priority.
 }
 
 // NewRowClaim returns a claim without locks of its own. The caller must call Release.
@@ -45,18 +46,22 @@ func (c *RowClaim) getOwner() *rowlock.Owner {
 
 // Wait locks the rows that the last attempt has changed. It must not run in a step.
 //
-// A write can need other locked rows at each attempt. Once its waits together have lasted for the lock timeout,
-// one last attempt ignores the revocable locks, which must cause no failure.
+// A write can need other locked rows at each attempt. It then gets priority over new lockers. Once its waits
+// together have lasted for the lock timeout, one last attempt ignores the revocable locks, which must cause no failure.
 func (c *RowClaim) Wait(ctx context.Context) error {
 	database, request, owner := c.writer.database, &c.blocked.command.Request, c.blocked.locks.owner
 	owner.Timeout = request.GetLockTimeout()
 	lockTimeout := database.RowLocks.GetTimeout(owner)
 	if owner.IgnoresRevocableLocks {
 		owner.IgnoresRevocableLocks, c.waitCount = false, 0
-		return rowlock.NewTimeoutError(lockTimeout, rowlock.ModeWrite)
+		c.releasePriority()
+		return rowlock.NewStarvationError(lockTimeout)
 	}
 	if c.waitCount++; c.waitCount == 1 {
 		c.firstWaitTime = time.Now()
+	}
+	if c.waitCount+1 >= minLockedAttemptCount && c.endPriority == nil {
+		c.endPriority = database.RowLocks.PrioritizeOwner(owner, c.blocked.locks.keys)
 	}
 	if request.StatementTimeout > 0 {
 		var cancel context.CancelFunc
@@ -65,12 +70,23 @@ func (c *RowClaim) Wait(ctx context.Context) error {
 	}
 	_, err := database.LockRows(ctx, owner, c.blocked.locks.keys, rowlock.ModeWrite)
 	owner.IgnoresRevocableLocks = c.waitCount+1 >= minLockedAttemptCount && time.Since(c.firstWaitTime) >= lockTimeout
+	if err != nil {
+		c.releasePriority()
+	}
 	return err
+}
+
+func (c *RowClaim) releasePriority() {
+	if c.endPriority != nil {
+		c.endPriority()
+		c.endPriority = nil
+	}
 }
 
 // Release frees the locks, unless a transaction owns them. The claim can then serve another attempt at its command.
 func (c *RowClaim) Release() {
 	c.writer.database.RowLocks.Release(&c.ownLocks, 0)
+	c.releasePriority()
 	c.blocked.locks.keys, c.waitCount, c.ownLocks.IgnoresRevocableLocks = nil, 0, false
 }
 
