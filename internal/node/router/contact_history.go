@@ -53,6 +53,15 @@ func (h *contactHistory) hasGapSince(startTime time.Duration) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	now := timeutil.ReadMonotonicClock()
-	return h.gapEndTime > startTime || now-h.lastContactTime > maxContactGap ||
-		slices.ContainsFunc(h.termStartTimes, func(termStart time.Duration) bool { return termStart > startTime && now-termStart > maxMissedTermAge })
+	return h.gapEndTime > startTime || now-h.lastContactTime > maxContactGap || h.hasTermBetweenLocked(startTime, now-maxMissedTermAge)
+}
+
+func (h *contactHistory) hasTermBetween(startTime, endTime time.Duration) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.hasTermBetweenLocked(startTime, endTime)
+}
+
+func (h *contactHistory) hasTermBetweenLocked(startTime, endTime time.Duration) bool {
+	return slices.ContainsFunc(h.termStartTimes, func(termStart time.Duration) bool { return startTime < termStart && termStart < endTime })
 }

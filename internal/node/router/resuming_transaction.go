@@ -66,6 +66,8 @@ func (t *resumingTransaction) Run(ctx context.Context, statement *query.Statemen
 		if requestCompletion := service.GetCompletionRequest(ctx); requestCompletion != nil {
 			if lockContext := t.current.GetLockContext(); lockContext != nil {
 				defer context.AfterFunc(lockContext, requestCompletion)()
+			} else if t.current.HasWritten() {
+				defer t.router.watchMissedTerms(requestCompletion)()
 			}
 		}
 		err := t.results.finishAttempt(t.current.Run(ctx, statement, &t.results))

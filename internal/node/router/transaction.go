@@ -110,6 +110,12 @@ func (t *localTransaction) Run(ctx context.Context, statement *query.Statement, 
 	return t.router.ClassifyReadError(err)
 }
 
+// Describe also keeps a transaction alive, which only the current leader can do.
+func (t *localTransaction) Describe(ctx context.Context, sql string) (*query.Description, error) {
+	t.suspendIfOutdated(ctx)
+	return t.Transaction.Describe(ctx, sql)
+}
+
 func (t *localTransaction) Commit(ctx context.Context, idempotencyKey string) error {
 	t.suspendIfOutdated(ctx)
 	return t.Transaction.Commit(ctx, idempotencyKey)
