@@ -200,7 +200,7 @@ func (n *Node) createRouter() {
 func (n *Node) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	n.identity.SetSpaceWaiter(n.newSpaceWaiter(ctx, "log"))
-	n.machine.SetSpaceWaiter(n.newSpaceWaiter(ctx, "database"))
+	n.machine.SetSpaceWaiter(n.newDatabaseSpaceWaiter(ctx))
 	group.Go(func() error {
 		defer n.router.Stop()
 		return n.replicator.Run(ctx)

@@ -59,9 +59,9 @@ func (m *Machine) forceCheckpoint(ctx context.Context, minimumIndex uint64) erro
 	return m.Store.CheckpointUnpaced(ctx, version)
 }
 
-// SetSpaceWaiter sets changeset.Applier.WaitForSpace. It must be called before Run.
+// SetSpaceWaiter sets pagestore.Writer.WaitForSpace. It must be called before Run.
 func (m *Machine) SetSpaceWaiter(waitForSpace func() bool) {
-	m.local.applier.WaitForSpace = waitForSpace
+	m.Store.Writer().WaitForSpace = waitForSpace
 }
 
 // LimitLog keeps the retained log within availableBytes, if that is less than Tuning.MaxLogBytes.

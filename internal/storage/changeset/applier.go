@@ -2,7 +2,6 @@ package changeset
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -28,10 +27,6 @@ var scratchPagePool = sync.Pool{New: func() any { return new([pagestore.PageSize
 // Applier applies entries to the writer of a store, whose user commits them. It reads and writes each
 // page once for each Flush, however many entries change it. It is not safe for concurrent use.
 type Applier struct {
-	// WaitForSpace, if set, is called when the store cannot make room in its cache because the disk is
-	// full. It reports whether to try again.
-	WaitForSpace func() bool
-
 	store      *pagestore.Store
 	operations []operation
 	// order sorts the operations by page. An element holds the space, the page number and the index
@@ -108,21 +103,13 @@ func (a *Applier) Flush() error {
 			return err
 		}
 		for position, chain := range chains {
-			if err := a.writePage(a.getOperation(chain[0]), a.pages[position][:]); err != nil {
+			target := a.getOperation(chain[0])
+			if err := a.store.Writer().WritePage(target.space, target.number, a.pages[position][:]); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
-}
-
-func (a *Applier) writePage(target *operation, page []byte) error {
-	for {
-		err := a.store.Writer().WritePage(target.space, target.number, page)
-		if err == nil || !errors.Is(err, pagestore.ErrNoSpace) || a.WaitForSpace == nil || !a.WaitForSpace() {
-			return err
-		}
-	}
 }
 
 func (a *Applier) getOperation(element uint64) *operation {

@@ -2,6 +2,7 @@ package pagestore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -11,6 +12,10 @@ import (
 // Writer builds the next version and sees its own uncommitted changes. It is not safe for concurrent
 // use. After an error the caller must call Rollback.
 type Writer struct {
+	// WaitForSpace, if set, is called when WritePage cannot make room in the cache because the disk is
+	// full. It reports whether to try again.
+	WaitForSpace func() bool
+
 	store   *Store
 	pending *Version // The last element of Store.versions. No reader has its sequence.
 
@@ -59,7 +64,11 @@ func (w *Writer) WritePage(space Space, number uint32, source []byte) error {
 	}
 	key, pageCount := makePageKey(space, number), max(w.PageCount(space), number+1)
 	if w.store.cache.isDirtyBeyond(spillSixteenths) {
-		if err := w.spillPages(); err != nil {
+		err := w.spillPages()
+		for errors.Is(err, ErrNoSpace) && w.WaitForSpace != nil && w.WaitForSpace() {
+			err = w.spillPages()
+		}
+		if err != nil {
 			return w.store.reportCorruption(fmt.Errorf("write %v: spill dirty pages: %w", key, err))
 		}
 	}
