@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"strconv"
@@ -38,6 +40,10 @@ func (c *Client) BackupWithReport(ctx context.Context, destination io.Writer, re
 		report.LogIndex, _ = strconv.ParseUint(response.Header.Get(api.LogIndexHeader), 10, 64)
 		// net/http reports a body that ends before its Content-Length as io.ErrUnexpectedEOF.
 		report.SizeBytes, err = io.Copy(destination, response.Body)
+		if errors.Is(err, io.ErrUnexpectedEOF) {
+			return fmt.Errorf("the backup ended after %d of %d bytes; the node stopped, lost the connection or found corrupt data (see its log): %w",
+				report.SizeBytes, response.ContentLength, err)
+		}
 		return err
 	}
 	err := c.send(ctx, call)

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"quorate/api"
 	"quorate/internal/consensus/raft"
@@ -84,6 +85,7 @@ type Machine struct {
 	replicator *replicator.Replicator
 
 	damage             atomic.Pointer[error] // Why the database needs a repair, or nil.
+	damageReports      rate.Sometimes
 	snapshotProgress   atomic.Pointer[api.CatchUp]
 	firstRetainedIndex atomic.Uint64 // It is 0 without an archive.
 	snapshotCount      atomic.Int64
@@ -141,8 +143,11 @@ func getDatabaseDirectory(options Options) string {
 	return filepath.Join(options.DataDirectory, "database")
 }
 
+// GetTemporaryDirectory returns the subdirectory of dataDirectory that Open and Recover create or empty.
+func GetTemporaryDirectory(dataDirectory string) string { return filepath.Join(dataDirectory, "tmp") }
+
 func openDatabase(options Options) (m *Machine, err error) {
-	temporaryDirectory := filepath.Join(options.DataDirectory, "tmp")
+	temporaryDirectory := GetTemporaryDirectory(options.DataDirectory)
 	if err := errors.Join(os.RemoveAll(temporaryDirectory), os.MkdirAll(temporaryDirectory, 0o700)); err != nil {
 		return nil, err
 	}
@@ -150,7 +155,7 @@ func openDatabase(options Options) (m *Machine, err error) {
 	if err != nil {
 		return nil, err
 	}
-	m = &Machine{options: options}
+	m = &Machine{options: options, damageReports: rate.Sometimes{Interval: time.Minute}}
 	m.Store, err = pagestore.Open(getDatabaseDirectory(options), pagestore.Options{
 		SegmentBytes: pagestore.ChooseSegmentBytes(usage.ReserveBytes),
 		CacheBytes:   options.CacheBytes, CheckpointBytesPerSecond: options.CheckpointBytesPerSecond, OnCorrupt: m.reportDamage,

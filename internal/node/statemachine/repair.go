@@ -35,7 +35,9 @@ func (m *Machine) IsRewound() bool { return m.isRewound.Load() }
 
 // reportDamage schedules a repair. It does not block.
 func (m *Machine) reportDamage(cause error) {
-	if m.options.DialSource != nil && m.damage.CompareAndSwap(nil, &cause) {
+	if m.options.DialSource == nil {
+		m.damageReports.Do(func() { m.options.Logger.Error("the database is damaged", "error", newUnrepairableError(cause)) })
+	} else if m.damage.CompareAndSwap(nil, &cause) {
 		m.options.Logger.Warn("the database needs a repair from a peer", "cause", cause)
 	}
 }

@@ -67,6 +67,9 @@ func TestOpenSetsDamagedFilesAside(t *testing.T) {
 				fileCount := len(f.disk.ListPaths())
 				f.reopenStore()
 				require.ErrorIs(t, f.Damage(), pagestore.ErrCorrupt)
+				if readCount := f.Statistics().CorruptReads; readCount != 1 {
+					t.Fatalf("CorruptReads = %d, expected 1", readCount)
+				}
 				require.NoError(t, new(pagestoretest.Model).VerifyLatest(f.Store))
 				expectedPath := path.Join(pagestoretest.Directory, damagedName, "00000002.segment")
 				if paths := f.disk.ListPaths(); len(paths) != fileCount+1 || !slices.Contains(paths, expectedPath) {

@@ -142,6 +142,7 @@ func replaceDamagedStore(directory string, options Options, damage error) (*Stor
 	if err != nil {
 		return nil, err
 	}
+	store.counters.corruptReads.Add(1)
 	store.damage = fmt.Errorf("%w; the files were moved to %s", damage, damagedDirectory)
 	return store, nil
 }
