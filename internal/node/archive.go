@@ -33,10 +33,7 @@ func (n *Node) openArchiver() error {
 		return nil
 	}
 	n.archiver = archiver.New(n.config.Archive, archiveSource{n}, n.config.Logger)
-	restored := n.identity.Restored
-	n.archiver.Backlog.Open(n.config.DataDirectory, archiver.LogBase{
-		ClusterID: restored.HardState.ClusterID.String(), Index: uint64(restored.Base.Index), Term: uint64(restored.Base.Term),
-	})
+	n.archiver.Backlog.Open(n.config.DataDirectory, getLogBase(n.identity.Restored))
 	progressName := fmt.Sprintf("%016x.archive-progress-1", xxh3.HashString(n.config.ClusterName+"/"+string(n.self.NodeID)))
 	n.archiver.Progress.Open(filepath.Join(n.config.RuntimeDirectory, progressName), n.Incarnation())
 	n.loadUsedArchiveRoot()
@@ -50,6 +47,12 @@ func (n *Node) openArchiver() error {
 		return errors.New("the node is empty. " + veto.Reason)
 	}
 	return nil
+}
+
+func getLogBase(restored raft.Restored) archiver.LogBase {
+	return archiver.LogBase{
+		ClusterID: restored.HardState.ClusterID.String(), Index: uint64(restored.Base.Index), Term: uint64(restored.Base.Term),
+	}
 }
 
 func (n *Node) setArchiveVeto(veto string) {

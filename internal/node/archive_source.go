@@ -116,6 +116,7 @@ func (s archiveSource) fetchStatus(ctx context.Context) {
 			continue
 		}
 		if report, err := callMember(ctx, n, member, n.methods.report, buildMemberReport(&status)); err == nil && report.Archive != nil {
+			n.recordUsedArchiveRoot(&report)
 			n.archiver.AdoptStatus(*report.Archive)
 		}
 	}
@@ -142,6 +143,10 @@ func (n *Node) readCommittedEntries(ctx context.Context, request entryRange) ([]
 	if err != nil && !errors.Is(err, raftlog.ErrUnavailable) {
 		return nil, fmt.Errorf("read the local log: %w", err)
 	}
+	return convertToArchiveEntries(stored), nil
+}
+
+func convertToArchiveEntries(stored []raft.Entry) []archive.Entry {
 	entries := make([]archive.Entry, len(stored))
 	for position, entry := range stored {
 		entries[position] = archive.Entry{Index: uint64(entry.Index), Term: uint64(entry.Term), Fingerprint: xxh3.Hash(entry.Data)}
@@ -149,5 +154,5 @@ func (n *Node) readCommittedEntries(ctx context.Context, request entryRange) ([]
 			entries[position].Data = entry.Data
 		}
 	}
-	return entries, nil
+	return entries
 }

@@ -104,7 +104,7 @@ func (n *Node) exchangeReports(ctx context.Context) {
 			n.machine.ObserveLeaderLoad(report.computeRates(n.leaderReport.Load()))
 			n.leaderReport.Store(&report)
 			n.router.ObserveCommit(report.CommitIndex)
-			n.recordUsedArchiveRoot(report.UsedArchiveRoot)
+			n.recordUsedArchiveRoot(&report)
 			n.followArchive(report.Archive)
 		}
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,7 +13,9 @@ import (
 	"quorate/internal/consensus/membership"
 	"quorate/internal/consensus/raft"
 	"quorate/internal/consensus/replica"
+	"quorate/internal/node/archiver"
 	"quorate/internal/node/statemachine"
+	"quorate/internal/storage/diskspace"
 	"quorate/internal/storage/filesystem"
 )
 
@@ -106,5 +109,42 @@ func Recover(ctx context.Context, dataDirectory, runtimeDirectory string, logger
 	if err != nil {
 		return clusterID, err
 	}
+	if err := copyLogToBacklog(ctx, dataDirectory, store, clusterID); err != nil {
+		logger.Warn("copying the log failed; if the cluster has an archive, states that it lacks cannot be restored", "error", err)
+	}
 	return clusterID, store.Persist([]raft.Write{write})
+}
+
+// copyLogToBacklog lets the cluster with clusterID archive the entries that a recovery is about to remove from store.
+// A node without an archive deletes the copy when it starts.
+func copyLogToBacklog(ctx context.Context, dataDirectory string, store *identity.Store, clusterID membership.ClusterID) error {
+	var previous, next archiver.Backlog
+	base := getLogBase(store.Restored)
+	previous.Open(dataDirectory, base)
+	defer previous.Clear()
+	next.Open(statemachine.GetTemporaryDirectory(dataDirectory), archiver.LogBase{})
+	defer next.Clear()
+	for index := cmp.Or(previous.GetFirstIndex(), base.Index+1); index <= uint64(store.Restored.LastIndex); {
+		entries, err := previous.ReadEntries(index, base.Index)
+		if index > base.Index {
+			var stored []raft.Entry
+			stored, err = store.ReadEntries(raft.Index(index), store.Restored.LastIndex, backlogBatchBytes)
+			entries = convertToArchiveEntries(stored)
+		}
+		usage, usageError := diskspace.MeasureUsage(dataDirectory)
+		switch err := cmp.Or(err, usageError, ctx.Err()); {
+		case err != nil:
+			return err
+		case len(entries) == 0:
+			return fmt.Errorf("entry %d is missing", index)
+		case usage.HeadroomBytes() <= 0:
+			return errors.New("the data volume has reached its reserve")
+		}
+		if err := next.AppendEntries(clusterID.String(), entries); err != nil {
+			return err
+		}
+		index += uint64(len(entries))
+	}
+	previous.Clear()
+	return next.MoveFile(dataDirectory)
 }

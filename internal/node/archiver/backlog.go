@@ -163,6 +163,17 @@ func (b *Backlog) ReadEntries(firstIndex, lastIndex uint64) ([]archive.Entry, er
 	return slices.DeleteFunc(entries, func(entry archive.Entry) bool { return entry.Index < firstIndex || entry.Index > lastIndex }), reader.Finish()
 }
 
+// MoveFile durably moves the entries to directory, where a later Open finds them, and leaves b empty.
+func (b *Backlog) MoveFile(directory string) error {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.file == nil {
+		return nil
+	}
+	defer b.removeFile()
+	return errors.Join(os.Rename(b.path, filepath.Join(directory, backlogFileName)), filesystem.OS{}.SyncDirectory(directory))
+}
+
 // Clear discards all entries and frees their disk space.
 func (b *Backlog) Clear() {
 	b.mutex.Lock()

@@ -45,7 +45,11 @@ func (s *session) openHistory(ctx context.Context) (err error) {
 	}
 	related := selectCluster(s.listedHistories, s.leadership.ClusterID)
 	if len(related) == 0 {
-		return s.beginHistory(ctx, archive.HistoryID{ClusterID: s.leadership.ClusterID, Generation: 1}, "")
+		predecessor, err := s.findRecoveredPredecessor(ctx)
+		if err != nil {
+			return err
+		}
+		return s.beginHistory(ctx, archive.HistoryID{ClusterID: s.leadership.ClusterID, Generation: 1}, predecessor)
 	}
 	own, err := s.findOwnHistory(ctx, related)
 	if err != nil {
@@ -297,7 +301,7 @@ func (s *session) planInitialCheckpoint(ctx context.Context, id archive.HistoryI
 	if err != nil {
 		return nil, err
 	}
-	if id.Generation == 1 && id.Branch == "" && !s.leadership.EmptyAt.IsZero() {
+	if id.Generation == 1 && id.Branch == "" && !s.leadership.EmptyAt.IsZero() && len(s.leadership.Recoveries) == 0 {
 		if _, err := s.source.ReadEntries(ctx, 1, 1, maxSegmentBytes); err == nil {
 			return archive.NewCheckpoint(1, pagestore.Description{}, s.leadership.EmptyAt), nil
 		}

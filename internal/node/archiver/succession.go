@@ -27,6 +27,23 @@ func (s *session) putReplacedClusters(ctx context.Context, id archive.HistoryID)
 	return s.options.Archive.PutReplacedClusters(ctx, id, slices.Compact(clusterIDs))
 }
 
+// findRecoveredPredecessor returns the name of the newest history of the clusters that `quorate recover` replaced,
+// or "" unless the log holds that history's last entry.
+func (s *session) findRecoveredPredecessor(ctx context.Context) (string, error) {
+	for _, history := range slices.Backward(s.listedHistories) {
+		if _, isRecovered := s.leadership.Recoveries[history.ID.ClusterID]; !isRecovered {
+			continue
+		}
+		last, err := s.verifyPrefix(ctx, history)
+		// Beyond the survivor's log, two clusters can have equal entries that follow different ones.
+		if isDiscontinuity(err) || err == nil && (last.Term == 0 || last.Index > s.leadership.Recoveries[history.ID.ClusterID].Index) {
+			break
+		}
+		return history.ID.String(), err
+	}
+	return "", nil
+}
+
 func selectCluster(histories []*archive.History, clusterID string) []*archive.History {
 	return slices.DeleteFunc(slices.Clone(histories), func(history *archive.History) bool { return history.ID.ClusterID != clusterID })
 }
