@@ -1,6 +1,6 @@
 # jobs7-3: key changes are refused during a batched statement (partly open)
 
-- **Finder:** a model tester (jobs7). It is a cost of the fix of [query-17](bug-query-17.md).
+- **Finder:** a model tester (jobs). It is a cost of the fix of [query-17](bug-query-17.md).
 - **Symptom:** The 2,730th change of a status in a primary key got 53000 during a backfill. So did a renumbering during the rebuild of a table that had a conditional trigger.
 - **Cause:** The list of moved keys is limited to 120 KiB, and a key that moved ahead of the cursor stays until the cursor reaches it.
 - **Fix:** A statement that would assign the same values again, on a table without update triggers, stops listing visited rows at half the limit. The copy of a rebuild refuses no write, whatever further triggers its table has.

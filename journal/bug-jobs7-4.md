@@ -1,6 +1,6 @@
 # jobs7-4: an update of a whole queue table starved
 
-- **Finder:** a model tester (jobs7). It is a regression of the fix of [locks-5](bug-locks-5.md).
+- **Finder:** a model tester (jobs). It is a regression of the fix of [locks-5](bug-locks-5.md).
 - **Symptom:** With 16 workers that lock new rows, the `UPDATE` always failed after 10 s, and blamed one long holder.
 - **Cause:** Each attempt found rows that were inserted and locked during its wait.
 - **Fix:** From its seventh wait on, a write has priority: a transaction without a lock in its tables waits for it, for at most 1 s. Ten bits of a lock's key now identify the table. The final error names its real cause.
