@@ -6,4 +6,6 @@
 - **Fix:** The scanner, which every pass uses, returns the rest of the text as one token after 4,096 open parentheses. SQLite refuses 2,500, and our parser 1,000. The reproducer now gets its error in 2.1 s, with a peak of 575 MiB.
 - **Elsewhere:** Each level of nested `greatest` or `least` doubles the translation. It now ends at 16 MiB with 54001 and a hint. libSQL and HTTP report an exceeded limit of a translation in place of SQLite's error for the untranslated text.
 - **Tests:** `TestRequotingAllocatesInProportionToItsText`, `TestScannerEndsAtExcessiveNesting`, `TestDeepNestingIsRefusedWithItsCause`.
-- **Open:** The passes are linear, but no timeout interrupts them. 90 MB of `()` stayed within 500 MiB, and had no answer after 40 s on a loaded machine. A limit on tokens would refuse large valid `INSERT` statements; passing a context to every pass was not attempted.
+- **Second cause:** 90 MB of `()` had no answer after 40 s. A profile showed more than a dozen linear passes. Two thirds of the time followed SQLite's refusal, in the search for a locking clause and for a translation in two dialects. Those now end once the statement exceeds the parser's 4 million tokens (`TestRefusedStatementBeyondTheTokenLimitIsNotTranslated`, `TestTokenLimitAppliesToTheFirstStatement`).
+- **Memory:** The estimate counted no parenthesis, so 4 MB of `((((1))))` took a node with 384 MiB to 608 MiB; now 79 MiB. `ALTER TABLE` and a `CREATE` with a double quote built a tree without a reservation (`TestDefinitionIsParsedOnlyWithinRequestMemory`). The trees of stored definitions, and those that a schema job builds, still have none.
+- **Open:** No timeout interrupts the four passes of `syntax.Analyze`, which precede SQLite. The 90 MB get their error after 23 s on a loaded machine. They cannot end at the token limit, because a valid `INSERT` can exceed it. Passing a context to them was not attempted. Expected failure: `TestKnownBugAnalysisScansAllOfAnInvalidStatement`.

@@ -3,7 +3,10 @@
 - Finder: a model-written review of the known defects.
 - Symptom: A floating-point sum of -0 was 0. `min` can pick another of two equal numbers, and a statement can succeed where PostgreSQL refuses a constant that no row needs.
 - Cause: The sum started at +0. PostgreSQL keeps the last of equal values in its physical order, and its planner evaluates constants.
-- Fix: The sum is -0. The other two are open and were not attempted: neither gives another row or an unequal value, and a refusal would stop statements that work. So is a third, from seed 91488: PostgreSQL checks a `NO ACTION` key before the cascade of a later row, and SQLite after the statement, when no orphan remains.
+- Fix: The sum is -0. The other two are open: neither gives another row or an unequal value, and a refusal would stop statements that work. So is a third, from seed 91488: PostgreSQL checks a `NO ACTION` key before the cascade of a later row, and SQLite after the statement, when no orphan remains.
 - Test: `TestDefinitionsAndValuesSurviveChanges/NegativeZeroSum`; expected failure `TestKnownTranslationBugs/UnusedInvalidConstant`, `ForeignKeyCheckedAfterCascades`.
-- Second look: The three stay, without an attempt. No stored data prevents a change, but each would copy an order of evaluation in PostgreSQL, and two of them only to refuse a statement that now leaves valid rows.
+- Failed attempts:
+  - Constants: keeping the constant guards of a `CASE` gave PostgreSQL's 22012, but also failed `CASE WHEN $1 = 0 THEN n ELSE 100 / $1 END` with 0. A fix needs PostgreSQL's pruning of branches, and would still refuse statements that work today.
+  - `min`: PostgreSQL 15 itself gave 1.00 with a scan and 1.0 with an index for the same two rows, so there is no one result to copy. No code was tried.
+  - Foreign key: `RESTRICT` is SQLite's check for each row. In the `sqlite3` shell it refused to delete a parent and its child from one table, which PostgreSQL's `NO ACTION` accepts.
 - Of the seeds 150000 to 150599, two fail (150371, 150373). In both, only PostgreSQL refuses a constant that no row needs.

@@ -3,9 +3,10 @@
 - Finder: a model-written review of the known defects.
 - Symptom: The smaller listed differences from PostgreSQL.
 - Cause: SQLite's storage and syntax.
-- Fix: `abs(-0)` is 0. A `DELETE` on a table with its own cascade first counts the selected rows, and reports that number.
-- Tests: `TestValuesFollowPostgreSQLOrAreRefused/AbsoluteValueOfNegativeZero` and `RowCountOfCascade`.
-- Costs: Such a `DELETE` evaluates its condition twice. An index on `abs` of a computed float serves queries only after it is created again.
+- Fix: A `DELETE` on a table with its own cascade first counts the selected rows, and reports that number.
+- Tests: `TestValuesFollowPostgreSQLOrAreRefused/RowCountOfCascade`.
+- Costs: Such a `DELETE` evaluates its condition twice.
+- Undone: Adding 0.0 made `abs(-0)` 0, but broke dumped views and existing indexes ([sql7-3](bug-sql7-3.md)). Expected failure: `TestKnownTranslationBugs/AbsoluteValueOfNegativeZero`.
 - Open: A second evaluation could count other rows if the statement calls a volatile function or a trigger has `RAISE(IGNORE)`. Those keep SQLite's count (expected failure `TestKnownTranslationBugs/RowCountOfCascade`), and a batch cannot count what an earlier batch has deleted.
 
 | Difference that stays | Reason |
@@ -14,4 +15,4 @@
 | `x'1F'`, `'$.a'`, `like()` | Dumps and stored definitions use them with SQLite's meaning |
 | Milliseconds of `now()` | Stored defaults and triggers read SQLite's clock, which has milliseconds. With a finer `now()`, `created >= now()` would miss the rows of its own transaction |
 | `now()` of a transaction that runs as one request | Not attempted. It is one time between `BEGIN` and `COMMIT`; the leader's time at `BEGIN` would take a round trip |
-| The reported types of `CURRENT_TIME` and `json_each` | Not attempted, and no stored data prevents it. The first needs the new type `timetz`. The second depends on whether a value is an object or an array, which is unknown when the statement is described. A refusal would stop documented queries |
+| The reported types of `CURRENT_TIME` and `json_each` | The first needs the new type `timetz`. A refusal in result columns was tried and dropped: it stops queries that work today. The second depends on whether a value is an object or an array, which is unknown when the statement is described. It cannot always be `json`: SQLite gives the element of `["a"]` as `a`, which is invalid JSON |

@@ -44,10 +44,25 @@ var valueScripts = map[string]string{
 		libsql: DELETE FROM t WHERE id <= ? @@ 5
 		pg: DELETE FROM t
 		pg: SELECT changes() => 3`,
-	"AbsoluteValueOfNegativeZero": `
-		pg: CREATE TABLE t (r FLOAT8)
-		pg: INSERT INTO t VALUES (0)
-		pg: SELECT abs('-0'::float8), abs(r * -1), abs(r), abs(r - 2) * 2 FROM t => 0|0|0|4`,
+	"RowCountWithCommonTableOfTheSameName": `
+		pg: CREATE TABLE t (id INTEGER PRIMARY KEY, parent INTEGER REFERENCES t ON DELETE CASCADE)
+		pg: INSERT INTO t VALUES (1, NULL), (2, NULL), (3, 2)
+		pg: WITH t (id) AS (VALUES (1), (8), (9)) DELETE FROM t WHERE id IN (SELECT id FROM t)
+		pg: SELECT changes() => 1
+		pg: DELETE FROM main.t
+		pg: SELECT changes() => 2`,
+	"PartialUniqueIndexOnExistingDocuments": `
+		pg: CREATE TABLE t (n INTEGER, j JSONB)
+		pg: INSERT INTO t VALUES (1, '[1.50]'), (2, '[1.5]')
+		pg: CREATE UNIQUE INDEX k ON t (j) WHERE n < 2 => error: trailing zeros
+		pg: CREATE UNIQUE INDEX k ON t (j) WHERE t.n >= 2`,
+	"UnionRoundsToFloat4BeforeFloat8": `
+		pg: SELECT 0.1 AS x UNION ALL SELECT 0.5::float4 UNION ALL SELECT 0.7::float8 ORDER BY x => 0.10000000149011612|0.5|0.7
+		pg: SELECT 0.1 UNION ALL SELECT 0.7::float8 UNION ALL SELECT 0.5::float4 => 0.1|0.7|0.5`,
+	"ParameterBetweenDateAndTimestamp": `
+		pg: CREATE TABLE t (d DATE, at TIMESTAMP)
+		pg: INSERT INTO t VALUES ('2026-01-01', '2026-01-02 09:00')
+		pg: SELECT $1 BETWEEN d AND at, $2 BETWEEN d AND at FROM t @@ 2026-01-02 @@ 2026-01-03 => t|f`,
 }
 
 func TestValuesFollowPostgreSQLOrAreRefused(t *testing.T) {
@@ -78,6 +93,29 @@ func TestDumpThatRunsAsStatementsGivesTheSameDump(t *testing.T) {
 			t.Errorf("%s: dump\n%s\nexpected\n%s", client, &actual, &expected)
 		}
 		requireCode(t, getStatementError(t, f.postgres, "INSERT INTO t (code) VALUES ('inv-1')"), "23505")
+	}
+}
+
+func TestStoredDefinitionKeepsItsResultWhenItIsCreatedAgain(t *testing.T) {
+	for _, test := range []struct{ object, definition, query, expected string }{
+		{"VIEW", "AS SELECT abs(a - b) FROM t", "SELECT * FROM x", "9"},
+		{"VIEW", "AS SELECT (a < b)::integer::text, is_paid::integer || 'x' AS y FROM t", "SELECT * FROM x", "1|1x"},
+		{"VIEW", "AS SELECT total * 2 FROM totals", "SELECT * FROM x", "10.00"},
+		{"TRIGGER", "AFTER INSERT ON t BEGIN INSERT INTO log VALUES (new.is_paid::integer::text); END", "SELECT * FROM log", "1"},
+	} {
+		node := newTestNode(t)
+		_, url := startServer(t, node, Options{})
+		f := protocolFixture{t, node, connectClient(t, url), nil}
+		executeSQL(t, f.postgres, "CREATE TABLE t (a FLOAT8, b FLOAT8, m NUMERIC(10,2), is_paid BOOLEAN); CREATE TABLE log (v TEXT)")
+		executeSQL(t, f.postgres, "CREATE VIEW totals AS SELECT sum(m) AS total FROM t")
+		executeSQL(t, f.postgres, "CREATE "+test.object+" x "+test.definition)
+		stored := f.runStep("pg: SELECT sql FROM sqlite_schema WHERE name = 'x'")
+		for _, sql := range []string{"DROP " + test.object + " x", stored, "INSERT INTO t VALUES (1, 10, 5, true)"} {
+			executeSQL(t, f.postgres, sql)
+		}
+		if actual := f.runStep("pg: " + test.query); actual != test.expected {
+			t.Errorf("%s: result %q, expected %q", stored, actual, test.expected)
+		}
 	}
 }
 

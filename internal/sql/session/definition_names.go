@@ -25,8 +25,12 @@ func (s *Session) checkQueryNames(statement string) error {
 	if !strings.Contains(statement, `"`) {
 		return nil
 	}
+	definition, err := parseWithinBudget(statement)
+	if err != nil {
+		return err
+	}
 	var tree *syntax.Select
-	switch definition, _ := syntax.SQLite.Parse(statement); definition := definition.(type) {
+	switch definition := definition.(type) {
 	case *syntax.CreateView:
 		tree = definition.Select
 	case *syntax.CreateTable:
@@ -40,7 +44,7 @@ func (s *Session) checkQueryNames(statement string) error {
 	if strict == written || s.keepsLegacyBehavior() {
 		return nil
 	}
-	err := s.checkCompilation(written)
+	err = s.checkCompilation(written)
 	if err == nil {
 		return s.checkCompilation(strict)
 	}

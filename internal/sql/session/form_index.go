@@ -28,12 +28,12 @@ func (s *Session) checkPrecondition(sql string) error {
 // to drop an indexed column, and the client did not create its form index.
 func (s *Session) buildFormIndexDrops(sql string) (drops string, _ error) {
 	sql, _ = syntax.CutStatement(sql)
-	tree, _ := syntax.SQLite.Parse(sql)
+	tree, err := parseWithinBudget(sql)
 	drop, isDrop := tree.(*syntax.DropColumn)
 	if !isDrop {
-		return "", nil
+		return "", err
 	}
-	err := s.ForEachRow("SELECT sql FROM sqlite_schema WHERE name GLOB '"+types.FormIndexPrefix+"*' AND tbl_name = "+
+	err = s.ForEachRow("SELECT sql FROM sqlite_schema WHERE name GLOB '"+types.FormIndexPrefix+"*' AND tbl_name = "+
 		syntax.QuoteString(drop.Table.Unquote())+" COLLATE NOCASE", func(row []query.Value) error {
 		definition, _ := syntax.SQLite.Parse(string(row[0].Bytes()))
 		index, isIndex := definition.(*syntax.CreateIndex)

@@ -5,12 +5,10 @@ import (
 	"slices"
 	"strings"
 
-	"quorate/internal/platform/memory"
 	"quorate/internal/query"
 	"quorate/internal/sql/rowlock"
 	"quorate/internal/sql/sqlite"
 	"quorate/internal/sql/syntax"
-	"quorate/internal/sql/translate"
 )
 
 // lockingClause is FOR UPDATE or one of its variants, which SQLite does not have.
@@ -29,19 +27,13 @@ var modesByStrength = map[string]rowlock.Mode{
 // parseQuery parses the first statement of text, and also returns its summary. The tree is nil
 // unless it is a valid query. It fails only if request memory has no room for the tree.
 func parseQuery(text string) (*syntax.Select, syntax.Summary, error) {
-	const translationBytesPerTreeByte = 3
 	summary := syntax.SQLite.Summarize(text)
 	if summary.Verb != query.VerbSelect {
 		return nil, summary, nil
 	}
-	var reservation memory.Reservation
-	defer reservation.Resize(0)
-	if !reservation.RaiseTo(translate.EstimateBytes(summary.Text) / translationBytesPerTreeByte) {
-		return nil, summary, query.NewError(query.ClassOverloaded, "%v", memory.ErrExhausted)
-	}
-	parsed, _ := syntax.SQLite.Parse(summary.Text) // SQLite reports syntax errors.
+	parsed, err := parseWithinBudget(summary.Text)
 	tree, _ := parsed.(*syntax.Select)
-	return tree, summary, nil
+	return tree, summary, err
 }
 
 // selectsTableRows is false if a row of the result can stand for several rows of a table.
@@ -53,7 +45,7 @@ func selectsTableRows(tree *syntax.Select) bool {
 // has a locking clause, it compiles the query without it.
 func compileStatement(script *sqlite.Script, offset int, text, replacement string, isPersistent bool) (*sqlite.Statement, int, lockingClause, error) {
 	compiled, length, err := script.Prepare(offset, replacement, isPersistent)
-	if err == nil || query.GetClass(err) != query.ClassSQL {
+	if err == nil || query.GetClass(err) != query.ClassSQL || syntax.ExceedsTokenLimit(text) {
 		return compiled, length, lockingClause{}, err
 	}
 	tree, summary, parseError := parseQuery(text)

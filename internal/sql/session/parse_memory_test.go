@@ -21,3 +21,18 @@ func TestQueryIsParsedOnlyWithinRequestMemory(t *testing.T) {
 		t.Errorf("error = %v, expected the class overloaded", err)
 	}
 }
+
+func TestDefinitionIsParsedOnlyWithinRequestMemory(t *testing.T) {
+	occupiedBytes := memory.Requests.LimitBytes() - 1<<20
+	memory.Requests.Acquire(occupiedBytes)
+	defer memory.Requests.Release(occupiedBytes)
+	list := "(" + strings.Repeat(strings.Repeat("(", 200)+"1"+strings.Repeat(")", 200)+",", 100) + "1)"
+	_, _, queryError := parseQuery("SELECT 1 IN " + list)
+	_, alterError := new(Session).buildFormIndexDrops("ALTER TABLE t ADD c CHECK (c IN " + list + ")")
+	createError := new(Session).checkQueryNames(`CREATE TABLE "t" (c CHECK (c IN ` + list + "))")
+	for verb, err := range map[string]error{"SELECT": queryError, "ALTER": alterError, "CREATE": createError} {
+		if err == nil || query.GetClass(err) != query.ClassOverloaded {
+			t.Errorf("%s: error = %v, expected the class overloaded", verb, err)
+		}
+	}
+}

@@ -59,6 +59,9 @@ func (s *Session) compile(script *sqlite.Script, source *query.Statement, offset
 		s.transaction.traits |= s.host.findings.traits & TraitStateful
 	}
 	if compiled == nil {
+		if syntax.ExceedsTokenLimit(text) {
+			return nil, err
+		}
 		sql, rest := syntax.CutStatement(text)
 		if parsed, isAlterColumn := syntax.ParseAlterColumn(sql); isAlterColumn && query.GetClass(err) == query.ClassSQL {
 			return s.prepareColumnAlteration(parsed, text, len(text)-len(rest))

@@ -19,7 +19,11 @@ func (r *scriptRun) executeRowChange(statement *preparedStatement, sql string) e
 	if !isDelete {
 		return r.executeStatement(statement)
 	}
-	rowCount, err := r.countRows(sql[:deletion.Verb.Start] + "SELECT 1 FROM " + sql[deletion.Verb.End:])
+	selection := "SELECT 1 FROM "
+	if deletion.Table.Schema.Kind == syntax.KindEnd { // In a query, a common table of the same name would hide the target.
+		selection += "main."
+	}
+	rowCount, err := r.countRows(sql[:deletion.Verb.Start] + selection + sql[deletion.Verb.End:])
 	if err == nil {
 		err = r.executeStatement(statement)
 	}

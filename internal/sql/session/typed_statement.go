@@ -63,6 +63,9 @@ func (s *Session) prepareTranslatable(text string, compileError error) (*prepare
 	if class := query.GetClass(compileError); class != query.ClassSQL && class != query.ClassInvalid || s.host.refusal != nil {
 		return nil, compileError
 	}
+	if syntax.ExceedsTokenLimit(text) { // It has no translation, and no timeout would interrupt the passes over its text.
+		return nil, compileError
+	}
 	sql, rest := syntax.CutStatement(text)
 	translatable, err := s.catalog.PrepareUncompiled(sql)
 	if err != nil {

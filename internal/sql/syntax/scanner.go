@@ -17,6 +17,8 @@ type Scanner struct {
 	isInComment bool
 	// openParenthesisCount counts those since the last semicolon.
 	openParenthesisCount int32
+	// statementTokenLimit, unless it is 0, is the number of tokens after which scanStatement returns.
+	statementTokenLimit int32
 }
 
 // NewScanner returns a Scanner at the start of text.

@@ -21,6 +21,18 @@ func (d Dialect) CutStatement(script string) (statement, rest string) {
 	return statement, script[scanner.offset:]
 }
 
+// ExceedsTokenLimit reports whether the first statement of script continues beyond the number of tokens that Parse
+// accepts. It does not scan the rest of that statement.
+func ExceedsTokenLimit(script string) bool {
+	if len(script) <= maxTokenCount {
+		return false
+	}
+	scanner := NewScanner(script)
+	scanner.statementTokenLimit = maxTokenCount
+	_, isTerminated := scanner.scanStatement(nil)
+	return !isTerminated && scanner.Next().Kind != KindEnd
+}
+
 // FindStatementStart skips white space, comments and empty statements. It returns -1 if nothing follows.
 func FindStatementStart(text string) int {
 	scanner := NewScanner(text)
@@ -60,14 +72,14 @@ func (s *Scanner) scanStatement(observer *summarizer) (statement string, isTermi
 	first := s.skipEmptyStatements()
 	isTrigger := startsTrigger(first, *s)
 	var secondLast Token
-	for last := first; ; {
+	for last, tokenCount := first, int32(1); ; tokenCount++ {
 		if observer != nil {
 			observer.isTrigger = isTrigger
 			observer.consumeToken(last)
 		}
 		token := s.Next()
 		isTerminated = token.Text == ";" && (!isTrigger || secondLast.Text == ";" && last.Is("END"))
-		if isTerminated || token.Kind == KindEnd {
+		if isTerminated || token.Kind == KindEnd || tokenCount == s.statementTokenLimit {
 			return s.text[first.Offset:last.EndOffset()], isTerminated
 		}
 		secondLast, last = last, token

@@ -85,6 +85,12 @@ func (t *translator) lowerCall(e *syntax.Expression, s *scope) operand {
 	if t.isPostgreSQL && !t.isSQLiteClient && !isDynamicFunction(c.name) {
 		panic(c.newError("The functions are SQLite's, and those in the documentation of types."))
 	}
+	for index, argument := range c.arguments {
+		// Such a call comes from a dumped definition, and expects the exact form in the column of a view or subquery.
+		if strings.HasPrefix(c.name, function.Prefix) && argument.column != nil && argument.Kind == types.Numeric && argument.form == formCanonical {
+			c.arguments[index].valueType = valueType{}
+		}
+	}
 	c.name = syntax.QuoteWithBackticks(c.name)
 	return newDynamicSignature(valueType{})(t, c)
 }

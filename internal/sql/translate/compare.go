@@ -357,6 +357,9 @@ func (t *translator) lowerComparison(e *syntax.Expression, s *scope) operand {
 func (t *translator) lowerBetween(e *syntax.Expression, s *scope) operand {
 	value := t.lowerRowOrValue(e.Operands[0], s)
 	first, lower := t.preparePair(">=", value, t.lowerRowOrValue(e.Operands[1], s))
+	if e.Operands[0].Kind == syntax.ExpressionParameter && !t.isSQLiteClient { // The lower bound has determined its type.
+		value = t.lowerRowOrValue(e.Operands[0], s)
+	}
 	second, upper := t.preparePair("<=", value, t.lowerRowOrValue(e.Operands[2], s))
 	if first.sql == second.sql {
 		return newOperation(types.Boolean, first.enclose()+getNegation(e)+" BETWEEN "+lower.enclose()+" AND "+upper.enclose())
@@ -381,6 +384,25 @@ func (t *translator) mergeListConstants(values []operand, constantIndexes []int)
 	}
 }
 
+// resolveListDates gives the literals and parameters among those elements their type if values[0] has a date.
+// The elements that name a column have no influence on it.
+func (t *translator) resolveListDates(values []operand, constantIndexes []int) {
+	if t.isSQLiteClient || !t.isPostgreSQL || !values[0].Kind.HasDate() || len(constantIndexes) == len(values)-1 {
+		return
+	}
+	kind := values[0].Kind
+	for _, index := range constantIndexes {
+		if values[index].Kind.HasDate() {
+			kind = max(kind, values[index].Kind)
+		}
+	}
+	for _, index := range constantIndexes {
+		if value := values[index]; value.form == formUntyped && (value.constant != nil || value.isPlaceholder()) {
+			values[index] = t.convertKind(value, kind)
+		}
+	}
+}
+
 func (t *translator) lowerIn(e *syntax.Expression, s *scope) operand {
 	values := make([]operand, len(e.Operands), len(e.Operands)+1)
 	var constantIndexes []int
@@ -391,6 +413,7 @@ func (t *translator) lowerIn(e *syntax.Expression, s *scope) operand {
 		}
 	}
 	t.mergeListConstants(values, constantIndexes)
+	t.resolveListDates(values, constantIndexes)
 	if e.Select != nil {
 		values = append(values, operand{row: t.lowerSelect(e.Select, s, nil).getRow()})
 		t.prepareRows("=", values)

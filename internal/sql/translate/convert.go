@@ -182,7 +182,10 @@ func (t *translator) castValue(value operand, target types.Type) operand {
 		return t.compareValues("<>", value, newIntegerConstant(0))
 	}
 	result := canonicalize(t.convertKind(value, target.Kind))
+	_, isIndex := t.scale.statement.(*syntax.CreateIndex) // An index must have the same SQL as its queries.
 	switch {
+	case value.Kind == types.Boolean && target.Kind == types.Integer && result.constant == nil && t.isDefinition && !isIndex:
+		result = castWithSQLite(result, "INTEGER", target.Kind) // Otherwise a second translation, from a dump, would see a boolean.
 	case target.IsLimited && target.Kind == types.Text:
 		result = callBuiltin("substr", newType(types.Text), result, newIntegerConstant(1), newIntegerConstant(int64(target.Precision)))
 	case target.IsLimited:

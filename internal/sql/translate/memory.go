@@ -26,10 +26,10 @@ func EstimateBytes(text string) int64 {
 	}
 	scanner, totalBytes := syntax.PostgreSQL.NewScanner(text), int64(textCopyCount*len(text))
 	isInsertedRow := scanner.Next().IsAny("INSERT", "REPLACE")
-	for token := scanner.Next(); token.Kind != syntax.KindEnd; token = scanner.Next() {
+	for previous, token := "", scanner.Next(); token.Kind != syntax.KindEnd; previous, token = token.Text, scanner.Next() {
 		isInsertedRow = isInsertedRow && !token.IsAny("SELECT", "WITH", "IN", "CASE")
 		switch {
-		case token.IsAny("(", ")", ","):
+		case token.IsAny(")", ","), token.Text == "(" && previous != "(": // Nested parentheses are nodes that no other token covers.
 		case isInsertedRow:
 			totalBytes += insertedTokenBytes
 		default:

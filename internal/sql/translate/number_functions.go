@@ -68,9 +68,6 @@ func lowerNumberFunction(t *translator, c *call) operand {
 		return t.formatCall(c, c.name, valueType{likelyKind: types.Numeric})
 	case c.name == "abs" && isFloat4(argument): // SQLite's function keeps the sign of -0, and the addition removes it.
 		return operand{valueType: valueType{Type: types.Float4}, sql: t.formatCall(c, c.name, valueType{}).sql + " + 0.0", binding: bindingOperator}
-	case c.name == "abs" && argument.Kind == types.Float && t.isPostgreSQL &&
-		argument.form != formStored && !isPlainRandom(argument): // Neither can be -0.
-		return operand{valueType: argument.valueType, sql: t.formatCall(c, c.name, valueType{}).sql + " + 0.0", binding: bindingOperator}
 	case c.name == "abs":
 		c.arguments[0] = t.prepareKey(argument, true)
 		return t.formatCall(c, c.name, argument.valueType)

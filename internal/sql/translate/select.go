@@ -115,9 +115,9 @@ func (t *translator) checkEarlyComparison(q *loweredQuery, columnIndex int) {
 }
 
 // findLateWidening returns the index of a core that makes the column at columnIndex float4 or float8 after its
-// numbers were compared, or -1. mergeCores would convert them before that comparison.
+// numbers were compared or rounded to float4, or -1. mergeCores would convert them before that step.
 func (t *translator) findLateWidening(q *loweredQuery, columnIndex int) int {
-	hasNumber, comparesNumbers, hasFloat4 := false, false, false
+	hasNumber, comparesNumbers, hasFloat4, hasExactNumber := false, false, false, false
 	for index, core := range q.cores {
 		values := make([]operand, len(core.rows))
 		for rowIndex, results := range core.rows {
@@ -128,13 +128,14 @@ func (t *translator) findLateWidening(q *loweredQuery, columnIndex int) int {
 		}
 		hasFloat8 := slices.ContainsFunc(values, func(value operand) bool { return value.Kind == types.Float && !isFloat4(value) })
 		isWidened := hasFloat8 || !hasFloat4 && slices.ContainsFunc(values, isFloat4)
-		if isWidened && comparesNumbers && t.isPostgreSQL {
+		if isWidened && (comparesNumbers || hasFloat4 && hasExactNumber && !t.isSQLiteClient) && t.isPostgreSQL {
 			return index
 		}
 		if hasFloat8 {
 			break
 		}
 		hasFloat4 = hasFloat4 || isWidened
+		hasExactNumber = hasExactNumber || slices.ContainsFunc(values, func(value operand) bool { return value.Kind == types.Integer || value.Kind == types.Numeric })
 		hasNumber = hasNumber || slices.ContainsFunc(values, func(value operand) bool { return value.Kind.IsNumber() })
 		comparesNumbers = comparesNumbers || hasNumber && index > 0 && q.tree.Operators[index-1] != "UNION ALL"
 	}

@@ -25,6 +25,9 @@ func (t *translator) addDocumentCheck(precondition string, statement syntax.Stat
 		}
 		document := canonicalize(operand{valueType: column.valueType, sql: column.sqlName})
 		check := "SELECT count(" + applyConversion(function.UniqueJSONB, types.JSONB, document).sql + ") FROM " + quoteToken(index.Table)
+		if index.Where != nil {
+			check += " WHERE " + t.lowerCondition(index.Where, &scope{sources: []*source{table.newSource(index.Table)}}).sql
+		}
 		if precondition != "" {
 			check = "SELECT (" + precondition + "), (" + check + ")"
 		}
