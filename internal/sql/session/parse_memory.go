@@ -16,7 +16,7 @@ func parseWithinBudget(sql string) (syntax.Statement, error) {
 	}
 	var reservation memory.Reservation
 	defer reservation.Resize(0)
-	if !reservation.RaiseTo(translate.EstimateBytes(sql) / translationBytesPerTreeByte) {
+	if !reservation.RaiseTo(translate.EstimateBytesInDialect(syntax.SQLite, sql) / translationBytesPerTreeByte) {
 		return nil, query.NewError(query.ClassOverloaded, "%v", memory.ErrExhausted)
 	}
 	tree, _ := syntax.SQLite.Parse(sql) // SQLite reports syntax errors.

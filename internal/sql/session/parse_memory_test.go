@@ -9,12 +9,12 @@ import (
 )
 
 func TestQueryIsParsedOnlyWithinRequestMemory(t *testing.T) {
-	sql := "SELECT a FROM t WHERE a IN (" + strings.Repeat("1, ", 100_000) + "1) FOR UPDATE"
+	sql := "SELECT /* /* */ a FROM t WHERE a IN (" + strings.Repeat("1, ", 100_000) + "1) FOR UPDATE"
 	usedBytes := memory.Requests.UsedBytes()
 	if tree, _, err := parseQuery(sql); tree == nil || memory.Requests.UsedBytes() > usedBytes {
 		t.Fatalf("error %v with %d reserved bytes, expected a tree and %d", err, memory.Requests.UsedBytes(), usedBytes)
 	}
-	occupiedBytes := memory.Requests.LimitBytes() - 1<<20
+	occupiedBytes := memory.Requests.LimitBytes() - 4<<20
 	memory.Requests.Acquire(occupiedBytes)
 	defer memory.Requests.Release(occupiedBytes)
 	if _, _, err := parseQuery(sql); query.GetClass(err) != query.ClassOverloaded {

@@ -20,11 +20,14 @@ const (
 
 // EstimateBytes returns the peak memory of parsing and translating text, or 0 if it is negligible.
 // Translate itself reserves the memory of views, stars and repeated arguments.
-func EstimateBytes(text string) int64 {
+func EstimateBytes(text string) int64 { return EstimateBytesInDialect(syntax.PostgreSQL, text) }
+
+// EstimateBytesInDialect is EstimateBytes for a text that is parsed in dialect.
+func EstimateBytesInDialect(dialect syntax.Dialect, text string) int64 {
 	if len(text) < minReservedTextBytes {
 		return 0
 	}
-	scanner, totalBytes := syntax.PostgreSQL.NewScanner(text), int64(textCopyCount*len(text))
+	scanner, totalBytes := dialect.NewScanner(text), int64(textCopyCount*len(text))
 	isInsertedRow := scanner.Next().IsAny("INSERT", "REPLACE")
 	for previous, token := "", scanner.Next(); token.Kind != syntax.KindEnd; previous, token = token.Text, scanner.Next() {
 		isInsertedRow = isInsertedRow && !token.IsAny("SELECT", "WITH", "IN", "CASE")

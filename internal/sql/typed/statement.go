@@ -202,7 +202,7 @@ func shortenReal(token syntax.Token) string {
 func (s *Statement) withTree(use func(syntax.Statement) error) error {
 	var reservation memory.Reservation
 	defer reservation.Resize(0)
-	if !reservation.RaiseTo(translate.EstimateBytes(s.text)) {
+	if !reservation.RaiseTo(translate.EstimateBytesInDialect(s.dialect, s.text)) {
 		return query.NewError(query.ClassOverloaded, "%v", memory.ErrExhausted)
 	}
 	tree, err := s.dialect.Parse(s.text)
