@@ -8,3 +8,4 @@
 - **Tests:** `TestReusedParameterHasThePrecisionOfItsFirstUse`, `TestColumnInAListDoesNotDetermineTheTypeOfADate`, `TestValuesFollowPostgreSQLOrAreRefused`.
 - **Cost:** As in PostgreSQL, the other uses of such a parameter see the rounded value.
 - **Open:** A parameter with trailing spaces that is compared with both `CHAR(n)` and `TEXT` has each column's rule, where PostgreSQL applies that of the first. Treating later uses as text fixed the expected failure `TestKnownBugReusedParameterHasNoPaddedType`, but `$1::varchar IS NULL OR c = $1` and `SET c = $1 WHERE c = $1` then missed their row, so it was dropped.
+- **Also open:** Two literals with trailing spaces before a `CHAR(n)` part of a `UNION` lose them, as in 0.4.0. PostgreSQL has made them text by then. Not attempted; expected failure `TestKnownTranslationBugs/LiteralsBeforePaddedPart`.
