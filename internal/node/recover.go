@@ -109,7 +109,8 @@ func Recover(ctx context.Context, dataDirectory, runtimeDirectory string, logger
 	if err != nil {
 		return clusterID, err
 	}
-	if err := copyLogToBacklog(ctx, dataDirectory, store, clusterID); err != nil {
+	// The checkpoint already belongs to clusterID, so the remaining steps ignore a cancellation.
+	if err := copyLogToBacklog(dataDirectory, store, clusterID); err != nil {
 		logger.Warn("copying the log failed; if the cluster has an archive, states that it lacks cannot be restored", "error", err)
 	}
 	return clusterID, store.Persist([]raft.Write{write})
@@ -117,7 +118,7 @@ func Recover(ctx context.Context, dataDirectory, runtimeDirectory string, logger
 
 // copyLogToBacklog lets the cluster with clusterID archive the entries that a recovery is about to remove from store.
 // A node without an archive deletes the copy when it starts.
-func copyLogToBacklog(ctx context.Context, dataDirectory string, store *identity.Store, clusterID membership.ClusterID) error {
+func copyLogToBacklog(dataDirectory string, store *identity.Store, clusterID membership.ClusterID) error {
 	var previous, next archiver.Backlog
 	base := getLogBase(store.Restored)
 	previous.Open(dataDirectory, base)
@@ -132,7 +133,7 @@ func copyLogToBacklog(ctx context.Context, dataDirectory string, store *identity
 			entries = convertToArchiveEntries(stored)
 		}
 		usage, usageError := diskspace.MeasureUsage(dataDirectory)
-		switch err := cmp.Or(err, usageError, ctx.Err()); {
+		switch err := cmp.Or(err, usageError); {
 		case err != nil:
 			return err
 		case len(entries) == 0:

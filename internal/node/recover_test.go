@@ -1,10 +1,12 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"net"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 
 	"quorate/internal/harness/require"
@@ -15,6 +17,7 @@ func TestInterruptedRecoveryKeepsTheDatabaseAndCanBeRepeated(t *testing.T) {
 	cluster := startCluster(t)
 	survivor, followers := cluster.waitUntilReady()
 	survivor.executeSQL("INSERT INTO items DEFAULT VALUES")
+	originalID := survivor.GetStatus().ClusterID
 	for _, n := range append(followers, survivor) {
 		n.stop()
 	}
@@ -37,4 +40,37 @@ func TestInterruptedRecoveryKeepsTheDatabaseAndCanBeRepeated(t *testing.T) {
 	require.NoError(t, err)
 	survivor.start()
 	survivor.expectItemCount(1)
+	if recoveries := survivor.listRecoveries(); recoveries[originalID].Index == 0 {
+		t.Errorf("recoveries = %v, expected one of cluster %s", recoveries, originalID)
+	}
+}
+
+func TestSignalDuringARecoveryDiscardsNoLog(t *testing.T) {
+	survivor, followers := startCluster(t).waitUntilReady()
+	for _, n := range append(followers, survivor) {
+		n.stop()
+	}
+	settings := survivor.settings
+	for callCount := range int64(1000) {
+		ctx := &countdownContext{Context: t.Context()}
+		ctx.remainingCount.Store(callCount)
+		if _, err := Recover(ctx, settings.DataDirectory, settings.RuntimeDirectory, settings.Logger); err == nil {
+			break
+		}
+	}
+	_, err := os.Stat(filepath.Join(settings.DataDirectory, "archive-backlog-1"))
+	require.NoError(t, err)
+}
+
+// countdownContext reports a cancellation after remainingCount calls of Err.
+type countdownContext struct {
+	context.Context
+	remainingCount atomic.Int64
+}
+
+func (c *countdownContext) Err() error {
+	if c.remainingCount.Add(-1) < 0 {
+		return context.Canceled
+	}
+	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"quorate/api"
@@ -38,6 +39,8 @@ func (d *localDatabase) recordView(encoded []byte) error {
 			return err
 		}
 		key := fmt.Sprintf("%s%020d", historyPrefix, view.Index)
+		// A recovery reuses the last index, which can have the events of a view or of an earlier recovery.
+		key += strings.Repeat("+", len(records.SelectPrefix(key))+len(current.history.SelectPrefix(key)))
 		current.history = current.history.WithValue(key, value).WithNewest(historyPrefix, maxHistoryCount/4)
 	}
 	d.raiseClusterVersion(view.InitialClusterVersion)
