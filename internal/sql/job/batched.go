@@ -22,6 +22,9 @@ const minBatchRowCount = 16
 // maxBatchMoveCount limits the moved rows that a batch skips, and those that it visits outside its ranges.
 const maxBatchMoveCount = 64
 
+// maxBatchReplacedCount limits the elements of moveRecord.replacedRowids that a batch visits.
+const maxBatchReplacedCount = 2048
+
 // batchedRun runs a batched statement for one epoch.
 type batchedRun struct {
 	*job
@@ -114,6 +117,10 @@ func (r *batchedRun) runBatches() (err error) {
 			err = r.sleep(pollInterval)
 		}
 	}
+	if err == nil && r.moved.hasUntrackedRows && r.tolerance != toleratesAnyMove {
+		return query.NewError(query.ClassLimit, "REPLACE gave new rowids to more rows of table %q than a batched statement can follow, "+
+			"so some of them may not have been visited exactly once; all other rows were", r.target.name)
+	}
 	return err
 }
 
@@ -135,7 +142,7 @@ func (r *batchedRun) runBatch() (isLast bool, err error) {
 		minRowCount *= 2
 	}
 	r.rowCount = max(r.pacer.scaleRowCount(r.rowCount), min(minRowCount, minBatchRowCount))
-	return isLast && !slices.ContainsFunc(r.moved.rows, func(row movedRow) bool { return row.isPending }), nil
+	return isLast && !r.moved.hasPendingRows(), nil
 }
 
 // startTracking loads or creates the moveRecord. A new statement reads its last key again in the same step,
@@ -216,6 +223,9 @@ func (r *batchedRun) commitBatch(head *writer.Head, next batchedRecord) error {
 	if err != nil {
 		return err
 	}
+	if rowids := r.moved.replacedRowids.removeLowest(min(r.rowCount, maxBatchReplacedCount)); len(rowids) > 0 {
+		statements = append(statements, r.statement.restrictToRowids(r.target.key[0].name, rowids))
+	}
 	results, err := r.runInStep(head, statements)
 	if err != nil {
 		return err
@@ -261,6 +271,8 @@ func (r *batchedRun) planBatch(next *batchedRecord) (isLast bool, err error) {
 		isLast, upperKey, r.rowCount = false, skippedKey, min(r.rowCount, maxBatchMoveCount)
 	} else if isLast && len(r.moved.rows) > 0 { // The batches that remain for moved rows must not double it each.
 		r.rowCount = min(r.rowCount, maxBatchMoveCount)
+	} else if isLast && len(r.moved.replacedRowids) > 0 {
+		r.rowCount = min(r.rowCount, maxBatchReplacedCount)
 	}
 	r.ranges, err = r.target.key.listRanges(r.connection.Session, next.cursor, upperKey)
 	next.cursor, next.visitedRowCount = upperKey, next.visitedRowCount+int64(r.rowCount)

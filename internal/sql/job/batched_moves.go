@@ -13,14 +13,14 @@ import (
 const (
 	// The moveRecord has a key of its own, which release 0.4.0 ignores.
 	movesKeyPrefix     = "moves/"
-	movesFormatVersion = 1
+	movesFormatVersion = 2 // Version 1 lacks hasUntrackedRows and replacedRowids.
 	// maxMovedKeyBytes limits the moveRecords of all batched statements together.
 	maxMovedKeyBytes = 120 << 10
 )
 
 // moveRecord lets a batched statement visit each row once although other writes change keys. A row is pending,
-// that is, not yet visited, if its key is after the cursor and at most the last key, unless rows says otherwise.
-// The record commits together with each batch, and with each write that changes it.
+// that is, not yet visited, if its key is after the cursor and at most the last key, unless rows says otherwise,
+// or if it is in replacedRowids. The record commits together with each batch, and with each write that changes it.
 type moveRecord struct {
 	table string
 	key   tableKey // Only the collations and the directions are stored.
@@ -28,6 +28,10 @@ type moveRecord struct {
 	isDeletion bool
 	tolerance  moveTolerance
 	rows       []movedRow // Sorted by key.
+	// replacedRowids holds the pending rows that REPLACE has moved. Their rowids are usually close together.
+	replacedRowids rowidSet
+	// hasUntrackedRows says that a replacement did not fit. The statement then ends with an error.
+	hasUntrackedRows bool
 }
 
 type movedRow struct {
@@ -53,6 +57,7 @@ func (m *moveRecord) encode() []byte {
 	for _, part := range m.key {
 		encoded = codec.AppendBool(codec.AppendString(encoded, part.collation), part.isReversed)
 	}
+	encoded = m.replacedRowids.appendTo(codec.AppendBool(encoded, m.hasUntrackedRows))
 	for _, row := range m.rows {
 		encoded = row.appendTo(encoded)
 	}
@@ -61,12 +66,16 @@ func (m *moveRecord) encode() []byte {
 
 // decodeMoveHeader decodes all but moveRecord.rows. isValid is false for an absent record or an unknown format.
 func decodeMoveHeader(reader *codec.Reader) (m moveRecord, isValid bool) {
-	if reader.ReadUint() != movesFormatVersion {
+	version := reader.ReadUint()
+	if version == 0 || version > movesFormatVersion {
 		return m, false
 	}
 	m.table, m.isDeletion, m.tolerance = reader.ReadString(), reader.ReadBool(), moveTolerance(reader.ReadUint())
 	for range reader.ReadCount() {
 		m.key = append(m.key, keyColumn{collation: reader.ReadString(), isReversed: reader.ReadBool()})
+	}
+	if version > 1 {
+		m.hasUntrackedRows, m.replacedRowids = reader.ReadBool(), readRowidSet(reader)
 	}
 	return m, reader.Err() == nil
 }
@@ -81,13 +90,17 @@ func findMoveRecord(records database.Records, id string) (m moveRecord, isValid 
 	return m, isValid
 }
 
-// applyMoves gives each new key the state of the old one. It stops once m has grown by more than freeBytes.
+// applyMoves gives each new key the state of the old one. It stops at an update that exceeds freeBytes.
 func (m *moveRecord) applyMoves(progress *batchedRecord, moves *session.RowMoves, freeBytes int) (isChanged, isComplete bool) {
 	order := m.key.newOrder()
 	findRow := func(key []query.Value) (int, bool) {
 		return slices.BinarySearchFunc(m.rows, key, func(row movedRow, key []query.Value) int { return order(row.key, key) })
 	}
 	removeRow := func(key []query.Value) (isPending bool) {
+		if len(m.replacedRowids) > 0 && m.replacedRowids.removeRowid(key[0].Integer()) {
+			isChanged = true
+			return true
+		}
 		index, found := findRow(key)
 		if !found {
 			return order.isBetween(key, progress.cursor, progress.lastKey)
@@ -96,14 +109,30 @@ func (m *moveRecord) applyMoves(progress *batchedRecord, moves *session.RowMoves
 		m.rows, freeBytes, isChanged = slices.Delete(m.rows, index, index+1), freeBytes+len(removed.appendTo(nil)), true
 		return removed.isPending
 	}
-	for oldKey, newKey := range moves.SelectTable(m.table) {
-		isPending := removeRow(oldKey)
+	if moves.OmitsReplacements(m.table) {
+		m.hasUntrackedRows, isChanged = true, true
+	}
+	for move := range moves.SelectTable(m.table) {
+		if len(move.OldKey) != len(m.key) { // Another table has taken the name, so the next batch fails.
+			continue
+		}
+		isPending, newKey := removeRow(move.OldKey), move.NewKey
 		removeRow(newKey)                                                                                 // It belongs to a deleted row.
 		mayRepeat := m.isDeletion || m.tolerance == toleratesRepetition && freeBytes < maxMovedKeyBytes/2 // The rest is for pending rows.
 		if isPending == order.isBetween(newKey, progress.cursor, progress.lastKey) || !isPending && mayRepeat {
 			continue
 		}
+		if move.IsReplacement && isPending {
+			if isChanged = true; !m.replacedRowids.addRowid(newKey[0].Integer(), &freeBytes) {
+				m.hasUntrackedRows = true
+			}
+			continue
+		}
 		reader := codec.NewReader(movedRow{newKey, isPending}.appendTo(nil)) // The copy outlives newKey.
+		if move.IsReplacement && reader.Len() > freeBytes {
+			m.hasUntrackedRows, isChanged = true, true
+			continue
+		}
 		if freeBytes -= reader.Len(); freeBytes < 0 {
 			return isChanged, false
 		}
@@ -111,6 +140,10 @@ func (m *moveRecord) applyMoves(progress *batchedRecord, moves *session.RowMoves
 		m.rows, isChanged = slices.Insert(m.rows, index, readMovedRow(&reader, len(newKey))), true
 	}
 	return isChanged, !moves.IsIncomplete()
+}
+
+func (m *moveRecord) hasPendingRows() bool {
+	return len(m.replacedRowids) > 0 || slices.ContainsFunc(m.rows, func(row movedRow) bool { return row.isPending })
 }
 
 // findKeyBetween returns the key at offset among the moved rows after lower and up to upper, or nil.

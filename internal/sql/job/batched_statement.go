@@ -107,6 +107,16 @@ func (s *batchedStatement) getQualifier() syntax.Token {
 	return s.write.Table.Name
 }
 
+// restrictToRowids returns the statement for the rows with rowids. rowidName is the table's name for the rowid.
+func (s *batchedStatement) restrictToRowids(rowidName string, rowids []int64) query.Statement {
+	literals := make([]string, len(rowids))
+	for index, rowid := range rowids {
+		literals[index] = strconv.FormatInt(rowid, 10)
+	}
+	name := syntax.QuoteIdentifier(s.getQualifier().Unquote()) + "." + syntax.QuoteIdentifier(rowidName)
+	return s.addCondition(name + " IN (" + strings.Join(literals, ",") + ")")
+}
+
 // restrictToRange returns the statement for the rows in keys.
 func (s *batchedStatement) restrictToRange(keys keyRange) query.Statement {
 	values, names := s.source.Parameters, slices.Clone(s.source.Names)

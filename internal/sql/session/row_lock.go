@@ -74,7 +74,6 @@ func (s *Session) recordChangedRow(change *sqlite.RowChange) {
 		s.recordChangedVirtualRow(shadow, change.OldRowid)
 		return
 	}
-	s.Moves.observeRow(change)
 	key, columns := hashTableName(change.Table), change.GetKeyColumns()
 	if columns == nil {
 		key = hashKeyValue(key, query.NewInteger(change.OldRowid))

@@ -111,6 +111,7 @@ func (r *scriptRun) runStatement(statement *preparedStatement, sql string) error
 	if err := r.lockSelectedRows(statement, sql); err != nil || r.deliveryError != nil {
 		return err
 	}
+	clear(s.Moves.deletedRowids)
 	s.lastRunTraits |= statement.traits
 	s.transaction.traits |= statement.traits
 	s.transaction.unusedPragma = statement.scopedPragma

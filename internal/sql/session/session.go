@@ -175,6 +175,7 @@ func Open(config Config) (*Session, error) {
 	}
 	if s.recordsChangedRows = config.RecordsChangedRows; s.recordsChangedRows {
 		s.AddRowObserver(s.recordChangedRow)
+		s.AddRowObserver(s.Moves.observeRow)
 	}
 	s.host.poll, s.checkPageUse = config.Poll, config.CheckPageUse
 	s.catalog.Schema = translate.SchemaReader{ForEachRow: s.ForEachRow, DescribeColumns: s.describeColumns}

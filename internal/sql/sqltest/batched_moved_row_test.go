@@ -118,16 +118,46 @@ func TestWritesThatMoveManyVisitedRowsContinueDuringABatchedStatement(t *testing
 	require.KnownBug(t, "jobs7-3", moveRowsDuring("UPDATE t SET n = n + 1"))
 }
 
+const replacedRowSchema = `CREATE TABLE t (name TEXT PRIMARY KEY, n, number); INSERT INTO t SELECT value, 0, value FROM generate_series(1, 30000);
+	CREATE TABLE events (name TEXT); CREATE TRIGGER rewrite AFTER INSERT ON events BEGIN REPLACE INTO t SELECT * FROM t WHERE name = new.name; END;
+	INSERT INTO events VALUES ('first')`
+
 func TestBatchedStatementVisitsAReplacedRow(t *testing.T) {
-	node := newJobNode(t, "CREATE TABLE t (name TEXT PRIMARY KEY, n); INSERT INTO t VALUES ('a', 0), ('b', 0), ('c', 0)")
-	holder := node.beginTransaction()
-	holder.runSQL("SELECT n FROM t WHERE name = 'a' FOR UPDATE")
-	_, finish := node.pauseAtPhase("waiting for a row lock", newBatchedRequest("UPDATE t SET n = n + 1"))
-	node.mustExecute("INSERT OR REPLACE INTO t VALUES ('b', 0)")
-	holder.Rollback()
-	var violation error
-	if result := finish(); !strings.Contains(result, "changed 3,") {
-		violation = fmt.Errorf("the statement gave %s, expected 3 rows", result)
+	for sql, expected := range map[string]string{
+		"UPDATE t SET n = n + 1": "30000,1",
+		"DELETE FROM t":          "1,1",
+		"UPDATE t AS a SET n = n + 1 FROM events e WHERE e.name = 'first'": "30000,1",
+	} {
+		node := newJobNode(t, replacedRowSchema)
+		holder := node.beginTransaction()
+		holder.runSQL("SELECT n FROM t WHERE name = '9000' FOR UPDATE")
+		request := newBatchedRequest(sql)
+		request.IdempotencyKey = "key"
+		_, finish := node.pauseAtPhase("waiting for a row lock", request)
+		node.mustExecute("DELETE FROM t WHERE name = '20000'; INSERT INTO t VALUES ('new', 0, 0)", "INSERT INTO events VALUES ('1'), ('20001'), ('30000')")
+		mover := node.beginTransaction()
+		mover.runSQL("REPLACE INTO t VALUES ('20002', 0, 20002)", "SAVEPOINT s", "REPLACE INTO t VALUES ('20002', 0, 20002)", "ROLLBACK TO s")
+		require.NoError(t, mover.commitToNode())
+		node.mustExecute("REPLACE INTO t SELECT * FROM t WHERE number <> 9000 ORDER BY number * 7919 % 30011",
+			"UPDATE t SET rowid = -number WHERE name IN ('2', '20003')", "REPLACE INTO t (rowid, name, n) VALUES (-70, '20004', 0)")
+		node.restartWriter()
+		holder.Rollback()
+		finish()
+		requireContains(t, node.executeRequest(request), "changed 29999,")
+		requireEqual(t, node.querySQL("SELECT count(*), count(nullif(n, 1)) FROM t"), expected)
+		requireEqual(t, node.querySQL("SELECT n FROM t WHERE name = 'new'"), "0")
 	}
-	require.KnownBug(t, "jobs7-2", violation)
+}
+
+func TestBatchedStatementReportsReplacedRowsBeyondTheLimit(t *testing.T) {
+	node := newJobNode(t, replacedRowSchema)
+	holder := node.beginTransaction()
+	holder.runSQL("SELECT n FROM t WHERE name = '1' FOR UPDATE")
+	_, finish := node.pauseAtPhase("waiting for a row lock", newBatchedRequest("UPDATE t SET n = n + 1"))
+	node.mustExecute("REPLACE INTO t (rowid, name, n) SELECT number * 64, name, n FROM t WHERE number > 25000")
+	holder.Rollback()
+	result := finish()
+	requireContains(t, result, "than a batched statement can follow")
+	requireContains(t, result, "have changed "+node.querySQL("SELECT sum(n) FROM t")+" rows")
+	requireEqual(t, node.querySQL("SELECT count(*) FROM t WHERE n = 1 AND rowid <= 25000"), "25000")
 }
