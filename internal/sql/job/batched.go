@@ -39,8 +39,8 @@ type batchedRun struct {
 	ranges        []keyRange // The keys of the next batch.
 	rowCount      int        // The size of the next batch.
 	// moved is the moveRecord as of the last step. It has no key until startTracking.
-	moved     moveRecord
-	tolerance moveTolerance
+	moved           moveRecord
+	isImpliedByMove bool
 }
 
 func (r *batchedRun) runToEnd() (writer.Result, error) {
@@ -117,7 +117,7 @@ func (r *batchedRun) runBatches() (err error) {
 			err = r.sleep(pollInterval)
 		}
 	}
-	if err == nil && r.moved.hasUntrackedRows && r.tolerance != toleratesAnyMove {
+	if err == nil && r.moved.hasUntrackedRows {
 		return query.NewError(query.ClassLimit, "REPLACE gave new rowids to more rows of table %q than a batched statement can follow, "+
 			"so some of them may not have been visited exactly once; all other rows were", r.target.name)
 	}
@@ -167,7 +167,7 @@ func (r *batchedRun) startTracking(head *writer.Head, planned batchedRecord) err
 	if r.moved, isStored = findMoveRecord(records, r.id); !isStored {
 		r.moved = moveRecord{table: r.target.name, key: r.target.key, isDeletion: len(r.statement.assignments) == 0}
 	}
-	r.moved.tolerance = r.tolerance
+	r.moved.isImpliedByMove = r.isImpliedByMove
 	return head.SetJobRecords(records.WithValue(movesKeyPrefix+r.id, r.moved.encode()))
 }
 
@@ -234,7 +234,7 @@ func (r *batchedRun) commitBatch(head *writer.Head, next batchedRecord) error {
 		next.changedRowCount += result.RowsAffected
 	}
 	r.record, r.resumption = next, r.resumption.advanceTo(next.visitedRowCount, maxGrowthFactor*r.rowCount)
-	r.moved.rows, r.moved.tolerance = remainingRows, r.tolerance
+	r.moved.rows, r.moved.isImpliedByMove = remainingRows, r.isImpliedByMove
 	return head.SetJobRecords(r.addResumption(head.JobRecords()).WithValue(batchedKeyPrefix+r.id, next.encode()).WithValue(movesKeyPrefix+r.id, r.moved.encode()))
 }
 
@@ -328,7 +328,7 @@ func (r *batchedRun) refreshTarget() (err error) {
 	if err := r.statement.checkSources(r.connection.Session); err != nil {
 		return err
 	}
-	if r.tolerance, err = findMoveTolerance(r.connection.Session, &r.record.request, r.target); err != nil {
+	if r.isImpliedByMove, err = checkImpliedByMove(r.connection.Session, &r.record.request, r.target); err != nil {
 		return err
 	}
 	r.schemaVersion = r.connection.State.SchemaVersion()

@@ -8,6 +8,8 @@ import (
 	"quorate/internal/query"
 	"quorate/internal/sql/database"
 	"quorate/internal/sql/session"
+	"quorate/internal/sql/sqlite"
+	"quorate/internal/sql/syntax"
 )
 
 const (
@@ -26,8 +28,9 @@ type moveRecord struct {
 	key   tableKey // Only the collations and the directions are stored.
 	// isDeletion says that no remaining row has been changed by the statement, so none need be skipped.
 	isDeletion bool
-	tolerance  moveTolerance
-	rows       []movedRow // Sorted by key.
+	// isImpliedByMove says that any update of a row has the statement's whole effect. See checkImpliedByMove.
+	isImpliedByMove bool
+	rows            []movedRow // Sorted by key.
 	// replacedRowids holds the pending rows that REPLACE has moved. Their rowids are usually close together.
 	replacedRowids rowidSet
 	// hasUntrackedRows says that a replacement did not fit. The statement then ends with an error.
@@ -53,7 +56,7 @@ func readMovedRow(reader *codec.Reader, columnCount int) movedRow {
 
 func (m *moveRecord) encode() []byte {
 	encoded := codec.AppendString(codec.AppendUint(nil, movesFormatVersion), m.table)
-	encoded = codec.AppendUint(codec.AppendUint(codec.AppendBool(encoded, m.isDeletion), uint64(m.tolerance)), uint64(len(m.key)))
+	encoded = codec.AppendUint(codec.AppendBool(codec.AppendBool(encoded, m.isDeletion), m.isImpliedByMove), uint64(len(m.key)))
 	for _, part := range m.key {
 		encoded = codec.AppendBool(codec.AppendString(encoded, part.collation), part.isReversed)
 	}
@@ -70,7 +73,7 @@ func decodeMoveHeader(reader *codec.Reader) (m moveRecord, isValid bool) {
 	if version == 0 || version > movesFormatVersion {
 		return m, false
 	}
-	m.table, m.isDeletion, m.tolerance = reader.ReadString(), reader.ReadBool(), moveTolerance(reader.ReadUint())
+	m.table, m.isDeletion, m.isImpliedByMove = reader.ReadString(), reader.ReadBool(), reader.ReadUint() == 1
 	for range reader.ReadCount() {
 		m.key = append(m.key, keyColumn{collation: reader.ReadString(), isReversed: reader.ReadBool()})
 	}
@@ -117,9 +120,8 @@ func (m *moveRecord) applyMoves(progress *batchedRecord, moves *session.RowMoves
 			continue
 		}
 		isPending, newKey := removeRow(move.OldKey), move.NewKey
-		removeRow(newKey)                                                                                 // It belongs to a deleted row.
-		mayRepeat := m.isDeletion || m.tolerance == toleratesRepetition && freeBytes < maxMovedKeyBytes/2 // The rest is for pending rows.
-		if isPending == order.isBetween(newKey, progress.cursor, progress.lastKey) || !isPending && mayRepeat {
+		removeRow(newKey) // It belongs to a deleted row.
+		if isPending == order.isBetween(newKey, progress.cursor, progress.lastKey) || !isPending && m.isDeletion {
 			continue
 		}
 		if move.IsReplacement && isPending {
@@ -156,6 +158,28 @@ func (m *moveRecord) findKeyBetween(lower, upper []query.Value, offset int) []qu
 	return m.rows[first+offset].key
 }
 
+// checkImpliedByMove reports whether request only assigns columns to themselves, and the triggers of target fire
+// at every update. A write that moves a row has then done the statement's work, as in the copy of a table rebuild.
+func checkImpliedByMove(connection *session.Session, request *query.Request, target *table) (isImplied bool, _ error) {
+	statement, err := parseBatchedStatement(request)
+	if err != nil {
+		return false, err
+	}
+	isImplied = len(statement.assignments) > 0 && !statement.isJoin
+	for _, assignment := range statement.assignments {
+		value := assignment.Value
+		isImplied = isImplied && value.Kind == syntax.ExpressionColumn && sqlite.IsSameName(value.Token.Unquote(), assignment.Columns[0].Unquote())
+	}
+	sql := "SELECT sql FROM sqlite_schema WHERE type = 'trigger' AND tbl_name COLLATE NOCASE = " + syntax.QuoteString(target.name)
+	err = connection.ForEachRow(sql, func(row []query.Value) error {
+		tree, _ := syntax.SQLite.Parse(getText(row[0]))
+		trigger, isParsed := tree.(*syntax.CreateTrigger)
+		isImplied = isImplied && isParsed && (!trigger.Event.Is("UPDATE") || len(trigger.Columns) == 0 && trigger.When == nil)
+		return nil
+	})
+	return isImplied, err
+}
+
 // moveTracker implements writer.MoveTracker.
 type moveTracker struct{}
 
@@ -177,7 +201,7 @@ func (moveTracker) ApplyMoves(records database.Records, moves *session.RowMoves)
 			continue
 		}
 		isChanged, isComplete := moved.applyMoves(&progress, moves, countFreeMoveBytes(records))
-		if !isComplete && moved.tolerance != toleratesAnyMove {
+		if !isComplete && !moved.isImpliedByMove {
 			return nil, query.NewError(query.ClassOverloaded, "not executed: a batched statement on table %[1]q cannot follow so many changed keys; "+
 				"change fewer keys, or retry after job %[2]s has ended (`quorate job cancel %[2]s` stops it)", moved.table, id)
 		}
