@@ -1,10 +1,7 @@
 package session
 
 import (
-	"slices"
-
 	"quorate/internal/query"
-	"quorate/internal/sql/sqlite"
 	"quorate/internal/sql/syntax"
 )
 
@@ -12,12 +9,9 @@ import (
 type shadowTable struct{ virtualTable, suffix string }
 
 // recordChangedVirtualRow follows the deletion of rowid from shadow, or its update. Some shadow tables have one row
-// for each row of their virtual table. An R-Tree also replaces such rows when an insertion splits a node.
+// for each row of their virtual table. That of an R-Tree is ignored, because a write also replaces the rows of its neighbors.
 func (s *Session) recordChangedVirtualRow(shadow shadowTable, rowid int64) {
-	changesRows := func(write tableWrite) bool {
-		return write.table == shadow.virtualTable && write.action != sqlite.ActionInsert
-	}
-	if shadow.suffix == "_content" || shadow.suffix == "_docsize" || shadow.suffix == "_rowid" && slices.ContainsFunc(s.host.findings.writes, changesRows) {
+	if shadow.suffix == "_content" || shadow.suffix == "_docsize" {
 		s.ChangedRows.AddKey(hashKeyValue(hashTableName(shadow.virtualTable), query.NewInteger(rowid)))
 	}
 }

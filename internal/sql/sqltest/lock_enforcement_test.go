@@ -63,7 +63,7 @@ func TestWriteThatFindsAnotherLockedRowAtEachAttemptChangesNone(t *testing.T) {
 }
 
 func TestLockOnARowOfAVirtualTableDelaysOnlyItsWriters(t *testing.T) {
-	for _, module := range []string{"fts5(a, b)", "fts5(a, b, columnsize=0)", "rtree(id, a, b)"} {
+	for _, module := range []string{"fts5(a, b)", "fts5(a, b, columnsize=0)"} {
 		node := newTestNode(t, "CREATE VIRTUAL TABLE Items USING "+module, "INSERT INTO items (a, b) VALUES (1, 5), (2, 5)")
 		holder := node.beginTransaction()
 		requireEqual(t, holder.runSQL("SELECT rowid FROM items WHERE rowid = 1 FOR UPDATE"), "1")
@@ -78,6 +78,22 @@ func TestLockOnARowOfAVirtualTableDelaysOnlyItsWriters(t *testing.T) {
 			requireContains(t, node.executeRequest(request), expected)
 		}
 	}
+}
+
+func TestLockOnARowOfAnRTreeDelaysOnlyItsWriters(t *testing.T) {
+	node := newTestNode(t, "CREATE VIRTUAL TABLE items USING rtree(id, a, b)", "INSERT INTO items SELECT value, value, value FROM generate_series(1, 200)")
+	requireEqual(t, node.beginTransaction().runSQL("SELECT id FROM items WHERE id = 5 FOR UPDATE"), "5")
+	updateRow := func(id int) string {
+		request := newRequest(true, fmt.Sprintf("UPDATE items SET b = b + 1 WHERE id = %d", id))
+		request.Statements[0].LockTimeout = time.Millisecond
+		return node.executeRequest(request)
+	}
+	requireContains(t, updateRow(7), "changed 1,")
+	var violation error
+	if result := updateRow(5); !strings.Contains(result, lockFailure) {
+		violation = fmt.Errorf("the update of a locked row gave %s, expected %s", result, lockFailure)
+	}
+	require.KnownBug(t, "locks-6", violation)
 }
 
 func TestWriteThatHasStoppedWaitingDoesNotEndALongWrite(t *testing.T) {
@@ -123,4 +139,29 @@ func TestWriteOfAWholeQueueIsNotStarvedByItsWorkers(t *testing.T) {
 	}
 	require.WaitUntil(t, time.Minute, "the workers", func() bool { return lastID.Load() > 50 })
 	requireContains(t, node.executeAtomic("UPDATE tasks SET priority = priority + 1"), "changed ")
+}
+
+func TestWriteOutlastsManyShortHolders(t *testing.T) {
+	const holdTime, holderCount = 50 * time.Millisecond, 200
+	node := newTestNode(t, "CREATE TABLE t (id INTEGER PRIMARY KEY, state)", "INSERT INTO t SELECT value, 'ready' FROM generate_series(0, 200)")
+	holders := make([]testTransaction, holderCount)
+	for index := range holders {
+		holders[index] = node.beginTransaction()
+		holders[index].runSQL(fmt.Sprintf("SELECT id FROM t WHERE id = %d FOR UPDATE", index), fmt.Sprintf("UPDATE t SET state = 'done' WHERE id = %d", index))
+	}
+	request := newRequest(true, "UPDATE t SET state = 'claimed' WHERE id = (SELECT min(id) FROM t WHERE state = 'ready')")
+	request.Statements[0].LockTimeout = 10 * holdTime
+	getResult, results := node.submitCommand(t.Context(), newCommand(request)), make(chan string, 1)
+	go func() { results <- getResult() }()
+	for _, holder := range holders {
+		if len(results) == 0 {
+			time.Sleep(holdTime)
+		}
+		require.NoError(t, holder.commitToNode())
+	}
+	var violation error
+	if result := <-results; !strings.Contains(result, "changed 1,") {
+		violation = fmt.Errorf("the write gave %s, although each holder took a tenth of its timeout", result)
+	}
+	require.KnownBug(t, "locks8-4", violation)
 }
