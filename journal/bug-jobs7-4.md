@@ -5,4 +5,4 @@
 - **Cause:** Each attempt found rows that were inserted and locked during its wait.
 - **Fix:** From its seventh wait on, a write has priority: a transaction without a lock in its tables waits for it, for at most 1 s. Ten bits of a lock's key now identify the table. The final error names its real cause.
 - **Test:** `TestWriteOfAWholeQueueIsNotStarvedByItsWorkers` (internal/sql/sqltest).
-- **Cost:** Meanwhile, lockers of other rows in those tables wait too, also with `NOWAIT`. By hash, so do those of one other table in 1,024.
+- **Cost:** Meanwhile, lockers of other rows in those tables wait too, within their own limits ([locks8-3](bug-locks8-3.md)). By hash, so do those of one other table in 1,024.

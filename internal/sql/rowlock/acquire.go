@@ -85,7 +85,7 @@ func (t *Table) Acquire(ctx context.Context, owner *Owner, keys []Key, mode Mode
 	if err := t.waitForPauseLocked(ctx, owner); err != nil {
 		return Grant{}, err
 	}
-	if err := t.waitForPriorityLocked(ctx, owner, keys); err != nil {
+	if err := t.waitForPriorityLocked(ctx, owner, keys, mode); err != nil {
 		return Grant{}, err
 	}
 	t.requestCount++

@@ -36,15 +36,15 @@ func (t *Table) PrioritizeOwner(owner *Owner, keys []Key) (endPriority func()) {
 }
 
 // waitForPriorityLocked unlocks t.mutex while it waits.
-func (t *Table) waitForPriorityLocked(ctx context.Context, owner *Owner, keys []Key) error {
+func (t *Table) waitForPriorityLocked(ctx context.Context, owner *Owner, keys []Key, mode Mode) error {
 	var deadline <-chan time.Time
-	for isExpired := owner.IsRelocking; !isExpired; {
+	for isExpired := owner.IsRelocking || mode == ModeNoWait; !isExpired; {
 		index := slices.IndexFunc(t.priorities, func(p *priority) bool { return p.owner != owner && p.coversAny(keys) && !p.coversAny(owner.keys) })
 		if index < 0 {
 			return nil
 		}
 		if deadline == nil {
-			deadline = time.After(LeaseDuration)
+			deadline = time.After(min(LeaseDuration, t.GetTimeout(owner)))
 		}
 		ended := t.priorities[index].ended
 		t.mutex.Unlock()
