@@ -129,3 +129,17 @@ func TestBodyOfAnExplainedSplitTriggerDoesNotRun(t *testing.T) {
 		f.expectInteger("SELECT count(*) FROM a", 1)
 	}
 }
+
+func TestUpsertInATriggerFindsAnIndexOnACastBoolean(t *testing.T) {
+	_, url := startServer(t, newTestNode(t), Options{})
+	client := connectClient(t, url)
+	for _, sql := range []string{
+		"CREATE TABLE source (k INTEGER); CREATE TABLE t (k INTEGER, active BOOLEAN)",
+		"CREATE UNIQUE INDEX one_active ON t (k) WHERE active::integer = 1",
+		"CREATE TRIGGER x AFTER INSERT ON source BEGIN INSERT INTO t VALUES (new.k, true) ON CONFLICT (k) WHERE active::integer = 1 DO NOTHING; END",
+		"INSERT INTO source VALUES (1), (1)",
+	} {
+		executeSQL(t, client, sql)
+	}
+	requireCode(t, getStatementError(t, client, "INSERT INTO t VALUES (1, true)"), "23505")
+}

@@ -157,6 +157,9 @@ func convertToSQLiteNumber(value operand) operand {
 }
 
 func convertToText(value operand) operand {
+	if value.needsIntegerCast && value.Kind == types.Integer {
+		value = castWithSQLite(value, "INTEGER", types.Integer)
+	}
 	switch {
 	case value.clockKeyword != "":
 		return convertToDynamic(value).withKind(types.Text)
@@ -185,7 +188,7 @@ func (t *translator) castValue(value operand, target types.Type) operand {
 	_, isIndex := t.scale.statement.(*syntax.CreateIndex) // An index must have the same SQL as its queries.
 	switch {
 	case value.Kind == types.Boolean && target.Kind == types.Integer && result.constant == nil && t.isDefinition && !isIndex:
-		result = castWithSQLite(result, "INTEGER", target.Kind) // Otherwise a second translation, from a dump, would see a boolean.
+		result.needsIntegerCast = true
 	case target.IsLimited && target.Kind == types.Text:
 		result = callBuiltin("substr", newType(types.Text), result, newIntegerConstant(1), newIntegerConstant(int64(target.Precision)))
 	case target.IsLimited:

@@ -92,7 +92,9 @@ type operand struct {
 	isVolatile bool
 	// isUnrepeatable is set, for an unmarkedTable, if the expression or a subquery calls a volatile function.
 	isUnrepeatable bool
-	sql            string
+	// needsIntegerCast marks an integer in a definition whose SQL a second translation, from a dump, would print as a boolean.
+	needsIntegerCast bool
+	sql              string
 	// constant is the value, if it is known.
 	constant *query.Value
 	// owner is the scope that has column, if sql is only a column reference.
