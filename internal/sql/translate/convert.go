@@ -157,9 +157,7 @@ func convertToSQLiteNumber(value operand) operand {
 }
 
 func convertToText(value operand) operand {
-	if value.needsIntegerCast && value.Kind == types.Integer {
-		value = castWithSQLite(value, "INTEGER", types.Integer)
-	}
+	value = addIntegerCast(value)
 	switch {
 	case value.clockKeyword != "":
 		return convertToDynamic(value).withKind(types.Text)
@@ -171,6 +169,13 @@ func convertToText(value operand) operand {
 		value = canonicalize(value)
 	}
 	return callScalar("format_"+value.Kind.String(), types.Text, value)
+}
+
+func addIntegerCast(value operand) operand {
+	if value.needsIntegerCast && value.Kind == types.Integer {
+		return castWithSQLite(value, "INTEGER", types.Integer)
+	}
+	return value
 }
 
 // castValue implements CAST and ::. Unlike convertKind it also converts a stored value of the same kind.

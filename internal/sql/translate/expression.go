@@ -269,6 +269,7 @@ func (t *translator) lowerMatch(e *syntax.Expression, s *scope) operand {
 
 // convertToString converts the argument of an operation on text, unless SQLite's conversion is the same.
 func (t *translator) convertToString(value operand) operand {
+	value = addIntegerCast(value)
 	if value.Kind == types.Any || value.Kind == types.Integer {
 		return value
 	}
