@@ -23,4 +23,5 @@ Model testers noted these by reading, or saw them once. Each one that was confir
 - `Schema.loadRelation` describes a view's columns without checking the schema version.
 - On links of 0.2 MiB/s, one large write made each leader resign in turn.
 - The audit log reports a backup as `ok` once it has begun, even if its transfer fails.
+- A forwarded write that waits for row locks can get 40003 from leader transfers alone.
 - A resize that is refused at its second step has already changed the size once.

@@ -82,7 +82,6 @@ func widenFloat4(value operand) operand {
 }
 
 func (t *translator) roundToFloat4(value operand) operand {
-	t.inferFloat4Parameters(value)
 	return t.convertToFloat4(value, function.Conversion(types.Float4.String()))
 }
 

@@ -31,12 +31,11 @@ func inferInClauseOrder(text string, statement syntax.Statement, declared, infer
 		return nil
 	}
 	for index, parameter := range ordered.Parameters {
-		hasFloat4Use := parameter.isInferredFloat4 || inferred[index].isInferredFloat4
-		if parameter.isInferred && (parameter.Kind != inferred[index].Kind || hasFloat4Use || hasConflict && parameter.Kind != types.Text) {
+		if parameter.isInferred && (parameter.Kind != inferred[index].Kind || hasConflict && parameter.Kind != types.Text) {
 			if result == nil {
 				result = slices.Clone(declared)
 			}
-			result[index].Kind, result[index].IsFloat4 = parameter.Kind, parameter.isInferredFloat4
+			result[index].Kind = parameter.Kind
 		}
 	}
 	return result
@@ -48,35 +47,6 @@ func (t *translator) inferParameters(lower func()) {
 		t.followsClauseOrder = false // Otherwise the work would double with each level of subqueries.
 		lower()
 		t.followsClauseOrder = true
-	}
-}
-
-// inferFloat4Parameters records single precision for the parameters of value that have no kind yet.
-// inferInClauseOrder applies it to their other uses.
-func (t *translator) inferFloat4Parameters(value operand) {
-	for _, index := range value.parameters {
-		if value.form == formUntyped && t.parameters[index].Kind == types.Any {
-			t.parameters[index] = Parameter{Kind: types.Float, isInferred: true, isInferredFloat4: true, clauseNumber: t.clauseNumber}
-		}
-	}
-}
-
-// inferInsertedFloat4 is inferFloat4Parameters for an inserted row. A parameter that a column of another
-// type also receives keeps double precision. PostgreSQL refuses such a row.
-func (t *translator) inferInsertedFloat4(values []operand, targets []*field) {
-	if t.isSQLiteClient || len(values) != len(targets) || !slices.ContainsFunc(targets, func(column *field) bool { return column.Type == types.Float4 }) {
-		return
-	}
-	hasOtherTarget := map[int]bool{}
-	for index, value := range values {
-		for _, parameterIndex := range value.parameters {
-			hasOtherTarget[parameterIndex] = hasOtherTarget[parameterIndex] || targets[index].Type != types.Float4
-		}
-	}
-	for _, value := range values {
-		if len(value.parameters) == 1 && !hasOtherTarget[value.parameters[0]] {
-			t.inferFloat4Parameters(value)
-		}
 	}
 }
 

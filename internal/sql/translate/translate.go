@@ -41,8 +41,6 @@ type Parameter struct {
 	// isInferred is set if the statement has determined Kind, while translation.clauseNumber was clauseNumber.
 	isInferred   bool
 	clauseNumber int
-	// isInferredFloat4 is set if the use that determined Kind has single precision.
-	isInferredFloat4 bool
 	// IsAmbiguous marks text that is compared with a value from SQLite's JSON functions. It would
 	// not match a JSON number or boolean that is spelled alike.
 	IsAmbiguous bool

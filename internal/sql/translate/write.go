@@ -287,9 +287,6 @@ func (t *translator) lowerInsertedRows(insert *syntax.Insert, target writeTarget
 		}
 	}
 	completeRow := func(values []operand) []operand {
-		if len(insert.Upserts) > 0 {
-			t.inferInsertedFloat4(values, targets)
-		}
 		values = append(t.assignRow(values, targets), omittedValues...)
 		t.requireFullMatches(target, allTargets, values, func(column *field) operand { return t.lowerStoredDefault(column, target.table.text) })
 		return values
