@@ -16,5 +16,13 @@ commit, alternating, on one 32-core virtual machine. Nothing was tuned. Latencie
 No request failed, and every run passed its checks of 4.9 million answers. Without the disturbed run, the leader needs about 4% more
 processor time for each request, and the read p99 is about 0.05 ms higher. The other differences are within the spread.
 
-These runs are shorter and smaller than those of [Performance](../docs/performance.md), whose figures are of 0.4.0. They precede the
-scheduler's fix of [locks-4](bug-locks-4.md).
+A second comparison, with the same command, includes the later fixes to row locks, jobs and acknowledgements:
+
+| Commit | p50 | p99 | p99.9 | Leader's µs per request |
+|---|---|---|---|---|
+| 8d44a47 (0.4.0) | 0.20–0.22 / 1.26–1.38 | 0.94–1.23 / 4.54–9.60 | 107–115 / 109–122 | 124.3, 119.7, 126.9 |
+| 1d7b5bf | 0.20–0.22 / 1.23–1.38 | 0.91–1.12 / 4.67–5.38 | 102–125 / 108–131 | 126.7, 120.3, 128.5 |
+
+Again no request failed and every check passed. The leader needed 0.5 to 2% more than in the preceding run of 0.4.0, which is less than the spread.
+
+These runs are shorter and smaller than those of [Performance](../docs/performance.md), whose figures are of 0.4.0.

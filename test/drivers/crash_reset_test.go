@@ -20,6 +20,8 @@ func TestOnlyACrashResetsAConnection(t *testing.T) {
 		connection, err := pgconn.Connect(ctx, node.PostgresURL())
 		require.NoError(t, err)
 		defer connection.Conn().Close()
+		// The node sets the socket option after the startup, and before it reads the first statement.
+		require.NoError(t, connection.Exec(ctx, "SELECT 1").Close())
 		endConnection(connection.Conn())
 		_, err = io.ReadAll(connection.Conn())
 		return err

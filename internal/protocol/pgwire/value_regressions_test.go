@@ -143,3 +143,21 @@ func TestUpsertInATriggerFindsAnIndexOnACastBoolean(t *testing.T) {
 	}
 	requireCode(t, getStatementError(t, client, "INSERT INTO t VALUES (1, true)"), "23505")
 }
+
+func TestUpsertInATriggerFindsAnIndexOnAConcatenatedBoolean(t *testing.T) {
+	_, url := startServer(t, newTestNode(t), Options{})
+	client := connectClient(t, url)
+	executeSQL(t, client, "CREATE TABLE source (k TEXT); CREATE TABLE t (k TEXT, active BOOLEAN)")
+	executeSQL(t, client, "CREATE UNIQUE INDEX one_state ON t ((k || active::integer))")
+	executeSQL(t, client, "CREATE TRIGGER x AFTER INSERT ON source BEGIN INSERT INTO t VALUES (new.k, true) ON CONFLICT ((k || active::integer)) DO NOTHING; END")
+	_, err := client.Exec(t.Context(), "INSERT INTO source VALUES ('a')")
+	require.KnownBug(t, "final9-1", err)
+}
+
+func TestGeneratedColumnConcatenatesACastBoolean(t *testing.T) {
+	_, url := startServer(t, newTestNode(t), Options{})
+	client := connectClient(t, url)
+	executeSQL(t, client, "CREATE TABLE t (k TEXT, active BOOLEAN, g TEXT GENERATED ALWAYS AS (k || coalesce(active::integer, 0)) STORED)")
+	_, err := client.Exec(t.Context(), "INSERT INTO t (k, active) VALUES ('a', true)")
+	require.KnownBug(t, "final9-2", err)
+}
