@@ -26,7 +26,7 @@ type RowMoves struct {
 	// encoded holds for each move the index in Tables, RowMove.IsReplacement, the old key and the new key.
 	encoded    []byte
 	savepoints []moveSavepoint
-	// deletedRowids holds the deletions of the running statement that no other change in their scope has followed.
+	// deletedRowids holds the newest deletions of the running statement that no other change in their scope has followed.
 	deletedRowids map[changeScope][]int64
 	// truncatedTables names the tables with a replacement that encoded had no space for.
 	truncatedTables []string
@@ -95,13 +95,14 @@ func (m *RowMoves) recordReplacement(tableIndex int, change *sqlite.RowChange) {
 		if m.deletedRowids == nil {
 			m.deletedRowids = map[changeScope][]int64{}
 		}
-		if len(rowids) <= maxConflictCount {
-			m.deletedRowids[scope] = append(rowids, change.OldRowid)
+		if len(rowids) == maxConflictCount { // The older ones belong to an earlier statement of a trigger.
+			rowids = slices.Delete(rowids, 0, 1)
 		}
+		m.deletedRowids[scope] = append(rowids, change.OldRowid)
 		return
 	}
 	delete(m.deletedRowids, scope)
-	if change.Operation != sqlite.ActionInsert || len(rowids) == 0 || len(rowids) > maxConflictCount || slices.Contains(rowids, change.NewRowid) {
+	if change.Operation != sqlite.ActionInsert || len(rowids) == 0 || slices.Contains(rowids, change.NewRowid) {
 		return
 	}
 	if len(m.encoded) < maxRowMoveBytes/2 {
@@ -110,6 +111,16 @@ func (m *RowMoves) recordReplacement(tableIndex int, change *sqlite.RowChange) {
 		m.appendKey(nil, change.NewRowid, nil)
 	} else if !m.OmitsReplacements(change.Table) {
 		m.truncatedTables = append(m.truncatedTables, m.Tables[tableIndex])
+	}
+}
+
+// observeGeneratedRowid forgets the deletion that has freed rowid, and those before it. SQLite generates a rowid
+// before it deletes the conflicts of the insertion, so none of them is one.
+func (m *RowMoves) observeGeneratedRowid(table string, rowid int64) {
+	for scope, rowids := range m.deletedRowids {
+		if m.Tables[scope.tableIndex] == table {
+			m.deletedRowids[scope] = rowids[slices.Index(rowids, rowid)+1:]
+		}
 	}
 }
 

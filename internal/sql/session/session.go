@@ -152,7 +152,9 @@ func Open(config Config) (*Session, error) {
 	var chooseRowid func(table string, candidate int64) int64
 	if s.choosesRowids = config.ChooseRowid != nil; s.choosesRowids {
 		chooseRowid = func(table string, candidate int64) int64 {
-			return config.ChooseRowid(table, s.retired.raiseCandidate(table, candidate), s.host.loggedRowids.ReadRowid(table))
+			chosen := config.ChooseRowid(table, s.retired.raiseCandidate(table, candidate), s.host.loggedRowids.ReadRowid(table))
+			s.Moves.observeGeneratedRowid(table, chosen)
+			return chosen
 		}
 	}
 	var err error
