@@ -150,14 +150,33 @@ func TestUpsertInATriggerFindsAnIndexOnAConcatenatedBoolean(t *testing.T) {
 	executeSQL(t, client, "CREATE TABLE source (k TEXT); CREATE TABLE t (k TEXT, active BOOLEAN)")
 	executeSQL(t, client, "CREATE UNIQUE INDEX one_state ON t ((k || active::integer))")
 	executeSQL(t, client, "CREATE TRIGGER x AFTER INSERT ON source BEGIN INSERT INTO t VALUES (new.k, true) ON CONFLICT ((k || active::integer)) DO NOTHING; END")
-	_, err := client.Exec(t.Context(), "INSERT INTO source VALUES ('a')")
-	require.KnownBug(t, "final9-1", err)
+	executeSQL(t, client, "INSERT INTO source VALUES ('a'), ('a')")
+	requireCode(t, getStatementError(t, client, "INSERT INTO t VALUES ('a', true)"), "23505")
+}
+
+// The raw definitions are those that release 0.4.0 stored for active::integer.
+func TestDefinitionsUseAnEarlierIndexOnACastBoolean(t *testing.T) {
+	require.NoError(t, runSteps(t, `
+		pg: CREATE TABLE source (k TEXT)
+		pg: CREATE TABLE t (k TEXT, active BOOLEAN)
+		raw: CREATE UNIQUE INDEX one_state ON t ((CAST(active AS TEXT))); CREATE INDEX first_state ON t (k) WHERE (k || active) = 'a1'
+		pg: CREATE TRIGGER x AFTER INSERT ON source BEGIN INSERT INTO t VALUES (new.k, true) ON CONFLICT ((active::integer::text)) DO NOTHING; END
+		pg: CREATE VIEW v AS SELECT k || active::integer AS code FROM t INDEXED BY first_state WHERE k || active::integer = 'a1' GROUP BY k, active::integer
+		pg: INSERT INTO source VALUES ('a'), ('b')
+		pg: SELECT * FROM v => a1
+		pg: CREATE INDEX narrow_state ON t (k) WHERE active::int4 = 1
+		pg: CREATE VIEW w AS SELECT k FROM t INDEXED BY narrow_state WHERE active::int4 = 1
+		pg: SELECT * FROM w UNION ALL SELECT k FROM t INDEXED BY narrow_state WHERE active::int4 = 1 => a|a`))
 }
 
 func TestGeneratedColumnConcatenatesACastBoolean(t *testing.T) {
-	_, url := startServer(t, newTestNode(t), Options{})
-	client := connectClient(t, url)
-	executeSQL(t, client, "CREATE TABLE t (k TEXT, active BOOLEAN, g TEXT GENERATED ALWAYS AS (k || coalesce(active::integer, 0)) STORED)")
-	_, err := client.Exec(t.Context(), "INSERT INTO t (k, active) VALUES ('a', true)")
-	require.KnownBug(t, "final9-2", err)
+	require.NoError(t, runSteps(t, `
+		pg: CREATE TABLE t (k TEXT, active BOOLEAN, g TEXT GENERATED ALWAYS AS (k || coalesce(active::integer, 0)) STORED)
+		pg: INSERT INTO t (k, active) VALUES ('a', true) RETURNING g => a1
+		pg: CREATE TABLE log (code TEXT)
+		raw: CREATE TABLE earlier (/* quorate_typed */ k TEXT, active BOOLEAN, g TEXT AS (k || active) STORED, CHECK ((k || active) <> 'x0'))
+		raw: CREATE TRIGGER r AFTER INSERT ON earlier BEGIN INSERT INTO log VALUES (concat(new.k, new.active)); END
+		pg: INSERT INTO earlier (k, active) VALUES ('b', true) RETURNING g => b1
+		pg: INSERT INTO earlier (k, active) VALUES ('x', false) => error: 23514
+		pg: SELECT * FROM log => b1`))
 }

@@ -180,9 +180,10 @@ func (a *audit) inspectStoredType(value operand, column *field) {
 }
 
 // inspectText finds a column whose text in SQLite lacks the zeros of its scale, or is 1 instead of true.
+// In a translated definition, a bare boolean is the result of a cast to integer.
 func (a *audit) inspectText(operation string, values ...operand) {
 	for _, value := range values {
-		if a != nil && (value.form == formStored && (value.Kind == types.Boolean || value.Kind == types.Numeric && value.Scale > 0) || value.Kind == types.Numeric && value.hasStoredSource) {
+		if a != nil && (value.form == formStored && (value.Kind == types.Boolean && !a.isTranslated || value.Kind == types.Numeric && value.Scale > 0) || value.Kind == types.Numeric && value.hasStoredSource) {
 			a.recordFinding("applies SQLite's %q to a value of type %s", operation, value.Kind)
 		}
 	}
@@ -192,7 +193,6 @@ func (a *audit) inspectText(operation string, values ...operand) {
 func (a *audit) inspectCast(value operand, target types.Type) {
 	switch {
 	case a == nil:
-	case a.isTranslated && value.Kind == types.Boolean: // The translation of a cast to integer is the bare column.
 	case target.Kind == types.Text:
 		a.inspectText("CAST", value)
 	case isStoredNumeric(value) && (target.Kind == types.Integer || target.Kind == types.Numeric && target.IsLimited) &&

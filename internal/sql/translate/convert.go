@@ -157,7 +157,7 @@ func convertToSQLiteNumber(value operand) operand {
 }
 
 func convertToText(value operand) operand {
-	value = addIntegerCast(value)
+	value = markCastBoolean(value)
 	switch {
 	case value.clockKeyword != "":
 		return convertToDynamic(value).withKind(types.Text)
@@ -171,9 +171,13 @@ func convertToText(value operand) operand {
 	return callScalar("format_"+value.Kind.String(), types.Text, value)
 }
 
-func addIntegerCast(value operand) operand {
+// integerCastPrefix starts a boolean that a second translation must read as an integer. Unlike a CAST, it does not
+// keep SQLite from matching the expression with an index. Schemas contain it, so it cannot change.
+const integerCastPrefix = "(/* quorate_integer */ "
+
+func markCastBoolean(value operand) operand {
 	if value.needsIntegerCast && value.Kind == types.Integer {
-		return castWithSQLite(value, "INTEGER", types.Integer)
+		return operand{valueType: newType(types.Integer), sql: integerCastPrefix + value.sql + ")"}
 	}
 	return value
 }
@@ -190,14 +194,13 @@ func (t *translator) castValue(value operand, target types.Type) operand {
 		return t.compareValues("<>", value, newIntegerConstant(0))
 	}
 	result := canonicalize(t.convertKind(value, target.Kind))
-	_, isIndex := t.scale.statement.(*syntax.CreateIndex) // An index must have the same SQL as its queries.
 	switch {
-	case value.Kind == types.Boolean && target.Kind == types.Integer && result.constant == nil && t.isDefinition && !isIndex:
-		result.needsIntegerCast = true
 	case target.IsLimited && target.Kind == types.Text:
 		result = callBuiltin("substr", newType(types.Text), result, newIntegerConstant(1), newIntegerConstant(int64(target.Precision)))
 	case target.IsLimited:
 		result = callScalar("fit", target.Kind, result, newTextConstant(target.String()))
+	case value.Kind == types.Boolean && target.Kind == types.Integer && result.constant == nil && t.isDefinition:
+		result.needsIntegerCast = true
 	}
 	result.Type, result.isReusedParameter = target, false
 	return result

@@ -113,7 +113,11 @@ func (t *translator) lowerByKind(e *syntax.Expression, s *scope) operand {
 		return callBuiltin("RAISE", untypedType, append([]operand{{sql: e.Token.Text}}, t.lowerValues(e.Operands, s)...)...)
 	}
 	if len(e.Operands) == 1 {
-		return t.lowerRowOrValue(e.Operands[0], s)
+		value := t.lowerRowOrValue(e.Operands[0], s)
+		if value.Kind == types.Boolean && strings.HasPrefix(e.GetText(t.text), integerCastPrefix) {
+			return t.castValue(value, narrowIntegerType.Type)
+		}
+		return value
 	}
 	return operand{row: &row{elements: t.lowerValues(e.Operands, s), formatSQL: formatRow}}
 }
@@ -269,7 +273,7 @@ func (t *translator) lowerMatch(e *syntax.Expression, s *scope) operand {
 
 // convertToString converts the argument of an operation on text, unless SQLite's conversion is the same.
 func (t *translator) convertToString(value operand) operand {
-	value = addIntegerCast(value)
+	value = markCastBoolean(value)
 	if value.Kind == types.Any || value.Kind == types.Integer {
 		return value
 	}
