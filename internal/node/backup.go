@@ -46,7 +46,7 @@ func (n *Node) Restore(ctx context.Context, source io.Reader, overwrite bool) (w
 		return nil, err
 	}
 	var ticket uint64
-	if n.UsesRelease050() { // The ticket precedes the upload, which can take any time.
+	if n.usesPrerelease050() { // The ticket precedes the upload, which can take any time.
 		if ticket, err = n.methods.issueRestoreTicket(ctx, none{}); err != nil {
 			return nil, err
 		}

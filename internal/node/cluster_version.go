@@ -20,8 +20,16 @@ const clusterVersion040 = 3
 // UsesRelease040 reports whether every member supports the messages and records that release 0.4.0 added.
 func (n *Node) UsesRelease040() bool { return n.machine.GetClusterVersion() >= clusterVersion040 }
 
+// clusterVersionPrerelease050 is the cluster version of commit 046bd49, the published prerelease of 0.5.0.
+const clusterVersionPrerelease050 = 4
+
+// usesPrerelease050 reports whether every member supports the messages and records that this prerelease added.
+func (n *Node) usesPrerelease050() bool {
+	return n.machine.GetClusterVersion() >= clusterVersionPrerelease050
+}
+
 // clusterVersion050 is the cluster version of release 0.5.0.
-const clusterVersion050 = 4
+const clusterVersion050 = changeset.Format050
 
 // UsesRelease050 reports whether every member supports the messages and records that release 0.5.0 added.
 func (n *Node) UsesRelease050() bool { return n.machine.GetClusterVersion() >= clusterVersion050 }

@@ -74,7 +74,7 @@ func (n *Node) newPeerClient(address string, incarnation membership.Incarnation)
 		}
 		return connection, err
 	}, router.ConnectionCount)
-	client.SetLoginCheck(n.UsesRelease050)
+	client.SetLoginCheck(n.usesPrerelease050)
 	client.SetOptionCheck(func(ctx context.Context) (bool, error) { return n.supportsStatementOptions(ctx, client) })
 	return client
 }

@@ -1,10 +1,13 @@
 package statemachine
 
-import "quorate/internal/platform/codec"
+import (
+	"quorate/internal/platform/codec"
+	"quorate/internal/storage/changeset"
+)
 
 const (
 	// indexRunsClusterVersion is the first cluster version whose members read indexRuns, and keys with a changeset number.
-	indexRunsClusterVersion = 4
+	indexRunsClusterVersion = changeset.Format050
 	// maxIndexRunBytes holds at least 400 runs. Each publication copies them.
 	maxIndexRunBytes = 4 << 10
 )

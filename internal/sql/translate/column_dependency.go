@@ -19,7 +19,7 @@ import (
 // name is "#" and its index in the table. Schemas contain the comment, so it cannot change under this version.
 const columnDependencyPrefix = "/* quorate columns 1:"
 
-var columnDependencyPattern = regexp.MustCompile(` ?` + regexp.QuoteMeta(columnDependencyPrefix) + `((?: \d+:#?\d+:[a-z]+:[a-z0-9(),]*)*) \*/`)
+var columnDependencyPattern = regexp.MustCompile(` ?` + regexp.QuoteMeta(columnDependencyPrefix) + `((?: \d+:#?\d+:[a-z_]+:[a-z0-9(),]*)*) \*/`)
 
 // columnProperty names a fact on which a definition can depend.
 type columnProperty string
@@ -29,7 +29,8 @@ const (
 	propertyNotNull    columnProperty = "notnull"
 	propertyPrimaryKey columnProperty = "key"
 	// propertyRepresentation is the type without its length, width or precision. A column of a view can have it too.
-	propertyRepresentation columnProperty = "representation"
+	// The underscore makes a member of cluster version 4 ignore the comment. It would read another name as propertyCount.
+	propertyRepresentation columnProperty = "value_representation"
 	// propertyCount is the number of columns of the table, for an INSERT without a column list.
 	propertyCount columnProperty = "count"
 )

@@ -16,6 +16,10 @@ import (
 // FirstFormat is the oldest format of a changeset. Format 1 held SQL text.
 const FirstFormat = 2
 
+// Format050 is the cluster version of release 0.5.0. Formats 3, 4 and 5 have the layout of format 2, and state
+// that every member runs at least release 0.4.0, the prerelease 046bd49 and release 0.5.0, respectively.
+const Format050 = 5
+
 // ErrUnknownFormat is wrapped by the error for an entry whose format this build cannot read.
 var ErrUnknownFormat = errors.New("unknown entry format")
 

@@ -2,6 +2,5 @@
 
 package changeset
 
-// LatestFormat is the newest format that this build reads and writes. Formats 3 and 4 have the layout of
-// format 2, and state that every member runs at least release 0.4.0 and 0.5.0, respectively.
-const LatestFormat = FirstFormat + 2
+// LatestFormat is the newest format that this build reads and writes.
+const LatestFormat = Format050

@@ -3,4 +3,4 @@
 package changeset
 
 // LatestFormat makes this build stand for the next release in the test of rolling upgrades.
-const LatestFormat = FirstFormat + 3
+const LatestFormat = Format050 + 1
