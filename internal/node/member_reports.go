@@ -7,6 +7,7 @@ import (
 
 	"quorate/api"
 	"quorate/internal/consensus/membership"
+	"quorate/internal/consensus/raft"
 	"quorate/internal/consensus/replica"
 	"quorate/internal/storage/changeset"
 )
@@ -22,8 +23,9 @@ type receivedReport struct {
 type memberReports struct {
 	mutex   sync.Mutex
 	reports map[membership.Incarnation]receivedReport
-	// followedAt is the last time at which isAwaitingVoters found that this node does not lead.
-	followedAt time.Time
+	// leadingSince is when isAwaitingVoters first found that this node leads in leadingTerm.
+	leadingSince time.Time
+	leadingTerm  raft.Term
 }
 
 func (r *memberReports) storeReport(incarnation membership.Incarnation, report api.MemberReport) {
@@ -43,17 +45,20 @@ func (r *memberReports) getReport(incarnation membership.Incarnation) api.Member
 }
 
 // isAwaitingVoters reports whether this node does not lead, or has led for less than reportLifetime and
-// lacks the report of another voter.
+// lacks the report or the answer of another voter. A report can remain from an earlier term.
 func (r *memberReports) isAwaitingVoters(status *replica.Status, self membership.Incarnation) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if !status.IsLeader {
-		r.followedAt = time.Now()
 		return true
 	}
+	if status.Term != r.leadingTerm {
+		r.leadingSince, r.leadingTerm = time.Now(), status.Term
+	}
 	for _, member := range status.Members {
-		if _, hasReport := r.reports[member.Incarnation]; !hasReport && member.Role == membership.RoleVoter && member.Incarnation != self {
-			return time.Since(r.followedAt) < reportLifetime
+		_, hasReport := r.reports[member.Incarnation]
+		if (!hasReport || !member.IsReachable) && member.Role == membership.RoleVoter && member.Incarnation != self {
+			return time.Since(r.leadingSince) < reportLifetime
 		}
 	}
 	return false
