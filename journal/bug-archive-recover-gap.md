@@ -7,4 +7,4 @@
 - **Considered:** only reporting the gap. A survivor is often slightly ahead of the archive, so ordinary recoveries would report a failure that no action clears.
 - **Test:** `TestRecoveryDuringAnOutageLeavesNoGap`. `TestRecoveredClusterReportsANewerHistory` covers a survivor that lags.
 - **Cost:** the command copies the retained log, also without an archive. Retention now deletes the former history once it is continued and has expired.
-- **Limit:** the copy stops at the volume's reserve. The command then warns and succeeds, and the gap remains.
+- **Limit:** the copy stops below 16 MiB of free space. The command then warns and succeeds, and the gap remains.

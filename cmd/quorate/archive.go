@@ -53,6 +53,7 @@ type historyReport struct {
 	LastIndex       uint64              `json:"last_index"`
 	FirstTime       time.Time           `json:"first_time,omitzero"`
 	LastTime        time.Time           `json:"last_time,omitzero"`
+	Recoveries      []archive.Recovery  `json:"recoveries,omitempty"`
 	Error           string              `json:"error,omitempty"`
 	Changes         []archive.Change    `json:"changes"`
 	Operations      []archive.Operation `json:"operations"`
@@ -115,7 +116,7 @@ func selectLargestChanges(changes []archive.Change, limit int) []archive.Change 
 func buildHistoryReport(coverage archive.Coverage) historyReport {
 	report := historyReport{
 		History: coverage.ID.String(), ClusterName: coverage.Head.ClusterName, ClusterID: coverage.ID.ClusterID,
-		CheckpointCount: len(coverage.Checkpoints), LastIndex: coverage.LastIndex, LastTime: coverage.Head.EndTime,
+		CheckpointCount: len(coverage.Checkpoints), LastIndex: coverage.LastIndex, LastTime: coverage.Head.EndTime, Recoveries: coverage.Recoveries,
 	}
 	if start, found := coverage.FindStart(); found {
 		report.FirstIndex, report.FirstTime = start.EndIndex, start.EndTime.Add(time.Millisecond)
@@ -139,6 +140,9 @@ func printHistoryReport(output io.Writer, report historyReport) {
 	default:
 		fmt.Fprintf(output, "Restores:     %s to %s, indexes %d to %d\n",
 			archive.FormatTime(report.FirstTime), archive.FormatTime(report.LastTime), report.FirstIndex, report.LastIndex)
+	}
+	for _, recovery := range report.Recoveries {
+		fmt.Fprintf(output, "Except:       %s\n", recovery)
 	}
 	fmt.Fprintln(output)
 	if len(report.Operations) > 0 {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -113,8 +114,9 @@ func (n *Node) runArchiver(ctx context.Context) {
 func (n *Node) archiveTerm(ctx context.Context, state *replicator.State) {
 	leadership := archiver.Leadership{
 		ClusterName: n.config.ClusterName, ClusterID: state.ClusterID.String(), Incarnation: n.self.Incarnation().String(), Term: uint64(state.Term),
-		Recoveries: n.listRecoveries(), DiscardedClusterIDs: n.config.DiscardedClusterIDs,
+		DiscardedClusterIDs: n.config.DiscardedClusterIDs,
 	}
+	leadership.Recoveries, leadership.RecoveryTimes = n.listRecoveries()
 	if n.identity.Restored.LastIndex == 0 && n.machine.HasAppliedOnlyChangesets() {
 		leadership.EmptyAt = n.startTime
 	}
@@ -131,9 +133,9 @@ func (n *Node) archiveTerm(ctx context.Context, state *replicator.State) {
 	n.archiver.Lead(ctx, leadership)
 }
 
-// listRecoveries returns archiver.Leadership.Recoveries, from the retained membership events.
-func (n *Node) listRecoveries() map[string]archive.Entry {
-	recoveries := map[string]archive.Entry{}
+// listRecoveries returns archiver.Leadership.Recoveries and RecoveryTimes, from the retained membership events.
+func (n *Node) listRecoveries() (recoveries map[string]archive.Entry, times []archive.Recovery) {
+	recoveries = map[string]archive.Entry{}
 	events, err := n.machine.ListHistory()
 	if err != nil {
 		n.config.Logger.Warn("reading the membership history failed", "error", err)
@@ -141,9 +143,12 @@ func (n *Node) listRecoveries() map[string]archive.Entry {
 	for _, event := range events {
 		if clusterID, lastTerm, isRecovery := replica.ParseRecoveryReason(event.Reason); isRecovery {
 			recoveries[clusterID] = archive.Entry{Index: event.Index, Term: uint64(lastTerm)}
+			// A recovery has an event for each member, and a repeated command has the same index.
+			times = slices.DeleteFunc(times, func(earlier archive.Recovery) bool { return earlier.Index == event.Index })
+			times = append(times, archive.Recovery{Index: event.Index, Time: event.Time})
 		}
 	}
-	return recoveries
+	return recoveries, times
 }
 
 // FlushArchive lets a leader that is about to stop archive its last writes.

@@ -19,6 +19,9 @@ import (
 	"quorate/internal/storage/filesystem"
 )
 
+// minRecoveryFreeBytes leaves space for one batch of the backlog and for the reset of the log.
+const minRecoveryFreeBytes = 4 * backlogBatchBytes
+
 // DescribeSurvivor reads the identity, log position and members from the data directory of a
 // stopped cluster member, without changing it.
 func DescribeSurvivor(dataDirectory string) (api.Status, error) {
@@ -113,18 +116,30 @@ func Recover(ctx context.Context, dataDirectory, runtimeDirectory string, logger
 	if err := copyLogToBacklog(dataDirectory, store, clusterID); err != nil {
 		logger.Warn("copying the log failed; if the cluster has an archive, states that it lacks cannot be restored", "error", err)
 	}
-	return clusterID, store.Persist([]raft.Write{write})
+	if err := store.Persist([]raft.Write{write}); err != nil {
+		return clusterID, err
+	}
+	var backlog archiver.Backlog // Its Open renames the copy.
+	backlog.Open(dataDirectory, getLogBase(raft.Restored{HardState: *write.HardState, Base: *write.Reset}))
+	backlog.Close()
+	return clusterID, nil
 }
 
 // copyLogToBacklog lets the cluster with clusterID archive the entries that a recovery is about to remove from store.
 // A node without an archive deletes the copy when it starts.
-func copyLogToBacklog(dataDirectory string, store *identity.Store, clusterID membership.ClusterID) error {
+func copyLogToBacklog(dataDirectory string, store *identity.Store, clusterID membership.ClusterID) (err error) {
 	var previous, next archiver.Backlog
 	base := getLogBase(store.Restored)
 	previous.Open(dataDirectory, base)
-	defer previous.Clear()
-	next.Open(statemachine.GetTemporaryDirectory(dataDirectory), archiver.LogBase{})
-	defer next.Clear()
+	next.OpenStaged(dataDirectory)
+	defer func() {
+		if err != nil { // The reset of the log may need the space.
+			previous.Clear()
+			next.Clear()
+		}
+		previous.Close()
+		next.Close()
+	}()
 	for index := cmp.Or(previous.GetFirstIndex(), base.Index+1); index <= uint64(store.Restored.LastIndex); {
 		entries, err := previous.ReadEntries(index, base.Index)
 		if index > base.Index {
@@ -138,14 +153,13 @@ func copyLogToBacklog(dataDirectory string, store *identity.Store, clusterID mem
 			return err
 		case len(entries) == 0:
 			return fmt.Errorf("entry %d is missing", index)
-		case usage.HeadroomBytes() <= 0:
-			return errors.New("the data volume has reached its reserve")
+		case usage.FreeBytes < minRecoveryFreeBytes: // The node's --disk-reserve-mib is unknown here.
+			return fmt.Errorf("the data volume has less than %d MiB free", minRecoveryFreeBytes>>20)
 		}
 		if err := next.AppendEntries(clusterID.String(), entries); err != nil {
 			return err
 		}
 		index += uint64(len(entries))
 	}
-	previous.Clear()
-	return next.MoveFile(dataDirectory)
+	return nil
 }

@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"quorate/internal/consensus/identity"
+	"quorate/internal/consensus/membership"
 	"quorate/internal/harness/require"
 )
 
@@ -28,10 +30,22 @@ func recoverAndCheckBacklog(t *testing.T, settings Config) error {
 func TestRepeatedRecoveryKeepsAnEarlierBacklog(t *testing.T) {
 	settings := createStoppedSurvivor(t)
 	require.NoError(t, recoverAndCheckBacklog(t, settings)) // This creates the earlier backlog.
-	logDirectory, savedDirectory := filepath.Join(settings.DataDirectory, "log"), filepath.Join(t.TempDir(), "log")
-	require.NoError(t, os.CopyFS(savedDirectory, os.DirFS(logDirectory)))
+	identityConfig, err := settings.buildIdentityConfig()
+	require.NoError(t, err)
+	for attempt := range byte(2) { // Each attempt ends just before the reset of the log.
+		store, err := identity.Open(identityConfig)
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(copyLogToBacklog(settings.DataDirectory, store, membership.ClusterID{attempt + 1}), store.Close()))
+	}
 	require.NoError(t, recoverAndCheckBacklog(t, settings))
-	// The old log beside the new backlog is the state of a crash before the last step.
-	require.NoError(t, errors.Join(os.RemoveAll(logDirectory), os.Rename(savedDirectory, logDirectory)))
-	require.KnownBug(t, "recover8-6", recoverAndCheckBacklog(t, settings))
+}
+
+func TestBacklogSurvivesACrashAfterTheResetOfTheLog(t *testing.T) {
+	settings := createStoppedSurvivor(t)
+	require.NoError(t, recoverAndCheckBacklog(t, settings))
+	path := filepath.Join(settings.DataDirectory, "archive-backlog-1")
+	earlierContent, err := os.ReadFile(path)
+	require.NoError(t, errors.Join(err, recoverAndCheckBacklog(t, settings)))
+	require.NoError(t, errors.Join(os.Rename(path, path+".new"), os.WriteFile(path, earlierContent, 0o600)))
+	require.NoError(t, recoverAndCheckBacklog(t, settings))
 }

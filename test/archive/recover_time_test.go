@@ -1,13 +1,12 @@
 package archive_test
 
 import (
-	"errors"
-	"os/exec"
+	"os"
 	"path/filepath"
+	"regexp"
 	"testing"
 
 	"quorate/api"
-	"quorate/internal/harness/localcluster/clustertest"
 	"quorate/internal/harness/require"
 )
 
@@ -19,6 +18,9 @@ func TestRestoreRefusesATimeAfterTheSurvivorsLastChange(t *testing.T) {
 	f.executeSQL(createNotes)
 	f.waitForArchive()
 	unblock := f.blockDirectory(directory)
+	f.KillNodes()
+	beforeElection := formatNow()
+	f.startCluster()
 	f.executeSQL("INSERT INTO notes VALUES ('second')")
 	leader, _, err := f.FindVoters(f.newContext())
 	require.NoError(t, err)
@@ -29,16 +31,19 @@ func TestRestoreRefusesATimeAfterTheSurvivorsLastChange(t *testing.T) {
 	f.executeSQL("INSERT INTO notes VALUES ('lost')")
 	afterLostWrite := formatNow()
 	f.KillNodes()
-	unblock()
 	f.runCommand(true, "", "recover", "--force", "--data-dir", survivor.DataDirectory, "--runtime-dir", survivor.RuntimeDirectory())
+	afterRecovery := formatNow()
+	unblock()
 	require.NoError(t, survivor.Start())
-	f.waitForArchive()
-	restore := exec.CommandContext(f.newContext(), clustertest.BuildBinary(t),
-		"restore", "--output", filepath.Join(t.TempDir(), "restored.db"), "--time", afterLostWrite)
-	restore.Env = f.environment
-	var violation error
-	if restore.Run() == nil {
-		violation = errors.New("the restore succeeded, although no history has the last write before its time")
+	history := f.waitForArchive().Archive.History
+	expectRefusal := func() {
+		output := f.runCommand(false, "may have lost writes", "restore", "--output", filepath.Join(t.TempDir(), "restored.db"), "--time", afterLostWrite)
+		f.expectRestoredText(selectNotes, "first,second", "--index", regexp.MustCompile(`--index (\d+)`).FindStringSubmatch(output)[1])
 	}
-	require.KnownBug(t, "recover8-5", violation)
+	expectRefusal()
+	f.expectRestoredText(selectNotes, "first", "--time", beforeElection)
+	f.expectRestoredText(selectNotes, "first,second", "--time", afterRecovery)
+	f.runCommand(true, "and `quorate recover` at", "archive", "list")
+	require.NoError(t, os.Remove(filepath.Join(directory, history, "recoveries")))
+	expectRefusal()
 }

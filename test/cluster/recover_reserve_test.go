@@ -20,5 +20,5 @@ func TestRecoveryCopiesTheLogWithinTheReserve(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(survivor.DataDirectory, "filler"), make([]byte, usage.HeadroomBytes()+8<<20), 0o600))
 	f.runRecover(true, "", "--force", "--data-dir", survivor.DataDirectory, "--runtime-dir", survivor.RuntimeDirectory())
 	_, err = os.Stat(filepath.Join(survivor.DataDirectory, "archive-backlog-1"))
-	require.KnownBug(t, "recover8-3", err)
+	require.NoError(t, err)
 }

@@ -71,6 +71,8 @@ type Leadership struct {
 	// Recoveries holds, by the ID of each cluster that `quorate recover` replaced, the survivor's last entry without
 	// its data. The term is 0 if an earlier release ran the command.
 	Recoveries map[string]archive.Entry
+	// RecoveryTimes holds the index and the time of each of Recoveries, oldest first.
+	RecoveryTimes []archive.Recovery
 	// DiscardedClusterIDs is the value of --discard-cluster.
 	DiscardedClusterIDs []string
 }

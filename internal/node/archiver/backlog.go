@@ -20,6 +20,9 @@ import (
 // backlogFileName ends with the version of the format.
 const backlogFileName = "archive-backlog-1"
 
+// stagedBacklogFileName holds the entries for a log that is about to replace the node's.
+const stagedBacklogFileName = backlogFileName + ".new"
+
 // LogBase identifies the last entry that a snapshot or a compaction has removed from a node's log.
 type LogBase struct {
 	ClusterID   string
@@ -53,15 +56,31 @@ func (b backlogBatch) computeChecksum(content []byte) uint64 {
 }
 
 // Open must precede any other call. It keeps the file in directory only if that holds the entry at base, which
-// proves that its entries precede the node's log.
+// proves that its entries precede the node's log. The file of OpenStaged replaces it under the same condition.
 func (b *Backlog) Open(directory string, base LogBase) {
-	b.path = filepath.Join(directory, backlogFileName)
-	b.loadBatches(base.ClusterID)
-	if entries, err := b.ReadEntries(base.Index, base.Index); err == nil && len(entries) == 1 && entries[0].Term == base.Term {
-		b.inheritedBase = base
-	} else {
-		b.Clear()
+	path := filepath.Join(directory, backlogFileName)
+	if !b.openFile(filepath.Join(directory, stagedBacklogFileName), base) {
+		b.openFile(path, base)
+	} else if os.Rename(b.path, path) == nil { // The next Open repeats a rename that fails or is not durable.
+		b.path = path
 	}
+}
+
+// OpenStaged is like Open, but begins an empty file and leaves the present one unchanged. Each is valid for
+// its own log, so a crash before or after the replacement of the log loses no entry.
+func (b *Backlog) OpenStaged(directory string) {
+	b.openFile(filepath.Join(directory, stagedBacklogFileName), LogBase{})
+}
+
+func (b *Backlog) openFile(path string, base LogBase) (isKept bool) {
+	b.path = path
+	b.loadBatches(base.ClusterID)
+	if entries, err := b.ReadEntries(base.Index, base.Index); err != nil || len(entries) != 1 || entries[0].Term != base.Term {
+		b.Clear()
+		return false
+	}
+	b.inheritedBase = base
+	return true
 }
 
 // loadBatches stops at the first unreadable or incomplete batch, because the other members can supply it.
@@ -163,15 +182,11 @@ func (b *Backlog) ReadEntries(firstIndex, lastIndex uint64) ([]archive.Entry, er
 	return slices.DeleteFunc(entries, func(entry archive.Entry) bool { return entry.Index < firstIndex || entry.Index > lastIndex }), reader.Finish()
 }
 
-// MoveFile durably moves the entries to directory, where a later Open finds them, and leaves b empty.
-func (b *Backlog) MoveFile(directory string) error {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.file == nil {
-		return nil
+// Close keeps the file for a later Open. No other call may follow.
+func (b *Backlog) Close() {
+	if b.file != nil {
+		_ = b.file.Close() // AppendEntries has synced every write.
 	}
-	defer b.removeFile()
-	return errors.Join(os.Rename(b.path, filepath.Join(directory, backlogFileName)), filesystem.OS{}.SyncDirectory(directory))
 }
 
 // Clear discards all entries and frees their disk space.

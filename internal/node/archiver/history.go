@@ -49,7 +49,13 @@ func (s *session) openHistory(ctx context.Context) (err error) {
 		if err != nil {
 			return err
 		}
-		return s.beginHistory(ctx, archive.HistoryID{ClusterID: s.leadership.ClusterID, Generation: 1}, predecessor)
+		id := archive.HistoryID{ClusterID: s.leadership.ClusterID, Generation: 1}
+		if predecessor != "" {
+			if err := s.options.Archive.PutRecoveries(ctx, id, s.leadership.RecoveryTimes); err != nil {
+				return err
+			}
+		}
+		return s.beginHistory(ctx, id, predecessor)
 	}
 	own, err := s.findOwnHistory(ctx, related)
 	if err != nil {

@@ -40,7 +40,7 @@ func (c *Coverage) linkPredecessor(ctx context.Context, earlier []Coverage) (err
 	if hasCheckpoint && predecessor.LastIndex <= c.Head.StartIndex && len(c.findGaps(c.bridge, predecessor.LastIndex, c.Head.StartIndex)) == 0 {
 		c.predecessor = &predecessor
 	}
-	return nil
+	return c.loadRecoveries(ctx)
 }
 
 // isBridged reports whether target follows the end of a linked predecessor.

@@ -28,6 +28,10 @@ type logReplay struct {
 	previous *changeset.Header
 	// isInChange says that the applier holds parts of a change whose final part has not been read.
 	isInChange bool
+	// lastTerm is the term of the last entry read, and termStartIndex the first index read with that term.
+	lastTerm, termStartIndex uint64
+	// lastChangeIndex is the index of the last change applied, or the start of the checkpoint.
+	lastChangeIndex uint64
 	// pendingChunks are copies from after position. Their pages below lowestCounts are still in the store.
 	pendingChunks []chunk
 	lowestCounts  pagestore.PageCounts
@@ -68,7 +72,7 @@ func (r *logReplay) run(ctx context.Context, progress Progress) error {
 	if r.isInChange {
 		r.applier.Rollback()
 	}
-	return r.commit(ctx)
+	return cmp.Or(r.commit(ctx), r.checkRecoveries())
 }
 
 func (r *logReplay) holdsTarget(segment Segment) bool {
@@ -92,6 +96,9 @@ func (r *logReplay) checkEndOfLog() error {
 
 func (r *logReplay) applyEntries(ctx context.Context, entries []Entry) error {
 	for _, entry := range entries {
+		if entry.Term != r.lastTerm {
+			r.lastTerm, r.termStartIndex = entry.Term, entry.Index
+		}
 		if r.isInChange && entry.Term != r.previous.Term {
 			r.applier.Rollback()
 			r.isInChange = false
@@ -126,7 +133,7 @@ func (r *logReplay) applyPart(ctx context.Context, entry Entry) error {
 	case isExcluded:
 		return errTargetReached
 	case header.IsFinal:
-		r.position.LastChangeTime = time.UnixMilli(header.UnixMilliseconds)
+		r.position.LastChangeTime, r.lastChangeIndex = time.UnixMilli(header.UnixMilliseconds), entry.Index
 	case header.Part == 0: // A rollback of this change must keep the earlier ones.
 		if err := r.commit(ctx); err != nil {
 			return err

@@ -47,7 +47,7 @@ func (c Coverage) Restore(ctx context.Context, target Target, destination *pages
 		}
 		replay := logReplay{
 			coverage: c, source: source.History, checkpoint: checkpoint, target: target, store: destination, applier: changeset.NewApplier(destination),
-			lowestCounts: checkpoint.pageCounts, pendingChunks: checkpoint.chunks,
+			lowestCounts: checkpoint.pageCounts, pendingChunks: checkpoint.chunks, lastChangeIndex: checkpoint.StartIndex,
 			position: Position{Index: checkpoint.StartIndex, SkippedDamage: damage},
 		}
 		err = replay.run(ctx, progress)

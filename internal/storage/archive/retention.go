@@ -106,7 +106,8 @@ func (h *History) eraseSegmentsEndingAt(ctx context.Context, index uint64) error
 
 // Delete deletes the whole history.
 func (h *History) Delete(ctx context.Context) error {
-	if err := h.deleteObjects(ctx, "", []string{unfinishedCheckpointName, membersName, damageRecordName, replacedClustersName, sweepCursorName}); err != nil {
+	names := []string{unfinishedCheckpointName, membersName, damageRecordName, replacedClustersName, recoveriesName, sweepCursorName}
+	if err := h.deleteObjects(ctx, "", names); err != nil {
 		return err
 	}
 	for _, directory := range []string{bridgeDirectory, claimDirectory, checkpointDirectory, pageDirectory, logDirectory, headDirectory} {

@@ -40,6 +40,8 @@ type Coverage struct {
 	// Checkpoints is empty until the first one is complete. Without a predecessor, no state can be restored then.
 	Checkpoints []CheckpointName
 	LastIndex   uint64
+	// Recoveries holds the periods of the bridge that no Target with a Time can select.
+	Recoveries []Recovery
 
 	// predecessor, if set, holds the states before this history, and bridge the entries between the two.
 	predecessor *Coverage
