@@ -118,6 +118,7 @@ func (c *Core) sendCampaignRequest(address string) {
 	if c.role == roleProber {
 		message.Kind, message.Round, message.Route = MessageProbe, c.round, address
 		message.CannotLead = !c.canCampaign() || c.isImpaired() || c.follower.chosenAt != 0
+		message.Previous, message.ViewDigest = c.log.getPosition(c.log.commit), c.log.computeViewDigest(c.log.commit)
 	}
 	c.sendToAddress(address, &message)
 }

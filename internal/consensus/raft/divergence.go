@@ -20,6 +20,13 @@ func (l *entryLog) contradictsView(index Index, viewDigest uint64) bool {
 	return viewDigest != 0 && index >= l.base.Index && (index > l.last.Index || l.computeViewDigest(index) != viewDigest)
 }
 
+// contradictsCommit reports whether this log has committed other entries than one that has committed position with
+// viewDigest. Terms ascend, so they show that even if position is compacted.
+func (l *entryLog) contradictsCommit(position Position, viewDigest uint64) bool {
+	return 0 < position.Index && position.Index <= l.commit &&
+		(position.Term > l.getPosition(max(position.Index, l.base.Index)).Term || l.contradictsView(position.Index, viewDigest))
+}
+
 func (c *Core) observeDivergence(peer *progress, acknowledgement *Message) {
 	peer.isDiverged = c.log.contradictsView(max(acknowledgement.Received, acknowledgement.Commit), acknowledgement.ViewDigest)
 	if c.isEstablished() {

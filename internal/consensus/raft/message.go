@@ -140,7 +140,7 @@ type Message struct {
 	// MaxClusterVersion, in a vote reply, is Config.MaxClusterVersion. Releases before 0.5.0 ignore it and send 0.
 	MaxClusterVersion uint64
 	// ViewDigest identifies the sender's view: at the higher of Received and Commit in an acknowledgement, and at
-	// Previous in a fetch reply. Releases before 0.5.0 ignore it and send 0.
+	// Previous in a fetch reply or a probe, whose Previous is the last committed entry. Releases before 0.5.0 ignore it and send 0.
 	ViewDigest uint64
 	Escrow     *EscrowFields
 

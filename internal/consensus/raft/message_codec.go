@@ -34,7 +34,7 @@ func (m *Message) selectWireFields() wireFields {
 		lastIndex, lastTerm, applied = &m.Standby.Incarnation[0], &m.Standby.Incarnation[1], &m.Standby.AbsenceMilliseconds
 	case MessageAcknowledge:
 		snapshot, flags[2], trailer = &m.Checkpoint, &m.IsDatabaseUnusable, &m.ViewDigest
-	case MessageFetchReply:
+	case MessageFetchReply, MessageProbe:
 		trailer = &m.ViewDigest
 	case MessageReject:
 		lastIndex, lastTerm = (*uint64)(&m.Retry.Index), (*uint64)(&m.Retry.Term)

@@ -41,9 +41,13 @@ func (c *Core) handleProbe(message *Message) {
 	// A second election would depose the winner of the first, whose first entry then outdates its log.
 	hasJustVoted := c.now-c.votedAt < c.config.probeWindow()
 	isGranted := !hasLeader && !hasJustVoted && c.isLogAcceptable(message.Last)
+	var memberStatus MemberStatus
+	if !hasLeader && c.log.contradictsCommit(message.Previous, message.ViewDigest) {
+		c.divergedNodeID, memberStatus = message.From.NodeID, MemberStatusDiverged
+	}
 	c.sendTo(message.From, Message{
 		Kind: MessageProbeReply, Round: message.Round, Route: message.Route, Last: c.log.last, IsGranted: isGranted, HasLeader: hasLeader,
-		CannotLead: !hasLeader && !c.canCampaign(), Referrals: c.listReferrals(),
+		CannotLead: !hasLeader && !c.canCampaign(), Referrals: c.listReferrals(), MemberStatus: memberStatus,
 		BootstrapDigest: c.computeBootstrapDigest(c.config.BootstrapExpect == 0), LeaderIncarnation: c.encodeTrustedLeader(),
 	})
 	if c.role == roleLeader {
@@ -119,6 +123,9 @@ func (c *Core) handleProbeReply(message *Message) {
 		return
 	}
 	c.addContacts(message)
+	if message.MemberStatus == MemberStatusDiverged {
+		c.divergedNodeID = message.From.NodeID
+	}
 	if message.HasLeader {
 		c.recordReportedLeader(message)
 	}
