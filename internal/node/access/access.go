@@ -7,10 +7,8 @@ import (
 	"io"
 
 	"quorate/api"
-	"quorate/internal/query"
 	"quorate/internal/security/audit"
 	"quorate/internal/service"
-	"quorate/internal/service/backup"
 )
 
 // Node implements service.Node, service.Queries and service.Jobs by calling the embedded ones.
@@ -23,22 +21,12 @@ type Node struct {
 	LogsLiterals bool
 }
 
-// runAudited records the start of operation, runs it and records its outcome. The outcome is only the class
-// of the error, because its text can quote values.
+// runAudited records the start of operation, runs it and records its outcome.
 func (n *Node) runAudited(ctx context.Context, event audit.Event, operation func() error, details ...any) error {
-	client := service.GetClient(ctx)
-	n.Audit.RecordStart(event, client, details...)
-	n.Audit.Sync()
+	recordOutcome := n.Audit.BeginOperation(event, service.GetClient(ctx), details...)
 	err := operation()
-	n.Audit.RecordEvent(event, client, append(details, "outcome", describeOutcome(err))...)
+	recordOutcome(err)
 	return err
-}
-
-func describeOutcome(err error) string {
-	if err == nil {
-		return "ok"
-	}
-	return query.GetClass(err).Name()
 }
 
 // PutUser implements service.Users.
@@ -66,15 +54,6 @@ func (n *Node) ChangeMembers(ctx context.Context, change api.MemberChange) error
 // TransferLeadership implements service.Cluster.
 func (n *Node) TransferLeadership(ctx context.Context, nodeID string) error {
 	return n.runAudited(ctx, audit.EventLeadership, func() error { return n.Node.TransferLeadership(ctx, nodeID) }, "node_id", nodeID)
-}
-
-// OpenBackup implements service.Backups.
-func (n *Node) OpenBackup(ctx context.Context) (image backup.Image, err error) {
-	err = n.runAudited(ctx, audit.EventBackup, func() error {
-		image, err = n.Node.OpenBackup(ctx)
-		return err
-	})
-	return image, err
 }
 
 // Restore implements service.Backups.

@@ -161,7 +161,6 @@ func TestOperationIsRecordedEvenIfTheNodeCrashesDuringIt(t *testing.T) {
 		func(n *Node) error { return n.TransferLeadership(ctx, "") },
 		func(n *Node) error { return n.CancelJob(ctx, "") },
 		func(n *Node) error { return n.CancelQuery(ctx, "") },
-		func(n *Node) error { _, err := n.OpenBackup(ctx); return err },
 		func(n *Node) error { _, err := n.Restore(ctx, nil, true); return err },
 		func(n *Node) error {
 			_, err := n.Execute(ctx, &query.Request{Statements: []query.Statement{drop}}, nil)

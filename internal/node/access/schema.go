@@ -53,7 +53,7 @@ func (n *Node) formatSQL(sql string) string {
 func (n *Node) recordDenial(client service.Client, statement *query.Statement, failure error) {
 	refusal, isRefusal := errors.AsType[*query.Error](failure)
 	if isRefusal && statement.DeniesSchemaChange && refusal.SQLiteCode == session.ErrSchemaChangeDenied.SQLiteCode {
-		n.recordSchemaChange(schemaChange{sql: n.formatSQL(statement.SQL), client: client}, describeOutcome(failure))
+		n.recordSchemaChange(schemaChange{sql: n.formatSQL(statement.SQL), client: client}, audit.DescribeOutcome(failure))
 	}
 }
 
@@ -76,7 +76,7 @@ func (n *Node) recordSchemaChange(change schemaChange, outcome string) {
 	if !mayChangeSchema(change.client.Role) {
 		event = audit.EventDenied
 	}
-	if change.isRolledBack && outcome == describeOutcome(nil) {
+	if change.isRolledBack && outcome == audit.DescribeOutcome(nil) {
 		outcome = outcomeRolledBack
 	}
 	n.Audit.RecordEvent(event, change.client, "sql", change.sql, "outcome", outcome)
@@ -120,7 +120,7 @@ func (n *Node) Execute(ctx context.Context, request *query.Request, results quer
 		if failure == nil && change.statementIndex < len(recorder.failures) {
 			failure = recorder.failures[change.statementIndex]
 		}
-		n.recordSchemaChange(change, describeOutcome(failure))
+		n.recordSchemaChange(change, audit.DescribeOutcome(failure))
 	}
 	if err != nil && len(changes) == 0 && len(request.Statements) == 1 { // The refusal of VACUUM is that of its request.
 		n.recordDenial(client, &request.Statements[0], err)
@@ -167,7 +167,7 @@ func (t *transaction) Run(ctx context.Context, statement *query.Statement, resul
 		if len(t.changes) == previousCount {
 			t.node.recordDenial(service.GetClient(ctx), statement, failure)
 		}
-		t.recordChanges(previousCount, describeOutcome(failure))
+		t.recordChanges(previousCount, audit.DescribeOutcome(failure))
 	} else if namesSavepoint {
 		for part := range syntax.SQLite.SummarizeAll(statement.SQL) {
 			t.savepoints.applyStatement(part, t.changes)
@@ -183,7 +183,7 @@ func (t *transaction) Commit(ctx context.Context, idempotencyKey string) error {
 	}
 	t.node.recordStarts(t.changes)
 	err := t.Transaction.Commit(ctx, idempotencyKey)
-	t.recordChanges(0, describeOutcome(err))
+	t.recordChanges(0, audit.DescribeOutcome(err))
 	return err
 }
 

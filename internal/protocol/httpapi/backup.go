@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bufio"
 	"context"
+	"errors"
 	"io"
 	"strconv"
 	"strings"
@@ -12,12 +13,20 @@ import (
 
 	"quorate/api"
 	"quorate/internal/query"
+	"quorate/internal/security/audit"
+	"quorate/internal/service"
 	"quorate/internal/sql/dump"
 )
 
 // serveBackup streams the database. A failure after the first byte closes the connection before the
 // end of the body, so that no client takes a partial backup for a whole one.
-func (s *Server) serveBackup(request *fasthttp.RequestCtx, _ api.Role) error {
+func (s *Server) serveBackup(request *fasthttp.RequestCtx, _ api.Role) (err error) {
+	recordOutcome := s.options.Audit.BeginOperation(audit.EventBackup, service.GetClient(getRoundTrip(request).context))
+	defer func() {
+		if err != nil { // Otherwise the outcome is that of the transfer.
+			recordOutcome(err)
+		}
+	}()
 	var parameters urlParameters
 	if err := parameters.parse(request.QueryArgs()); err != nil {
 		return err
@@ -32,7 +41,7 @@ func (s *Server) serveBackup(request *fasthttp.RequestCtx, _ api.Role) error {
 		request.SetContentType("application/gzip")
 	}
 	// An error before the first byte still gets a status code.
-	stream := &bufferedStream{Reader: bufio.NewReaderSize(source, chunkBytes), Closer: source}
+	stream := &bufferedStream{Reader: bufio.NewReaderSize(source, chunkBytes), source: source, result: errBackupInterrupted, recordOutcome: recordOutcome}
 	if _, err := stream.Peek(1); err != nil && sizeBytes != 0 {
 		source.Close()
 		return err
@@ -97,7 +106,25 @@ func startPipe(produce func(io.Writer) error) io.ReadCloser {
 // bufferedStream is a response body that is sent in writes of chunkBytes instead of fasthttp's 4 KiB.
 type bufferedStream struct {
 	*bufio.Reader
-	io.Closer
+	source io.Closer
+	// result is errBackupInterrupted until source has been sent or has failed. Close passes it to recordOutcome.
+	result        error
+	recordOutcome func(error)
+}
+
+var errBackupInterrupted = query.NewError(query.ClassCanceled, "the connection closed before the end of the backup")
+
+func (s *bufferedStream) Close() error {
+	defer s.recordOutcome(s.result)
+	return s.source.Close()
+}
+
+func (s *bufferedStream) Read(destination []byte) (int, error) {
+	byteCount, err := s.Reader.Read(destination)
+	if err != nil && !errors.Is(err, io.EOF) {
+		s.result = err
+	}
+	return byteCount, err
 }
 
 // SupportsBodyWriteTo implements fasthttp.BodyWriterTo.
@@ -105,5 +132,9 @@ func (*bufferedStream) SupportsBodyWriteTo() bool { return true }
 
 func (s *bufferedStream) WriteTo(writer io.Writer) (int64, error) {
 	// The wrappers hide WriteTo and ReadFrom, which would bypass the buffer.
-	return io.CopyBuffer(struct{ io.Writer }{writer}, struct{ io.Reader }{s}, make([]byte, chunkBytes))
+	byteCount, err := io.CopyBuffer(struct{ io.Writer }{writer}, struct{ io.Reader }{s}, make([]byte, chunkBytes))
+	if err == nil {
+		s.result = nil
+	}
+	return byteCount, err
 }
