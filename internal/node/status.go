@@ -47,13 +47,18 @@ func (n *Node) GetStatus() api.Status {
 	if status.AwaitsArchiveBacklog {
 		status.Ready, status.Reason = false, "This node is copying the log entries that the archive lacks. "+status.Reason
 	}
+	isWaitingForSpace := n.machine.Store.IsWaitingForSpace()
+	if isWaitingForSpace {
+		status.Ready = false
+		status.Reason = "This node is stalled because its database waits for disk space. Check the volume's space, inodes and quota. " + status.Reason
+	}
 	if local.ClusterID != (membership.ClusterID{}) {
 		status.ClusterID = local.ClusterID.String()
 	}
 	for _, member := range local.Members {
 		report := n.memberReports.getReport(member.Incarnation)
 		if member.Incarnation == n.self.Incarnation() {
-			report = buildMemberReport(&status)
+			report, member.IsStalled = buildMemberReport(&status), member.IsStalled || isWaitingForSpace
 		}
 		status.Members = append(status.Members, api.MemberStatus{
 			Member: describeMember(member.Member), Reachable: member.IsReachable, Stalled: member.IsStalled,

@@ -1,12 +1,10 @@
 package cluster_test
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -39,10 +37,11 @@ func TestSingleNodeIsNotReadyDuringASpillWithoutDiskSpace(t *testing.T) {
 	require.WaitUntil(t, clustertest.Timeout, "the spill waits", func() bool {
 		return strings.Contains(node.ReadLogTail(100), "the database waits for disk space")
 	})
-	ctx, cancel := context.WithTimeout(f.ctx, 5*time.Second)
-	defer cancel()
-	_, violation := node.WaitForStatus(ctx, func(status api.Status) bool { return !status.Ready })
-	require.NoError(t, setInodeLimit(100000))
+	_, err := node.WaitForStatus(f.ctx, func(status api.Status) bool {
+		return !status.Ready && status.Members[0].Stalled && strings.Contains(status.Reason, "waits for disk space")
+	})
+	require.NoError(t, errors.Join(err, setInodeLimit(100000)))
 	require.NoError(t, errors.Join(<-result, node.CheckUnexpectedExit()))
-	require.KnownBug(t, "recover8-4", violation)
+	_, err = node.WaitForStatus(f.ctx, func(status api.Status) bool { return status.Ready && !status.Members[0].Stalled })
+	require.NoError(t, err)
 }

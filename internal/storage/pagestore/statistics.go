@@ -35,6 +35,7 @@ type counters struct {
 	checkpoints, lastCheckpointDuration            atomic.Int64
 	writerReads, writerDeviceReads, writerReadTime atomic.Int64
 	writerWaitCount                                atomic.Int32 // Goroutines of the writer that wait for the disk.
+	isWaitingForSpace                              atomic.Bool
 }
 
 // Statistics returns the current statistics.
@@ -57,6 +58,9 @@ func (s *Store) Statistics() Statistics {
 		LastCheckpointDuration: time.Duration(s.counters.lastCheckpointDuration.Load()),
 	}
 }
+
+// IsWaitingForSpace reports whether the writer repeats a spill through Writer.WaitForSpace. It takes no lock.
+func (s *Store) IsWaitingForSpace() bool { return s.counters.isWaitingForSpace.Load() }
 
 // GetWriterWait reports whether the writer waits for the disk. progress changes with each new wait and
 // each finished write. It takes no lock.

@@ -65,8 +65,12 @@ func (w *Writer) WritePage(space Space, number uint32, source []byte) error {
 	key, pageCount := makePageKey(space, number), max(w.PageCount(space), number+1)
 	if w.store.cache.isDirtyBeyond(spillSixteenths) {
 		err := w.spillPages()
-		for errors.Is(err, ErrNoSpace) && w.WaitForSpace != nil && w.WaitForSpace() {
-			err = w.spillPages()
+		if errors.Is(err, ErrNoSpace) && w.WaitForSpace != nil {
+			w.store.counters.isWaitingForSpace.Store(true)
+			for errors.Is(err, ErrNoSpace) && w.WaitForSpace() {
+				err = w.spillPages()
+			}
+			w.store.counters.isWaitingForSpace.Store(false)
 		}
 		if err != nil {
 			return w.store.reportCorruption(fmt.Errorf("write %v: spill dirty pages: %w", key, err))
