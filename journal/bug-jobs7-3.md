@@ -1,7 +1,10 @@
-# jobs7-3: key changes are refused during a batched statement (open)
+# jobs7-3: key changes were refused during a batched statement (open for one very large transaction)
 
-- **Finder:** a model tester (jobs). It is a cost of the fix of [query-17](bug-query-17.md).
+- **Finder:** a model tester (jobs). It was a regression of the fix of [query-17](bug-query-17.md).
 - **Symptom:** The 2,730th change of a status in a primary key got 53000 during a backfill. So did a renumbering during the rebuild of a table that had a conditional trigger. 0.4.0 accepted such writes, but could miss their rows or change them twice.
-- **Cause:** The list of moved keys is limited to 120 KiB, and a key that moved ahead of the cursor stays until the cursor reaches it.
-- **Fix:** None. An attempt left rows unlisted where a missed or second visit seemed harmless. It gave wrong results ([locks8-1](bug-locks8-1.md)) and was undone. The bitmap of [jobs7-2](bug-jobs7-2.md) holds only rowids. A list without a limit needs pages of its own, because each change rewrites the job records. There was no time to build that.
-- **Test:** `TestWritesThatMoveManyVisitedRowsContinueDuringABatchedStatement` (internal/sql/sqltest), an expected failure.
+- **Cause:** The moved keys were part of the job records, which each change rewrites, and were therefore limited to 120 KiB.
+- **Fix:** They are rows of a second SQLite database in the system space, which commits and rolls back together with the write. It replaces the bitmap of [jobs7-2](bug-jobs7-2.md) too. A batch reads its moved keys in its own step, and divides its range so that one statement skips at most 32 rows. Format 3 of `moves/ID` only says whether the table exists. Earlier releases ignore that record and those pages.
+- **Failed attempt:** Leaving rows unlisted where a missed or second visit seemed harmless gave wrong results ([locks8-1](bug-locks8-1.md)).
+- **Test:** `TestWritesThatMoveManyVisitedRowsContinueDuringABatchedStatement`, `TestMovedKeysSurviveALeaderChangeAndEndWithTheirJob` and `TestMovedKeysOfARevertedWriteAreDiscarded` (internal/sql/sqltest).
+- **Cost:** Once a statement has a table, each changed key takes two statements on it, on the writer.
+- **Open:** One transaction that changes more than 16 MiB of keys is still refused, because its moves are held in memory and applied in one step of the writer. `TestOneWriteOfAnySizeMovesRowsDuringABatchedStatement` is the expected failure.

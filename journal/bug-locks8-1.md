@@ -5,4 +5,4 @@
 - **Cause:** Two wrong assumptions. One unconditional trigger does not mean that the moving write has fired all triggers. Assigning the same value again is not harmless after a client has changed it.
 - **Fix:** Both exemptions are removed, so a write beyond the limit is refused again. Replaced rows beyond their [limit](bug-jobs7-2.md) fail every statement, because `REPLACE` fires no update trigger.
 - **Test:** `TestBatchedStatementVisitsEachRowOnceAtTheLimitOfMovedKeys` (internal/sql/sqltest).
-- **Cost:** All of jobs7-3 is open again.
+- **Cost:** All of jobs7-3 was open again, until its own fix removed the limit.

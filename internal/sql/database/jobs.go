@@ -17,6 +17,9 @@ const (
 	// From jobRecordsPage on, SystemSpace holds their length in jobLengthBytes, and then their encoding.
 	jobRecordsPage = 1 + MaxRecordBytes/pagestore.PageSize
 	jobLengthBytes = 4
+	// JobDatabasePage is the page of SystemSpace at which the SQLite database of the jobs starts. The log of
+	// large results, which has at most nine blocks of 8 MiB, ends before it.
+	JobDatabasePage = 20480
 
 	detachedTreesKey = "detached-trees"
 )

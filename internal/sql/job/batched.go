@@ -20,10 +20,13 @@ import (
 const minBatchRowCount = 16
 
 // maxBatchMoveCount limits the moved rows that a batch skips, and those that it visits outside its ranges.
-const maxBatchMoveCount = 64
+const maxBatchMoveCount = 2048
 
-// maxBatchReplacedCount limits the elements of moveRecord.replacedRowids that a batch visits.
-const maxBatchReplacedCount = 2048
+// maxExclusionCount limits the moved rows that one statement of a batch skips.
+const maxExclusionCount = 32
+
+// maxKeyStatementCount limits the moved rows that a batch visits by one statement each, until the cursor is at the last key.
+const maxKeyStatementCount = 64
 
 // batchedRun runs a batched statement for one epoch.
 type batchedRun struct {
@@ -36,11 +39,11 @@ type batchedRun struct {
 	// target is the table as of schemaVersion.
 	target        *table
 	schemaVersion uint64
-	ranges        []keyRange // The keys of the next batch.
-	rowCount      int        // The size of the next batch.
-	// moved is the moveRecord as of the last step. It has no key until startTracking.
-	moved           moveRecord
-	isImpliedByMove bool
+	rowCount      int  // The size of the next batch.
+	isTracking    bool // Whether startTracking has succeeded.
+	// hasUntrackedRows is that of the moveRecord as of the last batch.
+	hasUntrackedRows bool
+	isImpliedByMove  bool
 }
 
 func (r *batchedRun) runToEnd() (writer.Result, error) {
@@ -58,7 +61,7 @@ func (r *batchedRun) runToEnd() (writer.Result, error) {
 	command.Request.SchemaVersion, command.Request.RetrySinceIndex = 0, 0 // They were checked at the start.
 	answer, result := writer.NewAnswer(&command), newOutcome(outcome)
 	report, runError, commitError := r.epoch.RunStep(func(head *writer.Head) error {
-		if err := head.SetJobRecords(removeOrphanedResumptions(head.JobRecords().WithValue(batchedKeyPrefix+r.id, nil))); err != nil {
+		if err := setBatchedRecords(head, removeOrphanedResumptions(head.JobRecords().WithValue(batchedKeyPrefix+r.id, nil))); err != nil {
 			return err
 		}
 		_, isKeyUsed, err := answer.Find(head)
@@ -117,8 +120,8 @@ func (r *batchedRun) runBatches() (err error) {
 			err = r.sleep(pollInterval)
 		}
 	}
-	if err == nil && r.moved.hasUntrackedRows {
-		return query.NewError(query.ClassLimit, "REPLACE gave new rowids to more rows of table %q than a batched statement can follow, "+
+	if err == nil && r.hasUntrackedRows {
+		return query.NewError(query.ClassLimit, "REPLACE gave new rowids to more rows of table %q in one transaction than a batched statement can follow, "+
 			"so some of them may not have been visited exactly once; all other rows were", r.target.name)
 	}
 	return err
@@ -130,10 +133,14 @@ func (r *batchedRun) runBatch() (isLast bool, err error) {
 	if isLast, err = r.planBatch(&next); err != nil {
 		return false, err
 	}
-	if r.moved.key == nil {
+	if !r.isTracking {
 		return false, r.runStep(func(head *writer.Head) error { return r.startTracking(head, next) })
 	}
-	if err := r.runPacedStep(func(head *writer.Head) error { return r.commitBatch(head, next) }); err != nil {
+	err = r.runPacedStep(func(head *writer.Head) (err error) {
+		isLast, err = r.commitBatch(head, next, isLast)
+		return err
+	})
+	if err != nil {
 		return false, err
 	}
 	r.rows.Release()
@@ -142,7 +149,7 @@ func (r *batchedRun) runBatch() (isLast bool, err error) {
 		minRowCount *= 2
 	}
 	r.rowCount = max(r.pacer.scaleRowCount(r.rowCount), min(minRowCount, minBatchRowCount))
-	return isLast && !r.moved.hasPendingRows(), nil
+	return isLast, nil
 }
 
 // startTracking loads or creates the moveRecord. A new statement reads its last key again in the same step,
@@ -153,7 +160,7 @@ func (r *batchedRun) startTracking(head *writer.Head, planned batchedRecord) err
 	}
 	records := head.JobRecords()
 	if r.record.keyColumns == "" {
-		results, err := r.runInStep(head, []query.Statement{r.newLastKeyQuery()})
+		results, err := r.runInStep(head, []query.Statement{r.newLastKeyQuery()}, nil)
 		if err != nil {
 			return err
 		}
@@ -163,45 +170,56 @@ func (r *batchedRun) startTracking(head *writer.Head, planned batchedRecord) err
 		planned.cursor, planned.visitedRowCount = nil, 0
 		r.record, records = planned, records.WithValue(batchedKeyPrefix+r.id, planned.encode())
 	}
-	var isStored bool
-	if r.moved, isStored = findMoveRecord(records, r.id); !isStored {
-		r.moved = moveRecord{table: r.target.name, key: r.target.key, isDeletion: len(r.statement.assignments) == 0}
+	moved, isStored := findMoveRecord(records, r.id)
+	if !isStored {
+		moved = moveRecord{table: r.target.name, key: r.target.key, isDeletion: len(r.statement.assignments) == 0}
 	}
-	r.moved.isImpliedByMove = r.isImpliedByMove
-	return head.SetJobRecords(records.WithValue(movesKeyPrefix+r.id, r.moved.encode()))
+	moved.isImpliedByMove, r.isTracking = r.isImpliedByMove, true
+	return head.SetJobRecords(records.WithValue(movesKeyPrefix+r.id, moved.encode()))
 }
 
-// listStatements returns the batch that ends at upperKey, and the elements of r.moved.rows that remain after it.
-func (r *batchedRun) listStatements(upperKey []query.Value) (statements []query.Statement, remainingRows []movedRow, _ error) {
-	var exclusions keyRange
-	order := r.target.key.newOrder()
-	for _, row := range r.moved.rows {
-		switch {
-		case row.isPending && len(statements) < min(r.rowCount, maxBatchMoveCount):
-			statements = append(statements, r.statement.restrictToRange(keyRange{{r.target.key, "=", row.key}}))
-		case order.isBetween(row.key, r.record.cursor, upperKey):
-			exclusions = append(exclusions, keyBound{r.target.key, "<>", row.key})
-		default:
-			remainingRows = append(remainingRows, row)
+// listStatements returns the batch for pendingKeys, and for the keys after the cursor up to upperKey except skippedKeys,
+// which are sorted.
+func (r *batchedRun) listStatements(upperKey []query.Value, pendingKeys, skippedKeys [][]query.Value) (statements []query.Statement) {
+	key, lowerKey := r.target.key, r.record.cursor
+	if len(lowerKey) == 0 { // The bounds must not hide a missing or surplus parameter.
+		statements = append(statements, r.statement.addCondition("0"))
+	}
+	if key.isRowid() && len(pendingKeys) > 0 {
+		statements = append(statements, r.statement.restrictToRowids(key[0].name, pendingKeys))
+	} else {
+		for _, pendingKey := range pendingKeys {
+			statements = append(statements, r.statement.restrictToRange(keyRange{{key, "=", pendingKey}}))
 		}
 	}
-	if len(exclusions) > maxBatchMoveCount {
-		return nil, nil, errConflict
+	if len(upperKey) == 0 {
+		return statements
 	}
-	if len(r.record.cursor) == 0 { // The bounds must not hide a missing or surplus parameter.
-		statements = slices.Insert(statements, 0, r.statement.addCondition("0"))
+	var exclusions keyRange
+	appendRanges := func(endKey []query.Value) {
+		for _, keys := range key.listRanges(lowerKey, endKey) {
+			statements = append(statements, r.statement.restrictToRange(slices.Concat(keys, exclusions)))
+		}
+		lowerKey, exclusions = endKey, nil
 	}
-	for _, keys := range r.ranges {
-		statements = append(statements, r.statement.restrictToRange(slices.Concat(keys, exclusions)))
+	order := key.newOrder()
+	for _, skippedKey := range skippedKeys {
+		if !order.isBetween(skippedKey, lowerKey, upperKey) { // A leader of release 0.4.0 has passed it.
+			continue
+		}
+		if exclusions = append(exclusions, keyBound{key, "<>", skippedKey}); len(exclusions) == maxExclusionCount {
+			appendRanges(skippedKey)
+		}
 	}
-	return statements, remainingRows, nil
+	appendRanges(upperKey)
+	return statements
 }
 
-// runInStep commits statements as one transaction.
-func (r *batchedRun) runInStep(head *writer.Head, statements []query.Statement) ([]query.Result, error) {
+// runInStep commits statements and update, which may be nil, as one transaction.
+func (r *batchedRun) runInStep(head *writer.Head, statements []query.Statement, update writer.JobUpdate) ([]query.Result, error) {
 	request := query.Request{Statements: statements, Atomic: true, StatementTimeout: r.record.request.StatementTimeout, BlockingTimeout: r.record.request.BlockingTimeout}
 	outcome, err := head.Run(new(writer.NewCommand(&request, r.record.startedAt)),
-		writer.RunOptions{IsUnlimited: r.rowCount == 1, CheckCanceled: r.checkCanceled, Rows: r.rows})
+		writer.RunOptions{IsUnlimited: r.rowCount == 1, CheckCanceled: r.checkCanceled, Rows: r.rows, UpdateJobs: update})
 	if outcome.Failure != nil {
 		return nil, outcome.Failure
 	}
@@ -210,32 +228,59 @@ func (r *batchedRun) runInStep(head *writer.Head, statements []query.Statement) 
 	return collector.Results, err
 }
 
-func (r *batchedRun) commitBatch(head *writer.Head, next batchedRecord) error {
+// commitBatch runs the batch that ends at next.cursor, or earlier if that would skip too many rows. isLast says that
+// next.cursor is the last key, and isFinished that no pending row remains.
+func (r *batchedRun) commitBatch(head *writer.Head, next batchedRecord, isLast bool) (isFinished bool, _ error) {
 	if head.SchemaVersion() != r.schemaVersion {
-		return errConflict
+		return false, errConflict
 	}
 	encoded, _ := head.JobRecords().FindValue(batchedKeyPrefix + r.id)
 	if stored, _ := decodeBatchedRecord(encoded); stored.keyColumns == droppedKeyColumns {
-		return newReplacedTableError(r.target.name)
+		return false, newReplacedTableError(r.target.name)
 	}
-	r.moved, _ = findMoveRecord(head.JobRecords(), r.id)
-	statements, remainingRows, err := r.listStatements(next.cursor)
+	moved := openMovedKeys(head, head.JobRecords(), r.id)
+	skippedKeys, isTruncated, err := moved.listKeys(false, next.cursor, min(r.rowCount+maxExclusionCount, maxBatchMoveCount))
+	if err == nil && isTruncated {
+		isLast, r.rowCount = false, min(r.rowCount, len(skippedKeys))
+		next.visitedRowCount = r.record.visitedRowCount + int64(r.rowCount)
+		next.cursor, err = r.getFirstKey(skippedKeys[len(skippedKeys)-1:])
+		if err == nil && !r.target.key.newOrder().isBetween(next.cursor, r.record.cursor, next.lastKey) {
+			next.cursor = r.record.cursor // A leader of release 0.4.0 has passed all of skippedKeys.
+		}
+	}
 	if err != nil {
-		return err
+		return false, err
 	}
-	if rowids := r.moved.replacedRowids.removeLowest(min(r.rowCount, maxBatchReplacedCount)); len(rowids) > 0 {
-		statements = append(statements, r.statement.restrictToRowids(r.target.key[0].name, rowids))
+	maxPendingCount := maxKeyStatementCount
+	if isLast || r.target.key.isRowid() {
+		maxPendingCount = maxBatchMoveCount
 	}
-	results, err := r.runInStep(head, statements)
+	pendingKeys, _, err := moved.listKeys(true, nil, min(r.rowCount, maxPendingCount))
 	if err != nil {
-		return err
+		return false, err
+	}
+	moved.isImpliedByMove = r.isImpliedByMove
+	results, err := r.runInStep(head, r.listStatements(next.cursor, pendingKeys, skippedKeys), func() (database.Records, error) {
+		if err := moved.removeKeys(false, skippedKeys); err != nil {
+			return nil, err
+		}
+		return head.JobRecords().WithValue(batchedKeyPrefix+r.id, next.encode()).WithValue(movesKeyPrefix+r.id, moved.encode()), moved.removeKeys(true, pendingKeys)
+	})
+	if err != nil {
+		return false, err
 	}
 	for _, result := range results {
 		next.changedRowCount += result.RowsAffected
 	}
 	r.record, r.resumption = next, r.resumption.advanceTo(next.visitedRowCount, maxGrowthFactor*r.rowCount)
-	r.moved.rows, r.moved.isImpliedByMove = remainingRows, r.isImpliedByMove
-	return head.SetJobRecords(r.addResumption(head.JobRecords()).WithValue(batchedKeyPrefix+r.id, next.encode()).WithValue(movesKeyPrefix+r.id, r.moved.encode()))
+	if err := head.SetJobRecords(r.addResumption(head.JobRecords()).WithValue(batchedKeyPrefix+r.id, next.encode())); err != nil || !isLast {
+		return false, err
+	}
+	r.rowCount = min(r.rowCount, maxBatchMoveCount)      // The batches that remain for moved rows must not double it each.
+	moved = openMovedKeys(head, head.JobRecords(), r.id) // A trigger of the batch may have replaced rows.
+	r.hasUntrackedRows = moved.hasUntrackedRows
+	pendingKeys, _, err = moved.listKeys(true, nil, 1)
+	return len(pendingKeys) == 0, err
 }
 
 func newReplacedTableError(name string) error {
@@ -267,23 +312,14 @@ func (r *batchedRun) planBatch(next *batchedRecord) (isLast bool, err error) {
 	if isLast = upperKey == nil; isLast {
 		upperKey = next.lastKey
 	}
-	if skippedKey := r.moved.findKeyBetween(next.cursor, upperKey, maxBatchMoveCount/2); skippedKey != nil {
-		isLast, upperKey, r.rowCount = false, skippedKey, min(r.rowCount, maxBatchMoveCount)
-	} else if isLast && len(r.moved.rows) > 0 { // The batches that remain for moved rows must not double it each.
-		r.rowCount = min(r.rowCount, maxBatchMoveCount)
-	} else if isLast && len(r.moved.replacedRowids) > 0 {
-		r.rowCount = min(r.rowCount, maxBatchReplacedCount)
-	}
-	r.ranges, err = r.target.key.listRanges(r.connection.Session, next.cursor, upperKey)
 	next.cursor, next.visitedRowCount = upperKey, next.visitedRowCount+int64(r.rowCount)
-	return isLast, err
+	return isLast, nil
 }
 
 // findUpperKey returns the key that is r.rowCount rows after next.cursor, or nil if fewer rows remain.
 func (r *batchedRun) findUpperKey(next *batchedRecord) ([]query.Value, error) {
-	ranges, err := r.target.key.listRanges(r.connection.Session, next.cursor, next.lastKey)
 	offset := int64(r.rowCount - 1)
-	for _, keys := range ranges {
+	for _, keys := range r.target.key.listRanges(next.cursor, next.lastKey) {
 		condition, parameters := keys.formatCondition(r.target.name, nil)
 		upperKey, err := r.selectKey(r.newKeyQuery(fmt.Sprintf("WHERE %s ORDER BY %s LIMIT 1 OFFSET $%d", condition, next.keyColumns, len(parameters)+1),
 			append(parameters, query.NewInteger(offset))))
@@ -298,7 +334,7 @@ func (r *batchedRun) findUpperKey(next *batchedRecord) ([]query.Value, error) {
 		}
 		offset -= rows[0][0].Integer()
 	}
-	return nil, err
+	return nil, nil
 }
 
 func (r *batchedRun) refreshTarget() (err error) {

@@ -1,6 +1,7 @@
 package job
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 
@@ -10,19 +11,18 @@ import (
 	"quorate/internal/sql/session"
 	"quorate/internal/sql/sqlite"
 	"quorate/internal/sql/syntax"
+	"quorate/internal/sql/writer"
 )
 
 const (
 	// The moveRecord has a key of its own, which release 0.4.0 ignores.
 	movesKeyPrefix     = "moves/"
-	movesFormatVersion = 2 // Version 1 lacks hasUntrackedRows and replacedRowids.
-	// maxMovedKeyBytes limits the moveRecords of all batched statements together.
-	maxMovedKeyBytes = 120 << 10
+	movesFormatVersion = 3 // No release wrote an earlier version.
 )
 
 // moveRecord lets a batched statement visit each row once although other writes change keys. A row is pending,
-// that is, not yet visited, if its key is after the cursor and at most the last key, unless rows says otherwise,
-// or if it is in replacedRowids. The record commits together with each batch, and with each write that changes it.
+// that is, not yet visited, if its key is after the cursor and at most the last key, unless movedKeys says
+// otherwise. Both commit together with each batch, and with each write that changes them.
 type moveRecord struct {
 	table string
 	key   tableKey // Only the collations and the directions are stored.
@@ -30,28 +30,10 @@ type moveRecord struct {
 	isDeletion bool
 	// isImpliedByMove says that any update of a row has the statement's whole effect. See checkImpliedByMove.
 	isImpliedByMove bool
-	rows            []movedRow // Sorted by key.
-	// replacedRowids holds the pending rows that REPLACE has moved. Their rowids are usually close together.
-	replacedRowids rowidSet
-	// hasUntrackedRows says that a replacement did not fit. The statement then ends with an error.
+	// hasTable says that the table of movedKeys exists.
+	hasTable bool
+	// hasUntrackedRows says that session.RowMoves has omitted a replacement. The statement then ends with an error.
 	hasUntrackedRows bool
-}
-
-type movedRow struct {
-	key       []query.Value
-	isPending bool
-}
-
-func (r movedRow) appendTo(encoded []byte) []byte {
-	return query.AppendRow(codec.AppendBool(encoded, r.isPending), r.key)
-}
-
-func readMovedRow(reader *codec.Reader, columnCount int) movedRow {
-	row := movedRow{isPending: reader.ReadBool(), key: make([]query.Value, columnCount)}
-	for index := range row.key {
-		row.key[index] = query.ReadValue(reader)
-	}
-	return row
 }
 
 func (m *moveRecord) encode() []byte {
@@ -60,102 +42,52 @@ func (m *moveRecord) encode() []byte {
 	for _, part := range m.key {
 		encoded = codec.AppendBool(codec.AppendString(encoded, part.collation), part.isReversed)
 	}
-	encoded = m.replacedRowids.appendTo(codec.AppendBool(encoded, m.hasUntrackedRows))
-	for _, row := range m.rows {
-		encoded = row.appendTo(encoded)
-	}
-	return encoded
+	return codec.AppendBool(codec.AppendBool(encoded, m.hasUntrackedRows), m.hasTable)
 }
 
-// decodeMoveHeader decodes all but moveRecord.rows. isValid is false for an absent record or an unknown format.
-func decodeMoveHeader(reader *codec.Reader) (m moveRecord, isValid bool) {
-	version := reader.ReadUint()
-	if version == 0 || version > movesFormatVersion {
+// decodeMoveRecord is the inverse of encode. isValid is false for an absent record or an unknown format.
+func decodeMoveRecord(encoded []byte) (m moveRecord, isValid bool) {
+	reader := codec.NewReader(encoded)
+	if reader.ReadUint() != movesFormatVersion {
 		return m, false
 	}
 	m.table, m.isDeletion, m.isImpliedByMove = reader.ReadString(), reader.ReadBool(), reader.ReadUint() == 1
 	for range reader.ReadCount() {
 		m.key = append(m.key, keyColumn{collation: reader.ReadString(), isReversed: reader.ReadBool()})
 	}
-	if version > 1 {
-		m.hasUntrackedRows, m.replacedRowids = reader.ReadBool(), readRowidSet(reader)
-	}
+	m.hasUntrackedRows, m.hasTable = reader.ReadBool(), reader.ReadBool()
 	return m, reader.Err() == nil
 }
 
-// findMoveRecord returns the record of the batched statement with id. It aliases records.
+// findMoveRecord returns the record of the batched statement with id.
 func findMoveRecord(records database.Records, id string) (m moveRecord, isValid bool) {
 	encoded, _ := records.FindValue(movesKeyPrefix + id)
-	reader := codec.NewReader(encoded)
-	for m, isValid = decodeMoveHeader(&reader); isValid && reader.Len() > 0; isValid = reader.Err() == nil {
-		m.rows = append(m.rows, readMovedRow(&reader, len(m.key)))
-	}
-	return m, isValid
+	return decodeMoveRecord(encoded)
 }
 
-// applyMoves gives each new key the state of the old one. It stops at an update that exceeds freeBytes.
-func (m *moveRecord) applyMoves(progress *batchedRecord, moves *session.RowMoves, freeBytes int) (isChanged, isComplete bool) {
+// applyMoves gives each new key the state of the old one.
+func (m *movedKeys) applyMoves(progress *batchedRecord, moves *session.RowMoves) error {
 	order := m.key.newOrder()
-	findRow := func(key []query.Value) (int, bool) {
-		return slices.BinarySearchFunc(m.rows, key, func(row movedRow, key []query.Value) int { return order(row.key, key) })
-	}
-	removeRow := func(key []query.Value) (isPending bool) {
-		if len(m.replacedRowids) > 0 && m.replacedRowids.removeRowid(key[0].Integer()) {
-			isChanged = true
-			return true
-		}
-		index, found := findRow(key)
-		if !found {
-			return order.isBetween(key, progress.cursor, progress.lastKey)
-		}
-		removed := m.rows[index]
-		m.rows, freeBytes, isChanged = slices.Delete(m.rows, index, index+1), freeBytes+len(removed.appendTo(nil)), true
-		return removed.isPending
-	}
-	if moves.OmitsReplacements(m.table) {
-		m.hasUntrackedRows, isChanged = true, true
-	}
+	m.hasUntrackedRows = m.hasUntrackedRows || moves.OmitsReplacements(m.table)
 	for move := range moves.SelectTable(m.table) {
 		if len(move.OldKey) != len(m.key) { // Another table has taken the name, so the next batch fails.
 			continue
 		}
-		isPending, newKey := removeRow(move.OldKey), move.NewKey
-		removeRow(newKey) // It belongs to a deleted row.
-		if isPending == order.isBetween(newKey, progress.cursor, progress.lastKey) || !isPending && m.isDeletion {
-			continue
+		wasInRange, isInRange := order.isBetween(move.OldKey, progress.cursor, progress.lastKey), order.isBetween(move.NewKey, progress.cursor, progress.lastKey)
+		wasListed, err := m.removeKey(!wasInRange, move.OldKey)
+		if err != nil {
+			return err
 		}
-		if move.IsReplacement && isPending {
-			if isChanged = true; !m.replacedRowids.addRowid(newKey[0].Integer(), &freeBytes) {
-				m.hasUntrackedRows = true
-			}
-			continue
+		if isPending := wasInRange != wasListed; isPending == isInRange || !isPending && m.isDeletion {
+			_, err = m.removeKey(!isInRange, move.NewKey) // It belongs to a deleted row.
+		} else {
+			err = m.addKey(isPending, move.NewKey)
 		}
-		reader := codec.NewReader(movedRow{newKey, isPending}.appendTo(nil)) // The copy outlives newKey.
-		if move.IsReplacement && reader.Len() > freeBytes {
-			m.hasUntrackedRows, isChanged = true, true
-			continue
+		if err != nil {
+			return err
 		}
-		if freeBytes -= reader.Len(); freeBytes < 0 {
-			return isChanged, false
-		}
-		index, _ := findRow(newKey)
-		m.rows, isChanged = slices.Insert(m.rows, index, readMovedRow(&reader, len(newKey))), true
 	}
-	return isChanged, !moves.IsIncomplete()
-}
-
-func (m *moveRecord) hasPendingRows() bool {
-	return len(m.replacedRowids) > 0 || slices.ContainsFunc(m.rows, func(row movedRow) bool { return row.isPending })
-}
-
-// findKeyBetween returns the key at offset among the moved rows after lower and up to upper, or nil.
-func (m *moveRecord) findKeyBetween(lower, upper []query.Value, offset int) []query.Value {
-	order := m.key.newOrder()
-	first := slices.IndexFunc(m.rows, func(row movedRow) bool { return order.isBetween(row.key, lower, upper) })
-	if first < 0 || first+offset >= len(m.rows) || order(m.rows[first+offset].key, upper) > 0 {
-		return nil
-	}
-	return m.rows[first+offset].key
+	return nil
 }
 
 // checkImpliedByMove reports whether request only assigns columns to themselves, and the triggers of target fire
@@ -185,35 +117,59 @@ type moveTracker struct{}
 
 func (moveTracker) ListTables(records database.Records) (tables []string) {
 	for _, stored := range records.SelectPrefix(movesKeyPrefix) {
-		if header, isValid := decodeMoveHeader(new(codec.NewReader(stored.Value))); isValid {
+		if header, isValid := decodeMoveRecord(stored.Value); isValid {
 			tables = append(tables, header.table)
 		}
 	}
 	return tables
 }
 
-func (moveTracker) ApplyMoves(records database.Records, moves *session.RowMoves) (changedRecords database.Records, _ error) {
+func (moveTracker) ApplyMoves(head *writer.Head, records database.Records, moves *session.RowMoves) (changedRecords database.Records, _ error) {
+	if err := checkMovesComplete(records, moves); err != nil {
+		return nil, err
+	}
 	for _, stored := range records.SelectPrefix(batchedKeyPrefix) {
 		id := strings.TrimPrefix(stored.Key, batchedKeyPrefix)
 		progress, err := decodeBatchedRecord(stored.Value)
-		moved, isValid := findMoveRecord(records, id)
-		if err != nil || !isValid || progress.keyColumns == droppedKeyColumns {
+		moved := openMovedKeys(head, records, id)
+		if err != nil || moved == nil || progress.keyColumns == droppedKeyColumns {
 			continue
 		}
-		isChanged, isComplete := moved.applyMoves(&progress, moves, countFreeMoveBytes(records))
-		if !isComplete && !moved.isImpliedByMove {
-			return nil, query.NewError(query.ClassOverloaded, "not executed: a batched statement on table %[1]q cannot follow so many changed keys; "+
-				"change fewer keys, or retry after job %[2]s has ended (`quorate job cancel %[2]s` stops it)", moved.table, id)
+		if err := moved.applyMoves(&progress, moves); err != nil {
+			return nil, err
 		}
-		if isChanged {
-			records = records.WithValue(movesKeyPrefix+id, moved.encode())
+		previous, _ := records.FindValue(movesKeyPrefix + id)
+		if encoded := moved.encode(); !bytes.Equal(encoded, previous) {
+			records = records.WithValue(movesKeyPrefix+id, encoded)
 			changedRecords = records
 		}
 	}
 	return changedRecords, nil
 }
 
-// countFreeMoveBytes returns the number of bytes by which the moveRecords in records may grow.
-func countFreeMoveBytes(records database.Records) int {
-	return min(maxMovedKeyBytes-len(records.SelectPrefix(movesKeyPrefix).AppendTo(nil)), database.MaxJobRecordBytes*7/8-len(records.AppendTo(nil)))
+// checkMovesComplete refuses a write whose moves exceed the size of a session.RowMoves, if a batched statement needs them.
+func checkMovesComplete(records database.Records, moves *session.RowMoves) error {
+	if !moves.IsIncomplete() {
+		return nil
+	}
+	for _, stored := range records.SelectPrefix(batchedKeyPrefix) {
+		id := strings.TrimPrefix(stored.Key, batchedKeyPrefix)
+		if moved, isValid := findMoveRecord(records, id); isValid && !moved.isImpliedByMove {
+			return query.NewError(query.ClassOverloaded, "not executed: a batched statement on table %[1]q cannot follow so many changed keys in one transaction; "+
+				"divide the transaction, or retry after job %[2]s has ended (`quorate job cancel %[2]s` stops it)", moved.table, id)
+		}
+	}
+	return nil
+}
+
+// setBatchedRecords stores records, and clears the writer.JobDatabase unless one of them has a table there.
+func setBatchedRecords(head *writer.Head, records database.Records) error {
+	hasTable := slices.ContainsFunc(records.SelectPrefix(movesKeyPrefix), func(stored database.Record) bool {
+		moved, isValid := decodeMoveRecord(stored.Value)
+		return moved.hasTable || !isValid
+	})
+	if err := head.SetJobRecords(records); err != nil || hasTable {
+		return err
+	}
+	return head.JobDatabase().Clear()
 }

@@ -206,7 +206,7 @@ func (m *Manager) createBatchedJob(e *epoch, head *writer.Head, encoded []byte) 
 	if _, isUsed := head.JobRecords().FindValue(batchedKeyPrefix + id); isUsed {
 		return nil, query.NewError(query.ClassOverloaded, "not executed: another batched statement has the job ID %s", id)
 	}
-	if err := head.SetJobRecords(removeOrphanedResumptions(head.JobRecords()).WithValue(batchedKeyPrefix+id, encoded)); err != nil {
+	if err := setBatchedRecords(head, removeOrphanedResumptions(head.JobRecords()).WithValue(batchedKeyPrefix+id, encoded)); err != nil {
 		return nil, err
 	}
 	return m.startBatchedJob(e, id, &batchedRun{record: record}), nil

@@ -108,10 +108,10 @@ func (s *batchedStatement) getQualifier() syntax.Token {
 }
 
 // restrictToRowids returns the statement for the rows with rowids. rowidName is the table's name for the rowid.
-func (s *batchedStatement) restrictToRowids(rowidName string, rowids []int64) query.Statement {
+func (s *batchedStatement) restrictToRowids(rowidName string, rowids [][]query.Value) query.Statement {
 	literals := make([]string, len(rowids))
 	for index, rowid := range rowids {
-		literals[index] = strconv.FormatInt(rowid, 10)
+		literals[index] = strconv.FormatInt(rowid[0].Integer(), 10)
 	}
 	name := syntax.QuoteIdentifier(s.getQualifier().Unquote()) + "." + syntax.QuoteIdentifier(rowidName)
 	return s.addCondition(name + " IN (" + strings.Join(literals, ",") + ")")

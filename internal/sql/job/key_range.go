@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"quorate/internal/query"
-	"quorate/internal/sql/session"
 	"quorate/internal/sql/sqlite"
 	"quorate/internal/sql/syntax"
 )
@@ -20,6 +19,8 @@ type keyColumn struct {
 	// isReversed says that the b-tree stores the column in the other direction than the first of the key.
 	isReversed bool
 }
+
+func (k tableKey) isRowid() bool { return k[0].index < 0 }
 
 // formatColumns joins one copy of format for each column. Its arguments are the quoted name, the quoted
 // collation, firstNumber plus the column's index in k, and " DESC" or "" for each of the two directions.
@@ -92,18 +93,18 @@ func (r keyRange) formatCondition(qualifier string, parameters []query.Value) (s
 // listRanges divides the keys after lower, unless that is empty, up to upper into ranges in the order of
 // formatOrder. SQLite seeks by a row value only as far as its columns have one direction, so a key with both
 // directions needs a range for each column in which a row can first differ from lower or from upper.
-func (k tableKey) listRanges(connection *session.Session, lower, upper []query.Value) (ranges []keyRange, err error) {
+func (k tableKey) listRanges(lower, upper []query.Value) (ranges []keyRange) {
 	if !slices.ContainsFunc(k, func(part keyColumn) bool { return part.isReversed }) {
 		whole := keyRange{{k, "<=", upper}}
 		if len(lower) > 0 {
 			whole = append(whole, keyBound{k, ">", lower})
 		}
-		return []keyRange{whole}, nil
+		return []keyRange{whole}
 	}
 	commonCount, last := 0, len(k)-1
 	if len(lower) > 0 {
-		if commonCount, err = k[:last].countCommonColumns(connection, lower, upper); err != nil {
-			return nil, err
+		for commonCount < last && sqlite.CompareValues(lower[commonCount], upper[commonCount], sqlite.FindCollation(k[commonCount].collation)) == 0 {
+			commonCount++
 		}
 		for index := last; index > commonCount; index-- {
 			ranges = append(ranges, k.newColumnRange(index, ">", lower))
@@ -120,7 +121,7 @@ func (k tableKey) listRanges(connection *session.Session, lower, upper []query.V
 		}
 		ranges = append(ranges, next)
 	}
-	return ranges, nil
+	return ranges
 }
 
 var reversedOperators = map[string]string{"<": ">", "<=": ">=", ">": "<"}
@@ -134,17 +135,4 @@ func (k tableKey) newColumnRange(index int, operator string, values []query.Valu
 		operator = reversedOperators[operator]
 	}
 	return append(bounds, keyBound{k[index:][:1], operator, values[index:][:1]})
-}
-
-// countCommonColumns returns the length of the prefix of k in which left and right are equal under its collations.
-func (k tableKey) countCommonColumns(connection *session.Session, left, right []query.Value) (int, error) {
-	for index, part := range k {
-		rows, err := runStatement(connection, query.Statement{
-			SQL: "SELECT 1 WHERE $1 = $2 COLLATE " + syntax.QuoteIdentifier(part.collation), Parameters: []query.Value{left[index], right[index]},
-		})
-		if len(rows) == 0 {
-			return index, err
-		}
-	}
-	return len(k), nil
 }

@@ -231,14 +231,14 @@ func (a *writeAttempt) finishSequenceMerge(connection *session.Session) error {
 	return nil
 }
 
-// applyMoves is writer.MoveTracker.ApplyMoves for the attempt.
-func (a *writeAttempt) applyMoves(head *writer.Head) (database.Records, error) {
+// checkMoves returns the reason why the batched statements cannot follow the moves of the attempt, if there is one.
+func (a *writeAttempt) checkMoves(head *writer.Head) error {
 	for _, table := range head.ListTrackedTables() {
 		if a.writtenTables[table] && !slices.Contains(a.moves.Tables, table) { // Its batched statement started after the attempt.
-			return nil, errConflict
+			return errConflict
 		}
 	}
-	return moveTracker{}.ApplyMoves(head.JobRecords(), &a.moves)
+	return checkMovesComplete(head.JobRecords(), &a.moves)
 }
 
 // commit validates the attempt, and applies changes unless the command has failed.
@@ -246,12 +246,11 @@ func (a *writeAttempt) commit(head *writer.Head, changes *merge) (err error) {
 	if a.watch.HasConflict() || head.SchemaVersion() != a.schemaVersion {
 		return errConflict
 	}
-	var records database.Records
 	if changes != nil {
 		if err := changes.validate(head); err != nil {
 			return err
 		}
-		if records, err = a.applyMoves(head); err != nil {
+		if err := a.checkMoves(head); err != nil {
 			return err
 		}
 		if err := head.AdmitChanges(a.rows, a.changedRows); err != nil {
@@ -266,13 +265,14 @@ func (a *writeAttempt) commit(head *writer.Head, changes *merge) (err error) {
 	if changes == nil {
 		return nil
 	}
-	if err := changes.apply(head); err != nil {
-		return err
-	}
-	if records != nil {
-		if err := head.SetJobRecords(records); err != nil {
+	if !a.moves.IsEmpty() {
+		err := head.UpdateJobs(func() (database.Records, error) { return moveTracker{}.ApplyMoves(head, head.JobRecords(), &a.moves) })
+		if err != nil {
 			return err
 		}
+	}
+	if err := changes.apply(head); err != nil {
+		return err
 	}
 	a.unlockTables(head)
 	changesSchema := a.traits&(session.TraitChangesSchema|session.TraitChangesStatistics|session.TraitConfiguresVirtualTable) != 0

@@ -23,7 +23,7 @@ type RowMoves struct {
 	// Tables names the tables whose moves are recorded. It needs Config.RecordsChangedRows.
 	Tables []string
 
-	// encoded holds for each move the index in Tables, RowMove.IsReplacement, the old key and the new key.
+	// encoded holds for each move the index in Tables, the old key and the new key.
 	encoded    []byte
 	savepoints []moveSavepoint
 	// deletedRowids holds the newest deletions of the running statement that no other change in their scope has followed.
@@ -35,8 +35,6 @@ type RowMoves struct {
 // RowMove is an element of RowMoves.
 type RowMove struct {
 	OldKey, NewKey []query.Value
-	// IsReplacement says that the row was deleted and inserted. Both keys are then rowids.
-	IsReplacement bool
 }
 
 // changeScope separates the changes of a statement from those of its triggers and foreign key actions.
@@ -64,7 +62,6 @@ func (m *RowMoves) SelectTable(table string) iter.Seq[RowMove] {
 		var move RowMove
 		for reader := codec.NewReader(m.encoded); reader.Len() > 0; {
 			tableIndex := reader.ReadUint()
-			move.IsReplacement = reader.ReadBool()
 			move.OldKey, move.NewKey = query.ReadValues(&reader, move.OldKey), query.ReadValues(&reader, move.NewKey)
 			if m.Tables[tableIndex] == table && !yield(move) {
 				return
@@ -106,7 +103,7 @@ func (m *RowMoves) recordReplacement(tableIndex int, change *sqlite.RowChange) {
 		return
 	}
 	if len(m.encoded) < maxRowMoveBytes/2 {
-		m.encoded = codec.AppendBool(codec.AppendUint(m.encoded, uint64(tableIndex)), true)
+		m.encoded = codec.AppendUint(m.encoded, uint64(tableIndex))
 		m.appendKey(nil, rowids[len(rowids)-1], nil)
 		m.appendKey(nil, change.NewRowid, nil)
 	} else if !m.OmitsReplacements(change.Table) {
@@ -126,7 +123,7 @@ func (m *RowMoves) observeGeneratedRowid(table string, rowid int64) {
 
 func (m *RowMoves) recordUpdate(tableIndex int, change *sqlite.RowChange) {
 	columns, start := change.GetKeyColumns(), len(m.encoded)
-	m.encoded = codec.AppendBool(codec.AppendUint(m.encoded, uint64(tableIndex)), false)
+	m.encoded = codec.AppendUint(m.encoded, uint64(tableIndex))
 	if bytes.Equal(m.appendKey(columns, change.OldRowid, change.GetOldValue), m.appendKey(columns, change.NewRowid, change.GetNewValue)) {
 		m.encoded = m.encoded[:start]
 	}

@@ -1,7 +1,6 @@
 package sqltest
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -84,8 +83,8 @@ func TestBatchedStatementFollowsManyAdjacentMovedRows(t *testing.T) {
 	}
 }
 
-func TestWriteThatMovesTooManyRowsOfABatchedStatementIsRefused(t *testing.T) {
-	for sql, expected := range map[string]string{"UPDATE t SET n = n + 1": "cannot follow so many changed keys", "UPDATE t SET n = n": "changed 199,"} {
+func TestWritesThatMoveManyPendingRowsContinueDuringABatchedStatement(t *testing.T) {
+	for sql, expected := range map[string]string{"UPDATE t SET n = n + 1": "1", "UPDATE t SET n = n": "0"} {
 		node := newJobNode(t, `CREATE TABLE t (id PRIMARY KEY, n, number) WITHOUT ROWID;
 			INSERT INTO t SELECT printf('%01000d', value), 0, value FROM generate_series(1, 200);
 			CREATE TRIGGER copy AFTER UPDATE ON t BEGIN SELECT 1; END`)
@@ -93,46 +92,44 @@ func TestWriteThatMovesTooManyRowsOfABatchedStatementIsRefused(t *testing.T) {
 		holder.runSQL("SELECT n FROM t WHERE number = 1 FOR UPDATE")
 		_, finish := node.pauseAtPhase("waiting for a row lock", newBatchedRequest(sql))
 		requireContains(t, node.executeAtomic("UPDATE t SET id = id || '.' WHERE number BETWEEN 2 AND 199"), "changed 198,")
-		requireContains(t, node.executeAtomic("UPDATE t SET id = 'x' || id WHERE number > 1"), expected)
+		requireContains(t, node.executeAtomic("UPDATE t SET id = 'x' || id WHERE number > 1"), "changed 199,")
 		holder.Rollback()
-		requireContains(t, finish(), "changed")
-		requireEqual(t, node.querySQL("SELECT count(DISTINCT n) FROM t"), "1")
+		requireContains(t, finish(), "changed 200,")
+		requireEqual(t, node.querySQL("SELECT DISTINCT n FROM t"), expected)
 	}
 }
 
 func TestWritesThatMoveManyVisitedRowsContinueDuringABatchedStatement(t *testing.T) {
-	moveRowsDuring := func(sql string) (violation error) {
+	for _, sql := range []string{"UPDATE t SET n = 1 WHERE n = 0", "UPDATE t SET n = n + 1"} {
 		node := newJobNode(t, `CREATE TABLE t (status, id, n, number, PRIMARY KEY (status, id)) WITHOUT ROWID;
 			INSERT INTO t SELECT iif(value < 600, 1, 3), printf('%0900d', value), 0, value FROM generate_series(1, 600)`)
 		holder := node.beginTransaction()
 		holder.runSQL("SELECT n FROM t WHERE number = 599 FOR UPDATE")
 		_, finish := node.pauseAtPhase("waiting for a row lock", newBatchedRequest(sql))
-		if result := node.executeAtomic("UPDATE t SET status = 2 WHERE number <= 200"); !strings.Contains(result, "changed 200,") {
-			violation = fmt.Errorf("the write gave %s", result)
-		}
+		requireContains(t, node.executeAtomic("UPDATE t SET status = 2 WHERE number <= 200"), "changed 200,")
 		holder.Rollback()
 		requireContains(t, finish(), "changed")
 		requireEqual(t, node.querySQL("SELECT count(*) FROM t WHERE n <> 1"), "0")
-		return violation
 	}
-	require.KnownBug(t, "jobs7-3", errors.Join(moveRowsDuring("UPDATE t SET n = 1 WHERE n = 0"), moveRowsDuring("UPDATE t SET n = n + 1")))
 }
 
 func TestBatchedStatementVisitsEachRowOnceAtTheLimitOfMovedKeys(t *testing.T) {
-	for name, test := range map[string]struct{ triggers, batched, move string }{
-		"conditional trigger": {"CREATE TRIGGER audit AFTER UPDATE ON t BEGIN SELECT 1; END; CREATE TRIGGER fill AFTER UPDATE OF n ON t BEGIN SELECT 1; END",
-			"UPDATE t SET n = n", "UPDATE t SET status = 0 WHERE number > 600"},
-		"constant value": {"", "UPDATE t SET n = 1", "UPDATE t SET status = 2, n = 2 WHERE number <= 200"},
+	for name, test := range map[string]struct{ triggers, batched, move, expected string }{
+		"conditional trigger": {"CREATE TRIGGER audit AFTER UPDATE ON t BEGIN SELECT 1; END; CREATE TRIGGER fill AFTER UPDATE OF n ON t BEGIN INSERT INTO visits VALUES (new.number); END",
+			"UPDATE t SET n = n", "UPDATE t SET status = 0 WHERE number > 600", "0,800"},
+		"constant value": {"", "UPDATE t SET n = 1", "UPDATE t SET status = 2, n = 2 WHERE number <= 200", "1000,0"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			node := newJobNode(t, `CREATE TABLE t (status, id, n, number, PRIMARY KEY (status, id)) WITHOUT ROWID;
-				INSERT INTO t SELECT iif(value < 600, 1, 3), printf('%0900d', value), 0, value FROM generate_series(1, 800);`+test.triggers)
+				INSERT INTO t SELECT iif(value < 600, 1, 3), printf('%0900d', value), 0, value FROM generate_series(1, 800);
+				CREATE TABLE visits (number PRIMARY KEY);`+test.triggers)
 			holder := node.beginTransaction()
 			holder.runSQL("SELECT n FROM t WHERE number = 599 FOR UPDATE")
 			_, finish := node.pauseAtPhase("waiting for a row lock", newBatchedRequest(test.batched))
-			requireContains(t, node.executeAtomic(test.move), "cannot follow so many changed keys")
+			requireContains(t, node.executeAtomic(test.move), "changed 200,")
 			holder.Rollback()
 			requireContains(t, finish(), "changed 800,")
+			requireEqual(t, node.querySQL("SELECT sum(n), (SELECT count(*) FROM visits) FROM t"), test.expected)
 		})
 	}
 }
@@ -168,15 +165,13 @@ func TestBatchedStatementVisitsAReplacedRow(t *testing.T) {
 	}
 }
 
-func TestBatchedStatementReportsReplacedRowsBeyondTheLimit(t *testing.T) {
+func TestBatchedStatementVisitsReplacedRowsWithScatteredRowids(t *testing.T) {
 	node := newJobNode(t, replacedRowSchema)
 	holder := node.beginTransaction()
 	holder.runSQL("SELECT n FROM t WHERE name = '1' FOR UPDATE")
 	_, finish := node.pauseAtPhase("waiting for a row lock", newBatchedRequest("UPDATE t SET n = n + 1"))
 	node.mustExecute("REPLACE INTO t (rowid, name, n) SELECT number * 64, name, n FROM t WHERE number > 25000")
 	holder.Rollback()
-	result := finish()
-	requireContains(t, result, "than a batched statement can follow")
-	requireContains(t, result, "have changed "+node.querySQL("SELECT sum(n) FROM t")+" rows")
-	requireEqual(t, node.querySQL("SELECT count(*) FROM t WHERE n = 1 AND rowid <= 25000"), "25000")
+	requireContains(t, finish(), "changed 30000,")
+	requireEqual(t, node.querySQL("SELECT count(*) FROM t WHERE n = 1"), "30000")
 }

@@ -76,6 +76,7 @@ type executor struct {
 
 	epoch        *Epoch
 	jobRecords   database.Records
+	jobDatabase  JobDatabase
 	observer     rowObserver
 	stagingOwner *Staging
 	commandCount uint64
@@ -105,6 +106,7 @@ func newExecutor(w *Writer) (e *executor, err error) {
 		pages: w.database.Store.Writer(), state: catalog.State, records: catalog.Records,
 		journal: sqlite.NewTemporaryFile(w.database.TemporaryDirectory), sealedSequence: w.database.Store.Sequence(),
 	}
+	e.jobDatabase.executor = e
 	e.live = livePages{writer: e.pages, state: &e.state, budget: w.options.GrowthBudget}
 	if e.live.redirection, err = w.database.LoadRedirection(e.pages, &e.state); err != nil {
 		return nil, err

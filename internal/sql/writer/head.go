@@ -91,6 +91,8 @@ type RunOptions struct {
 	CheckCanceled func() *query.Error
 	// Rows, if set, makes the transaction respect row locks.
 	Rows *RowClaim
+	// UpdateJobs, if set, commits together with the transaction. The transaction's own moves are applied after it.
+	UpdateJobs JobUpdate
 }
 
 // Run runs command as one transaction, regardless of its idempotency key. After an error, such as

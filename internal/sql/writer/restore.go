@@ -73,7 +73,7 @@ func (r Restore) Finish() (*Epoch, error) {
 	}
 	e.closeSession()
 	hasPendingKeys := e.listPendingRequests != nil && len(e.listPendingRequests(e.jobRecords)) > 0
-	if err := errors.Join(e.revokeStaging(), (&Head{e}).SetJobRecords(nil)); err != nil {
+	if err := errors.Join(e.revokeStaging(), (&Head{e}).SetJobRecords(nil), e.jobDatabase.Clear()); err != nil {
 		return nil, storeError{err}
 	}
 	e.state.SwapSpaces()

@@ -9,9 +9,8 @@ import (
 type MoveTracker interface {
 	// ListTables returns the value for session.RowMoves.Tables.
 	ListTables(records database.Records) []string
-	// ApplyMoves returns the job records that must commit together with moves, or nil if they are unchanged.
-	// Its error is a *query.Error that refuses the transaction.
-	ApplyMoves(records database.Records, moves *session.RowMoves) (database.Records, error)
+	// ApplyMoves is the JobUpdate that must commit together with moves. Its error refuses the transaction.
+	ApplyMoves(head *Head, records database.Records, moves *session.RowMoves) (database.Records, error)
 }
 
 // SetMoveTracker must precede Start.
@@ -26,13 +25,29 @@ func (h *Head) ListTrackedTables() []string {
 	return e.trackedTables
 }
 
-// commitWithMoves commits the open transaction, together with the job records that follow from its moves.
-func (e *executor) commitWithMoves() (err error) {
-	var records database.Records
-	if moves := &e.session.Moves; !moves.IsEmpty() {
-		if records, err = e.moveTracker.ApplyMoves(e.jobRecords, moves); err != nil {
-			return err
-		}
+// applyMoves is the JobUpdate of the open transaction.
+func (e *executor) applyMoves() (changedRecords database.Records, err error) {
+	if update := e.running.options.UpdateJobs; update != nil {
+		changedRecords, err = update()
+	}
+	if err != nil || e.session.Moves.IsEmpty() {
+		return changedRecords, err
+	}
+	records := e.jobRecords
+	if changedRecords != nil {
+		records = changedRecords
+	}
+	if records, err = e.moveTracker.ApplyMoves(&Head{e}, records, &e.session.Moves); records == nil {
+		return changedRecords, err
+	}
+	return records, err
+}
+
+// commitWithMoves commits the open transaction, together with the state of the jobs that follows from its moves.
+func (e *executor) commitWithMoves() error {
+	records, err := e.jobDatabase.runUpdate(e.applyMoves)
+	if err != nil {
+		return err
 	}
 	if err := e.session.Commit(); err != nil || records == nil {
 		return err

@@ -108,6 +108,7 @@ func (e *executor) closeSession() {
 		e.session = nil
 	}
 	e.journal.Reset()
+	e.jobDatabase.close()
 }
 
 func (e *executor) beginTransaction(isShared bool) error {

@@ -17,6 +17,8 @@ type commandUndo struct {
 	jobRecords database.Records
 	// pageNumbers lists the live pages that were written or truncated, with repetitions.
 	pageNumbers []uint32
+	// jobPageNumbers lists the written pages of the JobDatabase, with repetitions.
+	jobPageNumbers []uint32
 }
 
 func (e *executor) startUndo() {
@@ -37,7 +39,7 @@ func (e *executor) undoCommand() error {
 	e.state = undo.state
 	pageCount := undo.version.PageCount(e.state.LiveSpace())
 	numbers := slices.Compact(slices.Sorted(slices.Values(undo.pageNumbers)))
-	err := errors.Join(e.state.Write(e.pages), (&Head{e}).SetJobRecords(undo.jobRecords), e.live.Truncate(pageCount))
+	err := errors.Join(e.state.Write(e.pages), (&Head{e}).SetJobRecords(undo.jobRecords), e.undoJobPages(), e.live.Truncate(pageCount))
 	var page fileformat.Page
 	for index := 0; index < len(numbers) && numbers[index] < pageCount && err == nil; index++ {
 		space, storedNumber := e.state.LiveSpace(), numbers[index]
