@@ -6,4 +6,4 @@
 - **Fix:** 30 s after a leader change, any transaction that has written buffers the rest of its suspended statement, and resumes at the next keepalive. The message names both causes.
 - **Test:** `TestSuspendedStatementIsCompletedWhileItsTransactionCanResume` (internal/node/router), `TestKeepaliveMovesATransactionToTheNewLeader` (internal/node).
 - **Failed attempt:** Buffering alone changed only the message, because the former leader still answered the keepalive itself.
-- **Cost:** Such a portal fails if more than 96 MiB remain unfetched. Completing it at once was rejected, because that would also fail large portals that end in time.
+- **Cost:** Such a portal failed if more than 96 MiB remained unfetched, until the fix of [locks8-6](bug-locks8-6.md). Completing it at once was rejected, because that would also fail large portals that end in time.

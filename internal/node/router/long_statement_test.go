@@ -25,8 +25,14 @@ func TestSuspendedStatementIsCompletedWhileItsTransactionCanResume(t *testing.T)
 	const termStart = 100 * time.Second
 	r := newRouterWithoutConsensus(t)
 	synctest.Test(t, func(t *testing.T) {
-		ctx, requestCompletion := context.WithTimeout(t.Context(), 5*time.Minute)
-		defer requestCompletion()
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+		defer cancel()
+		requestCompletion := func(isOptional bool) {
+			if !isOptional {
+				t.Error("isOptional is false for a transaction without locks")
+			}
+			cancel()
+		}
 		time.AfterFunc(termStart, func() { r.contacts.recordTerm(2) })
 		open, startTime := newResumingTransaction(r, service.TransactionOptions{}, &suspendedWriter{}), time.Now()
 		require.NoError(t, open.Run(service.WithCompletionRequest(ctx, requestCompletion), &query.Statement{SQL: "SELECT 1"}, &query.Collector{}))

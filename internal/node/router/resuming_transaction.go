@@ -65,9 +65,9 @@ func (t *resumingTransaction) Run(ctx context.Context, statement *query.Statemen
 		t.results.startAttempt(!isLocal)
 		if requestCompletion := service.GetCompletionRequest(ctx); requestCompletion != nil {
 			if lockContext := t.current.GetLockContext(); lockContext != nil {
-				defer context.AfterFunc(lockContext, requestCompletion)()
+				defer context.AfterFunc(lockContext, func() { requestCompletion(false) })()
 			} else if t.current.HasWritten() {
-				defer t.router.watchMissedTerms(requestCompletion)()
+				defer t.router.watchMissedTerms(func() { requestCompletion(true) })()
 			}
 		}
 		err := t.results.finishAttempt(t.current.Run(ctx, statement, &t.results))

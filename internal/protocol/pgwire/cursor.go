@@ -31,10 +31,10 @@ type cursor struct {
 	err error
 
 	socket clientSocket
-	// mutex guards isCompletionRequested and isClientAwaited, which is set while the connection waits for the
+	// mutex guards the two requests and isClientAwaited, which is set while the connection waits for the
 	// start of a message.
-	mutex                                  sync.Mutex
-	isCompletionRequested, isClientAwaited bool
+	mutex                                                        sync.Mutex
+	isCompletionRequested, isReadAheadRequested, isClientAwaited bool
 }
 
 // BeginRows implements query.ResultWriter.
@@ -64,7 +64,7 @@ func (c *connection) openCursor(run *execution, sql *query.Statement) error {
 	ctx := service.WithCompletionRequest(c.ctx, opened.requestCompletion)
 	opened.nextRow, opened.stop = iter.Pull(func(yield func([]query.Value) bool) {
 		opened.yield = yield
-		defer context.AfterFunc(ctx, opened.requestCompletion)()
+		defer context.AfterFunc(ctx, func() { opened.requestCompletion(false) })()
 		opened.err = c.transaction.interactive.Run(ctx, sql, opened)
 	})
 	// A later message may have closed the portal while the execution was queued.
@@ -117,16 +117,23 @@ func (r *cursor) sendRow() (hasRow bool, err error) {
 }
 
 // bufferActiveCursor runs the statement of the active cursor, if any, to its end.
-func (c *connection) bufferActiveCursor() { c.bufferRows(math.MaxInt) }
+func (c *connection) bufferActiveCursor() { c.bufferRows(math.MaxInt, false) }
 
 // bufferRows moves rows of the active cursor, if any, to memory until it has targetBytes there or its statement ends.
-func (c *connection) bufferRows(targetBytes int) {
+// With isOptional it stops at maxReadAheadBytes or when memory is exhausted, instead of failing the statement.
+func (c *connection) bufferRows(targetBytes int, isOptional bool) {
 	active := c.transaction.activeCursor
 	if active == nil {
 		return
 	}
 	c.portals.byteCount -= active.bufferedBytes
-	for len(active.bufferedRows) < targetBytes {
+	reserveMemory := func() bool {
+		return c.portals.reservation.RaiseTo(c.portals.getRetainedBytes() + int64(cap(active.bufferedRows)))
+	}
+	if isOptional {
+		targetBytes = min(targetBytes, maxReadAheadBytes-c.portals.byteCount)
+	}
+	for len(active.bufferedRows) < targetBytes && (!isOptional || reserveMemory()) {
 		row, hasRow := active.nextRow()
 		if !hasRow {
 			c.transaction.activeCursor = nil
@@ -134,11 +141,11 @@ func (c *connection) bufferRows(targetBytes int) {
 		}
 		var err error
 		active.bufferedRows, err = active.encoder.appendRow(active.bufferedRows, row)
-		if c.portals.byteCount+len(active.bufferedRows) > query.MaxRequestBytes {
+		if !isOptional && c.portals.byteCount+len(active.bufferedRows) > query.MaxRequestBytes {
 			err = sqlstate.NewError(sqlstate.ProgramLimitExceeded, "the unfetched rows of suspended portals exceed %d bytes",
 				query.MaxRequestBytes).
 				WithHint("Fetch a large result to its end before running another statement in its transaction.")
-		} else if !c.portals.reservation.RaiseTo(c.portals.getRetainedBytes() + int64(cap(active.bufferedRows))) {
+		} else if !isOptional && !reserveMemory() {
 			err = wire.ErrMemoryExhausted
 		}
 		if err != nil {

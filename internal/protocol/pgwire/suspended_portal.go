@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"os"
 	"time"
 
@@ -16,6 +17,8 @@ const (
 	keepAliveTimeout         = 10 * time.Second
 	// keepAliveBytes exceeds the rows that a leader sends ahead of a follower's client.
 	keepAliveBytes = 512 << 10
+	// maxReadAheadBytes limits the rows that are buffered only to keep a transaction alive. It leaves room for new portals.
+	maxReadAheadBytes = query.MaxRequestBytes - 1<<20
 )
 
 func (t *portalTable) addCursor() {
@@ -25,24 +28,25 @@ func (t *portalTable) addCursor() {
 }
 
 // requestCompletion makes the connection run the statement of r to its end without a message from the client.
-// It may be called from any goroutine.
-func (r *cursor) requestCompletion() {
+// See bufferRows for isOptional. It may be called from any goroutine.
+func (r *cursor) requestCompletion(isOptional bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.isCompletionRequested = true; r.isClientAwaited {
+	r.isCompletionRequested, r.isReadAheadRequested = r.isCompletionRequested || !isOptional, true
+	if r.isClientAwaited {
 		_ = r.socket.SetReadDeadline(time.Now())
 	}
 }
 
-// setClientAwaited reports whether completion has been requested. r may be nil.
-func (r *cursor) setClientAwaited(isAwaited bool) bool {
+// setClientAwaited reports whether completion is required, and whether it has been requested at all. r may be nil.
+func (r *cursor) setClientAwaited(isAwaited bool) (isRequired, isRequested bool) {
 	if r == nil {
-		return false
+		return false, false
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.isClientAwaited = isAwaited
-	return r.isCompletionRequested
+	return r.isCompletionRequested, r.isReadAheadRequested
 }
 
 // waitWithSuspendedPortals maintains the transaction until a message starts or the idle timeout expires.
@@ -58,11 +62,11 @@ func (c *connection) waitWithSuspendedPortals() error {
 		if !c.isBusy() && !c.mayBeginRequest() {
 			return err
 		}
-		if !active.setClientAwaited(true) {
+		if isRequired, _ := active.setClientAwaited(true); !isRequired {
 			_, err = c.reader.PeekType()
 		}
-		if active.setClientAwaited(false) {
-			c.bufferActiveCursor()
+		if isRequired, isRequested := active.setClientAwaited(false); isRequested {
+			c.bufferRows(math.MaxInt, !isRequired)
 		}
 		if !errors.Is(err, os.ErrDeadlineExceeded) || time.Now().After(idleDeadline) {
 			return err
@@ -73,8 +77,8 @@ func (c *connection) waitWithSuspendedPortals() error {
 // keepTransactionAlive resets the leader's idle timer, which runs as soon as the leader has sent the last row.
 // If the transaction has ended, its portals fail, because their rows are no longer locked.
 func (c *connection) keepTransactionAlive() {
-	if active := c.transaction.activeCursor; active != nil && !c.server.node.IsLeader() && c.portals.byteCount < query.MaxRequestBytes/2 {
-		c.bufferRows(len(active.bufferedRows) + keepAliveBytes)
+	if active := c.transaction.activeCursor; active != nil && !c.server.node.IsLeader() {
+		c.bufferRows(len(active.bufferedRows)+keepAliveBytes, true)
 	}
 	if c.transaction.activeCursor != nil { // The statement is still running on the leader.
 		return

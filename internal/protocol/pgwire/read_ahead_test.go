@@ -1,0 +1,84 @@
+package pgwire
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"quorate/internal/harness/require"
+	"quorate/internal/query"
+	"quorate/internal/service"
+)
+
+// readAheadNode counts the rows of its transactions, and can request the optional completion of each statement.
+type readAheadNode struct {
+	*testNode
+	requestsCompletion bool
+	rowCount           atomic.Int64
+}
+
+type readAheadTransaction struct {
+	service.Transaction
+	query.ResultWriter
+	node *readAheadNode
+}
+
+func (n *readAheadNode) Begin(ctx context.Context, options service.TransactionOptions) (service.Transaction, error) {
+	opened, err := n.testNode.Begin(ctx, options)
+	return &readAheadTransaction{Transaction: opened, node: n}, err
+}
+
+func (t *readAheadTransaction) Run(ctx context.Context, statement *query.Statement, results query.ResultWriter) error {
+	if requestCompletion := service.GetCompletionRequest(ctx); requestCompletion != nil && t.node.requestsCompletion {
+		requestCompletion(true)
+	}
+	t.ResultWriter = results
+	return t.Transaction.Run(ctx, statement, t)
+}
+
+func (t *readAheadTransaction) WriteRow(row []query.Value) error {
+	t.node.rowCount.Add(1)
+	return t.ResultWriter.WriteRow(row)
+}
+
+func TestReadAheadOfAPortalStopsAtItsLimitWithoutAnError(t *testing.T) {
+	const rowBytes, rowCount = 1 << 20, 100
+	for _, isFollower := range []bool{false, true} {
+		node := &readAheadNode{testNode: newTestNode(t), requestsCompletion: !isFollower}
+		node.isFollower.Store(isFollower)
+		_, url := startServer(t, node, Options{keepAliveInterval: time.Millisecond})
+		frontend := connectFrontend(t, url)
+		executeUntranslated(t, node.testNode, fmt.Sprintf("CREATE TABLE t (body TEXT); INSERT INTO t VALUES (printf('%%.%dc', 'x'))", rowBytes))
+		sql := fmt.Sprintf("SELECT body FROM t, generate_series(1, %d)", rowCount)
+		receivedCount := 0
+		exchangeLines := func(lines ...string) {
+			for _, line := range lines {
+				sendLine(frontend, line)
+			}
+			require.NoError(t, frontend.Flush())
+			for {
+				message, err := frontend.Receive()
+				require.NoError(t, err)
+				switch message := message.(type) {
+				case *pgproto3.DataRow:
+					receivedCount++
+				case *pgproto3.ErrorResponse:
+					t.Fatal(message.Message)
+				case *pgproto3.ReadyForQuery:
+					return
+				}
+			}
+		}
+		exchangeLines("Query BEGIN")
+		exchangeLines("Parse - "+sql, "Bind p -", "Execute p 1", "Sync")
+		require.WaitUntil(t, time.Minute, "the read-ahead", func() bool { return node.rowCount.Load() > maxReadAheadBytes/rowBytes })
+		exchangeLines("Execute p 0", "Sync")
+		if receivedCount != rowCount {
+			t.Errorf("received %d rows, expected %d", receivedCount, rowCount)
+		}
+	}
+}
