@@ -6,4 +6,4 @@
 - **Fix:** The known trigger is fixed. A panic on a job's goroutine now fails that job, or delays a cleanup by a second. A panic while a session runs a statement or commits, on the writer or elsewhere, breaks that session like a trap of SQLite, so its transaction is rolled back. The resend stays, because it is what hides a leader change from clients.
 - **Test:** That of guards-1, `TestPanicOfAJobFailsOnlyItsStatement`, `TestPanicOnTheWriterFailsOnlyItsTransaction` and `TestTransactionCannotCommitAfterAPanic` (internal/sql/sqltest), which inject the panics.
 - **Cost:** None.
-- **Notes:** A panic inside the page store, or in the writer's code between statements, such as a job's merge of pages, still ends the process on purpose. The pages could be half written, and sealing would replicate them. No input is known that causes one.
+- **Notes:** A panic inside the page store, or in a step on the writer, such as a job's merge of pages, still ends the process on purpose. A step has no rollback: it changes the pages, their reservations and the staging state one after another, so the writer would replicate a half-written database. The page store's cache and mutex are shared with all readers. An exit discards exactly what has not been sealed, as after an I/O error. The repetition is bounded: a write is resent to one more leader, a batched statement fails after three, and a cleanup is suspended. No input is known that causes such a panic. `TestPanicInAStepEndsTheProcessBeforeItsPagesCommit` checks the exit.

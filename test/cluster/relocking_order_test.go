@@ -44,3 +44,25 @@ func TestNewLeaderKeepsARowForItsHolder(t *testing.T) {
 	}
 	require.NoError(t, executeAsHolder("DELETE FROM writes; COMMIT"))
 }
+
+func TestNewLeaderKeepsARowForAHolderThatStaysPaused(t *testing.T) {
+	f := startFixtureWith(t, localcluster.Options{NodeCount: 3, ServeArguments: []string{"--election-timeout", "2s"}})
+	f.insertRows(1)
+	_, followers, err := f.FindVoters(f.ctx)
+	require.NoError(t, err)
+	lockRow := func(node *localcluster.Node) error {
+		connection, err := pgconn.Connect(f.ctx, node.PostgresURL())
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = connection.Close(f.ctx) })
+		return connection.Exec(f.ctx, "BEGIN; SELECT id FROM writes FOR UPDATE NOWAIT").Close()
+	}
+	require.NoError(t, lockRow(followers[0]))
+	require.NoError(t, followers[0].Pause())
+	defer followers[0].Resume()
+	f.runCommand(true, "", "leader", "transfer", followers[1].ID, "--url", followers[1].URL())
+	var violation error
+	if lockRow(followers[1]) == nil {
+		violation = errors.New("another transaction locked the row before its holder had resumed")
+	}
+	require.KnownBug(t, "locks8-5", violation)
+}

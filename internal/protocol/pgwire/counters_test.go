@@ -48,4 +48,6 @@ func TestHTTPRequestCannotReadCountersThatItHasNotSet(t *testing.T) {
 	f.expectResult("[[8]]", "INSERT INTO t (changes) VALUES (0) RETURNING last_insert_rowid()")
 	f.expectResult("error: last_insert_id of the earlier response", "INSERT INTO t (changes) VALUES (last_insert_rowid())")
 	f.expectResult("error: rows_affected of the earlier response", "SELECT changes()")
+	f.expectResult("error: last_insert_rowid() is not known", "INSERT INTO t (id) VALUES (20)")
+	f.expectResult("[[21,1,20]]", "INSERT INTO t VALUES (20, 0); INSERT INTO t (id) VALUES (21); SELECT last_insert_rowid(), changes(), changes FROM t WHERE id = 21")
 }
