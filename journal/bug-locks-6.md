@@ -1,4 +1,4 @@
-# locks-6: a lock on a row of a virtual table delayed no write (open for R-Trees)
+# locks-6: a lock on a row of a virtual table delayed no write
 
 - **Finder:** a model tester (transactions), by reading.
 - **Symptom:** An `UPDATE` or `DELETE` changed a row of an FTS5 or R-Tree table that `FOR UPDATE` had locked.
@@ -6,5 +6,5 @@
 - **Fix:** A change of a shadow table that has one row for each row of its virtual table counts as a change of that row.
 - **Test:** `TestLockOnARowOfAVirtualTableDelaysOnlyItsWriters` (internal/sql/sqltest).
 - **Cost:** None.
-- **Undone for R-Trees (locks8-2):** A model tester (locks) found that transactions on disjoint rows then deadlocked, because an update that leaves a node underfull reinserts its other rows. That was worse than the bug, in which the holder gets 40001. `TestLockOnARowOfAnRTreeDelaysOnlyItsWriters` checks the disjoint rows, and ends in an expected failure. Counting only true deletions from `_rowid`, and no replacements, was not tried.
+- **R-Trees (locks8-2):** The first fix made transactions on disjoint rows deadlock, as a model tester (locks) found, because an update that leaves a node underfull reinserts its other rows. The module runs `REPLACE` on `_rowid` for those, and `DELETE` for the changed row. A deletion is now ignored if the same rowid is inserted before `total_changes()` advances, that is, by the same statement. `TestLockOnARowOfAnRTreeDelaysOnlyItsWriters` checks both kinds. Refusing `FOR UPDATE` was rejected, because 0.4.0 accepts it.
 - **Notes:** By reading, an FTS5 table with neither its own content nor column sizes is not covered either. The holder then gets 40001.

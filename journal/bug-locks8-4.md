@@ -1,7 +1,9 @@
-# locks8-4: an update of a whole queue still starves if its jobs take seconds (open)
+# locks8-4: an update of a whole queue starved if its jobs took seconds (open for workers that do not wait)
 
 - **Finder:** a model tester (locks), against the fix of [jobs7-4](bug-jobs7-4.md).
-- **Symptom:** with workers that hold a row for 0.6 to 2 s, the `UPDATE` always gets 55P03 after 11 s. 0.4.0 succeeded by ignoring the locks ([locks-5](bug-locks-5.md)).
-- **Cause:** the priority begins at the seventh wait, when the timeout is nearly spent, and delays a new locker for only 1 s.
-- **Likely fix:** let the write continue while no single holder exceeds the timeout, and lengthen its priority with each attempt. That delays unrelated lockers longer, and was not attempted.
-- **Test:** `TestWriteOutlastsManyShortHolders`, an expected failure.
+- **Symptom:** With workers that hold a row for 0.6 to 2 s, the `UPDATE` always got 55P03 after 11 s. 0.4.0 succeeded by ignoring the locks ([locks-5](bug-locks-5.md)).
+- **Cause:** The priority began at the seventh wait, when the timeout was nearly spent, and delayed a new locker for only 1 s. The timeout also counted all waits together.
+- **Fix:** The priority begins at the third wait if the first two took a second, and delays an exclusive locker for twice the write's longest wait. A locker that others wait for continues after 1 s, because the write may depend on it. The waits count together only if a locker has overtaken the priority.
+- **Test:** `TestWriteOfAWholeQueueIsNotStarvedBySlowWorkers` and `TestWriteOutlastsManyShortHolders` (internal/sql/sqltest), `TestPriorityDelaysAnAwaitedOwnerOnlyForALease` (internal/sql/rowlock).
+- **Cost:** Meanwhile, the first lock of another transaction in that table waits until the write has run, for up to 10 s instead of 1 s.
+- **Open:** Workers with `NOWAIT`, or with a `lock_timeout` below their holding time, overtake the priority ([locks8-3](bug-locks8-3.md)), and the write gets 55P03. It is serializable, so it needs a moment at which none of its rows is locked. The alternatives are to exceed the workers' limits, to fail them, or to ignore their locks. `TestWriteOfAWholeQueueIsNotStarvedByWorkersThatDoNotWait` is the expected failure.

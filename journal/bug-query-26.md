@@ -7,4 +7,4 @@
 - **Test:** `TestNewLeaderKeepsARowForItsHolder` (test/cluster) and `TestSuspendedTransactionKeepsItsLocksBriefly` (internal/sql/sqltest).
 - **Cost:** None without explicit locks. With them, updates wait for the holders after a leader change. A listed member that is silent delays them by one election timeout, or by a tenth of it if it is the suspected former leader; its holders can then still conflict. The record is written without a wait, so a member's first lock is not covered until that commits.
 - **Notes:** The pause alone made things worse: the second holder waited for the first, whose `COMMIT` waited for the pause, so many leader changes took the whole timeout. The driver that once made no progress stays undiagnosed.
-- **Limit (locks8-5):** A model tester (locks) showed that a holder still gets 40001 if repeating its transaction takes longer than that election timeout. Waiting longer would delay every update after each leader change. A conflict at a leader change is within the promises.
+- **Limit:** See [locks8-5](bug-locks8-5.md) for holders that need longer than that election timeout.

@@ -25,6 +25,13 @@ func (c *ChangeSet) AddKey(key Key) {
 	c.filter.Set(uint(key % filterBitCount)).Set(uint(key / filterBitCount % filterBitCount))
 }
 
+// RemoveLastKey undoes the last call of AddKey if that added key, unless the set has outgrown Keys.
+func (c *ChangeSet) RemoveLastKey(key Key) {
+	if last := len(c.Keys) - 1; last >= 0 && c.Keys[last] == key && c.filter == nil {
+		c.Keys = c.Keys[:last]
+	}
+}
+
 func (c *ChangeSet) matchesFilter(key Key) bool {
 	return c.filter.Test(uint(key%filterBitCount)) && c.filter.Test(uint(key/filterBitCount%filterBitCount))
 }

@@ -8,9 +8,12 @@ import (
 
 // priority lets a write that needs other locked rows at each attempt precede the new lockers of its tables.
 type priority struct {
-	owner  *Owner
-	tables map[Key]bool // By Key & TableMask.
-	ended  chan struct{}
+	owner    *Owner
+	tables   map[Key]bool // By Key & TableMask.
+	ended    chan struct{}
+	maxDelay time.Duration
+	// isOvertaken says that an exclusive request has stopped waiting for the priority.
+	isOvertaken bool
 }
 
 func (p *priority) coversAny(keys []Key) bool {
@@ -18,40 +21,65 @@ func (p *priority) coversAny(keys []Key) bool {
 }
 
 // PrioritizeOwner delays the first request of each other owner in the tables of keys, until the one call of
-// endPriority but for at most LeaseDuration.
-func (t *Table) PrioritizeOwner(owner *Owner, keys []Key) (endPriority func()) {
-	added := &priority{owner: owner, tables: map[Key]bool{}, ended: make(chan struct{})}
+// endPriority. It delays an exclusive request for at most maxDelay, and any other for at most LeaseDuration.
+// endPriority reports whether an exclusive request has continued before it.
+func (t *Table) PrioritizeOwner(owner *Owner, keys []Key, maxDelay time.Duration) (endPriority func() (isOvertaken bool)) {
+	added := &priority{owner: owner, tables: map[Key]bool{}, ended: make(chan struct{}), maxDelay: maxDelay}
 	for _, key := range keys {
 		added.tables[key&TableMask] = true
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.priorities = append(t.priorities, added)
-	return func() {
+	return func() bool {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		t.priorities = slices.DeleteFunc(t.priorities, func(p *priority) bool { return p == added })
 		close(added.ended)
+		return added.isOvertaken
 	}
 }
 
-// waitForPriorityLocked unlocks t.mutex while it waits.
+// hasWaitersLocked reports whether a request waits for a lock of owner.
+func (t *Table) hasWaitersLocked(owner *Owner) bool {
+	return slices.ContainsFunc(owner.keys, func(key Key) bool {
+		held := t.locks[key]
+		return held != nil && held.holder == owner && len(held.waiters) > 0
+	})
+}
+
+// waitForPriorityLocked unlocks t.mutex while it waits. An owner that others wait for is delayed for only
+// LeaseDuration, because the write may be waiting for them.
 func (t *Table) waitForPriorityLocked(ctx context.Context, owner *Owner, keys []Key, mode Mode) error {
-	var deadline <-chan time.Time
-	for isExpired := owner.IsRelocking || mode == ModeNoWait; !isExpired; {
-		index := slices.IndexFunc(t.priorities, func(p *priority) bool { return p.owner != owner && p.coversAny(keys) && !p.coversAny(owner.keys) })
-		if index < 0 {
+	if len(t.priorities) == 0 || owner.IsRelocking {
+		return nil
+	}
+	isDelaying := func(p *priority) bool { return p.owner != owner && p.coversAny(keys) && !p.coversAny(owner.keys) }
+	for startTime := time.Now(); ; {
+		var longest *priority
+		for _, p := range t.priorities {
+			if isDelaying(p) && (longest == nil || p.maxDelay > longest.maxDelay) {
+				longest = p
+			}
+		}
+		if longest == nil {
 			return nil
 		}
-		if deadline == nil {
-			deadline = time.After(min(LeaseDuration, t.GetTimeout(owner)))
+		maxDelay := longest.maxDelay
+		if mode.isRevocable() || t.hasWaitersLocked(owner) {
+			maxDelay = LeaseDuration
 		}
-		ended := t.priorities[index].ended
+		remaining := min(maxDelay, t.GetTimeout(owner)) - time.Since(startTime)
+		if remaining <= 0 || mode == ModeNoWait {
+			for _, p := range t.priorities {
+				p.isOvertaken = p.isOvertaken || !mode.isRevocable() && isDelaying(p)
+			}
+			return nil
+		}
 		t.mutex.Unlock()
 		select {
-		case <-ended:
-		case <-deadline:
-			isExpired = true
+		case <-longest.ended:
+		case <-time.After(min(remaining, LeaseDuration)):
 		case <-ctx.Done():
 		}
 		t.mutex.Lock()
@@ -59,5 +87,4 @@ func (t *Table) waitForPriorityLocked(ctx context.Context, owner *Owner, keys []
 			return ctx.Err()
 		}
 	}
-	return nil
 }

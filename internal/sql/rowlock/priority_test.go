@@ -13,10 +13,10 @@ func TestPriorityDelaysNoRequestBeyondItsOwnLimit(t *testing.T) {
 	for _, test := range []struct {
 		mode              Mode
 		timeout, expected time.Duration
-	}{{ModeExclusive, 0, LeaseDuration}, {ModeExclusive, time.Millisecond, time.Millisecond}, {ModeNoWait, 0, 0}} {
+	}{{ModeExclusive, 0, 4 * LeaseDuration}, {ModeAdvisory, 0, LeaseDuration}, {ModeExclusive, time.Millisecond, time.Millisecond}, {ModeNoWait, 0, 0}} {
 		synctest.Test(t, func(t *testing.T) {
 			table := NewTable(time.Minute, memory.Requests)
-			defer table.PrioritizeOwner(&Owner{}, []Key{1})()
+			defer table.PrioritizeOwner(&Owner{}, []Key{1}, 4*LeaseDuration)()
 			start := time.Now()
 			_, err := table.Acquire(t.Context(), &Owner{Timeout: test.timeout}, []Key{1}, test.mode)
 			require.NoError(t, err)
@@ -25,4 +25,20 @@ func TestPriorityDelaysNoRequestBeyondItsOwnLimit(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestPriorityDelaysAnAwaitedOwnerOnlyForALease(t *testing.T) {
+	const otherTableKey = TableMask
+	synctest.Test(t, func(t *testing.T) {
+		table, owner := NewTable(time.Minute, memory.Requests), &Owner{}
+		defer table.Reset()
+		defer table.PrioritizeOwner(&Owner{}, []Key{1}, time.Minute)()
+		_, err := table.Acquire(t.Context(), owner, []Key{otherTableKey}, ModeExclusive)
+		require.NoError(t, err)
+		go func() { _, _ = table.Acquire(t.Context(), &Owner{}, []Key{otherTableKey}, ModeExclusive) }()
+		start := time.Now()
+		if _, err = table.Acquire(t.Context(), owner, []Key{1}, ModeExclusive); err != nil || time.Since(start) != LeaseDuration {
+			t.Errorf("error %v after %s, expected the lock after %s", err, time.Since(start), LeaseDuration)
+		}
+	})
 }

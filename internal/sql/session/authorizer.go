@@ -43,10 +43,11 @@ const TraitsWithEffects = TraitWrites | TraitStateful | traitSavepoint | traitEn
 
 // findings is what the authorizer has seen of one statement.
 type findings struct {
-	traits         Traits
-	createdTable   string
-	droppedTable   string
-	readsRootPages bool
+	traits              Traits
+	createdTable        string
+	droppedTable        string
+	droppedVirtualTable string
+	readsRootPages      bool
 	// readsPageCounts marks the PRAGMAs page_count and freelist_count.
 	readsPageCounts bool
 	// scopedPragma names a PRAGMA whose effect ends with the transaction.
@@ -150,6 +151,9 @@ func (a *authorizer) authorizeSchemaChange(action sqlite.Action, name, database 
 	}
 	if action == sqlite.ActionDropIndex {
 		a.findings.traits |= traitDropsIndex
+	}
+	if action == sqlite.ActionDropVirtualTable {
+		a.findings.droppedVirtualTable = strings.Clone(name)
 	}
 	if action == sqlite.ActionDropTable {
 		a.findings.droppedTable = strings.Clone(name)

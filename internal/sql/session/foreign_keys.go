@@ -75,6 +75,8 @@ func (s *Session) adjustForeignKeys(statement *preparedStatement) (err error) {
 	isSuspended := state.isDisabledByPragma
 	if !isSuspended && statement.droppedTable != "" {
 		isSuspended, err = s.isReferenced(statement.droppedTable)
+	} else if !isSuspended && statement.droppedVirtualTable != "" && !s.keepsLegacyBehavior() {
+		isSuspended, err = s.hasReferencedShadowTable(statement.droppedVirtualTable)
 	}
 	switch {
 	case err != nil:
@@ -129,6 +131,17 @@ func (s *Session) isReferenced(table string) (bool, error) {
 		FROM sqlite_schema AS child, pragma_foreign_key_list(child.name) AS reference
 		WHERE child.type = 'table' AND child.name <> %[1]s AND reference."table" = %[1]s COLLATE NOCASE`, syntax.QuoteString(table)))
 	return referenceCount > 0, err
+}
+
+// hasReferencedShadowTable reports whether a table has a foreign key to a shadow table of virtualTable.
+func (s *Session) hasReferencedShadowTable(virtualTable string) (isReferenced bool, err error) {
+	err = s.loadShadowTables()
+	for name, shadow := range s.shadowTables {
+		if shadow.virtualTable == virtualTable && !isReferenced && err == nil {
+			isReferenced, err = s.isReferenced(name)
+		}
+	}
+	return isReferenced, err
 }
 
 // checkSuspendedForeignKeys compares totals, because the transaction may have renamed tables.

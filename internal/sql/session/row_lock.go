@@ -67,11 +67,11 @@ func hashTableName(table string) rowlock.Key { return rowlock.Key(xxh3.HashStrin
 // recordChangedRow ignores an inserted row, which no other transaction can have locked, and the internal
 // rows that unrelated writes share.
 func (s *Session) recordChangedRow(change *sqlite.RowChange) {
-	if change.Operation == sqlite.ActionInsert || change.Table == rowid.SequenceTable {
+	if shadow, isShadow := s.shadowTables[change.Table]; isShadow {
+		s.recordChangedVirtualRow(shadow, change)
 		return
 	}
-	if shadow, isShadow := s.shadowTables[change.Table]; isShadow {
-		s.recordChangedVirtualRow(shadow, change.OldRowid)
+	if change.Operation == sqlite.ActionInsert || change.Table == rowid.SequenceTable {
 		return
 	}
 	key, columns := hashTableName(change.Table), change.GetKeyColumns()
@@ -82,15 +82,28 @@ func (s *Session) recordChangedRow(change *sqlite.RowChange) {
 		key = hashKeyValue(key, change.GetOldValue(column.Index))
 	}
 	s.ChangedRows.AddKey(key)
-	if s.Locker != nil && change.GetDepth() == 0 && len(s.statementRows) <= rowlock.MaxOwnerLockCount {
+	if s.Locker == nil {
+		return
+	}
+	depth := change.GetDepth()
+	if len(s.statementRows) == 0 || depth < s.statementRowDepth {
+		s.statementRows, s.statementRowDepth = s.statementRows[:0], depth
+	}
+	if depth == s.statementRowDepth && len(s.statementRows) <= rowlock.MaxOwnerLockCount {
 		s.statementRows = append(s.statementRows, key)
 	}
 }
 
 // lockReturnedRows follows the first step of statement, in which a write with RETURNING makes all its changes.
+// It locks the rows that statement itself has changed. For the UPDATE or DELETE of a view, those are the rows
+// of its INSTEAD OF trigger.
 func (r *scriptRun) lockReturnedRows(statement *preparedStatement) error {
 	s := r.session
 	if len(s.statementRows) == 0 || statement.traits&TraitWrites == 0 {
+		return nil
+	}
+	// SQLite authorizes the target of a statement before those of its triggers.
+	if s.statementRowDepth > 0 && (len(statement.writes) == 0 || statement.writes[0].action == sqlite.ActionInsert) {
 		return nil
 	}
 	return s.Locker.LockRows(LockRequest{Keys: s.statementRows, Mode: rowlock.ModeExclusive})
@@ -99,7 +112,7 @@ func (r *scriptRun) lockReturnedRows(statement *preparedStatement) error {
 // lockSelectedRows precedes the binding of statement, whose text is sql.
 func (r *scriptRun) lockSelectedRows(statement *preparedStatement, sql string) error {
 	s, locking := r.session, &statement.locking
-	s.statementRows = resetKeys(s.statementRows)
+	s.statementRows, s.lastRtreeDeletion = resetKeys(s.statementRows), rtreeDeletion{}
 	if s.Locker == nil || statement.traits != 0 {
 		return nil
 	}

@@ -25,12 +25,7 @@ func (s *Session) Run(source *query.Statement, environment *Environment, results
 	defer func() { s.host.checkPageUse = nil }()
 	s.ResetRandomness()
 	s.lastRunTraits = 0
-	if source.HasCounters {
-		counters := s.Counters()
-		counters.LastInsertID, counters.Changes = source.Counters.LastInsertID, source.Counters.ChangeCount
-		counters.HasLastInsertID, counters.HasChanges = true, true
-		s.SetCounters(counters)
-	}
+	s.ApplyCounters(source)
 	run := scriptRun{session: s, script: s.NewScript(source.SQL), binder: binder{source: source}, results: results, reportsCounters: source.HasCounters}
 	run.undoesFailure = environment != nil && environment.UndoesFailures && environment.Ordinal >= environment.FirstFailureOrdinal
 	err := s.explainError(run.runStatements())
@@ -100,6 +95,16 @@ func (r *scriptRun) runStatements() (failure error) {
 			return err
 		}
 		offset += statement.textLength
+	}
+}
+
+// ApplyCounters implements query.Statement.HasCounters. Run calls it.
+func (s *Session) ApplyCounters(source *query.Statement) {
+	if source.HasCounters {
+		counters := s.Counters()
+		counters.LastInsertID, counters.Changes = source.Counters.LastInsertID, source.Counters.ChangeCount
+		counters.HasLastInsertID, counters.HasChanges = true, true
+		s.SetCounters(counters)
 	}
 }
 

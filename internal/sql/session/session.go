@@ -101,6 +101,9 @@ type Session struct {
 	lastRunTraits Traits
 	// statementRows holds the rows that the running statement must lock.
 	statementRows []rowlock.Key
+	// statementRowDepth is the sqlite.RowChange.GetDepth of statementRows, if a write has added any.
+	statementRowDepth int
+	lastRtreeDeletion rtreeDeletion
 	// shadowTables is nil until loadShadowTables.
 	shadowTables       map[string]shadowTable
 	recordsChangedRows bool

@@ -2,17 +2,36 @@ package session
 
 import (
 	"quorate/internal/query"
+	"quorate/internal/sql/rowlock"
+	"quorate/internal/sql/sqlite"
 	"quorate/internal/sql/syntax"
 )
 
 // shadowTable is named after its virtual table, followed by suffix.
 type shadowTable struct{ virtualTable, suffix string }
 
-// recordChangedVirtualRow follows the deletion of rowid from shadow, or its update. Some shadow tables have one row
-// for each row of their virtual table. That of an R-Tree is ignored, because a write also replaces the rows of its neighbors.
-func (s *Session) recordChangedVirtualRow(shadow shadowTable, rowid int64) {
-	if shadow.suffix == "_content" || shadow.suffix == "_docsize" {
-		s.ChangedRows.AddKey(hashKeyValue(hashTableName(shadow.virtualTable), query.NewInteger(rowid)))
+// rtreeDeletion identifies the last deletion from the shadow table _rowid of an R-Tree.
+type rtreeDeletion struct {
+	key rowlock.Key
+	// totalChanges is sqlite.Counters.TotalChanges, which increases at the end of each statement of the module.
+	totalChanges int64
+}
+
+// recordChangedVirtualRow follows change in shadow. Some shadow tables have one row for each row of their virtual table.
+// An R-Tree runs DELETE for a changed row, and REPLACE for a neighbor that only moves to another node.
+func (s *Session) recordChangedVirtualRow(shadow shadowTable, change *sqlite.RowChange) {
+	getKey := func(rowid int64) rowlock.Key {
+		return hashKeyValue(hashTableName(shadow.virtualTable), query.NewInteger(rowid))
+	}
+	switch isInsertion := change.Operation == sqlite.ActionInsert; {
+	case (shadow.suffix == "_content" || shadow.suffix == "_docsize") && !isInsertion:
+		s.ChangedRows.AddKey(getKey(change.OldRowid))
+	case shadow.suffix != "_rowid":
+	case change.Operation == sqlite.ActionDelete:
+		s.lastRtreeDeletion = rtreeDeletion{getKey(change.OldRowid), s.Counters().TotalChanges}
+		s.ChangedRows.AddKey(s.lastRtreeDeletion.key)
+	case isInsertion && s.lastRtreeDeletion == (rtreeDeletion{getKey(change.NewRowid), s.Counters().TotalChanges}):
+		s.ChangedRows.RemoveLastKey(s.lastRtreeDeletion.key)
 	}
 }
 

@@ -30,6 +30,7 @@ const (
 	ActionDetach            Action = 25
 	ActionAlterTable        Action = 26
 	ActionAnalyze           Action = 28
+	ActionDropVirtualTable  Action = 30
 	ActionFunction          Action = 31
 	ActionSavepoint         Action = 32
 	ActionRecursive         Action = 33

@@ -9,6 +9,7 @@ import (
 	"quorate/internal/platform/codec"
 	"quorate/internal/query"
 	"quorate/internal/sql/idempotency"
+	"quorate/internal/sql/syntax"
 	"quorate/internal/sql/writer"
 )
 
@@ -73,6 +74,9 @@ func (t *Transaction) importLog(encoded string) error {
 		return err
 	}
 	t.claims.firstDefinitionVersion = origin.definitionVersion
+	if !t.options.ReadOnly {
+		t.deferredQueries = findQueriesWithoutLocks(t.log.Request.Statements)
+	}
 	reserved, err := t.manager.takeOver(t.claims.ctx, t.log.Environment.Seed, t.claims.epoch)
 	if err != nil {
 		return err
@@ -83,8 +87,20 @@ func (t *Transaction) importLog(encoded string) error {
 	return nil
 }
 
-// resumeLocked follows a first run of the imported log, which has reserved its rowids and compared its
-// results. It runs the log again to lock its rows.
+// findQueriesWithoutLocks returns the indexes of the statements that change nothing and take no exclusive lock.
+func findQueriesWithoutLocks(statements []query.Statement) map[int]bool {
+	indexes := map[int]bool{}
+	for index := range statements {
+		analysis := syntax.GetAnalysis(&statements[index])
+		if analysis.Verb == query.VerbSelect && !analysis.HasManyStatements && !syntax.SQLite.Summarize(statements[index].SQL).LocksRows {
+			indexes[index] = true
+		}
+	}
+	return indexes
+}
+
+// resumeLocked follows a first run of the imported log, which has reserved its rowids. It runs the log again to
+// lock its rows, and only then with t.deferredQueries, because a new leader keeps the rows for a limited time.
 func (t *Transaction) resumeLocked(encodedBytes int) error {
 	if err := t.reserveLogBytes(int64(encodedBytes + len(t.log.Observations)*loggedStatementBytes)); err != nil {
 		return err
@@ -97,6 +113,14 @@ func (t *Transaction) resumeLocked(encodedBytes int) error {
 	}
 	t.claims.owner.IsRelocking = true
 	defer func() { t.claims.owner.IsRelocking = false }()
+	if err := t.relockRowsLocked(); err != nil || len(t.deferredQueries) == 0 {
+		return err
+	}
+	t.deferredQueries = nil
+	return t.relockRowsLocked()
+}
+
+func (t *Transaction) relockRowsLocked() error {
 	err := errOutdated
 	for errors.Is(err, errOutdated) { // Each repetition has locked a further row.
 		err = t.attachLatestLocked(&t.claims)

@@ -40,6 +40,8 @@ type Transaction struct {
 	isEndedByOrigin bool
 
 	log writer.Command
+	// deferredQueries holds the indexes of the logged queries that a resumption skips until it has locked its rows.
+	deferredQueries map[int]bool
 	// logBytes estimates the size of log. It is reserved in Database.SessionMemory.
 	logBytes                     int64
 	hasWritten, hasLoggedLastRun bool

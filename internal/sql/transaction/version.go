@@ -34,7 +34,7 @@ func (t *Transaction) replayLogLocked(replayLocker session.RowLocker) error {
 	connection.Session.ReadOnly, connection.Session.Locker = t.options.ReadOnly, replayLocker
 	t.enableSavepointsLocked()
 	connection.Session.SetLimits(connection.GetLimits())
-	if err := t.connection.digester.ReplayTransaction(connection.Session, &t.log); err != nil {
+	if err := t.connection.digester.ReplayStatements(connection.Session, &t.log, t.deferredQueries); err != nil {
 		return err
 	}
 	t.recordWritesLocked()

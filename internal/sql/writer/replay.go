@@ -78,8 +78,17 @@ func (d *Digester) HashOutcome(outcome query.Outcome) {
 // ReplayTransaction runs the statements of command again, in the open transaction of connection.
 // It returns a failure of query.ClassConflict if a result differs from its observation.
 func (d *Digester) ReplayTransaction(connection *session.Session, command *Command) error {
+	return d.ReplayStatements(connection, command, nil)
+}
+
+// ReplayStatements is ReplayTransaction without the statements whose indexes are in skippedIndexes. They must have no effect.
+func (d *Digester) ReplayStatements(connection *session.Session, command *Command, skippedIndexes map[int]bool) error {
 	environment := command.Environment
 	for index, observed := range command.Observations {
+		if skippedIndexes[index] {
+			connection.ApplyCounters(&command.Request.Statements[index])
+			continue
+		}
 		environment.Ordinal, environment.UnixMilliseconds, environment.Rowids = index, observed.UnixMilliseconds, observed.Rowids
 		d.StartStatement(nil, observed.RowLimit)
 		outcome, err := connection.Run(&command.Request.Statements[index], &environment, d)

@@ -11,6 +11,9 @@ import (
 // minLockedAttemptCount is the number of attempts that a write gets however long its waits take together.
 const minLockedAttemptCount = 8
 
+// minPriorityWaitCount is the first wait at which a write gets priority if its earlier ones took rowlock.LeaseDuration.
+const minPriorityWaitCount = 3
+
 // RowClaim holds the row locks of a command between its attempts.
 type RowClaim struct {
 	writer *Writer
@@ -19,7 +22,8 @@ type RowClaim struct {
 	ownLocks      rowlock.Owner
 	waitCount     int
 	firstWaitTime time.Time
-	endPriority   func() // It is nil unless the claim has priority.
+	longestWait   time.Duration
+	endPriority   func() (isOvertaken bool) // It is nil unless the claim has priority.
 }
 
 // NewRowClaim returns a claim without locks of its own. The caller must call Release.
@@ -46,22 +50,25 @@ func (c *RowClaim) getOwner() *rowlock.Owner {
 
 // Wait locks the rows that the last attempt has changed. It must not run in a step.
 //
-// A write can need other locked rows at each attempt. It then gets priority over new lockers. Once its waits
-// together have lasted for the lock timeout, one last attempt ignores the revocable locks, which must cause no failure.
+// A write can need other locked rows at each attempt. It then gets priority over new lockers, for twice its longest wait.
+// Once its waits together have lasted for the lock timeout, it ignores the revocable locks, which must cause no failure.
+// It then fails if new lockers have overtaken its priority, because it could otherwise wait forever.
 func (c *RowClaim) Wait(ctx context.Context) error {
 	database, request, owner := c.writer.database, &c.blocked.command.Request, c.blocked.locks.owner
 	owner.Timeout = request.GetLockTimeout()
 	lockTimeout := database.RowLocks.GetTimeout(owner)
-	if owner.IgnoresRevocableLocks {
-		owner.IgnoresRevocableLocks, c.waitCount = false, 0
-		c.releasePriority()
-		return rowlock.NewStarvationError(lockTimeout)
-	}
+	startTime := time.Now()
 	if c.waitCount++; c.waitCount == 1 {
-		c.firstWaitTime = time.Now()
+		c.firstWaitTime, c.longestWait = startTime, 0
 	}
-	if c.waitCount+1 >= minLockedAttemptCount && c.endPriority == nil {
-		c.endPriority = database.RowLocks.PrioritizeOwner(owner, c.blocked.locks.keys)
+	if c.waitCount+1 >= minLockedAttemptCount || c.waitCount >= minPriorityWaitCount && startTime.Sub(c.firstWaitTime) >= rowlock.LeaseDuration {
+		endPrevious := c.endPriority
+		c.endPriority = database.RowLocks.PrioritizeOwner(owner, c.blocked.locks.keys, max(2*c.longestWait, rowlock.LeaseDuration))
+		if isOvertaken := endPrevious != nil && endPrevious(); isOvertaken && owner.IgnoresRevocableLocks {
+			owner.IgnoresRevocableLocks, c.waitCount = false, 0
+			c.releasePriority()
+			return rowlock.NewStarvationError(lockTimeout)
+		}
 	}
 	if request.StatementTimeout > 0 {
 		var cancel context.CancelFunc
@@ -69,6 +76,7 @@ func (c *RowClaim) Wait(ctx context.Context) error {
 		defer cancel()
 	}
 	_, err := database.LockRows(ctx, owner, c.blocked.locks.keys, rowlock.ModeWrite)
+	c.longestWait = max(c.longestWait, time.Since(startTime))
 	owner.IgnoresRevocableLocks = c.waitCount+1 >= minLockedAttemptCount && time.Since(c.firstWaitTime) >= lockTimeout
 	if err != nil {
 		c.releasePriority()
