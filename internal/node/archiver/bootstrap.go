@@ -51,12 +51,14 @@ func FindBootstrapVeto(ctx context.Context, options Options, clusterName string,
 }
 
 // findLastWritten returns the history that ends last, and those that were written at the same time as it.
-func findLastWritten(histories []*archive.History) []*archive.History {
+// A history that another continues is earlier, whatever the clock of its writer said.
+func findLastWritten(all []*archive.History) []*archive.History {
+	histories := slices.DeleteFunc(slices.Clone(all), func(history *archive.History) bool { return slices.ContainsFunc(all, history.IsContinuedBy) })
 	if len(histories) == 0 {
 		return nil
 	}
 	last := slices.MaxFunc(histories, func(first, second *archive.History) int { return first.Head.EndTime.Compare(second.Head.EndTime) })
-	return slices.DeleteFunc(slices.Clone(histories), func(history *archive.History) bool {
+	return slices.DeleteFunc(slices.Clone(all), func(history *archive.History) bool {
 		return history != last && !history.IsConcurrentWith(last)
 	})
 }

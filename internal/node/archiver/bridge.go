@@ -57,6 +57,7 @@ func (s *session) putBridge(ctx context.Context, predecessor, history *archive.H
 		if err != nil {
 			return err
 		}
+		entries = archive.CutAtTimeReversal(entries)
 		if err := history.PutBridgeSegment(ctx, entries, &meter); err != nil {
 			return err
 		}

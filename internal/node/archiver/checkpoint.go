@@ -25,7 +25,7 @@ func (s *session) isCheckpointDue(latest *archive.Checkpoint) bool {
 	if report := s.damage.Load(); latest == nil || report != nil && report.checkpointNumber >= head.LastCheckpoint {
 		return true
 	}
-	isOld := time.Since(latest.EndTime) >= min(s.options.CheckpointInterval, s.options.Retention)
+	isOld := time.Since(latest.EndTime).Abs() >= min(s.options.CheckpointInterval, s.options.Retention)
 	hasLongLog := int64(head.RecentLogBytes) >= max(minCheckpointLogBytes, latest.SizeBytes()/logCostFactor)
 	return head.LastIndex > latest.EndIndex && (isOld || hasLongLog) || s.isRewriteDue(latest)
 }

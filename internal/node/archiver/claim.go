@@ -14,6 +14,7 @@ func (s *session) claimEntries(ctx context.Context, firstIndex, commitIndex uint
 	if err != nil {
 		return nil, fmt.Errorf("read entry %d: %w", firstIndex, err)
 	}
+	entries = archive.CutAtTimeReversal(entries)
 	proposed := archive.NewClaim(entries)
 	claim, err := s.history.ClaimSegment(ctx, firstIndex, proposed)
 	if err != nil || claim == proposed {

@@ -87,9 +87,12 @@ func (s *session) openHistory(ctx context.Context) (err error) {
 }
 
 // continueHistory makes the session extend history, which ends at lastIndex, and repair its known damage.
-func (s *session) continueHistory(ctx context.Context, history *archive.History, lastIndex uint64) error {
+func (s *session) continueHistory(ctx context.Context, history *archive.History, lastIndex uint64) (err error) {
 	s.history, s.head = history, history.Head
 	s.head.LastIndex = lastIndex
+	if s.timeJumps, err = history.ReadTimeJumps(ctx); err != nil {
+		return err
+	}
 	if err := s.putBridges(ctx); err != nil {
 		return err
 	}

@@ -52,7 +52,7 @@ func (m *maintenance) runRound(ctx context.Context) error {
 	if err := m.writeCheckpointIfDue(ctx); err != nil {
 		return fmt.Errorf("write a checkpoint: %w", err)
 	}
-	if err := m.deleteExpired(ctx); err != nil {
+	if err := m.deleteExpired(ctx, time.Now()); err != nil {
 		return fmt.Errorf("delete expired objects: %w", err)
 	}
 	m.maintenanceError.Store(nil)
@@ -126,17 +126,21 @@ func (m *maintenance) findOldestBaseIndex(ctx context.Context) uint64 {
 }
 
 // deleteExpired keeps the newest checkpoint from before the retention period, and everything after it.
-func (m *maintenance) deleteExpired(ctx context.Context) error {
-	cutoff, kept := time.Now().Add(-m.options.Retention), m.checkpoints
-	for len(kept) > 1 && kept[1].EndTime.Before(cutoff) {
-		kept = kept[1:]
+func (m *maintenance) deleteExpired(ctx context.Context, now time.Time) error {
+	cutoff, kept := m.computeRetentionCutoff(now), m.checkpoints
+	for offset, name := range m.checkpoints {
+		if name.EndTime.Before(cutoff) {
+			kept = m.checkpoints[offset:]
+		} else if !name.EndTime.After(now) { // A checkpoint from a clock that was ahead expires with the next one.
+			break
+		}
 	}
 	if len(kept) == 0 {
 		return errors.New("the store does not list the checkpoint that it accepted")
 	}
 	// Each deletion lists the whole log, so it waits until a part of the retention period has expired.
 	const deletionsPerRetention = 50
-	if kept[0].Number > m.checkpoints[0].Number && kept[0].EndTime.Sub(m.checkpoints[0].EndTime) >= m.options.Retention/deletionsPerRetention {
+	if kept[0].Number > m.checkpoints[0].Number && kept[0].EndTime.Sub(m.checkpoints[0].EndTime).Abs() >= m.options.Retention/deletionsPerRetention {
 		if err := m.updateHead(ctx, func(head *archive.Head) { head.FirstCheckpoint = kept[0].Number }); err != nil {
 			return err
 		}

@@ -42,8 +42,9 @@ type session struct {
 	// storedMembers holds the incarnations that this session last stored in the history.
 	storedMembers []string
 
-	headMutex sync.Mutex // Guards head, and orders its uploads.
+	headMutex sync.Mutex // Guards head and timeJumps, and orders their uploads.
 	head      archive.Head
+	timeJumps archive.TimeJumps
 }
 
 // run always returns an error.
@@ -108,6 +109,9 @@ func (s *session) shipLog(ctx context.Context, startTime time.Time) error {
 		}
 		lastIndex = entries[len(entries)-1].Index
 		s.updateStatus(func(status *api.Archive) { status.ArchivedIndex = lastIndex })
+	}
+	if err := s.recordTimeJump(ctx, startTime); err != nil {
+		return err
 	}
 	return s.updateHead(ctx, func(head *archive.Head) {
 		head.LastIndex, head.EndTime = lastIndex, startTime

@@ -29,10 +29,13 @@ func (h *History) DeleteBridge(ctx context.Context) error {
 // linkPredecessor sets c.bridge, and c.predecessor if that is among earlier and no entry between the two is missing.
 func (c *Coverage) linkPredecessor(ctx context.Context, earlier []Coverage) (err error) {
 	position := slices.IndexFunc(earlier, func(other Coverage) bool { return other.IsContinuedBy(c.History) })
-	if position < 0 || c.Head.FirstCheckpoint > 1 { // Retention has deleted the start of the log.
+	if position < 0 {
 		return nil
 	}
 	predecessor := earlier[position]
+	if c.Head.FirstCheckpoint > 1 { // Retention has deleted the start of the log.
+		return c.loadEarliestTime(ctx, predecessor.Head)
+	}
 	if c.bridge, err = c.ListBridge(ctx); err != nil {
 		return err
 	}
@@ -40,7 +43,7 @@ func (c *Coverage) linkPredecessor(ctx context.Context, earlier []Coverage) (err
 	if hasCheckpoint && predecessor.LastIndex <= c.Head.StartIndex && len(c.findGaps(c.bridge, predecessor.LastIndex, c.Head.StartIndex)) == 0 {
 		c.predecessor = &predecessor
 	}
-	return c.loadRecoveries(ctx)
+	return cmp.Or(c.loadRecoveries(ctx), c.loadEarliestTime(ctx, predecessor.Head))
 }
 
 // isBridged reports whether target follows the end of a linked predecessor.

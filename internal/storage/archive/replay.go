@@ -37,13 +37,9 @@ type logReplay struct {
 	lowestCounts  pagestore.PageCounts
 }
 
-func (r *logReplay) run(ctx context.Context, progress Progress) error {
+func (r *logReplay) run(ctx context.Context, segments []Segment, progress Progress) error {
 	if r.target.Index > 0 && r.target.Index == r.position.Index {
 		return nil
-	}
-	segments, err := r.coverage.listSegmentsSince(ctx, r.source, r.position.Index+1)
-	if err != nil {
-		return err
 	}
 	allSegments, segments := segments, removeContainedSegments(segments)
 	if last := slices.IndexFunc(segments, r.holdsTarget); last >= 0 {
@@ -56,7 +52,7 @@ func (r *logReplay) run(ctx context.Context, progress Progress) error {
 		}
 	}
 	addFinished := progress("Log segments", int64(len(segments)), false)
-	err = fetchInOrder(ctx, segments, r.coverage.ReadSegment, func(segment Segment, entries []Entry) error {
+	err := fetchInOrder(ctx, segments, r.coverage.ReadSegment, func(segment Segment, entries []Entry) error {
 		if segment.FirstIndex > r.position.Index+1 {
 			return r.coverage.newGapError(r.position.Index+1, segment.FirstIndex-1)
 		}
@@ -129,7 +125,7 @@ func (r *logReplay) applyPart(ctx context.Context, entry Entry) error {
 	}
 	switch isExcluded := header.IsFinal && r.isAfterTarget(header.UnixMilliseconds); {
 	case isExcluded && entry.Index <= r.checkpoint.EndIndex:
-		return fmt.Errorf("the leaders' clocks disagree around %s; use --index %d", r.target, entry.Index-1)
+		return newClockError(r.target, entry.Index)
 	case isExcluded:
 		return errTargetReached
 	case header.IsFinal:
@@ -141,6 +137,10 @@ func (r *logReplay) applyPart(ctx context.Context, entry Entry) error {
 	}
 	r.previous, r.isInChange = &header, !header.IsFinal
 	return r.addOperations(entry.Index, body)
+}
+
+func newClockError(target Target, excludedIndex uint64) error {
+	return fmt.Errorf("the leaders' clocks disagree around %s; use --index %d", target, excludedIndex-1)
 }
 
 // checkSequence verifies that header continues the parts before it.

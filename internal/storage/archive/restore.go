@@ -35,6 +35,24 @@ func (c Coverage) Restore(ctx context.Context, target Target, destination *pages
 	}
 	source := c.findCheckpointSource(target)
 	candidates := slices.DeleteFunc(slices.Clone(source.Checkpoints), func(name CheckpointName) bool { return !target.canStartFrom(name) })
+	var segments []Segment
+	var searchStart uint64
+	if !target.Time.IsZero() && len(candidates) > 0 {
+		var err error
+		searchStart = source.findSearchStart(target, candidates[len(candidates)-1])
+		if segments, err = c.listSegmentsSince(ctx, source.History, searchStart); err != nil {
+			return Position{}, err
+		}
+		excludedIndex, err := c.findFirstExcludedIndex(ctx, segments, target)
+		if err != nil {
+			return Position{}, err
+		}
+		// A leader whose clock is behind gives its checkpoint an earlier time than the changes in it.
+		candidates = slices.DeleteFunc(candidates, func(name CheckpointName) bool { return 0 < excludedIndex && excludedIndex <= name.EndIndex })
+		if len(candidates) == 0 {
+			return Position{}, newClockError(target, excludedIndex)
+		}
+	}
 	var damage error
 	for _, name := range slices.Backward(candidates[max(len(candidates)-maxCheckpointAttempts, 0):]) {
 		checkpoint, err := source.importCheckpoint(ctx, name, destination, progress)
@@ -50,7 +68,13 @@ func (c Coverage) Restore(ctx context.Context, target Target, destination *pages
 			lowestCounts: checkpoint.pageCounts, pendingChunks: checkpoint.chunks, lastChangeIndex: checkpoint.StartIndex,
 			position: Position{Index: checkpoint.StartIndex, SkippedDamage: damage},
 		}
-		err = replay.run(ctx, progress)
+		if segments == nil || checkpoint.StartIndex+1 < searchStart {
+			if segments, err = c.listSegmentsSince(ctx, source.History, checkpoint.StartIndex+1); err != nil {
+				return replay.position, err
+			}
+		}
+		segments = slices.DeleteFunc(segments, func(segment Segment) bool { return segment.LastIndex <= checkpoint.StartIndex })
+		err = replay.run(ctx, segments, progress)
 		return replay.position, err
 	}
 	return Position{}, cmp.Or(damage, errors.Join(c.findMissingCheckpoints()...), fmt.Errorf("%s; `quorate archive list` shows any other history", c))

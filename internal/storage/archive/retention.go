@@ -106,7 +106,7 @@ func (h *History) eraseSegmentsEndingAt(ctx context.Context, index uint64) error
 
 // Delete deletes the whole history.
 func (h *History) Delete(ctx context.Context) error {
-	names := []string{unfinishedCheckpointName, membersName, damageRecordName, replacedClustersName, recoveriesName, sweepCursorName}
+	names := []string{unfinishedCheckpointName, membersName, damageRecordName, replacedClustersName, recoveriesName, timeJumpsName, sweepCursorName}
 	if err := h.deleteObjects(ctx, "", names); err != nil {
 		return err
 	}

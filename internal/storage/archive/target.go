@@ -46,6 +46,8 @@ type Coverage struct {
 	// predecessor, if set, holds the states before this history, and bridge the entries between the two.
 	predecessor *Coverage
 	bridge      []Segment
+	// earliestTime, if not zero, is the first time of a history whose clock was behind that of its predecessor.
+	earliestTime time.Time
 }
 
 // String describes the range for a message.
@@ -143,7 +145,8 @@ func SelectHistory(coverages []Coverage, target Target) (Coverage, error) {
 	case 1:
 		// A cluster that stopped just before the target may be the one that the operator means.
 		if !slices.ContainsFunc(coverages, func(other Coverage) bool {
-			return other.IsConcurrentWith(candidates[0].History) && (target.Time.IsZero() || target.Time.After(other.Head.StartTime))
+			return other.IsConcurrentWith(candidates[0].History) && (target.Time.IsZero() || target.Time.After(other.Head.StartTime)) ||
+				other.hasReplacedBefore(candidates[0], target)
 		}) {
 			return candidates[0], nil
 		}
