@@ -21,6 +21,7 @@ type restoreFlags struct {
 	overwrite            bool
 	checksum, outputPath string
 	archive              readArchiveFlags
+	previousArchive      archiveFlags
 	target               archive.Target
 	cacheMiB             uint16
 }
@@ -34,6 +35,8 @@ func newRestoreCommand() *cobra.Command {
 	command.Flags().BoolVar(&flags.overwrite, "overwrite", false, "replace the cluster's database even if it has tables, or the --output file")
 	command.Flags().StringVar(&flags.checksum, "checksum", "", "refuse FILE unless it has this `SHA256`, which quorate backup printed")
 	flags.archive.register(command.Flags())
+	command.Flags().StringVar(&flags.previousArchive.url, "previous-archive-url", "", "`URL` of the archive that the cluster had before --archive-url")
+	command.Flags().StringVar(&flags.previousArchive.keyFile, "previous-archive-key-file", "", "`FILE` with the secret of --previous-archive-url")
 	command.Flags().Var(timeFlag{&flags.target.Time}, "time", "restore the archived changes before this RFC 3339 `TIME` (default: all)")
 	command.Flags().Uint64Var(&flags.target.Index, "index", 0, "restore the archived changes up to this log `INDEX`")
 	command.Flags().StringVar(&flags.outputPath, "output", "", "write the archived state to the SQLite `FILE` instead of a cluster")
@@ -44,7 +47,7 @@ func newRestoreCommand() *cobra.Command {
 
 // refuseArchiveFlagsWithFile runs before the environment is applied, so QUORATE_ARCHIVE_URL may stay set.
 func refuseArchiveFlagsWithFile(command *cobra.Command, arguments []string) error {
-	names := []string{"archive-url", "history", "time", "index", "output"}
+	names := []string{"archive-url", "previous-archive-url", "history", "time", "index", "output"}
 	if index := slices.IndexFunc(names, command.Flags().Changed); index >= 0 && len(arguments) > 0 {
 		return fmt.Errorf("--%s restores from an archive and cannot be combined with FILE", names[index])
 	}
@@ -132,12 +135,28 @@ func (f *restoreFlags) selectHistory(command *cobra.Command) (archive.Coverage, 
 		return archive.Coverage{}, errors.New("--index is 0, expected at least 1")
 	case command.Flags().Changed("output") && (f.outputPath == "" || f.outputPath == standardStreamPath):
 		return archive.Coverage{}, fmt.Errorf("--output is %q, expected a file name", f.outputPath)
+	case f.previousArchive.url != "":
+		return f.selectHistoryWithPrevious(command)
+	case f.previousArchive.keyFile != "":
+		return archive.Coverage{}, errors.New("--previous-archive-key-file needs --previous-archive-url")
 	}
 	coverages, err := f.archive.listCoverage(command)
 	if err != nil {
 		return archive.Coverage{}, err
 	}
 	return archive.SelectHistory(coverages, f.target)
+}
+
+func (f *restoreFlags) selectHistoryWithPrevious(command *cobra.Command) (archive.Coverage, error) {
+	current, err := f.archive.openArchive()
+	if err != nil {
+		return archive.Coverage{}, err
+	}
+	previous, err := f.previousArchive.openArchive()
+	if err != nil {
+		return archive.Coverage{}, fmt.Errorf("open --previous-archive-url: %w", err)
+	}
+	return current.SelectHistoryWithPrevious(command.Context(), previous, f.archive.history, f.target)
 }
 
 // checkDestination reports before the download what would make the last step fail.

@@ -117,6 +117,9 @@ func (n *Node) archiveTerm(ctx context.Context, state *replicator.State) {
 		DiscardedClusterIDs: n.config.DiscardedClusterIDs,
 	}
 	leadership.Recoveries, leadership.RecoveryTimes = n.listRecoveries()
+	if len(n.config.Join) == 0 {
+		leadership.RestoredIndex = uint64(n.identity.Restored.LastIndex)
+	}
 	if n.identity.Restored.LastIndex == 0 && n.machine.HasAppliedOnlyChangesets() {
 		leadership.EmptyAt = n.startTime
 	}

@@ -3,43 +3,54 @@ package archive_test
 import (
 	"errors"
 	"fmt"
-	"os/exec"
+	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
-	"quorate/api"
-	"quorate/internal/harness/localcluster/clustertest"
+	"quorate/internal/harness/localcluster"
 	"quorate/internal/harness/require"
 )
 
 func TestChangeOfTheArchiveURLLeavesNoGap(t *testing.T) {
 	t.Parallel()
-	previous, next := t.TempDir(), t.TempDir()
-	f := startFixture(t, 1, selectDirectory(previous))
-	f.executeSQL(createNotes)
-	f.executeSQL("CREATE TABLE blobs AS SELECT randomblob(1 << 20) AS content FROM generate_series(1, 14)")
-	f.waitForArchive()
-	require.NoError(t, f.Nodes()[0].Terminate(f.newContext()))
-	// At this rate, the first checkpoint reads several versions of the database.
-	f.environment = []string{selectDirectory(next), "QUORATE_ARCHIVE_MIB_PER_SECOND=1"}
-	f.startCluster()
-	afterChange := formatNow()
-	f.executeSQL("INSERT INTO notes VALUES ('second')")
-	f.waitForStatus(func(status api.Status) bool { return !status.Archive.CompleteUntil.IsZero() })
-
-	var violation error
-	for _, directory := range []string{previous, next} {
-		output, err := exec.CommandContext(f.newContext(), clustertest.BuildBinary(t), "restore", "--archive-url", "file://"+directory,
-			"--time", afterChange, "--output", filepath.Join(t.TempDir(), "restored.db")).CombinedOutput()
-		if err == nil {
-			violation = nil
-			break
-		}
-		if !strings.Contains(string(output), "does not cover") {
-			t.Fatalf("restore from %s: %v: %s", directory, err, output)
-		}
-		violation = errors.Join(violation, fmt.Errorf("restore from %s: %s", directory, output))
+	for _, nodeCount := range []int{1, 3} {
+		t.Run(fmt.Sprint(nodeCount, " nodes"), func(t *testing.T) {
+			t.Parallel()
+			previous, next, previousKey, nextKey := t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "key"), filepath.Join(t.TempDir(), "key")
+			require.NoError(t, os.WriteFile(previousKey, []byte(strings.Repeat("a", 40)), 0o600))
+			require.NoError(t, os.WriteFile(nextKey, []byte(strings.Repeat("b", 40)), 0o600))
+			f := startFixture(t, nodeCount, selectDirectory(previous), "QUORATE_ARCHIVE_KEY_FILE="+previousKey)
+			f.executeSQL(createNotes)
+			f.executeSQL("CREATE TABLE blobs AS SELECT randomblob(1 << 20) AS content FROM generate_series(1, 9)")
+			notes, notesByTime := "first", map[string]string{formatNow(): "first"}
+			f.waitForArchive()
+			// At this rate, the first checkpoint reads several versions of the database.
+			f.environment = []string{selectDirectory(next), "QUORATE_ARCHIVE_KEY_FILE=" + nextKey, "QUORATE_ARCHIVE_MIB_PER_SECOND=1"}
+			leader, followers, err := f.FindVoters(f.newContext())
+			require.NoError(t, err)
+			var duringChange string
+			for _, node := range slices.Concat(followers, []*localcluster.Node{leader}) {
+				require.NoError(t, node.Terminate(f.newContext()))
+				if duringChange = formatNow(); nodeCount == 1 { // The node loses the progress of its archive.
+					require.NoError(t, node.PowerOff())
+				}
+				notesByTime[duringChange] = notes
+				require.NoError(t, errors.Join(node.Start(), f.WaitForFullStrength(f.newContext())))
+				f.executeSQL("INSERT INTO notes VALUES ('next')")
+				notes += ",next"
+				notesByTime[formatNow()] = notes
+			}
+			f.executeSQL("DELETE FROM notes")
+			f.waitForArchive()
+			for targetTime, expected := range notesByTime {
+				f.expectRestoredText(selectNotes, expected,
+					"--time", targetTime, "--previous-archive-url", "file://"+previous, "--previous-archive-key-file", previousKey)
+			}
+			if f.expectIntactHistories(1); nodeCount == 1 {
+				f.runCommand(false, "--previous-archive-url", "restore", "--time", duringChange, "--output", filepath.Join(t.TempDir(), "restored.db"))
+			}
+		})
 	}
-	require.KnownBug(t, "core-10", violation)
 }

@@ -68,6 +68,9 @@ type Leadership struct {
 	Term        uint64
 	// EmptyAt, if not zero, is a time at which the node had no log. Its entry 1 then follows an empty database.
 	EmptyAt time.Time
+	// RestoredIndex is the last index that a standalone node had at its start. After a graceful stop, the archive of the
+	// previous process ends there.
+	RestoredIndex uint64
 	// Recoveries holds, by the ID of each cluster that `quorate recover` replaced, the survivor's last entry without
 	// its data. The term is 0 if an earlier release ran the command.
 	Recoveries map[string]archive.Entry

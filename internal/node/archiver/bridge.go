@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -28,7 +29,19 @@ func (s *session) putBridges(ctx context.Context) error {
 		}
 		history, head = predecessor, predecessor.Head
 	}
-	return nil
+	return s.putBridgeFromOtherArchive(ctx)
+}
+
+// putBridgeFromOtherArchive starts the bridge at the last entry that the cluster has archived, if this archive lacks
+// that entry, as after a change of --archive-url. A restore compares it with the end of the other archive.
+func (s *session) putBridgeFromOtherArchive(ctx context.Context) error {
+	archivedIndex := cmp.Or(s.GetStatus().ArchivedIndex, s.Progress.inherited.ArchivedIndex, s.leadership.RestoredIndex)
+	if s.head.LastCheckpoint > 0 || archivedIndex == 0 || slices.ContainsFunc(s.listedHistories, func(history *archive.History) bool {
+		return history.ID != s.history.ID && history.Head.LastIndex >= archivedIndex
+	}) {
+		return nil
+	}
+	return s.putBridgeEntries(ctx, s.history, archivedIndex-1, s.head.StartIndex)
 }
 
 // putBridge stores in history the entries from the end of predecessor to startIndex, or those that an interrupted
@@ -41,7 +54,11 @@ func (s *session) putBridge(ctx context.Context, predecessor, history *archive.H
 	if err != nil {
 		return err
 	}
-	lastIndex := last.Index
+	return s.putBridgeEntries(ctx, history, last.Index, startIndex)
+}
+
+// putBridgeEntries extends the bridge of history to startIndex. An empty bridge begins after lastIndex.
+func (s *session) putBridgeEntries(ctx context.Context, history *archive.History, lastIndex, startIndex uint64) error {
 	stored, err := history.ListBridge(ctx)
 	if err != nil {
 		return err

@@ -166,7 +166,7 @@ func (m *maintenance) deleteExpiredHistories(ctx context.Context, cutoff time.Ti
 			return err
 		}
 	}
-	if m.getHead().Predecessor == "" {
+	if m.getHead().StartIndex == 0 {
 		return nil
 	}
 	return m.history.DeleteBridge(ctx)

@@ -28,22 +28,30 @@ func (h *History) DeleteBridge(ctx context.Context) error {
 
 // linkPredecessor sets c.bridge, and c.predecessor if that is among earlier and no entry between the two is missing.
 func (c *Coverage) linkPredecessor(ctx context.Context, earlier []Coverage) (err error) {
-	position := slices.IndexFunc(earlier, func(other Coverage) bool { return other.IsContinuedBy(c.History) })
-	if position < 0 {
-		return nil
+	hasWholeLog := c.Head.FirstCheckpoint <= 1 // Otherwise retention has deleted its start.
+	if hasWholeLog && c.Head.StartIndex > 0 {
+		if c.bridge, err = c.ListBridge(ctx); err != nil {
+			return err
+		}
 	}
-	predecessor := earlier[position]
-	if c.Head.FirstCheckpoint > 1 { // Retention has deleted the start of the log.
-		return c.loadEarliestTime(ctx, predecessor.Head)
+	position := slices.IndexFunc(earlier, func(other Coverage) bool { return other.archive == c.archive && other.IsContinuedBy(c.History) })
+	if position >= 0 {
+		predecessor := earlier[position]
+		if hasWholeLog && predecessor.LastIndex <= c.Head.StartIndex && c.isReachableFrom(predecessor) {
+			c.predecessor = &predecessor
+		}
+		err = cmp.Or(c.loadRecoveries(ctx), c.loadEarliestTime(ctx, predecessor.Head))
 	}
-	if c.bridge, err = c.ListBridge(ctx); err != nil {
+	if err != nil || !hasWholeLog || c.HeadError != nil || c.predecessor != nil {
 		return err
 	}
-	hasCheckpoint := len(predecessor.Checkpoints) > 0 || predecessor.predecessor != nil
-	if hasCheckpoint && predecessor.LastIndex <= c.Head.StartIndex && len(c.findGaps(c.bridge, predecessor.LastIndex, c.Head.StartIndex)) == 0 {
-		c.predecessor = &predecessor
-	}
-	return cmp.Or(c.loadRecoveries(ctx), c.loadEarliestTime(ctx, predecessor.Head))
+	return c.linkOtherArchive(ctx, earlier)
+}
+
+// isReachableFrom reports whether other can restore its last state, and the bridge leads from there to the log of c.
+func (c Coverage) isReachableFrom(other Coverage) bool {
+	_, isRestorable := other.FindStart()
+	return isRestorable && len(c.findGaps(c.bridge, other.LastIndex, c.Head.StartIndex)) == 0
 }
 
 // isBridged reports whether target follows the end of a linked predecessor.

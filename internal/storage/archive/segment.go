@@ -44,8 +44,9 @@ type Segment struct {
 	Largest    Change
 	// FirstOperation is the first change that may belong to an Operation, without its size. Its Index is 0 without one.
 	FirstOperation Change
-	// directory is the full name of the one in which a listing found the segment.
+	// directory is the full name of the one in which a listing found the segment, in archive.
 	directory string
+	archive   *Archive
 }
 
 func formatIndex(index uint64) string { return fmt.Sprintf("%016d", index) }
@@ -88,7 +89,7 @@ func (h *History) listSegmentsIn(ctx context.Context, directory string, minimumI
 				LastIndex: fields[0], FirstIndex: fields[1], LatestTime: time.UnixMilli(int64(fields[2])),
 				Largest:        Change{Index: fields[3], Time: time.UnixMilli(int64(fields[4])), PageCount: fields[5]},
 				FirstOperation: Change{Index: fields[6], Time: time.UnixMilli(int64(fields[7]))},
-				directory:      directory,
+				directory:      directory, archive: h.archive,
 			})
 		}
 	}
@@ -152,7 +153,7 @@ func DecodeEntries(reader *codec.Reader, firstIndex, lastIndex uint64) (entries 
 // ReadSegment returns the entries of segment.
 func (h *History) ReadSegment(ctx context.Context, segment Segment) ([]Entry, error) {
 	var entries []Entry
-	err := h.archive.readObject(ctx, path.Join(segment.directory, segment.formatName()), func(reader *codec.Reader) {
+	err := segment.archive.readObject(ctx, path.Join(segment.directory, segment.formatName()), func(reader *codec.Reader) {
 		content, err := zstdDecoder.DecodeAll(reader.ReadFixed(reader.Len()), nil)
 		if err != nil {
 			reader.Fail("%v", err)

@@ -87,13 +87,24 @@ func (c Coverage) mayCover(target Target) bool {
 // ListCoverage describes the histories whose names start with prefix, oldest first. There is at least one.
 // A complete name selects only that history.
 func (a *Archive) ListCoverage(ctx context.Context, prefix string) ([]Coverage, error) {
-	histories, err := a.ListHistories(ctx)
-	if err != nil {
-		return nil, err
+	return listCoverage(ctx, prefix, a)
+}
+
+func listCoverage(ctx context.Context, prefix string, archives ...*Archive) ([]Coverage, error) {
+	var histories []*History
+	for position, source := range archives {
+		listed, err := source.ListHistories(ctx)
+		if err == nil && len(listed) == 0 {
+			err = errors.New("the archive holds no history; check --archive-url")
+		}
+		if err != nil && position < len(archives)-1 {
+			return nil, fmt.Errorf("read --previous-archive-url: %w", err)
+		} else if err != nil {
+			return nil, err
+		}
+		histories = append(histories, listed...)
 	}
-	if len(histories) == 0 {
-		return nil, errors.New("the archive holds no history; check --archive-url")
-	}
+	slices.SortStableFunc(histories, func(first, second *History) int { return first.Head.StartTime.Compare(second.Head.StartTime) })
 	isCompleteName := slices.ContainsFunc(histories, func(history *History) bool { return history.ID.String() == prefix })
 	var coverages []Coverage
 	for _, history := range histories {
@@ -141,6 +152,9 @@ func SelectHistory(coverages []Coverage, target Target) (Coverage, error) {
 	}
 	switch len(candidates) {
 	case 0:
+		if slices.ContainsFunc(coverages, func(coverage Coverage) bool { return len(coverage.bridge) > 0 && coverage.predecessor == nil }) {
+			descriptions.WriteString("\nIf the cluster had another archive before, pass that as --previous-archive-url.")
+		}
 		return Coverage{}, fmt.Errorf("the archive does not cover %s:%s", target, &descriptions)
 	case 1:
 		// A cluster that stopped just before the target may be the one that the operator means.

@@ -39,7 +39,9 @@ func CutAtTimeReversal(entries []Entry) []Entry {
 	return entries
 }
 
-func (t Target) includesTime(changeTime time.Time) bool { return changeTime.UnixMilli() < t.Time.UnixMilli() }
+func (t Target) includesTime(changeTime time.Time) bool {
+	return changeTime.UnixMilli() < t.Time.UnixMilli()
+}
 
 // findSearchStart returns the index from which a restore of target lists the log. newest is the last checkpoint that it can use.
 func (c Coverage) findSearchStart(target Target, newest CheckpointName) (index uint64) {
