@@ -6,6 +6,9 @@
 - **Fix:** Dates in a list take their type from the left operand and the other constants.
 - **Elsewhere:** `$1 BETWEEN d AND at` was refused, and now has the type of its lower bound. A `UNION ALL` of numeric, float4 and float8 parts now rounds to float4 first.
 - **Tests:** `TestColumnInAListDoesNotDetermineTheTypeOfADate`, `TestValuesFollowPostgreSQLOrAreRefused`.
-- **Undone (sql8-2):** The first use also determined the precision for a while. A model tester (SQL) found that `INSERT ... SELECT $1 ... WHERE r > $1` then stored 32345.70 for 32345.67 in a `NUMERIC`, where PostgreSQL refuses and 0.4.0 is exact. Rounded amounts in existing programs are worse than the missed row. Refusing such a reuse with 42P08 was not tried. `TestParameterThatIsReusedBesideAFloat4` checks the amount, and ends in an expected failure.
-- **Open:** A parameter with trailing spaces that is compared with both `CHAR(n)` and `TEXT` has each column's rule, where PostgreSQL applies that of the first. Treating later uses as text fixed the expected failure `TestKnownBugReusedParameterHasNoPaddedType`, but `$1::varchar IS NULL OR c = $1` and `SET c = $1 WHERE c = $1` then missed their row, so it was dropped.
-- **Also open:** Two literals with trailing spaces before a `CHAR(n)` part of a `UNION` lose them, as in 0.4.0. PostgreSQL has made them text by then. Not attempted; expected failure `TestKnownTranslationBugs/LiteralsBeforePaddedPart`.
+- **Undone (sql8-2):** The first use also determined the precision for a while. A model tester (SQL) found that `INSERT ... SELECT $1 ... WHERE r > $1` then stored 32345.70 for 32345.67 in a `NUMERIC`, where PostgreSQL refuses and 0.4.0 is exact. Rounded amounts in existing programs are worse than the missed row.
+- **Failed attempt:** Treating every later use of a text parameter as `TEXT` made `$1::varchar IS NULL OR c = $1` and `SET c = $1 WHERE c = $1` miss their row.
+- **Second fix:** If the first use is `FLOAT4`, each later use next to a `FLOAT4` has single precision. If the first use is a comparison with `CHAR(n)` or `TEXT`, it decides about trailing spaces in comparisons with the other. Literals that PostgreSQL has made text before a `CHAR(n)` part of a `UNION` keep their spaces. Of 1,430 enumerated statements, 181 more now equal PostgreSQL 15, and none that did in 0.4.0 differs.
+- **Tests:** `TestParameterThatIsReusedBesideAFloat4`, `TestFirstComparisonDeterminesThePaddingOfAParameter`, `TestLiteralsBeforeAPaddedPartKeepTheirSpaces`.
+- **Cost:** Such a statement is translated three times instead of twice before it is cached.
+- **Open:** 106 of those statements still differ. Mostly, PostgreSQL passes the rounded or trimmed value to a `NUMERIC`, `FLOAT8` or text column, and Quorate the value that was sent. `VARCHAR`, `LIKE` and `coalesce` also keep their own rule for spaces. A refusal with 42P08 was not built: it would stop `SET n = $1 WHERE r < $1`, which stores 19.99 correctly in 0.4.0. Expected failure: `TestKnownBugReusedParameterKeepsItsValueForOtherTypes`.

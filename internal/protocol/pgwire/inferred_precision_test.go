@@ -12,7 +12,10 @@ func TestParameterThatIsReusedBesideAFloat4(t *testing.T) {
 		pg: INSERT INTO t VALUES (0.1, NULL)
 		`
 	require.NoError(t, runSteps(t, setup+`pg: INSERT INTO t (n) SELECT $1 FROM t WHERE r < $1 RETURNING n @@ 32345.67 => 32345.67`))
-	require.KnownBug(t, "sql7-2", runSteps(t, setup+`pg: UPDATE t SET n = $1 WHERE r = $1 RETURNING n @@ 0.1 => 0.10`))
+	require.NoError(t, runSteps(t, setup+`pg: UPDATE t SET n = $1 WHERE r = $1 RETURNING n @@ 0.1 => 0.10
+		pg: UPDATE t SET n = $1 WHERE r < $1 RETURNING n @@ 32345.67 => 32345.67
+		pg: SELECT r = $1, $1 = r, r IN ($1, $2), r = coalesce($1, r) FROM t WHERE r BETWEEN $1 AND $1 @@ 0.1 @@ 5 => t|t|t|t
+		pg: SELECT n > $1, r = $1 FROM t @@ 0.1 => t|f`))
 }
 
 func TestColumnInAListDoesNotDetermineTheTypeOfADate(t *testing.T) {
@@ -23,9 +26,33 @@ func TestColumnInAListDoesNotDetermineTheTypeOfADate(t *testing.T) {
 		pg: SELECT d IN ('2026-01-01 23:00', '2020-01-01'::timestamp, z), d IN (NULL, z) IS NULL FROM t => f|t`))
 }
 
-func TestKnownBugReusedParameterHasNoPaddedType(t *testing.T) {
-	require.KnownBug(t, "sql7-2", runSteps(t, `
+func TestFirstComparisonDeterminesThePaddingOfAParameter(t *testing.T) {
+	require.NoError(t, runSteps(t, `
 		pg: CREATE TABLE t (c CHAR(3), s TEXT)
 		pg: INSERT INTO t VALUES ('b', 'a')
-		pg: SELECT count(*) FROM t WHERE s = $1 OR c = $1 AND $2 @@ b  @@ true => 0`))
+		pg: SELECT count(*) FROM t WHERE s = $1 OR c = $1 AND $2 @@ b  @@ true => 0
+		pg: SELECT count(*) FROM t WHERE c = $1 OR s = $1 AND $2 @@ a  @@ true => 1
+		pg: SELECT c = $1 FROM t WHERE s <> $1 AND $2 @@ b  @@ true => t
+		pg: SELECT count(*) FROM t WHERE $1::varchar IS NULL OR c = $1 AND $2 @@ b  @@ true => 1
+		pg: UPDATE t SET c = $1 WHERE c = $1 AND $2 RETURNING s @@ b  @@ true => a`))
+}
+
+func TestLiteralsBeforeAPaddedPartKeepTheirSpaces(t *testing.T) {
+	require.NoError(t, runSteps(t, `
+		pg: SELECT count(*) FROM (SELECT 'a ' UNION SELECT 'a ' UNION SELECT 'a'::char(3)) AS u => 2
+		pg: SELECT count(*) FROM (VALUES ('a ') UNION SELECT 'a'::char(3)) AS u => 2
+		pg: SELECT count(*) FROM (SELECT 'a ' UNION SELECT 'a'::char(3) UNION SELECT 'a ') AS u => 1`))
+}
+
+// PostgreSQL rounds or trims the parameter for the column of its first use, and passes that value to the others.
+func TestKnownBugReusedParameterKeepsItsValueForOtherTypes(t *testing.T) {
+	for _, step := range []string{
+		"pg: SELECT r = $1, d = $1 FROM t @@ 0.1 => t|f",
+		"pg: UPDATE t SET s = $1 WHERE c = $1 AND $2 RETURNING length(s) @@ b  @@ true => 1",
+	} {
+		require.KnownBug(t, "sql7-2", runSteps(t, `
+			pg: CREATE TABLE t (r FLOAT4, d FLOAT8, c CHAR(3), s TEXT)
+			pg: INSERT INTO t VALUES (0.1, 0.1, 'b', 'a')
+			`+step))
+	}
 }

@@ -53,8 +53,6 @@ func TestKnownTranslationBugs(t *testing.T) {
 			pg: INSERT INTO t VALUES (1, NULL), (2, 1)
 			pg: DELETE FROM t WHERE random() < 2
 			pg: SELECT changes() => 2`},
-		{"LiteralsBeforePaddedPart", "sql7-2", `
-			pg: SELECT count(*) FROM (SELECT 'a ' UNION SELECT 'a ' UNION SELECT 'a'::char(3)) AS u => 2`},
 		{"RowCountOfView", "sql7-4", `
 			pg: CREATE TABLE t (n INTEGER)
 			pg: INSERT INTO t VALUES (1)

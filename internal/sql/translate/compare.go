@@ -217,6 +217,7 @@ func (t *translator) prepareComparison(operator string, values []operand) {
 	matchSQLiteReals(values)
 	matchSQLiteClocks(values)
 	t.replaceFloat4Comparison(values)
+	t.applyTextVariants(values)
 	replacePaddedComparison(values)
 	t.convertNumericsToDynamic(types.Any, values)
 	common, first := findCommonType("a comparison", values), values[0]

@@ -202,7 +202,7 @@ func (t *translator) castValue(value operand, target types.Type) operand {
 	case value.Kind == types.Boolean && target.Kind == types.Integer && result.constant == nil && t.isDefinition:
 		result.needsIntegerCast = true
 	}
-	result.Type, result.isReusedParameter = target, false
+	result.Type, result.isReusedParameter, result.isFloat4Parameter = target, false, false
 	return result
 }
 

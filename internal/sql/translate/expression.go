@@ -184,6 +184,7 @@ func (t *translator) lowerParameter(token syntax.Token) operand {
 	}
 	t.reusesParameter = t.reusesParameter || t.parameters[index].isInferred
 	result.isReusedParameter = t.parameters[index].isInferred && t.parameters[index].clauseNumber != t.clauseNumber && result.form != formUntyped && !t.followsClauseOrder
+	result.isFloat4Parameter = result.Kind == types.Float && t.appliedVariants[index] == variantFloat4
 	if t.parameters[index].IsFloat4 {
 		return operand{valueType: valueType{Type: types.Float4}, sql: t.roundToFloat4(result).sql, unroundedSQL: result.sql}
 	}

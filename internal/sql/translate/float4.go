@@ -82,6 +82,7 @@ func widenFloat4(value operand) operand {
 }
 
 func (t *translator) roundToFloat4(value operand) operand {
+	t.inferVariant(value, variantFloat4)
 	return t.convertToFloat4(value, function.Conversion(types.Float4.String()))
 }
 
@@ -111,19 +112,20 @@ func (t *translator) assignFloat4(value operand) operand {
 	if value.form == formStored && (value.Kind == types.Float || t.mustBePreserved(value, types.Float4)) {
 		return t.storeLosslessly(value, types.Float4)
 	}
+	t.inferVariant(value, variantFloat4)
 	return t.convertToFloat4(value, function.CheckedFloat4)
 }
 
 // usesFloat4Operator reports whether an operator on values has single precision. With any other number it has double precision.
 func usesFloat4Operator(values ...operand) bool {
 	return slices.ContainsFunc(values, isFloat4) &&
-		!slices.ContainsFunc(values, func(value operand) bool { return !isFloat4(value) && value.form != formUntyped })
+		!slices.ContainsFunc(values, func(value operand) bool { return !isFloat4(value) && !adaptsToFloat4(value) })
 }
 
 // mergesToFloat4 reports whether an expression that yields one of values is a types.Float4.
 func mergesToFloat4(values []operand) bool {
 	return slices.ContainsFunc(values, isFloat4) && !slices.ContainsFunc(values, func(value operand) bool {
-		return !isFloat4(value) && value.form != formUntyped && value.Kind != types.Integer && value.Kind != types.Numeric
+		return !isFloat4(value) && !adaptsToFloat4(value) && value.Kind != types.Integer && value.Kind != types.Numeric
 	})
 }
 
@@ -146,7 +148,7 @@ func (t *translator) roundAllToFloat4(values []operand) valueType {
 // replaceFloat4Comparison converts, in place, the values of a comparison to double precision numbers with
 // the same result. The first keeps its SQL, so that its index applies.
 func (t *translator) replaceFloat4Comparison(values []operand) {
-	if values[0].form == formUntyped && usesFloat4Operator(values...) {
+	if adaptsToFloat4(values[0]) && usesFloat4Operator(values...) {
 		values[0] = t.roundToFloat4(values[0])
 	}
 	comparesFloat4 := isFloat4(values[0])
@@ -154,7 +156,7 @@ func (t *translator) replaceFloat4Comparison(values []operand) {
 		switch {
 		case !comparesFloat4:
 			values[index] = widenFloat4(value)
-		case isFloat4(value), value.form == formUntyped:
+		case isFloat4(value), adaptsToFloat4(value):
 			values[index] = t.roundToFloat4(value).withKind(types.Float)
 		case value.Kind.IsNumber(), value.Kind == types.Any:
 			values[index] = applyConversion(function.Float4Key, types.Float, t.convertKind(value, types.Float))

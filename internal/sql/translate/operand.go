@@ -88,6 +88,8 @@ type operand struct {
 	isNotNull bool
 	// isReusedParameter marks a placeholder whose kind was inferred in another clause.
 	isReusedParameter bool
+	// isFloat4Parameter marks a placeholder with double precision that has variantFloat4.
+	isFloat4Parameter bool
 	// isVolatile is set if the expression calls a volatile function outside its subqueries.
 	isVolatile bool
 	// isUnrepeatable is set, for an unmarkedTable, if the expression or a subquery calls a volatile function.

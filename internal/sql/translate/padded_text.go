@@ -156,6 +156,18 @@ func mergesToPaddedText(values []operand) bool {
 	return findFirstTyped(values).isPadded && !slices.ContainsFunc(values, func(value operand) bool { return value.Kind != types.Text })
 }
 
+// resolveLeadingLiterals converts the first of column, the values of one column of q, to text if PostgreSQL
+// does so before it reaches a CHAR. That happens in a VALUES list and in the first pair of other parts.
+func (t *translator) resolveLeadingLiterals(q *loweredQuery, column []operand) {
+	leadingCount := len(q.cores[0].rows)
+	if q.cores[0].tree.Rows == nil {
+		leadingCount += len(q.cores[1].rows)
+	}
+	if t.isPostgreSQL && mergesToPaddedText(column) && !slices.ContainsFunc(column[:leadingCount], isPadded) {
+		column[0] = t.convertKind(column[0], types.Text)
+	}
+}
+
 // mergePaddedText is mergeValues for such values.
 func (t *translator) mergePaddedText(values []operand) valueType {
 	merged := valueType{Type: values[slices.IndexFunc(values, isPadded)].Type, isPadded: true}
@@ -163,6 +175,7 @@ func (t *translator) mergePaddedText(values []operand) valueType {
 		if !value.isNull() && (!value.isPadded || value.Type != merged.Type) {
 			merged.Type = types.Type{Kind: types.Text}
 		}
+		t.inferVariant(value, variantPadded)
 		values[index] = removePadding(t.convertKind(value, types.Text))
 	}
 	return merged

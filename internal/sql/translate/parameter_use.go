@@ -22,13 +22,18 @@ func isParameterConflict(err error) bool {
 	return sqlstate.ConvertError(err).Code == codeAmbiguousParameter
 }
 
-// inferInClauseOrder returns declared with the kinds that PostgreSQL infers, or nil if they equal those in
-// inferred. PostgreSQL analyzes result columns before WHERE, and WHERE before SET, but they are lowered the other way around.
+// inferInClauseOrder returns declared with the kinds that PostgreSQL infers, and their variants. The result is nil if
+// the kinds equal those in inferred and no variant matters.
+// PostgreSQL analyzes result columns before WHERE, and WHERE before SET, but they are lowered the other way around.
 // With hasConflict, that order has led to a conflict, which a declared kind avoids unless PostgreSQL has it too.
-func inferInClauseOrder(text string, statement syntax.Statement, declared, inferred []Parameter, hasConflict bool, catalog Catalog) (result []Parameter) {
-	ordered, err := translateStatement(&translation{catalog: catalog, followsClauseOrder: true}, SemanticsPostgreSQL, text, statement, declared)
+func inferInClauseOrder(text string, statement syntax.Statement, declared, inferred []Parameter, hasConflict bool, catalog Catalog) (result []Parameter, variants map[int]typeVariant) {
+	state := &translation{catalog: catalog, followsClauseOrder: true, variantTracker: variantTracker{inferredVariants: map[int]typeVariant{}}}
+	ordered, err := translateStatement(state, SemanticsPostgreSQL, text, statement, declared)
 	if hasConflict && err != nil { // Otherwise an error after the first use of a parameter is irrelevant here.
-		return nil
+		return nil, nil
+	}
+	if variants = state.getRelevantVariants(); variants != nil {
+		result = slices.Clone(declared)
 	}
 	for index, parameter := range ordered.Parameters {
 		if parameter.isInferred && (parameter.Kind != inferred[index].Kind || hasConflict && parameter.Kind != types.Text) {
@@ -38,7 +43,7 @@ func inferInClauseOrder(text string, statement syntax.Statement, declared, infer
 			result[index].Kind = parameter.Kind
 		}
 	}
-	return result
+	return result, variants
 }
 
 // inferParameters calls lower, which lowers a later clause early, if t.followsClauseOrder is set.

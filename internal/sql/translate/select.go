@@ -76,6 +76,7 @@ func (t *translator) mergeCores(q *loweredQuery, convert func(operand) operand) 
 		result.isNotNull = !slices.ContainsFunc(column, func(value operand) bool { return !value.isNotNull })
 		if len(column) > 1 {
 			t.checkEarlyComparison(q, index)
+			t.resolveLeadingLiterals(q, column)
 			result.valueType = t.mergeValues("UNION or VALUES", column)
 		}
 		for rowIndex := 0; convert != nil && rowIndex < len(column); rowIndex++ {

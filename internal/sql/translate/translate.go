@@ -98,8 +98,8 @@ func Translate(semantics Semantics, text string, statement syntax.Statement, par
 	if err != nil && !isParameterConflict(err) || !state.reusesParameter || semantics != SemanticsPostgreSQL {
 		return result, err
 	}
-	if declared := inferInClauseOrder(text, statement, parameters, result.Parameters, err != nil, catalog); declared != nil {
-		return translateStatement(&translation{catalog: catalog}, semantics, text, statement, declared)
+	if declared, variants := inferInClauseOrder(text, statement, parameters, result.Parameters, err != nil, catalog); declared != nil {
+		return translateStatement(&translation{catalog: catalog, variantTracker: variantTracker{appliedVariants: variants}}, semantics, text, statement, declared)
 	}
 	return result, err
 }
@@ -137,6 +137,7 @@ func translateStatement(state *translation, semantics Semantics, text string, st
 // translation is the state that a statement shares with the definitions that it uses.
 type translation struct {
 	constantTracker
+	variantTracker
 	catalog          Catalog
 	unmarked         *unmarkedTable
 	catalogError     error
