@@ -8,6 +8,7 @@ import (
 	"quorate/internal/query"
 	"quorate/internal/sql/rowid"
 	"quorate/internal/sql/syntax"
+	"quorate/internal/sql/translate"
 )
 
 // schemaSQL lists the tables with pages first, SQLite's own last among them, and otherwise keeps the
@@ -80,7 +81,7 @@ func (o schemaObject) formatStatement() string {
 	}
 	// A comment that ends the stored text of a view or index would hide the semicolon.
 	statement, _ := syntax.CutStatement(o.sql)
-	return syntax.MarkSQLiteLike(syntax.JoinCommentLines(statement)) + ";\n"
+	return syntax.MarkSQLiteLike(translate.AddChecksum(syntax.JoinCommentLines(statement))) + ";\n"
 }
 
 // planSections returns one section per table, and the statements that must follow all rows.

@@ -68,9 +68,15 @@ func (t *translator) lowerSchemaChange(statement syntax.Statement) string {
 	case *syntax.CreateIndex:
 		t.lowerCreateIndex(editor, statement)
 	case *syntax.CreateView:
+		if t.isValidTranslation(statement, statement.Name) {
+			break
+		}
 		editor.replaceSpan(statement.Select.Span, t.lowerViewQuery(statement.Select))
 		return t.addDependencyComment(editor.getResult(), statement.Name.EndOffset()-statement.Start)
 	case *syntax.CreateTrigger:
+		if t.isValidTranslation(statement, statement.Name) {
+			break
+		}
 		t.lowerTrigger(editor, statement, t.getRelation(statement.Table))
 		return t.addDependencyComment(editor.getResult(), statement.Name.EndOffset()-statement.Start)
 	case *syntax.Drop:
