@@ -6,7 +6,7 @@
 - Fix: A `DELETE` on a table with its own cascade first counts the selected rows, and reports that number.
 - Tests: `TestValuesFollowPostgreSQLOrAreRefused/RowCountOfCascade`.
 - Costs: Such a `DELETE` evaluates its condition twice.
-- Undone: Adding 0.0 made `abs(-0)` 0, but broke dumped views and existing indexes ([sql7-3](bug-sql7-3.md)). Expected failure: `TestKnownTranslationBugs/AbsoluteValueOfNegativeZero`.
+- `abs(-0)`: Adding 0.0 in the translation broke dumped views and existing indexes ([sql7-3](bug-sql7-3.md)), and was undone. Now the engine's `abs` drops the sign, on every protocol, and no SQL changes (`TestAbsoluteValueOfAFloat`).
 - Open: A second evaluation could count other rows if the statement calls a volatile function or a trigger has `RAISE(IGNORE)`. Those keep SQLite's count (expected failure `TestKnownTranslationBugs/RowCountOfCascade`), and a batch cannot count what an earlier batch has deleted.
 
 | Difference that stays | Reason |

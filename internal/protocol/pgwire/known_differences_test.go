@@ -44,10 +44,6 @@ func TestKnownTranslationBugs(t *testing.T) {
 		{"UnusedInvalidConstant", "query-18", `
 			pg: CREATE TABLE t (n INTEGER)
 			pg: SELECT CASE WHEN n > 0 THEN 1 / 0 END FROM t => error: 22012`},
-		{"AbsoluteValueOfNegativeZero", "query-20", `
-			pg: CREATE TABLE t (r FLOAT8)
-			pg: INSERT INTO t VALUES (0)
-			pg: SELECT abs('-0'::float8), abs(r * -1), abs(r), abs(r - 2) * 2 FROM t => 0|0|0|4`},
 		{"RowCountOfCascade", "query-20", `
 			pg: CREATE TABLE t (id INTEGER PRIMARY KEY, parent INTEGER REFERENCES t ON DELETE CASCADE)
 			pg: INSERT INTO t VALUES (1, NULL), (2, 1)
@@ -58,7 +54,7 @@ func TestKnownTranslationBugs(t *testing.T) {
 			pg: INSERT INTO t VALUES (1)
 			pg: CREATE VIEW v AS SELECT n FROM t
 			pg: CREATE TRIGGER r INSTEAD OF DELETE ON v BEGIN DELETE FROM t WHERE n = old.n; END
-			pg: DELETE FROM v
+			pg: DELETE FROM v WHERE random() < 2
 			pg: SELECT changes() => 1`},
 		{"ForeignKeyCheckedAfterCascades", "query-18", `
 			pg: CREATE TABLE parent (id INTEGER PRIMARY KEY)

@@ -119,6 +119,14 @@ func TestStoredDefinitionKeepsItsResultWhenItIsCreatedAgain(t *testing.T) {
 	}
 }
 
+func TestAbsoluteValueOfAFloat(t *testing.T) {
+	require.NoError(t, runSteps(t, `
+		pg: CREATE TABLE t (r FLOAT8)
+		pg: INSERT INTO t VALUES (0)
+		pg: SELECT abs(r), abs(r - 2) * 2, abs(-3), abs(nullif(r, 0)) IS NULL FROM t => 0|4|3|t
+		pg: SELECT abs('-0'::float8), abs(r * -1) FROM t => 0|0`))
+}
+
 func TestBodyOfAnExplainedSplitTriggerDoesNotRun(t *testing.T) {
 	for _, prefix := range []string{"EXPLAIN", "EXPLAIN ANALYZE", "EXPLAIN (COSTS OFF)"} {
 		f := newOutcomeFixture(t)

@@ -27,6 +27,18 @@ func (c *Conn) replaceMathFunctions(table functionTable) {
 		replaceFunction(table, name, function)
 	}
 	replaceFunction(table, "logFunc", c.computeLogarithm)
+	wrapFunction(table, "absFunc", c.wrapAbsoluteValue)
+}
+
+// wrapAbsoluteValue corrects original, SQLite's abs(), which keeps the sign of -0.
+func (c *Conn) wrapAbsoluteValue(original func(_, _, _ int32)) func(_, _, _ int32) {
+	return func(context, argumentCount, arguments int32) {
+		if argument := c.getArgument(arguments, 0); c.module.Xsqlite3_value_type(argument) == typeReal {
+			c.module.Xsqlite3_result_double(context, math.Abs(c.module.Xsqlite3_value_double(argument)))
+		} else {
+			original(context, argumentCount, arguments)
+		}
+	}
 }
 
 // computeLogarithm implements ln(X), log(X), log10(X), log2(X) and log(B, X). As in SQLite, the result

@@ -89,7 +89,7 @@ func (t *translator) checkStoredDefinitions(relation *Relation, events eventSet)
 	required := relation.auditResults[events].Load()
 	if required == nil {
 		search := &audit{visitedEvents: map[*Relation]eventSet{}}
-		ownColumns, ownZoneUse, aliasCount := t.formColumns, t.timeZoneUse, t.aliasCount
+		ownColumns, ownZoneUse, aliasCount, volatileCount := t.formColumns, t.timeZoneUse, t.aliasCount, t.volatileCount
 		t.formColumns, t.timeZoneUse = nil, ""
 		t.auditRelation(search, relation, events)
 		if search.finding != nil {
@@ -97,7 +97,7 @@ func (t *translator) checkStoredDefinitions(relation *Relation, events eventSet)
 		}
 		t.addWork(0) // The audit has ignored any excess.
 		required = &auditResult{t.formColumns, t.timeZoneUse, search.mayOverflow, search.cascadedNames}
-		t.formColumns, t.timeZoneUse, t.aliasCount = ownColumns, ownZoneUse, aliasCount
+		t.formColumns, t.timeZoneUse, t.aliasCount, t.volatileCount = ownColumns, ownZoneUse, aliasCount, volatileCount
 		if t.catalogError == nil {
 			relation.auditResults[events].Store(required)
 		}

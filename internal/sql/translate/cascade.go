@@ -105,29 +105,6 @@ func (t *translator) checkReturnedRows(target writeTarget, where *syntax.Express
 	}
 }
 
-// CountsSelectedRowsMarker starts a DELETE whose row count includes the selected rows that a cascade deletes first.
-const CountsSelectedRowsMarker = "/* quorate_counts_selected_rows */ "
-
-// formatRowCountMarker returns CountsSelectedRowsMarker if deletion needs it, and otherwise "". A separate
-// count would be wrong after a volatile condition, or if a trigger skips a row with RAISE(IGNORE).
-func (t *translator) formatRowCountMarker(target writeTarget, deletion *syntax.Delete) string {
-	skipsRows := func(r trigger) bool {
-		tokens := syntax.Tokenize(r.text)
-		for index := 2; index < len(tokens); index++ {
-			if tokens[index-2].Is("RAISE") && tokens[index].Is("IGNORE") {
-				return r.Event.Is("DELETE")
-			}
-		}
-		return false
-	}
-	// RETURNING is accepted only if no cascade can delete a selected row.
-	if deletion.Returning != nil || !containsName(t.cascadedNames, target.name) || t.volatileCount > 0 || t.selectsByKey(target, deletion.Where) ||
-		slices.ContainsFunc(target.relation.triggers, skipsRows) {
-		return ""
-	}
-	return CountsSelectedRowsMarker
-}
-
 // selectsByKey reports whether where fixes each column of a PRIMARY KEY or UNIQUE constraint of target, which is a table.
 func (t *translator) selectsByKey(target writeTarget, where *syntax.Expression) bool {
 	table := target.relation.table

@@ -210,8 +210,9 @@ func (t *translator) lowerUpdate(update *syntax.Update, outer *scope) (string, [
 	}
 	from := formatClause("FROM ", t.lowerSources(update.From, target.scope))
 	t.inferParameters(func() { t.lowerFilter(&update.Write, target, update.Where, &update.Ordering) })
-	sourceCount := len(t.sourceNames)
+	sourceCount, earlierVolatileCount := len(t.sourceNames), t.volatileCount
 	assignments := t.lowerAssignments(update.Assignments, target, target.scope)
+	assignedVolatileCount := t.volatileCount - earlierVolatileCount
 	// Only with a FROM clause does SQLite compute all new values before it changes a row.
 	if from == "" && (t.isPostgreSQL && containsName(t.cascadedNames, target.name) && !t.selectsByKey(target, update.Where) ||
 		t.findChangedSource(target, sourceCount) != "" || slices.Contains(t.sourceNames[sourceCount:], "")) {
@@ -221,7 +222,8 @@ func (t *translator) lowerUpdate(update *syntax.Update, outer *scope) (string, [
 		t.formColumns = nil
 	}
 	filter, fields := t.lowerFilter(&update.Write, target, update.Where, &update.Ordering)
-	return target.sql + assignments + from + filter, fields
+	marker := t.formatViewCountMarker(target, &update.Write, "UPDATE", t.volatileCount == assignedVolatileCount && len(update.From) <= 1)
+	return marker + target.sql + assignments + from + filter, fields
 }
 
 func (t *translator) lowerDelete(deletion *syntax.Delete, outer *scope) (string, []field) {
@@ -250,7 +252,7 @@ func (t *translator) lowerInsert(insert *syntax.Insert, outer *scope) (string, [
 		t.refuseChangedConflictKeys(insert.Upserts)
 	}
 	returning, fields := t.lowerReturning(&insert.Write, target)
-	return strings.Join(append(parts, returning), ""), fields
+	return t.formatInsertCountMarker(target, insert) + strings.Join(append(parts, returning), ""), fields
 }
 
 // lowerInsertedRows returns the column list and the query of an INSERT.
