@@ -57,7 +57,11 @@ func (t *translator) inferParameters(lower func()) {
 
 // isDeclaredText reports whether a PostgreSQL client has declared placeholder as text, as JDBC's setString does.
 func (t *translator) isDeclaredText(placeholder operand) bool {
-	return !t.isSQLiteClient && len(placeholder.parameters) == 1 && t.parameters[placeholder.parameters[0]] == Parameter{Kind: types.Text}
+	if t.isSQLiteClient || len(placeholder.parameters) != 1 {
+		return false
+	}
+	parameter := t.parameters[placeholder.parameters[0]]
+	return parameter == Parameter{Kind: types.Text, IsZonedText: parameter.IsZonedText}
 }
 
 // checkTimeConversion refuses to add a time of day or an offset to a parameter that was inferred without it.

@@ -47,6 +47,8 @@ type Parameter struct {
 	// IsLocalTime marks a Timestamptz whose only use is date(). The caller must bind the date and time that it has in
 	// the time zone of the session.
 	IsLocalTime bool
+	// IsZonedText marks a Text that is converted to timestamptz. Without a UTC offset it depends on the time zone of the session.
+	IsZonedText bool
 }
 
 // Column is one result column.
