@@ -14,6 +14,9 @@ const maxRoundedMagnitude = 1e12
 
 // ConvertRow replaces the canonical forms in row that a SQLite client does not expect.
 func (p *Plan) ConvertRow(row []query.Value) {
+	if p.convertsDefinitions {
+		convertDefinition(row)
+	}
 	for index := range min(len(row), len(p.Columns)) {
 		switch columnType := &p.Columns[index].Type; {
 		case columnType.Kind == types.Numeric && row[index].Kind() == query.KindText:

@@ -38,6 +38,8 @@ type Plan struct {
 	translate.Result
 	// comparesWithSQLite is set if the statement must fail where SQLite would give another result.
 	comparesWithSQLite bool
+	// convertsDefinitions is set for an element of ormSchemaQueries.
+	convertsDefinitions bool
 	// exactForms holds the text of the reals that ConvertParameters has converted.
 	exactForms []byte
 	// occursInSQL is false for a parameter that only derived parameters use.
@@ -47,6 +49,29 @@ type Plan struct {
 // Prepare returns nil if sql, one statement, needs no change. usedTables holds the relations that SQLite
 // reported when it compiled sql, including those of views, triggers and foreign keys.
 func (c *Catalog) Prepare(sql string, usedTables []string, changesSchema bool) (*Statement, error) {
+	if isORMSchemaQuery(sql) && len(usedTables) == 0 {
+		s := newUntranslatedStatement(sql)
+		s.inferred.convertsDefinitions = true
+		return s, nil
+	}
+	if !changesSchema {
+		return c.prepareTranslation(sql, usedTables, false)
+	}
+	restored := translate.RestoreMarkerComments(sql)
+	s, err := c.prepareTranslation(restored, usedTables, true)
+	if s == nil && err == nil && restored != sql {
+		s = newUntranslatedStatement(restored)
+	}
+	return s, err
+}
+
+func newUntranslatedStatement(sql string) *Statement {
+	s := newStatement(sql, syntax.SQLite, false)
+	s.inferred = &Plan{Result: translate.Result{SQL: s.text, Parameters: make([]translate.Parameter, len(s.ParameterNames))}}
+	return s
+}
+
+func (c *Catalog) prepareTranslation(sql string, usedTables []string, changesSchema bool) (*Statement, error) {
 	lowest, highest, err := c.getTypingRange(usedTables)
 	if err != nil || highest == typingNone && !changesSchema || changesSchema && translate.IsTranslated(sql) {
 		return nil, err
@@ -67,8 +92,7 @@ func (c *Catalog) Prepare(sql string, usedTables []string, changesSchema bool) (
 		if s.typing != typingNone {
 			return c.inferParameters(s, tree)
 		}
-		s = newStatement(sql, syntax.SQLite, false)
-		s.inferred = &Plan{Result: translate.Result{SQL: s.text, Parameters: make([]translate.Parameter, len(s.ParameterNames))}}
+		s = newUntranslatedStatement(sql)
 		if changesSchema {
 			s.inferred.SQL, err = translate.MarkDefinition(s.text, false, c)
 		} else {

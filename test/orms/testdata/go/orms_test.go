@@ -70,6 +70,20 @@ type GormInvoice struct {
 	Account   initialAccount `gorm:"constraint:OnDelete:CASCADE"`
 }
 
+type GormPayment struct {
+	ID    int64
+	Payer string `gorm:"default:unknown"`
+}
+
+func TestGORMRebuildsATableWithATypingMarker(t *testing.T) {
+	database, err := gorm.Open(sqlite.Dialector{Conn: openDatabase(t)})
+	requireNoError(t, err)
+	requireNoError(t, database.Exec("CREATE TABLE gorm_payments (id INTEGER PRIMARY KEY, payer TEXT, due DATE)").Error)
+	requireNoError(t, database.Exec("INSERT INTO gorm_payments VALUES (1001, 'Maersk', NULL)").Error)
+	requireNoError(t, database.AutoMigrate(&GormPayment{}))
+	requireNoError(t, database.First(&GormPayment{}, 1001).Error)
+}
+
 func TestGORM(t *testing.T) {
 	database, err := gorm.Open(sqlite.Dialector{Conn: openDatabase(t)})
 	requireNoError(t, err)

@@ -26,6 +26,12 @@ await database.migrate.latest({
 assert.equal((await database("knex_accounts").columnInfo("name")).nullable, false);
 assert.deepEqual(await database("knex_invoices").pluck("account_id"), [1]);
 
+// This table gets a typing marker.
+await database.raw("CREATE TABLE knex_payments (id INTEGER PRIMARY KEY, due DATE, note TEXT)");
+await database("knex_payments").insert({ id: 1001, due: "soon" });
+await database.schema.alterTable("knex_payments", (table) => table.dropColumn("note"));
+assert.deepEqual(await database("knex_payments").select(), [{ id: 1001, due: "soon" }]);
+
 await checkTransactions(
   (body) => database.transaction((transaction) => body(async (name) => (await transaction("knex_accounts").insert({ name }))[0])),
   () => database("knex_accounts").select());

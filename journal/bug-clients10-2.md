@@ -1,0 +1,9 @@
+# clients10-2: Knex could not alter or drop a column of a table with a typing marker
+
+- **Finder:** a model tester (clients). Release 0.4.0 has the bug.
+- **Symptom:** `dropColumn` and `alter()` failed with "Parsing CREATE TABLE failed".
+- **Cause:** Knex parses `sqlite_master.sql` with a tokenizer that has no comments.
+- **Fix:** that of [clients10-1](bug-clients10-1.md). It covers the marker of `FLOAT4` columns too.
+- **Tests:** `TestORMsRebuildATableWithoutReadingItsMarkerComments`, and `knex.js` in `test/orms`.
+- **Still open:** a comment inside a translated expression, such as the time zone marker of a check or default, stays. Knex then fails as before, and changes nothing (`TestKnexReadsNoCommentInAnExpression`).
+- **Cost:** none.
