@@ -23,6 +23,7 @@ import (
 
 func testSQLDriver(t *testing.T, balancer *loadBalancer) {
 	t.Run("Values", func(t *testing.T) { testDriverValues(t, openDatabase(t, strings.Join(balancer.cluster.URLs(), ","))) })
+	t.Run("LocalMidnight", func(t *testing.T) { testLocalMidnightKeepsItsDate(t, openDatabase(t, balancer.cluster.URLs()[0])) })
 	t.Run("RowLocks", func(t *testing.T) { testRowLocksAcrossProtocolsAndNodes(t, balancer) })
 	t.Run("LostCommit", func(t *testing.T) { testLostCommit(t, balancer) })
 	t.Run("LeaderWipes", func(t *testing.T) { testTransactionsAcrossLeaderWipes(t, balancer) })
