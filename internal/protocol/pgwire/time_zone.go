@@ -20,8 +20,10 @@ func (run *execution) checkTimeZone() error {
 	fields := wire.NewFields(run.parameterData)
 	for index := range run.ParameterCount {
 		data, isNull := fields.ReadParameter()
-		if !isNull && run.currentPlan.ParameterTypes[index] == datatype.Timestamptz && !run.parameterFormats.IsBinary(index) && !types.HasUTCOffset(data) &&
-			!run.currentPlan.Parameters[index].IsLocalTime {
+		parameter := &run.currentPlan.Parameters[index]
+		needsOffset := parameter.IsZonedText ||
+			run.currentPlan.ParameterTypes[index] == datatype.Timestamptz && !run.parameterFormats.IsBinary(index) && !parameter.IsLocalTime
+		if !isNull && needsOffset && !types.HasUTCOffset(data) {
 			use = "a timestamptz parameter without a UTC offset"
 		}
 	}

@@ -44,6 +44,9 @@ func (t *translator) recordZonedConversion(value operand, kind types.Kind) {
 	case value.Kind == kind, value.isNull(), kind == types.Any:
 	case value.Kind != types.Timestamptz && kind != types.Timestamptz:
 	case value.form == formUntyped && value.isPlaceholder(): // The caller checks the bound value.
+		for _, index := range value.parameters {
+			t.parameters[index].IsZonedText = t.parameters[index].Kind == types.Text
+		}
 	case value.Kind == types.Text && value.constant != nil && types.HasUTCOffset(value.constant.Bytes()):
 	case t.audit != nil && (value.Kind == types.Text || value.Kind == types.Any): // Stored SQL has a timestamptz in these forms.
 	case value.form == formUntyped && value.constant != nil:
