@@ -1,6 +1,7 @@
 package shell
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,10 +32,14 @@ func (s *Shell) runCopy(ctx context.Context, line string) error {
 	if err != nil {
 		return err
 	}
-	return s.loadRows(ctx, path, loader, func() error { return copyRows(ctx, path, match[5], loader, target) })
+	targetTypes, err := s.loadDeclaredTypes(ctx, loader.table)
+	if err != nil {
+		return err
+	}
+	return s.loadRows(ctx, path, loader, func() error { return copyRows(ctx, path, match[5], loader, target, targetTypes) })
 }
 
-func copyRows(ctx context.Context, path, whereClause string, loader *rowLoader, target typedTable) error {
+func copyRows(ctx context.Context, path, whereClause string, loader *rowLoader, target typedTable, targetTypes map[string]string) error {
 	source, err := sqlite3.OpenFlags(path, sqlite3.OPEN_READONLY)
 	if err != nil {
 		return err
@@ -45,8 +50,13 @@ func copyRows(ctx context.Context, path, whereClause string, loader *rowLoader, 
 		return err
 	}
 	var names []string
-	err = forEachLocalRow(source, "SELECT name FROM pragma_table_info("+syntax.QuoteString(loader.table)+")", func(row []any) error {
-		names = append(names, fmt.Sprint(row[0]))
+	var checks []*affinityCheck
+	err = forEachLocalRow(source, formatColumnTypeQuery(loader.table), func(row []any) error {
+		name := fmt.Sprint(row[0])
+		if targetType := targetTypes[strings.ToLower(name)]; targetType != "" && !strings.EqualFold(targetType, fmt.Sprint(row[1])) {
+			checks = append(checks, &affinityCheck{columnIndex: len(names), name: name, declaredType: targetType})
+		}
+		names = append(names, name)
 		return nil
 	})
 	if err != nil {
@@ -67,9 +77,19 @@ func copyRows(ctx context.Context, path, whereClause string, loader *rowLoader, 
 		loader.database = pragmaDatabase{loader.database, []inputItem{{text: "PRAGMA defer_foreign_keys=ON"}}}
 		loader.defersForeignKeys = true
 	}
+	for _, check := range checks {
+		if err := check.prepareUpdate(source); err != nil {
+			return err
+		}
+		defer check.update.Close()
+	}
 	loader.setColumns(names)
 	return forEachLocalRow(source, "SELECT "+loader.columnList+" FROM "+syntax.QuoteIdentifier(loader.table)+whereClause, func(row []any) error {
-		if err := target.checkRowIsUnchanged(names, row); err != nil {
+		err := target.checkRowIsUnchanged(names, row)
+		for _, check := range checks {
+			err = cmp.Or(err, check.checkValueIsUnchanged(row[check.columnIndex]))
+		}
+		if err != nil {
 			return fmt.Errorf("row %d: %w", loader.rowCount+1, err)
 		}
 		return loader.addRow(ctx, row, loader.rowCount+1)

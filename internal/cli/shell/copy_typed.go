@@ -28,19 +28,10 @@ func (s *Shell) loadTypedTable(ctx context.Context, name string) (typedTable, er
 // checkRowIsUnchanged refuses a value that t would round or rewrite. The node reports one that does not fit.
 func (t typedTable) checkRowIsUnchanged(names []string, row []any) error {
 	for index := 0; t.Relation != nil && index < len(row); index++ {
-		var value query.Value
-		switch original := row[index].(type) {
-		case int64:
-			value = query.NewInteger(original)
-		case float64:
-			value = query.NewReal(original)
-		case string:
-			value = query.NewText(original)
-		case []byte:
-			value = query.NewBlob(original)
-		default:
+		if row[index] == nil {
 			continue
 		}
+		value := convertLocalValue(row[index])
 		stored, err := t.GetColumnType(names[index]).StoreValue(value)
 		if err == nil && !isSameStoredValue(value, stored) {
 			return fmt.Errorf("typed column %.64q would store %.64q as %.64q; mark the table quorate_untyped for the copy, and quorate_typed after it",
@@ -48,6 +39,21 @@ func (t typedTable) checkRowIsUnchanged(names []string, row []any) error {
 		}
 	}
 	return nil
+}
+
+func convertLocalValue(local any) query.Value {
+	switch value := local.(type) {
+	case int64:
+		return query.NewInteger(value)
+	case float64:
+		return query.NewReal(value)
+	case string:
+		return query.NewText(value)
+	case []byte:
+		return query.NewBlob(value)
+	default:
+		return query.Value{}
+	}
 }
 
 func isSameStoredValue(left, right query.Value) bool {
