@@ -2,6 +2,7 @@ package router
 
 import (
 	"cmp"
+	"context"
 
 	"quorate/internal/query"
 )
@@ -27,12 +28,14 @@ func markAsRetry(request *query.Request, sinceIndex uint64) *query.Request {
 }
 
 // checkRetryIndex refuses a mark beyond the end of the log, which cannot bound an earlier attempt.
-func (r *Router) checkRetryIndex(sinceIndex uint64) error {
+// It first confirms the leadership, because the mark may come from a newer leader.
+func (r *Router) checkRetryIndex(ctx context.Context, sinceIndex uint64) error {
 	if sinceIndex <= r.Machine.Writer.GetCommittedIndex()+1 {
 		return nil
 	}
+	leadership := r.Replicator.State()
 	if state := r.Replicator.GetLogState(); state.IsLeader && sinceIndex > uint64(state.LastIndex)+1 {
-		return query.NewLateRetryError(sinceIndex)
+		return cmp.Or(r.ConfirmLeadership(ctx, leadership), query.NewLateRetryError(sinceIndex))
 	}
 	return nil
 }

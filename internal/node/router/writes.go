@@ -58,7 +58,7 @@ func ensureIdempotencyKey(request *query.Request) *query.Request {
 }
 
 func (r *Router) executeLocally(ctx context.Context, request *query.Request, now time.Time) (writer.Result, error) {
-	if err := r.checkRetryIndex(request.RetrySinceIndex); err != nil {
+	if err := r.checkRetryIndex(ctx, request.RetrySinceIndex); err != nil {
 		return writer.Result{}, err
 	}
 	command := writer.NewCommand(request, now)
