@@ -30,6 +30,8 @@ type call struct {
 	idempotencyKey string
 	// retrySinceIndex, if positive, is a log index that precedes every attempt that may run.
 	retrySinceIndex uint64
+	// sentClusterID is the cluster ID of the last attempt, and markedClusterID that of the first with an unknown outcome.
+	sentClusterID, markedClusterID string
 	// isResumed marks a call that continues the retries of an earlier call, with its retrySinceIndex.
 	isResumed    bool
 	changesState bool
@@ -110,6 +112,11 @@ func (c *Client) exchangeMessages(ctx context.Context, node *endpoint, call *cal
 		request.SetBasicAuth(c.options.User, c.options.Password)
 	}
 	if known := c.cluster.Load(); known != nil && (!node.isListed || !call.omitsClusterID) {
+		// Only a recovery keeps the idempotency keys. Another cluster may hold the write through a restore.
+		if marked := call.markedClusterID; marked != "" && marked != known.id && !api.IsLaterGeneration(known.id, marked) {
+			return newError(ClassInvalid, "cluster %s, which received the write, has been replaced by cluster %s", marked, known.id)
+		}
+		call.sentClusterID = known.id
 		request.Header.Set(api.ClusterIDHeader, known.id)
 	}
 	startTime := time.Now()

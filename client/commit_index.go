@@ -48,6 +48,7 @@ func (c *Client) sendTrackedAttempt(ctx context.Context, node *endpoint, call *c
 	}
 	if failure != nil && failure.Class == ClassOutcomeUnknown {
 		retrySinceIndex = cmp.Or(call.retrySinceIndex, sinceIndex)
+		call.markedClusterID = cmp.Or(call.markedClusterID, call.sentClusterID)
 	}
 	call.retrySinceIndex = retrySinceIndex
 	return failure

@@ -118,7 +118,7 @@ func (t *Transaction) Commit(ctx context.Context) error {
 		return t.reportLostStream(failure)
 	}
 	rollbackError := t.reportLostStream(failure)
-	hasCommitted, err := t.client.ResolveCommit(ctx, call.idempotencyKey, call.retrySinceIndex)
+	hasCommitted, err := t.client.resolveCommitInCluster(ctx, call.idempotencyKey, call.retrySinceIndex, call.markedClusterID)
 	if err == nil && !hasCommitted {
 		return rollbackError
 	}
@@ -151,11 +151,16 @@ func (t *Transaction) sendRollback() {
 // ResolveCommit decides the outcome of a Transaction.Commit that returned an unknown outcome, from the
 // IdempotencyKey and RetrySinceIndex of that error. A transaction that has not committed never will.
 func (c *Client) ResolveCommit(ctx context.Context, idempotencyKey string, retrySinceIndex uint64) (hasCommitted bool, err error) {
+	return c.resolveCommitInCluster(ctx, idempotencyKey, retrySinceIndex, "")
+}
+
+// resolveCommitInCluster is ResolveCommit for a commit that was sent to clusterID, which is "" if it is not known.
+func (c *Client) resolveCommitInCluster(ctx context.Context, idempotencyKey string, retrySinceIndex uint64, clusterID string) (hasCommitted bool, err error) {
 	var outcome struct{ Committed *bool } // An api.CommitOutcome, unless a proxy has answered.
 	readDocument := newDocumentReader(&outcome)
 	err = c.send(ctx, &call{
 		method: http.MethodPost, path: "/db/resolve", changesState: true, isResumed: true, isCheapToResend: true,
-		idempotencyKey: idempotencyKey, retrySinceIndex: retrySinceIndex,
+		idempotencyKey: idempotencyKey, retrySinceIndex: retrySinceIndex, markedClusterID: clusterID,
 		readResponse: func(response *http.Response) error {
 			if err := readDocument(response); err != nil || outcome.Committed != nil {
 				return err
