@@ -47,11 +47,19 @@ func (d tokenDirectory) writeLineageFile(lineage membership.Lineage) error {
 	return filesystem.ReplaceFile(d.fileSystem, d.getLineagePath(getTokenName(lineage)), content)
 }
 
-func (d tokenDirectory) removeLineageFile(tokenName string) error {
-	if err := d.fileSystem.Remove(d.getLineagePath(tokenName)); !errors.Is(err, fs.ErrNotExist) {
+func (d tokenDirectory) removeOptionalFile(path string) error {
+	if err := d.fileSystem.Remove(path); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil
+}
+
+func (d tokenDirectory) readLineageFile(tokenName string) (membership.Lineage, error) {
+	content, err := filesystem.ReadFile(d.fileSystem, d.getLineagePath(tokenName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	return decodeLineageFile(content), nil
 }
 
 // decodeLineageFile returns nil for a missing or damaged file. Releases before 0.4.0 wrote none.
@@ -75,6 +83,14 @@ func (s *Store) checkEveryToken(disk *diskState) (decision, error) {
 		// A standalone disk is the only copy, so the writes of the other history are lost.
 		if err != nil || s.token == nil || s.config.IsStandalone || disk.evaluateDisk() != (decision{}) {
 			return result, err
+		}
+		if result.verdict == ContinuityErased {
+			if isReleased, err := s.releaseCoveredToken(disk); err != nil {
+				return result, err
+			} else if isReleased {
+				result = newDecision(ContinuityExtended,
+					"the disk is ahead of its copy with incarnation %s, which ran on this host", s.token.state.incarnation)
+			}
 		}
 		countRefuted := s.countDroppedIncarnations
 		if result.verdict == ContinuityErased {
@@ -109,11 +125,11 @@ func (s *Store) countSharedIncarnations(disk *diskState) (int, error) {
 	if offset := slices.Index(lineage, s.token.state.incarnation); offset >= 0 {
 		return offset + 1, nil
 	}
-	content, err := filesystem.ReadFile(s.config.Runtime, newTokenDirectory(s.config).getLineagePath(getTokenName(lineage)))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	other, err := newTokenDirectory(s.config).readLineageFile(getTokenName(lineage))
+	if err != nil {
 		return 0, err
 	}
-	other, sharedCount := decodeLineageFile(content), len(lineage)
+	sharedCount := len(lineage)
 	for sharedCount > 1 && !slices.Contains(other, lineage[sharedCount-1]) {
 		sharedCount--
 	}

@@ -106,7 +106,10 @@ func (s *Store) recoverState(forced decision) error {
 	if err := s.openPositionFile(); err != nil || !s.HasToken {
 		return err
 	}
-	return s.issueToken()
+	if err := s.issueToken(); err != nil {
+		return err
+	}
+	return s.openProgressFile()
 }
 
 // checkContinuity leaves the disk's token, if it can have one, locked in s.token.

@@ -70,6 +70,7 @@ type Store struct {
 	lock                  filesystem.File
 	log                   *raftlog.Log
 	positionFile          *tokenFile            // nil unless the node is standalone.
+	progressFile          *progressFile         // nil without HasToken, or if Lineage has one incarnation.
 	pendingShutdownRecord *storedShutdownRecord // nil unless ContinuityResult is ContinuityEscrowed.
 
 	mutex     sync.Mutex // Guards the fields below.
@@ -115,6 +116,9 @@ func (s *Store) Persist(writes []raft.Write) error {
 	}
 	if s.token == nil {
 		return nil
+	}
+	if err := s.updateProgressFile(); err != nil {
+		return err
 	}
 	s.token.state.position = s.log.Position()
 	return s.token.writeSlot()
@@ -185,6 +189,9 @@ func (s *Store) Close() error {
 	}
 	if s.token != nil {
 		err = errors.Join(err, s.token.file.Close())
+	}
+	if s.progressFile != nil {
+		err = errors.Join(err, s.progressFile.file.Close())
 	}
 	if s.positionFile != nil {
 		err = errors.Join(err, s.positionFile.file.Close())

@@ -67,8 +67,8 @@ func (d tokenDirectory) isEvicted(name string) (bool, error) {
 }
 
 type listedToken struct {
-	name        string
-	startNumber uint64
+	name string
+	tokenState
 }
 
 // listTokens returns the tokens, least recently started first.
@@ -88,7 +88,7 @@ func (d tokenDirectory) listTokens() ([]listedToken, error) {
 		}
 		listed := listedToken{name: name}
 		if token, err := readToken(file, name); err == nil { // Another disk's unreadable token sorts first.
-			listed.startNumber = token.state.startNumber
+			listed.tokenState = token.state
 		}
 		if err := file.Close(); err != nil {
 			return nil, err
@@ -118,5 +118,5 @@ func (d tokenDirectory) evictToken(name string) error {
 	if err := filesystem.ReplaceFile(d.fileSystem, filepath.Join(d.path, evictedName), names); err != nil {
 		return err
 	}
-	return errors.Join(d.removeLineageFile(name), d.fileSystem.Remove(path))
+	return errors.Join(d.removeOptionalFile(d.getLineagePath(name)), d.removeOptionalFile(d.getProgressPath(name)), d.fileSystem.Remove(path))
 }

@@ -1,7 +1,9 @@
 package simulator
 
 import (
+	"strings"
 	"testing"
+	"time"
 
 	"quorate/internal/storage/filesystem/memoryfs"
 )
@@ -13,6 +15,7 @@ var formerHostScenarios = []scenario{
 	{"images restored in place after the return", 3, runRestoreAfterReturn},
 	{"image that started elsewhere is restored in place", 3, runRestoreOfStartedImage},
 	{"complete disk returns to its former host", 3, runReturnOfCompleteDisk},
+	{"original disk moves to the host of a stopped copy", 3, runMoveToHostOfStoppedCopy},
 }
 
 func TestFormerHosts(t *testing.T) { runScenarios(t, formerHostScenarios) }
@@ -24,7 +27,8 @@ func (h *host) restartWithTmpfs(tmpfs *memoryfs.FileSystem) {
 }
 
 // divergeFromHost runs h on a new host until it is ready, and then starts an earlier image on another.
-// It returns the tmpfs of the former, whose token names an incarnation that the disk never had.
+// It returns the tmpfs of the former, whose token names an incarnation that the disk never had. Like a
+// token of release 0.4.0, it has no progress file.
 func (s *script) divergeFromHost(h *host) *memoryfs.FileSystem {
 	image, former := h.takeImage(), memoryfs.NewTmpfs()
 	h.restartWithTmpfs(former)
@@ -33,6 +37,9 @@ func (s *script) divergeFromHost(h *host) *memoryfs.FileSystem {
 	h.changeTmpfs(memoryfs.NewTmpfs())
 	h.restoreImage(image)
 	s.restoreFullStrength()
+	for _, path := range former.ListPaths() {
+		s.expectTrue(!strings.HasSuffix(path, ".progress") || former.Remove(path) == nil, "the removal of %s", path)
+	}
 	return former
 }
 
@@ -114,5 +121,15 @@ func runReturnOfCompleteDisk(s *script, a, b, _ *host) {
 	b.restartWithTmpfs(memoryfs.NewTmpfs())
 	b.restartWithTmpfs(former)
 	a.wipeDisk()
+	s.restoreFullStrength()
+}
+
+func runMoveToHostOfStoppedCopy(s *script, _, b, c *host) {
+	clone := c.startClone(c.takeImage())
+	s.runFor(time.Second)
+	clone.destroyHost()
+	s.restoreFullStrength()
+	c.restartWithTmpfs(clone.tmpfs)
+	b.wipeDisk()
 	s.restoreFullStrength()
 }

@@ -52,14 +52,3 @@ func TestRemovalSurvivesTwoWipesAndARebootOfTheLeader(t *testing.T) {
 		s.restoreFullStrength()
 	}})
 }
-
-func TestClusterRecoversFromRepeatedRestoresOfTwoNodes(t *testing.T) {
-	var err error
-	if violation := RunSeed(29099937, nil).Violation; violation != nil {
-		if violation.Kind != ViolationNoRecovery {
-			t.Fatalf("violation = %s, expected %s", violation, ViolationNoRecovery)
-		}
-		err = fmt.Errorf("%s", violation)
-	}
-	require.KnownBug(t, "simulator-1", err)
-}
