@@ -189,10 +189,11 @@ func (c *Cluster) selectSurplusPeer(view *membership.View) *raft.Peer {
 	lowestScore := 0
 	for member := range view.AllRows {
 		peer := c.FindPeer(member)
-		score := -c.countZoneVoters(view.Members, peer)
-		for _, isUseful := range [...]bool{peer.IsResponsive, peer.IsCaughtUp, peer.IsResponsive && member.Role == membership.RoleVoter} {
+		score, hasDatabase := -c.countZoneVoters(view.Members, peer), c.countDatabases(membership.Members{*member}) > 0
+		// The voters that decideChange counts rank highest, so it refuses no step of a resize.
+		for rank, isUseful := range [...]bool{peer.IsResponsive, peer.IsCaughtUp, c.isResponsiveVoter(member), hasDatabase} {
 			if isUseful {
-				score += membership.MaxSlotCount + 1
+				score += (membership.MaxSlotCount + 1) << rank
 			}
 		}
 		if member.HasSlot && member.NodeID != c.Peers[0].Process.NodeID && (surplus == nil || score <= lowestScore) {
