@@ -43,19 +43,30 @@ func encodeAnswer(hasAnswered bool) (uint64, bool) {
 	return 0, false
 }
 
-// HasReversalQuorum reports whether v is joint, and the incarnations that satisfy hasAnswered include an
-// exact quorum of the old half and an exact voter of every majority of the new half. With an even number of
-// new slots, that is one voter fewer than a quorum.
-func (v *View) HasReversalQuorum(hasAnswered func(Incarnation) bool) bool {
-	getAnswer := func(incarnation Incarnation) (uint64, bool) { return encodeAnswer(hasAnswered(incarnation)) }
-	return v.IsJoint() && v.OldMembers.computeExactValue(v.OldMembers.QuorumSize(), getAnswer) > 0 &&
-		v.Members.computeExactValue(v.Members.CountSlots()-v.Members.QuorumSize()+1, getAnswer) > 0
+// ComputeReversalValue returns the largest value that a quorum of the old half of v and a voter of every
+// majority of the new half have acknowledged, or 0 if v is not joint. With an even number of new slots, that is
+// one voter fewer than a quorum. A nil roster counts exact voters. Any other applies the rules of a cold
+// quorum, and only to a change that removes slots.
+func (v *View) ComputeReversalValue(roster Roster, getAnswer AnswerFunc) uint64 {
+	oldCount, newCount := v.OldMembers.QuorumSize(), v.Members.CountSlots()-v.Members.QuorumSize()+1
+	switch {
+	case v.IsJoint() && roster == nil:
+		return min(v.OldMembers.computeExactValue(oldCount, getAnswer), v.Members.computeExactValue(newCount, getAnswer))
+	case v.Members.CountSlots() < v.OldMembers.CountSlots():
+		return min(v.OldMembers.computeColdValue(oldCount, roster, getAnswer), v.Members.computeColdValue(newCount, roster, getAnswer))
+	}
+	return 0
+}
+
+// HasReversalQuorum is ComputeReversalValue for the incarnations that satisfy hasAnswered.
+func (v *View) HasReversalQuorum(roster Roster, hasAnswered func(Incarnation) bool) bool {
+	return v.ComputeReversalValue(roster, func(incarnation Incarnation) (uint64, bool) { return encodeAnswer(hasAnswered(incarnation)) }) > 0
 }
 
 func (m Members) computeQuorumValue(roster Roster, getAnswer AnswerFunc) uint64 {
 	value := m.computeExactValue(m.QuorumSize(), getAnswer)
 	if roster != nil {
-		value = max(value, m.computeColdValue(roster, getAnswer))
+		value = max(value, m.computeColdValue(m.QuorumSize(), roster, getAnswer))
 	}
 	return value
 }
@@ -75,7 +86,7 @@ func (m Members) computeExactValue(quorumSize int, getAnswer AnswerFunc) uint64 
 	return values[len(values)-quorumSize]
 }
 
-func (m Members) computeColdValue(roster Roster, getAnswer AnswerFunc) uint64 {
+func (m Members) computeColdValue(quorumSize int, roster Roster, getAnswer AnswerFunc) uint64 {
 	limit, intactValues := uint64(math.MaxUint64), make([]uint64, 0, MaxSlotCount)
 	for index := range m {
 		member := &m[index]
@@ -99,7 +110,7 @@ func (m Members) computeColdValue(roster Roster, getAnswer AnswerFunc) uint64 {
 			limit = min(limit, value)
 		}
 	}
-	spareCount := len(intactValues) - m.QuorumSize()
+	spareCount := len(intactValues) - quorumSize
 	if spareCount < 0 && (len(intactValues) == 0 || !mutation.IsEnabled(mutation.ColdWithoutIntactMajority)) {
 		return 0
 	}

@@ -22,7 +22,7 @@ func (c *Core) findAdoptionSource() *membership.Process {
 		answer := c.campaign.findAnswer(incarnation)
 		return answer != nil && (answer.IsGranted || answer.IsAdoptable)
 	}
-	if view := c.log.latestView(); view.Index > 0 && !view.HasQuorum(c.selectRoster(), wouldGrant) {
+	if c.log.latestView().Index > 0 && !c.permitsColdElection(c.selectRoster(), wouldGrant) {
 		return nil
 	}
 	return answers[offset].Process

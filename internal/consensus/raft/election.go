@@ -65,7 +65,7 @@ func (c *Core) countVotes() {
 	if view.Index == 0 {
 		view = buildBootstrapView(c.roster)
 	}
-	if view.HasQuorum(c.roster, c.campaign.hasGranted) || c.hasReversalQuorum(c.campaign.hasGranted) {
+	if view.HasQuorum(c.roster, c.campaign.hasGranted) || c.hasReversalQuorum(c.roster, c.campaign.hasGranted) {
 		c.becomeLeader()
 	}
 }

@@ -163,7 +163,7 @@ func (c *Core) evaluateProbe() {
 	case hasExactQuorum:
 		c.startElection(nil)
 	case !isWindowOpen:
-		if roster := c.findColdRoster(); roster != nil || c.hasReversalQuorum(c.campaign.hasGranted) {
+		if roster := c.findColdRoster(); roster != nil || c.hasReversalQuorum(nil, c.campaign.hasGranted) {
 			c.startElection(roster)
 		}
 	}
@@ -176,7 +176,7 @@ func (c *Core) findColdRoster() membership.Roster {
 	case view.Index == 0:
 		return c.buildBootstrapRoster()
 	case view.AllowsColdStart() && len(c.campaign.answers) >= view.Members.QuorumSize():
-		if roster := c.selectRoster(); view.HasQuorum(roster, c.campaign.hasGranted) {
+		if roster := c.selectRoster(); c.permitsColdElection(roster, c.campaign.hasGranted) {
 			return roster
 		}
 	}

@@ -78,11 +78,13 @@ func (c *Core) isJointViewOverdue() bool {
 // entry of its term, after which no holder of a final view can win an election (journal/bug-suspects-3.md).
 func (c *Core) revertJointView() {
 	joint := c.log.latestView()
-	hasStoredTerm := func(incarnation membership.Incarnation) bool {
-		peer := c.leadership.findPeer(incarnation)
-		return peer != nil && peer.match >= c.leadership.termStart
-	}
-	isFinalViewExcluded := Index(joint.Index) > c.leadership.termStart || c.hasReversalQuorum(hasStoredTerm) ||
+	reversalMatch := Index(joint.ComputeReversalValue(c.roster, func(incarnation membership.Incarnation) (uint64, bool) {
+		if peer := c.leadership.findPeer(incarnation); peer != nil {
+			return uint64(peer.match), peer.hasAnswered
+		}
+		return 0, false
+	}))
+	isFinalViewExcluded := Index(joint.Index) > c.leadership.termStart || reversalMatch >= c.leadership.termStart ||
 		mutation.IsEnabled(mutation.RevertInheritedView)
 	if !joint.IsJoint() || !isFinalViewExcluded || Index(joint.Index) <= c.log.commit || mutation.IsEnabled(mutation.KeepJointView) {
 		return
@@ -92,10 +94,16 @@ func (c *Core) revertJointView() {
 	c.appendView(previous)
 }
 
-// hasReversalQuorum is View.HasReversalQuorum for an uncommitted latest view, outside a cold start.
-func (c *Core) hasReversalQuorum(hasAnswered func(membership.Incarnation) bool) bool {
+// hasReversalQuorum is View.HasReversalQuorum for an uncommitted latest view.
+func (c *Core) hasReversalQuorum(roster membership.Roster, hasAnswered func(membership.Incarnation) bool) bool {
 	view := c.log.latestView()
-	return c.roster == nil && Index(view.Index) > c.log.commit && view.HasReversalQuorum(hasAnswered)
+	return Index(view.Index) > c.log.commit && view.HasReversalQuorum(roster, hasAnswered)
+}
+
+// permitsColdElection reports whether the incarnations that satisfy hasGranted should elect with roster.
+// An exact reversal quorum needs no roster, and so does not depend on an answer for every slot.
+func (c *Core) permitsColdElection(roster membership.Roster, hasGranted func(membership.Incarnation) bool) bool {
+	return c.log.latestView().HasQuorum(roster, hasGranted) || c.hasReversalQuorum(roster, hasGranted) && !c.hasReversalQuorum(nil, hasGranted)
 }
 
 func (c *Core) appendJointView(next *membership.View) {

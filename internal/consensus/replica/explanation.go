@@ -105,7 +105,11 @@ func explainLeaderless(view *membership.View, diagnosis raft.Diagnosis, silentID
 		return PhaseElecting, "This node is looking for a leader."
 	}
 	if view.Index > 0 {
-		for _, members := range [...]membership.Members{view.Members, view.OldMembers} {
+		halves := [...]membership.Members{view.Members, view.OldMembers}
+		if view.Members.CountSlots() < view.OldMembers.CountSlots() { // The old half may suffice to revert the change.
+			halves[0], halves[1] = halves[1], halves[0]
+		}
+		for _, members := range halves {
 			if explanation := explainMissingQuorum(view, members, diagnosis); explanation != "" {
 				return PhaseNoQuorum, explanation
 			}

@@ -28,6 +28,7 @@ type checker struct {
 
 // incarnationRecord is what one incarnation has ever made durable.
 type incarnationRecord struct {
+	process         *membership.Process
 	hardState       raft.HardState
 	lastIndexByTerm map[raft.Term]raft.Index
 	highestIndex    raft.Index
@@ -78,7 +79,7 @@ func (c *checker) checkStart(started *process) *incarnationRecord {
 	// A redemption keeps its nonce across restarts, and persists nothing.
 	isRedemption := started.store.Continuity == identity.ContinuityEscrowed && !slices.Contains(started.store.Lineage, started.self.Incarnation())
 	if record == nil || isRedemption {
-		record = &incarnationRecord{lastIndexByTerm: map[raft.Term]raft.Index{}}
+		record = &incarnationRecord{process: started.self, lastIndexByTerm: map[raft.Term]raft.Index{}}
 		c.incarnations[started.self.Incarnation()] = record
 	} else if started.store.Continuity != identity.ContinuityContinued || persistCount < record.persistCount {
 		c.reportViolation(ViolationIdentity, "%s kept its incarnation with %d of its %d writes",
@@ -184,9 +185,30 @@ func (c *checker) countHolders(members membership.Members, term raft.Term, index
 // isInheritedReversal reports whether next returns to the old half of joint, after more than half of the
 // old slots and at least half of the new ones stored an entry of term.
 func (c *checker) isInheritedReversal(joint, next *membership.View, term raft.Term) bool {
+	oldSlotCount, newSlotCount := joint.OldMembers.CountSlots(), joint.Members.CountSlots()
+	isQuorum := func(oldCount, newCount int) bool { return 2*oldCount > oldSlotCount && 2*newCount >= newSlotCount }
 	return !next.IsJoint() && slices.Equal(next.Members, joint.OldMembers) &&
-		2*c.countHolders(joint.OldMembers, term, 1) > joint.OldMembers.CountSlots() &&
-		2*c.countHolders(joint.Members, term, 1) >= joint.Members.CountSlots()
+		(isQuorum(c.countHolders(joint.OldMembers, term, 1), c.countHolders(joint.Members, term, 1)) ||
+			newSlotCount < oldSlotCount && isQuorum(c.countIntactHolders(joint.OldMembers, term), c.countIntactHolders(joint.Members, term)))
+}
+
+// countIntactHolders returns the number of slots in members for which an intact process has stored an entry
+// of term, or 0 if no process of some slot has reached term.
+func (c *checker) countIntactHolders(members membership.Members, term raft.Term) (holderCount int) {
+	for _, member := range members {
+		hasReachedTerm, isHolder := false, false
+		for _, record := range c.incarnations {
+			hasReachedTerm = hasReachedTerm || record.process.NodeID == member.NodeID && record.hardState.Term >= term
+			isHolder = isHolder || slices.Contains(record.process.Lineage, member.Incarnation) && record.lastIndexByTerm[term] > 0
+		}
+		if member.HasSlot && !hasReachedTerm {
+			return 0
+		}
+		if member.HasSlot && isHolder {
+			holderCount++
+		}
+	}
+	return holderCount
 }
 
 // checkCommittedEntry verifies that entry extends or repeats the one committed history.

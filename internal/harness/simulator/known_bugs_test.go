@@ -3,7 +3,6 @@ package simulator
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"quorate/internal/harness/require"
 )
@@ -39,16 +38,5 @@ func TestReimagedHostsWithBootstrapExpectServeNothing(t *testing.T) {
 	expectKnownBug(t, violationExpectation, scenario{"suspects-5", 3, func(s *script, _, _, _ *host) {
 		s.reimageHosts(len(s.members))
 		s.expectNoService(s.members...)
-	}})
-}
-
-func TestRemovalSurvivesTwoWipesAndARebootOfTheLeader(t *testing.T) {
-	expectKnownBug(t, violationExpectation, scenario{"history6-4", 5, func(s *script, a, b, c *host) {
-		s.waitForJointView(s.startRequest(requestRemoval(s.members[4])))
-		b.wipeDisk()
-		c.wipeDisk()
-		s.runFor(100 * time.Millisecond)
-		a.rebootHost()
-		s.restoreFullStrength()
 	}})
 }
