@@ -117,6 +117,8 @@ func (c *Core) sendCampaignRequest(address string) {
 	message := Message{Kind: MessageVote, Last: c.log.last}
 	if c.role == roleProber {
 		message.Kind, message.Round, message.Route = MessageProbe, c.round, address
+		// A successor that cannot replicate would add its own stall timeout to that of the inviting leader.
+		message.IsInvitation = c.now < c.follower.invitedUntil
 		message.CannotLead = !c.canCampaign() || c.isImpaired() || c.follower.chosenAt != 0
 		message.Previous, message.ViewDigest = c.log.getPosition(c.log.commit), c.log.computeViewDigest(c.log.commit)
 	}

@@ -23,7 +23,7 @@ func (s *script) dropRepliesOfTwoVoters(successor *host) {
 	}
 }
 
-// dropAppendsToTwoVoters is like dropRepliesOfTwoVoters, but no probe of successor can notice it.
+// dropAppendsToTwoVoters is like dropRepliesOfTwoVoters, but only a probe on the bulk channel can notice it.
 func (s *script) dropAppendsToTwoVoters(successor *host) {
 	others := slices.DeleteFunc(slices.Clone(s.members[1:]), func(member *host) bool { return member == successor })
 	for _, other := range others[:2] {
@@ -58,7 +58,7 @@ var successionScenarios = []scenario{
 	{"appends of a slow disk's successor are blocked", 5, func(s *script, a, b, _ *host) {
 		s.dropAppendsToTwoVoters(b)
 		s.transferFromSlowDisk(a, b)
-		s.expectWriteStall(2 * time.Second)
+		s.expectWriteStall(300 * time.Millisecond)
 	}},
 	{"appends of a hung disk's successor are blocked", 5, func(s *script, a, _, _ *host) {
 		s.interceptPacket = func(sent *packet) bool {
@@ -69,7 +69,7 @@ var successionScenarios = []scenario{
 			return false
 		}
 		a.hangDisk(faultDuration)
-		s.expectWriteStall(2 * time.Second)
+		s.expectWriteStall(300 * time.Millisecond)
 	}},
 	{"connected successor of a slow disk", 5, func(s *script, a, _, c *host) {
 		s.transferFromSlowDisk(a, c)
