@@ -136,6 +136,9 @@ func (s *Store) countSharedIncarnations(disk *diskState) (int, error) {
 	// pruneLineage may have removed the disk's later incarnations from a full lineage.
 	mayBePruned := len(other) >= MaxLineageLength && (sharedCount == 1 || disk.isIncarnationUnused())
 	if !slices.Contains(other, s.token.state.incarnation) || mayBePruned {
+		if isCovered, err := s.isTokenCovered(disk); isCovered || err != nil {
+			return sharedCount, err
+		}
 		// Every incarnation of the token's history started at or before the token's position.
 		return disk.countIncarnationsThrough(s.token.state.position.Sequence), nil
 	}

@@ -74,9 +74,8 @@ func decodeProgressFile(content []byte, token tokenState) (progress raftlog.Prog
 	return progress, incarnation == token.incarnation && sequence >= token.position.Sequence
 }
 
-// releaseCoveredToken reports whether disk may overwrite s.token, because that belongs to another history that
-// the disk covers.
-func (s *Store) releaseCoveredToken(disk *diskState) (bool, error) {
+// isTokenCovered reports whether s.token belongs to another history, whose progress the disk covers.
+func (s *Store) isTokenCovered(disk *diskState) (bool, error) {
 	tokens, lineage := newTokenDirectory(s.config), disk.record.lineage
 	if slices.Contains(lineage, s.token.state.incarnation) {
 		return false, nil
@@ -85,10 +84,16 @@ func (s *Store) releaseCoveredToken(disk *diskState) (bool, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return false, err
 	}
-	if progress, isCurrent := decodeProgressFile(content, s.token.state); !isCurrent || !disk.log.Progress().Covers(progress) {
-		return false, nil
+	progress, isCurrent := decodeProgressFile(content, s.token.state)
+	return isCurrent && disk.log.Progress().Covers(progress), nil
+}
+
+// releaseCoveredToken preserves s.token if the disk covers it, and reports whether the disk may then overwrite it.
+func (s *Store) releaseCoveredToken(disk *diskState) (bool, error) {
+	if isCovered, err := s.isTokenCovered(disk); !isCovered {
+		return false, err
 	}
-	return tokens.preserveToken(s.token.state, lineage)
+	return newTokenDirectory(s.config).preserveToken(s.token.state, disk.record.lineage)
 }
 
 // preserveToken copies the token of lineage, which has state, to the name that an image of its history uses after it

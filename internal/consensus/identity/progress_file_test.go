@@ -84,3 +84,23 @@ func TestOverwrittenTokenStillRevealsARollbackOfItsHistory(t *testing.T) {
 		}
 	}
 }
+
+func TestTokenWithAFullLineageKeepsTheIncarnationOfADiskThatIsAhead(t *testing.T) {
+	h, original := newHostWithCopy(t)
+	for range MaxLineageLength {
+		h.cutPower()
+		h.restartProcess(ContinuityExtended)
+		h.persistTerm(sharedTerm, 1, 0)
+	}
+	moved := &host{t: t, disk: original, runtime: memoryfs.NewTmpfs(), random: h.random}
+	moved.restartProcess(ContinuityExtended)
+	image, later := original.Clone(), moved.store.Lineage[1]
+	h.disk = original
+	if lineage := h.openLineage(); !slices.Contains(lineage, later) {
+		t.Fatalf("lineage = %v, expected it to contain %s", lineage, later)
+	}
+	h.restartProcess(ContinuityContinued)
+	h.persistTerm(sharedTerm, 1, 1)
+	h.disk = image
+	h.restartProcess(ContinuityErased)
+}
