@@ -64,6 +64,10 @@ func (s *Schema) loadRelation(database Database, name string) (_ *translate.Rela
 		ForEachRow: func(sql string, visit func(row []query.Value) error) error { return s.forEachRow(database, sql, visit) },
 		DescribeColumns: func(sql string) ([]query.Column, error) {
 			description, err := database.Describe(sql)
+			if err == nil && s.Version != 0 && description.SchemaVersion != s.Version {
+				// This fails if s is outdated. A transaction can also report a version of its own.
+				err = s.forEachRow(database, "SELECT '' AS sql", func([]query.Value) error { return nil })
+			}
 			if err != nil {
 				return nil, err
 			}
