@@ -119,6 +119,15 @@ func TestStoredDefinitionKeepsItsResultWhenItIsCreatedAgain(t *testing.T) {
 	}
 }
 
+func TestUnsupportedUnitIsRefusedWithoutRows(t *testing.T) {
+	require.NoError(t, runSteps(t, `
+		pg: CREATE TABLE t (n INTEGER)
+		pg: UPDATE t SET n = 1 WHERE (n, n) = (1, extract(week FROM $1::interval)) @@ 1 hour => error: 0A000
+		pg: SELECT coalesce(n, extract(dow FROM '1 month'::interval)) FROM t => error: 0A000
+		pg: SELECT coalesce(n, extract(hour FROM DATE '2026-03-01')) FROM t => error: 0A000
+		pg: SELECT extract(hours FROM '90 minutes'::interval), extract(dow FROM DATE '2026-03-02'), date_part('hour', DATE '2026-03-01') => 1|1|0`))
+}
+
 func TestAbsoluteValueOfAFloat(t *testing.T) {
 	require.NoError(t, runSteps(t, `
 		pg: CREATE TABLE t (r FLOAT8)

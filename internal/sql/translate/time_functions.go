@@ -4,6 +4,9 @@ import (
 	"slices"
 	"strings"
 
+	"quorate/internal/query"
+	"quorate/internal/sql/function"
+	"quorate/internal/sql/sqlstate"
 	"quorate/internal/sql/syntax"
 	"quorate/internal/sql/types"
 )
@@ -152,11 +155,25 @@ func lowerDateTrunc(t *translator, c *call) operand {
 	return t.callZonedScalar("timestamp_trunc", kind, t.convertKind(c.arguments[0], types.Text), t.convertKind(c.arguments[1], kind))
 }
 
+var sampleTexts = map[types.Kind]string{types.Date: "2000-01-01", types.Interval: "1 day"}
+
+// checkExtractedUnit refuses a literal unit for which the named function fails on every value of kind.
+func (t *translator) checkExtractedUnit(name string, unit operand, kind types.Kind) {
+	if !t.isPostgreSQL || unit.constant == nil || unit.isNull() || unit.Kind != types.Text {
+		return
+	}
+	sample := requireSuccess(kind.ParseText([]byte(sampleTexts[kind])))
+	if _, err := function.Scalars[name].Call([]query.Value{*unit.constant, sample}); err != nil {
+		panic(sqlstate.ConvertError(err).WithHint("Extract another unit, such as epoch or day."))
+	}
+}
+
 func lowerExtract(t *translator, c *call) operand {
 	source, name := c.arguments[1], "timestamp_extract"
 	switch {
 	case source.Kind == types.Interval, source.Kind == types.Date && c.name == "extract":
 		name = source.Kind.String() + "_extract"
+		t.checkExtractedUnit(name, c.arguments[0], source.Kind)
 	case source.Kind == types.Date, source.Kind == types.Timestamp:
 		source = t.convertKind(source, types.Timestamp)
 	default:
