@@ -8,4 +8,5 @@
 - **Tests:** `TestRequotingAllocatesInProportionToItsText`, `TestScannerEndsAtExcessiveNesting`, `TestDeepNestingIsRefusedWithItsCause`.
 - **Second cause:** 90 MB of `()` had no answer after 40 s. A profile showed more than a dozen linear passes. Two thirds of the time followed SQLite's refusal, in the search for a locking clause and for a translation in two dialects. Those now end once the statement exceeds the parser's 4 million tokens (`TestRefusedStatementBeyondTheTokenLimitIsNotTranslated`, `TestTokenLimitAppliesToTheFirstStatement`).
 - **Memory:** The estimate counted no parenthesis, so 4 MB of `((((1))))` took a node with 384 MiB to 608 MiB; now 79 MiB. `ALTER TABLE` and a `CREATE` with a double quote built a tree without a reservation (`TestDefinitionIsParsedOnlyWithinRequestMemory`). The trees of stored definitions, and those that a schema job builds, still have none.
-- **Open:** No timeout interrupts the four passes of `syntax.Analyze`, which precede SQLite. The 90 MB get their error after 23 s on a loaded machine. They cannot end at the token limit, because a valid `INSERT` can exceed it. Passing a context to them was not attempted. Expected failure: `TestKnownBugAnalysisScansAllOfAnInvalidStatement`.
+- **Timeout:** No timeout interrupted the four passes of `syntax.Analyze`, which precede SQLite. They cannot end at the token limit, because a valid `INSERT` can exceed it. The scanner now checks for a cancellation every 64 KiB, for HTTP's `timeout` and `db_timeout` and for libSQL's statements. The PostgreSQL protocol checks its token limit after one pass. On a loaded machine, the 90 MB with a timeout of 1 s end after 2 s instead of about 60 s, and over the PostgreSQL protocol after 8 s instead of 50 s (`TestTimeoutInterruptsTheAnalysis`, `TestCanceledAnalysisStopsEachPass`).
+- **Open:** No timeout interrupts the splitting of a script (a PostgreSQL query, libSQL's `sequence`, HTTP's `split`), or a leader's analysis of a forwarded statement. Each takes linear time. Expected failure: `TestKnownBugAnalysisScansAllOfAnInvalidStatement`.

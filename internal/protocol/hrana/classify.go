@@ -1,6 +1,9 @@
 package hrana
 
-import "quorate/internal/query"
+import (
+	"quorate/internal/query"
+	"quorate/internal/sql/syntax"
+)
 
 // statementKind says what a statement means for its stream.
 type statementKind uint8
@@ -37,6 +40,12 @@ type classification struct {
 func (e *exchange) classifyStep(current *step) classification {
 	if failure := e.resolveSQL(&current.source); failure != nil {
 		return classification{failure: failure}
+	}
+	if text := current.source.text; len(text) >= syntax.MinTimedTextBytes && !current.analysis.IsKnown {
+		var failure *query.Error
+		if current.analysis, failure = syntax.AnalyzeContext(e.ctx, text, 0); failure != nil {
+			return classification{failure: failure}
+		}
 	}
 	analysis := current.getAnalysis()
 	if analysis.HasManyStatements {

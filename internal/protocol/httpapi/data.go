@@ -1,9 +1,11 @@
 package httpapi
 
 import (
+	"context"
 	"net/http"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/valyala/fasthttp"
 
@@ -86,7 +88,7 @@ func (e *exchange) decodeStatements(allowsSQLText bool) (err error) {
 		err = e.splitScript()
 	}
 	if err == nil {
-		err = analyzeStatements(e.request.Statements)
+		err = e.analyzeWithinTimeout()
 	}
 	if err != nil || e.request.Atomic || len(e.request.Statements) < 2 {
 		return err
@@ -103,14 +105,31 @@ func opensTransaction(statement query.Statement) bool {
 	return statement.Analysis.OpensTransaction
 }
 
+// analyzeWithinTimeout calls analyzeStatements. For a large body, it deducts that time from the timeout of the request.
+func (e *exchange) analyzeWithinTimeout() error {
+	if len(e.body) < syntax.MinTimedTextBytes {
+		return analyzeStatements(context.Background(), e.request.Statements, 0)
+	}
+	ctx, cancel := e.parameters.applyTimeout(e.roundTrip.context)
+	defer cancel()
+	err := analyzeStatements(ctx, e.request.Statements, e.request.StatementTimeout)
+	if deadline, found := ctx.Deadline(); found {
+		e.parameters.timeout = max(time.Until(deadline), time.Nanosecond)
+	}
+	return err
+}
+
 // analyzeStatements completes the decoded statements of a request. A request has no session, so it may
 // not read a counter that it has not set.
-func analyzeStatements(statements []query.Statement) error {
+func analyzeStatements(ctx context.Context, statements []query.Statement, statementTimeout time.Duration) error {
 	const format = "statement %d calls %s before any %s of its request, and no request sees the counters of another: " +
 		"send both in one request, or use %s of the earlier response"
 	hasInserted, hasChangedRows := false, false
 	for index := range statements {
-		analysis := syntax.Analyze(statements[index].SQL)
+		analysis, err := syntax.AnalyzeContext(ctx, statements[index].SQL, statementTimeout)
+		if err != nil {
+			return err
+		}
 		statements[index].Analysis, statements[index].EnforcesTypes = analysis, true
 		if analysis.NeedsLastInsertID && !hasInserted {
 			return query.NewError(query.ClassInvalid, format, index+1, "last_insert_rowid()", "INSERT", "last_insert_id")

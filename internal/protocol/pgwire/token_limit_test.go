@@ -15,16 +15,18 @@ const excessiveTokenCount = 1<<22 + 10
 // A translation that was attempted would report that the tree does not fit in request memory.
 func TestRefusedStatementBeyondTheTokenLimitIsNotTranslated(t *testing.T) {
 	node := newTestNode(t)
-	f := protocolFixture{t, node, nil, startOtherProtocols(t, node)["HTTP"]}
+	_, url := startServer(t, node, Options{})
+	f := protocolFixture{t, node, connectClient(t, url), startOtherProtocols(t, node)["HTTP"]}
 	occupiedBytes := memory.Requests.LimitBytes() - 256<<20
 	memory.Requests.Acquire(occupiedBytes)
 	defer memory.Requests.Release(occupiedBytes)
 	if actual := f.runStep("http: SELECT" + strings.Repeat(" 1", excessiveTokenCount)); !strings.Contains(actual, "syntax error") {
 		t.Errorf("result %.200q, expected SQLite's syntax error", actual)
 	}
+	requireCode(t, getStatementError(t, f.postgres, "SELECT"+strings.Repeat(" 1", excessiveTokenCount)), "54001")
 }
 
-// No timeout interrupts syntax.Analyze, which precedes SQLite's check of the syntax.
+// No timeout interrupts syntax.Analyze, which a leader calls for a forwarded statement, and libSQL for a sequence.
 func TestKnownBugAnalysisScansAllOfAnInvalidStatement(t *testing.T) {
 	var violation error
 	if strings.HasSuffix(syntax.Analyze("SELECT "+strings.Repeat("()", excessiveTokenCount/2)+`, "id"`).RequotedSQL, "`id`") {

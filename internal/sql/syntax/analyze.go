@@ -1,8 +1,10 @@
 package syntax
 
 import (
+	"context"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -35,7 +37,7 @@ func GetAnalysis(statement *query.Statement) query.Analysis {
 // Analyze classifies the statements of sql. It caches the results for recurring texts, and does not retain sql.
 func Analyze(sql string) query.Analysis {
 	if len(sql) > maxCachedAnalysisBytes {
-		return analyzeScript(sql)
+		return analyzeScript(NewScanner(sql))
 	}
 	hash := xxh3.HashString(sql)
 	slot := hash % uint64(len(analysisCache))
@@ -45,20 +47,41 @@ func Analyze(sql string) query.Analysis {
 	if cached := analysisCache[slot].Load(); cached != nil && cached.sql == sql {
 		return cached.analysis
 	}
-	analysis := analyzeScript(sql)
+	analysis := analyzeScript(NewScanner(sql))
 	if missedAnalysisHashes[slot].Swap(hash) == hash {
 		analysisCache[slot].Store(&cachedAnalysis{strings.Clone(sql), analysis})
 	}
 	return analysis
 }
 
+// MinTimedTextBytes is the size from which the analysis of a text is worth a timer.
+const MinTimedTextBytes = 1 << 20
+
+// AnalyzeContext is Analyze, except that it fails with query.ClassCanceled once ctx is done, or after timeout unless that is 0.
+func AnalyzeContext(ctx context.Context, sql string, timeout time.Duration) (analysis query.Analysis, _ *query.Error) {
+	if len(sql) < MinTimedTextBytes {
+		analysis = Analyze(sql)
+	} else {
+		if timeout > 0 {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, timeout)
+			defer cancel()
+		}
+		analysis = analyzeScript(Scanner{text: sql, dialect: SQLite, done: ctx.Done()})
+	}
+	if err := ctx.Err(); err != nil {
+		return query.Analysis{}, query.NewError(query.ClassCanceled, "the statement was canceled during the analysis of its text: %v", err)
+	}
+	return analysis, nil
+}
+
 // IsReadOnly reports whether sql lacks query.Analysis.MayWrite.
 func IsReadOnly(sql string) bool { return !Analyze(sql).MayWrite }
 
-func analyzeScript(sql string) query.Analysis {
+func analyzeScript(scanner Scanner) query.Analysis {
 	var a query.Analysis
 	var nesting transactionNesting
-	for statement := range SQLite.SummarizeAll(sql) {
+	for statement := range summarizeAll(scanner) {
 		nesting.addStatement(statement.Verb, statement.Operands.Name)
 		if a.IsKnown {
 			mergeAnalysis(&a, &statement.Analysis)
@@ -67,7 +90,7 @@ func analyzeScript(sql string) query.Analysis {
 		}
 	}
 	a.IsKnown, a.OpensTransaction = true, nesting.isOpen()
-	if requoted := RequoteNames(sql); requoted != sql {
+	if requoted := requoteScript(scanner, nameContext{}); requoted != scanner.text {
 		a.RequotedSQL = requoted
 	}
 	return a

@@ -70,7 +70,7 @@ func FuzzAnalyze(f *testing.F) {
 
 func BenchmarkAnalyze(b *testing.B) {
 	const sql = `SELECT "id", "status", "updated_at" FROM "shipments" WHERE "account_id" = ? ORDER BY "id" DESC LIMIT 20`
-	for name, analyze := range map[string]func(string) query.Analysis{"cached": Analyze, "uncached": analyzeScript} {
+	for name, analyze := range map[string]func(string) query.Analysis{"cached": Analyze, "uncached": func(sql string) query.Analysis { return analyzeScript(NewScanner(sql)) }} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				analyze(sql)

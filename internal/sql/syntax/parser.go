@@ -63,12 +63,15 @@ func (p *parser) failSyntax() {
 	panic(sqlstate.NewError(sqlstate.SyntaxError, "syntax error at or near %.64q", p.token.Text).WithHint("The SQL dialect is SQLite's."))
 }
 
+// ErrTokenLimit is the error for a statement for which ExceedsTokenLimit holds.
+var ErrTokenLimit = sqlstate.NewError(sqlstate.StatementTooComplex, "the statement exceeds the limit of %d tokens", maxTokenCount)
+
 func (p *parser) takeToken() Token {
 	token := p.token
 	p.token, p.previousEnd = p.scanner.Next(), token.EndOffset()
 	p.tokenCount++
 	if p.tokenCount > maxTokenCount {
-		panic(sqlstate.NewError(sqlstate.StatementTooComplex, "the statement exceeds the limit of %d tokens", maxTokenCount))
+		panic(ErrTokenLimit)
 	}
 	if p.token.Kind == KindUnterminated && startsAmbiguousComment(p.token.Text) {
 		panic(sqlstate.NewError(sqlstate.SyntaxError, "the comment %.64q is nested, is not closed, or ends with CR alone", p.token.Text).

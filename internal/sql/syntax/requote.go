@@ -6,29 +6,32 @@ import "strings"
 // name that matches no column as a string, but reports one in backticks as an error. Double quotes
 // stay where rqlite clients write strings in them; docs/sql.md lists those positions. It does not
 // allocate if it changes nothing and at most 15 parentheses are open at once.
-func RequoteNames(sql string) string { return requoteScript(sql, nameContext{}) }
+func RequoteNames(sql string) string { return requoteScript(NewScanner(sql), nameContext{}) }
 
 // RequoteAllNames is RequoteNames with the exceptions for rqlite clients only in a schema change.
-func RequoteAllNames(sql string) string { return requoteScript(sql, nameContext{isStrict: true}) }
+func RequoteAllNames(sql string) string {
+	return requoteScript(NewScanner(sql), nameContext{isStrict: true})
+}
 
-func requoteScript(sql string, context nameContext) string {
+func requoteScript(scanner Scanner, context nameContext) string {
+	sql := scanner.text
 	if !strings.Contains(sql, `"`) {
 		return sql
 	}
-	requoted := requoteNamesOutside(sql, context, nil)
+	requoted := requoteNamesOutside(scanner, context, nil)
 	if requoted == sql {
 		return sql
 	}
-	if expressions := findNamingExpressions(sql); len(expressions) > 0 {
-		return requoteNamesOutside(sql, context, expressions)
+	if expressions := findNamingExpressions(scanner); len(expressions) > 0 {
+		return requoteNamesOutside(scanner, context, expressions)
 	}
 	return requoted
 }
 
 // requoteNamesOutside is RequoteNames for the text outside excludedRanges, which ascend.
-func requoteNamesOutside(sql string, context nameContext, excludedRanges []textRange) string {
+func requoteNamesOutside(scanner Scanner, context nameContext, excludedRanges []textRange) string {
 	outerGroups := make([]tokenGroup, 0, 15)
-	return replaceTokens(sql, func(token, next Token) string {
+	return replaceTokens(scanner, func(token, next Token) string {
 		for len(excludedRanges) > 0 && excludedRanges[0].end <= token.Offset {
 			excludedRanges = excludedRanges[1:]
 		}
@@ -42,7 +45,7 @@ func requoteNamesOutside(sql string, context nameContext, excludedRanges []textR
 			return token.Text
 		}
 		name := QuoteWithBackticks(token.Unquote())
-		if getByte(sql, token.EndOffset()) == '`' { // Two adjacent backticks are an escape.
+		if getByte(scanner.text, token.EndOffset()) == '`' { // Two adjacent backticks are an escape.
 			return name + " "
 		}
 		return name
@@ -59,7 +62,7 @@ func QuoteWithBackticks(name string) string { return "`" + strings.ReplaceAll(na
 
 // replaceQuotes applies quoteName to each identifier of text that is enclosed in delimiter.
 func replaceQuotes(text string, delimiter byte, quoteName func(string) string) string {
-	return replaceTokens(text, func(token, _ Token) string {
+	return replaceTokens(NewScanner(text), func(token, _ Token) string {
 		if token.Kind == KindQuotedIdentifier && token.Text[0] == delimiter {
 			return quoteName(token.Unquote())
 		}
@@ -67,10 +70,10 @@ func replaceQuotes(text string, delimiter byte, quoteName func(string) string) s
 	})
 }
 
-// replaceTokens calls getReplacement for each token of text in order, and keeps the text between them.
-func replaceTokens(text string, getReplacement func(token, next Token) string) string {
+// replaceTokens calls getReplacement for each token of scanner in order, and keeps the text between them.
+func replaceTokens(scanner Scanner, getReplacement func(token, next Token) string) string {
 	var result strings.Builder
-	scanner, offset := NewScanner(text), 0
+	text, offset := scanner.text, 0
 	for token, next := scanner.Next(), scanner.Next(); token.Kind != KindEnd; token, next = next, scanner.Next() {
 		if replacement := getReplacement(token, next); replacement != token.Text {
 			result.Grow(len(text) - offset)

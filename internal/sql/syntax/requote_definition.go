@@ -13,7 +13,7 @@ func RequoteDefinition(statement string) string {
 	var context nameContext
 	var outerGroups []tokenGroup
 	isInQuery := false
-	return replaceTokens(statement, func(token, next Token) string {
+	return replaceTokens(NewScanner(statement), func(token, next Token) string {
 		isInQuery = isInQuery || token.IsAny("SELECT", "VALUES")
 		needsName := token.Text[0] == '"' && !isInQuery && context.needsNameInDefinition(token, next)
 		outerGroups = context.consumeToken(token, outerGroups)

@@ -24,9 +24,9 @@ type namingExpressionFinder struct {
 // findNamingExpressions returns, in ascending order, the result expressions with a double quote and without AS,
 // whose text must not change. SQLite names such a column after its text, and a statement uses that name if it
 // creates a table or view, or has an identifier that contains a double quote.
-func findNamingExpressions(sql string) (expressions []textRange) {
+func findNamingExpressions(scanner Scanner) (expressions []textRange) {
 	var finder namingExpressionFinder
-	for scanner := NewScanner(sql); ; {
+	for {
 		token := scanner.Next()
 		finder.consumeToken(token)
 		if token.Kind != KindEnd && token.Text != ";" {

@@ -8,6 +8,8 @@ import "strings"
 // reaches it can run. The Scanner ends there, which bounds the stacks and the time of every pass over its tokens.
 const maxOpenParentheses = 4096
 
+const cancellationIntervalBytes = 1 << 16
+
 // Scanner returns the tokens of SQL text. It skips white space and comments and does not allocate.
 type Scanner struct {
 	text    string
@@ -19,6 +21,8 @@ type Scanner struct {
 	openParenthesisCount int32
 	// statementTokenLimit, unless it is 0, is the number of tokens after which scanStatement returns.
 	statementTokenLimit int32
+	// done, once it is closed, ends the text at the next multiple of cancellationIntervalBytes.
+	done <-chan struct{}
 }
 
 // NewScanner returns a Scanner at the start of text.
@@ -29,6 +33,7 @@ func (d Dialect) NewScanner(text string) Scanner { return Scanner{text: text, di
 
 // Next returns the next token, or a token of KindEnd at the end of the text.
 func (s *Scanner) Next() Token {
+	start := s.offset
 	s.skipSpace()
 	rest := s.text[s.offset:]
 	var kind Kind
@@ -43,6 +48,13 @@ func (s *Scanner) Next() Token {
 	}
 	token := Token{Kind: kind, Text: rest[:length], Offset: s.offset}
 	s.offset += length
+	if s.done != nil && s.offset/cancellationIntervalBytes != start/cancellationIntervalBytes {
+		select {
+		case <-s.done:
+			s.offset = len(s.text)
+		default:
+		}
+	}
 	return token
 }
 

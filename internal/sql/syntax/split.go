@@ -23,11 +23,14 @@ func (d Dialect) CutStatement(script string) (statement, rest string) {
 
 // ExceedsTokenLimit reports whether the first statement of script continues beyond the number of tokens that Parse
 // accepts. It does not scan the rest of that statement.
-func ExceedsTokenLimit(script string) bool {
+func ExceedsTokenLimit(script string) bool { return SQLite.ExceedsTokenLimit(script) }
+
+// ExceedsTokenLimit is the function ExceedsTokenLimit with the lexical rules of d.
+func (d Dialect) ExceedsTokenLimit(script string) bool {
 	if len(script) <= maxTokenCount {
 		return false
 	}
-	scanner := NewScanner(script)
+	scanner := d.NewScanner(script)
 	scanner.statementTokenLimit = maxTokenCount
 	_, isTerminated := scanner.scanStatement(nil)
 	return !isTerminated && scanner.Next().Kind != KindEnd

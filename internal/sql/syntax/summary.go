@@ -63,8 +63,12 @@ func (d Dialect) Summarize(script string) Summary {
 
 // SummarizeAll describes each statement that Split would return.
 func (d Dialect) SummarizeAll(script string) iter.Seq[Summary] {
+	return summarizeAll(d.NewScanner(script))
+}
+
+func summarizeAll(initial Scanner) iter.Seq[Summary] {
 	return func(yield func(Summary) bool) {
-		for scanner := d.NewScanner(script); scanner.offset < len(script); {
+		for scanner := initial; scanner.offset < len(scanner.text); {
 			if summary := scanner.summarizeStatement(); summary.Text == "" || !yield(summary) {
 				return
 			}

@@ -34,6 +34,9 @@ func newTemplate(statement string, declaredTypes []datatype.OID) (*Template, err
 	if !utf8.ValidString(statement) {
 		return nil, sqlstate.NewError(sqlstate.CharacterNotInRepertoire, "statement %.64q is not valid UTF-8", statement)
 	}
+	if syntax.PostgreSQL.ExceedsTokenLimit(statement) { // No timeout would interrupt the passes that precede the parser.
+		return nil, syntax.ErrTokenLimit
+	}
 	sql := catalog.TranslateQuery(statement)
 	parsed, err := command.Parse(sql)
 	if err != nil {
