@@ -69,3 +69,32 @@ func TestCheckpointFromTheFutureDelaysNoOther(t *testing.T) {
 		t.Error("no checkpoint is due after one whose time is an hour ahead")
 	}
 }
+
+func TestColdStartWithAnUnsetClockKeepsThePredecessor(t *testing.T) {
+	f := newHistoryFixture(t)
+	now, head := time.Now(), f.history.Head
+	unsetTime, target := now.Add(-1000*time.Hour), archive.Target{Time: head.StartTime.Add(time.Second)}
+	head.EndTime = now.Add(-time.Second)
+	require.NoError(t, f.history.PutHead(t.Context(), head))
+	successor, err := f.options.Archive.CreateHistory(t.Context(), archive.HistoryID{ClusterID: "ab", Generation: 2}, archive.Head{
+		Predecessor: f.history.ID.String(), StartTime: head.EndTime, EndTime: unsetTime, StartIndex: testArchivedIndex, LastIndex: testArchivedIndex,
+	}, []string{testIncarnation})
+	require.NoError(t, err)
+	require.NoError(t, successor.PutCheckpoint(t.Context(), archive.NewCheckpoint(1, pagestore.Description{Index: testArchivedIndex}, unsetTime)))
+	state := maintenance{session: f.newSession(testIncarnation)}
+	require.NoError(t, state.openHistory(t.Context()))
+	require.NoError(t, state.shipLog(t.Context(), now))
+	require.NoError(t, state.loadCheckpoints(t.Context()))
+	state.timeJumps = nil // The predecessor must also outlast the loss of that record.
+	require.NoError(t, state.deleteExpired(t.Context(), now))
+	coverages, err := f.options.Archive.ListCoverage(t.Context(), "")
+	require.NoError(t, err)
+	coverage, err := archive.SelectHistory(coverages, target)
+	require.NoError(t, err)
+	if coverage.ID != f.history.ID {
+		t.Fatalf("selected history = %s, expected %s", coverage.ID, f.history.ID)
+	}
+	if _, err := archive.SelectHistory(coverages[1:], target); err == nil {
+		t.Error("the successor covers a time before its start")
+	}
+}

@@ -148,13 +148,14 @@ func (m *maintenance) deleteExpired(ctx context.Context, now time.Time) error {
 			return err
 		}
 	}
-	return m.deleteExpiredHistories(ctx, cutoff)
+	return m.deleteExpiredHistories(ctx, cutoff, now)
 }
 
 // deleteExpiredHistories deletes the predecessors of this history once it spans the whole retention period.
 // It keeps every other history, which may hold the last copy of writes that this cluster does not have.
-func (m *maintenance) deleteExpiredHistories(ctx context.Context, cutoff time.Time) error {
-	if m.checkpoints[0].EndTime.After(cutoff) {
+func (m *maintenance) deleteExpiredHistories(ctx context.Context, cutoff, now time.Time) error {
+	// The start time follows the end of the predecessor even if the first checkpoint has the time of an unset clock.
+	if startTime := m.getHead().StartTime; m.checkpoints[0].EndTime.After(cutoff) || startTime.After(cutoff) && !startTime.After(now) {
 		return nil
 	}
 	histories, err := m.options.Archive.ListHistories(ctx)

@@ -40,7 +40,7 @@ func (c *Coverage) linkPredecessor(ctx context.Context, earlier []Coverage) (err
 		if hasWholeLog && predecessor.LastIndex <= c.Head.StartIndex && c.isReachableFrom(predecessor) {
 			c.predecessor = &predecessor
 		}
-		err = cmp.Or(c.loadRecoveries(ctx), c.loadEarliestTime(ctx, predecessor.Head))
+		err = cmp.Or(c.loadRecoveries(ctx), c.loadEarliestTime(ctx, predecessor.History))
 	}
 	if err != nil || !hasWholeLog || c.HeadError != nil || c.predecessor != nil {
 		return err
@@ -65,7 +65,7 @@ func (c Coverage) endsBefore(target Target) bool {
 
 // findCheckpointSource returns c, or the linked predecessor whose checkpoints a restore of target starts from.
 func (c Coverage) findCheckpointSource(target Target) Coverage {
-	if !slices.ContainsFunc(c.Checkpoints, target.canStartFrom) && c.isBridged(target) {
+	if len(c.listUsableCheckpoints(target)) == 0 && c.isBridged(target) {
 		return c.predecessor.findCheckpointSource(target)
 	}
 	return c

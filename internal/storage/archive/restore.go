@@ -34,7 +34,7 @@ func (c Coverage) Restore(ctx context.Context, target Target, destination *pages
 		return Position{}, fmt.Errorf("%w, so the end of the history is unknown; --index %d restores what remains", c.HeadError, c.LastIndex)
 	}
 	source := c.findCheckpointSource(target)
-	candidates := slices.DeleteFunc(slices.Clone(source.Checkpoints), func(name CheckpointName) bool { return !target.canStartFrom(name) })
+	candidates := source.listUsableCheckpoints(target)
 	var segments []Segment
 	var searchStart uint64
 	if !target.Time.IsZero() && len(candidates) > 0 {

@@ -48,6 +48,8 @@ type Coverage struct {
 	bridge      []Segment
 	// earliestTime, if not zero, is the first time of a history whose clock was behind that of its predecessor.
 	earliestTime time.Time
+	// timeJumps and predecessorJumps are set only with earliestTime.
+	timeJumps, predecessorJumps TimeJumps
 }
 
 // String describes the range for a message.
@@ -75,13 +77,22 @@ func (c Coverage) FindStart() (start CheckpointName, found bool) {
 	return start, false
 }
 
+// listUsableCheckpoints returns the checkpoints from which a restore of target can start. One that was written before the
+// leader's clock was set has a time before the start of its history.
+func (c Coverage) listUsableCheckpoints(target Target) []CheckpointName {
+	if !target.Time.IsZero() && !target.includesTime(c.Head.StartTime) && c.Head.EndTime.After(c.Head.StartTime) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(c.Checkpoints), func(name CheckpointName) bool { return !target.canStartFrom(name) })
+}
+
 // mayCover is also true if damage leaves it open.
 func (c Coverage) mayCover(target Target) bool {
 	if c.HeadError == nil && c.endsBefore(target) {
 		return false
 	}
 	hasLostFirst := c.Head.FirstCheckpoint > 0 && (len(c.Checkpoints) == 0 || c.Checkpoints[0].Number > c.Head.FirstCheckpoint)
-	return target.isLatest() || hasLostFirst || c.isBridged(target) || slices.ContainsFunc(c.Checkpoints, target.canStartFrom)
+	return target.isLatest() || hasLostFirst || c.isBridged(target) || len(c.listUsableCheckpoints(target)) > 0
 }
 
 // ListCoverage describes the histories whose names start with prefix, oldest first. There is at least one.

@@ -113,9 +113,15 @@ func (h *History) findFirstExcludedIndex(ctx context.Context, segments []Segment
 }
 
 // loadEarliestTime sets c.earliestTime if the writer of c has raised Head.StartTime to follow predecessor.
-func (c *Coverage) loadEarliestTime(ctx context.Context, predecessor Head) error {
-	if c.Head.StartTime.After(predecessor.EndTime) && c.Head.StartTime.Sub(predecessor.StartTime) > time.Millisecond {
+func (c *Coverage) loadEarliestTime(ctx context.Context, predecessor *History) (err error) {
+	if c.Head.StartTime.After(predecessor.Head.EndTime) && c.Head.StartTime.Sub(predecessor.Head.StartTime) > time.Millisecond {
 		return nil
+	}
+	if c.timeJumps, err = c.ReadTimeJumps(ctx); err != nil {
+		return err
+	}
+	if c.predecessorJumps, err = predecessor.ReadTimeJumps(ctx); err != nil {
+		return err
 	}
 	times := []time.Time{c.Head.EndTime}
 	for _, name := range c.Checkpoints {
@@ -138,5 +144,14 @@ func (c *Coverage) loadEarliestTime(ctx context.Context, predecessor Head) error
 
 // hasReplacedBefore reports whether c, by its own clock, continued predecessor before target.Time.
 func (c Coverage) hasReplacedBefore(predecessor Coverage, target Target) bool {
-	return predecessor.IsContinuedBy(c.History) && !c.earliestTime.IsZero() && target.includesTime(c.earliestTime)
+	return predecessor.IsContinuedBy(c.History) && !c.earliestTime.IsZero() && target.includesTime(c.earliestTime) && !c.hasSkippedTime(target.Time)
+}
+
+// hasSkippedTime reports whether the clock of c was set forward past instant, which that of its predecessor had shown.
+func (c Coverage) hasSkippedTime(instant time.Time) bool {
+	// A predecessor that was ahead by less than minClockError may have recorded no jump.
+	const minClockError = time.Hour
+	containsInstant := func(jump TimeJump) bool { return instant.After(jump.From) && instant.Before(jump.To) }
+	return c.Head.StartTime.Sub(c.earliestTime) > minClockError &&
+		slices.ContainsFunc(c.timeJumps, containsInstant) && !slices.ContainsFunc(c.predecessorJumps, containsInstant)
 }
