@@ -13,7 +13,7 @@ import (
 
 func TestIntegrityCheckOnANewLeaderWaitsForThePagesOfADroppedTable(t *testing.T) {
 	cluster := startCluster(t)
-	leader, followers := cluster.waitUntilReady()
+	leader, _ := cluster.waitUntilReady()
 	paused, resumeCleanup := context.WithCancel(t.Context())
 	defer resumeCleanup()
 	isFreeing := make(chan struct{}, 16)
@@ -41,12 +41,21 @@ func TestIntegrityCheckOnANewLeaderWaitsForThePagesOfADroppedTable(t *testing.T)
 			}
 		})
 	}
-	leader.executeSQL("DROP TABLE items")
+	// The blocking timeout counts wall time, which a loaded machine can exceed before the statement becomes a job.
+	drop := newRequest("DROP TABLE items")
+	drop.BlockingTimeout = query.NoTimeout
+	var dropResults query.Collector
+	_, err := leader.Execute(t.Context(), drop, &dropResults)
 	stopWrites()
 	writers.Wait()
+	require.NoError(t, err)
+	if failure := dropResults.Results[0].Error; failure != nil {
+		t.Fatal(failure)
+	}
 	require.WaitUntil(t, testTimeout, "a job frees the pages", func() bool { return len(isFreeing) > 0 })
 	<-isFreeing
 
+	_, followers := cluster.waitUntilReady() // The writes can cause an election on a loaded machine.
 	var results query.Collector
 	checkError := make(chan error, 1)
 	go func() { checkError <- followers[0].Query(t.Context(), newRequest("PRAGMA quick_check"), &results) }()
