@@ -163,7 +163,7 @@ func Open(config Config, peerListener net.Listener) (*Node, error) {
 func (n *Node) connectComponents(peerListener net.Listener) error {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // Documented never to fail.
-	log := replicator.NewReadAheadLog(n.identity)
+	log := replicator.NewReadAheadLog(&spaceCheckingLog{Log: n.identity, makeRoom: n.makeRoomForLog})
 	core, err := replica.New(replica.Config{Config: raft.Config{
 		Self: n.self, Join: n.config.Join, BootstrapExpect: n.config.BootstrapExpect, IsBootstrapVetoed: n.bootstrapVeto != "",
 		Restored: n.identity.Restored, Log: log, PrefetchEntries: log.PrefetchEntries,
@@ -243,6 +243,7 @@ func (n *Node) maintainLog(ctx context.Context) {
 			n.config.Logger.Warn("log maintenance failed", "error", err)
 			delay = failureDelay
 		case hasMoreWork:
+			n.makeRoomForLog(logCheckBytes)
 			delay = busyDelay
 		default:
 			delay = idleDelay

@@ -59,6 +59,14 @@ func (m *Machine) forceCheckpoint(ctx context.Context, minimumIndex uint64) erro
 	return m.Store.CheckpointUnpaced(ctx, version)
 }
 
+// ReclaimLog writes a checkpoint at the speed of the disk, and compacts the log. The next regular checkpoint
+// repeats and reports any failure.
+func (m *Machine) ReclaimLog(ctx context.Context) {
+	if m.GetDamage() == nil && !m.IsLegacy() && m.forceCheckpoint(ctx, 0) == nil {
+		m.compactLog()
+	}
+}
+
 // SetSpaceWaiter sets pagestore.Writer.WaitForSpace. It must be called before Run.
 func (m *Machine) SetSpaceWaiter(waitForSpace func() bool) {
 	m.Store.Writer().WaitForSpace = waitForSpace
@@ -68,6 +76,8 @@ func (m *Machine) SetSpaceWaiter(waitForSpace func() bool) {
 func (m *Machine) LimitLog(availableBytes int64) { m.availableLogBytes.Store(availableBytes) }
 
 func (m *Machine) compactLog() {
+	m.compactionMutex.Lock()
+	defer m.compactionMutex.Unlock()
 	maxLogBytes := min(m.options.MaxLogBytes, cmp.Or(m.availableLogBytes.Load(), math.MaxInt64))
 	checkpointIndex := raft.Index(m.Store.LastCheckpoint().Index)
 	forcedIndex := min(checkpointIndex, m.options.Log.FindCompactionIndex(maxLogBytes))

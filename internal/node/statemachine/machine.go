@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -68,6 +69,7 @@ type Options struct {
 // Machine is the replicated state machine of one node.
 type Machine struct {
 	availableLogBytes               atomic.Int64 // 0 until LimitLog.
+	compactionMutex                 sync.Mutex   // Keeps the reports of checkpoints in order.
 	leaderReadRate, leaderWriteRate atomic.Int64
 
 	// Store is for reading. Only the machine writes to it.
