@@ -95,6 +95,15 @@ func formatNow() string {
 	return time.Now().Format(time.RFC3339Nano)
 }
 
+// formatArchivedTime is formatNow for a time that the archive covers. A history begins only with its first checkpoint.
+func (f *fixture) formatArchivedTime() string {
+	f.t.Helper()
+	f.waitForArchive()
+	now := formatNow()
+	f.waitForArchive()
+	return now
+}
+
 // runCommand runs the quorate binary and returns its output.
 func (f *fixture) runCommand(expectSuccess bool, expectedText string, arguments ...string) string {
 	f.t.Helper()

@@ -59,7 +59,7 @@ func TestRolledBackDisksBeginAnotherHistory(t *testing.T) {
 			}
 			f.startCluster()
 			f.executeSQL("INSERT INTO notes VALUES ('original')")
-			beforeRollback, original := formatNow(), f.waitForArchive().Archive.History
+			beforeRollback, original := f.formatArchivedTime(), f.waitForArchive().Archive.History
 			f.KillNodes()
 			for node, image := range images {
 				require.NoError(t, node.PowerOff())
@@ -130,8 +130,7 @@ func TestOutageLongerThanTheLogLeavesAVisibleGap(t *testing.T) {
 	directory := createArchiveDirectory(t)
 	f := startFixture(t, 1, selectDirectory(directory), "QUORATE_MAX_LOG_MIB=1", "QUORATE_CHECKPOINT_INTERVAL=100ms")
 	f.executeSQL(createNotes)
-	beforeOutage := formatNow()
-	f.waitForArchive()
+	beforeOutage := f.formatArchivedTime()
 	unblock := f.blockDirectory(directory)
 	f.executeSQL("INSERT INTO notes VALUES ('during the outage')")
 	duringOutage := formatNow()

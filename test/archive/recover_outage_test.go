@@ -16,8 +16,7 @@ func TestRecoveryDuringAnOutageLeavesNoGap(t *testing.T) {
 			directory := createArchiveDirectory(t)
 			f := startFixture(t, 3, selectDirectory(directory))
 			f.executeSQL(createNotes)
-			beforeOutage, survivor := formatNow(), f.Nodes()[0]
-			f.waitForArchive()
+			beforeOutage, survivor := f.formatArchivedTime(), f.Nodes()[0]
 			unblock := f.blockDirectory(directory)
 			f.executeSQL("INSERT INTO notes VALUES ('second')")
 			duringOutage := formatNow()

@@ -24,8 +24,7 @@ func TestChangeOfTheArchiveURLLeavesNoGap(t *testing.T) {
 			f := startFixture(t, nodeCount, selectDirectory(previous), "QUORATE_ARCHIVE_KEY_FILE="+previousKey)
 			f.executeSQL(createNotes)
 			f.executeSQL("CREATE TABLE blobs AS SELECT randomblob(1 << 20) AS content FROM generate_series(1, 9)")
-			notes, notesByTime := "first", map[string]string{formatNow(): "first"}
-			f.waitForArchive()
+			notes, notesByTime := "first", map[string]string{f.formatArchivedTime(): "first"}
 			// At this rate, the first checkpoint reads several versions of the database.
 			f.environment = []string{selectDirectory(next), "QUORATE_ARCHIVE_KEY_FILE=" + nextKey, "QUORATE_ARCHIVE_MIB_PER_SECOND=1"}
 			leader, followers, err := f.FindVoters(f.newContext())
