@@ -109,7 +109,7 @@ func listHosts(addresses []string) ([]string, error) {
 func (r *certificateRenewer) getCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.current == nil || time.Until(r.current.Leaf.NotAfter) < serverCertificateLifetime/2 {
+	if r.current == nil || time.Now().Before(r.current.Leaf.NotBefore) || time.Until(r.current.Leaf.NotAfter) < serverCertificateLifetime/2 {
 		r.template.NotBefore = time.Now().Add(-maxClientClockSkew)
 		r.template.NotAfter = time.Now().Add(serverCertificateLifetime)
 		certificate, err := r.issuer.issueCertificate(r.template)
