@@ -77,6 +77,7 @@ func TestImportStoresTypedValuesInTheirCanonicalForm(t *testing.T) {
 		{"DATETIME", "2027-01-08 at noon", "", "is not a time"},
 		{"DATE", "2027-01-08 00:00:00", "2027-01-08", ""},
 		{"DATE", "2027-01-08 10:00:00", "", "time of day"},
+		{"DATE", "2027-01-08 24:00", "", "time of day"},
 		{"TIME", "09:05", "09:05:00", ""},
 		{"NUMERIC(5,2)", "1.2351", "", "--round"},
 		{"NUMERIC(5,2)", "1.2300", "1.23", ""},

@@ -16,6 +16,9 @@ import (
 // fractionPattern matches a fraction of a second with its point and without trailing zeros.
 var fractionPattern = regexp.MustCompile(`\.\d*[1-9]`)
 
+// endOfDayPattern matches a date with the hour 24, which is the next day as a timestamp but not as a date.
+var endOfDayPattern = regexp.MustCompile(`^.{10}[Tt ]24`)
+
 func newRoundingError(columnType types.Type) error {
 	return fmt.Errorf("cannot be stored exactly as %s; pass --round to store the nearest value", columnType)
 }
@@ -77,7 +80,7 @@ func (c fieldConverter) storeDateField(field string, columnType types.Type) (any
 	if err != nil {
 		return nil, err
 	}
-	if columnType.Kind == types.Date && !instant.Equal(instant.Truncate(24*time.Hour)) {
+	if columnType.Kind == types.Date && (!instant.Equal(instant.Truncate(24*time.Hour)) || endOfDayPattern.MatchString(field)) {
 		return nil, errors.New("has a time of day, which a DATE column cannot hold")
 	}
 	if !columnType.Kind.HasDate() {
