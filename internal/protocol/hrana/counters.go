@@ -6,7 +6,8 @@ import "quorate/internal/query"
 // starts with the stream's last_insert_rowid() and changes(), which no connection of the engine keeps.
 func (s *stream) buildStatement(current *step, restoresCounters bool) query.Statement {
 	statement := query.Statement{
-		SQL: current.source.text, Parameters: current.values, Names: current.names, Analysis: current.getAnalysis(), EnforcesTypes: true,
+		SQL: current.source.text, Parameters: current.completeKnexValues(), Names: current.names,
+		Analysis: current.getAnalysis(), EnforcesTypes: true,
 	}
 	if restoresCounters {
 		statement.HasCounters, statement.Counters = true, s.counters
