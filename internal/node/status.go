@@ -101,7 +101,7 @@ func (n *Node) explainStatus(local *replica.Status) string {
 	if damage := n.machine.GetDamage(); damage != nil {
 		explanation += fmt.Sprintf(" Cause: %v.", damage)
 	}
-	if n.router.IsForwardingFailed() && !local.IsLeaderUnreachable {
+	if n.router.IsForwardingFailed() && !local.IsLeaderUnreachable && replica.ExplainStall(&local.State) == "" {
 		explanation = "This node cannot forward requests to the leader. Check the network between them. " + explanation
 	}
 	veto := cmp.Or(n.getArchiveVeto(), n.bootstrapVeto)

@@ -32,12 +32,12 @@ type MemberStatus struct {
 func (r *Replica) Status() Status {
 	status, diagnosis := Status{State: r.State(), FailureTolerance: -1}, r.Diagnosis()
 	status.Phase, status.Explanation = explainState(r.self, status.State, diagnosis, r.escrow.SilentIDs())
-	if stall := ExplainStall(&status.State); stall != "" {
-		status.Explanation = stall + " " + status.Explanation
-	}
 	if status.IsLeaderUnreachable {
 		status.Explanation = "The cluster has a leader, but this node cannot exchange messages with it. Check the network between them. " +
 			status.Explanation
+	}
+	if stall := ExplainStall(&status.State); stall != "" {
+		status.Explanation = stall + " " + status.Explanation
 	}
 	if diagnosis.DivergedNodeID != "" {
 		status.Explanation = "This disk and that of node " + string(diagnosis.DivergedNodeID) + " belong to diverged copies of the cluster. " +
