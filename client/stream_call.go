@@ -88,7 +88,7 @@ func (t *Transaction) buildCall(statement Statement) (*streamCall, error) {
 }
 
 func encodeStreamRequest(statement Statement, script *streamScript) (object, error) {
-	values, namedValues, err := encodeParameters(&statement, encodeStreamValue)
+	values, namedValues, err := encodeParameters(statement, encodeStreamValue)
 	if script != nil {
 		return object{"type": "batch", "batch": object{"steps": script.steps}}, err
 	}

@@ -10,8 +10,6 @@ import (
 	"strconv"
 	"time"
 	"unicode/utf8"
-
-	"quorate/internal/sql/syntax"
 )
 
 // Tags of the [tag, base64] form, which carries bytes that a JSON string cannot.
@@ -35,7 +33,7 @@ func encodeStatements(statements []Statement) ([]byte, error) {
 }
 
 func encodeStatement(statement Statement) ([]any, error) {
-	values, namedValues, err := encodeParameters(&statement, encodeValue)
+	values, namedValues, err := encodeParameters(statement, encodeValue)
 	if len(namedValues) > 0 {
 		return []any{statement.SQL, namedValues}, err
 	}
@@ -43,24 +41,19 @@ func encodeStatement(statement Statement) ([]any, error) {
 }
 
 // encodeParameters validates statement and applies encode to the normalized value of each parameter.
-// It adds the comment of syntax.AddLocalMidnights to statement.SQL.
-func encodeParameters(statement *Statement, encode func(any) (any, error)) (values []any, namedValues map[string]any, err error) {
+func encodeParameters(statement Statement, encode func(any) (any, error)) (values []any, namedValues map[string]any, err error) {
 	if !utf8.ValidString(statement.SQL) {
 		return nil, nil, errors.New("the SQL text is not valid UTF-8")
 	}
 	if len(statement.Parameters) > 0 && len(statement.NamedParameters) > 0 {
 		return nil, nil, errors.New("both Parameters and NamedParameters are set")
 	}
-	var localMidnights []string
 	encodeParameter := func(parameter any) (any, error) {
-		converted, err := driver.DefaultParameterConverter.ConvertValue(parameter)
+		normalized, err := normalizeValue(parameter)
 		if err != nil {
 			return nil, err
 		}
-		if instant, isTime := converted.(time.Time); isTime {
-			localMidnights = appendLocalMidnight(localMidnights, instant)
-		}
-		return encode(normalizeValue(converted))
+		return encode(normalized)
 	}
 	values, namedValues = make([]any, len(statement.Parameters)), maps.Clone(statement.NamedParameters)
 	for index, parameter := range statement.Parameters {
@@ -75,21 +68,21 @@ func encodeParameters(statement *Statement, encode func(any) (any, error)) (valu
 			return nil, nil, fmt.Errorf("parameter %q: %w", name, err)
 		}
 	}
-	statement.SQL = syntax.AddLocalMidnights(statement.SQL, localMidnights)
 	return values, namedValues, nil
 }
 
 // normalizeValue returns nil, a bool, an int64, a float64, a string or a []byte that is not nil.
-func normalizeValue(converted driver.Value) any {
+func normalizeValue(parameter any) (any, error) {
+	converted, err := driver.DefaultParameterConverter.ConvertValue(parameter)
 	switch value := converted.(type) {
 	case []byte:
 		if value == nil {
-			return nil
+			return nil, nil
 		}
 	case time.Time:
-		return value.UTC().Format(time.DateTime + ".999999999") // Sorts with CURRENT_TIMESTAMP.
+		return value.UTC().Format(time.DateTime + ".999999999"), nil // Sorts with CURRENT_TIMESTAMP.
 	}
-	return converted
+	return converted, err
 }
 
 // encodeValue returns a value whose JSON encoding keeps the storage class and every bit of normalized.

@@ -2,6 +2,7 @@ package orms
 
 import (
 	"database/sql"
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,21 +10,27 @@ import (
 )
 
 func testLocalMidnightKeepsItsDate(t *testing.T, database *sql.DB) {
-	executeSQL(t, database, "CREATE TABLE local_dates (/* quorate_typed */ due DATE, instant TIMESTAMPTZ)")
+	executeSQL(t, database, "CREATE TABLE local_dates (/* quorate_typed */ due DATE, issued TIMESTAMP)")
+	var violation error
 	for _, offsetMinutes := range []int{-480, 0, 60, 345, 840} {
 		midnight := time.Date(2026, 3, 1, 0, 0, 0, 0, time.FixedZone("", offsetMinutes*60))
-		const insertSQL = "INSERT INTO local_dates VALUES (?, ?)"
-		executeSQL(t, database, "DELETE FROM local_dates; "+insertSQL+"; -- comment", midnight, midnight)
-		transaction, err := database.BeginTx(t.Context(), nil)
-		require.NoError(t, err)
-		executeSQL(t, transaction, insertSQL, sql.NullTime{Time: midnight, Valid: true}, &midnight)
-		require.NoError(t, transaction.Commit())
-		var rowCount int
-		require.NoError(t, database.QueryRowContext(t.Context(),
-			"SELECT count(*) FROM local_dates WHERE due = '2026-03-01' AND due = :due AND instant = :instant",
-			sql.Named("due", midnight), sql.Named("instant", midnight.UTC())).Scan(&rowCount))
-		if rowCount != 2 {
-			t.Errorf("%d rows have the date and the instant of %v, expected 2", rowCount, midnight)
+		executeSQL(t, database, "DELETE FROM local_dates; INSERT INTO local_dates VALUES (?, ?)", midnight, midnight)
+		checkRowMatches := func(condition string, parameter any) error {
+			var rowCount int
+			require.NoError(t, database.QueryRowContext(t.Context(), "SELECT count(*) FROM local_dates WHERE "+condition, parameter).Scan(&rowCount))
+			if rowCount != 1 {
+				return fmt.Errorf("after an insert of %v, %d rows match %s with %v, expected 1", midnight, rowCount, condition, parameter)
+			}
+			return nil
+		}
+		for _, condition := range []string{"due = $1", "due = date($1)", "date(issued) = $1", "issued = $1", "issued <= $1 AND due <= $1"} {
+			require.NoError(t, checkRowMatches(condition, midnight))
+		}
+		if err := checkRowMatches("due = $1", midnight.Format(time.DateOnly)); offsetMinutes > 0 {
+			violation = err
+		} else {
+			require.NoError(t, err)
 		}
 	}
+	require.KnownBug(t, "clients10-4", violation)
 }

@@ -2,8 +2,6 @@ package typed
 
 import (
 	"math"
-	"slices"
-	"time"
 
 	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
@@ -109,8 +107,6 @@ func (p *Plan) ConvertParameters(values []query.Value) (_ []query.Value, err err
 		case kind == types.Numeric && class == query.KindReal && p.convertReal(index, &values[index]):
 		case p.comparesWithSQLite && differsFromAffinity(kind, value):
 			err = sqlstate.NewError(sqlstate.FeatureNotSupported, "PostgreSQL and SQLite convert %.64q to type %s differently", types.FormatValue(value), kind)
-		case class == query.KindText && kind == types.Date && p.localMidnights != nil:
-			values[index], err = kind.ParseText(p.restoreLocalDate(value.Bytes()))
 		case class == query.KindText:
 			values[index], err = kind.ParseText(value.Bytes())
 		case kind == types.Integer && class == query.KindReal && value.Real() != math.Trunc(value.Real()):
@@ -136,15 +132,6 @@ func (p *Plan) ConvertParameters(values []query.Value) (_ []query.Value, err err
 		values = append(values, value)
 	}
 	return values, nil
-}
-
-// restoreLocalDate returns the day after text if that is a UTC time in p.localMidnights, and otherwise text.
-func (p *Plan) restoreLocalDate(text []byte) []byte {
-	instant, err := time.Parse(time.DateTime, string(text))
-	if err != nil || !slices.Contains(p.localMidnights, string(text[len(time.DateOnly)+1:])) {
-		return text
-	}
-	return instant.AddDate(0, 0, 1).AppendFormat(nil, time.DateOnly)
 }
 
 // convertReal is types.Numeric.ConvertValue without an allocation, for the parameter at index.

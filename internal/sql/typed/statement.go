@@ -40,8 +40,6 @@ type Plan struct {
 	comparesWithSQLite bool
 	// convertsDefinitions is set for an element of ormSchemaQueries.
 	convertsDefinitions bool
-	// localMidnights is the result of syntax.ListLocalMidnights.
-	localMidnights []string
 	// exactForms holds the text of the reals that ConvertParameters has converted.
 	exactForms []byte
 	// occursInSQL is false for a parameter that only derived parameters use.
@@ -258,7 +256,6 @@ func (c *Catalog) translateTree(s *Statement, tree syntax.Statement, parameters 
 		return nil, err
 	}
 	plan := &Plan{Result: result, comparesWithSQLite: comparesWithSQLite, occursInSQL: make([]bool, len(parameters))}
-	plan.localMidnights = syntax.ListLocalMidnights(s.text)
 	for token := range syntax.ListPlaceholders(result.SQL) {
 		if number, _ := strconv.Atoi(token.Text[1:]); 0 < number && number <= len(parameters) {
 			plan.occursInSQL[number-1] = true
