@@ -128,6 +128,8 @@ type transactionState struct {
 	foreignKeys         foreignKeyState
 	hasReadNewRootPages bool
 	droppedSchemaRowids []int64
+	// droppedKeyByTable has the results of recordDroppedKey, by lowercase name.
+	droppedKeyByTable map[string]int64
 	// droppedTypedTables holds the lower-case names of the dropped tables that were marked as typed.
 	droppedTypedTables []string
 }

@@ -18,6 +18,9 @@ type Substitute func(connection *Session, sql string) (isDone bool, err error)
 func (r *scriptRun) executeOrSubstitute(statement *preparedStatement, sql string) (err error) {
 	s := r.session
 	if statement.droppedTable != "" {
+		if err := s.recordDroppedKey(statement.droppedTable); err != nil {
+			return err
+		}
 		if err := s.recordDroppedTable(statement.droppedTable); err != nil {
 			return err
 		}
@@ -46,6 +49,9 @@ func (r *scriptRun) executeOrSubstitute(statement *preparedStatement, sql string
 	}
 	if err == nil {
 		err = s.updateDependencies(dependencies)
+	}
+	if err == nil {
+		err = s.inheritDroppedKey(sql)
 	}
 	// SQLite and a substitute flush virtual tables at different times, and each flush changes the counters. Only the
 	// replay of a 0.2.0 log, which chooses no rowids, needs them as SQLite leaves them.

@@ -1,0 +1,40 @@
+package sqltest
+
+import (
+	"strings"
+	"testing"
+
+	"quorate/internal/harness/require"
+)
+
+func TestRebuiltTableKeepsItsRetiredKey(t *testing.T) {
+	for keyColumn, expectedKey := range map[string]string{
+		"/* quorate_typed */ id INTEGER PRIMARY KEY":               "4",
+		"/* quorate_typed */ id INTEGER PRIMARY KEY AUTOINCREMENT": "4",
+		"id INTEGER PRIMARY KEY":                                   "4",
+		"id INTEGER PRIMARY KEY AUTOINCREMENT":                     "3", // As in SQLite.
+	} {
+		t.Run(keyColumn, func(t *testing.T) {
+			columns := "(" + keyColumn + ", n INTEGER)"
+			node := newTestNode(t, "CREATE TABLE bulk "+columns, "INSERT INTO bulk (n) VALUES (1), (2), (3)",
+				"DELETE FROM /* quorate_retires_keys */ bulk WHERE id = 3")
+			rebuild := []string{"CREATE TABLE copied " + columns, "INSERT INTO copied SELECT id, n FROM bulk", "DROP TABLE BULK", "ALTER TABLE main.copied RENAME TO `bulk`"}
+			node.mustExecute(strings.Join(rebuild, "; ") + "; -- comment")
+			transaction := node.beginTransaction()
+			transaction.runSQL(rebuild...)
+			requireEqual(t, transaction.runSQL(nextKeySQL), expectedKey)
+			require.NoError(t, transaction.commitToNode())
+			requireEqual(t, node.querySQL("SELECT max(id) FROM bulk"), expectedKey)
+			requireEqual(t, node.querySQL("SELECT name FROM sqlite_sequence"), "bulk")
+			node.mustExecute("DROP TABLE bulk; CREATE TABLE bulk " + columns + "; ALTER TABLE bulk RENAME n TO bulk")
+			requireEqual(t, node.executeAtomic(nextKeySQL), "1")
+		})
+	}
+}
+
+func TestLongRebuildKeepsTheRetiredKey(t *testing.T) {
+	node := newJobNode(t, retiringSchema, bulkInsertSQL, "DELETE FROM bulk WHERE id = 50000")
+	node.mustExecute("INSERT INTO queue SELECT id, n FROM bulk; DROP TABLE bulk; ALTER TABLE queue RENAME TO bulk")
+	requireEqual(t, node.executeAtomic(nextKeySQL), "50001")
+	node.requireIntegrity()
+}
