@@ -128,6 +128,18 @@ func TestUnsupportedUnitIsRefusedWithoutRows(t *testing.T) {
 		pg: SELECT extract(hours FROM '90 minutes'::interval), extract(dow FROM DATE '2026-03-02'), date_part('hour', DATE '2026-03-01') => 1|1|0`))
 }
 
+func TestInvalidLiteralInAFilterIsRefusedWithoutRows(t *testing.T) {
+	require.NoError(t, runSteps(t, `
+		pg: CREATE TABLE t (n INTEGER)
+		pg: DELETE FROM t WHERE n > 5 AND 30 NOT BETWEEN CAST('a'::text AS NUMERIC) AND n => error: 22P02
+		pg: SELECT count(*) FROM t WHERE n < 1 / 0 => error: 22012
+		pg: SELECT count(*) FROM t WHERE n > 5 AND 1 = 0 AND n < 1 / 0 => 0
+		pg: SELECT count(*) FROM t WHERE $1 <> 0 AND n < 100 / $1 @@ 0 => 0
+		pg: INSERT INTO t VALUES (1)
+		pg: SELECT count(*) FROM t WHERE n > 0 AND n = substr('12', 1, 1)::integer => 1
+		pg: SELECT count(*) FROM t WHERE n = CASE WHEN n > 0 THEN n ELSE 1 / 0 END => 1`))
+}
+
 func TestAbsoluteValueOfAFloat(t *testing.T) {
 	require.NoError(t, runSteps(t, `
 		pg: CREATE TABLE t (r FLOAT8)

@@ -1,6 +1,7 @@
 package translate
 
 import (
+	"slices"
 	"strings"
 
 	"quorate/internal/sql/function"
@@ -16,6 +17,8 @@ import (
 type constantTracker struct {
 	// mutableCount counts the columns, subqueries and operations that PostgreSQL's planner does not evaluate.
 	mutableCount int
+	// constantConditionCount counts the constant booleans and NULLs, after which that planner may skip an operand of AND.
+	constantConditionCount int
 	// constantParts holds the SQL of the largest constant expressions that can fail.
 	constantParts []string
 	// isConstant, unless it is nil, receives the constant expressions.
@@ -40,12 +43,33 @@ func (c *constantTracker) recordExpression(e *syntax.Expression, result operand,
 	}
 	if c.mutableCount == earlier.mutableCount {
 		c.recordConstant(result, earlier)
+		if result.Kind == types.Boolean || result.isNull() {
+			c.constantConditionCount++
+		}
 		if c.isConstant != nil && e.Kind != syntax.ExpressionParameter {
 			c.isConstant[e] = true
 		}
+	} else if e.Name == "AND" && c.constantConditionCount == earlier.constantConditionCount {
+		c.dropParameterParts(earlier)
 	} else if e.Kind == syntax.ExpressionCase || e.Select != nil || conditionalNames[e.Name] {
 		c.constantParts = earlier.constantParts
 	}
+}
+
+// dropParameterParts keeps, of the constant parts since earlier, those that consist of literals.
+func (c *constantTracker) dropParameterParts(earlier constantTracker) {
+	count := len(earlier.constantParts)
+	count += len(slices.DeleteFunc(c.constantParts[count:], func(sql string) bool { return strings.Contains(sql, "$") }))
+	c.constantParts = c.constantParts[:count]
+}
+
+// lowerWhere is lowerCondition with guards for the expressions of literals.
+func (t *translator) lowerWhere(e *syntax.Expression, s *scope) operand {
+	earlier := t.constantTracker
+	condition := t.lowerCondition(e, s)
+	t.dropParameterParts(earlier)
+	t.addConstantGuards(s, earlier)
+	return condition
 }
 
 func (c *constantTracker) recordConstant(value operand, earlier constantTracker) {

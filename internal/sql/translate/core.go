@@ -48,7 +48,7 @@ func (t *translator) lowerCore(tree *syntax.Core, outer *scope) *loweredCore {
 	columns, names := t.expandColumns(tree.Columns, s)
 	core.names, core.columns, s.aliases = names, columns, tree.Columns
 	t.inferParameters(func() { t.lowerResults(columns, s) })
-	core.where = t.lowerCondition(tree.Where, s)
+	core.where = t.lowerWhere(tree.Where, s)
 	t.refuseVolatileCall(s.volatileCount > 0 && len(s.sources) > 1, "the conditions of a join")
 	groupBy := formatList(tree.GroupBy, func(e *syntax.Expression) string { return t.lowerGroupKey(e, s, columns, names) })
 	s.ungrouped, s.isAggregated = s.ungrouped[:0], len(tree.GroupBy) > 0

@@ -193,7 +193,7 @@ func (t *translator) assignRow(values []operand, targets []*field) []operand {
 
 // lowerFilter returns the clauses from WHERE to the end of UPDATE or DELETE.
 func (t *translator) lowerFilter(write *syntax.Write, target writeTarget, where *syntax.Expression, ordering *syntax.Ordering) (string, []field) {
-	condition := t.lowerCondition(where, target.scope)
+	condition := t.lowerWhere(where, target.scope)
 	if write.Returning != nil && !t.areUnaffectedByActions(target, write.Returning) {
 		t.checkReturnedRows(target, where)
 	}
