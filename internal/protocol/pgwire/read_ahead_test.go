@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"quorate/internal/harness/require"
+	"quorate/internal/platform/memory"
 	"quorate/internal/query"
 	"quorate/internal/service"
 )
@@ -45,40 +46,62 @@ func (t *readAheadTransaction) WriteRow(row []query.Value) error {
 	return t.ResultWriter.WriteRow(row)
 }
 
+const readAheadRowBytes = 1 << 20
+
+// fetchLargePortal fetches all rows of a portal beyond maxReadAheadBytes, and calls checkReadAhead after the second.
+func fetchLargePortal(t *testing.T, node *readAheadNode, checkReadAhead func()) {
+	const rowCount = 100
+	_, url := startServer(t, node, Options{keepAliveInterval: time.Millisecond})
+	frontend := connectFrontend(t, url)
+	executeUntranslated(t, node.testNode, fmt.Sprintf("CREATE TABLE t (body TEXT); INSERT INTO t VALUES (printf('%%.%dc', 'x'))", readAheadRowBytes))
+	sql := fmt.Sprintf("SELECT body FROM t, generate_series(1, %d)", rowCount)
+	receivedCount := 0
+	exchangeLines := func(lines ...string) {
+		for _, line := range lines {
+			sendLine(frontend, line)
+		}
+		require.NoError(t, frontend.Flush())
+		for {
+			message, err := frontend.Receive()
+			require.NoError(t, err)
+			switch message := message.(type) {
+			case *pgproto3.DataRow:
+				receivedCount++
+			case *pgproto3.ErrorResponse:
+				t.Fatal(message.Message)
+			case *pgproto3.ReadyForQuery:
+				return
+			}
+		}
+	}
+	exchangeLines("Query BEGIN")
+	exchangeLines("Parse - "+sql, "Bind p -", "Execute p 1", "Sync")
+	exchangeLines("Execute p 1", "Sync")
+	checkReadAhead()
+	exchangeLines("Execute p 0", "Sync")
+	if receivedCount != rowCount {
+		t.Errorf("received %d rows, expected %d", receivedCount, rowCount)
+	}
+}
+
 func TestReadAheadOfAPortalStopsAtItsLimitWithoutAnError(t *testing.T) {
-	const rowBytes, rowCount = 1 << 20, 100
 	for _, isFollower := range []bool{false, true} {
 		node := &readAheadNode{testNode: newTestNode(t), requestsCompletion: !isFollower}
 		node.isFollower.Store(isFollower)
-		_, url := startServer(t, node, Options{keepAliveInterval: time.Millisecond})
-		frontend := connectFrontend(t, url)
-		executeUntranslated(t, node.testNode, fmt.Sprintf("CREATE TABLE t (body TEXT); INSERT INTO t VALUES (printf('%%.%dc', 'x'))", rowBytes))
-		sql := fmt.Sprintf("SELECT body FROM t, generate_series(1, %d)", rowCount)
-		receivedCount := 0
-		exchangeLines := func(lines ...string) {
-			for _, line := range lines {
-				sendLine(frontend, line)
-			}
-			require.NoError(t, frontend.Flush())
-			for {
-				message, err := frontend.Receive()
-				require.NoError(t, err)
-				switch message := message.(type) {
-				case *pgproto3.DataRow:
-					receivedCount++
-				case *pgproto3.ErrorResponse:
-					t.Fatal(message.Message)
-				case *pgproto3.ReadyForQuery:
-					return
-				}
-			}
-		}
-		exchangeLines("Query BEGIN")
-		exchangeLines("Parse - "+sql, "Bind p -", "Execute p 1", "Sync")
-		require.WaitUntil(t, time.Minute, "the read-ahead", func() bool { return node.rowCount.Load() > maxReadAheadBytes/rowBytes })
-		exchangeLines("Execute p 0", "Sync")
-		if receivedCount != rowCount {
-			t.Errorf("received %d rows, expected %d", receivedCount, rowCount)
-		}
+		fetchLargePortal(t, node, func() {
+			require.WaitUntil(t, time.Minute, "the read-ahead", func() bool { return node.rowCount.Load() > maxReadAheadBytes/readAheadRowBytes })
+		})
 	}
+}
+
+func TestReadAheadOfAPortalStopsWhileMemoryIsScarce(t *testing.T) {
+	reservedBytes := memory.Requests.LimitBytes()/2 + 1
+	memory.Requests.Acquire(reservedBytes)
+	defer memory.Requests.Release(reservedBytes)
+	node := &readAheadNode{testNode: newTestNode(t), requestsCompletion: true}
+	fetchLargePortal(t, node, func() {
+		if rowCount := node.rowCount.Load(); rowCount > 4 {
+			t.Errorf("read %d rows for 2 fetched ones, expected at most 4", rowCount)
+		}
+	})
 }

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
 	"os"
 	"time"
 
+	"quorate/internal/platform/memory"
 	"quorate/internal/query"
 )
 
@@ -65,12 +65,24 @@ func (c *connection) waitWithSuspendedPortals() error {
 		if isRequired, _ := active.setClientAwaited(true); !isRequired {
 			_, err = c.reader.PeekType()
 		}
-		if isRequired, isRequested := active.setClientAwaited(false); isRequested {
-			c.bufferRows(math.MaxInt, !isRequired)
+		if isRequired, isRequested := active.setClientAwaited(false); isRequired {
+			c.bufferActiveCursor()
+		} else if isRequested {
+			c.readRowsAhead(active)
 		}
 		if !errors.Is(err, os.ErrDeadlineExceeded) || time.Now().After(idleDeadline) {
 			return err
 		}
+	}
+}
+
+// readRowsAhead buffers the rows of active, but beyond keepAliveBytes only while memory.Requests is not scarce.
+func (c *connection) readRowsAhead(active *cursor) {
+	for previousBytes := -1; len(active.bufferedRows) > previousBytes; {
+		if previousBytes = len(active.bufferedRows); previousBytes >= keepAliveBytes && memory.Requests.IsScarce() {
+			return
+		}
+		c.bufferRows(previousBytes+keepAliveBytes, true)
 	}
 }
 

@@ -43,7 +43,6 @@ type batchedRun struct {
 	isTracking    bool // Whether startTracking has succeeded.
 	// hasUntrackedRows is that of the moveRecord as of the last batch.
 	hasUntrackedRows bool
-	isImpliedByMove  bool
 }
 
 func (r *batchedRun) runToEnd() (writer.Result, error) {
@@ -174,7 +173,7 @@ func (r *batchedRun) startTracking(head *writer.Head, planned batchedRecord) err
 	if !isStored {
 		moved = moveRecord{table: r.target.name, key: r.target.key, isDeletion: len(r.statement.assignments) == 0}
 	}
-	moved.isImpliedByMove, r.isTracking = r.isImpliedByMove, true
+	r.isTracking = true
 	return head.SetJobRecords(records.WithValue(movesKeyPrefix+r.id, moved.encode()))
 }
 
@@ -259,7 +258,6 @@ func (r *batchedRun) commitBatch(head *writer.Head, next batchedRecord, isLast b
 	if err != nil {
 		return false, err
 	}
-	moved.isImpliedByMove = r.isImpliedByMove
 	results, err := r.runInStep(head, r.listStatements(next.cursor, pendingKeys, skippedKeys), func() (database.Records, error) {
 		if err := moved.removeKeys(false, skippedKeys); err != nil {
 			return nil, err
@@ -362,9 +360,6 @@ func (r *batchedRun) refreshTarget() (err error) {
 		return err
 	}
 	if err := r.statement.checkSources(r.connection.Session); err != nil {
-		return err
-	}
-	if r.isImpliedByMove, err = checkImpliedByMove(r.connection.Session, &r.record.request, r.target); err != nil {
 		return err
 	}
 	r.schemaVersion = r.connection.State.SchemaVersion()

@@ -9,15 +9,13 @@ import (
 	"quorate/internal/query"
 	"quorate/internal/sql/database"
 	"quorate/internal/sql/session"
-	"quorate/internal/sql/sqlite"
-	"quorate/internal/sql/syntax"
 	"quorate/internal/sql/writer"
 )
 
 const (
 	// The moveRecord has a key of its own, which release 0.4.0 ignores.
 	movesKeyPrefix     = "moves/"
-	movesFormatVersion = 3 // No release wrote an earlier version.
+	movesFormatVersion = 4 // No release wrote an earlier version.
 )
 
 // moveRecord lets a batched statement visit each row once although other writes change keys. A row is pending,
@@ -28,8 +26,6 @@ type moveRecord struct {
 	key   tableKey // Only the collations and the directions are stored.
 	// isDeletion says that no remaining row has been changed by the statement, so none need be skipped.
 	isDeletion bool
-	// isImpliedByMove says that any update of a row has the statement's whole effect. See checkImpliedByMove.
-	isImpliedByMove bool
 	// hasTable says that the table of movedKeys exists.
 	hasTable bool
 	// hasUntrackedRows says that session.RowMoves has omitted a replacement. The statement then ends with an error.
@@ -38,7 +34,7 @@ type moveRecord struct {
 
 func (m *moveRecord) encode() []byte {
 	encoded := codec.AppendString(codec.AppendUint(nil, movesFormatVersion), m.table)
-	encoded = codec.AppendUint(codec.AppendBool(codec.AppendBool(encoded, m.isDeletion), m.isImpliedByMove), uint64(len(m.key)))
+	encoded = codec.AppendUint(codec.AppendBool(encoded, m.isDeletion), uint64(len(m.key)))
 	for _, part := range m.key {
 		encoded = codec.AppendBool(codec.AppendString(encoded, part.collation), part.isReversed)
 	}
@@ -51,7 +47,7 @@ func decodeMoveRecord(encoded []byte) (m moveRecord, isValid bool) {
 	if reader.ReadUint() != movesFormatVersion {
 		return m, false
 	}
-	m.table, m.isDeletion, m.isImpliedByMove = reader.ReadString(), reader.ReadBool(), reader.ReadUint() == 1
+	m.table, m.isDeletion = reader.ReadString(), reader.ReadBool()
 	for range reader.ReadCount() {
 		m.key = append(m.key, keyColumn{collation: reader.ReadString(), isReversed: reader.ReadBool()})
 	}
@@ -88,28 +84,6 @@ func (m *movedKeys) applyMoves(progress *batchedRecord, moves *session.RowMoves)
 		}
 	}
 	return nil
-}
-
-// checkImpliedByMove reports whether request only assigns columns to themselves, and the triggers of target fire
-// at every update. A write that moves a row has then done the statement's work, as in the copy of a table rebuild.
-func checkImpliedByMove(connection *session.Session, request *query.Request, target *table) (isImplied bool, _ error) {
-	statement, err := parseBatchedStatement(request)
-	if err != nil {
-		return false, err
-	}
-	isImplied = len(statement.assignments) > 0 && !statement.isJoin
-	for _, assignment := range statement.assignments {
-		value := assignment.Value
-		isImplied = isImplied && value.Kind == syntax.ExpressionColumn && sqlite.IsSameName(value.Token.Unquote(), assignment.Columns[0].Unquote())
-	}
-	sql := "SELECT sql FROM sqlite_schema WHERE type = 'trigger' AND tbl_name COLLATE NOCASE = " + syntax.QuoteString(target.name)
-	err = connection.ForEachRow(sql, func(row []query.Value) error {
-		tree, _ := syntax.SQLite.Parse(getText(row[0]))
-		trigger, isParsed := tree.(*syntax.CreateTrigger)
-		isImplied = isImplied && isParsed && (!trigger.Event.Is("UPDATE") || len(trigger.Columns) == 0 && trigger.When == nil)
-		return nil
-	})
-	return isImplied, err
 }
 
 // moveTracker implements writer.MoveTracker.
@@ -154,7 +128,7 @@ func checkMovesComplete(records database.Records, moves *session.RowMoves) error
 	}
 	for _, stored := range records.SelectPrefix(batchedKeyPrefix) {
 		id := strings.TrimPrefix(stored.Key, batchedKeyPrefix)
-		if moved, isValid := findMoveRecord(records, id); isValid && !moved.isImpliedByMove {
+		if moved, isValid := findMoveRecord(records, id); isValid {
 			return query.NewError(query.ClassOverloaded, "not executed: a batched statement on table %[1]q cannot follow so many changed keys in one transaction; "+
 				"divide the transaction, or retry after job %[2]s has ended (`quorate job cancel %[2]s` stops it)", moved.table, id)
 		}

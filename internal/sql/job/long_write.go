@@ -257,19 +257,17 @@ func (a *writeAttempt) commit(head *writer.Head, changes *merge) (err error) {
 			return err
 		}
 	}
-	if a.sequences != nil { // It is the last part that can fail without an effect.
-		if err := a.sequences.apply(head, a.writtenTables); err != nil {
-			return err
-		}
+	var update writer.JobUpdate
+	if changes != nil && !a.moves.IsEmpty() {
+		update = func() (database.Records, error) { return moveTracker{}.ApplyMoves(head, head.JobRecords(), &a.moves) }
 	}
-	if changes == nil {
-		return nil
+	if a.sequences != nil { // This is the last part that can fail without an effect.
+		err = a.sequences.apply(head, a.writtenTables, update)
+	} else if update != nil {
+		err = head.UpdateJobs(update)
 	}
-	if !a.moves.IsEmpty() {
-		err := head.UpdateJobs(func() (database.Records, error) { return moveTracker{}.ApplyMoves(head, head.JobRecords(), &a.moves) })
-		if err != nil {
-			return err
-		}
+	if err != nil || changes == nil {
+		return err
 	}
 	if err := changes.apply(head); err != nil {
 		return err

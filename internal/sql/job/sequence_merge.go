@@ -102,14 +102,14 @@ func (m *sequenceMerge) listEdits() (edits []string, names map[string]bool) {
 }
 
 // apply stores the changed rows in head. It returns errConflict, and changes nothing, if another write has
-// changed one of them, or the row of one of writtenTables.
-func (m *sequenceMerge) apply(head *writer.Head, writtenTables map[string]bool) error {
+// changed one of them, or the row of one of writtenTables. update, unless it is nil, commits together with them.
+func (m *sequenceMerge) apply(head *writer.Head, writtenTables map[string]bool, update writer.JobUpdate) error {
 	edits, names := m.listEdits()
 	for table := range writtenTables {
 		names[syntax.QuoteString(table)] = true
 	}
 	isUnrelated := func(row sequenceRow) bool { return !names[row.name] }
-	return head.RunInternalTransaction(func(connection *session.Session) error {
+	return head.RunInternalTransaction(update, func(connection *session.Session) error {
 		rows, err := readSequenceRows(connection)
 		if err != nil {
 			return err

@@ -146,7 +146,8 @@ func (t *Table) addLockLocked(owner *Owner, key Key, mode Mode) error {
 
 // waitLocked returns nil once owner has received held. It unlocks t.mutex while it waits.
 func (t *Table) waitLocked(ctx context.Context, owner *Owner, held *lock, mode Mode) error {
-	queued, startTime := &waiter{owner: owner, mode: mode, result: make(chan error, 1)}, time.Now()
+	queued, startTime := &waiter{owner: owner, mode: mode, result: make(chan error, 1)}, time.Now().Add(-owner.priorityDelay)
+	owner.priorityDelay = 0
 	held.waiters, owner.awaited = append(held.waiters, queued), held
 	var err error
 	if mode != ModeNoWait {

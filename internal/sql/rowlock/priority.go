@@ -51,6 +51,7 @@ func (t *Table) hasWaitersLocked(owner *Owner) bool {
 // waitForPriorityLocked unlocks t.mutex while it waits. An owner that others wait for is delayed for only
 // LeaseDuration, because the write may be waiting for them.
 func (t *Table) waitForPriorityLocked(ctx context.Context, owner *Owner, keys []Key, mode Mode) error {
+	owner.priorityDelay = 0
 	if len(t.priorities) == 0 || owner.IsRelocking {
 		return nil
 	}
@@ -83,6 +84,7 @@ func (t *Table) waitForPriorityLocked(ctx context.Context, owner *Owner, keys []
 		case <-ctx.Done():
 		}
 		t.mutex.Lock()
+		owner.priorityDelay = time.Since(startTime)
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}

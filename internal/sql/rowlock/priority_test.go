@@ -42,3 +42,19 @@ func TestPriorityDelaysAnAwaitedOwnerOnlyForALease(t *testing.T) {
 		}
 	})
 }
+
+func TestPriorityDelayCountsTowardsTheLockTimeout(t *testing.T) {
+	for _, timeout := range []time.Duration{0, 3 * time.Second, 7 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			table, owner := NewTable(DefaultTimeout, memory.Requests), &Owner{Timeout: timeout}
+			defer table.Reset()
+			_, err := table.Acquire(t.Context(), &Owner{}, []Key{1}, ModeExclusive)
+			require.NoError(t, err)
+			defer table.PrioritizeOwner(&Owner{}, []Key{1}, 4*time.Second)()
+			start, expected := time.Now(), table.GetTimeout(owner)
+			if _, err = table.Acquire(t.Context(), owner, []Key{1}, ModeExclusive); err == nil || time.Since(start) != expected {
+				t.Errorf("error %v after %s, expected a timeout after %s", err, time.Since(start), expected)
+			}
+		})
+	}
+}

@@ -53,6 +53,8 @@ type Owner struct {
 	firstRequestedIndex int32
 	// hasYieldedLock says that the running request has lost one of its locks at a deadlock.
 	hasYieldedLock bool
+	// priorityDelay is how long the running request has waited for a priority. It counts towards its first wait for a lock.
+	priorityDelay time.Duration
 }
 
 // lock is a held lock. Invariant: holder is not nil.

@@ -45,6 +45,7 @@ const TraitsWithEffects = TraitWrites | TraitStateful | traitSavepoint | traitEn
 type findings struct {
 	traits              Traits
 	createdTable        string
+	alteredTable        string
 	droppedTable        string
 	droppedVirtualTable string
 	readsRootPages      bool
@@ -123,6 +124,9 @@ func (a *authorizer) Authorize(action sqlite.Action, first, second, database str
 	case sqlite.ActionAttach, sqlite.ActionDetach:
 		return a.deny("ATTACH and DETACH are not supported")
 	default:
+		if action == sqlite.ActionAlterTable {
+			a.findings.alteredTable = strings.Clone(second)
+		}
 		return a.authorizeSchemaChange(action, first, database)
 	}
 	return sqlite.Allow

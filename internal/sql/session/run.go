@@ -152,7 +152,7 @@ func (r *scriptRun) runStatement(statement *preparedStatement, sql string) error
 	if err := r.binder.bind(statement); err != nil {
 		return err
 	}
-	if err := r.executeOrSubstitute(statement, sql); err != nil || statement.traits&(TraitWrites|traitCommit) == 0 {
+	if err := r.executeAndRecordRename(statement, sql); err != nil || statement.traits&(TraitWrites|traitCommit) == 0 {
 		return err
 	}
 	if r.deliveryError == nil {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"quorate/api"
@@ -149,7 +150,11 @@ func TestWriteOfAWholeQueueIsNotStarvedByItsWorkers(t *testing.T) {
 }
 
 func TestWriteOutlastsManyShortHolders(t *testing.T) {
-	const holdTime, holderCount = 100 * time.Millisecond, 40
+	synctest.Test(t, checkWriteOutlastsManyShortHolders)
+}
+
+func checkWriteOutlastsManyShortHolders(t *testing.T) {
+	const holdTime, holderCount = 50 * time.Millisecond, 200
 	node := newTestNode(t, "CREATE TABLE t (id INTEGER PRIMARY KEY, state)", "INSERT INTO t SELECT value, 'ready' FROM generate_series(0, 200)")
 	holders := make([]testTransaction, holderCount)
 	for index := range holders {
@@ -157,7 +162,7 @@ func TestWriteOutlastsManyShortHolders(t *testing.T) {
 		holders[index].runSQL(fmt.Sprintf("SELECT id FROM t WHERE id = %d FOR UPDATE", index), fmt.Sprintf("UPDATE t SET state = 'done' WHERE id = %d", index))
 	}
 	request := newRequest(true, "UPDATE t SET state = 'claimed' WHERE id = (SELECT min(id) FROM t WHERE state = 'ready')")
-	request.Statements[0].LockTimeout = 30 * holdTime
+	request.Statements[0].LockTimeout = 10 * holdTime
 	getResult, results := node.submitCommand(t.Context(), newCommand(request)), make(chan string, 1)
 	go func() { results <- getResult() }()
 	for _, holder := range holders {

@@ -115,7 +115,8 @@ func (h *Head) Run(command *Command, options RunOptions) (Outcome, error) {
 }
 
 // RunInternalTransaction commits what run does on the executor's session, or changes nothing. It ignores all locks.
-func (h *Head) RunInternalTransaction(run func(*session.Session) error) error {
+// update, unless it is nil, commits together with it.
+func (h *Head) RunInternalTransaction(update JobUpdate, run func(*session.Session) error) error {
 	e := h.executor
 	defer e.closeSession()
 	if err := e.prepareSession(&Command{}); err != nil {
@@ -130,6 +131,8 @@ func (h *Head) RunInternalTransaction(run func(*session.Session) error) error {
 	}
 	if err != nil {
 		e.pages.Rollback()
+	} else if update != nil {
+		err = h.updateJobsOrRollBack(update)
 	}
 	return err
 }
@@ -137,7 +140,7 @@ func (h *Head) RunInternalTransaction(run func(*session.Session) error) error {
 // UpdateRoots commits sql, which changes only the column rootpage of sqlite_schema, or changes nothing.
 func (h *Head) UpdateRoots(sql string) error {
 	e := h.executor
-	if err := h.RunInternalTransaction(func(connection *session.Session) error { return connection.EditSchema(sql) }); err != nil {
+	if err := h.RunInternalTransaction(nil, func(connection *session.Session) error { return connection.EditSchema(sql) }); err != nil {
 		return err
 	}
 	if e.options.HasOutdatedMember != nil && e.options.HasOutdatedMember() {

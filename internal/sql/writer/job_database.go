@@ -24,8 +24,13 @@ type JobUpdate func() (database.Records, error)
 
 // UpdateJobs stores the result of update, or changes nothing.
 func (h *Head) UpdateJobs(update JobUpdate) error {
+	h.executor.pages.SetSavepoint()
+	return h.updateJobsOrRollBack(update)
+}
+
+// updateJobsOrRollBack stores the result of update, or rolls the page store back to its savepoint.
+func (h *Head) updateJobsOrRollBack(update JobUpdate) error {
 	e := h.executor
-	e.pages.SetSavepoint()
 	records, err := e.jobDatabase.runUpdate(update)
 	if err != nil {
 		e.pages.Rollback()

@@ -78,7 +78,8 @@ func (c *RowClaim) Wait(ctx context.Context) error {
 	_, err := database.LockRows(ctx, owner, c.blocked.locks.keys, rowlock.ModeWrite)
 	c.longestWait = max(c.longestWait, time.Since(startTime))
 	owner.IgnoresRevocableLocks = c.waitCount+1 >= minLockedAttemptCount && time.Since(c.firstWaitTime) >= lockTimeout
-	if err != nil {
+	if err != nil { // A batched statement waits again, but priority does not help against one holder.
+		owner.IgnoresRevocableLocks, c.waitCount = false, 0
 		c.releasePriority()
 	}
 	return err
