@@ -46,6 +46,9 @@ const (
 	ErrorPrefix = "error "
 	// LosslessPrefix makes "store" refuse to round or truncate. Release 0.3.0 ignores it.
 	LosslessPrefix = "lossless "
+	// CheckedPrefix makes "fit" refuse a time that rounds to 24:00:00. Without it the result is 00:00:00,
+	// which the indexes of release 0.4.0 contain. That release ignores the prefix.
+	CheckedPrefix = "checked "
 )
 
 func readName(name query.Value) (string, error) { return codec.AliasString(name.Bytes()), nil }
@@ -60,6 +63,9 @@ func fitValue(value query.Value, typeName string) (query.Value, error) {
 	target, err := parseTypeName(typeName)
 	if err != nil {
 		return query.Value{}, err
+	}
+	if target.Kind == types.Time && target.IsLimited && !strings.HasPrefix(typeName, CheckedPrefix) {
+		return target.FitWrappingTime(value)
 	}
 	return target.FitValue(value)
 }

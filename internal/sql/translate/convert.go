@@ -197,6 +197,8 @@ func (t *translator) castValue(value operand, target types.Type) operand {
 	switch {
 	case target.IsLimited && target.Kind == types.Text:
 		result = callBuiltin("substr", newType(types.Text), result, newIntegerConstant(1), newIntegerConstant(int64(target.Precision)))
+	case target.IsLimited && target.Kind == types.Time:
+		result = callScalar("fit", target.Kind, result, newTextConstant(function.CheckedPrefix+target.String()))
 	case target.IsLimited:
 		result = callScalar("fit", target.Kind, result, newTextConstant(target.String()))
 	case value.Kind == types.Boolean && target.Kind == types.Integer && result.constant == nil && t.isDefinition:

@@ -49,7 +49,7 @@ func (t Type) FitValue(value query.Value) (query.Value, error) {
 	case t == Float4:
 		return NewFloat4(value.Real())
 	case t.Kind != Integer:
-		return t.roundTime(value)
+		return t.roundTime(value, false)
 	case value.Integer() < -1<<(t.Precision-1) || value.Integer() >= 1<<(t.Precision-1):
 		return query.Value{}, sqlstate.NewError(sqlstate.NumericValueOutOfRange, "value %d is out of range for type %s", value.Integer(), t)
 	default:

@@ -214,8 +214,17 @@ func (k Kind) hasCanonicalLayout(text []byte) bool {
 	return k == Date || string(text[hourOffset:hourOffset+2]) != "24" && text[secondOffset] != '6'
 }
 
+// FitWrappingTime is FitValue for a limited Time, except that 24:00:00 becomes 00:00:00 instead of an error.
+func (t Type) FitWrappingTime(value query.Value) (query.Value, error) {
+	value, err := t.Kind.ConvertValue(value)
+	if err != nil {
+		return query.Value{}, err
+	}
+	return t.roundTime(value, true)
+}
+
 // roundTime rounds a half away from the origin from which PostgreSQL counts.
-func (t Type) roundTime(value query.Value) (query.Value, error) {
+func (t Type) roundTime(value query.Value, allowsWrap bool) (query.Value, error) {
 	instant, err := t.Kind.ReadTime(value)
 	if err != nil {
 		return query.Value{}, err
@@ -224,7 +233,7 @@ func (t Type) roundTime(value query.Value) (query.Value, error) {
 		instant = instant.Add(-time.Nanosecond)
 	}
 	rounded := instant.Round(time.Second / time.Duration(math.Pow10(int(t.Precision))))
-	if t.Kind == Time && rounded.Day() != instant.Day() {
+	if t.Kind == Time && !allowsWrap && rounded.Day() != instant.Day() {
 		return query.Value{}, sqlstate.NewError(sqlstate.DatetimeFieldOverflow, "time %.64q rounds to 24:00:00 in type %s", value.Bytes(), t).
 			WithHint("Use a higher precision, or 23:59:59.")
 	}
