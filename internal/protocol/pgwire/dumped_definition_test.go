@@ -57,6 +57,15 @@ func TestDumpedDefinitionsAreNotTranslatedAgain(t *testing.T) {
 	}
 }
 
+func TestDumpedViewReadsAnUntranslatedView(t *testing.T) {
+	source := newDumpFixture(t)
+	source.executeUntranslated("CREATE TABLE t (s TEXT); INSERT INTO t VALUES ('a'); CREATE VIEW a AS SELECT s FROM t; CREATE VIEW Names AS SELECT * FROM a")
+	executeSQL(t, source.postgres, "CREATE VIEW report AS SELECT s FROM names")
+	if actual := loadDump(t, "pg", source.writeDump()).runStep("pg: SELECT * FROM report, names"); actual != "a|a" {
+		t.Errorf("result %q, expected a|a", actual)
+	}
+}
+
 func TestEditedDumpIsTranslated(t *testing.T) {
 	source := newDumpFixture(t)
 	executeSQL(t, source.postgres, "CREATE TABLE t (m NUMERIC(10,2)); INSERT INTO t VALUES (5); CREATE VIEW v AS SELECT m FROM t")

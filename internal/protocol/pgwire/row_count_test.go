@@ -38,6 +38,19 @@ func TestWriteThroughAViewCountsItsRows(t *testing.T) {
 	}
 }
 
+func TestViewCountsNoSkippedRow(t *testing.T) {
+	require.NoError(t, runSteps(t, `
+		pg: CREATE TABLE t (n INTEGER UNIQUE)
+		pg: INSERT INTO t VALUES (1)
+		pg: CREATE VIEW v AS SELECT n FROM t
+		pg: CREATE TRIGGER u INSTEAD OF UPDATE ON v WHEN old.n IS NULL BEGIN UPDATE t SET n = new.n; END
+		pg: CREATE TRIGGER i INSTEAD OF INSERT ON v BEGIN INSERT INTO t VALUES (new.n); END
+		pg: UPDATE v SET n = 2
+		pg: SELECT changes() => 0
+		pg: INSERT OR IGNORE INTO v VALUES (1)
+		pg: SELECT changes() => 0`))
+}
+
 func TestVolatileTriggerDoesNotChangeTheRowCountOfACascade(t *testing.T) {
 	require.NoError(t, runSteps(t, `
 		pg: CREATE TABLE t (id INTEGER PRIMARY KEY, parent INTEGER REFERENCES t ON DELETE CASCADE)

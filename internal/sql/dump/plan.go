@@ -35,6 +35,8 @@ type schemaObject struct {
 	columnList string
 	// rowIDName is a name of the table's rowid that no column hides, if there is one.
 	rowIDName string
+	// isDependency marks a view that another dumped definition records.
+	isDependency bool
 }
 
 func (o schemaObject) isVirtualTable() bool { return o.kind == "table" && o.columnList == "" }
@@ -81,7 +83,7 @@ func (o schemaObject) formatStatement() string {
 	}
 	// A comment that ends the stored text of a view or index would hide the semicolon.
 	statement, _ := syntax.CutStatement(o.sql)
-	return syntax.MarkSQLiteLike(translate.AddChecksum(syntax.JoinCommentLines(statement))) + ";\n"
+	return syntax.MarkSQLiteLike(translate.AddChecksum(syntax.JoinCommentLines(statement), o.isDependency)) + ";\n"
 }
 
 // planSections returns one section per table, and the statements that must follow all rows.
@@ -91,7 +93,12 @@ func planSections(objects []schemaObject) ([]section, string) {
 	var nameLiterals []string
 	// A full-text or spatial index refers to the rows of other tables by their rowids.
 	keepsRowIDs := slices.ContainsFunc(objects, schemaObject.isVirtualTable)
+	viewNames := map[string]bool{}
 	for _, object := range objects {
+		translate.CollectViewDependencies(viewNames, object.sql)
+	}
+	for _, object := range objects {
+		object.isDependency = object.kind == "view" && viewNames[strings.ToLower(object.tableName)]
 		switch {
 		case object.columnList == "":
 			epilogue.WriteString(object.formatStatement())

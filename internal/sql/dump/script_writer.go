@@ -34,7 +34,7 @@ func (w *scriptWriter) BeginRows([]query.Column) error { return nil }
 func (w *scriptWriter) WriteRow(row []query.Value) error {
 	if w.rowPrefix == "" {
 		getText := func(index int) string { return string(row[index].Bytes()) }
-		w.schema = append(w.schema, schemaObject{getText(0), getText(1), getText(2), getText(3), getText(4)})
+		w.schema = append(w.schema, schemaObject{getText(0), getText(1), getText(2), getText(3), getText(4), false})
 		return nil
 	}
 	w.line = append(w.line[:0], w.rowPrefix...)

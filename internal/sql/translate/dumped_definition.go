@@ -21,12 +21,20 @@ func formatChecksum(body string) string {
 }
 
 // AddChecksum returns definition, a stored statement, with a checksum if it is a translation that records its dependencies.
-func AddChecksum(definition string) string {
-	prefix := viewOrTriggerPrefix.FindString(definition)
-	if prefix == "" || !strings.Contains(definition, columnDependencyPrefix) && !strings.Contains(definition, viewDependencyPrefix) {
+// With isDependency, an untranslated view gets one too, because a translation would outdate its copies.
+func AddChecksum(definition string, isDependency bool) string {
+	prefix, isCopied := viewOrTriggerPrefix.FindString(definition), isDependency && !strings.Contains(definition, viewTypesPrefix)
+	if prefix == "" || !isCopied && !strings.Contains(definition, columnDependencyPrefix) && !strings.Contains(definition, viewDependencyPrefix) {
 		return definition
 	}
 	return prefix + formatChecksum(definition[len(prefix):]) + definition[len(prefix):]
+}
+
+// CollectViewDependencies adds the lower-case names of the views that definition records to names.
+func CollectViewDependencies(names map[string]bool, definition string) {
+	for name := range listViewDependencies(definition) {
+		names[strings.ToLower(name)] = true
+	}
 }
 
 // isValidTranslation reports whether statement, which creates name, is an unedited result of AddChecksum, and

@@ -3,6 +3,7 @@ package translate
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"quorate/internal/sql/syntax"
 )
@@ -31,7 +32,8 @@ func (t *translator) formatRowCountMarker(target writeTarget, deletion *syntax.D
 
 // formatViewCountMarker is formatRowCountMarker for a write to a view. isCountable is set if a query can select the same rows.
 func (t *translator) formatViewCountMarker(target writeTarget, write *syntax.Write, event string, isCountable bool) string {
-	if !isCountable || t.isSQLiteClient || t.isDefinition || write.Returning != nil || target.relation.GetViewDefinition() == "" || target.relation.maySkipRows(event) {
+	if !isCountable || t.isSQLiteClient || t.isDefinition || write.Returning != nil || target.relation.GetViewDefinition() == "" ||
+		target.relation.maySkipRows(event) || strings.Contains(strings.ToUpper(write.Verb.GetText(t.text)), "IGNORE") {
 		return ""
 	}
 	return CountsSelectedRowsMarker
@@ -52,7 +54,7 @@ func (t *translator) formatInsertCountMarker(target writeTarget, insert *syntax.
 	return fmt.Sprintf("%s%d */ ", RowCountPrefix, rowCount)
 }
 
-// maySkipRows reports whether a trigger of r on event has RAISE(IGNORE).
+// maySkipRows reports whether a trigger of r on event has RAISE(IGNORE), or WHEN if r is a view.
 func (r *Relation) maySkipRows(event string) bool {
 	return slices.ContainsFunc(r.triggers, func(stored trigger) bool {
 		tokens := syntax.Tokenize(stored.text)
@@ -61,6 +63,6 @@ func (r *Relation) maySkipRows(event string) bool {
 				return stored.Event.Is(event)
 			}
 		}
-		return false
+		return r.table == nil && stored.When != nil && stored.Event.Is(event)
 	})
 }
