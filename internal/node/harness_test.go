@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quorate/internal/consensus/membership"
+	"quorate/internal/consensus/replica"
 	"quorate/internal/harness/require"
 	"quorate/internal/node/statemachine"
 	"quorate/internal/query"
@@ -182,14 +183,20 @@ func (n *testNode) takeLeadership() {
 	require.NoError(n.t, retryUnavailable(n.t, func() error { return n.TransferLeadership(n.t.Context(), string(n.settings.NodeID)) }))
 }
 
-// waitUntilReady returns once every node is ready and one leads.
+// waitUntilReady returns once every node is ready, and one leads and has an answer from each.
 func (c testCluster) waitUntilReady() (leader *testNode, followers testCluster) {
 	require.WaitUntil(c[0].t, testTimeout, "every node is ready", func() bool {
 		index := slices.IndexFunc(c, (*testNode).IsLeader)
 		if index >= 0 {
 			leader, followers = c[index], slices.Concat(c[:index], c[index+1:])
 		}
-		return index >= 0 && !slices.ContainsFunc(c, func(n *testNode) bool { return !n.GetStatus().Ready })
+		return index >= 0 && !slices.ContainsFunc(c, func(n *testNode) bool { return !n.GetStatus().Ready || !leader.canReach(n) })
 	})
 	return leader, followers
+}
+
+func (n *testNode) canReach(peer *testNode) bool {
+	return slices.ContainsFunc(n.replicator.GetStatus().Members, func(member replica.MemberStatus) bool {
+		return member.Incarnation == peer.self.Incarnation() && member.IsReachable
+	})
 }
