@@ -15,13 +15,16 @@ Model testers noted these by reading, or saw them once. Each one that was confir
 | HikariCP closes a connection after 0A000 | That is the library's own rule |
 | Users share idempotency keys | True by reading. Nothing promises otherwise, and a scope would break retries across the upgrade |
 | A `COMMIT` uses the shortest `lock_timeout` of its statements | True by reading; it gives only 55P03 |
+| On links of 0.2 MiB/s, one large write makes each leader resign in turn | Reproduced. A leader cannot tell its own slow link from everyone's, and the documented backoff ends the elections: the first write of 2 MiB lost its leader, and the next eight succeeded |
+| A forwarded write that waits for row locks gets 40003 from leader transfers alone | In 10 of 10 runs with six transfers, and none of 4 with one or two. T16 promises only one more leader |
+| A cast reads `2026-03-01-05:00` as a date with an offset, which PostgreSQL refuses | Reproduced. Stored indexes use that parser |
+| A typed `TIMESTAMP` drops the offset of a text | So does PostgreSQL |
+| A node of 0.4.0 cannot join after `recover` on an upgraded survivor | The survivor alone raises the cluster version, as O19 says. The node joins once it is upgraded |
+| A batched statement misses a row that a `BEFORE INSERT` trigger deletes and the insert creates again | True by reading. It is a new row, which the statement may miss |
 
 ## Not examined
 
-- `RETURNING` through an `INSTEAD OF` trigger may lock nothing, and a `DROP TABLE` may ignore foreign keys to shadow tables.
-- A follower's slow fetch may end its transaction after one minute instead of five.
-- `Schema.loadRelation` describes a view's columns without checking the schema version.
-- On links of 0.2 MiB/s, one large write made each leader resign in turn.
-- The audit log reports a backup as `ok` once it has begun, even if its transfer fails.
-- A forwarded write that waits for row locks can get 40003 from leader transfers alone.
-- A resize that is refused at its second step has already changed the size once.
+- At 95 MiB of buffered rows, a follower's slow fetch may end its transaction after one minute instead of five.
+- A virtual generated `TIME(n)` column of 0.4.0 that rounds to 24:00 may fail with 22008.
+- A rebuild that renames the old table first, or spans transactions, may generate a deleted key again.
+- Kysely's introspection may miss `AUTOINCREMENT` on the first column of a marked table.
