@@ -130,8 +130,6 @@ type transactionState struct {
 	droppedSchemaRowids []int64
 	// droppedKeyByTable has the results of recordDroppedKey, by lowercase name.
 	droppedKeyByTable map[string]int64
-	// droppedTypedTables holds the lower-case names of the dropped tables that were marked as typed.
-	droppedTypedTables []string
 }
 
 type host struct {

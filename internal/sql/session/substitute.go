@@ -64,10 +64,7 @@ func (r *scriptRun) executeOrSubstitute(statement *preparedStatement, sql string
 func (s *Session) recordDroppedTable(name string) error {
 	schemaRowid, err := s.QueryInteger("SELECT rowid FROM sqlite_schema WHERE type = 'table' AND name = " + syntax.QuoteString(name))
 	s.transaction.droppedSchemaRowids = append(s.transaction.droppedSchemaRowids, schemaRowid)
-	if err != nil || s.keepsLegacyBehavior() {
-		return err
-	}
-	return s.recordDroppedTyping(name)
+	return err
 }
 
 // DroppedSchemaRowids returns the rowids in sqlite_schema of the tables that the statements since Begin have

@@ -191,33 +191,6 @@ func (r *Relation) GetTypingMarker() string {
 	}
 }
 
-// HasTypedMarker reports whether r is a table that is marked as typed.
-func (r *Relation) HasTypedMarker() bool { return r.GetTypingMarker() == typedMarker }
-
-// GetInheritedMarker returns the marker that r needs to replace the typed table droppedName, or "" if it keeps its own.
-func (r *Relation) GetInheritedMarker(droppedName string) (string, error) {
-	switch marker, isConstraint := findMarker(r.text); {
-	case marker == "":
-		return typedMarker, nil
-	case marker == untypedMarker && !isConstraint: // The comment may come from MarkDefinition instead of the user.
-		return "", query.NewError(query.ClassSQL, "an untyped table would replace the typed table %.64q: "+
-			"add CONSTRAINT %s CHECK (1) or CONSTRAINT %s CHECK (1) to its CREATE TABLE statement", droppedName, typedMarker, untypedMarker)
-	default:
-		return "", nil
-	}
-}
-
-// FormatWithTypedComment returns the definition of r, a table, with typedMarker as a comment, because drizzle-kit rebuilds a table
-// with an unknown constraint at each push. It returns "" if r has a marker, or a column whose values may not be in the stored form.
-func (r *Relation) FormatWithTypedComment() string {
-	hasSeveralForms := func(column field) bool { return !isNative(column.Kind) && column.Kind != types.Numeric }
-	if marker, _ := findMarker(r.text); marker != "" || len(r.table.Columns) == 0 || slices.ContainsFunc(r.fields, hasSeveralForms) {
-		return ""
-	}
-	offset := r.table.Columns[0].Start
-	return r.text[:offset] + formatMarkerComment(typedMarker) + " " + r.text[offset:]
-}
-
 // NamesTypingMarker reports whether sql, an ALTER TABLE statement, adds or drops a marker.
 func NamesTypingMarker(sql string) bool {
 	marker, _ := findLastMarker(sql, typedMarker, untypedMarker, inferredMarker)
