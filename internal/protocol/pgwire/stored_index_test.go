@@ -16,3 +16,27 @@ func TestIndexOnTimeCastOfRelease040StaysValid(t *testing.T) {
 		pg: SELECT CAST(v AS TIME(1)) FROM t => 23:59:59.7
 		pg: DELETE FROM t WHERE id = 1 RETURNING id => 1`))
 }
+
+func TestUpsertMatchesIndexOnTimeCast(t *testing.T) {
+	for name, indexStep := range map[string]string{
+		"Release040": "raw: CREATE UNIQUE INDEX i ON t (pg_fit(pg_to_time(v), 'time(0)'))",
+		"Current":    "pg: CREATE UNIQUE INDEX i ON t ((v::time(0)))",
+	} {
+		t.Run(name, func(t *testing.T) {
+			require.NoError(t, runSteps(t, `
+				pg: CREATE TABLE t (v TEXT)
+				`+indexStep+`
+				pg: INSERT INTO t VALUES ('10:00:00.1'), ('10:00:00.2') ON CONFLICT ((v::time(0))) DO NOTHING
+				pg: INSERT INTO t VALUES ('10:00:00.3') ON CONFLICT ((v::time(0))) DO UPDATE SET v = excluded.v
+				pg: SELECT v FROM t => 10:00:00.3`))
+		})
+	}
+}
+
+func TestKnownBugUpsertInQueryThatCreatesItsIndex(t *testing.T) {
+	_, url := startServer(t, newTestNode(t), Options{})
+	connection := connectClient(t, url).PgConn()
+	require.NoError(t, connection.Exec(t.Context(), "CREATE TABLE t (n INTEGER)").Close())
+	require.KnownBug(t, "sql12-5", connection.Exec(t.Context(),
+		"CREATE UNIQUE INDEX i ON t (coalesce(n, 0)); INSERT INTO t VALUES (5) ON CONFLICT (coalesce(n, 0)) DO NOTHING").Close())
+}

@@ -1,7 +1,6 @@
 package session
 
 import (
-	"fmt"
 	"strings"
 
 	"quorate/internal/sql/rowid"
@@ -53,9 +52,8 @@ func (s *Session) inheritDroppedKey(sql string) error {
 	if err != nil {
 		return err
 	}
-	if column != "" {
+	if relation, _ := s.catalog.GetRelation(table); column != "" || relation != nil && relation.HasAutoincrement() {
 		return s.retireKey(table, key)
 	}
-	// An AUTOINCREMENT table has a row since the INSERT that filled it. A table without a generated key needs none.
-	return s.Execute(fmt.Sprintf("UPDATE %s SET seq = max(seq, %d) WHERE name = %s", rowid.SequenceTable, key, syntax.QuoteString(table)))
+	return nil
 }

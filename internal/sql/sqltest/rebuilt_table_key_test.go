@@ -38,3 +38,10 @@ func TestLongRebuildKeepsTheRetiredKey(t *testing.T) {
 	requireEqual(t, node.executeAtomic(nextKeySQL), "50001")
 	node.requireIntegrity()
 }
+
+func TestRebuildWithoutInsertKeepsTheRetiredKey(t *testing.T) {
+	const columns = "(/* quorate_typed */ id INTEGER PRIMARY KEY AUTOINCREMENT, n INTEGER)"
+	node := newTestNode(t, "CREATE TABLE bulk "+columns, "INSERT INTO bulk (n) VALUES (1), (2)", "DELETE FROM bulk")
+	node.mustExecute("CREATE TABLE copied " + columns + "; DROP TABLE bulk; ALTER TABLE copied RENAME TO bulk")
+	requireEqual(t, node.executeAtomic(nextKeySQL), "3")
+}

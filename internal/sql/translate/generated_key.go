@@ -19,3 +19,6 @@ func (r *Relation) GetReusableKey() string {
 func requestsGeneratedKey(value operand, column *field) bool {
 	return value.isNull() && value.form == formUntyped && column.definition.Default == nil && !column.definition.IsInForeignKey
 }
+
+// HasAutoincrement reports whether r is a table with an AUTOINCREMENT key.
+func (r *Relation) HasAutoincrement() bool { return r.table != nil && r.table.HasAutoincrement }

@@ -373,6 +373,7 @@ func (t *translator) lowerUpsert(upsert *syntax.Upsert, target writeTarget) stri
 			key := definition.lowerIndexKey(term.Expression, target.scope)
 			return cmp.Or(key.asciiSQL, key.sql) + formatClause("", term.Direction.GetText(t.text))
 		}) + ")" + formatClause("WHERE ", definition.lowerCondition(upsert.TargetWhere, target.scope).sql)
+		sql = target.relation.adaptTimeCasts(sql)
 	}
 	if upsert.Assignments == nil {
 		return sql + " DO NOTHING"
