@@ -38,6 +38,7 @@ func (n *testNode) checkFollowerAtEnd() {
 	follower := pagestoretest.OpenStore(n.t, pagestore.Options{})
 	n.t.Cleanup(func() {
 		n.waitForCleanup()
+		n.Close() // A background step could otherwise commit during the comparison.
 		applyEntries(n.t, changeset.NewApplier(follower), follower, n.Entries)
 		requireEqual(n.t, hashPages(n.t, follower), hashPages(n.t, n.Store))
 	})
