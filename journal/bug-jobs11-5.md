@@ -5,4 +5,4 @@
 - **Cause:** The wait for the priority and the wait for the row each had the whole timeout.
 - **Fix:** The wait for a priority counts towards the first wait for a row.
 - **Test:** `TestPriorityDelayCountsTowardsTheLockTimeout` (internal/sql/rowlock).
-- **Cost:** A locker whose timeout a priority has used up fails at once if its row is held.
+- **Cost:** It caused [jobs12-1](bug-jobs12-1.md).

@@ -70,7 +70,7 @@ func (t *Table) waitForPriorityLocked(ctx context.Context, owner *Owner, keys []
 		if mode.isRevocable() || t.hasWaitersLocked(owner) {
 			maxDelay = LeaseDuration
 		}
-		remaining := min(maxDelay, t.GetTimeout(owner)) - time.Since(startTime)
+		remaining := min(maxDelay, t.GetTimeout(owner)/2) - time.Since(startTime) // The other half is for the row.
 		if remaining <= 0 || mode == ModeNoWait {
 			for _, p := range t.priorities {
 				p.isOvertaken = p.isOvertaken || !mode.isRevocable() && isDelaying(p)

@@ -1,6 +1,7 @@
 package rowlock
 
 import (
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,7 +14,7 @@ func TestPriorityDelaysNoRequestBeyondItsOwnLimit(t *testing.T) {
 	for _, test := range []struct {
 		mode              Mode
 		timeout, expected time.Duration
-	}{{ModeExclusive, 0, 4 * LeaseDuration}, {ModeAdvisory, 0, LeaseDuration}, {ModeExclusive, time.Millisecond, time.Millisecond}, {ModeNoWait, 0, 0}} {
+	}{{ModeExclusive, 0, 4 * LeaseDuration}, {ModeAdvisory, 0, LeaseDuration}, {ModeExclusive, time.Millisecond, time.Millisecond / 2}, {ModeNoWait, 0, 0}} {
 		synctest.Test(t, func(t *testing.T) {
 			table := NewTable(time.Minute, memory.Requests)
 			defer table.PrioritizeOwner(&Owner{}, []Key{1}, 4*LeaseDuration)()
@@ -57,4 +58,24 @@ func TestPriorityDelayCountsTowardsTheLockTimeout(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestPriorityLeavesALockerTimeToWaitForItsRow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := NewTable(DefaultTimeout, memory.Requests)
+		defer table.Reset()
+		defer table.PrioritizeOwner(&Owner{}, []Key{1}, time.Minute)()
+		var lockers sync.WaitGroup
+		for range 4 {
+			lockers.Go(func() {
+				owner := &Owner{Timeout: time.Second}
+				defer table.Release(owner, 0)
+				if _, err := table.Acquire(t.Context(), owner, []Key{2}, ModeExclusive); err != nil {
+					t.Errorf("error %v, expected the lock after holders of 20 ms", err)
+				}
+				time.Sleep(20 * time.Millisecond)
+			})
+		}
+		lockers.Wait()
+	})
 }
