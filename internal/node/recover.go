@@ -121,7 +121,12 @@ func Recover(ctx context.Context, dataDirectory, runtimeDirectory string, logger
 	}
 	var backlog archiver.Backlog // Its Open renames the copy.
 	backlog.Open(dataDirectory, getLogBase(raft.Restored{HardState: *write.HardState, Base: *write.Reset}))
-	backlog.Close()
+	defer backlog.Close()
+	if usage, err := diskspace.MeasureUsage(dataDirectory); err == nil && backlog.GetFirstIndex() > 0 && usage.HeadroomBytes() < minRecoveryFreeBytes {
+		logger.Warn("free space on the data volume before the start: below --disk-reserve-mib, the node deletes the copy of the log; "+
+			"if the cluster has an archive, states that it lacks then cannot be restored",
+			"free_mib", usage.FreeBytes>>20, "default_reserve_mib", usage.ReserveBytes>>20)
+	}
 	return clusterID, nil
 }
 

@@ -18,7 +18,7 @@ func TestRecoveryCopiesTheLogWithinTheReserve(t *testing.T) {
 	usage, err := diskspace.MeasureUsage(survivor.DataDirectory) // It assumes the default reserve.
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(survivor.DataDirectory, "filler"), make([]byte, usage.HeadroomBytes()+8<<20), 0o600))
-	f.runRecover(true, "", "--force", "--data-dir", survivor.DataDirectory, "--runtime-dir", survivor.RuntimeDirectory())
+	f.runRecover(true, "free space on the data volume", "--force", "--data-dir", survivor.DataDirectory, "--runtime-dir", survivor.RuntimeDirectory())
 	_, err = os.Stat(filepath.Join(survivor.DataDirectory, "archive-backlog-1"))
 	require.NoError(t, err)
 }

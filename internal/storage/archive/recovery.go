@@ -63,6 +63,9 @@ func (r *logReplay) checkRecoveries() error {
 		recoveries = []Recovery{{r.termStartIndex - 1, c.Head.StartTime}} // Without a record, any term may follow a recovery.
 	}
 	for _, recovery := range recoveries {
+		if recovery.Time.Before(r.position.LastChangeTime) || recovery.Time.Before(c.predecessor.Head.EndTime) {
+			recovery.Time = c.Head.StartTime // The survivor's clock was behind.
+		}
 		if r.isAfterTarget(recovery.Time.UnixMilli()) && r.lastChangeIndex <= recovery.Index && recovery.Index <= r.position.Index {
 			return fmt.Errorf("the archive does not cover %s: `quorate recover` may have lost writes before that time; --index %d restores what remains",
 				r.target, recovery.Index)

@@ -33,6 +33,9 @@ func (c Coverage) Restore(ctx context.Context, target Target, destination *pages
 	if c.HeadError != nil && target.isLatest() {
 		return Position{}, fmt.Errorf("%w, so the end of the history is unknown; --index %d restores what remains", c.HeadError, c.LastIndex)
 	}
+	if err := c.checkLaterHistories(ctx, target); err != nil {
+		return Position{}, err
+	}
 	source := c.findCheckpointSource(target)
 	candidates := source.listUsableCheckpoints(target)
 	var segments []Segment

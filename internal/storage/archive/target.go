@@ -50,6 +50,8 @@ type Coverage struct {
 	earliestTime time.Time
 	// timeJumps and predecessorJumps are set only with earliestTime.
 	timeJumps, predecessorJumps TimeJumps
+	// laterHistories hold entries after LastIndex. One that --history excludes is omitted.
+	laterHistories []Coverage
 }
 
 // String describes the range for a message.
@@ -134,6 +136,7 @@ func listCoverage(ctx context.Context, prefix string, archives ...*Archive) ([]C
 	if len(coverages) == 0 {
 		return nil, fmt.Errorf("no history's name starts with %q; `quorate archive list` shows them", prefix)
 	}
+	linkLaterHistories(coverages)
 	return coverages, nil
 }
 
