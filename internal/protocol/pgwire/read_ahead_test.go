@@ -48,9 +48,8 @@ func (t *readAheadTransaction) WriteRow(row []query.Value) error {
 
 const readAheadRowBytes = 1 << 20
 
-// fetchLargePortal fetches all rows of a portal beyond maxReadAheadBytes, and calls checkReadAhead after the second.
-func fetchLargePortal(t *testing.T, node *readAheadNode, checkReadAhead func()) {
-	const rowCount = 100
+// fetchLargePortal fetches a portal of rowCount rows of readAheadRowBytes, and calls checkReadAhead after the second.
+func fetchLargePortal(t *testing.T, node *readAheadNode, rowCount int, checkReadAhead func()) {
 	_, url := startServer(t, node, Options{keepAliveInterval: time.Millisecond})
 	frontend := connectFrontend(t, url)
 	executeUntranslated(t, node.testNode, fmt.Sprintf("CREATE TABLE t (body TEXT); INSERT INTO t VALUES (printf('%%.%dc', 'x'))", readAheadRowBytes))
@@ -88,7 +87,7 @@ func TestReadAheadOfAPortalStopsAtItsLimitWithoutAnError(t *testing.T) {
 	for _, isFollower := range []bool{false, true} {
 		node := &readAheadNode{testNode: newTestNode(t), requestsCompletion: !isFollower}
 		node.isFollower.Store(isFollower)
-		fetchLargePortal(t, node, func() {
+		fetchLargePortal(t, node, 100, func() {
 			require.WaitUntil(t, time.Minute, "the read-ahead", func() bool { return node.rowCount.Load() > maxReadAheadBytes/readAheadRowBytes })
 		})
 	}
@@ -99,9 +98,28 @@ func TestReadAheadOfAPortalStopsWhileMemoryIsScarce(t *testing.T) {
 	memory.Requests.Acquire(reservedBytes)
 	defer memory.Requests.Release(reservedBytes)
 	node := &readAheadNode{testNode: newTestNode(t), requestsCompletion: true}
-	fetchLargePortal(t, node, func() {
+	fetchLargePortal(t, node, 100, func() {
 		if rowCount := node.rowCount.Load(); rowCount > 4 {
 			t.Errorf("read %d rows for 2 fetched ones, expected at most 4", rowCount)
 		}
 	})
+}
+
+// A transaction resumes on a new leader only after the statement of its portal has completed.
+func TestReadAheadCompletesAPortalThatFitsInFreeMemory(t *testing.T) {
+	const rowCount = 8
+	checkCompletion := func() (violation error) {
+		node := &readAheadNode{testNode: newTestNode(t), requestsCompletion: true}
+		fetchLargePortal(t, node, rowCount, func() {
+			if readCount := node.rowCount.Load(); readCount != rowCount {
+				violation = fmt.Errorf("read %d rows, expected %d", readCount, rowCount)
+			}
+		})
+		return violation
+	}
+	require.NoError(t, checkCompletion())
+	reservedBytes := memory.Requests.LimitBytes()/2 + 1
+	memory.Requests.Acquire(reservedBytes)
+	defer memory.Requests.Release(reservedBytes)
+	require.KnownBug(t, "jobs12-3", checkCompletion())
 }

@@ -9,12 +9,17 @@ import (
 	"quorate/internal/query"
 )
 
-// TestDocumentedRebuildLosesNoAcknowledgedWrite sends the SQL blocks of the manual's section as psql does.
-func TestDocumentedRebuildLosesNoAcknowledgedWrite(t *testing.T) {
+// readRebuildBlocks returns each SQL block of the manual's section, with the text that follows it.
+func readRebuildBlocks(t *testing.T) []string {
 	manual, err := os.ReadFile("../../../docs/schema-changes.md")
 	require.NoError(t, err)
 	_, section, _ := strings.Cut(string(manual), "## Rebuilding a busy table")
-	blocks := strings.Split(strings.Split(section, "\n## ")[0], "```sql\n")[1:]
+	return strings.Split(strings.Split(section, "\n## ")[0], "```sql\n")[1:]
+}
+
+// TestDocumentedRebuildLosesNoAcknowledgedWrite sends the SQL blocks of the manual's section as psql does.
+func TestDocumentedRebuildLosesNoAcknowledgedWrite(t *testing.T) {
+	blocks := readRebuildBlocks(t)
 	node := newTestNode(t)
 	_, url := startServer(t, node, Options{})
 	client := connectClient(t, url)
@@ -52,4 +57,28 @@ func TestDocumentedRebuildLosesNoAcknowledgedWrite(t *testing.T) {
 	if actual := readRows("cents"); actual != expected {
 		t.Fatalf("rows after the swap = %s, expected %s", actual, expected)
 	}
+}
+
+// writeDuringUntranslatedRebuild runs the first block, edited by adapter, as `quorate sql` does.
+// It returns the error of a PostgreSQL client's writes.
+func writeDuringUntranslatedRebuild(t *testing.T, adapter *strings.Replacer) error {
+	node := newTestNode(t)
+	_, url := startServer(t, node, Options{})
+	executeUntranslated(t, node, "CREATE TABLE invoices (id INTEGER PRIMARY KEY AUTOINCREMENT, number TEXT UNIQUE, amount REAL)")
+	block, _, _ := strings.Cut(readRebuildBlocks(t)[0], "COMMIT;")
+	executeUntranslated(t, node, adapter.Replace(strings.ReplaceAll(strings.TrimPrefix(block, "BEGIN;"), `\;`, ";")))
+	_, err := connectClient(t, url).Exec(t.Context(), "INSERT INTO invoices (number, amount) VALUES ('a', 2.5); UPDATE invoices SET amount = 3")
+	return err
+}
+
+func TestDocumentedRebuildInTheShellAllowsPostgresWrites(t *testing.T) {
+	require.NoError(t, writeDuringUntranslatedRebuild(t, strings.NewReplacer()))
+}
+
+func TestTriggerMayStoreAValueThatAViewHasRounded(t *testing.T) {
+	err := writeDuringUntranslatedRebuild(t, strings.NewReplacer("CAST(round(amount * 100) AS INTEGER)", "round(amount * 100)"))
+	if err != nil && !strings.Contains(err.Error(), "without rounding it") {
+		t.Fatal(err)
+	}
+	require.KnownBug(t, "jobs12-2", err)
 }

@@ -38,7 +38,7 @@ func TestDocumentedRebuildKeepsRowsThatReferToTheirTable(t *testing.T) {
 					INSERT INTO invoices SELECT value, value, 1.5, iif(value % 2, NULL, value - 1) FROM generate_series(1, 100)`)
 				runDocumentedRebuild(node, strings.NewReplacer(
 					"cents INTEGER NOT NULL", fmt.Sprintf("cents INTEGER NOT NULL, parent_id INTEGER REFERENCES %s ON DELETE %s", parent, action),
-					"round(amount * 100) AS cents", "round(amount * 100) AS cents, parent_id", "round(amount * 100) FROM", "round(amount * 100), parent_id FROM",
+					"AS cents FROM", "AS cents, parent_id FROM",
 					"number, cents)", "number, cents, parent_id)",
 				), "UPDATE invoices SET amount = 2.5 WHERE id = 1", "UPDATE invoices SET id = 103 WHERE id = 3")
 				requireEqual(t, node.querySQL("SELECT count(*), count(parent_id), max(parent_id), sum(cents) FROM invoices"), "100,50,103,15100")
