@@ -4,7 +4,7 @@
 - **Symptom:** three of five disks were intact and every node ID answered, but no leader was elected until `quorate recover`.
 - **Cause:** the reversal quorum of [suspects-3](bug-suspects-3.md) counted only exact voters. The reboot made it a cold start, which needed three intact disks among the four new slots.
 - **Fix:** a *cold reversal quorum* has a process for every slot, and intact ones for a majority of the old slots and half of the new ones. It may elect under an uncommitted joint view that removes slots. Once every intact process has stored an entry of the new term, the leader may append the old view again. The status names the old voters that such a quorum lacks.
-- **Test:** `TestRemovalSurvivesTwoWipesAndARebootOfTheLeader`, `TestColdReversalBesideAFinalView`, `TestRandomLossesDuringARemoval`, `TestExplanationNamesTheSilentVoterThatAReversalNeeds`. The simulator's checker accepts this quorum too, counted from the simulated disks.
+- **Test:** `TestRemovalSurvivesTwoWipesAndARebootOfTheLeader`, `TestColdReversalBesideAFinalView`, `TestRandomLossesDuringARemoval`, `TestExplanationNamesTheSilentVoterThatAReversalNeeds`. The simulator's checker accepts this quorum too, counted from the simulated disks: each slot needs an intact process with the entry, or a mismatched one in the term (`TestCheckerRequiresEveryIntactProcessForAColdReversal`).
 - **Cost:** none. No message changes. The reversal follows the election by 750 ms.
 
 ## Safety

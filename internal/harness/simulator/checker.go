@@ -35,6 +35,8 @@ type incarnationRecord struct {
 	// restorableIndex is the last log index that it held together with a database from which its log continues.
 	restorableIndex raft.Index
 	persistCount    int
+	// latestLineage is the lineage at its last start, which may have dropped a prefix of process.Lineage.
+	latestLineage membership.Lineage
 }
 
 func newChecker(s *simulation) checker {
@@ -85,7 +87,7 @@ func (c *checker) checkStart(started *process) *incarnationRecord {
 		c.reportViolation(ViolationIdentity, "%s kept its incarnation with %d of its %d writes",
 			started.host, persistCount, record.persistCount)
 	}
-	record.hardState = restored.HardState
+	record.hardState, record.latestLineage = restored.HardState, started.self.Lineage
 	record.recordEntry(restored.Base.Index, restored.Base.Term)
 	if len(restored.Terms) > 0 {
 		record.recordEntry(restored.LastIndex, restored.Terms[len(restored.Terms)-1].Term)
@@ -193,15 +195,16 @@ func (c *checker) isInheritedReversal(joint, next *membership.View, term raft.Te
 }
 
 // countIntactHolders returns the number of slots in members for which an intact process has stored an entry
-// of term, or 0 if no process of some slot has reached term.
+// of term, or 0 unless a mismatched process has reached term for every other slot.
 func (c *checker) countIntactHolders(members membership.Members, term raft.Term) (holderCount int) {
 	for _, member := range members {
-		hasReachedTerm, isHolder := false, false
+		hasConsent, isHolder := false, false
 		for _, record := range c.incarnations {
-			hasReachedTerm = hasReachedTerm || record.process.NodeID == member.NodeID && record.hardState.Term >= term
+			hasConsent = hasConsent || record.process.NodeID == member.NodeID && record.hardState.Term >= term &&
+				!slices.Contains(record.latestLineage, member.Incarnation)
 			isHolder = isHolder || slices.Contains(record.process.Lineage, member.Incarnation) && record.lastIndexByTerm[term] > 0
 		}
-		if member.HasSlot && !hasReachedTerm {
+		if member.HasSlot && !isHolder && !hasConsent {
 			return 0
 		}
 		if member.HasSlot && isHolder {

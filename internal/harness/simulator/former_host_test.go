@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -8,12 +9,24 @@ import (
 	"quorate/internal/storage/filesystem/memoryfs"
 )
 
+// tokenFormat selects the files that a former host keeps.
+type tokenFormat int
+
+const (
+	tokenWithProgress    tokenFormat = iota
+	tokenWithoutProgress             // Release 0.4.0 writes no progress file.
+)
+
 var formerHostScenarios = []scenario{
-	{"repaired disk returns to its former host", 5, runReturnOfRepairedDisk},
-	{"repaired disk returns with a shutdown record", 3, runReturnWithShutdownRecord},
+	{"repaired disk returns to its former host", 5, tokenWithProgress.runReturnOfRepairedDisk},
+	{"repaired disk returns to a token of 0.4.0", 5, tokenWithoutProgress.runReturnOfRepairedDisk},
+	{"repaired disk returns with a shutdown record", 3, tokenWithProgress.runReturnWithShutdownRecord},
+	{"repaired disk returns with a shutdown record to a token of 0.4.0", 3, tokenWithoutProgress.runReturnWithShutdownRecord},
 	{"unrepaired images return to their former hosts", 3, runReturnOfUnrepairedImages},
-	{"images restored in place after the return", 3, runRestoreAfterReturn},
+	{"images restored in place after the return", 3, tokenWithProgress.runRestoreAfterReturn},
+	{"images restored in place after the return to tokens of 0.4.0", 3, tokenWithoutProgress.runRestoreAfterReturn},
 	{"image that started elsewhere is restored in place", 3, runRestoreOfStartedImage},
+	{"image with two incarnations starts on a new host and is restored in place", 3, runRestoreOfExtendedImage},
 	{"complete disk returns to its former host", 3, runReturnOfCompleteDisk},
 	{"original disk moves to the host of a stopped copy", 3, runMoveToHostOfStoppedCopy},
 }
@@ -27,9 +40,8 @@ func (h *host) restartWithTmpfs(tmpfs *memoryfs.FileSystem) {
 }
 
 // divergeFromHost runs h on a new host until it is ready, and then starts an earlier image on another.
-// It returns the tmpfs of the former, whose token names an incarnation that the disk never had. Like a
-// token of release 0.4.0, it has no progress file.
-func (s *script) divergeFromHost(h *host) *memoryfs.FileSystem {
+// It returns the tmpfs of the former, whose token names an incarnation that the disk never had.
+func (s *script) divergeFromHost(h *host, format tokenFormat) *memoryfs.FileSystem {
 	image, former := h.takeImage(), memoryfs.NewTmpfs()
 	h.restartWithTmpfs(former)
 	s.restoreFullStrength()
@@ -37,28 +49,34 @@ func (s *script) divergeFromHost(h *host) *memoryfs.FileSystem {
 	h.changeTmpfs(memoryfs.NewTmpfs())
 	h.restoreImage(image)
 	s.restoreFullStrength()
+	if format == tokenWithProgress {
+		return former
+	}
 	for _, path := range former.ListPaths() {
 		s.expectTrue(!strings.HasSuffix(path, ".progress") || former.Remove(path) == nil, "the removal of %s", path)
 	}
 	return former
 }
 
-func runReturnOfRepairedDisk(s *script, _, _, c *host) {
-	c.restartWithTmpfs(s.divergeFromHost(c))
+func (format tokenFormat) runReturnOfRepairedDisk(s *script, _, _, c *host) {
+	c.restartWithTmpfs(s.divergeFromHost(c, format))
 	s.members[3].wipeDisk()
 	s.members[4].wipeDisk()
 	s.restoreFullStrength()
 }
 
-func runReturnWithShutdownRecord(s *script, _, b, c *host) {
-	former := s.divergeFromHost(c)
+func (format tokenFormat) runReturnWithShutdownRecord(s *script, _, b, c *host) {
+	former := s.divergeFromHost(c, format)
 	stopping := c.process
 	b.killProcess()
 	c.stopGracefully(func() { c.restartWithTmpfs(former) })
 	s.waitUntil("the stop", func() bool { return !stopping.isRunning() })
 	s.waitUntilReady(c)
-	s.expectTrue(c.process.self.Incarnation() == stopping.self.Incarnation() && len(c.process.self.Lineage) == 1,
-		"the same incarnation, without those that the former host had")
+	expected := stopping.self.Lineage
+	if format == tokenWithoutProgress { // The disk drops the incarnations that the former host had.
+		expected = expected[len(expected)-1:]
+	}
+	s.expectTrue(slices.Equal(c.process.self.Lineage, expected), "lineage %v, not %v", expected, c.process.self.Lineage)
 	s.commitWrites(1)
 }
 
@@ -83,8 +101,8 @@ func runReturnOfUnrepairedImages(s *script, a, b, _ *host) {
 
 // runRestoreAfterReturn restores images from before the lineages were shortened, on hosts that have
 // only the tokens of the shortened lineages.
-func runRestoreAfterReturn(s *script, a, b, _ *host) {
-	formerHosts := []*memoryfs.FileSystem{s.divergeFromHost(a), s.divergeFromHost(b)}
+func (format tokenFormat) runRestoreAfterReturn(s *script, a, b, _ *host) {
+	formerHosts := []*memoryfs.FileSystem{s.divergeFromHost(a, format), s.divergeFromHost(b, format)}
 	s.makeLeader(a)
 	images := []volume{a.takeImage(), b.takeImage()}
 	s.connectOnly(a, b)
@@ -100,12 +118,35 @@ func runRestoreAfterReturn(s *script, a, b, _ *host) {
 }
 
 func runRestoreOfStartedImage(s *script, a, b, _ *host) {
+	s.restoreStartedImage(a, b, memoryfs.NewTmpfs())
+}
+
+func runRestoreOfExtendedImage(s *script, a, b, _ *host) {
+	s.restoreOnNewHost(b)
+	s.restoreStartedImage(a, b, memoryfs.NewTmpfs())
+}
+
+// restoreOnNewHost runs an earlier image of h on a new host until it is a voter. It returns the tmpfs of the
+// previous host, whose token refutes the incarnation of that image.
+func (s *script) restoreOnNewHost(h *host) *memoryfs.FileSystem {
+	image, previous := h.takeImage(), h.tmpfs
+	s.restoreFullStrength()
+	h.killProcess()
+	h.changeTmpfs(memoryfs.NewTmpfs())
+	h.restoreImage(image)
+	s.restoreFullStrength()
+	return previous
+}
+
+// restoreStartedImage commits a write on a and b, starts an earlier image of b with otherTmpfs, returns it
+// to the host of b, and wipes a. No disk has the write then, so no leader may serve.
+func (s *script) restoreStartedImage(a, b *host, otherTmpfs *memoryfs.FileSystem) {
 	image, former := b.takeImage(), b.tmpfs
 	s.connectOnly(a, b)
 	s.commitWrites(1)
 	s.connectOnly()
 	b.killProcess()
-	b.changeTmpfs(memoryfs.NewTmpfs())
+	b.changeTmpfs(otherTmpfs)
 	b.restoreImage(image)
 	b.restartWithTmpfs(former)
 	a.wipeDisk()

@@ -27,6 +27,13 @@ func TestSeedsThatFailedForRelease030Pass(t *testing.T) {
 	}
 }
 
+func TestClusterRecoversFromRepeatedRestoresOfTwoNodes(t *testing.T) {
+	const seed = 29099937 // See journal/bug-simulator-1.md.
+	if violation := RunSeed(seed, nil).Violation; violation != nil {
+		t.Fatalf("seed %d: %s", seed, violation)
+	}
+}
+
 func TestSeedReproducesRun(t *testing.T) {
 	for seed := range uint64(10) {
 		var first, second strings.Builder
