@@ -28,3 +28,6 @@ Model testers noted these by reading, or saw them once. Each one that was confir
 - A virtual generated `TIME(n)` column of 0.4.0 that rounds to 24:00 may fail with 22008.
 - A rebuild that renames the old table first, or spans transactions, may generate a deleted key again.
 - Kysely's introspection may miss `AUTOINCREMENT` on the first column of a marked table.
+- `restore --time` may still omit writes under a wrong clock, in the cases that [archive11-3](bug-archive11-3.md), [archive11-4](bug-archive11-4.md) and [history10-1](bug-history10-1.md) name.
+- A change of the archive's URL may leave a gap if every host reboots with it ([core-10](bug-core-10.md)), or an orphaned history if the leadership alternates.
+- The shell resends a batched statement without the cluster ID of [history10-6](bug-history10-6.md).

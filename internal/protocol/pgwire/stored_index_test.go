@@ -40,3 +40,17 @@ func TestKnownBugUpsertInQueryThatCreatesItsIndex(t *testing.T) {
 	require.KnownBug(t, "sql12-5", connection.Exec(t.Context(),
 		"CREATE UNIQUE INDEX i ON t (coalesce(n, 0)); INSERT INTO t VALUES (5) ON CONFLICT (coalesce(n, 0)) DO NOTHING").Close())
 }
+
+func TestKnownBugTriggerOfRelease040MatchesNoNewIndexOnTimeCast(t *testing.T) {
+	const steps = `
+		pg: CREATE TABLE t (v TEXT)
+		pg: CREATE TABLE source (v TEXT)
+		raw: CREATE UNIQUE INDEX i ON t (pg_fit(pg_to_time(v), 'time(0)'))
+		raw: CREATE TRIGGER g AFTER INSERT ON source BEGIN INSERT INTO t VALUES (new.v) ON CONFLICT (pg_fit(pg_to_time(v), 'time(0)')) DO NOTHING; END
+		pg: INSERT INTO source VALUES ('10:00:00')`
+	require.NoError(t, runSteps(t, steps))
+	require.KnownBug(t, "final13-1", runSteps(t, steps+`
+		pg: DROP INDEX i
+		pg: CREATE UNIQUE INDEX i ON t ((v::time(0)))
+		pg: INSERT INTO source VALUES ('11:00:00') RETURNING v => 11:00:00`))
+}
