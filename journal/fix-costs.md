@@ -25,4 +25,13 @@ A second comparison, with the same command, includes the later fixes to row lock
 
 Again no request failed and every check passed. The leader needed 0.5 to 2% more than in the preceding run of 0.4.0, which is less than the spread.
 
+A third comparison includes the fixes up to [storage-9](bug-storage-9.md) and [jobs12-1](bug-jobs12-1.md):
+
+| Commit | p50 | p99 | p99.9 | Leader's µs per request |
+|---|---|---|---|---|
+| 8d44a47 (0.4.0) | 0.19–0.24 / 1.20–1.66 | 0.90–1.87 / 4.54–7.93 | 85–111 / 91–119 | 128.7 with 0.7 stolen cores, 115.8, 117.4 |
+| 5aed7d4 | 0.21–0.22 / 1.26–1.38 | 0.96–1.15 / 4.61–5.63 | 107–121 / 109–127 | 120.6, 126.4 with 0.1 stolen cores, 122.2 |
+
+No request failed and every check passed. In the undisturbed runs, the leader needed about 4% more.
+
 These runs are shorter and smaller than those of [Performance](../docs/performance.md), whose figures are of 0.4.0.
