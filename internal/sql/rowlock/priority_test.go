@@ -1,6 +1,7 @@
 package rowlock
 
 import (
+	"errors"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -77,5 +78,22 @@ func TestPriorityLeavesALockerTimeToWaitForItsRow(t *testing.T) {
 			})
 		}
 		lockers.Wait()
+	})
+}
+
+func TestKnownBugLockerOvertakesAPriorityThatEndsWithinItsTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := NewTable(DefaultTimeout, memory.Requests)
+		defer table.Reset()
+		endPriority := table.PrioritizeOwner(&Owner{}, []Key{1}, time.Minute)
+		var locker sync.WaitGroup
+		defer locker.Wait()
+		locker.Go(func() { _, _ = table.Acquire(t.Context(), &Owner{}, []Key{2}, ModeExclusive) })
+		time.Sleep(7 * time.Second)
+		var violation error
+		if isOvertaken := endPriority(); isOvertaken {
+			violation = errors.New("a locker with the default timeout overtook a write that waited 7 s for its holders")
+		}
+		require.KnownBug(t, "final13-3", violation)
 	})
 }

@@ -59,3 +59,27 @@ func TestRecoveryTimeBeforeEarlierEventsIsIgnored(t *testing.T) {
 		require.NoError(t, replay.checkRecoveries())
 	}
 }
+
+func TestKnownBugEndOfAHistoryIsRefusedIfAWriteWasInFlight(t *testing.T) {
+	f := newFixture(t, 1, "")
+	f.writeCheckpoint(func() {})
+	f.logChangeWithOffset(0)
+	f.shipLog(false)
+	f.head.EndTime = getTime(2).Add(5 * time.Millisecond) // Entry 2 has its time, but commits later.
+	require.NoError(t, f.history.PutHead(t.Context(), f.head))
+	later, err := f.history.archive.CreateHistory(t.Context(), HistoryID{ClusterID: "ab", Generation: 2},
+		Head{Predecessor: f.history.ID.String(), StartTime: getTime(10), EndTime: getTime(11), StartIndex: 1, LastIndex: 2}, nil)
+	require.NoError(t, err)
+	f.logChangeWithOffset(0)
+	require.NoError(t, later.PutSegment(t.Context(), f.entries[len(f.entries)-1:], new(ChangeMeter), false))
+	coverages, err := listCoverage(t.Context(), "", f.history.archive)
+	require.NoError(t, err)
+	restoreTime := func(targetTime time.Time) error {
+		destination := f.openStore()
+		defer destination.Close()
+		_, err := coverages[0].Restore(t.Context(), Target{Time: targetTime}, destination, ignoreProgress)
+		return err
+	}
+	require.NoError(t, restoreTime(getTime(2).Add(-5*time.Millisecond)))
+	require.KnownBug(t, "final13-4", restoreTime(f.head.EndTime))
+}
