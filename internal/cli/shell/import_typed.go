@@ -16,9 +16,6 @@ import (
 // fractionPattern matches a fraction of a second with its point and without trailing zeros.
 var fractionPattern = regexp.MustCompile(`\.\d*[1-9]`)
 
-// endOfDayPattern matches a date with the hour 24, which is the next day as a timestamp but not as a date.
-var endOfDayPattern = regexp.MustCompile(`^.{10}[Tt ]24`)
-
 func newRoundingError(columnType types.Type) error {
 	return fmt.Errorf("cannot be stored exactly as %s; pass --round to store the nearest value", columnType)
 }
@@ -69,7 +66,8 @@ func (c fieldConverter) storeTypedField(field string, columnType types.Type) (an
 
 // storeDateField applies a UTC offset even for a column without a time zone, and never drops a time of day.
 func (c fieldConverter) storeDateField(field string, columnType types.Type) (any, error) {
-	if _, err := time.Parse(time.DateOnly, field[:min(len(field), len(time.DateOnly))]); err != nil {
+	date, err := time.Parse(time.DateOnly, field[:min(len(field), len(time.DateOnly))])
+	if err != nil {
 		return nil, errors.New("does not start with a date in the form YYYY-MM-DD")
 	}
 	parsed, err := types.Timestamptz.ParseText([]byte(field))
@@ -80,7 +78,7 @@ func (c fieldConverter) storeDateField(field string, columnType types.Type) (any
 	if err != nil {
 		return nil, err
 	}
-	if columnType.Kind == types.Date && (!instant.Equal(instant.Truncate(24*time.Hour)) || endOfDayPattern.MatchString(field)) {
+	if columnType.Kind == types.Date && !instant.Equal(date) { // The times 24:00 and 23:59:60 are the midnight of another date.
 		return nil, errors.New("has a time of day, which a DATE column cannot hold")
 	}
 	if !columnType.Kind.HasDate() {
