@@ -76,9 +76,40 @@ func TestDocumentedRebuildInTheShellAllowsPostgresWrites(t *testing.T) {
 }
 
 func TestTriggerMayStoreAValueThatAViewHasRounded(t *testing.T) {
-	err := writeDuringUntranslatedRebuild(t, strings.NewReplacer("CAST(round(amount * 100) AS INTEGER)", "round(amount * 100)"))
-	if err != nil && !strings.Contains(err.Error(), "without rounding it") {
-		t.Fatal(err)
+	require.NoError(t, writeDuringUntranslatedRebuild(t, strings.NewReplacer("CAST(round(amount * 100) AS INTEGER)", "round(amount * 100)")))
+}
+
+func TestTriggerMayStoreOnlyIntegralColumnsOfAView(t *testing.T) {
+	const refusal = "error: without rounding it"
+	for viewQuery, expected := range map[string]string{
+		"SELECT round(amount) AS n FROM t":                                                                     "1.25",
+		"SELECT * FROM (SELECT round(amount, 0) AS n FROM t)":                                                  "1.25",
+		"SELECT (SELECT round(amount) FROM t) AS n":                                                            "1.25",
+		"SELECT amount AS n FROM t":                                                                            refusal,
+		"SELECT round(amount, 1) AS n FROM t":                                                                  refusal,
+		"SELECT round(amount) / 2 AS n FROM t":                                                                 refusal,
+		"SELECT coalesce(round(amount), amount) AS n FROM t":                                                   refusal,
+		"SELECT CASE WHEN amount > 2 THEN round(amount) ELSE amount END AS n FROM t":                           refusal,
+		"SELECT avg(round(amount)) AS n FROM t":                                                                refusal,
+		"SELECT round(amount) AS n FROM t UNION ALL SELECT amount FROM t":                                      refusal,
+		"SELECT n FROM (SELECT round(amount) AS n FROM t) a FULL JOIN (SELECT amount AS n FROM t) b USING (n)": refusal,
+		"WITH RECURSIVE r(m, n) AS (SELECT round(amount), round(amount) FROM t UNION ALL SELECT m / 2, m FROM r WHERE m > 0.1) SELECT n FROM r": refusal,
+	} {
+		t.Run(viewQuery, func(t *testing.T) {
+			require.NoError(t, runSteps(t, `
+				raw: CREATE TABLE t (amount REAL)
+				raw: CREATE TABLE totals (n INTEGER)
+				raw: CREATE VIEW v AS `+viewQuery+`
+				raw: CREATE TRIGGER g AFTER INSERT ON t BEGIN INSERT INTO totals SELECT n FROM v; END
+				pg: INSERT INTO t VALUES (1.25) RETURNING amount => `+expected))
+		})
 	}
-	require.KnownBug(t, "jobs12-2", err)
+}
+
+func TestValueThatIsWrittenToARoundedViewColumnIsNotIntegral(t *testing.T) {
+	require.NoError(t, runSteps(t, `
+		raw: CREATE TABLE t (amount REAL, n INTEGER)
+		raw: CREATE VIEW v AS SELECT round(amount) AS n FROM t
+		raw: CREATE TRIGGER g INSTEAD OF INSERT ON v BEGIN INSERT INTO t (n) VALUES (new.n); END
+		pg: INSERT INTO v VALUES (1.25) => error: without rounding it`))
 }

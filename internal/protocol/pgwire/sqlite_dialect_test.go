@@ -1,6 +1,7 @@
 package pgwire
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"reflect"
 	"strings"
@@ -40,4 +41,37 @@ func TestGeneratedScopesKeepSQLiteMeaning(t *testing.T) {
 	if refusedCount >= equalCount {
 		t.Error("at least half of the valid statements were refused")
 	}
+}
+
+// compareAliasQuery returns an error if the translation of sql changes its rows.
+func compareAliasQuery(t *testing.T, sql string) error {
+	node := newTestNode(t)
+	executeUntranslated(t, node, `CREATE TABLE p (b INTEGER DEFAULT (pg_bigint_add(0, 0))); CREATE TABLE r (c INTEGER DEFAULT (pg_bigint_add(0, 0)));
+		INSERT INTO p VALUES (1), (3); INSERT INTO r VALUES (1), (2)`)
+	var collector query.Collector
+	require.NoError(t, node.leader.Query(t.Context(), &query.Request{Statements: []query.Statement{{SQL: sql}, {SQL: sql, EnforcesTypes: true}}}, &collector))
+	if expected, actual := collector.Results[0], collector.Results[1]; actual.Error != nil || !reflect.DeepEqual(actual.Rows, expected.Rows) {
+		return fmt.Errorf("%s: rows %v, error %w, expected %v", sql, actual.Rows, actual.Error, expected.Rows)
+	}
+	return nil
+}
+
+func TestJoinConditionResolvesResultColumnsAsSQLiteDoes(t *testing.T) {
+	for _, sql := range []string{
+		"SELECT b FROM p WHERE 2 IN (SELECT y.c AS b FROM r JOIN r y ON r.c = b) ORDER BY b",
+		"SELECT b FROM p WHERE 2 IN (SELECT y.c AS b FROM r LEFT JOIN r y ON r.c = (SELECT b)) ORDER BY b",
+		"SELECT b FROM p WHERE 2 IN (SELECT y.c AS d FROM r JOIN r y ON r.c = b) ORDER BY b",
+		"SELECT b FROM p WHERE 2 IN (SELECT z.c AS b FROM r z JOIN (r JOIN r y ON r.c = b) ON r.c = z.c) ORDER BY b",
+		"SELECT b FROM p WHERE 2 IN (SELECT y.c AS b FROM (r JOIN r y ON r.c = b)) ORDER BY b",
+		"SELECT b FROM p WHERE 2 IN (SELECT z.c AS b FROM (r JOIN r y ON r.c = b) JOIN r z ON z.c = r.c) ORDER BY b",
+		"SELECT s.value AS c FROM generate_series(1, c) s, r ORDER BY 1",
+		"SELECT r.c + 1 AS b FROM p JOIN r ON r.c = b ORDER BY 1",
+		"SELECT r.c + 1 AS d FROM p JOIN r ON p.b = d ORDER BY 1",
+	} {
+		require.NoError(t, compareAliasQuery(t, sql))
+	}
+}
+
+func TestKnownBugTableFunctionArgumentIgnoresResultColumns(t *testing.T) {
+	require.KnownBug(t, "translation14-2", compareAliasQuery(t, "SELECT b FROM p WHERE 2 IN (SELECT r.c AS b FROM r, generate_series(2, b)) ORDER BY b"))
 }

@@ -146,12 +146,18 @@ func (a *audit) inspectAssignment(value operand, column *field) {
 		return
 	}
 	a.mayOverflow = a.mayOverflow || column.IsLimited && value.Type != column.Type && !strings.HasPrefix(value.sql, "`"+function.Prefix)
-	if name, _, _ := strings.Cut(value.sql, "("); strings.HasSuffix(name, "round") || strings.HasSuffix(name, "floor") || strings.HasSuffix(name, "ceil") {
+	if name, _, _ := strings.Cut(value.sql, "("); value.isIntegral || strings.HasSuffix(name, "round") || strings.HasSuffix(name, "floor") || strings.HasSuffix(name, "ceil") {
 		return
 	}
 	if value.Kind == types.Float || value.Kind == types.Numeric && (value.Scale > column.Scale || numericArithmetic.MatchString(value.sql)) {
 		a.recordFinding("stores a fraction in column %.64q without rounding it", column.name)
 	}
+}
+
+// roundsToInteger reports whether e is a call of round, floor or ceil that keeps no fractional digit.
+func roundsToInteger(e *syntax.Expression) bool {
+	return e.Call != nil && (e.Name == "round" || e.Name == "floor" || e.Name == "ceil") &&
+		(len(e.Operands) == 1 || len(e.Operands) == 2 && e.Operands[1].Kind == syntax.ExpressionLiteral && e.Operands[1].Token.Text == "0")
 }
 
 // numericArithmetic matches the calls that the audit has produced. Those in the definition itself are quoted.

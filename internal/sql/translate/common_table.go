@@ -105,6 +105,7 @@ func (t *translator) getCommonFields(table *commonTable) []field {
 		t.mergeCores(table.query, canonicalize)
 		for index := range table.query.fields {
 			table.query.fields[index].isNotNull = false // The recursive part is still unknown.
+			table.query.fields[index].isIntegral = false
 		}
 	}
 	return t.renameFields(table.query.fields, table.Columns)

@@ -44,6 +44,7 @@ func (t *translator) lowerCore(tree *syntax.Core, outer *scope) *loweredCore {
 		core.names = getValuesColumnNames(tree)
 		return core
 	}
+	s.joinAliases = tree.Columns
 	core.from = t.lowerSources(tree.From, s)
 	columns, names := t.expandColumns(tree.Columns, s)
 	core.names, core.columns, s.aliases = names, columns, tree.Columns

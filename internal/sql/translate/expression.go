@@ -47,6 +47,7 @@ func (t *translator) lowerRowOrValue(e *syntax.Expression, s *scope) operand {
 	} else {
 		result = t.auditExpression(e, s)
 	}
+	result.isIntegral = roundsToInteger(e) || result.isIntegral && (e.Kind == syntax.ExpressionColumn || e.Kind == syntax.ExpressionRow || e.Kind == syntax.ExpressionSubquery)
 	result.isDayCount = result.Kind == types.Float && (result.isDayCount || t.hasDayCountOperand || e.Call != nil && e.Name == "julianday")
 	t.hasDayCountOperand = hadDayCountOperand || result.isDayCount
 	t.trackScale(&result, outerScaleUse)

@@ -44,7 +44,9 @@ func keepsRightRows(join *syntax.Source) bool {
 // lowerJoins joins tables from left to right. The result has ON in place of USING and NATURAL.
 func (t *translator) lowerJoins(tables []*syntax.Source, s *scope) string {
 	parts, start := make([]string, len(tables)), len(s.sources)
+	aliases := s.joinAliases
 	parts[0] = t.lowerSource(tables[0], s)
+	s.joinAliases = nil // SQLite reads a join in parentheses as a subquery, unless it comes first.
 	for index := 1; index < len(tables); index++ {
 		join, middle := tables[index], len(s.sources)
 		t.checkJoinNesting(tables[1:index], join)
@@ -60,8 +62,10 @@ func (t *translator) lowerJoins(tables []*syntax.Source, s *scope) string {
 			parts[index] += t.lowerJoinCondition(join, s, start)
 		}
 	}
-	for index := 1; index < len(tables) && !t.isPostgreSQL; index++ { // SQLite lets a condition name a later table.
+	for index := 1; index < len(tables) && !t.isPostgreSQL; index++ { // SQLite lets a condition name a later table, or a result column.
+		s.aliases = aliases
 		parts[index] += t.lowerJoinCondition(tables[index], s, start)
+		s.aliases = nil
 	}
 	return strings.Join(parts, " ")
 }

@@ -86,6 +86,8 @@ type operand struct {
 	binding binding
 	// isNotNull is set if the value is known not to be NULL.
 	isNotNull bool
+	// isIntegral is set if the value is known to have been rounded to an integer, whatever its kind.
+	isIntegral bool
 	// isReusedParameter marks a placeholder whose kind was inferred in another clause.
 	isReusedParameter bool
 	// isFloat4Parameter marks a placeholder with double precision that has variantFloat4.

@@ -114,7 +114,7 @@ func (s *scope) useReference(column reference, isQualified bool) operand {
 		return result
 	}
 	s.ungrouped = append(s.ungrouped, column)
-	result := operand{valueType: column.field.valueType, sql: column.field.sqlName, owner: s, column: column.field}
+	result := operand{valueType: column.field.valueType, sql: column.field.sqlName, owner: s, column: column.field, isIntegral: column.field.isIntegral}
 	result.isNotNull = column.field.isNotNull && !column.source.isNullable && !column.source.needsQualifier
 	if isQualified {
 		result.sql = column.source.sqlName + "." + result.sql

@@ -26,6 +26,8 @@ type field struct {
 	// isRowID marks an INTEGER PRIMARY KEY.
 	isRowID   bool
 	isNotNull bool
+	// isIntegral marks a result column whose values all have operand.isIntegral.
+	isIntegral bool
 	// isExactViewColumn marks a numeric in canonical form in a translated view.
 	isExactViewColumn bool
 	// isHidden marks a column that PostgreSQL lacks. A star omits it, and it shadows no other column.
@@ -110,6 +112,8 @@ type scope struct {
 	volatileCount int
 	// aliases holds the result columns that the current clause can name, as SQLite allows.
 	aliases []syntax.ResultColumn
+	// joinAliases holds the result columns that SQLite shows to the conditions of the next lowerJoins.
+	joinAliases []syntax.ResultColumn
 
 	// guards are conditions that the WHERE clause evaluates first, if acceptsGuards is set.
 	guards        []string

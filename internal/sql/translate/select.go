@@ -74,6 +74,7 @@ func (t *translator) mergeCores(q *loweredQuery, convert func(operand) operand) 
 		result := &q.fields[index]
 		result.name, result.valueType = q.cores[0].names[index], column[0].valueType
 		result.isNotNull = !slices.ContainsFunc(column, func(value operand) bool { return !value.isNotNull })
+		result.isIntegral = !slices.ContainsFunc(column, func(value operand) bool { return !value.isIntegral })
 		if len(column) > 1 {
 			t.checkEarlyComparison(q, index)
 			t.resolveLeadingLiterals(q, column)
@@ -271,7 +272,7 @@ func (q *loweredQuery) formatSQL(needsNames bool) string {
 func (q *loweredQuery) getColumns() []operand {
 	columns := make([]operand, len(q.fields))
 	for index, result := range q.fields {
-		columns[index] = operand{valueType: result.valueType, sql: result.sqlName}
+		columns[index] = operand{valueType: result.valueType, sql: result.sqlName, isIntegral: result.isIntegral}
 	}
 	return columns
 }
@@ -304,6 +305,7 @@ func (t *translator) lowerScalarSubquery(tree *syntax.Select, s *scope) operand 
 	if !subquery.hasAtMostOneRow() {
 		for index, column := range result.elements {
 			result.elements[index] = callBuiltin(function.Prefix+"only_row", column.valueType, column)
+			result.elements[index].isIntegral = column.isIntegral
 		}
 	}
 	if core := subquery.cores[0]; t.isDefinition && core.selectsByPrimaryKey() {
@@ -312,7 +314,7 @@ func (t *translator) lowerScalarSubquery(tree *syntax.Select, s *scope) operand 
 	if len(result.elements) > 1 {
 		return operand{row: result}
 	}
-	return operand{valueType: result.elements[0].valueType, sql: result.formatSQL(result.elements)}
+	return operand{valueType: result.elements[0].valueType, sql: result.formatSQL(result.elements), isIntegral: result.elements[0].isIntegral}
 }
 
 func (t *translator) lowerExists(tree *syntax.Select, s *scope) operand {

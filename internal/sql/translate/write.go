@@ -45,7 +45,7 @@ func (t *translator) newRowSource(relation *Relation, name syntax.Token) *source
 	if relation.foreignView != nil {
 		_, table.fields = t.expandView(relation)
 		for index := range table.fields {
-			table.fields[index].form = formStored
+			table.fields[index].form, table.fields[index].isIntegral = formStored, false // A write can assign any value.
 		}
 		assignSQLNames(table.fields)
 	} else if relation.view != nil && !t.isDefinition {

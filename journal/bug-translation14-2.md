@@ -1,0 +1,8 @@
+# translation14-2: an alias in a join condition named a column of the outer query
+
+- **Finder:** `TestGeneratedScopesKeepSQLiteMeaning`, seed 230526.
+- **Symptom:** On a typed table without a marker, `SELECT b FROM p WHERE 2 IN (SELECT y.c AS b FROM r JOIN r y ON r.c = b)` of a libSQL or HTTP client returned other rows than in SQLite. Without an outer `b`, it failed with "no such column".
+- **Cause:** SQLite shows the aliases of result columns to `ON`. The translation added them to the scope after `FROM`.
+- **Fix:** Where SQLite's rules apply, the outermost join conditions see the aliases.
+- **Test:** `TestJoinConditionResolvesResultColumnsAsSQLiteDoes`.
+- **Cost:** None.
