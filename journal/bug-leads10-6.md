@@ -6,4 +6,4 @@
 - **Fix:** `pg_fit` has its former result again. A new cast requests the error with a prefix in the type name.
 - **Test:** `TestIndexOnTimeCastOfRelease040StaysValid`.
 - **Cost:** Definitions of 0.4.0 keep giving `00:00:00`, and a query uses such an index only after it is created again.
-- **Open:** The differences since 0.4.0 show three more changes. The date of a text at or rounding to 24:00, and the text of `abs(-0)`, leave outdated index entries: the rows can be deleted, and `REINDEX`, an upgrade step, repairs them. Another function name would have made every index on a date cast unusable. By reading, a virtual generated `TIME(n)` column whose value rounds to 24:00 now fails.
+- **Open:** The differences since 0.4.0 show three more changes. The date of a text at or rounding to 24:00, and the text of `abs(-0)`, leave outdated index entries: the rows can be deleted, and `REINDEX`, an upgrade step, repairs them. Another function name would have made every index on a date cast unusable. The third is fixed: [translation14-1](bug-translation14-1.md).

@@ -42,6 +42,10 @@ func (f protocolFixture) runStep(step string) string {
 	switch client {
 	case "raw":
 		f.executeUntranslated(statement)
+	case "simple":
+		if err := f.postgres.PgConn().Exec(f.Context(), statement).Close(); err != nil {
+			return "error: " + err.Error()
+		}
 	case "pg":
 		result := f.postgres.PgConn().ExecParams(f.Context(), parts[0], parameters, nil, nil, nil).Read()
 		if result.Err != nil {

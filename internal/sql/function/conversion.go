@@ -46,12 +46,17 @@ const (
 	ErrorPrefix = "error "
 	// LosslessPrefix makes "store" refuse to round or truncate. Release 0.3.0 ignores it.
 	LosslessPrefix = "lossless "
-	// CheckedPrefix makes "fit" refuse a time that rounds to 24:00:00. Without it the result is 00:00:00,
-	// which the indexes of release 0.4.0 contain. That release ignores the prefix.
+	// CheckedPrefix makes "fit" and "store" refuse a time that rounds to 24:00:00. Without it the result is 00:00:00,
+	// which the indexes and virtual columns of release 0.4.0 contain. That release ignores the prefix.
 	CheckedPrefix = "checked "
 )
 
 func readName(name query.Value) (string, error) { return codec.AliasString(name.Bytes()), nil }
+
+// allowsTimeWrap reports whether target, which was parsed from typeName, is a TIME(n) without CheckedPrefix.
+func allowsTimeWrap(target types.Type, typeName string) bool {
+	return target.Kind == types.Time && target.IsLimited && !strings.HasPrefix(typeName, CheckedPrefix)
+}
 
 func fitValue(value query.Value, typeName string) (query.Value, error) {
 	if code, isError := strings.CutPrefix(typeName, ErrorPrefix); isError {
@@ -64,7 +69,7 @@ func fitValue(value query.Value, typeName string) (query.Value, error) {
 	if err != nil {
 		return query.Value{}, err
 	}
-	if target.Kind == types.Time && target.IsLimited && !strings.HasPrefix(typeName, CheckedPrefix) {
+	if allowsTimeWrap(target, typeName) {
 		return target.FitWrappingTime(value)
 	}
 	return target.FitValue(value)
@@ -77,6 +82,8 @@ func storeValue(value query.Value, typeName string) (query.Value, error) {
 		return query.Value{}, err
 	case isLossless:
 		return target.StoreLosslessly(value)
+	case allowsTimeWrap(target, typeName):
+		return target.FitWrappingTime(value)
 	default:
 		return target.StoreValue(value)
 	}

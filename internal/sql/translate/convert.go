@@ -182,6 +182,14 @@ func markCastBoolean(value operand) operand {
 	return value
 }
 
+// newTypeArgument returns the second argument of "fit" and "store".
+func newTypeArgument(target types.Type) operand {
+	if target.IsLimited && target.Kind == types.Time {
+		return newTextConstant(function.CheckedPrefix + target.String())
+	}
+	return newTextConstant(target.String())
+}
+
 // castValue implements CAST and ::. Unlike convertKind it also converts a stored value of the same kind.
 func (t *translator) castValue(value operand, target types.Type) operand {
 	if target.Kind != types.Text || !t.hasPostgreSQLClock() {
@@ -197,10 +205,8 @@ func (t *translator) castValue(value operand, target types.Type) operand {
 	switch {
 	case target.IsLimited && target.Kind == types.Text:
 		result = callBuiltin("substr", newType(types.Text), result, newIntegerConstant(1), newIntegerConstant(int64(target.Precision)))
-	case target.IsLimited && target.Kind == types.Time:
-		result = callScalar("fit", target.Kind, result, newTextConstant(function.CheckedPrefix+target.String()))
 	case target.IsLimited:
-		result = callScalar("fit", target.Kind, result, newTextConstant(target.String()))
+		result = callScalar("fit", target.Kind, result, newTypeArgument(target))
 	case value.Kind == types.Boolean && target.Kind == types.Integer && result.constant == nil && t.isDefinition:
 		result.needsIntegerCast = true
 	}
@@ -320,7 +326,7 @@ func (t *translator) storeValue(value operand, target types.Type) operand {
 	}
 	value = canonicalize(value)
 	if target.IsLimited || target.Kind == types.Numeric || target.Kind.IsJSON() || value.form == formStored && target.Kind != types.Text && !t.isDefinition {
-		return t.callEagerly("store", target.Kind, value, newTextConstant(target.String()))
+		return t.callEagerly("store", target.Kind, value, newTypeArgument(target))
 	}
 	return value
 }

@@ -192,13 +192,18 @@ func (t *translator) lowerCreateIndex(editor *textEditor, tree *syntax.CreateInd
 	}
 	editor.replaceSpan(tree.Concurrently, "")
 	var s *scope
-	if tree.Where != nil || slices.ContainsFunc(tree.Columns, func(term syntax.OrderTerm) bool { return !isColumnKey(term.Expression) }) {
+	if hasIndexExpression(tree.Columns, tree.Where) {
 		s = &scope{sources: []*source{t.getRelation(tree.Table).newSource(tree.Table)}}
 	}
 	for _, term := range tree.Columns {
 		editor.replaceSpan(term.Expression.Span, t.lowerIndexKey(term.Expression, s).sql)
 	}
 	t.replaceConditions(editor, s, tree.Where)
+}
+
+// hasIndexExpression reports whether an index or a conflict target has a condition, or a key that is no column.
+func hasIndexExpression(keys []syntax.OrderTerm, condition *syntax.Expression) bool {
+	return condition != nil || slices.ContainsFunc(keys, func(term syntax.OrderTerm) bool { return !isColumnKey(term.Expression) })
 }
 
 // isColumnKey includes a string, which SQLite takes for a column name in an index.

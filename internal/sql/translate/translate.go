@@ -121,6 +121,7 @@ func translateStatement(state *translation, semantics Semantics, text string, st
 		result.SQL, fields = t.lowerStatement(statement, nil)
 		result.SQL = t.addRangeMarker(result.SQL)
 		result.Precondition = t.addDocumentCheck(t.formatNameCheck(statement), statement)
+		result.Precondition = joinPreconditions(result.Precondition, formatConflictTargetCheck(statement, result.SQL))
 		t.setPrecondition(&result)
 		result.Columns = slices.Grow(result.Columns, len(fields))
 		for index := range fields {
@@ -134,6 +135,14 @@ func translateStatement(state *translation, semantics Semantics, text string, st
 	result.TimeZoneUse, result.DerivedParameters = t.timeZoneUse, t.derivedParameters
 	result.OmittedLockError = t.omittedLockError
 	return result, cmp.Or(t.catalogError, err)
+}
+
+// joinPreconditions returns a query with one column that runs first and second. Each is such a query, or empty.
+func joinPreconditions(first, second string) string {
+	if first == "" || second == "" {
+		return first + second
+	}
+	return "SELECT (" + first + ") IS (" + second + ")"
 }
 
 // translation is the state that a statement shares with the definitions that it uses.

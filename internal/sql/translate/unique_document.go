@@ -28,10 +28,7 @@ func (t *translator) addDocumentCheck(precondition string, statement syntax.Stat
 		if index.Where != nil {
 			check += " WHERE " + t.lowerCondition(index.Where, &scope{sources: []*source{table.newSource(index.Table)}}).sql
 		}
-		if precondition != "" {
-			check = "SELECT (" + precondition + "), (" + check + ")"
-		}
-		precondition = check
+		precondition = joinPreconditions(precondition, check)
 	}
 	return precondition
 }

@@ -116,13 +116,3 @@ func (t *translator) matchesUniqueIndex(upsert *syntax.Upsert, target writeTarge
 		return !slices.ContainsFunc(parts, func(part string) bool { return !strings.Contains(text, part) })
 	})
 }
-
-// adaptTimeCasts returns targetSQL, a conflict target, with the casts to TIME(n) that release 0.4.0 stored,
-// unless a unique index of r has the current form.
-func (r *Relation) adaptTimeCasts(targetSQL string) string {
-	const checkedArgument = ", '" + function.CheckedPrefix + "time("
-	if slices.ContainsFunc(r.uniqueIndexTexts, func(text string) bool { return strings.Contains(text, checkedArgument) }) {
-		return targetSQL
-	}
-	return strings.ReplaceAll(targetSQL, checkedArgument, ", 'time(")
-}

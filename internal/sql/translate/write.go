@@ -368,6 +368,8 @@ func (t *translator) lowerStoredDefault(column *field, tableText string) operand
 func (t *translator) lowerUpsert(upsert *syntax.Upsert, target writeTarget) string {
 	sql := " ON CONFLICT"
 	if upsert.Target != nil { // The target must match the text of an index.
+		// The relation lacks an index that an earlier statement of the same request creates.
+		t.needsLiterals = t.needsLiterals || t.audit == nil && hasIndexExpression(upsert.Target, upsert.TargetWhere)
 		definition := t.newTargetTranslator(upsert, target)
 		sql += " (" + formatList(upsert.Target, func(term syntax.OrderTerm) string {
 			key := definition.lowerIndexKey(term.Expression, target.scope)

@@ -195,8 +195,9 @@ func (c *plannerCatalog) GetRelation(name string) (relation *translate.Relation,
 	if pending == nil || pending.ifNotExists {
 		relation, err = c.getStoredRelation(name)
 	}
-	// The new index or trigger could add to the precondition of the statement.
-	if hasTrigger, found := c.extendedTables[strings.ToLower(name)]; found && !c.isForDefinition && relation != nil && (hasTrigger || relation.HasOtherForms()) {
+	// The new index or trigger could add to the precondition of the statement, or change the text of its conflict target.
+	if hasTrigger, found := c.extendedTables[strings.ToLower(name)]; found && relation != nil &&
+		(!c.isForDefinition && (hasTrigger || relation.HasOtherForms()) || relation.HasWrappingTimeIndex()) {
 		return nil, ErrUnknownSchema
 	}
 	if pending != nil && relation == nil {
