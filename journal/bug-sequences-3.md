@@ -7,3 +7,4 @@
 - **Tests:** `TestDumpedDefinitionsAreNotTranslatedAgain`, `TestEditedDumpIsTranslated`.
 - **Cost:** A script that searches a dump for `CREATE VIEW name` must allow for the comment.
 - **Open:** These are still translated again: an earlier or edited dump, text from `sqlite_schema`, a definition of 0.4.0 without a record of its dependencies, and the expressions of tables and indexes. Such a view keeps the column types in its comment. Expected failures: `TestKnownTranslationBugs/DumpedViewIsTranslatedAgain` and the end of `TestEditedDumpIsTranslated`.
+- **Failed attempt:** Refusing a translated view without a valid checksum also refused views that load correctly, from an earlier dump (`TestDefinitionsAndParametersStayUsable/DumpedViewWithSum`) and an edited one (`TestEditedDumpIsTranslated`). No dump of 0.4.0 with a translated view would have loaded through psql.

@@ -11,4 +11,5 @@
 - **Second fix:** If the first use is `FLOAT4`, each later use next to a `FLOAT4` has single precision. If the first use is a comparison with `CHAR(n)` or `TEXT`, it decides about trailing spaces in comparisons with the other. Literals that PostgreSQL has made text before a `CHAR(n)` part of a `UNION` keep their spaces. Of 1,430 enumerated statements, 181 more now equal PostgreSQL 15, and none that did in 0.4.0 differs.
 - **Tests:** `TestParameterThatIsReusedBesideAFloat4`, `TestFirstComparisonDeterminesThePaddingOfAParameter`, `TestLiteralsBeforeAPaddedPartKeepTheirSpaces`.
 - **Cost:** Such a statement is translated three times instead of twice before it is cached.
-- **Open:** 106 of those statements still differ. Mostly, PostgreSQL passes the rounded or trimmed value to a `NUMERIC`, `FLOAT8` or text column, and Quorate the value that was sent. `VARCHAR`, `LIKE` and `coalesce` also keep their own rule for spaces. A refusal with 42P08 was not built: it would stop `SET n = $1 WHERE r < $1`, which stores 19.99 correctly in 0.4.0. Expected failure: `TestKnownBugReusedParameterKeepsItsValueForOtherTypes`.
+- **Open:** 106 of those statements still differ. Mostly, PostgreSQL passes the rounded or trimmed value to a `NUMERIC`, `FLOAT8` or text column, and Quorate the value that was sent. `VARCHAR`, `LIKE` and `coalesce` also keep their own rule for spaces. A refusal would stop `SET n = $1 WHERE r < $1`, which stores 19.99 correctly in 0.4.0. Expected failure: `TestKnownBugReusedParameterKeepsItsValueForOtherTypes`.
+- **Failed attempt (refusal):** Refusing to assign such a parameter to a column other than `FLOAT4` stopped `UPDATE t SET n = $1 WHERE r = $1` with 0.1, which stores 0.10 correctly (`TestParameterThatIsReusedBesideAFloat4`). Only the value decides whether the results differ.

@@ -9,3 +9,4 @@
 - **Views:** A write through an `INSTEAD OF` trigger reported 0 rows, as in SQLite. Over the PostgreSQL protocol, `INSERT`, `UPDATE` and `DELETE` now report the rows that they select (`TestWriteThroughAViewCountsItsRows`). Except for `VALUES`, that evaluates the selection twice.
 - **Elsewhere:** A volatile call in a trigger disabled the count, but only for the first statement after a schema change (`TestVolatileTriggerDoesNotChangeTheRowCountOfACascade`).
 - **Open:** The count of a view stays 0 through libSQL and HTTP, and where a second evaluation could differ: with a volatile function, `WHEN`, `OR IGNORE`, `RAISE(IGNORE)`, or several tables after `UPDATE ... FROM`. Expected failure: `TestKnownTranslationBugs/RowCountOfView`.
+- **Failed attempt:** Refusing a write to a view whose rows cannot be counted stopped a plain `UPDATE v SET n = 2` (`TestViewCountsNoSkippedRow`). Such writes change the right rows, and the server cannot tell whether a client reads the count. Counting inside SQLite's trigger execution was not tried.
