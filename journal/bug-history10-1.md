@@ -8,4 +8,4 @@
 - **Rejected:** choosing one of the two states. Nothing says which clock was right.
 - **Test:** `TestRestoreRefusesATimeOnWhichTheClocksDisagree`, `TestRestoreSkipsACheckpointOfALeaderWhoseClockIsBehind`.
 - **Cost:** a restore by time lists about three more hours of the log. One write by a leader that is an hour behind makes that hour restorable only by index.
-- **Limit:** a reversal within a segment of an earlier release is missed if no name shows it. With a checkpoint interval above two hours, so can be a later change inside a checkpoint.
+- **Limit:** a reversal within a segment of an earlier release is missed if no name shows it. For a checkpoint interval above two hours, see [archive14-2](bug-archive14-2.md).

@@ -45,8 +45,9 @@ func (t Target) includesTime(changeTime time.Time) bool {
 
 // findSearchStart returns the index from which a restore of target lists the log. newest is the last checkpoint that it can use.
 func (c Coverage) findSearchStart(target Target, newest CheckpointName) (index uint64) {
-	for _, name := range c.Checkpoints {
-		if name.Number == newest.Number || target.Time.Sub(name.EndTime) < timeSearchMargin {
+	for offset, name := range c.Checkpoints {
+		isClockBehind := offset > 0 && name.EndTime.Before(c.Checkpoints[offset-1].EndTime)
+		if name.Number == newest.Number || isClockBehind || target.Time.Sub(name.EndTime) < timeSearchMargin {
 			break
 		}
 		index = name.EndIndex

@@ -55,3 +55,28 @@ func TestRestoreSkipsACheckpointOfALeaderWhoseClockIsBehind(t *testing.T) {
 		require.NoError(t, f.restoreState(Target{Time: getTime(index + 1)}, index))
 	}
 }
+
+func TestRestoreSkipsCheckpointsWithEarlierTimesAfterALongInterval(t *testing.T) {
+	const interval = timeSearchMargin + time.Hour
+	f := newFixture(t, 1, "")
+	f.writeCheckpoint(func() {})
+	for range 4 {
+		f.logChangeWithOffset(interval)
+	}
+	f.shipLog(false)
+	endTime := f.head.EndTime.Add(interval)
+	for range 2 {
+		f.appendEntry(nil)
+		require.NoError(t, f.store.Relabel(f.getLastIndex(), nil))
+		f.writeCheckpoint(func() {})
+		require.NoError(t, f.history.deleteObjects(t.Context(), checkpointDirectory, []string{f.latest.formatName()}))
+		f.latest.EndTime = f.latest.EndTime.Add(-24 * time.Hour)
+		require.NoError(t, f.history.PutCheckpoint(t.Context(), f.latest))
+		f.shipLog(false)
+	}
+	f.head.EndTime = endTime
+	require.NoError(t, f.history.PutHead(t.Context(), f.head))
+	for index := range uint64(5) {
+		require.NoError(t, f.restoreState(Target{Time: getTime(index + 1).Add(interval)}, index))
+	}
+}
