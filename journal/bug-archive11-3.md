@@ -6,4 +6,4 @@
 - **Fix:** if that time precedes the survivor's last change or the end of the former history, the period ends at the start of the new history.
 - **Test:** `TestRecoveryTimeBeforeEarlierEventsIsIgnored`.
 - **Cost:** that longer period is restored only by `--index`.
-- **Limit:** a smaller clock error, or one that lasts until the new history starts, still shortens the refused period by up to its size.
+- **Limit:** a smaller clock error, or one that lasts until the new history starts, still shortens the refused period by up to its size ([archive14-5](bug-archive14-5.md)).

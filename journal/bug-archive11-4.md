@@ -6,4 +6,4 @@
 - **Fix:** a restore without `--history` is refused if the successor has a change before the target.
 - **Test:** `TestRestoreRefusesAnOutdatedHistory`.
 - **Cost:** a restore by time from an earlier history lists its successor's log, and reads the first segment and each one at which the time decreases.
-- **Limit:** only the direct successor is examined, so a second cold start before the correction can hide the change.
+- **Later:** this fix examined only the direct successor; see [archive14-1](bug-archive14-1.md). It also caused [final13-4](bug-final13-4.md).

@@ -1,7 +1,9 @@
-# final13-4: `restore --time` can refuse the listed end of a former history (open)
+# final13-4: `restore --time` can refuse the listed end of a former history
 
 - **Finder:** a model tester (archive). It is a regression of the fix of [archive11-4](bug-archive11-4.md).
-- **Symptom:** After a power failure under load, 1 of 6 end times was refused with "the leaders' clocks disagree", although all nodes had one clock. Times 0.4 s earlier were restored.
-- **Cause:** A write that got its time before the end of the history, but committed after it, is in the successor. `checkLaterHistories` takes it for clock skew.
-- **Likely fix (not attempted):** ignore a successor's changes from the former history's last term. The fix of archive11-4 stays, because that bug restored a wrong state.
-- **Test:** `TestKnownBugEndOfAHistoryIsRefusedIfAWriteWasInFlight` (internal/storage/archive) is an expected failure.
+- **Symptom:** after a power failure under load, the end time of the former history was refused with "the leaders' clocks disagree", although all nodes had one clock.
+- **Cause:** a write that got its time before the end of the history, but committed after it, is in the successor. `checkLaterHistories` took it for clock skew.
+- **Fix:** the check skips the successor's first changes while they have the former history's last term, and their times ascend within its last 5 s. The same applies across a change of the URL.
+- **Rejected:** ignoring every change of that term. It would hide a clock that is set back during an outage of the archive.
+- **Test:** `TestEndOfAHistoryIsRestoredIfAWriteWasInFlight`. After ten cold starts of three nodes under load, 7 end times were refused before the fix and none after it.
+- **Cost:** about two more segment reads for each later history. A commit that takes over 5 s still causes the refusal, which `--history` avoids.

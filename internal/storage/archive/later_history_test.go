@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -60,26 +61,115 @@ func TestRecoveryTimeBeforeEarlierEventsIsIgnored(t *testing.T) {
 	}
 }
 
-func TestKnownBugEndOfAHistoryIsRefusedIfAWriteWasInFlight(t *testing.T) {
+// putSuccessor stores a history that continues predecessor, and holds the entries of f after it, one in each segment.
+func (f *fixture) putSuccessor(destination *Archive, predecessor *History, startTime time.Time, isBridge bool) *History {
+	head := Head{
+		Predecessor: predecessor.ID.String(), StartTime: startTime, EndTime: startTime.Add(time.Second),
+		StartIndex: predecessor.Head.LastIndex, LastIndex: f.getLastIndex(),
+	}
+	directory := logDirectory
+	if isBridge {
+		directory, head.StartIndex = bridgeDirectory, head.LastIndex
+	}
+	successor, err := destination.CreateHistory(f.Context(), HistoryID{ClusterID: "ab", Generation: predecessor.ID.Generation + 1}, head, nil)
+	require.NoError(f, err)
+	for _, entry := range f.entries[predecessor.Head.LastIndex:] {
+		require.NoError(f, successor.putSegmentIn(f.Context(), directory, []Entry{entry}, new(ChangeMeter), false))
+	}
+	return successor
+}
+
+// newEndedFixture returns a fixture whose history holds one change, and ends at endTime.
+func newEndedFixture(t *testing.T, endTime time.Time) *fixture {
 	f := newFixture(t, 1, "")
 	f.writeCheckpoint(func() {})
 	f.logChangeWithOffset(0)
 	f.shipLog(false)
-	f.head.EndTime = getTime(2).Add(5 * time.Millisecond) // Entry 2 has its time, but commits later.
+	f.head.EndTime = endTime
+	f.history.Head = f.head
 	require.NoError(t, f.history.PutHead(t.Context(), f.head))
-	later, err := f.history.archive.CreateHistory(t.Context(), HistoryID{ClusterID: "ab", Generation: 2},
-		Head{Predecessor: f.history.ID.String(), StartTime: getTime(10), EndTime: getTime(11), StartIndex: 1, LastIndex: 2}, nil)
-	require.NoError(t, err)
-	f.logChangeWithOffset(0)
-	require.NoError(t, later.PutSegment(t.Context(), f.entries[len(f.entries)-1:], new(ChangeMeter), false))
-	coverages, err := listCoverage(t.Context(), "", f.history.archive)
-	require.NoError(t, err)
-	restoreTime := func(targetTime time.Time) error {
-		destination := f.openStore()
-		defer destination.Close()
-		_, err := coverages[0].Restore(t.Context(), Target{Time: targetTime}, destination, ignoreProgress)
-		return err
+	return f
+}
+
+// expectClockRefusal restores targetTime from the first history in archives.
+func (f *fixture) expectClockRefusal(isExpected bool, targetTime time.Time, archives ...*Archive) {
+	f.Helper()
+	coverages, err := listCoverage(f.Context(), "", archives...)
+	require.NoError(f, err)
+	destination := f.openStore()
+	defer destination.Close()
+	_, err = coverages[0].Restore(f.Context(), Target{Time: targetTime}, destination, ignoreProgress)
+	isRefused := err != nil && strings.Contains(err.Error(), "disagree")
+	isRestored := err == nil && f.digestStore(destination) == f.digests[f.head.LastIndex]
+	if isExpected && !isRefused || !isExpected && !isRestored {
+		f.Errorf("%s in %d archives: error = %v, expected a refusal: %t", FormatTime(targetTime), len(archives), err, isExpected)
 	}
-	require.NoError(t, restoreTime(getTime(2).Add(-5*time.Millisecond)))
-	require.KnownBug(t, "final13-4", restoreTime(f.head.EndTime))
+}
+
+func TestEndOfAHistoryIsRestoredIfAWriteWasInFlight(t *testing.T) {
+	for name, test := range map[string]struct {
+		endDelay      time.Duration
+		clockOffsets  []time.Duration
+		termIncrement uint64
+		isRefused     bool
+	}{
+		"one write":                       {endDelay: 5 * time.Millisecond, clockOffsets: []time.Duration{0}},
+		"several writes":                  {endDelay: time.Second, clockOffsets: []time.Duration{0, 0, 0, time.Second}},
+		"another leader":                  {endDelay: time.Second, clockOffsets: []time.Duration{0}, termIncrement: 1, isRefused: true},
+		"before the last archived change": {endDelay: time.Second, clockOffsets: []time.Duration{-time.Second}, isRefused: true},
+		"reversal before the end":         {endDelay: time.Second, clockOffsets: []time.Duration{time.Second / 2, 0}, isRefused: true},
+		"reversal after the end":          {endDelay: time.Second, clockOffsets: []time.Duration{0, time.Second, 0}, isRefused: true},
+		"beyond maxCommitDelay":           {endDelay: 40 * time.Second, clockOffsets: []time.Duration{0}, isRefused: true},
+	} {
+		for _, location := range []string{"log", "bridge", "other archive"} {
+			t.Run(name+"/"+location, func(t *testing.T) {
+				f := newEndedFixture(t, getTime(2).Add(test.endDelay))
+				f.header.Term += test.termIncrement
+				for _, clockOffset := range test.clockOffsets {
+					f.logChangeWithOffset(clockOffset)
+				}
+				archives := []*Archive{f.history.archive}
+				if location == "other archive" {
+					archives = append(archives, newFixture(t, 1, "").history.archive)
+				}
+				f.putSuccessor(archives[len(archives)-1], f.history, f.head.EndTime.Add(time.Minute), location != "log")
+				f.expectClockRefusal(test.isRefused, f.head.EndTime, archives...)
+				f.expectClockRefusal(test.clockOffsets[0] < 0, getTime(2).Add(-5*time.Millisecond), archives...)
+			})
+		}
+	}
+}
+
+func TestRestoreExaminesEverySuccessor(t *testing.T) {
+	for _, startDelay := range []time.Duration{0, time.Second} { // A writer whose clock is behind raises its start time to a delay of 0.
+		for successorCount := 1; successorCount <= 3; successorCount++ {
+			t.Run(fmt.Sprintf("%d successors after %v", successorCount, startDelay), func(t *testing.T) {
+				f := newEndedFixture(t, getTime(100)) // The leader's clock is ahead.
+				last := f.history
+				for number := 1; number <= successorCount; number++ {
+					f.header.Term++
+					f.logChangeWithOffset(time.Minute)
+					if number == successorCount {
+						f.logChangeWithOffset(0)
+					}
+					last = f.putSuccessor(last.archive, last, last.Head.EndTime.Add(startDelay), false)
+				}
+				f.expectClockRefusal(false, getTime(f.getLastIndex()), last.archive)
+				f.expectClockRefusal(true, getTime(f.getLastIndex()+1), last.archive)
+			})
+		}
+	}
+}
+
+func TestKnownBugSlowClockShortensTheRefusedPeriodOfARecovery(t *testing.T) {
+	// The recovery ran at getTime(15) on a clock that showed getTime(8). It lost a write from getTime(9).
+	replay := logReplay{target: Target{Time: getTime(10)}, lastChangeIndex: 5, position: Position{Index: 5, LastChangeTime: getTime(5)}, coverage: Coverage{
+		History: &History{Head: Head{StartTime: getTime(9)}}, Recoveries: []Recovery{{5, getTime(8)}},
+		predecessor: &Coverage{History: &History{Head: Head{EndTime: getTime(6)}}},
+	}}
+	var violation error
+	if replay.checkRecoveries() == nil {
+		violation = fmt.Errorf("%s is restored without the lost write", replay.target)
+	}
+	require.KnownBug(t, "archive14-5", violation)
 }
