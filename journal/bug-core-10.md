@@ -9,4 +9,4 @@
 - **Rejected:** a first checkpoint of one version pins that version for the whole upload, does not survive a leader change, and misses the writes after the former leader's last upload. Writing to two archives needs both keys on every node.
 - **Test:** those of the two bugs, `TestOutageLongerThanTheLogLeavesAVisibleGap`, `TestChangeOfTheArchiveURLLeavesNoGap` and `TestPreviousArchiveIsLinkedOnlyIfItsLastEntryMatches`. The expected failure asked for the state from one archive alone; it now passes both.
 - **Cost:** two flags of `restore`, and one more listing for each history.
-- **Limit:** the archived index is known only in the hosts' memory. The gap remains if every host of a cluster reboots together with the change, or if a standalone node loses power just before it. `restore` then reports the uncovered time.
+- **Limit:** the archived index is known only in the hosts' memory. The gap remains if every host of a cluster reboots together with the change, or if a standalone node loses power just before it. `restore` then reports the uncovered time ([archive14-3](bug-archive14-3.md)).

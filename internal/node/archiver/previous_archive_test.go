@@ -26,3 +26,28 @@ func TestPreviousArchiveIsLinkedOnlyIfItsLastEntryMatches(t *testing.T) {
 		}
 	}
 }
+
+func TestKnownBugURLChangeWithARebootOfEveryHostLeavesAGap(t *testing.T) {
+	f := newHistoryFixture(t)
+	previous := f.options.Archive
+	store, err := objectstore.Open("file://" + t.TempDir())
+	require.NoError(t, err)
+	f.options.Archive = archive.New(store, nil)
+	f.advanceCommit(t, 20)
+	require.NoError(t, f.newSession("4567").openHistory(t.Context()))
+	_, err = f.options.Archive.SelectHistoryWithPrevious(t.Context(), previous, "", archive.Target{Index: 15})
+	require.KnownBug(t, "archive14-3", err)
+}
+
+func TestKnownBugAlternatingArchivesLeaveAHistoryWithoutASuccessor(t *testing.T) {
+	f := newHistoryFixture(t)
+	f.advanceCommit(t, 20)
+	f.source.firstIndex = testArchivedIndex + 5
+	current := f.newSession(testIncarnation)
+	current.AdoptStatus(api.Archive{History: "ab-2", ArchivedIndex: 20}) // The previous leader wrote to the other archive.
+	require.NoError(t, current.openHistory(t.Context()))
+	coverages, err := f.options.Archive.ListCoverage(t.Context(), "")
+	require.NoError(t, err)
+	_, err = archive.SelectHistory(coverages, archive.Target{})
+	require.KnownBug(t, "archive14-4", err)
+}
