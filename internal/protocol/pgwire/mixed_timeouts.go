@@ -1,6 +1,7 @@
 package pgwire
 
 import (
+	"cmp"
 	"time"
 
 	"quorate/internal/platform/memory"
@@ -22,7 +23,7 @@ func (c *connection) commitWithMixedTimeouts() error {
 		err = c.commitInteractiveTransaction()
 	}
 	switch {
-	case err != nil && sqlstate.ConvertError(err).Code == sqlstate.SerializationFailure && c.output.flushCount == flushCount:
+	case err != nil && c.output.flushCount == flushCount && c.needsRepetition(err):
 		c.releaseInteractiveTransaction()
 		c.output.buffer, c.counters = c.output.buffer[:outputLength], counters
 		return c.runQueueAsRequest(c.getRepetitionTimeout())
@@ -33,6 +34,16 @@ func (c *connection) commitWithMixedTimeouts() error {
 		c.endTransaction(err == nil)
 	}
 	return err
+}
+
+// needsRepetition reports whether err is a conflict, or the idempotency key has been used. An earlier attempt may
+// have run as a request, and only the same request receives its stored result.
+func (c *connection) needsRepetition(err error) bool {
+	if isFinalRefusal(err) {
+		err = cmp.Or(c.checkKeyUnused(), err)
+	}
+	code := sqlstate.ConvertError(err).Code
+	return code == sqlstate.SerializationFailure || code == sqlstate.IdempotencyKeyUsed
 }
 
 // getRepetitionTimeout returns the statement timeout of a request that replaces the commit of the queue.

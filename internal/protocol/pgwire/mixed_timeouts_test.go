@@ -54,3 +54,42 @@ func TestQueryThatChangesItsTimeoutDoesNotConflict(t *testing.T) {
 		t.Errorf("n = %d, %v; expected 208", actual, err)
 	}
 }
+
+const keyedChargeWithMixedTimeouts = `SET LOCAL quorate.idempotency_key = 'k'; UPDATE t SET n = n + 80;
+	SET LOCAL statement_timeout = '30s'; INSERT INTO invoices DEFAULT VALUES RETURNING id`
+
+const chargeSchema = `CREATE TABLE t (n BIGINT CHECK (n NOT IN (180, 280))); INSERT INTO t VALUES (0);
+	CREATE TABLE invoices (id INTEGER PRIMARY KEY)`
+
+// 23Q01 would make the client take the refused charge for a committed one.
+func TestKeyedRetryWithMixedTimeoutsReturnsTheFirstError(t *testing.T) {
+	for name, value := range map[string]int{"RetryFailsInAStatement": 100, "RetryReachesItsCommit": 1000} {
+		t.Run(name, func(t *testing.T) {
+			_, url := startServer(t, conflictingNode{newTestNode(t)}, Options{})
+			connection := connectClient(t, url)
+			executeSQL(t, connection, chargeSchema)
+			for range 2 {
+				requireCode(t, getStatementError(t, connection, keyedChargeWithMixedTimeouts), "23514")
+				executeSQL(t, connection, fmt.Sprint("UPDATE t SET n = ", value))
+			}
+			requireCode(t, getStatementError(t, connection, keyedChargeWithMixedTimeouts+"; SELECT 1"), "23Q01")
+		})
+	}
+}
+
+func TestKeyedRetryWithMixedTimeoutsRunsOnce(t *testing.T) {
+	_, url := startServer(t, newTestNode(t), Options{})
+	connection := connectClient(t, url)
+	executeSQL(t, connection, chargeSchema)
+	executeSQL(t, connection, keyedChargeWithMixedTimeouts)
+	_, violation := connection.Exec(t.Context(), keyedChargeWithMixedTimeouts)
+	if violation != nil {
+		requireCode(t, violation, "23Q01")
+	}
+	var value, invoiceCount int64
+	require.NoError(t, connection.QueryRow(t.Context(), "SELECT n, (SELECT count(*) FROM invoices) FROM t").Scan(&value, &invoiceCount))
+	if value != 80 || invoiceCount != 1 {
+		t.Errorf("n = %d with %d invoices, expected 80 with 1", value, invoiceCount)
+	}
+	require.KnownBug(t, "clients14-3", violation)
+}
