@@ -50,8 +50,9 @@ func TestDropOfAVirtualTableRunsNoActionOfAForeignKeyToItsShadowTable(t *testing
 	node.mustExecute("DELETE FROM notes; DROP TABLE docs")
 }
 
-// updateBusyQueue updates a whole table whose workers each insert a row and lock it for 0.6 to 3.4 s.
-func updateBusyQueue(t *testing.T, lockingClause string) (result string) {
+// updateBusyQueue updates a whole table whose workers each insert a row and lock it for minHoldDuration and up to 2.8 s more.
+func updateBusyQueue(t *testing.T, lockingClause string, minHoldDuration time.Duration) (result string) {
+	newTestNode(t, accountSchema) // The first connection starts a permanent goroutine, which synctest.Test must not own.
 	synctest.Test(t, func(t *testing.T) {
 		node := newTestNode(t, "CREATE TABLE tasks (id INTEGER PRIMARY KEY AUTOINCREMENT, priority)")
 		ctx, stopWorkers := context.WithCancel(t.Context())
@@ -64,7 +65,7 @@ func updateBusyQueue(t *testing.T, lockingClause string) (result string) {
 					id := node.executeAtomic("INSERT INTO tasks (priority) VALUES (0) RETURNING id")
 					worker := node.beginTransaction()
 					worker.runSQL("SELECT id FROM tasks WHERE id = " + id + " " + lockingClause)
-					time.Sleep(time.Duration(601+703*index) * time.Millisecond)
+					time.Sleep(minHoldDuration + time.Duration(703*index)*time.Millisecond)
 					worker.Rollback()
 				}
 			})
@@ -76,24 +77,26 @@ func updateBusyQueue(t *testing.T, lockingClause string) (result string) {
 }
 
 func TestWriteOfAWholeQueueIsNotStarvedBySlowWorkers(t *testing.T) {
-	requireContains(t, updateBusyQueue(t, "FOR UPDATE"), "changed ")
+	for _, minHoldDuration := range []time.Duration{601 * time.Millisecond, 6001 * time.Millisecond} {
+		requireContains(t, updateBusyQueue(t, "FOR UPDATE", minHoldDuration), "changed ")
+	}
 }
 
 func TestWriteOfAWholeQueueIsNotStarvedByWorkersThatDoNotWait(t *testing.T) {
 	var violation error
-	if result := updateBusyQueue(t, "FOR UPDATE NOWAIT"); !strings.Contains(result, "changed ") {
+	if result := updateBusyQueue(t, "FOR UPDATE NOWAIT", 601*time.Millisecond); !strings.Contains(result, "changed ") {
 		requireContains(t, result, "kept locking rows")
 		violation = fmt.Errorf("the write gave %s", result)
 	}
 	require.KnownBug(t, "locks8-4", violation)
 }
 
-// isRowLockedDuringSlowResumption resumes a transaction that ran slowSQL before its lock. slowSQL then never ends.
-func isRowLockedDuringSlowResumption(t *testing.T, slowSQL string, timeout time.Duration) bool {
+// isRowLockedDuringSlowResumption resumes a transaction that ran statements. One that reads the table work then never ends.
+func isRowLockedDuringSlowResumption(t *testing.T, timeout time.Duration, statements ...string) bool {
 	const workSchema = "CREATE TABLE work (n); INSERT INTO work VALUES (%d)"
 	node := newTestNode(t, accountSchema, fmt.Sprintf(workSchema, int64(1e15)))
 	holder := newTestNode(t, accountSchema, fmt.Sprintf(workSchema, 1)).beginWithOptions(service.TransactionOptions{IsResumable: true})
-	holder.runSQL(slowSQL, "SELECT balance FROM account WHERE id = 1 FOR UPDATE")
+	holder.runSQL(statements...)
 	var resumption sync.WaitGroup
 	defer resumption.Wait()
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
@@ -111,10 +114,41 @@ func isRowLockedDuringSlowResumption(t *testing.T, slowSQL string, timeout time.
 
 func TestResumedTransactionLocksItsRowsBeforeASlowStatement(t *testing.T) {
 	const slowQuery = "SELECT count(*) FROM work, generate_series(1, n)"
-	requireEqual(t, isRowLockedDuringSlowResumption(t, slowQuery, 30*time.Second), true)
+	const slowWrite, lockingQuery = "INSERT INTO work " + slowQuery, "SELECT balance FROM account WHERE id = 1 FOR UPDATE"
+	for _, statements := range [][]string{
+		{slowQuery, lockingQuery}, {lockingQuery, slowWrite}, {"UPDATE account SET balance = 5 WHERE id = 1 RETURNING balance", slowWrite},
+	} {
+		requireEqual(t, isRowLockedDuringSlowResumption(t, 30*time.Second, statements...), true)
+	}
 	var violation error
-	if !isRowLockedDuringSlowResumption(t, "INSERT INTO work "+slowQuery, 500*time.Millisecond) {
+	if !isRowLockedDuringSlowResumption(t, 500*time.Millisecond, slowWrite, lockingQuery) {
 		violation = errors.New("the row stayed unlocked while the transaction repeated a slow write")
 	}
 	require.KnownBug(t, "locks8-5", violation)
+}
+
+func TestResumedTransactionWaitsForItsRowsInTheirOriginalOrder(t *testing.T) {
+	const lockFirst, lockSecond = "SELECT id FROM account WHERE id = 1 FOR UPDATE", "SELECT id FROM account WHERE id = 2 FOR UPDATE"
+	newTestNode(t, accountSchema) // The first connection starts a permanent goroutine, which synctest.Test must not own.
+	synctest.Test(t, func(t *testing.T) {
+		node := newTestNode(t, accountSchema)
+		holder := newTestNode(t, accountSchema).beginWithOptions(service.TransactionOptions{IsResumable: true})
+		holder.runSQL(lockFirst, lockSecond)
+		other := node.beginTransaction()
+		other.runSQL(lockFirst)
+		var resumption sync.WaitGroup
+		resumption.Go(func() {
+			if _, err := node.Begin(t.Context(), service.TransactionOptions{IsResumable: true, ResumedLog: holder.ExportLog()}); err != nil {
+				t.Errorf("the resumption failed: %v", err)
+			}
+		})
+		time.Sleep(time.Second)
+		requireEqual(t, node.isBlockedByLock("DELETE FROM account WHERE id = 1"), true)
+		requireEqual(t, node.isBlockedByLock("UPDATE account SET balance = 1 WHERE id = 2"), false)
+		other.Rollback()
+		resumption.Wait()
+		for _, id := range []string{"1", "2"} {
+			requireEqual(t, node.isBlockedByLock("DELETE FROM account WHERE id = "+id), true)
+		}
+	})
 }

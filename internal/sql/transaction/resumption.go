@@ -9,6 +9,8 @@ import (
 	"quorate/internal/platform/codec"
 	"quorate/internal/query"
 	"quorate/internal/sql/idempotency"
+	"quorate/internal/sql/rowlock"
+	"quorate/internal/sql/session"
 	"quorate/internal/sql/syntax"
 	"quorate/internal/sql/writer"
 )
@@ -75,6 +77,7 @@ func (t *Transaction) importLog(encoded string) error {
 	}
 	t.claims.firstDefinitionVersion = origin.definitionVersion
 	if !t.options.ReadOnly {
+		t.claims.owner.IsRelocking = true
 		t.deferredQueries = findQueriesWithoutLocks(t.log.Request.Statements)
 	}
 	reserved, err := t.manager.takeOver(t.claims.ctx, t.log.Environment.Seed, t.claims.epoch)
@@ -99,8 +102,35 @@ func findQueriesWithoutLocks(statements []query.Statement) map[int]bool {
 	return indexes
 }
 
+// earlyLocker is the session.RowLocker of the first run of an imported log, which must not wait because it reserves
+// the rowids. It takes the exclusive locks up to the first unavailable one, and leaves all errors to the next run.
+type earlyLocker struct {
+	claims    *claims
+	hasFailed bool
+}
+
+// newEarlyLocker returns nil unless t is resuming and may have had locks.
+func (t *Transaction) newEarlyLocker() session.RowLocker {
+	if !t.claims.owner.IsRelocking {
+		return nil
+	}
+	return &earlyLocker{claims: &t.claims}
+}
+
+// TracksQuery implements session.RowLocker.
+func (*earlyLocker) TracksQuery(uint64) bool { return false }
+
+// LockRows implements session.RowLocker.
+func (l *earlyLocker) LockRows(request session.LockRequest) error {
+	if !l.hasFailed && request.Mode != rowlock.ModeAdvisory {
+		err := l.claims.LockRows(session.LockRequest{Keys: request.Keys, Mode: rowlock.ModeNoWait})
+		l.hasFailed = err != nil && !errors.Is(err, errOutdated)
+	}
+	return nil
+}
+
 // resumeLocked follows a first run of the imported log, which has reserved its rowids. It runs the log again to
-// lock its rows, and only then with t.deferredQueries, because a new leader keeps the rows for a limited time.
+// lock its other rows, and only then with t.deferredQueries, because a new leader keeps the rows for a limited time.
 func (t *Transaction) resumeLocked(encodedBytes int) error {
 	if err := t.reserveLogBytes(int64(encodedBytes + len(t.log.Observations)*loggedStatementBytes)); err != nil {
 		return err
@@ -111,7 +141,6 @@ func (t *Transaction) resumeLocked(encodedBytes int) error {
 	if t.options.ReadOnly {
 		return nil
 	}
-	t.claims.owner.IsRelocking = true
 	defer func() { t.claims.owner.IsRelocking = false }()
 	if err := t.relockRowsLocked(); err != nil || len(t.deferredQueries) == 0 {
 		return err

@@ -105,7 +105,7 @@ func (t *Transaction) connectLocked() error {
 	if err != nil {
 		return err
 	}
-	return t.replayLogLocked(nil)
+	return t.replayLogLocked(t.newEarlyLocker())
 }
 
 // lockForCall starts a method. After success the caller must call unlockAfterCall.
