@@ -5,4 +5,4 @@
 - **Cause:** The optional read-ahead stopped only when a reservation failed.
 - **Fix:** Beyond 512 KiB, it stops while more than half of the request memory is in use. A follower still reads 512 KiB at each keepalive, because its transaction would otherwise end.
 - **Test:** `TestReadAheadOfAPortalStopsWhileMemoryIsScarce` (internal/protocol/pgwire).
-- **Cost:** While memory is scarce, a larger portal completes only as its client fetches, so its transaction moves to the new leader later, or too late.
+- **Cost:** It caused [jobs12-3](bug-jobs12-3.md). While both memory and disk space are scarce, a larger portal completes only as its client fetches, so its transaction moves to the new leader later, or too late.

@@ -10,6 +10,7 @@ import (
 	"quorate/internal/node"
 	"quorate/internal/node/access"
 	"quorate/internal/node/activity"
+	"quorate/internal/node/statemachine"
 	"quorate/internal/protocol/drain"
 	"quorate/internal/protocol/httpapi"
 	"quorate/internal/protocol/pgwire"
@@ -49,7 +50,8 @@ func newAdapters(member *node.Node, auditLog *audit.Log, config Config) []adapte
 		}),
 		pgwire.NewServer(guarded, pgwire.Options{
 			TLSConfig: config.ClientTLS, Logger: logger, Audit: auditLog, Logins: logins, MaxConnections: config.MaxConnections,
-			HasOlderMembers: func() bool { return !member.UsesRelease050() },
+			HasOlderMembers:    func() bool { return !member.UsesRelease050() },
+			TemporaryDirectory: statemachine.GetTemporaryDirectory(config.Node.DataDirectory),
 		}),
 	}
 }

@@ -27,6 +27,8 @@ type cursor struct {
 	// bufferedRows holds DataRow messages. bufferedBytes is their share of portalTable.byteCount.
 	bufferedRows  []byte
 	bufferedBytes int
+	// spilledRows precede bufferedRows.
+	spilledRows spilledRows
 	// err is reported after the rows that precede it.
 	err error
 
@@ -104,6 +106,13 @@ func (c *connection) fetchRows(source *portal, rowLimit int64) error {
 }
 
 func (r *cursor) sendRow() (hasRow bool, err error) {
+	if out := r.encoder.output; !r.spilledRows.isEmpty() {
+		if out.buffer, err = r.spilledRows.takeRow(out.buffer); err != nil {
+			return false, err
+		}
+		r.encoder.rowCount++
+		return true, out.flushIfFull()
+	}
 	if len(r.bufferedRows) > 0 {
 		out, length := r.encoder.output, 1+binary.BigEndian.Uint32(r.bufferedRows[1:])
 		out.buffer, r.bufferedRows = append(out.buffer, r.bufferedRows[:length]...), r.bufferedRows[length:]
@@ -164,6 +173,7 @@ func (c *connection) closeCursor(owner *portal) {
 		return
 	}
 	closed.stop()
+	closed.spilledRows.discardRows()
 	if c.transaction.activeCursor == closed {
 		c.transaction.activeCursor = nil
 	}

@@ -3,6 +3,7 @@ package pgwire
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"quorate/internal/platform/memory"
 	"quorate/internal/query"
 	"quorate/internal/service"
+	"quorate/internal/storage/diskspace"
 )
 
 // readAheadNode counts the rows of its transactions, and can request the optional completion of each statement.
@@ -20,6 +22,7 @@ type readAheadNode struct {
 	*testNode
 	requestsCompletion bool
 	rowCount           atomic.Int64
+	temporaryDirectory string
 }
 
 type readAheadTransaction struct {
@@ -50,10 +53,10 @@ const readAheadRowBytes = 1 << 20
 
 // fetchLargePortal fetches a portal of rowCount rows of readAheadRowBytes, and calls checkReadAhead after the second.
 func fetchLargePortal(t *testing.T, node *readAheadNode, rowCount int, checkReadAhead func()) {
-	_, url := startServer(t, node, Options{keepAliveInterval: time.Millisecond})
+	_, url := startServer(t, node, Options{keepAliveInterval: time.Millisecond, TemporaryDirectory: node.temporaryDirectory})
 	frontend := connectFrontend(t, url)
 	executeUntranslated(t, node.testNode, fmt.Sprintf("CREATE TABLE t (body TEXT); INSERT INTO t VALUES (printf('%%.%dc', 'x'))", readAheadRowBytes))
-	sql := fmt.Sprintf("SELECT body FROM t, generate_series(1, %d)", rowCount)
+	sql := fmt.Sprintf("SELECT value, body FROM t, generate_series(1, %d)", rowCount)
 	receivedCount := 0
 	exchangeLines := func(lines ...string) {
 		for _, line := range lines {
@@ -65,7 +68,9 @@ func fetchLargePortal(t *testing.T, node *readAheadNode, rowCount int, checkRead
 			require.NoError(t, err)
 			switch message := message.(type) {
 			case *pgproto3.DataRow:
-				receivedCount++
+				if receivedCount++; string(message.Values[0]) != fmt.Sprint(receivedCount) || len(message.Values[1]) != readAheadRowBytes {
+					t.Fatalf("row %d has the number %s and %d bytes", receivedCount, message.Values[0], len(message.Values[1]))
+				}
 			case *pgproto3.ErrorResponse:
 				t.Fatal(message.Message)
 			case *pgproto3.ReadyForQuery:
@@ -107,19 +112,36 @@ func TestReadAheadOfAPortalStopsWhileMemoryIsScarce(t *testing.T) {
 
 // A transaction resumes on a new leader only after the statement of its portal has completed.
 func TestReadAheadCompletesAPortalThatFitsInFreeMemory(t *testing.T) {
-	const rowCount = 8
-	checkCompletion := func() (violation error) {
-		node := &readAheadNode{testNode: newTestNode(t), requestsCompletion: true}
-		fetchLargePortal(t, node, rowCount, func() {
-			if readCount := node.rowCount.Load(); readCount != rowCount {
-				violation = fmt.Errorf("read %d rows, expected %d", readCount, rowCount)
+	const rowCount = 16
+	halfBytes := memory.Requests.LimitBytes() / 2
+	for _, reservedBytes := range []int64{0, halfBytes - 12*readAheadRowBytes, halfBytes + 1} {
+		t.Run(fmt.Sprint(reservedBytes), func(t *testing.T) {
+			memory.Requests.Acquire(reservedBytes)
+			defer memory.Requests.Release(reservedBytes)
+			node := &readAheadNode{testNode: newTestNode(t), requestsCompletion: true, temporaryDirectory: t.TempDir()}
+			var temporaryBytes int64
+			fetchLargePortal(t, node, rowCount, func() {
+				if temporaryBytes = diskspace.GetTemporaryBytes(); node.rowCount.Load() != rowCount {
+					t.Errorf("read %d rows, expected %d", node.rowCount.Load(), rowCount)
+				}
+			})
+			if freedBytes := temporaryBytes - diskspace.GetTemporaryBytes(); reservedBytes > halfBytes && freedBytes < (rowCount-2)*readAheadRowBytes {
+				t.Errorf("the portal freed %d bytes of temporary files, expected all of its unfetched rows", freedBytes)
 			}
 		})
-		return violation
 	}
-	require.NoError(t, checkCompletion())
+}
+
+func TestReadAheadStopsWithoutAnErrorIfItCannotSpill(t *testing.T) {
 	reservedBytes := memory.Requests.LimitBytes()/2 + 1
 	memory.Requests.Acquire(reservedBytes)
 	defer memory.Requests.Release(reservedBytes)
-	require.KnownBug(t, "jobs12-3", checkCompletion())
+	for directory, maxRowCount := range map[string]int{t.TempDir(): maxReadAheadBytes/readAheadRowBytes + 4, filepath.Join(t.TempDir(), "missing"): 4} {
+		node := &readAheadNode{testNode: newTestNode(t), requestsCompletion: true, temporaryDirectory: directory}
+		fetchLargePortal(t, node, maxRowCount+4, func() {
+			if rowCount := node.rowCount.Load(); rowCount > int64(maxRowCount) {
+				t.Errorf("read %d rows, expected at most %d", rowCount, maxRowCount)
+			}
+		})
+	}
 }

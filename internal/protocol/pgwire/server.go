@@ -46,6 +46,8 @@ type Options struct {
 	MaxConnections int
 	// HasOlderMembers, if set, reports whether a member may still run a release before 0.5.0.
 	HasOlderMembers func() bool
+	// TemporaryDirectory, if set, receives the rows that portals read ahead while memory is scarce.
+	TemporaryDirectory string
 }
 
 // Server accepts PostgreSQL clients for one node.

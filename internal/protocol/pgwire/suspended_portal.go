@@ -76,14 +76,27 @@ func (c *connection) waitWithSuspendedPortals() error {
 	}
 }
 
-// readRowsAhead buffers the rows of active, but beyond keepAliveBytes only while memory.Requests is not scarce.
+// readRowsAhead buffers the rows of active. While memory.Requests is scarce, it continues beyond keepAliveBytes only
+// if it can spill them.
 func (c *connection) readRowsAhead(active *cursor) {
 	for previousBytes := -1; len(active.bufferedRows) > previousBytes; {
-		if previousBytes = len(active.bufferedRows); previousBytes >= keepAliveBytes && memory.Requests.IsScarce() {
+		if len(active.bufferedRows) >= keepAliveBytes && memory.Requests.IsScarce() && !c.spillRows(active) {
 			return
 		}
+		previousBytes = len(active.bufferedRows)
 		c.bufferRows(previousBytes+keepAliveBytes, true)
 	}
+}
+
+// spillRows reports whether it has moved the buffered rows of active to its temporary file, and released their memory.
+func (c *connection) spillRows(active *cursor) bool {
+	if !active.spilledRows.appendRows(active.bufferedRows, c.server.options.TemporaryDirectory) {
+		return false
+	}
+	c.portals.byteCount -= active.bufferedBytes
+	active.bufferedRows, active.bufferedBytes = nil, 0
+	c.portals.reservation.Resize(c.portals.getRetainedBytes())
+	return true
 }
 
 // keepTransactionAlive resets the leader's idle timer, which runs as soon as the leader has sent the last row.
@@ -109,5 +122,6 @@ func (c *connection) keepTransactionAlive() {
 func (p *portal) failCursor(err error) {
 	if p != nil && p.cursor != nil {
 		p.cursor.bufferedRows, p.cursor.err = nil, err
+		p.cursor.spilledRows.discardRows()
 	}
 }

@@ -24,6 +24,11 @@ type TemporaryFile struct {
 // NewTemporaryFile returns an empty file that overflows to directory. Reset releases it.
 func NewTemporaryFile(directory string) *TemporaryFile { return &TemporaryFile{directory: directory} }
 
+// NewOptionalTemporaryFile is NewTemporaryFile with diskspace.TemporaryAllocation.IsOptional.
+func NewOptionalTemporaryFile(directory string) *TemporaryFile {
+	return &TemporaryFile{directory: directory, allocation: diskspace.TemporaryAllocation{IsOptional: true}}
+}
+
 // ReadAt implements File.
 func (f *TemporaryFile) ReadAt(destination []byte, offset int64) (int, error) {
 	if f.disk == nil {
@@ -99,5 +104,5 @@ func (f *TemporaryFile) Reset() {
 		_ = f.disk.file.Close() // The content is being discarded.
 	}
 	f.allocation.Release()
-	*f = TemporaryFile{directory: f.directory}
+	*f = TemporaryFile{directory: f.directory, allocation: f.allocation}
 }

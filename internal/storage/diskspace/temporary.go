@@ -28,7 +28,11 @@ func GetTemporaryBytes() int64 {
 // take half of the space above the reserve, so that they never cause the refusal of a small write.
 // They may always take an eighth of the reserve, which a delete needs for its rollback journal.
 // The zero value is empty. It is not safe for concurrent use.
-type TemporaryAllocation struct{ allocatedBytes int64 }
+type TemporaryAllocation struct {
+	// IsOptional refuses growth once half of the budget's bytes or files are in use.
+	IsOptional     bool
+	allocatedBytes int64
+}
 
 // Grow extends the allocation to fileBytes on the volume of directory. A refusal is a *query.Error.
 func (a *TemporaryAllocation) Grow(directory string, fileBytes int64) error {
@@ -44,13 +48,17 @@ func (a *TemporaryAllocation) Grow(directory string, fileBytes int64) error {
 	budget.Lock()
 	defer budget.Unlock()
 	limitBytes := max((usage.HeadroomBytes()+budget.allocatedBytes)/2, min(usage.ReserveBytes, usage.FreeBytes)/8)
+	maxFileCount := descriptor.GetBudget().TemporaryFileCount
+	if a.IsOptional {
+		limitBytes, maxFileCount = limitBytes/2, maxFileCount/2
+	}
 	if budget.allocatedBytes+addedBytes > limitBytes {
 		return newFullError("disk is full: temporary files need more than %d MiB, with %d MiB free and a reserve of %d MiB",
 			budget.allocatedBytes>>20, usage.FreeBytes>>20, usage.ReserveBytes>>20)
 	}
 	if a.allocatedBytes == 0 {
-		if limit := descriptor.GetBudget().TemporaryFileCount; budget.fileCount >= limit {
-			return query.NewError(query.ClassOverloaded, "the node has %d open temporary files, which is its limit", limit)
+		if budget.fileCount >= maxFileCount {
+			return query.NewError(query.ClassOverloaded, "the node has %d open temporary files, which is its limit", maxFileCount)
 		}
 		budget.fileCount++
 	}
