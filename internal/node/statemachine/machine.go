@@ -184,6 +184,7 @@ func (m *Machine) openComponents(temporaryDirectory string) (err error) {
 		return err
 	}
 	m.Jobs = job.NewManager(m.Database, m.Writer)
+	m.Jobs.HasOlderMembers = func() bool { return m.GetClusterVersion() < changeset.Format050 }
 	m.Readers = reader.NewPool(m.Database, readerCount)
 	m.Transactions = transaction.NewManager(m.Database, m.Writer, m.Jobs, transaction.Options{})
 	m.local = localDatabase{machine: m, applier: changeset.NewApplier(m.Store)}

@@ -88,6 +88,7 @@ func newOutcome(outcome query.Outcome) writer.Outcome {
 func (r *batchedRun) runBatches() (err error) {
 	// After one step, the published version has every write that preceded the statement.
 	if r.isResumed {
+		r.drainBacklog()
 		err = r.countResumption()
 	} else {
 		err = r.runStep(func(*writer.Head) error { return nil })
@@ -135,20 +136,51 @@ func (r *batchedRun) runBatch() (isLast bool, err error) {
 	if !r.isTracking {
 		return false, r.runStep(func(head *writer.Head) error { return r.startTracking(head, next) })
 	}
+	hadBacklog := false
 	err = r.runPacedStep(func(head *writer.Head) (err error) {
-		isLast, err = r.commitBatch(head, next, isLast)
+		if hadBacklog, err = r.reduceBacklog(head); !hadBacklog {
+			isLast, err = r.commitBatch(head, next, isLast)
+		}
 		return err
 	})
 	if err != nil {
 		return false, err
 	}
 	r.rows.Release()
+	if hadBacklog {
+		return false, nil
+	}
 	minRowCount := r.rowCount
 	if r.pacer.report.ExecutionTime < maxStepTime {
 		minRowCount *= 2
 	}
 	r.rowCount = max(r.pacer.scaleRowCount(r.rowCount), min(minRowCount, minBatchRowCount))
 	return isLast, nil
+}
+
+// reduceBacklog applies a part of the backlog, if there is one.
+func (r *batchedRun) reduceBacklog(head *writer.Head) (hadBacklog bool, _ error) {
+	moved := openMovedKeys(head, head.JobRecords(), r.id)
+	if moved == nil || !moved.hasBacklog {
+		return false, nil
+	}
+	return true, head.UpdateJobs(func() (database.Records, error) {
+		err := moved.applyBacklog(maxBatchMoveCount)
+		return head.JobRecords().WithValue(movesKeyPrefix+r.id, moved.encode()), err
+	})
+}
+
+// drainBacklog precedes countResumption, because an epoch that ends during the backlog has not stopped at a row.
+// It leaves any error to runBatch.
+func (r *batchedRun) drainBacklog() {
+	moved, _ := findMoveRecord(r.epoch.JobRecords, r.id)
+	var err error
+	for hadBacklog := moved.hasBacklog; err == nil && hadBacklog; {
+		err = r.runPacedStep(func(head *writer.Head) (err error) {
+			hadBacklog, err = r.reduceBacklog(head)
+			return err
+		})
+	}
 }
 
 // startTracking loads or creates the moveRecord. A new statement reads its last key again in the same step,
@@ -278,7 +310,7 @@ func (r *batchedRun) commitBatch(head *writer.Head, next batchedRecord, isLast b
 	moved = openMovedKeys(head, head.JobRecords(), r.id) // A trigger of the batch may have replaced rows.
 	r.hasUntrackedRows = moved.hasUntrackedRows
 	pendingKeys, _, err = moved.listKeys(true, nil, 1)
-	return len(pendingKeys) == 0, err
+	return len(pendingKeys) == 0 && !moved.hasBacklog, err
 }
 
 func newReplacedTableError(name string) error {

@@ -28,6 +28,8 @@ type moveRecord struct {
 	isDeletion bool
 	// hasTable says that the table of movedKeys exists.
 	hasTable bool
+	// hasBacklog says that the table lacks the moves in the backlog. Invariant: it implies hasTable.
+	hasBacklog bool
 	// hasUntrackedRows says that session.RowMoves has omitted a replacement. The statement then ends with an error.
 	hasUntrackedRows bool
 }
@@ -38,7 +40,12 @@ func (m *moveRecord) encode() []byte {
 	for _, part := range m.key {
 		encoded = codec.AppendBool(codec.AppendString(encoded, part.collation), part.isReversed)
 	}
-	return codec.AppendBool(codec.AppendBool(encoded, m.hasUntrackedRows), m.hasTable)
+	// A build without the backlog ignores the last field. It reads hasUntrackedRows instead, and fails the statement.
+	encoded = codec.AppendBool(codec.AppendBool(encoded, m.hasUntrackedRows || m.hasBacklog), m.hasTable)
+	if m.hasBacklog {
+		encoded = codec.AppendBool(encoded, m.hasUntrackedRows)
+	}
+	return encoded
 }
 
 // decodeMoveRecord is the inverse of encode. isValid is false for an absent record or an unknown format.
@@ -52,6 +59,9 @@ func decodeMoveRecord(encoded []byte) (m moveRecord, isValid bool) {
 		m.key = append(m.key, keyColumn{collation: reader.ReadString(), isReversed: reader.ReadBool()})
 	}
 	m.hasUntrackedRows, m.hasTable = reader.ReadBool(), reader.ReadBool()
+	if m.hasBacklog = reader.Len() > 0; m.hasBacklog {
+		m.hasUntrackedRows = reader.ReadBool()
+	}
 	return m, reader.Err() == nil
 }
 
@@ -61,33 +71,51 @@ func findMoveRecord(records database.Records, id string) (m moveRecord, isValid 
 	return decodeMoveRecord(encoded)
 }
 
-// applyMoves gives each new key the state of the old one.
-func (m *movedKeys) applyMoves(progress *batchedRecord, moves *session.RowMoves) error {
-	order := m.key.newOrder()
+// applyMoves applies moves, or appends them to the backlog.
+func (m *movedKeys) applyMoves(progress *batchedRecord, moves *session.RowMoves, mayStartBacklog bool) (err error) {
+	order, hadBacklog := m.key.newOrder(), m.hasBacklog
 	m.hasUntrackedRows = m.hasUntrackedRows || moves.OmitsReplacements(m.table)
-	for move := range moves.SelectTable(m.table) {
-		if len(move.OldKey) != len(m.key) { // Another table has taken the name, so the next batch fails.
+	var chunk []byte
+	moveCount := 0
+	for keys := range moves.SelectTable(m.table) {
+		if len(keys.OldKey) != len(m.key) { // Another table has taken the name, so the next batch fails.
 			continue
 		}
-		wasInRange, isInRange := order.isBetween(move.OldKey, progress.cursor, progress.lastKey), order.isBetween(move.NewKey, progress.cursor, progress.lastKey)
-		wasListed, err := m.removeKey(!wasInRange, move.OldKey)
-		if err != nil {
-			return err
+		if m.hasTable { // Until then, a move takes no statement.
+			moveCount++
 		}
-		if isPending := wasInRange != wasListed; isPending == isInRange || !isPending && m.isDeletion {
-			_, err = m.removeKey(!isInRange, move.NewKey) // It belongs to a deleted row.
-		} else {
-			err = m.addKey(isPending, move.NewKey)
+		move := rangeMove{keys, order.isBetween(keys.OldKey, progress.cursor, progress.lastKey), order.isBetween(keys.NewKey, progress.cursor, progress.lastKey)}
+		if !hadBacklog && (moveCount <= maxDirectMoveCount || !mayStartBacklog) {
+			err = m.applyMove(&move)
+		} else if chunk = appendMove(chunk, &move); len(chunk) >= backlogChunkBytes {
+			chunk, err = chunk[:0], m.appendToBacklog(chunk)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return nil
+	if err := m.appendToBacklog(chunk); err != nil || !hadBacklog {
+		return err
+	}
+	return m.limitBacklogGrowth(moveCount)
+}
+
+// applyMove gives the new key the state of the old one.
+func (m *movedKeys) applyMove(move *rangeMove) error {
+	wasListed, err := m.removeKey(!move.wasInRange, move.OldKey)
+	if err != nil {
+		return err
+	}
+	isPending := move.wasInRange != wasListed
+	if isPending == move.isInRange || !isPending && m.isDeletion {
+		_, err = m.removeKey(!move.isInRange, move.NewKey) // It belongs to a deleted row.
+		return err
+	}
+	return m.addKey(isPending, move.NewKey)
 }
 
 // moveTracker implements writer.MoveTracker.
-type moveTracker struct{}
+type moveTracker struct{ manager *Manager }
 
 func (moveTracker) ListTables(records database.Records) (tables []string) {
 	for _, stored := range records.SelectPrefix(movesKeyPrefix) {
@@ -98,7 +126,7 @@ func (moveTracker) ListTables(records database.Records) (tables []string) {
 	return tables
 }
 
-func (moveTracker) ApplyMoves(head *writer.Head, records database.Records, moves *session.RowMoves) (changedRecords database.Records, _ error) {
+func (t moveTracker) ApplyMoves(head *writer.Head, records database.Records, moves *session.RowMoves) (changedRecords database.Records, _ error) {
 	if err := checkMovesComplete(records, moves); err != nil {
 		return nil, err
 	}
@@ -109,7 +137,7 @@ func (moveTracker) ApplyMoves(head *writer.Head, records database.Records, moves
 		if err != nil || moved == nil || progress.keyColumns == droppedKeyColumns {
 			continue
 		}
-		if err := moved.applyMoves(&progress, moves); err != nil {
+		if err := moved.applyMoves(&progress, moves, t.manager.HasOlderMembers == nil || !t.manager.HasOlderMembers()); err != nil {
 			return nil, err
 		}
 		previous, _ := records.FindValue(movesKeyPrefix + id)

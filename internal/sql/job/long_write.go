@@ -259,7 +259,9 @@ func (a *writeAttempt) commit(head *writer.Head, changes *merge) (err error) {
 	}
 	var update writer.JobUpdate
 	if changes != nil && !a.moves.IsEmpty() {
-		update = func() (database.Records, error) { return moveTracker{}.ApplyMoves(head, head.JobRecords(), &a.moves) }
+		update = func() (database.Records, error) {
+			return moveTracker{a.job.manager}.ApplyMoves(head, head.JobRecords(), &a.moves)
+		}
 	}
 	if a.sequences != nil { // This is the last part that can fail without an effect.
 		err = a.sequences.apply(head, a.writtenTables, update)

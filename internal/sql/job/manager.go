@@ -33,6 +33,8 @@ type Manager struct {
 	OnPhase func(api.Job)
 	// FirstSuspensionDuration replaces its default if it is positive. Only tests set it.
 	FirstSuspensionDuration time.Duration
+	// HasOlderMembers, if set, reports whether a member may still run a release before 0.5.0.
+	HasOlderMembers func() bool
 
 	database                 *database.Database
 	writer                   *writer.Writer
@@ -57,8 +59,9 @@ type epoch struct {
 // NewManager returns the Manager of target, which only Start may start.
 func NewManager(source *database.Database, target *writer.Writer) *Manager {
 	target.SetPendingRequestSource(listBatchedRequests)
-	target.SetMoveTracker(moveTracker{})
-	return &Manager{database: source, writer: target, runningSlots: make(chan struct{}, maxRunningCount), vacuumSlot: make(chan struct{}, 1)}
+	m := &Manager{database: source, writer: target, runningSlots: make(chan struct{}, maxRunningCount), vacuumSlot: make(chan struct{}, 1)}
+	target.SetMoveTracker(moveTracker{m})
+	return m
 }
 
 // Start is writer.Writer.Start. The jobs end when the writer stops.

@@ -22,6 +22,7 @@ type movedKeys struct {
 	moveRecord
 	jobDatabase          *writer.JobDatabase
 	tableName            string
+	backlogName          string
 	columns              tableKey // moveRecord.key with the column names of that table.
 	insertSQL, deleteSQL string
 }
@@ -33,6 +34,7 @@ func openMovedKeys(head *writer.Head, records database.Records, id string) *move
 		return nil
 	}
 	m := &movedKeys{moveRecord: record, jobDatabase: head.JobDatabase(), tableName: syntax.QuoteIdentifier(movesKeyPrefix + id), columns: slices.Clone(record.key)}
+	m.backlogName = syntax.QuoteIdentifier("backlog/" + id)
 	m.deleteSQL = "DELETE FROM " + m.tableName + " WHERE is_pending = ?"
 	for index := range m.columns {
 		m.columns[index].name = fmt.Sprint("key", index)
@@ -50,15 +52,22 @@ func newMovedRow(isPending bool, key []query.Value) []query.Value {
 	return append(row, key...)
 }
 
-// addKey sets hasTable. Its first call replaces the table of any earlier job with the same ID.
+// replaceTable creates an empty table. An earlier job with the same ID may have left one of that name.
+func (m *movedKeys) replaceTable(quotedName, definition string) error {
+	_, err := m.jobDatabase.Execute("DROP TABLE IF EXISTS "+quotedName, nil)
+	if err == nil {
+		_, err = m.jobDatabase.Execute("CREATE TABLE "+quotedName+" "+definition, nil)
+	}
+	return err
+}
+
+// addKey sets hasTable.
 func (m *movedKeys) addKey(isPending bool, key []query.Value) error {
 	if !m.hasTable {
-		definition := fmt.Sprintf("CREATE TABLE %s (is_pending, %s, PRIMARY KEY (is_pending, %s)) WITHOUT ROWID",
-			m.tableName, m.columns.formatColumns("%[1]s COLLATE %[2]s", 0), m.columns.formatOrder())
-		for _, sql := range []string{"DROP TABLE IF EXISTS " + m.tableName, definition} {
-			if _, err := m.jobDatabase.Execute(sql, nil); err != nil {
-				return err
-			}
+		definition := fmt.Sprintf("(is_pending, %s, PRIMARY KEY (is_pending, %s)) WITHOUT ROWID",
+			m.columns.formatColumns("%[1]s COLLATE %[2]s", 0), m.columns.formatOrder())
+		if err := m.replaceTable(m.tableName, definition); err != nil {
+			return err
 		}
 		m.hasTable = true
 	}

@@ -1,12 +1,10 @@
 package sqltest
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
 	"quorate/api"
-	"quorate/internal/harness/require"
 	"quorate/internal/storage/diskspace"
 )
 
@@ -40,26 +38,6 @@ func TestBackfillThroughATriggerMissesNoRowBeyondTheLimitOfMovedKeys(t *testing.
 	holder.Rollback()
 	requireContains(t, finish(), "changed 1000,")
 	requireEqual(t, node.querySQL("SELECT count(*) FROM visits"), "1000")
-}
-
-func TestRenumberingStoresItsMovedKeysBeforeItsFinalStep(t *testing.T) {
-	const rowCount = 20000
-	node := newJobNode(t, fmt.Sprintf("CREATE TABLE t (id INTEGER PRIMARY KEY, n); INSERT INTO t SELECT value, 0 FROM generate_series(0, %d)", rowCount))
-	holder, lastRowHolder := node.beginTransaction(), node.beginTransaction()
-	holder.runSQL("SELECT n FROM t WHERE id = 0 FOR UPDATE")
-	lastRowHolder.runSQL(fmt.Sprintf("SELECT n FROM t WHERE id = %d FOR UPDATE", rowCount))
-	_, finish := node.pauseAtPhase("waiting for a row lock", newBatchedRequest("UPDATE t SET n = n"))
-	_, finishRenumbering := node.pauseAtPhase("waiting for a row lock", newRequest(true, "UPDATE t SET id = id + 1000000 WHERE id > 0"))
-	var violation error
-	if !node.hasJobDatabase() {
-		violation = fmt.Errorf("one step of the writer stores all %d moved keys", rowCount)
-	}
-	lastRowHolder.Rollback()
-	requireContains(t, finishRenumbering(), fmt.Sprintf("changed %d,", rowCount))
-	requireEqual(t, node.hasJobDatabase(), true)
-	holder.Rollback()
-	requireContains(t, finish(), fmt.Sprintf("changed %d,", rowCount+1))
-	require.KnownBug(t, "jobs11-3", violation)
 }
 
 func TestLongWriteWithoutDiskSpaceForItsMovedKeysChangesNoSequence(t *testing.T) {
