@@ -152,3 +152,18 @@ func TestResumedTransactionWaitsForItsRowsInTheirOriginalOrder(t *testing.T) {
 		}
 	})
 }
+
+func TestLockTimeoutFailsOnlyItsStatementOfARequestThatIsNotAtomic(t *testing.T) {
+	node := newTestNode(t, accountSchema, "CREATE TABLE log (n)")
+	holder := node.beginTransaction()
+	defer holder.Rollback()
+	holder.runSQL("SELECT id FROM account WHERE id = 1 FOR UPDATE")
+	request := newRequest(false, "INSERT INTO log VALUES (1)", "UPDATE account SET balance = 5 WHERE id = 1", "INSERT INTO log VALUES (2)")
+	request.Statements[1].LockTimeout = time.Millisecond
+	requireContains(t, node.executeRequest(request), lockFailure)
+	var violation error
+	if rowCount := node.querySQL("SELECT count(*) FROM log"); rowCount != "2" {
+		violation = fmt.Errorf("the other statements stored %s rows, expected 2", rowCount)
+	}
+	require.KnownBug(t, "clients14-1", violation)
+}
