@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"quorate/internal/consensus/membership"
 	"quorate/internal/platform/codec"
 	"quorate/internal/platform/mutation"
@@ -92,11 +94,7 @@ func (s *Store) checkEveryToken(disk *diskState) (decision, error) {
 					"the disk is ahead of its copy with incarnation %s, which ran on this host", s.token.state.incarnation)
 			}
 		}
-		countRefuted := s.countDroppedIncarnations
-		if result.verdict == ContinuityErased {
-			countRefuted = s.countSharedIncarnations
-		}
-		refutedCount, err := countRefuted(disk)
+		result, refutedCount, err := s.countRefutedIncarnations(disk, result)
 		if err != nil || refutedCount == 0 || refutedCount == len(disk.record.lineage) {
 			if disk.isLineageShortened {
 				result.reason += "; the incarnations that it shares with another disk that ran on this host were dropped"
@@ -115,17 +113,78 @@ func (s *Store) checkEveryToken(disk *diskState) (decision, error) {
 	}
 }
 
+// getOwnToken describes s.token, which has the name of the disk's lineage.
+func (s *Store) getOwnToken(disk *diskState) listedToken {
+	return listedToken{name: getTokenName(disk.record.lineage), isEmpty: s.token.isEmpty, tokenState: s.token.state}
+}
+
+// countRefutedIncarnations returns the length of a prefix of the disk's lineage that a token refutes, or 0.
+// It returns ownResult, the decision of s.token, unless the refuting token is another.
+func (s *Store) countRefutedIncarnations(disk *diskState, ownResult decision) (decision, int, error) {
+	own := s.getOwnToken(disk)
+	if ownResult.verdict == ContinuityErased {
+		count, err := s.countSharedIncarnations(disk, own)
+		return ownResult, count, err
+	}
+	listed, err := newTokenDirectory(s.config).listTokens()
+	if err != nil || mutation.IsEnabled(mutation.IgnoreShortenedLineages) {
+		return ownResult, 0, err
+	}
+	if count := disk.countDroppedIncarnations(listed); count > 0 {
+		return ownResult, count, nil
+	}
+	// A disk that has dropped its first incarnation no longer has the name of its earlier tokens.
+	hasRunHere := slices.Contains(disk.record.lineage, own.incarnation)
+	for _, other := range listed {
+		// The disk's previous start on this host evaluated the tokens of earlier starts.
+		if other.name == own.name || (hasRunHere && other.startNumber < own.startNumber) {
+			continue
+		}
+		result := disk.evaluateToken(&tokenFile{state: other.tokenState, isEmpty: other.isEmpty}, false, xxh3.HashString(s.config.BootID))
+		if result.verdict != ContinuityErased {
+			continue
+		}
+		if count, err := s.countRefutedByOtherToken(disk, other); count > 0 || err != nil {
+			return result, count, err
+		}
+	}
+	return ownResult, 0, nil
+}
+
+// countRefutedByOtherToken is countSharedIncarnations for a token with another name than the disk's. It returns 0
+// if token shares no incarnation with the disk, as after a wipe, or if the disk covers it.
+func (s *Store) countRefutedByOtherToken(disk *diskState, token listedToken) (int, error) {
+	other, err := newTokenDirectory(s.config).readLineageFile(token.name)
+	if err != nil {
+		return 0, err
+	}
+	// The lineage file is written before the token, so it may have later incarnations. It may also be missing.
+	if offset := slices.Index(other, token.incarnation); offset >= 0 {
+		other = other[:offset]
+	}
+	isShared := func(incarnation membership.Incarnation) bool {
+		return slices.Contains(disk.record.lineage, incarnation)
+	}
+	if !isShared(token.incarnation) && !slices.ContainsFunc(other, isShared) {
+		return 0, nil
+	}
+	if isCovered, err := s.isTokenCovered(disk, token); isCovered || err != nil {
+		return 0, err
+	}
+	return s.countSharedIncarnations(disk, token)
+}
+
 // countSharedIncarnations returns the length of the prefix of the disk's lineage that the history of
-// s.token may have had too.
-func (s *Store) countSharedIncarnations(disk *diskState) (int, error) {
+// token may have had too.
+func (s *Store) countSharedIncarnations(disk *diskState, token listedToken) (int, error) {
 	lineage := disk.record.lineage
-	if s.token.state == (tokenState{}) || mutation.IsEnabled(mutation.EraseDivergedLineage) {
+	if token.tokenState == (tokenState{}) || mutation.IsEnabled(mutation.EraseDivergedLineage) {
 		return len(lineage), nil
 	}
-	if offset := slices.Index(lineage, s.token.state.incarnation); offset >= 0 {
+	if offset := slices.Index(lineage, token.incarnation); offset >= 0 {
 		return offset + 1, nil
 	}
-	other, err := newTokenDirectory(s.config).readLineageFile(getTokenName(lineage))
+	other, err := newTokenDirectory(s.config).readLineageFile(token.name)
 	if err != nil {
 		return 0, err
 	}
@@ -135,24 +194,24 @@ func (s *Store) countSharedIncarnations(disk *diskState) (int, error) {
 	}
 	// pruneLineage may have removed the disk's later incarnations from a full lineage.
 	mayBePruned := len(other) >= MaxLineageLength && (sharedCount == 1 || disk.isIncarnationUnused())
-	if !slices.Contains(other, s.token.state.incarnation) || mayBePruned {
-		if isCovered, err := s.isTokenCovered(disk); isCovered || err != nil {
+	if !slices.Contains(other, token.incarnation) || mayBePruned {
+		if isCovered, err := s.isTokenCovered(disk, token); isCovered || err != nil {
 			return sharedCount, err
 		}
 		// Every incarnation of the token's history started at or before the token's position.
-		return disk.countIncarnationsThrough(s.token.state.position.Sequence), nil
+		return disk.countIncarnationsThrough(token.position.Sequence), nil
 	}
 	return sharedCount, nil
 }
 
 // countDroppedIncarnations returns the number of incarnations that a copy of the disk had dropped when
 // it ran on this host, or 0.
-func (s *Store) countDroppedIncarnations(disk *diskState) (int, error) {
-	names, err := s.config.Runtime.List(newTokenDirectory(s.config).path)
-	for offset := 1; offset < len(disk.record.lineage) && !mutation.IsEnabled(mutation.IgnoreShortenedLineages); offset++ {
-		if slices.Contains(names, getTokenName(disk.record.lineage[offset:])) {
-			return offset, err
+func (d diskState) countDroppedIncarnations(listed []listedToken) int {
+	for offset := 1; offset < len(d.record.lineage); offset++ {
+		name := getTokenName(d.record.lineage[offset:])
+		if slices.ContainsFunc(listed, func(token listedToken) bool { return token.name == name }) {
+			return offset
 		}
 	}
-	return 0, err
+	return 0
 }

@@ -74,23 +74,23 @@ func decodeProgressFile(content []byte, token tokenState) (progress raftlog.Prog
 	return progress, incarnation == token.incarnation && sequence >= token.position.Sequence
 }
 
-// isTokenCovered reports whether s.token belongs to another history, whose progress the disk covers.
-func (s *Store) isTokenCovered(disk *diskState) (bool, error) {
-	tokens, lineage := newTokenDirectory(s.config), disk.record.lineage
-	if slices.Contains(lineage, s.token.state.incarnation) {
+// isTokenCovered reports whether token belongs to another history, whose progress the disk covers.
+func (s *Store) isTokenCovered(disk *diskState, token listedToken) (bool, error) {
+	tokens := newTokenDirectory(s.config)
+	if slices.Contains(disk.record.lineage, token.incarnation) {
 		return false, nil
 	}
-	content, err := filesystem.ReadFile(tokens.fileSystem, tokens.getProgressPath(getTokenName(lineage)))
+	content, err := filesystem.ReadFile(tokens.fileSystem, tokens.getProgressPath(token.name))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return false, err
 	}
-	progress, isCurrent := decodeProgressFile(content, s.token.state)
+	progress, isCurrent := decodeProgressFile(content, token.tokenState)
 	return isCurrent && disk.log.Progress().Covers(progress), nil
 }
 
 // releaseCoveredToken preserves s.token if the disk covers it, and reports whether the disk may then overwrite it.
 func (s *Store) releaseCoveredToken(disk *diskState) (bool, error) {
-	if isCovered, err := s.isTokenCovered(disk); !isCovered {
+	if isCovered, err := s.isTokenCovered(disk, s.getOwnToken(disk)); !isCovered {
 		return false, err
 	}
 	return newTokenDirectory(s.config).preserveToken(s.token.state, disk.record.lineage)

@@ -67,7 +67,8 @@ func (d tokenDirectory) isEvicted(name string) (bool, error) {
 }
 
 type listedToken struct {
-	name string
+	name    string
+	isEmpty bool
 	tokenState
 }
 
@@ -88,7 +89,7 @@ func (d tokenDirectory) listTokens() ([]listedToken, error) {
 		}
 		listed := listedToken{name: name}
 		if token, err := readToken(file, name); err == nil { // Another disk's unreadable token sorts first.
-			listed.tokenState = token.state
+			listed.tokenState, listed.isEmpty = token.state, token.isEmpty
 		}
 		if err := file.Close(); err != nil {
 			return nil, err

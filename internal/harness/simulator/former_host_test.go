@@ -27,6 +27,8 @@ var formerHostScenarios = []scenario{
 	{"images restored in place after the return to tokens of 0.4.0", 3, tokenWithoutProgress.runRestoreAfterReturn},
 	{"image that started elsewhere is restored in place", 3, runRestoreOfStartedImage},
 	{"image with two incarnations starts on a new host and is restored in place", 3, runRestoreOfExtendedImage},
+	{"image drops its first incarnation on a former host and is restored in place", 3, runRestoreOfShortenedImage},
+	{"complete disk drops its first incarnation on a former host and returns", 3, runReturnOfShortenedDisk},
 	{"complete disk returns to its former host", 3, runReturnOfCompleteDisk},
 	{"original disk moves to the host of a stopped copy", 3, runMoveToHostOfStoppedCopy},
 }
@@ -126,6 +128,10 @@ func runRestoreOfExtendedImage(s *script, a, b, _ *host) {
 	s.restoreStartedImage(a, b, memoryfs.NewTmpfs())
 }
 
+func runRestoreOfShortenedImage(s *script, a, b, _ *host) {
+	s.restoreStartedImage(a, b, s.restoreOnNewHost(b))
+}
+
 // restoreOnNewHost runs an earlier image of h on a new host until it is a voter. It returns the tmpfs of the
 // previous host, whose token refutes the incarnation of that image.
 func (s *script) restoreOnNewHost(h *host) *memoryfs.FileSystem {
@@ -155,11 +161,21 @@ func (s *script) restoreStartedImage(a, b *host, otherTmpfs *memoryfs.FileSystem
 }
 
 func runReturnOfCompleteDisk(s *script, a, b, _ *host) {
+	s.returnCompleteDisk(a, b, memoryfs.NewTmpfs())
+}
+
+func runReturnOfShortenedDisk(s *script, a, b, _ *host) {
+	s.returnCompleteDisk(a, b, s.restoreOnNewHost(b))
+}
+
+// returnCompleteDisk commits a write on a and b, starts the disk of b with otherTmpfs, returns it to the host
+// of b, and wipes a. The cluster must recover.
+func (s *script) returnCompleteDisk(a, b *host, otherTmpfs *memoryfs.FileSystem) {
 	former := b.tmpfs
 	s.connectOnly(a, b)
 	s.commitWrites(1)
 	s.connectOnly()
-	b.restartWithTmpfs(memoryfs.NewTmpfs())
+	b.restartWithTmpfs(otherTmpfs)
 	b.restartWithTmpfs(former)
 	a.wipeDisk()
 	s.restoreFullStrength()

@@ -40,9 +40,3 @@ func TestReimagedHostsWithBootstrapExpectServeNothing(t *testing.T) {
 		s.expectNoService(s.members...)
 	}})
 }
-
-func TestTokenRefutesAnImageThatDroppedItsFirstIncarnationElsewhere(t *testing.T) {
-	expectKnownBug(t, ViolationLostCommit, scenario{"identity-13", 3, func(s *script, a, b, _ *host) {
-		s.restoreStartedImage(a, b, s.restoreOnNewHost(b))
-	}})
-}
