@@ -61,6 +61,7 @@ type Client struct {
 	router         *router
 	livenessProbes singleflight.Group // Keyed by node URL.
 	lastCommit     atomic.Pointer[observedCommit]
+	unresolved     unresolvedWrites
 	discovery      backgroundTask
 	cluster        atomic.Pointer[clusterIdentity] // nil until a node has named its cluster.
 }

@@ -18,6 +18,9 @@ func (c *Client) send(ctx context.Context, call *call) error {
 	retryDeadline := time.Now().Add(c.options.RetryTimeout)
 	backoff := initialBackoff
 	mayHaveExecuted := call.isResumed
+	if call.isResumed && call.markedClusterID == "" {
+		call.markedClusterID = c.unresolved.findClusterID(writeMark{call.idempotencyKey, call.retrySinceIndex})
+	}
 	for attemptCount := 1; ; attemptCount++ {
 		call.node = c.router.chooseEndpoint(call.isSpread)
 		if call.prefersFollower && call.node == c.router.chooseEndpoint(false) {
@@ -37,7 +40,7 @@ func (c *Client) send(ctx context.Context, call *call) error {
 		triedEveryNode := attemptCount > len(c.router.listed)
 		if c.options.DisableRetries || !failure.isTransient() || call.isConsumed.Load() ||
 			(call.isLocal && triedEveryNode) || time.Now().After(retryDeadline) {
-			return call.concludeFailure(failure, mayHaveExecuted)
+			return c.concludeFailure(call, failure, mayHaveExecuted)
 		}
 		mayHaveExecuted = mayHaveExecuted || failure.Class == ClassOutcomeUnknown
 		if triedEveryNode || failure.Class == ClassOverloaded {
@@ -45,7 +48,7 @@ func (c *Client) send(ctx context.Context, call *call) error {
 			backoff = min(2*backoff, maxBackoff)
 		}
 		if ctx.Err() != nil {
-			return call.concludeFailure(newError(ClassCanceled, "%w; last attempt: %v", ctx.Err(), failure.Message), mayHaveExecuted)
+			return c.concludeFailure(call, newError(ClassCanceled, "%w; last attempt: %v", ctx.Err(), failure.Message), mayHaveExecuted)
 		}
 	}
 }
@@ -56,13 +59,16 @@ func sleepWithJitter(ctx context.Context, backoff time.Duration) {
 
 // concludeFailure returns the error of the whole call. A refusal of the last attempt says nothing
 // about an earlier attempt whose outcome is unknown.
-func (c *call) concludeFailure(failure *Error, mayHaveExecuted bool) *Error {
+func (c *Client) concludeFailure(call *call, failure *Error, mayHaveExecuted bool) *Error {
 	if mayHaveExecuted && failure.Class != ClassOutcomeUnknown {
 		failure.Class = ClassOutcomeUnknown
 		failure.Message = "outcome unknown, because an earlier attempt was not confirmed: " + failure.Message
 	}
 	if failure.Class == ClassOutcomeUnknown {
-		failure.IdempotencyKey, failure.RetrySinceIndex = c.idempotencyKey, c.retrySinceIndex
+		failure.IdempotencyKey, failure.RetrySinceIndex = call.idempotencyKey, call.retrySinceIndex
+		if call.markedClusterID != "" {
+			c.unresolved.recordClusterID(writeMark{call.idempotencyKey, call.retrySinceIndex}, call.markedClusterID)
+		}
 	}
 	return failure
 }

@@ -1,4 +1,4 @@
-# history10-6: the Go client repeated a write in a new, restored cluster (open for an application's own retry)
+# history10-6: the Go client repeated a write in a new, restored cluster (open for a retry by another client)
 
 - **Finder:** a model tester (history).
 - **Symptom:** A write committed and its answer was lost. Within the retry timeout, a backup with that write was restored into a new cluster of the same name and address. The client ran the write again.
@@ -6,4 +6,6 @@
 - **Fix:** A write or `COMMIT` with an unknown outcome is resent or resolved only in its cluster, or in one that `quorate recover` made of it. Otherwise its outcome stays unknown.
 - **Test:** `TestWriteWithAnUnknownOutcomeIsNotResentToANewCluster` and `TestWriteWithAnUnknownOutcomeIsResentToARecoveredCluster` (client).
 - **Cost:** None.
-- **Open:** A mark names no cluster. An application that itself resends with `Request.RetrySinceIndex`, calls `ResolveCommit`, or uses HTTP without `X-Quorate-Cluster-Id`, can still repeat the write once the new log has reached that index. The first test ends in that expected failure. A fix needs a cluster ID in the public mark, and was not attempted. By reading, a recovery followed by a restore within the retry timeout has the same effect.
+- **Second fix:** The shell resends a batched statement with `Request.RetrySinceIndex`, and that call had no cluster ID. A `Client` now retains the cluster IDs of at least its latest 10,000 unknown outcomes, and at most 20,000. `Run` and `ResolveCommit` use them, which also covers an application's own retry through the same `Client`. Tests: `TestCallersRetryIsNotSentToANewCluster` and `TestCallersRetryIsSentToTheSameOrARecoveredCluster`.
+- **Open:** A mark names no cluster. A retry through another `Client`, after that retention, or over HTTP without `X-Quorate-Cluster-Id`, can still repeat the write once the new log has reached that index. The first test ends in that expected failure. A fix needs a cluster ID in the public mark. By reading, a recovery followed by a restore within the retry timeout has the same effect.
+- **Rejected (by reasoning, not built):** The restored cluster could refuse every mark up to the source's last index. Its own marks are the same numbers, so it would refuse every marked write, which is every write of the Go client, until its log passed that index. Keeping the keys needs them in the backup, which is a format change.
