@@ -7,5 +7,5 @@
 - **Elsewhere:** the checkpoint of a leader whose clock is behind could hold changes after the target. A restore now uses an earlier checkpoint.
 - **Rejected:** choosing one of the two states. Nothing says which clock was right.
 - **Test:** `TestRestoreRefusesATimeOnWhichTheClocksDisagree`, `TestRestoreSkipsACheckpointOfALeaderWhoseClockIsBehind`.
-- **Cost:** a restore by time lists about three more hours of the log. One write by a leader that is an hour behind makes that hour restorable only by index.
-- **Limit:** a reversal within a segment of an earlier release is missed if no name shows it. For a checkpoint interval above two hours, see [archive14-2](bug-archive14-2.md).
+- **Cost:** a restore by time lists more of the log, and all of it since [archive14-2](bug-archive14-2.md). One write by a leader that is an hour behind makes that hour restorable only by index.
+- **Limit:** a reversal within a segment of an earlier release is missed if no name shows it.

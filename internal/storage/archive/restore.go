@@ -39,11 +39,10 @@ func (c Coverage) Restore(ctx context.Context, target Target, destination *pages
 	source := c.findCheckpointSource(target)
 	candidates := source.listUsableCheckpoints(target)
 	var segments []Segment
-	var searchStart uint64
 	if !target.Time.IsZero() && len(candidates) > 0 {
 		var err error
-		searchStart = source.findSearchStart(target, candidates[len(candidates)-1])
-		if segments, err = c.listSegmentsSince(ctx, source.History, searchStart); err != nil {
+		// No checkpoint bounds the search, because its own time may be wrong.
+		if segments, err = c.listSegmentsSince(ctx, source.History, 0); err != nil {
 			return Position{}, err
 		}
 		excludedIndex, err := c.findFirstExcludedIndex(ctx, segments, target)
@@ -71,7 +70,7 @@ func (c Coverage) Restore(ctx context.Context, target Target, destination *pages
 			lowestCounts: checkpoint.pageCounts, pendingChunks: checkpoint.chunks, lastChangeIndex: checkpoint.StartIndex,
 			position: Position{Index: checkpoint.StartIndex, SkippedDamage: damage},
 		}
-		if segments == nil || checkpoint.StartIndex+1 < searchStart {
+		if segments == nil {
 			if segments, err = c.listSegmentsSince(ctx, source.History, checkpoint.StartIndex+1); err != nil {
 				return replay.position, err
 			}

@@ -13,10 +13,6 @@ import (
 // Each leader stamps its changes with its own clock, so the times in a log need not ascend. A time selects a
 // state only if the changes before it are a prefix of the log.
 
-// timeSearchMargin bounds the listing for a target time. A leader writes a checkpoint about every hour, so the
-// log before a checkpoint that is this much older than the target holds no later change.
-const timeSearchMargin = 2 * time.Hour
-
 // getChangeTime returns the time of the change that ends with e, if any.
 func (e Entry) getChangeTime() (_ time.Time, found bool) {
 	if len(e.Data) == 0 {
@@ -41,18 +37,6 @@ func CutAtTimeReversal(entries []Entry) []Entry {
 
 func (t Target) includesTime(changeTime time.Time) bool {
 	return changeTime.UnixMilli() < t.Time.UnixMilli()
-}
-
-// findSearchStart returns the index from which a restore of target lists the log. newest is the last checkpoint that it can use.
-func (c Coverage) findSearchStart(target Target, newest CheckpointName) (index uint64) {
-	for offset, name := range c.Checkpoints {
-		isClockBehind := offset > 0 && name.EndTime.Before(c.Checkpoints[offset-1].EndTime)
-		if name.Number == newest.Number || isClockBehind || target.Time.Sub(name.EndTime) < timeSearchMargin {
-			break
-		}
-		index = name.EndIndex
-	}
-	return index
 }
 
 // readChangeTimes returns the index and time of the changes in segment. For a damaged one, it returns those in its name.

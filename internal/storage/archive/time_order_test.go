@@ -56,8 +56,8 @@ func TestRestoreSkipsACheckpointOfALeaderWhoseClockIsBehind(t *testing.T) {
 	}
 }
 
-func TestRestoreSkipsCheckpointsWithEarlierTimesAfterALongInterval(t *testing.T) {
-	const interval = timeSearchMargin + time.Hour
+// newSlowCheckpointFixture has a checkpoint, four changes after interval, and two checkpoints with timeOffset from the first.
+func newSlowCheckpointFixture(t *testing.T, interval, timeOffset time.Duration) *fixture {
 	f := newFixture(t, 1, "")
 	f.writeCheckpoint(func() {})
 	for range 4 {
@@ -70,13 +70,25 @@ func TestRestoreSkipsCheckpointsWithEarlierTimesAfterALongInterval(t *testing.T)
 		require.NoError(t, f.store.Relabel(f.getLastIndex(), nil))
 		f.writeCheckpoint(func() {})
 		require.NoError(t, f.history.deleteObjects(t.Context(), checkpointDirectory, []string{f.latest.formatName()}))
-		f.latest.EndTime = f.latest.EndTime.Add(-24 * time.Hour)
+		f.latest.EndTime = f.latest.EndTime.Add(timeOffset)
 		require.NoError(t, f.history.PutCheckpoint(t.Context(), f.latest))
 		f.shipLog(false)
 	}
 	f.head.EndTime = endTime
 	require.NoError(t, f.history.PutHead(t.Context(), f.head))
+	return f
+}
+
+func TestRestoreSkipsCheckpointsWithEarlierTimesAfterALongInterval(t *testing.T) {
+	const interval = 3 * time.Hour
+	f := newSlowCheckpointFixture(t, interval, -24*time.Hour)
 	for index := range uint64(5) {
 		require.NoError(t, f.restoreState(Target{Time: getTime(index + 1).Add(interval)}, index))
 	}
+}
+
+func TestRestoreSkipsSlowCheckpointsWhoseTimesAscend(t *testing.T) {
+	const interval = 6 * time.Hour
+	f := newSlowCheckpointFixture(t, interval, time.Hour)
+	require.NoError(t, f.restoreState(Target{Time: getTime(2).Add(interval)}, 1))
 }
