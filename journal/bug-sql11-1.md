@@ -4,6 +4,6 @@
 - **Symptom:** after the deletion of invoice 3 and a migration, the next invoice was 3 again.
 - **Cause:** the migration copies the rows to a new table, drops the old one with its row of `sqlite_sequence`, and renames the copy.
 - **Fix:** a table that is renamed to a name that its transaction has dropped inherits that value (`internal/sql/session/rebuilt_table.go`).
-- **Limits:** an untyped `AUTOINCREMENT` table loses the value, as in SQLite. A table is new, and inherits nothing, if `CREATE TABLE` gives it the name, if the old table was renamed first, or if the drop was in another transaction.
+- **Limits:** an untyped `AUTOINCREMENT` table loses the value, as in SQLite. A table is new, and inherits nothing, if `CREATE TABLE` gives it the name after the drop, or if the drop was in another transaction ([rebuild-1](bug-rebuild-1.md)).
 - **Tests:** `TestRebuiltTableKeepsItsRetiredKey`, `TestLongRebuildKeepsTheRetiredKey`.
 - **Cost:** `DROP TABLE` reads `sqlite_sequence` once more.

@@ -5,4 +5,4 @@
 - **Cause:** A regression of the fix for leads10-4. drizzle-kit declares dates and timestamps as `numeric`, and the new table inherited the marker whatever its column types were.
 - **Fix:** That fix was undone.
 - **Test:** `TestRebuiltTableAcceptsWrites`.
-- **Cost:** [leads10-4](bug-leads10-4.md) is open again.
+- **Cost:** Such a rebuild is now refused ([leads10-4](bug-leads10-4.md)).

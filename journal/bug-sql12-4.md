@@ -5,4 +5,4 @@
 - **Cause:** A regression of the fix for leads10-4. The check was stored without translation, and the table inherited the marker afterwards.
 - **Fix:** That fix was undone.
 - **Test:** `TestRebuiltTableAcceptsWrites`.
-- **Cost:** [leads10-4](bug-leads10-4.md) is open again.
+- **Cost:** Such a rebuild is now refused ([leads10-4](bug-leads10-4.md)).

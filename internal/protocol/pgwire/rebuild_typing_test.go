@@ -6,7 +6,7 @@ import (
 	"quorate/internal/harness/require"
 )
 
-// formatRebuildSteps returns steps that replace the typed table invoices with an unmarked table that has columns.
+// formatRebuildSteps returns steps that try to replace the typed table invoices with an unmarked table that has columns.
 func formatRebuildSteps(columns string) string {
 	return `
 		pg: CREATE TABLE invoices (net NUMERIC, due DATE)
@@ -16,7 +16,7 @@ func formatRebuildSteps(columns string) string {
 		pg: BEGIN
 		pg: DROP TABLE invoices
 		pg: ALTER TABLE rebuilt RENAME TO invoices
-		pg: COMMIT`
+		pg: COMMIT => error: the rebuild would make the typed table "invoices" untyped`
 }
 
 func TestRebuiltTableAcceptsWrites(t *testing.T) {
@@ -33,7 +33,18 @@ func TestRebuiltTableAcceptsWrites(t *testing.T) {
 	}
 }
 
-func TestKnownBugRebuildLosesTyping(t *testing.T) {
-	require.KnownBug(t, "leads10-4", runSteps(t, formatRebuildSteps("`net` numeric, `due` text")+`
+func TestRebuildWithoutMarkerKeepsTyping(t *testing.T) {
+	require.NoError(t, runSteps(t, formatRebuildSteps("`net` numeric, `due` text")+`
+		libsql: SELECT net * 19 / 100 FROM invoices => 9.5`))
+}
+
+func TestKnownBugRebuildInSeveralTransactionsLosesTyping(t *testing.T) {
+	require.KnownBug(t, "leads10-4", runSteps(t, `
+		pg: CREATE TABLE invoices (net NUMERIC)
+		pg: INSERT INTO invoices VALUES (50)
+		libsql: CREATE TABLE rebuilt (net NUMERIC)
+		libsql: INSERT INTO rebuilt SELECT net FROM invoices
+		libsql: DROP TABLE invoices
+		libsql: ALTER TABLE rebuilt RENAME TO invoices
 		libsql: SELECT net * 19 / 100 FROM invoices => 9.5`))
 }

@@ -7,14 +7,49 @@ import (
 	"quorate/internal/sql/syntax"
 )
 
-// A migration rebuilds a table in one transaction: it drops the table, and renames a copy to its name.
-// The copy inherits the dropped table's value in rowid.SequenceTable.
+// A migration rebuilds a table in one transaction: it drops the table, and renames a copy to its name,
+// or it renames the table first. The copy inherits the old table's value in rowid.SequenceTable.
 
-// recordDroppedKey precedes DROP TABLE. An untyped AUTOINCREMENT table loses its value, as in SQLite.
-func (s *Session) recordDroppedKey(table string) error {
-	if s.keepsLegacyBehavior() {
-		return nil
+// tableRemoval is a statement that frees the name of table. newName is "" for DROP TABLE.
+type tableRemoval struct{ table, newName string }
+
+// prepareRebuildStep precedes statement, whose text is sql. The result is zero unless it drops or renames a table.
+func (s *Session) prepareRebuildStep(statement *preparedStatement, sql string) (removal tableRemoval, _ error) {
+	if s.transaction.traits&TraitChangesSchema == 0 || s.keepsLegacyBehavior() {
+		return removal, nil
 	}
+	s.transaction.rebuilds.recordSourceTables(statement)
+	removal.table = statement.droppedTable
+	if statement.alteredTable != "" {
+		if summary := syntax.SQLite.Summarize(sql); summary.RenamesTable {
+			tokens := syntax.Tokenize(summary.Text)
+			removal = tableRemoval{statement.alteredTable, strings.Clone(tokens[len(tokens)-1].Unquote())}
+		}
+	}
+	if removal.table == "" {
+		return removal, nil
+	}
+	if err := s.recordRemovedTyping(removal.table); err != nil {
+		return removal, err
+	}
+	return removal, s.recordDroppedKey(removal.table)
+}
+
+// completeRebuildStep follows a successful schema change.
+func (s *Session) completeRebuildStep(removal tableRemoval) error {
+	if removal.newName == "" {
+		return s.inheritDroppedKey(s.transaction.formerNameByTable[strings.ToLower(removal.table)])
+	}
+	if s.transaction.formerNameByTable == nil {
+		s.transaction.formerNameByTable = map[string]string{}
+	}
+	s.transaction.formerNameByTable[strings.ToLower(removal.newName)] = removal.table
+	s.transaction.rebuilds.recordRename(removal.table, removal.newName)
+	return s.inheritDroppedKey(removal.newName)
+}
+
+// recordDroppedKey precedes DROP TABLE and RENAME TO. An untyped AUTOINCREMENT table loses its value, as in SQLite.
+func (s *Session) recordDroppedKey(table string) error {
 	if exists, err := s.hasSequenceTable(); !exists {
 		return err
 	}
@@ -32,17 +67,8 @@ func (s *Session) recordDroppedKey(table string) error {
 	return nil
 }
 
-// inheritDroppedKey follows sql, a successful schema change.
-func (s *Session) inheritDroppedKey(sql string) error {
-	if len(s.transaction.droppedKeyByTable) == 0 {
-		return nil
-	}
-	summary := syntax.SQLite.Summarize(sql)
-	if !summary.RenamesTable {
-		return nil
-	}
-	tokens := syntax.Tokenize(summary.Text)
-	table := tokens[len(tokens)-1].Unquote()
+// inheritDroppedKey gives table the key that recordDroppedKey has recorded for its name.
+func (s *Session) inheritDroppedKey(table string) error {
 	key, found := s.transaction.droppedKeyByTable[strings.ToLower(table)]
 	if !found {
 		return nil

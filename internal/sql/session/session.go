@@ -130,6 +130,9 @@ type transactionState struct {
 	droppedSchemaRowids []int64
 	// droppedKeyByTable has the results of recordDroppedKey, by lowercase name.
 	droppedKeyByTable map[string]int64
+	// formerNameByTable has the name that each renamed table had before, by lowercase name.
+	formerNameByTable map[string]string
+	rebuilds          rebuildState
 }
 
 type host struct {
@@ -299,6 +302,9 @@ func (s *Session) Commit() (failure error) {
 	if name := s.transaction.unusedPragma; name != "" {
 		return query.NewError(query.ClassInvalid,
 			"PRAGMA %s lasts for one transaction: send it in the same transaction as the statements that need it", name)
+	}
+	if err := s.checkRebuiltTyping(); err != nil {
+		return err
 	}
 	if err := s.checkSuspendedForeignKeys(); err != nil {
 		return err

@@ -17,10 +17,11 @@ type Substitute func(connection *Session, sql string) (isDone bool, err error)
 // executeOrSubstitute runs statement, whose text is sql.
 func (r *scriptRun) executeOrSubstitute(statement *preparedStatement, sql string) (err error) {
 	s := r.session
+	removal, err := s.prepareRebuildStep(statement, sql)
+	if err != nil {
+		return err
+	}
 	if statement.droppedTable != "" {
-		if err := s.recordDroppedKey(statement.droppedTable); err != nil {
-			return err
-		}
 		if err := s.recordDroppedTable(statement.droppedTable); err != nil {
 			return err
 		}
@@ -51,7 +52,7 @@ func (r *scriptRun) executeOrSubstitute(statement *preparedStatement, sql string
 		err = s.updateDependencies(dependencies)
 	}
 	if err == nil {
-		err = s.inheritDroppedKey(sql)
+		err = s.completeRebuildStep(removal)
 	}
 	// SQLite and a substitute flush virtual tables at different times, and each flush changes the counters. Only the
 	// replay of a 0.2.0 log, which chooses no rowids, needs them as SQLite leaves them.

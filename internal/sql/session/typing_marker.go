@@ -51,15 +51,21 @@ func (s *Session) findFormIndexTable(sql string) (tableName string, _ error) {
 
 // readTypingMarker returns translate.Relation.GetTypingMarker, or "" if tableName is no ordinary table.
 func (s *Session) readTypingMarker(tableName string) (string, error) {
+	relation, err := s.readRelation(tableName)
+	if relation == nil {
+		return "", err
+	}
+	return relation.GetTypingMarker(), err
+}
+
+// readRelation bypasses s.catalog. It returns nil if tableName is no ordinary table or view.
+func (s *Session) readRelation(tableName string) (*translate.Relation, error) {
 	var definitions []string
 	err := s.ForEachRow(translate.FormatDefinitionQuery(tableName), func(row []query.Value) error {
 		definitions = append(definitions, string(row[0].Bytes()))
 		return nil
 	})
-	if relation := translate.ParseRelation(definitions); relation != nil {
-		return relation.GetTypingMarker(), err
-	}
-	return "", err
+	return translate.ParseRelation(definitions), err
 }
 
 // restoreTableTyping adds a marker if the schema change since readTableTyping has changed the typing.

@@ -1,6 +1,7 @@
 package sqltest
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -44,4 +45,34 @@ func TestRebuildWithoutInsertKeepsTheRetiredKey(t *testing.T) {
 	node := newTestNode(t, "CREATE TABLE bulk "+columns, "INSERT INTO bulk (n) VALUES (1), (2)", "DELETE FROM bulk")
 	node.mustExecute("CREATE TABLE copied " + columns + "; DROP TABLE bulk; ALTER TABLE copied RENAME TO bulk")
 	requireEqual(t, node.executeAtomic(nextKeySQL), "3")
+}
+
+func TestRebuildThatRenamesFirstKeepsTheRetiredKey(t *testing.T) {
+	for _, keyword := range []string{"", "AUTOINCREMENT"} {
+		columns := "(/* quorate_typed */ id INTEGER PRIMARY KEY " + keyword + ", n INTEGER);"
+		rename := "ALTER TABLE bulk RENAME TO old;"
+		for rebuild, expectedKey := range map[string]string{
+			rename + "CREATE TABLE bulk " + columns + "INSERT INTO bulk SELECT * FROM old; DROP TABLE OLD":                        "4",
+			rename + "CREATE TABLE copied " + columns + "INSERT INTO copied SELECT * FROM old; ALTER TABLE copied RENAME TO bulk": "4",
+			rename + "ALTER TABLE old RENAME TO bulk":               "4",
+			rename + "CREATE TABLE bulk " + columns:                 "1",
+			rename + "DROP TABLE old; CREATE TABLE bulk " + columns: "1",
+		} {
+			node := newTestNode(t, "CREATE TABLE bulk "+columns, "INSERT INTO bulk (n) VALUES (1), (2), (3)", "DELETE FROM bulk WHERE id = 3")
+			node.mustExecute(rebuild)
+			requireEqual(t, rebuild+node.executeAtomic(nextKeySQL), rebuild+expectedKey)
+		}
+	}
+}
+
+func TestKnownBugRebuildInSeveralTransactionsLosesTheRetiredKey(t *testing.T) {
+	const columns = "(/* quorate_typed */ id INTEGER PRIMARY KEY, n INTEGER)"
+	node := newTestNode(t, "CREATE TABLE bulk "+columns, "INSERT INTO bulk (n) VALUES (1), (2), (3)", "DELETE FROM bulk WHERE id = 3")
+	node.mustExecute("CREATE TABLE copied " + columns + "; INSERT INTO copied SELECT * FROM bulk; DROP TABLE bulk")
+	node.mustExecute("ALTER TABLE copied RENAME TO bulk")
+	var violation error
+	if key := node.executeAtomic(nextKeySQL); key != "4" {
+		violation = fmt.Errorf("generated key = %s, expected 4", key)
+	}
+	require.KnownBug(t, "rebuild-1", violation)
 }

@@ -191,6 +191,34 @@ func (r *Relation) GetTypingMarker() string {
 	}
 }
 
+// HasTypedMarker reports whether r is a table that is marked as typed.
+func (r *Relation) HasTypedMarker() bool { return r.GetTypingMarker() == typedMarker }
+
+// CheckReplacesTypedTable fails if r, which replaces the typed table replacedName, is a table whose typing the
+// client may not have chosen. An untypedMarker comment can come from MarkDefinition.
+func (r *Relation) CheckReplacesTypedTable(replacedName string) error {
+	if marker, isConstraint := findMarker(r.text); r.table == nil || marker == typedMarker || isConstraint {
+		return nil
+	}
+	return query.NewError(query.ClassSQL, "the rebuild would make the typed table %.64q untyped, so its transaction was rolled back: "+
+		"create the new table %.64q over the PostgreSQL protocol, or write the original column types and %s before its first column; "+
+		"for SQLite's typing, give it CONSTRAINT %s CHECK (1)", replacedName, r.table.Name.Unquote(), formatMarkerComment(typedMarker), untypedMarker)
+}
+
+// FindDeclaredUntypedTable returns the name of the table that sql, one statement, creates with untypedMarker, or "".
+func FindDeclaredUntypedTable(sql string) string {
+	if !strings.Contains(sql, untypedMarker) {
+		return ""
+	}
+	definition, _ := syntax.CutStatement(sql)
+	if marker, _ := findMarker(definition); marker == untypedMarker {
+		if table := parseTableDefinition(definition); table != nil {
+			return table.Name.Unquote()
+		}
+	}
+	return ""
+}
+
 // NamesTypingMarker reports whether sql, an ALTER TABLE statement, adds or drops a marker.
 func NamesTypingMarker(sql string) bool {
 	marker, _ := findLastMarker(sql, typedMarker, untypedMarker, inferredMarker)

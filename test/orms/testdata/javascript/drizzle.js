@@ -18,6 +18,7 @@ async function runKit(command, schemaVersion, outputDirectory = migrationsDirect
   const env = { ...process.env, SCHEMA_VERSION: schemaVersion, OUTPUT_DIRECTORY: outputDirectory };
   const { stdout, stderr } = await promisify(execFile)("node_modules/.bin/drizzle-kit", [command], { env });
   console.log(command, stdout.slice(-1000), stderr);
+  return stdout + stderr;
 }
 
 const database = drizzle(url);
@@ -42,6 +43,17 @@ await runKit("push", 3);
 await expectVersion(3);
 await runKit("pull", 3, pullDirectory);
 assert.match(readFileSync(`${pullDirectory}/schema.ts`, "utf8"), /references\(\(\) => drizzleAccounts.id, { onDelete: "cascade" }/);
+
+// drizzle-kit writes no typing marker, so its rebuild of a typed table changes nothing.
+await database.run("ALTER TABLE drizzle_accounts ADD CONSTRAINT quorate_typed CHECK (1)");
+const readSchema = () => database.all("SELECT sql FROM sqlite_schema WHERE name LIKE '%drizzle%'");
+const typedSchema = await readSchema();
+assert.match(await runKit("push", 4), /would make the typed table/);
+await runKit("generate", 4);
+await assert.rejects(migrate(database, { migrationsFolder: migrationsDirectory }), /would make the typed table/);
+assert.deepEqual(await readSchema(), typedSchema);
+assert.deepEqual(await database.select().from(accounts), [account]);
+await database.run("ALTER TABLE drizzle_accounts DROP CONSTRAINT quorate_typed");
 
 await checkTransactions(
   (body) => database.transaction((transaction) => body(async (name) => (await transaction.insert(accounts).values({ name }).returning())[0].id)),
