@@ -26,6 +26,8 @@ func testLocalMidnightKeepsItsDate(t *testing.T, database *sql.DB) {
 		for _, condition := range []string{"due = $1", "due = date($1)", "date(issued) = $1", "issued = $1", "issued <= $1 AND due <= $1"} {
 			require.NoError(t, checkRowMatches(condition, midnight))
 		}
+		// Release 0.4.0 stored this day, and the same parameter must still match those rows.
+		require.NoError(t, checkRowMatches("due = $1 AND due = '"+midnight.UTC().Format(time.DateOnly)+"'", midnight))
 		if err := checkRowMatches("due = $1", midnight.Format(time.DateOnly)); offsetMinutes > 0 {
 			violation = err
 		} else {
