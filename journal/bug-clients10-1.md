@@ -7,6 +7,6 @@
 - **Rejected designs:**
   - A comment after the first column's type: GORM removes it when it alters that column, Knex still fails, and existing tables keep the old position.
   - Storing the constraint, or returning it to every query: drizzle-kit reads named checks, and would rebuild the table to drop it.
-- **Other tools:** drizzle-kit and Kysely take columns from `pragma_table_info`, and goose and Prisma Client parse no definition. Kysely's introspection also splits the text, only to find `AUTOINCREMENT`, so it misses that flag on a first column after a marker. None of these was run on a marked table.
+- **Other tools:** drizzle-kit and Kysely take columns from `pragma_table_info`, and goose and Prisma Client parse no definition. Kysely's introspection also splits the text, only to find `AUTOINCREMENT`, which is [rebuild-2](bug-rebuild-2.md).
 - **Tests:** `TestORMsRebuildATableWithoutReadingItsMarkerComments`, `TestGORMRebuildsATableWithATypingMarker` in `test/orms`.
 - **Cost:** the queries are recognized by their text. A release of GORM that changes them has the bug again, which the second test would show.

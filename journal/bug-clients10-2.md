@@ -5,5 +5,5 @@
 - **Cause:** Knex parses `sqlite_master.sql` with a tokenizer that has no comments.
 - **Fix:** that of [clients10-1](bug-clients10-1.md). It covers the marker of `FLOAT4` columns too.
 - **Tests:** `TestORMsRebuildATableWithoutReadingItsMarkerComments`, and `knex.js` in `test/orms`.
-- **Still open:** a comment inside a translated expression, such as the time zone marker of a check or default, stays. Knex then fails as before, and changes nothing (`TestKnexReadsNoCommentInAnExpression`).
+- **Second fix:** the first left the time zone comment of a translated check or partial index. Those queries now return it as an operand that does not change the condition, `'comment quorate_time_zone' IS NULL OR`, which is stored as the comment again (`TestKnexReadsNoCommentInAnExpression`).
 - **Cost:** none.

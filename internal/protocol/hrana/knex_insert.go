@@ -12,7 +12,7 @@ import (
 // column that the last rows omit, because Knex's driver sends no trailing undefined value.
 func (s *step) completeKnexValues() []query.Value {
 	text := s.source.text
-	if len(s.names) > 0 || !strings.HasPrefix(text, "insert into `") || !strings.Contains(text, "` union all select ") {
+	if len(s.names) > 0 || !isKnexMultiRowInsert(text) {
 		return s.values
 	}
 	values, placeholderCount := slices.Clip(s.values), 0
@@ -26,4 +26,12 @@ func (s *step) completeKnexValues() []query.Value {
 		values = append(values, query.Value{})
 	}
 	return values
+}
+
+func isKnexMultiRowInsert(text string) bool {
+	rest, isInsert := strings.CutPrefix(text, "insert into `")
+	if strings.HasPrefix(text, "with ") {
+		_, rest, isInsert = strings.Cut(text, ") insert into `")
+	}
+	return isInsert && strings.Contains(rest, "` union all select ")
 }

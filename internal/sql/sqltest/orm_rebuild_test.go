@@ -1,11 +1,9 @@
 package sqltest
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
-	"quorate/internal/harness/require"
 	"quorate/internal/query"
 )
 
@@ -28,6 +26,8 @@ func TestORMsRebuildATableWithoutReadingItsMarkerComments(t *testing.T) {
 		"CREATE TABLE t (/* quorate_typed */ single /* quorate_float4 */ FLOAT4, other REAL)",
 		"CREATE TABLE t (/* quorate_typed */ code UUID DEFAULT (pg_uuid_v4(randomblob(16))))",
 		"CREATE TABLE t (/* quorate_typed */ id INTEGER, CONSTRAINT quorate_untyped CHECK (1)) STRICT",
+		"CREATE TABLE t (/* quorate_typed */ at TIMESTAMPTZ CHECK (/* quorate_any_time_zone */ (pg_to_timestamptz(at) > '2026')), day DATE, " +
+			"note TEXT DEFAULT 'CHECK (quorate_time_zone', CHECK (/* quorate_time_zone */ pg_to_date(at) <= day))",
 	} {
 		node := newTestNode(t, definition)
 		for _, schemaQuery := range schemaQueries {
@@ -46,10 +46,20 @@ func TestORMsRebuildATableWithoutReadingItsMarkerComments(t *testing.T) {
 
 func TestKnexReadsNoCommentInAnExpression(t *testing.T) {
 	node := newTestNode(t, "CREATE TABLE t (/* quorate_typed */ at TIMESTAMPTZ, day DATE, CHECK (/* quorate_time_zone */ pg_to_date(at) <= day))")
-	var violation error
+	node.mustExecute("CREATE INDEX partial ON t (day) WHERE /* quorate_any_time_zone */ pg_to_timestamptz(at) > '2026-01-01 00:00:00'")
 	reported := node.queryRequest(&query.Request{Statements: []query.Statement{{SQL: knexSchemaQuery, EnforcesTypes: true}}})
 	if strings.Contains(reported, "/*") {
-		violation = fmt.Errorf("the definition has a comment, which Knex cannot parse: %s", reported)
+		t.Fatalf("the definition has a comment, which Knex cannot parse: %s", reported)
 	}
-	require.KnownBug(t, "clients10-2", violation)
+}
+
+func TestKyselyReadsNoCommentBeforeTheFirstColumn(t *testing.T) {
+	node := newTestNode(t, "CREATE TABLE t (/* quorate_typed */ id INTEGER PRIMARY KEY AUTOINCREMENT)")
+	reported := node.queryRequest(&query.Request{Statements: []query.Statement{{
+		SQL:        `select "name", "sql", "type" from "sqlite_master" where "type" in (?, ?) and "name" not like ? order by "name"`,
+		Parameters: []query.Value{query.NewText("table"), query.NewText("view"), query.NewText("sqlite_%")}, EnforcesTypes: true,
+	}}})
+	if _, columns, _ := strings.Cut(reported, "("); !strings.HasPrefix(strings.TrimSpace(columns), "id ") {
+		t.Fatalf("result = %q, expected the first column to start with its name", reported)
+	}
 }

@@ -18,6 +18,39 @@ const float4ConstraintSuffix = " float4"
 var markerConstraintPattern = regexp.MustCompile("^\\s*,\\s*CONSTRAINT [`\"]?(" + typedMarker + "|" + untypedMarker + ")[`\"]? " +
 	`CHECK \(\s*'comment(` + float4ConstraintSuffix + `)?' IS NOT NULL\s*\)`)
 
+// conditionMarkers can precede the condition of a check or partial index.
+var conditionMarkers = [...]string{timeZoneMarker, anyTimeZoneMarker}
+
+// formatMarkerOperand returns the SQL that replaces an element of conditionMarkers. It does not change the condition's result.
+func formatMarkerOperand(marker string) string {
+	return "'comment " + strings.Trim(marker, "/* ") + "' IS NULL OR"
+}
+
+func convertConditionMarkers(definition string) string {
+	tokens := syntax.Tokenize(definition)
+	for index := len(tokens) - 1; index >= 2; index-- {
+		if !tokens[index-1].Is("WHERE") && !tokens[index-2].Is("CHECK") {
+			continue
+		}
+		offset := tokens[index].Offset
+		for _, marker := range conditionMarkers {
+			if before, found := strings.CutSuffix(definition[:offset], marker); found {
+				definition = before + formatMarkerOperand(marker) + " " + definition[offset:]
+				break
+			}
+		}
+	}
+	return definition
+}
+
+func restoreConditionMarkers(sql string) string {
+	for _, marker := range conditionMarkers {
+		operand := formatMarkerOperand(marker)
+		sql = strings.NewReplacer(operand+" ", marker, operand+"(", marker+"(").Replace(sql) // Knex removes a space before "(".
+	}
+	return sql
+}
+
 // parseTableDefinition returns nil unless definition is a CREATE TABLE statement with columns.
 func parseTableDefinition(definition string) *syntax.CreateTable {
 	tree, _ := syntax.SQLite.Parse(definition)
@@ -32,8 +65,10 @@ func isFloat4Column(column *syntax.ColumnDefinition, definition string) bool {
 	return isRealName(typeName) && !strings.EqualFold(typeName, "real")
 }
 
-// ConvertMarkersToConstraint returns definition without its marker comments, if it is a table with a typing comment.
+// ConvertMarkersToConstraint returns definition without conditionMarkers, and without its other marker comments
+// if it is a table with a typing comment.
 func ConvertMarkersToConstraint(definition string) string {
+	definition = convertConditionMarkers(definition)
 	table := parseTableDefinition(definition)
 	if table == nil {
 		return definition
@@ -67,7 +102,10 @@ func ConvertMarkersToConstraint(definition string) string {
 
 // RestoreMarkerComments is the inverse of ConvertMarkersToConstraint for sql, one statement.
 func RestoreMarkerComments(sql string) string {
-	if !strings.Contains(sql, "'comment") || !NamesTypingMarker(sql) {
+	if !strings.Contains(sql, "'comment") {
+		return sql
+	}
+	if sql = restoreConditionMarkers(sql); !NamesTypingMarker(sql) {
 		return sql
 	}
 	definition, _ := syntax.CutStatement(sql)

@@ -32,6 +32,13 @@ await database("knex_payments").insert({ id: 1001, due: "soon" });
 await database.schema.alterTable("knex_payments", (table) => table.dropColumn("note"));
 assert.deepEqual(await database("knex_payments").select(), [{ id: 1001, due: "soon" }]);
 
+await database.raw(`CREATE TABLE knex_amounts (/* quorate_typed */ id INTEGER PRIMARY KEY, net NUMERIC, note TEXT, at TIMESTAMPTZ,
+  CHECK (/* quorate_time_zone */ pg_to_date(at) > '2026-01-01'))`);
+await database.with("unused", database.raw("select 1")).insert([{ id: 1, net: 50 }, { id: 2 }]).into("knex_amounts");
+await database.schema.alterTable("knex_amounts", (table) => table.dropColumn("note"));
+assert.deepEqual(await database.raw("SELECT net * 19 / 100 AS vat FROM knex_amounts ORDER BY id"), [{ vat: 9.5 }, { vat: null }]);
+assert.match((await database("sqlite_schema").where({ name: "knex_amounts" }).first()).sql, /CHECK \(\/\* quorate_time_zone \*\/ pg_to_date/);
+
 await checkTransactions(
   (body) => database.transaction((transaction) => body(async (name) => (await transaction("knex_accounts").insert({ name }))[0])),
   () => database("knex_accounts").select());
