@@ -13,4 +13,5 @@
 - Second fix: Of the seeds 200000 to 200999, 200765 and 200922 failed, because no row needed an `extract` of a unit that an interval lacks. Such a unit of an interval or date fails for every value, so the translation now refuses it (`TestUnsupportedUnitIsRefusedWithoutRows`).
 - Third fix: Of the seeds 210000 to 210999, 210353 had an invalid literal in a `WHERE` that no row reached. The outermost `WHERE` now evaluates its literals first, also within `AND` unless that has a constant condition (`TestInvalidLiteralInAFilterIsRefusedWithoutRows`). Parameters, `OR`, `CASE`, `coalesce` and subqueries remain open.
 - Of the seeds 220000 to 220999, 220501 fails through the order of foreign key checks, and 220023 through the width of `INTEGER` ([query-13](bug-query-13.md)).
+- Of the seeds 230000 to 230999, only 230528 differs from PostgreSQL, again through the width of `INTEGER`. One `UPDATE` of seed 230566 with a very large join was not compared: PostgreSQL took 33 s, and Quorate was stopped after 13 minutes.
 - Not built: Refusing every failing literal in a `CASE` would need no pruning for parameters, but would stop the assertion `CASE WHEN n > 0 THEN n ELSE 1 / 0 END`, which works in 0.4.0.

@@ -112,23 +112,23 @@ func (c *Catalog) prepareTranslation(sql string, usedTables []string, changesSch
 
 // PrepareUncompiled is Prepare for a statement that SQLite has refused. On a typed table it may use
 // PostgreSQL's casts, literals and functions, as the hints of package translate advise. The result is nil otherwise.
-// The error is that of a translation that has exceeded a limit.
+// The error is that of a translation that has exceeded a limit, or translate.ErrNestedLock.
 func (c *Catalog) PrepareUncompiled(sql string) (*Statement, error) {
 	if hasExcessivePlaceholders(sql) {
 		return nil, nil
 	}
 	for _, dialect := range [...]syntax.Dialect{syntax.PostgreSQL, syntax.SQLite} {
-		s, exceedsLimit := newStatement(sql, dialect, true), false
+		s, isFinalRefusal := newStatement(sql, dialect, true), false
 		err := s.withTree(func(tree syntax.Statement) error {
 			if err := c.findTyping(s, tree); err != nil || s.typing == typingNone {
 				return err
 			}
 			s.unmarkedTable = ""
 			err := c.inferParameters(s, tree)
-			exceedsLimit = isLimitRefusal(err)
+			isFinalRefusal = isLimitRefusal(err) || errors.Is(err, translate.ErrNestedLock)
 			return err
 		})
-		if exceedsLimit {
+		if isFinalRefusal {
 			return nil, err
 		}
 		if err == nil && s.inferred != nil {
@@ -162,7 +162,7 @@ func hasExcessivePlaceholders(sql string) bool {
 // inferParameters sets s.inferred. It ignores a refusal that the kinds of the parameter values may avoid.
 func (c *Catalog) inferParameters(s *Statement, tree syntax.Statement) (err error) {
 	s.inferred, err = c.translateTree(s, tree, make([]translate.Parameter, len(s.ParameterNames)))
-	if isRefusal(err) && len(s.ParameterNames) > 0 {
+	if isRefusal(err) && len(s.ParameterNames) > 0 && !errors.Is(err, translate.ErrNestedLock) {
 		return nil
 	}
 	return err
