@@ -21,13 +21,15 @@ Model testers noted these by reading, or saw them once. Each one that was confir
 | A typed `TIMESTAMP` drops the offset of a text | So does PostgreSQL |
 | A node of 0.4.0 cannot join after `recover` on an upgraded survivor | The survivor alone raises the cluster version, as O19 says. The node joins once it is upgraded |
 | A batched statement misses a row that a `BEFORE INSERT` trigger deletes and the insert creates again | True by reading. It is a new row, which the statement may miss |
+| `makeRoomForLog` stalls writes on a slow disk | With one slow, nearly full node, the gaps stayed below 0.1 s. If the majority needed that node, large writes got 53100 for up to 25 s |
+| A node that reboots on a full volume exits | Reproduced, and the runbook says so. It rejoins intact once it has space. A full runtime directory also makes a start fail |
+| `RESET ALL` before a transaction's first write drops its idempotency key | The key is a setting |
 
 ## Not examined
 
 - At 95 MiB of buffered rows, a follower's slow fetch may end its transaction after one minute instead of five.
-- A virtual generated `TIME(n)` column of 0.4.0 that rounds to 24:00 may fail with 22008.
-- A rebuild that renames the old table first, or spans transactions, may generate a deleted key again.
-- Kysely's introspection may miss `AUTOINCREMENT` on the first column of a marked table.
-- `restore --time` may still omit writes under a wrong clock, in the cases that [archive11-3](bug-archive11-3.md), [archive11-4](bug-archive11-4.md) and [history10-1](bug-history10-1.md) name.
-- A change of the archive's URL may leave a gap if every host reboots with it ([core-10](bug-core-10.md)), or an orphaned history if the leadership alternates.
-- The shell resends a batched statement without the cluster ID of [history10-6](bug-history10-6.md).
+- `restore --time` may miss a reversal of times within one segment of 0.4.0 ([history10-1](bug-history10-1.md)).
+- `makeRoomForLog` is skipped if the dirty pages exceed the free space. Five runs showed no hang, but may not have reached that branch.
+- A keyed retry after a change of the user's role may be refused as a reuse of the key.
+- An unrelated cluster that first writes to the same archive during an outage may block the cold start.
+- A keyed retry that ends in `ROLLBACK` does not learn of its earlier commit.
