@@ -9,3 +9,4 @@
 - **Change:** That exemption is removed (format 4 of `moves/ID`; no release wrote an earlier one). More than 16 MiB of keys are now refused during every batched statement, as documented.
 - **Test:** `TestRenumberingLeavesItsMovedKeysToTheBatchedStatement`, the others in `move_backlog_test.go`, and `TestBackfillThroughATriggerMissesNoRowBeyondTheLimitOfMovedKeys` (internal/sql/sqltest). The first replaces an expected failure that required another design: storing the keys before the commit.
 - **Cost:** In that run, the job changed no row for over 12 s. The remaining delay grows with the number of jobs on the table: 1.3 s with four. Once a backlog has 32,768 chunks, about 120 MiB, a write applies as many moves as it adds, with the former delay; no test reaches that. The copy of a table rebuild also makes a transaction with over 16 MiB of keys fail with 53000.
+- **Further cost:** No batch runs while a backlog exists. Beside a client that kept changing 100,000 keys, a model tester (jobs) saw a batched `UPDATE` change 19,000 to 73,000 rows in 35 s instead of 211,000 to 213,000 (three runs each).

@@ -56,10 +56,6 @@ func (t *Table) waitForPriorityLocked(ctx context.Context, owner *Owner, keys []
 		return nil
 	}
 	isDelaying := func(p *priority) bool { return p.owner != owner && p.coversAny(keys) && !p.coversAny(owner.keys) }
-	timeout := t.timeout // It restarts with each holder of the row, so the delay cannot make it expire.
-	if owner.Timeout > 0 {
-		timeout = owner.Timeout / 2 // The other half is for the row.
-	}
 	for startTime := time.Now(); ; {
 		var longest *priority
 		for _, p := range t.priorities {
@@ -74,7 +70,7 @@ func (t *Table) waitForPriorityLocked(ctx context.Context, owner *Owner, keys []
 		if mode.isRevocable() || t.hasWaitersLocked(owner) {
 			maxDelay = LeaseDuration
 		}
-		remaining := min(maxDelay, timeout) - time.Since(startTime)
+		remaining := min(maxDelay, t.GetTimeout(owner)/2) - time.Since(startTime) // The other half is for the row.
 		if remaining <= 0 || mode == ModeNoWait {
 			for _, p := range t.priorities {
 				p.isOvertaken = p.isOvertaken || !mode.isRevocable() && isDelaying(p)
