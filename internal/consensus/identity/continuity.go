@@ -80,6 +80,10 @@ func (d diskState) evaluateToken(token *tokenFile, isEvicted bool, bootHash uint
 	case token.state.bootHash != bootHash:
 		return decision{ContinuityExtended, "the continuity token has another boot ID"}
 	case !slices.Contains(lineage, token.state.incarnation):
+		if isFound && hash == expected.Hash && d.mayHavePruned(token.state) {
+			return newDecision(ContinuityExtended, "the disk contains the state of incarnation %s, which its full lineage no longer lists",
+				token.state.incarnation)
+		}
 		return newDecision(ContinuityErased, "the disk is an outdated copy: its lineage lacks the continuity token's incarnation %s",
 			token.state.incarnation)
 	case expected.Sequence > d.log.Position.Sequence:
@@ -110,6 +114,13 @@ func (d diskState) pruneLineage() membership.Lineage {
 		return lineage[:len(lineage)-1]
 	}
 	return slices.Delete(lineage, 1, 2)
+}
+
+// mayHavePruned reports whether pruneLineage may have removed the incarnation of token from this disk: the
+// lineage is full, and its last incarnation started at or after the token's position.
+func (d diskState) mayHavePruned(token tokenState) bool {
+	return len(d.record.lineage) >= MaxLineageLength && token.incarnation != membership.Incarnation{} &&
+		d.record.logSequence >= token.position.Sequence
 }
 
 // isIncarnationUnused reports whether the current incarnation has written nothing to the log.
