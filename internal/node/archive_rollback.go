@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"quorate/internal/consensus/identity"
@@ -28,7 +29,7 @@ func (n *Node) openRollbackCheck() error {
 		n.compareWithArchive(ctx)
 	}
 	if veto := n.rollbackVeto.Load(); veto != nil {
-		return fmt.Errorf("%w: %s", identity.ErrDataLoss, *veto)
+		return errors.Join(fmt.Errorf("%w: %s", identity.ErrDataLoss, *veto), n.identity.WithdrawNewToken())
 	}
 	n.rollbackCheck = nil
 	return nil

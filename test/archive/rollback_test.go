@@ -85,6 +85,27 @@ func TestRolledBackClusterServesOnceANewerDiskReturns(t *testing.T) {
 	f.expectNotes("<first,second>")
 }
 
+func TestRolledBackStandaloneNodeServesOnceTheNewerDiskReturns(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1, selectDirectory(t.TempDir()))
+	node := f.Nodes()[0]
+	f.executeSQL(createNotes)
+	image, err := node.TakeImage()
+	require.NoError(t, err)
+	f.executeSQL("INSERT INTO notes VALUES ('second')")
+	history := f.waitForArchive().Archive.History
+	f.powerOffNodes()
+	newerDisk, err := node.SwapDisk(image)
+	require.NoError(t, err)
+	for range 2 { // A supervisor restarts the process.
+		f.expectRollbackRefusal(history)
+	}
+	_, err = node.SwapDisk(newerDisk)
+	require.NoError(t, err)
+	f.startCluster()
+	f.expectNotes("<first,second>")
+}
+
 func TestPowerFailureNeedsNoArchiveAndLeavesNoGap(t *testing.T) {
 	t.Parallel()
 	for _, nodeCount := range []int{1, 3} {

@@ -190,6 +190,7 @@ func (s *Store) issueToken() (err error) {
 	if err != nil {
 		return err
 	}
+	s.isTokenNew = s.token.isEmpty || s.token.state.bootHash != xxh3.HashString(s.config.BootID)
 	s.token.state = tokenState{
 		incarnation: s.Lineage[len(s.Lineage)-1], position: s.log.Position(), bootHash: xxh3.HashString(s.config.BootID), startNumber: 1,
 	}

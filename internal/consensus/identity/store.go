@@ -73,10 +73,11 @@ type Store struct {
 	progressFile          *progressFile         // nil without HasToken, or if Lineage has one incarnation.
 	pendingShutdownRecord *storedShutdownRecord // nil unless ContinuityResult is ContinuityEscrowed.
 
-	mutex     sync.Mutex // Guards the fields below.
-	token     *tokenFile // nil unless HasToken.
-	isErased  bool
-	clusterID membership.ClusterID // Of the last durable hard state.
+	mutex      sync.Mutex // Guards the fields below.
+	token      *tokenFile // nil unless HasToken.
+	isTokenNew bool       // Open found no token of this boot, and nothing has been persisted since.
+	isErased   bool
+	clusterID  membership.ClusterID // Of the last durable hard state.
 }
 
 // ProcessLineage returns the lineage under which the process appears to its peers. Until a shutdown record is
@@ -102,6 +103,7 @@ func (s *Store) Persist(writes []raft.Write) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.isTokenNew = false
 	if s.isErased {
 		return ErrLineageErased
 	}
@@ -179,6 +181,17 @@ func (s *Store) EraseLineage(reason string) error {
 		return err
 	}
 	return s.writeRecord(record{logID: s.log.ID(), erasureReason: reason})
+}
+
+// WithdrawNewToken empties a token that Open created, so that it does not refute a newer copy of the disk. It is for
+// a process that refuses to start and has sent nothing. It does nothing after Persist or EraseLineage.
+func (s *Store) WithdrawNewToken() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isTokenNew || s.isErased {
+		return nil
+	}
+	return s.token.file.Truncate(0)
 }
 
 // Close releases the files and locks. The token stays, so that the next process can continue.
