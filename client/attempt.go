@@ -112,8 +112,8 @@ func (c *Client) exchangeMessages(ctx context.Context, node *endpoint, call *cal
 		request.SetBasicAuth(c.options.User, c.options.Password)
 	}
 	if known := c.cluster.Load(); known != nil && (!node.isListed || !call.omitsClusterID) {
-		// Only a recovery keeps the idempotency keys. Another cluster may hold the write through a restore.
-		if marked := call.markedClusterID; marked != "" && marked != known.id && !api.IsLaterGeneration(known.id, marked) {
+		// Another cluster, also a recovered one, may hold the write without its key through a restore.
+		if marked := call.markedClusterID; marked != "" && marked != known.id {
 			return newError(ClassInvalid, "cluster %s, which received the write, has been replaced by cluster %s", marked, known.id)
 		}
 		call.sentClusterID = known.id

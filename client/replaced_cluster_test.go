@@ -35,8 +35,13 @@ func startReplacedCluster(t *testing.T, nextID string) (_ *Client, writeCount *a
 	return openClient(t, Options{DisableLeaderTracking: true}, server.URL), writeCount
 }
 
-func TestWriteWithAnUnknownOutcomeIsResentToARecoveredCluster(t *testing.T) {
-	client, _ := startReplacedCluster(t, newRecoveredID("1"))
+// A restore can follow the recovery at an index below the write's mark, and add the write without its key.
+func TestWriteWithAnUnknownOutcomeIsNotResentToARecoveredCluster(t *testing.T) {
+	client, writeCount := startReplacedCluster(t, newRecoveredID("1"))
+	expectClass(t, executeWrite(t.Context(), client), ClassOutcomeUnknown)
+	if count := writeCount.Load(); count != 1 {
+		t.Errorf("the write was sent %d times, expected 1", count)
+	}
 	require.NoError(t, executeWrite(t.Context(), client))
 }
 

@@ -22,26 +22,26 @@ func runUnconfirmedWrite(t *testing.T, client *Client) Request {
 }
 
 func TestCallersRetryIsNotSentToANewCluster(t *testing.T) {
-	client, writeCount := startReplacedCluster(t, "2")
-	request := runUnconfirmedWrite(t, client)
-	for range 2 { // The first call adopts the new cluster.
-		_, err := client.Run(t.Context(), request)
+	for _, nextID := range []string{"2", newRecoveredID("1")} {
+		client, writeCount := startReplacedCluster(t, nextID)
+		request := runUnconfirmedWrite(t, client)
+		for range 2 { // The first call adopts the new cluster.
+			_, err := client.Run(t.Context(), request)
+			expectClass(t, err, ClassOutcomeUnknown)
+		}
+		_, err := client.ResolveCommit(t.Context(), request.IdempotencyKey, request.RetrySinceIndex)
 		expectClass(t, err, ClassOutcomeUnknown)
+		if count := writeCount.Load(); count != 1 || !strings.Contains(err.Error(), "replaced by cluster "+nextID) {
+			t.Errorf("%d requests and error %v, expected 1 and a replaced cluster", count, err)
+		}
+		require.NoError(t, executeWrite(t.Context(), client))
 	}
-	_, err := client.ResolveCommit(t.Context(), request.IdempotencyKey, request.RetrySinceIndex)
-	expectClass(t, err, ClassOutcomeUnknown)
-	if count := writeCount.Load(); count != 1 || !strings.Contains(err.Error(), "replaced by cluster 2") {
-		t.Errorf("%d requests and error %v, expected 1 and a replaced cluster", count, err)
-	}
-	require.NoError(t, executeWrite(t.Context(), client))
 }
 
-func TestCallersRetryIsSentToTheSameOrARecoveredCluster(t *testing.T) {
-	for _, nextID := range []string{"1", newRecoveredID("1")} {
-		client, _ := startReplacedCluster(t, nextID)
-		_, err := client.Run(t.Context(), runUnconfirmedWrite(t, client))
-		require.NoError(t, err)
-	}
+func TestCallersRetryIsSentToTheSameCluster(t *testing.T) {
+	client, _ := startReplacedCluster(t, "1")
+	_, err := client.Run(t.Context(), runUnconfirmedWrite(t, client))
+	require.NoError(t, err)
 }
 
 func TestUnresolvedWritesRetainOnlyTheLatest(t *testing.T) {
