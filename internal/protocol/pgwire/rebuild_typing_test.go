@@ -1,6 +1,7 @@
 package pgwire
 
 import (
+	"strings"
 	"testing"
 
 	"quorate/internal/harness/require"
@@ -47,4 +48,46 @@ func TestKnownBugRebuildInSeveralTransactionsLosesTyping(t *testing.T) {
 		libsql: DROP TABLE invoices
 		libsql: ALTER TABLE rebuilt RENAME TO invoices
 		libsql: SELECT net * 19 / 100 FROM invoices => 9.5`))
+}
+
+func TestRebuildAcceptsUntypedComment(t *testing.T) {
+	require.NoError(t, runSteps(t, `
+		pg: CREATE TABLE invoices (net NUMERIC)
+		pg: INSERT INTO invoices VALUES (50)
+		pg: BEGIN
+		pg: CREATE TABLE rebuilt (/* quorate_untyped */ net NUMERIC)
+		pg: INSERT INTO rebuilt SELECT * FROM invoices
+		pg: DROP TABLE invoices
+		pg: ALTER TABLE rebuilt RENAME TO invoices
+		pg: COMMIT
+		libsql: SELECT net * 19 / 100 FROM invoices => 9`))
+}
+
+// formatRetiredKeySteps returns steps that delete key 3 of t, commit transactionSQL and expect expectedKey as the next key.
+func formatRetiredKeySteps(transactionSQL, expectedKey string) string {
+	return `
+		pg: ` + createKeyedTableSQL + `
+		pg: INSERT INTO t (net) VALUES (10), (20), (30)
+		pg: DELETE FROM t WHERE id = 3
+		pg: BEGIN
+		pg: ` + strings.ReplaceAll(transactionSQL, ";", "\npg:") + `
+		pg: COMMIT
+		pg: INSERT INTO t (net) VALUES (40) RETURNING id => ` + expectedKey
+}
+
+const (
+	createKeyedTableSQL = "CREATE TABLE t (id INTEGER PRIMARY KEY, net NUMERIC)"
+	archiveTableSQL     = "CREATE TABLE archive (id INTEGER, net NUMERIC); INSERT INTO archive SELECT * FROM t; DROP TABLE t; " + createKeyedTableSQL
+)
+
+func TestRebuildWithBackupKeepsTheRetiredKey(t *testing.T) {
+	require.NoError(t, runSteps(t, formatRetiredKeySteps("ALTER TABLE t RENAME TO archive; "+createKeyedTableSQL+"; INSERT INTO t SELECT * FROM archive", "4")))
+}
+
+func TestArchivedTableRestartsItsKeys(t *testing.T) {
+	require.NoError(t, runSteps(t, formatRetiredKeySteps(archiveTableSQL, "1")))
+}
+
+func TestKnownBugRebuildWithTwoCopiesLosesTheRetiredKey(t *testing.T) {
+	require.KnownBug(t, "orms15-1", runSteps(t, formatRetiredKeySteps(archiveTableSQL+"; INSERT INTO t SELECT * FROM archive", "4")))
 }

@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"quorate/internal/sql/rowid"
+	"quorate/internal/sql/sqlite"
 	"quorate/internal/sql/syntax"
 )
 
@@ -38,7 +39,14 @@ func (s *Session) prepareRebuildStep(statement *preparedStatement, sql string) (
 // completeRebuildStep follows a successful schema change.
 func (s *Session) completeRebuildStep(removal tableRemoval) error {
 	if removal.newName == "" {
-		return s.inheritDroppedKey(s.transaction.formerNameByTable[strings.ToLower(removal.table)])
+		formerName, found := s.transaction.formerNameByTable[strings.ToLower(removal.table)]
+		if !found {
+			return nil
+		}
+		if err := s.recordRenamedTableDrop(removal.table, formerName); err != nil {
+			return err
+		}
+		return s.inheritDroppedKey(formerName)
 	}
 	if s.transaction.formerNameByTable == nil {
 		s.transaction.formerNameByTable = map[string]string{}
@@ -46,6 +54,23 @@ func (s *Session) completeRebuildStep(removal tableRemoval) error {
 	s.transaction.formerNameByTable[strings.ToLower(removal.newName)] = removal.table
 	s.transaction.rebuilds.recordRename(removal.table, removal.newName)
 	return s.inheritDroppedKey(removal.newName)
+}
+
+// inheritSourceKey follows a row change. A table inherits its key as soon as statement inserts into it from
+// the table that had its name, because the transaction may keep that table.
+func (s *Session) inheritSourceKey(statement *preparedStatement) error {
+	if len(s.transaction.formerNameByTable) == 0 {
+		return nil
+	}
+	for _, source := range statement.usedTables {
+		formerName, found := s.transaction.formerNameByTable[strings.ToLower(source)]
+		for _, write := range statement.writes {
+			if found && write.action == sqlite.ActionInsert && strings.EqualFold(write.table, formerName) {
+				return s.inheritDroppedKey(write.table)
+			}
+		}
+	}
+	return nil
 }
 
 // recordDroppedKey precedes DROP TABLE and RENAME TO. An untyped AUTOINCREMENT table loses its value, as in SQLite.

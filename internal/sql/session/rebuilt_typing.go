@@ -2,10 +2,12 @@ package session
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
 	"quorate/internal/query"
+	"quorate/internal/sql/sqlite"
 	"quorate/internal/sql/syntax"
 	"quorate/internal/sql/translate"
 )
@@ -17,14 +19,18 @@ type rebuildState struct {
 	removedTypedTables []string
 	// flagsByTable is keyed by lowercase name.
 	flagsByTable map[string]rebuildFlags
+	// savedState is the state before the innermost savepoint, whose name is savepointName, or nil.
+	savedState    *rebuildState
+	savepointName string
 }
 
 type rebuildFlags uint8
 
 const (
-	// flagRebuilt distinguishes a rebuild from a new table: the name was in RENAME TO, or a write to
-	// another table read the old table.
+	// flagRebuilt distinguishes a rebuild from a new table: a write to another table read the old table.
 	flagRebuilt rebuildFlags = 1 << iota
+	// flagRenamed also indicates a rebuild: the name was in RENAME TO.
+	flagRenamed
 	// flagDeclaredUntyped distinguishes the client's marker comment from that of translate.MarkDefinition.
 	flagDeclaredUntyped
 )
@@ -36,6 +42,26 @@ func (r *rebuildState) addFlags(table string, flags rebuildFlags) {
 	r.flagsByTable[strings.Clone(strings.ToLower(table))] |= flags
 }
 
+// applySavepointCommand follows the success of command.
+func (r *rebuildState) applySavepointCommand(command savepointCommand) {
+	if command.operation != "BEGIN" {
+		target := r
+		for target.savedState != nil && !sqlite.IsSameName(target.savepointName, command.name) {
+			target = target.savedState
+		}
+		if target.savedState == nil {
+			return
+		}
+		if command.operation == "RELEASE" {
+			r.savedState, r.savepointName = target.savedState.savedState, target.savedState.savepointName
+			return
+		}
+		*r = *target.savedState // ROLLBACK TO keeps the savepoint open.
+	}
+	saved := *r
+	r.flagsByTable, r.savedState, r.savepointName = maps.Clone(r.flagsByTable), &saved, command.name
+}
+
 // recordSourceTables precedes each statement from the first schema change of the transaction on.
 func (r *rebuildState) recordSourceTables(statement *preparedStatement) {
 	if statement.createdTable == "" && statement.traits&(TraitWrites|TraitChangesSchema) != TraitWrites {
@@ -43,7 +69,8 @@ func (r *rebuildState) recordSourceTables(statement *preparedStatement) {
 	}
 	for _, table := range statement.usedTables {
 		isWritten := slices.ContainsFunc(statement.writes, func(write tableWrite) bool { return strings.EqualFold(write.table, table) })
-		isRemoved := slices.ContainsFunc(r.removedTypedTables, func(removed string) bool { return strings.EqualFold(removed, table) })
+		isRemoved := slices.ContainsFunc(r.removedTypedTables, func(removed string) bool { return strings.EqualFold(removed, table) }) &&
+			r.flagsByTable[strings.ToLower(table)]&flagRenamed == 0
 		if !isWritten && !isRemoved && !strings.EqualFold(statement.createdTable, table) {
 			r.addFlags(table, flagRebuilt)
 		}
@@ -58,8 +85,20 @@ func (r *rebuildState) recordDeclaredTyping(sql string) {
 }
 
 func (r *rebuildState) recordRename(oldName, newName string) {
-	r.addFlags(newName, flagRebuilt|r.flagsByTable[strings.ToLower(oldName)])
-	r.flagsByTable[strings.ToLower(oldName)] = flagRebuilt
+	r.addFlags(newName, flagRenamed|r.flagsByTable[strings.ToLower(oldName)])
+	r.flagsByTable[strings.ToLower(oldName)] = flagRenamed
+}
+
+// recordRenamedTableDrop follows the drop of table. If formerName is still free, the rename and the drop
+// are equivalent to a drop of formerName.
+func (s *Session) recordRenamedTableDrop(table, formerName string) error {
+	relation, err := s.readRelation(formerName)
+	if relation == nil && err == nil {
+		r := &s.transaction.rebuilds
+		r.addFlags(formerName, r.flagsByTable[strings.ToLower(table)]&flagRebuilt)
+		r.flagsByTable[strings.ToLower(formerName)] &^= flagRenamed
+	}
+	return err
 }
 
 // recordRemovedTyping precedes a statement that drops or renames table.
@@ -106,7 +145,7 @@ func (s *Session) listReplacements(table string) (names []string, _ error) {
 			names = append(names, string(row[0].Bytes()))
 			return nil
 		})
-	case s.transaction.rebuilds.flagsByTable[strings.ToLower(table)]&flagRebuilt != 0:
+	case s.transaction.rebuilds.flagsByTable[strings.ToLower(table)]&(flagRebuilt|flagRenamed) != 0:
 		names = []string{table}
 	}
 	return names, err

@@ -76,7 +76,11 @@ func (r *scriptRun) runStatements() (failure error) {
 		if statement == nil {
 			return err
 		}
-		if sql := r.binder.source.SQL[offset:][:statement.textLength]; r.binder.source.EnforcesTypes {
+		sql := r.binder.source.SQL[offset:][:statement.textLength]
+		if statement.traits&TraitChangesSchema != 0 {
+			s.transaction.rebuilds.recordDeclaredTyping(sql)
+		}
+		if r.binder.source.EnforcesTypes {
 			err = r.runWithTypes(statement, sql)
 		} else {
 			err = r.runStatement(statement, sql)
@@ -87,6 +91,7 @@ func (r *scriptRun) runStatements() (failure error) {
 		}
 		if err == nil && statement.traits&traitSavepoint != 0 {
 			s.Moves.applySavepointCommand(statement.savepoint)
+			s.transaction.rebuilds.applySavepointCommand(statement.savepoint)
 		}
 		if err == nil && statement.traits&traitRollsBackToSavepoint != 0 {
 			err = s.discardUndoneState()

@@ -27,7 +27,10 @@ func (r *scriptRun) executeOrSubstitute(statement *preparedStatement, sql string
 		}
 	}
 	if statement.traits&TraitChangesSchema == 0 {
-		return r.executeRowChange(statement, sql)
+		if err := r.executeRowChange(statement, sql); err != nil || r.deliveryError != nil {
+			return err
+		}
+		return s.inheritSourceKey(statement)
 	}
 	counters, isDone := s.Counters(), false
 	typing, err := s.readTableTyping(sql)

@@ -95,9 +95,6 @@ func (r *scriptRun) runWithTypes(statement *preparedStatement, sql string) (err 
 	if err := s.analyzeTyping(statement, sql); err != nil {
 		return err
 	}
-	if statement.traits&TraitChangesSchema != 0 {
-		s.transaction.rebuilds.recordDeclaredTyping(sql)
-	}
 	if statement.typing.statement == nil {
 		return r.runStatement(statement, sql)
 	}

@@ -76,3 +76,31 @@ func TestKnownBugRebuildInSeveralTransactionsLosesTheRetiredKey(t *testing.T) {
 	}
 	require.KnownBug(t, "rebuild-1", violation)
 }
+
+func TestCopyFromRenamedTableKeepsTheRetiredKey(t *testing.T) {
+	const copyRows = "INSERT INTO bulk SELECT * FROM OLD;"
+	for _, keyword := range []string{"", "AUTOINCREMENT"} {
+		columns := "(/* quorate_typed */ id INTEGER PRIMARY KEY " + keyword + ", n INTEGER);"
+		for steps, expectedKeys := range map[string]string{
+			copyRows: "1 2 4",
+			copyRows + "INSERT INTO bulk (n) VALUES (7); DROP TABLE old":              "1 2 4 5",
+			copyRows + "ALTER TABLE old RENAME TO older; DROP TABLE older":            "1 2 4",
+			"INSERT INTO bulk (n) SELECT n FROM old":                                  "1 2 4",
+			"INSERT INTO bulk SELECT id + 10, n FROM old RETURNING id":                "11 12 13",
+			"SAVEPOINT s;" + copyRows + "ROLLBACK TO s; RELEASE s":                    "1",
+			"INSERT INTO bulk (n) VALUES (7); INSERT INTO old (n) SELECT n FROM bulk": "1 2",
+		} {
+			node := newTestNode(t, "CREATE TABLE bulk "+columns, "INSERT INTO bulk (n) VALUES (1), (2), (3)", "DELETE FROM bulk WHERE id = 3")
+			node.mustExecute("ALTER TABLE bulk RENAME TO old; CREATE TABLE bulk " + columns + steps)
+			node.mustExecute(nextKeySQL)
+			requireEqual(t, steps+node.querySQL("SELECT group_concat(id, ' ') FROM bulk"), steps+expectedKeys)
+		}
+	}
+}
+
+func TestLongCopyFromRenamedTableKeepsTheRetiredKey(t *testing.T) {
+	node := newJobNode(t, retiringSchema, bulkInsertSQL, "DELETE FROM bulk WHERE id = 50000")
+	node.mustExecute("ALTER TABLE bulk RENAME TO old; CREATE TABLE bulk (/* quorate_typed */ id INTEGER PRIMARY KEY, n INTEGER); INSERT INTO bulk SELECT id, n FROM old")
+	requireEqual(t, node.executeAtomic(nextKeySQL), "50001")
+	node.requireIntegrity()
+}
