@@ -5,4 +5,4 @@
 - **Cause:** A priority delays a new locker for half of its timeout, which is 5 s by default. The locker then takes another row.
 - **Failed attempt:** Keeping `min(timeout / 2, 1 s)` for the row reopened jobs12-1: with a `lock_timeout` of 10 s, two of four lockers that hold one row for 1 s each got 55P03.
 - **Undone fix:** The delay used the whole default timeout of 10 s, and 2 of 2 updates succeeded. A model tester (jobs) then showed that lockers of free rows exceeded a `statement_timeout` of 7 s, and waited beyond the 10 s that the driver settings recommend. Failing unrelated transactions is worse than failing this update.
-- **Test:** `TestKnownBugLockerOvertakesAPriorityThatEndsWithinItsTimeout` (internal/sql/rowlock) is an expected failure. It shows the cause, not the 55P03.
+- **Test:** `TestKnownBugLockerOvertakesAPriorityThatEndsWithinItsTimeout` (internal/sql/rowlock) and `TestWriteOfAWholeQueueIsNotStarvedByHoldersOfOverHalfTheTimeout` (internal/sql/sqltest) are expected failures.

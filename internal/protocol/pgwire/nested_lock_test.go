@@ -1,19 +1,22 @@
 package pgwire
 
 import (
+	"fmt"
 	"testing"
 
 	"quorate/internal/harness/require"
 )
 
-func TestNestedLockingClauseOfSQLiteClientIsRefusedWithHint(t *testing.T) {
-	require.NoError(t, runSteps(t, `
-		pg: CREATE TABLE t (n INTEGER)
-		pg: INSERT INTO t VALUES (1)
-		libsql: INSERT INTO t SELECT n FROM t LIMIT 1 FOR UPDATE SKIP LOCKED => error: remove the clause
-		libsql: WITH due AS (SELECT n FROM t FOR SHARE) INSERT INTO t SELECT n FROM due => error: remove the clause
-		libsql: SELECT EXISTS (SELECT 1 FROM t FOR UPDATE) => error: remove the clause
-		libsql: SELECT EXISTS (SELECT 1 FROM t WHERE n = ? FOR UPDATE) @@ 1 => error: remove the clause
-		libsql: UPDATE t SET n = 2 WHERE n = (SELECT n FROM t LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING n => 2
-		libsql: SELECT n FROM t FOR UPDATE => 2`))
+func TestNestedLockingClauseIsRefusedWhereItCouldHaveAnEffect(t *testing.T) {
+	script := "pg: CREATE TABLE t (n INTEGER)\npg: CREATE TABLE u (n INTEGER)"
+	for _, format := range []string{
+		"WITH locked AS (SELECT n FROM t %s) SELECT * FROM locked",
+		"SELECT EXISTS (SELECT 1 FROM t %s)",
+		"INSERT INTO u SELECT n FROM t %s",
+		"DELETE FROM u WHERE n IN (SELECT n FROM t %s)",
+	} {
+		script += fmt.Sprintf("\npg: %s => error: 0A000\npg: BEGIN\npg: %s => error: 0A000\npg: ROLLBACK",
+			fmt.Sprintf(format, "FOR UPDATE NOWAIT"), fmt.Sprintf(format, "FOR UPDATE"))
+	}
+	require.NoError(t, runSteps(t, script))
 }

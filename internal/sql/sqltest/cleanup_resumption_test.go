@@ -34,6 +34,7 @@ func TestCleanupIsSuspendedOnceThreeLeadersHaveStoppedAtTheSamePages(t *testing.
 			node.StartWriter()
 			requireContains(t, node.Jobs.WaitForCleanup(t.Context()), "VACUUM resumes it")
 			requireEqual(t, node.countPhase(phase), 3)
+			requireEqual(t, node.countPhase("suspended for 10s"), 1)
 			node.mustExecute("UPDATE other SET id = -id")
 			node.mustExecute("VACUUM")
 			node.requireIntegrity()

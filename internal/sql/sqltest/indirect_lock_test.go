@@ -77,18 +77,24 @@ func updateBusyQueue(t *testing.T, lockingClause string, minHoldDuration time.Du
 }
 
 func TestWriteOfAWholeQueueIsNotStarvedBySlowWorkers(t *testing.T) {
-	for _, minHoldDuration := range []time.Duration{601 * time.Millisecond, 6001 * time.Millisecond} {
-		requireContains(t, updateBusyQueue(t, "FOR UPDATE", minHoldDuration), "changed ")
+	requireContains(t, updateBusyQueue(t, "FOR UPDATE", 601*time.Millisecond), "changed ")
+}
+
+// checkStarvation returns an error if result, from updateBusyQueue, is the failure of a starved write.
+func checkStarvation(t *testing.T, result string) error {
+	if strings.Contains(result, "changed ") {
+		return nil
 	}
+	requireContains(t, result, "kept locking rows")
+	return fmt.Errorf("the write gave %s", result)
 }
 
 func TestWriteOfAWholeQueueIsNotStarvedByWorkersThatDoNotWait(t *testing.T) {
-	var violation error
-	if result := updateBusyQueue(t, "FOR UPDATE NOWAIT", 601*time.Millisecond); !strings.Contains(result, "changed ") {
-		requireContains(t, result, "kept locking rows")
-		violation = fmt.Errorf("the write gave %s", result)
-	}
-	require.KnownBug(t, "locks8-4", violation)
+	require.KnownBug(t, "locks8-4", checkStarvation(t, updateBusyQueue(t, "FOR UPDATE NOWAIT", 601*time.Millisecond)))
+}
+
+func TestWriteOfAWholeQueueIsNotStarvedByHoldersOfOverHalfTheTimeout(t *testing.T) {
+	require.KnownBug(t, "final13-3", checkStarvation(t, updateBusyQueue(t, "FOR UPDATE", 6001*time.Millisecond)))
 }
 
 // isRowLockedDuringSlowResumption resumes a transaction that ran statements. One that reads the table work then never ends.
