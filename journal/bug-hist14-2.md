@@ -7,4 +7,4 @@
 - **Rejected:** accepting every equal position, which [simulator-1](bug-simulator-1.md) had tried.
 - **Test:** `TestDiskThatPrunedTheIncarnationOfTheTokenKeepsItsLineage` and `TestTokenRefutesAnImageWithAFullLineage`.
 - **Cost:** none.
-- **Limit (by reading):** a disk that began a new log segment on B cannot supply the hash. It is treated as a copy, as before ([core-22](bug-core-22.md)).
+- **Open:** a disk that began a new log segment on B cannot supply the hash. It is treated as a copy, as before ([core-22](bug-core-22.md)). `TestDiskThatPrunedTheIncarnationOfTheTokenKeepsItsLineageInALaterSegment` confirms it as an expected failure. No fix was attempted.

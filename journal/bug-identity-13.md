@@ -6,4 +6,4 @@
 - **Fix:** `countRefutedIncarnations` also evaluates each token with another name whose history shares an incarnation with the disk, by the rules for the disk's own token. A complete disk, or one that is ahead of a copy ([simulator-1](bug-simulator-1.md)), keeps its lineage. Tokens from before the disk's previous start on that host are skipped, so they cannot change the verdict of a restart or an upgrade. No format changes.
 - **Test:** `TestTokenWithAnotherNameRefutesAShortenedImage`, `TestTokenWithAnotherNameKeepsTheLineageOfACompleteDisk`, `TestCorruptTokenWithAnotherNameErasesOnlyARelatedDisk`, `TestRestartIgnoresAnEarlierTokenWithAnotherName`, and both sides in `TestFormerHosts`. On real processes the schedule now refuses service, and serves all 100 rows with the complete disk in place of the image. 20,000 simulator seeds from 110000001 passed.
 - **Cost:** a start reads the node ID's tokens once more. A shortened disk that moves to a host where a copy of it ran now loses the shared incarnations unless it is ahead, as any other disk does ([core-22](bug-core-22.md)).
-- **Limit (by reading):** the host needs a record that relates the token to the shortened image. It has none after 256 later disks have evicted the token. If the token names a later incarnation than the image has, it also has none beside a missing or damaged lineage file, or a full one from which the image's incarnations were pruned. The image then counts as one on a new host.
+- **Open:** the host needs a record that relates the token to the shortened image. It has none after 256 later disks have evicted the token. If the token names a later incarnation than the image has, it also has none beside a missing or damaged lineage file, or a full one from which the image's incarnations were pruned. The image then counts as one on a new host. It keeps an incarnation that acknowledged entries it lacks, so the loss above remains possible. `TestTokenWithoutARelatedLineageFileRefutesAShortenedImage` confirms all four cases as expected failures. They were not run on real processes, and no fix was attempted.

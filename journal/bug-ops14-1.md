@@ -6,4 +6,4 @@
 - **Fix:** the refused start empties the token, if it created the token and persisted nothing (`WithdrawNewToken`). Every further start of the image is compared with the archive again.
 - **Test:** `TestRolledBackStandaloneNodeServesOnceTheNewerDiskReturns` (test/archive) and `TestOnlyANewAndUnusedTokenIsWithdrawn`.
 - **Cost:** none.
-- **Limit (by reading):** a process that is killed during the comparison leaves its token. A reboot removes it.
+- **Open:** a process that is killed during the comparison leaves its token. A reboot removes it. Until then, the complete disk is refused. `TestStandaloneDiskOpensAfterAKillBeforeTheWithdrawalOfAnImageToken` confirms both at the unit level, the refusal as an expected failure. No fix was attempted.

@@ -80,7 +80,7 @@ func (d diskState) evaluateToken(token *tokenFile, isEvicted bool, bootHash uint
 	case token.state.bootHash != bootHash:
 		return decision{ContinuityExtended, "the continuity token has another boot ID"}
 	case !slices.Contains(lineage, token.state.incarnation):
-		if isFound && hash == expected.Hash && d.mayHavePruned(token.state) {
+		if len(lineage) >= MaxLineageLength && d.mayHavePruned(token.state) {
 			return newDecision(ContinuityExtended, "the disk contains the state of incarnation %s, which its full lineage no longer lists",
 				token.state.incarnation)
 		}
@@ -116,10 +116,11 @@ func (d diskState) pruneLineage() membership.Lineage {
 	return slices.Delete(lineage, 1, 2)
 }
 
-// mayHavePruned reports whether pruneLineage may have removed the incarnation of token from this disk: the
-// lineage is full, and its last incarnation started at or after the token's position.
+// mayHavePruned reports whether pruneLineage may have removed the incarnation of token from a full lineage of this
+// disk: the log has the token's position, and the disk's last incarnation started at or after it.
 func (d diskState) mayHavePruned(token tokenState) bool {
-	return len(d.record.lineage) >= MaxLineageLength && token.incarnation != membership.Incarnation{} &&
+	hash, isFound := d.log.FindHash(token.position.Sequence)
+	return isFound && hash == token.position.Hash && token.incarnation != membership.Incarnation{} &&
 		d.record.logSequence >= token.position.Sequence
 }
 

@@ -152,20 +152,25 @@ func (s *Store) countRefutedIncarnations(disk *diskState, ownResult decision) (d
 }
 
 // countRefutedByOtherToken is countSharedIncarnations for a token with another name than the disk's. It returns 0
-// if token shares no incarnation with the disk, as after a wipe, or if the disk covers it.
+// if token shares no incarnation with the disk, as after a wipe, or if the disk contains or covers its state.
 func (s *Store) countRefutedByOtherToken(disk *diskState, token listedToken) (int, error) {
 	other, err := newTokenDirectory(s.config).readLineageFile(token.name)
 	if err != nil {
 		return 0, err
 	}
 	// The lineage file is written before the token, so it may have later incarnations. It may also be missing.
-	if offset := slices.Index(other, token.incarnation); offset >= 0 {
+	offset := slices.Index(other, token.incarnation)
+	if offset >= 0 {
 		other = other[:offset]
 	}
 	isShared := func(incarnation membership.Incarnation) bool {
 		return slices.Contains(disk.record.lineage, incarnation)
 	}
 	if !isShared(token.incarnation) && !slices.ContainsFunc(other, isShared) {
+		return 0, nil
+	}
+	// The disk's lineage has been shortened, so only the lineage file shows that it was full.
+	if offset == MaxLineageLength-1 && !isShared(token.incarnation) && disk.mayHavePruned(token.tokenState) {
 		return 0, nil
 	}
 	if isCovered, err := s.isTokenCovered(disk, token); isCovered || err != nil {

@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"fmt"
 	"slices"
 	"syscall"
 	"testing"
@@ -111,4 +112,36 @@ func TestRestartIgnoresAnEarlierTokenWithAnotherName(t *testing.T) {
 	earlier.position.Sequence++
 	require.NoError(t, filesystem.ReplaceFile(h.runtime, path, earlier.appendTo(nil)))
 	h.restartProcess(ContinuityContinued)
+}
+
+func TestTokenWithoutARelatedLineageFileRefutesAShortenedImage(t *testing.T) {
+	for name, useHost := range map[string]func(*host){
+		"missing lineage file": func(h *host) { require.NoError(h.t, h.runtime.Remove(h.getTokenPath()+lineageSuffix)) },
+		"damaged lineage file": func(h *host) { require.NoError(h.t, h.runtime.FlipByte(h.getTokenPath()+lineageSuffix, 12)) },
+		"pruned lineage file": func(h *host) {
+			for range MaxLineageLength {
+				h.rebootHost()
+			}
+		},
+		"evicted token": func(h *host) {
+			for range maxTokenCount {
+				h.disk = memoryfs.New()
+				h.restartProcess(ContinuityEmpty)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, shortenLineage := newHostWithRestoredDisk(t)
+			image, refuted := h.disk.Clone(), h.store.Lineage[1]
+			h.persistTerm(sharedTerm, 1, 1)
+			h.rebootHost()
+			useHost(h)
+			shortenLineage(image)
+			var violation error
+			if lineage := h.openLineage(); slices.Contains(lineage, refuted) {
+				violation = fmt.Errorf("lineage %v has incarnation %s, which acknowledged an entry that the image lacks", lineage, refuted)
+			}
+			require.KnownBug(t, "identity-13", violation)
+		})
+	}
 }

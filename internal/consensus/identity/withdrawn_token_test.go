@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"errors"
 	"testing"
 
 	"quorate/internal/harness/require"
@@ -26,4 +27,22 @@ func TestOnlyANewAndUnusedTokenIsWithdrawn(t *testing.T) {
 			h.restartProcess(test.expected)
 		})
 	}
+}
+
+func TestStandaloneDiskOpensAfterAKillBeforeTheWithdrawalOfAnImageToken(t *testing.T) {
+	h := newStandaloneHost(t)
+	complete, image := h.disk, h.disk.Clone()
+	h.appendEntries(1)
+	h.cutPower()
+	h.disk = image
+	require.NoError(t, h.openStandalone(false))
+	h.killProcess()
+	h.disk = complete
+	violation := h.openStandalone(false)
+	if !errors.Is(violation, ErrDataLoss) {
+		require.NoError(t, violation)
+	}
+	require.KnownBug(t, "ops14-1", violation)
+	h.cutPower()
+	require.NoError(t, h.openStandalone(false))
 }
