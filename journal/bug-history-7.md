@@ -6,4 +6,4 @@
 - Fix: The statement timeout limits each statement of a long write, and `BEGIN` and `COMMIT` over libSQL. A forwarded `COMMIT` waits 1 s more for its outcome.
 - Test: `TestTimeoutLimitsEachStatementOfALongWrite` (internal/sql/sqltest), `TestForwardedCommitThatIsCanceledHasAKnownOutcome` (internal/node), and for the libSQL `COMMIT` `TestRefusedRowLockEndsAStreamTransaction`. The first two failed with their fixes reverted.
 - Cost: None known.
-- Open: A relayed libSQL call that times out still has an unknown outcome.
+- Second fix: A relayed libSQL call that exceeded `timeout` still had an unknown outcome. The call now carries its remaining time, the stream's owner enforces it, and the relaying node waits 1 s more (`TestRelayedCallWaitsForItsOutcomeAfterTheTimeout`). An owner of an earlier release ignores that field, so its call is canceled 1 s late.

@@ -29,6 +29,8 @@ type Call struct {
 	ClientAddress string
 	// VerifierDigest is that of the service.Client. Only a relayed call has it.
 	VerifierDigest uint64
+	// RemainingTimeout, unless it is 0, limits a relayed call. Earlier releases ignore it.
+	RemainingTimeout time.Duration
 	// Options supplies the timeouts of every statement, and the idempotency key of the only commit.
 	Options query.Request
 	// Socket is the client's connection. It is nil in a relayed call.
@@ -103,7 +105,9 @@ type relayedResponse struct {
 func (s *Server) relayCall(ctx context.Context, owner string, call *Call) ([]byte, error) {
 	var response relayedResponse
 	call.VerifierDigest = service.GetClient(ctx).VerifierDigest
-	err := s.relay.RelayCall(ctx, owner, call, &response)
+	relayContext, cancel := delegateTimeout(ctx, call)
+	defer cancel()
+	err := s.relay.RelayCall(relayContext, owner, call, &response)
 	if errors.Is(err, service.ErrUnknownIncarnation) || err == nil && len(response.Body) == 0 {
 		return nil, errStreamExpired
 	}
@@ -111,6 +115,26 @@ func (s *Server) relayCall(ctx context.Context, owner string, call *Call) ([]byt
 		s.closeRelayedStream(ctx, *call, response.Body)
 	}
 	return response.Body, err
+}
+
+// delegateTimeout stores the remaining time of ctx in call, so that the stream's owner enforces it and reports the
+// outcome. The returned context ends with a cancellation of ctx, or responseTimeout after its deadline.
+func delegateTimeout(ctx context.Context, call *Call) (context.Context, context.CancelFunc) {
+	const responseTimeout = time.Second
+	deadline, _ := ctx.Deadline()
+	if call.RemainingTimeout = max(time.Until(deadline), 0); call.RemainingTimeout == 0 || ctx.Err() != nil {
+		return ctx, func() {}
+	}
+	extended, cancel := context.WithDeadline(context.WithoutCancel(ctx), deadline.Add(responseTimeout))
+	stop := context.AfterFunc(ctx, func() {
+		if errors.Is(ctx.Err(), context.Canceled) {
+			cancel()
+		}
+	})
+	return extended, func() {
+		stop()
+		cancel()
+	}
 }
 
 // closeRelayedStream ends the stream whose baton is in responseBody, because the client of call cannot receive it.
@@ -122,7 +146,7 @@ func (s *Server) closeRelayedStream(ctx context.Context, call Call, responseBody
 	if owner == "" {
 		return
 	}
-	call.IsCursor, call.Options = false, query.Request{}
+	call.IsCursor, call.Options, call.RemainingTimeout = false, query.Request{}, 0
 	call.Body = append(jsontext.AppendValidString([]byte(`{"requests":[{"type":"close"}],"baton":`), response.Baton), '}')
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), closeTimeout)
 	defer cancel()
@@ -133,6 +157,11 @@ func (s *Server) serveRelayedCall(ctx context.Context, request json.RawMessage) 
 	var call Call
 	if err := json.Unmarshal(request, &call); err != nil {
 		return nil, query.NewError(query.ClassInvalid, "decode a relayed Hrana call: %v", err)
+	}
+	if call.RemainingTimeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, call.RemainingTimeout)
+		defer cancel()
 	}
 	client := &service.Client{
 		Protocol: service.ProtocolHrana, Address: call.ClientAddress, User: call.User.Name, Role: call.User.Role, VerifierDigest: call.VerifierDigest,
