@@ -33,5 +33,8 @@ Model testers noted these by reading, or saw them once. Each one that was confir
 - A keyed retry after a change of the user's role may be refused as a reuse of the key.
 - An unrelated cluster that first writes to the same archive during an outage may block the cold start.
 - A keyed retry that ends in `ROLLBACK` does not learn of its earlier commit.
+- Restarting peers during a snapshot that takes much longer than their shutdown may stop a cluster of three.
+- A virtual generated column that raises errors may block `quorate verify`.
+- A relayed libSQL call with a `timeout` below 1 ms still had an unknown outcome.
 - In a unit-level search, about 62 starts without a token or a write, one that stored only a term, and another start pruned the incarnation that the view names.
 - With indexes on a time cast from both releases, one query that drops the new one and upserts on the old one failed once.

@@ -2,11 +2,13 @@ package hrana
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"quorate/internal/harness/require"
 	"quorate/internal/query"
 	"quorate/internal/service"
 )
@@ -77,4 +79,25 @@ func TestRelayedCallWaitsForItsOutcomeAfterTheTimeout(t *testing.T) {
 			expectNoResources(t, owner, &node.fakeNode)
 		})
 	}
+}
+
+func TestKnownBugRelayedCallThatOutlastsItsTimeoutKeepsItsTransaction(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		owner, node := newTestServer()
+		defer owner.Close()
+		_, baton := sendPipeline(t, owner, "", formatStatement("BEGIN"))
+		relay := &cancelableRelay{relayingNode{owner: owner, afterCall: func() { time.Sleep(3 * time.Second) }}}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := NewServer(relay, relay, nil).Serve(ctx, newCall(formatPipeline(baton, formatStatement("DELETE FROM t"))), nil, nil)
+		if query.GetClass(err) != query.ClassOutcomeUnknown {
+			t.Errorf("error = %v, expected an unknown outcome", err)
+		}
+		time.Sleep(10 * time.Second)
+		var violation error
+		if node.openCount.Load() > 0 {
+			violation = errors.New("the transaction stays open under a baton that the client has not received")
+		}
+		require.KnownBug(t, "core17-1", violation)
+	})
 }

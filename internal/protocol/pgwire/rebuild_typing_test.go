@@ -91,3 +91,20 @@ func TestArchivedTableRestartsItsKeys(t *testing.T) {
 func TestKnownBugRebuildWithTwoCopiesLosesTheRetiredKey(t *testing.T) {
 	require.KnownBug(t, "orms15-1", runSteps(t, formatRetiredKeySteps(archiveTableSQL+"; INSERT INTO t SELECT * FROM archive", "4")))
 }
+
+func TestKnownBugRebuildThatGeneratesKeysConflictsWithItself(t *testing.T) {
+	const createSQL = "CREATE TABLE t (id INTEGER PRIMARY KEY, net NUMERIC)"
+	_, url := startServer(t, newTestNode(t), Options{})
+	connection := connectClient(t, url)
+	for _, sql := range []string{
+		createSQL, "INSERT INTO t (net) VALUES (10), (20), (30)", "DELETE FROM t WHERE id = 3", "BEGIN", "ALTER TABLE t RENAME TO old",
+		createSQL, "INSERT INTO t (net) SELECT net FROM old", "INSERT INTO t (net) VALUES (40) RETURNING id", "DROP TABLE old",
+	} {
+		executeSQL(t, connection, sql)
+	}
+	_, violation := connection.Exec(t.Context(), "COMMIT")
+	if violation != nil {
+		requireCode(t, violation, "40001")
+	}
+	require.KnownBug(t, "orms16-1", violation)
+}
