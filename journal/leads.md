@@ -33,6 +33,7 @@ Model testers noted these by reading, or saw them once. Each one that was confir
 - A keyed retry after a change of the user's role may be refused as a reuse of the key.
 - An unrelated cluster that first writes to the same archive during an outage may block the cold start.
 - A keyed retry that ends in `ROLLBACK` does not learn of its earlier commit.
+- A `CREATE TABLE IF NOT EXISTS` with the untyped marker exempted a rebuild from the typing check, although it created nothing.
 - Restarting peers during a snapshot that takes much longer than their shutdown may stop a cluster of three.
 - A virtual generated column that raises errors may block `quorate verify`.
 - A relayed libSQL call with a `timeout` below 1 ms still had an unknown outcome.
