@@ -1,0 +1,94 @@
+package catalog
+
+import (
+	"cmp"
+	"maps"
+	"math/rand/v2"
+	"slices"
+)
+
+// Catalog is the state of all PostgreSQL databases at one version.
+type Catalog struct {
+	// Version is drawn at random with each change. It is 0 for a SQLite file without TableName.
+	Version uint64
+	// NextOID is greater than every OID that was ever assigned.
+	NextOID OID
+
+	databases map[OID]*Database
+}
+
+// Empty is the catalog before the first CREATE DATABASE.
+var Empty = &Catalog{NextOID: FirstUserOID, databases: map[OID]*Database{}}
+
+// FindDatabase returns the database with the given name, or nil.
+func (c *Catalog) FindDatabase(name string) *Database {
+	for _, database := range c.databases {
+		if database.Name == name {
+			return database
+		}
+	}
+	return nil
+}
+
+// ListDatabases returns the databases, sorted by OID.
+func (c *Catalog) ListDatabases() []*Database {
+	return slices.SortedFunc(maps.Values(c.databases), func(left, right *Database) int { return cmp.Compare(left.OID, right.OID) })
+}
+
+// Editor derives a catalog from another, which it leaves unchanged. Its lookups see its own changes.
+type Editor struct {
+	*Catalog
+	changedKeys map[RowKey]bool
+}
+
+// Edit returns an Editor that starts from c.
+func (c *Catalog) Edit() *Editor {
+	// The version is positive as a SQLite integer.
+	next := &Catalog{Version: 1 + rand.Uint64N(1<<62), NextOID: c.NextOID, databases: maps.Clone(c.databases)}
+	return &Editor{Catalog: next, changedKeys: map[RowKey]bool{}}
+}
+
+// AllocateOID returns an OID that was never used.
+func (e *Editor) AllocateOID() OID {
+	e.NextOID++
+	return e.NextOID - 1
+}
+
+// EditDatabase returns the editor's own copy of the database with the given OID. The caller may assign its Header.
+func (e *Editor) EditDatabase(oid OID) *Database {
+	if e.databases[oid].Version != e.Version {
+		e.databases[oid] = e.databases[oid].clone()
+		e.databases[oid].Version, e.changedKeys[RowKey{Database: oid}] = e.Version, true
+	}
+	return e.databases[oid]
+}
+
+// CreateDatabase adds a database with the schema public.
+func (e *Editor) CreateDatabase(name string) *Database {
+	database := newDatabase(Header{OID: e.AllocateOID(), Name: name})
+	database.Version, e.databases[database.OID], e.changedKeys[RowKey{Database: database.OID}] = e.Version, database, true
+	e.PutObject(database.OID, &Schema{Header{OID: PublicSchemaOID, Name: "public", Comment: "standard public schema"}})
+	return database
+}
+
+// DropDatabase removes a database and its objects.
+func (e *Editor) DropDatabase(oid OID) {
+	for objectOID := range e.databases[oid].objects {
+		e.changedKeys[RowKey{oid, objectOID}] = true
+	}
+	e.changedKeys[RowKey{Database: oid}] = true
+	delete(e.databases, oid)
+}
+
+// PutObject adds object to a database, or replaces the one with its OID. The caller must not change it afterwards.
+func (e *Editor) PutObject(database OID, object Object) {
+	e.DeleteObject(database, object.GetHeader().OID)
+	object.GetHeader().version = e.Version
+	e.databases[database].addObject(object)
+}
+
+// DeleteObject removes an object from a database, whatever references it.
+func (e *Editor) DeleteObject(database, oid OID) {
+	e.EditDatabase(database).removeObject(oid)
+	e.changedKeys[RowKey{database, oid}] = true
+}

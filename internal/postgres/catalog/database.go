@@ -1,0 +1,225 @@
+package catalog
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+)
+
+// Database is one PostgreSQL database at one version.
+type Database struct {
+	Header
+	// Version is drawn at random with each change of the database or its objects. A counter could give a
+	// discarded change and its replacement the same value.
+	Version uint64 `json:"-"`
+
+	objects map[OID]Object
+	names   map[objectName]Object
+	// dependents holds, sorted, the objects that reference each OID. The slices are shared between versions.
+	dependents map[OID][]OID
+	// owners holds the object of each secondary OID: a storage, a row type or an array type.
+	owners map[OID]OID
+}
+
+type namespace uint8
+
+const (
+	schemaNamespace namespace = iota
+	relationNamespace
+	typeNamespace
+)
+
+type objectName struct {
+	namespace namespace
+	schema    OID
+	name      string
+}
+
+func getObjectName(object Object) objectName {
+	header := object.GetHeader()
+	name := objectName{schema: header.Schema, name: header.Name}
+	switch object.(type) {
+	case *Relation:
+		name.namespace = relationNamespace
+	case *UserType:
+		name.namespace = typeNamespace
+	}
+	return name
+}
+
+func listSecondaryOIDs(object Object) []OID {
+	var oids []OID
+	switch object := object.(type) {
+	case *Relation:
+		if oids = append(oids, object.Storage); object.RowType != 0 {
+			oids = append(oids, object.RowType, object.RowType+1)
+		}
+	case *UserType:
+		oids = append(oids, object.ArrayOID)
+	}
+	return slices.DeleteFunc(oids, func(oid OID) bool { return oid == 0 })
+}
+
+func newDatabase(header Header) *Database {
+	return &Database{
+		Header: header, objects: map[OID]Object{}, names: map[objectName]Object{}, dependents: map[OID][]OID{}, owners: map[OID]OID{},
+	}
+}
+
+func (d *Database) clone() *Database {
+	return &Database{
+		Header: d.Header, objects: maps.Clone(d.objects), names: maps.Clone(d.names), dependents: maps.Clone(d.dependents), owners: maps.Clone(d.owners),
+	}
+}
+
+// listReferencedOIDs omits the object itself, and its schema, which would have very long lists of dependents.
+func listReferencedOIDs(object Object) (oids []OID) {
+	header := object.GetHeader()
+	for _, reference := range object.ListReferences() {
+		if reference.OID != header.OID && reference.OID != header.Schema {
+			oids = append(oids, reference.OID)
+		}
+	}
+	slices.Sort(oids)
+	return slices.Compact(oids)
+}
+
+func (d *Database) addObject(object Object) {
+	oid := object.GetHeader().OID
+	d.objects[oid], d.names[getObjectName(object)] = object, object
+	for _, secondary := range listSecondaryOIDs(object) {
+		d.owners[secondary] = oid
+	}
+	for _, referenced := range listReferencedOIDs(object) {
+		index, _ := slices.BinarySearch(d.dependents[referenced], oid)
+		d.dependents[referenced] = slices.Insert(slices.Clip(d.dependents[referenced]), index, oid)
+	}
+}
+
+func (d *Database) removeObject(oid OID) {
+	object := d.objects[oid]
+	if object == nil {
+		return
+	}
+	delete(d.objects, oid)
+	delete(d.names, getObjectName(object))
+	for _, secondary := range listSecondaryOIDs(object) {
+		delete(d.owners, secondary)
+	}
+	for _, referenced := range listReferencedOIDs(object) {
+		d.dependents[referenced] = slices.DeleteFunc(slices.Clone(d.dependents[referenced]), func(other OID) bool { return other == oid })
+		if len(d.dependents[referenced]) == 0 {
+			delete(d.dependents, referenced)
+		}
+	}
+}
+
+// system holds the objects that every database shares.
+var system = newDatabase(Header{})
+
+func init() {
+	RegisterSystemObjects(
+		&Schema{Header{OID: SystemSchemaOID, Name: "pg_catalog", Comment: "system catalog schema"}},
+		&Schema{Header{OID: InformationSchemaOID, Name: "information_schema"}})
+}
+
+// RegisterSystemObjects adds objects to every database. Only the init function of a package may call it.
+func RegisterSystemObjects(objects ...Object) {
+	for _, object := range objects {
+		system.addObject(object)
+	}
+}
+
+// FindObject returns the object with the given OID, or nil.
+func (d *Database) FindObject(oid OID) Object { return cmp.Or(d.objects[oid], system.objects[oid]) }
+
+// FindOwner returns the object whose storage, row type or array type has the given OID, or nil.
+func (d *Database) FindOwner(oid OID) Object {
+	return d.FindObject(cmp.Or(d.owners[oid], system.owners[oid]))
+}
+
+func findByOID[T Object](d *Database, oid OID) T {
+	found, _ := d.FindObject(oid).(T)
+	return found
+}
+
+func findByName[T Object](d *Database, name objectName) T {
+	found, _ := cmp.Or(d.names[name], system.names[name]).(T)
+	return found
+}
+
+// FindSchemaByOID returns the schema with the given OID, or nil.
+func (d *Database) FindSchemaByOID(oid OID) *Schema { return findByOID[*Schema](d, oid) }
+
+// FindRelationByOID returns the relation with the given OID, or nil.
+func (d *Database) FindRelationByOID(oid OID) *Relation { return findByOID[*Relation](d, oid) }
+
+// FindTypeByOID returns the user type with the given OID, or nil. FindOwner resolves that of its array.
+func (d *Database) FindTypeByOID(oid OID) *UserType { return findByOID[*UserType](d, oid) }
+
+// FindSchema returns the schema with the given name, or nil.
+func (d *Database) FindSchema(name string) *Schema {
+	return findByName[*Schema](d, objectName{schemaNamespace, 0, name})
+}
+
+// FindRelation returns the relation with the given name in schema, or nil.
+func (d *Database) FindRelation(schema OID, name string) *Relation {
+	return findByName[*Relation](d, objectName{relationNamespace, schema, name})
+}
+
+// FindType returns the user type with the given name in schema, or nil.
+func (d *Database) FindType(schema OID, name string) *UserType {
+	return findByName[*UserType](d, objectName{typeNamespace, schema, name})
+}
+
+// ListObjects returns the objects of type T, including the system's, sorted by OID.
+func ListObjects[T Object](d *Database) (objects []T) {
+	for _, source := range [...]*Database{system, d} {
+		for _, object := range source.objects {
+			if typed, matches := object.(T); matches {
+				objects = append(objects, typed)
+			}
+		}
+	}
+	slices.SortFunc(objects, func(left, right T) int { return cmp.Compare(left.GetHeader().OID, right.GetHeader().OID) })
+	return objects
+}
+
+// ListDependents returns the other objects that reference oid, sorted by OID. It omits the members of a schema.
+func (d *Database) ListDependents(oid OID) []Object {
+	objects := make([]Object, len(d.dependents[oid]))
+	for index, dependent := range d.dependents[oid] {
+		objects[index] = d.objects[dependent]
+	}
+	return objects
+}
+
+// ListIndexes returns the indexes of table, sorted by OID.
+func (d *Database) ListIndexes(table OID) (indexes []*Relation) {
+	for _, dependent := range d.dependents[table] {
+		if relation := d.FindRelationByOID(dependent); relation != nil && relation.Index != nil && relation.Index.Table == table {
+			indexes = append(indexes, relation)
+		}
+	}
+	return indexes
+}
+
+// TableConstraint is a constraint with its table.
+type TableConstraint struct {
+	Table *Relation
+	*Constraint
+}
+
+// ListReferencingKeys returns the foreign keys that reference table, including its own.
+func (d *Database) ListReferencingKeys(table OID) (keys []TableConstraint) {
+	for _, oid := range append([]OID{table}, d.dependents[table]...) {
+		if child := d.FindRelationByOID(oid); child != nil {
+			for index := range child.Constraints {
+				if constraint := &child.Constraints[index]; constraint.ForeignKey != nil && constraint.ForeignKey.Table == table {
+					keys = append(keys, TableConstraint{child, constraint})
+				}
+			}
+		}
+	}
+	return keys
+}

@@ -1,0 +1,83 @@
+package catalog
+
+// OID identifies an object. All databases draw from one counter, so it is unique in the cluster.
+type OID = uint32
+
+// The OIDs that are fixed. Each database has its own schema with PublicSchemaOID.
+const (
+	OwnerOID             OID = 10
+	SystemSchemaOID      OID = 11
+	PublicSchemaOID      OID = 2200
+	InformationSchemaOID OID = 13000
+	FirstUserOID         OID = 16384
+)
+
+// Object is a *Schema, a *Relation or a *UserType.
+type Object interface {
+	GetHeader() *Header
+	// ListReferences returns the other objects that must exist for as long as this one does.
+	ListReferences() []Reference
+}
+
+// Header holds what every object has. The JSON names in this package are persisted and cannot change.
+type Header struct {
+	OID  OID    `json:"oid"`
+	Name string `json:"name"`
+	// Schema is 0 for a schema or a database.
+	Schema  OID    `json:"schema,omitempty"`
+	Comment string `json:"comment,omitempty"`
+	// version is the Row.Version of the object.
+	version uint64
+}
+
+// GetHeader implements Object.
+func (h *Header) GetHeader() *Header { return h }
+
+// Reference names an object, or one column of a relation.
+type Reference struct {
+	OID OID `json:"oid"`
+	// Column is 0 for the whole object.
+	Column int `json:"column,omitempty"`
+}
+
+// Schema is a namespace of relations and types.
+type Schema struct{ Header }
+
+// ListReferences implements Object.
+func (*Schema) ListReferences() []Reference { return nil }
+
+// Expression is a stored expression, or the query of a view. It is compiled at each use.
+type Expression struct {
+	// SQL is PostgreSQL's text. Its names resolve in Database.GetExpressionScope.
+	SQL string `json:"sql"`
+	// SearchPath holds the schemas of the statement that defined it.
+	SearchPath []OID `json:"search_path,omitempty"`
+	// References lists the relations, columns and user types that SQL uses.
+	References []Reference `json:"references,omitempty"`
+}
+
+func (e *Expression) appendReferences(references []Reference) []Reference {
+	if e == nil {
+		return references
+	}
+	return append(references, e.References...)
+}
+
+// UserType is an enum type.
+type UserType struct {
+	Header
+	ArrayOID OID `json:"array_oid"`
+	// Labels is sorted by Position.
+	Labels []EnumLabel `json:"labels"`
+}
+
+// EnumLabel is one value of an enum type.
+type EnumLabel struct {
+	OID  OID    `json:"oid"`
+	Name string `json:"name"`
+	// Position is the stored form of the value, and never changes.
+	Position float64 `json:"position"`
+}
+
+// ListReferences implements Object.
+func (t *UserType) ListReferences() []Reference { return []Reference{{OID: t.Schema}} }
