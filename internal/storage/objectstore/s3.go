@@ -14,15 +14,19 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"quorate/internal/platform/timeutil"
 )
 
 const (
-	defaultS3Endpoint = "https://s3.amazonaws.com"
-	maxS3Attempts     = 4
-	listPageSize      = 1000
+	defaultS3Endpoint  = "https://s3.amazonaws.com"
+	maxS3Attempts      = 4
+	listPageSize       = 1000
+	conflictRetryDelay = 50 * time.Millisecond
 )
 
 type s3Store struct {
@@ -73,14 +77,35 @@ func (s *s3Store) Put(ctx context.Context, name string, content []byte) error {
 func (s *s3Store) Create(ctx context.Context, name string, content []byte) error {
 	var options minio.PutObjectOptions
 	options.SetMatchETagExcept("*")
-	err := s.putObject(ctx, name, content, options)
-	switch minio.ToErrorResponse(err).StatusCode {
-	case http.StatusPreconditionFailed:
-		return fmt.Errorf("%s: %w", name, fs.ErrExist)
-	case http.StatusNotImplemented, http.StatusBadRequest: // Servers refuse an unknown header with either.
+	for attempt := 1; ; attempt++ {
+		err := s.putObject(ctx, name, content, options)
+		switch response := minio.ToErrorResponse(err); {
+		case response.StatusCode == http.StatusPreconditionFailed:
+			return fmt.Errorf("%s: %w", name, fs.ErrExist)
+		case isConditionUnsupported(response):
+			return s.putIfMissing(ctx, name, content)
+		// S3 answers 409 to one of two concurrent conditional writes, and asks for a retry.
+		case response.StatusCode != http.StatusConflict || attempt == maxS3Attempts || !timeutil.Sleep(ctx, conflictRetryDelay):
+			return err
+		}
+	}
+}
+
+// isConditionUnsupported reports whether the server refused the header If-None-Match itself. The status 400 alone
+// does not say so: it also reports a damaged or incomplete upload.
+func isConditionUnsupported(response minio.ErrorResponse) bool {
+	namesHeader := strings.Contains(strings.ToLower(response.Message), "if-none-match")
+	return response.StatusCode == http.StatusNotImplemented ||
+		response.StatusCode == http.StatusBadRequest && (response.Code == minio.NotImplemented || namesHeader)
+}
+
+// putIfMissing is Create for a server without conditional writes. It is not atomic.
+func (s *s3Store) putIfMissing(ctx context.Context, name string, content []byte) error {
+	_, err := s.Get(ctx, name)
+	if errors.Is(err, fs.ErrNotExist) {
 		return s.Put(ctx, name, content)
 	}
-	return err
+	return cmp.Or(err, fmt.Errorf("%s: %w", name, fs.ErrExist))
 }
 
 func (s *s3Store) putObject(ctx context.Context, name string, content []byte, options minio.PutObjectOptions) error {

@@ -2,6 +2,7 @@ package objectstore
 
 import (
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -10,7 +11,10 @@ import (
 )
 
 func openMockBucket(t *testing.T, handler http.HandlerFunc) Store {
-	server := httptest.NewServer(handler)
+	listener, err := net.Listen("tcp", "127.18.0.1:0")
+	require.NoError(t, err)
+	server := &httptest.Server{Listener: listener, Config: &http.Server{Handler: handler}}
+	server.Start()
 	t.Cleanup(server.Close)
 	t.Setenv("AWS_ACCESS_KEY_ID", "test-access-key")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "test-secret-key")

@@ -18,7 +18,7 @@ type Store interface {
 	// Put creates or replaces an object, atomically and durably. content must not change afterwards.
 	Put(ctx context.Context, name string, content []byte) error
 	// Create is Put, but returns an error that wraps fs.ErrExist instead of replacing an object. In a store
-	// without conditional writes, it is Put.
+	// without conditional writes, two concurrent calls can both succeed.
 	Create(ctx context.Context, name string, content []byte) error
 	// Get returns an error that wraps fs.ErrNotExist for a missing object.
 	Get(ctx context.Context, name string) ([]byte, error)
