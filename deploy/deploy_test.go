@@ -50,3 +50,27 @@ func TestServiceMayWriteTheDocumentedArchiveDirectory(t *testing.T) {
 		t.Errorf("ReadWritePaths = %q, expected a parent of %s", writablePaths, directory)
 	}
 }
+
+// The Pod Security level "restricted" refuses a pod without runAsNonRoot, whatever its runAsUser.
+func TestPodsDeclareThatTheyDoNotRunAsRoot(t *testing.T) {
+	type podSpec struct {
+		SecurityContext struct {
+			RunAsNonRoot bool `yaml:"runAsNonRoot"`
+		} `yaml:"securityContext"`
+	}
+	for path, kind := range map[string]string{"kubernetes/quorate.yaml": "StatefulSet", "kubernetes/stand-in.yaml": "Pod"} {
+		var object struct {
+			Kind string
+			Spec struct {
+				Pod      podSpec `yaml:",inline"`
+				Template struct{ Spec podSpec }
+			}
+		}
+		for decoder := yaml.NewDecoder(bytes.NewReader(readFile(t, path))); object.Kind != kind; {
+			require.NoError(t, decoder.Decode(&object))
+		}
+		if !object.Spec.Pod.SecurityContext.RunAsNonRoot && !object.Spec.Template.Spec.SecurityContext.RunAsNonRoot {
+			t.Errorf("%s: the pod lacks runAsNonRoot", path)
+		}
+	}
+}

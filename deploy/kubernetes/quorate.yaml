@@ -54,6 +54,7 @@ spec:
       # The variables for the Service "quorate" would share the prefix of the node's settings.
       enableServiceLinks: false
       securityContext:
+        runAsNonRoot: true
         runAsUser: 10001
         runAsGroup: 10001
         fsGroup: 10001
@@ -81,6 +82,7 @@ spec:
             - name: NAMESPACE
               valueFrom: {fieldRef: {fieldPath: metadata.namespace}}
           securityContext:
+            runAsNonRoot: false
             runAsUser: 0
             allowPrivilegeEscalation: false
             capabilities: {drop: [ALL], add: [CHOWN]}

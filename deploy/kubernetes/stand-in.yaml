@@ -8,7 +8,7 @@ metadata:
 spec:
   automountServiceAccountToken: false
   enableServiceLinks: false
-  securityContext: {runAsUser: 10001, runAsGroup: 10001, fsGroup: 10001, seccompProfile: {type: RuntimeDefault}}
+  securityContext: {runAsNonRoot: true, runAsUser: 10001, runAsGroup: 10001, fsGroup: 10001, seccompProfile: {type: RuntimeDefault}}
   containers:
     - name: quorate
       image: quorate:0.5.0
