@@ -24,7 +24,24 @@ func isWildcardHost(host string) bool {
 	return host == "" || err == nil && address.IsUnspecified()
 }
 
+// checkAutomaticBootstrap confines --bootstrap-expect to one machine. It resolves no name, because the result could
+// differ at the next start.
+func (f *serveFlags) checkAutomaticBootstrap() error {
+	for _, joinAddress := range f.config.Node.Join {
+		host, _, _ := net.SplitHostPort(joinAddress) // resolveIdentity has validated it.
+		address, _ := netip.ParseAddr(host)
+		if f.config.Node.BootstrapExpect != 0 && !address.IsLoopback() && host != "localhost" {
+			return fmt.Errorf("--bootstrap-expect needs loopback addresses, and --join has %q: after the loss of every disk, it would put an "+
+				"empty cluster into service. Remove it (also as QUORATE_BOOTSTRAP_EXPECT), and run `quorate init` once to create a cluster", joinAddress)
+		}
+	}
+	return nil
+}
+
 func (f *serveFlags) resolveAddresses() error {
+	if err := f.checkAutomaticBootstrap(); err != nil {
+		return err
+	}
 	listen, advertised := &f.config.Listen, &f.config.Node.Addresses
 	httpHost, httpPort, err := parseAddress("--http-addr", listen.HTTP)
 	if err != nil {
