@@ -32,6 +32,7 @@ func newServeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			ignoreOutputSignals()
 			plan := flags.memoryPlan
 			plan.Apply()
 			config.Node.Logger.Info("divided the memory", "total_mib", plan.TotalBytes>>20, "cache_mib", plan.CacheBytes>>20,
@@ -43,6 +44,7 @@ func newServeCommand() *cobra.Command {
 			return server.Run(command.Context(), config)
 		},
 	}
+	command.SetErr(standardError)
 	flags.register(command.Flags())
 	return command
 }

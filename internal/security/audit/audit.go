@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"quorate/internal/platform/logqueue"
 	"quorate/internal/platform/scheduler"
 	"quorate/internal/service"
 )
@@ -44,6 +45,12 @@ const stallTimeout = 2 * time.Second
 // loginSyncTimeout is the wait of a login after which its sync counts as failed. libpq rounds the documented
 // connection timeout of 2 s down to as little as 1 s.
 const loginSyncTimeout = 750 * time.Millisecond
+
+// fallbackTimeout is the wait for Options.Handler to write a record that the file lacks.
+const fallbackTimeout = 100 * time.Millisecond
+
+// priorityContext keeps other lines from displacing audit records in the queue of Options.Handler.
+var priorityContext = logqueue.WithPriority(context.Background())
 
 // Options says where records go.
 type Options struct {
@@ -76,7 +83,7 @@ type Log struct {
 func Open(options Options) (_ *Log, err error) {
 	var target syncWriter
 	if options.Path != "" {
-		target, err = openForAppend(options.Path)
+		target, err = openOperatorFile(options.Path)
 	} else {
 		target = &rotatingFile{path: filepath.Join(options.DataDirectory, rotatingFileName), maxBytes: rotatingFileBytes}
 	}
@@ -104,10 +111,17 @@ func newLog(options Options, target syncWriter) *Log {
 	return log
 }
 
-// Close syncs and closes the file.
+// Close syncs and closes the file. It abandons a file that has stalled.
 func (l *Log) Close() error {
 	l.Sync()
-	return l.file.Close()
+	result := make(chan error, 1)
+	go func() { result <- l.file.Close() }()
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(stallTimeout):
+		return errWriteStalled
+	}
 }
 
 // Collectors returns the Prometheus collectors of l.
@@ -151,7 +165,10 @@ func (l *Log) RecordEvent(event Event, client service.Client, details ...any) {
 		l.failures.Inc()
 	}
 	if err != nil || l.options.Path == "" {
-		_ = l.options.Handler.Handle(context.Background(), record) // The file has the record, or its loss is counted.
+		_ = l.options.Handler.Handle(priorityContext, record) // The file has the record, or its loss is counted.
+	}
+	if err != nil {
+		logqueue.FlushHandler(l.options.Handler, fallbackTimeout)
 	}
 	switch {
 	case err != nil:
@@ -164,11 +181,12 @@ func (l *Log) RecordEvent(event Event, client service.Client, details ...any) {
 
 func (l *Log) reportFailedSync(unsynced []slog.Record) {
 	l.failures.Inc()
+	defer logqueue.FlushHandler(l.options.Handler, fallbackTimeout)
 	if l.options.Path == "" { // Handler has received every record.
 		return
 	}
 	for _, record := range unsynced {
-		_ = l.options.Handler.Handle(context.Background(), record) // The loss is counted.
+		_ = l.options.Handler.Handle(priorityContext, record) // The loss is counted.
 	}
 }
 

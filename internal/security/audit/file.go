@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -161,14 +162,24 @@ func (f *syncedFile) takeNextSync() *syncRound {
 }
 
 func openForAppend(path string) (*os.File, error) {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	// Without O_NONBLOCK, opening a FIFO waits for a reader.
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND|syscall.O_NONBLOCK, 0o600)
 	if err == nil {
 		_ = filesystem.OS{}.SyncDirectory(filepath.Dir(path)) // The directory of an existing file may be unreadable.
 	}
 	return file, err
 }
 
-// rotatingFile moves path to path+".1" when it has reached maxBytes. It creates path at the first write.
+// openOperatorFile fails for a wrong path. A FIFO without a reader is opened again at each write.
+func openOperatorFile(path string) (*rotatingFile, error) {
+	file, err := openForAppend(path)
+	if information, statError := os.Stat(path); errors.Is(err, syscall.ENXIO) && statError == nil && information.Mode().Type() == fs.ModeNamedPipe {
+		err = nil
+	}
+	return &rotatingFile{path: path, file: file}, err
+}
+
+// rotatingFile moves path to path+".1" when it has reached maxBytes, unless that is 0. It creates path at the first write.
 type rotatingFile struct {
 	path     string
 	maxBytes int64
@@ -185,7 +196,7 @@ func (f *rotatingFile) Write(record []byte) (int, error) {
 	if f.isClosed {
 		return 0, os.ErrClosed
 	}
-	if f.file != nil && f.sizeBytes >= f.maxBytes {
+	if f.file != nil && f.maxBytes > 0 && f.sizeBytes >= f.maxBytes {
 		err := errors.Join(f.file.Sync(), f.file.Close(), os.Rename(f.path, f.path+".1"))
 		if f.file = nil; err != nil {
 			return 0, err
@@ -197,9 +208,11 @@ func (f *rotatingFile) Write(record []byte) (int, error) {
 			return 0, err
 		}
 		f.file = file
-		if f.sizeBytes, err = file.Seek(0, io.SeekEnd); err != nil {
+		information, err := file.Stat()
+		if err != nil {
 			return 0, err
 		}
+		f.sizeBytes = information.Size()
 	}
 	byteCount, err := f.file.Write(record)
 	f.sizeBytes += int64(byteCount)
