@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"quorate/internal/harness/require"
+	"quorate/internal/query"
 	"quorate/internal/service"
 )
 
@@ -13,7 +14,7 @@ func TestKeepaliveMovesATransactionToTheNewLeader(t *testing.T) {
 	open.runSQL("INSERT INTO items (id) VALUES (5)")
 	followers[0].takeLeadership()
 	leader.executeSQL("CREATE TABLE later (a)")
-	_, err := open.Describe(t.Context(), "SELECT a FROM later") // Only a resumed transaction has that table.
+	_, err := open.Describe(t.Context(), &query.Statement{SQL: "SELECT a FROM later"}) // Only a resumed transaction has that table.
 	require.NoError(t, err)
 	require.NoError(t, open.commitWithoutKey())
 }

@@ -47,7 +47,24 @@ type Statement struct {
 	// Analysis, if it is known, describes SQL. It is not encoded.
 	Analysis Analysis
 	Counters Counters
+
+	// Settings is nil for DefaultDatabase. Otherwise SQL is one statement in PostgreSQL's dialect, as the client
+	// wrote it, and the fields below apply. Each parameter is then input for its type: TEXT is the type's text
+	// format, BLOB its binary format, and INTEGER or REAL a number to convert.
+	Settings *Settings
+	// ParameterTypes holds type OIDs. The type of a parameter is inferred if its element is 0 or missing.
+	// They are no part of the identity.
+	ParameterTypes []uint32
+	// SessionID identifies the client's connection in the cluster, or is 0 for a request without one. Its low
+	// 31 bits are the result of pg_backend_pid(). It is no part of the identity.
+	SessionID uint64
+	// Sequences holds the Effects.Sequences of the session's earlier requests, the most recent last, if SQL names
+	// currval or lastval. They are no part of the identity.
+	Sequences []SequenceValue
 }
+
+// IsPostgres reports whether s is for a PostgreSQL database.
+func (s *Statement) IsPostgres() bool { return s.Settings != nil }
 
 // Request is a list of statements. No other request interleaves with it, and all statements of a
 // read see one version of the database.
@@ -94,4 +111,9 @@ type Description struct {
 	Columns []Column
 	// SchemaVersion differs between two descriptions if the schema changed between them.
 	SchemaVersion uint64
+
+	// ParameterTypes holds the type OID of each parameter. Only a PostgreSQL database sets it and ReturnsRows.
+	ParameterTypes []uint32
+	// ReturnsRows is also set for a query without columns.
+	ReturnsRows bool
 }

@@ -72,13 +72,16 @@ func readAliasedString(reader *codec.Reader) string { return codec.AliasString(r
 // RemoveTranslations returns statements as they identify a request. It does not modify its argument.
 func RemoveTranslations(statements []Statement) []Statement {
 	if !slices.ContainsFunc(statements, func(statement Statement) bool {
-		return statement.Precondition != "" || statement.Source != "" || statement.HasOptions()
+		return statement.Precondition != "" || statement.Source != "" || statement.HasOptions() || statement.IsPostgres()
 	}) {
 		return statements
 	}
 	statements = slices.Clone(statements)
 	for index, statement := range statements {
 		statements[index] = Statement{SQL: cmp.Or(statement.Source, statement.SQL), DeniesSchemaChange: statement.DeniesSchemaChange}
+		if statement.IsPostgres() {
+			statements[index].Settings = statement.Settings.getIdentity()
+		}
 		if !statement.HasExtractedLiterals {
 			statements[index].Parameters, statements[index].Names = statement.Parameters, statement.Names
 		}
@@ -89,11 +92,15 @@ func RemoveTranslations(statements []Statement) []Statement {
 	return statements
 }
 
-// AppendStatement appends the encoding of statement. The options, Source, Precondition and DeniesSchemaChange each start
-// with an impossible name count before the real one, so a release that does not know them refuses the statement.
+// AppendStatement appends the encoding of statement. The fields of a PostgreSQL database, the options, Source,
+// Precondition and DeniesSchemaChange each start with an impossible name count before the real one, so a release that
+// does not know them refuses the statement.
 func AppendStatement(buffer []byte, statement *Statement) []byte {
 	buffer = codec.AppendString(buffer, statement.SQL)
 	buffer = AppendValues(buffer, statement.Parameters)
+	if statement.IsPostgres() {
+		buffer = appendPostgresFields(codec.AppendUint(buffer, uint64(len(statement.Parameters))+5), statement)
+	}
 	if statement.HasOptions() {
 		buffer = appendOptions(codec.AppendUint(buffer, uint64(len(statement.Parameters))+4), statement)
 	}
@@ -124,6 +131,11 @@ func ReadStatement(reader *codec.Reader, statement *Statement) {
 	statement.Source, statement.HasExtractedLiterals, statement.Precondition = "", false, ""
 	statement.EnforcesTypes, statement.HasCounters, statement.Counters, statement.Analysis = false, false, Counters{}, Analysis{}
 	statement.LockTimeout = 0
+	statement.Settings, statement.ParameterTypes, statement.SessionID, statement.Sequences = nil, statement.ParameterTypes[:0], 0, nil
+	if nameCount == uint64(len(statement.Parameters))+5 {
+		readPostgresFields(reader, statement)
+		nameCount = reader.ReadUint()
+	}
 	if nameCount == uint64(len(statement.Parameters))+4 {
 		readOptions(reader, statement)
 		nameCount = reader.ReadUint()

@@ -7,6 +7,17 @@ type Column struct {
 	DeclaredType string
 	// Table is the table that the column comes from. It is empty for an expression.
 	Table string
+
+	// TypeOID is set in every column of a PostgreSQL database, and the fields below apply only there.
+	// TypeModifier is -1 if the type has none.
+	TypeOID      uint32
+	TypeModifier int32
+	// ValueTypeOID, if not 0, is the built-in type whose stored form the values have instead of that of TypeOID.
+	// It is text for a type whose output needs the catalog, such as an enum.
+	ValueTypeOID uint32
+	// TableOID and AttributeNumber are 0 for an expression.
+	TableOID        uint32
+	AttributeNumber int16
 }
 
 // Outcome ends the result of one statement.
@@ -17,6 +28,12 @@ type Outcome struct {
 	Error *Error
 	// IsCommitFailure says that Error comes from the commit that followed the statement, such as a deferred foreign key's.
 	IsCommitFailure bool
+
+	// Tag is PostgreSQL's command tag without its numbers, such as INSERT or CREATE TABLE. The row count is that
+	// of the statement's rows if it has result columns, and otherwise RowsAffected. Only a PostgreSQL database sets
+	// Tag and Effects, which is nil if there are none.
+	Tag     string
+	Effects *Effects
 }
 
 // ResultWriter receives the results of a request. For each executed statement the calls are

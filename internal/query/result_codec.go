@@ -7,6 +7,9 @@ const (
 	recordColumns = iota + 1
 	recordRow
 	recordOutcome
+	// recordTypedColumns replaces recordColumns, and recordCompletion precedes recordOutcome, in a PostgreSQL database.
+	recordTypedColumns
+	recordCompletion
 )
 
 // Recorder is a ResultWriter that appends one record to Buffer for each call. Buffer may be cut
@@ -17,7 +20,11 @@ type Recorder struct {
 
 // BeginRows implements ResultWriter.
 func (r *Recorder) BeginRows(columns []Column) error {
-	r.Buffer = appendColumns(append(r.Buffer, recordColumns), columns)
+	if hasTypeOIDs(columns) {
+		r.Buffer = appendColumnTypes(appendColumns(append(r.Buffer, recordTypedColumns), columns), columns)
+	} else {
+		r.Buffer = appendColumns(append(r.Buffer, recordColumns), columns)
+	}
 	return nil
 }
 
@@ -32,6 +39,9 @@ const commitFailureMarker = -1
 
 // EndStatement implements ResultWriter.
 func (r *Recorder) EndStatement(outcome Outcome) error {
+	if outcome.Tag != "" || outcome.Effects != nil {
+		r.Buffer = appendCompletion(append(r.Buffer, recordCompletion), &outcome)
+	}
 	if outcome.IsCommitFailure {
 		outcome.RowsAffected = commitFailureMarker
 	}
@@ -45,11 +55,19 @@ func (r *Recorder) EndStatement(outcome Outcome) error {
 func Replay(records []byte, results ResultWriter) error {
 	reader := codec.NewReader(records)
 	var row []Value
+	var commandTag string
+	var effects *Effects
 	var err error
 	for reader.Len() > 0 && err == nil {
 		switch tag := reader.ReadUint(); tag {
-		case recordColumns:
-			if columns := readColumns(&reader); reader.Err() == nil {
+		case recordCompletion:
+			commandTag, effects = readCompletion(&reader)
+		case recordColumns, recordTypedColumns:
+			columns := readColumns(&reader)
+			if tag == recordTypedColumns {
+				readColumnTypes(&reader, columns)
+			}
+			if reader.Err() == nil {
 				row = make([]Value, 0, len(columns))
 				err = results.BeginRows(columns)
 			}
@@ -62,6 +80,7 @@ func Replay(records []byte, results ResultWriter) error {
 			if outcome.Error != nil && outcome.RowsAffected == commitFailureMarker {
 				outcome = Outcome{Error: outcome.Error, IsCommitFailure: true}
 			}
+			outcome.Tag, outcome.Effects, commandTag, effects = commandTag, effects, "", nil
 			if reader.Err() == nil {
 				err = results.EndStatement(outcome)
 			}
@@ -96,12 +115,22 @@ func ReadError(reader *codec.Reader) *Error {
 
 // AppendDescription appends the encoding of description.
 func AppendDescription(buffer []byte, description *Description) []byte {
-	return appendColumns(codec.AppendUint(buffer, description.SchemaVersion), description.Columns)
+	buffer = appendColumns(codec.AppendUint(buffer, description.SchemaVersion), description.Columns)
+	if description.ReturnsRows || len(description.ParameterTypes) > 0 || hasTypeOIDs(description.Columns) {
+		buffer = appendOIDs(appendColumnTypes(buffer, description.Columns), description.ParameterTypes)
+		buffer = codec.AppendBool(buffer, description.ReturnsRows)
+	}
+	return buffer
 }
 
-// ReadDescription decodes what AppendDescription appended.
+// ReadDescription decodes what AppendDescription appended, which must end the input of reader.
 func ReadDescription(reader *codec.Reader) *Description {
-	return &Description{SchemaVersion: reader.ReadUint(), Columns: readColumns(reader)}
+	description := &Description{SchemaVersion: reader.ReadUint(), Columns: readColumns(reader)}
+	if reader.Len() > 0 {
+		readColumnTypes(reader, description.Columns)
+		description.ParameterTypes, description.ReturnsRows = readOIDs(reader, nil), reader.ReadBool()
+	}
+	return description
 }
 
 func appendColumns(buffer []byte, columns []Column) []byte {

@@ -2,7 +2,11 @@ package query
 
 // EstimateBytes returns about the encoded size of the statement.
 func (s *Statement) EstimateBytes() int {
-	return 8 + len(s.SQL) + len(s.Precondition) + len(s.Source) + EstimateValueBytes(s.Parameters)
+	size := 8 + len(s.SQL) + len(s.Precondition) + len(s.Source) + EstimateValueBytes(s.Parameters)
+	if s.IsPostgres() {
+		size += 16 + len(s.Settings.encoded) + 5*len(s.ParameterTypes) + 15*len(s.Sequences)
+	}
+	return size
 }
 
 // EstimateValueBytes returns an upper bound of the encoded size of values.

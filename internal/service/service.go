@@ -21,15 +21,29 @@ type Database interface {
 	Query(ctx context.Context, request *query.Request, results query.ResultWriter) error
 	// Execute commits request and returns the log index at which it took effect. It may include reads.
 	Execute(ctx context.Context, request *query.Request, results query.ResultWriter) (uint64, error)
-	// Describe prepares one statement against the current schema without running it.
-	Describe(ctx context.Context, sql string) (*query.Description, error)
-	// Begin opens a strictly serializable interactive transaction, which outlives ctx.
+	// Describe prepares one statement against the current schema without running it. It ignores the
+	// values of the parameters.
+	Describe(ctx context.Context, statement *query.Statement) (*query.Description, error)
+	// Begin opens an interactive transaction, which outlives ctx.
 	Begin(ctx context.Context, options TransactionOptions) (Transaction, error)
 }
 
+// Isolation is the isolation level of a transaction. The constants travel between nodes and cannot change.
+type Isolation uint8
+
+// The isolation levels.
+const (
+	// IsolationSerializable is strict serializability.
+	IsolationSerializable Isolation = iota
+	// IsolationReadCommitted lets each statement see the transaction's own writes and every write that was
+	// acknowledged before the statement. It needs cluster version 6.
+	IsolationReadCommitted
+)
+
 // TransactionOptions are the parameters of Database.Begin.
 type TransactionOptions struct {
-	ReadOnly bool
+	Isolation Isolation
+	ReadOnly  bool
 	// ReportsLastInsertID makes Transaction.Run set query.Outcome.LastInsertID. The commit then validates it,
 	// and it is among the results that an idempotency key identifies.
 	ReportsLastInsertID bool
@@ -52,7 +66,7 @@ type Transaction interface {
 	// Run runs one statement, which may be SAVEPOINT, RELEASE or ROLLBACK TO.
 	Run(ctx context.Context, statement *query.Statement, results query.ResultWriter) error
 	// Describe is Database.Describe against the schema that the transaction sees.
-	Describe(ctx context.Context, sql string) (*query.Description, error)
+	Describe(ctx context.Context, statement *query.Statement) (*query.Description, error)
 	// Commit ends the transaction whatever it returns. idempotencyKey may be empty.
 	Commit(ctx context.Context, idempotencyKey string) error
 	// Rollback discards the transaction. It does nothing if the transaction has ended.

@@ -86,13 +86,13 @@ func (t *transaction) Run(ctx context.Context, statement *query.Statement, resul
 	})
 }
 
-func (t *transaction) Describe(ctx context.Context, sql string) (*query.Description, error) {
+func (t *transaction) Describe(ctx context.Context, statement *query.Statement) (*query.Description, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if err := t.checkOpenLocked(); err != nil {
 		return nil, err
 	}
-	return t.inner.Describe(ctx, sql)
+	return t.inner.Describe(ctx, statement)
 }
 
 func (t *transaction) Commit(ctx context.Context, idempotencyKey string) error {

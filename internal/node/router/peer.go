@@ -50,7 +50,7 @@ func (p Peer) Execute(ctx context.Context, request *query.Request, results query
 // analyzeStatements sets Statement.Analysis, which the encoding of a forwarded request omits.
 func analyzeStatements(statements []query.Statement) {
 	for index := range statements {
-		statements[index].Analysis = syntax.Analyze(statements[index].SQL)
+		statements[index].Analysis = syntax.GetAnalysis(&statements[index])
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 func requoteNames(request *query.Request, results query.ResultWriter) (*query.Request, query.ResultWriter) {
 	var statements []query.Statement
 	for index := range request.Statements {
-		if sql := syntax.GetAnalysis(&request.Statements[index]).RequotedSQL; sql != "" {
+		if sql := syntax.GetAnalysis(&request.Statements[index]).RequotedSQL; sql != "" && !request.Statements[index].IsPostgres() {
 			if statements == nil {
 				statements = slices.Clone(request.Statements)
 			}
@@ -33,7 +33,7 @@ func requoteStatement(statement *query.Statement, results query.ResultWriter) (*
 	if statement.EnforcesTypes {
 		sql = syntax.RequoteAllNames(statement.SQL)
 	}
-	if sql == "" || sql == statement.SQL {
+	if sql == "" || statement.IsPostgres() || sql == statement.SQL {
 		return statement, results
 	}
 	requoted := *statement

@@ -40,14 +40,14 @@ func (r *Router) Query(ctx context.Context, request *query.Request, results quer
 }
 
 // Describe implements service.Database.
-func (r *Router) Describe(ctx context.Context, sql string) (description *query.Description, err error) {
+func (r *Router) Describe(ctx context.Context, statement *query.Statement) (description *query.Description, err error) {
 	err = r.retryAttempt(ctx, func(_ *replicator.State, leader *forward.Client) (bool, error) {
 		isLocal, err := r.chooseReadNode(ctx, leader, false)
 		if isLocal {
-			description, err = r.Machine.Readers.Describe(ctx, sql)
+			description, err = r.Machine.Readers.Describe(ctx, statement.SQL)
 			err = r.ClassifyReadError(err)
 		} else if err == nil {
-			description, err = leader.Describe(ctx, sql)
+			description, err = leader.Describe(ctx, statement)
 		}
 		return true, err
 	})

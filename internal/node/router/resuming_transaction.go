@@ -79,11 +79,11 @@ func (t *resumingTransaction) Run(ctx context.Context, statement *query.Statemen
 	return err
 }
 
-func (t *resumingTransaction) Describe(ctx context.Context, sql string) (description *query.Description, err error) {
+func (t *resumingTransaction) Describe(ctx context.Context, statement *query.Statement) (description *query.Description, err error) {
 	t.lockForCall(ctx)
 	defer t.unlockAfterCall()
 	err = t.retryCallLocked(ctx, func() (_ bool, err error) {
-		description, err = t.current.Describe(ctx, sql)
+		description, err = t.current.Describe(ctx, statement)
 		return isUnavailable(err), err
 	})
 	return description, err

@@ -90,7 +90,7 @@ func (t *localTransaction) confirmLogin(ctx context.Context) error {
 	if digest == 0 || digest == service.AnonymousDigest || t.router.Replicator.State().CanExecute || hasWritesOrLocks(t) {
 		return nil
 	}
-	_, err := t.router.Describe(ctx, "SELECT 1") // Like any read, it waits for an election and may be forwarded.
+	_, err := t.router.Describe(ctx, &query.Statement{SQL: "SELECT 1"}) // Like any read, it waits for an election and may be forwarded.
 	if err != nil && ctx.Err() != nil {
 		return database.NewCanceledError(ctx.Err())
 	}
@@ -111,9 +111,9 @@ func (t *localTransaction) Run(ctx context.Context, statement *query.Statement, 
 }
 
 // Describe also keeps a transaction alive, which only the current leader can do.
-func (t *localTransaction) Describe(ctx context.Context, sql string) (*query.Description, error) {
+func (t *localTransaction) Describe(ctx context.Context, statement *query.Statement) (*query.Description, error) {
 	t.suspendIfOutdated(ctx)
-	return t.Transaction.Describe(ctx, sql)
+	return t.Transaction.Describe(ctx, statement.SQL)
 }
 
 func (t *localTransaction) Commit(ctx context.Context, idempotencyKey string) error {

@@ -25,7 +25,7 @@ type lockHolder struct {
 	isRolledBack atomic.Bool
 }
 
-func (h *lockHolder) Describe(context.Context, string) (*query.Description, error) {
+func (h *lockHolder) Describe(context.Context, *query.Statement) (*query.Description, error) {
 	return nil, h.describe()
 }
 func (h *lockHolder) GetLockContext() context.Context { return context.Background() }
@@ -45,7 +45,7 @@ func TestOriginRollsBackAnIdleHolderOfRowLocks(t *testing.T) {
 		holder := &lockHolder{describe: func() error { return nil }}
 		open := newResumingTransaction(r, service.TransactionOptions{}, holder)
 		for range 2 {
-			_, err := open.Describe(t.Context(), "")
+			_, err := open.Describe(t.Context(), &query.Statement{SQL: ""})
 			require.NoError(t, err)
 			if time.Sleep(59 * time.Second); holder.isRolledBack.Load() {
 				t.Fatal("the transaction was rolled back before its idle timeout")
@@ -76,7 +76,7 @@ func TestResumptionIsRefusedAfterALongLossOfContact(t *testing.T) {
 			r.ObserveCommit(1)
 			return errNoLeader
 		}
-		if _, err := open.Describe(t.Context(), ""); !errors.Is(err, errResumedTooLate) {
+		if _, err := open.Describe(t.Context(), &query.Statement{SQL: ""}); !errors.Is(err, errResumedTooLate) {
 			t.Errorf("error = %v, expected %v", err, errResumedTooLate)
 		}
 	})

@@ -39,7 +39,7 @@ func (g restoreGuard) checkRestored(ctx context.Context) error {
 	if g.getLocalSchemaVersion() != initialSchemaVersion {
 		return nil
 	}
-	description, err := g.Describe(ctx, "SELECT 1") // The local database may be behind.
+	description, err := g.Describe(ctx, &query.Statement{SQL: "SELECT 1"}) // The local database may be behind.
 	if err == nil && description.SchemaVersion == initialSchemaVersion {
 		return errAwaitsRestore
 	}

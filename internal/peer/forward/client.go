@@ -123,10 +123,10 @@ func (c *Client) Execute(ctx context.Context, request *query.Request, results qu
 }
 
 // Describe implements service.Database.
-func (c *Client) Describe(ctx context.Context, sql string) (*query.Description, error) {
+func (c *Client) Describe(ctx context.Context, statement *query.Statement) (*query.Description, error) {
 	call := newCall(&c.callPool, frameDescribe)
 	defer call.release()
-	call.buffer = append(call.buffer, sql...)
+	call.buffer = appendDescribed(call.buffer, statement)
 	if err := c.roundTrip(ctx, call, nil); err != nil {
 		return nil, err
 	}
@@ -146,6 +146,9 @@ func (c *Client) BeginResumable(ctx context.Context, options service.Transaction
 	call.buffer = codec.AppendUint(codec.AppendInt(call.buffer, int64(options.BlockingTimeout)), options.SchemaVersion)
 	if options.IsResumable {
 		call.buffer = codec.AppendInt(codec.AppendString(call.buffer, options.ResumedLog), int64(options.Age))
+		if options.Isolation != service.IsolationSerializable {
+			call.buffer = codec.AppendUint(call.buffer, uint64(options.Isolation))
+		}
 	}
 	err := c.roundTrip(ctx, call, nil)
 	transaction := &remoteTransaction{client: c, connection: call.connection, transactionID: call.callID}

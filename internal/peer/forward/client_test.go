@@ -42,8 +42,8 @@ func TestErrorsDescriptionsAndJSONArriveUnchanged(t *testing.T) {
 			t.Errorf("error %#v, expected %#v", err, errFake)
 		}
 	}
-	expected, _ := f.database.Describe(t.Context(), "SELECT 1")
-	if actual, err := f.Describe(t.Context(), "SELECT 1"); err != nil || !reflect.DeepEqual(actual, expected) {
+	expected, _ := f.database.Describe(t.Context(), &query.Statement{SQL: "SELECT 1"})
+	if actual, err := f.Describe(t.Context(), &query.Statement{SQL: "SELECT 1"}); err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("description %+v with error %v, expected %+v", actual, err, expected)
 	}
 	var response map[string]int

@@ -90,10 +90,10 @@ func (t *remoteTransaction) Run(ctx context.Context, statement *query.Statement,
 	return err
 }
 
-func (t *remoteTransaction) Describe(ctx context.Context, sql string) (*query.Description, error) {
+func (t *remoteTransaction) Describe(ctx context.Context, statement *query.Statement) (*query.Description, error) {
 	call := t.newCall(frameTransactionDescribe)
 	defer call.release()
-	call.buffer = append(call.buffer, sql...)
+	call.buffer = appendDescribed(call.buffer, statement)
 	if err := t.roundTrip(ctx, call, nil); err != nil {
 		return nil, err
 	}

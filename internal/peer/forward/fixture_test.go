@@ -82,8 +82,8 @@ func (d *fakeDatabase) Execute(ctx context.Context, request *query.Request, resu
 	return fakeLogIndex, d.Query(ctx, request, results)
 }
 
-func (d *fakeDatabase) Describe(_ context.Context, sql string) (*query.Description, error) {
-	return &query.Description{Columns: []query.Column{{Name: sql}}, SchemaVersion: 3}, nil
+func (d *fakeDatabase) Describe(_ context.Context, statement *query.Statement) (*query.Description, error) {
+	return &query.Description{Columns: []query.Column{{Name: statement.SQL}}, SchemaVersion: 3}, nil
 }
 
 func (d *fakeDatabase) Begin(ctx context.Context, options service.TransactionOptions) (service.Transaction, error) {

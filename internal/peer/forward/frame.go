@@ -36,11 +36,11 @@ type frameKind uint8
 const (
 	frameQuery               frameKind = iota + 1 // Request.
 	frameExecute                                  // Request.
-	frameDescribe                                 // SQL.
+	frameDescribe                                 // See appendDescribed.
 	frameCall                                     // Method, JSON.
 	frameBegin                                    // Options; for a resumable transaction also the resumed log.
 	frameTransactionRun                           // Transaction ID, statement.
-	frameTransactionDescribe                      // Transaction ID, SQL.
+	frameTransactionDescribe                      // Transaction ID; see appendDescribed.
 	frameCommit                                   // Transaction ID, idempotency key.
 	frameRollback                                 // Empty, or true to suspend; unanswered. The call ID is the transaction ID.
 	frameCancel                                   // Empty, unanswered.

@@ -22,7 +22,7 @@ func TestTransactionEndsExactlyOnce(t *testing.T) {
 	runWithSimulatedClock(t, func(t *testing.T) {
 		f := newFixture(t)
 		committed, discarded := f.beginTransaction(t), f.beginTransaction(t)
-		description, err := committed.Describe(t.Context(), "SELECT 1")
+		description, err := committed.Describe(t.Context(), &query.Statement{SQL: "SELECT 1"})
 		if err = errors.Join(err, runWithTimeout(committed, sqlStream), committed.Commit(t.Context(), "key")); err != nil {
 			t.Fatal(err)
 		}

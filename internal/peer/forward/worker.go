@@ -99,13 +99,13 @@ func (w *worker) runCall() error {
 	case frameQuery, frameExecute:
 		return w.runRequest()
 	case frameDescribe:
-		return w.returnDescription(w.server.database.Describe(w.ctx, string(w.arguments)))
+		return w.describeStatement(w.server.database)
 	case frameBegin:
 		return w.beginTransaction()
 	case frameTransactionRun:
 		return w.runStatement()
 	case frameTransactionDescribe:
-		return w.returnDescription(w.transaction.open.Describe(w.ctx, string(w.arguments)))
+		return w.describeStatement(w.transaction.open)
 	case frameCommit:
 		err := w.transaction.open.Commit(w.ctx, string(w.arguments))
 		w.transaction.open = nil
@@ -127,13 +127,6 @@ func (w *worker) runRequest() error {
 	return err
 }
 
-func (w *worker) returnDescription(description *query.Description, err error) error {
-	if err == nil {
-		w.returnValue = query.AppendDescription(w.returnValue, description)
-	}
-	return err
-}
-
 func (w *worker) beginTransaction() error {
 	reader := codec.NewReader(w.arguments)
 	options := service.TransactionOptions{
@@ -142,6 +135,9 @@ func (w *worker) beginTransaction() error {
 	}
 	if options.IsResumable = reader.Len() > 0; options.IsResumable {
 		options.ResumedLog, options.Age = reader.ReadString(), time.Duration(reader.ReadInt())
+	}
+	if reader.Len() > 0 {
+		options.Isolation = service.Isolation(reader.ReadUint())
 	}
 	if err := reader.Finish(); err != nil {
 		return newDecodingError(err)

@@ -24,7 +24,7 @@ func (e *exchange) describeStatement(source *sqlSource) *query.Error {
 			describe = e.stream.transaction.Describe
 		}
 		var err error
-		description, err = describe(e.ctx, sql)
+		description, err = describe(e.ctx, &query.Statement{SQL: sql})
 		if err != nil {
 			return convertError(err)
 		}

@@ -48,7 +48,7 @@ func (n *fakeNode) Execute(ctx context.Context, request *query.Request, results 
 	return 1, n.Query(ctx, request, results)
 }
 
-func (*fakeNode) Describe(context.Context, string) (*query.Description, error) {
+func (*fakeNode) Describe(context.Context, *query.Statement) (*query.Description, error) {
 	return &query.Description{}, nil
 }
 

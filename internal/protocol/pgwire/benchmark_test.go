@@ -52,7 +52,7 @@ func newConstantNode() *constantNode {
 	return node
 }
 
-func (n *constantNode) Describe(context.Context, string) (*query.Description, error) {
+func (n *constantNode) Describe(context.Context, *query.Statement) (*query.Description, error) {
 	return &n.description, nil
 }
 

@@ -96,7 +96,7 @@ type nodeDatabase struct {
 }
 
 func (d nodeDatabase) Describe(sql string) (*query.Description, error) {
-	return d.node.Describe(d.ctx, sql)
+	return d.node.Describe(d.ctx, &query.Statement{SQL: sql})
 }
 
 func (d nodeDatabase) Query(statement query.Statement, schemaVersion uint64, results query.ResultWriter) error {

@@ -17,6 +17,7 @@ import (
 	"quorate/internal/query"
 	"quorate/internal/service"
 	"quorate/internal/sql/sqltest"
+	sqltransaction "quorate/internal/sql/transaction"
 	"quorate/internal/sql/writer"
 	"quorate/internal/storage/pagestore"
 	"quorate/internal/storage/pagestoretest"
@@ -90,11 +91,11 @@ func (n *testNode) Execute(ctx context.Context, request *query.Request, results 
 	return 1, query.Replay(result.Records, results)
 }
 
-func (n *testNode) Describe(ctx context.Context, sql string) (*query.Description, error) {
+func (n *testNode) Describe(ctx context.Context, statement *query.Statement) (*query.Description, error) {
 	if err := n.recordCall(ctx, "Describe"); err != nil {
 		return nil, err
 	}
-	return n.leader.Describe(ctx, sql)
+	return n.leader.Describe(ctx, statement.SQL)
 }
 
 func (n *testNode) Begin(ctx context.Context, options service.TransactionOptions) (service.Transaction, error) {
@@ -124,9 +125,13 @@ func (n *testNode) GetCredential(name string) (service.Credential, bool) {
 }
 
 type testTransaction struct {
-	service.Transaction
+	*sqltransaction.Transaction
 	node      *testNode
 	recordEnd func()
+}
+
+func (t *testTransaction) Describe(ctx context.Context, statement *query.Statement) (*query.Description, error) {
+	return t.Transaction.Describe(ctx, statement.SQL)
 }
 
 func (t *testTransaction) Commit(ctx context.Context, idempotencyKey string) error {

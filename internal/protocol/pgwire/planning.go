@@ -119,10 +119,10 @@ type sessionDatabase struct{ *connection }
 func (d sessionDatabase) Describe(sql string) (*query.Description, error) {
 	defer d.startStatementTimer()()
 	if d.transaction.interactive == nil {
-		return d.server.node.Describe(d.ctx, sql)
+		return d.server.node.Describe(d.ctx, &query.Statement{SQL: sql})
 	}
 	d.bufferActiveCursor()
-	return d.transaction.interactive.Describe(d.ctx, sql)
+	return d.transaction.interactive.Describe(d.ctx, &query.Statement{SQL: sql})
 }
 
 // Query avoids the transaction if it can. The statements of a transaction must not depend on the

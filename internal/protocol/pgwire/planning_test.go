@@ -39,9 +39,9 @@ type migratingNode struct {
 	changeSchema func()
 }
 
-func (n migratingNode) Describe(ctx context.Context, sql string) (*query.Description, error) {
+func (n migratingNode) Describe(ctx context.Context, statement *query.Statement) (*query.Description, error) {
 	defer n.changeSchema()
-	return n.testNode.Describe(ctx, sql)
+	return n.testNode.Describe(ctx, statement)
 }
 
 func (n migratingNode) Query(ctx context.Context, request *query.Request, results query.ResultWriter) error {

@@ -106,9 +106,9 @@ type demotingNode struct {
 	isDemoted atomic.Bool
 }
 
-func (n *demotingNode) Describe(ctx context.Context, sql string) (*query.Description, error) {
+func (n *demotingNode) Describe(ctx context.Context, statement *query.Statement) (*query.Description, error) {
 	n.isDemoted.Store(true)
-	return n.testNode.Describe(ctx, sql)
+	return n.testNode.Describe(ctx, statement)
 }
 
 func (n *demotingNode) RequiresAuthentication() bool { return n.isDemoted.Load() }

@@ -110,7 +110,7 @@ func (c *connection) keepTransactionAlive() {
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(c.ctx), keepAliveTimeout)
 	defer cancel()
-	if _, err := c.transaction.interactive.Describe(ctx, "SELECT 1"); err != nil && ctx.Err() == nil && query.GetClass(err) != query.ClassOverloaded {
+	if _, err := c.transaction.interactive.Describe(ctx, &query.Statement{SQL: "SELECT 1"}); err != nil && ctx.Err() == nil && query.GetClass(err) != query.ClassOverloaded {
 		c.portals.unnamed.failCursor(err)
 		for _, named := range c.portals.byName {
 			named.failCursor(err)
