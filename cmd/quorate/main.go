@@ -56,10 +56,13 @@ func applyEnvironment(flags *pflag.FlagSet) error {
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
-	err := newRootCommand().ExecuteContext(ctx)
+	command, err := newRootCommand().ExecuteContextC(ctx)
 	stop()
 	if err != nil {
-		fmt.Fprintln(os.Stderr, "quorate:", err)
+		fmt.Fprintln(command.ErrOrStderr(), "quorate:", err)
+	}
+	standardError.Flush(exitFlushTimeout)
+	if err != nil {
 		os.Exit(1)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"regexp"
@@ -60,7 +61,7 @@ func (f *serveFlags) register(flags *pflag.FlagSet) {
 	flags.StringVar(&config.Addresses.Postgres, "advertise-postgres-addr", "", "address at which clients reach --postgres-addr")
 	flags.StringSliceVar(&config.Join, "join", nil, "comma-separated peer addresses of the cluster")
 	flags.IntVar(&config.BootstrapExpect, "bootstrap-expect", 0,
-		"for disposable clusters: create one whenever this many nodes, all of --join, are empty")
+		"for disposable clusters on loopback addresses: create one whenever this many nodes, all of --join, are empty")
 	flags.StringSliceVar(&config.DiscardedClusterIDs, "discard-cluster", nil, "`IDS` of lost clusters that an empty one of the same name may replace")
 	flags.BoolVar(&config.AcceptDataLoss, "accept-data-loss", false, "start a standalone node whose log is damaged or was rolled back")
 
@@ -191,16 +192,16 @@ func (f *serveFlags) resolveLogger() error {
 	if err := level.UnmarshalText([]byte(f.logLevel)); err != nil {
 		return fmt.Errorf("--log-level: %w", err)
 	}
-	var handler slog.Handler
+	var newFormatter func(io.Writer) slog.Handler
 	switch options := (&slog.HandlerOptions{Level: level}); f.logFormat {
 	case "text":
-		handler = slog.NewTextHandler(os.Stderr, options)
+		newFormatter = func(output io.Writer) slog.Handler { return slog.NewTextHandler(output, options) }
 	case "json":
-		handler = slog.NewJSONHandler(os.Stderr, options)
+		newFormatter = func(output io.Writer) slog.Handler { return slog.NewJSONHandler(output, options) }
 	default:
 		return fmt.Errorf("--log-format %q is not text or json", f.logFormat)
 	}
-	f.config.Node.Logger = slog.New(handler).With("node", f.nodeID)
+	f.config.Node.Logger = slog.New(standardError.NewHandler(newFormatter)).With("node", f.nodeID)
 	slog.SetDefault(f.config.Node.Logger)
 	return nil
 }

@@ -119,6 +119,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} cannot write its audit log."
+      - alert: QuorateLogLinesDropped
+        expr: increase(quorate_log_lines_dropped_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} drops log lines, because its standard error is blocked, full or closed."
       - alert: QuorateStalled
         expr: max_over_time(quorate_stalled[1m]) == 1
         for: 2m

@@ -10,6 +10,7 @@ import (
 	"quorate/api"
 	"quorate/internal/consensus/raft"
 	"quorate/internal/platform/descriptor"
+	"quorate/internal/platform/logqueue"
 	"quorate/internal/platform/memory"
 )
 
@@ -84,6 +85,7 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 		{"peer_sent_bytes_total", counter, float64(network.SentBytes), "Bytes of consensus messages sent."},
 		{"peer_received_bytes_total", counter, float64(network.ReceivedBytes), "Bytes of consensus messages received."},
 		{"peer_dial_failures_total", counter, float64(network.DialFailures), "Failed attempts to open a consensus connection."},
+		{"log_lines_dropped_total", counter, float64(logqueue.CountDroppedLines(c.node.config.Logger.Handler())), "Lines that standard error did not accept."},
 		{"peer_refused_connections_total", counter, float64(network.RefusedConnections), "Peer connections that failed the handshake."},
 	} {
 		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc(metric.name, metric.help, nil, nil), metric.kind, metric.value)
