@@ -13,6 +13,7 @@ const ClusterIDHeader = "X-Quorate-Cluster-Id"
 const ClusterNameHeader = "X-Quorate-Cluster-Name"
 
 // WrongClusterMessage starts the refusal of a request whose ClusterIDHeader names another cluster.
+// Clients test for ReasonWrongCluster instead, except those of release 0.5.0.
 const WrongClusterMessage = "not executed: this node is not a member of the cluster"
 
 // LogIndexHeader accompanies a backup file. Its value is the log index whose state the file holds.

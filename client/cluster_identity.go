@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"strings"
 
 	"quorate/api"
 )
@@ -67,7 +66,7 @@ func (c *Client) sendAttempt(ctx context.Context, node *endpoint, call *call) *E
 	}
 	known := c.cluster.Load()
 	failure := c.sendWatchedRequest(ctx, node, call)
-	if failure == nil || !node.isListed || !strings.HasPrefix(failure.Message, api.WrongClusterMessage) {
+	if failure == nil || !node.isListed || failure.Reason != api.ReasonWrongCluster {
 		return failure
 	}
 	// quorate recover and a new bootstrap change the ID and keep the name.

@@ -31,7 +31,7 @@ func startReusedAddress(t *testing.T) *reusedAddress {
 	address.Server = httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		switch status, id := address.status.Load(), request.Header.Get(api.ClusterIDHeader); {
 		case id != "" && id != status.ClusterID:
-			answerWith(503, `{"error_v2":{"message":"not executed: this node is not a member of the cluster 1","class":"unavailable"}}`)(response, request)
+			answerWith(503, `{"error_v2":{"message":"not executed: this node is not a member of the cluster 1","class":"unavailable","reason":"wrong_cluster"}}`)(response, request)
 		case !status.Ready && request.URL.Path != "/livez":
 			answerWith(503, `{"error_v2":{"message":"not executed: no leader","class":"unavailable"}}`)(response, request)
 		case request.Method == http.MethodGet:

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"quorate/api"
-	"quorate/internal/query"
 )
 
 // commitLifetime is how long an observed commit index is reused. An older index is as safe, but
@@ -42,7 +41,7 @@ func (c *Client) sendTrackedAttempt(ctx context.Context, node *endpoint, call *c
 	startTime := time.Now()
 	failure := c.sendAttempt(ctx, node, call)
 	// A restore has outdated the observed commit. No attempt has run, so the next one can have a newer mark.
-	if failure != nil && retrySinceIndex == 0 && query.IsLateRetry(failure) && time.Since(startTime) < commitLifetime {
+	if failure != nil && retrySinceIndex == 0 && failure.Reason == api.ReasonLateRetry && time.Since(startTime) < commitLifetime {
 		c.lastCommit.CompareAndSwap(commit, &observedCommit{})
 		failure = newError(ClassUnavailable, "not executed: the idempotency keys since log index %d are no longer retained", sinceIndex)
 	}

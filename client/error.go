@@ -29,6 +29,8 @@ type Error struct {
 	Message string
 	// SQLiteCode is SQLite's extended result code, or 0 for an error from outside SQLite.
 	SQLiteCode int
+	// Reason is empty, or one of the Reason constants of package api.
+	Reason string
 	// IdempotencyKey and RetrySinceIndex identify a write whose outcome is unknown. Sending the
 	// same request with both values resolves the outcome without running it twice.
 	IdempotencyKey  string
@@ -78,6 +80,7 @@ func (e *Error) isTransient() bool { return e.isNodeFailure() || e.Class == Clas
 type errorDocument struct {
 	Message string     `json:"message"`
 	Class   ErrorClass `json:"class"`
+	Reason  string     `json:"reason"`
 	SQLite  struct {
 		ExtendedCode int `json:"extended_code"`
 	} `json:"sqlite"`
@@ -87,5 +90,5 @@ func (d *errorDocument) convertToError() *Error {
 	if d.Class == "" {
 		return newError(ClassOutcomeUnknown, "error without a class: %s", d.Message)
 	}
-	return &Error{Class: d.Class, Message: d.Message, SQLiteCode: d.SQLite.ExtendedCode}
+	return &Error{Class: d.Class, Message: d.Message, SQLiteCode: d.SQLite.ExtendedCode, Reason: d.Reason}
 }

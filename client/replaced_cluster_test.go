@@ -22,7 +22,7 @@ func startReplacedCluster(t *testing.T, nextID string) (_ *Client, writeCount *a
 		}
 		switch id := request.Header.Get(api.ClusterIDHeader); {
 		case id != "" && id != status.ClusterID:
-			answerWith(503, `{"error_v2":{"message":"not executed: this node is not a member of the cluster 1","class":"unavailable"}}`)(response, request)
+			answerWith(503, `{"error_v2":{"message":"not executed: this node is not a member of the cluster 1","class":"unavailable","reason":"wrong_cluster"}}`)(response, request)
 		case request.Method == http.MethodGet:
 			_ = json.NewEncoder(response).Encode(status)
 		case writeCount.Add(1) == 1:

@@ -34,6 +34,9 @@ const clusterVersion050 = changeset.Format050
 // UsesRelease050 reports whether every member supports the messages and records that release 0.5.0 added.
 func (n *Node) UsesRelease050() bool { return n.machine.GetClusterVersion() >= clusterVersion050 }
 
+// UsesRelease060 reports whether every member supports the messages and records that release 0.6.0 added.
+func (n *Node) UsesRelease060() bool { return n.machine.GetClusterVersion() >= changeset.Format060 }
+
 // supportsStatementOptions reports whether leader runs release 0.4.0 or later. The cluster version alone
 // would leave column types unenforced in the first second of a new cluster.
 func (n *Node) supportsStatementOptions(ctx context.Context, leader *forward.Client) (bool, error) {

@@ -36,6 +36,46 @@ type Error struct {
 	// SQLiteCode is SQLite's extended result code, or 0 for an error from outside SQLite.
 	SQLiteCode int
 	Message    string
+	// Reason identifies a failure that code must tell apart from the others of its class.
+	Reason Reason
+	// Code, Hint and Details are PostgreSQL's fields of an error. Release 0.5.0 cannot decode them, so only a
+	// request that it cannot send, such as one for a PostgreSQL database, may fail with them.
+	Code Code
+	Hint string
+	Details
+}
+
+// Code is a five-character SQLSTATE. Package sqlstate has the constants.
+type Code string
+
+// Details holds the optional fields of PostgreSQL's ErrorResponse.
+type Details struct {
+	Detail string
+	// Context lists the active functions and statements, or the line of a COPY.
+	Context string
+	// Position is the 1-based index of a character in the statement's text, or 0.
+	Position int
+	// These name the object that the error concerns.
+	SchemaName, TableName, ColumnName, DataTypeName, ConstraintName string
+	// Routine is set only where drivers test it to recognize an error.
+	Routine string
+}
+
+// NewSQLError returns the failure of a statement of a PostgreSQL database.
+func NewSQLError(code Code, format string, arguments ...any) *Error {
+	return &Error{Class: ClassSQL, Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// WithHint sets the hint and returns e, which must not be shared yet.
+func (e *Error) WithHint(hint string) *Error {
+	e.Hint = hint
+	return e
+}
+
+// WithDetail sets the formatted detail and returns e, which must not be shared yet.
+func (e *Error) WithDetail(format string, arguments ...any) *Error {
+	e.Detail = fmt.Sprintf(format, arguments...)
+	return e
 }
 
 // NewError returns an error of the given class with a formatted message.
@@ -53,4 +93,9 @@ func GetClass(err error) Class {
 		return queryError.Class
 	}
 	return ClassOutcomeUnknown
+}
+
+// IsRetryable reports whether c describes only one attempt, which the client is expected to repeat.
+func (c Class) IsRetryable() bool {
+	return c == ClassConflict || c == ClassUnavailable || c == ClassOverloaded || c == ClassCanceled
 }

@@ -94,25 +94,6 @@ func Replay(records []byte, results ResultWriter) error {
 	return reader.Err()
 }
 
-// AppendError appends the encoding of queryError, which may be nil.
-func AppendError(buffer []byte, queryError *Error) []byte {
-	buffer = codec.AppendBool(buffer, queryError != nil)
-	if queryError == nil {
-		return buffer
-	}
-	buffer = codec.AppendUint(buffer, uint64(queryError.Class))
-	buffer = codec.AppendInt(buffer, int64(queryError.SQLiteCode))
-	return codec.AppendString(buffer, queryError.Message)
-}
-
-// ReadError decodes what AppendError appended.
-func ReadError(reader *codec.Reader) *Error {
-	if !reader.ReadBool() {
-		return nil
-	}
-	return &Error{Class: Class(reader.ReadUint()), SQLiteCode: int(reader.ReadInt()), Message: reader.ReadString()}
-}
-
 // AppendDescription appends the encoding of description.
 func AppendDescription(buffer []byte, description *Description) []byte {
 	buffer = appendColumns(codec.AppendUint(buffer, description.SchemaVersion), description.Columns)

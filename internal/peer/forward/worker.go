@@ -74,7 +74,7 @@ func appendResponse(buffer []byte, failure *query.Error, returnValue, records []
 	return append(codec.AppendBytes(query.AppendError(buffer, failure), returnValue), records...)
 }
 
-// convertError keeps the whole message of err, and the class and code of a *query.Error that it
+// convertError keeps the whole message of err, and the other fields of a *query.Error that it
 // wraps. The message is copied because it may alias the request.
 func (w *worker) convertError(err error) *query.Error {
 	if err == nil {
@@ -82,7 +82,9 @@ func (w *worker) convertError(err error) *query.Error {
 	}
 	converted := query.NewError(w.kind.classifyFailure(true, w.ctx.Err() != nil), "%v", err)
 	if cause, found := errors.AsType[*query.Error](err); found {
-		converted.Class, converted.SQLiteCode = cause.Class, cause.SQLiteCode
+		message := converted.Message
+		*converted = *cause
+		converted.Message = message
 	}
 	if converted.Class == query.ClassCanceled && w.server.ctx.Err() != nil {
 		// The server is stopping. The client canceled nothing, and may retry.

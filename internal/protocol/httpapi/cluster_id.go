@@ -7,6 +7,7 @@ import (
 
 	"quorate/api"
 	"quorate/internal/platform/codec"
+	"quorate/internal/query"
 )
 
 // checkClusterID refuses a request that is meant for another cluster. A client can hold the address of a
@@ -17,7 +18,7 @@ func (s *Server) checkClusterID(request *fasthttp.RequestCtx) error {
 		return nil
 	}
 	if s.loadClusterIdentity().id != expected {
-		return newFailure(kindUnavailable, "%s %.100q", api.WrongClusterMessage, expected)
+		return query.NewError(query.ClassUnavailable, "%s %.100q", api.WrongClusterMessage, expected).WithReason(query.ReasonWrongCluster)
 	}
 	return nil
 }

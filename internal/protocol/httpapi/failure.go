@@ -80,6 +80,10 @@ func (f *failure) appendFields(buffer []byte, parameters *urlParameters) []byte 
 	buffer = append(appendKey(buffer, "error_v2"), '{')
 	buffer = jsontext.AppendString(appendKey(buffer, "message"), f.message)
 	buffer = jsontext.AppendString(appendKey(buffer, "class"), f.class)
+	if cause, found := errors.AsType[*query.Error](f.cause); found {
+		buffer = appendText(buffer, "reason", cause.Reason.String())
+		buffer = appendText(appendText(buffer, "sqlstate", string(cause.Code)), "hint", cause.Hint)
+	}
 	if f.sqliteCode != 0 {
 		buffer = append(appendKey(buffer, "sqlite"), '{')
 		buffer = appendCount(buffer, "code", int64(f.sqliteCode&0xff))
@@ -94,6 +98,14 @@ func appendKey(buffer []byte, key string) []byte {
 		buffer = append(buffer, ',')
 	}
 	return append(append(append(buffer, '"'), key...), '"', ':')
+}
+
+// appendText appends a string member unless it is empty.
+func appendText(buffer []byte, key, text string) []byte {
+	if text == "" {
+		return buffer
+	}
+	return jsontext.AppendString(appendKey(buffer, key), text)
 }
 
 // appendCount appends an integer member unless it is zero.

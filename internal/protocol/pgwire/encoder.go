@@ -15,7 +15,8 @@ import (
 
 // errColumnsChanged makes a driver prepare its statement again.
 var errColumnsChanged = &sqlstate.Error{
-	Code: sqlstate.FeatureNotSupported, Message: "cached plan must not change result type", Routine: "RevalidateCachedQuery",
+	Code: sqlstate.FeatureNotSupported, Message: "cached plan must not change result type",
+	Details: query.Details{Routine: "RevalidateCachedQuery"},
 }
 
 // field is the encoding of one result column.

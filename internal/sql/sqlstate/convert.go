@@ -65,7 +65,11 @@ func ConvertError(err error) *Error {
 	if converted, found := errors.AsType[*Error](err); found {
 		return converted
 	}
-	if queryError, found := errors.AsType[*query.Error](err); found && queryError.Class == query.ClassSQL {
+	queryError, found := errors.AsType[*query.Error](err)
+	if found && queryError.Code != "" {
+		return &Error{Code: queryError.Code, Message: err.Error(), Hint: queryError.Hint, Details: queryError.Details}
+	}
+	if found && queryError.Class == query.ClassSQL {
 		if decoded := decodeFunctionError(queryError); decoded != nil {
 			return decoded
 		}

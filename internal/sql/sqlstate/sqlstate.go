@@ -2,10 +2,14 @@
 // and of SQLite to SQLSTATE codes.
 package sqlstate
 
-import "fmt"
+import (
+	"fmt"
+
+	"quorate/internal/query"
+)
 
 // Code is a five-character SQLSTATE.
-type Code string
+type Code = query.Code
 
 // The codes that tell a client whether its transaction took effect.
 const (
@@ -92,8 +96,7 @@ type Error struct {
 	Code    Code
 	Message string
 	Hint    string
-	// Routine is set only where drivers test it to recognize an error.
-	Routine string
+	query.Details
 	// IsFatal means that the server closes the connection after it has sent the error.
 	IsFatal bool
 }

@@ -20,6 +20,9 @@ const FirstFormat = 2
 // that every member runs at least release 0.4.0, the prerelease 046bd49 and release 0.5.0, respectively.
 const Format050 = 5
 
+// Format060 is the cluster version of release 0.6.0.
+const Format060 = 6
+
 // ErrUnknownFormat is wrapped by the error for an entry whose format this build cannot read.
 var ErrUnknownFormat = errors.New("unknown entry format")
 

@@ -3,4 +3,4 @@
 package changeset
 
 // LatestFormat is the newest format that this build reads and writes.
-const LatestFormat = Format050
+const LatestFormat = Format060

@@ -3,4 +3,4 @@
 package changeset
 
 // LatestFormat makes this build stand for the next release in the test of rolling upgrades.
-const LatestFormat = Format050 + 1
+const LatestFormat = Format060 + 1

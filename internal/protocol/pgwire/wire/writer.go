@@ -63,17 +63,23 @@ func AppendReadyForQuery(buffer []byte, transactionStatus byte) []byte {
 
 // AppendError appends an ErrorResponse.
 func AppendError(buffer []byte, err *sqlstate.Error) []byte {
-	const maxMessageBytes = 4 << 10
 	severity := "ERROR"
 	if err.IsFatal {
 		severity = "FATAL"
 	}
-	// RAISE can put stored text in a message, where a NUL would start another field.
-	message := strings.ReplaceAll(err.Message[:min(len(err.Message), maxMessageBytes)], "\x00", "\uFFFD")
 	return AppendMessage(buffer, &pgproto3.ErrorResponse{
 		Severity: severity, SeverityUnlocalized: severity, Code: string(err.Code),
-		Message: strings.ToValidUTF8(message, "\uFFFD"), Hint: err.Hint, Routine: err.Routine,
+		Message: sanitizeField(err.Message), Detail: sanitizeField(err.Detail), Hint: sanitizeField(err.Hint),
+		Where: sanitizeField(err.Context), Position: int32(err.Position), Routine: err.Routine,
+		SchemaName: err.SchemaName, TableName: err.TableName, ColumnName: err.ColumnName,
+		DataTypeName: err.DataTypeName, ConstraintName: err.ConstraintName,
 	})
+}
+
+// sanitizeField bounds a field that can hold stored text, in which a NUL would start another field.
+func sanitizeField(text string) string {
+	const maxFieldBytes = 4 << 10
+	return strings.ToValidUTF8(strings.ReplaceAll(text[:min(len(text), maxFieldBytes)], "\x00", "\uFFFD"), "\uFFFD")
 }
 
 // AppendWarning appends a NoticeResponse.
