@@ -106,7 +106,7 @@ func (r *Relation) GetSource() string {
 	case r.SystemSource != "":
 		return r.SystemSource
 	case r.Kind == KindSequence:
-		return "(SELECT last_value AS c1, reserved_count AS c2, is_called AS c3 FROM " + SequenceTableName +
+		return "(SELECT last_value AS c1, 0 AS c2, is_called AS c3 FROM " + SequenceTableName +
 			" WHERE storage = " + strconv.FormatUint(uint64(r.Storage), 10) + ")"
 	}
 	return GetStorageName(r.Storage)

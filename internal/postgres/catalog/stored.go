@@ -12,15 +12,15 @@ import (
 const (
 	// TableName has one row for the catalog, one for each database and one for each object. See Row.
 	TableName = StoragePrefix + "catalog"
-	// SequenceTableName has the state of each sequence. The next reserved_count values after last_value may
-	// also have been returned to clients.
+	// SequenceTableName has the state of each sequence. The values up to reserved_value may also have been
+	// returned to clients.
 	SequenceTableName = StoragePrefix + "sequences"
 
 	// CreateTablesSQL creates both tables.
 	CreateTablesSQL = "CREATE TABLE " + TableName + ` (database INTEGER NOT NULL, oid INTEGER NOT NULL, version INTEGER NOT NULL,
 kind TEXT NOT NULL, definition TEXT NOT NULL, UNIQUE (database, oid));
 CREATE TABLE ` + SequenceTableName + ` (storage INTEGER PRIMARY KEY, last_value INTEGER NOT NULL, is_called INTEGER NOT NULL,
-reserved_count INTEGER NOT NULL)`
+reserved_value INTEGER NOT NULL)`
 )
 
 // formatVersion covers the definitions, both tables and the stored forms of values.
