@@ -1,0 +1,193 @@
+package builtin
+
+import (
+	_ "embed" // For signatures.tsv.
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"quorate/internal/postgres/types"
+)
+
+// signatureTable holds facts from the catalog of PostgreSQL 18. Stored schemas name these OIDs, and PostgreSQL
+// renumbers those above 10,000 between releases, so a line must never change.
+//
+//go:generate psql -Xq -f signatures.sql -o signatures.tsv
+//go:embed signatures.tsv
+var signatureTable string
+
+type table struct {
+	functionsByOID  [types.FirstUserOID]*Function
+	functions       []*Function
+	functionsByName map[string][]*Function
+	operators       []*Operator
+	operatorsByName map[string][]*Operator
+	casts           []*Cast
+	castsByTypes    map[[2]types.OID]*Cast
+}
+
+// The table is built on its first use, so that a program without a PostgreSQL database does not pay for it.
+var (
+	sharedTable *table
+	tableOnce   sync.Once
+	extensions  []func(*table)
+)
+
+func getTable() *table {
+	tableOnce.Do(func() {
+		t := parseTable()
+		t.implementAll()
+		for _, extend := range extensions {
+			extend(t)
+		}
+		sharedTable = t
+	})
+	return sharedTable
+}
+
+// Implement supplies a scalar function that needs the catalog or the session. pattern is a name, for all of its
+// overloads, or a signature such as "setval(regclass,int8)". Only an init function may call it.
+func Implement(pattern string, scalar Scalar) {
+	addExtension(func(t *table) { t.addScalar(pattern, scalar) })
+}
+
+// ImplementRows is Implement for a set-returning function.
+func ImplementRows(pattern string, openRows func(c *Call, arguments []Value) (RowSource, error)) {
+	addExtension(func(t *table) { t.addRows(pattern, openRows) })
+}
+
+func addExtension(extend func(*table)) {
+	if sharedTable != nil { // Another package's initialization has used the table.
+		extend(sharedTable)
+	}
+	extensions = append(extensions, extend)
+}
+
+// FindFunctions returns the overloads of a function of pg_catalog. The caller must not change the slice.
+func FindFunctions(name string) []*Function { return getTable().functionsByName[name] }
+
+// FindFunction returns the function with the given OID, or nil.
+func FindFunction(oid types.OID) *Function {
+	if oid >= types.FirstUserOID {
+		return nil
+	}
+	return getTable().functionsByOID[oid]
+}
+
+// FindOperators returns the overloads of an operator. The caller must not change the slice.
+func FindOperators(name string) []*Operator { return getTable().operatorsByName[name] }
+
+// FindCast returns the row of pg_cast for two different types, or nil. As in PostgreSQL, casts to and from string
+// types, and between arrays, exist without one.
+func FindCast(source, target *types.Type) *Cast {
+	return getTable().castsByTypes[[2]types.OID{source.OID, target.OID}]
+}
+
+// ListFunctions returns the functions of pg_catalog in the order of their OIDs.
+func ListFunctions() []*Function { return getTable().functions }
+
+// ListOperators returns the operators in the order of their OIDs.
+func ListOperators() []*Operator { return getTable().operators }
+
+// ListCasts returns the casts in the order of their OIDs.
+func ListCasts() []*Cast { return getTable().casts }
+
+func parseOID(text string) types.OID {
+	oid, err := strconv.ParseUint(text, 10, 32)
+	if err != nil {
+		panic(fmt.Sprintf("signatures.tsv: %v", err))
+	}
+	return types.OID(oid)
+}
+
+func parseType(text string) *types.Type { return types.FindByOID(parseOID(text)) }
+
+func parseTable() *table {
+	t := &table{functionsByName: map[string][]*Function{}, operatorsByName: map[string][]*Operator{}, castsByTypes: map[[2]types.OID]*Cast{}}
+	for line := range strings.Lines(signatureTable) {
+		switch fields := strings.Split(strings.TrimSuffix(line, "\n"), "\t"); fields[0] {
+		case "F":
+			f := parseFunction(fields[1:])
+			t.functionsByOID[f.OID], t.functions = f, append(t.functions, f)
+			t.functionsByName[f.Name] = append(t.functionsByName[f.Name], f)
+		case "O":
+			o := &Operator{OID: parseOID(fields[1]), Name: fields[2], Left: parseType(fields[3]), Right: parseType(fields[4]), Result: parseType(fields[5]),
+				Function: t.functionsByOID[parseOID(fields[6])], Commutator: parseOID(fields[7]), Negator: parseOID(fields[8])}
+			t.operators, t.operatorsByName[o.Name] = append(t.operators, o), append(t.operatorsByName[o.Name], o)
+		case "C":
+			c := &Cast{OID: parseOID(fields[1]), Source: parseType(fields[2]), Target: parseType(fields[3]),
+				Function: t.functionsByOID[parseOID(fields[4])], Context: CastContext(fields[5][0]), UsesText: fields[6] == "i"}
+			if c.Source != c.Target { // The others apply a modifier.
+				t.casts, t.castsByTypes[[2]types.OID{c.Source.OID, c.Target.OID}] = append(t.casts, c), c
+			}
+		}
+	}
+	return t
+}
+
+func parseFunction(fields []string) *Function {
+	f := &Function{OID: parseOID(fields[0]), Name: fields[1], Volatility: Volatility(fields[3][0]), IsStrict: fields[4] == "t",
+		Result: parseType(fields[6]), Variadic: parseType(fields[8]), ArgumentNames: strings.Fields(fields[9])}
+	switch {
+	case fields[2] == "w":
+		f.Kind = KindWindow
+	case fields[12] == "n":
+		f.Kind = KindAggregate
+	case fields[12] != "":
+		f.Kind = KindOrderedSet
+	case fields[5] == "t":
+		f.Kind = KindSetReturning
+	}
+	for oid := range strings.FieldsSeq(fields[7]) {
+		argumentType := parseType(oid)
+		f.ArgumentTypes = append(f.ArgumentTypes, argumentType)
+		f.NeedsTypes = f.NeedsTypes || argumentType.Kind == types.KindPseudo && argumentType != types.Cstring
+	}
+	for column := range strings.FieldsSeq(fields[10]) {
+		name, oid, _ := strings.Cut(column, ":")
+		f.Columns = append(f.Columns, types.Field{Name: name, Type: parseType(oid), Modifier: types.NoModifier})
+	}
+	if fields[11] != "" {
+		for constant := range strings.SplitSeq(fields[11], ", ") {
+			text, _, _ := strings.Cut(constant, "::")
+			f.Defaults = append(f.Defaults, strings.Trim(text, "'"))
+		}
+	}
+	return f
+}
+
+// matchFunctions returns the functions that patterns name. They are separated by spaces, and each must match.
+func (t *table) matchFunctions(patterns string) (matches []*Function) {
+	for pattern := range strings.FieldsSeq(patterns) {
+		name, signature, hasSignature := strings.Cut(strings.TrimSuffix(pattern, ")"), "(")
+		typeNames, previousCount := strings.FieldsFunc(signature, func(separator rune) bool { return separator == ',' }), len(matches)
+		for _, f := range t.functionsByName[name] {
+			if !hasSignature || slices.EqualFunc(f.ArgumentTypes, typeNames, func(t *types.Type, name string) bool { return t.Name == name }) {
+				matches = append(matches, f)
+			}
+		}
+		if len(matches) == previousCount {
+			panic(fmt.Sprintf("no built-in function matches %q", pattern))
+		}
+	}
+	return matches
+}
+
+func (t *table) addScalar(patterns string, scalar Scalar) {
+	for _, f := range t.matchFunctions(patterns) {
+		f.Scalar = scalar
+	}
+}
+
+func (t *table) addRows(patterns string, openRows func(c *Call, arguments []Value) (RowSource, error)) {
+	for _, f := range t.matchFunctions(patterns) {
+		f.OpenRows = openRows
+	}
+}
+
+func (t *table) implementAll() {
+	t.addHelpers()
+	t.addIntegerFunctions()
+}

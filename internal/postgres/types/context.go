@@ -1,0 +1,76 @@
+package types
+
+import (
+	"quorate/internal/query"
+	"quorate/internal/sql/sqlstate"
+)
+
+// IntervalStyle is the setting of that name.
+type IntervalStyle uint8
+
+// The output formats of an interval.
+const (
+	IntervalPostgres IntervalStyle = iota
+	IntervalISO8601
+	IntervalSQLStandard
+	IntervalPostgresVerbose
+)
+
+// DateOrder is the part of the setting DateStyle that orders the fields of an ambiguous date. Output is always ISO.
+type DateOrder uint8
+
+// The orders of month, day and year.
+const (
+	OrderMDY DateOrder = iota
+	OrderDMY
+	OrderYMD
+)
+
+// Settings holds the session parameters that affect values. The zero value has PostgreSQL's defaults, in UTC.
+type Settings struct {
+	// TimeZone is a result of LoadZone, or nil for UTC.
+	TimeZone      *Zone
+	DateOrder     DateOrder
+	IntervalStyle IntervalStyle
+	// FloatDigitReduction is 1 minus extra_float_digits. Unless it is positive, floats have their shortest exact text.
+	FloatDigitReduction int8
+	// EscapesBytea is set if bytea_output is "escape".
+	EscapesBytea bool
+}
+
+// Catalog resolves the objects of one database, as one statement sees them.
+type Catalog interface {
+	// FindType returns the type with an OID that is not built in, or nil.
+	FindType(oid OID) *Type
+	// ResolveObject returns the OID that name denotes as a value of referenceType, such as regclass.
+	ResolveObject(referenceType *Type, name string) (OID, error)
+	// FormatObject is the inverse of ResolveObject. It returns "" if the object does not exist.
+	FormatObject(referenceType *Type, oid OID) string
+}
+
+// Context holds every input of a format or function besides its arguments. The zero value is usable.
+type Context struct {
+	Settings
+	// TransactionTime and StatementTime are values of type timestamptz. See ConvertUnixMicroseconds.
+	TransactionTime, StatementTime int64
+	// Catalog may be nil if no type NeedsCatalog.
+	Catalog Catalog
+}
+
+// FindType returns the built-in or user-defined type with the given OID.
+func (c *Context) FindType(oid OID) (*Type, error) {
+	t := FindByOID(oid)
+	if t == nil && c.Catalog != nil {
+		t = c.Catalog.FindType(oid)
+	}
+	if t == nil {
+		return nil, query.NewSQLError(sqlstate.UndefinedObject, "type with OID %d does not exist", oid)
+	}
+	return t, nil
+}
+
+// unixEpoch is 1970-01-01 in microseconds since 2000-01-01.
+const unixEpoch = -946_684_800_000_000
+
+// ConvertUnixMicroseconds returns the timestamptz of a Unix time.
+func ConvertUnixMicroseconds(microseconds int64) int64 { return microseconds + unixEpoch }

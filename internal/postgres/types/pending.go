@@ -1,0 +1,7 @@
+package types
+
+// Zone is a time zone.
+type Zone struct{}
+
+// Arrays are not implemented yet.
+var arrayCodec *codec
