@@ -60,7 +60,7 @@ func (c *Client) refreshCommit(ctx context.Context, node *endpoint) *Error {
 	}
 	var status api.Status
 	failure := c.sendAttempt(ctx, node, &call{method: http.MethodGet, path: "/status", readResponse: newDocumentReader(&status)})
-	if failure == nil { // A node of release 0.4.0 names its cluster only here.
+	if failure == nil { // The status names the cluster even if a proxy removes the headers.
 		if err := c.recordCluster(clusterIdentity{id: status.ClusterID, name: status.ClusterName}); err != nil {
 			return newError(ClassUnavailable, "%s: %w", node.url, err)
 		}

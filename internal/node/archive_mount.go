@@ -30,9 +30,6 @@ func (n *Node) loadUsedArchiveRoot() {
 // recordUsedArchiveRoot makes this and later processes refuse the directory that report's sender has used, while it is empty.
 func (n *Node) recordUsedArchiveRoot(report *leaderReport) {
 	usedRoot := report.UsedArchiveRoot
-	if report.MaxClusterVersion < clusterVersion050 && report.Archive != nil && report.Archive.History != "" {
-		usedRoot = n.getArchiveMountCheck().GetRoot() // An earlier release reports no path, and all nodes have the same URL.
-	}
 	if !n.getArchiveMountCheck().RequireContent(usedRoot) {
 		return
 	}

@@ -45,11 +45,9 @@ func (n *Node) Restore(ctx context.Context, source io.Reader, overwrite bool) (w
 	if err := n.waitForLeaderState(ctx); err != nil {
 		return nil, err
 	}
-	var ticket uint64
-	if n.usesPrerelease050() { // The ticket precedes the upload, which can take any time.
-		if ticket, err = n.methods.issueRestoreTicket(ctx, none{}); err != nil {
-			return nil, err
-		}
+	ticket, err := n.methods.issueRestoreTicket(ctx, none{}) // The ticket precedes the upload, which can take any time.
+	if err != nil {
+		return nil, err
 	}
 	local := n.machine.Database
 	file, err := importer.Import(source, local.TemporaryDirectory, func() *query.Error { return local.CheckCanceled(ctx) })

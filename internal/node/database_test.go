@@ -79,7 +79,7 @@ func TestLeaderWithoutQuorumRefusesReadsAndLeavesWritesUnknown(t *testing.T) {
 
 func TestRepeatedKeyWithoutRetainedResultsIsProposedABoundedNumberOfTimes(t *testing.T) {
 	n := startStandalone(t)
-	require.WaitUntil(t, testTimeout, "the entry that raises the cluster version has committed", n.UsesRelease040)
+	require.WaitUntil(t, testTimeout, "the entry that raises the cluster version has committed", n.UsesRelease060)
 	request := newRequest("INSERT INTO items DEFAULT VALUES RETURNING zeroblob(2000000)")
 	request.IdempotencyKey = "key"
 	firstIndex, err := n.Execute(t.Context(), request, &query.Collector{})

@@ -13,9 +13,6 @@ func (n *Node) ListJobs(ctx context.Context) ([]api.Job, error) {
 
 // ListEndedJobs implements service.Jobs.
 func (n *Node) ListEndedJobs(ctx context.Context) ([]api.EndedJob, error) {
-	if !n.UsesRelease040() {
-		return nil, nil
-	}
 	return n.methods.listEndedJobs(ctx, none{})
 }
 

@@ -25,12 +25,11 @@ type leaderReport struct {
 	// WriteCount and WriteSeconds total the writes that the leader has answered and their latencies.
 	WriteCount   uint64
 	WriteSeconds float64
-	// ReadCount and ReadSeconds are the same for reads. They are 0 from release 0.3.0.
-	ReadCount   uint64
-	ReadSeconds float64
-	// MaxClusterVersion is 0 from release 0.3.0.
+	// ReadCount and ReadSeconds are the same for reads.
+	ReadCount         uint64
+	ReadSeconds       float64
 	MaxClusterVersion uint64
-	// UsedArchiveRoot is the path of a file:// archive that has held a history. It is empty before release 0.5.0.
+	// UsedArchiveRoot is the path of a file:// archive that has held a history.
 	UsedArchiveRoot string
 
 	requestedAt time.Time

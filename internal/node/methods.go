@@ -63,7 +63,6 @@ func (n *Node) registerMethods() methods {
 		issueRestoreTicket: router.RegisterLeaderMethod(r, "restore-ticket-v1", router.Idempotent, func(context.Context, none) (uint64, error) {
 			return n.machine.Jobs.IssueRestoreTicket()
 		}),
-		// A leader of release 0.4.0 refuses a repeated step that has run, so its outcome stays unknown.
 		restoreStep: router.RegisterLeaderMethod(r, "restore-step", router.Idempotent, func(_ context.Context, step job.RestoreStep) (none, error) {
 			return none{}, n.machine.Jobs.RunRestoreStep(step)
 		}),

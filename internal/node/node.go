@@ -85,6 +85,8 @@ type Node struct {
 	machine    *statemachine.Machine
 	router     *router.Router
 	methods    methods
+	// diskVersion is the cluster version that the log showed at the start, or 0.
+	diskVersion uint64
 
 	memberReports    memberReports
 	disk             atomic.Pointer[api.Disk]
@@ -173,7 +175,9 @@ func (n *Node) connectComponents(peerListener net.Listener) error {
 	if err != nil {
 		return err
 	}
+	n.diskVersion = n.readLoggedClusterVersion()
 	n.transport = transport.New(peerListener, n.buildTransportOptions())
+	core.EnableQuorumReads()
 	n.replicator = replicator.New(core, n.transport, log)
 	options := statemachine.Options{
 		Tuning: n.config.Tuning, DataDirectory: n.config.DataDirectory, Log: n.identity, Logger: n.config.Logger,
@@ -189,7 +193,7 @@ func (n *Node) connectComponents(peerListener net.Listener) error {
 func (n *Node) createRouter() {
 	n.router = router.New(router.Config{
 		Self: n.self.Incarnation(), Replicator: n.replicator, Machine: n.machine, Users: n.users, Traffic: &n.traffic,
-		HasCurrentUsers: n.hasCurrentUsers, UsesRelease040: n.UsesRelease040, IsStandalone: len(n.config.Join) == 0,
+		HasCurrentUsers: n.hasCurrentUsers, IsStandalone: len(n.config.Join) == 0,
 		ElectionTimeout: n.config.ElectionTimeout, ReportLifetime: reportLifetime,
 	})
 	n.Database, n.methods = n.router, n.registerMethods()
@@ -207,9 +211,10 @@ func (n *Node) Run(ctx context.Context) error {
 	})
 	group.Go(func() error { return n.machine.Run(ctx) })
 	group.Go(func() error { return n.stopAtOutdatedPeer(ctx) })
+	group.Go(func() error { return n.raiseClusterVersion(ctx) })
 	for _, task := range []func(context.Context){
 		n.followState, n.maintainLog, n.sampleProgress, n.exchangeReports, n.createInitialUser, n.monitorDiskSpace, n.maintainToken,
-		n.monitorDatabaseWrites, n.monitorDiskSpeed, n.monitorPeerCertificate, n.runArchiver, n.reviewArchiveVeto, n.raiseClusterVersion,
+		n.monitorDatabaseWrites, n.monitorDiskSpeed, n.monitorPeerCertificate, n.runArchiver, n.reviewArchiveVeto,
 		n.runRollbackCheck,
 	} {
 		group.Go(func() error { task(ctx); return nil })

@@ -18,8 +18,8 @@ import (
 func (n *Node) buildTransportOptions() transport.Options {
 	return transport.Options{
 		ClusterName: n.config.ClusterName, Process: n.self, TLS: n.config.PeerTLS, Logger: n.config.Logger,
-		VerifyPeer: n.verifyPeerAccount,
-		OnMessage:  func(message raft.Message) { n.replicator.Step(message) },
+		VerifyPeer: n.verifyPeerAccount, CheckEarlierRelease: n.checkEarlierRelease,
+		OnMessage: func(message raft.Message) { n.replicator.Step(message) },
 		OnDisconnect: func(process *membership.Process) {
 			n.router.ReportDisconnect(process)
 			n.replicator.ReportDisconnect(process)
@@ -66,7 +66,7 @@ func (n *Node) dialSnapshotSource(ctx context.Context, address string) (net.Conn
 
 // newPeerClient returns a client that reaches only the given incarnation, whoever has its address.
 func (n *Node) newPeerClient(address string, incarnation membership.Incarnation) *forward.Client {
-	client := forward.NewClient(func(ctx context.Context) (net.Conn, error) {
+	return forward.NewClient(func(ctx context.Context) (net.Conn, error) {
 		connection, remote, err := n.transport.Dial(ctx, address, transport.StreamForward)
 		if err == nil && remote.Incarnation() != incarnation {
 			connection.Close()
@@ -74,9 +74,6 @@ func (n *Node) newPeerClient(address string, incarnation membership.Incarnation)
 		}
 		return connection, err
 	}, router.ConnectionCount)
-	client.SetLoginCheck(n.usesPrerelease050)
-	client.SetOptionCheck(func(ctx context.Context) (bool, error) { return n.supportsStatementOptions(ctx, client) })
-	return client
 }
 
 // followState logs each change of leader or view and keeps the leader link current.

@@ -60,7 +60,7 @@ func (r resumptionInterceptor) Begin(ctx context.Context, options service.Transa
 func TestDelayedCommitIsNotRepeatedAfterARestore(t *testing.T) {
 	leader, followers := startUpgradedCluster(t)
 	origin, delayedCommit := followers[0], make(chan func() error, 1)
-	require.WaitUntil(t, testTimeout, "the cluster version has risen", origin.UsesRelease050)
+	require.WaitUntil(t, testTimeout, "the cluster version has risen", origin.UsesRelease060)
 	origin.interceptForwarding(leader, resumptionInterceptor{
 		Database: commitInterceptor{leader.router.ForPeer(origin.self), func(commit func() error) { delayedCommit <- commit }},
 		beforeResumption: sync.OnceFunc(func() {

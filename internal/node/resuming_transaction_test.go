@@ -16,7 +16,7 @@ import (
 func startUpgradedCluster(t *testing.T) (leader *testNode, followers testCluster) {
 	cluster := startCluster(t)
 	for _, n := range cluster {
-		require.WaitUntil(t, testTimeout, "the cluster version has risen", n.UsesRelease040)
+		require.WaitUntil(t, testTimeout, "the cluster version has risen", n.UsesRelease060)
 	}
 	return cluster.waitUntilReady()
 }

@@ -11,7 +11,7 @@ import (
 func TestKeyedRetryReportsItsIndexAfterRestartsAndLeaderChanges(t *testing.T) {
 	cluster := startCluster(t)
 	leader, followers := cluster.waitUntilReady()
-	require.WaitUntil(t, time.Minute, "the cluster version", leader.UsesRelease050)
+	require.WaitUntil(t, time.Minute, "the cluster version", leader.UsesRelease060)
 	executeKeyed := func(n *testNode, sql string) (index uint64) {
 		request := newRequest(sql)
 		request.IdempotencyKey, request.Batched = sql, sql == "DELETE FROM items"

@@ -15,7 +15,7 @@ import (
 func TestLeaderRefusesALoginThatItsUsersNoLongerGrant(t *testing.T) {
 	leader, followers := startCluster(t).waitUntilReady()
 	follower, clerk := followers[0], api.User{Name: "clerk", Role: api.RoleAdmin}
-	require.WaitUntil(t, testTimeout, "the cluster version has risen", follower.UsesRelease050)
+	require.WaitUntil(t, testTimeout, "the cluster version has risen", follower.UsesRelease060)
 	peerClient := follower.newPeerClient(leader.settings.Addresses.Peer, leader.self.Incarnation())
 	defer peerClient.Close()
 	expectRefusal := func(name string, client service.Client) {
@@ -65,7 +65,7 @@ func TestOpenTransactionEndsWithTheLoginOrMembershipOfItsOrigin(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			leader, followers := startCluster(t).waitUntilReady()
 			origin := followers[0]
-			require.WaitUntil(t, testTimeout, "the cluster version has risen", origin.UsesRelease050)
+			require.WaitUntil(t, testTimeout, "the cluster version has risen", origin.UsesRelease060)
 			ctx := service.WithClient(t.Context(), &service.Client{VerifierDigest: service.AnonymousDigest})
 			transaction, err := origin.Begin(ctx, service.TransactionOptions{})
 			require.NoError(t, err)

@@ -55,7 +55,7 @@ func (n *Node) monitorDiskSpeed(ctx context.Context) {
 		if _, isWaiting := n.machine.Store.GetWriterWait(); isWaiting {
 			waitSamples++
 		}
-		if waitSamples == 0 || !n.IsLeader() || len(n.config.Join) == 0 || !n.UsesRelease040() {
+		if waitSamples == 0 || !n.IsLeader() || len(n.config.Join) == 0 {
 			backoff = 0
 		} else if bits.OnesCount(waitSamples) >= waitSampleCount/2 && time.Since(comparedAt) >= backoff {
 			n.transferForDisk(n.replicator.TransferImpairedLeadership, n.listVotersWithFasterDisks(ctx),

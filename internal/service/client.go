@@ -23,7 +23,7 @@ type Client struct {
 	User string
 	Role api.Role
 	// VerifierDigest is ComputeVerifierDigest of the verifier that authenticated User, or AnonymousDigest.
-	// It is 0 for the node's own requests, and for those that release 0.4.0 has forwarded.
+	// It is 0 for the node's own requests.
 	VerifierDigest uint64
 	// Cancel, if set, ends the context of the current call. It spares each call a context of its own.
 	Cancel context.CancelFunc

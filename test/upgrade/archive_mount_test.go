@@ -17,7 +17,7 @@ func TestFirstUpgradedLeaderRefusesAnEmptyMountPoint(t *testing.T) {
 	require.NoError(t, os.Mkdir(mountPoint, 0o700))
 	directory := share
 	f := fixture{clustertest.Start(t, localcluster.Options{
-		BinaryPath: buildRelease(t, "0.3.0"), NodeCount: 3,
+		BinaryPath: buildRelease(t, "0.5.0"), NodeCount: 3,
 		ChooseEnvironment: func(string) []string { return []string{"QUORATE_ARCHIVE_URL=file://" + directory} },
 	}), t, clustertest.NewContext(t)}
 	load, node := f.startInsertLoad(), f.Nodes()[0]
@@ -39,7 +39,7 @@ func TestFirstUpgradedLeaderRefusesAnEmptyMountPoint(t *testing.T) {
 func TestUpgradeCanAddAnArchive(t *testing.T) {
 	var environment []string
 	f := fixture{clustertest.Start(t, localcluster.Options{
-		BinaryPath: buildRelease(t, "0.3.0"), NodeCount: 3, ChooseEnvironment: func(string) []string { return environment },
+		BinaryPath: buildRelease(t, "0.5.0"), NodeCount: 3, ChooseEnvironment: func(string) []string { return environment },
 	}), t, clustertest.NewContext(t)}
 	load, node := f.startInsertLoad(), f.Nodes()[0]
 	environment = []string{"QUORATE_ARCHIVE_URL=file://" + t.TempDir()}

@@ -19,7 +19,7 @@ import (
 	"quorate/internal/harness/require"
 )
 
-var releaseCommits = map[string]string{"0.1.0": "690e71e", "0.2.0": "451b81e", "0.3.0": "3b1e6ec"}
+var releaseCommits = map[string]string{"0.1.0": "690e71e", "0.2.0": "451b81e", "0.3.0": "3b1e6ec", "0.4.0": "8d44a47", "0.5.0": "688692d5"}
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
 

@@ -15,6 +15,7 @@ import (
 	"quorate/internal/harness/localcluster"
 	"quorate/internal/harness/localcluster/clustertest"
 	"quorate/internal/harness/require"
+	"quorate/internal/storage/changeset"
 )
 
 // insertLoad inserts consecutive numbers from several goroutines, and ends at the first error.
@@ -82,12 +83,12 @@ func (f fixture) queryArchive(sql string, arguments ...string) string {
 func TestLoadedArchivingClusterUpgradesOneNodeAtATime(t *testing.T) {
 	archiveFlag := "--archive-url=file://" + t.TempDir()
 	f := fixture{clustertest.Start(t, localcluster.Options{
-		BinaryPath: buildRelease(t, "0.3.0"), NodeCount: 3, ServeArguments: []string{archiveFlag, "--archive-checkpoint-interval=2s"},
+		BinaryPath: buildRelease(t, "0.5.0"), NodeCount: 3, ServeArguments: []string{archiveFlag, "--archive-checkpoint-interval=2s"},
 	}), t, clustertest.NewContext(t)}
 	load, nodes := f.startInsertLoad(), f.Nodes()
-	f.post("/db/execute", "", `["CREATE TABLE releases AS SELECT '0.3.0' AS name"]`)
+	f.post("/db/execute", "", `["CREATE TABLE releases AS SELECT '0.5.0' AS name"]`)
 	if answer := f.post("/db/execute", "", `["ALTER TABLE releases ADD CONSTRAINT quorate_untyped CHECK (1)"]`); strings.Contains(answer, `"error"`) {
-		t.Fatalf("release 0.3.0 refused the typing marker: %s", answer)
+		t.Fatalf("release 0.5.0 refused the typing marker: %s", answer)
 	}
 	before := f.waitForArchivedWrites(load, nodes[0])
 	f.post("/db/execute", "", `["UPDATE releases SET name = 'mixed'"]`)
@@ -101,7 +102,7 @@ func TestLoadedArchivingClusterUpgradesOneNodeAtATime(t *testing.T) {
 			f.expectEqual(f.waitForArchivedWrites(load, leader).History, before.History)
 		}
 	}
-	_, err := nodes[0].WaitForStatus(f.ctx, func(status api.Status) bool { return status.ClusterVersion >= 3 })
+	_, err := nodes[0].WaitForStatus(f.ctx, func(status api.Status) bool { return status.ClusterVersion == changeset.LatestFormat })
 	require.NoError(t, err)
 	f.waitForArchivedWrites(load, nodes[0])
 	require.NoError(t, load.stopWrites())
@@ -116,5 +117,5 @@ func TestLoadedArchivingClusterUpgradesOneNodeAtATime(t *testing.T) {
 	f.KillNodes()
 	runCommand(t, clustertest.BuildBinary(t), "archive", "verify", archiveFlag)
 	f.expectEqual(f.queryArchive(countNumbers, archiveFlag), expectedCounts)
-	f.expectEqual(f.queryArchive("SELECT name FROM releases", archiveFlag, "--index", fmt.Sprint(before.ArchivedIndex)), "0.3.0")
+	f.expectEqual(f.queryArchive("SELECT name FROM releases", archiveFlag, "--index", fmt.Sprint(before.ArchivedIndex)), "0.5.0")
 }

@@ -124,6 +124,3 @@ func (r *Replicator) ChangeMembers(request func(*replica.Replica) autopilot.Resu
 	r.update(func(core *replica.Replica) { result = request(core) })
 	return result
 }
-
-// EnableQuorumReads lets a follower confirm reads in one round trip. Every member must run 0.4.0 or later.
-func (r *Replicator) EnableQuorumReads() { r.update((*replica.Replica).EnableQuorumReads) }

@@ -49,7 +49,6 @@ type Config struct {
 	Traffic    *traffic.Meter
 	// HasCurrentUsers reports whether the node may act for the clients that it has authenticated.
 	HasCurrentUsers func(*replicator.State) bool
-	UsesRelease040  func() bool
 	IsStandalone    bool
 	// ReportLifetime is the time without a report to the leader after which forwarding counts as failed.
 	ElectionTimeout, ReportLifetime time.Duration

@@ -15,7 +15,7 @@ import (
 // Begin implements service.Database.
 func (r *Router) Begin(ctx context.Context, options service.TransactionOptions) (service.Transaction, error) {
 	if r.origin == nil {
-		options.IsResumable, options.ResumedLog = !r.IsStandalone && r.UsesRelease040(), ""
+		options.IsResumable, options.ResumedLog = !r.IsStandalone, ""
 	}
 	opened, term, err := r.openTransaction(ctx, options)
 	if err != nil {

@@ -14,9 +14,6 @@ import (
 	"quorate/internal/sql/writer"
 )
 
-// markedCommitClusterVersion is the first cluster version whose leaders decode the RetrySinceIndex of a commit.
-const markedCommitClusterVersion = 4
-
 // unconfirmedCommit identifies a commit that may be in the log from SinceIndex on, or on its way there.
 type unconfirmedCommit struct {
 	IdempotencyKey string
@@ -77,7 +74,7 @@ func (t *resumingTransaction) attemptCommitLocked(ctx context.Context, clientKey
 	switch {
 	case t.IsLocal():
 		sinceIndex = clientIndex
-	case commit.IdempotencyKey != "" && t.router.Machine.GetClusterVersion() >= markedCommitClusterVersion:
+	case commit.IdempotencyKey != "":
 		sinceIndex = cmp.Or(clientIndex, commit.SinceIndex)
 	}
 	err = t.current.Commit(service.WithRetrySinceIndex(ctx, sinceIndex), commit.IdempotencyKey)

@@ -62,11 +62,5 @@ func (r *Router) executeLocally(ctx context.Context, request *query.Request, now
 		return writer.Result{}, err
 	}
 	command := writer.NewCommand(request, now)
-	if request.Batched && !r.UsesRelease040() { // The next leader must be able to decode the record of the job.
-		var err error
-		if command.Request.Statements, err = r.Machine.Jobs.RemoveBatchedOptions(request); err != nil {
-			return writer.Result{}, err
-		}
-	}
 	return r.Machine.Jobs.Execute(ctx, &command)
 }

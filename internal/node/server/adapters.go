@@ -50,7 +50,6 @@ func newAdapters(member *node.Node, auditLog *audit.Log, config Config) []adapte
 		}),
 		pgwire.NewServer(guarded, pgwire.Options{
 			TLSConfig: config.ClientTLS, Logger: logger, Audit: auditLog, Logins: logins, MaxConnections: config.MaxConnections,
-			HasOlderMembers:    func() bool { return !member.UsesRelease050() },
 			TemporaryDirectory: statemachine.GetTemporaryDirectory(config.Node.DataDirectory),
 		}),
 	}

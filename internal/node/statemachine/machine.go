@@ -179,12 +179,10 @@ func openDatabase(options Options) (m *Machine, err error) {
 func (m *Machine) openComponents(temporaryDirectory string) (err error) {
 	m.Database = database.New(m.Store, database.Options{TemporaryDirectory: temporaryDirectory})
 	m.options.Writer.Migrate, m.options.Writer.Changesets = upgrade.Convert, &m.local
-	m.options.Writer.HasOutdatedMember = func() bool { return m.GetClusterVersion() == changeset.FirstFormat }
 	if m.Writer, err = writer.New(m.Database, m.options.Writer); err != nil {
 		return err
 	}
 	m.Jobs = job.NewManager(m.Database, m.Writer)
-	m.Jobs.HasOlderMembers = func() bool { return m.GetClusterVersion() < changeset.Format050 }
 	m.Readers = reader.NewPool(m.Database, readerCount)
 	m.Transactions = transaction.NewManager(m.Database, m.Writer, m.Jobs, transaction.Options{})
 	m.local = localDatabase{machine: m, applier: changeset.NewApplier(m.Store)}

@@ -30,8 +30,6 @@ type Client struct {
 	callPool       sync.Pool
 	hasServerEnded atomic.Bool
 	dialCount      atomic.Int32
-	options        optionSupport
-	supportsLogins func() bool
 
 	// mutex orders the start of a connection with Close.
 	mutex      sync.Mutex
@@ -101,9 +99,7 @@ func (c *Client) roundTrip(ctx context.Context, call *call, results query.Result
 func (c *Client) Query(ctx context.Context, request *query.Request, results query.ResultWriter) (err error) {
 	call := newCall(&c.callPool, frameQuery)
 	defer call.release()
-	if call.buffer, err = c.options.appendRequest(ctx, call.buffer, request); err != nil {
-		return err
-	}
+	call.buffer = query.AppendRequest(call.buffer, request)
 	return c.roundTrip(ctx, call, results)
 }
 
@@ -111,9 +107,7 @@ func (c *Client) Query(ctx context.Context, request *query.Request, results quer
 func (c *Client) Execute(ctx context.Context, request *query.Request, results query.ResultWriter) (_ uint64, err error) {
 	call := newCall(&c.callPool, frameExecute)
 	defer call.release()
-	if call.buffer, err = c.options.appendRequest(ctx, call.buffer, request); err != nil {
-		return 0, err
-	}
+	call.buffer = query.AppendRequest(call.buffer, request)
 	if err := c.roundTrip(ctx, call, results); err != nil {
 		return 0, err
 	}

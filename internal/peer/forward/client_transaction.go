@@ -73,9 +73,7 @@ func (t *remoteTransaction) Run(ctx context.Context, statement *query.Statement,
 	call := t.newCall(frameTransactionRun)
 	defer call.release()
 	start := len(call.buffer)
-	if call.buffer, err = t.client.options.appendStatement(ctx, call.buffer, statement); err != nil {
-		return err
-	}
+	call.buffer = query.AppendStatement(call.buffer, statement)
 	if !t.log.isResumable() {
 		return t.roundTrip(ctx, call, results)
 	}

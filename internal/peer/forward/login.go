@@ -10,19 +10,16 @@ import (
 )
 
 // flagLogin, in the kind of a request frame, says that the payload ends with the login of the client: the
-// verifier digest, user and role, and then their size in loginSizeBytes. It needs cluster version 4.
+// verifier digest, user and role, and then their size in loginSizeBytes.
 const flagLogin frameKind = 0x80
 
 const loginSizeBytes = 2
 
-// SetLoginCheck must precede any call. While isSupported returns true, the server's context of each call
-// has the user, role and verifier digest of the caller's service.Client.
-func (c *Client) SetLoginCheck(isSupported func() bool) { c.supportsLogins = isSupported }
-
-// appendLogin completes the payload in c.buffer, and returns the header of its frame.
+// appendLogin completes the payload in c.buffer, and returns the header of its frame. The server's context of the
+// call then has the user, role and verifier digest of the caller's service.Client.
 func (c *call) appendLogin(ctx context.Context) frameHeader {
-	client, isSupported := service.GetClient(ctx), c.connection.client.supportsLogins
-	if client.VerifierDigest == 0 || isSupported == nil || !isSupported() {
+	client := service.GetClient(ctx)
+	if client.VerifierDigest == 0 {
 		return c.frameHeader
 	}
 	if client.VerifierDigest == service.AnonymousDigest { // Its name is unverified, and has any length.

@@ -78,7 +78,7 @@ func (a *acceptor) answerHandshake(conn *peerConn) (StreamKind, error) {
 	}
 	if err == nil {
 		conn.remote = remote.process
-		return remote.kind, a.sendHello(conn, remote.kind)
+		return remote.kind, a.sendHello(conn, remote.kind, remote.isEarlierFormat)
 	}
 	if headerErr, found := errors.AsType[tls.RecordHeaderError](err); found && headerErr.Conn != nil {
 		conn.Conn = conn.socket // The dialer does not use TLS and can read only a plain refusal.
@@ -86,7 +86,7 @@ func (a *acceptor) answerHandshake(conn *peerConn) (StreamKind, error) {
 	err = classifyTLSError(err)
 	if refusal, isRefusal := errors.AsType[*refusalError](err); isRefusal {
 		a.recordRefusal(conn, err)
-		_ = writeHello(conn, hello{refusal: refusal.reason})
+		_ = writeHello(conn, hello{isEarlierFormat: remote.isEarlierFormat, refusal: refusal.reason})
 	}
 	return 0, err
 }

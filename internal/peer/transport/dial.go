@@ -15,6 +15,8 @@ import (
 // handshakeTimeout covers the wait for a name lookup and the TCP, TLS and peer handshakes.
 const handshakeTimeout = 3 * time.Second
 
+var errEarlierFormatRequired = errors.New("the peer runs a release before 0.6.0")
+
 // Dial opens a stream to the handler for kind at address, and returns the process that answered.
 // The caller closes the stream. ctx limits only the dial.
 func (t *Transport) Dial(ctx context.Context, address string, kind StreamKind) (net.Conn, *membership.Process, error) {
@@ -31,6 +33,14 @@ func (t *Transport) Dial(ctx context.Context, address string, kind StreamKind) (
 func (t *Transport) dialPeer(ctx context.Context, address string, kind StreamKind) (*peerConn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
+	conn, err := t.dialWithFormat(ctx, address, kind, false)
+	if errors.Is(err, errEarlierFormatRequired) {
+		return t.dialWithFormat(ctx, address, kind, true)
+	}
+	return conn, err
+}
+
+func (t *Transport) dialWithFormat(ctx context.Context, address string, kind StreamKind, isEarlierFormat bool) (*peerConn, error) {
 	dialed, err := t.dialAddress(ctx, address)
 	if err != nil {
 		return nil, err
@@ -38,7 +48,7 @@ func (t *Transport) dialPeer(ctx context.Context, address string, kind StreamKin
 	keepOpen := context.AfterFunc(ctx, func() { dialed.Close() })
 	conn, err := newPeerConn(dialed.(*net.TCPConn))
 	if err == nil {
-		err = t.initiateHandshake(conn, kind)
+		err = t.initiateHandshake(conn, kind, isEarlierFormat)
 	}
 	if !keepOpen() {
 		err = ctx.Err()
@@ -68,14 +78,17 @@ func (t *Transport) dialAddress(ctx context.Context, address string) (net.Conn, 
 	return nil, cmp.Or(lookupErr, err)
 }
 
-func (t *Transport) initiateHandshake(conn *peerConn, kind StreamKind) error {
+func (t *Transport) initiateHandshake(conn *peerConn, kind StreamKind, isEarlierFormat bool) error {
 	if t.options.TLS != nil {
 		conn.Conn = tls.Client(conn.socket, t.options.TLS)
 	}
-	if err := t.sendHello(conn, kind); err != nil {
+	if err := t.sendHello(conn, kind, isEarlierFormat); err != nil {
 		return err
 	}
 	remote, err := t.receiveHello(conn)
+	if remote.isEarlierFormat && !isEarlierFormat && t.checkEarlierRelease() == nil {
+		return errEarlierFormatRequired
+	}
 	conn.remote = remote.process
 	return err
 }

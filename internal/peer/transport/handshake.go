@@ -14,10 +14,12 @@ import (
 // every version. The dialer sends one, and the acceptor answers with its own.
 const (
 	helloMagic = "QUORATE\n"
-	// formatVersion covers everything on a peer connection: hello, messages and streams. A later release
-	// keeps sending this version until the cluster version shows that every member knows another.
-	formatVersion = 2
-	maxHelloBytes = 64 << 10
+	// formatVersion covers everything on a peer connection: hello, messages and streams.
+	formatVersion = 3
+	// earlierFormatVersion is that of releases 0.3.0 to 0.5.0. It has the same layout, and is used only towards
+	// them: a dialer tries it after its peer has refused formatVersion, and an acceptor answers in kind.
+	earlierFormatVersion = 2
+	maxHelloBytes        = 64 << 10
 )
 
 // ErrRefused marks a mismatch of protocol, format version, cluster name or credentials, which a
@@ -30,6 +32,8 @@ var errOutdatedPeer = newRefusal("the peer runs release 0.2.0 or 0.1.0; stop eve
 func (t *Transport) OutdatedPeerSeen() <-chan struct{} { return t.outdatedPeerSeen }
 
 type hello struct {
+	// isEarlierFormat selects earlierFormatVersion.
+	isEarlierFormat bool
 	// refusal, if set, is why the acceptor refuses the connection. No other field is then sent.
 	refusal     string
 	clusterName string
@@ -48,7 +52,11 @@ func newRefusal(format string, arguments ...any) error {
 }
 
 func writeHello(writer io.Writer, local hello) error {
-	payload := codec.AppendString(codec.AppendUint(nil, formatVersion), local.refusal)
+	version := uint64(formatVersion)
+	if local.isEarlierFormat {
+		version = earlierFormatVersion
+	}
+	payload := codec.AppendString(codec.AppendUint(nil, version), local.refusal)
 	if local.refusal == "" {
 		payload = codec.AppendUint(codec.AppendString(payload, local.clusterName), uint64(local.kind))
 		payload = membership.AppendProcess(payload, local.process)
@@ -63,7 +71,7 @@ func IdentifyDialer(source io.Reader, clusterName string) (*membership.Process, 
 	return remote.process, remote.kind, err
 }
 
-// readHello returns the hello of a process of the cluster clusterName.
+// readHello returns the hello of a process of the cluster clusterName. Its isEarlierFormat is valid after an error too.
 func readHello(source io.Reader, clusterName string) (hello, error) {
 	magic := make([]byte, len(helloMagic))
 	if _, err := io.ReadFull(source, magic); err != nil {
@@ -77,25 +85,28 @@ func readHello(source io.Reader, clusterName string) (hello, error) {
 		return hello{}, err
 	}
 	reader := codec.NewReader(payload)
-	if version := reader.ReadUint(); version == 1 {
+	version := reader.ReadUint()
+	if version == 1 {
 		return hello{}, errOutdatedPeer
-	} else if version != formatVersion {
-		return hello{}, newRefusal("peer uses format version %d, and this release supports only version %d", version, formatVersion)
+	} else if version != formatVersion && version != earlierFormatVersion {
+		return hello{}, newRefusal("peer uses format version %d, and this release supports only versions %d and %d",
+			version, earlierFormatVersion, formatVersion)
 	}
-	if refusal := reader.ReadString(); refusal != "" {
-		return hello{}, newRefusal("the peer reports %#q", refusal)
+	remote := hello{isEarlierFormat: version == earlierFormatVersion, refusal: reader.ReadString()}
+	if remote.refusal != "" {
+		return remote, newRefusal("the peer reports %#q", remote.refusal)
 	}
-	remote := hello{clusterName: reader.ReadString(), kind: StreamKind(reader.ReadUint()), process: membership.ReadProcess(&reader)}
+	remote.clusterName, remote.kind, remote.process = reader.ReadString(), StreamKind(reader.ReadUint()), membership.ReadProcess(&reader)
 	if err := reader.Finish(); err != nil {
-		return hello{}, newRefusal("%v", err)
+		return remote, newRefusal("%v", err)
 	}
 	if remote.clusterName != clusterName {
-		return hello{}, newRefusal("node %q has cluster name %q, expected %q", remote.process.NodeID, remote.clusterName, clusterName)
+		return remote, newRefusal("node %q has cluster name %q, expected %q", remote.process.NodeID, remote.clusterName, clusterName)
 	}
 	return remote, nil
 }
 
-func (t *Transport) sendHello(conn *peerConn, kind StreamKind) error {
+func (t *Transport) sendHello(conn *peerConn, kind StreamKind, isEarlierFormat bool) error {
 	timeout := streamStallTimeout
 	if kind.carriesMessages() {
 		timeout = t.messageStallTimeout
@@ -103,7 +114,7 @@ func (t *Transport) sendHello(conn *peerConn, kind StreamKind) error {
 	if err := conn.socket.setStallTimeout(timeout); err != nil {
 		return err
 	}
-	return writeHello(conn, hello{clusterName: t.options.ClusterName, kind: kind, process: t.options.Process})
+	return writeHello(conn, hello{isEarlierFormat: isEarlierFormat, clusterName: t.options.ClusterName, kind: kind, process: t.options.Process})
 }
 
 func (t *Transport) receiveHello(conn *peerConn) (hello, error) {
@@ -111,11 +122,23 @@ func (t *Transport) receiveHello(conn *peerConn) (hello, error) {
 	if errors.Is(err, errOutdatedPeer) {
 		t.outdatedPeerOnce.Do(func() { close(t.outdatedPeerSeen) })
 	}
+	if remote.isEarlierFormat {
+		if err := t.checkEarlierRelease(); err != nil {
+			return remote, newRefusal("%v", err)
+		}
+	}
 	if err != nil || t.options.VerifyPeer == nil {
 		return remote, err
 	}
 	if err := t.options.VerifyPeer(conn); err != nil {
-		return hello{}, newRefusal("%v", err)
+		return remote, newRefusal("%v", err)
 	}
 	return remote, nil
+}
+
+func (t *Transport) checkEarlierRelease() error {
+	if t.options.CheckEarlierRelease == nil {
+		return nil
+	}
+	return t.options.CheckEarlierRelease()
 }

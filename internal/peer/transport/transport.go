@@ -37,7 +37,7 @@ func (k StreamKind) carriesMessages() bool { return k <= StreamBulk }
 // ctx and closes conn.
 type StreamHandler func(ctx context.Context, conn net.Conn, remote *membership.Process)
 
-// Options configure a Transport. Only TLS, VerifyPeer and Handlers may be nil.
+// Options configure a Transport. Only TLS, VerifyPeer, CheckEarlierRelease and Handlers may be nil.
 type Options struct {
 	ClusterName string
 	Process     *membership.Process
@@ -46,6 +46,8 @@ type Options struct {
 	Logger *slog.Logger
 	// VerifyPeer is called on both sides once the remote hello has arrived. An error refuses the peer.
 	VerifyPeer func(net.Conn) error
+	// CheckEarlierRelease is called for a peer that runs a release from 0.3.0 to 0.5.0. An error refuses the peer.
+	CheckEarlierRelease func() error
 	// OnMessage runs in the task of the message's connection. It may retain the message. A Flush follows.
 	OnMessage func(raft.Message)
 	// OnDisconnect reports a connection that the remote process reset or closed without notice, which

@@ -43,7 +43,7 @@ type runningCall struct {
 
 type streamOwner struct {
 	userName string
-	// verifierDigest distinguishes a user from a later one of the same name. It is 0 if release 0.4.0 relayed the call.
+	// verifierDigest distinguishes a user from a later one of the same name.
 	verifierDigest uint64
 }
 

@@ -81,7 +81,6 @@ type connection struct {
 func newConnection(server *Server, socket clientSocket, processID int32) *connection {
 	c := &connection{server: server, rawSocket: socket, processID: processID, output: output{socket: socket}}
 	c.reader, c.batch.connection = wire.NewReader(c), c
-	c.counters.hasOlderMembers = server.options.HasOlderMembers
 	_, _ = rand.Read(c.secretKey[:])
 	c.renewContext()
 	return c

@@ -25,8 +25,6 @@ type sessionCounters struct {
 	unknown counterSet
 	// current holds those that the current request or transaction sets in the engine.
 	current counterSet
-	// hasOlderMembers is Options.HasOlderMembers.
-	hasOlderMembers func() bool
 }
 
 // addStatement takes the next statement of the current request or transaction, and fails if it reads an unknown
@@ -45,12 +43,9 @@ func (s *sessionCounters) addStatement(statement *query.Statement, analysis *que
 	return nil
 }
 
-// getInitialCounters returns s.Counters with query.UnknownCounter for each unknown one, if every member supports that.
+// getInitialCounters returns s.Counters with query.UnknownCounter for each unknown one.
 func (s *sessionCounters) getInitialCounters() query.Counters {
 	counters := s.Counters
-	if s.unknown == (counterSet{}) || s.hasOlderMembers != nil && s.hasOlderMembers() {
-		return counters
-	}
 	if s.unknown.hasLastInsertID {
 		counters.LastInsertID = query.UnknownCounter
 	}

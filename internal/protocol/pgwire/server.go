@@ -44,8 +44,6 @@ type Options struct {
 	Logins    *security.LoginLimiter
 	// MaxConnections limits the number of authenticated connections.
 	MaxConnections int
-	// HasOlderMembers, if set, reports whether a member may still run a release before 0.5.0.
-	HasOlderMembers func() bool
 	// TemporaryDirectory, if set, receives the rows that portals read ahead while memory is scarce.
 	TemporaryDirectory string
 }

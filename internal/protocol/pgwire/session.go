@@ -155,6 +155,6 @@ func (c *connection) discardSession() error {
 	if err := c.deallocateStatements(""); err != nil {
 		return err
 	}
-	c.counters = sessionCounters{hasOlderMembers: c.counters.hasOlderMembers}
+	c.counters = sessionCounters{}
 	return c.resetSetting("", false)
 }

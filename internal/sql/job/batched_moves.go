@@ -72,7 +72,7 @@ func findMoveRecord(records database.Records, id string) (m moveRecord, isValid 
 }
 
 // applyMoves applies moves, or appends them to the backlog.
-func (m *movedKeys) applyMoves(progress *batchedRecord, moves *session.RowMoves, mayStartBacklog bool) (err error) {
+func (m *movedKeys) applyMoves(progress *batchedRecord, moves *session.RowMoves) (err error) {
 	order, hadBacklog := m.key.newOrder(), m.hasBacklog
 	m.hasUntrackedRows = m.hasUntrackedRows || moves.OmitsReplacements(m.table)
 	var chunk []byte
@@ -85,7 +85,7 @@ func (m *movedKeys) applyMoves(progress *batchedRecord, moves *session.RowMoves,
 			moveCount++
 		}
 		move := rangeMove{keys, order.isBetween(keys.OldKey, progress.cursor, progress.lastKey), order.isBetween(keys.NewKey, progress.cursor, progress.lastKey)}
-		if !hadBacklog && (moveCount <= maxDirectMoveCount || !mayStartBacklog) {
+		if !hadBacklog && moveCount <= maxDirectMoveCount {
 			err = m.applyMove(&move)
 		} else if chunk = appendMove(chunk, &move); len(chunk) >= backlogChunkBytes {
 			chunk, err = chunk[:0], m.appendToBacklog(chunk)
@@ -137,7 +137,7 @@ func (t moveTracker) ApplyMoves(head *writer.Head, records database.Records, mov
 		if err != nil || moved == nil || progress.keyColumns == droppedKeyColumns {
 			continue
 		}
-		if err := moved.applyMoves(&progress, moves, t.manager.HasOlderMembers == nil || !t.manager.HasOlderMembers()); err != nil {
+		if err := moved.applyMoves(&progress, moves); err != nil {
 			return nil, err
 		}
 		previous, _ := records.FindValue(movesKeyPrefix + id)

@@ -13,7 +13,6 @@ import (
 	"quorate/internal/platform/timeutil"
 	"quorate/internal/query"
 	"quorate/internal/sql/database"
-	"quorate/internal/sql/session"
 	"quorate/internal/sql/writer"
 )
 
@@ -148,30 +147,6 @@ func listBatchedRequests(records database.Records) (requests []query.Request) {
 		}
 	}
 	return requests
-}
-
-// RemoveBatchedOptions returns the statements of request, which is batched, in the form that release 0.3.0 can
-// resume. That form has no translation, so a statement that needs one is refused.
-func (m *Manager) RemoveBatchedOptions(request *query.Request) ([]query.Statement, error) {
-	if _, err := parseBatchedStatement(request); err != nil {
-		return nil, err
-	}
-	connection := m.database.NewConnection(session.ModeRead, nil, nil)
-	defer closeConnection(connection)
-	if err := connection.Attach(m.database.Store.Acquire()); err != nil {
-		return nil, err
-	}
-	source := &request.Statements[0]
-	translated, err := connection.Session.Translate(source)
-	if err != nil {
-		return nil, err
-	}
-	if translated.SQL != source.SQL || translated.Precondition != source.Precondition ||
-		!bytes.Equal(query.AppendValues(nil, translated.Parameters), query.AppendValues(nil, source.Parameters)) {
-		return nil, newBatchingError("the statement uses a typed table, and a member may still run release 0.3.0; " +
-			"finish the upgrade, or send it over the PostgreSQL protocol or without batches")
-	}
-	return query.RemoveOptions(request.Statements)
 }
 
 func newContinuingError(id string, cause error) error {

@@ -33,8 +33,6 @@ type Manager struct {
 	OnPhase func(api.Job)
 	// FirstSuspensionDuration replaces its default if it is positive. Only tests set it.
 	FirstSuspensionDuration time.Duration
-	// HasOlderMembers, if set, reports whether a member may still run a release before 0.5.0.
-	HasOlderMembers func() bool
 
 	database                 *database.Database
 	writer                   *writer.Writer

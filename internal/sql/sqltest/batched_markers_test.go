@@ -4,7 +4,6 @@ import (
 	"context"
 	"testing"
 
-	"quorate/internal/harness/require"
 	"quorate/internal/query"
 	"quorate/internal/sql/translate"
 )
@@ -55,13 +54,4 @@ func TestBatchedStatementKeepsNumericParameterNames(t *testing.T) {
 	request.Statements[0].Parameters, request.Statements[0].Names = []query.Value{query.NewInteger(1000)}, []string{"2"}
 	requireContains(t, node.executeRequest(request), "changed 100")
 	requireEqual(t, node.querySQL("SELECT min(n), max(n) FROM t"), "1000,1000")
-}
-
-func TestBatchedStatementForRelease030RefusesTypedTable(t *testing.T) {
-	node := newJobNode(t, "CREATE TABLE typed (/* quorate_typed */ n BIGINT); CREATE TABLE plain (/* quorate_untyped */ n BIGINT)")
-	_, err := node.Jobs.RemoveBatchedOptions(newTypedBatchedRequest("UPDATE typed SET n = n * 2"))
-	requireContains(t, err, "finish the upgrade")
-	statements, err := node.Jobs.RemoveBatchedOptions(newTypedBatchedRequest("UPDATE plain SET n = n * 2"))
-	require.NoError(t, err)
-	requireEqual(t, statements[0].HasOptions(), false)
 }

@@ -77,15 +77,3 @@ func TestRevertedWriteLeavesTheMoveBacklogUnchanged(t *testing.T) {
 	requireContains(t, finish(), "changed 24000,")
 	requireEqual(t, node.querySQL("SELECT count(*) FROM t WHERE n = 1"), "24000")
 }
-
-func TestClusterWithOlderMembersHasNoMoveBacklog(t *testing.T) {
-	node := newJobNode(t, fmt.Sprintf(backlogSchema, "INTEGER", ""))
-	node.Jobs.HasOlderMembers = func() bool { return true }
-	holder := node.beginTransaction()
-	holder.runSQL("SELECT n FROM t WHERE id = 1 FOR UPDATE")
-	_, finish := node.pauseAtPhase("waiting for a row lock", newBatchedRequest("UPDATE t SET n = n + 1"))
-	node.mustExecute("UPDATE t SET id = id + 24000 WHERE id > 1")
-	requireEqual(t, node.hasMoveBacklog(), false)
-	holder.Rollback()
-	requireContains(t, finish(), "changed 24000,")
-}

@@ -26,7 +26,7 @@ func (c *Command) keepsDefinitions() bool {
 
 // changeSchemaVersion follows a schema change by command.
 func (e *executor) changeSchemaVersion(command *Command) {
-	if command.keepsDefinitions() && (e.options.HasOutdatedMember == nil || !e.options.HasOutdatedMember()) {
+	if command.keepsDefinitions() {
 		e.state.RecordCompatibleChange()
 	} else {
 		e.state.ChangeSchemaVersion()

@@ -143,9 +143,6 @@ func (h *Head) UpdateRoots(sql string) error {
 	if err := h.RunInternalTransaction(nil, func(connection *session.Session) error { return connection.EditSchema(sql) }); err != nil {
 		return err
 	}
-	if e.options.HasOutdatedMember != nil && e.options.HasOutdatedMember() {
-		return h.ChangeSchemaVersion()
-	}
 	e.state.RecordMovedRoots()
 	return wrapStoreError(e.state.Write(e.pages))
 }

@@ -42,8 +42,6 @@ type Options struct {
 	MaxBatchWrites, ShortPollCount int
 	// Migrate is the first write to a database whose state is legacy.
 	Migrate Migration
-	// HasOutdatedMember, if set, reports whether a member may not know database.State.DefinitionVersion.
-	HasOutdatedMember func() bool
 	// Changesets, if set, gives a repeated command the log index of its first run.
 	Changesets ChangesetIndex
 	// GrowthBudget, if set, refuses the writes for which a voter lacks disk space.

@@ -26,14 +26,6 @@ func GetMountCheck(store Store) *MountCheck {
 	return nil
 }
 
-// GetRoot returns the path of the store's directory, or "" if c is nil.
-func (c *MountCheck) GetRoot() string {
-	if c == nil {
-		return ""
-	}
-	return c.root
-}
-
 // GetUsedRoot returns the path of the store's directory if that is known to have held an object, and otherwise "".
 func (c *MountCheck) GetUsedRoot() string {
 	if c == nil || !c.hasWritten.Load() && !c.requiresContent.Load() {
