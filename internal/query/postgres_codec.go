@@ -11,7 +11,8 @@ import (
 
 func appendPostgresFields(buffer []byte, statement *Statement) []byte {
 	buffer = appendOIDs(codec.AppendString(buffer, statement.Settings.encoded), statement.ParameterTypes)
-	return appendSequenceValues(codec.AppendUint(buffer, statement.SessionID), statement.Sequences)
+	buffer = appendSequenceValues(codec.AppendUint(buffer, statement.SessionID), statement.Sequences)
+	return codec.AppendUint(codec.AppendInt(buffer, statement.TransactionTime), statement.ColumnSignature)
 }
 
 func readPostgresFields(reader *codec.Reader, statement *Statement) {
@@ -19,6 +20,7 @@ func readPostgresFields(reader *codec.Reader, statement *Statement) {
 	statement.ParameterTypes = readOIDs(reader, statement.ParameterTypes)
 	statement.SessionID = reader.ReadUint()
 	statement.Sequences = readSequenceValues(reader)
+	statement.TransactionTime, statement.ColumnSignature = reader.ReadInt(), reader.ReadUint()
 }
 
 func appendOIDs(buffer []byte, oids []uint32) []byte {

@@ -15,6 +15,7 @@ func newPostgresStatement(database string, values map[string]string) Statement {
 	return Statement{
 		SQL: "SELECT $1, lastval()", Parameters: []Value{NewText("7")}, Settings: NewSettings(database, "clerk", values),
 		ParameterTypes: []uint32{20}, SessionID: 1 << 40, Sequences: []SequenceValue{{SequenceOID: 16384, Value: -3}},
+		TransactionTime: 1 << 50, ColumnSignature: ComputeColumnSignature(typedColumns),
 	}
 }
 
@@ -47,6 +48,7 @@ func TestIdentityCoversOnlySettingsThatAffectData(t *testing.T) {
 	original := encodeIdentity(newPostgresStatement("billing", nil))
 	retry := newPostgresStatement("billing", map[string]string{"application_name": "worker-2", "quorate.batched": "off"})
 	retry.SessionID, retry.Sequences = 9, nil
+	retry.TransactionTime, retry.ColumnSignature = 0, 0
 	if !bytes.Equal(encodeIdentity(retry), original) {
 		t.Error("a retry on another connection has another identity")
 	}

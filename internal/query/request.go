@@ -61,6 +61,12 @@ type Statement struct {
 	// Sequences holds the Effects.Sequences of the session's earlier requests, the most recent last, if SQL names
 	// currval or lastval. They are no part of the identity.
 	Sequences []SequenceValue
+	// TransactionTime, if not 0, is the result of now() in microseconds of Unix time. The statements of one
+	// transaction can run on different nodes. It is no part of the identity.
+	TransactionTime int64
+	// ColumnSignature, if not 0, is ComputeColumnSignature of the result columns that the client expects. See
+	// CheckColumns. It is no part of the identity.
+	ColumnSignature uint64
 }
 
 // IsPostgres reports whether s is for a PostgreSQL database.

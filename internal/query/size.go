@@ -4,7 +4,7 @@ package query
 func (s *Statement) EstimateBytes() int {
 	size := 8 + len(s.SQL) + len(s.Precondition) + len(s.Source) + EstimateValueBytes(s.Parameters)
 	if s.IsPostgres() {
-		size += 16 + len(s.Settings.encoded) + 5*len(s.ParameterTypes) + 15*len(s.Sequences)
+		size += 40 + len(s.Settings.encoded) + 5*len(s.ParameterTypes) + 15*len(s.Sequences)
 	}
 	return size
 }
