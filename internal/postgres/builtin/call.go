@@ -1,7 +1,11 @@
 package builtin
 
 import (
+	"slices"
+
 	"quorate/internal/postgres/types"
+	"quorate/internal/query"
+	"quorate/internal/sql/sqlstate"
 )
 
 // Environment holds the inputs of one statement besides the database and its parameters.
@@ -20,4 +24,120 @@ type Call struct {
 	FillRandom func(destination []byte)
 
 	buffer []byte
+}
+
+// maxRetainedBufferBytes bounds the memory that a Call keeps between statements.
+const maxRetainedBufferBytes = 64 << 10
+
+// getBuffer returns empty space for a result. A function that calls another must not use it.
+func (c *Call) getBuffer() []byte { return c.buffer[:0] }
+
+// returnBytes returns content, which was appended to getBuffer, as a text or blob.
+func (c *Call) returnBytes(kind query.Kind, content []byte) (Value, error) {
+	if cap(content) <= maxRetainedBufferBytes {
+		c.buffer = content
+		return newBytes(kind, content), nil
+	}
+	return newBytes(kind, content), types.CheckSize(len(content))
+}
+
+func (c *Call) returnText(content []byte) (Value, error) {
+	return c.returnBytes(query.KindText, content)
+}
+
+func newBytes(kind query.Kind, content []byte) Value {
+	if kind == query.KindBlob {
+		return query.NewBlob(content)
+	}
+	return query.NewTextBytes(content)
+}
+
+func isNull(value Value) bool { return value.Kind() == query.KindNull }
+
+// findCallee returns the function that a dispatcher's first argument names.
+func findCallee(oid Value) (*Function, error) {
+	if f := FindFunction(types.OID(oid.Integer())); f != nil {
+		return f, nil
+	}
+	return nil, query.NewSQLError(sqlstate.UndefinedFunction, "function with OID %d does not exist", oid.Integer())
+}
+
+// loadTypes sets c.Types from the second half of arguments, and returns the first.
+func (c *Call) loadTypes(arguments []Value) ([]Value, error) {
+	count := len(arguments) / 2
+	c.Types = c.Types[:0]
+	for _, oid := range arguments[count:] {
+		argumentType, err := c.FindType(types.OID(oid.Integer()))
+		if err != nil {
+			return nil, err
+		}
+		c.Types = append(c.Types, argumentType)
+	}
+	return arguments[:count], nil
+}
+
+// DispatchScalar implements ScalarDispatcher and VolatileDispatcher.
+func (c *Call) DispatchScalar(arguments []Value) (Value, error) {
+	f, err := findCallee(arguments[0])
+	if err != nil {
+		return Value{}, err
+	}
+	if arguments = arguments[1:]; f.NeedsTypes {
+		if arguments, err = c.loadTypes(arguments); err != nil {
+			return Value{}, err
+		}
+	}
+	return f.Evaluate(c, arguments)
+}
+
+// Evaluate calls a scalar function. c.Types must be set if f NeedsTypes.
+func (f *Function) Evaluate(c *Call, arguments []Value) (Value, error) {
+	if f.Scalar == nil {
+		return Value{}, f.NewUnsupportedError()
+	}
+	if f.IsStrict {
+		for index := range arguments {
+			if arguments[index].Kind() == query.KindNull {
+				return Value{}, nil
+			}
+		}
+	}
+	return f.Scalar(c, arguments)
+}
+
+// OpenPackedRows implements RowsModule. packed must not change while the result is in use.
+func OpenPackedRows(packed []byte) RowSource {
+	row := []Value{}
+	return func() ([]Value, error) {
+		if len(packed) == 0 {
+			return nil, nil
+		}
+		row, packed = types.CutRow(row[:0], packed)
+		return row, nil
+	}
+}
+
+// DispatchRows implements SetModule. packed must not change while the result is in use.
+func (c *Call) DispatchRows(packed []byte) (RowSource, error) {
+	arguments, _ := types.CutRow(nil, packed)
+	if len(arguments) == 0 {
+		return OpenPackedRows(nil), nil
+	}
+	f, err := findCallee(arguments[0])
+	if err != nil {
+		return nil, err
+	}
+	own := &Call{Environment: c.Environment, FillRandom: c.FillRandom} // Other calls run between its rows.
+	if arguments = arguments[1:]; f.NeedsTypes {
+		if arguments, err = own.loadTypes(arguments); err != nil {
+			return nil, err
+		}
+	}
+	switch {
+	case f.OpenRows == nil:
+		return nil, f.NewUnsupportedError()
+	case f.IsStrict && slices.ContainsFunc(arguments, isNull):
+		return OpenPackedRows(nil), nil
+	}
+	return f.OpenRows(own, arguments)
 }

@@ -130,7 +130,7 @@ func (f *Function) FormatArguments(dispatcher string, arguments []string, argume
 }
 
 // FormatCall returns a call of f in SQLite's SQL. That of a set-returning function is a table-valued function with the
-// columns of pg_rows. An aggregate with ORDER BY, DISTINCT or a moving frame needs FormatArguments instead.
+// columns of RowsModule. An aggregate with ORDER BY, DISTINCT or a moving frame needs FormatArguments instead.
 func (f *Function) FormatCall(arguments []string, argumentTypes []*types.Type) string {
 	list := f.FormatArguments("", arguments, argumentTypes)
 	switch {

@@ -1,18 +1,42 @@
 package builtin
 
-import "quorate/internal/postgres/types"
+import (
+	"slices"
+
+	"quorate/internal/postgres/types"
+	"quorate/internal/query"
+	"quorate/internal/sql/sqlstate"
+)
 
 // The names of the helpers that SQLite calls without a dispatcher.
 const (
 	// PackFunction returns its arguments as one packed row (types.AppendRow).
 	PackFunction = "pg_pack"
-	// RowsModule is the table-valued function pg_rows(packed). It has the columns c0 to c63, and rowid counts the rows
+	// RowsModule is the table-valued function over packed rows. It has the columns c0 to c63, and rowid counts the rows
 	// from 1. NULL has no rows. WideRowsModule has the columns c0 to c1663.
-	RowsModule     = "pg_rows"
-	WideRowsModule = "pg_wide_rows"
+	RowsModule     = "quorate_rows"
+	WideRowsModule = "quorate_wide_rows"
 	// SetModule streams the rows of a set-returning function, with the columns of RowsModule.
-	SetModule = "pg_set"
+	SetModule = "quorate_set"
 )
+
+// IsRuntimeName reports whether name is a function or module that only generated SQL may use. They trust their
+// arguments to be in the stored encodings.
+func IsRuntimeName(name string) bool {
+	switch name {
+	case ScalarDispatcher, VolatileDispatcher, AggregateDispatcher, MovingDispatcher, DistinctDispatcher, PackFunction, RowsModule, WideRowsModule, SetModule:
+		return true
+	}
+	return false
+}
+
+// AddRowsFunction returns a set-returning function that only generated SQL can call, such as the source of a relation
+// of pg_catalog. oid must be from 16100 to 16383, and unique. Only the initialization of a package may call it.
+func AddRowsFunction(oid types.OID, name string, openRows func(c *Call, arguments []Value) (RowSource, error)) *Function {
+	f := &Function{OID: oid, Name: name, Kind: KindSetReturning, Volatility: Stable, OpenRows: openRows}
+	addExtension(func(t *table) { t.functionsByOID[oid] = f })
+	return f
+}
 
 // The functions that generated SQL needs and PostgreSQL's catalog lacks. Call them with FormatCall. Their OIDs are stored.
 var (
@@ -51,6 +75,9 @@ var (
 	// MatchAny and MatchAll take (value, array, OID of the operator's function): value OPERATOR ANY (array).
 	MatchAny = newHelper(16018, "match_any", Function{NeedsTypes: true})
 	MatchAll = newHelper(16019, "match_all", Function{NeedsTypes: true})
+	// Greatest and Least take any number of values of one type, and ignore NULL.
+	Greatest = newHelper(16020, "greatest", Function{NeedsTypes: true})
+	Least    = newHelper(16021, "least", Function{NeedsTypes: true})
 )
 
 var helpers []*Function
@@ -68,4 +95,80 @@ func (t *table) addHelpers() {
 	for _, f := range helpers {
 		t.functionsByOID[f.OID] = f
 	}
+	Raise.Scalar = func(_ *Call, a []Value) (Value, error) {
+		return Value{}, query.NewSQLError(query.Code(a[0].Bytes()), "%s", a[1].Bytes())
+	}
+	ApplyModifier.Scalar = func(c *Call, a []Value) (Value, error) {
+		return c.Types[0].ApplyModifier(a[0], types.Modifier(a[1].Integer()), a[2].Integer() != 0)
+	}
+	ConcatenateRows.NewAccumulator = func() Accumulator { return &concatenation{kind: query.KindBlob} }
+	OnlyRow.NewAccumulator = func() Accumulator { return &onlyRow{} }
+	ZipRows.Scalar = zipRows
+	Greatest.Scalar, Least.Scalar = newExtremum(1), newExtremum(-1)
+}
+
+// newExtremum returns the function that finds the first value whose comparison with each other is order or 0.
+func newExtremum(order int) Scalar {
+	return func(c *Call, a []Value) (result Value, _ error) {
+		for index, value := range a {
+			if !isNull(value) && (isNull(result) || c.Types[index].Collation.CompareValues(value, result) == order) {
+				result = value
+			}
+		}
+		return result, nil
+	}
+}
+
+// onlyRow holds its value packed, which copies it.
+type onlyRow struct{ packed []byte }
+
+func (o *onlyRow) AddRow(_ *Call, a []Value) error {
+	if o.packed != nil {
+		return query.NewSQLError(sqlstate.CardinalityViolation, "more than one row returned by a subquery used as an expression")
+	}
+	o.packed = types.AppendPacked(nil, a[0])
+	return nil
+}
+
+func (o *onlyRow) GetResult(*Call) (Value, error) {
+	value, _ := types.CutPacked(o.packed)
+	return value, nil
+}
+
+// concatenation joins its first arguments. A second argument precedes each but the first.
+type concatenation struct {
+	kind    query.Kind
+	content []byte
+	hasRows bool
+}
+
+func (s *concatenation) AddRow(_ *Call, a []Value) error {
+	if s.hasRows && len(a) > 1 {
+		s.content = append(s.content, a[1].Bytes()...)
+	}
+	s.content, s.hasRows = append(s.content, a[0].Bytes()...), true
+	return types.CheckSize(len(s.content))
+}
+
+func (s *concatenation) GetResult(*Call) (Value, error) { return newBytes(s.kind, s.content), nil }
+
+func zipRows(c *Call, a []Value) (Value, error) {
+	sources := make([][]byte, len(a)/2)
+	for index := range sources {
+		sources[index] = a[2*index].Bytes()
+	}
+	var row []Value
+	output := c.getBuffer()
+	for slices.ContainsFunc(sources, func(rest []byte) bool { return len(rest) > 0 }) {
+		row = row[:0]
+		for index := range sources {
+			end := len(row) + int(a[2*index+1].Integer())
+			for row, sources[index] = types.CutRow(row, sources[index]); len(row) < end; {
+				row = append(row, Value{})
+			}
+			row = row[:end]
+		}
+		output = types.AppendRow(output, row)
+	}
+	return c.returnBytes(query.KindBlob, output)
 }

@@ -189,5 +189,6 @@ func (t *table) addRows(patterns string, openRows func(c *Call, arguments []Valu
 
 func (t *table) implementAll() {
 	t.addHelpers()
+	t.addComparisons()
 	t.addIntegerFunctions()
 }

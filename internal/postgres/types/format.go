@@ -25,6 +25,15 @@ func (t *Type) ParseText(c *Context, input []byte) (Value, error) {
 	return t.codec.parseText(c, t.GetBase(), input)
 }
 
+// ParseTextWithModifier is ParseText followed by ApplyModifier for an assignment. The modifier of an interval also
+// gives the unit of a number that has none.
+func (t *Type) ParseTextWithModifier(c *Context, input []byte, modifier Modifier) (value Value, err error) {
+	if value, err = t.ParseText(c, input); err != nil {
+		return Value{}, err
+	}
+	return t.ApplyModifier(value, modifier, false)
+}
+
 // ParseBinary converts the binary format of t. It applies no modifier.
 func (t *Type) ParseBinary(c *Context, input []byte) (Value, error) {
 	if t.codec == nil {
@@ -109,4 +118,12 @@ func trimSpace(text []byte) []byte {
 		text = text[:len(text)-1]
 	}
 	return text
+}
+
+// CheckSize refuses a value of byteCount bytes if SQLite could not hold it.
+func CheckSize(byteCount int) error {
+	if byteCount > query.MaxValueBytes || byteCount < 0 {
+		return query.NewSQLError(sqlstate.ProgramLimitExceeded, "the value exceeds the limit of %d MiB", query.MaxValueBytes>>20)
+	}
+	return nil
 }

@@ -50,7 +50,7 @@ func CutPacked(packed []byte) (value Value, rest []byte) {
 	return Value{}, nil
 }
 
-// AppendRow appends row in the format that the table-valued function pg_rows reads. Rows can be concatenated.
+// AppendRow appends row in the format of packed rows, which a table-valued function reads. Rows can be concatenated.
 func AppendRow(output []byte, row []Value) []byte {
 	output = binary.AppendUvarint(output, uint64(len(row)))
 	for _, value := range row {

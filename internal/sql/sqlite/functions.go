@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"quorate/internal/platform/codec"
+	"quorate/internal/postgres/types"
 	"quorate/internal/query"
 	"quorate/internal/sql/function"
 	"quorate/internal/sql/sqlstate"
@@ -28,16 +29,28 @@ func newRegistry[T any](byName map[string]T) (sorted registry[T]) {
 	return sorted
 }
 
-var scalars, aggregates, collations = newRegistry(function.Scalars), newRegistry(function.Aggregates), newRegistry(function.Collations)
+var scalars, aggregates, collations = newRegistry(function.Scalars), newRegistry(function.Aggregates), newCollationRegistry()
+
+func newCollationRegistry() registry[Collation] {
+	var all registry[Collation]
+	for _, name := range slices.Sorted(maps.Keys(function.Collations)) {
+		all.names, all.definitions = append(all.names, function.Prefix+name), append(all.definitions, function.Collations[name])
+	}
+	for _, collation := range types.CustomCollations {
+		all.names, all.definitions = append(all.names, collation.String()), append(all.definitions, collation.Compare)
+	}
+	return all
+}
 
 // functionState is what the calls of package function keep in one Conn.
 type functionState struct {
 	arguments []query.Value
 	// accumulators holds the running aggregates by the address of their context in SQLite.
 	accumulators map[int32]function.Accumulator
+	postgres     postgresState
 }
 
-// registerFunctions makes package function available to SQL.
+// registerFunctions makes the packages function and builtin available to SQL.
 func (c *Conn) registerFunctions() error {
 	const flags = 0x200800 // SQLITE_INNOCUOUS | SQLITE_DETERMINISTIC
 	code := int32(codeOK)
@@ -58,10 +71,14 @@ func (c *Conn) registerFunctions() error {
 		return c.module.Xsqlite3_create_collation_go(c.handle, name, firstUserData+index)
 	})
 	c.functions.accumulators = map[int32]function.Accumulator{}
-	return c.checkCode(code)
+	return c.checkCode(max(code, c.registerPostgresFunctions()))
 }
 
 func (c *Conn) callScalar(context, userData, argumentCount, addresses int32) {
+	if userData >= firstPostgresUserData {
+		c.callPostgresScalar(context, userData, argumentCount, addresses)
+		return
+	}
 	scalar, state := &scalars.definitions[userData-firstUserData], &c.functions
 	state.arguments = state.arguments[:0]
 	for index := range argumentCount {
@@ -105,16 +122,35 @@ func (c *Conn) getAccumulator(address, userData int32) function.Accumulator {
 	return accumulator
 }
 
-func (i *imports) Xgo_step(context, address, userData, _, arguments int32) {
+func (i *imports) Xgo_step(context, address, userData, argumentCount, arguments int32) {
+	if aggregation := i.findAggregation(address, userData); aggregation != nil {
+		if err := aggregation.AddRow(&i.functions.postgres.call, i.readArguments(argumentCount, arguments)); err != nil {
+			i.setPostgresResult(context, query.Value{}, err)
+		}
+		return
+	}
 	i.setResult(context, query.Value{}, i.getAccumulator(address, userData).AddValue(i.readValue(i.memory.readInt32(arguments)), 1))
 }
 
-func (i *imports) Xgo_inverse(context, _, _, arguments int32) {
+func (i *imports) Xgo_inverse(context, handle, argumentCount, arguments int32) {
+	if state := &i.functions.postgres; handle != 0 {
+		i.setPostgresResult(context, query.Value{}, state.aggregations.get(handle).RemoveRow(&state.call, i.readArguments(argumentCount, arguments)))
+		return
+	}
 	accumulator := i.functions.accumulators[i.module.Xsqlite3_aggregate_context(context, 0)]
 	i.setResult(context, query.Value{}, accumulator.AddValue(i.readValue(i.memory.readInt32(arguments)), -1))
 }
 
 func (i *imports) Xgo_value(context, address, userData, isFinal int32) {
+	if aggregation := i.findAggregation(address, userData); aggregation != nil {
+		state := &i.functions.postgres
+		result, err := aggregation.GetResult(&state.call)
+		if isFinal != 0 && address != 0 {
+			state.aggregations.remove(i.memory.readInt32(address))
+		}
+		i.setPostgresResult(context, result, err)
+		return
+	}
 	result, err := i.getAccumulator(address, userData).GetResult()
 	if isFinal != 0 {
 		delete(i.functions.accumulators, address)
