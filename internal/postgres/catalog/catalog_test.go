@@ -13,7 +13,7 @@ type storedTable map[RowKey]Row
 
 func (s storedTable) applyEditor(t *testing.T, editor *Editor) {
 	t.Helper()
-	rows, err := editor.ListChangedRows()
+	rows, err := editor.Finish()
 	if err != nil {
 		t.Fatal(err)
 	}

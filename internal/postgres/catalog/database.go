@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync"
 )
 
 // Database is one PostgreSQL database at one version.
@@ -19,6 +20,9 @@ type Database struct {
 	dependents map[OID][]OID
 	// owners holds the object of each secondary OID: a storage, a row type or an array type.
 	owners map[OID]OID
+	// dataTypes caches GetType once isSealed is set, which ends all changes.
+	dataTypes sync.Map
+	isSealed  bool
 }
 
 type namespace uint8

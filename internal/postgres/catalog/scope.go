@@ -52,8 +52,3 @@ func resolveName[T any](s Scope, schemaName, name string, find func(OID, string)
 func (s Scope) ResolveRelation(schemaName, name string) *Relation {
 	return resolveName(s, schemaName, name, s.FindRelation)
 }
-
-// ResolveType is ResolveRelation for a user type. The caller looks for a built-in type first.
-func (s Scope) ResolveType(schemaName, name string) *UserType {
-	return resolveName(s, schemaName, name, s.FindType)
-}

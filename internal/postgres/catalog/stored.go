@@ -54,8 +54,13 @@ type catalogDefinition struct {
 	NextOID       OID `json:"next_oid"`
 }
 
-// ListChangedRows returns the rows to replace or delete, sorted by key.
-func (e *Editor) ListChangedRows() ([]Row, error) {
+// Finish ends the changes, and returns the rows to replace or delete, sorted by key.
+func (e *Editor) Finish() ([]Row, error) {
+	for _, database := range e.databases {
+		if database.Version == e.Version {
+			database.isSealed = true
+		}
+	}
 	e.changedKeys[RowKey{}] = true
 	keys := slices.SortedFunc(maps.Keys(e.changedKeys), func(left, right RowKey) int {
 		return cmp.Or(cmp.Compare(left.Database, right.Database), cmp.Compare(left.OID, right.OID))
@@ -121,7 +126,7 @@ func (d *Decoder) decodeRow(row *Row) error {
 			return nil
 		}
 		database := newDatabase(Header{})
-		database.Version, d.Result.databases[row.Database] = row.Version, database
+		database.Version, database.isSealed, d.Result.databases[row.Database] = row.Version, true, database
 		return json.Unmarshal(row.Definition, database)
 	}
 	database, previous := d.Result.databases[row.Database], d.Previous.databases[row.Database]
