@@ -312,6 +312,8 @@ func (c *Conn) checkCode(code int32) error {
 		return c.meter.interruption
 	case code == codeOK || code == codeRow || code == codeDone:
 		return nil
+	case c.findPostgresError(code) != nil:
+		return c.findPostgresError(code)
 	}
 	message := c.memory.aliasString(c.module.Xsqlite3_errmsg(c.handle))
 	if len(message) > maxMessageBytes {
