@@ -39,7 +39,7 @@ func (d *Database) NewConnection(mode session.Mode, poll, checkCanceled func() *
 	}
 	c.Config = session.Config{
 		Mode: mode, Pages: &c.pages, Poll: poll, CheckCanceled: checkCanceled, Journal: c.journal,
-		TemporaryDirectory: d.TemporaryDirectory, MemoryBudget: d.SessionMemory, CheckPageUse: c.checkPageUse,
+		TemporaryDirectory: d.TemporaryDirectory, MemoryBudget: d.SessionMemory, CheckPageUse: c.checkPageUse, Definitions: &d.Definitions,
 	}
 	return c
 }
@@ -78,6 +78,7 @@ func (c *Connection) Attach(version *pagestore.Version) error {
 			return err
 		}
 	}
+	c.Session.SetSchemaVersion(c.State.SchemaVersion())
 	c.Session.SetLimits(sqlite.NoLimits)
 	c.Session.SetCounters(sqlite.Counters{})
 	if c.Session.InTransaction() { // A reader keeps its transaction for as long as its version.
@@ -135,8 +136,7 @@ func (c *Connection) Detach() {
 		return
 	}
 	if s := c.Session; s != nil {
-		isReusable := !s.IsBroken() && s.MemoryBytes() <= maxIdleSessionBytes &&
-			(s.MemoryBytes() <= smallSessionBytes || !c.database.SessionMemory.IsScarce())
+		isReusable := !s.IsBroken() && c.isSmallEnoughToKeep()
 		if c.Config.Mode == session.ModeSpeculative {
 			isReusable = isReusable && len(c.pages.changed.slots) == 0 && s.TransactionTraits()&session.TraitStateful == 0 && s.Rollback() == nil
 		}
@@ -146,6 +146,16 @@ func (c *Connection) Detach() {
 	}
 	c.pages.version.Release()
 	c.pages.version = nil
+}
+
+// isSmallEnoughToKeep does not count the memory that the next session would need for the same schema.
+func (c *Connection) isSmallEnoughToKeep() bool {
+	sizeBytes := c.Session.MemoryBytes()
+	if sizeBytes <= smallSessionBytes {
+		return true
+	}
+	sizeBytes -= c.Session.EstimateSchemaBytes()
+	return sizeBytes <= smallSessionBytes || sizeBytes <= maxIdleSessionBytes && !c.database.SessionMemory.IsScarce()
 }
 
 // Close discards the session. The next Attach opens another.

@@ -12,6 +12,7 @@ import (
 	"quorate/internal/query"
 	"quorate/internal/sql/rowid"
 	"quorate/internal/sql/rowlock"
+	"quorate/internal/sql/session"
 	"quorate/internal/sql/sqlite"
 	"quorate/internal/storage/pagestore"
 )
@@ -42,6 +43,8 @@ type Database struct {
 	Store    *pagestore.Store
 	Rowids   *rowid.Allocator
 	RowLocks *rowlock.Table
+	// Definitions serves all sessions on Store.
+	Definitions session.DefinitionCache
 
 	isClosed          atomic.Bool
 	maxPublishedIndex atomic.Uint64

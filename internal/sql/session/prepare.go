@@ -14,8 +14,10 @@ type preparedStatement struct {
 	findings
 	textLength int
 	// isLast reports whether no statement follows in the text.
-	isLast     bool
-	isCached   bool
+	isLast   bool
+	isCached bool
+	// wasReused is set at each cache hit, and cleared when the eviction passes the statement.
+	wasReused  bool
 	columns    []query.Column
 	parameters parameterList
 	locking    lockingState
@@ -38,7 +40,7 @@ func (s *Session) prepare(script *sqlite.Script, source *query.Statement, offset
 	}
 	statement, err := s.compile(script, source, offset, shouldCache)
 	if statement != nil && shouldCache && statement.traits&TraitStateful == 0 {
-		s.cache.add(text, statement)
+		s.cache.add(text, statement, s.getMaxCacheCost())
 	}
 	return statement, err
 }

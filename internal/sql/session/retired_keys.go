@@ -104,9 +104,13 @@ func (s *Session) hasSequenceTable() (bool, error) {
 	if s.retired.isTableKnown {
 		return s.retired.hasTable, nil
 	}
-	count, err := s.QueryInteger("SELECT count(*) FROM sqlite_schema WHERE name = '" + rowid.SequenceTable + "'")
-	s.retired.isTableKnown, s.retired.hasTable = err == nil, count > 0
-	return count > 0, err
+	hasTable := false
+	err := s.forEachSchemaRow("SELECT 1 FROM sqlite_schema WHERE name = '"+rowid.SequenceTable+"' LIMIT 1", func([]query.Value) error {
+		hasTable = true
+		return nil
+	})
+	s.retired.isTableKnown, s.retired.hasTable = err == nil, hasTable
+	return hasTable, err
 }
 
 func (s *Session) createSequenceTable() error {

@@ -63,6 +63,8 @@ type Config struct {
 	// CheckPageUse, if set, precedes an integrity check of the whole file. It fails the statement if a page may
 	// be neither used nor free without being damaged.
 	CheckPageUse func() *query.Error
+	// Definitions, if set, shares what sessions read of a schema. See Session.SetSchemaVersion.
+	Definitions *DefinitionCache
 	// Poll, if set, is called regularly while a statement runs. An error interrupts it.
 	Poll               func() *query.Error
 	CheckCanceled      func() *query.Error
@@ -109,8 +111,9 @@ type Session struct {
 	recordsChangedRows bool
 	checkPageUse       func() *query.Error
 
-	catalog typed.Catalog
-	ranges  rangeCheck
+	definitions sharedDefinitions
+	catalog     typed.Catalog
+	ranges      rangeCheck
 	// retired is used only if choosesRowids is set.
 	retired               retiredKeys
 	observeExplicitRowids func(table string, first, last int64)
@@ -188,7 +191,8 @@ func Open(config Config) (*Session, error) {
 		s.AddRowObserver(s.Moves.observeRow)
 	}
 	s.host.poll, s.checkPageUse = config.Poll, config.CheckPageUse
-	s.catalog.Schema = translate.SchemaReader{ForEachRow: s.ForEachRow, DescribeColumns: s.describeColumns}
+	s.catalog.Schema = translate.SchemaReader{ForEachRow: s.forEachSchemaRow, DescribeColumns: s.describeColumns, GetIndex: s.getDefinitionIndex}
+	s.definitions.cache = config.Definitions
 	return s, nil
 }
 
@@ -278,6 +282,7 @@ func (s *Session) keepsLegacyBehavior() bool { return !s.choosesRowids }
 func (s *Session) forgetSchema() {
 	s.cache.removeAll()
 	s.catalog.Clear()
+	s.SetSchemaVersion(0)
 	s.retired.forgetSchema()
 	s.ForgetKeyColumns()
 	s.shadowTables = nil

@@ -42,7 +42,7 @@ func (s *Session) loadShadowTables() error {
 		return nil
 	}
 	names := map[string]shadowTable{}
-	err := s.ForEachRow("SELECT name, sql FROM sqlite_schema WHERE type = 'table' AND rootpage = 0", func(row []query.Value) error {
+	err := s.forEachSchemaRow("SELECT name, sql FROM sqlite_schema WHERE type = 'table' AND rootpage = 0", func(row []query.Value) error {
 		for _, name := range syntax.ListShadowTables(string(row[0].Bytes()), string(row[1].Bytes())) {
 			names[name] = shadowTable{name[:len(row[0].Bytes())], name[len(row[0].Bytes()):]}
 		}

@@ -82,7 +82,7 @@ type Config struct {
 	// result is in use. table is valid only during the call.
 	ChooseRowid func(table string, candidate int64) int64
 	// FailsReadsWhenInterrupted also stops the loops in which SQLite ignores an interruption, such as the
-	// one that frees a b-tree. SQLite may then be unable to roll the transaction back.
+	// one that frees a b-tree. The journal stays readable, so that SQLite can roll the transaction back.
 	FailsReadsWhenInterrupted bool
 }
 
@@ -144,6 +144,7 @@ func (c *Conn) start() (err error) {
 	removeDecimalExtension(table)
 	c.replaceMathFunctions(table)
 	c.installBlockCache(table)
+	installExactBucketSize(table)
 	if c.config.Observer != nil {
 		c.installObserver(table, c.config.Observer)
 	}

@@ -45,6 +45,9 @@ func (c *Conn) SetLimits(limits Limits) {
 // WasInterrupted reports whether a limit, Host.Poll or a failure ended a statement since SetLimits.
 func (c *Conn) WasInterrupted() bool { return c.checkCode(codeOK) != nil }
 
+// HasExhaustedMemory reports whether an allocation has failed since SetLimits.
+func (c *Conn) HasExhaustedMemory() bool { return c.memory.refusal != nil }
+
 func (c *Conn) recordProgress(stepCount int64) {
 	m := &c.meter
 	m.stepsSincePoll += stepCount

@@ -91,7 +91,7 @@ func (i *imports) Xgo_read(address, buffer, length int32, offset int64) int32 {
 	destination := i.memory.slice(buffer, length)
 	file := i.enterFile(address)
 	i.recordProgress(int64(length / fileBytesPerStep))
-	if i.meter.interruption != nil && i.config.FailsReadsWhenInterrupted {
+	if i.meter.interruption != nil && i.config.FailsReadsWhenInterrupted && file != i.config.Journal {
 		i.leaveFile(nil)
 		return codeInterrupt
 	}

@@ -65,7 +65,9 @@ func TestCachedStatementsFollowSchemaChanges(t *testing.T) {
 	requireEqual(t, node.querySQL("SELECT * FROM t"), "1,x")
 	after, err := node.Describe(t.Context(), "SELECT *, 1 AS one FROM t")
 	require.NoError(t, err)
-	requireEqual(t, fmt.Sprint(before.Columns, after.Columns), "[{a bigint t}] [{a bigint t} {b text t} {one  }]")
+	first := query.Column{Name: "a", DeclaredType: "bigint", Table: "t"}
+	requireEqual(t, fmt.Sprint(before.Columns), fmt.Sprint([]query.Column{first}))
+	requireEqual(t, fmt.Sprint(after.Columns), fmt.Sprint([]query.Column{first, {Name: "b", DeclaredType: "text", Table: "t"}, {Name: "one"}}))
 	requireEqual(t, after.SchemaVersion != before.SchemaVersion, true)
 }
 

@@ -13,6 +13,8 @@ import (
 type SchemaReader struct {
 	ForEachRow      func(sql string, visit func(row []query.Value) error) error
 	DescribeColumns func(sql string) ([]query.Column, error)
+	// GetIndex, if set, may return the result of LoadIndex. LoadRelation otherwise scans the schema.
+	GetIndex func() (*DefinitionIndex, error)
 }
 
 // LoadedRelation is the result of LoadRelation.
@@ -39,23 +41,41 @@ func formatRelationQuery(name string) string {
 		") UNION ALL SELECT sql, 1 FROM main.sqlite_schema WHERE type = 'table' AND sql LIKE " + syntax.QuoteString(pattern)
 }
 
-// LoadRelation reads the table, view or table function with the given name.
-func (s SchemaReader) LoadRelation(name string) (LoadedRelation, error) {
-	const overheadBytes, treeBytesPerTextByte = 1024, 16
-	loaded := LoadedRelation{ByteCount: overheadBytes}
-	var childDefinitions []string
+// findDefinitions returns the two parts of the result of formatRelationQuery.
+func (s SchemaReader) findDefinitions(name string) (definitions, childDefinitions []string, _ error) {
+	if s.GetIndex != nil {
+		index, err := s.GetIndex()
+		if err != nil {
+			return nil, nil, err
+		}
+		if index != nil {
+			return index.definitions[foldASCIICase(name)], index.childDefinitions[strings.ToLower(name)], nil
+		}
+	}
 	err := s.ForEachRow(formatRelationQuery(name), func(row []query.Value) error {
 		if definition := string(row[0].Bytes()); row[1].Integer() == 1 {
 			childDefinitions = append(childDefinitions, definition)
-			loaded.ByteCount += len(definition)
 		} else {
-			loaded.Definitions = append(loaded.Definitions, definition)
-			loaded.ByteCount += treeBytesPerTextByte * len(definition)
+			definitions = append(definitions, definition)
 		}
 		return nil
 	})
+	return definitions, childDefinitions, err
+}
+
+// LoadRelation reads the table, view or table function with the given name.
+func (s SchemaReader) LoadRelation(name string) (LoadedRelation, error) {
+	const overheadBytes, treeBytesPerTextByte = 1024, 16
+	definitions, childDefinitions, err := s.findDefinitions(name)
 	if err != nil {
 		return LoadedRelation{}, err
+	}
+	loaded := LoadedRelation{Definitions: definitions, ByteCount: overheadBytes}
+	for _, definition := range definitions {
+		loaded.ByteCount += treeBytesPerTextByte * len(definition)
+	}
+	for _, definition := range childDefinitions {
+		loaded.ByteCount += len(definition)
 	}
 	loaded.Relation = ParseRelation(loaded.Definitions)
 	if loaded.Relation == nil {

@@ -40,7 +40,8 @@ type catalogEntry struct {
 	relation *translate.Relation
 	typing   typing
 	// failure is set for a relation whose columns SQLite cannot report, such as a table function that needs arguments.
-	failure error
+	failure   error
+	byteCount int
 }
 
 // Clear must follow each change of the schema.
@@ -54,7 +55,7 @@ func (c *Catalog) getEntry(name string) (catalogEntry, error) {
 	if failure, found := errors.AsType[*query.Error](err); err != nil && (!found || failure.SQLiteCode != codeError) {
 		return catalogEntry{}, err
 	}
-	entry := catalogEntry{relation: loaded.Relation, failure: err}
+	entry := catalogEntry{relation: loaded.Relation, failure: err, byteCount: len(name) + loaded.ByteCount}
 	if entry.relation != nil {
 		if isTyped, hasMarker := entry.relation.AdaptToSQLiteDialect(); isTyped && hasMarker {
 			entry.typing = typingMarked
@@ -64,11 +65,18 @@ func (c *Catalog) getEntry(name string) (catalogEntry, error) {
 			entry.typing = typingExactView
 		}
 	}
-	if c.entries == nil || c.byteCount > maxCatalogBytes {
-		c.entries, c.byteCount = map[string]catalogEntry{}, 0
+	if c.entries == nil {
+		c.entries = map[string]catalogEntry{}
+	}
+	for evictedName, evicted := range c.entries { // The order is random.
+		if c.byteCount <= maxCatalogBytes {
+			break
+		}
+		delete(c.entries, evictedName)
+		c.byteCount -= evicted.byteCount
 	}
 	c.entries[strings.Clone(name)] = entry
-	c.byteCount += len(name) + loaded.ByteCount
+	c.byteCount += entry.byteCount
 	return entry, nil
 }
 

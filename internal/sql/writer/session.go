@@ -2,6 +2,7 @@ package writer
 
 import (
 	"quorate/internal/platform/memory"
+	"quorate/internal/platform/timeutil"
 	"quorate/internal/query"
 	"quorate/internal/sql/database"
 	"quorate/internal/sql/session"
@@ -49,6 +50,8 @@ func (e *executor) prepareSession(command *Command) error {
 		if err := e.openSession(); err != nil {
 			return err
 		}
+		// Loading the schema is not the work of the write, which would otherwise become a job for it.
+		e.running.startTime, e.running.pollCount = timeutil.ReadMonotonicClock(), 0
 	}
 	// Without a journal, a failed statement keeps its partial changes.
 	return e.session.SetJournal(policy.journaledRunCount > 0 || command.HasFailedStatement())
@@ -66,11 +69,12 @@ func (e *executor) openSession() (err error) {
 	e.session, err = session.Open(session.Config{
 		Mode: session.ModeWrite, Pages: &e.live, Poll: e.poll, CheckCanceled: e.checkCanceled, ChooseRowid: e.chooseRowid, RecordsChangedRows: true,
 		Journal: e.journal, TemporaryDirectory: e.database.TemporaryDirectory, MemoryBudget: memory.Writer, SpareMemory: e.spareMemory.Swap(nil),
-		CheckPageUse: e.checkPageUse,
+		CheckPageUse: e.checkPageUse, Definitions: &e.database.Definitions,
 	})
 	if err != nil {
 		return err
 	}
+	e.Statistics.OpenedSessionCount.Add(1)
 	e.session.ObserveExplicitRowids(e.recordExplicitRowids)
 	if e.observer.isActive() {
 		e.session.AddRowObserver(e.observer.observeRow)
@@ -121,7 +125,7 @@ func (e *executor) beginTransaction(isShared bool) error {
 // rollBackTransaction needs no journal: the page store discards the pages that SQLite has written.
 func (e *executor) rollBackTransaction() {
 	s := e.session
-	isReusable := !s.WasInterrupted() && !e.pages.HasUnsavedChanges() && s.TransactionTraits()&session.TraitStateful == 0
+	isReusable := !s.IsBroken() && !s.HasExhaustedMemory() && !e.pages.HasUnsavedChanges() && s.TransactionTraits()&session.TraitStateful == 0
 	if isReusable && !s.HasJournal() && !e.policy.isGroupable { // A virtual table may hold pages of the transaction.
 		isReusable = false
 		e.policy.journaledRunCount = runsAfterFailure

@@ -170,6 +170,9 @@ func (e *executor) recordSchemaChange(command *Command) error {
 // runStatements is runSelectedStatements on the newest version.
 func (e *executor) runStatements(unit *writeUnit) error {
 	e.session.SetLimits(e.database.GetLimits(e.live.PageCount()))
+	if !e.running.write.isStep { // A step may have edited the schema without changing its version yet.
+		e.session.SetSchemaVersion(e.state.SchemaVersion())
+	}
 	e.session.Substitute, e.observer.violatedLock = e.running.options.Substitute, nil
 	if err := e.runSelectedStatements(unit); err != nil {
 		return err

@@ -66,6 +66,7 @@ func (o *Options) GetKeyLayout() idempotency.Layout {
 type Writer struct {
 	// BatchSealed is notified after each change of the channel that Start returns.
 	BatchSealed scheduler.Signal
+	Statistics  Statistics
 
 	database     *database.Database
 	options      Options

@@ -18,17 +18,22 @@ const (
 	maxEntryBytes = 1 << 20
 )
 
-// boundedMap is a concurrent map that drops all entries when their sizes exceed maxCacheBytes.
+// boundedMap is a concurrent map that evicts random entries when their sizes exceed maxCacheBytes.
 type boundedMap[T any] struct {
 	mutex     sync.RWMutex
-	entries   map[string]*T
+	entries   map[string]sizedEntry[T]
+	byteCount int
+}
+
+type sizedEntry[T any] struct {
+	value     *T
 	byteCount int
 }
 
 func (m *boundedMap[T]) getEntry(key string) *T {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	return m.entries[key]
+	return m.entries[key].value
 }
 
 // putEntry does not retain key.
@@ -39,11 +44,19 @@ func (m *boundedMap[T]) putEntry(key string, value *T, valueBytes int) {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.entries == nil || m.byteCount+entryBytes > maxCacheBytes {
-		m.entries, m.byteCount = map[string]*T{}, 0
+	if m.entries == nil {
+		m.entries = map[string]sizedEntry[T]{}
 	}
-	m.entries[strings.Clone(key)] = value
-	m.byteCount += entryBytes
+	m.byteCount += entryBytes - m.entries[key].byteCount
+	delete(m.entries, key)
+	for evictedKey, evicted := range m.entries { // The order is random.
+		if m.byteCount <= maxCacheBytes {
+			break
+		}
+		delete(m.entries, evictedKey)
+		m.byteCount -= evicted.byteCount
+	}
+	m.entries[strings.Clone(key)] = sizedEntry[T]{value, entryBytes}
 }
 
 // Cache holds templates and the latest known schema. The zero value is empty and safe for concurrent use.

@@ -29,6 +29,24 @@ type Schema struct {
 
 	id        uint64
 	relations boundedMap[translate.Relation]
+	// index replaces the scans of the schema once scanCount has reached maxScanCount.
+	index     atomic.Pointer[translate.DefinitionIndex]
+	scanCount atomic.Int32
+}
+
+// maxScanCount is the number of scans for single relations that cost as much as one translate.DefinitionIndex.
+const maxScanCount = 4
+
+// getIndex implements translate.SchemaReader.GetIndex. A private schema can change, so it has no index.
+func (s *Schema) getIndex(reader translate.SchemaReader) (*translate.DefinitionIndex, error) {
+	if index := s.index.Load(); index != nil || s.Version == 0 || s.scanCount.Add(1)%maxScanCount != 0 {
+		return index, nil
+	}
+	index, err := reader.LoadIndex()
+	if err == nil {
+		s.index.Store(index)
+	}
+	return index, err
 }
 
 // laterFormIndexPattern is an SQL literal that matches the stored result of FormatMissingFormIndex.
@@ -60,7 +78,7 @@ func (s *Schema) FormatMissingFormIndex(database Database, column translate.Colu
 
 // loadRelation reads and caches a relation. The relation is nil if none has that name.
 func (s *Schema) loadRelation(database Database, name string) (_ *translate.Relation, definitions []string, _ error) {
-	loaded, err := translate.SchemaReader{
+	reader := translate.SchemaReader{
 		ForEachRow: func(sql string, visit func(row []query.Value) error) error { return s.forEachRow(database, sql, visit) },
 		DescribeColumns: func(sql string) ([]query.Column, error) {
 			description, err := database.Describe(sql)
@@ -73,7 +91,9 @@ func (s *Schema) loadRelation(database Database, name string) (_ *translate.Rela
 			}
 			return description.Columns, nil
 		},
-	}.LoadRelation(name)
+	}
+	reader.GetIndex = func() (*translate.DefinitionIndex, error) { return s.getIndex(reader) }
+	loaded, err := reader.LoadRelation(name)
 	if loaded.Relation != nil {
 		s.relations.putEntry(name, loaded.Relation, min(loaded.ByteCount, maxEntryBytes/2))
 	}
