@@ -7,15 +7,18 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"quorate/api"
+	"quorate/internal/consensus/membership"
 	"quorate/internal/consensus/raft"
 	"quorate/internal/consensus/replica"
 	"quorate/internal/consensus/replicator"
 	"quorate/internal/node/archiver"
+	"quorate/internal/node/router"
 	"quorate/internal/platform/timeutil"
 	"quorate/internal/storage/archive"
 )
@@ -23,28 +26,64 @@ import (
 // archiveFlushTimeout is how long a stopping leader waits for its archive.
 const archiveFlushTimeout = 3 * time.Second
 
-func (n *Node) findArchiveVeto(ctx context.Context) archiver.Veto {
-	return archiver.FindBootstrapVeto(ctx, n.config.Archive, n.config.ClusterName, n.config.DiscardedClusterIDs)
+// archiveManager connects the archiver to the node. It runs it while the node leads, keeps the entries that the
+// archive lacks, and objects to a bootstrap or a rolled-back disk that the archive contradicts.
+type archiveManager struct {
+	*subsystems
+	disks   *diskMonitor
+	reports *reportExchange
+
+	archiver        *archiver.Archiver // It is nil without an archive.
+	backlogProgress backlogProgress
+	// entrySupplier is the member that last answered archiveSource.fetchEntries, or nil.
+	entrySupplier atomic.Pointer[membership.Incarnation]
+	// archiveVeto is like Node.bootstrapVeto, and ends once the archive permits a bootstrap.
+	archiveVeto atomic.Pointer[string]
+	// rollbackCheck is nil if the disk needs no comparison with the archive. rollbackVeto says what the log lacks.
+	rollbackCheck *archiver.RollbackCheck
+	rollbackVeto  atomic.Pointer[string]
+
+	calls struct {
+		readEntries           router.PeerCall[entryRange, []archive.Entry]
+		getFirstRetainedIndex router.PeerCall[none, uint64]
+	}
+}
+
+func (a *archiveManager) registerMethods() {
+	a.calls.readEntries = router.RegisterPeerMethod(a.router, "read-entries", func(ctx context.Context, _ *membership.Process, request entryRange) ([]archive.Entry, error) {
+		return a.readCommittedEntries(ctx, request)
+	})
+	a.calls.getFirstRetainedIndex = router.RegisterPeerMethod(a.router, "first-retained-index-v1", func(context.Context, *membership.Process, none) (uint64, error) {
+		return a.getFirstRetainedIndex(), nil
+	})
+}
+
+func (a *archiveManager) run(ctx context.Context) error {
+	return runTasks(ctx, a.runArchiver, a.reviewArchiveVeto, a.runRollbackCheck)
+}
+
+func (a *archiveManager) findArchiveVeto(ctx context.Context) archiver.Veto {
+	return archiver.FindBootstrapVeto(ctx, a.config.Archive, a.config.ClusterName, a.config.DiscardedClusterIDs)
 }
 
 // openArchiver precedes Run. An empty member may join its cluster at once, but creates none before it has read the archive.
-func (n *Node) openArchiver() error {
-	if n.config.Archive.Archive == nil {
-		new(archiver.Backlog).Open(n.config.DataDirectory, archiver.LogBase{}) // This deletes the file of an earlier process.
+func (a *archiveManager) openArchiver() error {
+	if a.config.Archive.Archive == nil {
+		new(archiver.Backlog).Open(a.config.DataDirectory, archiver.LogBase{}) // This deletes the file of an earlier process.
 		return nil
 	}
-	n.archiver = archiver.New(n.config.Archive, archiveSource{n}, n.config.Logger)
-	n.archiver.Backlog.Open(n.config.DataDirectory, getLogBase(n.identity.Restored))
-	progressName := fmt.Sprintf("%016x.archive-progress-1", xxh3.HashString(n.config.ClusterName+"/"+string(n.self.NodeID)))
-	n.archiver.Progress.Open(filepath.Join(n.config.RuntimeDirectory, progressName), n.Incarnation())
-	n.loadUsedArchiveRoot()
-	n.machine.RetainLogFrom(1)
-	if n.identity.Restored.LastIndex > 0 {
-		return n.openRollbackCheck()
+	a.archiver = archiver.New(a.config.Archive, archiveSource{a}, a.config.Logger)
+	a.archiver.Backlog.Open(a.config.DataDirectory, getLogBase(a.identity.Restored))
+	progressName := fmt.Sprintf("%016x.archive-progress-1", xxh3.HashString(a.config.ClusterName+"/"+string(a.self.NodeID)))
+	a.archiver.Progress.Open(filepath.Join(a.config.RuntimeDirectory, progressName), a.Incarnation())
+	a.loadUsedArchiveRoot()
+	a.machine.RetainLogFrom(1)
+	if a.identity.Restored.LastIndex > 0 {
+		return a.openRollbackCheck()
 	}
-	if len(n.config.Join) > 0 {
-		n.setArchiveVeto("It has not yet read its archive, so it objects to the bootstrap of an empty cluster.")
-	} else if veto := n.findArchiveVeto(context.Background()); veto.Reason != "" {
+	if len(a.config.Join) > 0 {
+		a.setArchiveVeto("It has not yet read its archive, so it objects to the bootstrap of an empty cluster.")
+	} else if veto := a.findArchiveVeto(context.Background()); veto.Reason != "" {
 		return errors.New("the node is empty. " + veto.Reason)
 	}
 	return nil
@@ -56,29 +95,29 @@ func getLogBase(restored raft.Restored) archiver.LogBase {
 	}
 }
 
-func (n *Node) setArchiveVeto(veto string) {
-	n.archiveVeto.Store(&veto)
-	n.replicator.SuspendBootstrap(veto != "")
+func (a *archiveManager) setArchiveVeto(veto string) {
+	a.archiveVeto.Store(&veto)
+	a.replicator.SuspendBootstrap(veto != "")
 }
 
-func (n *Node) getArchiveVeto() string {
-	if veto := n.archiveVeto.Load(); veto != nil {
+func (a *archiveManager) getArchiveVeto() string {
+	if veto := a.archiveVeto.Load(); veto != nil {
 		return *veto
 	}
 	return ""
 }
 
 // reviewArchiveVeto reads the archive until it permits a bootstrap or the node has found its cluster.
-func (n *Node) reviewArchiveVeto(ctx context.Context) {
-	for delay := time.Duration(0); n.getArchiveVeto() != "" && timeutil.Sleep(ctx, delay); delay = time.Second {
-		veto := n.findArchiveVeto(ctx)
-		if n.replicator.GetLogState().LastIndex > 0 || ctx.Err() != nil {
+func (a *archiveManager) reviewArchiveVeto(ctx context.Context) {
+	for delay := time.Duration(0); a.getArchiveVeto() != "" && timeutil.Sleep(ctx, delay); delay = time.Second {
+		veto := a.findArchiveVeto(ctx)
+		if a.replicator.GetLogState().LastIndex > 0 || ctx.Err() != nil {
 			return
 		}
 		if veto.Reason != "" && delay == 0 {
-			n.config.Logger.Info("this node is empty and waits for its cluster", "detail", veto.Reason)
+			a.config.Logger.Info("this node is empty and waits for its cluster", "detail", veto.Reason)
 		}
-		n.setArchiveVeto(veto.Reason)
+		a.setArchiveVeto(veto.Reason)
 		if veto.IsFinal {
 			return
 		}
@@ -86,22 +125,22 @@ func (n *Node) reviewArchiveVeto(ctx context.Context) {
 }
 
 // runArchiver archives during each term that the node leads.
-func (n *Node) runArchiver(ctx context.Context) {
-	if n.archiver == nil {
+func (a *archiveManager) runArchiver(ctx context.Context) {
+	if a.archiver == nil {
 		return
 	}
 	var group sync.WaitGroup
 	defer group.Wait()
-	group.Go(func() { n.maintainArchiveBacklog(ctx) })
+	group.Go(func() { a.maintainArchiveBacklog(ctx) })
 	for fetchedTerm := raft.Term(0); ctx.Err() == nil; {
-		state := n.replicator.State()
+		state := a.replicator.State()
 		// A process that is not a voter may be a clone, whose view lists the original's members.
-		if state.Term != fetchedTerm && state.LatestView.Members.HasVoter(n.self.Incarnation()) {
+		if state.Term != fetchedTerm && state.LatestView.Members.HasVoter(a.self.Incarnation()) {
 			fetchedTerm = state.Term
-			archiveSource{n}.fetchStatus(ctx)
+			archiveSource{a}.fetchStatus(ctx)
 		}
-		if state.CanExecute && !n.machine.IsLegacy() {
-			n.archiveTerm(ctx, state)
+		if state.CanExecute && !a.machine.IsLegacy() {
+			a.archiveTerm(ctx, state)
 		}
 		select {
 		case <-state.Changed:
@@ -111,37 +150,37 @@ func (n *Node) runArchiver(ctx context.Context) {
 	}
 }
 
-func (n *Node) archiveTerm(ctx context.Context, state *replicator.State) {
+func (a *archiveManager) archiveTerm(ctx context.Context, state *replicator.State) {
 	leadership := archiver.Leadership{
-		ClusterName: n.config.ClusterName, ClusterID: state.ClusterID.String(), Incarnation: n.self.Incarnation().String(), Term: uint64(state.Term),
-		DiscardedClusterIDs: n.config.DiscardedClusterIDs,
+		ClusterName: a.config.ClusterName, ClusterID: state.ClusterID.String(), Incarnation: a.self.Incarnation().String(), Term: uint64(state.Term),
+		DiscardedClusterIDs: a.config.DiscardedClusterIDs,
 	}
-	leadership.Recoveries, leadership.RecoveryTimes = n.listRecoveries()
-	if len(n.config.Join) == 0 {
-		leadership.RestoredIndex = uint64(n.identity.Restored.LastIndex)
+	leadership.Recoveries, leadership.RecoveryTimes = a.listRecoveries()
+	if len(a.config.Join) == 0 {
+		leadership.RestoredIndex = uint64(a.identity.Restored.LastIndex)
 	}
-	if n.identity.Restored.LastIndex == 0 && n.machine.HasAppliedOnlyChangesets() {
-		leadership.EmptyAt = n.startTime
+	if a.identity.Restored.LastIndex == 0 && a.machine.HasAppliedOnlyChangesets() {
+		leadership.EmptyAt = a.startTime
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
 		defer cancel()
-		for current := state; current.IsLeader && current.Term == state.Term && ctx.Err() == nil; current = n.replicator.State() {
+		for current := state; current.IsLeader && current.Term == state.Term && ctx.Err() == nil; current = a.replicator.State() {
 			select {
 			case <-current.Changed:
 			case <-ctx.Done():
 			}
 		}
 	}()
-	n.archiver.Lead(ctx, leadership)
+	a.archiver.Lead(ctx, leadership)
 }
 
 // listRecoveries returns archiver.Leadership.Recoveries and RecoveryTimes, from the retained membership events.
-func (n *Node) listRecoveries() (recoveries map[string]archive.Entry, times []archive.Recovery) {
+func (a *archiveManager) listRecoveries() (recoveries map[string]archive.Entry, times []archive.Recovery) {
 	recoveries = map[string]archive.Entry{}
-	events, err := n.machine.ListHistory()
+	events, err := a.machine.ListHistory()
 	if err != nil {
-		n.config.Logger.Warn("reading the membership history failed", "error", err)
+		a.config.Logger.Warn("reading the membership history failed", "error", err)
 	}
 	for _, event := range events {
 		if clusterID, lastTerm, isRecovery := replica.ParseRecoveryReason(event.Reason); isRecovery {
@@ -154,40 +193,43 @@ func (n *Node) listRecoveries() (recoveries map[string]archive.Entry, times []ar
 	return recoveries, times
 }
 
-// FlushArchive lets a leader that is about to stop archive its last writes.
-func (n *Node) FlushArchive(ctx context.Context) {
+// flushArchive lets a leader that is about to stop archive its last writes.
+func (a *archiveManager) flushArchive(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, archiveFlushTimeout)
 	defer cancel()
-	for stopTime := time.Now(); n.archiver != nil && n.IsLeader() && n.archiver.GetStatus().CompleteUntil.Before(stopTime); {
+	for stopTime := time.Now(); a.archiver != nil && a.IsLeader() && a.archiver.GetStatus().CompleteUntil.Before(stopTime); {
 		if !timeutil.Sleep(ctx, 10*time.Millisecond) {
-			n.config.Logger.Warn("stopping before the archive is complete", "lag_seconds", n.archiver.GetStatus().LagSeconds)
+			a.config.Logger.Warn("stopping before the archive is complete", "lag_seconds", a.archiver.GetStatus().LagSeconds)
 			return
 		}
 	}
 }
 
-func (n *Node) getArchiveStatus() *api.Archive {
-	if n.archiver == nil {
+func (a *archiveManager) getArchiveStatus() *api.Archive {
+	if a.archiver == nil {
 		return nil
 	}
-	return new(n.archiver.GetStatus())
+	return new(a.archiver.GetStatus())
 }
 
 // followArchive makes every member keep the entries that the archive lacks, because any may lead next.
-func (n *Node) followArchive(reported *api.Archive) {
-	if n.archiver == nil {
+func (a *archiveManager) followArchive(reported *api.Archive) {
+	if a.archiver == nil {
 		return
 	}
 	if reported == nil {
-		reported = n.getArchiveStatus()
+		reported = a.getArchiveStatus()
 		reported.Error = "the leader runs without --archive-url"
 	}
-	if !n.IsLeader() {
-		n.archiver.AdoptStatus(*reported)
+	if !a.IsLeader() {
+		a.archiver.AdoptStatus(*reported)
 	}
-	n.machine.RetainLogFrom(reported.ArchivedIndex)
-	n.backlogProgress.hasReport.Store(true)
-	if err := n.archiver.Progress.StoreStatus(n.archiver.GetStatus()); err != nil {
-		n.config.Logger.Warn("storing the progress of the archive failed", "error", err)
+	a.machine.RetainLogFrom(reported.ArchivedIndex)
+	a.backlogProgress.hasReport.Store(true)
+	if err := a.archiver.Progress.StoreStatus(a.archiver.GetStatus()); err != nil {
+		a.config.Logger.Warn("storing the progress of the archive failed", "error", err)
 	}
 }
+
+// FlushArchive is archiveManager.flushArchive.
+func (n *Node) FlushArchive(ctx context.Context) { n.archives.flushArchive(ctx) }

@@ -41,60 +41,60 @@ func (p *backlogProgress) recordCopy(err error) {
 
 // awaitsArchiveBacklog reports whether entries that the archive lacks could be lost if the operator
 // restarted or replaced the next node now.
-func (n *Node) awaitsArchiveBacklog() bool {
-	if n.archiver == nil || len(n.config.Join) == 0 || n.backlogProgress.isFinished.Load() {
+func (a *archiveManager) awaitsArchiveBacklog() bool {
+	if a.archiver == nil || len(a.config.Join) == 0 || a.backlogProgress.isFinished.Load() {
 		return false
 	}
-	archivedIndex, baseIndex := n.archiver.GetStatus().ArchivedIndex, uint64(n.replicator.GetLogState().BaseIndex)
-	return baseIndex > 0 && (!n.backlogProgress.hasReport.Load() || archivedIndex <= baseIndex)
+	archivedIndex, baseIndex := a.archiver.GetStatus().ArchivedIndex, uint64(a.replicator.GetLogState().BaseIndex)
+	return baseIndex > 0 && (!a.backlogProgress.hasReport.Load() || archivedIndex <= baseIndex)
 }
 
 // maintainArchiveBacklog copies from other members the entries that the archive lacks and that this node
 // skipped with a snapshot. Otherwise, replacing every node during an outage of the archive would lose them.
-func (n *Node) maintainArchiveBacklog(ctx context.Context) {
+func (a *archiveManager) maintainArchiveBacklog(ctx context.Context) {
 	for timeutil.Sleep(ctx, reportInterval) {
-		isBacklogKnown := n.backlogProgress.hasReport.Load() && n.replicator.State().IsCaughtUp
-		err := n.fillArchiveBacklog(ctx)
+		isBacklogKnown := a.backlogProgress.hasReport.Load() && a.replicator.State().IsCaughtUp
+		err := a.fillArchiveBacklog(ctx)
 		if isBacklogKnown {
-			n.backlogProgress.recordCopy(err)
+			a.backlogProgress.recordCopy(err)
 		}
 		if err != nil && timeutil.Sleep(ctx, backlogRetryDelay) && !errors.Is(err, archiver.ErrCompacted) {
-			n.config.Logger.Warn("copying the entries that the archive lacks failed", "error", err)
+			a.config.Logger.Warn("copying the entries that the archive lacks failed", "error", err)
 		}
 	}
 }
 
 // getFirstRetainedIndex returns the lowest index in this node's backlog or log.
-func (n *Node) getFirstRetainedIndex() uint64 {
-	firstIndex := uint64(n.replicator.GetLogState().BaseIndex) + 1
-	if n.archiver == nil {
+func (a *archiveManager) getFirstRetainedIndex() uint64 {
+	firstIndex := uint64(a.replicator.GetLogState().BaseIndex) + 1
+	if a.archiver == nil {
 		return firstIndex
 	}
-	return min(firstIndex, cmp.Or(n.archiver.Backlog.GetFirstIndex(), firstIndex))
+	return min(firstIndex, cmp.Or(a.archiver.Backlog.GetFirstIndex(), firstIndex))
 }
 
 // findFirstRetainedIndex returns the lowest getFirstRetainedIndex of the members that answer.
-func (n *Node) findFirstRetainedIndex(ctx context.Context) uint64 {
-	lowestIndex := n.getFirstRetainedIndex()
-	for _, member := range n.replicator.State().CommittedView.Members {
+func (a *archiveManager) findFirstRetainedIndex(ctx context.Context) uint64 {
+	lowestIndex := a.getFirstRetainedIndex()
+	for _, member := range a.replicator.State().CommittedView.Members {
 		// A learner that waits for its snapshot has an empty log, which starts at index 1.
-		if member.Role != membership.RoleVoter || member.Incarnation == n.self.Incarnation() {
+		if member.Role != membership.RoleVoter || member.Incarnation == a.self.Incarnation() {
 			continue
 		}
-		if firstIndex, err := callMember(ctx, n, member, n.methods.getFirstRetainedIndex, none{}); err == nil {
+		if firstIndex, err := callMember(ctx, a.subsystems, member, a.calls.getFirstRetainedIndex, none{}); err == nil {
 			lowestIndex = min(lowestIndex, firstIndex)
 		}
 	}
 	return lowestIndex
 }
 
-func (n *Node) fillArchiveBacklog(ctx context.Context) error {
-	backlog := &n.archiver.Backlog
+func (a *archiveManager) fillArchiveBacklog(ctx context.Context) error {
+	backlog := &a.archiver.Backlog
 	for {
-		state := n.replicator.GetLogState()
-		archivedIndex, baseIndex := n.archiver.GetStatus().ArchivedIndex, uint64(state.BaseIndex)
-		headroomBytes := n.disk.Load().HeadroomBytes
-		if !n.backlogProgress.hasReport.Load() && headroomBytes > 0 {
+		state := a.replicator.GetLogState()
+		archivedIndex, baseIndex := a.archiver.GetStatus().ArchivedIndex, uint64(state.BaseIndex)
+		headroomBytes := a.disks.status.Load().HeadroomBytes
+		if !a.backlogProgress.hasReport.Load() && headroomBytes > 0 {
 			return nil
 		}
 		backlog.ClearIfStale(state.ClusterID.String(), baseIndex)
@@ -104,16 +104,16 @@ func (n *Node) fillArchiveBacklog(ctx context.Context) error {
 			return nil
 		}
 		lastIndex, sizeBytes := backlog.GetExtent()
-		if lastIndex >= baseIndex || sizeBytes >= min(n.config.Tuning.MaxLogBytes, headroomBytes) {
+		if lastIndex >= baseIndex || sizeBytes >= min(a.config.Tuning.MaxLogBytes, headroomBytes) {
 			return nil
 		}
 		firstIndex := max(archivedIndex, lastIndex+1)
 		if archivedIndex == 0 && lastIndex == 0 { // Every process started during the outage, so the archive may lack any entry.
-			if firstIndex = n.findFirstRetainedIndex(ctx); firstIndex > baseIndex {
+			if firstIndex = a.findFirstRetainedIndex(ctx); firstIndex > baseIndex {
 				return archiver.ErrCompacted
 			}
 		}
-		entries, err := archiveSource{n}.ReadEntries(ctx, firstIndex, baseIndex, backlogBatchBytes)
+		entries, err := archiveSource{a}.ReadEntries(ctx, firstIndex, baseIndex, backlogBatchBytes)
 		if err != nil {
 			return err
 		}

@@ -32,7 +32,7 @@ func TestReplacedNodeIsReadyOnlyWithTheEntriesThatTheArchiveLacks(t *testing.T) 
 	for range 10 { // A learner that is this far behind takes a snapshot.
 		index = cluster[0].executeSQL("INSERT INTO items (content) VALUES (randomblob(5000000))")
 	}
-	require.WaitUntil(t, testTimeout, "the archive has the rows", func() bool { return cluster[0].archiver.GetStatus().ArchivedIndex >= index })
+	require.WaitUntil(t, testTimeout, "the archive has the rows", func() bool { return cluster[0].archives.archiver.GetStatus().ArchivedIndex >= index })
 	require.NoError(t, os.Rename(directory, directory+".moved"))
 	index = cluster[0].executeSQL("INSERT INTO items DEFAULT VALUES")
 	for _, n := range cluster {
@@ -47,7 +47,7 @@ func TestReplacedNodeIsReadyOnlyWithTheEntriesThatTheArchiveLacks(t *testing.T) 
 		replaced.start()
 		require.WaitUntil(t, testTimeout, "the node is ready", func() bool { return replaced.GetStatus().Ready })
 		baseIndex := uint64(replaced.replicator.GetLogState().BaseIndex)
-		if lastIndex, _ := replaced.archiver.Backlog.GetExtent(); baseIndex < index || lastIndex < index {
+		if lastIndex, _ := replaced.archives.archiver.Backlog.GetExtent(); baseIndex < index || lastIndex < index {
 			t.Fatalf("after the %s, the backlog ends at %d and the log begins after %d, expected at least %d for both", event, lastIndex, baseIndex, index)
 		}
 		replaced.stop()

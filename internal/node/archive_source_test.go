@@ -15,7 +15,7 @@ func TestSilentMemberDelaysOnlyTheFirstBatchOfEntries(t *testing.T) {
 	silent, err := net.Listen("tcp", cluster[0].settings.Addresses.Peer)
 	require.NoError(t, err)
 	defer silent.Close()
-	source := archiveSource{cluster[2].Node}
+	source := archiveSource{cluster[2].archives}
 	request := entryRange{ClusterID: cluster[2].GetStatus().ClusterID, First: 1, Last: 1, MaxBytes: 1}
 	_, err = source.fetchEntries(t.Context(), request)
 	require.NoError(t, err)

@@ -5,6 +5,7 @@ import (
 	"io"
 	"time"
 
+	"quorate/internal/node/router"
 	"quorate/internal/query"
 	"quorate/internal/service/backup"
 	"quorate/internal/sql/importer"
@@ -14,42 +15,64 @@ import (
 // backupLagTimeout is how long a node may take to apply what the leader had published.
 const backupLagTimeout = 30 * time.Second
 
+// backupService implements service.Backups.
+type backupService struct {
+	*subsystems
+	calls struct {
+		getPublishedIndex  router.LeaderCall[none, uint64]
+		issueRestoreTicket router.LeaderCall[none, uint64]
+		restoreStep        router.LeaderCall[job.RestoreStep, none]
+	}
+}
+
+func (b *backupService) registerMethods() {
+	b.calls.getPublishedIndex = router.RegisterLeaderMethod(b.router, "published-index", router.Idempotent, func(context.Context, none) (uint64, error) {
+		return b.machine.Database.MaxPublishedIndex(), nil
+	})
+	b.calls.issueRestoreTicket = router.RegisterLeaderMethod(b.router, "restore-ticket-v1", router.Idempotent, func(context.Context, none) (uint64, error) {
+		return b.machine.Jobs.IssueRestoreTicket()
+	})
+	b.calls.restoreStep = router.RegisterLeaderMethod(b.router, "restore-step", router.Idempotent, func(_ context.Context, step job.RestoreStep) (none, error) {
+		return none{}, b.machine.Jobs.RunRestoreStep(step)
+	})
+}
+
 // waitForLeaderState returns once the local database holds every write that had committed before the
 // call. Unlike a read, a backup is not forwarded, so it waits for a node that lags.
-func (n *Node) waitForLeaderState(ctx context.Context) error {
-	index, err := n.methods.getPublishedIndex(ctx, none{})
+func (b *backupService) waitForLeaderState(ctx context.Context) error {
+	index, err := b.calls.getPublishedIndex(ctx, none{})
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, backupLagTimeout)
 	defer cancel()
-	version, err := n.machine.AcquireVersion(ctx, index)
+	version, err := b.machine.AcquireVersion(ctx, index)
 	if err != nil {
-		return query.NewError(query.ClassUnavailable, "not executed: node %s is behind: %v", n.self.NodeID, err)
+		return query.NewError(query.ClassUnavailable, "not executed: node %s is behind: %v", b.self.NodeID, err)
 	}
 	version.Release()
 	return nil
 }
 
 // OpenBackup implements service.Backups. It reads the local replica, which spares the leader.
-func (n *Node) OpenBackup(ctx context.Context) (backup.Image, error) {
-	if err := n.waitForLeaderState(ctx); err != nil {
+func (b *backupService) OpenBackup(ctx context.Context) (backup.Image, error) {
+	if err := b.waitForLeaderState(ctx); err != nil {
 		return backup.Image{}, err
 	}
-	image, err := n.machine.Database.OpenBackup()
-	return image, n.router.ClassifyReadError(err)
+	image, err := b.machine.Database.OpenBackup()
+	return image, b.router.ClassifyReadError(err)
 }
 
 // Restore implements service.Backups.
-func (n *Node) Restore(ctx context.Context, source io.Reader, overwrite bool) (warnings []string, err error) {
-	if err := n.waitForLeaderState(ctx); err != nil {
+func (b *backupService) Restore(ctx context.Context, source io.Reader, overwrite bool) (warnings []string, err error) {
+	if err := b.waitForLeaderState(ctx); err != nil {
 		return nil, err
 	}
-	ticket, err := n.methods.issueRestoreTicket(ctx, none{}) // The ticket precedes the upload, which can take any time.
+	ticket, err := b.calls.issueRestoreTicket(ctx, none{}) // The ticket precedes the upload, which can take any time.
 	if err != nil {
 		return nil, err
 	}
-	local := n.machine.Database
+	local := b.machine.Database
 	file, err := importer.Import(source, local.TemporaryDirectory, func() *query.Error { return local.CheckCanceled(ctx) })
 	if err != nil {
 		return nil, err
@@ -60,7 +83,7 @@ func (n *Node) Restore(ctx context.Context, source io.Reader, overwrite bool) (w
 			return err
 		}
 		step.Ticket = ticket
-		_, err := n.methods.restoreStep(context.WithoutCancel(ctx), step)
+		_, err := b.calls.restoreStep(context.WithoutCancel(ctx), step)
 		return err
 	})
 }

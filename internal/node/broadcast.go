@@ -15,27 +15,27 @@ import (
 const broadcastTimeout = 2 * time.Second
 
 // SetBroadcastHandler implements service.Broadcaster.
-func (n *Node) SetBroadcastHandler(handler service.RelayHandler) { n.broadcastHandler = handler }
+func (r *memberRelay) SetBroadcastHandler(handler service.RelayHandler) { r.broadcastHandler = handler }
 
 // Broadcast implements service.Broadcaster.
-func (n *Node) Broadcast(ctx context.Context, request json.RawMessage) []service.MemberReply {
+func (r *memberRelay) Broadcast(ctx context.Context, request json.RawMessage) []service.MemberReply {
 	ctx, cancel := context.WithTimeout(ctx, broadcastTimeout)
 	defer cancel()
-	peers := slices.DeleteFunc(slices.Clone(n.replicator.State().LatestView.Members), func(member membership.Member) bool {
-		return member.Incarnation == n.self.Incarnation()
+	peers := slices.DeleteFunc(slices.Clone(r.replicator.State().LatestView.Members), func(member membership.Member) bool {
+		return member.Incarnation == r.self.Incarnation()
 	})
 	replies := make([]service.MemberReply, len(peers))
 	var group sync.WaitGroup
 	for index, peer := range peers {
 		reply := &replies[index]
 		*reply = service.MemberReply{NodeID: string(peer.NodeID), Err: router.ErrNotMember}
-		if n.HasCurrentUsers() { // Otherwise the client may have logged in against an empty or outdated database.
-			group.Go(func() { reply.Err = n.getRelayClient(peer).Call(ctx, methodBroadcast, request, &reply.Body) })
+		if r.HasCurrentUsers() { // Otherwise the client may have logged in against an empty or outdated database.
+			group.Go(func() { reply.Err = r.getRelayClient(peer).Call(ctx, methodBroadcast, request, &reply.Body) })
 		}
 	}
-	local := service.MemberReply{NodeID: string(n.self.NodeID)}
+	local := service.MemberReply{NodeID: string(r.self.NodeID)}
 	var response any
-	response, local.Err = n.broadcastHandler(ctx, request)
+	response, local.Err = r.broadcastHandler(ctx, request)
 	if local.Err == nil {
 		local.Body, local.Err = json.Marshal(response)
 	}

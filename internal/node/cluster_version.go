@@ -20,15 +20,19 @@ var errEarlierMember = errors.New("a member runs a release before 0.5.0, which c
 
 const upgradePath = "upgrade every node to 0.5.0 first, or stop every node and then start each with this release"
 
-// UsesRelease060 reports whether every member supports the messages and records that release 0.6.0 added.
-func (n *Node) UsesRelease060() bool { return n.machine.GetClusterVersion() >= changeset.Format060 }
+// versionGate raises the cluster version, and keeps this release apart from those that cannot share a cluster with it.
+type versionGate struct {
+	*subsystems
+	// diskVersion is the cluster version that the log showed at the start, or 0.
+	diskVersion uint64
+}
 
 // readLoggedClusterVersion returns the highest cluster version that the stored log shows, or 0. Even an
 // uncommitted entry shows that every member has supported its format.
-func (n *Node) readLoggedClusterVersion() uint64 {
-	restored := &n.identity.Restored
+func (v *versionGate) readLoggedClusterVersion() uint64 {
+	restored := &v.identity.Restored
 	for index := restored.LastIndex; index > restored.Base.Index; index-- {
-		entries, err := n.identity.ReadEntries(index, index, 0)
+		entries, err := v.identity.ReadEntries(index, index, 0)
 		if err != nil { // Applying the entry reports the damage.
 			break
 		}
@@ -42,10 +46,10 @@ func (n *Node) readLoggedClusterVersion() uint64 {
 
 // checkEarlierRelease implements transport.Options.CheckEarlierRelease. Releases 0.3.0 to 0.5.0 send the same hello,
 // so the cluster version tells which of them a peer can run. An empty node cannot tell: see hasEarlierMember.
-func (n *Node) checkEarlierRelease() error {
-	version := max(n.diskVersion, n.machine.GetClusterVersion())
+func (v *versionGate) checkEarlierRelease() error {
+	version := max(v.diskVersion, v.machine.GetClusterVersion())
 	// The version of a node that started empty passes through those of the entries that it replays.
-	isKnown := n.identity.Restored.LastIndex > 0 && (n.diskVersion > 0 || version > changeset.FirstFormat)
+	isKnown := v.identity.Restored.LastIndex > 0 && (v.diskVersion > 0 || version > changeset.FirstFormat)
 	switch {
 	case version >= changeset.Format060:
 		return fmt.Errorf("a node runs a release before 0.6.0, and the cluster version is %d; run the release that the other members run", version)
@@ -58,25 +62,25 @@ func (n *Node) checkEarlierRelease() error {
 }
 
 // hasEarlierMember reports whether this node has joined members of a release before 0.5.0.
-func (n *Node) hasEarlierMember(view *membership.View) bool {
-	if n.machine.GetClusterVersion() >= changeset.Format050 {
+func (v *versionGate) hasEarlierMember(view *membership.View) bool {
+	if v.machine.GetClusterVersion() >= changeset.Format050 {
 		return false
 	}
 	for member := range view.AllRows {
-		if report := n.memberReports.getReport(member.Incarnation); report.Version != "" && report.MaxClusterVersion < changeset.Format050 {
+		if report := v.memberReports.getReport(member.Incarnation); report.Version != "" && report.MaxClusterVersion < changeset.Format050 {
 			return true
 		}
 	}
-	report := n.leaderReport.Load()
+	report := v.leaderReport.Load()
 	return report != nil && report.MaxClusterVersion < changeset.Format050
 }
 
 // stopAtOutdatedPeer ends the node while an earlier release can still open its data directory.
-func (n *Node) stopAtOutdatedPeer(ctx context.Context) error {
+func (v *versionGate) stopAtOutdatedPeer(ctx context.Context) error {
 	select {
 	case <-ctx.Done():
-	case <-n.transport.OutdatedPeerSeen():
-		if n.machine.IsLegacy() {
+	case <-v.transport.OutdatedPeerSeen():
+		if v.machine.IsLegacy() {
 			return errOutdatedPeer
 		}
 	}
@@ -85,23 +89,23 @@ func (n *Node) stopAtOutdatedPeer(ctx context.Context) error {
 
 // raiseClusterVersion makes the leader use the newest entry format that every member has reported.
 // It ends any node that has joined members of a release before 0.5.0.
-func (n *Node) raiseClusterVersion(ctx context.Context) error {
+func (v *versionGate) raiseClusterVersion(ctx context.Context) error {
 	for timeutil.Sleep(ctx, reportInterval) {
-		state, commonVersion := n.replicator.State(), uint64(changeset.LatestFormat)
-		if n.hasEarlierMember(state.LatestView) {
+		state, commonVersion := v.replicator.State(), uint64(changeset.LatestFormat)
+		if v.hasEarlierMember(state.LatestView) {
 			return errEarlierMember
 		}
 		for member := range state.LatestView.AllRows {
-			if member.Incarnation != n.self.Incarnation() {
-				commonVersion = min(commonVersion, n.memberReports.getReport(member.Incarnation).MaxClusterVersion)
+			if member.Incarnation != v.self.Incarnation() {
+				commonVersion = min(commonVersion, v.memberReports.getReport(member.Incarnation).MaxClusterVersion)
 			}
 		}
-		if !state.CanExecute || commonVersion <= n.machine.GetClusterVersion() {
+		if !state.CanExecute || commonVersion <= v.machine.GetClusterVersion() {
 			continue
 		}
-		n.machine.PermitClusterVersion(state.Term, commonVersion)
+		v.machine.PermitClusterVersion(state.Term, commonVersion)
 		// Any entry carries the new format. After a failure, the next leader tries again.
-		_, _ = n.machine.Writer.UpdateRecords(ctx, slices.Clip[database.Records])
+		_, _ = v.machine.Writer.UpdateRecords(ctx, slices.Clip[database.Records])
 	}
 	return nil
 }

@@ -24,7 +24,7 @@ func (n *Node) CreateCluster(ctx context.Context) error {
 }
 
 func (n *Node) warnAboutAutomaticBootstrap() {
-	if n.config.BootstrapExpect > 0 && n.archiver == nil && n.hasCluster() {
+	if n.config.BootstrapExpect > 0 && n.archives.archiver == nil && n.hasCluster() {
 		n.config.Logger.Warn("remove --bootstrap-expect: the cluster exists, and the flag would replace it by an empty one if every host were reimaged")
 	}
 }

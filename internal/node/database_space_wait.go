@@ -7,16 +7,16 @@ import (
 )
 
 // newDatabaseSpaceWaiter also transfers the leadership, because limitGrowth sees neither a quota nor a lack of inodes.
-func (n *Node) newDatabaseSpaceWaiter(ctx context.Context) func() bool {
-	waitForSpace := n.newSpaceWaiter(ctx, "database")
+func (d *diskMonitor) newDatabaseSpaceWaiter(ctx context.Context) func() bool {
+	waitForSpace := d.newSpaceWaiter(ctx, "database")
 	return func() bool {
 		var targets []membership.NodeID
-		for _, disk := range n.listVoterDisks(new(n.replicator.GetStatus()), n.disk.Load()) {
-			if disk.nodeID != n.self.NodeID && disk.HeadroomBytes > computeSpaceMargin(disk.Disk) {
+		for _, disk := range d.listVoterDisks(new(d.replicator.GetStatus()), d.status.Load()) {
+			if disk.nodeID != d.self.NodeID && disk.HeadroomBytes > computeSpaceMargin(disk.Disk) {
 				targets = append(targets, disk.nodeID)
 			}
 		}
-		n.transferForDisk(n.replicator.TransferImpairedLeadership, targets, "the database cannot be written for lack of disk space")
+		d.transferForDisk(d.replicator.TransferImpairedLeadership, targets, "the database cannot be written for lack of disk space")
 		return waitForSpace()
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -24,41 +25,53 @@ const unknownSurplusBytes = 1 << 60
 
 var fullDiskWarnings = rate.Sometimes{Interval: time.Minute}
 
+// diskMonitor watches the data volume. It limits the growth of the database and the log, and moves the leadership
+// away from a volume that is full.
+type diskMonitor struct {
+	*subsystems
+	status       atomic.Pointer[api.Disk]
+	growthBudget diskspace.GrowthBudget
+}
+
+func (d *diskMonitor) run(ctx context.Context) error {
+	return runTasks(ctx, d.monitorDiskSpace, d.monitorDatabaseWrites, d.maintainLog)
+}
+
 // monitorDiskSpace keeps the disk status and the growth budget current.
-func (n *Node) monitorDiskSpace(ctx context.Context) {
+func (d *diskMonitor) monitorDiskSpace(ctx context.Context) {
 	for timeutil.Sleep(ctx, reportInterval) {
-		if err := n.measureDiskSpace(); err != nil {
-			n.config.Logger.Warn("measuring the data volume failed", "error", err)
+		if err := d.measureDiskSpace(); err != nil {
+			d.config.Logger.Warn("measuring the data volume failed", "error", err)
 		}
 	}
 }
 
 // measureDiskSpace updates the disk status, and the limits and the growth budget that follow from it.
-func (n *Node) measureDiskSpace() error {
-	usage, err := diskspace.MeasureUsage(n.config.DataDirectory)
+func (d *diskMonitor) measureDiskSpace() error {
+	usage, err := diskspace.MeasureUsage(d.config.DataDirectory)
 	if err != nil {
 		return err
 	}
-	store := n.machine.Store.Statistics()
+	store := d.machine.Store.Statistics()
 	descriptor.SetStorageFileCount(store.DiskBytes / bytesPerStorageFile)
 	disk := &api.Disk{
 		TotalBytes: usage.TotalBytes, FreeBytes: usage.FreeBytes, ReserveBytes: usage.ReserveBytes,
 		HeadroomBytes: usage.HeadroomBytes() - store.DirtyBytes, TemporaryBytes: diskspace.GetTemporaryBytes(),
 	}
-	n.disk.Store(disk)
+	d.status.Store(disk)
 	if disk.HeadroomBytes <= 0 {
 		fullDiskWarnings.Do(func() {
-			n.config.Logger.Warn("the data volume has reached its reserve; grow it",
+			d.config.Logger.Warn("the data volume has reached its reserve; grow it",
 				"free_bytes", disk.FreeBytes, "reserve_bytes", disk.ReserveBytes)
 		})
 	}
 	// Reclaiming starts before the first refusal, so that garbage alone causes none.
 	isSpaceLow := disk.HeadroomBytes < disk.ReserveBytes
-	n.machine.Store.SetSpaceLow(isSpaceLow)
-	n.identity.SetSpaceLow(isSpaceLow)
-	n.machine.LimitLog(max(disk.ReserveBytes/8, (n.identity.RetainedBytes()+disk.HeadroomBytes)/2))
+	d.machine.Store.SetSpaceLow(isSpaceLow)
+	d.identity.SetSpaceLow(isSpaceLow)
+	d.machine.LimitLog(max(disk.ReserveBytes/8, (d.identity.RetainedBytes()+disk.HeadroomBytes)/2))
 
-	n.limitGrowth(disk)
+	d.limitGrowth(disk)
 	return nil
 }
 
@@ -75,11 +88,11 @@ type voterDisk struct {
 // limitGrowth sets the growth budget to the headroom that both this node and a quorum have. If a quorum
 // has clearly more, a leader that is nearly full or has had to refuse a write transfers the leadership,
 // and the router holds the refused writes for its successor.
-func (n *Node) limitGrowth(own *api.Disk) {
-	status, marginBytes := n.replicator.GetStatus(), computeSpaceMargin(own)
+func (d *diskMonitor) limitGrowth(own *api.Disk) {
+	status, marginBytes := d.replicator.GetStatus(), computeSpaceMargin(own)
 	// This precedes listVoterDisks, which then sees every report that it has seen.
-	isAwaitingVoters := n.memberReports.isAwaitingVoters(&status, n.self.Incarnation())
-	limiting, disks := voterDisk{nodeID: n.self.NodeID, Disk: own}, n.listVoterDisks(&status, own)
+	isAwaitingVoters := d.memberReports.isAwaitingVoters(&status, d.self.Incarnation())
+	limiting, disks := voterDisk{nodeID: d.self.NodeID, Disk: own}, d.listVoterDisks(&status, own)
 	quorumDisk, hasQuorum := findQuorumDisk(status.LatestView, disks)
 	hasSuccessor := hasQuorum && quorumDisk.HeadroomBytes > own.HeadroomBytes+marginBytes
 	if hasQuorum && quorumDisk.HeadroomBytes < own.HeadroomBytes {
@@ -91,9 +104,9 @@ func (n *Node) limitGrowth(own *api.Disk) {
 	} else if hasSuccessor {
 		surplusBytes = quorumDisk.HeadroomBytes - own.HeadroomBytes
 	}
-	needsTransfer := n.growthBudget.Reset(string(limiting.nodeID), limiting.HeadroomBytes, limiting.ReserveBytes, surplusBytes)
+	needsTransfer := d.growthBudget.Reset(string(limiting.nodeID), limiting.HeadroomBytes, limiting.ReserveBytes, surplusBytes)
 	// The temporary files and the pages of a running write would fill the successor's volume in the same way.
-	isNearlyFull := own.HeadroomBytes+own.TemporaryBytes < marginBytes && n.machine.Writer.GetLongWrite() == "" &&
+	isNearlyFull := own.HeadroomBytes+own.TemporaryBytes < marginBytes && d.machine.Writer.GetLongWrite() == "" &&
 		hasQuorum && quorumDisk.HeadroomBytes > own.HeadroomBytes+own.TemporaryBytes+marginBytes
 	if hasSuccessor && (needsTransfer || isNearlyFull) {
 		var targets []membership.NodeID
@@ -102,16 +115,16 @@ func (n *Node) limitGrowth(own *api.Disk) {
 				targets = append(targets, disk.nodeID)
 			}
 		}
-		n.transferForDisk(n.replicator.TransferLeadership, targets, "the data volume is nearly full")
+		d.transferForDisk(d.replicator.TransferLeadership, targets, "the data volume is nearly full")
 	}
 }
 
 // listVoterDisks returns the volumes of the voters that this leader reaches, by descending headroom.
 // A voter that has not reported yet counts as equal to own.
-func (n *Node) listVoterDisks(status *replica.Status, own *api.Disk) (disks []voterDisk) {
+func (d *diskMonitor) listVoterDisks(status *replica.Status, own *api.Disk) (disks []voterDisk) {
 	for _, member := range status.Members {
 		if status.IsLeader && member.Role == membership.RoleVoter && member.IsReachable {
-			disks = append(disks, voterDisk{member.NodeID, member.Incarnation, cmp.Or(n.memberReports.getReport(member.Incarnation).Disk, own)})
+			disks = append(disks, voterDisk{member.NodeID, member.Incarnation, cmp.Or(d.memberReports.getReport(member.Incarnation).Disk, own)})
 		}
 	}
 	slices.SortFunc(disks, func(a, b voterDisk) int { return cmp.Compare(b.HeadroomBytes, a.HeadroomBytes) })
@@ -132,20 +145,20 @@ func findQuorumDisk(view *membership.View, disks []voterDisk) (_ voterDisk, foun
 
 // transferForDisk starts a leadership transfer to the first of targets that can take over. The caller
 // repeats it while reason holds.
-func (n *Node) transferForDisk(startTransfer func(membership.NodeID) error, targets []membership.NodeID, reason string) {
+func (d *diskMonitor) transferForDisk(startTransfer func(membership.NodeID) error, targets []membership.NodeID, reason string) {
 	for _, target := range targets {
 		if startTransfer(target) == nil {
-			n.config.Logger.Warn("transferring the leadership", "target", target, "reason", reason)
+			d.config.Logger.Warn("transferring the leadership", "target", target, "reason", reason)
 			return
 		}
 	}
 }
 
 // newSpaceWaiter makes a full volume delay component, as a slow disk does, until ctx ends.
-func (n *Node) newSpaceWaiter(ctx context.Context, component string) func() bool {
+func (d *diskMonitor) newSpaceWaiter(ctx context.Context, component string) func() bool {
 	warnings := rate.Sometimes{Interval: time.Minute}
 	return func() bool {
-		warnings.Do(func() { n.config.Logger.Error("the " + component + " waits for disk space; grow the data volume") })
+		warnings.Do(func() { d.config.Logger.Error("the " + component + " waits for disk space; grow the data volume") })
 		return timeutil.Sleep(ctx, reportInterval)
 	}
 }

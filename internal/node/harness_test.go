@@ -128,7 +128,7 @@ func (n *testNode) restartWithStalledApplier() (resume func()) {
 		var group errgroup.Group
 		group.Go(func() error { return n.replicator.Run(ctx) })
 		group.Go(func() error { <-stalled.Done(); return n.machine.Run(ctx) })
-		group.Go(func() error { n.exchangeReports(ctx); return nil })
+		group.Go(func() error { return n.reports.run(ctx) })
 		n.followState(ctx)
 		return group.Wait()
 	})

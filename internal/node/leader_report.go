@@ -6,6 +6,7 @@ import (
 
 	"quorate/api"
 	"quorate/internal/consensus/membership"
+	"quorate/internal/node/router"
 	"quorate/internal/peer/forward"
 	"quorate/internal/platform/timeutil"
 	"quorate/internal/storage/changeset"
@@ -77,57 +78,72 @@ func computeMeanLatency(totalSeconds float64, requestCount int64) time.Duration 
 	return time.Duration(totalSeconds / float64(requestCount) * float64(time.Second))
 }
 
-func (n *Node) buildReport() leaderReport {
-	status := n.GetStatus()
+// reportExchange sends this node's report to the leader, and answers the reports of other members.
+type reportExchange struct {
+	*subsystems
+	archives  *archiveManager
+	getStatus func() api.Status
+	calls     struct {
+		report router.PeerCall[api.MemberReport, leaderReport]
+	}
+}
+
+func (e *reportExchange) registerMethods() {
+	e.calls.report = router.RegisterPeerMethod(e.router, "report", e.answerReport)
+}
+
+func (e *reportExchange) buildReport() leaderReport {
+	status := e.getStatus()
 	report := leaderReport{
 		Term: status.Term, CommitIndex: status.CommitIndex, FailureTolerance: status.FailureTolerance, Members: status.Members,
-		Archive: status.Archive, MaxClusterVersion: changeset.LatestFormat, UsedArchiveRoot: n.getArchiveMountCheck().GetUsedRoot(),
+		Archive: status.Archive, MaxClusterVersion: changeset.LatestFormat, UsedArchiveRoot: e.archives.getArchiveMountCheck().GetUsedRoot(),
 	}
-	report.WriteCount, report.WriteSeconds = n.machine.Writer.GetLatencyTotals()
-	report.ReadCount, report.ReadSeconds = n.traffic.GetReadTotals()
-	if n.replicator.State().CanExecute {
-		report.UsersDigest = n.users.ComputeDigest()
+	report.WriteCount, report.WriteSeconds = e.machine.Writer.GetLatencyTotals()
+	report.ReadCount, report.ReadSeconds = e.traffic.GetReadTotals()
+	if e.replicator.State().CanExecute {
+		report.UsersDigest = e.users.ComputeDigest()
 	}
 	return report
 }
 
-// exchangeReports sends this node's catch-up progress to the leader and keeps the leader's answer,
+// run sends this node's catch-up progress to the leader and keeps the leader's answer,
 // so that the status of any member describes the whole cluster without waiting for the network.
-func (n *Node) exchangeReports(ctx context.Context) {
+func (e *reportExchange) run(ctx context.Context) error {
 	for timeutil.Sleep(ctx, reportInterval) {
 		requestedAt := time.Now()
-		if report, err := n.fetchReport(ctx); err == nil {
+		if report, err := e.fetchReport(ctx); err == nil {
 			report.requestedAt = requestedAt
-			report.compareUsers(n.users.ComputeDigest(), n.leaderReport.Load())
-			n.machine.SnapshotPacer.ObserveLatency(report.computeLatencies(n.leaderReport.Load()))
-			n.machine.ObserveLeaderLoad(report.computeRates(n.leaderReport.Load()))
-			n.leaderReport.Store(&report)
-			n.router.ObserveCommit(report.CommitIndex)
-			n.recordUsedArchiveRoot(&report)
-			n.followArchive(report.Archive)
+			report.compareUsers(e.users.ComputeDigest(), e.leaderReport.Load())
+			e.machine.SnapshotPacer.ObserveLatency(report.computeLatencies(e.leaderReport.Load()))
+			e.machine.ObserveLeaderLoad(report.computeRates(e.leaderReport.Load()))
+			e.leaderReport.Store(&report)
+			e.router.ObserveCommit(report.CommitIndex)
+			e.archives.recordUsedArchiveRoot(&report)
+			e.archives.followArchive(report.Archive)
 		}
 	}
+	return nil
 }
 
-func (n *Node) fetchReport(ctx context.Context) (report leaderReport, err error) {
-	if n.replicator.State().CanExecute {
-		return n.buildReport(), nil
+func (e *reportExchange) fetchReport(ctx context.Context) (report leaderReport, err error) {
+	if e.replicator.State().CanExecute {
+		return e.buildReport(), nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, 2*n.config.ElectionTimeout)
+	ctx, cancel := context.WithTimeout(ctx, 2*e.config.ElectionTimeout)
 	defer cancel()
-	err = n.router.SendReport(func(leader *forward.Client) (err error) {
-		report, err = n.sendReport(ctx, leader)
+	err = e.router.SendReport(func(leader *forward.Client) (err error) {
+		report, err = e.sendReport(ctx, leader, none{})
 		return err
 	})
 	return report, err
 }
 
-func (n *Node) sendReport(ctx context.Context, leader *forward.Client) (leaderReport, error) {
-	status := n.GetStatus()
-	return n.methods.report(ctx, leader, buildMemberReport(&status))
+func (e *reportExchange) sendReport(ctx context.Context, leader *forward.Client, _ none) (leaderReport, error) {
+	status := e.getStatus()
+	return e.calls.report(ctx, leader, buildMemberReport(&status))
 }
 
-func (n *Node) answerReport(_ context.Context, origin *membership.Process, report api.MemberReport) (leaderReport, error) {
-	n.memberReports.storeReport(origin.Incarnation(), report)
-	return n.buildReport(), nil
+func (e *reportExchange) answerReport(_ context.Context, origin *membership.Process, report api.MemberReport) (leaderReport, error) {
+	e.memberReports.storeReport(origin.Incarnation(), report)
+	return e.buildReport(), nil
 }

@@ -6,6 +6,7 @@ import (
 
 	"quorate/internal/consensus/raft"
 	"quorate/internal/consensus/replicator"
+	"quorate/internal/platform/timeutil"
 	"quorate/internal/storage/diskspace"
 )
 
@@ -39,15 +40,32 @@ func (l *spaceCheckingLog) Persist(writes []raft.Write) error {
 // makeRoomForLog writes a checkpoint now if too little space might remain for one after the log has grown by
 // growthBytes. Only a checkpoint frees the log, so a volume without room for one stays full. The leader's growth
 // budget cannot ensure that room, because the reports of a follower lag behind the writes.
-func (n *Node) makeRoomForLog(growthBytes int64) {
-	usage, err := diskspace.MeasureUsage(n.config.DataDirectory)
+func (d *diskMonitor) makeRoomForLog(growthBytes int64) {
+	usage, err := diskspace.MeasureUsage(d.config.DataDirectory)
 	if err != nil { // monitorDiskSpace reports it.
 		return
 	}
-	remainingBytes := usage.FreeBytes - n.machine.Store.Statistics().DirtyBytes
+	remainingBytes := usage.FreeBytes - d.machine.Store.Statistics().DirtyBytes
 	if remainingBytes > 0 && remainingBytes-growthBytes < usage.ReserveBytes/8 {
 		ctx, cancel := context.WithTimeout(context.Background(), reclaimTimeout)
 		defer cancel()
-		n.machine.ReclaimLog(ctx)
+		d.machine.ReclaimLog(ctx)
+	}
+}
+
+// maintainLog prepares and recycles log segments in small steps, off the commit path.
+func (d *diskMonitor) maintainLog(ctx context.Context) {
+	const busyDelay, idleDelay, failureDelay = 5 * time.Millisecond, 100 * time.Millisecond, 5 * time.Second
+	for delay := busyDelay; timeutil.Sleep(ctx, delay); {
+		switch hasMoreWork, err := d.identity.Maintain(); {
+		case err != nil:
+			d.config.Logger.Warn("log maintenance failed", "error", err)
+			delay = failureDelay
+		case hasMoreWork:
+			d.makeRoomForLog(logCheckBytes)
+			delay = busyDelay
+		default:
+			delay = idleDelay
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/hex"
 	"slices"
+	"sync"
 	"time"
 
 	"quorate/api"
@@ -11,6 +12,7 @@ import (
 	"quorate/internal/consensus/membership"
 	"quorate/internal/consensus/replica"
 	"quorate/internal/consensus/replicator"
+	"quorate/internal/node/router"
 	"quorate/internal/platform/timeutil"
 	"quorate/internal/query"
 )
@@ -21,37 +23,58 @@ const (
 	changeTimeout = 20 * time.Second
 )
 
-// IsLeader implements service.Cluster.
-func (n *Node) IsLeader() bool { return n.replicator.State().IsLeader }
+// memberAdministration carries out operators' commands on the membership, the leadership and the replicas.
+type memberAdministration struct {
+	*subsystems
+	changeMutex sync.Mutex // Orders operators' membership changes on the leader.
+	calls       struct {
+		getMembers    router.LeaderCall[none, api.Members]
+		changeMembers router.LeaderCall[api.MemberChange, *string]
+		getHistory    router.LeaderCall[none, []api.MembershipEvent]
+		transfer      router.LeaderCall[transferRequest, none]
+		verify        router.LeaderCall[none, api.Verification]
+		computeDigest router.PeerCall[uint64, string]
+	}
+}
 
-// IsMember implements service.Cluster.
-func (n *Node) IsMember() bool { return n.replicator.State().IsMember }
+func (m *memberAdministration) registerMethods() {
+	m.calls.getMembers = router.RegisterLeaderMethod(m.router, "members", router.Idempotent, m.listMembers)
+	m.calls.changeMembers = router.RegisterLeaderMethod(m.router, "change-members", router.Idempotent, m.applyMemberChange)
+	m.calls.getHistory = router.RegisterLeaderMethod(m.router, "history", router.Idempotent, func(context.Context, none) ([]api.MembershipEvent, error) {
+		return m.machine.ListHistory()
+	})
+	m.calls.transfer = router.RegisterLeaderMethod(m.router, "transfer", router.Idempotent, m.advanceTransfer)
+	m.calls.verify = router.RegisterLeaderMethod(m.router, "verify", router.Idempotent, m.compareReplicas)
+	m.calls.computeDigest = router.RegisterPeerMethod(m.router, "digest", func(ctx context.Context, _ *membership.Process, index uint64) (string, error) {
+		return m.machine.ComputeDigest(ctx, index)
+	})
+}
 
 // GetMembers implements service.Cluster.
-func (n *Node) GetMembers(ctx context.Context) (api.Members, error) {
-	return n.methods.getMembers(ctx, none{})
+func (m *memberAdministration) GetMembers(ctx context.Context) (api.Members, error) {
+	return m.calls.getMembers(ctx, none{})
 }
 
 // GetHistory implements service.Cluster.
-func (n *Node) GetHistory(ctx context.Context) ([]api.MembershipEvent, error) {
-	return n.methods.getHistory(ctx, none{})
+func (m *memberAdministration) GetHistory(ctx context.Context) ([]api.MembershipEvent, error) {
+	return m.calls.getHistory(ctx, none{})
 }
 
 // ChangeMembers implements service.Cluster.
-func (n *Node) ChangeMembers(ctx context.Context, change api.MemberChange) error {
-	delayReason, err := n.methods.changeMembers(ctx, change)
+func (m *memberAdministration) ChangeMembers(ctx context.Context, change api.MemberChange) error {
+	delayReason, err := m.calls.changeMembers(ctx, change)
 	if err == nil && delayReason != nil {
 		return query.NewError(query.ClassOutcomeUnknown, "the change is delayed, and it is safe to request it again: %s", *delayReason)
 	}
 	return err
 }
 
-func (n *Node) listMembers(context.Context, none) (api.Members, error) {
-	state := n.replicator.State()
+func (m *memberAdministration) listMembers(context.Context, none) (api.Members, error) {
+	state := m.replicator.State()
 	if !state.IsLeader {
 		return api.Members{}, replicator.ErrNotServing
 	}
-	return describeView(state.CommittedView, n.self.NodeID), nil
+	return describeView(state.CommittedView, m.self.NodeID), nil
 }
 
 // describeView lists the members before the change of a joint view, because even a committed one can be reverted.
@@ -108,12 +131,12 @@ func parseMemberChange(change api.MemberChange) (func(*replica.Replica) autopilo
 }
 
 // applyMemberChange returns a delayReason if it stops waiting for a change that is still pending.
-func (n *Node) applyMemberChange(ctx context.Context, change api.MemberChange) (delayReason *string, err error) {
+func (m *memberAdministration) applyMemberChange(ctx context.Context, change api.MemberChange) (delayReason *string, err error) {
 	step, err := parseMemberChange(change)
 	if err != nil {
 		return nil, err
 	}
-	formerNodeID, err := n.findFormerNodeID(change.NodeID)
+	formerNodeID, err := m.findFormerNodeID(change.NodeID)
 	if err != nil {
 		return nil, err
 	}
@@ -125,16 +148,16 @@ func (n *Node) applyMemberChange(ctx context.Context, change api.MemberChange) (
 		return result
 	}
 	for deadline := time.Now().Add(changeTimeout); ; {
-		result := n.advanceMemberChange(trackStep)
+		result := m.advanceMemberChange(trackStep)
 		switch result.Outcome {
 		case autopilot.OutcomeDone:
 			return nil, nil
 		case autopilot.OutcomeNotLeader:
-			return nil, n.classifyInterruptedChange(change, mayHaveProposed)
+			return nil, m.classifyInterruptedChange(change, mayHaveProposed)
 		case autopilot.OutcomeRefused:
 			return nil, query.NewError(query.ClassInvalid, "%s", result.Reason)
 		}
-		if n.memberReports.isAnyLearnerGaining() {
+		if m.memberReports.isAnyLearnerGaining() {
 			deadline = time.Now().Add(changeTimeout)
 		}
 		if time.Now().After(deadline) || !timeutil.Sleep(ctx, changePollInterval) {
@@ -144,9 +167,9 @@ func (n *Node) applyMemberChange(ctx context.Context, change api.MemberChange) (
 }
 
 // findFormerNodeID returns nodeID if the view or the retained history has it, and otherwise "".
-func (n *Node) findFormerNodeID(nodeID string) (membership.NodeID, error) {
-	if n.replicator.State().CommittedView.Members.FindMember(membership.NodeID(nodeID)) == nil {
-		history, err := n.machine.ListHistory()
+func (m *memberAdministration) findFormerNodeID(nodeID string) (membership.NodeID, error) {
+	if m.replicator.State().CommittedView.Members.FindMember(membership.NodeID(nodeID)) == nil {
+		history, err := m.machine.ListHistory()
 		if !slices.ContainsFunc(history, func(event api.MembershipEvent) bool { return event.NodeID == nodeID }) {
 			return "", err
 		}
@@ -155,8 +178,8 @@ func (n *Node) findFormerNodeID(nodeID string) (membership.NodeID, error) {
 }
 
 // classifyInterruptedChange returns the result of a change during which this node stopped leading.
-func (n *Node) classifyInterruptedChange(change api.MemberChange, mayHaveProposed bool) error {
-	view := n.replicator.State().CommittedView
+func (m *memberAdministration) classifyInterruptedChange(change api.MemberChange, mayHaveProposed bool) error {
+	view := m.replicator.State().CommittedView
 	successor := view.Members.FindMember(membership.NodeID(change.NewNodeID))
 	endsWithRemoval := change.Operation == api.OperationRemove ||
 		change.Operation == api.OperationReplace && successor != nil && successor.Role == membership.RoleVoter
@@ -172,11 +195,11 @@ func (n *Node) classifyInterruptedChange(change api.MemberChange, mayHavePropose
 
 // advanceMemberChange gives one change exclusive use of the view for long enough to commit and see
 // its result, so that opposite changes cannot undo each other for ever.
-func (n *Node) advanceMemberChange(step func(*replica.Replica) autopilot.Result) (result autopilot.Result) {
-	n.changeMutex.Lock()
-	defer n.changeMutex.Unlock()
-	for deadline := time.Now().Add(n.config.ElectionTimeout); ; time.Sleep(changePollInterval) {
-		result = n.replicator.ChangeMembers(step)
+func (m *memberAdministration) advanceMemberChange(step func(*replica.Replica) autopilot.Result) (result autopilot.Result) {
+	m.changeMutex.Lock()
+	defer m.changeMutex.Unlock()
+	for deadline := time.Now().Add(m.config.ElectionTimeout); ; time.Sleep(changePollInterval) {
+		result = m.replicator.ChangeMembers(step)
 		if result.Outcome != autopilot.OutcomePending || time.Now().After(deadline) {
 			return result
 		}

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"quorate/internal/consensus/membership"
 	"quorate/internal/consensus/raft"
 	"quorate/internal/peer/transport"
 	"quorate/internal/platform/timeutil"
@@ -19,16 +18,6 @@ const (
 	certificateWarningPeriod = 14 * 24 * time.Hour
 	certificateCheckInterval = 10 * time.Minute
 )
-
-// listPeerAddresses returns the distinct peer addresses of the other members of view.
-func (n *Node) listPeerAddresses(view *membership.View) (addresses []string) {
-	for member := range view.AllRows {
-		if address := member.Addresses.Peer; member.NodeID != n.self.NodeID && !slices.Contains(addresses, address) {
-			addresses = append(addresses, address)
-		}
-	}
-	return addresses
-}
 
 // addDialErrors adds a sentence to explanation for each member to which this node cannot connect. Without
 // a leader it covers the join addresses too, and puts a refused handshake or a failed name server first.

@@ -2,14 +2,13 @@ package node
 
 import (
 	"context"
-	"fmt"
 	"net"
 	"time"
 
 	"quorate/internal/consensus/membership"
 	"quorate/internal/consensus/raft"
+	"quorate/internal/consensus/replica"
 	"quorate/internal/consensus/replicator"
-	"quorate/internal/node/router"
 	"quorate/internal/peer/forward"
 	"quorate/internal/peer/transport"
 	"quorate/internal/security"
@@ -18,7 +17,7 @@ import (
 func (n *Node) buildTransportOptions() transport.Options {
 	return transport.Options{
 		ClusterName: n.config.ClusterName, Process: n.self, TLS: n.config.PeerTLS, Logger: n.config.Logger,
-		VerifyPeer: n.verifyPeerAccount, CheckEarlierRelease: n.checkEarlierRelease,
+		VerifyPeer: n.verifyPeerAccount, CheckEarlierRelease: n.versions.checkEarlierRelease,
 		OnMessage: func(message raft.Message) { n.replicator.Step(message) },
 		OnDisconnect: func(process *membership.Process) {
 			n.router.ReportDisconnect(process)
@@ -64,22 +63,10 @@ func (n *Node) dialSnapshotSource(ctx context.Context, address string) (net.Conn
 	return connection, nil
 }
 
-// newPeerClient returns a client that reaches only the given incarnation, whoever has its address.
-func (n *Node) newPeerClient(address string, incarnation membership.Incarnation) *forward.Client {
-	return forward.NewClient(func(ctx context.Context) (net.Conn, error) {
-		connection, remote, err := n.transport.Dial(ctx, address, transport.StreamForward)
-		if err == nil && remote.Incarnation() != incarnation {
-			connection.Close()
-			return nil, fmt.Errorf("address %s answers as incarnation %s, expected %s", address, remote.Incarnation(), incarnation)
-		}
-		return connection, err
-	}, router.ConnectionCount)
-}
-
 // followState logs each change of leader or view and keeps the leader link current.
 func (n *Node) followState(ctx context.Context) {
 	defer n.router.SetLeader(nil, nil)
-	spares, dialTicks := &spareClients{node: n}, time.Tick(spareDialInterval)
+	spares, dialTicks := &spareClients{subsystems: n.subsystems}, time.Tick(spareDialInterval)
 	defer spares.closeClients()
 	for previous := (&replicator.State{}); ; {
 		state := n.replicator.State()
@@ -88,7 +75,7 @@ func (n *Node) followState(ctx context.Context) {
 		} else if !n.router.ForwardsTo(target) {
 			n.router.SetLeader(target, spares.takeClient(target))
 		}
-		n.recordSuspicion(state)
+		n.locks.recordSuspicion(state)
 		n.router.RetryHeldRequests()
 		n.logElectionSteps(previous, state)
 		n.logStallChange(&previous.State, &state.State)
@@ -130,4 +117,14 @@ func getLeaderID(state *raft.State) string {
 		return ""
 	}
 	return string(state.Leader.NodeID)
+}
+
+func (n *Node) logStallChange(previous, current *raft.State) {
+	switch explanation := replica.ExplainStall(current); explanation {
+	case replica.ExplainStall(previous):
+	case "":
+		n.config.Logger.Info("the node is no longer stalled")
+	default:
+		n.config.Logger.Warn("the node is stalled", "reason", explanation)
+	}
 }

@@ -40,7 +40,7 @@ func TestInterruptedRecoveryKeepsTheDatabaseAndCanBeRepeated(t *testing.T) {
 	require.NoError(t, err)
 	survivor.start()
 	survivor.expectItemCount(1)
-	if recoveries, _ := survivor.listRecoveries(); recoveries[originalID].Index == 0 {
+	if recoveries, _ := survivor.archives.listRecoveries(); recoveries[originalID].Index == 0 {
 		t.Errorf("recoveries = %v, expected one of cluster %s", recoveries, originalID)
 	}
 }

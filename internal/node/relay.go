@@ -12,10 +12,27 @@ import (
 	"quorate/internal/service"
 )
 
-// relayState implements service.Relay for a Node.
-type relayState struct {
-	handler atomic.Pointer[service.RelayHandler]
-	clients sync.Map // peerTarget to *forward.Client.
+// The adapters define the requests and responses of these two methods.
+const (
+	methodRelay     = "relay-v1"
+	methodBroadcast = "broadcast-v1"
+)
+
+// memberRelay implements service.Relay and service.Broadcaster, and keeps a client of each member for any component.
+type memberRelay struct {
+	*subsystems
+	handler          atomic.Pointer[service.RelayHandler]
+	broadcastHandler service.RelayHandler
+	clients          sync.Map // peerTarget to *forward.Client.
+}
+
+func (r *memberRelay) registerMethods() {
+	router.RegisterPeerMethod(r.router, methodRelay, func(ctx context.Context, origin *membership.Process, request json.RawMessage) (any, error) {
+		return r.answerMember(ctx, origin, r.handler.Load(), request)
+	})
+	router.RegisterPeerMethod(r.router, methodBroadcast, func(ctx context.Context, origin *membership.Process, request json.RawMessage) (any, error) {
+		return r.answerMember(ctx, origin, &r.broadcastHandler, request)
+	})
 }
 
 // peerTarget includes the address, because a process can restart at another one and keep its incarnation.
@@ -24,20 +41,17 @@ type peerTarget struct {
 	address     string
 }
 
-// Incarnation implements service.Relay.
-func (n *Node) Incarnation() string { return n.self.Incarnation().String() }
-
 // SetRelayHandler implements service.Relay.
-func (n *Node) SetRelayHandler(handler service.RelayHandler) { n.relay.handler.Store(&handler) }
+func (r *memberRelay) SetRelayHandler(handler service.RelayHandler) { r.handler.Store(&handler) }
 
 // RelayCall implements service.Relay.
-func (n *Node) RelayCall(ctx context.Context, incarnation string, request, response any) error {
-	if n.router.IsStopped() || !n.HasCurrentUsers() {
+func (r *memberRelay) RelayCall(ctx context.Context, incarnation string, request, response any) error {
+	if r.router.IsStopped() || !r.HasCurrentUsers() {
 		return router.ErrNotMember
 	}
-	for _, member := range n.replicator.State().LatestView.Members {
+	for _, member := range r.replicator.State().LatestView.Members {
 		if member.Incarnation.String() == incarnation {
-			return n.getRelayClient(member).Call(ctx, methodRelay, request, response)
+			return r.getRelayClient(member).Call(ctx, methodRelay, request, response)
 		}
 	}
 	return service.ErrUnknownIncarnation
@@ -45,40 +59,36 @@ func (n *Node) RelayCall(ctx context.Context, incarnation string, request, respo
 
 // answerMember passes a relayed or broadcast request to handler. Its sender has authenticated the client,
 // so it must be a member.
-func (n *Node) answerMember(ctx context.Context, origin *membership.Process, handler *service.RelayHandler, request json.RawMessage) (any, error) {
-	if handler == nil || !n.replicator.State().LatestView.HasIncarnation(origin.Incarnation()) {
+func (r *memberRelay) answerMember(ctx context.Context, origin *membership.Process, handler *service.RelayHandler, request json.RawMessage) (any, error) {
+	if handler == nil || !r.replicator.State().LatestView.HasIncarnation(origin.Incarnation()) {
 		return nil, router.ErrNotMember
 	}
 	return (*handler)(ctx, request)
 }
 
-func (n *Node) getRelayClient(member membership.Member) *forward.Client {
+func (r *memberRelay) getRelayClient(member membership.Member) *forward.Client {
 	target := peerTarget{member.Incarnation, member.Addresses.Peer}
-	client, found := n.relay.clients.Load(target)
+	client, found := r.clients.Load(target)
 	if !found { // A client dials on demand, so one that loses this race holds nothing.
-		client, _ = n.relay.clients.LoadOrStore(target, n.newPeerClient(target.address, target.incarnation))
+		client, _ = r.clients.LoadOrStore(target, r.newPeerClient(target.address, target.incarnation))
 	}
 	return client.(*forward.Client)
 }
 
-// pruneRelayClients closes the client of each process that leaves the view, which ends its calls.
-func (n *Node) pruneRelayClients(ctx context.Context) {
+// run closes the client of each process that leaves the view, which ends its calls.
+func (r *memberRelay) run(ctx context.Context) error {
 	for isRunning := true; isRunning; {
 		select {
 		case <-ctx.Done():
 			isRunning = false
-		case <-n.replicator.State().Changed:
+		case <-r.replicator.State().Changed:
 		}
-		for target, client := range n.relay.clients.Range {
-			if !isRunning || !n.replicator.State().LatestView.HasIncarnation(target.(peerTarget).incarnation) {
-				n.relay.clients.Delete(target)
+		for target, client := range r.clients.Range {
+			if !isRunning || !r.replicator.State().LatestView.HasIncarnation(target.(peerTarget).incarnation) {
+				r.clients.Delete(target)
 				client.(*forward.Client).Close()
 			}
 		}
 	}
-}
-
-// ResolveCommit implements service.CommitResolver.
-func (n *Node) ResolveCommit(ctx context.Context, idempotencyKey string, sinceIndex uint64) (bool, error) {
-	return n.router.ResolveCommit(ctx, idempotencyKey, sinceIndex)
+	return nil
 }

@@ -75,7 +75,7 @@ func TestRepeatedRestoreStepsChangeNothing(t *testing.T) {
 	for index := range steps {
 		for _, step := range append(steps[index:index+1:index+1], steps[:index+1]...) {
 			step.RestoreID, step.Overwrite = 7, true
-			_, err := followers[0].methods.restoreStep(t.Context(), step)
+			_, err := followers[0].backupService.calls.restoreStep(t.Context(), step)
 			require.NoError(t, err)
 			if step.Action == job.RestoreFinish {
 				leader.executeSQL("INSERT INTO items DEFAULT VALUES")

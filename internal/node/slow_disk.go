@@ -26,64 +26,80 @@ const (
 	maxProbeBackoff = 8 * time.Second
 )
 
+// diskSpeedMonitor moves the leadership away from a slow disk.
+type diskSpeedMonitor struct {
+	*subsystems
+	disks      *diskMonitor
+	relay      *memberRelay
+	diskProber diskprobe.Prober
+	calls      struct {
+		probeDisk router.PeerCall[time.Duration, bool]
+	}
+}
+
+func (m *diskSpeedMonitor) registerMethods() {
+	m.calls.probeDisk = router.RegisterPeerMethod(m.router, "probe-disk-v1", m.answerDiskProbe)
+}
+
 // answerDiskProbe reports whether this node could lead and finishes a probe within timeout.
-func (n *Node) answerDiskProbe(ctx context.Context, origin *membership.Process, timeout time.Duration) (bool, error) {
-	if !n.replicator.State().LatestView.HasIncarnation(origin.Incarnation()) {
+func (m *diskSpeedMonitor) answerDiskProbe(ctx context.Context, origin *membership.Process, timeout time.Duration) (bool, error) {
+	if !m.replicator.State().LatestView.HasIncarnation(origin.Incarnation()) {
 		return false, router.ErrNotMember
 	}
-	if disk := n.disk.Load(); disk.HeadroomBytes < computeSpaceMargin(disk) {
+	if disk := m.disks.status.Load(); disk.HeadroomBytes < computeSpaceMargin(disk) {
 		return false, nil
 	}
-	finishedCount, err := n.probeDisk(ctx, timeout)
+	finishedCount, err := m.probeDisk(ctx, timeout)
 	return err == nil && finishedCount == diskprobe.StepCount, nil
 }
 
-func (n *Node) probeDisk(ctx context.Context, timeout time.Duration) (finishedCount int, err error) {
+func (m *diskSpeedMonitor) probeDisk(ctx context.Context, timeout time.Duration) (finishedCount int, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return n.diskProber.RunSteps(ctx, filesystem.OS{}, filepath.Join(n.config.DataDirectory, "tmp", "disk-probe.tmp"))
+	return m.diskProber.RunSteps(ctx, filesystem.OS{}, filepath.Join(m.config.DataDirectory, "tmp", "disk-probe.tmp"))
 }
 
-// monitorDiskSpeed transfers the leadership if the writer mostly waits for a disk that is much slower
+// run transfers the leadership if the writer mostly waits for a disk that is much slower
 // than those of a quorum.
-func (n *Node) monitorDiskSpeed(ctx context.Context) {
+func (m *diskSpeedMonitor) run(ctx context.Context) error {
 	var waitSamples uint
 	var backoff time.Duration
 	var comparedAt time.Time
 	for timeutil.Sleep(ctx, writerPollInterval) {
 		waitSamples = waitSamples << 1 % (1 << waitSampleCount)
-		if _, isWaiting := n.machine.Store.GetWriterWait(); isWaiting {
+		if _, isWaiting := m.machine.Store.GetWriterWait(); isWaiting {
 			waitSamples++
 		}
-		if waitSamples == 0 || !n.IsLeader() || len(n.config.Join) == 0 {
+		if waitSamples == 0 || !m.IsLeader() || len(m.config.Join) == 0 {
 			backoff = 0
 		} else if bits.OnesCount(waitSamples) >= waitSampleCount/2 && time.Since(comparedAt) >= backoff {
-			n.transferForDisk(n.replicator.TransferImpairedLeadership, n.listVotersWithFasterDisks(ctx),
+			m.disks.transferForDisk(m.replicator.TransferImpairedLeadership, m.listVotersWithFasterDisks(ctx),
 				"the disk is slower than those of a quorum and delays writes")
 			comparedAt, backoff = time.Now(), min(max(2*backoff, writerPollInterval), maxProbeBackoff)
 		}
 	}
+	return nil
 }
 
 // listVotersWithFasterDisks returns a quorum, the fastest disk first, or nil unless one is minSpeedRatio
 // times as fast as this node.
-func (n *Node) listVotersWithFasterDisks(ctx context.Context) []membership.NodeID {
-	finishedCount, err := n.probeDisk(ctx, ownProbeTimeout)
+func (m *diskSpeedMonitor) listVotersWithFasterDisks(ctx context.Context) []membership.NodeID {
+	finishedCount, err := m.probeDisk(ctx, ownProbeTimeout)
 	if err != nil || finishedCount == diskprobe.StepCount {
 		return nil
 	}
 	timeout := ownProbeTimeout * diskprobe.StepCount / time.Duration(finishedCount+1) / minSpeedRatio
-	ctx, cancel := context.WithTimeout(ctx, timeout+n.config.ElectionTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout+m.config.ElectionTimeout)
 	defer cancel()
-	view := n.replicator.State().LatestView
+	view := m.replicator.State().LatestView
 	fastVoters := make(chan voterDisk, len(view.Members))
 	for _, member := range view.Members {
-		if member.Role != membership.RoleVoter || member.Incarnation == n.self.Incarnation() {
+		if member.Role != membership.RoleVoter || member.Incarnation == m.self.Incarnation() {
 			continue
 		}
-		client := n.getRelayClient(member)
+		client := m.relay.getRelayClient(member)
 		go func() {
-			if isFast, err := n.methods.probeDisk(ctx, client, timeout); err == nil && isFast {
+			if isFast, err := m.calls.probeDisk(ctx, client, timeout); err == nil && isFast {
 				fastVoters <- voterDisk{nodeID: member.NodeID, incarnation: member.Incarnation}
 			}
 		}()

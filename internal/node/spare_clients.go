@@ -13,7 +13,7 @@ const spareDialInterval = 500 * time.Millisecond
 // spareClients keeps forwarding streams open to each voter that could lead next, so that no request waits for a
 // handshake after an election. Only followState uses it.
 type spareClients struct {
-	node    *Node
+	*subsystems
 	clients map[peerTarget]*forward.Client
 }
 
@@ -24,19 +24,19 @@ func (s *spareClients) takeClient(leader *membership.Process) *forward.Client {
 		delete(s.clients, target)
 		return client
 	}
-	return s.node.newPeerClient(target.address, target.incarnation)
+	return s.newPeerClient(target.address, target.incarnation)
 }
 
 // connectVoters closes the clients of all other processes.
 func (s *spareClients) connectVoters(state *replicator.State) {
 	connected := map[peerTarget]*forward.Client{}
 	for _, member := range state.LatestView.Members {
-		if !state.IsMember || member.Role != membership.RoleVoter || member.NodeID == s.node.self.NodeID || string(member.NodeID) == getLeaderID(&state.State) {
+		if !state.IsMember || member.Role != membership.RoleVoter || member.NodeID == s.self.NodeID || string(member.NodeID) == getLeaderID(&state.State) {
 			continue
 		}
 		target := peerTarget{member.Incarnation, member.Addresses.Peer}
 		if connected[target] = s.clients[target]; connected[target] == nil {
-			connected[target] = s.node.newPeerClient(target.address, target.incarnation)
+			connected[target] = s.newPeerClient(target.address, target.incarnation)
 		}
 		connected[target].Connect()
 		delete(s.clients, target)

@@ -40,10 +40,10 @@ func (n *Node) GetStatus() api.Status {
 		CommitIndex: uint64(local.Commit), AppliedIndex: uint64(local.Applied), CheckpointIndex: n.machine.Store.LastCheckpoint().Index,
 		DatabaseBytes: n.machine.Database.GetSizeBytes(), UptimeSeconds: time.Since(n.startTime).Seconds(),
 		SnapshotCount: n.machine.GetSnapshotCount(), FailureTolerance: local.FailureTolerance,
-		TargetVoterCount: local.LatestView.TargetVoterCount, Disk: n.disk.Load(), Archive: n.getArchiveStatus(),
+		TargetVoterCount: local.LatestView.TargetVoterCount, Disk: n.disks.status.Load(), Archive: n.archives.getArchiveStatus(),
 		Reads: summary.Reads, Writes: summary.Writes, ClientTraffic: summary.Client,
 	}
-	status.AwaitsArchiveBacklog = (status.Ready || local.Phase == replica.PhaseStandby) && n.awaitsArchiveBacklog()
+	status.AwaitsArchiveBacklog = (status.Ready || local.Phase == replica.PhaseStandby) && n.archives.awaitsArchiveBacklog()
 	if status.AwaitsArchiveBacklog {
 		status.Ready, status.Reason = false, "This node is copying the log entries that the archive lacks. "+status.Reason
 	}
@@ -104,11 +104,11 @@ func (n *Node) explainStatus(local *replica.Status) string {
 	if n.router.IsForwardingFailed() && !local.IsLeaderUnreachable && replica.ExplainStall(&local.State) == "" {
 		explanation = "This node cannot forward requests to the leader. Check the network between them. " + explanation
 	}
-	veto := cmp.Or(n.getArchiveVeto(), n.bootstrapVeto)
+	veto := cmp.Or(n.archives.getArchiveVeto(), n.bootstrapVeto)
 	if local.Leader == nil && veto != "" && local.LastIndex == 0 && local.Phase != replica.PhaseRemoved {
 		explanation += " " + veto
 	}
-	if veto := n.rollbackVeto.Load(); veto != nil && local.Leader == nil {
+	if veto := n.archives.rollbackVeto.Load(); veto != nil && local.Leader == nil {
 		explanation += " " + *veto
 	}
 	return n.addDialErrors(explanation, &local.State)
@@ -124,3 +124,6 @@ func (n *Node) GetStatusHistory(sinceUnixMilliseconds int64) api.StatusHistory {
 
 // RecordClientCall counts a call of one of this node's own clients.
 func (n *Node) RecordClientCall(call traffic.Call) { n.traffic.RecordCall(call) }
+
+// GetLocalSchemaVersion returns the schema version of the local database, which may be behind the leader's.
+func (n *Node) GetLocalSchemaVersion() uint64 { return n.machine.Database.Catalog().SchemaVersion() }

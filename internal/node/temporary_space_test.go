@@ -13,12 +13,12 @@ func TestLeaderKeepsLeadingIfOnlyTemporaryFilesFillItsVolume(t *testing.T) {
 	for _, follower := range followers {
 		require.WaitUntil(t, testTimeout, "a report of the volume", func() bool { return leader.memberReports.getReport(follower.self.Incarnation()).Disk != nil })
 	}
-	leader.limitGrowth(&api.Disk{ReserveBytes: 4 << 20, TemporaryBytes: 2 << 20})
-	if time.Sleep(200 * time.Millisecond); !leader.IsLeader() && followers[0].suspectedLeader.Load() == nil && followers[1].suspectedLeader.Load() == nil {
+	leader.disks.limitGrowth(&api.Disk{ReserveBytes: 4 << 20, TemporaryBytes: 2 << 20})
+	if time.Sleep(200 * time.Millisecond); !leader.IsLeader() && followers[0].locks.suspectedLeader.Load() == nil && followers[1].locks.suspectedLeader.Load() == nil {
 		t.Fatal("the leader transferred the leadership because of its temporary files")
 	}
 	require.WaitUntil(t, testTimeout, "the transfer from a full volume", func() bool {
-		leader.limitGrowth(&api.Disk{ReserveBytes: 4 << 20})
+		leader.disks.limitGrowth(&api.Disk{ReserveBytes: 4 << 20})
 		return !leader.IsLeader()
 	})
 }

@@ -6,75 +6,83 @@ import (
 	"time"
 
 	"quorate/api"
-	"quorate/internal/consensus/replicator"
+	"quorate/internal/node/router"
 	"quorate/internal/node/users"
 	"quorate/internal/platform/timeutil"
 	"quorate/internal/service"
 )
 
-// hasCurrentUsers reports whether the node may act for the clients that it has authenticated. A
-// voter that is behind may, as long as its users recently equalled the leader's.
-func (n *Node) hasCurrentUsers(state *replicator.State) bool {
-	if n.machine.IsRewound() || !n.machine.Database.Catalog().IsLoaded {
-		return false
+// userAdministration implements service.Users.
+type userAdministration struct {
+	*subsystems
+	getStatus func() api.Status
+	calls     struct {
+		listUsers  router.LeaderCall[none, []api.User]
+		changeUser router.LeaderCall[users.Change, none]
 	}
-	if state.IsCaughtUp {
-		return true
-	}
-	return n.leaderReport.Load().hasSameUsers() && state.LatestView.Members.HasVoter(n.self.Incarnation())
 }
 
-// HasCurrentUsers implements service.Users.
-func (n *Node) HasCurrentUsers() bool { return n.hasCurrentUsers(n.replicator.State()) }
+func (u *userAdministration) registerMethods() {
+	u.calls.listUsers = router.RegisterLeaderMethod(u.router, "users", router.Idempotent, func(context.Context, none) ([]api.User, error) {
+		return u.users.ListUsers(), nil
+	})
+	u.calls.changeUser = router.RegisterLeaderMethod(u.router, "change-user", router.AtMostOnce, u.applyUserChange)
+}
+
+func (u *userAdministration) run(ctx context.Context) error {
+	return runTasks(ctx, u.createInitialUser)
+}
 
 // RequiresAuthentication implements service.Users.
-func (n *Node) RequiresAuthentication() bool {
-	return n.config.RequireAuthentication || n.users.HasUsers()
+func (u *userAdministration) RequiresAuthentication() bool {
+	return u.config.RequireAuthentication || u.users.HasUsers()
 }
 
 // GetCredential implements service.Users.
-func (n *Node) GetCredential(name string) (service.Credential, bool) {
-	return n.users.GetCredential(name)
+func (u *userAdministration) GetCredential(name string) (service.Credential, bool) {
+	return u.users.GetCredential(name)
 }
 
 // HasStrongPassword is users.Store.HasStrongPassword.
-func (n *Node) HasStrongPassword(name string) bool { return n.users.HasStrongPassword(name) }
+func (u *userAdministration) HasStrongPassword(name string) bool {
+	return u.users.HasStrongPassword(name)
+}
 
 // ListUsers implements service.Users.
-func (n *Node) ListUsers(ctx context.Context) ([]api.User, error) {
-	return n.methods.listUsers(ctx, none{})
+func (u *userAdministration) ListUsers(ctx context.Context) ([]api.User, error) {
+	return u.calls.listUsers(ctx, none{})
 }
 
 // PutUser implements service.Users.
-func (n *Node) PutUser(ctx context.Context, user api.User, password string) error {
+func (u *userAdministration) PutUser(ctx context.Context, user api.User, password string) error {
 	change, err := users.NewChange(user, password)
 	if err == nil {
-		_, err = n.methods.changeUser(ctx, change)
+		_, err = u.calls.changeUser(ctx, change)
 	}
 	return err
 }
 
 // DeleteUser implements service.Users.
-func (n *Node) DeleteUser(ctx context.Context, name string) error {
-	_, err := n.methods.changeUser(ctx, users.Change{Name: name})
+func (u *userAdministration) DeleteUser(ctx context.Context, name string) error {
+	_, err := u.calls.changeUser(ctx, users.Change{Name: name})
 	return err
 }
 
-func (n *Node) applyUserChange(ctx context.Context, change users.Change) (none, error) {
-	index, err := n.users.ApplyChange(ctx, change)
+func (u *userAdministration) applyUserChange(ctx context.Context, change users.Change) (none, error) {
+	index, err := u.users.ApplyChange(ctx, change)
 	if err == nil {
-		n.waitForMembers(ctx, index)
+		u.waitForMembers(ctx, index)
 	}
 	return none{}, err
 }
 
 // waitForMembers gives the reachable members a moment to apply index, because each authenticates
 // clients from its own state.
-func (n *Node) waitForMembers(ctx context.Context, index uint64) {
-	ctx, cancel := context.WithTimeout(ctx, 2*n.config.ElectionTimeout)
+func (u *userAdministration) waitForMembers(ctx context.Context, index uint64) {
+	ctx, cancel := context.WithTimeout(ctx, 2*u.config.ElectionTimeout)
 	defer cancel()
 	isBehind := func(member api.MemberStatus) bool { return member.Reachable && member.AppliedIndex < index }
-	for slices.ContainsFunc(n.GetStatus().Members, isBehind) {
+	for slices.ContainsFunc(u.getStatus().Members, isBehind) {
 		if !timeutil.Sleep(ctx, changePollInterval) {
 			return
 		}
@@ -82,13 +90,16 @@ func (n *Node) waitForMembers(ctx context.Context, index uint64) {
 }
 
 // createInitialUser replicates Config.AdminPassword, so that a wiped node does not need it.
-func (n *Node) createInitialUser(ctx context.Context) {
-	for n.users.NeedsInitialUser() && timeutil.Sleep(ctx, 50*time.Millisecond) {
-		if n.router.ConfirmLeadership(ctx, n.replicator.State()) != nil {
+func (u *userAdministration) createInitialUser(ctx context.Context) {
+	for u.users.NeedsInitialUser() && timeutil.Sleep(ctx, 50*time.Millisecond) {
+		if u.router.ConfirmLeadership(ctx, u.replicator.State()) != nil {
 			continue
 		}
-		if err := n.users.CreateInitialUser(ctx); err != nil {
-			n.config.Logger.Warn("creating the initial user failed", "error", err)
+		if err := u.users.CreateInitialUser(ctx); err != nil {
+			u.config.Logger.Warn("creating the initial user failed", "error", err)
 		}
 	}
 }
+
+// HasStoredUsers reports whether the local database is known to hold a user.
+func (u *userAdministration) HasStoredUsers() bool { return len(u.users.ListUsers()) > 0 }

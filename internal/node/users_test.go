@@ -69,7 +69,7 @@ func TestLaggingVoterForwardsOnlyWhileItsUsersAreCurrent(t *testing.T) {
 // A corrupt store leaves the records unloaded, which requires authentication even in a cluster without users.
 func TestUsersAreNotCurrentUntilTheRecordsAreLoaded(t *testing.T) {
 	store := pagestoretest.OpenStore(t, pagestore.Options{CacheBytes: 1 << 20})
-	n := &Node{machine: &statemachine.Machine{Database: database.New(store, database.Options{})}}
+	n := &subsystems{machine: &statemachine.Machine{Database: database.New(store, database.Options{})}}
 	state := &replicator.State{}
 	state.IsCaughtUp = true
 	if n.hasCurrentUsers(state) {

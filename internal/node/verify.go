@@ -10,21 +10,21 @@ import (
 )
 
 // VerifyReplicas implements service.Cluster.
-func (n *Node) VerifyReplicas(ctx context.Context) (api.Verification, error) {
-	return n.methods.verify(ctx, none{})
+func (m *memberAdministration) VerifyReplicas(ctx context.Context) (api.Verification, error) {
+	return m.calls.verify(ctx, none{})
 }
 
-func (n *Node) compareReplicas(ctx context.Context, _ none) (api.Verification, error) {
-	index, err := n.machine.Writer.RequestVerification(ctx)
+func (m *memberAdministration) compareReplicas(ctx context.Context, _ none) (api.Verification, error) {
+	index, err := m.machine.Writer.RequestVerification(ctx)
 	if err != nil {
 		return api.Verification{}, err
 	}
-	members := n.replicator.State().CommittedView.Members
+	members := m.replicator.State().CommittedView.Members
 	replicas := make([]api.ReplicaDigest, len(members))
 	var group sync.WaitGroup
 	for offset, member := range members {
 		group.Go(func() {
-			digest, err := n.fetchDigest(ctx, member, index)
+			digest, err := m.fetchDigest(ctx, member, index)
 			replicas[offset] = api.ReplicaDigest{NodeID: string(member.NodeID), Digest: digest}
 			if err != nil {
 				replicas[offset].Error = err.Error()
@@ -38,11 +38,11 @@ func (n *Node) compareReplicas(ctx context.Context, _ none) (api.Verification, e
 	return api.Verification{Index: index, Consistent: !hasMismatch, Replicas: replicas}, nil
 }
 
-func (n *Node) fetchDigest(ctx context.Context, member membership.Member, index uint64) (digest string, err error) {
-	if member.Incarnation == n.self.Incarnation() {
-		return n.machine.ComputeDigest(ctx, index)
+func (m *memberAdministration) fetchDigest(ctx context.Context, member membership.Member, index uint64) (digest string, err error) {
+	if member.Incarnation == m.self.Incarnation() {
+		return m.machine.ComputeDigest(ctx, index)
 	}
-	client := n.newPeerClient(member.Addresses.Peer, member.Incarnation)
+	client := m.newPeerClient(member.Addresses.Peer, member.Incarnation)
 	defer client.Close()
-	return n.methods.computeDigest(ctx, client, index)
+	return m.calls.computeDigest(ctx, client, index)
 }
