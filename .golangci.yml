@@ -5,7 +5,7 @@ linters:
   exclusions:
     presets: [std-error-handling]
   settings:
-    depguard: # Dependencies point one way; docs/architecture.md has the layers.
+    depguard: # Dependencies point one way; docs/internals/architecture.md has the layers.
       rules:
         below-storage:
           files: ["**/internal/{platform,query}/**", "!$test"]

@@ -10,7 +10,7 @@ import (
 )
 
 // A statement may run for hours, so an attempt has no timeout. Instead, its node must keep answering:
-// other requests, or else a liveness probe. journal/client-routing.md explains the values.
+// other requests, or else a liveness probe. journal/decisions/client-routing.md explains the values.
 const (
 	minProbeDelay     = 20 * time.Millisecond
 	maxProbeDelay     = time.Second

@@ -14,7 +14,7 @@ import (
 )
 
 // A writer that waits for its disk is no evidence of a fault: a large transaction waits on any node.
-// The leader therefore runs the same writes on its own disk and on the other voters' (journal/stalls.md).
+// The leader therefore runs the same writes on its own disk and on the other voters' (journal/decisions/stalls.md).
 const (
 	// The comparison starts when the writer was waiting in half of the last waitSampleCount samples.
 	waitSampleCount = 6

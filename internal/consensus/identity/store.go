@@ -1,6 +1,6 @@
 // Package identity decides at start whether a process may keep its incarnation, and keeps the evidence
 // for the next start: the lineage on disk and a continuity token in tmpfs. Its Store wraps the Raft log,
-// so that the token follows every fdatasync. docs/log-format.md describes the files.
+// so that the token follows every fdatasync. docs/internals/log-format.md describes the files.
 package identity
 
 import (

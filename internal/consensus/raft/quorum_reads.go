@@ -11,7 +11,7 @@ import (
 // In a quorum read, a follower runs the leader's confirmation round itself, which saves a round trip.
 // The serving leader answers at once with its commit index, while other voters confirm its term. With
 // the follower, they are an exact quorum of the leader's view that was in that term after the read
-// arrived, so no later leader had committed anything by then. journal/quorum-reads.md has the costs.
+// arrived, so no later leader had committed anything by then. journal/decisions/quorum-reads.md has the costs.
 
 // termSource is another voter, which this process asks for its term.
 type termSource struct {

@@ -8,7 +8,7 @@ import (
 
 const (
 	// Reads that find this many rounds or requests unanswered share the next one, so batches grow with
-	// the load. journal/follower-reads.md compares other values.
+	// the load. journal/decisions/follower-reads.md compares other values.
 	maxReadRoundsInFlight   = 2
 	maxReadRequestsInFlight = 2
 	// maxQueuedReadRequests bounds the unconfirmed requests of one follower. It repeats a dropped one.

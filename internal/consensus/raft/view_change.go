@@ -75,7 +75,7 @@ func (c *Core) isJointViewOverdue() bool {
 // revertJointView ends an uncommitted joint view by appending the view before it again. Every quorum of
 // that view intersects those of the joint view, but not those of its final view. The leader that appended
 // the joint view knows that no final view exists. A later one waits until a reversal quorum has stored an
-// entry of its term, after which no holder of a final view can win an election (journal/bug-suspects-3.md).
+// entry of its term, after which no holder of a final view can win an election (journal/bugs/suspects-3.md).
 func (c *Core) revertJointView() {
 	joint := c.log.latestView()
 	reversalMatch := Index(joint.ComputeReversalValue(c.roster, func(incarnation membership.Incarnation) (uint64, bool) {

@@ -1,5 +1,5 @@
 // Package raftlog stores the Raft state in checksummed segment files, with one write and one fdatasync
-// per group of changes. docs/log-format.md describes the format and the recovery rules.
+// per group of changes. docs/internals/log-format.md describes the format and the recovery rules.
 package raftlog
 
 import (

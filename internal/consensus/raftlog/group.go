@@ -14,7 +14,7 @@ const (
 	// recordDataSize is the entry data after which a group continues in another record. It bounds what a
 	// reader decodes to reach one entry.
 	recordDataSize = 256 << 10
-	// minCompressedSize is the smallest payload that is compressed (journal/log-commit-path.md).
+	// minCompressedSize is the smallest payload that is compressed (journal/decisions/log-commit-path.md).
 	minCompressedSize = 512
 	// maxReusedBufferSize keeps one large group from holding memory after it is written.
 	maxReusedBufferSize = 4 << 20

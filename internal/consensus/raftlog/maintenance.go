@@ -23,7 +23,7 @@ const (
 )
 
 // zeros is the unit of zero-filling. Larger writes create larger page cache folios, which slow down each
-// later fdatasync (journal/log-commit-path.md).
+// later fdatasync (journal/decisions/log-commit-path.md).
 var zeros [32 << 10]byte
 
 // maintenance is the state of the work that keeps metadata changes out of Persist.

@@ -14,7 +14,7 @@ import (
 	"quorate/internal/harness/localcluster"
 )
 
-// These follow docs/log-format.md.
+// These follow docs/internals/log-format.md.
 const (
 	segmentHeaderSize  = 40
 	recordHeaderSize   = 56

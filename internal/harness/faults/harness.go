@@ -1,5 +1,5 @@
 // Package faults injects faults into clusters of real processes under load, records every client
-// call, and checks the record against the database's promises. docs/fault-testing.md is its manual.
+// call, and checks the record against the database's promises. docs/internals/fault-testing.md is its manual.
 package faults
 
 import (

@@ -9,7 +9,7 @@ import (
 	"quorate/internal/consensus/replica"
 )
 
-// publicReports replay failures that were reported against other systems. journal/identity.md cites them.
+// publicReports replay failures that were reported against other systems. journal/decisions/identity.md cites them.
 var publicReports = []scenario{
 	{"wiped voter beside two lagging ones", 5, func(s *script, _, _, _ *host) { runLossBesideLaggingVoters(s, newVolume(), false) }},
 	{

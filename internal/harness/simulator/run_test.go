@@ -28,7 +28,7 @@ func TestSeedsThatFailedForRelease030Pass(t *testing.T) {
 }
 
 func TestClusterRecoversFromRepeatedRestoresOfTwoNodes(t *testing.T) {
-	const seed = 29099937 // See journal/bug-simulator-1.md.
+	const seed = 29099937 // See journal/bugs/simulator-1.md.
 	if violation := RunSeed(seed, nil).Violation; violation != nil {
 		t.Fatalf("seed %d: %s", seed, violation)
 	}

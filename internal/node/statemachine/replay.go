@@ -14,7 +14,7 @@ const (
 
 // takeCommitted returns the next batch of entries. After a snapshot it takes as many as memory allows:
 // their pages are read in ascending order, so a large batch turns random reads into sequential ones
-// (journal/catch-up.md). The caller must release reservedBytes to memory.Requests.
+// (journal/decisions/catch-up.md). The caller must release reservedBytes to memory.Requests.
 func (m *Machine) takeCommitted() (batch []raft.Entry, reservedBytes int64) {
 	entries, commitIndex := m.takeEntries()
 	if !m.isReplaying || len(entries) == 0 {

@@ -1,6 +1,6 @@
 // Package combiner joins the disk reads of concurrent requests into batches. Notifying a virtual device and
 // sleeping until its interrupt take several times the CPU of the rest of a read, and the reads of one batch
-// share them (journal/batched-reads.md).
+// share them (journal/decisions/batched-reads.md).
 package combiner
 
 import (

@@ -1,4 +1,4 @@
-// Package cpucache hides the latency of main memory from the serial writer (journal/processor-cache.md).
+// Package cpucache hides the latency of main memory from the serial writer (journal/decisions/processor-cache.md).
 package cpucache
 
 import "unsafe"

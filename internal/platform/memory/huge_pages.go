@@ -13,7 +13,7 @@ const HugePageBytes = 2 << 20
 
 // MapHugePages returns zeroed memory outside the Go heap, in transparent huge pages if the kernel has them.
 // The first touch of each takes 10 ms if a hypervisor has yet to provide the memory, so a background
-// goroutine should call PopulatePages first (journal/first-touch.md).
+// goroutine should call PopulatePages first (journal/decisions/first-touch.md).
 func MapHugePages(sizeBytes int) ([]byte, error) {
 	mapping, err := unix.Mmap(-1, 0, sizeBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
 	if err == nil {

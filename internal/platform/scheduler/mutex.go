@@ -16,7 +16,7 @@ const maxLockPollTime = time.Millisecond
 
 // Mutex is a mutex for short critical sections. A sync.Mutex spins only on an otherwise idle
 // processor and, once a waiter has waited 1 ms, passes ownership to goroutines that are not running. Under
-// load every acquisition then takes a scheduling delay (journal/disk-reads.md). Here only a running
+// load every acquisition then takes a scheduling delay (journal/decisions/disk-reads.md). Here only a running
 // goroutine can acquire it.
 type Mutex struct {
 	owner       sync.Mutex // Only TryLock acquires it.

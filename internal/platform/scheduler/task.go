@@ -4,7 +4,7 @@
 // Signal or a Conn, and whichever worker is free continues it by a direct stack switch, without Go's
 // scheduler. A task may also block or compute in any other way. It then keeps its thread, and the pool
 // stops counting on that worker. Every wait also works on an ordinary goroutine.
-// journal/request-path.md has the measurements.
+// journal/decisions/request-path.md has the measurements.
 package scheduler
 
 import (

@@ -26,7 +26,7 @@ var (
 )
 
 // roundTrip is the reusable state of one request and its response. fasthttp parses and formats them.
-// Its own server allocates for each body and keeps this state per connection (journal/allocation.md).
+// Its own server allocates for each body and keeps this state per connection (journal/decisions/allocation.md).
 type roundTrip struct {
 	*connection
 	request fasthttp.RequestCtx // Its Conn method returns this roundTrip.

@@ -1,5 +1,5 @@
 // Package idempotency keeps the results of recent writes by key, in pages of the replicated store.
-// docs/storage-format.md describes the pages, and journal/idempotency-retention.md the design.
+// docs/internals/storage-format.md describes the pages, and journal/decisions/idempotency-retention.md the design.
 package idempotency
 
 import (

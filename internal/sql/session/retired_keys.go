@@ -15,7 +15,7 @@ import (
 
 // A statement that removes the highest key of a typed table retires it: rowid.SequenceTable records the
 // key, and later generated keys exceed it. Unlike with AUTOINCREMENT, an insert writes nothing there.
-// See journal/retired-keys.md.
+// See journal/decisions/retired-keys.md.
 
 // tableWrite is one change that a statement can make, also through a trigger or foreign key.
 type tableWrite struct {

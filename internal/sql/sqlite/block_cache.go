@@ -12,7 +12,7 @@ const (
 
 // blockCache keeps freed blocks for the next allocation of their size. Each run of a statement allocates and
 // frees the same cursors, records and transient b-trees, which the module's allocator would split and
-// merge again. See journal/interactive-transactions.md.
+// merge again. See journal/decisions/interactive-transactions.md.
 type blockCache struct {
 	memory   *linearMemory
 	allocate func(sizeBytes int32) int32

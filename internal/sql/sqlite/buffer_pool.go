@@ -35,7 +35,7 @@ type pageBuffer struct {
 
 // bufferPool is one page cache of sqlite3_pcache_methods2. Unlike SQLite's own, it keeps its index
 // apart from the pages, and passes pages that are used once through a few buffers, the probation
-// segment. Both avoid processor cache misses (journal/processor-cache.md). Each segment is a CLOCK.
+// segment. Both avoid processor cache misses (journal/decisions/processor-cache.md). Each segment is a CLOCK.
 type bufferPool struct {
 	conn                  *Conn
 	pageBytes, extraBytes int32

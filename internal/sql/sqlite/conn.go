@@ -76,7 +76,7 @@ type Config struct {
 	CheckCanceled func() *query.Error
 	// Observer may be nil.
 	Observer Observer
-	// UsesBufferPool replaces SQLite's page cache by a small, faster one (journal/processor-cache.md).
+	// UsesBufferPool replaces SQLite's page cache by a small, faster one (journal/decisions/processor-cache.md).
 	UsesBufferPool bool
 	// ChooseRowid, if set, replaces candidate, the rowid that SQLite generated. It is called again if its
 	// result is in use. table is valid only during the call.

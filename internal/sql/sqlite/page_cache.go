@@ -6,7 +6,7 @@ import "slices"
 //
 // SQLite truncates its cache to the database size at each commit, and scans the whole cache if it
 // has seen a greater page number. Balancing a b-tree briefly renumbers a page to 262,145, so in a
-// database below 1 GiB nearly every commit pays for that scan. See journal/writer-speed.md.
+// database below 1 GiB nearly every commit pays for that scan. See journal/decisions/writer-speed.md.
 func (c *Conn) wrapPageCache(table functionTable) {
 	var maxPageNumber uint32
 	wrapFunction(table, "pcache1Fetch", func(fetch func(_, _, _ int32) int32) func(_, _, _ int32) int32 {

@@ -6,7 +6,7 @@ import (
 )
 
 // SQLite has no hook for generated rowids, so this file edits its compiled programs. It is the only code
-// that knows their layout. See journal/rowid-reservation.md.
+// that knows their layout. See journal/decisions/rowid-reservation.md.
 //
 // Each NewRowid instruction that feeds a user's table becomes a jump to these four:
 //

@@ -7,7 +7,7 @@ import (
 	"quorate/internal/sql/syntax"
 )
 
-// The measurements behind these sizes are in journal/memory-budget.md.
+// The measurements behind these sizes are in journal/decisions/memory-budget.md.
 const (
 	// The number of cores bounds the memory of the translations of shorter texts.
 	minReservedTextBytes = 2 << 10

@@ -16,7 +16,7 @@ const (
 )
 
 // admissionControl limits the backlog during a sustained overload to what the writer finishes in
-// maxStandingDelay. A longer queue would add latency and no throughput (journal/overload.md).
+// maxStandingDelay. A longer queue would add latency and no throughput (journal/decisions/overload.md).
 type admissionControl struct {
 	// overloadLimit is the limit on the backlog, or 0 unless the last window was overloaded.
 	overloadLimit int64

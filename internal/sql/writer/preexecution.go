@@ -36,7 +36,7 @@ var (
 // concurrently and the executor does not. It cannot affect any result.
 //
 // The first run is a probe: each statement ends at its first uncached page, which is usually the leaf that
-// it would change. A complete run follows only if more pages are likely to be missing (journal/batched-reads.md).
+// it would change. A complete run follows only if more pages are likely to be missing (journal/decisions/batched-reads.md).
 type preexecutor struct {
 	database   *database.Database
 	policy     preexecutionPolicy

@@ -1,5 +1,5 @@
 // Package archive keeps the log and the checkpoints of a page store in an object store, and rebuilds
-// any archived state from them. docs/archive-format.md describes the objects.
+// any archived state from them. docs/internals/archive-format.md describes the objects.
 package archive
 
 import (

@@ -1,6 +1,6 @@
 // Package changeset encodes the difference between two versions of a page store as log entries, and
 // applies such entries to another store. It knows nothing of the content of the pages.
-// docs/log-format.md describes the format.
+// docs/internals/log-format.md describes the format.
 package changeset
 
 import (

@@ -2,7 +2,7 @@ package pagestore
 
 // While the delta cache is enabled, a clean frame stays cached after a write has superseded it. The next
 // flush compares the page with that frame, and composes the difference with the page's cached delta.
-// It does the same with the cached table nodes, and therefore reads nothing from the disk (journal/delta-cache.md).
+// It does the same with the cached table nodes, and therefore reads nothing from the disk (journal/decisions/delta-cache.md).
 
 // encodeFromCache is encodeBlock without a read. copyPrevious supplies the cached content of previous, and
 // limit is the parameter deltas. It returns false if the delta cache is disabled or lacks previous.

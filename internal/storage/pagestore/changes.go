@@ -18,7 +18,7 @@ type changedPages struct {
 	keys     []pageKey
 }
 
-// changeLog lets readers keep their copies of unchanged pages (journal/processor-cache.md).
+// changeLog lets readers keep their copies of unchanged pages (journal/decisions/processor-cache.md).
 type changeLog struct {
 	// sets is indexed by sequence. A version that was spilled or had untracked changes has no set.
 	sets [trackedVersionCount]atomic.Pointer[changedPages]

@@ -104,7 +104,7 @@ func (s *Store) setDurable(durable checkpoint) {
 	_, liveBytes := durable.table.getSizes()
 	s.counters.liveBytes.Store(liveBytes)
 	s.deltas.adaptToSize(durable.description.PageCounts)
-	// Filling and reclaiming the kernel's cache takes more CPU than its few hits save (journal/batched-reads.md).
+	// Filling and reclaiming the kernel's cache takes more CPU than its few hits save (journal/decisions/batched-reads.md).
 	s.usesDirectReads.Store(s.options.GetKernelCacheBytes != nil && liveBytes > s.options.CacheBytes && liveBytes/2 > s.options.GetKernelCacheBytes())
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -15,7 +15,7 @@ const (
 	// Cleaning starts at earlyAmplification, with the segments above earlyVictimAmplification.
 	earlyAmplification, earlyVictimAmplification = 1.5, 3
 	// A flush copies no more than it has flushed, times 2 for each doublingStep by which the amplification
-	// exceeds urgentAmplification (journal/segment-cleaning.md).
+	// exceeds urgentAmplification (journal/decisions/segment-cleaning.md).
 	urgentAmplification, doublingStep = 2.2, 0.1
 	// sweptBytesPerFlushedByte makes a sweep of the whole table end before flushes have written a
 	// quarter of the live bytes, and bounds the cleaning that one flush does.

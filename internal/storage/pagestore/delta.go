@@ -31,7 +31,7 @@ func (h deltaHeader) advancePast(stored entry) deltaHeader {
 
 // getMaxLength returns the length above which a full record is cheaper than a delta with h. Each delta
 // repeats all changes since the base, so the base is replaced before its deltas together cost more than
-// it does, counting this delta and the next (journal/delta-records.md).
+// it does, counting this delta and the next (journal/decisions/delta-records.md).
 func (h deltaHeader) getMaxLength() int { return (int(h.base.length()) - h.precedingBytes) / 2 }
 
 var zeroBlockHash = hashBlock(make([]byte, PageSize))

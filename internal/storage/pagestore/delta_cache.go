@@ -26,7 +26,7 @@ const (
 
 // deltaCache keeps the delta records of pages in memory, so that a page miss takes one device read
 // however often the page was rewritten. Checkpoints write a full record in place of a delta that does
-// not fit (journal/delta-cache.md).
+// not fit (journal/decisions/delta-cache.md).
 //
 // It is a hash table whose buckets are frames that it takes from the store's cache and never returns.
 // A nil deltaCache is empty.

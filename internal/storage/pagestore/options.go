@@ -43,7 +43,7 @@ type Options struct {
 	// UseZstd compresses new records with zstd instead of s2; both are always readable. On the freight
 	// data it shrinks checkpoints and snapshots by 24%. It is off because compression and decompression
 	// take four to five times the CPU. Turn it on where the disk or network limits them and cores are
-	// idle (journal/page-compression.md).
+	// idle (journal/decisions/page-compression.md).
 	UseZstd bool
 	// GetKernelCacheBytes returns the memory in which the kernel can cache segments. The store bypasses a cache
 	// that holds less than half of them. By default it never does.

@@ -12,7 +12,7 @@ import (
 
 const (
 	// uncachedGapBytes is the most that one read skips between two records. A device transfers about this
-	// much in the time that it needs for another request (journal/disk-reads.md).
+	// much in the time that it needs for another request (journal/decisions/disk-reads.md).
 	uncachedGapBytes = 16 << 10
 	// cachedGapBytes replaces it for records that the kernel probably has. It spans no further kernel page.
 	cachedGapBytes = 4<<10 - 1

@@ -23,7 +23,7 @@ const (
 	// largeImportStepBytes replaces it during the import of a large store.
 	largeImportStepBytes = 1 << 20
 	// removalStepBytes is the most space that one call frees. Freeing a whole segment at once stalls the
-	// log's syncs for several milliseconds (journal/background-work.md).
+	// log's syncs for several milliseconds (journal/decisions/background-work.md).
 	removalStepBytes = 2 << 20
 )
 

@@ -4,7 +4,7 @@
 // A Version is an immutable page table on disk, its base, overlaid by the cache frames that were
 // written since. A flush gives a version a base of its own, after which it needs no memory. That one
 // operation serves checkpoints, versions that stay pinned for long, and transactions that exceed the
-// cache. docs/storage-format.md describes the files.
+// cache. docs/internals/storage-format.md describes the files.
 package pagestore
 
 import (

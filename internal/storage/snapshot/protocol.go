@@ -1,7 +1,7 @@
 // Package snapshot transfers a checkpoint of the page store over a connection. The receiver sends the
 // hashes of its intact pages and the source answers with the pages that differ, so one exchange serves
 // an empty, an outdated and a corrupt store, and resumes a transfer from any source.
-// docs/storage-format.md describes the messages.
+// docs/internals/storage-format.md describes the messages.
 package snapshot
 
 import (
@@ -20,7 +20,7 @@ const (
 	// DefaultIdleTimeout is the default time without progress after which a transfer fails.
 	DefaultIdleTimeout = 10 * time.Second
 	// defaultBytesPerSecond is the default rate limit of one transfer. A higher one raises the
-	// latency of nodes that share a disk (journal/catch-up.md).
+	// latency of nodes that share a disk (journal/decisions/catch-up.md).
 	defaultBytesPerSecond = 128 << 20
 	// largeStoreBytesPerSecond replaces it if pagestore.PageCounts.IsLarge.
 	largeStoreBytesPerSecond = 192 << 20

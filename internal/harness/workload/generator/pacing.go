@@ -15,7 +15,7 @@ const (
 	// PacingSleep lets a thread sleep until a request is due or an answer arrives.
 	PacingSleep = "sleep"
 	// PacingPoll keeps the threads awake, so that their wakeups are no part of the latency. It is the default of an
-	// open loop that needs at most one in processorsPerPollingThread processors (journal/generator-pacing.md).
+	// open loop that needs at most one in processorsPerPollingThread processors (journal/decisions/generator-pacing.md).
 	PacingPoll = "poll"
 )
 

@@ -46,7 +46,9 @@ SELECT o.r, o.r = 0.1::real, 0.1::float4 = o.r, o.r - 0.1::real, coalesce(o.r, 1
 
 -- A floating-point sum rounds after each addition
 CREATE TABLE addends (id INTEGER PRIMARY KEY, d DOUBLE PRECISION); INSERT INTO addends VALUES (1, 0.1), (2, 0.2), (3, 0.3), (4, NULL), (5, 1e16), (6, 1), (7, -1e16), (8, 0.1)
-SELECT sum(d) AS s, avg(d) AS a, sum(d) FILTER (WHERE id < 4) = 0.6, sum(d ORDER BY id DESC) AS reversed, sum(d) FILTER (WHERE id = 4) FROM addends
+SELECT sum(d) AS s, avg(d) AS a, sum(d) FILTER (WHERE id < 4) = 0.6, sum(d) FILTER (WHERE id = 4) FROM addends
+-- From version 16, PostgreSQL feeds all aggregates of a query in the order that one of them names
+SELECT sum(d ORDER BY id DESC) AS reversed FROM addends
 SELECT sum(d) OVER w AS s, avg(d) OVER w AS a, sum(d::float4) OVER w AS r, sum(d) OVER (ORDER BY id) AS running FROM addends WINDOW w AS (ORDER BY id ROWS 2 PRECEDING) ORDER BY id
 SELECT sum(d) OVER (ORDER BY id ROWS BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING) AS s, sum(d) OVER (ORDER BY id ROWS BETWEEN 2 PRECEDING AND 1 FOLLOWING EXCLUDE CURRENT ROW) AS e FROM addends ORDER BY id
 SELECT sum(1e308::float8) FROM addends

@@ -1,8 +1,0 @@
-# clients-3
-
-- Finder: a model tester (clients).
-- Symptom: A cascade deleted rows after `PRAGMA foreign_keys = OFF` in a libSQL or Go transaction.
-- Cause: The adapter dropped the PRAGMA.
-- Fix: `PRAGMA foreign_keys = OFF` takes effect inside a libSQL or Go transaction. Check the cascading child tables of such transactions.
-- Test: `TestStreamTransactionCanDisableForeignKeys`
-- Cost: None known.

@@ -1,7 +1,0 @@
-# clients2-4
-
-- Finder: a model tester (clients).
-- Symptom: `IS DISTINCT FROM "misspelled"` was a string in a libSQL transaction.
-- Cause: Every name after `FROM` counted as a table.
-- Fix: It is the right side of a comparison.
-- Test: `TestRequoteAllNamesChecksOperandOfDistinctFrom`.

@@ -1,5 +1,0 @@
-# core-18: tests skipped the first second of a new cluster
-
-- **Finder:** a model's review of the journal, the docs and the tests.
-- **Symptom:** `clustertest.Start` waited for the entry that raised the version, which hid [suspects-9](bug-suspects-9.md).
-- **Fix:** that of suspects-9. A new cluster writes no such entry, and the wait is gone.

@@ -1,4 +1,0 @@
-# core-4: a total reimage with `--bootstrap-expect` (open)
-
-- **Finder:** a model's review of the journal, the docs and the tests.
-- **Symptom:** the same as [suspects-5](bug-suspects-5.md), which has the argument and the test. The argument also holds for a wiped standalone node.

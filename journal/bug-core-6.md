@@ -1,8 +1,0 @@
-# core-6: `sqltest` hung once under the race detector
-
-- **Finder:** a model developer, in an earlier release.
-- **Symptom:** One run of the package had not ended after 11 minutes. No stacks were saved.
-- **Cause:** Probably [checks-1](bug-checks-1.md), which hangs the same package. Without stacks that cannot be proved.
-- **Fix:** That of [suspects-4](bug-suspects-4.md).
-- **Test:** `TestWriteThatWasCanceledWhileExecutingIsNotBlocked` (internal/sql/writer).
-- **Cost:** None.

@@ -1,7 +1,0 @@
-# inputs-13
-
-- Finder: a model tester (inputs).
-- Symptom: `json_group_array(DISTINCT ...)` returned numbers as strings.
-- Cause: `DISTINCT` skipped the conversion.
-- Fix: It returns numbers.
-- Test: `TestTranslationKeepsValuesOrRefuses/DistinctJSONNumbers`.

@@ -1,8 +1,0 @@
-# operations-9
-
-- Finder: a model tester (operations).
-- Symptom: `restore` refused a SQLite file with a hot rollback journal.
-- Cause: A read-only connection cannot roll back.
-- Fix: `restore` accepts a file with a hot rollback journal, by rolling back a temporary copy.
-- Test: `TestReadRollsBackHotJournal`.
-- Limit: `.copy` still opens its file read-only.

@@ -1,4 +1,0 @@
-# query-11
-
-- Finder: an earlier review.
-- [history-5](bug-history-5.md) has the symptom, cause, state and test.

@@ -1,8 +1,0 @@
-# query-19
-
-- Finder: a model review of the known defects.
-- Symptom: A later floating-point part removed a row from an earlier `EXCEPT`.
-- Cause: All parts were converted first.
-- Fix: The earlier parts become a subquery. Before `INTERSECT` or in a recursive query, the query is refused with a hint.
-- Test: `TestTranslationKeepsValuesOrRefuses/LateFloatInCompound`.
-- Costs and limits: It is refused for small numbers too.

@@ -1,8 +1,0 @@
-# query-24: unrelated leader changes suspended a cleanup job
-
-- **Finder:** a model-written review.
-- **Symptom:** That of [core-8](bug-core-8.md).
-- **Cause:** See core-8.
-- **Fix:** See core-8.
-- **Test:** `TestSuspendedCleanupResumesWithoutVacuumAfterGrowingDelays` (internal/sql/sqltest).
-- **Cost:** See core-8.

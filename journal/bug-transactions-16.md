@@ -1,8 +1,0 @@
-# transactions-16: a batched statement stored an overflowed value, and retired no key
-
-- **Finder:** a model tester (transactions).
-- **Symptom:** That of [jobs-2](bug-jobs-2.md) and [jobs-3](bug-jobs-3.md), through an untranslated trigger.
-- **Cause:** That of jobs-2, found independently.
-- **Fix:** See jobs-2.
-- **Test:** `TestBatchedUpdateChecksRanges` and `TestBatchedDeleteRetiresKeysOfUntypedTable` (internal/sql/sqltest).
-- **Cost:** None.

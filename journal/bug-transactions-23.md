@@ -1,8 +1,0 @@
-# transactions-23: a failed `CREATE TABLE AS` left its table
-
-- **Finder:** a model tester (transactions).
-- **Symptom:** The empty table committed.
-- **Cause:** The parts of a translated schema change ran as separate statements.
-- **Fix:** The savepoint of [history-3](bug-history-3.md) covers all parts of a statement.
-- **Test:** `TestFailedStatementOfATransactionHasNoEffect` (internal/sql/sqltest).
-- **Cost:** None.

@@ -1,0 +1,6 @@
+# query-11
+
+Status: duplicate of history-5
+
+- Finder: an earlier review.
+- [history-5](history-5.md) has the symptom, cause, state and test.

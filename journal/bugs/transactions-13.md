@@ -1,0 +1,6 @@
+# transactions-13
+
+Status: duplicate of history-7
+
+- Finder: a model tester (transactions).
+- [history-7](history-7.md) has the symptom, cause, state and test.

@@ -1,55 +1,0 @@
-# The duration of CI, and intermittent tests
-
-CI has 30 minutes on 2 cores from a cold cache. At 37869e2 it took 28 minutes from a warm one.
-
-## Where the time went
-
-Measured once, stage by stage, on cold 2-core virtual machines. Their speed varies: the same build took 82 to 140 s.
-
-| Stage | Wall, s | CPU, s |
-|---|---|---|
-| Build the server | 100 | 190 |
-| `go vet` and the linter | 100 | 195 |
-| Compile and link the tests | 70 | 135 |
-| Unit tests, one package at a time, with their compilation | 346 | 315 |
-| Cluster tests | about 690 | about 990 |
-| Compile with the race detector | 130 | 240 |
-| Race run, one package at a time | 790 | 830 |
-
-## Changes
-
-| Change | Result | Kept |
-|---|---|---|
-| Do not instrument SQLite in the race run | `sqltest` from 284 s to 125 to 150 s | Yes |
-| A tenth of the seeds, and no single-threaded crash enumeration, under `-short` | With the first change, `pgwire` from 125 to 35 s. The ordinary run keeps every seed | Yes |
-| Compile, lint and simulate at the lowest priority beside the cluster tests | The linter ended in 108 to 153 s, inside that stage | Yes |
-| Run the modes of the generated workloads in parallel | Two modes slept for 30 s each: the test's threshold makes every larger batch a long write, which is followed by a pause of 10 ms | Yes |
-| `GOGC=400` for the linter | From 69 to 53 s | Yes |
-| `GOGC=400` for the compiler | 93 s against 91 s | No |
-| `-dwarf=false` | From 93 to 82 s. Only `.ci/run` sets it, so `.ci/check` shares the cache of a developer's builds | Yes |
-| No separate `go vet` | 60 s of CPU; the linter runs the same analyzers | Yes |
-| Two cluster packages at a time | Not tried: they use 1.4 of the 2 cores already, and fault tests have deadlines | No |
-
-SQLite's heap is an anonymous mapping, and the detector ignores addresses outside Go's heap and data. So nearly all of
-its calls in SQLite checked nothing. A temporary test that used one connection from two goroutines was still reported,
-in our allocator.
-
-One cold run of `.ci/check` at cce4204 then took 1,189 s: 95 to compile the server, 735 for the cluster tests, 152 for the
-unit tests and 207 for the race run. It used 2,058 s of CPU, so more overlap would gain little. The installation is extra.
-
-## Intermittent tests
-
-| Test | Cause | Change |
-|---|---|---|
-| `TestRollingUpgradeRaisesTheClusterVersionAfterTheLastNode` | It read the initial cluster version before the new cluster had raised it, and so waited for a version that was too low | It expects the constant |
-| `TestFiveNodeCluster/DataAPI` | A follower that lags forwards a read, and `db_timeout` then ends its wait with status 503 | The leader must answer with 200, and both nodes with the class `canceled` |
-| `TestPoolsSeeNoErrorInARollingReplacement`, twice in two runs on the fastest machine | A defect of the product. A node drained in 0.3 s and restarted empty, while HAProxy needs two checks, 4 s, to mark it as down. The new process then refused its clients | The check asks for `lease=6s`, and a drain outlasts that. One failed check cannot suffice, because an election fails it on every node. A lease for every check would also delay a node that a client has probed. The test is unchanged |
-| `TestBlockedRequestsStopNeitherOtherConnectionsNorHeartbeats`, every run | It looked for a function in stack traces that a blocked read no longer passed through, and added queries until no reader was left | It looks for the system call |
-| `sqltest` under the race detector, once in four runs | Unknown. It had not ended after 11 minutes, and the machine was released before anyone took its stacks | None. It passed in all of more than 50 runs at later commits |
-| `TestRecoveryIsRefusedWhileAQuorumMayExist` | The entry that raises the version of a new cluster reached one survivor only, so `recover` refused for another valid reason | `clustertest.Start` waits for that entry on every node |
-| `TestFullLeaderHoldsWritesForItsSuccessor` | It asked for a transfer 7 ms after an election, before the target had answered the new leader | It repeats the transfer. The write still has one attempt |
-| `TestIntegrityCheckOnANewLeaderWaitsForThePagesOfADroppedTable` | Under the race detector on an overloaded core, its `DROP TABLE` reached the blocking timeout of 1 s. That timeout counts wall time, also during the 16 polls before a write may become a job | That statement, which only prepares the test, has no blocking timeout |
-| `TestRolledBackDisksBeginAnotherHistory`, once in 18 runs | It restored a time 40 ms before the archive's first checkpoint. Three other tests could do the same | All four wait for that checkpoint before they read the clock |
-| `TestKeyedRetryReportsItsIndexAfterRestartsAndLeaderChanges`, once in about 20 runs | A restarted node is ready one round trip before the leader has its answer, and a transfer to it was refused in between | The fixture of internal/node also waits for the answers |
-| `sqltest` under the race detector, once in about 20 runs | The final comparison with a follower read the log while a background step of a restarted writer committed | It closes the leader first |
-| `TestFeatures`, a million rows | Its growth of 87 to 168 MiB included memory that nodes populate in the background after their first writes | A smaller cache, the first guess, still failed 6 of 39 runs; the index of idempotency keys is the likely source. With a baseline taken once the peak is stable, 18 runs grew by at most 12 MiB. The limit is unchanged |
