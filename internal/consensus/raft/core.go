@@ -76,6 +76,8 @@ type Core struct {
 	statistics     Statistics
 	contactFailure contactFailure
 	reportedLeader reportedLeader
+	// successionOrder is the argument of SetSuccessionOrder.
+	successionOrder []membership.Incarnation
 	// retainIndex is the last Message.Retain from a leader.
 	retainIndex Index
 	// settledAnswers are those of the last probe that outlasted its window since there was a leader.

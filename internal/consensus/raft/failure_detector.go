@@ -165,23 +165,15 @@ func (c *Core) findTrustedLeader() *membership.Process {
 	return c.findLeader()
 }
 
-// suspectLeader schedules a probe. The voters probe one after another in the order of their rows, so
+// suspectLeader schedules a probe. The voters probe one after another in the succession order, so
 // that they do not split the vote. One that is stalled, or would have to apply a long backlog before
 // it could serve, probes after all the others.
 func (c *Core) suspectLeader() {
 	if c.follower.isSuspected {
 		return
 	}
-	leader, rank := c.follower.leader, 0
-	for _, member := range c.log.latestView().Members {
-		if member.Role != membership.RoleVoter || member.NodeID == leader.NodeID {
-			continue
-		}
-		if member.Incarnation == c.incarnation {
-			break
-		}
-		rank++
-	}
+	leader := c.follower.leader
+	rank := c.countEarlierSuccessors(leader)
 	if c.lag.computeLag(c.now) > c.config.applyLagLimit() || c.isImpaired() {
 		rank += 3 * c.log.latestView().Members.CountSlots()
 	}

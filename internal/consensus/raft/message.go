@@ -41,8 +41,14 @@ const (
 	// MessageTermRequest asks a voter for its term on behalf of a read request. Release 0.4.0 added it.
 	MessageTermRequest
 	MessageTermReply
+	// MessageHealth asks for an immediate reply with its Round, and describes its sender. It needs cluster version 6.
+	MessageHealth
+	MessageHealthReply
 	messageKindCount
 )
+
+// IsHealth reports whether messages of kind k have Message.Health.
+func (k MessageKind) IsHealth() bool { return k == MessageHealth || k == MessageHealthReply }
 
 // IsEscrow reports whether messages of kind k have Message.Escrow.
 func (k MessageKind) IsEscrow() bool { return k >= MessageDeparture && k <= MessageRedeemReply }
@@ -143,6 +149,7 @@ type Message struct {
 	// Previous in a fetch reply or a probe, whose Previous is the last committed entry. Releases before 0.5.0 ignore it and send 0.
 	ViewDigest uint64
 	Escrow     *EscrowFields
+	Health     *HealthFields
 
 	Kind               MessageKind
 	MemberStatus       MemberStatus
@@ -169,9 +176,10 @@ type Message struct {
 }
 
 // IsBulk reports whether m travels on the bulk channel. An append without entries does too, because
-// it must not overtake the appends whose arrival it tests. An invited probe tests the channel itself.
+// it must not overtake the appends whose arrival it tests. An invited probe tests the channel itself, and
+// a health message measures it.
 func (m *Message) IsBulk() bool {
-	return m.Kind == MessageAppend || m.Kind == MessageFetchReply || m.Kind == MessageProbe && m.IsInvitation
+	return m.Kind == MessageAppend || m.Kind == MessageFetchReply || m.Kind == MessageProbe && m.IsInvitation || m.Kind.IsHealth()
 }
 
 // Envelope is an outgoing message and the peer address of its recipient.

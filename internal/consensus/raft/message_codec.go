@@ -79,6 +79,8 @@ func AppendMessage(buffer []byte, message *Message) []byte {
 	}
 	if message.Kind.IsEscrow() {
 		buffer = appendEscrowFields(buffer, message.Escrow)
+	} else if message.Kind.IsHealth() {
+		buffer = appendHealthFields(buffer, message.Health)
 	}
 	return buffer
 }
@@ -112,6 +114,8 @@ func DecodeMessage(data []byte) (Message, error) {
 	message.Entries = readEntries(&reader, message.Previous, message.Term)
 	if message.Kind.IsEscrow() {
 		message.Escrow = readEscrowFields(&reader)
+	} else if message.Kind.IsHealth() {
+		message.Health = readHealthFields(&reader)
 	}
 	if err := reader.Finish(); err != nil {
 		return Message{}, fmt.Errorf("decode peer message: %w", err)

@@ -116,7 +116,7 @@ func (c *Core) selectSuccessor(nodeID membership.NodeID) *progress {
 }
 
 // isBetterSuccessor prefers the voter that can take over, then one that stalled as a leader less
-// recently, then one that is caught up, then the longer log.
+// recently, then one that is caught up, then the succession order, then the longer log.
 func (c *Core) isBetterSuccessor(peer, other *progress) bool {
 	if maxLag := c.config.applyLagLimit(); c.canTakeOver(peer, maxLag) != c.canTakeOver(other, maxLag) {
 		return c.canTakeOver(peer, maxLag)
@@ -128,6 +128,9 @@ func (c *Core) isBetterSuccessor(peer, other *progress) bool {
 	}
 	if c.isCaughtUp(peer) != c.isCaughtUp(other) {
 		return c.isCaughtUp(peer)
+	}
+	if rank, otherRank := c.findSuccessionRank(peer.incarnation), c.findSuccessionRank(other.incarnation); rank != otherRank {
+		return rank < otherRank
 	}
 	return peer.match > other.match
 }

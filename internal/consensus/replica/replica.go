@@ -1,6 +1,6 @@
-// Package replica joins the consensus core, the token escrow and the membership policy into the
-// deterministic state machine that both a real node and the simulator drive. It has no I/O,
-// clock or goroutine.
+// Package replica joins the consensus core, the token escrow, the membership policy and the placement
+// policy into the deterministic state machine that both a real node and the simulator drive. It has no
+// I/O, clock or goroutine.
 package replica
 
 import (
@@ -9,6 +9,7 @@ import (
 	"quorate/internal/consensus/autopilot"
 	"quorate/internal/consensus/escrow"
 	"quorate/internal/consensus/membership"
+	"quorate/internal/consensus/placement"
 	"quorate/internal/consensus/raft"
 )
 
@@ -17,11 +18,16 @@ type Config struct {
 	raft.Config
 	Policy autopilot.Policy
 	Escrow escrow.Config
+	// ReadClock returns a precise monotonic time for measurements. Without it they have the resolution of the ticks.
+	ReadClock func() time.Duration
 }
 
 // Replica is the consensus state of one process. It is not safe for concurrent use.
 type Replica struct {
 	*raft.Core
+	// Placement receives the node's own conditions and has the verdicts.
+	Placement *placement.Monitor
+
 	self   *membership.Process
 	escrow *escrow.Machine
 	// cluster is reused by every observation.
@@ -36,16 +42,36 @@ func New(config Config) (*Replica, error) {
 	}
 	return &Replica{
 		Core: core, self: config.Self, escrow: escrow.NewMachine(config.Escrow, config.Self, core),
-		cluster: autopilot.Cluster{Policy: config.Policy.WithDefaults()},
+		Placement: placement.NewMonitor(config.Self, core, config.ReadClock),
+		cluster:   autopilot.Cluster{Policy: config.Policy.WithDefaults()},
 	}, nil
 }
 
 // Step processes message. It keeps the entries' data, but not message itself.
 func (r *Replica) Step(message *raft.Message) {
+	if message.Kind.IsHealth() {
+		r.Placement.Step(message)
+		return
+	}
 	r.escrow.Step(message)
 	if !message.Kind.IsEscrow() {
 		r.Core.Step(message)
 	}
+}
+
+// TakeWrites is raft.Core.TakeWrites. The caller persists one batch at a time.
+func (r *Replica) TakeWrites(buffer []raft.Write) ([]raft.Write, uint64) {
+	writes, sequence := r.Core.TakeWrites(buffer)
+	if len(writes) > len(buffer) {
+		r.Placement.BeginSync()
+	}
+	return writes, sequence
+}
+
+// ReportDurable is raft.Core.ReportDurable.
+func (r *Replica) ReportDurable(sequence uint64) {
+	r.Placement.EndSync()
+	r.Core.ReportDurable(sequence)
 }
 
 // StartDeparture is escrow.Machine.StartDeparture.
@@ -60,6 +86,7 @@ func (r *Replica) DepartureResult() (witnesses []raft.WitnessID, isFinished bool
 func (r *Replica) Tick(now time.Time) {
 	r.Core.Tick(now)
 	r.escrow.Tick()
+	r.Placement.Tick()
 	if r.CanProposeView() {
 		if next := r.observeCluster().PlanChange(); next != nil {
 			r.ProposeView(next)

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"quorate/internal/consensus/placement"
 	"quorate/internal/consensus/raft"
 	"quorate/internal/consensus/replica"
 	"quorate/internal/platform/scheduler"
@@ -54,6 +55,7 @@ type Replicator struct {
 	generation vmgeneration.Generation
 
 	state        atomic.Pointer[State]
+	assessment   atomic.Pointer[placement.Assessment]
 	writeBatches chan writeBatch // Holds at most the one batch that isPersisting accounts for.
 	committed    scheduler.Signal
 
@@ -75,6 +77,7 @@ func New(core *replica.Replica, network Network, disk Disk) *Replicator {
 	r.reads.next.Store(new(readBatch))
 	r.state.Store(&State{Changed: make(chan struct{})})
 	r.publishStateLocked(core.State())
+	r.assessment.Store(core.Placement.GetAssessment())
 	return r
 }
 
@@ -109,6 +112,7 @@ func (r *Replicator) runClock(ctx context.Context) (err error) {
 		r.update(func(core *replica.Replica) {
 			now := time.Now()
 			core.Tick(now)
+			r.assessment.Store(core.Placement.GetAssessment())
 			state := core.State()
 			r.proposals.throttle.tick(state.ShouldThrottle)
 			r.signalCommitLocked(state.Commit)

@@ -1,0 +1,242 @@
+package placement
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"quorate/internal/consensus/membership"
+)
+
+const (
+	// A delay is clearly worse than another if it is minDelayRatio times as long, and minDelayExcess longer.
+	minDelayRatio  = 2
+	minDelayExcess = 5 * time.Millisecond
+	// A member has room for more work below maxUtilizationPercent and maxQueueDelay.
+	maxUtilizationPercent = 80
+	maxQueueDelay         = 5 * time.Millisecond
+	// diskProbeBias allows for the leader's probe, which competes with its own writer.
+	diskProbeBias = 2
+)
+
+func isClearlyWorse(delay, other time.Duration) bool {
+	return delay > minDelayRatio*other && delay-other > minDelayExcess
+}
+
+// Cause names the measurement that makes a member slow.
+type Cause string
+
+// The causes.
+const (
+	CauseRoundTrip Cause = "round trip"
+	CauseJitter    Cause = "packet loss or pauses"
+	CauseProcessor Cause = "processor"
+	CauseDisk      Cause = "disk"
+	CauseApply     Cause = "apply lag"
+)
+
+// Member is the assessment of one row of the view whose process has sent a recent report.
+type Member struct {
+	Report
+	NodeID            membership.NodeID
+	Incarnation       membership.Incarnation
+	PeerAddress       string
+	IsVoter, IsLeader bool
+
+	// RoundTrip is the median from the assessing process, and 0 for that process itself.
+	RoundTrip time.Duration
+	// QuorumRoundTrip is the time in which a quorum answers the member, and CommitTime that in which one
+	// would store its entry. Both are MaxSample or more if it reaches no quorum.
+	QuorumRoundTrip, CommitTime time.Duration
+	// Jitter is the part of the links' jitter that is due to this member or common to all.
+	Jitter time.Duration
+	// Delay is what the member adds to its clients' requests. LeaderDelay estimates the wait of a request if it led.
+	Delay, LeaderDelay time.Duration
+	// SlowCause is set while Delay is clearly worse than the median of the other voters.
+	SlowCause Cause
+	// HasCapacity says that the member is not slow and has processor time to spare.
+	HasCapacity bool
+	// ClientShare is the weight that load balancers should give the member. At 0 it sheds its clients.
+	ClientShare float64
+}
+
+// Assessment is one process's comparison of the members. It is immutable once published.
+type Assessment struct {
+	// Members is empty until every member supports cluster version 6.
+	Members []Member
+	// Self and Leader point into Members, or are nil.
+	Self, Leader *Member
+	// PathRoundTrip is the time, without any queue, in which the leader and a quorum answer this process.
+	PathRoundTrip time.Duration
+	// Handover is the last transfer that this process started, or nil.
+	Handover *Handover
+}
+
+// FindMember returns nil if incarnation has sent no recent report.
+func (a *Assessment) FindMember(incarnation membership.Incarnation) *Member {
+	for offset := range a.Members {
+		if a.Members[offset].Incarnation == incarnation {
+			return &a.Members[offset]
+		}
+	}
+	return nil
+}
+
+// listVoters returns the voters other than excluded, in the order of their rows.
+func (a *Assessment) listVoters(excluded *Member) []*Member {
+	voters := make([]*Member, 0, len(a.Members))
+	for offset := range a.Members {
+		if member := &a.Members[offset]; member.IsVoter && member != excluded {
+			voters = append(voters, member)
+		}
+	}
+	return voters
+}
+
+func findMedianOf(members []*Member, getValue func(*Member) time.Duration) time.Duration {
+	values := make([]time.Duration, len(members))
+	for offset, member := range members {
+		values[offset] = getValue(member)
+	}
+	return findLowerMedian(values)
+}
+
+// combineLink averages what the two ends of a link have measured. It reports false unless both have.
+func combineLink(a, b *Member) (combined Link, found bool) {
+	forward, backward := a.findLink(b.Incarnation), b.findLink(a.Incarnation)
+	if forward == nil || backward == nil {
+		return Link{}, false
+	}
+	return Link{
+		Minimum: min(forward.Minimum, backward.Minimum), Median: (forward.Median + backward.Median) / 2,
+		Jitter: time.Duration(math.Sqrt((computeSquare(forward.Jitter) + computeSquare(backward.Jitter)) / 2)),
+	}, true
+}
+
+// computeQuorumTime returns when the last of quorumSize voters answers member. ownTime is the member's own answer.
+func (a *Assessment) computeQuorumTime(member *Member, quorumSize int, ownTime time.Duration, getTime func(Link, *Member) time.Duration) time.Duration {
+	times := append(make([]time.Duration, 0, membership.MaxSlotCount), ownTime)
+	for _, voter := range a.listVoters(member) {
+		if link, found := combineLink(member, voter); found {
+			times = append(times, getTime(link, voter))
+		}
+	}
+	if len(times) < quorumSize {
+		return MaxSample
+	}
+	slices.Sort(times)
+	return times[quorumSize-1]
+}
+
+// attributeJitter compares the links of member with the links between the other voters. One faulty host
+// raises a share of every other member's links too, which the difference cancels.
+func (a *Assessment) attributeJitter(member *Member) time.Duration {
+	var own, others []float64
+	voters := a.listVoters(member)
+	for offset, voter := range voters {
+		if link, found := combineLink(member, voter); found {
+			own = append(own, computeSquare(link.Jitter))
+		}
+		for _, other := range voters[:offset] {
+			if link, found := combineLink(voter, other); found {
+				others = append(others, computeSquare(link.Jitter))
+			}
+		}
+	}
+	all := slices.Concat(own, others)
+	if len(all) == 0 {
+		return 0
+	}
+	slices.Sort(all)
+	common := all[len(all)/4]
+	if len(others) == 0 { // A single link implicates neither end.
+		return time.Duration(math.Sqrt(common))
+	}
+	return time.Duration(math.Sqrt(common + max(computeMean(own)-computeMean(others), 0)))
+}
+
+func computeMean(values []float64) (mean float64) {
+	for _, value := range values {
+		mean += value / float64(len(values))
+	}
+	return mean
+}
+
+// getVariableDelay does not add its terms, because a pause of the process is in both.
+func (m *Member) getVariableDelay() time.Duration { return max(m.Jitter, m.QueueDelay) }
+
+// computeDelays fills in the figures of the members from their reports.
+func (a *Assessment) computeDelays(quorumSize int) {
+	for offset := range a.Members {
+		member := &a.Members[offset]
+		member.QuorumRoundTrip = a.computeQuorumTime(member, quorumSize, 0, func(link Link, _ *Member) time.Duration { return link.Median })
+		member.CommitTime = a.computeQuorumTime(member, quorumSize, member.SyncTime, func(link Link, voter *Member) time.Duration {
+			return link.Median + voter.SyncTime
+		})
+		member.Jitter = a.attributeJitter(member)
+		member.Delay = member.QuorumRoundTrip + member.getVariableDelay() + member.ApplyLag + member.DiskWait
+	}
+	for offset := range a.Members {
+		member := &a.Members[offset]
+		if isClearlyWorse(member.Delay, findMedianOf(a.listVoters(member), func(voter *Member) time.Duration { return voter.Delay })) {
+			member.SlowCause = a.findCause(member)
+		}
+		member.HasCapacity = member.SlowCause == "" && member.UtilizationPercent < maxUtilizationPercent && member.QueueDelay < maxQueueDelay
+		member.LeaderDelay = a.estimateLeaderDelay(member)
+	}
+	a.computePathRoundTrip(quorumSize)
+}
+
+func (a *Assessment) computePathRoundTrip(quorumSize int) {
+	if a.Self == nil || a.Leader == nil {
+		return
+	}
+	if roundTrip := a.computeQuorumTime(a.Self, quorumSize, 0, func(link Link, _ *Member) time.Duration { return link.Minimum }); roundTrip < MaxSample {
+		leaderLink, _ := combineLink(a.Self, a.Leader)
+		a.PathRoundTrip = max(roundTrip, leaderLink.Minimum)
+	}
+}
+
+// estimateLeaderDelay weighs a read and a write equally. A follower lacks the leader's load, so the
+// delays that the load explains are assumed to move with the leadership.
+func (a *Assessment) estimateLeaderDelay(candidate *Member) time.Duration {
+	variableDelay, diskWait := candidate.getVariableDelay(), candidate.DiskWait
+	if leader := a.Leader; leader != nil && leader != candidate {
+		// Among followers with equal noise, the lowest of the moment is no better than the others.
+		variableDelay = max(variableDelay, findMedianOf(a.listVoters(leader), (*Member).getVariableDelay))
+		if leader.UtilizationPercent >= maxUtilizationPercent && 2*candidate.ProcessorCount < 3*leader.ProcessorCount {
+			variableDelay = max(variableDelay, leader.getVariableDelay())
+		}
+		diskWait = time.Duration(float64(leader.DiskWait)*a.compareDisks(candidate)) + candidate.ApplyLag
+	}
+	return (candidate.QuorumRoundTrip+candidate.CommitTime)/2 + variableDelay + diskWait
+}
+
+// compareDisks returns the share of the leader's wait for its disk that candidate would have. It is 1 without both probes.
+func (a *Assessment) compareDisks(candidate *Member) float64 {
+	if candidate.DiskProbeTime == 0 || a.Leader.DiskProbeTime == 0 {
+		return 1
+	}
+	return min(1, diskProbeBias*float64(candidate.DiskProbeTime)/float64(a.Leader.DiskProbeTime))
+}
+
+// findCause returns the measurement in which member exceeds the median of the other voters most.
+func (a *Assessment) findCause(member *Member) (cause Cause) {
+	others, maxExcess := a.listVoters(member), time.Duration(math.MinInt64)
+	for _, component := range []struct {
+		cause    Cause
+		getValue func(*Member) time.Duration
+	}{
+		{CauseRoundTrip, func(m *Member) time.Duration { return m.QuorumRoundTrip }},
+		{CauseProcessor, func(m *Member) time.Duration { return m.QueueDelay }},
+		// A node that waits for its processors also answers and applies late, so only the rest counts.
+		{CauseJitter, func(m *Member) time.Duration { return max(m.Jitter-m.QueueDelay, 0) }},
+		{CauseDisk, func(m *Member) time.Duration { return m.DiskWait }},
+		{CauseApply, func(m *Member) time.Duration { return max(m.ApplyLag-m.DiskWait-m.QueueDelay, 0) }},
+	} {
+		if excess := component.getValue(member) - findMedianOf(others, component.getValue); excess > maxExcess {
+			cause, maxExcess = component.cause, excess
+		}
+	}
+	return cause
+}

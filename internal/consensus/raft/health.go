@@ -1,0 +1,61 @@
+package raft
+
+import (
+	"slices"
+	"time"
+
+	"quorate/internal/consensus/membership"
+	"quorate/internal/platform/codec"
+)
+
+// This file is the Core's interface to package placement. Nothing in it affects which answers count.
+
+// HealthFields are the further fields of MessageHealth and MessageHealthReply.
+type HealthFields struct {
+	// Report is the sender's encoded placement.Report. It is empty in a reply.
+	Report []byte
+}
+
+func appendHealthFields(buffer []byte, fields *HealthFields) []byte {
+	return codec.AppendBytes(buffer, fields.Report)
+}
+
+func readHealthFields(reader *codec.Reader) *HealthFields {
+	return &HealthFields{Report: slices.Clone(reader.ReadBytes())}
+}
+
+// SetSuccessionOrder ranks the voters for the next election or transfer, best first. Those that order
+// omits follow in the order of their rows. The Core keeps the slice.
+func (c *Core) SetSuccessionOrder(order []membership.Incarnation) { c.successionOrder = order }
+
+// findSuccessionRank returns a lower value for a better successor. Unranked voters share one value.
+func (c *Core) findSuccessionRank(incarnation membership.Incarnation) int {
+	if rank := slices.Index(c.successionOrder, incarnation); rank >= 0 {
+		return rank
+	}
+	return len(c.successionOrder)
+}
+
+// countEarlierSuccessors returns the number of voters other than leader that campaign before this process.
+func (c *Core) countEarlierSuccessors(leader *membership.Process) (count int) {
+	ownRank, isAfterOwnRow := c.findSuccessionRank(c.incarnation), false
+	for _, member := range c.log.latestView().Members {
+		if member.Role != membership.RoleVoter || member.NodeID == leader.NodeID {
+			continue
+		}
+		isAfterOwnRow = isAfterOwnRow || member.Incarnation == c.incarnation
+		if rank := c.findSuccessionRank(member.Incarnation); rank < ownRank || rank == ownRank && !isAfterOwnRow {
+			count++
+		}
+	}
+	return count
+}
+
+// GetApplyLag returns for how long the database has lacked an entry that the leader had announced as
+// committed. It is 0 below the lag at which a follower forwards its reads.
+func (c *Core) GetApplyLag() time.Duration {
+	if !c.reads.isTargetOverdue || c.follower.leader == nil {
+		return 0
+	}
+	return c.now - c.reads.applyTargetAt
+}
