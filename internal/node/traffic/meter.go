@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"quorate/api"
+	"quorate/internal/platform/latency"
 )
 
 // Call is a request, or one call of an interactive transaction, that has ended.
@@ -39,10 +40,10 @@ type Meter struct {
 
 // kindMeter divides calls by the parts of a Summary that cover them.
 type kindMeter struct {
-	both, requestsOnly, clientOnly histogram
+	both, requestsOnly, clientOnly latency.Histogram
 	failureCount                   atomic.Uint64
 	// The sums at the last call of Summarize.
-	requestTotals, clientTotals latencyCounts
+	requestTotals, clientTotals latency.Totals
 }
 
 // RecordCall counts call.
@@ -57,12 +58,12 @@ func (m *Meter) RecordCall(call Call) {
 	}
 	switch {
 	case call.IsInTransaction && hasSucceeded:
-		kind.clientOnly.recordLatency(call.Latency)
+		kind.clientOnly.Record(call.Latency)
 	case call.IsInTransaction:
 	case hasSucceeded && !call.IsForwarded:
-		kind.both.recordLatency(call.Latency)
+		kind.both.Record(call.Latency)
 	default:
-		kind.requestsOnly.recordLatency(call.Latency)
+		kind.requestsOnly.Record(call.Latency)
 		if call.HasFailed {
 			kind.failureCount.Add(1)
 		}
@@ -79,8 +80,25 @@ func (m *Meter) Summarize(elapsedSeconds float64) Summary {
 }
 
 func (m *kindMeter) summarizeInterval(elapsedSeconds float64) (requests, client api.Traffic) {
-	return m.requestTotals.summarizeInterval(elapsedSeconds, &m.both, &m.requestsOnly),
-		m.clientTotals.summarizeInterval(elapsedSeconds, &m.both, &m.clientOnly)
+	previousRequests, previousClient := m.requestTotals, m.clientTotals
+	m.requestTotals, m.clientTotals = m.sumRequests(), m.sumClientCalls()
+	return describeTraffic(m.requestTotals.Subtract(previousRequests), elapsedSeconds),
+		describeTraffic(m.clientTotals.Subtract(previousClient), elapsedSeconds)
+}
+
+func (m *kindMeter) sumRequests() latency.Totals    { return latency.Sum(&m.both, &m.requestsOnly) }
+func (m *kindMeter) sumClientCalls() latency.Totals { return latency.Sum(&m.both, &m.clientOnly) }
+
+func describeTraffic(recent latency.Totals, elapsedSeconds float64) api.Traffic {
+	return api.Traffic{
+		PerSecond:       float64(recent.Count()) / elapsedSeconds,
+		P50Milliseconds: 1000 * recent.FindQuantile(0.5), P99Milliseconds: 1000 * recent.FindQuantile(0.99),
+	}
+}
+
+// SumClientCalls returns the totals of the successful calls of this node's own clients.
+func (m *Meter) SumClientCalls() (reads, writes latency.Totals) {
+	return m.reads.sumClientCalls(), m.writes.sumClientCalls()
 }
 
 // GetSummary returns the last result of Summarize, or the zero value.
@@ -93,25 +111,20 @@ func (m *Meter) GetSummary() Summary {
 
 // GetReadTotals returns the number of all read requests and the sum of their latencies.
 func (m *Meter) GetReadTotals() (count uint64, totalSeconds float64) {
-	counts, totalSeconds := sumHistograms(&m.reads.both, &m.reads.requestsOnly)
-	return counts[bucketCount], totalSeconds
+	totals := m.reads.sumRequests()
+	return totals.Count(), totals.Seconds
 }
 
-// CollectMetrics sends the latencies and failures of all requests.
+// CollectMetrics sends the latencies and failures of all requests, and the times of their stages.
 func (m *Meter) CollectMetrics(metrics chan<- prometheus.Metric) {
 	m.reads.collectMetrics(metrics, "read")
 	m.writes.collectMetrics(metrics, "write")
+	latency.CollectStageMetrics(metrics)
 }
 
 func (m *kindMeter) collectMetrics(metrics chan<- prometheus.Metric, kind string) {
 	labels := prometheus.Labels{"kind": kind}
-	cumulative, totalSeconds := sumHistograms(&m.both, &m.requestsOnly)
-	buckets := make(map[float64]uint64, bucketCount)
-	for bucket, bound := range latencyBounds {
-		buckets[bound] = cumulative[bucket]
-	}
-	duration := prometheus.NewDesc("request_duration_seconds", "Latency of requests, forwarded ones included.", nil, labels)
-	metrics <- prometheus.MustNewConstHistogram(duration, cumulative[bucketCount], totalSeconds, buckets)
+	metrics <- m.sumRequests().BuildMetric("request_duration_seconds", "Latency of requests, forwarded ones included.", labels)
 	failures := prometheus.NewDesc("request_failures_total", "Requests that were refused or whose outcome is unknown.", nil, labels)
 	metrics <- prometheus.MustNewConstMetric(failures, prometheus.CounterValue, float64(m.failureCount.Load()))
 }

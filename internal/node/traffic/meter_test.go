@@ -30,9 +30,9 @@ func TestTrafficTotalsIncludeFailuresAndLatenciesBeyondTheLastBound(t *testing.T
 	var meter Meter
 	meter.RecordCall(Call{})
 	meter.RecordCall(Call{Latency: time.Hour, HasFailed: true})
-	counts, totalSeconds := sumHistograms(&meter.reads.both, &meter.reads.requestsOnly)
-	if counts[0] != 1 || counts[bucketCount-1] != 1 || counts[bucketCount] != 2 || math.Round(totalSeconds) != 3600 {
-		t.Errorf("counts = %v and total = %g s, expected one request in each outer bucket and 3600 s", counts, totalSeconds)
+	totals := meter.reads.sumRequests()
+	if totals.FindQuantile(0) != 20e-6 || totals.FindQuantile(0.5) < 29 || totals.Count() != 2 || math.Round(totals.Seconds) != 3600 {
+		t.Errorf("totals = %+v, expected one request in each outer bucket and 3600 s", totals)
 	}
 	if actual := meter.reads.failureCount.Load(); actual != 1 {
 		t.Errorf("failure count = %d, expected 1", actual)
