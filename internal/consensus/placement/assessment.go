@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -217,7 +218,9 @@ func (a *Assessment) compareDisks(candidate *Member) float64 {
 	if candidate.DiskProbeTime == 0 || a.Leader.DiskProbeTime == 0 {
 		return 1
 	}
-	return min(1, diskProbeBias*float64(candidate.DiskProbeTime)/float64(a.Leader.DiskProbeTime))
+	// The median keeps one lucky probe among equal disks from deciding.
+	median := findMedianOf(a.listVoters(a.Leader), func(voter *Member) time.Duration { return cmp.Or(voter.DiskProbeTime, MaxSample) })
+	return min(1, diskProbeBias*float64(max(candidate.DiskProbeTime, median))/float64(a.Leader.DiskProbeTime))
 }
 
 // findCause returns the measurement in which member exceeds the median of the other voters most.

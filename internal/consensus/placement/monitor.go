@@ -197,6 +197,7 @@ func (m *Monitor) evaluate(now time.Duration, state *raft.State) {
 	a := m.collectReports(now, state, report)
 	a.computeDelays(state.LatestView.Members.QuorumSize())
 	m.placeClients(now, a)
+	m.core.SetPathRoundTrip(a.PathRoundTrip)
 	if !state.IsLeader || state.Term != m.leaderTerm {
 		m.leadership.term, m.leaderTerm = leaderTerm{}, state.Term
 	}

@@ -1,12 +1,16 @@
 package raft
 
-import "quorate/internal/consensus/membership"
+import (
+	"slices"
+
+	"quorate/internal/consensus/membership"
+)
 
 // flushRound starts a round if one is due. A round for reads goes to the voters only.
 func (c *Core) flushRound() {
 	state := &c.leadership
 	isPeriodic := c.now >= state.heartbeatAt
-	if !isPeriodic && (!state.isReadRoundDue || state.isRoundWindowFull()) {
+	if !isPeriodic && (!state.isReadRoundDue || c.isRoundWindowFull()) {
 		return
 	}
 	c.round++
@@ -17,7 +21,7 @@ func (c *Core) flushRound() {
 		c.retainIndex = c.computeRetainIndex()
 		c.advanceStandbyReport()
 	} else {
-		state.recordReadRound(c.round)
+		state.readRounds = append(state.readRounds, c.round)
 	}
 	for _, peer := range state.peers[1:] {
 		if isPeriodic || peer.isVoter && peer.answeredAt > peer.disconnectedAt {
@@ -75,4 +79,5 @@ func (c *Core) confirmRounds() {
 		return 0, false
 	})
 	state.confirmedRound = max(state.confirmedRound, Round(round))
+	state.readRounds = slices.DeleteFunc(state.readRounds, func(round Round) bool { return round <= state.confirmedRound })
 }

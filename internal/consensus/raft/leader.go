@@ -20,8 +20,8 @@ type leadership struct {
 	isReadRoundDue           bool
 	// confirmedRound is the newest round of this term that an exact quorum has answered.
 	confirmedRound Round
-	// readRounds are the last rounds that were started for reads alone, oldest first.
-	readRounds [maxReadRoundsInFlight]Round
+	// readRounds are the unconfirmed rounds that were started for reads alone, oldest first.
+	readRounds []Round
 
 	transfer transfer
 	change   viewChange

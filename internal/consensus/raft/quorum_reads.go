@@ -146,7 +146,7 @@ func (c *Core) tickQuorumReads() {
 		return
 	}
 	c.sendTermRequests(len(state.sources), false)
-	if offset >= 0 && state.fallbackNumber == 0 && c.now-c.reads.pending[offset].answeredAt > c.config.readLagLimit() &&
+	if offset >= 0 && state.fallbackNumber == 0 && c.now-c.reads.pending[offset].answeredAt > c.config.readLagLimit()+c.reads.pathRoundTrip &&
 		!mutation.IsEnabled(mutation.SkipReadFallback) {
 		state.fallbackNumber, c.reads.isRequestDue = c.reads.lastRequest, true
 	}

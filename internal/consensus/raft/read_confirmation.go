@@ -2,18 +2,14 @@ package raft
 
 import (
 	"slices"
+	"time"
 
+	"quorate/internal/platform/inflight"
 	"quorate/internal/platform/mutation"
 )
 
-const (
-	// Reads that find this many rounds or requests unanswered share the next one, so batches grow with
-	// the load. journal/decisions/follower-reads.md compares other values.
-	maxReadRoundsInFlight   = 2
-	maxReadRequestsInFlight = 2
-	// maxQueuedReadRequests bounds the unconfirmed requests of one follower. It repeats a dropped one.
-	maxQueuedReadRequests = 16
-)
+// maxQueuedReadRequests bounds the unconfirmed requests of one follower. It repeats a dropped one.
+const maxQueuedReadRequests = 2 * inflight.MaxSize
 
 // readRequest is a follower's request. The leader answers it with index once round is confirmed.
 type readRequest struct {
@@ -32,11 +28,15 @@ func (c *Core) scheduleReadRound(oldRoundMutation mutation.Mutation) Round {
 	return c.round + 1
 }
 
-func (l *leadership) isRoundWindowFull() bool { return l.readRounds[0] > l.confirmedRound }
+// SetPathRoundTrip states the time in which the leader and a quorum answer this process, without any queue.
+func (c *Core) SetPathRoundTrip(roundTrip time.Duration) { c.reads.pathRoundTrip = roundTrip }
 
-func (l *leadership) recordReadRound(round Round) {
-	copy(l.readRounds[:], l.readRounds[1:])
-	l.readRounds[len(l.readRounds)-1] = round
+// GetReadWindow returns the limit on unanswered rounds or requests. Reads that find it full share the next
+// one, so batches grow with the load. The caller of RequestRead keeps the spacing.
+func (c *Core) GetReadWindow() inflight.Window { return inflight.NewWindow(c.reads.pathRoundTrip) }
+
+func (c *Core) isRoundWindowFull() bool {
+	return len(c.leadership.readRounds) >= c.GetReadWindow().Size
 }
 
 func (c *Core) handleReadRequest(message *Message) {

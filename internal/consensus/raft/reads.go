@@ -50,6 +50,7 @@ type readState struct {
 	lastRequestAt time.Duration
 	isRequestDue  bool
 	quorum        quorumReads
+	pathRoundTrip time.Duration
 
 	// applyTarget was the leader's commit index at applyTargetAt. isLagging lasts from the time at which
 	// a target is overdue until the database reaches a later one on time.
@@ -88,10 +89,10 @@ func (c *Core) RequestRead() error {
 // IsReadWindowFull reports whether the caller should collect arriving reads for a later RequestRead.
 func (c *Core) IsReadWindowFull() bool {
 	if c.role == roleLeader {
-		return c.leadership.isRoundWindowFull()
+		return c.isRoundWindowFull()
 	}
-	pending := c.reads.pending
-	return len(pending) >= maxReadRequestsInFlight && pending[len(pending)-maxReadRequestsInFlight].index == 0
+	pending, size := c.reads.pending, c.GetReadWindow().Size
+	return len(pending) >= size && pending[len(pending)-size].index == 0
 }
 
 // TakeReadResult returns the result of the oldest pending RequestRead, if it has one.

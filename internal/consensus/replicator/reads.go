@@ -7,16 +7,15 @@ import (
 	"time"
 
 	"quorate/internal/consensus/replica"
+	"quorate/internal/platform/inflight"
+	"quorate/internal/platform/latency"
 	"quorate/internal/platform/scheduler"
+	"quorate/internal/platform/timeutil"
 	"quorate/internal/query"
 )
 
 // ErrNotServing means that this node is not the serving leader and did not execute the request.
 var ErrNotServing = query.NewError(query.ClassUnavailable, "not executed: the node is not the serving leader")
-
-// minBatchInterval separates a batch from an unfinished one. Each costs the cluster 16 system calls, which
-// is more than a read. The next result, message or tick starts a batch that had to wait.
-const minBatchInterval = 500 * time.Microsecond
 
 // readBatch is the set of reads that one call of raft.Core.RequestRead serves.
 type readBatch struct {
@@ -31,13 +30,17 @@ type readQueue struct {
 	next atomic.Pointer[readBatch]
 	// pending has the batches that await a result from the replica, oldest first.
 	pending       []*readBatch
-	lastStartTime time.Time
+	lastStartTime time.Duration
+	// spacingTimer starts a batch that had to keep its distance from the previous one.
+	spacingTimer *time.Timer
+	isTimerSet   bool
 }
 
 // ConfirmRead returns nil once the local database has applied every entry that had committed when the
 // call began. It returns ErrNotServing if the node is not an exact voter, lags, or gets no confirmation
 // from a leader. A leader without a quorum steps down and a silent one is abandoned, which bounds the wait.
 func (r *Replicator) ConfirmRead(ctx context.Context) error {
+	defer latency.ReadConfirmation.RecordSince(timeutil.ReadMonotonicClock())
 	batch := r.reads.next.Load()
 	if !batch.hasReaders.Load() && batch.hasReaders.CompareAndSwap(false, true) {
 		scheduler.Yield() // The requests that have already arrived join this batch.
@@ -57,9 +60,18 @@ func (q *readQueue) startBatch(core *replica.Replica, finished []*readBatch) []*
 	if !q.next.Load().hasReaders.Load() || core.IsReadWindowFull() {
 		return finished
 	}
-	now := time.Now()
-	if len(q.pending) > 0 && now.Sub(q.lastStartTime) < minBatchInterval {
+	now, window := timeutil.ReadMonotonicClock(), core.GetReadWindow()
+	if delay := q.lastStartTime + window.Spacing - now; delay > 0 && len(q.pending) > 0 {
+		// On a short round trip, the result of the pending batch comes sooner than a timer.
+		if window.Size > inflight.MinSize && !q.isTimerSet {
+			q.isTimerSet = true
+			q.spacingTimer.Reset(delay)
+		}
 		return finished
+	}
+	if q.isTimerSet {
+		q.isTimerSet = false
+		q.spacingTimer.Stop()
 	}
 	q.lastStartTime = now
 	batch := q.next.Swap(new(readBatch))

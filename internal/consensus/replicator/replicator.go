@@ -7,6 +7,7 @@ package replicator
 
 import (
 	"context"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -15,7 +16,9 @@ import (
 	"quorate/internal/consensus/placement"
 	"quorate/internal/consensus/raft"
 	"quorate/internal/consensus/replica"
+	"quorate/internal/platform/latency"
 	"quorate/internal/platform/scheduler"
+	"quorate/internal/platform/timeutil"
 	"quorate/internal/platform/vmgeneration"
 )
 
@@ -75,6 +78,8 @@ func New(core *replica.Replica, network Network, disk Disk) *Replicator {
 		writeBatches: make(chan writeBatch, 1), mutex: scheduler.NewMutex(),
 	}
 	r.reads.next.Store(new(readBatch))
+	r.reads.spacingTimer = time.AfterFunc(math.MaxInt64, func() { r.update(func(*replica.Replica) { r.reads.isTimerSet = false }) })
+	r.reads.spacingTimer.Stop()
 	r.state.Store(&State{Changed: make(chan struct{})})
 	r.publishStateLocked(core.State())
 	r.assessment.Store(core.Placement.GetAssessment())
@@ -128,9 +133,11 @@ func (r *Replicator) runDisk(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case batch := <-r.writeBatches:
+			startTime := timeutil.ReadMonotonicClock()
 			if err := r.disk.Persist(batch.writes); err != nil {
 				return err
 			}
+			latency.LogSync.RecordSince(startTime)
 			r.update(func(core *replica.Replica) {
 				r.isPersisting = false
 				core.ReportDurable(batch.sequence)
