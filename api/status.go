@@ -44,7 +44,9 @@ type Status struct {
 	FailureTolerance int            `json:"failure_tolerance"`
 	TargetVoterCount int            `json:"target_voters"`
 	Members          []MemberStatus `json:"members"`
-	Disk             *Disk          `json:"disk,omitempty"`
+	// Health compares the members that have sent a recent health message. It needs cluster version 6.
+	Health []MemberHealth `json:"health,omitempty"`
+	Disk   *Disk          `json:"disk,omitempty"`
 	// Zones is nil unless every member with a slot has a zone.
 	Zones *Zones `json:"zones,omitempty"`
 	// Archive is nil without --archive-url.

@@ -65,9 +65,9 @@ func (t *leaderTracker) buildRouteLocked(routing, protocol string) (route genera
 			}
 		case !member.HasSlot || routing == RoutingFollowers && isLeader:
 		case t.isReadyVoterLocked(member):
-			route.Preferred = append(route.Preferred, address)
+			route.Preferred, route.Shares = append(route.Preferred, address), append(route.Shares, t.leaderStatus.GetClientShare(member.NodeID))
 		default: // The empty element keeps the other members' connections where they are.
-			route.Preferred = append(route.Preferred, "")
+			route.Preferred, route.Shares = append(route.Preferred, ""), append(route.Shares, 1)
 		}
 	}
 	// No server can answer without a majority, and the likely cause is a pause of this process or its host.

@@ -1,4 +1,4 @@
-// Package drain describes how the protocol adapters of a stopping node part from their clients.
+// Package drain describes how the protocol adapters of a stopping or slow node part from their clients.
 //
 // A node cannot close a busy connection safely, because the next request may already be on its way. It therefore
 // asks its clients to leave and serves them meanwhile. Only those that stay are closed, between two transactions.
@@ -31,6 +31,8 @@ type Plan struct {
 // State is the progress of an adapter's drain. The zero State is that of normal service.
 type State struct {
 	isDraining, isEvicting atomic.Bool
+	// roundStartTime is the monotonic time of the last round of shedding, or 0 while the node keeps its clients.
+	roundStartTime atomic.Int64
 
 	leaseMutex   sync.Mutex
 	leaseEndTime time.Time

@@ -1,6 +1,7 @@
 package generator
 
 import (
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"sync/atomic"
@@ -16,6 +17,9 @@ type Route struct {
 	// Preferred assigns connection number n to element n modulo its length. If the list or that
 	// element is empty, the connection stays where it is.
 	Preferred []string
+	// Shares, unless it is nil, has for each element of Preferred the share of its connections that belong there.
+	// The others act like those of a pool: they leave only when their server asks, for a random address.
+	Shares []float64
 	// Fallback serves broken connections that reach no preferred address.
 	Fallback []string
 	// Silent holds the servers whose liveness probe has timed out. No connection moves to one. Unless
@@ -32,9 +36,14 @@ func (r *Router) SetRoute(route Route) {
 
 func (r *Route) isSilent(address string) bool { return slices.Contains(r.Silent, address) }
 
+func (r *Route) isBeyondShare(index int) bool {
+	const stepCount = 20
+	return len(r.Shares) > 0 && float64(index/len(r.Shares)%stepCount) >= stepCount*r.Shares[index%len(r.Shares)]
+}
+
 // getPreferredAddress returns the address to which connection number index belongs, or "".
 func (r *Route) getPreferredAddress(index int) string {
-	if len(r.Preferred) == 0 || r.isSilent(r.Preferred[index%len(r.Preferred)]) {
+	if len(r.Preferred) == 0 || r.isSilent(r.Preferred[index%len(r.Preferred)]) || r.isBeyondShare(index) {
 		return ""
 	}
 	return r.Preferred[index%len(r.Preferred)]
@@ -54,6 +63,9 @@ func (r *Route) listAddresses(index int, includeFallback bool) []string {
 	}
 	// The division spreads the connections of one preferred address over all fallback addresses.
 	firstFallback := index / max(len(r.Preferred), 1)
+	if r.isBeyondShare(index) {
+		firstFallback = rand.IntN(max(len(r.Fallback), 1))
+	}
 	for offset := 0; includeFallback && offset < len(r.Fallback); offset++ {
 		address := r.Fallback[(firstFallback+offset)%len(r.Fallback)]
 		if !slices.Contains(addresses, address) && !r.isSilent(address) {

@@ -1,0 +1,128 @@
+// Package health measures the conditions of this node for package placement, which compares the members,
+// and presents the result to operators.
+package health
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"quorate/internal/consensus/placement"
+	"quorate/internal/consensus/replicator"
+	"quorate/internal/node/traffic"
+	"quorate/internal/platform/latency"
+	"quorate/internal/platform/scheduler"
+	"quorate/internal/platform/timeutil"
+)
+
+const (
+	samplesPerInterval = 5
+	sampleInterval     = placement.Interval / samplesPerInterval
+	// timerTolerance is the lateness of a timer that says nothing about requests: a polling worker runs its
+	// timers only every few milliseconds.
+	timerTolerance = 5 * time.Millisecond
+	// clientHistoryLength is the number of intervals that the clients' percentiles cover.
+	clientHistoryLength = 5
+)
+
+// Config holds the parts of a node that a Service uses.
+type Config struct {
+	Replicator *replicator.Replicator
+	Traffic    *traffic.Meter
+	Logger     *slog.Logger
+	// DiskProbePath names a temporary file on the data volume.
+	DiskProbePath     string
+	IsInPreferredZone bool
+	// IsEnabled reports whether every member can decode health messages.
+	IsEnabled func() bool
+	// IsWaitingForDisk reports whether the writer of the page store waits now.
+	IsWaitingForDisk func() bool
+	// CanLead and HasRunningJob supply the fields of placement.Conditions.
+	CanLead, HasRunningJob func() bool
+}
+
+// Service is the health monitor of one node. Its exported methods are safe for concurrent use.
+type Service struct {
+	config Config
+	disk   diskSensor
+
+	// Run owns these fields.
+	queueDelays                 placement.Window
+	processorTimes, elapsedTime placement.Window
+	processorTime, intervalEnd  time.Duration
+	clientReads, clientWrites   [clientHistoryLength]latency.Totals
+	intervalCount               int
+	logged                      loggedVerdicts
+}
+
+// New returns a Service that measures nothing before Run.
+func New(config Config) *Service { return &Service{config: config} }
+
+// Run samples the node until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	s.processorTime, s.intervalEnd = timeutil.GetProcessCPUTime(), timeutil.ReadMonotonicClock()
+	for sampleCount, dueTime := 1, s.intervalEnd+sampleInterval; timeutil.Sleep(ctx, sampleInterval); sampleCount++ {
+		s.sampleQueueDelay(dueTime)
+		s.disk.addSample(s.config.IsWaitingForDisk())
+		if sampleCount%samplesPerInterval == 0 {
+			conditions, assessment := s.endInterval(), s.config.Replicator.GetAssessment()
+			if s.config.IsEnabled() {
+				s.config.Replicator.SetConditions(conditions)
+			}
+			if s.disk.claimProbe(assessment) {
+				probes.Go(func() { s.disk.runProbe(ctx, s.config.DiskProbePath, assessment.Self.IsLeader) })
+			}
+			s.logVerdicts(assessment)
+		}
+		dueTime = timeutil.ReadMonotonicClock() + sampleInterval
+	}
+}
+
+// sampleQueueDelay times a task that stands for a request that arrived at dueTime.
+func (s *Service) sampleQueueDelay(dueTime time.Duration) {
+	submitTime := timeutil.ReadMonotonicClock()
+	var wait time.Duration
+	scheduler.Run(scheduler.PriorityClient, func() { wait = timeutil.ReadMonotonicClock() - submitTime })
+	if lateness := submitTime - dueTime; lateness > timerTolerance {
+		wait += lateness
+	}
+	latency.Queue.Record(wait)
+	s.queueDelays.AddSample(wait)
+}
+
+func (s *Service) endInterval() placement.Conditions {
+	processorCount := scheduler.GetProcessorCount()
+	now, processorTime := timeutil.ReadMonotonicClock(), timeutil.GetProcessCPUTime()
+	s.elapsedTime.AddSample(now - s.intervalEnd)
+	s.processorTimes.AddSample((processorTime - s.processorTime) / time.Duration(processorCount))
+	s.processorTime, s.intervalEnd = processorTime, now
+
+	slot := s.intervalCount % clientHistoryLength
+	reads, writes := s.config.Traffic.SumClientCalls()
+	conditions := placement.Conditions{
+		QueueDelay: s.queueDelays.ComputeRootMeanSquare(), DiskWait: s.disk.waits.ComputeMean(), DiskProbeTime: s.disk.getProbeTime(),
+		ClientReadP99: findP99(reads.Subtract(s.clientReads[slot])), ClientWriteP99: findP99(writes.Subtract(s.clientWrites[slot])),
+		UtilizationPercent: uint64(100 * s.processorTimes.ComputeMean() / s.elapsedTime.ComputeMean()), ProcessorCount: uint64(processorCount),
+		CannotLead: !s.config.CanLead(), IsInPreferredZone: s.config.IsInPreferredZone, HasRunningJob: s.config.HasRunningJob(),
+	}
+	s.clientReads[slot], s.clientWrites[slot] = reads, writes
+	s.intervalCount++
+	for _, window := range []*placement.Window{&s.queueDelays, &s.processorTimes, &s.elapsedTime, &s.disk.waits} {
+		window.Advance()
+	}
+	return conditions
+}
+
+func findP99(totals latency.Totals) time.Duration {
+	return time.Duration(totals.FindQuantile(0.99) * float64(time.Second))
+}
+
+// IsSheddingClients reports whether this node should ask its clients to use other members.
+func (s *Service) IsSheddingClients() bool { return isShedding(s.config.Replicator.GetAssessment()) }
+
+func isShedding(assessment *placement.Assessment) bool {
+	return assessment.Self != nil && assessment.Self.ClientShare == 0
+}
