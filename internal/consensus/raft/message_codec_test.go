@@ -71,7 +71,7 @@ func TestMessageEncodingKeepsEveryFieldButFrom(t *testing.T) {
 		Message{Kind: MessageVoteReply, MaxClusterVersion: 4}, Message{Kind: MessageAcknowledge, ViewDigest: 5},
 		Message{Kind: MessageFetchReply, ViewDigest: 6}, Message{Kind: MessageHeartbeat, MemberStatus: MemberStatusDiverged},
 		Message{Kind: MessageReadRequest, QuorumViewIndex: 1}, Message{Kind: MessageTermReply, ReadNumber: 1},
-		Message{Kind: MessageTransfer, IsLeaderImpaired: true},
+		Message{Kind: MessageTransfer, IsLeaderImpaired: true}, Message{Kind: MessageHealth, Round: 1, Health: &HealthFields{Report: []byte{2}}},
 	)
 	for _, expected := range examples {
 		actual, err := DecodeMessage(AppendMessage(nil, &expected))
