@@ -50,6 +50,7 @@ func (f *serveFlags) register(flags *pflag.FlagSet) {
 	flags.StringVar(&config.ClusterName, "cluster-name", "", "name shared by the nodes of one cluster; omit it for a standalone node")
 	flags.StringVar(&f.nodeID, "node-id", "", "durable identity of this node; required in a cluster")
 	flags.StringVar(&config.Addresses.Zone, "zone", "", "failure domain of this node, such as an availability zone or a rack")
+	flags.StringVar(&config.PreferredLeaderZone, "preferred-leader-zone", "", "--zone that leads unless another is faster")
 	flags.StringVar(&config.DataDirectory, "data-dir", defaultDataDirectory, "directory for the log and the database")
 	addRuntimeDirectoryFlag(flags, &config.RuntimeDirectory)
 	f.archive.register(flags)

@@ -25,6 +25,7 @@ func (m *memberAdministration) TransferLeadership(ctx context.Context, nodeID st
 
 // Resign hands the leadership to another voter if this node leads, and waits for the new leader.
 func (m *memberAdministration) Resign(ctx context.Context) error {
+	m.hasResigned.Store(true)
 	if !m.IsLeader() || len(m.config.Join) == 0 {
 		return nil
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"quorate/api"
@@ -26,6 +27,8 @@ const (
 // memberAdministration carries out operators' commands on the membership, the leadership and the replicas.
 type memberAdministration struct {
 	*subsystems
+	// hasResigned is set once the node drains, so that it is not offered the leadership again.
+	hasResigned atomic.Bool
 	changeMutex sync.Mutex // Orders operators' membership changes on the leader.
 	calls       struct {
 		getMembers    router.LeaderCall[none, api.Members]

@@ -105,4 +105,5 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 		metrics <- prometheus.MustNewConstMetric(failing, gauge, toNumber[archive.Error != ""])
 	}
 	c.node.traffic.CollectMetrics(metrics)
+	c.node.health.CollectMetrics(metrics)
 }

@@ -20,11 +20,13 @@ import (
 	"quorate/internal/consensus/raftlog"
 	"quorate/internal/consensus/replica"
 	"quorate/internal/consensus/replicator"
+	"quorate/internal/node/health"
 	"quorate/internal/node/router"
 	"quorate/internal/node/statemachine"
 	"quorate/internal/node/traffic"
 	"quorate/internal/node/users"
 	"quorate/internal/peer/transport"
+	"quorate/internal/platform/timeutil"
 	"quorate/internal/service"
 	"quorate/internal/storage/changeset"
 )
@@ -43,12 +45,12 @@ type Node struct {
 	*memberRelay
 	*userAdministration
 
-	archives  *archiveManager
-	disks     *diskMonitor
-	diskSpeed *diskSpeedMonitor
-	locks     *lockRecovery
-	reports   *reportExchange
-	versions  *versionGate
+	archives *archiveManager
+	disks    *diskMonitor
+	health   *health.Service
+	locks    *lockRecovery
+	reports  *reportExchange
+	versions *versionGate
 
 	// bootstrapVeto, if set, says why this process takes no part in creating a cluster.
 	bootstrapVeto string
@@ -67,7 +69,6 @@ func newNode(config Config) *Node {
 	n.memberRelay = &memberRelay{subsystems: s}
 	n.userAdministration = &userAdministration{subsystems: s, getStatus: n.GetStatus}
 	n.disks = &diskMonitor{subsystems: s}
-	n.diskSpeed = &diskSpeedMonitor{subsystems: s, disks: n.disks, relay: n.memberRelay}
 	n.locks = &lockRecovery{subsystems: s, relay: n.memberRelay}
 	n.reports = &reportExchange{subsystems: s, getStatus: n.GetStatus}
 	n.archives = &archiveManager{subsystems: s, disks: n.disks, reports: n.reports}
@@ -102,6 +103,7 @@ func Open(config Config, peerListener net.Listener) (*Node, error) {
 	}
 	n.users, err = users.NewStore(n.machine, config.AdminPassword)
 	n.createRouter()
+	n.health = n.newHealthService()
 	n.router.ObserveCommit(n.machine.Store.LastCheckpoint().Index)
 	if err := errors.Join(err, n.disks.measureDiskSpace(), n.archives.openArchiver()); err != nil {
 		return nil, errors.Join(err, n.Close())
@@ -119,7 +121,7 @@ func (n *Node) connectComponents(peerListener net.Listener) error {
 		Restored: n.identity.Restored, Log: log, PrefetchEntries: log.PrefetchEntries,
 		Random: rand.New(rand.NewChaCha8(seed)), Now: time.Now(), MaxClusterVersion: changeset.LatestFormat,
 		ElectionTimeout: n.config.ElectionTimeout, HeartbeatInterval: n.config.ElectionTimeout / 10,
-	}, Escrow: escrow.Config{Witness: n.identity, ShutdownRecord: n.identity.PendingShutdownRecord()}})
+	}, ReadClock: timeutil.ReadMonotonicClock, Escrow: escrow.Config{Witness: n.identity, ShutdownRecord: n.identity.PendingShutdownRecord()}})
 	if err != nil {
 		return err
 	}
@@ -130,7 +132,7 @@ func (n *Node) connectComponents(peerListener net.Listener) error {
 	options := statemachine.Options{
 		Tuning: n.config.Tuning, DataDirectory: n.config.DataDirectory, Log: n.identity, Logger: n.config.Logger,
 	}
-	options.Writer.GrowthBudget = &n.disks.growthBudget
+	options.Writer.GrowthBudget, options.Writer.GetBatchWindow = &n.disks.growthBudget, n.replicator.GetBatchWindow
 	if len(n.config.Join) > 0 {
 		options.DialSource = n.dialSnapshotSource
 	}
@@ -147,7 +149,7 @@ func (n *Node) createRouter() {
 	n.Database = n.router
 	for _, component := range []interface{ registerMethods() }{
 		n.backupService, n.jobAdministration, n.memberAdministration, n.memberRelay, n.userAdministration,
-		n.archives, n.diskSpeed, n.locks, n.reports,
+		n.archives, n.locks, n.reports,
 	} {
 		component.registerMethods()
 	}
@@ -165,12 +167,12 @@ func (n *Node) Run(ctx context.Context) error {
 	})
 	for _, run := range []func(context.Context) error{
 		n.machine.Run, n.memberRelay.run, n.userAdministration.run,
-		n.archives.run, n.disks.run, n.diskSpeed.run, n.reports.run, n.versions.raiseClusterVersion, n.versions.stopAtOutdatedPeer,
+		n.archives.run, n.disks.run, n.reports.run, n.versions.raiseClusterVersion, n.versions.stopAtOutdatedPeer,
 	} {
 		group.Go(func() error { return run(ctx) })
 	}
 	group.Go(func() error {
-		return runTasks(ctx, n.followState, n.sampleProgress, n.maintainToken, n.monitorPeerCertificate)
+		return runTasks(ctx, n.followState, n.health.Run, n.sampleProgress, n.maintainToken, n.monitorPeerCertificate)
 	})
 	if len(n.config.Join) > 0 {
 		n.transport.Start()

@@ -70,6 +70,7 @@ func (n *Node) GetStatus() api.Status {
 	} else if !local.IsLeader {
 		n.mergeLeaderReport(&status)
 	}
+	n.health.AddToStatus(&status)
 	status.Zones = describeZones(status.Members)
 	status.CatchUp = n.describeCatchUp(&local, &status)
 	return status

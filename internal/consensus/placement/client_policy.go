@@ -65,10 +65,9 @@ func (s *clientState) computeShare(now time.Duration) float64 {
 // clientPolicy has the state of each member of the view.
 type clientPolicy map[membership.Incarnation]*clientState
 
-// selectShedding runs on the leader, which never sheds. It returns a minority of the voters at most.
-func (p clientPolicy) selectShedding(now time.Duration, a *Assessment) (shedding []membership.Incarnation) {
-	remaining := a.listVoters(nil)
-	maxCount := (len(remaining) - 1) / 2
+// selectShedding runs on the leader, which never sheds. It returns a minority of slotCount at most.
+func (p clientPolicy) selectShedding(now time.Duration, a *Assessment, slotCount int) (shedding []membership.Incarnation) {
+	remaining, maxCount := a.listVoters(nil), (slotCount-1)/2
 	candidates := slices.DeleteFunc(a.listVoters(a.Leader), func(voter *Member) bool {
 		return !p[voter.Incarnation].isSlow && !p[voter.Incarnation].isHolding(now)
 	})

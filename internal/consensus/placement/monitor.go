@@ -196,7 +196,7 @@ func (m *Monitor) evaluate(now time.Duration, state *raft.State) {
 	report := m.buildReport(now, state)
 	a := m.collectReports(now, state, report)
 	a.computeDelays(state.LatestView.Members.QuorumSize())
-	m.placeClients(now, a)
+	m.placeClients(now, a, state.LatestView.Members.CountSlots())
 	m.core.SetPathRoundTrip(a.PathRoundTrip)
 	if !state.IsLeader || state.Term != m.leaderTerm {
 		m.leadership.term, m.leaderTerm = leaderTerm{}, state.Term
@@ -211,13 +211,13 @@ func (m *Monitor) evaluate(now time.Duration, state *raft.State) {
 }
 
 // placeClients makes or adopts the leader's verdict. A verdict outlasts an election, but not a partition.
-func (m *Monitor) placeClients(now time.Duration, a *Assessment) {
+func (m *Monitor) placeClients(now time.Duration, a *Assessment, slotCount int) {
 	for offset := range a.Members {
 		m.clients[a.Members[offset].Incarnation].observe(now, &a.Members[offset])
 	}
 	switch {
 	case a.Leader == a.Self:
-		m.shedding, m.verdictAt = m.clients.selectShedding(now, a), now
+		m.shedding, m.verdictAt = m.clients.selectShedding(now, a, slotCount), now
 	case a.Leader != nil && len(a.Leader.Successors) > 0: // Without successors, the report precedes its sender's election.
 		m.shedding, m.verdictAt = a.Leader.Shedding, now
 	case now-m.verdictAt >= silenceTimeout:

@@ -7,6 +7,8 @@ import (
 
 	"quorate/internal/consensus/replicator"
 	"quorate/internal/peer/forward"
+	"quorate/internal/platform/latency"
+	"quorate/internal/platform/timeutil"
 	"quorate/internal/query"
 )
 
@@ -27,6 +29,7 @@ func (r *Router) Query(ctx context.Context, request *query.Request, results quer
 			err = r.queryLocally(ctx, request, tracked)
 		} else if err == nil {
 			r.Traffic.ForwardedReadCount.Add(1)
+			defer latency.ReadForwarding.RecordSince(timeutil.ReadMonotonicClock())
 			err = leader.Query(ctx, request, tracked)
 		}
 		if isLocal && leader != nil && err == nil {
@@ -68,6 +71,7 @@ func (r *Router) chooseReadNode(ctx context.Context, leader *forward.Client, nee
 }
 
 func (r *Router) queryLocally(ctx context.Context, request *query.Request, results *trackedResults) error {
+	defer latency.ReadExecution.RecordSince(timeutil.ReadMonotonicClock())
 	err := r.Machine.Readers.Query(ctx, request, results)
 	if results.hasWriterFailed {
 		return err

@@ -7,6 +7,8 @@ import (
 
 	"quorate/internal/consensus/replicator"
 	"quorate/internal/peer/forward"
+	"quorate/internal/platform/latency"
+	"quorate/internal/platform/timeutil"
 	"quorate/internal/query"
 	"quorate/internal/sql/writer"
 )
@@ -33,6 +35,7 @@ func (r *Router) Execute(ctx context.Context, request *query.Request, results qu
 			}
 		} else {
 			request = ensureIdempotencyKey(request)
+			defer latency.WriteForwarding.RecordSince(timeutil.ReadMonotonicClock())
 			tracked := &trackedResults{ResultWriter: results}
 			if index, err = leader.Execute(ctx, request, tracked); err == nil || tracked.hasStarted {
 				return false, err

@@ -22,6 +22,7 @@ import (
 type adapter interface {
 	Serve(listener net.Listener) error
 	Drain(ctx context.Context, plan drain.Plan) error
+	GetDrainState() *drain.State
 	Shutdown(ctx context.Context) error
 }
 

@@ -100,6 +100,10 @@ func runIncarnation(ctx context.Context, config Config) error {
 	for index, adapter := range adapters {
 		listener := restrictAccounts(listeners[index], member, config.Node, []refusalWriter{writeHTTPRefusal, writePostgresRefusal}[index])
 		group.Go(func() error {
+			adapter.GetDrainState().RunShedding(nodeContext, member.IsSheddingClients)
+			return nil
+		})
+		group.Go(func() error {
 			if err := adapter.Serve(listener); !errors.Is(err, net.ErrClosed) {
 				return err
 			}

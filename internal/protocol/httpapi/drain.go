@@ -36,7 +36,7 @@ func (s *Server) updateDrainState(request *fasthttp.RequestCtx, c *connection) {
 	if !c.usesStreams.Load() && isHranaRequest(request) {
 		c.usesStreams.Store(true)
 	}
-	if s.drain.IsDraining() {
+	if s.drain.IsDraining() || s.isAskedToLeave(request) {
 		request.Request.SetConnectionClose()
 	}
 }

@@ -20,6 +20,7 @@ type urlParameters struct {
 	qualifyColumns, raftIndex, exact               bool
 	omitsErrorV1, omitsErrorV2                     bool
 	overwrite, compress, nonVoters, noLeader, sync bool
+	healthy                                        bool
 	timeout, statementTimeout, lease               time.Duration
 	// blockingTimeout is query.Request.BlockingTimeout.
 	blockingTimeout time.Duration
@@ -108,6 +109,8 @@ func (p *urlParameters) findFlag(key string) *bool {
 		return &p.nonVoters
 	case "noleader":
 		return &p.noLeader
+	case "healthy":
+		return &p.healthy
 	case "sync":
 		return &p.sync
 	default:

@@ -106,6 +106,9 @@ func (s *Server) checkReadiness(ctx context.Context, request *fasthttp.RequestCt
 		// The endpoint needs no credentials, so it omits Status.Reason, which names members.
 		return nil, newFailure(kindUnavailable, "the node is not ready: its state is %s, and /status gives the reason", status.State)
 	}
+	if parameters.healthy && s.drain.IsShedding() {
+		return nil, newFailure(kindUnavailable, "the node is ready, but slower than the others")
+	}
 	if parameters.sync {
 		if parameters.timeout == 0 {
 			parameters.timeout = defaultSyncTimeout

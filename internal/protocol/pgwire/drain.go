@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quorate/internal/platform/timeutil"
 	"quorate/internal/protocol/drain"
 	"quorate/internal/sql/sqlstate"
 )
@@ -18,6 +19,8 @@ type connectionDrain struct {
 	isBetweenTransactions atomic.Bool
 	// hasExecuted is set from the first command of a request other than an empty one until its ReadyForQuery.
 	hasExecuted bool
+	// firstUseTime is the monotonic time at which the first such request ended, or 0.
+	firstUseTime time.Duration
 
 	// Only Drain uses these: transitionCount has had the value observedCount since observedTime.
 	observedCount uint64
@@ -51,11 +54,14 @@ func newShutdownError() error {
 
 // updateDrainState precedes each ReadyForQuery.
 func (c *connection) updateDrainState() {
+	if c.drain.hasExecuted && c.drain.firstUseTime == 0 {
+		c.drain.firstUseTime = timeutil.ReadMonotonicClock()
+	}
 	c.drain.hasExecuted = false
 	if isAbsent := c.transaction.isAbsent(); isAbsent != c.drain.isBetweenTransactions.Load() {
 		c.drain.isBetweenTransactions.Store(isAbsent)
 	}
-	if c.server.drain.IsDraining() { // A pool may start to listen only after the startup.
+	if c.server.drain.IsDraining() || c.isAskedToLeave() { // A pool may start to listen only after the startup.
 		c.output.appendParameterStatus(drainingParameter, "on")
 	}
 }
@@ -70,6 +76,9 @@ func (c *connection) mayBeginRequest() bool {
 func (c *connection) checkValidationQuery() error {
 	if c.server.drain.IsDraining() && c.transaction.isAbsent() && !c.drain.hasExecuted {
 		return newShutdownError()
+	}
+	if c.isAskedToLeave() && !c.drain.hasExecuted {
+		return sqlstate.NewFatal(sqlstate.AdminShutdown, "terminating connection because the node is slower than the others; connect again")
 	}
 	return nil
 }

@@ -13,9 +13,6 @@ import (
 )
 
 const (
-	// maxUnfinishedBatches is the depth of the replication pipeline. Writes that run while it is full
-	// share one entry and one fsync.
-	maxUnfinishedBatches = 2
 	// maxSealDelay is how long a write that has run waits for queued ones, if the pipeline has room.
 	maxSealDelay                = 250 * time.Microsecond
 	queuedWritesPerBatchedWrite = 4
@@ -64,6 +61,7 @@ type executor struct {
 
 	isStopping, isWaitingForRoom atomic.Bool
 	unfinishedCount              atomic.Int32
+	window                       batchWindow
 
 	pages   *pagestore.Writer
 	state   database.State
@@ -106,7 +104,7 @@ func newExecutor(w *Writer) (e *executor, err error) {
 		pages: w.database.Store.Writer(), state: catalog.State, records: catalog.Records,
 		journal: sqlite.NewTemporaryFile(w.database.TemporaryDirectory), sealedSequence: w.database.Store.Sequence(),
 	}
-	e.jobDatabase.executor = e
+	e.jobDatabase.executor, e.window.getWindow = e, w.options.GetBatchWindow
 	e.live = livePages{writer: e.pages, state: &e.state, budget: w.options.GrowthBudget}
 	if e.live.redirection, err = w.database.LoadRedirection(e.pages, &e.state); err != nil {
 		return nil, err
@@ -156,8 +154,6 @@ func (e *executor) runWrites() (err error) {
 
 func (e *executor) countUnsealed() int { return len(e.executed) + len(e.group) }
 
-func (e *executor) hasRoom() bool { return e.unfinishedCount.Load() < maxUnfinishedBatches }
-
 func (e *executor) shouldSeal(now time.Duration) bool {
 	count := e.countUnsealed()
 	return count >= e.options.MaxBatchWrites || count > 0 && (len(e.taken) == 0 || e.isSealDue(now)) && e.hasRoom()
@@ -171,7 +167,7 @@ func (e *executor) isSealDue(now time.Duration) bool {
 func (e *executor) waitForWork() {
 	hasUnsealed := e.countUnsealed() > 0
 	e.isWaitingForRoom.Store(hasUnsealed)
-	if !hasUnsealed || !e.hasRoom() {
+	if !hasUnsealed || e.prepareToWaitForRoom() {
 		e.polling.PollUntil(func() bool { return len(e.queue.signal) > 0 })
 		<-e.queue.signal
 	}
@@ -196,8 +192,9 @@ func (e *executor) sealBatch() error {
 	batch := &Batch{Change: e.pages.Seal(), IsVerification: e.isVerification, executor: e, writes: e.executed}
 	e.sealedSequence = batch.Change.Result.Sequence()
 	e.changesetCount++
+	e.window.lastSealTime = timeutil.ReadMonotonicClock()
 	for _, sealed := range batch.writes {
-		sealed.command, sealed.update = Command{}, nil
+		sealed.command, sealed.update, sealed.sealTime = Command{}, nil, e.window.lastSealTime
 		sealed.phase.Store(phaseSealed)
 	}
 	e.executed, e.isVerification = make([]*write, 0, len(batch.writes)), false

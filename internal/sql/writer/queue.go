@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"quorate/internal/platform/cpucache"
+	"quorate/internal/platform/latency"
 	"quorate/internal/platform/scheduler"
 	"quorate/internal/platform/timeutil"
 	"quorate/internal/query"
@@ -54,9 +55,10 @@ type write struct {
 	cancellation atomic.Pointer[query.Error]
 
 	// The caller may read the result once done is set.
-	result Result
-	err    error
-	done   scheduler.Event
+	result   Result
+	err      error
+	sealTime time.Duration // It is 0 for a write that was in no batch.
+	done     scheduler.Event
 }
 
 func (w *write) hasKey() bool { return w.command.Request.IdempotencyKey != "" }
@@ -106,6 +108,10 @@ func (q *writeQueue) submit(ctx context.Context, submitted *write) (Result, erro
 		if err := q.cancel(ctx, submitted, cause); err != nil {
 			return Result{}, err
 		}
+	}
+	if submitted.sealTime != 0 {
+		latency.WriteExecution.Record(submitted.sealTime - startTime)
+		latency.WriteCommit.RecordSince(submitted.sealTime)
 	}
 	q.answeredCount.Add(1)
 	q.answeredNanoseconds.Add(int64(timeutil.ReadMonotonicClock() - startTime))

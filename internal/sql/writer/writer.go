@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quorate/internal/platform/inflight"
 	"quorate/internal/platform/scheduler"
 	"quorate/internal/query"
 	"quorate/internal/sql/database"
@@ -44,6 +45,8 @@ type Options struct {
 	Migrate Migration
 	// Changesets, if set, gives a repeated command the log index of its first run.
 	Changesets ChangesetIndex
+	// GetBatchWindow, if set, widens the replication pipeline for a long round trip.
+	GetBatchWindow func() inflight.Window
 	// GrowthBudget, if set, refuses the writes for which a voter lacks disk space.
 	GrowthBudget *diskspace.GrowthBudget
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/bits"
 
+	"quorate/internal/platform/latency"
 	"quorate/internal/platform/scheduler"
 	"quorate/internal/platform/timeutil"
 )
@@ -88,6 +89,7 @@ func (v *Version) readUncachedPage(key pageKey, batchReader *blockReader, destin
 	startTime := timeutil.ReadMonotonicClock()
 	err := s.readStoredPage(base, key, batchReader, destination)
 	readTime := timeutil.ReadMonotonicClock() - startTime
+	latency.PageMiss.Record(readTime)
 	hasWaited := readTime >= minDeviceReadTime || batchReader != nil && batchReader.batch.fullRecords.hasWaited
 	if reserved != 0 {
 		copy(s.cache.getBuffer(reserved), destination)
