@@ -8,7 +8,7 @@ import (
 	"quorate/internal/platform/codec"
 	"quorate/internal/query"
 	"quorate/internal/sql/database"
-	"quorate/internal/sql/session"
+	"quorate/internal/sql/rowchange"
 	"quorate/internal/sql/writer"
 )
 
@@ -30,7 +30,7 @@ type moveRecord struct {
 	hasTable bool
 	// hasBacklog says that the table lacks the moves in the backlog. Invariant: it implies hasTable.
 	hasBacklog bool
-	// hasUntrackedRows says that session.RowMoves has omitted a replacement. The statement then ends with an error.
+	// hasUntrackedRows says that rowchange.Moves has omitted a replacement. The statement then ends with an error.
 	hasUntrackedRows bool
 }
 
@@ -72,7 +72,7 @@ func findMoveRecord(records database.Records, id string) (m moveRecord, isValid 
 }
 
 // applyMoves applies moves, or appends them to the backlog.
-func (m *movedKeys) applyMoves(progress *batchedRecord, moves *session.RowMoves) (err error) {
+func (m *movedKeys) applyMoves(progress *batchedRecord, moves *rowchange.Moves) (err error) {
 	order, hadBacklog := m.key.newOrder(), m.hasBacklog
 	m.hasUntrackedRows = m.hasUntrackedRows || moves.OmitsReplacements(m.table)
 	var chunk []byte
@@ -126,7 +126,7 @@ func (moveTracker) ListTables(records database.Records) (tables []string) {
 	return tables
 }
 
-func (t moveTracker) ApplyMoves(head *writer.Head, records database.Records, moves *session.RowMoves) (changedRecords database.Records, _ error) {
+func (t moveTracker) ApplyMoves(head *writer.Head, records database.Records, moves *rowchange.Moves) (changedRecords database.Records, _ error) {
 	if err := checkMovesComplete(records, moves); err != nil {
 		return nil, err
 	}
@@ -149,8 +149,8 @@ func (t moveTracker) ApplyMoves(head *writer.Head, records database.Records, mov
 	return changedRecords, nil
 }
 
-// checkMovesComplete refuses a write whose moves exceed the size of a session.RowMoves, if a batched statement needs them.
-func checkMovesComplete(records database.Records, moves *session.RowMoves) error {
+// checkMovesComplete refuses a write whose moves exceed the size of a rowchange.Moves, if a batched statement needs them.
+func checkMovesComplete(records database.Records, moves *rowchange.Moves) error {
 	if !moves.IsIncomplete() {
 		return nil
 	}

@@ -11,6 +11,7 @@ import (
 	"quorate/internal/query"
 	"quorate/internal/sql/database"
 	"quorate/internal/sql/fileformat"
+	"quorate/internal/sql/rowchange"
 	"quorate/internal/sql/session"
 	"quorate/internal/sql/sqlite"
 	"quorate/internal/sql/syntax"
@@ -37,7 +38,7 @@ type indexBuild struct {
 	indexes   []*builtIndex
 	workspace *workspace
 	scratch   *session.Session
-	capture   writer.RowCapture
+	capture   rowchange.Capture
 	// The indexes match the version of current. next is attached only during a round of catching up.
 	current, next *database.Connection
 	// indexedColumns holds at least the columns on which an entry of an index depends.
@@ -104,7 +105,6 @@ func (b *indexBuild) describeTarget(connection *session.Session, target indexTar
 		if slices.ContainsFunc(b.table.columns[:part.index], func(c column) bool { return c.isVirtual }) {
 			return errUnsupported
 		}
-		b.capture.KeyColumns = append(b.capture.KeyColumns, part.index)
 	}
 	if target.createSQL != "" {
 		return nil

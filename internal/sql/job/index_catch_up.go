@@ -18,7 +18,7 @@ import (
 // maxScratchBytes limits the rows that the scratch table holds at a time.
 const maxScratchBytes = 4 << 20
 
-// keyStatement is a statement whose parameters are one key. A key has the encoding of writer.RowCapture.Keys.
+// keyStatement is a statement whose parameters are one key. A key has the encoding of rowchange.Capture.Keys.
 type keyStatement struct {
 	*sqlite.Statement
 	values []query.Value

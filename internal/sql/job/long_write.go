@@ -8,6 +8,7 @@ import (
 
 	"quorate/internal/query"
 	"quorate/internal/sql/database"
+	"quorate/internal/sql/rowchange"
 	"quorate/internal/sql/rowlock"
 	"quorate/internal/sql/session"
 	"quorate/internal/sql/sqlite"
@@ -62,12 +63,12 @@ type writeAttempt struct {
 	watch         writer.PageWatch
 	schemaVersion uint64
 	// captures holds, for each index build that was running at the start, the rows that this run has changed.
-	captures            map[*writer.RowCapture]*writer.RowCapture
+	captures            map[*rowchange.Capture]*rowchange.Capture
 	writtenTables       map[string]bool
 	traits              session.Traits
 	droppedSchemaRowids []int64
 	changedRows         rowlock.ChangeSet
-	moves               session.RowMoves
+	moves               rowchange.Moves
 	// sequences is nil if sqlite_sequence is validated and merged by pages, like any other table.
 	sequences *sequenceMerge
 }
@@ -83,12 +84,11 @@ func (a *writeAttempt) observeAction(action sqlite.Action, name, argument string
 	}
 }
 
-func (a *writeAttempt) observeRow(change *sqlite.RowChange) {
-	if !a.writtenTables[change.Table] {
-		a.writtenTables[strings.Clone(change.Table)] = true
-	}
+// RecordChange implements rowchange.Consumer.
+func (a *writeAttempt) RecordChange(change *rowchange.Change) {
+	a.writtenTables[change.Table.Name] = true
 	for _, capture := range a.captures {
-		capture.ObserveRow(change)
+		capture.RecordChange(change)
 	}
 }
 
@@ -140,10 +140,10 @@ func (a *writeAttempt) startWatching(head *writer.Head) {
 	if a.isLocking {
 		a.lockTables(head, maps.Clone(a.usedTables), &a.command.Request)
 	}
-	a.schemaVersion, a.captures = head.SchemaVersion(), map[*writer.RowCapture]*writer.RowCapture{}
+	a.schemaVersion, a.captures = head.SchemaVersion(), map[*rowchange.Capture]*rowchange.Capture{}
 	a.moves.Tables = head.ListTrackedTables()
 	for _, capture := range head.RowCaptures() {
-		a.captures[capture] = &writer.RowCapture{Table: capture.Table, KeyColumns: capture.KeyColumns}
+		a.captures[capture] = &rowchange.Capture{Table: capture.Table}
 	}
 }
 
@@ -190,7 +190,7 @@ func (a *writeAttempt) executeCommand() (writer.Outcome, error) {
 	if err != nil {
 		return writer.Outcome{}, err
 	}
-	connection.AddRowObserver(a.observeRow)
+	connection.Changes.Subscribe(a)
 	connection.SetActionObserver(a.observeAction)
 	connection.Moves = a.moves
 	outcome, err := a.epoch.RunPrivately(connection, a.command, w.limits, &a.statementTimer)

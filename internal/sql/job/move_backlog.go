@@ -5,7 +5,7 @@ import (
 
 	"quorate/internal/platform/codec"
 	"quorate/internal/query"
-	"quorate/internal/sql/session"
+	"quorate/internal/sql/rowchange"
 )
 
 // The backlog is a queue, in the writer.JobDatabase, of the committed moves that movedKeys does not reflect yet.
@@ -21,7 +21,7 @@ const (
 
 // rangeMove is a move, and whether each key was in the remaining range of the batched statement at its commit.
 type rangeMove struct {
-	session.RowMove
+	rowchange.Move
 	wasInRange, isInRange bool
 }
 

@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"quorate/internal/query"
+	"quorate/internal/sql/rowchange"
 	"quorate/internal/sql/sqlite"
 	"quorate/internal/sql/sqlstate"
 	"quorate/internal/sql/translate"
@@ -12,22 +13,22 @@ import (
 
 // rangeCheck implements translate.ChecksRangesMarker.
 type rangeCheck struct {
-	isInstalled bool
 	// typesByTable is nil unless a statement with the marker is running.
 	typesByTable map[string][]types.Type
 	// failure describes the first value that is out of range.
 	failure error
 }
 
-func (c *rangeCheck) observeRow(change *sqlite.RowChange) {
+// RecordChange implements rowchange.Consumer.
+func (c *rangeCheck) RecordChange(change *rowchange.Change) {
 	if c.typesByTable == nil || change.Operation == sqlite.ActionDelete {
 		return
 	}
-	for index, columnType := range c.typesByTable[change.Table] {
+	for index, columnType := range c.typesByTable[change.Table.Name] {
 		if columnType.Kind == types.Any || c.failure != nil {
 			continue
 		}
-		value := change.GetNewValue(index)
+		value := change.GetValue(rowchange.New, index)
 		if !columnType.Kind.IsComparable(value) {
 			continue
 		}
@@ -38,11 +39,11 @@ func (c *rangeCheck) observeRow(change *sqlite.RowChange) {
 }
 
 // keepsValue reports whether the column at index held number before change.
-func keepsValue(change *sqlite.RowChange, index int, number query.Value) bool {
+func keepsValue(change *rowchange.Change, index int, number query.Value) bool {
 	if change.Operation != sqlite.ActionUpdate {
 		return false
 	}
-	old := change.GetOldValue(index)
+	old := change.GetValue(rowchange.Old, index)
 	return old.Kind() == number.Kind() && string(types.FormatValue(old)) == string(types.FormatValue(number))
 }
 
@@ -67,10 +68,7 @@ func (s *Session) loadRangeTypes(writes []tableWrite, skipsUntypedTables bool) (
 // startRangeCheck precedes each statement, whose text is sql.
 func (s *Session) startRangeCheck(statement *preparedStatement, sql string) (err error) {
 	if statement.rangeTypes == nil && strings.HasPrefix(sql, translate.ChecksRangesMarker) {
-		if !s.ranges.isInstalled {
-			s.AddRowObserver(s.ranges.observeRow)
-			s.ranges.isInstalled = true
-		}
+		s.Changes.Subscribe(&s.ranges)
 		statement.rangeTypes, err = s.loadRangeTypes(statement.writes, strings.HasPrefix(sql, translate.ChecksTypedRangesMarker))
 	}
 	s.ranges.typesByTable, s.ranges.failure = statement.rangeTypes, nil

@@ -3,7 +3,7 @@ package session
 import "quorate/internal/sql/syntax"
 
 // executeAndRecordRename is executeOrSubstitute. It adds a table that statement has renamed to
-// Session.DroppedSchemaRowids, because RowMoves selects tables by name.
+// Session.DroppedSchemaRowids, because rowchange.Moves selects tables by name.
 func (r *scriptRun) executeAndRecordRename(statement *preparedStatement, sql string) error {
 	if statement.alteredTable == "" {
 		return r.executeOrSubstitute(statement, sql)

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"quorate/internal/query"
+	"quorate/internal/sql/rowchange"
 	"quorate/internal/sql/rowid"
 	"quorate/internal/sql/sqlite"
 	"quorate/internal/sql/syntax"
@@ -49,14 +50,14 @@ type retiredKeys struct {
 	// removedKeys has the highest key that the running statement has removed from each of observedTables.
 	observedTables []string
 	removedKeys    []int64
-	isObserving    bool
 }
 
-func (k *retiredKeys) observeRow(change *sqlite.RowChange) {
+// RecordChange implements rowchange.Consumer.
+func (k *retiredKeys) RecordChange(change *rowchange.Change) {
 	if change.Operation == sqlite.ActionInsert || change.Operation == sqlite.ActionUpdate && change.OldRowid == change.NewRowid {
 		return
 	}
-	if index := slices.Index(k.observedTables, change.Table); index >= 0 {
+	if index := slices.Index(k.observedTables, change.Table.Name); index >= 0 {
 		k.removedKeys[index] = max(k.removedKeys[index], change.OldRowid)
 	}
 }
@@ -65,7 +66,7 @@ func (k *retiredKeys) forgetSchema() {
 	for _, statement := range k.queries {
 		statement.Close()
 	}
-	*k = retiredKeys{isObserving: k.isObserving}
+	*k = retiredKeys{}
 }
 
 // raiseCandidate returns the least rowid from candidate on that table has not retired.
@@ -208,13 +209,12 @@ func (s *Session) prepareKeys(statement *preparedStatement, sql string) (highest
 	return s.readHighestKeys(use.retiringTables)
 }
 
-// observeRemovedKeys adds its observer only on demand, because that makes DELETE without WHERE visit each row.
+// observeRemovedKeys subscribes only on demand, because that makes DELETE without WHERE visit each row.
 func (s *Session) observeRemovedKeys(tables []string) {
 	k := &s.retired
 	k.observedTables, k.removedKeys = tables, append(k.removedKeys[:0], make([]int64, len(tables))...)
-	if len(tables) > 0 && !k.isObserving {
-		s.AddRowObserver(k.observeRow)
-		k.isObserving = true
+	if len(tables) > 0 {
+		s.Changes.Subscribe(k)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"quorate/internal/query"
+	"quorate/internal/sql/rowchange"
 	"quorate/internal/sql/rowid"
 	"quorate/internal/sql/rowlock"
 	"quorate/internal/sql/sqlite"
@@ -64,22 +65,23 @@ func hashKeyValue(key rowlock.Key, value query.Value) rowlock.Key {
 
 func hashTableName(table string) rowlock.Key { return rowlock.Key(xxh3.HashString(table)) }
 
-// recordChangedRow ignores an inserted row, which no other transaction can have locked, and the internal
-// rows that unrelated writes share.
-func (s *Session) recordChangedRow(change *sqlite.RowChange) {
-	if shadow, isShadow := s.shadowTables[change.Table]; isShadow {
+// lockKeyRecorder fills Session.ChangedRows and Session.statementRows. A rollback to a savepoint removes no key.
+type lockKeyRecorder struct{ session *Session }
+
+// RecordChange implements rowchange.Consumer. It ignores an inserted row, which no other transaction can have
+// locked, and the internal rows that unrelated writes share.
+func (l lockKeyRecorder) RecordChange(change *rowchange.Change) {
+	s := l.session
+	if shadow, isShadow := s.shadowTables[change.Table.Name]; isShadow {
 		s.recordChangedVirtualRow(shadow, change)
 		return
 	}
-	if change.Operation == sqlite.ActionInsert || change.Table == rowid.SequenceTable {
+	if change.Operation == sqlite.ActionInsert || change.Table.Name == rowid.SequenceTable {
 		return
 	}
-	key, columns := hashTableName(change.Table), change.GetKeyColumns()
-	if columns == nil {
-		key = hashKeyValue(key, query.NewInteger(change.OldRowid))
-	}
-	for _, column := range columns {
-		key = hashKeyValue(key, change.GetOldValue(column.Index))
+	key := rowlock.Key(change.Table.NameHash)
+	for index := range change.CountKeyValues() {
+		key = hashKeyValue(key, change.GetKeyValue(rowchange.Old, index))
 	}
 	s.ChangedRows.AddKey(key)
 	if s.Locker == nil {

@@ -56,8 +56,6 @@ type scriptRun struct {
 	deliveryError   error
 	// undoesFailure asks for statementSavepoint, and hasSavepoint says that it is open.
 	undoesFailure, hasSavepoint bool
-	// savedMoveLength is the length of RowMoves.encoded at that savepoint.
-	savedMoveLength int
 }
 
 func (r *scriptRun) runStatements() (failure error) {
@@ -90,8 +88,7 @@ func (r *scriptRun) runStatements() (failure error) {
 			s.forgetSchema()
 		}
 		if err == nil && statement.traits&traitSavepoint != 0 {
-			s.Moves.applySavepointCommand(statement.savepoint)
-			s.transaction.rebuilds.applySavepointCommand(statement.savepoint)
+			s.recordSavepointCommand(statement.savepoint)
 		}
 		if err == nil && statement.traits&traitRollsBackToSavepoint != 0 {
 			err = s.discardUndoneState()
@@ -121,7 +118,7 @@ func (r *scriptRun) runStatement(statement *preparedStatement, sql string) error
 	if err := r.lockSelectedRows(statement, sql); err != nil || r.deliveryError != nil {
 		return err
 	}
-	clear(s.Moves.deletedRowids)
+	s.Moves.StartStatement()
 	s.lastRunTraits |= statement.traits
 	s.transaction.traits |= statement.traits
 	s.transaction.unusedPragma = statement.scopedPragma

@@ -7,6 +7,7 @@ import (
 
 	"quorate/internal/platform/memory"
 	"quorate/internal/query"
+	"quorate/internal/sql/rowchange"
 	"quorate/internal/sql/rowlock"
 	"quorate/internal/sql/sqlite"
 	"quorate/internal/sql/translate"
@@ -88,7 +89,9 @@ type Session struct {
 	// ChangedRows holds the rows that were updated or deleted since Begin.
 	ChangedRows rowlock.ChangeSet
 	// Moves holds the moves since Begin, before which the caller may set Moves.Tables.
-	Moves RowMoves
+	Moves rowchange.Moves
+	// Changes distributes the row changes. Its savepoints follow those of the transaction.
+	Changes *rowchange.Recorder
 	// Substitute, if set, is offered each statement that changes the schema.
 	Substitute Substitute
 
@@ -103,7 +106,7 @@ type Session struct {
 	lastRunTraits Traits
 	// statementRows holds the rows that the running statement must lock.
 	statementRows []rowlock.Key
-	// statementRowDepth is the sqlite.RowChange.GetDepth of statementRows, if a write has added any.
+	// statementRowDepth is the rowchange.Change.GetDepth of statementRows, if a write has added any.
 	statementRowDepth int
 	lastRtreeDeletion rtreeDeletion
 	// shadowTables is nil until loadShadowTables.
@@ -164,7 +167,7 @@ func Open(config Config) (*Session, error) {
 	if s.choosesRowids = config.ChooseRowid != nil; s.choosesRowids {
 		chooseRowid = func(table string, candidate int64) int64 {
 			chosen := config.ChooseRowid(table, s.retired.raiseCandidate(table, candidate), s.host.loggedRowids.ReadRowid(table))
-			s.Moves.observeGeneratedRowid(table, chosen)
+			s.Moves.RecordGeneratedRowid(table, chosen)
 			return chosen
 		}
 	}
@@ -179,6 +182,7 @@ func Open(config Config) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.Changes = rowchange.NewRecorder(s.Conn)
 	if err := s.configure(); err != nil {
 		s.Close()
 		return nil, fmt.Errorf("configure a SQLite connection: %w", err)
@@ -187,8 +191,8 @@ func Open(config Config) (*Session, error) {
 		s.RetainPages()
 	}
 	if s.recordsChangedRows = config.RecordsChangedRows; s.recordsChangedRows {
-		s.AddRowObserver(s.recordChangedRow)
-		s.AddRowObserver(s.Moves.observeRow)
+		s.Changes.Subscribe(lockKeyRecorder{s})
+		s.Changes.Subscribe(&s.Moves)
 	}
 	s.host.poll, s.checkPageUse = config.Poll, config.CheckPageUse
 	s.catalog.Schema = translate.SchemaReader{ForEachRow: s.forEachSchemaRow, DescribeColumns: s.describeColumns, GetIndex: s.getDefinitionIndex}
@@ -284,7 +288,7 @@ func (s *Session) forgetSchema() {
 	s.catalog.Clear()
 	s.SetSchemaVersion(0)
 	s.retired.forgetSchema()
-	s.ForgetKeyColumns()
+	s.Changes.ForgetSchema()
 	s.shadowTables = nil
 }
 
@@ -297,7 +301,8 @@ func (s *Session) Begin() error {
 	}
 	s.retired.isLoaded = false
 	s.ClearChangedRows()
-	s.transaction, s.Moves = transactionState{}, RowMoves{Tables: s.Moves.Tables}
+	s.Changes.Reset()
+	s.transaction = transactionState{}
 	return s.executeControl(s.begin)
 }
 

@@ -2,6 +2,7 @@ package session
 
 import (
 	"quorate/internal/query"
+	"quorate/internal/sql/rowchange"
 	"quorate/internal/sql/rowlock"
 	"quorate/internal/sql/sqlite"
 	"quorate/internal/sql/syntax"
@@ -19,7 +20,7 @@ type rtreeDeletion struct {
 
 // recordChangedVirtualRow follows change in shadow. Some shadow tables have one row for each row of their virtual table.
 // An R-Tree runs DELETE for a changed row, and REPLACE for a neighbor that only moves to another node.
-func (s *Session) recordChangedVirtualRow(shadow shadowTable, change *sqlite.RowChange) {
+func (s *Session) recordChangedVirtualRow(shadow shadowTable, change *rowchange.Change) {
 	getKey := func(rowid int64) rowlock.Key {
 		return hashKeyValue(hashTableName(shadow.virtualTable), query.NewInteger(rowid))
 	}

@@ -5,6 +5,22 @@ package session
 // innermost one, so a client may use the same name.
 const statementSavepoint = "quorate_statement"
 
+// savepointCommand holds the arguments of sqlite.ActionSavepoint. operation is BEGIN, RELEASE or ROLLBACK.
+type savepointCommand struct{ operation, name string }
+
+// recordSavepointCommand follows the success of a client's command.
+func (s *Session) recordSavepointCommand(command savepointCommand) {
+	s.transaction.rebuilds.applySavepointCommand(command)
+	switch command.operation {
+	case "BEGIN":
+		s.Changes.SetSavepoint(command.name)
+	case "RELEASE":
+		s.Changes.ReleaseSavepoint(command.name)
+	default:
+		s.Changes.RollBackTo(command.name)
+	}
+}
+
 // adjustSavepoint precedes statement. A client's own savepoint command keeps the changes so far.
 func (r *scriptRun) adjustSavepoint(statement *preparedStatement) error {
 	if statement.traits&traitSavepoint != 0 {
@@ -17,7 +33,9 @@ func (r *scriptRun) adjustSavepoint(statement *preparedStatement) error {
 		return nil
 	}
 	err := r.session.executeKeepingCounters("SAVEPOINT " + statementSavepoint)
-	r.hasSavepoint, r.savedMoveLength = err == nil, len(r.session.Moves.encoded)
+	if r.hasSavepoint = err == nil; r.hasSavepoint {
+		r.session.Changes.SetSavepoint(statementSavepoint)
+	}
 	return err
 }
 
@@ -28,8 +46,9 @@ func (r *scriptRun) endSavepoint(hasFailed bool) error {
 		return nil
 	}
 	r.hasSavepoint = false
+	defer s.Changes.ReleaseSavepoint(statementSavepoint)
 	if hasFailed {
-		s.Moves.encoded = s.Moves.encoded[:r.savedMoveLength]
+		s.Changes.RollBackTo(statementSavepoint)
 		if err := s.prepareRollbackToSavepoint(); err != nil {
 			return err
 		}

@@ -3,7 +3,6 @@ package sqlite
 import (
 	"encoding/binary"
 	"math"
-	"strings"
 
 	wasm "github.com/ncruces/go-sqlite3-wasm/v6"
 
@@ -79,7 +78,7 @@ func (i *imports) Xgo_authorizer(_, action, first, second, database, _ int32) in
 		return int32(Deny)
 	}
 	if observe := i.observers.observeAction; observe != nil {
-		observe(Action(action), strings.Clone(i.memory.aliasString(first)), strings.Clone(argument))
+		observe(Action(action), i.memory.aliasString(first), argument)
 	}
 	return int32(i.config.Host.Authorize(Action(action), i.memory.aliasString(first), argument, i.memory.aliasString(database)))
 }

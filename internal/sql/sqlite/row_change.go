@@ -16,7 +16,7 @@ type RowChange struct {
 
 // rowObservers is the state of SQLite's pre-update and update hooks.
 type rowObservers struct {
-	functions     []func(*RowChange)
+	observeRow    func(*RowChange)
 	change        RowChange
 	observeAction func(action Action, first, second string)
 
@@ -26,14 +26,14 @@ type rowObservers struct {
 	generatedTable []byte
 }
 
-// AddRowObserver calls observe before each change of a row, except in SQLite's own tables. It must
+// SetRowObserver calls observe before each change of a row, except in SQLite's own tables. It must
 // precede the compilation of the statements: only then does DELETE without WHERE visit each row.
-func (c *Conn) AddRowObserver(observe func(*RowChange)) {
-	c.observers.functions = append(c.observers.functions, observe)
+func (c *Conn) SetRowObserver(observe func(*RowChange)) {
+	c.observers.observeRow = observe
 	c.module.Xsqlite3_preupdate_hook_go(c.handle, 1)
 }
 
-// SetActionObserver passes the arguments of each call of Host.Authorize to observe.
+// SetActionObserver passes the arguments of each call of Host.Authorize to observe, which must not retain them.
 func (c *Conn) SetActionObserver(observe func(action Action, first, second string)) {
 	c.observers.observeAction = observe
 }
@@ -42,9 +42,7 @@ func (i *imports) Xgo_preupdate_hook(_, _, operation, _, table int32, oldRowid, 
 	i.revocation.suspend()
 	change := &i.observers.change
 	*change = RowChange{Operation: Action(operation), Table: i.memory.aliasString(table), OldRowid: oldRowid, NewRowid: newRowid, conn: i.Conn}
-	for _, observe := range i.observers.functions {
-		observe(change)
-	}
+	i.observers.observeRow(change)
 	if change.Operation == ActionUpdate && newRowid != oldRowid && i.observers.observeExplicitRowid != nil {
 		i.observers.observeExplicitRowid(change.Table, newRowid)
 	}

@@ -2,15 +2,15 @@ package writer
 
 import (
 	"quorate/internal/sql/database"
-	"quorate/internal/sql/session"
+	"quorate/internal/sql/rowchange"
 )
 
 // MoveTracker keeps the job records consistent with the changes of rows' keys.
 type MoveTracker interface {
-	// ListTables returns the value for session.RowMoves.Tables.
+	// ListTables returns the value for rowchange.Moves.Tables.
 	ListTables(records database.Records) []string
 	// ApplyMoves is the JobUpdate that must commit together with moves. Its error refuses the transaction.
-	ApplyMoves(head *Head, records database.Records, moves *session.RowMoves) (database.Records, error)
+	ApplyMoves(head *Head, records database.Records, moves *rowchange.Moves) (database.Records, error)
 }
 
 // SetMoveTracker must precede Start.

@@ -76,10 +76,8 @@ func (e *executor) openSession() (err error) {
 	}
 	e.Statistics.OpenedSessionCount.Add(1)
 	e.session.ObserveExplicitRowids(e.recordExplicitRowids)
-	if e.observer.isActive() {
-		e.session.AddRowObserver(e.observer.observeRow)
-		e.session.SetActionObserver(e.observer.observeAction)
-	}
+	e.session.Changes.Subscribe(&e.observer)
+	e.session.SetActionObserver(e.observer.observeAction)
 	objectCount, err := e.session.QueryInteger(countUngroupableObjectsSQL)
 	if err != nil {
 		return err

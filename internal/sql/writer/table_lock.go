@@ -64,12 +64,14 @@ func NewTableLock(tables map[string]bool, replaced *TableLock) *TableLock {
 
 // AddTableLock puts lock into effect.
 func (h *Head) AddTableLock(lock *TableLock) {
-	h.executor.changeObserver(func(o *rowObserver) { o.locks = append(o.locks, lock) })
+	o := &h.executor.observer
+	o.locks = append(o.locks, lock)
 }
 
 // RemoveTableLock lets the writes that wait for lock run after the step.
 func (h *Head) RemoveTableLock(lock *TableLock) {
-	h.executor.changeObserver(func(o *rowObserver) { o.locks = removeElement(o.locks, lock) })
+	o := &h.executor.observer
+	o.locks = removeElement(o.locks, lock)
 	h.executor.resumeBlockedWrites()
 }
 
