@@ -13,16 +13,16 @@ import (
 )
 
 func TestFirstUpgradedLeaderRefusesAnEmptyMountPoint(t *testing.T) {
-	share, mountPoint := t.TempDir(), filepath.Join(t.TempDir(), "archive")
+	mountPoint := filepath.Join(t.TempDir(), "archive")
 	require.NoError(t, os.Mkdir(mountPoint, 0o700))
-	directory := share
 	f := fixture{clustertest.Start(t, localcluster.Options{
-		BinaryPath: buildRelease(t, "0.5.0"), NodeCount: 3,
-		ChooseEnvironment: func(string) []string { return []string{"QUORATE_ARCHIVE_URL=file://" + directory} },
+		BinaryPath: buildRelease(t, "0.5.0"), NodeCount: 3, ServeArguments: []string{"--archive-url=file://" + mountPoint},
 	}), t, clustertest.NewContext(t)}
 	load, node := f.startInsertLoad(), f.Nodes()[0]
 	before := f.waitForArchivedWrites(load, node)
-	directory = mountPoint
+	share := mountPoint + ".unmounted"
+	require.NoError(t, os.Rename(mountPoint, share))
+	require.NoError(t, os.MkdirAll(mountPoint, 0o700))
 	f.upgradeAndTransferLeadership(node)
 	_, err := node.WaitForStatus(f.ctx, func(status api.Status) bool {
 		return strings.Contains(status.Archive.Error, "no longer holds any history")

@@ -53,6 +53,19 @@ func (l *insertLoad) stopWrites() error {
 	return l.group.Wait()
 }
 
+const countNumbers = "SELECT count(*) || ' ' || count(DISTINCT number) FROM numbers"
+
+// expectEveryAcknowledgedNumber stops load, and returns the result of countNumbers.
+func (f fixture) expectEveryAcknowledgedNumber(load *insertLoad) (expectedCounts string) {
+	f.t.Helper()
+	require.NoError(f.t, load.stopWrites())
+	expectedCounts = fmt.Sprint(load.acknowledgedCount.Load(), load.acknowledgedCount.Load())
+	result, err := f.newClient().Query(f.ctx, countNumbers)
+	require.NoError(f.t, err)
+	f.expectEqual(fmt.Sprint(result.Rows[0][0]), expectedCounts)
+	return expectedCounts
+}
+
 // waitForArchivedWrites returns once further writes were acknowledged, and node reports them as archived.
 func (f fixture) waitForArchivedWrites(load *insertLoad, node *localcluster.Node) api.Archive {
 	f.t.Helper()
@@ -108,11 +121,7 @@ func TestLoadedArchivingClusterUpgradesOneNodeAtATime(t *testing.T) {
 	require.NoError(t, load.stopWrites())
 	f.expectEqual(f.waitForArchivedWrites(load, nodes[0]).Error, "")
 
-	const countNumbers = "SELECT count(*) || ' ' || count(DISTINCT number) FROM numbers"
-	expectedCounts := fmt.Sprint(load.acknowledgedCount.Load(), load.acknowledgedCount.Load())
-	result, err := f.newClient().Query(f.ctx, countNumbers)
-	require.NoError(t, err)
-	f.expectEqual(fmt.Sprint(result.Rows[0][0]), expectedCounts)
+	expectedCounts := f.expectEveryAcknowledgedNumber(load)
 	f.expectConsistency()
 	f.KillNodes()
 	runCommand(t, clustertest.BuildBinary(t), "archive", "verify", archiveFlag)
