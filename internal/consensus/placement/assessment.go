@@ -59,6 +59,9 @@ type Member struct {
 	HasCapacity bool
 	// ClientShare is the weight that load balancers should give the member. At 0 it sheds its clients.
 	ClientShare float64
+
+	// suspicion is the evidence against the member before this assessment.
+	suspicion time.Duration
 }
 
 // Assessment is one process's comparison of the members. It is immutable once published.
@@ -130,10 +133,11 @@ func (a *Assessment) computeQuorumTime(member *Member, quorumSize int, ownTime t
 }
 
 // attributeJitter compares the links of member with the links between the other voters. One faulty host
-// raises a share of every other member's links too, which the difference cancels.
+// raises a share of every other member's links too, which the difference cancels. A few losses can all
+// hit one link, so a link counts only against the end that was not less suspect before.
 func (a *Assessment) attributeJitter(member *Member) time.Duration {
 	var own, others []float64
-	voters := a.listVoters(member)
+	voters := slices.DeleteFunc(a.listVoters(member), func(voter *Member) bool { return voter.suspicion > member.suspicion })
 	for offset, voter := range voters {
 		if link, found := combineLink(member, voter); found {
 			own = append(own, computeSquare(link.Jitter))

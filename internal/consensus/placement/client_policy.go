@@ -38,6 +38,13 @@ func (s *clientState) observe(now time.Duration, member *Member) {
 	}
 }
 
+func (s *clientState) getSuspicion() time.Duration {
+	if s.isShedding {
+		return confirmationTime + Interval
+	}
+	return s.slowness.excess
+}
+
 // isHolding reports whether a member that sheds its clients has yet to prove that it is healthy.
 func (s *clientState) isHolding(now time.Duration) bool {
 	return s.isShedding && now-s.slowAt < minHoldTime<<min(s.shedCount-1, maxHoldShift)

@@ -67,7 +67,7 @@ func (p *leaderPolicy) describeHandovers(now time.Duration, report *Report) {
 		p.handoverCount = 0
 	}
 	if p.handoverCount > 0 {
-		report.HandoverAge = max(age, time.Millisecond)
+		report.HandoverCount, report.HandoverAge = uint64(p.handoverCount), age
 		report.IsSuspended = age < minSuspension<<min(p.handoverCount-1, maxBackoffShift)
 	}
 }
@@ -135,19 +135,17 @@ func hasFasterDisk(a *Assessment, candidate *Member) bool {
 	return isClearlyWorse(candidate.LeaderDelay+savedWait, candidate.LeaderDelay)
 }
 
-// confirmSlowness waits four times as long for each recent predecessor if their handovers did not help.
+// confirmSlowness waits four times as long for each recent handover in the cluster, if the last did not help.
 func (p *leaderPolicy) confirmSlowness(isSlow bool, followers []*Member) bool {
-	predecessorCount, isAfterHandover := 0, false
+	handoverCount, isAfterHandover := p.handoverCount, false
 	for _, follower := range followers {
-		if follower.HandoverAge > 0 {
-			predecessorCount++
-			isAfterHandover = isAfterHandover || follower.HandoverAge < sharedCauseTime
-		}
+		handoverCount += int(follower.HandoverCount)
+		isAfterHandover = isAfterHandover || follower.HandoverCount > 0 && follower.HandoverAge < sharedCauseTime
 	}
 	term, limit := &p.term, confirmationTime
 	term.isCauseShared = term.isCauseShared || isSlow && isAfterHandover && term.slowness.excess+Interval >= confirmationTime
 	if term.isCauseShared {
-		limit <<= min(2*predecessorCount, maxBackoffShift)
+		limit <<= min(2*handoverCount, maxBackoffShift)
 	}
 	return term.slowness.observe(isSlow, limit)
 }

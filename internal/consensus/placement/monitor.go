@@ -171,7 +171,7 @@ func (m *Monitor) collectReports(now time.Duration, state *raft.State, own *Repo
 	for _, row := range state.LatestView.Members {
 		member := Member{
 			NodeID: row.NodeID, Incarnation: row.Incarnation, PeerAddress: row.Addresses.Peer, IsVoter: row.Role == membership.RoleVoter,
-			IsLeader: state.Leader != nil && state.Leader.Incarnation() == row.Incarnation,
+			IsLeader: state.Leader != nil && state.Leader.Incarnation() == row.Incarnation, suspicion: m.clients[row.Incarnation].getSuspicion(),
 		}
 		switch known := m.peers[row.Incarnation]; {
 		case known == nil:

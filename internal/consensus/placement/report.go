@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"quorate/internal/consensus/membership"
@@ -34,11 +35,12 @@ type Report struct {
 	Conditions
 	// SyncTime is the mean time of a write to the log, and ApplyLag the mean of raft.Core.GetApplyLag.
 	SyncTime, ApplyLag time.Duration
-	// HandoverAge is the time since the sender last gave up the leadership for being slow, or 0 after
-	// handoverMemory. IsSuspended says that it should not lead again yet.
-	HandoverAge time.Duration
-	IsSuspended bool
-	Links       []Link
+	// HandoverCount is how often the sender has recently given up the leadership for being slow, and
+	// HandoverAge the time since the last. IsSuspended says that it should not lead again yet.
+	HandoverCount uint64
+	HandoverAge   time.Duration
+	IsSuspended   bool
+	Links         []Link
 	// Only a leader sets the verdicts: the order in which the voters campaign, and those that shed their clients.
 	Successors, Shedding []membership.Incarnation
 }
@@ -59,12 +61,19 @@ func (r *Report) listDurations() []*time.Duration {
 	}
 }
 
+func (r *Report) listCounts() []*uint64 {
+	return []*uint64{&r.UtilizationPercent, &r.ProcessorCount, &r.HandoverCount}
+}
+
 func (r *Report) listFlags() []*bool {
 	return []*bool{&r.CannotLead, &r.IsInPreferredZone, &r.HasRunningJob, &r.IsSuspended}
 }
 
 func encodeReport(report *Report) []byte {
-	buffer := codec.AppendUint(codec.AppendUint(make([]byte, 0, 256), report.UtilizationPercent), report.ProcessorCount)
+	buffer := make([]byte, 0, 256)
+	for _, count := range report.listCounts() {
+		buffer = codec.AppendUint(buffer, *count)
+	}
 	for _, duration := range report.listDurations() {
 		buffer = appendDuration(buffer, *duration)
 	}
@@ -80,7 +89,9 @@ func encodeReport(report *Report) []byte {
 
 func decodeReport(data []byte) (*Report, error) {
 	reader, report := codec.NewReader(data), &Report{}
-	report.UtilizationPercent, report.ProcessorCount = reader.ReadUint(), reader.ReadUint()
+	for _, count := range report.listCounts() {
+		*count = min(reader.ReadUint(), math.MaxUint16)
+	}
 	for _, duration := range report.listDurations() {
 		*duration = readDuration(&reader)
 	}
