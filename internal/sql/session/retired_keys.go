@@ -163,7 +163,7 @@ func (s *Session) analyzeKeyUse(writes []tableWrite, sql string) (keyUse, error)
 			return keyUse{}, err
 		}
 		use.generatesKeys = use.generatesKeys || key != "" && write.action == sqlite.ActionInsert
-		if key == "" || !isTyped && !strings.Contains(sql, translate.RetiresKeysMarker) {
+		if key == "" || !isTyped && !strings.Contains(getMarkers(sql), translate.RetiresKeysMarker) {
 			continue
 		}
 		if write.action != sqlite.ActionDelete && !slices.Contains(use.observedTables, write.table) {

@@ -10,7 +10,7 @@ import (
 
 // executeRowChange is executeStatement. After a marker of package translate, changes() becomes the number of selected rows.
 func (r *scriptRun) executeRowChange(statement *preparedStatement, sql string) (err error) {
-	comments := sql[:max(0, syntax.FindStatementStart(sql))]
+	comments := getMarkers(sql)
 	var rowCount int64
 	var isCounted bool
 	if _, suffix, found := strings.Cut(comments, translate.RowCountPrefix); found {

@@ -19,6 +19,7 @@ func (s *Session) Translate(source *query.Statement) (query.Statement, error) {
 	}
 	defer statement.release()
 	if err := s.analyzeTyping(statement, source.SQL); err != nil || statement.typing.statement == nil {
+		result.SQL = removeMarkers(source.SQL)
 		return result, err
 	}
 	variant, values, err := s.selectVariant(statement, &binder{source: source}, nil)

@@ -96,7 +96,7 @@ func (r *scriptRun) runWithTypes(statement *preparedStatement, sql string) (err 
 		return err
 	}
 	if statement.typing.statement == nil {
-		return r.runStatement(statement, sql)
+		return r.runStatement(statement, removeMarkers(sql))
 	}
 	variant, values, err := s.selectVariant(statement, &r.binder, s.typedSource.Parameters[:0])
 	defer clear(values)
