@@ -65,6 +65,9 @@ type Request struct {
 	// HandleRow, if set, receives each row as it arrives, and Result.Rows stays empty. The request
 	// is not retried after the first row. An error from HandleRow ends the request.
 	HandleRow func(statementIndex int, columns []string, row []any) error
+	// HandleTypes, if set, precedes a statement's first call of HandleRow. types is Result.Types, but has ""
+	// for an expression whose first value is NULL.
+	HandleTypes func(types []string)
 }
 
 // NoTimeout is the value of Request.BlockingTimeout that removes the limit.

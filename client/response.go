@@ -56,9 +56,12 @@ func (d *responseDecoder) decodeResult() error {
 		switch string(key) {
 		case "columns":
 			result.Columns, err = decodeArray(d.Decoder, nil, d.Str)
-		case "types":
+		case "types", "known_types":
 			result.Types, err = decodeArray(d.Decoder, nil, d.Str)
 		case "values":
+			if d.request.HandleTypes != nil {
+				d.request.HandleTypes(result.Types)
+			}
 			err = d.Arr(func(*jx.Decoder) error { return d.decodeRow(&result) })
 		case "rows_affected":
 			result.RowsAffected, err = d.Int64()

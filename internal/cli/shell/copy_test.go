@@ -43,7 +43,7 @@ func TestCopyKeepsEveryValueAndSkipsGeneratedColumns(t *testing.T) {
 	database, command := newMemoryDatabase(t, schema), `.copy "`+path+`" "old invoices"`
 	database.expectOutput(t, command+` WHERE "value" IS NOT 'omitted  "row"'`+"\n"+
 		`SELECT doubled, typeof(value) AS class, iif(typeof(value) = 'text', hex(value), value) AS value FROM "old invoices"`,
-		"doubled,class,value\n2,text,61000D0A62\n4,text,F6\n6,blob,x''\n8,text,\"\"\n10,null,\n12,real,0.30000000000000004\n14,real,2.0\n")
+		"doubled,class,value\n2,text,61000D0A62\n4,text,F6\n6,blob,\\x\n8,text,\"\"\n10,null,\n12,real,0.30000000000000004\n14,real,2.0\n")
 	database.expectError(t, command, "UNIQUE")
 	database.expectError(t, command+" id = 8", "expected FILE TABLE")
 	database.expectError(t, command+` WHERE "misspelled" <> 1`, "no such column")

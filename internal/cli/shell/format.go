@@ -48,6 +48,21 @@ type resultPrinter struct {
 	statementIndex int
 	rowCount       int
 	statements     []inputItem
+	// instantIndexes lists the timestamptz columns of the current result, if the format gives them an offset.
+	instantIndexes []int
+}
+
+// isExchangeFormat reports whether programs and other databases read the format, so that each value must have
+// a form that PostgreSQL's COPY reads correctly.
+func isExchangeFormat(name string) bool { return name == "csv" || name == "csv-raw" }
+
+func (p *resultPrinter) setTypes(typeNames []string) {
+	p.instantIndexes = nil
+	for index, typeName := range typeNames {
+		if isExchangeFormat(p.format) && isInstantType(typeName) {
+			p.instantIndexes = append(p.instantIndexes, index)
+		}
+	}
 }
 
 func (p *resultPrinter) printRow(statementIndex int, columns []string, row []any) error {
@@ -64,6 +79,9 @@ func (p *resultPrinter) printRow(statementIndex int, columns []string, row []any
 			}
 		}
 		p.beginResult(statementIndex, columns)
+	}
+	if isExchangeFormat(p.format) {
+		convertForExchange(row, p.instantIndexes)
 	}
 	p.formatter.writeRow(row)
 	p.rowCount++

@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+
+	"quorate/internal/sql/timestamp"
+	"quorate/internal/sql/types"
 )
 
 // csvSpecialCharacters are those for which a field is quoted.
@@ -65,3 +68,23 @@ func (f csvFormatter) writeFields(fields []string) { fmt.Fprintln(f.output, stri
 func (f csvFormatter) writeRow(row []any) { f.writeFields(formatValues(row, "", f.quoteText)) }
 
 func (csvFormatter) finish() {}
+
+// isInstantType omits DATETIME, which holds local times in many SQLite databases.
+func isInstantType(typeName string) bool {
+	return types.ParseDeclared(typeName).Kind == types.Timestamptz && !strings.HasPrefix(typeName, "datetime")
+}
+
+// convertForExchange gives each blob of row the hexadecimal form of bytea, and each time at instantIndexes the offset of UTC.
+func convertForExchange(row []any, instantIndexes []int) {
+	for index, value := range row {
+		if blob, isBlob := value.([]byte); isBlob {
+			row[index] = fmt.Sprintf(`\x%x`, blob)
+		}
+	}
+	for _, index := range instantIndexes {
+		text, _ := row[index].(string)
+		if instant, isTime := timestamp.Parse(text); isTime {
+			row[index] = instant.Format("2006-01-02 15:04:05.999999999-07:00")
+		}
+	}
+}

@@ -30,7 +30,7 @@ func TestImportReadsTheFormsThatSpreadsheetsSave(t *testing.T) {
 func TestImportReadsRawCSVOutput(t *testing.T) {
 	const content = `id,"city, ""zone""",code,price,since,active,scan
 9223372036854775807,"=a
-'); DROP TABLE rates; --","",-0.1,2027-01-08,1,x'00ff'
+'); DROP TABLE rates; --","",-0.1,2027-01-08,1,\x00ff
 ,,x,,,,
 ,"",x,,,,
 ` + ",\"a\r\nb\"\"\nc\",\"\r\n\",,,,\n"
@@ -102,7 +102,8 @@ func TestImportStoresTypedValuesInTheirCanonicalForm(t *testing.T) {
 		{"UUID", "A0EEBC999C0B4EF8BB6D6BB9BD380A11", "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11", ""},
 		{"JSONB", "[ 1 ]", "[1]", ""},
 		{"JSON", "{", "", "does not fit"},
-		{"BYTEA", `\xcafe`, "x'cafe'", ""},
+		{"BYTEA", `\xcafe`, `\xcafe`, ""},
+		{"BYTEA", "x'cafe'", `\xcafe`, ""},
 		{"BOOLEAN", "Yes", "1", ""},
 	} {
 		database := newMemoryDatabase(t, "CREATE TABLE t(a "+test.declaredType+")")

@@ -137,7 +137,7 @@ func (s *Shell) locateError(item inputItem, err error) error {
 func (s *Shell) sendStatements(ctx context.Context, statements ...inputItem) error {
 	output := bufio.NewWriter(s.options.Output)
 	printer := resultPrinter{output: output, format: s.options.Format, statements: statements}
-	request := client.Request{Mode: client.ModeRead, HandleRow: printer.printRow}
+	request := client.Request{Mode: client.ModeRead, HandleRow: printer.printRow, HandleTypes: printer.setTypes}
 	for _, statement := range statements {
 		request.Statements = append(request.Statements, client.Statement{SQL: statement.text})
 		if !syntax.IsReadOnly(statement.text) {

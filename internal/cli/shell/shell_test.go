@@ -76,7 +76,7 @@ func TestFormatsKeepValuesExactAndTextInert(t *testing.T) {
 	database := newMemoryDatabase(t, "")
 	for format, expected := range map[string]string{
 		"csv-spreadsheet": "n,n,'@null,e,b,f,t,i\n" + `-9007199254740993,2.0,,"",x'cafe',"'=1;""2""",東` + "\x1b,-9e999\n",
-		"csv-raw":         "n,n,@null,e,b,f,t,i\n" + `-9007199254740993,2.0,,"",x'cafe',"=1;""2""",東` + "\x1b,-9e999\n",
+		"csv-raw":         "n,n,@null,e,b,f,t,i\n" + `-9007199254740993,2.0,,"",\xcafe,"=1;""2""",東` + "\x1b,-9e999\n",
 		"json":            `[{"n":-9007199254740993,"n:2":2.0,"@null":null,"e":"","b":"yv4=","f":"=1;\"2\"","t":"東\u001b","i":-9e999}]` + "\n",
 		"table": "" +
 			"n                 | n   | @null | e | b       | f      | t      | i\n" +

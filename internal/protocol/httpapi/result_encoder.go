@@ -216,6 +216,8 @@ func (e *resultEncoder) appendHeader(hasRows bool) {
 	}
 	if !hasRows || e.unknownTypeCount == 0 {
 		e.appendTypes()
+	} else if e.parameters.exact { // A streaming reader needs the declared types to interpret the rows.
+		e.appendTypeNames("known_types")
 	}
 	if e.parameters.associative {
 		e.buffer = append(appendKey(e.buffer, "rows"), '[')
@@ -237,12 +239,17 @@ func (e *resultEncoder) closeRows() {
 }
 
 func (e *resultEncoder) appendTypes() {
+	e.appendTypeNames("types")
+	e.hasWrittenTypes = true
+}
+
+func (e *resultEncoder) appendTypeNames(key string) {
 	opening, closing := e.getBrackets()
-	buffer := append(appendKey(e.buffer, "types"), opening)
+	buffer := append(appendKey(e.buffer, key), opening)
 	for index, typeName := range e.types {
 		buffer = jsontext.AppendString(e.appendElementPrefix(buffer, index), typeName)
 	}
-	e.buffer, e.hasWrittenTypes = append(buffer, closing), true
+	e.buffer = append(buffer, closing)
 }
 
 // getBrackets returns what encloses one element per column.
