@@ -95,6 +95,14 @@ func GetClass(err error) Class {
 	return ClassOutcomeUnknown
 }
 
+// ConvertError returns the *Error that err wraps, or one of ClassOutcomeUnknown. It returns nil if err is nil.
+func ConvertError(err error) *Error {
+	if failure, found := errors.AsType[*Error](err); found || err == nil {
+		return failure
+	}
+	return NewError(ClassOutcomeUnknown, "%v", err)
+}
+
 // IsRetryable reports whether c describes only one attempt, which the client is expected to repeat.
 func (c Class) IsRetryable() bool {
 	return c == ClassConflict || c == ClassUnavailable || c == ClassOverloaded || c == ClassCanceled

@@ -12,7 +12,19 @@ import (
 func appendPostgresFields(buffer []byte, statement *Statement) []byte {
 	buffer = appendOIDs(codec.AppendString(buffer, statement.Settings.encoded), statement.ParameterTypes)
 	buffer = appendSequenceValues(codec.AppendUint(buffer, statement.SessionID), statement.Sequences)
-	return codec.AppendUint(codec.AppendInt(buffer, statement.TransactionTime), statement.ColumnSignature)
+	buffer = codec.AppendUint(codec.AppendInt(buffer, statement.TransactionTime), statement.ColumnSignature)
+	var bits uint64
+	for index, flag := range listAnalysisFlags(&statement.Analysis) {
+		if *flag {
+			bits |= 1 << index
+		}
+	}
+	return codec.AppendUint(codec.AppendUint(buffer, bits), uint64(statement.Analysis.Verb))
+}
+
+// listAnalysisFlags returns the flags that package scan sets. They travel so that no node classifies the text again.
+func listAnalysisFlags(a *Analysis) [5]*bool {
+	return [...]*bool{&a.IsKnown, &a.MayWrite, &a.InsertsRows, &a.ChangesRows, &a.ChangesSchema}
 }
 
 func readPostgresFields(reader *codec.Reader, statement *Statement) {
@@ -21,6 +33,11 @@ func readPostgresFields(reader *codec.Reader, statement *Statement) {
 	statement.SessionID = reader.ReadUint()
 	statement.Sequences = readSequenceValues(reader)
 	statement.TransactionTime, statement.ColumnSignature = reader.ReadInt(), reader.ReadUint()
+	bits := reader.ReadUint()
+	for index, flag := range listAnalysisFlags(&statement.Analysis) {
+		*flag = bits&(1<<index) != 0
+	}
+	statement.Analysis.Verb = Verb(reader.ReadUint())
 }
 
 func appendOIDs(buffer []byte, oids []uint32) []byte {

@@ -15,7 +15,7 @@ func newPostgresStatement(database string, values map[string]string) Statement {
 	return Statement{
 		SQL: "SELECT $1, lastval()", Parameters: []Value{NewText("7")}, Settings: NewSettings(database, "clerk", values),
 		ParameterTypes: []uint32{20}, SessionID: 1 << 40, Sequences: []SequenceValue{{SequenceOID: 16384, Value: -3}},
-		TransactionTime: 1 << 50, ColumnSignature: ComputeColumnSignature(typedColumns),
+		Analysis: Analysis{IsKnown: true, Verb: VerbSelect, MayWrite: true}, TransactionTime: 1 << 50, ColumnSignature: ComputeColumnSignature(typedColumns),
 	}
 }
 

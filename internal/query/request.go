@@ -44,7 +44,8 @@ type Statement struct {
 	HasCounters bool
 	// LockTimeout, if positive, limits each wait of the statement for a lock. It is no part of the identity.
 	LockTimeout time.Duration
-	// Analysis, if it is known, describes SQL. It is not encoded.
+	// Analysis, if it is known, describes SQL. It is encoded only for a PostgreSQL database, whose sender must
+	// set it from scan.Classify.
 	Analysis Analysis
 	Counters Counters
 

@@ -11,7 +11,11 @@ import (
 	"quorate/internal/platform/timeutil"
 	"quorate/internal/query"
 	"quorate/internal/sql/writer"
+	"quorate/internal/storage/changeset"
 )
+
+var errNeedsRelease060 = query.NewError(query.ClassInvalid,
+	"not executed: PostgreSQL databases need cluster version 6, which begins once every member runs release 0.6.0 or later")
 
 // Execute implements service.Database.
 func (r *Router) Execute(ctx context.Context, request *query.Request, results query.ResultWriter) (index uint64, err error) {
@@ -63,6 +67,9 @@ func ensureIdempotencyKey(request *query.Request) *query.Request {
 func (r *Router) executeLocally(ctx context.Context, request *query.Request, now time.Time) (writer.Result, error) {
 	if err := r.checkRetryIndex(ctx, request.RetrySinceIndex); err != nil {
 		return writer.Result{}, err
+	}
+	if len(request.Statements) > 0 && request.Statements[0].IsPostgres() && r.Machine.GetClusterVersion() < changeset.Format060 {
+		return writer.Result{}, errNeedsRelease060
 	}
 	command := writer.NewCommand(request, now)
 	return r.Machine.Jobs.Execute(ctx, &command)

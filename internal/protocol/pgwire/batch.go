@@ -5,11 +5,10 @@ import (
 	"errors"
 	"time"
 
-	"quorate/internal/platform/codec"
+	"quorate/internal/clientsession"
 	"quorate/internal/protocol/pgwire/plan"
 	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
-	"quorate/internal/sql/syntax"
 )
 
 var (
@@ -60,34 +59,29 @@ func (c *connection) runQueueAsRequest(statementTimeout time.Duration) error {
 		c.discardQueue(0)
 		return err
 	}
-	for attempt := 0; ; attempt++ {
-		err := b.buildRequest(attempt)
-		if err == nil && c.planner.ScannedColumns != nil {
-			c.createFormIndexes(c.planner.ScannedColumns)
-			err = b.buildRequest(attempt)
-		}
-		isSent := err == nil
-		if isSent {
-			if err = b.sendRequest(); attempt < maxCheckedAttempts && b.hasFailedDefinitionCheck() {
-				continue
-			}
-		}
-		if isSent && !query.IsSchemaChanged(err) {
-			c.transaction.hasCheckedKey = b.request.IdempotencyKey != ""
-			return b.finishQueue(err)
-		}
-		shouldRetry, err := c.isCausedByOutdatedSchema(&c.planner, err)
-		switch {
-		case shouldRetry:
-		case !isSent && b.prepareStoredResult():
-			return b.finishQueue(b.sendRequest())
-		case b.index > 0, errors.Is(err, errColumnsChanged): // The client must receive the results of the earlier statements before the error.
-			return c.runQueueInteractively()
-		default:
-			c.discardQueue(0)
-			return err
-		}
+	if c.queue.executions[0].Postgres != nil {
+		return b.runPostgresRequest()
 	}
+	return b.runTranslatedRequest()
+}
+
+// startRequest prepares an empty request for the queue.
+func (b *batch) startRequest() {
+	c := b.connection
+	b.clearRequest()
+	c.session.StartRequest()
+	b.request.Atomic, b.request.StatementTimeout = true, b.statementTimeout
+	if c.queue.hasWrite {
+		b.request.IdempotencyKey = c.session.GetKey()
+		b.request.BlockingTimeout, b.request.Batched = c.queue.settings.BlockingTimeout, c.queue.executions[0].isBatched
+	}
+}
+
+func (b *batch) checkBatched(run *execution) error {
+	if run.isBatched && (len(b.connection.queue.executions) > 1 || run.status != clientsession.StatusIdle) {
+		return errBatchedInTransaction
+	}
+	return nil
 }
 
 func (b *batch) clearRequest() {
@@ -97,72 +91,6 @@ func (b *batch) clearRequest() {
 	b.connection.planner = plan.Planner{}
 }
 
-// buildRequest plans and decodes the queue. On an error, b.index is the failed execution.
-func (b *batch) buildRequest(attempt int) error {
-	c := b.connection
-	b.clearRequest()
-	c.planner, c.counters.current = c.newPlanner(), counterSet{}
-	b.request.Atomic, b.request.StatementTimeout = true, b.statementTimeout
-	if c.queue.hasWrite {
-		b.request.IdempotencyKey = codec.AliasString(c.transaction.idempotencyKey)
-		b.request.BlockingTimeout, b.request.Batched = c.queue.settings.BlockingTimeout, c.queue.executions[0].isBatched
-	}
-	// During a migration, check only the definitions in use. A failed check is a statement error,
-	// which must not become the answer to an idempotency key.
-	if attempt >= maxOptimisticAttempts && b.request.IdempotencyKey == "" && !b.request.Batched {
-		c.planner.Schema = plan.NewPrivateSchema()
-	}
-	for b.index = range c.queue.executions {
-		if err := b.appendStatement(&c.queue.executions[b.index]); err != nil {
-			return err
-		}
-	}
-	if c.planner.UsesSchema {
-		b.request.SchemaVersion = c.planner.Schema.Version
-	}
-	if first := &b.request.Statements[0]; c.planner.DefinitionChecks != "" {
-		first.SQL = c.planner.DefinitionChecks + first.SQL
-		first.Analysis = syntax.Analyze(first.SQL)
-	}
-	return nil
-}
-
-func (b *batch) appendStatement(run *execution) (err error) {
-	c := b.connection
-	if run.isBatched && (len(c.queue.executions) > 1 || run.status != statusIdle) {
-		return errBatchedInTransaction
-	}
-	run.currentPlan, err = run.getPlan(&c.planner)
-	if err != nil {
-		return err
-	}
-	if err := run.checkTimeZone(); err != nil {
-		return err
-	}
-	// The encoder would notice only after the commit. The stored result of a used key has the earlier columns.
-	if c.queue.hasWrite && run.hasOutdatedColumns() && !b.isKeyUsed() {
-		return errColumnsChanged
-	}
-	c.planner.RecordChange(run.currentPlan)
-	c.deferFormIndexes(run.currentPlan.GetIndexedColumns())
-	start := len(b.values)
-	b.values, err = run.appendParameters(b.values, run.currentPlan)
-	if err != nil {
-		return err
-	}
-	translated := run.currentPlan.NewStatement()
-	translated.Parameters, translated.LockTimeout = b.values[start:], run.settings.LockTimeout
-	if b.request.IdempotencyKey != "" {
-		run.setSource(&translated, true)
-	}
-	err = c.counters.addStatement(&translated, &run.currentPlan.Analysis)
-	b.request.Statements = append(b.request.Statements, translated)
-	return err
-}
-
-// isKeyUsed reports whether an earlier transaction may have run under the key of the request.
-func (b *batch) isKeyUsed() bool { return b.connection.checkKeyUnused() != nil }
-
 func (b *batch) sendRequest() error {
 	c := b.connection
 	c.isSchemaFresh = false
@@ -171,7 +99,7 @@ func (b *batch) sendRequest() error {
 		_, err := c.server.node.Execute(c.ctx, &b.request, b)
 		return err
 	}
-	if err := c.server.node.Query(c.ctx, &b.request, b); !errors.Is(err, errPortalClosed) {
+	if err := c.server.node.Query(c.ctx, &b.request, b); !errors.Is(err, clientsession.ErrCursorClosed) {
 		return err
 	}
 	return nil
@@ -180,9 +108,15 @@ func (b *batch) sendRequest() error {
 // finishQueue empties the queue after a request that returned err.
 func (b *batch) finishQueue(err error) error {
 	c := b.connection
+	if b.request.IdempotencyKey != "" {
+		c.session.RecordKeyCheck()
+	}
 	if b.failure == nil && err == nil {
 		if b.index == len(c.queue.executions) {
 			c.queue.clearExecutions()
+			if err := c.session.ApplySettingChanges(); err != nil { // An error would report a rollback.
+				c.appendWarning(query.ConvertError(err).Code, err.Error())
+			}
 			return nil
 		}
 		b.failure = errResultCount
@@ -192,13 +126,13 @@ func (b *batch) finishQueue(err error) error {
 	switch {
 	case b.failure != nil && !isWriteUndecided:
 		if b.isCommitFailure { // COMMIT ends the block even if it fails.
-			c.transaction.status = statusIdle
+			c.session.RestoreStatus(clientsession.StatusIdle)
 		}
 		return b.failure
 	case err != nil:
 		if isWriteUndecided && query.GetClass(err) == query.ClassOutcomeUnknown {
 			// A failed block would accept a ROLLBACK that cannot stop the commit.
-			c.transaction.status = statusIdle
+			c.session.RestoreStatus(clientsession.StatusIdle)
 		}
 		return err
 	default:
@@ -250,7 +184,7 @@ func (b *batch) WriteRow(row []query.Value) error {
 	case !c.encoder.isAtRowLimit():
 		b.failure = c.encoder.WriteRow(row)
 	case !c.queue.hasWrite && b.index == len(c.queue.executions)-1:
-		return cmp.Or(b.EndStatement(query.Outcome{}), errPortalClosed)
+		return cmp.Or(b.EndStatement(query.Outcome{}), clientsession.ErrCursorClosed)
 	}
 	return b.getStopReason()
 }
@@ -258,11 +192,15 @@ func (b *batch) WriteRow(row []query.Value) error {
 // EndStatement implements query.ResultWriter.
 func (b *batch) EndStatement(outcome query.Outcome) error {
 	c := b.connection
+	isEncoding := b.isEncoding()
+	if isEncoding {
+		c.session.RecordOutcome(c.queue.executions[b.index].getAnalysis(), outcome)
+		c.encoder.appendNotices(outcome)
+	}
 	switch {
 	case outcome.Error != nil:
-		b.failure, b.isRolledBack, b.isCommitFailure = outcome.Error, true, outcome.IsCommitFailure
-	case b.isEncoding():
-		c.counters.recordOutcome(&c.queue.executions[b.index].currentPlan.Analysis, outcome)
+		b.failure, b.isRolledBack, b.isCommitFailure = c.encoder.run.locateError(outcome.Error), true, outcome.IsCommitFailure
+	case isEncoding:
 		c.encoder.appendCompletion(outcome)
 		c.queue.restoreResponses(&c.output, b.index)
 		b.selectExecution(b.index + 1)

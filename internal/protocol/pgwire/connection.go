@@ -10,14 +10,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quorate/internal/clientsession"
 	"quorate/internal/platform/scheduler"
-	"quorate/internal/protocol/pgwire/plan"
-	"quorate/internal/protocol/pgwire/settings"
+	"quorate/internal/postgres/settings"
 	"quorate/internal/protocol/pgwire/wire"
 	"quorate/internal/query"
 	"quorate/internal/service"
 	"quorate/internal/sql/sqlstate"
-	"quorate/internal/sql/translate"
 )
 
 // maxIdleTransactionTime limits how long a client holds a service.Transaction without sending a
@@ -56,26 +55,19 @@ type connection struct {
 	client service.Client
 	// verifier is the credential with which the user authenticated, or "".
 	verifier string
+	// settings is session.Settings.
 	settings *settings.Settings
+	session  clientsession.Session
 
-	statements  statementTable
-	portals     portalTable
-	transaction transaction
-	queue       queue
-	batch       batch
+	statements statementTable
+	portals    portalTable
+	queue      queue
+	batch      batch
 	// encoder serves every statement except those of cursors, which outlive a message.
 	encoder resultEncoder
-	// callValues is scratch space for the parameters and the result row of server functions.
-	callValues []query.Value
-	// planner plans the current statement or batch.
-	planner plan.Planner
-	// isSchemaFresh is set if the schema of the server was refreshed after all buffered input had
-	// arrived and after the last statement had run.
-	isSchemaFresh bool
-	splitTrigger  splitTrigger
-	counters      sessionCounters
-	// deferredFormColumns may need a form index once the transaction has ended.
-	deferredFormColumns map[translate.ColumnName]bool
+	// values is scratch space for the parameters of one statement, and for the result row of server functions.
+	values []query.Value
+	translator
 }
 
 func newConnection(server *Server, socket clientSocket, processID int32) *connection {
@@ -101,6 +93,7 @@ func (c *connection) serveClient() {
 	}
 	if err == nil {
 		scheduler.Run(scheduler.PriorityClient, func() { err = c.serveMessages() })
+		c.closePortalsAfter(0)
 		c.endTransaction(false)
 		c.splitTrigger.discardParts()
 		c.statements.removeAllStatements()
@@ -182,8 +175,8 @@ func (c *connection) handleMessage(messageType byte, body []byte) error {
 }
 
 func (c *connection) readMessage() (messageType byte, body []byte, err error) {
-	if c.portals.cursorCount > 0 && c.transaction.interactive != nil {
-		if err := c.waitWithSuspendedPortals(); err != nil {
+	if c.session.NeedsMaintenance() {
+		if err := c.waitWithCursors(); err != nil {
 			return 0, nil, c.convertReadError(err)
 		}
 	}
@@ -209,7 +202,7 @@ func (c *connection) convertReadError(err error) error {
 		return err
 	case c.server.isClosing.Load() || c.server.drain.IsDraining():
 		return newShutdownError()
-	case c.transaction.isAbsent():
+	case c.session.IsBetweenTransactions():
 		return sqlstate.NewFatal(sqlstate.IdleSessionTimeout, "terminating connection after %v idle", c.getIdleTimeout())
 	default:
 		return sqlstate.NewFatal(sqlstate.IdleInTransactionTimeout, "terminating connection after %v idle in a transaction",
@@ -221,9 +214,9 @@ func (c *connection) convertReadError(err error) error {
 func (c *connection) getIdleTimeout() time.Duration {
 	timeout := c.settings.Current.IdleTransactionTimeout
 	switch {
-	case c.transaction.isAbsent():
+	case c.session.IsBetweenTransactions():
 		return c.settings.Current.IdleSessionTimeout
-	case c.transaction.interactive != nil && (timeout == 0 || timeout > maxIdleTransactionTime):
+	case c.session.HoldsResources() && (timeout == 0 || timeout > maxIdleTransactionTime):
 		return maxIdleTransactionTime
 	default:
 		return timeout
@@ -276,7 +269,7 @@ func (c *connection) endRequest() {
 
 // flushOutput applies a timeout only while the connection holds resources of the node.
 func (c *connection) flushOutput() {
-	if c.transaction.interactive != nil {
+	if c.session.HoldsResources() {
 		_ = c.output.flushWithTimeout(writeTimeout)
 	} else {
 		_ = c.output.flushBuffer()

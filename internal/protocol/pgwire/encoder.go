@@ -1,223 +1,182 @@
 package pgwire
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
-	"slices"
 
-	"quorate/internal/protocol/pgwire/datatype"
+	"quorate/internal/postgres/types"
+	"quorate/internal/protocol/pgwire/command"
 	"quorate/internal/protocol/pgwire/wire"
 	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
-	"quorate/internal/sql/translate"
-	"quorate/internal/sql/types"
 )
 
-// errColumnsChanged makes a driver prepare its statement again.
-var errColumnsChanged = &sqlstate.Error{
-	Code: sqlstate.FeatureNotSupported, Message: "cached plan must not change result type",
-	Details: query.Details{Routine: "RevalidateCachedQuery"},
-}
-
-// field is the encoding of one result column.
-type field struct {
-	types.Type
-	isBinary bool
-	hasValue bool
-	// oidOffset is the position of the OID in the output, or 0 if Type is final. It is valid only until
-	// the output is flushed.
-	oidOffset int
-}
-
-// resultEncoder is a query.ResultWriter that turns the result of one statement into messages.
-//
-// Where the RowDescription travels with the rows, the type of a column with dynamic typing stays
-// open to correction by its values for as long as the RowDescription is in the output buffer.
+// resultEncoder turns the result of one statement into messages.
 type resultEncoder struct {
-	output *output
-	run    execution
-	// flushCount is output.flushCount at the time of the RowDescription.
-	flushCount uint64
-	columns    []translate.Column
-	fields     []field
+	output     *output
+	run        execution
+	hasColumns bool
 	rowCount   int64
+	// typedFields serves a statement that is not translated, and translatedRows any other.
+	typedFields []typedField
+	translatedRows
+}
+
+// typedField is the encoding of one result column.
+type typedField struct {
+	valueType *types.Type
+	isBinary  bool
 }
 
 func (e *resultEncoder) startStatement(out *output, run *execution) {
-	e.output, e.run, e.columns, e.rowCount = out, *run, nil, 0
+	e.output, e.run, e.hasColumns, e.rowCount = out, *run, false, 0
 }
 
-// BeginRows implements query.ResultWriter.
+// BeginRows implements clientsession.RowWriter.
 func (e *resultEncoder) BeginRows(columns []query.Column) error {
-	if e.run.ChangesSchema {
-		// The internal checks of ALTER TABLE have result columns but no rows.
+	switch {
+	case e.run.translation != nil:
+		return e.beginTranslatedRows(columns)
+	case e.run.copy != nil:
+		e.output.buffer, e.hasColumns = e.run.appendCopyResponse(e.output.buffer, 'H'), true
 		return nil
+	case e.run.columnSignature != 0 && e.run.columnSignature != query.ComputeColumnSignature(columns):
+		return query.NewColumnsChangedError()
 	}
-	if e.run.IsWrite {
-		return e.beginColumns(e.run.currentPlan.GetReturningColumns(columns))
+	if err := e.selectFormats(columns); err != nil {
+		return err
 	}
-	return e.beginColumns(e.run.currentPlan.GetColumns(columns))
-}
-
-// hasFinalColumns reports whether the client relies on the columns that it was told before.
-func (run *execution) hasFinalColumns() bool {
-	return run.isDescribed || run.hasColumns && run.description == describeNothing
-}
-
-// hasOutdatedColumns predicts from currentPlan whether beginColumns will fail.
-func (run *execution) hasOutdatedColumns() bool {
-	planned := run.currentPlan.Columns
-	return len(planned) > 0 && !run.ChangesSchema &&
-		(run.hasFinalColumns() && !slices.Equal(planned, run.columns) || !run.resultFormats.CanDescribe(len(planned)))
-}
-
-func (e *resultEncoder) beginColumns(columns []translate.Column) error {
-	s := e.run.statement
-	isFinal := e.run.hasFinalColumns()
-	if !isFinal {
-		s.setColumns(columns)
-	} else if !slices.Equal(columns, s.columns) {
-		return errColumnsChanged
-	}
-	if !e.run.resultFormats.CanDescribe(len(columns)) {
-		return sqlstate.NewError(sqlstate.ProtocolViolation, "Bind message has %d result formats, but the query has %d columns",
-			len(e.run.resultFormats)/2, len(columns))
-	}
-	e.columns, e.fields = columns, e.fields[:0]
-	for index, columnType := range s.columnTypes {
-		e.fields = append(e.fields, field{Type: columnType, isBinary: e.run.resultFormats.IsBinary(index)})
-	}
-	if e.run.description != describeNothing {
-		e.appendRowDescription(isFinal)
+	if e.hasColumns = true; e.run.description != describeNothing {
+		e.output.buffer = appendRowDescription(e.output.buffer, columns, e.run.resultFormats)
 	}
 	return nil
 }
 
-func appendType(buffer []byte, kind types.Kind) []byte {
-	oid := datatype.GetOID(kind)
-	buffer = binary.BigEndian.AppendUint32(buffer, uint32(oid))
-	return binary.BigEndian.AppendUint16(buffer, uint16(oid.Size()))
+func (b *binding) checkResultFormats(columnCount int) error {
+	if b.resultFormats.CanDescribe(columnCount) {
+		return nil
+	}
+	return sqlstate.NewError(sqlstate.ProtocolViolation, "Bind message has %d result formats, but the query has %d columns",
+		len(b.resultFormats)/2, columnCount)
 }
 
-func (e *resultEncoder) appendRowDescription(isFinal bool) {
-	buffer := binary.BigEndian.AppendUint16(wire.BeginMessage(e.output.buffer, 'T'), uint16(len(e.fields)))
-	for index := range e.fields {
-		target := &e.fields[index]
-		// The NUL of the name is followed by a table OID and a column number, both 0.
-		buffer = append(append(buffer, e.columns[index].Name...), 0, 0, 0, 0, 0, 0, 0)
-		if !isFinal {
-			target.oidOffset = len(buffer)
+func (e *resultEncoder) selectFormats(columns []query.Column) error {
+	e.typedFields = e.typedFields[:0]
+	for index := range columns {
+		column := &columns[index]
+		field := typedField{valueType: types.FindByOID(cmp.Or(column.ValueTypeOID, column.TypeOID)), isBinary: e.run.resultFormats.IsBinary(index)}
+		// The executing node has formatted a value such as a regclass as text.
+		if field.valueType == nil || field.isBinary && field.valueType.OID != column.TypeOID && column.TypeOID < types.FirstUserOID {
+			return query.NewSQLError(sqlstate.FeatureNotSupported, "column %q of the type with OID %d has no output function for this format",
+				column.Name, column.TypeOID)
 		}
-		// The type is followed by the type modifier -1 and the format.
-		buffer = append(appendType(buffer, target.Kind), 0xff, 0xff, 0xff, 0xff, 0, 0)
-		if target.isBinary {
+		e.typedFields = append(e.typedFields, field)
+	}
+	return e.run.checkResultFormats(len(columns))
+}
+
+func appendRowDescription(buffer []byte, columns []query.Column, formats wire.Formats) []byte {
+	start := len(buffer)
+	buffer = binary.BigEndian.AppendUint16(wire.BeginMessage(buffer, 'T'), uint16(len(columns)))
+	for index := range columns {
+		column, length := &columns[index], int16(-1)
+		if builtin := types.FindByOID(column.TypeOID); builtin != nil {
+			length = builtin.Length
+		}
+		buffer = binary.BigEndian.AppendUint32(append(append(buffer, column.Name...), 0), column.TableOID)
+		buffer = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(buffer, uint16(column.AttributeNumber)), column.TypeOID)
+		buffer = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(buffer, uint16(length)), uint32(column.TypeModifier))
+		if buffer = append(buffer, 0, 0); formats.IsBinary(index) {
 			buffer[len(buffer)-1] = 1
 		}
 	}
-	e.output.buffer, e.flushCount = wire.EndMessage(buffer, len(e.output.buffer)), e.output.flushCount
+	return wire.EndMessage(buffer, start)
 }
 
-// WriteRow implements query.ResultWriter.
-func (e *resultEncoder) WriteRow(row []query.Value) (err error) {
-	if e.output.buffer, err = e.appendRow(e.output.buffer, row); err != nil {
+// WriteRow implements clientsession.RowWriter.
+func (e *resultEncoder) WriteRow(row []query.Value) error {
+	if err := e.appendRow(row); err != nil {
 		return err
 	}
-	e.rowCount++
 	return e.output.flushIfFull()
 }
 
-// appendRow appends a DataRow, or nothing if it fails. Unless all types are final, buffer must be
-// the output buffer.
-func (e *resultEncoder) appendRow(buffer []byte, row []query.Value) ([]byte, error) {
-	start := len(buffer)
-	buffer = binary.BigEndian.AppendUint16(wire.BeginMessage(buffer, 'D'), uint16(len(row)))
-	for index := range row {
+// appendRow appends one message, or nothing if it fails.
+func (e *resultEncoder) appendRow(row []query.Value) (err error) {
+	switch buffer := e.output.buffer; {
+	case e.run.translation != nil:
+		e.output.buffer, err = e.appendTranslatedRow(buffer, row)
+	case e.run.copy != nil:
+		e.output.buffer = wire.EndMessage(append(wire.BeginMessage(buffer, 'd'), row[0].Bytes()...), len(buffer))
+	default:
+		e.output.buffer, err = e.appendTypedRow(buffer, row)
+	}
+	e.rowCount++
+	return err
+}
+
+func (e *resultEncoder) appendTypedRow(buffer []byte, row []query.Value) (_ []byte, err error) {
+	start, formats := len(buffer), e.run.settings.GetFormats()
+	buffer = binary.BigEndian.AppendUint16(wire.BeginMessage(buffer, 'D'), uint16(len(e.typedFields)))
+	for index, field := range e.typedFields {
 		buffer = binary.BigEndian.AppendUint32(buffer, math.MaxUint32)
 		if row[index].Kind() == query.KindNull {
 			continue
 		}
-		target, valueStart := &e.fields[index], len(buffer)
-		if target.Kind == types.Any && !target.hasValue {
-			e.correctType(buffer, index, row[index].Kind())
+		var extended []byte
+		if field.isBinary {
+			extended, err = field.valueType.AppendBinary(formats, buffer, row[index])
+		} else {
+			extended, err = field.valueType.AppendText(formats, buffer, row[index])
 		}
-		extended, fits := datatype.AppendValue(buffer, row[index], target.Type, target.isBinary)
-		if !fits {
-			e.correctType(buffer, index, row[index].Kind())
-			if extended, fits = datatype.AppendValue(buffer, row[index], target.Type, target.isBinary); !fits {
-				return buffer[:start], e.newMismatchError(index, row[index])
-			}
+		if err != nil {
+			return buffer[:start], err
 		}
-		buffer, target.hasValue = extended, true
-		binary.BigEndian.PutUint32(buffer[valueStart-4:], uint32(len(buffer)-valueStart))
+		binary.BigEndian.PutUint32(extended[len(buffer)-4:], uint32(len(extended)-len(buffer)))
+		buffer = extended
 	}
 	return wire.EndMessage(buffer, start), nil
-}
-
-// correctType changes the type of a column, if still possible, to one that holds a value of the
-// given kind and under which the values that are already encoded keep their meaning.
-func (e *resultEncoder) correctType(buffer []byte, index int, kind query.Kind) {
-	target := &e.fields[index]
-	if target.oidOffset == 0 || e.flushCount != e.output.flushCount {
-		return
-	}
-	switch storageKind := types.GetStorageKind(kind); {
-	case !e.columns[index].IsDynamic, target.hasValue && (target.isBinary || !target.Kind.IsNumber() && target.Kind != types.Text):
-		return
-	case !target.hasValue && storageKind != types.Text:
-		target.Kind = storageKind
-	case target.Kind.IsNumber() && storageKind.IsNumber():
-		target.Kind = types.Numeric
-	default:
-		target.Kind = types.Any
-	}
-	e.run.columnTypes[index] = target.Type
-	appendType(buffer[:target.oidOffset], target.Kind)
-}
-
-// finalizeTypes ends the correction of types.
-func (e *resultEncoder) finalizeTypes() {
-	for index := range e.fields {
-		e.fields[index].oidOffset = 0
-	}
-}
-
-func (e *resultEncoder) newMismatchError(index int, value query.Value) error {
-	name := e.columns[index].Name
-	if value.Kind() == query.KindText && !types.IsValidText(value.Bytes()) {
-		return sqlstate.NewError(sqlstate.CharacterNotInRepertoire, "column %.64q holds text with NUL or invalid UTF-8", name).
-			WithHint("Select it with CAST(value AS BLOB).")
-	}
-	return sqlstate.NewError(sqlstate.DatatypeMismatch,
-		"column %.64q has type %s, but holds a value of storage class %s that does not fit it",
-		name, e.fields[index].Kind, value.Kind()).WithHint("Inspect it with quote(value), and correct it with UPDATE.")
 }
 
 func (e *resultEncoder) isAtRowLimit() bool {
 	return e.run.rowLimit > 0 && e.rowCount >= e.run.rowLimit
 }
 
-// EndStatement implements query.ResultWriter. It returns the error of a failed statement.
-func (e *resultEncoder) EndStatement(outcome query.Outcome) error {
-	if outcome.Error != nil {
-		return outcome.Error
+func (e *resultEncoder) appendNotices(outcome query.Outcome) {
+	if outcome.Effects == nil {
+		return
 	}
-	e.appendCompletion(outcome)
-	return nil
+	for _, notice := range outcome.Effects.Notices {
+		if e.run.settings.ReportsSeverity(notice.Severity) {
+			e.output.buffer = wire.AppendNotice(e.output.buffer, notice)
+		}
+	}
 }
 
+// appendCompletion follows a statement that has not failed.
 func (e *resultEncoder) appendCompletion(outcome query.Outcome) {
 	if e.isAtRowLimit() {
 		e.output.appendEncoded(wire.PortalSuspended)
 		return
 	}
-	rowCount := e.rowCount
-	if e.columns == nil {
-		if !e.run.ChangesSchema || e.run.currentPlan.Analysis.ChangesRows { // A skipped CREATE TABLE ... AS leaves SQLite's count unchanged.
-			rowCount = outcome.RowsAffected
-		}
-		if e.run.description == describeAlways {
-			e.output.appendEncoded(wire.NoData)
+	if !e.hasColumns && e.run.description == describeAlways {
+		e.output.appendEncoded(wire.NoData)
+	}
+	tag, hasRowCount, rowCount := e.run.Tag, e.run.HasRowCount, e.rowCount
+	if e.run.Postgres != nil && e.run.Kind != command.KindFetch {
+		if tag, hasRowCount = outcome.Tag, query.HasRowCount(outcome.Tag); tag == "INSERT" {
+			tag = "INSERT 0"
 		}
 	}
-	e.output.buffer = wire.AppendCommandComplete(e.output.buffer, e.run.Tag, e.run.HasRowCount, rowCount)
+	switch {
+	case e.run.copy != nil:
+		if rowCount = e.run.copy.earlierRowCount + outcome.RowsAffected; e.hasColumns {
+			e.output.appendEncoded(wire.CopyDone)
+		}
+	case e.hasColumns:
+	case e.run.translation == nil || !e.run.ChangesSchema || e.run.currentPlan.Analysis.ChangesRows:
+		rowCount = outcome.RowsAffected // A skipped CREATE TABLE ... AS leaves SQLite's count unchanged.
+	}
+	e.output.buffer = wire.AppendCommandComplete(e.output.buffer, tag, hasRowCount, rowCount)
 }

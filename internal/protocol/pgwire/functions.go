@@ -3,11 +3,14 @@ package pgwire
 import (
 	"strings"
 
+	"quorate/internal/clientsession"
 	"quorate/internal/platform/codec"
+	"quorate/internal/postgres/settings"
 	"quorate/internal/protocol/pgwire/command"
-	"quorate/internal/protocol/pgwire/settings"
+	"quorate/internal/protocol/pgwire/datatype"
 	"quorate/internal/protocol/pgwire/wire"
 	"quorate/internal/query"
+	"quorate/internal/sql/sqlstate"
 	"quorate/internal/sql/types"
 )
 
@@ -15,9 +18,9 @@ import (
 // it never flushes the output, because statements before it may still be queued.
 func (c *connection) appendSessionRows(run *execution, rows ...[]query.Value) error {
 	c.encoder.startStatement(&c.output, run)
-	err := c.encoder.beginColumns(run.columns)
+	err := c.encoder.BeginRows(run.Description.Columns)
 	for index := 0; index < len(rows) && err == nil; index++ {
-		c.output.buffer, err = c.encoder.appendRow(c.output.buffer, rows[index])
+		err = c.encoder.appendRow(rows[index])
 	}
 	if err == nil {
 		c.output.buffer = wire.AppendCommandComplete(c.output.buffer, run.Tag, run.HasRowCount, int64(len(rows)))
@@ -26,12 +29,9 @@ func (c *connection) appendSessionRows(run *execution, rows ...[]query.Value) er
 }
 
 func (c *connection) executeShowAll(run *execution) error {
-	if err := c.describeColumns(run.statement); err != nil {
-		return err
-	}
 	var rows [][]query.Value
-	for _, name := range settings.ListNames() {
-		value, err := c.getSetting(name)
+	for _, name := range c.settings.ListNames() {
+		value, err := c.session.GetSetting(name)
 		if err != nil {
 			return err
 		}
@@ -41,18 +41,22 @@ func (c *connection) executeShowAll(run *execution) error {
 }
 
 func (c *connection) executeCalls(run *execution) (err error) {
-	if err := c.describeColumns(run.statement); err != nil {
-		return err
-	}
-	defer func() { c.callValues = resetSlice(c.callValues, maxRetainedCount) }()
-	if c.callValues, err = run.appendParameters(c.callValues, run.plan); err != nil {
-		return err
+	defer func() { c.values = resetSlice(c.values, maxRetainedCount) }()
+	fields := wire.NewFields(run.parameterData)
+	for index := range run.ParameterCount {
+		var value query.Value
+		if data, isNull := fields.ReadParameter(); !isNull {
+			if value, err = datatype.DecodeValue(data, datatype.OID(run.DeclaredTypes[index]), run.parameterFormats.IsBinary(index)); err != nil {
+				return sqlstate.AddContext(err, "parameter $%d", index+1)
+			}
+		}
+		c.values = append(c.values, value)
 	}
 	for callIndex := range run.Calls {
 		var arguments [3]query.Value
 		for index, argument := range run.Calls[callIndex].Arguments {
 			if arguments[index] = argument.Constant; argument.ParameterNumber > 0 {
-				arguments[index] = c.callValues[argument.ParameterNumber-1]
+				arguments[index] = c.values[argument.ParameterNumber-1]
 			}
 			if err := argument.CheckValue(arguments[index]); err != nil {
 				return err
@@ -62,9 +66,9 @@ func (c *connection) executeCalls(run *execution) (err error) {
 		if err != nil {
 			return err
 		}
-		c.callValues = append(c.callValues, result)
+		c.values = append(c.values, result)
 	}
-	return c.appendSessionRows(run, c.callValues[run.ParameterCount:])
+	return c.appendSessionRows(run, c.values[run.ParameterCount:])
 }
 
 func (c *connection) callFunction(function command.Function, arguments *[3]query.Value) (query.Value, error) {
@@ -73,7 +77,7 @@ func (c *connection) callFunction(function command.Function, arguments *[3]query
 	case command.FunctionSetConfig:
 		return c.callSetConfig(settingName, arguments[1], arguments[2].Integer() != 0)
 	case command.FunctionCurrentSetting:
-		value, err := c.getSetting(settingName)
+		value, err := c.session.GetSetting(settingName)
 		if isMissingAllowed := arguments[1].Integer() != 0; err != nil && isMissingAllowed {
 			return query.Value{}, nil
 		}
@@ -85,7 +89,7 @@ func (c *connection) callFunction(function command.Function, arguments *[3]query
 	case command.FunctionVersion:
 		return query.NewText("PostgreSQL " + settings.ServerVersion + ", SQLite dialect"), nil
 	case command.FunctionCurrentDatabase:
-		return query.NewText(databaseName), nil
+		return query.NewText(query.DefaultDatabase), nil
 	case command.FunctionUnlockAll:
 		return query.NewText(""), nil
 	case command.FunctionCurrentSchema:
@@ -96,15 +100,10 @@ func (c *connection) callFunction(function command.Function, arguments *[3]query
 }
 
 func (c *connection) callSetConfig(name string, value query.Value, isLocal bool) (query.Value, error) {
-	var err error
-	if value.Kind() == query.KindNull && name != "" {
-		err = c.resetSetting(name, isLocal)
-	} else {
-		err = c.changeSetting(name, codec.AliasString(value.Bytes()), isLocal)
-	}
-	if err != nil || name == idempotencyKeySetting {
+	change := query.SettingChange{Name: name, Value: codec.AliasString(value.Bytes()), IsLocal: isLocal, IsReset: value.Kind() == query.KindNull && name != ""}
+	if err := c.session.ChangeSetting(change); err != nil || name == clientsession.IdempotencyKeySetting {
 		return value, err
 	}
-	stored, err := c.getSetting(name)
+	stored, err := c.session.GetSetting(name)
 	return query.NewText(stored), err
 }

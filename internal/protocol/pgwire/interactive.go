@@ -1,40 +1,28 @@
 package pgwire
 
 import (
-	"slices"
-	"strings"
 	"time"
 
+	"quorate/internal/clientsession"
+	"quorate/internal/postgres/settings"
 	"quorate/internal/protocol/pgwire/command"
-	"quorate/internal/protocol/pgwire/plan"
-	"quorate/internal/protocol/pgwire/settings"
-	"quorate/internal/protocol/pgwire/wire"
 	"quorate/internal/query"
 	"quorate/internal/service"
 	"quorate/internal/sql/sqlstate"
 )
 
-const (
-	maxSavepointCount     = 10000
-	maxSavepointNameBytes = 256
-)
-
-type savepoint struct {
-	name     string
-	settings *settings.Snapshot
-	// portalSequence is the sequence number of the last portal that was bound before the savepoint.
-	portalSequence uint64
-}
-
-// runQueueInteractively runs the queue, if it is not empty, in a transaction that stays open.
+// runQueueInteractively runs the queue, if it is not empty, in a transaction that does not end.
 func (c *connection) runQueueInteractively() error {
+	if c.queue.isEmpty() {
+		return nil
+	}
 	c.queue.detachResponses(&c.output)
 	if failedIndex, err := c.runExecutionsInteractively(); err != nil {
 		c.discardQueue(failedIndex)
 		return err
 	}
 	c.queue.clearExecutions()
-	return nil
+	return c.session.ApplySettingChanges()
 }
 
 // runExecutionsInteractively follows queue.detachResponses, and does not empty the queue.
@@ -51,39 +39,21 @@ func (c *connection) runExecutionsInteractively() (failedIndex int, _ error) {
 	return 0, nil
 }
 
-// acquireTransaction begins the interactive transaction, or makes the open one free for a call.
+// acquireTransaction opens the session unless it is open.
 func (c *connection) acquireTransaction() error {
-	if err := c.authorizeUser(c.transaction.hasWrite); err != nil {
+	if err := c.authorizeUser(c.session.Traits.HasWrite); err != nil {
 		return err
 	}
-	c.isSchemaFresh = false
-	if c.transaction.interactive != nil {
-		c.bufferActiveCursor()
+	if c.isSchemaFresh = false; c.session.IsOpen() {
 		return nil
 	}
 	options := service.TransactionOptions{
-		ReadOnly: !c.queue.hasWrite && c.authorizeStatement(true) != nil,
+		ReadOnly: !c.queue.hasWrite && c.authorizeStatement(true) != nil, BlockingTimeout: c.settings.Current.BlockingTimeout,
 	}
-	options.BlockingTimeout = c.settings.Current.BlockingTimeout
-	schema, err := c.server.plans.GetSchema(sessionDatabase{c})
-	for attempt := 0; err == nil; attempt++ {
-		if attempt == maxOptimisticAttempts { // The transaction then reads the definitions, and its commit verifies them.
-			schema = plan.NewPrivateSchema()
-		}
-		options.SchemaVersion = schema.Version
-		if c.transaction.status != statusIdle {
-			options.Age = time.Since(c.transaction.beginTime)
-		}
-		interactive, beginErr := c.server.node.Begin(c.ctx, options)
-		if beginErr == nil {
-			c.transaction.interactive, c.transaction.schema, c.counters.current = interactive, schema, counterSet{}
-		}
-		if !query.IsSchemaChanged(beginErr) {
-			return beginErr
-		}
-		schema, err = c.refreshSchema()
+	if c.settings.IsPostgres() {
+		return c.session.Open(c.ctx, options)
 	}
-	return err
+	return c.openTranslatedTransaction(options)
 }
 
 // startStatementTimer enforces statement_timeout until the returned function is called.
@@ -94,102 +64,62 @@ func (c *connection) startStatementTimer() (stopTimer func() bool) {
 	return func() bool { return true }
 }
 
-func (c *connection) runInteractively(run *execution) (err error) {
+// runInteractively runs one statement of a transaction that does not end with it.
+func (c *connection) runInteractively(run *execution) error {
 	if run.isBatched {
 		return errBatchedInTransaction
 	}
 	defer c.startStatementTimer()()
-	if err := c.acquireTransaction(); err != nil {
-		return err
+	if run.Postgres != nil {
+		return run.locateError(c.runPostgresStatement(run))
 	}
-	if err := c.sendSavepoints(); err != nil {
-		return err
-	}
-	if run.currentPlan, err = c.getCurrentPlan(run.statement); err != nil {
-		return err
-	}
-	if err := run.currentPlan.OmittedLockError; err != nil {
-		return err
-	}
-	if err := run.checkTimeZone(); err != nil {
-		return err
-	}
-	if run.ChangesSchema || run.Kind == command.KindRollbackTo && c.transaction.changesSchema {
-		c.transaction.schema = plan.NewPrivateSchema()
-	}
-	c.deferFormIndexes(run.currentPlan.ScannedColumns)
-	c.deferFormIndexes(run.currentPlan.GetIndexedColumns())
-	sql := new(run.currentPlan.NewStatement())
-	sql.LockTimeout = c.settings.Current.LockTimeout
-	run.setSource(sql, len(c.transaction.idempotencyKey) > 0)
-	if sql.Parameters, err = run.appendParameters(nil, run.currentPlan); err != nil {
-		return err
-	}
-	if err := c.counters.addInteractiveStatement(sql); err != nil {
-		return err
-	}
+	return c.runTranslatedStatement(run)
+}
+
+// sendStatement runs sql, the statement of run, and encodes its result.
+func (c *connection) sendStatement(run *execution, sql *query.Statement) error {
 	if run.portal != nil {
-		return c.openCursor(run, sql)
+		return c.openCursor(run, *sql)
 	}
 	c.encoder.startStatement(&c.output, run)
-	return c.transaction.interactive.Run(c.ctx, sql, &c.encoder)
-}
-
-func (c *connection) createSavepoint(run *execution) error {
-	t := &c.transaction
-	if len(t.savepoints) >= maxSavepointCount || len(run.Name) > maxSavepointNameBytes {
-		return sqlstate.NewError(sqlstate.ProgramLimitExceeded, "savepoint %.64q exceeds the limit of %d savepoints with names of %d bytes",
-			run.Name, maxSavepointCount, maxSavepointNameBytes)
+	outcome, err := c.session.Run(c.ctx, sql, &c.encoder)
+	if c.encoder.appendNotices(outcome); err == nil {
+		c.encoder.appendCompletion(outcome)
 	}
-	if err := c.runQueueInteractively(); err != nil {
-		return err
-	}
-	t.savepoints = append(t.savepoints, savepoint{
-		name: strings.Clone(run.Name), settings: c.settings.Current, portalSequence: c.portals.lastSequence,
-	})
-	t.unsentSavepoints = append(t.unsentSavepoints, query.Statement{SQL: run.SQL})
-	c.output.buffer = wire.AppendCommandComplete(c.output.buffer, run.Tag, false, 0)
-	return nil
-}
-
-// sendSavepoints creates the savepoints that the node does not have yet. SAVEPOINT itself does not
-// call the node, because it has no retryable failure in PostgreSQL and drivers rely on that.
-func (c *connection) sendSavepoints() error {
-	for t := &c.transaction; len(t.unsentSavepoints) > 0; t.unsentSavepoints = t.unsentSavepoints[1:] {
-		var collector query.Collector
-		if err := t.interactive.Run(c.ctx, &t.unsentSavepoints[0], &collector); err != nil {
-			return err
-		}
-		if err := collector.Results[0].Error; err != nil {
-			return err
-		}
-	}
-	return nil
+	return err
 }
 
 // executeSavepointCommand runs SAVEPOINT, RELEASE or ROLLBACK TO.
 func (c *connection) executeSavepointCommand(run *execution) error {
-	t := &c.transaction
-	if t.status == statusIdle {
+	if c.session.Status() == clientsession.StatusIdle {
 		return sqlstate.NewError(sqlstate.NoActiveTransaction, "savepoints can only be used in transaction blocks")
 	}
 	if run.Kind == command.KindSavepoint {
-		return c.createSavepoint(run)
-	}
-	for index, candidate := range slices.Backward(t.savepoints) {
-		if candidate.name != run.Name {
-			continue
-		}
-		if err := c.runInteractively(run); err != nil {
+		if err := c.runQueueInteractively(); err != nil {
 			return err
 		}
-		if run.Kind == command.KindRelease {
-			t.savepoints = t.savepoints[:index]
-		} else {
-			t.savepoints, t.status, c.settings.Current = t.savepoints[:index+1], statusInBlock, candidate.settings
-			c.closePortalsAfter(candidate.portalSequence)
-		}
-		return nil
+		return c.session.CreateSavepoint(c.ctx, run.Name, run.SQL, c.portals.lastSequence)
 	}
-	return sqlstate.NewError(sqlstate.InvalidSavepoint, "savepoint %.64q does not exist", run.Name)
+	index := c.session.FindSavepoint(run.Name)
+	if index < 0 {
+		return sqlstate.NewError(sqlstate.InvalidSavepoint, "savepoint %.64q does not exist", run.Name)
+	}
+	defer c.startStatementTimer()()
+	if !c.session.IsSavepointLocal(index) {
+		if err := c.acquireTransaction(); err != nil {
+			return err
+		}
+	}
+	sql := query.Statement{SQL: run.SQL, LockTimeout: c.settings.Current.LockTimeout}
+	if !c.settings.IsPostgres() {
+		c.completeSavepointStatement(run, &sql)
+	}
+	if run.Kind == command.KindRelease {
+		return c.session.ReleaseSavepoint(c.ctx, index, &sql)
+	}
+	portalSequence, err := c.session.RollBackTo(c.ctx, index, &sql)
+	if err == nil {
+		c.closePortalsAfter(portalSequence)
+	}
+	return err
 }

@@ -1,6 +1,7 @@
 package pgwire
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -8,8 +9,8 @@ import (
 	"quorate/internal/platform/codec"
 	"quorate/internal/protocol/pgwire/command"
 	"quorate/internal/protocol/pgwire/wire"
+	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
-	"quorate/internal/sql/syntax"
 )
 
 // syncTimeout is how long a Flush waits for a Sync that was sent right behind it.
@@ -21,53 +22,43 @@ func (c *connection) handleSimpleQuery(body []byte) error {
 	if err := fields.Finish("Query"); err != nil {
 		return err
 	}
-	err := c.executeScript(script)
-	if err != nil {
+	c.replaceStatement("", nil)
+	c.closePortal("")
+	executeScript := c.executeTranslatedScript
+	if c.settings.IsPostgres() {
+		executeScript = c.executePostgresScript
+	}
+	err := executeScript(script)
+	if err == nil {
+		err = c.completeStatements()
+	}
+	if err != nil && !c.settings.IsPostgres() {
 		c.splitTrigger.recordFailedScript(script)
 	}
 	return err
 }
 
-func (c *connection) executeScript(script string) error {
-	text, rest := syntax.PostgreSQL.CutStatement(script)
-	c.replaceStatement("", nil)
-	c.closePortal("")
-	if syntax.FindStatementStart(rest) >= 0 && hasInnerTransactionEnd(script) {
-		if err := c.checkScriptSyntax(script); err != nil {
-			return err
-		}
+func (c *connection) executeSimpleStatement(bound binding) error {
+	if bound.ParameterCount > 0 && bound.literalText == "" {
+		return sqlstate.NewError(sqlstate.UndefinedParameter, "there is no parameter $%d in a simple query", bound.ParameterCount)
 	}
-	for hasNext := true; hasNext; hasNext = text != "" {
-		// The template may alias body. That is safe because the queue is empty before the next read.
-		bound, err := c.bindSimpleStatement(text)
-		if err != nil {
-			return err
-		}
-		if err := c.executeCommand(&execution{binding: bound, description: describeRowsOnly}); err != nil {
-			return err
-		}
-		if err := c.checkQueueSize(); err != nil {
-			return err
-		}
-		text, rest = syntax.PostgreSQL.CutStatement(rest)
+	if err := c.executeCommand(&execution{binding: bound, description: describeRowsOnly}); err != nil {
+		return err
 	}
-	return c.completeStatements()
+	return c.checkQueueSize()
 }
 
-func (c *connection) bindSimpleStatement(text string) (binding, error) {
-	if c.queue.isEmpty() {
-		c.portals.arena = c.portals.arena[:0]
+// parseStatement takes the fields that follow the statement name in a Parse message.
+func (c *connection) parseStatement(definition []byte) (*statement, error) {
+	if c.settings.IsPostgres() {
+		template, err := c.server.templates.GetTemplate(definition)
+		return &statement{Template: template}, err
 	}
-	if template, arena := c.server.plans.GetShapeTemplate(text, c.portals.arena); template != nil {
-		bound := binding{statement: &statement{Template: template, literalText: text}, parameterData: arena[len(c.portals.arena):]}
-		c.portals.arena = arena
-		return bound, nil
+	template, err := c.getTemplate(definition)
+	if err != nil {
+		return nil, err
 	}
-	template, err := c.server.plans.GetSimpleTemplate(text)
-	if err == nil && template.ParameterCount > 0 {
-		err = sqlstate.NewError(sqlstate.UndefinedParameter, "there is no parameter $%d in a simple query", template.ParameterCount)
-	}
-	return binding{statement: &statement{Template: template}}, err
+	return newStatement(template), nil
 }
 
 func (c *connection) handleParse(body []byte) error {
@@ -76,18 +67,17 @@ func (c *connection) handleParse(body []byte) error {
 	if name == "" {
 		c.replaceStatement("", nil)
 	}
-	template, err := c.getTemplate(fields.Rest())
+	prepared, err := c.parseStatement(fields.Rest())
 	if err == nil {
-		err = c.transaction.checkCommand(template.Kind)
+		err = c.checkCommand(prepared.Kind)
 	}
 	if err == nil && name != "" {
-		err = c.statements.checkInsertion(name, template)
+		err = c.statements.checkInsertion(name, prepared.Template)
 	}
 	if err != nil {
 		return err
 	}
 	// An unnamed statement that is bound at once is planned when it runs, mostly without Describe.
-	prepared := &statement{Template: template}
 	if name != "" || !c.isNextMessage('B') {
 		if err := c.planStatement(prepared); err != nil {
 			return err
@@ -116,12 +106,12 @@ func (c *connection) handleBind(body []byte) error {
 	if bound.statement, err = c.statements.getStatement(statementName); err != nil {
 		return err
 	}
-	if valueCount != bound.GetValueCount() || !bound.parameterFormats.CanDescribe(valueCount) {
+	if valueCount != len(bound.DeclaredTypes) || !bound.parameterFormats.CanDescribe(valueCount) {
 		return sqlstate.NewError(sqlstate.ProtocolViolation,
 			"Bind message supplies %d parameters in %d formats, but prepared statement %.64q requires %d",
-			valueCount, len(bound.parameterFormats)/2, statementName, bound.GetValueCount())
+			valueCount, len(bound.parameterFormats)/2, statementName, len(bound.DeclaredTypes))
 	}
-	if err := c.transaction.checkCommand(bound.Kind); err != nil {
+	if err := c.checkCommand(bound.Kind); err != nil {
 		return err
 	}
 	if err := c.portals.addPortal(portalName, &bound, len(body)+bound.EstimateBytes()); err != nil {
@@ -151,7 +141,7 @@ func (c *connection) handleDescribe(body []byte) error {
 	}
 	described, err := c.portals.getPortal(name)
 	if err == nil {
-		err = c.transaction.checkCommand(described.Kind)
+		err = c.checkCommand(described.Kind)
 	}
 	if err != nil {
 		return err
@@ -166,19 +156,15 @@ func (c *connection) handleDescribe(body []byte) error {
 func (c *connection) describeStatement(name string) error {
 	described, err := c.statements.getStatement(name)
 	if err == nil {
-		err = c.transaction.checkCommand(described.Kind)
+		err = c.checkCommand(described.Kind)
 	}
 	if err == nil {
-		err = c.describeColumns(described)
+		err = c.planStatement(described)
 	}
 	if err != nil {
 		return err
 	}
-	var message pgproto3.ParameterDescription
-	for _, oid := range described.plan.ParameterTypes {
-		message.ParameterOIDs = append(message.ParameterOIDs, uint32(oid))
-	}
-	c.output.appendMessage(&message)
+	c.output.appendMessage(&pgproto3.ParameterDescription{ParameterOIDs: described.getParameterTypes()})
 	return c.appendDescription(binding{statement: described})
 }
 
@@ -187,20 +173,7 @@ func (c *connection) describePortal(described *portal) error {
 		c.output.appendEncoded(wire.NoData)
 		return nil
 	}
-	if err := c.describeColumns(described.statement); err != nil {
-		return err
-	}
 	return c.appendDescription(described.binding)
-}
-
-// appendDescription announces the final columns of a statement.
-func (c *connection) appendDescription(bound binding) error {
-	if len(bound.columns) == 0 {
-		c.output.appendEncoded(wire.NoData)
-		return nil
-	}
-	c.encoder.startStatement(&c.output, &execution{binding: bound, description: describeAlways})
-	return c.encoder.beginColumns(bound.columns)
 }
 
 func (c *connection) handleExecute(body []byte) error {
@@ -233,7 +206,7 @@ func (c *connection) handleExecute(body []byte) error {
 
 // resumePortal handles every Execute message for a portal but the first.
 func (c *connection) resumePortal(resumed *portal, name string, rowLimit int64) error {
-	if err := c.transaction.checkCommand(resumed.Kind); err != nil {
+	if err := c.checkCommand(resumed.Kind); err != nil {
 		return err
 	}
 	if resumed.state == portalQueued {
@@ -248,8 +221,10 @@ func (c *connection) resumePortal(resumed *portal, name string, rowLimit int64) 
 		}
 		defer c.startStatementTimer()()
 		return c.fetchRows(resumed, rowLimit)
-	case resumed.state == portalDone && (resumed.ReturnsRows || len(resumed.columns) > 0):
-		c.output.buffer = wire.AppendCommandComplete(c.output.buffer, resumed.Tag, resumed.HasRowCount, 0)
+	case resumed.state == portalDone && (resumed.ReturnsRows || resumed.Description != nil && resumed.Description.ReturnsRows):
+		c.encoder.startStatement(&c.output, &execution{binding: resumed.binding})
+		c.encoder.hasColumns = true
+		c.encoder.appendCompletion(query.Outcome{Tag: cmp.Or(resumed.tag, "SELECT")})
 		return nil
 	default:
 		return sqlstate.NewError(sqlstate.ObjectNotInPrerequisiteState, "portal %.64q cannot be run again", name)

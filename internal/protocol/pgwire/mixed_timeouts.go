@@ -13,7 +13,7 @@ import (
 // the queue runs again as one request, which cannot conflict.
 func (c *connection) commitWithMixedTimeouts() error {
 	c.queue.detachResponses(&c.output)
-	outputLength, flushCount, counters := len(c.output.buffer), c.output.flushCount, c.counters
+	outputLength, flushCount, counters := len(c.output.buffer), c.output.flushCount, c.session.Counters
 	c.output.heldMemory = new(memory.Reservation)
 	defer c.output.heldMemory.Resize(0)
 	failedIndex, err := c.runExecutionsInteractively()
@@ -24,13 +24,14 @@ func (c *connection) commitWithMixedTimeouts() error {
 	}
 	switch {
 	case err != nil && c.output.flushCount == flushCount && c.needsRepetition(err):
-		c.releaseInteractiveTransaction()
-		c.output.buffer, c.counters = c.output.buffer[:outputLength], counters
+		c.session.Release()
+		c.output.buffer, c.session.Counters = c.output.buffer[:outputLength], counters
 		return c.runQueueAsRequest(c.getRepetitionTimeout())
 	case hasFailedStatement:
 		c.discardQueue(failedIndex)
 	default:
 		c.queue.clearExecutions()
+		_ = c.session.ApplySettingChanges() // The executing node has validated them.
 		c.endTransaction(err == nil)
 	}
 	return err
@@ -39,7 +40,7 @@ func (c *connection) commitWithMixedTimeouts() error {
 // needsRepetition reports whether err is a conflict, or the idempotency key has been used. An earlier attempt may
 // have run as a request, and only the same request receives its stored result.
 func (c *connection) needsRepetition(err error) bool {
-	if isFinalRefusal(err) {
+	if c.session.IsFinalRefusal(err) {
 		err = cmp.Or(c.checkKeyUnused(), err)
 	}
 	code := sqlstate.ConvertError(err).Code

@@ -2,14 +2,11 @@ package pgwire
 
 import (
 	"strings"
-	"time"
 
 	"quorate/internal/platform/memory"
-	"quorate/internal/protocol/pgwire/plan"
 	"quorate/internal/protocol/pgwire/wire"
 	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
-	"quorate/internal/sql/types"
 )
 
 const (
@@ -22,27 +19,6 @@ type binding struct {
 	*statement
 	parameterFormats, resultFormats wire.Formats
 	parameterData                   []byte
-}
-
-// appendParameters decodes the parameters that the statement uses, with the types of current.
-func (run *execution) appendParameters(values []query.Value, current *plan.Plan) ([]query.Value, error) {
-	fields := wire.NewFields(run.parameterData)
-	for index := range run.ParameterCount {
-		var value query.Value
-		if data, isNull := fields.ReadParameter(); !isNull {
-			var err error
-			isBinary := run.parameterFormats.IsBinary(index)
-			value, err = current.DecodeParameter(index, data, isBinary)
-			if err == nil && current.Parameters[index].IsLocalTime && (isBinary || types.HasUTCOffset(data)) {
-				value, err = convertToLocalTime(value, run.settings.ClientTimeZone)
-			}
-			if err != nil {
-				return values, sqlstate.AddContext(err, "parameter $%d", index+1)
-			}
-		}
-		values = append(values, value)
-	}
-	return values, nil
 }
 
 type portalState uint8
@@ -64,6 +40,10 @@ type portal struct {
 	cursor    *cursor
 	sequence  uint64 // The order of creation, for a named portal.
 	byteCount int    // The share of portalTable.byteCount.
+	// tag is the Outcome.Tag of the cursor's statement, once that has ended.
+	tag string
+	// isHoldable marks a cursor WITH HOLD, and isHeld one whose transaction has committed.
+	isHoldable, isHeld bool
 }
 
 // portalTable holds the portals of the current transaction.
@@ -78,9 +58,6 @@ type portalTable struct {
 	reservation  memory.Reservation
 	// undescribed is the portal of a Describe message that the next message, an Execute, answers.
 	undescribed *portal
-	// cursorCount is the number of suspended portals. keepAliveTime is when their transaction was last kept from the idle timeout.
-	cursorCount   int
-	keepAliveTime time.Time
 }
 
 // getRetainedBytes returns the memory that the portals keep between requests.
@@ -153,7 +130,7 @@ func (c *connection) closePortal(name string) {
 	} else if closed.state == portalQueued && !c.queue.isEmpty() {
 		c.portals.unnamed = nil
 	}
-	c.closeCursor(closed)
+	closed.closeCursor(portalClosed)
 	c.portals.byteCount -= closed.byteCount
 	*closed = portal{}
 }
@@ -167,12 +144,19 @@ func (c *connection) closePortalsAfter(sequence uint64) {
 	}
 }
 
-func (c *connection) closeAllPortals() {
+// closeTransactionPortals closes the portals that end with the current transaction.
+func (c *connection) closeTransactionPortals(isCommitted bool) {
 	c.closePortal("")
-	c.closePortalsAfter(0)
-	c.portals.byName = nil
+	for name, candidate := range c.portals.byName {
+		if !candidate.isHeld && (!candidate.isHoldable || !isCommitted) {
+			c.closePortal(name)
+		}
+	}
+	if len(c.portals.byName) == 0 {
+		c.portals.byName = nil
+	}
 	if cap(c.portals.arena) > maxRetainedArenaBytes {
 		c.portals.arena = nil
 	}
-	c.portals.reservation.Resize(0)
+	c.portals.reservation.Resize(c.portals.getRetainedBytes())
 }

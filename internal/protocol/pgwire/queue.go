@@ -4,8 +4,9 @@ import (
 	"slices"
 	"strings"
 
+	"quorate/internal/clientsession"
+	"quorate/internal/postgres/settings"
 	"quorate/internal/protocol/pgwire/plan"
-	"quorate/internal/protocol/pgwire/settings"
 	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
 )
@@ -41,13 +42,22 @@ type execution struct {
 	isBatched bool
 	// settings are those under which the client sent the statement.
 	settings *settings.Snapshot
-	// currentPlan is set before the statement runs.
+	// currentPlan is set before a translated statement runs.
 	currentPlan *plan.Plan
+	// copy is set for COPY.
+	copy *copyState
 
 	// status is the transaction status at which the statement was queued.
-	status transactionStatus
+	status clientsession.Status
 	// outputOffset is where its results belong among the responses to other messages.
 	outputOffset int
+}
+
+func (run *execution) getAnalysis() *query.Analysis {
+	if run.Postgres != nil {
+		return &run.Postgres.Analysis
+	}
+	return &run.currentPlan.Analysis
 }
 
 // statementChange records a Parse or Close that followed executionCount queued executions.
@@ -68,6 +78,10 @@ type queue struct {
 	hasWrite   bool
 	// hasMixedTimeouts says that the executions differ in their statement timeouts.
 	hasMixedTimeouts bool
+	// mayChangeSettings says that the next command must wait for the results of the executions.
+	mayChangeSettings bool
+	// isRollingBack says that the executions must not commit.
+	isRollingBack bool
 	// settings are those under which the last execution was queued.
 	settings  *settings.Snapshot
 	byteCount int
@@ -79,13 +93,14 @@ type queue struct {
 func (q *queue) isEmpty() bool { return len(q.executions) == 0 }
 
 func (c *connection) enqueueExecution(run *execution) {
-	run.status, run.outputOffset = c.transaction.status, len(c.output.buffer)
+	run.status, run.outputOffset = c.session.Status(), len(c.output.buffer)
 	if !c.queue.isEmpty() && c.queue.settings.StatementTimeout != c.settings.Current.StatementTimeout {
 		c.queue.hasMixedTimeouts = true
 	}
 	c.queue.executions = append(c.queue.executions, *run)
 	c.queue.settings = c.settings.Current
 	c.queue.hasWrite = c.queue.hasWrite || run.IsWrite
+	c.queue.mayChangeSettings = run.Postgres != nil && run.Postgres.MayChangeSettings
 	c.queue.byteCount += run.EstimateBytes() + len(run.parameterData) + valueOverheadBytes*run.ParameterCount
 }
 
@@ -149,7 +164,7 @@ func (c *connection) discardQueue(failedIndex int) {
 			c.statements.replaceStatement(change.name, change.previous)
 		}
 	}
-	c.transaction.status = c.queue.executions[failedIndex].status
+	c.session.RestoreStatus(c.queue.executions[failedIndex].status)
 	c.queue.clearExecutions()
 }
 
@@ -157,5 +172,5 @@ func (q *queue) clearExecutions() {
 	q.executions = resetSlice(q.executions, maxRetainedCount)
 	q.changes = resetSlice(q.changes, maxRetainedCount)
 	q.responses = resetSlice(q.responses, maxRetainedArenaBytes)
-	q.hasWrite, q.hasMixedTimeouts, q.byteCount = false, false, 0
+	q.hasWrite, q.hasMixedTimeouts, q.mayChangeSettings, q.isRollingBack, q.byteCount = false, false, false, false, 0
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"quorate/internal/clientsession"
 	"quorate/internal/harness/require"
 	"quorate/internal/platform/memory"
 	"quorate/internal/query"
@@ -93,7 +94,7 @@ func TestReadAheadOfAPortalStopsAtItsLimitWithoutAnError(t *testing.T) {
 		node := &readAheadNode{testNode: newTestNode(t), requestsCompletion: !isFollower}
 		node.isFollower.Store(isFollower)
 		fetchLargePortal(t, node, 100, func() {
-			require.WaitUntil(t, time.Minute, "the read-ahead", func() bool { return node.rowCount.Load() > maxReadAheadBytes/readAheadRowBytes })
+			require.WaitUntil(t, time.Minute, "the read-ahead", func() bool { return node.rowCount.Load() > clientsession.MaxReadAheadBytes/readAheadRowBytes })
 		})
 	}
 }
@@ -136,7 +137,7 @@ func TestReadAheadStopsWithoutAnErrorIfItCannotSpill(t *testing.T) {
 	reservedBytes := memory.Requests.LimitBytes()/2 + 1
 	memory.Requests.Acquire(reservedBytes)
 	defer memory.Requests.Release(reservedBytes)
-	for directory, maxRowCount := range map[string]int{t.TempDir(): maxReadAheadBytes/readAheadRowBytes + 4, filepath.Join(t.TempDir(), "missing"): 4} {
+	for directory, maxRowCount := range map[string]int{t.TempDir(): clientsession.MaxReadAheadBytes/readAheadRowBytes + 4, filepath.Join(t.TempDir(), "missing"): 4} {
 		node := &readAheadNode{testNode: newTestNode(t), requestsCompletion: true, temporaryDirectory: directory}
 		fetchLargePortal(t, node, maxRowCount+4, func() {
 			if rowCount := node.rowCount.Load(); rowCount > int64(maxRowCount) {

@@ -2,7 +2,11 @@
 //
 // Each connection is one task. It queues the statements of a transaction until COMMIT or Sync
 // ends the transaction, and sends them as one request (queue.go, batch.go). If results are needed
-// before the transaction ends, the queue runs in a service.Transaction instead (interactive.go).
+// before the transaction ends, the queue runs in a service.Transaction instead (interactive.go). The state
+// of the transaction is a clientsession.Session.
+//
+// A statement for a PostgreSQL database travels as the client wrote it (postgres_*.go). One for the database
+// quorate is first translated to SQLite's dialect (translated_*.go).
 package pgwire
 
 import (
@@ -21,6 +25,7 @@ import (
 	"quorate/internal/platform/descriptor"
 	"quorate/internal/platform/scheduler"
 	"quorate/internal/protocol/drain"
+	"quorate/internal/protocol/pgwire/command"
 	"quorate/internal/protocol/pgwire/plan"
 	"quorate/internal/security"
 	"quorate/internal/security/audit"
@@ -52,7 +57,9 @@ type Options struct {
 type Server struct {
 	node    service.Node
 	options Options
-	plans   plan.Cache
+	// templates serves the PostgreSQL databases, and plans query.DefaultDatabase.
+	templates command.Cache
+	plans     plan.Cache
 
 	formIndexes formIndexBuilder
 

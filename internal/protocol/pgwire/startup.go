@@ -1,23 +1,26 @@
 package pgwire
 
 import (
+	"cmp"
 	"crypto/tls"
 	"io"
+	"math/rand/v2"
 	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"quorate/api"
+	"quorate/internal/clientsession"
 	"quorate/internal/platform/descriptor"
-	"quorate/internal/protocol/pgwire/settings"
+	"quorate/internal/postgres/settings"
 	"quorate/internal/protocol/pgwire/wire"
+	"quorate/internal/query"
 	"quorate/internal/service"
 	"quorate/internal/sql/sqlstate"
 )
 
 const (
-	databaseName    = "quorate"
 	startupTimeout  = 30 * time.Second
 	maxStartupBytes = 10000
 
@@ -161,12 +164,45 @@ func (c *connection) applyStartupParameters(parameters map[string]string) (err e
 			return err
 		}
 	}
-	// Clients that are given no database send the user name.
-	if database := parameters["database"]; database != databaseName && database != "" && database != c.user {
-		return sqlstate.NewFatal(sqlstate.InvalidCatalogName, "database %q does not exist: the only database is %q", database, databaseName)
+	database, err := c.selectDatabase(cmp.Or(parameters["database"], c.user))
+	if err != nil {
+		return err
 	}
 	delete(parameters, "user")
 	delete(parameters, "database")
-	c.settings, err = settings.New(parameters, c.server.node.IsLeader)
-	return err
+	c.settings, err = settings.New(settings.Login{Database: database, User: c.user, IsLeader: c.server.node.IsLeader}, parameters)
+	if err != nil {
+		return convertToFatal(err)
+	}
+	c.session.Config = clientsession.Config{
+		Policy: clientsession.PostgresPolicy, Database: c.server.node, Settings: c.settings, ID: rand.Uint64()<<31 | uint64(c.processID),
+		TemporaryDirectory: c.server.options.TemporaryDirectory, InterruptWait: c.interruptWait,
+	}
+	return nil
+}
+
+// selectDatabase returns name if that database exists. Clients that are given no database send the user's name, which
+// stands for query.DefaultDatabase unless a database has it.
+func (c *connection) selectDatabase(name string) (string, error) {
+	if name == query.DefaultDatabase {
+		return name, nil
+	}
+	if err := cmp.Or(c.checkMembership(), c.authorizeUser(false)); err != nil {
+		return "", err
+	}
+	err := service.CheckDatabase(c.ctx, c.server.node, name)
+	switch {
+	case err == nil:
+		return name, nil
+	case name == c.user && query.ConvertError(err).Code == sqlstate.InvalidCatalogName:
+		return query.DefaultDatabase, nil
+	default:
+		return "", convertToFatal(err)
+	}
+}
+
+func convertToFatal(err error) error {
+	fatal := *sqlstate.ConvertError(err)
+	fatal.IsFatal = true
+	return &fatal
 }

@@ -1,20 +1,13 @@
 package pgwire
 
 import (
-	"cmp"
-	"slices"
-	"strconv"
 	"strings"
 
-	"github.com/zeebo/xxh3"
-
 	"quorate/internal/platform/memory"
-	"quorate/internal/protocol/pgwire/plan"
+	"quorate/internal/protocol/pgwire/command"
 	"quorate/internal/protocol/pgwire/wire"
 	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
-	"quorate/internal/sql/translate"
-	"quorate/internal/sql/types"
 )
 
 const (
@@ -25,21 +18,16 @@ const (
 
 // statement is a prepared statement of one connection.
 type statement struct {
-	*plan.Template
-	// literalText is the statement of a simple query, if Template is its shape.
-	literalText string
-	// plan fixes the parameter types. It is nil for a statement that is planned when it runs.
-	plan *plan.Plan
-	// reportedColumns are SQLite's columns at the time at which plan was first set.
-	reportedColumns []query.Column
-	// columns and columnTypes are what the client was last told, if hasColumns is set.
-	columns     []translate.Column
-	columnTypes []types.Type
-	hasColumns  bool
-	// isDescribed is set once the columns were announced apart from any rows. They are then final.
-	isDescribed bool
+	*command.Template
+	// described fixes the parameter types and columns. It is nil for a translated statement, and before planStatement.
+	described *query.Description
+	// columnSignature is that of described, or 0 if the statement returns no rows.
+	columnSignature uint64
+	// scriptOffset is the number of characters that precede the statement in its simple query.
+	scriptOffset int
 	// isReserved is set while the statement holds its template and plan in memory.Requests.
 	isReserved bool
+	translatedStatement
 }
 
 // setReserved does nothing if isReserved is unchanged.
@@ -58,32 +46,6 @@ func (s *statement) setReserved(isReserved bool) {
 	}
 }
 
-func (s *statement) setPlan(current *plan.Plan) {
-	if wasReserved := s.isReserved; current != s.plan {
-		s.setReserved(false)
-		s.plan = current
-		s.setReserved(wasReserved)
-	}
-}
-
-func (s *statement) setColumns(columns []translate.Column) {
-	s.columns, s.columnTypes, s.hasColumns = columns, slices.Grow(s.columnTypes[:0], len(columns)), true
-	for _, column := range columns {
-		s.columnTypes = append(s.columnTypes, column.Type)
-	}
-}
-
-// setSource makes the client's text identify translated. If hasIdempotencyKey is set, the source is the text
-// itself, as in the request hashes that release 0.2.0 stored. Otherwise, and for a long text, it is a digest,
-// which does not count twice against the size limits.
-func (s *statement) setSource(translated *query.Statement, hasIdempotencyKey bool) {
-	const maxSourceBytes = 4 << 10
-	translated.Source, translated.HasExtractedLiterals = cmp.Or(s.literalText, s.SQL), s.literalText != ""
-	if !hasIdempotencyKey || len(translated.Source) > maxSourceBytes {
-		translated.Source = strconv.FormatUint(xxh3.HashString(translated.Source), 32)
-	}
-}
-
 // statementTable holds prepared statements by name. The unnamed one has the name "".
 type statementTable struct {
 	byName    map[string]*statement
@@ -98,7 +60,7 @@ func (t *statementTable) getStatement(name string) (*statement, error) {
 }
 
 // checkInsertion returns an error if template cannot be added under a name that is not empty.
-func (t *statementTable) checkInsertion(name string, template *plan.Template) error {
+func (t *statementTable) checkInsertion(name string, template *command.Template) error {
 	if t.byName[name] != nil {
 		return sqlstate.NewError(sqlstate.DuplicatePreparedStatement, "prepared statement %.64q already exists", name)
 	}
@@ -146,18 +108,57 @@ func (t *statementTable) removeAllStatements() {
 	}
 }
 
-// describeColumns makes the result columns of s final.
-func (c *connection) describeColumns(s *statement) error {
-	if err := c.planStatement(s); err != nil {
+// planStatement validates s against the schema that it would see now and fixes its parameter types.
+func (c *connection) planStatement(s *statement) error {
+	switch {
+	case s.translation != nil:
+		return c.planTranslatedStatement(s)
+	case s.described != nil:
+	case s.Description == nil:
+		return c.describePostgresStatement(s)
+	case s.Kind == command.KindDeclare && len(s.DeclaredTypes) > 0:
+		if err := c.describePostgresStatement(s); err != nil {
+			return err
+		}
+		s.described, s.columnSignature = &query.Description{ParameterTypes: s.described.ParameterTypes}, 0
+	default:
+		s.described = s.Description
+	}
+	return nil
+}
+
+// getParameterTypes follows planStatement.
+func (s *statement) getParameterTypes() (oids []uint32) {
+	if s.translation == nil {
+		return s.described.ParameterTypes
+	}
+	for _, oid := range s.plan.ParameterTypes {
+		oids = append(oids, uint32(oid))
+	}
+	return oids
+}
+
+// appendDescription announces the final columns of a statement.
+func (c *connection) appendDescription(bound binding) error {
+	if bound.translation != nil {
+		return c.appendTranslatedColumns(bound)
+	}
+	if err := c.planStatement(bound.statement); err != nil {
 		return err
 	}
-	s.isDescribed = true
-	switch {
-	case s.hasColumns:
-	case s.ReturnsRows && !s.ChangesSchema:
-		s.setColumns(s.plan.GetColumns(s.reportedColumns))
-	default:
-		s.setColumns(s.plan.Columns)
+	source := bound.statement // EXECUTE and FETCH have the columns of what they name.
+	if bound.Kind == command.KindExecute && c.statements.byName[bound.Name] != nil {
+		source = c.statements.byName[bound.Name]
+	} else if named := c.portals.byName[bound.Name]; named != nil && bound.Tag == "FETCH" {
+		source = named.statement
 	}
+	if source.described == nil || !source.described.ReturnsRows {
+		c.output.appendEncoded(wire.NoData)
+		return nil
+	}
+	if err := bound.checkResultFormats(len(source.described.Columns)); err != nil {
+		return err
+	}
+	c.output.buffer = appendRowDescription(c.output.buffer, source.described.Columns, bound.resultFormats)
 	return nil
 }

@@ -2,64 +2,30 @@ package pgwire
 
 import (
 	"cmp"
-	"time"
+	"strings"
 
-	"quorate/internal/platform/codec"
+	"quorate/internal/clientsession"
 	"quorate/internal/protocol/pgwire/command"
-	"quorate/internal/protocol/pgwire/plan"
 	"quorate/internal/protocol/pgwire/wire"
 	"quorate/internal/query"
-	"quorate/internal/service"
 	"quorate/internal/sql/sqlstate"
 )
 
-type transactionStatus uint8
-
-const (
-	// statusIdle means outside BEGIN. The statements before a Sync form an implicit transaction.
-	statusIdle transactionStatus = iota
-	statusInBlock
-	// statusFailed means that a block accepts only COMMIT, ROLLBACK and ROLLBACK TO.
-	statusFailed
-)
-
-// getIndicator returns the status byte of ReadyForQuery.
-func (s transactionStatus) getIndicator() byte { return "ITE"[s] }
-
-// transaction is the state of the client's current transaction, implicit or explicit.
-type transaction struct {
-	status transactionStatus
-	// beginTime is the time of BEGIN, unless status is statusIdle.
-	beginTime time.Time
-	// hasStatements, hasWrite and changesSchema cover the SQL statements that ran or are queued.
-	hasStatements, hasWrite, changesSchema bool
-
-	// interactive is nil until results are needed before the end of the transaction.
-	interactive service.Transaction
-	// schema is what interactive sees. It is nil if interactive is.
-	schema     *plan.Schema
-	savepoints []savepoint
-	// unsentSavepoints run before the next statement. They create the last elements of savepoints.
-	unsentSavepoints []query.Statement
-	// activeCursor is the cursor whose call of interactive.Run is suspended, or nil.
-	activeCursor *cursor
-
-	// idempotencyKey ends with the transaction, because a pooler may then give the connection to another client.
-	idempotencyKey []byte
-	isKeyLocal     bool
-	// hasCheckedKey says that the leader has answered a request under idempotencyKey, which ends the transaction.
-	hasCheckedKey bool
+// getStatusIndicator returns the status byte of ReadyForQuery. It reports a refused trigger as a failed block, so that
+// a pooler sends all parts on one connection.
+func (c *connection) getStatusIndicator() byte {
+	if c.splitTrigger.isRefused && c.session.Status() == clientsession.StatusIdle {
+		return 'E'
+	}
+	return "ITE"[c.session.Status()]
 }
 
-func (t *transaction) isAbsent() bool { return t.interactive == nil && t.status == statusIdle }
-
-func (t *transaction) checkCommand(kind command.Kind) error {
-	if t.status != statusFailed || kind == command.KindCommit || kind == command.KindRollback ||
-		kind == command.KindRollbackTo || kind == command.KindEmpty {
+// checkCommand refuses all that cannot end a failed block.
+func (c *connection) checkCommand(kind command.Kind) error {
+	if kind == command.KindCommit || kind == command.KindRollback || kind == command.KindRollbackTo || kind == command.KindEmpty {
 		return nil
 	}
-	return sqlstate.NewError(sqlstate.InFailedTransaction,
-		"current transaction is aborted, commands ignored until end of transaction block")
+	return c.session.CheckUsable()
 }
 
 // executeCommand queues a SQL statement if possible, and runs anything else at once.
@@ -67,29 +33,65 @@ func (c *connection) executeCommand(run *execution) error {
 	if err := c.splitTrigger.checkCommand(&run.Command); err != nil {
 		return err
 	}
-	if err := c.transaction.checkCommand(run.Kind); err != nil {
+	if err := c.checkCommand(run.Kind); err != nil {
 		return err
+	}
+	if c.queue.mayChangeSettings && run.Kind != command.KindCommit || run.Postgres != nil && run.Postgres.ReadsSequenceState {
+		if err := c.runQueueInteractively(); err != nil {
+			return err
+		}
 	}
 	run.settings = c.settings.Current
 	c.drain.hasExecuted = c.drain.hasExecuted || run.Kind != command.KindEmpty
-	if run.Kind != command.KindSQL {
+	switch {
+	case run.Kind != command.KindSQL:
 		return c.executeSessionCommand(run)
+	case run.Postgres == nil:
+	case run.Postgres.NeedsOwnTransaction:
+		return c.executeInOwnTransaction(run)
+	case run.Postgres.Copy != nil:
+		if err := c.describeCopy(run); err != nil {
+			return err
+		}
 	}
-	if err := c.authorizeStatement(run.IsWrite); err != nil {
+	return c.executeSQL(run)
+}
+
+func (c *connection) executeSQL(run *execution) error {
+	if err := c.admitStatement(run); err != nil {
+		return err
+	}
+	if !c.session.IsOpen() && !c.session.HasSavepoints() {
+		c.enqueueExecution(run)
+		return nil
+	}
+	if err := c.runInteractively(run); err != nil {
+		return err
+	}
+	return c.session.ApplySettingChanges()
+}
+
+// admitStatement makes run a part of the current transaction.
+func (c *connection) admitStatement(run *execution) error {
+	if err := c.authorizeStatement(run.IsWrite || run.LocksRows && run.Postgres != nil); err != nil {
 		return err
 	}
 	if c.queue.hasWrite && c.queue.settings.BlockingTimeout != run.settings.BlockingTimeout {
-		return errLateBlockingTimeout
+		return clientsession.ErrLateBlockingTimeout
 	}
 	run.isBatched = c.settings.Current.IsBatched && run.IsUpdateOrDelete()
-	c.transaction.hasStatements = true
-	c.transaction.hasWrite = c.transaction.hasWrite || run.IsWrite
-	c.transaction.changesSchema = c.transaction.changesSchema || run.ChangesSchema
-	if c.transaction.interactive != nil || len(c.transaction.savepoints) > 0 {
-		return c.runInteractively(run)
-	}
-	c.enqueueExecution(run)
+	c.session.AddStatement(run.IsWrite, run.ChangesSchema)
 	return nil
+}
+
+func (c *connection) executeInOwnTransaction(run *execution) error {
+	if c.session.Status() != clientsession.StatusIdle || c.session.Traits.HasStatements {
+		return query.NewSQLError(sqlstate.ActiveTransaction, "CREATE DATABASE and DROP DATABASE cannot run inside a transaction block")
+	}
+	if err := c.executeSQL(run); err != nil {
+		return err
+	}
+	return c.commitTransaction()
 }
 
 // completeStatements handles Sync and the end of a simple query.
@@ -97,22 +99,28 @@ func (c *connection) completeStatements() error {
 	if err := c.splitTrigger.checkTriggerComplete(); err != nil {
 		return err
 	}
-	if c.transaction.status == statusIdle {
+	if c.session.Status() == clientsession.StatusIdle {
 		return c.commitTransaction()
 	}
 	return c.runQueueInteractively()
 }
 
 func (c *connection) commitTransaction() error {
-	if t := &c.transaction; len(t.idempotencyKey) > 0 && !t.hasStatements && (t.status == statusIdle || !t.isKeyLocal) {
+	if err := c.session.CheckKeyHasEffect(); err != nil {
 		c.endTransaction(false)
-		return errKeyOutsideTransaction
+		return err
 	}
+	if err := c.completeHoldableCursors(); err != nil {
+		c.session.RestoreStatus(clientsession.StatusIdle) // COMMIT ends the block even if it fails.
+		return err
+	}
+	isRequest := !c.queue.isEmpty()
 	err := c.runQueue()
 	if err != nil {
 		return err
 	}
-	if c.transaction.interactive != nil {
+	// At read committed, the reads of a transaction need not have opened one.
+	if c.session.IsOpen() || !isRequest && c.session.Traits.HasStatements && c.session.NeedsKeyCheck() {
 		err = c.commitInteractiveTransaction()
 	}
 	c.endTransaction(err == nil)
@@ -120,13 +128,13 @@ func (c *connection) commitTransaction() error {
 }
 
 func (c *connection) commitInteractiveTransaction() error {
-	c.closeAllPortals()
+	c.closeTransactionPortals(true)
 	defer c.startStatementTimer()()
-	err := c.authorizeUser(c.transaction.hasWrite)
+	err := c.authorizeUser(c.session.Traits.HasWrite)
 	if err == nil {
-		err = c.transaction.interactive.Commit(c.ctx, codec.AliasString(c.transaction.idempotencyKey))
+		err = c.session.Commit(c.ctx, c.session.GetKey())
 	}
-	if err == nil && !c.transaction.hasWrite { // A retry may have skipped its writes because it saw them.
+	if err == nil && !c.session.Traits.HasWrite {
 		err = c.checkKeyUnused()
 	}
 	return err
@@ -137,62 +145,35 @@ func (c *connection) runQueueBeforeRollback() error {
 	if c.queue.hasWrite {
 		return c.runQueueInteractively()
 	}
+	c.queue.isRollingBack = !c.queue.isEmpty()
 	return c.runQueue()
 }
 
 // endTransaction discards whatever has not been committed. The queue is empty.
 func (c *connection) endTransaction(isCommitted bool) {
-	t := &c.transaction
-	c.closeAllPortals()
-	c.releaseTransaction(isCommitted)
-	if isCommitted && t.changesSchema {
+	c.closeTransactionPortals(isCommitted)
+	c.portals.holdCursors()
+	if isCommitted && c.session.Traits.ChangesSchema {
 		c.server.plans.ForgetSchema()
 	}
-	t.idempotencyKey, t.hasCheckedKey = t.idempotencyKey[:0], false
-	t.status, t.savepoints, t.unsentSavepoints = statusIdle, nil, nil
-	t.hasStatements, t.hasWrite, t.changesSchema = false, false, false
-	c.encoder.run = execution{}
-}
-
-// releaseTransaction ends the transaction in the node and in the settings, but not for the client.
-func (c *connection) releaseTransaction(isCommitted bool) {
-	c.releaseInteractiveTransaction()
-	c.settings.EndTransaction(isCommitted)
-}
-
-func (c *connection) releaseInteractiveTransaction() {
-	t := &c.transaction
-	if t.activeCursor != nil {
-		t.activeCursor.stop()
-	}
-	if t.interactive != nil {
-		t.interactive.Rollback()
-	}
-	t.interactive, t.schema, t.activeCursor = nil, nil, nil
-}
-
-// isFinalRefusal reports whether err tells the client that its transaction has had no effect and that a retry
-// is useless. The effects of an earlier run under the same key can cause such an error.
-func isFinalRefusal(err error) bool {
-	failure := sqlstate.ConvertError(err)
-	return !failure.IsFatal && !query.GetClass(err).IsRetryable() && failure.Code != sqlstate.OutcomeUnknown && failure.Code != sqlstate.IdempotencyKeyUsed
+	c.session.End(isCommitted)
+	c.transactionSchema, c.encoder.run = nil, execution{}
 }
 
 // checkKeyUnused fails if an earlier transaction has, or may have, run under the key of the current one.
 func (c *connection) checkKeyUnused() error {
-	t := &c.transaction
-	if len(t.idempotencyKey) == 0 || t.hasCheckedKey || c.authorizeStatement(true) != nil {
+	if !c.session.NeedsKeyCheck() || c.authorizeStatement(true) != nil {
 		return nil
 	}
 	defer c.startStatementTimer()()
-	return service.CheckKeyUnused(c.ctx, c.server.node, string(t.idempotencyKey), 0)
+	return c.session.CheckKeyUnused(c.ctx, strings.Clone(c.session.GetKey()), 0)
 }
 
 // reportError aborts the transaction and sends err, after the results of the queued statements. If
 // one of those fails, its error is the earlier one and replaces err. A fatal error is returned instead.
 func (c *connection) reportError(err error) error {
 	if !sqlstate.ConvertError(err).IsFatal {
-		if err = cmp.Or(c.runQueueBeforeRollback(), err); isFinalRefusal(err) {
+		if err = cmp.Or(c.runQueueBeforeRollback(), err); c.session.IsFinalRefusal(err) {
 			err = cmp.Or(c.checkKeyUnused(), err)
 		}
 	}
@@ -200,18 +181,13 @@ func (c *connection) reportError(err error) error {
 	if failure.IsFatal {
 		return failure
 	}
-	t := &c.transaction
 	if query.IsSchemaChanged(err) {
 		c.server.plans.ForgetSchema()
 	}
-	switch {
-	case t.status == statusIdle:
+	if c.session.Status() == clientsession.StatusIdle {
 		c.endTransaction(false)
-	case len(t.savepoints) == 0:
-		t.status = statusFailed
-		c.releaseTransaction(false)
-	default:
-		t.status, c.settings.Current = statusFailed, t.savepoints[len(t.savepoints)-1].settings
+	} else {
+		c.session.Fail()
 	}
 	c.splitTrigger.discardParts()
 	c.isSkipping, c.portals.undescribed = true, nil

@@ -3,6 +3,8 @@ package command
 import (
 	"strings"
 
+	"quorate/internal/postgres/settings"
+
 	"quorate/internal/protocol/pgwire/datatype"
 	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
@@ -55,34 +57,42 @@ type Call struct {
 
 type signature struct {
 	function      Function
-	resultType    string
+	resultType    datatype.OID
 	argumentTypes []datatype.OID
 	optionalCount int
 	// isKeyword permits a call without parentheses.
 	isKeyword bool
+	// isInPostgres says that the adapter also answers the call in a PostgreSQL database, which has its own functions.
+	isInPostgres bool
 }
 
 var signatures = map[string]signature{
 	"set_config": {
 		function:      FunctionSetConfig,
-		resultType:    "text",
+		isInPostgres:  true,
+		resultType:    datatype.Text,
 		argumentTypes: []datatype.OID{datatype.Text, datatype.Text, datatype.Bool},
 	},
 	"current_setting": {
 		function:      FunctionCurrentSetting,
-		resultType:    "text",
+		isInPostgres:  true,
+		resultType:    datatype.Text,
 		argumentTypes: []datatype.OID{datatype.Text, datatype.Bool},
 		optionalCount: 1,
 	},
-	"pg_is_in_recovery":      {function: FunctionIsInRecovery, resultType: "boolean"},
-	"pg_advisory_unlock_all": {function: FunctionUnlockAll, resultType: "text"},
-	"pg_backend_pid":         {function: FunctionBackendPID, resultType: "integer"},
-	"version":                {function: FunctionVersion, resultType: "text"},
-	"current_database":       {function: FunctionCurrentDatabase, resultType: "text"},
-	"current_catalog":        {function: FunctionCurrentDatabase, resultType: "text", isKeyword: true},
-	"current_schema":         {function: FunctionCurrentSchema, resultType: "text", isKeyword: true},
-	"current_user":           {function: FunctionCurrentUser, resultType: "text", isKeyword: true},
-	"session_user":           {function: FunctionCurrentUser, resultType: "text", isKeyword: true},
+	"pg_is_in_recovery":      {function: FunctionIsInRecovery, resultType: datatype.Bool, isInPostgres: true},
+	"pg_advisory_unlock_all": {function: FunctionUnlockAll, resultType: datatype.Text},
+	"pg_backend_pid":         {function: FunctionBackendPID, resultType: datatype.Int8},
+	"version":                {function: FunctionVersion, resultType: datatype.Text},
+	"current_database":       {function: FunctionCurrentDatabase, resultType: datatype.Text},
+	"current_catalog":        {function: FunctionCurrentDatabase, resultType: datatype.Text, isKeyword: true},
+	"current_schema":         {function: FunctionCurrentSchema, resultType: datatype.Text, isKeyword: true},
+	"current_user":           {function: FunctionCurrentUser, resultType: datatype.Text, isKeyword: true},
+	"session_user":           {function: FunctionCurrentUser, resultType: datatype.Text, isKeyword: true},
+}
+
+func newColumn(name string, oid datatype.OID) query.Column {
+	return query.Column{Name: name, TypeOID: uint32(oid), TypeModifier: -1}
 }
 
 func (p *parser) parseShow() Command {
@@ -90,10 +100,14 @@ func (p *parser) parseShow() Command {
 	if name == "" {
 		return Command{Kind: KindShowAll, Tag: "SHOW"}
 	}
+	columnName := name
+	if p.isPostgres {
+		columnName = settings.GetDisplayName(name)
+	}
 	return Command{Kind: KindCall, Tag: "SHOW", Calls: []Call{{
 		Function:  FunctionCurrentSetting,
 		Arguments: []Argument{{Type: datatype.Text, Constant: query.NewText(name)}},
-		Column:    query.Column{Name: name, DeclaredType: "text"},
+		Column:    newColumn(columnName, datatype.Text),
 	}}}
 }
 
@@ -118,10 +132,10 @@ func (p *parser) parseCall() Call {
 	p.acceptSequence("pg_catalog", ".")
 	name := strings.ToLower(p.takeToken().Text)
 	definition, found := signatures[name]
-	if p.requireCondition(found); !found {
+	if p.requireCondition(found && (definition.isInPostgres || !p.isPostgres)); p.hasFailed {
 		return Call{}
 	}
-	call := Call{Function: definition.function, Column: query.Column{Name: name, DeclaredType: definition.resultType}}
+	call := Call{Function: definition.function, Column: newColumn(name, definition.resultType)}
 	if p.acceptToken("(") {
 		for index, oid := range definition.argumentTypes {
 			if index == 0 || p.acceptToken(",") {

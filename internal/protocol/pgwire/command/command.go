@@ -1,5 +1,6 @@
-// Package command classifies one statement of a PostgreSQL client. Transaction control, SET, SHOW
-// and a few server functions are session commands, which the adapter runs. All else goes to SQLite.
+// Package command classifies one statement of a PostgreSQL client. Transaction control, SET, SHOW, a few
+// server functions and, in a PostgreSQL database, the commands for prepared statements and cursors are session
+// commands, which the adapter runs. All else goes to the database.
 package command
 
 import (
@@ -21,7 +22,7 @@ type Kind uint8
 
 // The command kinds.
 const (
-	// KindSQL is a statement for SQLite.
+	// KindSQL is a statement for the database.
 	KindSQL Kind = iota
 	KindEmpty
 	KindBegin
@@ -30,27 +31,37 @@ const (
 	KindSavepoint
 	KindRelease
 	KindRollbackTo
+	// KindSet includes RESET and SET TRANSACTION.
 	KindSet
-	// KindReset is RESET or SET ... TO DEFAULT.
-	KindReset
 	// KindCall is SHOW, or a SELECT of server functions only.
 	KindCall
 	KindShowAll
 	KindDeallocate
 	KindDiscardAll
-	KindCloseAll
+	KindDiscardSequences
+	// KindClose closes one cursor or all.
+	KindClose
 	// KindIgnored is a command that has nothing to act on, such as UNLISTEN.
 	KindIgnored
 	// KindTriggerPart is the text between two semicolons of a CREATE TRIGGER. Parse never returns it.
 	KindTriggerPart
+
+	// Only a PostgreSQL database has the remaining kinds.
+	KindPrepare
+	KindExecute
+	KindDeclare
+	// KindFetch includes MOVE.
+	KindFetch
+	KindCopyFrom
 )
 
 // Command is one classified statement.
 type Command struct {
 	Kind Kind
-	// SQL is the text for SQLite, for KindSQL, KindTriggerPart and the savepoint commands.
+	// SQL is the text for the database: for KindSQL, KindTriggerPart, KindCopyFrom and the savepoint commands.
 	SQL string
-	// Tag is the CommandComplete tag. A row count follows it if HasRowCount is set.
+	// Tag is the CommandComplete tag. A row count follows it if HasRowCount is set. A PostgreSQL database
+	// reports the tag of SQL.
 	Tag         string
 	HasRowCount bool
 	// ParameterCount is the highest placeholder number.
@@ -64,30 +75,35 @@ type Command struct {
 	// IsPartialTrigger marks a CREATE TRIGGER that ends inside its body.
 	IsPartialTrigger bool
 
-	// Name is the setting, savepoint or prepared statement. It is empty for ALL.
+	// Postgres is set if the command is in the dialect of a PostgreSQL database and has SQL or a cursor.
+	Postgres *PostgresCommand
+
+	// Name is the savepoint, prepared statement or cursor. It is empty for ALL.
 	Name string
-	// Value is the new value of the setting. BEGIN has a Name and Value if it has an access mode.
-	Value string
-	// IsLocal limits a setting to the current transaction.
-	IsLocal bool
+	// Changes holds the effects of KindSet, or the modes of KindBegin.
+	Changes []query.SettingChange
+	// Chains marks COMMIT AND CHAIN and ROLLBACK AND CHAIN.
+	Chains bool
 	// Calls has one element for each result column of KindCall.
 	Calls []Call
 }
 
-// Parse classifies one statement as syntax.CutStatement returns it.
+// Parse classifies one statement for query.DefaultDatabase, as syntax.CutStatement returns it.
 func Parse(statement string) (Command, error) {
-	p := newParser(statement)
+	p := newParser(statement, false)
 	if p.token.Kind == syntax.KindEnd {
 		return Command{Kind: KindEmpty}, nil
 	}
 	verb := p.takeToken()
-	if verb.Is("SELECT") {
+	switch {
+	case verb.Is("SELECT"):
 		if command := p.parseCalls(); p.isComplete() {
 			return command, nil
 		}
 		return classifySQL(statement)
-	}
-	if verb.IsAny("COPY", "LISTEN", "NOTIFY", "DECLARE", "FETCH", "MOVE", "PREPARE", "EXECUTE", "LOCK", "DO", "CALL") {
+	case verb.IsAny("CREATE", "DROP") && p.token.Is("DATABASE"):
+		return classifyPostgresSQL(statement)
+	case verb.IsAny("COPY", "LISTEN", "NOTIFY", "DECLARE", "FETCH", "MOVE", "PREPARE", "EXECUTE", "LOCK", "DO", "CALL"):
 		return Command{}, sqlstate.NewError(sqlstate.FeatureNotSupported, "%s is not supported: the SQL dialect is SQLite's",
 			strings.ToUpper(verb.Text))
 	}
@@ -120,19 +136,13 @@ func classifySQL(statement string) (Command, error) {
 	return command, err
 }
 
-// GetColumns returns the result columns of a command that is not of KindSQL.
-func (c *Command) GetColumns() (columns []query.Column) {
-	if c.Kind == KindShowAll {
-		return []query.Column{{Name: "name", DeclaredType: "text"}, {Name: "setting", DeclaredType: "text"}}
-	}
-	for _, call := range c.Calls {
-		columns = append(columns, call.Column)
-	}
-	return columns
-}
-
 // IsUpdateOrDelete reports whether the setting quorate.batched applies to c.
-func (c *Command) IsUpdateOrDelete() bool { return c.Tag == "UPDATE" || c.Tag == "DELETE" }
+func (c *Command) IsUpdateOrDelete() bool {
+	if c.Postgres != nil {
+		return c.Postgres.Verb == query.VerbUpdate || c.Postgres.Verb == query.VerbDelete
+	}
+	return c.Tag == "UPDATE" || c.Tag == "DELETE"
+}
 
 func formatTag(summary *syntax.Summary) (tag string, hasRowCount bool) {
 	switch {

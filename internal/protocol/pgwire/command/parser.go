@@ -12,10 +12,14 @@ type parser struct {
 	token   syntax.Token
 	// hasFailed is set once a required token was missing.
 	hasFailed bool
+	// isPostgres selects the grammar of a PostgreSQL database.
+	isPostgres bool
+	// baseOffset is the offset in the statement of the text that scanner reads.
+	baseOffset int
 }
 
-func newParser(statement string) parser {
-	p := parser{scanner: syntax.PostgreSQL.NewScanner(statement)}
+func newParser(statement string, isPostgres bool) parser {
+	p := parser{scanner: syntax.PostgreSQL.NewScanner(statement), isPostgres: isPostgres}
 	p.takeToken()
 	return p
 }
@@ -24,6 +28,16 @@ func (p *parser) takeToken() syntax.Token {
 	token := p.token
 	p.token = p.scanner.Next()
 	return token
+}
+
+// acceptKeyword returns the element of keywords that it has consumed, or "".
+func (p *parser) acceptKeyword(keywords ...string) string {
+	for _, keyword := range keywords {
+		if p.acceptToken(keyword) {
+			return keyword
+		}
+	}
+	return ""
 }
 
 // acceptToken consumes the next token if it is one of texts.

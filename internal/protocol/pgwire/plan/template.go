@@ -6,27 +6,22 @@ import (
 	"sync/atomic"
 	"unicode/utf8"
 
-	"quorate/internal/platform/memory"
 	"quorate/internal/protocol/pgwire/catalog"
 	"quorate/internal/protocol/pgwire/command"
 	"quorate/internal/protocol/pgwire/datatype"
 	"quorate/internal/sql/sqlstate"
 	"quorate/internal/sql/syntax"
 	"quorate/internal/sql/translate"
-	"quorate/internal/sql/types"
 )
 
 // Template is what the text of a statement and its declared parameter types determine, whatever
 // the schema. It is safe for concurrent use.
 type Template struct {
-	command.Command
-	textBytes     int
+	command.Template
 	declaredTypes []datatype.OID
 	lastPlan      atomic.Pointer[Plan]
 	// hasClientTypes is set if declaredTypes come from a Parse message, not from the literals of a simple query.
 	hasClientTypes bool
-	// Holders counts the prepared statements that keep the template in memory.
-	Holders memory.SharedReservation
 }
 
 // newTemplate classifies one statement as CutStatement returns it. It retains both arguments.
@@ -42,29 +37,28 @@ func newTemplate(statement string, declaredTypes []datatype.OID) (*Template, err
 	if err != nil {
 		return nil, err
 	}
-	declaredTypes = append(declaredTypes, make([]datatype.OID, max(0, parsed.ParameterCount-len(declaredTypes)))...)
-	for _, call := range parsed.Calls {
-		for _, argument := range call.Arguments {
-			if index := argument.ParameterNumber - 1; index >= 0 && declaredTypes[index].GetKind() == types.Any {
-				declaredTypes[index] = argument.Type
-			}
-		}
-	}
-	template := &Template{Command: parsed, textBytes: len(statement), declaredTypes: declaredTypes}
-	if isCatalogQuery := sql != statement; isCatalogQuery || parsed.Kind != command.KindSQL {
-		untranslated := translate.Result{
-			SQL: parsed.SQL, Parameters: convertDeclaredTypes(declaredTypes), Columns: convertColumns(parsed.GetColumns()),
-		}
-		template.lastPlan.Store(newPlan(untranslated, declaredTypes))
+	template := &Template{}
+	template.Initialize(parsed, len(statement), convertOIDs[uint32](declaredTypes))
+	template.declaredTypes = convertOIDs[datatype.OID](template.DeclaredTypes)
+	if isCatalogQuery := sql != statement; isCatalogQuery {
+		untranslated := translate.Result{SQL: parsed.SQL, Parameters: convertDeclaredTypes(template.declaredTypes)}
+		template.lastPlan.Store(newPlan(untranslated, template.declaredTypes))
 	}
 	return template, nil
+}
+
+func convertOIDs[To, From ~uint32](oids []From) (converted []To) {
+	for _, oid := range oids {
+		converted = append(converted, To(oid))
+	}
+	return converted
 }
 
 // cloneOnlyStatement returns a copy of the statement in sql, and fails if there are several.
 func cloneOnlyStatement(sql string) (string, error) {
 	statement, rest := syntax.PostgreSQL.CutStatement(sql)
 	if second, _ := syntax.PostgreSQL.CutStatement(rest); second != "" {
-		return "", sqlstate.NewError(sqlstate.SyntaxError, "cannot insert multiple commands into a prepared statement")
+		return "", command.ErrManyStatements
 	}
 	return strings.Clone(statement), nil
 }
@@ -75,8 +69,8 @@ func NewTriggerPart(sql string) (*Template, error) {
 	if err != nil {
 		return nil, err
 	}
-	template := &Template{Command: command.Command{Kind: command.KindTriggerPart, SQL: part, Tag: "CREATE TRIGGER"}, textBytes: len(part)}
-	template.lastPlan.Store(newPlan(translate.Result{}, nil))
+	template := &Template{}
+	template.Initialize(command.Command{Kind: command.KindTriggerPart, SQL: part, Tag: "CREATE TRIGGER"}, len(part), nil)
 	return template, nil
 }
 
@@ -99,13 +93,4 @@ func (t *Template) describeParameters(parameterTypes []datatype.OID) []translate
 		parameters[index].IsBigint = t.hasClientTypes && oid == datatype.Int8
 	}
 	return parameters
-}
-
-// GetValueCount returns the number of values that a Bind message must supply.
-func (t *Template) GetValueCount() int { return len(t.declaredTypes) }
-
-// EstimateBytes returns the approximate memory use of t.
-func (t *Template) EstimateBytes() int {
-	const overheadBytes, callBytes, parameterBytes = 256, 256, 8
-	return overheadBytes + t.textBytes + callBytes*len(t.Calls) + parameterBytes*t.GetValueCount()
 }

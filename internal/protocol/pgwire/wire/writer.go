@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
 )
 
@@ -18,6 +19,7 @@ const (
 	CloseComplete      = "3\x00\x00\x00\x04"
 	NoData             = "n\x00\x00\x00\x04"
 	PortalSuspended    = "s\x00\x00\x00\x04"
+	CopyDone           = "c\x00\x00\x00\x04"
 	EmptyQueryResponse = "I\x00\x00\x00\x04"
 )
 
@@ -82,9 +84,10 @@ func sanitizeField(text string) string {
 	return strings.ToValidUTF8(strings.ReplaceAll(text[:min(len(text), maxFieldBytes)], "\x00", "\uFFFD"), "\uFFFD")
 }
 
-// AppendWarning appends a NoticeResponse.
-func AppendWarning(buffer []byte, code sqlstate.Code, message string) []byte {
+// AppendNotice appends a NoticeResponse.
+func AppendNotice(buffer []byte, notice query.Notice) []byte {
 	return AppendMessage(buffer, &pgproto3.NoticeResponse{
-		Severity: "WARNING", SeverityUnlocalized: "WARNING", Code: string(code), Message: message,
+		Severity: notice.Severity, SeverityUnlocalized: notice.Severity, Code: notice.Code, Message: sanitizeField(notice.Message),
+		Detail: sanitizeField(notice.Detail), Hint: sanitizeField(notice.Hint),
 	})
 }

@@ -3,7 +3,6 @@ package pgwire
 import (
 	"errors"
 
-	"quorate/internal/protocol/pgwire/command"
 	"quorate/internal/protocol/pgwire/plan"
 	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
@@ -16,7 +15,11 @@ import (
 const maxOptimisticAttempts = 2
 
 func (c *connection) newPlanner() plan.Planner {
-	return plan.Planner{Cache: &c.server.plans, Database: sessionDatabase{c}, Schema: c.transaction.schema}
+	planner := plan.Planner{Cache: &c.server.plans, Database: sessionDatabase{c}}
+	if c.session.IsOpen() {
+		planner.Schema = c.transactionSchema
+	}
+	return planner
 }
 
 // refreshSchema makes the schema of the server current, for all input that has arrived so far.
@@ -48,21 +51,21 @@ func (c *connection) getCurrentPlan(s *statement) (*plan.Plan, error) {
 		return current, err
 	}
 	c.planner.Schema = plan.NewPrivateSchema()
-	if c.transaction.interactive != nil {
+	if c.session.IsOpen() {
 		c.planner.Schema.HidesLaterFormIndexes = true
-		c.transaction.schema = c.planner.Schema
+		c.transactionSchema = c.planner.Schema
 	}
 	return s.getPlan(&c.planner)
 }
 
 func (s *statement) getPlan(planner *plan.Planner) (*plan.Plan, error) {
-	current, err := planner.GetPlan(s.Template, s.plan)
+	current, err := planner.GetPlan(s.translation, s.plan)
 	if _, isPlanningError := errors.AsType[*sqlstate.Error](err); s.literalText != "" && (isPlanningError || err == nil && current.NeedsLiterals) {
 		template, err := planner.Cache.GetSimpleTemplate(s.literalText)
 		if err != nil {
 			return nil, err
 		}
-		s.Template, s.literalText = template, ""
+		s.Template, s.translation, s.literalText = &template.Template, template, ""
 		return s.getPlan(planner)
 	}
 	if err == nil && s.plan != nil {
@@ -71,21 +74,18 @@ func (s *statement) getPlan(planner *plan.Planner) (*plan.Plan, error) {
 	return current, err
 }
 
-// planStatement validates s against the schema that it would see now and fixes its parameter types.
-func (c *connection) planStatement(s *statement) error {
+func (c *connection) planTranslatedStatement(s *statement) error {
 	if s.plan != nil {
 		return nil
 	}
-	if s.Kind == command.KindSQL {
-		if err := c.prepareSchema(); err != nil {
-			return err
-		}
+	if err := c.prepareSchema(); err != nil {
+		return err
 	}
 	current, err := c.getCurrentPlan(s)
 	if err != nil {
 		return err
 	}
-	if s.Kind == command.KindSQL && !s.ChangesSchema && current.Description.Load() == nil {
+	if !s.ChangesSchema && current.Description.Load() == nil {
 		description, err := sessionDatabase{c}.Describe(current.SQL)
 		if err != nil {
 			return err
@@ -101,13 +101,13 @@ func (c *connection) planStatement(s *statement) error {
 
 // prepareSchema makes getCurrentPlan see all earlier schema changes, although no request will check that.
 func (c *connection) prepareSchema() error {
-	if c.transaction.changesSchema {
+	if c.session.Traits.ChangesSchema {
 		if err := c.runQueueInteractively(); err != nil {
 			return err
 		}
 	}
 	err := c.authorizeUser(false)
-	if err == nil && c.transaction.interactive == nil && !c.isSchemaFresh {
+	if err == nil && !c.session.IsOpen() && !c.isSchemaFresh {
 		_, err = c.refreshSchema()
 	}
 	return err
@@ -118,20 +118,18 @@ type sessionDatabase struct{ *connection }
 
 func (d sessionDatabase) Describe(sql string) (*query.Description, error) {
 	defer d.startStatementTimer()()
-	if d.transaction.interactive == nil {
-		return d.server.node.Describe(d.ctx, &query.Statement{SQL: sql})
-	}
-	d.bufferActiveCursor()
-	return d.transaction.interactive.Describe(d.ctx, &query.Statement{SQL: sql})
+	return d.session.Describe(d.ctx, &query.Statement{SQL: sql})
 }
 
 // Query avoids the transaction if it can. The statements of a transaction must not depend on the
 // state of a cache, because a repetition under its idempotency key must have the same ones.
 func (d sessionDatabase) Query(statement query.Statement, schemaVersion uint64, results query.ResultWriter) error {
 	defer d.startStatementTimer()()
-	if d.transaction.interactive == nil || schemaVersion != 0 {
+	if !d.session.IsOpen() || schemaVersion != 0 {
 		return nodeDatabase{d.ctx, d.server.node}.Query(statement, schemaVersion, results)
 	}
-	d.bufferActiveCursor()
-	return d.transaction.interactive.Run(d.ctx, &statement, results)
+	if err := d.session.RunInternal(d.ctx, &statement, results); err != nil {
+		return err
+	}
+	return results.EndStatement(query.Outcome{})
 }

@@ -51,7 +51,7 @@ func (c *connection) createFormIndexes(columns []translate.ColumnName) {
 
 // createDeferredFormIndexes waits for the end of the transaction, whose version would not have the index.
 func (c *connection) createDeferredFormIndexes() {
-	if c.deferredFormColumns != nil && c.transaction.isAbsent() {
+	if c.deferredFormColumns != nil && c.session.IsBetweenTransactions() {
 		c.createFormIndexes(slices.Collect(maps.Keys(c.deferredFormColumns)))
 		c.deferredFormColumns = nil
 	}

@@ -74,7 +74,7 @@ func (c *connection) executeTriggerPart(run *execution) error {
 	if s.discardParts(); err != nil {
 		return err
 	}
-	return c.executeCommand(&execution{binding: binding{statement: &statement{Template: template}}})
+	return c.executeCommand(&execution{binding: binding{statement: newStatement(template)}})
 }
 
 // checkTriggerComplete fails if the request ends, or runs another statement, between the parts of a trigger.
@@ -113,12 +113,4 @@ func (s *splitTrigger) recordFailedScript(script string) {
 	for summary := range syntax.PostgreSQL.SummarizeAll(script) {
 		s.isRefused = summary.IsPartialTrigger || s.isRefused && !summary.Keyword.Is("END")
 	}
-}
-
-// getStatusIndicator reports a refused trigger as a failed block, so that a pooler sends all parts on one connection.
-func (c *connection) getStatusIndicator() byte {
-	if c.splitTrigger.isRefused && c.transaction.status == statusIdle {
-		return statusFailed.getIndicator()
-	}
-	return c.transaction.status.getIndicator()
 }

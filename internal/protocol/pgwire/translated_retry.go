@@ -23,7 +23,7 @@ func (b *batch) prepareStoredResult() bool {
 		run := &c.queue.executions[index]
 		var err error
 		if plans[index], err = run.getPlan(&planner); err != nil {
-			plans[index] = plan.NewPlaceholder(run.Template, run.plan)
+			plans[index] = plan.NewPlaceholder(run.translation, run.plan)
 		}
 		statement := query.Statement{SQL: "SELECT 1"}
 		run.setSource(&statement, true)
