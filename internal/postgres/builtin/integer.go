@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/bits"
 
+	"quorate/internal/postgres/numeric"
 	"quorate/internal/postgres/types"
 	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
@@ -101,17 +102,17 @@ func newIntegerOperator(name string, result *types.Type) Scalar {
 	switch name {
 	case "+":
 		return func(_ *Call, a []Value) (Value, error) {
-			sum, hasOverflowed := types.AddChecked(a[0].Integer(), a[1].Integer())
+			sum, hasOverflowed := numeric.AddChecked(a[0].Integer(), a[1].Integer())
 			return newInteger(result, sum, hasOverflowed)
 		}
 	case "-":
 		return func(_ *Call, a []Value) (Value, error) {
-			difference, hasOverflowed := types.SubtractChecked(a[0].Integer(), a[1].Integer())
+			difference, hasOverflowed := numeric.SubtractChecked(a[0].Integer(), a[1].Integer())
 			return newInteger(result, difference, hasOverflowed)
 		}
 	case "*":
 		return func(_ *Call, a []Value) (Value, error) {
-			product, hasOverflowed := types.MultiplyChecked(a[0].Integer(), a[1].Integer())
+			product, hasOverflowed := numeric.MultiplyChecked(a[0].Integer(), a[1].Integer())
 			return newInteger(result, product, hasOverflowed)
 		}
 	case "/":

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 
+	"quorate/internal/postgres/datetime"
+	"quorate/internal/postgres/jsonb"
 	"quorate/internal/query"
 )
 
@@ -36,13 +38,13 @@ func (c Collation) Compare(left, right []byte) int {
 	case CollationTrimmed:
 		return bytes.Compare(TrimPadding(left), TrimPadding(right))
 	case CollationInterval:
-		return compareIntervals(left, right)
+		return datetime.DecodeInterval(left).Compare(datetime.DecodeInterval(right))
 	case CollationArray:
 		return compareArrays(left, right)
 	case CollationRecord:
 		return compareRecords(left, right)
 	case CollationJSONB:
-		return compareJSONB(left, right)
+		return jsonb.Compare(left, right)
 	}
 	return bytes.Compare(left, right)
 }

@@ -1,30 +1,30 @@
 package types
 
 import (
+	"quorate/internal/postgres/datetime"
 	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
 )
 
-// IntervalStyle is the setting of that name.
-type IntervalStyle uint8
-
-// The output formats of an interval.
-const (
-	IntervalPostgres IntervalStyle = iota
-	IntervalISO8601
-	IntervalSQLStandard
-	IntervalPostgresVerbose
+// The types of the settings.
+type (
+	Zone          = datetime.Zone
+	DateOrder     = datetime.DateOrder
+	IntervalStyle = datetime.IntervalStyle
 )
 
-// DateOrder is the part of the setting DateStyle that orders the fields of an ambiguous date. Output is always ISO.
-type DateOrder uint8
-
-// The orders of month, day and year.
+// The values of DateOrder and IntervalStyle. Dates are always written in the ISO format.
 const (
-	OrderMDY DateOrder = iota
-	OrderDMY
-	OrderYMD
+	OrderMDY, OrderDMY, OrderYMD = datetime.OrderMDY, datetime.OrderDMY, datetime.OrderYMD
+
+	IntervalPostgres        = datetime.IntervalPostgres
+	IntervalISO8601         = datetime.IntervalISO8601
+	IntervalSQLStandard     = datetime.IntervalSQLStandard
+	IntervalPostgresVerbose = datetime.IntervalPostgresVerbose
 )
+
+// LoadZone returns the time zone with the given name, in any case, or POSIX specification.
+func LoadZone(name string) (*Zone, error) { return datetime.LoadZone(name) }
 
 // Settings holds the session parameters that affect values. The zero value has PostgreSQL's defaults, in UTC.
 type Settings struct {
@@ -69,8 +69,5 @@ func (c *Context) FindType(oid OID) (*Type, error) {
 	return t, nil
 }
 
-// unixEpoch is 1970-01-01 in microseconds since 2000-01-01.
-const unixEpoch = -946_684_800_000_000
-
 // ConvertUnixMicroseconds returns the timestamptz of a Unix time.
-func ConvertUnixMicroseconds(microseconds int64) int64 { return microseconds + unixEpoch }
+func ConvertUnixMicroseconds(microseconds int64) int64 { return microseconds + datetime.UnixEpoch }

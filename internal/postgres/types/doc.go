@@ -1,7 +1,7 @@
 // Package types defines the data types of a PostgreSQL database: their OIDs and modifiers, the one stored
 // encoding of each, and their text and binary formats.
 //
-// A value is a query.Value in the stored encoding of its type, which docs/postgres-encodings.md specifies. The
+// A value is a query.Value in the stored encoding of its type, which docs/internals/postgres-encodings.md specifies. The
 // encodings cannot change. SQLite compares two values of one type as PostgreSQL does, if it uses the type's
 // Collation. A value does not name its type, so every operation starts from a *Type.
 //

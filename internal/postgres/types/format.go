@@ -28,7 +28,12 @@ func (t *Type) ParseText(c *Context, input []byte) (Value, error) {
 // ParseTextWithModifier is ParseText followed by ApplyModifier for an assignment. The modifier of an interval also
 // gives the unit of a number that has none.
 func (t *Type) ParseTextWithModifier(c *Context, input []byte, modifier Modifier) (value Value, err error) {
-	if value, err = t.ParseText(c, input); err != nil {
+	if t.GetBase() == Interval && CheckEncoding(input) == nil {
+		value, err = parseInterval(c, input, modifier)
+	} else {
+		value, err = t.ParseText(c, input)
+	}
+	if err != nil {
 		return Value{}, err
 	}
 	return t.ApplyModifier(value, modifier, false)
@@ -124,6 +129,14 @@ func trimSpace(text []byte) []byte {
 func CheckSize(byteCount int) error {
 	if byteCount > query.MaxValueBytes || byteCount < 0 {
 		return query.NewSQLError(sqlstate.ProgramLimitExceeded, "the value exceeds the limit of %d MiB", query.MaxValueBytes>>20)
+	}
+	return nil
+}
+
+// checkOutputSize bounds a format that can be far larger than its value, such as that of nested records.
+func checkOutputSize(output []byte) error {
+	if len(output) > 2*query.MaxValueBytes {
+		return CheckSize(len(output))
 	}
 	return nil
 }

@@ -152,6 +152,19 @@ func (t *Type) ApplyModifier(value Value, modifier Modifier, isExplicit bool) (V
 	switch t = t.GetBase(); t {
 	case Varchar, Bpchar:
 		return t.applyLength(value, modifier, isExplicit)
+	case Bit, Varbit:
+		return t.applyBitLength(value, int(modifier), isExplicit)
+	case Numeric:
+		return applyNumericModifier(value, modifier)
+	case Time, Timetz, Timestamp, Timestamptz:
+		return t.applyPrecision(value, int(modifier))
+	case Interval:
+		return applyIntervalModifier(value, modifier)
+	}
+	if t.Element != nil {
+		return DecodeArray(value).MapElements(t.Element, func(element Value) (Value, error) {
+			return t.Element.ApplyModifier(element, modifier, isExplicit)
+		})
 	}
 	return value, nil
 }

@@ -68,6 +68,29 @@ func implementTypes() {
 	implement(integerCodec, query.KindInteger, CollationBinary, Int2, Int4, Int8)
 	implement(textCodec, query.KindText, CollationBinary, Text, Varchar, Unknown, Cstring, NodeTree, ACLItem)
 	implement(textCodec, query.KindText, CollationTrimmed, Bpchar)
+	implement(nameCodec, query.KindText, CollationBinary, Name)
+	implement(charCodec, query.KindText, CollationBinary, Char)
+	implement(voidCodec, query.KindText, CollationBinary, Void)
+	implement(bitCodec, query.KindText, CollationBinary, Bit, Varbit)
+	implement(byteaCodec, query.KindBlob, CollationBinary, Bytea)
+	implement(uuidCodec, query.KindBlob, CollationBinary, UUID)
+	implement(networkCodec, query.KindBlob, CollationBinary, Inet, CIDR)
+	implement(floatCodec, query.KindReal, CollationBinary, Float4, Float8)
+	implement(numericCodec, query.KindText, CollationTrimmed, Numeric)
+	implement(dateCodec, query.KindInteger, CollationBinary, Date)
+	implement(timeCodec, query.KindInteger, CollationBinary, Time, Timetz)
+	implement(timestampCodec, query.KindInteger, CollationBinary, Timestamp, Timestamptz)
+	implement(intervalCodec, query.KindText, CollationInterval, Interval)
+	implement(jsonCodec, query.KindText, CollationBinary, JSON)
+	implement(jsonbCodec, query.KindText, CollationJSONB, JSONB)
+	implement(recordCodec, query.KindText, CollationRecord, Record)
+	implement(vectorCodec, query.KindText, CollationArray, Int2Vector, OIDVector)
+	implement(oidCodec, query.KindInteger, CollationBinary, ObjectID, XID, CID)
+	for _, t := range builtinTypes {
+		if t.IsObjectReference() {
+			implement(referenceCodec, query.KindInteger, CollationBinary, t)
+		}
+	}
 }
 
 // FindByOID returns the built-in type with the given OID, or nil.

@@ -1,4 +1,4 @@
-package types
+package numeric
 
 import "math/bits"
 
@@ -16,12 +16,12 @@ func SubtractChecked(left, right int64) (difference int64, hasOverflowed bool) {
 
 // MultiplyChecked returns left * right.
 func MultiplyChecked(left, right int64) (product int64, hasOverflowed bool) {
-	high, low := multiplyWide(left, right)
+	high, low := MultiplyWide(left, right)
 	return int64(low), high != int64(low)>>63
 }
 
-// multiplyWide returns the signed product in 128 bits.
-func multiplyWide(left, right int64) (high int64, low uint64) {
+// MultiplyWide returns the signed product in 128 bits.
+func MultiplyWide(left, right int64) (high int64, low uint64) {
 	unsignedHigh, low := bits.Mul64(uint64(left), uint64(right))
 	return int64(unsignedHigh) - left>>63&right - right>>63&left, low
 }

@@ -1,0 +1,47 @@
+package types
+
+import (
+	"cmp"
+
+	"quorate/internal/postgres/jsonb"
+	"quorate/internal/query"
+)
+
+var jsonCodec = &codec{
+	parseText: func(_ *Context, _ *Type, input []byte) (Value, error) {
+		return query.NewTextBytes(input), jsonb.Validate(input)
+	},
+	parseBinary: func(_ *Context, _ *Type, input []byte) (Value, error) {
+		return query.NewTextBytes(input), cmp.Or(CheckEncoding(input), jsonb.Validate(input))
+	},
+	appendText: appendBytes, appendBinary: appendBytes,
+}
+
+// jsonbVersion precedes the text in the binary format.
+const jsonbVersion = 1
+
+var jsonbCodec = &codec{
+	parseText: parseJSONBText, appendText: appendJSONBText,
+	parseBinary: func(c *Context, t *Type, input []byte) (Value, error) {
+		if len(input) == 0 || input[0] != jsonbVersion {
+			return Value{}, newBinaryError(t)
+		}
+		if err := CheckEncoding(input[1:]); err != nil {
+			return Value{}, err
+		}
+		return parseJSONBText(c, t, input[1:])
+	},
+	appendBinary: func(c *Context, t *Type, output []byte, value Value) ([]byte, error) {
+		return appendJSONBText(c, t, append(output, jsonbVersion), value)
+	},
+}
+
+func parseJSONBText(_ *Context, _ *Type, input []byte) (Value, error) {
+	document, err := jsonb.AppendParsed(nil, input)
+	return query.NewTextBytes(document), cmp.Or(err, CheckSize(len(document)))
+}
+
+func appendJSONBText(_ *Context, _ *Type, output []byte, value Value) ([]byte, error) {
+	output = jsonb.Document(value.Bytes()).AppendText(output)
+	return output, checkOutputSize(output)
+}
