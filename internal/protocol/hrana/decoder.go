@@ -10,6 +10,7 @@ import (
 	"github.com/go-faster/jx"
 
 	"quorate/internal/platform/codec"
+	"quorate/internal/protocol/jsontext"
 	"quorate/internal/query"
 )
 
@@ -41,7 +42,7 @@ func (d *decoder) decodeBody(body []byte, isCursor bool) error {
 	if !utf8.Valid(body) {
 		return query.NewError(query.ClassInvalid, "the request is not valid UTF-8")
 	}
-	replaceUnpairedSurrogates(body)
+	jsontext.ReplaceUnpairedSurrogates(body)
 	d.json.ResetBytes(body)
 	d.strings = slices.Grow(d.strings, len(body))
 	err := d.decodeDocument(isCursor)

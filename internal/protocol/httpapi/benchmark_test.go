@@ -141,3 +141,22 @@ func readShipment(socket net.Conn, buffer []byte) error {
 	}
 	return err
 }
+
+func BenchmarkDecoder(b *testing.B) {
+	for name, body := range map[string]string{
+		"point":     shipmentBody,
+		"1000-rows": "[" + strings.Repeat(`["INSERT INTO t VALUES (?, ?, ?)",483920,19.99,"Rotterdam \"Maasvlakte\""],`, 1000) + `"SELECT 1"]`,
+		"100-KB":    `[["INSERT INTO t VALUES (?)","` + strings.Repeat("fragile ", 12_500) + `"]]`,
+	} {
+		b.Run(name, func(b *testing.B) {
+			var state exchange
+			b.ReportAllocs()
+			for b.Loop() {
+				state.body = append(state.body[:0], body...)
+				if _, err := state.decoder.decodeBody(state.body, false); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}

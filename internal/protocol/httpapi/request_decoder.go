@@ -2,12 +2,20 @@ package httpapi
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
 	"slices"
 	"strconv"
+	"strings"
 	"unicode/utf8"
 
+	"github.com/go-faster/jx"
+
 	"quorate/internal/platform/codec"
+	"quorate/internal/protocol/jsontext"
 	"quorate/internal/query"
 	"quorate/internal/sql/syntax"
 )
@@ -17,12 +25,19 @@ const (
 	bytesPerElement = 72 // A query.Statement, or a query.Value with its name twice.
 )
 
-var errInvalidUTF8 = query.NewError(query.ClassInvalid, "the request is not valid UTF-8")
+var (
+	errInvalidUTF8   = query.NewError(query.ClassInvalid, "the request is not valid UTF-8")
+	errMissingString = errors.New("expected a string")
+	errInvalidArray  = errors.New(`an array parameter is a byte array, ["blob", BASE64] or ["text", BASE64]`)
+)
 
 // requestDecoder decodes the body of a data request. The grammar has a fixed depth, so the decoder
 // does not recurse and refuses deeper nesting at its first byte. It reuses its slices.
 type requestDecoder struct {
-	jsonScanner
+	json jx.Decoder
+	// decoded overwrites the start of the body with its strings and blobs. None is longer than its JSON text, so
+	// decoded never reaches what json has yet to read.
+	decoded    []byte
 	statements []query.Statement
 	// values and names hold the parameters of all statements.
 	values      []query.Value
@@ -37,29 +52,25 @@ func (d *requestDecoder) decodeBody(body []byte, allowsSQLText bool) ([]query.St
 	if !utf8.Valid(body) {
 		return nil, errInvalidUTF8
 	}
-	d.input = body
-	d.acceptText(byteOrderMark)
-	switch {
-	case d.acceptByte('['):
-		for more := !d.acceptByte(']'); more; more = d.continueSequence(']') {
-			d.decodeStatement()
+	content := bytes.TrimPrefix(body, []byte(byteOrderMark))
+	switch trimmed := bytes.TrimLeft(content, " \t\r\n"); {
+	case len(trimmed) == 0:
+	case trimmed[0] == '[':
+		if err := d.decodeStatements(content); err != nil {
+			return nil, err
 		}
-		if d.peekByte(); d.offset < len(body) {
-			d.fail("unexpected text after the array of statements")
-		}
-	case d.offset == len(body):
 	case allowsSQLText:
 		if err := syntax.CheckComments(codec.AliasString(body)); err != nil {
 			return nil, query.NewError(query.ClassInvalid, "%v", err)
 		}
-		d.statements = append(d.statements, query.Statement{SQL: codec.AliasString(body[d.offset:])})
+		d.statements = append(d.statements, query.Statement{SQL: codec.AliasString(trimmed)})
 	default:
-		d.fail("expected a JSON array of statements; send SQL text with Content-Type: text/plain")
+		return nil, query.NewError(query.ClassInvalid, "request body: expected a JSON array of statements; send SQL text with Content-Type: text/plain")
 	}
-	if d.err == nil && len(d.statements) == 0 {
+	if len(d.statements) == 0 {
 		return nil, query.NewError(query.ClassInvalid, "the request has no statements")
 	}
-	return d.statements, d.err
+	return d.statements, nil
 }
 
 // estimateDecodedBytes returns the memory that decodeBody may need beside body itself.
@@ -72,124 +83,214 @@ func (d *requestDecoder) reset() {
 	clear(d.statements)
 	clear(d.values)
 	clear(d.names)
-	d.jsonScanner, d.statements, d.values, d.names = jsonScanner{}, d.statements[:0], d.values[:0], d.names[:0]
+	d.json, d.decoded, d.statements, d.values, d.names = jx.Decoder{}, nil, d.statements[:0], d.values[:0], d.names[:0]
 }
 
-func (d *requestDecoder) checkCount(count, limit int, noun string) {
-	if count > limit && d.err == nil {
-		d.err = query.NewError(query.ClassLimit, "the request has more than %d %s", limit, noun)
-		d.offset = len(d.input)
+func checkCount(count, limit int, noun string) error {
+	if count > limit {
+		return query.NewError(query.ClassLimit, "the request has more than %d %s", limit, noun)
 	}
+	return nil
 }
 
-func (d *requestDecoder) decodeStatement() {
-	valueStart, nameStart := len(d.values), len(d.names)
-	isArray := d.acceptByte('[')
-	sql := codec.AliasString(d.readString())
-	for isArray && d.continueSequence(']') {
-		if len(d.values) == valueStart && d.acceptByte('{') {
-			d.decodeNamedValues()
-			d.requireByte(']')
-			break
-		}
-		d.appendValue()
+func (d *requestDecoder) decodeStatements(content []byte) error {
+	if unit := jsontext.ReplaceUnpairedSurrogates(content); unit != 0 {
+		return query.NewError(query.ClassInvalid, `request body: the surrogate \u%04x has no partner`, unit)
+	}
+	d.json.ResetBytes(content)
+	d.decoded = content[:0]
+	err := d.decodeArray(func(int) error { return d.decodeStatement() })
+	switch {
+	case query.GetClass(err) == query.ClassLimit:
+		return err
+	case err != nil:
+		return query.NewError(query.ClassInvalid, "request body, statement %d: %v", len(d.statements)+1, err)
+	case d.json.Next() != jx.Invalid || !errors.Is(d.json.Skip(), io.EOF):
+		return query.NewError(query.ClassInvalid, "request body: unexpected text after the array of statements")
+	}
+	return nil
+}
+
+func (d *requestDecoder) decodeArray(decodeElement func(index int) error) error {
+	elements, err := d.json.ArrIter()
+	for index := 0; err == nil && elements.Next(); index++ {
+		err = decodeElement(index)
+	}
+	if err != nil {
+		return err
+	}
+	return elements.Err()
+}
+
+// takeDecoded makes extended, an extension of d.decoded, the new one and returns the added bytes.
+func (d *requestDecoder) takeDecoded(extended []byte) []byte {
+	added := extended[len(d.decoded):]
+	d.decoded = extended
+	return slices.Clip(added)
+}
+
+func (d *requestDecoder) decodeString() ([]byte, error) {
+	if d.json.Next() != jx.String {
+		return nil, errMissingString
+	}
+	extended, err := d.json.StrAppend(d.decoded)
+	if err != nil {
+		return nil, fmt.Errorf("a string is unterminated, or has an invalid escape or an unescaped control character: %w", err)
+	}
+	return d.takeDecoded(extended), nil
+}
+
+func (d *requestDecoder) decodeStatement() (err error) {
+	valueStart, nameStart, hasNames := len(d.values), len(d.names), false
+	var sql []byte
+	if d.json.Next() != jx.Array {
+		sql, err = d.decodeString()
+	} else {
+		err = d.decodeArray(func(index int) (err error) {
+			switch {
+			case index == 0:
+				sql, err = d.decodeString()
+				return err
+			case hasNames:
+				return errors.New("expected ']' after the named parameters")
+			case index == 1 && d.json.Next() == jx.Object:
+				hasNames = true
+				return d.decodeNamedValues()
+			}
+			return d.appendValue()
+		})
+	}
+	if err != nil || sql == nil {
+		return cmp.Or(err, errMissingString)
 	}
 	d.statements = append(d.statements, query.Statement{
-		SQL: sql, Parameters: slices.Clip(d.values[valueStart:]), Names: slices.Clip(d.names[nameStart:]),
+		SQL: codec.AliasString(sql), Parameters: slices.Clip(d.values[valueStart:]), Names: slices.Clip(d.names[nameStart:]),
 	})
-	d.checkCount(len(d.statements), maxStatementCount, "statements")
+	return checkCount(len(d.statements), maxStatementCount, "statements")
 }
 
-func (d *requestDecoder) decodeNamedValues() {
+func (d *requestDecoder) decodeNamedValues() error {
 	nameStart := len(d.names)
-	for more := !d.acceptByte('}'); more; more = d.continueSequence('}') {
-		d.names = append(d.names, codec.AliasString(d.readString()))
-		d.requireByte(':')
-		d.appendValue()
+	members, err := d.json.ObjIter()
+	for err == nil && members.Next() {
+		d.names = append(d.names, codec.AliasString(d.takeDecoded(append(d.decoded, members.Key()...))))
+		err = d.appendValue()
+	}
+	if err = cmp.Or(err, members.Err()); err != nil {
+		return err
 	}
 	d.sortedNames = append(d.sortedNames[:0], d.names[nameStart:]...)
+	defer clear(d.sortedNames)
 	slices.Sort(d.sortedNames)
-	for index := 1; index < len(d.sortedNames) && d.err == nil; index++ {
+	for index := 1; index < len(d.sortedNames); index++ {
 		if d.sortedNames[index] == d.sortedNames[index-1] {
-			d.fail("the parameter name %.100q occurs twice", d.sortedNames[index])
+			return fmt.Errorf("the parameter name %.100q occurs twice", d.sortedNames[index])
 		}
 	}
-	clear(d.sortedNames)
+	return nil
 }
 
-func (d *requestDecoder) appendValue() {
-	d.values = append(d.values, d.decodeValue())
-	d.checkCount(len(d.values), maxValueCount, "parameter values")
+func (d *requestDecoder) appendValue() error {
+	value, err := d.decodeValue()
+	if err != nil {
+		return err
+	}
+	d.values = append(d.values, value)
+	return checkCount(len(d.values), maxValueCount, "parameter values")
 }
 
-func (d *requestDecoder) decodeValue() query.Value {
-	switch next := d.peekByte(); {
-	case next == '"':
-		return query.NewTextBytes(d.readString())
-	case next == '-' || isDigit(next):
+func (d *requestDecoder) decodeValue() (query.Value, error) {
+	switch d.json.Next() {
+	case jx.String:
+		text, err := d.decodeString()
+		return query.NewTextBytes(text), err
+	case jx.Number:
 		return d.decodeNumber()
-	case d.acceptText("["):
-		if d.peekByte() == '"' {
-			return d.decodeTaggedBytes()
+	case jx.Array:
+		return d.decodeBytes()
+	case jx.Bool:
+		isTrue, err := d.json.Bool()
+		if isTrue {
+			return query.NewInteger(1), err
 		}
-		return d.decodeByteArray()
-	case d.acceptText("true"):
-		return query.NewInteger(1)
-	case d.acceptText("false"):
-		return query.NewInteger(0)
-	case !d.acceptText("null"):
-		d.fail("expected a parameter value: null, a boolean, a number, a string or a byte array")
+		return query.NewInteger(0), err
+	case jx.Null:
+		return query.Value{}, d.json.Null()
 	}
-	return query.Value{}
+	return query.Value{}, errors.New("expected a parameter value: null, a boolean, a number, a string or a byte array")
 }
 
-func (d *requestDecoder) decodeNumber() query.Value {
-	text, isInteger := d.readNumber()
+// readNumber returns the next number as it is written.
+func (d *requestDecoder) readNumber() (string, error) {
+	if d.json.Next() != jx.Number {
+		return "", errors.New("expected a digit")
+	}
+	text, err := d.json.Raw()
+	return codec.AliasString(text), err
+}
+
+func (d *requestDecoder) decodeNumber() (query.Value, error) {
+	text, err := d.readNumber()
+	if err != nil {
+		return query.Value{}, err
+	}
+	isInteger := !strings.ContainsFunc(text, func(character rune) bool { return character == '.' || character > '9' })
 	if isInteger {
 		if integer, err := strconv.ParseInt(text, 10, 64); err == nil {
-			return query.NewInteger(integer)
+			return query.NewInteger(integer), nil
 		}
 	}
 	number, _ := strconv.ParseFloat(text, 64) // Overflow yields an infinity, as in SQLite.
 	// JavaScript and Go write the float 1e20 without an exponent. Any other integer beyond int64
 	// would lose digits.
 	if isInteger && strconv.FormatFloat(number, 'f', -1, 64) != text {
-		d.fail("the integer %.40s does not fit in 64 bits; send it as a string or with an exponent", text)
+		return query.Value{}, fmt.Errorf("the integer %.40s does not fit in 64 bits; send it as a string or with an exponent", text)
 	}
-	return query.NewReal(number)
+	return query.NewReal(number), nil
 }
 
-// decodeByteArray decodes the rest of [202, 254] in place.
-func (d *requestDecoder) decodeByteArray() query.Value {
-	blob := d.input[d.offset:d.offset]
-	for more := !d.acceptByte(']'); more; more = d.continueSequence(']') {
-		text, _ := d.readNumber()
-		element, err := strconv.ParseUint(text, 10, 8)
-		if err != nil {
-			d.fail("the byte array element %.40s is not an integer from 0 to 255", text)
-			break
+// decodeBytes decodes [202, 254], ["blob", "yv4="] or ["text", "yv4="].
+func (d *requestDecoder) decodeBytes() (query.Value, error) {
+	start, elementCount, tag := len(d.decoded), 0, ""
+	err := d.decodeArray(func(index int) (err error) {
+		elementCount++
+		switch {
+		case index == 0 && d.json.Next() == jx.String:
+			tag, err = d.json.Str()
+			if err == nil && tag != "blob" && tag != "text" {
+				return errInvalidArray
+			}
+			return err
+		case tag == "":
+			return d.appendByte()
+		case index > 1:
+			return errInvalidArray
 		}
-		blob = append(blob, byte(element))
+		encoded, err := d.json.StrBytes()
+		if err == nil { // The tag keeps the destination at least 8 bytes behind the base64 text.
+			d.decoded, err = base64.StdEncoding.AppendDecode(d.decoded, encoded)
+		}
+		return err
+	})
+	content := slices.Clip(d.decoded[start:])
+	switch {
+	case err != nil || tag != "" && elementCount != 2:
+		return query.Value{}, cmp.Or(err, errInvalidArray)
+	case tag == "text":
+		return query.NewTextBytes(content), nil
 	}
-	return query.NewBlob(blob)
+	return query.NewBlob(content), nil
 }
 
-// decodeTaggedBytes decodes the rest of ["blob", "yv4="] or ["text", "yv4="] in place.
-func (d *requestDecoder) decodeTaggedBytes() query.Value {
-	destination := d.input[d.offset:] // The tag keeps this at least 8 bytes behind the base64 text.
-	tag := codec.AliasString(d.readString())
-	isBlob, isText := tag == "blob", tag == "text"
-	if !isBlob && !isText {
-		d.fail(`an array parameter is a byte array, ["blob", BASE64] or ["text", BASE64]`)
-	}
-	d.requireByte(',')
-	length, err := base64.StdEncoding.Decode(destination, d.readString())
+func (d *requestDecoder) appendByte() error {
+	text, err := d.readNumber()
 	if err != nil {
-		d.fail("%v", err)
+		return err
 	}
-	d.requireByte(']')
-	if isText {
-		return query.NewTextBytes(destination[:length])
+	element, err := strconv.ParseUint(text, 10, 8)
+	if err != nil {
+		return fmt.Errorf("the byte array element %.40s is not an integer from 0 to 255", text)
 	}
-	return query.NewBlob(destination[:length])
+	d.decoded = append(d.decoded, byte(element))
+	return nil
 }

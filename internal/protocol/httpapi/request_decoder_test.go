@@ -40,12 +40,12 @@ var invalidBodies = map[string]string{
 	``: "no statements", ` [ ] `: "no statements",
 	`SELECT 1`:                    "text/plain",
 	`{"sql":"SELECT 1"}`:          "expected a JSON array",
-	`["a",]`:                      "byte 5: expected a string",
+	`["a",]`:                      "statement 2: expected a string",
 	`["a"] ["b"]`:                 "unexpected text",
 	"[\"a\"]\x00":                 "unexpected text",
 	`[[]]`:                        "expected a string",
 	`[["a",9223372036854775808]]`: "does not fit in 64 bits",
-	`[["a",007]]`:                 "expected ','",
+	`[["a",007]]`:                 "unexpected byte 48 '0' at 7",
 	`[["a",NaN]]`:                 "expected a parameter value",
 	`[["a",[256]]]`:               "0 to 255",
 	`[["a",["x","y"]]]`:           "byte array",
@@ -81,7 +81,7 @@ func TestBodyBeyondACountOrNestingLimitIsRefused(t *testing.T) {
 	for expected, body := range map[string]string{
 		"more than 250000 statements":        "[" + strings.Repeat(`"",`, maxStatementCount) + `""]`,
 		"more than 2000000 parameter values": `[[""` + strings.Repeat(",0", maxValueCount+1) + "]]",
-		"byte 6: expected a digit":           `[["",` + strings.Repeat("[", 1<<20),
+		"statement 1: expected a digit":      `[["",` + strings.Repeat("[", 1<<20),
 	} {
 		if _, err := new(requestDecoder).decodeBody([]byte(body), false); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error %v, expected %q", err, expected)
@@ -154,6 +154,25 @@ func decodeReferenceBody(body []byte) (map[string]string, bool) {
 	return contents, isValid
 }
 
+// hasRepeatedName reports whether encoding/json drops a member of an object in body, which is valid.
+func hasRepeatedName(body []byte) bool {
+	countTokens := func(text []byte) (tokenCount int) {
+		decoder := json.NewDecoder(bytes.NewReader(text))
+		decoder.UseNumber()
+		for _, err := decoder.Token(); err == nil; _, err = decoder.Token() {
+			tokenCount++
+		}
+		return tokenCount
+	}
+	body = bytes.TrimPrefix(body, []byte(byteOrderMark))
+	var document any
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.UseNumber()
+	_ = decoder.Decode(&document)
+	encoded, _ := json.Marshal(document)
+	return countTokens(encoded) < countTokens(body)
+}
+
 func FuzzDecoderAgreesWithEncodingJSON(f *testing.F) {
 	for text := range parameterCases {
 		f.Add([]byte(`["a", ["b", 1, ` + text + `], ["c", {"d": ` + text + `, "e": 2}]]`))
@@ -167,7 +186,7 @@ func FuzzDecoderAgreesWithEncodingJSON(f *testing.F) {
 		statements, err := decoder.decodeBody(bytes.Clone(body), false)
 		if err != nil {
 			// encoding/json silently alters these two.
-			if isValid && !strings.Contains(err.Error(), "no partner") && !strings.Contains(err.Error(), "occurs twice") {
+			if isValid && !strings.Contains(err.Error(), "no partner") && !hasRepeatedName(body) {
 				t.Fatalf("%q was refused: %v", body, err)
 			}
 			return

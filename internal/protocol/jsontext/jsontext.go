@@ -1,4 +1,4 @@
-// Package jsontext appends JSON strings and numbers for the result encoders of the HTTP protocols.
+// Package jsontext has the JSON routines that the HTTP protocols share.
 package jsontext
 
 import (
@@ -7,16 +7,16 @@ import (
 	"strings"
 )
 
-// JSON's two-character escapes: EscapeLetters[i] stands for EscapedBytes[i].
+// JSON's two-character escapes: escapeLetters[i] stands for escapedBytes[i].
 const (
-	EscapeLetters = `"\/bfnrt`
-	EscapedBytes  = "\"\\/\b\f\n\r\t"
+	escapeLetters = `"\/bfnrt`
+	escapedBytes  = "\"\\/\b\f\n\r\t"
 )
 
-// CountLiteralBytes returns the length of the longest prefix of text that a JSON string holds
+// countLiteralBytes returns the length of the longest prefix of text that a JSON string holds
 // without escapes. It tests eight bytes at a time: subtracting n from each byte of a word borrows
 // only if some byte is below n.
-func CountLiteralBytes(text string) int {
+func countLiteralBytes(text string) int {
 	const lowBits, highBits = 0x0101010101010101, 0x8080808080808080
 	count := 0
 	for ; count+8 <= len(text); count += 8 {
@@ -44,13 +44,13 @@ func AppendValidString(buffer []byte, text string) []byte {
 	const hexDigits = "0123456789abcdef"
 	buffer = append(buffer, '"')
 	for {
-		count := CountLiteralBytes(text)
+		count := countLiteralBytes(text)
 		buffer = append(buffer, text[:count]...)
 		if count == len(text) {
 			return append(buffer, '"')
 		}
-		if index := strings.IndexByte(EscapedBytes, text[count]); index >= 0 {
-			buffer = append(buffer, '\\', EscapeLetters[index])
+		if index := strings.IndexByte(escapedBytes, text[count]); index >= 0 {
+			buffer = append(buffer, '\\', escapeLetters[index])
 		} else {
 			buffer = append(buffer, '\\', 'u', '0', '0', hexDigits[text[count]>>4], hexDigits[text[count]&15])
 		}

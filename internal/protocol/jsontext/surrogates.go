@@ -1,7 +1,8 @@
-package hrana
+package jsontext
 
 import (
 	"bytes"
+	"cmp"
 	"strconv"
 	"unicode/utf16"
 	"unicode/utf8"
@@ -11,9 +12,9 @@ import (
 
 const unicodeEscapeBytes = len(`\u0000`)
 
-// replaceUnpairedSurrogates overwrites the escape of each unpaired surrogate in body with that of U+FFFD. The JSON
-// decoder would also replace a valid pair that follows one.
-func replaceUnpairedSurrogates(body []byte) {
+// ReplaceUnpairedSurrogates overwrites the escape of each unpaired surrogate in body with that of U+FFFD, and returns
+// the first of them, or 0. The JSON decoder would also replace a valid pair that follows one.
+func ReplaceUnpairedSurrogates(body []byte) (firstUnit rune) {
 	for index := bytes.IndexByte(body, '\\'); index >= 0; index = bytes.IndexByte(body, '\\') {
 		body = body[index:]
 		length := len(`\n`)
@@ -22,10 +23,11 @@ func replaceUnpairedSurrogates(body []byte) {
 		case utf16.DecodeRune(unit, parseUnicodeEscape(body[unicodeEscapeBytes:])) != utf8.RuneError:
 			length = 2 * unicodeEscapeBytes
 		default:
-			length = copy(body, `\ufffd`)
+			firstUnit, length = cmp.Or(firstUnit, unit), copy(body, `\ufffd`)
 		}
 		body = body[min(length, len(body)):]
 	}
+	return firstUnit
 }
 
 // parseUnicodeEscape returns the code unit of the escape at the start of text, or 0 if there is none.
