@@ -36,7 +36,7 @@ type auditor struct {
 // status and balance equals the sum of its events or invoices. No source may be in use. A write
 // that timed out can commit during the audit, which then starts again.
 func (l *Ledger) AuditDatabase(ctx context.Context, database Database) (Audit, error) {
-	before, err := l.dataset.readExtent(ctx, database)
+	before, err := l.readAddedRows(ctx, database)
 	if err != nil {
 		return Audit{}, err
 	}
@@ -45,8 +45,8 @@ func (l *Ledger) AuditDatabase(ctx context.Context, database Database) (Audit, e
 		if err := attempt.compareTables(ctx, database, before); err != nil {
 			return Audit{}, err
 		}
-		after, err := l.dataset.readExtent(ctx, database)
-		if err != nil || after == before {
+		after, err := l.readAddedRows(ctx, database)
+		if err != nil || after[0].count == before[0].count && after[1].count == before[1].count {
 			return attempt.Audit, err
 		}
 		before = after
@@ -54,48 +54,55 @@ func (l *Ledger) AuditDatabase(ctx context.Context, database Database) (Audit, e
 	return Audit{}, fmt.Errorf("the freight tables changed during each of %d audits", auditAttemptCount)
 }
 
-func (a *auditor) compareTables(ctx context.Context, database Database, actual extent) (err error) {
-	dataset, initial := a.ledger.dataset, a.ledger.initialExtent
-	if a.statuses, a.balances, err = dataset.readCounters(ctx, database); err != nil {
+func (a *auditor) compareTables(ctx context.Context, database Database, added [2]addedRows) (err error) {
+	ledger := a.ledger
+	if a.statuses, err = ledger.tables[0].readCounters(ctx, database); err != nil {
+		return err
+	}
+	if a.balances, err = ledger.tables[1].readCounters(ctx, database); err != nil {
 		return err
 	}
 	for key, balance := range a.balances {
-		a.BilledCents += balance - a.ledger.accounts[key].initial
+		a.BilledCents += balance - ledger.accounts[key].initial
 	}
 	for index := range a.isStored {
-		a.isStored[index] = make([]bool, a.ledger.writes[index].length.Load())
+		a.isStored[index] = make([]bool, ledger.writes[index].length.Load())
 	}
-	newEventCount, err := a.scanInsertedRows(ctx, database, "shipment_events", TrackShipment, initial.lastEventID, actual.lastEventID)
-	if err != nil {
-		return err
-	}
-	newInvoiceCount, err := a.scanInsertedRows(ctx, database, "invoices", BillAccount, initial.lastInvoiceID, actual.lastInvoiceID)
-	if err != nil {
-		return err
+	var sizeErrors []error
+	for index := range ledger.tables {
+		table, initial := &ledger.tables[index], ledger.initialRows[index]
+		newCount, err := a.scanInsertedRows(ctx, database, table, keyRange{initial.lastID + 1, added[index].lastID})
+		if err != nil {
+			return err
+		}
+		actual, err := table.countLoadedRows(ctx, database)
+		if err != nil {
+			return err
+		}
+		actual.addedChildCount = added[index].count
+		if expected := (tableSizes{table.keys.countKeys(), table.loadedChildren.countKeys(), initial.count + newCount, 0}); actual != expected {
+			sizeErrors = append(sizeErrors, fmt.Errorf("table sizes of %s and %s are %+v, expected %+v", table.name, table.childName, actual, expected))
+		}
 	}
 	a.compareOutcomes()
-	a.compareCounters("status of shipment", a.statuses, a.ledger.shipments)
-	a.compareCounters("balance of account", a.balances, a.ledger.accounts)
-	expected := actual
-	expected.shipmentCount, expected.accountCount = dataset.ShipmentCount, dataset.AccountCount()
-	expected.eventCount, expected.invoiceCount = initial.eventCount+newEventCount, initial.invoiceCount+newInvoiceCount
-	if actual != expected {
-		a.Violations.AddError(fmt.Errorf("table sizes are %+v, expected %+v", actual, expected))
+	a.compareCounters("status of shipment", a.statuses, ledger.shipments)
+	a.compareCounters("balance of account", a.balances, ledger.accounts)
+	for _, err := range sizeErrors {
+		a.Violations.AddError(err)
 	}
 	return nil
 }
 
-// scanInsertedRows checks the rows with IDs above previousID and returns their number.
-func (a *auditor) scanInsertedRows(
-	ctx context.Context, database Database, table string, kind Kind, previousID, lastID int64,
-) (rowCount int64, err error) {
-	schema := a.ledger.dataset.Schema
-	table = schema.GetTableName(table)
-	scan := tableScan{selection: "SELECT * FROM " + table + " WHERE", columnCount: schema.getColumnCounts().insertedRow}
-	err = scan.visitRows(ctx, database, previousID+1, lastID, func(row Row) {
+// scanInsertedRows checks the rows with the given IDs, except those of other partitions, and returns their number.
+func (a *auditor) scanInsertedRows(ctx context.Context, database Database, table *counterTable, ids keyRange) (rowCount int64, err error) {
+	scan := tableScan{selection: "SELECT * FROM " + table.childName + " WHERE", columnCount: table.schema.getColumnCounts().insertedRow}
+	err = scan.visitRows(ctx, database, ids, func(row Row) {
+		if key := table.schema.parseKey(row[1]); !table.keys.contains(key) && (keyRange{1, table.keyCount}).contains(key) {
+			return
+		}
 		rowCount++
-		if err := a.checkInsertedRow(kind, row); err != nil {
-			a.Violations.AddError(fmt.Errorf("row %s of %s: %w", row, table, err))
+		if err := a.checkInsertedRow(table.kind, row); err != nil {
+			a.Violations.AddError(fmt.Errorf("row %s of %s: %w", row, table.childName, err))
 		}
 	})
 	return rowCount, err

@@ -121,7 +121,7 @@ func (o *Operation) checkEvents(rows []Row) error {
 func (o *Operation) checkEvent(row Row) error {
 	eventID, timestamp := parseInteger(row[0]), parseInteger(row[4])
 	if timestamp >= o.ledger.firstTimestamp && o.ledger.findWrite(TrackShipment, o.key, timestamp) == nil ||
-		timestamp < o.ledger.firstTimestamp && eventID > o.ledger.initialExtent.lastEventID ||
+		timestamp < o.ledger.firstTimestamp && eventID > o.ledger.initialRows[0].lastID ||
 		eventID <= o.ledger.dataset.eventCount() && timestamp != loadTimestamp+eventID {
 		return fmt.Errorf("no write with timestamp %d was sent", timestamp)
 	}

@@ -11,6 +11,9 @@ import (
 // MaximumSourceCount is the number of sources that can issue writes concurrently.
 const MaximumSourceCount = 64
 
+// partitionTimestampCount leaves each source room for a billion writes.
+const partitionTimestampCount = MaximumSourceCount << 30
+
 // counter tracks a value that writes only increase: a shipment's status or an account's balance.
 // Invariant on a correct database: max(acknowledged, observed) <= stored value <= issued.
 type counter struct {
@@ -21,56 +24,58 @@ type counter struct {
 }
 
 // Ledger records what clients sent and were told, and checks the database against that record. It
-// assumes that nothing else writes to the freight tables. It is safe for concurrent use.
+// assumes that nothing else writes to the keys of its partition. It is safe for concurrent use.
 type Ledger struct {
 	dataset           Dataset
 	idempotencyPrefix string
 	// firstTimestamp exceeds the timestamp of every event that existed when the ledger was opened.
 	// Write n of source s has timestamp firstTimestamp + n*MaximumSourceCount + s.
 	firstTimestamp int64
-	initialExtent  extent
+	// tables describes the shipments and then the accounts. initialRows has what earlier runs added for each.
+	tables      [2]counterTable
+	initialRows [2]addedRows
 	// shipments and accounts are indexed by key.
 	shipments, accounts []counter
 	writes              [MaximumSourceCount]writeLog
 }
 
-// extent holds the size of each table, and the highest ID of those that writes insert into.
-type extent struct {
-	shipmentCount, accountCount, eventCount, invoiceCount int64
-	lastEventID, lastInvoiceID                            int64
-}
-
-func (d Dataset) readExtent(ctx context.Context, database Database) (e extent, err error) {
-	sql := fmt.Sprintf(`SELECT (SELECT count(*) FROM %[1]s), (SELECT count(*) FROM %[2]s), `+
-		`(SELECT count(*) FROM %[3]s), (SELECT count(*) FROM %[4]s), `+
-		`(SELECT coalesce(max(id), 0) FROM %[3]s), (SELECT coalesce(max(id), 0) FROM %[4]s)`,
-		d.Schema.GetTableName("shipments"), d.Schema.GetTableName("accounts"),
-		d.Schema.GetTableName("shipment_events"), d.Schema.GetTableName("invoices"))
-	err = QueryIntegers(ctx, database, sql,
-		&e.shipmentCount, &e.accountCount, &e.eventCount, &e.invoiceCount, &e.lastEventID, &e.lastInvoiceID)
-	return e, err
-}
-
-// OpenLedger reads the current counters of a loaded database, which earlier runs may have changed.
+// OpenLedger is OpenPartitionLedger for the only client.
 func OpenLedger(ctx context.Context, database Database, dataset Dataset) (*Ledger, error) {
-	ledger := &Ledger{dataset: dataset, idempotencyPrefix: rand.Text()[:8] + "-"}
-	var err error
-	if ledger.initialExtent, err = dataset.readExtent(ctx, database); err != nil {
+	return OpenPartitionLedger(ctx, database, dataset, Partition{})
+}
+
+// OpenPartitionLedger derives the counters of a loaded database from the rows that earlier runs have added.
+// No client may write meanwhile.
+func OpenPartitionLedger(ctx context.Context, database Database, dataset Dataset, partition Partition) (_ *Ledger, err error) {
+	if int64(partition.Count()) > dataset.AccountCount() {
+		return nil, fmt.Errorf("%d clients cannot share %d accounts", partition.Count(), dataset.AccountCount())
+	}
+	ledger := &Ledger{dataset: dataset, idempotencyPrefix: rand.Text()[:8] + "-", tables: dataset.describeCounterTables(partition)}
+	if ledger.initialRows, err = ledger.readAddedRows(ctx, database); err != nil {
 		return nil, err
 	}
 	var lastTimestamp int64
-	sql := fmt.Sprintf("SELECT coalesce(max(created_at), 0) FROM %s WHERE id >= %d",
-		dataset.Schema.GetTableName("shipment_events"), dataset.eventCount())
+	sql := fmt.Sprintf("SELECT coalesce(max(created_at), 0) FROM %s WHERE id >= %d", ledger.tables[0].childName, dataset.eventCount())
 	if err := QueryIntegers(ctx, database, sql, &lastTimestamp); err != nil {
 		return nil, err
 	}
-	ledger.firstTimestamp = max(lastTimestamp+1, time.Now().UnixMicro())
-	statuses, balances, err := dataset.readCounters(ctx, database)
-	if err != nil {
-		return nil, err
+	// A timestamp is also the source of a unique token, so clients must not share any.
+	ledger.firstTimestamp = max(lastTimestamp+1, time.Now().UnixMicro()) + partition.index*partitionTimestampCount
+	for index, counters := range []*[]counter{&ledger.shipments, &ledger.accounts} {
+		values, err := ledger.tables[index].deriveCounters(ctx, database, ledger.initialRows[index].lastID)
+		if err != nil {
+			return nil, err
+		}
+		*counters = newCounters(values)
 	}
-	ledger.shipments, ledger.accounts = newCounters(statuses), newCounters(balances)
 	return ledger, nil
+}
+
+func (l *Ledger) readAddedRows(ctx context.Context, database Database) (added [2]addedRows, err error) {
+	for index := 0; index < len(added) && err == nil; index++ {
+		added[index], err = l.tables[index].readAddedRows(ctx, database)
+	}
+	return added, err
 }
 
 func newCounters(values []int64) []counter {

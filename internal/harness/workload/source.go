@@ -73,9 +73,13 @@ func (s *Source) DrawKind() Kind {
 // IssueOperation draws a key and records the operation in the ledger. The caller must call it
 // before it sends the request.
 func (s *Source) IssueOperation(kind Kind) Operation {
-	keys := &s.shipmentKeys
+	keys, ownKeys := &s.shipmentKeys, s.ledger.tables[0].keys
 	if kind.UsesAccount() {
-		keys = &s.accountKeys
+		keys, ownKeys = &s.accountKeys, s.ledger.tables[1].keys
 	}
-	return s.ledger.issueOperation(s.index, kind, keys.drawKey(s.random))
+	for { // All partitions draw from one distribution, so that together they keep its skew.
+		if key := keys.drawKey(s.random); ownKeys.contains(key) {
+			return s.ledger.issueOperation(s.index, kind, key)
+		}
+	}
 }
