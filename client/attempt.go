@@ -126,6 +126,9 @@ func (c *Client) exchangeMessages(ctx context.Context, node *endpoint, call *cal
 	}
 	defer response.Body.Close()
 	node.responseCount.Add(1)
+	if response.Close && response.StatusCode == http.StatusOK {
+		node.recordRequestToLeave()
+	}
 	// A slower response may be that of a long statement. Its probe has measured the node instead.
 	if elapsed := time.Since(startTime); call.isProbe || elapsed < node.getProbeDelay(0) {
 		node.recordResponseTime(elapsed)

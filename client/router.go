@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 )
 
 // router chooses the node that receives the next attempt.
@@ -47,8 +48,27 @@ func (r *router) chooseEndpoint(isSpread bool) *endpoint {
 	if !isSpread {
 		return r.preferred
 	}
-	r.readIndex = r.findNextCandidateLocked(r.readIndex)
-	return r.candidates[r.readIndex]
+	limit, found := r.computeSlowLimitLocked()
+	for { // The fastest candidate ends the loop.
+		r.readIndex = r.findNextCandidateLocked(r.readIndex)
+		next := r.candidates[r.readIndex]
+		isSlow := found && (next.isAvoided() || time.Duration(next.typicalResponseTime.Load()) > limit)
+		if next.skippedTurnCount++; !isSlow || next.skippedTurnCount >= slowTurnCount {
+			next.skippedTurnCount = 0
+			return next
+		}
+	}
+}
+
+// computeSlowLimitLocked returns the response time above which a candidate is slow, if there is one to compare with.
+func (r *router) computeSlowLimitLocked() (limit time.Duration, found bool) {
+	for _, candidate := range r.candidates {
+		typical := time.Duration(candidate.typicalResponseTime.Load())
+		if candidateLimit := slowRatio*typical + slowMargin; typical > 0 && !candidate.isSuspect.Load() && !candidate.isAvoided() && (!found || candidateLimit < limit) {
+			limit, found = candidateLimit, true
+		}
+	}
+	return limit, found
 }
 
 // findNextCandidateLocked returns the index of the first candidate after lastIndex that is not suspect. If
