@@ -36,6 +36,8 @@ freight tables in the given database and leaves them there. Lists in --protocol,
 	flags.BoolVar(&options.CaptureProfiles, "cpu-profile", false, "save CPU profiles of the leader and the generator in --output-dir")
 	applyChurnFlags := addChurnFlags(flags, options)
 	flags.IntVar(&options.ExtraReadRate, "extra-reads", 0, "reads per second in addition to --rate")
+	flags.TextVar(&options.Partition, "client", options.Partition, "`NUMBER/COUNT` of this client among several that share the load; give all one --seed")
+	flags.TimeVar(&options.StartTime, "start-at", time.Time{}, []string{time.RFC3339}, "RFC 3339 time at which the load starts")
 	loadsOnly := flags.Bool("load-only", false, "load the data for later runs, and measure nothing")
 	flags.StringVar(&options.PostgresURL, "postgres-url", "", "connection string of a running PostgreSQL server to measure")
 	connection, urlFlag := addConnectionFlags(flags), flags.Lookup("url")
@@ -46,10 +48,13 @@ freight tables in the given database and leaves them there. Lists in --protocol,
 		}
 		return applyEnvironment(invoked.Flags())
 	}
-	command.AddCommand(newCompareCommand(), newFailoverCommand(), newMaintenanceCommand(), newTPCBCommand(), newWideCommand())
+	command.AddCommand(newCompareCommand(), newFailoverCommand(), newFloorCommand(), newMaintenanceCommand(), newTPCBCommand(), newWideCommand())
 	defineBenchCommand(command, options, func(ctx context.Context) (_ benchOutcome, err error) {
 		options.Cases = listCases()
 		applyChurnFlags()
+		if options.Partition.Count() > 1 && !flags.Changed("seed") {
+			return nil, errors.New("--client needs --seed, so that all clients have the same hot keys")
+		}
 		if urlFlag.Changed {
 			if options.Client, err = connection.getClientOptions(); err != nil {
 				return nil, err

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"net/url"
 	"sync"
@@ -40,10 +41,10 @@ func (s *system) sampleProcesses() map[string]processSample {
 	var group sync.WaitGroup
 	for _, member := range s.tracker.getLeaderStatus().Members {
 		group.Go(func() {
-			if sample, err := s.tracker.fetchProcessSample(member.HTTPAddress); err == nil {
+			if metrics, err := s.tracker.fetchMetrics(member.HTTPAddress); err == nil {
 				mutex.Lock()
 				defer mutex.Unlock()
-				samples[member.NodeID] = sample
+				samples[member.NodeID] = metrics.processSample
 			}
 		})
 	}
@@ -51,12 +52,21 @@ func (s *system) sampleProcesses() map[string]processSample {
 	return samples
 }
 
-func (t *leaderTracker) fetchProcessSample(address string) (processSample, error) {
+// nodeMetrics is one scrape of a node. Its counts are totals since the start of the process.
+type nodeMetrics struct {
+	processSample
+	time        time.Time
+	isLeader    bool
+	stages      map[string]stageHistogram
+	hostSeconds map[string]float64 // By mode.
+}
+
+func (t *leaderTracker) fetchMetrics(address string) (nodeMetrics, error) {
 	ctx, cancel := context.WithTimeout(t.ctx, metricsTimeout)
 	defer cancel()
 	document, err := t.fetchDocument(ctx, url.URL{Host: address, Path: "/metrics"})
 	if err != nil {
-		return processSample{}, err
+		return nodeMetrics{}, err
 	}
 	parser := expfmt.NewTextParser(model.UTF8Validation)
 	families, err := parser.TextToMetricFamilies(bytes.NewReader(document))
@@ -66,10 +76,28 @@ func (t *leaderTracker) fetchProcessSample(address string) (processSample, error
 		}
 		return value
 	}
-	return processSample{
-		NodeUsage{CPUSeconds: getValue("process_cpu_seconds_total"), PeakRSSBytes: uint64(getValue("process_resident_memory_bytes"))},
-		fmt.Sprint(address, " ", getValue("process_start_time_seconds")),
-	}, err
+	metrics := nodeMetrics{
+		processSample: processSample{
+			NodeUsage{CPUSeconds: getValue("process_cpu_seconds_total"), PeakRSSBytes: uint64(getValue("process_resident_memory_bytes"))},
+			fmt.Sprint(address, " ", getValue("process_start_time_seconds")),
+		},
+		time: time.Now(), isLeader: getValue("quorate_is_leader") > 0, stages: map[string]stageHistogram{}, hostSeconds: map[string]float64{},
+	}
+	for _, metric := range families["quorate_stage_duration_seconds"].GetMetric() {
+		histogram := stageHistogram{map[float64]float64{math.Inf(1): float64(metric.GetHistogram().GetSampleCount())}, metric.GetHistogram().GetSampleSum()}
+		for _, bucket := range metric.GetHistogram().GetBucket() {
+			histogram.counts[bucket.GetUpperBound()] = float64(bucket.GetCumulativeCount())
+		}
+		for _, label := range metric.GetLabel() {
+			metrics.stages[label.GetValue()] = histogram
+		}
+	}
+	for _, metric := range families["quorate_host_cpu_seconds_total"].GetMetric() {
+		for _, label := range metric.GetLabel() {
+			metrics.hostSeconds[label.GetValue()] = metric.GetCounter().GetValue()
+		}
+	}
+	return metrics, err
 }
 
 // fetchDocument gets location, which has no scheme or credentials, from a node's HTTP interface.

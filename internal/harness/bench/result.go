@@ -14,9 +14,12 @@ import (
 type Measurement struct {
 	Case Case `json:"case"`
 	generator.Report
-	Resources    Resources     `json:"resources"`
-	Replacements []Replacement `json:"replacements,omitempty"`
-	Trials       []Trial       `json:"trials,omitempty"`
+	Resources Resources `json:"resources"`
+	Stages    []Stage   `json:"stages,omitempty"`
+	// Hosts is set for nodes on other machines.
+	Hosts        map[string]HostUsage `json:"hosts,omitempty"`
+	Replacements []Replacement        `json:"replacements,omitempty"`
+	Trials       []Trial              `json:"trials,omitempty"`
 	// ElectionCount is the number of terms that began under the load.
 	ElectionCount uint64 `json:"elections"`
 	// Phases is set if a voter was missing or a maintenance operation ran. The first is the baseline.

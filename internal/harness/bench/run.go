@@ -14,6 +14,7 @@ import (
 
 	"quorate/internal/harness/workload"
 	"quorate/internal/harness/workload/generator"
+	"quorate/internal/platform/timeutil"
 )
 
 // Case is one load to measure.
@@ -55,6 +56,10 @@ type Options struct {
 	ExtraReadRate int
 	// Seed selects the data, the hot keys, the requests and the targets.
 	Seed uint64
+	// Partition makes this process one of several clients, which divide the keys, the rate and the connections.
+	Partition workload.Partition
+	// StartTime, unless it is zero, is when the first case begins to connect.
+	StartTime time.Time
 	// Cases run in order on the same data.
 	Cases            []Case
 	Duration, Warmup time.Duration
@@ -92,6 +97,8 @@ func (o Options) validate() error {
 		return errors.New("a processor limit and kept data need local servers")
 	case o.KeepsData && o.Cluster.Directory == "":
 		return errors.New("kept data needs a data directory")
+	case o.Partition.Count() > 1 && (o.StartTime.IsZero() || o.PostgresURL == "" && len(o.Client.URLs) == 0):
+		return errors.New("several clients need a running database and a common start time")
 	case o.CaptureProfiles && o.OutputDirectory == "":
 		return errors.New("CPU profiles need an output directory")
 	}
@@ -121,8 +128,9 @@ func (o Options) buildGeneratorOptions(loadCase Case) generator.Options {
 	if o.ExtraReadRate > 0 {
 		mix.WriteFraction *= float64(loadCase.Rate) / rate
 	}
+	clientCount := o.Partition.Count()
 	return generator.Options{
-		Mix: mix, Seed: o.Seed, Rate: rate, ConnectionCount: loadCase.ConnectionCount,
+		Mix: mix, Seed: o.Seed, Rate: rate / float64(clientCount), ConnectionCount: loadCase.ConnectionCount / clientCount,
 		ThreadCount: o.ThreadCount, Pacing: o.Pacing, Timeout: o.RequestTimeout, DriverTimeout: o.DriverTimeout, Warmup: o.Warmup,
 	}
 }
@@ -191,8 +199,11 @@ func useLoadedSystem(ctx context.Context, options Options, use func(*system) err
 		options.Cluster.Persistent = true
 	}
 	return useSystem(ctx, options.SystemOptions, func(s *system) error {
-		if err := s.loadFreight(ctx, dataset); err != nil {
+		if err := s.loadFreight(ctx, dataset, options.Partition); err != nil {
 			return err
+		}
+		if delay := time.Until(options.StartTime); !options.StartTime.IsZero() && (delay < 0 || !timeutil.Sleep(ctx, delay)) {
+			return cmp.Or(ctx.Err(), fmt.Errorf("the start time passed %s before this client was ready", -delay.Round(time.Millisecond)))
 		}
 		return use(s)
 	})
@@ -257,6 +268,7 @@ func (s *session) measureLoad(ctx context.Context, runScript script) (err error)
 	var voterPhase Phase
 	observers.Go(func() { voterPhase = s.watchVoters(observerContext) })
 	observers.Go(func() { s.measurement.Resources = s.monitorResources(observerContext) })
+	observers.Go(func() { s.measurement.Stages, s.measurement.Hosts = s.monitorStages(observerContext) })
 	observers.Go(func() { s.printSamples(observerContext) })
 	if s.options.CaptureProfiles {
 		observers.Go(func() { profileError = s.captureProfiles(ctx) })
@@ -297,9 +309,12 @@ func (s *system) auditSystem(ctx context.Context, result *Result) {
 		result.addError("reconnect to the cluster", s.reconnectQuorate(ctx))
 	}
 	var err error
+	startTime := time.Now()
 	result.Audit, err = s.ledger.AuditDatabase(ctx, s.database)
 	result.addError("audit the database", err)
+	auditTime := time.Since(startTime)
 	s.verifyReplicas(ctx, result)
+	s.options.printProgress("Checked the rows in %.1f s, and the replicas in %.1f s", auditTime.Seconds(), (time.Since(startTime) - auditTime).Seconds())
 }
 
 // verifyReplicas compares Quorate's replicas, and checks that no local node has exited.

@@ -117,7 +117,7 @@ func (s *system) createHosts(options localcluster.Options) (*localcluster.Cluste
 
 // loadFreight loads the data unless it is present, waits until the load has left no work behind,
 // and opens the ledger.
-func (s *system) loadFreight(ctx context.Context, dataset workload.Dataset) error {
+func (s *system) loadFreight(ctx context.Context, dataset workload.Dataset, partition workload.Partition) error {
 	s.options.printProgress("Loading %d shipments (%d rows)", dataset.ShipmentCount, dataset.RowCount())
 	start := time.Now()
 	bar := progressbar.NewOptions64(dataset.RowCount(), progressbar.OptionSetWriter(s.options.Progress),
@@ -129,7 +129,7 @@ func (s *system) loadFreight(ctx context.Context, dataset workload.Dataset) erro
 	if loaded != dataset {
 		s.options.printProgress("Using the %d shipments of an earlier run instead", loaded.ShipmentCount)
 	}
-	if s.ledger, err = workload.OpenLedger(ctx, s.database, loaded); err != nil {
+	if s.ledger, err = workload.OpenPartitionLedger(ctx, s.database, loaded, partition); err != nil {
 		return err
 	}
 	if err := s.waitForReplicas(ctx); err != nil {

@@ -29,6 +29,7 @@ func (r Result) WriteText(output io.Writer) {
 		fmt.Fprintf(output, "\n%s: %s, %.0f s\n", r.System, measurement.Case.describeLoad(), measurement.Seconds)
 		measurement.writeLatencies(output)
 		measurement.writeResources(output)
+		measurement.writeStages(output)
 		for _, example := range measurement.AttemptErrors.Examples {
 			fmt.Fprintf(output, "  retried or failed after: %.150s\n", example)
 		}

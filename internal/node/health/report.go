@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/procfs"
 
 	"quorate/api"
 	"quorate/internal/consensus/placement"
@@ -64,6 +65,7 @@ func toMilliseconds(duration time.Duration) float64 { return float64(duration.Mi
 
 // CollectMetrics sends this node's own figures, and its round trip to each peer.
 func (s *Service) CollectMetrics(metrics chan<- prometheus.Metric) {
+	collectHostMetrics(metrics)
 	assessment := s.config.Replicator.GetAssessment()
 	self := assessment.Self
 	if self == nil {
@@ -86,4 +88,23 @@ func (s *Service) CollectMetrics(metrics chan<- prometheus.Metric) {
 	sendGauge("leader_delay_seconds", "Estimated wait of a request if this node led.", nil, self.LeaderDelay.Seconds())
 	sendGauge("slow", "1 while this node's delay is clearly above those of the other voters.", nil, map[bool]float64{true: 1}[self.SlowCause != ""])
 	sendGauge("client_share", "Weight for load balancers. At 0 the node asks its clients to leave.", nil, self.ClientShare)
+}
+
+// collectHostMetrics sends nothing without /proc.
+func collectHostMetrics(metrics chan<- prometheus.Metric) {
+	filesystem, err := procfs.NewDefaultFS()
+	if err != nil {
+		return
+	}
+	statistics, err := filesystem.Stat()
+	if err != nil {
+		return
+	}
+	cpu := statistics.CPUTotal
+	description := prometheus.NewDesc("host_cpu_seconds_total", "CPU time of the whole machine. A hypervisor withheld the stolen part.", []string{"mode"}, nil)
+	for mode, seconds := range map[string]float64{
+		"busy": cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ, "stolen": cpu.Steal, "idle": cpu.Idle + cpu.Iowait,
+	} {
+		metrics <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, seconds, mode)
+	}
 }
