@@ -54,6 +54,7 @@ func printStatus(output io.Writer, status api.Status) {
 			cmp.Or(member.Version, "-"), describeFreeSpace(member.Disk), describeCatchUp(member.CatchUp),
 		}
 	})
+	printHealth(output, status.Health)
 }
 
 func describeTolerance(status api.Status) string {
