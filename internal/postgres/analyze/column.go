@@ -1,0 +1,257 @@
+package analyze
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"quorate/internal/postgres/builtin"
+	"quorate/internal/postgres/catalog"
+	"quorate/internal/postgres/ir"
+	"quorate/internal/postgres/overload"
+	"quorate/internal/postgres/types"
+	"quorate/internal/sql/sqlstate"
+)
+
+// addSystemColumn appends the system column with the given name, if there is one, to a table.
+func addSystemColumn(source *ir.Source, name string) {
+	switch name {
+	case "tableoid", "ctid", "xmin", "xmax", "cmin", "cmax":
+		if !source.IsTable() || slices.ContainsFunc(source.Columns, func(column ir.Column) bool { return column.Name == name }) {
+			return
+		}
+		if name != "tableoid" {
+			refuseFeature(`system column "%s"`, name)
+		}
+		source.Columns = append(source.Columns, ir.Column{Typed: ir.NewTyped(types.ObjectID), Name: name,
+			Table: source.Relation.OID, Number: ir.TableOIDNumber, IsHidden: true})
+	}
+}
+
+// splitName returns the schema and the name of an object from up to three parts.
+func splitName(s *scope, parts []string) (schemaName, name string) {
+	switch count := len(parts); {
+	case count == 1:
+		return "", parts[0]
+	case count > 3:
+		fail(sqlstate.SyntaxError, "improper qualified name (too many dotted names): %s", strings.Join(parts, "."))
+	case count == 3 && parts[0] != s.Scope.Name:
+		fail(sqlstate.FeatureNotSupported, "cross-database references are not implemented: %s", strings.Join(parts, "."))
+	}
+	return parts[len(parts)-2], parts[len(parts)-1]
+}
+
+// findSchemaOID returns the OID of the named schema, or that of pg_catalog if schemaName is empty.
+func findSchemaOID(s *scope, schemaName string) catalog.OID {
+	if schemaName == "" {
+		return catalog.SystemSchemaOID
+	}
+	schema := s.Scope.FindSchema(schemaName)
+	if schema == nil {
+		fail(sqlstate.InvalidSchemaName, `schema "%s" does not exist`, schemaName)
+	}
+	return schema.OID
+}
+
+func resolveQualifier(s *scope, qualifier []string) *namespaceItem {
+	schemaName, name := splitName(s, qualifier)
+	item := s.findItem(schemaName, name)
+	if item == nil {
+		fail(sqlstate.UndefinedTable, `missing FROM-clause entry for table "%s"`, name)
+	}
+	return item
+}
+
+func endsWithStar(nodes []*ast.Node) bool {
+	return len(nodes) > 0 && nodes[len(nodes)-1].GetAStar() != nil
+}
+
+func analyzeColumnRef(s *scope, node *ast.ColumnRef) ir.Expr {
+	s.location = node.Location
+	if s.clause.forbidsColumns {
+		fail(sqlstate.FeatureNotSupported, "cannot use column reference in %s", s.clause.name)
+	}
+	names := listStrings(node.Fields)
+	qualifier, name := names[:len(names)-1], names[len(names)-1]
+	if len(qualifier) > 0 {
+		item := resolveQualifier(s, qualifier)
+		if endsWithStar(node.Fields) {
+			return buildWholeRow(s, item)
+		}
+		column := item.findColumn(name, nil)
+		if column == nil {
+			fail(sqlstate.UndefinedColumn, "column %s.%s does not exist", item.name, name)
+		}
+		return column
+	}
+	for level := s; level != nil; level = level.parent {
+		if column := level.findLocalColumn(name); column != nil {
+			return column
+		}
+	}
+	item := s.findItem("", name)
+	if item == nil {
+		fail(sqlstate.UndefinedColumn, `column "%s" does not exist`, name)
+	}
+	return buildWholeRow(s, item)
+}
+
+func buildWholeRow(s *scope, item *namespaceItem) ir.Expr {
+	source := item.source
+	if source != nil && len(source.Functions) == 1 && !source.HasOrdinality && !overload.IsRecord(source.Functions[0].GetType().Type) {
+		return source.NewRef(0)
+	}
+	row := newRow(item.listColumns())
+	if row.Source = source; source != nil && source.Relation != nil && source.Relation.RowType != 0 {
+		if rowType := s.Scope.GetType(source.Relation.RowType); rowType != nil {
+			row.Typed = ir.NewTyped(rowType)
+		}
+	}
+	return row
+}
+
+func newRow(fields []namedExpr) *ir.Row {
+	row := &ir.Row{Typed: ir.NewTyped(types.Record)}
+	row.Fields = make([]ir.Column, len(fields))
+	for index, field := range fields {
+		row.Values, row.Fields[index] = append(row.Values, field.expr), ir.Column{Typed: field.expr.GetType(), Name: field.name}
+	}
+	return row
+}
+
+// expandStar returns the columns of *, table.* or (record).*, and false for any other node.
+func expandStar(s *scope, node *ast.Node) (columns []namedExpr, isStar bool) {
+	if indirection := node.GetAIndirection(); endsWithStar(indirection.GetIndirection()) {
+		record := applyIndirection(s, analyzeExpr(s, indirection.Arg), indirection.Indirection[:len(indirection.Indirection)-1])
+		for index, field := range requireFields(record) {
+			columns = append(columns, namedExpr{field.Name, selectField(record, index, field)})
+		}
+		return columns, true
+	}
+	reference := node.GetColumnRef()
+	if !endsWithStar(reference.GetFields()) {
+		return nil, false
+	}
+	s.location = reference.Location
+	if count := len(reference.Fields); count > 1 {
+		return resolveQualifier(s, listStrings(reference.Fields[:count-1])).listColumns(), true
+	}
+	if len(s.items) == 0 {
+		fail(sqlstate.SyntaxError, "SELECT * with no tables specified is not valid")
+	}
+	return listVisibleColumns(s.items), true
+}
+
+func listVisibleColumns(items []*namespaceItem) (columns []namedExpr) {
+	for _, item := range items {
+		if !item.needsQualifier {
+			columns = append(columns, item.listColumns()...)
+		}
+	}
+	return columns
+}
+
+func requireFields(record ir.Expr) []ir.Column {
+	recordType := record.GetType()
+	if !overload.IsRecord(recordType.Type) {
+		fail(sqlstate.WrongObjectType, "type %s is not composite", recordType.Type)
+	}
+	fields := recordType.ListFields()
+	if fields == nil && recordType.Type == types.Record {
+		refuseFeature("access to the fields of a record whose columns are not known")
+	}
+	return fields
+}
+
+func selectField(record ir.Expr, index int, field ir.Column) ir.Expr {
+	if row, isRow := record.(*ir.Row); isRow {
+		return row.Values[index]
+	}
+	return &ir.Field{Typed: field.Typed, Record: record, Index: index}
+}
+
+func applyIndirection(s *scope, base ir.Expr, steps []*ast.Node) ir.Expr {
+	for len(steps) > 0 {
+		count := slices.IndexFunc(steps, func(step *ast.Node) bool { return step.GetAIndices() == nil })
+		if count != 0 {
+			if count < 0 {
+				count = len(steps)
+			}
+			base, steps = analyzeSubscript(s, base, steps[:count]), steps[count:]
+			continue
+		}
+		if steps[0].GetAStar() != nil {
+			fail(sqlstate.FeatureNotSupported, `row expansion via "*" is not supported here`)
+		}
+		name, fields := steps[0].GetString_().GetSval(), requireFields(base)
+		index := slices.IndexFunc(fields, func(field ir.Column) bool { return field.Name == name })
+		if index < 0 {
+			fail(sqlstate.UndefinedColumn, `column "%s" not found in data type %s`, name, base.GetType().Type)
+		}
+		base, steps = selectField(base, index, fields[index]), steps[1:]
+	}
+	return base
+}
+
+func analyzeSubscript(s *scope, base ir.Expr, steps []*ast.Node) ir.Expr {
+	if base.GetType().Type.GetBase() == types.JSONB {
+		return analyzeJSONSubscript(s, base, steps)
+	}
+	return analyzeArraySubscript(s, base, steps)
+}
+
+func analyzeArraySubscript(s *scope, array ir.Expr, steps []*ast.Node) *ir.Subscript {
+	const maxDimensionCount = 6
+	arrayType := array.GetType()
+	element := arrayType.Type.GetBase().Element
+	switch {
+	case arrayType.Type == types.Name || arrayType.Type == types.JSONB:
+		refuseFeature("this subscript of type %s", arrayType.Type)
+	case element == nil:
+		fail(sqlstate.DatatypeMismatch, "cannot subscript type %s because it does not support subscripting", arrayType.Type)
+	case len(steps) > maxDimensionCount:
+		fail(sqlstate.ProgramLimitExceeded, "number of array dimensions (%d) exceeds the maximum allowed (%d)", len(steps), maxDimensionCount)
+	}
+	analyzeBound := func(node *ast.Node) ir.Expr {
+		if node == nil {
+			return nil
+		}
+		bound := tryCoerce(s, analyzeExpr(s, node), ir.NewTyped(types.Int4), builtin.CastAssignment)
+		if bound == nil {
+			fail(sqlstate.DatatypeMismatch, "array subscript must have type integer")
+		}
+		return bound
+	}
+	subscript := &ir.Subscript{Typed: ir.Typed{Type: element, Modifier: arrayType.Modifier}, Array: array}
+	isSlice := slices.ContainsFunc(steps, func(step *ast.Node) bool { return step.GetAIndices().IsSlice })
+	for _, step := range steps {
+		indices := step.GetAIndices()
+		if indices.IsSlice {
+			subscript.Lower = append(subscript.Lower, analyzeBound(indices.Lidx))
+		} else if isSlice {
+			subscript.Lower = append(subscript.Lower, newInteger(types.Int4, 1))
+		}
+		subscript.Upper = append(subscript.Upper, analyzeBound(indices.Uidx))
+	}
+	if isSlice {
+		subscript.Type = element.Array
+	}
+	return subscript
+}
+
+// analyzeJSONSubscript reads a path of keys and indexes, all as text, as the operator #> does.
+func analyzeJSONSubscript(s *scope, document ir.Expr, steps []*ast.Node) ir.Expr {
+	path := &ir.Array{Typed: ir.NewTyped(types.Text.Array)}
+	for _, step := range steps {
+		if step.GetAIndices().IsSlice {
+			fail(sqlstate.DatatypeMismatch, "jsonb subscript does not support slices")
+		}
+		key := analyzeExpr(s, step.GetAIndices().Uidx)
+		if keyType := key.GetType().Type; !overload.CanCoerce(keyType, types.Text) && !overload.CanCoerce(keyType, types.Int4) {
+			fail(sqlstate.DatatypeMismatch, "subscript type %s is not supported", keyType)
+		}
+		path.Elements = append(path.Elements, tryCoerce(s, key, ir.NewTyped(types.Text), builtin.CastAssignment))
+	}
+	return buildOperator(s, "#>", document, path)
+}

@@ -1,0 +1,207 @@
+package analyze
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"quorate/internal/postgres/catalog"
+	"quorate/internal/postgres/ir"
+	"quorate/internal/postgres/overload"
+	"quorate/internal/postgres/types"
+	"quorate/internal/sql/sqlstate"
+)
+
+// analyzeFromClause adds the names of nodes to s.
+func analyzeFromClause(s *scope, nodes []*ast.Node) (items []ir.FromItem) {
+	for _, node := range nodes {
+		items = append(items, analyzeFromItem(s, node))
+	}
+	return items
+}
+
+func analyzeFromItem(s *scope, node *ast.Node) ir.FromItem {
+	s.countExpression()
+	var source *ir.Source
+	switch content := node.Node.(type) {
+	case *ast.Node_JoinExpr:
+		return analyzeJoin(s, content.JoinExpr)
+	case *ast.Node_RangeVar:
+		source = applyAlias(analyzeNamedSource(s, content.RangeVar), content.RangeVar.Alias)
+	case *ast.Node_RangeSubselect:
+		source = applyAlias(analyzeDerivedTable(s, content.RangeSubselect), content.RangeSubselect.Alias)
+	case *ast.Node_RangeFunction:
+		source = applyAlias(analyzeFunctionSource(s, content.RangeFunction), content.RangeFunction.Alias)
+	default:
+		refuseNode(node)
+	}
+	s.addSource(source)
+	return source
+}
+
+func checkAliasCount(alias *ast.Alias, columnCount int) {
+	if len(alias.Colnames) > columnCount {
+		fail(sqlstate.InvalidColumnReference, `table "%s" has %d columns available but %d columns specified`, alias.Aliasname, columnCount, len(alias.Colnames))
+	}
+}
+
+func applyAlias(source *ir.Source, alias *ast.Alias) *ir.Source {
+	if alias == nil {
+		return source
+	}
+	source.Name, source.HasAlias = alias.Aliasname, true
+	names, visibleCount := listStrings(alias.Colnames), 0
+	for index := range source.Columns {
+		if column := &source.Columns[index]; !column.IsHidden {
+			if visibleCount++; visibleCount <= len(names) {
+				column.Name = names[visibleCount-1]
+			}
+		}
+	}
+	checkAliasCount(alias, visibleCount)
+	return source
+}
+
+func findRelation(s *scope, parts []string) *catalog.Relation {
+	schemaName, name := splitName(s, parts)
+	relation := s.Scope.ResolveRelation(schemaName, name)
+	if relation == nil {
+		fail(sqlstate.UndefinedTable, `relation "%s" does not exist`, strings.Join(parts, "."))
+	}
+	return relation
+}
+
+func resolveRelation(s *scope, node *ast.RangeVar) *catalog.Relation {
+	s.location = node.Location
+	relation := findRelation(s, slices.DeleteFunc([]string{node.Catalogname, node.Schemaname, node.Relname}, func(part string) bool { return part == "" }))
+	if relation.Kind == catalog.KindIndex {
+		fail(sqlstate.WrongObjectType, `cannot open relation "%s"`, relation.Name)
+	}
+	return relation
+}
+
+// resolveRelationText resolves the text format of regclass, in which any keyword is a valid name.
+func resolveRelationText(s *scope, text string) *catalog.Relation {
+	var parts []string
+	for rest, hasMore := text, true; hasMore; {
+		var part string
+		if part, rest = cutIdentifier(strings.TrimSpace(rest)); part == "" {
+			fail(sqlstate.InvalidName, "invalid name syntax")
+		}
+		if rest, hasMore = strings.CutPrefix(strings.TrimSpace(rest), "."); !hasMore && rest != "" {
+			fail(sqlstate.InvalidName, "invalid name syntax")
+		}
+		parts = append(parts, part)
+	}
+	return findRelation(s, parts)
+}
+
+// cutIdentifier returns the first identifier of text, unquoted or in lower case, or "" if it is malformed.
+func cutIdentifier(text string) (identifier, rest string) {
+	const maxNameBytes = 63
+	if rest = text; !strings.HasPrefix(text, `"`) {
+		end := strings.IndexAny(text+".", ". \t\n\r")
+		identifier, rest = strings.Map(func(character rune) rune {
+			if 'A' <= character && character <= 'Z' {
+				return character + 'a' - 'A'
+			}
+			return character
+		}, text[:end]), text[end:]
+	}
+	for strings.HasPrefix(rest, `"`) {
+		segment, remainder, isClosed := strings.Cut(rest[1:], `"`)
+		if !isClosed {
+			return "", ""
+		}
+		if identifier, rest = identifier+segment, remainder; strings.HasPrefix(rest, `"`) {
+			identifier += `"`
+		}
+	}
+	return strings.ToValidUTF8(identifier[:min(len(identifier), maxNameBytes)], ""), rest
+}
+
+func newTableSource(s *scope, relation *catalog.Relation) *ir.Source {
+	source := &ir.Source{Name: relation.Name, Relation: relation, Columns: make([]ir.Column, len(relation.Columns))}
+	for index := range relation.Columns {
+		if column := &relation.Columns[index]; column.IsDropped {
+			source.Columns[index] = ir.Column{Typed: ir.NewTyped(types.Int4), IsHidden: true}
+		} else {
+			source.Columns[index] = ir.Column{Typed: getColumnType(s, column), Name: column.Name, Table: relation.OID, Number: column.Number}
+		}
+	}
+	return source
+}
+
+func analyzeNamedSource(s *scope, node *ast.RangeVar) *ir.Source {
+	if s.location = node.Location; node.Schemaname == "" {
+		if source := findCommonTable(s, node.Relname); source != nil {
+			return source
+		}
+	}
+	source := newTableSource(s, resolveRelation(s, node))
+	if stored := source.Relation.Query; stored != nil {
+		viewScope := s.newStoredScope(stored)
+		source.Query = analyzeQuery(viewScope, parseQuery(stored.SQL))
+	}
+	return source
+}
+
+func analyzeDerivedTable(s *scope, node *ast.RangeSubselect) *ir.Source {
+	items := s.items
+	if !node.Lateral {
+		s.items = nil
+	}
+	source := newQuerySource(analyzeQuery(s, node.Subquery.GetSelectStmt()))
+	source.IsLateral, s.items = node.Lateral, items
+	return source
+}
+
+// listFunctionNodes expands unnest(a, b) to ROWS FROM (unnest(a), unnest(b)).
+func listFunctionNodes(node *ast.RangeFunction) (functions []*ast.Node) {
+	for _, item := range node.Functions {
+		pair := item.GetList().Items
+		if node.Coldeflist != nil || len(pair) > 1 && pair[1].GetList() != nil {
+			refuseFeature("a column definition list")
+		}
+		call := pair[0].GetFuncCall()
+		if len(call.GetArgs()) < 2 || !slices.Equal(listStrings(call.Funcname), []string{"unnest"}) || call.FuncVariadic || call.AggDistinct || call.AggOrder != nil {
+			functions = append(functions, pair[0])
+			continue
+		}
+		for _, argument := range call.Args {
+			functions = append(functions, &ast.Node{Node: &ast.Node_FuncCall{FuncCall: &ast.FuncCall{Funcname: call.Funcname, Args: []*ast.Node{argument}, Location: call.Location}}})
+		}
+	}
+	return functions
+}
+
+func analyzeFunctionSource(s *scope, node *ast.RangeFunction) *ir.Source {
+	source, nodes := &ir.Source{HasOrdinality: node.Ordinality, IsLateral: node.Lateral}, listFunctionNodes(node)
+	for _, functionNode := range nodes {
+		function := resolveUnknown(s, analyzeInClause(s, clause{name: "functions in FROM", allowsSetFunctions: true}, functionNode))
+		if ir.Contains(function, func(operand ir.Expr) bool { return operand != function && ir.IsSetFunction(operand) }) {
+			fail(sqlstate.FeatureNotSupported, "set-returning functions must appear at top level of FROM")
+		}
+		name, _ := deriveColumnName(functionNode, function)
+		source.Name, source.Functions = cmp.Or(source.Name, name), append(source.Functions, function)
+		if resultType := function.GetType(); overload.IsRecord(resultType.Type) {
+			if resultType.ListFields() == nil {
+				fail(sqlstate.SyntaxError, `a column definition list is required for functions returning "record"`)
+			}
+			source.Columns = append(source.Columns, resultType.ListFields()...)
+			continue
+		}
+		if call, isCall := function.(*ir.Call); isCall && len(call.Function.Columns) == 1 {
+			name = call.Function.Columns[0].Name
+		} else if len(nodes) == 1 && node.Alias != nil {
+			name = node.Alias.Aliasname
+		}
+		source.Columns = append(source.Columns, ir.Column{Typed: function.GetType(), Name: name})
+	}
+	if node.Ordinality {
+		source.Columns = append(source.Columns, ir.Column{Typed: ir.NewTyped(types.Int8), Name: "ordinality"})
+	}
+	return source
+}

@@ -1,0 +1,234 @@
+package analyze
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"quorate/internal/postgres/builtin"
+	"quorate/internal/postgres/catalog"
+	"quorate/internal/postgres/ir"
+	"quorate/internal/postgres/overload"
+	"quorate/internal/postgres/types"
+	"quorate/internal/query"
+	"quorate/internal/sql/sqlstate"
+)
+
+const maxArgumentCount = 100
+
+// callSite is a call whose arguments are analyzed.
+type callSite struct {
+	schemaName, name string
+	arguments        []ir.Expr
+	// argumentNames holds the names of the last arguments.
+	argumentNames []string
+	// passesArray says that the last argument has the keyword VARIADIC.
+	passesArray bool
+}
+
+type functionCandidate = overload.Candidate[*builtin.Function]
+
+// listPositions returns the index of the parameter of each argument, or nil if function cannot take the arguments.
+func (site *callSite) listPositions(function *builtin.Function) []int {
+	parameterCount, count := len(function.ArgumentTypes), len(site.arguments)
+	isExpanded := function.Variadic != nil && !site.passesArray && len(site.argumentNames) == 0
+	if count < parameterCount-len(function.Defaults) || count > parameterCount && !isExpanded {
+		return nil
+	}
+	positions := make([]int, count-len(site.argumentNames), count)
+	for index := range positions {
+		positions[index] = min(index, parameterCount-1)
+	}
+	for _, name := range site.argumentNames {
+		position := slices.Index(function.ArgumentNames, name)
+		if position < 0 || slices.Contains(positions, position) {
+			return nil
+		}
+		positions = append(positions, position)
+	}
+	for position := range parameterCount - len(function.Defaults) {
+		if !slices.Contains(positions, position) {
+			return nil
+		}
+	}
+	return positions
+}
+
+func (site *callSite) listCandidates(s *scope) (candidates []functionCandidate) {
+	name := site.name
+	switch findSchemaOID(s, site.schemaName) {
+	case catalog.SystemSchemaOID:
+	case catalog.InformationSchemaOID:
+		name = site.schemaName + "." + name
+	default:
+		return nil
+	}
+	for _, function := range builtin.FindFunctions(name) {
+		positions := site.listPositions(function)
+		if positions == nil {
+			continue
+		}
+		candidate := functionCandidate{Overload: function, Parameters: make([]*types.Type, len(positions))}
+		for index, position := range positions {
+			if candidate.Parameters[index] = function.ArgumentTypes[position]; function.Variadic != nil && !site.passesArray && position == len(function.ArgumentTypes)-1 {
+				candidate.Parameters[index] = function.Variadic
+			}
+		}
+		// Of two overloads with the same parameters, the one that is not variadic wins.
+		index := slices.IndexFunc(candidates, func(other functionCandidate) bool { return slices.Equal(other.Parameters, candidate.Parameters) })
+		if index < 0 {
+			candidates = append(candidates, candidate)
+		} else if function.Variadic == nil {
+			candidates[index] = candidate
+		}
+	}
+	return candidates
+}
+
+// findCastTarget returns the type to which a call such as text(1) casts, or nil.
+func (site *callSite) findCastTarget(s *scope) *types.Type {
+	if len(site.arguments) != 1 || len(site.argumentNames) > 0 {
+		return nil
+	}
+	source, target := site.arguments[0].GetType().Type, s.Scope.ResolveDataType(site.schemaName, site.name)
+	if target == nil || overload.IsRecord(target) {
+		return nil
+	}
+	if source == types.Unknown {
+		return target
+	}
+	pathway, found := overload.FindPathway(source, target, builtin.CastExplicit)
+	if found && (pathway.Method == ir.CastRelabel || pathway.Method == ir.CastText && !overload.IsRecord(source)) {
+		return target
+	}
+	return nil
+}
+
+// resolveFunction returns either the overload of the call, or the type to which it casts.
+func (site *callSite) resolveFunction(s *scope) (match functionCandidate, castTarget *types.Type) {
+	argumentTypes, candidates := listTypes(site.arguments), site.listCandidates(s)
+	if index := slices.IndexFunc(candidates, func(c functionCandidate) bool { return slices.Equal(c.Parameters, argumentTypes) }); index >= 0 {
+		return candidates[index], nil
+	}
+	if target := site.findCastTarget(s); target != nil {
+		return match, target
+	}
+	if candidates = overload.SelectCandidates(candidates, argumentTypes); len(candidates) == 1 {
+		return candidates[0], nil
+	}
+	names := make([]string, len(argumentTypes))
+	for index, argumentType := range argumentTypes {
+		names[index] = argumentType.SQLName
+	}
+	signature := strings.TrimPrefix(site.schemaName+"."+site.name, ".") + "(" + strings.Join(names, ", ") + ")"
+	if len(candidates) > 1 {
+		failWith(query.NewSQLError(sqlstate.AmbiguousFunction, "function %s is not unique", signature).
+			WithHint("Could not choose a best candidate function. You might need to add explicit type casts."))
+	}
+	failWith(query.NewSQLError(sqlstate.UndefinedFunction, "function %s does not exist", signature).
+		WithHint("No function matches the given name and argument types. You might need to add explicit type casts."))
+	return match, nil
+}
+
+// applyParameters converts the elements of arguments to the types of parameters, and returns the type of the result.
+func applyParameters(s *scope, function *builtin.Function, parameters []*types.Type, arguments []ir.Expr) ir.Typed {
+	binding, _ := overload.Bind(listTypes(arguments), parameters)
+	for index, parameter := range parameters {
+		arguments[index] = coerceImplicitly(s, arguments[index], requireValue(binding.ResolveType(parameter)), function.Name)
+	}
+	result := ir.NewTyped(requireValue(binding.ResolveType(function.Result)))
+	if len(function.Columns) > 1 {
+		for _, column := range function.Columns {
+			result.Fields = append(result.Fields, ir.Column{Typed: ir.NewTyped(requireValue(binding.ResolveType(column.Type))), Name: column.Name})
+		}
+	} else if function.Result.IsPolymorphic() && len(arguments) > 0 && (result.Type == types.Record || result.Type == types.Record.Array) {
+		result.Fields = arguments[0].GetType().Fields
+	}
+	return result
+}
+
+// bindArguments returns the call of match, with one argument for each parameter unless those are variadic "any".
+func (site *callSite) bindArguments(s *scope, match functionCandidate) *ir.Call {
+	function := requireSupported(match.Overload)
+	call := &ir.Call{Function: function, Typed: applyParameters(s, function, match.Parameters, site.arguments)}
+	parameterCount := len(function.ArgumentTypes)
+	switch {
+	case function.Variadic == types.Any && site.passesArray:
+		refuseFeature("the keyword VARIADIC in a call of %s", function.Name)
+	case function.Variadic == types.Any:
+		call.Arguments = site.arguments
+	case function.Variadic != nil && !site.passesArray && len(site.arguments) >= parameterCount:
+		elements := site.arguments[parameterCount-1:]
+		array := &ir.Array{Typed: ir.NewTyped(requireValue(overload.GetArrayType(elements[0].GetType().Type))), Elements: elements}
+		call.Arguments = append(slices.Clip(site.arguments[:parameterCount-1]), array)
+	default:
+		call.Arguments = make([]ir.Expr, parameterCount)
+		for index, position := range site.listPositions(function) {
+			call.Arguments[position] = site.arguments[index]
+		}
+		for index, text := range function.Defaults {
+			if position := parameterCount - len(function.Defaults) + index; call.Arguments[position] == nil {
+				call.Arguments[position] = coerceImplicitly(s, newUntypedLiteral(text), function.ArgumentTypes[position], function.Name)
+			}
+		}
+	}
+	return call
+}
+
+// buildCall calls a scalar function of pg_catalog.
+func buildCall(s *scope, name string, arguments ...ir.Expr) *ir.Call {
+	site := callSite{name: name, arguments: arguments}
+	match, _ := site.resolveFunction(s)
+	return site.bindArguments(s, match)
+}
+
+func analyzeCallSite(s *scope, node *ast.FuncCall) *callSite {
+	site := &callSite{passesArray: node.FuncVariadic}
+	if site.schemaName, site.name = splitName(s, listStrings(node.Funcname)); len(node.Args) > maxArgumentCount {
+		fail("54023", "cannot pass more than %d arguments to a function", maxArgumentCount)
+	}
+	for _, argument := range node.Args {
+		if named := argument.GetNamedArgExpr(); named != nil {
+			if slices.Contains(site.argumentNames, named.Name) {
+				fail(sqlstate.SyntaxError, `argument name "%s" used more than once`, named.Name)
+			}
+			argument, site.argumentNames = named.Arg, append(site.argumentNames, named.Name)
+		} else if len(site.argumentNames) > 0 {
+			fail(sqlstate.SyntaxError, "positional argument cannot follow named argument")
+		}
+		site.arguments = append(site.arguments, analyzeExpr(s, argument))
+	}
+	if node.AggWithinGroup {
+		for _, key := range node.AggOrder {
+			site.arguments = append(site.arguments, analyzeExpr(s, key.GetSortBy().Node))
+		}
+	}
+	s.location = node.Location
+	return site
+}
+
+func analyzeCall(s *scope, node *ast.FuncCall) ir.Expr {
+	site := analyzeCallSite(s, node)
+	match, castTarget := site.resolveFunction(s)
+	if castTarget == nil && match.Overload.Kind != builtin.KindScalar && match.Overload.Kind != builtin.KindSetReturning {
+		return analyzeAggregate(s, node, site.bindArguments(s, match))
+	}
+	if node.AggStar || node.AggDistinct || node.AggOrder != nil || node.AggFilter != nil || node.Over != nil {
+		fail(sqlstate.WrongObjectType, "%s is not an aggregate or window function, so it accepts no *, DISTINCT, ORDER BY, FILTER or OVER", site.name)
+	}
+	if castTarget != nil {
+		return castExplicitly(s, site.arguments[0], ir.NewTyped(castTarget))
+	}
+	call := site.bindArguments(s, match)
+	call.IsSQLSyntax = node.Funcformat == ast.CoercionForm_COERCE_SQL_SYNTAX
+	if ir.IsSetFunction(call) {
+		if !s.clause.allowsSetFunctions {
+			fail(sqlstate.FeatureNotSupported, "set-returning functions are not allowed in %s", s.clause.name)
+		}
+		if s.selection != nil {
+			s.selection.HasSetFunctions = true
+		}
+	}
+	return call
+}

@@ -1,0 +1,44 @@
+package analyze
+
+import (
+	"slices"
+
+	"quorate/internal/postgres/catalog"
+	"quorate/internal/postgres/ir"
+)
+
+// attachIndexes sets Source.Indexes for the tables of statement. It also pins the literals of each expression that
+// resembles a key or a term of an index, since an executor can match those only if it knows their constants.
+func attachIndexes(s *scope, statement *ir.Statement) {
+	var patterns []ir.Expr
+	ir.Walker{EntersSubqueries: true, VisitSource: func(source *ir.Source) {
+		if !source.IsTable() {
+			return
+		}
+		for _, relation := range s.Scope.ListIndexes(source.Relation.OID) {
+			hasExpression := slices.ContainsFunc(relation.Index.Keys, func(key catalog.IndexKey) bool { return key.Expression != nil })
+			if relation.Storage == 0 && !relation.Index.IsPrimary {
+				continue
+			}
+			// An expression names the columns as the table does, and an alias may have renamed those of source.
+			columns := source.Columns
+			if hasExpression || relation.Index.Predicate != nil {
+				source.Columns = newTableSource(s, source.Relation).Columns
+			}
+			definition := analyzeIndex(s, source, relation)
+			source.Columns, source.Indexes = columns, append(source.Indexes, definition)
+			if patterns = append(patterns, ir.SplitConjunction(definition.Predicate)...); hasExpression {
+				patterns = append(patterns, definition.Keys...)
+			}
+		}
+	}}.WalkStatement(statement)
+	if len(patterns) == 0 || len(s.Literals) == 0 {
+		return
+	}
+	ir.Walker{EntersSubqueries: true, VisitExpr: func(expression ir.Expr) bool {
+		for _, pattern := range patterns {
+			ir.PinIfSimilar(expression, pattern)
+		}
+		return true
+	}}.WalkStatement(statement)
+}

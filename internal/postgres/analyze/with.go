@@ -1,0 +1,176 @@
+package analyze
+
+import (
+	"slices"
+
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"quorate/internal/postgres/ir"
+	"quorate/internal/postgres/types"
+	"quorate/internal/query"
+	"quorate/internal/sql/sqlstate"
+)
+
+type commonTableState uint8
+
+// The states of a common table. Only WITH RECURSIVE makes the name visible before stateComplete.
+const (
+	statePending commonTableState = iota
+	// stateStarted lasts while any part other than the right side of a UNION is analyzed.
+	stateStarted
+	stateRecursiveTerm
+	stateComplete
+)
+
+// commonTableEntry is an element of WITH in its scope.
+type commonTableEntry struct {
+	table *ir.CommonTable
+	node  *ast.CommonTableExpr
+	state commonTableState
+	// owner is the scope of the WITH clause, and completed its tables in an order in which each follows those it reads.
+	owner     *scope
+	completed *[]*ir.CommonTable
+	// selfReferences holds the sources of the recursive term that read the table.
+	selfReferences []*ir.Source
+}
+
+func analyzeWith(s *scope, node *ast.WithClause) (completed []*ir.CommonTable) {
+	var entries []*commonTableEntry
+	for _, item := range node.GetCtes() {
+		definition := item.GetCommonTableExpr()
+		s.location = definition.Location
+		if slices.ContainsFunc(entries, func(other *commonTableEntry) bool { return other.table.Name == definition.Ctename }) {
+			fail(sqlstate.DuplicateAlias, `WITH query name "%s" specified more than once`, definition.Ctename)
+		}
+		if definition.SearchClause != nil || definition.CycleClause != nil {
+			refuseFeature("SEARCH or CYCLE in WITH")
+		}
+		entries = append(entries, &commonTableEntry{node: definition, owner: s, completed: &completed, table: &ir.CommonTable{
+			Name:              definition.Ctename,
+			IsMaterialized:    definition.Ctematerialized == ast.CTEMaterialize_CTEMaterializeAlways,
+			IsNotMaterialized: definition.Ctematerialized == ast.CTEMaterialize_CTEMaterializeNever,
+		}})
+	}
+	for index, entry := range entries {
+		if s.commonTables = entries[:index]; node.Recursive {
+			s.commonTables = entries
+		}
+		if entry.state == statePending {
+			entry.analyzeDefinition(node.Recursive)
+		}
+	}
+	s.commonTables = entries
+	return completed
+}
+
+func (entry *commonTableEntry) setColumns(columns []ir.Column) {
+	names := listStrings(entry.node.Aliascolnames)
+	if len(names) > len(columns) {
+		fail(sqlstate.InvalidColumnReference, `WITH query "%s" has %d columns available but %d columns specified`, entry.table.Name, len(columns), len(names))
+	}
+	entry.table.Columns = slices.Clone(columns)
+	for index, name := range names {
+		entry.table.Columns[index].Name = name
+	}
+}
+
+func (entry *commonTableEntry) analyzeDefinition(mayBeRecursive bool) {
+	table, s := entry.table, entry.owner
+	entry.state = stateStarted
+	switch body := entry.node.Ctequery.GetSelectStmt(); {
+	case body == nil:
+		if s.parent.parent != nil || s.storedDepth > 0 {
+			fail(sqlstate.FeatureNotSupported, "WITH clause containing a data-modifying statement must be at the top level")
+		}
+		table.Write = analyzeWrite(s, entry.node.Ctequery)
+		entry.setColumns(table.Write.Columns)
+	case mayBeRecursive && body.Op == ast.SetOperation_SETOP_UNION:
+		table.Query = entry.analyzeUnion(body)
+		entry.setColumns(table.Query.Columns)
+	default:
+		table.Query = analyzeQuery(s, body)
+		entry.setColumns(table.Query.Columns)
+	}
+	entry.state, *entry.completed = stateComplete, append(*entry.completed, table)
+}
+
+// analyzeUnion analyzes a UNION whose right side may read the common table.
+func (entry *commonTableEntry) analyzeUnion(node *ast.SelectStmt) *ir.Query {
+	s := entry.owner.newChild()
+	with := analyzeWith(s, node.WithClause)
+	left := analyzeUntypedQuery(s, node.Larg)
+	entry.setColumns(left.Columns)
+	columns := entry.table.Columns
+	for index := range columns {
+		if columns[index].Table, columns[index].Number = 0, 0; columns[index].Type == types.Unknown {
+			columns[index].Type = types.Text
+		}
+	}
+	entry.state = stateRecursiveTerm
+	q := combineQueries(s, node, left, analyzeUntypedQuery(s, node.Rarg))
+	if entry.table.IsRecursive = len(entry.selfReferences) > 0; entry.table.IsRecursive {
+		entry.checkRecursion(node, q)
+	}
+	q = sortResult(s, q, node)
+	q.With = with
+	return q
+}
+
+func (entry *commonTableEntry) checkRecursion(node *ast.SelectStmt, union *ir.Query) {
+	name, term := entry.table.Name, union.SetOperation.Right
+	for index, column := range entry.table.Columns {
+		if overall := union.Columns[index]; overall.Type.OID != column.Type.OID || overall.Modifier != column.Modifier {
+			failWith(query.NewSQLError(sqlstate.DatatypeMismatch, `recursive query "%s" column %d has type %s in non-recursive term but type %s overall`,
+				name, index+1, column.Type.FormatName(column.Modifier), overall.Type.FormatName(overall.Modifier)).
+				WithHint("Cast the output of the non-recursive term to the correct type."))
+		}
+	}
+	switch selection := term.Select; {
+	case hasSortOrLimit(node):
+		fail(sqlstate.FeatureNotSupported, "ORDER BY and LIMIT in a recursive query are not implemented")
+	case len(entry.selfReferences) > 1:
+		fail(sqlstate.InvalidRecursion, `recursive reference to query "%s" must not appear more than once`, name)
+	case selection == nil || !slices.Contains(ir.ListSources(selection.From...), entry.selfReferences[0]):
+		refuseFeature(`a recursive reference to query "%s" within a subquery`, name)
+	case slices.Contains(ir.ListNullableSources(selection.From...), entry.selfReferences[0]):
+		fail(sqlstate.InvalidRecursion, `recursive reference to query "%s" must not appear within an outer join`, name)
+	case selection.IsGrouped && selection.GroupBy == nil:
+		fail(sqlstate.InvalidRecursion, "aggregate functions are not allowed in a recursive query's recursive term")
+	case selection.IsDistinct && !node.All && term.OrderBy == nil && term.Limit == nil && term.Offset == nil && !selection.IsGrouped && !selection.HasWindows:
+		selection.IsDistinct = false // UNION removes the duplicates.
+	case !isPlainSelect(term) || selection.HasWindows || term.Limit != nil || term.Offset != nil || term.With != nil:
+		// SQLite runs the term for one row at a time, and PostgreSQL for all rows of the previous iteration.
+		refuseFeature("DISTINCT, GROUP BY, ORDER BY, LIMIT, WITH or a window in the recursive term of a query")
+	}
+}
+
+// findCommonTable returns a new source that reads the innermost common table with the given name, or nil.
+func findCommonTable(s *scope, name string) *ir.Source {
+	for level := s; level != nil; level = level.parent {
+		for _, entry := range level.commonTables {
+			if entry.table.Name == name {
+				return entry.newSource()
+			}
+		}
+	}
+	return nil
+}
+
+func (entry *commonTableEntry) newSource() *ir.Source {
+	table := entry.table
+	if entry.state == statePending {
+		entry.analyzeDefinition(true)
+	}
+	source := &ir.Source{Name: table.Name, CommonTable: table, Columns: slices.Clone(table.Columns)}
+	switch {
+	case entry.state == stateStarted:
+		fail(sqlstate.InvalidRecursion, `recursive query "%s" does not have the form non-recursive-term UNION [ALL] recursive-term`, table.Name)
+	case entry.state == stateRecursiveTerm:
+		entry.selfReferences = append(entry.selfReferences, source)
+	case table.Write != nil && table.Write.Returning == nil:
+		fail(sqlstate.FeatureNotSupported, `WITH query "%s" does not have a RETURNING clause`, table.Name)
+	default:
+		table.ReferenceCount++
+	}
+	return source
+}

@@ -1,0 +1,88 @@
+package ir
+
+import (
+	"slices"
+
+	"quorate/internal/postgres/builtin"
+)
+
+// Usage summarizes what a part of a statement uses, including its subqueries.
+type Usage struct {
+	// FreeSources lists the sources that the part references and does not contain.
+	FreeSources []*Source
+	// Sources lists the sources that it contains.
+	Sources    []*Source
+	IsVolatile bool
+}
+
+func (u *Usage) newWalker() Walker {
+	addSource := func(source *Source) { u.Sources = append(u.Sources, source) }
+	return Walker{EntersSubqueries: true, VisitSource: addSource, VisitExpr: func(expression Expr) bool {
+		var source *Source
+		switch expression := expression.(type) {
+		case *ColumnRef:
+			source = expression.Source
+		case *Row:
+			source = expression.Source
+		case *Call:
+			u.IsVolatile = u.IsVolatile || expression.Function.Volatility == builtin.Volatile
+		}
+		if source != nil && !slices.Contains(u.FreeSources, source) && !slices.Contains(u.Sources, source) {
+			u.FreeSources = append(u.FreeSources, source)
+		}
+		return true
+	}}
+}
+
+// GetUsage returns the usage of expressions, any of which may be nil.
+func GetUsage(expressions ...Expr) (usage Usage) {
+	visitAll(expressions, usage.newWalker().WalkExpr)
+	return usage
+}
+
+// GetUsage returns the usage of q.
+func (q *Query) GetUsage() (usage Usage) {
+	usage.newWalker().WalkQuery(q)
+	return usage
+}
+
+// References reports whether one of sources is free.
+func (u Usage) References(sources ...*Source) bool {
+	return slices.ContainsFunc(u.FreeSources, func(source *Source) bool { return slices.Contains(sources, source) })
+}
+
+// IsSetFunction reports whether expression calls a set-returning function.
+func IsSetFunction(expression Expr) bool {
+	call, isCall := expression.(*Call)
+	return isCall && call.Function.Kind == builtin.KindSetReturning
+}
+
+// IsGroupAggregate reports whether expression is an aggregate without a window, or GROUPING.
+func IsGroupAggregate(expression Expr) bool {
+	aggregate, isAggregate := expression.(*Aggregate)
+	_, isGrouping := expression.(*Grouping)
+	return isAggregate && aggregate.Window == nil || isGrouping
+}
+
+// IsWindowCall reports whether expression is a call with OVER.
+func IsWindowCall(expression Expr) bool {
+	aggregate, isAggregate := expression.(*Aggregate)
+	return isAggregate && aggregate.Window != nil
+}
+
+// IsSubquery reports whether expression is a *Subquery.
+func IsSubquery(expression Expr) bool {
+	_, isSubquery := expression.(*Subquery)
+	return isSubquery
+}
+
+// ListFields returns the fields of a composite type or of a record whose columns are known, or else nil.
+func (t Typed) ListFields() []Column {
+	fields := t.Fields
+	if fields == nil {
+		for _, field := range t.Type.GetBase().Fields {
+			fields = append(fields, Column{Typed: Typed{Type: field.Type, Modifier: field.Modifier}, Name: field.Name})
+		}
+	}
+	return fields
+}

@@ -1,0 +1,83 @@
+package ir
+
+import (
+	"quorate/internal/postgres/catalog"
+	"quorate/internal/postgres/types"
+)
+
+// Statement is an analyzed query or write. It has either Query or Write.
+type Statement struct {
+	Query *Query
+	Write *Write
+	// Database is the catalog in which the names were resolved.
+	Database       *catalog.Database
+	ParameterTypes []*types.Type
+	// Literals has an element for each literal of the text.
+	Literals []Literal
+}
+
+// GetColumns returns the columns of the result.
+func (s *Statement) GetColumns() []Column {
+	if s.Query != nil {
+		return s.Query.Columns
+	}
+	return s.Write.Columns
+}
+
+// Verb is the first keyword of a write.
+type Verb string
+
+// The verbs of writes.
+const (
+	Insert Verb = "INSERT"
+	Update Verb = "UPDATE"
+	Delete Verb = "DELETE"
+)
+
+// Write is an INSERT, an UPDATE or a DELETE.
+type Write struct {
+	Verb Verb
+	With []*CommonTable
+	// Target is the table. In Returning it is the row after an INSERT or an UPDATE, and elsewhere the row before.
+	Target *Source
+
+	// Rows supplies an INSERT with the values of the columns InsertedColumns, which are indexes into Target.Columns.
+	// They include the defaults, and are coerced to the columns' types.
+	Rows            *Query
+	InsertedColumns []int
+	OnConflict      *OnConflict
+
+	// From is FROM of an UPDATE, or USING of a DELETE.
+	From        []FromItem
+	Assignments []Assignment
+	Where       Expr
+
+	// Former is the row before an UPDATE, if Returning reads it.
+	Former    *Source
+	Returning []Expr
+	// Columns describes Returning.
+	Columns []Column
+}
+
+// Assignment sets the column Target.Columns[Index] to Value, which has its type.
+type Assignment struct {
+	Index int
+	Value Expr
+}
+
+// OnConflict is the ON CONFLICT clause of an INSERT.
+type OnConflict struct {
+	// Arbiters holds the unique indexes whose conflicts the clause handles. It is empty for all of them.
+	Arbiters []IndexDefinition
+	// Excluded is the proposed row. It is nil for DO NOTHING.
+	Excluded    *Source
+	Assignments []Assignment
+	Where       Expr
+}
+
+// IndexDefinition is an index with its analyzed keys and predicate, which reference one Source of its table.
+type IndexDefinition struct {
+	Relation  *catalog.Relation
+	Keys      []Expr
+	Predicate Expr
+}
