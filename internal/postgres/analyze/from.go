@@ -84,42 +84,11 @@ func resolveRelation(s *scope, node *ast.RangeVar) *catalog.Relation {
 
 // resolveRelationText resolves the text format of regclass, in which any keyword is a valid name.
 func resolveRelationText(s *scope, text string) *catalog.Relation {
-	var parts []string
-	for rest, hasMore := text, true; hasMore; {
-		var part string
-		if part, rest = cutIdentifier(strings.TrimSpace(rest)); part == "" {
-			fail(sqlstate.InvalidName, "invalid name syntax")
-		}
-		if rest, hasMore = strings.CutPrefix(strings.TrimSpace(rest), "."); !hasMore && rest != "" {
-			fail(sqlstate.InvalidName, "invalid name syntax")
-		}
-		parts = append(parts, part)
+	parts, isValid := types.SplitIdentifiers(text, '.')
+	if !isValid || len(parts) == 0 {
+		fail(sqlstate.InvalidName, "invalid name syntax")
 	}
 	return findRelation(s, parts)
-}
-
-// cutIdentifier returns the first identifier of text, unquoted or in lower case, or "" if it is malformed.
-func cutIdentifier(text string) (identifier, rest string) {
-	const maxNameBytes = 63
-	if rest = text; !strings.HasPrefix(text, `"`) {
-		end := strings.IndexAny(text+".", ". \t\n\r")
-		identifier, rest = strings.Map(func(character rune) rune {
-			if 'A' <= character && character <= 'Z' {
-				return character + 'a' - 'A'
-			}
-			return character
-		}, text[:end]), text[end:]
-	}
-	for strings.HasPrefix(rest, `"`) {
-		segment, remainder, isClosed := strings.Cut(rest[1:], `"`)
-		if !isClosed {
-			return "", ""
-		}
-		if identifier, rest = identifier+segment, remainder; strings.HasPrefix(rest, `"`) {
-			identifier += `"`
-		}
-	}
-	return strings.ToValidUTF8(identifier[:min(len(identifier), maxNameBytes)], ""), rest
 }
 
 func newTableSource(s *scope, relation *catalog.Relation) *ir.Source {

@@ -20,6 +20,8 @@ type Plan struct {
 	PinnedLiterals []int
 	// IsWrite says that the plan changes a table or a sequence.
 	IsWrite bool
+	// DefersForeignKeys says that several steps change tables, and that their foreign keys must hold only after the last.
+	DefersForeignKeys bool
 }
 
 // Output says what becomes of the rows of a step.

@@ -1,0 +1,203 @@
+package lower
+
+import (
+	"slices"
+
+	"quorate/internal/postgres/builtin"
+	"quorate/internal/postgres/ir"
+	"quorate/internal/postgres/scan"
+	"quorate/internal/postgres/types"
+	"quorate/internal/query"
+	"quorate/internal/sql/sqlstate"
+)
+
+// Inputs holds what one execution of a plan binds.
+type Inputs struct {
+	Context *types.Context
+	// Parameters is the result of Plan.ConvertParameters.
+	Parameters []query.Value
+	// Literals holds the literals of the statement's text.
+	Literals []scan.Literal
+	// Buffers holds the rows of the earlier steps with OutputBuffer, by the index of the step.
+	Buffers [][]byte
+}
+
+// ConvertParameters returns the stored forms of a client's parameters. A text is in the text format of its type, and
+// a blob in the binary format. A number stands for its decimal text.
+func (p *Plan) ConvertParameters(context *types.Context, parameters []query.Value) ([]query.Value, error) {
+	if len(parameters) != len(p.ParameterTypes) {
+		return nil, query.NewSQLError(sqlstate.ProtocolViolation, "the request supplies %d parameters, but the statement requires %d", len(parameters), len(p.ParameterTypes))
+	}
+	converted := make([]query.Value, len(parameters))
+	for index, parameter := range parameters {
+		var err error
+		switch parameterType := p.ParameterTypes[index]; parameter.Kind() {
+		case query.KindText:
+			converted[index], err = parameterType.ParseText(context, parameter.Bytes())
+		case query.KindBlob:
+			converted[index], err = parameterType.ParseBinary(context, parameter.Bytes())
+		case query.KindInteger:
+			converted[index], err = convertNumber(context, parameter, types.Int8, parameterType)
+		case query.KindReal:
+			converted[index], err = convertNumber(context, parameter, types.Float8, parameterType)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return converted, nil
+}
+
+func convertNumber(context *types.Context, number query.Value, source, target *types.Type) (query.Value, error) {
+	if source == target {
+		return number, nil
+	}
+	text, err := source.AppendText(context, nil, number)
+	if err != nil {
+		return number, err
+	}
+	return target.ParseText(context, text)
+}
+
+// Bind appends the values of the step's parameters to values.
+func (s *Step) Bind(values []query.Value, inputs *Inputs) ([]query.Value, error) {
+	for _, compute := range s.bindings {
+		value, err := compute(inputs)
+		if err != nil {
+			return values, err
+		}
+		values = append(values, value)
+	}
+	return values, nil
+}
+
+// binding computes one value before a step runs.
+type binding func(*Inputs) (query.Value, error)
+
+func bindValue(value query.Value) binding {
+	return func(*Inputs) (query.Value, error) { return value, nil }
+}
+
+// isBindable reports whether compileBinding accepts expression: constants and parameters, with casts and in arrays.
+func isBindable(expression ir.Expr) bool {
+	switch expression := expression.(type) {
+	case *ir.Const, *ir.Parameter:
+		return true
+	case *ir.Cast:
+		return expression.Method != ir.CastText && expression.Method != ir.CastElements && !expression.Type.IsObjectReference() && isBindable(expression.Operand)
+	case *ir.Array:
+		return len(expression.Elements) > 0 && !expression.IsNested && areBindable(expression.Elements)
+	}
+	return false
+}
+
+func areBindable(expressions []ir.Expr) bool {
+	return !slices.ContainsFunc(expressions, func(expression ir.Expr) bool { return !isBindable(expression) })
+}
+
+// isVariable reports whether the value of constant can differ between executions.
+func isVariable(constant *ir.Const) bool {
+	return constant.IsDeferred || constant.Literal != nil && !constant.Literal.IsPinned
+}
+
+func compileBinding(p *planner, expression ir.Expr) binding {
+	switch expression := expression.(type) {
+	case *ir.Parameter:
+		index := expression.Number - 1
+		return func(inputs *Inputs) (query.Value, error) { return inputs.Parameters[index], nil }
+	case *ir.Cast:
+		return compileCastBinding(p, expression)
+	case *ir.Array:
+		return compileCallBinding(p, builtin.MakeArray, expression.Elements...)
+	}
+	constant := expression.(*ir.Const)
+	switch {
+	case !isVariable(constant):
+		return bindValue(constant.Value)
+	case constant.Literal == nil:
+		return func(inputs *Inputs) (query.Value, error) { return constant.ParseText(inputs.Context, constant.Text) }
+	}
+	index, sign, valueType, modifier := constant.Literal.Index, "", constant.Type, constant.Modifier
+	if p.isLiteralBound[index] = true; constant.IsNegated {
+		sign = "-"
+	}
+	return func(inputs *Inputs) (query.Value, error) {
+		text := inputs.Literals[index].Text
+		return valueType.ParseTextWithModifier(inputs.Context, append(append(make([]byte, 0, len(sign)+len(text)), sign...), text...), modifier)
+	}
+}
+
+func compileCastBinding(p *planner, cast *ir.Cast) binding {
+	if cast.Method == ir.CastFunction {
+		return compileCallBinding(p, cast.Function, cast.Operand)
+	}
+	operand := compileBinding(p, cast.Operand)
+	if cast.Method == ir.CastRelabel {
+		return operand
+	}
+	valueType, modifier, isExplicit := cast.Type, cast.Modifier, cast.IsExplicit
+	return func(inputs *Inputs) (query.Value, error) {
+		value, err := operand(inputs)
+		if err != nil || value.Kind() == query.KindNull {
+			return value, err
+		}
+		return valueType.ApplyModifier(value, modifier, isExplicit)
+	}
+}
+
+func compileBindings(p *planner, expressions []ir.Expr) Step {
+	bindings := make([]binding, len(expressions))
+	for index, expression := range expressions {
+		bindings[index] = compileBinding(p, expression)
+	}
+	return Step{bindings: bindings}
+}
+
+func compileCallBinding(p *planner, function *builtin.Function, arguments ...ir.Expr) binding {
+	operands, argumentTypes := compileBindings(p, arguments), listTypes(arguments)
+	return func(inputs *Inputs) (query.Value, error) {
+		values, err := operands.Bind(nil, inputs)
+		if err != nil {
+			return query.Value{}, err
+		}
+		// The result may alias the buffer of the Call, so each evaluation has its own.
+		return function.Evaluate(&builtin.Call{Environment: &builtin.Environment{Context: *inputs.Context}, Types: argumentTypes}, values)
+	}
+}
+
+// bindRows packs values, of which each columnCount form a row.
+func bindRows(p *planner, values []ir.Expr, columnCount int) binding {
+	operands := compileBindings(p, values)
+	return func(inputs *Inputs) (_ query.Value, err error) {
+		var packed []byte
+		row := make([]query.Value, 0, columnCount)
+		for bindings := range slices.Chunk(operands.bindings, columnCount) {
+			if row, err = (&Step{bindings: bindings}).Bind(row[:0], inputs); err != nil {
+				return query.Value{}, err
+			}
+			packed = types.AppendRow(packed, row)
+		}
+		return query.NewBlob(packed), nil
+	}
+}
+
+// bindChecked passes the value of a bindable expression through check.
+func bindChecked(p *planner, expression ir.Expr, check func(query.Value) (query.Value, error)) binding {
+	operand := compileBinding(p, expression)
+	return func(inputs *Inputs) (query.Value, error) {
+		value, err := operand(inputs)
+		if err != nil {
+			return value, err
+		}
+		return check(value)
+	}
+}
+
+func bindBuffer(step int) binding {
+	return func(inputs *Inputs) (query.Value, error) {
+		if err := types.CheckSize(len(inputs.Buffers[step])); err != nil {
+			return query.Value{}, err
+		}
+		return query.NewBlob(inputs.Buffers[step]), nil
+	}
+}

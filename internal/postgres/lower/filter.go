@@ -1,0 +1,177 @@
+package lower
+
+import (
+	"slices"
+
+	"quorate/internal/postgres/builtin"
+	"quorate/internal/postgres/ir"
+	"quorate/internal/postgres/types"
+)
+
+// maxInlineCount is the length above which a list of constants and parameters is bound as one value.
+const maxInlineCount = 16
+
+// renderFilter returns the conjunction of terms, or "" if there are none. SQLite tests the terms in an order of its
+// own, so one that can fail is placed under the others on its sources, which may be meant to protect it.
+func renderFilter(r *renderer, terms []ir.Expr) string {
+	const maxGuardedTermCount = 32
+	if len(terms) == 0 {
+		return ""
+	}
+	texts := make([]string, len(terms))
+	for index, term := range terms {
+		texts[index] = renderFilterTerm(r, term)
+	}
+	if len(terms) == 1 || len(terms) > maxGuardedTermCount {
+		return joinBalanced(texts, "AND")
+	}
+	guarded := slices.Clone(texts)
+	for index, term := range terms {
+		if !ir.Contains(term, canFail) || canDriveSearch(term) {
+			continue
+		}
+		sources := ir.GetUsage(term).FreeSources
+		var guards []string
+		for otherIndex, other := range terms {
+			usage := ir.GetUsage(other)
+			isOnSameSources := !slices.ContainsFunc(usage.FreeSources, func(source *ir.Source) bool { return !slices.Contains(sources, source) })
+			if isOnSameSources && !usage.IsVolatile && usage.Sources == nil && (otherIndex < index || !ir.Contains(other, canFail)) {
+				guards = append(guards, texts[otherIndex])
+			}
+		}
+		if guards != nil {
+			guarded[index] = "CASE WHEN " + joinBalanced(guards, "AND") + " THEN " + texts[index] + " END"
+		}
+	}
+	return joinBalanced(guarded, "AND")
+}
+
+// partialFunctions are those that applications protect with another condition.
+var partialFunctions = []string{"sqrt", "ln", "log", "power", "mod", "div", "to_date", "to_number", "to_timestamp", "make_date",
+	"json_array_length", "jsonb_array_length", "substr", "substring", "decode"}
+
+// canFail reports whether the node expression itself fails for ordinary values of a column.
+func canFail(expression ir.Expr) bool {
+	switch node := expression.(type) {
+	case *ir.Cast:
+		source := node.Operand.GetType().Type
+		return node.Method != ir.CastRelabel && node.Type.Category != types.CategoryString && !isBindable(node.Operand) &&
+			(source.Category == types.CategoryString || source == types.JSONB || source == types.JSON || node.Type.Length > 0 && node.Type.Length < source.Length)
+	case *ir.Call:
+		if node.Operator != nil {
+			return (node.Operator.Name == "/" || node.Operator.Name == "%") && !isBindable(node.Arguments[1])
+		}
+		return slices.Contains(partialFunctions, node.Function.Name)
+	}
+	return false
+}
+
+// canDriveSearch reports whether term may let SQLite find rows in an index, which CASE would prevent.
+func canDriveSearch(term ir.Expr) bool {
+	comparison, isCall := term.(*ir.Call)
+	if !isCall || comparison.Function.Native == "" {
+		return false
+	}
+	left, right := ir.GetUsage(comparison.Arguments[0]), ir.GetUsage(comparison.Arguments[1])
+	if left.References(right.FreeSources...) {
+		return false
+	}
+	isKey := func(usage ir.Usage, side ir.Expr) bool {
+		return len(usage.FreeSources) == 1 && (asColumn(side) != nil || isIndexKey(usage.FreeSources[0], side, nil))
+	}
+	return left.FreeSources != nil && right.FreeSources != nil || isKey(left, comparison.Arguments[0]) || isKey(right, comparison.Arguments[1])
+}
+
+// asColumn returns the column whose stored values expression has, or nil.
+func asColumn(expression ir.Expr) *ir.ColumnRef {
+	reference, _ := ir.StripRelabeling(expression).(*ir.ColumnRef)
+	return reference
+}
+
+// renderFilterTerm is renderExpr where NULL and false are equivalent. It prefers the forms that can use an index.
+func renderFilterTerm(r *renderer, term ir.Expr) string {
+	if r.substitutes[term] != "" {
+		return r.substitutes[term]
+	}
+	switch node := term.(type) {
+	case *ir.ColumnRef:
+		return "(" + renderExpr(r, node) + " = 1)"
+	case *ir.Quantified:
+		return renderQuantified(r, node, true)
+	case *ir.Test:
+		if node.Predicate == ir.IsTrue || node.Predicate == ir.IsFalse {
+			return "(" + renderExpr(r, node.Operand) + " = " + formatBoolean(node.Predicate == ir.IsTrue) + ")"
+		}
+	case *ir.Logical:
+		if node.Operator != ir.Not {
+			terms := make([]string, len(node.Operands))
+			for index, operand := range node.Operands {
+				terms[index] = renderFilterTerm(r, operand)
+			}
+			return joinBalanced(terms, string(node.Operator))
+		}
+		if distinct, isDistinct := node.Operands[0].(*ir.Distinct); isDistinct && distinct.Equality.Function.Native == "=" {
+			return "(" + renderKey(r, distinct.Equality.Arguments[0]) + " IS " + renderExpr(r, distinct.Equality.Arguments[1]) + ")"
+		}
+		if asColumn(node.Operands[0]) != nil {
+			return "(" + renderExpr(r, node.Operands[0]) + " = 0)"
+		}
+	}
+	return renderExpr(r, term)
+}
+
+// getMembershipKeyword returns IN or NOT IN if one of them implements the comparison with ANY or ALL, or else "".
+func getMembershipKeyword(comparison *ir.Call, isAll bool) string {
+	switch native := comparison.Function.Native; {
+	case native == "=" && !isAll:
+		return " IN "
+	case native == "<>" && isAll:
+		return " NOT IN "
+	}
+	return ""
+}
+
+func renderQuantified(r *renderer, node *ir.Quantified, isFilter bool) string {
+	left, keyword := node.Comparison.Arguments[0], getMembershipKeyword(node.Comparison, node.IsAll)
+	if list, isList := node.Array.(*ir.Array); isList && !list.IsNested && keyword != "" {
+		key := renderKey(r, left)
+		if len(list.Elements) > maxInlineCount && !r.isSchema && areBindable(list.Elements) && !hasPinnedLiteral(list.Elements) {
+			return "(" + key + keyword + "(SELECT c0 FROM " + formatRows(r.addBinding(list, bindRows(r.planner, list.Elements, 1)), 1) + "))"
+		}
+		return "(" + key + keyword + "(" + joinList(renderList(r, list.Elements)) + "))"
+	}
+	// A subquery over the elements is evaluated once if the array is constant, and lets SQLite search an index.
+	usage := ir.GetUsage(node.Array)
+	isPlain := !usage.IsVolatile && !ir.Contains(node.Array, func(e ir.Expr) bool { return ir.IsGroupAggregate(e) || ir.IsWindowCall(e) })
+	if keyword != "" && !r.isSchema && isPlain && asColumn(left) != nil && (usage.FreeSources == nil || isFilter && !node.IsAll && isIndexKey(asColumn(left).Source, left, nil)) {
+		key, array := renderKey(r, left), renderExpr(r, node.Array)
+		test := "(" + key + keyword + "(SELECT c0 FROM " + findUnnest().FormatCall([]string{array}, listTypes([]ir.Expr{node.Array})) + "))"
+		if isFilter && !node.IsAll {
+			return test
+		}
+		return "CASE WHEN " + array + " IS NOT NULL THEN " + test + " END"
+	}
+	helper := builtin.MatchAny
+	if node.IsAll {
+		helper = builtin.MatchAll
+	}
+	return helper.FormatCall([]string{renderExpr(r, left), renderExpr(r, node.Array), formatOID(node.Comparison.Function.OID)},
+		append(listTypes([]ir.Expr{left, node.Array}), types.ObjectID))
+}
+
+// hasPinnedLiteral reports whether a list may have to match the predicate of an index.
+func hasPinnedLiteral(elements []ir.Expr) bool {
+	constant, isConstant := ir.StripRelabeling(elements[0]).(*ir.Const)
+	return isConstant && constant.Literal != nil && constant.Literal.IsPinned
+}
+
+func findOverload(name string, firstArgument *types.Type) *builtin.Function {
+	overloads := builtin.FindFunctions(name)
+	function := overloads[slices.IndexFunc(overloads, func(f *builtin.Function) bool { return f.ArgumentTypes[0] == firstArgument })]
+	if !function.IsSupported() {
+		panic(failure{function.NewUnsupportedError()})
+	}
+	return function
+}
+
+func findUnnest() *builtin.Function { return findOverload("unnest", types.AnyArray) }

@@ -1,0 +1,227 @@
+package lower
+
+import (
+	"slices"
+
+	"quorate/internal/postgres/ir"
+)
+
+// placement tells how the current SELECT reads a source.
+type placement struct {
+	alias string
+	// columns holds the SQL of each column. That of one that the statement does not read may be empty.
+	columns []string
+	// marker, if set, is NULL exactly in the rows that an outer join supplies.
+	marker      string
+	isNullable  bool
+	hasAffinity bool
+}
+
+// fromClause is a FROM clause with what determines its form.
+type fromClause struct {
+	items []ir.FromItem
+	// terms is the conjunction of WHERE.
+	terms []ir.Expr
+	locks []ir.Lock
+	// target is the table of an UPDATE or DELETE, which is joined with items.
+	target *ir.Source
+	// keepsOrder says that the outputs must be computed in the order of a sorted subquery.
+	keepsOrder bool
+
+	// sources holds the sources of items and target, and nullable those on the nullable side of an outer join.
+	sources, nullable []*ir.Source
+	// hasCorrelatedIndex says that an index finds the rows that belong to the current row of an outer query.
+	hasCorrelatedIndex bool
+}
+
+// renderFrom places the sources of from, and returns its SQL.
+func renderFrom(r *renderer, from fromClause) string {
+	from.sources, from.nullable = ir.ListSources(from.items...), ir.ListNullableSources(from.items...)
+	if from.target != nil {
+		from.sources = append(from.sources, from.target)
+	}
+	from.hasCorrelatedIndex = findCorrelatedIndex(r, &from)
+	texts := make([]string, len(from.items))
+	for index, item := range from.items {
+		texts[index] = renderFromItem(r, &from, item, from.terms)
+	}
+	return joinList(texts)
+}
+
+// renderFromItem receives the conditions that every row of item must meet before an outer join extends it.
+func renderFromItem(r *renderer, from *fromClause, item ir.FromItem, terms []ir.Expr) string {
+	if source, isSource := item.(*ir.Source); isSource {
+		return renderSource(r, from, source, terms)
+	}
+	join := *item.(*ir.Join)
+	own := ir.SplitConjunction(join.Condition)
+	leftTerms, rightTerms, keyword := terms, own, " LEFT JOIN "
+	switch join.Kind {
+	case ir.JoinFull:
+		return renderFullJoin(r, from, &join)
+	case ir.JoinRight: // SQLite builds no temporary index for a RIGHT JOIN.
+		join.Left, join.Right = join.Right, join.Left
+	case ir.JoinInner:
+		leftTerms = slices.Concat(terms, own)
+		rightTerms, keyword = leftTerms, " JOIN "
+	}
+	left := renderFromItem(r, from, join.Left, leftTerms)
+	right := renderFromItem(r, from, join.Right, rightTerms)
+	if nested, isNested := join.Right.(*ir.Join); isNested {
+		sources := ir.ListSources(nested)
+		usage := (&ir.Query{Select: &ir.Select{From: []ir.FromItem{nested}}}).GetUsage()
+		if isCorrelated := join.Kind != ir.JoinInner && hasIndexedJoinKey(sources, own) && from.locks == nil; isCorrelated {
+			// SQLite would compute the whole inner join first, however few rows the left side has.
+			return left + keyword + nestLaterally(r, sources, " FROM "+right+formatClause("WHERE", renderFilter(r, own))) + " ON 1"
+		} else if usage.References(from.sources...) {
+			right = nestLaterally(r, sources, " FROM "+right)
+		} else if from.locks != nil {
+			right = "(" + right + ")"
+		} else {
+			right, _ = nestSources(r, sources, " FROM "+right)
+		}
+	}
+	condition := renderFilter(r, own)
+	if condition == "" {
+		condition = "1"
+	}
+	return left + keyword + right + " ON " + condition
+}
+
+// renderFullJoin adds the unmatched rows of the right side to a LEFT JOIN, because SQLite's own FULL JOIN takes
+// quadratic time without an index.
+func renderFullJoin(r *renderer, from *fromClause, join *ir.Join) string {
+	usage := (&ir.Query{Select: &ir.Select{From: []ir.FromItem{join}}}).GetUsage()
+	if usage.IsVolatile || usage.References(from.sources...) {
+		refuseFeature("a volatile function or a lateral reference in a FULL JOIN")
+	}
+	terms := ir.SplitConjunction(join.Condition)
+	renderSide := func(side ir.FromItem) (sql, marker string) {
+		sources := ir.ListSources(side)
+		keys := listComputedKeys(sources, terms)
+		sql = renderFromItem(r, from, side, nil)
+		sql, extras := nestSources(r, sources, " FROM "+sql+barrier, append(renderKeyValues(r, keys), "1")...)
+		for index, key := range keys {
+			r.setSubstitute(key, extras[index])
+		}
+		return sql, extras[len(keys)]
+	}
+	left, leftMarker := renderSide(join.Left)
+	right, _ := renderSide(join.Right)
+	condition := renderFilter(r, append(terms, trueConstant))
+	sources := ir.ListSources(join)
+	values := listSourceValues(r, sources)
+	list := "SELECT " + formatTargets(values)
+	alias := r.newAlias()
+	replaceSources(r, sources, alias, 1, true)
+	return "(" + list + " FROM " + left + " LEFT JOIN " + right + " ON " + condition + " UNION ALL " +
+		list + " FROM " + right + " LEFT JOIN " + left + " ON " + condition + " WHERE " + leftMarker + " IS NULL) AS " + alias
+}
+
+func renderSource(r *renderer, from *fromClause, source *ir.Source, terms []ir.Expr) (sql string) {
+	isLateral, isVirtual := false, false
+	switch {
+	case source.Functions != nil:
+		sql, isVirtual = placeFunctions(r, source), true
+	case source.CommonTable != nil:
+		sql, isVirtual = placeCommonTable(r, source)
+	case source.Query != nil:
+		isLateral = source.IsLateral && source.Query.GetUsage().References(from.sources...)
+		sql = placeDerivedTable(r, source, from.keepsOrder)
+	default:
+		sql, isVirtual = placeTable(r, source), source.Relation.SystemSource != ""
+	}
+	isNullable := slices.Contains(from.nullable, source)
+	needsMarker := isNullable && r.getColumnUse(source).needsMarker
+	if needsMarker {
+		r.placements[source].marker = "1"
+	}
+	sources := []*ir.Source{source}
+	search := planSearch(r, from, source, isVirtual, terms)
+	switch {
+	case isLateral || needsMarker && ir.GetUsage(source.Functions...).References(from.sources...):
+		sql = nestLaterally(r, sources, " FROM "+sql)
+	case search != nil:
+		var columns []string
+		sql, columns = nestSources(r, sources, " FROM "+sql+formatClause("WHERE", renderFilter(r, search.filters))+barrier, renderKeyValues(r, search.keys)...)
+		for index, key := range search.keys {
+			r.setSubstitute(key, columns[index])
+		}
+	case needsMarker:
+		sql, _ = nestSources(r, sources, " FROM "+sql)
+	}
+	r.placements[source].isNullable = isNullable
+	return sql
+}
+
+func placeTable(r *renderer, source *ir.Source) string {
+	alias := r.newAlias()
+	r.placements[source] = &placement{alias: alias, columns: listColumns(alias, 1, len(source.Columns)), hasAffinity: source.Relation.SystemSource == ""}
+	if r.changes[source.Relation.OID] != nil {
+		return "(" + renderFormerRows(r, source) + ") AS " + alias
+	}
+	return source.Relation.GetSource() + " AS " + alias
+}
+
+func placeDerivedTable(r *renderer, source *ir.Source, keepsOrder bool) string {
+	q := source.Query
+	sql := renderQuery(r, q, queryOptions{isTable: true, isBarrier: keepsOrder && q.OrderBy != nil || q.GetUsage().IsVolatile})
+	alias := r.newAlias()
+	r.placements[source] = &placement{alias: alias, columns: listColumns(alias, 1, len(source.Columns)), hasAffinity: true}
+	return "(" + sql + ") AS " + alias
+}
+
+// listSourceValues returns the SQL of the columns of sources that the statement reads, each followed by its marker.
+func listSourceValues(r *renderer, sources []*ir.Source) (values []string) {
+	for _, source := range sources {
+		place := r.placements[source]
+		for index, isRead := range r.getColumnUse(source).isRead {
+			if !isRead || source.Columns[index].Number == ir.TableOIDNumber && source.IsTable() {
+				continue
+			}
+			if place.hasAffinity {
+				values = append(values, place.columns[index])
+			} else {
+				values = append(values, addAffinity(place.columns[index], source.Columns[index].Type))
+			}
+		}
+		if place.marker != "" {
+			values = append(values, place.marker)
+		}
+	}
+	return values
+}
+
+// replaceSources makes sources read the values of listSourceValues from consecutive columns of alias.
+func replaceSources(r *renderer, sources []*ir.Source, alias string, number int, hasAffinity bool) {
+	for _, source := range sources {
+		former := r.placements[source]
+		place := &placement{alias: alias, columns: make([]string, len(source.Columns)), isNullable: former.isNullable, hasAffinity: hasAffinity}
+		for index, isRead := range r.getColumnUse(source).isRead {
+			if isRead && (source.Columns[index].Number != ir.TableOIDNumber || !source.IsTable()) {
+				place.columns[index], number = formatColumn(alias, number), number+1
+			}
+		}
+		if former.marker != "" {
+			place.marker, number = formatColumn(alias, number), number+1
+		}
+		r.placements[source] = place
+	}
+}
+
+// nestSources moves sources, which clauses read, into a subquery. It also computes extras, and returns their columns.
+func nestSources(r *renderer, sources []*ir.Source, clauses string, extras ...string) (sql string, extraColumns []string) {
+	values, alias := listSourceValues(r, sources), r.newAlias()
+	replaceSources(r, sources, alias, 1, true)
+	return "(SELECT " + formatTargets(append(values, extras...)) + clauses + ") AS " + alias, listColumns(alias, len(values)+1, len(extras))
+}
+
+// nestLaterally is nestSources for clauses that read earlier items of FROM. Only the argument of a table-valued
+// function can do so in SQLite, so the rows pass through a packed value.
+func nestLaterally(r *renderer, sources []*ir.Source, clauses string) string {
+	values, alias, inner := listSourceValues(r, sources), r.newAlias(), r.newAlias()
+	replaceSources(r, sources, alias, 0, false)
+	// The aggregate must read a column of its own FROM clause, or SQLite could assign it to the outer query.
+	packed := formatPackedQuery(listColumns(inner, 1, max(1, len(values))), " FROM (SELECT "+formatTargets(values)+clauses+") AS "+inner)
+	return formatRows(packed, len(values)) + " AS " + alias
+}

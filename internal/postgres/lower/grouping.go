@@ -1,0 +1,81 @@
+package lower
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"quorate/internal/postgres/ir"
+)
+
+// applyGrouping nests the grouping where the later phases cannot share its SELECT.
+func (b *selectBuilder) applyGrouping() {
+	s := b.query.Select
+	// SQLite groups a query without GROUP BY only if its select list has an aggregate.
+	isImplicit := s.GroupBy == nil && !slices.ContainsFunc(s.Targets, func(target ir.Expr) bool { return ir.Contains(target, isPlainAggregate) })
+	if s.GroupingSets == nil && !isImplicit && !s.HasSetFunctions && !b.hasInSubquery(ir.IsGroupAggregate) {
+		return
+	}
+	having := b.having
+	roots := slices.Concat(b.pending, having)
+	inner := collectOperands(b.renderer, roots, func(expression ir.Expr) bool {
+		_, isGrouping := expression.(*ir.Grouping)
+		return !ir.IsWindowCall(expression) && b.isInput(expression) ||
+			s.GroupingSets != nil && (isGrouping && ir.GetUsage(expression).References(b.sources...) || findGroupKey(s, expression) >= 0)
+	})
+	if b.having = nil; s.GroupingSets == nil {
+		b.nestProjection(inner, "")
+	} else {
+		b.nestQuery(b.renderGroupingSets(inner), inner)
+	}
+	b.where = renderFilter(b.renderer, having)
+}
+
+func isPlainAggregate(expression ir.Expr) bool {
+	aggregate, isAggregate := expression.(*ir.Aggregate)
+	return isAggregate && aggregate.Window == nil
+}
+
+// findGroupKey returns the index in s.GroupBy of the key that expression is, or -1.
+func findGroupKey(s *ir.Select, expression ir.Expr) int {
+	if _, isConstant := expression.(*ir.Const); isConstant {
+		return slices.Index(s.GroupBy, expression)
+	}
+	return slices.IndexFunc(s.GroupBy, func(key ir.Expr) bool { return ir.Equal(key, expression) })
+}
+
+// renderGroupingSets groups the rows once for each set, and returns the union of the results.
+func (b *selectBuilder) renderGroupingSets(inner *projection) string {
+	r, s := b.renderer, b.query.Select
+	if b.query.GetUsage().IsVolatile {
+		refuseFeature("a volatile function in a query with grouping sets")
+	}
+	keys := make([]string, len(s.GroupBy))
+	for index, key := range s.GroupBy {
+		keys[index] = (&projection{renderer: r}).renderKey(key)
+	}
+	values, terms := renderList(r, inner.expressions), make([]string, len(s.GroupingSets))
+	for setIndex, set := range s.GroupingSets {
+		outputs := slices.Clone(values)
+		for index, expression := range inner.expressions {
+			if grouping, isGrouping := expression.(*ir.Grouping); isGrouping {
+				mask := 0
+				for _, key := range grouping.Keys {
+					if mask <<= 1; !slices.Contains(set, findGroupKey(s, key)) {
+						mask++
+					}
+				}
+				outputs[index] = strconv.Itoa(mask)
+			} else if key := findGroupKey(s, expression); key >= 0 && !slices.Contains(set, key) {
+				outputs[index] = "NULL"
+			}
+		}
+		var setKeys []string
+		for _, index := range set {
+			setKeys = append(setKeys, keys[index])
+		}
+		terms[setIndex] = "SELECT " + formatTargets(append(outputs, "count(*)")) + formatClause("FROM", b.from) + formatClause("WHERE", b.where) +
+			formatClause("GROUP BY", joinList(setKeys))
+	}
+	return strings.Join(terms, " UNION ALL ")
+}

@@ -1,0 +1,226 @@
+package lower
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"quorate/internal/postgres/catalog"
+	"quorate/internal/postgres/ir"
+	"quorate/internal/query"
+	"quorate/internal/sql/sqlstate"
+)
+
+// LowerStatement compiles statement.
+func LowerStatement(statement *ir.Statement) (*Plan, error) {
+	return catchFailure(func() *Plan {
+		plan := &Plan{Verb: "SELECT", ReturnsRows: true, Columns: statement.GetColumns(), ParameterTypes: statement.ParameterTypes}
+		p := &planner{plan: plan, statement: statement, isLiteralBound: make([]bool, len(statement.Literals))}
+		if write := statement.Write; write != nil {
+			plan.Verb, plan.ReturnsRows = string(write.Verb), write.Returning != nil
+			lowerSharedTables(p, write.With)
+			lowerMainWrite(p, write)
+		} else {
+			lowerSharedTables(p, statement.Query.With)
+			r := p.newRenderer()
+			r.addStep(renderQuery(r, statement.Query, queryOptions{isOutermost: true}), OutputResult, false)
+		}
+		for index, literal := range statement.Literals {
+			if literal.IsPinned || !p.isLiteralBound[index] {
+				plan.PinnedLiterals = append(plan.PinnedLiterals, index)
+			}
+		}
+		return plan
+	})
+}
+
+// LowerSchemaExpression returns the SQL of an expression over at most one table, without subqueries. It names columns
+// without a qualifier and has no parameters, so it is valid in SQLite's schema.
+func LowerSchemaExpression(expression ir.Expr) (string, error) {
+	return catchFailure(func() string { return renderExpr(newSchemaRenderer(), expression) })
+}
+
+// LowerSchemaPredicate is LowerSchemaExpression for the predicate of an index. It has the form that queries use.
+func LowerSchemaPredicate(predicate ir.Expr) (string, error) {
+	return catchFailure(func() string { return renderFilterTerm(newSchemaRenderer(), predicate) })
+}
+
+// failure is the value with which the lowering panics.
+type failure struct{ err error }
+
+// refuseFeature fails with SQLSTATE 0A000. The formatted text names one feature.
+func refuseFeature(format string, arguments ...any) {
+	panic(failure{query.NewSQLError(sqlstate.FeatureNotSupported, format+" is not supported", arguments...)})
+}
+
+func catchFailure[T any](lower func() T) (result T, err error) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case failure:
+			err = cause.err
+		default:
+			panic(cause)
+		}
+	}()
+	return lower(), nil
+}
+
+// planner is the state that the steps of a statement share.
+type planner struct {
+	plan           *Plan
+	statement      *ir.Statement
+	aliasCount     int
+	isLiteralBound []bool
+	// sharedTables holds the common tables of the outermost WITH, which any step may read.
+	sharedTables map[*ir.CommonTable]*sharedTable
+	// lockedRows holds the results of the locking subqueries.
+	lockedRows map[*ir.Query]buffer
+	// changes lists what the steps so far have done to each table.
+	changes map[catalog.OID][]tableChange
+	// columnUse is nil until getColumnUse needs it.
+	columnUse map[*ir.Source]*columnUse
+}
+
+func (p *planner) newAlias() string {
+	p.aliasCount++
+	return "t" + strconv.Itoa(p.aliasCount)
+}
+
+// columnUse tells what a statement reads of a source.
+type columnUse struct {
+	isRead []bool
+	// needsMarker says that an expression must tell a row of nulls from one that an outer join supplies.
+	needsMarker bool
+}
+
+func (p *planner) getColumnUse(source *ir.Source) *columnUse {
+	addUse := func(source *ir.Source) *columnUse {
+		if p.columnUse[source] == nil {
+			p.columnUse[source] = &columnUse{isRead: make([]bool, len(source.Columns))}
+		}
+		return p.columnUse[source]
+	}
+	if p.columnUse == nil {
+		p.columnUse = map[*ir.Source]*columnUse{}
+		ir.Walker{EntersSubqueries: true, VisitExpr: func(expression ir.Expr) bool {
+			if reference, isReference := expression.(*ir.ColumnRef); isReference {
+				use := addUse(reference.Source)
+				use.isRead[reference.Index] = true
+				use.needsMarker = use.needsMarker || reference.Source.Columns[reference.Index].Number == ir.TableOIDNumber
+			} else if row, isRow := expression.(*ir.Row); isRow && row.Source != nil {
+				addUse(row.Source).needsMarker = true
+			}
+			return true
+		}}.WalkStatement(p.statement)
+	}
+	return addUse(source)
+}
+
+// renderer is the state of one step.
+type renderer struct {
+	*planner
+	// isSchema selects the form of LowerSchemaExpression.
+	isSchema bool
+	bindings []binding
+	// bindingNames holds the names of the bindings that have a key.
+	bindingNames map[any]string
+	placements   map[*ir.Source]*placement
+	// substitutes holds the SQL of the expressions that an inner SELECT has computed, and undoLog their former entries.
+	substitutes map[ir.Expr]string
+	undoLog     []substitution
+	tableNames  map[*ir.CommonTable]string
+	// definitions holds the shared tables that the step reads, each after those that it reads itself.
+	definitions []string
+}
+
+type substitution struct {
+	expression ir.Expr
+	sql        string
+}
+
+func (p *planner) newRenderer() *renderer {
+	return &renderer{planner: p, bindingNames: map[any]string{}, placements: map[*ir.Source]*placement{},
+		substitutes: map[ir.Expr]string{}, tableNames: map[*ir.CommonTable]string{}}
+}
+
+func newSchemaRenderer() *renderer {
+	r := (&planner{plan: &Plan{}}).newRenderer()
+	r.isSchema = true
+	return r
+}
+
+func (r *renderer) setSubstitute(expression ir.Expr, sql string) {
+	r.undoLog = append(r.undoLog, substitution{expression, r.substitutes[expression]})
+	r.substitutes[expression] = sql
+}
+
+// restoreSubstitutes undoes the calls of setSubstitute since undoLog had the given length.
+func (r *renderer) restoreSubstitutes(length int) {
+	for _, former := range slices.Backward(r.undoLog[length:]) {
+		r.substitutes[former.expression] = former.sql
+	}
+	r.undoLog = r.undoLog[:length]
+}
+
+// addBinding returns the name of a parameter. Calls with the same key, unless it is nil, return the same name.
+func (r *renderer) addBinding(key any, b binding) string {
+	const maxBindingCount = 32766 // SQLite's limit.
+	name := r.bindingNames[key]
+	if name == "" {
+		if r.bindings = append(r.bindings, b); len(r.bindings) > maxBindingCount {
+			panic(failure{query.NewSQLError(sqlstate.ProgramLimitExceeded, "statement has more than %d constants and parameters outside of lists", maxBindingCount)})
+		}
+		if name = "?" + strconv.Itoa(len(r.bindings)); key != nil {
+			r.bindingNames[key] = name
+		}
+	}
+	return name
+}
+
+// addStep completes the step, and returns its index.
+func (r *renderer) addStep(sql string, output Output, countsRows bool) int {
+	if r.definitions != nil {
+		sql = "WITH " + joinList(r.definitions) + " " + sql
+	}
+	r.plan.Steps = append(r.plan.Steps, Step{SQL: sql, Output: output, CountsRows: countsRows, bindings: r.bindings})
+	return len(r.plan.Steps) - 1
+}
+
+func joinList(items []string) string { return strings.Join(items, ", ") }
+
+// formatClause returns "" if content is empty.
+func formatClause(keyword, content string) string {
+	if content == "" {
+		return ""
+	}
+	return " " + keyword + " " + content
+}
+
+func formatColumn(alias string, number int) string { return alias + ".c" + strconv.Itoa(number) }
+
+// listColumns returns count consecutive columns of alias.
+func listColumns(alias string, first, count int) []string {
+	columns := make([]string, count)
+	for index := range columns {
+		columns[index] = formatColumn(alias, first+index)
+	}
+	return columns
+}
+
+// formatTargets names the values c1, c2 and so on.
+func formatTargets(values []string) string {
+	if len(values) == 0 {
+		return "NULL AS c1"
+	}
+	var list strings.Builder
+	for index, value := range values {
+		if index > 0 {
+			list.WriteString(", ")
+		}
+		list.WriteString(value)
+		list.WriteString(" AS c")
+		list.WriteString(strconv.Itoa(index + 1))
+	}
+	return list.String()
+}

@@ -1,0 +1,291 @@
+package lower
+
+import (
+	"slices"
+	"strconv"
+
+	"quorate/internal/postgres/ir"
+)
+
+// selectBuilder holds the clauses of the outermost SELECT so far. Where SQLite cannot do the next phase of a query in
+// the same SELECT, nestClauses turns them into a subquery, and expressions then read its columns.
+type selectBuilder struct {
+	renderer *renderer
+	query    *ir.Query
+	sources  []*ir.Source
+	// pending holds the expressions that the later phases compute.
+	pending                    []ir.Expr
+	from, where, orderAndLimit string
+	// hasAggregates says that the clauses include the grouping.
+	hasAggregates bool
+	// having holds the terms of HAVING until a SELECT applies them.
+	having []ir.Expr
+}
+
+func renderSelect(r *renderer, q *ir.Query, options queryOptions) string {
+	s := q.Select
+	b := &selectBuilder{renderer: r, query: q, sources: ir.ListSources(s.From...), pending: q.ListOutputs(),
+		hasAggregates: s.IsGrouped, having: ir.SplitConjunction(s.Having)}
+	terms := ir.SplitConjunction(s.Where)
+	isVolatile := ir.GetUsage(b.pending...).IsVolatile
+	b.from = renderFrom(r, fromClause{items: s.From, terms: terms, locks: q.Locks, keepsOrder: isVolatile})
+	b.where = renderFilter(r, terms)
+	if s.IsGrouped {
+		b.applyGrouping()
+	}
+	if s.HasWindows && (s.HasSetFunctions || b.hasInSubquery(ir.IsWindowCall)) {
+		b.nestClauses(b.isInput)
+	}
+	if s.HasSetFunctions {
+		b.applySetFunctions()
+	}
+	orderBy := q.OrderBy
+	if s.DistinctOn != nil {
+		orderBy = b.applyDistinctOn()
+	}
+	isDistinct := s.IsDistinct
+	if q.WithTies || ir.GetUsage(q.Limit, q.Offset).FreeSources != nil {
+		b.applyLimitByRank(orderBy, isDistinct)
+		isDistinct = false
+	} else if isVolatile && orderBy != nil && !isDistinct && q.Locks == nil {
+		// A volatile target that is no key is computed for the rows that the limit keeps, in their order.
+		b.pending = s.Targets
+		inner := b.collectInputs(func(expression ir.Expr) bool { return b.isInput(expression) || isSortKey(orderBy, expression) })
+		b.orderAndLimit = formatClause("ORDER BY", inner.renderSortKeys(orderBy)) + renderLimit(r, q, true)
+		b.nestProjection(inner, "")
+		b.orderAndLimit = renderLimit(r, &ir.Query{}, options.isBarrier)
+	} else {
+		b.orderAndLimit = formatClause("ORDER BY", (&projection{renderer: r, expressions: s.Targets}).renderSortKeys(orderBy)) + renderLimit(r, q, options.isBarrier)
+	}
+	options.isCompared = options.isCompared || isDistinct
+	targets := make([]string, len(s.Targets))
+	for index, target := range s.Targets {
+		targets[index] = formatOutput(renderExpr(r, target), target.GetType().Type, hasAffinity(r, target), options)
+	}
+	return b.formatSelect(isDistinct, formatTargets(targets), &projection{renderer: r, expressions: s.Targets}) + renderLocks(r, q.Locks)
+}
+
+func isSortKey(keys []ir.SortKey, expression ir.Expr) bool {
+	return slices.ContainsFunc(keys, func(key ir.SortKey) bool { return key.Expr == expression })
+}
+
+// hasAffinity reports whether expression is a column that has the affinity of a stored one.
+func hasAffinity(r *renderer, expression ir.Expr) bool {
+	reference := asColumn(expression)
+	return reference != nil && r.substitutes[reference] == "" && r.placements[reference.Source].hasAffinity
+}
+
+func renderLimit(r *renderer, q *ir.Query, isBarrier bool) string {
+	switch {
+	case q.Offset != nil || isBarrier:
+		return " LIMIT " + renderCount(r, limitKind, q.Limit) + " OFFSET " + renderCount(r, offsetKind, q.Offset)
+	case q.Limit != nil:
+		return " LIMIT " + renderCount(r, limitKind, q.Limit)
+	}
+	return ""
+}
+
+// formatSelect returns the SELECT with the given list, which computes the expressions of outputs.
+func (b *selectBuilder) formatSelect(isDistinct bool, list string, outputs *projection) string {
+	if isDistinct {
+		list = "DISTINCT " + list
+	}
+	sql := "SELECT " + list + formatClause("FROM", b.from) + formatClause("WHERE", b.where)
+	if b.hasAggregates {
+		sql += formatClause("GROUP BY", outputs.renderKeys(b.query.Select.GroupBy)) + formatClause("HAVING", renderFilter(b.renderer, b.having))
+	}
+	return sql + b.orderAndLimit
+}
+
+// isInput reports whether expression is computed by the clauses so far, rather than from their results.
+func (b *selectBuilder) isInput(expression ir.Expr) bool {
+	switch node := expression.(type) {
+	case *ir.ColumnRef:
+		return slices.Contains(b.sources, node.Source)
+	case *ir.Row:
+		return slices.Contains(b.sources, node.Source) && b.renderer.placements[node.Source].marker != ""
+	case *ir.Placeholder:
+		return false
+	case *ir.Aggregate:
+		return b.ownsAggregate(node)
+	}
+	return b.renderer.substitutes[expression] != "" || slices.Contains(b.query.Select.GroupBy, expression)
+}
+
+// ownsAggregate reports whether aggregate belongs to this query, and not to a subquery of it.
+func (b *selectBuilder) ownsAggregate(aggregate *ir.Aggregate) bool {
+	return slices.ContainsFunc(slices.Concat(b.pending, b.having), func(root ir.Expr) bool {
+		return ir.Contains(root, func(operand ir.Expr) bool { return operand == aggregate })
+	})
+}
+
+// hasInSubquery reports whether a pending expression that matches is an operand of an ANY or ALL subquery. The SQL may
+// then have it inside that subquery, where SQLite would evaluate it for the wrong rows.
+func (b *selectBuilder) hasInSubquery(matches func(ir.Expr) bool) bool {
+	return slices.ContainsFunc(slices.Concat(b.pending, b.having), func(root ir.Expr) bool {
+		return ir.Contains(root, func(operand ir.Expr) bool { return ir.IsSubquery(operand) && ir.Contains(operand, matches) })
+	})
+}
+
+// projection is the select list of an inner SELECT.
+type projection struct {
+	renderer *renderer
+	// expressions holds the outputs, and duplicates the other references to the columns among them.
+	expressions []ir.Expr
+	duplicates  map[ir.Expr]int
+}
+
+// collectInputs returns the outermost parts of the pending expressions that match.
+func (b *selectBuilder) collectInputs(matches func(ir.Expr) bool) *projection {
+	return collectOperands(b.renderer, b.pending, matches)
+}
+
+func collectOperands(r *renderer, roots []ir.Expr, matches func(ir.Expr) bool) *projection {
+	p := &projection{renderer: r, duplicates: map[ir.Expr]int{}}
+	walker := ir.Walker{EntersSubqueries: true, VisitExpr: func(expression ir.Expr) bool {
+		if !matches(expression) {
+			return true
+		}
+		reference, isReference := expression.(*ir.ColumnRef)
+		index := slices.IndexFunc(p.expressions, func(other ir.Expr) bool {
+			otherReference, isOtherReference := other.(*ir.ColumnRef)
+			return other == expression || isReference && isOtherReference && reference.Source == otherReference.Source && reference.Index == otherReference.Index
+		})
+		if index < 0 {
+			p.expressions = append(p.expressions, expression)
+		} else {
+			p.duplicates[expression] = index
+		}
+		return false
+	}}
+	for _, root := range roots {
+		walker.WalkExpr(root)
+	}
+	return p
+}
+
+// substituteColumns makes r read each expression of p from the element of columns with its index.
+func (p *projection) substituteColumns(r *renderer, columns []string) {
+	for index, expression := range p.expressions {
+		r.setSubstitute(expression, columns[index])
+	}
+	for expression, index := range p.duplicates {
+		r.setSubstitute(expression, columns[index])
+	}
+}
+
+// renderKey names an output by its position, so that SQLite computes it once.
+func (p *projection) renderKey(key ir.Expr) string {
+	if index := slices.Index(p.expressions, key); index >= 0 {
+		return addCollation(strconv.Itoa(index+1), key.GetType().Type)
+	}
+	sql := renderExpr(p.renderer, key)
+	if len(ir.GetUsage(key).FreeSources) == 0 { // SQLite would take an integer for a position.
+		sql = "coalesce(" + sql + ", NULL)"
+	}
+	return addCollation(sql, key.GetType().Type)
+}
+
+func (p *projection) renderKeys(keys []ir.Expr) string {
+	list := make([]string, len(keys))
+	for index, key := range keys {
+		list[index] = p.renderKey(key)
+	}
+	return joinList(list)
+}
+
+func (p *projection) renderSortKeys(keys []ir.SortKey) string {
+	list := make([]string, len(keys))
+	for index, key := range keys {
+		list[index] = formatSortKey(p.renderer, p.renderKey(key.Expr), key)
+	}
+	return joinList(list)
+}
+
+// nestClauses makes the clauses so far a subquery that computes the parts of the pending expressions that match.
+func (b *selectBuilder) nestClauses(matches func(ir.Expr) bool) {
+	b.nestProjection(b.collectInputs(matches), "")
+}
+
+// nestProjection is nestClauses for given outputs. If extra is not empty, the subquery also computes that SQL, and
+// the result is its column.
+func (b *selectBuilder) nestProjection(inner *projection, extra string) (extraColumn string) {
+	values := renderList(b.renderer, inner.expressions)
+	if extra != "" {
+		values = append(values, extra)
+	}
+	if b.hasAggregates && b.query.Select.GroupBy == nil { // Only an aggregate in its list makes a SELECT a grouped one.
+		values = append(values, "count(*)")
+	}
+	if b.orderAndLimit == "" && ir.GetUsage(inner.expressions...).IsVolatile {
+		b.orderAndLimit = barrier
+	}
+	return b.nestQuery(b.formatSelect(false, formatTargets(values), inner), inner)
+}
+
+// nestQuery replaces the clauses with sql, which computes the expressions of inner. It returns the next column.
+func (b *selectBuilder) nestQuery(sql string, inner *projection) (extraColumn string) {
+	alias := b.renderer.newAlias()
+	inner.substituteColumns(b.renderer, listColumns(alias, 1, len(inner.expressions)))
+	b.from, b.where, b.orderAndLimit, b.hasAggregates, b.having = "("+sql+") AS "+alias, "", "", false, nil
+	return formatColumn(alias, len(inner.expressions)+1)
+}
+
+// nestOutputs computes all pending expressions in a subquery.
+func (b *selectBuilder) nestOutputs(isDistinct bool) {
+	inner := &projection{renderer: b.renderer, expressions: b.pending}
+	if !isDistinct {
+		b.nestProjection(inner, "")
+		return
+	}
+	keys := make([]string, len(b.pending))
+	for index, output := range b.pending {
+		keys[index] = renderKey(b.renderer, output)
+	}
+	b.nestQuery(b.formatSelect(true, formatTargets(keys), inner), inner)
+}
+
+// applyDistinctOn keeps the first row of each key, and returns the order of the result.
+func (b *selectBuilder) applyDistinctOn() (orderBy []ir.SortKey) {
+	keys := b.query.Select.DistinctOn
+	window := &ir.Window{PartitionBy: keys}
+	for _, key := range b.query.OrderBy {
+		if slices.Contains(keys, key.Expr) {
+			orderBy = append(orderBy, key)
+		} else {
+			window.OrderBy = append(window.OrderBy, key)
+		}
+	}
+	for _, key := range keys {
+		if !isSortKey(orderBy, key) {
+			orderBy = append(orderBy, ir.SortKey{Expr: key})
+		}
+	}
+	b.nestOutputs(false)
+	b.where = b.nestProjection(&projection{renderer: b.renderer, expressions: b.pending}, "row_number() OVER ("+renderWindow(b.renderer, window)+")") + " = 1"
+	return orderBy
+}
+
+// applyLimitByRank implements WITH TIES, and a limit that reads an outer query, which SQLite does not allow.
+func (b *selectBuilder) applyLimitByRank(orderBy []ir.SortKey, isDistinct bool) {
+	r, q := b.renderer, b.query
+	if q.Locks != nil {
+		refuseFeature("a locking clause together with WITH TIES")
+	}
+	if ir.GetUsage(q.Limit, q.Offset).IsVolatile {
+		refuseFeature("a volatile limit that has WITH TIES or reads an outer query")
+	}
+	b.nestOutputs(isDistinct)
+	outputs := &projection{renderer: r, expressions: b.pending}
+	window := " OVER (" + renderWindow(r, &ir.Window{OrderBy: orderBy}) + ")"
+	values := append(renderList(r, b.pending), "row_number()"+window, "rank()"+window)
+	b.nestQuery("SELECT "+formatTargets(values)+" FROM "+b.from, outputs)
+	alias := "t" + strconv.Itoa(r.aliasCount)
+	number, rank := formatColumn(alias, len(values)-1), formatColumn(alias, len(values))
+	if !q.WithTies {
+		rank = number
+	}
+	limit, offset := renderCount(r, limitKind, q.Limit), renderCount(r, offsetKind, q.Offset)
+	b.where = number + " > " + offset + " AND (" + limit + " < 0 OR " + limit + " > 0 AND " + rank + " - " + offset + " <= " + limit + ")"
+	b.orderAndLimit = " ORDER BY " + number
+}

@@ -1,0 +1,119 @@
+package lower
+
+import (
+	"slices"
+
+	"quorate/internal/postgres/builtin"
+	"quorate/internal/postgres/ir"
+	"quorate/internal/postgres/overload"
+	"quorate/internal/postgres/types"
+)
+
+func renderSubquery(r *renderer, node *ir.Subquery) string {
+	source := node.Source
+	switch node.Kind {
+	case ir.SubqueryExists:
+		return "(EXISTS (" + renderQuery(r, source.Query, queryOptions{}) + "))"
+	case ir.SubqueryScalar:
+		sql := renderQuery(r, source.Query, queryOptions{})
+		if hasAtMostOneRow(source.Query) {
+			return "(" + sql + ")"
+		}
+		return "(SELECT " + builtin.OnlyRow.FormatCall([]string{"c1"}, nil) + " FROM (" + sql + "))"
+	case ir.SubqueryArray:
+		element, parameter := source.Columns[0].Type, types.AnyNonArray
+		if overload.IsArray(element) {
+			parameter = types.AnyArray
+		}
+		aggregate := findOverload("array_agg", parameter).FormatCall([]string{"c1"}, []*types.Type{element})
+		return "coalesce((SELECT " + aggregate + " FROM (" + renderQuery(r, source.Query, queryOptions{}) + ")), " + formatEmptyArray(node.Type) + ")"
+	}
+	if pairs, keyword := splitMembershipTest(node); keyword != "" {
+		return renderMembershipTest(r, source, pairs, keyword)
+	}
+	from := placeDerivedTable(r, source, false)
+	condition := renderRepeatable(r, node.Condition)
+	// The rank of a row is 2 if it decides the result, and 1 if it makes the result NULL.
+	decisive, other := formatBoolean(node.Kind == ir.SubqueryAny), formatBoolean(node.Kind != ir.SubqueryAny)
+	return "(SELECT CASE max(CASE " + condition + " WHEN " + decisive + " THEN 2 WHEN " + other + " THEN 0 ELSE 1 END) WHEN 2 THEN " + decisive +
+		" WHEN 1 THEN NULL ELSE " + other + " END FROM " + from + ")"
+}
+
+// splitMembershipTest returns the comparisons of an ANY or ALL subquery, and the keyword if it is IN or NOT IN.
+func splitMembershipTest(node *ir.Subquery) (pairs []*ir.Call, keyword string) {
+	terms := []ir.Expr{node.Condition}
+	if logical, isLogical := node.Condition.(*ir.Logical); isLogical {
+		terms = logical.Operands
+	}
+	for _, term := range terms {
+		pair, isCall := term.(*ir.Call)
+		if !isCall {
+			return nil, ""
+		}
+		if pairs, keyword = append(pairs, pair), getMembershipKeyword(pair, node.Kind == ir.SubqueryAll); keyword == "" {
+			return nil, ""
+		}
+	}
+	return pairs, keyword
+}
+
+func renderMembershipTest(r *renderer, source *ir.Source, pairs []*ir.Call, keyword string) string {
+	var left, right []string
+	from, mayHaveNulls := placeDerivedTable(r, source, false), false
+	for index, pair := range pairs {
+		left, right = append(left, renderKey(r, pair.Arguments[0])), append(right, renderKey(r, pair.Arguments[1]))
+		mayHaveNulls = mayHaveNulls || mayBeNull(r, pair.Arguments[0]) || source.Query.Select == nil || source.Query.Select.GroupingSets != nil ||
+			mayBeNull(r, source.Query.Select.Targets[index])
+	}
+	if len(pairs) == 1 {
+		return "(" + left[0] + keyword + "(SELECT " + right[0] + " FROM " + from + "))"
+	}
+	// To tell false from NULL for a row that it does not find, SQLite scans all rows of the subquery.
+	formatTest := func(subquery string) string { return "((" + joinList(left) + ") IN (" + subquery + "))" }
+	test := formatTest("SELECT " + joinList(right) + " FROM " + from)
+	if !mayHaveNulls {
+		test = "CASE WHEN " + test + " THEN 1 ELSE 0 END"
+	}
+	if keyword != " IN " {
+		return "(NOT " + test + ")"
+	}
+	return test
+}
+
+// mayBeNull is false only for a NOT NULL column that no outer join or grouping set makes null.
+func mayBeNull(r *renderer, expression ir.Expr) bool {
+	reference := asColumn(expression)
+	if reference == nil || r.substitutes[expression] != "" || r.substitutes[reference] != "" || !reference.Source.IsTable() {
+		return true
+	}
+	relation, place := reference.Source.Relation, r.placements[reference.Source]
+	return place == nil || place.isNullable || reference.Index >= len(relation.Columns) || !relation.Columns[reference.Index].IsNotNull
+}
+
+// hasAtMostOneRow reports whether that is certain for q.
+func hasAtMostOneRow(q *ir.Query) bool {
+	s := q.Select
+	if q.Limit != nil && !q.WithTies {
+		if limit := pinConstant(q.Limit); limit != nil && !limit.IsNull() && limit.Value.Integer() <= 1 {
+			return true
+		}
+	}
+	switch {
+	case s == nil:
+		return len(q.Values) == 1
+	case s.HasSetFunctions || s.GroupingSets != nil:
+		return false
+	case len(s.From) == 0 || s.IsGrouped && s.GroupBy == nil:
+		return true
+	}
+	source, isSource := s.From[0].(*ir.Source)
+	if !isSource || len(s.From) > 1 {
+		return false
+	}
+	fixed := listFixedKeys(source, ir.SplitConjunction(s.Where))
+	return slices.ContainsFunc(source.Indexes, func(index ir.IndexDefinition) bool {
+		constraint := source.Relation.FindIndexConstraint(index.Relation.OID)
+		return index.Relation.Index.IsUnique && index.Predicate == nil && (constraint == nil || !constraint.IsDeferrable) &&
+			!slices.ContainsFunc(index.Keys, func(key ir.Expr) bool { return !containsKey(fixed, key) })
+	})
+}

@@ -1,0 +1,220 @@
+package lower
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"quorate/internal/postgres/catalog"
+	"quorate/internal/postgres/ir"
+	"quorate/internal/sql/sqlstate"
+)
+
+func lowerMainWrite(p *planner, write *ir.Write) {
+	p.plan.DefersForeignKeys, p.plan.IsWrite = len(p.changes) > 0, true
+	needsChange := slices.ContainsFunc(write.Returning, func(output ir.Expr) bool { return ir.Contains(output, ir.IsSubquery) }) && isReadLater(p, write)
+	if needsChange || !hasDirectReturning(write) || mayUpdateTwice(write) {
+		lowerStagedWrite(p, write, stagingOptions{isMain: true, keepsFormerRows: needsChange})
+		return
+	}
+	r := p.newRenderer()
+	sql, output := renderWrite(r, write), OutputNone
+	if write.Returning != nil {
+		sql, output = sql+" RETURNING "+joinList(renderList(r, write.Returning)), OutputResult
+	}
+	r.addStep(sql, output, true)
+}
+
+// lowerNestedWrite adds the steps of a write in WITH, and returns the rows of its RETURNING.
+func lowerNestedWrite(p *planner, write *ir.Write) *buffer {
+	p.plan.DefersForeignKeys, p.plan.IsWrite = len(p.changes) > 0, true
+	for _, table := range write.With {
+		p.sharedTables[table] = &sharedTable{}
+	}
+	return new(lowerStagedWrite(p, write, stagingOptions{keepsFormerRows: isReadLater(p, write)}))
+}
+
+// hasDirectReturning reports whether SQLite's RETURNING can compute that of write. It sees only the changed row.
+func hasDirectReturning(write *ir.Write) bool {
+	usage := ir.GetUsage(write.Returning...)
+	return usage.Sources == nil && !slices.ContainsFunc(usage.FreeSources, func(source *ir.Source) bool { return source != write.Target })
+}
+
+// mayUpdateTwice reports whether two rows of an INSERT could update the same row, which SQLite does not refuse.
+func mayUpdateTwice(write *ir.Write) bool {
+	return write.OnConflict != nil && write.OnConflict.Excluded != nil && len(write.Rows.Values) != 1
+}
+
+// placeTarget names the columns by the table itself, since SQLite's RETURNING knows no alias.
+func placeTarget(r *renderer, target *ir.Source) (tableName string) {
+	tableName = target.Relation.GetSource()
+	r.placements[target] = &placement{alias: tableName, columns: listColumns(tableName, 1, len(target.Columns)), hasAffinity: true}
+	return tableName
+}
+
+// renderWrite returns the statement without RETURNING, and leaves the target placed for that.
+func renderWrite(r *renderer, write *ir.Write) string {
+	defer r.restoreSubstitutes(len(r.undoLog))
+	if write.Verb == ir.Insert {
+		return renderInsert(r, write)
+	}
+	if write.Verb == ir.Delete && write.From != nil {
+		alias, clauses := renderSearch(r, write)
+		return "DELETE FROM " + placeTarget(r, write.Target) + " WHERE rowid IN (SELECT " + alias + ".rowid" + clauses + ")"
+	}
+	table, terms := placeTarget(r, write.Target), ir.SplitConjunction(write.Where)
+	from := renderFrom(r, fromClause{items: write.From, terms: terms, target: write.Target})
+	if write.Verb == ir.Delete {
+		return "DELETE FROM " + table + renderTargetFilter(r, write, terms)
+	}
+	if from == "" && readsTable(r.planner, write.Target.Relation, listAssignedValues(write.Assignments)) {
+		from = "(SELECT 1)" // With FROM, SQLite computes all new values before it changes a row.
+	}
+	return "UPDATE " + table + " SET " + renderAssignments(r, write.Target, write.Assignments) + formatClause("FROM", from) + renderTargetFilter(r, write, terms)
+}
+
+// renderSearch returns the FROM and WHERE clauses that find the rows of an UPDATE or a DELETE, and the alias of its table.
+func renderSearch(r *renderer, write *ir.Write) (alias, clauses string) {
+	alias, terms := r.newAlias(), ir.SplitConjunction(write.Where)
+	r.placements[write.Target] = &placement{alias: alias, columns: listColumns(alias, 1, len(write.Target.Columns)), hasAffinity: true}
+	from := write.Target.Relation.GetSource() + " AS " + alias
+	if write.From != nil {
+		from += ", " + renderFrom(r, fromClause{items: write.From, terms: terms, target: write.Target})
+	}
+	return alias, " FROM " + from + renderTargetFilter(r, write, terms)
+}
+
+// renderTargetFilter also excludes the rows that earlier steps have written, as PostgreSQL does.
+func renderTargetFilter(r *renderer, write *ir.Write, terms []ir.Expr) string {
+	conditions := renderUnchangedTests(r, write.Target.Relation, r.placements[write.Target].alias)
+	if len(terms) > 0 {
+		conditions = append(conditions, renderFilter(r, terms))
+	}
+	return formatClause("WHERE", strings.Join(conditions, " AND "))
+}
+
+// readsTable reports whether a subquery in expressions may read relation.
+func readsTable(p *planner, relation *catalog.Relation, expressions []ir.Expr) bool {
+	return slices.ContainsFunc(ir.GetUsage(expressions...).Sources, func(source *ir.Source) bool {
+		return source.Relation == relation || source.CommonTable != nil && (p.sharedTables[source.CommonTable] == nil || p.sharedTables[source.CommonTable].rows == nil)
+	})
+}
+
+func listAssignedValues(assignments []ir.Assignment) []ir.Expr {
+	values := make([]ir.Expr, len(assignments))
+	for index, assignment := range assignments {
+		values[index] = assignment.Value
+	}
+	return values
+}
+
+// renderStoredValue returns the SQL of a new value for the column of target with the given index.
+func renderStoredValue(r *renderer, target *ir.Source, index int, value ir.Expr) string {
+	if _, isCast := value.(*ir.Cast); isCast && isBindable(value) && asConstant(value) == nil {
+		return checkRowid(target, index, value, r.addBinding(value, compileBinding(r.planner, value)))
+	}
+	return checkRowid(target, index, value, renderExpr(r, value))
+}
+
+func asConstant(expression ir.Expr) *ir.Const {
+	constant, _ := ir.StripRelabeling(expression).(*ir.Const)
+	return constant
+}
+
+// checkRowid makes sql, the value of a column, fail if it is NULL and the column is the rowid. value may be nil.
+func checkRowid(target *ir.Source, index int, value ir.Expr, sql string) string {
+	relation := target.Relation
+	if constant := asConstant(value); relation.RowidColumn != index+1 || constant != nil && !constant.IsNull() {
+		return sql
+	}
+	message := fmt.Sprintf(`null value in column "%s" of relation "%s" violates not-null constraint`, relation.Columns[index].Name, relation.Name)
+	return "coalesce(" + sql + ", " + formatRaise(sqlstate.NotNullViolation, message) + ")"
+}
+
+func formatAssignments(assignments []ir.Assignment, values []string) string {
+	if len(assignments) == 0 { // The statement sets only generated columns.
+		return "rowid = rowid"
+	}
+	list := make([]string, len(assignments))
+	for index, assignment := range assignments {
+		list[index] = catalog.GetColumnStorageName(assignment.Index+1) + " = " + values[index]
+	}
+	return joinList(list)
+}
+
+func renderAssignedValues(r *renderer, target *ir.Source, assignments []ir.Assignment) []string {
+	values := make([]string, len(assignments))
+	for index, assignment := range assignments {
+		values[index] = renderStoredValue(r, target, assignment.Index, assignment.Value)
+	}
+	return values
+}
+
+func renderAssignments(r *renderer, target *ir.Source, assignments []ir.Assignment) string {
+	return formatAssignments(assignments, renderAssignedValues(r, target, assignments))
+}
+
+func renderInsert(r *renderer, write *ir.Write) string {
+	names := make([]string, len(write.InsertedColumns))
+	for position, index := range write.InsertedColumns {
+		names[position] = catalog.GetColumnStorageName(index + 1)
+	}
+	rows := renderInsertedRows(r, write)
+	if len(names) == 0 {
+		names = []string{"rowid"}
+	}
+	sql := "INSERT INTO " + placeTarget(r, write.Target) + " (" + joinList(names) + ") " + rows
+	if write.OnConflict != nil {
+		sql += renderOnConflict(r, write)
+	}
+	return sql
+}
+
+func renderInsertedRows(r *renderer, write *ir.Write) string {
+	rows, target := write.Rows, write.Target
+	if len(write.InsertedColumns) == 0 && rows.Values != nil {
+		return "VALUES " + joinList(slices.Repeat([]string{"(NULL)"}, len(rows.Values)))
+	}
+	values, from := renderPackedValues(r, rows.Values)
+	if rows.Values != nil && from == "" {
+		return renderValuesList(rows.Values, func(position int, value ir.Expr) string {
+			return renderStoredValue(r, target, write.InsertedColumns[position], value)
+		})
+	}
+	if from == "" {
+		from = renderFrom(r, fromClause{items: rows.Select.From, keepsOrder: true})
+		values = renderList(r, rows.Select.Targets)
+	}
+	for position, index := range write.InsertedColumns {
+		values[position] = checkRowid(target, index, nil, values[position])
+	}
+	// Without WHERE, SQLite would read ON CONFLICT as the condition of a join.
+	return "SELECT " + formatTargets(values) + " FROM " + from + " WHERE 1"
+}
+
+func renderOnConflict(r *renderer, write *ir.Write) (sql string) {
+	conflict, action := write.OnConflict, " DO NOTHING"
+	if conflict.Excluded != nil {
+		if mayUpdateTwice(write) && readsTable(r.planner, write.Target.Relation, append(listAssignedValues(conflict.Assignments), conflict.Where)) {
+			refuseFeature("a subquery on the target table in ON CONFLICT DO UPDATE of several rows")
+		}
+		r.placements[conflict.Excluded] = &placement{columns: listColumns("excluded", 1, len(conflict.Excluded.Columns))}
+		action = " DO UPDATE SET " + renderAssignments(r, write.Target, conflict.Assignments) +
+			formatClause("WHERE", renderFilter(r, ir.SplitConjunction(conflict.Where)))
+	}
+	if conflict.Arbiters == nil {
+		return " ON CONFLICT" + action
+	}
+	var targets []string
+	schema := newSchemaRenderer()
+	for _, arbiter := range conflict.Arbiters {
+		target := " ON CONFLICT (" + joinList(renderList(schema, arbiter.Keys)) + ")"
+		if arbiter.Predicate != nil {
+			target += " WHERE " + renderFilterTerm(schema, arbiter.Predicate)
+		}
+		if !slices.Contains(targets, target) {
+			targets, sql = append(targets, target), sql+target+action
+		}
+	}
+	return sql
+}
