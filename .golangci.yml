@@ -7,6 +7,9 @@ linters:
   settings:
     depguard: # Dependencies point one way; docs/internals/architecture.md has the layers.
       rules:
+        public-packages:
+          files: ["**/client/**", "**/api/**", "!$test"]
+          deny: [{pkg: quorate/internal}]
         below-storage:
           files: ["**/internal/{platform,query}/**", "!$test"]
           deny: [{pkg: quorate/internal/storage}, {pkg: quorate/internal/service}]

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"time"
-
-	"quorate/internal/platform/timeutil"
 )
 
 // A statement may run for hours, so an attempt has no timeout. Instead, its node must keep answering:
@@ -49,7 +47,7 @@ func (c *Client) watchLiveness(ctx context.Context, node *endpoint, watched *cal
 			watched.silentAttemptCount.Add(1)
 			cancel(fmt.Errorf("no answer to a liveness probe within %v", timeout))
 		}
-		timeutil.Sleep(ctx, node.getProbeDelay(time.Since(startTime)))
+		sleep(ctx, node.getProbeDelay(time.Since(startTime)))
 	}
 }
 

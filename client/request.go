@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"quorate/internal/sql/syntax"
+	"quorate/client/internal/script"
 )
 
 // Statement is SQL text with its parameter values.
@@ -184,9 +184,9 @@ func (c *Client) buildDataCall(request *Request) (*call, error) {
 	}, nil
 }
 
-func (s Statement) mayWrite() bool { return !syntax.IsReadOnly(s.SQL) }
+func (s Statement) mayWrite() bool { return script.MayWrite(s.SQL) }
 
-func (s Statement) opensTransaction() bool { return syntax.Analyze(s.SQL).OpensTransaction }
+func (s Statement) opensTransaction() bool { return script.OpensTransaction(s.SQL) }
 
 // formatBlockingTimeout returns the URL parameter for timeout with a leading &, or "" for the default.
 func formatBlockingTimeout(timeout time.Duration) string {

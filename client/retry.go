@@ -4,8 +4,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"time"
-
-	"quorate/internal/platform/timeutil"
 )
 
 const (
@@ -53,8 +51,16 @@ func (c *Client) send(ctx context.Context, call *call) error {
 	}
 }
 
+// sleep returns early once ctx ends.
+func sleep(ctx context.Context, duration time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+}
+
 func sleepWithJitter(ctx context.Context, backoff time.Duration) {
-	timeutil.Sleep(ctx, backoff/2+rand.N(backoff/2))
+	sleep(ctx, backoff/2+rand.N(backoff/2))
 }
 
 // concludeFailure returns the error of the whole call. A refusal of the last attempt says nothing

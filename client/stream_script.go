@@ -4,8 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"quorate/internal/query"
-	"quorate/internal/sql/syntax"
+	"quorate/client/internal/script"
 )
 
 const scriptSavepoint = "quorate_client_script"
@@ -28,30 +27,30 @@ type batchDocument struct {
 
 // newStreamScript returns nil unless statement is a script without parameters.
 func newStreamScript(statement Statement) *streamScript {
-	if len(statement.Parameters)+len(statement.NamedParameters) > 0 || !syntax.Analyze(statement.SQL).HasManyStatements {
+	if len(statement.Parameters)+len(statement.NamedParameters) > 0 {
 		return nil
 	}
-	script := &streamScript{hasSavepoint: true}
+	batch := &streamScript{hasSavepoint: true}
 	var texts []string
-	for part := range syntax.SQLite.SummarizeAll(statement.SQL) {
-		texts = append(texts, part.Text)
-		if part.Verb == query.VerbSavepoint || part.Verb == query.VerbRelease || part.Verb == query.VerbRollbackTo {
-			script.hasSavepoint = false
-		}
+	for part := range script.Split(statement.SQL) {
+		texts, batch.hasSavepoint = append(texts, part.Text), batch.hasSavepoint && !part.UsesSavepoint()
 	}
-	if script.resultIndex = len(texts) - 1; script.hasSavepoint {
+	if len(texts) < 2 {
+		return nil
+	}
+	if batch.resultIndex = len(texts) - 1; batch.hasSavepoint {
 		texts = slices.Concat([]string{"SAVEPOINT " + scriptSavepoint}, texts, []string{"RELEASE " + scriptSavepoint})
-		script.resultIndex++
+		batch.resultIndex++
 	}
-	script.steps = []object{{"stmt": object{"sql": texts[0]}}}
+	batch.steps = []object{{"stmt": object{"sql": texts[0]}}}
 	for previousIndex, text := range texts[1:] {
-		script.addStep(text, newSuccessCondition(previousIndex))
+		batch.addStep(text, newSuccessCondition(previousIndex))
 	}
-	if script.hasSavepoint {
-		script.addStep("ROLLBACK TO "+scriptSavepoint, object{"type": "not", "cond": newSuccessCondition(len(texts) - 1)})
-		script.addStep("RELEASE "+scriptSavepoint, newSuccessCondition(len(texts)))
+	if batch.hasSavepoint {
+		batch.addStep("ROLLBACK TO "+scriptSavepoint, object{"type": "not", "cond": newSuccessCondition(len(texts) - 1)})
+		batch.addStep("RELEASE "+scriptSavepoint, newSuccessCondition(len(texts)))
 	}
-	return script
+	return batch
 }
 
 func newSuccessCondition(stepIndex int) object { return object{"type": "ok", "step": stepIndex} }

@@ -8,7 +8,7 @@ import (
 	"net/http"
 	"time"
 
-	"quorate/internal/sql/syntax"
+	"quorate/client/internal/script"
 )
 
 // TransactionOptions are the parameters of Client.Begin. The zero value is valid.
@@ -57,7 +57,7 @@ func (t *Transaction) Run(ctx context.Context, statement Statement) (Result, err
 	if t.endReason != nil {
 		return Result{}, t.endReason
 	}
-	if syntax.Analyze(statement.SQL).EndsTransaction { // Later statements would commit one by one.
+	if script.EndsTransaction(statement.SQL) { // Later statements would commit one by one.
 		return Result{}, newError(ClassInvalid, "COMMIT and ROLLBACK are methods of the transaction, not statements")
 	}
 	call, err := t.buildCall(statement)

@@ -3,10 +3,10 @@ package sqldriver
 import (
 	"context"
 	"database/sql/driver"
+	"slices"
 
 	"quorate/client"
-	"quorate/internal/query"
-	"quorate/internal/sql/syntax"
+	"quorate/client/internal/script"
 )
 
 // errNeedsTransaction refuses a statement that would succeed without making the next ones atomic.
@@ -81,16 +81,13 @@ func (c *connection) runStatement(ctx context.Context, sql string, arguments []d
 // needsTransaction reports whether sql leaves a savepoint open for later statements. A dry run, which ends
 // with ROLLBACK TO, needs none, and the node refuses an open BEGIN.
 func needsTransaction(sql string) bool {
-	if analysis := syntax.Analyze(sql); !analysis.OpensTransaction || analysis.Verb == query.VerbBegin {
+	if !script.OpensTransaction(sql) {
 		return false
 	}
-	var lastVerb query.Verb
-	for statement := range syntax.SQLite.SummarizeAll(sql) {
-		if statement.MayWrite {
-			lastVerb = statement.Verb
-		}
-	}
-	return lastVerb != query.VerbRollbackTo
+	statements := slices.Collect(script.Split(sql))
+	startsWithBegin := statements[0].Kind == script.KindBegin
+	statements = slices.DeleteFunc(statements, func(statement script.Statement) bool { return statement.Kind == script.KindRead })
+	return !startsWithBegin && statements[len(statements)-1].Kind != script.KindRollbackTo
 }
 
 func newStatement(sql string, arguments []driver.NamedValue) client.Statement {

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"quorate/api/timestamp"
 	"quorate/client"
-	"quorate/internal/sql/timestamp"
 )
 
 // resultSet implements driver.Result and driver.Rows.

@@ -6,7 +6,7 @@ import (
 	"regexp"
 	"strings"
 
-	"quorate/internal/sql/timestamp"
+	"quorate/api/timestamp"
 	"quorate/internal/sql/types"
 )
 

@@ -11,10 +11,10 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"quorate/api/timestamp"
 	"quorate/internal/harness/require"
 	"quorate/internal/protocol/jsontext"
 	"quorate/internal/query"
-	"quorate/internal/sql/timestamp"
 )
 
 var sampleError = &query.Error{Class: query.ClassSQL, SQLiteCode: 2067, Message: "UNIQUE"}

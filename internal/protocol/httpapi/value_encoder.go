@@ -6,10 +6,10 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"quorate/api/timestamp"
 	"quorate/internal/platform/codec"
 	"quorate/internal/protocol/jsontext"
 	"quorate/internal/query"
-	"quorate/internal/sql/timestamp"
 )
 
 // appendValue appends value as JSON. No conversion loses information.
