@@ -29,7 +29,7 @@ type compactPages struct {
 
 // openCompactPages returns the file unchanged if it has no unused page, or cannot be renumbered.
 func (d *Database) openCompactPages(version *pagestore.Version) (session.Pages, error) {
-	live, err := d.openLivePages(version)
+	live, _, err := d.OpenLivePages(version)
 	if err != nil {
 		return nil, err
 	}

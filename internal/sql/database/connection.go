@@ -61,6 +61,11 @@ func (c *Connection) Version() *pagestore.Version { return c.pages.version }
 // LivePages returns the file of the attached version, without private changes.
 func (c *Connection) LivePages() *LivePages { return &c.pages.LivePages }
 
+// IsPrivatePage reports, between statements, whether the open transaction has changed a page.
+func (c *Connection) IsPrivatePage(number uint32) bool {
+	return c.Session.GetDirtyPage(number) != nil || c.pages.changed.Contains(number)
+}
+
 // ObserveReads calls onRead whenever the session reads a page that it has not cached.
 func (c *Connection) ObserveReads(onRead func()) { c.pages.onRead = onRead }
 

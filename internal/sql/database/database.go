@@ -10,6 +10,7 @@ import (
 
 	"quorate/internal/platform/memory"
 	"quorate/internal/query"
+	"quorate/internal/sql/readset"
 	"quorate/internal/sql/rowid"
 	"quorate/internal/sql/rowlock"
 	"quorate/internal/sql/session"
@@ -43,6 +44,8 @@ type Database struct {
 	Store    *pagestore.Store
 	Rowids   *rowid.Allocator
 	RowLocks *rowlock.Table
+	// PageChanges is maintained by the writer while it runs.
+	PageChanges *readset.ChangeIndex
 	// Definitions serves all sessions on Store.
 	Definitions session.DefinitionCache
 
@@ -65,7 +68,7 @@ type Catalog struct {
 func New(store *pagestore.Store, options Options) *Database {
 	options.SessionMemory = cmp.Or(options.SessionMemory, memory.Requests)
 	options.BaseGrowthBytes = cmp.Or(options.BaseGrowthBytes, 1<<30)
-	d := &Database{Options: options, Store: store}
+	d := &Database{Options: options, Store: store, PageChanges: readset.NewChangeIndex()}
 	d.Rowids, d.RowLocks = rowid.NewAllocator(store.Sequence), rowlock.NewTable(rowlock.DefaultTimeout, options.SessionMemory)
 	d.catalog.Store(&Catalog{})
 	return d

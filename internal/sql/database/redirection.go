@@ -77,7 +77,7 @@ type LivePages struct {
 
 // OpenFile returns the SQLite file of version.
 func (d *Database) OpenFile(version *pagestore.Version) (*fileformat.File, error) {
-	pages, err := d.openLivePages(version)
+	pages, _, err := d.OpenLivePages(version)
 	if err != nil {
 		return nil, err
 	}
@@ -89,7 +89,7 @@ func (d *Database) OpenFile(version *pagestore.Version) (*fileformat.File, error
 func (d *Database) PrefetchPages(numbers []uint32) error {
 	version := d.Store.Acquire()
 	defer version.Release()
-	pages, err := d.openLivePages(version)
+	pages, _, err := d.OpenLivePages(version)
 	buffer := make([]byte, pagestore.PageSize)
 	for index := 0; index < len(numbers) && err == nil; index++ {
 		err = version.ReadPagePrefix(pages.space, numbers[index], buffer, 1)
@@ -100,19 +100,25 @@ func (d *Database) PrefetchPages(numbers []uint32) error {
 	return err
 }
 
-func (d *Database) openLivePages(version *pagestore.Version) (*LivePages, error) {
+// OpenLivePages returns the SQLite file and the state of version.
+func (d *Database) OpenLivePages(version *pagestore.Version) (*LivePages, State, error) {
 	var state State
-	if err := state.Read(version, new([pagestore.PageSize]byte)); err != nil {
-		return nil, err
+	page := statePagePool.Get().(*[pagestore.PageSize]byte)
+	defer statePagePool.Put(page)
+	if err := state.Read(version, page); err != nil {
+		return nil, state, err
 	}
 	pages, err := d.locateLivePages(version, &state)
-	return &pages, err
+	return &pages, state, err
 }
 
 func (d *Database) locateLivePages(version *pagestore.Version, state *State) (LivePages, error) {
 	redirection, err := d.LoadRedirection(version, state)
 	return LivePages{version: version, space: state.LiveSpace(), stagingSpace: state.StagingSpace(), redirection: redirection}, err
 }
+
+// Version returns the version that holds the file.
+func (p *LivePages) Version() *pagestore.Version { return p.version }
 
 // PageCount returns the size of the file, which is 0 before the first write.
 func (p *LivePages) PageCount() uint32 { return p.version.PageCount(p.space) }

@@ -176,6 +176,7 @@ func Open(config Config) (*Session, error) {
 	s.Conn, err = sqlite.Open(sqlite.Config{
 		Host: &s.host, Database: &s.file, Journal: config.Journal, TemporaryDirectory: config.TemporaryDirectory,
 		MaxMemoryBytes: modeSettings[s.mode].maxMemoryBytes, MemoryBudget: config.MemoryBudget, UsesBufferPool: true,
+		TracksReads:   config.Mode == ModeSpeculative,
 		CheckCanceled: config.CheckCanceled, Observer: config.Observer, ChooseRowid: chooseRowid,
 		FailsReadsWhenInterrupted: config.Mode == ModeWrite, SpareMemory: config.SpareMemory,
 	})

@@ -78,6 +78,8 @@ type Config struct {
 	Observer Observer
 	// UsesBufferPool replaces SQLite's page cache by a small, faster one (journal/decisions/processor-cache.md).
 	UsesBufferPool bool
+	// TracksReads permits Conn.StartTracking. It requires UsesBufferPool.
+	TracksReads bool
 	// ChooseRowid, if set, replaces candidate, the rowid that SQLite generated. It is called again if its
 	// result is in use. table is valid only during the call.
 	ChooseRowid func(table string, candidate int64) int64
@@ -106,6 +108,7 @@ type Conn struct {
 
 	functions  functionState
 	observers  rowObservers
+	tracker    readTracker
 	keyColumns map[string][]KeyColumn
 	// rowidContext is the sqlite3_context that each patched program copies.
 	rowidContext string
@@ -152,6 +155,7 @@ func (c *Conn) start() (err error) {
 		c.replacePageCache(table)
 	}
 	c.wrapPageCache(table)
+	c.installReadTracking(table)
 	c.module.X_initialize()
 	if err := c.replaceStack(); err != nil {
 		return err
@@ -183,6 +187,11 @@ func (c *Conn) start() (err error) {
 	}
 	if err := c.loadExtensions(); err != nil {
 		return err
+	}
+	if c.config.TracksReads {
+		if err := c.loadInstructionClasses(); err != nil {
+			return err
+		}
 	}
 	if err := c.resizeLookaside(lookasideSlotCount); err != nil || c.config.ChooseRowid == nil {
 		return err

@@ -95,6 +95,7 @@ func (c *Conn) markChangesConstant() error {
 }
 
 func (c *Conn) readCounter(userData int32) (query.Value, error) {
+	c.MarkHiddenInput()
 	value, err := c.module.Xsqlite3_last_insert_rowid(c.handle), errUnknownLastInsertID
 	if userData == changesUserData {
 		value, err = c.module.Xsqlite3_changes64(c.handle), errUnknownChangeCount

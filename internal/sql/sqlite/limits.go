@@ -77,6 +77,7 @@ func (i *imports) Xgo_progress_handler(int32) int32 {
 	if observer := i.config.Observer; observer != nil {
 		observer.ObserveSteps(stepsPerProgressCall)
 	}
+	i.tracker.Cost += costPerProgressCall
 	i.recordProgress(stepsPerProgressCall)
 	i.revocation.resume()
 	return toInt32(i.meter.interruption != nil)

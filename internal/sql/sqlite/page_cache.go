@@ -46,6 +46,9 @@ func (c *Conn) replacePageCache(table functionTable) {
 		freeHandles = append(freeHandles, cache)
 	})
 	replaceFunction(table, "pcache1Fetch", func(cache, number, createMode int32) int32 {
+		if c.tracker.isActive && cache == 1 {
+			c.tracker.recordPage(uint32(number) - 1)
+		}
 		return c.pools[cache-1].fetchPage(uint32(number), createMode)
 	})
 	replaceFunction(table, "pcache1Unpin", func(cache, page, shouldDiscard int32) { c.pools[cache-1].unpinPage(page, shouldDiscard != 0) })

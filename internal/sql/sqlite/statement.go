@@ -66,6 +66,9 @@ func (c *Conn) Prepare(sql string) (*Statement, error) {
 	script := c.NewScript(sql)
 	defer script.Close()
 	statement, _, err := script.Prepare(0, "", true)
+	if statement != nil {
+		statement.isInternal = true
+	}
 	return statement, err
 }
 
@@ -75,6 +78,9 @@ type Statement struct {
 	handle          int32
 	row             []query.Value
 	hasHeapBindings bool
+	// isInternal is set by Conn.Prepare, and isTracked between the first tracked step and Reset.
+	isInternal, isTracked bool
+	facts                 programFacts
 }
 
 // IsReadOnly reports whether the statement leaves the database unchanged.
@@ -165,6 +171,10 @@ func (s *Statement) Step() (_ []query.Value, err error) {
 	c.revocation.beginCall()
 	code := c.module.Xsqlite3_step(s.handle)
 	c.revocation.endCall()
+	if c.tracker.isActive && !s.isTracked {
+		s.isTracked = true
+		s.recordProgram()
+	}
 	if code == codeRow {
 		for index := range s.row {
 			s.row[index] = c.readValue(c.module.Xsqlite3_column_value(s.handle, int32(index)))
@@ -198,7 +208,7 @@ func (s *Statement) Reset() {
 	}
 	defer s.conn.recoverTrap(new(error), debug.SetPanicOnFault(true)) // SQLite finalizes the open aggregates.
 	s.conn.module.Xsqlite3_reset(s.handle)
-	s.conn.arenaUsed = 0
+	s.conn.arenaUsed, s.isTracked = 0, false
 	if s.hasHeapBindings {
 		s.conn.module.Xsqlite3_clear_bindings(s.handle)
 		s.hasHeapBindings = false

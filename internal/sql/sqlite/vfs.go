@@ -95,6 +95,9 @@ func (i *imports) Xgo_read(address, buffer, length int32, offset int64) int32 {
 		i.leaveFile(nil)
 		return codeInterrupt
 	}
+	if i.tracker.isActive && file == i.config.Database { // SQLite reads some overflow pages past its cache.
+		i.tracker.recordRead(offset, length)
+	}
 	readCount, err := file.ReadAt(destination, offset)
 	if errors.Is(err, io.EOF) && offset+int64(length) > file.Size() {
 		clear(destination[readCount:])

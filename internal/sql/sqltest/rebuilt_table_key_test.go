@@ -18,7 +18,7 @@ func TestRebuiltTableKeepsItsRetiredKey(t *testing.T) {
 		t.Run(keyColumn, func(t *testing.T) {
 			columns := "(" + keyColumn + ", n INTEGER)"
 			node := newTestNode(t, "CREATE TABLE bulk "+columns, "INSERT INTO bulk (n) VALUES (1), (2), (3)",
-				"DELETE FROM /* quorate_retires_keys */ bulk WHERE id = 3")
+				"/* quorate_retires_keys */ DELETE FROM bulk WHERE id = 3")
 			rebuild := []string{"CREATE TABLE copied " + columns, "INSERT INTO copied SELECT id, n FROM bulk", "DROP TABLE BULK", "ALTER TABLE main.copied RENAME TO `bulk`"}
 			node.mustExecute(strings.Join(rebuild, "; ") + "; -- comment")
 			transaction := node.beginTransaction()

@@ -67,7 +67,11 @@ func (t *Transaction) runLocked(statement *query.Statement, results query.Result
 	connection.SetLimits(t.connection.GetLimits())
 	t.results = protectedResults{ResultWriter: results, claims: &t.claims}
 	t.connection.digester.StartStatement(&t.results, 0)
+	if !t.options.ReadOnly {
+		connection.StartTracking()
+	}
 	outcome, err := connection.Run(statement, &environment, &t.connection.digester)
+	connection.StopTracking()
 	t.schemaVersion = 0
 	hadWritten := t.hasWritten
 	t.recordWritesLocked()
@@ -105,6 +109,9 @@ func (t *Transaction) runLocked(statement *query.Statement, results query.Result
 	observed.Digest, observed.HasFailed = t.connection.digester.Digest(), outcome.Error != nil
 	if err := t.appendToLog(statement, observed); err != nil {
 		return outcome, t.endLocked(err)
+	}
+	if t.hasLoggedLastRun {
+		t.recordInputLocked(len(t.log.Observations) - 1)
 	}
 	if observed.HasFailed && !environment.UndoesFailures {
 		t.enableSavepointsLocked()

@@ -40,6 +40,11 @@ type Transaction struct {
 	isEndedByOrigin bool
 
 	log writer.Command
+	// base is the version of log.Base. inputArena holds the pages of the latest inputs, and inputBytes, which is
+	// reserved like logBytes, estimates the large ones.
+	base       inputBase
+	inputArena []uint32
+	inputBytes int64
 	// deferredQueries holds the indexes of the logged queries that a resumption skips until it has locked its rows.
 	deferredQueries map[int]bool
 	// logBytes estimates the size of log. It is reserved in Database.SessionMemory.
@@ -131,6 +136,7 @@ func (t *Transaction) unlockAfterCall() {
 // endLocked releases the resources of an open transaction and returns reason.
 func (t *Transaction) endLocked(reason error) error {
 	t.closeLocked(reason)
+	t.base.release()
 	t.releaseClaimsLocked(reason)
 	if query.GetClass(reason) != query.ClassUnavailable {
 		t.discardLogLocked()
@@ -138,7 +144,7 @@ func (t *Transaction) endLocked(reason error) error {
 	return reason
 }
 
-// closeLocked is endLocked, except that it keeps t.claims and the log.
+// closeLocked is endLocked, except that it keeps t.claims, t.base and the log.
 func (t *Transaction) closeLocked(reason error) {
 	t.endReason = reason
 	t.idleTimer.Stop()
@@ -150,8 +156,8 @@ func (t *Transaction) closeLocked(reason error) {
 		t.connection.Detach()
 	}
 	t.manager.remove(t)
-	t.manager.database.SessionMemory.Release(t.logBytes)
-	t.logBytes = 0
+	t.manager.database.SessionMemory.Release(t.logBytes + t.inputBytes)
+	t.logBytes, t.inputBytes = 0, 0
 }
 
 func (t *Transaction) discardLogLocked() {
@@ -232,8 +238,17 @@ func (t *Transaction) Commit(ctx context.Context, idempotencyKey string) error {
 		t.unlockAfterCall()
 		return nil
 	}
+	t.log.DependsOnPageNumbers = t.connection.Session.HasReadNewRootPages()
+	if err := t.validateBesideWriterLocked(); err != nil && query.GetClass(err) == query.ClassConflict {
+		t.log.Conflict = err // An earlier commit under idempotencyKey may have caused it.
+	} else if err != nil {
+		t.forgetInputsLocked()
+	}
+	if !t.hasExpensiveInputLocked() {
+		t.base.release()
+		t.log.Base.Pages = nil
+	}
 	log := t.log
-	log.DependsOnPageNumbers = t.connection.Session.HasReadNewRootPages()
 	t.closeLocked(errTransactionEnded)
 	t.unlockAfterCall()
 	log.Request.IdempotencyKey, log.LockOwner = idempotencyKey, &t.claims.owner
@@ -241,6 +256,7 @@ func (t *Transaction) Commit(ctx context.Context, idempotencyKey string) error {
 	_, err := t.manager.jobs.Execute(ctx, &log)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.base.release()
 	t.releaseClaimsLocked(err)
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"quorate/internal/query"
+	"quorate/internal/sql/readset"
 	"quorate/internal/sql/session"
 	"quorate/internal/storage/pagestore"
 )
@@ -34,9 +35,19 @@ func (t *Transaction) replayLogLocked(replayLocker session.RowLocker) error {
 	connection.Session.ReadOnly, connection.Session.Locker = t.options.ReadOnly, replayLocker
 	t.enableSavepointsLocked()
 	connection.Session.SetLimits(connection.GetLimits())
-	if err := t.connection.digester.ReplayStatements(connection.Session, &t.log, t.deferredQueries); err != nil {
-		return err
+	if connection.State.SchemaVersion() != t.base.schemaVersion {
+		t.forgetInputsLocked()
 	}
+	if len(t.log.Observations) > 0 {
+		replay := &privateReplay{transaction: t, takesLocks: replayLocker != nil}
+		replay.validator = readset.Validator{Changes: t.manager.database.PageChanges, Base: t.log.Base, Target: replay}
+		err := connection.digester.ReplayTransaction(connection.Session, &t.log, replay)
+		if connection.Session.StopTracking(); err != nil {
+			t.forgetInputsLocked() // They may have different bases.
+			return err
+		}
+	}
+	t.setBaseLocked(connection.LivePages(), connection.State.SchemaVersion())
 	t.recordWritesLocked()
 	t.claims.rowids.TakeLog() // These rowids belong to no logged statement.
 	if !t.options.ReadOnly {

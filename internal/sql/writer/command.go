@@ -10,6 +10,7 @@ import (
 
 	"quorate/internal/query"
 	"quorate/internal/sql/idempotency"
+	"quorate/internal/sql/readset"
 	"quorate/internal/sql/rowid"
 	"quorate/internal/sql/rowlock"
 	"quorate/internal/sql/session"
@@ -26,6 +27,8 @@ type Observation struct {
 	// LastInsertID is 0 unless the client received it.
 	LastInsertID int64
 	Rowids       rowid.Log
+	// Input, which refers to Command.Base, lets the executor skip a query. It is not part of an exported log.
+	Input readset.Input
 }
 
 // Command is a request or an interactive transaction.
@@ -34,6 +37,10 @@ type Command struct {
 	Environment session.Environment
 	// Observations is empty for a request, and has one element per statement for a transaction.
 	Observations []Observation
+	// Base is the version from which the queries of a transaction have read.
+	Base readset.Base
+	// Conflict, if set, is the result of a transaction whose idempotency key is unused.
+	Conflict error
 	// ReportsLastInsertID says that the client has received each Observation.LastInsertID, also a value of 0.
 	ReportsLastInsertID bool
 	// LockOwner holds the row locks of a transaction, whose commit may add to them. It is nil for a request.

@@ -95,6 +95,7 @@ type executor struct {
 	statementRunner // Its session is opened on demand.
 	journal         *sqlite.TemporaryFile
 	policy          transactionPolicy
+	validation      readValidation
 }
 
 func newExecutor(w *Writer) (e *executor, err error) {
@@ -105,7 +106,7 @@ func newExecutor(w *Writer) (e *executor, err error) {
 		journal: sqlite.NewTemporaryFile(w.database.TemporaryDirectory), sealedSequence: w.database.Store.Sequence(),
 	}
 	e.jobDatabase.executor, e.window.getWindow = e, w.options.GetBatchWindow
-	e.live = livePages{writer: e.pages, state: &e.state, budget: w.options.GrowthBudget}
+	e.live = livePages{writer: e.pages, state: &e.state, budget: w.options.GrowthBudget, changes: w.database.PageChanges, sealedSequence: &e.sealedSequence}
 	if e.live.redirection, err = w.database.LoadRedirection(e.pages, &e.state); err != nil {
 		return nil, err
 	}
@@ -118,6 +119,7 @@ func newExecutor(w *Writer) (e *executor, err error) {
 
 func (e *executor) run() {
 	e.failure = e.runWrites()
+	e.database.PageChanges.StopRecording()
 	e.epoch.end(ErrStopped)
 	e.closeSession()
 	for _, unsealed := range slices.Concat(e.executed, e.group, e.taken, e.blocked, e.queue.close()) {

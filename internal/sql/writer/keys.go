@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -76,7 +77,7 @@ func (e *executor) findAnswer(next *write) (isAnswered bool, err error) {
 	case previous == nil && request.RetrySinceIndex > 0 && !e.keys.HoldsKeysSince(request.RetrySinceIndex):
 		next.err = query.NewLateRetryError(request.RetrySinceIndex)
 	case previous == nil:
-		next.err = e.checkSchemaVersion(&next.command)
+		next.err = cmp.Or(e.checkSchemaVersion(&next.command), next.command.Conflict)
 		if next.err == nil {
 			return false, nil
 		}

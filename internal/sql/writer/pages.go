@@ -7,6 +7,7 @@ import (
 	"quorate/internal/query"
 	"quorate/internal/sql/database"
 	"quorate/internal/sql/fileformat"
+	"quorate/internal/sql/readset"
 	"quorate/internal/sql/session"
 	"quorate/internal/storage/diskspace"
 	"quorate/internal/storage/pagestore"
@@ -50,6 +51,9 @@ type livePages struct {
 	chargedBytes int64
 	redirection  *database.Redirection
 	watches      []*PageWatch
+	// changes, unless it is nil, receives each written page with the value of executor.sealedSequence.
+	changes        *readset.ChangeIndex
+	sealedSequence *uint64
 	// undo is set while a command that is not atomic runs.
 	undo *commandUndo
 	// reserved is in reverse order: the stored header points to the last element, and the first element
@@ -131,6 +135,9 @@ func (p *livePages) linkTrunk(number, next uint32) error {
 func (p *livePages) writeStoredPage(number uint32, source *fileformat.Page) error {
 	if p.undo != nil {
 		p.undo.pageNumbers = append(p.undo.pageNumbers, number)
+	}
+	if p.changes != nil {
+		p.changes.RecordWrite(number, *p.sealedSequence)
 	}
 	for _, watch := range p.watches {
 		watch.addPage(&watch.written, &watch.used, number)

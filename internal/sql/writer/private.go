@@ -36,7 +36,7 @@ func (e *Epoch) RunPrivately(connection *session.Session, command *Command, limi
 	err := connection.Begin()
 	if err == nil {
 		connection.SetLimits(limits)
-		err = runner.runSelectedStatements(&unit)
+		err = runner.runSelectedStatements(&unit, nil)
 	}
 	if err == nil {
 		unit.isCommitting = true

@@ -75,17 +75,21 @@ func (d *Digester) HashOutcome(outcome query.Outcome) {
 	d.hashRecord()
 }
 
-// ReplayTransaction runs the statements of command again, in the open transaction of connection.
-// It returns a failure of query.ClassConflict if a result differs from its observation.
-func (d *Digester) ReplayTransaction(connection *session.Session, command *Command) error {
-	return d.ReplayStatements(connection, command, nil)
+// ReplayFilter spares a replay the statements that have no effect and would have the same result.
+type ReplayFilter interface {
+	// SkipsStatement precedes the statement at index.
+	SkipsStatement(index int) bool
+	// RecordRepetition follows each statement that was repeated with the observed result.
+	RecordRepetition(index int)
 }
 
-// ReplayStatements is ReplayTransaction without the statements whose indexes are in skippedIndexes. They must have no effect.
-func (d *Digester) ReplayStatements(connection *session.Session, command *Command, skippedIndexes map[int]bool) error {
+// ReplayTransaction runs the statements of command again, in the open transaction of connection. filter may be nil.
+// It returns a failure of query.ClassConflict if a result differs from its observation.
+func (d *Digester) ReplayTransaction(connection *session.Session, command *Command, filter ReplayFilter) error {
 	environment := command.Environment
-	for index, observed := range command.Observations {
-		if skippedIndexes[index] {
+	for index := range command.Observations {
+		observed := &command.Observations[index]
+		if filter != nil && filter.SkipsStatement(index) {
 			connection.ApplyCounters(&command.Request.Statements[index])
 			continue
 		}
@@ -105,6 +109,9 @@ func (d *Digester) ReplayStatements(connection *session.Session, command *Comman
 		if d.digest != observed.Digest || hasOtherRowid || !connection.InTransaction() {
 			return query.NewError(query.ClassConflict,
 				"could not serialize access: a concurrent write changed the result of statement %d of the transaction", index+1)
+		}
+		if filter != nil {
+			filter.RecordRepetition(index)
 		}
 	}
 	return nil

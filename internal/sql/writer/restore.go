@@ -76,6 +76,7 @@ func (r Restore) Finish() (*Epoch, error) {
 	if err := errors.Join(e.revokeStaging(), (&Head{e}).SetJobRecords(nil), e.jobDatabase.Clear()); err != nil {
 		return nil, storeError{err}
 	}
+	e.database.PageChanges.StartRecording(e.sealedSequence + 1)
 	e.state.SwapSpaces()
 	e.state.FinishedRestoreID = e.state.RestoreID
 	if hasPendingKeys || !e.keys.IsEmpty() {

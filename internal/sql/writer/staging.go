@@ -34,6 +34,7 @@ func (s *Staging) Redirection() *database.Redirection { return s.executor.live.r
 func (s *Staging) Redirect(redirection *database.Redirection) error {
 	e := s.executor
 	e.closeSession()
+	e.database.PageChanges.StartRecording(e.sealedSequence + 1)
 	for _, watch := range e.live.watches {
 		watch.recordWrites(redirection.Pages)
 	}

@@ -6,4 +6,6 @@ import "sync/atomic"
 type Statistics struct {
 	// OpenedSessionCount counts how often the executor has loaded the schema.
 	OpenedSessionCount atomic.Uint64
+	// The next two fields count the statements of interactive transactions that the executor has skipped and repeated.
+	SkippedQueryCount, RepeatedStatementCount atomic.Uint64
 }

@@ -174,7 +174,7 @@ func (e *executor) runStatements(unit *writeUnit) error {
 		e.session.SetSchemaVersion(e.state.SchemaVersion())
 	}
 	e.session.Substitute, e.observer.violatedLock = e.running.options.Substitute, nil
-	if err := e.runSelectedStatements(unit); err != nil {
+	if err := e.runSelectedStatements(unit, e.startReadValidation(unit.command)); err != nil {
 		return err
 	}
 	if failure := e.checkTableLocks(); failure != nil {
@@ -194,12 +194,12 @@ type statementRunner struct {
 	digester Digester
 }
 
-// runSelectedStatements runs the selected statements of unit until one fails, and sets unit.outcome.
-func (r *statementRunner) runSelectedStatements(unit *writeUnit) (err error) {
+// runSelectedStatements runs the selected statements of unit until one fails, and sets unit.outcome. filter may be nil.
+func (r *statementRunner) runSelectedStatements(unit *writeUnit, filter ReplayFilter) (err error) {
 	connection, command := r.session, unit.command
 	connection.SetCounters(unit.counters)
 	if command.isTransaction() {
-		return r.digester.ReplayTransaction(connection, command)
+		return r.digester.ReplayTransaction(connection, command, filter)
 	}
 	environment := command.Environment
 	for index := unit.start; ; index++ {

@@ -129,6 +129,7 @@ func (w *Writer) Start(onDrop func(head *Head, schemaRowids []int64) error) (*Ep
 		return nil, nil, err
 	}
 	w.executor, w.onDrop = started, onDrop
+	w.database.PageChanges.StartRecording(started.sealedSequence)
 	w.queue.open()
 	epoch := started.startEpoch()
 	go started.run()
