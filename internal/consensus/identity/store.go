@@ -126,9 +126,14 @@ func (s *Store) Persist(writes []raft.Write) error {
 	return s.token.writeSlot()
 }
 
-// ReadEntries implements raft.LogReader. After raftlog.ErrCorrupt the caller must call EraseLineage.
+// ReadEntries implements raft.LogReader. If raftlog.ErrCorrupt stops the core, the caller must call EraseLineage.
 func (s *Store) ReadEntries(first, last raft.Index, maxBytes int) ([]raft.Entry, error) {
 	return s.log.ReadEntries(first, last, maxBytes)
+}
+
+// ScrubSegment is raftlog.Log.ScrubSegment.
+func (s *Store) ScrubSegment(previousNumber uint64) (number uint64, _ error) {
+	return s.log.ScrubSegment(previousNumber)
 }
 
 // RetainedBytes is raftlog.Log.RetainedBytes.

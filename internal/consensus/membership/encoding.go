@@ -8,8 +8,27 @@ import (
 )
 
 // viewFormatVersion is the first varint of an encoded view. The rows of version 1 have no zone.
-// Version 3 adds View.InitialClusterVersion. A view without one keeps version 2, which release 0.4.0 reads.
-const viewFormatVersion, release040ViewFormatVersion = 3, 2
+// Version 3 adds View.InitialClusterVersion, and version 4 View.ReplacedIDs and View.Timelines. A view has the lowest
+// version that holds its fields, so that earlier releases read it.
+const viewFormatVersion, release050ViewFormatVersion, release040ViewFormatVersion = 4, 3, 2
+
+// release060ClusterVersion is the first cluster version whose members read viewFormatVersion.
+const release060ClusterVersion = 6
+
+// NeedsRelease060 reports whether v shows that no member can run an earlier release.
+func (v *View) NeedsRelease060() bool {
+	return v.InitialClusterVersion >= release060ClusterVersion || v.selectFormatVersion() == viewFormatVersion
+}
+
+func (v *View) selectFormatVersion() uint64 {
+	switch {
+	case len(v.ReplacedIDs) > 0 || len(v.Timelines) > 0:
+		return viewFormatVersion
+	case v.InitialClusterVersion > 0:
+		return release050ViewFormatVersion
+	}
+	return release040ViewFormatVersion
+}
 
 // ReadIdentifier reads the 16 bytes of a ClusterID or an Incarnation.
 func ReadIdentifier(reader *codec.Reader) (identifier [16]byte) {
@@ -42,11 +61,10 @@ func ReadProcess(reader *codec.Reader) *Process {
 
 // EncodeView returns the encoding of view, as stored in a log entry.
 func EncodeView(view *View) []byte {
-	buffer := make([]byte, 0, 512)
-	if view.InitialClusterVersion == 0 {
-		buffer = codec.AppendUint(buffer, release040ViewFormatVersion)
-	} else {
-		buffer = codec.AppendUint(codec.AppendUint(buffer, viewFormatVersion), view.InitialClusterVersion)
+	version := view.selectFormatVersion()
+	buffer := codec.AppendUint(make([]byte, 0, 512), version)
+	if version > release040ViewFormatVersion {
+		buffer = codec.AppendUint(buffer, view.InitialClusterVersion)
 	}
 	buffer = append(buffer, view.ClusterID[:]...)
 	buffer = codec.AppendUint(buffer, view.Index)
@@ -58,6 +76,16 @@ func EncodeView(view *View) []byte {
 	buffer = codec.AppendUint(buffer, uint64(len(view.Removed)))
 	for _, nodeID := range view.Removed {
 		buffer = codec.AppendString(buffer, string(nodeID))
+	}
+	if version > release050ViewFormatVersion {
+		buffer = codec.AppendUint(buffer, uint64(len(view.ReplacedIDs)))
+		for _, clusterID := range view.ReplacedIDs {
+			buffer = append(buffer, clusterID[:]...)
+		}
+		buffer = codec.AppendUint(buffer, uint64(len(view.Timelines)))
+		for _, timeline := range view.Timelines {
+			buffer = codec.AppendUint(codec.AppendUint(buffer, timeline.ID), timeline.StartIndex)
+		}
 	}
 	return buffer
 }
@@ -86,6 +114,14 @@ func DecodeView(data []byte) (*View, error) {
 	}
 	for range reader.ReadCount() {
 		view.Removed = append(view.Removed, NodeID(reader.ReadString()))
+	}
+	if version > release050ViewFormatVersion {
+		for count := reader.ReadCount(); count > 0 && reader.Err() == nil; count-- {
+			view.ReplacedIDs = append(view.ReplacedIDs, ReadIdentifier(&reader))
+		}
+		for count := reader.ReadCount(); count > 0 && reader.Err() == nil; count-- {
+			view.Timelines = append(view.Timelines, Timeline{ID: reader.ReadUint(), StartIndex: reader.ReadUint()})
+		}
 	}
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("decode view: %w", err)

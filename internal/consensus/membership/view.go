@@ -61,6 +61,10 @@ type View struct {
 	// InitialClusterVersion is the newest cluster version that all founding members supported. It is 0 if
 	// one of them ran a release before 0.5.0.
 	InitialClusterVersion uint64
+	// ReplacedIDs names the clusters in whose place an operator created this one. See Fence.
+	ReplacedIDs []ClusterID
+	// Timelines are the last ones of the log, oldest first. Each is the parent of the next.
+	Timelines []Timeline
 	// ChangedAt is the leader's wall time at the change, and Reason its cause.
 	ChangedAt time.Time
 	Reason    string

@@ -120,6 +120,9 @@ func (c *Core) appendFirstView(votes []Answer) {
 	for _, vote := range votes[1:] {
 		first.InitialClusterVersion = min(first.InitialClusterVersion, vote.maxClusterVersion)
 	}
+	if first.NeedsRelease060() {
+		first.ReplacedIDs = c.safeguards.fencing.DiscardedIDs
+	}
 	binary.BigEndian.PutUint64(first.ClusterID[:8], c.config.Random.Uint64())
 	binary.BigEndian.PutUint64(first.ClusterID[8:], c.config.Random.Uint64())
 	c.appendView(first)

@@ -87,6 +87,8 @@ type Core struct {
 	// foreignProcess is the last sender that belonged to another cluster.
 	foreignProcess *membership.Process
 
+	safeguards safeguards
+
 	isBootstrapSuspended bool
 	requiredCommit       Position
 	// bootstrapDeadline is when the last RequestBootstrap expires.
@@ -228,6 +230,9 @@ func (c *Core) ReportDisconnect(process *membership.Process) {
 
 // admitMessage reports whether message is meant for this cluster and this incarnation.
 func (c *Core) admitMessage(message *Message) bool {
+	if c.interceptFence(message) {
+		return false
+	}
 	// A process that holds only an abandoned bootstrap may join and stand in, but not campaign or lead.
 	isJoinOrConsent := message.Kind == MessageProbe || message.Kind == MessageProbeReply || message.Kind == MessageVoteReply ||
 		message.Kind == MessageRedeemReply
@@ -246,7 +251,7 @@ func (c *Core) admitMessage(message *Message) bool {
 		c.addContact(message.From.Addresses.Peer, true)
 		return false
 	}
-	return true
+	return c.reviewCounters(message)
 }
 
 func (c *Core) isClusterCommitted() bool { return c.hardState.ClusterID != membership.ClusterID{} }

@@ -38,6 +38,7 @@ func (e Endpoint) AdmitMessage(message *Message) bool {
 // SendMessage adds message to the result of the next Core.TakeMessages.
 func (e Endpoint) SendMessage(address string, message Message) {
 	e.core.identifySender(&message)
+	e.core.attachCounters(address, &message)
 	e.core.outbox.ready = append(e.core.outbox.ready, Envelope{Address: address, Message: message})
 }
 

@@ -44,6 +44,8 @@ const (
 	// MessageHealth asks for an immediate reply with its Round, and describes its sender. It needs cluster version 6.
 	MessageHealth
 	MessageHealthReply
+	// MessageFence tells a member that an operator has replaced its cluster. Release 0.6.0 added it.
+	MessageFence
 	messageKindCount
 )
 
@@ -150,6 +152,10 @@ type Message struct {
 	ViewDigest uint64
 	Escrow     *EscrowFields
 	Health     *HealthFields
+	Fence      *membership.Fence
+	History    HistoryFields
+	// Counter is set in a health message, and Echo in the kinds that carriesEcho selects.
+	Counter, Echo PairCounter
 
 	Kind               MessageKind
 	MemberStatus       MemberStatus

@@ -22,11 +22,13 @@ func (m *Message) selectWireFields() wireFields {
 	flags, addresses := [...]*bool{&m.IsClusterCommitted, &m.IsGranted, &m.CannotLead, &m.IsEstablished}, &m.Referrals
 	received, match, trailer := (*uint64)(&m.Received), (*uint64)(&m.Match), &m.BootstrapDigest
 	lastIndex, lastTerm := (*uint64)(&m.Last.Index), (*uint64)(&m.Last.Term)
+	commit, retain := (*uint64)(&m.Commit), (*uint64)(&m.Retain)
 	switch m.Kind {
 	case MessageVoteReply:
 		trailer = &m.MaxClusterVersion
 	case MessageProbeReply:
 		received, match, flags[3] = &m.LeaderIncarnation[0], &m.LeaderIncarnation[1], &m.HasLeader
+		commit, retain, applied = &m.History.Timeline.ID, &m.History.Timeline.StartIndex, &m.History.Age
 	case MessageAppend:
 		flags[2] = &m.IsInvitation
 	case MessageHeartbeat:
@@ -43,9 +45,19 @@ func (m *Message) selectWireFields() wireFields {
 	case MessageReadRequest, MessageReadReply, MessageTermRequest, MessageTermReply:
 		number, applied, trailer = (*uint64)(&m.ReadNumber), (*uint64)(&m.ReadIndex), (*uint64)(&m.QuorumViewIndex)
 	}
+	previousIndex, previousTerm := (*uint64)(&previous.Index), (*uint64)(&previous.Term)
+	switch {
+	case m.Kind == MessageProbe:
+		received, match = &m.Echo.ID, &m.Echo.Value
+	case m.Kind.IsHealth():
+		received, match = &m.Counter.ID, &m.Counter.Value
+		fallthrough
+	case m.Kind.carriesEcho():
+		previousIndex, previousTerm = &m.Echo.ID, &m.Echo.Value
+	}
 	return wireFields{flags: flags, addresses: addresses, integers: [...]*uint64{
-		(*uint64)(&m.Term), number, (*uint64)(&previous.Index), (*uint64)(&previous.Term),
-		lastIndex, lastTerm, (*uint64)(&m.Commit), (*uint64)(&m.Retain),
+		(*uint64)(&m.Term), number, previousIndex, previousTerm,
+		lastIndex, lastTerm, commit, retain,
 		(*uint64)(snapshot), received, match, applied, trailer,
 	}}
 }
@@ -82,6 +94,9 @@ func AppendMessage(buffer []byte, message *Message) []byte {
 	} else if message.Kind.IsHealth() {
 		buffer = appendHealthFields(buffer, message.Health)
 	}
+	if message.Kind == MessageFence {
+		buffer = membership.AppendFence(buffer, message.Fence)
+	}
 	return buffer
 }
 
@@ -116,6 +131,9 @@ func DecodeMessage(data []byte) (Message, error) {
 		message.Escrow = readEscrowFields(&reader)
 	} else if message.Kind.IsHealth() {
 		message.Health = readHealthFields(&reader)
+	}
+	if message.Kind == MessageFence {
+		message.Fence = membership.ReadFence(&reader)
 	}
 	if err := reader.Finish(); err != nil {
 		return Message{}, fmt.Errorf("decode peer message: %w", err)

@@ -76,6 +76,7 @@ func (c *Core) identifySender(message *Message) {
 
 func (c *Core) sendToAddress(address string, message *Message) {
 	c.identifySender(message)
+	c.attachCounters(address, message)
 	message.Term = c.hardState.Term
 	switch {
 	case c.outbox.isHardStateDurable():

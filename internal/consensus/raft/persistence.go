@@ -14,7 +14,7 @@ type EntryKind uint8
 
 // The entry kinds.
 const (
-	EntryNoOp    EntryKind = iota // Data is empty.
+	EntryNoOp    EntryKind = iota // Data is empty, or a time record.
 	EntryCommand                  // Data belongs to the state machine.
 	EntryView                     // Data is an encoded membership view.
 )

@@ -49,6 +49,7 @@ func (c *Core) handleProbe(message *Message) {
 		Kind: MessageProbeReply, Round: message.Round, Route: message.Route, Last: c.log.last, IsGranted: isGranted, HasLeader: hasLeader,
 		CannotLead: !hasLeader && !c.canCampaign(), Referrals: c.listReferrals(), MemberStatus: memberStatus,
 		BootstrapDigest: c.computeBootstrapDigest(c.config.BootstrapExpect == 0), LeaderIncarnation: c.encodeTrustedLeader(),
+		History: c.describeHistory(),
 	})
 	if c.role == roleLeader {
 		c.registerProber(message.From)
@@ -123,6 +124,7 @@ func (c *Core) handleProbeReply(message *Message) {
 		return
 	}
 	c.addContacts(message)
+	c.reviewHistory(message)
 	if message.MemberStatus == MemberStatusDiverged {
 		c.divergedNodeID = message.From.NodeID
 	}
@@ -172,7 +174,7 @@ func (c *Core) evaluateProbe() {
 // findColdRoster returns the roster with which the pre-votes permit a bootstrap or a cold start, or nil.
 func (c *Core) findColdRoster() membership.Roster {
 	switch view := c.log.latestView(); {
-	case c.campaign.hasVeto() && !mutation.IsEnabled(mutation.IgnoreVetoes), !c.hasRequiredCommit(c.log.last):
+	case c.campaign.hasVeto() && !mutation.IsEnabled(mutation.IgnoreVetoes), !c.hasRequiredCommit(c.log.last), c.AwaitsAgeConfirmation():
 	case view.Index == 0:
 		return c.buildBootstrapRoster()
 	case view.AllowsColdStart() && len(c.campaign.answers) >= view.Members.QuorumSize():

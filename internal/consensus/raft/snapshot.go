@@ -37,7 +37,7 @@ func (c *Core) SnapshotNeed() (SnapshotNeed, bool) {
 	need, leader := SnapshotNeed{}, c.follower.leader
 	switch {
 	case !c.isDatabaseUsable:
-		need.MinIndex = max(c.log.base.Index, 1)
+		need.MinIndex = max(c.log.base.Index, c.getLastUnreadableIndex(), 1)
 	case c.isApplyTooSlow():
 		// A periodic checkpoint usually covers half of the backlog, so the source need not force one.
 		need.MinIndex = c.log.commit - (c.log.commit-c.log.applied)/2

@@ -15,16 +15,10 @@ func (c *Core) TakeCommitted(maxBytes int) []Entry {
 		return nil
 	}
 	entries := c.readEntries(c.log.delivered+1, c.log.commit, maxBytes)
-	c.log.delivered += Index(len(entries))
-	return entries
-}
-
-// readEntries stops c and returns nil if the log is unreadable.
-func (c *Core) readEntries(first, last Index, maxBytes int) []Entry {
-	entries, err := c.log.readEntries(first, last, maxBytes)
-	if err != nil {
-		c.stopWithError(err)
+	if entries == nil && c.err == nil {
+		c.SetDatabaseUsable(false) // Only a snapshot leads past the damaged entry.
 	}
+	c.log.delivered += Index(len(entries))
 	return entries
 }
 
@@ -37,7 +31,10 @@ func (c *Core) ReportApplied(index Index) {
 }
 
 // ReportCheckpoint tells c the index of the newest durable checkpoint of the database.
-func (c *Core) ReportCheckpoint(index Index) { c.checkpointIndex = index }
+func (c *Core) ReportCheckpoint(index Index) {
+	c.checkpointIndex = index
+	c.discardDamagedEntries()
+}
 
 // SetDatabaseUsable records whether the database can apply entries and serve. While it cannot, the
 // process still stores entries and votes, but it neither leads nor campaigns, and it needs a snapshot.

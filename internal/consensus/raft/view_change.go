@@ -115,6 +115,7 @@ func (c *Core) appendJointView(next *membership.View) {
 
 func (c *Core) appendView(view *membership.View) {
 	view.Index, view.ChangedAt = uint64(c.log.last.Index+1), c.wallTime
+	c.assignTimelines(view)
 	c.appendEntry(EntryView, membership.EncodeView(view))
 	c.trackRows()
 }

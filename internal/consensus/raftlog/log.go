@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"quorate/internal/consensus/raft"
@@ -37,6 +38,9 @@ type Log struct {
 	// spares have consecutive numbers that follow the active segment's.
 	spares   []*segmentFile
 	obsolete []uint64
+
+	// damagedNumber is the highest number of a segment in which a read has found damage. It changes under mutex.
+	damagedNumber atomic.Uint64
 
 	maintenance maintenance
 }
@@ -129,11 +133,11 @@ func estimateSize(writes []raft.Write) int64 {
 	return int64(size)
 }
 
-// rotateIfFull switches to a spare if groupSize bytes would extend the active file. Without a spare,
-// the file grows to segmentSize first.
+// rotateIfFull switches to a spare if groupSize bytes would extend the active file, or that file is damaged. Without a spare,
+// an intact file grows to segmentSize first.
 func (l *Log) rotateIfFull(groupSize int64) (isRotated bool, err error) {
 	end := l.segmentSize
-	if l.active != nil {
+	if l.active != nil && l.active.number > l.damagedNumber.Load() {
 		if end = l.state.getActiveSegment().end; end+groupSize <= l.active.preparedSize {
 			return false, nil
 		}

@@ -17,7 +17,7 @@ type extent struct {
 }
 
 // ReadEntries implements raft.LogReader. It never waits for Persist. It returns ErrUnavailable if first
-// is not stored, and ErrCorrupt if the entry at first is unreadable.
+// is not stored, and a *raft.UnreadableError if the entry at first is damaged.
 func (l *Log) ReadEntries(first, last raft.Index, maxBytes int) ([]raft.Entry, error) {
 	var result []raft.Entry
 	for next, size := first, 0; ; {
@@ -53,7 +53,7 @@ func (l *Log) readChunk(index raft.Index) ([]raft.Entry, error) {
 		}
 		// A segment that was compacted during the read may have been recycled. That is not corruption.
 		if err != nil && l.isSegmentInUse(located.segment) {
-			return nil, err
+			return nil, l.classifyReadError(err, located, index)
 		}
 	}
 }
@@ -89,22 +89,32 @@ func (s *segment) findChunkAfter(index raft.Index) int {
 	return sort.Search(len(s.chunks), func(position int) bool { return s.chunks[position].firstIndex > index })
 }
 
+// indexSegment takes a sealed segment, whose fields other than chunks do not change.
 func (l *Log) indexSegment(whole extent) error {
+	scanned, err := l.scanSegment(whole, whole.segment.lastHash)
+	if err != nil {
+		return err
+	}
+	if scanned.firstIndex != whole.segment.firstIndex {
+		return l.newCorruptionError(scanned.number, "starts at index %d, expected %d", scanned.firstIndex, whole.segment.firstIndex)
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	whole.segment.chunks = scanned.chunks
+	return nil
+}
+
+// scanSegment verifies the records of whole, of which the last must have lastHash.
+func (l *Log) scanSegment(whole extent, lastHash uint64) (*segment, error) {
 	scanned := newSegment(whole.segment.number)
 	err := l.scanRecords(scanned.number, whole.offset, whole.end, func(current record) error {
 		scanned.addRecord(current.recordHeader)
 		return nil
 	})
-	if err != nil {
-		return err
+	if err == nil && scanned.lastHash != lastHash {
+		err = l.newCorruptionError(scanned.number, "belongs to another history of this log")
 	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if scanned.firstIndex != whole.segment.firstIndex || scanned.lastHash != whole.segment.lastHash {
-		return l.newCorruptionError(scanned.number, "belongs to another history of this log")
-	}
-	whole.segment.chunks = scanned.chunks
-	return nil
+	return scanned, err
 }
 
 func (l *Log) readExtent(located extent, first raft.Index) ([]raft.Entry, error) {

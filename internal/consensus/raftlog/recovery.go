@@ -21,8 +21,8 @@ type Config struct {
 	SegmentSize int64
 	// ExpectedID is the log's ID, if the caller knows it.
 	ExpectedID ID
-	// VerifyAll checks every record. Otherwise the older segments are checked only at both ends, and in
-	// full when they are first read.
+	// VerifyAll checks every record. Otherwise an older segment is checked when it is first read, and at
+	// both ends now if it may hold an uncommitted entry.
 	VerifyAll bool
 }
 
@@ -127,8 +127,9 @@ func (d directory) verifyHeader(number uint64) error {
 // verifySealedSegments truncates the state to the entries before the first unreadable one.
 func (r *Recovery) verifySealedSegments(verifyAll bool) error {
 	readableIndex := r.state.LastIndex
-	for live := range r.state.iterateLiveSegments {
-		if live == r.state.getActiveSegment() {
+	for live, lastIndex := range r.state.iterateLiveSegments {
+		// The loss of committed entries leaves the state whole, and a database replaces them.
+		if live == r.state.getActiveSegment() || lastIndex <= r.state.Commit {
 			continue
 		}
 		if err := r.recordDamage(r.verifySegmentEnds(live)); err != nil {

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"quorate/internal/consensus/membership"
 	"quorate/internal/consensus/raft"
 )
@@ -24,8 +26,10 @@ func ParseRecoveryReason(reason string) (formerClusterID string, lastTerm raft.T
 // the data at checkpoint. term is the survivor's current term. The database must record the
 // write's Reset as its checkpoint. The cluster grows back to its target size as empty nodes join.
 // Until then only the current incarnation of self can lead it, so no image of this state can fork it.
+// It fences the clusters with replacedIDs.
 func BuildRecovery(
 	self *membership.Process, checkpoint raft.Base, term raft.Term, clusterID membership.ClusterID, now time.Time,
+	replacedIDs ...membership.ClusterID,
 ) (raft.Write, error) {
 	previous, err := membership.DecodeView(checkpoint.View)
 	if err != nil {
@@ -34,12 +38,17 @@ func BuildRecovery(
 	if previous.IsStandalone() {
 		return raft.Write{}, errors.New("recover: a standalone node has no quorum to lose")
 	}
-	checkpoint.View = membership.EncodeView(&membership.View{
+	view := &membership.View{
 		ClusterID: clusterID, Index: uint64(checkpoint.Index), Members: membership.Members{membership.NewVoter(self)},
 		TargetVoterCount: previous.TargetVoterCount, InitialClusterVersion: previous.InitialClusterVersion,
 		Removed:   slices.DeleteFunc(previous.Removed, func(nodeID membership.NodeID) bool { return nodeID == self.NodeID }),
 		ChangedAt: now, Reason: fmt.Sprintf(recoveryReasonFormat, previous.ClusterID, self.NodeID, checkpoint.Term),
-	})
+		ReplacedIDs: replacedIDs, Timelines: previous.Timelines,
+	}
+	if previous.NeedsRelease060() {
+		view.BeginTimeline(xxh3.Hash(clusterID[:]))
+	}
+	checkpoint.View = membership.EncodeView(view)
 	hardState := &raft.HardState{Term: max(term, checkpoint.Term), ClusterID: clusterID}
 	return raft.Write{HardState: hardState, Reset: &checkpoint, Commit: checkpoint.Index}, nil
 }

@@ -43,6 +43,7 @@ func (r *Replica) Status() Status {
 		status.Explanation = "This disk and that of node " + string(diagnosis.DivergedNodeID) + " belong to diverged copies of the cluster. " +
 			"Start the nodes of the abandoned copy with empty data directories. " + status.Explanation
 	}
+	r.explainSafeguards(&status)
 	cluster := r.observeCluster()
 	if status.IsLeader {
 		status.FailureTolerance = max(0, cluster.ComputeFailureTolerance(status.LatestView.Members))

@@ -174,19 +174,19 @@ func (h *History) PutHead(ctx context.Context, head Head) error {
 }
 
 // putStrings stores values as the object with name.
-func (h *History) putStrings(ctx context.Context, name string, values []string) error {
+func (a *Archive) putStrings(ctx context.Context, name string, values []string) error {
 	var content []byte
 	for _, value := range values {
 		content = codec.AppendString(content, value)
 	}
-	return h.archive.putObject(ctx, h.joinName(name), content)
+	return a.putObject(ctx, name, content)
 }
 
 // readStrings returns what putStrings has stored. found is false if the object is missing or damaged.
-func (h *History) readStrings(ctx context.Context, name string) (values []string, found bool, _ error) {
+func (a *Archive) readStrings(ctx context.Context, name string) (values []string, found bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	err := h.archive.readObject(ctx, h.joinName(name), func(reader *codec.Reader) {
+	err := a.readObject(ctx, name, func(reader *codec.Reader) {
 		for reader.Len() > 0 && reader.Err() == nil {
 			values = append(values, reader.ReadString())
 		}

@@ -11,12 +11,12 @@ const membersName = "members"
 // PutMembers records the incarnations of the cluster that writes the history. A copy of a disk runs under
 // another incarnation, so the list distinguishes that cluster from its clones.
 func (h *History) PutMembers(ctx context.Context, incarnations []string) error {
-	return h.putStrings(ctx, membersName, incarnations)
+	return h.archive.putStrings(ctx, h.joinName(membersName), incarnations)
 }
 
 // HasMember reports whether PutMembers has recorded incarnation. It is false if the list is missing or damaged.
 func (h *History) HasMember(ctx context.Context, incarnation string) (bool, error) {
-	incarnations, _, err := h.readStrings(ctx, membersName)
+	incarnations, _, err := h.archive.readStrings(ctx, h.joinName(membersName))
 	return slices.Contains(incarnations, incarnation), err
 }
 

@@ -12,12 +12,12 @@ const replacedClustersName = "replaced-clusters"
 
 // PutReplacedClusters records the IDs of the clusters that the writer of history id has replaced. It precedes CreateHistory.
 func (a *Archive) PutReplacedClusters(ctx context.Context, id HistoryID, clusterIDs []string) error {
-	return (&History{ID: id, archive: a}).putStrings(ctx, replacedClustersName, clusterIDs)
+	return a.putStrings(ctx, (&History{ID: id}).joinName(replacedClustersName), clusterIDs)
 }
 
 // ListReplacedClusters returns what PutReplacedClusters has stored, or nothing if the object is missing or damaged.
 func (h *History) ListReplacedClusters(ctx context.Context) ([]string, error) {
-	clusterIDs, _, err := h.readStrings(ctx, replacedClustersName)
+	clusterIDs, _, err := h.archive.readStrings(ctx, h.joinName(replacedClustersName))
 	return clusterIDs, err
 }
 

@@ -30,7 +30,7 @@ type sweep struct {
 
 // verifySample spends at most about half of sampleBytes on segmentNames, and the remainder on pageNames.
 func (s *sweep) verifySample(ctx context.Context, segmentNames, pageNames []string, sampleBytes int) error {
-	cursors, _, err := s.history.readStrings(ctx, sweepCursorName)
+	cursors, _, err := s.history.archive.readStrings(ctx, s.history.joinName(sweepCursorName))
 	if err != nil {
 		return err
 	}
@@ -43,7 +43,7 @@ func (s *sweep) verifySample(ctx context.Context, segmentNames, pageNames []stri
 	if err != nil || segmentCursor == cursors[0] && pageCursor == cursors[1] {
 		return err
 	}
-	return s.history.putStrings(ctx, sweepCursorName, []string{segmentCursor, pageCursor})
+	return s.history.archive.putStrings(ctx, s.history.joinName(sweepCursorName), []string{segmentCursor, pageCursor})
 }
 
 // verifyObjects reads the names after cursor until sampledBytes reaches limitBytes. It returns the last of them,
