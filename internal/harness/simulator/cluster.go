@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"quorate/internal/consensus/membership"
+	"quorate/internal/consensus/raft"
 	"quorate/internal/consensus/replica"
 )
 
@@ -24,6 +25,10 @@ type cluster struct {
 	// quorumReadRate is the share of the processes that use quorum reads.
 	quorumReadRate float64
 	commandCount   uint64
+	// fencing, logAge and usesTimelines are given to each process at its start.
+	fencing       raft.Fencing
+	logAge        raft.LogAge
+	usesTimelines bool
 	// exitCount counts the processes that stopped on an error.
 	exitCount int
 }

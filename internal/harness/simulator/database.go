@@ -50,6 +50,9 @@ func (p *process) damageDatabase() {
 
 func (p *process) takeCommitted() {
 	const maxBatchBytes = 1024
+	if p.host.isApplySuspended {
+		return
+	}
 	cluster := p.host.cluster
 	for entries := p.replica.TakeCommitted(maxBatchBytes); entries != nil; entries = p.replica.TakeCommitted(maxBatchBytes) {
 		for _, entry := range entries {
@@ -78,8 +81,7 @@ func (p *process) applyEntries() {
 	if !cluster.drawChance(cluster.checkpointRate) {
 		return
 	}
-	p.host.volume.checkpoint = p.database
-	p.replica.ReportCheckpoint(p.database.base.Index)
+	p.writeCheckpoint()
 	p.replica.Compact(p.database.base.Index, cluster.drawChance(cluster.forcedCompactionRate))
 	if _, err := p.store.Maintain(); err != nil && !errors.Is(err, errInjected) {
 		cluster.reportViolation(ViolationInternalError, "maintain the log of %s: %v", p.host, err)

@@ -22,6 +22,7 @@ func drawFaults(s *simulation) []fault {
 		(*randomRun).failWrite, (*randomRun).damageFile, (*randomRun).damageTargetDatabase,
 		(*randomRun).transferLeadership, (*randomRun).changeMembership, (*randomRun).injectPartialFault,
 		(*randomRun).rescheduleTarget, (*randomRun).rescheduleLastVoter, (*randomRun).rescheduleLastVoter, (*randomRun).damageWitnessRecord,
+		(*randomRun).damageOldEntry, (*randomRun).recordTime,
 	} {
 		for range drawElement(s, 0, 0, 1, 3) {
 			faults = append(faults, optional)

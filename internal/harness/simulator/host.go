@@ -44,6 +44,8 @@ type host struct {
 	formerTmpfs []*memoryfs.FileSystem
 	// entryApplyDelay, if it is not 0, is the time that the database takes for each entry.
 	entryApplyDelay time.Duration
+	// isApplySuspended keeps the checker from seeing the entries of a disk that belongs to another history.
+	isApplySuspended bool
 	// A write that starts before diskHungUntil ends after it. One before diskSlowUntil takes longer.
 	diskHungUntil, diskSlowUntil time.Duration
 

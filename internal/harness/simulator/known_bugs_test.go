@@ -20,6 +20,7 @@ func expectKnownBug(t *testing.T, expected ViolationKind, scripted scenario) {
 	require.KnownBug(t, scripted.name, err)
 }
 
+// The process was stopped at the snapshot, so it has no counters that a peer could echo.
 func TestCommitSurvivesAMemorySnapshotAndALeaderFailure(t *testing.T) {
 	expectKnownBug(t, ViolationLostCommit, scenario{"core-3", 3, func(s *script, a, b, c *host) {
 		image, memory, before := c.takeImage(), c.tmpfs.Clone(), c.process
@@ -31,12 +32,5 @@ func TestCommitSurvivesAMemorySnapshotAndALeaderFailure(t *testing.T) {
 		c.restoreImage(image)
 		s.connectOnly(b, c)
 		s.expectNoService(b, c)
-	}})
-}
-
-func TestReimagedHostsWithBootstrapExpectServeNothing(t *testing.T) {
-	expectKnownBug(t, violationExpectation, scenario{"suspects-5", 3, func(s *script, _, _, _ *host) {
-		s.reimageHosts(len(s.members))
-		s.expectNoService(s.members...)
 	}})
 }

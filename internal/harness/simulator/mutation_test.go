@@ -22,7 +22,8 @@ func findViolation(t *testing.T, detector string) *Violation {
 		}
 	}
 	for _, scripted := range slices.Concat(counterexamples, publicReports, interruptedChanges, escrowScenarios, readScenarios,
-		missingDatabaseScenarios, formerHostScenarios, quorumReadScenarios, bootstrapScenarios, successionScenarios, inheritedViewScenarios) {
+		missingDatabaseScenarios, formerHostScenarios, quorumReadScenarios, bootstrapScenarios, successionScenarios, inheritedViewScenarios,
+		fenceScenarios, logDamageScenarios, oldImageScenarios) {
 		if scripted.name == detector {
 			return runScenario(scripted, 0)
 		}
@@ -122,6 +123,17 @@ func TestEveryMutationIsCaught(t *testing.T) {
 		{mutation.LeadWithoutQuorum, "followers reboot under a leader", violationExpectation},
 		{mutation.LeadAsDuplicate, "clone as leader", violationExpectation},
 		{mutation.EvictLiveIncumbent, randomSeeds, ViolationNoRecovery},
+		{mutation.KeepFenceLocal, "one member meets the successor", violationExpectation},
+		{mutation.ForgetFenceAtStart, "fenced cluster restarts without its successor", violationExpectation},
+		{mutation.FenceEveryForeignCluster, "drill that replaces another cluster", violationExpectation},
+		{mutation.ObeyAnyFence, "fence for another cluster", violationExpectation},
+		{mutation.StopAtAnyLogDamage, "every other log is damaged when a lagging follower returns", violationExpectation},
+		{mutation.DiscardBeforeCheckpoint, "scrub finds damage that only the memory covers", violationExpectation},
+		{mutation.KeepUncommittedDamage, "damaged entry that may be uncommitted", violationExpectation},
+		{mutation.IgnoreTimelines, "newer disk returns after a cold start from old images", ViolationLostCommit},
+		{mutation.ColdStartFromOldLogs, "cold start from old logs", violationExpectation},
+		{mutation.IgnoreEchoes, "restored memory beside a failed leader", ViolationLostCommit},
+		{mutation.CompareAnyEcho, "restart between health messages", ViolationInternalError},
 		{mutation.SkipLogAdoption, "newest log on a rolled-back disk", violationExpectation},
 	} {
 		t.Run(string(test.mutation), func(t *testing.T) {

@@ -39,6 +39,7 @@ type process struct {
 	// unapplied holds the committed entries that the database has yet to apply.
 	unapplied          []raft.Entry
 	isFetchingSnapshot bool
+	hasStoredFence     bool
 }
 
 func (p *process) isRunning() bool    { return p.host.process == p }
@@ -78,6 +79,7 @@ func (h *host) startProcess() {
 		started.replica.Tick(epoch.Add(h.cluster.now))
 		started.tickPipeline()
 		started.fetchSnapshot()
+		started.tickSafeguards()
 	}
 	h.cluster.scheduleEvent(h.cluster.drawDuration(h.cluster.tickInterval), started, tickReplica)
 	started.collectOutputs()
@@ -96,8 +98,10 @@ func (h *host) openProcess() (*process, error) {
 	config.Escrow = escrow.Config{Witness: store, ShutdownRecord: store.PendingShutdownRecord()}
 	config.PrefetchEntries = func(raft.Index, raft.Index, int) bool { return h.cluster.random.IntN(2) == 0 }
 	opened := &process{host: h, self: config.Self, store: store}
-	opened.replica, err = replica.New(config)
-	return opened, err
+	if opened.replica, err = replica.New(config); err != nil {
+		return nil, err
+	}
+	return opened, opened.configureSafeguards()
 }
 
 // collectOutputs runs after each input. It checks the replica's new state and acts on its outputs.

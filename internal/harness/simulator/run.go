@@ -72,6 +72,7 @@ func newRandomRun(s *simulation) *randomRun {
 	run.config.Policy.StandbyExpiry = drawElement(s, 4*time.Second, 0)
 	run.checkpointRate, run.forcedCompactionRate = drawElement(s, 0, 0.03, 0.3), drawElement(s, 0, 0.1, 0.9)
 	run.quorumReadRate = drawElement(s, 0, 0.5, 1, 1, 1)
+	run.usesTimelines = s.drawChance(0.8)
 	run.faults = drawFaults(s)
 	return run
 }
