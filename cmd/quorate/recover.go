@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"quorate/internal/consensus/membership"
 	"quorate/internal/node"
 )
 
@@ -15,6 +16,7 @@ func init() { registerCommand(newRecoverCommand) }
 type recoverFlags struct {
 	connection                      *connectionFlags
 	dataDirectory, runtimeDirectory string
+	fencedID                        string
 	isForced                        bool
 }
 
@@ -34,6 +36,7 @@ func newRecoverCommand() *cobra.Command {
 	command.Flags().StringVar(&flags.dataDirectory, "data-dir", "", "data directory of the stopped survivor")
 	addRuntimeDirectoryFlag(command.Flags(), &flags.runtimeDirectory)
 	command.Flags().BoolVar(&flags.isForced, "force", false, "recover although another survivor is newer, or the other members cannot be checked")
+	command.Flags().StringVar(&flags.fencedID, "fence", "", "`ID` of the survivor's cluster, to stop its other members if they return; omit it in a drill")
 	return addConfirmationFlag(command)
 }
 
@@ -54,6 +57,14 @@ func (f *recoverFlags) runRecovery(command *cobra.Command) error {
 	local, err := node.DescribeSurvivor(f.dataDirectory)
 	if err != nil {
 		return err
+	}
+	var replacedIDs []membership.ClusterID
+	if f.fencedID != "" {
+		replacedID, err := membership.ParseClusterID(f.fencedID)
+		if err != nil || replacedID.String() != local.ClusterID {
+			return fmt.Errorf("--fence is %q, expected the survivor's cluster ID %s", f.fencedID, local.ClusterID)
+		}
+		replacedIDs = append(replacedIDs, replacedID)
 	}
 	// This precedes the refusals that recommend --force, which cannot help with a running node.
 	if err := node.VerifyStopped(f.dataDirectory); err != nil {
@@ -83,7 +94,7 @@ func (f *recoverFlags) runRecovery(command *cobra.Command) error {
 	if err := confirmAction(command, fmt.Sprintf("%s will leave cluster %s for good and start a new one.", local.NodeID, local.ClusterID)); err != nil {
 		return err
 	}
-	clusterID, err := node.Recover(command.Context(), f.dataDirectory, f.runtimeDirectory, slog.Default())
+	clusterID, err := node.Recover(command.Context(), f.dataDirectory, f.runtimeDirectory, slog.Default(), replacedIDs...)
 	return printSuccess(command, err,
 		"%s is now the only voter of cluster %s.\nStart it with its usual command line. Empty nodes join by themselves.\n"+
 			"Then, one at a time, restart each node that still shows cluster %.8s with its data directory moved aside.",

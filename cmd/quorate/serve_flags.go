@@ -54,6 +54,7 @@ func (f *serveFlags) register(flags *pflag.FlagSet) {
 	flags.StringVar(&config.DataDirectory, "data-dir", defaultDataDirectory, "directory for the log and the database")
 	addRuntimeDirectoryFlag(flags, &config.RuntimeDirectory)
 	f.archive.register(flags)
+	f.registerSafeguards(flags)
 	flags.StringVar(&listen.HTTP, "http-addr", "127.0.0.1:4001", "listen address for HTTP")
 	flags.StringVar(&listen.Peer, "peer-addr", "", "listen address for peers (default: the HTTP port plus 1)")
 	flags.StringVar(&listen.Postgres, "postgres-addr", "", "listen address for the PostgreSQL protocol (default: the HTTP port plus 2)")
@@ -107,7 +108,7 @@ func (f *serveFlags) buildConfig() (server.Config, error) {
 	f.config.Node.Version = version
 	for _, step := range []func() error{
 		f.resolveIdentity, f.resolveAddresses, f.resolveTuning, f.resolveWriter, f.resolveMemory,
-		f.resolveSecurity, f.resolveArchive, f.resolveLogger,
+		f.resolveSecurity, f.resolveArchive, f.resolveSafeguards, f.resolveLogger,
 	} {
 		if err := step(); err != nil {
 			return server.Config{}, err

@@ -54,6 +54,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The database on {{ $labels.instance }} needed a repair. Check its disk."
+      - alert: QuorateCorruptLog
+        expr: increase(quorate_log_damage_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The log on {{ $labels.instance }} was damaged. Check its disk."
       - alert: QuoratePeersRefused
         expr: rate(quorate_peer_refused_connections_total[5m]) > 0
         for: 15m

@@ -32,6 +32,7 @@ type archiveManager struct {
 	*subsystems
 	disks   *diskMonitor
 	reports *reportExchange
+	logAges *logAgeGuard
 
 	archiver        *archiver.Archiver // It is nil without an archive.
 	backlogProgress backlogProgress
@@ -154,6 +155,9 @@ func (a *archiveManager) archiveTerm(ctx context.Context, state *replicator.Stat
 	leadership := archiver.Leadership{
 		ClusterName: a.config.ClusterName, ClusterID: state.ClusterID.String(), Incarnation: a.self.Incarnation().String(), Term: uint64(state.Term),
 		DiscardedClusterIDs: a.config.DiscardedClusterIDs,
+	}
+	for _, replacedID := range state.CommittedView.ReplacedIDs {
+		leadership.FencedClusterIDs = append(leadership.FencedClusterIDs, replacedID.String())
 	}
 	leadership.Recoveries, leadership.RecoveryTimes = a.listRecoveries()
 	if len(a.config.Join) == 0 {

@@ -12,7 +12,7 @@ import (
 )
 
 // openRollbackCheck precedes Run. A process without a row in its view may run on an old image, which only the
-// archive can reveal. An ordinary restart keeps its row, and so never waits for the archive.
+// archive can reveal. An ordinary restart keeps its row, and so skips the comparison.
 func (a *archiveManager) openRollbackCheck() error {
 	view := a.replicator.State().LatestView
 	if a.config.AcceptDataLoss || view.Index == 0 || view.HasIncarnation(a.self.Incarnation()) {
@@ -58,6 +58,9 @@ func (a *archiveManager) compareWithArchive(ctx context.Context) {
 	last, archived := raft.Position{Index: log.LastIndex, Term: log.LastTerm}, raft.Position{Index: raft.Index(end.Index), Term: raft.Term(end.Term)}
 	a.replicator.RequireCommit(archived)
 	if last.Reaches(archived) {
+		if end.History != "" { // The archive shows that no later write existed.
+			a.logAges.confirmLogAge()
+		}
 		a.rollbackVeto.Store(nil)
 		return
 	}

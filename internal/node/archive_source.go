@@ -140,7 +140,9 @@ func (a *archiveManager) readCommittedEntries(ctx context.Context, request entry
 		return a.archiver.Backlog.ReadEntries(uint64(request.First), uint64(last))
 	}
 	stored, err := a.identity.ReadEntries(request.First, last, request.MaxBytes)
-	if err != nil && !errors.Is(err, raftlog.ErrUnavailable) {
+	if found, isDamage := errors.AsType[*raft.UnreadableError](err); isDamage { // The caller asks another member.
+		a.replicator.ReportLogDamage(found)
+	} else if err != nil && !errors.Is(err, raftlog.ErrUnavailable) {
 		return nil, fmt.Errorf("read the local log: %w", err)
 	}
 	return convertToArchiveEntries(stored), nil

@@ -35,6 +35,10 @@ type Config struct {
 	AcceptDataLoss bool
 	// DiscardedClusterIDs names lost clusters of the same name that a bootstrap may replace.
 	DiscardedClusterIDs []string
+	// LiftedFenceIDs names the successors whose fences this node ignores.
+	LiftedFenceIDs []string
+	// MaxColdStartAge is the age of the logs above which a cold start needs the archive or an operator. 0 is unlimited.
+	MaxColdStartAge time.Duration
 	// IsInsecure accepts any peer without PeerTLS, even if clients need credentials.
 	IsInsecure bool
 	// RequireAuthentication demands credentials even while no user exists.

@@ -48,7 +48,9 @@ type Node struct {
 	archives *archiveManager
 	disks    *diskMonitor
 	health   *health.Service
+	fences   *fenceKeeper
 	locks    *lockRecovery
+	logAges  *logAgeGuard
 	reports  *reportExchange
 	versions *versionGate
 
@@ -71,7 +73,8 @@ func newNode(config Config) *Node {
 	n.disks = &diskMonitor{subsystems: s}
 	n.locks = &lockRecovery{subsystems: s, relay: n.memberRelay}
 	n.reports = &reportExchange{subsystems: s, getStatus: n.GetStatus}
-	n.archives = &archiveManager{subsystems: s, disks: n.disks, reports: n.reports}
+	n.fences, n.logAges = newFenceKeeper(s), &logAgeGuard{subsystems: s}
+	n.archives = &archiveManager{subsystems: s, disks: n.disks, reports: n.reports, logAges: n.logAges}
 	n.reports.archives = n.archives
 	n.versions = &versionGate{subsystems: s}
 	return n
@@ -104,6 +107,7 @@ func Open(config Config, peerListener net.Listener) (*Node, error) {
 	n.users, err = users.NewStore(n.machine, config.AdminPassword)
 	n.createRouter()
 	n.health = n.newHealthService()
+	n.logAges.judgeLogAge()
 	n.router.ObserveCommit(n.machine.Store.LastCheckpoint().Index)
 	if err := errors.Join(err, n.disks.measureDiskSpace(), n.archives.openArchiver()); err != nil {
 		return nil, errors.Join(err, n.Close())
@@ -115,7 +119,7 @@ func Open(config Config, peerListener net.Listener) (*Node, error) {
 func (n *Node) connectComponents(peerListener net.Listener) error {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // Documented never to fail.
-	log := replicator.NewReadAheadLog(&spaceCheckingLog{Log: n.identity, makeRoom: n.disks.makeRoomForLog})
+	log := replicator.NewReadAheadLog(&spaceCheckingLog{Log: holdingLog{n.identity, n.fences.watcher}, makeRoom: n.disks.makeRoomForLog})
 	core, err := replica.New(replica.Config{Config: raft.Config{
 		Self: n.self, Join: n.config.Join, BootstrapExpect: n.config.BootstrapExpect, IsBootstrapVetoed: n.bootstrapVeto != "",
 		Restored: n.identity.Restored, Log: log, PrefetchEntries: log.PrefetchEntries,
@@ -123,6 +127,9 @@ func (n *Node) connectComponents(peerListener net.Listener) error {
 		ElectionTimeout: n.config.ElectionTimeout, HeartbeatInterval: n.config.ElectionTimeout / 10,
 	}, ReadClock: timeutil.ReadMonotonicClock, Escrow: escrow.Config{Witness: n.identity, ShutdownRecord: n.identity.PendingShutdownRecord()}})
 	if err != nil {
+		return err
+	}
+	if err := n.fences.restoreFence(core); err != nil {
 		return err
 	}
 	n.versions.diskVersion = n.versions.readLoggedClusterVersion()
@@ -168,6 +175,7 @@ func (n *Node) Run(ctx context.Context) error {
 	for _, run := range []func(context.Context) error{
 		n.machine.Run, n.memberRelay.run, n.userAdministration.run,
 		n.archives.run, n.disks.run, n.reports.run, n.versions.raiseClusterVersion, n.versions.stopAtOutdatedPeer,
+		n.fences.run, n.logAges.run, logScrubber{n.subsystems}.run,
 	} {
 		group.Go(func() error { return run(ctx) })
 	}

@@ -18,7 +18,10 @@ func (n *Node) buildTransportOptions() transport.Options {
 	return transport.Options{
 		ClusterName: n.config.ClusterName, Process: n.self, TLS: n.config.PeerTLS, Logger: n.config.Logger,
 		VerifyPeer: n.verifyPeerAccount, CheckEarlierRelease: n.versions.checkEarlierRelease,
-		OnMessage: func(message raft.Message) { n.replicator.Step(message) },
+		OnMessage: func(message raft.Message) {
+			n.fences.watcher.Hold()
+			n.replicator.Step(message)
+		},
 		OnDisconnect: func(process *membership.Process) {
 			n.router.ReportDisconnect(process)
 			n.replicator.ReportDisconnect(process)

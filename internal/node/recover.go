@@ -67,7 +67,10 @@ func VerifyStopped(dataDirectory string) error {
 
 // Recover makes the stopped node in dataDirectory the only voter of a new cluster that holds its
 // whole log. Members of the old cluster cannot affect the new one, because its ID differs.
-func Recover(ctx context.Context, dataDirectory, runtimeDirectory string, logger *slog.Logger) (clusterID membership.ClusterID, err error) {
+// The new cluster fences those with replacedIDs.
+func Recover(
+	ctx context.Context, dataDirectory, runtimeDirectory string, logger *slog.Logger, replacedIDs ...membership.ClusterID,
+) (clusterID membership.ClusterID, err error) {
 	survivor, err := DescribeSurvivor(dataDirectory)
 	if err != nil {
 		return clusterID, err
@@ -104,7 +107,7 @@ func Recover(ctx context.Context, dataDirectory, runtimeDirectory string, logger
 	var write raft.Write
 	err = statemachine.Recover(ctx, options, store, store.Restored, func(last raft.Base) ([]byte, error) {
 		self := &membership.Process{NodeID: config.NodeID, Lineage: store.Lineage}
-		if write, err = replica.BuildRecovery(self, last, store.Restored.HardState.Term, clusterID, time.Now()); err != nil {
+		if write, err = replica.BuildRecovery(self, last, store.Restored.HardState.Term, clusterID, time.Now(), replacedIDs...); err != nil {
 			return nil, err
 		}
 		return write.Reset.View, nil

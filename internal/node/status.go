@@ -21,6 +21,7 @@ var statesByPhase = map[string]string{
 	replica.PhaseDuplicate:     api.StateJoining,
 	replica.PhaseDiverged:      api.StateJoining,
 	replica.PhaseBootstrapping: api.StateJoining,
+	replica.PhaseFenced:        api.StateFenced,
 	replica.PhaseRemoved:       api.StateRemoved,
 	replica.PhaseRepairing:     api.StateRepairing,
 	replica.PhaseElecting:      api.StateNoQuorum,
@@ -109,10 +110,10 @@ func (n *Node) explainStatus(local *replica.Status) string {
 	if local.Leader == nil && veto != "" && local.LastIndex == 0 && local.Phase != replica.PhaseRemoved {
 		explanation += " " + veto
 	}
-	if veto := n.archives.rollbackVeto.Load(); veto != nil && local.Leader == nil {
+	if veto := n.archives.rollbackVeto.Load(); veto != nil && local.Leader == nil && local.Phase != replica.PhaseFenced {
 		explanation += " " + *veto
 	}
-	return n.addDialErrors(explanation, &local.State)
+	return n.addDialErrors(explanation+n.logAges.explainWait(local), &local.State)
 }
 
 // GetLongWrite is writer.Writer.GetLongWrite.

@@ -173,7 +173,7 @@ func TestRecoveredClusterReportsANewerHistory(t *testing.T) {
 	}
 }
 
-func TestDiscardedDiskIsRefusedOnlyOnceItsSuccessorHasData(t *testing.T) {
+func TestDiscardedDiskServesOnlyAfterItsFenceIsLifted(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	f := startFixture(t, 1, selectDirectory(directory))
@@ -192,7 +192,12 @@ func TestDiscardedDiskIsRefusedOnlyOnceItsSuccessorHasData(t *testing.T) {
 	f.environment = append(f.environment, "QUORATE_DISCARD_CLUSTER="+clusterID)
 	f.destroyNodes()
 	f.startCluster()
+	emptySuccessorID := f.waitForArchive().ClusterID
 	swapDisks()
+	require.NoError(t, node.Start())
+	f.expectFenced(emptySuccessorID)
+	node.Kill()
+	f.environment = append(f.environment, "QUORATE_LIFT_FENCE="+emptySuccessorID)
 	f.startCluster()
 	f.expectNotes("<first>")
 

@@ -37,6 +37,8 @@ type Options struct {
 	LogInterval        time.Duration
 	// BytesPerSecond paces checkpoints. The log is not paced.
 	BytesPerSecond int64
+	// LiftedFenceIDs names the clusters that no longer count as successors.
+	LiftedFenceIDs []string
 }
 
 // ErrCompacted means that no member has an entry any more.
@@ -78,6 +80,8 @@ type Leadership struct {
 	RecoveryTimes []archive.Recovery
 	// DiscardedClusterIDs is the value of --discard-cluster.
 	DiscardedClusterIDs []string
+	// FencedClusterIDs names the clusters in whose place this one was created.
+	FencedClusterIDs []string
 }
 
 // Archiver is safe for concurrent use.

@@ -43,6 +43,11 @@ func (s *session) openHistory(ctx context.Context) (err error) {
 	if err := cmp.Or(err, checkOwner(s.listedHistories, s.leadership.ClusterName)); err != nil {
 		return err
 	}
+	for _, replacedID := range s.leadership.FencedClusterIDs {
+		if err := s.options.Archive.PutFence(ctx, replacedID, s.leadership.ClusterID); err != nil {
+			return err
+		}
+	}
 	related := selectCluster(s.listedHistories, s.leadership.ClusterID)
 	if len(related) == 0 {
 		predecessor, err := s.findRecoveredPredecessor(ctx)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"quorate/internal/storage/archive"
@@ -58,6 +59,9 @@ func (c *RollbackCheck) ReadEnd(ctx context.Context) (end ArchivedEnd, _ error) 
 		}
 		end.Index, end.Term = min(end.Index, last.Index), min(end.Term, last.Term)
 	}
+	all = slices.DeleteFunc(all, func(history *archive.History) bool {
+		return history.ID.ClusterID != c.ClusterID && slices.Contains(c.Options.LiftedFenceIDs, history.ID.ClusterID)
+	})
 	successor, err := findSuccessor(ctx, all, c.ClusterID)
 	if successor != nil {
 		end = ArchivedEnd{History: successor.ID.String(), Index: math.MaxUint64, Term: math.MaxUint64, IsSuccessor: true}

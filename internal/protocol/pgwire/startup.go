@@ -82,7 +82,7 @@ func (c *connection) checkMembership() error {
 	if c.server.node.IsMember() { // GetStatus takes the lock that every confirmation round needs.
 		return nil
 	}
-	if state := c.server.node.GetStatus().State; state == api.StateRemoved || state == api.StateJoining {
+	if state := c.server.node.GetStatus().State; state == api.StateRemoved || state == api.StateFenced || state == api.StateJoining {
 		return sqlstate.NewFatal(sqlstate.NotExecuted,
 			"this node is in state %s and is not a member of the cluster: connect to another node", state)
 	}
