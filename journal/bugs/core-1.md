@@ -1,6 +1,6 @@
 # core-1: old images on a rebooted majority lose acknowledged writes
 
-Status: open without an archive
+Status: open for images of the last hour
 
 - **Finder:** a model's review of the journal, the docs and the tests.
 - **Symptom:** after a majority is restored from old images on rebooted hosts, a cold start serves the older state. The archive only reported it afterwards.
@@ -11,3 +11,6 @@ Status: open without an archive
 - **Open:** without an archive, with one that is unreadable for the first 5 s, or for writes that it lacks, no evidence exists. See [cluster-creation](../decisions/cluster-creation.md).
 - **Test:** `TestRolledBackClusterServesOnceANewerDiskReturns`, `TestRolledBackDisksBeginAnotherHistory`, `TestRequiredCommitRefusesOnlyAColdStartThatLacksIt`; the other side is `TestPowerFailureNeedsNoArchiveAndLeavesNoGap`. `TestRolledBackMajorityWithoutAnArchiveServesNothing` is an expected failure.
 - **Cost:** a cold start waits for one read of the archive, at most 5 s. A clone starts 2.5 s later, and needs a recovery if its original has stopped.
+
+**In 0.6.0:** a cold start from logs that end over an hour ago waits for the archive or `quorate resume`, and timelines keep a returning disk from displacing
+later writes. See [old-images](../decisions/old-images.md). What stays open is proved unremovable there.

@@ -1,6 +1,6 @@
 # core-3: a snapshot with memory rolls one voter back undetected
 
-Status: open without a generation counter
+Status: open for a restored voter that no elector has heard since the snapshot
 
 - **Finder:** a model's review of the journal, the docs and the tests.
 - **Symptom:** A and C commit a write. C is restored with its memory, A fails before it reaches C again, and B and C elect a leader without the write.
@@ -10,3 +10,6 @@ Status: open without a generation counter
 - **Considered:** a new incarnation after each jump of the clock refuses in run 2, and a restored clock need not jump. Commits on m + 1 voters stop writes after f failures. A read of the archive before every election would slow each failover and miss the last 0.5 s. The kernel's `vmgenid` driver uses its ID for its own random generator, and offers no value that a process can compare before it votes.
 - **Test:** `TestRestoredVoterAnswersNothingAndStops` and `TestOnlyAReportedRestoreChangesTheBootID` use a file with the device's layout. No real device or snapshot was available. `TestCommitSurvivesAMemorySnapshotAndALeaderFailure`, without a counter, is an expected failure.
 - **Cost:** one memory read for each input. With the device, a suspend to a file and its resume also count as a reboot, because the hypervisor reports both alike.
+
+**In 0.6.0:** members exchange counters, which expose the usual case. See [old-images](../decisions/old-images.md). The expected failure now covers a
+process that was stopped at the snapshot.

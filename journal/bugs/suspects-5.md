@@ -1,6 +1,6 @@
 # suspects-5: with `--bootstrap-expect`, a reimaged cluster serves an empty database
 
-Status: open
+Status: closed
 
 - **Finder:** a model tester (suspects).
 - **Symptom:** after every disk and runtime directory is lost, the nodes form a new cluster and accept writes.
@@ -9,3 +9,7 @@ Status: open
 - **Attempt:** members were made to ignore the flag and wait for `quorate init`. No first start with the flag then formed a cluster, and six scenarios of `TestBootstrap` failed before their first step. The two cases differ in nothing, so the change was undone.
 - **Avoidance:** create lasting clusters with `quorate init`.
 - **Test:** `TestReimagedHostsWithBootstrapExpectServeNothing`, an expected failure.
+
+**Closed in 0.6.0:** `serve` refuses the flag unless every `--join` address is a loopback address or `localhost`, and `quorate init` waits for its nodes.
+Names are not resolved, because the result can change between starts. The loopback case and a standalone node keep the behavior by design, so the expected
+failure was removed. `TestAutomaticBootstrapNeedsLoopbackAddresses` and `TestInitWaitsForItsNodesAndNamesTheMissingOne` cover the change.
