@@ -16,6 +16,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [ci-time](decisions/ci-time.md) | The duration of CI, and intermittent tests | current |
 | [client-caveats](decisions/client-caveats.md) | Settings and caveats of clients | current |
 | [client-routing](decisions/client-routing.md) | Routing in the Go client | current |
+| [client-without-internal](decisions/client-without-internal.md) | A Go client without internal packages | current |
 | [cluster-creation](decisions/cluster-creation.md) | Creating a cluster, and what no node can detect | current |
 | [cold-start-databases](decisions/cold-start-databases.md) | Voters without a database | current |
 | [connection-reuse](decisions/connection-reuse.md) | Opening fewer SQLite instances | current |
@@ -30,12 +31,14 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [disk-reads](decisions/disk-reads.md) | Keeping the writer off the disk | current |
 | [double-quotes](decisions/double-quotes.md) | Double-quoted names | current |
 | [drain](decisions/drain.md) | Draining on SIGTERM | current |
+| [earlier-peers](decisions/earlier-peers.md) | Refusing peers before 0.5.0 | current |
 | [engine-review](decisions/engine-review.md) | Review of the SQL engine | review of an earlier release |
 | [escrow](decisions/escrow.md) | Zones, and moving a voter that the quorum needs | current |
 | [event-loop](decisions/event-loop.md) | Event loops for busy connections | superseded |
 | [exhaustion](decisions/exhaustion.md) | Full disks, descriptors and connections | current |
 | [failover](decisions/failover.md) | Failover without split votes | current |
 | [failure-detector](decisions/failure-detector.md) | Suspecting a silent leader sooner | current |
+| [fencing](decisions/fencing.md) | A successor fences the cluster that it replaces | current |
 | [files-and-scripts](decisions/files-and-scripts.md) | Files and scripts from other tools | current |
 | [first-touch](decisions/first-touch.md) | The first touch of memory | current |
 | [fix-costs](decisions/fix-costs.md) | What the fixes of 0.5.0 cost the main job | review of an earlier release |
@@ -51,16 +54,19 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [identity](decisions/identity.md) | Identity: how a node proves that it lost nothing | current |
 | [interactive-transactions](decisions/interactive-transactions.md) | Interactive transactions | current |
 | [job-review](decisions/job-review.md) | Review of jobs and restored files | review of an earlier release |
+| [json-decoder](decisions/json-decoder.md) | One JSON decoder | current |
 | [large-data](decisions/large-data.md) | Data many times larger than the cache | current |
 | [leader-change](decisions/leader-change.md) | Where a leader change spends its time | current |
 | [leads](decisions/leads.md) | Suspected bugs of 0.4.0 without a journal file of their own | review of an earlier release |
 | [libsql-protocol](decisions/libsql-protocol.md) | libSQL's protocol | current |
 | [load-generator](decisions/load-generator.md) | The load generator and its checks | current |
 | [log-commit-path](decisions/log-commit-path.md) | The log's commit path | current |
+| [log-damage](decisions/log-damage.md) | A database replaces damaged log entries | current |
 | [log-queue](decisions/log-queue.md) | The log is a bounded queue that drops lines | current |
 | [log-recovery](decisions/log-recovery.md) | Telling a crash from a loss | current |
 | [maintenance-latency](decisions/maintenance-latency.md) | Latency beside maintenance | current |
 | [memory-budget](decisions/memory-budget.md) | One memory budget | current |
+| [old-images](decisions/old-images.md) | Timelines, a log's age and counters bound the harm of old images | current |
 | [online-jobs](decisions/online-jobs.md) | Long writes and schema changes beside the writer | current |
 | [operator-faults](decisions/operator-faults.md) | Faults around the identity protocol | current |
 | [overload](decisions/overload.md) | Overload | current |
@@ -141,6 +147,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [checks-2](bugs/checks-2.md) | a transport test failed now and then | closed |
 | [checks-3](bugs/checks-3.md) | the archive lacks the last states before a power failure | closed |
 | [checks-4](bugs/checks-4.md) | a new leader on a full volume refused a write for which a quorum had space | closed |
+| [client-markers](bugs/client-markers.md) | a client's comment acted as an instruction of the translator | closed |
 | [clients-1](bugs/clients-1.md) | A script in a Go transaction had no result, and was half applied after an error | closed |
 | [clients-10](bugs/clients-10.md) |  | duplicate of history-7 |
 | [clients-11](bugs/clients-11.md) | A libSQL transaction committed after `SQLITE_BUSY` from a row lock | closed |
@@ -186,7 +193,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [clients6-3](bugs/clients6-3.md) | `sqlite3 FILE .dump \| quorate restore -` failed with "no such table: sqlite_sequence" for a backup of typed tables | closed |
 | [console-1](bugs/console-1.md) | The console duplicated a row when an unknown write was run again | closed |
 | [console-2](bugs/console-2.md) | messages of the console that were not true | closed |
-| [core-1](bugs/core-1.md) | old images on a rebooted majority lose acknowledged writes | open without an archive |
+| [core-1](bugs/core-1.md) | old images on a rebooted majority lose acknowledged writes | open for images of the last hour |
 | [core-10](bugs/core-10.md) | a long archive outage leaves a gap and a false rollback alarm | closed |
 | [core-11](bugs/core-11.md) | an inherited joint view blocks the cluster | closed |
 | [core-12](bugs/core-12.md) | `recover` took a refused connection as proof | closed |
@@ -208,7 +215,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [core-27](bugs/core-27.md) | a guesser at the same address can lock out a user | open for old passwords |
 | [core-28](bugs/core-28.md) | a power loss during a disk stall could hide audit records | partly open |
 | [core-29](bugs/core-29.md) | disks, backup files and by default the archive are not encrypted | no bug |
-| [core-3](bugs/core-3.md) | a snapshot with memory rolls one voter back undetected | open without a generation counter |
+| [core-3](bugs/core-3.md) | a snapshot with memory rolls one voter back undetected | open for a restored voter that no elector has heard since the snapshot |
 | [core-30](bugs/core-30.md) | the fault harness omitted the production configuration | closed |
 | [core-31](bugs/core-31.md) | two lost wakeups of the scheduler had no test | closed |
 | [core-32](bugs/core-32.md) | tests were changed or left out of the race run | closed |
@@ -223,6 +230,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [core15-2](bugs/core15-2.md) | a complete disk with a shortened lineage of 64 counted as wiped | open |
 | [core17-1](bugs/core17-1.md) | a relayed libSQL call that times out on a paused owner keeps its row locks | open |
 | [corruption-reports](bugs/corruption-reports.md) | two kinds of corruption are poorly reported | closed |
+| [csv-export](bugs/csv-export.md) | PostgreSQL read other values from a CSV export | closed |
 | [drivers-1](bugs/drivers-1.md) | a tab in text pasted into the interactive shell was lost or completed a word, which changed the stored value | closed |
 | [drivers-2](bugs/drivers-2.md) | after a `.read` failed in the interactive shell, `COMMIT` sent the half of the script that had been queued | closed |
 | [drivers-3](bugs/drivers-3.md) | A `CURRENT_DATE` default ignored the session's time zone | closed |
@@ -487,7 +495,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [suspects-2](bugs/suspects-2.md) | a revoked user went on at a lagging or partitioned follower | closed |
 | [suspects-3](bugs/suspects-3.md) | two wipes and a restart during a removal stopped the cluster | closed |
 | [suspects-4](bugs/suspects-4.md) | a canceled write waited for a long write | closed |
-| [suspects-5](bugs/suspects-5.md) | with `--bootstrap-expect`, a reimaged cluster serves an empty database | open |
+| [suspects-5](bugs/suspects-5.md) | with `--bootstrap-expect`, a reimaged cluster serves an empty database | closed |
 | [suspects-6](bugs/suspects-6.md) | a recovered cluster does not mention a newer history | closed |
 | [suspects-7](bugs/suspects-7.md) | a keyed retry reported a later `raft_index` than its write | closed |
 | [suspects-8](bugs/suspects-8.md) | the archive reported a rollback after an ordinary restart | closed |
