@@ -6,15 +6,13 @@ import (
 	"slices"
 	"strings"
 
+	"quorate/internal/clientsession"
 	"quorate/internal/query"
 	"quorate/internal/sql/syntax"
 )
 
 // maxGroupedStatements is below the number of statements that one HTTP request may have.
 const maxGroupedStatements = 200_000
-
-// scopedPragmaDefaults holds the settings that SQLite keeps for a connection and a node for one transaction.
-var scopedPragmaDefaults = map[string]bool{"foreign_keys": true, "defer_foreign_keys": false, "legacy_alter_table": false}
 
 // rebuildPatterns holds the keyword and object of each statement, for both ways to rebuild a table.
 var rebuildPatterns = [][rebuildLength][2]string{
@@ -24,9 +22,9 @@ var rebuildPatterns = [][rebuildLength][2]string{
 
 const rebuildLength = 4
 
-// scopedPragma is a statement that changed a setting of scopedPragmaDefaults from its default.
+// scopedPragma is a statement that changed a clientsession.Pragma from its default.
 type scopedPragma struct {
-	name      string
+	setting   clientsession.Pragma
 	statement inputItem
 }
 
@@ -52,27 +50,27 @@ func (g *statementGroup) listPragmas() []inputItem {
 	return statements
 }
 
-// recordPragma reports whether statement sets one of scopedPragmaDefaults.
+// recordPragma reports whether statement sets a clientsession.Pragma.
 func (g *statementGroup) recordPragma(statement inputItem) bool {
 	summary := statement.summary
-	name, value := strings.ToLower(summary.Operands.Name), summary.Operands.Value
-	defaultValue, found := scopedPragmaDefaults[name]
+	value := summary.Operands.Value
+	setting, found := clientsession.FindPragma(summary.Operands.Name)
 	if !found || summary.Verb != query.VerbPragma || summary.Operands.IsMalformed || value == "" {
 		return false
 	}
-	g.resetPragma(name)
-	if syntax.IsPragmaEnabled(value) != defaultValue {
-		g.pragmas = append(g.pragmas, scopedPragma{name, statement})
+	g.resetPragma(setting)
+	if setting.IsChangedBy(value) {
+		g.pragmas = append(g.pragmas, scopedPragma{setting, statement})
 	}
 	return true
 }
 
-func (g *statementGroup) resetPragma(name string) {
-	g.pragmas = slices.DeleteFunc(g.pragmas, func(pragma scopedPragma) bool { return pragma.name == name })
+func (g *statementGroup) resetPragma(setting clientsession.Pragma) {
+	g.pragmas = slices.DeleteFunc(g.pragmas, func(pragma scopedPragma) bool { return pragma.setting == setting })
 }
 
 func (g *statementGroup) areForeignKeysSuspended() bool {
-	return slices.ContainsFunc(g.pragmas, func(pragma scopedPragma) bool { return pragma.name != "legacy_alter_table" })
+	return slices.ContainsFunc(g.pragmas, func(pragma scopedPragma) bool { return pragma.setting != clientsession.PragmaLegacyAlterTable })
 }
 
 func (g *statementGroup) addStatement(statement inputItem) {
@@ -179,7 +177,7 @@ func findTableName(statement string) string {
 }
 
 func (s *Shell) sendWithPragmas(ctx context.Context, pragmas []inputItem, statement inputItem) error {
-	_, isScoped := scopedPragmaDefaults[strings.ToLower(statement.summary.Operands.Name)]
+	_, isScoped := clientsession.FindPragma(statement.summary.Operands.Name)
 	if !statement.summary.MayWrite && !isScoped {
 		return s.sendStatements(ctx, statement)
 	}

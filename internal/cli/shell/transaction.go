@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"quorate/internal/clientsession"
 	"quorate/internal/query"
 	"quorate/internal/sql/syntax"
 )
@@ -74,7 +75,7 @@ func (s *Shell) beginTransaction() error {
 func (s *Shell) endTransaction(ctx context.Context, isCommit bool) error {
 	ended := s.transaction
 	s.transaction = nil
-	s.group.resetPragma("defer_foreign_keys") // As in SQLite, it ends with the transaction.
+	s.group.resetPragma(clientsession.PragmaDeferForeignKeys) // As in SQLite, it ends with the transaction.
 	if !isCommit {
 		s.printMessage("Rolled back. Queued statements that were not run: %d", len(ended.statements))
 		return nil

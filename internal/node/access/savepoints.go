@@ -1,40 +1,31 @@
 package access
 
 import (
-	"strings"
-
+	"quorate/internal/clientsession"
 	"quorate/internal/query"
 	"quorate/internal/sql/syntax"
 )
 
-// savepoint is an open savepoint, and the number of schema changes that preceded it.
-type savepoint struct {
-	name        string
-	changeCount int
+// savepointStack finds the schema changes that ROLLBACK TO undoes. The state of a savepoint is the number of
+// changes that preceded it.
+type savepointStack struct {
+	clientsession.SavepointStack[int]
 }
-
-// savepointStack finds the schema changes that ROLLBACK TO undoes.
-type savepointStack []savepoint
 
 // applyStatement follows part, which ran after changes.
 func (s *savepointStack) applyStatement(part syntax.Summary, changes []schemaChange) {
 	if part.Verb == query.VerbSavepoint {
-		*s = append(*s, savepoint{strings.Clone(part.Operands.Name), len(changes)})
+		s.Push(part.Operands.Name, len(changes))
 	}
 	if part.Verb != query.VerbRelease && part.Verb != query.VerbRollbackTo {
 		return
 	}
-	index := len(*s) - 1
-	for index >= 0 && !strings.EqualFold((*s)[index].name, part.Operands.Name) {
-		index--
-	}
-	switch {
+	switch index := s.Find(part.Operands.Name, true); {
 	case index < 0:
 	case part.Verb == query.VerbRelease:
-		*s = (*s)[:index]
+		s.Release(index)
 	default:
-		*s = (*s)[:index+1]
-		for changeIndex := (*s)[index].changeCount; changeIndex < len(changes); changeIndex++ {
+		for changeIndex := s.RollBackTo(index); changeIndex < len(changes); changeIndex++ {
 			changes[changeIndex].isRolledBack = true
 		}
 	}
@@ -44,7 +35,7 @@ func (s *savepointStack) applyStatement(part syntax.Summary, changes []schemaCha
 func markRolledBackChanges(statements []query.Statement, changes []schemaChange) {
 	var savepoints savepointStack
 	changeCount := 0
-	for index := 0; index < len(statements) && len(changes) > 0; index++ {
+	for index := 0; index < len(statements) && len(changes) > 0 && !statements[index].IsPostgres(); index++ {
 		for part := range syntax.SQLite.SummarizeAll(statements[index].SQL) {
 			if part.ChangesSchema {
 				changeCount = min(changeCount+1, len(changes))

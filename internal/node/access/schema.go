@@ -34,6 +34,9 @@ func (n *Node) inspectStatement(changes []schemaChange, client service.Client, s
 	if !syntax.GetAnalysis(statement).ChangesSchema {
 		return changes
 	}
+	if statement.IsPostgres() {
+		return append(changes, schemaChange{statementIndex: index, sql: n.formatSQL(statement.SQL), client: client})
+	}
 	for part := range syntax.SQLite.SummarizeAll(statement.SQL) {
 		if part.ChangesSchema {
 			changes = append(changes, schemaChange{statementIndex: index, sql: n.formatSQL(part.Text), client: client})

@@ -2,7 +2,7 @@ package hrana
 
 func (e *exchange) runBatch(steps []step) {
 	for index := 0; index < len(steps); index++ {
-		if c := steps[index].condition; c != nil && !c.evaluate(steps, e.stream.transaction == nil) {
+		if c := steps[index].condition; c != nil && !c.evaluate(steps, e.stream.isAutocommit()) {
 			e.output.skipStep(&steps[index])
 		} else if group := e.findTransactionGroup(steps[index:]); group != nil {
 			e.runTransactionGroup(group)
@@ -18,7 +18,7 @@ func (e *exchange) runBatch(steps []step) {
 // step succeeded, then ROLLBACK unless COMMIT succeeded.
 func (e *exchange) findTransactionGroup(steps []step) []step {
 	const minGroupLength = 4
-	if len(steps) < minGroupLength || e.stream.transaction != nil || e.classifyStep(&steps[0]).kind != kindBegin {
+	if len(steps) < minGroupLength || !e.stream.isAutocommit() || e.classifyStep(&steps[0]).kind != kindBegin {
 		return nil
 	}
 	allowsSavepoints := e.canWrite() && !e.classifyStep(&steps[0]).isReadOnly

@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"quorate/internal/clientsession"
 	"quorate/internal/platform/codec"
 	"quorate/internal/query"
 )
@@ -31,8 +32,7 @@ const (
 // portableState is the part of a stream that needs no memory on a node.
 type portableState struct {
 	counters query.Counters
-	// changedPragmas has the bit of each element of streamPragmas that does not have its default value.
-	changedPragmas uint64
+	pragmas  clientsession.PragmaSet
 	// hasFailedCommit makes the ROLLBACK that clients send after a failed COMMIT succeed.
 	hasFailedCommit bool
 }
@@ -54,7 +54,7 @@ func findBatonOwner(baton string) string {
 func encodePortableBaton(state portableState, userName string) string {
 	content := binary.LittleEndian.AppendUint64(make([]byte, 0, 64), mathrand.Uint64()) // Successive batons must differ.
 	content = codec.AppendInt(codec.AppendInt(content, state.counters.LastInsertID), state.counters.ChangeCount)
-	content = codec.AppendUint(content, state.changedPragmas)
+	content = codec.AppendUint(content, uint64(state.pragmas))
 	content = codec.AppendBool(content, state.hasFailedCommit)
 	content = binary.LittleEndian.AppendUint64(content, computeChecksum(content, userName))
 	return portableBatonPrefix + base64.RawURLEncoding.EncodeToString(content)
@@ -69,8 +69,8 @@ func decodePortableBaton(baton, userName string) (portableState, error) {
 	}
 	reader := codec.NewReader(content[nonceBytes:end])
 	state := portableState{
-		counters: query.Counters{LastInsertID: reader.ReadInt(), ChangeCount: reader.ReadInt()}, changedPragmas: reader.ReadUint(),
-		hasFailedCommit: reader.ReadBool(),
+		counters: query.Counters{LastInsertID: reader.ReadInt(), ChangeCount: reader.ReadInt()},
+		pragmas:  clientsession.PragmaSet(reader.ReadUint()), hasFailedCommit: reader.ReadBool(),
 	}
 	if reader.Finish() != nil {
 		return portableState{}, errStreamExpired

@@ -1,6 +1,7 @@
 package hrana
 
 import (
+	"quorate/internal/clientsession"
 	"quorate/internal/query"
 	"quorate/internal/sql/syntax"
 )
@@ -18,7 +19,7 @@ const (
 	kindSavepoint
 	kindRelease
 	kindRollbackTo
-	// kindPragma reads or sets an element of streamPragmas.
+	// kindPragma reads or sets a clientsession.Pragma.
 	kindPragma
 )
 
@@ -33,8 +34,8 @@ type classification struct {
 	// isReadOnly marks libSQL's BEGIN TRANSACTION READONLY.
 	isReadOnly bool
 	// operand is the name of a savepoint, or the value to which a PRAGMA is set.
-	operand     string
-	pragmaIndex int
+	operand string
+	pragma  clientsession.Pragma
 }
 
 func (e *exchange) classifyStep(current *step) classification {
@@ -61,11 +62,11 @@ var controlKinds = [...]statementKind{
 
 // classifyStatement takes the analysis of one statement.
 func classifyStatement(analysis query.Analysis) classification {
-	control, pragmaIndex := analysis.Control, 0
+	control, pragma, isControl := analysis.Control, clientsession.Pragma(0), analysis.Control != nil
 	if analysis.Verb == query.VerbPragma {
-		pragmaIndex = findStreamPragma(control.Name)
+		pragma, isControl = clientsession.FindPragma(control.Name)
 	}
-	switch isOrdinary := control == nil || pragmaIndex < 0; {
+	switch isOrdinary := !isControl; {
 	case isOrdinary && analysis.MayWrite:
 		return classification{kind: kindWrite}
 	case isOrdinary:
@@ -73,7 +74,7 @@ func classifyStatement(analysis query.Analysis) classification {
 	case control.IsMalformed:
 		return classification{failure: newSQLError(`near "` + control.UnexpectedToken + `": syntax error`)}
 	case analysis.Verb == query.VerbPragma:
-		return classification{kind: kindPragma, operand: control.Value, pragmaIndex: pragmaIndex}
+		return classification{kind: kindPragma, operand: control.Value, pragma: pragma}
 	default:
 		return classification{kind: controlKinds[analysis.Verb], operand: control.Name, isReadOnly: control.IsReadOnly}
 	}

@@ -14,19 +14,15 @@ import (
 func (e *exchange) describeStatement(source *sqlSource) *query.Error {
 	described := step{source: *source}
 	parsed := e.classifyStep(&described)
-	if failure := cmp.Or(parsed.failure, e.stream.abortReason, e.checkCanceled(), convertError(e.output.checkBufferLimit())); failure != nil {
+	if failure := cmp.Or(parsed.failure, e.stream.getAbortReason(), e.checkCanceled(), query.ConvertError(e.output.checkBufferLimit())); failure != nil {
 		return failure
 	}
 	sql, description := described.source.text, &query.Description{}
 	if parsed.kind == kindRead || parsed.kind == kindWrite || parsed.kind == kindPragma {
-		describe := e.server.database.Describe
-		if e.stream.transaction != nil {
-			describe = e.stream.transaction.Describe
-		}
 		var err error
-		description, err = describe(e.ctx, &query.Statement{SQL: sql})
+		description, err = e.stream.session.Describe(e.ctx, &query.Statement{SQL: sql})
 		if err != nil {
-			return convertError(err)
+			return query.ConvertError(err)
 		}
 	}
 	e.output.beginStreamResult("describe")

@@ -2,10 +2,10 @@ package hrana
 
 import (
 	"cmp"
-	"errors"
 	"strconv"
 	"strings"
 
+	"quorate/internal/clientsession"
 	"quorate/internal/protocol/jsontext"
 	"quorate/internal/query"
 )
@@ -13,10 +13,8 @@ import (
 // SQLite's result codes for the errors that arise outside SQLite.
 const (
 	codeError        = 1
-	codeBusy         = 5
 	codeInterrupt    = 9
 	codeTooBig       = 18
-	codeConstraint   = 19
 	codeAuth         = 23
 	codeBusySnapshot = 517
 )
@@ -51,22 +49,9 @@ func newSQLError(message string) *query.Error {
 	return &query.Error{Class: query.ClassSQL, SQLiteCode: codeError, Message: message}
 }
 
-// isBusy reports whether the client receives failure as SQLITE_BUSY: a conflict, or a lock that was not granted.
-func isBusy(failure *query.Error) bool {
-	return failure.Class == query.ClassConflict || failure.SQLiteCode&0xff == codeBusy
-}
-
 // isRetryable reports whether the code of failure tells the client to send its request again.
 func isRetryable(failure *query.Error) bool {
-	return isBusy(failure) || failure.Class.IsRetryable()
-}
-
-// convertError returns nil if err is nil.
-func convertError(err error) *query.Error {
-	if failure, found := errors.AsType[*query.Error](err); found || err == nil {
-		return failure
-	}
-	return query.NewError(query.ClassOutcomeUnknown, "%v", err)
+	return clientsession.IsBusy(failure) || failure.Class.IsRetryable()
 }
 
 // getCodeNames returns the fields code and extended_code of failure. A class that SQLite does not have
@@ -86,7 +71,7 @@ func getCodeNames(failure *query.Error) (code, extendedCode string) {
 }
 
 // GetErrorCode returns Hrana's code for an error of Server.Serve, or "" if it has none of its own.
-func GetErrorCode(err error) string { return protocolCodes[convertError(err)] }
+func GetErrorCode(err error) string { return protocolCodes[query.ConvertError(err)] }
 
 // truncateMessage returns failure with a message of at most maxErrorMessageBytes.
 func truncateMessage(failure *query.Error) *query.Error {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 
+	"quorate/internal/clientsession"
 	"quorate/internal/platform/memory"
 	"quorate/internal/protocol/jsontext"
 	"quorate/internal/query"
@@ -61,9 +62,12 @@ func (e *exchange) release() {
 
 func (e *exchange) openStream(baton string) (err error) {
 	switch {
-	case baton == "":
 	case findBatonOwner(baton) == "":
-		e.stream.portableState, err = decodePortableBaton(baton, e.call.User.Name)
+		if baton != "" {
+			e.stream.portableState, err = decodePortableBaton(baton, e.call.User.Name)
+		}
+		e.stream.session.Config = clientsession.Config{Policy: clientsession.SQLitePolicy, Database: e.server.database}
+		e.stream.session.Counters.Counters = e.stream.counters
 	default:
 		e.stream, err = e.server.streams.takeStream(e.ctx, baton, e.call.User.Name)
 		if requests := e.decoder.requests; err != nil && len(requests) == 1 && requests[0].kind == "close" {
@@ -92,6 +96,7 @@ func (e *exchange) suspendStream() string {
 	case e.stream.isClosed:
 		return ""
 	case e.stream.isPortable():
+		e.stream.counters = e.stream.session.Counters.Counters
 		return encodePortableBaton(e.stream.portableState, e.call.User.Name)
 	default:
 		e.reservedEntry = e.server.streams.reserveBaton(e.ctx, e.decoder.baton, e.call.User.Name)
@@ -162,7 +167,7 @@ func (e *exchange) runRequest(current *request) {
 		e.output.writeStreamResult(current.kind, nil)
 	case "get_autocommit":
 		e.output.beginStreamResult(current.kind)
-		e.output.writeText(`,"is_autocommit":` + strconv.FormatBool(e.stream.transaction == nil) + "}}")
+		e.output.writeText(`,"is_autocommit":` + strconv.FormatBool(e.stream.isAutocommit()) + "}}")
 	}
 }
 

@@ -2,7 +2,6 @@ package hrana
 
 import (
 	"quorate/internal/query"
-	"quorate/internal/service"
 )
 
 // useIdempotencyKey precedes each commit.
@@ -18,13 +17,14 @@ func (e *exchange) useIdempotencyKey() *query.Error {
 // is a retry, the effects of its first run may be the cause.
 func (e *exchange) checkEarlierRun(failure *query.Error) *query.Error {
 	options := &e.call.Options
-	if options.IdempotencyKey == "" || e.hasUsedKey || !e.hasBegun || !e.canWrite() || isRetryable(failure) {
+	if options.IdempotencyKey == "" || e.hasUsedKey || !e.hasBegun || !e.canWrite() || !e.stream.session.IsFinalRefusal(failure) {
 		return failure
 	}
 	ctx, cancel := e.applyStatementTimeout()
 	defer cancel()
-	if err := service.CheckKeyUnused(ctx, e.server.database, options.IdempotencyKey, options.RetrySinceIndex); err != nil {
-		return e.stream.abortTransaction(e.convertKeyError(err))
+	if err := e.stream.session.CheckKeyUnused(ctx, options.IdempotencyKey, options.RetrySinceIndex); err != nil {
+		failure = e.convertKeyError(err)
+		e.stream.session.Abort(failure)
 	}
 	return failure
 }
@@ -36,5 +36,5 @@ func (e *exchange) convertKeyError(err error) *query.Error {
 		return query.NewError(query.ClassOutcomeUnknown,
 			"a request with idempotency key %q has already run with other results; this attempt changed nothing", e.call.Options.IdempotencyKey)
 	}
-	return convertError(err)
+	return query.ConvertError(err)
 }

@@ -15,7 +15,7 @@ func TestOnlyKnexInsertGetsTrailingNulls(t *testing.T) {
 		insert + " where true on conflict (`a`) do update set `b` = ?": 3, "insert into `t` values (?, ?), (?, ?)": 3,
 	} {
 		current := step{source: sqlSource{text: text}, values: make([]query.Value, 3)}
-		if actual := new(stream).buildStatement(&current, false).Parameters; len(actual) != expectedCount {
+		if actual := current.buildStatement().Parameters; len(actual) != expectedCount {
 			t.Errorf("%s: %d values, expected %d", text, len(actual), expectedCount)
 		}
 	}

@@ -50,6 +50,11 @@ func (s *step) getAnalysis() query.Analysis {
 	return s.analysis
 }
 
+// buildStatement returns the statement that the database runs for s.
+func (s *step) buildStatement() query.Statement {
+	return query.Statement{SQL: s.source.text, Parameters: s.completeKnexValues(), Names: s.names, Analysis: s.getAnalysis(), EnforcesTypes: true}
+}
+
 func (s *step) replaceText(text string) { s.source.text, s.analysis = text, query.Analysis{} }
 
 // The kinds of condition.

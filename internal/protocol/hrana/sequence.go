@@ -1,6 +1,7 @@
 package hrana
 
 import (
+	"quorate/internal/clientsession"
 	"quorate/internal/query"
 	"quorate/internal/sql/syntax"
 )
@@ -17,7 +18,7 @@ func (e *exchange) runSequence(source *sqlSource) *query.Error {
 		}
 		steps[0] = step{source: sqlSource{text: text, hasText: true}}
 		// A table rebuild violates foreign keys until its last statement, so it must be one transaction.
-		if e.stream.transaction == nil && e.stream.hasForeignKeysOff() && e.classifyStep(&steps[0]).kind == kindWrite && !steps[0].getAnalysis().IsVacuum {
+		if e.stream.isAutocommit() && e.stream.hasForeignKeysOff() && e.classifyStep(&steps[0]).kind == kindWrite && !steps[0].getAnalysis().IsVacuum {
 			rest = e.runScriptTransaction(script, steps)
 		} else {
 			e.runStep(steps)
@@ -37,7 +38,7 @@ func (e *exchange) runScriptTransaction(script string, steps []step) (rest strin
 	steps[0] = step{source: sqlSource{text: script[:len(script)-len(rest)], hasText: true}}
 	if e.runAutocommit(steps, true); steps[0].hasSucceeded {
 		for _, parsed := range pragmas {
-			e.stream.setPragma(parsed)
+			e.stream.pragmas.Apply(parsed.pragma, parsed.operand)
 		}
 	}
 	return rest
@@ -54,9 +55,9 @@ func skipScriptTransaction(script string) (rest string, pragmas []classification
 		switch parsed := classifyStatement(analysis); {
 		case text != "" && !analysis.IsVacuum && (parsed.kind == kindRead || parsed.kind == kindWrite):
 			rest, skippedPragmaCount = script, len(pragmas)
-		case parsed.kind != kindPragma || parsed.pragmaIndex == pragmaForeignKeys && parsed.operand != "" && syntax.IsPragmaEnabled(parsed.operand):
+		case parsed.kind != kindPragma || parsed.pragma == clientsession.PragmaForeignKeys && parsed.operand != "" && syntax.IsPragmaEnabled(parsed.operand):
 			return rest, pragmas[:skippedPragmaCount]
-		case parsed.operand != "" && parsed.pragmaIndex != pragmaDeferForeignKeys:
+		case parsed.operand != "" && parsed.pragma != clientsession.PragmaDeferForeignKeys:
 			pragmas = append(pragmas, parsed)
 		}
 	}

@@ -35,6 +35,7 @@ func (r *stepResults) WriteRow(row []query.Value) error {
 
 // EndStatement implements query.ResultWriter.
 func (r *stepResults) EndStatement(outcome query.Outcome) error {
+	r.exchange.stream.session.RecordOutcome(&r.pending[0].analysis, outcome)
 	r.exchange.finishStep(&r.pending[0], outcome)
 	r.pending, r.hasFailed, r.hasStarted = r.pending[1:], outcome.Error != nil, true
 	if len(r.pending) > 0 && !r.hasFailed {
@@ -45,7 +46,6 @@ func (r *stepResults) EndStatement(outcome query.Outcome) error {
 
 func (e *exchange) finishStep(current *step, outcome query.Outcome) {
 	current.hasSucceeded, current.failure = outcome.Error == nil, truncateMessage(outcome.Error)
-	e.stream.recordCounters(current.analysis, outcome)
 	if !current.hasSucceeded || !current.analysis.ChangesRows { // SQLite repeats the counts of an earlier statement.
 		outcome = query.Outcome{}
 	}
@@ -69,13 +69,13 @@ func (e *exchange) canWrite() bool { return e.call.User.Role.Includes(api.RoleDM
 func (e *exchange) runStep(steps []step) {
 	current := &steps[0]
 	parsed := e.classifyStep(current)
-	parsed.kind = e.rewritePragma(current, parsed, e.stream.transaction != nil)
+	parsed.kind = e.rewritePragma(current, parsed, !e.stream.isAutocommit())
 	switch {
 	case parsed.kind != kindRead && parsed.kind != kindWrite:
 		e.writeEmptyResult(current, e.runControl(current.source.text, parsed))
 	case current.source.text == "":
 		e.writeEmptyResult(current, nil)
-	case e.stream.transaction != nil:
+	case !e.stream.isAutocommit():
 		e.output.beginStep(current)
 		e.finishStep(current, e.runInTransaction(steps, parsed.kind == kindWrite))
 	default:
@@ -103,7 +103,7 @@ func (e *exchange) sendRequest(steps []step, isWrite bool) *query.Error {
 		return failure
 	}
 	if !isWrite {
-		return convertError(e.server.database.Query(e.ctx, &e.request, &e.results))
+		return query.ConvertError(e.server.database.Query(e.ctx, &e.request, &e.results))
 	}
 	if !e.canWrite() {
 		return e.refuseWrite()
@@ -111,7 +111,7 @@ func (e *exchange) sendRequest(steps []step, isWrite bool) *query.Error {
 	if failure := e.useIdempotencyKey(); failure != nil {
 		return failure
 	}
-	if script, first := e.stream.takePragmaScript(), &e.request.Statements[0]; script != "" {
+	if script, first := e.stream.pragmas.TakeScript(), &e.request.Statements[0]; script != "" {
 		first.SQL = script + first.SQL
 		first.Analysis = syntax.Analyze(first.SQL)
 	}
@@ -125,7 +125,7 @@ func (e *exchange) sendRequest(steps []step, isWrite bool) *query.Error {
 	if e.hasReleaseSpecificHash {
 		return e.convertKeyError(err)
 	}
-	return convertError(err)
+	return query.ConvertError(err)
 }
 
 func (e *exchange) buildRequest(steps []step) *query.Error {
@@ -134,8 +134,12 @@ func (e *exchange) buildRequest(steps []step) *query.Error {
 	}
 	e.stream.hasFailedCommit = false
 	statements := e.request.Statements[:0]
+	e.stream.session.StartRequest()
 	for index := range steps {
-		statements = append(statements, e.stream.buildStatement(&steps[index], index == 0))
+		statements = append(statements, steps[index].buildStatement())
+		if err := e.stream.session.AddToRequest(&statements[index]); err != nil {
+			return query.ConvertError(err)
+		}
 	}
 	e.request = e.call.Options
 	e.request.Statements, e.request.Atomic = statements, len(steps) > 1

@@ -5,23 +5,20 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"quorate/internal/clientsession"
 	"quorate/internal/platform/memory"
 	"quorate/internal/query"
-	"quorate/internal/service"
 )
 
-// stream is the state that a SQLite connection would keep between statements. The zero value is a new stream.
+// stream is the state that a SQLite connection would keep between statements.
 type stream struct {
 	portableState
 	isClosed bool
 
-	// transaction is nil in autocommit mode.
-	transaction service.Transaction
-	// abortReason is set if transaction was rolled back without the client's request. Statements then fail
-	// until COMMIT or ROLLBACK, because they would otherwise commit one by one.
-	abortReason *query.Error
-	// savepoints lists the open savepoints if SAVEPOINT, not BEGIN, opened transaction.
-	savepoints []string
+	// session holds the counters while the stream is in use.
+	session clientsession.Session
+	// endsAtRelease says that SAVEPOINT, not BEGIN, opened the transaction.
+	endsAtRelease bool
 
 	storedSQL map[int32]string
 	// storedBytes is this stream's share of storedSQLBudget, which is set with storedSQL.
@@ -29,19 +26,16 @@ type stream struct {
 	storedSQLBudget *semaphore.Weighted
 }
 
-// isPortable reports whether portableState is the whole state of s.
-func (s *stream) isPortable() bool { return s.transaction == nil && len(s.storedSQL) == 0 }
+func (s *stream) isAutocommit() bool { return s.session.Status() == clientsession.StatusIdle }
 
-// endTransaction returns to autocommit mode. It rolls back a transaction that has not ended.
-func (s *stream) endTransaction() {
-	if s.transaction != nil {
-		s.transaction.Rollback()
-	}
-	s.transaction, s.abortReason, s.savepoints = nil, nil, nil
-}
+// getAbortReason returns nil unless the transaction was rolled back without the client's request.
+func (s *stream) getAbortReason() *query.Error { return query.ConvertError(s.session.CheckUsable()) }
+
+// isPortable reports whether portableState is the whole state of s.
+func (s *stream) isPortable() bool { return s.isAutocommit() && len(s.storedSQL) == 0 }
 
 func (s *stream) close() {
-	s.endTransaction()
+	s.session.End(false)
 	if s.storedBytes > 0 {
 		s.releaseStoredBytes(s.storedBytes)
 	}
