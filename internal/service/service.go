@@ -53,6 +53,9 @@ type TransactionOptions struct {
 	SchemaVersion uint64
 	// Age is the time since the client's BEGIN, which is the time of now(). It is forwarded only with IsResumable.
 	Age time.Duration
+	// IsDeferred lets Begin return at once, so that it can travel with the first statement. Any call until one has
+	// succeeded may then fail with an error of Begin, after which nothing has run.
+	IsDeferred bool
 	// IsResumable asks the leader for a ResumableTransaction. It continues the one that exported ResumedLog, if
 	// that is set. Only nodes set these two.
 	IsResumable bool

@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"quorate/api"
+	"quorate/internal/node/activity"
 	"quorate/internal/query"
 	"quorate/internal/security/audit"
 	"quorate/internal/service"
@@ -35,28 +36,28 @@ func (n *Node) inspectStatement(changes []schemaChange, client service.Client, s
 		return changes
 	}
 	if statement.IsPostgres() {
-		return append(changes, schemaChange{statementIndex: index, sql: n.formatSQL(statement.SQL), client: client})
+		return append(changes, schemaChange{statementIndex: index, sql: n.formatSQL(statement), client: client})
 	}
 	for part := range syntax.SQLite.SummarizeAll(statement.SQL) {
 		if part.ChangesSchema {
-			changes = append(changes, schemaChange{statementIndex: index, sql: n.formatSQL(part.Text), client: client})
+			changes = append(changes, schemaChange{statementIndex: index, sql: n.formatSQL(&query.Statement{SQL: part.Text}), client: client})
 		}
 	}
 	return changes
 }
 
-func (n *Node) formatSQL(sql string) string {
+func (n *Node) formatSQL(statement *query.Statement) string {
 	if n.LogsLiterals {
-		return string(syntax.AppendTruncated(nil, sql))
+		return string(syntax.AppendTruncated(nil, statement.SQL))
 	}
-	return string(syntax.AppendNormalized(nil, sql))
+	return string(activity.AppendNormalized(nil, statement))
 }
 
 // recordDenial audits statement, which has no schemaChange, if failure is the authorizer's refusal of the role.
 func (n *Node) recordDenial(client service.Client, statement *query.Statement, failure error) {
 	refusal, isRefusal := errors.AsType[*query.Error](failure)
 	if isRefusal && statement.DeniesSchemaChange && refusal.SQLiteCode == session.ErrSchemaChangeDenied.SQLiteCode {
-		n.recordSchemaChange(schemaChange{sql: n.formatSQL(statement.SQL), client: client}, audit.DescribeOutcome(failure))
+		n.recordSchemaChange(schemaChange{sql: n.formatSQL(statement), client: client}, audit.DescribeOutcome(failure))
 	}
 }
 

@@ -129,7 +129,7 @@ func (e *entry) endCall(err error) {
 			break // An atomic request ends at its first failure.
 		}
 		e.shard.mutex.Lock()
-		totals := e.shard.statistics.getTotals(e.statements[index].SQL)
+		totals := e.shard.statistics.getTotals(&e.statements[index])
 		addCall(totals, duration.Seconds()/float64(len(e.statements)), rowCount, hasFailed)
 		e.lastStatement = totals.SQL
 		e.shard.mutex.Unlock()
@@ -175,21 +175,21 @@ func (e *entry) describeQuery(startTime time.Duration) api.Query {
 		ClientAddress: e.client.Address, StartTime: time.Now().Add(-age).UTC(), Seconds: age.Seconds(), SQL: e.lastStatement,
 	}
 	if e.statements != nil {
-		described.SQL = joinStatements(e.statements, syntax.AppendNormalized)
+		described.SQL = joinStatements(e.statements, AppendNormalized)
 	}
 	return described
 }
 
-func joinStatements(statements []query.Statement, appendSQL func([]byte, string) []byte) string {
+func joinStatements(statements []query.Statement, appendSQL func([]byte, *query.Statement) []byte) string {
 	var text []byte
-	for index, statement := range statements {
+	for index := range statements {
 		if index > 0 {
 			text = append(text, "; "...)
 		}
 		if len(text) > syntax.MaxNormalizedBytes {
 			return string(text) + "..."
 		}
-		text = appendSQL(text, statement.SQL)
+		text = appendSQL(text, &statements[index])
 	}
 	return string(text)
 }

@@ -92,12 +92,12 @@ func TestConcurrentCallsAreEachCountedOnce(t *testing.T) {
 
 func TestFullTableKeepsTheStatementWithTheMostTime(t *testing.T) {
 	var table statisticsTable
-	addCall(table.getTotals("SELECT slow"), 60, 0, false)
+	addCall(table.getTotals(&query.Statement{SQL: "SELECT slow"}), 60, 0, false)
 	for number := range 10 * maxStatementCount {
-		addCall(table.getTotals(fmt.Sprint("SELECT column", number)), 0.001, 0, false)
+		addCall(table.getTotals(&query.Statement{SQL: fmt.Sprint("SELECT column", number)}), 0.001, 0, false)
 	}
-	if len(table.totals) > maxStatementCount || table.getTotals("SELECT slow").TotalSeconds != 60 {
-		t.Fatalf("%d statements with %+v, expected at most %d with 60 s", len(table.totals), table.getTotals("SELECT slow"), maxStatementCount)
+	if len(table.totals) > maxStatementCount || table.getTotals(&query.Statement{SQL: "SELECT slow"}).TotalSeconds != 60 {
+		t.Fatalf("%d statements with %+v, expected at most %d with 60 s", len(table.totals), table.getTotals(&query.Statement{SQL: "SELECT slow"}), maxStatementCount)
 	}
 }
 

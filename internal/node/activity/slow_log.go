@@ -10,7 +10,6 @@ import (
 
 	"quorate/api"
 	"quorate/internal/query"
-	"quorate/internal/sql/syntax"
 )
 
 const (
@@ -52,7 +51,7 @@ func (r *Registry) logSlowCall(e *entry, duration time.Duration, err error) {
 	}
 	loggedSQL := slow.SQL
 	if r.options.LogsLiterals {
-		loggedSQL = joinStatements(e.statements, syntax.AppendTruncated)
+		loggedSQL = joinStatements(e.statements, appendTruncated)
 	}
 	r.options.Logger.Warn("slow query", "id", slow.ID, "duration", duration, "protocol", slow.Protocol, "user", slow.User,
 		"client", slow.ClientAddress, "rows", slow.RowCount, "error_class", slow.ErrorClass, "sql", loggedSQL,

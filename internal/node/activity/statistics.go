@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"quorate/api"
+	"quorate/internal/query"
 	"quorate/internal/sql/syntax"
 )
 
@@ -26,13 +27,17 @@ type statisticsTable struct {
 	buffer []byte
 }
 
-func (t *statisticsTable) getTotals(sql string) *api.QueryStatistics {
+func (t *statisticsTable) getTotals(statement *query.Statement) *api.QueryStatistics {
+	sql := statement.SQL
 	hash := maphash.String(hashSeed, sql[:min(len(sql), syntax.MaxNormalizedInputBytes)])
+	if statement.IsPostgres() {
+		hash = ^hash
+	}
 	cached := &t.recent[hash%uint64(len(t.recent))]
 	if cached.hash == hash && cached.totals != nil {
 		return cached.totals
 	}
-	t.buffer = syntax.AppendNormalized(t.buffer[:0], sql)
+	t.buffer = AppendNormalized(t.buffer[:0], statement)
 	totals := t.totals[string(t.buffer)]
 	if totals == nil {
 		t.reserveSlot()

@@ -80,7 +80,7 @@ func (t *transaction) trackCallLocked(
 func (t *transaction) Run(ctx context.Context, statement *query.Statement, results query.ResultWriter) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.statement[0].SQL = statement.SQL
+	t.statement[0].SQL, t.statement[0].Settings = statement.SQL, statement.Settings
 	return t.trackCallLocked(ctx, api.WaitExecution, t.statement[:], results, func(ctx context.Context) error {
 		return t.inner.Run(ctx, statement, t.entry)
 	})

@@ -27,7 +27,7 @@ type resumingTransaction struct {
 
 	// mutex is held during each call and each resumption.
 	mutex sync.Mutex
-	// current is nil after the end, and while options.ResumedLog holds the transaction.
+	// current is nil after the end, while options.IsDeferred, and while options.ResumedLog holds the transaction.
 	current   service.ResumableTransaction
 	options   service.TransactionOptions
 	endReason error
@@ -60,7 +60,21 @@ func (t *resumingTransaction) Run(ctx context.Context, statement *query.Statemen
 	t.lockForCall(ctx)
 	defer t.unlockAfterCall()
 	t.results.startStatement(results)
-	err := t.retryCallLocked(ctx, func() (bool, error) {
+	isSent, err := false, error(nil)
+	if t.options.IsDeferred && t.endReason == nil {
+		isSent, err = t.beginAndRunLocked(ctx, statement)
+	}
+	if !isSent {
+		err = t.runLocked(ctx, statement)
+	}
+	if t.results.hasUnloggedRows() && t.endReason == nil {
+		return t.abortLocked(err)
+	}
+	return err
+}
+
+func (t *resumingTransaction) runLocked(ctx context.Context, statement *query.Statement) error {
+	return t.retryCallLocked(ctx, func() (bool, error) {
 		_, isLocal := t.current.(*localTransaction)
 		t.results.startAttempt(!isLocal)
 		if requestCompletion := service.GetCompletionRequest(ctx); requestCompletion != nil {
@@ -73,10 +87,6 @@ func (t *resumingTransaction) Run(ctx context.Context, statement *query.Statemen
 		err := t.results.finishAttempt(t.current.Run(ctx, statement, &t.results))
 		return isUnavailable(err), err
 	})
-	if t.results.hasUnloggedRows() && t.endReason == nil {
-		return t.abortLocked(err)
-	}
-	return err
 }
 
 func (t *resumingTransaction) Describe(ctx context.Context, statement *query.Statement) (description *query.Description, err error) {
@@ -152,6 +162,9 @@ func (t *resumingTransaction) suspendLocked() bool {
 func (t *resumingTransaction) resumeLocked(ctx context.Context) error {
 	if t.current != nil || t.endReason != nil {
 		return t.endReason
+	}
+	if t.options.IsDeferred {
+		return t.beginLocked(ctx)
 	}
 	if t.needsLeader && t.mayHaveLostRowidsLocked() {
 		return t.abortLocked(errResumedTooLate)

@@ -10,12 +10,19 @@ import (
 	"quorate/internal/service"
 	"quorate/internal/sql/database"
 	"quorate/internal/sql/transaction"
+	"quorate/internal/storage/changeset"
 )
 
 // Begin implements service.Database.
 func (r *Router) Begin(ctx context.Context, options service.TransactionOptions) (service.Transaction, error) {
 	if r.origin == nil {
 		options.IsResumable, options.ResumedLog = !r.IsStandalone, ""
+		if r.Machine.GetClusterVersion() < changeset.Format060 { // The stronger level is always a correct substitute.
+			options.Isolation = service.IsolationSerializable
+		}
+	}
+	if options.IsDeferred {
+		return newResumingTransaction(r, options, nil), nil
 	}
 	opened, term, err := r.openTransaction(ctx, options)
 	if err != nil {

@@ -34,7 +34,7 @@ func (t *resumingTransaction) Commit(ctx context.Context, idempotencyKey string)
 	t.lockForCall(ctx)
 	defer t.mutex.Unlock()
 	defer t.endLocked(errTransactionEnded)
-	if t.options.ResumedLog != "" && !t.needsLeader {
+	if t.options.ResumedLog != "" && !t.needsLeader || t.options.IsDeferred && t.endReason == nil {
 		return nil
 	}
 	var pendingError error // The error of an attempt under idempotencyKey that may still take effect.

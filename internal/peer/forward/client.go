@@ -88,11 +88,15 @@ func (c *Client) getConnection(index int) *connection {
 }
 
 func (c *Client) roundTrip(ctx context.Context, call *call, results query.ResultWriter) error {
+	return call.roundTrip(ctx, c.chooseConnection(call), results)
+}
+
+func (c *Client) chooseConnection(call *call) *connection {
 	index := 0
 	if len(call.buffer) <= ioBufferBytes {
 		index = 1 + rand.IntN(len(c.connections)-1)
 	}
-	return call.roundTrip(ctx, c.getConnection(index), results)
+	return c.getConnection(index)
 }
 
 // Query implements service.Database.
@@ -136,14 +140,7 @@ func (c *Client) Begin(ctx context.Context, options service.TransactionOptions) 
 func (c *Client) BeginResumable(ctx context.Context, options service.TransactionOptions) (service.ResumableTransaction, error) {
 	call := newCall(&c.callPool, frameBegin)
 	defer call.release()
-	call.buffer = codec.AppendBool(codec.AppendBool(call.buffer, options.ReadOnly), options.ReportsLastInsertID)
-	call.buffer = codec.AppendUint(codec.AppendInt(call.buffer, int64(options.BlockingTimeout)), options.SchemaVersion)
-	if options.IsResumable {
-		call.buffer = codec.AppendInt(codec.AppendString(call.buffer, options.ResumedLog), int64(options.Age))
-		if options.Isolation != service.IsolationSerializable {
-			call.buffer = codec.AppendUint(call.buffer, uint64(options.Isolation))
-		}
-	}
+	call.buffer = appendOptions(call.buffer, &options)
 	err := c.roundTrip(ctx, call, nil)
 	transaction := &remoteTransaction{client: c, connection: call.connection, transactionID: call.callID}
 	if call.isPending() {

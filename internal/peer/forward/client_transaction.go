@@ -39,7 +39,11 @@ func (t *remoteTransaction) roundTrip(ctx context.Context, call *call, results q
 	if t.hasEnded {
 		return query.NewError(query.ClassConflict, "transaction has already ended")
 	}
-	err := call.roundTrip(ctx, t.connection, results)
+	return t.finishCall(ctx, call, results, call.roundTrip(ctx, t.connection, results))
+}
+
+// finishCall is the part of roundTrip that follows call.roundTrip, which has returned err.
+func (t *remoteTransaction) finishCall(ctx context.Context, call *call, results query.ResultWriter, err error) error {
 	isConnectionLost := query.GetClass(err) == query.ClassUnavailable && !call.hasDeliveryFailed
 	if isConnectionLost || !call.isPending() {
 		return err
@@ -78,9 +82,15 @@ func (t *remoteTransaction) Run(ctx context.Context, statement *query.Statement,
 		return t.roundTrip(ctx, call, results)
 	}
 	t.statement = append(t.statement, call.buffer[start:]...)
-	if err = t.roundTrip(ctx, call, results); call.isAnswered {
-		t.log.addEntry(t.statement, call.buffer)
-		if call.hasDeliveryFailed && t.log.isResumable() && !hasObservation(call.buffer) {
+	err = t.roundTrip(ctx, call, results)
+	return t.logStatement(call, call.buffer, err)
+}
+
+// logStatement takes the return value and the error of the call that has run t.statement.
+func (t *remoteTransaction) logStatement(call *call, returnValue []byte, err error) error {
+	if call.isAnswered && t.log.isResumable() {
+		t.log.addEntry(t.statement, returnValue)
+		if call.hasDeliveryFailed && t.log.isResumable() && !hasObservation(returnValue) {
 			err = errStatementNotLogged // The leader stopped after the rows that results has received.
 		}
 	}

@@ -32,7 +32,7 @@ const (
 
 type frameKind uint8
 
-// The frame kinds and their payloads. A transaction ID is the call ID of its frameBegin.
+// The frame kinds and their payloads. A transaction ID is the call ID of the frame that began it.
 const (
 	frameQuery               frameKind = iota + 1 // Request.
 	frameExecute                                  // Request.
@@ -48,10 +48,13 @@ const (
 	frameRecords                                  // Result records.
 	frameResponse                                 // Error, return value, the last result records.
 	frameHeartbeat                                // Empty, unanswered. Both ends send it.
+	frameBeginAndRun                              // The payload of frameBegin with its length, statement. It needs cluster version 6.
 )
 
 // canCommit reports whether a request of this kind can change durable state.
 func (k frameKind) canCommit() bool { return k == frameExecute || k == frameCommit || k == frameCall }
+
+func (k frameKind) isCall() bool { return k >= frameQuery && k <= frameCommit || k == frameBeginAndRun }
 
 func (k frameKind) needsTransaction() bool {
 	return k == frameTransactionRun || k == frameTransactionDescribe || k == frameCommit

@@ -23,7 +23,7 @@ type resultStream struct {
 }
 
 func (r *resultStream) reset(ctx context.Context, header frameHeader) {
-	r.ctx, r.callID, r.keepsOutcome = ctx, header.callID, header.kind == frameTransactionRun
+	r.ctx, r.callID, r.keepsOutcome = ctx, header.callID, header.kind == frameTransactionRun || header.kind == frameBeginAndRun
 	r.unconsumedBytes.Store(0)
 }
 

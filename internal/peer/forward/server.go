@@ -92,7 +92,7 @@ func (s *server) dispatchFrames(reader *bufio.Reader) (err error) {
 		case errors.Is(err, memory.ErrExhausted):
 			err = s.refuseCall(header, query.NewError(query.ClassOverloaded, "on the leader, %v", err))
 		case err != nil, header.kind == frameHeartbeat:
-		case header.kind >= frameQuery && header.kind <= frameCommit:
+		case header.kind.isCall():
 			buffer, err = s.startCall(header, buffer, hasLogin)
 		default:
 			err = s.handleControlFrame(header, buffer)

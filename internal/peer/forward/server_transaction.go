@@ -35,7 +35,7 @@ type servedTransaction struct {
 
 // acquireTransactionLocked returns the transaction that a call begins or names, or nil if it has none.
 func (s *server) acquireTransactionLocked(header frameHeader, payload *codec.Reader) (*servedTransaction, *query.Error) {
-	if header.kind == frameBegin {
+	if header.kind == frameBegin || header.kind == frameBeginAndRun {
 		if s.transactions[header.callID] != nil {
 			return nil, query.NewError(query.ClassInvalid, "transaction %d is already open", header.callID)
 		}

@@ -84,3 +84,46 @@ func TestCanceledBeginAndCommitLeaveNoTransactionOpen(t *testing.T) {
 		expectCount(t, "rollbackCount", &f.database.rollbackCount, 2)
 	})
 }
+
+func beginAndRun(f *fixture, sql string, results query.ResultWriter) (service.ResumableTransaction, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	options := service.TransactionOptions{IsResumable: true, Isolation: service.IsolationReadCommitted, SchemaVersion: 7}
+	return f.BeginAndRun(ctx, options, &query.Statement{SQL: sql}, results)
+}
+
+func TestBeginTravelsWithTheFirstStatement(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		f := newFixture(t)
+		var collector query.Collector
+		transaction, err := beginAndRun(f, sqlStream, &collector)
+		if err != nil || len(collector.Results[0].Rows) != streamRowCount {
+			t.Fatalf("error %v, or not %d rows", err, streamRowCount)
+		}
+		if actual := f.database.options; actual.Isolation != service.IsolationReadCommitted || actual.SchemaVersion != 7 {
+			t.Errorf("options %+v changed in transit", actual)
+		}
+		if err := errors.Join(runWithTimeout(transaction, "SELECT 1"), transaction.Commit(t.Context(), "")); err != nil {
+			t.Fatal(err)
+		}
+		expectCount(t, "commitCount", &f.database.commitCount, 1)
+	})
+}
+
+func TestFailedFirstStatementLeavesItsTransactionToTheCaller(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		f := newFixture(t)
+		for sql, expected := range map[string]query.Class{sqlFail: errFake.Class, sqlBlock: query.ClassCanceled} {
+			transaction, err := beginAndRun(f, sql, &query.Recorder{})
+			expectClass(t, sql, err, expected)
+			transaction.Rollback()
+		}
+		transaction, err := beginAndRun(f, sqlHang, &query.Recorder{})
+		if expectClass(t, sqlHang, err, query.ClassCanceled); transaction != nil {
+			t.Error("an unanswered call returned a transaction")
+		}
+		f.database.released <- struct{}{}
+		synctest.Wait()
+		expectCount(t, "rollbackCount", &f.database.rollbackCount, 3)
+	})
+}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"time"
 
 	"quorate/internal/platform/codec"
 	"quorate/internal/platform/scheduler"
@@ -29,8 +28,9 @@ type worker struct {
 	transaction *servedTransaction
 	results     resultStream
 
-	client      service.Client // ctx carries it.
-	request     query.Request  // Aliases buffer.
+	client      service.Client  // ctx carries it.
+	request     query.Request   // Aliases buffer.
+	statement   query.Statement // Aliases buffer.
 	returnValue []byte
 }
 
@@ -64,7 +64,7 @@ func (w *worker) serveCalls() {
 
 func (w *worker) recycleBuffers() {
 	if w.buffer = recycleBuffer(w.buffer, ioBufferBytes); w.buffer == nil {
-		w.request, w.arguments = query.Request{}, nil
+		w.request, w.statement, w.arguments = query.Request{}, query.Statement{}, nil
 	}
 	w.returnValue = recycleBuffer(w.returnValue, ioBufferBytes)
 	w.results.recorder.Buffer = recycleBuffer(w.results.recorder.Buffer, ioBufferBytes)
@@ -103,7 +103,9 @@ func (w *worker) runCall() error {
 	case frameDescribe:
 		return w.describeStatement(w.server.database)
 	case frameBegin:
-		return w.beginTransaction()
+		return w.beginTransaction(w.arguments)
+	case frameBeginAndRun:
+		return w.beginAndRun()
 	case frameTransactionRun:
 		return w.runStatement()
 	case frameTransactionDescribe:
@@ -129,40 +131,14 @@ func (w *worker) runRequest() error {
 	return err
 }
 
-func (w *worker) beginTransaction() error {
-	reader := codec.NewReader(w.arguments)
-	options := service.TransactionOptions{
-		ReadOnly: reader.ReadBool(), ReportsLastInsertID: reader.ReadBool(),
-		BlockingTimeout: time.Duration(reader.ReadInt()), SchemaVersion: reader.ReadUint(),
-	}
-	if options.IsResumable = reader.Len() > 0; options.IsResumable {
-		options.ResumedLog, options.Age = reader.ReadString(), time.Duration(reader.ReadInt())
-	}
-	if reader.Len() > 0 {
-		options.Isolation = service.Isolation(reader.ReadUint())
-	}
-	if err := reader.Finish(); err != nil {
-		return newDecodingError(err)
-	}
-	transaction, err := w.server.database.Begin(w.ctx, options)
-	if err != nil {
-		return err
-	}
-	w.transaction.open = transaction
-	if logged, isLogged := transaction.(service.LoggedTransaction); isLogged && options.IsResumable {
-		w.transaction.logged, w.returnValue = logged, appendLog(w.returnValue, logged)
-	}
-	return nil
-}
-
 func (w *worker) runStatement() error {
 	reader := codec.NewReader(w.arguments)
-	var statement query.Statement
-	query.ReadStatement(&reader, &statement)
+	statement := &w.statement
+	query.ReadStatement(&reader, statement)
 	if err := reader.Finish(); err != nil {
 		return newDecodingError(err)
 	}
-	err := w.transaction.open.Run(w.ctx, &statement, &w.results)
+	err := w.transaction.open.Run(w.ctx, statement, &w.results)
 	if logged := w.transaction.logged; logged != nil {
 		w.returnValue = appendLogEntry(w.returnValue, logged)
 	}

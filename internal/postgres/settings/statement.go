@@ -49,7 +49,7 @@ var dateOrders = map[string]types.DateOrder{"ISO, DMY": types.OrderDMY, "ISO, YM
 // parseFormats takes normalized values.
 func parseFormats(findChanged func(name string) (string, bool)) (formats types.Settings) {
 	if name, found := findChanged(timeZone); found && name != query.DefaultTimeZone {
-		formats.TimeZone, _ = loadZone(name)
+		formats.TimeZone, _ = types.LoadZone(name)
 	}
 	if style, found := findChanged("datestyle"); found {
 		formats.DateOrder = dateOrders[style]
@@ -78,10 +78,11 @@ func normalizeTimeZone(value string) (string, error) {
 	if strings.EqualFold(value, query.DefaultTimeZone) {
 		return query.DefaultTimeZone, nil
 	}
-	if _, err := loadZone(value); err != nil {
+	zone, err := types.LoadZone(value)
+	if err != nil {
 		return "", errors.New("the time zone is not recognized")
 	}
-	return value, nil
+	return zone.Name(), nil
 }
 
 // formatFixedZone returns the name of an offset in the notation of POSIX, whose sign is the opposite of ISO's.
@@ -94,13 +95,4 @@ func formatFixedZone(isWest bool, minutes int) string {
 		return "<-" + offset + ">+" + offset
 	}
 	return "<+" + offset + ">-" + offset
-}
-
-// loadZone accepts only the names of UTC, because package types has no other zone yet.
-func loadZone(name string) (*types.Zone, error) {
-	if name == formatFixedZone(false, 0) {
-		return nil, nil
-	}
-	_, err := requireUTC(name)
-	return nil, err
 }

@@ -42,7 +42,7 @@ func (c *connection) declareCursor(declare *execution) error {
 	}
 	defer c.startStatementTimer()()
 	if run.IsWrite || run.LocksRows || !c.session.CanReadLocally() {
-		if err := c.acquireTransaction(); err != nil {
+		if err := c.acquireTransaction(true); err != nil {
 			return err
 		}
 	}

@@ -39,8 +39,8 @@ func (c *connection) runExecutionsInteractively() (failedIndex int, _ error) {
 	return 0, nil
 }
 
-// acquireTransaction opens the session unless it is open.
-func (c *connection) acquireTransaction() error {
+// acquireTransaction opens the session unless it is open. See service.TransactionOptions for isDeferred.
+func (c *connection) acquireTransaction(isDeferred bool) error {
 	if err := c.authorizeUser(c.session.Traits.HasWrite); err != nil {
 		return err
 	}
@@ -49,6 +49,7 @@ func (c *connection) acquireTransaction() error {
 	}
 	options := service.TransactionOptions{
 		ReadOnly: !c.queue.hasWrite && c.authorizeStatement(true) != nil, BlockingTimeout: c.settings.Current.BlockingTimeout,
+		IsDeferred: isDeferred,
 	}
 	if c.settings.IsPostgres() {
 		return c.session.Open(c.ctx, options)
@@ -106,7 +107,7 @@ func (c *connection) executeSavepointCommand(run *execution) error {
 	}
 	defer c.startStatementTimer()()
 	if !c.session.IsSavepointLocal(index) {
-		if err := c.acquireTransaction(); err != nil {
+		if err := c.acquireTransaction(false); err != nil {
 			return err
 		}
 	}

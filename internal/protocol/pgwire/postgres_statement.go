@@ -66,7 +66,7 @@ func (c *connection) runPostgresStatement(run *execution) error {
 		}
 		c.session.AddStatement(true, false)
 	}
-	if err := c.acquireTransaction(); err != nil {
+	if err := c.acquireTransaction(true); err != nil {
 		return err
 	}
 	return c.sendStatement(run, &sql)

@@ -123,7 +123,7 @@ func (c *connection) evaluateArguments(arguments []string, parameterTypes []uint
 func (c *connection) runForAdapter(run *execution, rows clientsession.RowWriter) (query.Outcome, error) {
 	defer c.startStatementTimer()()
 	if run.IsWrite || run.LocksRows || !c.session.CanReadLocally() {
-		if err := c.acquireTransaction(); err != nil {
+		if err := c.acquireTransaction(true); err != nil {
 			return query.Outcome{}, err
 		}
 	}

@@ -1,10 +1,13 @@
 package pgwire
 
 import (
+	"errors"
+
 	"quorate/internal/protocol/pgwire/command"
 	"quorate/internal/protocol/pgwire/plan"
 	"quorate/internal/query"
 	"quorate/internal/service"
+	"quorate/internal/sql/sqlstate"
 )
 
 // openTranslatedTransaction opens the session under the latest schema that the server knows.
@@ -24,10 +27,33 @@ func (c *connection) openTranslatedTransaction(options service.TransactionOption
 }
 
 // runTranslatedStatement is the part of runInteractively for query.DefaultDatabase.
-func (c *connection) runTranslatedStatement(run *execution) (err error) {
-	if err := c.acquireTransaction(); err != nil {
+func (c *connection) runTranslatedStatement(run *execution) error {
+	// A deferred BEGIN checks the schema only when the statement is sent, so a plan must already exist.
+	if !c.session.IsOpen() && !c.session.HasSavepoints() && run.portal == nil && !run.ChangesSchema && c.hasCachedPlan(run.statement) {
+		counters := c.session.Counters
+		if err := c.acquireTransaction(true); err != nil {
+			return err
+		}
+		c.encoder.hasColumns = false
+		err := c.sendTranslatedStatement(run)
+		if _, isLocal := errors.AsType[*sqlstate.Error](err); c.encoder.hasColumns || !isLocal && !query.IsSchemaChanged(err) {
+			return err
+		}
+		c.session.Release() // Nothing has run. The error may come from an outdated schema.
+		c.session.Counters = counters
+	}
+	if err := c.acquireTransaction(false); err != nil {
 		return err
 	}
+	return c.sendTranslatedStatement(run)
+}
+
+func (c *connection) hasCachedPlan(s *statement) bool {
+	planner := c.newPlanner()
+	return planner.HasPlan(s.translation, s.plan)
+}
+
+func (c *connection) sendTranslatedStatement(run *execution) (err error) {
 	if run.currentPlan, err = c.getCurrentPlan(run.statement); err != nil {
 		return err
 	}

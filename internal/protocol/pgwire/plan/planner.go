@@ -100,6 +100,11 @@ func (p *Planner) GetPlan(template *Template, previous *Plan) (*Plan, error) {
 	return result, nil
 }
 
+// HasPlan reports whether template has a plan under the latest schema that p.Cache knows.
+func (p *Planner) HasPlan(template *Template, previous *Plan) bool {
+	return p.isValid(previous) || p.isValid(template.lastPlan.Load())
+}
+
 func (p *Planner) hasPendingChanges() bool {
 	return p.pending != nil || p.extendedTables != nil || p.hasUnknownChange
 }
