@@ -37,6 +37,9 @@ type Options struct {
 	// ClusterName, if set, is the --cluster-name that a node must have. Otherwise the client keeps to
 	// the cluster that answers its first request.
 	ClusterName string
+	// Database, if set, is a PostgreSQL database. Statements are then in PostgreSQL's dialect, with the parameters
+	// $1, $2, and numerics and times arrive as strings. Begin is not available: use a PostgreSQL driver for that.
+	Database string
 	// User defaults to api.DefaultUser. Credentials are sent only if Password is set.
 	User     string
 	Password string

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"net/http"
@@ -44,6 +45,8 @@ var pathsByMode = map[Mode]string{ModeAuto: "/db/request", ModeRead: "/db/query"
 type Request struct {
 	Statements []Statement
 	Mode       Mode
+	// Database, if set, replaces Options.Database.
+	Database string
 	// ContinueOnError makes each statement succeed or fail alone. Run then reports a failed
 	// statement only in its Result.Error. It has no effect if a statement leaves a savepoint open, which
 	// makes the request one transaction.
@@ -122,7 +125,10 @@ func (c *Client) runStatement(ctx context.Context, mode Mode, statement Statemen
 // Run sends request. If a statement fails and rolls the request back, Run returns that statement's
 // error together with the results, of which the failed statement's is the last.
 func (c *Client) Run(ctx context.Context, request Request) (Response, error) {
-	request.ContinueOnError = request.ContinueOnError && !slices.ContainsFunc(request.Statements, Statement.opensTransaction)
+	request.Database = cmp.Or(request.Database, c.options.Database)
+	if request.ContinueOnError && !isPostgres(request.Database) && slices.ContainsFunc(request.Statements, Statement.opensTransaction) {
+		request.ContinueOnError = false
+	}
 	call, err := c.buildDataCall(&request)
 	if err != nil {
 		return Response{}, err
@@ -149,11 +155,14 @@ func (c *Client) buildDataCall(request *Request) (*call, error) {
 	if !found {
 		return nil, newError(ClassInvalid, "Request.Mode %d is invalid", request.Mode)
 	}
-	isRead := request.Mode == ModeRead || request.Mode == ModeAuto && !slices.ContainsFunc(request.Statements, Statement.mayWrite)
+	isRead := request.Mode == ModeRead || request.Mode == ModeAuto && !isPostgres(request.Database) && !slices.ContainsFunc(request.Statements, Statement.mayWrite)
 	if isRead {
 		path = pathsByMode[ModeRead]
 	}
 	path += "?exact&raft_index&errors=v2"
+	if isPostgres(request.Database) {
+		path += "&database=" + url.QueryEscape(request.Database)
+	}
 	if request.Batched {
 		path += "&batched"
 	} else if !request.ContinueOnError {
@@ -185,6 +194,8 @@ func (c *Client) buildDataCall(request *Request) (*call, error) {
 }
 
 func (s Statement) mayWrite() bool { return script.MayWrite(s.SQL) }
+
+func isPostgres(database string) bool { return database != "" && database != "quorate" }
 
 func (s Statement) opensTransaction() bool { return script.OpensTransaction(s.SQL) }
 

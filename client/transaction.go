@@ -32,6 +32,9 @@ type Transaction struct {
 
 // Begin opens a transaction, which outlives ctx. The caller must call Commit or Rollback.
 func (c *Client) Begin(ctx context.Context, options TransactionOptions) (*Transaction, error) {
+	if isPostgres(c.options.Database) {
+		return nil, newError(ClassInvalid, "Begin needs the database quorate, but Options.Database is %q: use a PostgreSQL driver", c.options.Database)
+	}
 	t := &Transaction{client: c, isReadOnly: options.ReadOnly}
 	sql := "BEGIN"
 	if options.ReadOnly {

@@ -10,6 +10,7 @@ import (
 
 	"quorate/client"
 	"quorate/internal/cli/shell"
+	"quorate/internal/query"
 )
 
 func init() { registerCommand(newSQLCommand) }
@@ -29,6 +30,7 @@ func newSQLCommand() *cobra.Command {
 	if homeDirectory, err := os.UserHomeDir(); err == nil {
 		flags.historyPath = filepath.Join(homeDirectory, ".quorate_history")
 	}
+	command.Flags().StringVar(&flags.options.Database, "database", query.DefaultDatabase, "`NAME` of the database; any but the default has PostgreSQL's dialect")
 	command.Flags().StringVar(&flags.options.Format, "format", "table", "output `FORMAT`: "+shell.FormatNames)
 	command.Flags().BoolVar(&flags.options.ShowsTiming, "timer", false, "print the time of each statement on standard error")
 	command.Flags().BoolVar(&flags.options.Batched, "batched", false, "run each UPDATE, DELETE, .import and .copy in many small transactions, which is not atomic")

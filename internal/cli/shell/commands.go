@@ -34,6 +34,9 @@ const (
 )
 
 func (s *Shell) runCommand(ctx context.Context, line string) error {
+	if err := s.checkCommand(strings.Fields(line)[0]); err != nil {
+		return err
+	}
 	if strings.Fields(line)[0] == ".copy" { // Its condition is SQL, which has other rules for quotes.
 		line, err := s.checkCopyCondition(ctx, line)
 		if err != nil {
@@ -50,6 +53,9 @@ func (s *Shell) runCommand(ctx context.Context, line string) error {
 	name, argument := words[0], strings.Join(words[1:], " ")
 	switch name {
 	case ".tables":
+		if s.isPostgres() {
+			return s.printSchemaRows(ctx, postgresTablesQuery, argument)
+		}
 		return s.printSchemaRows(ctx, tablesQuery, argument)
 	case ".schema":
 		return s.printSchemaRows(ctx, schemaQuery, argument)

@@ -35,6 +35,7 @@ type inputBuffer struct {
 	pending           strings.Builder
 	nextScanBytes     int
 	consumedLineCount int
+	isPostgres        bool
 }
 
 // decodeText accepts UTF-8, and UTF-16 with a byte order mark.
@@ -50,8 +51,8 @@ func (b *inputBuffer) addText(text string, isLast bool) []inputItem {
 	}
 	var items []inputItem
 	remaining := b.pending.String()
-	for start := syntax.FindStatementStart(remaining); start >= 0; start = syntax.FindStatementStart(remaining) {
-		item, rest, isTerminated := cutItem(remaining[start:])
+	for start := b.findStatementStart(remaining); start >= 0; start = b.findStatementStart(remaining) {
+		item, rest, isTerminated := b.cutItem(remaining[start:])
 		if !isTerminated && !isLast {
 			break
 		}
@@ -73,6 +74,7 @@ func (b *inputBuffer) addText(text string, isLast bool) []inputItem {
 func (b *inputBuffer) newItem(text, consumed string, start int) inputItem {
 	item := inputItem{text: text, lineNumber: b.consumedLineCount + strings.Count(consumed[:start], "\n") + 1}
 	switch {
+	case b.isPostgres && !strings.HasPrefix(text, "."): // The server refuses an unterminated comment.
 	case !item.isCommand():
 		item.err = syntax.CheckComments(consumed)
 	case strings.Contains(text, "\r"):
@@ -86,7 +88,7 @@ func (b *inputBuffer) newItem(text, consumed string, start int) inputItem {
 // findPendingDefect returns an item for a defective comment that follows the last complete item.
 func (b *inputBuffer) findPendingDefect(isLast bool) []inputItem {
 	pending := b.pending.String()
-	if b.nextScanBytes > 0 && !isLast || syntax.FindStatementStart(pending) >= 0 {
+	if b.nextScanBytes > 0 && !isLast || b.findStatementStart(pending) >= 0 {
 		return nil
 	}
 	if item := b.newItem("", pending, 0); errors.Is(item.err, syntax.ErrCarriageReturn) || isLast && item.err != nil {
@@ -95,17 +97,25 @@ func (b *inputBuffer) findPendingDefect(isLast bool) []inputItem {
 	return nil
 }
 
-func cutItem(text string) (item, rest string, isTerminated bool) {
+func (b *inputBuffer) cutItem(text string) (item, rest string, isTerminated bool) {
 	if (inputItem{text: text}).isCommand() {
 		item, rest, isTerminated = strings.Cut(text, "\n")
 		return strings.TrimRight(item, "; \t\r"), rest, isTerminated
+	}
+	if b.isPostgres {
+		return cutPostgresStatement(text)
 	}
 	item, rest = syntax.CutStatement(text)
 	return item, rest, syntax.IsComplete(text[:len(text)-len(rest)])
 }
 
 // isIncomplete reports whether the pending text ends within a statement or a block comment.
-func (b *inputBuffer) isIncomplete() bool { return !syntax.IsComplete(";" + b.pending.String()) }
+func (b *inputBuffer) isIncomplete() bool {
+	if b.isPostgres {
+		return b.findStatementStart(b.pending.String()) >= 0
+	}
+	return !syntax.IsComplete(";" + b.pending.String())
+}
 
 func (b *inputBuffer) checkSize(maxBytes int) error {
 	if b.pending.Len() > maxBytes {

@@ -2,6 +2,7 @@ package shell
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/peterh/liner"
 
+	"quorate/internal/query"
 	"quorate/internal/sql/syntax"
 )
 
@@ -64,7 +66,7 @@ func (s *Shell) runEntries(ctx context.Context, editor *liner.State, unreadInput
 			editor.AppendHistory(line)
 		}
 		entryContext, stop := signal.NotifyContext(ctx, os.Interrupt)
-		err = s.runItems(entryContext, new(inputBuffer).addText(entry, true))
+		err = s.runItems(entryContext, (&inputBuffer{isPostgres: s.isPostgres()}).addText(entry, true))
 		if entryContext.Err() != nil { // Input from before Ctrl-C may depend on the canceled statement.
 			discardInput(unreadInput)
 		}
@@ -81,10 +83,11 @@ func (s *Shell) runEntries(ctx context.Context, editor *liner.State, unreadInput
 // readEntry reads lines until no statement is unfinished.
 func (s *Shell) readEntry(editor *liner.State) (string, error) {
 	var entry strings.Builder
-	var input inputBuffer
-	prompt := "quorate> "
+	input := inputBuffer{isPostgres: s.isPostgres()}
+	name := cmp.Or(s.options.Database, query.DefaultDatabase)
+	prompt := name + "> "
 	if s.transaction != nil {
-		prompt = "quorate*> "
+		prompt = name + "*> "
 	}
 	for ; entry.Len() == 0 || input.isIncomplete(); prompt = "    ...> " {
 		s.unfinishedText = input.pending.String()

@@ -94,7 +94,7 @@ func startsRebuild(statements []inputItem) bool {
 // runOutsideTransaction sends statement, or holds it in s.group until its transaction is complete.
 func (s *Shell) runOutsideTransaction(ctx context.Context, statement inputItem) error {
 	group := &s.group
-	if s.isInteractive {
+	if s.isInteractive || s.isPostgres() {
 		return s.sendStatements(ctx, statement)
 	}
 	isPragma := group.recordPragma(statement)

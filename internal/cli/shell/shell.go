@@ -23,6 +23,8 @@ type Database interface {
 
 // Options configure a Shell.
 type Options struct {
+	// Database is empty for query.DefaultDatabase.
+	Database string
 	// Format is one of FormatNames.
 	Format      string
 	ShowsTiming bool
@@ -74,7 +76,7 @@ func (s *Shell) endSession(err error) error {
 }
 
 func (s *Shell) runSource(ctx context.Context, source io.Reader) error {
-	var input inputBuffer
+	input := inputBuffer{isPostgres: s.isPostgres()}
 	text, chunk := decodeText(source), make([]byte, 64<<10)
 	for {
 		byteCount, readErr := text.Read(chunk)
@@ -137,10 +139,10 @@ func (s *Shell) locateError(item inputItem, err error) error {
 func (s *Shell) sendStatements(ctx context.Context, statements ...inputItem) error {
 	output := bufio.NewWriter(s.options.Output)
 	printer := resultPrinter{output: output, format: s.options.Format, statements: statements}
-	request := client.Request{Mode: client.ModeRead, HandleRow: printer.printRow, HandleTypes: printer.setTypes}
+	request := client.Request{Mode: client.ModeRead, Database: s.options.Database, HandleRow: printer.printRow, HandleTypes: printer.setTypes}
 	for _, statement := range statements {
 		request.Statements = append(request.Statements, client.Statement{SQL: statement.text})
-		if !syntax.IsReadOnly(statement.text) {
+		if s.isPostgres() || !syntax.IsReadOnly(statement.text) {
 			request.Mode = client.ModeAuto
 		}
 	}
@@ -186,6 +188,7 @@ func (s *Shell) queryTexts(ctx context.Context, sql string, parameters ...any) (
 	_, err = s.database.Run(ctx, client.Request{
 		Statements: []client.Statement{client.NewStatement(sql, parameters...)},
 		Mode:       client.ModeRead,
+		Database:   s.options.Database,
 		HandleRow: func(_ int, _ []string, row []any) error {
 			rows = append(rows, formatValues(row, "", nil))
 			return nil

@@ -83,11 +83,14 @@ func (e *exchange) decodeStatements(allowsSQLText bool) (err error) {
 	if err := e.reserveBytes(bodyCopyCount*len(e.body) + estimateDecodedBytes(e.body)); err != nil {
 		return err
 	}
+	e.decoder.isPostgres = e.parameters.isPostgres()
 	e.request.Statements, err = e.decoder.decodeBody(e.body, allowsSQLText)
-	if err == nil && e.parameters.split {
+	if err == nil && e.parameters.split && !e.parameters.isPostgres() {
 		err = e.splitScript()
 	}
-	if err == nil {
+	if err == nil && e.parameters.isPostgres() {
+		err = e.preparePostgresRequest()
+	} else if err == nil {
 		err = e.analyzeWithinTimeout()
 	}
 	if err != nil || e.request.Atomic || len(e.request.Statements) < 2 {

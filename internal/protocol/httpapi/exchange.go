@@ -23,6 +23,7 @@ type exchange struct {
 	request       query.Request
 	isWrite       bool
 	hranaCall     hrana.Call
+	postgres      postgresRequest
 
 	encoder  resultEncoder
 	indenter indenter
@@ -60,13 +61,16 @@ func (e *exchange) respond(request *fasthttp.RequestCtx) {
 func (e *exchange) callNode() (logIndex uint64, err error) {
 	ctx, cancel := e.parameters.applyTimeout(e.roundTrip.context)
 	defer cancel()
-	if e.isWrite && e.parameters.split && len(e.request.Statements) > 1 {
-		return e.server.node.Execute(ctx, &e.request, &splitResults{ResultWriter: &e.encoder, remaining: e.request.Statements})
+	var results query.ResultWriter = &e.encoder
+	if e.parameters.isPostgres() {
+		e.postgres.ResultWriter, results = results, &e.postgres
+	} else if e.isWrite && e.parameters.split && len(e.request.Statements) > 1 {
+		results = &splitResults{ResultWriter: results, remaining: e.request.Statements}
 	}
 	if e.isWrite {
-		return e.server.node.Execute(ctx, &e.request, &e.encoder)
+		return e.server.node.Execute(ctx, &e.request, results)
 	}
-	return 0, e.server.node.Query(ctx, &e.request, &e.encoder)
+	return 0, e.server.node.Query(ctx, &e.request, results)
 }
 
 // formatOutput returns the encoder's buffer, indented if the client asked for that.
@@ -90,5 +94,6 @@ func (e *exchange) finish() {
 		*e = exchange{roundTrip: e.roundTrip, encoder: resultEncoder{sendChunk: e.encoder.sendChunk}}
 	}
 	e.decoder.reset()
+	e.postgres = postgresRequest{}
 	e.server, e.body, e.reservedBytes, e.request, e.indenter = nil, e.body[:0], 0, query.Request{}, indenter{}
 }

@@ -12,6 +12,7 @@ import (
 	"quorate/internal/platform/codec"
 	"quorate/internal/protocol/hrana"
 	"quorate/internal/protocol/jsontext"
+	"quorate/internal/query"
 	"quorate/internal/service"
 )
 
@@ -68,6 +69,9 @@ func (s *Server) newHranaHandler(isCursor bool) handler {
 // readStreamOptions is readOptions for a request whose key can travel between nodes as a JSON string.
 func (e *exchange) readStreamOptions(request *fasthttp.RequestCtx) error {
 	err := e.readOptions(request)
+	if err == nil && e.parameters.isPostgres() {
+		return query.NewError(query.ClassInvalid, "libSQL's protocol serves only the database %s, not %.64q", query.DefaultDatabase, e.parameters.database)
+	}
 	if err == nil && !utf8.ValidString(e.request.IdempotencyKey) {
 		return errInvalidUTF8
 	}

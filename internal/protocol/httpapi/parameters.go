@@ -24,6 +24,8 @@ type urlParameters struct {
 	timeout, statementTimeout, lease               time.Duration
 	// blockingTimeout is query.Request.BlockingTimeout.
 	blockingTimeout time.Duration
+	// database is empty for query.DefaultDatabase. Only a PostgreSQL database has the two settings.
+	database, searchPath, timeZone string
 	// unknownKey is a parameter that may be a misspelling of transaction, or "".
 	unknownKey string
 }
@@ -51,6 +53,15 @@ func (p *urlParameters) setParameter(key, value string) (expected string) {
 		expected = parseDuration(value, &p.blockingTimeout)
 		p.blockingTimeout = cmp.Or(p.blockingTimeout, query.NoTimeout)
 		return expected
+	case "database":
+		p.database = strings.Clone(value)
+		return ""
+	case "search_path":
+		p.searchPath = strings.Clone(value)
+		return ""
+	case "timezone":
+		p.timeZone = strings.Clone(value)
+		return ""
 	case "q", "level", "freshness", "freshness_strict", "linearizable_timeout", "wait", "retries", "norwrandom", "norwtime", "noparse":
 		return "" // q is read with the body. rqlite clients send the others, which do not apply.
 	case "errors":

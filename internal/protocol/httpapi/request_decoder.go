@@ -37,7 +37,9 @@ type requestDecoder struct {
 	json jx.Decoder
 	// decoded overwrites the start of the body with its strings and blobs. None is longer than its JSON text, so
 	// decoded never reaches what json has yet to read.
-	decoded    []byte
+	decoded []byte
+	// isPostgres says that SQLite's rules for comments do not apply.
+	isPostgres bool
 	statements []query.Statement
 	// values and names hold the parameters of all statements.
 	values      []query.Value
@@ -60,7 +62,7 @@ func (d *requestDecoder) decodeBody(body []byte, allowsSQLText bool) ([]query.St
 			return nil, err
 		}
 	case allowsSQLText:
-		if err := syntax.CheckComments(codec.AliasString(body)); err != nil {
+		if err := syntax.CheckComments(codec.AliasString(body)); err != nil && !d.isPostgres {
 			return nil, query.NewError(query.ClassInvalid, "%v", err)
 		}
 		d.statements = append(d.statements, query.Statement{SQL: codec.AliasString(trimmed)})

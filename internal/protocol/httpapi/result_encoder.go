@@ -76,7 +76,7 @@ func (e *resultEncoder) WriteRow(row []query.Value) error {
 	opening, closing := e.getBrackets()
 	buffer := append(jsontext.AppendSeparator(e.buffer, e.rowCount), opening)
 	for index, value := range row {
-		buffer = appendValue(e.appendElementPrefix(buffer, index), value, e.columns[index].DeclaredType, e.parameters)
+		buffer = appendValue(e.appendElementPrefix(buffer, index), value, getConversionType(&e.columns[index]), e.parameters)
 	}
 	e.buffer = append(buffer, closing)
 	e.rowCount++

@@ -12,6 +12,14 @@ import (
 	"quorate/internal/query"
 )
 
+// getConversionType returns the declaredType of appendValue. A PostgreSQL database has already formatted its times.
+func getConversionType(column *query.Column) string {
+	if column.TypeOID != 0 && column.DeclaredType != "boolean" {
+		return ""
+	}
+	return column.DeclaredType
+}
+
 // appendValue appends value as JSON. No conversion loses information.
 func appendValue(buffer []byte, value query.Value, declaredType string, parameters *urlParameters) []byte {
 	if parameters.exact {

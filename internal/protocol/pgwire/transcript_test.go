@@ -21,11 +21,13 @@ import (
 //	Query SQL | Parse NAME SQL | Bind PORTAL NAME VALUE... | Execute PORTAL [ROW_LIMIT]
 //	Describe S|P NAME | Close S|P NAME | Flush | Sync      a message; "-" is the empty name
 //	Run SQL [<- VALUE...]                                  Parse, Bind and Execute, all unnamed
-//	=> RESPONSE | RESPONSE ...                             sends the messages and reads responses
+//	CopyData TEXT | CopyDone | CopyFail                    TEXT has the escapes of Go
+//	=> RESPONSE | RESPONSE ...                             sends the messages and reads responses. A leading *
+//	                                                       allows Bound: PostgreSQL fails in Bind, Quorate in Execute
 //	untranslated SQL                                       a write with SQLite's typing, as over HTTP
 //	calls METHOD...                                        the node's calls for the last exchange
 func TestTranscripts(t *testing.T) {
-	paths, err := filepath.Glob("testdata/*/*.txt")
+	paths, err := filepath.Glob("testdata/[cq]*/*.txt" /* common and quorate */)
 	require.NoError(t, err)
 	for _, path := range paths {
 		t.Run(path, func(t *testing.T) {
@@ -77,7 +79,11 @@ func checkTranscript(t *testing.T, path, url string, node *testNode) {
 	for index, line := range strings.Split(string(content), "\n") {
 		switch verb, expected, _ := strings.Cut(line, " "); verb {
 		case "=>":
-			if actual := exchangeMessages(t, frontend, expected); actual != expected {
+			actual := exchangeMessages(t, frontend, expected)
+			if rest, isBoundOptional := strings.CutPrefix(expected, "* | "); isBoundOptional {
+				actual, expected = strings.TrimPrefix(actual, "Bound | "), rest
+			}
+			if actual != expected {
 				t.Errorf("%s:%d:\n  actual   %s\n  expected %s", path, index+1, actual, expected)
 			}
 			if node != nil {
@@ -163,6 +169,16 @@ func parseMessage(verb, rest string) pgproto3.FrontendMessage {
 		return &pgproto3.Describe{ObjectType: rest[0], Name: getName(1)}
 	case "Close":
 		return &pgproto3.Close{ObjectType: rest[0], Name: getName(1)}
+	case "CopyData":
+		data, err := strconv.Unquote(`"` + rest + `"`)
+		if err != nil {
+			panic("invalid CopyData " + rest)
+		}
+		return &pgproto3.CopyData{Data: []byte(data)}
+	case "CopyDone":
+		return &pgproto3.CopyDone{}
+	case "CopyFail":
+		return &pgproto3.CopyFail{}
 	case "Flush":
 		return &pgproto3.Flush{}
 	case "Sync":
@@ -189,6 +205,8 @@ func formatResponse(message pgproto3.BackendMessage) string {
 			text += " " + string(value)
 		}
 		return text
+	case *pgproto3.CopyData:
+		return fmt.Sprintf("Data %q", message.Data)
 	case *pgproto3.ParameterDescription:
 		return fmt.Sprint("Parameters ", message.ParameterOIDs)
 	case *pgproto3.CommandComplete:
