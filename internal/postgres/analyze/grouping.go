@@ -72,15 +72,13 @@ func addGroupKeys(s *scope, q *ir.Query, node *ast.Node) (indexes []int) {
 		}
 		return indexes
 	}
-	key := resolveKey(s, q, clause{name: "GROUP BY"}, node)
+	key := resolveKey(s, q, clause{name: "GROUP BY", allowsSetFunctions: true}, node)
 	requireComparable(key.GetType().Type, "equality")
 	switch {
 	case ir.Contains(key, ir.IsGroupAggregate):
 		fail(sqlstate.GroupingError, "aggregate functions are not allowed in GROUP BY")
 	case ir.Contains(key, ir.IsWindowCall):
 		fail(sqlstate.WindowingError, "window functions are not allowed in GROUP BY")
-	case ir.Contains(key, ir.IsSetFunction):
-		refuseFeature("a set-returning function in GROUP BY")
 	}
 	index := findEqual(q.Select.GroupBy, key)
 	if index < 0 {

@@ -2,6 +2,7 @@ package lower
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 
 	"quorate/internal/postgres/builtin"
@@ -118,34 +119,49 @@ func renderWindow(r *renderer, window *ir.Window) string {
 	for index, key := range window.PartitionBy {
 		partition[index] = renderKey(r, key)
 	}
-	sql := formatClause("PARTITION BY", joinList(partition)) + formatClause("ORDER BY", renderSortKeys(r, window.OrderBy))
-	if frame := window.Frame; frame != nil {
-		sql += " " + frame.Unit + " BETWEEN " + renderFrameBound(r, window, frame.Start) + " AND " + renderFrameBound(r, window, frame.End) +
-			formatClause("EXCLUDE", frame.Exclusion)
+	sql, frame := formatClause("PARTITION BY", joinList(partition)), window.Frame
+	if frame == nil {
+		return strings.TrimSpace(sql + formatClause("ORDER BY", renderSortKeys(r, window.OrderBy)))
 	}
-	return strings.TrimSpace(sql)
+	var keyType *types.Type
+	if frame.Unit == "RANGE" && (frame.Start.Offset != nil || frame.End.Offset != nil) {
+		keyType = window.OrderBy[0].Expr.GetType().Type.GetBase()
+	}
+	if keyType == types.Date { // The offsets are in microseconds.
+		sql += " ORDER BY " + formatSortKey(r, renderExpr(r, window.OrderBy[0].Expr)+" * "+strconv.Itoa(microsecondsPerDay), window.OrderBy[0])
+	} else {
+		sql += formatClause("ORDER BY", renderSortKeys(r, window.OrderBy))
+	}
+	return strings.TrimSpace(sql + " " + frame.Unit + " BETWEEN " + renderFrameBound(r, frame.Start, keyType) + " AND " +
+		renderFrameBound(r, frame.End, keyType) + formatClause("EXCLUDE", frame.Exclusion))
 }
 
-func renderFrameBound(r *renderer, window *ir.Window, bound ir.FrameBound) string {
+const microsecondsPerDay = 86_400_000_000
+
+// renderFrameBound receives the type of the sort key of a RANGE frame with an offset, or nil.
+func renderFrameBound(r *renderer, bound ir.FrameBound, keyType *types.Type) string {
 	if bound.Offset == nil {
 		return bound.Kind
 	}
 	if !isBindable(bound.Offset) { // SQLite accepts only a literal or a parameter.
 		refuseFeature("a computed offset in a window frame")
 	}
-	convert := func(offset query.Value) (query.Value, error) { return offset, nil }
-	if bound.Offset.GetType().Type == types.Interval {
-		refuseFeature("RANGE with an offset of type interval")
-	}
-	_ = window
-	return r.addBinding(nil, bindChecked(r.planner, bound.Offset, func(offset query.Value) (query.Value, error) {
+	isInterval := bound.Offset.GetType().Type == types.Interval
+	return r.addBinding(nil, bindChecked(r.planner, bound.Offset, func(inputs *Inputs, offset query.Value) (query.Value, error) {
 		if offset.Kind() == query.KindNull {
 			return offset, query.NewSQLError(sqlstate.NullValueNotAllowed, "frame offset must not be null")
 		}
-		offset, err := convert(offset)
-		if err == nil && offset.Integer() < 0 {
-			err = query.NewSQLError(sqlstate.InvalidPrecedingOrFollowing, "frame offset must not be negative")
+		if isInterval {
+			interval, zone := types.GetInterval(offset), inputs.Context.TimeZone
+			hasFixedDays := keyType != types.Time && (keyType != types.Timestamptz || zone == nil || zone.Name() == "UTC")
+			if interval.Months != 0 || interval.Days != 0 && (!hasFixedDays || max(interval.Days, -interval.Days) > 1<<20) || interval.Microseconds > 1<<60 {
+				return offset, query.NewSQLError(sqlstate.FeatureNotSupported, "a frame offset in months, or in days outside of UTC, is not supported")
+			}
+			offset = query.NewInteger(int64(interval.Days)*microsecondsPerDay + interval.Microseconds)
 		}
-		return offset, err
+		if offset.Integer() < 0 {
+			return offset, query.NewSQLError(sqlstate.InvalidPrecedingOrFollowing, "frame offset must not be negative")
+		}
+		return offset, nil
 	})) + " " + bound.Kind
 }

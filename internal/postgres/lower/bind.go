@@ -182,14 +182,14 @@ func bindRows(p *planner, values []ir.Expr, columnCount int) binding {
 }
 
 // bindChecked passes the value of a bindable expression through check.
-func bindChecked(p *planner, expression ir.Expr, check func(query.Value) (query.Value, error)) binding {
+func bindChecked(p *planner, expression ir.Expr, check func(*Inputs, query.Value) (query.Value, error)) binding {
 	operand := compileBinding(p, expression)
 	return func(inputs *Inputs) (query.Value, error) {
 		value, err := operand(inputs)
 		if err != nil {
 			return value, err
 		}
-		return check(value)
+		return check(inputs, value)
 	}
 }
 

@@ -75,7 +75,9 @@ func renderNode(r *renderer, expression ir.Expr) string {
 	case *ir.Subscript:
 		return renderSubscript(r, node)
 	case *ir.Subquery:
-		return renderSubquery(r, node)
+		return renderSubquery(r, node, false)
+	case *prefixBound:
+		return renderPrefixBound(r, node)
 	case *ir.Aggregate:
 		return renderAggregate(r, node)
 	case *ir.Grouping: // Grouping sets have a substitute.

@@ -98,6 +98,8 @@ func renderFilterTerm(r *renderer, term ir.Expr) string {
 		return "(" + renderExpr(r, node) + " = 1)"
 	case *ir.Quantified:
 		return renderQuantified(r, node, true)
+	case *ir.Subquery:
+		return renderSubquery(r, node, true)
 	case *ir.Test:
 		if node.Predicate == ir.IsTrue || node.Predicate == ir.IsFalse {
 			return "(" + renderExpr(r, node.Operand) + " = " + formatBoolean(node.Predicate == ir.IsTrue) + ")"

@@ -54,7 +54,7 @@ func renderFromItem(r *renderer, from *fromClause, item ir.FromItem, terms []ir.
 		return renderSource(r, from, source, terms)
 	}
 	join := *item.(*ir.Join)
-	own := ir.SplitConjunction(join.Condition)
+	own := splitCondition(join.Condition)
 	leftTerms, rightTerms, keyword := terms, own, " LEFT JOIN "
 	switch join.Kind {
 	case ir.JoinFull:
@@ -95,7 +95,7 @@ func renderFullJoin(r *renderer, from *fromClause, join *ir.Join) string {
 	if usage.IsVolatile || usage.References(from.sources...) {
 		refuseFeature("a volatile function or a lateral reference in a FULL JOIN")
 	}
-	terms := ir.SplitConjunction(join.Condition)
+	terms := splitCondition(join.Condition)
 	renderSide := func(side ir.FromItem) (sql, marker string) {
 		sources := ir.ListSources(side)
 		keys := listComputedKeys(sources, terms)

@@ -26,18 +26,21 @@ func renderSelect(r *renderer, q *ir.Query, options queryOptions) string {
 	s := q.Select
 	b := &selectBuilder{renderer: r, query: q, sources: ir.ListSources(s.From...), pending: q.ListOutputs(),
 		hasAggregates: s.IsGrouped, having: ir.SplitConjunction(s.Having)}
-	terms := ir.SplitConjunction(s.Where)
+	terms := splitCondition(s.Where)
 	isVolatile := ir.GetUsage(b.pending...).IsVolatile
 	b.from = renderFrom(r, fromClause{items: s.From, terms: terms, locks: q.Locks, keepsOrder: isVolatile})
 	b.where = renderFilter(r, terms)
 	if s.IsGrouped {
+		if s.HasSetFunctions {
+			b.applySetFunctions(s.GroupBy)
+		}
 		b.applyGrouping()
 	}
 	if s.HasWindows && (s.HasSetFunctions || b.hasInSubquery(ir.IsWindowCall)) {
 		b.nestClauses(b.isInput)
 	}
 	if s.HasSetFunctions {
-		b.applySetFunctions()
+		b.applySetFunctions(b.pending)
 	}
 	orderBy := q.OrderBy
 	if s.DistinctOn != nil {

@@ -84,9 +84,9 @@ func placeFunctions(r *renderer, source *ir.Source) string {
 	return table
 }
 
-// applySetFunctions joins the rows of the set-returning functions in the outputs. Those that are arguments of others
+// applySetFunctions joins the rows of the set-returning functions in roots. Those that are arguments of others
 // come first.
-func (b *selectBuilder) applySetFunctions() {
+func (b *selectBuilder) applySetFunctions(roots []ir.Expr) {
 	r := b.renderer
 	isPending := func(expression ir.Expr) bool { return ir.IsSetFunction(expression) && r.substitutes[expression] == "" }
 	for {
@@ -98,8 +98,8 @@ func (b *selectBuilder) applySetFunctions() {
 			}
 			return true
 		}}
-		for _, output := range b.pending {
-			walker.WalkExpr(output)
+		for _, root := range roots {
+			walker.WalkExpr(root)
 		}
 		if calls == nil {
 			return
@@ -112,9 +112,26 @@ func (b *selectBuilder) applySetFunctions() {
 				r.setSubstitute(call, columns[index][0])
 			}
 		}
+		b.shareGroupedCalls(calls)
 		if b.from != "" {
 			table = b.from + " CROSS JOIN " + table
 		}
 		b.from = table
+	}
+}
+
+// shareGroupedCalls makes the outputs read those of calls that are in GROUP BY, rather than call them again.
+func (b *selectBuilder) shareGroupedCalls(calls []ir.Expr) {
+	if !b.hasAggregates {
+		return
+	}
+	walker := ir.Walker{VisitExpr: func(expression ir.Expr) bool {
+		if index := slices.IndexFunc(calls, func(call ir.Expr) bool { return ir.Equal(call, expression) }); index >= 0 {
+			b.renderer.setSubstitute(expression, b.renderer.substitutes[calls[index]])
+		}
+		return true
+	}}
+	for _, output := range b.pending {
+		walker.WalkExpr(output)
 	}
 }

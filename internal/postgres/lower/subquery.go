@@ -2,6 +2,7 @@ package lower
 
 import (
 	"slices"
+	"strings"
 
 	"quorate/internal/postgres/builtin"
 	"quorate/internal/postgres/ir"
@@ -9,7 +10,8 @@ import (
 	"quorate/internal/postgres/types"
 )
 
-func renderSubquery(r *renderer, node *ir.Subquery) string {
+// renderSubquery may return false for NULL if isFilter is set.
+func renderSubquery(r *renderer, node *ir.Subquery, isFilter bool) string {
 	source := node.Source
 	switch node.Kind {
 	case ir.SubqueryExists:
@@ -29,7 +31,7 @@ func renderSubquery(r *renderer, node *ir.Subquery) string {
 		return "coalesce((SELECT " + aggregate + " FROM (" + renderQuery(r, source.Query, queryOptions{}) + ")), " + formatEmptyArray(node.Type) + ")"
 	}
 	if pairs, keyword := splitMembershipTest(node); keyword != "" {
-		return renderMembershipTest(r, source, pairs, keyword)
+		return renderMembershipTest(r, node, pairs, keyword, isFilter)
 	}
 	from := placeDerivedTable(r, source, false)
 	condition := renderRepeatable(r, node.Condition)
@@ -57,24 +59,24 @@ func splitMembershipTest(node *ir.Subquery) (pairs []*ir.Call, keyword string) {
 	return pairs, keyword
 }
 
-func renderMembershipTest(r *renderer, source *ir.Source, pairs []*ir.Call, keyword string) string {
+func renderMembershipTest(r *renderer, node *ir.Subquery, pairs []*ir.Call, keyword string, isFilter bool) string {
 	var left, right []string
-	from, mayHaveNulls := placeDerivedTable(r, source, false), false
-	for index, pair := range pairs {
+	from := placeDerivedTable(r, node.Source, false)
+	for _, pair := range pairs {
 		left, right = append(left, renderKey(r, pair.Arguments[0])), append(right, renderKey(r, pair.Arguments[1]))
-		mayHaveNulls = mayHaveNulls || mayBeNull(r, pair.Arguments[0]) || source.Query.Select == nil || source.Query.Select.GroupingSets != nil ||
-			mayBeNull(r, source.Query.Select.Targets[index])
 	}
+	subquery := "SELECT " + joinList(right) + " FROM " + from
 	if len(pairs) == 1 {
-		return "(" + left[0] + keyword + "(SELECT " + right[0] + " FROM " + from + "))"
+		return "(" + left[0] + keyword + "(" + subquery + "))"
 	}
-	// To tell false from NULL for a row that it does not find, SQLite scans all rows of the subquery.
-	formatTest := func(subquery string) string { return "((" + joinList(left) + ") IN (" + subquery + "))" }
-	test := formatTest("SELECT " + joinList(right) + " FROM " + from)
-	if !mayHaveNulls {
-		test = "CASE WHEN " + test + " THEN 1 ELSE 0 END"
+	formatTest := func(filter string) string { return "((" + joinList(left) + ") IN (" + subquery + filter + "))" }
+	test := formatTest("")
+	if (!isFilter || node.Kind == ir.SubqueryAll) && !ir.GetUsage(node).IsVolatile {
+		// To tell false from NULL for a row that it does not find, SQLite scans the subquery. Only its rows with nulls matter.
+		test = "CASE WHEN " + test + " THEN 1 WHEN " + strings.Join(left, " IS NOT NULL AND ") + " IS NOT NULL THEN " +
+			formatTest(" WHERE "+strings.Join(right, " IS NULL OR ")+" IS NULL") + " ELSE " + test + " END"
 	}
-	if keyword != " IN " {
+	if node.Kind == ir.SubqueryAll {
 		return "(NOT " + test + ")"
 	}
 	return test

@@ -62,7 +62,7 @@ func renderWrite(r *renderer, write *ir.Write) string {
 		alias, clauses := renderSearch(r, write)
 		return "DELETE FROM " + placeTarget(r, write.Target) + " WHERE rowid IN (SELECT " + alias + ".rowid" + clauses + ")"
 	}
-	table, terms := placeTarget(r, write.Target), ir.SplitConjunction(write.Where)
+	table, terms := placeTarget(r, write.Target), splitCondition(write.Where)
 	from := renderFrom(r, fromClause{items: write.From, terms: terms, target: write.Target})
 	if write.Verb == ir.Delete {
 		return "DELETE FROM " + table + renderTargetFilter(r, write, terms)
@@ -75,7 +75,7 @@ func renderWrite(r *renderer, write *ir.Write) string {
 
 // renderSearch returns the FROM and WHERE clauses that find the rows of an UPDATE or a DELETE, and the alias of its table.
 func renderSearch(r *renderer, write *ir.Write) (alias, clauses string) {
-	alias, terms := r.newAlias(), ir.SplitConjunction(write.Where)
+	alias, terms := r.newAlias(), splitCondition(write.Where)
 	r.placements[write.Target] = &placement{alias: alias, columns: listColumns(alias, 1, len(write.Target.Columns)), hasAffinity: true}
 	from := write.Target.Relation.GetSource() + " AS " + alias
 	if write.From != nil {

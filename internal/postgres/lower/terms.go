@@ -1,0 +1,123 @@
+package lower
+
+import (
+	"slices"
+
+	"quorate/internal/postgres/builtin"
+	"quorate/internal/postgres/ir"
+	"quorate/internal/postgres/types"
+	"quorate/internal/query"
+)
+
+// splitCondition returns the conjunction of condition, which may be nil. It restates the terms with which PostgreSQL
+// can search an index and SQLite cannot.
+func splitCondition(condition ir.Expr) (terms []ir.Expr) {
+	for _, term := range ir.SplitConjunction(condition) {
+		call, _ := term.(*ir.Call)
+		switch {
+		case call == nil || call.Operator == nil || call.Function.Native != "":
+			terms = append(terms, term)
+		case call.Operator.Name == "~~":
+			terms = append(append(terms, listPrefixBounds(call)...), term)
+		default:
+			terms = append(terms, restateTimeComparison(call)...)
+		}
+	}
+	return terms
+}
+
+// newComparison compares two values of a type that SQLite compares natively.
+func newComparison(name string, left, right ir.Expr) ir.Expr {
+	operators, valueType := builtin.FindOperators(name), left.GetType().Type
+	operator := operators[slices.IndexFunc(operators, func(o *builtin.Operator) bool { return o.Left == valueType && o.Right == valueType })]
+	return &ir.Call{Typed: ir.NewTyped(types.Bool), Function: operator.Function, Operator: operator, Arguments: []ir.Expr{left, right}}
+}
+
+// timeTypes lists the types whose mixed comparisons convert an operand to the later of the two.
+var timeTypes = []*types.Type{types.Date, types.Timestamp, types.Timestamptz}
+
+func castTime(value ir.Expr, target *types.Type) ir.Expr {
+	return &ir.Cast{Typed: ir.NewTyped(target), Operand: value, Method: ir.CastFunction, Function: builtin.FindCast(value.GetType().Type, target).Function}
+}
+
+var (
+	commutedOperators = map[string]string{"=": "=", "<": ">", "<=": ">=", ">": "<", ">=": "<="}
+	// A date that is before or after a time is not after or before the date of that time.
+	dateBoundOperators = map[string]string{"=": "=", "<": "<=", "<=": "<=", ">": ">=", ">=": ">="}
+)
+
+// restateTimeComparison returns terms that are equivalent to call.
+func restateTimeComparison(call *ir.Call) []ir.Expr {
+	name, terms := call.Operator.Name, []ir.Expr{call}
+	if commutedOperators[name] == "" {
+		return terms
+	}
+	narrow, wide := call.Arguments[0], call.Arguments[1]
+	narrowRank, wideRank := slices.Index(timeTypes, narrow.GetType().Type), slices.Index(timeTypes, wide.GetType().Type)
+	if narrowRank < 0 || wideRank < 0 || ir.GetUsage(call).IsVolatile {
+		return terms
+	}
+	if narrowRank > wideRank {
+		narrow, wide, name = wide, narrow, commutedOperators[name]
+	}
+	if column := asColumn(narrow); column != nil && column.Type == types.Date && (name == "=" || isIndexKeyAnywhere(column)) {
+		return append(terms, newComparison(dateBoundOperators[name], narrow, castTime(wide, types.Date)))
+	}
+	// The comparison itself accepts a date beyond the range of timestamps, so a stored date is cast only for a join.
+	if name == "=" || asColumn(wide) != nil && asColumn(narrow) == nil {
+		return []ir.Expr{newComparison(name, castTime(narrow, wide.GetType().Type), wide)}
+	}
+	return terms
+}
+
+// isIndexKeyAnywhere reports whether column is a key of an index, in any position.
+func isIndexKeyAnywhere(column *ir.ColumnRef) bool {
+	return isIndexKey(column.Source, column, nil) ||
+		slices.ContainsFunc(column.Source.Indexes, func(index ir.IndexDefinition) bool { return containsKey(index.Keys, column) })
+}
+
+// prefixBound is the lower or upper bound of the texts that match a LIKE pattern, which is bindable.
+type prefixBound struct {
+	ir.Placeholder
+	pattern ir.Expr
+	isUpper bool
+}
+
+// listPrefixBounds returns the range of an indexed column that can match the pattern of a LIKE.
+func listPrefixBounds(like *ir.Call) []ir.Expr {
+	key, pattern := like.Arguments[0], like.Arguments[1]
+	column := asColumn(key)
+	if column == nil || key.GetType().Type != types.Text || !isBindable(pattern) || !isIndexKeyAnywhere(column) {
+		return nil
+	}
+	// A later literal may have a prefix where this one has none, or the reverse. That affects only the speed.
+	if constant := asConstant(pattern); constant != nil && len(extractPrefix(constant.Value.Bytes())) == 0 {
+		return nil
+	}
+	text := ir.Placeholder{Typed: ir.NewTyped(types.Text)}
+	return []ir.Expr{newComparison(">=", key, &prefixBound{text, pattern, false}), newComparison("<", key, &prefixBound{text, pattern, true})}
+}
+
+// extractPrefix returns a copy of the text before the first wildcard of pattern.
+func extractPrefix(pattern []byte) (prefix []byte) {
+	for index := 0; index < len(pattern) && pattern[index] != '%' && pattern[index] != '_'; index++ {
+		if pattern[index] == '\\' {
+			if index++; index == len(pattern) {
+				break
+			}
+		}
+		prefix = append(prefix, pattern[index])
+	}
+	return prefix
+}
+
+func renderPrefixBound(r *renderer, bound *prefixBound) string {
+	isUpper := bound.isUpper
+	return r.addBinding(bound, bindChecked(r.planner, bound.pattern, func(_ *Inputs, pattern query.Value) (query.Value, error) {
+		prefix := extractPrefix(pattern.Bytes())
+		if isUpper {
+			prefix = append(prefix, 0xff) // UTF-8 does not have this byte.
+		}
+		return query.NewTextBytes(prefix), nil
+	}))
+}
