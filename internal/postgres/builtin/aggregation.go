@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"quorate/internal/postgres/types"
+	"quorate/internal/query"
 )
 
 // rowRemover is an Accumulator that can undo its oldest AddRow. Any other is rebuilt when a window frame moves.
@@ -127,3 +128,27 @@ func (g *Aggregation) GetResult(c *Call) (Value, error) {
 	}
 	return g.accumulator.GetResult(c)
 }
+
+// reduction folds its rows with a function of two values of their type.
+type reduction struct {
+	combine Scalar
+	// operands holds the result so far, whose bytes are in storage, and the next row.
+	operands [2]Value
+	storage  []byte
+}
+
+func (r *reduction) AddRow(c *Call, a []Value) (err error) {
+	result := a[0]
+	if !isNull(r.operands[0]) {
+		r.operands[1] = a[0]
+		result, err = r.combine(c, r.operands[:])
+	}
+	if result.Kind() >= query.KindText {
+		r.storage = append(r.storage[:0], result.Bytes()...)
+		result = newBytes(result.Kind(), r.storage)
+	}
+	r.operands[0] = result
+	return err
+}
+
+func (r *reduction) GetResult(*Call) (Value, error) { return r.operands[0], nil }

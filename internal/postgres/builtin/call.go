@@ -3,6 +3,7 @@ package builtin
 import (
 	"slices"
 
+	"quorate/internal/platform/codec"
 	"quorate/internal/postgres/types"
 	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
@@ -24,7 +25,14 @@ type Call struct {
 	FillRandom func(destination []byte)
 
 	buffer []byte
+	// uuidCount counts the calls of uuidv7 since StartStatement.
+	uuidCount uint64
+	// lastZone is the result of the latest call of loadZone.
+	lastZone zoneArgument
 }
+
+// StartStatement sets the environment, and clears what an earlier statement left.
+func (c *Call) StartStatement(environment *Environment) { c.Environment, c.uuidCount = environment, 0 }
 
 // maxRetainedBufferBytes bounds the memory that a Call keeps between statements.
 const maxRetainedBufferBytes = 64 << 10
@@ -140,4 +148,42 @@ func (c *Call) DispatchRows(packed []byte) (RowSource, error) {
 		return OpenPackedRows(nil), nil
 	}
 	return f.OpenRows(own, arguments)
+}
+
+func newBool(isTrue bool) (Value, error) { return types.NewBool(isTrue), nil }
+
+func newIntegerResult(number int64, err error) (Value, error) { return query.NewInteger(number), err }
+
+func newCount(count int) (Value, error) { return query.NewInteger(int64(count)), nil }
+
+// aliasText returns the bytes of value as a string that must not outlive the call.
+func aliasText(value Value) string { return codec.AliasString(value.Bytes()) }
+
+// getOptional returns the argument with the given index, or fallback if the overload has none.
+func getOptional(a []Value, index int, fallback Value) Value {
+	if index < len(a) {
+		return a[index]
+	}
+	return fallback
+}
+
+func newParameterError(format string, arguments ...any) error {
+	return query.NewSQLError(sqlstate.InvalidParameterValue, format, arguments...)
+}
+
+func newRefusal(format string, arguments ...any) error {
+	return query.NewSQLError(sqlstate.FeatureNotSupported, format, arguments...)
+}
+
+// newRowSource returns the rows of one column with the given values.
+func newRowSource(values []Value) RowSource { return newTableSource(values, 1) }
+
+// newTableSource returns values as rows of columnCount columns.
+func newTableSource(values []Value, columnCount int) RowSource {
+	return func() (row []Value, _ error) {
+		if len(values) > 0 {
+			row, values = values[:columnCount], values[columnCount:]
+		}
+		return row, nil
+	}
 }

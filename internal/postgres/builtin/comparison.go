@@ -59,6 +59,7 @@ func (t *table) addComparisons() {
 	for name, native := range map[string]string{"bool_and": "min", "every": "min", "bool_or": "max", "sum(int2)": "sum", "sum(int4)": "sum"} {
 		t.matchFunctions(name)[0].Native = native
 	}
+	t.addAggregate("any_value", func(*Function) Accumulator { return &reduction{combine: returnFirst} })
 	for name, countsNulls := range map[string]bool{"num_nulls": true, "num_nonnulls": false} {
 		t.addScalar(name, func(_ *Call, a []Value) (Value, error) {
 			var count int64

@@ -7,12 +7,7 @@ import (
 	"quorate/internal/postgres/numeric"
 	"quorate/internal/postgres/types"
 	"quorate/internal/query"
-	"quorate/internal/sql/sqlstate"
 )
-
-func newDivisionByZeroError() error {
-	return query.NewSQLError(sqlstate.DivisionByZero, "division by zero")
-}
 
 // newInteger returns number as a value of resultType, or the error of an overflow.
 func newInteger(resultType *types.Type, number int64, hasOverflowed bool) (Value, error) {
@@ -57,6 +52,12 @@ func (t *table) addIntegerFunctions() {
 				high, result = bits.Mul64(left/result, right)
 			}
 			return newInteger(f.Result, int64(result), high != 0 || result > math.MaxInt64)
+		}
+	}
+	for _, result := range []string{"int2", "int4", "int8"} {
+		for name, operator := range map[string]string{"bit_and": "&", "bit_or": "|", "bit_xor": "#"} {
+			combine := newIntegerOperator(operator, types.Int8)
+			t.addAggregate(name+"("+result+")", func(*Function) Accumulator { return &reduction{combine: combine} })
 		}
 	}
 	t.addScalar("int4(bool)", returnFirst)
@@ -118,14 +119,14 @@ func newIntegerOperator(name string, result *types.Type) Scalar {
 	case "/":
 		return func(_ *Call, a []Value) (Value, error) {
 			if a[1].Integer() == 0 {
-				return Value{}, newDivisionByZeroError()
+				return Value{}, numeric.NewDivisionByZeroError()
 			}
 			return newInteger(result, a[0].Integer()/a[1].Integer(), a[0].Integer() == math.MinInt64 && a[1].Integer() == -1)
 		}
 	case "%":
 		return func(_ *Call, a []Value) (Value, error) {
 			if a[1].Integer() == 0 {
-				return Value{}, newDivisionByZeroError()
+				return Value{}, numeric.NewDivisionByZeroError()
 			}
 			return query.NewInteger(a[0].Integer() % a[1].Integer()), nil
 		}

@@ -158,12 +158,17 @@ func parseFunction(fields []string) *Function {
 	return f
 }
 
-// matchFunctions returns the functions that patterns name. They are separated by spaces, and each must match.
+// matchFunctions returns the functions that patterns name. They are separated by spaces, and each must match. A pattern
+// that starts with punctuation names an operator, as in "+(date,int4)".
 func (t *table) matchFunctions(patterns string) (matches []*Function) {
 	for pattern := range strings.FieldsSeq(patterns) {
 		name, signature, hasSignature := strings.Cut(strings.TrimSuffix(pattern, ")"), "(")
 		typeNames, previousCount := strings.FieldsFunc(signature, func(separator rune) bool { return separator == ',' }), len(matches)
-		for _, f := range t.functionsByName[name] {
+		candidates := t.functionsByName[name]
+		for _, operator := range t.operatorsByName[name] {
+			candidates = append(candidates, operator.Function)
+		}
+		for _, f := range candidates {
 			if !hasSignature || slices.EqualFunc(f.ArgumentTypes, typeNames, func(t *types.Type, name string) bool { return t.Name == name }) {
 				matches = append(matches, f)
 			}
@@ -173,6 +178,13 @@ func (t *table) matchFunctions(patterns string) (matches []*Function) {
 		}
 	}
 	return matches
+}
+
+// addAggregate implements aggregates that skip NULL.
+func (t *table) addAggregate(patterns string, create func(f *Function) Accumulator) {
+	for _, f := range t.matchFunctions(patterns) {
+		f.IsStrict, f.NewAccumulator = true, func() Accumulator { return create(f) }
+	}
 }
 
 func (t *table) addScalar(patterns string, scalar Scalar) {
@@ -191,4 +203,21 @@ func (t *table) implementAll() {
 	t.addHelpers()
 	t.addComparisons()
 	t.addIntegerFunctions()
+	t.addFloatFunctions()
+	t.addNumericFunctions()
+	t.addStatistics()
+	t.addOrderedSets()
+	t.addTextFunctions()
+	t.addTextFormatting()
+	t.addByteFunctions()
+	t.addPatternMatching()
+	t.addRegularExpressions()
+	t.addTimeArithmetic()
+	t.addTimeConversions()
+	t.addTimeFields()
+	t.addArrayFunctions()
+	t.addArraySubscripts()
+	t.addSeries()
+	t.addRandomFunctions()
+	t.addCasts()
 }

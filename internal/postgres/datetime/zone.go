@@ -304,3 +304,11 @@ func (a Abbreviation) FindLocalOffset(date, time int64) int {
 	}
 	return offset
 }
+
+// GetZone returns the zone that defines the abbreviation, or one with its constant offset.
+func (a Abbreviation) GetZone() *Zone {
+	if a.zone == nil {
+		return &Zone{fixedOffset: a.offset}
+	}
+	return a.zone
+}

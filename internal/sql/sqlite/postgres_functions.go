@@ -59,13 +59,13 @@ func (t *handleTable[T]) remove(handle int32) {
 // defaultEnvironment serves statements without a session, such as those that build an index.
 var defaultEnvironment = &builtin.Environment{}
 
-// SetEnvironment supplies the session to the functions of PostgreSQL databases, until the next call. nil stands for the
-// default settings and no catalog.
+// SetEnvironment supplies the session to the functions of PostgreSQL databases, and must precede each run of a statement.
+// nil stands for the default settings and no catalog.
 func (c *Conn) SetEnvironment(environment *builtin.Environment) {
 	if environment == nil {
 		environment = defaultEnvironment
 	}
-	c.functions.postgres.call.Environment = environment
+	c.functions.postgres.call.StartStatement(environment)
 }
 
 // registerPostgresFunctions makes package builtin available to SQL.

@@ -1,0 +1,426 @@
+package builtin
+
+import (
+	"cmp"
+	"slices"
+
+	"quorate/internal/postgres/types"
+	"quorate/internal/query"
+	"quorate/internal/sql/sqlstate"
+)
+
+func (c *Call) returnArray(array *types.Array) (Value, error) {
+	return c.returnText(array.AppendEncoded(c.getBuffer()))
+}
+
+func newSubscriptError(format string, arguments ...any) error {
+	return query.NewSQLError(sqlstate.ArraySubscriptError, format, arguments...)
+}
+
+// collectArray returns the rows of source, which have one column, as an array.
+func collectArray(elementType *types.Type, source RowSource) (Value, error) {
+	var builder arrayBuilder
+	for {
+		row, err := source()
+		if row == nil {
+			result, sizeError := builder.build(elementType)
+			return result, cmp.Or(err, sizeError)
+		}
+		if err := builder.AddRow(nil, row); err != nil {
+			return Value{}, err
+		}
+	}
+}
+
+// arrayBuilder collects an array of one dimension. It is the state of array_agg.
+type arrayBuilder struct {
+	array types.Array
+	count int
+}
+
+func (b *arrayBuilder) AddRow(_ *Call, a []Value) error {
+	b.array.Elements, b.count = types.AppendPacked(b.array.Elements, a[0]), b.count+1
+	return types.CheckSize(len(b.array.Elements))
+}
+
+func (b *arrayBuilder) build(elementType *types.Type) (Value, error) {
+	b.array.Collation = elementType.Collation
+	b.array.SetLength(b.count)
+	return b.array.Encode()
+}
+
+func (b *arrayBuilder) GetResult(c *Call) (Value, error) { return b.build(c.Types[0]) }
+
+// arrayStack collects arrays of one shape in an array with one more dimension.
+type arrayStack struct {
+	array types.Array
+	count int32
+}
+
+func (s *arrayStack) push(array types.Array) (hasSameShape bool) {
+	if s.count++; s.count == 1 {
+		s.array = array
+		s.array.Elements = nil
+	}
+	s.array.Elements = append(s.array.Elements, array.Elements...)
+	return slices.Equal(array.Dimensions(), s.array.Dimensions())
+}
+
+func (s *arrayStack) AddRow(_ *Call, a []Value) error {
+	array := types.DecodeArray(a[0])
+	switch {
+	case isNull(a[0]):
+		return query.NewSQLError(sqlstate.NullValueNotAllowed, "cannot accumulate null arrays")
+	case len(array.Elements) == 0 || !s.push(array):
+		return newSubscriptError("cannot accumulate empty arrays, or arrays of different dimensionality")
+	}
+	return types.CheckSize(len(s.array.Elements))
+}
+
+func (s *arrayStack) GetResult(c *Call) (Value, error) {
+	result := s.array
+	if result.Collation = c.Types[0].Element.Collation; len(result.Elements) > 0 {
+		if err := result.SetDimensions(append([]types.Dimension{{Length: s.count, Lower: 1}}, s.array.Dimensions()...)...); err != nil {
+			return Value{}, err
+		}
+	}
+	return c.returnArray(&result)
+}
+
+func (t *table) addArrayFunctions() {
+	MakeArray.Scalar = func(c *Call, a []Value) (Value, error) {
+		array := types.NewArray(c.Types[0], a)
+		return array, types.CheckSize(len(array.Bytes()))
+	}
+	StackArrays.Scalar = func(c *Call, a []Value) (Value, error) {
+		var stack arrayStack
+		for _, value := range a {
+			if !stack.push(types.DecodeArray(value)) {
+				return Value{}, newSubscriptError("multidimensional arrays must have array expressions with matching dimensions")
+			}
+		}
+		return stack.GetResult(c)
+	}
+	t.matchFunctions("array_agg(anynonarray)")[0].NewAccumulator = func() Accumulator { return &arrayBuilder{} }
+	t.matchFunctions("array_agg(anyarray)")[0].NewAccumulator = func() Accumulator { return &arrayStack{} }
+	MatchAny.Scalar, MatchAll.Scalar = newQuantifier(true), newQuantifier(false)
+	t.addScalar("array_append", func(c *Call, a []Value) (Value, error) { return insertElement(c, a[0], a[1], c.Types[0], true) })
+	t.addScalar("array_prepend", func(c *Call, a []Value) (Value, error) { return insertElement(c, a[1], a[0], c.Types[1], false) })
+	t.addScalar("array_cat", concatenateArrays)
+	t.addScalar("array_to_string", joinElements)
+	t.addScalar("array_fill", fillArray)
+	t.addScalar("array_remove array_replace", replaceElements)
+	t.addScalar("array_position", func(c *Call, a []Value) (Value, error) { return findPositions(c, a, false) })
+	t.addScalar("array_positions", func(c *Call, a []Value) (Value, error) { return findPositions(c, a, true) })
+	t.addScalar("arraycontains", func(_ *Call, a []Value) (Value, error) { return newBool(containsElements(a[0], a[1], true)) })
+	t.addScalar("arraycontained", func(_ *Call, a []Value) (Value, error) { return newBool(containsElements(a[1], a[0], true)) })
+	t.addScalar("arrayoverlap", func(_ *Call, a []Value) (Value, error) { return newBool(containsElements(a[0], a[1], false)) })
+	t.addScalar("array_reverse", func(c *Call, a []Value) (Value, error) {
+		return reorderItems(c, a[0], func(_ types.Collation, items [][]byte) { slices.Reverse(items) })
+	})
+	t.addScalar("array_sort", sortArray)
+	t.addRows("unnest(anyarray)", func(_ *Call, a []Value) (RowSource, error) {
+		rest, row := types.DecodeArray(a[0]).Elements, make([]Value, 1)
+		return func() ([]Value, error) {
+			if len(rest) == 0 {
+				return nil, nil
+			}
+			row[0], rest = types.CutPacked(rest)
+			return row, nil
+		}, nil
+	})
+	t.addArrayBounds()
+	for _, f := range t.matchFunctions("unnest(anyarray) arraycontains arraycontained arrayoverlap array_remove array_replace array_cat") {
+		f.NeedsTypes = false
+	}
+}
+
+func (t *table) addArrayBounds() {
+	for name, measure := range map[string]func(types.Dimension) int32{
+		"array_length": func(d types.Dimension) int32 { return d.Length }, "array_lower": func(d types.Dimension) int32 { return d.Lower },
+		"array_upper": func(d types.Dimension) int32 { return d.Lower + d.Length - 1 },
+	} {
+		t.addScalar(name, func(_ *Call, a []Value) (Value, error) {
+			if dimension, exists := findDimension(a[0], a[1]); exists {
+				return newCount(int(measure(dimension)))
+			}
+			return Value{}, nil
+		})
+	}
+	t.addScalar("cardinality", func(_ *Call, a []Value) (Value, error) {
+		array := types.DecodeArray(a[0])
+		return newCount(array.CountElements())
+	})
+	for _, f := range t.matchFunctions("array_ndims array_dims") {
+		f.Scalar = func(c *Call, a []Value) (Value, error) {
+			switch array := types.DecodeArray(a[0]); {
+			case len(array.Elements) == 0:
+				return Value{}, nil
+			case f.Result == types.Text:
+				return c.returnText(array.AppendBounds(c.getBuffer()))
+			default:
+				return newCount(len(array.Dimensions()))
+			}
+		}
+	}
+	t.addRows("generate_subscripts", func(_ *Call, a []Value) (RowSource, error) {
+		dimension, _ := findDimension(a[0], a[1])
+		first, last := int64(dimension.Lower), int64(dimension.Lower+dimension.Length-1)
+		if getOptional(a, 2, Value{}).Integer() != 0 {
+			return openIntegerSeries(last, first, -1), nil
+		}
+		return openIntegerSeries(first, last, 1), nil
+	})
+}
+
+func findDimension(value, number Value) (_ types.Dimension, exists bool) {
+	array := types.DecodeArray(value)
+	if index := number.Integer() - 1; index >= 0 && index < int64(len(array.Dimensions())) {
+		return array.Dimensions()[index], true
+	}
+	return types.Dimension{}, false
+}
+
+// newQuantifier returns ANY, which an element decides if the operator gives true, or ALL, where false decides.
+func newQuantifier(decisiveResult bool) Scalar {
+	return func(c *Call, a []Value) (Value, error) {
+		operator, err := findCallee(a[2])
+		if err != nil || isNull(a[1]) {
+			return Value{}, err
+		}
+		c.Types = append(c.Types[:1], c.Types[1].Element.GetBase())
+		array, operands, result := types.DecodeArray(a[1]), []Value{a[0], {}}, types.NewBool(!decisiveResult)
+		for _, operands[1] = range array.IterateElements() {
+			switch outcome, err := operator.Evaluate(c, operands); {
+			case isNull(outcome) && err == nil:
+				result = outcome
+			case err != nil || outcome.Integer() != 0 == decisiveResult:
+				return outcome, err
+			}
+		}
+		return result, nil
+	}
+}
+
+func insertElement(c *Call, value, element Value, arrayType *types.Type, isAppended bool) (Value, error) {
+	array, dimension := types.DecodeArray(value), types.Dimension{Lower: 1}
+	if len(array.Dimensions()) > 1 {
+		return Value{}, query.NewSQLError(sqlstate.DataException, "argument must be empty or one-dimensional array")
+	}
+	if len(array.Dimensions()) == 1 {
+		dimension = array.Dimensions()[0]
+	}
+	if array.Collation = arrayType.Element.Collation; isAppended {
+		array.Elements = types.AppendPacked(slices.Clip(array.Elements), element)
+	} else {
+		array.Elements = append(types.AppendPacked(nil, element), array.Elements...)
+	}
+	if err := array.SetDimensions(types.Dimension{Length: dimension.Length + 1, Lower: dimension.Lower}); err != nil {
+		return Value{}, err
+	}
+	return c.returnArray(&array)
+}
+
+func concatenateArrays(c *Call, a []Value) (Value, error) {
+	left, right := types.DecodeArray(a[0]), types.DecodeArray(a[1])
+	switch {
+	case isNull(a[0]) || len(left.Elements) == 0 && len(right.Elements) > 0:
+		return a[1], nil
+	case len(right.Elements) == 0:
+		return a[0], nil
+	}
+	outer, inner := slices.Clone(left.Dimensions()), right.Dimensions()
+	if len(outer) < len(inner) {
+		outer, inner = slices.Clone(inner), outer
+	}
+	if len(outer) == len(inner) {
+		outer[0].Length, inner = outer[0].Length+inner[0].Length, inner[1:]
+	} else {
+		outer[0].Length++
+	}
+	if !slices.Equal(outer[1:], inner) {
+		return Value{}, newSubscriptError("cannot concatenate incompatible arrays")
+	}
+	left.Elements = slices.Concat(left.Elements, right.Elements)
+	if err := left.SetDimensions(outer...); err != nil {
+		return Value{}, err
+	}
+	return c.returnArray(&left)
+}
+
+func joinElements(c *Call, a []Value) (_ Value, err error) {
+	if isNull(a[0]) || isNull(a[1]) {
+		return Value{}, nil
+	}
+	array, nullText, output, isFirst := types.DecodeArray(a[0]), getOptional(a, 2, Value{}), c.getBuffer(), true
+	for _, element := range array.IterateElements() {
+		elementType := c.Types[0].Element
+		if isNull(element) {
+			if element, elementType = nullText, types.Text; isNull(element) {
+				continue
+			}
+		}
+		if !isFirst {
+			output = append(output, a[1].Bytes()...)
+		}
+		if output, err = elementType.AppendText(&c.Context, output, element); err != nil {
+			return Value{}, err
+		}
+		if isFirst = false; len(output) > query.MaxValueBytes {
+			break
+		}
+	}
+	return c.returnText(output)
+}
+
+// fillArray takes (element, lengths[, lower bounds]).
+func fillArray(c *Call, a []Value) (Value, error) {
+	var dimensions []types.Dimension
+	for argumentIndex, argument := range a[1:] {
+		bounds := types.DecodeArray(argument)
+		if !isNull(argument) && (len(bounds.Dimensions()) > 1 || argumentIndex == 1 && bounds.CountElements() != len(dimensions)) {
+			return Value{}, newSubscriptError("wrong number of array subscripts")
+		}
+		hasNull := isNull(argument)
+		for index, bound := range bounds.IterateElements() {
+			if hasNull = hasNull || isNull(bound); argumentIndex == 0 {
+				dimensions = append(dimensions, types.Dimension{Length: int32(bound.Integer()), Lower: 1})
+			} else {
+				dimensions[index].Lower = int32(bound.Integer())
+			}
+		}
+		if hasNull {
+			return Value{}, query.NewSQLError(sqlstate.NullValueNotAllowed, "dimensions and lower bounds cannot be null")
+		}
+	}
+	array, element := types.Array{Collation: c.Types[0].Collation}, types.AppendPacked(nil, a[0])
+	if err := array.SetDimensions(dimensions...); err != nil {
+		return Value{}, err
+	}
+	if err := types.CheckSize(array.CountElements() * len(element)); err != nil {
+		return Value{}, err
+	}
+	array.Elements = slices.Repeat(element, array.CountElements())
+	return c.returnArray(&array)
+}
+
+// replaceElements takes (array, element[, replacement]), and removes the element without a replacement.
+func replaceElements(c *Call, a []Value) (Value, error) {
+	array := types.DecodeArray(a[0])
+	if len(array.Elements) == 0 {
+		return a[0], nil
+	}
+	if len(a) == 2 && len(array.Dimensions()) > 1 {
+		return Value{}, newRefusal("removing elements from multidimensional arrays is not supported")
+	}
+	var elements []byte
+	dimensions := slices.Clone(array.Dimensions())
+	for _, element := range array.IterateElements() {
+		switch {
+		case len(elements) > query.MaxValueBytes:
+		case array.Collation.CompareValues(element, a[1]) != 0:
+			elements = types.AppendPacked(elements, element)
+		case len(a) == 3:
+			elements = types.AppendPacked(elements, a[2])
+		default:
+			dimensions[0].Length--
+		}
+	}
+	array.Elements = elements
+	_ = array.SetDimensions(dimensions...) // They have not grown.
+	return c.returnArray(&array)
+}
+
+// findPositions takes (array, element[, first subscript]).
+func findPositions(_ *Call, a []Value, findsAll bool) (Value, error) {
+	array := types.DecodeArray(a[0])
+	switch {
+	case isNull(a[0]):
+		return Value{}, nil
+	case len(array.Dimensions()) > 1:
+		return Value{}, newRefusal("searching for elements in multidimensional arrays is not supported")
+	case len(a) == 3 && isNull(a[2]) && len(array.Elements) > 0:
+		return Value{}, query.NewSQLError(sqlstate.NullValueNotAllowed, "initial position must not be null")
+	}
+	var positions []Value
+	for index, element := range array.IterateElements() {
+		position := query.NewInteger(int64(array.Dimensions()[0].Lower) + int64(index))
+		if array.Collation.CompareValues(element, a[1]) == 0 && position.Integer() >= getOptional(a, 2, position).Integer() {
+			if positions = append(positions, position); !findsAll {
+				return position, nil
+			}
+		}
+	}
+	if !findsAll {
+		return Value{}, nil
+	}
+	return types.NewArray(types.Int4, positions), nil
+}
+
+// containsElements reports whether container has all, or else any, of the elements of other. NULL equals nothing.
+func containsElements(container, other Value, needsAll bool) bool {
+	array, expected := types.DecodeArray(container), types.DecodeArray(other)
+	contains := func(element Value) bool {
+		for _, candidate := range array.IterateElements() {
+			if array.Collation.CompareValues(candidate, element) == 0 {
+				return true
+			}
+		}
+		return false
+	}
+	const minSortedCount = 16 // A function cannot be canceled, so it must not be quadratic.
+	if array.CountElements() >= minSortedCount && expected.CountElements() >= minSortedCount {
+		sorted := make([]Value, 0, array.CountElements())
+		for _, candidate := range array.IterateElements() {
+			sorted = append(sorted, candidate)
+		}
+		slices.SortFunc(sorted, array.Collation.CompareValues)
+		contains = func(element Value) bool {
+			_, found := slices.BinarySearchFunc(sorted, element, array.Collation.CompareValues)
+			return found
+		}
+	}
+	for _, element := range expected.IterateElements() {
+		if isFound := !isNull(element) && contains(element); isFound != needsAll {
+			return isFound
+		}
+	}
+	return needsAll
+}
+
+// reorderItems lets reorder permute the packed items of the first dimension.
+func reorderItems(c *Call, value Value, reorder func(types.Collation, [][]byte)) (Value, error) {
+	array := types.DecodeArray(value)
+	if len(array.Elements) == 0 {
+		return value, nil
+	}
+	items, rest := make([][]byte, array.Dimensions()[0].Length), array.Elements
+	for index := range items {
+		items[index], rest = cutElements(rest, array.CountElements()/len(items))
+	}
+	reorder(array.Collation, items)
+	array.Elements = slices.Concat(items...)
+	return c.returnArray(&array)
+}
+
+// sortArray takes (array[, isDescending[, nullsFirst]]).
+func sortArray(c *Call, a []Value) (Value, error) {
+	isDescending := getOptional(a, 1, Value{}).Integer() != 0
+	nullsFirst := getOptional(a, 2, types.NewBool(isDescending)).Integer() != 0
+	array := types.DecodeArray(a[0])
+	isFlat := len(array.Dimensions()) == 1
+	return reorderItems(c, a[0], func(collation types.Collation, items [][]byte) {
+		slices.SortStableFunc(items, func(left, right []byte) (order int) {
+			var leftElement, rightElement Value
+			for order == 0 && len(left) > 0 {
+				leftElement, left = types.CutPacked(left)
+				rightElement, right = types.CutPacked(right)
+				order = collation.CompareValues(leftElement, rightElement)
+			}
+			if hasNull := isFlat && (isNull(leftElement) || isNull(rightElement)); hasNull && nullsFirst || !hasNull && isDescending {
+				return -order
+			}
+			return order
+		})
+	})
+}

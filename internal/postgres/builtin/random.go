@@ -1,0 +1,76 @@
+package builtin
+
+import (
+	"encoding/binary"
+	"math/bits"
+
+	"quorate/internal/postgres/datetime"
+	"quorate/internal/postgres/types"
+	"quorate/internal/query"
+)
+
+func (c *Call) drawBytes(count int) []byte {
+	c.buffer = append(c.getBuffer(), make([]byte, count)...)
+	c.FillRandom(c.buffer)
+	return c.buffer
+}
+
+func (c *Call) drawUint64() uint64 { return binary.LittleEndian.Uint64(c.drawBytes(8)) }
+
+// drawUUID returns a random UUID of the given version.
+func (c *Call) drawUUID(version byte) []byte {
+	uuid := c.drawBytes(16)
+	uuid[6], uuid[8] = version<<4|uuid[6]&15, 0x80|uuid[8]&0x3f
+	return uuid
+}
+
+// getUUIDVersion finds a version only if uuid has the variant of RFC 9562.
+func getUUIDVersion(uuid []byte) (version byte, hasVersion bool) {
+	return uuid[6] >> 4, uuid[8]>>6 == 2
+}
+
+func (t *table) addRandomFunctions() {
+	t.addScalar("random()", func(c *Call, _ []Value) (Value, error) {
+		return query.NewReal(float64(c.drawUint64()>>12) / (1 << 52)), nil
+	})
+	t.addScalar("random(int4,int4) random(int8,int8)", func(c *Call, a []Value) (Value, error) {
+		if a[0].Integer() > a[1].Integer() {
+			return Value{}, newParameterError("lower bound must be less than or equal to upper bound")
+		}
+		// 128 random bits make the bias negligible without a loop.
+		offset := c.drawUint64()
+		if count := uint64(a[1].Integer()-a[0].Integer()) + 1; count != 0 {
+			offset = bits.Rem64(offset, c.drawUint64(), count)
+		}
+		return query.NewInteger(a[0].Integer() + int64(offset)), nil
+	})
+	t.addScalar("gen_random_uuid uuidv4", func(c *Call, _ []Value) (Value, error) { return query.NewBlob(c.drawUUID(4)), nil })
+	t.addScalar("uuidv7()", drawTimeOrderedUUID)
+	t.addScalar("uuid_extract_version", func(_ *Call, a []Value) (Value, error) {
+		if version, hasVersion := getUUIDVersion(a[0].Bytes()); hasVersion {
+			return newCount(int(version))
+		}
+		return Value{}, nil
+	})
+	t.addScalar("uuid_extract_timestamp", func(_ *Call, a []Value) (Value, error) {
+		high := binary.BigEndian.Uint64(a[0].Bytes())
+		switch version, hasVersion := getUUIDVersion(a[0].Bytes()); {
+		case hasVersion && version == 7:
+			return query.NewInteger(types.ConvertUnixMicroseconds(int64(high>>16) * 1000)), nil
+		case hasVersion && version == 1: // It counts tenths of microseconds from the Gregorian reform.
+			return query.NewInteger(int64(high>>32|high>>16&0xffff<<32|high&0xfff<<48)/10 + datetime.MakeDate(1582, 10, 15)*datetime.Day), nil
+		}
+		return Value{}, nil
+	})
+}
+
+// drawTimeOrderedUUID returns a UUID of version 7: 48 bits of milliseconds, 12 of their fraction, and random ones. The
+// clock stands still during a statement, so a counter in the first 24 of those keeps the statement's UUIDs ascending.
+func drawTimeOrderedUUID(c *Call, _ []Value) (Value, error) {
+	const counterBits = 24
+	uuid, microseconds := c.drawUUID(7), uint64(c.StatementTime-datetime.UnixEpoch)+c.uuidCount>>counterBits
+	binary.BigEndian.PutUint64(uuid, microseconds/1000<<16|7<<12|microseconds%1000*4096/1000)
+	binary.BigEndian.PutUint32(uuid[8:], 2<<30|uint32(c.uuidCount%(1<<counterBits))<<6|uint32(uuid[11]&0x3f))
+	c.uuidCount++
+	return query.NewBlob(uuid), nil
+}
