@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 	"sync"
@@ -188,6 +189,9 @@ func ListObjects[T Object](d *Database) (objects []T) {
 	slices.SortFunc(objects, func(left, right T) int { return cmp.Compare(left.GetHeader().OID, right.GetHeader().OID) })
 	return objects
 }
+
+// ListUserObjects yields the objects that are not the system's, in no order.
+func (d *Database) ListUserObjects() iter.Seq[Object] { return maps.Values(d.objects) }
 
 // ListDependents returns the other objects that reference oid, sorted by OID. It omits the members of a schema.
 func (d *Database) ListDependents(oid OID) []Object {
