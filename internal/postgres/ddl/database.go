@@ -1,0 +1,120 @@
+package ddl
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"quorate/internal/postgres/catalog"
+	"quorate/internal/query"
+	"quorate/internal/sql/sqlstate"
+)
+
+// acceptedDatabaseOptions lists the values, in lower case, that give the database that CREATE DATABASE makes anyway.
+// A nil list accepts any value.
+var acceptedDatabaseOptions = map[string][]string{
+	"owner": nil, "strategy": nil, "template": {"template0", "template1"}, "encoding": {"utf8", "utf-8", "unicode", "6"},
+	"locale": {"c", "posix"}, "lc_collate": {"c", "posix"}, "lc_ctype": {"c", "posix"}, "locale_provider": {"libc"},
+	"tablespace": {"pg_default"}, "connection_limit": {"-1"}, "allow_connections": {"true"}, "is_template": {"false"},
+}
+
+func checkDatabaseNameIsFree(c *change, name string) {
+	if name == query.DefaultDatabase || c.Catalog.FindDatabase(name) != nil {
+		fail(sqlstate.DuplicateDatabase, `database "%s" already exists`, name)
+	}
+}
+
+func createDatabase(c *change, statement *ast.CreatedbStmt) string {
+	for _, node := range statement.Options {
+		option := node.GetDefElem()
+		accepted, isKnown := acceptedDatabaseOptions[option.Defname]
+		if value := getOptionText(option); !isKnown || accepted != nil && option.Arg != nil && !slices.Contains(accepted, strings.ToLower(value)) {
+			checkError(query.NewSQLError(sqlstate.FeatureNotSupported, "CREATE DATABASE with %s = %s is not supported", strings.ToUpper(option.Defname), value).
+				WithHint("A new database is empty, and has the encoding UTF8 and the locale C."))
+		}
+	}
+	checkDatabaseNameIsFree(c, statement.Dbname)
+	c.editor.CreateDatabase(statement.Dbname)
+	c.hasChanges = true
+	return "CREATE DATABASE"
+}
+
+// findOtherDatabase returns nil if the database is missing and isOptional is set.
+func findOtherDatabase(c *change, name string, isOptional bool) *catalog.Database {
+	refuseIf(name == query.DefaultDatabase, "dropping or renaming the database "+name)
+	database := c.Catalog.FindDatabase(name)
+	if database == nil {
+		c.failOrSkip(isOptional, sqlstate.InvalidCatalogName, `database "%s" does not exist`, name)
+	}
+	return database
+}
+
+func dropDatabase(c *change, statement *ast.DropdbStmt) string {
+	if database := findOtherDatabase(c, statement.Dbname, statement.MissingOk); database != nil {
+		if database == c.before {
+			fail(sqlstate.ObjectInUse, "cannot drop the currently open database")
+		}
+		for object := range database.ListUserObjects() {
+			c.changedOIDs[object.GetHeader().OID] = true
+		}
+		c.editor.DropDatabase(database.OID)
+		// The second phase then finds none of the objects, because OIDs are unique in the cluster.
+		c.before, c.Scope.Database, c.hasChanges = database, &catalog.Database{}, true
+	}
+	return "DROP DATABASE"
+}
+
+func renameDatabase(c *change, name, newName string) {
+	database := findOtherDatabase(c, name, false)
+	if checkDatabaseNameIsFree(c, newName); database == c.before {
+		fail(sqlstate.FeatureNotSupported, "current database cannot be renamed")
+	}
+	c.editor.EditDatabase(database.OID).Name, c.hasChanges = newName, true
+}
+
+func checkSchemaNameIsFree(c *change, name string, isSkipped bool) bool {
+	if strings.HasPrefix(name, "pg_") {
+		checkError(query.NewSQLError(sqlstate.ReservedName, `unacceptable schema name "%s"`, name).
+			WithDetail(`The prefix "pg_" is reserved for system schemas.`))
+	}
+	isFree := c.Scope.FindSchema(name) == nil
+	if !isFree {
+		c.failOrSkip(isSkipped, sqlstate.DuplicateSchema, `schema "%s" already exists`, name)
+	}
+	return isFree
+}
+
+func createSchema(c *change, statement *ast.CreateSchemaStmt) string {
+	name := statement.Schemaname
+	if name == "" {
+		name = statement.Authrole.GetRolename()
+	}
+	refuseIf(name == "", "CREATE SCHEMA without a name")
+	refuseIf(len(statement.SchemaElts) > 0, "CREATE SCHEMA with objects")
+	if checkSchemaNameIsFree(c, name, statement.IfNotExists) {
+		c.putObject(&catalog.Schema{Header: catalog.Header{OID: c.editor.AllocateOID(), Name: name}})
+	}
+	return "CREATE SCHEMA"
+}
+
+func createExtension(c *change, statement *ast.CreateExtensionStmt) string {
+	refuseIf(statement.Extname != "plpgsql", `extension "`+statement.Extname+`"`)
+	c.failOrSkip(statement.IfNotExists, sqlstate.DuplicateObject, `extension "%s" already exists`, statement.Extname)
+	return "CREATE EXTENSION"
+}
+
+// alterOwner only resolves the name. Objects have no owners, because a user's role applies to all of them.
+func alterOwner(c *change, statement *ast.AlterOwnerStmt) string {
+	switch name := statement.Object.GetString_().GetSval(); statement.ObjectType {
+	case ast.ObjectType_OBJECT_SCHEMA:
+		c.resolveSchema(name)
+	case ast.ObjectType_OBJECT_DATABASE:
+		findOtherDatabase(c, name, false)
+	case ast.ObjectType_OBJECT_TYPE:
+		c.findUserType(listStrings(statement.Object.GetList().GetItems()), false)
+	default:
+		refuse(formatTag("ALTER", statement.ObjectType))
+	}
+	return formatTag("ALTER", statement.ObjectType)
+}

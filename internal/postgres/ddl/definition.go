@@ -1,0 +1,175 @@
+package ddl
+
+import (
+	"encoding/hex"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"quorate/internal/postgres/analyze"
+	"quorate/internal/postgres/catalog"
+	"quorate/internal/postgres/ir"
+	"quorate/internal/postgres/lower"
+	"quorate/internal/postgres/types"
+	"quorate/internal/query"
+)
+
+// This file writes SQLite's definitions. A check is named by the OID of its constraint, which SQLite's error repeats.
+
+func formatLiteral(value query.Value) string {
+	switch value.Kind() {
+	case query.KindInteger:
+		return strconv.FormatInt(value.Integer(), 10)
+	case query.KindReal:
+		if math.IsInf(value.Real(), 0) {
+			return map[bool]string{false: "-9e999", true: "9e999"}[value.Real() > 0]
+		}
+		return strconv.FormatFloat(value.Real(), 'e', -1, 64)
+	case query.KindText:
+		return "CAST(x'" + hex.EncodeToString(value.Bytes()) + "' AS TEXT)"
+	case query.KindBlob:
+		return "x'" + hex.EncodeToString(value.Bytes()) + "'"
+	}
+	return ""
+}
+
+// FormatColumns returns SQLite's names of the columns with the given numbers, separated by commas.
+func FormatColumns(numbers []int) string {
+	names := make([]string, len(numbers))
+	for index, number := range numbers {
+		names[index] = catalog.GetColumnStorageName(number)
+	}
+	return strings.Join(names, ", ")
+}
+
+func formatCollation(dataType *types.Type) string {
+	if dataType.Collation == types.CollationBinary {
+		return ""
+	}
+	return " COLLATE " + dataType.Collation.String()
+}
+
+// definitionWriter writes the definitions of one version of a database.
+type definitionWriter struct {
+	database *catalog.Database
+	values   *types.Context
+}
+
+func (w definitionWriter) loadExpression(table *catalog.Relation, stored *catalog.Expression, target ir.Typed) ir.Expr {
+	expression := checkResult(LoadExpression(w.database, w.values, table, stored))
+	context := analyze.Context{Scope: w.database.GetExpressionScope(stored), Types: w.values}
+	return checkResult(analyze.CoerceAssignment(context, expression, target, ""))
+}
+
+func (w definitionWriter) formatCheck(table *catalog.Relation, constraint *catalog.Constraint) string {
+	return lowerExpression(w.loadExpression(table, constraint.Check, ir.NewTyped(types.Bool)))
+}
+
+func (w definitionWriter) formatColumn(table *catalog.Relation, column *catalog.Column, hasConstraints bool) string {
+	sql := catalog.GetColumnStorageName(column.Number)
+	if column.IsDropped {
+		return sql
+	}
+	dataType := w.database.GetType(column.Type)
+	sql += map[query.Kind]string{query.KindInteger: " INTEGER", query.KindText: " TEXT"}[dataType.Storage] + formatCollation(dataType)
+	if column.Number == table.RowidColumn {
+		return sql + " PRIMARY KEY"
+	}
+	if column.IsNotNull && hasConstraints {
+		sql += " NOT NULL"
+	}
+	if column.Generated != nil {
+		return sql + " AS (" + lowerExpression(w.loadExpression(table, column.Generated, ir.Typed{Type: dataType, Modifier: column.Modifier})) + ") STORED"
+	}
+	if column.MissingValue != "" {
+		sql += " DEFAULT (" + column.MissingValue + ")"
+	}
+	return sql
+}
+
+// formatMatchFull returns the condition that all columns or none are null.
+func formatMatchFull(columns []int) string {
+	var terms []string
+	for _, number := range columns {
+		terms = append(terms, "("+catalog.GetColumnStorageName(number)+" IS NULL)")
+	}
+	return fmt.Sprintf("%s IN (0, %d)", strings.Join(terms, " + "), len(columns))
+}
+
+// formatTable omits the constraints other than the rowid unless hasConstraints is set.
+func (w definitionWriter) formatTable(table *catalog.Relation, hasConstraints bool) string {
+	var elements []string
+	for index := range table.Columns {
+		elements = append(elements, w.formatColumn(table, &table.Columns[index], hasConstraints))
+	}
+	if !slices.ContainsFunc(table.Columns, func(column catalog.Column) bool { return column.Generated == nil }) {
+		// SQLite needs one ordinary column. It stays null, and the next added column takes its place.
+		elements = append(elements, catalog.GetColumnStorageName(len(table.Columns)+1))
+	}
+	// PostgreSQL evaluates checks in the order of their names.
+	constraints := slices.SortedFunc(slices.Values(table.Constraints), func(left, right catalog.Constraint) int { return strings.Compare(left.Name, right.Name) })
+	for _, constraint := range constraints {
+		key := constraint.ForeignKey
+		switch {
+		case !hasConstraints:
+		case constraint.Check != nil:
+			elements = append(elements, fmt.Sprintf(`CONSTRAINT "%d" CHECK (%s)`, constraint.OID, w.formatCheck(table, &constraint)))
+		case key != nil:
+			if key.IsMatchFull && len(key.Columns) > 1 {
+				elements = append(elements, fmt.Sprintf(`CONSTRAINT "%d" CHECK (%s)`, constraint.OID, formatMatchFull(constraint.Columns)))
+			}
+			sql := fmt.Sprintf("FOREIGN KEY (%s) REFERENCES %s (%s) ON UPDATE %s ON DELETE %s", FormatColumns(constraint.Columns),
+				w.database.FindRelationByOID(key.Table).GetSource(), FormatColumns(key.Columns), key.OnUpdate.GetKeywords(), key.OnDelete.GetKeywords())
+			if constraint.IsInitiallyDeferred {
+				sql += " DEFERRABLE INITIALLY DEFERRED"
+			}
+			elements = append(elements, sql)
+		}
+	}
+	return "CREATE TABLE " + table.GetSource() + " (" + strings.Join(elements, ", ") + ")"
+}
+
+// formatKeys returns the SQL of each key of index, without its order.
+func (w definitionWriter) formatKeys(index *catalog.Index) (keys []string) {
+	for _, key := range index.Keys {
+		if key.Expression == nil {
+			keys = append(keys, catalog.GetColumnStorageName(key.Column))
+			continue
+		}
+		expression := checkResult(LoadExpression(w.database, w.values, w.database.FindRelationByOID(index.Table), key.Expression))
+		sql := "(" + lowerExpression(expression) + ")"
+		if len(listUsedColumns(key.Expression, index.Table)) == 0 { // SQLite would take a string for the name of a column.
+			sql = "coalesce(" + sql + ", NULL)"
+		}
+		keys = append(keys, sql+" COLLATE "+expression.GetType().Type.Collation.String())
+	}
+	return keys
+}
+
+func (w definitionWriter) formatIndex(index *catalog.Relation) string {
+	definition := index.Index
+	table, keys := w.database.FindRelationByOID(definition.Table), w.formatKeys(definition)
+	for position, key := range definition.Keys {
+		if key.IsDescending {
+			keys[position] += " DESC"
+		}
+	}
+	sql := "CREATE UNIQUE INDEX "
+	if !definition.IsUnique {
+		sql = "CREATE INDEX "
+		if len(definition.IncludedColumns) > 0 {
+			keys = append(keys, FormatColumns(definition.IncludedColumns))
+		}
+	}
+	sql += index.GetSource() + " ON " + table.GetSource() + " (" + strings.Join(keys, ", ") + ")"
+	if definition.Predicate != nil {
+		sql += " WHERE " + w.formatPredicate(definition)
+	}
+	return sql
+}
+
+func (w definitionWriter) formatPredicate(index *catalog.Index) string {
+	return checkResult(lower.LowerSchemaPredicate(w.loadExpression(w.database.FindRelationByOID(index.Table), index.Predicate, ir.NewTyped(types.Bool))))
+}

@@ -1,0 +1,79 @@
+package ddl
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"quorate/internal/postgres/catalog"
+	"quorate/internal/query"
+	"quorate/internal/sql/sqlstate"
+)
+
+const emptinessQuery = "SELECT 'not empty' FROM "
+
+// IsEmptinessQuery reports whether sql, an argument of Storage.QueryRow, only asks whether a table has a row.
+func IsEmptinessQuery(sql string) bool { return strings.HasPrefix(sql, emptinessQuery) }
+
+// truncateTables gives each table empty storage, so its cost does not depend on the number of rows.
+func truncateTables(c *change, statement *ast.TruncateStmt) string {
+	var oids []catalog.OID
+	for _, node := range statement.Relations {
+		oids = append(oids, c.resolveTable(node.GetRangeVar()).OID)
+	}
+	for index := 0; index < len(oids); index++ {
+		for _, key := range c.Scope.ListReferencingKeys(oids[index]) {
+			if slices.Contains(oids, key.Table.OID) {
+				continue
+			}
+			if statement.Behavior != ast.DropBehavior_DROP_CASCADE {
+				checkError(query.NewSQLError(sqlstate.FeatureNotSupported, "cannot truncate a table referenced in a foreign key constraint").
+					WithDetail(`Table "%s" references "%s".`, key.Table.Name, c.getRelation(oids[index]).Name).
+					WithHint(`Truncate table "` + key.Table.Name + `" at the same time, or use TRUNCATE ... CASCADE.`))
+			}
+			c.addNotice(sqlstate.SuccessfulCompletion, `truncate cascades to table "%s"`, key.Table.Name)
+			oids = append(oids, key.Table.OID)
+		}
+	}
+	for _, oid := range oids {
+		if !c.work.truncatedTables[oid] && checkResult(c.Storage.QueryRow(emptinessQuery+c.getRelation(oid).GetSource()+" LIMIT 1")) != nil {
+			rewriteTable(c, oid)
+			c.work.truncatedTables[oid] = true
+		}
+		for _, dependent := range c.Scope.ListDependents(oid) {
+			if sequence := dependent.(*catalog.Relation); sequence.Sequence != nil && statement.RestartSeqs {
+				restartSequence(c, sequence, sequence.Sequence.Start)
+			}
+		}
+	}
+	return "TRUNCATE TABLE"
+}
+
+// analyzeTables implements ANALYZE and VACUUM. Deleted rows leave nothing for VACUUM to do.
+func analyzeTables(c *change, statement *ast.VacuumStmt) string {
+	analyzes := !statement.IsVacuumcmd
+	for _, node := range statement.Options {
+		option := node.GetDefElem()
+		analyzes = analyzes || option.Defname == "analyze" && !slices.Contains([]string{"false", "off", "0"}, getOptionText(option))
+	}
+	var tables []*catalog.Relation
+	for _, node := range statement.Rels {
+		name := node.GetVacuumRelation()
+		if relation := c.Scope.ResolveRelation(name.Relation.Schemaname, name.Relation.Relname); relation == nil || !relation.IsSystem() {
+			tables = append(tables, c.findRelation(name.Relation, false))
+			for _, column := range listStrings(name.VaCols) {
+				resolveColumn(relation, column)
+			}
+		}
+	}
+	if len(statement.Rels) == 0 {
+		tables = catalog.ListObjects[*catalog.Relation](c.Scope.Database)
+	}
+	for _, table := range tables {
+		if analyzes && table.Kind == catalog.KindTable && !table.IsSystem() {
+			checkError(c.Storage.ExecuteDefinition("ANALYZE " + table.GetSource()))
+		}
+	}
+	return map[bool]string{false: "ANALYZE", true: "VACUUM"}[statement.IsVacuumcmd]
+}

@@ -1,0 +1,218 @@
+package ddl
+
+import (
+	"slices"
+
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"quorate/internal/postgres/catalog"
+	"quorate/internal/sql/sqlstate"
+)
+
+// listObjectOIDs returns the OIDs under which other objects can reference object.
+func listObjectOIDs(object catalog.Object) []catalog.OID {
+	oids := []catalog.OID{object.GetHeader().OID}
+	if enum, isEnum := object.(*catalog.UserType); isEnum {
+		return append(oids, enum.ArrayOID)
+	}
+	if relation, isRelation := object.(*catalog.Relation); isRelation && relation.RowType != 0 {
+		return append(oids, relation.RowType, relation.RowType+1)
+	}
+	return oids
+}
+
+// listUsers returns object and its dependents.
+func listUsers(c *change, object catalog.Object) []catalog.Object {
+	users := []catalog.Object{object}
+	for _, oid := range listObjectOIDs(object) {
+		for _, dependent := range c.Scope.ListDependents(oid) {
+			if !slices.Contains(users, dependent) {
+				users = append(users, dependent)
+			}
+		}
+	}
+	return users
+}
+
+func checkRelationNameIsFree(c *change, schema catalog.OID, name string) {
+	if c.Scope.FindRelation(schema, name) != nil {
+		fail(sqlstate.DuplicateTable, `relation "%s" already exists`, name)
+	}
+}
+
+// findAlteredRelation accepts any kind of relation for ALTER TABLE and ALTER INDEX, as PostgreSQL does.
+func findAlteredRelation(c *change, name *ast.RangeVar, objectType ast.ObjectType, isOptional bool) *catalog.Relation {
+	kind, isKnown := kindsByObjectType[objectType]
+	refuseIf(!isKnown, formatTag("ALTER", objectType))
+	relation := c.findRelation(name, isOptional)
+	if kind != catalog.KindTable && kind != catalog.KindIndex {
+		checkKind(relation, kind)
+	}
+	return relation
+}
+
+// placeRelation changes the schema or the name of a relation.
+func placeRelation(c *change, relation *catalog.Relation, schema catalog.OID, name string) {
+	if checkRelationNameIsFree(c, schema, name); relation.RowType != 0 {
+		c.checkTypeName(schema, name)
+	}
+	c.editRelation(relation.OID, func(relation *catalog.Relation) { relation.Schema, relation.Name = schema, name })
+}
+
+func placeType(c *change, former *catalog.UserType, schema catalog.OID, name string) {
+	c.checkTypeName(schema, name)
+	enum := new(*former)
+	enum.Schema, enum.Name = schema, name
+	c.putObject(enum)
+	reprintDefinitions(c, listUsers(c, enum))
+}
+
+func renameObject(c *change, statement *ast.RenameStmt) string {
+	objectType, name := statement.RenameType, statement.Newname
+	switch objectType {
+	case ast.ObjectType_OBJECT_DATABASE:
+		renameDatabase(c, statement.Subname, name)
+	case ast.ObjectType_OBJECT_SCHEMA:
+		schema := new(*c.resolveSchema(statement.Subname))
+		refuseIf(isSystemSchema(schema.OID), "renaming a system schema")
+		checkSchemaNameIsFree(c, name, false)
+		schema.Name = name
+		c.putObject(schema)
+		reprintDefinitions(c, slices.Collect(c.before.ListUserObjects()))
+	case ast.ObjectType_OBJECT_TYPE:
+		enum := c.findUserType(listStrings(statement.Object.GetList().GetItems()), false)
+		placeType(c, enum, enum.Schema, name)
+	case ast.ObjectType_OBJECT_COLUMN:
+		objectType = statement.RelationType
+		if relation := findAlteredRelation(c, statement.Relation, objectType, statement.MissingOk); relation != nil {
+			renameColumn(c, relation, statement.Subname, name)
+		}
+	case ast.ObjectType_OBJECT_TABCONSTRAINT:
+		objectType = ast.ObjectType_OBJECT_TABLE
+		if table := c.findRelation(statement.Relation, statement.MissingOk); table != nil {
+			renameConstraint(c, table, statement.Subname, name)
+		}
+	default:
+		if relation := findAlteredRelation(c, statement.Relation, objectType, statement.MissingOk); relation != nil {
+			renameRelation(c, relation, name)
+		}
+	}
+	return formatTag("ALTER", objectType)
+}
+
+func renameRelation(c *change, relation *catalog.Relation, name string) {
+	placeRelation(c, relation, relation.Schema, name)
+	if relation.Index != nil && c.getRelation(relation.Index.Table).FindIndexConstraint(relation.OID) != nil {
+		c.editRelation(relation.Index.Table, func(table *catalog.Relation) {
+			checkConstraintNameIsFree(table, name)
+			table.FindIndexConstraint(relation.OID).Name = name
+		})
+	}
+	reprintDefinitions(c, listUsers(c, relation))
+}
+
+func resolveConstraint(table *catalog.Relation, name string) *catalog.Constraint {
+	constraint := table.FindConstraint(name)
+	if constraint == nil {
+		fail(sqlstate.UndefinedObject, `constraint "%s" for table "%s" does not exist`, name, table.Name)
+	}
+	return constraint
+}
+
+func renameConstraint(c *change, table *catalog.Relation, name, newName string) {
+	if constraint := resolveConstraint(table, name); constraint.IsKey() {
+		renameRelation(c, c.getRelation(constraint.Index), newName)
+		return
+	}
+	checkConstraintNameIsFree(table, newName)
+	c.editRelation(table.OID, func(table *catalog.Relation) { table.FindConstraint(name).Name = newName })
+}
+
+func checkColumnNameIsFree(relation *catalog.Relation, name string) {
+	if relation.FindColumn(name) != nil {
+		fail(sqlstate.DuplicateColumn, `column "%s" of relation "%s" already exists`, name, relation.Name)
+	}
+}
+
+func renameColumn(c *change, relation *catalog.Relation, name, newName string) {
+	if relation.RowType == 0 {
+		fail(sqlstate.WrongObjectType, `cannot rename columns of relation "%s"`, relation.Name)
+	}
+	column := relation.FindColumn(name)
+	if column == nil {
+		fail(sqlstate.UndefinedColumn, `column "%s" does not exist`, name)
+	}
+	if checkColumnNameIsFree(relation, newName); relation.Kind == catalog.KindTable && slices.Contains(systemColumnNames, newName) {
+		fail(sqlstate.DuplicateColumn, `column name "%s" conflicts with a system column name`, newName)
+	}
+	c.editColumn(relation.OID, column.Number, func(column *catalog.Column) { column.Name = newName })
+	reprintDefinitions(c, listUsers(c, relation))
+}
+
+// moveObject implements SET SCHEMA.
+func moveObject(c *change, statement *ast.AlterObjectSchemaStmt) string {
+	tag := formatTag("ALTER", statement.ObjectType)
+	resolveTarget := func(name string) catalog.OID {
+		return c.resolveCreationSchema(newRangeVar([]string{statement.Newschema, name}))
+	}
+	if statement.ObjectType == ast.ObjectType_OBJECT_TYPE {
+		enum := c.findUserType(listStrings(statement.Object.GetList().GetItems()), false)
+		if schema := resolveTarget(enum.Name); schema != enum.Schema {
+			placeType(c, enum, schema, enum.Name)
+		}
+		return tag
+	}
+	relation := findAlteredRelation(c, statement.Relation, statement.ObjectType, statement.MissingOk)
+	switch {
+	case relation == nil || resolveTarget(relation.Name) == relation.Schema:
+		return tag
+	case relation.Index != nil:
+		fail(sqlstate.WrongObjectType, `cannot change schema of index "%s"`, relation.Name)
+	case relation.Sequence != nil && relation.Sequence.Owner.OID != 0:
+		fail(sqlstate.FeatureNotSupported, "cannot move an owned sequence into another schema")
+	}
+	var users []catalog.Object
+	for _, user := range listUsers(c, relation) {
+		if moved := user.(*catalog.Relation); moved == relation || moved.Sequence != nil || moved.Index != nil && moved.Index.Table == relation.OID {
+			placeRelation(c, moved, resolveTarget(moved.Name), moved.Name)
+			users = append(users, listUsers(c, moved)...)
+		}
+	}
+	// A definition must be printed only once, because its new text does not resolve in the former catalog.
+	slices.SortFunc(users, func(left, right catalog.Object) int { return int(left.GetHeader().OID) - int(right.GetHeader().OID) })
+	reprintDefinitions(c, slices.CompactFunc(users, func(left, right catalog.Object) bool { return left.GetHeader().OID == right.GetHeader().OID }))
+	return tag
+}
+
+func setComment(c *change, statement *ast.CommentStmt) string {
+	parts, text := listStrings(statement.Object.GetList().GetItems()), statement.Comment
+	switch name := statement.Object.GetString_().GetSval(); statement.Objtype {
+	case ast.ObjectType_OBJECT_DATABASE:
+		c.editor.EditDatabase(findOtherDatabase(c, name, false).OID).Comment, c.hasChanges = text, true
+	case ast.ObjectType_OBJECT_SCHEMA:
+		schema := new(*c.resolveSchema(name))
+		refuseIf(isSystemSchema(schema.OID), "a comment on a system schema")
+		schema.Comment = text
+		c.putObject(schema)
+	case ast.ObjectType_OBJECT_TYPE:
+		enum := new(*c.findUserType(listStrings(statement.Object.GetTypeName().GetNames()), false))
+		enum.Comment = text
+		c.putObject(enum)
+	case ast.ObjectType_OBJECT_COLUMN, ast.ObjectType_OBJECT_TABCONSTRAINT:
+		if len(parts) < 2 {
+			fail(sqlstate.SyntaxError, "column name must be qualified")
+		}
+		c.editRelation(c.findRelation(newRangeVar(parts[:len(parts)-1]), false).OID, func(table *catalog.Relation) {
+			if name := parts[len(parts)-1]; statement.Objtype == ast.ObjectType_OBJECT_COLUMN {
+				resolveColumn(table, name).Comment = text
+			} else {
+				resolveConstraint(table, name).Comment = text
+			}
+		})
+	default:
+		kind, isRelation := kindsByObjectType[statement.Objtype]
+		refuseIf(!isRelation, formatTag("COMMENT ON", statement.Objtype))
+		c.editRelation(checkKind(c.findRelation(newRangeVar(parts), false), kind).OID, func(relation *catalog.Relation) { relation.Comment = text })
+	}
+	return "COMMENT"
+}

@@ -1,0 +1,153 @@
+package ddl
+
+import (
+	"fmt"
+	"strings"
+
+	"quorate/internal/postgres/catalog"
+	"quorate/internal/postgres/types"
+	"quorate/internal/query"
+	"quorate/internal/sql/sqlstate"
+)
+
+// Violations builds PostgreSQL's errors for violated constraints. A row has a value for each column of its table,
+// and a key one for each column of its constraint. Either is nil if it is unknown, which omits the detail.
+type Violations struct {
+	Database *catalog.Database
+	Values   *types.Context
+}
+
+// QueryRow is Storage.QueryRow.
+type QueryRow func(sql string, parameters ...query.Value) ([]query.Value, error)
+
+func newNullValuesError(database *catalog.Database, table *catalog.Relation, number int) error {
+	name := table.GetColumn(number).Name
+	err := newTableError(database, table, sqlstate.NotNullViolation, `column "%s" of relation "%s" contains null values`, name, table.Name)
+	err.ColumnName = name
+	return err
+}
+
+func (v Violations) formatValue(column *catalog.Column, value query.Value, maxBytes int) string {
+	if value.Kind() == query.KindNull {
+		return "null"
+	}
+	text, _ := v.Database.GetType(column.Type).AppendText(v.Values, nil, value) // The violation matters more than a failure here.
+	if len(text) > maxBytes {
+		return types.TruncateName(string(text), maxBytes) + "..."
+	}
+	return string(text)
+}
+
+func (v Violations) describeRow(table *catalog.Relation, row []query.Value) string {
+	const maxValueBytes = 64
+	if row == nil {
+		return ""
+	}
+	var texts []string
+	for _, column := range table.ListColumns() {
+		texts = append(texts, v.formatValue(column, row[column.Number-1], maxValueBytes))
+	}
+	return "Failing row contains (" + strings.Join(texts, ", ") + ")."
+}
+
+// describeKey returns "Key (names)=(values) " and ending. A foreign key's names are not quoted.
+func (v Violations) describeKey(table *catalog.Relation, columns []int, key []query.Value, isQuoted bool, ending string) string {
+	const maxValueBytes = 2000
+	if key == nil {
+		return ""
+	}
+	names, texts := listColumnNames(table, columns), make([]string, len(columns))
+	for index, number := range columns {
+		if texts[index] = v.formatValue(table.GetColumn(number), key[index], maxValueBytes); isQuoted {
+			names[index] = types.QuoteIdentifier(names[index])
+		}
+	}
+	return fmt.Sprintf("Key (%s)=(%s) %s.", strings.Join(names, ", "), strings.Join(texts, ", "), ending)
+}
+
+// SelectKey returns the values of the given columns of row.
+func SelectKey(row []query.Value, columns []int) (key []query.Value) {
+	for _, number := range columns {
+		if row == nil || number == 0 {
+			return nil
+		}
+		key = append(key, row[number-1])
+	}
+	return key
+}
+
+func (v Violations) newError(table *catalog.Relation, constraintName, detail string, code sqlstate.Code, format string, arguments ...any) *query.Error {
+	err := newTableError(v.Database, table, code, format, arguments...)
+	err.ConstraintName, err.Detail = constraintName, detail
+	return err
+}
+
+// NewNotNullError reports a null value in column.
+func (v Violations) NewNotNullError(table *catalog.Relation, column *catalog.Column, row []query.Value) *query.Error {
+	err := v.newError(table, "", v.describeRow(table, row), sqlstate.NotNullViolation,
+		`null value in column "%s" of relation "%s" violates not-null constraint`, column.Name, table.Name)
+	err.ColumnName = column.Name
+	return err
+}
+
+// NewCheckError reports a violated check, which may be that of a foreign key with MATCH FULL.
+func (v Violations) NewCheckError(table *catalog.Relation, constraint *catalog.Constraint, row []query.Value) *query.Error {
+	if constraint.ForeignKey != nil {
+		return v.NewMissingParentError(catalog.TableConstraint{Table: table, Constraint: constraint}, nil).
+			WithDetail("MATCH FULL does not allow mixing of null and nonnull key values.")
+	}
+	return v.newError(table, constraint.Name, v.describeRow(table, row), sqlstate.CheckViolation,
+		`new row for relation "%s" violates check constraint "%s"`, table.Name, constraint.Name)
+}
+
+// NewUniqueError reports that index already has the key of row.
+func (v Violations) NewUniqueError(index *catalog.Relation, row []query.Value) *query.Error {
+	table := v.Database.FindRelationByOID(index.Index.Table)
+	var columns []int
+	for _, key := range index.Index.Keys {
+		columns = append(columns, key.Column)
+	}
+	return v.newError(table, index.Name, v.describeKey(table, columns, SelectKey(row, columns), true, "already exists"), sqlstate.UniqueViolation,
+		`duplicate key value violates unique constraint "%s"`, index.Name)
+}
+
+// FormatPredicate returns SQLite's text of the predicate of a partial index.
+func (v Violations) FormatPredicate(index *catalog.Relation) (sql string, err error) {
+	defer recoverFailure(&err)
+	return definitionWriter{v.Database, v.Values}.formatPredicate(index.Index), nil
+}
+
+// NewMissingParentError reports that the referenced table lacks key.
+func (v Violations) NewMissingParentError(constraint catalog.TableConstraint, key []query.Value) *query.Error {
+	table, parent := constraint.Table, v.Database.FindRelationByOID(constraint.ForeignKey.Table)
+	return v.newError(table, constraint.Name, v.describeKey(table, constraint.Columns, key, false, `is not present in table "`+parent.Name+`"`),
+		sqlstate.ForeignKeyViolation, `insert or update on table "%s" violates foreign key constraint "%s"`, table.Name, constraint.Name)
+}
+
+// NewReferencedKeyError reports that a row still references key, whose removal has the given action.
+func (v Violations) NewReferencedKeyError(constraint catalog.TableConstraint, key []query.Value, action catalog.Action) *query.Error {
+	table, parent := constraint.Table, v.Database.FindRelationByOID(constraint.ForeignKey.Table)
+	code, violated, ending := sqlstate.ForeignKeyViolation, "", "is still referenced"
+	if action == catalog.ActionRestrict {
+		code, violated, ending = sqlstate.RestrictViolation, "RESTRICT setting of ", "is referenced"
+	}
+	return v.newError(table, constraint.Name, v.describeKey(parent, constraint.ForeignKey.Columns, key, false, ending+` from table "`+table.Name+`"`), code,
+		`update or delete on table "%s" violates %sforeign key constraint "%s" on table "%s"`, parent.Name, violated, constraint.Name, table.Name)
+}
+
+// ValidateForeignKey scans the referencing table, and returns the error for the first row without a parent.
+func (v Violations) ValidateForeignKey(queryRow QueryRow, constraint catalog.TableConstraint) error {
+	var present, matches []string
+	for index, number := range constraint.Columns {
+		name := catalog.GetColumnStorageName(number)
+		present = append(present, name+" IS NOT NULL")
+		matches = append(matches, "parent."+catalog.GetColumnStorageName(constraint.ForeignKey.Columns[index])+" = child."+name)
+	}
+	key, err := queryRow(fmt.Sprintf("SELECT %s FROM %s AS child WHERE %s AND NOT EXISTS (SELECT 1 FROM %s AS parent WHERE %s) LIMIT 1",
+		FormatColumns(constraint.Columns), constraint.Table.GetSource(), strings.Join(present, " AND "),
+		v.Database.FindRelationByOID(constraint.ForeignKey.Table).GetSource(), strings.Join(matches, " AND ")))
+	if key == nil {
+		return err
+	}
+	return v.NewMissingParentError(constraint, key)
+}
