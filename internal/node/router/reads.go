@@ -47,7 +47,7 @@ func (r *Router) Describe(ctx context.Context, statement *query.Statement) (desc
 	err = r.retryAttempt(ctx, func(_ *replicator.State, leader *forward.Client) (bool, error) {
 		isLocal, err := r.chooseReadNode(ctx, leader, false)
 		if isLocal {
-			description, err = r.Machine.Readers.Describe(ctx, statement.SQL)
+			description, err = r.Machine.Readers.Describe(ctx, statement)
 			err = r.ClassifyReadError(err)
 		} else if err == nil {
 			description, err = leader.Describe(ctx, statement)

@@ -120,7 +120,7 @@ func (t *localTransaction) Run(ctx context.Context, statement *query.Statement, 
 // Describe also keeps a transaction alive, which only the current leader can do.
 func (t *localTransaction) Describe(ctx context.Context, statement *query.Statement) (*query.Description, error) {
 	t.suspendIfOutdated(ctx)
-	return t.Transaction.Describe(ctx, statement.SQL)
+	return t.Transaction.Describe(ctx, statement)
 }
 
 func (t *localTransaction) Commit(ctx context.Context, idempotencyKey string) error {

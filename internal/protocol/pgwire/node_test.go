@@ -95,7 +95,7 @@ func (n *testNode) Describe(ctx context.Context, statement *query.Statement) (*q
 	if err := n.recordCall(ctx, "Describe"); err != nil {
 		return nil, err
 	}
-	return n.leader.Describe(ctx, statement.SQL)
+	return n.leader.Describe(ctx, statement)
 }
 
 func (n *testNode) Begin(ctx context.Context, options service.TransactionOptions) (service.Transaction, error) {
@@ -131,7 +131,7 @@ type testTransaction struct {
 }
 
 func (t *testTransaction) Describe(ctx context.Context, statement *query.Statement) (*query.Description, error) {
-	return t.Transaction.Describe(ctx, statement.SQL)
+	return t.Transaction.Describe(ctx, statement)
 }
 
 func (t *testTransaction) Commit(ctx context.Context, idempotencyKey string) error {

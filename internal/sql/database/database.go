@@ -13,6 +13,7 @@ import (
 	"quorate/internal/sql/readset"
 	"quorate/internal/sql/rowid"
 	"quorate/internal/sql/rowlock"
+	"quorate/internal/sql/sequence"
 	"quorate/internal/sql/session"
 	"quorate/internal/sql/sqlite"
 	"quorate/internal/storage/pagestore"
@@ -41,9 +42,10 @@ var ErrMemoryExhausted = query.NewError(query.ClassOverloaded, "%v", memory.ErrE
 // concurrent use.
 type Database struct {
 	Options
-	Store    *pagestore.Store
-	Rowids   *rowid.Allocator
-	RowLocks *rowlock.Table
+	Store     *pagestore.Store
+	Rowids    *rowid.Allocator
+	RowLocks  *rowlock.Table
+	Sequences *sequence.Allocator
 	// PageChanges is maintained by the writer while it runs.
 	PageChanges *readset.ChangeIndex
 	// Definitions serves all sessions on Store.
@@ -68,7 +70,7 @@ type Catalog struct {
 func New(store *pagestore.Store, options Options) *Database {
 	options.SessionMemory = cmp.Or(options.SessionMemory, memory.Requests)
 	options.BaseGrowthBytes = cmp.Or(options.BaseGrowthBytes, 1<<30)
-	d := &Database{Options: options, Store: store, PageChanges: readset.NewChangeIndex()}
+	d := &Database{Options: options, Store: store, Sequences: &sequence.Allocator{}, PageChanges: readset.NewChangeIndex()}
 	d.Rowids, d.RowLocks = rowid.NewAllocator(store.Sequence), rowlock.NewTable(rowlock.DefaultTimeout, options.SessionMemory)
 	d.catalog.Store(&Catalog{})
 	return d

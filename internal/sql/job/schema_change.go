@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 
+	"quorate/internal/postgres/engine"
 	"quorate/internal/query"
 	"quorate/internal/sql/database"
 	"quorate/internal/sql/fileformat"
@@ -48,6 +49,14 @@ func findSchemaChanges(command *writer.Command) (found []query.Statement) {
 	}
 	for index := range command.Request.Statements {
 		source := &command.Request.Statements[index]
+		if source.IsPostgres() {
+			if source.DeniesSchemaChange {
+				return nil
+			} else if engine.MayDefineObjects(source) {
+				found = append(found, *source)
+			}
+			continue
+		}
 		for part := range syntax.SQLite.SummarizeAll(source.SQL) {
 			if part.Keyword.IsAny("SAVEPOINT", "RELEASE", "ROLLBACK") || source.DeniesSchemaChange {
 				return nil
@@ -82,6 +91,20 @@ func (c *schemaChange) close() {
 	c.pacer.isUrgent = false
 }
 
+// lowerStatements replaces the statements of a PostgreSQL database by those that they will pass to their substitute.
+func (c *schemaChange) lowerStatements(statements []query.Statement) (lowered []query.Statement, err error) {
+	if len(statements) == 0 || !statements[0].IsPostgres() {
+		return statements, nil
+	}
+	err = c.inspectHead(session.ModeRead, func(connection *database.Connection) error {
+		for _, sql := range connection.Session.ListPostgresDefinitions(statements) {
+			lowered = append(lowered, query.Statement{SQL: sql, Analysis: syntax.SQLite.Summarize(sql).Analysis})
+		}
+		return nil
+	})
+	return lowered, err
+}
+
 // prepareStatement does the slow part of statement, under the text that its substitute will receive.
 func (c *schemaChange) prepareStatement(statement query.Statement) error {
 	switch verb := statement.Analysis.Verb; {
@@ -104,7 +127,11 @@ func (c *schemaChange) prepareStatement(statement query.Statement) error {
 
 func (c *schemaChange) run() (writer.Result, error) {
 	defer c.close()
-	for _, statement := range findSchemaChanges(c.command) {
+	statements, err := c.lowerStatements(findSchemaChanges(c.command))
+	if err != nil {
+		return writer.Result{}, err
+	}
+	for _, statement := range statements {
 		if err := c.prepareStatement(statement); err != nil {
 			return writer.Result{}, err
 		}

@@ -113,6 +113,7 @@ func (w *workspace) openSession(config session.Config, hasJournal bool) (*sessio
 		Mode: session.ModeWrite, Pages: w, Poll: config.Poll, CheckCanceled: config.Poll, RecordsChangedRows: config.RecordsChangedRows, Journal: w.journal,
 		TemporaryDirectory: w.job.manager.database.TemporaryDirectory,
 		MemoryBudget:       w.job.manager.database.SessionMemory, ChooseRowid: w.rowids.ChooseRowid,
+		Sequences: session.Sequences{Allocator: w.job.manager.database.Sequences},
 	})
 	if err != nil {
 		return nil, err

@@ -69,8 +69,8 @@ func (p *Pool) runRequest(ctx context.Context, request *query.Request, results q
 	return nil
 }
 
-// Describe compiles the first statement of sql against the latest schema.
-func (p *Pool) Describe(ctx context.Context, sql string) (*query.Description, error) {
+// Describe compiles the first statement of statement.SQL against the latest schema.
+func (p *Pool) Describe(ctx context.Context, statement *query.Statement) (*query.Description, error) {
 	r, err := p.acquire(ctx)
 	if err != nil {
 		return nil, err
@@ -79,11 +79,12 @@ func (p *Pool) Describe(ctx context.Context, sql string) (*query.Description, er
 	if err := r.start(ctx, nil); err != nil {
 		return nil, err
 	}
-	columns, _, err := r.connection.Session.Describe(sql)
+	description, err := r.connection.Session.DescribeStatement(statement)
 	if err != nil {
 		return nil, err
 	}
-	return &query.Description{Columns: columns, SchemaVersion: r.connection.State.DefinitionVersion()}, nil
+	description.SchemaVersion = r.connection.State.DefinitionVersion()
+	return description, nil
 }
 
 // reader runs one query at a time. As a query.ResultWriter it forwards to that of the query.

@@ -76,7 +76,10 @@ func (a *Allocator) AddCounter(row Row) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.counters != nil && a.counters[row.Storage] == nil {
-		a.counters[row.Storage] = &counter{storage: row.Storage, writer: a.writer, State: row.GetSafeState()}
+		added := &counter{storage: row.Storage, writer: a.writer, State: row.GetSafeState()}
+		if a.counters[row.Storage] = added; added.State != row.State {
+			a.markChangedLocked(added)
+		}
 	}
 }
 

@@ -49,6 +49,8 @@ type findings struct {
 	droppedTable        string
 	droppedVirtualTable string
 	readsRootPages      bool
+	// usesReservedName marks the use of a table or function of PostgreSQL databases.
+	usesReservedName bool
 	// readsPageCounts marks the PRAGMAs page_count and freelist_count.
 	readsPageCounts bool
 	// scopedPragma names a PRAGMA whose effect ends with the transaction.
@@ -92,6 +94,7 @@ func (a *authorizer) Authorize(action sqlite.Action, first, second, database str
 	if a.isTrusted {
 		return sqlite.Allow
 	}
+	a.findings.recordReservedName(action, first, second)
 	switch action {
 	case sqlite.ActionSelect, sqlite.ActionRecursive, sqlite.ActionFunction:
 	case sqlite.ActionRead:

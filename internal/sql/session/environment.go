@@ -11,7 +11,10 @@ import (
 // Environment holds the inputs of a statement besides the database and its parameters.
 type Environment struct {
 	UnixMilliseconds int64
-	Seed             [16]byte
+	// ExtraMicroseconds refines UnixMilliseconds for the statements of PostgreSQL databases. It is not encoded, so it must
+	// be 0 in a transaction.
+	ExtraMicroseconds int16
+	Seed              [16]byte
 	// Ordinal distinguishes the statements that share Seed.
 	Ordinal int
 	// Rowids holds what an earlier run of the statement generated.
@@ -27,6 +30,13 @@ func NewEnvironment(now time.Time) Environment {
 	environment := Environment{UnixMilliseconds: now.UnixMilli()}
 	binary.LittleEndian.PutUint64(environment.Seed[:8], rand.Uint64())
 	binary.LittleEndian.PutUint64(environment.Seed[8:], rand.Uint64())
+	return environment
+}
+
+// NewRequestEnvironment is NewEnvironment for statements outside an interactive transaction.
+func NewRequestEnvironment(now time.Time) Environment {
+	environment := NewEnvironment(now)
+	environment.ExtraMicroseconds = int16(now.UnixMicro() - 1000*environment.UnixMilliseconds)
 	return environment
 }
 
@@ -51,7 +61,7 @@ func (e *environmentSource) setEnvironment(environment *Environment) {
 
 func (e *environmentSource) getEnvironment() *Environment {
 	if !e.isSet {
-		e.environment, e.isSet = NewEnvironment(time.Now()), true
+		e.environment, e.isSet = NewRequestEnvironment(time.Now()), true
 	}
 	return &e.environment
 }

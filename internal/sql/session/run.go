@@ -28,7 +28,11 @@ func (s *Session) Run(source *query.Statement, environment *Environment, results
 	s.ApplyCounters(source)
 	run := scriptRun{session: s, script: s.NewScript(source.SQL), binder: binder{source: source}, results: results, reportsCounters: source.HasCounters}
 	run.undoesFailure = environment != nil && environment.UndoesFailures && environment.Ordinal >= environment.FirstFailureOrdinal
-	err := s.explainError(run.runStatements())
+	runStatements := run.runStatements
+	if source.IsPostgres() {
+		runStatements = run.runPostgres
+	}
+	err := s.explainError(runStatements())
 	if savepointError := run.endSavepoint(err != nil); savepointError != nil {
 		s.MarkBroken(savepointError) // The changes of the statement must not commit.
 		err = savepointError
@@ -38,7 +42,7 @@ func (s *Session) Run(source *query.Statement, environment *Environment, results
 		return run.outcome, run.deliveryError
 	}
 	if statementError, found := errors.AsType[*query.Error](err); found {
-		return query.Outcome{Error: statementError}, nil
+		return query.Outcome{Error: statementError, Effects: run.outcome.Effects}, nil
 	}
 	return query.Outcome{}, err
 }
@@ -50,6 +54,8 @@ type scriptRun struct {
 	binder        binder
 	results       query.ResultWriter
 	isInsideBegin bool
+	// isLowered marks the steps of a statement of a PostgreSQL database.
+	isLowered bool
 	// reportsCounters gives outcome the final counters even if the last statement is a query.
 	reportsCounters bool
 	outcome         query.Outcome
@@ -178,6 +184,8 @@ func (r *scriptRun) checkPermitted(statement *preparedStatement) error {
 		r.isInsideBegin = !r.isInsideBegin
 	}
 	switch {
+	case statement.usesReservedName && !r.isLowered:
+		return errReservedObject
 	case r.binder.source.DeniesSchemaChange && traits&traitsBeyondRows != 0:
 		return ErrSchemaChangeDenied
 	case r.isInsideBegin && statement.isLast:

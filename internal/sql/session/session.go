@@ -59,6 +59,8 @@ type Config struct {
 	// ChooseRowid, if set, replaces candidate, a rowid that SQLite generated. logged is the next one
 	// of Environment.Rowids, or 0.
 	ChooseRowid func(table string, candidate, logged int64) int64
+	// Sequences may be the zero value in ModeRead.
+	Sequences Sequences
 	// RecordsChangedRows fills Session.ChangedRows.
 	RecordsChangedRows bool
 	// CheckPageUse, if set, precedes an integrity check of the whole file. It fails the statement if a page may
@@ -117,6 +119,7 @@ type Session struct {
 	definitions sharedDefinitions
 	catalog     typed.Catalog
 	ranges      rangeCheck
+	postgres    postgresState
 	// retired is used only if choosesRowids is set.
 	retired               retiredKeys
 	observeExplicitRowids func(table string, first, last int64)
@@ -183,7 +186,7 @@ func Open(config Config) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.Changes = rowchange.NewRecorder(s.Conn)
+	s.Changes, s.postgres.sequences = rowchange.NewRecorder(s.Conn), config.Sequences
 	if err := s.configure(); err != nil {
 		s.Close()
 		return nil, fmt.Errorf("configure a SQLite connection: %w", err)
@@ -289,6 +292,7 @@ func (s *Session) forgetSchema() {
 	s.catalog.Clear()
 	s.SetSchemaVersion(0)
 	s.retired.forgetSchema()
+	s.postgres.forgetSchema()
 	s.Changes.ForgetSchema()
 	s.shadowTables = nil
 }
@@ -303,6 +307,7 @@ func (s *Session) Begin() error {
 	s.retired.isLoaded = false
 	s.ClearChangedRows()
 	s.Changes.Reset()
+	s.postgres.beginTransaction()
 	s.transaction = transactionState{}
 	return s.executeControl(s.begin)
 }
@@ -313,6 +318,9 @@ func (s *Session) Commit() (failure error) {
 	if name := s.transaction.unusedPragma; name != "" {
 		return query.NewError(query.ClassInvalid,
 			"PRAGMA %s lasts for one transaction: send it in the same transaction as the statements that need it", name)
+	}
+	if err := s.postgres.checkDeferredKeys(); err != nil {
+		return err
 	}
 	if err := s.checkRebuiltTyping(); err != nil {
 		return err

@@ -108,6 +108,7 @@ type Conn struct {
 
 	functions  functionState
 	observers  rowObservers
+	failedRow  failedRowWatch
 	tracker    readTracker
 	keyColumns map[string][]KeyColumn
 	// rowidContext is the sqlite3_context that each patched program copies.

@@ -281,7 +281,7 @@ func TestVacuumAndBackupsOmitFreePages(t *testing.T) {
 func TestTransactionsAndPreparedStatementsSurviveAVacuumThatMovesRoots(t *testing.T) {
 	const rootSQL = "SELECT rootpage FROM sqlite_schema WHERE name = 'last'"
 	node := newJobNode(t, jobSchema, "DROP TABLE big")
-	description, err := node.Describe(t.Context(), rootSQL)
+	description, err := node.Describe(t.Context(), &query.Statement{SQL: rootSQL})
 	require.NoError(t, err)
 	request := newRequest(false, rootSQL)
 	request.SchemaVersion = description.SchemaVersion

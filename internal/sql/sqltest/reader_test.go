@@ -58,12 +58,12 @@ func TestCachedStatementsFollowSchemaChanges(t *testing.T) {
 	for range 3 {
 		requireEqual(t, node.querySQL("SELECT * FROM t"), "1")
 	}
-	before, err := node.Describe(t.Context(), "DELETE FROM t RETURNING *")
+	before, err := node.Describe(t.Context(), &query.Statement{SQL: "DELETE FROM t RETURNING *"})
 	require.NoError(t, err)
 	requireEqual(t, node.executeAtomic("SELECT * FROM t", "SELECT * FROM t",
 		"ALTER TABLE t ADD b TEXT DEFAULT 'x'; SELECT 0", "SELECT * FROM t"), "1 | 1 | 0 | 1,x")
 	requireEqual(t, node.querySQL("SELECT * FROM t"), "1,x")
-	after, err := node.Describe(t.Context(), "SELECT *, 1 AS one FROM t")
+	after, err := node.Describe(t.Context(), &query.Statement{SQL: "SELECT *, 1 AS one FROM t"})
 	require.NoError(t, err)
 	first := query.Column{Name: "a", DeclaredType: "bigint", Table: "t"}
 	requireEqual(t, fmt.Sprint(before.Columns), fmt.Sprint([]query.Column{first}))

@@ -54,7 +54,7 @@ func TestTransactionCommitsTheValuesThatItsClientSaw(t *testing.T) {
 		"SAVEPOINT s", "DELETE FROM token", "ROLLBACK TO s",
 		"INSERT INTO token (value) VALUES (random())")
 	requireContains(t, transaction.runSQL("INSERT INTO token (value) VALUES (1), (1)"), "UNIQUE")
-	description, err := transaction.Describe(t.Context(), readAll)
+	description, err := transaction.Describe(t.Context(), &query.Statement{SQL: readAll})
 	require.NoError(t, err)
 	requireEqual(t, len(description.Columns), 3)
 	expected := transaction.runSQL(readAll)

@@ -83,6 +83,7 @@ func (t *Transaction) runLocked(statement *query.Statement, results query.Result
 		outcome.LastInsertID = 0
 	}
 	observed := writer.Observation{UnixMilliseconds: environment.UnixMilliseconds, LastInsertID: outcome.LastInsertID, Rowids: t.claims.rowids.TakeLog()}
+	observed.Rowids = connection.AppendSequenceValues(observed.Rowids, statement)
 	isAbandoned := err != nil || connection.WasInterrupted()
 	isCanceled := err != nil && !connection.WasInterrupted() || outcome.Error != nil && outcome.Error.Class == query.ClassCanceled
 	hasEffects := connection.StatementTraits()&session.TraitsWithEffects != 0

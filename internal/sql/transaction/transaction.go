@@ -184,16 +184,16 @@ func (t *Transaction) Rollback() {
 }
 
 // Describe compiles the first statement of sql against the schema that the transaction sees.
-func (t *Transaction) Describe(ctx context.Context, sql string) (*query.Description, error) {
+func (t *Transaction) Describe(ctx context.Context, statement *query.Statement) (*query.Description, error) {
 	if err := t.lockForCall(ctx); err != nil {
 		return nil, err
 	}
 	defer t.unlockAfterCall()
-	columns, _, err := t.describeLocked(sql)
+	description, err := t.describeLocked(statement)
 	if err != nil {
 		return nil, err
 	}
-	description := &query.Description{Columns: columns, SchemaVersion: t.connection.State.DefinitionVersion()}
+	description.SchemaVersion = t.connection.State.DefinitionVersion()
 	if t.connection.Session.TransactionTraits()&session.TraitStateful != 0 {
 		if t.schemaVersion == 0 {
 			t.schemaVersion = rand.Uint64() | 1<<63
@@ -203,16 +203,16 @@ func (t *Transaction) Describe(ctx context.Context, sql string) (*query.Descript
 	return description, nil
 }
 
-func (t *Transaction) describeLocked(sql string) ([]query.Column, session.Traits, error) {
+func (t *Transaction) describeLocked(statement *query.Statement) (*query.Description, error) {
 	if err := t.undoPartialChangesLocked(); err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	t.connection.Session.SetLimits(t.connection.GetLimits())
-	columns, traits, err := t.connection.Session.Describe(sql)
+	description, err := t.connection.Session.DescribeStatement(statement)
 	if t.connection.Session.IsBroken() {
-		return nil, 0, t.endLocked(err)
+		return nil, t.endLocked(err)
 	}
-	return columns, traits, err
+	return description, err
 }
 
 // HasWritten reports whether the transaction may have changed the database.

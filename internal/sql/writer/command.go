@@ -51,7 +51,7 @@ type Command struct {
 
 // NewCommand returns the command that runs request at the time now, with a new random seed.
 func NewCommand(request *query.Request, now time.Time) Command {
-	return Command{Request: *request, Environment: session.NewEnvironment(now)}
+	return Command{Request: *request, Environment: session.NewRequestEnvironment(now)}
 }
 
 // Result is the result of a write that has committed.

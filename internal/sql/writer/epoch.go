@@ -43,6 +43,7 @@ func (e *executor) startEpoch() *Epoch {
 		e.epoch.Staging = (&Head{e}).ClaimStaging()
 	}
 	e.epoch.Context, e.epoch.end = context.WithCancelCause(context.Background())
+	e.database.Sequences.StartEpoch(sequenceWriter{e.epoch})
 	if e.observeEpoch != nil {
 		e.observeEpoch(e.epoch)
 	}

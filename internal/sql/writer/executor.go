@@ -8,6 +8,7 @@ import (
 	"quorate/internal/platform/scheduler"
 	"quorate/internal/platform/timeutil"
 	"quorate/internal/sql/database"
+	"quorate/internal/sql/sequence"
 	"quorate/internal/sql/sqlite"
 	"quorate/internal/storage/pagestore"
 )
@@ -82,6 +83,7 @@ type executor struct {
 	pendingHashes map[string]uint64
 	// trackedTables caches Head.ListTrackedTables in the same way.
 	trackedTables []string
+	sequenceRows  []sequence.Row // The buffer of storeSequences.
 
 	// taken holds the writes that have left the queue and have not run.
 	taken []*write
@@ -178,6 +180,9 @@ func (e *executor) waitForWork() {
 
 func (e *executor) sealBatch() error {
 	if err := e.commitGroup(); err != nil || len(e.executed) == 0 {
+		return err
+	}
+	if err := e.storeSequences(); err != nil {
 		return err
 	}
 	if e.epoch.BeforeSeal != nil {

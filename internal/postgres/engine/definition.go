@@ -1,0 +1,146 @@
+package engine
+
+import (
+	"cmp"
+	"strings"
+
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"quorate/internal/postgres/catalog"
+	"quorate/internal/postgres/ddl"
+	"quorate/internal/postgres/scan"
+	"quorate/internal/query"
+	"quorate/internal/sql/sqlstate"
+)
+
+// definitionStorage implements ddl.Storage.
+type definitionStorage struct {
+	Connection
+	*Executor
+}
+
+func (s definitionStorage) UseDatabase(database *catalog.Database) {
+	s.names.scope.Database, s.names.key = database, nil
+}
+
+func (e *Executor) executeDefinition(node *ast.Node, storage ddl.Storage) (ddl.Result, error) {
+	context := ddl.Context{Catalog: e.catalog, Scope: e.names.scope, SQL: e.statement.SQL, Values: &e.environment.Context, Storage: storage}
+	return ddl.Execute(context, node)
+}
+
+func (e *Executor) runDefinition(node *ast.Node) (query.Outcome, error) {
+	if err := e.requestAccess(AccessSchema, ddl.DescribeStatement(e.statement.SQL)); err != nil {
+		return query.Outcome{}, err
+	}
+	e.transaction.firstPrivateOID = cmp.Or(e.transaction.firstPrivateOID, e.catalog.NextOID)
+	result, err := e.executeDefinition(node, definitionStorage{e.connection, e})
+	hasNewCatalog := err == nil && result.Catalog != e.catalog
+	if hasNewCatalog {
+		catalogs.addCatalog(result.Catalog)
+	}
+	if err = cmp.Or(err, e.connection.EndSchemaChange(hasNewCatalog)); err != nil {
+		return query.Outcome{}, err
+	}
+	if len(result.Notices) > 0 {
+		e.getEffects().Notices = result.Notices
+	}
+	outcome := query.Outcome{Tag: result.Tag}
+	if result.Insert != nil {
+		e.catalog = result.Catalog
+		if err = e.resolveNames(e.statement.Settings); err == nil {
+			outcome.RowsAffected, err = e.runNode(result.Insert, nil)
+		}
+	}
+	return outcome, err
+}
+
+// runNode runs a query or a write that is part of another statement.
+func (e *Executor) runNode(node *ast.Node, results query.ResultWriter) (rowCount int64, err error) {
+	plan, err := e.compileNode(node, e.statement.SQL, nil)
+	if err != nil {
+		return 0, err
+	}
+	return e.runPlan(boundPlan{compiledPlan: plan}, results)
+}
+
+// definitionRecorder is a ddl.Storage that changes nothing.
+type definitionRecorder struct {
+	definitionStorage
+	definitions []string
+}
+
+func (r *definitionRecorder) ExecuteDefinition(sql string) error {
+	r.definitions = append(r.definitions, sql)
+	return nil
+}
+
+func (*definitionRecorder) EditSchema(string) error { return nil }
+
+// QueryRow runs only the query that decides whether TRUNCATE assigns OIDs, on which later names depend.
+func (r *definitionRecorder) QueryRow(sql string, _ ...query.Value) ([]query.Value, error) {
+	if !ddl.IsEmptinessQuery(sql) {
+		return nil, nil
+	}
+	row, _ := r.Executor.QueryRow(sql) // An earlier statement of the command may create the table.
+	return row, nil
+}
+
+// ListDefinitions returns the arguments of Connection.ExecuteDefinition that statements would produce, so that a job can
+// prepare them. It changes nothing, and stops at a statement that would fail.
+func (e *Executor) ListDefinitions(statements []query.Statement) (definitions []string) {
+	defer e.endStatement()
+	defer e.ForgetSchema()
+	recorder := &definitionRecorder{definitionStorage: definitionStorage{e.connection, e}}
+	for index := range statements {
+		if statement := &statements[index]; statement.IsPostgres() && MayDefineObjects(statement) {
+			node, err := scan.Parse(statement.SQL)
+			if err != nil || e.startStatement(statement, &Inputs{Role: RolePreview}) != nil {
+				break
+			}
+			result, err := e.executeDefinition(node, recorder)
+			if err != nil {
+				break
+			}
+			e.catalog, e.names.key = result.Catalog, nil
+		}
+	}
+	return recorder.definitions
+}
+
+// MayDefineObjects reports whether a statement of a PostgreSQL database can call Connection.ExecuteDefinition.
+func MayDefineObjects(statement *query.Statement) bool {
+	scanner := scan.NewScanner(statement.SQL)
+	switch strings.ToLower(scanner.Next().Text) {
+	case "truncate", "reindex", "analyze", "analyse", "vacuum":
+		return true
+	}
+	return statement.Analysis.ChangesSchema
+}
+
+// lockTables accepts the mode that only keeps the tables from being dropped. A schema change fails the transaction instead.
+func (e *Executor) lockTables(statement *ast.LockStmt) error {
+	const accessShareMode = 1
+	for _, node := range statement.Relations {
+		if _, err := e.resolveRelation(node.GetRangeVar()); err != nil {
+			return err
+		}
+	}
+	if statement.Mode != accessShareMode {
+		return query.NewSQLError(sqlstate.FeatureNotSupported, "LOCK TABLE is supported only in ACCESS SHARE mode").
+			WithHint("Lock rows with SELECT ... FOR UPDATE, or use the isolation level SERIALIZABLE.")
+	}
+	return nil
+}
+
+func (e *Executor) resolveRelation(name *ast.RangeVar) (*catalog.Relation, error) {
+	scope := e.names.scope
+	switch relation := scope.ResolveRelation(name.Schemaname, name.Relname); {
+	case name.Catalogname != "" && name.Catalogname != scope.Name:
+		return nil, query.NewSQLError(sqlstate.FeatureNotSupported, "cross-database references are not implemented")
+	case relation != nil:
+		return relation, nil
+	case name.Schemaname != "" && scope.FindSchema(name.Schemaname) == nil:
+		return nil, query.NewSQLError(sqlstate.InvalidSchemaName, `schema "%s" does not exist`, name.Schemaname)
+	}
+	return nil, query.NewSQLError(sqlstate.UndefinedTable, `relation "%s" does not exist`, strings.TrimPrefix(name.Schemaname+"."+name.Relname, "."))
+}

@@ -1,0 +1,337 @@
+package engine
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"quorate/internal/postgres/builtin"
+	"quorate/internal/postgres/catalog"
+	"quorate/internal/postgres/introspect"
+	"quorate/internal/postgres/lower"
+	"quorate/internal/postgres/scan"
+	"quorate/internal/postgres/settings"
+	"quorate/internal/postgres/types"
+	"quorate/internal/query"
+	"quorate/internal/sql/rowid"
+	"quorate/internal/sql/sqlstate"
+)
+
+// Executor runs statements on one connection. It is not safe for concurrent use.
+type Executor struct {
+	// Violations must be subscribed to the row changes and the failed rows of a connection that can write.
+	Violations ViolationRecorder
+
+	connection  Connection
+	environment builtin.Environment
+	// catalog is nil until the next statement loads it.
+	catalog *catalog.Catalog
+	names   nameContext
+	// formatSource is the origin of environment.Settings.
+	formatSource *query.Settings
+	transaction  transactionState
+
+	// The remaining fields belong to the running statement.
+	statement     *query.Statement
+	effects       *query.Effects
+	sequences     sequenceRun
+	delivery      rowDelivery
+	copySource    *copySource
+	keyBuffer     []byte
+	literalBuffer []scan.Literal
+	valueBuffer   []query.Value
+}
+
+// nameContext is the scope that results from a database, a user and a search path.
+type nameContext struct {
+	database, user, searchPath string
+	// scope has no database in query.DefaultDatabase.
+	scope catalog.Scope
+	// key identifies scope, apart from its version. It is nil while the other fields are invalid.
+	key []byte
+}
+
+// transactionState is what the statements since Executor.BeginTransaction have done.
+type transactionState struct {
+	// firstPrivateOID is the first OID that the transaction has assigned, or 0.
+	firstPrivateOID catalog.OID
+	// immediateKeys holds the deferred foreign keys that SET CONSTRAINTS has made immediate.
+	immediateKeys map[catalog.OID]bool
+}
+
+// NewExecutor returns an Executor. The connection must pass GetEnvironment to its functions during a statement.
+func NewExecutor(connection Connection) *Executor {
+	e := &Executor{connection: connection}
+	e.environment.Session, e.environment.Catalog = e, introspect.Resolver{Scope: &e.names.scope}
+	e.sequences.executor, e.Violations.executor = e, e
+	return e
+}
+
+// GetEnvironment returns the input of the built-in functions.
+func (e *Executor) GetEnvironment() *builtin.Environment { return &e.environment }
+
+// ForgetSchema must follow each change of SQLite's schema, and its rollback.
+func (e *Executor) ForgetSchema() {
+	e.catalog, e.names.key = nil, nil
+	e.Violations.forgetSchema()
+}
+
+// BeginTransaction must precede each transaction.
+func (e *Executor) BeginTransaction() { e.transaction = transactionState{} }
+
+// GetSequenceLog returns the values that the last statement has drawn, for Inputs.Logged.
+func (e *Executor) GetSequenceLog() rowid.Log { return e.sequences.log }
+
+// GetScope implements introspect.Session.
+func (e *Executor) GetScope() catalog.Scope { return e.names.scope }
+
+// GetCatalog implements introspect.Session.
+func (e *Executor) GetCatalog() *catalog.Catalog { return e.catalog }
+
+// GetSettings implements introspect.Session.
+func (e *Executor) GetSettings() *query.Settings { return e.statement.Settings }
+
+// QueryRow implements introspect.Session and ddl.Storage.
+func (e *Executor) QueryRow(sql string, parameters ...query.Value) (first []query.Value, err error) {
+	err = e.connection.ForEachRow(sql, parameters, func(row []query.Value) error {
+		first, _ = types.CutRow(nil, types.AppendRow(nil, row))
+		return nil
+	})
+	return first, err
+}
+
+func (e *Executor) startStatement(statement *query.Statement, inputs *Inputs) (err error) {
+	e.statement, e.effects = statement, nil
+	e.sequences.start(inputs)
+	if e.catalog == nil {
+		if e.catalog, err = loadCatalog(e.connection); err != nil {
+			e.catalog = nil
+			return err
+		}
+	}
+	if e.formatSource != statement.Settings {
+		e.formatSource, e.environment.Settings = statement.Settings, settings.GetFormats(statement.Settings)
+	}
+	transactionTime := cmp.Or(statement.TransactionTime, inputs.UnixMicroseconds)
+	e.environment.TransactionTime = types.ConvertUnixMicroseconds(transactionTime)
+	e.environment.StatementTime = types.ConvertUnixMicroseconds(max(inputs.UnixMicroseconds, transactionTime))
+	return e.resolveNames(statement.Settings)
+}
+
+func (e *Executor) resolveNames(source *query.Settings) error {
+	names := &e.names
+	if names.key != nil && names.database == source.Database && names.user == source.User && names.searchPath == source.SearchPath {
+		return nil
+	}
+	*names = nameContext{database: source.Database, user: source.User, searchPath: source.SearchPath}
+	database := e.catalog.FindDatabase(source.Database)
+	if database == nil {
+		if source.Database == query.DefaultDatabase {
+			return nil
+		}
+		return query.NewSQLError(sqlstate.InvalidCatalogName, `database "%s" does not exist`, source.Database)
+	}
+	schemaNames, _ := types.SplitIdentifiers(source.SearchPath, ',')
+	if index := slices.Index(schemaNames, "$user"); index >= 0 {
+		schemaNames[index] = source.User
+	}
+	names.scope = database.NewScope(schemaNames)
+	names.key = binary.AppendUvarint(binary.LittleEndian.AppendUint32(nil, database.OID), uint64(len(names.scope.SearchPath)))
+	for _, schema := range names.scope.SearchPath {
+		names.key = binary.LittleEndian.AppendUint32(names.key, schema)
+	}
+	return nil
+}
+
+// Describe compiles statement without running it.
+func (e *Executor) Describe(statement *query.Statement, inputs *Inputs) (*query.Description, error) {
+	defer e.endStatement()
+	if err := e.startStatement(statement, inputs); err != nil {
+		return nil, err
+	}
+	plan, node, err := e.prepareStatement()
+	switch {
+	case err != nil:
+		return nil, err
+	case node.GetCopyStmt() != nil && e.names.scope.Database != nil:
+		return e.describeCopy(node.GetCopyStmt())
+	case plan.compiledPlan == nil:
+		return &query.Description{ParameterTypes: slices.Clone(statement.ParameterTypes)}, nil
+	}
+	description := &query.Description{Columns: plan.columns, ReturnsRows: plan.ReturnsRows}
+	for _, parameterType := range plan.ParameterTypes {
+		description.ParameterTypes = append(description.ParameterTypes, parameterType.OID)
+	}
+	return description, nil
+}
+
+// endStatement drops the references to the request.
+func (e *Executor) endStatement() {
+	e.statement, e.delivery.results, e.sequences.inputs.Logged = nil, nil, nil
+	clear(e.literalBuffer)
+	clear(e.valueBuffer)
+}
+
+// Run runs statement and passes its rows to results. It does not call results.EndStatement. After a *query.Error, which
+// is the failure of the statement, the outcome still has the effects.
+func (e *Executor) Run(statement *query.Statement, inputs *Inputs, results query.ResultWriter) (outcome query.Outcome, err error) {
+	defer e.endStatement()
+	if err = e.startStatement(statement, inputs); err == nil {
+		outcome, err = e.runStatement(results)
+	}
+	if err = e.sequences.finish(err); err != nil {
+		outcome, err = query.Outcome{}, e.explainError(err)
+	}
+	e.Violations.endStatement()
+	outcome.Effects = e.effects
+	return outcome, err
+}
+
+func (e *Executor) getEffects() *query.Effects {
+	if e.effects == nil {
+		e.effects = &query.Effects{}
+	}
+	return e.effects
+}
+
+func (e *Executor) runStatement(results query.ResultWriter) (query.Outcome, error) {
+	plan, node, err := e.prepareStatement()
+	switch {
+	case err != nil || plan.compiledPlan == nil && node == nil:
+		return query.Outcome{}, err
+	case plan.compiledPlan != nil:
+		if err := e.statement.CheckColumns(plan.columns); err != nil {
+			return query.Outcome{}, err
+		}
+		rowCount, err := e.runPlan(plan, results)
+		return query.Outcome{Tag: plan.Verb, RowsAffected: rowCount}, err
+	case e.names.scope.Database == nil:
+		return e.runDefinition(node)
+	}
+	switch statement := node.GetNode().(type) {
+	case *ast.Node_CopyStmt:
+		rowCount, err := e.runCopy(statement.CopyStmt, results)
+		return query.Outcome{Tag: "COPY", RowsAffected: rowCount}, err
+	case *ast.Node_ConstraintsSetStmt:
+		return query.Outcome{Tag: "SET CONSTRAINTS"}, e.setConstraints(statement.ConstraintsSetStmt)
+	case *ast.Node_LockStmt:
+		return query.Outcome{Tag: "LOCK TABLE"}, e.lockTables(statement.LockStmt)
+	}
+	return e.runDefinition(node)
+}
+
+// requestAccess names the statement by verb in a refusal.
+func (e *Executor) requestAccess(access Access, verb string) error {
+	const codeReadOnly, codeAuth = 8, 23
+	err := e.connection.RequestAccess(access)
+	switch refusal, _ := errors.AsType[*query.Error](err); {
+	case refusal != nil && refusal.SQLiteCode == codeReadOnly:
+		converted := query.NewSQLError(sqlstate.ReadOnlyTransaction, "cannot execute %s in a read-only transaction", verb)
+		converted.SQLiteCode = codeReadOnly
+		return converted
+	case refusal != nil && refusal.SQLiteCode == codeAuth:
+		converted := *refusal
+		converted.Code = sqlstate.InsufficientPrivilege
+		return &converted
+	}
+	return err
+}
+
+// runPlan returns the number of rows that the plan has changed.
+func (e *Executor) runPlan(plan boundPlan, results query.ResultWriter) (rowCount int64, err error) {
+	inputs := lower.Inputs{Context: &e.environment.Context, Literals: plan.literals}
+	if inputs.Parameters, err = plan.ConvertParameters(inputs.Context, e.statement.Parameters); err != nil {
+		return 0, err
+	}
+	if plan.IsWrite {
+		if err := e.requestAccess(AccessRows, plan.Verb); err != nil {
+			return 0, err
+		}
+		e.Violations.startWrite(plan.checksForeignKeys)
+	}
+	if len(plan.Steps) > 1 {
+		inputs.Buffers = make([][]byte, len(plan.Steps))
+	}
+	for index := range plan.Steps {
+		step := &plan.Steps[index]
+		if e.valueBuffer, err = step.Bind(e.valueBuffer[:0], &inputs); err != nil {
+			return 0, err
+		}
+		e.delivery.start(e, plan.compiledPlan, step.Output, results)
+		changedRowCount, err := e.connection.RunStep(step.SQL, e.valueBuffer, &e.delivery)
+		if err = cmp.Or(e.delivery.failure, err); err != nil {
+			return 0, err
+		}
+		if step.CountsRows {
+			rowCount += changedRowCount
+		}
+		if step.Output == lower.OutputBuffer {
+			inputs.Buffers[index], e.delivery.packed = e.delivery.packed, nil
+		}
+	}
+	return rowCount, e.checkImmediateKeys()
+}
+
+// rowDelivery receives the rows of one step.
+type rowDelivery struct {
+	executor *Executor
+	plan     *compiledPlan
+	output   lower.Output
+	results  query.ResultWriter
+	// packed holds the rows for lower.OutputBuffer.
+	packed []byte
+	// failure is an error of the statement that arose here.
+	failure error
+	text    []byte
+}
+
+func (d *rowDelivery) start(executor *Executor, plan *compiledPlan, output lower.Output, results query.ResultWriter) {
+	*d = rowDelivery{executor: executor, plan: plan, output: output, results: results}
+}
+
+// BeginRows implements query.ResultWriter.
+func (d *rowDelivery) BeginRows([]query.Column) error {
+	if d.output != lower.OutputResult {
+		return nil
+	}
+	return d.results.BeginRows(d.plan.columns)
+}
+
+// WriteRow implements query.ResultWriter.
+func (d *rowDelivery) WriteRow(row []query.Value) error {
+	switch d.output {
+	case lower.OutputResult:
+		row = row[:len(d.plan.columns)]
+		if d.failure = d.executor.sequences.protectValues(); d.failure == nil && d.plan.textTypes != nil {
+			d.failure = d.convertRow(row)
+		}
+		if d.failure == nil {
+			return d.results.WriteRow(row)
+		}
+	case lower.OutputBuffer:
+		if d.packed = types.AppendRow(d.packed, row); len(d.packed) > query.MaxValueBytes {
+			d.failure = query.NewSQLError(sqlstate.ProgramLimitExceeded, "the intermediate rows of the statement exceed %d bytes", query.MaxValueBytes)
+		}
+	}
+	return d.failure
+}
+
+// convertRow replaces the values whose format needs the catalog by their text.
+func (d *rowDelivery) convertRow(row []query.Value) (err error) {
+	d.text = d.text[:0]
+	for index, dataType := range d.plan.textTypes {
+		if start := len(d.text); dataType != nil && row[index].Kind() != query.KindNull {
+			if d.text, err = dataType.AppendText(&d.executor.environment.Context, d.text, row[index]); err != nil {
+				return err
+			}
+			row[index] = query.NewTextBytes(d.text[start:])
+		}
+	}
+	return nil
+}
+
+// EndStatement implements query.ResultWriter.
+func (*rowDelivery) EndStatement(query.Outcome) error { return nil }

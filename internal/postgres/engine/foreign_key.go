@@ -1,0 +1,305 @@
+package engine
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"quorate/internal/postgres/catalog"
+	"quorate/internal/postgres/ddl"
+	"quorate/internal/postgres/ir"
+	"quorate/internal/postgres/types"
+	"quorate/internal/query"
+	"quorate/internal/sql/rowchange"
+	"quorate/internal/sql/sqlstate"
+)
+
+// SQLite only counts the violations of foreign keys. To name one, the writes record the keys that they add to referencing
+// tables and remove from referenced ones, and a failure looks those up.
+
+// maxRecordedKeyBytes bounds each list of keys. A violation beyond it is reported without its constraint.
+const maxRecordedKeyBytes = 4 << 20
+
+// The first value of a recorded key: the change that may have violated the constraint.
+const (
+	changeOfChild = iota
+	deletionOfParent
+	updateOfParent
+)
+
+// keyRecorder is the part of ViolationRecorder that is a rowchange.Undoable.
+type keyRecorder struct {
+	isRecording bool
+	// immediate belongs to the statement and deferred to the transaction. Each holds packed rows: the kind of change, the
+	// OIDs of the referencing table and of the constraint, and the key.
+	immediate, deferred []byte
+	keysByTable         map[*rowchange.Table]*tableKeys
+	values              []query.Value
+}
+
+// tableKeys holds the foreign keys of a table, and those that reference it.
+type tableKeys struct{ own, referencing []catalog.TableConstraint }
+
+func (k *keyRecorder) forgetSchema() { k.keysByTable = nil }
+
+func (k *keyRecorder) startWrite(checksForeignKeys bool) { k.isRecording = checksForeignKeys }
+
+// Length implements rowchange.Undoable.
+func (k *keyRecorder) Length() int { return len(k.deferred) }
+
+// Truncate implements rowchange.Undoable.
+func (k *keyRecorder) Truncate(length int) {
+	if k.deferred = k.deferred[:length]; length == 0 {
+		k.deferred = nil
+	}
+}
+
+func listOwnKeys(table *catalog.Relation) (keys []catalog.TableConstraint) {
+	for index := range table.Constraints {
+		if constraint := &table.Constraints[index]; constraint.ForeignKey != nil {
+			keys = append(keys, catalog.TableConstraint{Table: table, Constraint: constraint})
+		}
+	}
+	return keys
+}
+
+func canViolateForeignKey(statement *ir.Statement) bool {
+	write := statement.Write
+	if write == nil {
+		return slices.ContainsFunc(statement.Query.With, func(table *ir.CommonTable) bool { return table.Write != nil })
+	}
+	table := write.Target.Relation
+	own, referencing := listOwnKeys(table), statement.Database.ListReferencingKeys(table.OID)
+	switch {
+	case len(write.With) > 0 || write.OnConflict != nil:
+		return true
+	case write.Verb == ir.Insert:
+		return len(own) > 0
+	case write.Verb == ir.Delete:
+		return len(referencing) > 0
+	}
+	return slices.ContainsFunc(write.Assignments, func(assignment ir.Assignment) bool {
+		number := assignment.Index + 1
+		return slices.ContainsFunc(own, func(key catalog.TableConstraint) bool { return slices.Contains(key.Columns, number) }) ||
+			slices.ContainsFunc(referencing, func(key catalog.TableConstraint) bool { return slices.Contains(key.ForeignKey.Columns, number) })
+	})
+}
+
+// RecordChange implements rowchange.Consumer.
+func (v *ViolationRecorder) RecordChange(change *rowchange.Change) {
+	if !v.isRecording {
+		return
+	}
+	keys := v.keysByTable[change.Table]
+	if keys == nil {
+		keys = &tableKeys{}
+		if table := v.executor.findStorage(change.Table.Name); table != nil {
+			keys.own, keys.referencing = listOwnKeys(table), v.executor.names.scope.ListReferencingKeys(table.OID)
+		}
+		if v.keysByTable == nil {
+			v.keysByTable = map[*rowchange.Table]*tableKeys{}
+		}
+		v.keysByTable[change.Table] = keys
+	}
+	kind, action := int64(deletionOfParent), func(key *catalog.ForeignKey) catalog.Action { return key.OnDelete }
+	if change.HasSide(rowchange.New) {
+		kind, action = updateOfParent, func(key *catalog.ForeignKey) catalog.Action { return key.OnUpdate }
+		for _, key := range keys.own {
+			v.recordKey(changeOfChild, key, key.IsInitiallyDeferred, change, rowchange.New, key.Columns)
+		}
+	}
+	for _, key := range keys.referencing {
+		if taken := action(key.ForeignKey); change.HasSide(rowchange.Old) && (taken == catalog.ActionNone || taken == catalog.ActionRestrict) {
+			v.recordKey(kind, key, key.IsInitiallyDeferred && taken == catalog.ActionNone, change, rowchange.Old, key.ForeignKey.Columns)
+		}
+	}
+}
+
+func (k *keyRecorder) recordKey(kind int64, key catalog.TableConstraint, isDeferred bool, change *rowchange.Change, side rowchange.Side, columns []int) {
+	list := &k.immediate
+	if isDeferred {
+		list = &k.deferred
+	}
+	if len(*list) > maxRecordedKeyBytes {
+		return
+	}
+	k.values = append(k.values[:0], query.NewInteger(kind), query.NewInteger(int64(key.Table.OID)), query.NewInteger(int64(key.OID)))
+	isUnchanged := change.HasSide(!side)
+	for _, number := range columns {
+		value := change.GetValue(side, number-1)
+		if value.Kind() == query.KindNull {
+			return
+		}
+		k.values = append(k.values, value)
+		if isUnchanged {
+			other := change.GetValue(!side, number-1)
+			isUnchanged = other.Kind() == value.Kind() && other.Integer() == value.Integer() && string(other.Bytes()) == string(value.Bytes())
+		}
+	}
+	if !isUnchanged {
+		*list = types.AppendRow(*list, k.values)
+	}
+}
+
+func (e *Executor) hasKey(table *catalog.Relation, columns []int, key []query.Value) bool {
+	placeholders := strings.Repeat(", ?", len(key))[2:]
+	row, _ := e.QueryRow("SELECT 1 FROM "+table.GetSource()+" WHERE ("+ddl.FormatColumns(columns)+") = ("+placeholders+") LIMIT 1", key...)
+	return row != nil
+}
+
+// findViolation returns the error of the first of the recorded keys that is violated and that isChecked selects, or nil.
+// isApplied says that the tables certainly have the recorded changes.
+func (e *Executor) findViolation(recorded []byte, isApplied bool, isChecked func(key catalog.TableConstraint, action catalog.Action) bool) *query.Error {
+	scope := e.names.scope
+	for row := []query.Value(nil); len(recorded) > 0 && scope.Database != nil; {
+		row, recorded = types.CutRow(row[:0], recorded)
+		table := scope.FindRelationByOID(catalog.OID(row[1].Integer()))
+		if table == nil {
+			continue
+		}
+		kind, values := row[0].Integer(), row[3:]
+		for _, key := range listOwnKeys(table) {
+			action := [...]catalog.Action{catalog.ActionNone, key.ForeignKey.OnDelete, key.ForeignKey.OnUpdate}[kind]
+			switch {
+			case key.OID != catalog.OID(row[2].Integer()) || !isChecked(key, action):
+			case (isApplied || kind == changeOfChild) && e.hasKey(scope.FindRelationByOID(key.ForeignKey.Table), key.ForeignKey.Columns, values):
+			case (isApplied || kind != changeOfChild) && !e.hasKey(table, key.Columns, values):
+			case kind == changeOfChild:
+				return e.getViolations().NewMissingParentError(key, values)
+			default:
+				return e.getViolations().NewReferencedKeyError(key, values, action)
+			}
+		}
+	}
+	return nil
+}
+
+func newUnknownViolation() *query.Error {
+	return query.NewSQLError(sqlstate.ForeignKeyViolation, "a foreign key constraint is violated")
+}
+
+// explainForeignKey follows a failed statement, which SQLite has rolled back only if it has a journal.
+func (e *Executor) explainForeignKey(isRestricted bool) *query.Error {
+	if table, row := e.Violations.failedTable, e.Violations.failedRow; table != nil && !isRestricted { // SQLite has refused a single row before inserting it.
+		for _, key := range listOwnKeys(table) {
+			values := ddl.SelectKey(row, key.Columns)
+			hasNull := slices.ContainsFunc(values, func(value query.Value) bool { return value.Kind() == query.KindNull })
+			if !hasNull && !key.IsInitiallyDeferred && !e.hasKey(e.names.scope.FindRelationByOID(key.ForeignKey.Table), key.ForeignKey.Columns, values) {
+				return e.getViolations().NewMissingParentError(key, values)
+			}
+		}
+	}
+	violation := e.findViolation(e.Violations.immediate, false, func(_ catalog.TableConstraint, action catalog.Action) bool {
+		return isRestricted == (action == catalog.ActionRestrict)
+	})
+	if violation == nil {
+		return newUnknownViolation()
+	}
+	return violation
+}
+
+// CheckDeferredKeys precedes a commit. It returns nil if it finds no violation, although SQLite may.
+func (e *Executor) CheckDeferredKeys() error {
+	if len(e.Violations.deferred) == 0 || !e.connection.HasDeferredViolations() {
+		return nil
+	}
+	violation := e.findViolation(e.Violations.deferred, true, func(catalog.TableConstraint, catalog.Action) bool { return true })
+	if violation == nil {
+		return nil
+	}
+	violation.SQLiteCode = codeForeignKey
+	return violation
+}
+
+// checkImmediateKeys ends a statement. SQLite still defers the keys that SET CONSTRAINTS has made immediate.
+func (e *Executor) checkImmediateKeys() error {
+	immediateKeys := e.transaction.immediateKeys
+	if len(immediateKeys) == 0 || !e.connection.HasDeferredViolations() {
+		return nil
+	}
+	violation := e.findViolation(e.Violations.deferred, true, func(key catalog.TableConstraint, _ catalog.Action) bool { return immediateKeys[key.OID] })
+	if violation != nil {
+		return violation
+	}
+	if len(e.Violations.deferred) <= maxRecordedKeyBytes {
+		return nil
+	}
+	for _, key := range e.listDeferrableKeys() {
+		if immediateKeys[key.OID] {
+			if err := e.getViolations().ValidateForeignKey(e.QueryRow, key); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (e *Executor) listDeferrableKeys() (keys []catalog.TableConstraint) {
+	for _, table := range catalog.ListObjects[*catalog.Relation](e.names.scope.Database) {
+		keys = append(keys, slices.DeleteFunc(listOwnKeys(table), func(key catalog.TableConstraint) bool { return !key.IsDeferrable })...)
+	}
+	return keys
+}
+
+// resolveConstraints returns the constraints with name in the first schema that has any.
+func (e *Executor) resolveConstraints(name *ast.RangeVar) (keys []catalog.TableConstraint, err error) {
+	scope, schemas := e.names.scope, e.names.scope.SearchPath
+	if name.Schemaname != "" {
+		schemas = scope.NewScope([]string{name.Schemaname}).SearchPath
+	}
+	for _, schema := range schemas {
+		for _, table := range catalog.ListObjects[*catalog.Relation](scope.Database) {
+			if constraint := table.FindConstraint(name.Relname); constraint != nil && table.Schema == schema {
+				keys = append(keys, catalog.TableConstraint{Table: table, Constraint: constraint})
+			}
+		}
+		if keys != nil {
+			return keys, nil
+		}
+	}
+	return nil, query.NewSQLError(sqlstate.UndefinedObject, `constraint "%s" does not exist`, name.Relname)
+}
+
+func (e *Executor) setConstraints(statement *ast.ConstraintsSetStmt) error {
+	var keys []catalog.TableConstraint
+	if len(statement.Constraints) == 0 {
+		keys = e.listDeferrableKeys()
+	}
+	for _, node := range statement.Constraints {
+		named, err := e.resolveConstraints(node.GetRangeVar())
+		if err != nil {
+			return err
+		}
+		keys = append(keys, named...)
+	}
+	for _, key := range keys {
+		if statement.Deferred && !key.IsDeferrable {
+			return query.NewSQLError(sqlstate.WrongObjectType, `constraint "%s" is not deferrable`, key.Name)
+		} else if statement.Deferred && !key.IsInitiallyDeferred {
+			return query.NewSQLError(sqlstate.FeatureNotSupported, `deferring constraint "%s", which is INITIALLY IMMEDIATE, is not supported`, key.Name).
+				WithHint("Declare the constraint INITIALLY DEFERRED.")
+		}
+	}
+	if len(keys) == 0 {
+		return nil
+	}
+	if err := e.requestAccess(AccessTransaction, "SET CONSTRAINTS"); err != nil {
+		return err
+	}
+	previous := e.transaction.immediateKeys
+	e.transaction.immediateKeys = map[catalog.OID]bool{}
+	for oid := range previous {
+		e.transaction.immediateKeys[oid] = true
+	}
+	for _, key := range keys {
+		if e.transaction.immediateKeys[key.OID] = true; statement.Deferred {
+			delete(e.transaction.immediateKeys, key.OID)
+		}
+	}
+	err := e.checkImmediateKeys()
+	if err != nil {
+		e.transaction.immediateKeys = previous
+	}
+	return err
+}

@@ -1,0 +1,157 @@
+package engine
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"strconv"
+	"strings"
+
+	"quorate/internal/postgres/catalog"
+	"quorate/internal/postgres/ddl"
+	"quorate/internal/postgres/types"
+	"quorate/internal/query"
+	"quorate/internal/sql/sqlstate"
+)
+
+// The extended result codes of SQLite. It reports RESTRICT as the failure of a trigger.
+const (
+	codeError      = 1
+	codeCheck      = 275
+	codeForeignKey = 787
+	codeNotNull    = 1299
+	codePrimaryKey = 1555
+	codeTrigger    = 1811
+	codeUnique     = 2067
+)
+
+// ViolationRecorder keeps what PostgreSQL's errors say about a violated constraint and SQLite's do not.
+type ViolationRecorder struct {
+	executor *Executor
+	// failedTable and failedRow describe the row at which a constraint has stopped the statement.
+	failedTable *catalog.Relation
+	failedRow   []query.Value
+	keyRecorder
+}
+
+// findStorage returns the table or index with the given SQLite name, or nil.
+func (e *Executor) findStorage(name string) *catalog.Relation {
+	storage, err := strconv.ParseUint(strings.TrimPrefix(name, catalog.StoragePrefix), 10, 32)
+	if err != nil || e.names.scope.Database == nil {
+		return nil
+	}
+	relation, _ := e.names.scope.FindOwner(catalog.OID(storage)).(*catalog.Relation)
+	return relation
+}
+
+// RecordFailedRow implements sqlite.FailedRowObserver.
+func (v *ViolationRecorder) RecordFailedRow(tableName string, rowid int64, getColumn func(index int) query.Value) {
+	if v.executor.statement == nil {
+		return
+	}
+	if v.failedTable = v.executor.findStorage(tableName); v.failedTable == nil {
+		return
+	}
+	row := make([]query.Value, len(v.failedTable.Columns))
+	for index := range row {
+		if row[index] = getColumn(index); index+1 == v.failedTable.RowidColumn {
+			row[index] = query.NewInteger(rowid)
+		}
+	}
+	v.failedRow, _ = types.CutRow(nil, types.AppendRow(nil, row))
+}
+
+func (v *ViolationRecorder) endStatement() {
+	v.failedTable, v.failedRow, v.isRecording, v.immediate = nil, nil, false, nil
+}
+
+func (e *Executor) getViolations() ddl.Violations {
+	return ddl.Violations{Database: e.names.scope.Database, Values: &e.environment.Context}
+}
+
+// explainError replaces an error of SQLite by PostgreSQL's.
+func (e *Executor) explainError(err error) error {
+	failure, found := errors.AsType[*query.Error](err)
+	if !found || failure.Class != query.ClassSQL || failure.Code != "" {
+		return err
+	}
+	explained := e.explainViolation(failure)
+	if explained == nil && failure.SQLiteCode == codeError { // The statement is valid, and exceeds what SQLite can run.
+		explained = query.NewSQLError(sqlstate.FeatureNotSupported, "the statement is not supported: %s", failure.Message)
+	}
+	if explained == nil {
+		return err
+	}
+	if explained.SQLiteCode = failure.SQLiteCode; e.copySource != nil {
+		explained.Context = e.copySource.describeLine()
+	}
+	return explained
+}
+
+// explainViolation returns nil unless failure reports a constraint.
+func (e *Executor) explainViolation(failure *query.Error) *query.Error {
+	table, row, violations := e.Violations.failedTable, e.Violations.failedRow, e.getViolations()
+	_, subject, _ := strings.Cut(failure.Message, "constraint failed: ")
+	switch {
+	case failure.SQLiteCode == codeForeignKey || failure.SQLiteCode == codeTrigger:
+		return e.explainForeignKey(failure.SQLiteCode == codeTrigger)
+	case table == nil:
+	case failure.SQLiteCode == codeNotNull:
+		return violations.NewNotNullError(table, table.GetColumn(parseColumnNumbers(subject)[0]), row)
+	case failure.SQLiteCode == codeCheck:
+		for index := range table.Constraints {
+			if constraint := &table.Constraints[index]; strconv.FormatUint(uint64(constraint.OID), 10) == subject {
+				return violations.NewCheckError(table, constraint, row)
+			}
+		}
+	case failure.SQLiteCode == codePrimaryKey:
+		return violations.NewUniqueError(e.names.scope.FindRelationByOID(table.FindPrimaryKey().Index), row)
+	case failure.SQLiteCode == codeUnique:
+		if index := e.findViolatedIndex(table, subject); index != nil {
+			return violations.NewUniqueError(index, row)
+		}
+	}
+	return nil
+}
+
+// parseColumnNumbers takes a list of SQLite's names of the form table.column.
+func parseColumnNumbers(list string) (numbers []int) {
+	for name := range strings.SplitSeq(list, ", ") {
+		_, digits, _ := strings.Cut(name, ".c")
+		number, _ := strconv.Atoi(digits)
+		numbers = append(numbers, number)
+	}
+	return numbers
+}
+
+// findViolatedIndex takes what SQLite names: the index if it has an expression, and otherwise only its columns.
+func (e *Executor) findViolatedIndex(table *catalog.Relation, subject string) (found *catalog.Relation) {
+	if name, isNamed := strings.CutPrefix(subject, "index "); isNamed {
+		return e.findStorage(strings.Trim(name, "'"))
+	}
+	columns := parseColumnNumbers(subject)
+	for _, index := range e.names.scope.ListIndexes(table.OID) {
+		hasColumns := slices.EqualFunc(index.Index.Keys, columns, func(key catalog.IndexKey, number int) bool { return key.Column == number })
+		if hasColumns && index.Index.IsUnique && index.Storage != 0 && (found == nil || !e.coversFailedRow(found)) {
+			found = index
+		}
+	}
+	return found
+}
+
+// coversFailedRow reports whether the failed row satisfies the predicate of index.
+func (e *Executor) coversFailedRow(index *catalog.Relation) bool {
+	if index.Index.Predicate == nil {
+		return true
+	}
+	predicate, err := e.getViolations().FormatPredicate(index)
+	var columns bytes.Buffer
+	for position := range e.Violations.failedRow {
+		columns.WriteString(", ? AS " + catalog.GetColumnStorageName(position+1))
+	}
+	if err != nil {
+		return false
+	}
+	row, _ := e.QueryRow("SELECT 1 FROM (SELECT 1"+columns.String()+") WHERE "+predicate, e.Violations.failedRow...)
+	return row != nil
+}

@@ -1,0 +1,142 @@
+package session
+
+import (
+	"fmt"
+
+	"quorate/internal/postgres/engine"
+	"quorate/internal/query"
+	"quorate/internal/sql/sqlite"
+)
+
+// postgresConnection implements engine.Connection. Its other fields than session are valid during runPostgres.
+type postgresConnection struct {
+	session *Session
+	source  *query.Statement
+	// run runs each step as step. The steps share its savepoint.
+	run  scriptRun
+	step query.Statement
+	// schemaCookie is SQLite's at engine.AccessSchema.
+	schemaCookie int64
+}
+
+var traitsByAccess = [...]Traits{
+	engine.AccessRows:        TraitWrites,
+	engine.AccessTransaction: TraitStateful,
+	engine.AccessSchema:      TraitWrites | TraitStateful | TraitChangesSchema,
+}
+
+// RequestAccess implements engine.Connection.
+func (c *postgresConnection) RequestAccess(access engine.Access) (err error) {
+	s, statement := c.session, preparedStatement{findings: findings{traits: traitsByAccess[access]}}
+	c.run.binder.source = c.source
+	if err := c.run.checkPermitted(&statement); err != nil {
+		return err
+	}
+	c.addTraits(statement.traits)
+	if err := c.run.adjustSavepoint(&statement); err != nil || access != engine.AccessSchema {
+		return err
+	}
+	s.Configure(sqlite.SettingForeignKeys, false)
+	c.schemaCookie, err = s.QueryInteger(schemaCookieSQL)
+	return err
+}
+
+const schemaCookieSQL = "PRAGMA schema_version"
+
+func (c *postgresConnection) addTraits(traits Traits) {
+	c.session.lastRunTraits |= traits
+	c.session.transaction.traits |= traits
+}
+
+// EndSchemaChange implements engine.Connection.
+func (c *postgresConnection) EndSchemaChange(hasNewCatalog bool) error {
+	s := c.session
+	if s.restoreForeignKeys(); !hasNewCatalog {
+		return nil
+	}
+	cookie, err := s.QueryInteger(schemaCookieSQL)
+	if err != nil || cookie != c.schemaCookie {
+		return err
+	}
+	return s.ExecuteTrusted(fmt.Sprintf("%s; %s=%d", flushVirtualTablesSQL, schemaCookieSQL, cookie+1))
+}
+
+// RunStep implements engine.Connection.
+func (c *postgresConnection) RunStep(sql string, parameters []query.Value, results query.ResultWriter) (changedRowCount int64, err error) {
+	s, r := c.session, &c.run
+	c.step.SQL, c.step.Parameters = sql, parameters
+	script := s.NewScript(sql)
+	defer script.Close()
+	statement, err := s.prepare(&script, &c.step, 0)
+	if err != nil {
+		return 0, err
+	}
+	defer statement.release()
+	statement.keyUse.isAnalyzed = true // No key of these tables is retired.
+	if statement.traits&TraitWrites != 0 {
+		s.ObserveFailedRow(statement.Statement, &s.postgres.executor.Violations)
+		defer s.ObserveFailedRow(nil, nil)
+	}
+	r.binder, r.results, r.outcome = binder{source: &c.step, hasNumbers: true}, results, query.Outcome{}
+	if err = r.runStatement(statement, sql); err == nil && r.deliveryError != nil {
+		err = engine.DeliveryError{Cause: r.deliveryError}
+	}
+	return r.outcome.RowsAffected, err
+}
+
+// ForEachRow implements engine.Connection.
+func (c *postgresConnection) ForEachRow(sql string, parameters []query.Value, visit func(row []query.Value) error) error {
+	s := c.session
+	running := s.host.findings
+	defer func() { s.host.findings = running }()
+	s.host.findings = findings{}
+	return s.RunNested(func() error {
+		statement, err := s.Prepare(sql)
+		if err != nil {
+			return err
+		}
+		defer statement.Close()
+		defer statement.Reset()
+		for err = bindValues(statement, parameters); err == nil; {
+			var row []query.Value
+			if row, err = statement.Step(); row == nil {
+				break
+			}
+			err = visit(row)
+		}
+		return err
+	})
+}
+
+// HasTable implements engine.Connection.
+func (c *postgresConnection) HasTable(name string) (bool, error) {
+	if exists, err := c.session.IsTable(name); exists || err != nil {
+		return exists, err
+	}
+	// IsTable also returns false if it cannot load the schema.
+	count, err := c.session.QueryInteger("SELECT count(*) FROM sqlite_schema WHERE name = '" + name + "'")
+	return count > 0, err
+}
+
+// HasDeferredViolations implements engine.Connection.
+func (c *postgresConnection) HasDeferredViolations() bool { return c.session.HasDeferredViolations() }
+
+// ExecuteDefinition implements engine.Connection.
+func (c *postgresConnection) ExecuteDefinition(sql string) error {
+	s := c.session
+	s.host.findings = findings{}
+	statement, err := s.Prepare(sql)
+	if err != nil {
+		return err
+	}
+	defer statement.Close()
+	if c.addTraits(s.host.findings.traits); s.Substitute != nil {
+		if isDone, err := s.Substitute(s, sql); isDone || err != nil {
+			return err
+		}
+	}
+	return statement.Execute()
+}
+
+// EditSchema implements engine.Connection.
+func (c *postgresConnection) EditSchema(sql string) error { return c.session.EditSchema(sql) }
