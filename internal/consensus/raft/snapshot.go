@@ -92,7 +92,13 @@ func (c *Core) decodeSnapshotView(base Base) (*membership.View, error) {
 	return view, c.config.validateAgainstView(view)
 }
 
-// BeginSnapshot tells c that the transfer of the snapshot at base has started, and returns the error that
+// CheckSnapshot returns the error that InstallSnapshot would return for base.
+func (c *Core) CheckSnapshot(base Base) error {
+	_, err := c.decodeSnapshotView(base)
+	return err
+}
+
+// BeginSnapshot tells c that the snapshot being received will be at base, and returns the error that
 // InstallSnapshot would return. A learner that lacks base restarts its log after it, so that it receives
 // entries during the transfer and needs no second snapshot, however short the leader's log is. Its
 // database is then unusable. A voter keeps its log and database, with which it may have to lead.

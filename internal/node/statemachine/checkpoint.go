@@ -49,9 +49,7 @@ func (m *Machine) drawCheckpointDelay() time.Duration {
 }
 
 func (m *Machine) forceCheckpoint(ctx context.Context, minimumIndex uint64) error {
-	lagContext, cancel := context.WithTimeout(ctx, sourceLagTimeout)
-	defer cancel()
-	version, err := m.AcquireVersion(lagContext, minimumIndex)
+	version, err := m.acquireSourceVersion(ctx, minimumIndex)
 	if err != nil {
 		return err
 	}

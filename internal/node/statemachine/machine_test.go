@@ -28,9 +28,9 @@ func TestDatabaseOfAnotherClusterIsSetAsideAndTheLogIsReplayed(t *testing.T) {
 	}
 }
 
-func TestRepairFromAnOlderCheckpointIsRewoundUntilTheLogIsReplayed(t *testing.T) {
+func TestRepairFromALaggingSourceIsRewoundUntilTheLogIsReplayed(t *testing.T) {
 	log, options := newLog(t, newView(1, "a", "b", "c"), 2, "old", "new"), newOptions(t)
-	options.DialSource = newSourceDialer(t, openMachine(t, createCheckpoint(t, log[:2]), log))
+	options.DialSource = newSourceDialer(t, openMachine(t, createCheckpoint(t, log[:2]), log[:2]))
 	m := openMachine(t, options, log)
 	m.ReportFailure(pagestore.ErrCorrupt)
 	require.NoError(t, m.fetchSnapshotIfNeeded(t.Context()))

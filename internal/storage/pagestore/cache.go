@@ -153,6 +153,16 @@ func (c *cache) copyBlock(key pageKey, sequence uint64, offset int, destination 
 	return c.isCurrent(reference)
 }
 
+// peekBlock is copyBlock for a whole block with expectedHash. It does not delay the block's eviction.
+func (c *cache) peekBlock(key pageKey, sequence uint64, expectedHash Hash, destination []byte) bool {
+	reference := c.findFrame(key, sequence)
+	if reference.index == 0 {
+		return false
+	}
+	copy(destination, c.getBuffer(reference.index))
+	return hashBlock(destination) == expectedHash
+}
+
 // hasFrameAfterLocked reports whether a frame of key covers sequence or any later one.
 func (c *cache) hasFrameAfterLocked(key pageKey, sequence uint64) bool {
 	for index := c.getBucket(key).Load(); index != 0; index = c.frames[index].next.Load() {

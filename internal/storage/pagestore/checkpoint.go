@@ -70,8 +70,8 @@ func (s *Store) writeCheckpoint(ctx context.Context, version *Version) error {
 	}
 	s.counters.checkpoints.Add(1)
 	s.counters.lastCheckpointDuration.Store(int64(time.Since(startTime)))
-	if s.staging != nil && version.sequence >= s.staging.sequence {
-		s.staging = nil // The writer has advanced without the unfinished import.
+	if s.staged.table != nil && version.sequence >= s.staged.table.sequence {
+		s.dropStagedImport() // The writer has advanced without the unfinished import.
 	}
 	if len(s.collectDirtyPages(version.sequence)) >= s.cache.getFrameLimit(retainedSixteenths) {
 		return s.flushVersionsBefore(ctx, version.sequence)
@@ -81,23 +81,27 @@ func (s *Store) writeCheckpoint(ctx context.Context, version *Version) error {
 
 // commitCheckpoint syncs the segments and then replaces the manifest. The caller holds diskLock.
 func (s *Store) commitCheckpoint(ctx context.Context, next checkpoint) error {
-	if err := s.segments.syncRecords(ctx); err != nil {
-		return err
-	}
-	content := encodeManifest(makeManifest(next, s.sweepCursor))
-	// The names of new segments must be durable before a manifest that lists them can be.
-	if err := s.segments.runWrite(func() error { return s.options.FileSystem.SyncDirectory(s.directory) }); err != nil {
-		return err
-	}
-	replaceError, classify := filesystem.ReplaceFile(s.options.FileSystem, filepath.Join(s.directory, manifestName), content), s.segments.runWrite
-	if errors.Is(replaceError, filesystem.ErrNotReplaced) {
-		classify = s.segments.runAllocation
-	}
-	err := classify(func() error { return replaceError })
+	err := s.commitFile(ctx, manifestName, func() []byte { return encodeManifest(makeManifest(next, s.sweepCursor)) })
 	if err == nil {
 		s.setDurable(next)
 	}
 	return err
+}
+
+// commitFile syncs the segments and then replaces a file that lists them. The caller holds diskLock.
+func (s *Store) commitFile(ctx context.Context, name string, encode func() []byte) error {
+	if err := s.segments.syncRecords(ctx); err != nil {
+		return err
+	}
+	// The names of new segments must be durable before a file that lists them can be.
+	if err := s.segments.runWrite(func() error { return s.options.FileSystem.SyncDirectory(s.directory) }); err != nil {
+		return err
+	}
+	replaceError, classify := filesystem.ReplaceFile(s.options.FileSystem, filepath.Join(s.directory, name), encode()), s.segments.runWrite
+	if errors.Is(replaceError, filesystem.ErrNotReplaced) {
+		classify = s.segments.runAllocation
+	}
+	return classify(func() error { return replaceError })
 }
 
 func (s *Store) setDurable(durable checkpoint) {

@@ -203,7 +203,7 @@ func (s *Store) removeUnusedSegments(ctx context.Context) error {
 func (s *Store) dropUnusedTables() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isUsed := map[*table]bool{s.durable.table: true, s.staging: true}
+	isUsed := map[*table]bool{s.durable.table: true, s.staged.table: true}
 	for _, version := range s.versions {
 		isUsed[version.base] = true
 	}

@@ -3,7 +3,6 @@ package pagestore_test
 import (
 	"encoding/binary"
 	"errors"
-	"math"
 	"path"
 	"slices"
 	"syscall"
@@ -41,7 +40,7 @@ func TestFlippedSegmentByteIsNeverServedAndImportRepairsIt(t *testing.T) {
 				require.ErrorIs(t, errors.Join(f.corruptionErrors...), pagestore.ErrCorrupt)
 			}
 		}
-		_, err := copyCheckpoint(t, source.Store, f.Store, math.MaxInt)
+		err := copyCheckpoint(t, source.Store, f.Store)
 		require.NoError(t, errors.Join(err, source.pages.VerifyLatest(f.Store)))
 		f.reopenStore()
 		require.NoError(t, source.pages.VerifyLatest(f.Store))

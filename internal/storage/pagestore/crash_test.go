@@ -3,7 +3,6 @@ package pagestore_test
 import (
 	"context"
 	"errors"
-	"math"
 	"syscall"
 	"testing"
 
@@ -76,7 +75,7 @@ func (c *crashScenario) runOperations(disk *memoryfs.FileSystem) error {
 	for index := uint64(1); err == nil && index <= crashLastIndex; index++ {
 		if index == crashImportIndex {
 			pages, c.models[index] = c.source.pages.Clone(), c.source.pages
-			_, err = copyCheckpoint(c.t, c.source.Store, store, math.MaxInt)
+			err = copyCheckpoint(c.t, c.source.Store, store)
 		} else {
 			err = c.checkpointIndex(store, &pages, index)
 		}

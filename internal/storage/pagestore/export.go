@@ -3,6 +3,7 @@ package pagestore
 import (
 	"fmt"
 	"iter"
+	"slices"
 )
 
 // GroupSize is the largest number of pages in a Group.
@@ -65,21 +66,57 @@ func decodeEntries(node []byte, entryCount int) []entry {
 	return entries
 }
 
-// Export is a pinned checkpoint. It holds disk space but no memory, and is safe for concurrent use.
+// sparseGroupPages is the number of missing pages up to which compressing cached ones is cheaper than reading
+// their scattered records.
+const sparseGroupPages = GroupSize / 4
+
+// Export is a pinned checkpoint or version. It is safe for concurrent use.
 type Export struct {
 	store  *Store
-	source checkpoint
+	source checkpoint // The table lacks changedKeys, and its pages beyond baseLimits were truncated.
+	// version is nil in the export of a checkpoint.
+	version     *Version
+	baseLimits  PageCounts
+	changedKeys []pageKey // Ascending.
 }
 
-// OpenExport pins the last checkpoint. The caller must close the export.
+// OpenExport pins the last checkpoint, which holds disk space but no memory. The caller must close the export.
 func (s *Store) OpenExport() *Export {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.durable.table.pinCount++
-	return &Export{s, s.durable}
+	return &Export{store: s, source: s.durable, baseLimits: s.durable.description.PageCounts}
 }
 
-// Description describes the checkpoint.
+// OpenExport exports a published version that the caller has pinned, without a checkpoint. Like a reader, the
+// export keeps the pages in memory that later versions replace. The caller must close it.
+func (v *Version) OpenExport() *Export {
+	s := v.store
+	v.Retain()
+	for {
+		s.mutex.Lock()
+		base, baseLimits := v.base, v.baseLimits
+		base.pinCount++
+		s.mutex.Unlock()
+		var changedKeys []pageKey
+		for page := range s.cache.dirtyPages {
+			if base.sequence < page.begin && page.begin <= v.sequence && v.sequence < page.end {
+				changedKeys = append(changedKeys, page.key)
+			}
+		}
+		// The frames that the base lacks stay dirty until the version has a newer base.
+		s.mutex.Lock()
+		isComplete := v.base == base
+		s.mutex.Unlock()
+		if isComplete {
+			slices.Sort(changedKeys)
+			return &Export{s, checkpoint{v.Description(), base}, v, baseLimits, changedKeys}
+		}
+		s.unpinTable(base)
+	}
+}
+
+// Description describes the exported version.
 func (e *Export) Description() Description { return e.source.description }
 
 // ReadGroup calls visit for each page of group in order. receiverHashes has one element for each
@@ -89,23 +126,32 @@ func (e *Export) ReadGroup(group Group, receiverHashes []Hash, visit func(Stored
 	if err != nil {
 		return e.store.reportCorruption(fmt.Errorf("export %v: %w", group.getKey(0), err))
 	}
-	var missingEntries []entry
-	for position, stored := range entries {
-		if stored.hash != receiverHashes[position] {
-			missingEntries = append(missingEntries, stored)
-		}
-	}
-	reader := e.source.table.openBatchReader(missingEntries, uncachedGapBytes)
+	origins, storedEntries := e.planGroup(group, entries, receiverHashes)
+	reader := e.source.table.openBatchReader(storedEntries, uncachedGapBytes)
 	defer reader.release()
-	encoder, block := &recordEncoder{useZstd: e.store.options.UseZstd}, make([]byte, PageSize)
+	encoder, block := blockEncoderPool.Get().(*blockEncoder), blockPool.Get().(*[PageSize]byte)
+	defer blockEncoderPool.Put(encoder)
+	defer blockPool.Put(block)
+	encoder.records.useZstd = e.store.options.UseZstd
 	for position, stored := range entries {
-		page := StoredPage{Hash: stored.hash}
-		if !stored.isEmpty() && stored.hash != receiverHashes[position] {
-			if err := reader.readBlock(e.source.table, stored, block); err != nil {
-				return e.store.reportCorruption(fmt.Errorf("export %v: %w", group.getKey(position), err))
+		page, key := StoredPage{Hash: stored.hash}, group.getKey(position)
+		switch origin := origins[position]; {
+		case origin == originNone:
+		case origin == originVersion:
+			if err := e.version.ReadPage(group.Space, uint32(key), block[:]); err != nil {
+				return err
+			}
+			if page.Hash = hashBlock(block[:]); page.Hash != receiverHashes[position] {
+				page.Record = encoder.records.encodeRecord(block[:])
+			}
+		case origin == originCache && e.store.cache.peekBlock(key, e.version.sequence, stored.hash, block[:]):
+			page.Record = encoder.records.encodeRecord(block[:])
+		default:
+			if err := reader.readBlock(e.source.table, stored, block[:]); err != nil {
+				return e.store.reportCorruption(fmt.Errorf("export %v: %w", key, err))
 			}
 			if page.Record = reader.record; stored.isDelta() {
-				page.Record = encoder.encodeRecord(block)
+				page.Record = encoder.records.encodeRecord(block[:])
 			}
 		}
 		visit(page)
@@ -113,5 +159,51 @@ func (e *Export) ReadGroup(group Group, receiverHashes []Hash, visit func(Stored
 	return nil
 }
 
-// Close unpins the checkpoint. It must be called exactly once.
-func (e *Export) Close() { e.store.unpinTable(e.source.table) }
+// pageOrigin says where an export finds the content of a page.
+type pageOrigin uint8
+
+const (
+	originNone    pageOrigin = iota // The page is unwritten or the receiver has it.
+	originVersion                   // The table lacks the page.
+	originCache                     // The cache probably has the page of the table.
+	originSegment
+)
+
+// planGroup clears the entries of truncated pages. It returns the origin of each page, and the entries to read.
+func (e *Export) planGroup(group Group, entries []entry, receiverHashes []Hash) (origins [GroupSize]pageOrigin, storedEntries []entry) {
+	first, _ := slices.BinarySearch(e.changedKeys, group.getKey(0))
+	for _, key := range e.changedKeys[first:] {
+		if key-group.getKey(0) >= pageKey(group.PageCount) {
+			break
+		}
+		origins[key%GroupSize] = originVersion
+	}
+	missingCount := 0
+	for position, stored := range entries {
+		if !group.getKey(position).isWithin(e.baseLimits) {
+			entries[position] = entry{}
+		} else if origins[position] == originNone && !stored.isEmpty() && stored.hash != receiverHashes[position] {
+			origins[position] = originSegment
+			missingCount++
+		}
+	}
+	for position, stored := range entries {
+		switch {
+		case origins[position] != originSegment:
+		case e.version != nil && (stored.isDelta() || missingCount <= sparseGroupPages) &&
+			e.store.cache.findFrame(group.getKey(position), e.version.sequence).index != 0:
+			origins[position] = originCache
+		default:
+			storedEntries = append(storedEntries, stored)
+		}
+	}
+	return origins, storedEntries
+}
+
+// Close unpins the export. It must be called exactly once.
+func (e *Export) Close() {
+	e.store.unpinTable(e.source.table)
+	if e.version != nil {
+		e.version.Release()
+	}
+}

@@ -13,12 +13,8 @@ type dirtyPage struct {
 	index      frameIndex
 }
 
-// collectDirtyPages returns the dirty frames that begin at or before sequence. The caller holds diskLock,
-// and the result is valid until the next call. It does not take mutex: the frames that a pinned version
-// needs cannot be recycled.
-func (s *Store) collectDirtyPages(sequence uint64) []dirtyPage {
-	c := s.cache
-	pages := slices.Grow(s.dirtyPages[:0], int(c.dirtyCount.Load()))
+// dirtyPages yields at least the frames that are dirty throughout the call. It takes no lock.
+func (c *cache) dirtyPages(yield func(dirtyPage) bool) {
 	for index := range c.dirtyFrames {
 		candidate := &c.frames[index]
 		reference := frameReference{index, candidate.generation.Load()}
@@ -26,7 +22,19 @@ func (s *Store) collectDirtyPages(sequence uint64) []dirtyPage {
 			continue
 		}
 		page := dirtyPage{pageKey(candidate.key.Load()), candidate.begin.Load(), candidate.end.Load(), index}
-		if page.begin <= sequence && c.isCurrent(reference) {
+		if c.isCurrent(reference) && !yield(page) {
+			return
+		}
+	}
+}
+
+// collectDirtyPages returns the dirty frames that begin at or before sequence. The caller holds diskLock,
+// and the result is valid until the next call. It does not take mutex: the frames that a pinned version
+// needs cannot be recycled.
+func (s *Store) collectDirtyPages(sequence uint64) []dirtyPage {
+	pages := slices.Grow(s.dirtyPages[:0], int(s.cache.dirtyCount.Load()))
+	for page := range s.cache.dirtyPages {
+		if page.begin <= sequence {
 			pages = append(pages, page)
 		}
 	}

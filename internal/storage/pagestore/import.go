@@ -4,36 +4,53 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
+	"maps"
+	"slices"
+	"sync"
 )
 
 // ErrInvalidTransfer is wrapped by errors about received pages. It implies no local damage.
 var ErrInvalidTransfer = errors.New("invalid page transfer")
 
-// Import replaces the content of a store by that of another store's Export. Each group passes through
-// InspectGroup, IncomingGroup.SetPages and StoreGroup; then Install publishes the result. Checkpoints
-// wait until Close. Only InspectGroup is safe for concurrent use.
+// Import replaces the content of a store by that of another store's Export. In a pass, each group goes
+// through InspectGroup, IncomingGroup.SetPages and StoreGroup, in any order and concurrently. A further pass
+// stores only the pages that differ from the previous one. Install publishes the result of the last pass.
+// Checkpoints wait until Close.
+//
+// An import writes its own table nodes, so it also repairs damaged ones.
 type Import struct {
-	store       *Store
+	store  *Store
+	unlock func()
+	base   *table // The local pages at the start.
+	// idleWriters holds each of writers that no StoreGroup uses. Whoever takes all of them excludes StoreGroup.
+	idleWriters chan *importWriter
+	writers     []*importWriter
+
+	mutex       sync.Mutex // It guards the fields below and Store.segments.
 	description Description
-	unlock      func()
-	// sources are the local tables whose pages can be reused, in order of preference.
-	sources []*table
-	// editor extends the staging table, which shares no node with another table, so that an import
-	// also repairs damaged nodes. It is nil after Install or an error of StoreGroup.
-	editor       *editor
-	storedCounts PageCounts
+	pass        int // From 1.
+	// groups is indexed by the key of a group's first page.
+	groups map[pageKey]importedGroup
+	// liveBytes counts the records of the groups whose pass is not 0, with their leaves and the bases of their deltas.
+	liveBytes map[segmentID]int64
+	// readable has the segments of every group of an earlier pass or import.
+	readable *table
+	// err is the first failure of a write, or errInstalled. It ends the import.
+	err error
 }
 
-// IncomingGroup is a group whose local pages have been verified.
-type IncomingGroup struct {
-	Group
-	localEntries []storedBlock // Empty for a page that is unwritten or unreadable.
-	pages        []StoredPage
+var errInstalled = errors.New("the import is installed")
+
+// importedGroup is the page table leaf of a stored group.
+type importedGroup struct {
+	leaf entry
+	pass int // It is 0 for a group of an earlier import, whose pages are not yet verified.
 }
 
-// BeginImport starts to import the version with description. The caller must close the import.
+// BeginImport starts the first pass over the version with description. The caller must close the import.
 func (s *Store) BeginImport(ctx context.Context, description Description) (*Import, error) {
-	unlock, err := s.lockDiskUrgently(ctx) // The sender paces a transfer.
+	unlock, err := s.lockDiskUrgently(ctx) // The transfer has its own pace.
 	if err != nil {
 		return nil, err
 	}
@@ -41,147 +58,140 @@ func (s *Store) BeginImport(ctx context.Context, description Description) (*Impo
 		unlock()
 		return nil, err
 	}
-	staging := s.staging
-	if staging == nil {
-		staging = &table{}
+	i := &Import{
+		store: s, unlock: unlock, base: s.latest.Load().base.bypassDeltaCache(), description: description, pass: 1,
+		groups: map[pageKey]importedGroup{}, liveBytes: map[segmentID]int64{},
 	}
-	s.staging = nil
-	if description.PageCounts.IsLarge() {
-		s.segments.stepBytes = largeImportStepBytes
+	for key, leaf := range s.staged.leaves {
+		i.groups[key] = importedGroup{leaf: leaf}
 	}
-	latest := s.latest.Load()
-	return &Import{
-		store:       s,
-		description: description,
-		unlock:      unlock,
-		sources:     []*table{staging.bypassDeltaCache(), latest.base.bypassDeltaCache()},
-		// Cancellation must not prevent Close from keeping the received pages.
-		editor: s.newEditor(context.WithoutCancel(ctx), staging, latest.sequence+1),
-	}, nil
+	i.readable = s.staged.table
+	i.openWriters()
+	return i, nil
 }
 
-// InspectGroup reads and verifies the local copies of the pages of group. A page that cannot be read,
-// for whatever reason, counts as absent and is therefore transferred.
-func (i *Import) InspectGroup(group Group) *IncomingGroup {
-	incoming := &IncomingGroup{Group: group, localEntries: make([]storedBlock, group.PageCount)}
-	block := make([]byte, PageSize)
-	for _, source := range i.sources {
-		entries, err := i.store.readLeaf(source, group)
-		if err != nil {
-			continue
-		}
-		reader := source.openBatchReader(entries, uncachedGapBytes)
-		for position, stored := range entries {
-			if !stored.isEmpty() && incoming.localEntries[position].isEmpty() && reader.readBlock(source, stored, block) == nil {
-				incoming.localEntries[position] = storedBlock{stored, reader.header.base}
-			}
-		}
-		reader.release()
-	}
-	return incoming
-}
-
-// LocalHashes returns the hash of the intact local copy of each page, or 0 if there is none.
-func (g *IncomingGroup) LocalHashes() []Hash {
-	hashes := make([]Hash, len(g.localEntries))
-	for position, stored := range g.localEntries {
-		hashes[position] = stored.hash
-	}
-	for position, page := range g.pages {
-		if len(page.Record) > 0 {
-			hashes[position] = page.Hash
-		}
-	}
-	return hashes
-}
-
-// SetPages verifies the sender's answer to LocalHashes and keeps pages until StoreGroup. They count
-// as local copies if the exchange is repeated with another sender, whose answer then takes precedence.
-func (g *IncomingGroup) SetPages(pages []StoredPage) error {
-	if len(pages) != g.PageCount {
-		return fmt.Errorf("%w: group has %d pages, expected %d", ErrInvalidTransfer, len(pages), g.PageCount)
-	}
-	block := make([]byte, PageSize)
-	for position, page := range pages {
-		if len(page.Record) == 0 && g.pages != nil && page.Hash == g.pages[position].Hash {
-			pages[position] = g.pages[position]
-			continue
-		}
-		if len(page.Record) == 0 && (page.Hash == 0 || page.Hash == g.localEntries[position].hash) {
-			continue
-		}
-		if err := decodeRecord(page.Record, page.Hash, block); err != nil {
-			return fmt.Errorf("%w: %v: %w", ErrInvalidTransfer, g.getKey(position), err)
-		}
-	}
-	g.pages = pages
-	return nil
-}
-
-// StoreGroup writes the received pages of group. The groups of a space must be stored in order.
-func (i *Import) StoreGroup(group *IncomingGroup) error {
-	if expectedNumber := i.storedCounts[group.Space]; group.FirstNumber != expectedNumber {
-		return fmt.Errorf("%w: group starts at %v, expected page %d", ErrInvalidTransfer, group.getKey(0), expectedNumber)
-	}
-	for position, page := range group.pages {
-		var err error
-		switch key := group.getKey(position); {
-		case len(page.Record) > 0:
-			err = i.editor.storeRecord(key, page.Hash, page.Record)
-		case page.Hash == 0:
-			err = i.editor.setEntry(0, key, storedBlock{})
-		default:
-			err = i.editor.setEntry(0, key, group.localEntries[position])
-		}
-		if err != nil {
-			i.editor = nil
-			return fmt.Errorf("import %v: %w", group.getKey(position), err)
-		}
-		i.storedCounts[group.Space]++
-	}
-	return nil
-}
-
-// Install atomically makes the imported version the last checkpoint and the latest version. It
-// discards the unpublished changes of the writer, which must be idle. Pinned versions stay valid.
-func (i *Import) Install(ctx context.Context) error {
-	if i.storedCounts != i.description.PageCounts {
-		return fmt.Errorf("%w: stored %v pages, expected %v", ErrInvalidTransfer, i.storedCounts, i.description.PageCounts)
-	}
-	s := i.store
-	i.editor.result.sequence = s.writer.pending.sequence
-	err := i.finishStaging()
-	if err == nil {
-		err = s.commitCheckpoint(ctx, checkpoint{i.description, s.staging})
-	}
-	if err != nil {
-		return fmt.Errorf("install index %d: %w", i.description.Index, err)
-	}
-	s.staging = nil
-	s.writer.publishCheckpoint(s.durable)
-	return nil
-}
-
-// finishStaging makes the editor's table the staging table.
-func (i *Import) finishStaging() (err error) {
-	tableEditor := i.editor
-	i.editor = nil
-	if err := tableEditor.truncateSpaces(i.description.PageCounts); err != nil {
+// BeginPass starts a pass over the version with description. No other method may be running.
+func (i *Import) BeginPass(description Description) error {
+	if err := i.flushWriters(); err != nil {
 		return err
 	}
-	i.store.staging, err = tableEditor.finishTable()
-	return err
+	i.description, i.readable = description, i.listSegments()
+	i.pass++
+	return nil
 }
 
-// Close ends the import. Without Install, the stored groups remain available to the next import,
-// until the store is closed or checkpoints a later commit.
-func (i *Import) Close() error {
-	defer i.unlock()
-	i.store.segments.stepBytes = writeStepBytes
-	if i.editor == nil {
-		return nil
+// Groups yields the groups of the current pass. Those that no pass or earlier import has stored come first,
+// so that an import progresses however often it is interrupted.
+func (i *Import) Groups() iter.Seq[Group] {
+	i.mutex.Lock()
+	stored, pageCounts := maps.Clone(i.groups), i.description.PageCounts
+	i.mutex.Unlock()
+	return func(yield func(Group) bool) {
+		for _, selectsStored := range [...]bool{false, true} {
+			for group := range pageCounts.Groups() {
+				if _, isStored := stored[group.getKey(0)]; isStored == selectsStored && !yield(group) {
+					return
+				}
+			}
+		}
 	}
-	return i.finishStaging()
+}
+
+// CountStoredPages returns the number of pages in the groups that any pass or earlier import has stored.
+func (i *Import) CountStoredPages() (pageCount int64) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	for key := range i.groups {
+		if key.isWithin(i.description.PageCounts) {
+			pageCount += int64(min(GroupSize, i.description.PageCounts[key>>32]-uint32(key)))
+		}
+	}
+	return pageCount
+}
+
+// Install atomically makes the version of the last pass the last checkpoint and the latest version. It
+// discards the unpublished changes of the writer, which must be idle. Pinned versions stay valid.
+func (i *Import) Install(ctx context.Context) error {
+	for group := range i.description.PageCounts.Groups() {
+		if i.groups[group.getKey(0)].pass != i.pass {
+			return fmt.Errorf("%w: the group at %v is not stored", ErrInvalidTransfer, group.getKey(0))
+		}
+	}
+	s := i.store
+	installed, err := i.buildTable(ctx)
+	if err == nil {
+		err = s.commitCheckpoint(ctx, checkpoint{i.description, installed})
+	}
+	if err != nil {
+		return i.recordFailure(fmt.Errorf("install index %d: %w", i.description.Index, err))
+	}
+	i.err = errInstalled
+	s.writer.publishCheckpoint(s.durable)
+	s.dropStagedImport()
+	return nil
+}
+
+// buildTable syncs the groups of the last pass and writes the table nodes above them.
+func (i *Import) buildTable(ctx context.Context) (*table, error) {
+	s := i.store
+	if err := i.removeGroupsBeyondEnd(); err != nil {
+		return nil, err
+	}
+	if err := i.syncWriters(); err != nil {
+		return nil, err
+	}
+	tableEditor := s.newEditor(ctx, &table{}, s.writer.pending.sequence)
+	for _, key := range slices.Sorted(maps.Keys(i.groups)) {
+		leaf := i.groups[key].leaf
+		if err := tableEditor.setEntry(1, key, storedBlock{entry: leaf}); err != nil {
+			return nil, err
+		}
+		adjustLiveBytes(i.liveBytes, storedBlock{entry: leaf}, -1) // The editor has counted it.
+	}
+	for id, liveBytes := range i.liveBytes {
+		tableEditor.result.usage[id] = segmentUsage{s.segments.byID[id], tableEditor.result.usage[id].liveBytes + liveBytes}
+	}
+	return tableEditor.finishTable()
+}
+
+// removeGroupsBeyondEnd forgets the groups that an earlier pass stored and the last one lacks.
+func (i *Import) removeGroupsBeyondEnd() error {
+	for key, stored := range i.groups {
+		if stored.pass == i.pass {
+			continue
+		}
+		if stored.pass != 0 {
+			if err := i.StoreGroup(i.InspectGroup(Group{Space: Space(key >> 32), FirstNumber: uint32(key)})); err != nil {
+				return err
+			}
+		}
+		delete(i.groups, key)
+	}
+	return nil
+}
+
+// recordFailure ends the import, unless err is nil. It returns the first failure.
+func (i *Import) recordFailure(err error) error {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if i.err == nil {
+		i.err = err
+	}
+	return i.err
+}
+
+// Close ends the import. Without Install, it saves the progress, unless the disk is full: then the store needs
+// the space more.
+func (i *Import) Close() (err error) {
+	defer i.unlock()
+	defer i.closeWriters()
+	if i.err == nil {
+		err = i.SaveProgress()
+	}
+	if errors.Is(i.err, ErrNoSpace) {
+		i.store.dropStagedImport()
+	}
+	return err
 }
 
 // publishCheckpoint publishes installed, whose table has the pending sequence.

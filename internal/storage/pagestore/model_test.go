@@ -18,34 +18,6 @@ import (
 
 var modelSeedCount = flag.Uint64("model-seeds", 40, "number of seeds for TestRandomOperationsMatchModel")
 
-// copyCheckpoint imports the last checkpoint of source into destination. It stops without installing
-// if the checkpoint has more than groupLimit groups.
-func copyCheckpoint(t testing.TB, source, destination *pagestore.Store, groupLimit int) (installed bool, err error) {
-	export := source.OpenExport()
-	defer export.Close()
-	importer, err := destination.BeginImport(t.Context(), export.Description())
-	if err != nil {
-		return false, err
-	}
-	defer importer.Close()
-	for group := range export.Description().PageCounts.Groups() {
-		if groupLimit--; groupLimit < 0 {
-			return false, nil
-		}
-		incoming := importer.InspectGroup(group)
-		var pages []pagestore.StoredPage
-		err := export.ReadGroup(group, incoming.LocalHashes(), func(page pagestore.StoredPage) {
-			pages = append(pages, pagestore.StoredPage{Hash: page.Hash, Record: slices.Clone(page.Record)})
-		})
-		require.NoError(t, err)
-		require.NoError(t, incoming.SetPages(pages))
-		if err := importer.StoreGroup(incoming); err != nil {
-			return false, err
-		}
-	}
-	return true, importer.Install(t.Context())
-}
-
 // modelVersion is the expected state of one version.
 type modelVersion struct {
 	pages   pagestoretest.Model
@@ -208,11 +180,41 @@ func (m *modelStore) verifyPinnedVersion() {
 	}
 }
 
+// importFromPeer makes up to three passes over the peer's checkpoint or pinned versions. It may stop early.
 func (m *modelStore) importFromPeer() {
-	installed, err := copyCheckpoint(m.t, m.peer.store, m.store, m.random.IntN(6))
+	importer, err := m.store.BeginImport(m.t.Context(), pagestore.Description{})
 	require.NoError(m.t, err)
-	if installed {
-		m.resetToCheckpoint(m.peer.durable)
+	defer func() { require.NoError(m.t, importer.Close()) }()
+	var expected modelVersion
+	isComplete := false
+	for range 1 + m.random.IntN(3) {
+		var export *pagestore.Export
+		if m.random.IntN(2) == 0 {
+			expected, export = m.peer.durable, m.peer.store.OpenExport()
+		} else {
+			position := m.peer.choosePinned()
+			expected, export = m.peer.pinned[position], m.peer.pinned[position].version.OpenExport()
+		}
+		if m.random.IntN(2) == 0 { // The export must outlive the dirty frames and the segments of its version.
+			m.peer.checkpointOnFullDisk()
+		}
+		require.NoError(m.t, importer.BeginPass(export.Description()))
+		groups := slices.Collect(importer.Groups())
+		m.random.Shuffle(len(groups), func(a, b int) { groups[a], groups[b] = groups[b], groups[a] })
+		storedCount := min(len(groups), m.random.IntN(8))
+		for _, group := range groups[:storedCount] {
+			require.NoError(m.t, copyGroup(export, importer, group))
+			if m.random.IntN(4) == 0 {
+				require.NoError(m.t, importer.SaveProgress())
+			}
+		}
+		isComplete = storedCount == len(groups)
+		export.Close()
+	}
+	if isComplete {
+		require.NoError(m.t, importer.Install(m.t.Context()))
+		require.NoError(m.t, m.store.VerifyUsage())
+		m.resetToCheckpoint(expected)
 	}
 }
 

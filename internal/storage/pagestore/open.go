@@ -56,6 +56,7 @@ func openStore(directory string, options Options) (*Store, error) {
 		return nil, errors.Join(err, s.segments.close())
 	}
 	s.publishFirstVersion()
+	s.loadStagedImport()
 	return s, nil
 }
 
@@ -162,7 +163,7 @@ func moveDamagedFiles(fileSystem filesystem.FileSystem, directory string) (strin
 		return "", err
 	}
 	for _, name := range names {
-		if _, isSegment := parseSegmentName(name); isSegment || name == manifestName {
+		if _, isSegment := parseSegmentName(name); isSegment || name == manifestName || name == stagedImportName {
 			if err := fileSystem.Rename(filepath.Join(directory, name), filepath.Join(damagedDirectory, name)); err != nil {
 				return "", err
 			}

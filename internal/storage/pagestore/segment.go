@@ -20,8 +20,6 @@ const (
 	// writeStepBytes is the most data that the store has in the device's queue, and therefore the most
 	// that an fdatasync of another file waits for.
 	writeStepBytes = 256 << 10
-	// largeImportStepBytes replaces it during the import of a large store.
-	largeImportStepBytes = 1 << 20
 	// removalStepBytes is the most space that one call frees. Freeing a whole segment at once stalls the
 	// log's syncs for several milliseconds (journal/decisions/background-work.md).
 	removalStepBytes = 2 << 20
@@ -48,13 +46,12 @@ type segment struct {
 // segmentSet owns the segment files and appends records in small, paced steps. Its user holds
 // Store.diskLock.
 type segmentSet struct {
-	store     *Store
-	byID      map[segmentID]*segment
-	lastID    segmentID
-	active    *segment // The segment being appended to, or nil. Every other segment is synced.
-	buffer    []byte   // Records that follow the end of the active segment's file.
-	stepBytes int64
-	limiter   *rate.Limiter
+	store   *Store
+	byID    map[segmentID]*segment
+	lastID  segmentID
+	active  *segment // The segment being appended to, or nil. Every other segment of a table is synced.
+	buffer  []byte   // Records that follow the end of the active segment's file.
+	limiter *rate.Limiter
 	// failure is the first write error. It is permanent, because the kernel may have dropped data
 	// that an earlier write had accepted.
 	failure error
@@ -62,10 +59,9 @@ type segmentSet struct {
 
 func newSegmentSet(store *Store) *segmentSet {
 	return &segmentSet{
-		store:     store,
-		byID:      map[segmentID]*segment{},
-		stepBytes: writeStepBytes,
-		limiter:   rate.NewLimiter(rate.Limit(store.options.CheckpointBytesPerSecond), writeStepBytes),
+		store:   store,
+		byID:    map[segmentID]*segment{},
+		limiter: rate.NewLimiter(rate.Limit(store.options.CheckpointBytesPerSecond), writeStepBytes),
 	}
 }
 
@@ -116,7 +112,7 @@ func (s *segmentSet) waitForBudget(ctx context.Context, byteCount int) error {
 	if s.store.isUrgent() || s.store.isFlushLate() {
 		return ctx.Err()
 	}
-	return s.limiter.WaitN(ctx, min(byteCount, writeStepBytes)) // A failed import can leave a longer buffer.
+	return s.limiter.WaitN(ctx, byteCount)
 }
 
 // appendRecord buffers record. It can be read after the next writeBuffer.
@@ -125,7 +121,7 @@ func (s *segmentSet) appendRecord(ctx context.Context, hash Hash, record []byte)
 	var err error
 	if s.active == nil || s.active.size+bufferedBytes > s.store.options.SegmentBytes {
 		err = s.startSegment(ctx)
-	} else if bufferedBytes > s.stepBytes {
+	} else if bufferedBytes > writeStepBytes {
 		err = s.writeBuffer(ctx)
 	}
 	if err != nil {
@@ -144,17 +140,22 @@ func (s *segmentSet) makeReadable(ctx context.Context, stored entry) error {
 	return s.writeBuffer(ctx)
 }
 
-func (s *segmentSet) startSegment(ctx context.Context) error {
-	if err := s.syncRecords(ctx); err != nil {
-		return err
+func (s *segmentSet) startSegment(ctx context.Context) (err error) {
+	if err = s.syncRecords(ctx); err == nil {
+		s.active, err = s.createSegment()
 	}
-	return s.runAllocation(func() (err error) {
+	return err
+}
+
+func (s *segmentSet) createSegment() (created *segment, err error) {
+	err = s.runAllocation(func() (err error) {
 		if s.lastID >= maxSegmentID {
 			return fmt.Errorf("start segment: all %d segment IDs have been used", maxSegmentID)
 		}
-		s.active, err = s.openSegment(s.lastID+1, filesystem.CreateEmpty)
+		created, err = s.openSegment(s.lastID+1, filesystem.CreateEmpty)
 		return err
 	})
+	return created, err
 }
 
 // writeBuffer writes the buffered records and waits until the device has received them.

@@ -74,8 +74,8 @@ type Store struct {
 	diskLock    chan struct{}
 	segments    *segmentSet
 	tables      []*table // Every table that may still be in use.
-	staging     *table   // The pages that unfinished imports received, or nil.
-	sweepCursor pageKey  // The key at which cleaning continues.
+	staged      stagedImport
+	sweepCursor pageKey // The key at which cleaning continues.
 	// pinnedVictims holds the segments that cleaning has evacuated for lack of space, until they are deleted.
 	pinnedVictims []segmentID
 	// Flushes reuse the memory of these.

@@ -21,9 +21,6 @@ func (p PageCounts) Sum() (totalCount int64) {
 	return totalCount
 }
 
-// IsLarge reports whether a transfer of the pages takes so long that its speed matters more than its smoothness.
-func (p PageCounts) IsLarge() bool { return p.Sum()*PageSize >= 4<<30 }
-
 // limitTo lowers each count to at most that in limits.
 func (p *PageCounts) limitTo(limits PageCounts) {
 	for space := range p {

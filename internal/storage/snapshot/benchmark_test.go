@@ -31,9 +31,9 @@ func transferOverLoopback(b *testing.B, source, destination *replica) Progress {
 	require.NoError(b, err)
 	var server errgroup.Group
 	server.Go(func() error {
-		return Serve(b.Context(), sourceConnection, source.Store, ServeOptions{BytesPerSecond: pagestoretest.Unpaced})
+		return Serve(b.Context(), sourceConnection, source.Store, ServeOptions{})
 	})
-	progress, err := Fetch(b.Context(), connection, destination.Store, FetchOptions{})
+	progress, err := fetchFromConnection(b.Context(), connection, destination)
 	require.NoError(b, errors.Join(err, server.Wait()))
 	return progress
 }

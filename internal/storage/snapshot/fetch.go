@@ -8,71 +8,107 @@ import (
 	"net"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"quorate/internal/storage/pagestore"
 )
 
-// windowGroupCount is the number of groups that the receiver requests ahead, to hide the round trip.
-const windowGroupCount = 64
+const (
+	// A preliminary pass is the last if it takes less than shortPassDuration, or more than half as long as its
+	// predecessor: then pages change almost as fast as they arrive, and the log is the cheaper way to catch up.
+	shortPassDuration = 3 * time.Second
+	// minFinalPassTimeout is added to the time that the final pass should need, before another source takes over.
+	minFinalPassTimeout = time.Second
+)
 
-// FetchOptions configures Fetch. The zero value of a field selects its default.
+// Source is a store that Serve offers.
+type Source struct {
+	Address string
+	// IsReserve marks a source that should be spared. It takes groups only while the others limit the transfer.
+	IsReserve bool
+}
+
+// FetchOptions configures Fetch. The zero value of an optional field selects its default.
 type FetchOptions struct {
-	// MinimumIndex is the lowest acceptable index of the source's checkpoint.
+	// ListSources is required. It is called repeatedly, and each new source joins the transfer.
+	ListSources func() []Source
+	// Dial is required. ctx limits only the call.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+	// MinimumIndex is the lowest acceptable index of a source's version.
 	MinimumIndex uint64
-	// AuxiliarySources share the work of the primary source. Their failures only slow the transfer.
-	AuxiliarySources []Dialer
-	// Validate is called before any page is transferred. Its error ends the transfer.
+	// Validate is called for each version that a source offers. After its error, that source sends no page.
 	Validate func(description pagestore.Description) error
-	// OnProgress is called after each group of pages, never concurrently.
-	OnProgress  func(progress Progress)
-	IdleTimeout time.Duration
+	// OnFinalPass is called with the version that will be installed, unless its source fails and a version with at
+	// least the same index replaces it. Its error ends the transfer.
+	OnFinalPass func(description pagestore.Description) error
+	// OnProgress is called periodically, never concurrently.
+	OnProgress func(progress Progress)
+	// OnSourceFailure is called when a source leaves the transfer.
+	OnSourceFailure func(address string, err error)
+	// BytesPerSecond limits the rate from all sources together, as does the limit of each source. By default only
+	// Pacer limits it.
+	BytesPerSecond int64
+	Pacer          *Pacer
+	IdleTimeout    time.Duration
+}
+
+func (o *FetchOptions) applyDefaults() {
+	o.Pacer, o.IdleTimeout = cmp.Or(o.Pacer, new(Pacer)), cmp.Or(o.IdleTimeout, DefaultIdleTimeout)
+	if o.Validate == nil {
+		o.Validate = func(pagestore.Description) error { return nil }
+	}
+	if o.OnFinalPass == nil {
+		o.OnFinalPass = func(pagestore.Description) error { return nil }
+	}
+	if o.OnProgress == nil {
+		o.OnProgress = func(Progress) {}
+	}
+	if o.OnSourceFailure == nil {
+		o.OnSourceFailure = func(string, error) {}
+	}
 }
 
 // Progress describes how far a transfer has come.
 type Progress struct {
-	Index          uint64 // The index of the source's checkpoint.
-	TotalPages     int64
-	CompletedPages int64 // Pages that were received, reused or are unwritten.
-	ReceivedPages  int64
-	ReceivedBytes  int64
+	Index      uint64 // The index of the version of the current pass.
+	TotalPages int64
+	// CompletedPages counts the pages that have been received, reused or found unwritten at least once, and
+	// ResumedPages those of them that an earlier transfer stored.
+	CompletedPages, ResumedPages int64
+	ReceivedPages, ReceivedBytes int64
+	// Passes describes the finished passes.
+	Passes  []PassSummary
+	Sources []SourceProgress
+	// IsPaced says that the latency of clients currently limits the rate.
+	IsPaced bool
 }
 
-// receiver is the receiving side of one transfer.
-type receiver struct {
-	pipeline
-	stream      *stream
-	auxiliaries []*auxiliarySource
-	store       *pagestore.Store
-	options     FetchOptions
-	importer    *pagestore.Import
-	progress    Progress
+// PassSummary describes one pass over all groups.
+type PassSummary struct {
+	Duration      time.Duration
+	ReceivedPages int64
 }
 
-// transferredGroup is a group and the messages that hold its records.
-type transferredGroup struct {
-	*pagestore.IncomingGroup
-	replies     []*message
-	recordCount int64
+// SourceProgress describes a connected source.
+type SourceProgress struct {
+	Address       string
+	ReceivedBytes int64
 }
 
-// transferStep is one part of the exchange about group with the source at the other end of source.
-type transferStep func(group *transferredGroup, source *stream) error
-
-// Fetch copies the checkpoint that Serve offers on connection, atomically installs it as the latest
-// version and last checkpoint of store, and closes connection. It transfers only the pages that store
-// lacks or has corrupt. After an error the versions of store are unchanged, and the next Fetch, from
-// any source, reuses the pages that arrived. The writer of store must be idle during the call.
-func Fetch(ctx context.Context, connection net.Conn, store *pagestore.Store, options FetchOptions) (Progress, error) {
-	defer connection.Close()
-	r := &receiver{
-		pipeline: newPipeline(ctx, connection),
-		stream:   newStream(connection, cmp.Or(options.IdleTimeout, DefaultIdleTimeout), rate.Inf),
-		store:    store,
-		options:  options,
+// Fetch copies a version that Serve offers, and atomically installs it as the latest version and last
+// checkpoint of store. It transfers only the pages that store lacks or has corrupt, and fails only once no source
+// is left. After an error the versions of store are unchanged, and the next Fetch, also in another process, reuses
+// the pages that arrived. The writer of store must be idle during the call.
+func Fetch(ctx context.Context, store *pagestore.Store, options FetchOptions) (Progress, error) {
+	options.applyDefaults()
+	r := newReceiver(ctx, store, options)
+	err := r.runPasses()
+	r.stop()
+	if r.importer == nil { // Sources of release 0.5.0 refuse the request for a version.
+		for _, address := range r.refusingAddresses {
+			if err = r.fetchCheckpoint(ctx, address); err == nil || r.importer != nil {
+				break
+			}
+		}
 	}
-	r.Go(r.receiveCheckpoint)
-	err := r.Wait()
 	if err = cmp.Or(ctx.Err(), err); err == nil {
 		err = r.importer.Install(ctx)
 	}
@@ -80,7 +116,7 @@ func Fetch(ctx context.Context, connection net.Conn, store *pagestore.Store, opt
 		err = errors.Join(err, r.importer.Close())
 	}
 	if errors.Is(err, pagestore.ErrNoSpace) { // The next attempt can use the space of the old checkpoint's garbage.
-		err = errors.Join(err, r.store.ReclaimSpace(ctx))
+		err = errors.Join(err, store.ReclaimSpace(ctx))
 	}
 	if err != nil {
 		return r.progress, fmt.Errorf("fetch snapshot: %w", err)
@@ -88,107 +124,106 @@ func Fetch(ctx context.Context, connection net.Conn, store *pagestore.Store, opt
 	return r.progress, nil
 }
 
-func (r *receiver) receiveCheckpoint() error {
-	description, err := r.requestDescription()
-	if err != nil {
+// runPasses leaves r.importer ready to install.
+func (r *receiver) runPasses() error {
+	r.connectSources()
+	if err := r.runUntil(func() bool { return r.newestOffer != nil }); err != nil {
 		return err
 	}
-	r.progress.Index = description.Index
-	for _, pageCount := range description.PageCounts {
-		r.progress.TotalPages += int64(pageCount)
+	var duration time.Duration
+	for previous := time.Duration(0); ; previous = duration {
+		startTime := time.Now()
+		if previous > 0 {
+			r.refreshOffers()
+		}
+		if _, err := r.runPass(r.newestOffer.description, nil, time.Time{}); err != nil {
+			return err
+		}
+		if duration = time.Since(startTime); duration < shortPassDuration || previous > 0 && duration > previous/2 {
+			break
+		}
 	}
-	if r.importer, err = r.store.BeginImport(r.ctx, description); err != nil {
-		return err
-	}
-	r.connectAuxiliaries(description.PageCounts)
-	allGroups := startGroupStage(r.pipeline, stripe{count: 1, pageCounts: description.PageCounts})
-	groups := startParallelStage(r.pipeline, allGroups, receiverWorkerCount, r.inspectGroup)
-	if len(r.auxiliaries) > 0 {
-		groups = r.startExchange(groups, r.askAuxiliary)
-	}
-	for group := range r.startExchange(groups, r.askPrimary) {
-		if err := r.storeGroup(group); err != nil {
+	for timeout := minFinalPassTimeout + duration*time.Duration(len(r.sources)); ; timeout *= 2 {
+		if isComplete, err := r.runFinalPass(time.Now().Add(timeout)); isComplete || err != nil {
 			return err
 		}
 	}
-	return nil
 }
 
-// startExchange emits each of groups once a source has answered its hashes.
-func (r *receiver) startExchange(
-	groups <-chan *transferredGroup, askSource func(transferStep) func(*transferredGroup) (*transferredGroup, error),
-) <-chan *transferredGroup {
-	requested := startSerialStage(r.pipeline, groups, windowGroupCount, askSource(r.sendHashes))
-	received := startSerialStage(r.pipeline, requested, 0, askSource(receivePages))
-	return startParallelStage(r.pipeline, received, receiverWorkerCount, askSource(verifyPages))
-}
-
-func (r *receiver) askPrimary(step transferStep) func(*transferredGroup) (*transferredGroup, error) {
-	return func(group *transferredGroup) (*transferredGroup, error) { return group, step(group, r.stream) }
-}
-
-func (r *receiver) requestDescription() (pagestore.Description, error) {
-	sent := newMessage(kindRequest)
-	sent.content = appendRequest(sent.content, request{minimumIndex: r.options.MinimumIndex})
-	if err := r.stream.sendMessage(r.ctx, sent); err != nil {
-		return pagestore.Description{}, err
+// runFinalPass copies one version of the fastest source. It gives up if that fails, or if deadline has passed
+// and another source remains.
+func (r *receiver) runFinalPass(deadline time.Time) (isComplete bool, err error) {
+	var chosen *source
+	if err := r.runUntil(func() bool { chosen = r.findFastestSource(); return chosen != nil }); err != nil {
+		return false, err
 	}
-	description, err := receiveValue(r.stream, kindDescription, decodeDescription)
+	r.finalSource = chosen
+	defer func() { r.finalSource, chosen.hasFailedFinalPass = nil, true }()
+	chosen.requestOffer(r.minimumIndex)
+	if err := r.runUntil(func() bool { return chosen.pendingOfferCount == 0 || r.shouldReplace(chosen, deadline) }); err != nil {
+		return false, err
+	}
+	if chosen.pendingOfferCount > 0 || chosen.hasFailed {
+		return false, nil
+	}
+	description := chosen.offer.description
+	if err := r.options.OnFinalPass(description); err != nil {
+		return false, err
+	}
+	r.minimumIndex = description.Index
+	return r.runPass(description, chosen, deadline)
+}
+
+// shouldReplace reports whether another source should take over the final pass from chosen.
+func (r *receiver) shouldReplace(chosen *source, deadline time.Time) bool {
+	return chosen.hasFailed || len(r.sources) > 1 && time.Now().After(deadline)
+}
+
+// findFastestSource returns the source that stored the most groups in the last pass, or nil if none has answered.
+func (r *receiver) findFastestSource() (fastest *source) {
+	computeRank := func(s *source) int {
+		if s.hasFailedFinalPass {
+			return -1
+		}
+		return s.storedGroupCount
+	}
+	for _, candidate := range r.sources {
+		if candidate.offer != nil && (fastest == nil || computeRank(candidate) > computeRank(fastest)) {
+			fastest = candidate
+		}
+	}
+	return fastest
+}
+
+// beginPass starts the import or its next pass.
+func (r *receiver) beginPass(ctx context.Context, description pagestore.Description) (err error) {
+	if r.importer != nil {
+		err = r.importer.BeginPass(description)
+	} else if r.importer, err = r.store.BeginImport(ctx, description); err == nil {
+		r.progress.ResumedPages, r.nextSaveTime = r.importer.CountStoredPages(), time.Now().Add(minSaveInterval)
+	}
 	if err == nil {
-		err = verifyIndex(description, r.options.MinimumIndex)
-	}
-	if err == nil && r.options.Validate != nil {
-		err = r.options.Validate(description)
-	}
-	return description, err
-}
-
-func (r *receiver) inspectGroup(group pagestore.Group) (*transferredGroup, error) {
-	return &transferredGroup{IncomingGroup: r.importer.InspectGroup(group)}, nil
-}
-
-func (r *receiver) sendHashes(group *transferredGroup, source *stream) error {
-	sent := newMessage(kindHashes)
-	sent.content = appendGroup(sent.content, group.Group)
-	for _, hash := range group.LocalHashes() {
-		sent.content = appendHash(sent.content, hash)
-	}
-	return source.sendMessage(r.ctx, sent)
-}
-
-func receivePages(group *transferredGroup, source *stream) error {
-	reply, err := source.receiveMessage(kindPages)
-	if err == nil {
-		group.replies = append(group.replies, reply)
+		r.progress.Index, r.progress.TotalPages, r.progress.CompletedPages = description.Index, description.PageCounts.Sum(), r.importer.CountStoredPages()
 	}
 	return err
 }
 
-func verifyPages(group *transferredGroup, _ *stream) error {
-	pages, err := decodePages(group.replies[len(group.replies)-1].payload(), group.Group)
-	if err != nil {
-		return err
+// countGroup adds a stored group to the progress.
+func (r *receiver) countGroup(group *pagestore.IncomingGroup, recordCount int64) {
+	r.progress.ReceivedPages += recordCount
+	if group.IsNew() {
+		r.progress.CompletedPages += int64(group.PageCount)
 	}
-	for _, page := range pages {
-		if len(page.Record) > 0 {
-			group.recordCount++
-		}
-	}
-	return group.SetPages(pages)
 }
 
-func (r *receiver) storeGroup(group *transferredGroup) error {
-	if err := r.importer.StoreGroup(group.IncomingGroup); err != nil {
-		return err
+// saveProgressIfDue spends at most one part in saveTimeDivisor of the transfer on it.
+func (r *receiver) saveProgressIfDue() error {
+	const saveTimeDivisor = 30
+	startTime := time.Now()
+	if r.importer == nil || startTime.Before(r.nextSaveTime) {
+		return nil
 	}
-	r.progress.CompletedPages += int64(group.PageCount)
-	r.progress.ReceivedPages += group.recordCount
-	for _, reply := range group.replies {
-		r.progress.ReceivedBytes += int64(len(reply.content))
-		reply.release()
-	}
-	if r.options.OnProgress != nil {
-		r.options.OnProgress(r.progress)
-	}
-	return nil
+	err := r.importer.SaveProgress()
+	r.nextSaveTime = startTime.Add(min(max(minSaveInterval, saveTimeDivisor*time.Since(startTime)), maxSaveInterval))
+	return err
 }

@@ -2,12 +2,14 @@ package snapshot
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"testing"
 
-	"golang.org/x/time/rate"
+	"github.com/zeebo/xxh3"
 
 	"quorate/internal/harness/require"
 	"quorate/internal/platform/codec"
@@ -20,28 +22,26 @@ type scriptedMessage struct {
 	payload []byte
 }
 
-// connectToScript returns a connection to a peer that sends messages and discards what it receives.
-func connectToScript(t *testing.T, messages ...scriptedMessage) net.Conn {
-	var recorder recordingConnection
-	connection, peerConnection := net.Pipe()
-	recorder.Conn = peerConnection
+func encodeScript(messages ...scriptedMessage) (encoded []byte) {
 	for _, scripted := range messages {
-		m := newMessage(scripted.kind)
-		m.content = append(m.content, scripted.payload...)
-		require.NoError(t, newStream(&recorder, DefaultIdleTimeout, rate.Inf).sendMessage(t.Context(), m))
+		content := append(binary.LittleEndian.AppendUint32([]byte{byte(scripted.kind)}, uint32(len(scripted.payload))), scripted.payload...)
+		encoded = binary.LittleEndian.AppendUint64(append(encoded, content...), xxh3.Hash(content))
 	}
-	return wrappedConnection{&recordingConnection{Conn: connection}, &recorder.written}
+	return encoded
 }
 
-type recordingConnection struct {
-	net.Conn
-	written bytes.Buffer
+// connectToScript returns a connection to a peer that sends messages and discards what it receives.
+func connectToScript(messages ...scriptedMessage) net.Conn {
+	connection, _ := net.Pipe()
+	return wrappedConnection{discardingConnection{connection}, bytes.NewReader(encodeScript(messages...))}
 }
 
-func (c *recordingConnection) Write(source []byte) (int, error) { return c.written.Write(source) }
+type discardingConnection struct{ net.Conn }
+
+func (discardingConnection) Write(source []byte) (int, error) { return len(source), nil }
 
 func TestServeRefusesUnknownProtocolVersion(t *testing.T) {
-	connection := connectToScript(t, scriptedMessage{kindRequest, []byte{stripeVersion + 1}})
+	connection := connectToScript(scriptedMessage{kindRequest, []byte{pullVersion + 1}})
 	require.ErrorIs(t, Serve(t.Context(), connection, newSource(t, 1).Store, ServeOptions{}), ErrUnknownProtocol)
 }
 
@@ -65,17 +65,20 @@ func FuzzReadMessage(f *testing.F) {
 
 func FuzzServe(f *testing.F) {
 	source, group := newSource(f, 1), pagestore.Group{Space: 1, PageCount: 1}
-	f.Add(appendRequest(nil, request{stripe: stripe{0, 2, pagestore.PageCounts{1: 1}}}), appendHash(appendGroup(nil, group), 5))
-	f.Add(appendRequest(nil, request{minimumIndex: sourceIndex}), appendHash(appendGroup(nil, group), 5))
+	f.Add(appendRequest(nil, request{version: stripeVersion, stripe: stripe{0, 2, pagestore.PageCounts{1: 1}}}), appendHash(appendGroup(nil, group), 5))
+	for _, version := range []uint64{checkpointVersion, pullVersion} {
+		f.Add(appendRequest(nil, request{version: version, minimumIndex: sourceIndex}), appendHash(appendGroup(nil, group), 5))
+	}
 	f.Fuzz(func(t *testing.T, payload, hashes []byte) {
-		connection := connectToScript(t, scriptedMessage{kindRequest, payload}, scriptedMessage{kindHashes, hashes})
+		connection := connectToScript(scriptedMessage{kindRequest, payload}, scriptedMessage{kindHashes, hashes})
 		err := Serve(t.Context(), connection, source.Store, ServeOptions{})
 		decoded, requestErr := decodeRequest(payload)
 		if requestErr == nil && decoded.stripe.count > 0 {
 			return // The stripe determines which hashes are valid.
 		}
-		_, hashesErr := decodeHashes(hashes, group)
-		if isValid := requestErr == nil && hashesErr == nil && decoded.minimumIndex <= sourceIndex; isValid != (err == nil) {
+		requested, _, hashesErr := decodeHashes(hashes)
+		isGroupValid := hashesErr == nil && (decoded.version == pullVersion || requested == group)
+		if isValid := requestErr == nil && isGroupValid && decoded.minimumIndex <= sourceIndex; isValid != (err == nil) {
 			t.Fatalf("error = %v for a request whose validity is %v", err, isValid)
 		}
 	})
@@ -85,11 +88,11 @@ func FuzzFetch(f *testing.F) {
 	source, group := newSource(f, 2), pagestore.Group{Space: 1, PageCount: 2}
 	export, pages := source.OpenExport(), appendGroup(nil, group)
 	require.NoError(f, export.ReadGroup(group, make([]pagestore.Hash, 2), func(page pagestore.StoredPage) { pages = appendPage(pages, page) }))
-	f.Add(pagestore.AppendDescription(nil, export.Description()), pages)
-	f.Fuzz(func(t *testing.T, description, pages []byte) {
+	f.Add(appendOffer(nil, offer{description: export.Description()}), pages)
+	f.Fuzz(func(t *testing.T, offered, pages []byte) {
 		destination := newSource(t, 1)
-		connection := connectToScript(t, scriptedMessage{kindDescription, description}, scriptedMessage{kindPages, pages})
-		if _, err := Fetch(t.Context(), connection, destination.Store, FetchOptions{}); err != nil {
+		connection := connectToScript(slices.Repeat([]scriptedMessage{{kindOffer, offered}, {kindPages, pages}}, 2)...)
+		if _, err := fetchFromConnection(t.Context(), connection, destination); err != nil {
 			require.NoError(t, destination.pages.VerifyLatest(destination.Store))
 			return
 		}

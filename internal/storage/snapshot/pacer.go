@@ -1,80 +1,158 @@
 package snapshot
 
 import (
+	"math"
+	"slices"
 	"sync"
 	"time"
 )
 
 const (
-	// baselineSampleCount is about the number of samples that the baseline averages.
-	baselineSampleCount = 32
-	// A sample is high if it exceeds the baseline by this fraction plus toleratedLatency.
-	toleratedFraction = 0.2
-	toleratedLatency  = 100 * time.Microsecond
-	// A high sample multiplies the rate by slowdownFactor, and another adds recoveryStep of the limit.
-	slowdownFactor = 0.85
-	recoveryStep   = 0.05
-	// minRateFraction and maxAddedDelay bound the time for which a cluster lacks a voter, whatever raised
-	// the latency. A transfer that pacing has delayed by maxAddedDelay returns to the full rate.
-	minRateFraction = 0.625
-	maxAddedDelay   = 6 * time.Second
-	sampleInterval  = 250 * time.Millisecond
+	// baselineSampleCount is the number of samples before a transfer that determine its thresholds.
+	baselineSampleCount = 40
+	// A threshold is toleratedLatency plus the median of those samples times toleratedRatio. If they vary more, it is
+	// twice as far above the median as their 90th percentile.
+	toleratedRatio   = 1.2
+	toleratedLatency = 100 * time.Microsecond
+	// A sample above a threshold multiplies the rate by a factor in this range, the lower the higher it is.
+	minSlowdownFactor, maxSlowdownFactor = 0.4, 0.85
+	// The nth low sample after it adds n times recoveryStep, so the rate returns slowly to where clients suffered,
+	// and then rises quickly.
+	recoveryStep = 0.02
+	// If probeCutCount consecutive slowdowns do not halve the excess latency, the transfer is not its cause.
+	probeCutCount = 3
+	// minPacedRate is in bytes per second.
+	minPacedRate = 16 << 20
 )
 
-// latencyBaseline is the usual latency of one kind of request.
-type latencyBaseline struct {
-	mean        time.Duration
+// latencies holds one value for reads and one for writes. 0 means that there was no such request.
+type latencies [2]time.Duration
+
+// latencyThresholds are the latencies above which clients suffer. A limit of 0 is unknown.
+type latencyThresholds struct {
+	limits      latencies
 	sampleCount int
 }
 
-// addSample ignores a latency of 0, which means that there was no request.
-func (b *latencyBaseline) addSample(latency time.Duration) {
-	if latency > 0 {
-		b.sampleCount = min(b.sampleCount+1, baselineSampleCount)
-		b.mean += (latency - b.mean) / time.Duration(b.sampleCount)
-	}
-}
-
-func (b *latencyBaseline) isExceededBy(latency time.Duration) bool {
-	return b.sampleCount > 0 && float64(latency-toleratedLatency) > float64(b.mean)*(1+toleratedFraction)
-}
-
-// Pacer slows a source's transfers while the latency of clients' reads or writes is above its level
-// before them. The zero value is ready, and it is safe for concurrent use.
+// Pacer sets the rate of a node's Fetch by the latency of the cluster's clients. The rate starts without a limit,
+// and falls while that latency is above its level before the transfer. A new node learns this level from its
+// sources. The zero value is ready, and it is safe for concurrent use.
 type Pacer struct {
-	mutex         sync.Mutex
+	mutex sync.Mutex
+	// samples holds the latest latencies while transferCount was 0, oldest first.
+	samples       []latencies
 	transferCount int
-	reads, writes latencyBaseline
-	// reduction is the part of the rate limit that transfers may not use, and addedDelay its cost so far.
-	reduction  float64
-	addedDelay time.Duration
+	fetch         *pacedFetch // It is nil unless the node receives.
 }
 
-// ObserveLatency takes the mean latencies of the clients' requests. It expects a call in each sampleInterval.
+// pacedFetch is the state of the controller during one Fetch.
+type pacedFetch struct {
+	limiter    *transferLimiter
+	rate       float64 // In bytes per second.
+	thresholds latencyThresholds
+	// toleratedExcess is the part of the excess, the ratio of latency to threshold minus 1, that has another cause.
+	toleratedExcess float64
+	lowSampleCount  int // Since the last slowdown.
+	// The last cutCount samples were high. The first of them had initialExcess, at initialRate.
+	cutCount                   int
+	initialExcess, initialRate float64
+}
+
+// ObserveLatency takes the mean latencies of the clients' requests since its last call. It expects a few calls a second.
 func (p *Pacer) ObserveLatency(readLatency, writeLatency time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.addedDelay += time.Duration(p.reduction * float64(sampleInterval))
-	switch {
-	case p.transferCount == 0:
-		p.reduction, p.addedDelay = 0, 0
-		p.reads.addSample(readLatency)
-		p.writes.addSample(writeLatency)
-	case p.addedDelay < maxAddedDelay && (p.reads.isExceededBy(readLatency) || p.writes.isExceededBy(writeLatency)):
-		p.reduction = 1 - max((1-p.reduction)*slowdownFactor, minRateFraction)
-	default:
-		p.reduction = max(p.reduction-recoveryStep, 0)
+	if p.fetch != nil {
+		p.fetch.adjustRate(latencies{readLatency, writeLatency})
+	} else if p.transferCount == 0 {
+		p.samples = append(p.samples[max(len(p.samples)+1-baselineSampleCount, 0):], latencies{readLatency, writeLatency})
 	}
 }
 
+func (f *pacedFetch) adjustRate(sample latencies) {
+	measuredRate, excess := f.limiter.takeMeasuredRate(), -1.0
+	for kind, limit := range f.thresholds.limits {
+		if limit > 0 {
+			excess = max(excess, float64(sample[kind])/float64(limit)-1)
+		}
+	}
+	switch {
+	case excess <= f.toleratedExcess:
+		f.lowSampleCount++
+		f.cutCount, f.rate = 0, f.rate*(1+recoveryStep*float64(f.lowSampleCount))
+		f.toleratedExcess = min(f.toleratedExcess, (3*f.toleratedExcess+addTolerance(excess))/4)
+		if f.rate > 4*measuredRate && measuredRate > 0 {
+			f.rate = math.Inf(1)
+		}
+	case f.cutCount == probeCutCount && excess-f.toleratedExcess > (f.initialExcess-f.toleratedExcess)/2:
+		f.cutCount, f.rate, f.toleratedExcess = 0, f.initialRate, addTolerance(excess)
+	default:
+		if f.cutCount %= probeCutCount; f.cutCount == 0 {
+			f.initialExcess, f.initialRate = excess, f.rate
+		}
+		slowdownFactor := max(maxSlowdownFactor*math.Sqrt((1+f.toleratedExcess)/(1+excess)), minSlowdownFactor)
+		f.lowSampleCount, f.cutCount, f.rate = 0, f.cutCount+1, max(min(f.rate, measuredRate)*slowdownFactor, minPacedRate)
+	}
+	f.limiter.setPacedRate(f.rate)
+}
+
+// addTolerance returns the excess of a latency that is toleratedRatio times the one with excess, or 0 if that is higher.
+func addTolerance(excess float64) float64 { return max((1+excess)*toleratedRatio-1, 0) }
+
+func (p *Pacer) getThresholds() (result latencyThresholds) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for kind := range result.limits {
+		var values []time.Duration
+		for _, sample := range p.samples {
+			if sample[kind] > 0 {
+				values = append(values, sample[kind])
+			}
+		}
+		if slices.Sort(values); len(values) > 0 {
+			median := values[len(values)/2]
+			result.limits[kind] = max(time.Duration(float64(median)*toleratedRatio), 2*values[(len(values)-1)*9/10]-median) + toleratedLatency
+			result.sampleCount = max(result.sampleCount, len(values))
+		}
+	}
+	return result
+}
+
+// adoptThresholds gives the running Fetch the thresholds with the most samples.
+func (p *Pacer) adoptThresholds(offered latencyThresholds) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if offered.sampleCount > p.fetch.thresholds.sampleCount {
+		p.fetch.thresholds = offered
+	}
+}
+
+// beginFetch returns the limiter that p adjusts until endFetch. A bytesPerSecond of 0 sets no ceiling.
+func (p *Pacer) beginFetch(bytesPerSecond int64) *transferLimiter {
+	started := &pacedFetch{limiter: newTransferLimiter(), rate: math.Inf(1), thresholds: p.getThresholds()}
+	started.limiter.lowerCeiling(bytesPerSecond)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.fetch = started
+	return started.limiter
+}
+
+func (p *Pacer) endFetch() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.fetch = nil
+}
+
+// isLimiting reports whether the last sample lowered the rate of the running Fetch.
+func (p *Pacer) isLimiting() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.fetch != nil && p.fetch.cutCount > 0
+}
+
+// addTransfers counts the transfers that the node serves.
 func (p *Pacer) addTransfers(count int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.transferCount += count
-}
-
-func (p *Pacer) getRateFraction() float64 {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return 1 - p.reduction
 }

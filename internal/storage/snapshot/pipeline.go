@@ -9,15 +9,6 @@ import (
 	"quorate/internal/storage/pagestore"
 )
 
-// The number of groups that one stage processes at once.
-const (
-	receiverWorkerCount = 4
-	// Each worker of the source may have a group's reads in the device's queue, ahead of the log's writes.
-	sourceWorkerCount = 3
-	// sourceLookaheadCount keeps those workers busy although most of a primary source's groups need no read.
-	sourceLookaheadCount = 12
-)
-
 // pipeline runs stages that are connected by bounded channels. The first error stops all of them.
 type pipeline struct {
 	*errgroup.Group
@@ -37,6 +28,15 @@ func sendValue[Value any](ctx context.Context, channel chan<- Value, value Value
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
+	}
+}
+
+func receiveChannelValue[Value any](ctx context.Context, channel <-chan Value) (value Value, err error) {
+	select {
+	case value = <-channel:
+		return value, nil
+	case <-ctx.Done():
+		return value, ctx.Err()
 	}
 }
 

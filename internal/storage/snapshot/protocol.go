@@ -1,7 +1,3 @@
-// Package snapshot transfers a checkpoint of the page store over a connection. The receiver sends the
-// hashes of its intact pages and the source answers with the pages that differ, so one exchange serves
-// an empty, an outdated and a corrupt store, and resumes a transfer from any source.
-// docs/internals/storage-format.md describes the messages.
 package snapshot
 
 import (
@@ -19,17 +15,13 @@ import (
 const (
 	// DefaultIdleTimeout is the default time without progress after which a transfer fails.
 	DefaultIdleTimeout = 10 * time.Second
-	// defaultBytesPerSecond is the default rate limit of one transfer. A higher one raises the
-	// latency of nodes that share a disk (journal/decisions/catch-up.md).
-	defaultBytesPerSecond = 128 << 20
-	// largeStoreBytesPerSecond replaces it if pagestore.PageCounts.IsLarge.
-	largeStoreBytesPerSecond = 192 << 20
 
-	// A request for a whole checkpoint has wholeVersion, and one for a stripe has stripeVersion.
-	wholeVersion   = 1
-	stripeVersion  = 2
-	maxStripeCount = 1024
-	hashSize       = 8
+	// A request has pullVersion. Release 0.5.0 sends checkpointVersion for a whole checkpoint and stripeVersion for a stripe.
+	checkpointVersion = 1
+	stripeVersion     = 2
+	pullVersion       = 3
+	maxStripeCount    = 1024
+	hashSize          = 8
 )
 
 var (
@@ -49,6 +41,8 @@ const (
 	kindDescription messageKind = 4 // Source: the description of the checkpoint.
 	kindHashes      messageKind = 5 // Receiver: the hashes of its pages in one group.
 	kindPages       messageKind = 6 // Source: the pages of one group.
+	kindRefresh     messageKind = 7 // Receiver: the minimum index of the next offer.
+	kindOffer       messageKind = 8 // Source: the version from which it answers the following groups.
 )
 
 // stripe selects one of every count groups that hold pageCounts pages.
@@ -71,20 +65,19 @@ func (s stripe) getGroups() iter.Seq[pagestore.Group] {
 	}
 }
 
-// request asks for a stripe of any checkpoint or, if stripe is zero, for all of a checkpoint of at
-// least minimumIndex.
+// request starts a transfer. It has a stripe if version is stripeVersion, and otherwise a minimumIndex.
 type request struct {
+	version      uint64
 	minimumIndex uint64
 	stripe       stripe
 }
 
 func appendRequest(buffer []byte, sent request) []byte {
-	if sent.stripe.count == 0 {
-		return codec.AppendUint(codec.AppendUint(buffer, wholeVersion), sent.minimumIndex)
+	buffer = codec.AppendUint(buffer, sent.version)
+	if sent.version != stripeVersion {
+		return codec.AppendUint(buffer, sent.minimumIndex)
 	}
-	for _, field := range [...]int{stripeVersion, sent.stripe.index, sent.stripe.count} {
-		buffer = codec.AppendUint(buffer, uint64(field))
-	}
+	buffer = codec.AppendUint(codec.AppendUint(buffer, uint64(sent.stripe.index)), uint64(sent.stripe.count))
 	for _, pageCount := range sent.stripe.pageCounts {
 		buffer = codec.AppendUint(buffer, uint64(pageCount))
 	}
@@ -93,13 +86,13 @@ func appendRequest(buffer []byte, sent request) []byte {
 
 func decodeRequest(payload []byte) (decoded request, err error) {
 	reader := codec.NewReader(payload)
-	switch version := reader.ReadUint(); version {
-	case wholeVersion:
+	switch decoded.version = reader.ReadUint(); decoded.version {
+	case checkpointVersion, pullVersion:
 		decoded.minimumIndex = reader.ReadUint()
 	case stripeVersion:
 		decoded.stripe = readStripe(&reader)
 	default:
-		return decoded, fmt.Errorf("%w: received %d, expected %d or %d", ErrUnknownProtocol, version, wholeVersion, stripeVersion)
+		return decoded, fmt.Errorf("%w: received %d, expected %d to %d", ErrUnknownProtocol, decoded.version, checkpointVersion, pullVersion)
 	}
 	return decoded, reader.Finish()
 }
@@ -120,6 +113,30 @@ func decodeDescription(payload []byte) (pagestore.Description, error) {
 	reader := codec.NewReader(payload)
 	description := pagestore.ReadDescription(&reader)
 	return description, reader.Finish()
+}
+
+// offer describes a source's pinned version, and the limits that it asks the receiver to keep.
+type offer struct {
+	description    pagestore.Description
+	bytesPerSecond int64 // It is 0 without a limit.
+	thresholds     latencyThresholds
+}
+
+func appendOffer(buffer []byte, sent offer) []byte {
+	buffer = pagestore.AppendDescription(buffer, sent.description)
+	limits := sent.thresholds.limits
+	for _, field := range [...]int64{sent.bytesPerSecond, int64(limits[0]), int64(limits[1]), int64(sent.thresholds.sampleCount)} {
+		buffer = codec.AppendUint(buffer, uint64(field))
+	}
+	return buffer
+}
+
+func decodeOffer(payload []byte) (offer, error) {
+	reader := codec.NewReader(payload)
+	readField := func() int64 { return int64(min(reader.ReadUint(), math.MaxInt64)) }
+	decoded := offer{description: pagestore.ReadDescription(&reader), bytesPerSecond: readField()}
+	decoded.thresholds = latencyThresholds{latencies{time.Duration(readField()), time.Duration(readField())}, int(readField())}
+	return decoded, reader.Finish()
 }
 
 func appendGroup(buffer []byte, group pagestore.Group) []byte {
@@ -147,13 +164,20 @@ func readHash(reader *codec.Reader) pagestore.Hash {
 	return pagestore.Hash(binary.LittleEndian.Uint64(encoded[:]))
 }
 
-func decodeHashes(payload []byte, group pagestore.Group) ([]pagestore.Hash, error) {
-	reader := newGroupReader(payload, group)
-	hashes := make([]pagestore.Hash, group.PageCount)
+// decodeHashes returns a group and the receiver's hash of each of its pages.
+func decodeHashes(payload []byte) (pagestore.Group, []pagestore.Hash, error) {
+	reader := codec.NewReader(payload)
+	space, number := reader.ReadUint(), reader.ReadUint()
+	pageCount := reader.Len() / hashSize
+	if space >= pagestore.SpaceCount || number > math.MaxUint32 || number%pagestore.GroupSize != 0 || pageCount == 0 || pageCount > pagestore.GroupSize {
+		reader.Fail("no group has %d pages from page %d of space %d", pageCount, number, space)
+		return pagestore.Group{}, nil, reader.Err()
+	}
+	hashes := make([]pagestore.Hash, pageCount)
 	for position := range hashes {
 		hashes[position] = readHash(&reader)
 	}
-	return hashes, reader.Finish()
+	return pagestore.Group{Space: pagestore.Space(space), FirstNumber: uint32(number), PageCount: pageCount}, hashes, reader.Finish()
 }
 
 func appendPage(buffer []byte, page pagestore.StoredPage) []byte {

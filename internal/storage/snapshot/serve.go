@@ -3,25 +3,36 @@ package snapshot
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"net"
+	"sync"
+	"syscall"
 	"time"
 
-	"golang.org/x/time/rate"
-
+	"quorate/internal/platform/codec"
 	"quorate/internal/storage/pagestore"
+)
+
+const (
+	// Each worker of a source may have a group's reads in the device's queue, ahead of the log's writes.
+	sourceWorkerCount = 4
+	// sourceLookaheadCount keeps those workers busy while earlier groups wait to be sent.
+	sourceLookaheadCount = 12
 )
 
 // ServeOptions configures Serve. The zero value of a field selects its default.
 type ServeOptions struct {
-	// ForceCheckpoint is called if the last checkpoint is below minimumIndex. It should return once a
-	// checkpoint of at least that index exists, or ctx is done. By default such a request is refused.
+	// AcquireVersion pins the latest version. It should wait briefly for one with at least minimumIndex. By default
+	// it does not wait.
+	AcquireVersion func(ctx context.Context, minimumIndex uint64) (*pagestore.Version, error)
+	// ForceCheckpoint is called if a receiver of release 0.5.0 needs a later checkpoint than the last. It should return
+	// once one with at least minimumIndex exists, or ctx is done. By default such a request is refused.
 	ForceCheckpoint func(ctx context.Context, minimumIndex uint64) error
-	// OnStart is called with the checkpoint that is about to be sent.
-	OnStart func(description pagestore.Description)
-	// BytesPerSecond limits the rate of this transfer, and thereby the receiver's disk writes.
+	// BytesPerSecond limits the rate at which a receiver takes pages from all its sources together.
 	BytesPerSecond int64
-	// Pacer lowers that rate. One Pacer can serve many transfers.
+	// Pacer supplies the latency that clients had before the transfer.
 	Pacer       *Pacer
 	IdleTimeout time.Duration
 }
@@ -29,117 +40,176 @@ type ServeOptions struct {
 // sender is the source's side of one transfer.
 type sender struct {
 	pipeline
-	stream      *stream
-	store       *pagestore.Store
-	options     ServeOptions
-	export      *pagestore.Export
+	stream  *stream
+	store   *pagestore.Store
+	options ServeOptions
+	// export answers the groups that are requested next.
+	export      *sharedExport
 	readPermits chan struct{} // It holds one element for each running readGroup.
 	refusal     error         // It takes precedence over the connection errors that follow from it.
 }
 
-// groupRequest is a group and the receiver's hashes of its pages.
-type groupRequest struct {
-	group  pagestore.Group
-	hashes []pagestore.Hash
+// sharedExport is an export and its unfinished reads.
+type sharedExport struct {
+	*pagestore.Export
+	reads sync.WaitGroup
 }
 
-// groupReply is the message with the pages of a group, or the reason to refuse it.
-type groupReply struct {
+// answer is a message for the receiver, or the reason to refuse its request.
+type answer struct {
 	message *message
 	err     error
 }
 
-// Serve answers one Fetch from the last checkpoint of store and closes connection. Several calls can
-// run at once, and none blocks the store's writer or checkpoints.
+// Serve answers one Fetch from store and closes connection. Several calls can run at once, and none blocks the
+// store's writer or checkpoints.
 func Serve(ctx context.Context, connection net.Conn, store *pagestore.Store, options ServeOptions) error {
 	defer connection.Close()
-	bytesPerSecond := rate.Limit(cmp.Or(options.BytesPerSecond, chooseDefaultRate(store)))
-	if bytesPerSecond < 0 {
+	if options.BytesPerSecond < 0 {
 		return fmt.Errorf("serve snapshot: BytesPerSecond %d is negative", options.BytesPerSecond)
+	}
+	if options.AcquireVersion == nil {
+		options.AcquireVersion = func(context.Context, uint64) (*pagestore.Version, error) { return store.Acquire(), nil }
 	}
 	options.Pacer = cmp.Or(options.Pacer, new(Pacer))
 	options.Pacer.addTransfers(1)
 	defer options.Pacer.addTransfers(-1)
 	s := &sender{
-		pipeline:    newPipeline(ctx, connection),
-		stream:      newStream(connection, cmp.Or(options.IdleTimeout, DefaultIdleTimeout), bytesPerSecond),
-		store:       store,
-		options:     options,
-		readPermits: make(chan struct{}, sourceWorkerCount),
+		pipeline: newPipeline(ctx, connection), stream: newStream(connection, cmp.Or(options.IdleTimeout, DefaultIdleTimeout)),
+		store: store, options: options, readPermits: make(chan struct{}, sourceWorkerCount),
 	}
 	s.Go(s.answerRequest)
 	err := s.Wait()
 	if s.export != nil {
 		s.export.Close()
 	}
-	if err != nil {
-		return fmt.Errorf("serve snapshot: %w", cmp.Or(ctx.Err(), s.refusal, err))
+	if err = cmp.Or(s.refusal, err); err != nil && !errors.Is(err, errReceiverLeft) {
+		return fmt.Errorf("serve snapshot: %w", cmp.Or(ctx.Err(), err))
 	}
 	return nil
 }
 
-func chooseDefaultRate(store *pagestore.Store) (bytesPerSecond int64) {
-	if store.LastCheckpoint().PageCounts.IsLarge() {
-		return largeStoreBytesPerSecond
+// errReceiverLeft is the normal end of a transfer of pullVersion.
+var errReceiverLeft = errors.New("the receiver closed the connection")
+
+func classifyConnectionError(err error) error {
+	for _, closure := range [...]error{io.EOF, io.ErrUnexpectedEOF, io.ErrClosedPipe, syscall.ECONNRESET, syscall.EPIPE} {
+		if errors.Is(err, closure) {
+			return errReceiverLeft
+		}
 	}
-	return defaultBytesPerSecond
+	return err
 }
 
 func (s *sender) answerRequest() error {
 	received, err := receiveValue(s.stream, kindRequest, decodeRequest)
-	if err == nil {
-		err = s.openExport(received.minimumIndex)
-	}
-	if err != nil {
+	switch {
+	case errors.Is(classifyConnectionError(err), errReceiverLeft):
+		return errReceiverLeft
+	case err != nil:
 		return s.sendRefusal(err)
+	case received.version != pullVersion:
+		return s.sendCheckpoint(received)
 	}
-	if received.stripe.count > 0 {
-		return s.sendGroups(received.stripe)
+	if s.options.BytesPerSecond > 0 {
+		s.stream.limitWrites(float64(s.options.BytesPerSecond))
 	}
-	description := s.export.Description()
-	if s.options.OnStart != nil {
-		s.options.OnStart(description)
-	}
-	reply := newMessage(kindDescription)
-	reply.content = pagestore.AppendDescription(reply.content, description)
-	if err := s.stream.sendMessage(s.ctx, reply); err != nil {
-		return err
-	}
-	return s.sendGroups(stripe{count: 1, pageCounts: description.PageCounts})
+	answers := make(chan chan answer, sourceLookaheadCount)
+	s.Go(func() error { return s.receiveRequests(received.minimumIndex, answers) })
+	return classifyConnectionError(s.sendAnswers(answers))
 }
 
-func (s *sender) openExport(minimumIndex uint64) error {
-	if s.store.LastCheckpoint().Index < minimumIndex && s.options.ForceCheckpoint != nil {
-		if err := s.waitForCheckpoint(minimumIndex); err != nil {
-			return fmt.Errorf("force checkpoint of index %d: %w", minimumIndex, err)
+// receiveRequests starts to answer each request, and passes the future answers to answers in order.
+func (s *sender) receiveRequests(minimumIndex uint64, answers chan<- chan answer) error {
+	for future := s.replaceExport(minimumIndex); ; {
+		if err := sendValue(s.ctx, answers, future); err != nil || s.export == nil {
+			return err
+		}
+		received, err := s.stream.receiveMessage(kindHashes, kindRefresh)
+		if err != nil {
+			return classifyConnectionError(err)
+		}
+		future, err = s.startAnswer(received)
+		received.release()
+		if err != nil {
+			return err
 		}
 	}
-	s.export = s.store.OpenExport()
-	return verifyIndex(s.export.Description(), minimumIndex)
 }
 
-func verifyIndex(description pagestore.Description, minimumIndex uint64) error {
-	if description.Index < minimumIndex {
-		return fmt.Errorf("checkpoint has index %d, expected at least %d", description.Index, minimumIndex)
+func (s *sender) startAnswer(received *message) (chan answer, error) {
+	reader := codec.NewReader(received.payload())
+	if received.kind() == kindRefresh {
+		minimumIndex := reader.ReadUint()
+		if err := reader.Finish(); err != nil {
+			return nil, err
+		}
+		return s.replaceExport(minimumIndex), nil
 	}
-	return nil
+	group, hashes, err := decodeHashes(received.payload())
+	if err != nil {
+		return nil, err
+	}
+	return s.startRead(group, hashes), nil
 }
 
-// waitForCheckpoint runs ForceCheckpoint and meanwhile keeps the receiver from timing out.
-func (s *sender) waitForCheckpoint(minimumIndex uint64) error {
-	result := make(chan error, 1)
+// replaceExport pins the latest version for the requests that follow, and returns its offer.
+func (s *sender) replaceExport(minimumIndex uint64) chan answer {
+	if previous := s.export; previous != nil {
+		s.export = nil
+		s.Go(func() error {
+			previous.reads.Wait()
+			previous.Close()
+			return nil
+		})
+	}
+	future := make(chan answer, 1)
+	version, err := s.options.AcquireVersion(s.ctx, minimumIndex)
+	if err == nil {
+		defer version.Release()
+		err = verifyIndex(version.Description(), minimumIndex)
+	}
+	if err != nil {
+		future <- answer{err: err}
+		return future
+	}
+	s.export = &sharedExport{Export: version.OpenExport()}
+	reply := newMessage(kindOffer)
+	reply.content = appendOffer(reply.content, offer{s.export.Description(), s.options.BytesPerSecond, s.options.Pacer.getThresholds()})
+	future <- answer{message: reply}
+	return future
+}
+
+// startRead reads the pages of group that differ from receiverHashes in the background.
+func (s *sender) startRead(group pagestore.Group, receiverHashes []pagestore.Hash) chan answer {
+	future, export := make(chan answer, 1), s.export
+	export.reads.Add(1)
+	s.readPermits <- struct{}{}
 	s.Go(func() error {
-		result <- s.options.ForceCheckpoint(s.ctx, minimumIndex)
+		reply := newMessage(kindPages)
+		reply.content = appendGroup(reply.content, group)
+		err := export.ReadGroup(group, receiverHashes, func(page pagestore.StoredPage) { reply.content = appendPage(reply.content, page) })
+		<-s.readPermits
+		export.reads.Done()
+		future <- answer{reply, err}
 		return nil
 	})
+	return future
+}
+
+// sendAnswers returns once answers is closed, or after a refusal.
+func (s *sender) sendAnswers(answers <-chan chan answer) error {
 	for {
-		select {
-		case err := <-result:
+		future, err := receiveChannelValue(s.ctx, answers)
+		if err != nil || future == nil {
 			return err
-		case <-time.After(s.stream.idleTimeout / 10):
-			if err := s.stream.sendMessage(s.ctx, newMessage(kindKeepalive)); err != nil {
-				return err
-			}
+		}
+		next := <-future
+		if next.err != nil {
+			return s.sendRefusal(next.err)
+		}
+		if err := s.stream.sendMessage(s.ctx, next.message); err != nil {
+			return err
 		}
 	}
 }
@@ -153,37 +223,9 @@ func (s *sender) sendRefusal(reason error) error {
 	return reason
 }
 
-// sendGroups sends a stripe at its share of the rate. The receiver takes groups in order, so that limits
-// the whole transfer.
-func (s *sender) sendGroups(selected stripe) error {
-	maxRate := s.stream.limiter.Limit() / rate.Limit(selected.count)
-	requests := startSerialStage(s.pipeline, startGroupStage(s.pipeline, selected), windowGroupCount, s.receiveHashes)
-	for reply := range startParallelStage(s.pipeline, requests, sourceLookaheadCount, s.readGroup) {
-		if reply.err != nil {
-			return s.sendRefusal(reply.err)
-		}
-		s.stream.limiter.SetLimit(maxRate * rate.Limit(s.options.Pacer.getRateFraction()))
-		if err := s.stream.sendMessage(s.ctx, reply.message); err != nil {
-			return err
-		}
+func verifyIndex(description pagestore.Description, minimumIndex uint64) error {
+	if description.Index < minimumIndex {
+		return fmt.Errorf("the source has index %d, expected at least %d", description.Index, minimumIndex)
 	}
 	return nil
-}
-
-func (s *sender) receiveHashes(group pagestore.Group) (groupRequest, error) {
-	hashes, err := receiveValue(s.stream, kindHashes, func(payload []byte) ([]pagestore.Hash, error) {
-		return decodeHashes(payload, group)
-	})
-	return groupRequest{group, hashes}, err
-}
-
-func (s *sender) readGroup(request groupRequest) (groupReply, error) {
-	s.readPermits <- struct{}{}
-	defer func() { <-s.readPermits }()
-	reply := newMessage(kindPages)
-	reply.content = appendGroup(reply.content, request.group)
-	err := s.export.ReadGroup(request.group, request.hashes, func(page pagestore.StoredPage) {
-		reply.content = appendPage(reply.content, page)
-	})
-	return groupReply{reply, err}, nil
 }

@@ -21,8 +21,8 @@ const (
 	checksumSize = 8
 	// maxPayloadBytes exceeds both a group of uncompressed pages and the largest description.
 	maxPayloadBytes = 2 << 20
-	// maxWriteBytes is the largest burst of a paced stream.
-	maxWriteBytes = 256 << 10
+	// maxBurstBytes limits one read or write.
+	maxBurstBytes = 256 << 10
 )
 
 // message is a pooled buffer that holds a header and a payload.
@@ -43,15 +43,20 @@ func (m *message) release()          { messagePool.Put(m) }
 
 // stream exchanges checksummed messages. One goroutine may send while another receives.
 type stream struct {
-	connection  net.Conn
-	idleTimeout time.Duration
-	limiter     *rate.Limiter
+	connection   net.Conn
+	idleTimeout  time.Duration
+	writeLimiter *rate.Limiter
+	// afterRead, if set, can delay the next read.
+	afterRead func(byteCount int) error
 }
 
-func newStream(connection net.Conn, idleTimeout time.Duration, bytesPerSecond rate.Limit) *stream {
+func newStream(connection net.Conn, idleTimeout time.Duration) *stream {
+	return &stream{connection: connection, idleTimeout: idleTimeout, writeLimiter: rate.NewLimiter(rate.Inf, maxBurstBytes)}
+}
+
+func (s *stream) limitWrites(bytesPerSecond float64) {
 	// A pause between bursts must stay well below the timeout.
-	burstBytes := min(maxWriteBytes, 1+float64(bytesPerSecond)*idleTimeout.Seconds()/10)
-	return &stream{connection, idleTimeout, rate.NewLimiter(bytesPerSecond, int(burstBytes))}
+	s.writeLimiter = rate.NewLimiter(rate.Limit(bytesPerSecond), int(min(maxBurstBytes, 1+bytesPerSecond*s.idleTimeout.Seconds()/10)))
 }
 
 // extendDeadline restarts the idle timeout of both directions, since each may wait for the other.
@@ -64,7 +69,11 @@ func (s *stream) Read(destination []byte) (int, error) {
 	if err := s.extendDeadline(); err != nil {
 		return 0, err
 	}
-	return s.connection.Read(destination)
+	byteCount, err := s.connection.Read(destination[:min(len(destination), maxBurstBytes)])
+	if err == nil && s.afterRead != nil {
+		err = s.afterRead(byteCount)
+	}
+	return byteCount, err
 }
 
 // sendMessage sends and releases m.
@@ -72,8 +81,8 @@ func (s *stream) sendMessage(ctx context.Context, m *message) error {
 	defer m.release()
 	binary.LittleEndian.PutUint32(m.content[1:], uint32(len(m.payload())))
 	m.content = binary.LittleEndian.AppendUint64(m.content, xxh3.Hash(m.content))
-	for burst := range slices.Chunk(m.content, s.limiter.Burst()) {
-		if err := s.limiter.WaitN(ctx, len(burst)); err != nil {
+	for burst := range slices.Chunk(m.content, s.writeLimiter.Burst()) {
+		if err := s.writeLimiter.WaitN(ctx, len(burst)); err != nil {
 			return err
 		}
 		if err := s.extendDeadline(); err != nil {
@@ -86,22 +95,22 @@ func (s *stream) sendMessage(ctx context.Context, m *message) error {
 	return nil
 }
 
-// receiveMessage returns the next message other than a keepalive, which must be of expectedKind.
-func (s *stream) receiveMessage(expectedKind messageKind) (*message, error) {
+// receiveMessage returns the next message other than a keepalive, which must be of one of expectedKinds.
+func (s *stream) receiveMessage(expectedKinds ...messageKind) (*message, error) {
 	for {
 		m, err := readMessage(s)
 		if err != nil {
 			return nil, err
 		}
 		switch {
-		case m.kind() == expectedKind:
+		case slices.Contains(expectedKinds, m.kind()):
 			return m, nil
-		case m.kind() == kindKeepalive && expectedKind == kindDescription:
+		case m.kind() == kindKeepalive && expectedKinds[0] == kindDescription:
 			m.release()
 		case m.kind() == kindRefusal:
 			return nil, fmt.Errorf("%w: %.1000q", ErrRefused, m.payload())
 		default:
-			return nil, fmt.Errorf("%w: message kind %d, expected %d", codec.ErrMalformed, m.kind(), expectedKind)
+			return nil, fmt.Errorf("%w: message kind %d, expected %d", codec.ErrMalformed, m.kind(), expectedKinds)
 		}
 	}
 }

@@ -1,13 +1,16 @@
 package snapshot
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
 	"net"
 	"os"
+	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -49,12 +52,13 @@ func (r *replica) checkpointPages(t testing.TB, index uint64, firstNumber, pageC
 	require.NoError(t, pagestoretest.CheckpointLatest(t, r.Store))
 }
 
-// transfer holds the options and results of one Serve and one Fetch.
+// transfer holds the options and results of one Fetch and the Serve of its one source.
 type transfer struct {
 	serve ServeOptions
 	fetch FetchOptions
 	// wrapReader replaces what the receiver reads.
-	wrapReader func(io.Reader) io.Reader
+	wrapReader   func(io.Reader) io.Reader
+	isRelease050 bool
 
 	progress           Progress
 	serveErr, fetchErr error
@@ -67,16 +71,84 @@ type wrappedConnection struct {
 
 func (c wrappedConnection) Read(destination []byte) (int, error) { return c.reader.Read(destination) }
 
-func runTransfer(t testing.TB, source, destination *replica, result transfer) transfer {
-	sourceConnection, connection := net.Pipe()
-	if result.wrapReader != nil {
-		connection = wrappedConnection{connection, result.wrapReader(connection)}
+// testSource describes how a replica serves.
+type testSource struct {
+	*replica
+	serve      ServeOptions
+	wrapReader func(io.Reader) io.Reader
+	isReserve  bool
+	// isRelease050 makes it refuse pullVersion.
+	isRelease050 bool
+	dialErr      error
+
+	err error // The result of the last Serve.
+}
+
+func (s *testSource) serveConnection(ctx context.Context, connection net.Conn) error {
+	if s.isRelease050 {
+		var received bytes.Buffer
+		first, err := readMessage(io.TeeReader(connection, &received))
+		if err == nil && first.payload()[0] == pullVersion {
+			received.Reset()
+			received.Write(encodeScript(scriptedMessage{kindRequest, []byte{pullVersion + 1}}))
+		}
+		connection = wrappedConnection{connection, io.MultiReader(&received, connection)}
 	}
-	var server sync.WaitGroup
-	server.Go(func() { result.serveErr = Serve(t.Context(), sourceConnection, source.Store, result.serve) })
-	result.progress, result.fetchErr = Fetch(t.Context(), connection, destination.Store, result.fetch)
-	server.Wait()
+	return Serve(ctx, connection, s.Store, s.serve)
+}
+
+// fetchFrom runs Fetch with sources, whose addresses are their indexes.
+func fetchFrom(ctx context.Context, destination *replica, options FetchOptions, sources ...*testSource) (Progress, error) {
+	var servers sync.WaitGroup
+	var mutex sync.Mutex
+	defer servers.Wait()
+	if options.ListSources == nil {
+		options.ListSources = func() (listed []Source) {
+			for index, source := range sources {
+				listed = append(listed, Source{strconv.Itoa(index), source.isReserve})
+			}
+			return listed
+		}
+	}
+	options.Dial = func(_ context.Context, address string) (net.Conn, error) {
+		index, _ := strconv.Atoi(address)
+		source := sources[index]
+		if source.dialErr != nil {
+			return nil, source.dialErr
+		}
+		sourceConnection, connection := net.Pipe()
+		servers.Go(func() {
+			err := source.serveConnection(context.WithoutCancel(ctx), sourceConnection)
+			mutex.Lock()
+			defer mutex.Unlock()
+			source.err = err
+		})
+		if source.wrapReader != nil {
+			return wrappedConnection{connection, source.wrapReader(connection)}, nil
+		}
+		return connection, nil
+	}
+	return Fetch(ctx, destination.Store, options)
+}
+
+func runTransfer(t testing.TB, source, destination *replica, result transfer) transfer {
+	served := &testSource{replica: source, serve: result.serve, wrapReader: result.wrapReader, isRelease050: result.isRelease050}
+	result.progress, result.fetchErr = fetchFrom(t.Context(), destination, result.fetch, served)
+	result.serveErr = served.err
 	return result
+}
+
+func fetchFromConnection(ctx context.Context, connection net.Conn, destination *replica) (Progress, error) {
+	var isUsed atomic.Bool
+	return Fetch(ctx, destination.Store, FetchOptions{
+		ListSources: func() []Source { return []Source{{}} },
+		Dial: func(context.Context, string) (net.Conn, error) {
+			if isUsed.Swap(true) {
+				return nil, syscall.ECONNREFUSED
+			}
+			return connection, nil
+		},
+	})
 }
 
 // requireCopy runs a transfer that must succeed and receive expectedPageCount pages.
@@ -116,7 +188,6 @@ func TestOutdatedStoreReceivesOnlyChangedPagesAndKeepsPinnedVersion(t *testing.T
 func TestBrokenTransferResumesFromAnotherSource(t *testing.T) {
 	const pageCount = 14 * pagestore.GroupSize
 	first, second, destination := newSource(t, pageCount), newSource(t, pageCount), openReplica(t, memoryfs.New())
-	second.checkpointPages(t, 11, 0, 3, 9000)
 	broken := runTransfer(t, first, destination, transfer{
 		wrapReader: func(reader io.Reader) io.Reader { return io.LimitReader(reader, 5<<20) },
 	})
@@ -125,7 +196,12 @@ func TestBrokenTransferResumesFromAnotherSource(t *testing.T) {
 	}
 	require.NoError(t, destination.pages.VerifyLatest(destination.Store))
 	require.NoError(t, pagestoretest.CheckpointLatest(t, destination.Store))
-	requireCopy(t, second, destination, transfer{}, pageCount-broken.progress.ReceivedPages+3)
+	// Whichever groups arrived, one page of each is outdated.
+	for number := uint32(0); number < pageCount; number += pagestore.GroupSize {
+		second.checkpointPages(t, 11, number, 1, 9000)
+	}
+	storedPageCount := broken.progress.CompletedPages
+	requireCopy(t, second, destination, transfer{}, pageCount-storedPageCount+storedPageCount/pagestore.GroupSize)
 }
 
 func TestFetchRepairsCorruptPage(t *testing.T) {
@@ -173,11 +249,22 @@ func TestValidationErrorEndsTransferBeforeAnyPage(t *testing.T) {
 	}
 }
 
-func TestSourceBelowMinimumIndexRefusesOrCheckpoints(t *testing.T) {
+func TestSourceSendsVersionWithoutCheckpointOrRefusesBelowMinimumIndex(t *testing.T) {
+	source, destination := newSource(t, 5), openReplica(t, memoryfs.New())
+	require.NoError(t, source.pages.WritePages(source.Writer(), 1, 3, 4, 500))
+	require.NoError(t, source.Writer().Commit(sourceIndex+1, nil))
+	require.ErrorIs(t, runTransfer(t, source, destination, transfer{fetch: FetchOptions{MinimumIndex: sourceIndex + 2}}).fetchErr, ErrRefused)
+	requireCopy(t, source, destination, transfer{fetch: FetchOptions{MinimumIndex: sourceIndex + 1}}, 7)
+	if actual := source.LastCheckpoint().Index; actual != sourceIndex {
+		t.Fatalf("the source's checkpoint has index %d, expected %d", actual, sourceIndex)
+	}
+}
+
+func TestCheckpointSourceBelowMinimumIndexRefusesOrCheckpoints(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source, destination := newSource(t, 5), openReplica(t, memoryfs.New())
 		require.NoError(t, source.Writer().Commit(sourceIndex+1, nil))
-		options := transfer{fetch: FetchOptions{MinimumIndex: sourceIndex + 1}}
+		options := transfer{fetch: FetchOptions{MinimumIndex: sourceIndex + 1}, isRelease050: true}
 		require.ErrorIs(t, runTransfer(t, source, destination, options).fetchErr, ErrRefused)
 
 		options.serve.ForceCheckpoint = func(context.Context, uint64) error {
@@ -209,7 +296,10 @@ func TestStalledPeerTimesOut(t *testing.T) {
 		require.ErrorIs(t, result.serveErr, os.ErrDeadlineExceeded)
 
 		result = runTransfer(t, source, destination, transfer{
-			serve: ServeOptions{OnStart: func(pagestore.Description) { time.Sleep(2 * DefaultIdleTimeout) }},
+			serve: ServeOptions{AcquireVersion: func(context.Context, uint64) (*pagestore.Version, error) {
+				time.Sleep(2 * DefaultIdleTimeout)
+				return source.Acquire(), nil
+			}},
 		})
 		require.ErrorIs(t, result.fetchErr, os.ErrDeadlineExceeded)
 	})
@@ -222,7 +312,7 @@ func TestCancellationInterruptsBlockedFetch(t *testing.T) {
 		destination := openReplica(t, memoryfs.New())
 		connection, _ := net.Pipe()
 		startTime := time.Now()
-		_, err := Fetch(ctx, connection, destination.Store, FetchOptions{})
+		_, err := fetchFromConnection(ctx, connection, destination)
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 		if elapsed := time.Since(startTime); elapsed != time.Second {
 			t.Fatalf("Fetch returned after %v of simulated time, expected 1s", elapsed)
@@ -233,9 +323,10 @@ func TestCancellationInterruptsBlockedFetch(t *testing.T) {
 func TestSourceCheckpointsAndServesSecondTransferDuringFirst(t *testing.T) {
 	source, first, second := newSource(t, sourcePageCount), openReplica(t, memoryfs.New()), openReplica(t, memoryfs.New())
 	var nested transfer
-	requireCopy(t, source, first, transfer{serve: ServeOptions{OnStart: func(pagestore.Description) {
+	requireCopy(t, source, first, transfer{fetch: FetchOptions{OnFinalPass: func(pagestore.Description) error {
 		source.checkpointPages(t, 11, 0, sourcePageCount, 5000) // It makes every exported segment garbage.
 		nested = runTransfer(t, source, second, transfer{})
-	}}, fetch: FetchOptions{IdleTimeout: time.Hour}}, sourcePageCount)
+		return nil
+	}, IdleTimeout: time.Hour}, serve: ServeOptions{IdleTimeout: time.Hour}}, sourcePageCount)
 	require.NoError(t, errors.Join(nested.serveErr, nested.fetchErr, source.pages.VerifyLatest(second.Store)))
 }

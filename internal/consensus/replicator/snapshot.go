@@ -1,0 +1,11 @@
+package replicator
+
+import (
+	"quorate/internal/consensus/raft"
+	"quorate/internal/consensus/replica"
+)
+
+// CheckSnapshot returns the error that InstallSnapshot would return for base.
+func (r *Replicator) CheckSnapshot(base raft.Base) error {
+	return readReplica(r, func(core *replica.Replica) error { return core.CheckSnapshot(base) })
+}

@@ -1,0 +1,140 @@
+package statemachine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"quorate/api"
+	"quorate/internal/consensus/raft"
+	"quorate/internal/storage/pagestore"
+	"quorate/internal/storage/snapshot"
+)
+
+const (
+	snapshotRetryDelay = 200 * time.Millisecond
+	// sourceLagTimeout is how long a source may take to apply the index that a receiver needs.
+	sourceLagTimeout = time.Second
+)
+
+// GetSnapshotProgress returns the progress of the running transfer, or nil.
+func (m *Machine) GetSnapshotProgress() *api.CatchUp { return m.snapshotProgress.Load() }
+
+// GetSnapshotCount returns the number of snapshots installed since Open.
+func (m *Machine) GetSnapshotCount() int { return int(m.snapshotCount.Load()) }
+
+// fetchSnapshotIfNeeded makes one attempt. It returns only errors that must stop the node.
+func (m *Machine) fetchSnapshotIfNeeded(ctx context.Context) error {
+	if m.GetDamage() != nil {
+		m.suspendReplica()
+	}
+	need, isNeeded := m.replicator.GetSnapshotNeed()
+	if !isNeeded || len(need.Sources) == 0 {
+		return nil
+	}
+	if err := m.handleLocalFailure(m.pipeline.StopExecution()); err != nil {
+		return err
+	}
+	m.pipeline.Abandon("the node needed a snapshot")
+	defer m.snapshotProgress.Store(nil)
+	switch err := m.fetchSnapshot(ctx, need); {
+	case err == nil:
+		return m.handleLocalFailure(m.adoptSnapshot())
+	case errors.Is(err, pagestore.ErrWriteFailed) && !errors.Is(err, pagestore.ErrNoSpace):
+		return err
+	case ctx.Err() == nil:
+		m.options.Logger.Warn("snapshot transfer failed", "error", err)
+		time.Sleep(snapshotRetryDelay)
+	}
+	return nil
+}
+
+func (m *Machine) fetchSnapshot(ctx context.Context, need raft.SnapshotNeed) error {
+	startTime := time.Now()
+	progress, err := snapshot.Fetch(ctx, m.Store, snapshot.FetchOptions{
+		ListSources: func() []snapshot.Source {
+			if current, isNeeded := m.replicator.GetSnapshotNeed(); isNeeded {
+				return listSources(current)
+			}
+			return listSources(need)
+		},
+		Dial: m.options.DialSource, MinimumIndex: uint64(need.MinIndex),
+		Validate: adaptToDescription(m.replicator.CheckSnapshot), OnFinalPass: adaptToDescription(m.replicator.BeginSnapshot),
+		BytesPerSecond: m.options.SnapshotBytesPerSecond, Pacer: &m.SnapshotPacer,
+		OnProgress: func(progress snapshot.Progress) {
+			m.snapshotProgress.Store(describeTransfer(progress, time.Since(startTime)))
+		},
+		OnSourceFailure: func(address string, err error) {
+			m.options.Logger.Info("a snapshot source failed", "source", address, "error", err)
+		},
+	})
+	if err == nil {
+		m.options.Logger.Info("received a snapshot", "index", progress.Index, "pages", progress.TotalPages, "resumed_pages", progress.ResumedPages,
+			"received_pages", progress.ReceivedPages, "received_bytes", progress.ReceivedBytes, "duration", time.Since(startTime),
+			"passes", fmt.Sprint(progress.Passes), "bytes_by_source", fmt.Sprint(progress.Sources))
+	}
+	return err
+}
+
+// listSources spares the leader, which is last.
+func listSources(need raft.SnapshotNeed) (sources []snapshot.Source) {
+	for position, address := range need.Sources {
+		sources = append(sources, snapshot.Source{Address: address, IsReserve: position == len(need.Sources)-1})
+	}
+	return sources
+}
+
+// adaptToDescription returns a function that calls handle with the log position of a version.
+func adaptToDescription(handle func(raft.Base) error) func(pagestore.Description) error {
+	return func(description pagestore.Description) error {
+		decoded, err := decodePosition(description)
+		if err != nil {
+			return err
+		}
+		return handle(decoded.Base)
+	}
+}
+
+func describeTransfer(progress snapshot.Progress, elapsed time.Duration) *api.CatchUp {
+	catchUp := &api.CatchUp{
+		Phase:     api.PhaseSnapshot,
+		Completed: uint64(progress.CompletedPages) * pagestore.PageSize,
+		Total:     uint64(progress.TotalPages) * pagestore.PageSize,
+	}
+	catchUp.RatePerSecond = float64(max(progress.CompletedPages-progress.ResumedPages, 0)*pagestore.PageSize) / elapsed.Seconds()
+	catchUp.SecondsLeft = float64(catchUp.Total-catchUp.Completed) / max(catchUp.RatePerSecond, 1)
+	return catchUp
+}
+
+// adoptSnapshot continues from the snapshot that the store has just installed.
+func (m *Machine) adoptSnapshot() error {
+	m.snapshotCount.Add(1)
+	m.isReplaying = true
+	m.rewoundFrom = max(m.rewoundFrom, m.local.position.Index)
+	m.isRewound.Store(m.Store.LastCheckpoint().Index < uint64(m.rewoundFrom))
+	m.damage.Store(nil)
+	if err := m.loadCheckpoint(); err != nil {
+		return err
+	}
+	if err := m.reportSnapshot(); err != nil {
+		m.reportDamage(err)
+	}
+	return nil
+}
+
+// ServeSnapshot sends pages to the peer at the other end of connection.
+func (m *Machine) ServeSnapshot(ctx context.Context, connection net.Conn) error {
+	return snapshot.Serve(ctx, connection, m.Store, snapshot.ServeOptions{
+		AcquireVersion: m.acquireSourceVersion, ForceCheckpoint: m.forceCheckpoint,
+		BytesPerSecond: m.options.SnapshotBytesPerSecond, Pacer: &m.SnapshotPacer,
+	})
+}
+
+// acquireSourceVersion is AcquireVersion with sourceLagTimeout.
+func (m *Machine) acquireSourceVersion(ctx context.Context, minimumIndex uint64) (*pagestore.Version, error) {
+	ctx, cancel := context.WithTimeout(ctx, sourceLagTimeout)
+	defer cancel()
+	return m.AcquireVersion(ctx, minimumIndex)
+}
