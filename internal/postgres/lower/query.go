@@ -128,10 +128,8 @@ func renderValues(r *renderer, q *ir.Query, options queryOptions) string {
 		values = renderList(r, q.Values[0])
 	default:
 		alias := r.newAlias()
-		from = "(" + renderValuesList(q.Values, func(_ int, value ir.Expr) string { return renderExpr(r, value) }) + ") AS " + alias
-		for index := range q.Columns {
-			values = append(values, alias+".column"+strconv.Itoa(index+1))
-		}
+		values, from = listColumns(alias, 1, len(q.Columns)), "(SELECT "+formatTargets(renderList(r, q.Values[0]))+" UNION ALL "+
+			renderValuesList(q.Values[1:], func(_ int, value ir.Expr) string { return renderExpr(r, value) })+") AS "+alias
 	}
 	return "SELECT " + formatOutputs(values, q.Columns, options) + formatClause("FROM", from)
 }

@@ -15,7 +15,11 @@ func renderSubquery(r *renderer, node *ir.Subquery, isFilter bool) string {
 	source := node.Source
 	switch node.Kind {
 	case ir.SubqueryExists:
-		return "(EXISTS (" + renderQuery(r, source.Query, queryOptions{}) + "))"
+		sql := renderQuery(r, source.Query, queryOptions{})
+		if source.Query.Offset != nil { // SQLite drops a DISTINCT directly under EXISTS.
+			sql = "SELECT 1 FROM (" + sql + ")"
+		}
+		return "(EXISTS (" + sql + "))"
 	case ir.SubqueryScalar:
 		sql := renderQuery(r, source.Query, queryOptions{})
 		if hasAtMostOneRow(source.Query) {
