@@ -3,11 +3,15 @@ package node
 import (
 	"path/filepath"
 	"slices"
+	"time"
 
 	"quorate/api"
 	"quorate/internal/node/health"
 	"quorate/internal/node/statemachine"
 )
+
+// minProtectedJobAge is the work from which a job is worth a slower change of leader.
+const minProtectedJobAge = time.Second
 
 func (n *Node) newHealthService() *health.Service {
 	return health.New(health.Config{
@@ -24,7 +28,9 @@ func (n *Node) newHealthService() *health.Service {
 		},
 		HasRunningJob: func() bool {
 			jobs, _ := n.ListLocalJobs() // It fails only on a leader without a writer, which has no job.
-			return slices.ContainsFunc(jobs, func(job api.Job) bool { return job.Kind != api.JobBatched && job.Kind != api.JobCleanup })
+			return slices.ContainsFunc(jobs, func(job api.Job) bool {
+				return job.Kind != api.JobBatched && job.Kind != api.JobCleanup && time.Since(job.StartedAt) >= minProtectedJobAge
+			})
 		},
 	})
 }

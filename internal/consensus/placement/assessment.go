@@ -13,6 +13,10 @@ const (
 	// A delay is clearly worse than another if it is minDelayRatio times as long, and minDelayExcess longer.
 	minDelayRatio  = 2
 	minDelayExcess = 5 * time.Millisecond
+	// The length of a path has no noise, so it is enough if that explains an excess of one part in minPathExcessDivisor.
+	minPathExcessDivisor = 3
+	// A leader that writes more of its log than this each second queues its own messages. The rated load writes half of it.
+	bulkBytesPerSecond = 4 << 20
 	// A member has room for more work below maxUtilizationPercent and maxQueueDelay.
 	maxUtilizationPercent = 80
 	maxQueueDelay         = 5 * time.Millisecond
@@ -22,6 +26,19 @@ const (
 
 func isClearlyWorse(delay, other time.Duration) bool {
 	return delay > minDelayRatio*other && delay-other > minDelayExcess
+}
+
+// isClearlyFarther compares delays that include the quorum paths path and otherPath.
+func isClearlyFarther(delay, path, other, otherPath time.Duration) bool {
+	return min(delay-other, path-otherPath) > max(minDelayExcess, other/minPathExcessDivisor)
+}
+
+func (m *Member) isFartherLeader(other *Member) bool {
+	return isClearlyFarther(m.LeaderDelay, m.QuorumPath, other.LeaderDelay, other.QuorumPath)
+}
+
+func (m *Member) isWorseLeader(other *Member) bool {
+	return isClearlyWorse(m.LeaderDelay, other.LeaderDelay) || m.isFartherLeader(other)
 }
 
 // Cause names the measurement that makes a member slow.
@@ -49,6 +66,8 @@ type Member struct {
 	// QuorumRoundTrip is the time in which a quorum answers the member, and CommitTime that in which one
 	// would store its entry. Both are MaxSample or more if it reaches no quorum.
 	QuorumRoundTrip, CommitTime time.Duration
+	// QuorumPath is QuorumRoundTrip without any queue.
+	QuorumPath time.Duration
 	// Jitter is the part of the links' jitter that is due to this member or common to all.
 	Jitter time.Duration
 	// Delay is what the member adds to its clients' requests. LeaderDelay estimates the wait of a request if it led.
@@ -62,6 +81,8 @@ type Member struct {
 
 	// suspicion is the evidence against the member before this assessment.
 	suspicion time.Duration
+	// isFar says that QuorumPath alone makes it slow.
+	isFar bool
 }
 
 // Assessment is one process's comparison of the members. It is immutable once published.
@@ -175,6 +196,7 @@ func (a *Assessment) computeDelays(quorumSize int) {
 	for offset := range a.Members {
 		member := &a.Members[offset]
 		member.QuorumRoundTrip = a.computeQuorumTime(member, quorumSize, 0, func(link Link, _ *Member) time.Duration { return link.Median })
+		member.QuorumPath = a.computeQuorumTime(member, quorumSize, 0, func(link Link, _ *Member) time.Duration { return link.Minimum })
 		member.CommitTime = a.computeQuorumTime(member, quorumSize, member.SyncTime, func(link Link, voter *Member) time.Duration {
 			return link.Median + voter.SyncTime
 		})
@@ -183,38 +205,41 @@ func (a *Assessment) computeDelays(quorumSize int) {
 	}
 	for offset := range a.Members {
 		member := &a.Members[offset]
-		if isClearlyWorse(member.Delay, findMedianOf(a.listVoters(member), func(voter *Member) time.Duration { return voter.Delay })) {
+		others := a.listVoters(member)
+		medianDelay := findMedianOf(others, func(voter *Member) time.Duration { return voter.Delay })
+		medianPath := findMedianOf(others, func(voter *Member) time.Duration { return voter.QuorumPath })
+		member.isFar = isClearlyFarther(member.Delay, member.QuorumPath, medianDelay, medianPath)
+		if member.isFar || isClearlyWorse(member.Delay, medianDelay) {
 			member.SlowCause = a.findCause(member)
 		}
 		member.HasCapacity = member.SlowCause == "" && member.UtilizationPercent < maxUtilizationPercent && member.QueueDelay < maxQueueDelay
 		member.LeaderDelay = a.estimateLeaderDelay(member)
 	}
-	a.computePathRoundTrip(quorumSize)
+	if a.Self != nil && a.Leader != nil && a.Self.QuorumPath < MaxSample {
+		leaderLink, _ := combineLink(a.Self, a.Leader)
+		a.PathRoundTrip = max(a.Self.QuorumPath, leaderLink.Minimum)
+	}
 }
 
-func (a *Assessment) computePathRoundTrip(quorumSize int) {
-	if a.Self == nil || a.Leader == nil {
-		return
-	}
-	if roundTrip := a.computeQuorumTime(a.Self, quorumSize, 0, func(link Link, _ *Member) time.Duration { return link.Minimum }); roundTrip < MaxSample {
-		leaderLink, _ := combineLink(a.Self, a.Leader)
-		a.PathRoundTrip = max(roundTrip, leaderLink.Minimum)
-	}
+// getQueuedDelay returns the part of a leader's delay that queues and pauses explain.
+func (m *Member) getQueuedDelay() time.Duration {
+	return m.QuorumRoundTrip - m.QuorumPath + m.getVariableDelay()
 }
 
 // estimateLeaderDelay weighs a read and a write equally. A follower lacks the leader's load, so the
 // delays that the load explains are assumed to move with the leadership.
 func (a *Assessment) estimateLeaderDelay(candidate *Member) time.Duration {
-	variableDelay, diskWait := candidate.getVariableDelay(), candidate.DiskWait
+	queuedDelay, diskWait := candidate.getQueuedDelay(), candidate.DiskWait
 	if leader := a.Leader; leader != nil && leader != candidate {
 		// Among followers with equal noise, the lowest of the moment is no better than the others.
-		variableDelay = max(variableDelay, findMedianOf(a.listVoters(leader), (*Member).getVariableDelay))
-		if leader.UtilizationPercent >= maxUtilizationPercent && 2*candidate.ProcessorCount < 3*leader.ProcessorCount {
-			variableDelay = max(variableDelay, leader.getVariableDelay())
+		queuedDelay = max(queuedDelay, findMedianOf(a.listVoters(leader), (*Member).getQueuedDelay))
+		lacksProcessors := leader.UtilizationPercent >= maxUtilizationPercent && 2*candidate.ProcessorCount < 3*leader.ProcessorCount
+		if lacksProcessors || leader.LogBytesPerSecond >= bulkBytesPerSecond {
+			queuedDelay = max(queuedDelay, leader.getQueuedDelay())
 		}
 		diskWait = time.Duration(float64(leader.DiskWait)*a.compareDisks(candidate)) + candidate.ApplyLag
 	}
-	return (candidate.QuorumRoundTrip+candidate.CommitTime)/2 + variableDelay + diskWait
+	return candidate.QuorumPath + (candidate.CommitTime-candidate.QuorumRoundTrip)/2 + queuedDelay + diskWait
 }
 
 // compareDisks returns the share of the leader's wait for its disk that candidate would have. It is 1 without both probes.

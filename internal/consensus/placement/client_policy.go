@@ -33,7 +33,7 @@ type clientState struct {
 }
 
 func (s *clientState) observe(now time.Duration, member *Member) {
-	if s.isSlow = s.slowness.observe(member.SlowCause != "", confirmationTime); s.isSlow {
+	if s.isSlow = s.slowness.observe(member.SlowCause != "", member.isFar, confirmationTime); s.isSlow {
 		s.slowAt = now
 	}
 }

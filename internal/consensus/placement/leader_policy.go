@@ -12,7 +12,7 @@ const (
 	// confirmationTime is how long a condition must hold before anything moves. It exceeds the window of
 	// the measurements by a second, so a single pause moves nothing.
 	confirmationTime = 3 * time.Second
-	// A leader that is slow within sharedCauseTime of its predecessor's handover probably shares the cause.
+	// A leader that is slow within sharedCauseTime of taking over from a slow one probably shares the cause.
 	sharedCauseTime = 10 * time.Second
 	// A slow leader does not lead again by choice for minSuspension, which doubles with each handover
 	// until there has been none for handoverMemory.
@@ -26,9 +26,12 @@ const (
 // evidence measures for how much longer a condition has held than not, up to a limit.
 type evidence struct{ excess time.Duration }
 
-// observe adds one Interval and reports whether the condition holds and has reached limit.
-func (e *evidence) observe(holds bool, limit time.Duration) bool {
-	if holds {
+// observe adds one Interval and reports whether the condition holds and has reached limit. A minimum of
+// the measurements has already held for a whole window, so a condition that rests on one counts double.
+func (e *evidence) observe(holds, isByMinimum bool, limit time.Duration) bool {
+	if holds && isByMinimum {
+		e.excess = min(e.excess+2*Interval, limit)
+	} else if holds {
 		e.excess = min(e.excess+Interval, limit)
 	} else {
 		e.excess = max(e.excess-Interval, 0)
@@ -54,6 +57,7 @@ type leaderPolicy struct {
 
 // leaderTerm is zero while the process does not lead.
 type leaderTerm struct {
+	startedAt            time.Duration
 	slowness, preference evidence
 	// isCauseShared says that the handover which began this term did not help.
 	isCauseShared bool
@@ -72,20 +76,17 @@ func (p *leaderPolicy) describeHandovers(now time.Duration, report *Report) {
 	}
 }
 
-// rankSuccessors orders the leader's followers. Equal voters keep the order of their rows, so that noise
-// does not make the members disagree.
+// rankSuccessors orders the leader's followers, and omits those that are clearly worse than the best. Equal
+// voters keep the order of their rows, so that noise does not make the members disagree.
 func rankSuccessors(a *Assessment) []*Member {
-	voters := a.listVoters(a.Leader)
+	voters := slices.DeleteFunc(a.listVoters(a.Leader), func(voter *Member) bool { return voter.CannotLead })
 	if len(voters) == 0 {
 		return nil
 	}
-	bestDelay := slices.MinFunc(voters, func(a, b *Member) int { return cmp.Compare(a.LeaderDelay, b.LeaderDelay) }).LeaderDelay
+	best := slices.MinFunc(voters, func(a, b *Member) int { return cmp.Compare(a.LeaderDelay, b.LeaderDelay) })
+	voters = slices.DeleteFunc(voters, func(voter *Member) bool { return voter.isWorseLeader(best) })
 	classify := func(voter *Member) int {
 		switch {
-		case voter.CannotLead:
-			return 4
-		case isClearlyWorse(voter.LeaderDelay, bestDelay):
-			return 3
 		case voter.IsSuspended || voter.ClientShare < 1:
 			return 2
 		case !voter.IsInPreferredZone:
@@ -99,11 +100,13 @@ func rankSuccessors(a *Assessment) []*Member {
 
 // selectTargets runs once in each Interval on the leader. It returns the voters, best first, of which one
 // should take over now, and why.
-func (p *leaderPolicy) selectTargets(now time.Duration, a *Assessment, successors []*Member) (targets []*Member, cause Cause) {
+func (p *leaderPolicy) selectTargets(now time.Duration, a *Assessment) (targets []*Member, cause Cause) {
 	leader, term := a.Leader, &p.term
 	var withFasterDisk, faster, preferred []*Member
-	for _, voter := range successors {
-		isFaster := isClearlyWorse(leader.LeaderDelay, voter.LeaderDelay)
+	followers := a.listVoters(leader)
+	slices.SortStableFunc(followers, func(a, b *Member) int { return cmp.Compare(a.LeaderDelay, b.LeaderDelay) })
+	for _, voter := range followers {
+		isFaster := leader.isWorseLeader(voter)
 		switch {
 		case voter.CannotLead:
 		case isFaster && hasFasterDisk(a, voter):
@@ -115,7 +118,8 @@ func (p *leaderPolicy) selectTargets(now time.Duration, a *Assessment, successor
 			preferred = append(preferred, voter)
 		}
 	}
-	isSlow, isMisplaced := p.confirmSlowness(len(faster) > 0, successors), term.preference.observe(len(preferred) > 0, confirmationTime)
+	isSlow := term.slowness.observe(len(faster) > 0, slices.ContainsFunc(faster, leader.isFartherLeader), p.computeConfirmationTime(now, followers))
+	isMisplaced := term.preference.observe(len(preferred) > 0, false, confirmationTime)
 	switch {
 	case now < term.retryAt:
 	case len(withFasterDisk) > 0: // The probes ran the same work on each disk, so neither load nor chance explains them.
@@ -135,19 +139,20 @@ func hasFasterDisk(a *Assessment, candidate *Member) bool {
 	return isClearlyWorse(candidate.LeaderDelay+savedWait, candidate.LeaderDelay)
 }
 
-// confirmSlowness waits four times as long for each recent handover in the cluster, if the last did not help.
-func (p *leaderPolicy) confirmSlowness(isSlow bool, followers []*Member) bool {
-	handoverCount, isAfterHandover := p.handoverCount, false
+// computeConfirmationTime is four times as long for each recent handover in the cluster, if the last did not help.
+func (p *leaderPolicy) computeConfirmationTime(now time.Duration, followers []*Member) time.Duration {
+	term, handoverCount := &p.term, p.handoverCount
+	termAge := now - term.startedAt
+	isSlowAtOnce := termAge < sharedCauseTime && term.slowness.excess >= confirmationTime-2*Interval
 	for _, follower := range followers {
 		handoverCount += int(follower.HandoverCount)
-		isAfterHandover = isAfterHandover || follower.HandoverCount > 0 && follower.HandoverAge < sharedCauseTime
+		isPredecessor := follower.HandoverCount > 0 && follower.HandoverAge < termAge+silenceTimeout
+		term.isCauseShared = term.isCauseShared || isSlowAtOnce && isPredecessor
 	}
-	term, limit := &p.term, confirmationTime
-	term.isCauseShared = term.isCauseShared || isSlow && isAfterHandover && term.slowness.excess+Interval >= confirmationTime
 	if term.isCauseShared {
-		limit <<= min(2*handoverCount, maxBackoffShift)
+		return confirmationTime << min(2*handoverCount, maxBackoffShift)
 	}
-	return term.slowness.observe(isSlow, limit)
+	return confirmationTime
 }
 
 // recordTransfer notes that a transfer has started. If the term continues, it has failed.

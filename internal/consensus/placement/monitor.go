@@ -36,6 +36,8 @@ type Monitor struct {
 	syncs, lags   Window
 	isSyncing     bool
 	syncStartedAt time.Duration
+	// logBytes sums the entries written, and loses one part in windowLength in each Interval.
+	logBytes uint64
 
 	evaluateAt time.Duration
 	assessment *Assessment
@@ -66,8 +68,15 @@ func (m *Monitor) SetConditions(conditions Conditions) { m.conditions = &conditi
 // GetAssessment returns the result of the last evaluation.
 func (m *Monitor) GetAssessment() *Assessment { return m.assessment }
 
-// BeginSync marks the start of a write to the log.
-func (m *Monitor) BeginSync() { m.isSyncing, m.syncStartedAt = true, m.readClock() }
+// BeginSync marks the start of writes to the log.
+func (m *Monitor) BeginSync(writes []raft.Write) {
+	m.isSyncing, m.syncStartedAt = true, m.readClock()
+	for _, write := range writes {
+		for offset := range write.Entries {
+			m.logBytes += uint64(len(write.Entries[offset].Data))
+		}
+	}
+}
 
 // EndSync marks its end.
 func (m *Monitor) EndSync() {
@@ -154,6 +163,8 @@ func (m *Monitor) buildReport(now time.Duration, state *raft.State) *Report {
 		report.SyncTime = max(report.SyncTime, min(elapsed, MaxSample))
 	}
 	report.CannotLead = report.CannotLead || !state.IsReady
+	report.LogBytesPerSecond = m.logBytes * uint64(time.Second/Interval) / windowLength
+	m.logBytes -= m.logBytes / windowLength
 	m.syncs.Advance()
 	m.lags.Advance()
 	m.leadership.describeHandovers(now, report)
@@ -197,14 +208,15 @@ func (m *Monitor) evaluate(now time.Duration, state *raft.State) {
 	a := m.collectReports(now, state, report)
 	a.computeDelays(state.LatestView.Members.QuorumSize())
 	m.placeClients(now, a, state.LatestView.Members.CountSlots())
+	m.core.SetLeaderBusy(a.Leader != nil && a.Leader.HasRunningJob)
 	m.core.SetPathRoundTrip(a.PathRoundTrip)
 	if !state.IsLeader || state.Term != m.leaderTerm {
-		m.leadership.term, m.leaderTerm = leaderTerm{}, state.Term
+		m.leadership.term, m.leaderTerm = leaderTerm{startedAt: now}, state.Term
 	}
 	if state.IsLeader {
-		report.Successors, report.Shedding = m.placeLeadership(now, a), m.shedding
+		report.HasVerdicts, report.Successors, report.Shedding = true, m.placeLeadership(now, a), m.shedding
 		m.core.SetSuccessionOrder(report.Successors)
-	} else if a.Leader != nil {
+	} else if a.Leader != nil && a.Leader.HasVerdicts {
 		m.core.SetSuccessionOrder(a.Leader.Successors)
 	}
 	m.assessment, m.report = a, &raft.HealthFields{Report: encodeReport(report)}
@@ -218,7 +230,7 @@ func (m *Monitor) placeClients(now time.Duration, a *Assessment, slotCount int) 
 	switch {
 	case a.Leader == a.Self:
 		m.shedding, m.verdictAt = m.clients.selectShedding(now, a, slotCount), now
-	case a.Leader != nil && len(a.Leader.Successors) > 0: // Without successors, the report precedes its sender's election.
+	case a.Leader != nil && a.Leader.HasVerdicts:
 		m.shedding, m.verdictAt = a.Leader.Shedding, now
 	case now-m.verdictAt >= silenceTimeout:
 		m.shedding = nil
@@ -233,8 +245,7 @@ func (m *Monitor) placeClients(now time.Duration, a *Assessment, slotCount int) 
 
 // placeLeadership starts a transfer if one is due, and returns the succession order.
 func (m *Monitor) placeLeadership(now time.Duration, a *Assessment) (order []membership.Incarnation) {
-	successors := rankSuccessors(a)
-	targets, cause := m.leadership.selectTargets(now, a, successors)
+	targets, cause := m.leadership.selectTargets(now, a)
 	startTransfer := m.core.TransferImpairedLeadership
 	if cause == "" {
 		startTransfer = m.core.TransferLeadership
@@ -246,7 +257,7 @@ func (m *Monitor) placeLeadership(now time.Duration, a *Assessment) (order []mem
 			break
 		}
 	}
-	for _, successor := range successors {
+	for _, successor := range rankSuccessors(a) {
 		order = append(order, successor.Incarnation)
 	}
 	return order

@@ -35,6 +35,7 @@ type Report struct {
 	Conditions
 	// SyncTime is the mean time of a write to the log, and ApplyLag the mean of raft.Core.GetApplyLag.
 	SyncTime, ApplyLag time.Duration
+	LogBytesPerSecond  uint64
 	// HandoverCount is how often the sender has recently given up the leadership for being slow, and
 	// HandoverAge the time since the last. IsSuspended says that it should not lead again yet.
 	HandoverCount uint64
@@ -42,6 +43,7 @@ type Report struct {
 	IsSuspended   bool
 	Links         []Link
 	// Only a leader sets the verdicts: the order in which the voters campaign, and those that shed their clients.
+	HasVerdicts          bool
 	Successors, Shedding []membership.Incarnation
 }
 
@@ -62,11 +64,11 @@ func (r *Report) listDurations() []*time.Duration {
 }
 
 func (r *Report) listCounts() []*uint64 {
-	return []*uint64{&r.UtilizationPercent, &r.ProcessorCount, &r.HandoverCount}
+	return []*uint64{&r.UtilizationPercent, &r.ProcessorCount, &r.HandoverCount, &r.LogBytesPerSecond}
 }
 
 func (r *Report) listFlags() []*bool {
-	return []*bool{&r.CannotLead, &r.IsInPreferredZone, &r.HasRunningJob, &r.IsSuspended}
+	return []*bool{&r.CannotLead, &r.IsInPreferredZone, &r.HasRunningJob, &r.IsSuspended, &r.HasVerdicts}
 }
 
 func encodeReport(report *Report) []byte {
@@ -90,7 +92,7 @@ func encodeReport(report *Report) []byte {
 func decodeReport(data []byte) (*Report, error) {
 	reader, report := codec.NewReader(data), &Report{}
 	for _, count := range report.listCounts() {
-		*count = min(reader.ReadUint(), math.MaxUint16)
+		*count = min(reader.ReadUint(), math.MaxInt32)
 	}
 	for _, duration := range report.listDurations() {
 		*duration = readDuration(&reader)

@@ -71,6 +71,7 @@ type failureDetector struct {
 	// suspect is the last leader that was suspected for its silence, which began at suspectContactAt.
 	suspect          membership.Incarnation
 	suspectContactAt time.Duration
+	isLeaderBusy     bool
 }
 
 func (d *failureDetector) addDelay(now, delay time.Duration) {
@@ -81,7 +82,7 @@ func (d *failureDetector) addDelay(now, delay time.Duration) {
 // computeSuspicionTimeout returns the election timeout until the delays have been measured for twice as long.
 func (c *Core) computeSuspicionTimeout() time.Duration {
 	detector, limit := &c.detector, c.config.ElectionTimeout
-	if detector.measuredTime < 2*limit {
+	if detector.measuredTime < 2*limit || detector.isLeaderBusy {
 		return limit
 	}
 	longestDelay := max(detector.delays.getMaximum()+c.computeIdleAllowance(), detector.mistakes.getMaximum())
@@ -179,7 +180,7 @@ func (c *Core) suspectLeader() {
 	}
 	c.follower.isSuspected = true
 	c.addContact(leader.Addresses.Peer, false)
-	c.electionDeadline = c.now + time.Duration(rank)*c.config.rankDelay()
+	c.electionDeadline = c.now + time.Duration(rank)*c.config.rankDelay() + c.computeSlowVoterDelay()
 }
 
 // abandonLeader stops waiting for a leader that is silent, is disconnected or has stepped down.

@@ -25,7 +25,7 @@ func readHealthFields(reader *codec.Reader) *HealthFields {
 }
 
 // SetSuccessionOrder ranks the voters for the next election or transfer, best first. Those that order
-// omits follow in the order of their rows. The Core keeps the slice.
+// omits are slow, and follow in the order of their rows. The Core keeps the slice.
 func (c *Core) SetSuccessionOrder(order []membership.Incarnation) { c.successionOrder = order }
 
 // findSuccessionRank returns a lower value for a better successor. Unranked voters share one value.
@@ -50,6 +50,19 @@ func (c *Core) countEarlierSuccessors(leader *membership.Process) (count int) {
 	}
 	return count
 }
+
+// computeSlowVoterDelay returns the time that this process leaves a faster voter to reach it with a probe.
+// Otherwise the lower node ID would win, whatever its speed.
+func (c *Core) computeSlowVoterDelay() time.Duration {
+	if len(c.successionOrder) == 0 || slices.Contains(c.successionOrder, c.incarnation) {
+		return 0
+	}
+	return min(2*c.reads.pathRoundTrip+2*c.config.rankDelay(), c.config.probeWindow())
+}
+
+// SetLeaderBusy states whether an election would discard long work. The process then suspects a silent
+// leader later. A reset connection still counts at once.
+func (c *Core) SetLeaderBusy(isBusy bool) { c.detector.isLeaderBusy = isBusy }
 
 // GetApplyLag returns for how long the database has lacked an entry that the leader had announced as
 // committed. It is 0 below the lag at which a follower forwards its reads.

@@ -63,7 +63,7 @@ func (r *Replica) Step(message *raft.Message) {
 func (r *Replica) TakeWrites(buffer []raft.Write) ([]raft.Write, uint64) {
 	writes, sequence := r.Core.TakeWrites(buffer)
 	if len(writes) > len(buffer) {
-		r.Placement.BeginSync()
+		r.Placement.BeginSync(writes[len(buffer):])
 	}
 	return writes, sequence
 }

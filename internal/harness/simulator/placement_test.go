@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quorate/internal/consensus/placement"
+	"quorate/internal/consensus/raft"
 )
 
 const (
@@ -174,6 +175,7 @@ func TestLeadershipFollowsSpeed(t *testing.T) {
 		}),
 		withFleet("a near voter succeeds a killed leader", 5, func(f *fleet, a, b, c *host) {
 			f.machines[b].zone, f.machines[c].zone = 1, 1
+			f.machines[b].sendDelay = 10 * time.Millisecond
 			f.zoneDelays[0][1], f.zoneDelays[1][0] = 3*time.Millisecond, 3*time.Millisecond
 			f.runFor(3 * time.Second)
 			a.killProcess()
@@ -208,6 +210,14 @@ func TestLeadershipFollowsSpeed(t *testing.T) {
 			f.expectQuiet(10 * time.Second)
 			f.machines[a].getConditions = nil
 			f.expectWithin(time.Second, "another leader", func() bool { return !isLeading(a) })
+		}),
+		withFleet("a job outlasts a pause of its leader, but not its death", 5, func(f *fleet, a, _, _ *host) {
+			f.machines[a].getConditions = func() placement.Conditions { return placement.Conditions{HasRunningJob: true} }
+			f.runFor(time.Second)
+			a.process.pausedUntil = f.now + 300*time.Millisecond
+			f.expectQuiet(5 * time.Second)
+			a.killProcess()
+			f.expectWithin(50*time.Millisecond, "another leader", func() bool { return f.findLeader() != nil })
 		}),
 		withFleet("a voter that cannot lead is passed over", 3, func(f *fleet, a, b, c *host) {
 			f.machines[b].getConditions = func() placement.Conditions { return placement.Conditions{CannotLead: true} }
@@ -277,6 +287,19 @@ func TestPlacementNeitherFlapsNorCascades(t *testing.T) {
 			termCount := f.countTerms(4 * time.Minute)
 			f.expectTrue(termCount <= 3, "at most 3 transfers, not %d", termCount)
 		}),
+		withFleet("a bulk load that queues the leader's messages", 3, func(f *fleet, a, _, _ *host) {
+			f.machines[a].getConditions = func() placement.Conditions {
+				// Only the size of these entries matters, so they bypass the simulated log.
+				a.process.replica.Placement.BeginSync([]raft.Write{{Entries: []raft.Entry{{Data: make([]byte, 1<<20)}}}})
+				a.process.replica.Placement.EndSync()
+				return buildConditions(30, 0)
+			}
+			f.machines[a].lossRate = 0.2
+			f.expectQuiet(15 * time.Second)
+			f.machines[a].sendDelay = 15 * time.Millisecond
+			f.machines[a].lossRate = 0.02
+			f.expectWithin(3*reactionTime, "a transfer for a longer path", func() bool { return !isLeading(a) })
+		}),
 		withFleet("a follower that is slow only with clients", 5, func(f *fleet, _, b, _ *host) {
 			f.machines[b].getConditions = func() placement.Conditions {
 				return buildConditions(25, map[bool]time.Duration{true: 50 * time.Millisecond}[getClientShare(b) > 0.3])
@@ -334,7 +357,7 @@ func (f *fleet) expectLatencyNearBest() {
 	for range writeCount {
 		f.commitWrites(1)
 	}
-	latency, limit := (f.now-startedAt)/writeCount, 2*(best+f.diskDelay)+5*time.Millisecond
+	latency, limit := (f.now-startedAt)/writeCount, (best+f.diskDelay)*4/3+5*time.Millisecond
 	f.expectTrue(latency <= limit, "commits within %s, but they took %s under %s", limit, latency, f.waitForLeader().host)
 }
 
