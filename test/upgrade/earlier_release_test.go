@@ -87,10 +87,13 @@ func TestEitherReleaseReplacesAWipedNodeDuringTheUpgrade(t *testing.T) {
 	oldBinary, currentBinary := buildRelease(t, "0.5.0"), clustertest.BuildBinary(t)
 	f := startFixture(t, 3, oldBinary, new("n1 n2 n3"))
 	load, nodes := f.startInsertLoad(), f.Nodes()
-	// A learner that is this far behind takes a snapshot.
+	// An empty learner takes a snapshot if it is more than 1,000 entries behind.
 	f.post("/db/execute", "", `["CREATE TABLE blobs (content)"]`)
 	for range 12 {
 		f.post("/db/execute", "", `["INSERT INTO blobs VALUES (randomblob(5000000))"]`)
+	}
+	for range 1000 {
+		f.post("/db/execute", "", `["INSERT INTO blobs VALUES (1)"]`)
 	}
 	for _, step := range []struct {
 		node       *localcluster.Node
