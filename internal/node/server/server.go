@@ -40,7 +40,7 @@ type Config struct {
 // Run serves until ctx ends or the node fails. When ctx ends, the node drains its clients first.
 func Run(ctx context.Context, config Config) error {
 	for {
-		err := runIncarnation(ctx, config)
+		err := runAfterPredecessor(ctx, config.Node.Logger, func() error { return runIncarnation(ctx, config) })
 		if errors.Is(err, node.ErrRedemptionFinished) {
 			continue
 		}
