@@ -126,6 +126,19 @@ type CatchUp struct {
 	RatePerSecond float64 `json:"rate_per_second"`
 	// SecondsLeft is -1 if the node is not gaining on the leader.
 	SecondsLeft float64 `json:"seconds_left"`
+	// The remaining fields describe PhaseSnapshot. Pass is 1 until every page has arrived, and each further pass moves
+	// the pages that have changed meanwhile.
+	Pass int `json:"pass,omitempty"`
+	// Paced says that the latency of clients limits the rate.
+	Paced   bool            `json:"paced,omitempty"`
+	Sources []CatchUpSource `json:"sources,omitempty"`
+}
+
+// CatchUpSource is a member that sends pages of a snapshot.
+type CatchUpSource struct {
+	PeerAddress string `json:"peer_address"`
+	// ReceivedBytes counts compressed bytes.
+	ReceivedBytes uint64 `json:"received_bytes"`
 }
 
 // Traffic summarizes the requests that a node answered in the last second.

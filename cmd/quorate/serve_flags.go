@@ -84,7 +84,7 @@ func (f *serveFlags) register(flags *pflag.FlagSet) {
 	flags.Int64Var(&f.checkpointRate, "checkpoint-mib-per-second",
 		pagestore.DefaultCheckpointBytesPerSecond>>20, "disk write rate of checkpoints")
 	flags.Int64Var(&f.snapshotRate, "snapshot-mib-per-second", 0,
-		"rate of one snapshot transfer, after compression (default: 128, or 192 for a database of 4 GiB or more)")
+		"highest rate of one snapshot transfer, after compression (default: as fast as the latency of clients allows)")
 	flags.DurationVar(&config.Tuning.CheckpointInterval, "checkpoint-interval", 2*time.Second, "mean time between checkpoints")
 	flags.DurationVar(&config.Tuning.Writer.BlockingTimeout, "blocking-timeout", writer.DefaultBlockingTimeout,
 		"how long a write may keep other writes waiting before it is rolled back; 0 is unlimited")

@@ -44,6 +44,9 @@ func printStatus(output io.Writer, status api.Status) {
 	}
 	if status.CatchUp != nil {
 		fmt.Fprintf(output, "Catch-up:   %s\n", describeCatchUp(status.CatchUp))
+		for _, source := range status.CatchUp.Sources {
+			fmt.Fprintf(output, "            %s received from %s\n", formatBytes(source.ReceivedBytes), source.PeerAddress)
+		}
 	}
 	fmt.Fprintln(output)
 	printTable(output, "NODE\tINCARNATION\tROLE\tPEER ADDRESS\tCONTACT\tSTORED\tAPPLIED\tVERSION\tFREE DISK\tCATCH-UP", status.Members, func(member api.MemberStatus) []any {
@@ -112,7 +115,14 @@ func describeCatchUp(progress *api.CatchUp) string {
 	var amount string
 	switch progress.Phase {
 	case api.PhaseSnapshot:
+		if progress.Pass > 1 {
+			return fmt.Sprintf("%s pass %d: recent changes", progress.Phase, progress.Pass)
+		}
 		amount = fmt.Sprintf("%s of %s at %s/s", formatBytes(progress.Completed), formatBytes(progress.Total), formatBytes(progress.RatePerSecond))
+		if sourceCount := len(progress.Sources); sourceCount > 0 {
+			amount += fmt.Sprintf(" from %d %s", sourceCount, selectText(sourceCount == 1, "source", "sources"))
+		}
+		amount += selectText(progress.Paced, " (slowed for clients)", "")
 	case api.PhaseReplay:
 		amount = fmt.Sprintf("%d of %d entries at %.0f/s", progress.Completed, progress.Total, progress.RatePerSecond)
 	default:

@@ -102,6 +102,10 @@ func describeTransfer(progress snapshot.Progress, elapsed time.Duration) *api.Ca
 		Phase:     api.PhaseSnapshot,
 		Completed: uint64(progress.CompletedPages) * pagestore.PageSize,
 		Total:     uint64(progress.TotalPages) * pagestore.PageSize,
+		Pass:      progress.Pass, Paced: progress.IsPaced,
+	}
+	for _, source := range progress.Sources {
+		catchUp.Sources = append(catchUp.Sources, api.CatchUpSource{PeerAddress: source.Address, ReceivedBytes: uint64(source.ReceivedBytes)})
 	}
 	catchUp.RatePerSecond = float64(max(progress.CompletedPages-progress.ResumedPages, 0)*pagestore.PageSize) / elapsed.Seconds()
 	catchUp.SecondsLeft = float64(catchUp.Total-catchUp.Completed) / max(catchUp.RatePerSecond, 1)

@@ -74,7 +74,8 @@ type Progress struct {
 	// ResumedPages those of them that an earlier transfer stored.
 	CompletedPages, ResumedPages int64
 	ReceivedPages, ReceivedBytes int64
-	// Passes describes the finished passes.
+	// Pass counts the passes that have begun, and Passes describes those that have ended.
+	Pass    int
 	Passes  []PassSummary
 	Sources []SourceProgress
 	// IsPaced says that the latency of clients currently limits the rate.
@@ -203,6 +204,7 @@ func (r *receiver) beginPass(ctx context.Context, description pagestore.Descript
 		r.progress.ResumedPages, r.nextSaveTime = r.importer.CountStoredPages(), time.Now().Add(minSaveInterval)
 	}
 	if err == nil {
+		r.progress.Pass++
 		r.progress.Index, r.progress.TotalPages, r.progress.CompletedPages = description.Index, description.PageCounts.Sum(), r.importer.CountStoredPages()
 	}
 	return err
