@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"quorate/internal/consensus/identity"
@@ -29,7 +28,7 @@ func (a *archiveManager) openRollbackCheck() error {
 		a.compareWithArchive(ctx)
 	}
 	if veto := a.rollbackVeto.Load(); veto != nil {
-		return errors.Join(fmt.Errorf("%w: %s", identity.ErrDataLoss, *veto), a.identity.WithdrawNewToken())
+		return fmt.Errorf("%w: %s", identity.ErrDataLoss, *veto)
 	}
 	a.rollbackCheck = nil
 	return nil

@@ -1,6 +1,6 @@
 # core-22: old tokens erase a healthy lineage
 
-Status: partly open
+Status: closed
 
 - **Finder:** a model's review of the journal, the docs and the tests.
 - **Symptom:** a repaired disk returns to a host whose token has no usable lineage file, and loses every incarnation. With f other losses, the cluster refuses to serve.
@@ -11,3 +11,5 @@ Status: partly open
 - **Failed attempt:** keeping the disk's last incarnation passes the expected failure, and fails the test of the second run. A larger limit on tokens or lineages only moves the bound.
 - **Attempt for evicted tokens (not kept):** each line of the `evicted` file also held the token's slot, which a start evaluated in place of the token. In a unit test, a complete disk then kept its lineage, and an image lost only the refuted incarnation. But the file's 1 MiB held 6,168 tokens instead of about 26,000, and an image whose token is forgotten passes as intact. That trades a refusal for a possible loss, or needs four times the tmpfs space, and it changes a format. A token of another history would need its lineage and progress too.
 - **Test:** `TestTokenWithAFullLineageKeepsTheIncarnationOfADiskThatIsAhead`, `TestTokenWithoutLineageFileKeepsIncarnationsAfterItsPosition`, `TestTokenWithoutLineageFileRefutesASharedIncarnation`; `TestTokenWithoutLineageFileKeepsIncarnationsBeforeItsPosition` is an expected failure.
+
+**Closed in 0.6.0** by the [host mark](../decisions/host-mark.md), which replaced the rules and tests above. `TestEveryScheduleOfFiveStartsGetsTheRightVerdicts` covers it. A token that an earlier release left can still erase such a disk, until its host reboots.

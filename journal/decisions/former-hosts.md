@@ -1,6 +1,6 @@
 # A token from another history
 
-Status: current
+Status: superseded
 
 ## Problem
 

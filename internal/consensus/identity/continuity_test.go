@@ -58,7 +58,13 @@ var scenarios = map[string]scenario{
 		h.restartProcess(ContinuityErased)
 		h.disk = image
 	}},
+	"current image from before a reboot": {ContinuityExtended, func(h *host, image *memoryfs.FileSystem) {
+		h.cutPower()
+		h.restartProcess(ContinuityExtended)
+		h.disk = image
+	}},
 	"restore from before a reboot": {ContinuityErased, func(h *host, image *memoryfs.FileSystem) {
+		h.appendEntries(1)
 		h.cutPower()
 		h.restartProcess(ContinuityExtended)
 		h.disk = image

@@ -23,6 +23,7 @@ type host struct {
 	t             *testing.T
 	disk, runtime *memoryfs.FileSystem
 	bootID        string
+	clusterID     membership.ClusterID
 	random        *rand.ChaCha8
 	store         *Store
 }
@@ -76,7 +77,7 @@ func (h *host) restartProcess(expected ContinuityResult) {
 func (h *host) appendEntry() error {
 	entry := raft.Entry{Index: h.store.log.Restored().LastIndex + 1, Term: 1, Data: make([]byte, 20)}
 	_, _ = h.random.Read(entry.Data)
-	return h.store.Persist([]raft.Write{{HardState: &raft.HardState{Term: raft.Term(entry.Index)}, Entries: []raft.Entry{entry}}})
+	return h.store.Persist([]raft.Write{{HardState: &raft.HardState{Term: raft.Term(entry.Index), ClusterID: h.clusterID}, Entries: []raft.Entry{entry}}})
 }
 
 func (h *host) appendEntries(count int) {

@@ -16,9 +16,6 @@ import (
 type diskState struct {
 	record          *record // nil if the identity file is missing or corrupt.
 	isRecordCorrupt bool
-	// isLineageShortened says that record lacks incarnations that the identity file still has.
-	isLineageShortened bool
-	starts             startSequences
 	// positionFile is the content of a standalone node's position file, or zero.
 	positionFile tokenState
 	log          *raftlog.Recovery
@@ -39,9 +36,6 @@ func loadDisk(config Config, verifyAll bool) (diskState, error) {
 		state.isRecordCorrupt = true
 	case !errors.Is(err, fs.ErrNotExist):
 		return state, fmt.Errorf("read %s: %w", path, err)
-	}
-	if state.starts, err = readStartSequences(config, decoded); err != nil {
-		return state, err
 	}
 	if state.positionFile, err = readPositionFile(config); err != nil {
 		return state, err

@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
-	"slices"
 
 	"github.com/zeebo/xxh3"
 
 	"quorate/internal/consensus/membership"
+	"quorate/internal/consensus/raft"
 	"quorate/internal/consensus/raftlog"
 	"quorate/internal/platform/mutation"
 	"quorate/internal/storage/filesystem"
@@ -54,14 +54,14 @@ func lockFile(fileSystem filesystem.FileSystem, path string) (filesystem.File, e
 }
 
 // recoverState orders its steps so that a crash between any two repeats the verdict or weakens it:
-// erase the lineage, repair and sync the log, write the new lineage, write the token.
+// erase the lineage, repair and sync the log, write the new lineage, raise the mark, write the token.
 func (s *Store) recoverState(forced decision) error {
 	isForced := forced != decision{}
 	disk, err := loadDisk(s.config, isForced)
 	if err != nil {
 		return err
 	}
-	result, err := s.checkEveryToken(&disk)
+	result, err := s.checkContinuity(&disk)
 	if err != nil {
 		return err
 	}
@@ -96,7 +96,7 @@ func (s *Store) recoverState(forced decision) error {
 		return err
 	}
 	s.Restored = s.log.Restored()
-	s.clusterID = s.Restored.HardState.ClusterID
+	s.progress = s.log.Progress()
 	if err := s.writeMarkerLocked(); err != nil {
 		return err
 	}
@@ -106,14 +106,17 @@ func (s *Store) recoverState(forced decision) error {
 	if err := s.openPositionFile(); err != nil || !s.HasToken {
 		return err
 	}
-	if err := s.issueToken(); err != nil {
-		return err
+	// A member can acknowledge entries without a write. A standalone node always votes first, and may yet refuse to start.
+	if !s.config.IsStandalone {
+		if err := s.raiseMarkLocked(); err != nil {
+			return err
+		}
 	}
-	return s.openProgressFile()
+	return s.issueToken()
 }
 
 // checkContinuity leaves the disk's token, if it can have one, locked in s.token.
-func (s *Store) checkContinuity(disk diskState) (result decision, err error) {
+func (s *Store) checkContinuity(disk *diskState) (result decision, err error) {
 	if disk.record != nil {
 		if err := disk.record.verifyOwner(s.config); err != nil {
 			return result, err
@@ -134,34 +137,57 @@ func (s *Store) checkContinuity(disk diskState) (result decision, err error) {
 		return cmp.Or(result, newDecision(ContinuityExtended,
 			"runtime directory %s is not on tmpfs, so there is no continuity token", s.config.RuntimeDirectory)), nil
 	}
-	name := getTokenName(disk.record.lineage)
-	if s.token, err = tokens.lockToken(name); err != nil {
+	if s.token, err = tokens.lockToken(getTokenName(disk.record.lineage)); err != nil {
 		return result, err
 	}
-	isEvicted, err := tokens.isEvicted(name)
-	tokenResult := disk.evaluateToken(s.token, isEvicted, xxh3.HashString(s.config.BootID))
+	found, err := s.collectEvidence(disk)
+	if err != nil {
+		return result, err
+	}
+	tokenResult := found.decideContinuity()
 	if mutation.IsEnabled(mutation.IgnoreToken) {
 		tokenResult.verdict = ContinuityContinued
 	}
 	if mutation.IsEnabled(mutation.KeepLineageAfterRollback) && tokenResult.verdict == ContinuityErased {
 		tokenResult.verdict = ContinuityExtended
 	}
-	return cmp.Or(result, tokenResult), err
+	return cmp.Or(result, tokenResult), nil
+}
+
+func (s *Store) collectEvidence(disk *diskState) (_ *evidence, err error) {
+	found := &evidence{lineage: disk.record.lineage, progress: disk.log.Progress(), bootHash: xxh3.HashString(s.config.BootID)}
+	if s.highestEntry, err = readHighestEntry(s.config, disk); err != nil {
+		return nil, err
+	}
+	if s.highestEntry.IsNewerThan(found.progress.Last) {
+		found.progress.Last = s.highestEntry
+	}
+	if !s.token.isEmpty {
+		hash, isFound := disk.log.FindHash(s.token.state.position.Sequence)
+		found.token, found.hasTokenState = &s.token.state, isFound && hash == s.token.state.position.Hash
+		found.contradictsToken = isFound && !found.hasTokenState
+	}
+	if found.objection, err = s.findEarlierObjection(disk, found.bootHash); err != nil {
+		return nil, err
+	}
+	if s.config.IsStandalone && found.progress.ClusterID == (membership.ClusterID{}) {
+		return found, nil // The disk has no write, like a wiped one.
+	}
+	if found.marks, err = newTokenDirectory(s.config).readMarks(found.progress.ClusterID); errors.Is(err, errInvalidChecksum) {
+		found.objection, err = "the host mark has an invalid checksum", nil
+	}
+	return found, err
 }
 
 func (s *Store) establishLineage(disk diskState) error {
 	switch s.Continuity {
 	case ContinuityContinued, ContinuityEscrowed:
 		s.Lineage = disk.record.lineage
-		if disk.isLineageShortened {
-			return s.writeRecord(*disk.record)
-		}
 		return nil
 	case ContinuityExtended:
 		s.Lineage = disk.pruneLineage()
-		if err := s.writeStartSequences(disk.starts); err != nil {
-			return err
-		}
+	default:
+		s.highestEntry = raft.Position{}
 	}
 	var incarnation membership.Incarnation
 	if _, err := io.ReadFull(s.config.Random, incarnation[:]); err != nil {
@@ -171,8 +197,8 @@ func (s *Store) establishLineage(disk diskState) error {
 	return s.writeRecord(record{lineage: s.Lineage, logID: s.log.ID(), logSequence: s.log.Position().Sequence})
 }
 
-// issueToken writes the token of s.Lineage. An erased lineage's token stays as it was, so that it also
-// reveals the next restore of the same image.
+// issueToken writes the token of s.Lineage. An erased lineage's token stays as it was, because an erasure
+// or an earlier release may have left evidence in it.
 func (s *Store) issueToken() (err error) {
 	tokens, name := newTokenDirectory(s.config), getTokenName(s.Lineage)
 	if previous := s.token; previous == nil || s.Continuity == ContinuityErased {
@@ -183,26 +209,20 @@ func (s *Store) issueToken() (err error) {
 			return err
 		}
 	}
-	if err := tokens.writeLineageFile(s.Lineage); err != nil {
-		return err
-	}
-	listed, err := tokens.listTokens()
+	startNumber, err := tokens.evictOldTokens()
 	if err != nil {
 		return err
 	}
-	s.isTokenNew = s.token.isEmpty || s.token.state.bootHash != xxh3.HashString(s.config.BootID)
 	s.token.state = tokenState{
-		incarnation: s.Lineage[len(s.Lineage)-1], position: s.log.Position(), bootHash: xxh3.HashString(s.config.BootID), startNumber: 1,
+		incarnation: s.Lineage[len(s.Lineage)-1], position: s.log.Position(), bootHash: xxh3.HashString(s.config.BootID), startNumber: startNumber,
 	}
-	listed = slices.DeleteFunc(listed, func(own listedToken) bool { return own.name == name })
-	for position, other := range listed {
-		s.token.state.startNumber = other.startNumber + 1
-		if len(listed)-position >= maxTokenCount {
-			if err := tokens.evictToken(other.name); err != nil {
-				return err
-			}
-		}
+	if err := s.writeFirstSlots(); err != nil {
+		return err
 	}
+	return tokens.removeEarlierFiles(name)
+}
+
+func (s *Store) writeFirstSlots() error {
 	if s.pendingShutdownRecord == nil {
 		return s.token.writeBothSlots()
 	}

@@ -76,6 +76,21 @@ func decodeRecord(data []byte) (record, error) {
 	return decoded, reader.Finish()
 }
 
+func appendLineage(buffer []byte, lineage membership.Lineage) []byte {
+	buffer = codec.AppendUint(buffer, uint64(len(lineage)))
+	for _, incarnation := range lineage {
+		buffer = append(buffer, incarnation[:]...)
+	}
+	return buffer
+}
+
+func readLineage(reader *codec.Reader) (lineage membership.Lineage) {
+	for range reader.ReadCount() {
+		lineage = append(lineage, membership.ReadIdentifier(reader))
+	}
+	return lineage
+}
+
 // writeRecord fills in the configured names and replaces the identity file.
 func (s *Store) writeRecord(updated record) error {
 	updated.nodeID, updated.clusterName, updated.isStandalone = s.config.NodeID, s.config.ClusterName, s.config.IsStandalone

@@ -9,6 +9,8 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"quorate/internal/consensus/membership"
+	"quorate/internal/consensus/raft"
+	"quorate/internal/consensus/raftlog"
 	"quorate/internal/platform/codec"
 	"quorate/internal/storage/filesystem"
 )
@@ -55,7 +57,7 @@ func (c *Config) readMarker() (membership.ClusterID, error) {
 
 // writeMarkerLocked writes in place, because processes that share the marker would share a temporary file.
 func (s *Store) writeMarkerLocked() error {
-	if s.clusterID == (membership.ClusterID{}) || s.config.IsStandalone {
+	if s.progress.ClusterID == (membership.ClusterID{}) || s.config.IsStandalone {
 		return nil
 	}
 	if err := s.config.prepareRuntimeDirectories(); err != nil {
@@ -65,11 +67,11 @@ func (s *Store) writeMarkerLocked() error {
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteAt(codec.AppendChecksum(append(append([]byte(markerMagic), formatVersion), s.clusterID[:]...)), 0)
+	_, err = file.WriteAt(codec.AppendChecksum(append(append([]byte(markerMagic), formatVersion), s.progress.ClusterID[:]...)), 0)
 	return errors.Join(err, file.Close())
 }
 
-// RecreateDeletedToken writes the continuity token again if its file was deleted or replaced. Until
+// RecreateDeletedToken writes the continuity token and the host mark again if their files were deleted or replaced. Until
 // then, a restart would count as a reboot, and a restored disk image would look intact.
 func (s *Store) RecreateDeletedToken() (wasDeleted bool, err error) {
 	s.mutex.Lock()
@@ -78,11 +80,24 @@ func (s *Store) RecreateDeletedToken() (wasDeleted bool, err error) {
 		return false, nil
 	}
 	tokens, name := newTokenDirectory(s.config), getTokenName(s.Lineage)
-	if isInPlace, err := s.token.file.IsAt(filepath.Join(tokens.path, name)); isInPlace || err != nil {
+	isTokenInPlace, err := s.token.file.IsAt(filepath.Join(tokens.path, name))
+	isMarkInPlace := true
+	if s.mark != nil && err == nil {
+		isMarkInPlace, err = s.mark.file.IsAt(s.mark.path)
+	}
+	if isTokenInPlace && isMarkInPlace || err != nil {
 		return false, err
 	}
 	if err := s.config.prepareRuntimeDirectories(); err != nil {
 		return true, err
+	}
+	if !isMarkInPlace {
+		if err := s.recreateMarkLocked(); err != nil {
+			return true, err
+		}
+	}
+	if isTokenInPlace {
+		return true, nil
 	}
 	recreated, err := tokens.lockToken(name)
 	if err != nil {
@@ -91,5 +106,20 @@ func (s *Store) RecreateDeletedToken() (wasDeleted bool, err error) {
 	deleted := s.token
 	recreated.state = deleted.state
 	s.token = recreated
-	return true, errors.Join(recreated.writeBothSlots(), tokens.writeLineageFile(s.Lineage), deleted.file.Close(), s.writeMarkerLocked())
+	return true, errors.Join(recreated.writeBothSlots(), deleted.file.Close(), s.writeMarkerLocked())
+}
+
+func (s *Store) recreateMarkLocked() error {
+	deleted := s.mark
+	recreated, err := newTokenDirectory(s.config).lockMarkFile(deleted.clusterID)
+	if err != nil {
+		return err
+	}
+	other := recreated.mark // The file that is free now may be that of another process.
+	merged := deleted.mark.raise(raftlog.Progress{HardState: raft.HardState{Term: other.voteTerm, VotedFor: other.votedFor}, Last: other.last})
+	if err := recreated.writeMark(merged); err != nil {
+		return errors.Join(err, recreated.file.Close())
+	}
+	s.mark = recreated
+	return deleted.file.Close()
 }

@@ -1,6 +1,6 @@
 // Package identity decides at start whether a process may keep its incarnation, and keeps the evidence
-// for the next start: the lineage on disk and a continuity token in tmpfs. Its Store wraps the Raft log,
-// so that the token follows every fdatasync. docs/internals/log-format.md describes the files.
+// for the next start: the lineage on disk, and a continuity token and a host mark in tmpfs. Its Store wraps the
+// Raft log, so that both follow every fdatasync. docs/internals/log-format.md describes the files.
 package identity
 
 import (
@@ -9,7 +9,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 
@@ -70,14 +69,14 @@ type Store struct {
 	lock                  filesystem.File
 	log                   *raftlog.Log
 	positionFile          *tokenFile            // nil unless the node is standalone.
-	progressFile          *progressFile         // nil without HasToken, or if Lineage has one incarnation.
+	highestEntry          raft.Position         // The last entry before the deepest truncation, or zero.
 	pendingShutdownRecord *storedShutdownRecord // nil unless ContinuityResult is ContinuityEscrowed.
 
-	mutex      sync.Mutex // Guards the fields below.
-	token      *tokenFile // nil unless HasToken.
-	isTokenNew bool       // Open found no token of this boot, and nothing has been persisted since.
-	isErased   bool
-	clusterID  membership.ClusterID // Of the last durable hard state.
+	mutex    sync.Mutex // Guards the fields below.
+	token    *tokenFile // nil unless HasToken.
+	mark     *markFile  // nil until the first write to it.
+	isErased bool
+	progress raftlog.Progress // Of the last durable group.
 }
 
 // ProcessLineage returns the lineage under which the process appears to its peers. Until a shutdown record is
@@ -89,29 +88,26 @@ func (s *Store) ProcessLineage() membership.Lineage {
 	return s.Lineage
 }
 
-// Persist makes writes durable as one atomic group, and then updates the token. Messages that depend on
+// Persist makes writes durable as one atomic group, and then updates the mark and the token. Messages that depend on
 // them may be sent only after it succeeds. After an error the process must stop using the store.
 func (s *Store) Persist(writes []raft.Write) error {
 	if s.isEscrowed() {
 		return ErrEscrowed
 	}
+	previous := s.log.Progress()
 	if err := s.log.Persist(writes); err != nil {
 		return err
 	}
+	s.recordHighestEntry(previous.Last)
 	if err := s.updatePositionFile(); err != nil {
 		return fmt.Errorf("record the log's position: %w", err)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.isTokenNew = false
 	if s.isErased {
 		return ErrLineageErased
 	}
-	for _, write := range writes {
-		if write.HardState == nil || write.HardState.ClusterID == s.clusterID {
-			continue
-		}
-		s.clusterID = write.HardState.ClusterID
+	if s.progress = s.log.Progress(); s.progress.ClusterID != previous.ClusterID {
 		if err := s.writeMarkerLocked(); err != nil {
 			return err
 		}
@@ -119,7 +115,7 @@ func (s *Store) Persist(writes []raft.Write) error {
 	if s.token == nil {
 		return nil
 	}
-	if err := s.updateProgressFile(); err != nil {
+	if err := s.raiseMarkLocked(); err != nil {
 		return err
 	}
 	s.token.state.position = s.log.Position()
@@ -179,24 +175,11 @@ func (s *Store) EraseLineage(reason string) error {
 		if err := s.token.writeBothSlots(); err != nil {
 			return err
 		}
-		// A lineage file that lacks the token's incarnation refutes every incarnation, so a failure is safe.
-		_ = newTokenDirectory(s.config).writeLineageFile(append(slices.Clip(s.Lineage), s.token.state.incarnation))
 	}
 	if err := s.verifyLockInPlace(); err != nil {
 		return err
 	}
 	return s.writeRecord(record{logID: s.log.ID(), erasureReason: reason})
-}
-
-// WithdrawNewToken empties a token that Open created, so that it does not refute a newer copy of the disk. It is for
-// a process that refuses to start and has sent nothing. It does nothing after Persist or EraseLineage.
-func (s *Store) WithdrawNewToken() error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if !s.isTokenNew || s.isErased {
-		return nil
-	}
-	return s.token.file.Truncate(0)
 }
 
 // Close releases the files and locks. The token stays, so that the next process can continue.
@@ -208,8 +191,8 @@ func (s *Store) Close() error {
 	if s.token != nil {
 		err = errors.Join(err, s.token.file.Close())
 	}
-	if s.progressFile != nil {
-		err = errors.Join(err, s.progressFile.file.Close())
+	if s.mark != nil {
+		err = errors.Join(err, s.mark.file.Close())
 	}
 	if s.positionFile != nil {
 		err = errors.Join(err, s.positionFile.file.Close())

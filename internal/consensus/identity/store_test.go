@@ -138,8 +138,8 @@ func TestTokenCountIsBoundedAndEvictionStillRevealsARestore(t *testing.T) {
 		h.disk = memoryfs.New()
 		h.restartProcess(ContinuityEmpty)
 	}
-	if paths := h.runtime.ListPaths(); len(paths) > 2*maxTokenCount+1 || slices.Contains(paths, tokenPath) {
-		t.Fatalf("runtime directory has %d files, expected %d tokens and their lineage files without the oldest", len(paths), maxTokenCount)
+	if paths := h.runtime.ListPaths(); len(paths) > maxTokenCount+1 || slices.Contains(paths, tokenPath) {
+		t.Fatalf("runtime directory has %d files, expected the mark and %d tokens without the oldest", len(paths), maxTokenCount)
 	}
 	h.restartProcess(ContinuityContinued)
 	h.disk = image

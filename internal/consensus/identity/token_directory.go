@@ -1,7 +1,6 @@
 package identity
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -18,15 +17,11 @@ import (
 
 const (
 	tokenSuffix = ".token"
-	evictedName = "evicted"
-	// A node ID keeps maxTokenCount tokens of two pages each, and after those only their names, up to
-	// maxEvictedBytes: 3 MiB of tmpfs for its last 27,000 wipes on one host.
-	maxTokenCount   = 256
-	maxEvictedBytes = 1 << 20
+	// maxTokenCount bounds the tokens of a node ID. A disk whose token was evicted restarts as after a reboot.
+	maxTokenCount = 64
 )
 
-// tokenDirectory holds the tokens of one node ID of one cluster. A wiped disk's token must stay: it is
-// what reveals a later restore of that disk's image.
+// tokenDirectory holds the tokens and the marks of one node ID of one cluster name.
 type tokenDirectory struct {
 	fileSystem filesystem.FileSystem
 	path       string
@@ -53,22 +48,10 @@ func (d tokenDirectory) lockToken(name string) (*tokenFile, error) {
 	return token, nil
 }
 
-func (d tokenDirectory) readEvictedNames() ([]byte, error) {
-	content, err := filesystem.ReadFile(d.fileSystem, filepath.Join(d.path, evictedName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	return content, err
-}
-
-func (d tokenDirectory) isEvicted(name string) (bool, error) {
-	names, err := d.readEvictedNames()
-	return bytes.Contains(names, []byte(name)), err
-}
-
 type listedToken struct {
-	name    string
-	isEmpty bool
+	name string
+	// isEarlier says that a release without host marks wrote the token.
+	isEarlier bool
 	tokenState
 }
 
@@ -84,12 +67,15 @@ func (d tokenDirectory) listTokens() ([]listedToken, error) {
 			continue
 		}
 		file, err := d.fileSystem.Open(filepath.Join(d.path, name), filesystem.ReadOnly)
-		if err != nil {
+		if errors.Is(err, fs.ErrNotExist) { // Another process has evicted it.
+			continue
+		} else if err != nil {
 			return nil, err
 		}
 		listed := listedToken{name: name}
 		if token, err := readToken(file, name); err == nil { // Another disk's unreadable token sorts first.
-			listed.tokenState, listed.isEmpty = token.state, token.isEmpty
+			listed.tokenState = token.state
+			listed.isEarlier = !token.isEmpty && (token.state.startNumber < firstMarkedStartNumber || slices.Contains(names, name+lineageSuffix))
 		}
 		if err := file.Close(); err != nil {
 			return nil, err
@@ -100,24 +86,28 @@ func (d tokenDirectory) listTokens() ([]listedToken, error) {
 	return tokens, nil
 }
 
-// evictToken records the token's name and then removes it, unless a process holds it.
-func (d tokenDirectory) evictToken(name string) error {
-	path := filepath.Join(d.path, name)
-	file, err := lockFile(d.fileSystem, path)
-	if errors.Is(err, filesystem.ErrLocked) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	defer file.Close()
-	names, err := d.readEvictedNames()
+// evictOldTokens removes the least recently started tokens beyond maxTokenCount, and returns the number of the next start.
+// It keeps those that are locked, and those with evidence that no mark has.
+func (d tokenDirectory) evictOldTokens() (startNumber uint64, _ error) {
+	listed, err := d.listTokens()
 	if err != nil {
-		return err
+		return 0, err
 	}
-	names = append(names, name+"\n"...)
-	names = names[max(0, len(names)-maxEvictedBytes):]
-	if err := filesystem.ReplaceFile(d.fileSystem, filepath.Join(d.path, evictedName), names); err != nil {
-		return err
+	startNumber = firstMarkedStartNumber
+	for position, token := range listed {
+		startNumber = max(startNumber, token.startNumber+1)
+		isRevoked := token.startNumber > 0 && token.incarnation == membership.Incarnation{}
+		if len(listed)-position < maxTokenCount || token.isEarlier || isRevoked {
+			continue
+		}
+		path := filepath.Join(d.path, token.name)
+		file, err := lockFile(d.fileSystem, path)
+		if err == nil {
+			err = errors.Join(d.fileSystem.Remove(path), file.Close())
+		}
+		if err != nil && !errors.Is(err, filesystem.ErrLocked) && !errors.Is(err, fs.ErrNotExist) {
+			return 0, err
+		}
 	}
-	return errors.Join(d.removeOptionalFile(d.getLineagePath(name)), d.removeOptionalFile(d.getProgressPath(name)), d.fileSystem.Remove(path))
+	return startNumber, nil
 }

@@ -1,23 +1,12 @@
 package raftlog
 
-import (
-	"quorate/internal/consensus/membership"
-	"quorate/internal/consensus/raft"
-)
+import "quorate/internal/consensus/raft"
 
 // Progress bounds the votes and acknowledgements of a log's processes. Unlike a Position, it is comparable
-// between two histories of one disk.
+// between any two logs of one cluster.
 type Progress struct {
-	ClusterID membership.ClusterID
-	Term      raft.Term
-	Last      raft.Position
-}
-
-// Covers reports whether a log at p is ahead of a log at other, and honors its votes and acknowledgements. Its last entry is
-// from a leader of other.Term or later, so it has the commits of earlier terms and refuses the candidates up to that term.
-func (p Progress) Covers(other Progress) bool {
-	isSameCluster := p.ClusterID == other.ClusterID || other.ClusterID == membership.ClusterID{}
-	return isSameCluster && p.Last.Term >= other.Term && p.Last.IsNewerThan(other.Last)
+	raft.HardState
+	Last raft.Position
 }
 
 func (s *summary) getProgress() Progress {
@@ -25,7 +14,7 @@ func (s *summary) getProgress() Progress {
 	if count := len(s.Terms); count > 0 {
 		last.Term = s.Terms[count-1].Term
 	}
-	return Progress{ClusterID: s.HardState.ClusterID, Term: s.HardState.Term, Last: last}
+	return Progress{HardState: s.HardState, Last: last}
 }
 
 // Progress returns the progress of the durable state.

@@ -204,6 +204,7 @@ func runShutdownRecordBesideEarlierLog(s *script, _, _, c *host) {
 func runUnusedShutdownRecordRestoredInPlace(s *script, _, _, c *host) {
 	escrowed := s.takeEscrowedImage(c)
 	s.refuseShutdownRecord(c)
+	s.restoreFullStrength()
 	c.restoreImage(escrowed)
 	s.expectContinuity(c, identity.ContinuityErased)
 }

@@ -6,31 +6,26 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/consensus/identity"
+	"quorate/internal/consensus/raft"
+	"quorate/internal/storage/filesystem"
 	"quorate/internal/storage/filesystem/memoryfs"
 )
 
-// tokenFormat selects the files that a former host keeps.
-type tokenFormat int
-
-const (
-	tokenWithProgress    tokenFormat = iota
-	tokenWithoutProgress             // Release 0.4.0 writes no progress file.
-)
-
 var formerHostScenarios = []scenario{
-	{"repaired disk returns to its former host", 5, tokenWithProgress.runReturnOfRepairedDisk},
-	{"repaired disk returns to a token of 0.4.0", 5, tokenWithoutProgress.runReturnOfRepairedDisk},
-	{"repaired disk returns with a shutdown record", 3, tokenWithProgress.runReturnWithShutdownRecord},
-	{"repaired disk returns with a shutdown record to a token of 0.4.0", 3, tokenWithoutProgress.runReturnWithShutdownRecord},
+	{"repaired disk returns to its former host", 5, runReturnOfRepairedDisk},
+	{"repaired disk returns with a shutdown record", 3, runReturnWithShutdownRecord},
 	{"unrepaired images return to their former hosts", 3, runReturnOfUnrepairedImages},
-	{"images restored in place after the return", 3, tokenWithProgress.runRestoreAfterReturn},
-	{"images restored in place after the return to tokens of 0.4.0", 3, tokenWithoutProgress.runRestoreAfterReturn},
+	{"images restored in place after the return", 3, runRestoreAfterReturn},
 	{"image that started elsewhere is restored in place", 3, runRestoreOfStartedImage},
 	{"image with two incarnations starts on a new host and is restored in place", 3, runRestoreOfExtendedImage},
 	{"image drops its first incarnation on a former host and is restored in place", 3, runRestoreOfShortenedImage},
 	{"complete disk drops its first incarnation on a former host and returns", 3, runReturnOfShortenedDisk},
 	{"complete disk returns to its former host", 3, runReturnOfCompleteDisk},
 	{"original disk moves to the host of a stopped copy", 3, runMoveToHostOfStoppedCopy},
+	{"majority restored in place during the upgrade", 3, runRestoreBesideEarlierTokens},
+	{"image lacks only a vote", 3, runRestoreWithoutVote},
+	{"truncated disk returns to its former host", 3, runReturnOfTruncatedDisk},
 }
 
 func TestFormerHosts(t *testing.T) { runScenarios(t, formerHostScenarios) }
@@ -43,7 +38,7 @@ func (h *host) restartWithTmpfs(tmpfs *memoryfs.FileSystem) {
 
 // divergeFromHost runs h on a new host until it is ready, and then starts an earlier image on another.
 // It returns the tmpfs of the former, whose token names an incarnation that the disk never had.
-func (s *script) divergeFromHost(h *host, format tokenFormat) *memoryfs.FileSystem {
+func (s *script) divergeFromHost(h *host) *memoryfs.FileSystem {
 	image, former := h.takeImage(), memoryfs.NewTmpfs()
 	h.restartWithTmpfs(former)
 	s.restoreFullStrength()
@@ -51,33 +46,24 @@ func (s *script) divergeFromHost(h *host, format tokenFormat) *memoryfs.FileSyst
 	h.changeTmpfs(memoryfs.NewTmpfs())
 	h.restoreImage(image)
 	s.restoreFullStrength()
-	if format == tokenWithProgress {
-		return former
-	}
-	for _, path := range former.ListPaths() {
-		s.expectTrue(!strings.HasSuffix(path, ".progress") || former.Remove(path) == nil, "the removal of %s", path)
-	}
 	return former
 }
 
-func (format tokenFormat) runReturnOfRepairedDisk(s *script, _, _, c *host) {
-	c.restartWithTmpfs(s.divergeFromHost(c, format))
+func runReturnOfRepairedDisk(s *script, _, _, c *host) {
+	c.restartWithTmpfs(s.divergeFromHost(c))
 	s.members[3].wipeDisk()
 	s.members[4].wipeDisk()
 	s.restoreFullStrength()
 }
 
-func (format tokenFormat) runReturnWithShutdownRecord(s *script, _, b, c *host) {
-	former := s.divergeFromHost(c, format)
+func runReturnWithShutdownRecord(s *script, _, b, c *host) {
+	former := s.divergeFromHost(c)
 	stopping := c.process
 	b.killProcess()
 	c.stopGracefully(func() { c.restartWithTmpfs(former) })
 	s.waitUntil("the stop", func() bool { return !stopping.isRunning() })
 	s.waitUntilReady(c)
 	expected := stopping.self.Lineage
-	if format == tokenWithoutProgress { // The disk drops the incarnations that the former host had.
-		expected = expected[len(expected)-1:]
-	}
 	s.expectTrue(slices.Equal(c.process.self.Lineage, expected), "lineage %v, not %v", expected, c.process.self.Lineage)
 	s.commitWrites(1)
 }
@@ -103,8 +89,8 @@ func runReturnOfUnrepairedImages(s *script, a, b, _ *host) {
 
 // runRestoreAfterReturn restores images from before the lineages were shortened, on hosts that have
 // only the tokens of the shortened lineages.
-func (format tokenFormat) runRestoreAfterReturn(s *script, a, b, _ *host) {
-	formerHosts := []*memoryfs.FileSystem{s.divergeFromHost(a, format), s.divergeFromHost(b, format)}
+func runRestoreAfterReturn(s *script, a, b, _ *host) {
+	formerHosts := []*memoryfs.FileSystem{s.divergeFromHost(a), s.divergeFromHost(b)}
 	s.makeLeader(a)
 	images := []volume{a.takeImage(), b.takeImage()}
 	s.connectOnly(a, b)
@@ -188,5 +174,66 @@ func runMoveToHostOfStoppedCopy(s *script, _, b, c *host) {
 	s.restoreFullStrength()
 	c.restartWithTmpfs(clone.tmpfs)
 	b.wipeDisk()
+	s.restoreFullStrength()
+}
+
+// runRestoreBesideEarlierTokens gives the hosts what release 0.5.0 leaves: a lineage file beside each token, and no mark.
+func runRestoreBesideEarlierTokens(s *script, a, b, _ *host) {
+	images := []volume{a.takeImage(), b.takeImage()}
+	s.connectOnly(a, b)
+	s.commitWrites(1)
+	s.killHosts(a, b)
+	for offset, restored := range []*host{a, b} {
+		for _, path := range restored.tmpfs.ListPaths() {
+			s.expectTrue(!strings.HasSuffix(path, ".mark") || restored.tmpfs.Remove(path) == nil, "the removal of %s", path)
+			s.expectTrue(!strings.HasSuffix(path, ".token") || filesystem.ReplaceFile(restored.tmpfs, path+".lineage", nil) == nil, "a lineage file")
+		}
+		restored.restoreImage(images[offset])
+	}
+	s.healNetwork()
+	s.expectNoService(s.members...)
+}
+
+func runRestoreWithoutVote(s *script, a, _, c *host) {
+	s.runFor(time.Second)
+	image, term := c.takeImage(), c.process.state.Term
+	s.holdPackets(func(sent *packet) bool { return sent.Message.Kind == raft.MessageVoteReply })
+	a.killProcess()
+	s.waitUntil("a vote", func() bool {
+		return c.process.record.hardState.Term > term && c.process.record.hardState.VotedFor != [16]byte{}
+	})
+	c.restoreImage(image)
+	s.expectContinuity(c, identity.ContinuityErased)
+	s.restoreFullStrength()
+}
+
+// runReturnOfTruncatedDisk replaces an entry of b by one of an earlier term, as in figure 8 of the Raft paper.
+func runReturnOfTruncatedDisk(s *script, a, b, c *host) {
+	s.config.MaxAppendBytes = 1
+	s.restartProcesses()
+	s.restoreFullStrength()
+	s.makeLeader(a)
+	firstTerm := a.process.state.Term
+	s.connectOnly(b, c)
+	a.process.submitWrites(1)
+	s.holdPackets(func(sent *packet) bool {
+		return sent.Message.Kind == raft.MessageAppend || sent.source == c && sent.Message.Kind == raft.MessageProbe
+	})
+	s.waitUntil("an entry that only b has", func() bool {
+		return b.process.state.IsLeader && b.process.state.DurableIndex == b.process.state.LastIndex
+	})
+	strayTerm := b.process.state.Term
+	s.connectOnly(a, c)
+	s.holdPackets(func(sent *packet) bool {
+		return s.isAppendTo(sent, b) && slices.ContainsFunc(sent.Message.Entries, func(entry raft.Entry) bool { return entry.Term > firstTerm })
+	})
+	s.waitUntil("the third term", func() bool { return a.process.state.IsServing && a.process.state.Term > strayTerm })
+	s.healNetwork()
+	s.waitUntil("the truncation", func() bool { return b.process.state.LastTerm == firstTerm })
+	s.runFor(100 * time.Millisecond)
+	former := b.tmpfs
+	b.restartWithTmpfs(memoryfs.NewTmpfs())
+	b.restartWithTmpfs(former)
+	s.expectContinuity(b, identity.ContinuityExtended)
 	s.restoreFullStrength()
 }

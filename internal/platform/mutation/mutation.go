@@ -17,8 +17,6 @@ const (
 	CountLearners              Mutation = "count-learners"
 	IgnoreToken                Mutation = "ignore-token"
 	KeepLineageAfterRollback   Mutation = "keep-lineage-after-rollback"
-	KeepSharedIncarnations     Mutation = "keep-shared-incarnations"
-	IgnoreShortenedLineages    Mutation = "ignore-shortened-lineages"
 	ForgetVoteAtStart          Mutation = "forget-vote-at-start"
 	SendBeforeSync             Mutation = "send-before-sync"
 	AcknowledgeBeforeSync      Mutation = "acknowledge-before-sync"
@@ -85,7 +83,6 @@ const (
 	SkipViewConfirmation Mutation = "skip-view-confirmation"
 	KeepJointView        Mutation = "keep-joint-view"
 	SkipLogAdoption      Mutation = "skip-log-adoption"
-	EraseDivergedLineage Mutation = "erase-diverged-lineage"
 )
 
 // Mutations of the token escrow's safety rules.

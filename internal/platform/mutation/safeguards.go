@@ -26,3 +26,11 @@ const (
 	IgnoreEchoes   Mutation = "ignore-echoes"
 	CompareAnyEcho Mutation = "compare-any-echo"
 )
+
+// Mutations of the rules for the host mark. The last one erases a disk that has lost nothing.
+const (
+	IgnoreMarkedEntry   Mutation = "ignore-marked-entry"
+	IgnoreMarkedVote    Mutation = "ignore-marked-vote"
+	IgnoreEarlierTokens Mutation = "ignore-earlier-tokens"
+	ForgetHighestEntry  Mutation = "forget-highest-entry"
+)
