@@ -10,7 +10,7 @@ import (
 	"quorate/internal/query"
 )
 
-// Mode says how a request waits and whether its lock can be revoked. Every lock has one holder.
+// Mode says how a request waits and whether its lock can be shared or revoked.
 type Mode uint8
 
 // The modes.
@@ -25,7 +25,13 @@ const (
 	ModeSkipLocked
 	// ModeNoWait is ModeExclusive, but the request fails instead of waiting.
 	ModeNoWait
+	// ModeShared lasts until Release, and permits other owners in the same mode.
+	ModeShared
+	// ModeCommutative is like ModeShared, with which it conflicts. It also permits the writes of Table.AdmitChanges.
+	ModeCommutative
 )
+
+func (m Mode) isShared() bool { return m >= ModeShared }
 
 func (m Mode) isRevocable() bool { return m <= ModeWrite }
 
@@ -37,6 +43,9 @@ var ErrDeadlock = query.NewError(query.ClassConflict,
 	"deadlock detected: the transaction was rolled back, because it and another one each needed a row that the other had locked")
 
 var (
+	// ErrNoWait is the failure of a request that would have to wait.
+	ErrNoWait = newBusyError("another transaction holds it, and the statement has NOWAIT")
+
 	errSkipped         = errors.New("the advisory lock was skipped")
 	errTooManyLocks    = query.NewError(query.ClassLimit, "the transaction needs more than the limit of %d row locks", MaxOwnerLockCount)
 	errMemoryExhausted = query.NewError(query.ClassOverloaded, "could not take the row locks: %v", memory.ErrExhausted)
@@ -69,7 +78,7 @@ func newBusyError(format string, arguments ...any) error {
 type Grant struct {
 	HasWaited bool
 	// OutdatedSequence is the last version that may lack a change to those rows, or 0. A later one may
-	// not be published yet.
+	// not be published yet. It omits the shared locks that the owner already held.
 	OutdatedSequence uint64
 }
 
@@ -99,32 +108,80 @@ func (t *Table) Acquire(ctx context.Context, owner *Owner, keys []Key, mode Mode
 	}
 }
 
+// TryAcquire takes all of requests, or none if Acquire would have to wait. Its error is that of Acquire.
+func (t *Table) TryAcquire(owner *Owner, requests []Request) (_ Grant, isGranted bool, _ error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, request := range requests {
+		held := t.locks[request.Key]
+		if held != nil && held.covers(owner, request.Mode) {
+			continue
+		}
+		if held != nil && !held.isGrantable(owner, request.Mode) || t.isPausedLocked(owner) || t.isDelayedLocked(owner, request.Key) {
+			return Grant{}, false, nil
+		}
+	}
+	var grant Grant
+	owner.firstRequestedIndex = int32(len(owner.keys))
+	for index, request := range requests {
+		t.yieldLocked(index)
+		if isHeld, err := t.takeIfFreeLocked(owner, request.Key, request.Mode, &grant); !isHeld || err != nil {
+			return grant, false, err
+		}
+	}
+	return grant, true, nil
+}
+
+// IsLocked reports whether a request of owner for key in mode would have to wait for another owner.
+func (t *Table) IsLocked(owner *Owner, key Key, mode Mode) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	held := t.locks[key]
+	return held != nil && !held.covers(owner, mode) && !held.isGrantable(owner, mode)
+}
+
+// takeIfFreeLocked returns false if owner must wait. A revocable request continues without a lock that exceeds a limit.
+func (t *Table) takeIfFreeLocked(owner *Owner, key Key, mode Mode, grant *Grant) (isHeld bool, _ error) {
+	held := t.locks[key]
+	switch {
+	case held == nil:
+		if err := t.addLockLocked(owner, key, mode); err != nil && !mode.isRevocable() {
+			return false, err
+		}
+	case held.holder == owner:
+		if held.isRevocable && !mode.isRevocable() { // The exclusive lock belongs to this request.
+			held.isRevocable, held.keyIndex = false, owner.firstRequestedIndex
+			owner.keys = append(owner.keys, key)
+		}
+		grant.OutdatedSequence = max(grant.OutdatedSequence, held.outdatedSequence)
+		return true, nil
+	case held.covers(owner, mode):
+		return true, nil
+	case held.isGrantable(owner, mode):
+		t.grantLocked(held, owner, mode)
+		if held.holder == owner {
+			mode = ModeExclusive
+		}
+	default:
+		return false, nil
+	}
+	grant.OutdatedSequence = max(grant.OutdatedSequence, t.changes.getOutdatedSequence(key, mode))
+	return true, nil
+}
+
 func (t *Table) acquireKeysLocked(ctx context.Context, owner *Owner, keys []Key, mode Mode, grant *Grant) error {
 	for index, key := range keys {
 		t.yieldLocked(index)
-		held := t.locks[key]
-		switch {
-		case held != nil && held.holder == owner:
-			if held.isRevocable && !mode.isRevocable() { // The exclusive lock belongs to this request.
-				held.isRevocable, held.keyIndex = false, owner.firstRequestedIndex
-				owner.keys = append(owner.keys, key)
-			}
-			grant.OutdatedSequence = max(grant.OutdatedSequence, held.outdatedSequence)
-			continue
-		case held != nil:
+		isHeld, err := t.takeIfFreeLocked(owner, key, mode, grant)
+		if err == nil && !isHeld {
 			grant.HasWaited = true
-			if err := t.waitLocked(ctx, owner, held, mode); errors.Is(err, errSkipped) {
+			if err = t.waitLocked(ctx, owner, t.locks[key], mode); errors.Is(err, errSkipped) {
 				continue
-			} else if err != nil {
-				return err
 			}
-		default:
-			if err := t.addLockLocked(owner, key, mode); err != nil && !mode.isRevocable() {
-				return err
-			}
+			grant.OutdatedSequence = max(grant.OutdatedSequence, t.changes.getOutdatedSequence(key, mode))
 		}
-		if grant.OutdatedSequence = max(grant.OutdatedSequence, t.outdatedSequences[key%changeSlotCount]); owner.hasYieldedLock {
-			return nil // Another pass takes the locks in order again.
+		if err != nil || owner.hasYieldedLock { // Another pass takes the locks in order again.
+			return err
 		}
 	}
 	return nil
@@ -146,35 +203,31 @@ func (t *Table) addLockLocked(owner *Owner, key Key, mode Mode) error {
 
 // waitLocked returns nil once owner has received held. It unlocks t.mutex while it waits.
 func (t *Table) waitLocked(ctx context.Context, owner *Owner, held *lock, mode Mode) error {
-	queued, startTime := &waiter{owner: owner, mode: mode, result: make(chan error, 1)}, time.Now().Add(-owner.priorityDelay)
+	queued, startTime := &waiter{owner: owner, mode: mode, lock: held}, time.Now().Add(-owner.priorityDelay)
 	owner.priorityDelay = 0
-	held.waiters, owner.awaited = append(held.waiters, queued), held
+	held.addWaiter(queued)
 	var err error
 	if mode != ModeNoWait {
 		err = t.resolveDeadlockLocked(owner)
 	}
-	for err == nil && len(queued.result) == 0 {
+	for err == nil && !queued.isAnswered {
 		deadline, isLease := t.computeDeadline(owner, held, mode, startTime)
 		switch remaining := time.Until(deadline); {
 		case remaining > 0:
-			// The next holder may have an earlier deadline.
-			if isAnswered, result := t.receiveLocked(ctx, queued, min(remaining, LeaseDuration)); isAnswered {
-				return result
-			}
-			err = ctx.Err()
+			err = t.sleepLocked(ctx, queued, min(remaining, LeaseDuration)) // The next holder may have an earlier deadline.
 		case held.isRevocable && (isLease || mode != ModeAdvisory): // A revocable lock causes no failure.
 			t.transferLocked(held)
 		case mode == ModeNoWait:
-			err = newBusyError("another transaction holds it, and the statement has NOWAIT")
+			err = ErrNoWait
 		default:
 			err = NewTimeoutError(t.GetTimeout(owner), mode)
 		}
 	}
-	if len(queued.result) > 0 {
-		return <-queued.result
+	if queued.isAnswered {
+		return queued.result
 	}
-	held.waiters = slices.DeleteFunc(held.waiters, func(other *waiter) bool { return other == queued })
-	owner.awaited = nil
+	held.removeWaiter(queued)
+	t.grantWaitersLocked(held)
 	if mode == ModeAdvisory && ctx.Err() == nil {
 		return errSkipped
 	}
@@ -199,43 +252,10 @@ func (t *Table) computeDeadline(owner *Owner, held *lock, mode Mode, startTime t
 	}
 }
 
-func (t *Table) receiveLocked(ctx context.Context, queued *waiter, timeout time.Duration) (isAnswered bool, result error) {
+// sleepLocked returns after an answer, after timeout, or with the error of ctx. A waiting task occupies no thread.
+func (t *Table) sleepLocked(ctx context.Context, queued *waiter, timeout time.Duration) error {
 	t.mutex.Unlock()
 	defer t.mutex.Lock()
-	select {
-	case result = <-queued.result:
-		return true, result
-	case <-time.After(timeout):
-	case <-ctx.Done():
-	}
-	return false, nil
-}
-
-// resolveDeadlockLocked follows the waits from requester, which has just started to wait. Only such a
-// request can close a cycle, because a new holder is not waiting. It breaks a cycle at a revocable lock, or at a
-// lock of an unfinished request, whose row no client has seen. The latest request yields, so the earliest one
-// finishes. Without either lock it returns ErrDeadlock.
-func (t *Table) resolveDeadlockLocked(requester *Owner) error {
-	var revocable, unreported *lock
-	for held := requester.awaited; held != nil; held = held.holder.awaited {
-		if held.isRevocable {
-			revocable = held
-		} else if held.keyIndex >= held.holder.firstRequestedIndex && (unreported == nil || held.holder.requestNumber > unreported.holder.requestNumber) {
-			unreported = held
-		}
-		if held.holder != requester {
-			continue
-		}
-		switch {
-		case revocable != nil:
-			t.transferLocked(revocable)
-		case unreported != nil:
-			unreported.holder.hasYieldedLock = true
-			t.transferLocked(unreported)
-		default:
-			return ErrDeadlock
-		}
-		break
-	}
-	return nil
+	defer time.AfterFunc(timeout, queued.wakeup.Notify).Stop()
+	return queued.wakeup.Wait(ctx)
 }

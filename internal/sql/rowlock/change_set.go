@@ -5,11 +5,21 @@ import "github.com/bits-and-blooms/bitset"
 // filterBitCount gives a filter of 16 MiB, with 2% of false matches at 10 million keys.
 const filterBitCount = 1 << 27
 
-// ChangeSet holds the rows that a write has updated or deleted, in bounded memory.
+// Request names a lock and the mode in which it is needed.
+type Request struct {
+	Key  Key
+	Mode Mode
+}
+
+// ChangeSet holds the keys that a write has changed or depends on, in bounded memory.
 type ChangeSet struct {
-	// Keys lists the first MaxOwnerLockCount rows, and those further ones that Table.AdmitChanges has found locked.
+	// Keys lists the first MaxOwnerLockCount updated or deleted rows, and those further ones that Table.AdmitChanges has found locked.
 	Keys []Key
-	// filter is a Bloom filter of all further rows, or nil. A false match causes only a wait.
+	// Others lists the written tables, and about the first MaxOwnerLockCount values of unique keys.
+	Others []Request
+	// Blocker is the element of Others for which Table.AdmitChanges has refused the write, or nil.
+	Blocker *Request
+	// filter is a Bloom filter of all further keys, or nil. A false match causes only a wait.
 	filter *bitset.BitSet
 }
 
@@ -19,6 +29,22 @@ func (c *ChangeSet) AddKey(key Key) {
 		c.Keys = append(c.Keys, key)
 		return
 	}
+	c.addToFilter(key)
+}
+
+// AddOther adds an element of Others, which may be repeated.
+func (c *ChangeSet) AddOther(request Request) {
+	if len(c.Others) < MaxOwnerLockCount || request.Mode == ModeCommutative {
+		c.Others = append(c.Others, request)
+	} else {
+		c.addToFilter(request.Key)
+	}
+}
+
+// IsEmpty reports whether no key has been added.
+func (c *ChangeSet) IsEmpty() bool { return len(c.Keys) == 0 && len(c.Others) == 0 }
+
+func (c *ChangeSet) addToFilter(key Key) {
 	if c.filter == nil {
 		c.filter = bitset.New(filterBitCount)
 	}

@@ -40,11 +40,18 @@ func (t *Table) PrioritizeOwner(owner *Owner, keys []Key, maxDelay time.Duration
 	}
 }
 
+// isDelayedLocked reports whether waitForPriorityLocked would delay a request for key.
+func (t *Table) isDelayedLocked(owner *Owner, key Key) bool {
+	return !owner.IsRelocking && slices.ContainsFunc(t.priorities, func(p *priority) bool {
+		return p.owner != owner && p.tables[key&TableMask] && !p.coversAny(owner.keys)
+	})
+}
+
 // hasWaitersLocked reports whether a request waits for a lock of owner.
 func (t *Table) hasWaitersLocked(owner *Owner) bool {
 	return slices.ContainsFunc(owner.keys, func(key Key) bool {
 		held := t.locks[key]
-		return held != nil && held.holder == owner && len(held.waiters) > 0
+		return held != nil && held.covers(owner, held.sharedMode) && len(held.waiters) > 0
 	})
 }
 

@@ -1,5 +1,3 @@
-// Package rowlock queues the transactions that need the same row. Its locks exist only on the leader
-// and serve only progress: the validation at commit decides whether a transaction takes effect.
 package rowlock
 
 import (
@@ -7,7 +5,9 @@ import (
 	"context"
 	"maps"
 	"runtime"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"quorate/internal/platform/memory"
@@ -22,16 +22,14 @@ const (
 	// MaxOwnerLockCount limits the locks of one owner.
 	MaxOwnerLockCount = 1 << 20
 	// lockBytes is the memory of a lock with its entries in the table and in its owner.
-	lockBytes = 144
+	lockBytes = 176
 	// keysPerCriticalSection bounds how long a large request keeps the writer from the table.
 	keysPerCriticalSection = 1024
-
-	changeSlotCount = 1 << 15
 )
 
 var errEpochEnded = query.NewError(query.ClassUnavailable, "not executed: the leader changed during the wait for a row lock")
 
-// Key is a hash of a table's name and a row's rowid or primary key.
+// Key is a hash of a table's name, and of a row's key or the values of a unique key.
 type Key uint64
 
 // TableMask selects the bits of a Key that depend only on the table.
@@ -47,7 +45,9 @@ type Owner struct {
 	IsRelocking bool
 	// keys lists the locks that were granted, including revoked ones.
 	keys    []Key
-	awaited *lock
+	waiting *waiter
+	// searchNumber is Table.searchCount at the last search for a deadlock that has visited the owner.
+	searchNumber uint64
 	// requestNumber orders the latest requests of all owners. That request has added the keys from firstRequestedIndex on.
 	requestNumber       uint64
 	firstRequestedIndex int32
@@ -57,40 +57,22 @@ type Owner struct {
 	priorityDelay time.Duration
 }
 
-// lock is a held lock. Invariant: holder is not nil.
-type lock struct {
-	key         Key
-	holder      *Owner
-	isRevocable bool
-	// keyIndex is the index of this grant in holder.keys.
-	keyIndex int32
-	// outdatedSequence is Grant.OutdatedSequence at grantTime.
-	outdatedSequence uint64
-	grantTime        time.Time
-	waiters          []*waiter // In order of arrival.
-}
-
-type waiter struct {
-	owner  *Owner
-	mode   Mode
-	result chan error // It receives one value when the waiter leaves the queue with the lock, or by Reset.
-}
-
 // Table holds the locks of one database, and knows which rows have changed recently. It is safe for
 // concurrent use.
 type Table struct {
 	timeout time.Duration
 	budget  *memory.Budget
 
+	tracksValues atomic.Bool
+
 	mutex      sync.Mutex
 	locks      map[Key]*lock
 	priorities []*priority
 	pause      context.Context // See PauseGrants. It may be nil.
 	// peakLockCount is the greatest size that locks has had. A map never shrinks.
-	peakLockCount int
-	requestCount  uint64
-	// outdatedSequences holds, for the keys that share a slot, the last version that may lack a change.
-	outdatedSequences [changeSlotCount]uint64
+	peakLockCount             int
+	requestCount, searchCount uint64
+	changes                   recentChanges
 }
 
 // NewTable returns a Table whose requests wait for at most timeout for each holder. Its locks count against budget.
@@ -110,38 +92,61 @@ func (t *Table) yieldLocked(keyIndex int) {
 	}
 }
 
-func (t *Table) grantLocked(l *lock, owner *Owner, mode Mode) {
-	l.keyIndex, l.outdatedSequence = int32(len(owner.keys)), t.outdatedSequences[l.key%changeSlotCount]
-	l.holder, l.isRevocable, l.grantTime = owner, mode.isRevocable(), time.Now()
-	owner.keys, owner.awaited = append(owner.keys, l.key), nil
-}
+// TrackValues makes TracksValues true until Reset.
+func (t *Table) TrackValues() { t.tracksValues.Store(true) }
 
-// transferLocked takes held from its holder and grants it to the first waiter, if any.
-func (t *Table) transferLocked(held *lock) {
-	if len(held.waiters) == 0 {
-		delete(t.locks, held.key)
-		t.budget.Release(lockBytes)
-		return
-	}
-	next := held.waiters[0]
-	held.waiters = held.waiters[1:]
-	t.grantLocked(held, next.owner, next.mode)
-	next.result <- nil
-}
+// TracksValues reports whether a write must list ChangeSet.Others, because such locks may exist.
+func (t *Table) TracksValues() bool { return t.tracksValues.Load() }
 
-// Release releases the locks of owner. Their next holders must read a version after outdatedSequence,
-// because a lock can guard other rows than its own.
+// Release releases the locks of owner. The next holders of its exclusive ones must read a version after
+// outdatedSequence, because a lock can guard other rows than its own.
 func (t *Table) Release(owner *Owner, outdatedSequence uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.recordChangesLocked(owner.keys, outdatedSequence)
-	for index, key := range owner.keys {
+	t.releaseLocked(owner, 0, outdatedSequence)
+	owner.keys = nil
+}
+
+// CountGrants returns an argument for ReleaseLaterGrants.
+func (t *Table) CountGrants(owner *Owner) int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(owner.keys)
+}
+
+// ReleaseLaterGrants releases the locks that owner has received since CountGrants. An upgraded lock stays exclusive.
+func (t *Table) ReleaseLaterGrants(owner *Owner, grantCount int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.releaseLocked(owner, grantCount, 0)
+	owner.keys = owner.keys[:grantCount]
+}
+
+// ReleaseShares releases those of keys that owner holds in a shared mode.
+func (t *Table) ReleaseShares(owner *Owner, keys []Key) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, key := range keys {
+		if held := t.locks[key]; held != nil {
+			t.releaseShareLocked(held, owner)
+		}
+	}
+}
+
+func (t *Table) releaseLocked(owner *Owner, firstIndex int, outdatedSequence uint64) {
+	for index, key := range owner.keys[firstIndex:] {
 		t.yieldLocked(index)
-		if held := t.locks[key]; held != nil && held.holder == owner {
+		held := t.locks[key]
+		if held != nil && t.releaseShareLocked(held, owner) {
+			continue
+		}
+		if outdatedSequence > 0 {
+			t.changes.recordChange(key, ModeExclusive, outdatedSequence)
+		}
+		if held != nil && held.holder == owner {
 			t.transferLocked(held)
 		}
 	}
-	owner.keys = nil
 	if len(t.locks) < keysPerCriticalSection && t.peakLockCount > 16*keysPerCriticalSection {
 		t.locks, t.peakLockCount = maps.Collect(maps.All(t.locks)), len(t.locks)
 	}
@@ -153,46 +158,49 @@ func (t *Table) Reset() {
 	defer t.mutex.Unlock()
 	for _, held := range t.locks {
 		for _, failed := range held.waiters {
-			failed.owner.awaited = nil
-			failed.result <- errEpochEnded
+			failed.answer(errEpochEnded)
 		}
 	}
 	t.budget.Release(lockBytes * int64(len(t.locks)))
 	clear(t.locks)
+	t.tracksValues.Store(false)
 }
 
-func (t *Table) recordChangesLocked(keys []Key, outdatedSequence uint64) {
-	for _, key := range keys {
-		slot := &t.outdatedSequences[key%changeSlotCount]
-		*slot = max(*slot, outdatedSequence)
-	}
-}
-
-// AdmitChanges reports whether no other owner holds one of changes, and if so records that they change
-// after the version with outdatedSequence. A nil owner is always admitted.
+// AdmitChanges reports whether no other owner holds a lock that conflicts with changes, and if so records that they
+// happen after the version with outdatedSequence. A nil owner is always admitted.
 func (t *Table) AdmitChanges(owner *Owner, changes *ChangeSet, outdatedSequence uint64) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	isPaused := t.isPausedLocked(owner)
+	isExcluded := func(key Key, mode Mode) bool {
+		held := t.locks[key]
+		return held == nil && isPaused || held != nil && held.excludesWrite(owner, mode)
+	}
 	if changes.filter != nil {
 		for key, held := range t.locks {
-			if held.excludesOwner(owner) && changes.matchesFilter(key) {
+			if held.excludesWrite(owner, ModeCommutative) && changes.matchesFilter(key) {
 				changes.Keys = append(changes.Keys, key)
 			}
 		}
 	}
-	for _, key := range changes.Keys {
-		if held := t.locks[key]; held == nil && isPaused || held != nil && held.excludesOwner(owner) {
+	// An increment has revealed nothing of its row, so an update can precede it.
+	if changes.Blocker = nil; slices.ContainsFunc(changes.Keys, func(key Key) bool { return isExcluded(key, ModeCommutative) }) {
+		return false
+	}
+	for _, request := range changes.Others {
+		if isExcluded(request.Key, request.Mode) {
+			changes.Blocker = new(request)
 			return false
 		}
 	}
-	t.recordChangesLocked(changes.Keys, outdatedSequence)
-	for slot := 0; changes.filter != nil && slot < changeSlotCount; slot++ {
-		t.outdatedSequences[slot] = max(t.outdatedSequences[slot], outdatedSequence)
+	for _, key := range changes.Keys {
+		t.changes.recordChange(key, ModeExclusive, outdatedSequence)
+	}
+	for _, request := range changes.Others {
+		t.changes.recordChange(request.Key, request.Mode, outdatedSequence)
+	}
+	if changes.filter != nil {
+		t.changes.recordChangeOfAllKeys(outdatedSequence)
 	}
 	return true
-}
-
-func (l *lock) excludesOwner(owner *Owner) bool {
-	return owner != nil && l.holder != owner && (!l.isRevocable || !owner.IgnoresRevocableLocks)
 }

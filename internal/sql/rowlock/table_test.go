@@ -170,3 +170,87 @@ func TestRequestsThatLockInOneOrderOrAtOnceNeverDeadlock(t *testing.T) {
 		clients.Wait()
 	})
 }
+
+func requireWaiting(t *testing.T, results ...<-chan error) {
+	t.Helper()
+	synctest.Wait()
+	for index, result := range results {
+		if len(result) > 0 {
+			t.Fatalf("request %d ended with %v, expected it to wait", index, <-result)
+		}
+	}
+}
+
+func TestOnlyEqualSharedModesAreCompatible(t *testing.T) {
+	modes := []Mode{ModeShared, ModeCommutative, ModeExclusive}
+	for _, held := range modes {
+		for _, requested := range modes {
+			table, holder, requester := NewTable(DefaultTimeout, memory.Requests), new(Owner), new(Owner)
+			_, err := table.Acquire(t.Context(), holder, []Key{1}, held)
+			require.NoError(t, err)
+			isAdmitted := table.AdmitChanges(requester, &ChangeSet{Others: []Request{{1, requested}}}, 0)
+			isUpdateAdmitted := table.AdmitChanges(requester, &ChangeSet{Keys: []Key{1}}, 0)
+			_, isGranted, err := table.TryAcquire(requester, []Request{{2, ModeExclusive}, {1, requested}})
+			require.NoError(t, err)
+			expected := held == requested && held != ModeExclusive
+			if isGranted != expected || isAdmitted != expected || isUpdateAdmitted != (held == ModeCommutative) || table.IsLocked(holder, 2, ModeShared) != expected {
+				t.Errorf("mode %d after mode %d: granted = %t, admitted = %t, update admitted = %t", requested, held, isGranted, isAdmitted, isUpdateAdmitted)
+			}
+			table.Reset()
+		}
+	}
+}
+
+func TestUpgradePrecedesTheQueueAndASecondOneIsADeadlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table, first, second, third := NewTable(DefaultTimeout, memory.Requests), new(Owner), new(Owner), new(Owner)
+		require.NoError(t, <-startAcquire(t.Context(), table, first, ModeShared, 1))
+		queued := startAcquire(t.Context(), table, third, ModeExclusive, 1)
+		require.NoError(t, <-startAcquire(t.Context(), table, second, ModeShared, 1))
+		upgrade := startAcquire(t.Context(), table, first, ModeExclusive, 1)
+		if err := <-startAcquire(t.Context(), table, second, ModeExclusive, 1); !errors.Is(err, ErrDeadlock) {
+			t.Fatalf("the second upgrade returned %v, expected a deadlock", err)
+		}
+		requireWaiting(t, upgrade, queued)
+		table.Release(second, 0)
+		require.NoError(t, <-upgrade)
+		requireWaiting(t, queued)
+		table.Release(first, 0)
+		require.NoError(t, <-queued)
+		table.Release(third, 0)
+	})
+}
+
+func TestIncrementQueuesUnlessThatWouldBeADeadlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table, first, second, exclusive := NewTable(DefaultTimeout, memory.Requests), new(Owner), new(Owner), new(Owner)
+		require.NoError(t, <-startAcquire(t.Context(), table, first, ModeCommutative, 1))
+		require.NoError(t, <-startAcquire(t.Context(), table, second, ModeExclusive, 2))
+		queued, increment := startAcquire(t.Context(), table, exclusive, ModeExclusive, 1), startAcquire(t.Context(), table, second, ModeCommutative, 1)
+		requireWaiting(t, queued, increment)
+		blocked := startAcquire(t.Context(), table, first, ModeExclusive, 2)
+		require.NoError(t, <-increment)
+		table.Release(second, 0)
+		require.NoError(t, <-blocked)
+		table.Release(first, 0)
+		require.NoError(t, <-queued)
+		table.Release(exclusive, 0)
+	})
+}
+
+func TestGrantReportsTheWritesThatItsModeDependsOn(t *testing.T) {
+	table := NewTable(DefaultTimeout, memory.Requests)
+	const changed, referenced, sameSlot = 1, 2, 1 + changeSlotCount
+	table.AdmitChanges(nil, &ChangeSet{Keys: []Key{changed}, Others: []Request{{referenced, ModeShared}}}, 7)
+	for request, expected := range map[Request]uint64{
+		{changed, ModeExclusive}: 7, {changed, ModeShared}: 7, {changed, ModeCommutative}: 0,
+		{referenced, ModeExclusive}: 7, {referenced, ModeShared}: 0, {sameSlot, ModeExclusive}: 0,
+	} {
+		var owner Owner
+		grant, _, err := table.TryAcquire(&owner, []Request{request})
+		require.NoError(t, err)
+		if table.Release(&owner, 0); grant.OutdatedSequence != expected {
+			t.Errorf("%+v: OutdatedSequence = %d, expected %d", request, grant.OutdatedSequence, expected)
+		}
+	}
+}

@@ -1,0 +1,58 @@
+package rowlock
+
+const (
+	changeSlotCount = 1 << 15
+	// useMask turns a key into the one under which its uses in ModeShared are recorded.
+	useMask Key = 0x5bd1e995
+)
+
+// recentChanges knows, for each key, a version from which on the key is unchanged.
+type recentChanges struct {
+	slots [changeSlotCount]changeSlot
+}
+
+// changeSlot is exact for the key that changed last. Its sequences name the last version that may lack a change.
+type changeSlot struct {
+	key                           Key
+	keySequence, otherKeySequence uint64
+}
+
+// recordChange takes a key that a write has needed in mode.
+func (c *recentChanges) recordChange(key Key, mode Mode, outdatedSequence uint64) {
+	if mode == ModeShared {
+		key ^= useMask
+	}
+	slot := &c.slots[key%changeSlotCount]
+	if slot.key != key {
+		slot.key, slot.keySequence, slot.otherKeySequence = key, slot.otherKeySequence, max(slot.otherKeySequence, slot.keySequence)
+	}
+	slot.keySequence = max(slot.keySequence, outdatedSequence)
+}
+
+func (c *recentChanges) recordChangeOfAllKeys(outdatedSequence uint64) {
+	for index := range c.slots {
+		slot := &c.slots[index]
+		slot.keySequence, slot.otherKeySequence = max(slot.keySequence, outdatedSequence), max(slot.otherKeySequence, outdatedSequence)
+	}
+}
+
+// getOutdatedSequence returns the last version that may lack a write with which a lock in mode would have conflicted.
+// An owner in ModeCommutative depends on no earlier write.
+func (c *recentChanges) getOutdatedSequence(key Key, mode Mode) uint64 {
+	switch mode {
+	case ModeCommutative:
+		return 0
+	case ModeShared:
+		return c.findSequence(key)
+	default:
+		return max(c.findSequence(key), c.findSequence(key^useMask))
+	}
+}
+
+func (c *recentChanges) findSequence(key Key) uint64 {
+	slot := &c.slots[key%changeSlotCount]
+	if slot.key == key {
+		return slot.keySequence
+	}
+	return slot.otherKeySequence
+}
