@@ -27,8 +27,10 @@ type Connection struct {
 	database *Database
 	pages    overlayPages
 	journal  *sqlite.TemporaryFile
-	sequence uint64 // The sequence of the version that Session has cached.
-	page     [pagestore.PageSize]byte
+	sequence uint64 // The sequence of the version that Session has cached, or 0.
+	// hasLoadedSchema says that the last Attach has opened the session or reloaded its schema.
+	hasLoadedSchema bool
+	page            [pagestore.PageSize]byte
 }
 
 // NewConnection returns a detached Connection. See session.Config for the parameters.
@@ -76,7 +78,7 @@ func (c *Connection) InterceptMisses(onMiss func(pagestore.PageID) error) { c.pa
 // Attach takes over the caller's pin of version, and begins a transaction.
 // The caller must call Detach even after an error.
 func (c *Connection) Attach(version *pagestore.Version) error {
-	c.pages.version = version
+	c.pages.version, c.hasLoadedSchema = version, false
 	if c.Session == nil || version.Sequence() != c.sequence {
 		if err := c.refresh(version); err != nil {
 			c.Close()
@@ -105,6 +107,7 @@ func (c *Connection) refresh(version *pagestore.Version) (err error) {
 	if c.Session != nil && c.State.SchemaVersion() == oldSchemaVersion {
 		return c.invalidatePages(oldSequence, oldRedirectionID)
 	}
+	c.hasLoadedSchema = true
 	if c.Session != nil && c.ReloadsSchema && c.reloadSchema() == nil {
 		return nil
 	}
@@ -143,11 +146,15 @@ func (c *Connection) Detach() {
 	if s := c.Session; s != nil {
 		isReusable := !s.IsBroken() && c.isSmallEnoughToKeep()
 		if c.Config.Mode == session.ModeSpeculative {
-			isReusable = isReusable && len(c.pages.changed.slots) == 0 && s.TransactionTraits()&session.TraitStateful == 0 && s.Rollback() == nil
+			isReusable = isReusable && !c.pages.hasNewWrites && s.TransactionTraits()&session.TraitStateful == 0 && s.Rollback() == nil
 		}
 		if !isReusable {
 			c.Close()
 		}
+	}
+	if !c.pages.changed.IsEmpty() { // They belong to a resumed transaction.
+		c.pages.changed.Reset()
+		c.sequence = 0
 	}
 	c.pages.version.Release()
 	c.pages.version = nil
@@ -169,6 +176,7 @@ func (c *Connection) Close() {
 		c.Session.Close()
 		c.Session = nil
 		c.pages.changed.Reset()
+		c.pages.hasNewWrites = false
 		c.journal.Reset()
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"iter"
 	"maps"
 	"math"
+	"slices"
+	"sync"
 
 	"quorate/internal/platform/memory"
 	"quorate/internal/sql/sqlite"
@@ -19,19 +21,40 @@ const zeroSlot = math.MaxUint32
 
 var zeroPage [pagestore.PageSize]byte
 
-// PrivatePages holds changed pages in a temporary file. The pages that a DELETE erases take no space there.
+// maxBufferedPageCount is the number of slots that are in memory, if the budget has room for them.
+const maxBufferedPageCount = 64
+
+var privatePagesPool, pageBufferPool sync.Pool
+
+// PrivatePages holds changed pages in memory, and further ones in a temporary file. The pages that a DELETE erases
+// take no space.
 type PrivatePages struct {
-	slots         map[uint32]uint32 // The index of each page in file.
+	slots         map[uint32]uint32 // The index of each page in buffers, followed by file.
 	slotCount     uint32
-	file          *sqlite.TemporaryFile
+	buffers       []*[pagestore.PageSize]byte
+	file          sqlite.TemporaryFile
 	budget        *memory.Budget
 	acquiredBytes int64
 }
 
 // NewPrivatePages returns an empty set of pages. Reset releases it.
 func (d *Database) NewPrivatePages() *PrivatePages {
-	return &PrivatePages{slots: map[uint32]uint32{}, file: sqlite.NewTemporaryFile(d.TemporaryDirectory), budget: d.SessionMemory}
+	p, _ := privatePagesPool.Get().(*PrivatePages)
+	if p == nil {
+		p = &PrivatePages{slots: map[uint32]uint32{}}
+	}
+	p.file, p.budget = *sqlite.NewTemporaryFile(d.TemporaryDirectory), d.SessionMemory
+	return p
 }
+
+// recycle is Reset for a p that is not used again.
+func (p *PrivatePages) recycle() {
+	p.Reset()
+	privatePagesPool.Put(p)
+}
+
+// IsEmpty reports whether no page has been written.
+func (p *PrivatePages) IsEmpty() bool { return len(p.slots) == 0 }
 
 // Contains reports whether the page number has been written.
 func (p *PrivatePages) Contains(number uint32) bool {
@@ -44,12 +67,32 @@ func (p *PrivatePages) Numbers() iter.Seq[uint32] { return maps.Keys(p.slots) }
 
 // ReadPage reads a page that p contains.
 func (p *PrivatePages) ReadPage(number uint32, destination []byte) error {
-	if p.slots[number] == zeroSlot {
+	switch slot := p.slots[number]; {
+	case slot == zeroSlot:
 		clear(destination)
-		return nil
+	case int(slot) < len(p.buffers):
+		copy(destination, p.buffers[slot][:])
+	default:
+		_, err := p.file.ReadAt(destination, p.getFileOffset(slot))
+		return err
 	}
-	_, err := p.file.ReadAt(destination, int64(p.slots[number])*pagestore.PageSize)
-	return err
+	return nil
+}
+
+func (p *PrivatePages) getFileOffset(slot uint32) int64 {
+	return (int64(slot) - int64(len(p.buffers))) * pagestore.PageSize
+}
+
+// addBuffer makes the next slot one in memory, unless a slot is in the file or a limit has been reached.
+func (p *PrivatePages) addBuffer() {
+	if int(p.slotCount) > len(p.buffers) || len(p.buffers) == maxBufferedPageCount || !p.budget.TryAcquire(pagestore.PageSize) {
+		return
+	}
+	buffer, _ := pageBufferPool.Get().(*[pagestore.PageSize]byte)
+	if buffer == nil {
+		buffer = new([pagestore.PageSize]byte)
+	}
+	p.buffers = append(p.buffers, buffer)
 }
 
 // WritePage adds or replaces a page.
@@ -67,8 +110,11 @@ func (p *PrivatePages) WritePage(number uint32, source []byte) error {
 			return nil
 		}
 		slot = p.slotCount
+		p.addBuffer()
 	}
-	if _, err := p.file.WriteAt(source, int64(slot)*pagestore.PageSize); err != nil {
+	if int(slot) < len(p.buffers) {
+		copy(p.buffers[slot][:], source)
+	} else if _, err := p.file.WriteAt(source, p.getFileOffset(slot)); err != nil {
 		return err
 	}
 	p.slots[number], p.slotCount = slot, max(p.slotCount, slot+1)
@@ -77,17 +123,26 @@ func (p *PrivatePages) WritePage(number uint32, source []byte) error {
 
 // Reset removes all pages.
 func (p *PrivatePages) Reset() {
-	p.budget.Release(p.acquiredBytes)
-	p.slots, p.slotCount, p.acquiredBytes = map[uint32]uint32{}, 0, 0
+	p.budget.Release(p.acquiredBytes + int64(len(p.buffers))*pagestore.PageSize)
+	for _, buffer := range p.buffers {
+		pageBufferPool.Put(buffer)
+	}
+	if len(p.slots) > maxBufferedPageCount { // A map never shrinks.
+		p.slots = map[uint32]uint32{}
+	}
+	clear(p.slots)
+	p.buffers, p.slotCount, p.acquiredBytes = slices.Delete(p.buffers, 0, len(p.buffers)), 0, 0
 	p.file.Reset()
 }
 
-// overlayPages is the database of a version plus private changes. SQLite writes to it only when the
-// changes of a transaction exceed its page cache.
+// overlayPages is the database of a version plus private changes. SQLite writes to it when the changes of a
+// transaction exceed its page cache, and when the transaction is suspended.
 type overlayPages struct {
 	LivePages
 	pageCount uint32
 	changed   *PrivatePages
+	// hasNewWrites says that the session's open transaction has written to changed.
+	hasNewWrites bool
 	// onRead, if set, is called for each page of the version that is read.
 	onRead func()
 	// onMiss, if set, is called for each such page that the store has not cached. Its error fails the read.
@@ -116,7 +171,7 @@ func (p *overlayPages) ReadPage(number uint32, destination []byte) error {
 }
 
 func (p *overlayPages) WritePage(number uint32, source []byte) error {
-	p.pageCount = max(p.pageCount, number+1)
+	p.pageCount, p.hasNewWrites = max(p.pageCount, number+1), true
 	return p.changed.WritePage(number, source)
 }
 

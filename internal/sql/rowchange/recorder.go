@@ -105,6 +105,9 @@ func (r *Recorder) SetSavepoint(name string) {
 	r.savepoints = append(r.savepoints, savepoint{name, lengths})
 }
 
+// HasSavepoints reports whether a savepoint is open.
+func (r *Recorder) HasSavepoints() bool { return len(r.savepoints) > 0 }
+
 // ReleaseSavepoint follows a successful RELEASE.
 func (r *Recorder) ReleaseSavepoint(name string) {
 	if index := r.findSavepoint(name); index >= 0 {

@@ -73,6 +73,7 @@ type lockKeyRecorder struct{ session *Session }
 func (l lockKeyRecorder) RecordChange(change *rowchange.Change) {
 	s := l.session
 	if shadow, isShadow := s.shadowTables[change.Table.Name]; isShadow {
+		s.transaction.hasChangedVirtualTable = true
 		s.recordChangedVirtualRow(shadow, change)
 		return
 	}

@@ -136,7 +136,9 @@ type transactionState struct {
 	unusedPragma        string
 	foreignKeys         foreignKeyState
 	hasReadNewRootPages bool
-	droppedSchemaRowids []int64
+	// hasChangedVirtualTable needs Config.RecordsChangedRows.
+	hasChangedVirtualTable bool
+	droppedSchemaRowids    []int64
 	// droppedKeyByTable has the results of recordDroppedKey, by lowercase name.
 	droppedKeyByTable map[string]int64
 	// formerNameByTable has the name that each renamed table had before, by lowercase name.
@@ -260,7 +262,7 @@ func (s *Session) HasJournal() bool { return !s.isJournalOff }
 // ReportFileChange ends any read transaction, and makes the next transaction discard what it has cached.
 // In ModeRead the caller must then discard the changed pages. ReloadSchema must follow a schema change.
 func (s *Session) ReportFileChange() error {
-	s.file.changeCounter++
+	s.file.changeCounter += 2 // A commit has made SQLite expect one more.
 	s.file.isCounterUnread = true
 	if s.InTransaction() {
 		return s.executeControl(s.commit)

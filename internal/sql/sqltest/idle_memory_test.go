@@ -12,7 +12,7 @@ func TestIdleConnectionsDoNotKeepMemoryScarce(t *testing.T) {
 	node := openTestNode(t, Options{Database: database.Options{SessionMemory: budget}})
 	var transactions []testTransaction
 	for budget.UsedBytes() < budget.LimitBytes()*3/4 {
-		transactions = append(transactions, node.beginTransaction())
+		transactions = append(transactions, node.beginWithConnection())
 	}
 	for _, transaction := range transactions {
 		transaction.Rollback()

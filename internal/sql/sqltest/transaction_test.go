@@ -28,6 +28,13 @@ func (n *testNode) beginTransaction() testTransaction {
 	return n.beginWithOptions(service.TransactionOptions{})
 }
 
+// beginWithConnection returns a transaction that cannot be suspended.
+func (n *testNode) beginWithConnection() testTransaction {
+	transaction := n.beginTransaction()
+	requireEqual(n.t, transaction.runSQL("SAVEPOINT pinned"), "changed 0, id 0")
+	return transaction
+}
+
 func (t testTransaction) runSQL(statements ...string) string {
 	var collector query.Collector
 	for _, sql := range statements {
@@ -196,12 +203,13 @@ func TestIdleConnectionsAreKeptForReuseAndThenClosed(t *testing.T) {
 		budget := node.Database.SessionMemory
 		initialBytes, transactions := budget.UsedBytes(), make([]testTransaction, 300)
 		for index := range transactions {
-			transactions[index] = node.beginTransaction()
+			transactions[index] = node.beginWithConnection()
 		}
-		peakBytes := budget.UsedBytes() - initialBytes
 		for _, transaction := range transactions {
 			transaction.Rollback()
 		}
+		peakBytes := budget.UsedBytes() - initialBytes
+		requireEqual(t, peakBytes > int64(len(transactions))*(512<<10), true)
 		time.Sleep(5 * time.Second)
 		requireEqual(t, budget.UsedBytes()-initialBytes, peakBytes)
 		time.Sleep(time.Minute)

@@ -1,6 +1,7 @@
 package transaction
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -16,8 +17,12 @@ import (
 // maxQueryUseCount bounds the queries that one transaction reports to the lockPredictor, and the rows of each.
 const maxQueryUseCount = 32
 
-// errOutdated abandons a statement whose newly locked rows may have changed since the transaction's version.
-var errOutdated = errors.New("a locked row is outdated")
+var (
+	// errMustWait abandons a statement, which must run again after claims.completeRequest.
+	errMustWait = errors.New("a row is locked or outdated")
+	// errOutdated says that a newly locked row may have changed since the transaction's version.
+	errOutdated = errors.New("a locked row is outdated")
+)
 
 // claims holds what a transaction keeps from others until its commit has been published. It implements
 // session.RowLocker.
@@ -30,6 +35,10 @@ type claims struct {
 	keepsVersion bool
 	// isMoveOptional says that the last errOutdated was for an advisory lock.
 	isMoveOptional bool
+	// pending is the request of the last errMustWait.
+	pending pendingRequest
+	// skipsAdvisoryLocks is set for the rest of a call once it has waited for one, which it may not have received.
+	skipsAdvisoryLocks bool
 
 	// epoch is nil unless the transaction began as resumable.
 	epoch             *epoch
@@ -43,6 +52,21 @@ type claims struct {
 	rowids  *rowid.Reservation
 	owner   rowlock.Owner
 	queries []trackedQuery
+}
+
+// pendingRequest is a copy of a session.LockRequest.
+type pendingRequest struct {
+	// requests is empty once they have been granted.
+	requests []rowlock.Request
+	mode     rowlock.Mode
+	grant    rowlock.Grant
+	// queryIndex is the index of the request's query in claims.queries, or -1.
+	queryIndex int
+}
+
+func (c *claims) setVersion(sequence uint64) {
+	c.versionSequence = sequence
+	c.rowids.SetVersion(sequence)
 }
 
 type trackedQuery struct {
@@ -82,48 +106,104 @@ func (c *claims) TracksQuery(fingerprint uint64) bool {
 	return isTracked && !c.keepsVersion
 }
 
-// LockRows implements session.RowLocker.
+// LockRows implements session.RowLocker. It returns errMustWait unless the rows are free and unchanged.
 func (c *claims) LockRows(request session.LockRequest) error {
-	m, tracked := c.manager, &trackedQuery{}
+	pending := &c.pending
+	*pending = pendingRequest{requests: pending.requests[:0], mode: request.Mode, queryIndex: -1}
 	if request.Fingerprint != 0 {
-		tracked = &c.queries[c.findQuery(request.Fingerprint)]
+		pending.queryIndex = c.findQuery(request.Fingerprint)
+		tracked := &c.queries[pending.queryIndex]
 		tracked.hasSelectedRows = true
 		if len(tracked.keys) < maxQueryUseCount {
 			tracked.keys = append(tracked.keys, request.Keys...)
 		}
-		if _, shouldLock := m.predictor.predictQuery(request.Fingerprint); !shouldLock {
+		if _, shouldLock := c.manager.predictor.predictQuery(request.Fingerprint); !shouldLock {
 			return nil
 		}
 	}
-	if c.epoch != nil && c.epoch.hasEnded() {
-		if request.Mode == rowlock.ModeAdvisory {
-			return nil
+	if request.Mode == rowlock.ModeAdvisory && (c.skipsAdvisoryLocks || c.hasLostEpoch()) {
+		return nil
+	}
+	if request.Mode != rowlock.ModeAdvisory {
+		if err := c.startHolding(); err != nil {
+			return err
 		}
+	}
+	for _, key := range request.Keys {
+		pending.requests = append(pending.requests, rowlock.Request{Key: key, Mode: request.Mode})
+	}
+	grant, isGranted, err := c.manager.database.RowLocks.TryAcquire(&c.owner, pending.requests)
+	if err != nil || !isGranted {
+		return cmp.Or(err, errMustWait)
+	}
+	if pending.requests, pending.grant = pending.requests[:0], grant; c.needsLaterVersion() {
+		return errMustWait
+	}
+	return c.checkEpoch()
+}
+
+func (c *claims) hasLostEpoch() bool { return c.epoch != nil && c.epoch.hasEnded() }
+
+// checkEpoch follows a grant, which may be from a table that has been reset.
+func (c *claims) checkEpoch() error {
+	if c.pending.mode != rowlock.ModeAdvisory && c.hasLostEpoch() {
 		return writer.ErrStopped
 	}
-	if !c.hasExclusiveLocks && request.Mode != rowlock.ModeAdvisory {
+	return nil
+}
+
+// startHolding precedes a request for a lock that cannot be revoked.
+func (c *claims) startHolding() error {
+	if c.hasLostEpoch() {
+		return writer.ErrStopped
+	}
+	if !c.hasExclusiveLocks {
 		c.hasExclusiveLocks = true
 		c.epoch.addLockHolders(c.origin, 1)
 	}
-	ctx := c.ctx
-	grant, err := m.database.LockRows(ctx, &c.owner, request.Keys, request.Mode)
-	if err == nil && request.Mode != rowlock.ModeAdvisory && c.epoch != nil && c.epoch.hasEnded() { // The table may have been reset.
-		return writer.ErrStopped
+	return nil
+}
+
+func (c *claims) needsLaterVersion() bool {
+	c.isMoveOptional = c.pending.mode == rowlock.ModeAdvisory
+	return c.versionSequence <= c.pending.grant.OutdatedSequence && (!c.keepsVersion || !c.isMoveOptional)
+}
+
+// completeRequest waits for the pending locks. It returns errOutdated once the latest version has the changes to
+// their rows that the transaction's version may lack.
+func (c *claims) completeRequest() (err error) {
+	pending := &c.pending
+	if len(pending.requests) > 0 {
+		keys := make([]rowlock.Key, len(pending.requests))
+		for index, request := range pending.requests {
+			keys[index] = request.Key
+		}
+		pending.grant, err = c.manager.database.LockRows(c.ctx, &c.owner, keys, pending.mode)
+		if pending.queryIndex >= 0 && pending.grant.HasWaited {
+			c.queries[pending.queryIndex].hasWaited = true
+		}
+		c.skipsAdvisoryLocks = pending.mode == rowlock.ModeAdvisory && !c.owner.IsRelocking
 	}
-	tracked.hasWaited = tracked.hasWaited || grant.HasWaited
-	c.isMoveOptional = request.Mode == rowlock.ModeAdvisory
-	if err != nil || c.versionSequence > grant.OutdatedSequence || c.keepsVersion && c.isMoveOptional {
+	if err = cmp.Or(err, c.checkEpoch()); err != nil || !c.needsLaterVersion() {
 		return err
 	}
-	if m.database.Store.Sequence() <= grant.OutdatedSequence {
-		if err := m.writer.WaitForPublication(ctx); err != nil {
-			if ctx.Err() == nil && query.GetClass(err) != query.ClassOverloaded {
-				return writer.ErrStopped
-			}
-			return query.NewError(query.ClassConflict, "the transaction was rolled back while it waited for a change to a locked row: %v", err)
-		}
+	return cmp.Or(c.waitForVersionAfter(pending.grant.OutdatedSequence), errOutdated)
+}
+
+// waitForVersionAfter returns once the latest version has every change that the one with outdatedSequence may lack.
+func (c *claims) waitForVersionAfter(outdatedSequence uint64) error {
+	if c.manager.database.Store.Sequence() > outdatedSequence {
+		return nil
 	}
-	return errOutdated
+	err := c.manager.writer.WaitForPublication(c.ctx)
+	switch {
+	case err == nil:
+		return nil
+	case c.ctx.Err() == nil && query.GetClass(err) != query.ClassOverloaded:
+		return writer.ErrStopped
+	default:
+		return query.NewError(query.ClassConflict, "the transaction was rolled back while it waited for a change to a locked row: %v", err)
+	}
 }
 
 // recordChangedRows takes the rows that the transaction has updated or deleted.

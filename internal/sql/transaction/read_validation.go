@@ -144,7 +144,7 @@ func (t *Transaction) validateBesideWriterLocked() error {
 		return nil
 	}
 	needsRepetition, err := t.advanceInputsLocked()
-	if err != nil || !needsRepetition || t.connection.Session.TransactionTraits()&session.TraitStateful != 0 { // A schema change can take any time.
+	if err != nil || !needsRepetition || t.isStateful { // A schema change can take any time.
 		return err
 	}
 	if err := t.attachLatestLocked(nil); err != nil {

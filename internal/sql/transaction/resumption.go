@@ -102,6 +102,17 @@ func findQueriesWithoutLocks(statements []query.Statement) map[int]bool {
 	return indexes
 }
 
+// waitingLocker is the session.RowLocker of a replay, which waits inside its statement.
+type waitingLocker struct{ *claims }
+
+// LockRows implements session.RowLocker.
+func (l waitingLocker) LockRows(request session.LockRequest) error {
+	if err := l.claims.LockRows(request); !errors.Is(err, errMustWait) {
+		return err
+	}
+	return l.completeRequest()
+}
+
 // earlyLocker is the session.RowLocker of the first run of an imported log, which must not wait because it reserves
 // the rowids. It takes the exclusive locks up to the first unavailable one, and leaves all errors to the next run.
 type earlyLocker struct {
@@ -123,15 +134,18 @@ func (*earlyLocker) TracksQuery(uint64) bool { return false }
 // LockRows implements session.RowLocker.
 func (l *earlyLocker) LockRows(request session.LockRequest) error {
 	if !l.hasFailed && request.Mode != rowlock.ModeAdvisory {
-		err := l.claims.LockRows(session.LockRequest{Keys: request.Keys, Mode: rowlock.ModeNoWait})
+		err := waitingLocker{l.claims}.LockRows(session.LockRequest{Keys: request.Keys, Mode: rowlock.ModeNoWait})
 		l.hasFailed = err != nil && !errors.Is(err, errOutdated)
 	}
 	return nil
 }
 
-// resumeLocked follows a first run of the imported log, which has reserved its rowids. It runs the log again to
-// lock its other rows, and only then with t.deferredQueries, because a new leader keeps the rows for a limited time.
+// resumeLocked first runs the imported log to reserve its rowids. It runs the log again to lock its other rows,
+// and only then with t.deferredQueries, because a new leader keeps the rows for a limited time.
 func (t *Transaction) resumeLocked(encodedBytes int) error {
+	if err := t.attachLatestLocked(t.newEarlyLocker()); err != nil {
+		return err
+	}
 	if err := t.reserveLogBytes(int64(encodedBytes + len(t.log.Observations)*loggedStatementBytes)); err != nil {
 		return err
 	}
@@ -152,7 +166,7 @@ func (t *Transaction) resumeLocked(encodedBytes int) error {
 func (t *Transaction) relockRowsLocked() error {
 	err := errOutdated
 	for errors.Is(err, errOutdated) { // Each repetition has locked a further row.
-		err = t.attachLatestLocked(&t.claims)
+		err = t.attachLatestLocked(waitingLocker{&t.claims})
 	}
 	return err
 }

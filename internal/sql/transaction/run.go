@@ -37,21 +37,23 @@ func (t *Transaction) Run(ctx context.Context, statement *query.Statement, resul
 		return err
 	}
 	defer t.unlockAfterCall()
-	if err := t.undoPartialChangesLocked(); err != nil {
-		return err
-	}
-	t.claims.owner.Timeout = statement.LockTimeout
-	outcome, err := t.runLocked(statement, results)
-	for errors.Is(err, errOutdated) { // Each repetition has locked a further row.
-		if err := t.moveToLatestVersionLocked(); err != nil {
-			return t.endLocked(err)
+	t.claims.owner.Timeout, t.claims.skipsAdvisoryLocks = statement.LockTimeout, false
+	for { // Each repetition has locked a further row.
+		if err := t.connectLocked(); err != nil {
+			return err
 		}
-		outcome, err = t.runLocked(statement, results)
+		outcome, err := t.runLocked(statement, results)
+		if err == nil {
+			t.disconnectLocked()
+			return results.EndStatement(outcome)
+		}
+		if errors.Is(err, errMustWait) {
+			err = t.waitForLocksLocked()
+		}
+		if err != nil {
+			return err
+		}
 	}
-	if err != nil {
-		return err
-	}
-	return results.EndStatement(outcome)
 }
 
 func (t *Transaction) runLocked(statement *query.Statement, results query.ResultWriter) (query.Outcome, error) {
@@ -73,8 +75,6 @@ func (t *Transaction) runLocked(statement *query.Statement, results query.Result
 	outcome, err := connection.Run(statement, &environment, &t.connection.digester)
 	connection.StopTracking()
 	t.schemaVersion = 0
-	hadWritten := t.hasWritten
-	t.recordWritesLocked()
 	if err == nil && !t.results.isProtected && !connection.WasInterrupted() {
 		err = t.claims.protectRowids()
 	}
@@ -88,14 +88,17 @@ func (t *Transaction) runLocked(statement *query.Statement, results query.Result
 	isCanceled := err != nil && !connection.WasInterrupted() || outcome.Error != nil && outcome.Error.Class == query.ClassCanceled
 	hasEffects := connection.StatementTraits()&session.TraitsWithEffects != 0
 	switch {
-	case errors.Is(err, errOutdated):
+	case errors.Is(err, errMustWait):
+		if hasEffects {
+			t.discardCopyLocked()
+		}
 		return outcome, err
-	case err != nil && (query.GetClass(err) == query.ClassConflict || query.GetClass(err) == query.ClassUnavailable):
+	case err != nil && endsTransaction(err):
 		return outcome, t.endLocked(err)
 	case outcome.Error != nil && outcome.Error.Class == query.ClassUnavailable:
 		return outcome, t.endLocked(outcome.Error)
 	case isCanceled && hasEffects && t.connection.digester.RowCount() == 0:
-		t.connection.hasPartialChanges, t.hasWritten = true, hadWritten
+		t.discardCopyLocked()
 		return outcome, err
 	case connection.IsBroken() || !connection.InTransaction() || isAbandoned && hasEffects:
 		_ = t.endLocked(query.NewError(query.ClassInvalid, "the transaction was rolled back when a statement failed"))
@@ -107,6 +110,7 @@ func (t *Transaction) runLocked(statement *query.Statement, results query.Result
 	default:
 		t.connection.digester.HashOutcome(outcome)
 	}
+	t.recordTraitsLocked()
 	observed.Digest, observed.HasFailed = t.connection.digester.Digest(), outcome.Error != nil
 	if err := t.appendToLog(statement, observed); err != nil {
 		return outcome, t.endLocked(err)
@@ -116,7 +120,9 @@ func (t *Transaction) runLocked(statement *query.Statement, results query.Result
 	}
 	if observed.HasFailed && !environment.UndoesFailures {
 		t.enableSavepointsLocked()
-		t.connection.hasPartialChanges = hasEffects
+		if hasEffects {
+			t.discardCopyLocked()
+		}
 	}
 	return outcome, err
 }

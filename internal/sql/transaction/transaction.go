@@ -30,9 +30,11 @@ type Transaction struct {
 	// options.IsResumable is cleared when the log is discarded.
 	options service.TransactionOptions
 	// endReason is what the methods return once the transaction has ended. Until then it is nil.
-	endReason  error
+	endReason error
+	idleTimer *time.Timer
+	// connection or suspended may hold the private copy. See connectLocked.
 	connection *pooledConnection
-	idleTimer  *time.Timer
+	suspended  database.SuspendedTransaction
 
 	claims claims
 	// kept holds the rowids after a failure, unless isEndedByOrigin says that no resumption can follow.
@@ -50,13 +52,20 @@ type Transaction struct {
 	// logBytes estimates the size of log. It is reserved in Database.SessionMemory.
 	logBytes                     int64
 	hasWritten, hasLoggedLastRun bool
-	results                      protectedResults
+	// isStateful says that the log has a statement with session.TraitStateful.
+	isStateful bool
+	results    protectedResults
 	// schemaVersion, if not 0, identifies a schema that the transaction may have changed.
 	schemaVersion uint64
 }
 
-// Begin opens a transaction on the latest version. The transaction outlives ctx.
+// Begin opens a transaction on the latest version. It may wait for admission. The transaction outlives ctx.
 func (m *Manager) Begin(ctx context.Context, options service.TransactionOptions) (*Transaction, error) {
+	if options.ResumedLog == "" { // A resumed transaction may hold locks.
+		if err := m.admission.waitForAdmission(ctx); err != nil {
+			return nil, err
+		}
+	}
 	t := &Transaction{manager: m, options: options, claims: claims{manager: m, ctx: ctx, origin: options.Origin, rowids: m.database.Rowids.NewReservation()}}
 	t.log.Environment = session.NewEnvironment(time.Now().Add(-options.Age))
 	t.log.Request = query.Request{Atomic: true, BlockingTimeout: options.BlockingTimeout, SchemaVersion: options.SchemaVersion}
@@ -81,36 +90,15 @@ func (m *Manager) Begin(ctx context.Context, options service.TransactionOptions)
 		return nil, err
 	}
 	t.idleTimer = time.AfterFunc(m.options.IdleTimeout, func() { t.abort(m.NewIdleError()) })
-	err := t.connectLocked()
+	err := t.selectLatestVersionLocked()
 	if err == nil && options.ResumedLog != "" {
 		err = t.resumeLocked(len(options.ResumedLog))
 	}
 	if err != nil {
 		return nil, t.endLocked(err)
 	}
+	t.disconnectLocked()
 	return t, nil
-}
-
-// connectLocked gives t a connection to the latest version, and repeats the log on it.
-func (t *Transaction) connectLocked() error {
-	isNew := false
-	if t.connection == nil {
-		if t.connection, isNew = t.manager.waitForConnection(t.claims.ctx); t.connection == nil {
-			return database.NewCanceledError(t.claims.ctx.Err())
-		}
-	}
-	t.connection.claims = &t.claims
-	version, err := t.manager.database.AcquireLatest()
-	if err == nil {
-		err = t.connection.Attach(version)
-	}
-	if isNew { // The replay may take any time.
-		t.manager.releaseOpenPermit()
-	}
-	if err != nil {
-		return err
-	}
-	return t.replayLogLocked(t.newEarlyLocker())
 }
 
 // lockForCall starts a method. After success the caller must call unlockAfterCall.
@@ -128,6 +116,7 @@ func (t *Transaction) lockForCall(ctx context.Context) error {
 
 func (t *Transaction) unlockAfterCall() {
 	if t.endReason == nil {
+		t.disconnectLocked()
 		t.idleTimer.Reset(t.manager.options.IdleTimeout)
 	}
 	t.mutex.Unlock()
@@ -148,13 +137,13 @@ func (t *Transaction) endLocked(reason error) error {
 func (t *Transaction) closeLocked(reason error) {
 	t.endReason = reason
 	t.idleTimer.Stop()
-	if t.connection != nil {
-		if connection := t.connection.Session; connection != nil {
-			t.claims.recordChangedRows(connection.ChangedRows.Keys)
-			connection.Locker = nil
-		}
-		t.connection.Detach()
+	if t.connection != nil && t.connection.Version() != nil {
+		t.claims.recordChangedRows(t.connection.Session.ChangedRows.Keys)
+	} else {
+		t.claims.recordChangedRows(t.suspended.ChangedRows())
 	}
+	t.discardCopyLocked()
+	t.disconnectLocked()
 	t.manager.remove(t)
 	t.manager.database.SessionMemory.Release(t.logBytes + t.inputBytes)
 	t.logBytes, t.inputBytes = 0, 0
@@ -204,7 +193,7 @@ func (t *Transaction) Describe(ctx context.Context, statement *query.Statement) 
 }
 
 func (t *Transaction) describeLocked(statement *query.Statement) (*query.Description, error) {
-	if err := t.undoPartialChangesLocked(); err != nil {
+	if err := t.connectLocked(); err != nil {
 		return nil, err
 	}
 	t.connection.Session.SetLimits(t.connection.GetLimits())
@@ -222,8 +211,11 @@ func (t *Transaction) HasWritten() bool {
 	return t.hasWritten
 }
 
-func (t *Transaction) recordWritesLocked() {
-	t.hasWritten = t.connection.Session.TransactionTraits()&session.TraitWrites != 0
+// recordTraitsLocked follows a change of the attached private copy that is in the log.
+func (t *Transaction) recordTraitsLocked() {
+	connection := t.connection.Session
+	t.hasWritten, t.isStateful = connection.TransactionTraits()&session.TraitWrites != 0, connection.TransactionTraits()&session.TraitStateful != 0
+	t.log.DependsOnPageNumbers = connection.HasReadNewRootPages()
 }
 
 // Commit ends the transaction. If it may have written, Commit waits until the writer has repeated it
@@ -238,7 +230,6 @@ func (t *Transaction) Commit(ctx context.Context, idempotencyKey string) error {
 		t.unlockAfterCall()
 		return nil
 	}
-	t.log.DependsOnPageNumbers = t.connection.Session.HasReadNewRootPages()
 	if err := t.validateBesideWriterLocked(); err != nil && query.GetClass(err) == query.ClassConflict {
 		t.log.Conflict = err // An earlier commit under idempotencyKey may have caused it.
 	} else if err != nil {
