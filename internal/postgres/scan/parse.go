@@ -15,7 +15,7 @@ import (
 )
 
 // Parse returns the tree of one statement, or nil if text has none. No other code may call the parser, because it needs
-// CheckComplexity. Locations in the tree are byte offsets in text.
+// CheckComplexity. Locations in the tree are byte offsets in text, which Parse does not retain.
 func Parse(text string) (node *ast.Node, err error) {
 	if err := checkEncoding(text); err != nil {
 		return nil, err
@@ -28,7 +28,7 @@ func Parse(text string) (node *ast.Node, err error) {
 			node, err = nil, query.NewSQLError(sqlstate.InternalError, "internal error in the parser: %v", cause)
 		}
 	}()
-	tree, err := oliphant.Parse(text)
+	tree, err := oliphant.Parse(strings.Clone(text)) // Names in the tree alias the parser's input, and outlive the request.
 	switch {
 	case err != nil:
 		return nil, convertParserError(err)

@@ -11,6 +11,7 @@ import (
 	"github.com/sqlc-dev/oliphant"
 	"github.com/sqlc-dev/oliphant/ast"
 
+	"quorate/internal/platform/codec"
 	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
 )
@@ -113,6 +114,15 @@ func TestParseReportsCodeAndPosition(t *testing.T) {
 	_, err := Parse("SELECT 'é' FROM FROM")
 	if queryError, _ := errors.AsType[*query.Error](err); queryError.Position != 17 {
 		t.Errorf("position = %d, expected 17", queryError.Position)
+	}
+}
+
+func TestTreeSurvivesReuseOfTheRequestBuffer(t *testing.T) {
+	buffer := []byte("CREATE DATABASE invoices")
+	node, err := Parse(codec.AliasString(buffer))
+	clear(buffer)
+	if name := node.GetCreatedbStmt().GetDbname(); err != nil || name != "invoices" {
+		t.Errorf("name = %q with error %v, expected invoices", name, err)
 	}
 }
 
