@@ -275,22 +275,26 @@ func joinElements(c *Call, a []Value) (_ Value, err error) {
 
 // fillArray takes (element, lengths[, lower bounds]).
 func fillArray(c *Call, a []Value) (Value, error) {
+	nullError := query.NewSQLError(sqlstate.NullValueNotAllowed, "dimensions and lower bounds cannot be null")
+	if slices.ContainsFunc(a[1:], isNull) {
+		return Value{}, nullError
+	}
 	var dimensions []types.Dimension
 	for argumentIndex, argument := range a[1:] {
 		bounds := types.DecodeArray(argument)
-		if !isNull(argument) && (len(bounds.Dimensions()) > 1 || argumentIndex == 1 && bounds.CountElements() != len(dimensions)) {
-			return Value{}, newSubscriptError("wrong number of array subscripts")
-		}
-		hasNull := isNull(argument)
 		for index, bound := range bounds.IterateElements() {
-			if hasNull = hasNull || isNull(bound); argumentIndex == 0 {
+			switch {
+			case len(bounds.Dimensions()) > 1:
+			case isNull(bound):
+				return Value{}, nullError
+			case argumentIndex == 0:
 				dimensions = append(dimensions, types.Dimension{Length: int32(bound.Integer()), Lower: 1})
-			} else {
+			case index < len(dimensions):
 				dimensions[index].Lower = int32(bound.Integer())
 			}
 		}
-		if hasNull {
-			return Value{}, query.NewSQLError(sqlstate.NullValueNotAllowed, "dimensions and lower bounds cannot be null")
+		if len(bounds.Dimensions()) > 1 || bounds.CountElements() != len(dimensions) {
+			return Value{}, newSubscriptError("wrong number of array subscripts")
 		}
 	}
 	array, element := types.Array{Collation: c.Types[0].Collation}, types.AppendPacked(nil, a[0])

@@ -49,9 +49,15 @@ func (t *table) addCasts() {
 		name, err := types.Name.ParseText(&c.Context, a[0].Bytes())
 		return query.NewTextBytes(types.TrimPadding(name.Bytes())), err
 	})
-	for _, f := range t.matchFunctions("name(text) name(varchar) char(text) text(char) bpchar(char) regclass(text)") {
+	for _, f := range t.matchFunctions("name(text) name(varchar) char(text) text(char) regclass(text)") {
 		f.Scalar = func(c *Call, a []Value) (Value, error) { return castThroughText(c, a[0], f.ArgumentTypes[0], f.Result) }
 	}
+	t.addScalar("bpchar(char)", func(_ *Call, a []Value) (Value, error) {
+		if types.CheckEncoding(a[0].Bytes()) != nil {
+			return Value{}, newRefusal(`a "char" outside ASCII cannot be cast to character`)
+		}
+		return a[0], nil
+	})
 	t.addScalar("int4(char)", func(_ *Call, a []Value) (Value, error) { return newCount(int(int8(types.GetChar(a[0])))) })
 	t.addScalar("char(int4)", func(_ *Call, a []Value) (Value, error) {
 		if number := a[0].Integer(); number != int64(int8(number)) {

@@ -119,7 +119,7 @@ func (t *table) addTextFunctions() {
 	})
 	t.addScalar("right", func(_ *Call, a []Value) (Value, error) {
 		if count := a[1].Integer(); count < 0 {
-			return sliceCharacters(a[0], -count, math.MaxInt32), nil
+			return sliceCharacters(a[0], int64(-int32(count)), math.MaxInt32), nil
 		}
 		return sliceCharacters(a[0], int64(countCharacters(a[0]))-a[1].Integer(), math.MaxInt32), nil
 	})

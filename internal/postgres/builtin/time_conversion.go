@@ -59,6 +59,9 @@ func convertDate(date, time int64, zone *datetime.Zone) (int64, error) {
 	case datetime.MaxDate:
 		return datetime.MaxTimestamp, nil
 	}
+	if _, err := datetime.JoinTimestamp(max(date, 0), 0); err != nil {
+		return 0, err
+	}
 	return zone.JoinLocal(date, time)
 }
 

@@ -16,7 +16,13 @@ var arrayCodec = &codec{parseText: parseArrayText, parseBinary: parseArrayBinary
 
 // vectorCodec serves int2vector and oidvector: arrays that start at 0, written as numbers between spaces.
 var vectorCodec = &codec{
-	parseBinary: parseArrayBinary, appendBinary: appendArrayBinary,
+	parseBinary: parseArrayBinary,
+	appendBinary: func(c *Context, t *Type, output []byte, value Value) ([]byte, error) {
+		if array := DecodeArray(value); array.dimensionCount == 0 { // Unlike an array, an empty vector has a dimension.
+			value = query.NewTextBytes((&Array{dimensionCount: 1}).AppendEncoded(nil))
+		}
+		return appendArrayBinary(c, t, output, value)
+	},
 	parseText: func(c *Context, t *Type, input []byte) (_ Value, err error) {
 		words := bytes.Fields(input)
 		elements := make([]Value, len(words))
