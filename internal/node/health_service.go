@@ -15,7 +15,7 @@ const minProtectedJobAge = time.Second
 
 func (n *Node) newHealthService() *health.Service {
 	return health.New(health.Config{
-		Replicator: n.replicator, Traffic: &n.traffic, Logger: n.config.Logger, IsEnabled: n.UsesRelease060,
+		Replicator: n.replicator, Transport: n.transport, Traffic: &n.traffic, Logger: n.config.Logger, IsEnabled: n.UsesRelease060,
 		DiskProbePath:     filepath.Join(statemachine.GetTemporaryDirectory(n.config.DataDirectory), "disk-probe.tmp"),
 		IsInPreferredZone: n.config.PreferredLeaderZone != "" && n.config.PreferredLeaderZone == n.config.Addresses.Zone,
 		IsWaitingForDisk: func() bool {

@@ -12,6 +12,9 @@ import (
 // silenceTimeout is the age at which a reply or a report no longer describes its sender.
 const silenceTimeout = time.Second
 
+// retransmissionTimeout is the least that Linux waits before it repeats a lone segment.
+const retransmissionTimeout = 200 * time.Millisecond
+
 // Link summarizes the round trips to one peer over the last two seconds.
 type Link struct {
 	Peer membership.Incarnation
@@ -66,7 +69,7 @@ func (m *linkMeter) isConnected(now time.Duration) bool {
 }
 
 // summarize counts a message without a reply once it is MaxSample old. The meter must be connected.
-func (m *linkMeter) summarize(now time.Duration, peer membership.Incarnation) Link {
+func (m *linkMeter) summarize(now time.Duration, peer membership.Incarnation, lossRate float64) Link {
 	samples := make([]time.Duration, 0, windowLength)
 	for _, sent := range m.probes {
 		if sent.hasReply {
@@ -82,7 +85,8 @@ func (m *linkMeter) summarize(now time.Duration, peer membership.Incarnation) Li
 	for _, sample := range samples {
 		squareSum += computeSquare(max(sample-link.Median, 0))
 	}
-	link.Jitter = time.Duration(math.Sqrt(squareSum / float64(len(samples))))
+	// A busy peer connection repairs a loss within a round trip, but a client's connection waits for a timeout.
+	link.Jitter = time.Duration(math.Sqrt(max(squareSum/float64(len(samples)), lossRate*computeSquare(retransmissionTimeout))))
 	return link
 }
 

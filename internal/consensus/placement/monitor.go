@@ -170,7 +170,7 @@ func (m *Monitor) buildReport(now time.Duration, state *raft.State) *Report {
 	m.leadership.describeHandovers(now, report)
 	for _, row := range state.LatestView.Members {
 		if known := m.peers[row.Incarnation]; known != nil && known.link.isConnected(now) {
-			report.Links = append(report.Links, known.link.summarize(now, row.Incarnation))
+			report.Links = append(report.Links, known.link.summarize(now, row.Incarnation, report.LossRates[row.Addresses.Peer]))
 		}
 	}
 	return report

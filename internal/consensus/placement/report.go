@@ -22,6 +22,8 @@ type Conditions struct {
 	ClientReadP99, ClientWriteP99 time.Duration
 	// UtilizationPercent is the CPU time of the process as a share of ProcessorCount.
 	UtilizationPercent, ProcessorCount uint64
+	// LossRates has the share of lost packets toward each peer address. A report carries it only within Link.Jitter.
+	LossRates map[string]float64
 	// CannotLead is set while the node stops or lacks disk space.
 	CannotLead bool
 	// IsInPreferredZone breaks ties between candidates.

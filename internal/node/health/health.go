@@ -11,6 +11,7 @@ import (
 	"quorate/internal/consensus/placement"
 	"quorate/internal/consensus/replicator"
 	"quorate/internal/node/traffic"
+	"quorate/internal/peer/transport"
 	"quorate/internal/platform/latency"
 	"quorate/internal/platform/scheduler"
 	"quorate/internal/platform/timeutil"
@@ -29,6 +30,7 @@ const (
 // Config holds the parts of a node that a Service uses.
 type Config struct {
 	Replicator *replicator.Replicator
+	Transport  *transport.Transport
 	Traffic    *traffic.Meter
 	Logger     *slog.Logger
 	// DiskProbePath names a temporary file on the data volume.
@@ -52,6 +54,7 @@ type Service struct {
 	processorTimes, elapsedTime placement.Window
 	processorTime, intervalEnd  time.Duration
 	clientReads, clientWrites   [clientHistoryLength]latency.Totals
+	losses                      lossSensor
 	intervalCount               int
 	logged                      loggedVerdicts
 }
@@ -108,6 +111,7 @@ func (s *Service) endInterval() placement.Conditions {
 		UtilizationPercent: uint64(100 * s.processorTimes.ComputeMean() / s.elapsedTime.ComputeMean()), ProcessorCount: uint64(processorCount),
 		CannotLead: !s.config.CanLead(), IsInPreferredZone: s.config.IsInPreferredZone, HasRunningJob: s.config.HasRunningJob(),
 	}
+	s.losses, conditions.LossRates = s.losses.measureRates(s.config.Replicator.GetAssessment().Members, s.config.Transport.CountSegments)
 	s.clientReads[slot], s.clientWrites[slot] = reads, writes
 	s.intervalCount++
 	for _, window := range []*placement.Window{&s.queueDelays, &s.processorTimes, &s.elapsedTime, &s.disk.waits} {

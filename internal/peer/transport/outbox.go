@@ -39,7 +39,8 @@ type outbox struct {
 	outboxKey
 	transport *Transport
 	// wake passes the claim from Flush to the outbox's goroutine.
-	wake chan struct{}
+	wake     chan struct{}
+	segments segmentSource
 
 	// transport.mutex guards these fields.
 	queue       []raft.Message
@@ -179,6 +180,7 @@ func (o *outbox) connect() {
 	var err error
 	o.conn, err = t.dialMessageConn(o.outboxKey)
 	if err == nil {
+		o.segments.socket.Store(o.conn.socket)
 		o.recipients.addIncarnation(o.conn.remote.Incarnation())
 		o.recipients.clearMismatches()
 		o.recordDialResult(o.verifyMemberAddress())
