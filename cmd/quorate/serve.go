@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"quorate/internal/node/server"
+	"quorate/internal/platform/descriptor"
 	"quorate/internal/storage/diskspace"
 )
 
@@ -33,6 +34,9 @@ func newServeCommand() *cobra.Command {
 				return err
 			}
 			ignoreOutputSignals()
+			if err := descriptor.StartExitThread(); err != nil {
+				config.Node.Logger.Info("after a kill, sockets will stay open until the memory is freed", "error", err)
+			}
 			plan := flags.memoryPlan
 			plan.Apply()
 			config.Node.Logger.Info("divided the memory", "total_mib", plan.TotalBytes>>20, "cache_mib", plan.CacheBytes>>20,
