@@ -145,7 +145,8 @@ func renderQuantified(r *renderer, node *ir.Quantified, isFilter bool) string {
 	// A subquery over the elements is evaluated once if the array is constant, and lets SQLite search an index.
 	usage := ir.GetUsage(node.Array)
 	isPlain := !usage.IsVolatile && !ir.Contains(node.Array, func(e ir.Expr) bool { return ir.IsGroupAggregate(e) || ir.IsWindowCall(e) })
-	if keyword != "" && !r.isSchema && isPlain && asColumn(left) != nil && (usage.FreeSources == nil || isFilter && !node.IsAll && isIndexKey(asColumn(left).Source, left, nil)) {
+	isSearch := isFilter && !node.IsAll && asColumn(left) != nil && isIndexKeyAnywhere(asColumn(left))
+	if keyword != "" && !r.isSchema && isPlain && !isBindable(left) && (usage.FreeSources == nil || isSearch) {
 		key, array := renderKey(r, left), renderExpr(r, node.Array)
 		test := "(" + key + keyword + "(SELECT c0 FROM " + findUnnest().FormatCall([]string{array}, listTypes([]ir.Expr{node.Array})) + "))"
 		if isFilter && !node.IsAll {

@@ -66,18 +66,19 @@ func renderFromItem(r *renderer, from *fromClause, item ir.FromItem, terms []ir.
 		rightTerms, keyword = leftTerms, " JOIN "
 	}
 	left := renderFromItem(r, from, join.Left, leftTerms)
-	right := renderFromItem(r, from, join.Right, rightTerms)
-	if nested, isNested := join.Right.(*ir.Join); isNested {
-		sources := ir.ListSources(nested)
-		usage := (&ir.Query{Select: &ir.Select{From: []ir.FromItem{nested}}}).GetUsage()
-		if isCorrelated := join.Kind != ir.JoinInner && hasIndexedJoinKey(sources, own) && from.locks == nil; isCorrelated {
-			// SQLite would compute the whole inner join first, however few rows the left side has.
-			return left + keyword + nestLaterally(r, sources, " FROM "+right+formatClause("WHERE", renderFilter(r, own))) + " ON 1"
-		} else if usage.References(from.sources...) {
+	right, sources := renderFromItem(r, from, join.Right, rightTerms), ir.ListSources(join.Right)
+	if join.Kind != ir.JoinInner && isCompound(r, join.Right) && hasIndexedJoinKey(sources, own) {
+		return left + keyword + nestLaterally(r, sources, " FROM "+right+formatClause("WHERE", renderFilter(r, own))) + " ON 1"
+	}
+	if _, isNested := join.Right.(*ir.Join); isNested {
+		switch {
+		case getItemUsage(join.Right).References(from.sources...):
 			right = nestLaterally(r, sources, " FROM "+right)
-		} else if from.locks != nil {
+		case join.Kind != ir.JoinInner:
+			right, _ = nestWithKeys(r, sources, " FROM "+right, listComputedKeys(sources, own))
+		case from.locks != nil:
 			right = "(" + right + ")"
-		} else {
+		default:
 			right, _ = nestSources(r, sources, " FROM "+right)
 		}
 	}
@@ -88,23 +89,21 @@ func renderFromItem(r *renderer, from *fromClause, item ir.FromItem, terms []ir.
 	return left + keyword + right + " ON " + condition
 }
 
+func getItemUsage(item ir.FromItem) ir.Usage {
+	return (&ir.Query{Select: &ir.Select{From: []ir.FromItem{item}}}).GetUsage()
+}
+
 // renderFullJoin adds the unmatched rows of the right side to a LEFT JOIN, because SQLite's own FULL JOIN takes
 // quadratic time without an index.
 func renderFullJoin(r *renderer, from *fromClause, join *ir.Join) string {
-	usage := (&ir.Query{Select: &ir.Select{From: []ir.FromItem{join}}}).GetUsage()
+	usage := getItemUsage(join)
 	if usage.IsVolatile || usage.References(from.sources...) {
 		refuseFeature("a volatile function or a lateral reference in a FULL JOIN")
 	}
 	terms := splitCondition(join.Condition)
 	renderSide := func(side ir.FromItem) (sql, marker string) {
 		sources := ir.ListSources(side)
-		keys := listComputedKeys(sources, terms)
-		sql = renderFromItem(r, from, side, nil)
-		sql, extras := nestSources(r, sources, " FROM "+sql+barrier, append(renderKeyValues(r, keys), "1")...)
-		for index, key := range keys {
-			r.setSubstitute(key, extras[index])
-		}
-		return sql, extras[len(keys)]
+		return nestWithKeys(r, sources, " FROM "+renderFromItem(r, from, side, nil), listComputedKeys(sources, terms))
 	}
 	left, leftMarker := renderSide(join.Left)
 	right, _ := renderSide(join.Right)
@@ -142,11 +141,7 @@ func renderSource(r *renderer, from *fromClause, source *ir.Source, terms []ir.E
 	case isLateral || needsMarker && ir.GetUsage(source.Functions...).References(from.sources...):
 		sql = nestLaterally(r, sources, " FROM "+sql)
 	case search != nil:
-		var columns []string
-		sql, columns = nestSources(r, sources, " FROM "+sql+formatClause("WHERE", renderFilter(r, search.filters))+barrier, renderKeyValues(r, search.keys)...)
-		for index, key := range search.keys {
-			r.setSubstitute(key, columns[index])
-		}
+		sql, _ = nestWithKeys(r, sources, " FROM "+sql+formatClause("WHERE", renderFilter(r, search.filters)), search.keys)
 	case needsMarker:
 		sql, _ = nestSources(r, sources, " FROM "+sql)
 	}
@@ -216,12 +211,26 @@ func nestSources(r *renderer, sources []*ir.Source, clauses string, extras ...st
 	return "(SELECT " + formatTargets(append(values, extras...)) + clauses + ") AS " + alias, listColumns(alias, len(values)+1, len(extras))
 }
 
+// nestWithKeys is nestSources for a subquery on which SQLite can build a temporary index, also by the given computed
+// keys. marker is a column that is never null.
+func nestWithKeys(r *renderer, sources []*ir.Source, clauses string, keys []ir.Expr) (sql, marker string) {
+	values := renderList(r, keys)
+	for index, key := range keys {
+		values[index] = addAffinity(values[index], key.GetType().Type)
+	}
+	sql, columns := nestSources(r, sources, clauses+barrier, append(values, "1")...)
+	for index, key := range keys {
+		r.setSubstitute(key, columns[index])
+	}
+	return sql, columns[len(keys)]
+}
+
 // nestLaterally is nestSources for clauses that read earlier items of FROM. Only the argument of a table-valued
 // function can do so in SQLite, so the rows pass through a packed value.
 func nestLaterally(r *renderer, sources []*ir.Source, clauses string) string {
 	values, alias, inner := listSourceValues(r, sources), r.newAlias(), r.newAlias()
 	replaceSources(r, sources, alias, 0, false)
 	// The aggregate must read a column of its own FROM clause, or SQLite could assign it to the outer query.
-	packed := formatPackedQuery(listColumns(inner, 1, max(1, len(values))), " FROM (SELECT "+formatTargets(values)+clauses+") AS "+inner)
+	packed := formatPackedQuery(listColumns(inner, 1, max(1, len(values))), " FROM (SELECT "+formatTargets(values)+clauses+barrier+") AS "+inner)
 	return formatRows(packed, len(values)) + " AS " + alias
 }

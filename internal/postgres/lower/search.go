@@ -68,23 +68,57 @@ func isIndexKey(source *ir.Source, key ir.Expr, fixed []ir.Expr) bool {
 			}
 		}
 	}
-	q, reference := source.Query, asColumn(key)
-	if table := source.CommonTable; table != nil && !table.IsRecursive && !table.IsMaterialized && (table.ReferenceCount == 1 || table.IsNotMaterialized) {
-		q = table.Query
-	}
-	return q != nil && reference != nil && isIndexedResult(q, reference.Index)
+	return matchesOrigin(key, func(origin *ir.ColumnRef, s *ir.Select) bool {
+		return isIndexKey(origin.Source, origin, listFixedKeys(origin.Source, ir.SplitConjunction(s.Where)))
+	})
 }
 
-func isIndexedResult(q *ir.Query, index int) bool {
-	if operation := q.SetOperation; operation != nil {
-		return operation.Operator == ir.Union && operation.IsAll && isIndexedResult(operation.Left, index) && isIndexedResult(operation.Right, index)
+// getInlinedQuery returns the query that SQLite reads in the place of source, or nil.
+func getInlinedQuery(source *ir.Source) *ir.Query {
+	if table := source.CommonTable; table != nil && !table.IsRecursive && !table.IsMaterialized && (table.ReferenceCount == 1 || table.IsNotMaterialized) {
+		return table.Query
 	}
-	s := q.Select
-	if s == nil || s.IsGrouped || s.IsDistinct || s.DistinctOn != nil || s.HasWindows || q.Limit != nil || q.Offset != nil || q.Locks != nil {
-		return false
+	return source.Query
+}
+
+// matchesOrigin reports whether key is a column of a subquery that SQLite can flatten, and whether each SELECT of that
+// subquery supplies it from a column that matches.
+func matchesOrigin(key ir.Expr, matches func(*ir.ColumnRef, *ir.Select) bool) bool {
+	reference := asColumn(key)
+	var matchesQuery func(q *ir.Query) bool
+	matchesQuery = func(q *ir.Query) bool {
+		if operation := q.SetOperation; operation != nil {
+			return operation.Operator == ir.Union && operation.IsAll && matchesQuery(operation.Left) && matchesQuery(operation.Right)
+		}
+		s := q.Select
+		if s == nil || s.IsGrouped || s.IsDistinct || s.DistinctOn != nil || s.HasWindows || q.Limit != nil || q.Offset != nil || q.Locks != nil {
+			return false
+		}
+		origin := asColumn(s.Targets[reference.Index])
+		return origin != nil && matches(origin, s)
 	}
-	reference := asColumn(s.Targets[index])
-	return reference != nil && isIndexKey(reference.Source, reference, listFixedKeys(reference.Source, ir.SplitConjunction(s.Where)))
+	return reference != nil && getInlinedQuery(reference.Source) != nil && matchesQuery(getInlinedQuery(reference.Source))
+}
+
+// isPlainKey reports whether key is still a column once SQLite has flattened the subqueries, so that it can be indexed.
+func isPlainKey(key ir.Expr) bool {
+	reference := asColumn(key)
+	return reference != nil && (getInlinedQuery(reference.Source) == nil ||
+		matchesOrigin(key, func(origin *ir.ColumnRef, _ *ir.Select) bool { return origin.Source.Functions == nil && isPlainKey(origin) }))
+}
+
+// isCompound reports whether item consists of several tables. SQLite computes all of its rows if it is the right side
+// of a LEFT JOIN, however few rows the left side has.
+func isCompound(r *renderer, item ir.FromItem) bool {
+	source, isSource := item.(*ir.Source)
+	switch {
+	case !isSource:
+		return true
+	case source.IsTable():
+		return r.changes[source.Relation.OID] != nil
+	}
+	q := getInlinedQuery(source)
+	return q != nil && (q.SetOperation != nil || q.Select != nil && (len(q.Select.From) > 1 || len(q.Select.From) == 1 && isCompound(r, q.Select.From[0])))
 }
 
 // hasIndexedJoinKey reports whether an index finds the rows of one of sources that match a row of other sources.
@@ -142,14 +176,14 @@ func planSearch(r *renderer, from *fromClause, source *ir.Source, isVirtual bool
 	isHelpful := isVirtual && len(from.sources) > 1
 	if len(joins) > 0 {
 		fixed := listFixedKeys(source, terms)
-		if slices.ContainsFunc(joins, func(c comparison) bool { return isIndexKey(source, c.key, fixed) }) {
+		isCorrelated := !from.hasCorrelatedIndex && slices.ContainsFunc(joins, func(c comparison) bool { return c.isEquality && c.isCorrelated(r, from) })
+		if slices.ContainsFunc(joins, func(c comparison) bool { return isIndexKey(source, c.key, fixed) && (!isCorrelated || c.isCorrelated(r, from)) }) {
 			return nil
 		}
 		joins = slices.DeleteFunc(joins, func(c comparison) bool { return !c.isEquality })
-		isCorrelated := !from.hasCorrelatedIndex && slices.ContainsFunc(joins, func(c comparison) bool { return c.isCorrelated(r, from) })
 		isSearchable := slices.ContainsFunc(joins, func(c comparison) bool {
 			canBeOuterLoop := !slices.Contains(from.nullable, source) && len(c.valueSources) == 1 && slices.Contains(from.sources, c.valueSources[0])
-			return asColumn(c.key) != nil || canBeOuterLoop && (asColumn(c.value) != nil || isIndexKey(c.valueSources[0], c.value, nil))
+			return isPlainKey(c.key) || canBeOuterLoop && (isPlainKey(c.value) || isIndexKey(c.valueSources[0], c.value, nil))
 		})
 		isHelpful = isHelpful || len(joins) > 0 && (isCorrelated || isVirtual || !isSearchable)
 	}
@@ -173,12 +207,4 @@ func listComputedKeys(sources []*ir.Source, terms []ir.Expr) (keys []ir.Expr) {
 		}
 	}
 	return keys
-}
-
-func renderKeyValues(r *renderer, keys []ir.Expr) []string {
-	values := renderList(r, keys)
-	for index, key := range keys {
-		values[index] = addAffinity(values[index], key.GetType().Type)
-	}
-	return values
 }

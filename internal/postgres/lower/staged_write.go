@@ -61,7 +61,7 @@ func renderFormerRows(r *renderer, source *ir.Source) string {
 		}
 		if change.former != nil {
 			table, columns := renderBuffer(r, *change.former, 1+len(storedColumns))
-			sql += " UNION ALL SELECT " + formatOutputs(columns[1:], storedColumns, queryOptions{isTable: true}) + " FROM " + table
+			sql += " UNION ALL SELECT * FROM (SELECT " + formatOutputs(columns[1:], storedColumns, queryOptions{isTable: true}) + " FROM " + table + barrier + ")"
 		}
 	}
 	return sql

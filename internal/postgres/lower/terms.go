@@ -14,7 +14,10 @@ import (
 func splitCondition(condition ir.Expr) (terms []ir.Expr) {
 	for _, term := range ir.SplitConjunction(condition) {
 		call, _ := term.(*ir.Call)
+		logical, _ := term.(*ir.Logical)
 		switch {
+		case logical != nil && logical.Operator == ir.Or:
+			terms = append(append(terms, listCommonJoinTerms(logical.Operands)...), term)
 		case call == nil || call.Operator == nil || call.Function.Native != "":
 			terms = append(terms, term)
 		case call.Operator.Name == "~~":
@@ -24,6 +27,19 @@ func splitCondition(condition ir.Expr) (terms []ir.Expr) {
 		}
 	}
 	return terms
+}
+
+// listCommonJoinTerms returns the equalities of two columns that are terms of every alternative.
+func listCommonJoinTerms(alternatives []ir.Expr) []ir.Expr {
+	return slices.DeleteFunc(ir.SplitConjunction(alternatives[0]), func(term ir.Expr) bool {
+		call, isCall := term.(*ir.Call)
+		if !isCall || call.Function.Native != "=" || asColumn(call.Arguments[0]) == nil || asColumn(call.Arguments[1]) == nil {
+			return true
+		}
+		return slices.ContainsFunc(alternatives[1:], func(alternative ir.Expr) bool {
+			return !slices.ContainsFunc(ir.SplitConjunction(alternative), func(other ir.Expr) bool { return ir.Equal(term, other) })
+		})
+	})
 }
 
 // newComparison compares two values of a type that SQLite compares natively.
