@@ -46,7 +46,7 @@ func analyzeAggregate(s *scope, node *ast.FuncCall, call *ir.Call) ir.Expr {
 	if aggregate.IsDistinct {
 		checkDistinctArguments(s, aggregate)
 	}
-	aggregate.Filter = analyzeCondition(s, clause{name: "FILTER", allowsAggregates: node.Over != nil}, node.AggFilter)
+	aggregate.Filter = analyzeCondition(s, clause{name: "FILTER"}, node.AggFilter)
 	s.location = node.Location
 	containsOperand := func(matches func(ir.Expr) bool) bool {
 		return ir.Contains(aggregate, func(operand ir.Expr) bool { return operand != aggregate && matches(operand) })

@@ -104,7 +104,9 @@ func matchesOrigin(key ir.Expr, matches func(*ir.ColumnRef, *ir.Select) bool) bo
 func isPlainKey(key ir.Expr) bool {
 	reference := asColumn(key)
 	return reference != nil && (getInlinedQuery(reference.Source) == nil ||
-		matchesOrigin(key, func(origin *ir.ColumnRef, _ *ir.Select) bool { return origin.Source.Functions == nil && isPlainKey(origin) }))
+		matchesOrigin(key, func(origin *ir.ColumnRef, _ *ir.Select) bool {
+			return origin.Source.Functions == nil && isPlainKey(origin)
+		}))
 }
 
 // isCompound reports whether item consists of several tables. SQLite computes all of its rows if it is the right side
@@ -177,7 +179,9 @@ func planSearch(r *renderer, from *fromClause, source *ir.Source, isVirtual bool
 	if len(joins) > 0 {
 		fixed := listFixedKeys(source, terms)
 		isCorrelated := !from.hasCorrelatedIndex && slices.ContainsFunc(joins, func(c comparison) bool { return c.isEquality && c.isCorrelated(r, from) })
-		if slices.ContainsFunc(joins, func(c comparison) bool { return isIndexKey(source, c.key, fixed) && (!isCorrelated || c.isCorrelated(r, from)) }) {
+		if slices.ContainsFunc(joins, func(c comparison) bool {
+			return isIndexKey(source, c.key, fixed) && (!isCorrelated || c.isCorrelated(r, from))
+		}) {
 			return nil
 		}
 		joins = slices.DeleteFunc(joins, func(c comparison) bool { return !c.isEquality })
