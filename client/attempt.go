@@ -28,6 +28,8 @@ type call struct {
 	body           []byte    // A JSON document, or nil.
 	stream         io.Reader // Replaces body.
 	idempotencyKey string
+	// hasGeneratedKey says that no earlier call had idempotencyKey. See keySource.reviewFirstRefusal.
+	hasGeneratedKey, hasRenewedMark bool
 	// retrySinceIndex, if positive, is a log index that precedes every attempt that may run.
 	retrySinceIndex uint64
 	// sentClusterID is the cluster ID of the last attempt, and markedClusterID that of the first with an unknown outcome.

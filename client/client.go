@@ -65,6 +65,7 @@ type Client struct {
 	livenessProbes singleflight.Group // Keyed by node URL.
 	lastCommit     atomic.Pointer[observedCommit]
 	unresolved     unresolvedWrites
+	keys           keySource
 	discovery      backgroundTask
 	cluster        atomic.Pointer[clusterIdentity] // nil until a node has named its cluster.
 }

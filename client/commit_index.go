@@ -40,10 +40,13 @@ func (c *Client) sendTrackedAttempt(ctx context.Context, node *endpoint, call *c
 	}
 	startTime := time.Now()
 	failure := c.sendAttempt(ctx, node, call)
-	// A restore has outdated the observed commit. No attempt has run, so the next one can have a newer mark.
-	if failure != nil && retrySinceIndex == 0 && failure.Reason == api.ReasonLateRetry && time.Since(startTime) < commitLifetime {
+	if failure != nil && retrySinceIndex == 0 && time.Since(startTime) < commitLifetime && c.keys.reviewFirstRefusal(call, failure) {
 		c.lastCommit.CompareAndSwap(commit, &observedCommit{})
-		failure = newError(ClassUnavailable, "not executed: the idempotency keys since log index %d are no longer retained", sinceIndex)
+		if !call.hasRenewedMark {
+			failure = newError(ClassUnavailable, "not executed: the cluster refused the idempotency key or its mark, log index %d", sinceIndex)
+		}
+		call.retrySinceIndex = 0
+		return failure
 	}
 	if failure != nil && failure.Class == ClassOutcomeUnknown {
 		retrySinceIndex = cmp.Or(call.retrySinceIndex, sinceIndex)

@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"net/http"
 	"net/url"
 	"slices"
@@ -180,7 +179,7 @@ func (c *Client) buildDataCall(request *Request) (*call, error) {
 		return nil, newError(ClassInvalid, "Request.RetrySinceIndex is %d, but Request.IdempotencyKey is empty", request.RetrySinceIndex)
 	}
 	if key == "" && !isRead && !c.options.DisableRetries {
-		key = rand.Text()
+		key = c.keys.generateKey()
 	}
 	body, err := encodeStatements(request.Statements)
 	if err != nil {
@@ -189,7 +188,8 @@ func (c *Client) buildDataCall(request *Request) (*call, error) {
 	return &call{
 		method: http.MethodPost, path: path, body: body, changesState: !isRead,
 		isSpread: isRead && !c.options.DisableReadSpreading, isCheapToResend: !request.Batched && len(body) <= maxCheapBodyBytes,
-		idempotencyKey: key, retrySinceIndex: request.RetrySinceIndex, isResumed: request.RetrySinceIndex > 0,
+		idempotencyKey: key, hasGeneratedKey: key != request.IdempotencyKey,
+		retrySinceIndex: request.RetrySinceIndex, isResumed: request.RetrySinceIndex > 0,
 	}, nil
 }
 

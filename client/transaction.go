@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -109,7 +108,7 @@ func (t *Transaction) Commit(ctx context.Context) error {
 		return err
 	}
 	if !t.isReadOnly {
-		call.changesState, call.isCheapToResend, call.idempotencyKey = true, true, rand.Text()
+		call.changesState, call.isCheapToResend, call.hasGeneratedKey, call.idempotencyKey = true, true, true, t.client.keys.generateKey()
 	}
 	failure := t.client.sendTrackedAttempt(ctx, t.node, &call.call)
 	switch {

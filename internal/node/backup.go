@@ -82,7 +82,7 @@ func (b *backupService) Restore(ctx context.Context, source io.Reader, overwrite
 		if err := local.CheckCanceled(ctx); err != nil && step.Action != job.RestoreAbort {
 			return err
 		}
-		step.Ticket = ticket
+		step.Ticket, step.MaxKeyTime = ticket, file.MaxKeyTime
 		_, err := b.calls.restoreStep(context.WithoutCancel(ctx), step)
 		return err
 	})

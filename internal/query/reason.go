@@ -14,14 +14,17 @@ const (
 	ReasonNone Reason = iota
 	// ReasonKeyReuse refuses a write because a different one has taken effect under its idempotency key.
 	ReasonKeyReuse
-	// ReasonLateRetry refuses a request whose RetrySinceIndex is outside the retained keys.
+	// ReasonLateRetry refuses a request whose RetrySinceIndex or key time is outside the retained keys.
 	ReasonLateRetry
 	// ReasonWrongCluster refuses a request that names another cluster.
 	ReasonWrongCluster
+	// ReasonKeyTime refuses a write because the time in its idempotency key is malformed or too far ahead.
+	ReasonKeyTime
 )
 
 var namesByReason = map[Reason]string{
 	ReasonKeyReuse: api.ReasonKeyReuse, ReasonLateRetry: api.ReasonLateRetry, ReasonWrongCluster: api.ReasonWrongCluster,
+	ReasonKeyTime: api.ReasonKeyTime,
 }
 
 // String returns the name under which clients see r, which is empty for ReasonNone.

@@ -9,6 +9,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"quorate/api"
 	"quorate/internal/query"
 	"quorate/internal/service"
 	"quorate/internal/sql/writer"
@@ -81,7 +82,7 @@ func (t *resumingTransaction) attemptCommitLocked(ctx context.Context, clientKey
 	switch isUnknown := err != nil && query.GetClass(err) == query.ClassOutcomeUnknown; {
 	case !needsLeader && (isUnknown || isUnavailable(err)): // Its reads were valid when they ran.
 		return &commitStatus{HasCommitted: true}, err
-	case query.IsLateRetry(err) && clientIndex > 0: // The client may have resolved the commit and run it again.
+	case query.IsLateRetry(err) && (clientIndex > 0 || api.IsTimedKey(clientKey)): // An earlier attempt of the client may have run.
 		return nil, err
 	case query.IsLateRetry(err): // A restore has outdated the sampled commit index.
 		t.router.ObserveCommit(uint64(t.router.Replicator.GetLogState().Commit))

@@ -1,5 +1,6 @@
 // Package backup defines the checksum of a backup file. It is one page that follows the pages of the
-// database, where SQLite ignores it: trailerMagic, the XXH3-128 of all earlier bytes, and zeros.
+// database, where SQLite ignores it: trailerMagic, the XXH3-128 of all earlier bytes, the greatest
+// time of an idempotency key, and zeros. Unless that time is 0, the hash also covers it.
 package backup
 
 import (
@@ -17,6 +18,8 @@ import (
 const TrailerBytes = pagestore.PageSize
 
 const trailerMagic = "Quorate backup checksum 1\x00"
+
+const keyTimeOffset = len(trailerMagic) + 16
 
 // headerPrefix is SQLite's signature and the page size of a backup.
 const headerPrefix = "SQLite format 3\x00\x10\x00"
@@ -41,26 +44,32 @@ type Image struct {
 }
 
 // AppendChecksum returns the content of database, whose change counter is 0, followed by its trailer.
-func AppendChecksum(database io.Reader) io.Reader {
+// maxKeyTime bounds the times of the timed keys whose writes it holds.
+func AppendChecksum(database io.Reader, maxKeyTime uint64) io.Reader {
 	hasher := xxh3.New()
-	return io.MultiReader(io.TeeReader(database, hasher), &trailerReader{hasher: hasher})
+	return io.MultiReader(io.TeeReader(database, hasher), &trailerReader{hasher: hasher, maxKeyTime: maxKeyTime})
 }
 
 // trailerReader takes the sum of hasher at its first Read.
 type trailerReader struct {
-	hasher  *xxh3.Hasher
-	trailer *bytes.Reader
+	hasher     *xxh3.Hasher
+	maxKeyTime uint64
+	trailer    *bytes.Reader
 }
 
 func (r *trailerReader) Read(destination []byte) (int, error) {
 	if r.trailer == nil {
-		r.trailer = bytes.NewReader(buildTrailer(r.hasher))
+		r.trailer = bytes.NewReader(buildTrailer(r.hasher, r.maxKeyTime))
 	}
 	return r.trailer.Read(destination)
 }
 
-func buildTrailer(hasher *xxh3.Hasher) []byte {
-	trailer, checksum := make([]byte, TrailerBytes), hasher.Sum128().Bytes()
+func buildTrailer(hasher *xxh3.Hasher, maxKeyTime uint64) []byte {
+	trailer := make([]byte, TrailerBytes)
+	if maxKeyTime > 0 {
+		_, _ = hasher.Write(binary.BigEndian.AppendUint64(trailer[:keyTimeOffset], maxKeyTime)[keyTimeOffset:]) // It cannot fail.
+	}
+	checksum := hasher.Sum128().Bytes()
 	copy(trailer, trailerMagic)
 	copy(trailer[len(trailerMagic):], checksum[:])
 	return trailer
@@ -95,8 +104,15 @@ func VerifyChecksum(file io.ReaderAt, sizeBytes int64) (databaseBytes int64, err
 	if _, err := io.Copy(hasher, io.NewSectionReader(file, 0, databaseBytes)); err != nil {
 		return 0, err
 	}
-	if !bytes.Equal(trailer, buildTrailer(hasher)) {
+	if !bytes.Equal(trailer, buildTrailer(hasher, binary.BigEndian.Uint64(trailer[keyTimeOffset:]))) {
 		return 0, ErrChecksumMismatch
 	}
 	return databaseBytes, nil
+}
+
+// ReadMaxKeyTime returns the argument of AppendChecksum, from the verified trailer that follows databaseBytes.
+func ReadMaxKeyTime(file io.ReaderAt, databaseBytes int64) (uint64, error) {
+	var encoded [8]byte
+	_, err := file.ReadAt(encoded[:], databaseBytes+int64(keyTimeOffset))
+	return binary.BigEndian.Uint64(encoded[:]), err
 }

@@ -18,7 +18,7 @@ func TestBackupWithADamagedTrailerIsRefused(t *testing.T) {
 	clear(database[:headerBytes])
 	copy(database, "SQLite format 3\x00\x10\x00")
 	binary.BigEndian.PutUint32(database[pageCountOffset:], pageCount)
-	intact, err := io.ReadAll(AppendChecksum(bytes.NewReader(database)))
+	intact, err := io.ReadAll(AppendChecksum(bytes.NewReader(database), 0))
 	require.NoError(t, err)
 	zeroed := slices.Clone(intact)
 	clear(zeroed[len(zeroed)-2*pagestore.PageSize:])

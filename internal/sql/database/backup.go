@@ -1,11 +1,13 @@
 package database
 
 import (
+	"cmp"
 	"io"
 	"io/fs"
 	"sync"
 
 	"quorate/internal/service/backup"
+	"quorate/internal/sql/idempotency"
 	"quorate/internal/sql/session"
 	"quorate/internal/storage/pagestore"
 )
@@ -18,12 +20,13 @@ func (d *Database) OpenBackup() (backup.Image, error) {
 		return backup.Image{}, err
 	}
 	pages, err := d.openCompactPages(version)
-	if err != nil {
+	maxKeyTime, keyError := idempotency.ReadMaxKeyTime(version, idempotency.Region{Space: IdempotencySpace})
+	if err = cmp.Or(err, keyError); err != nil {
 		version.Release()
 		return backup.Image{}, err
 	}
 	file := &session.DatabaseFile{Pages: pages}
-	reader := &backupReader{content: backup.AppendChecksum(io.NewSectionReader(file, 0, file.Size())), version: version}
+	reader := &backupReader{content: backup.AppendChecksum(io.NewSectionReader(file, 0, file.Size()), maxKeyTime), version: version}
 	return backup.Image{ReadCloser: reader, SizeBytes: file.Size() + backup.TrailerBytes, LogIndex: version.Index()}, nil
 }
 

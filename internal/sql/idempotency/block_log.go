@@ -11,7 +11,7 @@ import (
 const (
 	directoryHeaderBytes, blockEntryBytes = 20, 20
 	// maxBlockCount is the number of blocks that one directory page can list.
-	maxBlockCount = (pagestore.PageSize - directoryHeaderBytes) / blockEntryBytes
+	maxBlockCount = (keyTimesOffset - directoryHeaderBytes) / blockEntryBytes
 	noPage        = math.MaxUint32
 )
 
@@ -45,10 +45,11 @@ type blockLog struct {
 	blockBytes uint64
 	source     pageReader
 
-	// The directory page holds these three fields.
+	// The directory page holds these four fields.
 	firstOrdinal    uint64
 	evictedLogIndex uint64 // The maxLogIndex of the last evicted block.
 	blocks          []block
+	times           keyTimes
 
 	// Invariant: the two have different numbers, unless both are noPage.
 	lastWritten, lastRead         bufferedPage
@@ -63,6 +64,7 @@ func (l *blockLog) load(source pageReader) error {
 		return err
 	}
 	l.firstOrdinal, l.evictedLogIndex, l.blocks = order.Uint64(page), order.Uint64(page[8:]), l.blocks[:0]
+	l.times = decodeKeyTimes(page)
 	blockCount := min(order.Uint32(page[16:]), maxBlockCount)
 	for entry := range slices.Chunk(page[directoryHeaderBytes:][:blockCount*blockEntryBytes], blockEntryBytes) {
 		l.blocks = append(l.blocks, block{order.Uint32(entry), order.Uint32(entry[4:]), order.Uint32(entry[8:]), order.Uint64(entry[12:])})
@@ -84,6 +86,7 @@ func (l *blockLog) flush(pages *pagestore.Writer) error {
 		encoded = order.AppendUint64(order.AppendUint32(encoded, listed.recordCount), listed.maxLogIndex)
 	}
 	clear(page[len(encoded):])
+	l.times.encodeInto(page)
 	return pages.WritePage(l.region.Space, l.region.DirectoryPage, page)
 }
 

@@ -30,7 +30,7 @@ const (
 	DefaultBlockBytes = 8 << 20
 	// MaxUncommittedKeyCount limits the keys of a Table with DefaultBlockBytes that have not committed.
 	// Within it, every record of a block has committed by the time that the next block is full.
-	MaxUncommittedKeyCount = DefaultBlockBytes/maxRecordBytes - 1
+	MaxUncommittedKeyCount = (DefaultBlockBytes-headerBytes)/maxRecordBytes - 1
 	resultBlockCount       = 9
 	// minResultsPerBlock limits the results of one key to that fraction of a block.
 	minResultsPerBlock = 8
@@ -135,9 +135,11 @@ func (t *Table) indexNextRecords(tail, head uint64) error {
 			offset += t.keys.blockBytes - offset%t.keys.blockBytes
 			continue
 		}
-		t.index.prefetchBuckets(header.key)
-		keys[count], offsets[count] = header.key, offset
-		count++
+		if header.key != timeMarkerKey {
+			t.index.prefetchBuckets(header.key)
+			keys[count], offsets[count] = header.key, offset
+			count++
+		}
 		offset += uint64(headerBytes + header.countBodyBytes())
 	}
 	for position, key := range keys[:count] {
@@ -239,7 +241,9 @@ func (t *Table) Add(key Key, record Record, committedIndex uint64) error {
 		encoded = order.AppendUint16(order.AppendUint32(encoded, uint32(record.ChangesetNumber)), uint16(record.ChangesetNumber>>32))
 	}
 	if !t.keys.hasRoom(len(encoded)) {
-		t.startKeyBlock(committedIndex)
+		if err := t.startKeyBlock(committedIndex); err != nil {
+			return err
+		}
 	}
 	offset, err := t.keys.appendRecord(t.pages, encoded)
 	if err == nil {
@@ -262,7 +266,7 @@ func (t *Table) storeResults(results []byte) (offset uint64, length int, err err
 	return offset, len(results), err
 }
 
-func (t *Table) startKeyBlock(committedIndex uint64) {
+func (t *Table) startKeyBlock(committedIndex uint64) error {
 	log := &t.keys
 	if len(log.blocks) >= 2 {
 		log.blocks[len(log.blocks)-2].maxLogIndex = committedIndex
@@ -275,9 +279,13 @@ func (t *Table) startKeyBlock(committedIndex uint64) {
 		keyCount -= uint64(log.blocks[0].recordCount)
 		t.RecordEviction(log.blocks[0].maxLogIndex)
 		log.evictBlocks(1)
+		if err := t.raiseWatermark(); err != nil {
+			return err
+		}
 	}
 	t.index.pruneOverflow(log.getTail())
 	log.startBlock()
+	return t.appendTimeMarker()
 }
 
 // IsEmpty reports whether the table holds no key.
@@ -285,6 +293,7 @@ func (t *Table) IsEmpty() bool { return len(t.keys.blocks) == 0 }
 
 // RemoveAll forgets every key.
 func (t *Table) RemoveAll() {
+	t.keys.times.watermark = t.keys.times.maximum
 	t.keys.evictBlocks(len(t.keys.blocks))
 	t.results.evictBlocks(len(t.results.blocks))
 }

@@ -42,6 +42,8 @@ type Database struct {
 	*sqlite.TemporaryFile
 	// Warnings describe what was accepted but will not work as the user may expect.
 	Warnings []string
+	// MaxKeyTime is that of backup.AppendChecksum. For any other input, the present stands in for it.
+	MaxKeyTime uint64
 }
 
 // Import reads source and returns the converted database, which the caller must Reset. It calls
@@ -60,8 +62,11 @@ func Import(source io.Reader, temporaryDirectory string, poll func() *query.Erro
 	if err == nil {
 		err = job.useDatabase(job.file, job.checkDatabase)
 	}
+	if !job.isBackup {
+		job.maxKeyTime = uint64(time.Now().UnixMilli())
+	}
 	if err == nil {
-		return &Database{TemporaryFile: job.file, Warnings: job.warnings}, nil
+		return &Database{TemporaryFile: job.file, Warnings: job.warnings, MaxKeyTime: job.maxKeyTime}, nil
 	}
 	job.file.Reset()
 	if failure, found := errors.AsType[*query.Error](err); found {
@@ -72,10 +77,11 @@ func Import(source io.Reader, temporaryDirectory string, poll func() *query.Erro
 
 // importJob is the state of one Import. It is also the sqlite.Host of its connections.
 type importJob struct {
-	directory string
-	poll      func() *query.Error
-	file      *sqlite.TemporaryFile
-	isTrusted bool
+	maxKeyTime uint64
+	directory  string
+	poll       func() *query.Error
+	file       *sqlite.TemporaryFile
+	isTrusted  bool
 	// isBackup says that the checksum of the file shows it to be exactly what a cluster served.
 	isBackup bool
 	warnings []string
@@ -152,7 +158,10 @@ func (j *importJob) importFile(source io.Reader) error {
 	databaseBytes, err := backup.VerifyChecksum(j.file, j.file.Size())
 	if err == nil {
 		j.isBackup = databaseBytes < j.file.Size() && binary.BigEndian.Uint32(header[changeCounterOffset:]) == 0
-		err = j.file.Truncate(databaseBytes)
+		if j.isBackup {
+			j.maxKeyTime, err = backup.ReadMaxKeyTime(j.file, databaseBytes)
+		}
+		err = errors.Join(err, j.file.Truncate(databaseBytes))
 	}
 	formatVersion := max(header[formatVersionOffset], header[formatVersionOffset+1])
 	if err == nil && formatVersion == formatVersionWAL {

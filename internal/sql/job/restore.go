@@ -38,6 +38,8 @@ type RestoreStep struct {
 	Overwrite bool
 	// Ticket is a result of IssueRestoreTicket, or 0 below cluster version 4.
 	Ticket uint64
+	// MaxKeyTime is the argument of writer.Restore.SetMaxKeyTime.
+	MaxKeyTime uint64
 	// Offset is the size in bytes of the pages that the earlier steps carried.
 	Offset          int64
 	CompressedPages []byte
@@ -109,6 +111,7 @@ func (m *Manager) applyRestoreStep(e *epoch, head *writer.Head, step RestoreStep
 		if err := checkOverwrite(head, step); err != nil {
 			return err
 		}
+		restore.SetMaxKeyTime(step.MaxKeyTime)
 		next, err := restore.Finish()
 		if err == nil {
 			m.startEpoch(next)

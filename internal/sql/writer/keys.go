@@ -69,7 +69,10 @@ func (e *executor) findAnswer(next *write) (isAnswered bool, err error) {
 		}
 	}
 	if next.hasKey() && previous == nil {
-		if next.err = e.checkPendingKeys(next); next.err != nil {
+		if next.err = e.checkPendingKeys(next); next.err == nil {
+			next.err = e.admitKeyTime(request.IdempotencyKey)
+		}
+		if next.err != nil {
 			return true, nil
 		}
 	}

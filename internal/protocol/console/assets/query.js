@@ -51,7 +51,7 @@ export async function runQuery(sql, summaryPrefix = "") {
   const mayWrite = tokens.some((token, index) => WRITE_KEYWORD.test(token) && tokens[index + 1] !== "(");
   const normalizedSQL = tokens.join(" ");
   // A retry sends the original text, because a key is valid only for the same request.
-  const request = unconfirmedWrites.get(normalizedSQL) ?? { sql, key: crypto.getRandomValues(new Uint32Array(4)).join("-") };
+  const request = unconfirmedWrites.get(normalizedSQL) ?? { sql, key: await generateKey() };
   const isRetry = unconfirmedWrites.delete(normalizedSQL);
   try {
     await sendScript(request.sql, request.key, summaryPrefix);
@@ -62,6 +62,13 @@ export async function runQuery(sql, summaryPrefix = "") {
     showSummary("red", unconfirmedWrites.has(normalizedSQL) ? `${reason}. The write may have committed.` : reason);
   }
   setRunningQuery(null);
+}
+
+// A timed key never runs twice. Its time is the node's, because the browser's clock may be far off. The header has whole seconds.
+async function generateKey() {
+  const text = crypto.getRandomValues(new Uint32Array(4)).join("-");
+  const date = await fetch("/livez", { signal: runningQuery.signal }).then((response) => response.headers.get("Date"), () => null);
+  return date ? `qk1-${Date.parse(date) + 2000}-${text}` : text;
 }
 
 async function sendScript(sql, key, summaryPrefix) {
