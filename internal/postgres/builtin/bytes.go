@@ -56,6 +56,21 @@ func (t *table) addByteFunctions() {
 	for patterns, width := range map[string]int64{"get_byte set_byte": 8, "get_bit(bytea,int8) set_bit(bytea,int8,int4)": 1} {
 		t.addScalar(patterns, func(c *Call, a []Value) (Value, error) { return accessBits(c, a, width) })
 	}
+	for _, f := range t.matchFunctions("bytea(int2) bytea(int4) bytea(int8)") {
+		f.Scalar = func(c *Call, a []Value) (Value, error) {
+			content, _ := f.ArgumentTypes[0].AppendBinary(&c.Context, c.getBuffer(), a[0])
+			return c.returnBytes(query.KindBlob, content)
+		}
+	}
+	for _, f := range t.matchFunctions("int2(bytea) int4(bytea) int8(bytea)") {
+		f.Scalar = func(c *Call, a []Value) (Value, error) {
+			paddingCount := int(f.Result.Length) - len(a[0].Bytes())
+			if paddingCount < 0 {
+				return Value{}, f.Result.NewRangeError()
+			}
+			return f.Result.ParseBinary(&c.Context, append(make([]byte, paddingCount), a[0].Bytes()...))
+		}
+	}
 	t.addBitStrings()
 }
 

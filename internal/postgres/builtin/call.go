@@ -167,7 +167,7 @@ func getOptional(a []Value, index int, fallback Value) Value {
 	return fallback
 }
 
-func newParameterError(format string, arguments ...any) error {
+func newParameterError(format string, arguments ...any) *query.Error {
 	return query.NewSQLError(sqlstate.InvalidParameterValue, format, arguments...)
 }
 

@@ -75,6 +75,9 @@ var (
 	// MatchAny and MatchAll take (value, array, OID of the operator's function): value OPERATOR ANY (array).
 	MatchAny = newHelper(16018, "match_any", Function{NeedsTypes: true})
 	MatchAll = newHelper(16019, "match_all", Function{NeedsTypes: true})
+	// GetJSONField takes (json or jsonb object, key, OID of the result type, modifier[, result for a missing key]), and
+	// converts one member as json_populate_record does.
+	GetJSONField = newHelper(16022, "get_json_field", Function{Volatility: Stable, NeedsTypes: true})
 	// Greatest and Least take any number of values of one type, and ignore NULL.
 	Greatest = newHelper(16020, "greatest", Function{NeedsTypes: true})
 	Least    = newHelper(16021, "least", Function{NeedsTypes: true})

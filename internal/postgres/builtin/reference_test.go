@@ -132,7 +132,7 @@ func (r *reference) compareFormats(t *testing.T, valueType *types.Type, input st
 	if err == nil {
 		text, err = r.formatValue(valueType, value)
 	}
-	if r.compare(t, description, formatValues(expectedText, expectedError), formatValues([][]byte{text}, err)); err != nil || expectedError != nil || strings.EqualFold(input, "-nan") {
+	if r.compare(t, description, formatValues(expectedText, expectedError), formatValues([][]byte{text}, err)); err != nil || expectedError != nil || strings.Contains(strings.ToLower(input), "-nan") {
 		return
 	}
 	binary, err := valueType.AppendBinary(c, []byte{}, value)

@@ -2,6 +2,7 @@ package builtin
 
 import (
 	"bytes"
+	"cmp"
 	"strings"
 	"unicode/utf8"
 
@@ -159,7 +160,8 @@ func (t *table) addRegularExpressions() {
 				if err != nil {
 					return Value{}, err
 				}
-				return compute(c, call, search)
+				result, err := compute(c, call, search)
+				return result, cmp.Or(search.Err, err)
 			}
 		}
 	}
@@ -191,7 +193,7 @@ func openMatches(call regexCall, search *regex.Search) RowSource {
 			}
 		}
 		hasMore = call.isGlobal
-		return row, nil
+		return row, search.Err
 	}
 }
 
@@ -211,7 +213,7 @@ func openSplit(call regexCall, search *regex.Search) RowSource {
 			}
 		}
 		partStart = -1
-		return []Value{call.getText(start, len(call.text))}, nil
+		return []Value{call.getText(start, len(call.text))}, search.Err
 	}
 }
 

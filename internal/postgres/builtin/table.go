@@ -219,5 +219,10 @@ func (t *table) implementAll() {
 	t.addArraySubscripts()
 	t.addSeries()
 	t.addRandomFunctions()
+	t.addTemplates()
 	t.addCasts()
+	t.addJSONAccess()
+	t.addJSONBuilders()
+	t.addJSONEditing()
+	t.addNetworkFunctions()
 }

@@ -67,6 +67,12 @@ func isZoneUnit(unit datetime.Unit) bool {
 }
 
 func (e *extraction) extractField(c *Call, value Value) (Value, error) {
+	if e.valueType == types.Date && !e.isExact {
+		timestamp, err := convertDate(value.Integer(), 0, nil)
+		if value, e.valueType = query.NewInteger(timestamp), types.Timestamp; err != nil {
+			return Value{}, err
+		}
+	}
 	switch {
 	case e.unit == datetime.UnitNone:
 		return e.newError()
@@ -78,14 +84,8 @@ func (e *extraction) extractField(c *Call, value Value) (Value, error) {
 			return e.newResult(c, time-int64(offset)*datetime.Second, 6)
 		}
 		return e.extractFromClock(c, time, offset)
-	case e.valueType == types.Date && e.isExact:
-		return e.extractFromDate(c, value.Integer())
 	case e.valueType == types.Date:
-		timestamp, err := convertDate(value.Integer(), 0, nil)
-		if e.valueType = types.Timestamp; err != nil {
-			return Value{}, err
-		}
-		return e.extractFromTimestamp(c, timestamp)
+		return e.extractFromDate(c, value.Integer())
 	}
 	return e.extractFromTimestamp(c, value.Integer())
 }

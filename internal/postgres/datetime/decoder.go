@@ -161,6 +161,9 @@ func (d *decoder) decodeJulianDay(text string) error {
 	case 0:
 		return d.addParts(partsDate)
 	case '.':
+		if rest == "." {
+			return errSyntax
+		}
 		fraction, err := parseFraction(rest)
 		d.clock.microsecond = int64(fraction * Day)
 		return errors.Join(err, d.addParts(partsDate|partTime))

@@ -37,6 +37,8 @@ type Zone struct {
 	location          *time.Location
 	fixedOffset       int
 	fixedAbbreviation string
+	// isPeriodic means that one rule applies in all years.
+	isPeriodic bool
 
 	historyOnce sync.Once
 	// history maps each abbreviation of the zone, in lower case, to the periods that use it.
@@ -151,6 +153,7 @@ func parsePOSIXZone(name string) *Zone {
 		return nil
 	}
 	if zone := newZone(name, location); zone.location != nil {
+		zone.isPeriodic = true
 		return zone
 	}
 	return nil
@@ -167,6 +170,9 @@ func (z *Zone) Name() string {
 func (z *Zone) isFixed() bool { return z == nil || z.location == nil }
 
 func (z *Zone) convertToTime(timestamp int64) time.Time {
+	if z.isPeriodic { // Package time misplaces the transitions of a rule before 1970.
+		_, timestamp = numeric.DivideFloor(timestamp, daysPer400Years*Day)
+	}
 	seconds, _ := numeric.DivideFloor(timestamp, Second)
 	return time.Unix(seconds-UnixEpoch/Second, 0).In(z.location)
 }

@@ -293,3 +293,18 @@ func (d Document) containsNested(other Document) bool {
 	}
 	return compareNested(d, other, 0) == 0
 }
+
+// HasKey implements the operator ?, which also finds a string in an array, or the document itself.
+func (d Document) HasKey(key []byte) bool {
+	isKey := func(candidate Document) bool {
+		return candidate.Kind() == KindString && bytes.Equal(candidate.GetContent(), key)
+	}
+	if d.Kind() == KindArray {
+		for element := range d.IterateElements() {
+			if isKey(element) {
+				return true
+			}
+		}
+	}
+	return isKey(d) || d.FindMember(key) != nil
+}

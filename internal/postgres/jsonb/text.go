@@ -57,3 +57,20 @@ func (t Text) DecodeString() ([]byte, error) {
 	err := p.parseString()
 	return p.output, err
 }
+
+// CheckEscapes refuses the escapes that only the type json permits. PostgreSQL does so wherever it reads inside a value.
+func (t Text) CheckEscapes() error {
+	if !bytes.Contains(t, []byte(`\u`)) {
+		return nil
+	}
+	for p := (parser{text: t, output: []byte{}}); ; p.output = p.output[:0] {
+		distance := bytes.IndexByte(t[p.offset:], '"')
+		if distance < 0 {
+			return nil
+		}
+		p.offset += distance
+		if err := p.parseString(); err != nil {
+			return err
+		}
+	}
+}

@@ -195,8 +195,9 @@ func (n Number) raiseMagnitude(exponent Number) (Number, error) {
 	case n.Sign() == 0:
 		return New(0, chooseScale(0, n, exponent)), nil
 	}
-	logarithm := n.computeLogarithm(64)
-	estimate, _ := logarithm.Mul(logarithm, exponent.convertToBinary(64)).Float64()
+	// The scale depends on an estimate with PostgreSQL's 8 digits.
+	estimateScale := max(8-n.estimateLogarithmExponent(), 0)
+	estimate := roundBinary(n.computeLogarithm(computePrecision(8)), estimateScale).Multiply(exponent).Round(estimateScale, RoundNearest).ConvertToFloat(64)
 	digitCount := estimate * math.Log10E
 	if isSmallInteger { // An exact power of ten must not fall short of its count of digits.
 		weight, leading := n.getLeadingGroups(4)
@@ -214,7 +215,7 @@ func (n Number) raiseMagnitude(exponent Number) (Number, error) {
 		result := roundBinary(raiseBinary(n.convertToBinary(precision+64), count), scale)
 		return result, result.CheckRange()
 	}
-	logarithm = n.computeLogarithm(precision)
+	logarithm := n.computeLogarithm(precision)
 	return roundBinary(computeExponential(logarithm.Mul(logarithm, exponent.convertToBinary(precision))), scale), nil
 }
 

@@ -5,6 +5,8 @@ package regex
 import (
 	"hash/maphash"
 	"regexp"
+	"regexp/syntax"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -61,9 +63,9 @@ type Expression struct {
 	options Options
 
 	compiled *regexp.Regexp
-	// getShifted returns the expression that first skips one character. It searches from an offset, and yet lets anchors
-	// see the previous character.
-	getShifted func() *regexp.Regexp
+	// getSearchers returns one searcher, and a second with reversed alternatives if their order can affect the groups.
+	// Go prefers earlier alternatives and PostgreSQL longer ones, so only a result on which both agree is certain.
+	getSearchers func() []searcher
 	// extentError refuses any use but a test for a match, if the engines could choose different matches.
 	extentError error
 }
@@ -95,16 +97,27 @@ func Compile(pattern string, options Options) (*Expression, error) {
 	// PostgreSQL takes the longest match, unless the first quantifier is not greedy. Then it takes the shortest.
 	prefersLongest := !t.startsReluctant || t.hasTopAlternation
 	e := &Expression{pattern: strings.Clone(pattern), options: options, compiled: compiled}
-	e.getShifted = sync.OnceValue(func() *regexp.Regexp {
-		shifted, _ := regexp.Compile("(?s:.)(?:" + source + ")")
-		if prefersLongest && shifted != nil {
-			shifted.Longest()
+	e.getSearchers = sync.OnceValue(func() (searchers []searcher) {
+		sources := []string{source}
+		if t.hasAlternation && (compiled.NumSubexp() > 0 || !prefersLongest) {
+			tree, _ := syntax.Parse(source, syntax.Perl)
+			reverseAlternatives(tree)
+			sources = append(sources, tree.String())
 		}
-		return shifted
+		for _, source := range sources {
+			plain, plainError := regexp.Compile(source)
+			shifted, shiftedError := regexp.Compile("(?s:.)(?:" + source + ")")
+			if plainError != nil || shiftedError != nil {
+				return nil
+			}
+			if searchers = append(searchers, searcher{plain, shifted}); prefersLongest {
+				plain.Longest()
+				shifted.Longest()
+			}
+		}
+		return searchers
 	})
-	if prefersLongest {
-		compiled.Longest()
-	} else if t.hasGreedyPart && !t.isAnchoredAtEnd {
+	if !prefersLongest && t.hasGreedyPart && !t.isAnchoredAtEnd {
 		e.extentError = newRefusal("a greedy part after a non-greedy quantifier")
 	}
 	if len(pattern) <= maxCachedPatternBytes {
@@ -124,36 +137,27 @@ type Search struct {
 	expression *Expression
 	text       []byte
 	offset     int
+	// Err is set if the search has failed.
+	Err error
 }
 
 // NewSearch starts at a byte offset of text.
 func (e *Expression) NewSearch(text []byte, offset int) (*Search, error) {
-	if e.extentError == nil && e.getShifted() == nil {
+	if e.extentError == nil && e.getSearchers() == nil {
 		return nil, newRefusal("this size or nesting of repetitions")
 	}
 	return &Search{expression: e, text: text, offset: offset}, e.extentError
 }
 
-// FindNext returns the byte offsets of the next match and of its groups, as regexp.FindSubmatchIndex does, or nil.
-// Unlike in package regexp, an empty match can follow another match directly.
+// FindNext returns the byte offsets of the next match and of its groups, as regexp.FindSubmatchIndex does. It returns nil
+// at the end or after an error. Unlike in package regexp, an empty match can follow another match directly.
 func (s *Search) FindNext() (match []int) {
-	switch {
-	case s.offset > len(s.text):
-	case s.offset == 0:
-		match = s.expression.compiled.FindSubmatchIndex(s.text)
-	default:
-		_, previousSize := utf8.DecodeLastRune(s.text[:s.offset])
-		base := s.offset - previousSize
-		match = s.expression.getShifted().FindSubmatchIndex(s.text[base:])
-		for index := range match {
-			if match[index] >= 0 {
-				match[index] += base
-			}
-		}
-		if match != nil {
-			_, skippedSize := utf8.DecodeRune(s.text[match[0]:])
-			match[0] += skippedSize
-		}
+	if s.offset > len(s.text) {
+		return nil
+	}
+	searchers := s.expression.getSearchers()
+	if match = searchers[0].find(s.text, s.offset); len(searchers) > 1 && !slices.Equal(match, searchers[1].find(s.text, s.offset)) {
+		match, s.Err = nil, newRefusal("a match whose groups depend on the order of alternatives")
 	}
 	if match == nil {
 		s.offset = len(s.text) + 1
@@ -162,6 +166,38 @@ func (s *Search) FindNext() (match []int) {
 		s.offset += max(size, 1)
 	}
 	return match
+}
+
+// searcher has an expression, and the same after one arbitrary character. The latter searches from an offset, and yet lets
+// anchors see the previous character.
+type searcher struct{ plain, shifted *regexp.Regexp }
+
+func (s searcher) find(text []byte, offset int) []int {
+	if offset == 0 {
+		return s.plain.FindSubmatchIndex(text)
+	}
+	_, previousSize := utf8.DecodeLastRune(text[:offset])
+	match := s.shifted.FindSubmatchIndex(text[offset-previousSize:])
+	for index := range match {
+		if match[index] >= 0 {
+			match[index] += offset - previousSize
+		}
+	}
+	if match != nil {
+		_, skippedSize := utf8.DecodeRune(text[match[0]:])
+		match[0] += skippedSize
+	}
+	return match
+}
+
+// reverseAlternatives leaves an alternation with groups unchanged, because those are numbered by their positions.
+func reverseAlternatives(tree *syntax.Regexp) {
+	if tree.Op == syntax.OpAlternate && tree.MaxCap() == 0 {
+		slices.Reverse(tree.Sub)
+	}
+	for _, child := range tree.Sub {
+		reverseAlternatives(child)
+	}
 }
 
 func newRefusal(feature string) error {

@@ -23,7 +23,7 @@ type translator struct {
 	// canRepeat is set after an atom, and followsWordCharacter after a literal or class that only matches those.
 	canRepeat, followsWordCharacter bool
 
-	hasPreference, startsReluctant, hasGreedyPart, hasTopAlternation, isAnchoredAtEnd bool
+	hasPreference, startsReluctant, hasGreedyPart, hasAlternation, hasTopAlternation, isAnchoredAtEnd bool
 }
 
 func (t *translator) accept(prefix string) (isAccepted bool) {
@@ -114,7 +114,7 @@ func (t *translator) translateItem(character rune) error {
 		}
 		t.write(")", true)
 	case character == '|':
-		t.hasTopAlternation = t.hasTopAlternation || t.depth == 0
+		t.hasAlternation, t.hasTopAlternation = true, t.hasTopAlternation || t.depth == 0
 		t.notePreference(false)
 		t.write("|", false)
 	case character == '^' || character == '$':

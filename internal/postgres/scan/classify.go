@@ -42,8 +42,9 @@ func Classify(statement string) Summary {
 		s.Verb, s.ChangesSchema = query.VerbAlter, true
 	case "drop":
 		s.Verb, s.ChangesSchema = query.VerbDrop, true
-	case "comment", "grant", "revoke":
+	case "comment", "grant", "revoke", "truncate", "reindex":
 		s.ChangesSchema = true
+	case "lock": // pg_dump locks tables in a read-only transaction.
 	case "analyze", "analyse":
 		s.Verb, s.MayWrite = query.VerbAnalyze, true
 	case "begin", "start":

@@ -70,7 +70,8 @@ func TestClassify(t *testing.T) {
 		{"EXPLAIN DELETE FROM t", query.VerbExplain, ""},
 		{"EXPLAIN (ANALYZE) DELETE FROM t", query.VerbExplain, "wr"},
 		{"COMMENT ON TABLE t IS 'a'", query.VerbOther, "ws"},
-		{"TRUNCATE t", query.VerbOther, "w"},
+		{"TRUNCATE t", query.VerbOther, "ws"},
+		{"LOCK TABLE t IN ACCESS SHARE MODE", query.VerbOther, ""},
 		{"ROLLBACK WORK TO a", query.VerbRollbackTo, "c"},
 		{"SET search_path = a", query.VerbOther, "c"},
 	} {

@@ -19,6 +19,7 @@ var (
 	Regproc      = declareType(24)
 	Text         = declareType(25)
 	ObjectID     = declareType(26) // The type oid.
+	TID          = declareType(27)
 	XID          = declareType(28)
 	CID          = declareType(29)
 	OIDVector    = declareType(30)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math"
 	"strconv"
 
@@ -63,4 +64,32 @@ var referenceCodec = &codec{
 
 func newCatalogError(t *Type) error {
 	return query.NewSQLError(sqlstate.FeatureNotSupported, "names of type %s are not available in this context", t.SQLName)
+}
+
+// A tid is a rowid here. Its low 16 bits are the offset in the formats, and the others the block, which can exceed
+// PostgreSQL's 32 bits in the text format.
+var tidCodec = &codec{
+	parseText: func(_ *Context, t *Type, input []byte) (Value, error) {
+		var block int64
+		var offset uint16
+		if _, err := fmt.Sscanf(string(input), "(%d,%d)", &block, &offset); err != nil || block<<16>>16 != block {
+			return Value{}, newSyntaxError(t, input)
+		}
+		return query.NewInteger(block<<16 | int64(offset)), nil
+	},
+	parseBinary: func(_ *Context, t *Type, input []byte) (Value, error) {
+		if err := checkBinaryLength(t, input); err != nil {
+			return Value{}, err
+		}
+		return query.NewInteger(int64(binary.BigEndian.Uint32(input))<<16 | int64(binary.BigEndian.Uint16(input[4:]))), nil
+	},
+	appendText: func(_ *Context, _ *Type, output []byte, value Value) ([]byte, error) {
+		return fmt.Appendf(output, "(%d,%d)", value.Integer()>>16, uint16(value.Integer())), nil
+	},
+	appendBinary: func(_ *Context, t *Type, output []byte, value Value) ([]byte, error) {
+		if value.Integer()>>48 != 0 {
+			return output, query.NewSQLError(sqlstate.FeatureNotSupported, "the tid of a row with key %d has no binary format", value.Integer())
+		}
+		return binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint32(output, uint32(value.Integer()>>16)), uint16(value.Integer())), nil
+	},
 }

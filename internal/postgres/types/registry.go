@@ -85,6 +85,7 @@ func implementTypes() {
 	implement(jsonbCodec, query.KindText, CollationJSONB, JSONB)
 	implement(recordCodec, query.KindText, CollationRecord, Record)
 	implement(vectorCodec, query.KindText, CollationArray, Int2Vector, OIDVector)
+	implement(tidCodec, query.KindInteger, CollationBinary, TID)
 	implement(oidCodec, query.KindInteger, CollationBinary, ObjectID, XID, CID)
 	for _, t := range builtinTypes {
 		if t.IsObjectReference() {

@@ -54,7 +54,7 @@ func (i *imports) Xgo_vtab_connect(module, _, _, tableAddress, _ int32) int32 {
 
 // Xgo_vtab_best_index accepts only a plan that supplies the argument. info is a sqlite3_index_info.
 func (i *imports) Xgo_vtab_best_index(table, info int32) int32 {
-	const codeConstraint, constraintBytes, usageBytes, estimatedRowCount = 19, 12, 8, 10
+	const codeConstraint, constraintBytes, usageBytes, estimatedRowCount = 19, 12, 8, 1000
 	const constraintsOffset, usagesOffset, costOffset, rowCountOffset, usableOffset, omitOffset = 4, 16, 40, 48, 5, 4
 	m := &i.memory
 	argumentColumn := rowModules[m.readInt32(table+handleOffset)-1].columnCount

@@ -1,0 +1,78 @@
+package builtin
+
+import (
+	"math"
+	"strconv"
+
+	"quorate/internal/postgres/datetime"
+	"quorate/internal/postgres/numeric"
+	"quorate/internal/postgres/template"
+	"quorate/internal/postgres/types"
+)
+
+func (t *table) addTemplates() {
+	for _, f := range t.matchFunctions("to_char") {
+		valueType, format := f.ArgumentTypes[0], formatTime
+		if valueType.Category == types.CategoryNumeric {
+			format = formatNumber
+		}
+		f.Scalar = func(c *Call, a []Value) (Value, error) {
+			return format(c, a[0], valueType, aliasText(a[1]))
+		}
+	}
+	for _, f := range t.matchFunctions("to_date to_timestamp(text,text)") {
+		f.Scalar = func(c *Call, a []Value) (Value, error) {
+			parsed, err := template.ParseTime(aliasText(a[0]), aliasText(a[1]))
+			switch {
+			case err != nil:
+				return Value{}, err
+			case f.Result == types.Date:
+				return newIntegerResult(datetime.CheckDate(parsed.Date))
+			case !parsed.HasOffset:
+				parsed.Offset = c.TimeZone.FindLocalOffset(parsed.Date, parsed.Time)
+			}
+			timestamp, err := datetime.JoinTimestamp(parsed.Date, parsed.Time-int64(parsed.Offset)*datetime.Second)
+			return newIntegerResult(datetime.RoundMicroseconds(timestamp, parsed.Precision), err)
+		}
+	}
+}
+
+func (c *Call) returnFormatted(text []byte, err error) (Value, error) {
+	if err != nil {
+		return Value{}, err
+	}
+	return c.returnText(text)
+}
+
+func formatTime(c *Call, value Value, valueType *types.Type, pattern string) (Value, error) {
+	switch {
+	case pattern == "":
+	case valueType == types.Interval && types.GetInterval(value).IsFinite():
+		return c.returnFormatted(template.AppendInterval(c.getBuffer(), pattern, types.GetInterval(value)))
+	case valueType != types.Interval && datetime.IsFiniteTimestamp(value.Integer()):
+		var local template.LocalTime
+		if valueType == types.Timestamptz {
+			local.Abbreviation, local.Offset = c.TimeZone.Describe(value.Integer())
+		}
+		local.Date, local.Time = datetime.SplitTimestamp(value.Integer() + int64(local.Offset)*datetime.Second)
+		return c.returnFormatted(template.AppendTime(c.getBuffer(), pattern, local))
+	}
+	return Value{}, nil
+}
+
+func formatNumber(c *Call, value Value, valueType *types.Type, pattern string) (Value, error) {
+	parsed, err := template.ParseNumberTemplate(pattern)
+	if err != nil || pattern == "" {
+		return c.returnFormatted(nil, err)
+	}
+	scale, text := parsed.FractionCount(), ""
+	if number := types.GetFloat(value); !isFloatType(valueType) {
+		text = readNumber(value).Round(scale, numeric.RoundNearest).String()
+	} else if isInfinite(number) || math.IsNaN(number) {
+		text = numeric.ConvertFloat(number, 1).String()
+	} else { // A float shows no more digits than it has.
+		precision := map[*types.Type]int{types.Float4: 6, types.Float8: 15}[valueType]
+		text = strconv.FormatFloat(number, 'f', min(scale, max(precision-len(strconv.FormatFloat(math.Abs(number), 'f', 0, 64)), 0)), 64)
+	}
+	return c.returnFormatted(parsed.AppendNumber(c.getBuffer(), text))
+}
