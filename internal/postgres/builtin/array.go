@@ -428,3 +428,13 @@ func sortArray(c *Call, a []Value) (Value, error) {
 		})
 	})
 }
+
+func hasNullElement(value Value) bool {
+	array := types.DecodeArray(value)
+	for _, element := range array.IterateElements() {
+		if isNull(element) {
+			return true
+		}
+	}
+	return false
+}

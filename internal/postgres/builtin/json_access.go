@@ -168,6 +168,9 @@ func (t *table) addJSONAccess() {
 			f.Scalar = func(c *Call, a []Value) (Value, error) {
 				v, err := readJSON(a[0], valueType)
 				if err != nil {
+					if f.Variadic != nil && hasNullElement(a[1]) { // PostgreSQL then does not read the value.
+						err = nil
+					}
 					return Value{}, err
 				}
 				return find(v, a[1]).convert(c, asText)
