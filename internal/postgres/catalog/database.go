@@ -19,7 +19,7 @@ type Database struct {
 	names   map[objectName]Object
 	// dependents holds, sorted, the objects that reference each OID. The slices are shared between versions.
 	dependents map[OID][]OID
-	// owners holds the object of each secondary OID: a storage, a row type or an array type.
+	// owners holds the object of each secondary OID: a storage, a row type, an array type or a constraint.
 	owners map[OID]OID
 	// dataTypes caches GetType once isSealed is set, which ends all changes.
 	dataTypes sync.Map
@@ -58,6 +58,9 @@ func listSecondaryOIDs(object Object) []OID {
 	case *Relation:
 		if oids = append(oids, object.Storage); object.RowType != 0 {
 			oids = append(oids, object.RowType, object.RowType+1)
+		}
+		for _, constraint := range object.Constraints {
+			oids = append(oids, constraint.OID)
 		}
 	case *UserType:
 		oids = append(oids, object.ArrayOID)
@@ -138,7 +141,7 @@ func RegisterSystemObjects(objects ...Object) {
 // FindObject returns the object with the given OID, or nil.
 func (d *Database) FindObject(oid OID) Object { return cmp.Or(d.objects[oid], system.objects[oid]) }
 
-// FindOwner returns the object whose storage, row type or array type has the given OID, or nil.
+// FindOwner returns the object whose storage, row type, array type or constraint has the given OID, or nil.
 func (d *Database) FindOwner(oid OID) Object {
 	return d.FindObject(cmp.Or(d.owners[oid], system.owners[oid]))
 }
@@ -216,6 +219,14 @@ func (d *Database) ListIndexes(table OID) (indexes []*Relation) {
 type TableConstraint struct {
 	Table *Relation
 	*Constraint
+}
+
+// FindConstraintByOID returns the constraint with the given OID, or the zero value.
+func (d *Database) FindConstraintByOID(oid OID) TableConstraint {
+	if table, isRelation := d.FindOwner(oid).(*Relation); isRelation {
+		return TableConstraint{table, table.findConstraint(func(constraint *Constraint) bool { return constraint.OID == oid })}
+	}
+	return TableConstraint{}
 }
 
 // ListReferencingKeys returns the foreign keys that reference table, including its own.

@@ -128,8 +128,8 @@ func (r Resolver) FormatObject(referenceType *types.Type, oid types.OID) string 
 		return formatTypeWithoutModifier(scope, oid)
 	case referenceType == types.Regnamespace && scope.FindSchemaByOID(oid) != nil:
 		return types.QuoteIdentifier(scope.FindSchemaByOID(oid).Name)
-	case referenceType == types.Regrole && oid == catalog.OwnerOID:
-		return OwnerName
+	case referenceType == types.Regrole:
+		return getRoleName(nil, oid)
 	case referenceType == types.Regcollation && catalog.CollationNames[oid] != "":
 		return types.QuoteIdentifier(catalog.CollationNames[oid])
 	case referenceType == types.Regproc && function != nil && len(builtin.FindFunctions(function.Name)) > 1:

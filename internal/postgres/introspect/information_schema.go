@@ -1,0 +1,214 @@
+package introspect
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"quorate/internal/postgres/catalog"
+	"quorate/internal/postgres/types"
+)
+
+func init() {
+	define("information_schema_catalog_name", onCatalog, func(b *builder) { b.addRow("catalog_name", b.scope.Name) })
+	define("schemata", onCatalog, func(b *builder) {
+		for _, schema := range catalog.ListObjects[*catalog.Schema](b.scope.Database) {
+			b.addRow("catalog_name", b.scope.Name, "schema_name", schema.Name, "schema_owner", getRoleName(nil, getSchemaOwner(schema)))
+		}
+	})
+	define("tables", onCatalog, func(b *builder) {
+		for _, relation := range b.listRelations() {
+			if isTable := relation.Kind == catalog.KindTable; isTable || relation.Kind == catalog.KindView {
+				b.addRow("table_type", selectValue(isTable, "BASE TABLE", "VIEW"), "is_insertable_into", isTable, "is_typed", false)
+				b.setName("table", relation, relation.Name)
+			}
+		}
+	})
+	define("views", onSearchPath, func(b *builder) {
+		for _, view := range b.listRelations() {
+			if view.Kind == catalog.KindView {
+				b.addRow("view_definition", b.formatView(view), "check_option", "NONE", "is_updatable", false, "is_insertable_into", false,
+					"is_trigger_updatable", false, "is_trigger_deletable", false, "is_trigger_insertable_into", false)
+				b.setName("table", view, view.Name)
+			}
+		}
+	})
+	define("view_table_usage", onCatalog, func(b *builder) {
+		for _, view := range b.listUserRelations(catalog.KindView) {
+			for _, reference := range view.Query.References {
+				if table := b.scope.FindRelationByOID(reference.OID); table != nil && table.RowType != 0 && reference.Column == 0 {
+					b.addRow()
+					b.setName("view", view, view.Name)
+					b.setName("table", table, table.Name)
+				}
+			}
+		}
+	})
+	define("columns", onSearchPath, func(b *builder) {
+		for _, relation := range b.listRelations() {
+			for _, column := range relation.ListColumns() {
+				if relation.Kind != catalog.KindSequence {
+					addColumn(b, relation, column)
+				}
+			}
+		}
+	})
+	define("sequences", onCatalog, addSequences)
+	define("table_constraints", onCatalog, addTableConstraints)
+	define("key_column_usage", onCatalog, addKeyColumns)
+	define("constraint_column_usage", onCatalog, addConstraintColumns)
+	define("constraint_table_usage", onCatalog, func(b *builder) {
+		for _, c := range b.listConstraints() {
+			if c.Index != 0 {
+				table, _ := b.getUsedColumns(c)
+				b.addConstraintRow(c)
+				b.setName("table", table, table.Name)
+			}
+		}
+	})
+	define("referential_constraints", onCatalog, addReferentialConstraints)
+	define("check_constraints", onSearchPath, func(b *builder) {
+		for _, c := range b.listConstraints() {
+			if c.Check != nil {
+				b.addConstraintRow(c, "check_clause", b.formatText(c.Table, c.Check))
+			} else if c.Kind == catalog.ConstraintNotNull {
+				b.addConstraintRow(c, "check_clause", c.Table.GetColumn(c.Columns[0]).Name+" IS NOT NULL")
+			}
+		}
+	})
+}
+
+// setName sets the columns prefix_catalog, prefix_schema and prefix_name. The schema is that of owner.
+func (b *builder) setName(prefix string, owner *catalog.Relation, name string) {
+	b.setColumns(prefix+"_catalog", b.scope.Name, prefix+"_schema", b.getSchemaName(owner), prefix+"_name", name)
+}
+
+func formatInteger(number int64) string { return strconv.FormatInt(number, 10) }
+
+func addColumn(b *builder, relation *catalog.Relation, column *catalog.Column) {
+	dataType, typeSchema := b.scope.GetType(column.Type), b.scope.GetTypeSchema(column.Type)
+	typeName := selectValue(typeSchema == catalog.SystemSchemaOID, dataType.SQLName, "USER-DEFINED")
+	b.addRow("column_name", column.Name, "ordinal_position", column.Number, "column_default", b.formatText(nil, column.Default), "is_nullable", !column.IsNotNull,
+		"data_type", selectValue(dataType.Element != nil, "ARRAY", typeName), "udt_catalog", b.scope.Name, "udt_schema", b.scope.FindSchemaByOID(typeSchema).Name,
+		"udt_name", dataType.Name, "dtd_identifier", strconv.Itoa(column.Number), "is_self_referencing", false, "is_identity", column.Identity != "",
+		"identity_cycle", false, "is_generated", selectValue(column.Generated != nil, "ALWAYS", "NEVER"),
+		"generation_expression", b.formatText(relation, column.Generated), "is_updatable", relation.Kind == catalog.KindTable)
+	b.setName("table", relation, relation.Name)
+	b.setTypeParameters(dataType, column.Modifier)
+	if collation := b.getCollation(column); collation != 0 && collation != types.Text.CollationOID {
+		b.setColumns("collation_catalog", b.scope.Name, "collation_schema", "pg_catalog", "collation_name", catalog.CollationNames[collation])
+	}
+	if column.Identity != "" {
+		s := b.scope.FindRelationByOID(column.IdentitySequence).Sequence
+		b.setColumns("identity_generation", selectValue(column.Identity == catalog.IdentityAlways, "ALWAYS", "BY DEFAULT"), "identity_start", formatInteger(s.Start),
+			"identity_increment", formatInteger(s.Increment), "identity_maximum", formatInteger(s.Max), "identity_minimum", formatInteger(s.Min), "identity_cycle", s.Cycles)
+	}
+}
+
+// setTypeParameters sets the columns for the length, the precision and the scale.
+func (b *builder) setTypeParameters(dataType *types.Type, modifier int32) {
+	const lengthOffset, maxCharacterBytes, maxValueBytes, maxSecondDigits, fullPrecision = 4, 4, 1 << 30, 6, 0xffff
+	switch dataType {
+	case types.Text, types.Varchar, types.Bpchar:
+		if b.setColumns("character_octet_length", maxValueBytes); modifier >= 0 {
+			b.setColumns("character_maximum_length", modifier-lengthOffset, "character_octet_length", (modifier-lengthOffset)*maxCharacterBytes)
+		}
+	case types.Bit, types.Varbit:
+		if modifier >= 0 {
+			b.setColumns("character_maximum_length", modifier)
+		}
+	case types.Int2, types.Int4, types.Int8:
+		b.setColumns("numeric_precision", 8*int(dataType.Length), "numeric_precision_radix", 2, "numeric_scale", 0)
+	case types.Float4, types.Float8:
+		b.setColumns("numeric_precision", selectValue(dataType == types.Float4, 24, 53), "numeric_precision_radix", 2)
+	case types.Numeric:
+		if b.setColumns("numeric_precision_radix", 10); modifier >= 0 {
+			precision, scale := types.DecodeNumericModifier(modifier)
+			b.setColumns("numeric_precision", precision, "numeric_scale", scale)
+		}
+	case types.Date:
+		b.setColumns("datetime_precision", 0)
+	case types.Time, types.Timetz, types.Timestamp, types.Timestamptz:
+		b.setColumns("datetime_precision", selectValue(modifier < 0, maxSecondDigits, modifier))
+	case types.Interval:
+		_, fields, _ := strings.Cut(dataType.FormatName(modifier), " ")
+		b.setColumns("datetime_precision", selectValue(modifier&fullPrecision == fullPrecision, maxSecondDigits, modifier&fullPrecision), "interval_type", strings.ToUpper(fields))
+	}
+}
+
+func addSequences(b *builder) {
+	for _, sequence := range b.listUserRelations(catalog.KindSequence) {
+		s := sequence.Sequence
+		if s.Owner.OID != 0 && b.scope.FindRelationByOID(s.Owner.OID).GetColumn(s.Owner.Column).IdentitySequence == sequence.OID {
+			continue
+		}
+		b.addRow("data_type", b.scope.GetType(s.Type).SQLName, "start_value", formatInteger(s.Start), "minimum_value", formatInteger(s.Min),
+			"maximum_value", formatInteger(s.Max), "increment", formatInteger(s.Increment), "cycle_option", s.Cycles)
+		b.setName("sequence", sequence, sequence.Name)
+		b.setTypeParameters(b.scope.GetType(s.Type), catalog.NoModifier)
+	}
+}
+
+func (b *builder) addConstraintRow(c catalog.TableConstraint, pairs ...any) {
+	b.addRow(pairs...)
+	b.setName("constraint", c.Table, c.Name)
+}
+
+func addTableConstraints(b *builder) {
+	kinds := map[catalog.ConstraintKind]string{
+		catalog.ConstraintForeignKey: "FOREIGN KEY", catalog.ConstraintPrimaryKey: "PRIMARY KEY", catalog.ConstraintUnique: "UNIQUE",
+	}
+	for _, c := range b.listConstraints() {
+		b.addConstraintRow(c, "constraint_type", cmp.Or(kinds[c.Kind], "CHECK"), "is_deferrable", c.IsDeferrable, "initially_deferred", c.IsInitiallyDeferred,
+			"enforced", true, "nulls_distinct", selectValue(c.Kind == catalog.ConstraintUnique, "YES", ""))
+		b.setName("table", c.Table, c.Table.Name)
+	}
+}
+
+func addKeyColumns(b *builder) {
+	for _, c := range b.listConstraints() {
+		for index, number := range c.Columns {
+			if c.Index == 0 {
+				break
+			}
+			b.addConstraintRow(c, "column_name", c.Table.GetColumn(number).Name, "ordinal_position", index+1)
+			if b.setName("table", c.Table, c.Table.Name); c.ForeignKey != nil {
+				keys := b.scope.FindRelationByOID(c.Index).Index.Keys
+				b.setColumns("position_in_unique_constraint", 1+slices.IndexFunc(keys, func(key catalog.IndexKey) bool { return key.Column == c.ForeignKey.Columns[index] }))
+			}
+		}
+	}
+}
+
+// getUsedColumns returns the referenced side of a foreign key, and otherwise the constraint's own.
+func (b *builder) getUsedColumns(c catalog.TableConstraint) (*catalog.Relation, []int) {
+	if c.ForeignKey != nil {
+		return b.scope.FindRelationByOID(c.ForeignKey.Table), c.ForeignKey.Columns
+	}
+	return c.Table, c.Columns
+}
+
+func addConstraintColumns(b *builder) {
+	for _, c := range b.listConstraints() {
+		table, columns := b.getUsedColumns(c)
+		for _, number := range columns {
+			b.addConstraintRow(c, "column_name", table.GetColumn(number).Name)
+			b.setName("table", table, table.Name)
+		}
+	}
+}
+
+func addReferentialConstraints(b *builder) {
+	for _, c := range b.listConstraints() {
+		key := c.ForeignKey
+		if key == nil {
+			continue
+		}
+		b.addConstraintRow(c, "match_option", selectValue(key.IsMatchFull, "FULL", "NONE"), "update_rule", key.OnUpdate.GetKeywords(), "delete_rule", key.OnDelete.GetKeywords())
+		parent := b.scope.FindRelationByOID(key.Table)
+		if unique := parent.FindIndexConstraint(c.Index); unique != nil {
+			b.setName("unique_constraint", parent, unique.Name)
+		}
+	}
+}

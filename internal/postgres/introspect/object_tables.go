@@ -1,0 +1,212 @@
+package introspect
+
+import (
+	"cmp"
+
+	"quorate/internal/postgres/builtin"
+	"quorate/internal/postgres/catalog"
+	"quorate/internal/postgres/settings"
+	"quorate/internal/postgres/types"
+	"quorate/internal/query"
+)
+
+// This file has the other tables and the views of pg_catalog.
+
+const (
+	utf8Encoding         = 6
+	defaultTablespaceOID = 1663
+	internalLanguageOID  = 12
+	// sessionUserOID is that of the role of the session's user, unless that is OwnerName.
+	sessionUserOID catalog.OID = 11
+	// The role pg_database_owner owns the schema public.
+	databaseOwnerOID catalog.OID = 6171
+)
+
+func init() {
+	define("pg_namespace", onCatalog, func(b *builder) {
+		for _, schema := range catalog.ListObjects[*catalog.Schema](b.scope.Database) {
+			b.addRow("oid", schema.OID, "nspname", schema.Name, "nspowner", getSchemaOwner(schema))
+			if schema.OID == catalog.PublicSchemaOID { // pg_dump would otherwise revoke these.
+				b.setColumns("nspacl", []string{"pg_database_owner=UC/pg_database_owner", "=U/pg_database_owner"})
+			}
+		}
+	})
+	define("pg_type", onCatalog, addTypes)
+	define("pg_enum", onCatalog, func(b *builder) {
+		for _, enum := range catalog.ListObjects[*catalog.UserType](b.scope.Database) {
+			for _, label := range enum.Labels {
+				b.addRow("oid", label.OID, "enumtypid", enum.OID, "enumsortorder", float64(float32(label.Position)), "enumlabel", query.NewText(label.Name))
+			}
+		}
+	})
+	define("pg_database", onCatalog, func(b *builder) {
+		for _, database := range b.session.GetCatalog().ListDatabases() {
+			b.addRow("oid", database.OID, "datname", database.Name, "datdba", catalog.OwnerOID, "encoding", utf8Encoding, "datlocprovider", "c",
+				"datallowconn", true, "datconnlimit", -1, "dattablespace", defaultTablespaceOID, "datcollate", "C", "datctype", "C")
+		}
+	})
+	define("pg_shdescription", onCatalog, func(b *builder) {
+		for _, database := range b.session.GetCatalog().ListDatabases() {
+			if database.Comment != "" {
+				b.addRow("objoid", database.OID, "classoid", databaseClass, "description", database.Comment)
+			}
+		}
+	})
+	define("pg_proc", onCatalog, addFunctions)
+	define("pg_operator", onCatalog, func(b *builder) {
+		for _, operator := range builtin.ListOperators() {
+			b.addRow("oid", operator.OID, "oprname", operator.Name, "oprnamespace", catalog.SystemSchemaOID, "oprowner", catalog.OwnerOID,
+				"oprkind", selectValue(operator.Left == nil, "l", "b"), "oprleft", getTypeOID(operator.Left), "oprright", operator.Right.OID,
+				"oprresult", operator.Result.OID, "oprcom", operator.Commutator, "oprnegate", operator.Negator, "oprcode", operator.Function.OID)
+		}
+	})
+	define("pg_cast", onCatalog, func(b *builder) {
+		for _, cast := range builtin.ListCasts() {
+			b.addRow("oid", cast.OID, "castsource", cast.Source.OID, "casttarget", cast.Target.OID, "castcontext", byte(cast.Context),
+				"castmethod", selectValue(cast.UsesText, "i", "b"))
+			if cast.Function != nil {
+				b.setColumns("castfunc", cast.Function.OID, "castmethod", "f")
+			}
+		}
+	})
+	define("pg_authid", onSession, addRoles)
+	define("pg_roles", onSession, addRoles)
+	define("pg_user", onSession, func(b *builder) {
+		for _, oid := range []catalog.OID{catalog.OwnerOID, sessionUserOID} {
+			if name := getRoleName(b.session, oid); name != "" {
+				b.addRow("usename", name, "usesysid", oid, "usecreatedb", true, "usesuper", true, "userepl", true, "usebypassrls", true, "passwd", "********")
+			}
+		}
+	})
+	define("pg_settings", onSession, addSettings)
+	define("pg_tables", onCatalog, func(b *builder) {
+		for _, table := range b.listRelations() {
+			if table.Kind == catalog.KindTable {
+				b.addRow("schemaname", b.getSchemaName(table), "tablename", table.Name, "tableowner", OwnerName,
+					"hasindexes", len(b.scope.ListIndexes(table.OID)) > 0, "hasrules", false, "hastriggers", b.hasTriggers(table), "rowsecurity", false)
+			}
+		}
+	})
+	define("pg_views", onSearchPath, func(b *builder) {
+		for _, view := range b.listRelations() {
+			if view.Kind == catalog.KindView {
+				b.addRow("schemaname", b.getSchemaName(view), "viewname", view.Name, "viewowner", OwnerName, "definition", b.formatView(view))
+			}
+		}
+	})
+	define("pg_indexes", onSearchPath, func(b *builder) {
+		for _, index := range b.listUserRelations(catalog.KindIndex) {
+			b.addRow("schemaname", b.getSchemaName(index), "tablename", b.scope.FindRelationByOID(index.Index.Table).Name, "indexname", index.Name,
+				"indexdef", b.formatIndex(index))
+		}
+	})
+	define("pg_sequences", onSession, func(b *builder) {
+		for _, sequence := range b.listUserRelations(catalog.KindSequence) {
+			s := sequence.Sequence
+			lastValue, err := readLastValue(b.session, sequence)
+			b.err = cmp.Or(b.err, err)
+			b.addRow("schemaname", b.getSchemaName(sequence), "sequencename", sequence.Name, "sequenceowner", OwnerName, "data_type", s.Type, "start_value", s.Start,
+				"min_value", s.Min, "max_value", s.Max, "increment_by", s.Increment, "cycle", s.Cycles, "cache_size", s.CacheSize, "last_value", lastValue)
+		}
+	})
+}
+
+func getSchemaOwner(schema *catalog.Schema) catalog.OID {
+	return selectValue(schema.OID == catalog.PublicSchemaOID, databaseOwnerOID, catalog.OwnerOID)
+}
+
+// getRoleName returns "" if no role has the OID. session may be nil.
+func getRoleName(session Session, oid catalog.OID) string {
+	switch {
+	case oid == catalog.OwnerOID:
+		return OwnerName
+	case oid == databaseOwnerOID:
+		return "pg_database_owner"
+	case oid == sessionUserOID && session != nil && session.GetSettings().User != OwnerName:
+		return session.GetSettings().User
+	}
+	return ""
+}
+
+func addRoles(b *builder) {
+	for _, oid := range []catalog.OID{catalog.OwnerOID, sessionUserOID, databaseOwnerOID} {
+		if name, isUser := getRoleName(b.session, oid), oid != databaseOwnerOID; name != "" {
+			b.addRow("oid", oid, "rolname", name, "rolsuper", isUser, "rolinherit", true, "rolcreaterole", isUser, "rolcreatedb", isUser, "rolcanlogin", isUser,
+				"rolreplication", isUser, "rolconnlimit", -1, "rolpassword", "********", "rolbypassrls", isUser)
+		}
+	}
+}
+
+func addSettings(b *builder) {
+	current := b.session.GetSettings()
+	initial := query.NewSettings(current.Database, current.User, nil)
+	for _, name := range settings.ListNames() {
+		value, _ := settings.GetValue(current, name)
+		initialValue, _ := settings.GetValue(initial, name)
+		_, isChanged := current.FindValue(name)
+		b.addRow("name", settings.GetDisplayName(name), "setting", query.NewText(value), "context", "user", "source", selectValue(isChanged, "session", "default"),
+			"vartype", selectValue(value == "on" || value == "off", "bool", "string"), "boot_val", query.NewText(initialValue),
+			"reset_val", query.NewText(initialValue), "pending_restart", false)
+	}
+}
+
+func getTypeOID(dataType *types.Type) catalog.OID {
+	if dataType == nil {
+		return 0
+	}
+	return dataType.OID
+}
+
+// formatFunctions holds typinput, typoutput, typreceive and typsend.
+type formatFunctions [4]catalog.OID
+
+var (
+	arrayFunctions  = formatFunctions{750, 751, 2400, 2401}
+	enumFunctions   = formatFunctions{3506, 3507, 3532, 3533}
+	recordFunctions = formatFunctions{2290, 2291, 2402, 2403}
+)
+
+func (b *builder) addType(dataType *types.Type, schema catalog.OID, functions formatFunctions) {
+	const arraySubscriptHandlerOID = 6179
+	b.addRow("oid", dataType.OID, "typname", dataType.Name, "typnamespace", schema, "typowner", catalog.OwnerOID, "typlen", int(dataType.Length),
+		"typbyval", dataType.Length > 0, "typtype", byte(dataType.Kind), "typcategory", byte(dataType.Category), "typisdefined", true, "typdelim", ",",
+		"typelem", getTypeOID(dataType.Element), "typarray", getTypeOID(dataType.Array), "typinput", functions[0], "typoutput", functions[1],
+		"typreceive", functions[2], "typsend", functions[3], "typalign", "i", "typstorage", selectValue(dataType.Length > 0, "p", "x"), "typtypmod", -1)
+	if dataType.Element != nil {
+		b.setColumns("typsubscript", arraySubscriptHandlerOID)
+	}
+}
+
+func addTypes(b *builder) {
+	for _, object := range catalog.ListObjects[catalog.Object](b.scope.Database) {
+		var dataType *types.Type
+		header := object.GetHeader()
+		if relation, isRelation := object.(*catalog.Relation); isRelation && relation.RowType != 0 {
+			dataType = b.scope.GetType(relation.RowType)
+			b.addType(dataType, header.Schema, recordFunctions)
+			b.setColumns("typrelid", relation.OID, "typalign", "d")
+		} else if _, isEnum := object.(*catalog.UserType); isEnum {
+			dataType = b.scope.GetType(header.OID)
+			b.addType(dataType, header.Schema, enumFunctions)
+		} else {
+			continue
+		}
+		b.addType(dataType.Array, header.Schema, arrayFunctions)
+	}
+}
+
+// addFunctions lists every function of PostgreSQL, because pg_type and pg_operator refer to those that cannot be called.
+func addFunctions(b *builder) {
+	kinds := map[builtin.Kind]string{builtin.KindAggregate: "a", builtin.KindOrderedSet: "a", builtin.KindWindow: "w"}
+	for _, function := range builtin.ListFunctions() {
+		var argumentTypes []catalog.OID
+		for _, argumentType := range function.ArgumentTypes {
+			argumentTypes = append(argumentTypes, argumentType.OID)
+		}
+		b.addRow("oid", function.OID, "proname", function.Name, "pronamespace", catalog.SystemSchemaOID, "proowner", catalog.OwnerOID,
+			"prolang", internalLanguageOID, "procost", 1.0, "provariadic", getTypeOID(function.Variadic), "prokind", cmp.Or(kinds[function.Kind], "f"),
+			"proisstrict", function.IsStrict, "proretset", function.Kind == builtin.KindSetReturning, "provolatile", byte(function.Volatility),
+			"proparallel", "s", "pronargs", len(argumentTypes), "pronargdefaults", len(function.Defaults), "prorettype", function.Result.OID,
+			"proargtypes", argumentTypes, "proargnames", function.ArgumentNames, "prosrc", function.Name)
+	}
+}
