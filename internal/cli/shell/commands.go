@@ -28,9 +28,9 @@ const CommandHelp = `.tables [PATTERN]    List the tables and views whose names 
 
 const (
 	tablesQuery = `SELECT name FROM sqlite_master
-		WHERE type IN ('table', 'view') AND name NOT GLOB 'sqlite_*' AND name LIKE ? ORDER BY name`
+		WHERE type IN ('table', 'view') AND name NOT GLOB 'sqlite_*' AND name NOT GLOB 'quorate_pg_*' AND name LIKE ? ORDER BY name`
 	schemaQuery = `SELECT sql || ';' FROM sqlite_master
-		WHERE name NOT GLOB 'sqlite_*' AND (name LIKE ?1 OR tbl_name LIKE ?1) ORDER BY rowid`
+		WHERE name NOT GLOB 'sqlite_*' AND name NOT GLOB 'quorate_pg_*' AND (name LIKE ?1 OR tbl_name LIKE ?1) ORDER BY rowid`
 )
 
 func (s *Shell) runCommand(ctx context.Context, line string) error {

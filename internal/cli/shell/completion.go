@@ -12,7 +12,7 @@ import (
 
 const (
 	completionTimeout = 2 * time.Second
-	namesQuery        = `SELECT name FROM sqlite_master WHERE name NOT GLOB 'sqlite_*' UNION
+	namesQuery        = `SELECT name FROM sqlite_master WHERE name NOT GLOB 'sqlite_*' AND name NOT GLOB 'quorate_pg_*' UNION
 		SELECT c.name FROM sqlite_master AS t, pragma_table_info(t.name) AS c WHERE t.type = 'table'`
 )
 

@@ -17,8 +17,19 @@ type Catalog struct {
 	databases map[OID]*Database
 }
 
-// Empty is the catalog before the first CREATE DATABASE.
+// Empty is the catalog of an upgraded cluster whose SQLite file has no TableName.
 var Empty = &Catalog{NextOID: FirstUserOID, databases: map[OID]*Database{}}
+
+// Initial is the same for a new cluster. Its database is stored with the first change, so that a cluster that uses only
+// SQLite's dialect has no additional tables.
+var Initial = func() *Catalog {
+	const postgresOID, initialVersion = 5, 1
+	editor := Empty.Edit()
+	editor.Version = initialVersion
+	editor.addDatabase(Header{OID: postgresOID, Name: "postgres", Comment: "default administrative connection database"}).isSealed = true
+	editor.Version = 0
+	return editor.Catalog
+}()
 
 // FindDatabase returns the database with the given name, or nil.
 func (c *Catalog) FindDatabase(name string) *Database {
@@ -43,9 +54,15 @@ type Editor struct {
 
 // Edit returns an Editor that starts from c.
 func (c *Catalog) Edit() *Editor {
-	// The version is positive as a SQLite integer.
-	next := &Catalog{Version: 1 + rand.Uint64N(1<<62), NextOID: c.NextOID, databases: maps.Clone(c.databases)}
-	return &Editor{Catalog: next, changedKeys: map[RowKey]bool{}}
+	// The version is positive as a SQLite integer, and differs from that of the database in Initial.
+	next := &Catalog{Version: 2 + rand.Uint64N(1<<62), NextOID: c.NextOID, databases: maps.Clone(c.databases)}
+	e := &Editor{Catalog: next, changedKeys: map[RowKey]bool{}}
+	for oid := range c.databases {
+		if c.Version == 0 { // Nothing is stored yet.
+			e.PutObject(oid, new(*c.databases[oid].FindSchemaByOID(PublicSchemaOID)))
+		}
+	}
+	return e
 }
 
 // AllocateOID returns an OID that was never used.
@@ -65,7 +82,11 @@ func (e *Editor) EditDatabase(oid OID) *Database {
 
 // CreateDatabase adds a database with the schema public.
 func (e *Editor) CreateDatabase(name string) *Database {
-	database := newDatabase(Header{OID: e.AllocateOID(), Name: name})
+	return e.addDatabase(Header{OID: e.AllocateOID(), Name: name})
+}
+
+func (e *Editor) addDatabase(header Header) *Database {
+	database := newDatabase(header)
 	database.Version, e.databases[database.OID], e.changedKeys[RowKey{Database: database.OID}] = e.Version, database, true
 	e.PutObject(database.OID, &Schema{Header{OID: PublicSchemaOID, Name: "public", Comment: "standard public schema"}})
 	return database

@@ -23,7 +23,9 @@ func addTableColumn(c *change, table *catalog.Relation, definition *ast.ColumnDe
 	var clauses []clause
 	oid, number := table.OID, len(table.Columns)+1
 	c.editRelation(oid, func(table *catalog.Relation) { clauses = appendColumn(c, table, definition) })
-	applyClauses(c, oid, clauses)
+	if applyClauses(c, oid, clauses); needsPlaceholder(table) {
+		rewriteTable(c, oid)
+	}
 	switch column := c.getRelation(oid).GetColumn(number); {
 	case column.Generated != nil:
 		rewriteTable(c, oid)

@@ -50,9 +50,13 @@ func findOtherDatabase(c *change, name string, isOptional bool) *catalog.Databas
 	return database
 }
 
+func (c *change) isCurrentDatabase(database *catalog.Database) bool {
+	return c.before != nil && c.before.OID == database.OID
+}
+
 func dropDatabase(c *change, statement *ast.DropdbStmt) string {
 	if database := findOtherDatabase(c, statement.Dbname, statement.MissingOk); database != nil {
-		if database == c.before {
+		if c.isCurrentDatabase(database) {
 			fail(sqlstate.ObjectInUse, "cannot drop the currently open database")
 		}
 		for object := range database.ListUserObjects() {
@@ -67,7 +71,7 @@ func dropDatabase(c *change, statement *ast.DropdbStmt) string {
 
 func renameDatabase(c *change, name, newName string) {
 	database := findOtherDatabase(c, name, false)
-	if checkDatabaseNameIsFree(c, newName); database == c.before {
+	if checkDatabaseNameIsFree(c, newName); c.isCurrentDatabase(database) {
 		fail(sqlstate.FeatureNotSupported, "current database cannot be renamed")
 	}
 	c.editor.EditDatabase(database.OID).Name, c.hasChanges = newName, true

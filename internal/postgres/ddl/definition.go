@@ -98,14 +98,18 @@ func formatMatchFull(columns []int) string {
 	return fmt.Sprintf("%s IN (0, %d)", strings.Join(terms, " + "), len(columns))
 }
 
+// needsPlaceholder reports whether table lacks the one ordinary column that SQLite needs.
+func needsPlaceholder(table *catalog.Relation) bool {
+	return !slices.ContainsFunc(table.Columns, func(column catalog.Column) bool { return column.Generated == nil })
+}
+
 // formatTable omits the constraints other than the rowid unless hasConstraints is set.
 func (w definitionWriter) formatTable(table *catalog.Relation, hasConstraints bool) string {
 	var elements []string
 	for index := range table.Columns {
 		elements = append(elements, w.formatColumn(table, &table.Columns[index], hasConstraints))
 	}
-	if !slices.ContainsFunc(table.Columns, func(column catalog.Column) bool { return column.Generated == nil }) {
-		// SQLite needs one ordinary column. It stays null, and the next added column takes its place.
+	if needsPlaceholder(table) {
 		elements = append(elements, catalog.GetColumnStorageName(len(table.Columns)+1))
 	}
 	// PostgreSQL evaluates checks in the order of their names.

@@ -1,6 +1,8 @@
 package ddl
 
 import (
+	"slices"
+
 	"github.com/sqlc-dev/oliphant/ast"
 
 	"quorate/internal/postgres/analyze"
@@ -45,7 +47,7 @@ func (c *change) coerceToBoolean(expression ir.Expr, construct string) ir.Expr {
 
 // getPrinter returns the options of stored text, which depends on no search path and no setting.
 func (c *change) getPrinter() deparse.Options {
-	return deparse.Options{Scope: catalog.Scope{Database: c.Scope.Database}, Input: c.Values, Output: &types.Context{Catalog: c.Values.Catalog}}
+	return deparse.Options{Scope: catalog.Scope{Database: c.Scope.Database}, Input: c.Values, Output: &types.Context{Catalog: c.Values.Catalog}, IsStored: true}
 }
 
 func (c *change) storeExpression(expression ir.Expr) *catalog.Expression {
@@ -75,6 +77,9 @@ func exceedsVolatility(expression ir.Expr, limit builtin.Volatility) bool {
 	return ir.Contains(expression, func(operand ir.Expr) bool {
 		switch operand := operand.(type) {
 		case *ir.Call:
+			if name := operand.Function.Name; name == "anytextcat" || name == "textanycat" { // PostgreSQL inlines them as casts.
+				return limit < builtin.Stable && slices.ContainsFunc(operand.Arguments, func(argument ir.Expr) bool { return hasStableFormat(argument.GetType().Type) })
+			}
 			return operand.Function.Volatility > limit
 		case *ir.Cast:
 			if operand.Method == ir.CastText {

@@ -78,7 +78,7 @@ func copyLikeDefinitions(c *change, oid catalog.OID, like *ast.TableLikeClause) 
 		mapExpressions(index, func(_ catalog.OID, stored *catalog.Expression) *catalog.Expression { return copyExpression(stored) })
 		for position, key := range definition.Keys {
 			if key.Column != 0 {
-				definition.Keys[position].Column = mapColumn(key.Column)
+				definition.Keys[position].Column, definition.Keys[position].Name = mapColumn(key.Column), source.GetColumn(key.Column).Name
 			}
 		}
 		definition.Table, definition.IncludedColumns = oid, nil

@@ -2,9 +2,11 @@ package ddl
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"quorate/internal/postgres/catalog"
+	"quorate/internal/postgres/deparse"
 	"quorate/internal/postgres/types"
 	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
@@ -27,11 +29,11 @@ func newNullValuesError(database *catalog.Database, table *catalog.Relation, num
 	return err
 }
 
-func (v Violations) formatValue(column *catalog.Column, value query.Value, maxBytes int) string {
+func (v Violations) formatValue(dataType catalog.OID, value query.Value, maxBytes int) string {
 	if value.Kind() == query.KindNull {
 		return "null"
 	}
-	text, _ := v.Database.GetType(column.Type).AppendText(v.Values, nil, value) // The violation matters more than a failure here.
+	text, _ := v.Database.GetType(dataType).AppendText(v.Values, nil, value) // The violation matters more than a failure here.
 	if len(text) > maxBytes {
 		return types.TruncateName(string(text), maxBytes) + "..."
 	}
@@ -45,32 +47,34 @@ func (v Violations) describeRow(table *catalog.Relation, row []query.Value) stri
 	}
 	var texts []string
 	for _, column := range table.ListColumns() {
-		texts = append(texts, v.formatValue(column, row[column.Number-1], maxValueBytes))
+		texts = append(texts, v.formatValue(column.Type, row[column.Number-1], maxValueBytes))
+		if column.IsVirtual {
+			texts[len(texts)-1] = "virtual"
+		}
 	}
 	return "Failing row contains (" + strings.Join(texts, ", ") + ")."
 }
 
-// describeKey returns "Key (names)=(values) " and ending. A foreign key's names are not quoted.
-func (v Violations) describeKey(table *catalog.Relation, columns []int, key []query.Value, isQuoted bool, ending string) string {
-	const maxValueBytes = 2000
+const maxKeyValueBytes = 2000
+
+func formatKeyDetail(names, texts []string, ending string) string {
+	return fmt.Sprintf("Key (%s)=(%s) %s.", strings.Join(names, ", "), strings.Join(texts, ", "), ending)
+}
+
+func (v Violations) describeKey(table *catalog.Relation, columns []int, key []query.Value, ending string) string {
 	if key == nil {
 		return ""
 	}
-	names, texts := listColumnNames(table, columns), make([]string, len(columns))
+	texts := make([]string, len(columns))
 	for index, number := range columns {
-		if texts[index] = v.formatValue(table.GetColumn(number), key[index], maxValueBytes); isQuoted {
-			names[index] = types.QuoteIdentifier(names[index])
-		}
+		texts[index] = v.formatValue(table.GetColumn(number).Type, key[index], maxKeyValueBytes)
 	}
-	return fmt.Sprintf("Key (%s)=(%s) %s.", strings.Join(names, ", "), strings.Join(texts, ", "), ending)
+	return formatKeyDetail(listColumnNames(table, columns), texts, ending)
 }
 
 // SelectKey returns the values of the given columns of row.
 func SelectKey(row []query.Value, columns []int) (key []query.Value) {
 	for _, number := range columns {
-		if row == nil || number == 0 {
-			return nil
-		}
 		key = append(key, row[number-1])
 	}
 	return key
@@ -100,27 +104,62 @@ func (v Violations) NewCheckError(table *catalog.Relation, constraint *catalog.C
 		`new row for relation "%s" violates check constraint "%s"`, table.Name, constraint.Name)
 }
 
-// NewUniqueError reports that index already has the key of row.
-func (v Violations) NewUniqueError(index *catalog.Relation, row []query.Value) *query.Error {
-	table := v.Database.FindRelationByOID(index.Index.Table)
-	var columns []int
-	for _, key := range index.Index.Keys {
-		columns = append(columns, key.Column)
+// evaluateIndex returns the key of row in index, or nil if the predicate of index excludes the row.
+func (v Violations) evaluateIndex(queryRow QueryRow, index *catalog.Index, row []query.Value) []query.Value {
+	writer, table := definitionWriter{v.Database, v.Values}, v.Database.FindRelationByOID(index.Table)
+	if index.Predicate == nil && !slices.ContainsFunc(index.Keys, func(key catalog.IndexKey) bool { return key.Column == 0 }) {
+		key := make([]query.Value, len(index.Keys))
+		for position := range key {
+			key[position] = row[index.Keys[position].Column-1]
+		}
+		return key
 	}
-	return v.newError(table, index.Name, v.describeKey(table, columns, SelectKey(row, columns), true, "already exists"), sqlstate.UniqueViolation,
-		`duplicate key value violates unique constraint "%s"`, index.Name)
+	columns := make([]string, len(table.Columns))
+	for position := range columns {
+		columns[position] = "? AS " + catalog.GetColumnStorageName(position+1)
+	}
+	sql := "SELECT " + strings.Join(writer.formatKeys(index), ", ") + " FROM (SELECT " + strings.Join(columns, ", ") + ")"
+	if index.Predicate != nil {
+		sql += " WHERE " + writer.formatPredicate(index)
+	}
+	return checkResult(queryRow(sql, row...))
 }
 
-// FormatPredicate returns SQLite's text of the predicate of a partial index.
-func (v Violations) FormatPredicate(index *catalog.Relation) (sql string, err error) {
+func (v Violations) describeDuplicate(queryRow QueryRow, index *catalog.Index, row []query.Value) (detail string, err error) {
 	defer recoverFailure(&err)
-	return definitionWriter{v.Database, v.Values}.formatPredicate(index.Index), nil
+	table, key := v.Database.FindRelationByOID(index.Table), v.evaluateIndex(queryRow, index, row)
+	if key == nil {
+		return "", nil
+	}
+	names, texts := make([]string, len(key)), make([]string, len(key))
+	for position, definition := range index.Keys {
+		if texts[position] = v.formatValue(definition.Type, key[position], maxKeyValueBytes); definition.Column != 0 {
+			names[position] = types.QuoteIdentifier(table.GetColumn(definition.Column).Name)
+			continue
+		}
+		printer := deparse.Options{Scope: catalog.Scope{Database: v.Database}, Input: v.Values, Output: v.Values, IsPretty: true}
+		names[position] = checkResult(printer.FormatExpression(checkResult(LoadExpression(v.Database, v.Values, table, definition.Expression)))).SQL
+	}
+	return formatKeyDetail(names, texts, "already exists"), nil
+}
+
+// NewUniqueError reports that the first of indexes that covers row already has its key. They belong to one table.
+func (v Violations) NewUniqueError(queryRow QueryRow, indexes []*catalog.Relation, row []query.Value) *query.Error {
+	index, detail := indexes[0], ""
+	for _, candidate := range indexes {
+		if detail, _ = v.describeDuplicate(queryRow, candidate.Index, row); detail != "" { // The violation matters more than a failure here.
+			index = candidate
+			break
+		}
+	}
+	return v.newError(v.Database.FindRelationByOID(index.Index.Table), index.Name, detail, sqlstate.UniqueViolation,
+		`duplicate key value violates unique constraint "%s"`, index.Name)
 }
 
 // NewMissingParentError reports that the referenced table lacks key.
 func (v Violations) NewMissingParentError(constraint catalog.TableConstraint, key []query.Value) *query.Error {
 	table, parent := constraint.Table, v.Database.FindRelationByOID(constraint.ForeignKey.Table)
-	return v.newError(table, constraint.Name, v.describeKey(table, constraint.Columns, key, false, `is not present in table "`+parent.Name+`"`),
+	return v.newError(table, constraint.Name, v.describeKey(table, constraint.Columns, key, `is not present in table "`+parent.Name+`"`),
 		sqlstate.ForeignKeyViolation, `insert or update on table "%s" violates foreign key constraint "%s"`, table.Name, constraint.Name)
 }
 
@@ -131,7 +170,7 @@ func (v Violations) NewReferencedKeyError(constraint catalog.TableConstraint, ke
 	if action == catalog.ActionRestrict {
 		code, violated, ending = sqlstate.RestrictViolation, "RESTRICT setting of ", "is referenced"
 	}
-	return v.newError(table, constraint.Name, v.describeKey(parent, constraint.ForeignKey.Columns, key, false, ending+` from table "`+table.Name+`"`), code,
+	return v.newError(table, constraint.Name, v.describeKey(parent, constraint.ForeignKey.Columns, key, ending+` from table "`+table.Name+`"`), code,
 		`update or delete on table "%s" violates %sforeign key constraint "%s" on table "%s"`, parent.Name, violated, constraint.Name, table.Name)
 }
 

@@ -46,7 +46,7 @@ func (p *printer) printExpression(expression ir.Expr, showsImplicitCasts bool) {
 		p.printParenthesized(func() {
 			p.printOperand(e.Comparison.Arguments[0], e, true)
 			p.write(" ", e.Comparison.Operator.Name, map[bool]string{false: " ANY (", true: " ALL ("}[e.IsAll])
-			p.printOperand(e.Array, e, true)
+			p.printOperand(e.Array, e, !p.IsStored)
 			p.write(")")
 		})
 	case *ir.Array:
@@ -299,7 +299,13 @@ func (p *printer) printSubquery(e *ir.Subquery) {
 		p.printSubqueryTest(e)
 		defer p.write(")")
 	}
-	p.printQuery(e.Source.Query, nil)
+	names := listNames(e.Source.Query.Columns)
+	for index, name := range names {
+		if name == "?column?" { // Nothing can refer to it.
+			names[index] = ""
+		}
+	}
+	p.printQuery(e.Source.Query, names)
 	p.write(")")
 }
 

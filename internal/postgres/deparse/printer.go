@@ -24,6 +24,8 @@ type Options struct {
 	Input, Output *types.Context
 	// IsPretty omits the parentheses that precedence makes unnecessary.
 	IsPretty bool
+	// IsStored omits the implicit cast of the array of ANY or ALL. Once explicit, it would move to the elements.
+	IsStored bool
 }
 
 // Result is a printed tree.

@@ -186,12 +186,17 @@ func (p *printer) printListElement(index int, printElement func()) {
 }
 
 func (p *printer) printTarget(target ir.Expr, name string) {
-	p.printExpression(target, true)
+	p.printExpression(target, false)
+	for cast, isCast := target.(*ir.Cast); isCast && !cast.IsExplicit; cast, isCast = target.(*ir.Cast) { // A set operation has added it.
+		target = cast.Operand
+	}
 	if row, isRow := target.(*ir.Row); isRow && row.Source != nil { // A bare name.* would be expanded.
 		p.write("::")
 		p.writeType(row.Typed)
 	}
-	if column, isColumn := target.(*ir.ColumnRef); !isColumn || p.getNames(column.Source).columns[column.Index] != name {
+	if column, isColumn := target.(*ir.ColumnRef); name == "" {
+		return
+	} else if !isColumn || p.getNames(column.Source).columns[column.Index] != name {
 		p.write(" AS ")
 		p.writeName(name)
 	}

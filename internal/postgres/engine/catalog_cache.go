@@ -44,7 +44,9 @@ func (c *catalogCache) addCatalog(added *catalog.Catalog) {
 
 // loadCatalog returns the catalog that connection sees.
 func loadCatalog(connection Connection) (*catalog.Catalog, error) {
-	if exists, err := connection.HasTable(catalog.TableName); !exists {
+	if exists, err := connection.HasTable(catalog.TableName); !exists && connection.IsNewCluster() {
+		return catalog.Initial, err
+	} else if !exists {
 		return catalog.Empty, err
 	}
 	var version uint64

@@ -8,6 +8,7 @@ import (
 	"github.com/sqlc-dev/oliphant/ast"
 
 	"quorate/internal/postgres/analyze"
+	"quorate/internal/postgres/catalog"
 	"quorate/internal/postgres/ir"
 	"quorate/internal/postgres/lower"
 	"quorate/internal/postgres/scan"
@@ -28,6 +29,10 @@ type compiledPlan struct {
 	pinnedTexts []string
 	// checksForeignKeys says that the plan can violate a foreign key.
 	checksForeignKeys bool
+	// defersForeignKeys checks them only after the last step.
+	defersForeignKeys bool
+	// target is the table of a write without WITH, or nil.
+	target *catalog.Relation
 }
 
 // boundPlan is a plan with the literals of one text.
@@ -116,7 +121,7 @@ func (e *Executor) prepareShape() (boundPlan, *ast.Node, error) {
 	if found != nil && found.acceptsLiterals(literals) {
 		return boundPlan{found.compiledPlan, literals}, nil, nil
 	}
-	sql = strings.Clone(sql) // The plan may retain parts of it, and the statement aliases a request.
+	sql = strings.Clone(sql) // The plan may retain parts of it and of its literals, and the statement aliases a request.
 	node, err := scan.Parse(sql)
 	if err != nil || !isPlanned(node) {
 		return boundPlan{}, node, err
@@ -163,6 +168,10 @@ func (e *Executor) compileNode(node *ast.Node, sql string, literals []scan.Liter
 		return nil, err
 	}
 	plan := &compiledPlan{Plan: lowered, checksForeignKeys: canViolateForeignKey(analyzed)}
+	plan.defersForeignKeys = lowered.DefersForeignKeys && canDeferForeignKeys(analyzed)
+	if write := analyzed.Write; write != nil && len(write.With) == 0 {
+		plan.target = write.Target.Relation
+	}
 	for _, index := range lowered.PinnedLiterals {
 		plan.pinnedTexts = append(plan.pinnedTexts, literals[index].Text)
 	}

@@ -30,7 +30,11 @@ type Connection interface {
 	// ForEachRow runs an internal statement. A function that SQLite has called may use it for a query.
 	ForEachRow(sql string, parameters []query.Value, visit func(row []query.Value) error) error
 	HasTable(name string) (bool, error)
+	// IsNewCluster reports whether the catalog starts as catalog.Initial.
+	IsNewCluster() bool
 	HasDeferredViolations() bool
+	// DeferForeignKeys defers every foreign key, or ends that and forgets the violations since. It outdates SQLite's programs.
+	DeferForeignKeys(isDeferred bool) error
 
 	// ExecuteDefinition and EditSchema implement ddl.Storage.
 	ExecuteDefinition(sql string) error

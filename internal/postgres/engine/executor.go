@@ -252,18 +252,25 @@ func (e *Executor) runPlan(plan boundPlan, results query.ResultWriter) (rowCount
 		}
 		e.Violations.startWrite(plan.checksForeignKeys)
 	}
+	if plan.defersForeignKeys {
+		return e.runStepsWithDeferredKeys(plan, &inputs, results)
+	}
+	return e.runSteps(plan, &inputs, results)
+}
+
+func (e *Executor) runSteps(plan boundPlan, inputs *lower.Inputs, results query.ResultWriter) (rowCount int64, err error) {
 	if len(plan.Steps) > 1 {
 		inputs.Buffers = make([][]byte, len(plan.Steps))
 	}
 	for index := range plan.Steps {
 		step := &plan.Steps[index]
-		if e.valueBuffer, err = step.Bind(e.valueBuffer[:0], &inputs); err != nil {
+		if e.valueBuffer, err = step.Bind(e.valueBuffer[:0], inputs); err != nil {
 			return 0, err
 		}
 		e.delivery.start(e, plan.compiledPlan, step.Output, results)
 		changedRowCount, err := e.connection.RunStep(step.SQL, e.valueBuffer, &e.delivery)
 		if err = cmp.Or(e.delivery.failure, err); err != nil {
-			return 0, err
+			return 0, e.explainNullKey(err, plan.target)
 		}
 		if step.CountsRows {
 			rowCount += changedRowCount

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -9,6 +10,7 @@ import (
 	"quorate/internal/postgres/catalog"
 	"quorate/internal/postgres/ddl"
 	"quorate/internal/postgres/ir"
+	"quorate/internal/postgres/lower"
 	"quorate/internal/postgres/types"
 	"quorate/internal/query"
 	"quorate/internal/sql/rowchange"
@@ -84,6 +86,43 @@ func canViolateForeignKey(statement *ir.Statement) bool {
 		return slices.ContainsFunc(own, func(key catalog.TableConstraint) bool { return slices.Contains(key.Columns, number) }) ||
 			slices.ContainsFunc(referencing, func(key catalog.TableConstraint) bool { return slices.Contains(key.ForeignKey.Columns, number) })
 	})
+}
+
+// canDeferForeignKeys reports whether a foreign key joins two tables that statement writes. While SQLite defers all keys,
+// it counts their violations together. If some must outlast the statement, the keys are checked after each step instead.
+func canDeferForeignKeys(statement *ir.Statement) bool {
+	writes, tables := []*ir.Write{statement.Write}, []*ir.CommonTable(nil)
+	if statement.Write != nil {
+		tables = statement.Write.With
+	} else {
+		tables = statement.Query.With
+	}
+	for _, table := range tables {
+		writes = append(writes, table.Write)
+	}
+	isWritten := func(oid catalog.OID) bool {
+		return slices.ContainsFunc(writes, func(write *ir.Write) bool { return write != nil && write.Target.Relation.OID == oid })
+	}
+	hasJoiningKey := false
+	for _, table := range catalog.ListObjects[*catalog.Relation](statement.Database) {
+		for _, key := range listOwnKeys(table) {
+			if key.IsInitiallyDeferred {
+				return false
+			}
+			hasJoiningKey = hasJoiningKey || isWritten(table.OID) && isWritten(key.ForeignKey.Table)
+		}
+	}
+	return hasJoiningKey
+}
+
+func (e *Executor) runStepsWithDeferredKeys(plan boundPlan, inputs *lower.Inputs, results query.ResultWriter) (rowCount int64, err error) {
+	if err := e.connection.DeferForeignKeys(true); err != nil {
+		return 0, err
+	}
+	if rowCount, err = e.runSteps(plan, inputs, results); err == nil && e.connection.HasDeferredViolations() {
+		err = cmp.Or(e.findViolation(e.Violations.immediate, true, func(catalog.TableConstraint, catalog.Action) bool { return true }), newUnknownViolation())
+	}
+	return rowCount, cmp.Or(err, e.connection.DeferForeignKeys(false))
 }
 
 // RecordChange implements rowchange.Consumer.

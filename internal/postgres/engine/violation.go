@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 	"strconv"
@@ -104,11 +103,9 @@ func (e *Executor) explainViolation(failure *query.Error) *query.Error {
 				return violations.NewCheckError(table, constraint, row)
 			}
 		}
-	case failure.SQLiteCode == codePrimaryKey:
-		return violations.NewUniqueError(e.names.scope.FindRelationByOID(table.FindPrimaryKey().Index), row)
-	case failure.SQLiteCode == codeUnique:
-		if index := e.findViolatedIndex(table, subject); index != nil {
-			return violations.NewUniqueError(index, row)
+	case failure.SQLiteCode == codePrimaryKey || failure.SQLiteCode == codeUnique:
+		if indexes := e.listViolatedIndexes(table, subject); len(indexes) > 0 {
+			return violations.NewUniqueError(e.QueryRow, indexes, row)
 		}
 	}
 	return nil
@@ -124,34 +121,22 @@ func parseColumnNumbers(list string) (numbers []int) {
 	return numbers
 }
 
-// findViolatedIndex takes what SQLite names: the index if it has an expression, and otherwise only its columns.
-func (e *Executor) findViolatedIndex(table *catalog.Relation, subject string) (found *catalog.Relation) {
-	if name, isNamed := strings.CutPrefix(subject, "index "); isNamed {
-		return e.findStorage(strings.Trim(name, "'"))
-	}
-	columns := parseColumnNumbers(subject)
-	for _, index := range e.names.scope.ListIndexes(table.OID) {
-		hasColumns := slices.EqualFunc(index.Index.Keys, columns, func(key catalog.IndexKey, number int) bool { return key.Column == number })
-		if hasColumns && index.Index.IsUnique && index.Storage != 0 && (found == nil || !e.coversFailedRow(found)) {
-			found = index
+// listViolatedIndexes takes what SQLite names: the index if it has an expression, and otherwise only its columns.
+func (e *Executor) listViolatedIndexes(table *catalog.Relation, subject string) []*catalog.Relation {
+	name, isNamed := strings.CutPrefix(subject, "index ")
+	return slices.DeleteFunc(e.names.scope.ListIndexes(table.OID), func(index *catalog.Relation) bool {
+		if isNamed {
+			return name != "'"+index.GetSource()+"'"
 		}
-	}
-	return found
+		hasColumns := slices.EqualFunc(index.Index.Keys, parseColumnNumbers(subject), func(key catalog.IndexKey, number int) bool { return key.Column == number })
+		return !hasColumns || !index.Index.IsUnique
+	})
 }
 
-// coversFailedRow reports whether the failed row satisfies the predicate of index.
-func (e *Executor) coversFailedRow(index *catalog.Relation) bool {
-	if index.Index.Predicate == nil {
-		return true
+// explainNullKey adds the fields to the error with which a plan refuses a null rowid.
+func (e *Executor) explainNullKey(err error, table *catalog.Relation) error {
+	if failure, found := errors.AsType[*query.Error](err); found && failure.Code == sqlstate.NotNullViolation && table != nil && table.RowidColumn != 0 {
+		return e.getViolations().NewNotNullError(table, table.GetColumn(table.RowidColumn), nil)
 	}
-	predicate, err := e.getViolations().FormatPredicate(index)
-	var columns bytes.Buffer
-	for position := range e.Violations.failedRow {
-		columns.WriteString(", ? AS " + catalog.GetColumnStorageName(position+1))
-	}
-	if err != nil {
-		return false
-	}
-	row, _ := e.QueryRow("SELECT 1 FROM (SELECT 1"+columns.String()+") WHERE "+predicate, e.Violations.failedRow...)
-	return row != nil
+	return err
 }

@@ -41,7 +41,7 @@ func (d *Database) NewConnection(mode session.Mode, poll, checkCanceled func() *
 	}
 	c.Config = session.Config{
 		Mode: mode, Pages: &c.pages, Poll: poll, CheckCanceled: checkCanceled, Journal: c.journal,
-		TemporaryDirectory: d.TemporaryDirectory, MemoryBudget: d.SessionMemory, Sequences: session.Sequences{Allocator: d.Sequences}, CheckPageUse: c.checkPageUse, Definitions: &d.Definitions,
+		TemporaryDirectory: d.TemporaryDirectory, MemoryBudget: d.SessionMemory, Postgres: session.PostgresConfig{Sequences: d.Sequences, IsNewCluster: c.State.IsNewCluster}, CheckPageUse: c.checkPageUse, Definitions: &d.Definitions,
 	}
 	return c
 }

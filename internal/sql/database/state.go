@@ -53,13 +53,18 @@ type State struct {
 	IssuedRestoreTicket, BegunRestoreTicket uint64
 	// FinishedRestoreID is the RestoreID of the last restore that replaced the database.
 	FinishedRestoreID uint64
+	// isNewCluster is 1 if this release first wrote the page. Release 0.5.0 does not read it, and writes 0.
+	isNewCluster uint64
 }
 
-func (s *State) getFields() [12]*uint64 {
+// IsNewCluster reports whether the cluster started with the PostgreSQL database postgres.
+func (s *State) IsNewCluster() bool { return s.isNewCluster == 1 }
+
+func (s *State) getFields() [13]*uint64 {
 	return [...]*uint64{
 		&s.liveSpace, &s.schemaEpoch, &s.recordBytes, &s.recordsEpoch, &s.RestoreID, &s.RestoreDeadline,
 		&s.redirectionID, &s.bitmapPageCount, &s.definitionVersion,
-		&s.IssuedRestoreTicket, &s.BegunRestoreTicket, &s.FinishedRestoreID,
+		&s.IssuedRestoreTicket, &s.BegunRestoreTicket, &s.FinishedRestoreID, &s.isNewCluster,
 	}
 }
 
@@ -138,10 +143,13 @@ func (s *State) Read(version *pagestore.Version, page *[pagestore.PageSize]byte)
 	for index, field := range fields {
 		*field = binary.LittleEndian.Uint64(page[8+8*index:])
 	}
+	if format == 0 {
+		s.isNewCluster = 1
+	}
 	s.IsLegacy = format == 1
 	if s.IsLegacy {
 		s.recordsEpoch, s.RestoreID, s.RestoreDeadline, s.definitionVersion = 0, 0, 0, 0
-		s.IssuedRestoreTicket, s.BegunRestoreTicket, s.FinishedRestoreID = 0, 0, 0
+		s.IssuedRestoreTicket, s.BegunRestoreTicket, s.FinishedRestoreID, s.isNewCluster = 0, 0, 0, 0
 		s.SetRedirection(nil)
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"quorate/internal/postgres/catalog"
 	"quorate/internal/query"
 	"quorate/internal/sql/rowid"
 	"quorate/internal/sql/syntax"
@@ -49,6 +50,11 @@ func (o schemaObject) usesSequence() bool {
 
 func selectObjects(schema []schemaObject, tableNames []string) ([]schemaObject, error) {
 	if len(tableNames) == 0 {
+		// A dump that omitted them would be an incomplete backup.
+		if slices.ContainsFunc(schema, func(object schemaObject) bool { return catalog.IsReservedName(object.tableName) }) {
+			return nil, query.NewError(query.ClassInvalid,
+				"a SQL dump cannot hold the PostgreSQL databases of this cluster: take a binary backup, use pg_dump for them, or name the tables to dump")
+		}
 		return schema, nil
 	}
 	tables := map[string]schemaObject{}

@@ -113,7 +113,7 @@ func (w *workspace) openSession(config session.Config, hasJournal bool) (*sessio
 		Mode: session.ModeWrite, Pages: w, Poll: config.Poll, CheckCanceled: config.Poll, RecordsChangedRows: config.RecordsChangedRows, Journal: w.journal,
 		TemporaryDirectory: w.job.manager.database.TemporaryDirectory,
 		MemoryBudget:       w.job.manager.database.SessionMemory, ChooseRowid: w.rowids.ChooseRowid,
-		Sequences: session.Sequences{Allocator: w.job.manager.database.Sequences},
+		Postgres: session.PostgresConfig{Sequences: w.job.manager.database.Sequences, IsNewCluster: w.job.manager.database.Catalog().IsNewCluster},
 	})
 	if err != nil {
 		return nil, err

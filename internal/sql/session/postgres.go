@@ -16,16 +16,18 @@ import (
 var errReservedObject = query.NewError(query.ClassInvalid,
 	"the tables and functions of PostgreSQL databases are not available in database %s: connect to the database that owns them", query.DefaultDatabase)
 
-// Sequences gives a session access to the sequences of PostgreSQL databases.
-type Sequences struct {
-	Allocator *sequence.Allocator
+// PostgresConfig holds what the statements of PostgreSQL databases need from outside the SQLite file.
+type PostgresConfig struct {
+	Sequences *sequence.Allocator
+	// IsNewCluster reports whether the cluster started with the database postgres.
+	IsNewCluster func() bool
 	// IsWriter marks the session of the goroutine that seals batches.
 	IsWriter bool
 }
 
 // postgresState is what a session needs for the statements of PostgreSQL databases.
 type postgresState struct {
-	sequences Sequences
+	config PostgresConfig
 	// executor is nil until the first such statement.
 	executor   *engine.Executor
 	connection postgresConnection
@@ -49,6 +51,11 @@ func (f *findings) recordReservedName(action sqlite.Action, first, second string
 	default:
 		f.usesReservedName = f.usesReservedName || isReserved(first) || catalog.IsReservedName(second)
 	}
+}
+
+// usesReservedName also searches the text of ALTER TABLE, because the authorizer does not receive a new name.
+func (r *scriptRun) usesReservedName(statement *preparedStatement) bool {
+	return statement.usesReservedName || statement.alteredTable != "" && strings.Contains(strings.ToLower(r.binder.source.SQL), catalog.StoragePrefix)
 }
 
 func (s *Session) getExecutor() *engine.Executor {
@@ -87,19 +94,19 @@ func (p *postgresState) checkDeferredKeys() error {
 }
 
 func (s *Session) getPostgresInputs() engine.Inputs {
-	environment, sequences := s.host.getEnvironment(), s.postgres.sequences
+	environment, config := s.host.getEnvironment(), &s.postgres.config
 	inputs := engine.Inputs{
 		UnixMicroseconds: 1000*environment.UnixMilliseconds + int64(environment.ExtraMicroseconds), Logged: environment.Rowids,
 		ID: sequence.StatementID{Seed: environment.Seed, Ordinal: environment.Ordinal},
 	}
 	switch {
 	case s.ReadOnly:
-	case sequences.IsWriter:
-		inputs.Sequences, inputs.Role = sequences.Allocator, engine.RoleWriter
+	case config.IsWriter:
+		inputs.Sequences, inputs.Role = config.Sequences, engine.RoleWriter
 	case s.IsShared:
 		inputs.Role = engine.RolePreview
 	default:
-		inputs.Sequences = sequences.Allocator
+		inputs.Sequences = config.Sequences
 	}
 	return inputs
 }
@@ -160,7 +167,7 @@ func (s *Session) LoadSequence(storage uint32) error {
 		return err
 	}
 	return connection.ForEachRow(engine.LoadSequenceSQL, []query.Value{query.NewInteger(int64(storage))}, func(row []query.Value) error {
-		s.postgres.sequences.Allocator.AddCounter(engine.DecodeSequence(row))
+		s.postgres.config.Sequences.AddCounter(engine.DecodeSequence(row))
 		return nil
 	})
 }

@@ -118,8 +118,23 @@ func (c *postgresConnection) HasTable(name string) (bool, error) {
 	return count > 0, err
 }
 
+// IsNewCluster implements engine.Connection.
+func (c *postgresConnection) IsNewCluster() bool {
+	isNewCluster := c.session.postgres.config.IsNewCluster
+	return isNewCluster != nil && isNewCluster()
+}
+
 // HasDeferredViolations implements engine.Connection.
 func (c *postgresConnection) HasDeferredViolations() bool { return c.session.HasDeferredViolations() }
+
+// DeferForeignKeys implements engine.Connection.
+func (c *postgresConnection) DeferForeignKeys(isDeferred bool) error {
+	err := c.session.ExecuteTrusted(fmt.Sprintf("PRAGMA defer_foreign_keys=%t", isDeferred))
+	if err != nil && !isDeferred && !c.session.WasInterrupted() {
+		c.session.MarkBroken(err)
+	}
+	return err
+}
 
 // ExecuteDefinition implements engine.Connection.
 func (c *postgresConnection) ExecuteDefinition(sql string) error {

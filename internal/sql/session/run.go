@@ -184,7 +184,7 @@ func (r *scriptRun) checkPermitted(statement *preparedStatement) error {
 		r.isInsideBegin = !r.isInsideBegin
 	}
 	switch {
-	case statement.usesReservedName && !r.isLowered:
+	case !r.isLowered && r.usesReservedName(statement):
 		return errReservedObject
 	case r.binder.source.DeniesSchemaChange && traits&traitsBeyondRows != 0:
 		return ErrSchemaChangeDenied

@@ -59,8 +59,7 @@ type Config struct {
 	// ChooseRowid, if set, replaces candidate, a rowid that SQLite generated. logged is the next one
 	// of Environment.Rowids, or 0.
 	ChooseRowid func(table string, candidate, logged int64) int64
-	// Sequences may be the zero value in ModeRead.
-	Sequences Sequences
+	Postgres    PostgresConfig
 	// RecordsChangedRows fills Session.ChangedRows.
 	RecordsChangedRows bool
 	// CheckPageUse, if set, precedes an integrity check of the whole file. It fails the statement if a page may
@@ -188,7 +187,7 @@ func Open(config Config) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.Changes, s.postgres.sequences = rowchange.NewRecorder(s.Conn), config.Sequences
+	s.Changes, s.postgres.config = rowchange.NewRecorder(s.Conn), config.Postgres
 	if err := s.configure(); err != nil {
 		s.Close()
 		return nil, fmt.Errorf("configure a SQLite connection: %w", err)

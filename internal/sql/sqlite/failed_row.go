@@ -44,7 +44,7 @@ func (c *Conn) ObserveFailedRow(statement *Statement, observer FailedRowObserver
 func (i *imports) Xgo_log(_, code, message int32) {
 	const codeConstraint, primaryCodeMask = 19, 0xff
 	watch, m := &i.failedRow, &i.memory
-	rest, isAbort := strings.CutPrefix(m.aliasString(message), "abort at ")
+	rest, isAbort := strings.CutPrefix(m.aliasString(message), "statement aborts at ")
 	digits, _, _ := strings.Cut(rest, ":")
 	position, err := strconv.Atoi(digits)
 	if watch.statement == nil || code&primaryCodeMask != codeConstraint || !isAbort || err != nil {

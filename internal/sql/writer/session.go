@@ -69,7 +69,7 @@ func (e *executor) openSession() (err error) {
 	e.session, err = session.Open(session.Config{
 		Mode: session.ModeWrite, Pages: &e.live, Poll: e.poll, CheckCanceled: e.checkCanceled, ChooseRowid: e.chooseRowid, RecordsChangedRows: true,
 		Journal: e.journal, TemporaryDirectory: e.database.TemporaryDirectory, MemoryBudget: memory.Writer, SpareMemory: e.spareMemory.Swap(nil),
-		CheckPageUse: e.checkPageUse, Sequences: session.Sequences{Allocator: e.database.Sequences, IsWriter: true}, Definitions: &e.database.Definitions,
+		CheckPageUse: e.checkPageUse, Postgres: session.PostgresConfig{Sequences: e.database.Sequences, IsNewCluster: e.state.IsNewCluster, IsWriter: true}, Definitions: &e.database.Definitions,
 	})
 	if err != nil {
 		return err

@@ -4,7 +4,7 @@ import { refreshPanel } from "./panel.js";
 const RETRY_DELAY_MILLISECONDS = 3000;
 const LIST_TABLES_SQL = `SELECT t.name, t.type, t.ncol, count(i.name) FROM pragma_table_list AS t
   LEFT JOIN sqlite_schema AS i ON i.tbl_name = t.name AND i.type = 'index'
-  WHERE t.schema = 'main' AND t.type <> 'shadow' AND t.name NOT GLOB 'sqlite_*' GROUP BY t.name ORDER BY t.name`;
+  WHERE t.schema = 'main' AND t.type <> 'shadow' AND t.name NOT GLOB 'sqlite_*' AND t.name NOT GLOB 'quorate_pg_*' GROUP BY t.name ORDER BY t.name`;
 
 let isOutdated = true;
 

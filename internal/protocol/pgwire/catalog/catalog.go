@@ -12,7 +12,7 @@ import (
 
 const (
 	relationKind = `CASE type WHEN 'table' THEN 'r' WHEN 'view' THEN 'v' WHEN 'index' THEN 'i' END`
-	nameFilter   = `name NOT GLOB 'sqlite_*' AND lower(name) GLOB lower({pattern}) ORDER BY name`
+	nameFilter   = `name NOT GLOB 'sqlite_*' AND name NOT GLOB 'quorate_pg_*' AND lower(name) GLOB lower({pattern}) ORDER BY name`
 	emptyResult  = `SELECT NULL WHERE 0`
 	foreignKeys  = `(
 		SELECT s.rowid AS source_oid, s.name AS ontable, k."table" AS target, s.name || '_fkey' || k.id AS conname,
