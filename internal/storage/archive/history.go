@@ -132,8 +132,7 @@ func (a *Archive) loadHistory(ctx context.Context, name string) (*History, error
 func (h *History) loadHead(ctx context.Context) error {
 	damage := newDamageError("%s holds no object", h.joinName(headDirectory))
 	for isFirstAttempt := true; errors.Is(damage, ErrDamaged); isFirstAttempt = false {
-		names, err := h.archive.listObjects(ctx, h.joinName(headDirectory), "")
-		names = slices.DeleteFunc(names, func(name string) bool { return parseNumbers(name, 1) == nil })
+		names, err := h.listNewestHeads(ctx)
 		if err != nil || !isFirstAttempt && slices.Equal(names, h.headNames) {
 			return cmp.Or(err, damage)
 		}

@@ -54,7 +54,7 @@ func (r *logReplay) run(ctx context.Context, segments []Segment, progress Progre
 	addFinished := progress("Log segments", int64(len(segments)), false)
 	err := fetchInOrder(ctx, segments, r.coverage.ReadSegment, func(segment Segment, entries []Entry) error {
 		if segment.FirstIndex > r.position.Index+1 {
-			return r.coverage.newGapError(r.position.Index+1, segment.FirstIndex-1)
+			return r.describeGap(segment.FirstIndex - 1)
 		}
 		defer addFinished(1)
 		return r.applyEntries(ctx, entries[r.position.Index+1-segment.FirstIndex:])
@@ -82,10 +82,19 @@ func (r *logReplay) isAfterTarget(unixMilliseconds int64) bool {
 	return !r.target.Time.IsZero() && unixMilliseconds >= r.target.Time.UnixMilli()
 }
 
+// describeGap returns the error for the missing entries from the position to lastIndex.
+func (r *logReplay) describeGap(lastIndex uint64) error {
+	err := r.coverage.newGapError(r.position.Index+1, lastIndex)
+	if r.position.Index < r.checkpoint.EndIndex {
+		return err
+	}
+	return fmt.Errorf("%w; --index %d restores what precedes them, and in a replica of the bucket they may yet arrive", err, r.position.Index)
+}
+
 // checkEndOfLog refuses a log that ends before the target unless no later entry was archived.
 func (r *logReplay) checkEndOfLog() error {
 	if expectedIndex := max(r.coverage.LastIndex, r.checkpoint.EndIndex); r.position.Index < expectedIndex {
-		return r.coverage.newGapError(r.position.Index+1, expectedIndex)
+		return r.describeGap(expectedIndex)
 	}
 	return r.coverage.HeadError
 }

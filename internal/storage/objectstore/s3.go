@@ -18,6 +18,7 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/encrypt"
 
 	"quorate/internal/platform/timeutil"
 )
@@ -32,6 +33,8 @@ const (
 type s3Store struct {
 	client         *minio.Client
 	bucket, prefix string
+	storageClass   string
+	encryption     encrypt.ServerSide // It is nil for the bucket's default.
 }
 
 func openS3Store(storeURL *url.URL) (*s3Store, error) {
@@ -40,8 +43,8 @@ func openS3Store(storeURL *url.URL) (*s3Store, error) {
 		return nil, err
 	}
 	for name := range parameters {
-		if !slices.Contains([]string{"endpoint", "region", "credentials"}, name) {
-			return nil, fmt.Errorf("the URL has the parameter %q, expected endpoint, region or credentials", name)
+		if !slices.Contains([]string{"endpoint", "region", "credentials", "storage-class", "kms-key"}, name) {
+			return nil, fmt.Errorf("the URL has the parameter %q, expected endpoint, region, credentials, storage-class or kms-key", name)
 		}
 	}
 	endpoint, err := url.Parse(
@@ -57,7 +60,14 @@ func openS3Store(storeURL *url.URL) (*s3Store, error) {
 		Creds: provider, Secure: endpoint.Scheme == "https", MaxRetries: maxS3Attempts,
 		Region: cmp.Or(parameters.Get("region"), os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
 	})
-	return &s3Store{client: client, bucket: storeURL.Host, prefix: strings.Trim(storeURL.Path, "/")}, err
+	store := &s3Store{client: client, bucket: storeURL.Host, prefix: strings.Trim(storeURL.Path, "/"), storageClass: parameters.Get("storage-class")}
+	if slices.Contains([]string{"GLACIER", "DEEP_ARCHIVE"}, store.storageClass) {
+		return nil, fmt.Errorf("the storage class %s cannot be read at once, and the cluster reads its archive", store.storageClass)
+	}
+	if keyID := parameters.Get("kms-key"); keyID != "" && err == nil {
+		store.encryption, err = encrypt.NewSSEKMS(keyID, nil)
+	}
+	return store, err
 }
 
 func selectCredentials(source string) (*credentials.Credentials, error) {
@@ -110,6 +120,7 @@ func (s *s3Store) putIfMissing(ctx context.Context, name string, content []byte)
 
 func (s *s3Store) putObject(ctx context.Context, name string, content []byte, options minio.PutObjectOptions) error {
 	options.DisableMultipart, options.SendContentMd5 = true, true // A bucket with Object Lock requires a checksum.
+	options.StorageClass, options.ServerSideEncryption = s.storageClass, s.encryption
 	_, err := s.client.PutObject(ctx, s.bucket, path.Join(s.prefix, name), bytes.NewReader(content), int64(len(content)), options)
 	return err
 }

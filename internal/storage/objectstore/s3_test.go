@@ -5,12 +5,13 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"quorate/internal/harness/require"
 )
 
-func openMockBucket(t *testing.T, handler http.HandlerFunc) Store {
+func openMockBucket(t *testing.T, handler http.HandlerFunc, parameters ...string) Store {
 	listener, err := net.Listen("tcp", "127.18.0.1:0")
 	require.NoError(t, err)
 	server := &httptest.Server{Listener: listener, Config: &http.Server{Handler: handler}}
@@ -18,7 +19,7 @@ func openMockBucket(t *testing.T, handler http.HandlerFunc) Store {
 	t.Cleanup(server.Close)
 	t.Setenv("AWS_ACCESS_KEY_ID", "test-access-key")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "test-secret-key")
-	store, err := Open("s3://backups?region=us-east-1&endpoint=" + server.URL)
+	store, err := Open("s3://backups?region=us-east-1&endpoint=" + server.URL + strings.Join(parameters, ""))
 	require.NoError(t, err)
 	return store
 }
@@ -30,6 +31,20 @@ func TestUploadHasTheChecksumThatObjectLockRequires(t *testing.T) {
 		}
 	})
 	require.NoError(t, store.Put(t.Context(), "name", []byte("abc")))
+}
+
+func TestUploadsHaveTheStorageClassAndKeyOfTheURL(t *testing.T) {
+	store := openMockBucket(t, func(response http.ResponseWriter, request *http.Request) {
+		if request.Header.Get("X-Amz-Storage-Class") != "STANDARD_IA" || request.Header.Get("X-Amz-Server-Side-Encryption") != "aws:kms" ||
+			request.Header.Get("X-Amz-Server-Side-Encryption-Aws-Kms-Key-Id") != "alias/backups" {
+			response.WriteHeader(http.StatusForbidden)
+		}
+	}, "&storage-class=STANDARD_IA&kms-key=alias/backups")
+	require.NoError(t, store.Put(t.Context(), "name", nil))
+	require.NoError(t, store.Create(t.Context(), "name", nil))
+	if _, err := Open("s3://backups?endpoint=http://127.18.0.1&storage-class=GLACIER"); err == nil {
+		t.Error("a storage class without immediate reads was accepted")
+	}
 }
 
 func TestLongListingIsReturnedInPages(t *testing.T) {
