@@ -8,6 +8,7 @@ import (
 
 	"quorate/internal/node/server"
 	"quorate/internal/platform/descriptor"
+	"quorate/internal/platform/memory"
 	"quorate/internal/storage/diskspace"
 )
 
@@ -33,6 +34,9 @@ func newServeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if err := flags.checkEnvironment(command.Root()); err != nil {
+				return err
+			}
 			ignoreOutputSignals()
 			if err := descriptor.StartExitThread(); err != nil {
 				config.Node.Logger.Info("after a kill, sockets will stay open until the memory is freed", "error", err)
@@ -41,6 +45,9 @@ func newServeCommand() *cobra.Command {
 			plan.Apply()
 			config.Node.Logger.Info("divided the memory", "total_mib", plan.TotalBytes>>20, "cache_mib", plan.CacheBytes>>20,
 				"requests_mib", plan.RequestBytes>>20, "max_connections", config.MaxConnections)
+			if limitBytes := memory.GetCgroupLimit(); plan.TotalBytes > limitBytes {
+				config.Node.Logger.Warn("--memory-mib exceeds the limit of the cgroup, so the kernel may throttle or kill the node", "limit_mib", limitBytes>>20)
+			}
 			if os.Getenv("GOGC") == "" {
 				debug.SetGCPercent(serveGCPercent)
 			}

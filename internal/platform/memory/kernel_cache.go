@@ -2,13 +2,9 @@ package memory
 
 import (
 	"math"
-	"sync"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/prometheus/procfs"
 )
-
-var getCgroupLimit = sync.OnceValues(memlimit.FromCgroup)
 
 // EstimateKernelCacheBytes returns the most memory in which the kernel can now cache the files of the
 // process, or math.MaxInt64 if that is unknown.
@@ -21,13 +17,12 @@ func EstimateKernelCacheBytes() int64 {
 	if host, err := files.Meminfo(); err == nil && host.MemAvailableBytes != nil {
 		estimate = int64(*host.MemAvailableBytes)
 	}
-	limitBytes, limitError := getCgroupLimit()
 	process, err := files.Self()
-	if limitError != nil || err != nil {
+	if err != nil {
 		return estimate
 	}
 	if status, err := process.Stat(); err == nil {
-		estimate = min(estimate, int64(limitBytes)-int64(status.ResidentMemory()))
+		estimate = min(estimate, GetCgroupLimit()-int64(status.ResidentMemory()))
 	}
 	return estimate
 }

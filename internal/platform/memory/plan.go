@@ -1,10 +1,6 @@
 package memory
 
-import (
-	"fmt"
-
-	"github.com/KimMachineGun/automemlimit/memlimit"
-)
+import "fmt"
 
 const (
 	// programBytes covers the executable and what else neither the Go runtime nor a budget counts.
@@ -21,12 +17,6 @@ const (
 	// lower than the plan by a tenth of the total, up to maxOvershootBytes.
 	overshootShare, maxOvershootBytes = 10, 1 << 30
 )
-
-// GetDefaultLimit returns the memory limit of the process's cgroup, or else half of the host's memory.
-func GetDefaultLimit() (int64, error) {
-	limitBytes, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.ApplyRatio(memlimit.FromSystem, 0.5))()
-	return int64(limitBytes), err
-}
 
 // Plan divides the memory of a node.
 type Plan struct {

@@ -108,6 +108,11 @@ type inodeID struct {
 func getInodeID(descriptor int, path string, flags int) (inodeID, error) {
 	var status unix.Statx_t
 	err := unix.Statx(descriptor, path, flags, unix.STATX_INO, &status)
+	if errors.Is(err, unix.ENOSYS) { // Linux before 4.11 and some sandboxes.
+		var fullStatus unix.Stat_t
+		err = unix.Fstatat(descriptor, path, &fullStatus, flags)
+		return inodeID{unix.Major(fullStatus.Dev), unix.Minor(fullStatus.Dev), fullStatus.Ino}, err
+	}
 	return inodeID{status.Dev_major, status.Dev_minor, status.Ino}, err
 }
 
@@ -137,6 +142,9 @@ func (f *osFile) SyncData() error {
 
 func (f *osFile) WriteBack(offset, length int64) error {
 	err := unix.SyncFileRange(f.descriptor, offset, length, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+	if errors.Is(err, unix.ENOSYS) { // SyncData then does all of the work.
+		return nil
+	}
 	return wrapError("sync_file_range", f.Name(), err)
 }
 

@@ -2,7 +2,9 @@ package filesystem
 
 import (
 	"fmt"
+	"log/slog"
 	"sync"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -47,7 +49,9 @@ type readQueue struct {
 var readQueues struct {
 	mutex        sync.Mutex
 	idle         []*readQueue
-	attemptCount int // Calls of newReadQueue.
+	createdCount int
+	// retryAt follows a failure of newReadQueue. The host's limit, fs.aio-max-nr, is shared with other processes.
+	retryAt time.Time
 }
 
 // acquireReadQueue returns nil if no queue is available.
@@ -59,24 +63,32 @@ func acquireReadQueue() *readQueue {
 		readQueues.idle = readQueues.idle[:last]
 		return queue
 	}
-	if readQueues.attemptCount == maxReadQueueCount {
+	if readQueues.createdCount == maxReadQueueCount || time.Now().Before(readQueues.retryAt) {
 		return nil
 	}
-	readQueues.attemptCount++
-	return newReadQueue()
+	queue, err := newReadQueue()
+	if err != nil {
+		if readQueues.retryAt.IsZero() {
+			slog.Warn("asynchronous reads are unavailable, so reads of several pages are slower; check fs.aio-max-nr", "error", err)
+		}
+		readQueues.retryAt = time.Now().Add(time.Minute)
+		return nil
+	}
+	readQueues.createdCount++
+	return queue
 }
 
-func newReadQueue() *readQueue {
+func newReadQueue() (*readQueue, error) {
 	buffer, err := unix.Mmap(-1, 0, readQueueBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	if err != nil {
-		return nil
+		return nil, err
 	}
 	q := &readQueue{buffer: buffer}
 	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, readQueueDepth, uintptr(unsafe.Pointer(&q.context)), 0); errno != 0 {
 		_ = unix.Munmap(buffer)
-		return nil
+		return nil, errno
 	}
-	return q
+	return q, nil
 }
 
 func (q *readQueue) release() {
