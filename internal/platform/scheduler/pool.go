@@ -23,7 +23,7 @@ const (
 )
 
 // processorCount follows the CPU quota, the affinity mask and the GOMAXPROCS variable.
-var processorCount = runtime.GOMAXPROCS(0)
+var processorCount = countProcessors()
 
 // GetProcessorCount returns the number of processors that the process should use.
 func GetProcessorCount() int { return processorCount }
