@@ -12,7 +12,9 @@ type placement struct {
 	// columns holds the SQL of each column. That of one that the statement does not read may be empty.
 	columns []string
 	// marker, if set, is NULL exactly in the rows that an outer join supplies.
-	marker      string
+	marker string
+	// keys holds the join keys that a subquery over the source has computed.
+	keys        []ir.Expr
 	isNullable  bool
 	hasAffinity bool
 }
@@ -166,7 +168,7 @@ func placeDerivedTable(r *renderer, source *ir.Source, keepsOrder bool) string {
 	return "(" + sql + ") AS " + alias
 }
 
-// listSourceValues returns the SQL of the columns of sources that the statement reads, each followed by its marker.
+// listSourceValues returns the SQL of the columns of sources that the statement reads, each followed by its marker and keys.
 func listSourceValues(r *renderer, sources []*ir.Source) (values []string) {
 	for _, source := range sources {
 		place := r.placements[source]
@@ -183,6 +185,7 @@ func listSourceValues(r *renderer, sources []*ir.Source) (values []string) {
 		if place.marker != "" {
 			values = append(values, place.marker)
 		}
+		values = append(values, renderList(r, place.keys)...)
 	}
 	return values
 }
@@ -191,7 +194,7 @@ func listSourceValues(r *renderer, sources []*ir.Source) (values []string) {
 func replaceSources(r *renderer, sources []*ir.Source, alias string, number int, hasAffinity bool) {
 	for _, source := range sources {
 		former := r.placements[source]
-		place := &placement{alias: alias, columns: make([]string, len(source.Columns)), isNullable: former.isNullable, hasAffinity: hasAffinity}
+		place := &placement{alias: alias, columns: make([]string, len(source.Columns)), keys: former.keys, isNullable: former.isNullable, hasAffinity: hasAffinity}
 		for index, isRead := range r.getColumnUse(source).isRead {
 			if isRead && (source.Columns[index].Number != ir.TableOIDNumber || !source.IsTable()) {
 				place.columns[index], number = formatColumn(alias, number), number+1
@@ -199,6 +202,10 @@ func replaceSources(r *renderer, sources []*ir.Source, alias string, number int,
 		}
 		if former.marker != "" {
 			place.marker, number = formatColumn(alias, number), number+1
+		}
+		for _, key := range former.keys {
+			r.setSubstitute(key, formatColumn(alias, number))
+			number++
 		}
 		r.placements[source] = place
 	}
@@ -222,6 +229,8 @@ func nestWithKeys(r *renderer, sources []*ir.Source, clauses string, keys []ir.E
 	for index, key := range keys {
 		r.setSubstitute(key, columns[index])
 	}
+	place := r.placements[sources[0]]
+	place.keys = slices.Concat(place.keys, keys)
 	return sql, columns[len(keys)]
 }
 

@@ -12,7 +12,7 @@ import (
 func (b *selectBuilder) applyGrouping() {
 	s := b.query.Select
 	// SQLite groups a query without GROUP BY only if its select list has an aggregate.
-	isImplicit := s.GroupBy == nil && !slices.ContainsFunc(s.Targets, func(target ir.Expr) bool { return ir.Contains(target, isPlainAggregate) })
+	isImplicit := s.GroupBy == nil && !slices.ContainsFunc(s.Targets, hasCertainAggregate)
 	if s.GroupingSets == nil && !isImplicit && !s.HasSetFunctions && !b.hasInSubquery(ir.IsGroupAggregate) {
 		return
 	}
@@ -31,9 +31,19 @@ func (b *selectBuilder) applyGrouping() {
 	b.where = renderFilter(b.renderer, having)
 }
 
-func isPlainAggregate(expression ir.Expr) bool {
-	aggregate, isAggregate := expression.(*ir.Aggregate)
-	return isAggregate && aggregate.Window == nil
+// hasCertainAggregate reports whether SQLite sees an aggregate in target. It may simplify other nodes away.
+func hasCertainAggregate(target ir.Expr) bool {
+	switch node := target.(type) {
+	case *ir.Aggregate:
+		return node.Window == nil
+	case *ir.Cast:
+		return hasCertainAggregate(node.Operand)
+	case *ir.Call:
+		return slices.ContainsFunc(node.Arguments, hasCertainAggregate)
+	case *ir.Choice:
+		return slices.ContainsFunc(node.Operands, hasCertainAggregate)
+	}
+	return false
 }
 
 // findGroupKey returns the index in s.GroupBy of the key that expression is, or -1.
