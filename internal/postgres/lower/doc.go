@@ -5,7 +5,8 @@
 //
 // The obvious translation is silently wrong in several cases, so the package follows these rules:
 //
-//   - Every comparison and key of a text has COLLATE, because SQLite passes collations through function arguments.
+//   - A comparison or key of a text has COLLATE unless its collation is certain, because SQLite passes collations
+//     through function arguments and subqueries.
 //   - A subquery with a volatile function is a barrier, which SQLite neither flattens nor filters.
 //   - A volatile target is computed after the sort and the limit.
 //   - A condition that can fail runs under CASE WHEN of the other conditions on its tables.

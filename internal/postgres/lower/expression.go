@@ -42,6 +42,9 @@ func renderNode(r *renderer, expression ir.Expr) string {
 	case *ir.Parameter:
 		return r.addBinding(node.Number, compileBinding(r.planner, node))
 	case *ir.Call:
+		if node.Function.Native != "" {
+			return renderComparison(r, node, node.Function.Native)
+		}
 		return renderCall(r, node, renderList(r, node.Arguments))
 	case *ir.Keyword:
 		return renderExpr(r, node.Value)
@@ -127,18 +130,6 @@ func joinBalanced(terms []string, operator string) string {
 	return "(" + strings.Join(terms, " "+operator+" ") + ")"
 }
 
-// addCollation makes SQLite compare sql as a value of valueType.
-func addCollation(sql string, valueType *types.Type) string {
-	if valueType.Storage != query.KindText {
-		return sql
-	}
-	return sql + " COLLATE " + valueType.Collation.String()
-}
-
-func renderKey(r *renderer, expression ir.Expr) string {
-	return addCollation(renderExpr(r, expression), expression.GetType().Type)
-}
-
 func renderColumn(r *renderer, reference *ir.ColumnRef) string {
 	source := reference.Source
 	if source.Columns[reference.Index].Number == ir.TableOIDNumber && source.IsTable() {
@@ -169,12 +160,9 @@ func formatBoolean(isTrue bool) string {
 
 var integerChecks = map[*types.Type]*builtin.Function{types.Int2: builtin.CheckInt2, types.Int4: builtin.CheckInt4, types.Int8: builtin.CheckInt8}
 
-// renderCall takes the SQL of the arguments.
+// renderCall takes the SQL of the arguments of a call that is not a native comparison.
 func renderCall(r *renderer, call *ir.Call, arguments []string) string {
 	function := call.Function
-	if function.Native != "" {
-		return "(" + addCollation(arguments[0], call.Arguments[0].GetType().Type) + " " + function.Native + " " + arguments[1] + ")"
-	}
 	if operator := call.Operator; operator != nil && integerChecks[operator.Left] != nil && integerChecks[operator.Right] != nil &&
 		(operator.Name == "+" || operator.Name == "-" || operator.Name == "*") {
 		return integerChecks[operator.Result].FormatCall([]string{arguments[0] + " " + operator.Name + " " + arguments[1]}, nil)
@@ -210,7 +198,7 @@ func renderCast(r *renderer, cast *ir.Cast) string {
 
 func renderDistinct(r *renderer, equality *ir.Call) string {
 	if equality.Function.Native == "=" {
-		return "(" + renderKey(r, equality.Arguments[0]) + " IS NOT " + renderExpr(r, equality.Arguments[1]) + ")"
+		return renderComparison(r, equality, "IS NOT")
 	}
 	left, right := renderRepeatable(r, equality.Arguments[0]), renderRepeatable(r, equality.Arguments[1])
 	return "(NOT coalesce(" + renderCall(r, equality, []string{left, right}) + ", " + left + " IS NULL AND " + right + " IS NULL))"
@@ -276,7 +264,8 @@ func renderRowComparison(r *renderer, node *ir.RowComparison) string {
 		if pair.Function.Native == "" {
 			refuseFeature("ordering rows by a field of type %s and one of type %s", pair.Operator.Left, pair.Operator.Right)
 		}
-		left, right = append(left, renderKey(r, pair.Arguments[0])), append(right, renderExpr(r, pair.Arguments[1]))
+		leftSQL, rightSQL := renderOperands(r, pair)
+		left, right = append(left, leftSQL), append(right, rightSQL)
 	}
 	return "((" + joinList(left) + ") " + node.Pairs[0].Function.Native + " (" + joinList(right) + "))"
 }

@@ -113,7 +113,7 @@ func renderFilterTerm(r *renderer, term ir.Expr) string {
 			return joinBalanced(terms, string(node.Operator))
 		}
 		if distinct, isDistinct := node.Operands[0].(*ir.Distinct); isDistinct && distinct.Equality.Function.Native == "=" {
-			return "(" + renderKey(r, distinct.Equality.Arguments[0]) + " IS " + renderExpr(r, distinct.Equality.Arguments[1]) + ")"
+			return renderComparison(r, distinct.Equality, "IS")
 		}
 		if asColumn(node.Operands[0]) != nil {
 			return "(" + renderExpr(r, node.Operands[0]) + " = 0)"
@@ -135,20 +135,22 @@ func getMembershipKeyword(comparison *ir.Call, isAll bool) string {
 
 func renderQuantified(r *renderer, node *ir.Quantified, isFilter bool) string {
 	left, keyword := node.Comparison.Arguments[0], getMembershipKeyword(node.Comparison, node.IsAll)
+	formatTest := func(values string) string {
+		return "(" + collateLeftOperand(r, left, renderExpr(r, left), nil, values) + keyword + "(" + values + "))"
+	}
 	if list, isList := node.Array.(*ir.Array); isList && !list.IsNested && keyword != "" {
-		key := renderKey(r, left)
 		if len(list.Elements) > maxInlineCount && !r.isSchema && areBindable(list.Elements) && !hasPinnedLiteral(list.Elements) {
-			return "(" + key + keyword + "(SELECT c0 FROM " + formatRows(r.addBinding(list, bindRows(r.planner, list.Elements, 1)), 1) + "))"
+			return formatTest("SELECT c0 FROM " + formatRows(r.addBinding(list, bindRows(r.planner, list.Elements, 1)), 1))
 		}
-		return "(" + key + keyword + "(" + joinList(renderList(r, list.Elements)) + "))"
+		return formatTest(joinList(renderList(r, list.Elements)))
 	}
 	// A subquery over the elements is evaluated once if the array is constant, and lets SQLite search an index.
 	usage := ir.GetUsage(node.Array)
 	isPlain := !usage.IsVolatile && !ir.Contains(node.Array, func(e ir.Expr) bool { return ir.IsGroupAggregate(e) || ir.IsWindowCall(e) })
 	isSearch := isFilter && !node.IsAll && asColumn(left) != nil && isIndexKeyAnywhere(asColumn(left))
 	if keyword != "" && !r.isSchema && isPlain && !isBindable(left) && (usage.FreeSources == nil || isSearch) {
-		key, array := renderKey(r, left), renderExpr(r, node.Array)
-		test := "(" + key + keyword + "(SELECT c0 FROM " + findUnnest().FormatCall([]string{array}, listTypes([]ir.Expr{node.Array})) + "))"
+		array := renderExpr(r, node.Array)
+		test := formatTest("SELECT c0 FROM " + findUnnest().FormatCall([]string{array}, listTypes([]ir.Expr{node.Array})))
 		if isFilter && !node.IsAll {
 			return test
 		}

@@ -14,9 +14,10 @@ type placement struct {
 	// marker, if set, is NULL exactly in the rows that an outer join supplies.
 	marker string
 	// keys holds the join keys that a subquery over the source has computed.
-	keys        []ir.Expr
-	isNullable  bool
-	hasAffinity bool
+	keys       []ir.Expr
+	isNullable bool
+	// isStored says that the columns are those of a table of SQLite, and hasAffinity that they have its affinities.
+	isStored, hasAffinity bool
 }
 
 // fromClause is a FROM clause with what determines its form.
@@ -151,10 +152,19 @@ func renderSource(r *renderer, from *fromClause, source *ir.Source, terms []ir.E
 	return sql
 }
 
+func placeStoredTable(r *renderer, source *ir.Source, alias string) *placement {
+	r.placements[source] = &placement{alias: alias, columns: listColumns(alias, 1, len(source.Columns)), isStored: true, hasAffinity: true}
+	return r.placements[source]
+}
+
 func placeTable(r *renderer, source *ir.Source) string {
 	alias := r.newAlias()
-	r.placements[source] = &placement{alias: alias, columns: listColumns(alias, 1, len(source.Columns)), hasAffinity: source.Relation.SystemSource == ""}
+	place := placeStoredTable(r, source, alias)
+	if source.Relation.SystemSource != "" {
+		place.isStored, place.hasAffinity = false, false
+	}
 	if r.changes[source.Relation.OID] != nil {
+		place.isStored = false
 		return "(" + renderFormerRows(r, source) + ") AS " + alias
 	}
 	return source.Relation.GetSource() + " AS " + alias

@@ -47,8 +47,8 @@ func renderQuery(r *renderer, q *ir.Query, options queryOptions) string {
 }
 
 // formatOutput adapts the SQL of a result column to its use.
-func formatOutput(sql string, valueType *types.Type, isStoredColumn bool, options queryOptions) string {
-	if options.isTable && !isStoredColumn {
+func formatOutput(sql string, valueType *types.Type, hasAffinity bool, options queryOptions) string {
+	if options.isTable && !hasAffinity {
 		sql = addAffinity(sql, valueType)
 	}
 	if options.isCompared {

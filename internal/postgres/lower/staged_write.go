@@ -194,8 +194,8 @@ func (w *stagedWrite) addWriteStep() {
 		sql = "UPDATE " + name + " SET " + formatAssignments(write.Assignments, columns[w.getAssignmentsOffset():]) + " FROM " + table +
 			" WHERE " + name + ".rowid = " + columns[0]
 	}
-	values := append([]string{"rowid"}, renderList(r, w.writtenInputs.expressions)...)
-	w.written = buffer{step: r.addStep(sql+" RETURNING "+joinList(values), OutputBuffer, w.isMain), columnCount: len(values)}
+	sql += renderReturning(r, write, []string{"rowid"}, w.writtenInputs.expressions)
+	w.written = buffer{step: r.addStep(sql, OutputBuffer, w.isMain), columnCount: 1 + len(w.writtenInputs.expressions)}
 }
 
 func (w *stagedWrite) recordChange() {

@@ -67,7 +67,8 @@ func renderMembershipTest(r *renderer, node *ir.Subquery, pairs []*ir.Call, keyw
 	var left, right []string
 	from := placeDerivedTable(r, node.Source, false)
 	for _, pair := range pairs {
-		left, right = append(left, renderKey(r, pair.Arguments[0])), append(right, renderKey(r, pair.Arguments[1]))
+		leftSQL, rightSQL := renderOperands(r, pair)
+		left, right = append(left, leftSQL), append(right, rightSQL)
 	}
 	subquery := "SELECT " + joinList(right) + " FROM " + from
 	if len(pairs) == 1 {

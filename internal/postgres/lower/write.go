@@ -20,7 +20,7 @@ func lowerMainWrite(p *planner, write *ir.Write) {
 	r := p.newRenderer()
 	sql, output := renderWrite(r, write), OutputNone
 	if write.Returning != nil {
-		sql, output = sql+" RETURNING "+joinList(renderList(r, write.Returning)), OutputResult
+		sql, output = sql+renderReturning(r, write, nil, write.Returning), OutputResult
 	}
 	r.addStep(sql, output, true)
 }
@@ -48,7 +48,7 @@ func mayUpdateTwice(write *ir.Write) bool {
 // placeTarget names the columns by the table itself, since SQLite's RETURNING knows no alias.
 func placeTarget(r *renderer, target *ir.Source) (tableName string) {
 	tableName = target.Relation.GetSource()
-	r.placements[target] = &placement{alias: tableName, columns: listColumns(tableName, 1, len(target.Columns)), hasAffinity: true}
+	placeStoredTable(r, target, tableName)
 	return tableName
 }
 
@@ -73,10 +73,16 @@ func renderWrite(r *renderer, write *ir.Write) string {
 	return "UPDATE " + table + " SET " + renderAssignments(r, write.Target, write.Assignments) + formatClause("FROM", from) + renderTargetFilter(r, write, terms)
 }
 
+// renderReturning returns the clause with the given SQL, followed by that of outputs.
+func renderReturning(r *renderer, write *ir.Write, values []string, outputs []ir.Expr) string {
+	r.placements[write.Target].isStored = false // SQLite does not apply the columns' collations here.
+	return " RETURNING " + joinList(append(values, renderList(r, outputs)...))
+}
+
 // renderSearch returns the FROM and WHERE clauses that find the rows of an UPDATE or a DELETE, and the alias of its table.
 func renderSearch(r *renderer, write *ir.Write) (alias, clauses string) {
 	alias, terms := r.newAlias(), splitCondition(write.Where)
-	r.placements[write.Target] = &placement{alias: alias, columns: listColumns(alias, 1, len(write.Target.Columns)), hasAffinity: true}
+	placeStoredTable(r, write.Target, alias)
 	from := write.Target.Relation.GetSource() + " AS " + alias
 	if write.From != nil {
 		from += ", " + renderFrom(r, fromClause{items: write.From, terms: terms, target: write.Target})

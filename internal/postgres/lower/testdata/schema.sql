@@ -1,0 +1,14 @@
+CREATE TABLE a (id integer PRIMARY KEY, k integer, t text, n numeric, d date, ts timestamptz, j integer);
+CREATE TABLE b (id integer PRIMARY KEY, k integer, t text, n numeric, d date, ts timestamptz, a_id integer, parent integer);
+INSERT INTO a SELECT g, g * 2, 'x' || g, g + 0.5, date '2000-01-01' + g, timestamptz '2000-01-01' + g * interval '1 day', g % 100 FROM generate_series(1, 2000) g;
+INSERT INTO b SELECT g, g * 3, 'X' || g * 2, g * 2 + 0.50, date '2000-01-01' + g * 2, timestamptz '2000-01-01' + g * interval '3 day', g / 2, g / 2 FROM generate_series(1, 2000) g;
+CREATE INDEX ON b (a_id);
+CREATE VIEW joined AS SELECT b.id, b.k, a.t FROM b JOIN a ON a.id = b.a_id;
+CREATE TABLE keyed (name varchar(20) PRIMARY KEY, price numeric(8,2) UNIQUE, code char(6) UNIQUE, email text, state text, rank integer, is_urgent boolean, day date, seen timestamptz);
+INSERT INTO keyed SELECT 'n' || g, g, g, 'E' || g, CASE WHEN g % 500 = 0 THEN 'open' ELSE 'done' END, g, g % 400 = 0, date '2000-01-01' + g, date '2000-01-01' + g FROM generate_series(1, 2000) g;
+CREATE INDEX ON keyed (lower(email));
+CREATE INDEX ON keyed (substr(email, 2));
+CREATE INDEX ON keyed (rank) WHERE state = 'open';
+CREATE INDEX ON keyed (rank) WHERE is_urgent;
+CREATE INDEX ON keyed (day);
+CREATE INDEX ON keyed (seen);
