@@ -110,6 +110,20 @@ func listTypes(expressions []ir.Expr) []*types.Type {
 	return list
 }
 
+// listStoredTypes is listTypes for a function that needs only the order and the stored form of its arguments. It
+// replaces enums by float8, since SQLite evaluates the expressions of its schema without a catalog.
+func listStoredTypes(expressions []ir.Expr) []*types.Type {
+	list := listTypes(expressions)
+	for index, valueType := range list {
+		if valueType.Kind == types.KindEnum {
+			list[index] = types.Float8
+		} else if valueType.Element != nil && valueType.Element.Kind == types.KindEnum {
+			list[index] = types.Float8.Array
+		}
+	}
+	return list
+}
+
 // renderRepeatable is renderExpr for an operand whose SQL is used more than once.
 func renderRepeatable(r *renderer, expression ir.Expr) string {
 	if r.substitutes[expression] == "" && ir.GetUsage(expression).IsVolatile {
@@ -170,6 +184,9 @@ func renderCall(r *renderer, call *ir.Call, arguments []string) string {
 	if function.Name == "nextval" || function.Name == "setval" {
 		r.plan.IsWrite = true
 	}
+	if function.Volatility == builtin.Immutable {
+		return function.FormatCall(arguments, listStoredTypes(call.Arguments))
+	}
 	return function.FormatCall(arguments, listTypes(call.Arguments))
 }
 
@@ -218,9 +235,9 @@ func renderChoice(r *renderer, choice *ir.Choice) string {
 	case len(operands) == 1:
 		return operands[0]
 	case choice.Kind == ir.Greatest:
-		return formatHelperCall(builtin.Greatest, operands, listTypes(choice.Operands))
+		return formatHelperCall(builtin.Greatest, operands, listStoredTypes(choice.Operands))
 	case choice.Kind == ir.Least:
-		return formatHelperCall(builtin.Least, operands, listTypes(choice.Operands))
+		return formatHelperCall(builtin.Least, operands, listStoredTypes(choice.Operands))
 	}
 	return "coalesce(" + joinList(operands) + ")"
 }
@@ -283,11 +300,11 @@ func renderArray(r *renderer, array *ir.Array) string {
 	case len(array.Elements) == 0:
 		return formatEmptyArray(array.Type)
 	case array.IsNested:
-		return formatHelperCall(builtin.StackArrays, renderList(r, array.Elements), listTypes(array.Elements))
+		return formatHelperCall(builtin.StackArrays, renderList(r, array.Elements), listStoredTypes(array.Elements))
 	case len(array.Elements) > maxInlineCount && !r.isSchema && isBindable(array):
 		return r.addBinding(array, compileBinding(r.planner, array))
 	}
-	return formatHelperCall(builtin.MakeArray, renderList(r, array.Elements), listTypes(array.Elements))
+	return formatHelperCall(builtin.MakeArray, renderList(r, array.Elements), listStoredTypes(array.Elements))
 }
 
 func formatRecord(fields []ir.Column, values []string) string {
@@ -310,7 +327,7 @@ func renderRow(r *renderer, row *ir.Row) string {
 func renderSubscript(r *renderer, node *ir.Subscript) string {
 	if node.Replacement != nil {
 		arguments := append([]ir.Expr{node.Array, node.Replacement}, node.Upper...)
-		return builtin.SetElement.FormatCall(renderList(r, arguments), listTypes(arguments))
+		return builtin.SetElement.FormatCall(renderList(r, arguments), listStoredTypes(arguments))
 	}
 	arguments := []string{renderExpr(r, node.Array)}
 	if node.Lower == nil {

@@ -5,6 +5,7 @@ import (
 
 	"quorate/internal/postgres/builtin"
 	"quorate/internal/postgres/ir"
+	"quorate/internal/postgres/overload"
 	"quorate/internal/postgres/types"
 )
 
@@ -138,11 +139,11 @@ func renderQuantified(r *renderer, node *ir.Quantified, isFilter bool) string {
 	formatTest := func(values string) string {
 		return "(" + collateLeftOperand(r, left, renderExpr(r, left), nil, values) + keyword + "(" + values + "))"
 	}
-	if list, isList := node.Array.(*ir.Array); isList && !list.IsNested && keyword != "" {
-		if len(list.Elements) > maxInlineCount && !r.isSchema && areBindable(list.Elements) && !hasPinnedLiteral(list.Elements) {
-			return formatTest("SELECT c0 FROM " + formatRows(r.addBinding(list, bindRows(r.planner, list.Elements, 1)), 1))
+	if elements := listElements(r, node.Array); elements != nil && keyword != "" {
+		if len(elements) > maxInlineCount && !r.isSchema && areBindable(elements) && !hasPinnedLiteral(elements) {
+			return formatTest("SELECT c0 FROM " + formatRows(r.addBinding(node, bindRows(r.planner, elements, 1)), 1))
 		}
-		return formatTest(joinList(renderList(r, list.Elements)))
+		return formatTest(joinList(renderList(r, elements)))
 	}
 	// A subquery over the elements is evaluated once if the array is constant, and lets SQLite search an index.
 	usage := ir.GetUsage(node.Array)
@@ -161,7 +162,38 @@ func renderQuantified(r *renderer, node *ir.Quantified, isFilter bool) string {
 		helper = builtin.MatchAll
 	}
 	return helper.FormatCall([]string{renderExpr(r, left), renderExpr(r, node.Array), formatOID(node.Comparison.Function.OID)},
-		append(listTypes([]ir.Expr{left, node.Array}), types.ObjectID))
+		append(listStoredTypes([]ir.Expr{left, node.Array}), types.ObjectID))
+}
+
+// listElements returns the elements of array if they are known and few enough to be a list, or else nil.
+func listElements(r *renderer, array ir.Expr) (elements []ir.Expr) {
+	if r.substitutes[array] != "" {
+		return nil
+	}
+	elementType := ir.NewTyped(array.GetType().Type.GetBase().Element)
+	switch node := array.(type) {
+	case *ir.Array:
+		if !node.IsNested {
+			return node.Elements
+		}
+	case *ir.Const:
+		if isVariable(node) || node.IsNull() || len(node.Value.Bytes()) > maxInlineBytes {
+			return nil
+		}
+		decoded := types.DecodeArray(node.Value)
+		for _, value := range decoded.IterateElements() {
+			elements = append(elements, &ir.Const{Typed: elementType, Value: value})
+		}
+	case *ir.Cast:
+		if node.Method != ir.CastElements {
+			return nil
+		}
+		pathway, _ := overload.FindPathway(node.Operand.GetType().Type.GetBase().Element, elementType.Type, builtin.CastExplicit)
+		for _, element := range listElements(r, node.Operand) {
+			elements = append(elements, &ir.Cast{Typed: elementType, Operand: element, Method: pathway.Method, Function: pathway.Function})
+		}
+	}
+	return elements
 }
 
 // hasPinnedLiteral reports whether a list may have to match the predicate of an index.
