@@ -21,11 +21,16 @@ func addSystemColumn(source *ir.Source, name string) {
 		if !source.IsTable() || slices.ContainsFunc(source.Columns, func(column ir.Column) bool { return column.Name == name }) {
 			return
 		}
-		if name != "tableoid" {
+		column := ir.Column{Name: name, Table: source.Relation.OID, IsHidden: true}
+		switch {
+		case name == "tableoid":
+			column.Typed, column.Number = ir.NewTyped(types.ObjectID), ir.TableOIDNumber
+		case name == "ctid" && source.Relation.Storage != 0:
+			column.Typed, column.Number = ir.NewTyped(types.TID), ir.RowIDNumber
+		default:
 			refuseFeature(`system column "%s"`, name)
 		}
-		source.Columns = append(source.Columns, ir.Column{Typed: ir.NewTyped(types.ObjectID), Name: name,
-			Table: source.Relation.OID, Number: ir.TableOIDNumber, IsHidden: true})
+		source.Columns = append(source.Columns, column)
 	}
 }
 

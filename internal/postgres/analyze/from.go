@@ -1,7 +1,6 @@
 package analyze
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -9,7 +8,6 @@ import (
 
 	"quorate/internal/postgres/catalog"
 	"quorate/internal/postgres/ir"
-	"quorate/internal/postgres/overload"
 	"quorate/internal/postgres/types"
 	"quorate/internal/sql/sqlstate"
 )
@@ -124,53 +122,5 @@ func analyzeDerivedTable(s *scope, node *ast.RangeSubselect) *ir.Source {
 	}
 	source := newQuerySource(analyzeQuery(s, node.Subquery.GetSelectStmt()))
 	source.IsLateral, s.items = node.Lateral, items
-	return source
-}
-
-// listFunctionNodes expands unnest(a, b) to ROWS FROM (unnest(a), unnest(b)).
-func listFunctionNodes(node *ast.RangeFunction) (functions []*ast.Node) {
-	for _, item := range node.Functions {
-		pair := item.GetList().Items
-		if node.Coldeflist != nil || len(pair) > 1 && pair[1].GetList() != nil {
-			refuseFeature("a column definition list")
-		}
-		call := pair[0].GetFuncCall()
-		if len(call.GetArgs()) < 2 || !slices.Equal(listStrings(call.Funcname), []string{"unnest"}) || call.FuncVariadic || call.AggDistinct || call.AggOrder != nil {
-			functions = append(functions, pair[0])
-			continue
-		}
-		for _, argument := range call.Args {
-			functions = append(functions, &ast.Node{Node: &ast.Node_FuncCall{FuncCall: &ast.FuncCall{Funcname: call.Funcname, Args: []*ast.Node{argument}, Location: call.Location}}})
-		}
-	}
-	return functions
-}
-
-func analyzeFunctionSource(s *scope, node *ast.RangeFunction) *ir.Source {
-	source, nodes := &ir.Source{HasOrdinality: node.Ordinality, IsLateral: node.Lateral}, listFunctionNodes(node)
-	for _, functionNode := range nodes {
-		function := resolveUnknown(s, analyzeInClause(s, clause{name: "functions in FROM", allowsSetFunctions: true}, functionNode))
-		if ir.Contains(function, func(operand ir.Expr) bool { return operand != function && ir.IsSetFunction(operand) }) {
-			fail(sqlstate.FeatureNotSupported, "set-returning functions must appear at top level of FROM")
-		}
-		name, _ := deriveColumnName(functionNode, function)
-		source.Name, source.Functions = cmp.Or(source.Name, name), append(source.Functions, function)
-		if resultType := function.GetType(); overload.IsRecord(resultType.Type) {
-			if resultType.ListFields() == nil {
-				fail(sqlstate.SyntaxError, `a column definition list is required for functions returning "record"`)
-			}
-			source.Columns = append(source.Columns, resultType.ListFields()...)
-			continue
-		}
-		if call, isCall := function.(*ir.Call); isCall && len(call.Function.Columns) == 1 {
-			name = call.Function.Columns[0].Name
-		} else if len(nodes) == 1 && node.Alias != nil {
-			name = node.Alias.Aliasname
-		}
-		source.Columns = append(source.Columns, ir.Column{Typed: function.GetType(), Name: name})
-	}
-	if node.Ordinality {
-		source.Columns = append(source.Columns, ir.Column{Typed: ir.NewTyped(types.Int8), Name: "ordinality"})
-	}
 	return source
 }

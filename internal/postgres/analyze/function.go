@@ -221,7 +221,18 @@ func analyzeCall(s *scope, node *ast.FuncCall) ir.Expr {
 		return castExplicitly(s, site.arguments[0], ir.NewTyped(castTarget))
 	}
 	call := site.bindArguments(s, match)
+	if ir.IsJSONRecordFunction(call.Function) {
+		if !overload.IsRecord(call.Type) {
+			fail(sqlstate.DatatypeMismatch, "first argument of %s must be a row type", site.name)
+		}
+		if len(call.Arguments) == 3 { // json_populate_record has a third parameter without effect.
+			call.Arguments = call.Arguments[:2]
+		}
+	}
 	call.IsSQLSyntax = node.Funcformat == ast.CoercionForm_COERCE_SQL_SYNTAX
+	if ir.IsJSONRecordFunction(call.Function) && s.clause.name != functionClauseName && call.ListFields() == nil {
+		fail(sqlstate.FeatureNotSupported, "could not determine row type for result of %s", site.name)
+	}
 	if ir.IsSetFunction(call) {
 		if !s.clause.allowsSetFunctions {
 			fail(sqlstate.FeatureNotSupported, "set-returning functions are not allowed in %s", s.clause.name)

@@ -94,6 +94,13 @@ func (c *comparison) comparePointers(left, right any) (isEqual, isDecided bool) 
 		return node.Type.OID == other.Type.OID && node.Modifier == other.Modifier && node.Method == other.Method &&
 			(node.Method != CastModifier || node.IsExplicit == other.IsExplicit) &&
 			c.compareValues(reflect.ValueOf(&node.Operand).Elem(), reflect.ValueOf(&other.Operand).Elem()), true
+	case *Quantified:
+		// The printed form of an IN list has the cast of the array on each element.
+		other := right.(*Quantified)
+		if elements, others := listRelabeledElements(node.Array), listRelabeledElements(other.Array); elements != nil && others != nil {
+			return node.IsAll == other.IsAll && c.compareValues(reflect.ValueOf(node.Comparison), reflect.ValueOf(other.Comparison)) &&
+				c.compareValues(reflect.ValueOf(elements), reflect.ValueOf(others)), true
+		}
 	case *Source, *CommonTable:
 		if counterpart, found := c.counterparts[left]; found || left == right {
 			return left == right || counterpart == right, true
@@ -104,4 +111,17 @@ func (c *comparison) comparePointers(left, right any) (isEqual, isDecided bool) 
 		c.counterparts[left] = right
 	}
 	return false, false
+}
+
+// listRelabeledElements returns the elements of an ARRAY constructor, without the casts that keep their stored form.
+func listRelabeledElements(expression Expr) (elements []Expr) {
+	if cast, isCast := expression.(*Cast); isCast && cast.Type == types.Text.Array && cast.Operand.GetType().Type == types.Varchar.Array {
+		expression = cast.Operand
+	}
+	if array, isArray := expression.(*Array); isArray {
+		for _, element := range array.Elements {
+			elements = append(elements, StripRelabeling(element))
+		}
+	}
+	return elements
 }

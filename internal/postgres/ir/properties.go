@@ -2,6 +2,7 @@ package ir
 
 import (
 	"slices"
+	"strings"
 
 	"quorate/internal/postgres/builtin"
 )
@@ -55,6 +56,12 @@ func (u Usage) References(sources ...*Source) bool {
 func IsSetFunction(expression Expr) bool {
 	call, isCall := expression.(*Call)
 	return isCall && call.Function.Kind == builtin.KindSetReturning
+}
+
+// IsJSONRecordFunction reports whether function makes records of JSON objects. Its last argument is the document.
+func IsJSONRecordFunction(function *builtin.Function) bool {
+	name := strings.TrimSuffix(function.Name, "set")
+	return strings.HasPrefix(name, "json") && (strings.HasSuffix(name, "_to_record") || strings.HasSuffix(name, "_populate_record"))
 }
 
 // IsGroupAggregate reports whether expression is an aggregate without a window, or GROUPING.

@@ -13,8 +13,11 @@ type Column struct {
 	IsHidden bool
 }
 
-// TableOIDNumber is the Number of the system column tableoid.
-const TableOIDNumber = -6
+// The Numbers of the system columns ctid and tableoid.
+const (
+	RowIDNumber    = -1
+	TableOIDNumber = -6
+)
 
 // FromItem is a *Source or a *Join.
 type FromItem interface{ isFromItem() }

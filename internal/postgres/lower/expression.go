@@ -45,6 +45,9 @@ func renderNode(r *renderer, expression ir.Expr) string {
 		if node.Function.Native != "" {
 			return renderComparison(r, node, node.Function.Native)
 		}
+		if ir.IsJSONRecordFunction(node.Function) {
+			return renderJSONRecord(r, node)
+		}
 		return renderCall(r, node, renderList(r, node.Arguments))
 	case *ir.Keyword:
 		return renderExpr(r, node.Value)

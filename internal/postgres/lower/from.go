@@ -134,7 +134,8 @@ func renderSource(r *renderer, from *fromClause, source *ir.Source, terms []ir.E
 		sql, isVirtual = placeTable(r, source), source.Relation.SystemSource != ""
 	}
 	isNullable := slices.Contains(from.nullable, source)
-	needsMarker := isNullable && r.getColumnUse(source).needsMarker
+	// A field with a default from json_populate_record is not null by itself in a row that an outer join supplies.
+	needsMarker := isNullable && (r.getColumnUse(source).needsMarker || slices.ContainsFunc(source.Functions, isJSONRecordCall))
 	if needsMarker {
 		r.placements[source].marker = "1"
 	}
@@ -153,8 +154,12 @@ func renderSource(r *renderer, from *fromClause, source *ir.Source, terms []ir.E
 }
 
 func placeStoredTable(r *renderer, source *ir.Source, alias string) *placement {
-	r.placements[source] = &placement{alias: alias, columns: listColumns(alias, 1, len(source.Columns)), isStored: true, hasAffinity: true}
-	return r.placements[source]
+	place := &placement{alias: alias, columns: listColumns(alias, 1, len(source.Columns)), isStored: true, hasAffinity: true}
+	for index := len(source.Relation.Columns); index < len(source.Columns); index++ {
+		place.columns[index] = alias + ".rowid" // That is ctid. No SQL reads the entry of tableoid.
+	}
+	r.placements[source] = place
+	return place
 }
 
 func placeTable(r *renderer, source *ir.Source) string {

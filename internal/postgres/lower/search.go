@@ -58,6 +58,9 @@ func containsKey(keys []ir.Expr, sought ir.Expr) bool {
 // isIndexKey reports whether an index finds the rows of source by key, given the values of the expressions fixed. It
 // follows a column into the subqueries that SQLite flattens.
 func isIndexKey(source *ir.Source, key ir.Expr, fixed []ir.Expr) bool {
+	if reference := asColumn(key); reference != nil && source.IsTable() && source.Columns[reference.Index].Number == ir.RowIDNumber {
+		return true
+	}
 	for _, index := range source.Indexes {
 		for _, indexKey := range index.Keys {
 			if containsKey([]ir.Expr{key}, indexKey) {

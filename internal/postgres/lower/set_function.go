@@ -34,49 +34,51 @@ func formatPackedQuery(values []string, clauses string) string {
 	return "(SELECT " + builtin.ConcatenateRows.FormatCall([]string{builtin.PackFunction + "(" + joinList(values) + ")"}, nil) + clauses + ")"
 }
 
-// hasOutputColumns reports whether function returns the fields of its records as separate columns.
-func hasOutputColumns(function ir.Expr) bool {
-	return ir.IsSetFunction(function) && len(function.(*ir.Call).Function.Columns) > 1
+// renderFunction returns the table of function, and the SQL of its value or of the fields of its records. If asValue is
+// set, a record is one value.
+func renderFunction(r *renderer, function ir.Expr, alias string, asValue bool) (table string, values []string) {
+	call, _ := function.(*ir.Call)
+	resultType, value := function.GetType(), formatColumn(alias, 0)
+	switch {
+	case isJSONRecordCall(function):
+		table, values = renderJSONObjects(r, call), renderJSONFields(r, call, value)
+	case !ir.IsSetFunction(function):
+		table = formatRows(builtin.PackFunction+"("+renderExpr(r, function)+")", 1)
+	default:
+		if table = call.Function.FormatCall(renderList(r, call.Arguments), listTypes(call.Arguments)); len(call.Function.Columns) > 1 {
+			values = listColumns(alias, 0, len(resultType.Fields))
+		}
+	}
+	switch {
+	case values != nil && asValue:
+		values = []string{formatRecord(resultType.ListFields(), values)}
+	case values == nil && (asValue || !overload.IsRecord(resultType.Type)):
+		values = []string{value}
+	case values == nil:
+		for index := range resultType.ListFields() {
+			values = append(values, formatField(value, index))
+		}
+	}
+	return table + " AS " + alias, values
 }
 
-// renderFunctionTable returns a table in which functions run in lockstep, and the columns of each function in it.
-func renderFunctionTable(r *renderer, functions []ir.Expr, alias string) (table string, columns [][]string) {
+// renderFunctionTable is renderFunction for functions that run in lockstep.
+func renderFunctionTable(r *renderer, functions []ir.Expr, alias string, asValues bool) (table string, values []string) {
+	if len(functions) == 1 {
+		return renderFunction(r, functions[0], alias, asValues)
+	}
 	var zipped []string
 	columnCount := 0
 	for _, function := range functions {
-		width := 1
-		if hasOutputColumns(function) {
-			width = len(function.GetType().Fields)
-		}
-		columns, columnCount = append(columns, listColumns(alias, columnCount, width)), columnCount+width
-		if call, _ := function.(*ir.Call); ir.IsSetFunction(function) {
-			table = call.Function.FormatCall(renderList(r, call.Arguments), listTypes(call.Arguments))
-		} else {
-			table = formatRows(builtin.PackFunction+"("+renderExpr(r, function)+")", 1)
-		}
-		if len(functions) > 1 {
-			inner := r.newAlias()
-			zipped = append(zipped, formatPackedQuery(listColumns(inner, 0, width), " FROM "+table+" AS "+inner), strconv.Itoa(width))
-		}
+		table, values := renderFunction(r, function, r.newAlias(), asValues)
+		zipped, columnCount = append(zipped, formatPackedQuery(values, " FROM "+table), strconv.Itoa(len(values))), columnCount+len(values)
 	}
-	if zipped != nil {
-		table = formatRows(formatHelperCall(builtin.ZipRows, zipped, nil), columnCount)
-	}
-	return table + " AS " + alias, columns
+	return formatRows(formatHelperCall(builtin.ZipRows, zipped, nil), columnCount) + " AS " + alias, listColumns(alias, 0, columnCount)
 }
 
-func placeFunctions(r *renderer, source *ir.Source) string {
+func placeFunctions(r *renderer, source *ir.Source) (table string) {
 	place := &placement{alias: r.newAlias()}
-	table, columns := renderFunctionTable(r, source.Functions, place.alias)
-	for index, function := range source.Functions {
-		if resultType := function.GetType(); hasOutputColumns(function) || !overload.IsRecord(resultType.Type) {
-			place.columns = append(place.columns, columns[index]...)
-		} else {
-			for field := range resultType.ListFields() {
-				place.columns = append(place.columns, formatField(columns[index][0], field))
-			}
-		}
-	}
+	table, place.columns = renderFunctionTable(r, source.Functions, place.alias, false)
 	if source.HasOrdinality {
 		place.columns = append(place.columns, place.alias+".rowid")
 	}
@@ -104,13 +106,9 @@ func (b *selectBuilder) applySetFunctions(roots []ir.Expr) {
 		if calls == nil {
 			return
 		}
-		table, columns := renderFunctionTable(r, calls, r.newAlias())
+		table, values := renderFunctionTable(r, calls, r.newAlias(), true)
 		for index, call := range calls {
-			if hasOutputColumns(call) {
-				r.setSubstitute(call, formatRecord(call.GetType().Fields, columns[index]))
-			} else {
-				r.setSubstitute(call, columns[index][0])
-			}
+			r.setSubstitute(call, values[index])
 		}
 		b.shareGroupedCalls(calls)
 		if b.from != "" {

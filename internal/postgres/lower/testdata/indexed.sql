@@ -56,3 +56,4 @@ WITH i AS (INSERT INTO a (id) VALUES (7) ON CONFLICT DO NOTHING RETURNING id) SE
 SELECT * FROM phased WHERE phase = ANY ('{new,sent}') AND rank > 5;
 SELECT * FROM phased WHERE kind IN ('x', 'y') AND rank > 5;
 SELECT * FROM phased WHERE greatest(phase, 'sent') = 'sent';
+DELETE FROM a WHERE ctid IN (SELECT ctid FROM a WHERE id < 9 LIMIT 5);

@@ -1,0 +1,42 @@
+package differential
+
+import (
+	"flag"
+	"strconv"
+	"strings"
+	"testing"
+
+	"quorate/internal/harness/differential"
+	"quorate/internal/harness/querygen"
+)
+
+var (
+	firstRelationalSeed = flag.Uint64("relational-seed", 1, "the first seed of TestGeneratedRelationalStatements")
+	relationalSeedCount = flag.Uint64("relational-seeds", 3, "the number of its seeds")
+)
+
+func TestGeneratedRelationalStatements(t *testing.T) {
+	const drawCount = 150
+	url := startServer(t)
+	for seed := *firstRelationalSeed; seed < *firstRelationalSeed+*relationalSeedCount; seed++ {
+		t.Run("seed"+strconv.FormatUint(seed, 10), func(t *testing.T) {
+			t.Parallel()
+			pair, generator := differential.NewPair(t, url, differential.Simple), querygen.New(seed)
+			statements := generator.DrawSchema()
+			for range drawCount {
+				statements = append(statements, generator.DrawStatements()...)
+			}
+			for _, sql := range statements {
+				expected, actual := pair.Run(t, &differential.Statement{SQL: sql, IsUnordered: true})
+				// PostgreSQL cannot plan a FULL JOIN whose condition it has simplified.
+				if strings.HasPrefix(expected.Message, "FULL JOIN is only supported") {
+					if !strings.HasPrefix(sql, "SELECT") {
+						return // Only Quorate has changed its rows.
+					}
+				} else if expected.Code != "" || !expected.Equals(actual) {
+					t.Fatalf("%s\n%s", sql, differential.DescribeDifference(expected, actual))
+				}
+			}
+		})
+	}
+}
