@@ -7,7 +7,7 @@ INSERT INTO orders VALUES (10, 1, 1.5, 2, 0.5, '2024-01-31', 'x'), (11, 1, 1.50,
   (13, NULL, NULL, NULL, NULL, NULL, 'x '), (14, 9, -7.125, 3, 'Infinity', '2023-12-01', '7'), (15, 4, 100.5, 3, 2.25, '2024-03-01', '');
 SELECT ARRAY[1, 2.5], ARRAY['a', NULL], ARRAY[[1, 2], [3, 4]], ARRAY[ARRAY[id], ARRAY[2]], ARRAY[]::integer[], ARRAY['1', '2']::bigint[], ARRAY[name, 'x'], ARRAY['abc']::varchar(2)[] FROM customers ORDER BY id;
 SELECT ARRAY[1,2,3,4,5,6,7,8,9,10,11,12,13,14,15,16,17,18,19,NULL,2.5];
-SELECT tags[1], tags[2:], tags[:1], tags[id], tags[1:id], (ARRAY[[1, 2], [3, 4]])[2][1], (ARRAY[[1, 2], [3, 4]])[2][2:2] FROM customers ORDER BY id;
+SELECT tags[1], tags[2:]::text, tags[:1]::text, tags[id], tags[1:id]::text, (ARRAY[[1, 2], [3, 4]])[2][1], (ARRAY[[1, 2], [3, 4]])[2][2:2] FROM customers ORDER BY id;
 SELECT '{1,2}'::integer[]::numeric[], '{1.5,2}'::numeric[]::integer[], tags::varchar[], tags::text, '{1,2}'::text[]::integer[] FROM customers ORDER BY id;
 SELECT 'y' = ANY (tags), 'y' <> ALL (tags), id = ANY ('{1,NULL}'), id <> ALL ('{}'), id = ANY (NULL::integer[]), id > ALL (ARRAY[1, 2]), name LIKE ANY ('{A%,D_}'), credit = ANY ('{100.500}'), id = ANY ('{1.0,2.5}'::numeric[]) FROM customers ORDER BY id;
 SELECT id FROM customers WHERE id = ANY ('{1,3,NULL}') OR name = ANY ('{Di}') ORDER BY id;
