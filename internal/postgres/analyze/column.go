@@ -211,6 +211,8 @@ func analyzeArraySubscript(s *scope, array ir.Expr, steps []*ast.Node) *ir.Subsc
 	arrayType := array.GetType()
 	element := arrayType.Type.GetBase().Element
 	switch {
+	case arrayType.Type == types.Name && len(steps) == 1 && !steps[0].GetAIndices().IsSlice:
+		element = types.Char
 	case arrayType.Type == types.Name || arrayType.Type == types.JSONB:
 		refuseFeature("this subscript of type %s", arrayType.Type)
 	case element == nil:

@@ -203,6 +203,9 @@ func assignElement(s *scope, array ir.Expr, item *ast.ResTarget, value ir.Expr) 
 	if slices.ContainsFunc(item.Indirection, func(step *ast.Node) bool { return cmp.Or(step.GetAIndices(), &ast.A_Indices{IsSlice: true}).IsSlice }) {
 		refuseFeature(`an assignment to a field or a slice of column "%s"`, item.Name)
 	}
+	if array.GetType().Type == types.Name {
+		refuseFeature("an assignment to a subscript of type name")
+	}
 	subscript := analyzeArraySubscript(s, array, item.Indirection)
 	subscript.Replacement = coerceToColumn(s, value, subscript.Typed, item.Name)
 	subscript.Typed = array.GetType()

@@ -157,7 +157,7 @@ func renderFrameBound(r *renderer, bound ir.FrameBound, keyType *types.Type) str
 			if interval.Months != 0 || interval.Days != 0 && (!hasFixedDays || max(interval.Days, -interval.Days) > 1<<20) || interval.Microseconds > 1<<60 {
 				return offset, query.NewSQLError(sqlstate.FeatureNotSupported, "a frame offset in months, or in days outside of UTC, is not supported")
 			}
-			offset = query.NewInteger(int64(interval.Days)*microsecondsPerDay + interval.Microseconds)
+			offset = query.NewInteger(interval.Days*microsecondsPerDay + interval.Microseconds)
 		}
 		if offset.Integer() < 0 {
 			return offset, query.NewSQLError(sqlstate.InvalidPrecedingOrFollowing, "frame offset must not be negative")

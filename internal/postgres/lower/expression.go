@@ -333,6 +333,10 @@ func renderSubscript(r *renderer, node *ir.Subscript) string {
 		return builtin.SetElement.FormatCall(renderList(r, arguments), listStoredTypes(arguments))
 	}
 	arguments := []string{renderExpr(r, node.Array)}
+	if node.Array.GetType().Type == types.Name { // It is an array of 64 bytes, counted from 0.
+		index := renderRepeatable(r, node.Upper[0])
+		return "CASE WHEN " + index + " BETWEEN 0 AND 63 THEN CAST(substr(CAST(" + arguments[0] + " AS BLOB), " + index + " + 1, 1) AS TEXT) END"
+	}
 	if node.Lower == nil {
 		return builtin.GetElement.FormatCall(append(arguments, renderList(r, node.Upper)...), nil)
 	}

@@ -70,3 +70,4 @@ SELECT json_to_record('{}');
 SELECT * FROM json_to_record('{}') AS r (a integer, a text);
 SELECT * FROM generate_series(1, 2) AS r (a integer);
 SELECT json_populate_record(1, '{}');
+SELECT ('_ab'::name)[0] = '_', ('ab'::name)[1], ('ab'::name)[5], ('ab'::name)[64], ('ab'::name)[-1];
