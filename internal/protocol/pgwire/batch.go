@@ -43,7 +43,7 @@ func (c *connection) runQueue() error {
 		return nil
 	case c.queue.hasMixedTimeouts && c.queue.hasWrite:
 		return c.commitWithMixedTimeouts()
-	case c.queue.hasMixedTimeouts:
+	case c.queue.hasMixedTimeouts, c.queue.locksRows && !c.queue.hasWrite: // A query outside a transaction ignores locks.
 		return c.runQueueInteractively()
 	}
 	c.queue.detachResponses(&c.output)

@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"quorate/internal/harness/require"
+	"quorate/internal/protocol/pgwire/datatype"
 	"quorate/internal/protocol/pgwire/wire"
 	"quorate/internal/query"
 )
@@ -38,21 +39,24 @@ type constantNode struct {
 }
 
 func newConstantNode() *constantNode {
-	node := &constantNode{description: query.Description{SchemaVersion: 1}}
+	node := &constantNode{description: query.Description{SchemaVersion: 1, ReturnsRows: true}}
 	for name := range strings.FieldsSeq("id customer_id status weight_grams updated_at") {
-		node.description.Columns = append(node.description.Columns, query.Column{Name: name, DeclaredType: "bigint"})
+		node.description.Columns = append(node.description.Columns, query.Column{Name: name, DeclaredType: "bigint", TypeOID: uint32(datatype.Int8)})
 		node.row = append(node.row, query.NewInteger(123456))
 	}
 	for index, text := range []string{"Rotterdam", "Singapore", strings.Repeat("x", 200)} {
 		node.description.Columns = append(node.description.Columns, query.Column{
-			Name: []string{"origin", "destination", "details"}[index], DeclaredType: "text",
+			Name: []string{"origin", "destination", "details"}[index], DeclaredType: "text", TypeOID: uint32(datatype.Text),
 		})
 		node.row = append(node.row, query.NewText(text))
 	}
 	return node
 }
 
-func (n *constantNode) Describe(context.Context, *query.Statement) (*query.Description, error) {
+func (n *constantNode) Describe(_ context.Context, statement *query.Statement) (*query.Description, error) {
+	if statement.IsPostgres() && statement.Analysis.MayWrite {
+		return &query.Description{}, nil
+	}
 	return &n.description, nil
 }
 
@@ -62,7 +66,7 @@ func (n *constantNode) Query(_ context.Context, request *query.Request, results 
 			err = results.WriteRow(n.row)
 		}
 		if err == nil {
-			err = results.EndStatement(query.Outcome{})
+			err = results.EndStatement(query.Outcome{Tag: "SELECT"})
 		}
 	}
 	return err
@@ -70,7 +74,7 @@ func (n *constantNode) Query(_ context.Context, request *query.Request, results 
 
 func (n *constantNode) Execute(_ context.Context, request *query.Request, results query.ResultWriter) (_ uint64, err error) {
 	for index := 0; index < len(request.Statements) && err == nil; index++ {
-		err = results.EndStatement(query.Outcome{RowsAffected: 1})
+		err = results.EndStatement(query.Outcome{RowsAffected: 1, Tag: "UPDATE"})
 	}
 	return 1, err
 }
@@ -108,7 +112,8 @@ var (
 	preparation = append(bytes.Clone(startupMessage), encodeLines(
 		"Parse read SELECT * FROM shipments WHERE id = $1",
 		"Parse key SELECT set_config('quorate.idempotency_key', $1, true)",
-		"Parse update UPDATE shipments SET status = $1, origin = $2 WHERE id = $3", "Sync")...)
+		"Parse update UPDATE shipments SET status = $1, origin = $2 WHERE id = $3",
+		"Parse begin BEGIN ISOLATION LEVEL SERIALIZABLE, READ WRITE", "Parse commit COMMIT", "Sync")...)
 
 	benchmarkRequests = []struct {
 		name    string
@@ -121,6 +126,8 @@ var (
 		{"prepared_text_read", encodeLines("Bind - read 123456", "Describe P -", "Execute -", "Sync")},
 		{"prepared_write", encodeLines("Bind - key 0123456789abcdef", "Describe P -", "Execute -",
 			"Bind - update 1 Hamburg 123456", "Execute -", "Bind - update 2 Bremen 7", "Execute -", "Sync")},
+		{"prepared_transaction", encodeLines("Bind - begin", "Execute -", "Bind - update 1 Hamburg 123456", "Execute -",
+			"Bind - key 0123456789abcdef", "Execute -", "Bind - commit", "Execute -", "Sync")},
 		{
 			"unnamed_read",
 			encodeLines("Parse - SELECT * FROM shipments WHERE id = $1", "Bind - - 123456", "Describe P -", "Execute -", "Sync"),
@@ -129,8 +136,10 @@ var (
 	}
 )
 
-func serveRequests(t testing.TB, socket *scriptedSocket) {
-	socket.input = preparation
+func serveRequests(t testing.TB, database string, socket *scriptedSocket) {
+	socket.input = append(wire.AppendMessage(nil, &pgproto3.StartupMessage{
+		ProtocolVersion: protocolVersion, Parameters: map[string]string{"user": "quorate", "database": database},
+	}), preparation[len(startupMessage):]...)
 	newConnection(NewServer(newConstantNode(), Options{}), socket, 1).serveClient()
 	if !bytes.Contains(socket.response, []byte("SELECT 1")) || bytes.Contains(socket.response, []byte("SERROR")) {
 		t.Fatalf("the last response is %q, expected a result", socket.response)
@@ -138,11 +147,13 @@ func serveRequests(t testing.TB, socket *scriptedSocket) {
 }
 
 func BenchmarkRequest(b *testing.B) {
-	for _, test := range benchmarkRequests {
-		b.Run(test.name, func(b *testing.B) {
-			b.ReportAllocs()
-			serveRequests(b, &scriptedSocket{request: test.request, shouldRepeat: b.Loop})
-		})
+	for _, database := range []string{"quorate", "postgres"} {
+		for _, test := range benchmarkRequests {
+			b.Run(database+"/"+test.name, func(b *testing.B) {
+				b.ReportAllocs()
+				serveRequests(b, database, &scriptedSocket{request: test.request, shouldRepeat: b.Loop})
+			})
+		}
 	}
 }
 
@@ -151,7 +162,7 @@ func BenchmarkUncachedRequest(b *testing.B) {
 	request, number := encodeLines("Query SELECT * FROM shipments WHERE origin = '1000000000'"), int64(1e9)
 	digits := request[bytes.IndexByte(request, '\'')+1:]
 	b.ReportAllocs()
-	serveRequests(b, &scriptedSocket{request: request, shouldRepeat: func() bool {
+	serveRequests(b, "quorate", &scriptedSocket{request: request, shouldRepeat: func() bool {
 		number++
 		digits = strconv.AppendInt(digits[:0], number, 10)
 		return b.Loop()
@@ -183,8 +194,14 @@ func BenchmarkIdleConnectionMemory(b *testing.B) {
 }
 
 func TestPreparedRequestTakesOneReadOneWriteAndNoAllocation(t *testing.T) {
+	for _, database := range []string{"quorate", "postgres"} {
+		t.Run(database, func(t *testing.T) { checkPreparedRequests(t, database) })
+	}
+}
+
+func checkPreparedRequests(t *testing.T, database string) {
 	const requestCount = 1000
-	for _, test := range benchmarkRequests[:3] {
+	for _, test := range benchmarkRequests[:4] {
 		isIdle, shouldRepeat, allocationCount := make(chan bool), make(chan bool), make(chan float64, 1)
 		socket := &scriptedSocket{request: test.request, shouldRepeat: func() bool {
 			isIdle <- true
@@ -200,7 +217,7 @@ func TestPreparedRequestTakesOneReadOneWriteAndNoAllocation(t *testing.T) {
 			})
 			close(shouldRepeat)
 		}()
-		serveRequests(t, socket)
+		serveRequests(t, database, socket)
 		if count := <-allocationCount; count != 0 || socket.readCount != requestCount || socket.writeCount != requestCount {
 			t.Errorf("%s: %v allocations per request, %d reads and %d writes for %d requests",
 				test.name, count, socket.readCount, socket.writeCount, requestCount)

@@ -80,6 +80,8 @@ type queue struct {
 	hasMixedTimeouts bool
 	// mayChangeSettings says that the next command must wait for the results of the executions.
 	mayChangeSettings bool
+	// locksRows says that an execution for a PostgreSQL database has a locking clause.
+	locksRows bool
 	// isRollingBack says that the executions must not commit.
 	isRollingBack bool
 	// settings are those under which the last execution was queued.
@@ -100,6 +102,7 @@ func (c *connection) enqueueExecution(run *execution) {
 	c.queue.executions = append(c.queue.executions, *run)
 	c.queue.settings = c.settings.Current
 	c.queue.hasWrite = c.queue.hasWrite || run.IsWrite
+	c.queue.locksRows = c.queue.locksRows || run.Postgres != nil && run.LocksRows
 	c.queue.mayChangeSettings = run.Postgres != nil && run.Postgres.MayChangeSettings
 	c.queue.byteCount += run.EstimateBytes() + len(run.parameterData) + valueOverheadBytes*run.ParameterCount
 }
@@ -172,5 +175,5 @@ func (q *queue) clearExecutions() {
 	q.executions = resetSlice(q.executions, maxRetainedCount)
 	q.changes = resetSlice(q.changes, maxRetainedCount)
 	q.responses = resetSlice(q.responses, maxRetainedArenaBytes)
-	q.hasWrite, q.hasMixedTimeouts, q.mayChangeSettings, q.isRollingBack, q.byteCount = false, false, false, false, 0
+	q.hasWrite, q.hasMixedTimeouts, q.mayChangeSettings, q.locksRows, q.isRollingBack, q.byteCount = false, false, false, false, false, 0
 }
