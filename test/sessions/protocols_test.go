@@ -41,12 +41,16 @@ type protocol struct {
 	connect        func(t *testing.T, node *localcluster.Node, database string) connection
 }
 
+const postgresDatabase = "billing"
+
 var protocols = []protocol{
 	{"SimpleQuery", "quorate", postgresRules, connectPostgres(pgx.QueryExecModeSimpleProtocol)},
 	{"PreparedStatement", "quorate", postgresRules, connectPostgres(pgx.QueryExecModeCacheStatement)},
 	{"LibSQL", "quorate", sqliteRules, connectStream},
 	{"GoClient", "quorate", sqliteRules, connectGoClient},
 	{"Shell", "quorate", queuedRules, connectShell},
+	{"PostgresSimpleQuery", postgresDatabase, postgresRules, connectPostgres(pgx.QueryExecModeSimpleProtocol)},
+	{"PostgresPreparedStatement", postgresDatabase, postgresRules, connectPostgres(pgx.QueryExecModeCacheStatement)},
 }
 
 func connectPostgres(mode pgx.QueryExecMode) func(*testing.T, *localcluster.Node, string) connection {

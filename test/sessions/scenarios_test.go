@@ -87,6 +87,10 @@ type fixture struct {
 func TestScenarios(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Options{NodeCount: 3})
 	f := fixture{cluster, clustertest.NewClient(t, cluster)}
+	creator := protocols[0].connect(t, cluster.Nodes()[0], "quorate")
+	defer creator.close()
+	_, err := creator.run(clustertest.NewContext(t), "CREATE DATABASE "+postgresDatabase)
+	require.NoError(t, err)
 	tableCount := 0
 	for _, protocol := range protocols {
 		for _, scenario := range scenarios {

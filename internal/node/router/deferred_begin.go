@@ -6,6 +6,8 @@ import (
 
 	"quorate/internal/consensus/replicator"
 	"quorate/internal/peer/forward"
+	"quorate/internal/platform/latency"
+	"quorate/internal/platform/timeutil"
 	"quorate/internal/query"
 	"quorate/internal/storage/changeset"
 )
@@ -31,6 +33,7 @@ func (t *resumingTransaction) beginAndRunLocked(ctx context.Context, statement *
 		if isSent = leader != nil; !isSent {
 			return true, nil
 		}
+		defer latency.TransactionForwarding.RecordSince(timeutil.ReadMonotonicClock())
 		t.results.startAttempt(true)
 		opened, err := leader.BeginAndRun(ctx, t.options, statement, &t.results)
 		switch err = t.results.finishAttempt(err); {

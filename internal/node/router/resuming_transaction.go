@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quorate/internal/consensus/raft"
+	"quorate/internal/platform/latency"
 	"quorate/internal/platform/timeutil"
 	"quorate/internal/query"
 	"quorate/internal/service"
@@ -76,7 +77,9 @@ func (t *resumingTransaction) Run(ctx context.Context, statement *query.Statemen
 func (t *resumingTransaction) runLocked(ctx context.Context, statement *query.Statement) error {
 	return t.retryCallLocked(ctx, func() (bool, error) {
 		_, isLocal := t.current.(*localTransaction)
-		t.results.startAttempt(!isLocal)
+		if t.results.startAttempt(!isLocal); !isLocal {
+			defer latency.TransactionForwarding.RecordSince(timeutil.ReadMonotonicClock())
+		}
 		if requestCompletion := service.GetCompletionRequest(ctx); requestCompletion != nil {
 			if lockContext := t.current.GetLockContext(); lockContext != nil {
 				defer context.AfterFunc(lockContext, func() { requestCompletion(false) })()

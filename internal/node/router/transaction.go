@@ -6,6 +6,8 @@ import (
 	"quorate/internal/consensus/raft"
 	"quorate/internal/consensus/replicator"
 	"quorate/internal/peer/forward"
+	"quorate/internal/platform/latency"
+	"quorate/internal/platform/timeutil"
 	"quorate/internal/query"
 	"quorate/internal/service"
 	"quorate/internal/sql/database"
@@ -64,6 +66,8 @@ type localTransaction struct {
 	*transaction.Transaction
 	router *Router
 	term   raft.Term
+	// results belongs to the running statement.
+	results trackedResults
 }
 
 // beginLocally follows confirmRead.
@@ -71,6 +75,7 @@ func (r *Router) beginLocally(ctx context.Context, term raft.Term, options servi
 	if options.Origin = r.Self.String(); r.origin != nil {
 		options.Origin = r.origin.Incarnation().String()
 	}
+	defer latency.TransactionBegin.RecordSince(timeutil.ReadMonotonicClock())
 	local, err := r.Machine.Transactions.Begin(ctx, options)
 	if err != nil {
 		return nil, r.ClassifyReadError(err)
@@ -109,9 +114,10 @@ func (t *localTransaction) Run(ctx context.Context, statement *query.Statement, 
 		return err
 	}
 	t.suspendIfOutdated(ctx)
-	tracked := &trackedResults{ResultWriter: results}
-	err := t.Transaction.Run(ctx, statement, tracked)
-	if tracked.hasWriterFailed {
+	defer latency.TransactionStatement.RecordSince(timeutil.ReadMonotonicClock())
+	t.results = trackedResults{ResultWriter: results}
+	err := t.Transaction.Run(ctx, statement, &t.results)
+	if t.results.ResultWriter = nil; t.results.hasWriterFailed {
 		return err
 	}
 	return t.router.ClassifyReadError(err)

@@ -10,6 +10,8 @@ import (
 	"unicode/utf8"
 
 	"quorate/api"
+	"quorate/internal/platform/latency"
+	"quorate/internal/platform/timeutil"
 	"quorate/internal/query"
 	"quorate/internal/service"
 	"quorate/internal/sql/writer"
@@ -70,6 +72,9 @@ func (t *resumingTransaction) attemptCommitLocked(ctx context.Context, clientKey
 	needsLeader := hasWritesOrLocks(t.current)
 	if clientKey == "" && needsLeader && !t.IsLocal() {
 		commit.IdempotencyKey = rand.Text() // A former leader learns the outcome from its own log.
+	}
+	if needsLeader && !t.IsLocal() {
+		defer latency.CommitForwarding.RecordSince(timeutil.ReadMonotonicClock())
 	}
 	clientIndex, sinceIndex := service.GetRetrySinceIndex(ctx), uint64(0)
 	switch {

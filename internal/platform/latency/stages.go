@@ -15,6 +15,9 @@ var (
 	// WriteExecution lasts from the arrival at the writer until the write's batch is sealed, and WriteCommit
 	// from then until it is answered.
 	WriteExecution, WriteCommit Histogram
+	// TransactionBegin is the wait for admission and a connection, and TransactionStatement one statement with its
+	// waits for locks. TransactionForwarding is a whole call of a statement to the leader, and CommitForwarding of a commit.
+	TransactionBegin, TransactionStatement, TransactionForwarding, CommitForwarding Histogram
 	// LogSync is one write of the log to the disk.
 	LogSync Histogram
 	// PageMiss is one read of a page that the cache lacks.
@@ -26,6 +29,8 @@ func CollectStageMetrics(metrics chan<- prometheus.Metric) {
 	for name, stage := range map[string]*Histogram{
 		"queue": &Queue, "read_confirmation": &ReadConfirmation, "read_execution": &ReadExecution, "read_forwarding": &ReadForwarding,
 		"write_forwarding": &WriteForwarding, "write_execution": &WriteExecution, "write_commit": &WriteCommit,
+		"transaction_begin": &TransactionBegin, "transaction_statement": &TransactionStatement,
+		"transaction_forwarding": &TransactionForwarding, "commit_forwarding": &CommitForwarding,
 		"log_sync": &LogSync, "page_miss": &PageMiss,
 	} {
 		metrics <- Sum(stage).BuildMetric("stage_duration_seconds", "Time that requests spend in each stage on this node.", prometheus.Labels{"stage": name})

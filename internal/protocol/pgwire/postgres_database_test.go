@@ -42,3 +42,27 @@ func TestPostgreSQLProducesPostgresTranscripts(t *testing.T) {
 		t.Run(path, func(t *testing.T) { checkTranscript(t, path, createReferenceDatabase(t), nil) })
 	}
 }
+
+// startPostgresDatabase returns the URL of an empty PostgreSQL database on node.
+func startPostgresDatabase(t *testing.T, node *testNode) string {
+	_, url := startServer(t, node, Options{TemporaryDirectory: t.TempDir()})
+	executeSQL(t, connectClient(t, url), "CREATE DATABASE billing")
+	return strings.TrimSuffix(url, "quorate") + "billing"
+}
+
+func TestPostgresTranscripts(t *testing.T) {
+	for _, path := range listPostgresTranscripts(t) {
+		t.Run(path, func(t *testing.T) {
+			node := newTestNode(t)
+			checkTranscript(t, path, startPostgresDatabase(t, node), node)
+		})
+	}
+}
+
+func TestCommonTranscriptsInAPostgresDatabase(t *testing.T) {
+	paths, err := filepath.Glob("testdata/common/*.txt")
+	require.NoError(t, err)
+	for _, path := range paths {
+		t.Run(path, func(t *testing.T) { checkTranscript(t, path, startPostgresDatabase(t, newTestNode(t)), nil) })
+	}
+}
