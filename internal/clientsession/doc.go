@@ -1,6 +1,6 @@
 // Package clientsession holds the state that a client's connection keeps between statements, once for every
-// protocol: its transaction, savepoints, settings, counters, idempotency key and cursors. It reads and writes no
-// socket. An adapter decodes a message, calls a Session and encodes the result, and a Policy selects among the rules
+// protocol: its transaction, savepoints, settings, counters, idempotency key, advisory locks and cursors. It
+// reads and writes no socket. An adapter decodes a message, calls a Session and encodes the result, and a Policy selects among the rules
 // in which PostgreSQL and SQLite differ.
 //
 // # States

@@ -19,6 +19,8 @@ type savepoint struct {
 	// sql creates the savepoint in the engine.
 	sql      string
 	settings *settings.Snapshot
+	// lockCount is the number of advisory locks that the transaction had.
+	lockCount int
 	// marker is the adapter's state.
 	marker uint64
 }
@@ -53,7 +55,7 @@ func (s *Session) CreateSavepoint(ctx context.Context, name, sql string, marker 
 		return query.NewSQLError(sqlstate.ProgramLimitExceeded, "savepoint %.64q exceeds the limit of %d savepoints with names of %d bytes",
 			name, maxSavepointCount, maxSavepointNameBytes)
 	}
-	s.savepoints.Push(name, savepoint{sql: strings.Clone(sql), settings: s.Settings.Current, marker: marker})
+	s.savepoints.Push(name, savepoint{sql: strings.Clone(sql), settings: s.Settings.Current, lockCount: len(s.locks.transactionLocks), marker: marker})
 	return nil
 }
 
@@ -104,6 +106,7 @@ func (s *Session) RollBackTo(ctx context.Context, index int, statement *query.St
 		return 0, err
 	}
 	restored := s.savepoints.RollBackTo(index)
+	s.releaseTransactionLocks(restored.lockCount)
 	s.savepoints.sentCount, s.status, s.failure = min(s.savepoints.sentCount, index+1), StatusInBlock, nil
 	if s.Settings != nil {
 		s.Settings.Current = restored.settings

@@ -48,6 +48,8 @@ type Config struct {
 	Settings *settings.Settings
 	// ID is the query.Statement.SessionID.
 	ID uint64
+	// LockHolder is nil in a session without advisory locks.
+	LockHolder service.LockHolder
 	// TemporaryDirectory, if set, receives the rows of cursors that memory cannot hold.
 	TemporaryDirectory string
 	// InterruptWait, if set, ends the adapter's wait between BeginWait and EndWait. Any goroutine may call it.
@@ -76,6 +78,7 @@ type Session struct {
 	key        idempotencyKey
 	effects    effects
 	cursors    cursorSet
+	locks      advisoryLocks
 
 	// The arguments of the running call, which would otherwise be allocated.
 	recorder  outcomeRecorder
@@ -178,6 +181,7 @@ func (s *Session) Release() {
 // End discards whatever has not been committed, and returns to StatusIdle.
 func (s *Session) End(isCommitted bool) {
 	s.Release()
+	s.releaseTransactionLocks(0)
 	if s.Settings != nil {
 		s.Settings.EndTransaction(isCommitted)
 	}
@@ -208,5 +212,6 @@ func (s *Session) Fail() {
 // Abort rolls the block back. Its later statements and its COMMIT fail with reason.
 func (s *Session) Abort(reason error) {
 	s.Release()
+	s.releaseTransactionLocks(0)
 	s.status, s.failure = StatusFailed, reason
 }

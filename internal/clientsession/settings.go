@@ -107,6 +107,7 @@ func (s *Session) Discard() error {
 	}
 	s.Counters = Counters{}
 	s.DiscardSequenceValues()
+	s.ReleaseSessionLocks()
 	return s.ChangeSetting(query.SettingChange{IsReset: true})
 }
 

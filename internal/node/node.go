@@ -20,6 +20,7 @@ import (
 	"quorate/internal/consensus/raftlog"
 	"quorate/internal/consensus/replica"
 	"quorate/internal/consensus/replicator"
+	"quorate/internal/node/advisory"
 	"quorate/internal/node/health"
 	"quorate/internal/node/router"
 	"quorate/internal/node/statemachine"
@@ -44,6 +45,8 @@ type Node struct {
 	*memberAdministration
 	*memberRelay
 	*userAdministration
+
+	AdvisoryLocks *advisory.Service
 
 	archives *archiveManager
 	disks    *diskMonitor
@@ -160,6 +163,7 @@ func (n *Node) createRouter() {
 	} {
 		component.registerMethods()
 	}
+	n.AdvisoryLocks = advisory.New(advisory.Config{Replicator: n.replicator, Machine: n.machine, Router: n.router})
 	n.machine.Transactions.WaitForOrigins = n.locks.waitForLockOrigins
 }
 
@@ -173,7 +177,7 @@ func (n *Node) Run(ctx context.Context) error {
 		return n.replicator.Run(ctx)
 	})
 	for _, run := range []func(context.Context) error{
-		n.machine.Run, n.memberRelay.run, n.userAdministration.run,
+		n.machine.Run, n.AdvisoryLocks.Run, n.memberRelay.run, n.userAdministration.run,
 		n.archives.run, n.disks.run, n.reports.run, n.versions.raiseClusterVersion, n.versions.stopAtOutdatedPeer,
 		n.fences.run, n.logAges.run, logScrubber{n.subsystems}.run,
 	} {

@@ -25,6 +25,8 @@ type Client struct {
 	// VerifierDigest is ComputeVerifierDigest of the verifier that authenticated User, or AnonymousDigest.
 	// It is 0 for the node's own requests.
 	VerifierDigest uint64
+	// LockHolderID, if not 0, identifies a LockHolder. A write or commit fails unless that still has its locks.
+	LockHolderID uint64
 	// Cancel, if set, ends the context of the current call. It spares each call a context of its own.
 	Cancel context.CancelFunc
 }

@@ -57,6 +57,9 @@ type Config struct {
 // member is the state that the routers of one node share.
 type member struct {
 	Config
+	// BeginLockedWrite must be set before the node runs. See checkAdvisoryLocks.
+	BeginLockedWrite func(holderID uint64) (endWrite func(), err error)
+
 	handlers   map[string]callHandler
 	isStopped  atomic.Bool
 	leaderLink atomic.Pointer[leaderLink]

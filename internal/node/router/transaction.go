@@ -131,5 +131,17 @@ func (t *localTransaction) Describe(ctx context.Context, statement *query.Statem
 
 func (t *localTransaction) Commit(ctx context.Context, idempotencyKey string) error {
 	t.suspendIfOutdated(ctx)
+	if t.HasWritten() {
+		endWrite, err := t.router.checkAdvisoryLocks(ctx)
+		if isUnavailable(err) {
+			t.Suspend()
+		} else if err != nil {
+			t.Rollback()
+		}
+		if err != nil {
+			return err
+		}
+		defer endWrite()
+	}
 	return t.Transaction.Commit(ctx, idempotencyKey)
 }

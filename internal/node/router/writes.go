@@ -10,6 +10,7 @@ import (
 	"quorate/internal/platform/latency"
 	"quorate/internal/platform/timeutil"
 	"quorate/internal/query"
+	"quorate/internal/service"
 	"quorate/internal/sql/writer"
 	"quorate/internal/storage/changeset"
 )
@@ -32,8 +33,13 @@ func (r *Router) Execute(ctx context.Context, request *query.Request, results qu
 		}
 		sinceIndex := r.getMinNextIndex()
 		if leader == nil {
+			endWrite, refusal := r.checkAdvisoryLocks(ctx)
+			if refusal != nil {
+				return true, refusal
+			}
 			var result writer.Result
-			if result, err = r.executeLocally(ctx, request, startTime); err == nil {
+			result, err = r.executeLocally(ctx, request, startTime)
+			if endWrite(); err == nil {
 				index = result.Index
 				return false, query.Replay(result.Records, results)
 			}
@@ -73,4 +79,12 @@ func (r *Router) executeLocally(ctx context.Context, request *query.Request, now
 	}
 	command := writer.NewCommand(request, now)
 	return r.Machine.Jobs.Execute(ctx, &command)
+}
+
+// checkAdvisoryLocks fails if the client of ctx has lost its advisory locks, and otherwise keeps them until endWrite.
+func (r *Router) checkAdvisoryLocks(ctx context.Context) (endWrite func(), err error) {
+	if holderID := service.GetClient(ctx).LockHolderID; holderID != 0 {
+		return r.BeginLockedWrite(holderID)
+	}
+	return func() {}, nil
 }

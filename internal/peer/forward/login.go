@@ -10,7 +10,7 @@ import (
 )
 
 // flagLogin, in the kind of a request frame, says that the payload ends with the login of the client: the
-// verifier digest, user and role, and then their size in loginSizeBytes.
+// verifier digest, user, role and any lock holder ID, and then their size in loginSizeBytes.
 const flagLogin frameKind = 0x80
 
 const loginSizeBytes = 2
@@ -27,6 +27,9 @@ func (c *call) appendLogin(ctx context.Context) frameHeader {
 	}
 	start := len(c.buffer)
 	c.buffer = codec.AppendString(codec.AppendString(codec.AppendUint(c.buffer, client.VerifierDigest), client.User), string(client.Role))
+	if client.LockHolderID != 0 {
+		c.buffer = codec.AppendUint(c.buffer, client.LockHolderID)
+	}
 	c.buffer = binary.LittleEndian.AppendUint16(c.buffer, uint16(len(c.buffer)-start))
 	return frameHeader{c.kind | flagLogin, c.callID}
 }
@@ -46,6 +49,9 @@ func (w *worker) decodeLogin() error {
 	w.arguments, w.client.VerifierDigest = w.arguments[:start], reader.ReadUint()
 	if user, role := reader.ReadBytes(), reader.ReadBytes(); string(user) != w.client.User || string(role) != string(w.client.Role) {
 		w.client.User, w.client.Role = string(user), api.Role(role)
+	}
+	if w.client.LockHolderID = 0; reader.Len() > 0 {
+		w.client.LockHolderID = reader.ReadUint()
 	}
 	return reader.Finish()
 }

@@ -67,6 +67,12 @@ func (s *Settings) SetValue(name, value string, isLocal bool) error {
 	if name == timeZone && strings.EqualFold(value, "local") {
 		return s.ResetValue(timeZone, isLocal)
 	}
+	if s.IsPostgres() && (name == "role" && value != "none" || name == sessionAuthorization) {
+		if value != s.login.User {
+			return query.NewSQLError(sqlstate.FeatureNotSupported, "cannot act as %.64q: a session has only the user that authenticated", value)
+		}
+		return nil
+	}
 	normalized, err := s.definitions.normalizeValue(name, value)
 	if err != nil {
 		return err

@@ -111,9 +111,15 @@ func (c *connection) exchangeSASL(challenge pgproto3.BackendMessage) ([]byte, er
 }
 
 // authorizeUser reads the user's role anew, so that a change applies to open connections. A client
-// controls the time between Execute and Sync, so it is called again when queued statements run.
+// controls the time between Execute and Sync, so it is called again when queued statements run. It
+// precedes every write, and so also tells the leader to check the advisory locks of the session.
 func (c *connection) authorizeUser(isWrite bool) error {
-	c.client.VerifierDigest = service.AnonymousDigest
+	if c.client.VerifierDigest, c.client.LockHolderID = service.AnonymousDigest, 0; c.session.HoldsAdvisoryLocks() {
+		c.client.LockHolderID = c.session.ID
+	}
+	if c.hasLostLocks.Load() {
+		return newLockLossError()
+	}
 	if c.server.node.RequiresAuthentication() {
 		requiredRole := api.RoleRead
 		if isWrite {

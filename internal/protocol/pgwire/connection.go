@@ -44,6 +44,7 @@ type connection struct {
 	ctx                    context.Context
 	cancel                 atomic.Pointer[context.CancelFunc]
 	drain                  connectionDrain
+	hasLostLocks           atomic.Bool
 
 	reader          wire.Reader
 	hasReadDeadline bool
@@ -95,6 +96,7 @@ func (c *connection) serveClient() {
 		scheduler.Run(scheduler.PriorityClient, func() { err = c.serveMessages() })
 		c.closePortalsAfter(0)
 		c.endTransaction(false)
+		c.session.ReleaseSessionLocks()
 		c.splitTrigger.discardParts()
 		c.statements.removeAllStatements()
 		c.server.sessionCount.Add(-1)
@@ -184,7 +186,7 @@ func (c *connection) readMessage() (messageType byte, body []byte, err error) {
 	// overwrite that deadline unnoticed.
 	c.updateReadDeadline()
 	isIdle := !c.isBusy()
-	if err = os.ErrDeadlineExceeded; !isIdle || c.mayBeginRequest() {
+	if err = os.ErrDeadlineExceeded; (!isIdle || c.mayBeginRequest()) && !c.hasLostLocks.Load() {
 		messageType, body, err = c.reader.ReadMessage(query.MaxRequestBytes)
 	}
 	if err != nil && !errors.Is(err, wire.ErrMemoryExhausted) {
@@ -200,6 +202,8 @@ func (c *connection) convertReadError(err error) error {
 	switch {
 	case !errors.Is(err, os.ErrDeadlineExceeded):
 		return err
+	case c.hasLostLocks.Load():
+		return newLockLossError()
 	case c.server.isClosing.Load() || c.server.drain.IsDraining():
 		return newShutdownError()
 	case c.session.IsBetweenTransactions():

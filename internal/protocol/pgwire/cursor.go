@@ -103,7 +103,7 @@ func (c *connection) waitWithCursors() error {
 		delay := c.session.KeepAlive(c.ctx, interval, c.server.node.IsLeader())
 		c.setReadTimeout(max(1, min(time.Until(idleDeadline), delay)))
 		err := os.ErrDeadlineExceeded
-		if !c.isBusy() && !c.mayBeginRequest() {
+		if !c.isBusy() && !c.mayBeginRequest() || c.hasLostLocks.Load() {
 			return err
 		}
 		if c.session.BeginWait() {

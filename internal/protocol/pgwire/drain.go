@@ -58,7 +58,7 @@ func (c *connection) updateDrainState() {
 		c.drain.firstUseTime = timeutil.ReadMonotonicClock()
 	}
 	c.drain.hasExecuted = false
-	if isAbsent := c.session.IsBetweenTransactions(); isAbsent != c.drain.isBetweenTransactions.Load() {
+	if isAbsent := !c.holdsState(); isAbsent != c.drain.isBetweenTransactions.Load() {
 		c.drain.isBetweenTransactions.Store(isAbsent)
 	}
 	if c.server.drain.IsDraining() || c.isAskedToLeave() { // A pool may start to listen only after the startup.
@@ -68,13 +68,13 @@ func (c *connection) updateDrainState() {
 
 // mayBeginRequest reports whether the connection may read another request.
 func (c *connection) mayBeginRequest() bool {
-	return !c.server.isClosing.Load() && (!c.server.drain.IsEvicting() || !c.session.IsBetweenTransactions())
+	return !c.server.isClosing.Load() && (!c.server.drain.IsEvicting() || c.holdsState())
 }
 
 // checkValidationQuery fails the empty query with which a pool validates a connection, so that it takes another.
 // The error means "not executed", so it never follows another command of the request.
 func (c *connection) checkValidationQuery() error {
-	if c.server.drain.IsDraining() && c.session.IsBetweenTransactions() && !c.drain.hasExecuted {
+	if c.server.drain.IsDraining() && !c.holdsState() && !c.drain.hasExecuted {
 		return newShutdownError()
 	}
 	if c.isAskedToLeave() && !c.drain.hasExecuted {

@@ -164,7 +164,7 @@ func (e *resultEncoder) appendCompletion(outcome query.Outcome) {
 		e.output.appendEncoded(wire.NoData)
 	}
 	tag, hasRowCount, rowCount := e.run.Tag, e.run.HasRowCount, e.rowCount
-	if e.run.Postgres != nil && e.run.Kind != command.KindFetch {
+	if e.run.Postgres != nil && (e.run.Kind == command.KindSQL || e.run.Kind == command.KindCopyFrom) {
 		if tag, hasRowCount = outcome.Tag, query.HasRowCount(outcome.Tag); tag == "INSERT" {
 			tag = "INSERT 0"
 		}

@@ -49,6 +49,8 @@ type Options struct {
 	Logins    *security.LoginLimiter
 	// MaxConnections limits the number of authenticated connections.
 	MaxConnections int
+	// AdvisoryLocks, if set, serves the advisory locks of PostgreSQL databases.
+	AdvisoryLocks service.AdvisoryLocks
 	// TemporaryDirectory, if set, receives the rows that portals read ahead while memory is scarce.
 	TemporaryDirectory string
 }

@@ -8,5 +8,5 @@ func (s *Server) GetDrainState() *drain.State { return &s.drain }
 // isAskedToLeave reports whether a slow node wants the client to close the connection, and may end it at
 // a validation query. The client must lose nothing by that.
 func (c *connection) isAskedToLeave() bool {
-	return c.server.drain.IsAskedToLeave(c.drain.firstUseTime) && c.session.IsBetweenTransactions() && len(c.portals.byName) == 0
+	return c.server.drain.IsAskedToLeave(c.drain.firstUseTime) && !c.holdsState() && len(c.portals.byName) == 0
 }

@@ -178,6 +178,9 @@ func (c *connection) applyStartupParameters(parameters map[string]string) (err e
 		Policy: clientsession.PostgresPolicy, Database: c.server.node, Settings: c.settings, ID: rand.Uint64()<<31 | uint64(c.processID),
 		TemporaryDirectory: c.server.options.TemporaryDirectory, InterruptWait: c.interruptWait,
 	}
+	if locks := c.server.options.AdvisoryLocks; locks != nil && c.settings.IsPostgres() {
+		c.session.LockHolder = locks.NewLockHolder(c.session.ID, c.reportLockLoss)
+	}
 	return nil
 }
 

@@ -116,11 +116,13 @@ func (c *connection) planStatement(s *statement) error {
 	case s.described != nil:
 	case s.Description == nil:
 		return c.describePostgresStatement(s)
-	case s.Kind == command.KindDeclare && len(s.DeclaredTypes) > 0:
+	case s.HasInnerQuery() && len(s.DeclaredTypes) > 0:
 		if err := c.describePostgresStatement(s); err != nil {
 			return err
 		}
-		s.described, s.columnSignature = &query.Description{ParameterTypes: s.described.ParameterTypes}, 0
+		own := *s.Description
+		own.ParameterTypes = s.described.ParameterTypes
+		s.described, s.columnSignature = &own, 0
 	default:
 		s.described = s.Description
 	}

@@ -53,6 +53,8 @@ const (
 	// KindFetch includes MOVE.
 	KindFetch
 	KindCopyFrom
+	// KindAdvisoryLock is a SELECT of only one call of an advisory lock function.
+	KindAdvisoryLock
 )
 
 // Command is one classified statement.

@@ -29,6 +29,8 @@ type PostgresCommand struct {
 	// Copy is set for COPY. COPY TO has KindSQL.
 	Copy *copyformat.Options
 
+	// Lock is set for KindAdvisoryLock.
+	Lock *LockCall
 	// Operands holds the type names of KindPrepare, or the arguments of KindExecute.
 	Operands []string
 	// IsHoldable and IsBinary are the options of KindDeclare.
@@ -47,6 +49,9 @@ func ParsePostgres(statement string) (Command, error) {
 	case statement == "":
 		return Command{Kind: KindEmpty}, nil
 	case verb.Is("SELECT"):
+		if command, found := parseLockCall(p, statement); found {
+			return command, nil
+		}
 		if command = p.parseCalls(); !p.isComplete() {
 			return classifyPostgresSQL(statement)
 		}
@@ -93,6 +98,9 @@ func classifyPostgresSQL(statement string) (Command, error) {
 	if verb.IsWord("copy") {
 		return classifyCopy(command)
 	}
+	if verb.IsWord("lock") && isAccessShareLock(statement) { // pg_dump takes it in a read-only transaction.
+		command.IsWrite, details.MayWrite = false, false
+	}
 	details.NeedsOwnTransaction = (verb.IsWord("create") || verb.IsWord("drop")) && token.IsWord("database")
 	details.MayChangeSettings = verb.IsWord("do") || verb.IsWord("call")
 	hasOwnParameters := false // A routine's body refers to the routine's parameters.
@@ -115,6 +123,16 @@ func classifyPostgresSQL(statement string) (Command, error) {
 	}
 	command.ReturnsRows = command.ReturnsRows || verb.IsWord("call")
 	return command, nil
+}
+
+func isAccessShareLock(statement string) bool {
+	scanner := scan.NewScanner(statement)
+	for token := scanner.Next(); token.Kind != scan.End; token = scanner.Next() {
+		if token.IsWord("in") {
+			return scanner.Next().IsWord("access") && scanner.Next().IsWord("share")
+		}
+	}
+	return false
 }
 
 func classifyCopy(command Command) (Command, error) {
@@ -246,3 +264,6 @@ func (p *parser) parseRowCount() int64 {
 	p.requireCondition(err == nil)
 	return count
 }
+
+// HasInnerQuery reports whether c is a session command whose parameters belong to the query in c.SQL.
+func (c *Command) HasInnerQuery() bool { return c.Kind == KindDeclare || c.Kind == KindAdvisoryLock }

@@ -44,6 +44,12 @@ var postgresCommands = map[string]string{
 	`insert into t values ($1) returning id`:                         "rows writes $1",
 	`SELECT set_config('a.b', x, true) FROM t`:                       "rows settings",
 	`CREATE FUNCTION f(integer) RETURNS integer RETURN $1`:           "writes",
+	`SET ROLE 'clerk'`:                                               "SET role=clerk",
+	`SET SESSION AUTHORIZATION clerk`:                                "SET session_authorization=clerk",
+	`LOCK TABLE a, b IN ACCESS SHARE MODE`:                           "",
+	`LOCK TABLE a IN ACCESS EXCLUSIVE MODE`:                          "writes",
+	`select PG_TRY_ADVISORY_LOCK($1, hashtext('a')) as "x"`:          "SELECT SELECT CAST(($1 ) AS integer), CAST(( hashtext('a') ) AS integer) $1",
+	`SELECT pg_advisory_lock(id) FROM t`:                             "rows writes",
 	`SET CONSTRAINTS ALL DEFERRED`:                                   "writes",
 	`START TRANSACTION READ ONLY, ISOLATION LEVEL REPEATABLE READ`:   "START TRANSACTION transaction_read_only=on transaction_isolation=repeatable read",
 	`SET SESSION CHARACTERISTICS AS TRANSACTION READ WRITE`:          "SET default_transaction_read_only=off",
@@ -64,7 +70,6 @@ var postgresCommands = map[string]string{
 	`DECLARE c SCROLL CURSOR FOR SELECT 1`:     "ERROR 0A000",
 	`SET TRANSACTION SNAPSHOT '00000003-1B-1'`: "ERROR 0A000",
 	`COMMIT PREPARED 'id'`:                     "ERROR 0A000",
-	`SET ROLE other`:                           "ERROR 0A000",
 }
 
 func TestParsePostgresClassifiesCommands(t *testing.T) {

@@ -52,7 +52,7 @@ func (p *parser) parseSet() Command {
 	if p.acceptToken("TRANSACTION") {
 		return p.parseTransactionModes(command, "")
 	}
-	hasKeywordName := p.token.IsAny("TIME", "NAMES") || p.isPostgres && p.token.Is("SCHEMA")
+	hasKeywordName := p.token.IsAny("TIME", "NAMES") || p.isPostgres && p.token.IsAny("SCHEMA", "ROLE", "AUTHORIZATION")
 	change.Name = p.parseSettingName()
 	p.requireCondition(change.Name != "" && (p.acceptToken("=", "TO") || hasKeywordName))
 	if change.IsReset = p.acceptToken("DEFAULT"); !change.IsReset {
@@ -105,7 +105,7 @@ func (p *parser) parseSettingName() string {
 		return "timezone"
 	case p.acceptSequence("TRANSACTION", "ISOLATION", "LEVEL"):
 		return settings.TransactionIsolation
-	case p.isPostgres && p.acceptSequence("SESSION", "AUTHORIZATION"):
+	case p.isPostgres && (p.acceptSequence("SESSION", "AUTHORIZATION") || p.acceptToken("AUTHORIZATION")):
 		return "session_authorization"
 	case p.isPostgres && p.acceptToken("SCHEMA"):
 		return settings.SearchPath

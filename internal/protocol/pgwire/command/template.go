@@ -49,9 +49,12 @@ func (t *Template) Initialize(parsed Command, textBytes int, declaredTypes []uin
 		t.Description.Columns = append(t.Description.Columns, call.Column)
 	}
 	for index, oid := range t.DeclaredTypes {
-		if isUnspecified(oid) && parsed.Kind != KindDeclare {
+		if isUnspecified(oid) && !parsed.HasInnerQuery() {
 			t.DeclaredTypes[index] = uint32(datatype.Text)
 		}
+	}
+	if parsed.Kind == KindAdvisoryLock {
+		t.Description.Columns = []query.Column{parsed.Postgres.Lock.Column}
 	}
 	if parsed.Kind == KindShowAll {
 		t.Description.Columns = []query.Column{newColumn("name", datatype.Text), newColumn("setting", datatype.Text)}

@@ -1,0 +1,82 @@
+package clientsession
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"quorate/internal/service"
+)
+
+// advisoryLocks counts how often a session has taken each lock. Config.LockHolder has each once.
+type advisoryLocks struct {
+	// counts has no zero element.
+	counts map[service.AdvisoryLock]lockCounts
+	// transactionLocks has those that end with the transaction, in the order of their first use in it.
+	transactionLocks []service.AdvisoryLock
+}
+
+type lockCounts struct {
+	sessionCount    int
+	isInTransaction bool
+}
+
+// HoldsAdvisoryLocks reports whether the writes of s need its ID as service.Client.LockHolderID.
+func (s *Session) HoldsAdvisoryLocks() bool { return len(s.locks.counts) > 0 }
+
+// AcquireAdvisoryLock takes lock until the end of the transaction, or else until ReleaseAdvisoryLock has been called
+// as often. Without waits, it returns false instead of waiting.
+func (s *Session) AcquireAdvisoryLock(ctx context.Context, lock service.AdvisoryLock, endsWithTransaction, waits bool) (bool, error) {
+	counts, isHeld := s.locks.counts[lock]
+	if !isHeld {
+		if isGranted, err := s.LockHolder.Acquire(ctx, lock, waits); !isGranted {
+			return false, err
+		}
+	}
+	if !endsWithTransaction {
+		counts.sessionCount++
+	} else if !counts.isInTransaction {
+		counts.isInTransaction, s.locks.transactionLocks = true, append(s.locks.transactionLocks, lock)
+	}
+	if s.locks.counts == nil {
+		s.locks.counts = map[service.AdvisoryLock]lockCounts{}
+	}
+	s.locks.counts[lock] = counts
+	return true, nil
+}
+
+// ReleaseAdvisoryLock reports whether s had taken lock for the session.
+func (s *Session) ReleaseAdvisoryLock(lock service.AdvisoryLock) (wasHeld bool) {
+	if wasHeld = s.locks.counts[lock].sessionCount > 0; wasHeld {
+		s.lowerLockCounts([]service.AdvisoryLock{lock}, func(counts *lockCounts) { counts.sessionCount-- })
+	}
+	return wasHeld
+}
+
+// ReleaseSessionLocks releases all advisory locks but those of the transaction. It must precede the end of a connection.
+func (s *Session) ReleaseSessionLocks() {
+	s.lowerLockCounts(slices.Collect(maps.Keys(s.locks.counts)), func(counts *lockCounts) { counts.sessionCount = 0 })
+}
+
+// releaseTransactionLocks keeps the first keptCount.
+func (s *Session) releaseTransactionLocks(keptCount int) {
+	if len(s.locks.transactionLocks) > keptCount {
+		s.lowerLockCounts(s.locks.transactionLocks[keptCount:], func(counts *lockCounts) { counts.isInTransaction = false })
+		s.locks.transactionLocks = s.locks.transactionLocks[:keptCount]
+	}
+}
+
+func (s *Session) lowerLockCounts(locks []service.AdvisoryLock, lower func(*lockCounts)) {
+	var released []service.AdvisoryLock
+	for _, lock := range locks {
+		counts := s.locks.counts[lock]
+		lower(&counts)
+		if s.locks.counts[lock] = counts; counts == (lockCounts{}) {
+			delete(s.locks.counts, lock)
+			released = append(released, lock)
+		}
+	}
+	if len(released) > 0 {
+		s.LockHolder.Release(released...)
+	}
+}
