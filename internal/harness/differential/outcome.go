@@ -22,6 +22,8 @@ type Statement struct {
 	CopyData string
 	// IsUnordered ignores the order of the rows despite an ORDER BY, and IgnoresRows their values.
 	IsUnordered, IgnoresRows bool
+	// IgnoresModifiers compares only the types of the columns.
+	IgnoresModifiers bool
 	// IsRefused means that Quorate must fail with SQLSTATE 0A000.
 	IsRefused bool
 }
@@ -123,11 +125,17 @@ func (s *Statement) collectLines(ctx context.Context, connection *pgconn.PgConn,
 	}
 	var columns, rows []string
 	for _, field := range reader.FieldDescriptions() {
+		if s.IgnoresModifiers {
+			field.TypeModifier = types.NoModifier
+		}
 		columns = append(columns, field.Name+" "+formatType(field.DataTypeOID, field.TypeModifier))
 	}
 	for reader.NextRow() {
 		values := make([]string, len(reader.Values()))
 		for index, value := range reader.Values() {
+			if string(value) == "\xff\xf8\x00\x00\x00\x00\x00\x00" && reader.FieldDescriptions()[index].DataTypeOID == types.Float8.OID {
+				value[0] = 0x7f // The sign of a NaN depends on the processor.
+			}
 			if values[index] = fmt.Sprintf("%q", value); value == nil {
 				values[index] = "NULL"
 			}
