@@ -31,6 +31,8 @@ type Relation struct {
 	// RowidColumn is the number of the column that is SQLite's INTEGER PRIMARY KEY, or 0.
 	RowidColumn int          `json:"rowid_column,omitempty"`
 	Constraints []Constraint `json:"constraints,omitempty"`
+	// SkipsForeignKeys is set by DISABLE TRIGGER ALL. The table's own foreign keys are then not enforced.
+	SkipsForeignKeys bool `json:"skips_foreign_keys,omitempty"`
 	// Options holds the storage parameters as name=value. They have no effect.
 	Options []string `json:"options,omitempty"`
 

@@ -87,9 +87,13 @@ func applyAction(c *change, table *catalog.Relation, action *ast.AlterTableCmd) 
 	case ast.AlterTableType_AT_SetStatistics, ast.AlterTableType_AT_SetStorage, ast.AlterTableType_AT_SetCompression,
 		ast.AlterTableType_AT_SetOptions, ast.AlterTableType_AT_ResetOptions: // They tune PostgreSQL's storage and planner.
 		resolveColumn(table, action.Name)
+	case ast.AlterTableType_AT_EnableTrigAll, ast.AlterTableType_AT_DisableTrigAll:
+		c.editRelation(table.OID, func(table *catalog.Relation) {
+			table.SkipsForeignKeys = action.Subtype == ast.AlterTableType_AT_DisableTrigAll
+		})
 	case ast.AlterTableType_AT_SetLogged, ast.AlterTableType_AT_SetUnLogged, ast.AlterTableType_AT_DropOids, ast.AlterTableType_AT_DropCluster,
 		ast.AlterTableType_AT_DisableRowSecurity, ast.AlterTableType_AT_NoForceRowSecurity,
-		ast.AlterTableType_AT_EnableTrigAll, ast.AlterTableType_AT_EnableTrigUser, ast.AlterTableType_AT_DisableTrigUser:
+		ast.AlterTableType_AT_EnableTrigUser, ast.AlterTableType_AT_DisableTrigUser:
 	default:
 		refuse("ALTER TABLE with the action " + name)
 	}

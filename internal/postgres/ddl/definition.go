@@ -120,7 +120,7 @@ func (w definitionWriter) formatTable(table *catalog.Relation, hasConstraints bo
 		case !hasConstraints:
 		case constraint.Check != nil:
 			elements = append(elements, fmt.Sprintf(`CONSTRAINT "%d" CHECK (%s)`, constraint.OID, w.formatCheck(table, &constraint)))
-		case key != nil:
+		case key != nil && !table.SkipsForeignKeys:
 			if key.IsMatchFull && len(key.Columns) > 1 {
 				elements = append(elements, fmt.Sprintf(`CONSTRAINT "%d" CHECK (%s)`, constraint.OID, formatMatchFull(constraint.Columns)))
 			}

@@ -142,7 +142,7 @@ func renameColumn(c *change, relation *catalog.Relation, name, newName string) {
 	if column == nil {
 		fail(sqlstate.UndefinedColumn, `column "%s" does not exist`, name)
 	}
-	if checkColumnNameIsFree(relation, newName); relation.Kind == catalog.KindTable && slices.Contains(systemColumnNames, newName) {
+	if checkColumnNameIsFree(relation, newName); relation.Kind == catalog.KindTable && slices.Contains(SystemColumnNames, newName) {
 		fail(sqlstate.DuplicateColumn, `column name "%s" conflicts with a system column name`, newName)
 	}
 	c.editColumn(relation.OID, column.Number, func(column *catalog.Column) { column.Name = newName })

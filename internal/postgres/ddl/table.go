@@ -18,7 +18,8 @@ import (
 
 const maxColumnCount = 1600
 
-var systemColumnNames = []string{"tableoid", "cmax", "xmax", "cmin", "xmin", "ctid"}
+// SystemColumnNames holds the names of the columns with the numbers -6 to -1.
+var SystemColumnNames = []string{"tableoid", "cmax", "xmax", "cmin", "xmin", "ctid"}
 
 var serialTypes = map[string]*types.Type{
 	"smallserial": types.Int2, "serial2": types.Int2, "serial": types.Int4, "serial4": types.Int4, "bigserial": types.Int8, "serial8": types.Int8,
@@ -74,7 +75,7 @@ func addColumn(table *catalog.Relation, name string, typed ir.Typed) *catalog.Co
 		fail(sqlstate.TooManyColumns, "tables can have at most %d columns", maxColumnCount)
 	case table.FindColumn(name) != nil:
 		fail(sqlstate.DuplicateColumn, `column "%s" specified more than once`, name)
-	case table.Kind == catalog.KindTable && slices.Contains(systemColumnNames, name):
+	case table.Kind == catalog.KindTable && slices.Contains(SystemColumnNames, name):
 		fail(sqlstate.DuplicateColumn, `column name "%s" conflicts with a system column name`, name)
 	}
 	table.Columns = append(table.Columns, catalog.Column{Number: len(table.Columns) + 1, Name: name})

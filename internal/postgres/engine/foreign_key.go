@@ -59,7 +59,7 @@ func (k *keyRecorder) Truncate(length int) {
 
 func listOwnKeys(table *catalog.Relation) (keys []catalog.TableConstraint) {
 	for index := range table.Constraints {
-		if constraint := &table.Constraints[index]; constraint.ForeignKey != nil {
+		if constraint := &table.Constraints[index]; constraint.ForeignKey != nil && !table.SkipsForeignKeys {
 			keys = append(keys, catalog.TableConstraint{Table: table, Constraint: constraint})
 		}
 	}

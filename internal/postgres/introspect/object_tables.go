@@ -2,6 +2,7 @@ package introspect
 
 import (
 	"cmp"
+	"strings"
 
 	"quorate/internal/postgres/builtin"
 	"quorate/internal/postgres/catalog"
@@ -87,6 +88,15 @@ func init() {
 			}
 		}
 	})
+	for _, name := range []string{"pg_stat_all_tables", "pg_stat_user_tables", "pg_statio_all_tables", "pg_statio_user_tables"} {
+		define(name, onCatalog, func(b *builder) { // Nothing is counted, so the counters are null.
+			for _, table := range b.listRelations() {
+				if table.Kind == catalog.KindTable && (!table.IsSystem() || strings.Contains(name, "_all_")) {
+					b.addRow("relid", table.OID, "schemaname", b.getSchemaName(table), "relname", table.Name)
+				}
+			}
+		})
+	}
 	define("pg_views", onSearchPath, func(b *builder) {
 		for _, view := range b.listRelations() {
 			if view.Kind == catalog.KindView {

@@ -7,6 +7,7 @@ import (
 
 	"quorate/internal/postgres/builtin"
 	"quorate/internal/postgres/catalog"
+	"quorate/internal/postgres/ddl"
 	"quorate/internal/postgres/types"
 	"quorate/internal/query"
 )
@@ -102,13 +103,25 @@ func (b *builder) getCollation(column *catalog.Column) catalog.OID {
 	return cmp.Or(column.Collation, b.scope.GetType(column.Type).CollationOID)
 }
 
+var systemColumns = func() (columns []catalog.Column) {
+	dataTypes := []*types.Type{types.ObjectID, types.CID, types.XID, types.CID, types.XID, types.TID}
+	for index, name := range ddl.SystemColumnNames {
+		columns = append(columns, catalog.Column{Number: index - len(dataTypes), Name: name, Type: dataTypes[index].OID, Modifier: catalog.NoModifier, IsNotNull: true})
+	}
+	return columns
+}()
+
 func addAttributes(b *builder) {
 	typeTable, layouts := systemTables[typeClass], map[catalog.OID][]query.Value{}
 	for _, row := range typeTable.getBuiltIns() {
 		layouts[catalog.OID(row[0].Integer())] = row
 	}
 	for _, relation := range b.listRelations() {
-		for _, column := range b.listAttributes(relation) {
+		columns := b.listAttributes(relation)
+		if relation.Kind == catalog.KindTable || relation.Kind == catalog.KindSequence {
+			columns = slices.Concat(systemColumns, columns)
+		}
+		for _, column := range columns {
 			b.addRow("attrelid", relation.OID, "attname", column.Name, "attnum", column.Number, "atttypmod", column.Modifier, "attislocal", true)
 			if column.IsDropped {
 				b.setColumns("attisdropped", true, "attalign", "i", "attstorage", "p")
