@@ -6,6 +6,7 @@ import (
 
 	"quorate/internal/postgres/catalog"
 	"quorate/internal/postgres/ir"
+	"quorate/internal/postgres/types"
 )
 
 // sourceNames holds the printed names of a source and its columns.
@@ -136,14 +137,31 @@ func (p *printer) printSource(source *ir.Source) {
 		p.writeName(names.name)
 	}
 	if names.hasColumnAliases {
-		var aliases []string
-		for index, name := range names.columns {
-			if !source.Columns[index].IsHidden {
-				aliases = append(aliases, name)
-			}
-		}
-		p.write("(")
-		p.writeNames(aliases)
-		p.write(")")
+		p.printColumnAliases(source, names.columns)
 	}
+}
+
+// hasColumnDefinitions reports whether the query, and not the function, determines the columns of function.
+func hasColumnDefinitions(function ir.Expr) bool {
+	call, isCall := function.(*ir.Call)
+	return isCall && call.Type == types.Record && len(call.Function.Columns) == 0
+}
+
+func (p *printer) printColumnAliases(source *ir.Source, names []string) {
+	hasTypes := slices.ContainsFunc(source.Functions, hasColumnDefinitions)
+	if hasTypes && (len(source.Functions) > 1 || source.HasOrdinality) {
+		p.refuse("a column definition list in ROWS FROM")
+	}
+	separator := "("
+	for index, name := range names {
+		if column := source.Columns[index]; !column.IsHidden {
+			p.write(separator)
+			if p.writeName(name); hasTypes {
+				p.write(" ")
+				p.writeType(column.Typed)
+			}
+			separator = ", "
+		}
+	}
+	p.writeIf(separator != "(", ")")
 }

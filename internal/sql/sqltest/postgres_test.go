@@ -168,7 +168,7 @@ func TestConcurrentSequenceValuesAreUniqueAcrossEpochs(t *testing.T) {
 
 func TestPostgresIndexIsBuiltWhileTheTableChanges(t *testing.T) {
 	for _, sql := range []string{
-		"CREATE UNIQUE INDEX ON parcel (lower(code)) WHERE state IN ('new', 'sent')", "CREATE INDEX CONCURRENTLY ON parcel (weight DESC)",
+		"CREATE UNIQUE INDEX ON parcel (lower(code)) WHERE state = ANY ('{new,sent}')", "CREATE INDEX CONCURRENTLY ON parcel (weight DESC)",
 		"ALTER TABLE parcel ADD UNIQUE (code)", "REINDEX TABLE parcel",
 	} {
 		t.Run(sql, func(t *testing.T) {
