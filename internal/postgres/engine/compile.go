@@ -181,7 +181,10 @@ func (e *Executor) compileNode(node *ast.Node, sql string, literals []scan.Liter
 			if plan.textTypes == nil {
 				plan.textTypes = make([]*types.Type, len(plan.columns))
 			}
-			plan.textTypes[index], plan.columns[index].ValueTypeOID = column.Type, types.Text.OID
+			// The type cstring says that the binary format differs from the text.
+			if plan.textTypes[index], plan.columns[index].ValueTypeOID = column.Type, types.Cstring.OID; column.Type.Kind == types.KindEnum {
+				plan.columns[index].ValueTypeOID = types.Text.OID
+			}
 		}
 	}
 	return plan, nil

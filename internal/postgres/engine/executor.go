@@ -38,6 +38,7 @@ type Executor struct {
 	statement     *query.Statement
 	effects       *query.Effects
 	sequences     sequenceRun
+	planInputs    lower.Inputs
 	delivery      rowDelivery
 	copySource    *copySource
 	keyBuffer     []byte
@@ -170,7 +171,7 @@ func (e *Executor) Describe(statement *query.Statement, inputs *Inputs) (*query.
 
 // endStatement drops the references to the request.
 func (e *Executor) endStatement() {
-	e.statement, e.delivery.results, e.sequences.inputs.Logged = nil, nil, nil
+	e.statement, e.planInputs, e.delivery.results, e.sequences.inputs.Logged = nil, lower.Inputs{}, nil, nil
 	clear(e.literalBuffer)
 	clear(e.valueBuffer)
 }
@@ -242,7 +243,8 @@ func (e *Executor) requestAccess(access Access, verb string) error {
 
 // runPlan returns the number of rows that the plan has changed.
 func (e *Executor) runPlan(plan boundPlan, results query.ResultWriter) (rowCount int64, err error) {
-	inputs := lower.Inputs{Context: &e.environment.Context, Literals: plan.literals}
+	inputs := &e.planInputs
+	*inputs = lower.Inputs{Context: &e.environment.Context, Literals: plan.literals}
 	if inputs.Parameters, err = plan.ConvertParameters(inputs.Context, e.statement.Parameters); err != nil {
 		return 0, err
 	}
@@ -253,9 +255,9 @@ func (e *Executor) runPlan(plan boundPlan, results query.ResultWriter) (rowCount
 		e.Violations.startWrite(plan.checksForeignKeys)
 	}
 	if plan.defersForeignKeys {
-		return e.runStepsWithDeferredKeys(plan, &inputs, results)
+		return e.runStepsWithDeferredKeys(plan, inputs, results)
 	}
-	return e.runSteps(plan, &inputs, results)
+	return e.runSteps(plan, inputs, results)
 }
 
 func (e *Executor) runSteps(plan boundPlan, inputs *lower.Inputs, results query.ResultWriter) (rowCount int64, err error) {
