@@ -14,7 +14,7 @@ import (
 // Inputs holds what one execution of a plan binds.
 type Inputs struct {
 	Context *types.Context
-	// Parameters is the result of Plan.ConvertParameters.
+	// Parameters is the result of Plan.AppendParameters.
 	Parameters []query.Value
 	// Literals holds the literals of the statement's text.
 	Literals []scan.Literal
@@ -22,34 +22,39 @@ type Inputs struct {
 	Buffers [][]byte
 }
 
-// ConvertParameters returns the stored forms of a client's parameters. A text is in the text format of its type, and
-// a blob in the binary format. A number stands for its decimal text.
+// ConvertParameters is AppendParameters with a new slice.
 func (p *Plan) ConvertParameters(context *types.Context, parameters []query.Value) ([]query.Value, error) {
+	return p.AppendParameters(make([]query.Value, 0, len(parameters)), context, parameters)
+}
+
+// AppendParameters appends the stored forms of a client's parameters to converted. A text is in the text format of its
+// type, and a blob in the binary format. A number stands for its decimal text.
+func (p *Plan) AppendParameters(converted []query.Value, context *types.Context, parameters []query.Value) ([]query.Value, error) {
 	if len(parameters) != len(p.ParameterTypes) {
 		return nil, query.NewSQLError(sqlstate.ProtocolViolation, "the request supplies %d parameters, but the statement requires %d", len(parameters), len(p.ParameterTypes))
 	}
-	converted := make([]query.Value, len(parameters))
 	for index, parameter := range parameters {
 		var err error
 		switch parameterType := p.ParameterTypes[index]; parameter.Kind() {
 		case query.KindText:
-			converted[index], err = parameterType.ParseText(context, parameter.Bytes())
+			parameter, err = parameterType.ParseText(context, parameter.Bytes())
 		case query.KindBlob:
-			converted[index], err = parameterType.ParseBinary(context, parameter.Bytes())
+			parameter, err = parameterType.ParseBinary(context, parameter.Bytes())
 		case query.KindInteger:
-			converted[index], err = convertNumber(context, parameter, types.Int8, parameterType)
+			parameter, err = convertNumber(context, parameter, types.Int8, parameterType)
 		case query.KindReal:
-			converted[index], err = convertNumber(context, parameter, types.Float8, parameterType)
+			parameter, err = convertNumber(context, parameter, types.Float8, parameterType)
 		}
 		if err != nil {
 			return nil, err
 		}
+		converted = append(converted, parameter)
 	}
 	return converted, nil
 }
 
 func convertNumber(context *types.Context, number query.Value, source, target *types.Type) (query.Value, error) {
-	if source == target {
+	if source == target || source == types.Int8 && integerChecks[target] != nil && target.FitsInteger(number.Integer()) {
 		return number, nil
 	}
 	text, err := source.AppendText(context, nil, number)
@@ -121,8 +126,12 @@ func compileBinding(p *planner, expression ir.Expr) binding {
 	if p.isLiteralBound[index] = true; constant.IsNegated {
 		sign = "-"
 	}
+	compiledText, compiledValue, isDeferred := constant.Text[len(sign):], constant.Value, constant.IsDeferred
 	return func(inputs *Inputs) (query.Value, error) {
 		text := inputs.Literals[index].Text
+		if text == compiledText && !isDeferred {
+			return compiledValue, nil
+		}
 		return valueType.ParseTextWithModifier(inputs.Context, append(append(make([]byte, 0, len(sign)+len(text)), sign...), text...), modifier)
 	}
 }

@@ -194,6 +194,10 @@ func (w *stagedWrite) addWriteStep() {
 		sql = "UPDATE " + name + " SET " + formatAssignments(write.Assignments, columns[w.getAssignmentsOffset():]) + " FROM " + table +
 			" WHERE " + name + ".rowid = " + columns[0]
 	}
+	if write.Returning == nil && !w.keepsFormerRows && !mayUpdateTwice(write) {
+		r.addStep(sql, OutputNone, w.isMain)
+		return
+	}
 	sql += renderReturning(r, write, []string{"rowid"}, w.writtenInputs.expressions)
 	w.written = buffer{step: r.addStep(sql, OutputBuffer, w.isMain), columnCount: 1 + len(w.writtenInputs.expressions)}
 }
@@ -201,7 +205,7 @@ func (w *stagedWrite) addWriteStep() {
 func (w *stagedWrite) recordChange() {
 	write := w.write
 	var change tableChange
-	if write.Verb != ir.Delete {
+	if write.Verb != ir.Delete && w.keepsFormerRows {
 		change.written = &w.written
 	}
 	if w.keepsFormerRows {
