@@ -1,0 +1,3 @@
+# Moving work away from slow members
+
+Status: in progress
