@@ -78,3 +78,22 @@ Our first version answered every refused probe. Two voters that had been probing
 A check on five real processes gave no usable timing: at a load average of 20 to 50 on two cores, release 0.3.0 timed out requests too. In two runs, 24 leader faults caused 24 elections and no wrong answer.
 
 [The timeline of real failovers](leader-change.md) later showed that one delay should not count while clients write.
+
+## Nine elections in 51 minutes
+
+On five machines, 0.5.0 had nine elections without a fault of the leader. We did not have their logs, so this is an inference.
+
+While clients write, a silence of 22.5 ms starts an election unless such delays recur in 4 of the last 12 quarter seconds, or
+two leaders were wrongly deposed in the last 5 to 10 minutes. Isolated longer pauses thus cost up to two elections in each 5 to 10
+minutes, which is 10 to 20 in that time. Such pauses are common there: the same messages without a database had a p99.9 of 32 ms
+and a maximum of 50. Where the pauses were constant, about 10 minutes under load with up to 3.6 stolen cores, only a
+leader beside 24 busy loops was deposed. Each replacement also erases a voter's memory of mistakes.
+
+| Option | Judgment |
+|---|---|
+| A higher minimum | It breaks the 50 ms failover on every quiet network |
+| Remember single pauses for minutes | Not built. One pause would slow every failover in that time |
+| **Make the election harmless** | It stalls writes for about as long as the pause would. Its real cost is the rollback of a long job |
+
+The leader's health message therefore says when a job has run for a second, and the followers then wait the whole election
+timeout. A kill is still noticed at once, through the reset. A silent leader costs 500 ms instead of 50 during such a job.

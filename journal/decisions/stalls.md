@@ -40,6 +40,8 @@ Real processes on two cores shared with other work, so the times are upper bound
 
 ## A disk that is slow, not hung
 
+This probe is now one input of the [comparison of members](slow-members.md).
+
 The database rule counts every written byte as progress. With each sync delayed by 100 ms and a 16 MiB cache, a leader of 0.3.0 stayed ready and committed 45 to 50 rows of 512 KiB in 10 s, against 174 to 312 once it was a follower. Harness seeds 5001, 5005 and 5006 stalled for over 2 s while the leader had such a disk.
 
 | Option | Assessment |
